@@ -1,0 +1,111 @@
+package budget
+
+import (
+	"fmt"
+
+	"github.com/KimMachineGun/automemlimit/memlimit"
+	"github.com/dustin/go-humanize"
+)
+
+const (
+	// MinimumBytes is the smallest budget in which a member can work.
+	MinimumBytes = 128 << 20
+	// DefaultBytes is the budget of a member that has no cgroup limit.
+	DefaultBytes = 2 << 30
+	// RequestExpansionFactor is the memory that a request needs per byte of its
+	// encoding: the received frames, the decoded message and the log command.
+	RequestExpansionFactor = 3
+)
+
+// Plan is the division of a budget. Sizes that are not pools are enforced by the
+// component that receives them.
+type Plan struct {
+	TotalBytes int64
+
+	IndexBytes      int64
+	ValueStoreBytes int64
+	ScanCacheBytes  int64
+	WatchCacheBytes int64
+	LogCacheBytes   int64
+	RaftBytes       int64
+	LeaseBytes      int64
+	// SocketBytes limits the data that clients have not read, in kernel and connection buffers.
+	SocketBytes int64
+	// SocketBufferBytes is the size of one connection's write buffer, and of its unsent kernel data.
+	SocketBufferBytes int
+
+	Connections *Pool
+	// Each class of RPC has its own pools, so that an overloaded class leaves the others working.
+	Reads, Writes, Watches, Control RequestPools
+	Watchers                        *Pool
+	ListSend                        *Pool
+	WatchSend                       *Pool
+}
+
+// RequestPools holds the memory of one class of RPC.
+type RequestPools struct {
+	// Streams pays for open streams, and for the bytes that a queued one has received.
+	Streams *Pool
+	// Messages pays for requests from the time they are read until they are answered.
+	Messages *Pool
+}
+
+// GetDefaultBytes returns the memory limit of the process's cgroup, or
+// DefaultBytes if it has none.
+func GetDefaultBytes() int64 {
+	limitBytes, err := memlimit.FromCgroup()
+	if err != nil {
+		return DefaultBytes
+	}
+	return int64(limitBytes)
+}
+
+// NewPlan divides totalBytes. maxMessageBytes is the size of the largest request.
+func NewPlan(totalBytes, maxMessageBytes int64) (*Plan, error) {
+	largestRequestBytes := maxMessageBytes*RequestExpansionFactor + 64<<10
+	if minimumBytes := max(MinimumBytes, 20*largestRequestBytes); totalBytes < minimumBytes {
+		return nil, fmt.Errorf("memory budget %s is too small: the minimum is %s (%d bytes) with messages of up to %s",
+			humanize.IBytes(uint64(max(totalBytes, 0))), humanize.IBytes(uint64(minimumBytes)), minimumBytes, humanize.IBytes(uint64(maxMessageBytes)))
+	}
+	getShare := func(percent float64) int64 { return int64(float64(totalBytes) * percent / 100) }
+	newRequestPools := func(name string, streamPercent, messagePercent float64) RequestPools {
+		return RequestPools{
+			Streams:  NewPool(name+"_streams", getShare(streamPercent)),
+			Messages: NewPool(name+"_messages", max(getShare(messagePercent), largestRequestBytes)),
+		}
+	}
+	return &Plan{
+		TotalBytes:        totalBytes,
+		IndexBytes:        getShare(18),
+		ValueStoreBytes:   getShare(6),
+		ScanCacheBytes:    getShare(14),
+		WatchCacheBytes:   getShare(6),
+		LogCacheBytes:     getShare(2),
+		RaftBytes:         getShare(4),
+		LeaseBytes:        getShare(1),
+		SocketBytes:       getShare(5),
+		SocketBufferBytes: int(min(max(totalBytes>>14, 16<<10), 128<<10)),
+		Connections:       NewPool("connections", getShare(4)),
+		Reads:             newRequestPools("read", 1.5, 0.5),
+		Writes:            newRequestPools("write", 3, 2),
+		Watches:           newRequestPools("watch", 3, 0.25),
+		Control:           newRequestPools("control", 1, 0.25),
+		Watchers:          NewPool("watchers", getShare(1.5)),
+		ListSend:          NewPool("list_send", max(getShare(3), largestRequestBytes)),
+		WatchSend:         NewPool("watch_send", max(getShare(2), largestRequestBytes)),
+	}, nil
+}
+
+// GetPools returns every pool of the plan.
+func (p *Plan) GetPools() []*Pool {
+	return append(p.getSheddablePools(), p.Control.Streams, p.Control.Messages)
+}
+
+// getSheddablePools omits the control pools: health checks and lease renewals
+// continue under memory pressure.
+func (p *Plan) getSheddablePools() []*Pool {
+	return []*Pool{
+		p.Connections, p.Reads.Streams, p.Reads.Messages, p.Writes.Streams, p.Writes.Messages,
+		p.Watches.Streams, p.Watches.Messages, p.Watchers, p.ListSend, p.WatchSend,
+	}
+}
