@@ -1,0 +1,112 @@
+package peerproxy
+
+import (
+	"context"
+	"net"
+	"sync"
+	"time"
+)
+
+const (
+	chunkSizeBytes = 64 << 10
+	// queueChunkCount bounds the bytes that one direction of a connection holds.
+	queueChunkCount = 256
+)
+
+// connection is one proxied TCP connection.
+type connection struct {
+	link   Link
+	cancel context.CancelFunc
+}
+
+// chunk is the result of one read. Empty data means that the stream has ended.
+type chunk struct {
+	data     []byte
+	readTime time.Time
+}
+
+// serveConnection forwards source to targetAddress until both directions end.
+// It closes a connection that no member owns, because no condition would apply.
+func (n *Network) serveConnection(source net.Conn, targetIndex int, targetAddress string) {
+	ctx, cancel := context.WithCancel(n.ctx)
+	defer cancel()
+	context.AfterFunc(ctx, func() { _ = source.Close() })
+
+	sourceIndex, isFound := n.findDialingMember(source)
+	if !isFound {
+		return
+	}
+	current := &connection{link: Link{From: sourceIndex, To: targetIndex}, cancel: cancel}
+	n.mutex.Lock()
+	n.connections[current] = struct{}{}
+	n.mutex.Unlock()
+	defer func() {
+		n.mutex.Lock()
+		delete(n.connections, current)
+		n.mutex.Unlock()
+	}()
+
+	if n.waitForLink(ctx, current.link, chunk{readTime: time.Now()}) != nil {
+		return
+	}
+	target, err := new(net.Dialer).DialContext(ctx, "tcp", targetAddress)
+	if err != nil {
+		return
+	}
+	context.AfterFunc(ctx, func() { _ = target.Close() })
+
+	var directions sync.WaitGroup
+	directions.Go(func() { n.forwardBytes(ctx, current.link, source, target) })
+	directions.Go(func() { n.forwardBytes(ctx, current.link, target, source) })
+	directions.Wait()
+}
+
+// forwardBytes copies one direction. It reads ahead so that a delay does not
+// also limit the bandwidth. After a write error it discards the remaining
+// bytes, so that the other direction still delivers what it holds.
+func (n *Network) forwardBytes(ctx context.Context, link Link, reader, writer net.Conn) {
+	queue := make(chan chunk, queueChunkCount)
+	n.goroutines.Go(func() {
+		defer close(queue)
+		buffer := make([]byte, chunkSizeBytes)
+		for {
+			sizeBytes, _ := reader.Read(buffer) // A TCP read returns either data or an error.
+			queue <- chunk{data: append([]byte(nil), buffer[:sizeBytes]...), readTime: time.Now()}
+			if sizeBytes == 0 {
+				return
+			}
+		}
+	})
+	var err error
+	for next := range queue {
+		if err == nil {
+			err = n.waitForLink(ctx, link, next)
+		}
+		if err == nil {
+			_, err = writer.Write(next.data)
+		}
+	}
+	_ = writer.Close()
+}
+
+// waitForLink returns when the link's condition lets the chunk pass.
+func (n *Network) waitForLink(ctx context.Context, link Link, next chunk) error {
+	for {
+		state := n.getLinkState(link)
+		var ready <-chan time.Time
+		if !state.IsBlocked {
+			wait := max(time.Until(next.readTime.Add(state.Delay)), state.limiter.ReserveN(time.Now(), len(next.data)).Delay())
+			if wait <= 0 {
+				return ctx.Err()
+			}
+			ready = time.After(wait)
+		}
+		select {
+		case <-ready:
+			return nil
+		case <-state.replaced:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
