@@ -1,0 +1,101 @@
+package localcluster
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/containerd/cgroups/v3/cgroup1"
+	"github.com/opencontainers/runtime-spec/specs-go"
+)
+
+// unlimitedSocketBytes turns socket accounting on, which version 1 does only for
+// a cgroup that has a socket limit, and is too large to ever apply.
+const unlimitedSocketBytes = int64(1) << 50
+
+// cgroupV1 is a cgroup in the hierarchy of one controller.
+type cgroupV1 struct {
+	// name is the path relative to the cgroup of this process.
+	name       string
+	controller cgroup1.Name
+	cgroup     cgroup1.Cgroup
+}
+
+func createCgroupV1(name string, controller cgroup1.Name, resources *specs.LinuxResources) (*cgroupV1, error) {
+	cgroup, err := cgroup1.New(cgroup1.NestedPath(name), resources, cgroup1.WithHierarchy(func() ([]cgroup1.Subsystem, error) {
+		subsystems, err := cgroup1.Default()
+		return slices.DeleteFunc(subsystems, func(subsystem cgroup1.Subsystem) bool { return subsystem.Name() != controller }), err
+	}))
+	if err != nil {
+		return nil, err
+	}
+	if len(cgroup.Subsystems()) == 0 {
+		return nil, fmt.Errorf("the %s controller is not mounted", controller)
+	}
+	return &cgroupV1{name: name, controller: controller, cgroup: cgroup}, nil
+}
+
+func openParentV1(name string) (cgroupParent, error) {
+	parent, err := createCgroupV1(name, cgroup1.Memory, &specs.LinuxResources{})
+	if err != nil {
+		return nil, err
+	}
+	return parent, nil
+}
+
+func (c *cgroupV1) createChild(name string, memoryLimitBytes int64) (memoryCgroup, error) {
+	child, err := createCgroupV1(filepath.Join(c.name, name), cgroup1.Memory, &specs.LinuxResources{Memory: &specs.LinuxMemory{
+		Limit:      &memoryLimitBytes,
+		KernelTCP:  new(unlimitedSocketBytes),
+		Swappiness: new(uint64(0)),
+	}})
+	if err != nil {
+		return nil, err
+	}
+	return child, nil
+}
+
+func (c *cgroupV1) addProcess(processID int) error { return c.cgroup.AddProc(uint64(processID)) }
+
+func (c *cgroupV1) readMemoryUsage(usage *Usage) error {
+	metrics, err := c.cgroup.Stat()
+	if err != nil {
+		return err
+	}
+	memory := metrics.Memory
+	usage.AnonymousBytes = int64(memory.RSS)
+	usage.KernelBytes = int64(memory.Kernel.Usage)
+	usage.SocketBytes = int64(memory.KernelTCP.Usage)
+	usage.DirtyBytes = int64(memory.Dirty + memory.Writeback)
+	// The library does not parse the shmem row. Shared memory is the part of the
+	// anonymous LRU lists that is not in rss.
+	usage.SharedMemoryBytes = max(0, int64(memory.ActiveAnon+memory.InactiveAnon)-int64(memory.RSS))
+	usage.OOMKillCount = int64(metrics.MemoryOomControl.OomKill)
+	return nil
+}
+
+func (c *cgroupV1) openDiskCgroup() (diskCgroup, error) {
+	disk, err := createCgroupV1(filepath.Dir(c.name)+"-"+filepath.Base(c.name), cgroup1.Blkio, &specs.LinuxResources{})
+	if err != nil {
+		return nil, err
+	}
+	return disk, nil
+}
+
+func (c *cgroupV1) setBandwidth(path string, bytesPerSecond uint64) error {
+	major, minor, err := getDiskDevice(path)
+	if err != nil {
+		return err
+	}
+	limits := []specs.LinuxThrottleDevice{{LinuxBlockIODevice: specs.LinuxBlockIODevice{Major: major, Minor: minor}, Rate: bytesPerSecond}}
+	return c.cgroup.Update(&specs.LinuxResources{BlockIO: &specs.LinuxBlockIO{ThrottleReadBpsDevice: limits, ThrottleWriteBpsDevice: limits}})
+}
+
+func (c *cgroupV1) remove() error {
+	if err := c.cgroup.Delete(); err != nil && !errors.Is(err, cgroup1.ErrCgroupDeleted) && !errors.Is(err, os.ErrNotExist) {
+		return fmt.Errorf("remove %s cgroup %q: %w", c.controller, c.name, err)
+	}
+	return nil
+}

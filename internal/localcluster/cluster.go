@@ -1,0 +1,225 @@
+// Package localcluster runs the members of an etcd-compatible cluster as child
+// processes on this machine, each in its own memory cgroup. It relies only on
+// etcd's flags and API, so the same code starts Levee and etcd.
+package localcluster
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// Options configures a Cluster.
+type Options struct {
+	// Command is the server's executable and its leading arguments, such as
+	// {"levee", "serve"}. etcd's member flags are appended to it.
+	Command []string
+	// MemberCount is the number of initial voters.
+	MemberCount int
+	// DataDirectory holds a data directory and a log file for each member. If
+	// it is empty, the cluster uses a temporary directory that Close removes.
+	DataDirectory string
+	// MemoryLimitBytes is the limit of each member's cgroup. With zero, the
+	// cluster creates no memory cgroups.
+	MemoryLimitBytes int64
+	// ExtraArguments are passed to every member.
+	ExtraArguments []string
+	// ExtraEnvironment holds NAME=VALUE pairs for every member. Members inherit
+	// this process's environment, except for its ETCD_* variables.
+	ExtraEnvironment []string
+	// FirstClientPort, if not zero, gives member i the client port
+	// FirstClientPort+2i and the next port for peers. With zero, free ports are
+	// probed.
+	FirstClientPort int
+	// ConfigureMember, if not nil, is called once for each member before its
+	// first start. It may change the member's AdvertisePeerURL (to insert a
+	// proxy), ExtraArguments and ExtraEnvironment.
+	ConfigureMember func(*Member) error
+	// Logger receives the warning that cgroups are unavailable. The default is
+	// slog.Default().
+	Logger *slog.Logger
+}
+
+// Cluster is a set of member processes. Its methods are safe for concurrent use.
+type Cluster struct {
+	options Options
+	// cgroupName is unique on this machine.
+	cgroupName               string
+	isDataDirectoryTemporary bool
+	// cgroups is nil if the members run without memory cgroups.
+	cgroups cgroupParent
+
+	// mutex protects members, which is ordered by Member.Index.
+	mutex   sync.Mutex
+	members []*Member
+}
+
+// Start starts the members and waits until each one serves a linearizable read.
+// ctx limits only that wait. The caller must call Close, also after an interrupt
+// signal: the members have their own process groups and do not receive it.
+func Start(ctx context.Context, options Options) (*Cluster, error) {
+	cluster, err := New(options)
+	if err != nil {
+		return nil, err
+	}
+	for _, member := range cluster.GetMembers() {
+		if err := member.Start(); err != nil {
+			return nil, errors.Join(err, cluster.Close())
+		}
+	}
+	if err := cluster.WaitUntilReady(ctx); err != nil {
+		return nil, errors.Join(err, cluster.Close())
+	}
+	return cluster, nil
+}
+
+// New allocates the members' ports, directories and cgroups, and starts no
+// process. The caller must call Close.
+func New(options Options) (*Cluster, error) {
+	if len(options.Command) == 0 {
+		return nil, errors.New("the server command is empty")
+	}
+	if options.MemberCount < 1 {
+		return nil, fmt.Errorf("member count (%d) must be at least 1", options.MemberCount)
+	}
+	if _, err := exec.LookPath(options.Command[0]); err != nil {
+		return nil, fmt.Errorf("find the server command: %w", err)
+	}
+	if options.Logger == nil {
+		options.Logger = slog.Default()
+	}
+	cluster := &Cluster{options: options, cgroupName: fmt.Sprintf("levee-%d-%s", os.Getpid(), rand.Text()[:6])}
+	if err := cluster.createMembers(); err != nil {
+		return nil, errors.Join(err, cluster.Close())
+	}
+	return cluster, nil
+}
+
+func (c *Cluster) createMembers() (err error) {
+	if c.options.DataDirectory == "" {
+		c.options.DataDirectory, err = os.MkdirTemp("", "levee-cluster-")
+		c.isDataDirectoryTemporary = err == nil
+	} else {
+		err = os.MkdirAll(c.options.DataDirectory, 0o700)
+	}
+	if err != nil {
+		return fmt.Errorf("create the cluster's data directory: %w", err)
+	}
+	if c.options.MemoryLimitBytes > 0 {
+		if c.cgroups, err = openCgroupParent(c.cgroupName); err != nil {
+			c.options.Logger.Warn("cannot create cgroups, so the kernel does not enforce the members' memory limit", "error", err)
+		}
+	}
+	for range c.options.MemberCount {
+		if _, err := c.createMember(); err != nil {
+			return err
+		}
+	}
+	initialCluster := c.formatInitialCluster()
+	for _, member := range c.members {
+		member.initialCluster, member.initialClusterState = initialCluster, "new"
+	}
+	return nil
+}
+
+// createMember appends a member that is not running to c.members.
+func (c *Cluster) createMember() (*Member, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	index := len(c.members)
+	clientPort, peerPort, err := c.allocatePortsLocked(index)
+	if err != nil {
+		return nil, err
+	}
+	name := fmt.Sprintf("member%d", index)
+	member := &Member{
+		Index:            index,
+		Name:             name,
+		ClientURL:        formatURL(clientPort),
+		ListenPeerURL:    formatURL(peerPort),
+		AdvertisePeerURL: formatURL(peerPort),
+		DataDirectory:    filepath.Join(c.options.DataDirectory, name),
+		LogPath:          filepath.Join(c.options.DataDirectory, name+".log"),
+		cluster:          c,
+	}
+	if c.options.ConfigureMember != nil {
+		if err := c.options.ConfigureMember(member); err != nil {
+			return nil, fmt.Errorf("configure %s: %w", name, err)
+		}
+	}
+	if c.cgroups != nil {
+		if member.cgroup, err = c.cgroups.createChild(name, c.options.MemoryLimitBytes); err != nil {
+			return nil, fmt.Errorf("create the cgroup of %s: %w", name, err)
+		}
+	}
+	c.members = append(c.members, member)
+	return member, nil
+}
+
+func (c *Cluster) formatInitialCluster() string {
+	var entries []string
+	for _, member := range c.GetMembers() {
+		entries = append(entries, member.Name+"="+member.AdvertisePeerURL)
+	}
+	return strings.Join(entries, ",")
+}
+
+// GetMembers returns the members that have not been removed, running or not, in
+// the order of their creation.
+func (c *Cluster) GetMembers() []*Member {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return slices.DeleteFunc(slices.Clone(c.members), func(member *Member) bool { return member.isRemoved.Load() })
+}
+
+// GetEndpoints returns the client URLs of GetMembers.
+func (c *Cluster) GetEndpoints() []string {
+	var endpoints []string
+	for _, member := range c.GetMembers() {
+		endpoints = append(endpoints, member.ClientURL)
+	}
+	return endpoints
+}
+
+// GetDataDirectory returns the directory that holds the members' data and logs.
+func (c *Cluster) GetDataDirectory() string { return c.options.DataDirectory }
+
+// HasCgroups reports whether the kernel enforces Options.MemoryLimitBytes.
+func (c *Cluster) HasCgroups() bool { return c.cgroups != nil }
+
+// Stop stops all members concurrently, as Member.Stop does.
+func (c *Cluster) Stop(ctx context.Context) error {
+	var group errgroup.Group
+	for _, member := range c.GetMembers() {
+		group.Go(func() error { return member.Stop(ctx) })
+	}
+	return group.Wait()
+}
+
+// Close kills the members that still run, and removes their cgroups and a
+// temporary data directory. It may be called more than once.
+func (c *Cluster) Close() error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	var closeErrors []error
+	for _, member := range c.members {
+		closeErrors = append(closeErrors, member.close())
+	}
+	if c.cgroups != nil {
+		closeErrors = append(closeErrors, c.cgroups.remove())
+	}
+	if c.isDataDirectoryTemporary {
+		closeErrors = append(closeErrors, os.RemoveAll(c.options.DataDirectory))
+	}
+	return errors.Join(closeErrors...)
+}

@@ -1,0 +1,221 @@
+package localcluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+)
+
+// logTailSizeBytes is how much of a member's log an error message quotes.
+const logTailSizeBytes = 2048
+
+// Member is one server, which may be started and stopped any number of times.
+// Its methods are safe for concurrent use. Its exported fields may change only
+// in Options.ConfigureMember, except that ExtraArguments and ExtraEnvironment
+// may also change between starts.
+type Member struct {
+	Index            int
+	Name             string
+	ClientURL        string
+	ListenPeerURL    string
+	AdvertisePeerURL string
+	DataDirectory    string
+	// LogPath receives the standard output and standard error of every start.
+	LogPath          string
+	ExtraArguments   []string
+	ExtraEnvironment []string
+
+	cluster             *Cluster
+	initialCluster      string
+	initialClusterState string
+	// isRemoved is set when the member leaves the cluster or the cluster is
+	// closed. Start fails from then on.
+	isRemoved atomic.Bool
+
+	// mutex protects the fields below.
+	mutex sync.Mutex
+	// cgroup is nil without memory cgroups, and after close.
+	cgroup memoryCgroup
+	// diskCgroup is nil until the first call of ThrottleDisk.
+	diskCgroup diskCgroup
+	// process is the latest process, which may have exited, or nil.
+	process *process
+	// earlierUsage holds the cumulative counters of the processes before it.
+	earlierUsage Usage
+}
+
+// Start starts the member's process, and does not wait until it serves.
+func (m *Member) Start() error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.isRemoved.Load() {
+		return fmt.Errorf("start %s: the member was removed", m.Name)
+	}
+	if m.process != nil && !m.process.hasExited() {
+		return fmt.Errorf("start %s: process %d is still running", m.Name, m.process.id)
+	}
+	options := &m.cluster.options
+	arguments := slices.Concat(options.Command, []string{
+		"--name=" + m.Name,
+		"--data-dir=" + m.DataDirectory,
+		"--listen-client-urls=" + m.ClientURL,
+		"--advertise-client-urls=" + m.ClientURL,
+		"--listen-peer-urls=" + m.ListenPeerURL,
+		"--initial-advertise-peer-urls=" + m.AdvertisePeerURL,
+		"--initial-cluster=" + m.initialCluster,
+		"--initial-cluster-state=" + m.initialClusterState,
+	}, options.ExtraArguments, m.ExtraArguments)
+	inherited := slices.DeleteFunc(os.Environ(), func(variable string) bool { return strings.HasPrefix(variable, "ETCD_") })
+	environment := slices.Concat(inherited, options.ExtraEnvironment, m.ExtraEnvironment)
+	started, err := startProcess(arguments, environment, m.LogPath, m.addToCgroupsLocked)
+	if err != nil {
+		return fmt.Errorf("start %s: %w", m.Name, err)
+	}
+	if m.process != nil {
+		m.earlierUsage.addCounters(m.process.getUsage())
+	}
+	m.process = started
+	return nil
+}
+
+func (m *Member) addToCgroupsLocked(processID int) error {
+	if m.cgroup != nil {
+		if err := m.cgroup.addProcess(processID); err != nil {
+			return err
+		}
+	}
+	if m.diskCgroup != nil {
+		return m.diskCgroup.addProcess(processID)
+	}
+	return nil
+}
+
+func (m *Member) getProcess() *process {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.process
+}
+
+// IsRunning reports whether the member has a process, paused or not.
+func (m *Member) IsRunning() bool { return m.GetProcessID() != 0 }
+
+// GetProcessID returns the ID of the member's process, or 0 if it has none.
+func (m *Member) GetProcessID() int {
+	if current := m.getProcess(); current != nil && !current.hasExited() {
+		return current.id
+	}
+	return 0
+}
+
+// GetExitError returns an error, with the end of the log, if the latest process
+// has exited although neither Stop nor Kill was called. Otherwise it returns nil.
+func (m *Member) GetExitError() error {
+	current := m.getProcess()
+	if current == nil || !current.hasExited() || current.isExitRequested.Load() {
+		return nil
+	}
+	return fmt.Errorf("%s exited (%s); its log ends with:\n%s", m.Name, current.state, m.ReadLogTail())
+}
+
+// ReadLogTail returns the last lines of the member's log, or the read error's text.
+func (m *Member) ReadLogTail() string {
+	file, err := os.Open(m.LogPath)
+	if err != nil {
+		return err.Error()
+	}
+	defer func() { _ = file.Close() }()
+	// The seek fails, and leaves the offset at zero, if the log is shorter than the tail.
+	_, _ = file.Seek(-logTailSizeBytes, io.SeekEnd)
+	tail, err := io.ReadAll(io.LimitReader(file, logTailSizeBytes))
+	if err != nil {
+		return err.Error()
+	}
+	return string(tail)
+}
+
+// Stop sends SIGTERM and waits for the process to exit. If ctx ends first, it
+// kills the process and returns an error. It does nothing without a process.
+func (m *Member) Stop(ctx context.Context) error {
+	current := m.getProcess()
+	if current == nil {
+		return nil
+	}
+	if err := current.terminate(ctx, syscall.SIGTERM); err != nil {
+		return errors.Join(fmt.Errorf("stop %s with SIGTERM: %w", m.Name, err), m.Kill())
+	}
+	return nil
+}
+
+// Kill sends SIGKILL and waits for the process to exit. It does nothing without a process.
+func (m *Member) Kill() error {
+	if current := m.getProcess(); current != nil {
+		return current.terminate(context.Background(), syscall.SIGKILL)
+	}
+	return nil
+}
+
+// Pause suspends the process with SIGSTOP.
+func (m *Member) Pause() error { return m.sendSignal(syscall.SIGSTOP) }
+
+// Resume continues a paused process.
+func (m *Member) Resume() error { return m.sendSignal(syscall.SIGCONT) }
+
+func (m *Member) sendSignal(signal syscall.Signal) error {
+	current := m.getProcess()
+	if current == nil || current.hasExited() {
+		return fmt.Errorf("send signal %q to %s: the member is not running", signal, m.Name)
+	}
+	return current.sendSignal(signal)
+}
+
+// ThrottleDisk limits the member's reads and its writes, on the device of its
+// data directory, to bytesPerSecond each. Zero removes the limit. Under cgroup
+// v1 the limit covers direct and synchronous I/O, but not background writeback.
+func (m *Member) ThrottleDisk(bytesPerSecond uint64) (err error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.cgroup == nil {
+		return fmt.Errorf("throttle the disk of %s: the member has no cgroup", m.Name)
+	}
+	if m.diskCgroup == nil {
+		if m.diskCgroup, err = m.cgroup.openDiskCgroup(); err != nil {
+			return fmt.Errorf("create the disk cgroup of %s: %w", m.Name, err)
+		}
+	}
+	if m.process != nil && !m.process.hasExited() {
+		if err := m.diskCgroup.addProcess(m.process.id); err != nil {
+			return err
+		}
+	}
+	return m.diskCgroup.setBandwidth(m.cluster.options.DataDirectory, bytesPerSecond)
+}
+
+// close kills the process and removes the member's cgroups.
+func (m *Member) close() error {
+	m.isRemoved.Store(true)
+	var closeErrors []error
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.diskCgroup != nil {
+		// A process cannot exit before its throttled I/O completes.
+		closeErrors = append(closeErrors, m.diskCgroup.setBandwidth(m.cluster.options.DataDirectory, 0))
+	}
+	if m.process != nil {
+		closeErrors = append(closeErrors, m.process.terminate(context.Background(), syscall.SIGKILL))
+	}
+	if m.diskCgroup != nil {
+		closeErrors = append(closeErrors, m.diskCgroup.remove())
+	}
+	if m.cgroup != nil {
+		closeErrors = append(closeErrors, m.cgroup.remove())
+	}
+	m.cgroup, m.diskCgroup = nil, nil
+	return errors.Join(closeErrors...)
+}
