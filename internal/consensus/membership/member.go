@@ -1,0 +1,44 @@
+// Package membership defines the replicated cluster state (cluster ID, members
+// and removed node IDs) and the rules for changing it. It performs no I/O.
+package membership
+
+import (
+	"errors"
+	"strconv"
+)
+
+// NodeID identifies a member. It is never zero, never changes and is never reused.
+type NodeID uint64
+
+// String formats the ID in hexadecimal, as etcdctl does.
+func (id NodeID) String() string { return strconv.FormatUint(uint64(id), 16) }
+
+// Member describes one member. Its slices are immutable and may be shared.
+type Member struct {
+	ID NodeID `json:"id"`
+	// Name and ClientURLs are empty until the member has started and published them.
+	Name       string   `json:"name,omitempty"`
+	PeerURLs   []string `json:"peerURLs"`
+	ClientURLs []string `json:"clientURLs,omitempty"`
+	// IsLearner is true if the operator added the member as a learner and has not promoted it.
+	IsLearner bool `json:"isLearner,omitempty"`
+	// IsJoining is true for a member that was added as a voter and is not one yet.
+	// Raft treats it as a learner, and the leader promotes it once it is verified and caught up.
+	IsJoining bool `json:"isJoining,omitempty"`
+}
+
+// IsVoter reports whether the member counts toward the quorum.
+func (m Member) IsVoter() bool { return !m.IsLearner && !m.IsJoining }
+
+// Refusals of a membership change. A refused change has no effect.
+var (
+	ErrMemberNotFound          = errors.New("member not found")
+	ErrMemberExists            = errors.New("member ID already exists")
+	ErrPeerURLExists           = errors.New("peer URL already exists")
+	ErrInvalidPeerURL          = errors.New("invalid peer URL")
+	ErrMemberNotLearner        = errors.New("member is not a learner")
+	ErrLearnerNotReady         = errors.New("learner is not in sync with the leader")
+	ErrTooManyLearners         = errors.New("too many learners")
+	ErrNotEnoughStartedMembers = errors.New("not enough started members")
+	ErrUnhealthy               = errors.New("too few active voters for this membership change")
+)
