@@ -1,0 +1,124 @@
+package budget
+
+import (
+	"context"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestPoolAlternatesBetweenClients(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pool := NewPool("test", 10)
+		everything, _ := pool.TryReserve(10)
+		order := make(chan ClientID, 5)
+		for _, client := range []ClientID{1, 1, 1, 2, 2} {
+			go func() {
+				if reservation, err := pool.Reserve(t.Context(), client, 10); err == nil {
+					order <- client
+					reservation.Release()
+				}
+			}()
+			synctest.Wait()
+		}
+		everything.Release()
+		require.Equal(t, []ClientID{1, 2, 1, 2, 1}, []ClientID{<-order, <-order, <-order, <-order, <-order})
+		synctest.Wait()
+		require.Zero(t, pool.GetUsedBytes())
+	})
+}
+
+func TestSmallReservationDoesNotOvertakeUntilTheLargeOneLeaves(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pool := NewPool("test", 10)
+		_, _ = pool.TryReserve(5)
+		ctx, cancel := context.WithCancel(t.Context())
+		results := make(chan error, 2)
+		go func() { _, err := pool.Reserve(ctx, 1, 10); results <- err }()
+		synctest.Wait()
+		go func() { _, _ = pool.Reserve(t.Context(), 2, 1) }()
+		synctest.Wait()
+		_, ok := pool.TryReserve(1)
+		require.False(t, ok)
+		require.EqualValues(t, 5, pool.GetUsedBytes())
+		cancel()
+		require.ErrorIs(t, <-results, context.Canceled)
+		require.Equal(t, PoolStatus{Name: "test", LimitBytes: 10, UsedBytes: 6}, pool.GetStatus())
+	})
+}
+
+func TestPoolRefusesOversizedAndTimedOutReservations(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pool := NewPool("test", 10)
+		startTime := time.Now()
+		_, err := pool.Reserve(t.Context(), 1, 11)
+		require.ErrorIs(t, err, ErrExhausted)
+		reservation, _ := pool.TryReserve(10)
+		_, err = pool.Reserve(t.Context(), 1, 1)
+		require.ErrorIs(t, err, ErrExhausted)
+		require.Equal(t, QueueTimeout, time.Since(startTime))
+		reservation.Shrink(4)
+		require.Equal(t, PoolStatus{Name: "test", LimitBytes: 10, UsedBytes: 4, RefusalCount: 2}, pool.GetStatus())
+		reservation.Release()
+		reservation.Release()
+		require.Zero(t, pool.GetUsedBytes())
+	})
+}
+
+func TestSheddingPoolAdmitsAQuarter(t *testing.T) {
+	pool := NewPool("test", 100)
+	pool.SetShedding(true)
+	_, ok := pool.TryReserve(20)
+	require.True(t, ok)
+	_, ok = pool.TryReserve(20)
+	require.False(t, ok)
+	pool.SetShedding(false)
+	_, ok = pool.TryReserve(20)
+	require.True(t, ok)
+}
+
+func TestPacerIdlesOnlyWhileCommitsAreSlow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pacer := NewPacer(2)
+		measureSteps := func(commitLatency time.Duration) time.Duration {
+			startTime := time.Now()
+			var steps sync.WaitGroup
+			for range 1000 {
+				steps.Go(func() {
+					_ = pacer.Run(t.Context(), WorkList, func() error {
+						time.Sleep(10 * time.Millisecond)
+						pacer.ObserveCommitLatency(commitLatency)
+						return nil
+					})
+				})
+			}
+			steps.Wait()
+			return time.Since(startTime)
+		}
+		require.Equal(t, 5*time.Second, measureSteps(time.Millisecond))
+		require.InDelta(t, 20, measureSteps(time.Second).Seconds(), 1)
+		time.Sleep(time.Minute)
+		require.InDelta(t, 5, measureSteps(time.Millisecond).Seconds(), 0.1)
+	})
+}
+
+func TestPlanNamesTheMinimumBudget(t *testing.T) {
+	_, err := NewPlan(64<<20, 2<<20)
+	require.ErrorContains(t, err, "the minimum is 128 MiB")
+	_, err = NewPlan(MinimumBytes, 2<<20)
+	require.NoError(t, err)
+	_, err = NewPlan(MinimumBytes, 10<<20)
+	require.ErrorContains(t, err, "the minimum is 601 MiB")
+}
+
+func TestRuntimeLimitYieldsToForeignMemory(t *testing.T) {
+	plan, err := NewPlan(1000<<20, 2<<20)
+	require.NoError(t, err)
+	require.EqualValues(t, 370<<20, plan.computeRuntimeLimitBytes(memoryUsage{anonymousBytes: 450 << 20, runtimeBytes: 100 << 20}))
+	require.False(t, plan.shouldShed(memoryUsage{anonymousBytes: 760 << 20}, false))
+	require.True(t, plan.shouldShed(memoryUsage{anonymousBytes: 760 << 20}, true))
+	require.True(t, plan.shouldShed(memoryUsage{anonymousBytes: 780 << 20}, false))
+}

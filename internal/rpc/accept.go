@@ -1,0 +1,125 @@
+package rpc
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"io"
+	"net"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"levee.example/levee/internal/budget"
+)
+
+const (
+	// The heap, stack and kernel memory of an idle connection.
+	plaintextConnectionBytes = 26 << 10
+	tlsConnectionBytes       = 64 << 10
+
+	handshakeTimeout = 10 * time.Second
+	// overflowHandshakeTimeout applies to a connection on the control reserve.
+	overflowHandshakeTimeout = time.Second
+	acceptRetryInterval      = 100 * time.Millisecond
+	// http2Prefix starts the HTTP/2 client preface, and no HTTP/1 method.
+	http2Prefix = "PRI"
+)
+
+// Serve accepts connections in the background until Stop, which closes listener.
+// With a tlsConfig, nothing is served before its handshake succeeds. The config
+// should prefer "http/1.1" to "h2", which leaves HTTP/2 to gRPC clients.
+func (s *Server) Serve(listener *net.TCPListener, tlsConfig *tls.Config) {
+	s.goroutines.Go(func() {
+		<-s.ctx.Done()
+		_ = listener.Close()
+	})
+	s.goroutines.Go(func() {
+		for {
+			socket, err := listener.AcceptTCP()
+			if errors.Is(err, net.ErrClosed) {
+				return
+			}
+			if err != nil {
+				s.options.Logger.Warn("cannot accept a client connection", "error", err)
+				time.Sleep(acceptRetryInterval)
+				continue
+			}
+			s.admitConnection(socket, tlsConfig)
+		}
+	})
+}
+
+// admitConnection charges a connection. When the pool is full, the control
+// reserve still admits HTTP, so that health probes are answered.
+func (s *Server) admitConnection(socket *net.TCPConn, tlsConfig *tls.Config) {
+	plan := s.options.Plan
+	sizeBytes := int64(plaintextConnectionBytes)
+	if tlsConfig != nil {
+		sizeBytes = tlsConnectionBytes
+	}
+	reservation, isAdmitted := plan.Connections.TryReserve(sizeBytes)
+	if !isAdmitted {
+		s.options.Logger.Debug("connection pool is full", "error", plan.Connections.Refuse(sizeBytes))
+		if control := plan.Control.Streams; control.GetUsedBytes() < control.GetLimitBytes()/2 {
+			reservation, _ = control.TryReserve(sizeBytes)
+		}
+	}
+	rawSocket, err := socket.SyscallConn()
+	if reservation == nil || err != nil {
+		reservation.Release()
+		_ = socket.Close()
+		return
+	}
+	connection := &connection{
+		Conn: socket, server: s, socket: socket, rawSocket: rawSocket, reservation: reservation,
+		clientID: budget.ClientID(s.lastClientID.Add(1)),
+	}
+	if tlsConfig != nil {
+		connection.Conn = tls.Server(socket, tlsConfig)
+	}
+	s.mutex.Lock()
+	s.connections[connection] = struct{}{}
+	s.mutex.Unlock()
+	s.goroutines.Go(func() {
+		if err := s.dispatchConnection(connection, isAdmitted); err != nil {
+			s.options.Logger.Debug("client connection rejected", "remote_address", socket.RemoteAddr(), "error", err)
+			_ = connection.Close()
+		}
+	})
+}
+
+// dispatchConnection reads the first bytes, and passes the connection to the gRPC or HTTP server.
+func (s *Server) dispatchConnection(connection *connection, isGRPCAllowed bool) error {
+	timeout := handshakeTimeout
+	if !isGRPCAllowed {
+		timeout = overflowHandshakeTimeout
+	}
+	ctx, cancel := context.WithTimeout(s.ctx, timeout)
+	defer cancel()
+	stopTimeout := context.AfterFunc(ctx, connection.reset)
+	prefix := make([]byte, len(http2Prefix))
+	_, err := io.ReadFull(connection.Conn, prefix)
+	stopTimeout()
+	if err != nil {
+		return err
+	}
+	connection.prefix = prefix
+	if string(prefix) != http2Prefix {
+		return s.httpListener.handOff(connection)
+	}
+	if !isGRPCAllowed {
+		return budget.ErrExhausted
+	}
+	// Without this option the kernel buffers 4 MiB for a client that does not read.
+	controlErr := connection.rawSocket.Control(func(descriptor uintptr) {
+		err = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, s.options.Plan.SocketBufferBytes)
+	})
+	if err := errors.Join(controlErr, err); err != nil {
+		return err
+	}
+	if _, isTLS := connection.Conn.(*tls.Conn); isTLS {
+		return s.grpcListener.handOff(connection)
+	}
+	return s.grpcListener.handOff(newPlaintextConnection(connection))
+}

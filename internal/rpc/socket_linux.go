@@ -1,0 +1,5 @@
+package rpc
+
+import "golang.org/x/sys/unix"
+
+func querySendQueue(descriptor int) (int, error) { return unix.IoctlGetInt(descriptor, unix.SIOCOUTQ) }
