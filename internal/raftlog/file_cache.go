@@ -5,6 +5,8 @@ import (
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"levee.example/levee/internal/diskio"
 )
 
 // fileCache keeps the most recently read segments open. It has at most limit
@@ -66,7 +68,7 @@ func (c *fileCache) release(file *openFile) {
 	isUnused := file.referenceCount == 0
 	c.mutex.Unlock()
 	if isUnused {
-		closeReadOnlyFile(file.File)
+		diskio.CloseReadOnlyFile(file.File)
 	}
 }
 

@@ -12,6 +12,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 	"go.etcd.io/raft/v3"
+
+	"levee.example/levee/internal/diskio"
 )
 
 const (
@@ -117,12 +119,8 @@ func (l *Log) Reopen(directory string) error {
 	l.writeMutex.Lock()
 	defer l.writeMutex.Unlock()
 
-	fs := l.options.FS
-	if err := fs.MkdirAll(directory, 0o700); err != nil {
+	if err := diskio.CreateDirectory(l.options.FS, directory); err != nil {
 		return fmt.Errorf("create raft log directory: %w", err)
-	}
-	if err := syncDirectory(fs, fs.PathDir(directory)); err != nil {
-		return fmt.Errorf("sync the parent of raft log directory %s: %w", directory, err)
 	}
 	recovered, state, err := recoverDirectory(&l.options, directory)
 	if err != nil {
@@ -186,7 +184,7 @@ func (l *Log) DeleteSegmentsBefore(id SegmentID) error {
 		// Each removal is durable before the next, so a crash leaves no gap.
 		err := l.options.FS.Remove(first.path)
 		if err == nil {
-			err = syncDirectory(l.options.FS, l.directory)
+			err = diskio.SyncDirectory(l.options.FS, l.directory)
 		}
 		if err != nil {
 			return fmt.Errorf("delete raft log segment %d: %w", first.id, err)

@@ -9,6 +9,8 @@ import (
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"levee.example/levee/internal/diskio"
 )
 
 const (
@@ -37,7 +39,7 @@ func recoverDirectory(options *Options, directory string) (catalog, State, error
 		}
 		recovered.extendLastSegment(complete)
 	}
-	return recovered, state, syncDirectory(options.FS, directory)
+	return recovered, state, diskio.SyncDirectory(options.FS, directory)
 }
 
 // listSegments returns the IDs in ascending order, and removes the files that never became segments.
@@ -118,7 +120,7 @@ func readLink(fs vfs.FS, s *segment) (link, error) {
 	if err != nil {
 		return link{}, err
 	}
-	defer closeReadOnlyFile(file)
+	defer diskio.CloseReadOnlyFile(file)
 	info, err := file.Stat()
 	if err != nil {
 		return link{}, err
@@ -161,7 +163,7 @@ func recoverLastSegment(options *Options, s *segment) (summary, State, error) {
 	if err != nil {
 		return summary{}, State{}, err
 	}
-	defer closeReadOnlyFile(file)
+	defer diskio.CloseReadOnlyFile(file)
 	info, err := file.Stat()
 	if err != nil {
 		return summary{}, State{}, err
@@ -236,14 +238,3 @@ func findSyncedSize(file io.ReaderAt, s salt, offset, end int64) (int64, error) 
 	}
 	return highest, nil
 }
-
-func syncDirectory(fs vfs.FS, directory string) error {
-	file, err := fs.OpenDir(directory)
-	if err != nil {
-		return err
-	}
-	return errors.Join(file.Sync(), file.Close())
-}
-
-// closeReadOnlyFile closes a file that has no unsynced writes, so an error loses nothing.
-func closeReadOnlyFile(file vfs.File) { _ = file.Close() }

@@ -8,6 +8,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"levee.example/levee/internal/diskio"
 )
 
 const (
@@ -181,7 +183,7 @@ func (l *Log) startSegment(previous EntryID, entries []*raftpb.Entry, state Stat
 		err = fs.Rename(temporaryPath, next.path)
 	}
 	if err == nil {
-		err = syncDirectory(fs, l.directory)
+		err = diskio.SyncDirectory(fs, l.directory)
 	}
 	if err != nil {
 		return errors.Join(err, file.Close())
@@ -272,7 +274,7 @@ func (l *Log) finishWriting() error {
 // abandonWriter closes the last segment without syncing it.
 func (l *Log) abandonWriter() {
 	if l.writer.file != nil {
-		closeReadOnlyFile(l.writer.file)
+		diskio.CloseReadOnlyFile(l.writer.file)
 	}
 	l.writer = writer{}
 }

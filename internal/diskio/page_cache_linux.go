@@ -1,0 +1,14 @@
+package diskio
+
+import (
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
+)
+
+// DropPageCache asks the kernel to evict the clean pages of a range of file. A
+// sizeBytes of zero extends to the end. It is only advice, so it cannot fail.
+func DropPageCache(file vfs.File, offset, sizeBytes int64) {
+	if descriptor := file.Fd(); descriptor != vfs.InvalidFd {
+		_ = unix.Fadvise(int(descriptor), offset, sizeBytes, unix.FADV_DONTNEED)
+	}
+}
