@@ -1,0 +1,142 @@
+package api
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/protobuf/proto"
+
+	"levee.example/levee/internal/budget"
+	"levee.example/levee/internal/rpc"
+)
+
+// leaderlessTimeoutCount is the number of election timeouts without a leader
+// after which streams that require one end.
+const leaderlessTimeoutCount = 3
+
+// methodClass selects a method's memory pools and the error of a refusal.
+type methodClass int
+
+const (
+	readClass methodClass = iota
+	writeClass
+	watchClass
+	// controlClass is the reserve for health checks, lease renewals and administration.
+	controlClass
+)
+
+func (s *Server) getPools(class methodClass) budget.RequestPools {
+	return [...]budget.RequestPools{readClass: s.Plan.Reads, writeClass: s.Plan.Writes, watchClass: s.Plan.Watches, controlClass: s.Plan.Control}[class]
+}
+
+// newMethod adds what all methods share: handle runs only while the member may
+// answer clients, and its error is converted to etcd's.
+func (s *Server) newMethod(fullName string, kind rpc.MethodKind, class methodClass, handle func(*rpc.Stream) error) rpc.Method {
+	return rpc.Method{
+		FullName: fullName,
+		Kind:     kind,
+		Pools:    s.getPools(class),
+		MapError: func(err error) error { return convertError(err, class) },
+		Handle: func(stream *rpc.Stream) error {
+			requiresLeader := slices.Contains(stream.GetMetadata(rpctypes.MetadataRequireLeaderKey), rpctypes.MetadataHasLeader)
+			if leader, _, _ := s.Node.GetLeadership(); requiresLeader && leader == 0 {
+				return rpctypes.ErrGRPCNoLeader
+			}
+			if err := s.Node.WaitServing(stream.Context()); err != nil {
+				return err
+			}
+			if kind == rpc.Unary {
+				return handle(stream)
+			}
+			return s.handleStreaming(stream, requiresLeader, handle)
+		},
+	}
+}
+
+// messagePointer constrains a type parameter to the pointer to a protobuf message.
+type messagePointer[Message any] interface {
+	*Message
+	proto.Message
+}
+
+// newRequestMethod describes a method that receives one request and writes its
+// own responses. The request stays reserved until handle returns.
+func newRequestMethod[Request any, Pointer messagePointer[Request]](
+	s *Server, fullName string, kind rpc.MethodKind, class methodClass, handle func(*rpc.Stream, Pointer) error,
+) rpc.Method {
+	return s.newMethod(fullName, kind, class, func(stream *rpc.Stream) error {
+		request := Pointer(new(Request))
+		reservation, err := stream.Receive(request)
+		if err != nil {
+			return err
+		}
+		defer reservation.Release()
+		return handle(stream, request)
+	})
+}
+
+// newUnaryMethod describes a method with one request and one small response.
+func newUnaryMethod[Request any, Pointer messagePointer[Request], Response proto.Message](
+	s *Server, fullName string, class methodClass, handle func(context.Context, Pointer) (Response, error),
+) rpc.Method {
+	return newRequestMethod(s, fullName, rpc.Unary, class, func(stream *rpc.Stream, request Pointer) error {
+		response, err := handle(stream.Context(), request)
+		if err != nil {
+			return err
+		}
+		return stream.Send(response)
+	})
+}
+
+// handleStreaming interrupts the stream when the member stops, or when the
+// client requires a leader and there is none. A watch would otherwise hang on a
+// member that is cut off.
+func (s *Server) handleStreaming(stream *rpc.Stream, requiresLeader bool, handle func(*rpc.Stream) error) error {
+	lifetime := s.stopping
+	if requiresLeader {
+		lifetime = *s.leaderPresence.Load()
+	}
+	cancelInterrupt := context.AfterFunc(lifetime, stream.Interrupt)
+	err := handle(stream)
+	switch {
+	case cancelInterrupt():
+		return err
+	case s.stopping.Err() != nil:
+		return rpctypes.ErrGRPCStopped
+	default:
+		return rpctypes.ErrGRPCNoLeader
+	}
+}
+
+func (s *Server) renewLeaderPresence() context.CancelFunc {
+	presence, cancel := context.WithCancel(s.stopping)
+	s.leaderPresence.Store(&presence)
+	return cancel
+}
+
+// monitorLeader ends leaderPresence after each long period without a leader.
+func (s *Server) monitorLeader(endPresence context.CancelFunc) {
+	defer close(s.monitorDone)
+	// timeout is nil while there is a leader.
+	var timeout <-chan time.Time
+	for {
+		leader, _, changed := s.Node.GetLeadership()
+		if leader != 0 {
+			timeout = nil
+		} else if timeout == nil {
+			timeout = time.After(leaderlessTimeoutCount * s.ElectionTimeout)
+		}
+		select {
+		case <-changed:
+		case <-timeout:
+			endPreviousPresence := endPresence
+			endPresence = s.renewLeaderPresence()
+			endPreviousPresence()
+			timeout = nil
+		case <-s.stopping.Done():
+			return
+		}
+	}
+}

@@ -1,0 +1,82 @@
+// Package api implements etcd's gRPC services and HTTP endpoints on the parts of one member.
+package api
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"levee.example/levee/internal/budget"
+	"levee.example/levee/internal/consensus"
+	"levee.example/levee/internal/mvcc"
+	"levee.example/levee/internal/rpc"
+)
+
+// Node is the part of consensus.Node that the services use.
+type Node interface {
+	GetHeader() (clusterID uint64, id consensus.NodeID, term uint64)
+	GetLeadership() (leader consensus.NodeID, term uint64, changed <-chan struct{})
+	WaitServing(ctx context.Context) error
+	WaitLinearizable(ctx context.Context) error
+}
+
+// Options holds the parts of a member and the limits of its API.
+type Options struct {
+	Node Node
+
+	Plan *budget.Plan
+
+	// MaxRequestBytes limits the encoded size of a write request.
+	MaxRequestBytes int
+
+	// MaxTxnOperationCount limits each list of a Txn.
+	MaxTxnOperationCount int
+
+	ElectionTimeout time.Duration
+
+	Logger *slog.Logger
+}
+
+// Server implements the services.
+type Server struct {
+	Options
+	// stopping ends at Stop.
+	stopping context.Context
+	stop     context.CancelFunc
+	// leaderPresence ends when the member has had no leader for leaderlessTimeoutCount
+	// election timeouts, or stops. It is then replaced.
+	leaderPresence atomic.Pointer[context.Context]
+	monitorDone    chan struct{}
+}
+
+// NewServer returns the services. The caller must call Stop.
+func NewServer(options Options) *Server {
+	server := &Server{Options: options, monitorDone: make(chan struct{})}
+	server.stopping, server.stop = context.WithCancel(context.Background())
+	go server.monitorLeader(server.renewLeaderPresence())
+	return server
+}
+
+// Stop ends the streams that would never end by themselves, with an error that
+// makes their clients resume on another member.
+func (s *Server) Stop() {
+	s.stop()
+	<-s.monitorDone
+}
+
+// GetMethods returns every RPC. Any other method is answered with Unimplemented.
+func (s *Server) GetMethods() []rpc.Method {
+	return slices.Concat[[]rpc.Method](
+	// One line for each service.
+	)
+}
+
+// newHeader returns the outer header of a response.
+func (s *Server) newHeader(revision mvcc.Revision) *pb.ResponseHeader {
+	clusterID, memberID, term := s.Node.GetHeader()
+	return &pb.ResponseHeader{ClusterId: clusterID, MemberId: uint64(memberID), RaftTerm: term, Revision: int64(revision)}
+}
