@@ -1,0 +1,83 @@
+package scan
+
+import (
+	"container/list"
+	"context"
+	"sync"
+)
+
+// priority orders the lists that wait for admission; lower values go first.
+type priority int
+
+const (
+	// priorityFixedRevision is for lists whose revision ages while they wait.
+	priorityFixedRevision priority = iota
+	priorityNewList
+	priorityCount
+)
+
+// admission limits the number of large responses in progress. Without a limit
+// they would all be slow, and one compaction would end all of them.
+type admission struct {
+	metrics *metrics
+
+	// mutex protects the fields below.
+	mutex sync.Mutex
+	// freeSlotCount > 0 implies that all queues are empty.
+	freeSlotCount int
+	// queues hold channels that are closed to grant a slot.
+	queues [priorityCount]list.List
+}
+
+func newAdmission(slotCount int, metrics *metrics) *admission {
+	return &admission{freeSlotCount: slotCount, metrics: metrics}
+}
+
+// acquireSlot waits, in FIFO order within a priority, until ctx ends. There is
+// no other timeout, because no client retries a refused RangeStream.
+func (a *admission) acquireSlot(ctx context.Context, priority priority) error {
+	a.mutex.Lock()
+	if a.freeSlotCount > 0 {
+		a.freeSlotCount--
+		a.metrics.admittedLists.Inc()
+		a.mutex.Unlock()
+		return nil
+	}
+	granted := make(chan struct{})
+	element := a.queues[priority].PushBack(granted)
+	a.mutex.Unlock()
+
+	a.metrics.queuedLists.Inc()
+	defer a.metrics.queuedLists.Dec()
+	select {
+	case <-granted:
+		return nil
+	case <-ctx.Done():
+	}
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	select {
+	case <-granted:
+		a.releaseSlotLocked()
+	default:
+		a.queues[priority].Remove(element)
+	}
+	return ctx.Err()
+}
+
+func (a *admission) releaseSlot() {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.releaseSlotLocked()
+}
+
+func (a *admission) releaseSlotLocked() {
+	for priority := range a.queues {
+		if queue := &a.queues[priority]; queue.Len() > 0 {
+			close(queue.Remove(queue.Front()).(chan struct{}))
+			return
+		}
+	}
+	a.freeSlotCount++
+	a.metrics.admittedLists.Dec()
+}

@@ -1,0 +1,357 @@
+package scan
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"slices"
+	"sort"
+	"sync"
+	"time"
+
+	"levee.example/levee/internal/budget"
+	"levee.example/levee/internal/mvcc"
+)
+
+const (
+	// maxPointCount limits the read points of one block.
+	maxPointCount = 256
+	// maxReadAheadCount is the number of blocks that a cursor requests, its current one included.
+	maxReadAheadCount = 4
+)
+
+// The cache shares blocks between lists. Loads run in request order on the
+// pacer's workers, and each serves the read points of all cursors that have the
+// block ahead of them. Trailing cursors hit the cache while leading ones wait for
+// loads, so cursors converge without being throttled.
+type cache struct {
+	scanner        *Scanner
+	limitBytes     int64
+	blockSizeBytes int
+	pageSizeBytes  int
+	builders       sync.Pool
+
+	loadContext context.Context
+	cancelLoads context.CancelFunc
+	loads       sync.WaitGroup
+
+	// mutex protects the fields below, and all slots, loads and cursors. It is
+	// never held during a read of the store.
+	mutex sync.Mutex
+	// slots is ordered by key, and their ranges are disjoint.
+	slots []*slot
+	// usedBytes is the size of the blocks in slots, and of those being filled.
+	usedBytes int64
+	// cursors holds the lists that make progress.
+	cursors map[*cursor]struct{}
+	// hints holds the positions of paginated lists between two pages.
+	hints   map[hintID]hint
+	sizeMap sizeMap
+	// accessCount is a logical clock for slot.lastAccess.
+	accessCount uint64
+}
+
+// A slot is a key range with a block, a load, or both.
+type slot struct {
+	// keyRange is only a start key, which the slot covers, until isPlanned.
+	keyRange  mvcc.KeyRange
+	isPlanned bool
+	// block covers at least keyRange.
+	block      *block
+	load       *load
+	lastAccess uint64
+}
+
+func (s *slot) containsKey(key []byte) bool {
+	if s.isPlanned {
+		return s.keyRange.Contains(key)
+	}
+	return bytes.Equal(key, s.keyRange.Start)
+}
+
+// A load creates the next block of a slot.
+type load struct {
+	// point and rangeEnd are those of the cursor that requested the load. The block
+	// always serves that point, which guarantees progress.
+	point    mvcc.Sequence
+	rangeEnd []byte
+	// readAheadCursors continue their read-ahead when the slot's end is known.
+	readAheadCursors []*cursor
+	// waiterCount references to block are taken for the cursors that wait on done.
+	waiterCount int
+	// block and err are set when done is closed.
+	done  chan struct{}
+	block *block
+	err   error
+}
+
+func newCache(scanner *Scanner, limitBytes int64, blockSizeBytes, pageSizeBytes int) *cache {
+	c := &cache{
+		scanner: scanner, limitBytes: limitBytes - limitBytes/metadataShare, blockSizeBytes: blockSizeBytes, pageSizeBytes: pageSizeBytes,
+		cursors: map[*cursor]struct{}{}, hints: map[hintID]hint{}, sizeMap: sizeMap{limitBytes: limitBytes / metadataShare / 2},
+	}
+	c.builders.New = func() any { return &blockBuilder{previousIndexes: map[mvcc.Sequence]int{}} }
+	c.loadContext, c.cancelLoads = context.WithCancel(context.Background())
+	return c
+}
+
+func (c *cache) close() {
+	c.mutex.Lock()
+	c.cancelLoads()
+	c.mutex.Unlock()
+	c.loads.Wait()
+}
+
+// findSlotLocked returns the slot that contains key, or nil, and the index of the first slot that starts after key.
+func (c *cache) findSlotLocked(key []byte) (found *slot, nextIndex int) {
+	nextIndex = sort.Search(len(c.slots), func(index int) bool { return bytes.Compare(c.slots[index].keyRange.Start, key) > 0 })
+	if nextIndex > 0 && c.slots[nextIndex-1].containsKey(key) {
+		return c.slots[nextIndex-1], nextIndex
+	}
+	return nil, nextIndex
+}
+
+// getCachedBlock returns a block that contains key and serves point, or nil. Only its entries may be read.
+func (c *cache) getCachedBlock(key []byte, point mvcc.Sequence) *block {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if found, _ := c.findSlotLocked(key); found != nil && found.block.hasPoint(point) {
+		return found.block
+	}
+	return nil
+}
+
+// requestSlotLocked returns the slot of key. It has a block that serves the requester, or a load.
+func (c *cache) requestSlotLocked(key []byte, requester *cursor) (*slot, error) {
+	if c.loadContext.Err() != nil {
+		return nil, mvcc.ErrClosed
+	}
+	target, nextIndex := c.findSlotLocked(key)
+	if target == nil {
+		target = &slot{keyRange: mvcc.KeyRange{Start: bytes.Clone(key)}}
+		c.slots = slices.Insert(c.slots, nextIndex, target)
+	}
+	if target.load == nil && !target.block.hasPoint(requester.point) {
+		target.load = &load{point: requester.point, rangeEnd: requester.rangeEnd, done: make(chan struct{})}
+		c.loads.Go(func() { c.runLoad(target) })
+	}
+	return target, nil
+}
+
+// readAheadLocked requests the next blocks of a cursor. It stops at a slot whose
+// end is unknown, and continues when that load has read the index.
+func (c *cache) readAheadLocked(reader *cursor) {
+	if _, isActive := c.cursors[reader]; !isActive {
+		return
+	}
+	blockCount := min(int(c.limitBytes)/c.blockSizeBytes/len(c.cursors)+2, maxReadAheadCount)
+	key := reader.position
+	for range blockCount {
+		target, err := c.requestSlotLocked(key, reader)
+		if err != nil {
+			return
+		}
+		if !target.isPlanned {
+			if !slices.Contains(target.load.readAheadCursors, reader) {
+				target.load.readAheadCursors = append(target.load.readAheadCursors, reader)
+			}
+			return
+		}
+		if compareEnds(target.keyRange.End, reader.readAheadEnd) >= 0 {
+			return
+		}
+		key = target.keyRange.End
+	}
+}
+
+// acquireBlock moves the cursor to key, and returns a reference to a block that contains key and serves the cursor.
+func (c *cache) acquireBlock(ctx context.Context, reader *cursor, key []byte) (*block, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	reader.position = append(reader.position[:0], key...)
+	c.cursors[reader] = struct{}{}
+	for {
+		target, err := c.requestSlotLocked(key, reader)
+		if err != nil {
+			return nil, err
+		}
+		c.accessCount++
+		target.lastAccess = c.accessCount
+		if target.block.hasPoint(reader.point) {
+			acquired := target.block.addReference()
+			c.readAheadLocked(reader)
+			return acquired, nil
+		}
+		pending := target.load
+		c.readAheadLocked(reader)
+		if err := c.waitForLoadLocked(ctx, pending); err != nil {
+			return nil, err
+		}
+		if pending.block.hasPoint(reader.point) && pending.block.keyRange.Contains(key) {
+			return pending.block, nil
+		}
+		pending.block.removeReference()
+		if pending.err != nil && pending.point == reader.point {
+			return nil, pending.err
+		}
+	}
+}
+
+// waitForLoadLocked releases the mutex while it waits. On success the caller owns a
+// reference to pending.block, so an eviction cannot take the block from its waiters.
+func (c *cache) waitForLoadLocked(ctx context.Context, pending *load) error {
+	pending.waiterCount++
+	c.mutex.Unlock()
+	select {
+	case <-pending.done:
+	case <-ctx.Done():
+	}
+	c.mutex.Lock()
+	select {
+	case <-pending.done:
+		return nil
+	default:
+		pending.waiterCount--
+		return ctx.Err()
+	}
+}
+
+func (c *cache) runLoad(target *slot) {
+	var loaded *block
+	err := c.scanner.pacer.Run(c.loadContext, budget.WorkList, func() (err error) {
+		startTime := time.Now()
+		loaded, err = c.loadBlock(target, true)
+		if errors.Is(err, errTooManyVersions) || errors.Is(err, mvcc.ErrCompacted) {
+			// The cause may be the point of another cursor.
+			loaded, err = c.loadBlock(target, false)
+		}
+		c.scanner.metrics.blockLoads.Inc()
+		c.scanner.metrics.loadSeconds.Add(time.Since(startTime).Seconds())
+		return err
+	})
+	if err != nil && c.loadContext.Err() != nil {
+		err = mvcc.ErrClosed
+	}
+
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	finished := target.load
+	finished.block, finished.err = loaded, err
+	if loaded != nil {
+		c.dropBlockLocked(target)
+		target.block = loaded
+		loaded.referenceCount.Add(int32(finished.waiterCount))
+	}
+	target.load = nil
+	if target.block == nil {
+		_, nextIndex := c.findSlotLocked(target.keyRange.Start)
+		c.slots = slices.Delete(c.slots, nextIndex-1, nextIndex)
+	}
+	close(finished.done)
+}
+
+// loadBlock returns a block with one reference, which is already counted in usedBytes.
+func (c *cache) loadBlock(target *slot, isShared bool) (*block, error) {
+	builder := c.builders.Get().(*blockBuilder)
+	defer c.builders.Put(builder)
+
+	c.mutex.Lock()
+	keyRange, sizeBytes := target.keyRange, c.blockSizeBytes
+	if target.isPlanned {
+		// The slack keeps a slightly grown range in one block.
+		sizeBytes += sizeBytes / 2
+	} else {
+		keyRange.End = c.getFreeEndLocked(keyRange.Start, target.load.rangeEnd)
+	}
+	points := []mvcc.Sequence{target.load.point}
+	if isShared {
+		points = c.selectPointsLocked(target)
+	}
+	previous := target.block
+	if previous != nil {
+		defer previous.addReference().removeReference()
+	}
+	c.mutex.Unlock()
+
+	planned, err := builder.planBlock(c.scanner.store, keyRange, points, sizeBytes, c.pageSizeBytes)
+	if err != nil {
+		return nil, err
+	}
+	memoryBytes := c.publishPlan(target, planned)
+	readBytes, err := builder.fillBlock(c.scanner.store, &c.scanner.buffers, planned.addReference(), previous)
+	if err != nil {
+		planned.removeReference()
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.addUsedBytesLocked(-memoryBytes)
+		return nil, err
+	}
+	c.scanner.metrics.readBytes.Add(float64(readBytes))
+	c.scanner.metrics.reusedBytes.Add(float64(planned.getDataSizeBytes() - readBytes))
+	return planned, nil
+}
+
+// getFreeEndLocked returns the lower of end and the start of the first slot after start.
+func (c *cache) getFreeEndLocked(start, end []byte) []byte {
+	if _, nextIndex := c.findSlotLocked(start); nextIndex < len(c.slots) && isBeforeEnd(c.slots[nextIndex].keyRange.Start, end) {
+		return c.slots[nextIndex].keyRange.Start
+	}
+	return end
+}
+
+// publishPlan sets the slot's end, makes room for the block, and returns the bytes charged for it.
+func (c *cache) publishPlan(target *slot, planned *block) int64 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	// Another slot may have been created inside the planned range meanwhile.
+	target.keyRange.End = c.getFreeEndLocked(planned.keyRange.Start, planned.keyRange.End)
+	target.isPlanned = true
+	c.accessCount++
+	target.lastAccess = c.accessCount
+	c.sizeMap.recordRange(planned.keyRange, int64(planned.getDataSizeBytes()))
+	memoryBytes := planned.getMemoryBytes()
+	c.addUsedBytesLocked(memoryBytes)
+	if c.usedBytes > c.limitBytes {
+		c.evictLocked()
+	}
+	for _, reader := range target.load.readAheadCursors {
+		c.readAheadLocked(reader)
+	}
+	target.load.readAheadCursors = nil
+	return memoryBytes
+}
+
+// selectPointsLocked returns the requester's point, and those of the lists that have the slot ahead of them.
+func (c *cache) selectPointsLocked(target *slot) []mvcc.Sequence {
+	_, compactedRevision := c.scanner.store.GetRevisions()
+	var candidates []listPosition
+	for _, candidate := range c.getPositionsLocked() {
+		isAhead := bytes.Compare(candidate.remaining.Start, target.keyRange.Start) <= 0 || target.containsKey(candidate.remaining.Start)
+		if isAhead && isBeforeEnd(target.keyRange.Start, candidate.remaining.End) && candidate.point.Revision >= compactedRevision {
+			candidates = append(candidates, candidate)
+		}
+	}
+	if len(candidates) >= maxPointCount {
+		slices.SortFunc(candidates, func(a, b listPosition) int { return bytes.Compare(b.remaining.Start, a.remaining.Start) })
+		candidates = candidates[:maxPointCount-1]
+	}
+	points := append(make([]mvcc.Sequence, 0, len(candidates)+1), target.load.point)
+	for _, candidate := range candidates {
+		points = append(points, candidate.point)
+	}
+	slices.SortFunc(points, mvcc.Sequence.Compare)
+	return slices.Compact(points)
+}
+
+func (c *cache) dropBlockLocked(target *slot) {
+	if target.block != nil {
+		c.addUsedBytesLocked(-target.block.getMemoryBytes())
+		target.block.removeReference()
+		target.block = nil
+	}
+}
+
+func (c *cache) addUsedBytesLocked(deltaBytes int64) {
+	c.usedBytes += deltaBytes
+	c.scanner.metrics.cacheBytes.Set(float64(c.usedBytes))
+}

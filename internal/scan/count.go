@@ -1,0 +1,266 @@
+package scan
+
+import (
+	"bytes"
+	"errors"
+	"math"
+	"slices"
+	"sync"
+
+	"levee.example/levee/internal/mvcc"
+)
+
+const (
+	// maxUncachedKeyCount is the size up to which a range is counted without a table.
+	maxUncachedKeyCount = 1024
+	minBoundarySpacing  = 64
+	maxBoundaryCount    = 2048
+	maxBoundaryKeyBytes = 512
+	// maxIntervalGrowth is the factor by which an interval may outgrow the spacing before the table is rebuilt.
+	maxIntervalGrowth = 8
+)
+
+// A partition divides a key range into intervals of about equal key count.
+type partition struct {
+	keyRange mvcc.KeyRange
+	// boundaries are the ascending starts of the intervals; the first is keyRange.Start.
+	boundaries [][]byte
+	spacing    int64
+	// tableCount is the number of cached tables that use the partition, protected by countCache.mutex.
+	tableCount int
+}
+
+// findInterval returns the index of the interval that contains key, which must be in keyRange.
+func (p *partition) findInterval(key []byte) int {
+	index, isBoundary := slices.BinarySearchFunc(p.boundaries, key, bytes.Compare)
+	if isBoundary {
+		return index
+	}
+	return index - 1
+}
+
+func (p *partition) getSizeBytes() int64 {
+	sizeBytes := len(p.keyRange.End)
+	for _, boundary := range p.boundaries {
+		sizeBytes += cap(boundary) + 24
+	}
+	return int64(sizeBytes)
+}
+
+// A countTable holds the number of keys in each interval at one revision. Every
+// page of a list needs the exact number of keys after it; with a table that costs
+// a walk of one interval. It is immutable once cached.
+type countTable struct {
+	partition *partition
+	revision  mvcc.Revision
+	keyCounts []int32
+}
+
+func (t *countTable) getSizeBytes() int64 { return int64(4*cap(t.keyCounts) + 128) }
+
+func (t *countTable) sumKeyCounts(firstInterval int) (total int64) {
+	for _, keyCount := range t.keyCounts[firstInterval:] {
+		total += int64(keyCount)
+	}
+	return total
+}
+
+// countCache holds the most recently used tables.
+type countCache struct {
+	limitBytes int64
+
+	// mutex protects the fields below.
+	mutex     sync.Mutex
+	usedBytes int64
+	// tables is ordered from least to most recently used.
+	tables []*countTable
+	// builds maps a range end to a channel that is closed when the walk of that range ends.
+	builds map[string]chan struct{}
+}
+
+func newCountCache(limitBytes int64) *countCache {
+	return &countCache{limitBytes: limitBytes, builds: map[string]chan struct{}{}}
+}
+
+func getRevisionDistance(a, b mvcc.Revision) int64 { return int64(max(a-b, b-a)) }
+
+// findNearestTable returns the table for keyRange that is closest to revision and not below compactedRevision, or nil.
+func (c *countCache) findNearestTable(keyRange mvcc.KeyRange, revision, compactedRevision mvcc.Revision) *countTable {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	nearestIndex, nearestDistance := -1, int64(math.MaxInt64)
+	for index, table := range slices.Backward(c.tables) {
+		covered := table.partition.keyRange
+		if distance := getRevisionDistance(table.revision, revision); distance < nearestDistance && table.revision >= compactedRevision &&
+			bytes.Equal(covered.End, keyRange.End) && covered.Contains(keyRange.Start) {
+			nearestIndex, nearestDistance = index, distance
+		}
+	}
+	if nearestIndex < 0 {
+		return nil
+	}
+	nearest := c.tables[nearestIndex]
+	c.tables = append(slices.Delete(c.tables, nearestIndex, nearestIndex+1), nearest)
+	return nearest
+}
+
+func (c *countCache) addTable(table *countTable) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.tables = append(c.tables, table)
+	c.usedBytes += table.getSizeBytes()
+	if table.partition.tableCount++; table.partition.tableCount == 1 {
+		c.usedBytes += table.partition.getSizeBytes()
+	}
+	for c.usedBytes > c.limitBytes {
+		evicted := c.tables[0]
+		c.tables = slices.Delete(c.tables, 0, 1)
+		c.usedBytes -= evicted.getSizeBytes()
+		if evicted.partition.tableCount--; evicted.partition.tableCount == 0 {
+			c.usedBytes -= evicted.partition.getSizeBytes()
+		}
+	}
+}
+
+// beginBuild returns a function that ends the build, or else the channel of the build in progress.
+func (c *countCache) beginBuild(rangeEnd []byte) (endBuild func(), inProgress <-chan struct{}) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if done, isFound := c.builds[string(rangeEnd)]; isFound {
+		return nil, done
+	}
+	done := make(chan struct{})
+	c.builds[string(rangeEnd)] = done
+	return func() {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		delete(c.builds, string(rangeEnd))
+		close(done)
+	}, nil
+}
+
+// countKeys returns the exact number of keys in keyRange at point.
+func (r *reader) countKeys(keyRange mvcc.KeyRange, point mvcc.Sequence) (int64, error) {
+	if point != mvcc.AtRevision(point.Revision) || keyRange.IsSingleKey() {
+		return r.countByWalking(keyRange, point, math.MaxInt64)
+	}
+	for isKnownLarge := false; ; isKnownLarge = true {
+		table, err := r.getCountTable(keyRange, point.Revision)
+		if err != nil {
+			return 0, err
+		}
+		if table != nil {
+			nextInterval := table.partition.findInterval(keyRange.Start) + 1
+			if nextInterval < len(table.keyCounts) {
+				keyRange.End = table.partition.boundaries[nextInterval]
+			}
+			keyCount, err := r.countByWalking(keyRange, point, math.MaxInt64)
+			return keyCount + table.sumKeyCounts(nextInterval), err
+		}
+		if !isKnownLarge {
+			if keyCount, err := r.countByWalking(keyRange, point, maxUncachedKeyCount); err != nil || keyCount < maxUncachedKeyCount {
+				return keyCount, err
+			}
+			continue
+		}
+		endBuild, inProgress := r.scanner.counts.beginBuild(keyRange.End)
+		if endBuild != nil {
+			keyCount, err := r.buildCountTable(keyRange, point.Revision)
+			endBuild()
+			return keyCount, err
+		}
+		select {
+		case <-inProgress:
+		case <-r.ctx.Done():
+			return 0, r.ctx.Err()
+		}
+	}
+}
+
+func (r *reader) countByWalking(keyRange mvcc.KeyRange, point mvcc.Sequence, maxKeyCount int64) (keyCount int64, err error) {
+	err = r.walkRange(keyRange, point, func(*mvcc.Version) bool {
+		keyCount++
+		return keyCount < maxKeyCount
+	})
+	return keyCount, err
+}
+
+// getCountTable returns a cached or derived table at revision, or nil if walking the range is cheaper.
+func (r *reader) getCountTable(keyRange mvcc.KeyRange, revision mvcc.Revision) (*countTable, error) {
+	_, compactedRevision := r.scanner.store.GetRevisions()
+	table := r.scanner.counts.findNearestTable(keyRange, revision, compactedRevision)
+	if table == nil || revision < compactedRevision {
+		return nil, nil
+	}
+	interval := table.partition.findInterval(keyRange.Start)
+	if int64(table.keyCounts[interval]) > maxIntervalGrowth*table.partition.spacing ||
+		getRevisionDistance(table.revision, revision) > table.sumKeyCounts(interval) {
+		return nil, nil
+	}
+	if table.revision == revision {
+		return table, nil
+	}
+	derived, err := r.deriveCountTable(table, revision)
+	if errors.Is(err, mvcc.ErrCompacted) {
+		// The compacted revision may be that of the source table.
+		return nil, nil
+	}
+	return derived, err
+}
+
+// deriveCountTable applies, or undoes, the creations and deletions between two revisions.
+func (r *reader) deriveCountTable(source *countTable, revision mvcc.Revision) (*countTable, error) {
+	derived := &countTable{partition: source.partition, revision: revision, keyCounts: slices.Clone(source.keyCounts)}
+	var creationDelta int32 = 1
+	if revision < source.revision {
+		creationDelta = -1
+	}
+	err := r.walkEvents(min(revision, source.revision)+1, max(revision, source.revision), func(event *mvcc.Event) {
+		if !event.IsDelete && event.Version.VersionNumber != 1 || !derived.partition.keyRange.Contains(event.Version.Key) {
+			return
+		}
+		if interval := derived.partition.findInterval(event.Version.Key); event.IsDelete {
+			derived.keyCounts[interval] -= creationDelta
+		} else {
+			derived.keyCounts[interval] += creationDelta
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	r.scanner.counts.addTable(derived)
+	r.scanner.metrics.countTablesDerived.Inc()
+	return derived, nil
+}
+
+// buildCountTable walks keyRange, caches its table, and returns its number of keys.
+func (r *reader) buildCountTable(keyRange mvcc.KeyRange, revision mvcc.Revision) (int64, error) {
+	keyRange = mvcc.KeyRange{Start: bytes.Clone(keyRange.Start), End: bytes.Clone(keyRange.End)}
+	intervals := &partition{keyRange: keyRange, boundaries: [][]byte{keyRange.Start}, spacing: minBoundarySpacing}
+	table := &countTable{partition: intervals, revision: revision, keyCounts: []int32{0}}
+	// An even count lets intervals merge in pairs. A small cache gets coarser tables, so that several fit.
+	boundaryCount := 2 * min(max(int(r.scanner.counts.limitBytes>>12), 1), maxBoundaryCount/2)
+	err := r.walkRange(keyRange, mvcc.AtRevision(revision), func(version *mvcc.Version) bool {
+		if int64(table.keyCounts[len(table.keyCounts)-1]) >= intervals.spacing && len(version.Key) <= maxBoundaryKeyBytes {
+			if len(table.keyCounts) == boundaryCount {
+				for index := range boundaryCount / 2 {
+					intervals.boundaries[index] = intervals.boundaries[2*index]
+					table.keyCounts[index] = table.keyCounts[2*index] + table.keyCounts[2*index+1]
+				}
+				intervals.boundaries = slices.Delete(intervals.boundaries, boundaryCount/2, boundaryCount)
+				table.keyCounts = table.keyCounts[:boundaryCount/2]
+				intervals.spacing *= 2
+			}
+			intervals.boundaries = append(intervals.boundaries, bytes.Clone(version.Key))
+			table.keyCounts = append(table.keyCounts, 0)
+		}
+		table.keyCounts[len(table.keyCounts)-1]++
+		return true
+	})
+	if err != nil {
+		return 0, err
+	}
+	r.scanner.counts.addTable(table)
+	r.scanner.metrics.countTablesBuilt.Inc()
+	return table.sumKeyCounts(0), nil
+}

@@ -1,0 +1,112 @@
+package scan
+
+import (
+	"math/bits"
+	"sync"
+	"sync/atomic"
+
+	"levee.example/levee/internal/budget"
+)
+
+// A buffer is recycled, reference-counted memory. Blocks consist of equally
+// sized buffers, called pages, so a piece in the transport keeps alive only the
+// pages that it refers to.
+type buffer struct {
+	data           []byte
+	referenceCount atomic.Int32
+	// isAbandoned means that a failed transport may still read data.
+	isAbandoned atomic.Bool
+	// pool is nil for a buffer that is too large to recycle.
+	pool *sync.Pool
+}
+
+// bufferPool recycles buffers by size class, so that lists create almost no garbage.
+type bufferPool struct {
+	// classes is indexed by the binary logarithm of the size.
+	classes [bits.UintSize]sync.Pool
+}
+
+// getBufferSize returns the size of the buffer that allocateBuffer returns for sizeBytes.
+func getBufferSize(sizeBytes int) int {
+	if sizeBytes > maxChunkSizeBytes {
+		return sizeBytes
+	}
+	return 1 << bits.Len(uint(max(sizeBytes, 1)-1))
+}
+
+// allocateBuffer returns a buffer with one reference and undefined contents.
+func (p *bufferPool) allocateBuffer(sizeBytes int) *buffer {
+	sizeBytes = getBufferSize(sizeBytes)
+	var pool *sync.Pool
+	var result *buffer
+	if sizeBytes <= maxChunkSizeBytes {
+		pool = &p.classes[bits.TrailingZeros(uint(sizeBytes))]
+		result, _ = pool.Get().(*buffer)
+	}
+	if result == nil {
+		result = &buffer{data: make([]byte, sizeBytes), pool: pool}
+	}
+	result.referenceCount.Store(1)
+	return result
+}
+
+func (b *buffer) addReference() *buffer {
+	b.referenceCount.Add(1)
+	return b
+}
+
+func (b *buffer) removeReference() {
+	switch count := b.referenceCount.Add(-1); {
+	case count < 0:
+		panic("scan: buffer referenceCount is negative")
+	case count == 0 && b.pool != nil && !b.isAbandoned.Load():
+		b.pool.Put(b)
+	}
+}
+
+// A piece is one write to the transport: whole key-value fields, the buffers
+// that hold them, and the reservation that pays for those buffers.
+type piece struct {
+	reservation *budget.Reservation
+	// heldBytes is the size of buffers; heldBytes <= capacityBytes, the reserved size.
+	heldBytes, capacityBytes int
+	// requiredBytes is the capacity that the next key-value needs, if not even that one fitted.
+	requiredBytes int
+
+	buffers []*buffer
+	// slices holds the bytes to send. The first is reserved for a prefix.
+	slices    [][]byte
+	sizeBytes int
+	pairCount int64
+}
+
+func newPiece(reservation *budget.Reservation, capacityBytes int) *piece {
+	return &piece{
+		reservation:   reservation,
+		capacityBytes: capacityBytes,
+		buffers:       make([]*buffer, 0, pagesPerChunk),
+		slices:        make([][]byte, 1, 2*pagesPerChunk),
+	}
+}
+
+// holdBuffer takes over one reference to held.
+func (p *piece) holdBuffer(held *buffer) {
+	p.buffers = append(p.buffers, held)
+	p.heldBytes += len(held.data)
+}
+
+func (p *piece) appendSlice(data []byte) {
+	p.slices = append(p.slices, data)
+	p.sizeBytes += len(data)
+}
+
+// releaseMemory is the transport's release callback.
+func (p *piece) releaseMemory(isReusable bool) {
+	for _, held := range p.buffers {
+		if !isReusable {
+			held.isAbandoned.Store(true)
+		}
+		held.removeReference()
+	}
+	p.reservation.Release()
+}

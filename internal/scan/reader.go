@@ -1,0 +1,91 @@
+package scan
+
+import (
+	"bytes"
+	"context"
+
+	"levee.example/levee/internal/budget"
+	"levee.example/levee/internal/mvcc"
+)
+
+const (
+	// unpacedRowCount is the number of index rows that a response reads before it becomes bulk work.
+	unpacedRowCount = 4096
+	// stepRowCount is the number of index rows in one step of bulk work.
+	stepRowCount = 16384
+)
+
+// A reader reads the index for one response, in steps that hold nothing in between.
+type reader struct {
+	scanner *Scanner
+	ctx     context.Context
+	// rowCount is the number of index rows read so far.
+	rowCount int
+}
+
+// runSteps calls step until it reports the end. step stops when rowCount reaches rowLimit.
+func (r *reader) runSteps(step func(rowLimit int) (isDone bool, err error)) (err error) {
+	isDone := false
+	if r.rowCount < unpacedRowCount {
+		isDone, err = step(unpacedRowCount)
+	}
+	for !isDone && err == nil {
+		err = r.runPaced(func() (err error) {
+			isDone, err = step(r.rowCount + stepRowCount)
+			return err
+		})
+	}
+	return err
+}
+
+func (r *reader) runPaced(step func() error) error {
+	if err := r.ctx.Err(); err != nil {
+		return err
+	}
+	return r.scanner.pacer.Run(r.ctx, budget.WorkList, step)
+}
+
+// walkRange calls visit for the versions of keyRange at point, in key order, until it returns false.
+func (r *reader) walkRange(keyRange mvcc.KeyRange, point mvcc.Sequence, visit func(*mvcc.Version) bool) error {
+	if keyRange.IsEmpty() {
+		return nil
+	}
+	if keyRange.IsSingleKey() {
+		version, isFound, err := r.scanner.store.GetVersion(keyRange.Start, point)
+		if isFound && err == nil {
+			visit(&version)
+		}
+		return err
+	}
+	remaining := keyRange
+	return r.runSteps(func(rowLimit int) (bool, error) {
+		isDone := true
+		err := r.scanner.store.VisitVersions(remaining, point, func(version *mvcc.Version) bool {
+			if r.rowCount == rowLimit {
+				remaining.Start, isDone = bytes.Clone(version.Key), false
+				return false
+			}
+			r.rowCount++
+			return visit(version)
+		})
+		return isDone, err
+	})
+}
+
+// walkEvents calls visit for every event of the revisions in [first, last].
+func (r *reader) walkEvents(first, last mvcc.Revision, visit func(*mvcc.Event)) error {
+	next := mvcc.Sequence{Revision: first}
+	return r.runSteps(func(rowLimit int) (bool, error) {
+		isDone := true
+		err := r.scanner.store.VisitEvents(next, last, func(event *mvcc.Event) bool {
+			if r.rowCount == rowLimit {
+				next, isDone = event.Version.Sequence, false
+				return false
+			}
+			r.rowCount++
+			visit(event)
+			return true
+		})
+		return isDone, err
+	})
+}

@@ -1,0 +1,158 @@
+package scan
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"levee.example/levee/internal/budget"
+	"levee.example/levee/internal/mvcc"
+)
+
+const (
+	// maxMessageSizeBytes is the size of the largest message that a gRPC client accepts.
+	maxMessageSizeBytes = math.MaxInt32
+	// maxRetainedBytes limits the Versions that a response keeps from measuring until sending.
+	maxRetainedBytes = 8 << 10
+)
+
+var (
+	// ErrResponseTooLarge means that a response does not fit in one gRPC message. Nothing was sent.
+	ErrResponseTooLarge = errors.New("response is too large")
+	// ErrStalled means that the client accepted nothing for the stall timeout while others needed its memory.
+	ErrStalled = fmt.Errorf("%w: the client stopped reading the response", budget.ErrExhausted)
+
+	errResultChanged = fmt.Errorf("%w: two reads at one revision returned different keys", mvcc.ErrCorrupt)
+)
+
+// A Response builds and sends the protobuf response of one RPC. Its key-values
+// are read only while they are sent. It is not safe for concurrent use.
+type Response struct {
+	reader
+	stream Stream
+	// renewPin is nil unless the read points are protected from compaction.
+	renewPin func()
+
+	// The message is literal, with the key-values of each insertion at its offset.
+	literal       []byte
+	insertions    []insertion
+	insertedBytes int64
+
+	retainableBytes int64
+	// isAdmitted means that the response needs an admission slot; hasSlot that it holds one now.
+	isAdmitted, hasSlot bool
+}
+
+type insertion struct {
+	offset    int
+	selection *selection
+}
+
+// A FieldStart marks where an embedded message begins.
+type FieldStart struct {
+	offset, insertionCount int
+	insertedBytes          int64
+}
+
+// NewResponse returns an empty response. If renewPin is not nil, the response's
+// read points are pinned: it is called on progress, and a compaction is ignored
+// unless it has reclaimed the data.
+func (s *Scanner) NewResponse(stream Stream, renewPin func()) *Response {
+	return &Response{
+		reader: reader{scanner: s, ctx: stream.Context()}, stream: stream, renewPin: renewPin,
+		literal: make([]byte, 0, 96), retainableBytes: maxRetainedBytes,
+	}
+}
+
+// AppendInteger appends a varint field, unless value is zero.
+func (r *Response) AppendInteger(field protowire.Number, value int64) {
+	r.literal = appendInteger(r.literal, field, value)
+}
+
+// AppendHeader appends the header field of any response of the KV service.
+func (r *Response) AppendHeader(header *pb.ResponseHeader) {
+	start := r.BeginField()
+	for index, value := range [...]int64{int64(header.ClusterId), int64(header.MemberId), header.Revision, int64(header.RaftTerm)} {
+		r.AppendInteger(protowire.Number(index+1), value)
+	}
+	r.EndField(headerField, start)
+}
+
+// BeginField starts an embedded message. Calls nest, and each needs an EndField.
+func (r *Response) BeginField() FieldStart {
+	return FieldStart{len(r.literal), len(r.insertions), r.insertedBytes}
+}
+
+// EndField makes everything that was appended since start the content of field.
+func (r *Response) EndField(field protowire.Number, start FieldStart) {
+	var storage [16]byte
+	prefix := appendFieldPrefix(storage[:0], field, int64(len(r.literal)-start.offset)+r.insertedBytes-start.insertedBytes)
+	r.literal = slices.Insert(r.literal, start.offset, prefix...)
+	for index := start.insertionCount; index < len(r.insertions); index++ {
+		r.insertions[index].offset += len(prefix)
+	}
+}
+
+// AppendKeyValues appends one field for each key of keyRange at point. field must be below 16.
+func (r *Response) AppendKeyValues(field protowire.Number, keyRange mvcc.KeyRange, point mvcc.Sequence) error {
+	selected, err := r.measureWhole(query{keyRange: keyRange, field: field, limit: noLimit, candidateLimit: noLimit}, point)
+	if err == nil {
+		r.appendSelection(selected)
+	}
+	return err
+}
+
+// AppendRange appends the fields of a RangeResponse, except the header. It reads
+// at point instead of request.Revision.
+func (r *Response) AppendRange(request *pb.RangeRequest, point mvcc.Sequence) error {
+	selected, err := r.measureWhole(newRangeQuery(request), point)
+	if err == nil {
+		r.appendSelection(selected)
+		r.appendRangeSummary(selected)
+	}
+	return err
+}
+
+// measureWhole measures a selection that becomes part of the one message.
+func (r *Response) measureWhole(q query, point mvcc.Sequence) (*selection, error) {
+	r.reportProgress()
+	selected, err := r.measureSelection(q, point, maxMessageSizeBytes-r.insertedBytes)
+	if selected == nil && err == nil {
+		return nil, newResponseTooLargeError()
+	}
+	return selected, err
+}
+
+func newResponseTooLargeError() error {
+	return fmt.Errorf("%w: one gRPC message holds at most %d bytes; use RangeStream or a limit", ErrResponseTooLarge, maxMessageSizeBytes)
+}
+
+func (r *Response) appendSelection(selected *selection) {
+	if selected.pairCount > 0 {
+		r.insertions = append(r.insertions, insertion{len(r.literal), selected})
+		r.insertedBytes += selected.sizeBytes
+	}
+}
+
+func (r *Response) appendRangeSummary(selected *selection) {
+	r.AppendInteger(rangeMoreField, int64(protowire.EncodeBool(selected.hasMore)))
+	r.AppendInteger(rangeCountField, selected.keyCount)
+}
+
+func (r *Response) reportProgress() {
+	if r.renewPin != nil {
+		r.renewPin()
+	}
+}
+
+// checkCompaction fails if point is below the compaction revision, whether or not its data still exists.
+func (r *Response) checkCompaction(point mvcc.Sequence) error {
+	if _, compactedRevision := r.scanner.store.GetRevisions(); r.renewPin == nil && point.Revision < compactedRevision {
+		return fmt.Errorf("%w: read revision %d < compacted revision %d", mvcc.ErrCompacted, point.Revision, compactedRevision)
+	}
+	return nil
+}

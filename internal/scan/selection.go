@@ -1,0 +1,160 @@
+package scan
+
+import (
+	"bytes"
+	"slices"
+	"unsafe"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"levee.example/levee/internal/mvcc"
+)
+
+// A selection is a query at a read point, and what the index says about its result.
+type selection struct {
+	query
+	point mvcc.Sequence
+
+	// isMeasured is false if only stopKey and usesCache are set.
+	isMeasured bool
+	// pairCount key-values are returned, in fields of sizeBytes in all.
+	pairCount, sizeBytes int64
+	// keyCount and hasMore are the count and more fields of a RangeResponse.
+	keyCount int64
+	hasMore  bool
+	// stopKey ends the part of keyRange that holds the candidates; nil is unbounded.
+	stopKey []byte
+	// versionBytes is the memory that the Versions of all candidates need, and valueBytes that of their values.
+	versionBytes, valueBytes int64
+	// versions is the ordered result if hasVersions, which saves a second walk.
+	versions    []mvcc.Version
+	hasVersions bool
+	// usesCache selects the block cache as the source.
+	usesCache bool
+}
+
+func getVersionSizeBytes(version *mvcc.Version) int {
+	return int(unsafe.Sizeof(*version)) + len(version.Key)
+}
+
+// measureSelection computes the size and counts of a query's result. It returns
+// nil as soon as the size is known to exceed maxSizeBytes.
+func (r *Response) measureSelection(q query, point mvcc.Sequence, maxSizeBytes int64) (*selection, error) {
+	s := &selection{query: q, point: point, stopKey: q.keyRange.End, isMeasured: true, hasVersions: true}
+	if q.isCountOnly {
+		var err error
+		s.keyCount, err = r.countKeys(q.keyRange, point)
+		return s, err
+	}
+	if q.limit < q.candidateLimit {
+		// The size of the candidates says nothing about the size of the result.
+		maxSizeBytes = noLimit
+	}
+	remaining, isStopped := q.keyRange, false
+	if q.isCacheable() && q.isContinuation && !q.keyRange.IsSingleKey() {
+		remaining, isStopped = r.measureCachedBlocks(s)
+	}
+	if !isStopped {
+		err := r.walkRange(remaining, point, func(version *mvcc.Version) bool {
+			if !q.filter.matchesVersion(version) {
+				s.keyCount++
+				return true
+			}
+			if isStopped = !s.addCandidate(version.Key, getPairSizeBytes(version, s.omit)); isStopped {
+				return false
+			}
+			s.valueBytes += int64(version.ValueSizeBytes)
+			if s.hasVersions = s.hasVersions && s.versionBytes <= r.retainableBytes; s.hasVersions {
+				s.versions = append(s.versions, version.Clone())
+			}
+			return s.sizeBytes <= maxSizeBytes
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	if s.sizeBytes > maxSizeBytes {
+		return nil, nil
+	}
+	s.hasMore = isStopped || s.pairCount > q.limit
+	if s.hasVersions = s.hasVersions && (q.order.target != pb.RangeRequest_VALUE || s.pairCount <= 1); s.hasVersions {
+		r.retainableBytes -= s.versionBytes
+	} else {
+		s.versions = nil
+	}
+	s.usesCache = q.isCacheable() && s.pairCount > 1 && (s.sizeBytes > int64(r.scanner.chunkSizeBytes) || q.isContinuation && s.hasMore)
+	if isStopped {
+		var err error
+		if s.keyCount, err = r.countKeys(q.keyRange, point); err != nil {
+			return nil, err
+		}
+	}
+	if q.isSorted() {
+		return s, r.measureSorted(s)
+	}
+	return s, nil
+}
+
+// addCandidate counts a version that passed the filter, or sets stopKey and returns false if the candidates are complete.
+func (s *selection) addCandidate(key []byte, sizeBytes int) bool {
+	if s.pairCount == s.candidateLimit {
+		s.stopKey = bytes.Clone(key)
+		return false
+	}
+	s.keyCount++
+	s.pairCount++
+	s.sizeBytes += int64(sizeBytes)
+	s.versionBytes += int64(getVersionSizeBytes(&mvcc.Version{Key: key}))
+	return true
+}
+
+// measureCachedBlocks measures as much of the start of a page as the cache holds, and returns the rest of the range.
+func (r *Response) measureCachedBlocks(s *selection) (remaining mvcc.KeyRange, isStopped bool) {
+	remaining = s.keyRange
+	for !remaining.IsEmpty() {
+		cached := r.scanner.cache.getCachedBlock(remaining.Start, s.point)
+		if cached == nil {
+			break
+		}
+		s.hasVersions = false
+		pointIndex, _ := cached.findPoint(s.point)
+		for index, end := cached.findEntries(remaining); index < end; index++ {
+			if cached.entries[index].isLiveAt(pointIndex) && !s.addCandidate(cached.getKey(index), cached.getOffset(index+1)-cached.getOffset(index)) {
+				return remaining, true
+			}
+		}
+		if cached.keyRange.End == nil {
+			return mvcc.KeyRange{Start: remaining.Start, End: remaining.Start}, false
+		}
+		remaining.Start = cached.keyRange.End
+	}
+	return remaining, false
+}
+
+// measureSorted turns the measurements of the candidates into those of the sorted and limited result.
+func (r *Response) measureSorted(s *selection) error {
+	if s.hasVersions {
+		slices.SortFunc(s.versions, func(a, b mvcc.Version) int { return s.order.compareVersions(&a, &b, nil, nil) })
+		s.versions = s.versions[:min(s.pairCount, s.limit)]
+	}
+	if s.pairCount <= s.limit {
+		return nil
+	}
+	source := r.newVersionSource(s)
+	defer source.releaseMemory()
+	var versions []mvcc.Version
+	var sizeBytes, versionBytes int64
+	_, err := source.visitRemaining(func(version *mvcc.Version) bool {
+		sizeBytes += int64(getPairSizeBytes(version, s.omit))
+		if versionBytes += int64(getVersionSizeBytes(version)); versionBytes <= r.retainableBytes {
+			versions = append(versions, version.Clone())
+		}
+		return true
+	})
+	s.pairCount, s.sizeBytes = s.limit, sizeBytes
+	if !s.hasVersions && versionBytes <= r.retainableBytes {
+		s.versions, s.hasVersions = versions, true
+		r.retainableBytes -= versionBytes
+	}
+	return err
+}
