@@ -13,7 +13,10 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 )
 
-const testDirectory = "log"
+const (
+	testDirectory     = "log"
+	testReadSizeBytes = 1000
+)
 
 // model is the expected content of a log. entries[i] has index i+1.
 type model struct {
@@ -91,7 +94,7 @@ func requireLogEquals(t testing.TB, expected model, l *Log) {
 		_, err = l.GetTerm(firstIndex - 2)
 		require.Equal(t, raft.ErrCompacted, err)
 	}
-	entries, err := readAllEntries(l, 1000)
+	entries, err := readAllEntries(l, testReadSizeBytes)
 	require.NoError(t, err)
 	require.Len(t, entries, len(expected.entries)-int(firstIndex-1))
 	for i, entry := range entries {

@@ -181,6 +181,7 @@ func recoverLastSegment(options *Options, s *segment) (summary, State, error) {
 	if syncedSizeBytes > complete.sizeBytes {
 		return summary{}, State{}, fmt.Errorf("%w, but the first %d bytes were synced", scanErr, syncedSizeBytes)
 	}
+	diskio.ReleaseSpaceAfter(file, complete.sizeBytes)
 	return complete, state, file.SyncData()
 }
 

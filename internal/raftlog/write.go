@@ -26,6 +26,10 @@ type writer struct {
 	file vfs.File
 	// syncedSizeBytes <= the size of the last segment.
 	syncedSizeBytes int64
+	// syncCount counts the syncs of file.
+	syncCount int64
+	// spare becomes a later segment. It is nil unless shouldPreallocate held.
+	spare *spareFile
 	// err is the first write error. The file's contents are then unknown, and every later write fails.
 	err error
 	// buffer and stored are reused by each batch.
@@ -96,7 +100,13 @@ func (l *Log) Sync() error {
 	if err := l.checkWritable(); err != nil {
 		return err
 	}
-	return l.recordError(l.syncLastSegment())
+	if err := l.syncLastSegment(); err != nil {
+		return l.recordError(err)
+	}
+	if l.writer.spare == nil && shouldPreallocate(l.writer.syncedSizeBytes, l.writer.syncCount, l.options.SegmentSizeBytes) {
+		l.writer.spare = startSpareFile(l.options.FS, l.directory, l.options.SegmentSizeBytes)
+	}
+	return nil
 }
 
 // TruncateAfter durably discards the entries after last and replaces the State.
@@ -149,6 +159,7 @@ func (l *Log) syncLastSegment() error {
 	}
 	l.metrics.syncSeconds.Observe(time.Since(start).Seconds())
 	l.writer.syncedSizeBytes = sizeBytes
+	l.writer.syncCount++
 	return nil
 }
 
@@ -169,8 +180,7 @@ func (l *Log) startSegment(previous EntryID, entries []*raftpb.Entry, state Stat
 	next.path = fs.PathJoin(l.directory, formatSegmentName(next.id))
 	header := appendRecordHead(appendPreamble(nil, next.id, next.salt), next.salt, preambleSizeBytes, recordLink, encodeLink(nextLink), nil)
 
-	temporaryPath := next.path + temporarySuffix
-	file, err := fs.Create(temporaryPath, vfs.WriteCategoryUnspecified)
+	file, temporaryPath, err := l.createSegmentFile(next.path)
 	if err != nil {
 		return err
 	}
@@ -189,9 +199,10 @@ func (l *Log) startSegment(previous EntryID, entries []*raftpb.Entry, state Stat
 		return errors.Join(err, file.Close())
 	}
 	sealedFile := l.writer.file
-	l.writer.file, l.writer.syncedSizeBytes = file, contents.sizeBytes
+	l.writer.file, l.writer.syncedSizeBytes, l.writer.syncCount = file, contents.sizeBytes, 0
 	l.publishBatch(next, contents, state)
 	if sealedFile != nil {
+		diskio.ReleaseSpaceAfter(sealedFile, last.sizeBytes)
 		return sealedFile.Close()
 	}
 	return nil
@@ -207,7 +218,8 @@ func generateSalt() salt {
 // extended summary, and leaves the entries' positions in l.writer.stored.
 func (l *Log) writeBatch(file vfs.File, s *segment, header []byte, entries []*raftpb.Entry, state State) (summary, error) {
 	extended := s.summary
-	buffer := append(l.writer.buffer[:0], header...)
+	buffer := l.writer.buffer[:0]
+	buffer = append(buffer, header...)
 	write := func(data []byte) error {
 		_, err := file.WriteAt(data, extended.sizeBytes)
 		extended.sizeBytes += int64(len(data))
@@ -275,6 +287,9 @@ func (l *Log) finishWriting() error {
 func (l *Log) abandonWriter() {
 	if l.writer.file != nil {
 		diskio.CloseReadOnlyFile(l.writer.file)
+	}
+	if l.writer.spare != nil {
+		l.writer.spare.abandon()
 	}
 	l.writer = writer{}
 }

@@ -12,3 +12,11 @@ func DropPageCache(file vfs.File, offset, sizeBytes int64) {
 		_ = unix.Fadvise(int(descriptor), offset, sizeBytes, unix.FADV_DONTNEED)
 	}
 }
+
+// ReleaseSpaceAfter truncates file to sizeBytes if the file system can. Callers
+// must accept the longer file too, so it cannot fail.
+func ReleaseSpaceAfter(file vfs.File, sizeBytes int64) {
+	if descriptor := file.Fd(); descriptor != vfs.InvalidFd {
+		_ = unix.Ftruncate(int(descriptor), sizeBytes)
+	}
+}

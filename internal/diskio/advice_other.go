@@ -6,3 +6,6 @@ import "github.com/cockroachdb/pebble/v2/vfs"
 
 // DropPageCache does nothing: only Linux charges the page cache to a cgroup.
 func DropPageCache(vfs.File, int64, int64) {}
+
+// ReleaseSpaceAfter does nothing, which its callers must accept.
+func ReleaseSpaceAfter(vfs.File, int64) {}
