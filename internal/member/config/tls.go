@@ -1,0 +1,78 @@
+package config
+
+import (
+	"crypto/tls"
+	"fmt"
+	"slices"
+
+	"go.etcd.io/etcd/client/pkg/v3/tlsutil"
+	"go.etcd.io/etcd/client/pkg/v3/transport"
+)
+
+// resolveTLS copies the shared TLS settings to both sides, and checks that no
+// listener is less protected than the flags suggest.
+func (c *Config) resolveTLS() (errs []error) {
+	cipherSuites, err := tlsutil.GetCipherSuites(c.CipherSuites)
+	if err != nil {
+		errs = append(errs, fmt.Errorf("--cipher-suites: %w", err))
+	}
+	minVersion, err := tlsutil.GetTLSVersion(c.TLSMinVersion)
+	if err != nil {
+		errs = append(errs, fmt.Errorf("--tls-min-version: %w", err))
+	}
+	maxVersion, err := tlsutil.GetTLSVersion(c.TLSMaxVersion)
+	if err != nil {
+		errs = append(errs, fmt.Errorf("--tls-max-version: %w", err))
+	}
+	if maxVersion != 0 && minVersion > maxVersion {
+		errs = append(errs, fmt.Errorf("--tls-min-version=%s is above --tls-max-version=%s", c.TLSMinVersion, c.TLSMaxVersion))
+	}
+	for _, info := range []*transport.TLSInfo{&c.ClientTLS, &c.PeerTLS} {
+		info.CipherSuites, info.MinVersion, info.MaxVersion = cipherSuites, minVersion, maxVersion
+	}
+	return slices.Concat(errs,
+		validateListeners("", &c.ClientTLS, slices.Concat(c.ListenClientURLs, c.ListenClientHTTPURLs), c.ListenMetricsURLs),
+		validateListeners("peer-", &c.PeerTLS, c.ListenPeerURLs, nil))
+}
+
+// validateListeners checks one side. A metrics URL may be plaintext on any side.
+func validateListeners(flagPrefix string, info *transport.TLSInfo, urls, metricsURLs URLList) (errs []error) {
+	if info.ClientCertAuth && info.TrustedCAFile == "" {
+		errs = append(errs, fmt.Errorf("--%[1]sclient-cert-auth needs --%[1]strusted-ca-file", flagPrefix))
+	}
+	if info.TrustedCAFile == "" && (len(info.AllowedCNs) > 0 || len(info.AllowedHostnames) > 0 || info.CRLFile != "") {
+		errs = append(errs, fmt.Errorf("allowed certificate names and revocation lists need --%strusted-ca-file", flagPrefix))
+	}
+	for index, url := range slices.Concat(urls, metricsURLs) {
+		if url.Scheme == "https" && (info.CertFile == "" || info.KeyFile == "") {
+			errs = append(errs, fmt.Errorf("listening on %[2]s needs --%[1]scert-file and --%[1]skey-file", flagPrefix, &url))
+		}
+		if url.Scheme == "http" && index < len(urls) && (info.ClientCertAuth || info.TrustedCAFile != "") {
+			errs = append(errs, fmt.Errorf("%s would serve without the certificate that --%strusted-ca-file requires: use https", &url, flagPrefix))
+		}
+	}
+	return errs
+}
+
+// NewServerTLS returns the configuration of a listener, or nil if info has no certificate.
+func NewServerTLS(info transport.TLSInfo) (*tls.Config, error) {
+	if info.Empty() {
+		return nil, nil
+	}
+	config, err := info.ServerConfig()
+	if err != nil {
+		return nil, fmt.Errorf("load certificate %s: %w", info.CertFile, err)
+	}
+	info.ConfigureCRLVerification(config)
+	return config, nil
+}
+
+// NewDialerTLS returns the configuration for dialing https peer URLs.
+func NewDialerTLS(info transport.TLSInfo) (*tls.Config, error) {
+	config, err := info.ClientConfig()
+	if err != nil {
+		return nil, fmt.Errorf("load certificate %s: %w", info.CertFile, err)
+	}
+	info.ConfigureCRLVerification(config)
+	return config, nil
+}

@@ -1,0 +1,133 @@
+package config
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"strings"
+
+	"github.com/dustin/go-humanize"
+	"go.etcd.io/etcd/client/pkg/v3/types"
+)
+
+// splitList splits at commas, and drops the spaces and empty items that people leave in lists.
+func splitList(text string) (items []string) {
+	for item := range strings.SplitSeq(text, ",") {
+		if item = strings.TrimSpace(item); item != "" {
+			items = append(items, item)
+		}
+	}
+	return items
+}
+
+// StringList is a flag value of comma-separated items.
+type StringList []string
+
+// Set implements pflag.Value.
+func (l *StringList) Set(text string) error { *l = splitList(text); return nil }
+func (l *StringList) String() string        { return strings.Join(*l, ",") }
+
+// Type implements pflag.Value.
+func (l *StringList) Type() string { return "list" }
+
+// URLList is a flag value of comma-separated http and https URLs.
+type URLList types.URLs
+
+// Set implements pflag.Value.
+func (l *URLList) Set(text string) error {
+	*l = nil
+	for _, item := range splitList(text) {
+		if !strings.HasPrefix(item, "http://") && !strings.HasPrefix(item, "https://") {
+			return fmt.Errorf("URL %q must start with http:// or https://", item)
+		}
+		urls, err := types.NewURLs([]string{strings.TrimSuffix(item, "/")})
+		if err != nil {
+			return err
+		}
+		*l = append(*l, urls...)
+	}
+	(*types.URLs)(l).Sort()
+	return nil
+}
+
+func (l *URLList) String() string { return types.URLs(*l).String() }
+
+// Type implements pflag.Value.
+func (l *URLList) Type() string { return "urls" }
+
+// GetStrings returns the URLs in sorted order.
+func (l URLList) GetStrings() []string { return types.URLs(l).StringSlice() }
+
+// InitialCluster is a flag value that maps each member's name to its sorted peer URLs.
+type InitialCluster map[string][]string
+
+// Set implements pflag.Value.
+func (c *InitialCluster) Set(text string) error {
+	*c = InitialCluster{}
+	for _, item := range splitList(text) {
+		name, address, _ := strings.Cut(item, "=")
+		if name = strings.TrimSpace(name); name == "" || strings.TrimSpace(address) == "" {
+			return fmt.Errorf("item %q must have the form NAME=PEER_URL", item)
+		}
+		var urls URLList
+		if err := urls.Set(strings.Join(append((*c)[name], address), ",")); err != nil {
+			return err
+		}
+		(*c)[name] = urls.GetStrings()
+	}
+	return nil
+}
+
+func (c *InitialCluster) String() string {
+	urlsByName := types.URLsMap{}
+	for name, urls := range *c {
+		urlsByName[name] = types.MustNewURLs(urls)
+	}
+	return urlsByName.String()
+}
+
+// Type implements pflag.Value.
+func (c *InitialCluster) Type() string { return "members" }
+
+// ByteSize is a flag value such as 1572864, 512MiB, 2Gi or 2GB. GB is 10^9 bytes.
+type ByteSize int64
+
+// Set implements pflag.Value.
+func (s *ByteSize) Set(text string) error {
+	if strings.Contains(text, ",") {
+		return errors.New("a comma in a size is ambiguous: write 1.5GiB or 1536MiB")
+	}
+	sizeBytes, err := humanize.ParseBytes(strings.TrimSpace(text))
+	if err != nil || sizeBytes > math.MaxInt64 {
+		return errors.New("expected a size such as 512MiB or 2GiB")
+	}
+	*s = ByteSize(sizeBytes)
+	return nil
+}
+
+func (s *ByteSize) String() string {
+	if *s == 0 {
+		return "0"
+	}
+	return humanize.IBytes(uint64(*s))
+}
+
+// Type implements pflag.Value.
+func (s *ByteSize) Type() string { return "size" }
+
+// LogLevel is a flag value with etcd's level names.
+type LogLevel slog.Level
+
+// Set implements pflag.Value.
+func (l *LogLevel) Set(text string) error {
+	if text == "panic" || text == "fatal" {
+		text = "error"
+	}
+	return (*slog.Level)(l).UnmarshalText([]byte(text))
+}
+
+func (l *LogLevel) String() string { return strings.ToLower(slog.Level(*l).String()) }
+
+// Type implements pflag.Value.
+func (l *LogLevel) Type() string { return "level" }
