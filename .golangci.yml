@@ -44,7 +44,7 @@ linters:
           list-mode: lax
           files: ["**/internal/mvcc/**", "!$test"]
           deny: *levee
-          allow: [levee.example/levee/internal/budget, levee.example/levee/internal/raftlog, levee.example/levee/internal/mvcc]
+          allow: [levee.example/levee/internal/budget, levee.example/levee/internal/diskio, levee.example/levee/internal/raftlog, levee.example/levee/internal/mvcc]
         consensus:
           list-mode: lax
           files: ["**/internal/consensus/**", "!$test"]

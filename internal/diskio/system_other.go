@@ -9,3 +9,6 @@ func DropPageCache(vfs.File, int64, int64) {}
 
 // ReleaseSpaceAfter does nothing, which its callers must accept.
 func ReleaseSpaceAfter(vfs.File, int64) {}
+
+// setDirectIO reports that this operating system has no O_DIRECT.
+func setDirectIO(vfs.File, bool) bool { return false }

@@ -1,0 +1,5 @@
+//go:build !linux
+
+package etcdfile
+
+func enableReadahead(uintptr, int64) {}
