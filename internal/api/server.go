@@ -14,6 +14,7 @@ import (
 	"levee.example/levee/internal/consensus"
 	"levee.example/levee/internal/mvcc"
 	"levee.example/levee/internal/rpc"
+	"levee.example/levee/internal/scan"
 )
 
 // Node is the part of consensus.Node that the services use.
@@ -29,6 +30,10 @@ type Options struct {
 	Node Node
 
 	Plan *budget.Plan
+
+	Scanner *scan.Scanner
+
+	Executor Executor
 
 	// MaxRequestBytes limits the encoded size of a write request.
 	MaxRequestBytes int
@@ -71,7 +76,8 @@ func (s *Server) Stop() {
 // GetMethods returns every RPC. Any other method is answered with Unimplemented.
 func (s *Server) GetMethods() []rpc.Method {
 	return slices.Concat[[]rpc.Method](
-	// One line for each service.
+		// One line for each service.
+		s.getKVMethods(),
 	)
 }
 
