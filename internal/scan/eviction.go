@@ -99,15 +99,28 @@ func (m *sizeMap) recordRange(keyRange mvcc.KeyRange, sizeBytes int64) {
 	m.usedBytes += getSamplesSizeBytes(added) - getSamplesSizeBytes(m.samples[first:end])
 	m.samples = slices.Replace(m.samples, first, end, added...)
 	for m.usedBytes > m.limitBytes && len(m.samples) > 1 {
-		merged := make([]sizeSample, 0, len(m.samples)/2+1)
-		for pair := range slices.Chunk(m.samples, 2) {
-			merged = append(merged, pair[0])
-			if len(pair) == 2 {
-				merged[len(merged)-1].sizeBytes += pair[1].sizeBytes
-			}
-		}
-		m.samples, m.usedBytes = merged, getSamplesSizeBytes(merged)
+		m.mergeSamples()
 	}
+}
+
+// mergeSamples about halves the number of samples. It merges by size: merging
+// pairs would let the oldest samples double every time.
+func (m *sizeMap) mergeSamples() {
+	var totalBytes int64
+	for _, sample := range m.samples {
+		totalBytes += sample.sizeBytes
+	}
+	maxSizeBytes := 4 * totalBytes / int64(len(m.samples))
+	merged := m.samples[:1]
+	for _, sample := range m.samples[1:] {
+		if last := &merged[len(merged)-1]; last.sizeBytes+sample.sizeBytes <= maxSizeBytes {
+			last.sizeBytes += sample.sizeBytes
+		} else {
+			merged = append(merged, sample)
+		}
+	}
+	clear(m.samples[len(merged):])
+	m.samples, m.usedBytes = merged, getSamplesSizeBytes(merged)
 }
 
 func getSamplesSizeBytes(samples []sizeSample) (sizeBytes int64) {

@@ -16,83 +16,84 @@ type HeaderFunction func(mvcc.Revision) *pb.ResponseHeader
 // revision it reads at one that is current during the call, so the caller makes the
 // read linearizable by waiting before the call.
 func (s *Scanner) SendRange(stream Stream, request *pb.RangeRequest, newHeader HeaderFunction) error {
-	response := s.NewResponse(stream, nil)
-	defer response.releaseSlot()
-	selected, currentRevision, err := response.selectRange(request, false)
-	if err != nil {
-		return err
-	}
-	response.AppendHeader(newHeader(currentRevision))
-	response.appendSelection(selected)
-	response.appendRangeSummary(selected)
-	return response.Send()
+	return s.NewResponse(stream, nil).answerRange(request, newHeader, false)
 }
 
 // SendRangeStream is like SendRange, but sends RangeStreamResponse chunks whose
 // merge equals the RangeResponse. The last chunk has the header, count and more.
 // No chunk is without keys, unless it is the only one.
 func (s *Scanner) SendRangeStream(stream Stream, request *pb.RangeRequest, newHeader HeaderFunction) error {
-	response := s.NewResponse(stream, nil)
-	defer response.releaseSlot()
-	selected, currentRevision, err := response.selectRange(request, true)
-	if err != nil {
+	return s.NewResponse(stream, nil).answerRange(request, newHeader, true)
+}
+
+func (r *Response) answerRange(request *pb.RangeRequest, newHeader HeaderFunction, isStreamed bool) error {
+	defer r.releaseSlot()
+	q := newRangeQuery(request)
+	for {
+		currentRevision, _ := r.scanner.store.GetRevisions()
+		point, queuePriority := mvcc.AtRevision(currentRevision), priorityNewList
+		if request.Revision > int64(currentRevision) {
+			return fmt.Errorf("%w: read revision %d > current revision %d", mvcc.ErrFutureRevision, request.Revision, currentRevision)
+		} else if request.Revision > 0 {
+			point, queuePriority = mvcc.AtRevision(mvcc.Revision(request.Revision)), priorityFixedRevision
+		}
+		var selected *selection
+		err := r.checkCompaction(point)
+		if err == nil {
+			selected, err = r.measureRequest(q, point, isStreamed)
+		}
+		if err == nil && selected == nil {
+			// The revision is chosen again after admission, so that it does not age in the queue.
+			if err := r.acquireSlot(queuePriority); err != nil {
+				return err
+			}
+			continue
+		}
+		if err == nil {
+			err = r.sendRangeResult(selected, newHeader(currentRevision), isStreamed)
+		}
+		// A request for the current revision starts again if a compaction overtook it before its first byte.
+		if !errors.Is(err, mvcc.ErrCompacted) || q.isContinuation || r.isStarted || r.checkCompaction(point) == nil {
+			return err
+		}
+		r.clearMessage()
+	}
+}
+
+func (r *Response) sendRangeResult(selected *selection, header *pb.ResponseHeader, isStreamed bool) error {
+	start := r.BeginField()
+	r.AppendHeader(header)
+	r.appendSelection(selected)
+	r.appendRangeSummary(selected)
+	if isStreamed {
+		r.EndField(rangeResponseField, start)
+		// A chunk is never written in pieces: after padding it would look like the last one.
+		if _, isSmall := r.measureSmallResponse(); !isSmall || !selected.isMeasured {
+			r.clearMessage()
+			return r.sendChunks(selected, header)
+		}
+	}
+	return r.Send()
+}
+
+// sendChunks sends each piece as one RangeStreamResponse.
+func (r *Response) sendChunks(selected *selection, header *pb.ResponseHeader) error {
+	if err := r.admitIfLarge(selected.sizeBytes); err != nil {
 		return err
 	}
-	if selected.isMeasured && !selected.usesCache && selected.sizeBytes <= int64(s.chunkSizeBytes) {
-		start := response.BeginField()
-		response.AppendHeader(newHeader(currentRevision))
-		response.appendSelection(selected)
-		response.appendRangeSummary(selected)
-		response.EndField(rangeResponseField, start)
-		return response.Send()
-	}
-	if err := response.admitIfLarge(selected.sizeBytes); err != nil {
-		return err
-	}
-	return response.sendSelection(selected, func(output *piece, isLast bool) error {
+	return r.sendSelection(selected, func(output *piece, isLast bool) error {
 		if !selected.isMeasured {
 			selected.keyCount += output.pairCount
 		}
 		if isLast {
-			response.AppendHeader(newHeader(currentRevision))
-			response.appendRangeSummary(selected)
-			output.appendSlice(response.literal)
+			r.AppendHeader(header)
+			r.appendRangeSummary(selected)
+			output.appendSlice(r.literal)
 		}
 		output.slices[0] = appendFieldPrefix(nil, rangeResponseField, int64(output.sizeBytes))
-		stream.BeginMessage(len(output.slices[0]) + output.sizeBytes)
+		r.beginMessage(len(output.slices[0]) + output.sizeBytes)
 		return nil
 	})
-}
-
-// selectRange chooses the read revision and measures the result. A large list is
-// admitted first, so that its revision does not age in the queue.
-func (r *Response) selectRange(request *pb.RangeRequest, isStreamed bool) (selected *selection, currentRevision mvcc.Revision, err error) {
-	q := newRangeQuery(request)
-	for {
-		currentRevision, _ = r.scanner.store.GetRevisions()
-		point := mvcc.AtRevision(currentRevision)
-		if request.Revision > int64(currentRevision) {
-			return nil, 0, fmt.Errorf("%w: read revision %d > current revision %d", mvcc.ErrFutureRevision, request.Revision, currentRevision)
-		} else if request.Revision > 0 {
-			point = mvcc.AtRevision(mvcc.Revision(request.Revision))
-		}
-		if err = r.checkCompaction(point); err == nil {
-			selected, err = r.measureRequest(q, point, isStreamed)
-		}
-		switch {
-		case errors.Is(err, mvcc.ErrCompacted) && !q.isContinuation && r.checkCompaction(point) != nil:
-			// The client asked for the current revision, and there is a newer one.
-		case err != nil || selected != nil:
-			return selected, currentRevision, err
-		case q.isContinuation:
-			err = r.acquireSlot(priorityFixedRevision)
-		default:
-			err = r.acquireSlot(priorityNewList)
-		}
-		if err != nil && !errors.Is(err, mvcc.ErrCompacted) {
-			return nil, 0, err
-		}
-	}
 }
 
 // measureRequest returns nil if the request must be admitted first.

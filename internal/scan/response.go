@@ -45,6 +45,8 @@ type Response struct {
 	retainableBytes int64
 	// isAdmitted means that the response needs an admission slot; hasSlot that it holds one now.
 	isAdmitted, hasSlot bool
+	// isStarted is set as late as possible, so that an early error needs no padding.
+	isStarted bool
 }
 
 type insertion struct {
@@ -142,6 +144,10 @@ func (r *Response) appendRangeSummary(selected *selection) {
 	r.AppendInteger(rangeMoreField, int64(protowire.EncodeBool(selected.hasMore)))
 	r.AppendInteger(rangeCountField, selected.keyCount)
 }
+
+func (r *Response) getSizeBytes() int64 { return int64(len(r.literal)) + r.insertedBytes }
+
+func (r *Response) clearMessage() { r.literal, r.insertions, r.insertedBytes = r.literal[:0], nil, 0 }
 
 func (r *Response) reportProgress() {
 	if r.renewPin != nil {

@@ -37,11 +37,11 @@ type pieceSource interface {
 // because a client reports the error only after a complete message.
 func (r *Response) Send() error {
 	defer r.releaseSlot()
-	sizeBytes := int64(len(r.literal)) + r.insertedBytes
+	sizeBytes := r.getSizeBytes()
 	if sizeBytes > maxMessageSizeBytes {
 		return newResponseTooLargeError()
 	}
-	if memoryBytes, isSmall := r.measureSmallResponse(int(sizeBytes)); isSmall {
+	if memoryBytes, isSmall := r.measureSmallResponse(); isSmall {
 		return r.sendSmallResponse(int(sizeBytes), memoryBytes)
 	}
 	if err := r.admitIfLarge(sizeBytes); err != nil {
@@ -64,7 +64,7 @@ func (r *Response) Send() error {
 		if readErr == nil {
 			continue
 		}
-		if !body.isStarted || errors.Is(readErr, ErrStalled) || body.writePadding(inserted.offset, unsentBytes) != nil {
+		if !r.isStarted || errors.Is(readErr, ErrStalled) || body.writePadding(inserted.offset, unsentBytes) != nil {
 			return readErr
 		}
 	}
@@ -76,18 +76,15 @@ func (r *Response) Send() error {
 
 // messageBody tracks the literal bytes of a message that is written in pieces.
 type messageBody struct {
-	response  *Response
-	sizeBytes int
-	// isStarted is set as late as possible, so that an early error needs no padding.
-	isStarted     bool
+	response      *Response
+	sizeBytes     int
 	literalOffset int
 }
 
 // takeLiteral returns the unwritten literal bytes before endOffset. The caller must write them next.
 func (b *messageBody) takeLiteral(endOffset int) []byte {
-	if !b.isStarted {
-		b.isStarted = true
-		b.response.stream.BeginMessage(b.sizeBytes)
+	if !b.response.isStarted {
+		b.response.beginMessage(b.sizeBytes)
 	}
 	literal := b.response.literal[b.literalOffset:endOffset]
 	b.literalOffset = endOffset
@@ -106,6 +103,11 @@ func (b *messageBody) writePadding(offset int, sizeBytes int64) error {
 	return err
 }
 
+func (r *Response) beginMessage(sizeBytes int) {
+	r.isStarted = true
+	r.stream.BeginMessage(sizeBytes)
+}
+
 // writeSlices writes bytes that need no reservation.
 func (r *Response) writeSlices(slices ...[]byte) error {
 	if err := r.waitForClient(nil); err != nil {
@@ -115,7 +117,8 @@ func (r *Response) writeSlices(slices ...[]byte) error {
 }
 
 // measureSmallResponse reports whether the response is encoded in one step, and the memory for that.
-func (r *Response) measureSmallResponse(sizeBytes int) (memoryBytes int64, isSmall bool) {
+func (r *Response) measureSmallResponse() (memoryBytes int64, isSmall bool) {
+	sizeBytes := int(r.getSizeBytes())
 	memoryBytes = int64(getBufferSize(sizeBytes))
 	var pairCount int64
 	for _, inserted := range r.insertions {
@@ -137,7 +140,7 @@ func (r *Response) measureSmallResponse(sizeBytes int) (memoryBytes int64, isSma
 
 func (r *Response) sendSmallResponse(sizeBytes int, memoryBytes int64) (err error) {
 	if len(r.insertions) == 0 && memoryBytes <= maxUnreservedBytes {
-		r.stream.BeginMessage(sizeBytes)
+		r.beginMessage(sizeBytes)
 		return r.stream.Write([][]byte{r.literal}, nil)
 	}
 	var reservation *budget.Reservation
@@ -156,7 +159,7 @@ func (r *Response) sendSmallResponse(sizeBytes int, memoryBytes int64) (err erro
 		output.releaseMemory(true)
 		return err
 	}
-	r.stream.BeginMessage(sizeBytes)
+	r.beginMessage(sizeBytes)
 	return r.stream.Write([][]byte{message}, output.releaseMemory)
 }
 
