@@ -1,0 +1,140 @@
+// Package clients generates a benchmark's traffic with clientv3, and records
+// what it sends and receives. The writers, the watchers and the controllers run
+// in three separate processes, so that the controllers' goroutines and garbage
+// collection do not add to the latencies that the others measure.
+package clients
+
+import (
+	"context"
+	"regexp"
+	"slices"
+	"sync"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.uber.org/zap"
+	"google.golang.org/grpc"
+
+	"levee.example/levee/internal/bench/workload"
+)
+
+// Config is what every client process of a run receives.
+type Config struct {
+	Traffic   workload.Traffic
+	Endpoints []string
+	// Epoch is the origin of all recorded times.
+	Epoch time.Time
+	// UsesStandardDecoder makes lists allocate every key-value, as clientv3 does by default.
+	UsesStandardDecoder bool
+}
+
+// Clock measures time from a run's epoch with this process's monotonic clock.
+type Clock struct {
+	start       time.Time
+	startOffset time.Duration
+}
+
+// NewClock returns a clock that agrees with those of the run's other processes.
+func NewClock(epoch time.Time) Clock {
+	start := time.Now()
+	return Clock{start: start, startOffset: start.Round(0).Sub(epoch)}
+}
+
+// GetTime returns the time since the epoch.
+func (c Clock) GetTime() time.Duration { return c.startOffset + time.Since(c.start) }
+
+// SleepUntil returns ctx's error if ctx ends before wakeTime.
+func (c Clock) SleepUntil(ctx context.Context, wakeTime time.Duration) error {
+	return sleepFor(ctx, wakeTime-c.GetTime())
+}
+
+func sleepFor(ctx context.Context, duration time.Duration) error {
+	if duration > 0 {
+		select {
+		case <-ctx.Done():
+		case <-time.After(duration):
+		}
+	}
+	return ctx.Err()
+}
+
+const (
+	// keepAliveInterval is the shortest that gRPC allows. With the equal timeout,
+	// a client leaves a paused member after 20 s.
+	keepAliveInterval = 10 * time.Second
+	// A static window needs no bandwidth probes, and bounds a slow client's buffer.
+	streamWindowBytes     = 1 << 20
+	connectionWindowBytes = 16 << 20
+)
+
+// dialAllMembers returns a client that sends consecutive requests to different
+// members, which is clientv3's default.
+func dialAllMembers(endpoints []string, options ...grpc.DialOption) (*clientv3.Client, error) {
+	return clientv3.New(clientv3.Config{
+		Endpoints:            endpoints,
+		DialKeepAliveTime:    keepAliveInterval,
+		DialKeepAliveTimeout: keepAliveInterval,
+		Logger:               zap.NewNop(),
+		DialOptions: append(options,
+			grpc.WithStaticStreamWindowSize(streamWindowBytes),
+			grpc.WithStaticConnWindowSize(connectionWindowBytes)),
+	})
+}
+
+// dialOneMember returns a client that uses one connection, to the first
+// reachable member from index preferredIndex on. clientv3's default would put a
+// new client's stream on whichever member accepts its connection first.
+func dialOneMember(endpoints []string, preferredIndex int, options ...grpc.DialOption) (*clientv3.Client, error) {
+	preferredIndex %= len(endpoints)
+	return dialAllMembers(slices.Concat(endpoints[preferredIndex:], endpoints[:preferredIndex]), append(options,
+		grpc.WithDisableServiceConfig(),
+		grpc.WithDefaultServiceConfig(`{"loadBalancingPolicy": "pick_first"}`))...)
+}
+
+// problemLog collects errors and wrong answers. It is safe for concurrent use.
+type problemLog struct {
+	mutex    sync.Mutex
+	problems Problems
+}
+
+// Problems holds what went wrong in a client process.
+type Problems struct {
+	// ErrorCounts counts failed requests by their message.
+	ErrorCounts map[string]int
+	// Violations describes the first wrong answers that were evident on arrival.
+	Violations []string
+}
+
+const maxProblemCount = 20
+
+var numberPattern = regexp.MustCompile(`[0-9]{2,}`)
+
+func (l *problemLog) addError(operation string, err error) {
+	message := operation + ": " + numberPattern.ReplaceAllString(err.Error(), "N")
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.problems.ErrorCounts == nil {
+		l.problems.ErrorCounts = map[string]int{}
+	}
+	if l.problems.ErrorCounts[message] == 0 && len(l.problems.ErrorCounts) >= maxProblemCount {
+		message = operation + ": other errors"
+	}
+	l.problems.ErrorCounts[message]++
+}
+
+func (l *problemLog) addViolation(client string, err error) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if len(l.problems.Violations) < maxProblemCount {
+		l.problems.Violations = append(l.problems.Violations, client+": "+err.Error())
+	}
+}
+
+// takeProblems returns the problems since its last call.
+func (l *problemLog) takeProblems() Problems {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	problems := l.problems
+	l.problems = Problems{}
+	return problems
+}

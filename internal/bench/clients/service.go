@@ -1,0 +1,135 @@
+package clients
+
+import (
+	"context"
+	"runtime"
+	"sync/atomic"
+	"syscall"
+	"time"
+)
+
+// Service is what a client process offers to its parent, in the form that
+// net/rpc requires. A process is either the writer or one group of readers: the
+// parent's first call is OpenWriter, StartWatchers or StartControllers.
+type Service struct {
+	// ctx ends when the parent is gone.
+	ctx     context.Context
+	writer  atomic.Pointer[writer]
+	readers atomic.Pointer[readerGroup]
+	// ballast is never touched, so it uses no memory. It counts as live heap, and
+	// so lengthens the interval between garbage collections.
+	ballast []byte
+}
+
+// ReaderArguments starts a group of readers.
+type ReaderArguments struct {
+	Config Config
+	// AfterRevision is the revision after which the watchers start.
+	AfterRevision int64
+	// StartTime is when the controllers begin to arrive.
+	StartTime time.Duration
+}
+
+// tuneRuntime sizes the garbage collector's interval by the run's scale. It also
+// limits the threads: at these request rates, waking idle ones costs more than the requests.
+func (s *Service) tuneRuntime(config Config, maxThreadCount int) {
+	dataSizeBytes := config.Traffic.ObjectCount * config.Traffic.MeanObjectSizeBytes
+	s.ballast = make([]byte, min(max(dataSizeBytes/10, 32<<20), 1<<30))
+	runtime.GOMAXPROCS(min(maxThreadCount, runtime.GOMAXPROCS(0)))
+}
+
+// writesPerThread leaves each thread of the writer and watcher processes mostly idle.
+const writesPerThread = 7500
+
+func getCPUTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+// OpenWriter connects, and returns a revision at which the keyspace is empty.
+func (s *Service) OpenWriter(config Config, initialRevision *int64) error {
+	s.tuneRuntime(config, 2+config.Traffic.WritesPerSecond/writesPerThread)
+	opened, err := openWriter(s.ctx, config)
+	if err != nil {
+		return err
+	}
+	s.writer.Store(opened)
+	*initialRevision = opened.journal.initialRevision
+	return nil
+}
+
+// LoadKeys writes every key once, and returns a revision that follows them all.
+func (s *Service) LoadKeys(_ None, revision *int64) (err error) {
+	*revision, err = s.writer.Load().loadKeys(s.ctx)
+	return err
+}
+
+// StartWrites schedules the open-loop writes and the compactions from startTime on.
+func (s *Service) StartWrites(startTime time.Duration, _ *None) error {
+	s.writer.Load().startWrites(s.ctx, startTime)
+	return nil
+}
+
+// PollWriter returns the records that have accumulated since its last call.
+func (s *Service) PollWriter(_ None, update *WriterUpdate) error {
+	*update = s.writer.Load().takeUpdate()
+	return nil
+}
+
+// StopWrites waits for the pending writes, and returns a revision that follows
+// every acknowledged write.
+func (s *Service) StopWrites(_ None, revision *int64) (err error) {
+	*revision, err = s.writer.Load().stopWrites(s.ctx)
+	return err
+}
+
+// FinishWriter takes a final revision, and finds the outcome of every write before it.
+func (s *Service) FinishWriter(_ None, result *WriterResult) (err error) {
+	*result, err = s.writer.Load().finishHistory(s.ctx)
+	return err
+}
+
+// DeleteKeys deletes the keyspace.
+func (s *Service) DeleteKeys(_ None, _ *None) error { return s.writer.Load().deleteKeys(s.ctx) }
+
+// StartWatchers starts the long-lived watchers, and does not wait for them.
+func (s *Service) StartWatchers(arguments ReaderArguments, _ *None) error {
+	s.tuneRuntime(arguments.Config, 2+arguments.Config.Traffic.WritesPerSecond/writesPerThread)
+	group, err := startWatchers(s.ctx, arguments.Config, arguments.AfterRevision)
+	s.readers.Store(group)
+	return err
+}
+
+// StartControllers schedules the controllers, and does not wait for them.
+func (s *Service) StartControllers(arguments ReaderArguments, _ *None) error {
+	s.tuneRuntime(arguments.Config, runtime.NumCPU())
+	group, err := startControllers(s.ctx, arguments.Config, arguments.StartTime)
+	s.readers.Store(group)
+	return err
+}
+
+// PollReaders returns the readers' progress towards requiredRevision.
+func (s *Service) PollReaders(requiredRevision int64, update *ReaderUpdate) error {
+	*update = s.readers.Load().getUpdate(requiredRevision)
+	return nil
+}
+
+// RequestProgress makes the readers request progress notifications from now on,
+// so that one with no events also learns how far its watch has come.
+func (s *Service) RequestProgress(_ None, _ *None) error {
+	s.readers.Load().startProgressRequests()
+	return nil
+}
+
+// FinishReaders stops the readers, and returns their records.
+func (s *Service) FinishReaders(_ None, result *ReaderResult) error {
+	*result = s.readers.Load().stopReaders()
+	return nil
+}
+
+// ListAllKeys lists every prefix once from config.Endpoints.
+func (s *Service) ListAllKeys(config Config, result *ReaderResult) (err error) {
+	*result, err = listAllKeys(s.ctx, config)
+	return err
+}

@@ -1,0 +1,293 @@
+package clients
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sync/errgroup"
+
+	"levee.example/levee/internal/bench/history"
+	"levee.example/levee/internal/bench/workload"
+)
+
+const (
+	// WriteTimeout is the time from a write's scheduled time until it counts as failed.
+	WriteTimeout = 10 * time.Second
+	// maxPendingWriteSeconds bounds the pending writes, in seconds of traffic. It
+	// is twice the latency at which a run becomes invalid.
+	maxPendingWriteSeconds = 2
+	// Each writer client has a connection to every member.
+	writerClientCount = 12
+	loadConcurrency   = 16
+	// retryTimeout limits the retries of a request that the run cannot do without.
+	retryTimeout  = 2 * time.Minute
+	retryInterval = 200 * time.Millisecond
+)
+
+// writer sends all writes and compactions of a run.
+type writer struct {
+	traffic     workload.Traffic
+	keyspace    workload.Keyspace
+	values      *workload.ValueGenerator
+	clock       Clock
+	clients     []*clientv3.Client
+	lastWriteID atomic.Uint64
+	// requestCount selects the client of the next request.
+	requestCount atomic.Uint64
+	journal      writeJournal
+	problems     problemLog
+
+	// stopSchedule and tasks belong to the goroutines of startWrites.
+	stopSchedule context.CancelFunc
+	tasks        sync.WaitGroup
+	// result and resolvedRevision belong to the compactor until stopWrites returns.
+	result           WriterResult
+	resolvedRevision int64
+}
+
+func openWriter(ctx context.Context, config Config) (*writer, error) {
+	w := &writer{
+		traffic:  config.Traffic,
+		keyspace: config.Traffic.GetKeyspace(),
+		values:   workload.NewValueGenerator(config.Traffic.Seed, config.Traffic.CompressionRatio),
+		clock:    NewClock(config.Epoch),
+	}
+	for range writerClientCount {
+		client, err := dialAllMembers(config.Endpoints)
+		if err != nil {
+			return nil, err
+		}
+		w.clients = append(w.clients, client)
+	}
+	ctx, cancel := context.WithTimeout(ctx, WriteTimeout)
+	defer cancel()
+	response, err := w.getNextClient().Get(ctx, w.keyspace.Root, clientv3.WithPrefix(), clientv3.WithCountOnly())
+	if err != nil {
+		return nil, fmt.Errorf("read from %v: %w", config.Endpoints, err)
+	}
+	if response.Count != 0 {
+		return nil, fmt.Errorf("prefix %q already has %d keys: delete them, or use another seed", w.keyspace.Root, response.Count)
+	}
+	w.journal.initialRevision, w.resolvedRevision = response.Header.Revision, response.Header.Revision
+	w.journal.keys = make([]keyState, w.keyspace.GetKeyCount())
+	return w, nil
+}
+
+func (w *writer) getNextClient() *clientv3.Client {
+	return w.clients[w.requestCount.Add(1)%writerClientCount]
+}
+
+func (w *writer) takeUpdate() WriterUpdate {
+	update := w.journal.takeUpdate()
+	update.Problems, update.CPUTime = w.problems.takeProblems(), getCPUTime()
+	return update
+}
+
+// prepareWrite returns the operation for write, and its record with an unknown outcome.
+func (w *writer) prepareWrite(write workload.Write, key string) (clientv3.Op, history.Write) {
+	record := history.Write{ID: w.lastWriteID.Add(1), KeyIndex: int32(write.KeyIndex), SizeBytes: int32(write.SizeBytes), IsDelete: write.IsDelete}
+	if write.IsDelete {
+		return clientv3.OpDelete(key), record
+	}
+	var value []byte
+	value, record.Checksum = w.values.AppendValue(make([]byte, 0, write.SizeBytes), record.ID, w.clock.GetTime(), write.SizeBytes)
+	return clientv3.OpPut(key, string(value)), record
+}
+
+// retryRequest calls attempt, with WriteTimeout each time, until it succeeds or retryTimeout has passed.
+func (w *writer) retryRequest(ctx context.Context, operation string, attempt func(context.Context) error) error {
+	for deadline := time.Now().Add(retryTimeout); ; {
+		attemptCtx, cancel := context.WithTimeout(ctx, WriteTimeout)
+		err := attempt(attemptCtx)
+		cancel()
+		if err == nil {
+			return nil
+		}
+		w.problems.addError(operation, err)
+		if time.Now().After(deadline) || sleepFor(ctx, retryInterval) != nil {
+			return fmt.Errorf("%s: %w", operation, err)
+		}
+	}
+}
+
+// putBatch writes batch in one transaction, with new values on each attempt.
+func (w *writer) putBatch(ctx context.Context, operation string, batch []workload.Write) error {
+	return w.retryRequest(ctx, operation, func(ctx context.Context) error {
+		operations, records := make([]clientv3.Op, len(batch)), make([]history.Write, len(batch))
+		for i, write := range batch {
+			operations[i], records[i] = w.prepareWrite(write, w.keyspace.FormatKey(write.KeyIndex))
+		}
+		response, err := w.getNextClient().Txn(ctx).Then(operations...).Commit()
+		if err != nil {
+			w.journal.addWrites(0, records...)
+			return err
+		}
+		for i := range records {
+			records[i].Outcome, records[i].Revision, records[i].EndTime = history.OutcomeApplied, response.Header.GetRevision(), w.clock.GetTime()
+		}
+		w.journal.addWrites(response.Header.GetRaftTerm(), records...)
+		return nil
+	})
+}
+
+// writeBarrier writes a heartbeat, and returns its revision or a later one.
+func (w *writer) writeBarrier(ctx context.Context) (int64, error) {
+	err := w.putBatch(ctx, "barrier write", []workload.Write{{KeyIndex: w.traffic.ObjectCount, SizeBytes: w.traffic.HeartbeatSizeBytes}})
+	return w.journal.getLatestRevision(), err
+}
+
+func (w *writer) loadKeys(ctx context.Context) (int64, error) {
+	group, groupCtx := errgroup.WithContext(ctx)
+	group.SetLimit(loadConcurrency)
+	for batch := range w.traffic.GenerateLoad() {
+		if groupCtx.Err() != nil {
+			break
+		}
+		group.Go(func() error { return w.putBatch(groupCtx, "load", batch) })
+	}
+	if err := group.Wait(); err != nil {
+		return 0, err
+	}
+	return w.writeBarrier(ctx)
+}
+
+func (w *writer) deleteKeys(ctx context.Context) error {
+	for keyIndex := 0; keyIndex < w.keyspace.GetKeyCount(); {
+		namespace := w.keyspace.GetNamespaceRange(keyIndex)
+		key, rangeEnd := w.keyspace.FormatRange(namespace)
+		if err := w.retryRequest(ctx, "delete the keys", func(ctx context.Context) error {
+			_, err := w.getNextClient().Delete(ctx, key, clientv3.WithRange(rangeEnd))
+			return err
+		}); err != nil {
+			return err
+		}
+		keyIndex = namespace.End
+	}
+	return nil
+}
+
+type scheduledWrite struct {
+	workload.Write
+	scheduledTime time.Duration
+}
+
+func (w *writer) startWrites(ctx context.Context, startTime time.Duration) {
+	var scheduleCtx context.Context
+	scheduleCtx, w.stopSchedule = context.WithCancel(ctx)
+	w.tasks.Go(func() { w.compactPeriodically(scheduleCtx, startTime) })
+	w.tasks.Go(func() {
+		// Senders are reused, because a new goroutine must first grow its stack.
+		idleSenders := make(chan scheduledWrite)
+		defer close(idleSenders)
+		senderCount, maxSenderCount := 0, max(100, maxPendingWriteSeconds*w.traffic.WritesPerSecond)
+		for offset, write := range w.traffic.GenerateWrites() {
+			next := scheduledWrite{write, startTime + offset}
+			if w.clock.SleepUntil(scheduleCtx, next.scheduledTime) != nil {
+				return
+			}
+			select {
+			case idleSenders <- next:
+				continue
+			default:
+			}
+			if senderCount == maxSenderCount {
+				w.dropWrite(next)
+				continue
+			}
+			senderCount++
+			w.tasks.Go(func() {
+				for write, isOpen := next, true; isOpen; write, isOpen = <-idleSenders {
+					w.sendScheduledWrite(ctx, write)
+				}
+			})
+		}
+	})
+}
+
+func (w *writer) stopWrites(ctx context.Context) (int64, error) {
+	w.stopSchedule()
+	w.tasks.Wait()
+	return w.writeBarrier(ctx)
+}
+
+var errTooManyPendingWrites = errors.New("not sent, because too many writes were pending")
+
+func (w *writer) dropWrite(write scheduledWrite) {
+	w.problems.addError("write", errTooManyPendingWrites)
+	w.journal.beginWrite(write.KeyIndex)
+	w.journal.endWrite(write.KeyIndex, OfferedWrite{ScheduledTime: write.scheduledTime, EndTime: w.clock.GetTime()})
+}
+
+// sendScheduledWrite sends a write that races with another to the same key, or
+// that lost a comparison, without a condition. Conflicts therefore do not lower
+// the rate of changes.
+func (w *writer) sendScheduledWrite(ctx context.Context, write scheduledWrite) {
+	ctx, cancel := context.WithTimeout(ctx, write.scheduledTime+WriteTimeout-w.clock.GetTime())
+	defer cancel()
+	modRevision, hasPendingWrite := w.journal.beginWrite(write.KeyIndex)
+	write.IsConditional = write.IsConditional && !hasPendingWrite
+	outcome := w.sendWrite(ctx, write.Write, modRevision)
+	if outcome == history.OutcomeConflict {
+		write.IsConditional = false
+		outcome = w.sendWrite(ctx, write.Write, 0)
+	}
+	w.journal.endWrite(write.KeyIndex, OfferedWrite{
+		ScheduledTime: write.scheduledTime, EndTime: w.clock.GetTime(), IsAcknowledged: outcome != history.OutcomeUnknown,
+	})
+}
+
+func (w *writer) sendWrite(ctx context.Context, write workload.Write, comparedRevision int64) history.Outcome {
+	key := w.keyspace.FormatKey(write.KeyIndex)
+	operation, record := w.prepareWrite(write, key)
+	if write.IsConditional {
+		record.IsConditional, record.ComparedRevision = true, comparedRevision
+		operation = clientv3.OpTxn(
+			[]clientv3.Cmp{clientv3.Compare(clientv3.ModRevision(key), "=", comparedRevision)},
+			[]clientv3.Op{operation}, []clientv3.Op{clientv3.OpGet(key)})
+	}
+	response, err := w.getNextClient().Do(ctx, operation)
+	record.EndTime = w.clock.GetTime()
+	var term uint64
+	if err != nil {
+		w.problems.addError("write", err)
+	} else if term, err = recordResponse(&record, response); err != nil {
+		w.problems.addViolation("writer", fmt.Errorf("write of key %q: %w", key, err))
+	}
+	w.journal.addWrites(term, record)
+	return record.Outcome
+}
+
+// recordResponse sets the outcome of record. An error means a wrong answer.
+func recordResponse(record *history.Write, response clientv3.OpResponse) (term uint64, err error) {
+	var header *pb.ResponseHeader
+	var deletedCount int64
+	record.Outcome = history.OutcomeApplied
+	switch transaction := response.Txn(); {
+	case response.Put() != nil:
+		header = response.Put().Header
+	case response.Del() != nil:
+		header, deletedCount = response.Del().Header, response.Del().Deleted
+	case len(transaction.Responses) != 1:
+		record.Outcome = history.OutcomeUnknown
+		return 0, fmt.Errorf("the transaction has %d responses, expected 1", len(transaction.Responses))
+	case transaction.Succeeded:
+		header, deletedCount = transaction.Header, transaction.Responses[0].GetResponseDeleteRange().GetDeleted()
+	default:
+		header, record.Outcome = transaction.Header, history.OutcomeConflict
+		for _, keyValue := range transaction.Responses[0].GetResponseRange().GetKvs() {
+			digest, _, digestErr := history.DigestKeyValue(keyValue)
+			record.ConflictDigest, err = record.ConflictDigest+digest, errors.Join(err, digestErr)
+		}
+	}
+	if record.IsDelete && record.Outcome == history.OutcomeApplied && deletedCount == 0 {
+		record.Outcome = history.OutcomeAbsent
+	}
+	record.Revision = header.GetRevision()
+	return header.GetRaftTerm(), err
+}

@@ -1,0 +1,104 @@
+// Package workload generates the keys, values and clients of a control plane's
+// traffic from a seed. It performs no I/O.
+package workload
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+
+	"github.com/cespare/xxhash/v2"
+	clientv3 "go.etcd.io/etcd/client/v3"
+)
+
+const (
+	// ObjectPrefixCount is the number of prefixes that hold objects.
+	ObjectPrefixCount = 4
+	// PrefixCount includes the last prefix, which holds the heartbeats.
+	PrefixCount = ObjectPrefixCount + 1
+
+	keysPerNamespace       = 1000
+	objectsPerHeartbeatKey = 20
+	keyIndexDigitCount     = 9
+	keySuffixLength        = len("-fffff")
+)
+
+// Keyspace numbers the keys of a run in their byte order, so that a range of
+// keys is an interval of indexes. The objects precede the heartbeat keys.
+type Keyspace struct {
+	// Root is the common prefix of all keys.
+	Root        string
+	ObjectCount int
+}
+
+// KeyRange is the half-open interval of key indexes [First, End). It is not
+// empty, and lies within one prefix.
+type KeyRange struct{ First, End int }
+
+// GetKeyCount returns the number of keys, heartbeat keys included.
+func (k Keyspace) GetKeyCount() int {
+	return k.ObjectCount + max(1, k.ObjectCount/objectsPerHeartbeatKey)
+}
+
+// GetPrefixRange returns the keys of prefix prefixIndex < PrefixCount.
+func (k Keyspace) GetPrefixRange(prefixIndex int) KeyRange {
+	if prefixIndex == ObjectPrefixCount {
+		return KeyRange{k.ObjectCount, k.GetKeyCount()}
+	}
+	return KeyRange{prefixIndex * k.ObjectCount / ObjectPrefixCount, (prefixIndex + 1) * k.ObjectCount / ObjectPrefixCount}
+}
+
+// GetNamespaceRange returns the keys of the namespace that contains keyIndex.
+func (k Keyspace) GetNamespaceRange(keyIndex int) KeyRange {
+	_, prefixRange := k.findPrefix(keyIndex)
+	first := keyIndex - (keyIndex-prefixRange.First)%keysPerNamespace
+	return KeyRange{first, min(first+keysPerNamespace, prefixRange.End)}
+}
+
+func (k Keyspace) findPrefix(keyIndex int) (string, KeyRange) {
+	names := [PrefixCount]string{"configmaps/", "deployments/", "endpoints/", "jobs/", "leases/"}
+	for prefixIndex, name := range names {
+		if prefixRange := k.GetPrefixRange(prefixIndex); keyIndex < prefixRange.End {
+			return k.Root + name, prefixRange
+		}
+	}
+	panic(fmt.Sprintf("keyIndex %d >= key count %d", keyIndex, k.GetKeyCount()))
+}
+
+func (k Keyspace) formatNamespace(keyIndex int) string {
+	prefix, prefixRange := k.findPrefix(keyIndex)
+	return fmt.Sprintf("%snamespace-%06d/", prefix, (keyIndex-prefixRange.First)/keysPerNamespace)
+}
+
+// FormatKey returns the key that has index keyIndex.
+func (k Keyspace) FormatKey(keyIndex int) string {
+	name := fmt.Sprintf("%sobject-%0*d", k.formatNamespace(keyIndex), keyIndexDigitCount, keyIndex)
+	return fmt.Sprintf("%s-%05x", name, xxhash.Sum64String(name)>>44)
+}
+
+// ParseKey is the inverse of FormatKey. It reports false for any other key.
+func (k Keyspace) ParseKey(key string) (keyIndex int, isValid bool) {
+	end := len(key) - keySuffixLength
+	if !strings.HasPrefix(key, k.Root) || end < keyIndexDigitCount {
+		return 0, false
+	}
+	keyIndex, err := strconv.Atoi(key[end-keyIndexDigitCount : end])
+	return keyIndex, err == nil && keyIndex >= 0 && keyIndex < k.GetKeyCount() && k.FormatKey(keyIndex) == key
+}
+
+// FormatRange returns the key and range end that a client sends for keyRange: a
+// prefix where it is one, and an empty rangeEnd for a single key.
+func (k Keyspace) FormatRange(keyRange KeyRange) (key, rangeEnd string) {
+	prefix, prefixRange := k.findPrefix(keyRange.First)
+	switch {
+	case keyRange == prefixRange:
+		return prefix, clientv3.GetPrefixRangeEnd(prefix)
+	case keyRange == k.GetNamespaceRange(keyRange.First):
+		namespace := k.formatNamespace(keyRange.First)
+		return namespace, clientv3.GetPrefixRangeEnd(namespace)
+	case keyRange.End == keyRange.First+1:
+		return k.FormatKey(keyRange.First), ""
+	default:
+		return k.FormatKey(keyRange.First), k.FormatKey(keyRange.End-1) + "\x00"
+	}
+}

@@ -1,0 +1,139 @@
+package workload
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"time"
+)
+
+// Each use of the seed has its own random stream, so that changing one option
+// does not change what the others generate.
+const (
+	corpusStream = iota + 1
+	loadStream
+	writeStream
+	watcherStream
+	controllerStream
+)
+
+const (
+	// MaxCompressionRatio is the highest ratio that the value generator reaches.
+	MaxCompressionRatio = 6
+	maxObjectCount      = 500_000_000
+)
+
+// Traffic describes the data and the clients of a run.
+type Traffic struct {
+	Seed uint64 `json:"seed,string"`
+
+	ObjectCount         int `json:"objects"`
+	MeanObjectSizeBytes int `json:"mean_object_size_bytes"`
+	// ObjectSizeSkew is the standard deviation of the logarithm of object sizes.
+	ObjectSizeSkew     float64 `json:"object_size_skew"`
+	HeartbeatSizeBytes int     `json:"heartbeat_size_bytes"`
+	CompressionRatio   float64 `json:"compression_ratio"`
+
+	WritesPerSecond   int     `json:"writes_per_second"`
+	HeartbeatFraction float64 `json:"heartbeat_fraction"`
+	// CompareFraction and ChurnFraction are fractions of the object writes: those
+	// sent as compare-and-swap, and those that delete or recreate an object.
+	CompareFraction float64 `json:"compare_fraction"`
+	ChurnFraction   float64 `json:"churn_fraction"`
+	ZipfExponent    float64 `json:"zipf_exponent"`
+
+	// WatcherCount includes PrefixWatcherCount.
+	WatcherCount       int `json:"watchers"`
+	PrefixWatcherCount int `json:"prefix_watchers"`
+	WatchersPerStream  int `json:"watchers_per_stream"`
+
+	ControllerCount int           `json:"controllers"`
+	ArrivalSpread   time.Duration `json:"arrival_spread_ns"`
+	// MinRangeFraction is the smallest part of its prefix that a controller lists.
+	MinRangeFraction float64 `json:"min_range_fraction"`
+	// PageSize is the limit of each Range request. With zero, lists use RangeStream.
+	PageSize                     int     `json:"page_size"`
+	SlowControllerFraction       float64 `json:"slow_controller_fraction"`
+	SlowControllerBytesPerSecond int     `json:"slow_controller_bytes_per_second"`
+	ControllersUsePreviousValues bool    `json:"controller_prev_kv"`
+
+	// WarmUp is how long the writes run before the storm or the fault.
+	WarmUp    time.Duration `json:"warm_up_ns"`
+	Retention time.Duration `json:"retention_ns"`
+	// CompactionInterval is zero if no client compacts.
+	CompactionInterval time.Duration `json:"compaction_interval_ns"`
+}
+
+// NewDefaultTraffic returns the full-scale traffic.
+func NewDefaultTraffic(seed uint64) Traffic {
+	return Traffic{
+		Seed:        seed,
+		ObjectCount: 2_000_000, MeanObjectSizeBytes: 3000, ObjectSizeSkew: 0.8, HeartbeatSizeBytes: 300, CompressionRatio: 2.5,
+		WritesPerSecond: 15_000, HeartbeatFraction: 0.8, CompareFraction: 0.9, ChurnFraction: 0.05, ZipfExponent: 1.1,
+		WatcherCount: 8000, PrefixWatcherCount: 10, WatchersPerStream: 10,
+		ControllerCount: 300, MinRangeFraction: 1, SlowControllerBytesPerSecond: 25_000_000,
+		WarmUp: 20 * time.Second, Retention: 5 * time.Minute, CompactionInterval: 15 * time.Second,
+	}
+}
+
+// Validate reports every option that is out of range.
+func (t Traffic) Validate() error {
+	var violations []error
+	checkRange := func(name string, value, minimum, maximum float64) {
+		if !(value >= minimum && value <= maximum) {
+			violations = append(violations, fmt.Errorf("%s (%.10g) must be between %.10g and %.10g", name, value, minimum, maximum))
+		}
+	}
+	const maxSeconds = 24 * 60 * 60
+	checkRange("objects", float64(t.ObjectCount), ObjectPrefixCount, maxObjectCount)
+	checkRange("object-size", float64(t.MeanObjectSizeBytes), MinValueSizeBytes, MaxValueSizeBytes)
+	checkRange("object-size-skew", t.ObjectSizeSkew, 0, 3)
+	checkRange("heartbeat-size", float64(t.HeartbeatSizeBytes), MinValueSizeBytes, MaxValueSizeBytes)
+	checkRange("compression-ratio", t.CompressionRatio, 1, MaxCompressionRatio)
+	checkRange("write-rate", float64(t.WritesPerSecond), 1, 10_000_000)
+	checkRange("heartbeat-fraction", t.HeartbeatFraction, 0, 1)
+	checkRange("compare-fraction", t.CompareFraction, 0, 1)
+	checkRange("churn-fraction", t.ChurnFraction, 0, 1)
+	checkRange("zipf-exponent", t.ZipfExponent, 1.001, 10)
+	checkRange("watchers", float64(t.WatcherCount), 0, 10_000_000)
+	checkRange("prefix-watchers", float64(t.PrefixWatcherCount), 0, 10_000_000)
+	checkRange("watchers-per-stream", float64(t.WatchersPerStream), 1, 10_000_000)
+	checkRange("controllers", float64(t.ControllerCount), 0, 1_000_000)
+	checkRange("arrival-spread in seconds", t.ArrivalSpread.Seconds(), 0, maxSeconds)
+	checkRange("min-range-fraction", t.MinRangeFraction, 0, 1)
+	checkRange("page-size", float64(t.PageSize), 0, maxObjectCount)
+	checkRange("slow-controller-fraction", t.SlowControllerFraction, 0, 1)
+	checkRange("slow-controller-rate", float64(t.SlowControllerBytesPerSecond), 1, 1e12)
+	checkRange("warm-up in seconds", t.WarmUp.Seconds(), 1, maxSeconds)
+	checkRange("retention in seconds", t.Retention.Seconds(), 0, maxSeconds)
+	checkRange("compaction-interval in seconds", t.CompactionInterval.Seconds(), 0, maxSeconds)
+	return errors.Join(violations...)
+}
+
+// GetKeyspace returns the keys of the run. Their root depends on the seed.
+func (t Traffic) GetKeyspace() Keyspace {
+	return Keyspace{Root: fmt.Sprintf("/storm-%08x/", uint32(t.Seed^t.Seed>>32)), ObjectCount: t.ObjectCount}
+}
+
+// GetCompactionTime returns the time up to which history is compacted at time
+// elapsed. Both count from the first write after the load.
+//
+// In the steady state that is elapsed - Retention. A short run would then never
+// compact, so before the steady state the warm-up's history is compacted
+// gradually. A revision written after the warm-up is always kept for Retention.
+func (t Traffic) GetCompactionTime(elapsed time.Duration) time.Duration {
+	return max(elapsed-t.Retention, time.Duration(float64(elapsed)*float64(t.WarmUp)/float64(t.WarmUp+t.Retention)))
+}
+
+func (t Traffic) newRandom(stream uint64) *rand.Rand { return rand.New(rand.NewPCG(t.Seed, stream)) }
+
+// drawSizeBytes returns the size of a new value for the key keyIndex.
+func (t Traffic) drawSizeBytes(random *rand.Rand, keyIndex int) int {
+	mean, skew := float64(t.MeanObjectSizeBytes), t.ObjectSizeSkew
+	if keyIndex >= t.ObjectCount {
+		mean, skew = float64(t.HeartbeatSizeBytes), 0.1
+	}
+	size := mean * math.Exp(skew*random.NormFloat64()-skew*skew/2)
+	return int(min(max(size, MinValueSizeBytes), MaxValueSizeBytes))
+}

@@ -1,0 +1,78 @@
+package workload
+
+import (
+	"iter"
+	"math/rand/v2"
+	"time"
+)
+
+// Write is one change that a client requests.
+type Write struct {
+	KeyIndex int
+	IsDelete bool
+	// IsConditional asks for a compare-and-swap on the key's modification revision.
+	IsConditional bool
+	SizeBytes     int
+}
+
+// GenerateLoad yields one Put for every key, in random order, in batches that
+// fit a transaction under etcd's default limits.
+func (t Traffic) GenerateLoad() iter.Seq[[]Write] {
+	const maxBatchLength, targetBatchSizeBytes = 100, 256 << 10
+	return func(yield func([]Write) bool) {
+		random := t.newRandom(loadStream)
+		var batch []Write
+		batchSizeBytes := 0
+		for _, keyIndex := range random.Perm(t.GetKeyspace().GetKeyCount()) {
+			if len(batch) == maxBatchLength || batchSizeBytes >= targetBatchSizeBytes {
+				if !yield(batch) {
+					return
+				}
+				batch, batchSizeBytes = nil, 0
+			}
+			write := Write{KeyIndex: keyIndex, SizeBytes: t.drawSizeBytes(random, keyIndex)}
+			batch = append(batch, write)
+			batchSizeBytes += write.SizeBytes
+		}
+		yield(batch)
+	}
+}
+
+// GenerateWrites yields an endless Poisson process of writes, each with its
+// scheduled time.
+func (t Traffic) GenerateWrites() iter.Seq2[time.Duration, Write] {
+	// zipfOffset flattens the head of the distribution: at full scale the
+	// busiest object gets about 1% of the object writes.
+	const zipfOffset = 10
+	return func(yield func(time.Duration, Write) bool) {
+		random := t.newRandom(writeStream)
+		heartbeatKeyCount := t.GetKeyspace().GetKeyCount() - t.ObjectCount
+		objectByRank := random.Perm(t.ObjectCount)
+		ranks := rand.NewZipf(random, t.ZipfExponent, zipfOffset, uint64(t.ObjectCount-1))
+		// Deleted objects are recreated in order, so the object count stays level.
+		var deletedObjects []int
+		maxDeletedCount := 1 + t.ObjectCount/2000
+		for scheduledSeconds := 0.0; ; {
+			scheduledSeconds += random.ExpFloat64() / float64(t.WritesPerSecond)
+			var write Write
+			switch {
+			case random.Float64() < t.HeartbeatFraction:
+				write.KeyIndex = t.ObjectCount + random.IntN(heartbeatKeyCount)
+			case random.Float64() >= t.ChurnFraction:
+				write.KeyIndex = objectByRank[ranks.Uint64()]
+			case random.IntN(maxDeletedCount) < len(deletedObjects):
+				write.KeyIndex, deletedObjects = deletedObjects[0], deletedObjects[1:]
+			default:
+				write.KeyIndex, write.IsDelete = random.IntN(t.ObjectCount), true
+				deletedObjects = append(deletedObjects, write.KeyIndex)
+			}
+			write.IsConditional = write.KeyIndex < t.ObjectCount && random.Float64() < t.CompareFraction
+			if !write.IsDelete {
+				write.SizeBytes = t.drawSizeBytes(random, write.KeyIndex)
+			}
+			if !yield(time.Duration(scheduledSeconds*float64(time.Second)), write) {
+				return
+			}
+		}
+	}
+}
