@@ -26,5 +26,6 @@ func newRootCommand() *cobra.Command {
 		Short:        "Measure and check Levee, or any etcd-compatible server, from outside",
 		SilenceUsage: true,
 	}
+	root.AddCommand(newStormCommand(), newClientProcessCommand())
 	return root
 }

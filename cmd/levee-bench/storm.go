@@ -1,0 +1,52 @@
+package main
+
+import (
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"levee.example/levee/internal/bench/storm"
+)
+
+func newStormCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "storm [flags] [-- SERVER_COMMAND...]",
+		Short: "Restart every controller of a busy control plane at once",
+		Long: `Storm loads a cluster and keeps it busy with writes and watchers. Then every
+controller lists a whole prefix and watches it. The storm time ends when the last
+controller has listed and its watch is within one second of the writes.
+
+Every list, event and write result is verified. The exit status is non-zero for an
+invalid run: a wrong answer, an OOM kill, a leader change, over 0.1% failed writes,
+a write p99 over 1 s or a watch lag p99 over 2 s.
+
+The server command is the levee binary beside this one or on PATH, unless another
+follows "--". The default scale needs about 32 cores and 40 GB of disk.`,
+		Example: `  levee-bench storm --scale 0.05
+  levee-bench storm --page-size 10000 --arrival-spread 30s --json
+  levee-bench storm --memory-limit 20GiB -- env GOGC=400 etcd --quota-backend-bytes=17179869184`,
+	}
+	shared := addScenarioFlags(command)
+	var options storm.StormOptions
+	flags, traffic := command.Flags(), &shared.options.Traffic
+	flags.IntVar(&traffic.ControllerCount, "controllers", traffic.ControllerCount, "controllers that restart")
+	flags.DurationVar(&traffic.ArrivalSpread, "arrival-spread", 0, "interval over which the controllers arrive, at random times")
+	flags.Float64Var(&traffic.MinRangeFraction, "min-range-fraction", traffic.MinRangeFraction, "each controller takes a random part of its prefix, at least this large")
+	flags.IntVar(&traffic.PageSize, "page-size", 0, "list with Range in pages of this many keys (default: one RangeStream)")
+	flags.Float64Var(&traffic.SlowControllerFraction, "slow-controller-fraction", 0, "fraction of controllers that read their lists slowly")
+	flags.Var(sizeFlag[int]{&traffic.SlowControllerBytesPerSecond}, "slow-controller-rate", "bytes per second that a slow controller reads")
+	flags.BoolVar(&traffic.ControllersUsePreviousValues, "controller-prev-kv", false, "controllers watch with prev_kv")
+	flags.BoolVar(&shared.options.UsesStandardDecoder, "standard-decoder", false, "decode lists with gRPC's standard codec, which costs the controllers more CPU")
+	flags.StringVar((*string)(&options.Fault), "fault", string(storm.FaultNone), "fault in the storm: none, kill-leader, pause-follower or partition")
+	flags.DurationVar(&options.FaultDelay, "fault-delay", 10*time.Second, "time from the start of the storm to the fault")
+	flags.DurationVar(&options.FaultDuration, "fault-duration", 15*time.Second, "time from the fault to its repair")
+	flags.StringSliceVar(&shared.options.Endpoints, "endpoints", nil, "use this cluster instead of starting one; the run compacts its history")
+	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
+		if options.Options, err = shared.buildOptions(command, arguments); err != nil {
+			return err
+		}
+		report, err := storm.RunStorm(command.Context(), options)
+		return shared.printReport(command, report, err)
+	}
+	return command
+}

@@ -1,0 +1,4 @@
+package storm
+
+// CatchUpResult holds the figures of the member that falls behind.
+type CatchUpResult struct{}

@@ -1,0 +1,124 @@
+package storm
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"levee.example/levee/internal/bench/peerproxy"
+	"levee.example/levee/internal/localcluster"
+)
+
+// Fault is a disturbance in the middle of the storm.
+type Fault string
+
+// The faults of a storm.
+const (
+	FaultNone          Fault = "none"
+	FaultKillLeader    Fault = "kill-leader"
+	FaultPauseFollower Fault = "pause-follower"
+	// FaultPartition separates the largest minority, with the leader in it, from
+	// the other members. Clients still reach every member.
+	FaultPartition Fault = "partition"
+)
+
+type faultInjector struct {
+	options *StormOptions
+	// network is nil unless the fault is a partition: the proxies cost CPU time.
+	network *peerproxy.Network
+}
+
+// newFaultInjector inserts the peer proxies into options.Cluster if the fault needs them.
+func newFaultInjector(options *StormOptions) (*faultInjector, error) {
+	injector := &faultInjector{options: options}
+	if options.Fault == FaultNone {
+		return injector, nil
+	}
+	err := errors.Join(
+		checkChoice("fault", options.Fault, FaultNone, FaultKillLeader, FaultPauseFollower, FaultPartition),
+		options.requireOwnCluster("a fault"))
+	if options.FaultDelay < 0 || options.FaultDuration < 0 {
+		err = errors.Join(err, fmt.Errorf("fault-delay (%s) and fault-duration (%s) must not be negative", options.FaultDelay, options.FaultDuration))
+	}
+	if err != nil || options.Fault != FaultPartition {
+		return injector, err
+	}
+	var members sync.Map
+	injector.network = peerproxy.NewNetwork(func(memberIndex int) int {
+		member, _ := members.Load(memberIndex)
+		return member.(*localcluster.Member).GetProcessID()
+	})
+	options.Cluster.ConfigureMember = func(member *localcluster.Member) error {
+		members.Store(member.Index, member)
+		address, err := injector.network.AddMember(member.Index, strings.TrimPrefix(member.ListenPeerURL, "http://"))
+		member.AdvertisePeerURL = "http://" + address
+		return err
+	}
+	return injector, nil
+}
+
+func (f *faultInjector) close() {
+	if f.network != nil {
+		f.network.Close()
+	}
+}
+
+// injectFault causes the fault, repairs it, and waits until every member serves
+// again. It uses only the concurrency-safe parts of s.
+func (f *faultInjector) injectFault(ctx context.Context, s *session, stormStartTime time.Duration) error {
+	if f.options.Fault == FaultNone {
+		return nil
+	}
+	if err := s.clock.SleepUntil(ctx, stormStartTime+f.options.FaultDelay); err != nil {
+		return err
+	}
+	leader, followers, err := findRoles(ctx, s.cluster)
+	if err != nil {
+		return err
+	}
+	var repair func() error
+	switch f.options.Fault {
+	case FaultKillLeader:
+		s.logProgress("fault: killing the leader, %s", leader.Name)
+		err, repair = leader.Kill(), leader.Start
+	case FaultPauseFollower:
+		s.logProgress("fault: pausing %s", followers[0].Name)
+		err, repair = followers[0].Pause(), followers[0].Resume
+	default:
+		indexes := []int{leader.Index}
+		for _, follower := range followers {
+			indexes = append(indexes, follower.Index)
+		}
+		minority, majority := indexes[:len(followers)/2], indexes[len(followers)/2:]
+		s.logProgress("fault: partitioning members %v, with the leader, from members %v", minority, majority)
+		f.network.Partition(minority, majority)
+		repair = func() error {
+			f.network.Heal()
+			return nil
+		}
+	}
+	if err != nil {
+		return err
+	}
+	err = s.clock.SleepUntil(ctx, s.clock.GetTime()+f.options.FaultDuration)
+	s.logProgress("fault: repairing")
+	if err := errors.Join(err, repair()); err != nil {
+		return err
+	}
+	if err := s.cluster.WaitUntilReady(ctx); err != nil {
+		return err
+	}
+	s.logProgress("fault: every member serves again")
+	return nil
+}
+
+func findRoles(ctx context.Context, cluster *localcluster.Cluster) (leader *localcluster.Member, followers []*localcluster.Member, err error) {
+	if leader, err = cluster.FindLeader(ctx); err != nil {
+		return nil, nil, err
+	}
+	return leader, slices.DeleteFunc(cluster.GetMembers(), func(member *localcluster.Member) bool { return member == leader }), nil
+}

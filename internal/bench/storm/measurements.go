@@ -1,0 +1,169 @@
+package storm
+
+import (
+	"slices"
+	"time"
+
+	"github.com/HdrHistogram/hdrhistogram-go"
+
+	"levee.example/levee/internal/bench/clients"
+	"levee.example/levee/internal/localcluster"
+)
+
+// Latency summarizes a distribution, with an error of at most 1%.
+type Latency struct {
+	Count            int64   `json:"count"`
+	P50Milliseconds  float64 `json:"p50_ms"`
+	P99Milliseconds  float64 `json:"p99_ms"`
+	P999Milliseconds float64 `json:"p999_ms"`
+	MaxMilliseconds  float64 `json:"max_ms"`
+}
+
+func summarizeLatency(histogram *hdrhistogram.Histogram) Latency {
+	if histogram.TotalCount() == 0 {
+		return Latency{}
+	}
+	getMilliseconds := func(percentile float64) float64 { return float64(histogram.ValueAtPercentile(percentile)) / 1000 }
+	return Latency{histogram.TotalCount(), getMilliseconds(50), getMilliseconds(99), getMilliseconds(99.9), getMilliseconds(100)}
+}
+
+// WriteSummary describes the writes that were scheduled in a window.
+type WriteSummary struct {
+	// OfferedCount is the sum of the other two counts.
+	OfferedCount      int `json:"offered"`
+	AcknowledgedCount int `json:"acknowledged"`
+	FailedCount       int `json:"failed"`
+	// Latency counts from the scheduled time. A failed write counts as at least clients.WriteTimeout.
+	Latency Latency `json:"latency"`
+}
+
+func summarizeWrites(writes []clients.OfferedWrite) WriteSummary {
+	summary := WriteSummary{OfferedCount: len(writes)}
+	histogram := clients.NewLatencyHistogram()
+	for _, write := range writes {
+		latency := write.EndTime - write.ScheduledTime
+		if write.IsAcknowledged {
+			summary.AcknowledgedCount++
+		} else {
+			summary.FailedCount++
+			latency = max(latency, clients.WriteTimeout)
+		}
+		_ = histogram.RecordValue(max(0, latency).Microseconds()) // The histogram's range exceeds any run.
+	}
+	summary.Latency = summarizeLatency(histogram)
+	return summary
+}
+
+// findLongestWriteGap returns the longest interval without an acknowledgement
+// that overlaps the window from startTime to endTime. It counts in full.
+func findLongestWriteGap(writes []clients.OfferedWrite, startTime, endTime time.Duration) (longestGap time.Duration) {
+	var times []time.Duration
+	for _, write := range writes {
+		if write.IsAcknowledged {
+			times = append(times, write.EndTime)
+		}
+	}
+	slices.Sort(times)
+	if len(times) == 0 || times[0] > startTime {
+		times = slices.Insert(times, 0, startTime)
+	}
+	times = append(times, max(endTime, times[len(times)-1]))
+	for i := 1; i < len(times) && times[i-1] < endTime; i++ {
+		if times[i] > startTime {
+			longestGap = max(longestGap, times[i]-times[i-1])
+		}
+	}
+	return longestGap
+}
+
+// MemoryPeak is a member's highest sampled non-reclaimable memory, and its parts at that moment.
+type MemoryPeak struct {
+	TotalBytes        int64 `json:"total_bytes"`
+	AnonymousBytes    int64 `json:"anonymous_bytes"`
+	KernelBytes       int64 `json:"kernel_bytes"`
+	SocketBytes       int64 `json:"socket_bytes"`
+	DirtyBytes        int64 `json:"dirty_bytes"`
+	SharedMemoryBytes int64 `json:"shared_memory_bytes"`
+}
+
+func findMemoryPeaks(samples []sample) (peaks []MemoryPeak) {
+	for _, sample := range samples {
+		for index, usage := range sample.members {
+			if index == len(peaks) {
+				peaks = append(peaks, MemoryPeak{})
+			}
+			if total := usage.GetNonReclaimableBytes(); total > peaks[index].TotalBytes {
+				peaks[index] = MemoryPeak{total, usage.AnonymousBytes, usage.KernelBytes, usage.SocketBytes, usage.DirtyBytes, usage.SharedMemoryBytes}
+			}
+		}
+	}
+	return peaks
+}
+
+// Phase holds the measurements of one window of a run.
+type Phase struct {
+	Name    string  `json:"name"`
+	Seconds float64 `json:"seconds"`
+
+	Writes WriteSummary `json:"writes"`
+	// WritesPerSecond counts the acknowledgements that arrived in the window.
+	WritesPerSecond        float64 `json:"writes_per_second"`
+	LongestWriteGapSeconds float64 `json:"longest_write_gap_seconds"`
+	// WatchLag is the time from sending a write until a long-lived watcher has its event.
+	WatchLag Latency `json:"watch_lag"`
+
+	// The server figures are absent for a cluster that the run did not start.
+	ServerCores             float64      `json:"server_cores,omitempty"`
+	MemberCores             []float64    `json:"member_cores,omitempty"`
+	DiskReadBytesPerSecond  float64      `json:"disk_read_bytes_per_second,omitempty"`
+	DiskWriteBytesPerSecond float64      `json:"disk_write_bytes_per_second,omitempty"`
+	MemoryPeaks             []MemoryPeak `json:"memory_peaks,omitempty"`
+
+	WriterCores     float64 `json:"writer_cores"`
+	WatcherCores    float64 `json:"watcher_cores"`
+	ControllerCores float64 `json:"controller_cores"`
+}
+
+// measurePhase requires that startTime and endTime are whole seconds.
+func (s *session) measurePhase(name string, startTime, endTime time.Duration) Phase {
+	phase := Phase{Name: name, Seconds: (endTime - startTime).Seconds()}
+	var scheduledWrites []clients.OfferedWrite
+	for _, write := range s.offeredWrites {
+		if write.ScheduledTime >= startTime && write.ScheduledTime < endTime {
+			scheduledWrites = append(scheduledWrites, write)
+		}
+		if write.IsAcknowledged && write.EndTime >= startTime && write.EndTime < endTime {
+			phase.WritesPerSecond += 1 / phase.Seconds
+		}
+	}
+	phase.Writes = summarizeWrites(scheduledWrites)
+	phase.LongestWriteGapSeconds = findLongestWriteGap(s.offeredWrites, startTime, endTime).Seconds()
+
+	lags := clients.NewLatencyHistogram()
+	for second := int(startTime / time.Second); second < int(endTime/time.Second); second++ {
+		if snapshot := s.watcherResult.LagBySecond[second]; snapshot != nil {
+			lags.Merge(hdrhistogram.Import(snapshot))
+		}
+	}
+	phase.WatchLag = summarizeLatency(lags)
+
+	samples := s.samples[s.findSampleIndex(startTime) : s.findSampleIndex(endTime)+1]
+	phase.MemoryPeaks = findMemoryPeaks(samples)
+	first, last := samples[0], samples[len(samples)-1]
+	seconds := max(last.time-first.time, pollInterval).Seconds()
+	for index, usage := range last.members {
+		var earlier localcluster.Usage
+		if index < len(first.members) {
+			earlier = first.members[index]
+		}
+		cores := (usage.CPUTime - earlier.CPUTime).Seconds() / seconds
+		phase.MemberCores = append(phase.MemberCores, cores)
+		phase.ServerCores += cores
+		phase.DiskReadBytesPerSecond += float64(usage.DiskReadBytes-earlier.DiskReadBytes) / seconds
+		phase.DiskWriteBytesPerSecond += float64(usage.DiskWriteBytes-earlier.DiskWriteBytes) / seconds
+	}
+	phase.WriterCores = (last.writerCPUTime - first.writerCPUTime).Seconds() / seconds
+	phase.WatcherCores = (last.watchers.CPUTime - first.watchers.CPUTime).Seconds() / seconds
+	phase.ControllerCores = (last.controllers.CPUTime - first.controllers.CPUTime).Seconds() / seconds
+	return phase
+}

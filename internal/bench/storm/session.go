@@ -1,0 +1,326 @@
+package storm
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"levee.example/levee/internal/bench/clients"
+	"levee.example/levee/internal/bench/history"
+	"levee.example/levee/internal/localcluster"
+)
+
+const (
+	pollInterval     = 100 * time.Millisecond
+	progressInterval = 5 * time.Second
+	startTimeout     = time.Minute
+)
+
+// session is one run: a cluster, the client processes and their records. One
+// goroutine calls its methods, except for logProgress and those that say otherwise.
+type session struct {
+	options Options
+	config  clients.Config
+	clock   clients.Clock
+	// cluster is nil if the run uses existing endpoints.
+	cluster                       *localcluster.Cluster
+	writer, watchers, controllers *clients.Process
+	hasControllers                bool
+
+	loadDuration time.Duration
+	// writeStartTime is a whole second, as are the bounds of every measured window.
+	writeStartTime time.Duration
+
+	run           history.Run
+	offeredWrites []clients.OfferedWrite
+	terms         []uint64
+	samples       []sample
+	// watcherResult and compactionCount are set by finishTraffic.
+	watcherResult   clients.ReaderResult
+	relistCount     int
+	compactionCount int
+	problems        clients.Problems
+	isVerified      bool
+	// failures are the reasons, other than the measurements, that make the run invalid.
+	failures []string
+
+	acknowledgedCount int
+	latestRevision    int64
+	// lastProgress is the sample of the latest progress line.
+	lastProgress  sample
+	progressMutex sync.Mutex
+}
+
+// sample is the state of the run at one poll. Its counters are cumulative.
+type sample struct {
+	time time.Duration
+	// members is indexed by localcluster.Member.Index.
+	members               []localcluster.Usage
+	writerCPUTime         time.Duration
+	watchers, controllers clients.ReaderUpdate
+	acknowledgedCount     int
+	offeredCount          int
+	recordedWriteCount    int
+	latestRevision        int64
+}
+
+// openSession starts the cluster and the client processes. The caller must call close.
+func openSession(ctx context.Context, options Options) (_ *session, err error) {
+	epoch := time.Now().Round(0)
+	s := &session{
+		options: options,
+		clock:   clients.NewClock(epoch),
+		config:  clients.Config{Traffic: options.Traffic, Endpoints: options.Endpoints, Epoch: epoch, UsesStandardDecoder: options.UsesStandardDecoder},
+		run:     history.Run{Keyspace: options.Traffic.GetKeyspace(), IsExclusive: len(options.Endpoints) == 0},
+	}
+	s.problems.ErrorCounts = map[string]int{}
+	defer func() {
+		if err != nil {
+			err = errors.Join(err, s.close())
+		}
+	}()
+	s.logProgress("seed %d", options.Traffic.Seed)
+	if len(options.Endpoints) == 0 {
+		startCtx, cancel := context.WithTimeout(ctx, startTimeout)
+		defer cancel()
+		if s.cluster, err = localcluster.Start(startCtx, options.Cluster); err != nil {
+			return nil, err
+		}
+		s.config.Endpoints = s.cluster.GetEndpoints()
+		s.logProgress("started %v in %s", s.config.Endpoints, s.cluster.GetDataDirectory())
+	}
+	for _, process := range []**clients.Process{&s.writer, &s.watchers, &s.controllers} {
+		if *process, err = clients.StartProcess(options.ClientCommand); err != nil {
+			return nil, err
+		}
+	}
+	return s, nil
+}
+
+func (s *session) close() error {
+	for _, process := range []*clients.Process{s.writer, s.watchers, s.controllers} {
+		if process != nil {
+			process.Close()
+		}
+	}
+	if s.cluster != nil {
+		return s.cluster.Close()
+	}
+	return nil
+}
+
+// logProgress is safe for concurrent use.
+func (s *session) logProgress(format string, arguments ...any) {
+	s.progressMutex.Lock()
+	defer s.progressMutex.Unlock()
+	// A closed progress output must not end the run.
+	_, _ = fmt.Fprintf(s.options.Progress, "%6.1fs  %s\n", s.clock.GetTime().Seconds(), fmt.Sprintf(format, arguments...))
+}
+
+// startTraffic loads the keys, starts the watchers and the writes, and returns
+// the time at which the warm-up ends.
+func (s *session) startTraffic(ctx context.Context) (warmUpEndTime time.Duration, err error) {
+	if s.run.InitialRevision, err = s.writer.OpenWriter(ctx, s.config); err != nil {
+		return 0, err
+	}
+	s.logProgress("loading %d keys", s.run.Keyspace.GetKeyCount())
+	loadStartTime := s.clock.GetTime()
+	var loadRevision int64
+	if err := s.pollDuring(ctx, func(ctx context.Context) (err error) {
+		loadRevision, err = s.writer.LoadKeys(ctx)
+		return err
+	}); err != nil {
+		return 0, err
+	}
+	s.loadDuration = s.clock.GetTime() - loadStartTime
+
+	s.logProgress("starting %d watchers", s.options.Traffic.WatcherCount)
+	if err := s.watchers.StartWatchers(ctx, s.config, loadRevision); err != nil {
+		return 0, err
+	}
+	if err := s.waitForReaders(ctx, s.watchers, s.options.Traffic.WatcherCount, loadRevision); err != nil {
+		return 0, fmt.Errorf("start the watchers: %w", err)
+	}
+	// The margin lets the writer prepare its schedule.
+	s.writeStartTime = roundUpToSecond(s.clock.GetTime() + 500*time.Millisecond)
+	s.logProgress("warming up for %s at %d writes/s", s.options.Traffic.WarmUp, s.options.Traffic.WritesPerSecond)
+	return roundUpToSecond(s.writeStartTime + s.options.Traffic.WarmUp), s.writer.StartWrites(ctx, s.writeStartTime)
+}
+
+func roundUpToSecond(duration time.Duration) time.Duration {
+	return (duration + time.Second - 1).Truncate(time.Second)
+}
+
+// waitForReaders waits, for at most DrainTimeout, until readerCount readers have reached revision.
+func (s *session) waitForReaders(ctx context.Context, process *clients.Process, readerCount int, revision int64) error {
+	deadline := s.clock.GetTime() + s.options.DrainTimeout
+	return s.pollDuring(ctx, func(ctx context.Context) error {
+		for {
+			update, err := process.PollReaders(ctx, revision)
+			if err != nil || update.CurrentCount == readerCount {
+				return err
+			}
+			if s.clock.GetTime() > deadline {
+				return fmt.Errorf("%d of %d watches did not reach revision %d in %s", readerCount-update.CurrentCount, readerCount, revision, s.options.DrainTimeout)
+			}
+			if err := s.clock.SleepUntil(ctx, s.clock.GetTime()+pollInterval); err != nil {
+				return err
+			}
+		}
+	})
+}
+
+// pollUntil takes samples until isDone accepts one.
+func (s *session) pollUntil(ctx context.Context, isDone func(sample) bool) error {
+	for {
+		latest, err := s.takeSample(ctx)
+		if err != nil || isDone(latest) {
+			return err
+		}
+		if err := s.clock.SleepUntil(ctx, (latest.time + pollInterval).Truncate(pollInterval)); err != nil {
+			return err
+		}
+	}
+}
+
+func (s *session) pollUntilTime(ctx context.Context, endTime time.Duration) error {
+	return s.pollUntil(ctx, func(latest sample) bool { return latest.time >= endTime })
+}
+
+// pollDuring takes samples while task runs in another goroutine, and one after it.
+func (s *session) pollDuring(ctx context.Context, task func(context.Context) error) error {
+	background := startTask(ctx, task)
+	err := s.pollUntil(ctx, func(sample) bool { return background.isDone() })
+	if taskErr := background.stopTask(); err != nil || taskErr != nil {
+		return cmp.Or(err, taskErr)
+	}
+	_, err = s.takeSample(ctx)
+	return err
+}
+
+// backgroundTask is a function that runs in its own goroutine.
+type backgroundTask struct {
+	cancel context.CancelFunc
+	done   chan struct{}
+	err    error
+}
+
+func startTask(ctx context.Context, function func(context.Context) error) *backgroundTask {
+	ctx, cancel := context.WithCancel(ctx)
+	task := &backgroundTask{cancel: cancel, done: make(chan struct{})}
+	go func() {
+		defer close(task.done)
+		task.err = function(ctx)
+	}()
+	return task
+}
+
+func (t *backgroundTask) isDone() bool {
+	select {
+	case <-t.done:
+		return true
+	default:
+		return false
+	}
+}
+
+// stopTask cancels the task if it still runs, and returns its result.
+func (t *backgroundTask) stopTask() error {
+	t.cancel()
+	<-t.done
+	return t.err
+}
+
+// finishTraffic stops the writes, lets the watches drain, lists every key from
+// finalEndpoints, and verifies all records. It adds what fails to s.failures.
+func (s *session) finishTraffic(ctx context.Context, finalEndpoints []string) {
+	s.logProgress("stopping the writes and draining the watches")
+	if err := s.collectRecords(ctx, finalEndpoints); err != nil {
+		s.failures = append(s.failures, "the answers could not be verified: "+err.Error())
+		return
+	}
+	s.logProgress("verifying %d writes, %d lists and %d watches", len(s.run.Writes), len(s.run.Lists), len(s.run.Watches))
+	s.problems.Violations = append(s.problems.Violations, history.Verify(&s.run)...)
+	s.isVerified = true
+	if s.cluster == nil {
+		s.logProgress("deleting the keys under %s", s.run.Keyspace.Root)
+		s.addFailure(s.writer.DeleteKeys(ctx))
+	}
+}
+
+func (s *session) addFailure(err error) {
+	if err != nil {
+		s.failures = append(s.failures, err.Error())
+	}
+}
+
+func (s *session) collectRecords(ctx context.Context, finalEndpoints []string) error {
+	var revision int64
+	stopErr := s.pollDuring(ctx, func(ctx context.Context) (err error) {
+		revision, err = s.writer.StopWrites(ctx)
+		return errors.Join(err, s.watchers.RequestProgress(ctx))
+	})
+	if stopErr == nil {
+		s.addFailure(s.waitForReaders(ctx, s.watchers, s.options.Traffic.WatcherCount, revision))
+	}
+	var err error
+	if s.watcherResult, err = s.watchers.FinishReaders(ctx); err != nil || stopErr != nil {
+		return cmp.Or(stopErr, err)
+	}
+	s.addReaderResult(s.watcherResult)
+	if s.hasControllers {
+		s.addFailure(s.waitForReaders(ctx, s.controllers, s.options.Traffic.ControllerCount, revision))
+		result, err := s.controllers.FinishReaders(ctx)
+		if err != nil {
+			return err
+		}
+		s.addReaderResult(result)
+	}
+
+	var finalLists clients.ReaderResult
+	if err := s.pollDuring(ctx, func(ctx context.Context) (err error) {
+		ctx, cancel := context.WithTimeout(ctx, s.options.DrainTimeout)
+		defer cancel()
+		config := s.config
+		config.Endpoints = finalEndpoints
+		finalLists, err = s.controllers.ListAllKeys(ctx, config)
+		return err
+	}); err != nil {
+		s.addFailure(err)
+	} else {
+		s.addReaderResult(finalLists)
+	}
+
+	var result clients.WriterResult
+	if err := s.pollDuring(ctx, func(ctx context.Context) (err error) {
+		result, err = s.writer.FinishWriter(ctx)
+		return err
+	}); err != nil {
+		return err
+	}
+	s.run.FinalRevision, s.run.CompactionRevision, s.run.Observations = result.FinalRevision, result.CompactionRevision, result.Observations
+	s.compactionCount = result.CompactionCount
+	return nil
+}
+
+func (s *session) addReaderResult(result clients.ReaderResult) {
+	s.run.Lists = append(s.run.Lists, result.Lists...)
+	s.run.Watches = append(s.run.Watches, result.Watches...)
+	s.relistCount += result.RelistCount
+	s.addProblems(result.Problems)
+}
+
+func (s *session) addProblems(problems clients.Problems) {
+	const maxViolationCount = 50
+	for message, count := range problems.ErrorCounts {
+		if s.problems.ErrorCounts[message] == 0 {
+			s.logProgress("error: %s", message)
+		}
+		s.problems.ErrorCounts[message] += count
+	}
+	s.problems.Violations = append(s.problems.Violations, problems.Violations...)
+	s.problems.Violations = s.problems.Violations[:min(len(s.problems.Violations), maxViolationCount)]
+}

@@ -1,0 +1,128 @@
+package storm
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"text/tabwriter"
+
+	"github.com/dustin/go-humanize"
+)
+
+// table is rows of tab-separated cells. An empty row starts new columns.
+type table struct{ rows []string }
+
+func (t *table) addRow(format string, arguments ...any) {
+	t.rows = append(t.rows, fmt.Sprintf(format, arguments...))
+}
+
+// FormatTable returns the report as text for a terminal.
+func (r *Report) FormatTable() string {
+	t := &table{}
+	if r.Storm != nil {
+		r.Storm.addRows(t, r.Traffic.ControllerCount)
+	}
+	t.addRow("")
+	r.addPhaseRows(t)
+	t.addRow("")
+	t.addRow("Load\t%d objects in %.1f s", r.Traffic.ObjectCount, r.LoadSeconds)
+	if len(r.MemoryPeaks) > 0 {
+		t.addRow("Peak non-reclaimable memory\t%s", r.formatMemoryPeak())
+		t.addRow("OOM kills\t%d", r.OOMKillCount)
+	}
+	t.addRow("Leader changes\t%d", r.LeaderChangeCount)
+	t.addRow("Compactions, relists\t%d, %d", r.CompactionCount, r.RelistCount)
+	t.addRow("Verified\t%d writes, %d lists with %d keys, %d watches with %d events",
+		r.Verified.WriteCount, r.Verified.ListCount, r.Verified.KeyValueCount, r.Verified.WatchCount, r.Verified.EventCount)
+	t.addRow("Seed\t%d", r.Traffic.Seed)
+	t.addRow("")
+
+	var text strings.Builder
+	writer := tabwriter.NewWriter(&text, 0, 0, 3, ' ', 0)
+	// Writing to a strings.Builder cannot fail.
+	_, _ = fmt.Fprintln(writer, strings.Join(t.rows, "\n"))
+	_ = writer.Flush()
+	for _, message := range slices.Sorted(maps.Keys(r.ErrorCounts)) {
+		fmt.Fprintf(&text, "error (%d times): %s\n", r.ErrorCounts[message], message)
+	}
+	for _, answer := range r.WrongAnswers {
+		fmt.Fprintf(&text, "WRONG ANSWER: %s\n", answer)
+	}
+	for _, reason := range r.InvalidReasons {
+		fmt.Fprintf(&text, "INVALID: %s\n", reason)
+	}
+	if r.IsValid {
+		text.WriteString("VALID\n")
+	}
+	return text.String()
+}
+
+func formatSeconds(seconds *float64) string {
+	if seconds == nil {
+		return "not finished"
+	}
+	return fmt.Sprintf("%.1f s", *seconds)
+}
+
+func (r *StormResult) addRows(t *table, controllerCount int) {
+	t.addRow("Storm time\t%s", formatSeconds(r.Seconds))
+	t.addRow("Lists only\t%s (%d of %d controllers, %s)", formatSeconds(r.ListsSeconds), r.ListedCount, controllerCount, humanize.Bytes(uint64(r.ListedBytes)))
+	if r.ServerCPUSecondsPerGB != 0 {
+		t.addRow("Server CPU for lists\t%.2f s/GB (%.2f with the writes and watches)", r.NetServerCPUSecondsPerGB, r.ServerCPUSecondsPerGB)
+	}
+	t.addRow("Controller CPU\t%.2f s/GB", r.ControllerCPUSecondsPerGB)
+	if r.Fault != FaultNone {
+		t.addRow("Fault\t%s", r.Fault)
+	}
+}
+
+func (l Latency) format() string {
+	return fmt.Sprintf("%.1f, %.1f, %.0f, %.0f", l.P50Milliseconds, l.P99Milliseconds, l.P999Milliseconds, l.MaxMilliseconds)
+}
+
+func formatPeaks(peaks []MemoryPeak) string {
+	var cells []string
+	for _, peak := range peaks {
+		cells = append(cells, fmt.Sprint(peak.TotalBytes/humanize.MiByte))
+	}
+	return strings.Join(cells, " ")
+}
+
+func (r *Report) addPhaseRows(t *table) {
+	addPhaseRow := func(name string, formatCell func(Phase) string) {
+		for _, phase := range r.Phases {
+			name += "\t" + formatCell(phase)
+		}
+		t.addRow("%s", name)
+	}
+	addPhaseRow("", func(p Phase) string { return fmt.Sprintf("%s (%.0f s)", p.Name, p.Seconds) })
+	addPhaseRow("Writes/s", func(p Phase) string { return fmt.Sprintf("%.0f", p.WritesPerSecond) })
+	addPhaseRow("Failed writes", func(p Phase) string { return fmt.Sprintf("%d of %d", p.Writes.FailedCount, p.Writes.OfferedCount) })
+	addPhaseRow("Write p50, p99, p99.9, max (ms)", func(p Phase) string { return p.Writes.Latency.format() })
+	addPhaseRow("Watch lag p50, p99, p99.9, max (ms)", func(p Phase) string { return p.WatchLag.format() })
+	addPhaseRow("Longest write gap (s)", func(p Phase) string { return fmt.Sprintf("%.3f", p.LongestWriteGapSeconds) })
+	addPhaseRow("Writer, watcher, controller cores", func(p Phase) string {
+		return fmt.Sprintf("%.1f, %.1f, %.1f", p.WriterCores, p.WatcherCores, p.ControllerCores)
+	})
+	if len(r.MemoryPeaks) == 0 {
+		return
+	}
+	addPhaseRow("Server cores, by member", func(p Phase) string { return fmt.Sprintf("%.1f %.1f", p.ServerCores, p.MemberCores) })
+	addPhaseRow("Disk reads, writes (MB/s)", func(p Phase) string {
+		return fmt.Sprintf("%.0f, %.0f", p.DiskReadBytesPerSecond/1e6, p.DiskWriteBytesPerSecond/1e6)
+	})
+	addPhaseRow("Peak memory by member (MiB)", func(p Phase) string { return formatPeaks(p.MemoryPeaks) })
+}
+
+func (r *Report) formatMemoryPeak() string {
+	peak := slices.MaxFunc(r.MemoryPeaks, func(a, b MemoryPeak) int { return cmp.Compare(a.TotalBytes, b.TotalBytes) })
+	limit := "no cgroups"
+	if r.MemoryLimitBytes > 0 {
+		limit = fmt.Sprintf("at most %.0f%% of %s", 100*float64(peak.TotalBytes)/float64(r.MemoryLimitBytes), humanize.IBytes(uint64(r.MemoryLimitBytes)))
+	}
+	return fmt.Sprintf("%s MiB, %s (anonymous %d, kernel %d, socket %d, dirty %d, shared %d)", formatPeaks(r.MemoryPeaks), limit,
+		peak.AnonymousBytes/humanize.MiByte, peak.KernelBytes/humanize.MiByte, peak.SocketBytes/humanize.MiByte,
+		peak.DirtyBytes/humanize.MiByte, peak.SharedMemoryBytes/humanize.MiByte)
+}
