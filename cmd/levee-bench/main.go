@@ -27,5 +27,6 @@ func newRootCommand() *cobra.Command {
 		SilenceUsage: true,
 	}
 	root.AddCommand(newStormCommand(), newClientProcessCommand())
+	root.AddCommand(newVerifyCommand())
 	return root
 }

@@ -1,0 +1,233 @@
+// Package verify checks Levee's promises from outside. It runs random clients
+// and faults against a cluster, records what the clients send and receive, and
+// checks the record. docs/guarantees.md lists the promises.
+package verify
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"levee.example/levee/internal/bench/verify/check"
+	"levee.example/levee/internal/bench/verify/history"
+	"levee.example/levee/internal/bench/verify/testbed"
+)
+
+// Options configures Run.
+type Options struct {
+	// Endpoints selects a running cluster, into which Run injects no faults. Run
+	// compacts it, so it must hold nothing of value.
+	Endpoints []string
+	// Cluster describes the cluster that Run starts if Endpoints is empty. Run
+	// sets its Directory. IsEtcd also applies to Endpoints.
+	Cluster testbed.Options
+	// Faults holds names from GetFaultNames. Empty means all.
+	Faults []string
+	Seed   uint64
+	// Duration is the time under load. A run that has not exercised everything in
+	// RequiredCounters by then continues for up to three more rounds.
+	Duration         time.Duration
+	RequiredCounters []check.Counter
+	// RoundDuration is the time under load between two checks.
+	RoundDuration   time.Duration
+	RecoveryTimeout time.Duration
+	// OutputDirectory is the parent of the run's directory, which only a failed run keeps.
+	OutputDirectory string
+	// Progress receives a line for each fault and round.
+	Progress io.Writer
+}
+
+// extraRoundCount limits how long a run continues to reach its required counters.
+const extraRoundCount = 3
+
+// runner is one call of Run.
+type runner struct {
+	options Options
+	session *Session
+	// testbed and schedule are nil for a cluster that Run did not start.
+	testbed  *testbed.Testbed
+	schedule *faultSchedule
+	report   *Report
+}
+
+// Run runs rounds of load until the duration has passed or a round has a
+// violation. Violations are in the report; an error means that the run could
+// not be carried out.
+func Run(ctx context.Context, options Options) (report *Report, err error) {
+	r := &runner{options: options, report: &Report{Seed: options.Seed, Counts: check.Counts{}, FaultCounts: map[string]int{}}}
+	if err := r.validateOptions(); err != nil {
+		return nil, err
+	}
+	directory, err := os.MkdirTemp(options.OutputDirectory, fmt.Sprintf("levee-verify-%d-", options.Seed))
+	if err != nil {
+		return nil, fmt.Errorf("create the run's directory: %w", err)
+	}
+	r.report.Directory = directory
+	err = r.runOnCluster(ctx)
+	if ctx.Err() != nil || err == nil && r.report.IsPassed() {
+		r.report.Directory = ""
+		err = errors.Join(ctx.Err(), os.RemoveAll(directory))
+	} else if err != nil {
+		err = fmt.Errorf("%w (any logs are in %s)", err, directory)
+	}
+	return r.report, err
+}
+
+func (r *runner) validateOptions() error {
+	options := &r.options
+	if options.Duration <= 0 || options.RoundDuration <= 0 || options.RecoveryTimeout <= 0 {
+		return fmt.Errorf("the duration (%v), round duration (%v) and recovery timeout (%v) must be positive", options.Duration, options.RoundDuration, options.RecoveryTimeout)
+	}
+	if len(options.Endpoints) > 0 {
+		return nil
+	}
+	if options.Cluster.MemberCount < 3 {
+		return fmt.Errorf("the member count (%d) must be at least 3, so that a minority can fail", options.Cluster.MemberCount)
+	}
+	kinds, err := selectFaultKinds(options.Faults, options.Cluster.IsEtcd)
+	r.schedule = &faultSchedule{random: rand.New(rand.NewPCG(options.Seed, 0)), kinds: kinds}
+	return err
+}
+
+func (r *runner) runOnCluster(ctx context.Context) (err error) {
+	sessionOptions := SessionOptions{
+		GetEndpoints:    func() []string { return r.options.Endpoints },
+		RecoveryTimeout: r.options.RecoveryTimeout,
+		Check:           check.Options{IsEtcd: r.options.Cluster.IsEtcd},
+	}
+	if r.schedule != nil {
+		startContext, cancel := context.WithTimeout(ctx, r.options.RecoveryTimeout)
+		defer cancel()
+		r.options.Cluster.Directory = r.report.Directory
+		if r.testbed, err = testbed.Start(startContext, r.options.Cluster); err != nil {
+			return err
+		}
+		defer func() { err = errors.Join(err, r.testbed.Close()) }()
+		sessionOptions.GetEndpoints = r.testbed.GetEndpoints
+	}
+	if r.session, err = StartSession(ctx, sessionOptions); err != nil {
+		return err
+	}
+	defer r.session.Close()
+	if err := LoadObjects(ctx, r.session, r.options.Seed); err != nil {
+		return fmt.Errorf("load the objects: %w", err)
+	}
+	for extraCount := 0; extraCount <= extraRoundCount; {
+		if err := r.runRound(ctx); err != nil || len(r.report.Violations) > 0 {
+			return err
+		}
+		if r.report.findMissingCounters(r.options.RequiredCounters); r.report.LoadDuration >= r.options.Duration {
+			if extraCount++; len(r.report.MissingCounters) == 0 {
+				break
+			}
+		}
+	}
+	if r.testbed == nil {
+		return r.session.DeleteKeys(ctx)
+	}
+	return nil
+}
+
+func (r *runner) runRound(ctx context.Context) error {
+	r.report.RoundCount++
+	startTime, duration := time.Now(), min(r.options.RoundDuration, r.options.Duration)
+	workload := StartWorkload(ctx, r.session, r.options.Seed<<16+uint64(r.report.RoundCount))
+	if r.testbed == nil {
+		sleepFor(ctx, duration)
+	} else if err := r.injectFaults(ctx, workload, startTime.Add(duration)); err != nil {
+		r.session.RecordIncident(history.IncidentUnavailable, err.Error())
+		// The round has failed, so there is no reason to wait long for the cluster again.
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, readTimeout)
+		defer cancel()
+		context.AfterFunc(ctx, workload.expireDrainTimeout)
+	}
+	r.report.LoadDuration += time.Since(startTime)
+	workload.Stop()
+	r.session.ReadFinalState(ctx)
+	if r.testbed != nil {
+		r.session.RecordIncidents(r.testbed.TakeIncidents())
+		r.report.Counts[Snapshots], r.report.PeakMemoryBytes = r.testbed.CountAllSnapshots(), r.testbed.GetPeakMemoryBytes()
+	}
+	checkStartTime := time.Now()
+	recorded, result := r.session.CheckRound()
+	r.report.Counts.Add(result.Counts)
+	r.report.Violations = result.Violations
+	r.printProgress("round %d: %d writes, %d reads, %d watch streams; checked in %v: %d violations", r.report.RoundCount,
+		len(recorded.Writes), len(recorded.Reads), len(recorded.WatchStreams), time.Since(checkStartTime).Round(time.Millisecond), len(result.Violations))
+	if len(result.Violations) > 0 {
+		return recorded.Save(filepath.Join(r.report.Directory, HistoryFileName))
+	}
+	return nil
+}
+
+// injectFaults returns an error if the cluster does not recover from a fault.
+func (r *runner) injectFaults(ctx context.Context, workload *Workload, endTime time.Time) error {
+	recoveryContext, cancel := context.WithTimeout(ctx, r.options.RecoveryTimeout)
+	defer cancel()
+	// The previous round's final reads were the last check of a corrupt member.
+	if err := replaceCorruptDisks(recoveryContext, r.testbed); err != nil {
+		return fmt.Errorf("replace a corrupt disk: %w", err)
+	}
+	for time.Now().Before(endTime) && sleepFor(ctx, drawDuration(r.schedule.random, 200*time.Millisecond, 2*time.Second)) {
+		if err := r.injectStep(ctx, workload, r.schedule.drawStep()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// injectStep runs the faults concurrently, and waits until every member serves again.
+func (r *runner) injectStep(parent context.Context, workload *Workload, step []faultKind) error {
+	// A fault waits for at most two recoveries.
+	ctx, cancel := context.WithTimeout(parent, 2*r.options.RecoveryTimeout)
+	defer cancel()
+	leader, err := r.testbed.FindLeader(ctx)
+	if err != nil {
+		return err
+	}
+	var faults errgroup.Group
+	for _, kind := range step {
+		current := &injection{
+			ctx: ctx, testbed: r.testbed, workload: workload, leader: leader,
+			random:  rand.New(rand.NewPCG(r.schedule.random.Uint64(), 0)),
+			isAlone: len(step) == 1 && len(r.testbed.GetCorruptMembers()) == 0,
+			fault:   history.Fault{Kind: kind.name, StartTime: r.session.GetTime()},
+		}
+		current.orderMembers()
+		r.report.FaultCounts[kind.name]++
+		faults.Go(func() error {
+			err := kind.inject(current)
+			current.fault.EndTime = r.session.GetTime()
+			r.session.UpdateHistory(func(h *history.History) {
+				h.Faults = append(h.Faults, current.fault)
+				r.printProgress("%s since %v: %s", kind.name, current.fault.StartTime.Round(time.Millisecond), current.fault.Description)
+			})
+			if err != nil {
+				return fmt.Errorf("fault %s (%s): %w", kind.name, current.fault.Description, err)
+			}
+			return nil
+		})
+	}
+	if err := faults.Wait(); err != nil {
+		return err
+	}
+	recoveryContext, cancel := context.WithTimeout(parent, r.options.RecoveryTimeout)
+	defer cancel()
+	if err := r.testbed.WaitUntilReady(recoveryContext); err != nil {
+		return fmt.Errorf("after fault %s: %w", step[0].name, err)
+	}
+	return nil
+}
+
+// printProgress gives both the wall clock, for the members' logs, and the history's clock.
+func (r *runner) printProgress(format string, arguments ...any) {
+	_, _ = fmt.Fprintf(r.options.Progress, "%s %8.3fs  %s\n", time.Now().Format("15:04:05.000"), r.session.GetTime().Seconds(), fmt.Sprintf(format, arguments...))
+}

@@ -1,0 +1,172 @@
+// Package testbed runs a local cluster that faults can be injected into. It adds
+// a peer proxy, disk faults and a monitor of exits and memory to localcluster.
+package testbed
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"levee.example/levee/internal/bench/peerproxy"
+	"levee.example/levee/internal/localcluster"
+)
+
+// Options configures a Testbed.
+type Options struct {
+	// Command is the server's executable with its subcommand and any flags.
+	Command []string
+	// IsEtcd selects etcd's flags. etcd runs without a memory limit.
+	IsEtcd      bool
+	MemberCount int
+	// Directory receives the members' data and logs. Close leaves it.
+	Directory string
+	// MemoryBudgetBytes is each member's budget, and the limit of its cgroup.
+	MemoryBudgetBytes int64
+	// Arguments follow the testbed's own flags, and so override them.
+	Arguments []string
+}
+
+// Testbed is a running cluster. Its methods are safe for concurrent use. Kill
+// members only through it, so that it can first collect their counters.
+type Testbed struct {
+	*localcluster.Cluster
+	Network *peerproxy.Network
+
+	options Options
+	// membersByIndex maps a member's index to its *localcluster.Member.
+	membersByIndex sync.Map
+	monitor        monitor
+}
+
+// getServerArguments returns limits so small that a run of seconds reaches them.
+func getServerArguments(options Options) []string {
+	arguments := []string{"--watch-progress-notify-interval=1s"}
+	if options.IsEtcd {
+		return append(arguments, "--snapshot-count=500", "--snapshot-catchup-entries=100", "--quota-backend-bytes=8000000000")
+	}
+	return append(arguments,
+		fmt.Sprintf("--memory-budget=%d", options.MemoryBudgetBytes),
+		"--log-segment-size=2MiB", "--log-retention-limit=16MiB", "--value-copy-delay=1s",
+		"--watch-stall-timeout=1s", "--watch-lag-timeout=3s", "--list-stall-timeout=2s")
+}
+
+// Start starts the members and waits until they serve. The caller must call Close.
+func Start(ctx context.Context, options Options) (*Testbed, error) {
+	t := &Testbed{options: options}
+	t.Network = peerproxy.NewNetwork(func(memberIndex int) int {
+		if member, isPresent := t.membersByIndex.Load(memberIndex); isPresent {
+			return member.(*localcluster.Member).GetProcessID()
+		}
+		return 0
+	})
+	clusterOptions := localcluster.Options{
+		Command:         options.Command,
+		MemberCount:     options.MemberCount,
+		DataDirectory:   options.Directory,
+		ExtraArguments:  slices.Concat(getServerArguments(options), options.Arguments),
+		ConfigureMember: t.configureMember,
+	}
+	if !options.IsEtcd {
+		clusterOptions.MemoryLimitBytes = options.MemoryBudgetBytes
+	}
+	var err error
+	if t.Cluster, err = localcluster.Start(ctx, clusterOptions); err != nil {
+		t.Network.Close()
+		return nil, err
+	}
+	t.startMonitor()
+	return t, nil
+}
+
+func (t *Testbed) configureMember(member *localcluster.Member) error {
+	address, err := t.Network.AddMember(member.Index, strings.TrimPrefix(member.ListenPeerURL, "http://"))
+	if err != nil {
+		return err
+	}
+	member.AdvertisePeerURL = "http://" + address
+	t.membersByIndex.Store(member.Index, member)
+	if t.options.IsEtcd {
+		return nil
+	}
+	member.ExtraArguments = append(member.ExtraArguments, "--witness-directory="+getWitnessDirectory(member))
+	return os.MkdirAll(getWitnessDirectory(member), 0o700)
+}
+
+func getWitnessDirectory(member *localcluster.Member) string {
+	return filepath.Clean(member.DataDirectory) + ".witness"
+}
+
+// KillMembers sends SIGKILL to the members at about the same time.
+func (t *Testbed) KillMembers(members ...*localcluster.Member) error {
+	return forEachConcurrently(members, t.prepareExit, (*localcluster.Member).Kill)
+}
+
+// StopMembers sends SIGTERM to the members and waits until they exit.
+func (t *Testbed) StopMembers(ctx context.Context, members ...*localcluster.Member) error {
+	return forEachConcurrently(members, t.prepareExit, func(member *localcluster.Member) error { return member.Stop(ctx) })
+}
+
+// StartMembers starts the members that are not running, and does not wait until they serve.
+func (t *Testbed) StartMembers(members ...*localcluster.Member) error {
+	return forEachConcurrently(members, t.startMember)
+}
+
+// WaitUntilReady waits until every member serves a linearizable read. It fails at
+// once if a member exits, unless that member is corrupt and will be restarted.
+func (t *Testbed) WaitUntilReady(ctx context.Context) error {
+	return forEachConcurrently(t.GetMembers(), func(member *localcluster.Member) error {
+		for {
+			err := member.WaitUntilReady(ctx)
+			if err == nil || ctx.Err() != nil || !slices.Contains(t.GetCorruptMembers(), member) {
+				return err
+			}
+			time.Sleep(monitorInterval)
+		}
+	})
+}
+
+// RemoveMember removes the member from the cluster, and deletes its data.
+func (t *Testbed) RemoveMember(ctx context.Context, member *localcluster.Member) error {
+	if err := errors.Join(t.prepareExit(member), t.Cluster.RemoveMember(ctx, member)); err != nil {
+		return err
+	}
+	return os.RemoveAll(member.DataDirectory)
+}
+
+// Close kills the members and stops the proxies. It may be called more than once.
+func (t *Testbed) Close() error {
+	t.stopMonitor()
+	defer t.Network.Close()
+	return t.Cluster.Close()
+}
+
+// GetIndexes returns the members' indexes, which identify them in Network.
+func GetIndexes(members ...*localcluster.Member) []int {
+	indexes := make([]int, len(members))
+	for i, member := range members {
+		indexes[i] = member.Index
+	}
+	return indexes
+}
+
+// forEachConcurrently runs each step on all members before the next step.
+func forEachConcurrently(members []*localcluster.Member, steps ...func(*localcluster.Member) error) error {
+	for _, step := range steps {
+		var group errgroup.Group
+		for _, member := range members {
+			group.Go(func() error { return step(member) })
+		}
+		if err := group.Wait(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
