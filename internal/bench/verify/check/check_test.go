@@ -22,15 +22,15 @@ const (
 	leaseKey    = "/t/leases/a"
 )
 
-func newCall(startSeconds, endSeconds time.Duration) history.Call {
-	return history.Call{Endpoint: "a", StartTime: startSeconds * time.Second, EndTime: endSeconds * time.Second}
+func newCall(startSeconds, endSeconds int) history.Call {
+	return history.Call{Endpoint: "a", StartTime: time.Duration(startSeconds) * time.Second, EndTime: time.Duration(endSeconds) * time.Second}
 }
 
 func newError(grpcError error) *history.Error {
 	return &history.Error{Code: status.Code(grpcError), Message: status.Convert(grpcError).Message()}
 }
 
-func newFailedCall(startSeconds, endSeconds time.Duration, grpcError error) history.Call {
+func newFailedCall(startSeconds, endSeconds int, grpcError error) history.Call {
 	call := newCall(startSeconds, endSeconds)
 	call.Error = newError(grpcError)
 	return call

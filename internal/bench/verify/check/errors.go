@@ -40,7 +40,7 @@ func (c *checker) checkError(callName string, call history.Call, definedErrors .
 	if err == nil || err.IsLocal {
 		return
 	}
-	if err.Matches(rpctypes.ErrGRPCRequestTooManyRequests) || err.Code == codes.Unavailable && strings.Contains(err.Message, "memory") {
+	if err.Matches(rpctypes.ErrGRPCRequestTooManyRequests) || err.Code == codes.Unavailable && strings.Contains(err.Message, "overloaded") {
 		c.result.Counts[Refusals]++
 	}
 	if err.Code != codes.Unavailable && !err.Matches(definedErrors...) && !c.options.IsEtcd && !c.isCorruptionReport(call) {

@@ -13,7 +13,8 @@ import (
 )
 
 // WatchStream is an open Watch call. It is stalled while nobody calls
-// ReceiveResponse. Only RequestProgress and HasReached may be called concurrently.
+// ReceiveResponse. Only RequestProgress, HasReached and Cancel may be called
+// concurrently.
 type WatchStream struct {
 	call   *activeCall
 	stream pb.Watch_WatchClient
@@ -166,6 +167,9 @@ func (s *WatchStream) GetResumedWatches() []history.Watch {
 	}
 	return watches
 }
+
+// Cancel makes ReceiveResponse fail.
+func (s *WatchStream) Cancel() { s.call.cancel() }
 
 // Close ends the stream if it is still open, and returns its record.
 func (s *WatchStream) Close() history.WatchStream {
