@@ -26,7 +26,6 @@ func newRootCommand() *cobra.Command {
 		Short:        "Measure and check Levee, or any etcd-compatible server, from outside",
 		SilenceUsage: true,
 	}
-	root.AddCommand(newStormCommand(), newClientProcessCommand())
-	root.AddCommand(newVerifyCommand())
+	root.AddCommand(newStormCommand(), newCatchUpCommand(), newVerifyCommand(), newClientProcessCommand())
 	return root
 }

@@ -122,6 +122,7 @@ func (w *writer) putBatch(ctx context.Context, operation string, batch []workloa
 		operations, records := make([]clientv3.Op, len(batch)), make([]history.Write, len(batch))
 		for i, write := range batch {
 			operations[i], records[i] = w.prepareWrite(write, w.keyspace.FormatKey(write.KeyIndex))
+			records[i].ContinuesTransaction = i > 0
 		}
 		response, err := w.getNextClient().Txn(ctx).Then(operations...).Commit()
 		if err != nil {

@@ -33,6 +33,8 @@ type Write struct {
 	SizeBytes int32
 	Checksum  uint32
 	IsDelete  bool
+	// ContinuesTransaction is set for each write of a request but the first.
+	ContinuesTransaction bool
 	// IsConditional means that the request compared the key's modification
 	// revision with ComparedRevision.
 	IsConditional    bool

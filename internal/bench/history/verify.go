@@ -81,15 +81,19 @@ func (v *verifier) collectChanges() []change {
 		}
 	}
 	isRevisionUsed := make([]bool, max(0, run.FinalRevision-run.InitialRevision))
-	markRevision := func(revision int64) {
-		if revision <= run.InitialRevision || revision > run.FinalRevision {
-			v.addViolation("a write has revision %d, outside the run's revisions (%d, %d]", revision, run.InitialRevision, run.FinalRevision)
+	markRevision := func(added change) {
+		if added.revision <= run.InitialRevision || added.revision > run.FinalRevision {
+			v.addViolation("a write has revision %d, outside the run's revisions (%d, %d]", added.revision, run.InitialRevision, run.FinalRevision)
 			return
 		}
-		isRevisionUsed[revision-run.InitialRevision-1] = true
+		isUsed := &isRevisionUsed[added.revision-run.InitialRevision-1]
+		if *isUsed && !added.write.ContinuesTransaction {
+			v.addViolation("two requests share revision %d", added.revision)
+		}
+		*isUsed = true
 	}
 	for _, acknowledged := range changes {
-		markRevision(acknowledged.revision)
+		markRevision(acknowledged)
 	}
 	// An acknowledgement can arrive after its revision was observed.
 	observations := slices.DeleteFunc(slices.Clone(run.Observations), func(observation Observation) bool {
@@ -112,7 +116,7 @@ func (v *verifier) collectChanges() []change {
 			continue
 		}
 		changes = append(changes, change{revision: observation.Revision, write: write})
-		markRevision(observation.Revision)
+		markRevision(changes[len(changes)-1])
 	}
 	if index := slices.Index(isRevisionUsed, false); run.IsExclusive && index >= 0 {
 		v.addViolation("revision %d has no acknowledged write, and a watch delivered no event for it", run.InitialRevision+int64(index)+1)
@@ -126,8 +130,6 @@ func (v *verifier) verifyChanges(keyIndex int) {
 	for i, current := range changes {
 		var problem string
 		switch _, modRevision := getLastKeyValue(changes[:i]); {
-		case i > 0 && changes[i-1].revision == current.revision:
-			problem = "two writes share that revision"
 		case current.write.IsConditional && current.write.ComparedRevision != modRevision:
 			problem = fmt.Sprintf("a comparison with revision %d succeeded, but the key was at revision %d", current.write.ComparedRevision, modRevision)
 		case current.write.IsDelete && modRevision == 0:

@@ -110,7 +110,10 @@ func (r *Report) addInvalidReason(format string, arguments ...any) {
 }
 
 // checkUndisturbedService applies the limits of a run whose clients no fault should affect.
-func (r *Report) checkUndisturbedService() {
+func (s *session) checkUndisturbedService(r *Report) {
+	if count := s.watcherResult.RelistCount; count > 0 {
+		r.addInvalidReason("compaction ended %d watches of long-lived watchers", count)
+	}
 	if r.LeaderChangeCount > 0 {
 		r.addInvalidReason("%d leader changes", r.LeaderChangeCount)
 	}

@@ -98,10 +98,7 @@ func RunStorm(ctx context.Context, options StormOptions) (_ *Report, err error) 
 		report.addInvalidReason("the storm did not end: %d of %d controllers had listed, and %d were current", atEnd.ListedCount, controllerCount, atEnd.CurrentCount)
 	}
 	if options.Fault == FaultNone {
-		report.checkUndisturbedService()
-		if count := s.watcherResult.RelistCount; count > 0 {
-			report.addInvalidReason("compaction ended %d watches of long-lived watchers", count)
-		}
+		s.checkUndisturbedService(report)
 	}
 	report.IsValid = len(report.InvalidReasons) == 0
 	return report, nil

@@ -23,6 +23,8 @@ func (r *Report) FormatTable() string {
 	t := &table{}
 	if r.Storm != nil {
 		r.Storm.addRows(t, r.Traffic.ControllerCount)
+	} else {
+		r.CatchUp.addRows(t)
 	}
 	t.addRow("")
 	r.addPhaseRows(t)
@@ -78,7 +80,24 @@ func (r *StormResult) addRows(t *table, controllerCount int) {
 	}
 }
 
-func (l Latency) format() string {
+func (r *CatchUpResult) addRows(t *table) {
+	t.addRow("Catch-up time\t%s (%s, %s)", formatSeconds(r.Seconds), r.Member, r.Scenario)
+	if r.Scenario == ScenarioJoin {
+		t.addRow("Interruption\t%s", r.Interruption)
+	} else {
+		t.addRow("Writes during the fault\t%d", r.FaultWriteCount)
+	}
+	if r.DiskLimitBytesPerSecond > 0 {
+		t.addRow("Disk limit\t%s/s", humanize.Bytes(r.DiskLimitBytesPerSecond))
+	}
+	if r.SnapshotCount == nil {
+		t.addRow("Snapshots sent\tno member exports a count")
+	} else {
+		t.addRow("Snapshots sent\t%d", *r.SnapshotCount)
+	}
+}
+
+func (l Latency) formatPercentiles() string {
 	return fmt.Sprintf("%.1f, %.1f, %.0f, %.0f", l.P50Milliseconds, l.P99Milliseconds, l.P999Milliseconds, l.MaxMilliseconds)
 }
 
@@ -100,8 +119,8 @@ func (r *Report) addPhaseRows(t *table) {
 	addPhaseRow("", func(p Phase) string { return fmt.Sprintf("%s (%.0f s)", p.Name, p.Seconds) })
 	addPhaseRow("Writes/s", func(p Phase) string { return fmt.Sprintf("%.0f", p.WritesPerSecond) })
 	addPhaseRow("Failed writes", func(p Phase) string { return fmt.Sprintf("%d of %d", p.Writes.FailedCount, p.Writes.OfferedCount) })
-	addPhaseRow("Write p50, p99, p99.9, max (ms)", func(p Phase) string { return p.Writes.Latency.format() })
-	addPhaseRow("Watch lag p50, p99, p99.9, max (ms)", func(p Phase) string { return p.WatchLag.format() })
+	addPhaseRow("Write p50, p99, p99.9, max (ms)", func(p Phase) string { return p.Writes.Latency.formatPercentiles() })
+	addPhaseRow("Watch lag p50, p99, p99.9, max (ms)", func(p Phase) string { return p.WatchLag.formatPercentiles() })
 	addPhaseRow("Longest write gap (s)", func(p Phase) string { return fmt.Sprintf("%.3f", p.LongestWriteGapSeconds) })
 	addPhaseRow("Writer, watcher, controller cores", func(p Phase) string {
 		return fmt.Sprintf("%.1f, %.1f, %.1f", p.WriterCores, p.WatcherCores, p.ControllerCores)
