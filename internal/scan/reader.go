@@ -19,6 +19,8 @@ const (
 type reader struct {
 	scanner *Scanner
 	ctx     context.Context
+	// renewPin is nil unless the read points are protected from compaction.
+	renewPin func()
 	// rowCount is the number of index rows read so far.
 	rowCount int
 }
@@ -42,7 +44,14 @@ func (r *reader) runPaced(step func() error) error {
 	if err := r.ctx.Err(); err != nil {
 		return err
 	}
+	r.reportProgress()
 	return r.scanner.pacer.Run(r.ctx, budget.WorkList, step)
+}
+
+func (r *reader) reportProgress() {
+	if r.renewPin != nil {
+		r.renewPin()
+	}
 }
 
 // walkRange calls visit for the versions of keyRange at point, in key order, until it returns false.

@@ -34,8 +34,6 @@ var (
 type Response struct {
 	reader
 	stream Stream
-	// renewPin is nil unless the read points are protected from compaction.
-	renewPin func()
 
 	// The message is literal, with the key-values of each insertion at its offset.
 	literal       []byte
@@ -65,7 +63,7 @@ type FieldStart struct {
 // unless it has reclaimed the data.
 func (s *Scanner) NewResponse(stream Stream, renewPin func()) *Response {
 	return &Response{
-		reader: reader{scanner: s, ctx: stream.Context()}, stream: stream, renewPin: renewPin,
+		reader: reader{scanner: s, ctx: stream.Context(), renewPin: renewPin}, stream: stream,
 		literal: make([]byte, 0, 96), retainableBytes: maxRetainedBytes,
 	}
 }
@@ -148,12 +146,6 @@ func (r *Response) appendRangeSummary(selected *selection) {
 func (r *Response) getSizeBytes() int64 { return int64(len(r.literal)) + r.insertedBytes }
 
 func (r *Response) clearMessage() { r.literal, r.insertions, r.insertedBytes = r.literal[:0], nil, 0 }
-
-func (r *Response) reportProgress() {
-	if r.renewPin != nil {
-		r.renewPin()
-	}
-}
 
 // checkCompaction fails if point is below the compaction revision, whether or not its data still exists.
 func (r *Response) checkCompaction(point mvcc.Sequence) error {

@@ -25,7 +25,8 @@ type selection struct {
 	// stopKey ends the part of keyRange that holds the candidates; nil is unbounded.
 	stopKey []byte
 	// versionBytes is the memory that the Versions of all candidates need, and valueBytes that of their values.
-	versionBytes, valueBytes int64
+	versionBytes, valueBytes               int64
+	largestVersionBytes, largestValueBytes int64
 	// versions is the ordered result if hasVersions, which saves a second walk.
 	versions    []mvcc.Version
 	hasVersions bool
@@ -64,6 +65,8 @@ func (r *Response) measureSelection(q query, point mvcc.Sequence, maxSizeBytes i
 				return false
 			}
 			s.valueBytes += int64(version.ValueSizeBytes)
+			s.largestValueBytes = max(s.largestValueBytes, int64(version.ValueSizeBytes))
+			s.largestVersionBytes = max(s.largestVersionBytes, int64(getVersionSizeBytes(version)))
 			if s.hasVersions = s.hasVersions && s.versionBytes <= r.retainableBytes; s.hasVersions {
 				s.versions = append(s.versions, version.Clone())
 			}
@@ -140,11 +143,14 @@ func (r *Response) measureSorted(s *selection) error {
 	if s.pairCount <= s.limit {
 		return nil
 	}
-	source := r.newVersionSource(s)
+	source, err := r.newVersionSource(s)
+	if err != nil {
+		return err
+	}
 	defer source.releaseMemory()
 	var versions []mvcc.Version
 	var sizeBytes, versionBytes int64
-	_, err := source.visitRemaining(func(version *mvcc.Version) bool {
+	_, err = source.visitRemaining(func(version *mvcc.Version) bool {
 		sizeBytes += int64(getPairSizeBytes(version, s.omit))
 		if versionBytes += int64(getVersionSizeBytes(version)); versionBytes <= r.retainableBytes {
 			versions = append(versions, version.Clone())

@@ -194,7 +194,11 @@ func (r *Response) sendSelection(selected *selection, framePiece func(output *pi
 	if selected.usesCache {
 		source = r.scanner.cache.openCursor(r.ctx, selected)
 	} else {
-		source = &encoder{reader: &r.reader, selection: selected, source: r.newVersionSource(selected)}
+		versions, err := r.newVersionSource(selected)
+		if err != nil {
+			return err
+		}
+		source = &encoder{reader: &r.reader, selection: selected, source: versions}
 	}
 	defer func() { source.closeSource(err == nil) }()
 	for isLast := false; !isLast; {

@@ -42,6 +42,30 @@ type sortedSource struct {
 	last  *sortItem
 }
 
+// newSortedSource reserves the memory of the sort. Other sorts hold such memory
+// while they wait for a slot or a piece, so this must wait with neither.
+func (r *Response) newSortedSource(selected *selection) (*sortedSource, error) {
+	pool := r.scanner.sortPool
+	source := &sortedSource{response: r, selection: selected, remainingCount: min(selected.pairCount, selected.limit)}
+	totalBytes, largestBytes := selected.versionBytes, selected.largestVersionBytes
+	if selected.order.target == pb.RangeRequest_VALUE {
+		totalBytes, largestBytes = totalBytes+selected.valueBytes, largestBytes+selected.largestValueBytes
+	}
+	source.limitBytes = min(totalBytes+selected.pairCount*sortItemOverheadBytes,
+		source.remainingCount*(largestBytes+sortItemOverheadBytes), pool.GetLimitBytes()/concurrentSortCount)
+	if source.limitBytes <= maxUnreservedBytes {
+		return source, nil
+	}
+	var isReserved bool
+	if source.reservation, isReserved = pool.TryReserve(source.limitBytes); isReserved {
+		return source, nil
+	}
+	r.releaseSlot()
+	var err error
+	source.reservation, err = r.reserveWithoutTimeout(pool, source.limitBytes)
+	return source, err
+}
+
 func (s *sortedSource) visitRemaining(accept func(*mvcc.Version) bool) (bool, error) {
 	for ; s.remainingCount > 0; s.remainingCount-- {
 		if len(s.items) == 0 {
@@ -60,23 +84,11 @@ func (s *sortedSource) visitRemaining(accept func(*mvcc.Version) bool) (bool, er
 func (s *sortedSource) releaseMemory() { s.reservation.Release() }
 
 func (s *sortedSource) runPass() error {
-	selected, pool := s.selection, s.response.scanner.sortPool
-	isByValue := selected.order.target == pb.RangeRequest_VALUE
-	if s.reservation == nil {
-		s.limitBytes = selected.versionBytes + selected.pairCount*sortItemOverheadBytes
-		if isByValue {
-			s.limitBytes += selected.valueBytes
-		}
-		s.limitBytes = min(s.limitBytes, pool.GetLimitBytes()/concurrentSortCount)
-		var err error
-		if s.reservation, err = s.response.reserveWithoutTimeout(pool, s.limitBytes); err != nil {
-			return err
-		}
-	}
+	selected := s.selection
 	lowest := &boundedHeap{order: selected.order, after: s.last, limitCount: s.remainingCount, limitBytes: s.limitBytes}
 	candidates := s.response.newCandidateSource(selected)
 	var err error
-	if isByValue {
+	if selected.order.target == pb.RangeRequest_VALUE {
 		err = s.offerWithValues(candidates, lowest)
 	} else {
 		_, err = candidates.visitRemaining(func(version *mvcc.Version) bool {

@@ -15,14 +15,14 @@ type versionSource interface {
 	releaseMemory()
 }
 
-func (r *Response) newVersionSource(s *selection) versionSource {
+func (r *Response) newVersionSource(s *selection) (versionSource, error) {
 	switch {
 	case s.hasVersions:
-		return &retainedSource{versions: s.versions}
+		return &retainedSource{versions: s.versions}, nil
 	case s.isSorted():
-		return &sortedSource{response: r, selection: s, remainingCount: min(s.pairCount, s.limit)}
+		return r.newSortedSource(s)
 	}
-	return r.newCandidateSource(s)
+	return r.newCandidateSource(s), nil
 }
 
 // retainedSource yields versions that are in memory.
