@@ -1,0 +1,98 @@
+# List scheduling
+
+## The problem
+
+In the restart storm each member sends 60 lists of 1.5 GB over four prefixes, each at its own revision, while it applies
+15,000 writes/s. The storage and transport experiments measured these costs per GB listed:
+
+| Step | CPU s/GB |
+|---|---|
+| Sending shared, encoded bytes with grpc-go | 0.6 |
+| Walking the index | 0.06 to 0.15 |
+| Reading, decompressing and encoding values | 2.2 to 3, and 0.55 GB of disk reads |
+
+The target is 1 CPU s/GB in all. Private scans cost three times that, and 250 GB of disk reads for the cluster, so lists must
+share scans. They must do so in about 240 MiB, a sixth of one prefix, although they start at different times, have different
+ranges and page sizes, and are read at different speeds.
+
+## The simulation
+
+The policy was chosen with a discrete-event model of one member (`experiments/scheduling` in commit 984d3ef): four prefixes of
+1.5 GB, 1 MiB blocks, a 660 MB/s disk, and 4.5 cores shared by scanning (2.5 CPU s/GB), sending (0.7) and receiving (1.3). The
+table gives the last client's time over a lower bound, with 370 / 70 MiB of cache, as the mean of three seeds. `spread20` spreads
+the arrivals over 20 s, `ranges` lists 25 to 100% of a prefix, `slow` limits a quarter of the clients to 20 to 300 MB/s, `page30` uses
+30 MB pages, and `mixed` combines them.
+
+| Load order, eviction | plain | spread20 | ranges | slow | page30 | mixed | 600 lists, mixed |
+|---|---|---|---|---|---|---|---|
+| No sharing | 2.08 / 2.08 | 2.08 / 2.08 | 1.99 / 1.99 | 1.27 / 1.27 | 2.08 / 2.08 | 1.25 / 1.25 | 2.29 / 2.29 |
+| FIFO, LRU | 1.00 / 1.00 | 1.75 / 2.00 | 1.76 / 1.95 | 1.01 / 1.13 | 1.23 / 1.95 | 1.16 / 1.32 | 1.29 / 2.00 |
+| FIFO, LRU, throttled leaders | 1.00 / 1.00 | 1.51 / 1.92 | 1.32 / 1.92 | 1.01 / 1.06 | 1.09 / 1.38 | 1.07 / 1.22 | 1.21 / 1.45 |
+| 6 cohorts, distance | 1.00 / 1.01 | 1.17 / 1.21 | 1.09 / 1.11 | 1.06 / 1.14 | 1.15 / 1.24 | 1.28 / 1.36 | 1.18 / 1.20 |
+| Elevator, distance | 1.00 / 1.00 | 1.16 / 1.19 | 1.10 / 1.14 | 1.47 / 2.18 | 1.14 / 2.10 | 1.72 / 2.46 | 1.26 / 2.17 |
+| Most waiters, predictive | 1.00 / 1.00 | 1.18 / 1.24 | 1.16 / 1.22 | 1.42 / 1.50 | 1.20 / 1.34 | 1.35 / 1.36 | 1.28 / 1.63 |
+| Longest total wait, distance | 1.00 / 1.00 | 1.20 / 1.29 | 1.14 / 1.21 | 1.23 / 1.25 | 1.09 / 1.27 | 1.03 / 1.16 | 1.17 / 1.22 |
+| **FIFO, distance** | 1.00 / 1.00 | 1.21 / 1.40 | 1.14 / 1.35 | 1.01 / 1.00 | 1.04 / 1.17 | 1.03 / 1.08 | 1.16 / 1.21 |
+
+FIFO with eviction by distance is never far from the best, and is the simplest. It scans 0.07 bytes per byte delivered in `plain`,
+0.24 in `spread20`, and 0.54 with arrivals over 60 s. The wrong guesses of that experiment:
+
+- Load order was expected to matter most. Eviction does: LRU shares only when lists start together. Estimating the speed of each
+  cursor gained nothing over plain distance.
+- Loading the block with the most waiters first starves unshared lists: a 10 MB list took 29 s, against 0.7 s.
+- More workers are worse, because leading cursors then never wait and nobody converges: 1.03 with 4, 1.15 with 16, 1.51 with 64.
+- Without an admission limit, 600 lists never finish. Fair sharing takes 400 s, so every one of them is compacted. With limits of 64, 128
+  and 256, `600 lists, mixed` takes 1.37, 1.16 and 1.12.
+- Forgetting a paginated list between its pages costs 1.43 instead of 1.12 (1.5 MB pages, 70 MiB).
+- Block size hardly matters. Two blocks of read-ahead instead of four slow a lone list by 47%.
+
+## What the simulation left out
+
+### Lists have different revisions
+
+The model's blocks served every revision for free. The options:
+
+1. **Each list walks the index** and looks each version up in the cache. That is 0.06 to 0.15 CPU s/GB for every list by the
+   probe's figures, on goroutines that the pacer does not bound. Versions that differ from the cached ones are random reads by each list.
+2. **Cohorts at one revision** share whole encoded chunks. A list cannot join a cohort whose revision precedes its request,
+   so arrivals must wait or form another cohort, and pages with an explicit revision cannot join at all.
+3. **A journal of recent changes** tells each list which keys of a block to read again. It follows every write, also when
+   nobody lists, and its size grows with the age of the oldest list.
+4. **A block serves a set of revisions.** The loader collects the read points of all lists that have the block ahead of them, walks the
+   index once for all of them, and stores each version that any of them sees, with the interval of points that see it.
+
+Option 4 was built; the others were rejected on these arguments, not by measurement. A list then does no index work: it compares two
+small integers per key, and passes runs of cached bytes to the transport. A version that it does not see only ends a run. A list that
+arrives after a block was loaded reloads it, for itself and every other newcomer: one index walk, a copy of the unchanged versions
+(or no copy, if nothing changed), and reads of the others.
+
+A hot key with large values can have more versions than fit in a block. The loader then serves only the requester's point. A finished
+load hands a reference directly to its waiters, so neither this nor an eviction can starve them.
+
+### The transport keeps what it was given
+
+A client that stops reading leaves its last piece in the transport. If that piece pointed into a 1 MiB block, 128 blocked lists could
+keep 256 MiB of evicted blocks alive. Copying each piece costs 0.15 CPU s/GB (transport experiment). So blocks consist of 32 KiB pages with
+reference counts, a piece reserves exactly the pages that it touches, and an evicted block frees the rest at once. Equal pages also recycle
+perfectly, so loads create little garbage.
+
+### Distances are unknown
+
+The model knew the byte offset of every block. The server knows only keys, and most of the range between a cursor and a block
+is not cached. It keeps a bounded map of the sizes of the blocks loaded so far, evicted ones included.
+
+### Pages need an exact count
+
+clientv3 sends consecutive pages to different members. The first plan cached (revision, range end, key) and counted from the nearest
+cached key. But every member would then walk the whole range for the first page that it sees, and again in the gaps between its pages: ten
+index walks per list in a cluster of five, 0.6 to 1.5 CPU s/GB. Instead, a count table divides the range into intervals once. The table
+of another revision is a copy, corrected by the creations and deletions between the two, and lists of a storm have close revisions.
+
+## Failures while building
+
+- The size map first halved itself by merging pairs. The oldest samples then doubled on every merge, and a test found an offset of 71,400
+  where 10,000 was right. It now merges by size.
+- A small `RangeStream` result was sent by the code for unary messages, which pads after a failed read. The model test received a
+  chunk with a header and a count but only 69 of 81 keys, followed by the compacted error. Chunks are now never written in pieces.
+- Sorts reserved their heap after their first piece. Enough waiting sorts would have held the whole send pool, which the running sorts needed.
+  A sort now waits for its heap with no piece and no slot.
