@@ -76,7 +76,7 @@ func addScenarioFlags(command *cobra.Command) *scenarioFlags {
 	flags.StringVar(&options.Cluster.DataDirectory, "data-directory", "", "new or empty directory that keeps the members' data and logs (default: a temporary one)")
 	flags.StringArrayVar(&options.Cluster.ExtraArguments, "server-flag", nil, "flag for every member, such as --server-flag=--enable-pprof; repeatable")
 	flags.DurationVar(&options.Timeout, "timeout", 10*time.Minute, "limit on the storm or the catch-up")
-	flags.DurationVar(&options.DrainTimeout, "drain-timeout", 2*time.Minute, "limit on each wait for the watches, and on the final lists")
+	flags.DurationVar(&options.DrainTimeout, "drain-timeout", 2*time.Minute, "limit on each wait for the watches, the final lists and the outcomes of failed writes")
 
 	flags.IntVar(&traffic.ObjectCount, "objects", traffic.ObjectCount, "objects, under four prefixes")
 	flags.Var(sizeFlag[int]{&traffic.MeanObjectSizeBytes}, "object-size", "mean size of an object")

@@ -24,7 +24,7 @@ The server command is the levee binary beside this one or on PATH, unless anothe
 follows "--". The default scale needs about 32 cores and 40 GB of disk.`,
 		Example: `  levee-bench storm --scale 0.05
   levee-bench storm --page-size 10000 --arrival-spread 30s --json
-  levee-bench storm --memory-limit 20GiB -- env GOGC=400 etcd --quota-backend-bytes=17179869184`,
+  levee-bench storm --lists-only --memory-limit 20GiB -- env GOGC=400 etcd --quota-backend-bytes=17179869184`,
 	}
 	shared := addScenarioFlags(command)
 	var options storm.StormOptions
@@ -37,6 +37,7 @@ follows "--". The default scale needs about 32 cores and 40 GB of disk.`,
 	flags.Var(sizeFlag[int]{&traffic.SlowControllerBytesPerSecond}, "slow-controller-rate", "bytes per second that a slow controller reads")
 	flags.BoolVar(&traffic.ControllersUsePreviousValues, "controller-prev-kv", false, "controllers watch with prev_kv")
 	flags.BoolVar(&shared.options.UsesStandardDecoder, "standard-decoder", false, "decode lists with gRPC's standard codec, which costs the controllers more CPU")
+	flags.BoolVar(&options.EndsAfterLists, "lists-only", false, "end the storm after the last list, for a server whose watches never catch up")
 	flags.StringVar((*string)(&options.Fault), "fault", string(storm.FaultNone), "fault in the storm: none, kill-leader, pause-follower or partition")
 	flags.DurationVar(&options.FaultDelay, "fault-delay", 10*time.Second, "time from the start of the storm to the fault")
 	flags.DurationVar(&options.FaultDuration, "fault-duration", 15*time.Second, "time from the fault to its repair")

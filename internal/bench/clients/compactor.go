@@ -1,8 +1,8 @@
 package clients
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -129,5 +129,5 @@ func (w *writer) observeRevisions(ctx context.Context, revisions []int64) (remai
 			return revisions, nil
 		}
 	}
-	return revisions, errors.Join(errWatchClosed, ctx.Err())
+	return revisions, cmp.Or(ctx.Err(), errWatchClosed)
 }

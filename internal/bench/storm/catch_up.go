@@ -98,8 +98,8 @@ type catchUpRun struct {
 
 // RunCatchUp makes one member fall behind under the traffic of a storm's
 // warm-up, and measures its return. At the end it lists every key from that
-// member. An error means that the scenario did not begin or that ctx ended; any
-// other failure gives an invalid report.
+// member. An error means that the scenario did not begin. Any later failure, or
+// the end of ctx, gives an invalid report with the figures so far.
 func RunCatchUp(ctx context.Context, options CatchUpOptions) (_ *Report, err error) {
 	options.Traffic.ControllerCount = 0
 	if err := options.validate(); err != nil {
@@ -132,9 +132,6 @@ func RunCatchUp(ctx context.Context, options CatchUpOptions) (_ *Report, err err
 	}
 	if err == nil {
 		s.finishTraffic(ctx, []string{r.member.ClientURL})
-	}
-	if ctx.Err() != nil {
-		return nil, ctx.Err()
 	}
 	s.addFailure(err)
 	r.result.SnapshotCount, err = countSentSnapshots(ctx, s.cluster)

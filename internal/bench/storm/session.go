@@ -280,6 +280,7 @@ func (s *session) collectRecords(ctx context.Context, finalEndpoints []string) e
 		s.addReaderResult(result)
 	}
 
+	s.logProgress("listing every key")
 	var finalLists clients.ReaderResult
 	if err := s.pollDuring(ctx, func(ctx context.Context) (err error) {
 		ctx, cancel := context.WithTimeout(ctx, s.options.DrainTimeout)
@@ -294,8 +295,11 @@ func (s *session) collectRecords(ctx context.Context, finalEndpoints []string) e
 		s.addReaderResult(finalLists)
 	}
 
+	s.logProgress("finding the outcome of failed writes")
 	var result clients.WriterResult
 	if err := s.pollDuring(ctx, func(ctx context.Context) (err error) {
+		ctx, cancel := context.WithTimeout(ctx, s.options.DrainTimeout)
+		defer cancel()
 		result, err = s.writer.FinishWriter(ctx)
 		return err
 	}); err != nil {

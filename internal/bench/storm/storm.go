@@ -1,6 +1,7 @@
 package storm
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,7 +11,10 @@ import (
 // StormOptions configures RunStorm.
 type StormOptions struct {
 	Options
-	Fault Fault
+	// EndsAfterLists ends the storm without waiting for the controllers' watches,
+	// for a server whose watches never become current.
+	EndsAfterLists bool
+	Fault          Fault
 	// FaultDelay is the time from the start of the storm to the fault, and
 	// FaultDuration the time from the fault to its repair.
 	FaultDelay, FaultDuration time.Duration
@@ -34,8 +38,8 @@ type StormResult struct {
 	Fault                     Fault   `json:"fault"`
 }
 
-// RunStorm runs one restart storm. An error means that the storm did not begin
-// or that ctx ended; any other failure gives an invalid report.
+// RunStorm runs one restart storm. An error means that the storm did not begin.
+// Any later failure, or the end of ctx, gives an invalid report with the figures so far.
 func RunStorm(ctx context.Context, options StormOptions) (_ *Report, err error) {
 	injector, err := newFaultInjector(&options)
 	if err = errors.Join(options.validate(), err); err != nil {
@@ -62,13 +66,20 @@ func RunStorm(ctx context.Context, options StormOptions) (_ *Report, err error) 
 	controllerCount := options.Traffic.ControllerCount
 	s.logProgress("storm: %d controllers restart", controllerCount)
 	result := &StormResult{Fault: options.Fault}
+	var listsEndTime time.Duration
 	fault := startTask(ctx, func(ctx context.Context) error { return injector.injectFault(ctx, s, startTime) })
 	err = s.pollUntil(ctx, func(latest sample) bool {
+		if result.ListsSeconds == nil && latest.controllers.ListedCount == controllerCount {
+			listsEndTime = max(startTime, latest.controllers.LastListTime)
+			result.ListsSeconds = new((listsEndTime - startTime).Seconds())
+			s.logProgress("storm: all controllers have listed after %.1f s", *result.ListsSeconds)
+		}
 		if result.Seconds == nil && latest.controllers.CurrentCount == controllerCount {
 			result.Seconds = new((latest.time - startTime).Seconds())
 			s.logProgress("storm: all controllers are current after %.1f s", *result.Seconds)
 		}
-		return result.Seconds != nil && fault.isDone() || latest.time > startTime+options.Timeout
+		isOver := result.Seconds != nil || options.EndsAfterLists && result.ListsSeconds != nil
+		return isOver && fault.isDone() || latest.time > startTime+options.Timeout
 	})
 	if faultErr := fault.stopTask(); faultErr != nil {
 		s.addFailure(fmt.Errorf("fault %s: %w", options.Fault, faultErr))
@@ -81,19 +92,11 @@ func RunStorm(ctx context.Context, options StormOptions) (_ *Report, err error) 
 	if err == nil {
 		s.finishTraffic(ctx, s.config.Endpoints)
 	}
-	if ctx.Err() != nil {
-		return nil, ctx.Err()
-	}
 	s.addFailure(err)
 
 	report := s.newReport(s.measurePhase("warm-up", s.writeStartTime, startTime), s.measurePhase("storm", startTime, endTime))
 	report.Storm, result.ListedCount = result, atEnd.ListedCount
-	listsEndTime := endTime
-	if atEnd.ListedCount == controllerCount {
-		listsEndTime = max(startTime, atEnd.LastListTime)
-		result.ListsSeconds = new((listsEndTime - startTime).Seconds())
-	}
-	result.measureListCost(s.findSample(startTime), s.findSample(listsEndTime), report.Phases[0])
+	result.measureListCost(s.findSample(startTime), s.findSample(cmp.Or(listsEndTime, endTime)), report.Phases[0])
 	if result.Seconds == nil {
 		report.addInvalidReason("the storm did not end: %d of %d controllers had listed, and %d were current", atEnd.ListedCount, controllerCount, atEnd.CurrentCount)
 	}
