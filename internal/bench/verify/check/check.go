@@ -41,8 +41,9 @@ func (v Violation) String() string { return fmt.Sprintf("%s: %s", v.Promise, v.D
 
 // Options selects the contract.
 type Options struct {
-	// IsEtcd accepts two things that etcd does and Levee must not: it omits
-	// prev_kv after a compaction, and it returns errors of any code.
+	// IsEtcd accepts what etcd does and Levee must not: it omits prev_kv after a
+	// compaction, returns errors of any code, names no last delivered revision, and
+	// after a snapshot cancels an idle watch as compacted despite its later progress.
 	IsEtcd bool
 }
 

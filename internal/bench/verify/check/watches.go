@@ -198,6 +198,9 @@ func (s *streamChecker) checkCancellation(response *history.WatchResponse, curso
 	cursor.isCanceled = true
 	s.result.Counts[CompactedWatches]++
 	neededRevision := cursor.deliveredRevision + 1
+	if s.options.IsEtcd {
+		neededRevision = max(cursor.StartRevision, cursor.lastEventRevision+1)
+	}
 	if cursor.ReturnsPrevious {
 		neededRevision--
 	}
