@@ -16,7 +16,7 @@ func (id NodeID) String() string { return strconv.FormatUint(uint64(id), 16) }
 // Member describes one member. Its slices are immutable and may be shared.
 type Member struct {
 	ID NodeID `json:"id"`
-	// Name and ClientURLs are empty until the member has started and published them.
+	// Name and ClientURLs are published by the member when it starts. Initial members have a Name before that.
 	Name       string   `json:"name,omitempty"`
 	PeerURLs   []string `json:"peerURLs"`
 	ClientURLs []string `json:"clientURLs,omitempty"`
@@ -25,6 +25,8 @@ type Member struct {
 	// IsJoining is true for a member that was added as a voter and is not one yet.
 	// Raft treats it as a learner, and the leader promotes it once it is verified and caught up.
 	IsJoining bool `json:"isJoining,omitempty"`
+	// HasStarted is true once the member has published its name and client URLs.
+	HasStarted bool `json:"hasStarted,omitempty"`
 }
 
 // IsVoter reports whether the member counts toward the quorum.
@@ -38,7 +40,7 @@ var (
 	ErrInvalidPeerURL          = errors.New("invalid peer URL")
 	ErrMemberNotLearner        = errors.New("member is not a learner")
 	ErrLearnerNotReady         = errors.New("learner is not in sync with the leader")
-	ErrTooManyLearners         = errors.New("too many learners")
+	ErrTooManyLearners         = errors.New("too many members")
 	ErrNotEnoughStartedMembers = errors.New("not enough started members")
 	ErrUnhealthy               = errors.New("too few active voters for this membership change")
 )

@@ -20,5 +20,7 @@ var (
 	// ErrBadTransferee means that the target of a leadership transfer is not a verified voter.
 	ErrBadTransferee = errors.New("leadership transferee is not a verified voter")
 	// ErrMemberRemoved means that this member was removed from the cluster.
-	ErrMemberRemoved = errors.New("this member was removed from the cluster")
+	ErrMemberRemoved = errors.New("the member was removed from the cluster")
+	// ErrClusterMismatch means that two members belong to different clusters.
+	ErrClusterMismatch = errors.New("cluster ID mismatch")
 )

@@ -1,0 +1,148 @@
+package consensus
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"levee.example/levee/internal/consensus/protocol"
+	"levee.example/levee/internal/consensus/witness"
+)
+
+// openWitness names the file after the member, not after its data directory, which an operator may replace or move.
+func (n *Node) openWitness() error {
+	name := fmt.Sprintf("witness-%016x", xxhash.Sum64String(fmt.Sprintf("%q %q", n.options.Name, n.options.AdvertisePeerURLs)))
+	file, err := witness.Open(filepath.Join(n.options.WitnessDirectory, name))
+	if errors.Is(err, witness.ErrLocked) {
+		n.options.Logger.Warn("another process with the same name and peer URLs holds the witness; " +
+			"this member will recover from its peers at its next start, unless it has its own --witness-directory")
+		n.storage.Witness = &witness.Memory{}
+		return nil
+	} else if err != nil {
+		return fmt.Errorf("--witness-directory: %w", err)
+	}
+	n.storage.Witness, n.closeWitness = file, file.Close
+	return nil
+}
+
+// checkOwnership refuses the data directory of another member, whose node ID would then run twice.
+func (n *Node) checkOwnership(identity protocol.Identity) error {
+	owner, isMember := identity.Known.GetMember(identity.NodeID)
+	if isMember && len(identity.Known.Members) > 1 && !n.options.ForceNewCluster &&
+		owner.Name != n.options.Name && !owner.HasAnyPeerURL(n.options.AdvertisePeerURLs) {
+		return fmt.Errorf("the data directory belongs to member %s of cluster %x, not to %q with the peer URLs %q: "+
+			"use the right --data-dir, or empty it to rejoin",
+			identity.Known.DescribeMember(owner.ID), identity.Known.ClusterID, n.options.Name, n.options.AdvertisePeerURLs)
+	}
+	return nil
+}
+
+// startBootstrap founds a one-member cluster at once. Otherwise it asks the peers in the background.
+func (n *Node) startBootstrap() error {
+	if lastIndex := n.options.Log.GetLastIndex(); lastIndex != 0 {
+		return fmt.Errorf("the data directory has %d log entries but no member identity: empty it to rejoin the cluster", lastIndex)
+	}
+	initial, self, err := newInitialState(n.options.Name, n.options.AdvertisePeerURLs, n.options.InitialCluster, n.options.InitialClusterToken)
+	if err != nil {
+		return err
+	}
+	bootstrap := protocol.Bootstrap{Initial: initial, PeerURLs: n.options.AdvertisePeerURLs, IsNew: n.options.InitialClusterState == ClusterStateNew}
+	if !n.options.ForceNewCluster {
+		if bootstrap.LeftoverWitness, err = n.storage.Witness.Read(); err != nil {
+			return err
+		}
+	}
+	// A member that may not found a cluster does not vouch for the founders' configuration either.
+	if bootstrap.IsNew {
+		n.initial = initial
+	}
+	if isDone, err := n.tryBootstrap(bootstrap, nil, false); isDone || err != nil {
+		return err
+	}
+	n.workers.Go(func() {
+		if err := n.runBootstrap(bootstrap, self.ID); err != nil {
+			n.cancel(err)
+		}
+	})
+	return nil
+}
+
+func (n *Node) tryBootstrap(bootstrap protocol.Bootstrap, descriptions map[NodeID]protocol.Description, isFinal bool) (isDone bool, err error) {
+	identity, waitingReason, err := bootstrap.ChooseIdentity(descriptions, isFinal)
+	if err != nil {
+		return false, err
+	}
+	if identity == nil {
+		n.mutex.Lock()
+		defer n.mutex.Unlock()
+		n.bootstrapReason = waitingReason
+		return false, nil
+	}
+	if err := protocol.StoreNewIdentity(n.storage, *identity); err != nil {
+		return false, err
+	}
+	return true, n.startCore(*identity)
+}
+
+type peerAnswer struct {
+	id          NodeID
+	description protocol.Description
+	err         error
+}
+
+// runBootstrap queries each initial member repeatedly, until the answers determine an identity.
+func (n *Node) runBootstrap(bootstrap protocol.Bootstrap, selfID NodeID) error {
+	answers, done := make(chan peerAnswer), make(chan struct{})
+	defer close(done)
+	for _, member := range bootstrap.Initial.Members {
+		if member.ID != selfID {
+			n.workers.Go(func() { n.queryRepeatedly(member, answers, done) })
+		}
+	}
+	descriptions, startTime := map[NodeID]protocol.Description{}, time.Now()
+	var waits reporter
+	var lastQueryErr error
+	for {
+		select {
+		case <-n.ctx.Done():
+			return nil
+		case <-time.After(n.options.ElectionTimeout):
+		case answer := <-answers:
+			descriptions[answer.id] = answer.description
+			if answer.err != nil {
+				lastQueryErr = answer.err
+				delete(descriptions, answer.id)
+			}
+		}
+		if isDone, err := n.tryBootstrap(bootstrap, descriptions, time.Since(startTime) > n.options.ElectionTimeout); isDone || err != nil {
+			return err
+		}
+		if waits.isDue(true, 2*n.options.ElectionTimeout) {
+			n.options.Logger.Warn("the member is waiting", "reason", n.GetStatus().WaitingReason, "last_peer_error", lastQueryErr)
+		}
+	}
+}
+
+func (n *Node) queryRepeatedly(member Member, answers chan<- peerAnswer, done <-chan struct{}) {
+	for {
+		answer := peerAnswer{id: member.ID}
+		encoded, err := n.transport.Query(n.ctx, member.PeerURLs)
+		if answer.err = err; err == nil {
+			answer.err = json.Unmarshal(encoded, &answer.description)
+		}
+		select {
+		case <-done:
+			return
+		case answers <- answer:
+		}
+		select {
+		case <-done:
+			return
+		case <-time.After(n.options.HeartbeatInterval / 2):
+		}
+	}
+}

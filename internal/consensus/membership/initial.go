@@ -1,0 +1,63 @@
+package membership
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"net/url"
+	"slices"
+	"strings"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+// NormalizePeerURLs validates peerURLs and returns them sorted, without duplicates.
+func NormalizePeerURLs(peerURLs []string) ([]string, error) {
+	if len(peerURLs) == 0 {
+		return nil, fmt.Errorf("%w: the list is empty", ErrInvalidPeerURL)
+	}
+	normalized := make([]string, 0, len(peerURLs))
+	for _, text := range peerURLs {
+		parsed, err := url.Parse(strings.TrimSpace(text))
+		if err != nil {
+			return nil, fmt.Errorf("%w: %w", ErrInvalidPeerURL, err)
+		}
+		if (parsed.Scheme != "http" && parsed.Scheme != "https") || parsed.Port() == "" || (parsed.Path != "" && parsed.Path != "/") {
+			return nil, fmt.Errorf("%w: %q, expected http://host:port or https://host:port", ErrInvalidPeerURL, text)
+		}
+		normalized = append(normalized, parsed.Scheme+"://"+parsed.Host)
+	}
+	slices.Sort(normalized)
+	return slices.Compact(normalized), nil
+}
+
+// NewInitialState returns the configuration that founding members agree on.
+// It is a function of its arguments.
+func NewInitialState(peerURLsByName map[string][]string, token string) (State, error) {
+	if len(peerURLsByName) == 0 {
+		return State{}, errors.New("the initial cluster is empty")
+	}
+	state := State{}
+	for _, name := range slices.Sorted(maps.Keys(peerURLsByName)) {
+		peerURLs, err := NormalizePeerURLs(peerURLsByName[name])
+		if err != nil {
+			return State{}, fmt.Errorf("initial member %q: %w", name, err)
+		}
+		if other, exists := state.GetMemberByPeerURL(peerURLs); exists {
+			return State{}, fmt.Errorf("initial members %q and %q: %w", other.Name, name, ErrPeerURLExists)
+		}
+		id := NewNodeID(xxhash.Sum64String(fmt.Sprintf("%q %q", token, peerURLs)))
+		state.Members = append(state.Members, Member{ID: id, Name: name, PeerURLs: peerURLs})
+	}
+	sortMembers(state.Members)
+	state.BootstrapID = xxhash.Sum64(append(state.Encode(), token...))
+	return state, nil
+}
+
+// NewNodeID maps 64 random bits to an ID that is neither zero nor reserved by the Raft library.
+func NewNodeID(bits uint64) NodeID { return NodeID(bits>>1 | 1<<60) }
+
+func sortMembers(members []Member) {
+	slices.SortFunc(members, func(a, b Member) int { return cmp.Compare(a.ID, b.ID) })
+}

@@ -1,0 +1,134 @@
+package consensus
+
+import (
+	"cmp"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"path/filepath"
+	"runtime"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"levee.example/levee/internal/budget"
+	"levee.example/levee/internal/consensus/membership"
+	"levee.example/levee/internal/consensus/protocol"
+	"levee.example/levee/internal/raftlog"
+)
+
+// Defaults of Options. The first three are etcd's.
+const (
+	DefaultHeartbeatInterval      = 100 * time.Millisecond
+	DefaultElectionTimeout        = time.Second
+	DefaultMaxRequestBytes        = 1536 << 10
+	DefaultLogRetentionLimitBytes = 32 << 30
+	defaultMemoryBytes            = 64 << 20
+)
+
+// Values of Options.InitialClusterState.
+const (
+	ClusterStateNew      = "new"
+	ClusterStateExisting = "existing"
+)
+
+// Options configures a Node. Zero durations and sizes select the defaults.
+type Options struct {
+	Name string
+	// InitialCluster maps each member's name to its peer URLs. It, InitialClusterState and
+	// InitialClusterToken are used only while the data directory has no identity.
+	InitialCluster      map[string][]string
+	InitialClusterState string
+	InitialClusterToken string
+
+	AdvertisePeerURLs, AdvertiseClientURLs []string
+	// PeerListeners are plain listeners, which the Node closes. All serve TLS if PeerServerTLS is set.
+	PeerListeners []net.Listener
+	// PeerClientTLS is used to dial https URLs.
+	PeerServerTLS, PeerClientTLS *tls.Config
+
+	HeartbeatInterval, ElectionTimeout time.Duration
+	// RequestTimeout limits a proposal, a read and a leader call. It defaults to 5 s plus two election timeouts, as in etcd.
+	RequestTimeout time.Duration
+	// MemoryBytes is divided among the queues. It does not include the log's cache.
+	MemoryBytes int64
+	// MaxRequestBytes is the clients' limit. Propose accepts twice as much, for the overhead of encoding.
+	MaxRequestBytes int
+	// LogRetentionLimitBytes limits the log that is kept only for a slow member.
+	LogRetentionLimitBytes int64
+	// GetFreeDiskBytes lets retention yield to a filling disk. It may be nil.
+	GetFreeDiskBytes func() (int64, error)
+
+	// WitnessDirectory should be memory-backed and outlive the process. It defaults to a directory under /dev/shm.
+	WitnessDirectory string
+	// TrustDisk and ForceNewCluster are documented in protocol.Config.
+	TrustDisk, ForceNewCluster bool
+
+	Identity     IdentityStore
+	Log          *raftlog.Log
+	StateMachine StateMachine
+	// Snapshots may be nil. The log is then retained without limit.
+	Snapshots Snapshots
+	Pacer     *budget.Pacer
+	// OnFatalError is called after a disk or apply error has stopped the Node. It may be nil.
+	OnFatalError func(error)
+	Logger       *slog.Logger
+	Registerer   prometheus.Registerer
+}
+
+func (o *Options) applyDefaults() {
+	o.InitialClusterState = cmp.Or(o.InitialClusterState, ClusterStateNew)
+	o.HeartbeatInterval = cmp.Or(o.HeartbeatInterval, DefaultHeartbeatInterval)
+	o.ElectionTimeout = cmp.Or(o.ElectionTimeout, DefaultElectionTimeout)
+	o.RequestTimeout = cmp.Or(o.RequestTimeout, 5*time.Second+2*o.ElectionTimeout)
+	o.MemoryBytes = cmp.Or(o.MemoryBytes, defaultMemoryBytes)
+	o.MaxRequestBytes = cmp.Or(o.MaxRequestBytes, DefaultMaxRequestBytes)
+	o.LogRetentionLimitBytes = cmp.Or(o.LogRetentionLimitBytes, DefaultLogRetentionLimitBytes)
+	o.WitnessDirectory = cmp.Or(o.WitnessDirectory, getDefaultWitnessDirectory())
+	o.Logger = cmp.Or(o.Logger, slog.Default())
+	if o.Pacer == nil {
+		o.Pacer = budget.NewPacer(1)
+	}
+}
+
+func getDefaultWitnessDirectory() string {
+	parent := "/dev/shm"
+	if runtime.GOOS != "linux" {
+		parent = os.TempDir()
+	}
+	return filepath.Join(parent, fmt.Sprintf("levee-%d", os.Getuid()))
+}
+
+// validate reports every violation, and normalizes AdvertisePeerURLs.
+func (o *Options) validate() error {
+	var violations []error
+	peerURLs, err := membership.NormalizePeerURLs(o.AdvertisePeerURLs)
+	if err != nil {
+		violations = append(violations, fmt.Errorf("--initial-advertise-peer-urls: %w", err))
+	}
+	o.AdvertisePeerURLs = peerURLs
+	if o.InitialClusterState != ClusterStateNew && o.InitialClusterState != ClusterStateExisting {
+		violations = append(violations, fmt.Errorf("--initial-cluster-state is %q, expected %q or %q", o.InitialClusterState, ClusterStateNew, ClusterStateExisting))
+	}
+	if o.HeartbeatInterval < time.Millisecond || o.ElectionTimeout < 5*o.HeartbeatInterval {
+		violations = append(violations, fmt.Errorf("--heartbeat-interval (%v) must be at least 1ms, and --election-timeout (%v) at least 5 times as long",
+			o.HeartbeatInterval, o.ElectionTimeout))
+	}
+	if o.MemoryBytes < 0 || o.MaxRequestBytes < 0 || o.LogRetentionLimitBytes < 0 {
+		violations = append(violations, fmt.Errorf("MemoryBytes (%d), --max-request-bytes (%d) and --log-retention-limit (%d) must be positive",
+			o.MemoryBytes, o.MaxRequestBytes, o.LogRetentionLimitBytes))
+	}
+	if o.Identity == nil || o.Log == nil || o.StateMachine == nil {
+		violations = append(violations, errors.New("the options Identity, Log and StateMachine are required"))
+	}
+	return errors.Join(violations...)
+}
+
+func (o *Options) getTickInterval() time.Duration {
+	return o.HeartbeatInterval / protocol.TicksPerHeartbeat
+}
+
+func (o *Options) getMaxProposalBytes() int { return 2 * o.MaxRequestBytes }

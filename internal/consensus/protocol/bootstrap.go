@@ -1,0 +1,149 @@
+package protocol
+
+import (
+	"encoding/json"
+	"fmt"
+	"strings"
+
+	"levee.example/levee/internal/consensus/membership"
+	"levee.example/levee/internal/consensus/witness"
+)
+
+const identityVersion = 1
+
+// Identity is what a member keeps even when its log and store are lost.
+type Identity struct {
+	Version int    `json:"version"`
+	NodeID  NodeID `json:"nodeID"`
+	// Known is the newest cluster state that the member has applied or adopted
+	// from a peer. While the cluster has no ID, it is the initial configuration.
+	Known membership.State `json:"known"`
+	// IsRestored is true from a restore until the first start, which ignores any leftover witness.
+	IsRestored bool `json:"isRestored,omitempty"`
+}
+
+// ReadIdentity returns the stored identity, or nil if there is none.
+func ReadIdentity(store IdentityStore) (*Identity, error) {
+	encoded, err := store.ReadIdentity()
+	if err != nil || encoded == nil {
+		return nil, err
+	}
+	var identity Identity
+	if err := json.Unmarshal(encoded, &identity); err != nil {
+		return nil, fmt.Errorf("decode member identity: %w", err)
+	}
+	if identity.Version != identityVersion {
+		return nil, fmt.Errorf("member identity has format version %d, expected %d", identity.Version, identityVersion)
+	}
+	return &identity, nil
+}
+
+// Encode returns the stored form of the identity.
+func (i Identity) Encode() []byte {
+	i.Version = identityVersion
+	return appendJSON(nil, i)
+}
+
+func writeIdentity(store IdentityStore, identity Identity) error {
+	if err := store.WriteIdentity(identity.Encode()); err != nil {
+		return fmt.Errorf("write member identity: %w", err)
+	}
+	return nil
+}
+
+// Description is a member's answer to an empty member that asks about the cluster.
+type Description struct {
+	// Known has no cluster ID if the member is still bootstrapping.
+	Known    membership.State
+	IsLeader bool
+}
+
+// Bootstrap holds the inputs with which a member without an identity chooses one.
+type Bootstrap struct {
+	// Initial is the configuration given by this member's flags.
+	Initial  membership.State
+	PeerURLs []string
+	// IsNew is true if the flags allow founding a cluster.
+	IsNew bool
+	// LeftoverWitness is the witness of a former data directory, or nil.
+	LeftoverWitness *witness.Record
+}
+
+// ChooseIdentity returns the identity, or else the reason to wait. descriptions
+// holds the latest answers of the other initial members. isFinal says that
+// the missing answers were awaited for an election timeout.
+func (b Bootstrap) ChooseIdentity(descriptions map[NodeID]Description, isFinal bool) (identity *Identity, waitingReason string, err error) {
+	self, isListed := b.Initial.GetMemberByPeerURL(b.PeerURLs)
+	if !isListed {
+		return nil, "", fmt.Errorf("--initial-cluster lists none of the advertised peer URLs %q", b.PeerURLs)
+	}
+	var newest Description
+	var silent, different []string
+	for _, member := range b.Initial.Members {
+		description, hasAnswered := descriptions[member.ID]
+		switch {
+		case member.ID == self.ID:
+		case !hasAnswered:
+			silent = append(silent, b.Initial.DescribeMember(member.ID))
+		case description.Known.ClusterID != 0:
+			if description.Known.Index > newest.Known.Index || (description.Known.Index == newest.Known.Index && description.IsLeader) {
+				newest = description
+			}
+		case description.Known.BootstrapID != b.Initial.BootstrapID:
+			different = append(different, b.Initial.DescribeMember(member.ID))
+		}
+	}
+	switch {
+	case newest.Known.ClusterID != 0 && (newest.IsLeader || isFinal || len(silent) == 0):
+		identity, waitingReason = b.adoptCluster(newest.Known)
+		return identity, waitingReason, nil
+	case newest.Known.ClusterID != 0:
+		return nil, "waiting for the leader's member list", nil
+	case !b.IsNew:
+		return nil, "waiting for a member of an existing cluster to answer at the URLs of --initial-cluster; " +
+			"to found a cluster, use --initial-cluster-state=new", nil
+	case len(different) > 0:
+		return nil, fmt.Sprintf("waiting for %s to use the same --initial-cluster and --initial-cluster-token as this member",
+			strings.Join(different, ", ")), nil
+	case len(silent) > 0:
+		return nil, fmt.Sprintf("waiting for %s: every member of --initial-cluster must start to found the cluster", strings.Join(silent, ", ")), nil
+	case b.LeftoverWitness != nil && int(b.LeftoverWitness.VoterCount) > len(b.Initial.Members):
+		return nil, "", fmt.Errorf("the data directory is empty, but this member last ran in a cluster of %d voters and --initial-cluster lists %d: "+
+			"list the current members in --initial-cluster to rejoin, or use --force-new-cluster to found an empty cluster",
+			b.LeftoverWitness.VoterCount, len(b.Initial.Members))
+	}
+	return &Identity{NodeID: self.ID, Known: b.Initial}, "", nil
+}
+
+func (b Bootstrap) adoptCluster(known membership.State) (identity *Identity, waitingReason string) {
+	member, isListed := known.GetMemberByPeerURL(b.PeerURLs)
+	if !isListed {
+		return nil, fmt.Sprintf("cluster %x has no member with the peer URLs %q: add it with `etcdctl member add`", known.ClusterID, b.PeerURLs)
+	}
+	return &Identity{NodeID: member.ID, Known: known}, ""
+}
+
+// StoreNewIdentity deletes any leftover witness and then stores the result of ChooseIdentity.
+func StoreNewIdentity(storage Storage, identity Identity) error {
+	if err := storage.Witness.Write(nil); err != nil {
+		return err
+	}
+	return writeIdentity(storage.Identity, identity)
+}
+
+// Credentials is what members present to each other when they connect.
+type Credentials struct {
+	NodeID                 NodeID
+	ClusterID, BootstrapID uint64
+}
+
+// CheckPeer returns ErrClusterMismatch or ErrMemberRemoved if a member that knows known must refuse peer.
+func CheckPeer(known membership.State, peer Credentials) error {
+	if known.BootstrapID != peer.BootstrapID || (known.ClusterID != 0 && peer.ClusterID != 0 && known.ClusterID != peer.ClusterID) {
+		return fmt.Errorf("%w: member %s has cluster ID %x, expected %x", ErrClusterMismatch, peer.NodeID, peer.ClusterID, known.ClusterID)
+	}
+	if known.IsRemoved(peer.NodeID) {
+		return fmt.Errorf("%w: ID %s", ErrMemberRemoved, peer.NodeID)
+	}
+	return nil
+}

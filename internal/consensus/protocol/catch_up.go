@@ -1,0 +1,153 @@
+package protocol
+
+import (
+	"fmt"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+)
+
+const (
+	// maxReadAheadCount limits the read-ahead steps that run or wait to be sent, for all followers together.
+	maxReadAheadCount = 4
+	// maxSnapshotCount limits concurrent snapshot transfers.
+	maxSnapshotCount = 2
+	// catchUpSpeedup is how many times faster than the write rate a follower may read the log without pacing.
+	catchUpSpeedup = 4
+)
+
+// ReadAheadWork reads log entries that a follower needs and the log's cache lacks.
+type ReadAheadWork struct {
+	// IsPaced is false while the follower needs this step to gain on the writes.
+	IsPaced bool
+
+	follower                NodeID
+	term                    uint64
+	low, high, maxSizeBytes uint64
+}
+
+// catchUpState tracks a follower that is behind the log's cache.
+type catchUpState struct {
+	isReading bool
+	// entries were read ahead and are not sent yet.
+	entries []*raftpb.Entry
+	// creditBytes may be read without pacing. It is refilled from the bytes written since creditedBytes.
+	creditBytes, creditedBytes int
+	creditedAt                 int64
+	// nextSnapshotAt delays a snapshot while the previous one is installed, or after a failure.
+	nextSnapshotAt int64
+}
+
+// takeReadAhead returns buffered entries that start at low and end before high.
+func (c *Core) takeReadAhead(low, high uint64) []*raftpb.Entry {
+	if c.leading == nil {
+		return nil
+	}
+	for _, member := range c.cluster.Members {
+		state := &c.leading.getFollower(member.ID).catchUp
+		if entries := state.entries; len(entries) > 0 && entries[0].GetIndex() == low {
+			state.entries, c.leading.hasStarvedFollower = nil, true
+			count := min(uint64(len(entries)), high-low)
+			return entries[:count:count]
+		}
+	}
+	return nil
+}
+
+// planCatchUp starts a read-ahead or a snapshot for each responsive follower that needs one.
+func (c *Core) planCatchUp() {
+	c.leading.hasStarvedFollower = false
+	firstCachedIndex, firstIndex := c.log.GetFirstCachedIndex(), c.log.GetFirstIndex()
+	var lagging []NodeID
+	c.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		state := &c.leading.getFollower(NodeID(id)).catchUp
+		isLagging := NodeID(id) != c.id && c.isResponsive(NodeID(id)) && progress.Next < firstCachedIndex
+		if isLagging {
+			lagging = append(lagging, NodeID(id))
+		}
+		if len(state.entries) > 0 && (!isLagging || state.entries[0].GetIndex() != progress.Next) {
+			state.entries = nil
+		}
+	})
+	for i := range lagging {
+		// The rotation shares the read-ahead steps among the followers.
+		id := lagging[(i+int(c.now))%len(lagging)]
+		progress, _ := c.getProgress(id)
+		switch {
+		case c.getPeer(id).isSendingSnapshot:
+		case progress.Next < firstIndex:
+			c.startSnapshot(id, progress, fmt.Sprintf("it needs entry %d, and the log starts at %d", progress.Next, firstIndex))
+		case progress.Next == 1 && c.Retention.prefersSnapshotForEmptyMember(c.log.GetSizeBytes()):
+			c.startSnapshot(id, progress, fmt.Sprintf("its log is empty, and copying files is faster than replaying %d bytes", c.log.GetSizeBytes()))
+		case !progress.MsgAppFlowPaused:
+			c.startReadAhead(id, progress.Next, firstCachedIndex)
+		}
+	}
+}
+
+func (c *Core) startReadAhead(id NodeID, low, high uint64) {
+	state := &c.leading.getFollower(id).catchUp
+	if state.isReading || len(state.entries) > 0 || c.readAheadCount >= maxReadAheadCount {
+		return
+	}
+	// Each tick also earns one step, so that a follower that the quorum waits for is never paced to a halt.
+	stepBytes := c.Limits.BatchBytes
+	earnedBytes := catchUpSpeedup*(c.leading.proposedBytes-state.creditedBytes) + int(c.now-state.creditedAt)*stepBytes
+	state.creditBytes = min(state.creditBytes+earnedBytes, 4*c.Limits.WindowBytes)
+	state.creditedBytes, state.creditedAt = c.leading.proposedBytes, c.now
+	isPaced := state.creditBytes < stepBytes
+	if !isPaced {
+		state.creditBytes -= stepBytes
+	}
+	state.isReading = true
+	c.readAheadCount++
+	c.host.StartReadAhead(ReadAheadWork{IsPaced: isPaced, follower: id, term: c.term, low: low, high: high, maxSizeBytes: uint64(stepBytes)})
+}
+
+// FinishReadAhead reports the result of Disk.ReadAhead.
+func (c *Core) FinishReadAhead(work ReadAheadWork, entries []*raftpb.Entry, err error) {
+	c.readAheadCount--
+	if c.leading == nil || c.term != work.term {
+		return
+	}
+	state := &c.leading.getFollower(work.follower).catchUp
+	state.isReading, c.leading.hasStarvedFollower = false, true
+	if err != nil {
+		c.checkReadError(err)
+	} else if c.isResponsive(work.follower) {
+		// The library has no call that says "try again". A heartbeat response without a context has that effect.
+		state.entries = entries
+		c.stepRaft(&raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), From: new(uint64(work.follower)), Term: new(c.term)})
+	}
+}
+
+func (c *Core) startSnapshot(id NodeID, progress tracker.Progress, reason string) {
+	follower := c.leading.getFollower(id)
+	if applied := follower.process.appliedIndex; applied > progress.Match && applied >= progress.Next {
+		// The acknowledgement of an installed snapshot was lost. An applied entry is committed and durable.
+		c.stepRaft(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: new(uint64(id)), Term: new(c.term), Index: &applied})
+		return
+	}
+	var runningCount int
+	for _, peer := range c.peers {
+		if peer.isSendingSnapshot {
+			runningCount++
+		}
+	}
+	if c.now < follower.catchUp.nextSnapshotAt || runningCount >= maxSnapshotCount || c.applied.Index < c.leading.firstIndex {
+		return
+	}
+	c.Logger.Info("sending a snapshot", "member", id, "reason", reason, "applied_index", c.applied.Index)
+	c.getPeer(id).isSendingSnapshot = true
+	c.retention.holds[id] = retentionHold{ID: id, FirstIndex: c.applied.Index + 1, FollowsSnapshot: true}
+	c.host.StartSnapshot(id, c.term)
+}
+
+// FinishSnapshot reports that the receiver has installed or discarded the snapshot, or that the transfer has failed.
+func (c *Core) FinishSnapshot(to NodeID) {
+	c.getPeer(to).isSendingSnapshot = false
+	if c.leading != nil {
+		c.leading.getFollower(to).catchUp.nextSnapshotAt = c.now + c.ElectionTicks
+	}
+}

@@ -1,0 +1,80 @@
+package protocol
+
+import (
+	"fmt"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// electionState replaces the Raft library's election timer, whose randomness
+// cannot be seeded. The library is ticked only while it leads.
+type electionState struct {
+	// deadline is when a follower forgets a silent leader, or a member without a leader campaigns.
+	deadline int64
+	// transferTerm is the term in which the leader has asked this member to take over, until transferDeadline.
+	transferTerm     uint64
+	transferDeadline int64
+}
+
+func (c *Core) resetElectionTimeout() { c.election.deadline = c.now + c.ElectionTicks }
+
+// scheduleCampaign picks a time within three heartbeat intervals. A pre-vote
+// disturbs nobody, and is refused by members that still hear from a leader.
+func (c *Core) scheduleCampaign() {
+	c.election.deadline = c.now + 1 + c.Random.Int64N(3*TicksPerHeartbeat)
+}
+
+// forgetLeader lets this member grant votes, and makes it campaign soon.
+func (c *Core) forgetLeader() {
+	c.stepRaft(&raftpb.Message{Type: raftpb.MsgForgetLeader.Enum()})
+	c.scheduleCampaign()
+}
+
+func (c *Core) tickElection() {
+	switch {
+	case c.now < c.election.deadline:
+	case c.leader != 0:
+		c.Logger.Warn("the leader has been silent for an election timeout", "leader", c.leader, "term", c.term)
+		c.forgetLeader()
+	default:
+		c.scheduleCampaign()
+		// A pre-vote waits for the disk, so a stalled disk would accumulate them.
+		if c.recovery.isVerified && c.canCampaign() && c.writes.running == nil {
+			c.startCampaign(c.raft.Campaign)
+		}
+	}
+}
+
+// canCampaign requires a configuration that is not known to be obsolete, and
+// unapplied entries that the library can search without reading the disk.
+func (c *Core) canCampaign() bool {
+	return c.cluster.IsVoter(c.id) && (c.cluster.Index >= c.known.Index || !c.enforces(ruleKnownConfiguration)) &&
+		c.writes.snapshot == nil && (c.applied.Index >= c.commit || c.applied.Index+1 >= c.log.GetFirstCachedIndex())
+}
+
+func (c *Core) startCampaign(step func() error) {
+	c.storage.mode = readForCampaign
+	if err := step(); err != nil {
+		c.fail(fmt.Errorf("start an election: %w", err))
+	}
+	c.storage.mode = readForReplication
+	c.drainReady()
+}
+
+func (c *Core) stepTimeoutNow(term uint64) {
+	c.startCampaign(func() error { return c.raft.Step(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), Term: &term}) })
+}
+
+// campaignAbove starts an election in term+2 without a pre-vote. It also works on a leader.
+func (c *Core) campaignAbove(term uint64) {
+	c.stepTimeoutNow(max(term, c.term) + 1)
+}
+
+// advanceElection acts on a leadership transfer. The library ignores one
+// while a membership change is unapplied, so it is repeated until it takes effect.
+func (c *Core) advanceElection() {
+	if c.election.transferTerm == c.term && c.now < c.election.transferDeadline && c.role == raft.StateFollower && c.canCampaign() {
+		c.stepTimeoutNow(c.term)
+	}
+}

@@ -1,0 +1,243 @@
+package protocol
+
+import (
+	"fmt"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+)
+
+// applyStallElectionTimeouts is how long one apply step may run before the leader hands over.
+const applyStallElectionTimeouts = 5
+
+// leaderState is discarded when the term or the role changes.
+type leaderState struct {
+	// firstIndex is the first entry of this term.
+	firstIndex uint64
+	electedAt  int64
+	// followers also has an element for the leader, which sends itself requests.
+	followers map[NodeID]*followerState
+
+	queue       [][]byte
+	queueBytes  int
+	entryBuffer []byte
+	// isProposingBlocked is true from a refusal by the library until the next apply or tick.
+	isProposingBlocked bool
+	lastProposedAt     int64
+	// proposedBytes is the size of all entries of this term.
+	proposedBytes int
+
+	reads leaderReadState
+
+	changeQueue []queuedChange
+	// changeIndex is the last membership change that may be unapplied.
+	changeIndex uint64
+
+	// hasStarvedFollower is set when a follower needs entries that are not in memory.
+	hasStarvedFollower bool
+	isTicking          bool
+}
+
+// followerState is the leader's record of one member.
+type followerState struct {
+	process followerProcess
+	// deferredAppend carries no entries. It is sent at the end of Flush unless a later append replaces it.
+	deferredAppend *raftpb.Message
+	// lastAppend is the last index and the commit index of the last append sent in this tick.
+	lastAppend [2]uint64
+	// needsHeartbeat makes a newly admitted member start replicating without waiting for the next interval.
+	needsHeartbeat bool
+	catchUp        catchUpState
+}
+
+// followerProcess is reset when the member's incarnation changes.
+type followerProcess struct {
+	activeUntil  int64
+	isVerified   bool
+	appliedIndex uint64
+	// lastSequence is the highest batch sequence number that was accepted or refused.
+	lastSequence uint64
+	// barrierIndex is the entry that this process must apply to become Verified, or zero.
+	barrierIndex uint64
+	isAdmitted   bool
+}
+
+func (l *leaderState) getFollower(id NodeID) *followerState {
+	follower := l.followers[id]
+	if follower == nil {
+		follower = &followerState{}
+		l.followers[id] = follower
+	}
+	return follower
+}
+
+func (c *Core) becomeLeader() {
+	c.leading = &leaderState{
+		firstIndex: c.lastEntry.Index, changeIndex: c.lastEntry.Index, electedAt: c.now, lastProposedAt: c.now,
+		followers: map[NodeID]*followerState{},
+	}
+	if campaign := c.recovery.campaign; campaign != nil && campaign.term == c.term {
+		c.admitPolledMembers(campaign)
+	}
+}
+
+func (c *Core) sendToLeader(message Message) {
+	if c.leading != nil {
+		c.stepLeader(c.id, message)
+	} else {
+		c.host.Send(c.leader, message)
+	}
+}
+
+// stepLeader handles the messages that only a leader acts on. Other members drop
+// them silently: the sender learns the outcome from the next term's first entry.
+func (c *Core) stepLeader(from NodeID, message Message) {
+	switch message := message.(type) {
+	case forward:
+		c.handleForward(from, message)
+	case readRequest:
+		c.handleReadRequest(from, message)
+	case followerStatus:
+		c.handleFollowerStatus(from, message)
+	case changeRequest:
+		c.handleChangeRequest(from, message)
+	case admissionRequest:
+		c.handleAdmissionRequest(from, message)
+	}
+}
+
+func (c *Core) tickLeader() {
+	leading := c.leading
+	leading.isProposingBlocked, leading.hasStarvedFollower = false, true
+	for _, follower := range leading.followers {
+		follower.lastAppend = [2]uint64{}
+	}
+	leading.isTicking = true
+	c.raft.Tick()
+	c.drainReady()
+	leading.isTicking = false
+	if c.leading == nil {
+		return
+	}
+	if c.now%TicksPerHeartbeat == 0 {
+		c.promoteJoiningMembers()
+		c.handOverIfStalled()
+	}
+}
+
+func (c *Core) advanceLeader() {
+	c.admitMembers()
+	c.proposeChange()
+	c.proposeEntries()
+	c.startReadRound()
+	if c.leading.hasStarvedFollower {
+		c.planCatchUp()
+	}
+}
+
+// filterLeaderMessage reports whether an append or heartbeat must be sent now.
+func (c *Core) filterLeaderMessage(message *raftpb.Message) bool {
+	to := NodeID(message.GetTo())
+	if message.GetType() == raftpb.MsgHeartbeat {
+		// Outside a tick, heartbeats confirm reads, for which learners do not count.
+		return c.leading.isTicking || c.cluster.IsVoter(to)
+	}
+	follower := c.leading.getFollower(to)
+	summary := [2]uint64{message.GetIndex() + uint64(len(message.Entries)), message.GetCommit()}
+	isRepeat := summary == follower.lastAppend
+	follower.lastAppend = summary
+	if len(message.Entries) > 0 {
+		follower.deferredAppend = nil
+		return true
+	}
+	if !isRepeat {
+		follower.deferredAppend = message
+	}
+	return false
+}
+
+func (c *Core) sendDeferredAppends() {
+	for _, member := range c.cluster.Members {
+		follower := c.leading.getFollower(member.ID)
+		if follower.needsHeartbeat {
+			follower.needsHeartbeat = false
+			c.host.Send(member.ID, raftMessage{Message: &raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), Term: new(c.term)}})
+		}
+		if follower.deferredAppend != nil {
+			c.host.Send(member.ID, raftMessage{Message: follower.deferredAppend})
+			follower.deferredAppend = nil
+		}
+	}
+}
+
+func (c *Core) getProgress(id NodeID) (progress tracker.Progress, isMember bool) {
+	c.raft.WithProgress(func(visitedID uint64, _ raft.ProgressType, visited tracker.Progress) {
+		if NodeID(visitedID) == id {
+			progress, isMember = visited, true
+		}
+	})
+	return progress, isMember
+}
+
+// isResponsive reports whether the member has answered within an election timeout.
+func (c *Core) isResponsive(id NodeID) bool {
+	return id == c.id || c.now < c.leading.getFollower(id).process.activeUntil
+}
+
+func (c *Core) isVerifiedAndResponsive(id NodeID) bool {
+	return c.isResponsive(id) && c.leading.getFollower(id).process.isVerified
+}
+
+// TransferLeadership starts to hand over to transferee, or to the most current voter if it is zero.
+// It returns the chosen member. The library cancels the transfer after an election timeout.
+func (c *Core) TransferLeadership(transferee NodeID) (NodeID, error) {
+	if c.leading == nil {
+		return 0, ErrNotLeader
+	}
+	if transferee == 0 {
+		transferee = c.chooseSuccessor()
+	}
+	if !c.cluster.IsVoter(transferee) || !c.isVerifiedAndResponsive(transferee) {
+		return 0, fmt.Errorf("%w: ID %s", ErrBadTransferee, transferee)
+	}
+	c.raft.TransferLeader(uint64(transferee))
+	c.drainReady()
+	return transferee, nil
+}
+
+// chooseSuccessor returns the other verified, responsive voter that has applied the most, or zero.
+func (c *Core) chooseSuccessor() (successor NodeID) {
+	var highestIndex uint64
+	for _, id := range c.cluster.GetVoterIDs() {
+		progress, _ := c.getProgress(id)
+		// The sum prefers a member that has both stored and applied the most.
+		index := progress.Match + c.leading.getFollower(id).process.appliedIndex
+		if id != c.id && c.isVerifiedAndResponsive(id) && index > highestIndex {
+			successor, highestIndex = id, index
+		}
+	}
+	return successor
+}
+
+// handOverIfStalled transfers leadership if this member's disk is stuck and another member is ahead.
+// Heartbeats do not need the disk, so no election would happen otherwise.
+func (c *Core) handOverIfStalled() {
+	isLogStalled := c.writes.running != nil && c.now-c.writes.appendStartedAt >= c.ElectionTicks
+	isApplyStalled := c.writes.isApplying && c.now-c.writes.applyStartedAt >= applyStallElectionTimeouts*c.ElectionTicks
+	if !isLogStalled && !isApplyStalled {
+		return
+	}
+	successor := c.chooseSuccessor()
+	if successor == 0 || c.raft.BasicStatus().LeadTransferee != 0 {
+		return
+	}
+	// If every member is equally slow, a transfer gains nothing.
+	if c.leading.getFollower(successor).process.appliedIndex <= c.applied.Index {
+		return
+	}
+	c.Logger.Warn("handing leadership over because the disk is stalled", "successor", successor,
+		"is_log_stalled", isLogStalled, "is_apply_stalled", isApplyStalled)
+	c.raft.TransferLeader(uint64(successor))
+	c.drainReady()
+}

@@ -1,0 +1,53 @@
+package consensus
+
+import (
+	"fmt"
+
+	"github.com/cespare/xxhash/v2"
+
+	"levee.example/levee/internal/consensus/membership"
+	"levee.example/levee/internal/consensus/protocol"
+	"levee.example/levee/internal/raftlog"
+)
+
+// RestoreOptions describes one member of a cluster that is founded from a backup.
+type RestoreOptions struct {
+	Name string
+	// InitialCluster maps each member's name to its peer URLs.
+	InitialCluster      map[string][]string
+	InitialClusterToken string
+	AdvertisePeerURLs   []string
+	// Applied is the entry that the restored store has applied and the restored log starts after.
+	// Its index and term are not zero.
+	Applied raftlog.EntryID
+	// Seed identifies the restored content. Members with different seeds refuse each other.
+	Seed []byte
+}
+
+// NewRestoredCluster returns the cluster state for the restored store and the identity for its data directory.
+// The cluster state is equal on all members that restore the same backup with the same initial cluster.
+func NewRestoredCluster(options RestoreOptions) (clusterState, identity []byte, err error) {
+	state, self, err := newInitialState(options.Name, options.AdvertisePeerURLs, options.InitialCluster, options.InitialClusterToken)
+	if err != nil {
+		return nil, nil, err
+	}
+	state.Index, state.Term = options.Applied.Index, options.Applied.Term
+	state.ClusterID = xxhash.Sum64(append(state.Encode(), options.Seed...)) | 1
+	return state.Encode(), protocol.Identity{NodeID: self.ID, Known: state, IsRestored: true}.Encode(), nil
+}
+
+// newInitialState checks that initialCluster lists name with the advertised peer URLs.
+func newInitialState(name string, peerURLs []string, initialCluster map[string][]string, token string) (membership.State, Member, error) {
+	state, err := membership.NewInitialState(initialCluster, token)
+	if err != nil {
+		return state, Member{}, fmt.Errorf("--initial-cluster: %w", err)
+	}
+	if peerURLs, err = membership.NormalizePeerURLs(peerURLs); err != nil {
+		return state, Member{}, fmt.Errorf("--initial-advertise-peer-urls: %w", err)
+	}
+	self, isListed := state.GetMemberByPeerURL(peerURLs)
+	if !isListed || self.Name != name {
+		return state, Member{}, fmt.Errorf("--initial-cluster must list the member %q with its advertised peer URLs %q", name, peerURLs)
+	}
+	return state, self, nil
+}

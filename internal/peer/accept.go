@@ -1,0 +1,202 @@
+package peer
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	readBufferBytes = 32 << 10
+	// pingsPerTimeout is the number of pings that a connection may miss before it is closed.
+	pingsPerTimeout = 4
+)
+
+func (t *Transport) acceptConnections(listener net.Listener) {
+	for {
+		select {
+		case <-t.ctx.Done():
+			return
+		case t.handshakeSlots <- struct{}{}:
+		}
+		releaseSlot := sync.OnceFunc(func() { <-t.handshakeSlots })
+		connection, err := listener.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			return
+		} else if err != nil {
+			releaseSlot()
+			t.options.Logger.Warn("accepting a peer connection failed", "error", err)
+			time.Sleep(t.options.RetryInterval)
+			continue
+		}
+		if t.options.ServerTLS != nil {
+			connection = tls.Server(connection, t.options.ServerTLS)
+		}
+		t.group.Go(func() {
+			defer releaseSlot()
+			defer closeConnection(connection)
+			defer context.AfterFunc(t.ctx, func() { closeConnection(connection) })()
+			if err := t.serveConnection(connection, releaseSlot); err != nil {
+				t.options.Logger.Debug("a peer connection ended", "address", connection.RemoteAddr(), "error", err)
+			}
+		})
+	}
+}
+
+func (t *Transport) serveConnection(connection net.Conn, releaseSlot func()) error {
+	handler := t.options.Handler
+	var greeting hello
+	if err := errors.Join(connection.SetDeadline(time.Now().Add(t.options.Timeout)), readHandshake(connection, &greeting)); err != nil {
+		// The answer tells a member with another protocol version which one is spoken here.
+		return errors.Join(err, writeHandshake(connection, welcome{Refusal: &Refusal{RefusalUnavailable, err.Error()}}))
+	}
+	if greeting.Purpose == purposeQuery {
+		return writeHandshake(connection, welcome{Description: handler.Describe()})
+	}
+	r, refusal := t.admit(greeting)
+	if refusal != nil {
+		return errors.Join(refusal, writeHandshake(connection, welcome{Refusal: refusal}))
+	}
+	defer context.AfterFunc(r.ctx, func() { closeConnection(connection) })()
+	defer r.register(connection, greeting.Incarnation)()
+
+	nonce := rand.Uint64()
+	if err := writeHandshake(connection, welcome{Incarnation: t.options.Incarnation, Nonce: nonce}); err != nil {
+		return err
+	}
+	var echo confirmation
+	if err := readHandshake(connection, &echo); err != nil {
+		return err
+	}
+	if echo.Nonce != nonce {
+		return fmt.Errorf("the peer returned the nonce %d, expected %d", echo.Nonce, nonce)
+	}
+	if err := errors.Join(r.confirm(connection, handler), connection.SetDeadline(time.Time{})); err != nil {
+		return err
+	}
+	releaseSlot()
+	if greeting.Purpose == purposeStream {
+		handler.HandleStream(r.ctx, r.id, greeting.Incarnation, &stream{Conn: connection, metrics: r.metrics})
+		return nil
+	}
+	for _, link := range r.links {
+		select {
+		case link.redial <- struct{}{}:
+		default:
+		}
+	}
+	return t.receiveMessages(r, greeting.Incarnation, connection)
+}
+
+func (t *Transport) admit(greeting hello) (*remote, *Refusal) {
+	if refusal := t.options.Handler.Authorize(greeting.Credentials); refusal != nil {
+		return nil, refusal
+	}
+	id := t.options.Handler.GetCredentials().NodeID
+	if greeting.TargetID != id || greeting.Credentials.NodeID == id {
+		return nil, &Refusal{RefusalUnavailable, fmt.Sprintf("member %x dialed member %x and reached member %x", greeting.Credentials.NodeID, greeting.TargetID, id)}
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	r := t.addRemoteLocked(greeting.Credentials.NodeID)
+	if r == nil {
+		return nil, &Refusal{RefusalUnavailable, "the member is stopping or has too many peers"}
+	}
+	r.advertisedURLs = greeting.URLs
+	return r, nil
+}
+
+// activityReader notes that bytes have arrived, which is cheaper than a deadline for each read.
+type activityReader struct {
+	connection net.Conn
+	metrics    *peerMetrics
+	isActive   atomic.Bool
+}
+
+func (a *activityReader) Read(buffer []byte) (int, error) {
+	sizeBytes, err := a.connection.Read(buffer)
+	a.isActive.Store(true)
+	a.metrics.receivedBytes.Add(float64(sizeBytes))
+	return sizeBytes, err
+}
+
+// receiveMessages passes the handler all the messages that each read has completed.
+func (t *Transport) receiveMessages(r *remote, incarnation uint64, connection net.Conn) error {
+	activity, done, startTime := &activityReader{connection: connection, metrics: r.metrics}, make(chan struct{}), time.Now()
+	defer close(done)
+	t.group.Go(func() { t.sendPings(activity, startTime, done) })
+	reader := bufio.NewReaderSize(activity, readBufferBytes)
+	var messages [][]byte
+	for {
+		payload, isEcho, err := readFrame(reader, t.options.MaxMessageBytes)
+		if err != nil {
+			return err
+		}
+		if isEcho {
+			r.metrics.roundTrip.Observe((time.Since(startTime) - time.Duration(binary.LittleEndian.Uint64(payload))).Seconds())
+		} else {
+			messages = append(messages, payload)
+		}
+		if len(messages) > 0 && !hasCompleteFrame(reader) {
+			if err := t.options.Handler.HandleMessages(r.id, incarnation, messages); err != nil {
+				t.options.Logger.Warn("closing a peer connection", "member", formatID(r.id), "error", err)
+				return err
+			}
+			clear(messages)
+			messages = messages[:0]
+		}
+	}
+}
+
+func readFrame(reader *bufio.Reader, maxSizeBytes int) (payload []byte, isEcho bool, err error) {
+	encoded, err := reader.Peek(frameHeaderSizeBytes)
+	if err != nil {
+		return nil, false, err
+	}
+	header := binary.LittleEndian.Uint32(encoded)
+	sizeBytes, isEcho := int(header&^echoFlag), header&echoFlag != 0
+	if sizeBytes > maxSizeBytes || (isEcho && sizeBytes != pingSizeBytes) {
+		return nil, false, fmt.Errorf("frame header %#x is invalid or exceeds the limit of %d bytes", header, maxSizeBytes)
+	}
+	if _, err := reader.Discard(frameHeaderSizeBytes); err != nil {
+		return nil, false, err
+	}
+	payload = make([]byte, sizeBytes)
+	_, err = io.ReadFull(reader, payload)
+	return payload, isEcho, err
+}
+
+func hasCompleteFrame(reader *bufio.Reader) bool {
+	buffered, _ := reader.Peek(reader.Buffered()) // Buffered bytes are always available.
+	return len(buffered) >= frameHeaderSizeBytes &&
+		len(buffered)-frameHeaderSizeBytes >= int(binary.LittleEndian.Uint32(buffered)&^echoFlag)
+}
+
+// sendPings keeps the dialer's read deadline from expiring, and closes a connection that has fallen silent.
+func (t *Transport) sendPings(activity *activityReader, startTime time.Time, done <-chan struct{}) {
+	defer closeConnection(activity.connection)
+	ticker := time.NewTicker(t.options.Timeout / pingsPerTimeout)
+	defer ticker.Stop()
+	for silentCount := 0; silentCount <= pingsPerTimeout; silentCount++ {
+		if _, err := activity.connection.Write(binary.LittleEndian.AppendUint64(nil, uint64(time.Since(startTime)))); err != nil {
+			return
+		}
+		select {
+		case <-done:
+			return
+		case <-ticker.C:
+		}
+		if activity.isActive.Swap(false) {
+			silentCount = 0
+		}
+	}
+}

@@ -1,0 +1,188 @@
+package peer
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/url"
+	"time"
+)
+
+const (
+	minRetryInterval = 5 * time.Millisecond
+	// failureLogInterval limits the warnings about one unreachable peer.
+	failureLogInterval = 30 * time.Second
+	// streamIdleTimeout covers the pauses in which either end of a stream flushes or verifies files.
+	streamIdleTimeout = 2 * time.Minute
+)
+
+// dial connects to rawURL, sends greeting and returns the answer. The connection closes when ctx ends.
+func (t *Transport) dial(ctx context.Context, rawURL string, greeting hello) (_ *dialedConnection, answer welcome, err error) {
+	parsed, err := url.Parse(rawURL)
+	if err != nil {
+		return nil, answer, err
+	}
+	dialer := &net.Dialer{Timeout: t.options.Timeout}
+	dialContext := dialer.DialContext
+	if parsed.Scheme == "https" {
+		dialContext = (&tls.Dialer{NetDialer: dialer, Config: t.options.ClientTLS}).DialContext
+	}
+	connection, err := dialContext(ctx, "tcp", parsed.Host)
+	if err != nil {
+		return nil, answer, err
+	}
+	dialed := &dialedConnection{Conn: connection, stop: context.AfterFunc(ctx, func() { closeConnection(connection) })}
+	greeting.Credentials, greeting.Incarnation, greeting.URLs = t.options.Handler.GetCredentials(), t.options.Incarnation, t.options.AdvertiseURLs
+	if err = errors.Join(connection.SetDeadline(time.Now().Add(t.options.Timeout)), writeHandshake(connection, greeting)); err == nil {
+		err = readHandshake(connection, &answer)
+	}
+	if err == nil && answer.Refusal != nil {
+		err = answer.Refusal
+	}
+	if err != nil {
+		return nil, answer, errors.Join(fmt.Errorf("handshake with %q: %w", rawURL, err), dialed.Close())
+	}
+	return dialed, answer, nil
+}
+
+// dialedConnection releases its registrations when it is closed.
+type dialedConnection struct {
+	net.Conn
+	stop       func() bool
+	unregister func()
+}
+
+func (c *dialedConnection) Close() error {
+	c.stop()
+	closeConnection(c.Conn)
+	if c.unregister != nil {
+		c.unregister()
+	}
+	return nil
+}
+
+// dialRemote tries each URL of r and completes the handshake on the first that answers.
+func (t *Transport) dialRemote(ctx context.Context, r *remote, purpose purpose) (*dialedConnection, error) {
+	failures := []error{fmt.Errorf("connect to member %x", r.id)}
+	for _, rawURL := range t.getURLs(r) {
+		connection, answer, err := t.dial(ctx, rawURL, hello{Purpose: purpose, TargetID: r.id})
+		if err != nil {
+			failures = append(failures, err)
+			continue
+		}
+		connection.unregister = r.register(connection.Conn, answer.Incarnation)
+		if err := errors.Join(writeHandshake(connection, confirmation{answer.Nonce}), connection.SetDeadline(time.Time{})); err != nil {
+			return nil, errors.Join(err, connection.Close())
+		}
+		return connection, nil
+	}
+	return nil, errors.Join(failures...)
+}
+
+// Query returns the result of Handler.Describe on the member at one of urls. The caller needs no identity.
+func (t *Transport) Query(ctx context.Context, urls []string) (description []byte, err error) {
+	for _, rawURL := range urls {
+		connection, answer, dialErr := t.dial(ctx, rawURL, hello{Purpose: purposeQuery})
+		if dialErr == nil {
+			return answer.Description, connection.Close()
+		}
+		err = errors.Join(err, dialErr)
+	}
+	return nil, err
+}
+
+// OpenStream returns a connection of its own to Handler.HandleStream on member id. It closes when ctx ends.
+func (t *Transport) OpenStream(ctx context.Context, id uint64) (net.Conn, error) {
+	r := t.getRemote(id)
+	if r == nil {
+		return nil, fmt.Errorf("member %x is not a peer", id)
+	}
+	connection, err := t.dialRemote(ctx, r, purposeStream)
+	if err != nil {
+		return nil, err
+	}
+	return &stream{Conn: connection, metrics: r.metrics}, nil
+}
+
+// stream counts its bytes, and fails a read or write that makes no progress.
+type stream struct {
+	net.Conn
+	metrics *peerMetrics
+}
+
+func (s *stream) Read(buffer []byte) (int, error) {
+	if err := s.SetReadDeadline(time.Now().Add(streamIdleTimeout)); err != nil {
+		return 0, err
+	}
+	sizeBytes, err := s.Conn.Read(buffer)
+	s.metrics.receivedBytes.Add(float64(sizeBytes))
+	return sizeBytes, err
+}
+
+func (s *stream) Write(buffer []byte) (int, error) {
+	if err := s.SetWriteDeadline(time.Now().Add(streamIdleTimeout)); err != nil {
+		return 0, err
+	}
+	sizeBytes, err := s.Conn.Write(buffer)
+	s.metrics.sentBytes.Add(float64(sizeBytes))
+	return sizeBytes, err
+}
+
+// keepConnected dials one lane of r until the peer is removed.
+func (t *Transport) keepConnected(r *remote, lane Lane) {
+	retryInterval := minRetryInterval
+	// The first failures are expected while the members start.
+	nextLogTime := time.Now().Add(t.options.Timeout)
+	for {
+		connection, err := t.dialRemote(r.ctx, r, purposeMessages)
+		if err == nil {
+			startTime := time.Now()
+			err = t.serveLink(r, lane, connection)
+			if time.Since(startTime) > t.options.RetryInterval {
+				retryInterval = minRetryInterval
+			}
+		}
+		if r.ctx.Err() != nil {
+			return
+		}
+		if refusal, isRefusal := errors.AsType[*Refusal](err); isRefusal {
+			t.options.Handler.HandleRefusal(r.id, refusal)
+		}
+		if lane == LaneControl && time.Now().After(nextLogTime) {
+			t.options.Logger.Warn("a peer is unreachable", "member", formatID(r.id), "error", err)
+			nextLogTime = time.Now().Add(failureLogInterval)
+		}
+		select {
+		case <-r.ctx.Done():
+			return
+		case <-r.links[lane].redial:
+		case <-time.After(retryInterval):
+		}
+		retryInterval = min(2*retryInterval, t.options.RetryInterval)
+	}
+}
+
+// serveLink returns the acceptor's pings until the connection fails or falls silent.
+func (t *Transport) serveLink(r *remote, lane Lane, connection *dialedConnection) (err error) {
+	link, s, done := r.links[lane], newSession(connection.Conn), make(chan struct{})
+	t.group.Go(func() { link.runWriter(s, done) })
+	link.setSession(s)
+	t.options.Handler.HandleConnected(r.id, lane)
+	ping := make([]byte, pingSizeBytes)
+	for err == nil {
+		if err = connection.SetReadDeadline(time.Now().Add(t.options.Timeout)); err == nil {
+			_, err = io.ReadFull(connection, ping)
+		}
+		if err == nil {
+			link.enqueueFrame(echoFlag, []Piece{{Data: ping}})
+			link.Flush()
+		}
+	}
+	link.setSession(nil)
+	close(done)
+	t.options.Handler.HandleDisconnected(r.id, lane)
+	return errors.Join(err, connection.Close())
+}
