@@ -1,0 +1,40 @@
+package valuestore
+
+import "unsafe"
+
+const (
+	// RecordOverheadBytes is the memory that a Batch needs per record beyond the key and the
+	// value. The factor covers the growth of the slice.
+	RecordOverheadBytes = 2 * int64(unsafe.Sizeof(record{}))
+
+	batchChunkSizeBytes = 256 << 10
+)
+
+// Batch collects the records of one run in memory, in any order. The zero value is empty.
+type Batch struct {
+	records []record
+	// chunk is the free part of the newest allocation for keys and values.
+	chunk     []byte
+	sizeBytes int64
+}
+
+// Add copies key and value into b.
+func (b *Batch) Add(key RecordKey, value []byte) {
+	b.records = append(b.records, record{RecordKey: RecordKey{Key: b.copyBytes(key.Key), ID: key.ID}, value: b.copyBytes(value)})
+	b.sizeBytes += int64(len(key.Key)+len(value)) + RecordOverheadBytes
+}
+
+// GetSizeBytes returns the memory that the added records use.
+func (b *Batch) GetSizeBytes() int64 { return b.sizeBytes }
+
+func (b *Batch) copyBytes(data []byte) []byte {
+	if len(data) > len(b.chunk) {
+		if len(data) > batchChunkSizeBytes/16 {
+			return append([]byte(nil), data...)
+		}
+		b.chunk = make([]byte, batchChunkSizeBytes)
+	}
+	copied := b.chunk[:len(data):len(data)]
+	b.chunk = b.chunk[copy(copied, data):]
+	return copied
+}

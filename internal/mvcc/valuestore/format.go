@@ -1,0 +1,150 @@
+package valuestore
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"sort"
+)
+
+// ErrCorrupt means that a file of the value store is missing, truncated or fails its checksum.
+var ErrCorrupt = errors.New("value store is corrupt")
+
+const (
+	formatVersion = 1
+	runMagic      = "LVVR"
+	manifestMagic = "LVVM"
+	// A file header is the magic and the format version.
+	fileHeaderSizeBytes = 8
+
+	// A block header is a CRC-32C of the rest of the block, the block's size and its kind.
+	blockHeaderSizeBytes = 9
+	// targetBlockSizeBytes is the cost of reading one value, and sets the size of the tree.
+	targetBlockSizeBytes = 8 << 10
+
+	blockKindRecords byte = 0
+	blockKindNode    byte = 1
+
+	versionIDSizeBytes = 12
+	// A node entry is the child's offset and size, then a VersionID and a key.
+	nodeEntryHeaderSizeBytes = 8 + 4 + versionIDSizeBytes
+)
+
+var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
+
+// VersionID identifies one version among all keys. Later versions compare higher, bytewise.
+type VersionID [versionIDSizeBytes]byte
+
+// Compare returns -1, 0 or +1 if id is before, equal to or after other.
+func (id *VersionID) Compare(other *VersionID) int { return bytes.Compare(id[:], other[:]) }
+
+// RecordKey names a value. Records are ordered by ascending Key, then by descending ID.
+type RecordKey struct {
+	Key []byte
+	ID  VersionID
+}
+
+func (k *RecordKey) compare(other *RecordKey) int {
+	if order := bytes.Compare(k.Key, other.Key); order != 0 {
+		return order
+	}
+	return other.ID.Compare(&k.ID)
+}
+
+type record struct {
+	RecordKey
+	value []byte
+}
+
+func appendRecord(buffer []byte, r *record) []byte {
+	buffer = binary.AppendUvarint(buffer, uint64(len(r.Key)))
+	buffer = binary.AppendUvarint(buffer, uint64(len(r.value)))
+	return append(append(append(buffer, r.ID[:]...), r.Key...), r.value...)
+}
+
+// decodeRecord fills r from the start of data, which it aliases, and returns the remaining bytes.
+// data must come from a block with a verified checksum.
+func decodeRecord(data []byte, r *record) []byte {
+	keySize, count := binary.Uvarint(data)
+	data = data[count:]
+	valueSize, count := binary.Uvarint(data)
+	data = data[count:]
+	r.ID, data = VersionID(data), data[versionIDSizeBytes:]
+	r.Key, data = data[:keySize], data[keySize:]
+	r.value = data[:valueSize]
+	return data[valueSize:]
+}
+
+// blockHandle is the byte interval of a block in its file, header included.
+type blockHandle struct {
+	Offset    int64
+	SizeBytes uint32
+}
+
+func (h blockHandle) getEndOffset() int64 { return h.Offset + int64(h.SizeBytes) }
+
+// sealBlock fills in the header that precedes the payload in block.
+func sealBlock(block []byte, kind byte) {
+	binary.LittleEndian.PutUint32(block[4:], uint32(len(block)))
+	block[8] = kind
+	binary.LittleEndian.PutUint32(block, crc32.Checksum(block[4:], castagnoliTable))
+}
+
+// getBlockSize returns the unverified size in a block header.
+func getBlockSize(header []byte) uint32 { return binary.LittleEndian.Uint32(header[4:]) }
+
+// verifyBlock checks the checksum of block and returns its kind and payload.
+func verifyBlock(block []byte) (kind byte, payload []byte, err error) {
+	if len(block) < blockHeaderSizeBytes || binary.LittleEndian.Uint32(block) != crc32.Checksum(block[4:], castagnoliTable) {
+		return 0, nil, fmt.Errorf("%w: checksum mismatch in a block of %d bytes", ErrCorrupt, len(block))
+	}
+	return block[8], block[blockHeaderSizeBytes:], nil
+}
+
+func appendFileHeader(buffer []byte, magic string) []byte {
+	return binary.LittleEndian.AppendUint32(append(buffer, magic...), formatVersion)
+}
+
+func verifyFileHeader(data []byte, magic string) error {
+	if len(data) < fileHeaderSizeBytes || string(data[:len(magic)]) != magic {
+		return fmt.Errorf("%w: file does not start with %q", ErrCorrupt, magic)
+	}
+	if version := binary.LittleEndian.Uint32(data[len(magic):]); version != formatVersion {
+		return fmt.Errorf("value store has format version %d, but this build reads only version %d", version, formatVersion)
+	}
+	return nil
+}
+
+// node is the payload of a tree node: the entries, the start offset of each entry, the end
+// offset of the last one, and the entry count. An entry's key is at or before the child's first
+// record, and after the last record of the preceding child.
+type node []byte
+
+func (n node) getEntryCount() int { return int(binary.LittleEndian.Uint32(n[len(n)-4:])) }
+
+func (n node) getEntry(index int) []byte {
+	offsets := n[len(n)-4*(n.getEntryCount()+2-index):]
+	return n[binary.LittleEndian.Uint32(offsets):binary.LittleEndian.Uint32(offsets[4:])]
+}
+
+func (n node) getChild(index int) blockHandle {
+	entry := n.getEntry(index)
+	return blockHandle{Offset: int64(binary.LittleEndian.Uint64(entry)), SizeBytes: binary.LittleEndian.Uint32(entry[8:])}
+}
+
+// findChildByKey returns the last entry at or before key, or -1 if there is none.
+func (n node) findChildByKey(key *RecordKey) int {
+	return sort.Search(n.getEntryCount(), func(index int) bool {
+		entry := n.getEntry(index)
+		separator := RecordKey{Key: entry[nodeEntryHeaderSizeBytes:], ID: VersionID(entry[12:])}
+		return separator.compare(key) > 0
+	}) - 1
+}
+
+// findChildByOffset returns the first entry that ends after offset, or else the last entry.
+// A node follows all its descendants in the file, so this works on every level.
+func (n node) findChildByOffset(offset int64) int {
+	return sort.Search(n.getEntryCount()-1, func(index int) bool { return n.getChild(index).getEndOffset() > offset })
+}

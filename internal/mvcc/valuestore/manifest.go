@@ -1,0 +1,96 @@
+package valuestore
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	manifestFileName          = "MANIFEST"
+	temporaryManifestFileName = "MANIFEST.tmp"
+)
+
+// manifest lists the runs, oldest first, together with the caller's progress.
+type manifest struct {
+	runs     []runDescriptor
+	progress []byte
+}
+
+func readManifest(fileSystem vfs.FS, directory string) (manifest, error) {
+	path := fileSystem.PathJoin(directory, manifestFileName)
+	file, err := fileSystem.Open(path)
+	if err != nil {
+		return manifest{}, err
+	}
+	data, err := io.ReadAll(file)
+	if err := errors.Join(err, file.Close()); err != nil {
+		return manifest{}, err
+	}
+	if err := verifyFileHeader(data, manifestMagic); err != nil {
+		return manifest{}, fmt.Errorf("read %s: %w", path, err)
+	}
+	data = data[fileHeaderSizeBytes:]
+	if len(data) < 8 || binary.LittleEndian.Uint32(data) != crc32.Checksum(data[4:], castagnoliTable) {
+		return manifest{}, fmt.Errorf("%w: checksum mismatch in %s", ErrCorrupt, path)
+	}
+	runs := make([]runDescriptor, binary.LittleEndian.Uint32(data[4:]))
+	count, err := binary.Decode(data[8:], binary.LittleEndian, runs)
+	if err != nil {
+		return manifest{}, fmt.Errorf("%w: decode %s: %w", ErrCorrupt, path, err)
+	}
+	return manifest{runs: runs, progress: bytes.Clone(data[8+count:])}, nil
+}
+
+// writeManifest replaces the manifest atomically. It first makes the names of new runs durable.
+func writeManifest(fileSystem vfs.FS, directory string, m manifest) error {
+	body, err := binary.Append(binary.LittleEndian.AppendUint32(nil, uint32(len(m.runs))), binary.LittleEndian, m.runs)
+	if err != nil {
+		return err
+	}
+	body = append(body, m.progress...)
+	data := binary.LittleEndian.AppendUint32(appendFileHeader(nil, manifestMagic), crc32.Checksum(body, castagnoliTable))
+
+	path := fileSystem.PathJoin(directory, manifestFileName)
+	temporaryPath := fileSystem.PathJoin(directory, temporaryManifestFileName)
+	file, err := fileSystem.Create(temporaryPath, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(append(data, body...))
+	if err := errors.Join(err, file.Sync(), file.Close(), syncDirectory(fileSystem, directory)); err != nil {
+		return err
+	}
+	if err := fileSystem.Rename(temporaryPath, path); err != nil {
+		return err
+	}
+	return syncDirectory(fileSystem, directory)
+}
+
+func syncDirectory(fileSystem vfs.FS, path string) error {
+	directory, err := fileSystem.OpenDir(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}
+
+// createDirectory durably creates path and its missing ancestors.
+func createDirectory(fileSystem vfs.FS, path string) error {
+	parent := fileSystem.PathDir(path)
+	if _, err := fileSystem.Stat(path); err == nil || parent == path {
+		return err
+	}
+	if err := createDirectory(fileSystem, parent); err != nil {
+		return err
+	}
+	if err := fileSystem.MkdirAll(path, 0o700); err != nil {
+		return err
+	}
+	return syncDirectory(fileSystem, parent)
+}

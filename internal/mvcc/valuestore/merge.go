@@ -1,0 +1,198 @@
+package valuestore
+
+import "slices"
+
+const (
+	// minMergeWidth trades the runs that a scan touches against how often a record is rewritten.
+	minMergeWidth = 4
+	// maxMergeWidth bounds the read buffers of a merge.
+	maxMergeWidth = 12
+	// A run is rewritten when more than 1/garbageDivisor of it is garbage.
+	garbageDivisor = 3
+	// garbageSampleCount blocks estimate a run's garbage fraction to about 0.04.
+	garbageSampleCount = 128
+	// maxRecordsPerStep bounds a merge step over tiny records, each of which costs a liveness check.
+	maxRecordsPerStep = 4096
+)
+
+// LivenessChecker tells which records are still needed. A record that is not live must never
+// become live again, even after a crash.
+type LivenessChecker interface {
+	// IsLive is called with keys in record order, until the next call of Reset.
+	IsLive(key *RecordKey) (bool, error)
+	// Reset ends a step. The checker holds no resources afterwards.
+	Reset() error
+}
+
+// chooseMerge returns the interval [start, end) of runs to merge next, which is empty if none is
+// due. A run joins the newer ones once they are together at least as large. Sizes therefore grow
+// geometrically with age, and the run count is logarithmic in the size of the store.
+func chooseMerge(runs []RunUsage) (start, end int) {
+	start = len(runs)
+	var newerBytes int64
+	for index := len(runs) - 1; index >= 0; index-- {
+		liveBytes := runs[index].SizeBytes - runs[index].GarbageBytes
+		if liveBytes <= newerBytes && len(runs)-index >= minMergeWidth {
+			start = index
+		}
+		newerBytes += liveBytes
+	}
+	if start < len(runs) {
+		return max(start, len(runs)-maxMergeWidth), len(runs)
+	}
+	for index, usage := range runs {
+		if usage.GarbageBytes > usage.SizeBytes/garbageDivisor {
+			return index, index + 1
+		}
+	}
+	return 0, 0
+}
+
+// MergeDueRuns merges runs until no merge is due.
+func (s *Store) MergeDueRuns(checker LivenessChecker, runStep StepRunner) error {
+	s.mergeMutex.Lock()
+	defer s.mergeMutex.Unlock()
+	for {
+		start, end := chooseMerge(s.GetUsage())
+		if start == end {
+			return nil
+		}
+		if err := s.mergeRunsLocked(start, end, checker, runStep); err != nil {
+			return err
+		}
+	}
+}
+
+// MergeAllRuns rewrites the existing runs as one without garbage.
+func (s *Store) MergeAllRuns(checker LivenessChecker, runStep StepRunner) error {
+	s.mergeMutex.Lock()
+	defer s.mergeMutex.Unlock()
+	for end := len(s.GetUsage()); end > 0; {
+		start := max(0, end-maxMergeWidth)
+		if err := s.mergeRunsLocked(start, end, checker, runStep); err != nil || start == 0 {
+			return err
+		}
+		// The output is missing if no record was live.
+		end = min(start+1, len(s.GetUsage()))
+	}
+	return nil
+}
+
+// mergeRunsLocked replaces runs[start:end] with one run of their live records. The caller holds mergeMutex.
+func (s *Store) mergeRunsLocked(start, end int, checker LivenessChecker, runStep StepRunner) error {
+	runs := s.acquireRuns()
+	defer releaseRuns(runs)
+	// scanners is ordered by current record. There are too few for a heap to be faster.
+	var scanners []*runScanner
+	for _, input := range runs[start:end] {
+		scanner := newRunScanner(input)
+		if _, err := scanner.advance(); err != nil {
+			return err
+		}
+		scanners = append(scanners, scanner)
+	}
+	slices.SortFunc(scanners, compareScanners)
+
+	merged, err := s.writeRun(runs[end-1].LastID, runStep, func(writer *runWriter) (hasMore bool, err error) {
+		defer resetChecker(checker, &err)
+		for inputBytes, recordCount := 0, 0; len(scanners) > 0 && inputBytes < writeBufferSizeBytes && recordCount < maxRecordsPerStep; recordCount++ {
+			current := &scanners[0].current
+			inputBytes += len(current.Key) + len(current.value)
+			isLive, err := checker.IsLive(&current.RecordKey)
+			if err != nil {
+				return false, err
+			}
+			if isLive {
+				writer.addRecord(current)
+			}
+			if scanners, err = advanceFirstScanner(scanners); err != nil {
+				return false, err
+			}
+		}
+		return len(scanners) > 0, nil
+	})
+	if err != nil {
+		return err
+	}
+	s.manifestMutex.Lock()
+	defer s.manifestMutex.Unlock()
+	return s.replaceRunsLocked(start, end, merged, s.progress)
+}
+
+func compareScanners(a, b *runScanner) int { return a.current.compare(&b.current.RecordKey) }
+
+// advanceFirstScanner advances scanners[0], and restores the order of scanners.
+func advanceFirstScanner(scanners []*runScanner) ([]*runScanner, error) {
+	if hasRecord, err := scanners[0].advance(); !hasRecord {
+		return scanners[1:], err
+	}
+	for index := 1; index < len(scanners) && compareScanners(scanners[index-1], scanners[index]) > 0; index++ {
+		scanners[index-1], scanners[index] = scanners[index], scanners[index-1]
+	}
+	return scanners, nil
+}
+
+func resetChecker(checker LivenessChecker, err *error) {
+	if resetError := checker.Reset(); *err == nil {
+		*err = resetError
+	}
+}
+
+// EstimateGarbage checks evenly spaced blocks of each run, so that MergeDueRuns can tell which runs
+// are worth rewriting. Sampling needs no persistent counters, and its cost does not grow with a run.
+func (s *Store) EstimateGarbage(checker LivenessChecker, runStep StepRunner) error {
+	runs := s.acquireRuns()
+	defer releaseRuns(runs)
+	for _, sampled := range runs {
+		err := runStep(func() (err error) {
+			defer resetChecker(checker, &err)
+			return s.sampleRun(sampled, checker)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *Store) sampleRun(sampled *run, checker LivenessChecker) error {
+	var block blockHandle
+	var blockFraction, fractionSum float64
+	for sampleIndex := range int64(garbageSampleCount) {
+		offset := sampled.Root.Offset * (2*sampleIndex + 1) / (2 * garbageSampleCount)
+		leaf, err := sampled.findLeaf(s.cache, func(n node) int { return n.findChildByOffset(offset) })
+		if err != nil {
+			return err
+		}
+		if child := leaf.getChild(leaf.findChildByOffset(offset)); child != block {
+			block = child
+			if blockFraction, err = measureGarbageFraction(sampled, block, checker); err != nil {
+				return err
+			}
+		}
+		fractionSum += blockFraction
+	}
+	sampled.garbageBytes.Store(int64(fractionSum / garbageSampleCount * float64(sampled.getSizeBytes())))
+	return nil
+}
+
+func measureGarbageFraction(sampled *run, block blockHandle, checker LivenessChecker) (float64, error) {
+	records, err := sampled.readBlock(block)
+	if err != nil {
+		return 0, err
+	}
+	var current record
+	garbageBytes := 0
+	for remaining := records; len(remaining) > 0; {
+		next := decodeRecord(remaining, &current)
+		isLive, err := checker.IsLive(&current.RecordKey)
+		if err != nil {
+			return 0, err
+		}
+		if !isLive {
+			garbageBytes += len(remaining) - len(next)
+		}
+		remaining = next
+	}
+	return float64(garbageBytes) / float64(len(records)), nil
+}

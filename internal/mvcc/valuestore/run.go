@@ -1,0 +1,193 @@
+package valuestore
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	// Smaller reads use the page cache, so that a value that is read often costs no disk access.
+	minDirectReadSizeBytes = 64 << 10
+	// readBufferSizeBytes limits one read, unless a single block is larger.
+	readBufferSizeBytes = 256 << 10
+)
+
+// runDescriptor is the manifest entry of a run. The fields are exported for encoding/binary.
+type runDescriptor struct {
+	Number uint64
+	// LastID ends the run's interval of versions, which starts after the preceding run's LastID.
+	LastID VersionID
+	// Root is the last block of the file.
+	Root   blockHandle
+	Height uint32
+}
+
+func (d *runDescriptor) getFileName() string { return fmt.Sprintf("%012d.run", d.Number) }
+func (d *runDescriptor) getSizeBytes() int64 { return alignUp(d.Root.getEndOffset()) }
+
+// run is an open, immutable file of records.
+type run struct {
+	runDescriptor
+	bufferedFile vfs.File
+	directFile   directFile
+	// The files are closed when referenceCount reaches 0.
+	referenceCount atomic.Int32
+	// garbageBytes estimates the size of the records that are no longer live.
+	garbageBytes atomic.Int64
+}
+
+func openRun(fileSystem vfs.FS, directory string, descriptor runDescriptor) (*run, error) {
+	path := fileSystem.PathJoin(directory, descriptor.getFileName())
+	bufferedFile, err := fileSystem.Open(path, vfs.RandomReadsOption)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%w: %w", ErrCorrupt, err)
+	} else if err != nil {
+		return nil, err
+	}
+	secondFile, err := fileSystem.Open(path)
+	if err != nil {
+		return nil, errors.Join(err, bufferedFile.Close())
+	}
+	r := &run{runDescriptor: descriptor, bufferedFile: bufferedFile, directFile: newDirectFile(secondFile)}
+	r.referenceCount.Store(1)
+	if err := r.verifyFile(); err != nil {
+		r.release()
+		return nil, fmt.Errorf("open %s: %w", path, err)
+	}
+	return r, nil
+}
+
+func (r *run) verifyFile() error {
+	info, err := r.bufferedFile.Stat()
+	if err != nil {
+		return err
+	}
+	if info.Size() != r.getSizeBytes() {
+		return fmt.Errorf("%w: file has %d bytes, expected %d", ErrCorrupt, info.Size(), r.getSizeBytes())
+	}
+	header := make([]byte, fileHeaderSizeBytes)
+	if _, err := r.bufferedFile.ReadAt(header, 0); err != nil {
+		return err
+	}
+	return verifyFileHeader(header, runMagic)
+}
+
+func (r *run) release() {
+	if r.referenceCount.Add(-1) == 0 {
+		// Closing a read-only file loses no data.
+		_, _ = r.bufferedFile.Close(), r.directFile.Close()
+	}
+}
+
+func (r *run) wrapError(offset int64, err error) error {
+	if errors.Is(err, io.EOF) {
+		err = fmt.Errorf("%w: file is truncated", ErrCorrupt)
+	}
+	return fmt.Errorf("read %s at offset %d: %w", r.getFileName(), offset, err)
+}
+
+// readExtent returns the bytes [start, end) of the file, in *buffer, which grows as needed.
+func (r *run) readExtent(start, end int64, buffer *[]byte) ([]byte, error) {
+	alignedStart := alignDown(start)
+	alignedSize := int(alignUp(end) - alignedStart)
+	if len(*buffer) < alignedSize {
+		*buffer = allocateAligned(max(alignedSize, min(4*alignedSize, readBufferSizeBytes+2*alignmentBytes)))
+	}
+	extent := (*buffer)[start-alignedStart : end-alignedStart]
+	var err error
+	if len(extent) >= minDirectReadSizeBytes {
+		err = r.directFile.readAligned((*buffer)[:alignedSize], alignedStart)
+	} else {
+		_, err = r.bufferedFile.ReadAt(extent, start)
+	}
+	if err != nil {
+		return nil, r.wrapError(start, err)
+	}
+	return extent, nil
+}
+
+// readBlock returns the verified payload of one block, in a new buffer.
+func (r *run) readBlock(handle blockHandle) ([]byte, error) {
+	block := make([]byte, handle.SizeBytes)
+	if _, err := r.bufferedFile.ReadAt(block, handle.Offset); err != nil {
+		return nil, r.wrapError(handle.Offset, err)
+	}
+	_, payload, err := verifyBlock(block)
+	if err != nil {
+		return nil, r.wrapError(handle.Offset, err)
+	}
+	return payload, nil
+}
+
+// findLeaf descends from the root through the children that chooseChild selects. It returns nil
+// if chooseChild returns -1.
+func (r *run) findLeaf(cache *nodeCache, chooseChild func(node) int) (node, error) {
+	handle := r.Root
+	for level := r.Height; ; level-- {
+		current, err := cache.getNode(r, handle)
+		if err != nil || level == 1 {
+			return current, err
+		}
+		index := chooseChild(current)
+		if index < 0 {
+			return nil, nil
+		}
+		handle = current.getChild(index)
+	}
+}
+
+// runScanner reads all records of a run in order.
+type runScanner struct {
+	run *run
+	// current is valid until the next call of advance.
+	current record
+	// records is the rest of the current block, and extent the buffered bytes from offset on.
+	records, extent, buffer []byte
+	offset                  int64
+}
+
+func newRunScanner(r *run) *runScanner { return &runScanner{run: r, offset: fileHeaderSizeBytes} }
+
+// advance moves to the next record and reports whether there is one.
+func (s *runScanner) advance() (bool, error) {
+	for len(s.records) == 0 {
+		if s.offset == s.run.Root.getEndOffset() {
+			return false, nil
+		}
+		if err := s.fillExtent(blockHeaderSizeBytes); err != nil {
+			return false, err
+		}
+		sizeBytes := int64(getBlockSize(s.extent))
+		if err := s.fillExtent(sizeBytes); err != nil {
+			return false, err
+		}
+		kind, payload, err := verifyBlock(s.extent[:sizeBytes])
+		if err != nil {
+			return false, s.run.wrapError(s.offset, err)
+		}
+		s.extent, s.offset = s.extent[sizeBytes:], s.offset+sizeBytes
+		if kind == blockKindRecords {
+			s.records = payload
+		}
+	}
+	s.records = decodeRecord(s.records, &s.current)
+	return true, nil
+}
+
+// fillExtent makes extent at least sizeBytes long.
+func (s *runScanner) fillExtent(sizeBytes int64) (err error) {
+	if int64(len(s.extent)) >= sizeBytes {
+		return nil
+	}
+	remainingBytes := s.run.Root.getEndOffset() - s.offset
+	if sizeBytes > remainingBytes {
+		return s.run.wrapError(s.offset, io.EOF)
+	}
+	s.extent, err = s.run.readExtent(s.offset, s.offset+min(max(sizeBytes, readBufferSizeBytes), remainingBytes), &s.buffer)
+	return err
+}
