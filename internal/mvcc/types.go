@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"math"
+
+	"levee.example/levee/internal/raftlog"
 )
 
 var (
@@ -29,7 +31,7 @@ type LeaseID int64
 // NoLease is the LeaseID of a key that is not attached to a lease.
 const NoLease LeaseID = 0
 
-// Sequence identifies one event. Sub-revisions start at 0 in each revision and have no gaps.
+// Sequence identifies one event. The events of a revision count their sub-revisions from 0.
 // As a read point, a Sequence sees the events at or before it.
 type Sequence struct {
 	Revision    Revision
@@ -146,9 +148,23 @@ const (
 	TableAlarms Table = 2
 )
 
-// valueAddress tells where the encoded value of a version was first written.
-type valueAddress struct {
-	position         uint64
-	encodedSizeBytes uint32
-	generation       uint32
+// ValueReference locates the result of EncodeValue in a committed log entry.
+type ValueReference struct {
+	Position         raftlog.Position
+	EncodedSizeBytes int
+	// SizeBytes is the size of the decoded value.
+	SizeBytes int
 }
+
+// valueAddress tells where the encoded value of a version was first written. It is meaningless
+// for an empty value, which is never stored.
+type valueAddress struct {
+	// position is 0 for an inline value, which has its own row in the index.
+	position         raftlog.Position
+	encodedSizeBytes uint32
+	// generation identifies the log that position refers to. It is not persistent.
+	generation uint32
+}
+
+func (v *Version) hasInlineValue() bool { return v.ValueSizeBytes > 0 && v.address.position == 0 }
+func (v *Version) hasLoggedValue() bool { return v.ValueSizeBytes > 0 && v.address.position != 0 }

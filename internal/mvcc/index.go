@@ -1,0 +1,195 @@
+package mvcc
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"strconv"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"levee.example/levee/internal/mvcc/valuestore"
+	"levee.example/levee/internal/raftlog"
+)
+
+const (
+	indexFormatVersion = 1
+
+	indexDirectoryName = "index"
+	valueDirectoryName = "values"
+
+	// Back-pressure starts at the first number of level 0 sublevels and is complete at the second.
+	// Pebble itself stalls apply only far above them.
+	minPressureSublevelCount = 16
+	maxPressureSublevelCount = 32
+	stallSublevelCount       = 64
+)
+
+// newIndexOptions returns Pebble's configuration. journal/storage-layout.md has the measurements behind it.
+func newIndexOptions(options *Options) *pebble.Options {
+	memtableBytes := deriveLimits(options).memtableBytes
+	indexOptions := &pebble.Options{
+		FS:       options.FS,
+		Comparer: newComparer(),
+		// The Raft log is the write-ahead log.
+		DisableWAL:                  true,
+		FormatMajorVersion:          pebble.FormatValueSeparation,
+		CacheSize:                   GetIndexCacheBytes(options.IndexBytes),
+		MemTableSize:                uint64(memtableBytes),
+		MemTableStopWritesThreshold: 3,
+		L0CompactionThreshold:       6,
+		L0StopWritesThreshold:       stallSublevelCount,
+		LBaseMaxBytes:               4 * memtableBytes,
+		CompactionConcurrencyRange:  func() (int, int) { return 1, 2 },
+		MaxOpenFiles:                4000,
+		MaxManifestFileSize:         4 << 20,
+		Logger:                      pebbleLogger{options},
+		EventListener: &pebble.EventListener{
+			BackgroundError: func(err error) { reportBackgroundError(options, "index flush or compaction", err) },
+			// The read that met the corruption returns it too.
+			DataCorruption: func(info pebble.DataCorruptionInfo) {
+				options.Logger.Error("index file is corrupt", "path", info.Path, "error", info.Details)
+			},
+		},
+	}
+	for level := range indexOptions.TargetFileSizes {
+		indexOptions.TargetFileSizes[level] = min(memtableBytes/2, 8<<20)
+	}
+	indexOptions.Levels[0] = pebble.LevelOptions{
+		BlockSize:      4 << 10,
+		IndexBlockSize: 32 << 10,
+		FilterPolicy:   bloom.FilterPolicy(10),
+		Compression:    func() *sstable.CompressionProfile { return sstable.MinLZCompression },
+	}
+	indexOptions.Experimental.ReadSamplingMultiplier = -1
+	indexOptions.Experimental.TombstoneDenseCompactionThreshold = -1
+	indexOptions.Experimental.FileCacheShards = 4
+	indexOptions.Experimental.SpanPolicyFunc = getSpanPolicy
+	return indexOptions
+}
+
+// getSpanPolicy keeps event rows, key rows and the other rows in separate files. Event rows are
+// written in order, so their files can then move between levels without being rewritten.
+func getSpanPolicy(startKey []byte) (_ pebble.SpanPolicy, endKey []byte, _ error) {
+	policy := pebble.SpanPolicy{DisableValueSeparationBySuffix: true}
+	for _, tag := range []byte{eventRowTag, keyRowTag} {
+		if endKey = getUpperBound(tag); compareRowKeys(startKey, endKey) < 0 {
+			return policy, endKey, nil
+		}
+	}
+	return policy, nil, nil
+}
+
+type pebbleLogger struct{ options *Options }
+
+func (l pebbleLogger) Infof(format string, arguments ...any) {
+	l.options.Logger.Debug("pebble: " + fmt.Sprintf(format, arguments...))
+}
+
+func (l pebbleLogger) Errorf(format string, arguments ...any) {
+	l.options.Logger.Error("pebble: " + fmt.Sprintf(format, arguments...))
+}
+
+// Fatalf must not return.
+func (l pebbleLogger) Fatalf(format string, arguments ...any) {
+	err := fmt.Errorf("pebble: "+format, arguments...)
+	l.options.OnFatalError(err)
+	panic(err)
+}
+
+// reportBackgroundError ends the process, unless the work can be retried once there is disk space.
+func reportBackgroundError(options *Options, work string, err error) {
+	if vfs.IsNoSpaceError(err) {
+		options.Logger.Warn("disk is full; retrying", "work", work, "error", err)
+		return
+	}
+	options.OnFatalError(fmt.Errorf("%s: %w", work, classifyError(err)))
+}
+
+// classifyError marks the corruption errors of the lower layers with ErrCorrupt.
+func classifyError(err error) error {
+	if err != nil && !errors.Is(err, ErrCorrupt) &&
+		(pebble.IsCorruptionError(err) || errors.Is(err, valuestore.ErrCorrupt) || errors.Is(err, raftlog.ErrCorrupt)) {
+		return fmt.Errorf("%w: %w", ErrCorrupt, err)
+	}
+	return err
+}
+
+// closeIterator closes iterator, and stores the iterator's error in *err. That error takes
+// precedence, because a failed iterator looks like an exhausted one.
+func closeIterator(iterator *pebble.Iterator, err *error) {
+	if closeError := iterator.Close(); closeError != nil {
+		*err = classifyError(closeError)
+	}
+}
+
+// readRow returns a copy of a row's value, or nil if the row does not exist.
+func readRow(index *pebble.DB, rowKey []byte) ([]byte, error) {
+	value, closer, err := index.Get(rowKey)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil, nil
+	} else if err != nil {
+		return nil, classifyError(err)
+	}
+	return append([]byte{}, value...), closer.Close()
+}
+
+// visitRows calls visit for each row from startKey on whose key starts with the first headerSize
+// bytes of startKey. name is the rest of the row key, without the terminator.
+func visitRows(index *pebble.DB, startKey []byte, headerSize int, visit func(name, value []byte) bool) (err error) {
+	iterator, err := index.NewIter(&pebble.IterOptions{LowerBound: startKey, UpperBound: getUpperBound(startKey[:headerSize]...)})
+	if err != nil {
+		return err
+	}
+	defer closeIterator(iterator, &err)
+	for isValid := iterator.First(); isValid; isValid = iterator.Next() {
+		if rowKey := iterator.Key(); !visit(rowKey[headerSize:len(rowKey)-1:len(rowKey)-1], iterator.Value()) {
+			break
+		}
+	}
+	return nil
+}
+
+// durableState is the part of the index that survives a crash.
+type durableState struct {
+	indexState
+	reclamation reclamationState
+}
+
+func readDurableState(index *pebble.DB) (state durableState, err error) {
+	iterator, err := index.NewIter(&pebble.IterOptions{OnlyReadGuaranteedDurable: true})
+	if err != nil {
+		return state, err
+	}
+	defer closeIterator(iterator, &err)
+	readValue := func(rowKey string) []byte {
+		if iterator.SeekPrefixGE([]byte(rowKey)) {
+			return iterator.Value()
+		}
+		err = errors.Join(err, iterator.Error())
+		return nil
+	}
+	var stateError, reclamationError error
+	state.indexState, stateError = decodeIndexState(readValue(stateRowKey))
+	state.reclamation, reclamationError = decodeReclamationState(readValue(reclamationRowKey))
+	return state, classifyError(errors.Join(err, stateError, reclamationError))
+}
+
+// verifyIndexFormat refuses an unknown format. The format row of a new index becomes durable
+// together with its first other rows.
+func verifyIndexFormat(index *pebble.DB) error {
+	expected := []byte(strconv.Itoa(indexFormatVersion))
+	stored, err := readRow(index, []byte(formatRowKey))
+	switch {
+	case err != nil:
+		return err
+	case stored == nil:
+		return index.Set([]byte(formatRowKey), expected, pebble.NoSync)
+	case !bytes.Equal(stored, expected):
+		return fmt.Errorf("index has format version %q, but this build reads only version %d", stored, indexFormatVersion)
+	}
+	return nil
+}

@@ -1,0 +1,138 @@
+package mvcc
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	maxMaintenanceInterval = time.Second
+	minMaintenanceInterval = time.Millisecond
+	// diskFullRetryInterval limits how often background work fills the disk again.
+	diskFullRetryInterval = 5 * time.Second
+	// garbageEstimateDelays is the least time between two garbage estimates, in units of CopyDelay.
+	garbageEstimateDelays = 3
+)
+
+func sendSignal(signal chan<- struct{}) {
+	select {
+	case signal <- struct{}{}:
+	default:
+	}
+}
+
+func sleepContext(ctx context.Context, duration time.Duration) error {
+	if duration > 0 {
+		select {
+		case <-time.After(duration):
+		case <-ctx.Done():
+		}
+	}
+	return ctx.Err()
+}
+
+// startMaintenance starts the background loops. Each has its own goroutine, so that a long merge or
+// compaction does not delay the copier.
+func (e *engine) startMaintenance() {
+	e.startLoop("copy values", e.copySignal, e.newCopyTask())
+	e.startLoop("merge values", e.mergeSignal, e.newMergeTask())
+	e.startLoop("reclaim versions", e.reclamationSignal, func(ctx context.Context) error {
+		_, err := e.reclaimVersions(ctx, reclamationIdleRatio)
+		return err
+	})
+	e.startLoop("read index state", nil, func(context.Context) error {
+		e.refreshStatistics()
+		return e.refreshDurableState()
+	})
+}
+
+// startLoop runs task periodically, and when signal arrives.
+func (e *engine) startLoop(name string, signal <-chan struct{}, task func(context.Context) error) {
+	ctx := e.taskContext
+	e.tasks.Go(func() {
+		ticker := time.NewTicker(min(max(e.options.CopyDelay/4, minMaintenanceInterval), maxMaintenanceInterval))
+		defer ticker.Stop()
+		for {
+			select {
+			case <-ticker.C:
+			case <-signal:
+			case <-ctx.Done():
+				return
+			}
+			if err := task(ctx); err != nil && !errors.Is(err, context.Canceled) {
+				reportBackgroundError(e.options, name, err)
+				if !vfs.IsNoSpaceError(err) || sleepContext(ctx, diskFullRetryInterval) != nil {
+					return
+				}
+			}
+		}
+	})
+}
+
+// newCopyTask returns the task that flushes and copies every CopyDelay, and in between when a
+// window is full.
+func (e *engine) newCopyTask() func(context.Context) error {
+	lastCompleteTime := time.Now()
+	return func(ctx context.Context) error {
+		if time.Since(lastCompleteTime) < e.options.CopyDelay {
+			if e.isCopyBatchFull() {
+				return e.copyValues(ctx, false)
+			}
+			return nil
+		}
+		lastCompleteTime = time.Now()
+		durable := e.durable.Load()
+		if e.published.Load().indexState == durable.indexState && e.copied.Load().through == durable.lastEvent &&
+			durable.reclamation.getCompletedRevision() == e.getFloor() {
+			return nil
+		}
+		return e.copyValues(ctx, true)
+	}
+}
+
+// newMergeTask returns the task that merges the runs of the value store. It estimates their garbage
+// again after physical compaction has advanced.
+func (e *engine) newMergeTask() func(context.Context) error {
+	var estimatedThrough Sequence
+	var estimateTime time.Time
+	checker := &livenessChecker{index: e.index}
+	return func(ctx context.Context) error {
+		runStep := e.newStepRunner(ctx)
+		reclamation := e.durable.Load().reclamation
+		if reclamation.floor > 0 && reclamation.processed != estimatedThrough && time.Since(estimateTime) >= garbageEstimateDelays*e.options.CopyDelay {
+			if err := e.values.EstimateGarbage(checker, runStep); err != nil {
+				return err
+			}
+			estimatedThrough, estimateTime = reclamation.processed, time.Now()
+		}
+		return e.values.MergeDueRuns(checker, runStep)
+	}
+}
+
+// Flush makes everything durable that was committed before the call, and copies its values to the
+// value store. Afterwards GetFirstNeededSegment is as high as the retained history permits.
+func (s *Store) Flush(ctx context.Context) error {
+	return s.runTask(ctx, func(ctx context.Context, e *engine) error { return e.copyValues(ctx, true) })
+}
+
+// Defragment returns the space of all compacted versions to the file system now, which background
+// work would do only once a third of a file is garbage. Reads and writes continue meanwhile.
+func (s *Store) Defragment(ctx context.Context) error {
+	_, compacted := s.GetRevisions()
+	if err := s.WaitForReclamation(ctx, compacted); err != nil {
+		return err
+	}
+	return s.runTask(ctx, func(ctx context.Context, e *engine) error {
+		defer e.refreshStatistics()
+		if err := e.copyValues(ctx, true); err != nil {
+			return err
+		}
+		if err := e.values.MergeAllRuns(&livenessChecker{index: e.index}, e.newStepRunner(ctx)); err != nil {
+			return err
+		}
+		return e.index.Compact(ctx, []byte{prefixTerminator}, getUpperBound(inlineRowTag), false)
+	})
+}

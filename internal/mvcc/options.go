@@ -1,0 +1,110 @@
+package mvcc
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"levee.example/levee/internal/budget"
+	"levee.example/levee/internal/raftlog"
+)
+
+const (
+	// DefaultCopyDelay is the default of Options.CopyDelay.
+	DefaultCopyDelay = 10 * time.Second
+
+	defaultIndexBytes      = 64 << 20
+	defaultValueStoreBytes = 32 << 20
+	defaultPinTimeout      = 30 * time.Second
+	minIndexBytes          = 1 << 20
+	minValueStoreBytes     = 64 << 10
+)
+
+// Options configures a Store. Only Directory and Log are required.
+type Options struct {
+	FS vfs.FS
+	// Directory is created if it does not exist. Nothing else may write to it.
+	Directory string
+	// Log holds the values that Writer.Put refers to. The Store only reads it.
+	Log *raftlog.Log
+	// IndexBytes limits the memory of the index. With cgo, GetIndexCacheBytes of it are outside the Go heap.
+	IndexBytes int64
+	// ValueStoreBytes limits the memory of the value store and the copier, all on the Go heap.
+	ValueStoreBytes int64
+	// CopyDelay is the interval at which the index is flushed and new values are copied from the log
+	// to the value store. A version that is superseded within the same interval is never copied.
+	// It also bounds the log that a restart replays.
+	CopyDelay time.Duration
+	// PinTimeout is the time after which a Pin that was not renewed expires.
+	PinTimeout time.Duration
+	Pacer      *budget.Pacer
+	// OnFatalError receives failures of background work, after which the Store cannot continue.
+	// The default panics.
+	OnFatalError func(error)
+	Logger       *slog.Logger
+	Registerer   prometheus.Registerer
+}
+
+func (o *Options) applyDefaults() {
+	o.FS = cmp.Or(o.FS, vfs.Default)
+	o.IndexBytes = cmp.Or(o.IndexBytes, defaultIndexBytes)
+	o.ValueStoreBytes = cmp.Or(o.ValueStoreBytes, defaultValueStoreBytes)
+	o.CopyDelay = cmp.Or(o.CopyDelay, DefaultCopyDelay)
+	o.PinTimeout = cmp.Or(o.PinTimeout, defaultPinTimeout)
+	o.Pacer = cmp.Or(o.Pacer, budget.NewPacer(2))
+	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
+	if o.OnFatalError == nil {
+		o.OnFatalError = func(err error) { panic(err) }
+	}
+}
+
+func (o *Options) validate() error {
+	var violations []error
+	if o.Directory == "" || o.Log == nil {
+		violations = append(violations, errors.New("options Directory and Log are required"))
+	}
+	if o.IndexBytes < minIndexBytes {
+		violations = append(violations, fmt.Errorf("IndexBytes (%d) must be >= %d", o.IndexBytes, minIndexBytes))
+	}
+	if o.ValueStoreBytes < minValueStoreBytes {
+		violations = append(violations, fmt.Errorf("ValueStoreBytes (%d) must be >= %d", o.ValueStoreBytes, minValueStoreBytes))
+	}
+	if o.CopyDelay < 0 || o.PinTimeout < 0 {
+		violations = append(violations, fmt.Errorf("CopyDelay (%s) and PinTimeout (%s) must not be negative", o.CopyDelay, o.PinTimeout))
+	}
+	return errors.Join(violations...)
+}
+
+// GetIndexCacheBytes returns the part of indexBytes that goes to Pebble's block cache and memtables.
+// The rest pays for allocator overhead, compactions, table metadata and the Writer.
+func GetIndexCacheBytes(indexBytes int64) int64 { return indexBytes * 80 / 100 }
+
+// limits holds the sizes that derive from Options.
+type limits struct {
+	memtableBytes int64
+	// batchBytes is the size at which the Writer hands its batch to Pebble.
+	batchBytes int
+	// latestCacheBytes limits the Writer's cache of the latest version of recently used keys.
+	latestCacheBytes int64
+	nodeCacheBytes   int64
+	// copyBatchBytes limits the values of one copy window, and copyVersionCount its Puts.
+	copyBatchBytes   int64
+	copyVersionCount int
+}
+
+func deriveLimits(o *Options) limits {
+	memtableBytes := min(o.IndexBytes/10, 64<<20)
+	return limits{
+		memtableBytes:    memtableBytes,
+		batchBytes:       int(min(memtableBytes/8, 256<<10)),
+		latestCacheBytes: min(o.IndexBytes/25, 32<<20),
+		nodeCacheBytes:   o.ValueStoreBytes * 25 / 100,
+		copyBatchBytes:   o.ValueStoreBytes * 50 / 100,
+		copyVersionCount: int(o.ValueStoreBytes * 8 / 100 / (2 * windowVersionSizeBytes)),
+	}
+}

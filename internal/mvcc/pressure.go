@@ -1,0 +1,99 @@
+package mvcc
+
+import (
+	"context"
+	"time"
+)
+
+const (
+	// Back-pressure starts when the copier is this many windows behind, and is complete at twice that.
+	minPressureWindowCount = 12
+	// minPressureBacklogBytes keeps a small budget from throttling bursts that are harmless on disk.
+	minPressureBacklogBytes = 256 << 20
+	// Back-pressure starts at this many runs, and is complete at twice that.
+	minPressureRunCount = 24
+
+	// maxWriteDelay is the delay just below complete back-pressure, and the polling interval above it.
+	maxWriteDelay = 100 * time.Millisecond
+)
+
+// engineStatistics is a recent sample of the sizes that are too costly to compute for each write.
+type engineStatistics struct {
+	indexBytes, valueBytes, garbageBytes int64
+	indexWrittenBytes                    int64
+	indexCacheBytes                      int64
+	indexCacheHits, indexCacheMisses     int64
+	sublevelCount, runCount              int
+}
+
+func (e *engine) refreshStatistics() {
+	indexMetrics, runs := e.index.Metrics(), e.values.GetUsage()
+	total := indexMetrics.Total()
+	statistics := &engineStatistics{
+		indexBytes:        total.TablesSize,
+		indexWrittenBytes: int64(total.TableBytesFlushed + total.TableBytesCompacted),
+		indexCacheBytes:   indexMetrics.BlockCache.Size + int64(indexMetrics.MemTable.Size+indexMetrics.MemTable.ZombieSize),
+		indexCacheHits:    indexMetrics.BlockCache.Hits,
+		indexCacheMisses:  indexMetrics.BlockCache.Misses,
+		sublevelCount:     int(indexMetrics.Levels[0].Sublevels),
+		runCount:          len(runs),
+	}
+	for _, run := range runs {
+		statistics.valueBytes += run.SizeBytes
+		statistics.garbageBytes += run.GarbageBytes
+	}
+	e.statistics.Store(statistics)
+}
+
+// GetSizeBytes returns the disk space of the index and the value store, about a second ago. The
+// log is not included.
+func (s *Store) GetSizeBytes() int64 {
+	statistics := s.engine.Load().statistics.Load()
+	return statistics.indexBytes + statistics.valueBytes
+}
+
+// GetSizeInUseBytes returns GetSizeBytes without the estimated garbage that Defragment would remove.
+func (s *Store) GetSizeInUseBytes() int64 {
+	statistics := s.engine.Load().statistics.Load()
+	return statistics.indexBytes + statistics.valueBytes - statistics.garbageBytes
+}
+
+// computePressure maps value to 0 at or below start, and linearly to 1 at end.
+func computePressure(value, start, end int64) float64 {
+	return max(0, float64(value-start)/float64(end-start))
+}
+
+func (e *engine) getValuePressure() float64 {
+	backlogBytes := max(minPressureWindowCount*e.limits.copyBatchBytes, minPressureBacklogBytes)
+	return max(computePressure(e.getCopyBacklogBytes(), backlogBytes, 2*backlogBytes),
+		computePressure(int64(e.statistics.Load().runCount), minPressureRunCount, 2*minPressureRunCount))
+}
+
+func (e *engine) getPressure() float64 {
+	sublevelCount := int64(e.statistics.Load().sublevelCount)
+	return max(e.getValuePressure(), computePressure(sublevelCount, minPressureSublevelCount, maxPressureSublevelCount))
+}
+
+// WaitForWriteCapacity delays a write before it is proposed while background work is behind. The
+// delay grows with the backlog, and at the limit lasts until the backlog shrinks. It normally returns
+// at once and takes no lock.
+func (s *Store) WaitForWriteCapacity(ctx context.Context) error {
+	for {
+		pressure := s.engine.Load().getPressure()
+		if pressure == 0 {
+			return nil
+		}
+		delay := time.Duration(min(pressure*pressure, 1) * float64(maxWriteDelay))
+		s.metrics.writeDelaySeconds.Add(delay.Seconds())
+		select {
+		case <-time.After(delay):
+		case <-s.closed:
+			return ErrClosed
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		if pressure < 1 {
+			return nil
+		}
+	}
+}

@@ -1,0 +1,103 @@
+package mvcc
+
+import "fmt"
+
+// acquireEngineAt is acquireEngine for a read at revision.
+func (s *Store) acquireEngineAt(revision Revision) (*engine, error) {
+	e, err := s.acquireEngine()
+	if err != nil {
+		return nil, err
+	}
+	if current := e.published.Load().revision; revision > current {
+		s.releaseEngine()
+		return nil, fmt.Errorf("%w: revision %d > current revision %d", ErrFutureRevision, revision, current)
+	}
+	return e, nil
+}
+
+// GetVersion returns the version of key at a read point, if the key is live there. Its Key is key.
+func (s *Store) GetVersion(key []byte, at Sequence) (Version, bool, error) {
+	e, err := s.acquireEngineAt(at.Revision)
+	if err != nil {
+		return Version{}, false, err
+	}
+	defer s.releaseEngine()
+	state, err := e.findKey(key, at)
+	return state.getVersion(key), state.isLive && err == nil, err
+}
+
+// VisitVersions visits the version of each key in r that is live at a read point, in key order,
+// until visit returns false. It reads only the index.
+func (s *Store) VisitVersions(r KeyRange, at Sequence, visit func(*Version) bool) error {
+	if r.IsSingleKey() {
+		version, isLive, err := s.GetVersion(r.Start, at)
+		if isLive {
+			visit(&version)
+		}
+		return err
+	}
+	return s.VisitVersionsAtPoints(r, []Sequence{at}, func(v *Version, _ int) bool { return visit(v) })
+}
+
+// VisitVersionsAtPoints visits once each version in r that is live at one or more of points, which
+// must be ascending and not empty. The order is by key, and newest first within a key.
+// points[lastPointIndex] is the highest point that sees the version.
+func (s *Store) VisitVersionsAtPoints(r KeyRange, points []Sequence, visit func(v *Version, lastPointIndex int) bool) error {
+	walk := func() (nextKey []byte, err error) {
+		e, err := s.acquireEngineAt(points[len(points)-1].Revision)
+		if err != nil {
+			return nil, err
+		}
+		defer s.releaseEngine()
+		return e.walkVersions(r, points, visit)
+	}
+	for {
+		var err error
+		if r.Start, err = walk(); r.Start == nil || err != nil {
+			return err
+		}
+	}
+}
+
+// VisitEvents visits the events from from to the end of revision through, in order, until visit
+// returns false. It reads only the index.
+func (s *Store) VisitEvents(from Sequence, through Revision, visit func(*Event) bool) error {
+	e, err := s.acquireEngineAt(through)
+	if err != nil {
+		return err
+	}
+	defer s.releaseEngine()
+	return e.walkRetainedEvents(from, AtRevision(through), visit)
+}
+
+// GetRecord returns a copy of a record's value.
+func (s *Store) GetRecord(table Table, key []byte) (value []byte, exists bool, err error) {
+	e, err := s.acquireEngine()
+	if err != nil {
+		return nil, false, err
+	}
+	defer s.releaseEngine()
+	value, err = readRow(e.index, appendRecordRowKey(nil, table, key))
+	return value, value != nil, err
+}
+
+// VisitRecords visits the records of table in key order, until visit returns false.
+func (s *Store) VisitRecords(table Table, visit func(key, value []byte) bool) error {
+	return s.visitRows(appendRecordRowKey(nil, table, nil), recordRowHeaderSizeBytes, visit)
+}
+
+// VisitLeaseKeys visits the keys from fromKey on that are attached to lease, in order, until visit
+// returns false. It sees one state of the index. Attachments are not versioned, so that state can
+// include events of a Writer that has not committed yet.
+func (s *Store) VisitLeaseKeys(lease LeaseID, fromKey []byte, visit func(key []byte) bool) error {
+	return s.visitRows(appendLeaseRowKey(nil, lease, fromKey), leaseRowHeaderSizeBytes, func(key, _ []byte) bool { return visit(key) })
+}
+
+func (s *Store) visitRows(startKey []byte, headerSize int, visit func(name, value []byte) bool) error {
+	e, err := s.acquireEngine()
+	if err != nil {
+		return err
+	}
+	defer s.releaseEngine()
+	return visitRows(e.index, startKey, headerSize, visit)
+}

@@ -1,0 +1,90 @@
+package mvcc
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// recoverState loads the persistent state, and undoes the events that a crash left above the
+// published revision. Replaying the log repeats them.
+func (e *engine) recoverState() error {
+	if err := verifyIndexFormat(e.index); err != nil {
+		return err
+	}
+	if err := e.refreshDurableState(); err != nil {
+		return err
+	}
+	durable := e.durable.Load()
+	clusterState, err := readRow(e.index, []byte(clusterRowKey))
+	if err != nil {
+		return err
+	}
+	copied, err := decodeCopyProgress(e.values.GetProgress())
+	if err != nil {
+		return err
+	}
+	if copied.through.Revision > durable.revision || copied.getCompletedRevision(&durable.indexState) < durable.reclamation.floor {
+		return fmt.Errorf("%w: the value store at %s does not match the index at revision %d with reclaimed revision %d",
+			ErrCorrupt, copied.through, durable.revision, durable.reclamation.floor)
+	}
+	e.published.Store(&publishedState{indexState: durable.indexState, clusterState: clusterState})
+	e.copied.Store(copied)
+	e.reclamation = durable.reclamation
+	e.floor.Store(int64(e.reclamation.floor))
+	e.firstNeededSegment = e.options.Log.GetSegmentID(0)
+	e.refreshStatistics()
+
+	// Rows are undone newest first, each atomically, so a crash in between leaves a shorter suffix to undo.
+	lowerBound := appendSequenceRowKey(nil, eventRowTag, Sequence{Revision: durable.revision + 1})
+	for upperBound := getUpperBound(eventRowTag); upperBound != nil && err == nil; {
+		upperBound, err = e.undoLastEventRows(lowerBound, upperBound)
+	}
+	return err
+}
+
+// undoLastEventRows undoes one batch of the event rows in [lowerBound, upperBound). It returns the
+// upper bound of the remaining rows, or nil if there are none.
+func (e *engine) undoLastEventRows(lowerBound, upperBound []byte) (remainingBound []byte, err error) {
+	iterator, err := e.index.NewIter(&pebble.IterOptions{LowerBound: lowerBound, UpperBound: upperBound})
+	if err != nil {
+		return nil, err
+	}
+	defer closeIterator(iterator, &err)
+	batch := newIndexBatch(e.index)
+	defer batch.close()
+	var events []storedEvent
+	for isValid := iterator.Last(); isValid && remainingBound == nil; {
+		decoder := rowDecoder{data: iterator.Value()}
+		for events = events[:0]; len(decoder.data) > 0; {
+			events = append(events, storedEvent{})
+			decoder.readEvent(&events[len(events)-1], e.generation)
+		}
+		if err := decoder.getError("event"); err != nil {
+			return nil, err
+		}
+		for _, event := range slices.Backward(events) {
+			undoEvent(batch, &event.Event)
+		}
+		batch.deleteRow(iterator.Key())
+		if batch.getSizeBytes() >= e.limits.batchBytes {
+			remainingBound = slices.Clone(iterator.Key())
+		}
+		isValid = iterator.Prev()
+	}
+	return remainingBound, batch.commit()
+}
+
+// undoEvent deletes the rows of event, and restores the key's lease attachment to that of the
+// preceding revision.
+func undoEvent(batch *indexBatch, event *Event) {
+	key := event.Version.Key
+	batch.deleteVersion(key, event.Version.Sequence, event.Version.hasInlineValue())
+	if event.Version.Lease != NoLease {
+		batch.detachKey(event.Version.Lease, key)
+	}
+	if event.Previous.Lease != NoLease {
+		batch.attachKey(event.Previous.Lease, key)
+	}
+}

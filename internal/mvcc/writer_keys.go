@@ -1,0 +1,148 @@
+package mvcc
+
+import (
+	"fmt"
+)
+
+// Put adds a version of key to the open revision. It returns the version that it supersedes,
+// whose Key is key.
+func (w *Writer) Put(key []byte, value ValueReference, lease LeaseID) (previous Version, existed bool, err error) {
+	latest, err := w.getLatest(key)
+	if err != nil {
+		return Version{}, false, err
+	}
+	previous, existed = latest.getVersion(key), latest.isLive
+	return previous, existed, w.putVersion(w.newVersion(key, latest, lease), value, latest)
+}
+
+// PutKeepingValue is Put with the current value of key, which must be live. The value goes into
+// the index, because the log entry does not contain it.
+func (w *Writer) PutKeepingValue(key []byte, lease LeaseID) (previous Version, err error) {
+	latest, err := w.getLatest(key)
+	if err != nil {
+		return Version{}, err
+	}
+	if !latest.isLive {
+		return Version{}, fmt.Errorf("keep the value of key %q: the key does not exist", key)
+	}
+	previous = latest.getVersion(key)
+	value, err := w.ReadValue(&previous)
+	if err != nil {
+		return Version{}, err
+	}
+	event := storedEvent{Event: Event{Version: w.newVersion(key, latest, lease)}}
+	encoded := EncodeValue(nil, value)
+	event.Version.ValueSizeBytes = len(value)
+	event.Version.address = valueAddress{encodedSizeBytes: uint32(len(encoded)), generation: w.engine.generation}
+	if err := w.addEvent(&event, latest); err != nil {
+		return Version{}, err
+	}
+	if event.Version.hasInlineValue() {
+		w.batch.setSequenceRow(inlineRowTag, event.Version.Sequence, encoded)
+	}
+	return previous, w.flushFullBatch()
+}
+
+func (w *Writer) newVersion(key []byte, latest *keyState, lease LeaseID) Version {
+	sequence := w.getNextSequence()
+	version := Version{Key: key, Sequence: sequence, CreateRevision: sequence.Revision, VersionNumber: 1, Lease: lease}
+	if latest.isLive {
+		version.CreateRevision, version.VersionNumber = latest.version.CreateRevision, latest.version.VersionNumber+1
+	}
+	return version
+}
+
+func (w *Writer) putVersion(version Version, value ValueReference, latest *keyState) error {
+	if value.SizeBytes > 0 && value.Position == 0 {
+		return w.recordError(fmt.Errorf("put key %q: the value of %d bytes has no log position", version.Key, value.SizeBytes))
+	}
+	version.ValueSizeBytes = value.SizeBytes
+	version.address = valueAddress{position: value.Position, encodedSizeBytes: uint32(value.EncodedSizeBytes), generation: w.engine.generation}
+	if err := w.addEvent(&storedEvent{Event: Event{Version: version}}, latest); err != nil {
+		return err
+	}
+	return w.flushFullBatch()
+}
+
+func (w *Writer) deleteVersion(key []byte, latest *keyState) error {
+	event := storedEvent{Event: Event{Version: Version{Key: key, Sequence: w.getNextSequence()}, IsDelete: true}}
+	if err := w.addEvent(&event, latest); err != nil {
+		return err
+	}
+	return w.flushFullBatch()
+}
+
+func (w *Writer) deleteKey(key []byte) (count int64, err error) {
+	latest, err := w.getLatest(key)
+	if err != nil || !latest.isLive {
+		return 0, err
+	}
+	return 1, w.deleteVersion(key, latest)
+}
+
+// DeleteRange deletes the live keys in r, in key order, and returns their number.
+func (w *Writer) DeleteRange(r KeyRange) (count int64, err error) {
+	if r.IsSingleKey() {
+		return w.deleteKey(r.Start)
+	}
+	// The keys bypass the cache, which they would only evict, so their rows must reach the index.
+	var latest keyState
+	err = w.VisitVersions(r, func(version *Version) bool {
+		count++
+		w.latest.remove(version.Key)
+		latest = keyState{version: *version, isLive: true}
+		return w.deleteVersion(version.Key, &latest) == nil
+	})
+	if err != nil {
+		return 0, err
+	}
+	return count, w.flushBatch()
+}
+
+// DeleteLeaseKeys deletes the keys that are attached to lease, in key order, and returns their number.
+func (w *Writer) DeleteLeaseKeys(lease LeaseID) (count int64, err error) {
+	for startKey := appendLeaseRowKey(nil, lease, nil); startKey != nil && w.flushBatch() == nil; {
+		rowCount, currentStart := 0, startKey
+		startKey = nil
+		err := visitRows(w.engine.index, currentStart, leaseRowHeaderSizeBytes, func(key, _ []byte) bool {
+			if rowCount++; rowCount > maxKeysPerIterator {
+				startKey = appendLeaseRowKey(nil, lease, key)
+				return false
+			}
+			deletedCount, err := w.deleteKey(key)
+			count += deletedCount
+			return err == nil
+		})
+		_ = w.recordError(err)
+	}
+	return count, w.err
+}
+
+// Import adds an event with the explicit fields of version, to load the history of another store.
+// Sequences must ascend, and may have gaps. A deletion needs only Key and Sequence, and its key
+// need not be live. Commit ends a revision, so it must not be called between the events of one.
+func (w *Writer) Import(version Version, value ValueReference, isDelete bool) error {
+	if version.Sequence.Compare(w.getNextSequence()) < 0 {
+		return fmt.Errorf("import key %q: sequence %s is before the next sequence %s", version.Key, version.Sequence, w.getNextSequence())
+	}
+	w.state.revision, w.nextSubRevision = version.Sequence.Revision-1, version.Sequence.SubRevision
+	latest, err := w.getLatest(version.Key)
+	if err != nil {
+		return err
+	}
+	if isDelete {
+		return w.deleteVersion(version.Key, latest)
+	}
+	return w.putVersion(version, value, latest)
+}
+
+// SetRevisions ends the open revision, then raises the current and the compaction revision without
+// adding events. A restore uses it to force clients to list again.
+func (w *Writer) SetRevisions(current, compacted Revision) error {
+	if w.EndRevision(); current < w.state.revision || compacted < w.state.compactedRevision || compacted > current {
+		return fmt.Errorf("cannot change the current revision from %d to %d and the compaction revision from %d to %d",
+			w.state.revision, current, w.state.compactedRevision, compacted)
+	}
+	w.state.revision, w.state.compactedRevision = current, compacted
+	return w.err
+}

@@ -1,0 +1,165 @@
+package mvcc
+
+import (
+	"bytes"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+)
+
+const (
+	maxPrefetchWorkerCount = 8
+	// prefetchTimePerWorker is the lookup time that pays for waking another goroutine.
+	prefetchTimePerWorker = 300 * time.Microsecond
+)
+
+// getLatest returns the cached state of key, which the caller may modify until it next calls
+// getLatest or Prefetch.
+func (w *Writer) getLatest(key []byte) (*keyState, error) {
+	if err := w.rotateFullCache(); err != nil {
+		return nil, err
+	}
+	if cached := w.latest.find(key); cached != nil {
+		return cached, nil
+	}
+	state, err := w.findKey(key, w.GetSequence())
+	if err != nil {
+		return nil, err
+	}
+	return w.latest.add(key, state), nil
+}
+
+func (w *Writer) rotateFullCache() error {
+	if w.err == nil && w.latest.isFull() && w.flushBatch() == nil {
+		w.latest.rotate()
+	}
+	return w.err
+}
+
+// findKey looks key up in the index, without the pending batch.
+func (w *Writer) findKey(key []byte, at Sequence) (state keyState, err error) {
+	if w.finder == nil {
+		finder, err := w.engine.newKeyFinder()
+		if err != nil {
+			return state, w.recordError(err)
+		}
+		w.finder = finder
+	}
+	state, err = w.finder.findKey(key, at)
+	return state, w.recordError(err)
+}
+
+func (w *Writer) findFlushedKey(key []byte, at Sequence) (keyState, error) {
+	if err := w.flushBatch(); err != nil {
+		return keyState{}, err
+	}
+	return w.findKey(key, at)
+}
+
+// GetVersion returns the latest version of key, if the key is live. Its Key is key.
+func (w *Writer) GetVersion(key []byte) (Version, bool, error) {
+	latest, err := w.getLatest(key)
+	if err != nil {
+		return Version{}, false, err
+	}
+	return latest.getVersion(key), latest.isLive, nil
+}
+
+// VisitVersions visits the latest version of each live key in r, in key order, until visit returns
+// false. The argument is valid only during the call. visit may call ReadValue, but no other method.
+func (w *Writer) VisitVersions(r KeyRange, visit func(*Version) bool) error {
+	if r.IsSingleKey() {
+		version, isLive, err := w.GetVersion(r.Start)
+		if isLive {
+			visit(&version)
+		}
+		return err
+	}
+	points := []Sequence{w.GetSequence()}
+	for w.flushBatch() == nil {
+		var err error
+		r.Start, err = w.engine.walkVersions(r, points, func(v *Version, _ int) bool { return visit(v) })
+		if w.recordError(err) != nil || r.Start == nil {
+			break
+		}
+	}
+	return w.err
+}
+
+// ReadValue returns a copy of the value of a version that w returned.
+func (w *Writer) ReadValue(version *Version) (value []byte, err error) {
+	if w.err != nil || version.hasInlineValue() && w.flushBatch() != nil {
+		return nil, w.err
+	}
+	err = w.store.readValuesFrom(w.engine, []Version{*version}, func(_ int, read []byte) { value = bytes.Clone(read) })
+	return value, w.recordError(err)
+}
+
+type prefetchState struct {
+	keys   [][]byte
+	states []keyState
+	// lookupTime is a moving average. It is a few microseconds until lookups wait for the disk.
+	lookupTime time.Duration
+}
+
+// Prefetch looks up the keys that are not cached, in parallel if that is faster, and caches them.
+// Later calls report its errors.
+func (w *Writer) Prefetch(keys [][]byte) {
+	if w.rotateFullCache() != nil {
+		return
+	}
+	p := &w.prefetch
+	defer func() { clear(p.keys) }()
+	p.keys, p.states = p.keys[:0], p.states[:0]
+	// More keys would evict each other before they are used.
+	remainingBytes := w.latest.limitBytes / 4
+	for _, key := range keys {
+		if remainingBytes -= int64(len(key)) + latestCacheEntryOverheadBytes; remainingBytes < 0 {
+			break
+		}
+		if w.latest.find(key) == nil {
+			p.keys, p.states = append(p.keys, key), append(p.states, keyState{})
+		}
+	}
+	if len(p.keys) == 0 {
+		return
+	}
+
+	at, startTime := w.GetSequence(), time.Now()
+	workerCount := min(int(p.lookupTime*time.Duration(len(p.keys))/prefetchTimePerWorker), len(p.keys), maxPrefetchWorkerCount)
+	var nextIndex atomic.Int64
+	var workers errgroup.Group
+	for range workerCount - 1 {
+		workers.Go(func() (err error) {
+			finder, err := w.engine.newKeyFinder()
+			if err != nil {
+				return err
+			}
+			defer closeIterator(finder.iterator, &err)
+			_, err = p.findKeys(&nextIndex, at, finder.findKey)
+			return err
+		})
+	}
+	lookupCount, _ := p.findKeys(&nextIndex, at, w.findKey) // findKey records its error.
+	if lookupCount > 0 {
+		p.lookupTime += (time.Since(startTime)/time.Duration(lookupCount) - p.lookupTime) / 8
+	}
+	if w.recordError(workers.Wait()) == nil {
+		for index, key := range p.keys {
+			w.latest.add(key, p.states[index])
+		}
+	}
+}
+
+// findKeys is the loop of one worker.
+func (p *prefetchState) findKeys(nextIndex *atomic.Int64, at Sequence, findKey func([]byte, Sequence) (keyState, error)) (lookupCount int, err error) {
+	for ; err == nil; lookupCount++ {
+		index := nextIndex.Add(1) - 1
+		if index >= int64(len(p.keys)) {
+			break
+		}
+		p.states[index], err = findKey(p.keys[index], at)
+	}
+	return lookupCount, err
+}
