@@ -17,10 +17,7 @@ type TxnResult struct {
 	Operations []OperationResult
 
 	// pin is nil in a nested Txn, and if the caller has nothing to read.
-	pin interface {
-		Renew()
-		Release()
-	}
+	pin *mvcc.Pin
 }
 
 // OperationResult is the outcome of one operation of a Txn.
@@ -37,15 +34,7 @@ type OperationResult struct {
 }
 
 // Renew restarts the timeout after which the read points lose their protection.
-func (r *TxnResult) Renew() {
-	if r.pin != nil {
-		r.pin.Renew()
-	}
-}
+func (r *TxnResult) Renew() { r.pin.Renew() }
 
 // Release ends the protection of the read points.
-func (r *TxnResult) Release() {
-	if r.pin != nil {
-		r.pin.Release()
-	}
-}
+func (r *TxnResult) Release() { r.pin.Release() }

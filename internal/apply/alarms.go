@@ -1,0 +1,124 @@
+package apply
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"levee.example/levee/internal/consensus"
+	"levee.example/levee/internal/mvcc"
+)
+
+const (
+	// maxAlarmCount bounds alarmSet, since a client can raise an alarm for any member ID. It is part of the format.
+	maxAlarmCount            = 1024
+	alarmKeySizeBytes        = 4 + 8
+	alarmRecordFormatVersion = 1
+)
+
+// ErrTooManyAlarms means that an alarm was not activated because too many are active.
+var ErrTooManyAlarms = fmt.Errorf("%d alarms are already active; disarm them first", maxAlarmCount)
+
+// Alarm is a replicated condition that one member reported. While any NOSPACE
+// alarm is active, the cluster rejects Puts and lease grants. While any CORRUPT
+// alarm is active, it rejects every change except to alarms.
+type Alarm struct {
+	Type   pb.AlarmType
+	Member consensus.NodeID
+}
+
+func compareAlarms(left, right Alarm) int {
+	return cmp.Or(cmp.Compare(left.Type, right.Type), cmp.Compare(left.Member, right.Member))
+}
+
+func (a Alarm) encodeKey() []byte {
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(nil, uint32(a.Type)), uint64(a.Member))
+}
+
+type alarmSet struct {
+	sorted                  []Alarm
+	isOutOfSpace, isCorrupt bool
+}
+
+// newAlarmSet takes ownership of alarms.
+func newAlarmSet(alarms []Alarm) alarmSet {
+	slices.SortFunc(alarms, compareAlarms)
+	set := alarmSet{sorted: alarms}
+	for _, alarm := range alarms {
+		set.isOutOfSpace = set.isOutOfSpace || alarm.Type == pb.AlarmType_NOSPACE
+		set.isCorrupt = set.isCorrupt || alarm.Type == pb.AlarmType_CORRUPT
+	}
+	return set
+}
+
+func readAlarms(store *mvcc.Store) (alarmSet, error) {
+	var alarms []Alarm
+	var decodeErr error
+	err := store.VisitRecords(mvcc.TableAlarms, func(key, value []byte) bool {
+		if len(key) != alarmKeySizeBytes || len(value) != 1 || value[0] != alarmRecordFormatVersion {
+			decodeErr = fmt.Errorf("alarm record with key %x and value %x is not in format version %d", key, value, alarmRecordFormatVersion)
+			return false
+		}
+		alarms = append(alarms, Alarm{Type: pb.AlarmType(binary.BigEndian.Uint32(key)), Member: consensus.NodeID(binary.BigEndian.Uint64(key[4:]))})
+		return true
+	})
+	return newAlarmSet(alarms), errors.Join(err, decodeErr)
+}
+
+// GetAlarms returns the active alarms that this member has applied, ordered by
+// type and member. The caller must not modify the slice.
+func (e *Executor) GetAlarms() []Alarm { return e.applier.alarms.Load().sorted }
+
+// ActivateAlarm raises alarm. It succeeds if alarm is already active.
+func (e *Executor) ActivateAlarm(ctx context.Context, alarm Alarm) error {
+	_, err := proposeCommand[commandResult](ctx, e.node, encodeAlarmCommand(commandActivateAlarm, alarm))
+	return err
+}
+
+// DeactivateAlarm clears alarm, and reports whether it was active.
+func (e *Executor) DeactivateAlarm(ctx context.Context, alarm Alarm) (wasActive bool, err error) {
+	result, err := proposeCommand[commandResult](ctx, e.node, encodeAlarmCommand(commandDeactivateAlarm, alarm))
+	return result.affectedCount != 0, err
+}
+
+func encodeAlarmCommand(kind commandKind, alarm Alarm) []byte {
+	return binary.AppendUvarint(appendSigned(beginCommand(nil, kind), int64(alarm.Type)), uint64(alarm.Member))
+}
+
+func (a *Applier) applyAlarm(writer *mvcc.Writer, fields decoder, activates bool) (any, error) {
+	alarm := Alarm{Type: pb.AlarmType(fields.readSigned()), Member: consensus.NodeID(fields.readUnsigned())}
+	if !fields.isComplete() {
+		return nil, ErrMalformedCommand
+	}
+	alarms := slices.Clone(a.alarms.Load().sorted)
+	index, isActive := slices.BinarySearchFunc(alarms, alarm, compareAlarms)
+	removedCount := 0
+	switch {
+	case activates == isActive:
+	case !activates:
+		alarms, removedCount = slices.Delete(alarms, index, index+1), 1
+		writer.DeleteRecord(mvcc.TableAlarms, alarm.encodeKey())
+	case len(alarms) >= maxAlarmCount:
+		return ErrTooManyAlarms, nil
+	default:
+		alarms = append(alarms, alarm)
+		writer.SetRecord(mvcc.TableAlarms, alarm.encodeKey(), []byte{alarmRecordFormatVersion})
+	}
+	a.alarms.Store(new(newAlarmSet(alarms)))
+	return newCommandResult(writer, removedCount), nil
+}
+
+// ClearAlarms deletes every alarm of store through writer. A restored backup
+// needs it, because its alarms name the members of another cluster.
+func ClearAlarms(store *mvcc.Store, writer *mvcc.Writer) error {
+	alarms, err := readAlarms(store)
+	for _, alarm := range alarms.sorted {
+		writer.DeleteRecord(mvcc.TableAlarms, alarm.encodeKey())
+	}
+	return err
+}

@@ -1,0 +1,155 @@
+package apply
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+)
+
+// commandFormatVersion is the first byte of every command.
+const commandFormatVersion = 1
+
+// commandKind is the second byte of every command. The values are part of the format.
+type commandKind byte
+
+const (
+	commandTxn             commandKind = 1
+	commandCompact         commandKind = 2
+	commandGrantLease      commandKind = 3
+	commandRemoveLeases    commandKind = 4
+	commandActivateAlarm   commandKind = 5
+	commandDeactivateAlarm commandKind = 6
+)
+
+// operationKind is the low bits of an operation's first byte. The values are part of the format.
+type operationKind byte
+
+const (
+	operationRange       operationKind = 1
+	operationPut         operationKind = 2
+	operationDeleteRange operationKind = 3
+	operationTxn         operationKind = 4
+)
+
+// The remaining bits of an operation's first byte.
+const (
+	operationKindMask    byte = 0x0f
+	flagPreviousKeyValue byte = 0x10
+	flagIgnoreValue      byte = 0x20
+	flagIgnoreLease      byte = 0x40
+	flagReserved         byte = 0x80
+)
+
+// flagHasPut, in the flags byte of a Txn command, means that some branch contains a Put.
+const flagHasPut byte = 0x01
+
+// sectionLengthSizeBytes is the width of the length that precedes a section. It
+// is fixed so that the encoder can write the content first.
+const sectionLengthSizeBytes = 4
+
+// ErrMalformedCommand means that a committed command does not follow the format.
+var ErrMalformedCommand = errors.New("malformed command")
+
+// decoder reads the fields of a command in place. After a malformed field it is
+// at its end, isMalformed is set, and every read returns a zero value.
+type decoder struct {
+	// data always starts at the command's first byte, so that offset gives a log
+	// position. It ends where the decoder's section ends.
+	data        []byte
+	offset      int
+	isMalformed bool
+}
+
+func (d *decoder) hasMore() bool { return d.offset < len(d.data) }
+
+// isComplete reports whether all of the section was read and was well formed.
+func (d *decoder) isComplete() bool { return !d.isMalformed && !d.hasMore() }
+
+func (d *decoder) markMalformed() {
+	d.offset, d.isMalformed = len(d.data), true
+}
+
+func (d *decoder) readFixed(sizeBytes uint64) []byte {
+	if sizeBytes > uint64(len(d.data)-d.offset) {
+		d.markMalformed()
+		return nil
+	}
+	start := d.offset
+	d.offset += int(sizeBytes)
+	return d.data[start:d.offset:d.offset]
+}
+
+func (d *decoder) readByte() byte {
+	if !d.hasMore() {
+		d.markMalformed()
+		return 0
+	}
+	d.offset++
+	return d.data[d.offset-1]
+}
+
+func (d *decoder) readUnsigned() uint64 {
+	value, sizeBytes := binary.Uvarint(d.data[d.offset:])
+	if sizeBytes <= 0 {
+		d.markMalformed()
+		return 0
+	}
+	d.offset += sizeBytes
+	return value
+}
+
+// readSigned reads a two's complement integer. Negative values are rare and take 10 bytes.
+func (d *decoder) readSigned() int64 { return int64(d.readUnsigned()) }
+
+func (d *decoder) readBytes() []byte { return d.readFixed(d.readUnsigned()) }
+
+// readKey reads a key. An empty field stands for impliedKey.
+func (d *decoder) readKey(impliedKey []byte) []byte {
+	if key := d.readBytes(); len(key) != 0 {
+		return key
+	}
+	if len(impliedKey) == 0 {
+		d.markMalformed()
+	}
+	return impliedKey
+}
+
+// readSection returns a decoder for the next section and skips its content.
+func (d *decoder) readSection() decoder {
+	length := d.readFixed(sectionLengthSizeBytes)
+	start := d.offset
+	if length != nil {
+		d.readFixed(uint64(binary.LittleEndian.Uint32(length)))
+	}
+	return decoder{data: d.data[:d.offset], offset: start}
+}
+
+// openCommand checks the format version, and returns the kind and a decoder for the remaining fields.
+func openCommand(data []byte) (commandKind, decoder, error) {
+	fields := decoder{data: data}
+	if version := fields.readByte(); version != commandFormatVersion {
+		return 0, decoder{}, fmt.Errorf("%w: format version %d, but this build supports only version %d", ErrMalformedCommand, version, commandFormatVersion)
+	}
+	return commandKind(fields.readByte()), fields, nil
+}
+
+func beginCommand(buffer []byte, kind commandKind) []byte {
+	return append(buffer, commandFormatVersion, byte(kind))
+}
+
+func appendSigned(buffer []byte, value int64) []byte {
+	return binary.AppendUvarint(buffer, uint64(value))
+}
+
+func appendBytes(buffer, value []byte) []byte {
+	return append(binary.AppendUvarint(buffer, uint64(len(value))), value...)
+}
+
+// beginSection reserves a section's length, and returns the offset to pass to endSection.
+func beginSection(buffer []byte) (extended []byte, contentOffset int) {
+	return binary.LittleEndian.AppendUint32(buffer, 0), len(buffer) + sectionLengthSizeBytes
+}
+
+func endSection(buffer []byte, contentOffset int) {
+	binary.LittleEndian.PutUint32(buffer[contentOffset-sectionLengthSizeBytes:], uint32(len(buffer)-contentOffset))
+}

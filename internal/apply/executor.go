@@ -1,0 +1,96 @@
+package apply
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"levee.example/levee/internal/consensus"
+	"levee.example/levee/internal/mvcc"
+)
+
+// Node is the part of consensus.Node that the Executor uses.
+type Node interface {
+	Propose(ctx context.Context, data []byte) (result any, err error)
+	WaitLinearizable(ctx context.Context) error
+	GetHeader() (clusterID uint64, id consensus.NodeID, term uint64)
+}
+
+// ExecutorOptions configures an Executor. Node and Applier are required.
+type ExecutorOptions struct {
+	Node Node
+	// Applier is the state machine of Node.
+	Applier *Applier
+	Space   SpaceOptions
+	Logger  *slog.Logger
+}
+
+// Executor runs the requests that this member receives. It is safe for concurrent use.
+type Executor struct {
+	node    Node
+	applier *Applier
+	store   *mvcc.Store
+	space   spaceAccount
+	logger  *slog.Logger
+}
+
+// NewExecutor returns an Executor. The caller runs MonitorSpace for as long as it is in use.
+func NewExecutor(options ExecutorOptions) *Executor {
+	if options.Logger == nil {
+		options.Logger = slog.New(slog.DiscardHandler)
+	}
+	return &Executor{
+		node:    options.Node,
+		applier: options.Applier,
+		store:   options.Applier.store,
+		space:   spaceAccount{options: options.Space, logger: options.Logger},
+		logger:  options.Logger,
+	}
+}
+
+// ExecuteTxn runs request, which has passed ValidateTxn. A request without
+// writes bypasses the log. The caller must release the result.
+func (e *Executor) ExecuteTxn(ctx context.Context, request *pb.TxnRequest) (*TxnResult, error) {
+	summary := summarizeTxn(request)
+	command := encodeTxnCommand(request, summary)
+	switch {
+	case summary.hasPut:
+		if err := e.admitGrowth(ctx, int64(len(command))); err != nil {
+			return nil, err
+		}
+		if err := e.store.WaitForWriteCapacity(ctx); err != nil {
+			return nil, err
+		}
+	case !summary.hasDelete:
+		return e.executeReadOnlyTxn(ctx, command, isSerializable(request))
+	}
+	return proposeCommand[*TxnResult](ctx, e.node, command)
+}
+
+// Compact discards the history before revision, and returns the store's
+// revision. If isPhysical, it waits until this member has reclaimed the history.
+func (e *Executor) Compact(ctx context.Context, revision mvcc.Revision, isPhysical bool) (mvcc.Revision, error) {
+	result, err := proposeCommand[commandResult](ctx, e.node, encodeCompactCommand(revision))
+	if err == nil && isPhysical {
+		err = e.store.WaitForReclamation(ctx, revision)
+	}
+	return result.revision, err
+}
+
+// proposeCommand commits command, and returns its result or its rejection.
+func proposeCommand[Result any](ctx context.Context, node Node, command []byte) (result Result, err error) {
+	applied, err := node.Propose(ctx, command)
+	if err != nil {
+		return result, err
+	}
+	switch typed := applied.(type) {
+	case Result:
+		return typed, nil
+	case error:
+		return result, typed
+	default:
+		return result, fmt.Errorf("command has a result of type %T, expected %T", applied, result)
+	}
+}

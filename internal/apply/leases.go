@@ -1,0 +1,91 @@
+package apply
+
+import (
+	"context"
+	"encoding/binary"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"levee.example/levee/internal/lease"
+	"levee.example/levee/internal/mvcc"
+)
+
+// leaseSizeBytes is the disk space that a grant is assumed to need.
+const leaseSizeBytes = 64
+
+// GrantLease creates the lease id, and returns the store's revision.
+func (e *Executor) GrantLease(ctx context.Context, id mvcc.LeaseID, ttlSeconds int64) (mvcc.Revision, error) {
+	if err := e.admitGrowth(ctx, leaseSizeBytes); err != nil {
+		return 0, err
+	}
+	if ttlSeconds > lease.MaxTTLSeconds {
+		return 0, rpctypes.ErrGRPCLeaseTTLTooLarge
+	}
+	result, err := proposeCommand[commandResult](ctx, e.node, encodeGrantLeaseCommand(id, ttlSeconds))
+	return result.revision, err
+}
+
+// RemoveLeases removes those of grants that still exist, each with its keys in a
+// revision of its own. It fails with lease.ErrStaleTerm unless the command is
+// appended to the log in term.
+func (e *Executor) RemoveLeases(ctx context.Context, term uint64, grants []lease.Grant) (revision mvcc.Revision, removedCount int, err error) {
+	result, err := proposeCommand[commandResult](ctx, e.node, encodeRemoveLeasesCommand(term, grants))
+	return result.revision, result.affectedCount, err
+}
+
+func encodeGrantLeaseCommand(id mvcc.LeaseID, ttlSeconds int64) []byte {
+	return appendSigned(appendSigned(beginCommand(nil, commandGrantLease), int64(id)), ttlSeconds)
+}
+
+func (a *Applier) applyGrantLease(writer *mvcc.Writer, fields decoder) (any, error) {
+	record := lease.Record{Grant: lease.Grant{ID: mvcc.LeaseID(fields.readSigned()), LogIndex: a.applied.Index}}
+	record.TTLSeconds = fields.readSigned()
+	if !fields.isComplete() {
+		return nil, ErrMalformedCommand
+	}
+	if a.alarms.Load().isOutOfSpace {
+		return rpctypes.ErrGRPCNoSpace, nil
+	}
+	if _, exists, err := lease.ReadRecord(writer, record.ID); err != nil || exists {
+		return rpctypes.ErrGRPCLeaseExist, err
+	}
+	lease.WriteRecord(writer, record)
+	a.leaseTimers.Add(record)
+	return newCommandResult(writer, 0), nil
+}
+
+func encodeRemoveLeasesCommand(term uint64, grants []lease.Grant) []byte {
+	command := binary.AppendUvarint(beginCommand(nil, commandRemoveLeases), term)
+	for _, grant := range grants {
+		command = binary.AppendUvarint(appendSigned(command, int64(grant.ID)), grant.LogIndex)
+	}
+	return command
+}
+
+func (a *Applier) applyRemoveLeases(writer *mvcc.Writer, fields decoder) (any, error) {
+	if term := fields.readUnsigned(); term != a.applied.Term && !fields.isMalformed {
+		return lease.ErrStaleTerm, nil
+	}
+	removedCount := 0
+	for !fields.isComplete() {
+		grant := lease.Grant{ID: mvcc.LeaseID(fields.readSigned()), LogIndex: fields.readUnsigned()}
+		if fields.isMalformed {
+			return nil, ErrMalformedCommand
+		}
+		record, exists, err := lease.ReadRecord(writer, grant.ID)
+		if err != nil {
+			return nil, err
+		}
+		if !exists || record.Grant != grant {
+			continue
+		}
+		if _, err := writer.DeleteLeaseKeys(grant.ID); err != nil {
+			return nil, err
+		}
+		lease.DeleteRecord(writer, grant.ID)
+		writer.EndRevision()
+		a.leaseTimers.Remove(grant.ID)
+		removedCount++
+	}
+	return newCommandResult(writer, removedCount), nil
+}
