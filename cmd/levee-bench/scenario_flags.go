@@ -84,6 +84,7 @@ func addScenarioFlags(command *cobra.Command) *scenarioFlags {
 	flags.Var(sizeFlag[int]{&traffic.HeartbeatSizeBytes}, "heartbeat-size", "mean size of a heartbeat")
 	flags.Float64Var(&traffic.CompressionRatio, "compression-ratio", traffic.CompressionRatio, "how well objects compress, from 1 to 6")
 	flags.IntVar(&traffic.WritesPerSecond, "write-rate", traffic.WritesPerSecond, "offered writes per second")
+	flags.IntVar(&traffic.WriteClientCount, "write-clients", traffic.WriteClientCount, "clients that share the writes, each connected to every member")
 	flags.Float64Var(&traffic.HeartbeatFraction, "heartbeat-fraction", traffic.HeartbeatFraction, "fraction of writes that are heartbeats")
 	flags.Float64Var(&traffic.CompareFraction, "compare-fraction", traffic.CompareFraction, "fraction of object writes that are compare-and-swap")
 	flags.Float64Var(&traffic.ChurnFraction, "churn-fraction", traffic.ChurnFraction, "fraction of object writes that delete or recreate an object")

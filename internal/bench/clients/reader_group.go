@@ -11,6 +11,7 @@ import (
 	"github.com/HdrHistogram/hdrhistogram-go"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/experimental"
 
 	"levee.example/levee/internal/bench/history"
 	"levee.example/levee/internal/bench/workload"
@@ -60,6 +61,7 @@ type readerGroup struct {
 	connections []*connection
 	listedBytes atomic.Int64
 	problems    problemLog
+	frames      framePool
 
 	// ctx ends when the readers must stop, and tasks waits for their goroutines.
 	ctx          context.Context
@@ -97,7 +99,8 @@ func (g *readerGroup) addConnection(role string, specifications []workload.Reade
 
 func (g *readerGroup) addListConnection(role string, specification workload.Reader) error {
 	// Pages go to the members in turn, as they do from kube-apiserver.
-	return g.addConnection(role, []workload.Reader{specification}, g.config.Traffic.PageSize > 0, grpc.WithReadBufferSize(listReadBufferBytes))
+	return g.addConnection(role, []workload.Reader{specification}, g.config.Traffic.PageSize > 0,
+		grpc.WithReadBufferSize(listReadBufferBytes), experimental.WithBufferPool(&g.frames))
 }
 
 func (g *readerGroup) getReaders() (readers []*reader) {

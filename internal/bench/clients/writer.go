@@ -22,9 +22,7 @@ const (
 	// maxPendingWriteSeconds bounds the pending writes, in seconds of traffic. It
 	// is twice the latency at which a run becomes invalid.
 	maxPendingWriteSeconds = 2
-	// Each writer client has a connection to every member.
-	writerClientCount = 12
-	loadConcurrency   = 16
+	loadConcurrency        = 16
 	// retryTimeout limits the retries of a request that the run cannot do without.
 	retryTimeout  = 2 * time.Minute
 	retryInterval = 200 * time.Millisecond
@@ -58,7 +56,7 @@ func openWriter(ctx context.Context, config Config) (*writer, error) {
 		values:   workload.NewValueGenerator(config.Traffic.Seed, config.Traffic.CompressionRatio),
 		clock:    NewClock(config.Epoch),
 	}
-	for range writerClientCount {
+	for range config.Traffic.WriteClientCount {
 		client, err := dialAllMembers(config.Endpoints)
 		if err != nil {
 			return nil, err
@@ -80,7 +78,7 @@ func openWriter(ctx context.Context, config Config) (*writer, error) {
 }
 
 func (w *writer) getNextClient() *clientv3.Client {
-	return w.clients[w.requestCount.Add(1)%writerClientCount]
+	return w.clients[w.requestCount.Add(1)%uint64(len(w.clients))]
 }
 
 func (w *writer) takeUpdate() WriterUpdate {

@@ -35,7 +35,9 @@ type Traffic struct {
 	HeartbeatSizeBytes int     `json:"heartbeat_size_bytes"`
 	CompressionRatio   float64 `json:"compression_ratio"`
 
-	WritesPerSecond   int     `json:"writes_per_second"`
+	WritesPerSecond int `json:"writes_per_second"`
+	// WriteClientCount clients share the writes. Each has a connection to every member.
+	WriteClientCount  int     `json:"write_clients"`
 	HeartbeatFraction float64 `json:"heartbeat_fraction"`
 	// CompareFraction and ChurnFraction are fractions of the object writes: those
 	// sent as compare-and-swap, and those that delete or recreate an object.
@@ -70,7 +72,7 @@ func NewDefaultTraffic(seed uint64) Traffic {
 	return Traffic{
 		Seed:        seed,
 		ObjectCount: 2_000_000, MeanObjectSizeBytes: 3000, ObjectSizeSkew: 0.8, HeartbeatSizeBytes: 300, CompressionRatio: 2.5,
-		WritesPerSecond: 15_000, HeartbeatFraction: 0.8, CompareFraction: 0.9, ChurnFraction: 0.05, ZipfExponent: 1.1,
+		WritesPerSecond: 15_000, WriteClientCount: 12, HeartbeatFraction: 0.8, CompareFraction: 0.9, ChurnFraction: 0.05, ZipfExponent: 1.1,
 		WatcherCount: 8000, PrefixWatcherCount: 10, WatchersPerStream: 10,
 		ControllerCount: 300, MinRangeFraction: 1, SlowControllerBytesPerSecond: 25_000_000,
 		WarmUp: 20 * time.Second, Retention: 5 * time.Minute, CompactionInterval: 15 * time.Second,
@@ -92,6 +94,7 @@ func (t Traffic) Validate() error {
 	checkRange("heartbeat-size", float64(t.HeartbeatSizeBytes), MinValueSizeBytes, MaxValueSizeBytes)
 	checkRange("compression-ratio", t.CompressionRatio, 1, MaxCompressionRatio)
 	checkRange("write-rate", float64(t.WritesPerSecond), 1, 10_000_000)
+	checkRange("write-clients", float64(t.WriteClientCount), 1, 10_000)
 	checkRange("heartbeat-fraction", t.HeartbeatFraction, 0, 1)
 	checkRange("compare-fraction", t.CompareFraction, 0, 1)
 	checkRange("churn-fraction", t.ChurnFraction, 0, 1)
