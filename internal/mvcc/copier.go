@@ -256,7 +256,7 @@ func (s *Store) GetFirstNeededSegment() raftlog.SegmentID {
 	if err != nil {
 		return 0
 	}
-	defer s.releaseEngine()
+	defer s.releaseEngine(&err)
 	return e.getFirstNeededSegment()
 }
 

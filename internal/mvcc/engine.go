@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/prometheus/client_golang/prometheus"
 
 	"levee.example/levee/internal/budget"
 	"levee.example/levee/internal/mvcc/valuestore"
@@ -144,12 +145,14 @@ func (e *engine) newStepRunner(ctx context.Context) valuestore.StepRunner {
 
 // flushIndex makes everything durable that was written to the index before the call.
 func (e *engine) flushIndex(ctx context.Context) error {
+	timer := prometheus.NewTimer(e.store.metrics.flushSeconds)
 	flushed, err := e.index.AsyncFlush()
 	if err != nil {
 		return err
 	}
 	select {
 	case <-flushed:
+		timer.ObserveDuration()
 		return e.refreshDurableState()
 	case <-ctx.Done():
 		return ctx.Err()

@@ -6,6 +6,7 @@ import (
 )
 
 type metrics struct {
+	flushSeconds      prometheus.Histogram
 	reclaimedEvents   prometheus.Counter
 	writeDelaySeconds prometheus.Counter
 }
@@ -48,6 +49,10 @@ func newMetrics(s *Store) *metrics {
 	addCounter("value_store_written_bytes_total", "Bytes written by the copier and by merges.",
 		func(e *engine) int64 { return e.values.GetWrittenBytes() })
 	return &metrics{
+		flushSeconds: factory.NewHistogram(prometheus.HistogramOpts{
+			Name: "etcd_disk_backend_commit_duration_seconds", Help: "Duration of the periodic and requested flushes of the index.",
+			Buckets: prometheus.ExponentialBuckets(0.001, 2, 14),
+		}),
 		reclaimedEvents: factory.NewCounter(prometheus.CounterOpts{
 			Name: prefix + "reclaimed_events_total", Help: "Events that physical compaction has removed.",
 		}),

@@ -43,8 +43,8 @@ type Options struct {
 	// PinTimeout is the time after which a Pin that was not renewed expires.
 	PinTimeout time.Duration
 	Pacer      *budget.Pacer
-	// OnFatalError receives failures of background work, after which the Store cannot continue.
-	// The default panics.
+	// OnFatalError receives failures of background work, and corruption that a read finds, wrapped in
+	// ErrCorrupt. The Store cannot continue after them. It must not call the Store. The default panics.
 	OnFatalError func(error)
 	Logger       *slog.Logger
 	Registerer   prometheus.Registerer

@@ -9,19 +9,19 @@ func (s *Store) acquireEngineAt(revision Revision) (*engine, error) {
 		return nil, err
 	}
 	if current := e.published.Load().revision; revision > current {
-		s.releaseEngine()
+		s.releaseEngine(&err)
 		return nil, fmt.Errorf("%w: revision %d > current revision %d", ErrFutureRevision, revision, current)
 	}
 	return e, nil
 }
 
 // GetVersion returns the version of key at a read point, if the key is live there. Its Key is key.
-func (s *Store) GetVersion(key []byte, at Sequence) (Version, bool, error) {
+func (s *Store) GetVersion(key []byte, at Sequence) (_ Version, isLive bool, err error) {
 	e, err := s.acquireEngineAt(at.Revision)
 	if err != nil {
 		return Version{}, false, err
 	}
-	defer s.releaseEngine()
+	defer s.releaseEngine(&err)
 	state, err := e.findKey(key, at)
 	return state.getVersion(key), state.isLive && err == nil, err
 }
@@ -48,7 +48,7 @@ func (s *Store) VisitVersionsAtPoints(r KeyRange, points []Sequence, visit func(
 		if err != nil {
 			return nil, err
 		}
-		defer s.releaseEngine()
+		defer s.releaseEngine(&err)
 		return e.walkVersions(r, points, visit)
 	}
 	for {
@@ -61,12 +61,12 @@ func (s *Store) VisitVersionsAtPoints(r KeyRange, points []Sequence, visit func(
 
 // VisitEvents visits the events from from to the end of revision through, in order, until visit
 // returns false. It reads only the index.
-func (s *Store) VisitEvents(from Sequence, through Revision, visit func(*Event) bool) error {
+func (s *Store) VisitEvents(from Sequence, through Revision, visit func(*Event) bool) (err error) {
 	e, err := s.acquireEngineAt(through)
 	if err != nil {
 		return err
 	}
-	defer s.releaseEngine()
+	defer s.releaseEngine(&err)
 	return e.walkRetainedEvents(from, AtRevision(through), visit)
 }
 
@@ -76,7 +76,7 @@ func (s *Store) GetRecord(table Table, key []byte) (value []byte, exists bool, e
 	if err != nil {
 		return nil, false, err
 	}
-	defer s.releaseEngine()
+	defer s.releaseEngine(&err)
 	value, err = readRow(e.index, appendRecordRowKey(nil, table, key))
 	return value, value != nil, err
 }
@@ -93,11 +93,11 @@ func (s *Store) VisitLeaseKeys(lease LeaseID, fromKey []byte, visit func(key []b
 	return s.visitRows(appendLeaseRowKey(nil, lease, fromKey), leaseRowHeaderSizeBytes, func(key, _ []byte) bool { return visit(key) })
 }
 
-func (s *Store) visitRows(startKey []byte, headerSize int, visit func(name, value []byte) bool) error {
+func (s *Store) visitRows(startKey []byte, headerSize int, visit func(name, value []byte) bool) (err error) {
 	e, err := s.acquireEngine()
 	if err != nil {
 		return err
 	}
-	defer s.releaseEngine()
+	defer s.releaseEngine(&err)
 	return visitRows(e.index, startKey, headerSize, visit)
 }

@@ -141,7 +141,18 @@ func (s *Store) acquireEngine() (*engine, error) {
 	return s.engine.Load(), nil
 }
 
-func (s *Store) releaseEngine() { s.engineMutex.RUnlock() }
+// releaseEngine ends a read whose result is *err.
+func (s *Store) releaseEngine(err *error) {
+	s.engineMutex.RUnlock()
+	s.reportCorruption(*err)
+}
+
+// reportCorruption ends the process on ErrCorrupt, so that the member recovers from its peers.
+func (s *Store) reportCorruption(err error) {
+	if err != nil && errors.Is(err, ErrCorrupt) {
+		s.options.OnFatalError(err)
+	}
+}
 
 // runTask runs long work on the engine, and starts it again if the engine is replaced meanwhile.
 func (s *Store) runTask(ctx context.Context, task func(context.Context, *engine) error) error {
@@ -149,6 +160,7 @@ func (s *Store) runTask(ctx context.Context, task func(context.Context, *engine)
 		e := s.engine.Load()
 		err := e.runTask(ctx, func(ctx context.Context) error { return task(ctx, e) })
 		if !errors.Is(err, errTasksStopped) {
+			s.reportCorruption(err)
 			return err
 		}
 		// restartEngine holds writeMutex until the next engine is open.

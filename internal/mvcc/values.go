@@ -43,12 +43,12 @@ type valueReader struct {
 // ReadValues calls consume with the value of each of versions, in order. Versions in key order or in
 // revision order are read with few, sequential reads. It returns ErrCompacted if a value has been
 // reclaimed, possibly after some calls.
-func (s *Store) ReadValues(versions []Version, consume func(index int, value []byte)) error {
+func (s *Store) ReadValues(versions []Version, consume func(index int, value []byte)) (err error) {
 	e, err := s.acquireEngine()
 	if err != nil {
 		return err
 	}
-	defer s.releaseEngine()
+	defer s.releaseEngine(&err)
 	return s.readValuesFrom(e, versions, consume)
 }
 

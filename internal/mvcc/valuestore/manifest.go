@@ -9,12 +9,11 @@ import (
 	"io"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"levee.example/levee/internal/diskio"
 )
 
-const (
-	manifestFileName          = "MANIFEST"
-	temporaryManifestFileName = "MANIFEST.tmp"
-)
+const manifestFileName = "MANIFEST"
 
 // manifest lists the runs, oldest first, together with the caller's progress.
 type manifest struct {
@@ -55,42 +54,8 @@ func writeManifest(fileSystem vfs.FS, directory string, m manifest) error {
 	}
 	body = append(body, m.progress...)
 	data := binary.LittleEndian.AppendUint32(appendFileHeader(nil, manifestMagic), crc32.Checksum(body, castagnoliTable))
-
-	path := fileSystem.PathJoin(directory, manifestFileName)
-	temporaryPath := fileSystem.PathJoin(directory, temporaryManifestFileName)
-	file, err := fileSystem.Create(temporaryPath, vfs.WriteCategoryUnspecified)
-	if err != nil {
+	if err := diskio.SyncDirectory(fileSystem, directory); err != nil {
 		return err
 	}
-	_, err = file.Write(append(data, body...))
-	if err := errors.Join(err, file.Sync(), file.Close(), syncDirectory(fileSystem, directory)); err != nil {
-		return err
-	}
-	if err := fileSystem.Rename(temporaryPath, path); err != nil {
-		return err
-	}
-	return syncDirectory(fileSystem, directory)
-}
-
-func syncDirectory(fileSystem vfs.FS, path string) error {
-	directory, err := fileSystem.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
-}
-
-// createDirectory durably creates path and its missing ancestors.
-func createDirectory(fileSystem vfs.FS, path string) error {
-	parent := fileSystem.PathDir(path)
-	if _, err := fileSystem.Stat(path); err == nil || parent == path {
-		return err
-	}
-	if err := createDirectory(fileSystem, parent); err != nil {
-		return err
-	}
-	if err := fileSystem.MkdirAll(path, 0o700); err != nil {
-		return err
-	}
-	return syncDirectory(fileSystem, parent)
+	return diskio.ReplaceFile(fileSystem, fileSystem.PathJoin(directory, manifestFileName), append(data, body...))
 }

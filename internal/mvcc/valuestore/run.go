@@ -8,9 +8,12 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"levee.example/levee/internal/diskio"
 )
 
 const (
+	runFileSuffix = ".run"
 	// Smaller reads use the page cache, so that a value that is read often costs no disk access.
 	minDirectReadSizeBytes = 64 << 10
 	// readBufferSizeBytes limits one read, unless a single block is larger.
@@ -27,14 +30,14 @@ type runDescriptor struct {
 	Height uint32
 }
 
-func (d *runDescriptor) getFileName() string { return fmt.Sprintf("%012d.run", d.Number) }
-func (d *runDescriptor) getSizeBytes() int64 { return alignUp(d.Root.getEndOffset()) }
+func (d *runDescriptor) getFileName() string { return fmt.Sprintf("%012d%s", d.Number, runFileSuffix) }
+func (d *runDescriptor) getSizeBytes() int64 { return diskio.AlignUp(d.Root.getEndOffset()) }
 
 // run is an open, immutable file of records.
 type run struct {
 	runDescriptor
 	bufferedFile vfs.File
-	directFile   directFile
+	directFile   diskio.DirectFile
 	// The files are closed when referenceCount reaches 0.
 	referenceCount atomic.Int32
 	// garbageBytes estimates the size of the records that are no longer live.
@@ -53,7 +56,7 @@ func openRun(fileSystem vfs.FS, directory string, descriptor runDescriptor) (*ru
 	if err != nil {
 		return nil, errors.Join(err, bufferedFile.Close())
 	}
-	r := &run{runDescriptor: descriptor, bufferedFile: bufferedFile, directFile: newDirectFile(secondFile)}
+	r := &run{runDescriptor: descriptor, bufferedFile: bufferedFile, directFile: diskio.NewDirectFile(secondFile)}
 	r.referenceCount.Store(1)
 	if err := r.verifyFile(); err != nil {
 		r.release()
@@ -79,8 +82,8 @@ func (r *run) verifyFile() error {
 
 func (r *run) release() {
 	if r.referenceCount.Add(-1) == 0 {
-		// Closing a read-only file loses no data.
-		_, _ = r.bufferedFile.Close(), r.directFile.Close()
+		diskio.CloseReadOnlyFile(r.bufferedFile)
+		diskio.CloseReadOnlyFile(r.directFile)
 	}
 }
 
@@ -93,15 +96,15 @@ func (r *run) wrapError(offset int64, err error) error {
 
 // readExtent returns the bytes [start, end) of the file, in *buffer, which grows as needed.
 func (r *run) readExtent(start, end int64, buffer *[]byte) ([]byte, error) {
-	alignedStart := alignDown(start)
-	alignedSize := int(alignUp(end) - alignedStart)
+	alignedStart := diskio.AlignDown(start)
+	alignedSize := int(diskio.AlignUp(end) - alignedStart)
 	if len(*buffer) < alignedSize {
-		*buffer = allocateAligned(max(alignedSize, min(4*alignedSize, readBufferSizeBytes+2*alignmentBytes)))
+		*buffer = diskio.AllocateAligned(max(alignedSize, min(4*alignedSize, readBufferSizeBytes+2*diskio.AlignmentBytes)))
 	}
 	extent := (*buffer)[start-alignedStart : end-alignedStart]
 	var err error
 	if len(extent) >= minDirectReadSizeBytes {
-		err = r.directFile.readAligned((*buffer)[:alignedSize], alignedStart)
+		_, err = r.directFile.ReadAt((*buffer)[:alignedSize], alignedStart)
 	} else {
 		_, err = r.bufferedFile.ReadAt(extent, start)
 	}

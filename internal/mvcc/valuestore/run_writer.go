@@ -3,6 +3,8 @@ package valuestore
 import (
 	"bytes"
 	"encoding/binary"
+
+	"levee.example/levee/internal/diskio"
 )
 
 // writeBufferSizeBytes is the size of one write, and of one paced step.
@@ -10,7 +12,7 @@ const writeBufferSizeBytes = 1 << 20
 
 // runWriter writes records, which must arrive in order, and the tree that locates them.
 type runWriter struct {
-	file directFile
+	file diskio.DirectFile
 	// err is the first write error. Later writes are skipped.
 	err error
 	// buffer is aligned, and holds the last bytes before offset, which are not yet written.
@@ -31,8 +33,8 @@ type nodeBuilder struct {
 	firstKey RecordKey
 }
 
-func newRunWriter(file directFile) *runWriter {
-	w := &runWriter{file: file, buffer: allocateAligned(writeBufferSizeBytes)[:0], block: make([]byte, blockHeaderSizeBytes)}
+func newRunWriter(file diskio.DirectFile) *runWriter {
+	w := &runWriter{file: file, buffer: diskio.AllocateAligned(writeBufferSizeBytes)[:0], block: make([]byte, blockHeaderSizeBytes)}
 	w.write(appendFileHeader(nil, runMagic))
 	return w
 }
@@ -108,7 +110,7 @@ func (w *runWriter) write(data []byte) {
 
 func (w *runWriter) flushBuffer() {
 	if w.err == nil && len(w.buffer) > 0 {
-		w.err = w.file.writeAligned(w.buffer)
+		_, w.err = w.file.Write(w.buffer)
 	}
 	w.buffer = w.buffer[:0]
 }
@@ -125,7 +127,7 @@ func (w *runWriter) finish() (root blockHandle, height int, err error) {
 			w.addChild(level+1, builder.firstKey, w.writeNode(builder))
 		}
 	}
-	w.write(make([]byte, alignUp(w.offset)-w.offset))
+	w.write(make([]byte, diskio.AlignUp(w.offset)-w.offset))
 	if w.flushBuffer(); w.err != nil {
 		return blockHandle{}, 0, w.err
 	}

@@ -11,10 +11,13 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"levee.example/levee/internal/diskio"
 )
 
 // StepRunner calls step, a piece of bulk work of about 1 MiB, when pacing permits. An error
@@ -43,7 +46,7 @@ type Store struct {
 
 // Open opens or creates the store in directory, and deletes files that a crash left behind.
 func Open(fileSystem vfs.FS, directory string, cacheSizeBytes int64) (*Store, error) {
-	if err := createDirectory(fileSystem, directory); err != nil {
+	if err := diskio.CreateDirectory(fileSystem, directory); err != nil {
 		return nil, err
 	}
 	fileNames, err := fileSystem.List(directory)
@@ -52,7 +55,7 @@ func Open(fileSystem vfs.FS, directory string, cacheSizeBytes int64) (*Store, er
 	}
 	m, err := readManifest(fileSystem, directory)
 	if errors.Is(err, fs.ErrNotExist) {
-		if len(fileNames) > 1 || len(fileNames) == 1 && fileNames[0] != temporaryManifestFileName {
+		if slices.ContainsFunc(fileNames, func(name string) bool { return strings.HasSuffix(name, runFileSuffix) }) {
 			return nil, fmt.Errorf("%w: %w", ErrCorrupt, err)
 		}
 		fileNames, err = nil, writeManifest(fileSystem, directory, m)
@@ -158,7 +161,7 @@ func (s *Store) writeRun(lastID VersionID, runStep StepRunner, addRecords func(*
 	if err != nil {
 		return nil, err
 	}
-	writer := newRunWriter(newDirectFile(file))
+	writer := newRunWriter(diskio.NewDirectFile(file))
 	for hasMore := true; hasMore && err == nil; {
 		err = runStep(func() (err error) {
 			hasMore, err = addRecords(writer)
@@ -214,7 +217,7 @@ func newManifest(runs []*run, progress []byte) manifest {
 func (s *Store) Checkpoint(directory string, whileUnchanged func() error) error {
 	s.manifestMutex.Lock()
 	defer s.manifestMutex.Unlock()
-	if err := createDirectory(s.fileSystem, directory); err != nil {
+	if err := diskio.CreateDirectory(s.fileSystem, directory); err != nil {
 		return err
 	}
 	for _, current := range s.runs {
