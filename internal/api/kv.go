@@ -17,12 +17,6 @@ import (
 	"levee.example/levee/internal/scan"
 )
 
-// Executor is the part of apply.Executor that the KV service uses.
-type Executor interface {
-	ExecuteTxn(ctx context.Context, request *pb.TxnRequest) (*apply.TxnResult, error)
-	Compact(ctx context.Context, revision mvcc.Revision, isPhysical bool) (mvcc.Revision, error)
-}
-
 // getKVMethods returns etcd's KV service.
 func (s *Server) getKVMethods() []rpc.Method {
 	return []rpc.Method{

@@ -10,6 +10,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"levee.example/levee/internal/apply"
 	"levee.example/levee/internal/budget"
 	"levee.example/levee/internal/consensus"
 	"levee.example/levee/internal/mvcc"
@@ -17,23 +18,18 @@ import (
 	"levee.example/levee/internal/scan"
 )
 
-// Node is the part of consensus.Node that the services use.
-type Node interface {
-	GetHeader() (clusterID uint64, id consensus.NodeID, term uint64)
-	GetLeadership() (leader consensus.NodeID, term uint64, changed <-chan struct{})
-	WaitServing(ctx context.Context) error
-	WaitLinearizable(ctx context.Context) error
-}
-
 // Options holds the parts of a member and the limits of its API.
 type Options struct {
-	Node Node
+	Node  *consensus.Node
+	Store *mvcc.Store
 
 	Plan *budget.Plan
 
 	Scanner *scan.Scanner
 
-	Executor Executor
+	Executor *apply.Executor
+
+	GetDiskUsage func() DiskUsage
 
 	// MaxRequestBytes limits the encoded size of a write request.
 	MaxRequestBytes int
@@ -75,8 +71,10 @@ func (s *Server) Stop() {
 
 // GetMethods returns every RPC. Any other method is answered with Unimplemented.
 func (s *Server) GetMethods() []rpc.Method {
-	return slices.Concat[[]rpc.Method](
-		// One line for each service.
+	return slices.Concat(
+		s.getClusterMethods(),
+		s.getMaintenanceMethods(),
+		s.getHealthMethods(),
 		s.getKVMethods(),
 	)
 }
@@ -85,4 +83,10 @@ func (s *Server) GetMethods() []rpc.Method {
 func (s *Server) newHeader(revision mvcc.Revision) *pb.ResponseHeader {
 	clusterID, memberID, term := s.Node.GetHeader()
 	return &pb.ResponseHeader{ClusterId: clusterID, MemberId: uint64(memberID), RaftTerm: term, Revision: int64(revision)}
+}
+
+// newCurrentHeader returns the header of a response that reads no keys.
+func (s *Server) newCurrentHeader() *pb.ResponseHeader {
+	revision, _ := s.Store.GetRevisions()
+	return s.newHeader(revision)
 }

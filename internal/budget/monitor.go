@@ -34,7 +34,7 @@ type memoryUsage struct {
 func (p *Plan) computeRuntimeLimitBytes(usage memoryUsage) int64 {
 	foreignBytes := usage.anonymousBytes - usage.runtimeBytes
 	if !isPebbleOnGoHeap {
-		foreignBytes = max(foreignBytes, p.IndexBytes+p.ValueStoreBytes)
+		foreignBytes = max(foreignBytes, p.IndexBytes)
 	}
 	return max(p.TotalBytes*processPercent/100-max(foreignBytes, 0), p.TotalBytes/3)
 }

@@ -2,6 +2,7 @@ package budget
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 	"github.com/dustin/go-humanize"
@@ -40,6 +41,9 @@ type Plan struct {
 	Watchers                        *Pool
 	ListSend                        *Pool
 	WatchSend                       *Pool
+	// ComponentPools are those that components carve out of their own share. They
+	// are added before the member serves.
+	ComponentPools []*Pool
 }
 
 // RequestPools holds the memory of one class of RPC.
@@ -98,7 +102,12 @@ func NewPlan(totalBytes, maxMessageBytes int64) (*Plan, error) {
 
 // GetPools returns every pool of the plan.
 func (p *Plan) GetPools() []*Pool {
-	return append(p.getSheddablePools(), p.Control.Streams, p.Control.Messages)
+	return slices.Concat(p.getSheddablePools(), []*Pool{p.Control.Streams, p.Control.Messages}, p.ComponentPools)
+}
+
+// HasSendWaiters reports whether a response waits for memory that unsent responses may hold.
+func (p *Plan) HasSendWaiters() bool {
+	return p.ListSend.HasWaiters() || p.WatchSend.HasWaiters() || slices.ContainsFunc(p.ComponentPools, (*Pool).HasWaiters)
 }
 
 // getSheddablePools omits the control pools: health checks and lease renewals

@@ -22,9 +22,16 @@ func (c *Cluster) allocatePortsLocked(memberIndex int) (clientPort, peerPort int
 		clientPort = c.options.FirstClientPort + 2*memberIndex
 		return clientPort, clientPort + 1, probePorts(clientPort, clientPort+1)
 	}
+	return FindFreePorts(func(clientPort int) bool {
+		return slices.ContainsFunc(c.members, func(member *Member) bool { return member.ClientURL == formatURL(clientPort) })
+	})
+}
+
+// FindFreePorts returns a pair of unused local ports whose first is not isAllocated.
+func FindFreePorts(isAllocated func(clientPort int) bool) (clientPort, peerPort int, err error) {
 	for range maxPortProbeCount {
 		clientPort = firstProbedPort + 2*rand.IntN(probedPortCount/2)
-		if slices.ContainsFunc(c.members, func(member *Member) bool { return member.ClientURL == formatURL(clientPort) }) {
+		if isAllocated(clientPort) {
 			continue
 		}
 		if err = probePorts(clientPort, clientPort+1); err == nil {

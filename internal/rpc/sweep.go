@@ -85,7 +85,7 @@ func (s *Server) sweepConnections() {
 		}
 		s.metrics.connections.Set(float64(len(connections)))
 		s.metrics.socketBytes.Set(float64(totalBytes))
-		for _, index := range selectConnectionsToClose(usages, plan.SocketBytes, plan.ListSend.HasWaiters() || plan.WatchSend.HasWaiters()) {
+		for _, index := range selectConnectionsToClose(usages, plan.SocketBytes, plan.HasSendWaiters()) {
 			s.options.Logger.Warn("closing a connection whose client does not read", "remote_address", connections[index].RemoteAddr(),
 				"stall_duration", usages[index].stallDuration, "drain_duration", usages[index].drainDuration, "total_socket_bytes", totalBytes)
 			s.metrics.closedConnections.Inc()

@@ -8,6 +8,8 @@ import (
 
 	"github.com/spf13/pflag"
 	"go.etcd.io/etcd/client/pkg/v3/transport"
+
+	"levee.example/levee/internal/apply"
 )
 
 // Config holds a member's settings. It is complete once Resolve has succeeded.
@@ -35,6 +37,8 @@ type Config struct {
 	QuotaBytes              ByteSize
 	AutoCompactionMode      string
 	AutoCompactionRetention string
+	// AutoCompaction is the parsed form of the two fields above.
+	AutoCompaction apply.Retention
 	ProgressNotifyInterval  time.Duration
 
 	KeepaliveMinTime, KeepaliveInterval, KeepaliveTimeout time.Duration
@@ -104,7 +108,7 @@ const leveeAnnotation = "levee"
 
 func (c *Config) bindLeveeFlags(flags *pflag.FlagSet) {
 	flags.Var(&c.MemoryBudgetBytes, "memory-budget", "Memory that the member never exceeds, such as 2GiB (default: the cgroup's limit, or else 2GiB)")
-	flags.StringVar(&c.WitnessDirectory, "witness-directory", defaultWitnessDirectory, "Directory in memory that outlives the process; it tells a restart from a disk that went back")
+	flags.StringVar(&c.WitnessDirectory, "witness-directory", "", "Directory in memory that outlives the process; it tells a restart from a disk that went back (default /dev/shm/levee-UID)")
 	flags.BoolVar(&c.TrustDisk, "trust-disk", false, "After a reboot, vote without first hearing from the other members; loses writes if the data directory is an old copy")
 	flags.Var(&c.LogRetentionLimitBytes, "log-retention-limit", "Most log that is kept only for a slow member before it gets a snapshot (default: derived from the data size)")
 	flags.Var(&c.LogSegmentBytes, "log-segment-size", "Size of one log file (default 64MiB)")

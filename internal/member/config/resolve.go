@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/pflag"
 
+	"levee.example/levee/internal/apply"
 	"levee.example/levee/internal/budget"
 )
 
@@ -34,6 +35,8 @@ func (c *Config) Resolve(flags *pflag.FlagSet, environment []string) (notices []
 	}
 	flagNotices, errs := checkInapplicableFlags(flags)
 	c.applyDefaults()
+	c.AutoCompaction, err = apply.ParseRetention(c.AutoCompactionMode, c.AutoCompactionRetention)
+	errs = append(errs, err)
 	errs = slices.Concat(errs, c.validateChoices(), c.validateLimits(), c.validateURLs(), c.resolveTLS())
 	return append(notices, flagNotices...), errors.Join(errs...)
 }
@@ -76,7 +79,6 @@ func (c *Config) validateChoices() (errs []error) {
 		allowed     []string
 	}{
 		{"initial-cluster-state", c.InitialClusterState, []string{"new", "existing"}},
-		{"auto-compaction-mode", c.AutoCompactionMode, []string{"periodic", "revision"}},
 		{"metrics", c.MetricsLevel, []string{"basic", "extensive"}},
 		{"log-format", c.LogFormat, []string{"json", "console"}},
 	} {
@@ -127,6 +129,11 @@ func (c *Config) validateURLs() (errs []error) {
 	}
 	if len(c.ListenClientURLs) == 0 || len(c.ListenPeerURLs) == 0 {
 		errs = append(errs, errors.New("--listen-client-urls and --listen-peer-urls must each have a URL"))
+	}
+	for _, url := range c.ListenPeerURLs {
+		if url.Scheme != c.ListenPeerURLs[0].Scheme {
+			errs = append(errs, fmt.Errorf("--listen-peer-urls=%s mixes http and https", &c.ListenPeerURLs))
+		}
 	}
 	for _, url := range c.AdvertisePeerURLs {
 		if net.ParseIP(url.Hostname()).IsUnspecified() && len(c.InitialCluster) > 1 {

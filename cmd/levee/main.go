@@ -1,0 +1,59 @@
+// Command levee runs a member of a Levee cluster, and the tools around it.
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/signal"
+	"runtime"
+	"syscall"
+
+	"github.com/spf13/cobra"
+
+	"levee.example/levee/internal/version"
+)
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	// After the first signal, a second one ends the process at once.
+	context.AfterFunc(ctx, stop)
+	root := newRootCommand()
+	root.SetArgs(addImplicitServe(os.Args[1:]))
+	if err := root.ExecuteContext(ctx); err != nil {
+		os.Exit(1)
+	}
+}
+
+// addImplicitServe makes `levee --flag ...` mean `levee serve --flag ...`, and so
+// does an empty command line when the settings come from ETCD_* variables.
+func addImplicitServe(arguments []string) []string {
+	if len(arguments) > 0 {
+		switch first := arguments[0]; {
+		case first == "-h", first == "--help", first == "--version", first == "", first[0] != '-':
+			return arguments
+		}
+	}
+	return append([]string{"serve"}, arguments...)
+}
+
+func newRootCommand() *cobra.Command {
+	versionText := fmt.Sprintf("Levee %s (etcd API %s, %s)\n", version.Levee, version.EtcdServer, runtime.Version())
+	root := &cobra.Command{
+		Use:          "levee",
+		Short:        "A replicated key-value store with etcd's API and a fixed memory budget",
+		Long:         "A replicated key-value store with etcd's API and a fixed memory budget.\n\nWithout a command, levee runs `levee serve`, so it can stand in for the etcd binary.",
+		Version:      version.Levee,
+		SilenceUsage: true,
+	}
+	root.SetVersionTemplate(versionText)
+	root.AddCommand(newServeCommand())
+	root.AddCommand(newDevCommand())
+	root.AddCommand(&cobra.Command{
+		Use:   "version",
+		Short: "Print Levee's version",
+		Args:  cobra.NoArgs,
+		Run:   func(command *cobra.Command, _ []string) { _, _ = fmt.Fprint(command.OutOrStdout(), versionText) },
+	})
+	return root
+}

@@ -1,0 +1,86 @@
+package api
+
+import (
+	"context"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"levee.example/levee/internal/consensus"
+	"levee.example/levee/internal/mvcc"
+	"levee.example/levee/internal/rpc"
+	"levee.example/levee/internal/version"
+)
+
+// DiskUsage describes the space that the log, the index and the values take.
+type DiskUsage struct {
+	// InUseBytes is SizeBytes without what Defragment would free.
+	SizeBytes, InUseBytes int64
+	// QuotaBytes is the size at which the NOSPACE alarm is raised.
+	QuotaBytes int64
+}
+
+func (s *Server) getMaintenanceMethods() []rpc.Method {
+	return []rpc.Method{
+		newUnaryMethod(s, pb.Maintenance_Status_FullMethodName, controlClass, s.getStatus),
+		newUnaryMethod(s, pb.Maintenance_MoveLeader_FullMethodName, controlClass, s.moveLeader),
+		newUnaryMethod(s, pb.Maintenance_Defragment_FullMethodName, readClass, s.defragment),
+		newUnaryMethod(s, pb.Maintenance_HashKV_FullMethodName, readClass, s.hashKeyValues),
+		newUnaryMethod(s, pb.Maintenance_Hash_FullMethodName, readClass, s.hashStore),
+	}
+}
+
+func (s *Server) getStatus(context.Context, *pb.StatusRequest) (*pb.StatusResponse, error) {
+	status, usage := s.Node.GetStatus(), s.GetDiskUsage()
+	response := &pb.StatusResponse{
+		Header:           s.newCurrentHeader(),
+		Version:          version.EtcdServer,
+		StorageVersion:   version.EtcdCluster,
+		DbSize:           usage.SizeBytes,
+		DbSizeInUse:      usage.InUseBytes,
+		DbSizeQuota:      usage.QuotaBytes,
+		Leader:           uint64(status.Leader),
+		RaftIndex:        status.CommitIndex,
+		RaftTerm:         status.Term,
+		RaftAppliedIndex: status.AppliedIndex,
+		IsLearner:        status.IsLearner,
+		DowngradeInfo:    &pb.DowngradeInfo{},
+	}
+	if status.Leader == 0 {
+		response.Errors = append(response.Errors, rpctypes.ErrNoLeader.Error())
+	}
+	for _, alarm := range s.Executor.GetAlarms() {
+		response.Errors = append(response.Errors, (&pb.AlarmMember{MemberID: uint64(alarm.Member), Alarm: alarm.Type}).String())
+	}
+	return response, nil
+}
+
+func (s *Server) moveLeader(ctx context.Context, request *pb.MoveLeaderRequest) (*pb.MoveLeaderResponse, error) {
+	if err := s.Node.MoveLeader(ctx, consensus.NodeID(request.TargetID)); err != nil {
+		return nil, err
+	}
+	return &pb.MoveLeaderResponse{Header: s.newCurrentHeader()}, nil
+}
+
+func (s *Server) defragment(ctx context.Context, _ *pb.DefragmentRequest) (*pb.DefragmentResponse, error) {
+	if err := s.Store.Defragment(ctx); err != nil {
+		return nil, err
+	}
+	return &pb.DefragmentResponse{Header: s.newCurrentHeader()}, nil
+}
+
+func (s *Server) hashKeyValues(ctx context.Context, request *pb.HashKVRequest) (*pb.HashKVResponse, error) {
+	result, err := s.Store.Hash(ctx, mvcc.Revision(request.Revision))
+	if err != nil {
+		return nil, err
+	}
+	return &pb.HashKVResponse{Header: s.newCurrentHeader(), Hash: result.Hash, HashRevision: int64(result.Revision), CompactRevision: int64(result.CompactedRevision)}, nil
+}
+
+func (s *Server) hashStore(ctx context.Context, _ *pb.HashRequest) (*pb.HashResponse, error) {
+	result, err := s.Store.Hash(ctx, 0)
+	if err != nil {
+		return nil, err
+	}
+	return &pb.HashResponse{Header: s.newHeader(result.Revision), Hash: result.Hash}, nil
+}

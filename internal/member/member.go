@@ -1,0 +1,214 @@
+// Package member starts and stops the parts of one member.
+package member
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+
+	"levee.example/levee/internal/api"
+	"levee.example/levee/internal/apply"
+	"levee.example/levee/internal/budget"
+	"levee.example/levee/internal/consensus"
+	"levee.example/levee/internal/lease"
+	"levee.example/levee/internal/member/config"
+	"levee.example/levee/internal/scan"
+	"levee.example/levee/internal/version"
+)
+
+const (
+	// bulkWorkerCount is the number of workers for each class of bulk work.
+	bulkWorkerCount = 4
+	// stopTimeout limits each of the two graceful steps of Stop: finishing the
+	// calls in progress, and handing leadership over.
+	stopTimeout = 2 * time.Second
+	// diskReserveBytes is the disk space kept for deletes and compaction on a full disk.
+	diskReserveBytes = 256 << 20
+)
+
+// Member is a running member.
+type Member struct {
+	settings *config.Config
+	logger   *slog.Logger
+	registry *prometheus.Registry
+	plan     *budget.Plan
+	pacer    *budget.Pacer
+	storage  *storage
+	node     *consensus.Node
+	// failure ends, with its cause, at the first error that the member cannot survive.
+	failure context.Context
+	fail    context.CancelCauseFunc
+	// stopSteps run in reverse order.
+	stopSteps []func() error
+}
+
+// Start opens the data directory and the listeners. It does not wait for the
+// other members. The caller must call Stop.
+func Start(settings *config.Config, logger *slog.Logger) (*Member, error) {
+	plan, err := settings.NewPlan()
+	if err != nil {
+		return nil, err
+	}
+	m := &Member{settings: settings, logger: logger, registry: prometheus.NewRegistry(), plan: plan, pacer: budget.NewPacer(bulkWorkerCount)}
+	m.failure, m.fail = context.WithCancelCause(context.Background())
+	logger.Info("starting", "version", version.Levee, "name", settings.Name, "data_directory", settings.DataDirectory, "memory_budget_bytes", plan.TotalBytes)
+	if err := m.startParts(); err != nil {
+		return nil, errors.Join(err, m.Stop())
+	}
+	plan.RegisterMetrics(m.registry)
+	m.pacer.RegisterMetrics(m.registry)
+	m.registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	return m, nil
+}
+
+// Failed is closed when the member can no longer work. Stop then returns the cause.
+func (m *Member) Failed() <-chan struct{} { return m.failure.Done() }
+
+// Stop stops the parts in the reverse order of their start. Call it once.
+func (m *Member) Stop() error {
+	errs := []error{context.Cause(m.failure)}
+	for _, step := range slices.Backward(m.stopSteps) {
+		errs = append(errs, step())
+	}
+	return errors.Join(errs...)
+}
+
+func (m *Member) onStop(step func()) {
+	m.stopSteps = append(m.stopSteps, func() error { step(); return nil })
+}
+
+// startTask runs task until the member stops.
+func (m *Member) startTask(task func(context.Context)) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var running sync.WaitGroup
+	running.Go(func() { task(ctx) })
+	m.onStop(func() { cancel(); running.Wait() })
+}
+
+func (m *Member) startParts() error {
+	if err := m.openStorage(); err != nil {
+		return err
+	}
+	timers := lease.NewTimers(m.settings.GetElectionTimeout())
+	applier, err := apply.NewApplier(apply.Options{Store: m.storage.store, LeaseTimers: timers})
+	if err != nil {
+		return err
+	}
+	if err := m.startConsensus(applier); err != nil {
+		return err
+	}
+	services, err := m.startServices(applier, timers)
+	if err != nil {
+		return err
+	}
+	return m.startListeners(services)
+}
+
+func (m *Member) startConsensus(applier *apply.Applier) (err error) {
+	settings := m.settings
+	options := consensus.Options{
+		Name:                   settings.Name,
+		InitialCluster:         settings.InitialCluster,
+		InitialClusterState:    settings.InitialClusterState,
+		InitialClusterToken:    settings.InitialClusterToken,
+		AdvertisePeerURLs:      settings.AdvertisePeerURLs.GetStrings(),
+		AdvertiseClientURLs:    settings.AdvertiseClientURLs.GetStrings(),
+		HeartbeatInterval:      settings.GetHeartbeatInterval(),
+		ElectionTimeout:        settings.GetElectionTimeout(),
+		MemoryBytes:            m.plan.RaftBytes,
+		MaxRequestBytes:        int(settings.MaxRequestBytes),
+		LogRetentionLimitBytes: int64(settings.LogRetentionLimitBytes),
+		GetFreeDiskBytes:       m.storage.directory.GetFreeBytes,
+		WitnessDirectory:       settings.WitnessDirectory,
+		TrustDisk:              settings.TrustDisk,
+		ForceNewCluster:        settings.ForceNewCluster,
+		Identity:               m.storage.directory,
+		Log:                    m.storage.log,
+		StateMachine:           applier,
+		Pacer:                  m.pacer,
+		Logger:                 m.logger,
+		Registerer:             m.registry,
+	}
+	if settings.ListenPeerURLs[0].Scheme == "https" {
+		if options.PeerServerTLS, err = config.NewServerTLS(settings.PeerTLS); err != nil {
+			return err
+		}
+	}
+	if options.PeerClientTLS, err = config.NewDialerTLS(settings.PeerTLS); err != nil {
+		return err
+	}
+	for _, url := range settings.ListenPeerURLs {
+		listener, err := m.listen(url)
+		if err != nil {
+			return err
+		}
+		options.PeerListeners = append(options.PeerListeners, net.Listener(listener))
+	}
+	if m.node, err = consensus.Start(options); err != nil {
+		return fmt.Errorf("start consensus: %w", err)
+	}
+	m.stopSteps = append(m.stopSteps, func() error {
+		ctx, cancel := context.WithTimeout(context.Background(), stopTimeout)
+		defer cancel()
+		err := m.node.Stop(ctx)
+		<-m.node.Done()
+		return err
+	})
+	m.startTask(func(ctx context.Context) {
+		select {
+		case <-m.node.Done():
+			m.fail(m.node.GetError())
+		case <-ctx.Done():
+		}
+	})
+	return nil
+}
+
+func (m *Member) startServices(applier *apply.Applier, timers *lease.Timers) (*api.Server, error) {
+	settings, plan, store := m.settings, m.plan, m.storage.store
+	executor := apply.NewExecutor(apply.ExecutorOptions{
+		Node: m.node, Applier: applier, Logger: m.logger,
+		Space: apply.SpaceOptions{
+			QuotaBytes:      int64(settings.QuotaBytes),
+			GetUsedBytes:    m.storage.getSizeBytes,
+			MaintainReserve: func() (bool, error) { return m.storage.directory.MaintainReserve(diskReserveBytes) },
+		},
+	})
+	m.startTask(executor.MonitorSpace)
+
+	leases := lease.Start(lease.Options{
+		Node: m.node, Proposer: executor, Timers: timers, MemoryBytes: plan.LeaseBytes,
+		ElectionTimeout: settings.GetElectionTimeout(), Logger: m.logger, Registerer: m.registry,
+	})
+	m.onStop(leases.Stop)
+
+	scanner := scan.New(scan.Options{
+		Store: store, CacheSizeBytes: plan.ScanCacheBytes, SendPool: plan.ListSend, Pacer: m.pacer,
+		StallTimeout: settings.ListStallTimeout, Logger: m.logger, Registerer: m.registry,
+	})
+	m.onStop(scanner.Close)
+	plan.ComponentPools = scanner.GetPools()
+
+	services := api.NewServer(api.Options{
+		Node:                 m.node,
+		Store:                store,
+		Plan:                 plan,
+		Scanner:              scanner,
+		Executor:             executor,
+		GetDiskUsage:         m.getDiskUsage,
+		MaxRequestBytes:      int(settings.MaxRequestBytes),
+		MaxTxnOperationCount: settings.MaxTxnOperationCount,
+		ElectionTimeout:      settings.GetElectionTimeout(),
+		Logger:               m.logger,
+	})
+	m.onStop(services.Stop)
+	return services, nil
+}

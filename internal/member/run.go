@@ -1,0 +1,46 @@
+package member
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+
+	"levee.example/levee/internal/consensus"
+	"levee.example/levee/internal/member/config"
+)
+
+// Run is the life of a member process: it holds the process to the memory
+// budget, and serves until ctx ends or the member fails.
+func Run(ctx context.Context, settings *config.Config, logger *slog.Logger) error {
+	for {
+		member, err := Start(settings, logger)
+		if err == nil {
+			err = member.serve(ctx)
+		}
+		switch {
+		case errors.Is(err, errQuarantined) && ctx.Err() == nil:
+			logger.Warn("restarting to recover the data from the other members", "error", err)
+		case errors.Is(err, consensus.ErrMemberRemoved):
+			logger.Warn("this member was removed from the cluster, and exits")
+			return nil
+		default:
+			return err
+		}
+	}
+}
+
+func (m *Member) serve(ctx context.Context) error {
+	enforceContext, stopEnforcing := context.WithCancel(context.Background())
+	var enforcer sync.WaitGroup
+	defer enforcer.Wait()
+	defer stopEnforcing()
+	enforcer.Go(func() { m.plan.Enforce(enforceContext, m.logger, m.registry) })
+	select {
+	case <-ctx.Done():
+		m.logger.Info("stopping")
+	case <-m.Failed():
+		m.logger.Error("stopping after a failure", "error", context.Cause(m.failure))
+	}
+	return m.Stop()
+}

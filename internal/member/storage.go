@@ -1,0 +1,115 @@
+package member
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"levee.example/levee/internal/api"
+	"levee.example/levee/internal/consensus/protocol"
+	"levee.example/levee/internal/datadir"
+	"levee.example/levee/internal/mvcc"
+	"levee.example/levee/internal/raftlog"
+)
+
+// errQuarantined means that corrupt data was set aside. The next start recovers it from the other members.
+var errQuarantined = errors.New("corrupt data was set aside")
+
+// storage is what a member keeps on disk.
+type storage struct {
+	directory *datadir.Directory
+	log       *raftlog.Log
+	store     *mvcc.Store
+}
+
+func (s *storage) getSizeBytes() int64 { return s.log.GetSizeBytes() + s.store.GetSizeBytes() }
+
+func isCorruption(err error) bool {
+	return errors.Is(err, raftlog.ErrCorrupt) || errors.Is(err, mvcc.ErrCorrupt)
+}
+
+func (m *Member) openStorage() error {
+	directory, err := datadir.Open(vfs.Default, m.settings.DataDirectory)
+	if err != nil {
+		return err
+	}
+	m.storage = &storage{directory: directory}
+	m.stopSteps = append(m.stopSteps, directory.Close, m.quarantineIfCorrupt)
+	if err := m.openGeneration(directory.GetGeneration()); err != nil {
+		if isCorruption(err) {
+			m.fail(err)
+		}
+		return err
+	}
+	factory := promauto.With(m.registry)
+	addGauge := func(name, help string, getBytes func(api.DiskUsage) int64) {
+		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(getBytes(m.getDiskUsage())) })
+	}
+	addGauge("etcd_mvcc_db_total_size_in_bytes", "Disk space of the log, the index and the values.", func(usage api.DiskUsage) int64 { return usage.SizeBytes })
+	addGauge("etcd_mvcc_db_total_size_in_use_in_bytes", "Disk space that Defragment would not free.", func(usage api.DiskUsage) int64 { return usage.InUseBytes })
+	addGauge("etcd_server_quota_backend_bytes", "Disk space at which the NOSPACE alarm is raised.", func(usage api.DiskUsage) int64 { return usage.QuotaBytes })
+	return nil
+}
+
+func (m *Member) openGeneration(generation datadir.Generation) (err error) {
+	m.storage.log, err = raftlog.Open(raftlog.Options{
+		FS: vfs.Default, Directory: generation.LogPath, SegmentSizeBytes: int64(m.settings.LogSegmentBytes),
+		CacheSizeBytes: m.plan.LogCacheBytes, Logger: m.logger, Registerer: m.registry,
+	})
+	if err != nil {
+		return fmt.Errorf("open the log in %s: %w", generation.LogPath, err)
+	}
+	m.stopSteps = append(m.stopSteps, m.storage.log.Close)
+	m.storage.store, err = mvcc.Open(mvcc.Options{
+		FS: vfs.Default, Directory: generation.StorePath, Log: m.storage.log,
+		IndexBytes: m.plan.IndexBytes, ValueStoreBytes: m.plan.ValueStoreBytes, CopyDelay: m.settings.ValueCopyDelay,
+		Pacer: m.pacer, OnFatalError: m.fail, Logger: m.logger, Registerer: m.registry,
+	})
+	if err != nil {
+		return fmt.Errorf("open the store in %s: %w", generation.StorePath, err)
+	}
+	m.stopSteps = append(m.stopSteps, m.storage.store.Close)
+	return nil
+}
+
+// quarantineIfCorrupt runs after the log and the store are closed. It sets them
+// aside if the member failed because they are corrupt, unless they are the only copy.
+func (m *Member) quarantineIfCorrupt() error {
+	if !isCorruption(context.Cause(m.failure)) {
+		return nil
+	}
+	identity, err := protocol.ReadIdentity(m.storage.directory)
+	if err != nil {
+		return err
+	}
+	if identity == nil || !slices.ContainsFunc(identity.Known.GetVoterIDs(), func(id protocol.NodeID) bool { return id != identity.NodeID }) {
+		return errors.New("no other voter has this member's data, so it is left in place: restore a backup with `levee snapshot restore`")
+	}
+	if err := m.storage.directory.Quarantine(); err != nil {
+		return err
+	}
+	return errQuarantined
+}
+
+// getDiskUsage reports the free disk space as the quota if no quota is set.
+func (m *Member) getDiskUsage() api.DiskUsage {
+	usage := api.DiskUsage{
+		SizeBytes:  m.storage.getSizeBytes(),
+		InUseBytes: m.storage.log.GetSizeBytes() + m.storage.store.GetSizeInUseBytes(),
+		QuotaBytes: int64(m.settings.QuotaBytes),
+	}
+	if usage.QuotaBytes == 0 {
+		freeBytes, err := m.storage.directory.GetFreeBytes()
+		if err != nil {
+			m.logger.Warn("cannot read the free disk space", "error", err)
+		}
+		usage.QuotaBytes = usage.SizeBytes + min(freeBytes, math.MaxInt64-usage.SizeBytes)
+	}
+	return usage
+}
