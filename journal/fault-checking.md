@@ -1,0 +1,76 @@
+# Checking the promises from outside
+
+## Problem
+
+The promises are about what clients see while members crash, pause and lose their disks. Tests inside a package
+share the author's assumptions, so a second check must use only the API. It has to run for an hour in bounded
+memory, and it must be shown to fail when the server is wrong.
+
+The list of promises in `docs/guarantees.md` was taken from the product's brief and documents before the server
+ran. The checker was developed against etcd 3.7.4, and imports nothing from the server (the linter enforces this).
+
+## Deciding linearizability
+
+| Option | Why or why not |
+|---|---|
+| Porcupine over the whole store | Transactions and ranges join all keys into one partition, and its memory is quadratic in the number of operations. Every write that timed out stays concurrent with everything after it, and a 60 s run has about 3,000 of them. Not built. |
+| Porcupine per key | Cheap, but sees no range, no transaction across keys and no watch. |
+| Replay in revision order | The server states the order, so checking it takes O(n log n). It covers every operation. It assumes that revisions give the order, which the API promises. |
+
+The checker does the last two. Porcupine gets eight contended keys and only their value hashes, as a second opinion
+that does not use the revisions in the responses. A round of 24,000 writes, 7,000 reads and 140,000 events is checked in 0.5 s.
+
+**Writes with an unknown outcome** are the hard part. Every value is unique, so a put is identified by its hash. A
+delete has no value. The workload therefore keeps deletes unambiguous: a range deletion either puts a marker in the
+same transaction or is the only way in which its keys are deleted. Among the candidates for a single key, a
+conditional delete can match only one revision and goes first; of the others, the earliest is always a safe choice.
+One request in 100 has a timeout of under 5 ms, so that this path runs without any fault.
+
+**The reference history** comes from a watch of all keys, which is itself the server's output. That is not circular,
+because each revision must be explained by a recorded request and each acknowledged request by a revision. The
+compactor never passes this watch, so the reference has no holes.
+
+## An hour in bounded memory
+
+An online checker would have to decide when a response can no longer arrive. Rounds are simpler: every 30 s the faults end,
+all members are read, and the round is checked and dropped. The cluster stays, so its age still grows. Rounds also
+check recovery and convergence 100 times an hour instead of once. They cost a pause of 3 to 4 s each, mostly for the last
+leases to expire. The final state and the unresolved writes carry over.
+
+## The recorder
+
+It uses the generated gRPC clients. clientv3 would retry reads, resume watches and drain a stalled stream into its own
+queue, which hides exactly what is to be checked. Calls are canceled by a timer instead of carrying a deadline, so a
+`DeadlineExceeded` can only be the server's. The stream window is fixed at 64 KiB; otherwise gRPC's window grows to
+16 MiB and a "stalled" list has already been sent.
+
+## Partitions
+
+| Option | Why or why not |
+|---|---|
+| Network namespaces and packet filters | Need privileges that a laptop or CI job may lack. |
+| A header or certificate that names the sender | Depends on the server. |
+| One proxy address per pair of members | All members must agree on `--initial-cluster`. |
+| One proxy per member, and the owner of the source port from `/proc` | Chosen. It works unchanged for etcd. |
+
+A blocked link holds its bytes instead of closing the connection, because a closed connection tells the sender at once
+what a partition hides. At the end the bytes are either delivered, even if their sender has died, or discarded. A one-way
+partition blocks the connections that one side dials: blocking one direction of a TCP connection stops the other
+too, as soon as flow control needs an answer.
+
+## Slow disks and crash points
+
+A block I/O limit needs a privileged cgroup, and on a shared ext4 file system a throttled writer can hold up the journal
+commit of the other members. The regression tests use seccomp notifications instead: a member's `fsync`, `rename` and `unlink`
+calls wait for a hook in the test. One hook delays them by the bytes written, and another kills the cluster before
+call number N, for N = 1, 2, ... until a compaction completes. Neither needs a failpoint in the server.
+
+Nothing here drops unsynced writes, because the page cache outlives a killed process. That takes separate machines
+and `--endpoints`, or the crashable file system of the storage packages' own tests.
+
+## False alarms on etcd
+
+Three runs of 60 s (3 and 5 members, 125,000 acknowledged writes, 18 snapshots) gave one kind of report. After it installs a
+snapshot, etcd treats an idle watch as being at its last event, and cancels it as compacted although it has already
+sent progress notifications beyond the compaction. No event is lost, but the client lists again for nothing. `--etcd` accepts this;
+Levee is held to the stricter rule.
