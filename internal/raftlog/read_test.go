@@ -191,12 +191,28 @@ func TestExportedLogKeepsPositionsAndTakesNewState(t *testing.T) {
 	}
 }
 
-func TestEmptyLogStartsAfterAnyEntry(t *testing.T) {
-	l := openLog(t, Options{FS: vfs.NewMem()})
-	require.NoError(t, l.TruncateAfter(EntryID{Index: 100, Term: 5}, State{Term: 5, Commit: 100}))
-	require.NoError(t, l.Reopen(testDirectory))
-	require.Equal(t, []uint64{101, 100}, []uint64{l.GetFirstIndex(), l.GetLastIndex()})
-	term, err := l.GetTerm(100)
+func TestSkipToCompactsEntriesAndKeepsTheirBytes(t *testing.T) {
+	l := openLog(t, Options{FS: vfs.NewMem(), SegmentSizeBytes: 1000})
+	require.NoError(t, appendNumberedEntries(l, 20))
+	skipped, err := l.ReadEntries(20, 21, 0)
 	require.NoError(t, err)
-	require.Equal(t, uint64(5), term)
+	require.Error(t, l.SkipTo(EntryID{Index: 20, Term: 1}, State{}))
+	require.NoError(t, l.SkipTo(EntryID{Index: 21, Term: 1}, State{}))
+	require.NoError(t, appendNumberedEntries(l, 1))
+	for _, change := range []func() error{
+		func() error { return nil },
+		func() error { return l.DeleteSegmentsBefore(2) },
+		func() error { return l.Reopen(testDirectory) },
+	} {
+		require.NoError(t, change())
+		_, err = l.GetTerm(20)
+		require.Equal(t, raft.ErrCompacted, err)
+		entries, err := readAllEntries(l, 0)
+		require.NoError(t, err)
+		require.Len(t, entries, 1)
+		require.Equal(t, getDataOfIndex(22), entries[0].Data)
+		data := make([]byte, 100)
+		require.NoError(t, l.ReadAt(data, skipped[0].DataPosition))
+		require.Equal(t, getDataOfIndex(20), data)
+	}
 }

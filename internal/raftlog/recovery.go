@@ -85,7 +85,7 @@ func recoverLink(fs vfs.FS, directory string, id SegmentID, c *catalog) error {
 		}
 		c.extendLastSegment(nextLink.sealed)
 		index := next.previous.Index
-		if index > last.lastIndex || index >= c.termStarts[0].Index && c.getTerm(index) != next.previous.Term {
+		if index >= c.termStarts[0].Index && index <= last.lastIndex && c.getTerm(index) != next.previous.Term {
 			return fmt.Errorf("%w: %s continues after entry %+v, which the log does not contain", ErrCorrupt, next.path, next.previous)
 		}
 	}

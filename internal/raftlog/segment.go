@@ -142,12 +142,13 @@ func (c *catalog) countTermStarts(index uint64) int {
 // getTerm requires getFirstIndex()-1 <= index <= getLastIndex().
 func (c *catalog) getTerm(index uint64) uint64 { return c.termStarts[c.countTermStarts(index)-1].Term }
 
-// addSegment appends s, which has no entries yet, and voids the entries after s.previous.
+// addSegment appends s, which has no entries yet, and voids the entries after
+// s.previous. If s.previous is beyond the log, all earlier entries become compacted.
 func (c *catalog) addSegment(s *segment) {
 	if last := c.getLastSegment(); last != nil {
 		s.startBytes = last.startBytes + last.sizeBytes
 	}
-	if count := c.countTermStarts(s.previous.Index); count > 0 && len(c.segments) > 0 {
+	if count := c.countTermStarts(s.previous.Index); count > 0 && s.previous.Index <= c.getLastIndex() {
 		c.termStarts = c.termStarts[:count]
 	} else {
 		c.termStarts = []EntryID{s.previous}
@@ -173,7 +174,7 @@ func (c *catalog) extendLastSegment(extended summary) {
 
 // removeFirstSegment requires at least two segments.
 func (c *catalog) removeFirstSegment() {
-	lastIndex := c.segments[0].lastIndex
+	lastIndex := max(c.segments[0].lastIndex, c.termStarts[0].Index)
 	c.termStarts = c.termStarts[c.countTermStarts(lastIndex)-1:]
 	c.termStarts[0].Index = lastIndex
 	c.segments[0] = nil

@@ -109,17 +109,31 @@ func (l *Log) Sync() error {
 	return nil
 }
 
-// TruncateAfter durably discards the entries after last and replaces the State.
-// The log must contain last, unless it has never been appended to: then it
-// starts after last, as if the earlier entries had been deleted.
+// TruncateAfter durably discards the entries after last, which the log must
+// contain, and replaces the State.
 func (l *Log) TruncateAfter(last EntryID, state State) error {
 	l.writeMutex.Lock()
 	defer l.writeMutex.Unlock()
 	if err := l.checkWritable(); err != nil {
 		return err
 	}
-	if term, err := l.GetTerm(last.Index); l.getLastSegment() != nil && (err != nil || term != last.Term) {
+	if term, err := l.GetTerm(last.Index); err != nil || term != last.Term {
 		return fmt.Errorf("truncate after entry %+v: the log from %d to %d does not contain it", last, l.GetFirstIndex(), l.GetLastIndex())
+	}
+	return l.recordError(l.startSegment(last, nil, state))
+}
+
+// SkipTo durably makes the log empty, continuing after last, whose index must
+// be above GetLastIndex(). The earlier entries count as compacted, so a
+// follower that lacks them gets a snapshot, but ReadAt still serves their bytes.
+func (l *Log) SkipTo(last EntryID, state State) error {
+	l.writeMutex.Lock()
+	defer l.writeMutex.Unlock()
+	if err := l.checkWritable(); err != nil {
+		return err
+	}
+	if lastIndex := l.GetLastIndex(); last.Index <= lastIndex {
+		return fmt.Errorf("skip to entry %d: the log already ends at %d", last.Index, lastIndex)
 	}
 	return l.recordError(l.startSegment(last, nil, state))
 }
@@ -256,7 +270,11 @@ func (l *Log) publishBatch(started *segment, contents summary, state State) {
 	l.mutex.Lock()
 	if started != nil {
 		l.catalog.addSegment(started)
-		l.cache.removeAfter(started.previous.Index)
+		if started.previous.Index < l.catalog.getFirstIndex() {
+			l.cache.removeAfter(0)
+		} else {
+			l.cache.removeAfter(started.previous.Index)
+		}
 	}
 	l.catalog.extendLastSegment(contents)
 	l.cache.add(l.writer.stored)
