@@ -1,0 +1,116 @@
+package watch
+
+import (
+	"unsafe"
+
+	"levee.example/levee/internal/budget"
+	"levee.example/levee/internal/mvcc"
+)
+
+const (
+	// minimumEventBytes limits the number of events in a batch of very small ones.
+	minimumEventBytes = 128
+	// batchBytesPerEvent is the working memory for one event of a batch, without its key.
+	batchBytesPerEvent = eventSizeBytes + 2*int(unsafe.Sizeof(valueSlot{}))
+)
+
+// batch is a private copy of the metadata for one write to the transport. It
+// refers to no cached block, so a sender may block while it has one.
+type batch struct {
+	visitResult
+	events []mvcc.Event
+	keys   []byte
+	// sizeBytes is the encoded size of events. It exceeds limitBytes, plus the
+	// skipBytes of collectBatch, only if there is a single event.
+	sizeBytes, limitBytes int
+	// reservation covers the batch and the buffer for its encoding.
+	reservation *budget.Reservation
+	encoder     eventEncoder
+}
+
+func computeBatchCostBytes(eventCount, keyBytes, encodedBytes int) int64 {
+	return int64(eventCount*batchBytesPerEvent+keyBytes) + computeWriteCostBytes(maxPrefixBytes+encodedBytes)
+}
+
+// collectBatch waits until the stream may write, and returns the first events
+// of w in [from, last]. skipBytes of the first event were already written, and
+// keyBytes is the size of its key, if known. The caller calls releaseBatch.
+func (s *stream) collectBatch(w *watcher, from, last mvcc.Sequence, skipBytes, keyBytes int) (*batch, error) {
+	limitBytes, err := s.waitForSendCapacity()
+	if err != nil {
+		return nil, err
+	}
+	maxEventCount := max(limitBytes/minimumEventBytes, 1)
+	reservation, err := s.reserveSendBytes(computeBatchCostBytes(maxEventCount, limitBytes+keyBytes, limitBytes))
+	if err != nil {
+		return nil, err
+	}
+	b := s.hub.batches.Get().(*batch)
+	b.reservation, b.limitBytes = reservation, limitBytes
+	b.visitResult, err = s.hub.events.visitEvents(w, from, last, func(event *mvcc.Event) bool {
+		sizeBytes := b.sizeBytes + w.getEncodedSizeBytes(event)
+		if len(b.events) > 0 && (sizeBytes-skipBytes > limitBytes || len(b.events) == maxEventCount) {
+			return false
+		}
+		b.events, b.keys = appendEvent(b.events, b.keys, event)
+		b.sizeBytes = sizeBytes
+		return true
+	})
+	if err != nil {
+		s.releaseBatch(b)
+		return nil, err
+	}
+	reservation.Shrink(computeBatchCostBytes(len(b.events), len(b.keys), min(b.sizeBytes, limitBytes)))
+	return b, nil
+}
+
+// dropRevision removes the trailing events that have the given revision.
+func (b *batch) dropRevision(w *watcher, revision mvcc.Revision) {
+	for len(b.events) > 0 {
+		event := &b.events[len(b.events)-1]
+		if event.Version.Sequence.Revision != revision {
+			return
+		}
+		b.next = event.Version.Sequence
+		b.sizeBytes -= w.getEncodedSizeBytes(event)
+		b.events = b.events[:len(b.events)-1]
+	}
+}
+
+// encodeBatch returns prefix, followed by sizeBytes of the events' encoding from
+// skipBytes on. The result takes over the batch's reservation.
+func (s *stream) encodeBatch(w *watcher, b *batch, prefix []byte, skipBytes, sizeBytes int) (*sendBuffer, error) {
+	buffer := s.hub.buffers.get(len(prefix) + sizeBytes)
+	encoder := &b.encoder
+	encoder.destination, encoder.skipBytes = buffer.data[copy(buffer.data, prefix):], skipBytes
+	for i := range b.events {
+		encoder.encodeEvent(&b.events[i], w.includesPrevious)
+	}
+	currentClass, previousClass := readRecent, readPrevious
+	if b.isHistorical {
+		currentClass, previousClass = readHistorical, readHistorical
+	}
+	// Current values go first: other streams wait for them, and they are often this batch's previous values.
+	err := s.hub.values.fillSlots(s.ctx, encoder.currentSlots, currentClass)
+	if err == nil {
+		err = s.hub.values.fillSlots(s.ctx, encoder.previousSlots, previousClass)
+	}
+	if err != nil {
+		return nil, err
+	}
+	buffer.reservation, b.reservation = b.reservation, nil
+	return buffer, nil
+}
+
+func (s *stream) releaseBatch(b *batch) {
+	b.reservation.Release()
+	if cap(b.keys) > 2*defaultBatchSizeBytes {
+		return
+	}
+	clear(b.encoder.currentSlots)
+	clear(b.encoder.previousSlots)
+	*b = batch{events: b.events[:0], keys: b.keys[:0], encoder: eventEncoder{
+		currentSlots: b.encoder.currentSlots[:0], previousSlots: b.encoder.previousSlots[:0], scratch: b.encoder.scratch,
+	}}
+	s.hub.batches.Put(b)
+}

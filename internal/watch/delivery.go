@@ -1,0 +1,139 @@
+package watch
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"levee.example/levee/internal/mvcc"
+)
+
+// maxMessageBytes is the largest message that gRPC clients can receive.
+const maxMessageBytes = math.MaxInt32
+
+// roundResult describes the backlog that deliverRound left.
+type roundResult struct {
+	// hasReadyBacklog means that another round can proceed at once.
+	hasReadyBacklog bool
+	// isCaughtUp means that every watcher has all its events up to the round's revision.
+	isCaughtUp bool
+	// hasBacklog includes events after the round's revision.
+	hasBacklog bool
+}
+
+// deliverRound sends one response, with events up to the published revision, to
+// each watcher with a backlog. A watcher whose events are not cached is left for
+// a later round, so it does not delay the others.
+func (s *stream) deliverRound(published mvcc.Revision) (roundResult, error) {
+	s.mutex.Lock()
+	// The dispatcher only appends to the queue.
+	round := s.queue
+	s.mutex.Unlock()
+
+	result := roundResult{isCaughtUp: true}
+	var lowestMissing mvcc.Sequence
+	for _, w := range round {
+		first, last := w.getBacklog(published)
+		if w.isRemoved || first.Compare(last) > 0 {
+			continue
+		}
+		next, err := s.deliverEvents(w, first, last, published)
+		switch {
+		case err == nil:
+			w.advanceCursor(next)
+			if next.Compare(last) <= 0 {
+				result.hasReadyBacklog, result.isCaughtUp = true, false
+			}
+		case errors.Is(err, errNotCached):
+			result.isCaughtUp = false
+			if lowestMissing.Revision == 0 || first.Compare(lowestMissing) < 0 {
+				lowestMissing = first
+			}
+		case errors.Is(err, mvcc.ErrCompacted):
+			if err := s.cancelCompacted(w); err != nil {
+				return result, err
+			}
+		default:
+			return result, err
+		}
+	}
+	if lowestMissing.Revision != 0 {
+		s.hub.events.requestLoad(s, lowestMissing)
+	}
+
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.queue = trimCapacity(slices.DeleteFunc(s.queue, func(w *watcher) bool {
+		w.isQueued = !w.isRemoved && w.hasBacklogLocked()
+		result.hasBacklog = result.hasBacklog || w.isQueued && w.last.Revision > published
+		return !w.isQueued
+	}))
+	return result, nil
+}
+
+// deliverEvents sends whole revisions from the start of [first, last], and
+// returns the watcher's new position.
+func (s *stream) deliverEvents(w *watcher, first, last mvcc.Sequence, published mvcc.Revision) (mvcc.Sequence, error) {
+	b, err := s.collectBatch(w, first, last, 0, 0)
+	if err != nil {
+		return first, err
+	}
+	if b.sizeBytes > b.limitBytes {
+		b.dropRevision(w, b.events[0].Version.Sequence.Revision)
+	} else if b.next.Compare(last) <= 0 {
+		b.dropRevision(w, b.next.Revision)
+	}
+	next := b.next
+	if len(b.events) == 0 {
+		s.releaseBatch(b)
+		if next != first {
+			return next, nil
+		}
+		if last.Revision > first.Revision {
+			last = mvcc.AtRevision(first.Revision)
+		}
+		return last.GetSuccessor(), s.deliverLargeRevision(w, first, last, published)
+	}
+
+	defer s.releaseBatch(b)
+	var prefix [maxPrefixBytes]byte
+	buffer, err := s.encodeBatch(w, b, s.appendPrefix(prefix[:0], w, published, false), 0, b.sizeBytes)
+	if err != nil {
+		return first, err
+	}
+	if err := s.writeMessage(buffer); err != nil {
+		return first, err
+	}
+	s.recordDelivery(w, b.events[len(b.events)-1].Version.Sequence.Revision, len(b.events))
+	return next, nil
+}
+
+func (s *stream) appendPrefix(buffer []byte, w *watcher, published mvcc.Revision, isFragment bool) []byte {
+	return appendResponsePrefix(buffer, s.getIdentity(), max(published, s.minimumRevision), w.id, isFragment)
+}
+
+// recordDelivery requires revision > w.deliveredRevision: anything else is a duplicate or a split revision.
+func (s *stream) recordDelivery(w *watcher, revision mvcc.Revision, eventCount int) {
+	if revision <= w.deliveredRevision {
+		panic(fmt.Sprintf("watcher %d: revision %d <= deliveredRevision %d", w.id, revision, w.deliveredRevision))
+	}
+	w.deliveredRevision, w.hasEventsSinceProgressTick = revision, true
+	s.hub.metrics.sentEvents.Add(float64(eventCount))
+}
+
+func (s *stream) cancelCompacted(w *watcher) error {
+	_, compacted := s.hub.options.Store.GetRevisions()
+	// Like etcd's, this response has no revision in its header.
+	err := s.sendResponse(&pb.WatchResponse{
+		Header: &pb.ResponseHeader{}, WatchId: w.id, Canceled: true, CompactRevision: int64(compacted),
+		CancelReason: "mvcc: required revision has been compacted; " + formatDeliveredRevision(w.getDeliveredRevision()),
+	})
+	if err == nil {
+		s.removeWatcher(w)
+		s.hub.metrics.compactedWatchers.Inc()
+	}
+	return err
+}

@@ -1,0 +1,224 @@
+// Package watch implements etcd's Watch protocol in bounded memory.
+//
+// A watcher is a cursor into the store's history, and owns no events. The Hub
+// tails the store, finds the watchers of each event in an interval index, and
+// extends their cursors. Each stream's sender then reads the events from two
+// shared caches, one of metadata and one of encoded key-values, which load what
+// they lack from the store. Live delivery, catch-up, large revisions and
+// snapshot installations all take this path.
+//
+// Lock order: Hub.mutex, then stream.mutex or eventCache.mutex.
+package watch
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"levee.example/levee/internal/budget"
+	"levee.example/levee/internal/mvcc"
+)
+
+// Store is the part of *mvcc.Store that a Hub reads.
+type Store interface {
+	GetRevisions() (current, compacted mvcc.Revision)
+	WaitForRevision(ctx context.Context, revision mvcc.Revision) error
+	VisitEvents(from mvcc.Sequence, through mvcc.Revision, visit func(*mvcc.Event) bool) error
+	ReadValues(versions []mvcc.Version, consume func(i int, value []byte)) error
+	Pin(revision mvcc.Revision) (*mvcc.Pin, error)
+}
+
+// Defaults of the Options fields with the same names.
+const (
+	DefaultProgressNotifyInterval = 10 * time.Minute
+	DefaultStallTimeout           = 30 * time.Second
+	DefaultLagTimeout             = 60 * time.Second
+	DefaultFragmentSizeBytes      = 2 << 20
+)
+
+const (
+	// minimumProgressNotifyInterval is etcd's lower limit.
+	minimumProgressNotifyInterval = 100 * time.Millisecond
+	defaultBatchSizeBytes         = 64 << 10
+)
+
+// Options configures a Hub. A zero duration or message size selects its default.
+type Options struct {
+	Store Store
+	// CacheSizeBytes limits the event cache, the value cache and their read buffers together.
+	CacheSizeBytes int64
+	// SendPool pays for responses until the transport has released them.
+	SendPool *budget.Pool
+	// WatcherPool pays for each watcher from its create request on.
+	WatcherPool *budget.Pool
+	Pacer       *budget.Pacer
+
+	ProgressNotifyInterval time.Duration
+	// StallTimeout is how long a stream with pending responses may accept nothing.
+	StallTimeout time.Duration
+	// LagTimeout is how far a stream may stay behind without gaining.
+	LagTimeout time.Duration
+	// BatchSizeBytes limits the events of one write to the transport.
+	BatchSizeBytes int
+	// FragmentSizeBytes limits a response to a watcher that accepts fragments.
+	FragmentSizeBytes int
+
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
+}
+
+// Hub serves all Watch streams of a member.
+type Hub struct {
+	options Options
+	metrics *metrics
+	events  *eventCache
+	values  *valueCache
+	buffers bufferPool
+	batches sync.Pool
+
+	// ctx ends at Close, which then waits for goroutines.
+	ctx        context.Context
+	cancel     context.CancelCauseFunc
+	goroutines sync.WaitGroup
+
+	// publishedRevision is the newest revision whose events are all included in
+	// their watchers' cursors. It is written under mutex and never decreases.
+	publishedRevision atomic.Int64
+
+	// mutex protects the fields below.
+	mutex   sync.Mutex
+	index   intervalIndex
+	streams map[*stream]struct{}
+	// subscribers are woken, once, when publishedRevision next increases.
+	subscribers map[*stream]struct{}
+}
+
+// NewHub starts a Hub. The caller must Close it before closing the store.
+func NewHub(options Options) (*Hub, error) {
+	if options.Store == nil || options.SendPool == nil || options.WatcherPool == nil || options.Pacer == nil {
+		return nil, errors.New("watch options Store, SendPool, WatcherPool and Pacer are required")
+	}
+	if options.CacheSizeBytes <= 0 || min(options.ProgressNotifyInterval, options.StallTimeout, options.LagTimeout) < 0 {
+		return nil, fmt.Errorf("watch cache size (%d) must be positive, and progress notify interval (%s), stall timeout (%s) and lag timeout (%s) must not be negative",
+			options.CacheSizeBytes, options.ProgressNotifyInterval, options.StallTimeout, options.LagTimeout)
+	}
+	options.ProgressNotifyInterval = max(cmp.Or(options.ProgressNotifyInterval, DefaultProgressNotifyInterval), minimumProgressNotifyInterval)
+	options.StallTimeout = cmp.Or(options.StallTimeout, DefaultStallTimeout)
+	options.LagTimeout = cmp.Or(options.LagTimeout, DefaultLagTimeout)
+	options.BatchSizeBytes = min(cmp.Or(options.BatchSizeBytes, defaultBatchSizeBytes), defaultBatchSizeBytes)
+	options.FragmentSizeBytes = cmp.Or(options.FragmentSizeBytes, DefaultFragmentSizeBytes)
+	options.Logger = cmp.Or(options.Logger, slog.Default())
+
+	currentRevision, _ := options.Store.GetRevisions()
+	hub := &Hub{
+		options:     options,
+		metrics:     newMetrics(options.Registerer),
+		batches:     sync.Pool{New: func() any { return new(batch) }},
+		streams:     map[*stream]struct{}{},
+		subscribers: map[*stream]struct{}{},
+	}
+	eventCacheBytes := options.CacheSizeBytes * 3 / 8
+	hub.events = newEventCache(options.Store, options.Pacer, hub.metrics, eventCacheBytes, mvcc.Sequence{Revision: currentRevision + 1})
+	hub.values = newValueCache(options.Store, options.Pacer, hub.metrics, options.CacheSizeBytes-eventCacheBytes)
+	hub.publishedRevision.Store(int64(currentRevision))
+	hub.ctx, hub.cancel = context.WithCancelCause(context.Background())
+	monitor := newMonitor(hub)
+	hub.goroutines.Go(hub.runDispatcher)
+	hub.goroutines.Go(monitor.run)
+	hub.goroutines.Go(func() { hub.events.runLoader(hub.ctx) })
+	return hub, nil
+}
+
+// Close ends every stream with ErrClosed and waits for the Hub's goroutines and Serve calls.
+func (h *Hub) Close() {
+	h.mutex.Lock()
+	h.cancel(ErrClosed)
+	h.mutex.Unlock()
+	h.failStreams(ErrClosed)
+	h.goroutines.Wait()
+}
+
+func (h *Hub) getPublishedRevision() mvcc.Revision {
+	return mvcc.Revision(h.publishedRevision.Load())
+}
+
+func (h *Hub) failStreams(err error) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	for s := range h.streams {
+		s.cancel(err)
+	}
+}
+
+// addStream makes Close wait for removeStream.
+func (h *Hub) addStream(s *stream) error {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if h.ctx.Err() != nil {
+		return ErrClosed
+	}
+	h.goroutines.Add(1)
+	h.streams[s] = struct{}{}
+	h.metrics.streams.Inc()
+	return nil
+}
+
+func (h *Hub) removeStream(s *stream) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	delete(h.subscribers, s)
+	delete(h.streams, s)
+	h.metrics.streams.Dec()
+	h.goroutines.Done()
+}
+
+// addWatcher initializes the cursor of w and indexes it. The cursor covers the
+// history through the returned revision, and the dispatcher adds later events.
+func (h *Hub) addWatcher(w *watcher, keyRange mvcc.KeyRange) (current, compacted mvcc.Revision) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	current, compacted = h.options.Store.GetRevisions()
+	w.next = mvcc.Sequence{Revision: cmp.Or(w.startRevision, current+1)}
+	w.deliveredRevision = w.next.Revision - 1
+	h.index.add(w, keyRange)
+	w.extendCursor(w.next, mvcc.AtRevision(current))
+	h.metrics.watchers.Inc()
+	return current, compacted
+}
+
+func (h *Hub) removeWatcher(w *watcher) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.index.remove(w)
+	h.metrics.watchers.Dec()
+}
+
+// wakeAfterRevision wakes s once publishedRevision exceeds revision.
+func (h *Hub) wakeAfterRevision(s *stream, revision mvcc.Revision) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if h.getPublishedRevision() > revision {
+		s.wakeup.notify()
+	} else {
+		h.subscribers[s] = struct{}{}
+	}
+}
+
+// signal is a level-triggered wakeup for one goroutine.
+type signal chan struct{}
+
+func newSignal() signal { return make(signal, 1) }
+
+func (s signal) notify() {
+	select {
+	case s <- struct{}{}:
+	default:
+	}
+}

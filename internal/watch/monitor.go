@@ -1,0 +1,108 @@
+package watch
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"levee.example/levee/internal/mvcc"
+)
+
+const (
+	monitorInterval = 250 * time.Millisecond
+	// Reclamation waits for watchers that are at most this many monitor intervals (5 s) behind.
+	pinIntervalCount = 20
+	// Under memory pressure, one check frees 1/pressureReleaseDivisor of the send pool.
+	pressureReleaseDivisor = 4
+)
+
+// monitor is the state of the goroutine that samples the streams. It applies the
+// eviction policy, and keeps the history that current watchers need from being reclaimed.
+type monitor struct {
+	*Hub
+	// pin is nil if the store refused it.
+	pin *mvcc.Pin
+	// recentRevisions holds the published revision of the last checks, oldest first.
+	recentRevisions [pinIntervalCount]mvcc.Revision
+	sampledStreams  []*stream
+}
+
+func newMonitor(hub *Hub) *monitor {
+	m := &monitor{Hub: hub}
+	for i := range m.recentRevisions {
+		m.recentRevisions[i] = hub.getPublishedRevision()
+	}
+	m.movePin(hub.getPublishedRevision())
+	return m
+}
+
+func (m *monitor) run() {
+	ticker := time.NewTicker(max(min(monitorInterval, m.options.StallTimeout/4, m.options.LagTimeout/4), time.Millisecond))
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ticker.C:
+			m.checkStreams(time.Now())
+		case <-m.ctx.Done():
+			m.releasePin()
+			return
+		}
+	}
+}
+
+func (m *monitor) checkStreams(now time.Time) {
+	m.mutex.Lock()
+	m.sampledStreams = slices.AppendSeq(m.sampledStreams[:0], maps.Keys(m.streams))
+	m.mutex.Unlock()
+	defer clear(m.sampledStreams)
+
+	published := m.getPublishedRevision()
+	pinFloor, pinRevision := m.recentRevisions[0], published
+	m.recentRevisions = [pinIntervalCount]mvcc.Revision(append(m.recentRevisions[1:], published))
+	var stalled []stalledStream
+	for _, s := range m.sampledStreams {
+		sample := streamSample{
+			time: now, queuedBytes: s.queuedBytes.Load(), releaseCount: s.releaseCount.Load(), isBlocked: s.isBlocked.Load(),
+			oldestRevision: s.getOldestRevision(0), publishedRevision: published,
+		}
+		var reason evictionReason
+		if s.history, reason = evaluateStream(s.history, sample, m.options.StallTimeout, m.options.LagTimeout); reason != reasonNone {
+			s.evict(reason)
+		}
+		if stallTime := now.Sub(s.history.acceptTime); stallTime > 0 {
+			stalled = append(stalled, stalledStream{s, stallTime, sample.queuedBytes, s.evictionReason.Load() != nil})
+		}
+		if sample.oldestRevision != 0 {
+			if revision := s.getOldestRevision(pinFloor); revision != 0 {
+				pinRevision = min(pinRevision, revision)
+			}
+		}
+	}
+	m.movePin(pinRevision)
+
+	var neededBytes int64
+	if m.options.SendPool.HasWaiters() {
+		neededBytes = m.options.SendPool.GetUsedBytes() / pressureReleaseDivisor
+	}
+	for _, victim := range selectConnectionsToClose(stalled, neededBytes) {
+		m.options.Logger.Warn("closing the connection of a stalled watch stream", "client_id", victim.stream.transport.GetClientID(),
+			"stall_time", victim.stallTime, "queued_bytes", victim.queuedBytes, "has_memory_pressure", neededBytes > 0)
+		m.metrics.closedConnections.Inc()
+		victim.stream.transport.CloseConnection()
+	}
+}
+
+// movePin takes a new pin before it releases the old one. That also replaces a
+// pin that expired, or that a snapshot installation invalidated.
+func (m *monitor) movePin(revision mvcc.Revision) {
+	if pin, err := m.options.Store.Pin(revision); err == nil {
+		m.releasePin()
+		m.pin = pin
+	}
+}
+
+func (m *monitor) releasePin() {
+	if m.pin != nil {
+		m.pin.Release()
+	}
+}

@@ -1,0 +1,172 @@
+package watch
+
+import (
+	"errors"
+	"math/bits"
+	"sync"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/protobuf/proto"
+
+	"levee.example/levee/internal/budget"
+)
+
+const (
+	// writeOverheadBytes is the memory of one queued write, apart from its data.
+	writeOverheadBytes = 384
+	// Buffer sizes are the powers of two from 1<<minBufferShift to 1<<maxBufferShift, plus maxPrefixBytes.
+	minBufferShift = 7
+	maxBufferShift = 16
+	// A stream may queue 1/sendShareDivisor of the send pool's free bytes.
+	sendShareDivisor = 512
+	// minimumBatchBytes lets a typical event be a single write when the send pool is nearly full.
+	minimumBatchBytes = 8 << 10
+)
+
+// errEvicted ends the sender of an evicted stream.
+var errEvicted = errors.New("stream was evicted")
+
+// sendBuffer is the data of one write to the transport.
+type sendBuffer struct {
+	data        []byte
+	reservation *budget.Reservation
+	stream      *stream
+	// vector and release are the arguments of Transport.Write, kept here to save allocations.
+	vector  [1][]byte
+	release func(isReusable bool)
+}
+
+// bufferPool recycles sendBuffers by size class.
+type bufferPool [maxBufferShift + 1]sync.Pool
+
+func getBufferShift(sizeBytes int) int {
+	return max(bits.Len(uint(max(sizeBytes-maxPrefixBytes, 1)-1)), minBufferShift)
+}
+
+// computeWriteCostBytes returns the memory that a queued write of sizeBytes holds.
+func computeWriteCostBytes(sizeBytes int) int64 {
+	return 1<<getBufferShift(sizeBytes) + maxPrefixBytes + writeOverheadBytes
+}
+
+func (p *bufferPool) get(sizeBytes int) *sendBuffer {
+	shift := getBufferShift(sizeBytes)
+	buffer, _ := p[shift].Get().(*sendBuffer)
+	if buffer == nil {
+		buffer = &sendBuffer{data: make([]byte, 1<<shift+maxPrefixBytes)}
+		buffer.release = func(isReusable bool) {
+			buffer.reservation.Release()
+			buffer.stream.recordRelease(computeWriteCostBytes(len(buffer.data)))
+			if isReusable {
+				buffer.reservation, buffer.stream = nil, nil
+				p[shift].Put(buffer)
+			}
+		}
+	}
+	buffer.data = buffer.data[:sizeBytes]
+	return buffer
+}
+
+// computeSendLimits returns the bytes that a stream may have queued before a
+// write, and the size of that write. Both shrink with the pool's free bytes, so
+// each further stalled stream takes less, and a stream with an empty queue can
+// always write.
+func computeSendLimits(freeBytes int64, maxBatchBytes int) (queueLimitBytes int64, batchLimitBytes int) {
+	shareBytes := max(freeBytes/sendShareDivisor, 1)
+	// A power of two wastes none of its buffer.
+	batchLimitBytes = max(1<<(bits.Len64(uint64(shareBytes))-1), minimumBatchBytes)
+	return min(shareBytes, int64(maxBatchBytes)), min(batchLimitBytes, maxBatchBytes)
+}
+
+// waitForSendCapacity waits until the stream may write, and returns the limit
+// for that write. The queue limit is at most the transport's own, so this is the
+// only place where a sender waits for its client. An eviction takes effect
+// between revisions, because a truncated message would hide the status.
+func (s *stream) waitForSendCapacity() (batchLimitBytes int, err error) {
+	pool := s.hub.options.SendPool
+	evicted := s.evicted
+	if s.isWithinRevision {
+		evicted = nil
+	}
+	for {
+		if evicted != nil && s.evictionReason.Load() != nil {
+			return 0, errEvicted
+		}
+		queueLimitBytes, batchLimitBytes := computeSendLimits(pool.GetLimitBytes()-pool.GetUsedBytes(), s.hub.options.BatchSizeBytes)
+		if s.queuedBytes.Load() < queueLimitBytes {
+			return batchLimitBytes, nil
+		}
+		s.isBlocked.Store(true)
+		if s.queuedBytes.Load() >= queueLimitBytes {
+			select {
+			case <-s.released:
+			case <-evicted:
+			case <-s.ctx.Done():
+			}
+		}
+		s.isBlocked.Store(false)
+		if err := s.ctx.Err(); err != nil {
+			return 0, err
+		}
+	}
+}
+
+// reserveSendBytes waits without a timeout: a shortage in the server ends no stream.
+func (s *stream) reserveSendBytes(sizeBytes int64) (*budget.Reservation, error) {
+	pool := s.hub.options.SendPool
+	for {
+		reservation, err := pool.Reserve(s.ctx, s.transport.GetClientID(), min(sizeBytes, pool.GetLimitBytes()))
+		if !errors.Is(err, budget.ErrExhausted) {
+			return reservation, err
+		}
+	}
+}
+
+// writeBuffer gives buffer and its reservation to the transport.
+func (s *stream) writeBuffer(buffer *sendBuffer) error {
+	costBytes := computeWriteCostBytes(len(buffer.data))
+	buffer.reservation.Shrink(costBytes)
+	s.queuedBytes.Add(costBytes)
+	s.hub.metrics.sentBytes.Add(float64(len(buffer.data)))
+	buffer.stream, buffer.vector[0] = s, buffer.data
+	return s.transport.Write(buffer.vector[:], buffer.release)
+}
+
+func (s *stream) writeMessage(buffer *sendBuffer) error {
+	s.beginMessage(len(buffer.data))
+	return s.writeBuffer(buffer)
+}
+
+func (s *stream) beginMessage(sizeBytes int) {
+	s.hub.metrics.sentResponses.Inc()
+	s.transport.BeginMessage(sizeBytes)
+}
+
+// recordRelease runs on the transport's goroutines.
+func (s *stream) recordRelease(costBytes int64) {
+	s.releaseCount.Add(1)
+	s.queuedBytes.Add(-costBytes)
+	if s.isBlocked.Load() {
+		s.released.notify()
+	}
+}
+
+// sendResponse sends a response without events. It completes the header, whose revision the caller sets.
+func (s *stream) sendResponse(response *pb.WatchResponse) error {
+	identity := s.getIdentity()
+	response.Header.ClusterId, response.Header.MemberId, response.Header.RaftTerm = identity.ClusterID, identity.MemberID, identity.Term
+	if _, err := s.waitForSendCapacity(); err != nil {
+		return err
+	}
+	sizeBytes := proto.Size(response)
+	reservation, err := s.reserveSendBytes(computeWriteCostBytes(sizeBytes))
+	if err != nil {
+		return err
+	}
+	buffer := s.hub.buffers.get(sizeBytes)
+	buffer.reservation = reservation
+	if _, err := (proto.MarshalOptions{UseCachedSize: true}).MarshalAppend(buffer.data[:0], response); err != nil {
+		reservation.Release()
+		return err
+	}
+	return s.writeMessage(buffer)
+}

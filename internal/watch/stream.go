@@ -1,0 +1,180 @@
+package watch
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+
+	"google.golang.org/protobuf/proto"
+
+	"levee.example/levee/internal/budget"
+	"levee.example/levee/internal/mvcc"
+)
+
+// Transport is the part of *rpc.Stream that a Hub uses.
+type Transport interface {
+	GetClientID() budget.ClientID
+	// Receive returns io.EOF after the client's last request.
+	Receive(message proto.Message) (*budget.Reservation, error)
+	BeginMessage(sizeBytes int)
+	// Write calls release exactly once, also on error and after Serve has returned.
+	Write(buffers [][]byte, release func(isReusable bool)) error
+	// Interrupt makes blocked and later calls of Receive and Write fail.
+	Interrupt()
+	CloseConnection()
+}
+
+// maxQueuedCommandCount bounds the requests that were received and not yet answered.
+const maxQueuedCommandCount = 8
+
+// stream is one Watch RPC. Its receiver goroutine turns requests into commands.
+// Its sender, the goroutine that called Serve, writes every response, so
+// creations, events, progress and cancellations are ordered by construction.
+type stream struct {
+	hub         *Hub
+	transport   Transport
+	getIdentity func() Identity
+	// The cause of ctx is the result of Serve.
+	ctx    context.Context
+	cancel context.CancelCauseFunc
+	// wakeup tells the sender to look for work; released, that the transport released a write.
+	wakeup, released signal
+	commands         chan *command
+
+	// The sender owns these fields.
+	watchers    map[int64]*watcher
+	nextWatchID int64
+	progressState
+	// isWithinRevision means that the transport has a part of a revision.
+	isWithinRevision bool
+	// hasDeferredWakeup means that waitForLoad may have consumed a wakeup for other work.
+	hasDeferredWakeup bool
+
+	// mutex protects queue and the watchers' cursors.
+	mutex sync.Mutex
+	// queue contains every watcher with a backlog.
+	queue []*watcher
+
+	// reservedWatcherCount counts the watchers, including those of queued commands.
+	reservedWatcherCount atomic.Int64
+	// queuedBytes is the cost of the writes that the transport has not released.
+	queuedBytes  atomic.Int64
+	releaseCount atomic.Uint64
+	// isBlocked means that the sender has a response, and waits for the client to read.
+	isBlocked atomic.Bool
+	// evicted is closed when evictionReason is set.
+	evictionReason atomic.Pointer[evictionReason]
+	evicted        chan struct{}
+
+	// The monitor owns history.
+	history streamHistory
+}
+
+// Serve runs one Watch RPC until ctx ends, with its cause as the result, or
+// until the stream fails. The other results are an *EvictionError, ErrAborted,
+// ErrClosed, budget.ErrExhausted, and the errors of the transport and the store.
+// getIdentity is called for each response.
+func (h *Hub) Serve(ctx context.Context, transport Transport, getIdentity func() Identity) error {
+	s := &stream{
+		hub: h, transport: transport, getIdentity: getIdentity,
+		wakeup: newSignal(), released: newSignal(), evicted: make(chan struct{}),
+		commands: make(chan *command, maxQueuedCommandCount),
+		watchers: map[int64]*watcher{},
+	}
+	s.ctx, s.cancel = context.WithCancelCause(ctx)
+	defer s.cancel(nil)
+	if err := h.addStream(s); err != nil {
+		return err
+	}
+	defer h.removeStream(s)
+	context.AfterFunc(s.ctx, s.wakeup.notify)
+	go s.runReceiver()
+
+	err := s.runSender()
+	if errors.Is(err, errEvicted) {
+		err = s.newEvictionError()
+	}
+	s.cancel(err)
+	s.close()
+	return context.Cause(s.ctx)
+}
+
+func (s *stream) runSender() error {
+	for {
+		if err := s.ctx.Err(); err != nil {
+			return err
+		}
+		if s.evictionReason.Load() != nil {
+			return errEvicted
+		}
+		for range len(s.commands) {
+			if err := s.executeCommand(<-s.commands); err != nil {
+				return err
+			}
+		}
+		published := s.hub.getPublishedRevision()
+		round, err := s.deliverRound(published)
+		if err != nil {
+			return err
+		}
+		if err := s.sendProgress(published, round.isCaughtUp); err != nil {
+			return err
+		}
+		if round.hasReadyBacklog || s.hasDeferredWakeup {
+			s.hasDeferredWakeup = false
+			continue
+		}
+		if round.hasBacklog || s.isProgressWaiting(published) {
+			s.hub.wakeAfterRevision(s, published)
+		}
+		<-s.wakeup
+	}
+}
+
+// close stops the receiver and releases everything except the queued writes,
+// which stay charged until the transport has sent or dropped them.
+func (s *stream) close() {
+	for _, w := range s.watchers {
+		s.removeWatcher(w)
+	}
+	s.mutex.Lock()
+	s.queue = nil
+	s.mutex.Unlock()
+	s.stopProgressTimer()
+	s.hub.events.cancelRequest(s)
+	s.transport.Interrupt()
+	for command := range s.commands {
+		command.release()
+	}
+}
+
+func (s *stream) removeWatcher(w *watcher) {
+	s.hub.removeWatcher(w)
+	delete(s.watchers, w.id)
+	w.isRemoved = true
+	w.reservation.Release()
+	s.reservedWatcherCount.Add(-1)
+}
+
+// evict makes the sender end the stream before its next revision.
+func (s *stream) evict(reason evictionReason) {
+	if s.evictionReason.CompareAndSwap(nil, &reason) {
+		s.hub.metrics.evictions.WithLabelValues(string(reason)).Inc()
+		close(s.evicted)
+		s.wakeup.notify()
+	}
+}
+
+// getOldestRevision returns the lowest revision, at or above floor, at which a
+// watcher has a backlog, or 0 if there is none.
+func (s *stream) getOldestRevision(floor mvcc.Revision) (oldest mvcc.Revision) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, w := range s.queue {
+		if revision := w.next.Revision; w.hasBacklogLocked() && revision >= floor && (oldest == 0 || revision < oldest) {
+			oldest = revision
+		}
+	}
+	return oldest
+}

@@ -1,0 +1,100 @@
+package watch
+
+import (
+	"levee.example/levee/internal/budget"
+	"levee.example/levee/internal/mvcc"
+)
+
+// watcherOverheadBytes is the memory of a watcher without its range's keys: the
+// watcher, its reservation, a watcherGroup, and entries in maps and slices.
+const watcherOverheadBytes = 336
+
+// watcher is one watch of a stream. The stream's sender owns the fields that
+// have no other comment.
+type watcher struct {
+	stream      *stream
+	reservation *budget.Reservation
+	id          int64
+	// startRevision is the requested one; 0 means after the revision at creation.
+	startRevision mvcc.Revision
+	// deliveredRevision is the last revision that an event or progress response
+	// of this watcher gave to the transport, or the one before its start.
+	deliveredRevision mvcc.Revision
+	// broadcastCount is stream.broadcastCount at creation.
+	broadcastCount uint64
+
+	// The cursor, protected by stream.mutex. Every undelivered matching event up
+	// to the published revision is in [next, last], and no event of next.Revision
+	// was delivered. If next > last, the watcher is at the published revision.
+	next, last mvcc.Sequence
+
+	// group is set once. groupIndex is the index in group.watchers, protected by Hub.mutex.
+	group      *watcherGroup
+	groupIndex int32
+	// isQueued reports membership in stream.queue, and is protected by stream.mutex.
+	isQueued bool
+
+	omitsPuts, omitsDeletes                              bool
+	includesPrevious, acceptsFragments, notifiesProgress bool
+	hasEventsSinceProgressTick, isRemoved                bool
+}
+
+// extendCursor adds [first, last] to the cursor, and reports whether any of it
+// is at or after the watcher's position.
+func (w *watcher) extendCursor(first, last mvcc.Sequence) bool {
+	w.stream.mutex.Lock()
+	defer w.stream.mutex.Unlock()
+	if last.Compare(w.next) < 0 {
+		return false
+	}
+	if !w.hasBacklogLocked() && first.Compare(w.next) > 0 {
+		w.next = first
+	}
+	if last.Compare(w.last) > 0 {
+		w.last = last
+	}
+	if !w.isQueued {
+		w.isQueued = true
+		w.stream.queue = append(w.stream.queue, w)
+	}
+	return true
+}
+
+func (w *watcher) hasBacklogLocked() bool { return w.next.Compare(w.last) <= 0 }
+
+// getBacklog returns the part of the cursor up to revision. It is empty if first > last.
+func (w *watcher) getBacklog(revision mvcc.Revision) (first, last mvcc.Sequence) {
+	w.stream.mutex.Lock()
+	defer w.stream.mutex.Unlock()
+	if w.last.Revision > revision {
+		return w.next, mvcc.AtRevision(revision)
+	}
+	return w.next, w.last
+}
+
+func (w *watcher) isCaughtUp(revision mvcc.Revision) bool {
+	first, last := w.getBacklog(revision)
+	return first.Compare(last) > 0
+}
+
+func (w *watcher) advanceCursor(next mvcc.Sequence) {
+	w.stream.mutex.Lock()
+	defer w.stream.mutex.Unlock()
+	w.next = next
+}
+
+// getDeliveredRevision returns the revision after which the client resumes.
+func (w *watcher) getDeliveredRevision() mvcc.Revision {
+	if w.stream.broadcastCount > w.broadcastCount {
+		return max(w.deliveredRevision, w.stream.broadcastRevision)
+	}
+	return w.deliveredRevision
+}
+
+// passesFilters reports whether the watcher receives event, given that its key is in range.
+func (w *watcher) passesFilters(event *mvcc.Event) bool {
+	if event.IsDelete {
+		return !w.omitsDeletes
+	}
+	return !w.omitsPuts
+}
