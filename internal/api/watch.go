@@ -22,7 +22,7 @@ const (
 )
 
 func (s *Server) getWatchMethods() []rpc.Method {
-	return []rpc.Method{s.newMethod(pb.Watch_Watch_FullMethodName, rpc.BidirectionalStreaming, watchClass, s.handleWatch)}
+	return []rpc.Method{s.newMethod(pb.Watch_Watch_FullMethodName, rpc.Bidirectional, watchClass, s.handleWatch)}
 }
 
 func (s *Server) handleWatch(stream *rpc.Stream) error {
