@@ -40,6 +40,7 @@ const (
 	DefaultProgressNotifyInterval = 10 * time.Minute
 	DefaultStallTimeout           = 30 * time.Second
 	DefaultLagTimeout             = 60 * time.Second
+	DefaultMonitorInterval = 250 * time.Millisecond
 	DefaultFragmentSizeBytes      = 2 << 20
 )
 
@@ -65,6 +66,8 @@ type Options struct {
 	StallTimeout time.Duration
 	// LagTimeout is how far a stream may stay behind without gaining.
 	LagTimeout time.Duration
+	// MonitorInterval is the period of the eviction checks.
+	MonitorInterval time.Duration
 	// BatchSizeBytes limits the events of one write to the transport.
 	BatchSizeBytes int
 	// FragmentSizeBytes limits a response to a watcher that accepts fragments.
@@ -112,6 +115,7 @@ func NewHub(options Options) (*Hub, error) {
 	options.ProgressNotifyInterval = max(cmp.Or(options.ProgressNotifyInterval, DefaultProgressNotifyInterval), minimumProgressNotifyInterval)
 	options.StallTimeout = cmp.Or(options.StallTimeout, DefaultStallTimeout)
 	options.LagTimeout = cmp.Or(options.LagTimeout, DefaultLagTimeout)
+	options.MonitorInterval = cmp.Or(options.MonitorInterval, DefaultMonitorInterval)
 	options.BatchSizeBytes = min(cmp.Or(options.BatchSizeBytes, defaultBatchSizeBytes), defaultBatchSizeBytes)
 	options.FragmentSizeBytes = cmp.Or(options.FragmentSizeBytes, DefaultFragmentSizeBytes)
 	options.Logger = cmp.Or(options.Logger, slog.Default())

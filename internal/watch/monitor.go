@@ -9,8 +9,7 @@ import (
 )
 
 const (
-	monitorInterval = 250 * time.Millisecond
-	// Reclamation waits for watchers that are at most this many monitor intervals (5 s) behind.
+	// Reclamation waits for watchers that are at most this many monitor intervals behind: 5 s by default.
 	pinIntervalCount = 20
 	// Under memory pressure, one check frees 1/pressureReleaseDivisor of the send pool.
 	pressureReleaseDivisor = 4
@@ -37,7 +36,7 @@ func newMonitor(hub *Hub) *monitor {
 }
 
 func (m *monitor) run() {
-	ticker := time.NewTicker(max(min(monitorInterval, m.options.StallTimeout/4, m.options.LagTimeout/4), time.Millisecond))
+	ticker := time.NewTicker(m.options.MonitorInterval)
 	defer ticker.Stop()
 	for {
 		select {

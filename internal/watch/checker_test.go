@@ -1,0 +1,201 @@
+package watch
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"slices"
+	"sort"
+	"strings"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"google.golang.org/protobuf/proto"
+)
+
+// checkedWatch is the client's view of one watch.
+type checkedWatch struct {
+	request *pb.WatchCreateRequest
+	// deliveredRevision is the revision after which the client would resume.
+	deliveredRevision int64
+	compactRevision   int64
+}
+
+// historyChecker compares every response of one stream with the fixture's
+// reference history. One goroutine uses it.
+type historyChecker struct {
+	fixture *fixture
+	stream  *testStream
+	// observe, if not nil, sees every response.
+	observe func(*pb.WatchResponse)
+
+	creating  []*pb.WatchCreateRequest
+	watches   map[int64]*checkedWatch
+	compacted []*checkedWatch
+	// fragment accumulates an incomplete response.
+	fragment         *pb.WatchResponse
+	progressRevision int64
+}
+
+func newHistoryChecker(f *fixture, s *testStream) *historyChecker {
+	return &historyChecker{fixture: f, stream: s, watches: map[int64]*checkedWatch{}}
+}
+
+// createWatch returns after the created response, and checks the responses before it.
+func (c *historyChecker) createWatch(request *pb.WatchCreateRequest) {
+	c.creating = append(c.creating, request)
+	c.stream.sendCreate(request)
+	if err := c.receiveUntil(func() bool { return len(c.creating) == 0 }); err != nil {
+		c.fixture.t.Errorf("create watch %v: %v", request, err)
+	}
+}
+
+// receiveAll checks responses until progress shows that the current revision was delivered.
+func (c *historyChecker) receiveAll() error {
+	revision := c.fixture.getRevision()
+	c.stream.sendProgressRequest()
+	return c.receiveUntil(func() bool { return c.progressRevision >= revision || len(c.watches) == 0 })
+}
+
+func (c *historyChecker) receiveUntil(isDone func() bool) error {
+	for !isDone() {
+		if err := c.receiveOne(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *historyChecker) receiveOne() error {
+	response, err := c.stream.receive()
+	if err != nil {
+		return err
+	}
+	if c.observe != nil {
+		c.observe(response)
+	}
+	if err := c.checkResponse(response); err != nil {
+		return fmt.Errorf("watch %d, header revision %d: %w", response.WatchId, response.Header.Revision, err)
+	}
+	return nil
+}
+
+func (c *historyChecker) checkResponse(response *pb.WatchResponse) error {
+	if c.fragment != nil {
+		if response.WatchId != c.fragment.WatchId || len(response.Events) == 0 && response.CompactRevision == 0 {
+			return fmt.Errorf("response interrupts the fragments of watch %d", c.fragment.WatchId)
+		}
+		response.Events, c.fragment = append(c.fragment.Events, response.Events...), nil
+	}
+	watch := c.watches[response.WatchId]
+	switch {
+	case response.Created && !response.Canceled && watch == nil:
+		request := c.creating[0]
+		c.creating, c.progressRevision = c.creating[1:], 0
+		c.watches[response.WatchId] = &checkedWatch{request: request, deliveredRevision: cmp.Or(request.StartRevision, response.Header.Revision+1) - 1}
+	case response.WatchId == -1 && !response.Created:
+		c.progressRevision = response.Header.Revision
+		for _, watch := range c.watches {
+			if err := c.checkDelivery(watch, nil, response.Header.Revision); err != nil {
+				return err
+			}
+		}
+	case watch == nil || response.Created || response.Fragment && !watch.request.Fragment:
+		return fmt.Errorf("unexpected response %.200v", response)
+	case response.CompactRevision != 0:
+		expectedSuffix := fmt.Sprintf("last_delivered_revision=%d", watch.deliveredRevision)
+		if !response.Canceled || response.CompactRevision <= watch.deliveredRevision+1 || !strings.HasSuffix(response.CancelReason, expectedSuffix) {
+			return fmt.Errorf("cancellation %.300v, expected %s", response, expectedSuffix)
+		}
+		watch.compactRevision = response.CompactRevision
+		c.compacted = append(c.compacted, watch)
+		delete(c.watches, response.WatchId)
+	case response.Canceled:
+		delete(c.watches, response.WatchId)
+	case response.Fragment:
+		c.fragment = response
+	case len(response.Events) == 0:
+		return c.checkDelivery(watch, nil, response.Header.Revision)
+	case response.Header.Revision < response.Events[len(response.Events)-1].Kv.ModRevision:
+		return fmt.Errorf("header revision is below the last event's")
+	default:
+		return c.checkDelivery(watch, response.Events, response.Events[len(response.Events)-1].Kv.ModRevision)
+	}
+	return nil
+}
+
+// checkDelivery requires events to be all the undelivered events of watch up to revision.
+func (c *historyChecker) checkDelivery(watch *checkedWatch, events []*mvccpb.Event, revision int64) error {
+	if revision < watch.deliveredRevision {
+		return fmt.Errorf("revision %d follows revision %d", revision, watch.deliveredRevision)
+	}
+	expected := c.getExpectedEvents(watch, revision)
+	for i := range min(len(events), len(expected)) {
+		if !proto.Equal(expected[i], events[i]) {
+			return fmt.Errorf("event %d after revision %d is %.300v, expected %.300v", i, watch.deliveredRevision, events[i], expected[i])
+		}
+	}
+	if len(events) != len(expected) {
+		return fmt.Errorf("%d events in revisions (%d, %d], expected %d", len(events), watch.deliveredRevision, revision, len(expected))
+	}
+	watch.deliveredRevision = revision
+	return nil
+}
+
+func (c *historyChecker) getExpectedEvents(watch *checkedWatch, revision int64) (expected []*mvccpb.Event) {
+	history, request := c.fixture.getHistory(), watch.request
+	history = history[sort.Search(len(history), func(i int) bool { return history[i].Kv.ModRevision > watch.deliveredRevision }):]
+	for _, event := range history {
+		if event.Kv.ModRevision > revision {
+			break
+		}
+		filter := pb.WatchCreateRequest_NOPUT
+		if event.Type == mvccpb.Event_DELETE {
+			filter = pb.WatchCreateRequest_NODELETE
+		}
+		if !isKeyWatched(request, event.Kv.Key) || slices.Contains(request.Filters, filter) {
+			continue
+		}
+		if !request.PrevKv || event.Kv.CreateRevision == event.Kv.ModRevision {
+			event = &mvccpb.Event{Type: event.Type, Kv: event.Kv}
+		}
+		expected = append(expected, event)
+	}
+	return expected
+}
+
+func isKeyWatched(request *pb.WatchCreateRequest, key []byte) bool {
+	if len(request.RangeEnd) == 0 {
+		return bytes.Equal(key, request.Key)
+	}
+	return bytes.Compare(key, request.Key) >= 0 && (string(request.RangeEnd) == "\x00" || bytes.Compare(key, request.RangeEnd) < 0)
+}
+
+// checkEviction requires every reported position to be one from which a watch
+// resumes with no gap and no duplicate.
+func (c *historyChecker) checkEviction(eviction *EvictionError) error {
+	if c.fragment != nil || len(eviction.Positions) != min(len(c.watches), maxReportedWatchCount) {
+		return fmt.Errorf("eviction with %d positions for %d watches, incomplete response: %t", len(eviction.Positions), len(c.watches), c.fragment != nil)
+	}
+	for _, position := range eviction.Positions {
+		if position.LastDeliveredRevision < eviction.LastDeliveredRevision {
+			return fmt.Errorf("position %+v is below revision %d", position, eviction.LastDeliveredRevision)
+		}
+		if err := c.checkDelivery(c.watches[position.WatchID], nil, int64(position.LastDeliveredRevision)); err != nil {
+			return fmt.Errorf("position %+v: %w", position, err)
+		}
+	}
+	return nil
+}
+
+// resume continues the watches on a new stream, each after its last delivered revision.
+func (c *historyChecker) resume() *historyChecker {
+	c.stream.close()
+	resumed := newHistoryChecker(c.fixture, c.fixture.openStream())
+	for _, watch := range c.watches {
+		request := proto.CloneOf(watch.request)
+		request.StartRevision = watch.deliveredRevision + 1
+		resumed.createWatch(request)
+	}
+	return resumed
+}
