@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"sort"
 	"strings"
 
+	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"google.golang.org/protobuf/proto"
@@ -41,13 +43,45 @@ func newHistoryChecker(f *fixture, s *testStream) *historyChecker {
 	return &historyChecker{fixture: f, stream: s, watches: map[int64]*checkedWatch{}}
 }
 
-// createWatch returns after the created response, and checks the responses before it.
-func (c *historyChecker) createWatch(request *pb.WatchCreateRequest) {
-	c.creating = append(c.creating, request)
-	c.stream.sendCreate(request)
-	if err := c.receiveUntil(func() bool { return len(c.creating) == 0 }); err != nil {
-		c.fixture.t.Errorf("create watch %v: %v", request, err)
+// tryCreateWatches returns after the last created response, and checks the responses before it.
+func (c *historyChecker) tryCreateWatches(requests ...*pb.WatchCreateRequest) error {
+	c.creating = requests
+	for _, request := range requests {
+		pendingCount := len(c.creating)
+		c.stream.sendCreate(request)
+		if err := c.receiveUntil(func() bool { return len(c.creating) < pendingCount }); err != nil {
+			return err
+		}
 	}
+	return nil
+}
+
+func (c *historyChecker) createWatch(request *pb.WatchCreateRequest) {
+	c.fixture.t.Helper()
+	require.NoError(c.fixture.t, c.tryCreateWatches(request))
+}
+
+// cancelWatches cancels the watches for which isSelected is true.
+func (c *historyChecker) cancelWatches(isSelected func(*pb.WatchCreateRequest) bool) error {
+	for _, id := range slices.Sorted(maps.Keys(c.watches)) {
+		if watch := c.watches[id]; watch != nil && isSelected(watch.request) {
+			c.stream.sendCancel(id)
+			if err := c.receiveUntil(func() bool { return c.watches[id] == nil }); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// canReceiveProgress reports whether the server answers a progress request at revision.
+func (c *historyChecker) canReceiveProgress(revision int64) bool {
+	for _, watch := range c.watches {
+		if watch.request.StartRevision > revision {
+			return false
+		}
+	}
+	return true
 }
 
 // receiveAll checks responses until progress shows that the current revision was delivered.
@@ -189,13 +223,15 @@ func (c *historyChecker) checkEviction(eviction *EvictionError) error {
 }
 
 // resume continues the watches on a new stream, each after its last delivered revision.
-func (c *historyChecker) resume() *historyChecker {
+func (c *historyChecker) resume() error {
 	c.stream.close()
-	resumed := newHistoryChecker(c.fixture, c.fixture.openStream())
+	requests := c.creating
 	for _, watch := range c.watches {
 		request := proto.CloneOf(watch.request)
 		request.StartRevision = watch.deliveredRevision + 1
-		resumed.createWatch(request)
+		requests = append(requests, request)
 	}
-	return resumed
+	c.stream, c.fragment = c.fixture.openStream(), nil
+	clear(c.watches)
+	return c.tryCreateWatches(requests...)
 }

@@ -149,8 +149,7 @@ func (s *stream) executeCommand(c *command) error {
 		return s.refuseCreate(c.refusalReason)
 	case commandCancel:
 		if w := s.watchers[c.watchID]; w != nil {
-			s.removeWatcher(w)
-			return s.sendResponse(&pb.WatchResponse{Header: s.newCurrentHeader(), WatchId: w.id, Canceled: true})
+			return s.cancelWatcher(w, &pb.WatchResponse{Header: s.newCurrentHeader()})
 		}
 	case commandProgress:
 		s.requestProgress()
@@ -179,6 +178,8 @@ func (s *stream) createWatcher(w *watcher, keyRange mvcc.KeyRange) error {
 	current, compacted := s.hub.addWatcher(w, keyRange)
 	s.addProgressWatcher(w, current)
 	if err := s.sendResponse(&pb.WatchResponse{Header: &pb.ResponseHeader{Revision: int64(current)}, WatchId: w.id, Created: true}); err != nil {
+		// An eviction reports only the watches that the client knows.
+		s.removeWatcher(w)
 		return err
 	}
 	// Only a new watcher is held to the logical compaction revision. A running
@@ -187,4 +188,24 @@ func (s *stream) createWatcher(w *watcher, keyRange mvcc.KeyRange) error {
 		return s.cancelCompacted(w)
 	}
 	return nil
+}
+
+// cancelWatcher completes response as the cancellation of w, and sends it.
+func (s *stream) cancelWatcher(w *watcher, response *pb.WatchResponse) error {
+	response.WatchId, response.Canceled = w.id, true
+	err := s.sendResponse(response)
+	if err == nil {
+		s.removeWatcher(w)
+	}
+	return err
+}
+
+func (s *stream) cancelCompacted(w *watcher) error {
+	_, compacted := s.hub.options.Store.GetRevisions()
+	s.hub.metrics.compactedWatchers.Inc()
+	// Like etcd's, this response has no revision in its header.
+	return s.cancelWatcher(w, &pb.WatchResponse{
+		Header: &pb.ResponseHeader{}, CompactRevision: int64(compacted),
+		CancelReason: "mvcc: required revision has been compacted; " + formatDeliveredRevision(w.getDeliveredRevision()),
+	})
 }

@@ -6,8 +6,6 @@ import (
 	"math"
 	"slices"
 
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-
 	"levee.example/levee/internal/mvcc"
 )
 
@@ -122,18 +120,4 @@ func (s *stream) recordDelivery(w *watcher, revision mvcc.Revision, eventCount i
 	}
 	w.deliveredRevision, w.hasEventsSinceProgressTick = revision, true
 	s.hub.metrics.sentEvents.Add(float64(eventCount))
-}
-
-func (s *stream) cancelCompacted(w *watcher) error {
-	_, compacted := s.hub.options.Store.GetRevisions()
-	// Like etcd's, this response has no revision in its header.
-	err := s.sendResponse(&pb.WatchResponse{
-		Header: &pb.ResponseHeader{}, WatchId: w.id, Canceled: true, CompactRevision: int64(compacted),
-		CancelReason: "mvcc: required revision has been compacted; " + formatDeliveredRevision(w.getDeliveredRevision()),
-	})
-	if err == nil {
-		s.removeWatcher(w)
-		s.hub.metrics.compactedWatchers.Inc()
-	}
-	return err
 }

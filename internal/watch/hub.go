@@ -40,7 +40,7 @@ const (
 	DefaultProgressNotifyInterval = 10 * time.Minute
 	DefaultStallTimeout           = 30 * time.Second
 	DefaultLagTimeout             = 60 * time.Second
-	DefaultMonitorInterval = 250 * time.Millisecond
+	DefaultMonitorInterval        = 250 * time.Millisecond
 	DefaultFragmentSizeBytes      = 2 << 20
 )
 

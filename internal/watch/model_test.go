@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -80,7 +81,7 @@ func TestWatchEqualsWriteHistory(t *testing.T) {
 			var clients sync.WaitGroup
 			var isWriting atomic.Bool
 			isWriting.Store(true)
-			// The writer advances when a client does, so the seed, not the machine, sets their relative speed.
+			// The writer advances when a client does, so a slow machine does not leave the clients behind.
 			steps := make(chan struct{}, 8)
 			for clientIndex := range uint64(4) {
 				clients.Go(func() {
@@ -100,10 +101,6 @@ func TestWatchEqualsWriteHistory(t *testing.T) {
 					f.reclaim(revision)
 				}
 			}
-			// Progress requests are answered only once every future start revision has passed.
-			for range 10 {
-				f.commit(put("0/0", "last"))
-			}
 			isWriting.Store(false)
 			clients.Wait()
 		})
@@ -112,63 +109,52 @@ func TestWatchEqualsWriteHistory(t *testing.T) {
 
 func runRandomClient(f *fixture, random *rand.Rand, isWriting *atomic.Bool, steps signal) error {
 	c := newHistoryChecker(f, f.openStream())
-	// handleStreamEnd resumes after the errors that a correct server may return.
-	handleStreamEnd := func(err error) error {
-		var eviction *EvictionError
-		if errors.As(err, &eviction) && !errors.Is(err, errTruncatedMessage) {
-			err = c.checkEviction(eviction)
-		} else if err == nil || !errors.Is(err, ErrAborted) {
-			return err
-		} else {
-			err = nil
-		}
-		c = c.resume()
-		return err
-	}
-	for {
-		currentRevision := f.getRevision()
-		if !isWriting.Load() {
-			break
-		}
-		steps.notify()
-		var err error
-		switch action := random.IntN(100); {
-		case action < 10 && len(c.watches) < 6:
-			err = c.tryCreateWatch(drawCreateRequest(random, currentRevision))
-		case action < 12:
-			err = c.cancelAnyWatch()
-		case action < 13:
-			c = c.resume()
-		case action < 15:
-			for stallEnd := currentRevision + random.Int64N(150); f.getRevision() < stallEnd && isWriting.Load(); {
-				steps.notify()
-				time.Sleep(100 * time.Microsecond)
-			}
-		case action < 25:
-			if c.canReceiveProgress(currentRevision) {
-				err = c.receiveAll()
-			}
-		case c.stream.getQueuedPieceCount() > 0:
-			err = c.receiveOne()
-		default:
-			time.Sleep(50 * time.Microsecond)
-		}
-		if err := handleStreamEnd(err); err != nil {
-			return err
-		}
-	}
-	for {
-		// The server drops progress requests on a stream with a future watch.
-		for !c.canReceiveProgress(f.getRevision()) {
-			if err := handleStreamEnd(c.cancelFutureWatch()); err != nil {
+	// resumeAfter resumes after the errors that a correct server may return, and returns any other.
+	resumeAfter := func(err error) error {
+		for ; err != nil; err = c.resume() {
+			var eviction *EvictionError
+			if errors.As(err, &eviction) && !errors.Is(err, errTruncatedMessage) {
+				if err := c.checkEviction(eviction); err != nil {
+					return err
+				}
+			} else if !errors.Is(err, ErrAborted) {
 				return err
 			}
 		}
-		err := c.receiveAll()
-		if err == nil {
-			return nil
+		return nil
+	}
+	for isWriting.Load() {
+		steps.notify()
+		currentRevision := f.getRevision()
+		var err error
+		switch action := random.IntN(100); {
+		case action < 10 && len(c.watches) < 6:
+			err = c.tryCreateWatches(drawCreateRequest(random, currentRevision))
+		case action < 12:
+			err = c.cancelWatches(func(*pb.WatchCreateRequest) bool { return random.IntN(4) == 0 })
+		case action < 13:
+			err = c.resume()
+		case action < 14:
+			for stallEnd := currentRevision + random.Int64N(100); f.getRevision() < stallEnd && isWriting.Load(); runtime.Gosched() {
+				steps.notify()
+			}
+		case action < 25 && c.canReceiveProgress(currentRevision):
+			err = c.receiveAll()
+		case c.stream.getQueuedPieceCount() > 0:
+			err = c.receiveOne()
 		}
-		if err := handleStreamEnd(err); err != nil {
+		if err := resumeAfter(err); err != nil {
+			return err
+		}
+	}
+	for {
+		err := c.cancelWatches(func(request *pb.WatchCreateRequest) bool { return request.StartRevision > f.getRevision() })
+		if err == nil {
+			if err = c.receiveAll(); err == nil {
+				return nil
+			}
+		}
+		if err := resumeAfter(err); err != nil {
 			return err
 		}
 	}

@@ -132,7 +132,7 @@ func TestLargeRevisionIsFragmentedOnlyOnRequest(t *testing.T) {
 func TestValuesLargerThanEveryBuffer(t *testing.T) {
 	f := newFixture(t, Options{CacheSizeBytes: 256 << 10, SendPool: budget.NewPool("send", 128<<10)})
 	c := newHistoryChecker(f, f.openStream())
-	c.createWatch(&pb.WatchCreateRequest{RangeEnd: []byte{0}, PrevKv: true})
+	c.createWatch(&pb.WatchCreateRequest{Key: []byte{0}, RangeEnd: []byte{0}, PrevKv: true})
 	random := rand.New(rand.NewPCG(1, 1))
 	longKey := strings.Repeat("k", 200<<10)
 	for _, sizeBytes := range []int{100 << 10, 300 << 10} {

@@ -1,0 +1,297 @@
+package watch
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus/testutil"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"levee.example/levee/internal/budget"
+	"levee.example/levee/internal/mvcc"
+)
+
+func newPrefixRequest(prefix string, startRevision int64) *pb.WatchCreateRequest {
+	end := []byte(prefix)
+	end[len(end)-1]++
+	return &pb.WatchCreateRequest{Key: []byte(prefix), RangeEnd: end, StartRevision: startRevision}
+}
+
+// startWatch opens a stream with one watch.
+func (f *fixture) startWatch(request *pb.WatchCreateRequest) *historyChecker {
+	c := newHistoryChecker(f, f.openStream())
+	c.createWatch(request)
+	return c
+}
+
+func (f *fixture) waitForPublication() {
+	waitUntil(f.t, func() bool { return int64(f.hub.getPublishedRevision()) == f.getRevision() })
+}
+
+func (f *fixture) getEvictionCount(reason evictionReason) float64 {
+	return testutil.ToFloat64(f.hub.metrics.evictions.WithLabelValues(string(reason)))
+}
+
+// receiveEviction checks every remaining response, and then the eviction.
+func (c *historyChecker) receiveEviction() *EvictionError {
+	err := c.receiveUntil(func() bool { return false })
+	require.NotErrorIs(c.fixture.t, err, errTruncatedMessage)
+	var eviction *EvictionError
+	require.ErrorAs(c.fixture.t, err, &eviction)
+	require.NoError(c.fixture.t, c.checkEviction(eviction))
+	return eviction
+}
+
+// https://github.com/etcd-io/etcd/issues/22264
+func TestCatchUpReadsBacklogOnceAndBlocksNobody(t *testing.T) {
+	const revisionCount = 3000
+	f := newFixture(t, Options{CacheSizeBytes: 512 << 10})
+	f.putKeys("old/", revisionCount, 20)
+	f.waitForPublication()
+
+	// Catch-up cannot proceed while the only worker is occupied.
+	releaseWorker := f.occupyCatchUpWorker()
+	c := f.startWatch(newPrefixRequest("old/", 1))
+	c.createWatch(newPrefixRequest("new/", 0))
+	f.commit(put("new/a", "1"))
+	require.NoError(t, c.receiveOne())
+	require.Equal(t, f.getRevision(), c.watches[1].deliveredRevision)
+	releaseWorker()
+
+	require.NoError(t, c.receiveAll())
+	require.EqualValues(t, revisionCount, testutil.ToFloat64(f.hub.metrics.loadedEvents))
+	require.EqualValues(t, revisionCount+1, testutil.ToFloat64(f.hub.metrics.loadedValues))
+}
+
+func TestNarrowWatchersShareCatchUp(t *testing.T) {
+	const revisionCount, streamCount, watchersPerStream = 6000, 40, 25
+	// The cache holds about a sixth of the history.
+	f := newFixture(t, Options{CacheSizeBytes: 768 << 10})
+	f.putKeys("key/", revisionCount, 10)
+	f.waitForPublication()
+	releaseWorker := f.occupyCatchUpWorker()
+	random := rand.New(rand.NewPCG(1, 1))
+	var checkers []*historyChecker
+	for range streamCount {
+		c := newHistoryChecker(f, f.openStream())
+		for range watchersPerStream {
+			c.createWatch(&pb.WatchCreateRequest{Key: fmt.Appendf(nil, "key/%06d", random.IntN(revisionCount)), StartRevision: 1 + random.Int64N(revisionCount/2)})
+		}
+		checkers = append(checkers, c)
+	}
+	releaseWorker()
+	var clients sync.WaitGroup
+	for _, c := range checkers {
+		clients.Go(func() { assert.NoError(t, c.receiveAll()) })
+	}
+	clients.Wait()
+	// Private scans would read the history 750 times, and one scan per stream 40 times.
+	scanCount := testutil.ToFloat64(f.hub.metrics.loadedEvents) / revisionCount
+	t.Logf("%d watchers cost %.1f scans", streamCount*watchersPerStream, scanCount)
+	require.Less(t, scanCount, float64(streamCount)/2)
+}
+
+func TestValuesAreReadOnceAndOnlyWhenNeeded(t *testing.T) {
+	f := newFixture(t, Options{})
+	f.putKeys("watched/", 100, 50)
+	checkers := make([]*historyChecker, 20)
+	for i := range checkers {
+		checkers[i] = f.startWatch(newPrefixRequest("watched/", 0))
+	}
+	f.putKeys("watched/", 100, 50)
+	f.putKeys("other/", 100, 50)
+	for _, c := range checkers {
+		require.NoError(t, c.receiveAll())
+	}
+	require.EqualValues(t, 100, testutil.ToFloat64(f.hub.metrics.loadedValues))
+
+	request := newPrefixRequest("watched/", 102)
+	request.PrevKv = true
+	require.NoError(t, f.startWatch(request).receiveAll())
+	require.EqualValues(t, 200, testutil.ToFloat64(f.hub.metrics.loadedValues))
+}
+
+// https://github.com/etcd-io/etcd/issues/17529
+func TestCompactionWhileStreamIsBlocked(t *testing.T) {
+	const watcherCount = 800
+	f := newFixture(t, Options{CacheSizeBytes: 64 << 10, MonitorInterval: time.Millisecond})
+	c := newHistoryChecker(f, f.openStream())
+	for range watcherCount {
+		c.createWatch(newPrefixRequest("key/", 0))
+	}
+	f.putKeys("key/", 1000, 100)
+	compactedRevision := f.getRevision()
+	f.reclaim(compactedRevision)
+	f.putKeys("key/", 10, 100)
+
+	require.NoError(t, c.receiveAll())
+	require.Len(t, c.compacted, watcherCount)
+	for _, watch := range c.compacted {
+		require.Equal(t, compactedRevision, watch.compactRevision)
+	}
+}
+
+func TestCompactionAtNewestRevisionSparesCurrentWatcher(t *testing.T) {
+	// Nothing is cached, so every event and previous value comes from the store.
+	f := newFixture(t, Options{CacheSizeBytes: 1})
+	request := newPrefixRequest("key/", 0)
+	request.PrevKv = true
+	c := f.startWatch(request)
+	for range 3 {
+		for range 3 {
+			f.putKeys("key/", 20, 2000)
+		}
+		reclaimed := make(chan struct{})
+		go func() {
+			defer close(reclaimed)
+			f.reclaim(f.getRevision())
+		}()
+		require.NoError(t, c.receiveAll())
+		<-reclaimed
+	}
+	require.Empty(t, c.compacted)
+}
+
+// https://github.com/etcd-io/etcd/issues/15220
+func TestProgressIsOrderedWithEvents(t *testing.T) {
+	f := newFixture(t, Options{CacheSizeBytes: 256 << 10, BatchSizeBytes: 1 << 10})
+	f.putKeys("key/", 2000, 20)
+	c := f.startWatch(newPrefixRequest("key/", 2))
+	var writer sync.WaitGroup
+	writer.Go(func() { f.putKeys("key/", 2000, 20) })
+	defer writer.Wait()
+	random := rand.New(rand.NewPCG(1, 1))
+	for c.watches[0].deliveredRevision < 3900 {
+		if random.IntN(50) == 0 {
+			require.NoError(t, c.resume())
+		}
+		// The request must not wait for this goroutine to read.
+		go c.stream.sendProgressRequest()
+		require.NoError(t, c.receiveOne())
+	}
+}
+
+// https://github.com/etcd-io/etcd/issues/18089 and https://github.com/etcd-io/etcd/issues/10681
+func TestWatchFromCompactionRevision(t *testing.T) {
+	for name, change := range map[string]operation{"delete": deleteKey("key/a"), "overwrite": put("key/a", "2")} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, Options{MonitorInterval: time.Millisecond})
+			f.commit(put("key/a", "1"))
+			f.commit(change)
+			f.commit(put("key/b", "3"))
+			f.reclaim(3)
+
+			request := newPrefixRequest("key/", 3)
+			request.PrevKv = true
+			s := f.openStream()
+			s.createWatch(request)
+			events := s.requireResponse().Events
+			require.EqualValues(t, 3, events[0].Kv.ModRevision)
+			require.Equal(t, "1", string(events[0].PrevKv.Value))
+
+			s = f.openStream()
+			s.createWatch(newPrefixRequest("key/", 2))
+			s.requireNext(&pb.WatchResponse{
+				Header: newTestHeader(0), Canceled: true, CompactRevision: 3,
+				CancelReason: "mvcc: required revision has been compacted; last_delivered_revision=1",
+			})
+		})
+	}
+}
+
+// The metadata of the events stays cached, but their previous values are gone.
+func TestPreviousValueReclaimedDuringStall(t *testing.T) {
+	f := newFixture(t, Options{BatchSizeBytes: 1 << 10, MonitorInterval: time.Millisecond})
+	f.putKeys("key/", 100, 100)
+	request := newPrefixRequest("key/", 0)
+	request.PrevKv = true
+	c := f.startWatch(request)
+	f.putKeys("key/", 100, 100)
+	f.reclaim(f.getRevision())
+	require.NoError(t, c.receiveAll())
+	require.Len(t, c.compacted, 1)
+}
+
+// https://github.com/etcd-io/etcd/issues/8411
+func TestWatchAcrossSnapshotInstallation(t *testing.T) {
+	for _, compactedRevision := range []int64{0, 300} {
+		t.Run(fmt.Sprint("compactedRevision=", compactedRevision), func(t *testing.T) {
+			f := newFixture(t, Options{CacheSizeBytes: 64 << 10})
+			f.putKeys("key/", 10, 20)
+			c := newHistoryChecker(f, f.openStream())
+			for _, startRevision := range []int64{0, 100, 300, 400} {
+				request := newPrefixRequest("key/", startRevision)
+				request.PrevKv = true
+				c.createWatch(request)
+			}
+			c.createWatch(newPrefixRequest("idle/", 0))
+			f.installSnapshot(func(leader *testStore) {
+				leader.putKeys("key/", 500, 20)
+				if compactedRevision != 0 {
+					leader.reclaim(compactedRevision)
+				}
+			})
+			f.putKeys("key/", 10, 20)
+
+			require.NoError(t, c.receiveAll())
+			if compactedRevision == 0 {
+				require.Empty(t, c.compacted)
+			} else {
+				require.Len(t, c.compacted, 3)
+				require.Contains(t, c.watches, int64(2))
+				require.Contains(t, c.watches, int64(3))
+			}
+		})
+	}
+}
+
+func TestStalledStreamIsEvictedWithExactRevision(t *testing.T) {
+	// With the larger values, the client stalls in the middle of a message.
+	for _, valueBytes := range []int{100, 5000} {
+		t.Run(fmt.Sprint("valueBytes=", valueBytes), func(t *testing.T) {
+			f := newFixture(t, Options{BatchSizeBytes: 1 << 10, StallTimeout: 20 * time.Millisecond, MonitorInterval: time.Millisecond})
+			c := f.startWatch(newPrefixRequest("idle/", 0))
+			c.createWatch(newPrefixRequest("key/", 0))
+			f.putKeys("key/", 100, valueBytes)
+			waitUntil(t, func() bool { return f.getEvictionCount(reasonStalled) == 1 })
+			require.Positive(t, f.hub.options.SendPool.GetUsedBytes(), "unread responses stay charged")
+
+			var lastEventRevision int64
+			c.observe = func(response *pb.WatchResponse) {
+				lastEventRevision = response.Events[len(response.Events)-1].Kv.ModRevision
+			}
+			eviction := c.receiveEviction()
+			require.Equal(t, WatchPosition{WatchID: 1, LastDeliveredRevision: mvcc.Revision(lastEventRevision)}, eviction.Positions[0])
+			require.ErrorContains(t, eviction, fmt.Sprintf("last_delivered_revision=%d;", lastEventRevision))
+		})
+	}
+}
+
+func TestStalledStreamsDoNotStarveOthers(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		stalledCount      int
+		closesSomeStreams bool
+	}{"within the pool": {40, false}, "beyond the pool": {300, true}} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, Options{SendPool: budget.NewPool("send", 1<<20), MonitorInterval: 10 * time.Millisecond})
+			f.putKeys("key/", 20, 100<<10)
+			var stalled []*testStream
+			for range testCase.stalledCount {
+				s := f.openStream()
+				s.createWatch(newPrefixRequest("key/", 1))
+				stalled = append(stalled, s)
+			}
+			require.NoError(t, f.startWatch(newPrefixRequest("key/", 1)).receiveAll())
+
+			require.Equal(t, testCase.closesSomeStreams, testutil.ToFloat64(f.hub.metrics.closedConnections) > 0)
+			_, err := stalled[0].receive()
+			require.Equal(t, testCase.closesSomeStreams, errors.Is(err, errConnectionClosed), "error %v", err)
+		})
+	}
+}
