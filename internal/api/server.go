@@ -16,6 +16,7 @@ import (
 	"levee.example/levee/internal/mvcc"
 	"levee.example/levee/internal/rpc"
 	"levee.example/levee/internal/scan"
+	"levee.example/levee/internal/watch"
 )
 
 // Options holds the parts of a member and the limits of its API.
@@ -30,6 +31,9 @@ type Options struct {
 	Executor *apply.Executor
 
 	GetDiskUsage func() DiskUsage
+	WatchHub     *watch.Hub
+
+	Executor Executor
 
 	// MaxRequestBytes limits the encoded size of a write request.
 	MaxRequestBytes int
@@ -76,6 +80,7 @@ func (s *Server) GetMethods() []rpc.Method {
 		s.getMaintenanceMethods(),
 		s.getHealthMethods(),
 		s.getKVMethods(),
+		s.getWatchMethods(),
 	)
 }
 

@@ -31,7 +31,7 @@ func newMonitor(hub *Hub) *monitor {
 	for i := range m.recentRevisions {
 		m.recentRevisions[i] = hub.getPublishedRevision()
 	}
-	m.movePin(hub.getPublishedRevision())
+	m.movePin(hub.getPublishedRevision() + 1)
 	return m
 }
 
@@ -43,7 +43,7 @@ func (m *monitor) run() {
 		case <-ticker.C:
 			m.checkStreams(time.Now())
 		case <-m.ctx.Done():
-			m.releasePin()
+			m.pin.Release()
 			return
 		}
 	}
@@ -56,7 +56,7 @@ func (m *monitor) checkStreams(now time.Time) {
 	defer clear(m.sampledStreams)
 
 	published := m.getPublishedRevision()
-	pinFloor, pinRevision := m.recentRevisions[0], published
+	pinFloor, pinRevision := m.recentRevisions[0], published+1
 	m.recentRevisions = [pinIntervalCount]mvcc.Revision(append(m.recentRevisions[1:], published))
 	var stalled []stalledStream
 	for _, s := range m.sampledStreams {
@@ -95,13 +95,7 @@ func (m *monitor) checkStreams(now time.Time) {
 // pin that expired, or that a snapshot installation invalidated.
 func (m *monitor) movePin(revision mvcc.Revision) {
 	if pin, err := m.options.Store.Pin(revision); err == nil {
-		m.releasePin()
-		m.pin = pin
-	}
-}
-
-func (m *monitor) releasePin() {
-	if m.pin != nil {
 		m.pin.Release()
+		m.pin = pin
 	}
 }
