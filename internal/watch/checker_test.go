@@ -1,18 +1,19 @@
 package watch
 
 import (
-	"bytes"
 	"cmp"
 	"fmt"
 	"maps"
 	"slices"
-	"sort"
 	"strings"
 
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"google.golang.org/protobuf/proto"
+
+	"levee.example/levee/internal/mvcc"
+	"levee.example/levee/internal/mvcc/mvcctest"
 )
 
 // checkedWatch is the client's view of one watch.
@@ -177,32 +178,28 @@ func (c *historyChecker) checkDelivery(watch *checkedWatch, events []*mvccpb.Eve
 }
 
 func (c *historyChecker) getExpectedEvents(watch *checkedWatch, revision int64) (expected []*mvccpb.Event) {
-	history, request := c.fixture.getHistory(), watch.request
-	history = history[sort.Search(len(history), func(i int) bool { return history[i].Kv.ModRevision > watch.deliveredRevision }):]
-	for _, event := range history {
-		if event.Kv.ModRevision > revision {
-			break
+	request := watch.request
+	keyRange := mvcc.NewKeyRange(request.Key, request.RangeEnd)
+	for _, event := range c.fixture.Model.GetEvents(keyRange, mvcc.Revision(watch.deliveredRevision+1), mvcc.Revision(revision)) {
+		converted, filter := &mvccpb.Event{Kv: convertKeyValue(&event.KeyValue)}, pb.WatchCreateRequest_NOPUT
+		if event.IsDelete {
+			converted.Type, filter = mvccpb.Event_DELETE, pb.WatchCreateRequest_NODELETE
 		}
-		filter := pb.WatchCreateRequest_NOPUT
-		if event.Type == mvccpb.Event_DELETE {
-			filter = pb.WatchCreateRequest_NODELETE
+		if request.PrevKv && event.Previous != nil && event.CreateRevision != event.Sequence.Revision {
+			converted.PrevKv = convertKeyValue(event.Previous)
 		}
-		if !isKeyWatched(request, event.Kv.Key) || slices.Contains(request.Filters, filter) {
-			continue
+		if !slices.Contains(request.Filters, filter) {
+			expected = append(expected, converted)
 		}
-		if !request.PrevKv || event.Kv.CreateRevision == event.Kv.ModRevision {
-			event = &mvccpb.Event{Type: event.Type, Kv: event.Kv}
-		}
-		expected = append(expected, event)
 	}
 	return expected
 }
 
-func isKeyWatched(request *pb.WatchCreateRequest, key []byte) bool {
-	if len(request.RangeEnd) == 0 {
-		return bytes.Equal(key, request.Key)
+func convertKeyValue(keyValue *mvcctest.KeyValue) *mvccpb.KeyValue {
+	return &mvccpb.KeyValue{
+		Key: keyValue.Key, Value: keyValue.Value, Version: keyValue.VersionNumber, Lease: int64(keyValue.Lease),
+		CreateRevision: int64(keyValue.CreateRevision), ModRevision: int64(keyValue.Sequence.Revision),
 	}
-	return bytes.Compare(key, request.Key) >= 0 && (string(request.RangeEnd) == "\x00" || bytes.Compare(key, request.RangeEnd) < 0)
 }
 
 // checkEviction requires every reported position to be one from which a watch

@@ -54,7 +54,9 @@ func (s streamSample) getBacklog() mvcc.Revision { return s.publishedRevision - 
 
 // streamHistory summarizes the earlier samples of a stream.
 type streamHistory struct {
-	releaseCount uint64
+	// releaseCount and oldestRevision are those of the previous sample.
+	releaseCount   uint64
+	oldestRevision mvcc.Revision
 	// acceptTime is when the stream was last seen to accept data, or to have none queued.
 	acceptTime time.Time
 	// lagStart is the first sample of a period with a continuous backlog.
@@ -74,9 +76,10 @@ func evaluateStream(history streamHistory, sample streamSample, stallTimeout, la
 		return history, reasonStalled
 	}
 
-	start := history.lagStart
+	start, previousRevision := history.lagStart, history.oldestRevision
+	history.oldestRevision = sample.oldestRevision
 	// The oldest revision decreases when a new watcher starts further back.
-	if start.oldestRevision != 0 && sample.oldestRevision >= start.oldestRevision {
+	if start.oldestRevision != 0 && sample.oldestRevision >= previousRevision {
 		history.sampleCount++
 		if sample.isBlocked {
 			history.blockedCount++

@@ -14,6 +14,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"levee.example/levee/internal/budget"
+	"levee.example/levee/internal/mvcc/mvcctest"
 )
 
 func drawOneOf[T any](random *rand.Rand, choices ...T) T { return choices[random.IntN(len(choices))] }
@@ -28,18 +29,18 @@ func drawValue(random *rand.Rand, sizeBytes int) string {
 	return string(value)
 }
 
-func drawTransaction(random *rand.Rand) (operations []operation) {
+func drawTransaction(random *rand.Rand) (operations []mvcctest.Operation) {
 	usedKeys := map[string]bool{}
 	for range drawOneOf(random, 1, 1, 1, 1, 1, 2, 5, 40) {
 		key := drawKey(random)
 		switch kind := random.IntN(40); {
 		case kind == 0:
-			operations = append(operations, deleteRange(key[:2], key[:1]+"0"))
+			operations = append(operations, newDeleteRange(key[:2], key[:1]+"0"))
 		case kind < 6:
-			operations = append(operations, deleteKey(key))
+			operations = append(operations, newDelete(key))
 		case !usedKeys[key]:
 			usedKeys[key] = true
-			operations = append(operations, put(key, drawValue(random, random.IntN(drawOneOf(random, 1, 30, 30, 30, 300, 3000)))))
+			operations = append(operations, newPut(key, drawValue(random, random.IntN(drawOneOf(random, 1, 30, 30, 30, 300, 3000)))))
 		}
 	}
 	return operations
@@ -95,7 +96,7 @@ func TestWatchEqualsWriteHistory(t *testing.T) {
 			var compactedRevision int64
 			for range 600 {
 				<-steps
-				f.commit(drawTransaction(random)...)
+				f.Apply(drawTransaction(random)...)
 				if revision := f.getRevision() - drawOneOf[int64](random, 0, 5, 100); random.IntN(60) == 0 && revision > compactedRevision {
 					compactedRevision = revision
 					f.reclaim(revision)

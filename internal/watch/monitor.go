@@ -56,7 +56,7 @@ func (m *monitor) checkStreams(now time.Time) {
 	defer clear(m.sampledStreams)
 
 	published := m.getPublishedRevision()
-	pinFloor, pinRevision := m.recentRevisions[0], published+1
+	pinFloor, pinRevision := m.recentRevisions[0]+1, published+1
 	m.recentRevisions = [pinIntervalCount]mvcc.Revision(append(m.recentRevisions[1:], published))
 	var stalled []stalledStream
 	for _, s := range m.sampledStreams {

@@ -45,7 +45,7 @@ func TestCreateAndCancelResponses(t *testing.T) {
 	s.requireNext(&pb.WatchResponse{Header: newTestHeader(1), WatchId: 2, Canceled: true})
 
 	close(s.requests)
-	f.commit(put("a", "1"))
+	f.Apply(newPut("a", "1"))
 	s.requireNext(&pb.WatchResponse{Header: newTestHeader(2), WatchId: 1, Events: []*mvccpb.Event{
 		{Kv: &mvccpb.KeyValue{Key: key, Value: []byte("1"), CreateRevision: 2, ModRevision: 2, Version: 1}},
 	}})
@@ -53,9 +53,9 @@ func TestCreateAndCancelResponses(t *testing.T) {
 
 func TestEventFields(t *testing.T) {
 	f := newFixture(t, Options{})
-	f.commit(put("\x00", "1"))
-	f.commit(put("\x00", ""))
-	f.commit(deleteKey("\x00"), put("\x00", "3"))
+	f.Apply(newPut("\x00", "1"))
+	f.Apply(newPut("\x00", ""))
+	f.Apply(newDelete("\x00"), newPut("\x00", "3"))
 	s := f.openStream()
 	s.createWatch(&pb.WatchCreateRequest{StartRevision: 1, PrevKv: true})
 	key := []byte{0}
@@ -75,8 +75,8 @@ func TestProgressRequest(t *testing.T) {
 	// Each dropped request is shown by the next response being another one.
 	s.sendProgressRequest()
 	s.createWatch(&pb.WatchCreateRequest{Key: []byte("a"), Filters: []pb.WatchCreateRequest_FilterType{pb.WatchCreateRequest_NOPUT}})
-	f.commit(put("a", "filtered"))
-	f.commit(put("b", "not watched"))
+	f.Apply(newPut("a", "filtered"))
+	f.Apply(newPut("b", "not watched"))
 	for range 3 {
 		s.sendProgressRequest()
 	}
@@ -88,14 +88,14 @@ func TestProgressRequest(t *testing.T) {
 	s.sendProgressRequest()
 	s.sendCancel(futureID)
 	s.requireNext(&pb.WatchResponse{Header: newTestHeader(3), WatchId: futureID, Canceled: true})
-	f.commit(put("b", "not watched"))
+	f.Apply(newPut("b", "not watched"))
 	s.sendProgressRequest()
 	s.requireNext(&pb.WatchResponse{Header: newTestHeader(4), WatchId: -1})
 }
 
 func TestProgressNotify(t *testing.T) {
 	f := newFixture(t, Options{ProgressNotifyInterval: time.Nanosecond})
-	f.commit(put("b", "not watched"))
+	f.Apply(newPut("b", "not watched"))
 	s := f.openStream()
 	s.createWatch(&pb.WatchCreateRequest{Key: []byte("a")})
 	s.createWatch(&pb.WatchCreateRequest{Key: []byte("a"), ProgressNotify: true, StartRevision: 100})
@@ -116,7 +116,7 @@ func TestLargeRevisionIsFragmentedOnlyOnRequest(t *testing.T) {
 		c.createWatch(&pb.WatchCreateRequest{Key: []byte("key/001500"), Fragment: isFragmented})
 	}
 	require.NoError(t, c.receiveAll())
-	f.commit(deleteRange("key/", "key0"))
+	f.Apply(newDeleteRange("key/", "key0"))
 	responseCounts := map[int64]int{}
 	c.observe = func(response *pb.WatchResponse) {
 		responseCounts[response.WatchId]++
@@ -136,9 +136,9 @@ func TestValuesLargerThanEveryBuffer(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	longKey := strings.Repeat("k", 200<<10)
 	for _, sizeBytes := range []int{100 << 10, 300 << 10} {
-		f.commit(put("a", drawValue(random, sizeBytes)), put(longKey, drawValue(random, sizeBytes)))
+		f.Apply(newPut("a", drawValue(random, sizeBytes)), newPut(longKey, drawValue(random, sizeBytes)))
 	}
-	f.commit(deleteKey(longKey))
+	f.Apply(newDelete(longKey))
 	require.NoError(t, c.receiveAll())
 }
 
@@ -152,7 +152,7 @@ func TestCreateWaitsForWatcherMemory(t *testing.T) {
 
 	running.sendCreate(&pb.WatchCreateRequest{Key: make([]byte, pool.GetLimitBytes())})
 	running.requireNext(newRefusal(1, "etcdserver: too many requests"))
-	f.commit(put("a", "1"))
+	f.Apply(newPut("a", "1"))
 	require.Len(t, running.requireResponse().Events, 1)
 	require.Zero(t, waiting.getQueuedPieceCount())
 

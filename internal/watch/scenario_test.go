@@ -15,6 +15,7 @@ import (
 
 	"levee.example/levee/internal/budget"
 	"levee.example/levee/internal/mvcc"
+	"levee.example/levee/internal/mvcc/mvcctest"
 )
 
 func newPrefixRequest(prefix string, startRevision int64) *pb.WatchCreateRequest {
@@ -59,7 +60,7 @@ func TestCatchUpReadsBacklogOnceAndBlocksNobody(t *testing.T) {
 	releaseWorker := f.occupyCatchUpWorker()
 	c := f.startWatch(newPrefixRequest("old/", 1))
 	c.createWatch(newPrefixRequest("new/", 0))
-	f.commit(put("new/a", "1"))
+	f.Apply(newPut("new/a", "1"))
 	require.NoError(t, c.receiveOne())
 	require.Equal(t, f.getRevision(), c.watches[1].deliveredRevision)
 	releaseWorker()
@@ -179,12 +180,12 @@ func TestProgressIsOrderedWithEvents(t *testing.T) {
 
 // https://github.com/etcd-io/etcd/issues/18089 and https://github.com/etcd-io/etcd/issues/10681
 func TestWatchFromCompactionRevision(t *testing.T) {
-	for name, change := range map[string]operation{"delete": deleteKey("key/a"), "overwrite": put("key/a", "2")} {
+	for name, change := range map[string]mvcctest.Operation{"delete": newDelete("key/a"), "overwrite": newPut("key/a", "2")} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t, Options{MonitorInterval: time.Millisecond})
-			f.commit(put("key/a", "1"))
-			f.commit(change)
-			f.commit(put("key/b", "3"))
+			f.Apply(newPut("key/a", "1"))
+			f.Apply(change)
+			f.Apply(newPut("key/b", "3"))
 			f.reclaim(3)
 
 			request := newPrefixRequest("key/", 3)
@@ -231,12 +232,13 @@ func TestWatchAcrossSnapshotInstallation(t *testing.T) {
 				c.createWatch(request)
 			}
 			c.createWatch(newPrefixRequest("idle/", 0))
-			f.installSnapshot(func(leader *testStore) {
-				leader.putKeys("key/", 500, 20)
-				if compactedRevision != 0 {
-					leader.reclaim(compactedRevision)
-				}
-			})
+			leader := mvcctest.New(t, mvcctest.Options{})
+			putKeys(leader, "key/", 10, 20)
+			putKeys(leader, "key/", 500, 20)
+			if compactedRevision != 0 {
+				leader.CompactPhysically(mvcc.Revision(compactedRevision))
+			}
+			f.InstallSnapshot(leader)
 			f.putKeys("key/", 10, 20)
 
 			require.NoError(t, c.receiveAll())

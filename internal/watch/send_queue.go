@@ -73,8 +73,8 @@ func (p *bufferPool) get(sizeBytes int) *sendBuffer {
 func computeSendLimits(freeBytes int64, maxBatchBytes int) (queueLimitBytes int64, batchLimitBytes int) {
 	shareBytes := max(freeBytes/sendShareDivisor, 1)
 	// A power of two wastes none of its buffer.
-	batchLimitBytes = max(1<<(bits.Len64(uint64(shareBytes))-1), minimumBatchBytes)
-	return min(shareBytes, int64(maxBatchBytes)), min(batchLimitBytes, maxBatchBytes)
+	batchLimitBytes = min(max(1<<(bits.Len64(uint64(shareBytes))-1), minimumBatchBytes), maxBatchBytes)
+	return min(max(shareBytes-int64(batchLimitBytes), 1), int64(maxBatchBytes)), batchLimitBytes
 }
 
 // waitForSendCapacity waits until the stream may write, and returns the limit

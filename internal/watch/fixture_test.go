@@ -1,0 +1,103 @@
+package watch
+
+import (
+	"cmp"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"levee.example/levee/internal/budget"
+	"levee.example/levee/internal/mvcc"
+	"levee.example/levee/internal/mvcc/mvcctest"
+)
+
+// fixture is a Hub on a real store. At the end of the test, it requires that
+// every reservation was released.
+type fixture struct {
+	*mvcctest.Fixture
+	t   testing.TB
+	hub *Hub
+}
+
+func newFixture(t testing.TB, options Options) *fixture {
+	f := &fixture{Fixture: mvcctest.New(t, mvcctest.Options{}), t: t}
+	options.Store, options.Pacer, options.Logger = f.Store, cmp.Or(options.Pacer, budget.NewPacer(1)), slog.New(slog.DiscardHandler)
+	options.CacheSizeBytes = cmp.Or(options.CacheSizeBytes, 8<<20)
+	options.SendPool = cmp.Or(options.SendPool, budget.NewPool("send", 64<<20))
+	options.WatcherPool = cmp.Or(options.WatcherPool, budget.NewPool("watchers", 64<<20))
+	var err error
+	f.hub, err = NewHub(options)
+	require.NoError(t, err)
+	t.Cleanup(func() {
+		f.hub.Close()
+		assert.Zero(t, options.SendPool.GetUsedBytes(), "send pool")
+		assert.Zero(t, options.WatcherPool.GetUsedBytes(), "watcher pool")
+		assert.True(t, f.hub.index.isEmpty(), "interval index")
+		assert.Empty(t, f.hub.streams)
+		assert.Empty(t, f.hub.subscribers)
+		assert.Empty(t, f.hub.events.requests)
+		assert.Empty(t, f.hub.values.loads)
+	})
+	return f
+}
+
+func (f *fixture) openStream() *testStream { return openTestStream(f.t, f.hub) }
+
+func (f *fixture) getRevision() int64 {
+	current, _ := f.Store.GetRevisions()
+	return int64(current)
+}
+
+func (f *fixture) reclaim(revision int64) { f.CompactPhysically(mvcc.Revision(revision)) }
+
+func (f *fixture) putKeys(prefix string, keyCount, valueBytes int) {
+	putKeys(f.Fixture, prefix, keyCount, valueBytes)
+}
+
+// putKeys writes keyCount keys, each in its own revision.
+func putKeys(store *mvcctest.Fixture, prefix string, keyCount, valueBytes int) {
+	random := rand.New(rand.NewPCG(uint64(store.Model.GetRevision()), 0))
+	transactions := make([][]mvcctest.Operation, keyCount)
+	for i := range transactions {
+		transactions[i] = []mvcctest.Operation{newPut(fmt.Sprintf("%s%06d", prefix, i), drawValue(random, valueBytes))}
+	}
+	for entry := range slices.Chunk(transactions, 20) {
+		store.ApplyBatch(entry...)
+	}
+}
+
+// occupyCatchUpWorker blocks all catch-up until the result is called.
+func (f *fixture) occupyCatchUpWorker() (releaseWorker func()) {
+	started, released := make(chan struct{}), make(chan struct{})
+	go func() {
+		assert.NoError(f.t, f.hub.options.Pacer.Run(f.t.Context(), budget.WorkWatchCatchUp, func() error {
+			close(started)
+			<-released
+			return nil
+		}))
+	}()
+	<-started
+	releaseWorker = sync.OnceFunc(func() { close(released) })
+	f.t.Cleanup(releaseWorker)
+	return releaseWorker
+}
+
+func newPut(key, value string) mvcctest.Operation { return mvcctest.NewPut([]byte(key), []byte(value)) }
+
+func newDelete(key string) mvcctest.Operation { return mvcctest.NewDelete([]byte(key)) }
+
+func newDeleteRange(start, end string) mvcctest.Operation {
+	return mvcctest.NewDeleteRange(mvcc.KeyRange{Start: []byte(start), End: []byte(end)})
+}
+
+func waitUntil(t testing.TB, isTrue func() bool) {
+	t.Helper()
+	require.Eventually(t, isTrue, testTimeout, time.Millisecond)
+}
