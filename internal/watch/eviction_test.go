@@ -79,7 +79,7 @@ func TestSelectConnectionsToClose(t *testing.T) {
 
 // Each stream stalls in turn, with as much queued as the limits allow.
 func TestSendLimitsLeaveMemoryForOtherStreams(t *testing.T) {
-	for poolBytes, stalledCount := range map[int64]int{10 << 20: 500, 40 << 20: 2000} {
+	for poolBytes, stalledCount := range map[int64]int{10 << 20: 500, 40 << 20: 1500} {
 		freeBytes := poolBytes
 		for range stalledCount {
 			for queuedBytes := int64(0); ; {

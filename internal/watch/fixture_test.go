@@ -27,7 +27,9 @@ type fixture struct {
 }
 
 func newFixture(t testing.TB, options Options) *fixture {
-	f := &fixture{Fixture: mvcctest.New(t, mvcctest.Options{}), t: t}
+	// The ratio is that of the defaults. A stream stalled within a revision delays reclamation for this long.
+	pinTimeout := 120 * options.MonitorInterval
+	f := &fixture{Fixture: mvcctest.New(t, mvcctest.Options{Store: mvcc.Options{PinTimeout: pinTimeout}}), t: t}
 	options.Store, options.Pacer, options.Logger = f.Store, cmp.Or(options.Pacer, budget.NewPacer(1)), slog.New(slog.DiscardHandler)
 	options.CacheSizeBytes = cmp.Or(options.CacheSizeBytes, 8<<20)
 	options.SendPool = cmp.Or(options.SendPool, budget.NewPool("send", 64<<20))
