@@ -31,9 +31,8 @@ type Options struct {
 	Executor *apply.Executor
 
 	GetDiskUsage func() DiskUsage
-	WatchHub     *watch.Hub
 
-	Executor Executor
+	WatchHub *watch.Hub
 
 	// MaxRequestBytes limits the encoded size of a write request.
 	MaxRequestBytes int

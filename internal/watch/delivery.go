@@ -57,6 +57,7 @@ func (s *stream) deliverRound(published mvcc.Revision) (roundResult, error) {
 		default:
 			return result, err
 		}
+		s.isWithinRevision = false
 	}
 	if lowestMissing.Revision != 0 {
 		s.hub.events.requestLoad(s, lowestMissing)

@@ -26,7 +26,6 @@ func (s *stream) deliverLargeRevision(w *watcher, first, last mvcc.Sequence, pub
 		return err
 	}
 	defer pin.Release()
-	defer func() { s.isWithinRevision = false }()
 	limitBytes := maxMessageBytes - maxPrefixBytes
 	if w.acceptsFragments {
 		limitBytes = s.hub.options.FragmentSizeBytes - maxPrefixBytes

@@ -208,12 +208,12 @@ func TestWatchFromCompactionRevision(t *testing.T) {
 
 // The metadata of the events stays cached, but their previous values are gone.
 func TestPreviousValueReclaimedDuringStall(t *testing.T) {
-	f := newFixture(t, Options{BatchSizeBytes: 1 << 10, MonitorInterval: time.Millisecond})
-	f.putKeys("key/", 100, 100)
+	f := newFixture(t, Options{MonitorInterval: time.Millisecond})
+	f.putKeys("key/", 300, 10<<10)
 	request := newPrefixRequest("key/", 0)
 	request.PrevKv = true
 	c := f.startWatch(request)
-	f.putKeys("key/", 100, 100)
+	f.putKeys("key/", 300, 10)
 	f.reclaim(f.getRevision())
 	require.NoError(t, c.receiveAll())
 	require.Len(t, c.compacted, 1)
