@@ -22,6 +22,7 @@ import (
 	"levee.example/levee/internal/member/config"
 	"levee.example/levee/internal/scan"
 	"levee.example/levee/internal/version"
+	"levee.example/levee/internal/watch"
 )
 
 const (
@@ -197,11 +198,22 @@ func (m *Member) startServices(applier *apply.Applier, timers *lease.Timers) (*a
 	m.onStop(scanner.Close)
 	plan.ComponentPools = scanner.GetPools()
 
+	hub, err := watch.NewHub(watch.Options{
+		Store: store, CacheSizeBytes: plan.WatchCacheBytes, SendPool: plan.WatchSend, WatcherPool: plan.Watchers, Pacer: m.pacer,
+		ProgressNotifyInterval: settings.ProgressNotifyInterval, StallTimeout: settings.WatchStallTimeout, LagTimeout: settings.WatchLagTimeout,
+		Logger: m.logger, Registerer: m.registry,
+	})
+	if err != nil {
+		return nil, err
+	}
+	m.onStop(hub.Close)
+
 	services := api.NewServer(api.Options{
 		Node:                 m.node,
 		Store:                store,
 		Plan:                 plan,
 		Scanner:              scanner,
+		WatchHub:             hub,
 		Executor:             executor,
 		GetDiskUsage:         m.getDiskUsage,
 		MaxRequestBytes:      int(settings.MaxRequestBytes),

@@ -38,8 +38,8 @@ type Config struct {
 	AutoCompactionMode      string
 	AutoCompactionRetention string
 	// AutoCompaction is the parsed form of the two fields above.
-	AutoCompaction apply.Retention
-	ProgressNotifyInterval  time.Duration
+	AutoCompaction         apply.Retention
+	ProgressNotifyInterval time.Duration
 
 	KeepaliveMinTime, KeepaliveInterval, KeepaliveTimeout time.Duration
 
