@@ -8,8 +8,10 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"levee.example/levee/internal/apply"
 	"levee.example/levee/internal/budget"
 	"levee.example/levee/internal/consensus"
+	"levee.example/levee/internal/lease"
 	"levee.example/levee/internal/mvcc"
 )
 
@@ -51,6 +53,9 @@ func convertError(err error, class methodClass) error {
 		}
 		// clientv3 retries Unavailable only if the message is not one of etcd's.
 		return status.Errorf(codes.Unavailable, "levee: overloaded, retry later: %v", err)
+	}
+	if errors.Is(err, lease.ErrTooManyLeases) || errors.Is(err, apply.ErrTooManyAlarms) {
+		return status.Errorf(codes.ResourceExhausted, "levee: %v", err)
 	}
 	for _, mapping := range etcdErrors {
 		if errors.Is(err, mapping.cause) {

@@ -13,6 +13,7 @@ import (
 	"levee.example/levee/internal/apply"
 	"levee.example/levee/internal/budget"
 	"levee.example/levee/internal/consensus"
+	"levee.example/levee/internal/lease"
 	"levee.example/levee/internal/mvcc"
 	"levee.example/levee/internal/rpc"
 	"levee.example/levee/internal/scan"
@@ -29,6 +30,8 @@ type Options struct {
 	Scanner *scan.Scanner
 
 	Executor *apply.Executor
+	Leases   *lease.Manager
+	Pacer    *budget.Pacer
 
 	GetDiskUsage func() DiskUsage
 
@@ -80,6 +83,8 @@ func (s *Server) GetMethods() []rpc.Method {
 		s.getHealthMethods(),
 		s.getKVMethods(),
 		s.getWatchMethods(),
+		s.getLeaseMethods(),
+		s.getAlarmMethods(),
 	)
 }
 

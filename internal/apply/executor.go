@@ -86,10 +86,10 @@ func proposeCommand[Result any](ctx context.Context, node Node, command []byte) 
 		return result, err
 	}
 	switch typed := applied.(type) {
-	case Result:
-		return typed, nil
 	case error:
 		return result, typed
+	case Result:
+		return typed, nil
 	default:
 		return result, fmt.Errorf("command has a result of type %T, expected %T", applied, result)
 	}

@@ -96,13 +96,15 @@ func Start(options Options) *Manager {
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	requestTimeout := 5*time.Second + 2*options.ElectionTimeout
+	// A call that was lost is repeated after callTimeout, which is below the minimum TTL.
+	callTimeout := max(options.ElectionTimeout, 750*time.Millisecond)
 	metrics := promauto.With(options.Registerer)
 	m := &Manager{
 		options:        options,
 		minTTLSeconds:  int64(math.Ceil(1.5 * options.ElectionTimeout.Seconds())),
 		requestTimeout: requestTimeout,
-		immediateCalls: newBatcher(options.Node, false, options.ElectionTimeout),
-		appliedCalls:   newBatcher(options.Node, true, 2*options.ElectionTimeout),
+		immediateCalls: newBatcher(options.Node, false, callTimeout),
+		appliedCalls:   newBatcher(options.Node, true, 2*callTimeout),
 		renewedTotal:   metrics.NewCounter(prometheus.CounterOpts{Name: "levee_lease_renewed_total", Help: "Lease renewals acknowledged by this member."}),
 		expiredTotal:   metrics.NewCounter(prometheus.CounterOpts{Name: "levee_lease_expired_total", Help: "Leases that this member expired as the leader."}),
 		stopped:        ctx.Done(),

@@ -174,6 +174,7 @@ func TestLeaseExpiresOneTTLAfterRenewal(t *testing.T) {
 		time.Sleep(10*time.Second - roundTripTime)
 		require.True(t, m.hasLease(1))
 		time.Sleep(2 * expiryCheckInterval)
+		require.True(t, m.hasLease(2))
 		require.Equal(t, []mvcc.LeaseID{2}, m.ListIDs())
 		m.assertRenewal(t, 1, 0)
 		_, _, err = m.GetTimeToLive(t.Context(), 1)

@@ -185,8 +185,9 @@ func (m *Member) startServices(applier *apply.Applier, timers *lease.Timers) (*a
 	})
 	m.startTask(executor.MonitorSpace)
 
+	leaderCalls := newLeaderCallRouter(m.node)
 	leases := lease.Start(lease.Options{
-		Node: m.node, Proposer: executor, Timers: timers, MemoryBytes: plan.LeaseBytes,
+		Node: leaderCalls.getServiceNode(leaseService), Proposer: executor, Timers: timers, MemoryBytes: plan.LeaseBytes,
 		ElectionTimeout: settings.GetElectionTimeout(), Logger: m.logger, Registerer: m.registry,
 	})
 	m.onStop(leases.Stop)
@@ -207,6 +208,11 @@ func (m *Member) startServices(applier *apply.Applier, timers *lease.Timers) (*a
 		return nil, err
 	}
 	m.onStop(hub.Close)
+	m.startTask(func(ctx context.Context) {
+		executor.RunAutoCompaction(ctx, apply.AutoCompactionOptions{
+			Retention: settings.AutoCompaction, Node: leaderCalls.getServiceNode(listReportService), GetOldestListedRevision: scanner.GetOldestListedRevision,
+		})
+	})
 
 	services := api.NewServer(api.Options{
 		Node:                 m.node,
@@ -215,6 +221,8 @@ func (m *Member) startServices(applier *apply.Applier, timers *lease.Timers) (*a
 		Scanner:              scanner,
 		WatchHub:             hub,
 		Executor:             executor,
+		Leases:               leases,
+		Pacer:                m.pacer,
 		GetDiskUsage:         m.getDiskUsage,
 		MaxRequestBytes:      int(settings.MaxRequestBytes),
 		MaxTxnOperationCount: settings.MaxTxnOperationCount,

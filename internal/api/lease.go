@@ -1,0 +1,101 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"io"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"levee.example/levee/internal/lease"
+	"levee.example/levee/internal/mvcc"
+	"levee.example/levee/internal/rpc"
+)
+
+// maxQueuedKeepAliveBytes keeps the unread responses of a stream within its fixed cost.
+const maxQueuedKeepAliveBytes = 1 << 10
+
+func (s *Server) getLeaseMethods() []rpc.Method {
+	return []rpc.Method{
+		newUnaryMethod(s, pb.Lease_LeaseGrant_FullMethodName, writeClass, s.grantLease),
+		newUnaryMethod(s, pb.Lease_LeaseRevoke_FullMethodName, writeClass, s.revokeLease),
+		s.newMethod(pb.Lease_LeaseKeepAlive_FullMethodName, rpc.Bidirectional, controlClass, s.serveKeepAlives),
+		newRequestMethod(s, pb.Lease_LeaseTimeToLive_FullMethodName, rpc.Unary, readClass, s.sendTimeToLive),
+		newRequestMethod(s, pb.Lease_LeaseLeases_FullMethodName, rpc.Unary, readClass, s.sendLeaseList),
+	}
+}
+
+func (s *Server) grantLease(ctx context.Context, request *pb.LeaseGrantRequest) (*pb.LeaseGrantResponse, error) {
+	granted, err := s.Leases.Grant(ctx, mvcc.LeaseID(request.ID), request.TTL)
+	if err != nil {
+		return nil, err
+	}
+	return &pb.LeaseGrantResponse{Header: s.newHeader(granted.Revision), ID: int64(granted.ID), TTL: granted.TTLSeconds}, nil
+}
+
+func (s *Server) revokeLease(ctx context.Context, request *pb.LeaseRevokeRequest) (*pb.LeaseRevokeResponse, error) {
+	revision, err := s.Leases.Revoke(ctx, mvcc.LeaseID(request.ID))
+	if err != nil {
+		return nil, err
+	}
+	return &pb.LeaseRevokeResponse{Header: s.newHeader(revision)}, nil
+}
+
+// serveKeepAlives answers in request order. A client renews all of its leases on
+// one stream, so the requests that arrive during one leader call share the next.
+func (s *Server) serveKeepAlives(stream *rpc.Stream) error {
+	received := make(chan mvcc.LeaseID, lease.MaxRenewalCount-1)
+	var receiveErr error
+	go func() {
+		defer close(received)
+		receiveErr = receiveKeepAlives(stream, received)
+	}()
+	var ids []mvcc.LeaseID
+	for id := range received {
+		ids = append(ids[:0], id)
+		for range len(received) {
+			ids = append(ids, <-received)
+		}
+		if err := s.renewLeases(stream, ids); err != nil {
+			stream.Interrupt()
+			for range received { // The receiver must end before the handler does.
+			}
+			return err
+		}
+	}
+	return receiveErr
+}
+
+func receiveKeepAlives(stream *rpc.Stream, received chan<- mvcc.LeaseID) error {
+	for {
+		var request pb.LeaseKeepAliveRequest
+		reservation, err := stream.Receive(&request)
+		if errors.Is(err, io.EOF) {
+			return nil
+		}
+		if err != nil {
+			return err
+		}
+		id := mvcc.LeaseID(request.ID)
+		reservation.Release()
+		received <- id
+	}
+}
+
+func (s *Server) renewLeases(stream *rpc.Stream, ids []mvcc.LeaseID) error {
+	// The revision is read first, so that no response shows a lease alive at a revision that deleted its keys.
+	header := s.newCurrentHeader()
+	ttlsSeconds, err := s.Leases.Renew(stream.Context(), ids)
+	if err != nil {
+		return err
+	}
+	for index, id := range ids {
+		if err := stream.WaitQueuedAtMost(stream.Context(), maxQueuedKeepAliveBytes); err != nil {
+			return err
+		}
+		if err := stream.Send(&pb.LeaseKeepAliveResponse{Header: header, ID: int64(id), TTL: ttlsSeconds[index]}); err != nil {
+			return err
+		}
+	}
+	return nil
+}

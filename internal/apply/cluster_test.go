@@ -1,0 +1,99 @@
+package apply_test
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"levee.example/levee/internal/member/membertest"
+)
+
+func generateIncompressibleValue(sizeBytes int) string {
+	value := make([]byte, sizeBytes)
+	_, _ = rand.Read(value) // It never fails.
+	return string(value)
+}
+
+// The steps are those of etcd's maintenance guide.
+func TestRecoveryFromExceededQuota(t *testing.T) {
+	t.Parallel()
+	const quotaBytes, valueSizeBytes = 32 << 20, 256 << 10
+	members := membertest.StartCluster(t, 3, fmt.Sprintf("--quota-backend-bytes=%d", quotaBytes))
+	client := members[0].NewClient()
+	var err error
+	writtenBytes := 0
+	for ; err == nil; writtenBytes += valueSizeBytes {
+		require.LessOrEqual(t, writtenBytes, quotaBytes)
+		_, err = client.Put(t.Context(), fmt.Sprint(writtenBytes), generateIncompressibleValue(valueSizeBytes))
+	}
+	require.ErrorIs(t, err, rpctypes.ErrNoSpace)
+	require.Greater(t, writtenBytes, quotaBytes/3)
+
+	members[1].Stop()
+	members[1].Start()
+	members[1].WaitUntilReady()
+	for _, member := range members {
+		alarms, err := member.NewClient().AlarmList(t.Context())
+		require.NoError(t, err)
+		require.Equal(t, pb.AlarmType_NOSPACE, alarms.Alarms[0].Alarm)
+		_, err = member.NewClient().Put(t.Context(), "a", "")
+		require.ErrorIs(t, err, rpctypes.ErrNoSpace)
+	}
+
+	deleted, err := client.Delete(t.Context(), "", clientv3.WithPrefix())
+	require.NoError(t, err)
+	_, err = client.Compact(t.Context(), deleted.Header.Revision, clientv3.WithCompactPhysical())
+	require.NoError(t, err)
+	for _, member := range members {
+		_, err := client.Defragment(t.Context(), member.ClientURL)
+		require.NoError(t, err)
+	}
+	for _, member := range members {
+		require.Eventually(t, func() bool {
+			status, err := client.Status(t.Context(), member.ClientURL)
+			return err == nil && status.DbSize < quotaBytes/2
+		}, time.Minute, 50*time.Millisecond)
+	}
+	_, err = client.AlarmDisarm(t.Context(), &clientv3.AlarmMember{})
+	require.NoError(t, err)
+	_, err = members[2].NewClient().Put(t.Context(), "a", generateIncompressibleValue(valueSizeBytes))
+	require.NoError(t, err)
+}
+
+func TestAutoCompactionWaitsForListOnFollower(t *testing.T) {
+	t.Parallel()
+	members := membertest.StartCluster(t, 3, "--auto-compaction-retention=2s")
+	client := members[0].NewClient()
+	status, err := client.Status(t.Context(), members[0].ClientURL)
+	require.NoError(t, err)
+	if status.Leader == status.Header.MemberId {
+		client = members[1].NewClient()
+	}
+	putKey := func(key string) int64 {
+		response, err := client.Put(t.Context(), key, "")
+		require.NoError(t, err)
+		return response.Header.Revision
+	}
+	putKey("a")
+	revision := putKey("b")
+	readPage := func() error {
+		_, err := client.Get(t.Context(), "a", clientv3.WithFromKey(), clientv3.WithRev(revision), clientv3.WithLimit(1))
+		return err
+	}
+	// The first page of a list that lasts three retention periods is read repeatedly.
+	for startTime := time.Now(); time.Since(startTime) < 6*time.Second; time.Sleep(50 * time.Millisecond) {
+		require.NoError(t, readPage())
+		putKey("c")
+	}
+	require.Eventually(t, func() bool {
+		_, err := client.Get(t.Context(), "a", clientv3.WithRev(revision))
+		return errors.Is(err, rpctypes.ErrCompacted)
+	}, time.Minute, 50*time.Millisecond)
+}
