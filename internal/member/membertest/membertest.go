@@ -3,6 +3,7 @@ package membertest
 
 import (
 	"context"
+	"crypto/tls"
 	"fmt"
 	"log/slog"
 	"path/filepath"
@@ -12,6 +13,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/client/pkg/v3/transport"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
 
@@ -30,6 +32,8 @@ type Member struct {
 	Name, ClientURL, PeerURL, DataDirectory string
 	// Arguments are the flags of `levee serve`. A test may change them between starts.
 	Arguments []string
+	// ClientTLS is what NewClient uses. RequireTLS sets it.
+	ClientTLS *tls.Config
 
 	t       testing.TB
 	running *member.Member
@@ -57,13 +61,34 @@ func New(t testing.TB, name string) *Member {
 	return m
 }
 
+// RequireTLS makes the member use files for mutual TLS with its clients and its peers.
+func (m *Member) RequireTLS(files transport.TLSInfo) {
+	m.ClientURL, m.PeerURL = strings.Replace(m.ClientURL, "http:", "https:", 1), strings.Replace(m.PeerURL, "http:", "https:", 1)
+	m.Arguments = append(m.Arguments, "--listen-client-urls", m.ClientURL, "--listen-peer-urls", m.PeerURL)
+	for _, prefix := range []string{"--", "--peer-"} {
+		m.Arguments = append(m.Arguments, prefix+"cert-file", files.CertFile, prefix+"key-file", files.KeyFile,
+			prefix+"trusted-ca-file", files.TrustedCAFile, prefix+"client-cert-auth")
+	}
+	var err error
+	m.ClientTLS, err = files.ClientConfig()
+	require.NoError(m.t, err)
+}
+
 // StartCluster starts memberCount members with extra flags, and waits until each one serves.
 func StartCluster(t testing.TB, memberCount int, arguments ...string) []*Member {
 	members := make([]*Member, memberCount)
-	initialCluster := make([]string, memberCount)
 	for index := range members {
 		members[index] = New(t, fmt.Sprintf("m%d", index))
-		initialCluster[index] = members[index].Name + "=" + members[index].PeerURL
+	}
+	StartMembers(members, arguments...)
+	return members
+}
+
+// StartMembers starts members as a new cluster with extra flags, and waits until each one serves.
+func StartMembers(members []*Member, arguments ...string) {
+	var initialCluster []string
+	for _, m := range members {
+		initialCluster = append(initialCluster, m.Name+"="+m.PeerURL)
 	}
 	for _, m := range members {
 		m.Arguments = append(append(m.Arguments, "--initial-cluster", strings.Join(initialCluster, ",")), arguments...)
@@ -72,7 +97,6 @@ func StartCluster(t testing.TB, memberCount int, arguments ...string) []*Member 
 	for _, m := range members {
 		m.WaitUntilReady()
 	}
-	return members
 }
 
 // Start starts the member, and does not wait until it serves.
@@ -106,7 +130,7 @@ func (m *Member) WaitUntilReady() {
 
 // NewClient returns a client of this member alone. It is closed when the test ends.
 func (m *Member) NewClient() *clientv3.Client {
-	client, err := clientv3.New(clientv3.Config{Endpoints: []string{m.ClientURL}, Logger: zap.NewNop()})
+	client, err := clientv3.New(clientv3.Config{Endpoints: []string{m.ClientURL}, TLS: m.ClientTLS, Logger: zap.NewNop()})
 	require.NoError(m.t, err)
 	m.t.Cleanup(func() { _ = client.Close() })
 	return client

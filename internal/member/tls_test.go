@@ -1,0 +1,96 @@
+package member_test
+
+import (
+	"context"
+	"crypto/tls"
+	"net/http"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/client/pkg/v3/transport"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
+	healthpb "google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/status"
+
+	"levee.example/levee/internal/member/membertest"
+)
+
+func newClientTLS(t *testing.T, files transport.TLSInfo) *tls.Config {
+	config, err := files.ClientConfig()
+	require.NoError(t, err)
+	return config
+}
+
+func newHTTPClient(config *tls.Config) *http.Client {
+	return &http.Client{Transport: &http.Transport{TLSClientConfig: config.Clone(), ForceAttemptHTTP2: true, DisableKeepAlives: true}}
+}
+
+// callHealth returns the status code of a gRPC health check of url.
+func callHealth(t *testing.T, url string, security credentials.TransportCredentials) codes.Code {
+	connection, err := grpc.NewClient(strings.TrimPrefix(url, "https://"), grpc.WithTransportCredentials(security))
+	require.NoError(t, err)
+	defer func() { require.NoError(t, connection.Close()) }()
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	defer cancel()
+	_, err = healthpb.NewHealthClient(connection).Check(ctx, &healthpb.HealthCheckRequest{})
+	return status.Code(err)
+}
+
+func TestMutualTLSServesNothingWithoutATrustedCertificate(t *testing.T) {
+	t.Parallel()
+	authority := membertest.NewAuthority(t)
+	members := []*membertest.Member{membertest.New(t, "a"), membertest.New(t, "b"), membertest.New(t, "c")}
+	for _, m := range members {
+		m.RequireTLS(authority.Issue(m.Name))
+	}
+	membertest.StartMembers(members)
+	putValue(t, members[0], "key", "value")
+	requireValue(t, members[1], "key", "value")
+
+	trusted, foreign := authority.Issue("client"), membertest.NewAuthority(t).Issue("client")
+	foreign.TrustedCAFile = trusted.TrustedCAFile
+	target := members[0]
+	statusCode, _ := fetchPage(t, newHTTPClient(newClientTLS(t, trusted)), target.ClientURL+"/readyz")
+	require.Equal(t, http.StatusOK, statusCode)
+	require.Equal(t, codes.OK, callHealth(t, target.ClientURL, credentials.NewTLS(newClientTLS(t, trusted))))
+	require.Equal(t, codes.Unimplemented, callHealth(t, target.PeerURL, credentials.NewTLS(newClientTLS(t, trusted))), "the peer port accepts this certificate")
+
+	for _, url := range []string{target.ClientURL, target.PeerURL} {
+		require.Equal(t, codes.Unavailable, callHealth(t, url, insecure.NewCredentials()))
+		for _, files := range []transport.TLSInfo{foreign, {TrustedCAFile: trusted.TrustedCAFile}} {
+			require.Equal(t, codes.Unavailable, callHealth(t, url, credentials.NewTLS(newClientTLS(t, files))))
+			response, err := newHTTPClient(newClientTLS(t, files)).Get(url + "/version")
+			if err == nil {
+				require.NoError(t, response.Body.Close())
+			}
+			require.Error(t, err)
+		}
+	}
+}
+
+func TestReplacedCertificateIsUsedWithoutARestart(t *testing.T) {
+	t.Parallel()
+	authority := membertest.NewAuthority(t)
+	files, replacement := authority.Issue("old"), authority.Issue("new")
+	m := membertest.New(t, "a")
+	m.RequireTLS(files)
+	membertest.StartMembers([]*membertest.Member{m})
+	require.NoError(t, os.Rename(replacement.CertFile, files.CertFile))
+	require.NoError(t, os.Rename(replacement.KeyFile, files.KeyFile))
+	for _, url := range []string{m.ClientURL, m.PeerURL} {
+		config := m.ClientTLS.Clone()
+		config.NextProtos = []string{"h2"}
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		connection, err := (&tls.Dialer{Config: config}).DialContext(ctx, "tcp", strings.TrimPrefix(url, "https://"))
+		cancel()
+		require.NoError(t, err)
+		require.Equal(t, "new", connection.(*tls.Conn).ConnectionState().PeerCertificates[0].Subject.CommonName)
+		require.NoError(t, connection.Close())
+	}
+}
