@@ -36,6 +36,7 @@ follows "--". The default scale needs about 32 cores and 40 GB of disk.`,
 	flags.Float64Var(&traffic.SlowControllerFraction, "slow-controller-fraction", 0, "fraction of controllers that read their lists slowly")
 	flags.Var(sizeFlag[int]{&traffic.SlowControllerBytesPerSecond}, "slow-controller-rate", "bytes per second that a slow controller reads")
 	flags.BoolVar(&traffic.ControllersUsePreviousValues, "controller-prev-kv", false, "controllers watch with prev_kv")
+	flags.Var(sizeFlag[int]{&traffic.ControllerWindowBytes}, "controller-window", "HTTP/2 window of a controller's streams; 0 for gRPC's dynamic default")
 	flags.BoolVar(&shared.options.UsesStandardDecoder, "standard-decoder", false, "decode lists with gRPC's standard codec, which costs the controllers more CPU")
 	flags.BoolVar(&options.EndsAfterLists, "lists-only", false, "end the storm after the last list, for a server whose watches never catch up")
 	flags.StringVar((*string)(&options.Fault), "fault", string(storm.FaultNone), "fault in the storm: none, kill-leader, pause-follower or partition")

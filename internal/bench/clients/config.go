@@ -62,10 +62,19 @@ const (
 	// keepAliveInterval is the shortest that gRPC allows. With the equal timeout,
 	// a client leaves a paused member after 20 s.
 	keepAliveInterval = 10 * time.Second
-	// A static window needs no bandwidth probes, and bounds a slow client's buffer.
-	streamWindowBytes     = 1 << 20
+	// defaultWindowBytes is the stream window of the writers and the watchers.
+	defaultWindowBytes    = 1 << 20
 	connectionWindowBytes = 16 << 20
 )
+
+// newWindowOptions fixes the HTTP/2 flow-control windows, which spares both ends
+// gRPC's bandwidth probes. With zero, gRPC sizes the windows dynamically.
+func newWindowOptions(streamWindowBytes int) []grpc.DialOption {
+	if streamWindowBytes == 0 {
+		return nil
+	}
+	return []grpc.DialOption{grpc.WithStaticStreamWindowSize(int32(streamWindowBytes)), grpc.WithStaticConnWindowSize(connectionWindowBytes)}
+}
 
 // dialAllMembers returns a client that sends consecutive requests to different
 // members, which is clientv3's default.
@@ -75,9 +84,7 @@ func dialAllMembers(endpoints []string, options ...grpc.DialOption) (*clientv3.C
 		DialKeepAliveTime:    keepAliveInterval,
 		DialKeepAliveTimeout: keepAliveInterval,
 		Logger:               zap.NewNop(),
-		DialOptions: append(options,
-			grpc.WithStaticStreamWindowSize(streamWindowBytes),
-			grpc.WithStaticConnWindowSize(connectionWindowBytes)),
+		DialOptions:          options,
 	})
 }
 

@@ -11,7 +11,6 @@ import (
 	"github.com/HdrHistogram/hdrhistogram-go"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/experimental"
 
 	"levee.example/levee/internal/bench/history"
 	"levee.example/levee/internal/bench/workload"
@@ -61,7 +60,6 @@ type readerGroup struct {
 	connections []*connection
 	listedBytes atomic.Int64
 	problems    problemLog
-	frames      framePool
 
 	// ctx ends when the readers must stop, and tasks waits for their goroutines.
 	ctx          context.Context
@@ -100,7 +98,7 @@ func (g *readerGroup) addConnection(role string, specifications []workload.Reade
 func (g *readerGroup) addListConnection(role string, specification workload.Reader) error {
 	// Pages go to the members in turn, as they do from kube-apiserver.
 	return g.addConnection(role, []workload.Reader{specification}, g.config.Traffic.PageSize > 0,
-		grpc.WithReadBufferSize(listReadBufferBytes), experimental.WithBufferPool(&g.frames))
+		append(newWindowOptions(g.config.Traffic.ControllerWindowBytes), grpc.WithReadBufferSize(listReadBufferBytes))...)
 }
 
 func (g *readerGroup) getReaders() (readers []*reader) {
@@ -114,7 +112,7 @@ func startWatchers(ctx context.Context, config Config, afterRevision int64) (*re
 	group := newReaderGroup(ctx, config)
 	group.lagBySecond = map[int]*hdrhistogram.Histogram{}
 	for specifications := range slices.Chunk(config.Traffic.GenerateWatchers(), config.Traffic.WatchersPerStream) {
-		if err := group.addConnection("watcher", specifications, false); err != nil {
+		if err := group.addConnection("watcher", specifications, false, newWindowOptions(defaultWindowBytes)...); err != nil {
 			return nil, err
 		}
 	}

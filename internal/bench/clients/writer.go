@@ -57,7 +57,7 @@ func openWriter(ctx context.Context, config Config) (*writer, error) {
 		clock:    NewClock(config.Epoch),
 	}
 	for range config.Traffic.WriteClientCount {
-		client, err := dialAllMembers(config.Endpoints)
+		client, err := dialAllMembers(config.Endpoints, newWindowOptions(defaultWindowBytes)...)
 		if err != nil {
 			return nil, err
 		}

@@ -59,6 +59,8 @@ type Traffic struct {
 	SlowControllerFraction       float64 `json:"slow_controller_fraction"`
 	SlowControllerBytesPerSecond int     `json:"slow_controller_bytes_per_second"`
 	ControllersUsePreviousValues bool    `json:"controller_prev_kv"`
+	// ControllerWindowBytes is the HTTP/2 stream window. With zero, gRPC sizes it dynamically.
+	ControllerWindowBytes int `json:"controller_window_bytes"`
 
 	// WarmUp is how long the writes run before the storm or the fault.
 	WarmUp    time.Duration `json:"warm_up_ns"`
@@ -74,7 +76,7 @@ func NewDefaultTraffic(seed uint64) Traffic {
 		ObjectCount: 2_000_000, MeanObjectSizeBytes: 3000, ObjectSizeSkew: 0.8, HeartbeatSizeBytes: 300, CompressionRatio: 2.5,
 		WritesPerSecond: 15_000, WriteClientCount: 12, HeartbeatFraction: 0.8, CompareFraction: 0.9, ChurnFraction: 0.05, ZipfExponent: 1.1,
 		WatcherCount: 8000, PrefixWatcherCount: 10, WatchersPerStream: 10,
-		ControllerCount: 300, MinRangeFraction: 1, SlowControllerBytesPerSecond: 25_000_000,
+		ControllerCount: 300, MinRangeFraction: 1, SlowControllerBytesPerSecond: 25_000_000, ControllerWindowBytes: 1 << 20,
 		WarmUp: 20 * time.Second, Retention: 5 * time.Minute, CompactionInterval: 15 * time.Second,
 	}
 }
@@ -108,6 +110,9 @@ func (t Traffic) Validate() error {
 	checkRange("page-size", float64(t.PageSize), 0, maxObjectCount)
 	checkRange("slow-controller-fraction", t.SlowControllerFraction, 0, 1)
 	checkRange("slow-controller-rate", float64(t.SlowControllerBytesPerSecond), 1, 1e12)
+	if t.ControllerWindowBytes != 0 {
+		checkRange("controller-window", float64(t.ControllerWindowBytes), 64<<10, 16<<20)
+	}
 	checkRange("warm-up in seconds", t.WarmUp.Seconds(), 1, maxSeconds)
 	checkRange("retention in seconds", t.Retention.Seconds(), 0, maxSeconds)
 	checkRange("compaction-interval in seconds", t.CompactionInterval.Seconds(), 0, maxSeconds)
