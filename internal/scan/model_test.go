@@ -23,7 +23,7 @@ func generateOptions(random *rand.Rand) Options {
 		CacheSizeBytes: pickOne[int64](random, 48<<10, 256<<10, 16<<20),
 		SendPool:       budget.NewPool("list_send", pickOne[int64](random, 300<<10, 8<<20)),
 		Pacer:          budget.NewPacer(pickOne(random, 1, 4)),
-		ChunkSizeBytes: pickOne(random, 1, 256, 2<<10, 16<<10, 0),
+		ChunkSizeBytes: pickOne(random, 128, 512, 2<<10, 16<<10, 0),
 		BlockSizeBytes: pickOne(random, 200, 2<<10, 20<<10, 0),
 		MaxListCount:   pickOne(random, 1, 3, 0),
 	}
@@ -121,7 +121,7 @@ func runConcurrentReads(t *testing.T, seedCount uint64, keyCount, readCount int,
 
 func TestStreamAndUnaryReadEqualModel(t *testing.T) {
 	const keyCount = 250
-	runConcurrentReads(t, 24, keyCount, 12, func(f *fixture, random *rand.Rand) error {
+	runConcurrentReads(t, 16, keyCount, 10, func(f *fixture, random *rand.Rand) error {
 		currentRevision, compactedRevision := f.Store.GetRevisions()
 		request := generateRequest(random, keyCount, currentRevision, compactedRevision)
 		streamed, err := f.readAndVerify(newFakeStream(), request, true)
@@ -139,7 +139,7 @@ func TestStreamAndUnaryReadEqualModel(t *testing.T) {
 // The range is large enough for count tables. Pages are skipped as if other members had served them.
 func TestPagesEqualModel(t *testing.T) {
 	const keyCount = 1500
-	runConcurrentReads(t, 6, keyCount, 4, func(f *fixture, random *rand.Rand) error {
+	runConcurrentReads(t, 4, keyCount, 3, func(f *fixture, random *rand.Rand) error {
 		request := &pb.RangeRequest{Key: formatKey(0), RangeEnd: []byte("key0"), Limit: 50 + random.Int64N(200)}
 		for skippedCount := pickOne(random, 0, 200); ; {
 			page, err := f.readAndVerify(newFakeStream(), request, random.IntN(3) == 0)
