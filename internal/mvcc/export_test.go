@@ -1,0 +1,27 @@
+package mvcc
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// CountDataRows returns the number of index rows of each tag, without the meta rows.
+func CountDataRows(t *testing.T, s *Store) map[byte]int {
+	iterator, err := s.engine.Load().index.NewIter(nil)
+	require.NoError(t, err)
+	rowCounts := map[byte]int{}
+	for isValid := iterator.First(); isValid; isValid = iterator.Next() {
+		rowCounts[iterator.Key()[0]]++
+	}
+	require.NoError(t, iterator.Close())
+	delete(rowCounts, metaRowTag)
+	return rowCounts
+}
+
+// PauseCopier blocks the copier until resume is called.
+func PauseCopier(s *Store) (resume func()) {
+	e := s.engine.Load()
+	e.copyMutex.Lock()
+	return e.copyMutex.Unlock
+}

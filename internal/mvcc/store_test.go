@@ -1,0 +1,448 @@
+package mvcc_test
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"google.golang.org/protobuf/proto"
+
+	"levee.example/levee/internal/diskio"
+	"levee.example/levee/internal/mvcc"
+	"levee.example/levee/internal/mvcc/mvcctest"
+	"levee.example/levee/internal/raftlog"
+)
+
+func generateRandomBytes(sizeBytes int) []byte {
+	data := make([]byte, sizeBytes)
+	_, _ = rand.Read(data) // It never fails.
+	return data
+}
+
+func newSmallSegmentFixture(t *testing.T, options mvcc.Options) *mvcctest.Fixture {
+	return mvcctest.New(t, mvcctest.Options{Store: options, Log: raftlog.Options{SegmentSizeBytes: 4 << 10}})
+}
+
+func TestAppendKeyValueEqualsProtobuf(t *testing.T) {
+	for _, value := range [][]byte{nil, []byte("v"), generateRandomBytes(20_000)} {
+		for _, lease := range []mvcc.LeaseID{0, 7, -1} {
+			for omit := range mvcc.OmitValue | mvcc.OmitLease + 1 {
+				version := mvcc.Version{
+					Key: []byte("k\x00"), Sequence: mvcc.Sequence{Revision: 1 << 40}, CreateRevision: 128, VersionNumber: 3, Lease: lease, ValueSizeBytes: len(value),
+				}
+				message := &mvccpb.KeyValue{Key: version.Key, ModRevision: 1 << 40, CreateRevision: 128, Version: 3}
+				if omit&mvcc.OmitValue == 0 {
+					message.Value = value
+				}
+				if omit&mvcc.OmitLease == 0 {
+					message.Lease = int64(lease)
+				}
+				expected, err := proto.Marshal(message)
+				require.NoError(t, err)
+				require.Equal(t, expected, version.AppendKeyValue(nil, value, omit))
+				require.Equal(t, len(expected), version.GetEncodedSizeBytes(omit))
+			}
+		}
+	}
+}
+
+// The events of the compaction revision keep their deletions (etcd issue 18089) and their previous
+// values (etcd issue 10681), whether the copier skipped those values or not.
+func TestCompactionKeepsEventsOfItsRevision(t *testing.T) {
+	for _, operation := range []mvcctest.Operation{mvcctest.NewDelete([]byte("a")), mvcctest.NewPut([]byte("a"), []byte("new"))} {
+		for _, isCopied := range []bool{false, true} {
+			f := newSmallSegmentFixture(t, mvcc.Options{})
+			f.Put("a", "first")
+			oldValue := generateRandomBytes(5000)
+			f.Apply(mvcctest.NewPut([]byte("a"), oldValue))
+			if isCopied {
+				f.Flush()
+			}
+			revision := f.Apply(operation)
+			f.Put("b", "later")
+			f.CompactPhysically(revision)
+			for range 2 {
+				events, err := readEvents(f.Store, revision, revision+1)
+				require.NoError(t, err)
+				require.Equal(t, f.Model.GetEvents(mvcc.KeyRange{}, revision, revision+1), events)
+				require.Equal(t, oldValue, events[0].Previous.Value)
+				_, err = readEvents(f.Store, revision-1, revision+1)
+				require.ErrorIs(t, err, mvcc.ErrCompacted)
+				f.Restart()
+			}
+		}
+	}
+}
+
+func TestSameKeyTwiceInOneRevision(t *testing.T) {
+	f, key := mvcctest.New(t, mvcctest.Options{}), []byte("key")
+	f.Put("key", "before")
+	revision := f.Apply(mvcctest.NewPut(key, []byte("first")), mvcctest.NewDelete(key), mvcctest.NewPut(key, []byte("second")), mvcctest.NewPut(key, []byte("third")))
+	events, err := readEvents(f.Store, revision, revision)
+	require.NoError(t, err)
+	require.Len(t, events, 4)
+	for subRevision, expectedNumber := range []int64{2, 0, 1, 2} {
+		require.Equal(t, "before", string(events[subRevision].Previous.Value))
+		version, isLive, err := f.Store.GetVersion(key, mvcc.Sequence{Revision: revision, SubRevision: uint32(subRevision)})
+		require.NoError(t, err)
+		require.Equal(t, expectedNumber > 0, isLive)
+		require.Equal(t, expectedNumber, version.VersionNumber)
+	}
+	f.CompactPhysically(f.Put("other", ""))
+	requireEqualToModel(t, f.Store, f.Model)
+}
+
+func TestCompactionRemovesEverythingThatWasDeleted(t *testing.T) {
+	f, w := newSmallSegmentFixture(t, mvcc.Options{}), newWorkload(3)
+	for batchIndex := range 100 {
+		if f.ApplyBatch(w.generateBatch()...); batchIndex%20 == 0 {
+			f.Flush()
+		}
+	}
+	f.Apply(mvcctest.NewDeleteRange(mvcc.KeyRange{}))
+	f.CompactPhysically(f.Put("last", ""))
+	require.Equal(t, map[byte]int{'e': 1, 'k': 1}, mvcc.CountDataRows(t, f.Store))
+	require.Less(t, f.Store.GetSizeBytes(), int64(8<<10))
+	require.Less(t, f.Log.GetSizeBytes(), int64(64<<10))
+}
+
+func TestBackgroundWorkReturnsDiskSpace(t *testing.T) {
+	f := newSmallSegmentFixture(t, mvcc.Options{CopyDelay: 5 * time.Millisecond})
+	var puts []mvcctest.Operation
+	for number := range 500 {
+		puts = append(puts, mvcctest.NewPut(fmt.Appendf(nil, "key%03d", number), generateRandomBytes(4000)))
+	}
+	f.Apply(puts...)
+	f.Flush()
+	require.Greater(t, f.Store.GetSizeBytes(), int64(2e6))
+	f.Apply(mvcctest.NewDeleteRange(mvcc.KeyRange{Start: []byte("key100")}))
+	f.Compact(f.Put("last", ""))
+	require.Eventually(t, func() bool { return f.Store.GetSizeBytes() < 6e5 }, time.Minute, time.Millisecond)
+	requireEqualToModel(t, f.Store, f.Model)
+}
+
+func TestReadErrors(t *testing.T) {
+	f := newSmallSegmentFixture(t, mvcc.Options{})
+	first := f.Apply(mvcctest.NewPut([]byte("a"), generateRandomBytes(5000)))
+	versions, err := listVersions(f.Store, mvcc.KeyRange{}, mvcc.AtRevision(first))
+	require.NoError(t, err)
+	_, err = listVersions(f.Store, mvcc.KeyRange{}, mvcc.AtRevision(first+1))
+	require.ErrorIs(t, err, mvcc.ErrFutureRevision)
+
+	f.Put("a", "second")
+	f.CompactPhysically(f.Put("b", "third"))
+	_, err = readKeyValues(f.Store, versions)
+	require.ErrorIs(t, err, mvcc.ErrCompacted)
+	_, err = listVersions(f.Store, mvcc.KeyRange{}, mvcc.AtRevision(first))
+	require.ErrorIs(t, err, mvcc.ErrCompacted)
+
+	applied, writer := f.Store.GetAppliedState(), f.Store.BeginWrite()
+	require.ErrorIs(t, writer.Compact(first), mvcc.ErrCompacted)
+	require.ErrorIs(t, writer.Compact(first+3), mvcc.ErrFutureRevision)
+	require.NoError(t, writer.Commit(applied))
+
+	f.Close()
+	_, _, err = f.Store.GetVersion([]byte("a"), mvcc.AtRevision(first))
+	require.ErrorIs(t, err, mvcc.ErrClosed)
+	require.ErrorIs(t, f.Store.WaitForRevision(t.Context(), 100), mvcc.ErrClosed)
+	require.ErrorIs(t, f.Store.Flush(t.Context()), mvcc.ErrClosed)
+	require.ErrorIs(t, f.Store.BeginWrite().Commit(applied), mvcc.ErrClosed)
+}
+
+func TestPinHoldsBackReclamation(t *testing.T) {
+	f := newSmallSegmentFixture(t, mvcc.Options{PinTimeout: time.Hour})
+	for range 5 {
+		f.Apply(mvcctest.NewPut([]byte("a"), generateRandomBytes(5000)))
+	}
+	pin, err := f.Store.Pin(4)
+	require.NoError(t, err)
+	f.Compact(6)
+	require.NoError(t, f.Store.WaitForReclamation(t.Context(), 4))
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Millisecond)
+	defer cancel()
+	require.ErrorIs(t, f.Store.WaitForReclamation(ctx, 6), context.DeadlineExceeded)
+	f.Flush()
+	require.NoError(t, compareEvents(f.Store, f.Model, 4, 6))
+	_, err = f.Store.Pin(3)
+	require.ErrorIs(t, err, mvcc.ErrCompacted)
+
+	pin.Advance(5)
+	require.NoError(t, f.Store.WaitForReclamation(t.Context(), 5))
+	require.NoError(t, compareEvents(f.Store, f.Model, 5, 6))
+	pin.Release()
+	pin.Renew()
+	require.NoError(t, f.Store.WaitForReclamation(t.Context(), 6))
+	require.ErrorIs(t, compareEvents(f.Store, f.Model, 5, 6), mvcc.ErrCompacted)
+}
+
+func TestPinExpires(t *testing.T) {
+	f := mvcctest.New(t, mvcctest.Options{Store: mvcc.Options{PinTimeout: time.Millisecond}})
+	_, err := f.Store.Pin(f.Put("a", "1"))
+	require.NoError(t, err)
+	f.CompactPhysically(f.Put("a", "2"))
+	require.ErrorIs(t, compareEvents(f.Store, f.Model, 2, 3), mvcc.ErrCompacted)
+}
+
+func TestRecordsAndAppliedStateAreAtomicWithCommit(t *testing.T) {
+	f := mvcctest.New(t, mvcctest.Options{})
+	listRecords := func() (records []string) {
+		require.NoError(t, f.Store.VisitRecords(mvcc.TableLeases, func(key, value []byte) bool {
+			records = append(records, string(key)+"="+string(value))
+			return true
+		}))
+		return records
+	}
+	writer := f.Store.BeginWrite()
+	for _, key := range []string{"\xff", "", "\x00", "deleted"} {
+		writer.SetRecord(mvcc.TableLeases, []byte(key), []byte(key))
+	}
+	writer.SetRecord(mvcc.TableAlarms, nil, nil)
+	writer.DeleteRecord(mvcc.TableLeases, []byte("deleted"))
+	for key, expected := range map[string]bool{"": true, "deleted": false, "missing": false} {
+		_, exists, err := writer.GetRecord(mvcc.TableLeases, []byte(key))
+		require.NoError(t, err)
+		require.Equal(t, expected, exists, key)
+	}
+	require.Empty(t, listRecords())
+	require.NoError(t, writer.Commit(mvcc.AppliedState{Index: 1, Term: 1, ClusterState: []byte("members")}))
+	require.NoError(t, f.Store.BeginWrite().Commit(mvcc.AppliedState{Index: 2, Term: 3}))
+	f.Restart()
+	require.Equal(t, []string{"=", "\x00=\x00", "\xff=\xff"}, listRecords())
+	require.Equal(t, mvcc.AppliedState{Index: 2, Term: 3, ClusterState: []byte("members")}, f.Store.GetAppliedState())
+}
+
+// More keys than one iterator or one batch covers.
+func TestLargeDeletions(t *testing.T) {
+	f := mvcctest.New(t, mvcctest.Options{Store: mvcc.Options{IndexBytes: 4 << 20}})
+	const keyCount = 36_000
+	writer := f.Store.BeginWrite()
+	defer writer.Abort()
+	for number := range keyCount {
+		_, _, err := writer.Put(fmt.Appendf(nil, "%05d", number), mvcc.ValueReference{}, mvcc.LeaseID(number%2))
+		require.NoError(t, err)
+	}
+	filled := writer.EndRevision()
+	leaseKeyCount, err := writer.DeleteLeaseKeys(1)
+	require.NoError(t, err)
+	rangeKeyCount, err := writer.DeleteRange(mvcc.KeyRange{})
+	require.NoError(t, err)
+	require.Equal(t, []int64{keyCount / 2, keyCount / 2}, []int64{leaseKeyCount, rangeKeyCount})
+	require.NoError(t, writer.Commit(mvcc.AppliedState{}))
+	for revision, expectedCount := range map[mvcc.Revision]int{filled: keyCount, filled + 1: 0} {
+		versions, err := listVersions(f.Store, mvcc.KeyRange{}, mvcc.AtRevision(revision))
+		require.NoError(t, err)
+		require.Len(t, versions, expectedCount)
+	}
+	f.CompactPhysically(f.Put("last", ""))
+	require.Equal(t, map[byte]int{'e': 1, 'k': 1}, mvcc.CountDataRows(t, f.Store))
+}
+
+func TestVeryLargeKeysAndValuesOnDisk(t *testing.T) {
+	directory := t.TempDir()
+	f := mvcctest.New(t, mvcctest.Options{
+		Store: mvcc.Options{FS: vfs.Default, Directory: filepath.Join(directory, "store"), IndexBytes: 2 << 20},
+		Log:   raftlog.Options{Directory: filepath.Join(directory, "log")},
+	})
+	for number := range 4 {
+		f.Apply(mvcctest.NewPut(append(bytes.Repeat([]byte{0xff}, 400_000), byte(number)), generateRandomBytes(100_000)))
+		f.Flush()
+	}
+	// MinLZ cannot compress more than 8 MiB.
+	f.Apply(mvcctest.NewPut([]byte("large"), make([]byte, 9<<20)))
+	f.CompactPhysically(f.Put("last", "value"))
+	f.Restart()
+	requireEqualToModel(t, f.Store, f.Model)
+}
+
+func TestImportAndRevisionBump(t *testing.T) {
+	f := mvcctest.New(t, mvcctest.Options{})
+	old := mvcc.Version{Key: []byte("a"), Sequence: mvcc.Sequence{Revision: 50, SubRevision: 3}, CreateRevision: 7, VersionNumber: 9, Lease: 4}
+	writer := f.Store.BeginWrite()
+	defer writer.Abort()
+	require.NoError(t, writer.Import(old, mvcc.ValueReference{}, false))
+	require.Error(t, writer.Import(old, mvcc.ValueReference{}, false))
+	require.NoError(t, writer.Import(mvcc.Version{Key: []byte("unknown"), Sequence: mvcc.Sequence{Revision: 90}}, mvcc.ValueReference{}, true))
+	require.Error(t, writer.SetRevisions(89, 0))
+	require.NoError(t, writer.SetRevisions(1e9, 90))
+	require.NoError(t, writer.Commit(mvcc.AppliedState{}))
+	require.NoError(t, f.Store.Defragment(t.Context()))
+	f.Restart()
+
+	require.EqualValues(t, 1e9+1, f.Put("a", "new"))
+	events, err := readEvents(f.Store, 90, 1e9+1)
+	require.NoError(t, err)
+	require.Len(t, events, 2)
+	require.True(t, events[0].IsDelete)
+	require.Equal(t, mvcctest.NewKeyValue(&old, nil), *events[1].Previous)
+	require.Equal(t, []int64{7, 10}, []int64{int64(events[1].CreateRevision), events[1].VersionNumber})
+}
+
+func TestReadsContinueAcrossSnapshotInstallation(t *testing.T) {
+	// Different segment sizes give every value a different address in the two logs.
+	source, target := mvcctest.New(t, getTuningOptions()["tiny"]), mvcctest.New(t, mvcctest.Options{})
+	w := newWorkload(4)
+	for range 30 {
+		batch := w.generateBatch()
+		source.ApplyBatch(batch...)
+		target.ApplyBatch(batch...)
+	}
+	oldRevision := target.Model.GetRevision()
+	oldVersions, err := listVersions(target.Store, mvcc.KeyRange{}, mvcc.AtRevision(oldRevision))
+	require.NoError(t, err)
+	for range 30 {
+		source.ApplyBatch(w.generateBatch()...)
+	}
+	source.CompactPhysically(oldRevision)
+
+	waitResult := make(chan error)
+	go func() { waitResult <- target.Store.WaitForRevision(t.Context(), oldRevision+1) }()
+	runWithReaders(t, target, 4, func() { target.InstallSnapshot(source) })
+	require.NoError(t, <-waitResult)
+	actual, err := readKeyValues(target.Store, oldVersions)
+	require.NoError(t, err)
+	require.Equal(t, source.Model.GetRange(mvcc.KeyRange{}, mvcc.AtRevision(oldRevision)), actual)
+
+	target.ApplyBatch(w.generateBatch()...)
+	target.CompactPhysically(target.Put("last", "value"))
+	requireEqualToModel(t, target.Store, target.Model)
+}
+
+func TestCheckpointHoldsSegments(t *testing.T) {
+	f := newSmallSegmentFixture(t, mvcc.Options{})
+	revision := f.Put("a", "value")
+	checkpoint, err := f.Store.Checkpoint("/checkpoint")
+	require.NoError(t, err)
+	require.Equal(t, revision, checkpoint.Revision)
+	require.Equal(t, f.Store.GetAppliedState(), checkpoint.AppliedState)
+	for number := range 5 {
+		f.Apply(mvcctest.NewPut([]byte{byte(number)}, generateRandomBytes(5000)))
+	}
+	f.Flush()
+	require.Equal(t, checkpoint.FirstNeededSegment, f.Store.GetFirstNeededSegment())
+	require.NoError(t, checkpoint.Close())
+	require.Greater(t, f.Store.GetFirstNeededSegment(), checkpoint.FirstNeededSegment)
+}
+
+func TestHashIsIndependentOfTuningAndBackgroundWork(t *testing.T) {
+	computeHash := func(options mvcctest.Options, isPhysical bool, lastValue string) uint32 {
+		f, w := mvcctest.New(t, options), newWorkload(5)
+		for range 40 {
+			f.ApplyBatch(w.generateBatch()...)
+		}
+		revision := f.Put("last", lastValue)
+		f.Put("after", string(generateRandomBytes(10)))
+		if f.Compact(30); isPhysical {
+			require.NoError(t, f.Store.Defragment(t.Context()))
+		}
+		_, err := f.Store.Hash(t.Context(), 29)
+		require.ErrorIs(t, err, mvcc.ErrCompacted)
+		result, err := f.Store.Hash(t.Context(), revision)
+		require.NoError(t, err)
+		require.EqualValues(t, 30, result.CompactedRevision)
+		return result.Hash
+	}
+	expected := computeHash(mvcctest.Options{}, false, "x")
+	require.Equal(t, expected, computeHash(getTuningOptions()["tiny"], true, "x"))
+	require.NotEqual(t, expected, computeHash(mvcctest.Options{}, false, "y"))
+}
+
+func TestWritesWaitWhileTheCopierIsBehind(t *testing.T) {
+	f := mvcctest.New(t, mvcctest.Options{Store: mvcc.Options{ValueStoreBytes: 4 << 20}})
+	require.NoError(t, f.Store.WaitForWriteCapacity(t.Context()))
+	resumeCopier := mvcc.PauseCopier(f.Store)
+	writer := f.Store.BeginWrite()
+	for range 2000 {
+		// Every version is superseded, so the copier never reads this reference.
+		_, _, err := writer.Put([]byte("a"), mvcc.ValueReference{Position: raftlog.NewPosition(1, 0), EncodedSizeBytes: 400 << 10, SizeBytes: 1}, mvcc.NoLease)
+		require.NoError(t, err)
+	}
+	_, err := writer.DeleteRange(mvcc.KeyRange{})
+	require.NoError(t, err)
+	require.NoError(t, writer.Commit(mvcc.AppliedState{}))
+
+	ctx, cancel := context.WithTimeout(t.Context(), 250*time.Millisecond)
+	defer cancel()
+	err = f.Store.WaitForWriteCapacity(ctx)
+	resumeCopier()
+	require.ErrorIs(t, err, context.DeadlineExceeded)
+	require.NoError(t, f.Store.WaitForWriteCapacity(t.Context()))
+}
+
+func modifyFiles(t *testing.T, fs vfs.FS, directory, suffix string, modify func([]byte) []byte) {
+	names, err := fs.List(directory)
+	require.NoError(t, err)
+	for _, name := range names {
+		if path := fs.PathJoin(directory, name); strings.HasSuffix(name, suffix) {
+			file, err := fs.Open(path)
+			require.NoError(t, err)
+			contents, err := io.ReadAll(file)
+			require.NoError(t, err)
+			require.NoError(t, file.Close())
+			require.NoError(t, diskio.ReplaceFile(fs, path, modify(contents)))
+		}
+	}
+}
+
+func TestDamageIsReported(t *testing.T) {
+	flipByte := func(offset int) func([]byte) []byte {
+		return func(contents []byte) []byte {
+			contents[offset] ^= 2
+			return contents
+		}
+	}
+	for name, testCase := range map[string]struct {
+		directory, suffix string
+		modify            func([]byte) []byte
+		expectedText      string
+	}{
+		"run contents":     {"/store/values", ".run", flipByte(100), "checksum"},
+		"truncated run":    {"/store/values", ".run", func(contents []byte) []byte { return contents[:4096] }, "4096 bytes"},
+		"manifest":         {"/store/values", "MANIFEST", flipByte(20), "checksum"},
+		"index table":      {"/store/index", ".sst", flipByte(10), "checksum"},
+		"manifest version": {"/store/values", "MANIFEST", flipByte(4), "format version 3"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			fs := vfs.NewMem()
+			f := newSmallSegmentFixture(t, mvcc.Options{FS: fs})
+			f.Apply(mvcctest.NewPut([]byte("a"), generateRandomBytes(5000)))
+			revision := f.Put("b", "value")
+			f.Flush()
+			require.NoError(t, f.Store.Close())
+			modifyFiles(t, fs, testCase.directory, testCase.suffix, testCase.modify)
+
+			var fatalErrorCount atomic.Int32
+			store, err := mvcc.Open(mvcc.Options{FS: fs, Directory: mvcctest.StoreDirectory, Log: f.Log, OnFatalError: func(error) { fatalErrorCount.Add(1) }})
+			if err == nil {
+				_, err = readRange(store, mvcc.KeyRange{}, mvcc.AtRevision(revision))
+				require.Positive(t, fatalErrorCount.Load())
+				require.NoError(t, store.Close())
+			}
+			require.ErrorContains(t, err, testCase.expectedText)
+			require.Equal(t, name != "manifest version", errors.Is(err, mvcc.ErrCorrupt), "error: %v", err)
+		})
+	}
+}
+
+func TestMissingDirectoryIsCorruption(t *testing.T) {
+	for _, directory := range []string{"/store/index", "/store/values"} {
+		fs := vfs.NewMem()
+		f := mvcctest.New(t, mvcctest.Options{Store: mvcc.Options{FS: fs}})
+		f.Put("a", "value")
+		f.Flush()
+		require.NoError(t, f.Store.Close())
+		require.NoError(t, fs.RemoveAll(directory))
+		_, err := mvcc.Open(mvcc.Options{FS: fs, Directory: mvcctest.StoreDirectory, Log: f.Log})
+		require.ErrorIs(t, err, mvcc.ErrCorrupt, directory)
+	}
+}
