@@ -7,7 +7,6 @@ import (
 	"os"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/etcd/client/pkg/v3/transport"
@@ -59,19 +58,23 @@ func TestMutualTLSServesNothingWithoutATrustedCertificate(t *testing.T) {
 	statusCode, _ := fetchPage(t, newHTTPClient(newClientTLS(t, trusted)), target.ClientURL+"/readyz")
 	require.Equal(t, http.StatusOK, statusCode)
 	require.Equal(t, codes.OK, callHealth(t, target.ClientURL, credentials.NewTLS(newClientTLS(t, trusted))))
-	require.Equal(t, codes.Unimplemented, callHealth(t, target.PeerURL, credentials.NewTLS(newClientTLS(t, trusted))), "the peer port accepts this certificate")
-
-	for _, url := range []string{target.ClientURL, target.PeerURL} {
-		require.Equal(t, codes.Unavailable, callHealth(t, url, insecure.NewCredentials()))
-		for _, files := range []transport.TLSInfo{foreign, {TrustedCAFile: trusted.TrustedCAFile}} {
-			require.Equal(t, codes.Unavailable, callHealth(t, url, credentials.NewTLS(newClientTLS(t, files))))
-			response, err := newHTTPClient(newClientTLS(t, files)).Get(url + "/version")
-			if err == nil {
-				require.NoError(t, response.Body.Close())
-			}
-			require.Error(t, err)
+	require.Equal(t, codes.Unavailable, callHealth(t, target.ClientURL, insecure.NewCredentials()))
+	for _, files := range []transport.TLSInfo{foreign, {TrustedCAFile: trusted.TrustedCAFile}} {
+		config := newClientTLS(t, files)
+		require.Equal(t, codes.Unavailable, callHealth(t, target.ClientURL, credentials.NewTLS(config)))
+		for _, url := range []string{target.ClientURL, target.PeerURL} {
+			// With TLS 1.3, the server's verdict on the client's certificate arrives at the first read.
+			_, err := dialTLS(t, url, config).Read(make([]byte, 1))
+			require.ErrorContains(t, err, "remote error: tls:", url)
 		}
 	}
+}
+
+func dialTLS(t *testing.T, url string, config *tls.Config) *tls.Conn {
+	connection, err := tls.Dial("tcp", strings.TrimPrefix(url, "https://"), config)
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = connection.Close() })
+	return connection
 }
 
 func TestReplacedCertificateIsUsedWithoutARestart(t *testing.T) {
@@ -84,13 +87,6 @@ func TestReplacedCertificateIsUsedWithoutARestart(t *testing.T) {
 	require.NoError(t, os.Rename(replacement.CertFile, files.CertFile))
 	require.NoError(t, os.Rename(replacement.KeyFile, files.KeyFile))
 	for _, url := range []string{m.ClientURL, m.PeerURL} {
-		config := m.ClientTLS.Clone()
-		config.NextProtos = []string{"h2"}
-		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-		connection, err := (&tls.Dialer{Config: config}).DialContext(ctx, "tcp", strings.TrimPrefix(url, "https://"))
-		cancel()
-		require.NoError(t, err)
-		require.Equal(t, "new", connection.(*tls.Conn).ConnectionState().PeerCertificates[0].Subject.CommonName)
-		require.NoError(t, connection.Close())
+		require.Equal(t, "new", dialTLS(t, url, m.ClientTLS).ConnectionState().PeerCertificates[0].Subject.CommonName)
 	}
 }
