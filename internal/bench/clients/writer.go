@@ -19,9 +19,9 @@ import (
 const (
 	// WriteTimeout is the time from a write's scheduled time until it counts as failed.
 	WriteTimeout = 10 * time.Second
-	// maxPendingWriteSeconds bounds the pending writes, in seconds of traffic. It
-	// is twice the latency at which a run becomes invalid.
-	maxPendingWriteSeconds = 2
+	// maxPendingWriteSeconds bounds the pending writes, in seconds of traffic. Writes
+	// that wait out WriteTimeout on a failed minority of the members cannot reach it.
+	maxPendingWriteSeconds = 5
 	loadConcurrency        = 16
 	// retryTimeout limits the retries of a request that the run cannot do without.
 	retryTimeout  = 2 * time.Minute
@@ -107,7 +107,9 @@ func (w *writer) retryRequest(ctx context.Context, operation string, attempt fun
 		if err == nil {
 			return nil
 		}
-		w.problems.addError(operation, err)
+		if ctx.Err() == nil {
+			w.problems.addError(operation, err)
+		}
 		if time.Now().After(deadline) || sleepFor(ctx, retryInterval) != nil {
 			return fmt.Errorf("%s: %w", operation, err)
 		}
