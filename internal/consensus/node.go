@@ -122,7 +122,8 @@ func newNode(options Options) *Node {
 		Name: options.Name, ClientURLs: options.AdvertiseClientURLs, Incarnation: random.Uint64() | 1,
 		ElectionTicks: int64(options.ElectionTimeout / tickInterval), RequestTicks: int64(options.RequestTimeout / tickInterval),
 		Limits: protocol.NewLimits(int(options.MemoryBytes)), Retention: protocol.NewRetentionPolicy(options.LogRetentionLimitBytes),
-		TrustDisk: options.TrustDisk, ForceNewCluster: options.ForceNewCluster, Random: random, Logger: options.Logger,
+		MaxLearnerCount: options.MaxLearnerCount,
+		TrustDisk:       options.TrustDisk, ForceNewCluster: options.ForceNewCluster, Random: random, Logger: options.Logger,
 	}
 	if options.Snapshots == nil {
 		config.Retention = protocol.NewUnlimitedRetentionPolicy()

@@ -57,6 +57,8 @@ type Options struct {
 	MemoryBytes int64
 	// MaxRequestBytes is the clients' limit. Propose accepts twice as much, for the overhead of encoding.
 	MaxRequestBytes int
+	// MaxLearnerCount limits the learners. It defaults to the limit on all members.
+	MaxLearnerCount int
 	// LogRetentionLimitBytes limits the log that is kept only for a slow member.
 	LogRetentionLimitBytes int64
 	// GetFreeDiskBytes lets retention yield to a filling disk. It may be nil.
@@ -87,6 +89,7 @@ func (o *Options) applyDefaults() {
 	o.MemoryBytes = cmp.Or(o.MemoryBytes, defaultMemoryBytes)
 	o.MaxRequestBytes = cmp.Or(o.MaxRequestBytes, DefaultMaxRequestBytes)
 	o.LogRetentionLimitBytes = cmp.Or(o.LogRetentionLimitBytes, DefaultLogRetentionLimitBytes)
+	o.MaxLearnerCount = cmp.Or(o.MaxLearnerCount, membership.MaxMemberCount)
 	o.WitnessDirectory = cmp.Or(o.WitnessDirectory, getDefaultWitnessDirectory())
 	o.Logger = cmp.Or(o.Logger, slog.Default())
 	if o.Pacer == nil {

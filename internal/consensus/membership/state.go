@@ -80,6 +80,16 @@ func (s State) GetVoterIDs() []NodeID {
 	return ids
 }
 
+// GetLearnerCount returns the number of members that the operator has added as learners.
+func (s State) GetLearnerCount() (count int) {
+	for _, member := range s.Members {
+		if member.IsLearner {
+			count++
+		}
+	}
+	return count
+}
+
 // IsVoter reports whether id is a voter.
 func (s State) IsVoter(id NodeID) bool {
 	member, exists := s.GetMember(id)

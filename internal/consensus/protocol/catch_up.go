@@ -135,7 +135,7 @@ func (c *Core) startSnapshot(id NodeID, progress tracker.Progress, reason string
 			runningCount++
 		}
 	}
-	if c.now < follower.catchUp.nextSnapshotAt || runningCount >= maxSnapshotCount || c.applied.Index < c.leading.firstIndex {
+	if c.now < follower.catchUp.nextSnapshotAt || runningCount >= maxSnapshotCount {
 		return
 	}
 	c.Logger.Info("sending a snapshot", "member", id, "reason", reason, "applied_index", c.applied.Index)

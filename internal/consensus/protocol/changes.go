@@ -80,7 +80,8 @@ func (c *Core) expireChanges() {
 	}
 }
 
-// HandleRemoval stops the member after it has applied its removal or a peer has reported it.
+// HandleRemoval stops the member after a peer has refused it as removed. Applying its own
+// removal is not enough: until a peer has stored that, the others may need this member's vote.
 func (c *Core) HandleRemoval() {
 	for _, call := range slices.Clone(c.changes) {
 		if call.change.Kind == membership.ChangeRemove && call.change.Member.ID == c.id {
@@ -137,6 +138,14 @@ func (c *Core) proposeChange() {
 		if err != nil && queued.change.RequestID != 0 && c.now < leading.electedAt+2*TicksPerHeartbeat {
 			return
 		}
+		if err == nil && queued.change.Kind == membership.ChangeRemove && queued.change.Member.ID == c.id {
+			// The requester repeats the change to the successor, so the cluster is never without a leader.
+			if _, err = c.TransferLeadership(0); err == nil {
+				leading.isProposingBlocked = true
+				return
+			}
+			err = fmt.Errorf("%w: no voter can take over from the leader", membership.ErrUnhealthy)
+		}
 		if err == nil && !c.appendChange(queued.change) {
 			return
 		}
@@ -167,6 +176,8 @@ func (c *Core) checkChange(change membership.Change) error {
 	}
 	member, _ := c.cluster.GetMember(change.Member.ID)
 	switch {
+	case change.Kind == membership.ChangeAdd && change.Member.IsLearner && c.cluster.GetLearnerCount() >= c.MaxLearnerCount:
+		return fmt.Errorf("%w: --max-learners is %d", membership.ErrTooManyLearners, c.MaxLearnerCount)
 	case change.Kind == membership.ChangePublish && isPublished(member, change.Member):
 		return fmt.Errorf("member %s has already published these attributes", member.ID)
 	case change.Kind == membership.ChangePromote && change.RequestID != 0 && !member.IsLearner:
@@ -241,6 +252,7 @@ func (c *Core) reconfigureRaft(next membership.State) {
 	for _, member := range c.cluster.Members {
 		if _, exists := next.GetMember(member.ID); !exists {
 			apply(raftpb.ConfChangeRemoveNode, member.ID)
+			c.restartReadRound()
 		}
 	}
 }
@@ -256,8 +268,5 @@ func (c *Core) setCluster(cluster membership.State) {
 	c.getPendingAppend().mustSync = true
 	for _, id := range cluster.RemovedIDs {
 		delete(c.peers, id)
-	}
-	if cluster.IsRemoved(c.id) {
-		c.HandleRemoval()
 	}
 }

@@ -19,6 +19,8 @@ type Config struct {
 	ElectionTicks, RequestTicks int64
 	Limits                      Limits
 	Retention                   RetentionPolicy
+	// MaxLearnerCount limits the learners that this member accepts as leader.
+	MaxLearnerCount int
 	// TrustDisk treats a missing witness as matching. It lets a majority resume after every
 	// machine has rebooted. It is off by default because an old disk then loses acknowledged
 	// writes; use it when a voter will not return. See journal/disk-recovery.md.

@@ -6,8 +6,6 @@
 package protocol
 
 import (
-	"fmt"
-
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -75,9 +73,6 @@ func NewCore(config *Config, disk *Disk, host Host) (*Core, error) {
 		term: disk.state.Term, vote: disk.state.Vote, commit: disk.state.Commit, startCommit: disk.state.Commit,
 		lastEntry: getLastEntry(disk.Log), applied: disk.applied,
 		cluster: disk.cluster, known: disk.identity.Known, peers: map[NodeID]*peerState{},
-	}
-	if c.known.IsRemoved(c.id) {
-		return nil, fmt.Errorf("%w: empty its data directory and add it again", ErrMemberRemoved)
 	}
 	if c.known.ClusterID == 0 {
 		c.cluster = c.known
@@ -170,7 +165,9 @@ func (c *Core) HandleConnected(id NodeID) {
 
 // HandleDisconnected reports that the connection to id has failed.
 func (c *Core) HandleDisconnected(id NodeID) {
-	if c.leading == nil && id == c.leader {
+	if c.leading != nil {
+		c.leading.getFollower(id).process.activeUntil = c.now
+	} else if id == c.leader {
 		c.forgetLeader()
 	}
 }

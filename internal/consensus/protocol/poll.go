@@ -198,7 +198,7 @@ func (c *Core) admitPolledMembers(campaign *unanimousCampaign) {
 	for _, id := range sortedKeys(campaign.incarnations) {
 		if id == c.id {
 			c.handleAdmission(admission{Incarnation: c.Incarnation, Barrier: c.lastEntry})
-		} else if campaign.incarnations[id] == c.getPeer(id).incarnation {
+		} else if campaign.incarnations[id] == c.getPeer(id).incarnation || !c.enforces(rulePolledIncarnation) {
 			process := &c.leading.getFollower(id).process
 			process.barrierIndex, process.isAdmitted = c.lastEntry.Index, true
 			c.sendAdmission(id)

@@ -261,9 +261,12 @@ func (c *Core) handleForward(from NodeID, message forward) {
 		return
 	}
 	process.lastSequence = header.Sequence
-	// The leader's own batches are bounded by Limits.InFlightBytes.
-	if from != c.id && leading.queueBytes >= c.Limits.LeaderQueueBytes {
-		c.host.Send(from, forwardRefusal{Incarnation: header.Incarnation, Sequence: header.Sequence})
+	if leading.queueBytes >= c.Limits.LeaderQueueBytes {
+		if refusal := (forwardRefusal{Incarnation: header.Incarnation, Sequence: header.Sequence}); from == c.id {
+			c.handleForwardRefusal(refusal)
+		} else {
+			c.host.Send(from, refusal)
+		}
 		return
 	}
 	leading.queue = append(leading.queue, message.Batch)

@@ -137,6 +137,14 @@ func (c *Core) startReadRound() {
 	}
 }
 
+// restartReadRound follows a removal. The library re-evaluates a round only on a heartbeat response, which a sole voter never gets.
+func (c *Core) restartReadRound() {
+	if c.leading != nil {
+		reads := &c.leading.reads
+		reads.waiting, reads.inRound = append(reads.waiting, reads.inRound...), nil
+	}
+}
+
 func (c *Core) finishReadRound(state raft.ReadState) {
 	if c.leading == nil || binary.LittleEndian.Uint64(state.RequestCtx) != c.leading.reads.round {
 		return

@@ -25,9 +25,10 @@ type recoveryState struct {
 	pollOutcome string
 }
 
-// isDamaged reports whether the member is known to have lost data.
+// isDamaged reports whether the member is known to have lost data. A founder
+// that has not received its first entry has an empty log too, but no cluster ID.
 func (c *Core) isDamaged() bool {
-	return !c.recovery.isVerified && (c.recovery.hasInvalidWitness || c.lastEntry.Index == 0)
+	return !c.recovery.isVerified && (c.recovery.hasInvalidWitness || (c.lastEntry.Index == 0 && c.known.ClusterID != 0))
 }
 
 // followsTerm reports whether the member may take entries from the leader of term.

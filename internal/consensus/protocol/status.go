@@ -35,7 +35,7 @@ func (c *Core) GetKnownCluster() membership.State { return c.known }
 // GetAppliedIndex returns the last entry whose Apply call has returned.
 func (c *Core) GetAppliedIndex() uint64 { return c.applied.Index }
 
-// IsServing reports whether the member may answer clients. It never becomes false again.
+// IsServing reports whether the member may answer clients.
 func (c *Core) IsServing() bool {
 	self, _ := c.known.GetMember(c.id)
 	return c.recovery.isVerified && c.cluster.ClusterID != 0 && self.HasStarted && c.applied.Index >= c.startCommit
@@ -55,6 +55,8 @@ func (c *Core) GetStatus() Status {
 
 func (c *Core) getWaitingReason() string {
 	switch {
+	case c.known.IsRemoved(c.id):
+		return "this member was removed from the cluster: empty its data directory and add it again"
 	case c.leader != 0 && c.IsServing():
 		return ""
 	case c.leader != 0:

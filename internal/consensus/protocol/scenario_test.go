@@ -1,0 +1,604 @@
+package protocol
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"levee.example/levee/internal/consensus/membership"
+)
+
+const scenarioSeedCount = 3
+
+// scenario is a scripted schedule. It passes, and it fails if neededRule is omitted.
+type scenario struct {
+	name         string
+	founderCount int
+	neededRule   safetyRule
+	run          func(s *simulation, m []*machine)
+}
+
+func listScenarios() []scenario {
+	return []scenario{
+		{"old disk reaches only members that lack a write", 5, ruleWitnessCounter, loseDataOfHolder((*machine).replaceDirectory)},
+		{"empty disk reaches only members that lack a write", 5, ruleNone, loseDataOfHolder(func(m *machine, _ directoryImage) { m.wipeDirectory() })},
+		{"corrupt disk reaches only members that lack a write", 5, ruleNone, loseDataOfHolder(func(m *machine, _ directoryImage) { m.corruptDirectory() })},
+		{"acknowledgement is followed by a rollback", 5, ruleNone, rollBackAfterAcknowledging},
+		{"vote is followed by a rollback", 5, ruleNone, rollBackAfterVoting},
+		{"old disk meets a deposed leader", 3, ruleBarrier, rollBackToDeposedLeader},
+		{"acknowledgement of a dead process arrives late", 3, ruleIncarnationCheck, deliverAcknowledgementLate},
+		{"power loss with two old disks", 5, ruleNone, cutPowerWithTwoOldDisks},
+		{"unanimous leader dies before it replicates", 3, ruleCatchUp, killUnanimousLeader},
+		{"poll is overtaken by a write", 3, ruleUnanimity, overtakePoll},
+		{"unanimous vote request reaches a later process", 3, rulePolledIncarnation, deliverUnanimousVoteLate},
+		{"rollback to a shorter log under a live leader", 5, ruleMatchCheck, rollBackToShorterLog},
+		{"rollback of the leader to a longer divergent log", 5, ruleMatchCheck, rollBackToDivergentLog},
+		{"rollback of the current leader", 5, ruleNone, rollBackLeader},
+		{"candidate is killed during a stalled fsync", 3, ruleHoldVoteRequests, killStalledCandidate},
+		{"bare majority restarts its processes", 5, ruleNone, restartBareMajority},
+		{"trusted disks resume without every voter", 5, ruleNone, trustDisks},
+		{"wiped majority under new", 3, ruleDamagedMajority, wipeMajority(false)},
+		{"wiped majority under existing", 3, ruleDamagedMajority, wipeMajority(true)},
+		{"wiped minority", 5, ruleNone, wipeMinority},
+		{"wiped founder of a grown cluster", 1, ruleKnownConfiguration, wipeFounder},
+		{"copies predate the cluster, an addition and a removal", 3, ruleNone, restoreCopiesAcrossMembership},
+		{"added voter never starts", 1, rulePromoteVerified, addVoterThatNeverStarts},
+		{"forwarded batch arrives in a later term", 3, ruleForwardTerm, deliverForwardLate},
+		{"sole voter is read after a restart", 1, ruleReadAfterFirstEntry, readFromRestartedSoleVoter},
+		{"leader's disk stalls", 3, ruleNone, stallLeaderDisk},
+		{"follower's disk stalls", 3, ruleNone, stallFollowerDisk},
+		{"log is retained across a leader change", 3, ruleNone, retainAcrossLeaderChange},
+		{"snapshot outlasts the retention limit", 3, ruleNone, outlastRetentionLimit},
+	}
+}
+
+func (sc scenario) simulate(seed uint64, omittedRule safetyRule) error {
+	_, err := simulate(seed, sc.founderCount, omittedRule, func(s *simulation) {
+		s.startWithLeader(s.machines[0])
+		sc.run(s, s.machines)
+		s.healAndVerify()
+	})
+	return err
+}
+
+func TestScenarios(t *testing.T) {
+	for _, sc := range listScenarios() {
+		t.Run(sc.name, func(t *testing.T) {
+			t.Parallel()
+			for seed := range uint64(scenarioSeedCount) {
+				require.NoError(t, sc.simulate(*firstSeed+seed, ruleNone))
+			}
+		})
+	}
+}
+
+func TestEachOmittedRuleIsCaught(t *testing.T) {
+	for rule := ruleNone + 1; rule <= ruleReadAfterFirstEntry; rule++ {
+		index := slices.IndexFunc(listScenarios(), func(sc scenario) bool { return sc.neededRule == rule })
+		require.GreaterOrEqual(t, index, 0, "no scenario needs rule %d", rule)
+		sc := listScenarios()[index]
+		err := sc.simulate(1, rule)
+		require.Error(t, err, "%q passes without rule %d", sc.name, rule)
+		summary, _, _ := strings.Cut(err.Error(), "\n")
+		t.Logf("%s: %s", sc.name, summary)
+	}
+}
+
+// TestCrashAtEachWrite ends a process at each write of bootstrap, recovery and the unanimous election.
+func TestCrashAtEachWrite(t *testing.T) {
+	phases := map[string]func(s *simulation, victim *machine){
+		"bootstrap": func(*simulation, *machine) {},
+		"wipe": func(s *simulation, victim *machine) {
+			s.startWithLeader(s.machines[0])
+			victim.wipeDirectory()
+		},
+		"rollback": func(s *simulation, victim *machine) {
+			s.startWithLeader(s.machines[0])
+			image := victim.copyDirectory()
+			victim.commitWrites(2, 10)
+			victim.replaceDirectory(image)
+		},
+		"power loss": func(s *simulation, _ *machine) {
+			s.startWithLeader(s.machines[0])
+			applyToAll((*machine).cutPower, s.machines...)
+		},
+	}
+	for name, prepare := range phases {
+		for _, founderCount := range []int{1, 2, 5} {
+			if founderCount == 1 && (name == "wipe" || name == "rollback") {
+				continue // A sole voter has no peer to recover from.
+			}
+			t.Run(fmt.Sprintf("%s of %d", name, founderCount), func(t *testing.T) {
+				t.Parallel()
+				for ordinal, hasCrashed := 1, true; hasCrashed; ordinal++ {
+					_, err := simulate(uint64(ordinal), founderCount, ruleNone, func(s *simulation) {
+						victim := s.machines[0]
+						prepare(s, victim)
+						victim.crashCountdown = ordinal
+						s.startAll()
+						s.waitUntil("the victim serves or crashes", func() bool { return victim.process == nil || victim.isServing() })
+						if hasCrashed = victim.process == nil; hasCrashed && ordinal%2 == 0 {
+							victim.cutPower()
+						}
+						s.healAndVerify()
+					})
+					require.NoError(t, err)
+				}
+			})
+		}
+	}
+}
+
+func applyToAll(action func(*machine), machines ...*machine) {
+	for _, m := range machines {
+		action(m)
+	}
+}
+
+func (s *simulation) startWithLeader(leader *machine) {
+	s.startAll()
+	for _, m := range s.machines {
+		m.commitWrites(1, 10)
+	}
+	s.moveLeadership(leader)
+}
+
+// moveLeadership returns when the cluster is idle under target.
+func (s *simulation) moveLeadership(target *machine) {
+	for attempt := 0; !target.isLeader(); attempt++ {
+		s.check(attempt < 20, "%s does not become the leader", target.name)
+		if leader := s.findLeader(); leader != nil {
+			_, _ = leader.getCore().TransferLeadership(target.id) // It is repeated after a refusal.
+			leader.process.flush()
+		}
+		s.runFor(electionTime / 2)
+	}
+	target.commitWrites(1, 10)
+	s.runFor(electionTime / 2)
+}
+
+// separate cuts group off from the other machines.
+func (s *simulation) separate(fate route, group ...*machine) {
+	s.router = func(from, to *machine, _ Message) route {
+		if slices.Contains(group, from) != slices.Contains(group, to) {
+			return fate
+		}
+		return routeDeliver
+	}
+}
+
+// routeIf applies fate to the matching messages, and the current router to the others.
+func (s *simulation) routeIf(fate route, matches func(from, to *machine, message Message) bool) {
+	previous := s.router
+	s.router = func(from, to *machine, message Message) route {
+		if matches(from, to, message) {
+			return fate
+		}
+		return previous(from, to, message)
+	}
+}
+
+func hasRaftType(message Message, types ...raftpb.MessageType) bool {
+	raft, isRaft := message.(raftMessage)
+	return isRaft && slices.Contains(types, raft.GetType())
+}
+
+func hasKind(message Message, kind messageKind) bool {
+	return message != nil && message.getKind() == kind
+}
+
+// runWithRequests offers writes and reads to machines, so that the invariants see any wrong answer.
+func (s *simulation) runWithRequests(duration int64, machines ...*machine) {
+	for end := s.now + duration; s.now < end; s.runFor(electionTime / 4) {
+		for _, m := range machines {
+			m.startRead()
+			m.propose(10)
+		}
+	}
+}
+
+func (s *simulation) requireNoAnswers(machines ...*machine) {
+	before := s.statistics
+	s.runWithRequests(6*electionTime, machines...)
+	s.check(s.statistics.writes == before.writes && s.statistics.reads == before.reads, "a member has answered a client")
+}
+
+func (s *simulation) requireReason(m *machine, fragment string) {
+	s.waitUntil(fmt.Sprintf("%s waits with a reason that contains %q", m.name, fragment), func() bool {
+		return m.getCore() != nil && strings.Contains(m.getCore().getWaitingReason(), fragment)
+	})
+}
+
+func (m *machine) changeMembership(change membership.Change) error {
+	call := m.getCore().RequestChange(change)
+	m.process.flush()
+	m.simulation.waitUntil("the membership change ends", func() bool { return isClosed(call.Done) })
+	return call.Err
+}
+
+// addVoter adds and starts a member, and waits for its promotion.
+func (s *simulation) addVoter(through *machine) *machine {
+	err := through.changeMembership(newAddChange(len(s.machines), false))
+	s.check(err == nil, "add a member: %v", err)
+	added := s.machines[len(s.machines)-1]
+	added.start()
+	s.waitUntil("the member votes", func() bool { return s.cluster.IsVoter(added.id) && added.isServing() })
+	s.runFor(electionTime)
+	return added
+}
+
+func loseDataOfHolder(loseData func(*machine, directoryImage)) func(*simulation, []*machine) {
+	return func(s *simulation, m []*machine) {
+		image := m[1].copyDirectory()
+		s.separate(routeDrop, m[3], m[4])
+		m[0].commitWrites(1, 10)
+		s.separate(routeDrop, m[0], m[2])
+		loseData(m[1], image)
+		m[1].start()
+		s.requireNoAnswers(m[1], m[3], m[4])
+	}
+}
+
+func rollBackAfterAcknowledging(s *simulation, m []*machine) {
+	image := m[1].copyDirectory()
+	s.separate(routeHold, m[0], m[1])
+	m[0].propose(10)
+	s.runFor(2 * tickTime)
+	m[0].isPaused = true
+	m[1].replaceDirectory(image)
+	s.separate(routeHold, m[0])
+	m[1].start()
+	s.runWithRequests(3*electionTime, m[1:]...)
+	m[0].isPaused = false
+	s.separate(routeDrop, m[0], m[2])
+	s.releaseHeld()
+	s.runWithRequests(3*electionTime, m...)
+}
+
+func rollBackAfterVoting(s *simulation, m []*machine) {
+	s.moveLeadership(m[4])
+	image := m[1].copyDirectory()
+	s.separate(routeHold, m[0], m[1])
+	m[0].getCore().campaignAbove(0)
+	m[0].process.flush()
+	s.waitUntil("the vote is cast", func() bool { return m[1].syncedLog.state.Vote == uint64(m[0].id) })
+	s.runFor(tickTime)
+	m[0].isPaused = true
+	m[1].replaceDirectory(image)
+	s.separate(routeHold, m[0])
+	m[1].start()
+	s.runWithRequests(3*electionTime, m[1:]...)
+	m[0].isPaused = false
+	s.releaseHeld()
+	s.runWithRequests(3*electionTime, m...)
+}
+
+func rollBackToDeposedLeader(s *simulation, m []*machine) {
+	image := m[1].copyDirectory()
+	m[0].isPaused = true
+	s.separate(routeDrop, m[0])
+	m[1].commitWrites(2, 10)
+	m[1].replaceDirectory(image)
+	s.separate(routeDrop, m[2])
+	m[1].start()
+	m[0].isPaused = false
+	s.requireNoAnswers(m[0], m[1])
+}
+
+func deliverAcknowledgementLate(s *simulation, m []*machine) {
+	image := m[1].copyDirectory()
+	s.routeIf(routeHold, func(from, _ *machine, message Message) bool {
+		return from == m[1] && hasRaftType(message, raftpb.MsgAppResp)
+	})
+	m[0].commitWrites(2, 10)
+	s.runFor(tickTime)
+	m[1].replaceDirectory(image)
+	s.routeIf(routeDrop, func(_, to *machine, message Message) bool { return to == m[1] && hasRaftType(message, raftpb.MsgApp) })
+	m[1].start()
+	s.waitUntil("the member is admitted", func() bool { return m[1].getCore().recovery.barrier != nil })
+	s.releaseHeld()
+	s.runFor(electionTime)
+}
+
+func cutPowerWithTwoOldDisks(s *simulation, m []*machine) {
+	first, second := m[1].copyDirectory(), m[2].copyDirectory()
+	s.separate(routeDrop, m[3], m[4])
+	m[0].commitWrites(1, 10)
+	m[1].replaceDirectory(first)
+	m[2].replaceDirectory(second)
+	applyToAll((*machine).cutPower, m...)
+	s.router = deliverAll
+	applyToAll((*machine).start, m[1:]...)
+	s.requireNoAnswers(m[1:]...)
+	s.requireReason(m[1], fmt.Sprintf("waiting for %q", m[0].name))
+	s.requireReason(m[1], "--trust-disk")
+}
+
+func killUnanimousLeader(s *simulation, m []*machine) {
+	image := m[1].copyDirectory()
+	s.separate(routeDrop, m[2])
+	m[0].commitWrites(1, 10)
+	m[1].replaceDirectory(image)
+	applyToAll((*machine).cutPower, m...)
+	s.router = deliverAll
+	s.routeIf(routeDrop, func(from, _ *machine, message Message) bool {
+		return from == m[0] && hasRaftType(message, raftpb.MsgApp)
+	})
+	s.startAll()
+	s.waitUntil("the holder of the write leads", m[0].isLeader)
+	s.runFor(electionTime)
+	m[0].kill()
+	s.requireNoAnswers(m[1], m[2])
+}
+
+func overtakePoll(s *simulation, m []*machine) {
+	s.moveLeadership(m[1])
+	image := m[1].copyDirectory()
+	m[0].cutPower()
+	s.routeIf(routeDrop, func(from, to *machine, message Message) bool {
+		return from == m[0] && (hasKind(message, kindAdmissionRequest) || (to == m[1] && hasKind(message, kindPollRequest)))
+	})
+	m[0].start()
+	s.waitUntil("one peer has answered the poll", func() bool {
+		current := m[0].getCore().recovery.poll
+		return current != nil && len(current.responses) == 2
+	})
+	m[0].isPaused = true
+	m[1].commitWrites(1, 10)
+	m[1].replaceDirectory(image)
+	s.separate(routeDrop, m[2])
+	m[1].start()
+	m[0].isPaused = false
+	s.requireNoAnswers(m[0], m[1])
+}
+
+func deliverUnanimousVoteLate(s *simulation, m []*machine) {
+	s.moveLeadership(m[2])
+	// m[1] applies its barrier, but the write of its new token stalls.
+	m[1].cutPower()
+	image := m[1].copyDirectory()
+	m[1].start()
+	s.waitUntil("the member stores its token", func() bool { return m[1].getCore().recovery.isVerifying })
+	m[1].isDiskStalled = true
+	s.runFor(tickTime)
+	m[2].kill()
+	m[0].cutPower()
+	s.routeIf(routeHold, func(from, to *machine, message Message) bool {
+		return from == m[0] && to == m[1] && hasRaftType(message, raftpb.MsgVote)
+	})
+	s.startAll()
+	s.waitUntil("two of three have granted", func() bool {
+		campaign := m[0].getCore().recovery.campaign
+		return campaign != nil && len(campaign.grants) == 2
+	})
+	m[0].isPaused, m[1].isDiskStalled = true, false
+	s.separate(routeDrop, m[0])
+	m[1].commitWrites(1, 10)
+	m[1].replaceDirectory(image)
+	s.separate(routeDrop, m[2])
+	m[1].start()
+	m[0].isPaused = false
+	s.waitUntil("the new process is connected", func() bool { return m[1].process.confirmed[m[0].id] != 0 })
+	s.releaseHeld()
+	s.requireNoAnswers(m[0], m[1])
+}
+
+func rollBackToShorterLog(s *simulation, m []*machine) {
+	image := m[1].copyDirectory()
+	m[1].commitWrites(3, 10)
+	m[1].replaceDirectory(image)
+	m[1].start()
+	s.runWithRequests(2*electionTime, m...)
+}
+
+func rollBackToDivergentLog(s *simulation, m []*machine) {
+	s.separate(routeDrop, m[0])
+	for range 8 {
+		m[0].propose(10)
+		s.runFor(2 * tickTime)
+	}
+	m[0].kill()
+	image := m[0].copyDirectory()
+	s.router = deliverAll
+	m[1].commitWrites(1, 10)
+	m[0].start()
+	m[0].commitWrites(1, 10)
+	s.check(uint64(len(image.log.entries)) > m[0].GetLastIndex(), "the copy's log is not the longer one")
+	m[0].replaceDirectory(image)
+}
+
+func rollBackLeader(s *simulation, m []*machine) {
+	image := m[0].copyDirectory()
+	m[0].commitWrites(3, 10)
+	m[0].replaceDirectory(image)
+	m[0].start()
+	s.runWithRequests(2*electionTime, m...)
+}
+
+func killStalledCandidate(s *simulation, m []*machine) {
+	s.router = func(_, _ *machine, _ Message) route { return routeDrop }
+	s.runFor(3 * electionTime)
+	// Only m[1] can campaign, and no entries move.
+	s.router = deliverAll
+	s.routeIf(routeDrop, func(from, _ *machine, message Message) bool {
+		return hasRaftType(message, raftpb.MsgApp, raftpb.MsgHeartbeat) || (from != m[1] && hasRaftType(message, raftpb.MsgPreVote))
+	})
+	m[1].isDiskStalled = true
+	term := m[1].getCore().term
+	s.waitUntil("the member campaigns", func() bool { return m[1].getCore().term > term })
+	s.runFor(2 * tickTime)
+	m[1].kill()
+	m[1].start()
+	s.waitUntil("the restarted member leads", m[1].isLeader)
+}
+
+func restartBareMajority(_ *simulation, m []*machine) {
+	applyToAll((*machine).kill, m...)
+	applyToAll((*machine).start, m[2:]...)
+	m[4].commitWrites(1, 10)
+}
+
+func trustDisks(s *simulation, m []*machine) {
+	applyToAll((*machine).cutPower, m...)
+	applyToAll((*machine).start, m[2:]...)
+	s.requireNoAnswers(m[2:]...)
+	for _, trusted := range m[2:] {
+		trusted.kill()
+		trusted.trustsDisk = true
+		trusted.start()
+	}
+	m[4].commitWrites(1, 10)
+}
+
+func wipeMinority(s *simulation, m []*machine) {
+	applyToAll((*machine).wipeDirectory, m[0], m[1])
+	m[1].joinsExisting = true
+	s.startAll()
+	s.runWithRequests(2*electionTime, m...)
+}
+
+func wipeMajority(joinsExisting bool) func(*simulation, []*machine) {
+	return func(s *simulation, m []*machine) {
+		s.separate(routeDrop, m[2])
+		m[0].commitWrites(1, 10)
+		applyToAll((*machine).wipeDirectory, m[0], m[1])
+		m[0].joinsExisting, m[1].joinsExisting, s.router = joinsExisting, joinsExisting, deliverAll
+		s.startAll()
+		s.requireNoAnswers(m...)
+		s.requireReason(m[2], "--force-new-cluster")
+
+		// The operator accepts the loss of the last write.
+		applyToAll((*machine).kill, m...)
+		s.history, s.observedIndex = s.history[:m[2].GetLastIndex()], 0
+		m[0].isRemoved, m[1].isRemoved, m[2].forcesNewCluster = true, true, true
+		m[2].start()
+		m[2].commitWrites(1, 10)
+		s.check(len(s.cluster.Members) == 1, "the forced cluster has %d members", len(s.cluster.Members))
+		s.addVoter(m[2])
+	}
+}
+
+func wipeFounder(s *simulation, m []*machine) {
+	founder := m[0]
+	founder.commitWrites(4, 400)
+	lastSoleIndex := founder.GetLastIndex()
+	second := s.addVoter(founder)
+	s.addVoter(founder)
+	s.moveLeadership(second)
+
+	founder.wipeDirectory()
+	founder.start()
+	s.check(founder.process == nil && strings.Contains(founder.bootstrapReason, "3 voters"), "the founder has started a second cluster")
+
+	// It replays the part of the log in which it was the sole voter, and is then cut off.
+	founder.joinsExisting = true
+	s.routeIf(routeDrop, func(_, to *machine, message Message) bool {
+		return to == founder && hasRaftType(message, raftpb.MsgApp) && founder.GetLastIndex() > 0 &&
+			message.(raftMessage).GetIndex()+uint64(len(message.(raftMessage).Entries)) > lastSoleIndex
+	})
+	founder.start()
+	s.waitUntil("the founder has replayed its old configuration", func() bool { return founder.store.clusterState != nil })
+	s.separate(routeDrop, founder)
+	s.requireNoAnswers(founder)
+}
+
+func restoreCopiesAcrossMembership(s *simulation, m []*machine) {
+	beforeCluster := directoryImage{identity: Identity{NodeID: m[1].id, Known: s.initial}.Encode()}
+	beforeAddition, beforeOwnRemoval := m[1].copyDirectory(), m[0].copyDirectory()
+	s.addVoter(m[0])
+	beforeRemoval := m[1].copyDirectory()
+	err := m[2].changeMembership(membership.Change{Kind: membership.ChangeRemove, Member: membership.Member{ID: m[0].id}})
+	s.check(err == nil, "remove the leader: %v", err)
+	s.waitUntil("the removed member stops", func() bool { return m[0].isRemoved })
+	for _, image := range []directoryImage{beforeCluster, beforeAddition, beforeRemoval} {
+		m[1].replaceDirectory(image)
+		s.healAndVerify()
+	}
+	m[0].replaceDirectory(beforeOwnRemoval)
+	m[0].isRemoved = false
+	m[0].start()
+	s.waitUntil("the removed member stops again", func() bool { return m[0].isRemoved })
+}
+
+func addVoterThatNeverStarts(s *simulation, m []*machine) {
+	s.check(m[0].changeMembership(newAddChange(1, false)) == nil && m[0].changeMembership(newAddChange(2, true)) == nil, "adding failed")
+	s.runFor(2 * electionTime)
+	m[0].commitWrites(1, 10)
+	err := m[0].changeMembership(membership.Change{Kind: membership.ChangePromote, Member: membership.Member{ID: s.machines[2].id}})
+	s.check(errors.Is(err, membership.ErrLearnerNotReady), "promotion returns %v", err)
+}
+
+func deliverForwardLate(s *simulation, m []*machine) {
+	s.routeIf(routeHold, func(_, _ *machine, message Message) bool { return hasKind(message, kindForward) })
+	proposal := m[1].propose(10)
+	m[0].getCore().campaignAbove(0)
+	m[0].process.flush()
+	s.waitUntil("the request is sent again", func() bool { return len(s.held) == 2 })
+	s.releaseHeld()
+	s.waitUntil("the request succeeds", func() bool { return proposal.Result != nil })
+}
+
+func readFromRestartedSoleVoter(s *simulation, m []*machine) {
+	m[0].commitWrites(1, 10)
+	m[0].kill()
+	m[0].start()
+	s.waitUntil("the member campaigns", func() bool { return m[0].isServing() })
+	read := m[0].startRead()
+	s.waitUntil("the read completes", func() bool { return read.isDone })
+}
+
+func stallLeaderDisk(s *simulation, m []*machine) {
+	m[0].isDiskStalled = true
+	s.runWithRequests(3*electionTime, m[1])
+	s.check(s.findLeader() != nil && s.findLeader() != m[0], "the stalled member still leads")
+	m[1].commitWrites(1, 10)
+}
+
+func stallFollowerDisk(s *simulation, m []*machine) {
+	m[2].isDiskStalled = true
+	startTime := s.now
+	m[1].commitWrites(300, 300)
+	s.check(s.now-startTime < 300*2*tickTime, "300 writes have taken %d ticks", (s.now-startTime)/tickTime)
+	s.runFor(30 * electionTime)
+}
+
+func (s *simulation) restartWithRetentionLimit(limitBytes int64) {
+	s.retention = RetentionPolicy{LimitBytes: limitBytes, MinimumBytes: 1 << 30, EmptyMemberReplayBytes: 1 << 30}
+	applyToAll((*machine).kill, s.machines...)
+	s.startWithLeader(s.machines[0])
+}
+
+func retainAcrossLeaderChange(s *simulation, m []*machine) {
+	s.restartWithRetentionLimit(1 << 20)
+	m[0].commitWrites(40, 10)
+	s.waitUntil("the log is truncated", func() bool { return m[1].GetFirstIndex() > 30 })
+	m[2].isPaused = true
+	s.separate(routeDrop, m[2])
+	m[0].commitWrites(100, 10)
+	s.moveLeadership(m[1])
+	m[1].commitWrites(100, 10)
+	s.runFor(10 * electionTime)
+	lag := m[1].getCore().GetStatus().Lags[1]
+	s.check(lag.ID == m[2].id && lag.RetainedBytes > 150*entrySizeBytes && lag.FirstNeededIndex == m[2].GetLastIndex()+1, "the lag is %+v", lag)
+	s.healAndVerify()
+	s.check(s.statistics.snapshots == 0 && s.statistics.readAheads > 0, "the catch-up has used %+v", s.statistics)
+	s.waitUntil("the retained log is deleted", func() bool { return m[0].GetFirstIndex() > 200 && m[1].GetFirstIndex() > 200 })
+}
+
+func outlastRetentionLimit(s *simulation, m []*machine) {
+	s.restartWithRetentionLimit(entriesPerSegment * entrySizeBytes)
+	m[2].kill()
+	for m[0].GetFirstIndex() <= m[2].GetLastIndex()+1 {
+		m[0].commitWrites(10, 10)
+	}
+	m[2].start()
+	for end := s.now + 6*electionTime; s.now < end; s.runFor(tickTime / 2) {
+		m[0].commitWrites(1, 10)
+	}
+	s.check(s.statistics.snapshots == 1 && m[2].GetLastIndex()+2 >= m[0].GetLastIndex(), "the catch-up has used %+v", s.statistics)
+}

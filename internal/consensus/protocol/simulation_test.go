@@ -1,0 +1,677 @@
+package protocol
+
+import (
+	"container/heap"
+	"errors"
+	"fmt"
+	"hash/crc64"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"runtime/debug"
+	"slices"
+	"strings"
+
+	"levee.example/levee/internal/consensus/membership"
+)
+
+// Simulated time is counted in hundredths of a tick.
+const (
+	tickTime      = 100
+	electionTicks = 5 * TicksPerHeartbeat
+	electionTime  = electionTicks * tickTime
+)
+
+type event struct {
+	time, sequence int64
+	run            func()
+}
+
+type eventQueue []event
+
+func (q eventQueue) Len() int { return len(q) }
+func (q eventQueue) Less(i, j int) bool {
+	return q[i].time < q[j].time || (q[i].time == q[j].time && q[i].sequence < q[j].sequence)
+}
+func (q eventQueue) Swap(i, j int) { q[i], q[j] = q[j], q[i] }
+func (q *eventQueue) Push(e any)   { *q = append(*q, e.(event)) }
+func (q *eventQueue) Pop() any {
+	last := (*q)[len(*q)-1]
+	*q = (*q)[:len(*q)-1]
+	return last
+}
+
+// route is the fate of a message.
+type route int
+
+const (
+	routeDeliver route = iota
+	routeDrop
+	routeHold
+)
+
+// simulation runs production Cores on a simulated clock, network and disks. It is a function of its seed.
+type simulation struct {
+	random      *rand.Rand
+	omittedRule safetyRule
+	isTracing   bool
+	hashTable   *crc64.Table
+
+	now, eventCount int64
+	events          eventQueue
+	// isInWorker is true while a Disk method runs, as opposed to a Core method.
+	isInWorker bool
+
+	machines  []*machine
+	initial   membership.State
+	limits    Limits
+	retention RetentionPolicy
+
+	// router decides each message's fate. A nil message stands for a handshake, a query or a snapshot.
+	router func(from, to *machine, message Message) route
+	held   []func()
+	// faultPercent is the probability of each of loss, duplication and a long delay.
+	faultPercent int
+	encoder      Encoder
+
+	// history holds the hash of the state after each entry, as first applied by any member.
+	history      []uint64
+	cluster      membership.State
+	leaderByTerm map[uint64]uint64
+	// indexByRequest is zero for a request that was reported as certainly not committed.
+	indexByRequest map[string]uint64
+	requestCount   int
+	// observedIndex is the newest entry that a completed write or read has shown to a client.
+	observedIndex uint64
+	statistics    statistics
+}
+
+type statistics struct{ writes, reads, snapshots, readAheads, crashes, diskFaults, changes, elections int }
+
+// violation is the panic value of a failed check.
+type violation string
+
+func (s *simulation) check(condition bool, format string, values ...any) {
+	if !condition {
+		panic(violation(fmt.Sprintf(format, values...)))
+	}
+}
+
+// simulate runs scenario on founderCount machines that are not started yet. It returns any violation or panic.
+func simulate(seed uint64, founderCount int, omittedRule safetyRule, scenario func(*simulation)) (s *simulation, err error) {
+	s = &simulation{
+		random: rand.New(rand.NewPCG(seed, 1)), omittedRule: omittedRule, isTracing: *isTracing, hashTable: crc64.MakeTable(crc64.ISO),
+		leaderByTerm: map[uint64]uint64{}, indexByRequest: map[string]uint64{}, router: deliverAll,
+		limits: Limits{
+			BatchBytes: 400, UnsentBytes: 8000, InFlightBytes: 1000, LeaderQueueBytes: 600,
+			UnappliedBytes: 2000, UnwrittenBytes: 20000, WindowBytes: 1600, ApplyBytes: 600,
+		},
+		retention: NewUnlimitedRetentionPolicy(),
+	}
+	defer func() {
+		if value := recover(); value != nil {
+			if _, isViolation := value.(violation); !isViolation {
+				value = fmt.Sprintf("panic: %v\n%s", value, debug.Stack())
+			}
+			err = fmt.Errorf("seed %d, time %d: %v\n%s", seed, s.now, value, s.describeMachines())
+		}
+	}()
+	peerURLsByName := map[string][]string{}
+	for i := range founderCount {
+		peerURLsByName[fmt.Sprint("m", i)] = []string{fmt.Sprintf("http://m%d.invalid:1", i)}
+	}
+	if s.initial, err = membership.NewInitialState(peerURLsByName, ""); err != nil {
+		return s, err
+	}
+	// Machines are in order of node ID, which breaks ties in a poll.
+	for _, member := range s.initial.Members {
+		s.addMachine(member)
+	}
+	scenario(s)
+	return s, nil
+}
+
+func deliverAll(_, _ *machine, _ Message) route { return routeDeliver }
+
+func (s *simulation) describeMachines() string {
+	var lines []string
+	for _, m := range s.machines {
+		if core := m.getCore(); core != nil {
+			lines = append(lines, fmt.Sprintf("%s: id=%.4s leader=%.4s term=%d log=[%d,%d] commit=%d applied=%d verified=%t barrier=%v voters=%.4s known=%d: %s",
+				m.name, m.id, core.leader, core.term, m.GetFirstIndex(), core.lastEntry.Index, core.commit, core.applied.Index,
+				core.recovery.isVerified, core.recovery.barrier, core.cluster.GetVoterIDs(), core.known.Index, core.getWaitingReason()))
+		} else {
+			lines = append(lines, fmt.Sprintf("%s: isRunning=%t isRemoved=%t %s", m.name, m.process != nil, m.isRemoved, m.bootstrapReason))
+		}
+	}
+	return strings.Join(lines, "\n")
+}
+
+func (s *simulation) newLogger(name string) *slog.Logger {
+	if !s.isTracing {
+		return slog.New(slog.DiscardHandler)
+	}
+	replaceTime := func(_ []string, attribute slog.Attr) slog.Attr {
+		if attribute.Key == slog.TimeKey {
+			return slog.Int64(slog.TimeKey, s.now)
+		}
+		return attribute
+	}
+	return slog.New(slog.NewTextHandler(os.Stdout, &slog.HandlerOptions{Level: slog.LevelDebug, ReplaceAttr: replaceTime})).With("name", name)
+}
+
+func (s *simulation) schedule(delay int64, run func()) {
+	s.eventCount++
+	heap.Push(&s.events, event{time: s.now + delay, sequence: s.eventCount, run: run})
+}
+
+func (s *simulation) isChosen(percent int) bool { return s.random.IntN(100) < percent }
+
+// drawDelay is short, except with probability faultPercent.
+func (s *simulation) drawDelay() int64 {
+	if s.isChosen(s.faultPercent) {
+		return s.random.Int64N(2 * electionTime)
+	}
+	return 1 + s.random.Int64N(tickTime/5)
+}
+
+// runUntil returns false if condition is still false after duration.
+func (s *simulation) runUntil(duration int64, condition func() bool) bool {
+	for end := s.now + duration; !condition(); {
+		if len(s.events) == 0 || s.events[0].time > end {
+			s.now = end
+			return false
+		}
+		next := heap.Pop(&s.events).(event)
+		s.now = next.time
+		next.run()
+	}
+	return true
+}
+
+func (s *simulation) runFor(duration int64) { s.runUntil(duration, func() bool { return false }) }
+
+func (s *simulation) waitUntil(description string, condition func() bool) {
+	s.check(s.runUntil(100*electionTime, condition), "timeout while waiting until %s", description)
+}
+
+func (s *simulation) recordApplied(entry CommittedEntry, hash uint64) {
+	if entry.Index <= uint64(len(s.history)) {
+		s.check(s.history[entry.Index-1] == hash, "members have applied different entries at index %d", entry.Index)
+		return
+	}
+	s.history = append(s.history, hash)
+	for _, request := range entry.Requests {
+		index, exists := s.indexByRequest[string(request.Data)]
+		s.check(!exists, "request %.10q is applied at index %d, after it was applied at index %d (0: refused)", request.Data, entry.Index, index)
+		s.indexByRequest[string(request.Data)] = entry.Index
+	}
+	if entry.ClusterState != nil {
+		s.cluster, _ = membership.DecodeState(entry.ClusterState)
+		s.statistics.changes++
+		for _, member := range s.cluster.Members {
+			if s.getMachine(member.ID) == nil {
+				s.addMachine(member)
+			}
+		}
+	}
+}
+
+// machine outlives its processes.
+type machine struct {
+	simulatedDisk
+	id       NodeID
+	name     string
+	peerURLs []string
+	process  *process
+	// trustsDisk, forcesNewCluster and joinsExisting are the flags of the next start.
+	trustsDisk, forcesNewCluster, joinsExisting bool
+	isPaused, isDiskStalled                     bool
+	// hasLostData is true from a rollback or a wipe until the member is Verified.
+	hasLostData, isRemoved bool
+	bootstrapReason        string
+}
+
+func (s *simulation) addMachine(member membership.Member) {
+	m := &machine{id: member.ID, name: member.Name, peerURLs: member.PeerURLs, joinsExisting: member.Name == ""}
+	if m.joinsExisting {
+		m.name = fmt.Sprint("m", len(s.machines))
+	}
+	m.simulation = s
+	s.machines = append(s.machines, m)
+}
+
+func (s *simulation) getMachine(id NodeID) *machine {
+	if index := slices.IndexFunc(s.machines, func(m *machine) bool { return m.id == id }); index >= 0 {
+		return s.machines[index]
+	}
+	return nil
+}
+
+func (m *machine) getCore() *Core {
+	if m.process == nil {
+		return nil
+	}
+	return m.process.core
+}
+
+func (m *machine) isServing() bool { return m.getCore() != nil && m.getCore().IsServing() }
+func (m *machine) isLeader() bool  { return m.getCore() != nil && m.getCore().leading != nil }
+
+func (m *machine) start() {
+	s := m.simulation
+	if m.process != nil || m.isRemoved {
+		return
+	}
+	p := &process{machine: m, simulation: s, confirmed: map[NodeID]uint64{}, config: &Config{
+		Name: m.name, Incarnation: s.random.Uint64() | 1, ElectionTicks: electionTicks, RequestTicks: 7 * electionTicks,
+		Limits: s.limits, Retention: s.retention, MaxLearnerCount: 2, TrustDisk: m.trustsDisk, ForceNewCluster: m.forcesNewCluster,
+		Random: s.random, Logger: s.newLogger(m.name), omittedRule: s.omittedRule,
+	}}
+	p.config.Logger.Info("process starts", "id", m.id)
+	m.process, m.forcesNewCluster = p, false
+	identity, err := ReadIdentity(m)
+	s.check(err == nil, "%v", err)
+	if identity != nil {
+		p.startCore(*identity)
+	} else {
+		p.bootstrap(map[NodeID]Description{}, s.now)
+	}
+}
+
+// kill ends the process. The page cache and the witness survive.
+func (m *machine) kill() {
+	if m.process != nil {
+		m.process.config.Logger.Info("process ends")
+		m.simulation.statistics.crashes++
+	}
+	m.process, m.store, m.isPaused, m.isDiskStalled = nil, m.flushedStore, false, false
+}
+
+func (m *machine) cutPower() {
+	m.kill()
+	if m.simulation.isChosen(50) {
+		m.syncedLog = m.log
+	}
+	m.log, m.witness = m.syncedLog, nil
+}
+
+func (m *machine) copyDirectory() directoryImage {
+	image := m.directoryImage
+	image.log, image.store = image.syncedLog, image.flushedStore
+	return image
+}
+
+func (m *machine) replaceDirectory(image directoryImage) {
+	m.kill()
+	m.simulation.newLogger(m.name).Info("data directory is replaced", "entry_count", len(image.log.entries))
+	m.directoryImage, m.hasLostData = image, true
+	m.simulation.statistics.diskFaults++
+}
+
+func (m *machine) wipeDirectory() { m.replaceDirectory(directoryImage{}) }
+
+// corruptDirectory has the effect of quarantining the log and the store.
+func (m *machine) corruptDirectory() { m.replaceDirectory(directoryImage{identity: m.identity}) }
+
+// process is the Host of one Core.
+type process struct {
+	machine    *machine
+	simulation *simulation
+	config     *Config
+	core       *Core
+	disk       *Disk
+	// confirmed holds the incarnations that a handshake has confirmed.
+	confirmed map[NodeID]uint64
+	reads     []*clientRead
+}
+
+type clientRead struct {
+	batch        *ReadBatch
+	minimumIndex uint64
+	isDone       bool
+}
+
+// schedule runs step in this process, unless it has ended. A paused process runs it later.
+func (p *process) schedule(delay int64, step func()) {
+	p.simulation.schedule(delay, func() {
+		switch {
+		case p.machine.process != p:
+		case p.machine.isPaused:
+			p.schedule(tickTime, step)
+		default:
+			step()
+			p.flush()
+		}
+	})
+}
+
+func (p *process) flush() {
+	s, m, c := p.simulation, p.machine, p.core
+	if m.process != p || c == nil {
+		return
+	}
+	c.Flush()
+	if errors.Is(c.err, ErrMemberRemoved) {
+		m.kill()
+		m.isRemoved, m.hasLostData = true, false
+		return
+	}
+	s.check(c.err == nil, "%s has failed: %v", m.name, c.err)
+	m.hasLostData = m.hasLostData && !c.recovery.isVerified
+	if c.leading != nil {
+		if s.leaderByTerm[c.term] == 0 {
+			s.leaderByTerm[c.term] = c.Incarnation
+			s.statistics.elections++
+		}
+		s.check(s.leaderByTerm[c.term] == c.Incarnation, "term %d has a second leader, %s", c.term, m.name)
+		s.check(c.leading.queueBytes <= s.limits.LeaderQueueBytes+2*s.limits.BatchBytes, "the leader queues %d bytes", c.leading.queueBytes)
+	}
+	s.check(c.writes.unwrittenBytes <= 3*s.limits.UnwrittenBytes, "%s queues %d bytes for its disk", m.name, c.writes.unwrittenBytes)
+	p.reads = slices.DeleteFunc(p.reads, func(read *clientRead) bool {
+		if read.isDone = isClosed(read.batch.Applied); read.isDone && read.batch.Err == nil {
+			s.check(m.store.applied.Index >= read.minimumIndex, "%s reads at index %d after a client has seen index %d", m.name, m.store.applied.Index, read.minimumIndex)
+			s.observedIndex = max(s.observedIndex, m.store.applied.Index)
+			s.statistics.reads++
+		}
+		return read.isDone
+	})
+}
+
+func isClosed(channel <-chan struct{}) bool {
+	select {
+	case <-channel:
+		return true
+	default:
+		return false
+	}
+}
+
+// runWorker returns false if work met an injected crash, which ends the process.
+func (p *process) runWorker(work func() error) bool {
+	s := p.simulation
+	s.isInWorker = true
+	err := work()
+	s.isInWorker = false
+	s.check(err == nil || errors.Is(err, errInjectedCrash), "%s: %v", p.machine.name, err)
+	if err != nil {
+		p.machine.kill()
+	}
+	return err == nil
+}
+
+func (p *process) getStorage() Storage {
+	return Storage{Log: p.machine, StateMachine: p.machine, Identity: p.machine, Witness: p.machine}
+}
+
+func (p *process) bootstrap(descriptions map[NodeID]Description, startTime int64) {
+	s, m := p.simulation, p.machine
+	bootstrap := Bootstrap{Initial: s.initial, PeerURLs: m.peerURLs, IsNew: !m.joinsExisting, LeftoverWitness: m.witness}
+	if _, isMember := s.cluster.GetMember(m.id); m.joinsExisting && isMember {
+		bootstrap.Initial = membership.State{Members: s.cluster.Members}
+	} else if _, isFounder := s.initial.GetMember(m.id); !isFounder || (m.joinsExisting && s.cluster.IsRemoved(m.id)) {
+		m.kill()
+		m.isRemoved, m.hasLostData = true, false
+		return
+	}
+	for _, member := range bootstrap.Initial.Members {
+		peer := s.getMachine(member.ID)
+		delete(descriptions, peer.id)
+		switch {
+		case peer == m || !s.isReachable(m, peer):
+		case peer.getCore() != nil:
+			descriptions[peer.id] = Description{Known: peer.getCore().known, IsLeader: peer.isLeader()}
+		case !peer.joinsExisting:
+			descriptions[peer.id] = Description{Known: s.initial}
+		}
+	}
+	identity, waitingReason, err := bootstrap.ChooseIdentity(descriptions, s.now > startTime+electionTime)
+	switch {
+	case err != nil:
+		m.bootstrapReason = err.Error()
+		m.kill()
+	case identity == nil:
+		m.bootstrapReason = waitingReason
+		p.schedule(2*tickTime, func() { p.bootstrap(descriptions, startTime) })
+	case p.runWorker(func() error { return StoreNewIdentity(p.getStorage(), *identity) }):
+		p.startCore(*identity)
+	}
+}
+
+func (p *process) startCore(identity Identity) {
+	isOpen := p.runWorker(func() (err error) {
+		if p.disk, err = OpenDisk(p.config, p.getStorage(), identity); err == nil {
+			p.core, err = NewCore(p.config, p.disk, p)
+		}
+		return err
+	})
+	if isOpen {
+		p.schedule(p.simulation.random.Int64N(tickTime), p.tick)
+	}
+}
+
+func (p *process) tick() {
+	s, m := p.simulation, p.machine
+	if p.core.now%TicksPerHeartbeat == 0 {
+		for _, member := range p.core.known.Members {
+			if peer := s.getMachine(member.ID); peer != m && peer.getCore() != nil && s.isReachable(m, peer) {
+				p.connect(peer.process)
+			}
+		}
+	}
+	p.core.Tick()
+	if s.isChosen(s.getFlushPercent()) {
+		m.flushedStore = m.store
+	}
+	if p.core.now%(2*TicksPerHeartbeat) == 0 && p.core.writes.snapshot == nil {
+		m.deleteSegmentsBefore(p.core.PlanRetention(DiskUsage{FirstNeededSegment: m.GetFirstNeededSegment(), FreeBytes: 1 << 40}))
+	}
+	p.schedule(tickTime-5+s.random.Int64N(11), p.tick)
+}
+
+// getFlushPercent is zero under unlimited retention, so that scripted scenarios keep and replay the whole log.
+func (s *simulation) getFlushPercent() int {
+	if s.retention == NewUnlimitedRetentionPolicy() {
+		return 0
+	}
+	return 5
+}
+
+func (s *simulation) isReachable(a, b *machine) bool {
+	return b.process != nil && !b.isPaused && s.router(a, b, nil) == routeDeliver && s.router(b, a, nil) == routeDeliver
+}
+
+// connect models the handshakes in both directions.
+func (p *process) connect(peer *process) {
+	for _, pair := range [][2]*process{{p, peer}, {peer, p}} {
+		dialer, acceptor := pair[0], pair[1]
+		known := dialer.core.known
+		if err := CheckPeer(acceptor.core.known, Credentials{NodeID: dialer.core.id, ClusterID: known.ClusterID, BootstrapID: known.BootstrapID}); err != nil {
+			delete(acceptor.confirmed, dialer.core.id)
+			if errors.Is(err, ErrMemberRemoved) {
+				dialer.schedule(1, dialer.core.HandleRemoval)
+			}
+		} else if acceptor.confirmed[dialer.core.id] != dialer.config.Incarnation {
+			acceptor.confirmed[dialer.core.id] = dialer.config.Incarnation
+			acceptor.core.SetPeerIncarnation(dialer.core.id, dialer.config.Incarnation)
+			dialer.schedule(1, func() { dialer.core.HandleConnected(acceptor.core.id) })
+		}
+	}
+}
+
+// Send is weaker than the real transport: it duplicates, reorders, and delivers to the receiver's later processes.
+func (p *process) Send(to NodeID, message Message) {
+	s, target := p.simulation, p.simulation.getMachine(to)
+	fate := s.router(p.machine, target, message)
+	if fate == routeDrop || s.isChosen(s.faultPercent) {
+		return
+	}
+	var encoded []byte
+	for _, piece := range s.encoder.Encode(message) {
+		encoded = append(encoded, piece.Data...)
+	}
+	deliver := func() {
+		if receiver := target.process; receiver != nil && receiver.confirmed[p.machine.id] != 0 {
+			decoded, err := DecodeMessage(encoded)
+			s.check(err == nil, "%v", err)
+			receiver.schedule(0, func() { receiver.core.Step(p.machine.id, p.config.Incarnation, decoded) })
+		}
+	}
+	if fate == routeHold {
+		s.held = append(s.held, deliver)
+		return
+	}
+	s.schedule(s.drawDelay(), deliver)
+	if s.isChosen(s.faultPercent) {
+		s.schedule(s.drawDelay(), deliver)
+	}
+}
+
+// releaseHeld delivers the held messages in their order.
+func (s *simulation) releaseHeld() {
+	for _, deliver := range s.held {
+		s.schedule(1, deliver)
+	}
+	s.held = nil
+}
+
+func (p *process) StartAppend(work *AppendWork) {
+	p.schedule(p.simulation.drawDelay(), func() {
+		if p.machine.isDiskStalled {
+			p.schedule(tickTime, func() { p.StartAppend(work) })
+		} else if p.runWorker(func() error { return p.disk.Append(work) }) {
+			p.schedule(1, p.core.FinishAppend)
+		}
+	})
+}
+
+func (p *process) StartApply(throughIndex uint64) {
+	p.schedule(p.simulation.drawDelay(), func() {
+		var result ApplyResult
+		if p.runWorker(func() (err error) { result, err = p.disk.Apply(throughIndex); return err }) {
+			p.schedule(1, func() { p.core.FinishApply(result) })
+		}
+	})
+}
+
+func (p *process) StartReadAhead(work ReadAheadWork) {
+	s := p.simulation
+	s.statistics.readAheads++
+	p.schedule(s.drawDelay(), func() {
+		s.isInWorker = true
+		entries, err := p.disk.ReadAhead(work)
+		s.isInWorker = false
+		p.core.FinishReadAhead(work, entries, err)
+	})
+}
+
+func (p *process) StartSnapshot(to NodeID, term uint64) {
+	s, target := p.simulation, p.simulation.getMachine(to)
+	finish := func() { p.schedule(s.drawDelay(), func() { p.core.FinishSnapshot(to) }) }
+	snapshot := &simulatedSnapshot{store: p.machine.store, target: &target.simulatedDisk, onInstalled: func() { s.statistics.snapshots++ }}
+	s.schedule(s.random.Int64N(3*electionTime), func() {
+		receiver := target.process
+		if receiver == nil || receiver.core == nil || !s.isReachable(p.machine, target) {
+			finish()
+			return
+		}
+		_, _ = receiver.core.OfferSnapshot(p.machine.id, p.config.Incarnation, term, snapshot) // An obsolete snapshot is discarded.
+		receiver.flush()
+		var awaitInstallation func()
+		awaitInstallation = func() {
+			if target.process == receiver && receiver.core.writes.snapshot != nil {
+				s.schedule(tickTime, awaitInstallation)
+			} else {
+				finish()
+			}
+		}
+		awaitInstallation()
+	})
+}
+
+func (p *process) CompleteProposal(proposal *Proposal) {
+	s := p.simulation
+	close(proposal.Signal)
+	index, isApplied := s.indexByRequest[string(proposal.Data)]
+	switch {
+	case proposal.Err == nil:
+		s.check(proposal.Result == index, "request %.10q has the result %v, expected %d", proposal.Data, proposal.Result, index)
+		s.observedIndex = max(s.observedIndex, index)
+		s.statistics.writes++
+	case errors.Is(proposal.Err, ErrNoLeader) || errors.Is(proposal.Err, ErrOverloaded):
+		s.check(!isApplied, "request %.10q was refused with %v, and is applied at index %d", proposal.Data, proposal.Err, index)
+		s.indexByRequest[string(proposal.Data)] = 0
+	}
+}
+
+// propose starts a write of a unique request. It returns nil if the member does not serve or refuses it.
+func (m *machine) propose(sizeBytes int) *Proposal {
+	s := m.simulation
+	s.requestCount++
+	proposal := &Proposal{Data: fmt.Appendf(nil, "%-*d", sizeBytes, s.requestCount), Signal: make(chan struct{})}
+	if !m.isServing() || m.isPaused || m.getCore().Propose(proposal) != nil {
+		return nil
+	}
+	m.process.flush()
+	return proposal
+}
+
+// startRead starts a linearizable read. It returns nil if the member does not serve.
+func (m *machine) startRead() *clientRead {
+	if !m.isServing() || m.isPaused {
+		return nil
+	}
+	read := &clientRead{batch: m.getCore().RequestRead(), minimumIndex: m.simulation.observedIndex}
+	m.process.reads = append(m.process.reads, read)
+	m.process.flush()
+	return read
+}
+
+// commitWrites repeats a write until count of them have succeeded.
+func (m *machine) commitWrites(count, sizeBytes int) {
+	for range count {
+		var proposal *Proposal
+		m.simulation.waitUntil(m.name+" has committed a write", func() bool {
+			if proposal == nil || proposal.Err != nil {
+				proposal = m.propose(sizeBytes)
+			}
+			return proposal != nil && proposal.Result != nil
+		})
+	}
+}
+
+// healAndVerify ends all faults, and then requires every member to write and read.
+func (s *simulation) healAndVerify() {
+	s.router, s.faultPercent = deliverAll, 0
+	s.releaseHeld()
+	for _, m := range s.machines {
+		m.isPaused, m.isDiskStalled, m.crashCountdown = false, false, 0
+	}
+	isMember := func(m *machine) bool { return !s.cluster.IsRemoved(m.id) && !m.isRemoved }
+	var nextStartTime int64
+	s.waitUntil("every member serves", func() bool {
+		if s.now >= nextStartTime {
+			nextStartTime = s.now + electionTime
+			for _, m := range s.machines {
+				// The operator lists the current members for a founder that cannot find them.
+				m.joinsExisting = m.joinsExisting || (len(s.cluster.RemovedIDs) > 0 && m.identity == nil)
+				m.start()
+			}
+		}
+		return !slices.ContainsFunc(s.machines, func(m *machine) bool { return isMember(m) && !m.isServing() })
+	})
+	// Membership changes that were requested earlier complete or expire.
+	s.runFor(8 * electionTime)
+	for _, m := range s.machines {
+		m.start()
+	}
+	for _, m := range s.machines {
+		if !isMember(m) {
+			continue
+		}
+		m.commitWrites(1, 10)
+		read := m.startRead()
+		s.waitUntil(m.name+" has completed a read", func() bool { return read.isDone })
+		s.check(read.batch.Err == nil, "%s: %v", m.name, read.batch.Err)
+	}
+}
