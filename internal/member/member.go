@@ -126,6 +126,7 @@ func (m *Member) startConsensus(applier *apply.Applier) (err error) {
 		ElectionTimeout:        settings.GetElectionTimeout(),
 		MemoryBytes:            m.plan.RaftBytes,
 		MaxRequestBytes:        int(settings.MaxRequestBytes),
+		MaxLearnerCount:        settings.MaxLearnerCount,
 		LogRetentionLimitBytes: int64(settings.LogRetentionLimitBytes),
 		GetFreeDiskBytes:       m.storage.directory.GetFreeBytes,
 		WitnessDirectory:       settings.WitnessDirectory,
