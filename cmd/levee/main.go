@@ -49,6 +49,7 @@ func newRootCommand() *cobra.Command {
 	root.SetVersionTemplate(versionText)
 	root.AddCommand(newServeCommand())
 	root.AddCommand(newDevCommand())
+	root.AddCommand(newSnapshotCommand())
 	root.AddCommand(&cobra.Command{
 		Use:   "version",
 		Short: "Print Levee's version",

@@ -27,6 +27,7 @@ func (s *Server) getMaintenanceMethods() []rpc.Method {
 		newUnaryMethod(s, pb.Maintenance_Defragment_FullMethodName, readClass, s.defragment),
 		newUnaryMethod(s, pb.Maintenance_HashKV_FullMethodName, readClass, s.hashKeyValues),
 		newUnaryMethod(s, pb.Maintenance_Hash_FullMethodName, readClass, s.hashStore),
+		newRequestMethod(s, pb.Maintenance_Snapshot_FullMethodName, rpc.ServerStreaming, readClass, s.sendBackup),
 	}
 }
 

@@ -17,6 +17,7 @@ import (
 	"levee.example/levee/internal/mvcc"
 	"levee.example/levee/internal/rpc"
 	"levee.example/levee/internal/scan"
+	"levee.example/levee/internal/snapshot"
 	"levee.example/levee/internal/watch"
 )
 
@@ -24,6 +25,8 @@ import (
 type Options struct {
 	Node  *consensus.Node
 	Store *mvcc.Store
+
+	Snapshots *snapshot.Manager
 
 	Plan *budget.Plan
 

@@ -21,6 +21,7 @@ import (
 	"levee.example/levee/internal/lease"
 	"levee.example/levee/internal/member/config"
 	"levee.example/levee/internal/scan"
+	"levee.example/levee/internal/snapshot"
 	"levee.example/levee/internal/version"
 	"levee.example/levee/internal/watch"
 )
@@ -37,13 +38,14 @@ const (
 
 // Member is a running member.
 type Member struct {
-	settings *config.Config
-	logger   *slog.Logger
-	registry *prometheus.Registry
-	plan     *budget.Plan
-	pacer    *budget.Pacer
-	storage  *storage
-	node     *consensus.Node
+	settings  *config.Config
+	logger    *slog.Logger
+	registry  *prometheus.Registry
+	plan      *budget.Plan
+	pacer     *budget.Pacer
+	storage   *storage
+	snapshots *snapshot.Manager
+	node      *consensus.Node
 	// failure ends, with its cause, at the first error that the member cannot survive.
 	failure context.Context
 	fail    context.CancelCauseFunc
@@ -103,6 +105,10 @@ func (m *Member) startParts() error {
 	if err != nil {
 		return err
 	}
+	m.snapshots = snapshot.NewManager(snapshot.Options{
+		Directory: m.storage.directory, Log: m.storage.log, Store: m.storage.store, OnInstalled: applier.Reload,
+		Pacer: m.pacer, Logger: m.logger, Registerer: m.registry,
+	})
 	if err := m.startConsensus(applier); err != nil {
 		return err
 	}
@@ -135,6 +141,7 @@ func (m *Member) startConsensus(applier *apply.Applier) (err error) {
 		Identity:               m.storage.directory,
 		Log:                    m.storage.log,
 		StateMachine:           applier,
+		Snapshots:              m.snapshots,
 		Pacer:                  m.pacer,
 		Logger:                 m.logger,
 		Registerer:             m.registry,
@@ -224,6 +231,7 @@ func (m *Member) startServices(applier *apply.Applier, timers *lease.Timers) (*a
 		Executor:             executor,
 		Leases:               leases,
 		Pacer:                m.pacer,
+		Snapshots:            m.snapshots,
 		GetDiskUsage:         m.getDiskUsage,
 		MaxRequestBytes:      int(settings.MaxRequestBytes),
 		MaxTxnOperationCount: settings.MaxTxnOperationCount,

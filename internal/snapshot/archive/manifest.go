@@ -53,7 +53,9 @@ type Manifest struct {
 	ClusterState      []byte `json:"cluster_state"`
 	Revision          int64  `json:"revision"`
 	CompactedRevision int64  `json:"compacted_revision"`
-	Files             []File `json:"files"`
+	// KeyCount is the number of live keys. Only a backup has it.
+	KeyCount int64  `json:"key_count,omitempty"`
+	Files    []File `json:"files"`
 }
 
 // File is the first SizeBytes bytes of a file. Name is relative and slash-separated.

@@ -1,0 +1,148 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"levee.example/levee/internal/budget"
+	"levee.example/levee/internal/member/config"
+	"levee.example/levee/internal/snapshot"
+)
+
+const progressInterval = 2 * time.Second
+
+func newSnapshotCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "snapshot",
+		Short: "Verify and restore backups, and import etcd snapshots",
+		Long:  "Verify and restore the files that `etcdctl snapshot save` writes, from Levee or from etcd.",
+	}
+	command.AddCommand(newSnapshotStatusCommand(), newSnapshotRestoreCommand())
+	return command
+}
+
+// newProgressPrinter prints one line each progressInterval, so a quick command prints none.
+func newProgressPrinter(output io.Writer) snapshot.ProgressFunc {
+	nextTime := time.Now().Add(progressInterval)
+	return func(phase string, done, total int64) {
+		if now := time.Now(); now.After(nextTime) {
+			nextTime = now.Add(progressInterval)
+			_, _ = fmt.Fprintf(output, "%s: %.0f%%\n", phase, 100*float64(done)/float64(max(total, 1)))
+		}
+	}
+}
+
+func newSnapshotStatusCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "status FILE",
+		Short: "Verify a Levee backup or an etcd snapshot, and describe it",
+		Args:  cobra.ExactArgs(1),
+	}
+	outputFormat := command.Flags().StringP("write-out", "w", "simple", "Output format: simple, table (the same) or json")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		if *outputFormat != "simple" && *outputFormat != "table" && *outputFormat != "json" {
+			return fmt.Errorf("--write-out is %q, expected simple, table or json", *outputFormat)
+		}
+		status, err := snapshot.GetStatus(command.Context(), arguments[0], newProgressPrinter(command.ErrOrStderr()))
+		if err != nil {
+			return fmt.Errorf("verify %s: %w", arguments[0], err)
+		}
+		if *outputFormat == "json" {
+			return json.NewEncoder(command.OutOrStdout()).Encode(status)
+		}
+		return printSnapshotStatus(command.OutOrStdout(), status)
+	}
+	return command
+}
+
+func printSnapshotStatus(output io.Writer, status snapshot.Status) error {
+	keyCount, hashNote, warning := fmt.Sprint(status.KeyCount), "verified", ""
+	if status.KeyCount < 0 {
+		keyCount = "unknown: the snapshot was taken during a compaction"
+	}
+	if !status.IsHashVerified {
+		hashNote = "not verified: the file stores none"
+	}
+	if status.IsAuthEnabled {
+		warning = fmt.Sprintf("Cannot be restored: %v\n", snapshot.ErrAuthEnabled)
+	}
+	_, err := fmt.Fprintf(output, "Format:              %s\nRevision:            %d\nCompaction revision: %d\nKeys:                %s\nSize:                %s\nSHA-256:             %s (%s)\n%s",
+		status.Format, status.Revision, status.CompactedRevision, keyCount, humanize.Bytes(uint64(status.SizeBytes)), status.SHA256, hashNote, warning)
+	return err
+}
+
+func newSnapshotRestoreCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "restore FILE",
+		Short: "Create the data directory of a new cluster's member from a Levee backup or an etcd snapshot",
+		Long: "Create the data directory of a new cluster's member from a Levee backup or an etcd snapshot.\n\n" +
+			"Run it once for each member, with the same file, --initial-cluster, --initial-cluster-token and\n" +
+			"--bump-revision. Then start all of the members.",
+		Example: `  # One member
+  levee snapshot restore backup.db --data-dir default.levee
+
+  # One of three members. Clients that saw later revisions will list again.
+  levee snapshot restore backup.db --name a --data-dir /var/lib/levee \
+    --initial-advertise-peer-urls http://192.0.2.1:2380 \
+    --initial-cluster a=http://192.0.2.1:2380,b=http://192.0.2.2:2380,c=http://192.0.2.3:2380 \
+    --bump-revision 1000000000 --mark-compacted`,
+		Args: cobra.ExactArgs(1),
+	}
+	options := snapshot.RestoreOptions{FS: vfs.Default}
+	var (
+		initialCluster    config.InitialCluster
+		memoryBudgetBytes config.ByteSize
+		peerURLs          = config.URLList{{Scheme: "http", Host: "localhost:2380"}}
+	)
+	flags := command.Flags()
+	flags.StringVar(&options.Member.Name, "name", "default", "Name of this member")
+	flags.StringVar(&options.DataDirectory, "data-dir", "", "Data directory to create (default NAME.levee)")
+	flags.Var(&peerURLs, "initial-advertise-peer-urls", "Peer URLs of this member")
+	flags.Var(&initialCluster, "initial-cluster", "NAME=PEER_URL of every member (default: this member alone)")
+	flags.StringVar(&options.Member.InitialClusterToken, "initial-cluster-token", "etcd-cluster", "Token that the members share")
+	flags.BoolVar(&options.SkipHashCheck, "skip-hash-check", false, "Accept a file without a valid final SHA-256, such as etcd's member/snap/db")
+	flags.Int64Var(&options.RevisionBump, "bump-revision", 0, "Add this to the revision, so that it does not go back for clients; needs --mark-compacted")
+	flags.BoolVar(&options.MarkCompacted, "mark-compacted", false, "Compact at the bumped revision, so that watchers list again; needs --bump-revision")
+	flags.Var(&memoryBudgetBytes, "memory-budget", "Memory to use (default: the cgroup's limit, or 2GiB)")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		options.SnapshotPath, options.ReportProgress = arguments[0], newProgressPrinter(command.ErrOrStderr())
+		options.DataDirectory = cmp.Or(options.DataDirectory, options.Member.Name+".levee")
+		options.Member.AdvertisePeerURLs, options.Member.InitialCluster = peerURLs.GetStrings(), initialCluster
+		if len(initialCluster) == 0 {
+			options.Member.InitialCluster = map[string][]string{options.Member.Name: peerURLs.GetStrings()}
+		}
+		result, err := restoreWithinBudget(command.Context(), options, cmp.Or(int64(memoryBudgetBytes), budget.GetDefaultBytes()))
+		if err != nil {
+			return fmt.Errorf("restore %s: %w", options.SnapshotPath, err)
+		}
+		_, err = fmt.Fprintf(command.OutOrStdout(), "Restored the %s snapshot at revision %d into %s. The cluster serves once `levee serve` runs for each of its members (%d).\n",
+			result.Format, result.Revision, options.DataDirectory, len(options.Member.InitialCluster))
+		return err
+	}
+	return command
+}
+
+func restoreWithinBudget(ctx context.Context, options snapshot.RestoreOptions, budgetBytes int64) (snapshot.RestoreResult, error) {
+	plan, err := budget.NewPlan(budgetBytes, 0)
+	if err != nil {
+		return snapshot.RestoreResult{}, err
+	}
+	// No lists run, and a larger copy window leaves the value store less to merge.
+	options.IndexBytes, options.ValueStoreBytes = plan.IndexBytes, plan.ValueStoreBytes+plan.ScanCacheBytes
+	ctx, cancel := context.WithCancel(ctx)
+	var enforcer sync.WaitGroup
+	defer enforcer.Wait()
+	defer cancel()
+	enforcer.Go(func() { plan.Enforce(ctx, slog.New(slog.DiscardHandler), nil) })
+	return snapshot.Restore(ctx, options)
+}
