@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"context"
 	"encoding/gob"
+	"errors"
 	"fmt"
 	"hash/crc64"
 	"io"
 	"log/slog"
+	"math"
 	"net"
 	"os"
 	"path/filepath"
@@ -20,6 +22,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"levee.example/levee/internal/raftlog"
 )
@@ -42,8 +45,8 @@ type testDisk struct {
 	logDirectory string
 	log          *raftlog.Log
 	installCount int
-	// sendDelay slows the snapshots that this member sends.
-	sendDelay time.Duration
+	// sendGate, if set, blocks the snapshots that this member sends until it is closed.
+	sendGate atomic.Pointer[chan struct{}]
 }
 
 func (d *testDisk) getState() counterState {
@@ -126,12 +129,12 @@ func (s *testSnapshot) Close() error   { return nil }
 func (s *testSnapshot) Discard() error { return nil }
 
 func (s *testSnapshot) Send(ctx context.Context, writer io.Writer) error {
-	select {
-	case <-time.After(s.disk.sendDelay):
-		return gob.NewEncoder(writer).Encode(s.state)
-	case <-ctx.Done():
-		return ctx.Err()
+	if gate := s.disk.sendGate.Load(); gate != nil {
+		if err := waitUntilClosed(ctx, *gate); err != nil {
+			return err
+		}
 	}
+	return gob.NewEncoder(writer).Encode(s.state)
 }
 
 func (s *testSnapshot) Install(state raftlog.State) error {
@@ -143,7 +146,19 @@ func (s *testSnapshot) Install(state raftlog.State) error {
 	if err := d.log.Reopen(d.logDirectory); err != nil {
 		return err
 	}
-	return d.log.TruncateAfter(s.state.Applied, state)
+	if err := fillLog(d.log, s.state.Applied, state); err != nil {
+		return err
+	}
+	return d.log.DeleteSegmentsBefore(math.MaxUint32)
+}
+
+// fillLog makes an empty log end with last. The entries are undecodable, so applying one fails the test.
+func fillLog(log *raftlog.Log, last raftlog.EntryID, state raftlog.State) error {
+	var entries []*raftpb.Entry
+	for index := uint64(1); index <= last.Index+1; index++ {
+		entries = append(entries, &raftpb.Entry{Index: new(index), Term: new(last.Term), Data: []byte{0xff}})
+	}
+	return errors.Join(log.Append(entries, state), log.TruncateAfter(last, state))
 }
 
 // slowFileSystem delays each sync of a file that it has created.

@@ -85,6 +85,9 @@ type view struct {
 func Start(options Options) (_ *Node, err error) {
 	options.applyDefaults()
 	if err := options.validate(); err != nil {
+		for _, listener := range options.PeerListeners {
+			err = errors.Join(err, listener.Close())
+		}
 		return nil, err
 	}
 	n := newNode(options)

@@ -17,7 +17,7 @@ type RestoreOptions struct {
 	InitialCluster      map[string][]string
 	InitialClusterToken string
 	AdvertisePeerURLs   []string
-	// Applied is the entry that the restored store has applied and the restored log starts after.
+	// Applied is the entry that the restored store has applied and the restored log ends with.
 	// Its index and term are not zero.
 	Applied raftlog.EntryID
 	// Seed identifies the restored content. Members with different seeds refuse each other.
@@ -31,7 +31,7 @@ func NewRestoredCluster(options RestoreOptions) (clusterState, identity []byte, 
 	if err != nil {
 		return nil, nil, err
 	}
-	state.Index, state.Term = options.Applied.Index, options.Applied.Term
+	state.BaseIndex, state.Index, state.Term = options.Applied.Index, options.Applied.Index, options.Applied.Term
 	state.ClusterID = xxhash.Sum64(append(state.Encode(), options.Seed...)) | 1
 	return state.Encode(), protocol.Identity{NodeID: self.ID, Known: state, IsRestored: true}.Encode(), nil
 }

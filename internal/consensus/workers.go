@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"context"
 	"fmt"
 	"math"
 	"slices"
@@ -107,21 +106,15 @@ func (n *Node) runApplier() {
 	}
 }
 
+// readAhead is paced, but never to below half of the disk's speed, so a follower still gains on the writes.
 func (n *Node) readAhead(work protocol.ReadAheadWork) {
 	var entries []*raftpb.Entry
-	var readErr error
-	read := func() error {
-		entries, readErr = n.disk.ReadAhead(work)
-		return nil
-	}
-	// The wait for the pacer is limited to one tick, after which the follower has earned an unpaced step.
-	ctx, cancel := context.WithTimeout(n.ctx, n.options.getTickInterval())
-	defer cancel()
-	if !work.IsPaced || n.options.Pacer.Run(ctx, budget.WorkReplication, read) != nil {
-		entries, readErr = n.disk.ReadAhead(work)
-	}
-	if n.lockCore() {
-		n.core.FinishReadAhead(work, entries, readErr)
+	err := n.options.Pacer.Run(n.ctx, budget.WorkReplication, func() (err error) {
+		entries, err = n.disk.ReadAhead(work)
+		return err
+	})
+	if n.ctx.Err() == nil && n.lockCore() {
+		n.core.FinishReadAhead(work, entries, err)
 		n.unlock()
 	}
 }

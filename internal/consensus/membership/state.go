@@ -15,6 +15,9 @@ type State struct {
 	ClusterID uint64 `json:"clusterID"`
 	// BootstrapID is a hash of the initial configuration. It identifies the cluster while ClusterID is zero.
 	BootstrapID uint64 `json:"bootstrapID"`
+	// BaseIndex is the last entry of the backup that the cluster was restored from, or zero.
+	// Entries up to it belong to another cluster. They may hold values, but are never replicated.
+	BaseIndex uint64 `json:"baseIndex,omitempty"`
 	// Index and Term identify the entry that produced this state.
 	Index uint64 `json:"index"`
 	Term  uint64 `json:"term"`

@@ -13,15 +13,10 @@ const (
 	maxReadAheadCount = 4
 	// maxSnapshotCount limits concurrent snapshot transfers.
 	maxSnapshotCount = 2
-	// catchUpSpeedup is how many times faster than the write rate a follower may read the log without pacing.
-	catchUpSpeedup = 4
 )
 
 // ReadAheadWork reads log entries that a follower needs and the log's cache lacks.
 type ReadAheadWork struct {
-	// IsPaced is false while the follower needs this step to gain on the writes.
-	IsPaced bool
-
 	follower                NodeID
 	term                    uint64
 	low, high, maxSizeBytes uint64
@@ -32,11 +27,13 @@ type catchUpState struct {
 	isReading bool
 	// entries were read ahead and are not sent yet.
 	entries []*raftpb.Entry
-	// creditBytes may be read without pacing. It is refilled from the bytes written since creditedBytes.
-	creditBytes, creditedBytes int
-	creditedAt                 int64
 	// nextSnapshotAt delays a snapshot while the previous one is installed, or after a failure.
 	nextSnapshotAt int64
+}
+
+// getFirstReplicableCachedIndex returns the first entry that can be sent without a read-ahead or a snapshot.
+func (c *Core) getFirstReplicableCachedIndex() uint64 {
+	return max(c.log.GetFirstCachedIndex(), c.known.BaseIndex+1)
 }
 
 // takeReadAhead returns buffered entries that start at low and end before high.
@@ -44,10 +41,11 @@ func (c *Core) takeReadAhead(low, high uint64) []*raftpb.Entry {
 	if c.leading == nil {
 		return nil
 	}
+	c.leading.hasStarvedFollower = true
 	for _, member := range c.cluster.Members {
 		state := &c.leading.getFollower(member.ID).catchUp
 		if entries := state.entries; len(entries) > 0 && entries[0].GetIndex() == low {
-			state.entries, c.leading.hasStarvedFollower = nil, true
+			state.entries = nil
 			count := min(uint64(len(entries)), high-low)
 			return entries[:count:count]
 		}
@@ -58,7 +56,7 @@ func (c *Core) takeReadAhead(low, high uint64) []*raftpb.Entry {
 // planCatchUp starts a read-ahead or a snapshot for each responsive follower that needs one.
 func (c *Core) planCatchUp() {
 	c.leading.hasStarvedFollower = false
-	firstCachedIndex, firstIndex := c.log.GetFirstCachedIndex(), c.log.GetFirstIndex()
+	firstCachedIndex, firstIndex := c.getFirstReplicableCachedIndex(), max(c.log.GetFirstIndex(), c.known.BaseIndex+1)
 	var lagging []NodeID
 	c.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 		state := &c.leading.getFollower(NodeID(id)).catchUp
@@ -91,18 +89,9 @@ func (c *Core) startReadAhead(id NodeID, low, high uint64) {
 	if state.isReading || len(state.entries) > 0 || c.readAheadCount >= maxReadAheadCount {
 		return
 	}
-	// Each tick also earns one step, so that a follower that the quorum waits for is never paced to a halt.
-	stepBytes := c.Limits.BatchBytes
-	earnedBytes := catchUpSpeedup*(c.leading.proposedBytes-state.creditedBytes) + int(c.now-state.creditedAt)*stepBytes
-	state.creditBytes = min(state.creditBytes+earnedBytes, 4*c.Limits.WindowBytes)
-	state.creditedBytes, state.creditedAt = c.leading.proposedBytes, c.now
-	isPaced := state.creditBytes < stepBytes
-	if !isPaced {
-		state.creditBytes -= stepBytes
-	}
 	state.isReading = true
 	c.readAheadCount++
-	c.host.StartReadAhead(ReadAheadWork{IsPaced: isPaced, follower: id, term: c.term, low: low, high: high, maxSizeBytes: uint64(stepBytes)})
+	c.host.StartReadAhead(ReadAheadWork{follower: id, term: c.term, low: low, high: high, maxSizeBytes: uint64(c.Limits.BatchBytes)})
 }
 
 // FinishReadAhead reports the result of Disk.ReadAhead.

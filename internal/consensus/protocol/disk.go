@@ -213,7 +213,7 @@ func (d *Disk) forceNewCluster(config *Config, work *AppendWork) error {
 	}
 	self.IsLearner, self.IsJoining = false, false
 	forced := membership.State{
-		ClusterID: config.Random.Uint64() | 1, BootstrapID: known.BootstrapID,
+		ClusterID: config.Random.Uint64() | 1, BootstrapID: known.BootstrapID, BaseIndex: min(known.BaseIndex, d.Log.GetLastIndex()),
 		Index: d.Log.GetLastIndex() + 1, Term: d.state.Term + 1, Members: []membership.Member{self},
 	}
 	data, err := proto.Marshal(encodeChange(membership.Change{Kind: membership.ChangeReset, State: forced}))

@@ -25,8 +25,6 @@ type leaderState struct {
 	// isProposingBlocked is true from a refusal by the library until the next apply or tick.
 	isProposingBlocked bool
 	lastProposedAt     int64
-	// proposedBytes is the size of all entries of this term.
-	proposedBytes int
 
 	reads leaderReadState
 

@@ -298,7 +298,6 @@ func (c *Core) proposeEntries() {
 		leading.queue = slices.Delete(leading.queue, 0, count)
 		leading.queueBytes -= len(data) - 1
 		leading.lastProposedAt = c.now
-		leading.proposedBytes += len(data)
 		c.drainReady()
 	}
 }

@@ -42,7 +42,7 @@ func (s *raftStorage) Entries(low, high, maxSizeBytes uint64) ([]*raftpb.Entry, 
 	if s.mode == readForApply {
 		return []*raftpb.Entry{{Index: new(high - 1)}}, nil
 	}
-	if s.mode == readForReplication && low < c.log.GetFirstCachedIndex() {
+	if s.mode == readForReplication && low < c.getFirstReplicableCachedIndex() {
 		if entries := c.takeReadAhead(low, high); len(entries) > 0 {
 			return entries, nil
 		}
