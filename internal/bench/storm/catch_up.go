@@ -60,6 +60,9 @@ type CatchUpResult struct {
 	// or nil if they export no such metric.
 	SnapshotCount           *int   `json:"snapshots_sent"`
 	DiskLimitBytesPerSecond uint64 `json:"disk_limit_bytes_per_second,omitempty"`
+	// RevisionLag is how far the throttled follower was behind at the end of the
+	// fault, or nil if it did not answer.
+	RevisionLag *int64 `json:"revision_lag,omitempty"`
 }
 
 func (o CatchUpOptions) validate() error {
@@ -208,6 +211,11 @@ func (r *catchUpRun) runFault(ctx context.Context) error {
 		err = r.addWindow(ctx, "fault, second half", warmUp.endTime+r.options.Duration)
 	}
 	r.result.FaultWriteCount = r.acknowledgedCount - last.acknowledgedCount
+	if r.options.Scenario == ScenarioSlowDisk {
+		if status, err := r.member.GetStatus(ctx); err == nil {
+			r.result.RevisionLag = new(max(0, r.latestRevision-status.GetHeader().GetRevision()))
+		}
+	}
 	return errors.Join(err, end())
 }
 

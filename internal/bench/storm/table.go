@@ -90,6 +90,9 @@ func (r *CatchUpResult) addRows(t *table) {
 	if r.DiskLimitBytesPerSecond > 0 {
 		t.addRow("Disk limit\t%s/s", humanize.Bytes(r.DiskLimitBytesPerSecond))
 	}
+	if r.RevisionLag != nil {
+		t.addRow("Revisions behind\t%d", *r.RevisionLag)
+	}
 	if r.SnapshotCount == nil {
 		t.addRow("Snapshots sent\tno member exports a count")
 	} else {
