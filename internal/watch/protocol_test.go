@@ -14,8 +14,9 @@ import (
 	"levee.example/levee/internal/budget"
 )
 
-func newRefusal(revision int64, reason string) *pb.WatchResponse {
-	return &pb.WatchResponse{Header: newTestHeader(revision), WatchId: -1, Created: true, Canceled: true, CancelReason: reason}
+// newRefusal returns the refusal of a create request on an empty store.
+func newRefusal(reason string) *pb.WatchResponse {
+	return &pb.WatchResponse{Header: newTestHeader(1), WatchId: -1, Created: true, Canceled: true, CancelReason: reason}
 }
 
 func TestCreateAndCancelResponses(t *testing.T) {
@@ -32,10 +33,10 @@ func TestCreateAndCancelResponses(t *testing.T) {
 	for id := range int64(3) {
 		s.requireNext(&pb.WatchResponse{Header: newTestHeader(1), WatchId: id, Created: true})
 	}
-	s.requireNext(newRefusal(1, "mvcc: duplicate watch ID provided on the WatchStream"))
-	s.requireNext(newRefusal(1, "mvcc: watcher range is empty"))
-	s.requireNext(newRefusal(1, "mvcc: watcher range is empty"))
-	s.requireNext(newRefusal(1, "etcdserver: mvcc: required revision has been compacted"))
+	s.requireNext(newRefusal("mvcc: duplicate watch ID provided on the WatchStream"))
+	s.requireNext(newRefusal("mvcc: watcher range is empty"))
+	s.requireNext(newRefusal("mvcc: watcher range is empty"))
+	s.requireNext(newRefusal("etcdserver: mvcc: required revision has been compacted"))
 
 	s.send(&pb.WatchRequest{})
 	for _, id := range []int64{99, 0, 0, 2} {
@@ -151,7 +152,7 @@ func TestCreateWaitsForWatcherMemory(t *testing.T) {
 	waitUntil(t, pool.HasWaiters)
 
 	running.sendCreate(&pb.WatchCreateRequest{Key: make([]byte, pool.GetLimitBytes())})
-	running.requireNext(newRefusal(1, "etcdserver: too many requests"))
+	running.requireNext(newRefusal("etcdserver: too many requests"))
 	f.Apply(newPut("a", "1"))
 	require.Len(t, running.requireResponse().Events, 1)
 	require.Zero(t, waiting.getQueuedPieceCount())
