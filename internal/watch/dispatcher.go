@@ -10,12 +10,16 @@ import (
 )
 
 const (
-	// Above busyRevisionsPerSecond, the dispatcher runs once per coalescingInterval,
-	// so that one wakeup and one write of a stream carry several events.
+	// Above busyRevisionsPerSecond, the dispatcher pauses between steps, so that
+	// one wakeup and one system call of a stream carry several events.
 	busyRevisionsPerSecond = 4000
-	coalescingInterval     = 4 * time.Millisecond
-	rateWindow             = 50 * time.Millisecond
-	dispatchRetryInterval  = time.Second
+	// The pause aims at 8,000 stream wakeups per second, within these limits.
+	coalescingTimePerWakeup = 125 * time.Microsecond
+	minCoalescingInterval   = 2 * time.Millisecond
+	maxCoalescingInterval   = 20 * time.Millisecond
+	rateWindow              = 50 * time.Millisecond
+	maxPreloadBytes         = 512 << 10
+	dispatchRetryInterval   = time.Second
 )
 
 // dispatcher is the state of the goroutine that tails the store.
@@ -24,10 +28,15 @@ type dispatcher struct {
 	// The slices are empty between steps, and kept for their capacity.
 	matchedGroups []*watcherGroup
 	readyStreams  []*stream
+	// matchedSlots receive the first values of a step that some watcher needs, in preloadBuffer.
+	matchedSlots  []valueSlot
+	preloadBuffer []byte
+	// wakeupCount is the number of streams that the last dispatchEvents woke.
+	wakeupCount int
 }
 
 func (h *Hub) runDispatcher() {
-	d := dispatcher{Hub: h}
+	d := dispatcher{Hub: h, preloadBuffer: make([]byte, min(maxPreloadBytes, h.options.CacheSizeBytes/64))}
 	windowTime, windowRevision, isBusy := time.Now(), h.getPublishedRevision(), false
 	for {
 		err := h.options.Store.WaitForRevision(h.ctx, h.getPublishedRevision()+1)
@@ -49,9 +58,13 @@ func (h *Hub) runDispatcher() {
 			windowTime, windowRevision = startTime, h.getPublishedRevision()
 		}
 		if isBusy {
-			time.Sleep(coalescingInterval - time.Since(startTime))
+			time.Sleep(computeCoalescingInterval(d.wakeupCount) - time.Since(startTime))
 		}
 	}
+}
+
+func computeCoalescingInterval(wakeupCount int) time.Duration {
+	return min(max(time.Duration(wakeupCount)*coalescingTimePerWakeup, minCoalescingInterval), maxCoalescingInterval)
 }
 
 func sleep(ctx context.Context, duration time.Duration) {
@@ -64,6 +77,7 @@ func sleep(ctx context.Context, duration time.Duration) {
 // dispatchEvents publishes the store's current revision, in steps of at most one block.
 func (d *dispatcher) dispatchEvents() error {
 	current, _ := d.options.Store.GetRevisions()
+	d.wakeupCount = 0
 	for d.getPublishedRevision() < current && d.ctx.Err() == nil {
 		if d.skipIfUnwatched(current) {
 			return nil
@@ -72,14 +86,17 @@ func (d *dispatcher) dispatchEvents() error {
 		switch _, compacted := d.options.Store.GetRevisions(); {
 		case err == nil:
 			d.matchEvents(events)
+			d.preloadValues(current)
 		case errors.Is(err, mvcc.ErrCompacted) && compacted > d.events.getRingEnd().Revision:
 			d.skipCompacted(compacted)
 		default:
 			return err
 		}
 		for _, s := range d.readyStreams {
+			s.isReady = false
 			s.wakeup.notify()
 		}
+		d.wakeupCount += len(d.readyStreams)
 		clear(d.readyStreams)
 		d.readyStreams = d.readyStreams[:0]
 	}
@@ -115,9 +132,11 @@ func (d *dispatcher) skipCompacted(compacted mvcc.Revision) {
 func (d *dispatcher) matchEvents(events []mvcc.Event) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
+	buffer := d.preloadBuffer
 	for i := range events {
-		version := &events[i].Version
+		version, isMatched := &events[i].Version, false
 		d.index.visitMatches(version.Key, func(group *watcherGroup) {
+			isMatched = true
 			if group.matchCount == 0 {
 				group.firstMatchIndex = uint16(i)
 				d.matchedGroups = append(d.matchedGroups, group)
@@ -125,6 +144,12 @@ func (d *dispatcher) matchEvents(events []mvcc.Event) {
 			group.matchCount++
 			group.lastMatchIndex = uint16(i)
 		})
+		if isMatched && !events[i].IsDelete {
+			if sizeBytes := version.GetEncodedSizeBytes(0); sizeBytes <= len(buffer) {
+				d.matchedSlots = append(d.matchedSlots, valueSlot{version: version, destination: buffer[:sizeBytes]})
+				buffer = buffer[sizeBytes:]
+			}
+		}
 	}
 	for _, group := range d.matchedGroups {
 		group.matchCount = 0
@@ -135,11 +160,30 @@ func (d *dispatcher) matchEvents(events []mvcc.Event) {
 	d.publishLocked()
 }
 
+// preloadValues encodes the matched values of the newest events, which the log
+// has in memory, in one call. Otherwise the senders, which wake together, would
+// each wait for the one that claimed a value first.
+func (d *dispatcher) preloadValues(current mvcc.Revision) {
+	if d.getPublishedRevision() == current {
+		// A sender that needs one of the values gets the same error from its own read.
+		_ = d.values.fillSlots(d.ctx, d.matchedSlots, readRecent)
+	}
+	clear(d.matchedSlots)
+	d.matchedSlots = d.matchedSlots[:0]
+}
+
 func (d *dispatcher) extendCursorsLocked(group *watcherGroup, first, last mvcc.Sequence) {
 	for _, w := range group.watchers {
 		if w.extendCursor(first, last) {
-			d.readyStreams = append(d.readyStreams, w.stream)
+			d.addReadyStream(w.stream)
 		}
+	}
+}
+
+func (d *dispatcher) addReadyStream(s *stream) {
+	if !s.isReady {
+		s.isReady = true
+		d.readyStreams = append(d.readyStreams, s)
 	}
 }
 
@@ -151,7 +195,7 @@ func (d *dispatcher) publishLocked() {
 	}
 	d.publishedRevision.Store(int64(revision))
 	for s := range d.subscribers {
-		d.readyStreams = append(d.readyStreams, s)
+		d.addReadyStream(s)
 		delete(d.subscribers, s)
 	}
 }

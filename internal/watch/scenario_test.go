@@ -101,6 +101,7 @@ func TestNarrowWatchersShareCatchUp(t *testing.T) {
 func TestValuesAreReadOnceAndOnlyWhenNeeded(t *testing.T) {
 	f := newFixture(t, Options{})
 	f.putKeys("watched/", 100, 50)
+	f.waitForPublication()
 	checkers := make([]*historyChecker, 20)
 	for i := range checkers {
 		checkers[i] = f.startWatch(newPrefixRequest("watched/", 0))
@@ -214,6 +215,8 @@ func TestPreviousValueReclaimedDuringStall(t *testing.T) {
 	request.PrevKv = true
 	c := f.startWatch(request)
 	f.putKeys("key/", 300, 10)
+	f.Flush()
+	f.Put("other", "1")
 	f.reclaim(f.getRevision())
 	require.NoError(t, c.receiveAll())
 	require.Len(t, c.compacted, 1)

@@ -67,6 +67,8 @@ type stream struct {
 	evictionReason atomic.Pointer[evictionReason]
 	evicted        chan struct{}
 
+	// The dispatcher owns isReady, which reports membership in its readyStreams.
+	isReady bool
 	// The monitor owns history.
 	history streamHistory
 }
