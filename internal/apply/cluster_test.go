@@ -47,7 +47,10 @@ func TestRecoveryFromExceededQuota(t *testing.T) {
 		require.ErrorIs(t, err, rpctypes.ErrNoSpace)
 	}
 
-	deleted, err := client.Delete(t.Context(), "", clientv3.WithPrefix())
+	// The compaction revision keeps the previous values of its own events, so it must be a small one.
+	_, err = client.Delete(t.Context(), "1", clientv3.WithFromKey())
+	require.NoError(t, err)
+	deleted, err := client.Delete(t.Context(), "0")
 	require.NoError(t, err)
 	_, err = client.Compact(t.Context(), deleted.Header.Revision, clientv3.WithCompactPhysical())
 	require.NoError(t, err)
@@ -76,13 +79,13 @@ func TestAutoCompactionWaitsForListOnFollower(t *testing.T) {
 	if status.Leader == status.Header.MemberId {
 		client = members[1].NewClient()
 	}
-	putKey := func(key string) int64 {
-		response, err := client.Put(t.Context(), key, "")
+	putKey := func(key string, valueSizeBytes int) int64 {
+		response, err := client.Put(t.Context(), key, generateIncompressibleValue(valueSizeBytes))
 		require.NoError(t, err)
 		return response.Header.Revision
 	}
-	putKey("a")
-	revision := putKey("b")
+	putKey("a", 1<<20) // A small page does not count as a list.
+	revision := putKey("b", 1)
 	readPage := func() error {
 		_, err := client.Get(t.Context(), "a", clientv3.WithFromKey(), clientv3.WithRev(revision), clientv3.WithLimit(1))
 		return err
@@ -90,7 +93,7 @@ func TestAutoCompactionWaitsForListOnFollower(t *testing.T) {
 	// The first page of a list that lasts three retention periods is read repeatedly.
 	for startTime := time.Now(); time.Since(startTime) < 6*time.Second; time.Sleep(50 * time.Millisecond) {
 		require.NoError(t, readPage())
-		putKey("c")
+		putKey("c", 1)
 	}
 	require.Eventually(t, func() bool {
 		_, err := client.Get(t.Context(), "a", clientv3.WithRev(revision))
