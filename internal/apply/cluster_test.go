@@ -84,10 +84,12 @@ func TestAutoCompactionWaitsForListOnFollower(t *testing.T) {
 		require.NoError(t, err)
 		return response.Header.Revision
 	}
-	putKey("a", 1<<20) // A small page does not count as a list.
+	for index := range 8 {
+		putKey(fmt.Sprint("a", index), 64<<10) // A small page does not count as a list.
+	}
 	revision := putKey("b", 1)
 	readPage := func() error {
-		_, err := client.Get(t.Context(), "a", clientv3.WithFromKey(), clientv3.WithRev(revision), clientv3.WithLimit(1))
+		_, err := client.Get(t.Context(), "a", clientv3.WithFromKey(), clientv3.WithRev(revision), clientv3.WithLimit(8))
 		return err
 	}
 	// The first page of a list that lasts three retention periods is read repeatedly.

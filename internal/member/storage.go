@@ -1,6 +1,7 @@
 package member
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -59,7 +60,7 @@ func (m *Member) openStorage() error {
 
 func (m *Member) openGeneration(generation datadir.Generation) (err error) {
 	m.storage.log, err = raftlog.Open(raftlog.Options{
-		FS: vfs.Default, Directory: generation.LogPath, SegmentSizeBytes: int64(m.settings.LogSegmentBytes),
+		FS: cmp.Or(m.settings.LogFileSystem, vfs.Default), Directory: generation.LogPath, SegmentSizeBytes: int64(m.settings.LogSegmentBytes),
 		CacheSizeBytes: m.plan.LogCacheBytes, Logger: m.logger, Registerer: m.registry,
 	})
 	if err != nil {

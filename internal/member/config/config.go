@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/pflag"
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 
@@ -61,6 +62,9 @@ type Config struct {
 	WatchStallTimeout, WatchLagTimeout      time.Duration
 	ListStallTimeout                        time.Duration
 	ValueCopyDelay                          time.Duration
+
+	// LogFileSystem has no flag. It is nil unless a test injects faults into the log's files.
+	LogFileSystem vfs.FS
 }
 
 // messageOverheadBytes is how far a message may exceed --max-request-bytes and

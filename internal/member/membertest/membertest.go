@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -32,6 +33,8 @@ type Member struct {
 	Name, ClientURL, PeerURL, DataDirectory string
 	// Arguments are the flags of `levee serve`. A test may change them between starts.
 	Arguments []string
+	// LogFileSystem, if not nil, carries the operations on the log's files.
+	LogFileSystem vfs.FS
 	// ClientTLS is what NewClient uses. RequireTLS sets it.
 	ClientTLS *tls.Config
 
@@ -103,6 +106,7 @@ func StartMembers(members []*Member, arguments ...string) {
 func (m *Member) Start() {
 	settings, err := config.Parse(m.Arguments...)
 	require.NoError(m.t, err)
+	settings.LogFileSystem = m.LogFileSystem
 	logger := slog.New(slog.NewTextHandler(m.t.Output(), &slog.HandlerOptions{Level: slog.Level(settings.LogLevel)}))
 	m.running, err = member.Start(settings, logger.With("member", m.Name))
 	require.NoError(m.t, err)
