@@ -37,7 +37,7 @@ const (
 	// speedupFactor shortens the benchmark. It divides CopyDelay too, so the work per write is unchanged.
 	speedupFactor     = 5
 	heartbeatKeyCount = 5000
-	listChunkBytes    = 256 << 10
+	listChunkBytes    = 1 << 20
 )
 
 type encodedValue struct {
@@ -62,6 +62,14 @@ func getCPUTime(clock int32) time.Duration {
 		panic(err)
 	}
 	return time.Duration(now.Nano())
+}
+
+// waitUntilIdle keeps the CPU time of merges and compactions out of the next phase.
+func waitUntilIdle() {
+	for previous := -time.Hour; getCPUTime(unix.CLOCK_PROCESS_CPUTIME_ID)-previous > 20*time.Millisecond; {
+		previous = getCPUTime(unix.CLOCK_PROCESS_CPUTIME_ID)
+		time.Sleep(2 * time.Second)
+	}
 }
 
 // generateValues returns log-normal sizes and text that compresses about 2.2 times.
@@ -242,6 +250,7 @@ func BenchmarkControlPlane(b *testing.B) {
 	require.NoError(b, s.store.WaitForReclamation(b.Context(), compacted))
 	require.NoError(b, s.store.Flush(b.Context()))
 
+	waitUntilIdle()
 	listRevision, listedBytes := current-mvcc.Revision(historyLength/10), 0
 	for _, phase := range []string{"cold-walk", "walk", "list"} {
 		cpuSeconds, elapsedSeconds = s.measurePhase(phase, func() { listedBytes = s.listObjects(listRevision, objectCount, phase == "list") })

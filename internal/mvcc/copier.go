@@ -218,7 +218,7 @@ func (e *engine) loadWindow(window *copyWindow, batch *valuestore.Batch, runStep
 					remaining = remaining[1:]
 					eventCount++
 				}
-				return len(remaining) > 0 && eventCount < eventsPerStep && liveBytes < 4*maxGroupSizeBytes
+				return len(remaining) > 0 && eventCount < eventsPerStep && liveBytes < maxGroupSizeBytes
 			})
 			if err != nil {
 				return err

@@ -82,7 +82,7 @@ func openEngine(store *Store, directory string, generation uint32) (_ *engine, e
 			return nil, fmt.Errorf("%w: %w", ErrCorrupt, err)
 		}
 	}
-	if e.values, err = valuestore.Open(options.FS, valuePath, e.limits.nodeCacheBytes); err != nil {
+	if e.values, err = valuestore.Open(options.FS, valuePath, e.limits.runBytes); err != nil {
 		return nil, err
 	}
 	if e.index, err = pebble.Open(indexPath, newIndexOptions(options)); err != nil {

@@ -91,7 +91,8 @@ type limits struct {
 	batchBytes int
 	// latestCacheBytes limits the Writer's cache of the latest version of recently used keys.
 	latestCacheBytes int64
-	nodeCacheBytes   int64
+	// runBytes is the cache and the buffers of the value store.
+	runBytes int64
 	// copyBatchBytes limits the values of one copy window, and copyVersionCount its Puts.
 	copyBatchBytes   int64
 	copyVersionCount int
@@ -103,7 +104,7 @@ func deriveLimits(o *Options) limits {
 		memtableBytes:    memtableBytes,
 		batchBytes:       int(min(memtableBytes/8, 256<<10)),
 		latestCacheBytes: min(o.IndexBytes/25, 32<<20),
-		nodeCacheBytes:   o.ValueStoreBytes * 25 / 100,
+		runBytes:         o.ValueStoreBytes * 36 / 100,
 		copyBatchBytes:   o.ValueStoreBytes * 50 / 100,
 		copyVersionCount: int(o.ValueStoreBytes * 8 / 100 / (2 * windowVersionSizeBytes)),
 	}

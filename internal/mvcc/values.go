@@ -14,12 +14,16 @@ import (
 const (
 	// A group of values is loaded together. Its encoded size is at most maxGroupSizeBytes, unless
 	// it is a single value.
-	maxGroupSizeBytes    = 256 << 10
+	maxGroupSizeBytes    = 576 << 10
 	maxGroupVersionCount = 1024
+	// minScanVersionCount versions in key order are taken for a part of a longer scan.
+	minScanVersionCount = 32
+	// maxLogExtentBytes limits one read of the log, unless a single value is larger.
+	maxLogExtentBytes = 128 << 10
 	// maxLogGapBytes is the size of unneeded bytes that cost less to read than another system call.
 	maxLogGapBytes = 8 << 10
 	// maxPooledReaderBytes keeps the buffers of very large values out of the pool.
-	maxPooledReaderBytes = 2 << 20
+	maxPooledReaderBytes = 3 << 20
 )
 
 // valueReader loads groups of encoded values. It belongs to one goroutine at a time.
@@ -117,14 +121,14 @@ func (r *valueReader) loadGroup(e *engine, isKeyOrdered bool) error {
 		return err
 	}
 	if isKeyOrdered {
-		if err := r.loadFromRuns(e); err != nil {
+		if err := r.loadFromRuns(e, len(r.group) >= minScanVersionCount); err != nil {
 			return err
 		}
 	}
 	if err := r.loadFromLog(e.options.Log); err != nil {
 		return err
 	}
-	if err := r.loadFromRuns(e); err != nil {
+	if err := r.loadFromRuns(e, false); err != nil {
 		return err
 	}
 	for index := range r.group {
@@ -181,7 +185,7 @@ func (r *valueReader) selectMissing() {
 	}
 }
 
-func (r *valueReader) loadFromRuns(e *engine) error {
+func (r *valueReader) loadFromRuns(e *engine, isScan bool) error {
 	if r.selectMissing(); len(r.indexes) == 0 {
 		return nil
 	}
@@ -189,7 +193,7 @@ func (r *valueReader) loadFromRuns(e *engine) error {
 	for _, index := range r.indexes {
 		r.recordKeys = append(r.recordKeys, valuestore.RecordKey{Key: r.group[index].Key, ID: r.group[index].Sequence.toVersionID()})
 	}
-	return r.runReader.Read(e.values, r.recordKeys, func(keyIndex int, encoded []byte) { r.setEncoded(r.indexes[keyIndex], encoded) })
+	return r.runReader.Read(e.values, r.recordKeys, isScan, func(keyIndex int, encoded []byte) { r.setEncoded(r.indexes[keyIndex], encoded) })
 }
 
 // loadFromLog reads nearby values together, and skips those whose segment is deleted.
@@ -204,7 +208,7 @@ func (r *valueReader) loadFromLog(log *raftlog.Log) error {
 			address := getAddress(remaining[count])
 			nextEnd := address.position.Add(int(address.encodedSizeBytes))
 			if count > 0 && (address.position.GetSegmentID() != start.GetSegmentID() ||
-				address.position > end.Add(maxLogGapBytes) || nextEnd > start.Add(maxGroupSizeBytes)) {
+				address.position > end.Add(maxLogGapBytes) || nextEnd > start.Add(maxLogExtentBytes)) {
 				break
 			}
 			end = max(end, nextEnd)

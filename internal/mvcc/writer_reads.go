@@ -2,7 +2,8 @@ package mvcc
 
 import (
 	"bytes"
-	"sync/atomic"
+	"errors"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -11,7 +12,7 @@ import (
 const (
 	maxPrefetchWorkerCount = 8
 	// prefetchTimePerWorker is the lookup time that pays for waking another goroutine.
-	prefetchTimePerWorker = 300 * time.Microsecond
+	prefetchTimePerWorker = 500 * time.Microsecond
 )
 
 // getLatest returns the cached state of key, which the caller may modify until it next calls
@@ -126,40 +127,33 @@ func (w *Writer) Prefetch(keys [][]byte) {
 		return
 	}
 
-	at, startTime := w.GetSequence(), time.Now()
-	workerCount := min(int(p.lookupTime*time.Duration(len(p.keys))/prefetchTimePerWorker), len(p.keys), maxPrefetchWorkerCount)
-	var nextIndex atomic.Int64
+	// In key order, consecutive lookups reuse the open files and blocks of the iterator.
+	slices.SortFunc(p.keys, bytes.Compare)
+	workerCount := max(1, min(int(p.lookupTime*time.Duration(len(p.keys))/prefetchTimePerWorker), len(p.keys), maxPrefetchWorkerCount))
+	at := w.GetSequence()
+	findShare := func(workerIndex int, findKey func([]byte, Sequence) (keyState, error)) (err error) {
+		for index := len(p.keys) * workerIndex / workerCount; index < len(p.keys)*(workerIndex+1)/workerCount && err == nil; index++ {
+			p.states[index], err = findKey(p.keys[index], at)
+		}
+		return err
+	}
 	var workers errgroup.Group
-	for range workerCount - 1 {
+	for workerIndex := 1; workerIndex < workerCount; workerIndex++ {
 		workers.Go(func() (err error) {
 			finder, err := w.engine.newKeyFinder()
 			if err != nil {
 				return err
 			}
 			defer closeIterator(finder.iterator, &err)
-			_, err = p.findKeys(&nextIndex, at, finder.findKey)
-			return err
+			return findShare(workerIndex, finder.findKey)
 		})
 	}
-	lookupCount, _ := p.findKeys(&nextIndex, at, w.findKey) // findKey records its error.
-	if lookupCount > 0 {
-		p.lookupTime += (time.Since(startTime)/time.Duration(lookupCount) - p.lookupTime) / 8
-	}
-	if w.recordError(workers.Wait()) == nil {
+	startTime := time.Now()
+	err := findShare(0, w.findKey)
+	p.lookupTime += (time.Since(startTime)/time.Duration(len(p.keys)/workerCount) - p.lookupTime) / 8
+	if w.recordError(errors.Join(err, workers.Wait())) == nil {
 		for index, key := range p.keys {
 			w.latest.add(key, p.states[index])
 		}
 	}
-}
-
-// findKeys is the loop of one worker.
-func (p *prefetchState) findKeys(nextIndex *atomic.Int64, at Sequence, findKey func([]byte, Sequence) (keyState, error)) (lookupCount int, err error) {
-	for ; err == nil; lookupCount++ {
-		index := nextIndex.Add(1) - 1
-		if index >= int64(len(p.keys)) {
-			break
-		}
-		p.states[index], err = findKey(p.keys[index], at)
-	}
-	return lookupCount, err
 }

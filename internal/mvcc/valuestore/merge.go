@@ -85,7 +85,7 @@ func (s *Store) mergeRunsLocked(start, end int, checker LivenessChecker, runStep
 	// scanners is ordered by current record. There are too few for a heap to be faster.
 	var scanners []*runScanner
 	for _, input := range runs[start:end] {
-		scanner := newRunScanner(input)
+		scanner := newRunScanner(input, s.bufferSizeBytes)
 		if _, err := scanner.advance(); err != nil {
 			return err
 		}
@@ -95,7 +95,7 @@ func (s *Store) mergeRunsLocked(start, end int, checker LivenessChecker, runStep
 
 	merged, err := s.writeRun(runs[end-1].LastID, runStep, func(writer *runWriter) (hasMore bool, err error) {
 		defer resetChecker(checker, &err)
-		for inputBytes, recordCount := 0, 0; len(scanners) > 0 && inputBytes < writeBufferSizeBytes && recordCount < maxRecordsPerStep; recordCount++ {
+		for inputBytes, recordCount := 0, 0; len(scanners) > 0 && inputBytes < stepSizeBytes && recordCount < maxRecordsPerStep; recordCount++ {
 			current := &scanners[0].current
 			inputBytes += len(current.Key) + len(current.value)
 			isLive, err := checker.IsLive(&current.RecordKey)

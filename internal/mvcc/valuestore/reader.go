@@ -10,6 +10,7 @@ type Reader struct {
 	buffer []byte
 	// pending holds the lookups of the next extent, ordered by block.
 	pending []lookup
+	isScan  bool
 }
 
 type lookup struct {
@@ -18,8 +19,10 @@ type lookup struct {
 }
 
 // Read calls found for each of keys that store holds, in no particular order. value is valid
-// only during the call. Keys in record order are read with few, sequential reads.
-func (r *Reader) Read(store *Store, keys []RecordKey, found func(keyIndex int, value []byte)) error {
+// only during the call. Keys in record order are read with few, sequential reads. isScan
+// announces that the following keys will be read soon.
+func (r *Reader) Read(store *Store, keys []RecordKey, isScan bool, found func(keyIndex int, value []byte)) error {
+	r.isScan = isScan
 	runs := store.acquireRuns()
 	defer releaseRuns(runs)
 	var previousID VersionID
@@ -75,15 +78,19 @@ func (r *Reader) canExtendTo(block blockHandle) bool {
 	}
 	first, last := r.pending[0].block, r.pending[len(r.pending)-1].block
 	return block == last || block.Offset > last.Offset && block.Offset-last.getEndOffset() <= maxReadGapBytes &&
-		block.getEndOffset()-first.Offset <= readBufferSizeBytes
+		block.getEndOffset()-first.Offset <= maxExtentSizeBytes
 }
 
 func (r *Reader) readPending(source *run, keys []RecordKey, found func(int, []byte)) error {
 	if len(r.pending) == 0 {
 		return nil
 	}
-	start := r.pending[0].block.Offset
-	extent, err := source.readExtent(start, r.pending[len(r.pending)-1].block.getEndOffset(), &r.buffer)
+	start, end := r.pending[0].block.Offset, r.pending[len(r.pending)-1].block.getEndOffset()
+	isDirect := end-start >= minDirectReadSizeBytes
+	if r.isScan && !isDirect {
+		source.readAhead(start, end)
+	}
+	extent, err := source.readExtent(start, end, isDirect, &r.buffer)
 	if err != nil {
 		return err
 	}

@@ -16,8 +16,10 @@ const (
 	runFileSuffix = ".run"
 	// Smaller reads use the page cache, so that a value that is read often costs no disk access.
 	minDirectReadSizeBytes = 64 << 10
-	// readBufferSizeBytes limits one read, unless a single block is larger.
-	readBufferSizeBytes = 256 << 10
+	// maxExtentSizeBytes limits one read of a Reader, unless a single block is larger.
+	maxExtentSizeBytes = 640 << 10
+	// readAheadBytes is the unit in which a scan prefetches a run that it reads in small pieces.
+	readAheadBytes = 256 << 10
 )
 
 // runDescriptor is the manifest entry of a run. The fields are exported for encoding/binary.
@@ -95,15 +97,15 @@ func (r *run) wrapError(offset int64, err error) error {
 }
 
 // readExtent returns the bytes [start, end) of the file, in *buffer, which grows as needed.
-func (r *run) readExtent(start, end int64, buffer *[]byte) ([]byte, error) {
+func (r *run) readExtent(start, end int64, isDirect bool, buffer *[]byte) ([]byte, error) {
 	alignedStart := diskio.AlignDown(start)
 	alignedSize := int(diskio.AlignUp(end) - alignedStart)
 	if len(*buffer) < alignedSize {
-		*buffer = diskio.AllocateAligned(max(alignedSize, min(4*alignedSize, readBufferSizeBytes+2*diskio.AlignmentBytes)))
+		*buffer = diskio.AllocateAligned(alignedSize + 4*diskio.AlignmentBytes)
 	}
 	extent := (*buffer)[start-alignedStart : end-alignedStart]
 	var err error
-	if len(extent) >= minDirectReadSizeBytes {
+	if isDirect {
 		_, err = r.directFile.ReadAt((*buffer)[:alignedSize], alignedStart)
 	} else {
 		_, err = r.bufferedFile.ReadAt(extent, start)
@@ -112,6 +114,16 @@ func (r *run) readExtent(start, end int64, buffer *[]byte) ([]byte, error) {
 		return nil, r.wrapError(start, err)
 	}
 	return extent, nil
+}
+
+// readAhead starts loading the next unit into the page cache if a small read of [start, end) has
+// entered a new one. The kernel's own read-ahead is off: its window of several MiB for each scan
+// and run would displace the index.
+func (r *run) readAhead(start, end int64) {
+	if unit := end / readAheadBytes; unit > start/readAheadBytes {
+		// It is only advice, and the read that follows reports any error.
+		_ = r.bufferedFile.Prefetch((unit+1)*readAheadBytes, readAheadBytes)
+	}
 }
 
 // readBlock returns the verified payload of one block, in a new buffer.
@@ -151,10 +163,12 @@ type runScanner struct {
 	current record
 	// records is the rest of the current block, and extent the buffered bytes from offset on.
 	records, extent, buffer []byte
-	offset                  int64
+	offset, readSizeBytes   int64
 }
 
-func newRunScanner(r *run) *runScanner { return &runScanner{run: r, offset: fileHeaderSizeBytes} }
+func newRunScanner(r *run, readSizeBytes int) *runScanner {
+	return &runScanner{run: r, offset: fileHeaderSizeBytes, readSizeBytes: int64(readSizeBytes)}
+}
 
 // advance moves to the next record and reports whether there is one.
 func (s *runScanner) advance() (bool, error) {
@@ -191,6 +205,6 @@ func (s *runScanner) fillExtent(sizeBytes int64) (err error) {
 	if sizeBytes > remainingBytes {
 		return s.run.wrapError(s.offset, io.EOF)
 	}
-	s.extent, err = s.run.readExtent(s.offset, s.offset+min(max(sizeBytes, readBufferSizeBytes), remainingBytes), &s.buffer)
+	s.extent, err = s.run.readExtent(s.offset, s.offset+min(max(sizeBytes, s.readSizeBytes), remainingBytes), true, &s.buffer)
 	return err
 }

@@ -7,9 +7,6 @@ import (
 	"levee.example/levee/internal/diskio"
 )
 
-// writeBufferSizeBytes is the size of one write, and of one paced step.
-const writeBufferSizeBytes = 1 << 20
-
 // runWriter writes records, which must arrive in order, and the tree that locates them.
 type runWriter struct {
 	file diskio.DirectFile
@@ -33,8 +30,8 @@ type nodeBuilder struct {
 	firstKey RecordKey
 }
 
-func newRunWriter(file diskio.DirectFile) *runWriter {
-	w := &runWriter{file: file, buffer: diskio.AllocateAligned(writeBufferSizeBytes)[:0], block: make([]byte, blockHeaderSizeBytes)}
+func newRunWriter(file diskio.DirectFile, bufferSizeBytes int) *runWriter {
+	w := &runWriter{file: file, buffer: diskio.AllocateAligned(bufferSizeBytes)[:0], block: make([]byte, blockHeaderSizeBytes)}
 	w.write(appendFileHeader(nil, runMagic))
 	return w
 }

@@ -20,6 +20,9 @@ import (
 	"levee.example/levee/internal/diskio"
 )
 
+// stepSizeBytes is the input of one paced step.
+const stepSizeBytes = 1 << 20
+
 // StepRunner calls step, a piece of bulk work of about 1 MiB, when pacing permits. An error
 // abandons the operation.
 type StepRunner func(step func() error) error
@@ -29,6 +32,8 @@ type Store struct {
 	fileSystem vfs.FS
 	directory  string
 	cache      *nodeCache
+	// bufferSizeBytes is the size of one write, and of one read of a merge.
+	bufferSizeBytes int
 
 	lastRunNumber atomic.Uint64
 	writtenBytes  atomic.Int64
@@ -45,7 +50,8 @@ type Store struct {
 }
 
 // Open opens or creates the store in directory, and deletes files that a crash left behind.
-func Open(fileSystem vfs.FS, directory string, cacheSizeBytes int64) (*Store, error) {
+// memoryBytes covers the cache and the buffers of one Append and one merge, but no Batch or Reader.
+func Open(fileSystem vfs.FS, directory string, memoryBytes int64) (*Store, error) {
 	if err := diskio.CreateDirectory(fileSystem, directory); err != nil {
 		return nil, err
 	}
@@ -63,7 +69,12 @@ func Open(fileSystem vfs.FS, directory string, cacheSizeBytes int64) (*Store, er
 	if err != nil {
 		return nil, err
 	}
-	s := &Store{fileSystem: fileSystem, directory: directory, cache: newNodeCache(cacheSizeBytes), progress: m.progress}
+	const bufferCount = maxMergeWidth + 2
+	bufferSizeBytes := diskio.AlignUp(min(memoryBytes/3/bufferCount+1, stepSizeBytes))
+	s := &Store{
+		fileSystem: fileSystem, directory: directory, progress: m.progress,
+		cache: newNodeCache(memoryBytes * 2 / 3), bufferSizeBytes: int(bufferSizeBytes),
+	}
 	for _, descriptor := range m.runs {
 		opened, err := openRun(fileSystem, directory, descriptor)
 		if err != nil {
@@ -138,7 +149,7 @@ func (s *Store) Append(batch *Batch, lastID VersionID, progress []byte, runStep 
 		slices.SortFunc(remaining, func(a, b record) int { return a.compare(&b.RecordKey) })
 		var err error
 		added, err = s.writeRun(lastID, runStep, func(writer *runWriter) (bool, error) {
-			for endOffset := writer.offset + writeBufferSizeBytes; len(remaining) > 0 && writer.offset < endOffset; remaining = remaining[1:] {
+			for endOffset := writer.offset + stepSizeBytes; len(remaining) > 0 && writer.offset < endOffset; remaining = remaining[1:] {
 				writer.addRecord(&remaining[0])
 			}
 			return len(remaining) > 0, nil
@@ -161,7 +172,7 @@ func (s *Store) writeRun(lastID VersionID, runStep StepRunner, addRecords func(*
 	if err != nil {
 		return nil, err
 	}
-	writer := newRunWriter(diskio.NewDirectFile(file))
+	writer := newRunWriter(diskio.NewDirectFile(file), s.bufferSizeBytes)
 	for hasMore := true; hasMore && err == nil; {
 		err = runStep(func() (err error) {
 			hasMore, err = addRecords(writer)
