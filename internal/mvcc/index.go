@@ -40,7 +40,7 @@ func newIndexOptions(options *Options) *pebble.Options {
 		CacheSize:                   GetIndexCacheBytes(options.IndexBytes),
 		MemTableSize:                uint64(memtableBytes),
 		MemTableStopWritesThreshold: 3,
-		L0CompactionThreshold:       6,
+		L0CompactionThreshold:       10,
 		L0StopWritesThreshold:       stallSublevelCount,
 		LBaseMaxBytes:               4 * memtableBytes,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, 2 },

@@ -47,13 +47,14 @@ func (b *indexBatch) setSequenceRow(tag byte, s Sequence, rowValue []byte) {
 	b.setRow(b.rowKey, rowValue)
 }
 
-func (b *indexBatch) deleteVersion(key []byte, s Sequence, hasInlineValue bool) {
+func (b *indexBatch) deleteKeyRow(key []byte, s Sequence) {
 	b.rowKey = appendKeyRowKey(b.rowKey[:0], key, s)
 	b.deleteRow(b.rowKey)
-	if hasInlineValue {
-		b.rowKey = appendSequenceRowKey(b.rowKey[:0], inlineRowTag, s)
-		b.deleteRow(b.rowKey)
-	}
+}
+
+func (b *indexBatch) deleteSequenceRow(tag byte, s Sequence) {
+	b.rowKey = appendSequenceRowKey(b.rowKey[:0], tag, s)
+	b.deleteRow(b.rowKey)
 }
 
 func (b *indexBatch) attachKey(lease LeaseID, key []byte) {

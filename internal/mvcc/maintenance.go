@@ -98,7 +98,7 @@ func (e *engine) newCopyTask() func(context.Context) error {
 func (e *engine) newMergeTask() func(context.Context) error {
 	var estimatedThrough Sequence
 	var estimateTime time.Time
-	checker := &livenessChecker{index: e.index}
+	checker := &livenessChecker{engine: e}
 	return func(ctx context.Context) error {
 		runStep := e.newStepRunner(ctx)
 		reclamation := e.durable.Load().reclamation
@@ -130,7 +130,7 @@ func (s *Store) Defragment(ctx context.Context) error {
 		if err := e.copyValues(ctx, true); err != nil {
 			return err
 		}
-		if err := e.values.MergeAllRuns(&livenessChecker{index: e.index}, e.newStepRunner(ctx)); err != nil {
+		if err := e.values.MergeAllRuns(&livenessChecker{engine: e}, e.newStepRunner(ctx)); err != nil {
 			return err
 		}
 		return e.index.Compact(ctx, []byte{prefixTerminator}, getUpperBound(inlineRowTag), false)

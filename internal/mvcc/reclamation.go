@@ -3,6 +3,7 @@ package mvcc
 import (
 	"bytes"
 	"context"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -11,9 +12,8 @@ import (
 )
 
 const (
-	// reclamationEventsPerBatch keeps a batch short, because the Writer's next batch waits for it.
-	reclamationEventsPerBatch = 256
-	reclamationBatchesPerStep = 16
+	// reclamationRowsPerBatch keeps a batch short, because the Writer's next batch waits for it.
+	reclamationRowsPerBatch = 256
 	// reclamationIdleRatio spreads the background work of a large compaction over time. A quarter
 	// of a core still deletes versions several times faster than they can be written.
 	reclamationIdleRatio = 3
@@ -47,8 +47,33 @@ func (e *engine) reclaimVersions(ctx context.Context, idleRatio time.Duration) (
 	}
 }
 
+// rowKeyList holds row keys in one allocation.
+type rowKeyList struct {
+	data []byte
+	// endOffsets has one element for each row key.
+	endOffsets []int
+}
+
+// addRowKey takes the result of appending one row key to l.data.
+func (l *rowKeyList) addRowKey(data []byte) {
+	l.data, l.endOffsets = data, append(l.endOffsets, len(data))
+}
+
+func (l *rowKeyList) getSortedRowKeys() [][]byte {
+	rowKeys, start := make([][]byte, len(l.endOffsets)), 0
+	for index, end := range l.endOffsets {
+		rowKeys[index], start = l.data[start:end], end
+	}
+	slices.SortFunc(rowKeys, compareRowKeys)
+	return rowKeys
+}
+
 // reclaimNextEvents deletes what the next events up to floor superseded, and the events themselves.
-// It works in event order, so a tombstone never disappears before the version that it hides.
+//
+// It deletes the superseded versions in key order, which halves the cost of the memtable insertions,
+// and in short batches. The floor is stored with the first batch. The tombstones, the event rows and
+// the progress follow in the last one, so a version never outlives the tombstone that hides it, and
+// a crash in between only repeats deletions.
 func (e *engine) reclaimNextEvents(floor Revision) (isDone bool, err error) {
 	e.reclamationMutex.Lock()
 	defer e.reclamationMutex.Unlock()
@@ -57,45 +82,59 @@ func (e *engine) reclaimNextEvents(floor Revision) (isDone bool, err error) {
 		return true, nil
 	}
 	state.floor = max(state.floor, floor)
-	batch := newIndexBatch(e.index)
+	batch, lastBatch := newIndexBatch(e.index), newIndexBatch(e.index)
 	defer batch.close()
-	batchCount, eventCount := 0, 0
-	commitBatch := func() error {
-		batch.setRow([]byte(reclamationRowKey), state.appendRowValue(nil))
-		e.store.metrics.reclaimedEvents.Add(float64(eventCount))
-		e.reclamation, batchCount, eventCount = state, batchCount+1, 0
-		return batch.commit()
-	}
-	reclaimEvent := func(event *storedEvent) bool {
+	defer lastBatch.close()
+	batch.setRow([]byte(reclamationRowKey), state.appendRowValue(nil))
+
+	var superseded rowKeyList
+	eventCount := 0
+	addEvent := func(event *storedEvent) bool {
 		if event.superseded.Revision != 0 {
-			batch.deleteVersion(event.Version.Key, event.superseded, event.hasSupersededInlineValue)
+			superseded.addRowKey(appendKeyRowKey(superseded.data, event.Version.Key, event.superseded))
+		}
+		if event.hasSupersededInlineValue {
+			lastBatch.deleteSequenceRow(inlineRowTag, event.superseded)
 		}
 		if event.IsDelete {
-			batch.deleteVersion(event.Version.Key, event.Version.Sequence, false)
+			lastBatch.deleteKeyRow(event.Version.Key, event.Version.Sequence)
 		}
 		state.processed = event.Version.Sequence
 		eventCount++
 		return true
 	}
-
 	var event storedEvent
-	from := state.processed.GetSuccessor()
+	from, isFull := state.processed.GetSuccessor(), false
 	err = e.walkEventRows(from, nil, func(rowKey, rowValue []byte) (bool, error) {
-		if isRowComplete, err := e.visitRowEvents(rowValue, from, through, &event, reclaimEvent); !isRowComplete {
+		if isRowComplete, err := e.visitRowEvents(rowValue, from, through, &event, addEvent); !isRowComplete {
 			return false, err
 		}
-		batch.deleteLargeRow(rowKey, len(rowValue))
-		if eventCount < reclamationEventsPerBatch && batch.getSizeBytes() < e.limits.batchBytes {
-			return true, nil
-		}
-		err := commitBatch()
-		return batchCount < reclamationBatchesPerStep, err
+		lastBatch.deleteLargeRow(rowKey, len(rowValue))
+		isFull = eventCount >= eventsPerStep || len(superseded.data) >= 4*e.limits.batchBytes || lastBatch.getSizeBytes() >= e.limits.batchBytes/4
+		return !isFull, nil
 	})
-	if err != nil || batchCount == reclamationBatchesPerStep {
+	if err != nil {
 		return false, err
 	}
-	state.processed = through
-	return true, commitBatch()
+	if !isFull {
+		state.processed = through
+	}
+
+	for rowKeys := range slices.Chunk(superseded.getSortedRowKeys(), reclamationRowsPerBatch) {
+		for _, rowKey := range rowKeys {
+			batch.deleteRow(rowKey)
+		}
+		if err := batch.commit(); err != nil {
+			return false, err
+		}
+	}
+	lastBatch.setRow([]byte(reclamationRowKey), state.appendRowValue(nil))
+	if err := lastBatch.commit(); err != nil {
+		return false, err
+	}
+	e.reclamation = state
+	e.store.metrics.reclaimedEvents.Add(float64(eventCount))
+	return !isFull, nil
 }
 
 // WaitForReclamation returns once physical compaction for the compaction revision revision is
@@ -124,21 +163,25 @@ func (s *Store) WaitForReclamation(ctx context.Context, revision Revision) error
 
 // livenessChecker considers a value live while the flushed index has its key row.
 type livenessChecker struct {
-	index         *pebble.DB
+	engine        *engine
 	iterator      *pebble.Iterator
 	rowKey, limit []byte
 }
 
 func (c *livenessChecker) IsLive(key *valuestore.RecordKey) (bool, error) {
+	// Young runs are sparse in the index, so looking up their records would read all of it.
+	sequence := decodeSequence(key.ID[:])
+	if sequence.Revision > c.engine.getFloor() {
+		return true, nil
+	}
 	if c.iterator == nil {
-		iterator, err := c.index.NewIter(&pebble.IterOptions{OnlyReadGuaranteedDurable: true})
+		iterator, err := c.engine.index.NewIter(&pebble.IterOptions{OnlyReadGuaranteedDurable: true})
 		if err != nil {
 			return false, err
 		}
 		c.iterator = iterator
 	}
 	// The limit stops the seek from stepping over all the Pebble tombstones that follow a deleted row.
-	sequence := decodeSequence(key.ID[:])
 	c.rowKey = appendKeyRowKey(c.rowKey[:0], key.Key, sequence)
 	c.limit = appendKeyRowKey(c.limit[:0], key.Key, sequence.GetPredecessor())
 	if c.iterator.SeekGEWithLimit(c.rowKey, c.limit) != pebble.IterValid {

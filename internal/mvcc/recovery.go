@@ -80,7 +80,10 @@ func (e *engine) undoLastEventRows(lowerBound, upperBound []byte) (remainingBoun
 // preceding revision.
 func undoEvent(batch *indexBatch, event *Event) {
 	key := event.Version.Key
-	batch.deleteVersion(key, event.Version.Sequence, event.Version.hasInlineValue())
+	batch.deleteKeyRow(key, event.Version.Sequence)
+	if event.Version.hasInlineValue() {
+		batch.deleteSequenceRow(inlineRowTag, event.Version.Sequence)
+	}
 	if event.Version.Lease != NoLease {
 		batch.detachKey(event.Version.Lease, key)
 	}
