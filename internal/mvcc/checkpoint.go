@@ -72,7 +72,7 @@ func (e *engine) writeCheckpoint(directory string, checkpoint *Checkpoint) error
 	if err != nil {
 		return err
 	}
-	indexOptions := newIndexOptions(e.options)
+	indexOptions := e.newIndexOptions()
 	indexOptions.ReadOnly, indexOptions.CacheSize = true, checkpointCacheBytes
 	index, err := pebble.Open(indexPath, indexOptions)
 	if err != nil {

@@ -85,7 +85,7 @@ func openEngine(store *Store, directory string, generation uint32) (_ *engine, e
 	if e.values, err = valuestore.Open(options.FS, valuePath, e.limits.runBytes); err != nil {
 		return nil, err
 	}
-	if e.index, err = pebble.Open(indexPath, newIndexOptions(options)); err != nil {
+	if e.index, err = pebble.Open(indexPath, e.newIndexOptions()); err != nil {
 		e.values.Close()
 		return nil, err
 	}

@@ -29,8 +29,8 @@ const (
 )
 
 // newIndexOptions returns Pebble's configuration. journal/storage-layout.md has the measurements behind it.
-func newIndexOptions(options *Options) *pebble.Options {
-	memtableBytes := deriveLimits(options).memtableBytes
+func (e *engine) newIndexOptions() *pebble.Options {
+	options, memtableBytes := e.options, e.limits.memtableBytes
 	indexOptions := &pebble.Options{
 		FS:       options.FS,
 		Comparer: newComparer(),
@@ -67,16 +67,18 @@ func newIndexOptions(options *Options) *pebble.Options {
 	indexOptions.Experimental.ReadSamplingMultiplier = -1
 	indexOptions.Experimental.TombstoneDenseCompactionThreshold = -1
 	indexOptions.Experimental.FileCacheShards = 4
-	indexOptions.Experimental.SpanPolicyFunc = getSpanPolicy
+	indexOptions.Experimental.SpanPolicyFunc = e.getSpanPolicy
 	return indexOptions
 }
 
-// getSpanPolicy keeps event rows, key rows and the other rows in separate files. Event rows are
-// written in order, so their files can then move between levels without being rewritten.
-func getSpanPolicy(startKey []byte) (_ pebble.SpanPolicy, endKey []byte, _ error) {
+// getSpanPolicy keeps four spans in separate files: the deletions of old event rows, the retained
+// event rows, the key rows, and the rest. A file of new event rows then overlaps no other, and moves
+// between levels without being rewritten.
+func (e *engine) getSpanPolicy(startKey []byte) (_ pebble.SpanPolicy, endKey []byte, _ error) {
 	policy := pebble.SpanPolicy{DisableValueSeparationBySuffix: true}
-	for _, tag := range []byte{eventRowTag, keyRowTag} {
-		if endKey = getUpperBound(tag); compareRowKeys(startKey, endKey) < 0 {
+	firstRetainedKey := appendSequenceRowKey(nil, eventRowTag, Sequence{Revision: e.getFloor() + 1})
+	for _, endKey := range [][]byte{firstRetainedKey, getUpperBound(eventRowTag), getUpperBound(keyRowTag)} {
+		if compareRowKeys(startKey, endKey) < 0 {
 			return policy, endKey, nil
 		}
 	}

@@ -14,8 +14,7 @@ import (
 const (
 	// reclamationRowsPerBatch keeps a batch short, because the Writer's next batch waits for it.
 	reclamationRowsPerBatch = 256
-	// reclamationIdleRatio spreads the background work of a large compaction over time. A quarter
-	// of a core still deletes versions several times faster than they can be written.
+	// reclamationIdleRatio spreads the background work of a large compaction over time.
 	reclamationIdleRatio = 3
 	// pinPollInterval is how often WaitForReclamation checks for released pins.
 	pinPollInterval = 10 * time.Millisecond
@@ -23,7 +22,8 @@ const (
 
 // reclaimVersions runs physical compaction as far as the compaction revision, the pins and the
 // copier permit, and returns the revision that it completed. The events of the compaction revision
-// itself stay, with their previous versions. After each step it idles idleRatio times as long.
+// itself stay, with their previous versions. After each step it idles idleRatio times as long, unless
+// the next compaction has already arrived.
 func (e *engine) reclaimVersions(ctx context.Context, idleRatio time.Duration) (Revision, error) {
 	published := e.published.Load()
 	target := min(published.compactedRevision-1, e.copied.Load().getCompletedRevision(&published.indexState))
@@ -40,6 +40,9 @@ func (e *engine) reclaimVersions(ctx context.Context, idleRatio time.Duration) (
 		})
 		if err != nil || isDone {
 			return floor, err
+		}
+		if e.published.Load().compactedRevision > published.compactedRevision {
+			idleRatio = 0
 		}
 		if err := sleepContext(ctx, idleRatio*workTime); err != nil {
 			return floor, err
