@@ -63,7 +63,7 @@ func (p *copyProgress) getCompletedRevision(state *indexState) Revision {
 // getActiveHolds returns the holds whose versions a crash could still bring back.
 func (p *copyProgress) getActiveHolds(durable *durableState) []segmentHold {
 	holds := p.holds
-	for len(holds) > 0 && holds[0].revision <= durable.reclamation.getCompletedRevision() {
+	for len(holds) > 0 && holds[0].revision <= max(durable.reclamation.getCompletedRevision(), durable.reclamation.purgedRevision) {
 		holds = holds[1:]
 	}
 	return holds

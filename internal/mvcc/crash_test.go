@@ -109,7 +109,7 @@ func (r *crashRecorder) checkImages(t *testing.T, model *mvcctest.Model, check f
 				require.GreaterOrEqual(t, compacted, image.compacted)
 				requireEqualToModel(t, recovered.Store, model)
 				// Background work must be able to continue from the recovered state.
-				require.NoError(t, recovered.Store.Defragment(t.Context()))
+				require.NoError(t, recovered.Store.CollectGarbage(t.Context()))
 				recovered.DeleteFreeSegments()
 				requireEqualToModel(t, recovered.Store, model)
 				check(t, recovered, image)
@@ -162,7 +162,7 @@ func TestCrashDuringCompactionKeepsRevision(t *testing.T) {
 	clear(recorder.images)
 	clear(recorder.operationCounts)
 	recorder.mutex.Unlock()
-	require.NoError(t, f.Store.Defragment(t.Context()))
+	require.NoError(t, f.Store.CollectGarbage(t.Context()))
 	f.DeleteFreeSegments()
 	f.Close()
 	recorder.recordCrash("end")

@@ -30,8 +30,8 @@ type engine struct {
 	published atomic.Pointer[publishedState]
 	durable   atomic.Pointer[durableState]
 	copied    atomic.Pointer[copyProgress]
-	// floor is reclamationState.floor. It rises under the mutex of the store's pins.
-	floor atomic.Int64
+	// These lead the fields of reclamationState. They rise under the mutex of the store's pins.
+	floor, stateFloor atomic.Int64
 
 	// The lock order is copyMutex or reclamationMutex, then durableMutex, then segmentMutex.
 	copyMutex sync.Mutex
@@ -98,6 +98,9 @@ func openEngine(store *Store, directory string, generation uint32) (_ *engine, e
 }
 
 func (e *engine) getFloor() Revision { return Revision(e.floor.Load()) }
+
+// getStateFloor returns the lowest revision whose state is complete.
+func (e *engine) getStateFloor() Revision { return max(e.getFloor(), Revision(e.stateFloor.Load())) }
 
 // errTasksStopped means that the engine is being closed or replaced.
 var errTasksStopped = errors.New("background work has stopped")

@@ -190,6 +190,9 @@ type reclamationState struct {
 	floor Revision
 	// processed is at most AtRevision(floor). What the events up to it superseded has been deleted.
 	processed Sequence
+	// Defragment raises stateFloor to floor+1 before it deletes what the events of that revision
+	// superseded, and purgedRevision afterwards. Neither matters once floor has caught up.
+	stateFloor, purgedRevision Revision
 }
 
 // getCompletedRevision returns the highest revision all of whose events are processed.
@@ -198,7 +201,7 @@ func (s *reclamationState) getCompletedRevision() Revision {
 }
 
 func (s *reclamationState) appendRowValue(buffer []byte) []byte {
-	return appendVarintSequence(appendUvarints(buffer, uint64(s.floor)), s.processed)
+	return appendUvarints(appendVarintSequence(appendUvarints(buffer, uint64(s.floor)), s.processed), uint64(s.stateFloor), uint64(s.purgedRevision))
 }
 
 // decodeReclamationState accepts a nil rowValue, which stands for a new store.
@@ -207,6 +210,9 @@ func decodeReclamationState(rowValue []byte) (reclamationState, error) {
 		return reclamationState{processed: AtRevision(0)}, nil
 	}
 	d := rowDecoder{data: rowValue}
-	state := reclamationState{floor: Revision(d.readUvarint()), processed: d.readSequence()}
+	state := reclamationState{
+		floor: Revision(d.readUvarint()), processed: d.readSequence(),
+		stateFloor: Revision(d.readUvarint()), purgedRevision: Revision(d.readUvarint()),
+	}
 	return state, d.getError("reclamation")
 }

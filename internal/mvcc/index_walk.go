@@ -54,8 +54,8 @@ func (f *keyFinder) findKey(key []byte, at Sequence) (state keyState, err error)
 // checkRetained returns ErrCompacted if physical compaction may have damaged the state at a read
 // point. The floor rises before rows are deleted, so a check after the creation of an iterator
 // covers everything that the iterator returns.
-func (e *engine) checkRetained(at Sequence) error {
-	if floor := e.getFloor(); at.Compare(AtRevision(floor)) < 0 {
+func checkRetained(at Sequence, floor Revision) error {
+	if at.Compare(AtRevision(floor)) < 0 {
 		return fmt.Errorf("%w: read point %s is before the end of revision %d", ErrCompacted, at, floor)
 	}
 	return nil
@@ -67,7 +67,7 @@ func (e *engine) findKey(key []byte, at Sequence) (state keyState, err error) {
 		return state, err
 	}
 	defer closeIterator(finder.iterator, &err)
-	if err := e.checkRetained(at); err != nil {
+	if err := checkRetained(at, e.getStateFloor()); err != nil {
 		return state, err
 	}
 	return finder.findKey(key, at)
@@ -77,7 +77,7 @@ func (e *engine) findKey(key []byte, at Sequence) (state keyState, err error) {
 // specifies. It returns the key at which to continue, or nil when the walk has ended.
 func (e *engine) walkVersions(r KeyRange, points []Sequence, visit func(*Version, int) bool) (nextKey []byte, err error) {
 	if r.IsEmpty() {
-		return nil, e.checkRetained(points[0])
+		return nil, checkRetained(points[0], e.getStateFloor())
 	}
 	bounds := pebble.IterOptions{LowerBound: appendKeyRowPrefix(nil, r.Start), UpperBound: getUpperBound(keyRowTag)}
 	if r.End != nil {
@@ -88,7 +88,7 @@ func (e *engine) walkVersions(r KeyRange, points []Sequence, visit func(*Version
 		return nil, err
 	}
 	defer closeIterator(iterator, &err)
-	if err := e.checkRetained(points[0]); err != nil {
+	if err := checkRetained(points[0], e.getStateFloor()); err != nil {
 		return nil, err
 	}
 
@@ -136,9 +136,9 @@ func (e *engine) walkVersions(r KeyRange, points []Sequence, visit func(*Version
 	return nil, nil
 }
 
-// walkEventRows visits the event rows that contain events at or after from. checkRetained, if
+// walkEventRows visits the event rows that contain events at or after from. checkFloor, if
 // not nil, runs after the iterator is created.
-func (e *engine) walkEventRows(from Sequence, checkRetained func() error, visit func(rowKey, rowValue []byte) (bool, error)) (err error) {
+func (e *engine) walkEventRows(from Sequence, checkFloor func() error, visit func(rowKey, rowValue []byte) (bool, error)) (err error) {
 	iterator, err := e.index.NewIter(&pebble.IterOptions{
 		LowerBound: appendSequenceRowKey(nil, eventRowTag, from), UpperBound: getUpperBound(eventRowTag),
 	})
@@ -146,8 +146,8 @@ func (e *engine) walkEventRows(from Sequence, checkRetained func() error, visit 
 		return err
 	}
 	defer closeIterator(iterator, &err)
-	if checkRetained != nil {
-		if err := checkRetained(); err != nil {
+	if checkFloor != nil {
+		if err := checkFloor(); err != nil {
 			return err
 		}
 	}
@@ -174,11 +174,11 @@ func (e *engine) visitRowEvents(rowValue []byte, from, through Sequence, event *
 	return true, nil
 }
 
-// walkEvents visits the events in [from, through]. checkRetained is as in walkEventRows. The copier
+// walkEvents visits the events in [from, through]. checkFloor is as in walkEventRows. The copier
 // passes nil, because physical compaction never overtakes it.
-func (e *engine) walkEvents(from, through Sequence, checkRetained func() error, visit func(*storedEvent) bool) error {
+func (e *engine) walkEvents(from, through Sequence, checkFloor func() error, visit func(*storedEvent) bool) error {
 	var event storedEvent
-	return e.walkEventRows(from, checkRetained, func(_, rowValue []byte) (bool, error) {
+	return e.walkEventRows(from, checkFloor, func(_, rowValue []byte) (bool, error) {
 		return e.visitRowEvents(rowValue, from, through, &event, visit)
 	})
 }
@@ -188,6 +188,6 @@ func (e *engine) walkRetainedEvents(from, through Sequence, visit func(*Event) b
 	if from.Revision < 1 {
 		from = Sequence{Revision: 1}
 	}
-	checkRetained := func() error { return e.checkRetained(from.GetPredecessor()) }
-	return e.walkEvents(from, through, checkRetained, func(event *storedEvent) bool { return visit(&event.Event) })
+	checkFloor := func() error { return checkRetained(from.GetPredecessor(), e.getFloor()) }
+	return e.walkEvents(from, through, checkFloor, func(event *storedEvent) bool { return visit(&event.Event) })
 }

@@ -117,22 +117,3 @@ func (e *engine) newMergeTask() func(context.Context) error {
 func (s *Store) Flush(ctx context.Context) error {
 	return s.runTask(ctx, func(ctx context.Context, e *engine) error { return e.copyValues(ctx, true) })
 }
-
-// Defragment returns the space of all compacted versions to the file system now, which background
-// work would do only once a third of a file is garbage. Reads and writes continue meanwhile.
-func (s *Store) Defragment(ctx context.Context) error {
-	_, compacted := s.GetRevisions()
-	if err := s.WaitForReclamation(ctx, compacted); err != nil {
-		return err
-	}
-	return s.runTask(ctx, func(ctx context.Context, e *engine) error {
-		defer e.refreshStatistics()
-		if err := e.copyValues(ctx, true); err != nil {
-			return err
-		}
-		if err := e.values.MergeAllRuns(&livenessChecker{engine: e}, e.newStepRunner(ctx)); err != nil {
-			return err
-		}
-		return e.index.Compact(ctx, []byte{prefixTerminator}, getUpperBound(inlineRowTag), false)
-	})
-}

@@ -67,11 +67,8 @@ func (p *Pin) Release() {
 	delete(set.pins, p)
 }
 
-// raiseFloor raises the floor of e as far towards target as the pins permit, drops the expired
-// pins, and returns the floor.
-func (s *pinSet) raiseFloor(e *engine, target Revision, now time.Time) Revision {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+// limitTargetLocked lowers target to below every pin, and drops the expired pins.
+func (s *pinSet) limitTargetLocked(target Revision, now time.Time) Revision {
 	for pin := range s.pins {
 		if now.After(pin.deadline) {
 			delete(s.pins, pin)
@@ -79,7 +76,25 @@ func (s *pinSet) raiseFloor(e *engine, target Revision, now time.Time) Revision 
 			target = min(target, pin.revision-1)
 		}
 	}
-	floor := max(e.getFloor(), target)
+	return target
+}
+
+// raiseFloor raises the floor of e as far towards target as the pins permit, and returns it.
+func (s *pinSet) raiseFloor(e *engine, target Revision, now time.Time) Revision {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	floor := max(e.getFloor(), s.limitTargetLocked(target, now))
 	e.floor.Store(int64(floor))
 	return floor
+}
+
+// raiseStateFloor raises the state floor of e to target if the pins permit, and reports whether they do.
+func (s *pinSet) raiseStateFloor(e *engine, target Revision, now time.Time) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.limitTargetLocked(target, now) < target {
+		return false
+	}
+	e.stateFloor.Store(max(e.stateFloor.Load(), int64(target)))
+	return true
 }

@@ -174,7 +174,7 @@ type livenessChecker struct {
 func (c *livenessChecker) IsLive(key *valuestore.RecordKey) (bool, error) {
 	// Young runs are sparse in the index, so looking up their records would read all of it.
 	sequence := decodeSequence(key.ID[:])
-	if sequence.Revision > c.engine.getFloor() {
+	if sequence.Revision > c.engine.getStateFloor() {
 		return true, nil
 	}
 	if c.iterator == nil {

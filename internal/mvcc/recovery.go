@@ -33,6 +33,7 @@ func (e *engine) recoverState() error {
 	e.copied.Store(copied)
 	e.reclamation = durable.reclamation
 	e.floor.Store(int64(e.reclamation.floor))
+	e.stateFloor.Store(int64(e.reclamation.stateFloor))
 	e.firstNeededSegment = e.options.Log.GetSegmentID(0)
 	e.refreshStatistics()
 

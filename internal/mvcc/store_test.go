@@ -117,6 +117,47 @@ func TestCompactionRemovesEverythingThatWasDeleted(t *testing.T) {
 	require.Less(t, f.Log.GetSizeBytes(), int64(64<<10))
 }
 
+func TestDefragmentFreesWhatTheCompactionRevisionDeleted(t *testing.T) {
+	f := newSmallSegmentFixture(t, mvcc.Options{IndexBytes: 1 << 20, PinTimeout: time.Hour})
+	const keyCount = 1000
+	for batchIndex := range 2 {
+		var puts []mvcctest.Operation
+		for number := range keyCount / 2 {
+			puts = append(puts, mvcctest.NewPut(fmt.Appendf(nil, "key%d-%03d", batchIndex, number), generateRandomBytes(2000)))
+		}
+		// The second batch stays in the log, because the deletion is in its copy window.
+		if f.Apply(puts...); batchIndex == 0 {
+			f.Flush()
+		}
+	}
+	revision := f.Apply(mvcctest.NewDeleteRange(mvcc.KeyRange{}))
+	pin, err := f.Store.Pin(revision)
+	require.NoError(t, err)
+	f.Compact(revision)
+	require.NoError(t, f.Store.Defragment(t.Context()))
+	f.DeleteFreeSegments()
+	require.NoError(t, compareEvents(f.Store, f.Model, revision, revision))
+
+	pin.Release()
+	require.NoError(t, f.Store.Defragment(t.Context()))
+	f.DeleteFreeSegments()
+	for range 2 {
+		require.Less(t, f.Store.GetSizeBytes()+f.Log.GetSizeBytes(), int64(200_000))
+		eventCount := 0
+		require.NoError(t, f.Store.VisitEvents(mvcc.Sequence{Revision: revision}, revision, func(*mvcc.Event) bool {
+			eventCount++
+			return true
+		}))
+		require.Equal(t, keyCount, eventCount)
+		require.ErrorIs(t, compareEvents(f.Store, f.Model, revision, revision), mvcc.ErrCompacted, "the previous values are gone")
+		require.ErrorIs(t, compareRange(f.Store, f.Model, mvcc.KeyRange{}, mvcc.AtRevision(revision-1)), mvcc.ErrCompacted)
+		require.NoError(t, compareRange(f.Store, f.Model, mvcc.KeyRange{}, mvcc.AtRevision(revision)))
+		f.Restart()
+	}
+	f.CompactPhysically(f.Put("last", ""))
+	require.Equal(t, map[byte]int{'e': 1, 'k': 1}, mvcc.CountDataRows(t, f.Store))
+}
+
 func TestBackgroundWorkReturnsDiskSpace(t *testing.T) {
 	f := newSmallSegmentFixture(t, mvcc.Options{CopyDelay: 5 * time.Millisecond})
 	var puts []mvcctest.Operation

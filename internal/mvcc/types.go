@@ -127,7 +127,8 @@ type Event struct {
 	Version  Version
 	IsDelete bool
 	// Previous is the key's version at Version.Sequence.Revision-1, if HasPrevious. Its value
-	// stays readable after a compaction at the event's revision. Its Key aliases Version.Key.
+	// stays readable after a compaction at the event's revision, until Store.Defragment. Its Key
+	// aliases Version.Key.
 	Previous    Version
 	HasPrevious bool
 }

@@ -160,7 +160,7 @@ func (f *Fixture) Compact(revision mvcc.Revision) {
 func (f *Fixture) CompactPhysically(revision mvcc.Revision) {
 	f.t.Helper()
 	f.Compact(revision)
-	require.NoError(f.t, f.Store.Defragment(context.Background()))
+	require.NoError(f.t, f.Store.CollectGarbage(context.Background()))
 	f.DeleteFreeSegments()
 }
 

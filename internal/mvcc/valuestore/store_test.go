@@ -1,0 +1,106 @@
+package valuestore
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+)
+
+func runStepDirectly(step func() error) error { return step() }
+
+type livenessFunc func(*RecordKey) bool
+
+func (f livenessFunc) IsLive(key *RecordKey) (bool, error) { return f(key), nil }
+func (livenessFunc) Reset() error                          { return nil }
+
+func newVersionID(number int) (id VersionID) {
+	binary.BigEndian.PutUint64(id[:], uint64(number))
+	return id
+}
+
+func requireRecords(t *testing.T, store *Store, records []record, isLive livenessFunc) {
+	t.Helper()
+	keys := make([]RecordKey, len(records))
+	for index := range records {
+		keys[index] = records[index].RecordKey
+	}
+	values := make([][]byte, len(records))
+	var reader Reader
+	require.NoError(t, reader.Read(store, keys, true, func(index int, value []byte) { values[index] = bytes.Clone(value) }))
+	for index := range records {
+		var expected []byte
+		if isLive(&keys[index]) {
+			expected = records[index].value
+		}
+		require.True(t, bytes.Equal(expected, values[index]), "record %d", index)
+	}
+}
+
+func TestRecordsSurviveMergesAndReopening(t *testing.T) {
+	// A long common prefix leaves few entries in a node, and so makes a tall tree.
+	for _, prefixSizeBytes := range []int{0, 1500} {
+		t.Run(fmt.Sprint(prefixSizeBytes), func(t *testing.T) {
+			random, fileSystem, directory := rand.New(rand.NewPCG(1, 1)), vfs.NewMem(), "/values"
+			store, err := Open(fileSystem, directory, 256<<10)
+			require.NoError(t, err)
+			var records []record
+			for range maxMergeWidth + 3 {
+				var batch Batch
+				for range 200 {
+					key := fmt.Appendf(make([]byte, prefixSizeBytes), "%d", random.IntN(500))
+					added := record{RecordKey{key, newVersionID(len(records) + 1)}, bytes.Repeat(fmt.Append(nil, len(records)), 1<<random.IntN(12))}
+					batch.Add(added.RecordKey, added.value)
+					records = append(records, added)
+				}
+				require.NoError(t, store.Append(&batch, newVersionID(len(records)), []byte("progress"), runStepDirectly))
+			}
+			isAlwaysLive := livenessFunc(func(*RecordKey) bool { return true })
+			requireRecords(t, store, records, isAlwaysLive)
+			slices.SortFunc(records, func(a, b record) int { return a.compare(&b.RecordKey) })
+			requireRecords(t, store, records, isAlwaysLive)
+
+			require.NoError(t, store.MergeAllRuns(isAlwaysLive, runStepDirectly))
+			isEven := livenessFunc(func(key *RecordKey) bool { return key.ID[7]%2 == 0 })
+			require.NoError(t, store.EstimateGarbage(isEven, runStepDirectly))
+			usage := store.GetUsage()
+			require.Len(t, usage, 1)
+			require.InDelta(t, 0.5, float64(usage[0].GarbageBytes)/float64(usage[0].SizeBytes), 0.12)
+			require.NoError(t, store.MergeDueRuns(isEven, runStepDirectly))
+			store.Close()
+
+			store, err = Open(fileSystem, directory, 256<<10)
+			require.NoError(t, err)
+			defer store.Close()
+			require.Equal(t, "progress", string(store.GetProgress()))
+			requireRecords(t, store, records, isEven)
+			require.NoError(t, store.MergeAllRuns(livenessFunc(func(*RecordKey) bool { return false }), runStepDirectly))
+			names, err := fileSystem.List(directory)
+			require.NoError(t, err)
+			require.Equal(t, []string{manifestFileName}, names)
+		})
+	}
+}
+
+func TestMergePolicyBoundsRunCountAndRewrites(t *testing.T) {
+	const appendCount = 10_000
+	var runs []RunUsage
+	var rewrittenBytes int64
+	for range appendCount {
+		runs = append(runs, RunUsage{SizeBytes: 1})
+		for start, end := chooseMerge(runs); start < end; start, end = chooseMerge(runs) {
+			var merged RunUsage
+			for _, input := range runs[start:end] {
+				merged.SizeBytes += input.SizeBytes
+			}
+			runs, rewrittenBytes = slices.Replace(runs, start, end, merged), rewrittenBytes+merged.SizeBytes
+		}
+		require.LessOrEqual(t, len(runs), 15)
+	}
+	require.Less(t, rewrittenBytes, int64(8*appendCount))
+}
