@@ -4,15 +4,21 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"levee.example/levee/internal/member/membertest"
+	"levee.example/levee/internal/mvcc"
 )
 
 func generateIncompressibleValue(sizeBytes int) string {
@@ -68,6 +74,54 @@ func TestRecoveryFromExceededQuota(t *testing.T) {
 	require.NoError(t, err)
 	_, err = members[2].NewClient().Put(t.Context(), "a", generateIncompressibleValue(valueSizeBytes))
 	require.NoError(t, err)
+}
+
+// The test fills the file system of $LEVEE_TEST_SMALL_DISK, which should have about 2 GiB and no other use.
+func TestRecoveryFromFullDisk(t *testing.T) {
+	directory := os.Getenv("LEVEE_TEST_SMALL_DISK")
+	if directory == "" {
+		t.Skip("LEVEE_TEST_SMALL_DISK does not name a directory whose file system may be filled")
+	}
+	dataDirectory := filepath.Join(directory, "levee-full-disk")
+	t.Cleanup(func() { require.NoError(t, os.RemoveAll(dataDirectory)) })
+	member := membertest.New(t, "m0")
+	membertest.StartMembers([]*membertest.Member{member}, "--data-dir", dataDirectory, "--memory-budget=2GiB", "--log-segment-size=64MiB")
+	client, value := member.NewClient(), generateIncompressibleValue(256<<10)
+	var writers sync.WaitGroup
+	var acknowledgedCount atomic.Int64
+	for range 16 {
+		writers.Go(func() {
+			for {
+				if _, err := client.Put(t.Context(), "key/"+rand.Text(), value); err != nil {
+					assert.ErrorIs(t, err, rpctypes.ErrNoSpace)
+					return
+				}
+				acknowledgedCount.Add(1)
+			}
+		})
+	}
+	writers.Wait()
+	t.Logf("acknowledged %d MiB", acknowledgedCount.Load()*int64(len(value))>>20)
+
+	// The member must survive its background work, and a restart, on the full disk.
+	time.Sleep(2 * mvcc.DefaultCopyDelay)
+	member.Stop()
+	member.Start()
+	member.WaitUntilReady()
+	client = member.NewClient()
+	deleted, err := client.Delete(t.Context(), "key/", clientv3.WithPrefix())
+	require.NoError(t, err)
+	require.Equal(t, acknowledgedCount.Load(), deleted.Deleted)
+	_, err = client.Compact(t.Context(), deleted.Header.Revision, clientv3.WithCompactPhysical())
+	require.NoError(t, err)
+	_, err = client.Defragment(t.Context(), member.ClientURL)
+	require.NoError(t, err)
+	require.Eventually(t, func() bool {
+		if _, err = client.AlarmDisarm(t.Context(), &clientv3.AlarmMember{}); err == nil {
+			_, err = client.Put(t.Context(), "key", value)
+		}
+		return err == nil
+	}, 30*time.Second, time.Second)
 }
 
 func TestAutoCompactionWaitsForListOnFollower(t *testing.T) {

@@ -3,8 +3,6 @@ package lease_test
 import (
 	"context"
 	"fmt"
-	"os/exec"
-	"path/filepath"
 	"slices"
 	"sync"
 	"testing"
@@ -139,10 +137,7 @@ func TestLeaderWithBlockedSyncExpiresNoRenewedLease(t *testing.T) {
 
 func TestPausedLeaderExpiresNoRenewedLease(t *testing.T) {
 	t.Parallel()
-	binary := filepath.Join(t.TempDir(), "levee")
-	output, err := exec.CommandContext(t.Context(), "go", "build", "-o", binary, "levee.example/levee/cmd/levee").CombinedOutput()
-	require.NoError(t, err, "%s", output)
-	cluster, err := localcluster.Start(t.Context(), localcluster.Options{Command: []string{binary, "serve"}, MemberCount: 3})
+	cluster, err := localcluster.Start(t.Context(), localcluster.Options{Command: []string{membertest.BuildBinary(t), "serve"}, MemberCount: 3})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, cluster.Close()) })
 	newClient := func(member *localcluster.Member) *clientv3.Client {

@@ -25,6 +25,7 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 
 	"levee.example/levee/internal/localcluster"
+	"levee.example/levee/internal/member/membertest"
 )
 
 var (
@@ -44,10 +45,7 @@ func prepareBinaries(t *testing.T) binaries {
 	}
 	etcd, err := filepath.Abs(etcd)
 	require.NoError(t, err)
-	levee := filepath.Join(t.TempDir(), "levee")
-	output, err := exec.CommandContext(t.Context(), "go", "build", "-o", levee, "levee.example/levee/cmd/levee").CombinedOutput()
-	require.NoError(t, err, "%s", output)
-	return binaries{etcd: etcd, levee: levee}
+	return binaries{etcd: etcd, levee: membertest.BuildBinary(t)}
 }
 
 // serverOptions describes one side of a run.
