@@ -53,10 +53,7 @@ func TestRecoveryFromExceededQuota(t *testing.T) {
 		require.ErrorIs(t, err, rpctypes.ErrNoSpace)
 	}
 
-	// The compaction revision keeps the previous values of its own events, so it must be a small one.
-	_, err = client.Delete(t.Context(), "1", clientv3.WithFromKey())
-	require.NoError(t, err)
-	deleted, err := client.Delete(t.Context(), "0")
+	deleted, err := client.Delete(t.Context(), "", clientv3.WithPrefix())
 	require.NoError(t, err)
 	_, err = client.Compact(t.Context(), deleted.Header.Revision, clientv3.WithCompactPhysical())
 	require.NoError(t, err)
