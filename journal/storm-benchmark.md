@@ -10,7 +10,7 @@ average of up to 45. CPU time per GB repeats within about 20% there; elapsed tim
 | Option | Cost | Why not, or why |
 |---|---|---|
 | Keep a model in the reader and look up each key | A cache miss per key, and the model must know writes whose acknowledgement is still on its way | Rejected without building it |
-| Regenerate each value from its write ID and compare | A second pass over a 32 MiB corpus that is not in the cache | Rejected without building it |
+| Regenerate each value from its write ID and compare | A second pass over a 16 MiB corpus that is not in the cache | Rejected without building it |
 | Check only each value's own checksum | One pass | Misses lost keys, old versions and mixed revisions |
 | **Checksum on arrival, and a sum of digests that is compared afterwards** | One pass, and about 10 multiplications per key | Chosen |
 

@@ -109,7 +109,7 @@ func (f *scenarioFlags) buildOptions(command *cobra.Command, serverCommand []str
 		"objects": &traffic.ObjectCount, "write-rate": &traffic.WritesPerSecond, "watchers": &traffic.WatcherCount, "controllers": &traffic.ControllerCount,
 	} {
 		if !flags.Changed(name) {
-			*count = int(math.Ceil(float64(*count) * f.scale))
+			*count = max(1, int(math.Round(float64(*count)*f.scale)))
 		}
 	}
 	if !flags.Changed("seed") {

@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"encoding/base64"
 	"encoding/binary"
 	"hash/crc32"
 	"math/rand/v2"
@@ -44,7 +45,7 @@ func ParseValue(value []byte) (header ValueHeader, isIntact bool) {
 
 // corpusSizeBytes is far above any compressor's block size, so that a server
 // gains nothing from two values that overlap in the corpus.
-const corpusSizeBytes = 32 << 20
+const corpusSizeBytes = 16 << 20
 
 // ValueGenerator cuts value bodies from a corpus of JSON-like text, in which
 // recurring field names alternate with random field values. It is safe for
@@ -61,7 +62,6 @@ func NewValueGenerator(seed uint64, compressionRatio float64) *ValueGenerator {
 		`","managedFields.manager.operation.fieldsType":"`,
 	}
 	const (
-		alphabet           = "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789+/"
 		fieldNameSizeBytes = 49.0
 		// A compressor emits each field name once, and then a short reference to it.
 		firstUseFraction   = 0.075
@@ -74,12 +74,14 @@ func NewValueGenerator(seed uint64, compressionRatio float64) *ValueGenerator {
 		meanRandomSizeBytes = max(0, (fieldNameSizeBytes*compressedFraction-referenceSizeBytes)/(1-compressedFraction))
 	}
 	random := rand.New(rand.NewPCG(seed, corpusStream))
-	corpus := make([]byte, 0, corpusSizeBytes+len(alphabet))
-	for len(corpus) < corpusSizeBytes {
-		corpus = append(corpus, fieldNames[random.IntN(len(fieldNames))]...)
-		for range min(int(meanRandomSizeBytes*(0.5+random.Float64())+0.5), corpusSizeBytes-len(corpus)) {
-			corpus = append(corpus, alphabet[random.Uint64()%uint64(len(alphabet))])
-		}
+	randomBytes := make([]byte, 0, corpusSizeBytes)
+	for len(randomBytes) < base64.StdEncoding.DecodedLen(corpusSizeBytes) {
+		randomBytes = binary.LittleEndian.AppendUint64(randomBytes, random.Uint64())
+	}
+	corpus := base64.StdEncoding.AppendEncode(nil, randomBytes)
+	for offset := 0; offset < len(corpus); {
+		offset += copy(corpus[offset:], fieldNames[random.IntN(len(fieldNames))])
+		offset += int(meanRandomSizeBytes*(0.5+random.Float64()) + 0.5)
 	}
 	return &ValueGenerator{corpus: corpus}
 }
