@@ -46,7 +46,8 @@ func (n *Node) startSnapshotLocked(to NodeID, term uint64) {
 	n.workers.Go(func() {
 		defer cancel()
 		startTime := time.Now()
-		if err := n.sendSnapshot(ctx, to, term); err != nil {
+		err := n.sendSnapshot(ctx, to, term)
+		if err != nil {
 			n.metrics.snapshotFailures.Inc()
 			n.options.Logger.Warn("sending a snapshot failed", "member", to, "error", err)
 		} else {
@@ -55,7 +56,7 @@ func (n *Node) startSnapshotLocked(to NodeID, term uint64) {
 		}
 		if n.lockCore() {
 			delete(n.transfers.outgoing, to)
-			n.core.FinishSnapshot(to)
+			n.core.FinishSnapshot(to, err == nil)
 			n.unlock()
 		}
 	})

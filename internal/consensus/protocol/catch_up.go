@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"errors"
 	"fmt"
 
 	"go.etcd.io/raft/v3"
@@ -13,6 +14,8 @@ const (
 	maxReadAheadCount = 4
 	// maxSnapshotCount limits concurrent snapshot transfers.
 	maxSnapshotCount = 2
+	// maxSnapshotBackoffExponent limits the wait after failed transfers to 8 election timeouts.
+	maxSnapshotBackoffExponent = 3
 )
 
 // ReadAheadWork reads log entries that a follower needs and the log's cache lacks.
@@ -28,7 +31,10 @@ type catchUpState struct {
 	// entries were read ahead and are not sent yet.
 	entries []*raftpb.Entry
 	// nextSnapshotAt delays a snapshot while the previous one is installed, or after a failure.
-	nextSnapshotAt int64
+	nextSnapshotAt       int64
+	snapshotFailureCount int
+	// unreadableIndex is an entry that the follower needs and this member's disk cannot return, or zero.
+	unreadableIndex uint64
 }
 
 // getFirstReplicableCachedIndex returns the first entry that can be sent without a read-ahead or a snapshot.
@@ -76,6 +82,8 @@ func (c *Core) planCatchUp() {
 		case c.getPeer(id).isSendingSnapshot:
 		case progress.Next < firstIndex:
 			c.startSnapshot(id, progress, fmt.Sprintf("it needs entry %d, and the log starts at %d", progress.Next, firstIndex))
+		case progress.Next == c.leading.getFollower(id).catchUp.unreadableIndex:
+			c.startSnapshot(id, progress, fmt.Sprintf("it needs entry %d, which cannot be read", progress.Next))
 		case progress.Next == 1 && c.Retention.prefersSnapshotForEmptyMember(c.log.GetSizeBytes()):
 			c.startSnapshot(id, progress, fmt.Sprintf("its log is empty, and copying files is faster than replaying %d bytes", c.log.GetSizeBytes()))
 		case !progress.MsgAppFlowPaused:
@@ -102,9 +110,11 @@ func (c *Core) FinishReadAhead(work ReadAheadWork, entries []*raftpb.Entry, err 
 	}
 	state := &c.leading.getFollower(work.follower).catchUp
 	state.isReading, c.leading.hasStarvedFollower = false, true
-	if err != nil {
-		c.checkReadError(err)
-	} else if c.isResponsive(work.follower) {
+	if err != nil && !errors.Is(err, raft.ErrCompacted) {
+		// The store may no longer need that segment, so this member can continue.
+		c.Logger.Error("reading the log for a follower failed", "member", work.follower, "index", work.low, "error", err)
+		state.unreadableIndex = work.low
+	} else if err == nil && c.isResponsive(work.follower) {
 		// The library has no call that says "try again". A heartbeat response without a context has that effect.
 		state.entries = entries
 		c.stepRaft(&raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), From: new(uint64(work.follower)), Term: new(c.term)})
@@ -134,9 +144,14 @@ func (c *Core) startSnapshot(id NodeID, progress tracker.Progress, reason string
 }
 
 // FinishSnapshot reports that the receiver has installed or discarded the snapshot, or that the transfer has failed.
-func (c *Core) FinishSnapshot(to NodeID) {
+func (c *Core) FinishSnapshot(to NodeID, isSuccess bool) {
 	c.getPeer(to).isSendingSnapshot = false
-	if c.leading != nil {
-		c.leading.getFollower(to).catchUp.nextSnapshotAt = c.now + c.ElectionTicks
+	if c.leading == nil {
+		return
+	}
+	state := &c.leading.getFollower(to).catchUp
+	state.nextSnapshotAt = c.now + c.ElectionTicks<<min(state.snapshotFailureCount, maxSnapshotBackoffExponent)
+	if state.snapshotFailureCount++; isSuccess {
+		state.snapshotFailureCount = 0
 	}
 }

@@ -285,7 +285,7 @@ func (c *Core) handleLeaderChange() {
 		return
 	}
 	c.Logger.Info("leader is known", "leader", c.leader, "term", c.term)
-	c.recovery.poll = nil
+	c.recovery.poll, c.recovery.pollOutcome = nil, ""
 	if c.role == raft.StateLeader {
 		c.becomeLeader()
 	}

@@ -161,6 +161,9 @@ func (c *Core) describeSilentVoters(incomplete *poll) string {
 	}
 	reason := fmt.Sprintf("waiting for %s: %d of %d voters are reachable with a verified data directory",
 		c.describeMembers(silent), verifiedCount, len(incomplete.voters))
+	if c.known.ClusterID == 0 || c.lastEntry.Index == c.known.BaseIndex {
+		return reason + ", and every initial member must start once to found the cluster"
+	}
 	if verifiedCount == len(incomplete.responses) {
 		return reason + ", and a majority is needed. If the others are lost for good, restart this member with --force-new-cluster"
 	}

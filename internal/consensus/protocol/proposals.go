@@ -284,7 +284,8 @@ func (c *Core) proposeEntries() {
 	leading := c.leading
 	for len(leading.queue) > 0 && !leading.isProposingBlocked && (c.isEntryDue() || leading.queueBytes >= c.Limits.BatchBytes) {
 		// The library copies the payload, so the buffer is reused.
-		data, count := append(leading.entryBuffer[:0], entryVersion), 0
+		data, count := leading.entryBuffer[:0], 0
+		data = append(data, entryVersion)
 		for count < len(leading.queue) && (count == 0 || len(data)+len(leading.queue[count]) <= c.Limits.BatchBytes) {
 			data = append(data, leading.queue[count]...)
 			count++

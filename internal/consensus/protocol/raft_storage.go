@@ -2,7 +2,6 @@ package protocol
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 
@@ -50,16 +49,10 @@ func (s *raftStorage) Entries(low, high, maxSizeBytes uint64) ([]*raftpb.Entry, 
 	}
 	entries, err := readEntries(c.log, low, high, maxSizeBytes)
 	if err != nil && s.mode == readForReplication {
-		c.checkReadError(err)
+		// The entry has just left the cache. The read-ahead meets the error again and handles it.
 		return nil, raft.ErrCompacted
 	}
 	return entries, err
-}
-
-func (c *Core) checkReadError(err error) {
-	if !errors.Is(err, raft.ErrCompacted) {
-		c.fail(fmt.Errorf("read the log for a follower: %w", err))
-	}
 }
 
 func (s *raftStorage) Term(index uint64) (uint64, error) { return s.core.log.GetTerm(index) }

@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"math"
+	"slices"
 
 	"levee.example/levee/internal/raftlog"
 )
@@ -22,7 +23,7 @@ type RetentionPolicy struct {
 
 // NewRetentionPolicy returns the default policy. journal/retention.md explains the numbers.
 func NewRetentionPolicy(limitBytes int64) RetentionPolicy {
-	return RetentionPolicy{LimitBytes: limitBytes, SnapshotFactor: 4, MinimumBytes: 8 << 30, EmptyMemberReplayBytes: 256 << 20}
+	return RetentionPolicy{LimitBytes: limitBytes, SnapshotFactor: 4, MinimumBytes: 1 << 30, EmptyMemberReplayBytes: 256 << 20}
 }
 
 // NewUnlimitedRetentionPolicy never gives a member up, unless the disk fills.
@@ -83,6 +84,7 @@ func (c *Core) PlanRetention(usage DiskUsage) raftlog.SegmentID {
 		c.updateHolds(localSegment)
 	}
 	keptSegment := localSegment
+	previousLags := c.retention.lags
 	c.retention.lags = nil
 	for _, member := range c.known.Members {
 		if member.ID == c.id {
@@ -100,19 +102,16 @@ func (c *Core) PlanRetention(usage DiskUsage) raftlog.SegmentID {
 				lag.RetainedBytes, keptSegment = neededBytes, min(keptSegment, segment)
 			} else {
 				lag.NeedsSnapshot = true
-				c.retention.holds[member.ID] = retentionHold{ID: member.ID}
-				c.logGivingUp(hold, neededBytes, allowedBytes, limitName, usage, member.ID)
+				if !slices.Contains(previousLags, lag) {
+					c.Logger.Warn("no longer retaining the log for a member; it will need a snapshot", "member", member.ID, "limit", limitName,
+						"first_needed_index", hold.FirstIndex, "retained_bytes", neededBytes, "allowed_bytes", allowedBytes,
+						"snapshot_bytes", usage.SnapshotSizeBytes, "free_disk_bytes", usage.FreeBytes)
+				}
 			}
 		}
 		c.retention.lags = append(c.retention.lags, lag)
 	}
 	return keptSegment
-}
-
-func (c *Core) logGivingUp(hold retentionHold, neededBytes, allowedBytes int64, limitName string, usage DiskUsage, id NodeID) {
-	c.Logger.Warn("no longer retaining the log for a member; it will need a snapshot", "member", id, "limit", limitName,
-		"first_needed_index", hold.FirstIndex, "retained_bytes", neededBytes, "allowed_bytes", allowedBytes,
-		"snapshot_bytes", usage.SnapshotSizeBytes, "free_disk_bytes", usage.FreeBytes)
 }
 
 func (c *Core) updateHolds(localSegment raftlog.SegmentID) {

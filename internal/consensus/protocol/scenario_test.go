@@ -53,6 +53,7 @@ func listScenarios() []scenario {
 		{"leader's disk stalls", 3, ruleNone, stallLeaderDisk},
 		{"follower's disk stalls", 3, ruleNone, stallFollowerDisk},
 		{"log is retained across a leader change", 3, ruleNone, retainAcrossLeaderChange},
+		{"leader cannot read the entry that a follower needs", 3, ruleNone, corruptRetainedEntry},
 		{"snapshot outlasts the retention limit", 3, ruleNone, outlastRetentionLimit},
 	}
 }
@@ -588,6 +589,14 @@ func retainAcrossLeaderChange(s *simulation, m []*machine) {
 	s.healAndVerify()
 	s.check(s.statistics.snapshots == 0 && s.statistics.readAheads > 0, "the catch-up has used %+v", s.statistics)
 	s.waitUntil("the retained log is deleted", func() bool { return m[0].GetFirstIndex() > 200 && m[1].GetFirstIndex() > 200 })
+}
+
+func corruptRetainedEntry(s *simulation, m []*machine) {
+	m[2].kill()
+	m[0].commitWrites(20, 10)
+	m[0].unreadableIndex = m[2].GetLastIndex() + 1
+	s.healAndVerify()
+	s.check(s.statistics.snapshots == 1, "the catch-up has used %+v", s.statistics)
 }
 
 func outlastRetentionLimit(s *simulation, m []*machine) {

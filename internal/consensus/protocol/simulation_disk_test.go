@@ -48,6 +48,8 @@ type simulatedDisk struct {
 	witness    *witness.Record
 	// crashCountdown makes the write with this ordinal fail, which ends the process. Zero is off.
 	crashCountdown int
+	// unreadableIndex fails the reads that start at it.
+	unreadableIndex uint64
 }
 
 func (d *simulatedDisk) checkCrash() error {
@@ -109,6 +111,9 @@ func (d *simulatedDisk) ReadEntries(low, high, maxSizeBytes uint64) (stored []ra
 		return nil, raft.ErrUnavailable
 	}
 	d.simulation.check(low >= d.GetFirstCachedIndex() || d.simulation.isInWorker, "the Core reads entry %d from the disk", low)
+	if low == d.unreadableIndex {
+		return nil, raftlog.ErrCorrupt
+	}
 	var sizeBytes uint64
 	for _, entry := range d.log.entries[low-d.GetFirstIndex() : high-d.GetFirstIndex()] {
 		if sizeBytes += uint64(len(entry.Data)); sizeBytes > maxSizeBytes && len(stored) > 0 {

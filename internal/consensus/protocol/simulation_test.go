@@ -567,12 +567,12 @@ func (p *process) StartReadAhead(work ReadAheadWork) {
 
 func (p *process) StartSnapshot(to NodeID, term uint64) {
 	s, target := p.simulation, p.simulation.getMachine(to)
-	finish := func() { p.schedule(s.drawDelay(), func() { p.core.FinishSnapshot(to) }) }
+	finish := func(isSuccess bool) { p.schedule(s.drawDelay(), func() { p.core.FinishSnapshot(to, isSuccess) }) }
 	snapshot := &simulatedSnapshot{store: p.machine.store, target: &target.simulatedDisk, onInstalled: func() { s.statistics.snapshots++ }}
 	s.schedule(s.random.Int64N(3*electionTime), func() {
 		receiver := target.process
 		if receiver == nil || receiver.core == nil || !s.isReachable(p.machine, target) {
-			finish()
+			finish(false)
 			return
 		}
 		_, _ = receiver.core.OfferSnapshot(p.machine.id, p.config.Incarnation, term, snapshot) // An obsolete snapshot is discarded.
@@ -582,7 +582,7 @@ func (p *process) StartSnapshot(to NodeID, term uint64) {
 			if target.process == receiver && receiver.core.writes.snapshot != nil {
 				s.schedule(tickTime, awaitInstallation)
 			} else {
-				finish()
+				finish(target.process == receiver)
 			}
 		}
 		awaitInstallation()

@@ -1,0 +1,43 @@
+package witness
+
+import (
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func requireRecord(t *testing.T, file *File, expected *Record) {
+	t.Helper()
+	actual, err := file.Read()
+	require.NoError(t, err)
+	require.Equal(t, expected, actual)
+}
+
+func TestRecordOutlivesTheProcessButNotTheBoot(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "directory", "witness")
+	record := &Record{IsValid: true, ClusterID: 1, Token: [16]byte{2}, SyncCounter: 3, VoterCount: 5}
+	file, err := Open(path)
+	require.NoError(t, err)
+	requireRecord(t, file, nil)
+	require.NoError(t, file.Write(record))
+	_, err = Open(path)
+	require.ErrorIs(t, err, ErrLocked)
+	require.NoError(t, file.Close())
+
+	file, err = Open(path)
+	require.NoError(t, err)
+	requireRecord(t, file, record)
+	file.bootID[0]++
+	requireRecord(t, file, nil)
+
+	require.NoError(t, file.Write(record))
+	_, err = file.file.WriteAt([]byte{0xff}, 50)
+	require.NoError(t, err)
+	requireRecord(t, file, nil)
+
+	require.NoError(t, file.Write(record))
+	require.NoError(t, file.Write(nil))
+	requireRecord(t, file, nil)
+	require.NoError(t, file.Close())
+}
