@@ -79,7 +79,7 @@ func (a *actor) compactRevision(revision int64) {
 
 const (
 	overloadConnectionCount = 8
-	overloadListCount       = 64
+	overloadListCount       = 128
 	overloadWriteCount      = 32
 	overloadWatchCount      = 10_000
 	overloadDuration        = 4 * time.Second
