@@ -1,0 +1,68 @@
+package verify_test
+
+import (
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"levee.example/levee/internal/bench/verify"
+	"levee.example/levee/internal/bench/verify/check"
+	"levee.example/levee/internal/bench/verify/testbed"
+	"levee.example/levee/internal/bench/verify/verifytest"
+)
+
+func TestMain(m *testing.M) { os.Exit(verifytest.RunTests(m)) }
+
+// TestSeededFaults is the short set of runs. `levee-bench verify --duration` is the long one.
+func TestSeededFaults(t *testing.T) {
+	for _, test := range []struct {
+		seed        uint64
+		memberCount int
+	}{{1, 3}, {2, 3}, {3, 5}} {
+		t.Run(fmt.Sprintf("seed=%d,members=%d", test.seed, test.memberCount), func(t *testing.T) {
+			t.Parallel()
+			options := verify.Options{
+				Cluster: testbed.Options{Command: verifytest.GetServerCommand(t), MemberCount: test.memberCount, MemoryBudgetBytes: verifytest.BudgetBytes},
+				Seed:    test.seed, Duration: 30 * time.Second, RoundDuration: 15 * time.Second, RecoveryTimeout: verifytest.Timeout, Progress: t.Output(),
+			}
+			options.RequiredCounters = verify.GetRequiredCounters(options)
+			report, err := verify.Run(t.Context(), options)
+			require.NoError(t, err)
+			require.NoError(t, report.WriteText(t.Output()))
+			require.True(t, report.IsPassed(), "the files are in %s; repeat with: levee-bench verify --seed %d --members %d --duration %v --round-duration %v",
+				report.Directory, test.seed, test.memberCount, options.Duration, options.RoundDuration)
+		})
+	}
+}
+
+func TestRunFailsWithoutRequiredCounter(t *testing.T) {
+	t.Parallel()
+	cluster := verifytest.StartTestbed(t, testbed.Options{MemberCount: 1})
+	report, err := verify.Run(t.Context(), verify.Options{
+		Endpoints: cluster.GetEndpoints(), RequiredCounters: []check.Counter{check.AcknowledgedWrites, verify.Snapshots},
+		Duration: 200 * time.Millisecond, RoundDuration: time.Second, RecoveryTimeout: verifytest.Timeout, OutputDirectory: t.TempDir(), Progress: t.Output(),
+	})
+	require.NoError(t, err)
+	require.Empty(t, report.Violations)
+	require.Equal(t, []check.Counter{verify.Snapshots}, report.MissingCounters)
+	var text strings.Builder
+	require.NoError(t, report.WriteText(&text))
+	require.Contains(t, text.String(), "FAIL: the run did not exercise")
+}
+
+func TestRunRejectsInvalidOptions(t *testing.T) {
+	for expected, change := range map[string]func(*verify.Options){
+		"must be positive":    func(options *verify.Options) { options.Duration = 0 },
+		"must be at least 3":  func(options *verify.Options) { options.Cluster.MemberCount = 2 },
+		`unknown fault "oom"`: func(options *verify.Options) { options.Faults = []string{"pause", "oom"} },
+	} {
+		options := verify.Options{Cluster: testbed.Options{MemberCount: 3}, Duration: time.Second, RoundDuration: time.Second, RecoveryTimeout: time.Second}
+		change(&options)
+		_, err := verify.Run(t.Context(), options)
+		require.ErrorContains(t, err, expected)
+	}
+}
