@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
 
 	"levee.example/levee/internal/budget"
 	"levee.example/levee/internal/mvcc/valuestore"
@@ -46,6 +47,8 @@ type engine struct {
 	checkpointCount    int
 
 	statistics atomic.Pointer[engineStatistics]
+	// diskFullWarning limits the log, because Pebble retries a failed flush without delay.
+	diskFullWarning rate.Sometimes
 
 	// Each signal has capacity 1, and wakes one background loop before its next tick.
 	copySignal, reclamationSignal, mergeSignal chan struct{}
@@ -68,7 +71,8 @@ func openEngine(store *Store, directory string, generation uint32) (_ *engine, e
 	options := &store.options
 	e := &engine{
 		store: store, options: options, limits: deriveLimits(options), generation: generation,
-		copySignal: make(chan struct{}, 1), reclamationSignal: make(chan struct{}, 1), mergeSignal: make(chan struct{}, 1),
+		diskFullWarning: rate.Sometimes{Interval: diskFullRetryInterval},
+		copySignal:      make(chan struct{}, 1), reclamationSignal: make(chan struct{}, 1), mergeSignal: make(chan struct{}, 1),
 	}
 	defer func() {
 		if err != nil {
@@ -173,11 +177,15 @@ func (e *engine) refreshDurableState() error {
 	return err
 }
 
-// close flushes the index, which has no write-ahead log. Tasks and readers must have ended.
-func (e *engine) close() error {
+// close closes the files. A flush first saves the next Open from replaying the log. Tasks and readers
+// must have ended.
+func (e *engine) close(shouldFlush bool) error {
+	e.values.Close()
+	if !shouldFlush {
+		return e.index.Close()
+	}
 	// A flush never completes on a full or failed disk. The log replays what it would have saved.
 	ctx, cancel := context.WithTimeout(context.Background(), closeFlushTimeout)
 	defer cancel()
-	e.values.Close()
 	return errors.Join(e.flushIndex(ctx), e.index.Close())
 }

@@ -48,7 +48,7 @@ func (e *engine) newIndexOptions() *pebble.Options {
 		MaxManifestFileSize:         4 << 20,
 		Logger:                      pebbleLogger{options},
 		EventListener: &pebble.EventListener{
-			BackgroundError: func(err error) { reportBackgroundError(options, "index flush or compaction", err) },
+			BackgroundError: func(err error) { e.reportBackgroundError("index flush or compaction", err) },
 			// The read that met the corruption returns it too.
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
 				options.Logger.Error("index file is corrupt", "path", info.Path, "error", info.Details)
@@ -103,12 +103,12 @@ func (l pebbleLogger) Fatalf(format string, arguments ...any) {
 }
 
 // reportBackgroundError ends the process, unless the work can be retried once there is disk space.
-func reportBackgroundError(options *Options, work string, err error) {
+func (e *engine) reportBackgroundError(work string, err error) {
 	if vfs.IsNoSpaceError(err) {
-		options.Logger.Warn("disk is full; retrying", "work", work, "error", err)
+		e.diskFullWarning.Do(func() { e.options.Logger.Warn("disk is full; retrying", "work", work, "error", err) })
 		return
 	}
-	options.OnFatalError(fmt.Errorf("%s: %w", work, classifyError(err)))
+	e.options.OnFatalError(fmt.Errorf("%s: %w", work, classifyError(err)))
 }
 
 // classifyError marks the corruption errors of the lower layers with ErrCorrupt.

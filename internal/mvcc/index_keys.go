@@ -77,8 +77,8 @@ func appendLeaseRowKey(buffer []byte, lease LeaseID, key []byte) []byte {
 
 const recordRowHeaderSizeBytes = 1 + 1
 
-func appendRecordRowKey(buffer []byte, table Table, key []byte) []byte {
-	return append(append(append(buffer, recordRowTag, byte(table)), key...), prefixTerminator)
+func encodeRecordRowKey(table Table, key []byte) []byte {
+	return append(append([]byte{recordRowTag, byte(table)}, key...), prefixTerminator)
 }
 
 // getUpperBound returns the lowest row key after all those that start with header, whose first

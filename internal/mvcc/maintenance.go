@@ -63,7 +63,7 @@ func (e *engine) startLoop(name string, signal <-chan struct{}, task func(contex
 				return
 			}
 			if err := task(ctx); err != nil && !errors.Is(err, context.Canceled) {
-				reportBackgroundError(e.options, name, err)
+				e.reportBackgroundError(name, err)
 				if !vfs.IsNoSpaceError(err) || sleepContext(ctx, diskFullRetryInterval) != nil {
 					return
 				}

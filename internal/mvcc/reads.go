@@ -77,13 +77,13 @@ func (s *Store) GetRecord(table Table, key []byte) (value []byte, exists bool, e
 		return nil, false, err
 	}
 	defer s.releaseEngine(&err)
-	value, err = readRow(e.index, appendRecordRowKey(nil, table, key))
+	value, err = readRow(e.index, encodeRecordRowKey(table, key))
 	return value, value != nil, err
 }
 
 // VisitRecords visits the records of table in key order, until visit returns false.
 func (s *Store) VisitRecords(table Table, visit func(key, value []byte) bool) error {
-	return s.visitRows(appendRecordRowKey(nil, table, nil), recordRowHeaderSizeBytes, visit)
+	return s.visitRows(encodeRecordRowKey(table, nil), recordRowHeaderSizeBytes, visit)
 }
 
 // VisitLeaseKeys visits the keys from fromKey on that are attached to lease, in order, until visit

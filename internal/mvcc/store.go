@@ -107,7 +107,7 @@ func (s *Store) restartEngine(swap func() (string, error)) error {
 		return ErrClosed
 	}
 	s.writer.attachEngine(nil)
-	err := old.close()
+	err := old.close(swap == nil)
 	if err == nil && swap != nil {
 		if err = s.openNextEngine(old, swap); err == nil {
 			s.notifyRevisionWaiters()

@@ -110,12 +110,12 @@ func (w *Writer) Compact(revision Revision) error {
 
 // SetRecord creates or replaces a record.
 func (w *Writer) SetRecord(table Table, key, value []byte) {
-	w.records[string(appendRecordRowKey(nil, table, key))] = append([]byte{}, value...)
+	w.records[string(encodeRecordRowKey(table, key))] = append([]byte{}, value...)
 }
 
 // DeleteRecord deletes a record if it exists.
 func (w *Writer) DeleteRecord(table Table, key []byte) {
-	w.records[string(appendRecordRowKey(nil, table, key))] = nil
+	w.records[string(encodeRecordRowKey(table, key))] = nil
 }
 
 // GetRecord returns a copy of a record's value.
@@ -123,7 +123,7 @@ func (w *Writer) GetRecord(table Table, key []byte) (value []byte, exists bool, 
 	if w.err != nil {
 		return nil, false, w.err
 	}
-	rowKey := appendRecordRowKey(nil, table, key)
+	rowKey := encodeRecordRowKey(table, key)
 	if value, isChanged := w.records[string(rowKey)]; isChanged {
 		return bytes.Clone(value), value != nil, nil
 	}

@@ -1,6 +1,10 @@
 package valuestore
 
-import "slices"
+import (
+	"slices"
+
+	"levee.example/levee/internal/diskio"
+)
 
 const (
 	// minMergeWidth trades the runs that a scan touches against how often a record is rewritten.
@@ -26,12 +30,16 @@ type LivenessChecker interface {
 
 // chooseMerge returns the interval [start, end) of runs to merge next, which is empty if none is
 // due. A run joins the newer ones once they are together at least as large. Sizes therefore grow
-// geometrically with age, and the run count is logarithmic in the size of the store.
-func chooseMerge(runs []RunUsage) (start, end int) {
+// geometrically with age, and the run count is logarithmic in the size of the store. The
+// output is at most maxOutputBytes.
+func chooseMerge(runs []RunUsage, maxOutputBytes int64) (start, end int) {
 	start = len(runs)
 	var newerBytes int64
 	for index := len(runs) - 1; index >= 0; index-- {
 		liveBytes := runs[index].SizeBytes - runs[index].GarbageBytes
+		if newerBytes+liveBytes > maxOutputBytes {
+			break
+		}
 		if liveBytes <= newerBytes && len(runs)-index >= minMergeWidth {
 			start = index
 		}
@@ -41,7 +49,7 @@ func chooseMerge(runs []RunUsage) (start, end int) {
 		return max(start, len(runs)-maxMergeWidth), len(runs)
 	}
 	for index, usage := range runs {
-		if usage.GarbageBytes > usage.SizeBytes/garbageDivisor {
+		if usage.GarbageBytes > usage.SizeBytes/garbageDivisor && usage.SizeBytes-usage.GarbageBytes <= maxOutputBytes {
 			return index, index + 1
 		}
 	}
@@ -53,7 +61,12 @@ func (s *Store) MergeDueRuns(checker LivenessChecker, runStep StepRunner) error 
 	s.mergeMutex.Lock()
 	defer s.mergeMutex.Unlock()
 	for {
-		start, end := chooseMerge(s.GetUsage())
+		freeBytes, err := diskio.GetFreeBytes(s.fileSystem, s.directory)
+		if err != nil {
+			return err
+		}
+		// The inputs stay until the output is complete, and the log must not run out of space meanwhile.
+		start, end := chooseMerge(s.GetUsage(), freeBytes/2)
 		if start == end {
 			return nil
 		}

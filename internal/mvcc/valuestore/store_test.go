@@ -93,7 +93,7 @@ func TestMergePolicyBoundsRunCountAndRewrites(t *testing.T) {
 	var rewrittenBytes int64
 	for range appendCount {
 		runs = append(runs, RunUsage{SizeBytes: 1})
-		for start, end := chooseMerge(runs); start < end; start, end = chooseMerge(runs) {
+		for start, end := chooseMerge(runs, appendCount); start < end; start, end = chooseMerge(runs, appendCount) {
 			var merged RunUsage
 			for _, input := range runs[start:end] {
 				merged.SizeBytes += input.SizeBytes
@@ -103,4 +103,12 @@ func TestMergePolicyBoundsRunCountAndRewrites(t *testing.T) {
 		require.LessOrEqual(t, len(runs), 15)
 	}
 	require.Less(t, rewrittenBytes, int64(8*appendCount))
+}
+
+func TestMergePolicyRespectsFreeSpace(t *testing.T) {
+	runs := []RunUsage{{SizeBytes: 100}, {SizeBytes: 90, GarbageBytes: 40}, {SizeBytes: 20}, {SizeBytes: 20}, {SizeBytes: 20}, {SizeBytes: 20}}
+	for maxOutputBytes, expected := range map[int64][2]int{230: {0, 6}, 130: {1, 6}, 80: {2, 6}, 50: {1, 2}, 49: {0, 0}} {
+		start, end := chooseMerge(runs, maxOutputBytes)
+		require.Equal(t, expected, [2]int{start, end}, "maxOutputBytes=%d", maxOutputBytes)
+	}
 }
