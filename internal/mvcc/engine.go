@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"sync"
 	"sync/atomic"
 
@@ -91,6 +92,9 @@ func openEngine(store *Store, directory string, generation uint32) (_ *engine, e
 	}
 	if e.index, err = pebble.Open(indexPath, e.newIndexOptions()); err != nil {
 		e.values.Close()
+		if errors.Is(err, fs.ErrNotExist) {
+			err = fmt.Errorf("%w: %w", ErrCorrupt, err)
+		}
 		return nil, err
 	}
 	if err := e.recoverState(); err != nil {

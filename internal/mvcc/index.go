@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"levee.example/levee/internal/diskio"
 	"levee.example/levee/internal/mvcc/valuestore"
 	"levee.example/levee/internal/raftlog"
 )
@@ -32,7 +33,7 @@ const (
 func (e *engine) newIndexOptions() *pebble.Options {
 	options, memtableBytes := e.options, e.limits.memtableBytes
 	indexOptions := &pebble.Options{
-		FS:       options.FS,
+		FS:       diskio.WithOrderedMarkers(options.FS),
 		Comparer: newComparer(),
 		// The Raft log is the write-ahead log.
 		DisableWAL:                  true,

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"path"
 	"path/filepath"
 	"strings"
 	"sync/atomic"
@@ -475,15 +476,21 @@ func TestDamageIsReported(t *testing.T) {
 	}
 }
 
-func TestMissingDirectoryIsCorruption(t *testing.T) {
-	for _, directory := range []string{"/store/index", "/store/values"} {
+func TestMissingFileIsCorruption(t *testing.T) {
+	for _, pattern := range []string{"/store/index", "/store/values", "/store/index/MANIFEST*", "/store/index/*.sst", "/store/values/MANIFEST", "/store/values/*.run"} {
 		fs := vfs.NewMem()
 		f := mvcctest.New(t, mvcctest.Options{Store: mvcc.Options{FS: fs}})
 		f.Put("a", "value")
 		f.Flush()
 		require.NoError(t, f.Store.Close())
-		require.NoError(t, fs.RemoveAll(directory))
-		_, err := mvcc.Open(mvcc.Options{FS: fs, Directory: mvcctest.StoreDirectory, Log: f.Log})
-		require.ErrorIs(t, err, mvcc.ErrCorrupt, directory)
+		names, err := fs.List(path.Dir(pattern))
+		require.NoError(t, err)
+		for _, name := range names {
+			if isMatch, _ := path.Match(path.Base(pattern), name); isMatch {
+				require.NoError(t, fs.RemoveAll(path.Join(path.Dir(pattern), name)))
+			}
+		}
+		_, err = mvcc.Open(mvcc.Options{FS: fs, Directory: mvcctest.StoreDirectory, Log: f.Log})
+		require.ErrorIs(t, err, mvcc.ErrCorrupt, pattern)
 	}
 }
