@@ -94,10 +94,13 @@ func (b *block) findEntries(keyRange mvcc.KeyRange) (first, end int) {
 	findKey := func(key []byte) int {
 		return sort.Search(len(b.entries), func(index int) bool { return bytes.Compare(b.getKey(index), key) >= 0 })
 	}
-	if compareEnds(keyRange.End, b.keyRange.End) >= 0 {
-		return findKey(keyRange.Start), len(b.entries)
+	if bytes.Compare(keyRange.Start, b.keyRange.Start) > 0 {
+		first = findKey(keyRange.Start)
 	}
-	return findKey(keyRange.Start), findKey(keyRange.End)
+	if compareEnds(keyRange.End, b.keyRange.End) >= 0 {
+		return first, len(b.entries)
+	}
+	return first, findKey(keyRange.End)
 }
 
 // visitData calls visit for the part of each page that [start, end) covers.

@@ -169,6 +169,7 @@ func (c *cache) acquireBlock(ctx context.Context, reader *cursor, key []byte) (*
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	reader.position = append(reader.position[:0], key...)
+	_, isActive := c.cursors[reader]
 	c.cursors[reader] = struct{}{}
 	for {
 		target, err := c.requestSlotLocked(key, reader)
@@ -179,7 +180,10 @@ func (c *cache) acquireBlock(ctx context.Context, reader *cursor, key []byte) (*
 		target.lastAccess = c.accessCount
 		if target.block.hasPoint(reader.point) {
 			acquired := target.block.addReference()
-			c.readAheadLocked(reader)
+			if !isActive || !bytes.Equal(reader.slotStart, target.keyRange.Start) {
+				reader.slotStart = target.keyRange.Start
+				c.readAheadLocked(reader)
+			}
 			return acquired, nil
 		}
 		pending := target.load

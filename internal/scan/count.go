@@ -178,10 +178,13 @@ func (r *reader) countKeys(keyRange mvcc.KeyRange, point mvcc.Sequence) (int64, 
 }
 
 func (r *reader) countByWalking(keyRange mvcc.KeyRange, point mvcc.Sequence, maxKeyCount int64) (keyCount int64, err error) {
-	err = r.walkRange(keyRange, point, func(*mvcc.Version) bool {
+	countKey := func([]byte, int) bool {
 		keyCount++
 		return keyCount < maxKeyCount
-	})
+	}
+	if remaining, isStopped := r.walkCachedKeys(keyRange, point, countKey); !isStopped {
+		err = r.walkRange(remaining, point, func(*mvcc.Version) bool { return countKey(nil, 0) })
+	}
 	return keyCount, err
 }
 

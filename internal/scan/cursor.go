@@ -28,8 +28,9 @@ type cursor struct {
 	rangeEnd     []byte
 	readAheadEnd []byte
 	hasNextPage  bool
-	// position is the cache's copy of remaining.Start, protected by the cache's mutex.
-	position []byte
+	// position is the cache's copy of remaining.Start, and slotStart identifies the
+	// slot from which the cursor last read ahead. The cache's mutex protects both.
+	position, slotStart []byte
 }
 
 // A hintID identifies a paginated list. It omits the next key, because clients

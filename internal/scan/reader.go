@@ -81,6 +81,29 @@ func (r *reader) walkRange(keyRange mvcc.KeyRange, point mvcc.Sequence, visit fu
 	})
 }
 
+// walkCachedKeys is like walkRange for as much of the start of keyRange as the
+// block cache holds, at a fraction of the cost. It returns the rest of keyRange,
+// and whether visit stopped the walk.
+func (r *reader) walkCachedKeys(keyRange mvcc.KeyRange, point mvcc.Sequence, visit func(key []byte, pairSizeBytes int) bool) (remaining mvcc.KeyRange, isStopped bool) {
+	for !keyRange.IsEmpty() {
+		cached := r.scanner.cache.getCachedBlock(keyRange.Start, point)
+		if cached == nil {
+			break
+		}
+		pointIndex, _ := cached.findPoint(point)
+		for index, end := cached.findEntries(keyRange); index < end; index++ {
+			if cached.entries[index].isLiveAt(pointIndex) && !visit(cached.getKey(index), cached.getOffset(index+1)-cached.getOffset(index)) {
+				return keyRange, true
+			}
+		}
+		if cached.keyRange.End == nil {
+			return mvcc.KeyRange{Start: keyRange.Start, End: keyRange.Start}, false
+		}
+		keyRange.Start = cached.keyRange.End
+	}
+	return keyRange, false
+}
+
 // walkEvents calls visit for every event of the revisions in [first, last].
 func (r *reader) walkEvents(first, last mvcc.Revision, visit func(*mvcc.Event)) error {
 	next := mvcc.Sequence{Revision: first}

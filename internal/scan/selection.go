@@ -53,7 +53,8 @@ func (r *Response) measureSelection(q query, point mvcc.Sequence, maxSizeBytes i
 	}
 	remaining, isStopped := q.keyRange, false
 	if q.isCacheable() && q.isContinuation && !q.keyRange.IsSingleKey() {
-		remaining, isStopped = r.measureCachedBlocks(s)
+		remaining, isStopped = r.walkCachedKeys(remaining, point, s.addCandidate)
+		s.hasVersions = s.pairCount == 0
 	}
 	if !isStopped {
 		err := r.walkRange(remaining, point, func(version *mvcc.Version) bool {
@@ -109,29 +110,6 @@ func (s *selection) addCandidate(key []byte, sizeBytes int) bool {
 	s.sizeBytes += int64(sizeBytes)
 	s.versionBytes += int64(getVersionSizeBytes(&mvcc.Version{Key: key}))
 	return true
-}
-
-// measureCachedBlocks measures as much of the start of a page as the cache holds, and returns the rest of the range.
-func (r *Response) measureCachedBlocks(s *selection) (remaining mvcc.KeyRange, isStopped bool) {
-	remaining = s.keyRange
-	for !remaining.IsEmpty() {
-		cached := r.scanner.cache.getCachedBlock(remaining.Start, s.point)
-		if cached == nil {
-			break
-		}
-		s.hasVersions = false
-		pointIndex, _ := cached.findPoint(s.point)
-		for index, end := cached.findEntries(remaining); index < end; index++ {
-			if cached.entries[index].isLiveAt(pointIndex) && !s.addCandidate(cached.getKey(index), cached.getOffset(index+1)-cached.getOffset(index)) {
-				return remaining, true
-			}
-		}
-		if cached.keyRange.End == nil {
-			return mvcc.KeyRange{Start: remaining.Start, End: remaining.Start}, false
-		}
-		remaining.Start = cached.keyRange.End
-	}
-	return remaining, false
 }
 
 // measureSorted turns the measurements of the candidates into those of the sorted and limited result.
