@@ -8,10 +8,9 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"os"
-	"runtime/debug"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/bbolt"
 	bbolterrors "go.etcd.io/bbolt/errors"
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -30,9 +29,6 @@ const (
 	revisionSizeBytes = 17
 	tombstoneSuffix   = 't'
 
-	// maxRowSizeBytes is far above the 10 MiB request size at which etcd warns.
-	maxRowSizeBytes = 128 << 20
-
 	lockTimeout = time.Second
 )
 
@@ -45,10 +41,10 @@ var (
 
 // HasMagic reports whether header starts a bbolt file.
 func HasMagic(header [HeaderSizeBytes]byte) bool {
-	return binary.NativeEndian.Uint32(header[16:]) == bboltMagic
+	return byteOrder.Uint32(header[16:]) == bboltMagic
 }
 
-// File is an open database. The file is mapped into memory, so only the page cache grows with it.
+// File is an open database. Its memory does not depend on its size.
 type File struct {
 	// Revision and CompactedRevision are what etcd would report after starting from the file.
 	Revision, CompactedRevision mvcc.Revision
@@ -56,8 +52,9 @@ type File struct {
 	IsCompactionFinished bool
 	IsAuthEnabled        bool
 
-	database    *bbolt.DB
-	transaction *bbolt.Tx
+	database     *bbolt.DB
+	pages        pageFile
+	keys, leases bucket
 }
 
 // Lease is a lease as it was granted.
@@ -74,66 +71,67 @@ type Event struct {
 	KeyValue *mvccpb.KeyValue
 }
 
-// Open opens the database at path.
+// Open opens the database at path, and holds a shared lock on it until Close.
 func Open(path string) (*File, error) {
-	file := &File{}
-	err := guardAgainstDamage(func() (err error) {
-		file.database, err = bbolt.Open(path, 0, &bbolt.Options{ReadOnly: true, Timeout: lockTimeout})
-		if errors.Is(err, bbolterrors.ErrTimeout) {
-			return ErrInUse
-		} else if err != nil {
-			return fmt.Errorf("%w: %w", ErrDamaged, err)
-		}
-		if file.transaction, err = file.database.Begin(false); err != nil {
-			return err
-		}
-		info, err := os.Stat(path)
-		if err != nil {
-			return err
-		}
-		if info.Size() < file.transaction.Size() {
-			return fmt.Errorf("%w: it is truncated to %d of %d bytes", ErrDamaged, info.Size(), file.transaction.Size())
-		}
-		enableReadahead(file.database.Info().Data, file.transaction.Size())
-		return file.readMetadata()
-	})
+	database, err := bbolt.Open(path, 0, &bbolt.Options{ReadOnly: true, Timeout: lockTimeout})
+	if errors.Is(err, bbolterrors.ErrTimeout) {
+		return nil, ErrInUse
+	} else if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
+	}
+	file, err := vfs.Default.Open(path)
 	if err != nil {
-		return nil, errors.Join(err, file.Close())
+		return nil, errors.Join(err, database.Close())
 	}
-	return file, nil
+	f := &File{database: database, pages: pageFile{file: file, pageSizeBytes: uint64(database.Info().PageSize)}}
+	if err := database.View(f.readMetadata); err != nil {
+		return nil, errors.Join(err, f.Close())
+	}
+	return f, nil
 }
 
-// Close unmaps the file.
-func (f *File) Close() error {
-	var err error
-	if f.transaction != nil {
-		err = f.transaction.Rollback()
-	}
-	if f.database != nil {
-		err = errors.Join(err, f.database.Close())
-	}
-	return err
-}
+// Close releases the file and its lock.
+func (f *File) Close() error { return errors.Join(f.pages.file.Close(), f.database.Close()) }
 
-// guardAgainstDamage converts the panics and memory faults with which bbolt reacts to an invalid page.
-func guardAgainstDamage(read func() error) (err error) {
-	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
-	defer func() {
-		if cause := recover(); cause != nil {
-			err = fmt.Errorf("%w: %v", ErrDamaged, cause)
+func (f *File) readMetadata(transaction *bbolt.Tx) error {
+	info, err := f.pages.file.Stat()
+	if err != nil {
+		return err
+	}
+	sizeBytes := uint64(transaction.Size())
+	if uint64(info.Size()) < sizeBytes || f.pages.pageSizeBytes < pageHeaderSizeBytes {
+		return fmt.Errorf("%w: it is truncated to %d of %d bytes", ErrDamaged, info.Size(), sizeBytes)
+	}
+	f.pages.pageCount = sizeBytes / f.pages.pageSizeBytes
+	root := bucket{rootPageID: uint64(transaction.Cursor().Bucket().Root())}
+	var meta, auth bucket
+	for name, target := range map[string]*bucket{"key": &f.keys, "lease": &f.leases, "meta": &meta, "auth": &auth} {
+		value, err := f.pages.getValue(root, name)
+		if err == nil {
+			*target, err = decodeBucket(value)
 		}
-	}()
-	return read()
+		if err != nil {
+			return fmt.Errorf("find bucket %q: %w", name, err)
+		}
+	}
+	authEnabled, err := f.pages.getValue(auth, "authEnabled")
+	f.IsAuthEnabled = bytes.Equal(authEnabled, []byte{1})
+	return errors.Join(err, f.readRevisions(meta))
 }
 
-func (f *File) readMetadata() error {
-	keys, meta := f.transaction.Bucket([]byte("key")), f.transaction.Bucket([]byte("meta"))
-	if keys == nil || meta == nil {
-		return fmt.Errorf("%w: it lacks the bucket \"key\" or \"meta\"", ErrDamaged)
+func (f *File) readRevisions(meta bucket) error {
+	var lastKey []byte
+	lastErr := f.pages.walk(f.keys, true, func(key, _ []byte) error {
+		lastKey = bytes.Clone(key)
+		return errStopWalk
+	})
+	scheduledValue, scheduledErr := f.pages.getValue(meta, "scheduledCompactRev")
+	finishedValue, finishedErr := f.pages.getValue(meta, "finishedCompactRev")
+	if err := errors.Join(lastErr, scheduledErr, finishedErr); err != nil {
+		return err
 	}
-	lastKey, _ := keys.Cursor().Last()
 	var revisions [3]mvcc.Revision
-	for i, encoded := range [][]byte{lastKey, meta.Get([]byte("scheduledCompactRev")), meta.Get([]byte("finishedCompactRev"))} {
+	for i, encoded := range [][]byte{lastKey, scheduledValue, finishedValue} {
 		if encoded != nil {
 			sequence, _, err := decodeRevision(encoded)
 			if err != nil {
@@ -145,9 +143,6 @@ func (f *File) readMetadata() error {
 	last, scheduled, finished := revisions[0], revisions[1], revisions[2]
 	f.CompactedRevision, f.IsCompactionFinished = max(scheduled, finished), finished >= scheduled
 	f.Revision = max(1, last, f.CompactedRevision)
-	if auth := f.transaction.Bucket([]byte("auth")); auth != nil {
-		f.IsAuthEnabled = bytes.Equal(auth.Get([]byte("authEnabled")), []byte{1})
-	}
 	return nil
 }
 
@@ -162,42 +157,10 @@ func decodeRevision(encoded []byte) (sequence mvcc.Sequence, isTombstone bool, e
 	return mvcc.Sequence{}, false, fmt.Errorf("%w: invalid revision %.40q", ErrDamaged, encoded)
 }
 
-// visitRows calls visit with each row of a bucket in ascending order. The
-// arguments are copies, so that only this function touches the mapped file.
-func (f *File) visitRows(bucketName string, visit func(key, value []byte) error) error {
-	var cursor *bbolt.Cursor
-	var key, value []byte
-	for isDone := false; ; {
-		err := guardAgainstDamage(func() error {
-			var mappedKey, mappedValue []byte
-			if cursor != nil {
-				mappedKey, mappedValue = cursor.Next()
-			} else if bucket := f.transaction.Bucket([]byte(bucketName)); bucket != nil {
-				cursor = bucket.Cursor()
-				mappedKey, mappedValue = cursor.First()
-			}
-			if isDone = mappedKey == nil; isDone {
-				return nil
-			}
-			if len(mappedKey)+len(mappedValue) > maxRowSizeBytes || key != nil && bytes.Compare(mappedKey, key) <= 0 {
-				return fmt.Errorf("%w: bucket %q has an oversized or unordered row after %.40q", ErrDamaged, bucketName, key)
-			}
-			key, value = append(key[:0], mappedKey...), append(value[:0], mappedValue...)
-			return nil
-		})
-		if err != nil || isDone {
-			return err
-		}
-		if err := visit(key, value); err != nil {
-			return err
-		}
-	}
-}
-
 // VisitEvents calls visit with each event in ascending Sequence. At and below
 // CompactedRevision, only some events remain.
 func (f *File) VisitEvents(visit func(Event) error) error {
-	return f.visitRows("key", func(key, value []byte) error {
+	return f.pages.walk(f.keys, false, func(key, value []byte) error {
 		sequence, isDelete, err := decodeRevision(key)
 		if err != nil {
 			return err
@@ -221,7 +184,7 @@ func (f *File) VisitEvents(visit func(Event) error) error {
 
 // VisitLeases calls visit with each lease.
 func (f *File) VisitLeases(visit func(Lease) error) error {
-	return f.visitRows("lease", func(key, value []byte) error {
+	return f.pages.walk(f.leases, false, func(key, value []byte) error {
 		lease, isValid := decodeLease(value)
 		if !isValid {
 			return fmt.Errorf("%w: invalid lease %.40q", ErrDamaged, key)

@@ -1,5 +1,0 @@
-//go:build !linux
-
-package etcdfile
-
-func enableReadahead(uintptr, int64) {}
