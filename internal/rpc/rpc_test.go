@@ -168,6 +168,15 @@ func TestInterruptDeliversWrittenMessagesAndThenTheStatus(t *testing.T) {
 	waitUntil(t, func() bool { return server.plan.Writes.Streams.GetUsedBytes() == 0 })
 }
 
+func TestTruncatedMessageIsUnavailable(t *testing.T) {
+	server := startServer(t, func(stream *Stream) error {
+		stream.BeginMessage(100)
+		return errors.Join(stream.Write([][]byte{make([]byte, 50)}, nil), context.Canceled)
+	})
+	err := openStream(t.Context(), t, server.dial(t)).RecvMsg(&wrapperspb.BytesValue{})
+	require.Equal(t, codes.Unavailable, status.Code(err), err)
+}
+
 func TestEveryPieceIsReleasedOnceWhenClientsDisappear(t *testing.T) {
 	var unreleasedCount atomic.Int64
 	server := startServer(t, func(stream *Stream) error {

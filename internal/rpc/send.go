@@ -78,7 +78,8 @@ func (s *Stream) Send(message proto.Message) error {
 }
 
 // BeginMessage starts a message of at most MaxResponseBytes. The following
-// Write calls, at least one, must supply exactly sizeBytes.
+// Write calls, at least one, must supply exactly sizeBytes. If the handler returns
+// after only some of them, the connection is closed.
 func (s *Stream) BeginMessage(sizeBytes int) {
 	if s.unwrittenBytes != 0 || sizeBytes > MaxResponseBytes {
 		panic(fmt.Sprintf("rpc: message of %d bytes begun with %d bytes of the previous one unwritten", sizeBytes, s.unwrittenBytes))
@@ -123,6 +124,7 @@ func (s *Stream) Write(buffers [][]byte, release func(isReusable bool)) error {
 		s.unwrittenBytes = 0
 		return s.ctx.Err()
 	}
+	s.isInsideMessage = s.unwrittenBytes > 0
 	// The transport never frees a piece that arrives after it dropped the stream.
 	// It cancels transportContext before it drops the stream.
 	if s.transportContext.Err() != nil {

@@ -44,10 +44,12 @@ type Stream struct {
 	reservation      *budget.Reservation
 	receiveHeader    [messageHeaderBytes]byte
 
-	// sendHeader precedes the next piece, and unwrittenBytes is what the current
-	// message still lacks. Both belong to the sending goroutine.
+	// The next three fields belong to the sending goroutine. sendHeader precedes
+	// the next piece, and unwrittenBytes is what the current message still lacks.
 	sendHeader     []byte
 	unwrittenBytes int
+	// isInsideMessage is true while the transport has only a part of a message.
+	isInsideMessage bool
 
 	// The fields below are protected by connection.mutex.
 	firstPiece  *piece
@@ -84,6 +86,11 @@ func (s *Stream) open(transport grpc.ServerTransportStream, method *Method) erro
 
 // finish runs when the handler returns. The stream stays charged until its bytes are sent.
 func (s *Stream) finish() {
+	// After a truncated message, a client reports Internal whatever the status is.
+	// A closed connection is Unavailable, which it retries.
+	if s.isInsideMessage && s.transportContext.Err() == nil {
+		s.CloseConnection()
+	}
 	s.connection.mutex.Lock()
 	defer s.connection.mutex.Unlock()
 	s.drainProgressTime = time.Now()
