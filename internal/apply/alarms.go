@@ -97,11 +97,11 @@ func (a *Applier) applyAlarm(writer *mvcc.Writer, fields decoder, activates bool
 	}
 	alarms := slices.Clone(a.alarms.Load().sorted)
 	index, isActive := slices.BinarySearchFunc(alarms, alarm, compareAlarms)
-	removedCount := 0
 	switch {
 	case activates == isActive:
+		return newCommandResult(writer, 0), nil
 	case !activates:
-		alarms, removedCount = slices.Delete(alarms, index, index+1), 1
+		alarms = slices.Delete(alarms, index, index+1)
 		writer.DeleteRecord(mvcc.TableAlarms, alarm.encodeKey())
 	case len(alarms) >= maxAlarmCount:
 		return ErrTooManyAlarms, nil
@@ -110,7 +110,7 @@ func (a *Applier) applyAlarm(writer *mvcc.Writer, fields decoder, activates bool
 		writer.SetRecord(mvcc.TableAlarms, alarm.encodeKey(), []byte{alarmRecordFormatVersion})
 	}
 	a.alarms.Store(new(newAlarmSet(alarms)))
-	return newCommandResult(writer, removedCount), nil
+	return newCommandResult(writer, 1), nil
 }
 
 // ClearAlarms deletes every alarm of store through writer. A restored backup

@@ -46,7 +46,7 @@ type Applier struct {
 type commandResult struct {
 	// revision is the store's revision after the command.
 	revision mvcc.Revision
-	// affectedCount is the number of leases or alarms that the command removed.
+	// affectedCount is the number of leases or alarms that the command removed, or of alarms that it raised.
 	affectedCount int
 }
 

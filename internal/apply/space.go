@@ -109,7 +109,8 @@ func (e *Executor) admitGrowth(ctx context.Context, sizeBytes int64) error {
 // raiseSpaceAlarm ignores a failure: the next write or measurement tries again.
 func (e *Executor) raiseSpaceAlarm(ctx context.Context) {
 	_, self, _ := e.node.GetHeader()
-	if err := e.ActivateAlarm(ctx, Alarm{Type: pb.AlarmType_NOSPACE, Member: self}); err == nil {
+	command := encodeAlarmCommand(commandActivateAlarm, Alarm{Type: pb.AlarmType_NOSPACE, Member: self})
+	if result, err := proposeCommand[commandResult](ctx, e.node, command); err == nil && result.affectedCount != 0 {
 		e.logger.Error("raised the NOSPACE alarm; delete keys and compact, or add space, then run `etcdctl alarm disarm`",
 			"quota_bytes", e.space.options.QuotaBytes)
 	}

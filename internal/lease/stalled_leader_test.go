@@ -4,7 +4,9 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -15,6 +17,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
 
+	"levee.example/levee/internal/bench/peerproxy"
 	"levee.example/levee/internal/localcluster"
 	"levee.example/levee/internal/member/membertest"
 )
@@ -76,7 +79,7 @@ func observeLease(renewalContext context.Context, t *testing.T, renewer, observe
 func checkLeasesAcrossStall(t *testing.T, leader, follower *clientv3.Client, stallLeader func() (resume func())) {
 	renewalContext, stopRenewals := context.WithCancel(t.Context())
 	defer stopRenewals()
-	leases := make([]observedLease, 10)
+	leases := make([]observedLease, 40)
 	var started, finished sync.WaitGroup
 	for index := range leases {
 		started.Add(1)
@@ -137,7 +140,18 @@ func TestLeaderWithBlockedSyncExpiresNoRenewedLease(t *testing.T) {
 
 func TestPausedLeaderExpiresNoRenewedLease(t *testing.T) {
 	t.Parallel()
-	cluster, err := localcluster.Start(t.Context(), localcluster.Options{Command: []string{membertest.BuildBinary(t), "serve"}, MemberCount: 3})
+	var members [3]atomic.Pointer[localcluster.Member]
+	network := peerproxy.NewNetwork(func(index int) int { return members[index].Load().GetProcessID() })
+	t.Cleanup(network.Close)
+	cluster, err := localcluster.Start(t.Context(), localcluster.Options{
+		Command: []string{membertest.BuildBinary(t), "serve"}, MemberCount: len(members),
+		ConfigureMember: func(member *localcluster.Member) error {
+			members[member.Index].Store(member)
+			address, err := network.AddMember(member.Index, strings.TrimPrefix(member.ListenPeerURL, "http://"))
+			member.AdvertisePeerURL = "http://" + address
+			return err
+		},
+	})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, cluster.Close()) })
 	newClient := func(member *localcluster.Member) *clientv3.Client {
@@ -148,8 +162,14 @@ func TestPausedLeaderExpiresNoRenewedLease(t *testing.T) {
 	}
 	leader, err := cluster.FindLeader(t.Context())
 	require.NoError(t, err)
-	checkLeasesAcrossStall(t, newClient(leader), newClient(cluster.GetMembers()[(leader.Index+1)%3]), func() func() {
+	checkLeasesAcrossStall(t, newClient(leader), newClient(members[(leader.Index+1)%len(members)].Load()), func() func() {
+		network.Isolate(leader.Index)
 		require.NoError(t, leader.Pause())
-		return func() { require.NoError(t, leader.Resume()) }
+		return func() {
+			// Without the partition it would learn of its successor before it could act as the leader.
+			require.NoError(t, leader.Resume())
+			time.Sleep(500 * time.Millisecond)
+			network.Heal()
+		}
 	})
 }

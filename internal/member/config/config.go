@@ -115,7 +115,7 @@ func (c *Config) bindLeveeFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&c.WitnessDirectory, "witness-directory", "", "Directory in memory that outlives the process; it tells a restart from a disk that went back (default /dev/shm/levee-UID)")
 	flags.BoolVar(&c.TrustDisk, "trust-disk", false, "After a reboot, vote without first hearing from the other members; loses writes if the data directory is an old copy")
 	flags.Var(&c.LogRetentionLimitBytes, "log-retention-limit", "Most log that is kept only for a slow member before it gets a snapshot (default: derived from the data size)")
-	flags.Var(&c.LogSegmentBytes, "log-segment-size", "Size of one log file (default 64MiB)")
+	flags.Var(&c.LogSegmentBytes, "log-segment-size", "Size of one log file (default 64MiB, or 1/8 of a smaller quota)")
 	flags.DurationVar(&c.WatchStallTimeout, "watch-stall-timeout", 30*time.Second, "Evict a watch stream that accepts nothing for this long")
 	flags.DurationVar(&c.WatchLagTimeout, "watch-lag-timeout", time.Minute, "Evict a watch stream that stays this far behind without gaining")
 	flags.DurationVar(&c.ListStallTimeout, "list-stall-timeout", 30*time.Second, "End a list that accepts nothing for this long while others need its memory")
