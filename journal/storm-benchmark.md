@@ -84,6 +84,12 @@ An open-loop writer needs a bound when the server stops. It was first 2 s of tra
 that went to the minority waited 7 s each and filled that bound, so writes to the healthy majority were dropped, and the report blamed
 the server. The bound is now 5 s, which a minority's writes cannot fill before their 10 s timeout.
 
+## A slow disk that was not slow
+
+The slow-disk scenario first took a tenth of the follower's mean write bandwidth in the warm-up. At a tenth of full scale the run
+was valid, but the follower was 91 revisions behind after 20 s at 1,500 writes/s. The mean probably included the copying of the
+loaded values. The limit now comes from the warm-up's lowest second, and a follower that keeps up makes the run invalid.
+
 ## etcd 3.7.4 at full scale
 
 One run at commit 338c6dd, with the 2 s bound:

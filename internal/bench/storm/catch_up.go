@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -39,7 +40,7 @@ type CatchUpOptions struct {
 	Scenario Scenario
 	// Duration is how long the follower is paused or throttled.
 	Duration time.Duration
-	// DiskFraction is the throttled follower's bandwidth, relative to what it wrote in the warm-up.
+	// DiskFraction is the throttled follower's bandwidth, relative to what the warm-up needed.
 	DiskFraction float64
 	// Interruption applies to ScenarioJoin.
 	Interruption Interruption
@@ -78,8 +79,8 @@ func (o CatchUpOptions) validate() error {
 	if o.Duration < 2*time.Second {
 		violations = append(violations, fmt.Errorf("duration (%s) must be at least 2s", o.Duration))
 	}
-	if !(o.DiskFraction > 0) {
-		violations = append(violations, fmt.Errorf("disk-fraction (%g) must be positive", o.DiskFraction))
+	if !(o.DiskFraction > 0 && o.DiskFraction < 1) {
+		violations = append(violations, fmt.Errorf("disk-fraction (%g) must be above 0 and below 1", o.DiskFraction))
 	}
 	return errors.Join(violations...)
 }
@@ -155,6 +156,9 @@ func (r *catchUpRun) buildReport() *Report {
 	if r.options.Interruption == InterruptionNone || r.options.Interruption == InterruptionKillReceiver {
 		r.checkUndisturbedService(report)
 	}
+	if lag := r.result.RevisionLag; lag != nil && *lag < int64(r.options.Traffic.WritesPerSecond) {
+		report.addInvalidReason("the throttled follower was only %d revisions behind, so its disk was not too slow", *lag)
+	}
 	report.IsValid = len(report.InvalidReasons) == 0
 	return report
 }
@@ -191,12 +195,9 @@ func (r *catchUpRun) runFault(ctx context.Context) error {
 	last := r.findSample(warmUp.endTime)
 	begin, end := r.member.Pause, r.member.Resume
 	if r.options.Scenario == ScenarioSlowDisk {
-		// The warm-up's first half still has background work from the load.
-		first := r.findSample((warmUp.startTime + warmUp.endTime) / 2)
-		writtenBytes := last.members[r.member.Index].DiskWriteBytes - first.members[r.member.Index].DiskWriteBytes
-		limit := uint64(r.options.DiskFraction * float64(writtenBytes) / max(last.time-first.time, pollInterval).Seconds())
+		limit := uint64(r.options.DiskFraction * r.measureNeededBandwidth(warmUp))
 		if limit == 0 {
-			return fmt.Errorf("%s wrote %d bytes to disk in the warm-up, which gives no bandwidth limit", r.member.Name, writtenBytes)
+			return fmt.Errorf("%s wrote nothing to disk in one second of the warm-up, which gives no bandwidth limit", r.member.Name)
 		}
 		r.result.DiskLimitBytesPerSecond = limit
 		begin, end = func() error { return r.member.ThrottleDisk(limit) }, func() error { return r.member.ThrottleDisk(0) }
@@ -217,6 +218,20 @@ func (r *catchUpRun) runFault(ctx context.Context) error {
 		}
 	}
 	return errors.Join(err, end())
+}
+
+// measureNeededBandwidth returns the follower's lowest bytes written in one
+// second of warmUp. The mean would include background work that the load left.
+func (r *catchUpRun) measureNeededBandwidth(warmUp window) float64 {
+	lowest := math.Inf(1)
+	for startTime := warmUp.startTime; startTime < warmUp.endTime; startTime += time.Second {
+		first, last := r.findSample(startTime), r.findSample(startTime+time.Second)
+		if last.time > first.time {
+			writtenBytes := last.members[r.member.Index].DiskWriteBytes - first.members[r.member.Index].DiskWriteBytes
+			lowest = min(lowest, float64(writtenBytes)/(last.time-first.time).Seconds())
+		}
+	}
+	return lowest
 }
 
 func (r *catchUpRun) measureCatchUp(ctx context.Context) error {
