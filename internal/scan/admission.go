@@ -23,7 +23,7 @@ type admission struct {
 
 	// mutex protects the fields below.
 	mutex sync.Mutex
-	// freeSlotCount > 0 implies that all queues are empty.
+	// freeSlotCount > 0 implies that all queues are empty. Only takeSlot makes it negative.
 	freeSlotCount int
 	// queues hold channels that are closed to grant a slot.
 	queues [priorityCount]list.List
@@ -65,6 +65,16 @@ func (a *admission) acquireSlot(ctx context.Context, priority priority) error {
 	return ctx.Err()
 }
 
+// takeSlot does not wait, even if no slot is free. It is for the later pages of a
+// list that was admitted at its first page: they delay new lists, but if they
+// queued behind streams, each page would wait for a whole stream to end.
+func (a *admission) takeSlot() {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.freeSlotCount--
+	a.metrics.admittedLists.Inc()
+}
+
 func (a *admission) releaseSlot() {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
@@ -73,7 +83,7 @@ func (a *admission) releaseSlot() {
 
 func (a *admission) releaseSlotLocked() {
 	for priority := range a.queues {
-		if queue := &a.queues[priority]; queue.Len() > 0 {
+		if queue := &a.queues[priority]; queue.Len() > 0 && a.freeSlotCount == 0 {
 			close(queue.Remove(queue.Front()).(chan struct{}))
 			return
 		}

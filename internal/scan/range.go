@@ -42,7 +42,7 @@ func (r *Response) answerRange(request *pb.RangeRequest, newHeader HeaderFunctio
 		if err == nil {
 			selected, err = r.measureRequest(q, point, isStreamed)
 		}
-		if err == nil && selected == nil {
+		if err == nil && (selected == nil || !r.isAdmitted && !q.isContinuation && r.isPageOfLargeList(selected)) {
 			// The revision is chosen again after admission, so that it does not age in the queue.
 			if err := r.acquireSlot(queuePriority); err != nil {
 				return err
@@ -50,6 +50,10 @@ func (r *Response) answerRange(request *pb.RangeRequest, newHeader HeaderFunctio
 			continue
 		}
 		if err == nil {
+			if !r.isAdmitted && q.isContinuation && q.limit != noLimit && selected.usesCache {
+				r.scanner.admission.takeSlot()
+				r.isAdmitted, r.hasSlot = true, true
+			}
 			err = r.sendRangeResult(selected, newHeader(currentRevision), isStreamed)
 		}
 		// A request for the current revision starts again if a compaction overtook it before its first byte.
@@ -58,6 +62,11 @@ func (r *Response) answerRange(request *pb.RangeRequest, newHeader HeaderFunctio
 		}
 		r.clearMessage()
 	}
+}
+
+// isPageOfLargeList estimates the size of the whole range from a page that is not small itself.
+func (r *Response) isPageOfLargeList(page *selection) bool {
+	return page.usesCache && page.hasMore && page.sizeBytes/page.pairCount*page.keyCount > r.scanner.admissionThresholdBytes
 }
 
 func (r *Response) sendRangeResult(selected *selection, header *pb.ResponseHeader, isStreamed bool) error {

@@ -364,3 +364,26 @@ func TestListContinuesAcrossSnapshotInstallation(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, response.Kvs, listKeyCount)
 }
+
+func TestOnlyTheFirstPageWaitsForAdmission(t *testing.T) {
+	f, _ := newListFixture(t, Options{MaxListCount: 1})
+	revision, _ := f.Store.GetRevisions()
+	firstPage, laterPage := newListRequest(), newListRequest()
+	firstPage.Limit, laterPage.Limit, laterPage.Revision = 20, 20, int64(revision)
+	require.NoError(t, f.scanner.admission.acquireSlot(t.Context(), priorityNewList))
+	waitForFirstPage := f.startRead(newFakeStream(), firstPage, false)
+	waitUntil(t, func() bool { return testutil.ToFloat64(f.scanner.metrics.queuedLists) == 1 })
+
+	// The later page is sent without a free slot, and the slot that is freed meanwhile covers it.
+	stream := newFakeStream()
+	stream.afterWrite = func(writeCount int) {
+		if writeCount == 1 {
+			f.scanner.admission.releaseSlot()
+			require.Equal(t, 1, f.scanner.admission.queues[priorityNewList].Len())
+		}
+	}
+	_, err := f.readAndVerify(stream, laterPage, false)
+	require.NoError(t, err)
+	_, err = waitForFirstPage()
+	require.NoError(t, err)
+}
