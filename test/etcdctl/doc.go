@@ -1,0 +1,2 @@
+// Package etcdctl runs etcd's own command-line client against `levee dev`.
+package etcdctl
