@@ -121,7 +121,10 @@ func (s *stream) writePieces(w *watcher, plan messagePlan, prefix []byte, pin *m
 			}
 			return err
 		}
-		pin.Renew()
+		// A client that reads a revision very slowly must not delay reclamation without limit.
+		if s.evictionReason.Load() == nil {
+			pin.Renew()
+		}
 	}
 	return nil
 }

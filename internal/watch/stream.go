@@ -3,6 +3,8 @@ package watch
 import (
 	"context"
 	"errors"
+	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -45,6 +47,8 @@ type stream struct {
 	// The sender owns these fields.
 	watchers    map[int64]*watcher
 	nextWatchID int64
+	// removalCount counts the deletions from watchers since it was allocated.
+	removalCount int
 	progressState
 	// isWithinRevision means that the transport has a part of a revision.
 	isWithinRevision bool
@@ -137,7 +141,7 @@ func (s *stream) runSender() error {
 // close stops the receiver and releases everything except the queued writes,
 // which stay charged until the transport has sent or dropped them.
 func (s *stream) close() {
-	for _, w := range s.watchers {
+	for _, w := range slices.Collect(maps.Values(s.watchers)) {
 		s.removeWatcher(w)
 	}
 	s.mutex.Lock()
@@ -154,6 +158,10 @@ func (s *stream) close() {
 func (s *stream) removeWatcher(w *watcher) {
 	s.hub.removeWatcher(w)
 	delete(s.watchers, w.id)
+	// A map never shrinks, and no reservation pays for its unused capacity.
+	if s.removalCount++; s.removalCount > 4*len(s.watchers)+64 {
+		s.watchers, s.removalCount = maps.Collect(maps.All(s.watchers)), 0
+	}
 	w.isRemoved = true
 	w.reservation.Release()
 	s.reservedWatcherCount.Add(-1)

@@ -7,7 +7,7 @@ import (
 
 // watcherOverheadBytes is the memory of a watcher without its range's keys: the
 // watcher, its reservation, a watcherGroup, and entries in maps and slices.
-const watcherOverheadBytes = 336
+const watcherOverheadBytes = 400
 
 // watcher is one watch of a stream. The stream's sender owns the fields that
 // have no other comment.

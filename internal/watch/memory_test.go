@@ -1,0 +1,66 @@
+package watch
+
+import (
+	"fmt"
+	"runtime"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+)
+
+func measureLiveHeapBytes() int64 {
+	// The second collection empties every sync.Pool.
+	runtime.GC()
+	runtime.GC()
+	var statistics runtime.MemStats
+	runtime.ReadMemStats(&statistics)
+	return int64(statistics.HeapAlloc)
+}
+
+func TestReservationsCoverWatcherMemory(t *testing.T) {
+	const watcherCount = 10_000
+	for _, isRange := range []bool{false, true} {
+		t.Run(fmt.Sprint("isRange=", isRange), func(t *testing.T) {
+			f := newFixture(t, Options{})
+			s := f.openStream()
+			initialBytes := measureLiveHeapBytes()
+			for i := range watcherCount {
+				request := &pb.WatchCreateRequest{Key: fmt.Appendf(nil, "/registry/configmaps/namespace-%06d/name", i)}
+				if isRange {
+					request = newPrefixRequest(string(request.Key), 0)
+				}
+				s.createWatch(request)
+			}
+			heapBytes, reservedBytes := measureLiveHeapBytes()-initialBytes, f.hub.options.WatcherPool.GetUsedBytes()
+			t.Logf("per watcher: %d bytes of heap, %d reserved", heapBytes/watcherCount, reservedBytes/watcherCount)
+			require.LessOrEqual(t, heapBytes, reservedBytes)
+		})
+	}
+}
+
+// The client stalls in the middle of one message that is far larger than the Hub's memory.
+func TestLargeRevisionTakesBoundedMemory(t *testing.T) {
+	const keyCount, valueBytes = 8000, 2000
+	f := newFixture(t, Options{CacheSizeBytes: 256 << 10})
+	f.putKeys("key/", keyCount, valueBytes)
+	request := newPrefixRequest("key/", 0)
+	request.PrevKv = true
+	s := f.openStream()
+	s.createWatch(request)
+	f.Apply(newDeleteRange("key/", "key0"))
+	f.Flush()
+
+	initialBytes := measureLiveHeapBytes()
+	for receivedBytes := 0; receivedBytes < keyCount*valueBytes/2; {
+		piece, err := s.takePiece()
+		require.NoError(t, err)
+		if receivedBytes == 0 {
+			require.Greater(t, piece.messageBytes, keyCount*valueBytes)
+		}
+		receivedBytes += len(piece.data)
+		piece.release(true)
+		require.Less(t, f.hub.options.SendPool.GetUsedBytes(), int64(512<<10))
+	}
+	require.Less(t, measureLiveHeapBytes()-initialBytes, int64(2<<20))
+}
