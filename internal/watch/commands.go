@@ -201,7 +201,11 @@ func (s *stream) cancelWatcher(w *watcher, response *pb.WatchResponse) error {
 }
 
 func (s *stream) cancelCompacted(w *watcher) error {
+	// Defragmentation removes the previous values of the compaction revision's own
+	// events. The response always names a revision at which the watch can restart.
 	_, compacted := s.hub.options.Store.GetRevisions()
+	next, _ := w.getBacklog(compacted)
+	compacted = max(compacted, next.Revision+1)
 	s.hub.metrics.compactedWatchers.Inc()
 	// Like etcd's, this response has no revision in its header.
 	return s.cancelWatcher(w, &pb.WatchResponse{

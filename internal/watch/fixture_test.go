@@ -57,7 +57,12 @@ func (f *fixture) getRevision() int64 {
 	return int64(current)
 }
 
-func (f *fixture) reclaim(revision int64) { f.CompactPhysically(mvcc.Revision(revision)) }
+// reclaim does what a Compact request with physical=true does.
+func (f *fixture) reclaim(revision int64) {
+	f.Compact(mvcc.Revision(revision))
+	assert.NoError(f.t, f.Store.WaitForReclamation(f.t.Context(), mvcc.Revision(revision)))
+	f.Flush()
+}
 
 func (f *fixture) putKeys(prefix string, keyCount, valueBytes int) {
 	putKeys(f.Fixture, prefix, keyCount, valueBytes)

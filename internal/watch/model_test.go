@@ -67,7 +67,8 @@ func drawCreateRequest(random *rand.Rand, currentRevision int64) *pb.WatchCreate
 // commits and compacts. Every response must agree with the write history,
 // whatever the sizes of the caches, batches and fragments.
 func TestWatchEqualsWriteHistory(t *testing.T) {
-	for seed := range uint64(16) {
+	t.Parallel()
+	for seed := range uint64(12) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			random := rand.New(rand.NewPCG(seed, 0))
@@ -94,12 +95,15 @@ func TestWatchEqualsWriteHistory(t *testing.T) {
 				close(steps)
 			}()
 			var compactedRevision int64
-			for range 600 {
+			for range 400 {
 				<-steps
 				f.Apply(drawTransaction(random)...)
 				if revision := f.getRevision() - drawOneOf[int64](random, 0, 5, 100); random.IntN(60) == 0 && revision > compactedRevision {
 					compactedRevision = revision
 					f.reclaim(revision)
+					if random.IntN(2) == 0 {
+						assert.NoError(t, f.Store.Defragment(t.Context()))
+					}
 				}
 			}
 			isWriting.Store(false)

@@ -20,6 +20,7 @@ func newRefusal(reason string) *pb.WatchResponse {
 }
 
 func TestCreateAndCancelResponses(t *testing.T) {
+	t.Parallel()
 	f := newFixture(t, Options{})
 	s := f.openStream()
 	key := []byte("a")
@@ -53,6 +54,7 @@ func TestCreateAndCancelResponses(t *testing.T) {
 }
 
 func TestEventFields(t *testing.T) {
+	t.Parallel()
 	f := newFixture(t, Options{})
 	f.Apply(newPut("\x00", "1"))
 	f.Apply(newPut("\x00", ""))
@@ -71,6 +73,7 @@ func TestEventFields(t *testing.T) {
 }
 
 func TestProgressRequest(t *testing.T) {
+	t.Parallel()
 	f := newFixture(t, Options{})
 	s := f.openStream()
 	// Each dropped request is shown by the next response being another one.
@@ -95,6 +98,7 @@ func TestProgressRequest(t *testing.T) {
 }
 
 func TestProgressNotify(t *testing.T) {
+	t.Parallel()
 	f := newFixture(t, Options{ProgressNotifyInterval: time.Nanosecond})
 	f.Apply(newPut("b", "not watched"))
 	s := f.openStream()
@@ -107,6 +111,7 @@ func TestProgressNotify(t *testing.T) {
 }
 
 func TestLargeRevisionIsFragmentedOnlyOnRequest(t *testing.T) {
+	t.Parallel()
 	const fragmentBytes = 20 << 10
 	f := newFixture(t, Options{CacheSizeBytes: 64 << 10, BatchSizeBytes: 2 << 10, FragmentSizeBytes: fragmentBytes})
 	f.putKeys("key/", 3000, 40)
@@ -131,6 +136,7 @@ func TestLargeRevisionIsFragmentedOnlyOnRequest(t *testing.T) {
 }
 
 func TestValuesLargerThanEveryBuffer(t *testing.T) {
+	t.Parallel()
 	f := newFixture(t, Options{CacheSizeBytes: 256 << 10, SendPool: budget.NewPool("send", 128<<10)})
 	c := newHistoryChecker(f, f.openStream())
 	c.createWatch(&pb.WatchCreateRequest{Key: []byte{0}, RangeEnd: []byte{0}, PrevKv: true})
@@ -144,6 +150,7 @@ func TestValuesLargerThanEveryBuffer(t *testing.T) {
 }
 
 func TestCreateWaitsForWatcherMemory(t *testing.T) {
+	t.Parallel()
 	pool := budget.NewPool("watchers", 2*watcherOverheadBytes)
 	f := newFixture(t, Options{WatcherPool: pool})
 	running, waiting := f.openStream(), f.openStream()
@@ -162,6 +169,7 @@ func TestCreateWaitsForWatcherMemory(t *testing.T) {
 }
 
 func TestCloseEndsStreams(t *testing.T) {
+	t.Parallel()
 	f := newFixture(t, Options{})
 	s := f.openStream()
 	s.createWatch(&pb.WatchCreateRequest{Key: []byte("a")})

@@ -51,6 +51,7 @@ func (c *historyChecker) receiveEviction() *EvictionError {
 
 // https://github.com/etcd-io/etcd/issues/22264
 func TestCatchUpReadsBacklogOnceAndBlocksNobody(t *testing.T) {
+	t.Parallel()
 	const revisionCount = 3000
 	f := newFixture(t, Options{CacheSizeBytes: 512 << 10})
 	f.putKeys("old/", revisionCount, 20)
@@ -71,6 +72,7 @@ func TestCatchUpReadsBacklogOnceAndBlocksNobody(t *testing.T) {
 }
 
 func TestNarrowWatchersShareCatchUp(t *testing.T) {
+	t.Parallel()
 	const revisionCount, streamCount, watchersPerStream = 6000, 40, 25
 	// The cache holds about a sixth of the history.
 	f := newFixture(t, Options{CacheSizeBytes: 768 << 10})
@@ -99,6 +101,7 @@ func TestNarrowWatchersShareCatchUp(t *testing.T) {
 }
 
 func TestValuesAreReadOnceAndOnlyWhenNeeded(t *testing.T) {
+	t.Parallel()
 	f := newFixture(t, Options{})
 	f.putKeys("watched/", 100, 50)
 	f.waitForPublication()
@@ -121,6 +124,7 @@ func TestValuesAreReadOnceAndOnlyWhenNeeded(t *testing.T) {
 
 // https://github.com/etcd-io/etcd/issues/17529
 func TestCompactionWhileStreamIsBlocked(t *testing.T) {
+	t.Parallel()
 	const watcherCount = 800
 	f := newFixture(t, Options{CacheSizeBytes: 64 << 10, MonitorInterval: time.Millisecond})
 	c := newHistoryChecker(f, f.openStream())
@@ -140,6 +144,7 @@ func TestCompactionWhileStreamIsBlocked(t *testing.T) {
 }
 
 func TestCompactionAtNewestRevisionSparesCurrentWatcher(t *testing.T) {
+	t.Parallel()
 	// Nothing is cached, so every event and previous value comes from the store.
 	f := newFixture(t, Options{CacheSizeBytes: 1})
 	request := newPrefixRequest("key/", 0)
@@ -162,6 +167,7 @@ func TestCompactionAtNewestRevisionSparesCurrentWatcher(t *testing.T) {
 
 // https://github.com/etcd-io/etcd/issues/15220
 func TestProgressIsOrderedWithEvents(t *testing.T) {
+	t.Parallel()
 	f := newFixture(t, Options{CacheSizeBytes: 256 << 10, BatchSizeBytes: 1 << 10})
 	f.putKeys("key/", 2000, 20)
 	c := f.startWatch(newPrefixRequest("key/", 2))
@@ -181,6 +187,7 @@ func TestProgressIsOrderedWithEvents(t *testing.T) {
 
 // https://github.com/etcd-io/etcd/issues/18089 and https://github.com/etcd-io/etcd/issues/10681
 func TestWatchFromCompactionRevision(t *testing.T) {
+	t.Parallel()
 	for name, change := range map[string]mvcctest.Operation{"delete": newDelete("key/a"), "overwrite": newPut("key/a", "2")} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t, Options{MonitorInterval: time.Millisecond})
@@ -209,6 +216,7 @@ func TestWatchFromCompactionRevision(t *testing.T) {
 
 // The metadata of the events stays cached, but their previous values are gone.
 func TestPreviousValueReclaimedDuringStall(t *testing.T) {
+	t.Parallel()
 	f := newFixture(t, Options{MonitorInterval: time.Millisecond})
 	f.putKeys("key/", 300, 10<<10)
 	request := newPrefixRequest("key/", 0)
@@ -216,14 +224,14 @@ func TestPreviousValueReclaimedDuringStall(t *testing.T) {
 	c := f.startWatch(request)
 	f.putKeys("key/", 300, 10)
 	f.Flush()
-	f.Put("other", "1")
-	f.reclaim(f.getRevision())
+	f.CompactPhysically(f.Put("other", "1"))
 	require.NoError(t, c.receiveAll())
 	require.Len(t, c.compacted, 1)
 }
 
 // https://github.com/etcd-io/etcd/issues/8411
 func TestWatchAcrossSnapshotInstallation(t *testing.T) {
+	t.Parallel()
 	for _, compactedRevision := range []int64{0, 300} {
 		t.Run(fmt.Sprint("compactedRevision=", compactedRevision), func(t *testing.T) {
 			f := newFixture(t, Options{CacheSizeBytes: 64 << 10})
@@ -239,7 +247,8 @@ func TestWatchAcrossSnapshotInstallation(t *testing.T) {
 			putKeys(leader, "key/", 10, 20)
 			putKeys(leader, "key/", 500, 20)
 			if compactedRevision != 0 {
-				leader.CompactPhysically(mvcc.Revision(compactedRevision))
+				leader.Compact(mvcc.Revision(compactedRevision))
+				require.NoError(t, leader.Store.WaitForReclamation(t.Context(), mvcc.Revision(compactedRevision)))
 			}
 			f.InstallSnapshot(leader)
 			f.putKeys("key/", 10, 20)
@@ -257,6 +266,7 @@ func TestWatchAcrossSnapshotInstallation(t *testing.T) {
 }
 
 func TestStalledStreamIsEvictedWithExactRevision(t *testing.T) {
+	t.Parallel()
 	// With the larger values, the client stalls in the middle of a message.
 	for _, valueBytes := range []int{100, 5000} {
 		t.Run(fmt.Sprint("valueBytes=", valueBytes), func(t *testing.T) {
@@ -279,6 +289,7 @@ func TestStalledStreamIsEvictedWithExactRevision(t *testing.T) {
 }
 
 func TestStalledStreamsDoNotStarveOthers(t *testing.T) {
+	t.Parallel()
 	for name, testCase := range map[string]struct {
 		stalledCount      int
 		closesSomeStreams bool
