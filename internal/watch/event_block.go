@@ -81,6 +81,12 @@ func appendEvent(events []mvcc.Event, keys []byte, event *mvcc.Event) ([]mvcc.Ev
 
 // findEvent returns the index of the first event at or after sequence.
 func (c *blockContents) findEvent(sequence mvcc.Sequence) int {
+	switch {
+	case sequence.Compare(c.first) <= 0:
+		return 0
+	case sequence.Compare(c.end) >= 0:
+		return len(c.events)
+	}
 	return sort.Search(len(c.events), func(i int) bool { return c.events[i].Version.Sequence.Compare(sequence) >= 0 })
 }
 
@@ -97,6 +103,9 @@ type blockView struct {
 func (v *blockView) visitEvents(keyRange mvcc.KeyRange, from, end mvcc.Sequence, visit func(*mvcc.Event) bool) *mvcc.Event {
 	startIndex, endIndex := v.findEvent(from), v.findEvent(end)
 	if matches, isSelective := v.findKeyRange(keyRange, (endIndex-startIndex)/2); isSelective {
+		if len(matches) == 0 {
+			return nil
+		}
 		var bitmap [maxBlockEventCount / 64]uint64
 		for _, index := range matches {
 			bitmap[index/64] |= 1 << (index % 64)

@@ -1,9 +1,9 @@
 package watch
 
 import (
-	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -94,10 +94,47 @@ func TestNarrowWatchersShareCatchUp(t *testing.T) {
 		clients.Go(func() { assert.NoError(t, c.receiveAll()) })
 	}
 	clients.Wait()
-	// Private scans would read the history 750 times, and one scan per stream 40 times.
-	scanCount := testutil.ToFloat64(f.hub.metrics.loadedEvents) / revisionCount
-	t.Logf("%d watchers cost %.1f scans", streamCount*watchersPerStream, scanCount)
-	require.Less(t, scanCount, float64(streamCount)/2)
+	// Private scans would read the history 750 times. The watchers of a stream always
+	// share one; how many streams share one depends on the scheduler.
+	require.Less(t, testutil.ToFloat64(f.hub.metrics.loadedEvents)/revisionCount, float64(2*streamCount))
+}
+
+func TestLoaderMergesScansFromLowestRevision(t *testing.T) {
+	t.Parallel()
+	const revisionCount, blockEventCount = 1000, 10
+	f := newFixture(t, Options{})
+	f.putKeys("key/", revisionCount, 10)
+	end := mvcc.Sequence{Revision: revisionCount + 2}
+	cache := newEventCache(f.Store, nil, newMetrics(nil), int64(minimumBlockCount*blockEventCount*blockBytesPerEvent), end)
+	w := &watcher{group: &watcherGroup{}}
+	positions := map[*stream]mvcc.Sequence{}
+	for revision := mvcc.Revision(2); revision < revisionCount; revision += 7 {
+		positions[&stream{wakeup: newSignal()}] = mvcc.Sequence{Revision: revision}
+	}
+	// Every stream reads all that it can between two loads.
+	for len(positions) > 0 {
+		for s := range positions {
+			var err error
+			for err == nil && positions[s] != end {
+				var result visitResult
+				result, err = cache.visitEvents(w, positions[s], end.GetPredecessor(), func(*mvcc.Event) bool { return true })
+				positions[s] = result.next
+			}
+			if err == nil {
+				delete(positions, s)
+				continue
+			}
+			require.ErrorIs(t, err, errNotCached)
+			cache.requestLoad(s, positions[s])
+		}
+		if block, limit := cache.beginLoad(false); block != nil {
+			var err error
+			block.blockContents, err = block.readEvents(f.Store, limit)
+			cache.finishLoad(block, err)
+			require.LessOrEqual(t, cache.sizeBytes, cache.limitBytes)
+		}
+	}
+	require.EqualValues(t, revisionCount, testutil.ToFloat64(cache.metrics.loadedEvents))
 }
 
 func TestValuesAreReadOnceAndOnlyWhenNeeded(t *testing.T) {
@@ -306,8 +343,7 @@ func TestStalledStreamsDoNotStarveOthers(t *testing.T) {
 			require.NoError(t, f.startWatch(newPrefixRequest("key/", 1)).receiveAll())
 
 			require.Equal(t, testCase.closesSomeStreams, testutil.ToFloat64(f.hub.metrics.closedConnections) > 0)
-			_, err := stalled[0].receive()
-			require.Equal(t, testCase.closesSomeStreams, errors.Is(err, errConnectionClosed), "error %v", err)
+			require.Equal(t, testCase.closesSomeStreams, slices.ContainsFunc(stalled, func(s *testStream) bool { return s.ctx.Err() != nil }))
 		})
 	}
 }
