@@ -1,6 +1,7 @@
 package mvcc_test
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"strings"
@@ -119,6 +120,7 @@ func (r *crashRecorder) checkImages(t *testing.T, model *mvcctest.Model, check f
 }
 
 func TestCrashAtEachKindOfStepLosesNoAcknowledgedWrite(t *testing.T) {
+	t.Parallel()
 	for _, name := range []string{"tiny", "full windows only"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -175,6 +177,7 @@ func TestCrashDuringCompactionKeepsRevision(t *testing.T) {
 }
 
 func TestRecoveryUndoesUnpublishedEvents(t *testing.T) {
+	t.Parallel()
 	memory := vfs.NewCrashableMem()
 	f := mvcctest.New(t, mvcctest.Options{Store: mvcc.Options{FS: memory, IndexBytes: 1 << 20}})
 	var puts []mvcctest.Operation
@@ -197,11 +200,7 @@ func TestRecoveryUndoesUnpublishedEvents(t *testing.T) {
 	require.NoError(t, f.Store.Flush(t.Context()))
 	require.NoError(t, compareRange(f.Store, f.Model, mvcc.KeyRange{}, mvcc.AtRevision(published)))
 
-	crashed := memory.CrashClone(vfs.CrashCloneCfg{})
-	log, err := raftlog.Open(raftlog.Options{FS: crashed, Directory: mvcctest.LogDirectory})
-	require.NoError(t, err)
-	store, err := mvcc.Open(mvcc.Options{FS: crashed, Directory: mvcctest.StoreDirectory, Log: log, IndexBytes: 1 << 20})
-	require.NoError(t, err)
+	store := openWithoutReplay(t, memory.CrashClone(vfs.CrashCloneCfg{}))
 	current, _ := store.GetRevisions()
 	require.Equal(t, published, current)
 	requireEqualToModel(t, store, f.Model)
@@ -219,8 +218,6 @@ func TestRecoveryUndoesUnpublishedEvents(t *testing.T) {
 	events, err := readEvents(store, published+1, published+10)
 	require.NoError(t, err)
 	require.Empty(t, events)
-	require.NoError(t, store.Close())
-	require.NoError(t, log.Close())
 
 	replayed := mvcctest.New(t, mvcctest.Options{Store: mvcc.Options{FS: memory.CrashClone(vfs.CrashCloneCfg{})}})
 	current, _ = replayed.Store.GetRevisions()
@@ -230,23 +227,36 @@ func TestRecoveryUndoesUnpublishedEvents(t *testing.T) {
 
 func TestUnflushedCompactionFreesNothing(t *testing.T) {
 	memory := vfs.NewCrashableMem()
-	f := mvcctest.New(t, mvcctest.Options{Store: mvcc.Options{FS: memory, CopyDelay: time.Hour}, Log: raftlog.Options{SegmentSizeBytes: 4 << 10}})
-	for range 10 {
+	f := newSmallSegmentFixture(t, mvcc.Options{FS: memory, CopyDelay: time.Hour})
+	// The first version ends up only in the value store, and the next four only in the log.
+	f.Apply(mvcctest.NewPut([]byte("hot"), generateRandomBytes(5000)))
+	f.Put("other", "in the next segment")
+	f.Flush()
+	for range 5 {
 		f.Apply(mvcctest.NewPut([]byte("hot"), generateRandomBytes(5000)))
 	}
 	revision := f.Put("other", "value")
 	f.Flush()
-	require.EqualValues(t, 1, f.Store.GetFirstNeededSegment(), "the skipped versions exist only in the log")
-
 	f.Compact(revision)
-	require.Eventually(t, func() bool {
-		_, _, err := f.Store.GetVersion([]byte("hot"), mvcc.AtRevision(2))
-		return err != nil
-	}, time.Minute, time.Millisecond)
-	require.EqualValues(t, 1, f.Store.GetFirstNeededSegment(), "a crash would bring the skipped versions back")
+	mvcc.ReclaimAndMerge(t, f.Store)
+	f.DeleteFreeSegments()
+	require.ErrorIs(t, compareEvents(f.Store, f.Model, 2, revision), mvcc.ErrCompacted)
+
+	// Until the log is replayed, the crash has undone the compaction.
+	store := openWithoutReplay(t, memory.CrashClone(vfs.CrashCloneCfg{}))
+	require.NoError(t, compareEvents(store, f.Model, 2, revision))
 
 	require.NoError(t, f.Store.WaitForReclamation(t.Context(), revision))
 	require.Equal(t, f.Log.GetSegmentID(f.Log.GetLastIndex()), f.Store.GetFirstNeededSegment())
+}
+
+func openWithoutReplay(t *testing.T, fs vfs.FS) *mvcc.Store {
+	log, err := raftlog.Open(raftlog.Options{FS: fs, Directory: mvcctest.LogDirectory})
+	require.NoError(t, err)
+	store, err := mvcc.Open(mvcc.Options{FS: fs, Directory: mvcctest.StoreDirectory, Log: log, IndexBytes: 1 << 20})
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, errors.Join(store.Close(), log.Close())) })
+	return store
 }
 
 func TestCopierRetriesAfterDiskFull(t *testing.T) {

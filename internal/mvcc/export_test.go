@@ -25,3 +25,11 @@ func PauseCopier(s *Store) (resume func()) {
 	e.copyMutex.Lock()
 	return e.copyMutex.Unlock
 }
+
+// ReclaimAndMerge runs physical compaction and merges all runs, without flushing the index.
+func ReclaimAndMerge(t *testing.T, s *Store) {
+	e := s.engine.Load()
+	_, err := e.reclaimVersions(t.Context(), 0)
+	require.NoError(t, err)
+	require.NoError(t, e.values.MergeAllRuns(&livenessChecker{engine: e}, e.newStepRunner(t.Context())))
+}

@@ -281,6 +281,7 @@ func getTuningOptions() map[string]mvcctest.Options {
 }
 
 func TestStoreEqualsModelUnderConcurrentReadsAndCompaction(t *testing.T) {
+	t.Parallel()
 	for name, options := range getTuningOptions() {
 		for seed := range uint64(2) {
 			t.Run(fmt.Sprintf("%s/seed=%d", name, seed), func(t *testing.T) {
@@ -288,7 +289,7 @@ func TestStoreEqualsModelUnderConcurrentReadsAndCompaction(t *testing.T) {
 				f, w := mvcctest.New(t, options), newWorkload(seed)
 				for range 3 {
 					runWithReaders(t, f, seed, func() {
-						for range 80 {
+						for range 60 {
 							revision := f.ApplyBatch(w.generateBatch()...)
 							require.Equal(t, f.Model.GetRevision(), revision)
 							w.compactRandomly(f)

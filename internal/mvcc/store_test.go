@@ -119,6 +119,7 @@ func TestCompactionRemovesEverythingThatWasDeleted(t *testing.T) {
 }
 
 func TestDefragmentFreesWhatTheCompactionRevisionDeleted(t *testing.T) {
+	t.Parallel()
 	f := newSmallSegmentFixture(t, mvcc.Options{IndexBytes: 1 << 20, PinTimeout: time.Hour})
 	const keyCount = 1000
 	for batchIndex := range 2 {
@@ -266,6 +267,7 @@ func TestRecordsAndAppliedStateAreAtomicWithCommit(t *testing.T) {
 
 // More keys than one iterator or one batch covers.
 func TestLargeDeletions(t *testing.T) {
+	t.Parallel()
 	f := mvcctest.New(t, mvcctest.Options{Store: mvcc.Options{IndexBytes: 4 << 20}})
 	const keyCount = 36_000
 	writer := f.Store.BeginWrite()
@@ -291,6 +293,7 @@ func TestLargeDeletions(t *testing.T) {
 }
 
 func TestVeryLargeKeysAndValuesOnDisk(t *testing.T) {
+	t.Parallel()
 	directory := t.TempDir()
 	f := mvcctest.New(t, mvcctest.Options{
 		Store: mvcc.Options{FS: vfs.Default, Directory: filepath.Join(directory, "store"), IndexBytes: 2 << 20},
@@ -331,6 +334,7 @@ func TestImportAndRevisionBump(t *testing.T) {
 }
 
 func TestReadsContinueAcrossSnapshotInstallation(t *testing.T) {
+	t.Parallel()
 	// Different segment sizes give every value a different address in the two logs.
 	source, target := mvcctest.New(t, getTuningOptions()["tiny"]), mvcctest.New(t, mvcctest.Options{})
 	w := newWorkload(4)
@@ -377,6 +381,7 @@ func TestCheckpointHoldsSegments(t *testing.T) {
 }
 
 func TestHashIsIndependentOfTuningAndBackgroundWork(t *testing.T) {
+	t.Parallel()
 	computeHash := func(options mvcctest.Options, isPhysical bool, lastValue string) uint32 {
 		f, w := mvcctest.New(t, options), newWorkload(5)
 		for range 40 {
