@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"sync"
 	"sync/atomic"
 
@@ -92,10 +91,7 @@ func openEngine(store *Store, directory string, generation uint32) (_ *engine, e
 	}
 	if e.index, err = pebble.Open(indexPath, e.newIndexOptions()); err != nil {
 		e.values.Close()
-		if errors.Is(err, fs.ErrNotExist) {
-			err = fmt.Errorf("%w: %w", ErrCorrupt, err)
-		}
-		return nil, err
+		return nil, classifyOpenError(err)
 	}
 	if err := e.recoverState(); err != nil {
 		e.values.Close()

@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io/fs"
 	"strconv"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -119,6 +121,16 @@ func classifyError(err error) error {
 		return fmt.Errorf("%w: %w", ErrCorrupt, err)
 	}
 	return err
+}
+
+// classifyOpenError marks as ErrCorrupt every failure of pebble.Open that is not the operating
+// system's. Pebble reports most damaged or missing files without marking them. The value store's
+// manifest has already ruled out an unknown format.
+func classifyOpenError(err error) error {
+	if _, isSystemError := errors.AsType[syscall.Errno](err); isSystemError && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return fmt.Errorf("%w: %w", ErrCorrupt, err)
 }
 
 // closeIterator closes iterator, and stores the iterator's error in *err. That error takes

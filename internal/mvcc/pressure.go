@@ -2,7 +2,10 @@ package mvcc
 
 import (
 	"context"
+	"fmt"
 	"time"
+
+	"levee.example/levee/internal/budget"
 )
 
 const (
@@ -15,6 +18,8 @@ const (
 
 	// maxWriteDelay is the delay just below complete back-pressure, and the polling interval above it.
 	maxWriteDelay = 100 * time.Millisecond
+	// writeCapacityTimeout is how long a write waits at complete back-pressure before it is refused.
+	writeCapacityTimeout = 5 * time.Second
 )
 
 // engineStatistics is a recent sample of the sizes that are too costly to compute for each write.
@@ -75,13 +80,16 @@ func (e *engine) getPressure() float64 {
 }
 
 // WaitForWriteCapacity delays a write before it is proposed while background work is behind. The
-// delay grows with the backlog, and at the limit lasts until the backlog shrinks. It normally returns
-// at once and takes no lock.
+// delay grows with the backlog, and at the limit lasts until the backlog shrinks, or ends in
+// budget.ErrExhausted. It normally returns at once and takes no lock.
 func (s *Store) WaitForWriteCapacity(ctx context.Context) error {
-	for {
+	for totalDelay := time.Duration(0); ; totalDelay += maxWriteDelay {
 		pressure := s.engine.Load().getPressure()
 		if pressure == 0 {
 			return nil
+		}
+		if totalDelay >= writeCapacityTimeout {
+			return fmt.Errorf("%w: the store's background work has been too far behind for %s", budget.ErrExhausted, totalDelay)
 		}
 		delay := time.Duration(min(pressure*pressure, 1) * float64(maxWriteDelay))
 		s.metrics.writeDelaySeconds.Add(delay.Seconds())

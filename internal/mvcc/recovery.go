@@ -29,6 +29,9 @@ func (e *engine) recoverState() error {
 		return fmt.Errorf("%w: the value store at %s does not match the index at revision %d with reclaimed revision %d",
 			ErrCorrupt, copied.through, durable.revision, durable.reclamation.floor)
 	}
+	if firstIndex := e.options.Log.GetFirstIndex(); durable.appliedIndex+1 < firstIndex {
+		return fmt.Errorf("%w: the index has applied entry %d, but the log starts at entry %d", ErrCorrupt, durable.appliedIndex, firstIndex)
+	}
 	e.published.Store(&publishedState{indexState: durable.indexState, clusterState: clusterState})
 	e.copied.Store(copied)
 	e.reclamation = durable.reclamation

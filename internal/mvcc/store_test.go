@@ -457,6 +457,7 @@ func TestDamageIsReported(t *testing.T) {
 		"truncated run":    {"/store/values", ".run", func(contents []byte) []byte { return contents[:4096] }, "4096 bytes"},
 		"manifest":         {"/store/values", "MANIFEST", flipByte(20), "checksum"},
 		"index table":      {"/store/index", ".sst", flipByte(10), "checksum"},
+		"truncated table":  {"/store/index", ".sst", func(contents []byte) []byte { return contents[:100] }, "size mismatch"},
 		"manifest version": {"/store/values", "MANIFEST", flipByte(4), "format version 3"},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -479,6 +480,15 @@ func TestDamageIsReported(t *testing.T) {
 			require.Equal(t, name != "manifest version", errors.Is(err, mvcc.ErrCorrupt), "error: %v", err)
 		})
 	}
+}
+
+func TestStoreOlderThanItsLogIsCorruption(t *testing.T) {
+	f := newSmallSegmentFixture(t, mvcc.Options{})
+	f.Apply(mvcctest.NewPut([]byte("a"), generateRandomBytes(5000)))
+	f.Put("b", "value")
+	f.Flush()
+	_, err := mvcc.Open(mvcc.Options{FS: vfs.NewMem(), Directory: mvcctest.StoreDirectory, Log: f.Log})
+	require.ErrorIs(t, err, mvcc.ErrCorrupt)
 }
 
 func TestMissingFileIsCorruption(t *testing.T) {

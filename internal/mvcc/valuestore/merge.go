@@ -1,10 +1,6 @@
 package valuestore
 
-import (
-	"slices"
-
-	"levee.example/levee/internal/diskio"
-)
+import "slices"
 
 const (
 	// minMergeWidth trades the runs that a scan touches against how often a record is rewritten.
@@ -61,12 +57,12 @@ func (s *Store) MergeDueRuns(checker LivenessChecker, runStep StepRunner) error 
 	s.mergeMutex.Lock()
 	defer s.mergeMutex.Unlock()
 	for {
-		freeBytes, err := diskio.GetFreeBytes(s.fileSystem, s.directory)
+		maxOutputBytes, err := s.getMaxRunSizeBytes()
 		if err != nil {
 			return err
 		}
-		// The inputs stay until the output is complete, and the log must not run out of space meanwhile.
-		start, end := chooseMerge(s.GetUsage(), freeBytes/2)
+		// The margin covers the error of the garbage estimates, and the growth of the log meanwhile.
+		start, end := chooseMerge(s.GetUsage(), maxOutputBytes/2)
 		if start == end {
 			return nil
 		}

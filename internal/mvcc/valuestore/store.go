@@ -14,14 +14,19 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"levee.example/levee/internal/diskio"
 )
 
-// stepSizeBytes is the input of one paced step.
-const stepSizeBytes = 1 << 20
+const (
+	// stepSizeBytes is the input of one paced step.
+	stepSizeBytes = 1 << 20
+	// spareDiskBytes stays free for the log and the index, which cannot wait for disk space.
+	spareDiskBytes = 128 << 20
+)
 
 // StepRunner calls step, a piece of bulk work of about 1 MiB, when pacing permits. An error
 // abandons the operation.
@@ -163,9 +168,20 @@ func (s *Store) Append(batch *Batch, lastID VersionID, progress []byte, runStep 
 	return s.replaceRunsLocked(len(s.runs), len(s.runs), added, progress)
 }
 
+// getMaxRunSizeBytes returns the disk space that a new run may take. On a nearly full disk that is
+// half of the rest, because recovering from it needs some small runs.
+func (s *Store) getMaxRunSizeBytes() (int64, error) {
+	freeBytes, err := diskio.GetFreeBytes(s.fileSystem, s.directory)
+	return max(freeBytes-spareDiskBytes, freeBytes/2), err
+}
+
 // writeRun calls addRecords in paced steps while it reports more records. It returns the new run,
-// or none if there were no records.
+// or none if there were no records. It fails with ENOSPC before the disk is really full.
 func (s *Store) writeRun(lastID VersionID, runStep StepRunner, addRecords func(*runWriter) (hasMore bool, err error)) ([]*run, error) {
+	maxSizeBytes, err := s.getMaxRunSizeBytes()
+	if err != nil {
+		return nil, err
+	}
 	descriptor := runDescriptor{Number: s.lastRunNumber.Add(1), LastID: lastID}
 	path := s.fileSystem.PathJoin(s.directory, descriptor.getFileName())
 	file, err := s.fileSystem.Create(path, vfs.WriteCategoryUnspecified)
@@ -175,7 +191,9 @@ func (s *Store) writeRun(lastID VersionID, runStep StepRunner, addRecords func(*
 	writer := newRunWriter(diskio.NewDirectFile(file), s.bufferSizeBytes)
 	for hasMore := true; hasMore && err == nil; {
 		err = runStep(func() (err error) {
-			hasMore, err = addRecords(writer)
+			if hasMore, err = addRecords(writer); err == nil && writer.offset > maxSizeBytes {
+				err = fmt.Errorf("%s would exceed the %d bytes that the disk can spare: %w", path, maxSizeBytes, syscall.ENOSPC)
+			}
 			return errors.Join(err, writer.err)
 		})
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -111,4 +112,25 @@ func TestMergePolicyRespectsFreeSpace(t *testing.T) {
 		start, end := chooseMerge(runs, maxOutputBytes)
 		require.Equal(t, expected, [2]int{start, end}, "maxOutputBytes=%d", maxOutputBytes)
 	}
+}
+
+type nearlyFullFS struct{ vfs.FS }
+
+func (nearlyFullFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{AvailBytes: 100_000}, nil
+}
+
+func TestRunLeavesDiskSpaceForOthers(t *testing.T) {
+	store, err := Open(nearlyFullFS{vfs.NewMem()}, "/values", 256<<10)
+	require.NoError(t, err)
+	defer store.Close()
+	appendValue := func(sizeBytes int) error {
+		var batch Batch
+		batch.Add(RecordKey{Key: []byte("key"), ID: newVersionID(1)}, make([]byte, sizeBytes))
+		batch.Add(RecordKey{Key: []byte("last"), ID: newVersionID(2)}, []byte("value"))
+		return store.Append(&batch, newVersionID(2), nil, runStepDirectly)
+	}
+	require.ErrorIs(t, appendValue(60_000), syscall.ENOSPC)
+	require.Empty(t, store.GetUsage())
+	require.NoError(t, appendValue(40_000))
 }
