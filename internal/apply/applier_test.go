@@ -241,6 +241,15 @@ func TestCompact(t *testing.T) {
 	}
 }
 
+func TestCompactionKeepsKeyRecreatedInItsRevision(t *testing.T) {
+	m := newTestMember(t, SpaceOptions{})
+	m.runTxn(newTxn(newPut("b", "1")))
+	_, err := m.Compact(t.Context(), m.runTxn(newTxn(newDelete("a", "\x00"), newPut("b", "2"))).Revision, true)
+	require.NoError(t, err)
+	require.NoError(t, m.store.Defragment(t.Context()))
+	require.Equal(t, "3: b=2@3", m.formatCurrentState())
+}
+
 func TestResultOutlivesCompaction(t *testing.T) {
 	m := newTestMember(t, SpaceOptions{})
 	m.runTxn(newTxn(newPut("a", "1")))

@@ -26,6 +26,8 @@ type comparison struct {
 	// openWatches maps a watch's ID to its request. highestStartRevision is over all watches ever opened.
 	openWatches          map[int64]*pb.WatchCreateRequest
 	highestStartRevision int64
+	// repeatedKeyRevisions both put and deleted one key. A compaction at such a revision corrupts etcd.
+	repeatedKeyRevisions []int64
 	// alarmDepth is the number of running compareAlarm calls, during which Puts may fail.
 	alarmDepth int
 	// outcomeCounts shows what the run covered.
@@ -75,6 +77,9 @@ func (c *comparison) compareExactCall(method string, request, emptyResponse prot
 		c.compacted = request.(*pb.CompactionRequest).Revision
 	case *pb.TxnResponse:
 		outcome = fmt.Sprintf("succeeded=%t", typed.Succeeded)
+		if hasRepeatedKey(request.(*pb.TxnRequest), typed) {
+			c.repeatedKeyRevisions = append(c.repeatedKeyRevisions, typed.Header.Revision)
+		}
 	}
 	if response, hasHeader := expected.(interface{ GetHeader() *pb.ResponseHeader }); hasHeader {
 		c.current = max(c.current, response.GetHeader().GetRevision())
@@ -127,6 +132,9 @@ func (c *comparison) compareCompaction() error {
 		return err
 	}
 	request := &pb.CompactionRequest{Revision: c.generateRevision(), Physical: c.drawChance(10)}
+	for slices.Contains(c.repeatedKeyRevisions, request.Revision) {
+		request.Revision--
+	}
 	return c.compareCall(pb.KV_Compact_FullMethodName, request, &pb.CompactionResponse{})
 }
 

@@ -19,6 +19,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
@@ -61,7 +62,12 @@ func startServer(t *testing.T, binary string, options serverOptions) *server {
 	defer cancel()
 	cluster, err := localcluster.Start(ctx, localcluster.Options{Command: []string{binary}, MemberCount: options.memberCount, ExtraArguments: options.arguments})
 	require.NoError(t, err)
-	t.Cleanup(func() { require.NoError(t, cluster.Close()) })
+	t.Cleanup(func() {
+		for _, member := range cluster.GetMembers() {
+			assert.NoError(t, member.GetExitError())
+		}
+		require.NoError(t, cluster.Close())
+	})
 	var connection *grpc.ClientConn
 	for _, member := range cluster.GetMembers() {
 		candidate, err := grpc.NewClient(member.ClientURL[len("http://"):], append(options.dialOptions,

@@ -9,6 +9,8 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"google.golang.org/protobuf/proto"
+
+	"levee.example/levee/internal/mvcc"
 )
 
 // Each rule in this file removes a difference that docs/compatibility.md lists.
@@ -56,7 +58,11 @@ func normalizeResponse(request, response proto.Message) {
 	case *pb.RangeResponse:
 		normalizeTies(request.(*pb.RangeRequest), typed)
 	case *pb.TxnResponse:
-		normalizeTxn(request.(*pb.TxnRequest), typed)
+		visitOperations(request.(*pb.TxnRequest), typed, func(operation *pb.RequestOp, result *pb.ResponseOp) {
+			if operation.GetRequestRange() != nil && result.GetResponseRange() != nil {
+				normalizeTies(operation.GetRequestRange(), result.GetResponseRange())
+			}
+		})
 	case *pb.LeaseGrantResponse:
 		if request.(*pb.LeaseGrantRequest).ID == 0 {
 			typed.ID = min(typed.ID, 1)
@@ -76,20 +82,35 @@ func normalizeResponse(request, response proto.Message) {
 	}
 }
 
-func normalizeTxn(request *pb.TxnRequest, response *pb.TxnResponse) {
+// visitOperations visits the executed operations of a Txn, other than nested Txns, with their results.
+func visitOperations(request *pb.TxnRequest, response *pb.TxnResponse, visit func(*pb.RequestOp, *pb.ResponseOp)) {
 	operations := request.Failure
 	if response.Succeeded {
 		operations = request.Success
 	}
 	for index := range min(len(operations), len(response.Responses)) {
 		operation, result := operations[index], response.Responses[index]
-		switch {
-		case operation.GetRequestRange() != nil && result.GetResponseRange() != nil:
-			normalizeTies(operation.GetRequestRange(), result.GetResponseRange())
-		case operation.GetRequestTxn() != nil && result.GetResponseTxn() != nil:
-			normalizeTxn(operation.GetRequestTxn(), result.GetResponseTxn())
+		if operation.GetRequestTxn() != nil && result.GetResponseTxn() != nil {
+			visitOperations(operation.GetRequestTxn(), result.GetResponseTxn(), visit)
+		} else {
+			visit(operation, result)
 		}
 	}
+}
+
+// hasRepeatedKey reports whether a Txn put a key within a range from which it also deleted keys.
+func hasRepeatedKey(request *pb.TxnRequest, response *pb.TxnResponse) bool {
+	var putKeys [][]byte
+	var deletedRanges []mvcc.KeyRange
+	visitOperations(request, response, func(operation *pb.RequestOp, result *pb.ResponseOp) {
+		if put := operation.GetRequestPut(); put != nil {
+			putKeys = append(putKeys, put.Key)
+		}
+		if deleted := operation.GetRequestDeleteRange(); result.GetResponseDeleteRange().GetDeleted() != 0 {
+			deletedRanges = append(deletedRanges, mvcc.NewKeyRange(deleted.Key, deleted.RangeEnd))
+		}
+	})
+	return slices.ContainsFunc(deletedRanges, func(deleted mvcc.KeyRange) bool { return slices.ContainsFunc(putKeys, deleted.Contains) })
 }
 
 // normalizeTies orders by key the key-values that are equal in the sort target.
