@@ -2,6 +2,7 @@ package clients
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -12,13 +13,17 @@ import (
 	"levee.example/levee/internal/bench/history"
 )
 
-// listWithRetries returns the revision of a complete list, or zero if ctx ends first.
+// listWithRetries returns the revision of a complete list, or zero if ctx ends
+// first or an answer is wrong.
 func (r *reader) listWithRetries(ctx context.Context) int64 {
 	for ctx.Err() == nil {
 		client := r.connection.getClient()
 		attempt := &listAttempt{reader: r, record: history.List{Client: r.name, Range: r.Range, StartTime: r.group.clock.GetTime()}}
 		if err := attempt.receiveList(ctx, client); err != nil {
 			r.recoverFromError(ctx, "list", client, err)
+			if errors.Is(err, errWrongAnswer) {
+				return 0
+			}
 			continue
 		}
 		r.backoff = 0

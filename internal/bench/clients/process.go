@@ -145,6 +145,11 @@ func (p *Process) PollReaders(ctx context.Context, requiredRevision int64) (Read
 	return callService[ReaderUpdate](ctx, p, "PollReaders", requiredRevision)
 }
 
+// TakeReaderProblems calls Service.TakeReaderProblems.
+func (p *Process) TakeReaderProblems(ctx context.Context) (Problems, error) {
+	return callService[Problems](ctx, p, "TakeReaderProblems", None{})
+}
+
 // RequestProgress calls Service.RequestProgress.
 func (p *Process) RequestProgress(ctx context.Context) error {
 	return callWithoutReply(ctx, p, "RequestProgress", None{})

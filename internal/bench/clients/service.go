@@ -115,6 +115,12 @@ func (s *Service) PollReaders(requiredRevision int64, update *ReaderUpdate) erro
 	return nil
 }
 
+// TakeReaderProblems returns the readers' problems since its last call.
+func (s *Service) TakeReaderProblems(_ None, problems *Problems) error {
+	*problems = s.readers.Load().problems.takeProblems()
+	return nil
+}
+
 // RequestProgress makes the readers request progress notifications from now on,
 // so that one with no events also learns how far its watch has come.
 func (s *Service) RequestProgress(_ None, _ *None) error {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
+	"levee.example/levee/internal/bench/clients"
 	"levee.example/levee/internal/bench/history"
 	"levee.example/levee/internal/localcluster"
 )
@@ -47,8 +48,8 @@ func (s *session) takeSample(ctx context.Context) (sample, error) {
 	if s.writeStartTime != 0 {
 		// The first sample at or after a time has every revision acknowledged by that time.
 		requiredRevision := s.findSample(latest.time - maxControllerLag).latestRevision
-		if latest.watchers, err = s.watchers.PollReaders(ctx, 0); err == nil && s.hasControllers {
-			latest.controllers, err = s.controllers.PollReaders(ctx, requiredRevision)
+		if latest.watchers, err = s.pollReaders(ctx, s.watchers, 0); err == nil && s.hasControllers {
+			latest.controllers, err = s.pollReaders(ctx, s.controllers, requiredRevision)
 		}
 		if err != nil {
 			return sample{}, err
@@ -60,6 +61,15 @@ func (s *session) takeSample(ctx context.Context) (sample, error) {
 		s.lastProgress = latest
 	}
 	return latest, nil
+}
+
+func (s *session) pollReaders(ctx context.Context, process *clients.Process, requiredRevision int64) (clients.ReaderUpdate, error) {
+	problems, err := process.TakeReaderProblems(ctx)
+	if err != nil {
+		return clients.ReaderUpdate{}, err
+	}
+	s.addProblems(problems)
+	return process.PollReaders(ctx, requiredRevision)
 }
 
 func (s *session) readMemberUsage() (usages []localcluster.Usage, err error) {

@@ -272,7 +272,9 @@ func (s *session) collectRecords(ctx context.Context, finalEndpoints []string) e
 	}
 	s.addReaderResult(s.watcherResult)
 	if s.hasControllers {
-		s.addFailure(s.waitForReaders(ctx, s.controllers, s.options.Traffic.ControllerCount, revision))
+		if len(s.problems.Violations) == 0 {
+			s.addFailure(s.waitForReaders(ctx, s.controllers, s.options.Traffic.ControllerCount, revision))
+		}
 		result, err := s.controllers.FinishReaders(ctx)
 		if err != nil {
 			return err

@@ -79,7 +79,8 @@ func RunStorm(ctx context.Context, options StormOptions) (_ *Report, err error) 
 			s.logProgress("storm: all controllers are current after %.1f s", *result.Seconds)
 		}
 		isOver := result.Seconds != nil || options.EndsAfterLists && result.ListsSeconds != nil
-		return isOver && fault.isDone() || latest.time > startTime+options.Timeout
+		// A controller that has received a wrong list never becomes current.
+		return isOver && fault.isDone() || len(s.problems.Violations) > 0 || latest.time > startTime+options.Timeout
 	})
 	if faultErr := fault.stopTask(); faultErr != nil {
 		s.addFailure(fmt.Errorf("fault %s: %w", options.Fault, faultErr))

@@ -185,6 +185,20 @@ func TestStormReportsOneWrongListAndOneLostEvent(t *testing.T) {
 	require.Contains(t, report.WrongAnswers[1], "events, expected")
 }
 
+func TestStormEndsAtACorruptList(t *testing.T) {
+	report, err := runStormThroughProxy(t, func(message proto.Message) error {
+		if chunk, ok := message.(*pb.RangeStreamResponse); ok {
+			chunk.RangeResponse.Kvs[0].Value[10] ^= 1
+		}
+		return nil
+	})
+	require.NoError(t, err)
+	require.False(t, report.IsValid)
+	require.Nil(t, report.Storm.Seconds)
+	require.Contains(t, report.WrongAnswers[0], "does not match its checksum")
+	require.Contains(t, report.WrongAnswers[len(report.WrongAnswers)-1], "final reader")
+}
+
 func TestStormVerifiesAnswersAfterWritesWithUnknownOutcomes(t *testing.T) {
 	var transactionCount atomic.Int64
 	report, err := runStormThroughProxy(t, func(message proto.Message) error {
