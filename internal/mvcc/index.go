@@ -26,8 +26,8 @@ const (
 
 	// Back-pressure starts at the first number of level 0 sublevels and is complete at the second.
 	// Pebble itself stalls apply only far above them.
-	minPressureSublevelCount = 16
-	maxPressureSublevelCount = 32
+	minPressureSublevelCount = 20
+	maxPressureSublevelCount = 40
 	stallSublevelCount       = 64
 )
 
@@ -43,7 +43,7 @@ func (e *engine) newIndexOptions() *pebble.Options {
 		CacheSize:                   GetIndexCacheBytes(options.IndexBytes),
 		MemTableSize:                uint64(memtableBytes),
 		MemTableStopWritesThreshold: 3,
-		L0CompactionThreshold:       10,
+		L0CompactionThreshold:       14,
 		L0StopWritesThreshold:       stallSublevelCount,
 		LBaseMaxBytes:               4 * memtableBytes,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, 2 },
@@ -70,18 +70,16 @@ func (e *engine) newIndexOptions() *pebble.Options {
 	indexOptions.Experimental.ReadSamplingMultiplier = -1
 	indexOptions.Experimental.TombstoneDenseCompactionThreshold = -1
 	indexOptions.Experimental.FileCacheShards = 4
-	indexOptions.Experimental.SpanPolicyFunc = e.getSpanPolicy
+	indexOptions.Experimental.SpanPolicyFunc = getSpanPolicy
 	return indexOptions
 }
 
-// getSpanPolicy keeps four spans in separate files: the deletions of old event rows, the retained
-// event rows, the key rows, and the rest. A file of new event rows then overlaps no other, and moves
-// between levels without being rewritten.
-func (e *engine) getSpanPolicy(startKey []byte) (_ pebble.SpanPolicy, endKey []byte, _ error) {
+// getSpanPolicy keeps event rows, key rows and the other rows in separate files. Event rows are
+// written in order, so their files can then move between levels without being rewritten.
+func getSpanPolicy(startKey []byte) (_ pebble.SpanPolicy, endKey []byte, _ error) {
 	policy := pebble.SpanPolicy{DisableValueSeparationBySuffix: true}
-	firstRetainedKey := appendSequenceRowKey(nil, eventRowTag, Sequence{Revision: e.getFloor() + 1})
-	for _, endKey := range [][]byte{firstRetainedKey, getUpperBound(eventRowTag), getUpperBound(keyRowTag)} {
-		if compareRowKeys(startKey, endKey) < 0 {
+	for _, tag := range []byte{eventRowTag, keyRowTag} {
+		if endKey = getUpperBound(tag); compareRowKeys(startKey, endKey) < 0 {
 			return policy, endKey, nil
 		}
 	}
