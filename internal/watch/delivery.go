@@ -62,6 +62,7 @@ func (s *stream) deliverRound(published mvcc.Revision) (roundResult, error) {
 	if lowestMissing.Revision != 0 {
 		s.hub.events.requestLoad(s, lowestMissing)
 	}
+	s.readCount.Add(1)
 
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -76,7 +77,18 @@ func (s *stream) deliverRound(published mvcc.Revision) (roundResult, error) {
 // deliverEvents sends whole revisions from the start of [first, last], and
 // returns the watcher's new position.
 func (s *stream) deliverEvents(w *watcher, first, last mvcc.Sequence, published mvcc.Revision) (mvcc.Sequence, error) {
+	if w.isSearching {
+		result, err := s.hub.events.visitEvents(w, first, last, func(*mvcc.Event) bool {
+			w.isSearching = false
+			return false
+		})
+		if w.isSearching {
+			return result.next, err
+		}
+		first = result.next
+	}
 	b, err := s.collectBatch(w, first, last, 0, 0)
+	w.isSearching = err != nil || len(b.events) == 0
 	if err != nil {
 		return first, err
 	}

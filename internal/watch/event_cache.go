@@ -1,9 +1,7 @@
 package watch
 
 import (
-	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"sort"
 	"sync"
@@ -17,8 +15,6 @@ const (
 	minimumBlockCount = 32
 	// maxBlocksPerVisit bounds the work for one watcher before its stream serves the next.
 	maxBlocksPerVisit = 8
-	// One load in oldestRequestPeriod serves the oldest request, so that none starves.
-	oldestRequestPeriod = 8
 )
 
 // errNotCached means that the caller must request a load and try again.
@@ -35,6 +31,8 @@ type eventCache struct {
 	limitBytes      int64
 	blockEventCount int
 	loaderWakeup    signal
+	// wokenStreams belongs to the loader.
+	wokenStreams []wokenStream
 
 	// mutex protects the fields below.
 	mutex sync.Mutex
@@ -50,11 +48,6 @@ type eventCache struct {
 	// Events up to reclaimedRevision that are not in blocks no longer exist.
 	reclaimedRevision mvcc.Revision
 	requests          map[*stream]loadRequest
-}
-
-type loadRequest struct {
-	sequence mvcc.Sequence
-	tick     uint64
 }
 
 func newEventCache(store Store, pacer *budget.Pacer, metrics *metrics, sizeBytes int64, first mvcc.Sequence) *eventCache {
@@ -214,92 +207,4 @@ func (c *eventCache) visitEvents(w *watcher, from, last mvcc.Sequence, visit fun
 		}
 	}
 	return result, nil
-}
-
-// requestLoad wakes s once sequence was loaded or is known to be reclaimed. It
-// replaces the previous request of s.
-func (c *eventCache) requestLoad(s *stream, sequence mvcc.Sequence) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	request, exists := c.requests[s]
-	if !exists {
-		c.tick++
-		request.tick = c.tick
-	}
-	request.sequence = sequence
-	c.requests[s] = request
-	c.loaderWakeup.notify()
-}
-
-func (c *eventCache) cancelRequest(s *stream) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	delete(c.requests, s)
-}
-
-// runLoader serves load requests until ctx ends. It prefers the lowest
-// sequence: while it is the bottleneck, watchers that are ahead wait, those
-// behind reach them, and from then on one scan serves them all.
-func (c *eventCache) runLoader(ctx context.Context) {
-	for loadCount := 0; ctx.Err() == nil; {
-		block, end := c.beginLoad(loadCount%oldestRequestPeriod == oldestRequestPeriod-1)
-		if block == nil {
-			select {
-			case <-c.loaderWakeup:
-			case <-ctx.Done():
-			}
-			continue
-		}
-		loadCount++
-		err := c.pacer.Run(ctx, budget.WorkWatchCatchUp, func() (err error) {
-			block.blockContents, err = block.readEvents(c.store, end)
-			return err
-		})
-		if ctx.Err() == nil {
-			c.finishLoad(block, err)
-		}
-	}
-}
-
-// beginLoad answers the requests that need no load. For one of the others, it
-// returns an empty block and the sequence at which the next cached block starts.
-func (c *eventCache) beginLoad(prefersOldestRequest bool) (*eventBlock, mvcc.Sequence) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	var chosen loadRequest
-	for s, request := range c.requests {
-		switch {
-		case request.sequence.Revision <= c.reclaimedRevision || c.isCachedLocked(request.sequence):
-			delete(c.requests, s)
-			s.wakeup.notify()
-		case chosen.tick == 0,
-			prefersOldestRequest && request.tick < chosen.tick,
-			!prefersOldestRequest && request.sequence.Compare(chosen.sequence) < 0:
-			chosen = request
-		}
-	}
-	if chosen.tick == 0 {
-		return nil, mvcc.Sequence{}
-	}
-	return c.newBlockLocked(chosen.sequence), c.getBlockFromLocked(chosen.sequence).first
-}
-
-func (c *eventCache) finishLoad(block *eventBlock, err error) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	switch {
-	case err == nil:
-		block.isHistorical = true
-		c.insertLocked(block)
-		c.metrics.loadedEvents.Add(float64(len(block.events)))
-	case errors.Is(err, mvcc.ErrCompacted):
-		c.reclaimedRevision = max(c.reclaimedRevision, block.first.Revision)
-	default:
-		for s, request := range c.requests {
-			if request.sequence == block.first {
-				delete(c.requests, s)
-				s.cancel(fmt.Errorf("read events from %s: %w", block.first, err))
-			}
-		}
-	}
 }

@@ -132,6 +132,7 @@ func (s *stream) writePieces(w *watcher, plan messagePlan, prefix []byte, pin *m
 // waitForLoad blocks the sender until the events at sequence may be cached.
 func (s *stream) waitForLoad(sequence mvcc.Sequence) error {
 	s.hub.events.requestLoad(s, sequence)
+	s.readCount.Add(1)
 	s.hasDeferredWakeup = true
 	select {
 	case <-s.wakeup:

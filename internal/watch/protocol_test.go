@@ -59,6 +59,7 @@ func TestEventFields(t *testing.T) {
 	f.Apply(newPut("\x00", "1"))
 	f.Apply(newPut("\x00", ""))
 	f.Apply(newDelete("\x00"), newPut("\x00", "3"))
+	f.waitForPublication()
 	s := f.openStream()
 	s.createWatch(&pb.WatchCreateRequest{StartRevision: 1, PrevKv: true})
 	key := []byte{0}

@@ -65,6 +65,8 @@ type stream struct {
 	// queuedBytes is the cost of the writes that the transport has not released.
 	queuedBytes  atomic.Int64
 	releaseCount atomic.Uint64
+	// readCount increases each time the sender has read what it can from the event cache.
+	readCount atomic.Uint64
 	// isBlocked means that the sender has a response, and waits for the client to read.
 	isBlocked atomic.Bool
 	// evicted is closed when evictionReason is set.

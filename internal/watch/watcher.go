@@ -33,6 +33,9 @@ type watcher struct {
 	groupIndex int32
 	// isQueued reports membership in stream.queue, and is protected by stream.mutex.
 	isQueued bool
+	// isSearching means that the last read found no event. The next one is then
+	// located before any send memory is reserved, which makes sparse catch-up cheap.
+	isSearching bool
 
 	omitsPuts, omitsDeletes                              bool
 	includesPrevious, acceptsFragments, notifiesProgress bool

@@ -1,0 +1,155 @@
+package watch
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"levee.example/levee/internal/budget"
+	"levee.example/levee/internal/mvcc"
+)
+
+const (
+	// One load in oldestRequestPeriod serves the oldest request, so that none starves.
+	oldestRequestPeriod = 8
+	// The loader waits, for at most readerTimeout, while more than
+	// maxUnreadStreamCount of the streams that it woke have not read.
+	maxUnreadStreamCount = 64
+	readerTimeout        = 250 * time.Millisecond
+	readerPollInterval   = time.Millisecond
+)
+
+type loadRequest struct {
+	sequence mvcc.Sequence
+	tick     uint64
+}
+
+// wokenStream is a stream whose request was answered, with its readCount at that time.
+type wokenStream struct {
+	stream    *stream
+	readCount uint64
+}
+
+// requestLoad wakes s once sequence was loaded or is known to be reclaimed. It
+// replaces the previous request of s.
+func (c *eventCache) requestLoad(s *stream, sequence mvcc.Sequence) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	request, exists := c.requests[s]
+	if !exists {
+		c.tick++
+		request.tick = c.tick
+	}
+	request.sequence = sequence
+	c.requests[s] = request
+	c.loaderWakeup.notify()
+}
+
+func (c *eventCache) cancelRequest(s *stream) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	delete(c.requests, s)
+}
+
+// runLoader serves load requests until ctx ends. It prefers the lowest
+// sequence: while it is the bottleneck, watchers that are ahead wait, those
+// behind reach them, and from then on one scan serves them all.
+func (c *eventCache) runLoader(ctx context.Context) {
+	for loadCount := 0; ctx.Err() == nil; {
+		c.answerRequests()
+		c.waitForReaders()
+		block, end := c.beginLoad(loadCount%oldestRequestPeriod == oldestRequestPeriod-1)
+		if block == nil {
+			select {
+			case <-c.loaderWakeup:
+			case <-ctx.Done():
+			}
+			continue
+		}
+		loadCount++
+		err := c.pacer.Run(ctx, budget.WorkWatchCatchUp, func() (err error) {
+			block.blockContents, err = block.readEvents(c.store, end)
+			return err
+		})
+		if ctx.Err() == nil {
+			c.finishLoad(block, err)
+		}
+	}
+}
+
+func (c *eventCache) needsLoadLocked(request loadRequest) bool {
+	return request.sequence.Revision > c.reclaimedRevision && !c.isCachedLocked(request.sequence)
+}
+
+// answerRequests wakes the streams whose requests need no more loading.
+func (c *eventCache) answerRequests() {
+	c.mutex.Lock()
+	for s, request := range c.requests {
+		if !c.needsLoadLocked(request) {
+			delete(c.requests, s)
+			c.wokenStreams = append(c.wokenStreams, wokenStream{s, s.readCount.Load()})
+		}
+	}
+	c.mutex.Unlock()
+	for _, woken := range c.wokenStreams {
+		woken.stream.wakeup.notify()
+	}
+}
+
+// waitForReaders lets a large group of streams read a block and request the next.
+// The loader would otherwise serve others meanwhile, and evict the block unread.
+func (c *eventCache) waitForReaders() {
+	for deadline := time.Now().Add(readerTimeout); len(c.wokenStreams) > maxUnreadStreamCount && time.Now().Before(deadline); {
+		time.Sleep(readerPollInterval)
+		c.wokenStreams = slices.DeleteFunc(c.wokenStreams, func(woken wokenStream) bool {
+			s := woken.stream
+			return s.readCount.Load() != woken.readCount || s.isBlocked.Load() || s.ctx.Err() != nil
+		})
+	}
+	clear(c.wokenStreams)
+	c.wokenStreams = c.wokenStreams[:0]
+}
+
+// beginLoad selects a request, if any. It returns an empty block, and the
+// sequence at which the next cached block starts.
+func (c *eventCache) beginLoad(prefersOldestRequest bool) (*eventBlock, mvcc.Sequence) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	var chosen loadRequest
+	for _, request := range c.requests {
+		switch {
+		case !c.needsLoadLocked(request):
+			// It arrived after answerRequests, and left a wakeup for the next call.
+		case chosen.tick == 0,
+			prefersOldestRequest && request.tick < chosen.tick,
+			!prefersOldestRequest && request.sequence.Compare(chosen.sequence) < 0:
+			chosen = request
+		}
+	}
+	if chosen.tick == 0 {
+		return nil, mvcc.Sequence{}
+	}
+	return c.newBlockLocked(chosen.sequence), c.getBlockFromLocked(chosen.sequence).first
+}
+
+func (c *eventCache) finishLoad(block *eventBlock, err error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	switch {
+	case err == nil:
+		block.isHistorical = true
+		c.insertLocked(block)
+		c.metrics.loadedEvents.Add(float64(len(block.events)))
+	case errors.Is(err, mvcc.ErrCompacted):
+		c.reclaimedRevision = max(c.reclaimedRevision, block.first.Revision)
+	default:
+		for s, request := range c.requests {
+			if request.sequence == block.first {
+				delete(c.requests, s)
+				s.cancel(fmt.Errorf("read events from %s: %w", block.first, err))
+			}
+		}
+	}
+}
