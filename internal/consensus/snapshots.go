@@ -82,7 +82,7 @@ func (n *Node) sendSnapshot(ctx context.Context, to NodeID, term uint64) (err er
 		return fmt.Errorf("create the snapshot: %w", err)
 	}
 	// Entries that were committed in a later term must not be offered as this term's.
-	if current := n.view.Load(); current.term != term {
+	if n.GetStatus().Term != term {
 		return errors.Join(ErrLeaderChanged, snapshot.Close())
 	}
 	if err := errors.Join(snapshot.Send(ctx, stream), snapshot.Close()); err != nil {
