@@ -41,16 +41,22 @@ func (n *Node) checkOwnership(identity protocol.Identity) error {
 	return nil
 }
 
+// MarkIdentityLost replaces a missing or corrupt identity. Once its log and store are emptied too, the
+// member rejoins its cluster. It never founds one, so members that all lose their identity do not serve an empty store.
+func MarkIdentityLost(store IdentityStore) error {
+	return store.WriteIdentity(protocol.Identity{}.Encode())
+}
+
 // startBootstrap founds a one-member cluster at once. Otherwise it asks the peers in the background.
-func (n *Node) startBootstrap() error {
+func (n *Node) startBootstrap(mayFoundCluster bool) error {
 	if lastIndex := n.options.Log.GetLastIndex(); lastIndex != 0 {
-		return fmt.Errorf("the data directory has %d log entries but no member identity: empty it to rejoin the cluster", lastIndex)
+		return fmt.Errorf("%w, and the log has %d entries", ErrIdentityLost, lastIndex)
 	}
 	initial, self, err := newInitialState(n.options.Name, n.options.AdvertisePeerURLs, n.options.InitialCluster, n.options.InitialClusterToken)
 	if err != nil {
 		return err
 	}
-	bootstrap := protocol.Bootstrap{Initial: initial, PeerURLs: n.options.AdvertisePeerURLs, IsNew: n.options.InitialClusterState == ClusterStateNew}
+	bootstrap := protocol.Bootstrap{Initial: initial, PeerURLs: n.options.AdvertisePeerURLs, IsNew: mayFoundCluster}
 	if !n.options.ForceNewCluster {
 		if bootstrap.LeftoverWitness, err = n.storage.Witness.Read(); err != nil {
 			return err

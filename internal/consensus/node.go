@@ -104,10 +104,10 @@ func Start(options Options) (_ *Node, err error) {
 	if err != nil {
 		return nil, err
 	}
-	if identity != nil {
+	if identity != nil && identity.NodeID != 0 {
 		err = n.startCore(*identity)
 	} else {
-		err = n.startBootstrap()
+		err = n.startBootstrap(identity == nil && options.InitialClusterState == ClusterStateNew)
 	}
 	if err != nil {
 		return nil, err

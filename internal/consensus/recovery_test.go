@@ -95,11 +95,31 @@ func TestStartRefusesWrongInput(t *testing.T) {
 	m.disk = c.copyDisk(c.members[1])
 	require.ErrorContains(t, c.tryLaunch(m), `belongs to member "m1"`)
 	m.disk.identity = nil
-	require.ErrorContains(t, c.tryLaunch(m), "no member identity")
+	require.ErrorIs(t, c.tryLaunch(m), ErrIdentityLost)
 	c.wipeDisk(m)
 	require.ErrorContains(t, c.tryLaunch(m, func(o *Options) { o.Name = "other" }), "--initial-cluster must list")
 	require.ErrorContains(t, c.tryLaunch(m, func(o *Options) { o.ElectionTimeout = o.HeartbeatInterval }), "--election-timeout")
 	require.ErrorContains(t, c.tryLaunch(m, func(o *Options) { o.InitialCluster = map[string][]string{m.name: {m.url}} }), "cluster of 2 voters")
+}
+
+func TestMembersThatLostTheirIdentityRejoinButFoundNoCluster(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t).startFounders(3)
+	c.proposeRequests(c.members[0], 3, 10)
+	loseIdentities := func(members ...*testMember) {
+		c.killMembers(members...)
+		for _, m := range members {
+			c.wipeDisk(m)
+			require.NoError(t, MarkIdentityLost(m.disk))
+		}
+		c.launchMembers(members...)
+	}
+	loseIdentities(c.members[0])
+	c.requireConverged(3)
+	loseIdentities(c.members...)
+	for _, m := range c.members {
+		c.waitForReason(m, "existing cluster")
+	}
 }
 
 func TestFoundersWaitForEachOther(t *testing.T) {

@@ -39,6 +39,7 @@ var (
 	ErrNotLeader       = protocol.ErrNotLeader
 	ErrBadTransferee   = protocol.ErrBadTransferee
 	ErrMemberRemoved   = protocol.ErrMemberRemoved
+	ErrIdentityLost    = protocol.ErrIdentityLost
 	ErrClusterMismatch = protocol.ErrClusterMismatch
 
 	ErrMemberNotFound          = membership.ErrMemberNotFound

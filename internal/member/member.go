@@ -162,6 +162,9 @@ func (m *Member) startConsensus(applier *apply.Applier) (err error) {
 		options.PeerListeners = append(options.PeerListeners, net.Listener(listener))
 	}
 	if m.node, err = consensus.Start(options); err != nil {
+		if isCorruption(err) {
+			m.fail(err)
+		}
 		return fmt.Errorf("start consensus: %w", err)
 	}
 	m.stopSteps = append(m.stopSteps, func() error {

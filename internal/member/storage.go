@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"levee.example/levee/internal/api"
+	"levee.example/levee/internal/consensus"
 	"levee.example/levee/internal/consensus/protocol"
 	"levee.example/levee/internal/datadir"
 	"levee.example/levee/internal/mvcc"
@@ -32,7 +33,8 @@ type storage struct {
 func (s *storage) getSizeBytes() int64 { return s.log.GetSizeBytes() + s.store.GetSizeBytes() }
 
 func isCorruption(err error) bool {
-	return errors.Is(err, raftlog.ErrCorrupt) || errors.Is(err, mvcc.ErrCorrupt)
+	return errors.Is(err, raftlog.ErrCorrupt) || errors.Is(err, mvcc.ErrCorrupt) ||
+		errors.Is(err, datadir.ErrCorrupt) || errors.Is(err, consensus.ErrIdentityLost)
 }
 
 func (m *Member) openStorage() error {
@@ -86,11 +88,20 @@ func (m *Member) quarantineIfCorrupt() error {
 		return nil
 	}
 	identity, err := protocol.ReadIdentity(m.storage.directory)
-	if err != nil {
+	if err != nil && !errors.Is(err, datadir.ErrCorrupt) {
 		return err
 	}
-	if identity == nil || !slices.ContainsFunc(identity.Known.GetVoterIDs(), func(id protocol.NodeID) bool { return id != identity.NodeID }) {
+	hasIdentity, hasOtherCopy := identity != nil && identity.NodeID != 0, len(m.settings.InitialCluster) > 1
+	if hasIdentity {
+		hasOtherCopy = slices.ContainsFunc(identity.Known.GetVoterIDs(), func(id protocol.NodeID) bool { return id != identity.NodeID })
+	}
+	if !hasOtherCopy {
 		return errors.New("no other voter has this member's data, so it is left in place: restore a backup with `levee snapshot restore`")
+	}
+	if !hasIdentity {
+		if err := consensus.MarkIdentityLost(m.storage.directory); err != nil {
+			return err
+		}
 	}
 	if err := m.storage.directory.Quarantine(); err != nil {
 		return err

@@ -13,8 +13,9 @@ const identityVersion = 1
 
 // Identity is what a member keeps even when its log and store are lost.
 type Identity struct {
-	Version int    `json:"version"`
-	NodeID  NodeID `json:"nodeID"`
+	Version int `json:"version"`
+	// NodeID is zero after the identity was lost. Such a member rejoins its cluster, and never founds one.
+	NodeID NodeID `json:"nodeID"`
 	// Known is the newest cluster state that the member has applied or adopted
 	// from a peer. While the cluster has no ID, it is the initial configuration.
 	Known membership.State `json:"known"`
@@ -101,7 +102,7 @@ func (b Bootstrap) ChooseIdentity(descriptions map[NodeID]Description, isFinal b
 		return nil, "waiting for the leader's member list", nil
 	case !b.IsNew:
 		return nil, "waiting for a member of an existing cluster to answer at the URLs of --initial-cluster; " +
-			"to found a cluster, use --initial-cluster-state=new", nil
+			"founding a cluster needs an empty data directory and --initial-cluster-state=new", nil
 	case len(different) > 0:
 		return nil, fmt.Sprintf("waiting for %s to use the same --initial-cluster and --initial-cluster-token as this member",
 			strings.Join(different, ", ")), nil

@@ -21,6 +21,8 @@ var (
 	ErrBadTransferee = errors.New("leadership transferee is not a verified voter")
 	// ErrMemberRemoved means that this member was removed from the cluster.
 	ErrMemberRemoved = errors.New("the member was removed from the cluster")
+	// ErrIdentityLost means that the data directory has a log and no identity. The log cannot be used.
+	ErrIdentityLost = errors.New("the member's identity is missing")
 	// ErrClusterMismatch means that two members belong to different clusters.
 	ErrClusterMismatch = errors.New("cluster ID mismatch")
 )
