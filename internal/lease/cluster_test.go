@@ -1,7 +1,10 @@
 package lease_test
 
 import (
+	"crypto/rand"
 	"fmt"
+	"io"
+	"net/http"
 	"strings"
 	"sync"
 	"testing"
@@ -175,4 +178,56 @@ func TestLockPassesOnWhenSessionExpires(t *testing.T) {
 	require.GreaterOrEqual(t, time.Since(renewalTime), 5*time.Second)
 	response := <-client.Watch(t.Context(), held.Key(), clientv3.WithRev(held.Header().Revision+1))
 	require.Equal(t, mvccpb.Event_DELETE, response.Events[0].Type)
+}
+
+func TestLeasesAreRebuiltFromSnapshot(t *testing.T) {
+	t.Parallel()
+	members := membertest.StartCluster(t, 3, "--log-segment-size=256KiB", "--log-retention-limit=1", "--value-copy-delay=50ms")
+	client, lagging := members[0].NewClient(), members[2]
+	revoked := grantLease(t, client, longTTLSeconds)
+	lagging.WaitUntilReady()
+	lagging.Stop()
+	members[0].WaitUntilReady()
+	_, err := client.Revoke(t.Context(), revoked)
+	require.NoError(t, err)
+	granted := grantLease(t, client, longTTLSeconds)
+	attachKeys(t, client, granted, []string{"key"})
+
+	// Write until the log that both running members keep is only a part of what was written.
+	value := make([]byte, 256<<10)
+	for writtenBytes := 0; writtenBytes < 4*len(value) || max(readMetric(t, members[0], "levee_log_size_bytes"), readMetric(t, members[1], "levee_log_size_bytes")) > float64(writtenBytes/2); {
+		require.Less(t, writtenBytes, 256<<20, "the log is not trimmed")
+		_, _ = rand.Read(value) // It never fails.
+		put, err := client.Put(t.Context(), "filler", string(value))
+		require.NoError(t, err)
+		_, err = client.Compact(t.Context(), put.Header.Revision, clientv3.WithCompactPhysical())
+		require.NoError(t, err)
+		writtenBytes += len(value)
+		time.Sleep(50 * time.Millisecond)
+	}
+	lagging.Start()
+	lagging.WaitUntilReady()
+	require.Positive(t, readMetric(t, lagging, "levee_snapshot_received_bytes_total"))
+
+	client = lagging.NewClient()
+	leases, err := client.Leases(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, []clientv3.LeaseStatus{{ID: granted}}, leases.Leases)
+	_, err = client.Revoke(t.Context(), granted)
+	require.NoError(t, err)
+	remaining, err := client.Get(t.Context(), "key")
+	require.NoError(t, err)
+	require.Zero(t, remaining.Count)
+}
+
+func readMetric(t *testing.T, member *membertest.Member, name string) (value float64) {
+	response, err := http.Get(member.ClientURL + "/metrics")
+	require.NoError(t, err)
+	defer func() { require.NoError(t, response.Body.Close()) }()
+	body, err := io.ReadAll(response.Body)
+	require.NoError(t, err)
+	_, sample, _ := strings.Cut(string(body), "\n"+name+" ")
+	_, err = fmt.Sscan(sample, &value)
+	require.NoError(t, err, name)
+	return value
 }

@@ -90,6 +90,8 @@ func (c *comparison) compareExactCall(method string, request, emptyResponse prot
 
 func (c *comparison) compareRandomStep() error {
 	switch roll := c.random.IntN(1000); {
+	case roll < 6:
+		return c.compareBulkLoad()
 	case roll < 230:
 		return c.compareCall(pb.KV_Put_FullMethodName, c.generatePut(), &pb.PutResponse{})
 	case roll < 400:
@@ -124,6 +126,23 @@ func (c *comparison) compareRandomStep() error {
 		request := &pb.PutRequest{Key: []byte("a"), Value: bytes.Repeat([]byte("v"), pick(c.generator, 1600<<10, 2100<<10))}
 		return c.compareCall(pb.KV_Put_FullMethodName, request, &pb.PutResponse{})
 	}
+}
+
+// compareBulkLoad writes enough keys for responses of many chunks and for cached
+// counts. They stay until a random DeleteRange covers them.
+func (c *comparison) compareBulkLoad() error {
+	prefix := c.generateKey()
+	for batch := range 11 {
+		request := &pb.TxnRequest{}
+		for index := range 100 {
+			put := &pb.PutRequest{Key: fmt.Appendf(nil, "%s/%03d", prefix, index*11+batch), Value: bytes.Repeat([]byte{byte(c.random.Uint32())}, c.random.IntN(600))}
+			request.Success = append(request.Success, &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: put}})
+		}
+		if err := c.compareExactCall(pb.KV_Txn_FullMethodName, request, &pb.TxnResponse{}); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // compareCompaction waits for the watches first, because it would cancel those that are behind.

@@ -87,7 +87,7 @@ func (g *generator) generateRange() *pb.RangeRequest {
 	request := &pb.RangeRequest{
 		Key:               key,
 		RangeEnd:          g.generateRangeEnd(key, 30),
-		Limit:             pick[int64](g, 0, 0, 0, 0, 1, 2, 5, -1, math.MaxInt64),
+		Limit:             pick[int64](g, 0, 0, 0, 0, 1, 2, 5, 500, -1, math.MaxInt64),
 		Revision:          g.generateOptionalRevision(25),
 		Serializable:      g.drawChance(20),
 		KeysOnly:          g.drawChance(15),
