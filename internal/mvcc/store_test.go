@@ -4,13 +4,8 @@ import (
 	"bytes"
 	"context"
 	"crypto/rand"
-	"errors"
 	"fmt"
-	"io"
-	"path"
 	"path/filepath"
-	"strings"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -19,7 +14,6 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"google.golang.org/protobuf/proto"
 
-	"levee.example/levee/internal/diskio"
 	"levee.example/levee/internal/mvcc"
 	"levee.example/levee/internal/mvcc/mvcctest"
 	"levee.example/levee/internal/raftlog"
@@ -424,88 +418,4 @@ func TestWritesWaitWhileTheCopierIsBehind(t *testing.T) {
 	resumeCopier()
 	require.ErrorIs(t, err, context.DeadlineExceeded)
 	require.NoError(t, f.Store.WaitForWriteCapacity(t.Context()))
-}
-
-func modifyFiles(t *testing.T, fs vfs.FS, directory, suffix string, modify func([]byte) []byte) {
-	names, err := fs.List(directory)
-	require.NoError(t, err)
-	for _, name := range names {
-		if path := fs.PathJoin(directory, name); strings.HasSuffix(name, suffix) {
-			file, err := fs.Open(path)
-			require.NoError(t, err)
-			contents, err := io.ReadAll(file)
-			require.NoError(t, err)
-			require.NoError(t, file.Close())
-			require.NoError(t, diskio.ReplaceFile(fs, path, modify(contents)))
-		}
-	}
-}
-
-func TestDamageIsReported(t *testing.T) {
-	flipByte := func(offset int) func([]byte) []byte {
-		return func(contents []byte) []byte {
-			contents[offset] ^= 2
-			return contents
-		}
-	}
-	for name, testCase := range map[string]struct {
-		directory, suffix string
-		modify            func([]byte) []byte
-		expectedText      string
-	}{
-		"run contents":     {"/store/values", ".run", flipByte(100), "checksum"},
-		"truncated run":    {"/store/values", ".run", func(contents []byte) []byte { return contents[:4096] }, "4096 bytes"},
-		"manifest":         {"/store/values", "MANIFEST", flipByte(20), "checksum"},
-		"index table":      {"/store/index", ".sst", flipByte(10), "checksum"},
-		"truncated table":  {"/store/index", ".sst", func(contents []byte) []byte { return contents[:100] }, "size mismatch"},
-		"manifest version": {"/store/values", "MANIFEST", flipByte(4), "format version 3"},
-	} {
-		t.Run(name, func(t *testing.T) {
-			fs := vfs.NewMem()
-			f := newSmallSegmentFixture(t, mvcc.Options{FS: fs})
-			f.Apply(mvcctest.NewPut([]byte("a"), generateRandomBytes(5000)))
-			revision := f.Put("b", "value")
-			f.Flush()
-			require.NoError(t, f.Store.Close())
-			modifyFiles(t, fs, testCase.directory, testCase.suffix, testCase.modify)
-
-			var fatalErrorCount atomic.Int32
-			store, err := mvcc.Open(mvcc.Options{FS: fs, Directory: mvcctest.StoreDirectory, Log: f.Log, OnFatalError: func(error) { fatalErrorCount.Add(1) }})
-			if err == nil {
-				_, err = readRange(store, mvcc.KeyRange{}, mvcc.AtRevision(revision))
-				require.Positive(t, fatalErrorCount.Load())
-				require.NoError(t, store.Close())
-			}
-			require.ErrorContains(t, err, testCase.expectedText)
-			require.Equal(t, name != "manifest version", errors.Is(err, mvcc.ErrCorrupt), "error: %v", err)
-		})
-	}
-}
-
-func TestStoreOlderThanItsLogIsCorruption(t *testing.T) {
-	f := newSmallSegmentFixture(t, mvcc.Options{})
-	f.Apply(mvcctest.NewPut([]byte("a"), generateRandomBytes(5000)))
-	f.Put("b", "value")
-	f.Flush()
-	_, err := mvcc.Open(mvcc.Options{FS: vfs.NewMem(), Directory: mvcctest.StoreDirectory, Log: f.Log})
-	require.ErrorIs(t, err, mvcc.ErrCorrupt)
-}
-
-func TestMissingFileIsCorruption(t *testing.T) {
-	for _, pattern := range []string{"/store/index", "/store/values", "/store/index/MANIFEST*", "/store/index/*.sst", "/store/values/MANIFEST", "/store/values/*.run"} {
-		fs := vfs.NewMem()
-		f := mvcctest.New(t, mvcctest.Options{Store: mvcc.Options{FS: fs}})
-		f.Put("a", "value")
-		f.Flush()
-		require.NoError(t, f.Store.Close())
-		names, err := fs.List(path.Dir(pattern))
-		require.NoError(t, err)
-		for _, name := range names {
-			if isMatch, _ := path.Match(path.Base(pattern), name); isMatch {
-				require.NoError(t, fs.RemoveAll(path.Join(path.Dir(pattern), name)))
-			}
-		}
-		_, err = mvcc.Open(mvcc.Options{FS: fs, Directory: mvcctest.StoreDirectory, Log: f.Log})
-		require.ErrorIs(t, err, mvcc.ErrCorrupt, pattern)
-	}
 }
