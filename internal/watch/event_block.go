@@ -36,8 +36,9 @@ type eventBlock struct {
 	blockContents
 	// isHistorical marks a block that was loaded for catch-up, and not by the dispatcher.
 	isHistorical bool
-	lastUseTick  uint64
 
+	// lastUseTick is eventCache.tick at the last read.
+	lastUseTick atomic.Uint64
 	// readerCount increases only under the cache's mutex. A block with readers is not reused.
 	readerCount atomic.Int32
 	// scannedEventCount decides when keyOrder is built.

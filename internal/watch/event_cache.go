@@ -34,8 +34,13 @@ type eventCache struct {
 	// wokenStreams belongs to the loader.
 	wokenStreams []wokenStream
 
+	// requestMutex protects requests and requestCount. It precedes mutex in the lock order.
+	requestMutex sync.Mutex
+	requests     map[*stream]loadRequest
+	requestCount uint64
+
 	// mutex protects the fields below.
-	mutex sync.Mutex
+	mutex sync.RWMutex
 	// tail is the ring's newest block. Only the dispatcher changes it and its contents.
 	tail *eventBlock
 	// blocks are complete, disjoint, in ascending order, and before tail.
@@ -44,10 +49,10 @@ type eventCache struct {
 	sizeBytes int64
 	// spare is an evicted block whose buffers the next block reuses.
 	spare *eventBlock
-	tick  uint64
+	// tick counts the insertions into blocks.
+	tick uint64
 	// Events up to reclaimedRevision that are not in blocks no longer exist.
 	reclaimedRevision mvcc.Revision
-	requests          map[*stream]loadRequest
 }
 
 func newEventCache(store Store, pacer *budget.Pacer, metrics *metrics, sizeBytes int64, first mvcc.Sequence) *eventCache {
@@ -99,7 +104,7 @@ func (c *eventCache) insertLocked(block *eventBlock) {
 	for c.sizeBytes > c.limitBytes && len(c.blocks) > 0 {
 		victimIndex := 0
 		for i, candidate := range c.blocks[:len(c.blocks)-len(c.blocks)/4] {
-			if candidate.lastUseTick < c.blocks[victimIndex].lastUseTick {
+			if candidate.lastUseTick.Load() < c.blocks[victimIndex].lastUseTick.Load() {
 				victimIndex = i
 			}
 		}
@@ -111,7 +116,7 @@ func (c *eventCache) insertLocked(block *eventBlock) {
 		}
 	}
 	c.tick++
-	block.lastUseTick = c.tick
+	block.lastUseTick.Store(c.tick)
 	c.blocks = slices.Insert(c.blocks, c.findBlockLocked(block.first), block)
 }
 
@@ -152,8 +157,8 @@ func (c *eventCache) extendRing(through mvcc.Revision) ([]mvcc.Event, error) {
 // acquireBlock returns the block that contains sequence, which must be before
 // the ring's end. The caller decrements its readerCount.
 func (c *eventCache) acquireBlock(sequence mvcc.Sequence) (blockView, error) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
 	block := c.getBlockFromLocked(sequence)
 	if block.first.Compare(sequence) > 0 {
 		if sequence.Revision <= c.reclaimedRevision {
@@ -161,8 +166,9 @@ func (c *eventCache) acquireBlock(sequence mvcc.Sequence) (blockView, error) {
 		}
 		return blockView{}, errNotCached
 	}
-	c.tick++
-	block.lastUseTick = c.tick
+	if block.lastUseTick.Load() != c.tick {
+		block.lastUseTick.Store(c.tick)
+	}
 	block.readerCount.Add(1)
 	return blockView{blockContents: block.blockContents, block: block, isComplete: block != c.tail}, nil
 }

@@ -23,7 +23,8 @@ const (
 
 type loadRequest struct {
 	sequence mvcc.Sequence
-	tick     uint64
+	// ordinal orders the requests by age, and is never 0.
+	ordinal uint64
 }
 
 // wokenStream is a stream whose request was answered, with its readCount at that time.
@@ -35,12 +36,12 @@ type wokenStream struct {
 // requestLoad wakes s once sequence was loaded or is known to be reclaimed. It
 // replaces the previous request of s.
 func (c *eventCache) requestLoad(s *stream, sequence mvcc.Sequence) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
+	c.requestMutex.Lock()
+	defer c.requestMutex.Unlock()
 	request, exists := c.requests[s]
 	if !exists {
-		c.tick++
-		request.tick = c.tick
+		c.requestCount++
+		request.ordinal = c.requestCount
 	}
 	request.sequence = sequence
 	c.requests[s] = request
@@ -48,8 +49,8 @@ func (c *eventCache) requestLoad(s *stream, sequence mvcc.Sequence) {
 }
 
 func (c *eventCache) cancelRequest(s *stream) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
+	c.requestMutex.Lock()
+	defer c.requestMutex.Unlock()
 	delete(c.requests, s)
 }
 
@@ -85,14 +86,16 @@ func (c *eventCache) needsLoadLocked(request loadRequest) bool {
 
 // answerRequests wakes the streams whose requests need no more loading.
 func (c *eventCache) answerRequests() {
-	c.mutex.Lock()
+	c.requestMutex.Lock()
+	c.mutex.RLock()
 	for s, request := range c.requests {
 		if !c.needsLoadLocked(request) {
 			delete(c.requests, s)
 			c.wokenStreams = append(c.wokenStreams, wokenStream{s, s.readCount.Load()})
 		}
 	}
-	c.mutex.Unlock()
+	c.mutex.RUnlock()
+	c.requestMutex.Unlock()
 	for _, woken := range c.wokenStreams {
 		woken.stream.wakeup.notify()
 	}
@@ -112,29 +115,40 @@ func (c *eventCache) waitForReaders() {
 	c.wokenStreams = c.wokenStreams[:0]
 }
 
-// beginLoad selects a request, if any. It returns an empty block, and the
-// sequence at which the next cached block starts.
-func (c *eventCache) beginLoad(prefersOldestRequest bool) (*eventBlock, mvcc.Sequence) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	var chosen loadRequest
+// selectRequest returns a request that needs a load, or the zero value.
+func (c *eventCache) selectRequest(prefersOldestRequest bool) (chosen loadRequest) {
+	c.requestMutex.Lock()
+	defer c.requestMutex.Unlock()
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
 	for _, request := range c.requests {
 		switch {
 		case !c.needsLoadLocked(request):
 			// It arrived after answerRequests, and left a wakeup for the next call.
-		case chosen.tick == 0,
-			prefersOldestRequest && request.tick < chosen.tick,
+		case chosen.ordinal == 0,
+			prefersOldestRequest && request.ordinal < chosen.ordinal,
 			!prefersOldestRequest && request.sequence.Compare(chosen.sequence) < 0:
 			chosen = request
 		}
 	}
-	if chosen.tick == 0 {
+	return chosen
+}
+
+// beginLoad returns an empty block for a request, if there is one, and the
+// sequence at which the next cached block starts.
+func (c *eventCache) beginLoad(prefersOldestRequest bool) (*eventBlock, mvcc.Sequence) {
+	chosen := c.selectRequest(prefersOldestRequest)
+	if chosen.ordinal == 0 {
 		return nil, mvcc.Sequence{}
 	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	return c.newBlockLocked(chosen.sequence), c.getBlockFromLocked(chosen.sequence).first
 }
 
 func (c *eventCache) finishLoad(block *eventBlock, err error) {
+	c.requestMutex.Lock()
+	defer c.requestMutex.Unlock()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	switch {
