@@ -1,0 +1,74 @@
+# Snapshots, backups and the etcd import
+
+## Problem
+
+A member that is beyond the retained log needs the whole state, 6 GB of values, within 60 s, while both ends stay in 2 GiB and
+clients keep writing. In a cgroup, dirty pages count, and so does the damage from evicting the index's cached pages. Operators need the same
+state as a file from `etcdctl snapshot save`, and a way in from etcd that keeps its revisions.
+
+## Files or rows
+
+| Option | Verdict |
+|---|---|
+| Stream keys and values, and write them through the store | Independent of the file formats, but the receiver rebuilds the index and sorts the values. The etcd import below does exactly that, and takes 47 s |
+| **Stream the files** | Chosen: 6.1 s for the same data. Values stay compressed, and their log addresses stay valid because the segments travel unchanged |
+
+The price is that a backup is tied to the store's format version, and that damage at rest on the sender is copied. The archive's checksums cover only
+the transfer. The files' own checksums report such damage when it is read.
+
+The sender hard-links the checkpoint and the segments, so it holds back log deletion for milliseconds, not for the transfer. A slow receiver
+costs it only disk space.
+
+The plan was to cut the last segment at the snapshot's index, which needs that entry's offset and a rewritten state record. It is sent whole instead. The receiver
+uses the log's ordinary suffix replacement to void the later entries and store its own term and vote. The log and the store are in one directory, so the installation is one rename.
+
+`archive/tar` was considered for the stream. It has no checksums and no total size for the free space check, and its links and special files are
+only more to refuse.
+
+## The page cache
+
+The linked files are the live ones. Buffered reads would push the index out of the page cache, and `FADV_DONTNEED` after reading would evict the very
+pages that the member uses. So the sender reads with `O_DIRECT`. The receiver starts writeback every 4 MiB and drops what is written, which bounds its dirty
+pages at 8 MiB. Restoring 3.5 GB peaked at 12 MiB of anonymous and dirty memory. Neither choice was measured against its alternative.
+
+## A restored log must not be replayable
+
+My first design kept the backup's log and only replaced the membership. In a small cluster that log still starts at entry 1, so a member that joined
+later would have replayed the old cluster's entries, membership changes included, and missed `--bump-revision`. The import's entries are not even requests.
+The segments cannot be deleted, because they hold values. So the log got a third kind of link, which marks all earlier entries as compacted and keeps their bytes.
+
+The cluster ID includes the file's SHA-256. With an ID from the member list alone, members that were restored from different files would agree on
+one log index and hold different data.
+
+## Reading etcd's file
+
+The first reader used bbolt's cursors, with `recover` and `SetPanicOnFault` for damaged pages. That was not enough. Within a minute the fuzzer found a branch
+page with a wrong element count on which reading never returned: bbolt checks no bounds and no depth. The reader now uses bbolt for the lock and the meta page, and
+walks the trees itself with checked `pread` calls. That also lets it prefetch a branch's children, which helps where the kernel's readahead cannot.
+
+| Reader | Import of 8.2 GB | User + system CPU | Peak anonymous and dirty | Cgroup limit hits |
+|---|---|---|---|---|
+| bbolt's mapping, with `MADV_NORMAL` | 116 s | 99 + 102 s | 703 MiB | 15.5 million |
+| Checked reads | 47 s | 82 + 36 s | 695 MiB | 1.2 million |
+
+The runs were minutes apart on a machine with other load, so the difference in time is only indicative.
+
+The import uses the ordinary write path: one goroutine decodes and compresses, another appends to the log and writes the index, and the copier sorts the values into the value store. Building the
+store's files directly would be faster, but would be a second writer of those formats for an operation that runs once per cluster.
+
+## The full-size run
+
+One 32-core VM with a load average of 24 to 34, most of it from other jobs. etcd 3.7.4 was loaded with 2 million keys in random order (log-normal values, mean 3 KB, 2% on
+1,000 leases), then 50,000 skewed Puts and deletes with a compaction in the middle. Each Levee cluster had one voter, each process its own 2 GiB cgroup.
+
+| Step | Result |
+|---|---|
+| Import, compared with the running etcd | Equal: revision 89,908; 1,995,865 keys with all their fields and 5.99 GB of values; 24,943 events with `prev_kv` from the compaction revision on; 1,000 leases with their TTLs and 39,956 keys |
+| 15,000 writes/s alone, 5 s, just after that | p50 2.8 ms, p99 139 ms |
+| Backup under that load (12 s of it) | 3.5 GB in 14.6 s. No failed write; p50 4.7 ms, p99 51 ms |
+| That backup restored, compared with its source at its revision | Equal: 2,001,102 keys. Restored in 4.3 s |
+| A learner joins under that load (15 s of it) | 3.7 GB sent and installed in 6.1 s, serving after 7.5 s. No failed write; p50 3.0 ms, p99 35 ms. Equal `HashKV` |
+| Peak anonymous and dirty memory | Sender 1,231 MiB over the whole run, two full comparisons included; learner 358 MiB. No OOM kill |
+
+The baseline's p99 is worse than the others, so these runs cannot resolve what a transfer costs the writes; they show only that it is small. The transfer was over loopback. At
+10 Gbit/s the network would need 3 s, and at 1 Gbit/s 29 s.
