@@ -77,18 +77,43 @@ func (i *injection) moveLeader() error {
 	return i.testbed.MoveLeader(i.ctx, target)
 }
 
-// replaceMember adds a learner, promotes it and removes another member.
-func (i *injection) replaceMember() error {
+// interruptRecovery, half of the time, injects a second fault while a member
+// catches up. That member may not count toward a majority yet.
+func (i *injection) interruptRecovery() error {
+	if i.random.IntN(2) == 0 {
+		return nil
+	}
+	delay := time.Millisecond << i.random.IntN(11)
+	sleepFor(i.ctx, delay)
+	i.describeStep(delay.String() + " later:")
+	i.isAlone = false
+	if leader, err := i.testbed.FindLeader(i.ctx); err == nil {
+		i.leader = leader
+	}
+	i.orderMembers()
+	faults := []func() error{i.killLeader, i.killMinority, i.killAll, i.rebootMembers, i.pauseMembers}
+	return faults[i.random.IntN(len(faults))]()
+}
+
+func (i *injection) replaceMember() error { return i.replaceMemberWithLearner(i.members[0]) }
+
+// replaceMemberWithLearner adds a learner, lets it serve clients for a while,
+// promotes it and removes the old member.
+func (i *injection) replaceMemberWithLearner(old *localcluster.Member) error {
 	added, err := i.testbed.AddMember(i.ctx, true)
 	if err != nil {
 		return err
 	}
 	i.describeStep("add", added)
-	if err := i.testbed.PromoteMember(i.ctx, added); err != nil {
+	if err := errors.Join(i.interruptRecovery(), i.holdFault(true), i.testbed.PromoteMember(i.ctx, added)); err != nil {
 		return err
 	}
-	i.describeStep("remove", i.members[0])
-	return i.testbed.RemoveMember(i.ctx, i.members[0])
+	i.describeStep("remove", old)
+	if err := i.testbed.RemoveMember(i.ctx, old); err != nil {
+		return err
+	}
+	i.orderMembers()
+	return nil
 }
 
 // damageDisks keeps the damaged members a minority, as the fault model requires.
@@ -97,7 +122,10 @@ func (i *injection) damageDisks(inject func() error) error {
 	if err := replaceCorruptDisks(i.ctx, i.testbed); err != nil {
 		return err
 	}
-	return inject()
+	if err := inject(); err != nil {
+		return err
+	}
+	return i.interruptRecovery()
 }
 
 func (i *injection) wipeDisks() error {
@@ -109,6 +137,12 @@ func (i *injection) rollBackDisks() error {
 		members := i.drawMinority()
 		if err := errors.Join(i.restartMembers(members, testbed.SaveDisk), i.testbed.WaitUntilReady(i.ctx), i.holdFault(true)); err != nil {
 			return err
+		}
+		// Some copies predate a change of the membership.
+		if i.random.IntN(3) == 0 {
+			if err := errors.Join(i.replaceMemberWithLearner(i.members[len(members)]), i.testbed.WaitUntilReady(i.ctx)); err != nil {
+				return err
+			}
 		}
 		i.describeStep("restore the copies")
 		return i.restartMembers(members, i.testbed.RestoreDisk, i.clearWitnessAtRandom)

@@ -186,8 +186,8 @@ func (r *runner) injectFaults(ctx context.Context, workload *Workload, endTime t
 
 // injectStep runs the faults concurrently, and waits until every member serves again.
 func (r *runner) injectStep(parent context.Context, workload *Workload, step []faultKind) error {
-	// A fault waits for at most two recoveries.
-	ctx, cancel := context.WithTimeout(parent, 2*r.options.RecoveryTimeout)
+	// A fault can wait for several recoveries.
+	ctx, cancel := context.WithTimeout(parent, 3*r.options.RecoveryTimeout)
 	defer cancel()
 	leader, err := r.testbed.FindLeader(ctx)
 	if err != nil {

@@ -78,15 +78,16 @@ func (a *actor) compactRevision(revision int64) {
 }
 
 const (
-	overloadConnectionCount = 8
+	overloadConnectionCount = 32
 	overloadListCount       = 128
 	overloadWriteCount      = 32
+	overloadStreamCount     = 128
 	overloadWatchCount      = 10_000
 	overloadDuration        = 4 * time.Second
 )
 
 // overloadMember asks one member for far more than the smallest budget holds:
-// stalled lists, large writes and more watches than it has memory for.
+// stalled lists and watch streams, large writes and more watches than it has memory for.
 func (a *actor) overloadMember() {
 	ctx, cancel := context.WithTimeout(a.running, overloadDuration)
 	defer cancel()
@@ -107,6 +108,10 @@ func (a *actor) overloadMember() {
 	for i := range overloadWriteCount {
 		requests.Go(func() { clients[i%len(clients)].WriteActions(ctx, record.NewPut(a.session.GetKey("overload"), 1<<20)) })
 	}
+	for i := range overloadStreamCount {
+		stalled := clients[i%len(clients)].OpenWatchStream(ctx, history.Watch{Keys: a.session.GetPrefixRange(""), ReturnsPrevious: true})
+		defer stalled.Close()
+	}
 	watches := make([]history.Watch, overloadWatchCount)
 	for i := range watches {
 		watches[i].Keys.Start = a.session.GetKey("idle/%0200d", i)
@@ -116,4 +121,5 @@ func (a *actor) overloadMember() {
 	for isOpen := true; isOpen; {
 		_, isOpen = stream.ReceiveResponse()
 	}
+	<-ctx.Done()
 }

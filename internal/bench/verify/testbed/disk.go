@@ -51,21 +51,36 @@ func (t *Testbed) GetCorruptMembers() (members []*localcluster.Member) {
 	return members
 }
 
-// CorruptDisk overwrites bytes of, truncates or deletes one random file of the
-// member, and describes what it did. From then on the testbed restarts the
-// member whenever it exits, as a service manager would.
+// Damage is a way to corrupt a file.
+type Damage string
+
+// The kinds of damage.
+const (
+	DamageDelete    Damage = "delete"
+	DamageTruncate  Damage = "truncate"
+	DamageOverwrite Damage = "overwrite"
+)
+
+// CorruptDisk calls CorruptFile with a random file and damage.
 func (t *Testbed) CorruptDisk(member *localcluster.Member, random *rand.Rand) (description string, err error) {
-	t.updateState(member, func(state *memberState) { state.isCorrupt = true })
 	files, err := ListFiles(member.DataDirectory)
 	if err != nil || len(files) == 0 {
 		return "", errors.Join(fmt.Errorf("find a file to corrupt in %q", member.DataDirectory), err)
 	}
-	file := files[random.IntN(len(files))]
-	offset := random.Int64N(file.SizeBytes)
-	switch random.IntN(4) {
-	case 0:
+	damages := []Damage{DamageDelete, DamageTruncate, DamageOverwrite, DamageOverwrite}
+	return t.CorruptFile(member, files[random.IntN(len(files))], damages[random.IntN(len(damages))], random)
+}
+
+// CorruptFile damages one of the member's files at a random offset, and describes
+// what it did. From then on the testbed restarts the member whenever it exits, as
+// a service manager would.
+func (t *Testbed) CorruptFile(member *localcluster.Member, file File, damage Damage, random *rand.Rand) (description string, err error) {
+	t.updateState(member, func(state *memberState) { state.isCorrupt = true })
+	offset := random.Int64N(max(file.SizeBytes, 1))
+	switch {
+	case damage == DamageDelete || file.SizeBytes == 0:
 		return "deleted " + file.Path, os.Remove(file.Path)
-	case 1:
+	case damage == DamageTruncate:
 		return fmt.Sprintf("truncated %s from %d to %d bytes", file.Path, file.SizeBytes, offset), os.Truncate(file.Path, offset)
 	}
 	content, err := os.ReadFile(file.Path)
@@ -79,7 +94,7 @@ func (t *Testbed) CorruptDisk(member *localcluster.Member, random *rand.Rand) (d
 	return fmt.Sprintf("changed %d bytes at offset %d of %d in %s", len(damaged), offset, file.SizeBytes, file.Path), os.WriteFile(file.Path, content, 0)
 }
 
-// File is a regular file that is not empty.
+// File is a regular file.
 type File struct {
 	Path      string
 	SizeBytes int64
@@ -96,7 +111,7 @@ func ListFiles(directory string) (files []File, err error) {
 		if errors.Is(err, fs.ErrNotExist) {
 			return nil
 		}
-		if err == nil && info.Mode().IsRegular() && info.Size() > 0 {
+		if err == nil && info.Mode().IsRegular() {
 			files = append(files, File{path, info.Size()})
 		}
 		return err
