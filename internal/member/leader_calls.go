@@ -49,8 +49,8 @@ type serviceNode struct {
 	service leaderService
 }
 
-func (n serviceNode) HandleLeaderCalls(handler func(context.Context, []byte) ([]byte, error)) {
-	n.router.handlers.Store(n.service, consensus.LeaderCallHandler(handler))
+func (n serviceNode) HandleLeaderCalls(handler consensus.LeaderCallHandler) {
+	n.router.handlers.Store(n.service, handler)
 }
 
 func (n serviceNode) CallLeader(ctx context.Context, request []byte) ([]byte, error) {

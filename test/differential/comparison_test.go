@@ -268,8 +268,8 @@ func (c *comparison) advanceToWatches() error {
 
 // compareTranscript compares and then discards the responses to one watch ID.
 func (c *comparison) compareTranscript(watchID int64) error {
-	missing := &pb.WatchResponse{CancelReason: "no further response"}
-	expected, actual := append(c.etcd.transcripts[watchID], missing), append(c.levee.transcripts[watchID], missing)
+	end := []*pb.WatchResponse{{CancelReason: "no further response"}}
+	expected, actual := slices.Concat(c.etcd.transcripts[watchID], end), slices.Concat(c.levee.transcripts[watchID], end)
 	delete(c.etcd.transcripts, watchID)
 	delete(c.levee.transcripts, watchID)
 	for index := range min(len(expected), len(actual)) {
