@@ -16,6 +16,7 @@ import (
 var (
 	scheduleCount = flag.Uint64("schedules", 40, "number of random schedules")
 	firstSeed     = flag.Uint64("first-seed", 1, "seed of the first random schedule")
+	omittedRule   = flag.Int("omitted-rule", 0, "number of a safety rule to omit, to measure how often random schedules catch it")
 	isTracing     = flag.Bool("trace-schedule", false, "print the members' logs")
 )
 
@@ -202,7 +203,7 @@ func newAddChange(number int, isLearner bool) membership.Change {
 }
 
 func simulateRandomSchedule(seed uint64) (*simulation, error) {
-	return simulate(seed, []int{3, 5, 1, 3, 2, 5, 4}[seed%7], ruleNone, runRandomSchedule)
+	return simulate(seed, []int{3, 5, 1, 3, 2, 5, 4}[seed%7], safetyRule(*omittedRule), runRandomSchedule)
 }
 
 // TestRandomSchedules repeats one failure with -args -first-seed=N -schedules=1 -trace-schedule.
