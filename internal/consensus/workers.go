@@ -3,7 +3,6 @@ package consensus
 import (
 	"fmt"
 	"math"
-	"os"
 	"slices"
 	"time"
 
@@ -31,21 +30,6 @@ func (h *coreHost) StartAppend(work *protocol.AppendWork) {
 		h.latencySample.index, h.latencySample.startTime = work.Entries[count-1].GetIndex(), time.Now()
 	}
 	h.appendWork <- work
-}
-
-var linger, _ = time.ParseDuration(os.Getenv("LINGER"))
-
-func (h *coreHost) StartLinger() bool {
-	if linger == 0 {
-		return false
-	}
-	time.AfterFunc(linger, func() {
-		if n := (*Node)(h); n.lockCore() {
-			n.core.EndLinger()
-			n.unlock()
-		}
-	})
-	return true
 }
 
 func (h *coreHost) StartApply(throughIndex uint64) { h.applyWork <- throughIndex }

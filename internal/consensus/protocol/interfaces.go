@@ -97,7 +97,6 @@ type Host interface {
 	// StartSnapshot sends a snapshot to the receiver's Core.OfferSnapshot, and then
 	// calls Core.FinishSnapshot. The transfer is useless once the term has ended.
 	StartSnapshot(to NodeID, term uint64)
-	StartLinger() bool
 	// CompleteProposal hands proposal, with its Result or Err, back to its caller.
 	CompleteProposal(proposal *Proposal)
 }

@@ -25,7 +25,6 @@ type leaderState struct {
 	// isProposingBlocked is true from a refusal by the library until the next apply or tick.
 	isProposingBlocked bool
 	lastProposedAt     int64
-	isLingering        bool
 
 	reads leaderReadState
 

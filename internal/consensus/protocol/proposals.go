@@ -276,14 +276,7 @@ func (c *Core) handleForward(from NodeID, message forward) {
 // isEntryDue reports whether the leader should append a partly filled entry.
 // It waits for the previous entry to commit, so the batch size follows the load.
 func (c *Core) isEntryDue() bool {
-	return !c.leading.isProposingBlocked && !c.leading.isLingering && (c.commit == c.lastEntry.Index || c.leading.lastProposedAt < c.now-1)
-}
-
-// EndLinger lets the leader append the next partly filled entry.
-func (c *Core) EndLinger() {
-	if c.leading != nil {
-		c.leading.isLingering = false
-	}
+	return !c.leading.isProposingBlocked && (c.commit == c.lastEntry.Index || c.leading.lastProposedAt < c.now-1)
 }
 
 // proposeEntries appends the leader's queue to the log.
@@ -302,13 +295,6 @@ func (c *Core) proposeEntries() {
 			// Too much is unapplied, or leadership is being transferred.
 			leading.isProposingBlocked = true
 			return
-		}
-		var requestCount uint32
-		for _, batch := range leading.queue[:count] {
-			requestCount += (&byteReader{data: batch, offset: 16}).readUint32()
-		}
-		if requestCount >= 4 {
-			leading.isLingering = c.host.StartLinger()
 		}
 		leading.queue = slices.Delete(leading.queue, 0, count)
 		leading.queueBytes -= len(data) - 1

@@ -296,4 +296,3 @@ func (p *process) CompleteProposal(proposal *Proposal) {
 		s.indexByRequest[string(proposal.Data)] = 0
 	}
 }
-func (p *process) StartLinger() bool { return false }
