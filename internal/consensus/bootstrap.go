@@ -9,6 +9,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"levee.example/levee/internal/consensus/membership"
 	"levee.example/levee/internal/consensus/protocol"
 	"levee.example/levee/internal/consensus/witness"
 )
@@ -101,13 +102,19 @@ type peerAnswer struct {
 }
 
 // runBootstrap queries each initial member repeatedly, until the answers determine an identity.
+// It also queries the members that dial this one, because all initial members may have been replaced.
 func (n *Node) runBootstrap(bootstrap protocol.Bootstrap, selfID NodeID) error {
 	answers, done := make(chan peerAnswer), make(chan struct{})
 	defer close(done)
-	for _, member := range bootstrap.Initial.Members {
-		if member.ID != selfID {
+	queried := map[string]bool{}
+	startQueries := func(member Member) {
+		if key := fmt.Sprint(member.PeerURLs); member.ID != selfID && !queried[key] && len(queried) < 2*membership.MaxMemberCount {
+			queried[key] = true
 			n.workers.Go(func() { n.queryRepeatedly(member, answers, done) })
 		}
+	}
+	for _, member := range bootstrap.Initial.Members {
+		startQueries(member)
 	}
 	descriptions, startTime := map[NodeID]protocol.Description{}, time.Now()
 	var waits reporter
@@ -117,6 +124,8 @@ func (n *Node) runBootstrap(bootstrap protocol.Bootstrap, selfID NodeID) error {
 		case <-n.ctx.Done():
 			return nil
 		case <-time.After(n.options.ElectionTimeout):
+		case caller := <-n.callers:
+			startQueries(caller)
 		case answer := <-answers:
 			descriptions[answer.id] = answer.description
 			if answer.err != nil {

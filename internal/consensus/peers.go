@@ -22,9 +22,13 @@ func (h *peerHandler) GetCredentials() peer.Credentials {
 	}
 }
 
-func (h *peerHandler) Authorize(credentials peer.Credentials) *peer.Refusal {
+func (h *peerHandler) Authorize(credentials peer.Credentials, urls []string) *peer.Refusal {
 	current := h.view.Load()
 	if current.id == 0 {
+		select {
+		case h.callers <- Member{ID: NodeID(credentials.NodeID), PeerURLs: urls}:
+		default: // The caller dials again.
+		}
 		return &peer.Refusal{Code: peer.RefusalUnavailable, Reason: "the member has not joined a cluster yet"}
 	}
 	err := protocol.CheckPeer(current.known, protocol.Credentials{

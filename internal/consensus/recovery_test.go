@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"fmt"
+	"maps"
 	"sync"
 	"testing"
 	"time"
@@ -99,7 +100,9 @@ func TestStartRefusesWrongInput(t *testing.T) {
 	c.wipeDisk(m)
 	require.ErrorContains(t, c.tryLaunch(m, func(o *Options) { o.Name = "other" }), "--initial-cluster must list")
 	require.ErrorContains(t, c.tryLaunch(m, func(o *Options) { o.ElectionTimeout = o.HeartbeatInterval }), "--election-timeout")
-	require.ErrorContains(t, c.tryLaunch(m, func(o *Options) { o.InitialCluster = map[string][]string{m.name: {m.url}} }), "cluster of 2 voters")
+	require.NoError(t, c.tryLaunch(m, func(o *Options) { o.InitialCluster = map[string][]string{m.name: {m.url}} }))
+	c.waitUntil("the member stops", func() bool { return m.GetError() != nil })
+	require.ErrorContains(t, m.GetError(), "cluster of 2 voters")
 }
 
 func TestMembersThatLostTheirIdentityRejoinButFoundNoCluster(t *testing.T) {
@@ -120,6 +123,22 @@ func TestMembersThatLostTheirIdentityRejoinButFoundNoCluster(t *testing.T) {
 	for _, m := range c.members {
 		c.waitForReason(m, "existing cluster")
 	}
+}
+
+func TestWipedFounderRejoinsAfterItsInitialPeersWereReplaced(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t).startFounders(2)
+	founder, replaced, originalCluster := c.members[0], c.members[1], maps.Clone(c.initial)
+	for range 2 {
+		id := c.addMember(false).GetStatus().ID
+		c.waitUntil("the member votes", func() bool { return getMember(founder, id).IsVoter() })
+	}
+	c.waitUntil("the member is removed", func() bool { return founder.RemoveMember(c.newContext(), replaced.GetStatus().ID) == nil })
+	c.proposeRequests(founder, 3, 10)
+	c.rebootMachines(founder, replaced)
+	c.wipeDisk(founder)
+	require.NoError(t, c.tryLaunch(founder, func(o *Options) { o.InitialCluster = originalCluster }))
+	c.requireConverged(3)
 }
 
 func TestFoundersWaitForEachOther(t *testing.T) {

@@ -98,7 +98,7 @@ func (t *Transport) serveConnection(connection net.Conn, releaseSlot func()) err
 }
 
 func (t *Transport) admit(greeting hello) (*remote, *Refusal) {
-	if refusal := t.options.Handler.Authorize(greeting.Credentials); refusal != nil {
+	if refusal := t.options.Handler.Authorize(greeting.Credentials, greeting.URLs); refusal != nil {
 		return nil, refusal
 	}
 	id := t.options.Handler.GetCredentials().NodeID

@@ -39,8 +39,8 @@ type Credentials struct {
 // Handler is called from the transport's goroutines. Its methods may call the Transport.
 type Handler interface {
 	GetCredentials() Credentials
-	// Authorize returns nil if the peer may connect.
-	Authorize(peer Credentials) *Refusal
+	// Authorize returns nil if the peer, which advertises urls, may connect.
+	Authorize(peer Credentials, urls []string) *Refusal
 	// Describe returns the answer to Transport.Query.
 	Describe() []byte
 	// HandleRefusal reports that member id has refused a connection.

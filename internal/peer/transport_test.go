@@ -90,7 +90,7 @@ func (p *testPeer) HandleDisconnected(_ uint64, lane Lane) {
 
 const removedID = 13
 
-func (p *testPeer) Authorize(peer Credentials) *Refusal {
+func (p *testPeer) Authorize(peer Credentials, _ []string) *Refusal {
 	if peer.NodeID == removedID {
 		return &Refusal{Code: RefusalRemoved}
 	}

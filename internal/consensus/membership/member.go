@@ -4,6 +4,7 @@ package membership
 
 import (
 	"errors"
+	"log/slog"
 	"strconv"
 )
 
@@ -12,6 +13,9 @@ type NodeID uint64
 
 // String formats the ID in hexadecimal, as etcdctl does.
 func (id NodeID) String() string { return strconv.FormatUint(uint64(id), 16) }
+
+// LogValue makes every log format use String.
+func (id NodeID) LogValue() slog.Value { return slog.StringValue(id.String()) }
 
 // Member describes one member. Its slices are immutable and may be shared.
 type Member struct {

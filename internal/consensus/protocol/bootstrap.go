@@ -71,29 +71,32 @@ type Bootstrap struct {
 }
 
 // ChooseIdentity returns the identity, or else the reason to wait. descriptions
-// holds the latest answers of the other initial members. isFinal says that
-// the missing answers were awaited for an election timeout.
+// holds the latest answers of the other initial members, and of the members that
+// have dialed this one. isFinal says that more were awaited for an election timeout.
 func (b Bootstrap) ChooseIdentity(descriptions map[NodeID]Description, isFinal bool) (identity *Identity, waitingReason string, err error) {
 	self, isListed := b.Initial.GetMemberByPeerURL(b.PeerURLs)
 	if !isListed {
 		return nil, "", fmt.Errorf("--initial-cluster lists none of the advertised peer URLs %q", b.PeerURLs)
 	}
 	var newest Description
+	for _, id := range sortedKeys(descriptions) {
+		description := descriptions[id]
+		// A founder does not join a cluster with another origin merely because that cluster calls its address.
+		_, isListed := b.Initial.GetMember(id)
+		isEligible := description.Known.ClusterID != 0 && (isListed || !b.IsNew || description.Known.BootstrapID == b.Initial.BootstrapID)
+		if isEligible && (description.Known.Index > newest.Known.Index || (description.Known.Index == newest.Known.Index && description.IsLeader)) {
+			newest = description
+		}
+	}
 	var silent, different []string
 	for _, member := range b.Initial.Members {
-		description, hasAnswered := descriptions[member.ID]
-		switch {
-		case member.ID == self.ID:
-		case !hasAnswered:
+		if description, hasAnswered := descriptions[member.ID]; !hasAnswered && member.ID != self.ID {
 			silent = append(silent, b.Initial.DescribeMember(member.ID))
-		case description.Known.ClusterID != 0:
-			if description.Known.Index > newest.Known.Index || (description.Known.Index == newest.Known.Index && description.IsLeader) {
-				newest = description
-			}
-		case description.Known.BootstrapID != b.Initial.BootstrapID:
+		} else if hasAnswered && description.Known.BootstrapID != b.Initial.BootstrapID {
 			different = append(different, b.Initial.DescribeMember(member.ID))
 		}
 	}
+	hadMoreVoters := b.LeftoverWitness != nil && int(b.LeftoverWitness.VoterCount) > len(b.Initial.Members)
 	switch {
 	case newest.Known.ClusterID != 0 && (newest.IsLeader || isFinal || len(silent) == 0):
 		identity, waitingReason = b.adoptCluster(newest.Known)
@@ -108,7 +111,9 @@ func (b Bootstrap) ChooseIdentity(descriptions map[NodeID]Description, isFinal b
 			strings.Join(different, ", ")), nil
 	case len(silent) > 0:
 		return nil, fmt.Sprintf("waiting for %s: every member of --initial-cluster must start to found the cluster", strings.Join(silent, ", ")), nil
-	case b.LeftoverWitness != nil && int(b.LeftoverWitness.VoterCount) > len(b.Initial.Members):
+	case hadMoreVoters && !isFinal:
+		return nil, "waiting for a call from the cluster in which this member last ran", nil
+	case hadMoreVoters:
 		return nil, "", fmt.Errorf("the data directory is empty, but this member last ran in a cluster of %d voters and --initial-cluster lists %d: "+
 			"list the current members in --initial-cluster to rejoin, or use --force-new-cluster to found an empty cluster",
 			b.LeftoverWitness.VoterCount, len(b.Initial.Members))

@@ -263,7 +263,7 @@ func (c *Core) setCluster(cluster membership.State) {
 		return
 	}
 	c.known = cluster
-	c.Logger.Info("membership changed", "index", cluster.Index, "member_count", len(cluster.Members), "voters", cluster.GetVoterIDs())
+	c.Logger.Info("membership changed", "index", cluster.Index, "member_count", len(cluster.Members), "voters", fmt.Sprint(cluster.GetVoterIDs()))
 	// The write stores the commit index, and updates the cluster ID and the voter count in the witness.
 	c.getPendingAppend().mustSync = true
 	for _, id := range cluster.RemovedIDs {

@@ -270,11 +270,13 @@ func wipeFounder(s *simulation, m []*machine) {
 	s.moveLeadership(second)
 
 	founder.wipeDirectory()
+	s.separate(routeDrop, founder)
 	founder.start()
+	s.runFor(2 * electionTime)
 	s.check(founder.process == nil && strings.Contains(founder.bootstrapReason, "3 voters"), "the founder has started a second cluster")
 
 	// It replays the part of the log in which it was the sole voter, and is then cut off.
-	founder.joinsExisting = true
+	s.router = deliverAll
 	s.routeIf(routeDrop, func(_, to *machine, message Message) bool {
 		return to == founder && hasRaftType(message, raftpb.MsgApp) && founder.GetLastIndex() > 0 &&
 			message.(raftMessage).GetIndex()+uint64(len(message.(raftMessage).Entries)) > lastSoleIndex

@@ -3,8 +3,6 @@ package protocol
 import (
 	"errors"
 	"slices"
-
-	"levee.example/levee/internal/consensus/membership"
 )
 
 // process is the Host of one Core.
@@ -99,19 +97,21 @@ func (p *process) getStorage() Storage {
 
 func (p *process) bootstrap(descriptions map[NodeID]Description, startTime int64) {
 	s, m := p.simulation, p.machine
-	bootstrap := Bootstrap{Initial: s.initial, PeerURLs: m.peerURLs, IsNew: !m.joinsExisting, LeftoverWitness: m.witness}
-	if _, isMember := s.cluster.GetMember(m.id); m.joinsExisting && isMember {
-		bootstrap.Initial = membership.State{Members: s.cluster.Members}
-	} else if _, isFounder := s.initial.GetMember(m.id); !isFounder || (m.joinsExisting && s.cluster.IsRemoved(m.id)) {
+	if s.cluster.IsRemoved(m.id) {
 		m.kill()
 		m.isRemoved, m.hasLostData = true, false
 		return
 	}
-	for _, member := range bootstrap.Initial.Members {
-		peer := s.getMachine(member.ID)
+	bootstrap := Bootstrap{Initial: m.initial, PeerURLs: m.peerURLs, IsNew: !m.joinsExisting, LeftoverWitness: m.witness}
+	for _, peer := range s.machines {
 		delete(descriptions, peer.id)
+		_, isKnown := m.initial.GetMember(peer.id)
+		if peer.getCore() != nil && !isKnown {
+			// That peer dials this member.
+			_, isKnown = peer.getCore().known.GetMember(m.id)
+		}
 		switch {
-		case peer == m || !s.isReachable(m, peer):
+		case peer == m || !isKnown || !s.isReachable(m, peer):
 		case peer.getCore() != nil:
 			descriptions[peer.id] = Description{Known: peer.getCore().known, IsLeader: peer.isLeader()}
 		case !peer.joinsExisting:

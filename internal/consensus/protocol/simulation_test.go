@@ -222,7 +222,9 @@ type machine struct {
 	id       NodeID
 	name     string
 	peerURLs []string
-	process  *process
+	// initial is the --initial-cluster flag, which never changes.
+	initial membership.State
+	process *process
 	// trustsDisk, forcesNewCluster and joinsExisting are the flags of the next start.
 	trustsDisk, forcesNewCluster, joinsExisting bool
 	isPaused, isDiskStalled                     bool
@@ -232,9 +234,9 @@ type machine struct {
 }
 
 func (s *simulation) addMachine(member membership.Member) {
-	m := &machine{id: member.ID, name: member.Name, peerURLs: member.PeerURLs, joinsExisting: member.Name == ""}
+	m := &machine{id: member.ID, name: member.Name, peerURLs: member.PeerURLs, joinsExisting: member.Name == "", initial: s.initial}
 	if m.joinsExisting {
-		m.name = fmt.Sprint("m", len(s.machines))
+		m.name, m.initial = fmt.Sprint("m", len(s.machines)), membership.State{Members: s.cluster.Members}
 	}
 	m.simulation = s
 	s.machines = append(s.machines, m)
@@ -361,11 +363,7 @@ func (s *simulation) healAndVerify() {
 	s.waitUntil("every member serves", func() bool {
 		if s.now >= nextStartTime {
 			nextStartTime = s.now + electionTime
-			for _, m := range s.machines {
-				// The operator lists the current members for a founder that cannot find them.
-				m.joinsExisting = m.joinsExisting || (len(s.cluster.RemovedIDs) > 0 && m.identity == nil)
-				m.start()
-			}
+			s.startAll()
 		}
 		return !slices.ContainsFunc(s.machines, func(m *machine) bool { return isMember(m) && !m.isServing() })
 	})
