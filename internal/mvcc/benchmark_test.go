@@ -68,7 +68,7 @@ func getCPUTime(clock int32) time.Duration {
 func waitUntilIdle() {
 	for previous := -time.Hour; getCPUTime(unix.CLOCK_PROCESS_CPUTIME_ID)-previous > 20*time.Millisecond; {
 		previous = getCPUTime(unix.CLOCK_PROCESS_CPUTIME_ID)
-		time.Sleep(2 * time.Second)
+		time.Sleep(3 * time.Second)
 	}
 }
 

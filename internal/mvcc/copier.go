@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 	"unsafe"
 
 	"levee.example/levee/internal/mvcc/valuestore"
@@ -121,6 +122,12 @@ func (w *copyWindow) addEvent(event *storedEvent) {
 // isCopyBatchFull reports whether the values that await the copier could fill a window.
 func (e *engine) isCopyBatchFull() bool { return e.getCopyBacklogBytes() >= 2*e.limits.copyBatchBytes }
 
+// isBulkLoading reports whether the write rate, rather than CopyDelay, has recently ended a window.
+func (e *engine) isBulkLoading() bool {
+	fullWindowTime := e.fullWindowTime.Load()
+	return fullWindowTime != nil && time.Since(*fullWindowTime) < e.options.CopyDelay
+}
+
 func (e *engine) getCopyBacklogBytes() int64 {
 	copiedBytes := e.copied.Load().loggedBytes
 	return e.published.Load().loggedBytes - copiedBytes
@@ -151,6 +158,9 @@ func (e *engine) copyNextWindow(copied *copyProgress, lastEvent Sequence, runSte
 	window := &copyWindow{progress: *copied}
 	if err := e.planWindow(window, lastEvent, runStep); err != nil {
 		return err
+	}
+	if window.liveBytes >= e.limits.copyBatchBytes {
+		e.fullWindowTime.Store(new(time.Now()))
 	}
 	var batch valuestore.Batch
 	if err := e.loadWindow(window, &batch, runStep); err != nil {

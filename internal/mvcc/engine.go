@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/prometheus/client_golang/prometheus"
@@ -47,6 +48,8 @@ type engine struct {
 	checkpointCount    int
 
 	statistics atomic.Pointer[engineStatistics]
+	// fullWindowTime is when new values last filled a copy window, or nil.
+	fullWindowTime atomic.Pointer[time.Time]
 	// diskFullWarning limits the log, because Pebble retries a failed flush without delay.
 	diskFullWarning rate.Sometimes
 

@@ -108,7 +108,7 @@ func (e *engine) newMergeTask() func(context.Context) error {
 			}
 			estimatedThrough, estimateTime = reclamation.processed, time.Now()
 		}
-		return e.values.MergeDueRuns(checker, runStep)
+		return e.values.MergeDueRuns(e.isBulkLoading, checker, runStep)
 	}
 }
 

@@ -5,6 +5,8 @@ import "slices"
 const (
 	// minMergeWidth trades the runs that a scan touches against how often a record is rewritten.
 	minMergeWidth = 4
+	// minBulkMergeWidth applies during a bulk load, when disk bandwidth matters more than scans.
+	minBulkMergeWidth = 10
 	// maxMergeWidth bounds the read buffers of a merge.
 	maxMergeWidth = 12
 	// A run is rewritten when more than 1/garbageDivisor of it is garbage.
@@ -28,7 +30,7 @@ type LivenessChecker interface {
 // due. A run joins the newer ones once they are together at least as large. Sizes therefore grow
 // geometrically with age, and the run count is logarithmic in the size of the store. The
 // output is at most maxOutputBytes.
-func chooseMerge(runs []RunUsage, maxOutputBytes int64) (start, end int) {
+func chooseMerge(runs []RunUsage, minWidth int, maxOutputBytes int64) (start, end int) {
 	start = len(runs)
 	var newerBytes int64
 	for index := len(runs) - 1; index >= 0; index-- {
@@ -36,7 +38,7 @@ func chooseMerge(runs []RunUsage, maxOutputBytes int64) (start, end int) {
 		if newerBytes+liveBytes > maxOutputBytes {
 			break
 		}
-		if liveBytes <= newerBytes && len(runs)-index >= minMergeWidth {
+		if liveBytes <= newerBytes && len(runs)-index >= minWidth {
 			start = index
 		}
 		newerBytes += liveBytes
@@ -52,8 +54,8 @@ func chooseMerge(runs []RunUsage, maxOutputBytes int64) (start, end int) {
 	return 0, 0
 }
 
-// MergeDueRuns merges runs until no merge is due.
-func (s *Store) MergeDueRuns(checker LivenessChecker, runStep StepRunner) error {
+// MergeDueRuns merges runs until no merge is due. Merges are wider and rarer while isBulkLoading.
+func (s *Store) MergeDueRuns(isBulkLoading func() bool, checker LivenessChecker, runStep StepRunner) error {
 	s.mergeMutex.Lock()
 	defer s.mergeMutex.Unlock()
 	for {
@@ -61,8 +63,12 @@ func (s *Store) MergeDueRuns(checker LivenessChecker, runStep StepRunner) error 
 		if err != nil {
 			return err
 		}
+		minWidth := minMergeWidth
+		if isBulkLoading() {
+			minWidth = minBulkMergeWidth
+		}
 		// The margin covers the error of the garbage estimates, and the growth of the log meanwhile.
-		start, end := chooseMerge(s.GetUsage(), maxOutputBytes/2)
+		start, end := chooseMerge(s.GetUsage(), minWidth, maxOutputBytes/2)
 		if start == end {
 			return nil
 		}

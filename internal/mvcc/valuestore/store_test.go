@@ -72,7 +72,7 @@ func TestRecordsSurviveMergesAndReopening(t *testing.T) {
 			usage := store.GetUsage()
 			require.Len(t, usage, 1)
 			require.InDelta(t, 0.5, float64(usage[0].GarbageBytes)/float64(usage[0].SizeBytes), 0.12)
-			require.NoError(t, store.MergeDueRuns(isEven, runStepDirectly))
+			require.NoError(t, store.MergeDueRuns(func() bool { return false }, isEven, runStepDirectly))
 			store.Close()
 
 			store, err = Open(fileSystem, directory, 256<<10)
@@ -94,7 +94,7 @@ func TestMergePolicyBoundsRunCountAndRewrites(t *testing.T) {
 	var rewrittenBytes int64
 	for range appendCount {
 		runs = append(runs, RunUsage{SizeBytes: 1})
-		for start, end := chooseMerge(runs, appendCount); start < end; start, end = chooseMerge(runs, appendCount) {
+		for start, end := chooseMerge(runs, minMergeWidth, appendCount); start < end; start, end = chooseMerge(runs, minMergeWidth, appendCount) {
 			var merged RunUsage
 			for _, input := range runs[start:end] {
 				merged.SizeBytes += input.SizeBytes
@@ -109,7 +109,7 @@ func TestMergePolicyBoundsRunCountAndRewrites(t *testing.T) {
 func TestMergePolicyRespectsFreeSpace(t *testing.T) {
 	runs := []RunUsage{{SizeBytes: 100}, {SizeBytes: 90, GarbageBytes: 40}, {SizeBytes: 20}, {SizeBytes: 20}, {SizeBytes: 20}, {SizeBytes: 20}}
 	for maxOutputBytes, expected := range map[int64][2]int{230: {0, 6}, 130: {1, 6}, 80: {2, 6}, 50: {1, 2}, 49: {0, 0}} {
-		start, end := chooseMerge(runs, maxOutputBytes)
+		start, end := chooseMerge(runs, minMergeWidth, maxOutputBytes)
 		require.Equal(t, expected, [2]int{start, end}, "maxOutputBytes=%d", maxOutputBytes)
 	}
 }
