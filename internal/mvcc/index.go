@@ -45,7 +45,7 @@ func (e *engine) newIndexOptions() *pebble.Options {
 		MemTableStopWritesThreshold: 3,
 		L0CompactionThreshold:       14,
 		L0StopWritesThreshold:       stallSublevelCount,
-		LBaseMaxBytes:               4 * memtableBytes,
+		LBaseMaxBytes:               2 * memtableBytes,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, 2 },
 		MaxOpenFiles:                4000,
 		MaxManifestFileSize:         4 << 20,
@@ -62,7 +62,7 @@ func (e *engine) newIndexOptions() *pebble.Options {
 		indexOptions.TargetFileSizes[level] = min(memtableBytes/2, 8<<20)
 	}
 	indexOptions.Levels[0] = pebble.LevelOptions{
-		BlockSize:      4 << 10,
+		BlockSize:      8 << 10,
 		IndexBlockSize: 32 << 10,
 		FilterPolicy:   bloom.FilterPolicy(10),
 		Compression:    func() *sstable.CompressionProfile { return sstable.MinLZCompression },
