@@ -3,6 +3,7 @@
 package mvcc_test
 
 import (
+	"errors"
 	"flag"
 	"fmt"
 	"math"
@@ -212,7 +213,8 @@ func (s *storeBenchmark) openStore() {
 }
 
 // BenchmarkControlPlane loads objects, builds five minutes of history, and then measures writes with
-// compaction, lists, event replay and reopening. Run it with -benchtime 1x.
+// compaction, lists, event replay, reopening and one deletion of all keys.
+// Run it with -benchtime 1x.
 func BenchmarkControlPlane(b *testing.B) {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
@@ -265,6 +267,13 @@ func BenchmarkControlPlane(b *testing.B) {
 	require.NoError(b, s.store.Close())
 	_, elapsedSeconds = s.measurePhase("open", s.openStore)
 	b.ReportMetric(elapsedSeconds*1e3, "open-ms")
+
+	_, elapsedSeconds = s.measurePhase("delete", func() {
+		applied, writer := s.store.GetAppliedState(), s.store.BeginWrite()
+		_, err := writer.DeleteRange(mvcc.KeyRange{})
+		require.NoError(b, errors.Join(err, writer.Commit(applied)))
+	})
+	b.ReportMetric(elapsedSeconds, "delete-all-s")
 	b.ReportMetric(0, "ns/op")
 	require.NoError(b, s.store.Close())
 	require.NoError(b, log.Close())

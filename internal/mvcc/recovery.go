@@ -25,9 +25,8 @@ func (e *engine) recoverState() error {
 	if err != nil {
 		return err
 	}
-	if copied.through.Revision > durable.revision || copied.getCompletedRevision(&durable.indexState) < durable.reclamation.floor {
-		return fmt.Errorf("%w: the value store at %s does not match the index at revision %d with reclaimed revision %d",
-			ErrCorrupt, copied.through, durable.revision, durable.reclamation.floor)
+	if copied.through.Compare(durable.lastEvent) > 0 {
+		return fmt.Errorf("%w: the value store has copied event %s, but the index ends at event %s", ErrCorrupt, copied.through, durable.lastEvent)
 	}
 	if firstIndex := e.options.Log.GetFirstIndex(); durable.appliedIndex+1 < firstIndex {
 		return fmt.Errorf("%w: the index has applied entry %d, but the log starts at entry %d", ErrCorrupt, durable.appliedIndex, firstIndex)

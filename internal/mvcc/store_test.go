@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"path/filepath"
 	"testing"
@@ -325,6 +326,21 @@ func TestImportAndRevisionBump(t *testing.T) {
 	require.True(t, events[0].IsDelete)
 	require.Equal(t, mvcctest.NewKeyValue(&old, nil), *events[1].Previous)
 	require.Equal(t, []int64{7, 10}, []int64{int64(events[1].CreateRevision), events[1].VersionNumber})
+}
+
+// Physical compaction can be far ahead of the copier's last event when revisions have no events.
+func TestRestartAfterRevisionBumpAndUncopiedWrite(t *testing.T) {
+	f := mvcctest.New(t, mvcctest.Options{Store: mvcc.Options{CopyDelay: time.Hour}})
+	f.Put("a", "old")
+	applied, writer := f.Store.GetAppliedState(), f.Store.BeginWrite()
+	require.NoError(t, errors.Join(writer.SetRevisions(1000, 1000), writer.Commit(applied)))
+	require.NoError(t, f.Store.WaitForReclamation(t.Context(), 1000))
+	revision := f.Put("b", "new")
+	f.Restart()
+	f.Flush()
+	keyValues, err := readRange(f.Store, mvcc.KeyRange{}, mvcc.AtRevision(revision))
+	require.NoError(t, err)
+	require.Len(t, keyValues, 2)
 }
 
 func TestReadsContinueAcrossSnapshotInstallation(t *testing.T) {
