@@ -11,7 +11,7 @@ state as a file from `etcdctl snapshot save`, and a way in from etcd that keeps 
 | Option | Verdict |
 |---|---|
 | Stream keys and values, and write them through the store | Independent of the file formats, but the receiver rebuilds the index and sorts the values. The etcd import below does exactly that, and takes 47 s |
-| **Stream the files** | Chosen: 6.1 s for the same data. Values stay compressed, and their log addresses stay valid because the segments travel unchanged |
+| **Stream the files** | Chosen: 6 to 7 s for the same data. Values stay compressed, and their log addresses stay valid because the segments travel unchanged |
 
 The price is that a backup is tied to the store's format version, and that damage at rest on the sender is copied. The archive's checksums cover only
 the transfer. The files' own checksums report such damage when it is read.
@@ -44,31 +44,41 @@ one log index and hold different data.
 
 The first reader used bbolt's cursors, with `recover` and `SetPanicOnFault` for damaged pages. That was not enough. Within a minute the fuzzer found a branch
 page with a wrong element count on which reading never returned: bbolt checks no bounds and no depth. The reader now uses bbolt for the lock and the meta page, and
-walks the trees itself with checked `pread` calls. That also lets it prefetch a branch's children, which helps where the kernel's readahead cannot.
+walks the trees itself with checked `pread` calls. That also lets it prefetch a branch's children, which is meant for files that churn has scattered. The file below had little churn.
 
 | Reader | Import of 8.2 GB | User + system CPU | Peak anonymous and dirty | Cgroup limit hits |
 |---|---|---|---|---|
 | bbolt's mapping, with `MADV_NORMAL` | 116 s | 99 + 102 s | 703 MiB | 15.5 million |
-| Checked reads | 47 s | 82 + 36 s | 695 MiB | 1.2 million |
+| Checked reads | 47 s, 47 s | 82 + 36 s, 90 + 37 s | 695, 721 MiB | 1.2, 1.3 million |
 
-The runs were minutes apart on a machine with other load, so the difference in time is only indicative.
+The runs were minutes apart on a machine with other load, and the store's merges also became cheaper between the rows, so not all of the gain is the reader's.
 
 The import uses the ordinary write path: one goroutine decodes and compresses, another appends to the log and writes the index, and the copier sorts the values into the value store. Building the
 store's files directly would be faster, but would be a second writer of those formats for an operation that runs once per cluster.
 
-## The full-size run
+## The full-size runs
 
-One 32-core VM with a load average of 24 to 34, most of it from other jobs. etcd 3.7.4 was loaded with 2 million keys in random order (log-normal values, mean 3 KB, 2% on
-1,000 leases), then 50,000 skewed Puts and deletes with a compaction in the middle. Each Levee cluster had one voter, each process its own 2 GiB cgroup.
+Two runs on one 32-core VM that other jobs also used, the first with the mapped reader. etcd 3.7.4 was loaded with 2 million keys in random order (log-normal values, mean 3 KB, 2% on
+1,000 leases), then 50,000 skewed Puts and deletes with a compaction in the middle. Each Levee cluster had **one voter**, and each process its own 2 GiB cgroup. The load was
+15,000 Puts/s, 80% of them heartbeats, timed from their scheduled start. No write failed, and nothing was OOM-killed.
 
-| Step | Result |
-|---|---|
-| Import, compared with the running etcd | Equal: revision 89,908; 1,995,865 keys with all their fields and 5.99 GB of values; 24,943 events with `prev_kv` from the compaction revision on; 1,000 leases with their TTLs and 39,956 keys |
-| 15,000 writes/s alone, 5 s, just after that | p50 2.8 ms, p99 139 ms |
-| Backup under that load (12 s of it) | 3.5 GB in 14.6 s. No failed write; p50 4.7 ms, p99 51 ms |
-| That backup restored, compared with its source at its revision | Equal: 2,001,102 keys. Restored in 4.3 s |
-| A learner joins under that load (15 s of it) | 3.7 GB sent and installed in 6.1 s, serving after 7.5 s. No failed write; p50 3.0 ms, p99 35 ms. Equal `HashKV` |
-| Peak anonymous and dirty memory | Sender 1,231 MiB over the whole run, two full comparisons included; learner 358 MiB. No OOM kill |
+| Step | First run | Second run |
+|---|---|---|
+| Import, compared with the running etcd: keys with all fields and 5.99 GB of values | 1,995,865 equal | 1,995,951 equal |
+| Events with `prev_kv`, from the compaction revision on | 24,943 equal | 24,950 equal |
+| Keys attached to the 1,000 leases, and their TTLs | 39,956 equal | 40,056 equal |
+| The load alone, 5 s, just after that: p50, p99 | 2.8, 139 ms | 6.4, 153 ms |
+| Backup of 3.5 GB under load | 14.6 s | 15.4 s |
+| Writes meanwhile (12 s): p50, p99 | 4.7, 51 ms | 5.5, 271 ms |
+| Restore of that backup | 4.3 s | 5.4 s |
+| Its keys, compared with the source at its revision | 2,001,102 equal | 2,001,206 equal |
+| Snapshot of 3.7 GB to a new learner under load: installed, serving | 6.1, 7.5 s | 7.4, 9.2 s |
+| Writes meanwhile (15 s): p50, p99 | 3.0, 35 ms | 6.8, 102 ms |
+| `HashKV` of the learner | Equal | Equal |
+| Peak anonymous and dirty memory: the sender over the whole run, the learner | 1,231, 358 MiB | 1,208, 336 MiB |
 
-The baseline's p99 is worse than the others, so these runs cannot resolve what a transfer costs the writes; they show only that it is small. The transfer was over loopback. At
-10 Gbit/s the network would need 3 s, and at 1 Gbit/s 29 s.
+The p99 without any transfer lies within the range of those with one, so these runs do not resolve what a transfer costs the writes, and the 271 ms is unexplained.
+The transfer was over loopback. At 10 Gbit/s the network would need 3 s, and at 1 Gbit/s 30 s.
+
+One attempt failed, because its backup came from an earlier development build, and a row of the store had gained fields since then without a new format version.
+The restore refused it, but as corrupt. A backup outlives the build that wrote it, so every change to the store's rows must raise the store's version and keep reading the old one.
