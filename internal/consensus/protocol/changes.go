@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -135,7 +136,8 @@ func (c *Core) proposeChange() {
 		queued := leading.changeQueue[0]
 		err := c.checkChange(queued.change)
 		// A new leader learns which members are active from their first status messages.
-		if err != nil && queued.change.RequestID != 0 && c.now < leading.electedAt+2*TicksPerHeartbeat {
+		dependsOnActivity := errors.Is(err, membership.ErrUnhealthy) || errors.Is(err, membership.ErrLearnerNotReady)
+		if dependsOnActivity && queued.change.RequestID != 0 && c.now < leading.electedAt+c.ElectionTicks {
 			return
 		}
 		if err == nil && queued.change.Kind == membership.ChangeRemove && queued.change.Member.ID == c.id {
