@@ -14,10 +14,11 @@ average of up to 45. CPU time per GB repeats within about 20% there; elapsed tim
 | Check only each value's own checksum | One pass | Misses lost keys, old versions and mixed revisions |
 | **Checksum on arrival, and a sum of digests that is compared afterwards** | One pass, and about 10 multiplications per key | Chosen |
 
-A value carries the CRC-32 of its contents, so a damaged value is reported with its key. The digest covers that checksum and
+A value carries a checksum of its contents, so a damaged value is reported with its key. The digest covers that checksum and
 the write ID, so an intact value under the wrong key or revision changes the sum. The price is that a wrong sum does not name
-the key. Decoding and verifying ran at 9.1 GB/s on one core (`BenchmarkListDecoder`, during a full-scale run); the CRC is 11% of the
-controllers' profile.
+the key. Decoding and verifying ran at 9.1 GB/s on one core (`BenchmarkListDecoder`, during a full-scale run) with CRC-32, which was 11% of the
+controllers' profile and 4% of the machine in a full storm. On log-normal 3 kB values in the cache, CRC-32 ran at 18 GB/s, CRC-32C at 14,
+XXH64 at 13 to 15 and XXH3 at 44, so the checksum is now XXH3. The figures below were measured with CRC-32.
 
 The first verifier accepted two requests that were acknowledged with the same revision, if they wrote different keys. Writing
 the table of planted wrong answers showed it.
@@ -83,6 +84,12 @@ less than in the steady state; `--warm-up 5m` gives that.
 An open-loop writer needs a bound when the server stops. It was first 2 s of traffic. In a partition, the two fifths of the writes
 that went to the minority waited 7 s each and filled that bound, so writes to the healthy majority were dropped, and the report blamed
 the server. The bound is now 5 s, which a minority's writes cannot fill before their 10 s timeout.
+
+That bound then exposed a worse fault. In the first full storm against Levee, the writer's 4 threads competed with about 150 runnable ones and
+fell behind. Each late write started a sender, tens of thousands of senders then waited on one channel, and the garbage collector's
+shrinking of their stacks took 3% of the machine. The writer never recovered, and the run was invalid although the members had
+almost no pending proposals. No run against etcd or the stub had shown it. Now each sender has its own channel, at most 1,000 stay idle, a write
+past its deadline is not sent, and the process has 12 threads at full scale. These changes were made together and not measured separately.
 
 ## A slow disk that was not slow
 

@@ -59,9 +59,10 @@ type Cluster struct {
 	// cgroups is nil if the members run without memory cgroups.
 	cgroups cgroupParent
 
-	// mutex protects members, which is ordered by Member.Index.
-	mutex   sync.Mutex
-	members []*Member
+	// mutex protects the fields below. members is ordered by Member.Index.
+	mutex            sync.Mutex
+	members          []*Member
+	portReservations []*PortPair
 }
 
 // Start starts the members and waits until each one serves a linearizable read.
@@ -137,17 +138,18 @@ func (c *Cluster) createMember() (*Member, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	index := len(c.members)
-	clientPort, peerPort, err := c.allocatePortsLocked(index)
+	ports, err := c.reserveMemberPorts(index)
 	if err != nil {
 		return nil, err
 	}
+	c.portReservations = append(c.portReservations, ports)
 	name := fmt.Sprintf("member%d", index)
 	member := &Member{
 		Index:            index,
 		Name:             name,
-		ClientURL:        formatURL(clientPort),
-		ListenPeerURL:    formatURL(peerPort),
-		AdvertisePeerURL: formatURL(peerPort),
+		ClientURL:        formatURL(ports.ClientPort),
+		ListenPeerURL:    formatURL(ports.PeerPort),
+		AdvertisePeerURL: formatURL(ports.PeerPort),
 		DataDirectory:    filepath.Join(c.options.DataDirectory, name),
 		LogPath:          filepath.Join(c.options.DataDirectory, name+".log"),
 		cluster:          c,
@@ -215,6 +217,10 @@ func (c *Cluster) Close() error {
 	for _, member := range c.members {
 		closeErrors = append(closeErrors, member.close())
 	}
+	for _, reservation := range c.portReservations {
+		closeErrors = append(closeErrors, reservation.Close())
+	}
+	c.portReservations = nil
 	if c.cgroups != nil {
 		closeErrors = append(closeErrors, c.cgroups.remove())
 	}

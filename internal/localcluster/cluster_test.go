@@ -2,8 +2,10 @@ package localcluster
 
 import (
 	"context"
+	"net/url"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"syscall"
 	"testing"
@@ -62,6 +64,15 @@ func TestNewRefusesInvalidOptions(t *testing.T) {
 		_, err := New(options)
 		require.ErrorContains(t, err, expected)
 	}
+}
+
+func TestPortsStayReservedWhileAMemberIsDown(t *testing.T) {
+	endpoint, err := url.Parse(newScriptCluster(t, "true", Options{}).GetEndpoints()[0])
+	require.NoError(t, err)
+	port, err := strconv.Atoi(endpoint.Port())
+	require.NoError(t, err)
+	_, err = New(Options{Command: []string{"sh"}, MemberCount: 1, FirstClientPort: port})
+	require.ErrorContains(t, err, "is not available")
 }
 
 func TestStopEndsAPausedMemberAndStartRestartsIt(t *testing.T) {

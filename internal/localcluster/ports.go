@@ -1,44 +1,60 @@
 package localcluster
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net"
-	"slices"
 )
 
-// Probed ports lie below the ephemeral ranges of Linux and macOS, so that no
-// outgoing connection takes a member's port while the member is down.
+// Probed ports lie below the default ephemeral ranges of Linux and macOS, and
+// below 16384, where some systems start theirs. No outgoing connection then takes
+// a member's port while the member is down.
 const (
 	firstProbedPort   = 10_000
-	probedPortCount   = 20_000
+	probedPortCount   = 6_000
 	maxPortProbeCount = 100
 )
 
 func formatURL(port int) string { return fmt.Sprintf("http://127.0.0.1:%d", port) }
 
-func (c *Cluster) allocatePortsLocked(memberIndex int) (clientPort, peerPort int, err error) {
-	if c.options.FirstClientPort != 0 {
-		clientPort = c.options.FirstClientPort + 2*memberIndex
-		return clientPort, clientPort + 1, probePorts(clientPort, clientPort+1)
-	}
-	return FindFreePorts(func(clientPort int) bool {
-		return slices.ContainsFunc(c.members, func(member *Member) bool { return member.ClientURL == formatURL(clientPort) })
-	})
+// PortPair is a member's two TCP ports. Until Close it holds the UDP port with the
+// client port's number. That keeps every other PortPair on this machine off the
+// TCP ports, also while the member is down.
+type PortPair struct {
+	ClientPort, PeerPort int
+	reservation          net.PacketConn
 }
 
-// FindFreePorts returns a pair of unused local ports whose first is not isAllocated.
-func FindFreePorts(isAllocated func(clientPort int) bool) (clientPort, peerPort int, err error) {
+// Close ends the reservation.
+func (p *PortPair) Close() error { return p.reservation.Close() }
+
+// ReserveFreePorts reserves a pair of unused local ports. The caller must call Close.
+func ReserveFreePorts() (ports *PortPair, err error) {
 	for range maxPortProbeCount {
-		clientPort = firstProbedPort + 2*rand.IntN(probedPortCount/2)
-		if isAllocated(clientPort) {
-			continue
-		}
-		if err = probePorts(clientPort, clientPort+1); err == nil {
-			return clientPort, clientPort + 1, nil
+		if ports, err = reservePorts(firstProbedPort + 2*rand.IntN(probedPortCount/2)); err == nil {
+			return ports, nil
 		}
 	}
-	return 0, 0, fmt.Errorf("no free port in %d probes: %w", maxPortProbeCount, err)
+	return nil, fmt.Errorf("no free port in %d probes: %w", maxPortProbeCount, err)
+}
+
+func (c *Cluster) reserveMemberPorts(memberIndex int) (*PortPair, error) {
+	if c.options.FirstClientPort != 0 {
+		return reservePorts(c.options.FirstClientPort + 2*memberIndex)
+	}
+	return ReserveFreePorts()
+}
+
+func reservePorts(clientPort int) (*PortPair, error) {
+	reservation, err := net.ListenPacket("udp", fmt.Sprintf("127.0.0.1:%d", clientPort))
+	if err != nil {
+		return nil, fmt.Errorf("port %d is not available: %w", clientPort, err)
+	}
+	if err := probePorts(clientPort, clientPort+1); err != nil {
+		return nil, errors.Join(err, reservation.Close())
+	}
+	return &PortPair{ClientPort: clientPort, PeerPort: clientPort + 1, reservation: reservation}, nil
 }
 
 func probePorts(ports ...int) error {

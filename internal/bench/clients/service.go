@@ -38,8 +38,9 @@ func (s *Service) tuneRuntime(config Config, maxThreadCount int) {
 	runtime.GOMAXPROCS(min(maxThreadCount, runtime.GOMAXPROCS(0)))
 }
 
-// writesPerThread leaves each thread of the writer and watcher processes mostly idle.
-const writesPerThread = 7500
+// writesPerThread keeps the threads of the writer and watcher processes mostly
+// idle. In the storm the kernel gives each runnable thread only part of a core.
+const writesPerThread = 1500
 
 func getCPUTime() time.Duration {
 	var usage syscall.Rusage

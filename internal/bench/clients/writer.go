@@ -183,30 +183,19 @@ func (w *writer) startWrites(ctx context.Context, startTime time.Duration) {
 	scheduleCtx, w.stopSchedule = context.WithCancel(ctx)
 	w.tasks.Go(func() { w.compactPeriodically(scheduleCtx, startTime) })
 	w.tasks.Go(func() {
-		// Senders are reused, because a new goroutine must first grow its stack.
-		idleSenders := make(chan scheduledWrite)
-		defer close(idleSenders)
-		senderCount, maxSenderCount := 0, max(100, maxPendingWriteSeconds*w.traffic.WritesPerSecond)
+		senders := &senderPool{
+			maxSenderCount: max(100, maxPendingWriteSeconds*w.traffic.WritesPerSecond),
+			send:           func(write scheduledWrite) { w.sendScheduledWrite(ctx, write) },
+		}
+		defer senders.close()
 		for offset, write := range w.traffic.GenerateWrites() {
 			next := scheduledWrite{write, startTime + offset}
 			if w.clock.SleepUntil(scheduleCtx, next.scheduledTime) != nil {
 				return
 			}
-			select {
-			case idleSenders <- next:
-				continue
-			default:
+			if !senders.trySend(next) {
+				w.dropWrite(next, errTooManyPendingWrites)
 			}
-			if senderCount == maxSenderCount {
-				w.dropWrite(next)
-				continue
-			}
-			senderCount++
-			w.tasks.Go(func() {
-				for write, isOpen := next, true; isOpen; write, isOpen = <-idleSenders {
-					w.sendScheduledWrite(ctx, write)
-				}
-			})
 		}
 	})
 }
@@ -217,10 +206,13 @@ func (w *writer) stopWrites(ctx context.Context) (int64, error) {
 	return w.writeBarrier(ctx)
 }
 
-var errTooManyPendingWrites = errors.New("not sent, because too many writes were pending")
+var (
+	errTooManyPendingWrites = errors.New("not sent, because too many writes were pending")
+	errWriterBehind         = errors.New("not sent, because the writer process was a whole timeout behind its schedule")
+)
 
-func (w *writer) dropWrite(write scheduledWrite) {
-	w.problems.addError("write", errTooManyPendingWrites)
+func (w *writer) dropWrite(write scheduledWrite, reason error) {
+	w.problems.addError("write", reason)
 	w.journal.beginWrite(write.KeyIndex)
 	w.journal.endWrite(write.KeyIndex, OfferedWrite{ScheduledTime: write.scheduledTime, EndTime: w.clock.GetTime()})
 }
@@ -229,7 +221,12 @@ func (w *writer) dropWrite(write scheduledWrite) {
 // that lost a comparison, without a condition. Conflicts therefore do not lower
 // the rate of changes.
 func (w *writer) sendScheduledWrite(ctx context.Context, write scheduledWrite) {
-	ctx, cancel := context.WithTimeout(ctx, write.scheduledTime+WriteTimeout-w.clock.GetTime())
+	timeout := write.scheduledTime + WriteTimeout - w.clock.GetTime()
+	if timeout <= 0 {
+		w.dropWrite(write, errWriterBehind)
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	modRevision, hasPendingWrite := w.journal.beginWrite(write.KeyIndex)
 	write.IsConditional = write.IsConditional && !hasPendingWrite

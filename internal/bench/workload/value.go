@@ -3,16 +3,17 @@ package workload
 import (
 	"encoding/base64"
 	"encoding/binary"
-	"hash/crc32"
 	"math/rand/v2"
 	"time"
+
+	"github.com/zeebo/xxh3"
 )
 
 // A value describes itself. Its integers are little-endian:
 //
 //	checksum (4) | write ID (8) | send time in ns (8) | body
 //
-// The checksum is the CRC-32 of the rest of the value.
+// The checksum is the low 32 bits of the XXH3 hash of the rest of the value.
 const (
 	writeIDOffset  = 4
 	sendTimeOffset = 12
@@ -30,6 +31,8 @@ type ValueHeader struct {
 	SendTime time.Duration
 }
 
+func computeChecksum(content []byte) uint32 { return uint32(xxh3.Hash(content)) }
+
 // ParseValue returns the header of value, and whether value matches its checksum.
 func ParseValue(value []byte) (header ValueHeader, isIntact bool) {
 	if len(value) < MinValueSizeBytes {
@@ -40,7 +43,7 @@ func ParseValue(value []byte) (header ValueHeader, isIntact bool) {
 		WriteID:  binary.LittleEndian.Uint64(value[writeIDOffset:]),
 		SendTime: time.Duration(binary.LittleEndian.Uint64(value[sendTimeOffset:])),
 	}
-	return header, crc32.ChecksumIEEE(value[writeIDOffset:]) == header.Checksum
+	return header, computeChecksum(value[writeIDOffset:]) == header.Checksum
 }
 
 // corpusSizeBytes is far above any compressor's block size, so that a server
@@ -95,7 +98,7 @@ func (g *ValueGenerator) AppendValue(buffer []byte, writeID uint64, sendTime tim
 	buffer = binary.LittleEndian.AppendUint64(buffer, uint64(sendTime))
 	offset := rand.NewPCG(writeID, corpusStream).Uint64() % (corpusSizeBytes - MaxValueSizeBytes)
 	buffer = append(buffer, g.corpus[offset:][:sizeBytes-MinValueSizeBytes]...)
-	checksum = crc32.ChecksumIEEE(buffer[start+writeIDOffset:])
+	checksum = computeChecksum(buffer[start+writeIDOffset:])
 	binary.LittleEndian.PutUint32(buffer[start:], checksum)
 	return buffer, checksum
 }

@@ -8,7 +8,6 @@ import (
 	"log/slog"
 	"path/filepath"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
@@ -24,9 +23,6 @@ import (
 )
 
 const readyTimeout = time.Minute
-
-// allocatedPorts keeps parallel tests from taking the ports of a member that is not running.
-var allocatedPorts sync.Map
 
 // Member is one member of a test's cluster. It is stopped when the test ends.
 type Member struct {
@@ -44,16 +40,14 @@ type Member struct {
 
 // New returns a member that has addresses and a directory, and is not started.
 func New(t testing.TB, name string) *Member {
-	clientPort, peerPort, err := localcluster.FindFreePorts(func(port int) bool {
-		_, isAllocated := allocatedPorts.LoadOrStore(port, true)
-		return isAllocated
-	})
+	ports, err := localcluster.ReserveFreePorts()
 	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, ports.Close()) })
 	directory := t.TempDir()
 	m := &Member{
 		Name: name, DataDirectory: filepath.Join(directory, "data"), t: t,
-		ClientURL: fmt.Sprintf("http://127.0.0.1:%d", clientPort),
-		PeerURL:   fmt.Sprintf("http://127.0.0.1:%d", peerPort),
+		ClientURL: fmt.Sprintf("http://127.0.0.1:%d", ports.ClientPort),
+		PeerURL:   fmt.Sprintf("http://127.0.0.1:%d", ports.PeerPort),
 	}
 	m.Arguments = []string{
 		"--name", name, "--data-dir", m.DataDirectory, "--witness-directory", filepath.Join(directory, "witness"),
