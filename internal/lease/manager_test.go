@@ -236,7 +236,7 @@ func TestRenewalsContinueWhileApplyIsBlocked(t *testing.T) {
 // The removal may already be committed and visible on other members.
 func TestRenewalWaitsForPendingRemoval(t *testing.T) {
 	for name, startRemoval := range map[string]func(*testing.T, *fakeMember){
-		"expiry": func(*testing.T, *fakeMember) { time.Sleep(3 * time.Second) },
+		"expiry": func(*testing.T, *fakeMember) { time.Sleep(101 * time.Second) },
 		"revoke": func(t *testing.T, m *fakeMember) {
 			go func() {
 				_, err := m.Revoke(t.Context(), 1)
@@ -247,7 +247,7 @@ func TestRenewalWaitsForPendingRemoval(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			testWithFakeMember(t, func(t *testing.T, m *fakeMember) {
-				m.grantLease(t, 1, 2)
+				m.grantLease(t, 1, 100) // The TTL outlasts the revoke, which would otherwise race with the expiry.
 				defer m.blockApply()()
 				startRemoval(t, m)
 				_, err := m.Renew(t.Context(), []mvcc.LeaseID{1})
