@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"runtime/debug"
+	"runtime/metrics"
 	"runtime/pprof"
 	"strings"
 	"testing"
@@ -55,6 +56,7 @@ type storeBenchmark struct {
 	random                    *rand.Rand
 	objectValues, smallValues []encodedValue
 	excludedTime              time.Duration
+	peakLiveHeapBytes         uint64
 }
 
 func getCPUTime(clock int32) time.Duration {
@@ -63,6 +65,12 @@ func getCPUTime(clock int32) time.Duration {
 		panic(err)
 	}
 	return time.Duration(now.Nano())
+}
+
+func getLiveHeapBytes() uint64 {
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	metrics.Read(samples)
+	return samples[0].Value.Uint64()
 }
 
 // waitUntilIdle keeps the CPU time of merges and compactions out of the next phase.
@@ -106,6 +114,7 @@ func (s *storeBenchmark) writeBatch(count int, chooseWrite func() ([]byte, encod
 	entryIndex := log.GetLastIndex() + 1
 	require.NoError(s.b, log.Append([]*raftpb.Entry{{Index: &entryIndex, Term: new(uint64(1)), Data: data}}, raftlog.State{Term: 1}))
 	if entryIndex%100 == 0 {
+		s.peakLiveHeapBytes = max(s.peakLiveHeapBytes, getLiveHeapBytes())
 		require.NoError(s.b, log.Sync())
 		require.NoError(s.b, log.DeleteSegmentsBefore(s.store.GetFirstNeededSegment()))
 	}
@@ -228,6 +237,8 @@ func BenchmarkControlPlane(b *testing.B) {
 		Directory: b.TempDir(), Log: log, IndexBytes: plan.IndexBytes, ValueStoreBytes: plan.ValueStoreBytes, CopyDelay: mvcc.DefaultCopyDelay / speedupFactor,
 	}}
 	s.objectValues, s.smallValues = generateValues(s.random, 3000), generateValues(s.random, 300)
+	runtime.GC()
+	baselineHeapBytes := getLiveHeapBytes() + uint64(plan.LogCacheBytes)
 	s.openStore()
 	const loadBatchSize = 200
 	objectCount := int(*benchmarkScale*2e6) / loadBatchSize * loadBatchSize
@@ -248,6 +259,7 @@ func BenchmarkControlPlane(b *testing.B) {
 	s.measurePhase("history", func() { s.runSteadyState(historyLength*6/5, objectCount, mvcc.Revision(historyLength)) })
 	cpuSeconds, _ = s.measurePhase("steady", func() { s.runSteadyState(historyLength*3/5, objectCount, mvcc.Revision(historyLength)) })
 	b.ReportMetric(cpuSeconds*1e6/float64(historyLength*3/5), "cpu-us/write")
+	b.ReportMetric((float64(s.peakLiveHeapBytes)-float64(baselineHeapBytes))/(1<<20), "peak-heap-MiB")
 	current, compacted := s.store.GetRevisions()
 	require.NoError(b, s.store.WaitForReclamation(b.Context(), compacted))
 	require.NoError(b, s.store.Flush(b.Context()))

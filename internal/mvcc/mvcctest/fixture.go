@@ -67,12 +67,12 @@ func New(t testing.TB, options Options) *Fixture {
 
 func (f *Fixture) open() {
 	f.t.Helper()
-	var err error
-	f.Log, err = raftlog.Open(f.options.Log)
+	log, err := raftlog.Open(f.options.Log)
 	require.NoError(f.t, err)
-	f.options.Store.Log = f.Log
-	f.Store, err = mvcc.Open(f.options.Store)
+	f.Log, f.options.Store.Log = log, log
+	store, err := mvcc.Open(f.options.Store)
 	require.NoError(f.t, err)
+	f.Store = store
 	f.replayLog()
 }
 
