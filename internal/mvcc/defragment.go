@@ -36,7 +36,7 @@ func (s *Store) collectGarbage(ctx context.Context, shouldPurge bool) error {
 		if err := e.values.MergeAllRuns(&livenessChecker{engine: e}, e.newStepRunner(ctx)); err != nil {
 			return err
 		}
-		return e.index.Compact(ctx, []byte{prefixTerminator}, getUpperBound(inlineRowTag), false)
+		return e.compactIndex(ctx)
 	})
 }
 

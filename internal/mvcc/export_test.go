@@ -33,3 +33,10 @@ func ReclaimAndMerge(t *testing.T, s *Store) {
 	require.NoError(t, err)
 	require.NoError(t, e.values.MergeAllRuns(&livenessChecker{engine: e}, e.newStepRunner(t.Context())))
 }
+
+// SampleIndex returns the current number of level 0 sublevels, and the back-pressure.
+func SampleIndex(s *Store) (sublevelCount int, pressure float64) {
+	e := s.engine.Load()
+	e.refreshStatistics()
+	return e.statistics.Load().sublevelCount, e.getPressure()
+}

@@ -2,6 +2,7 @@ package mvcc
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -24,11 +25,10 @@ const (
 	indexDirectoryName = "index"
 	valueDirectoryName = "values"
 
-	// Back-pressure starts at the first number of level 0 sublevels and is complete at the second.
-	// Pebble itself stalls apply only far above them.
-	minPressureSublevelCount = 20
-	maxPressureSublevelCount = 40
-	stallSublevelCount       = 64
+	// level0StallDepth overlapping files stall apply. Back-pressure is complete well before.
+	level0StallDepth = 64
+	// maxIdleSublevelCount is the number of level 0 sublevels at which flattenIndex intervenes.
+	maxIdleSublevelCount = 24
 )
 
 // newIndexOptions returns Pebble's configuration. journal/storage-layout.md has the measurements behind it.
@@ -44,7 +44,7 @@ func (e *engine) newIndexOptions() *pebble.Options {
 		MemTableSize:                uint64(memtableBytes),
 		MemTableStopWritesThreshold: 3,
 		L0CompactionThreshold:       14,
-		L0StopWritesThreshold:       stallSublevelCount,
+		L0StopWritesThreshold:       level0StallDepth,
 		LBaseMaxBytes:               2 * memtableBytes,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, 2 },
 		MaxOpenFiles:                4000,
@@ -84,6 +84,21 @@ func getSpanPolicy(startKey []byte) (_ pebble.SpanPolicy, endKey []byte, _ error
 		}
 	}
 	return policy, nil, nil
+}
+
+func (e *engine) compactIndex(ctx context.Context) error {
+	return e.index.Compact(ctx, []byte{prefixTerminator}, getUpperBound(inlineRowTag), false)
+}
+
+// flattenIndex compacts a level 0 that Pebble ignores. Pebble counts the files that overlap at one
+// key. With a short history, each file of event rows overlaps only its neighbors, yet adds a
+// sublevel, and every iterator pays for every sublevel.
+func (e *engine) flattenIndex(ctx context.Context) error {
+	if statistics := e.statistics.Load(); statistics.sublevelCount < maxIdleSublevelCount || statistics.isIndexBusy {
+		return nil
+	}
+	defer e.refreshStatistics()
+	return e.compactIndex(ctx)
 }
 
 type pebbleLogger struct{ options *Options }

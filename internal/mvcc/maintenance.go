@@ -43,6 +43,7 @@ func (e *engine) startMaintenance() {
 		_, err := e.reclaimVersions(ctx, reclamationIdleRatio)
 		return err
 	})
+	e.startLoop("flatten index", nil, e.flattenIndex)
 	e.startLoop("read index state", nil, func(context.Context) error {
 		e.refreshStatistics()
 		return e.refreshDurableState()

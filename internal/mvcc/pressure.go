@@ -15,6 +15,9 @@ const (
 	minPressureBacklogBytes = 256 << 20
 	// Back-pressure starts at this many runs, and is complete at twice that.
 	minPressureRunCount = 24
+	// Back-pressure starts at this fill of level 0, and is complete at twice that. It must use
+	// Pebble's own measure: on any other, writes could wait for a compaction that is never scheduled.
+	minPressureLevel0Percent = 300
 
 	// maxWriteDelay is the delay just below complete back-pressure, and the polling interval above it.
 	maxWriteDelay = 100 * time.Millisecond
@@ -29,6 +32,10 @@ type engineStatistics struct {
 	indexCacheBytes                      int64
 	indexCacheHits, indexCacheMisses     int64
 	sublevelCount, runCount              int
+	// Pebble compacts level 0 from a level0Percent of 100 on.
+	level0Percent int64
+	// isIndexBusy means that a compaction is running or due.
+	isIndexBusy bool
 }
 
 func (e *engine) refreshStatistics() {
@@ -42,6 +49,8 @@ func (e *engine) refreshStatistics() {
 		indexCacheMisses:  indexMetrics.BlockCache.Misses,
 		sublevelCount:     int(indexMetrics.Levels[0].Sublevels),
 		runCount:          len(runs),
+		level0Percent:     int64(100 * indexMetrics.Levels[0].FillFactor),
+		isIndexBusy:       indexMetrics.Compact.NumInProgress > 0 || indexMetrics.Levels[0].Score > 0,
 	}
 	for _, run := range runs {
 		statistics.valueBytes += run.SizeBytes
@@ -75,8 +84,7 @@ func (e *engine) getValuePressure() float64 {
 }
 
 func (e *engine) getPressure() float64 {
-	sublevelCount := int64(e.statistics.Load().sublevelCount)
-	return max(e.getValuePressure(), computePressure(sublevelCount, minPressureSublevelCount, maxPressureSublevelCount))
+	return max(e.getValuePressure(), computePressure(e.statistics.Load().level0Percent, minPressureLevel0Percent, 2*minPressureLevel0Percent))
 }
 
 // WaitForWriteCapacity delays a write before it is proposed while background work is behind. The

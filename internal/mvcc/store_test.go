@@ -435,3 +435,22 @@ func TestWritesWaitWhileTheCopierIsBehind(t *testing.T) {
 	require.ErrorIs(t, err, context.DeadlineExceeded)
 	require.NoError(t, f.Store.WaitForWriteCapacity(t.Context()))
 }
+
+// Each flush holds the deletion of the preceding flush's event row and a new one. The files form a
+// chain that adds sublevels, but is never deep enough for Pebble to compact it.
+func TestFrequentCompactionsDoNotBlockWrites(t *testing.T) {
+	t.Parallel()
+	f := mvcctest.New(t, mvcctest.Options{})
+	for number := range 80 {
+		writer := f.Store.BeginWrite()
+		_, _, err := writer.Put(fmt.Appendf(nil, "key%02d", number), mvcc.ValueReference{}, mvcc.NoLease)
+		revision := writer.EndRevision()
+		require.NoError(t, errors.Join(err, writer.Compact(revision), writer.Commit(mvcc.AppliedState{})))
+		mvcc.ReclaimAndMerge(t, f.Store)
+		f.Flush()
+	}
+	require.Eventually(t, func() bool {
+		sublevelCount, pressure := mvcc.SampleIndex(f.Store)
+		return sublevelCount < 24 && pressure == 0
+	}, time.Minute, time.Millisecond)
+}
