@@ -1,9 +1,11 @@
 package watch
 
 import (
+	"context"
 	"math/rand/v2"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -12,6 +14,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"levee.example/levee/internal/budget"
+	"levee.example/levee/internal/mvcc"
 )
 
 // newRefusal returns the refusal of a create request on an empty store.
@@ -179,4 +182,40 @@ func TestCloseEndsStreams(t *testing.T) {
 		_, err := s.receive()
 		require.ErrorIs(t, err, ErrClosed)
 	}
+}
+
+// emptyStore has no goroutines or files, so it can run on a fake clock.
+type emptyStore struct{ Store }
+
+func (emptyStore) GetRevisions() (current, compacted mvcc.Revision) { return 1, -1 }
+func (emptyStore) Pin(mvcc.Revision) (*mvcc.Pin, error)             { return nil, nil }
+func (emptyStore) WaitForRevision(ctx context.Context, _ mvcc.Revision) error {
+	<-ctx.Done()
+	return ctx.Err()
+}
+
+func TestCreateIsRefusedAfterQueueTimeout(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		hub, err := NewHub(Options{
+			Store: emptyStore{}, CacheSizeBytes: 1, Pacer: budget.NewPacer(1),
+			SendPool: budget.NewPool("send", 1<<20), WatcherPool: budget.NewPool("watchers", 2*watcherOverheadBytes),
+		})
+		require.NoError(t, err)
+		defer hub.Close()
+		request := &pb.WatchCreateRequest{Key: []byte("a")}
+		running, empty := openTestStream(t, hub), openTestStream(t, hub)
+		running.createWatch(request)
+
+		startTime := time.Now()
+		running.sendCreate(request)
+		empty.sendCreate(request)
+		running.requireNext(newRefusal("etcdserver: too many requests"))
+		require.Equal(t, budget.QueueTimeout, time.Since(startTime))
+		_, err = empty.receive()
+		require.ErrorIs(t, err, budget.ErrExhausted)
+
+		running.sendProgressRequest()
+		running.requireNext(&pb.WatchResponse{Header: newTestHeader(1), WatchId: -1})
+	})
 }

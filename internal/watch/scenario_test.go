@@ -347,3 +347,21 @@ func TestStalledStreamsDoNotStarveOthers(t *testing.T) {
 		})
 	}
 }
+
+// The client reads continuously, so it never stalls, but ten times more slowly than the writes.
+func TestLaggingStreamIsEvictedWithExactRevision(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, Options{BatchSizeBytes: 100, StallTimeout: time.Hour, LagTimeout: 50 * time.Millisecond, MonitorInterval: time.Millisecond})
+	c := f.startWatch(newPrefixRequest("key/", 0))
+	var err error
+	for deadline := time.Now().Add(testTimeout); err == nil && f.getEvictionCount(reasonLagging) == 0; {
+		require.True(t, time.Now().Before(deadline), "no eviction within %s", testTimeout)
+		f.putKeys("key/", 10, 50)
+		time.Sleep(2 * time.Millisecond) // Limits the rate of reads.
+		err = c.receiveOne()
+	}
+	if err != nil {
+		require.ErrorAs(t, err, new(*EvictionError))
+	}
+	require.Equal(t, reasonLagging, c.receiveEviction().reason)
+}
