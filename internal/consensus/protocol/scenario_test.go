@@ -49,6 +49,7 @@ func listScenarios() []scenario {
 		{"added voter never starts", 1, rulePromoteVerified, addVoterThatNeverStarts},
 		{"forwarded batch arrives in a later term", 3, ruleForwardTerm, deliverForwardLate},
 		{"sole voter is read after a restart", 1, ruleReadAfterFirstEntry, readFromRestartedSoleVoter},
+		{"leader falls silent", 5, ruleNone, silenceLeader},
 		{"leader's disk stalls", 3, ruleNone, stallLeaderDisk},
 		{"follower's disk stalls", 3, ruleNone, stallFollowerDisk},
 		{"log is retained across a leader change", 3, ruleNone, retainAcrossLeaderChange},
@@ -249,6 +250,14 @@ func readFromRestartedSoleVoter(s *simulation, m []*machine) {
 	s.waitUntil("the member campaigns", func() bool { return m[0].isServing() })
 	read := m[0].startRead()
 	s.waitUntil("the read completes", func() bool { return read.isDone })
+}
+
+// silenceLeader closes no connection, so only the timeout reveals the failure.
+func silenceLeader(s *simulation, m []*machine) {
+	m[0].isPaused = true
+	proposal, read := m[1].propose(10), m[2].startRead()
+	hasResumed := s.runUntil(5*electionTime/2, func() bool { return proposal.Result != nil && read.isDone })
+	s.check(hasResumed && read.batch.Err == nil, "requests have not succeeded within 2.5 election timeouts")
 }
 
 func stallLeaderDisk(s *simulation, m []*machine) {
