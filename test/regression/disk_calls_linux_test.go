@@ -175,3 +175,18 @@ func (d *diskInterceptor) limitBandwidth(t *testing.T, bytesPerSecond int64, mem
 	})
 	return cancel
 }
+
+// stallDisks suspends the calls of the members' current processes until resume is called.
+func (d *diskInterceptor) stallDisks(t *testing.T, members ...*localcluster.Member) (resume func()) {
+	ctx, cancel := context.WithCancel(t.Context())
+	isStalled := map[int]bool{}
+	for _, member := range members {
+		isStalled[member.GetProcessID()] = true
+	}
+	d.setHook(func(processID int) {
+		if isStalled[processID] {
+			<-ctx.Done()
+		}
+	})
+	return cancel
+}

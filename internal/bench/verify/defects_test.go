@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"path/filepath"
 	"slices"
 	"sync/atomic"
 	"syscall"
@@ -240,4 +241,18 @@ func TestExceededBudgetIsFound(t *testing.T) {
 	cluster.Session.RecordIncidents(append(incidents, cluster.TakeIncidents()...))
 	_, result := cluster.Session.CheckRound()
 	require.True(t, hasViolation(result, check.MemoryBudget), "violations: %v", result.Violations)
+}
+
+func TestFailedRunKeepsItsHistory(t *testing.T) {
+	t.Parallel()
+	endpoint, defect := verifytest.StartTestbed(t, testbed.Options{MemberCount: 1}).GetEndpoints()[0], getWriteDefects()[0]
+	report, err := verify.Run(t.Context(), verify.Options{
+		Endpoints: []string{startDefectProxy(t, endpoint, func(e *exchange) { defect.plant(e) })},
+		Duration:  time.Second, RoundDuration: time.Second, RecoveryTimeout: verifytest.Timeout, OutputDirectory: t.TempDir(), Progress: t.Output(),
+	})
+	require.NoError(t, err)
+	require.False(t, report.IsPassed())
+	recorded, err := history.Load(filepath.Join(report.Directory, verify.HistoryFileName))
+	require.NoError(t, err)
+	require.Equal(t, report.Violations, check.CheckHistory(recorded, check.Options{}).Violations)
 }
