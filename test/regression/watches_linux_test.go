@@ -2,12 +2,14 @@ package regression
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
 
 	"levee.example/levee/internal/bench/verify/check"
 	"levee.example/levee/internal/bench/verify/history"
@@ -146,25 +148,42 @@ func TestWatchFromCompactedDeletion(t *testing.T) {
 
 // https://github.com/etcd-io/etcd/issues/10681: an event lacked prev_kv after a compaction.
 func TestPreviousValueSurvivesCompaction(t *testing.T) {
-	s := startScenario(t, 3, noEvictionFlag, noLagTimeoutFlag)
-	member, key := s.GetMembers()[0], s.GetKey("key")
-	for _, change := range []history.Action{record.NewPut(key, 100), record.NewDelete(key)} {
-		previousRevision := s.putKey(member, "key")
-		watch := history.Watch{Keys: s.getKeyRange("key"), StartRevision: previousRevision + 1, ReturnsPrevious: true}
-		// The second watch fills the stream, so the first one's event stays in the member.
-		stalled := s.openWatches(member, watch, history.Watch{Keys: s.GetPrefixRange("bulk/"), StartRevision: watch.StartRevision})
-		s.writeBulk(member, bulkLoad{writeCount: 200, keyCount: 1, valueSizeBytes: 100 << 10})
-		watch.StartRevision = s.writeActions(member, change)
-		s.compactRevision(member, watch.StartRevision)
+	t.Parallel()
+	for _, isDelete := range []bool{false, true} {
+		for _, filler := range []bulkLoad{{writeCount: 10_000, keyCount: 1, valueSizeBytes: 2 << 10}, {writeCount: 200, keyCount: 1, valueSizeBytes: 100 << 10}} {
+			t.Run(fmt.Sprintf("delete=%t,filler=%dB", isDelete, filler.valueSizeBytes), func(t *testing.T) {
+				s := startScenario(t, 3, noEvictionFlag, noLagTimeoutFlag)
+				member, change := s.GetMembers()[0], record.NewPut(s.GetKey("key"), 100)
+				if isDelete {
+					change = record.NewDelete(s.GetKey("key"))
+				}
+				previousRevision := s.putKey(member, "key")
+				watch := history.Watch{Keys: s.getKeyRange("key"), StartRevision: previousRevision + 1, ReturnsPrevious: true}
+				// The second watch fills the stream, so the first one's event stays in the member.
+				stalled := s.openWatches(member, watch, history.Watch{Keys: s.GetPrefixRange("bulk/"), StartRevision: watch.StartRevision})
+				s.writeBulk(member, filler)
+				watch.StartRevision = s.writeActions(member, change)
+				s.compactRevision(member, watch.StartRevision)
 
-		for _, stream := range []*record.WatchStream{s.openWatches(member, watch), stalled} {
-			if events, cancellation := getEvents(s.receiveUntil(stream, watch.StartRevision), 1); !cancellation.IsCanceled {
-				require.Len(t, events, 1)
-				require.Equal(t, previousRevision, events[0].Previous.ModRevision)
-			}
+				streams := []history.WatchStream{s.receiveUntil(s.openWatches(member, watch), watch.StartRevision), s.receiveUntil(stalled, watch.StartRevision)}
+				// An event that is sent in pieces cannot be completed once its value is gone.
+				// Only then may the stream fail, with the code after which clientv3 resumes.
+				if err := streams[1].Error; filler.valueSizeBytes > 64<<10 && err.Code == codes.Unavailable {
+					t.Logf("resuming after: %v", err)
+					if events, cancellation := getEvents(streams[1], 1); len(events) == 0 && !cancellation.IsCanceled {
+						streams[1] = s.receiveUntil(s.openWatches(member, stalled.GetResumedWatches()...), watch.StartRevision)
+					}
+				}
+				for _, stream := range streams {
+					if events, cancellation := getEvents(stream, 1); !cancellation.IsCanceled {
+						require.Len(t, events, 1, "the stream ended with: %v", stream.Error)
+						require.Equal(t, previousRevision, events[0].Previous.ModRevision)
+					}
+				}
+				s.RequirePromises()
+			})
 		}
 	}
-	s.RequirePromises()
 }
 
 // https://github.com/etcd-io/etcd/issues/8411: watchers missed the changes that arrived in a snapshot.
