@@ -117,6 +117,7 @@ func (s *Session) GetPrefixRange(prefix string) history.KeyRange {
 func (s *Session) RetryCall(ctx context.Context, clients []*record.Client, call func(context.Context, *record.Client) *history.Error) error {
 	ctx, cancel := context.WithTimeout(ctx, s.options.RecoveryTimeout)
 	defer cancel()
+	var reported error
 	for attempt := 0; ; attempt++ {
 		client := clients[attempt%len(clients)]
 		attemptContext, cancel := context.WithTimeout(ctx, s.options.RecoveryTimeout/minimumAttemptCount)
@@ -125,8 +126,12 @@ func (s *Session) RetryCall(ctx context.Context, clients []*record.Client, call 
 		if err == nil {
 			return nil
 		}
+		// The last attempt usually ends with the timeout, which says less than an earlier answer.
+		if reported == nil || !err.IsLocal {
+			reported = fmt.Errorf("%s failed with: %w", client.GetEndpoint(), err)
+		}
 		if !sleepFor(ctx, retryInterval) {
-			return fmt.Errorf("no success within %v; the last attempt, on %s, failed with: %w", s.options.RecoveryTimeout, client.GetEndpoint(), err)
+			return fmt.Errorf("no success within %v: %w", s.options.RecoveryTimeout, reported)
 		}
 	}
 }
