@@ -97,6 +97,13 @@ The slow-disk scenario first took a tenth of the follower's mean write bandwidth
 was valid, but the follower was 91 revisions behind after 20 s at 1,500 writes/s. The mean probably included the copying of the
 loaded values. The limit now comes from the warm-up's lowest second, and a follower that keeps up makes the run invalid.
 
+## The first ten-minute pause
+
+On an 8-core machine, with 3 members, 1 million objects and 15,000 writes/s, a follower was paused for 9,001,615 writes. No write failed and no
+snapshot was sent. The peers' memory peaked at 909 MiB in the first half and 941 MiB in the second. The follower had not caught up when the
+run's 150 s timeout ended, and write p99 was 283 ms meanwhile, with about 7.3 of the 8 cores busy. That timeout was below the 3-minute
+target, so the run does not decide it. The report also showed a watch lag of zero, because a failed catch-up skipped the collection of the records.
+
 ## etcd 3.7.4 at full scale
 
 One run at commit 338c6dd, with the 2 s bound:

@@ -41,6 +41,8 @@ type writer struct {
 	journal      writeJournal
 	problems     problemLog
 
+	// stopTime is zero until stopWrites.
+	stopTime atomic.Int64
 	// stopSchedule and tasks belong to the goroutines of startWrites.
 	stopSchedule context.CancelFunc
 	tasks        sync.WaitGroup
@@ -190,7 +192,8 @@ func (w *writer) startWrites(ctx context.Context, startTime time.Duration) {
 		defer senders.close()
 		for offset, write := range w.traffic.GenerateWrites() {
 			next := scheduledWrite{write, startTime + offset}
-			if w.clock.SleepUntil(scheduleCtx, next.scheduledTime) != nil {
+			// A writer that is behind its schedule still offers the writes due before the stop.
+			if w.clock.SleepUntil(scheduleCtx, next.scheduledTime) != nil && int64(next.scheduledTime) > w.stopTime.Load() {
 				return
 			}
 			if !senders.trySend(next) {
@@ -201,6 +204,7 @@ func (w *writer) startWrites(ctx context.Context, startTime time.Duration) {
 }
 
 func (w *writer) stopWrites(ctx context.Context) (int64, error) {
+	w.stopTime.Store(int64(w.clock.GetTime()))
 	w.stopSchedule()
 	w.tasks.Wait()
 	return w.writeBarrier(ctx)

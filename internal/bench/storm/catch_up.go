@@ -136,6 +136,8 @@ func RunCatchUp(ctx context.Context, options CatchUpOptions) (_ *Report, err err
 	}
 	if err == nil {
 		s.finishTraffic(ctx, []string{r.member.ClientURL})
+	} else if errors.Is(err, context.DeadlineExceeded) {
+		s.finishTraffic(ctx, s.config.Endpoints)
 	}
 	s.addFailure(err)
 	r.result.SnapshotCount, err = countSentSnapshots(ctx, s.cluster)

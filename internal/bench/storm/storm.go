@@ -75,7 +75,7 @@ func RunStorm(ctx context.Context, options StormOptions) (_ *Report, err error) 
 			s.logProgress("storm: all controllers have listed after %.1f s", *result.ListsSeconds)
 		}
 		if result.Seconds == nil && latest.controllers.CurrentCount == controllerCount {
-			result.Seconds = new((latest.time - startTime).Seconds())
+			result.Seconds = new((s.clock.GetTime() - startTime).Seconds())
 			s.logProgress("storm: all controllers are current after %.1f s", *result.Seconds)
 		}
 		isOver := result.Seconds != nil || options.EndsAfterLists && result.ListsSeconds != nil

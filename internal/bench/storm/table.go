@@ -101,6 +101,9 @@ func (r *CatchUpResult) addRows(t *table) {
 }
 
 func (l Latency) formatPercentiles() string {
+	if l.Count == 0 {
+		return "not measured"
+	}
 	return fmt.Sprintf("%.1f, %.1f, %.0f, %.0f", l.P50Milliseconds, l.P99Milliseconds, l.P999Milliseconds, l.MaxMilliseconds)
 }
 
