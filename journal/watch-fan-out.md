@@ -55,7 +55,7 @@ monitor took 0.02 cores, and a connection with its stream 38 KB, of which 23 KB 
 Same machine and command, before the changes of the next section, with `--controllers 60 --slow-controller-fraction 1 --slow-controller-rate 1.5MB --arrival-spread 3s`,
 which makes each list take 51 s, so each watch starts about 770,000 revisions back. One run: the last watch was current 6.8 s
 after the last list, with the 8 cores saturated by server and clients together. About 8 GB were sent in 10 s. Write p99
-was at most 55 ms in any 5 s, and the member peaked at 57% of its budget.
+was at most 55 ms in any 5 s, and the member peaked at 57% of its budget. A second run, after those changes, took 7.5 s.
 
 The sharing was worse than planned. The index was scanned 14 times instead of once (60 without sharing), and about 1.1 million
 values were read for about 2.7 million catch-up events. The loader serves the lowest revision first, which merges scans only while it is the
