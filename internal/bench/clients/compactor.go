@@ -45,7 +45,7 @@ func (w *writer) compactPeriodically(ctx context.Context, startTime time.Duratio
 		revision := revisions[w.traffic.GetCompactionTime(elapsed)/samplingInterval]
 		compaction.TryGo(func() error {
 			if err := w.compactHistory(ctx, revision); err != nil && ctx.Err() == nil {
-				w.problems.addError("compact", err)
+				w.problems.AddError("compact", err)
 			}
 			return nil
 		})

@@ -45,10 +45,11 @@ func (c Clock) GetTime() time.Duration { return c.startOffset + time.Since(c.sta
 
 // SleepUntil returns ctx's error if ctx ends before wakeTime.
 func (c Clock) SleepUntil(ctx context.Context, wakeTime time.Duration) error {
-	return sleepFor(ctx, wakeTime-c.GetTime())
+	return SleepFor(ctx, wakeTime-c.GetTime())
 }
 
-func sleepFor(ctx context.Context, duration time.Duration) error {
+// SleepFor returns ctx's error if ctx ends within duration.
+func SleepFor(ctx context.Context, duration time.Duration) error {
 	if duration > 0 {
 		select {
 		case <-ctx.Done():
@@ -67,18 +68,18 @@ const (
 	connectionWindowBytes = 16 << 20
 )
 
-// newWindowOptions fixes the HTTP/2 flow-control windows, which spares both ends
+// NewWindowOptions fixes the HTTP/2 flow-control windows, which spares both ends
 // gRPC's bandwidth probes. With zero, gRPC sizes the windows dynamically.
-func newWindowOptions(streamWindowBytes int) []grpc.DialOption {
+func NewWindowOptions(streamWindowBytes int) []grpc.DialOption {
 	if streamWindowBytes == 0 {
 		return nil
 	}
 	return []grpc.DialOption{grpc.WithStaticStreamWindowSize(int32(streamWindowBytes)), grpc.WithStaticConnWindowSize(connectionWindowBytes)}
 }
 
-// dialAllMembers returns a client that sends consecutive requests to different
+// DialAllMembers returns a client that sends consecutive requests to different
 // members, which is clientv3's default.
-func dialAllMembers(endpoints []string, options ...grpc.DialOption) (*clientv3.Client, error) {
+func DialAllMembers(endpoints []string, options ...grpc.DialOption) (*clientv3.Client, error) {
 	return clientv3.New(clientv3.Config{
 		Endpoints:            endpoints,
 		DialKeepAliveTime:    keepAliveInterval,
@@ -88,18 +89,18 @@ func dialAllMembers(endpoints []string, options ...grpc.DialOption) (*clientv3.C
 	})
 }
 
-// dialOneMember returns a client that uses one connection, to the first
+// DialOneMember returns a client that uses one connection, to the first
 // reachable member from index preferredIndex on. clientv3's default would put a
 // new client's stream on whichever member accepts its connection first.
-func dialOneMember(endpoints []string, preferredIndex int, options ...grpc.DialOption) (*clientv3.Client, error) {
+func DialOneMember(endpoints []string, preferredIndex int, options ...grpc.DialOption) (*clientv3.Client, error) {
 	preferredIndex %= len(endpoints)
-	return dialAllMembers(slices.Concat(endpoints[preferredIndex:], endpoints[:preferredIndex]), append(options,
+	return DialAllMembers(slices.Concat(endpoints[preferredIndex:], endpoints[:preferredIndex]), append(options,
 		grpc.WithDisableServiceConfig(),
 		grpc.WithDefaultServiceConfig(`{"loadBalancingPolicy": "pick_first"}`))...)
 }
 
-// problemLog collects errors and wrong answers. It is safe for concurrent use.
-type problemLog struct {
+// ProblemLog collects errors and wrong answers. It is safe for concurrent use.
+type ProblemLog struct {
 	mutex    sync.Mutex
 	problems Problems
 }
@@ -116,7 +117,8 @@ const maxProblemCount = 20
 
 var numberPattern = regexp.MustCompile(`[0-9]{2,}`)
 
-func (l *problemLog) addError(operation string, err error) {
+// AddError counts a failed request.
+func (l *ProblemLog) AddError(operation string, err error) {
 	message := operation + ": " + numberPattern.ReplaceAllString(err.Error(), "N")
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -129,7 +131,8 @@ func (l *problemLog) addError(operation string, err error) {
 	l.problems.ErrorCounts[message]++
 }
 
-func (l *problemLog) addViolation(client string, err error) {
+// AddViolation records a wrong answer.
+func (l *ProblemLog) AddViolation(client string, err error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if len(l.problems.Violations) < maxProblemCount {
@@ -137,8 +140,8 @@ func (l *problemLog) addViolation(client string, err error) {
 	}
 }
 
-// takeProblems returns the problems since its last call.
-func (l *problemLog) takeProblems() Problems {
+// TakeProblems returns the problems since its last call.
+func (l *ProblemLog) TakeProblems() Problems {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	problems := l.problems

@@ -25,11 +25,16 @@ type pipePair struct {
 // Serve is the body of a client process. It answers its parent's calls until
 // input is closed, which also happens when the parent dies.
 func Serve(ctx context.Context, input io.Reader, output io.WriteCloser) error {
+	return ServeService(ctx, input, output, func(ctx context.Context) any { return &Service{ctx: ctx} })
+}
+
+// ServeService is Serve for any net/rpc receiver. The receiver's context ends with input.
+func ServeService(ctx context.Context, input io.Reader, output io.WriteCloser, newService func(context.Context) any) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	service := &Service{ctx: ctx}
+	service := newService(ctx)
 	server := rpc.NewServer()
-	if err := server.Register(service); err != nil {
+	if err := server.RegisterName("Service", service); err != nil {
 		return err
 	}
 	// ServeConn waits for the calls in progress, so the end of input must cancel them.
@@ -77,7 +82,11 @@ func (p *Process) Close() {
 	_ = p.command.Wait()
 }
 
-func callService[Reply any](ctx context.Context, p *Process, method string, argument any) (Reply, error) {
+// SendSignal sends signal to the process.
+func (p *Process) SendSignal(signal os.Signal) error { return p.command.Process.Signal(signal) }
+
+// CallService calls a method of the receiver that the process serves.
+func CallService[Reply any](ctx context.Context, p *Process, method string, argument any) (Reply, error) {
 	reply := new(Reply)
 	select {
 	case call := <-p.client.Go("Service."+method, argument, reply, nil).Done:
@@ -91,18 +100,18 @@ func callService[Reply any](ctx context.Context, p *Process, method string, argu
 }
 
 func callWithoutReply(ctx context.Context, p *Process, method string, argument any) error {
-	_, err := callService[None](ctx, p, method, argument)
+	_, err := CallService[None](ctx, p, method, argument)
 	return err
 }
 
 // OpenWriter calls Service.OpenWriter.
 func (p *Process) OpenWriter(ctx context.Context, config Config) (initialRevision int64, err error) {
-	return callService[int64](ctx, p, "OpenWriter", config)
+	return CallService[int64](ctx, p, "OpenWriter", config)
 }
 
 // LoadKeys calls Service.LoadKeys.
 func (p *Process) LoadKeys(ctx context.Context) (revision int64, err error) {
-	return callService[int64](ctx, p, "LoadKeys", None{})
+	return CallService[int64](ctx, p, "LoadKeys", None{})
 }
 
 // StartWrites calls Service.StartWrites.
@@ -112,17 +121,17 @@ func (p *Process) StartWrites(ctx context.Context, startTime time.Duration) erro
 
 // PollWriter calls Service.PollWriter.
 func (p *Process) PollWriter(ctx context.Context) (WriterUpdate, error) {
-	return callService[WriterUpdate](ctx, p, "PollWriter", None{})
+	return CallService[WriterUpdate](ctx, p, "PollWriter", None{})
 }
 
 // StopWrites calls Service.StopWrites.
 func (p *Process) StopWrites(ctx context.Context) (revision int64, err error) {
-	return callService[int64](ctx, p, "StopWrites", None{})
+	return CallService[int64](ctx, p, "StopWrites", None{})
 }
 
 // FinishWriter calls Service.FinishWriter.
 func (p *Process) FinishWriter(ctx context.Context) (WriterResult, error) {
-	return callService[WriterResult](ctx, p, "FinishWriter", None{})
+	return CallService[WriterResult](ctx, p, "FinishWriter", None{})
 }
 
 // DeleteKeys calls Service.DeleteKeys.
@@ -142,12 +151,12 @@ func (p *Process) StartControllers(ctx context.Context, config Config, startTime
 
 // PollReaders calls Service.PollReaders.
 func (p *Process) PollReaders(ctx context.Context, requiredRevision int64) (ReaderUpdate, error) {
-	return callService[ReaderUpdate](ctx, p, "PollReaders", requiredRevision)
+	return CallService[ReaderUpdate](ctx, p, "PollReaders", requiredRevision)
 }
 
 // TakeReaderProblems calls Service.TakeReaderProblems.
 func (p *Process) TakeReaderProblems(ctx context.Context) (Problems, error) {
-	return callService[Problems](ctx, p, "TakeReaderProblems", None{})
+	return CallService[Problems](ctx, p, "TakeReaderProblems", None{})
 }
 
 // RequestProgress calls Service.RequestProgress.
@@ -157,10 +166,10 @@ func (p *Process) RequestProgress(ctx context.Context) error {
 
 // FinishReaders calls Service.FinishReaders.
 func (p *Process) FinishReaders(ctx context.Context) (ReaderResult, error) {
-	return callService[ReaderResult](ctx, p, "FinishReaders", None{})
+	return CallService[ReaderResult](ctx, p, "FinishReaders", None{})
 }
 
 // ListAllKeys calls Service.ListAllKeys.
 func (p *Process) ListAllKeys(ctx context.Context, config Config) (ReaderResult, error) {
-	return callService[ReaderResult](ctx, p, "ListAllKeys", config)
+	return CallService[ReaderResult](ctx, p, "ListAllKeys", config)
 }

@@ -75,21 +75,21 @@ func (r *reader) mirrorRange(ctx context.Context, revision int64) {
 func (r *reader) recoverFromError(ctx context.Context, operation string, client *clientv3.Client, err error) {
 	switch {
 	case errors.Is(err, errWrongAnswer):
-		r.group.problems.addViolation(r.name+": "+operation, err)
+		r.group.problems.AddViolation(r.name+": "+operation, err)
 	case ctx.Err() != nil:
 		return
 	case client.Ctx().Err() != nil:
 		// Another reader closed the shared client, and recorded the cause.
 	default:
-		r.group.problems.addError(operation, err)
+		r.group.problems.AddError(operation, err)
 	}
 	if !requiresList(err) {
 		if err := r.connection.replaceClient(client); err != nil {
-			r.group.problems.addError("connect", err)
+			r.group.problems.AddError("connect", err)
 		}
 	}
 	r.backoff = min(max(2*r.backoff, minBackoff), maxBackoff)
-	_ = sleepFor(ctx, r.backoff+rand.N(r.backoff)) // The caller checks ctx.
+	_ = SleepFor(ctx, r.backoff+rand.N(r.backoff)) // The caller checks ctx.
 }
 
 func requiresList(err error) bool {

@@ -59,7 +59,7 @@ type readerGroup struct {
 	clock       Clock
 	connections []*connection
 	listedBytes atomic.Int64
-	problems    problemLog
+	problems    ProblemLog
 
 	// ctx ends when the readers must stop, and tasks waits for their goroutines.
 	ctx          context.Context
@@ -83,9 +83,9 @@ func newReaderGroup(ctx context.Context, config Config) *readerGroup {
 func (g *readerGroup) addConnection(role string, specifications []workload.Reader, usesAllMembers bool, options ...grpc.DialOption) error {
 	added := &connection{preferredIndex: len(g.connections), dial: func(preferredIndex int) (*clientv3.Client, error) {
 		if usesAllMembers {
-			return dialAllMembers(g.config.Endpoints, options...)
+			return DialAllMembers(g.config.Endpoints, options...)
 		}
-		return dialOneMember(g.config.Endpoints, preferredIndex, options...)
+		return DialOneMember(g.config.Endpoints, preferredIndex, options...)
 	}}
 	for i, specification := range specifications {
 		name := fmt.Sprintf("%s %d.%d", role, len(g.connections), i)
@@ -98,7 +98,7 @@ func (g *readerGroup) addConnection(role string, specifications []workload.Reade
 func (g *readerGroup) addListConnection(role string, specification workload.Reader) error {
 	// Pages go to the members in turn, as they do from kube-apiserver.
 	return g.addConnection(role, []workload.Reader{specification}, g.config.Traffic.PageSize > 0,
-		append(newWindowOptions(g.config.Traffic.ControllerWindowBytes), grpc.WithReadBufferSize(listReadBufferBytes))...)
+		append(NewWindowOptions(g.config.Traffic.ControllerWindowBytes), grpc.WithReadBufferSize(listReadBufferBytes))...)
 }
 
 func (g *readerGroup) getReaders() (readers []*reader) {
@@ -112,7 +112,7 @@ func startWatchers(ctx context.Context, config Config, afterRevision int64) (*re
 	group := newReaderGroup(ctx, config)
 	group.lagBySecond = map[int]*hdrhistogram.Histogram{}
 	for specifications := range slices.Chunk(config.Traffic.GenerateWatchers(), config.Traffic.WatchersPerStream) {
-		if err := group.addConnection("watcher", specifications, false, newWindowOptions(defaultWindowBytes)...); err != nil {
+		if err := group.addConnection("watcher", specifications, false, NewWindowOptions(defaultWindowBytes)...); err != nil {
 			return nil, err
 		}
 	}
@@ -158,7 +158,7 @@ func (g *readerGroup) startProgressRequests() {
 	g.progressOnce.Do(func() {
 		for _, connection := range g.connections {
 			g.tasks.Go(func() {
-				for sleepFor(g.ctx, progressInterval) == nil {
+				for SleepFor(g.ctx, progressInterval) == nil {
 					if slices.ContainsFunc(connection.readers, (*reader).isWatchIdle) {
 						// The watches of a broken stream receive its error themselves.
 						_ = connection.getClient().RequestProgress(g.ctx)
@@ -198,7 +198,7 @@ func (g *readerGroup) recordLag(sendTime, receiveTime time.Duration) {
 func (g *readerGroup) stopReaders() ReaderResult {
 	g.cancel()
 	g.tasks.Wait()
-	result := ReaderResult{Problems: g.problems.takeProblems(), LagBySecond: map[int]*hdrhistogram.Snapshot{}}
+	result := ReaderResult{Problems: g.problems.TakeProblems(), LagBySecond: map[int]*hdrhistogram.Snapshot{}}
 	for _, reader := range g.getReaders() {
 		result.Lists = append(result.Lists, reader.lists...)
 		result.Watches = append(result.Watches, reader.watches...)

@@ -118,7 +118,7 @@ func (s *Service) PollReaders(requiredRevision int64, update *ReaderUpdate) erro
 
 // TakeReaderProblems returns the readers' problems since its last call.
 func (s *Service) TakeReaderProblems(_ None, problems *Problems) error {
-	*problems = s.readers.Load().problems.takeProblems()
+	*problems = s.readers.Load().problems.TakeProblems()
 	return nil
 }
 

@@ -39,7 +39,7 @@ type writer struct {
 	// requestCount selects the client of the next request.
 	requestCount atomic.Uint64
 	journal      writeJournal
-	problems     problemLog
+	problems     ProblemLog
 
 	// stopTime is zero until stopWrites.
 	stopTime atomic.Int64
@@ -59,7 +59,7 @@ func openWriter(ctx context.Context, config Config) (*writer, error) {
 		clock:    NewClock(config.Epoch),
 	}
 	for range config.Traffic.WriteClientCount {
-		client, err := dialAllMembers(config.Endpoints, newWindowOptions(defaultWindowBytes)...)
+		client, err := DialAllMembers(config.Endpoints, NewWindowOptions(defaultWindowBytes)...)
 		if err != nil {
 			return nil, err
 		}
@@ -85,7 +85,7 @@ func (w *writer) getNextClient() *clientv3.Client {
 
 func (w *writer) takeUpdate() WriterUpdate {
 	update := w.journal.takeUpdate()
-	update.Problems, update.CPUTime = w.problems.takeProblems(), getCPUTime()
+	update.Problems, update.CPUTime = w.problems.TakeProblems(), getCPUTime()
 	return update
 }
 
@@ -110,9 +110,9 @@ func (w *writer) retryRequest(ctx context.Context, operation string, attempt fun
 			return nil
 		}
 		if ctx.Err() == nil {
-			w.problems.addError(operation, err)
+			w.problems.AddError(operation, err)
 		}
-		if time.Now().After(deadline) || sleepFor(ctx, retryInterval) != nil {
+		if time.Now().After(deadline) || SleepFor(ctx, retryInterval) != nil {
 			return fmt.Errorf("%s: %w", operation, err)
 		}
 	}
@@ -216,7 +216,7 @@ var (
 )
 
 func (w *writer) dropWrite(write scheduledWrite, reason error) {
-	w.problems.addError("write", reason)
+	w.problems.AddError("write", reason)
 	w.journal.beginWrite(write.KeyIndex)
 	w.journal.endWrite(write.KeyIndex, OfferedWrite{ScheduledTime: write.scheduledTime, EndTime: w.clock.GetTime()})
 }
@@ -257,9 +257,9 @@ func (w *writer) sendWrite(ctx context.Context, write workload.Write, comparedRe
 	record.EndTime = w.clock.GetTime()
 	var term uint64
 	if err != nil {
-		w.problems.addError("write", err)
+		w.problems.AddError("write", err)
 	} else if term, err = recordResponse(&record, response); err != nil {
-		w.problems.addViolation("writer", fmt.Errorf("write of key %q: %w", key, err))
+		w.problems.AddViolation("writer", fmt.Errorf("write of key %q: %w", key, err))
 	}
 	w.journal.addWrites(term, record)
 	return record.Outcome

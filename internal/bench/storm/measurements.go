@@ -19,7 +19,8 @@ type Latency struct {
 	MaxMilliseconds  float64 `json:"max_ms"`
 }
 
-func summarizeLatency(histogram *hdrhistogram.Histogram) Latency {
+// SummarizeLatency takes a histogram of microseconds.
+func SummarizeLatency(histogram *hdrhistogram.Histogram) Latency {
 	if histogram.TotalCount() == 0 {
 		return Latency{}
 	}
@@ -50,7 +51,7 @@ func summarizeWrites(writes []clients.OfferedWrite) WriteSummary {
 		}
 		_ = histogram.RecordValue(max(0, latency).Microseconds()) // The histogram's range exceeds any run.
 	}
-	summary.Latency = summarizeLatency(histogram)
+	summary.Latency = SummarizeLatency(histogram)
 	return summary
 }
 
@@ -145,7 +146,7 @@ func (s *session) measurePhase(name string, startTime, endTime time.Duration) Ph
 			lags.Merge(hdrhistogram.Import(snapshot))
 		}
 	}
-	phase.WatchLag = summarizeLatency(lags)
+	phase.WatchLag = SummarizeLatency(lags)
 
 	samples := s.samples[s.findSampleIndex(startTime) : s.findSampleIndex(endTime)+1]
 	phase.MemoryPeaks = findMemoryPeaks(samples)

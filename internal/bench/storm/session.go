@@ -100,12 +100,17 @@ func openSession(ctx context.Context, options Options) (_ *session, err error) {
 	return s, nil
 }
 
-func (s *session) close() error {
+func (s *session) closeClients() {
 	for _, process := range []*clients.Process{s.writer, s.watchers, s.controllers} {
 		if process != nil {
 			process.Close()
 		}
 	}
+	s.writer, s.watchers, s.controllers = nil, nil, nil
+}
+
+func (s *session) close() error {
+	s.closeClients()
 	if s.cluster != nil {
 		return s.cluster.Close()
 	}

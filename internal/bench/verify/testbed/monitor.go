@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	dto "github.com/prometheus/client_model/go"
 	"github.com/prometheus/common/expfmt"
 	"github.com/prometheus/common/model"
 
@@ -167,17 +168,7 @@ func (t *Testbed) CountAllSnapshots() (count int64) {
 
 // ReadMetric returns the sum of all series of a counter or gauge in the member's /metrics.
 func ReadMetric(member *localcluster.Member, name string) (float64, error) {
-	if !member.IsRunning() {
-		return 0, fmt.Errorf("read metric %s: %s is not running", name, member.Name)
-	}
-	client := http.Client{Timeout: metricsTimeout, Transport: &http.Transport{DisableKeepAlives: true}}
-	response, err := client.Get(member.ClientURL + "/metrics")
-	if err != nil {
-		return 0, err
-	}
-	defer func() { _ = response.Body.Close() }()
-	parser := expfmt.NewTextParser(model.UTF8Validation)
-	families, err := parser.TextToMetricFamilies(response.Body)
+	families, err := ReadMetrics(member)
 	if err != nil {
 		return 0, err
 	}
@@ -189,4 +180,19 @@ func ReadMetric(member *localcluster.Member, name string) (float64, error) {
 		sum += series.GetCounter().GetValue() + series.GetGauge().GetValue()
 	}
 	return sum, nil
+}
+
+// ReadMetrics returns the member's /metrics, by name.
+func ReadMetrics(member *localcluster.Member) (map[string]*dto.MetricFamily, error) {
+	if !member.IsRunning() {
+		return nil, fmt.Errorf("read metrics: %s is not running", member.Name)
+	}
+	client := http.Client{Timeout: metricsTimeout, Transport: &http.Transport{DisableKeepAlives: true}}
+	response, err := client.Get(member.ClientURL + "/metrics")
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = response.Body.Close() }()
+	parser := expfmt.NewTextParser(model.UTF8Validation)
+	return parser.TextToMetricFamilies(response.Body)
 }
