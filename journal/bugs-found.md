@@ -1,0 +1,61 @@
+# Bugs found from outside
+
+These were found by `levee-bench verify` and the tests in `test/regression`, in the first half hour in which
+the server ran. None lost a write or gave a wrong answer. Four made members or the whole cluster unavailable.
+
+## Every member refused all writes, for good
+
+- **Symptom.** After about two minutes of light load, all members answered every write with `too many requests`. A restart
+  did not help, and a member that had just installed a snapshot had it too. Seeds 141, 142, 151, 234, 241 and 242.
+- **Cause.** Write back-pressure counted the sublevels of the index's level 0, and was complete at 40. Pebble schedules a
+  compaction by the greatest number of files over any one key. With a short history, each file of event rows overlaps
+  only its neighbor: the failed index had 47 sublevels and a depth of 6. Writes waited for work that nothing had
+  scheduled. It appeared when a tuning change (c25a47a) raised the compaction threshold to 14.
+- **Fix for the kind** (440d2c4). Back-pressure uses the number by which Pebble itself schedules, so it cannot be positive
+  while no work is due. An idle chain is also compacted, because it slows reads.
+- **Lesson.** It needs age, not load: the seeded runs of 30 s cannot reach it. Two small scenarios of 150 puts with a physical compaction
+  each did not reproduce it either, so its regression test is in `internal/mvcc`. Run the long mode after any change
+  to storage tuning.
+
+## A wiped founder never rejoined
+
+- **Symptom.** The other two founders were replaced, and then the third lost its disk. It waited for ever to found a cluster,
+  and refused the live members that dialed it. Seeds 312, 121, 122, 132 and 133.
+- **Cause.** An empty member asked only the peers in its `--initial-cluster`, which no longer existed. Any cluster whose machines
+  are replaced one by one gets there.
+- **Fix for the kind** (575d0f4). An empty member also asks the members that dial it.
+  `TestDamagedFounderRejoinsAfterOthersWereReplaced` covers empty and old disks.
+
+## A damaged index file made the member exit at every start
+
+- **Symptom.** A deleted or truncated table, a deleted manifest or format marker, or a garbled options file. Seeds 111, 103 and 211 to 214.
+- **Cause.** Only errors that Pebble marks as corruption set the data aside, and Pebble does not mark these.
+- **Fix for the kind** (c2f0fcd, e9af94a). The default is reversed: every failure to open the index is corruption unless it is
+  an error of the operating system. So is a store that is older than its log.
+- **Lesson.** Random corruption found one file type per run of two minutes. Enumerating every type of file with three kinds of
+  damage found the rest in 35 s, and is now `TestRecoveryFromCorruptFile`.
+
+## A damaged identity file did the same
+
+- **Symptom.** The member exited and told the operator to empty the directory. Seed 201.
+- **Cause.** Recovery assumed that the identity survives.
+- **Fix for the kind** (88eec10). The data is set aside and the member rejoins as an empty one. A marker keeps it from founding a new cluster.
+
+## A stream that ended inside a message failed as `Internal`
+
+- **Symptom.** SIGTERM while a watcher was stalled gave `Internal: unexpected EOF`. clientv3 does not retry a read after
+  that, and resumes a watch without any backoff. Seeds 1 and 102.
+- **Cause.** Large messages are written in pieces. A handler that was interrupted between two pieces sent its status after a truncated
+  message, and gRPC's client reports the truncation instead of the status.
+- **Fix for the kind** (f86cbfd). `internal/rpc` closes the connection whenever a handler ends with bytes still owed, so the client
+  sees `Unavailable`.
+
+## Failures in which the test was wrong
+
+- **The `prev_kv` scenario** required an event or a compacted error on a stalled raw stream, and once got neither. The stream was stalled
+  inside a 100 KB event for over 30 s, and compaction removed the value. The message cannot be completed then, so the
+  connection is closed, and clientv3 would resume. A pause of 5 s after the compaction reproduced this 6 times in 6. The
+  test now has two cases. With small events it allows no error, as before. With large ones it allows only `Unavailable`, resumes as clientv3 does,
+  and requires the same outcome. `docs/guarantees.md` states the limit.
+- **Ports.** Two test clusters out of about 100 failed to start, because a probed port was taken before the member bound it. `localcluster`
+  now reserves its ports (5899a38).
