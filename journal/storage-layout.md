@@ -58,8 +58,8 @@ same keys, values, 123 MiB of memory and 1 MiB list steps. It did no index work,
 |---|---|---|
 | Load, CPU s | 76.5 | 42 to 51 |
 | Load, GB written to the value store | 18.0 | 5.3 to 6.7, and merges continue afterwards |
-| Scan, CPU s per GB of decoded values | 5.0 | 1.26 to 1.40 |
-| Scan, MB/s on one goroutine | 144 | 543 to 664 |
+| Scan, CPU s per GB of decoded values | 5.0 | 1.14 to 1.40 |
+| Scan, MB/s on one goroutine | 144 | 543 to 716 |
 
 Pebble's scan is probably not at its best there: each step's new iterator starts with 8 KiB direct reads. The
 prototype, with one long iterator, needed 2.2 to 3.0 CPU s/GB. Decompression alone is 0.58.
@@ -129,10 +129,10 @@ What did not work:
 | CPU per write, with compaction | 25 µs | 19.6, 20.0, 20.5 and 21.8 µs |
 | Load of 2 million objects, one store | 50,000/s | 72,000 to 85,000/s |
 | Index walk at an old revision | 0.1 CPU s/GB | 0.10 to 0.14; up to 0.18 cold |
-| List: walk and values | about 1 CPU s/GB for the values | 1.26 to 1.40 in total |
-| Open after a clean close | 2 s | 12 ms |
-| Delete of 2 million keys in one revision | bounded memory | 2.4 s; peak resident size rose by 12 MiB |
-| Memory, of 492 MiB | | Pebble's cache and memtables at most 295 MiB, live Go heap at most 87 MiB |
+| List: walk and values | about 1 CPU s/GB for the values | 1.14 to 1.40 in total |
+| Open after a clean close | 2 s | 9 to 12 ms |
+| Delete of 2 million keys in one revision | bounded memory | 1.7 and 2.4 s; peak resident size rose by 12 MiB |
+| Memory, of 492 MiB | | Pebble's cache and memtables at most 295 MiB, live Go heap at most 89 MiB |
 
 Smaller budgets cost CPU, because smaller memtables and windows are rewritten more often:
 
