@@ -41,11 +41,11 @@ func startScenario(t *testing.T, memberCount int, arguments ...string) *scenario
 	return newScenario(t, testbed.Options{MemberCount: memberCount, Arguments: arguments})
 }
 
-func startInterceptedScenario(t *testing.T, memberCount int, arguments ...string) (*scenario, *diskInterceptor) {
+func startInterceptedScenario(t *testing.T, memberCount int) (*scenario, *diskInterceptor) {
 	t.Helper()
 	t.Parallel()
 	interceptor := startDiskInterceptor(t)
-	return newScenario(t, testbed.Options{Command: interceptor.command, MemberCount: memberCount, Arguments: arguments}), interceptor
+	return newScenario(t, testbed.Options{Command: interceptor.command, MemberCount: memberCount}), interceptor
 }
 
 func newScenario(t *testing.T, options testbed.Options) *scenario {
