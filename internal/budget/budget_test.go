@@ -122,3 +122,31 @@ func TestRuntimeLimitYieldsToForeignMemory(t *testing.T) {
 	require.True(t, plan.shouldShed(memoryUsage{anonymousBytes: 760 << 20}, true))
 	require.True(t, plan.shouldShed(memoryUsage{anonymousBytes: 780 << 20}, false))
 }
+
+func TestSendRatesConvergeBelowTheCapacityOfSharedCPUs(t *testing.T) {
+	const capacity = 10 << 30
+	rates := []float64{minimumSendRate, 4 << 30, 20 << 30}
+	var total float64
+	for range 500 {
+		total = rates[0] + rates[1] + rates[2]
+		// The wait of a queue grows without bound as its utilization nears 1.
+		utilization := min(total/capacity, 0.999)
+		for index, limit := range rates {
+			rates[index] = computeSendRate(limit, limit, utilization/(1-utilization)/4)
+		}
+	}
+	require.InDelta(t, 0.85, total/capacity, 0.1)
+	require.InEpsilon(t, rates[0], rates[2], 0.05)
+}
+
+func TestSendRateRecoversQuicklyAndHasAMinimum(t *testing.T) {
+	require.EqualValues(t, 2<<30, computeSendRate(1<<30, 1<<30, 0))
+	require.EqualValues(t, minimumSendRate, computeSendRate(minimumSendRate, minimumSendRate, 100))
+}
+
+func TestCPULoadIsTheLargerWait(t *testing.T) {
+	start := schedulingTotals{goroutineSampleCount: 10, goroutineWaitSeconds: 1, threadRunSeconds: 1, threadWaitSeconds: 1}
+	require.Zero(t, computeCPULoad(start, start))
+	require.InDelta(t, 2, computeCPULoad(start, schedulingTotals{20, 1, 2, 1 + 2*threadWaitTarget}), 1e-9)
+	require.InDelta(t, 3, computeCPULoad(start, schedulingTotals{20, 1 + 30*goroutineWaitTarget.Seconds(), 2, 1}), 1e-9)
+}

@@ -23,6 +23,13 @@ func (p *Plan) RegisterMetrics(registerer prometheus.Registerer) {
 
 // RegisterMetrics exports the latency that paces bulk work.
 func (p *Pacer) RegisterMetrics(registerer prometheus.Registerer) {
-	promauto.With(registerer).NewGaugeFunc(prometheus.GaugeOpts{Name: "levee_pacer_commit_latency_seconds", Help: "Moving average of the commit latency that paces bulk work."},
+	factory := promauto.With(registerer)
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "levee_pacer_cpu_load", Help: "Wait for CPUs, relative to its target, when the list rate was last adjusted."},
+		func() float64 {
+			p.sends.mutex.Lock()
+			defer p.sends.mutex.Unlock()
+			return p.sends.lastLoad
+		})
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "levee_pacer_commit_latency_seconds", Help: "Moving average of the commit latency that paces bulk work."},
 		func() float64 { return p.GetCommitLatency().Seconds() })
 }

@@ -3,6 +3,8 @@ package budget
 import (
 	"context"
 	"log/slog"
+	"os"
+	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
@@ -14,6 +16,10 @@ import (
 
 const (
 	monitorInterval = 200 * time.Millisecond
+	// Each thread that runs Go code has its own allocation caches, and idle ones
+	// cost CPU in wakeups, so their number follows the budget.
+	bytesPerThread     = 256 << 20
+	minimumThreadCount = 4
 	// processPercent is the share of the budget for the Go runtime and the C
 	// allocator together. Sockets, dirty pages and the kernel have the rest.
 	processPercent = 72
@@ -51,6 +57,9 @@ func (p *Plan) shouldShed(usage memoryUsage, isShedding bool) bool {
 // memory limit, and because accounting can be wrong, it measures the real usage
 // and sheds load as that nears the budget. A process calls it once.
 func (p *Plan) Enforce(ctx context.Context, logger *slog.Logger, registerer prometheus.Registerer) {
+	if os.Getenv("GOMAXPROCS") == "" {
+		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), max(minimumThreadCount, int(p.TotalBytes/bytesPerThread))))
+	}
 	factory := promauto.With(registerer)
 	anonymousGauge := factory.NewGauge(prometheus.GaugeOpts{Name: "levee_memory_anonymous_bytes", Help: "Measured anonymous memory of the process."})
 	sheddingGauge := factory.NewGauge(prometheus.GaugeOpts{Name: "levee_memory_shedding", Help: "1 while measured memory is near the budget and the pools admit less."})

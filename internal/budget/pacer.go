@@ -5,6 +5,8 @@ import (
 	"math"
 	"sync"
 	"time"
+
+	"golang.org/x/time/rate"
 )
 
 // WorkClass is a kind of bulk work. Each class has its own workers, so that no
@@ -45,6 +47,7 @@ func computeIdleRatio(class WorkClass, commitLatency time.Duration) float64 {
 type Pacer struct {
 	// workers holds, for each free worker of a class, the idle time that it owes.
 	workers [workClassCount]chan time.Duration
+	sends   sendLimiter
 
 	// mutex protects the fields below.
 	mutex           sync.Mutex
@@ -54,7 +57,7 @@ type Pacer struct {
 
 // NewPacer returns a pacer with workerCount workers in each class.
 func NewPacer(workerCount int) *Pacer {
-	pacer := &Pacer{}
+	pacer := &Pacer{sends: sendLimiter{limiter: rate.NewLimiter(rate.Inf, sendBurstBytes)}}
 	for class := range pacer.workers {
 		pacer.workers[class] = make(chan time.Duration, workerCount)
 		for range workerCount {

@@ -205,6 +205,11 @@ func (r *Response) sendSelection(selected *selection, framePiece func(output *pi
 		if err := r.waitForClient(source); err != nil {
 			return err
 		}
+		if r.isAdmitted && r.isStarted {
+			if err := r.scanner.pacer.WaitToSend(r.ctx, r.scanner.chunkSizeBytes); err != nil {
+				return err
+			}
+		}
 		var output *piece
 		if output, isLast, err = r.readPiece(source); err != nil {
 			return err

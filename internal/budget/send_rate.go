@@ -1,0 +1,78 @@
+package budget
+
+import (
+	"context"
+	"math"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+)
+
+const (
+	sendControlInterval = 50 * time.Millisecond
+	// minimumSendRate keeps lists moving when other processes occupy the CPUs. It costs about a quarter of a core.
+	minimumSendRate = 256 << 20
+	// sendRateIncrement makes members that share CPUs converge to equal rates.
+	sendRateIncrement = 32 << 20
+	sendBurstBytes    = 4 << 20
+)
+
+// computeSendRate returns the limit for the next interval, in bytes per second.
+// It settles where the CPU load is a little above 1.
+func computeSendRate(limit, measuredRate, load float64) float64 {
+	if load < 0.25 {
+		return max(2*min(limit, 2*measuredRate), minimumSendRate)
+	}
+	factor := max(1+0.1*(1-load), 0.7)
+	return max(min(limit, 1.25*measuredRate)*factor+sendRateIncrement, minimumSendRate)
+}
+
+// sendLimiter bounds the rate of list responses. Sending is most of a list's CPU
+// cost, and happens on transport goroutines that no worker limit covers.
+type sendLimiter struct {
+	limiter *rate.Limiter
+
+	// mutex protects the fields below, which describe the current interval.
+	mutex       sync.Mutex
+	startTime   time.Time
+	sentBytes   int
+	startTotals schedulingTotals
+	// lastLoad is the CPU load of the previous interval.
+	lastLoad float64
+}
+
+// WaitToSend delays sizeBytes of a large response while the CPUs are oversubscribed.
+func (p *Pacer) WaitToSend(ctx context.Context, sizeBytes int) error {
+	p.sends.recordSend(sizeBytes)
+	delay := p.sends.limiter.ReserveN(time.Now(), min(sizeBytes, sendBurstBytes)).Delay()
+	if delay == 0 {
+		return nil
+	}
+	select {
+	case <-time.After(delay):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (l *sendLimiter) recordSend(sizeBytes int) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.sentBytes += sizeBytes
+	now := time.Now()
+	elapsed := now.Sub(l.startTime)
+	if elapsed < sendControlInterval {
+		return
+	}
+	totals := readSchedulingTotals()
+	limit := math.MaxFloat64
+	// After a pause there is no recent measurement, and the first list starts at full speed.
+	if elapsed < time.Second {
+		l.lastLoad = computeCPULoad(l.startTotals, totals)
+		limit = computeSendRate(float64(l.limiter.Limit()), float64(l.sentBytes)/elapsed.Seconds(), l.lastLoad)
+	}
+	l.limiter.SetLimitAt(now, rate.Limit(limit))
+	l.startTime, l.sentBytes, l.startTotals = now, 0, totals
+}
