@@ -88,6 +88,93 @@ cached key. But every member would then walk the whole range for the first page 
 index walks per list in a cluster of five, 0.6 to 1.5 CPU s/GB. Instead, a count table divides the range into intervals once. The table
 of another revision is a copy, corrected by the creations and deletions between the two, and lists of a storm have close revisions.
 
+### Pages must not bypass admission, or queue in it
+
+The first version admitted by the size of the response. Pages of 500 keys then bypassed the limit, so 3,000 paginated lists would have
+aged together, and each 30 MB page would have waited for a whole stream to end. Now a list queues at its first page, and later pages take a
+slot without waiting, even past the limit. New lists thus wait exactly while the member is busy with old ones. This was reasoned and has
+a unit test; no storm with 3,000 paginated lists has been run.
+
+## Measurements on the server
+
+All are single runs of `levee-bench storm` on one 8-core VM that also ran the clients. Its speed varied by up to 50% between runs, so
+the scan ratio (bytes read into blocks per byte sent, without the benchmark's final list) is more reliable than the times. CPU is the
+benchmark's figure, which subtracts the warm-up's CPU use and so understates the cost when writes get cheaper through batching.
+
+**One member, 2 GiB, 60 lists, 1 million objects, 7,500 writes/s.** This has the real ratio of lists to cache.
+
+| Traffic | Storm, s | CPU s/GB | Scan ratio |
+|---|---|---|---|
+| Plain | 16.9 | 0.38 | 0.06 |
+| Pages of 500 keys | 21.5 | 0.45 | 0.06 |
+| Arrivals over 10 s | 26.6 | 0.35 | 0.13 |
+
+The ideal ratio is 1/15. In the plain storm's profile, gRPC's writers take 49% of the member's CPU (writes included), block loads 10%, and
+the lists' own goroutines 9%. A load costs about 3 CPU s/GB: a quarter each for the index walk, reading the value store and
+decompressing, and an eighth for encoding. **The walk costs about 0.8 s/GB, not the probe's 0.1**, and 40% of that is the first seek. So
+option 1 above would have doubled the cost of a list.
+
+**Five members, 512 MiB each, 300 lists, 300,000 objects, 1,000 writes/s.** Each member has 55 MiB of cache for its 60 lists,
+in blocks of 896 KiB at first.
+
+| Traffic | Change | Storm, s | CPU s/GB | Scan ratio |
+|---|---|---|---|---|
+| Plain | | 30.7 | 0.97 | 0.35 |
+| Arrivals over 10 s | | 29.3 | 1.14 | 0.76 |
+| | LRU instead of distance | 32.0 | 1.14 | 0.76 |
+| | Each block serves one revision | 28.5 | 1.04 | 0.55, and 0.56 copied |
+| Pages of 500, arrivals over 2 s | | 41.2 | 1.34 | 0.52 |
+| | Count tables not derived | 95.5 | 4.67 | 0.92 |
+| Pages of 10,000, arrivals over 2 s | | 49.6 | 1.01 | 0.64 |
+
+Deriving count tables is a clear gain; without it the tables also overflowed their memory and were rebuilt 6,442 times on one member. The other two
+comparisons show no gain, because this cache is too small for any policy: 60 cursors with their read-ahead need more than its 63 blocks.
+They have not been repeated with 2 GiB.
+
+**Block size does matter with a small cache**, contrary to the simulation. In the same setup, run alternately:
+
+| Traffic | Block, KiB | Storm, s | CPU s/GB | Scan ratio | Disk reads, MB/s |
+|---|---|---|---|---|---|
+| Plain | 896 | 34.7 | 0.88 | 0.38 | 474 |
+| | 256 | 34.5 | 0.88 | 0.14 | 191 |
+| Arrivals over 10 s | 896 | 41.6 | 1.44 | 0.72 | 555 |
+| | 256 | 41.9 | 1.37 | 0.33 | 253 |
+
+Smaller blocks halve the disk reads. They save no time here, because each load has a fixed cost in seeks and disk latency. The cache now
+has at least 224 blocks, which leaves 1 MiB blocks at 2 GiB.
+
+**Loads in fair share with sends.** In the simulation four workers share the CPU equally with 60 senders, which is what makes leading lists
+wait. A real load runs at full speed. A prototype made each load queue in a send-rate limiter several times, so that it slows
+down only when the CPU is saturated. One member, 2 GiB, 1.5 million objects on a memory file system, 3,000 writes/s:
+
+| Traffic | Waits per 1 MiB load | Storm, s | CPU s/GB | Scan ratio |
+|---|---|---|---|---|
+| Plain | 0 | 23.5 | 0.51 | 0.08 |
+| | 4 | 26.6 | 0.77 | 0.06 |
+| Arrivals over 10 s | 0 | 33.6 | 1.14 | 0.27 |
+| | 4 | 30.3 | 1.05 | 0.25 |
+| | 10 | 31.0 | 1.03 | 0.20 |
+
+The ratio falls as predicted, but the times are within the noise, so the prototype was not kept. It is the first thing to try again if a
+storm with spread arrivals misses its CPU target.
+
+**Other reads**, one member with 500,000 keys of 3 KB, against etcd 3.7.4 with `GOGC=400` and no memory limit, with the same raw gRPC client, Zipf keys, 4 s per run:
+
+| Linearizable read | Levee, per s (p99 ms) | etcd, per s (p99 ms) |
+|---|---|---|
+| One key, 128 callers, two runs | 32,900 (14), 45,700 (10) | 22,300 (16), 23,200 (16) |
+| An absent key | 79,700 (5.9) | 30,700 (11) |
+| 50 keys, 64 callers, two runs | 9,500 (22), 11,500 (18) | 3,100 (97), 3,600 (84) |
+| `count_only` of all keys, 16 callers | 21,300 (2.2) | 23 (957) |
+
+Point reads missed twice etcd's rate in that run. 15% of their CPU was stack growth inside Pebble. Growing the stack first took a cached read from
+18.7 to 10.1 microseconds in a microbenchmark; the comparison was not repeated. The index lookup (22%) and the value read (13%) have no cache of hot keys.
+
+On the same data, one stream of 1.5 GB took 5.6 s, and the unary response was equal to it. All keys sorted by `mod_revision` took 4.3 s with
+`keys_only`, all key-values in descending key order 13.7 s, and the ten largest values 2.0 s.
+
+Chunks of 64, 256 and 512 KiB cost 1.11 to 1.16, 1.00 to 1.04 and 0.97 to 1.03 CPU s/GB with a synthetic store on a busy machine. 256 KiB stayed.
+
 ## Failures while building
 
 - The size map first halved itself by merging pairs. The oldest samples then doubled on every merge, and a test found an offset of 71,400

@@ -32,6 +32,8 @@ const (
 	maxBlockSizeBytes = 1 << 20
 	pagesPerChunk     = 8
 	maxAdmittedCount  = 128
+	// minCachedBlockCount leaves room for shared blocks beside the read-ahead of every list.
+	minCachedBlockCount = 224
 	// blocksPerAdmissionThreshold is the size, in blocks, above which a response needs admission.
 	blocksPerAdmissionThreshold = 16
 )
@@ -111,7 +113,7 @@ func New(options Options) *Scanner {
 	sendBytes := int(options.SendPool.GetLimitBytes())
 	chunkSizeBytes := cmp.Or(options.ChunkSizeBytes, min(max(sendBytes/maxAdmittedCount, minChunkSizeBytes), maxChunkSizeBytes))
 	chunkSizeBytes = 1 << (bits.Len(uint(max(chunkSizeBytes, pagesPerChunk))) - 1)
-	blockSizeBytes := cmp.Or(options.BlockSizeBytes, min(max(int(blockCacheBytes/64), chunkSizeBytes), maxBlockSizeBytes))
+	blockSizeBytes := cmp.Or(options.BlockSizeBytes, min(max(int(blockCacheBytes/minCachedBlockCount), chunkSizeBytes), maxBlockSizeBytes))
 	listCount := cmp.Or(options.MaxListCount, min(max(sendBytes/(2*chunkSizeBytes), 1), maxAdmittedCount))
 
 	s := &Scanner{
