@@ -151,10 +151,15 @@ func (f *scenarioFlags) buildOptions(command *cobra.Command, serverCommand []str
 var errInvalidRun = errors.New("the run is invalid")
 
 // printReport returns errInvalidRun for an invalid report, and runErr if that is not nil.
-func (f *scenarioFlags) printReport(command *cobra.Command, report *storm.Report, runErr error) (err error) {
+func (f *scenarioFlags) printReport(command *cobra.Command, report *storm.Report, runErr error) error {
 	if report == nil {
 		return runErr
 	}
+	return errors.Join(runErr, f.printResult(command, report, report.IsValid))
+}
+
+// printResult returns errInvalidRun unless isValid.
+func (f *scenarioFlags) printResult(command *cobra.Command, report interface{ FormatTable() string }, isValid bool) (err error) {
 	if f.printsJSON {
 		encoder := json.NewEncoder(command.OutOrStdout())
 		encoder.SetIndent("", "  ")
@@ -162,8 +167,8 @@ func (f *scenarioFlags) printReport(command *cobra.Command, report *storm.Report
 	} else {
 		_, err = fmt.Fprint(command.OutOrStdout(), "\n", report.FormatTable())
 	}
-	if !report.IsValid {
+	if !isValid {
 		err = errors.Join(err, errInvalidRun)
 	}
-	return errors.Join(runErr, err)
+	return err
 }
