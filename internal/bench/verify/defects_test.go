@@ -28,6 +28,8 @@ import (
 	"levee.example/levee/internal/bench/verify/verifytest"
 )
 
+const leaseNeverExpires = "lease never expires"
+
 // plantedDefect makes a correct server break a promise.
 type plantedDefect struct {
 	name    string
@@ -66,7 +68,7 @@ func getWriteDefects() []plantedDefect {
 			}
 			return grant != nil
 		}},
-		{"lease never expires", check.LeaseLifetime, func(e *exchange) bool {
+		{leaseNeverExpires, check.LeaseLifetime, func(e *exchange) bool {
 			grant := getMessage[*pb.LeaseGrantRequest](e)
 			if grant != nil {
 				grant.TTL *= 1000
@@ -176,7 +178,11 @@ func TestPlantedDefects(t *testing.T) {
 					remainingCount.Add(-1)
 				}
 			})}
-			session, err := verify.StartSession(t.Context(), verify.SessionOptions{GetEndpoints: func() []string { return endpoints }, RecoveryTimeout: 20 * time.Second})
+			options := verify.SessionOptions{GetEndpoints: func() []string { return endpoints }, RecoveryTimeout: verifytest.Timeout}
+			if defect.name == leaseNeverExpires {
+				options.RecoveryTimeout = 20 * time.Second // The round ends only with this timeout.
+			}
+			session, err := verify.StartSession(t.Context(), options)
 			require.NoError(t, err)
 			defer session.Close()
 			require.NoError(t, verify.LoadObjects(t.Context(), session, 0))

@@ -98,12 +98,12 @@ func (a *actor) drawWatches() []history.Watch {
 }
 
 // followStream returns the closed stream, and whether it reached the final revision.
-func (a *actor) followStream(watches []history.Watch, behavior watchBehavior) (stream *record.WatchStream, isFinished bool) {
+func (a *actor) followStream(watches []history.Watch, behavior watchBehavior) (*record.WatchStream, bool) {
 	ctx, cancel := context.WithCancel(a.drainTimeout)
 	if behavior.lifetime > 0 {
 		ctx = record.RequireLeader(ctx)
 	}
-	stream = a.drawClient().OpenWatchStream(ctx, watches...)
+	stream := a.drawClient().OpenWatchStream(ctx, watches...)
 	var timer sync.WaitGroup
 	timer.Go(func() {
 		defer cancel()
@@ -117,7 +117,7 @@ func (a *actor) followStream(watches []history.Watch, behavior watchBehavior) (s
 	for {
 		response, isOpen := stream.ReceiveResponse()
 		finalRevision := a.finalRevision.Load()
-		if isFinished = finalRevision != 0 && stream.HasReached(finalRevision); isFinished || !isOpen || response.IsCanceled && len(watches) == 1 {
+		if isFinished := finalRevision != 0 && stream.HasReached(finalRevision); isFinished || !isOpen || response.IsCanceled && len(watches) == 1 {
 			return stream, isFinished
 		}
 		if len(response.Events) > 0 && behavior.stall+behavior.responseDelay > 0 {
