@@ -114,15 +114,15 @@ func (a *actor) followStream(watches []history.Watch, behavior watchBehavior) (*
 		timer.Wait()
 		stream.Close()
 	}()
-	for {
+	for delay := behavior.stall + behavior.responseDelay; ; {
 		response, isOpen := stream.ReceiveResponse()
 		finalRevision := a.finalRevision.Load()
 		if isFinished := finalRevision != 0 && stream.HasReached(finalRevision); isFinished || !isOpen || response.IsCanceled && len(watches) == 1 {
 			return stream, isFinished
 		}
-		if len(response.Events) > 0 && behavior.stall+behavior.responseDelay > 0 {
-			sleepFor(a.running, behavior.stall+behavior.responseDelay)
-			behavior.stall = 0
+		if len(response.Events) > 0 && delay > 0 {
+			sleepFor(a.running, delay)
+			delay = behavior.responseDelay
 		}
 	}
 }
