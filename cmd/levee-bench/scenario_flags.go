@@ -135,17 +135,21 @@ func (f *scenarioFlags) buildOptions(command *cobra.Command, serverCommand []str
 	if entries, _ := os.ReadDir(options.Cluster.DataDirectory); len(entries) > 0 {
 		return options, fmt.Errorf("data-directory %q is not empty", options.Cluster.DataDirectory)
 	}
-	options.Cluster.Command = serverCommand
-	if len(serverCommand) == 0 {
-		if options.Cluster.Command, err = findLeveeCommand(); err != nil {
-			return options, err
-		}
-		if limitBytes := options.Cluster.MemoryLimitBytes; limitBytes > 0 {
-			// This is also the default inside the cgroup, but there may be no cgroup.
-			options.Cluster.Command = append(options.Cluster.Command, fmt.Sprintf("--memory-budget=%d", limitBytes))
-		}
+	options.Cluster.Command, err = resolveServerCommand(serverCommand, options.Cluster.MemoryLimitBytes)
+	return options, err
+}
+
+// resolveServerCommand returns serverCommand or, if that is empty, Levee's command.
+func resolveServerCommand(serverCommand []string, memoryLimitBytes int64) ([]string, error) {
+	if len(serverCommand) > 0 {
+		return serverCommand, nil
 	}
-	return options, nil
+	leveeCommand, err := findLeveeCommand()
+	if err == nil && memoryLimitBytes > 0 {
+		// This is also the default inside the cgroup, but there may be no cgroup.
+		leveeCommand = append(leveeCommand, fmt.Sprintf("--memory-budget=%d", memoryLimitBytes))
+	}
+	return leveeCommand, err
 }
 
 var errInvalidRun = errors.New("the run is invalid")

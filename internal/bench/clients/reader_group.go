@@ -141,9 +141,19 @@ func startControllers(ctx context.Context, config Config, startTime time.Duratio
 }
 
 func listAllKeys(ctx context.Context, config Config) (ReaderResult, error) {
-	group := newReaderGroup(ctx, config)
+	var prefixRanges []workload.KeyRange
 	for prefixIndex := range workload.PrefixCount {
-		if err := group.addListConnection("final reader", workload.Reader{Range: group.keyspace.GetPrefixRange(prefixIndex)}); err != nil {
+		prefixRanges = append(prefixRanges, config.Traffic.GetKeyspace().GetPrefixRange(prefixIndex))
+	}
+	return ListRanges(ctx, config, prefixRanges...)
+}
+
+// ListRanges lists each range once, concurrently and on new connections, as a
+// controller does. It retries failed lists until ctx ends.
+func ListRanges(ctx context.Context, config Config, keyRanges ...workload.KeyRange) (ReaderResult, error) {
+	group := newReaderGroup(ctx, config)
+	for _, keyRange := range keyRanges {
+		if err := group.addListConnection("list reader", workload.Reader{Range: keyRange}); err != nil {
 			return ReaderResult{}, err
 		}
 	}

@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
 
@@ -30,12 +29,9 @@ const (
 
 // writer sends all writes and compactions of a run.
 type writer struct {
-	traffic     workload.Traffic
-	keyspace    workload.Keyspace
-	values      *workload.ValueGenerator
-	clock       Clock
-	clients     []*clientv3.Client
-	lastWriteID atomic.Uint64
+	*WriteSender
+	traffic workload.Traffic
+	clients []*clientv3.Client
 	// requestCount selects the client of the next request.
 	requestCount atomic.Uint64
 	journal      writeJournal
@@ -52,12 +48,7 @@ type writer struct {
 }
 
 func openWriter(ctx context.Context, config Config) (*writer, error) {
-	w := &writer{
-		traffic:  config.Traffic,
-		keyspace: config.Traffic.GetKeyspace(),
-		values:   workload.NewValueGenerator(config.Traffic.Seed, config.Traffic.CompressionRatio),
-		clock:    NewClock(config.Epoch),
-	}
+	w := &writer{WriteSender: NewWriteSender(config, 0), traffic: config.Traffic}
 	for range config.Traffic.WriteClientCount {
 		client, err := DialAllMembers(config.Endpoints, NewWindowOptions(defaultWindowBytes)...)
 		if err != nil {
@@ -87,17 +78,6 @@ func (w *writer) takeUpdate() WriterUpdate {
 	update := w.journal.takeUpdate()
 	update.Problems, update.CPUTime = w.problems.TakeProblems(), getCPUTime()
 	return update
-}
-
-// prepareWrite returns the operation for write, and its record with an unknown outcome.
-func (w *writer) prepareWrite(write workload.Write, key string) (clientv3.Op, history.Write) {
-	record := history.Write{ID: w.lastWriteID.Add(1), KeyIndex: int32(write.KeyIndex), SizeBytes: int32(write.SizeBytes), IsDelete: write.IsDelete}
-	if write.IsDelete {
-		return clientv3.OpDelete(key), record
-	}
-	var value []byte
-	value, record.Checksum = w.values.AppendValue(make([]byte, 0, write.SizeBytes), record.ID, w.clock.GetTime(), write.SizeBytes)
-	return clientv3.OpPut(key, string(value)), record
 }
 
 // retryRequest calls attempt, with WriteTimeout each time, until it succeeds or retryTimeout has passed.
@@ -245,51 +225,12 @@ func (w *writer) sendScheduledWrite(ctx context.Context, write scheduledWrite) {
 }
 
 func (w *writer) sendWrite(ctx context.Context, write workload.Write, comparedRevision int64) history.Outcome {
-	key := w.keyspace.FormatKey(write.KeyIndex)
-	operation, record := w.prepareWrite(write, key)
-	if write.IsConditional {
-		record.IsConditional, record.ComparedRevision = true, comparedRevision
-		operation = clientv3.OpTxn(
-			[]clientv3.Cmp{clientv3.Compare(clientv3.ModRevision(key), "=", comparedRevision)},
-			[]clientv3.Op{operation}, []clientv3.Op{clientv3.OpGet(key)})
-	}
-	response, err := w.getNextClient().Do(ctx, operation)
-	record.EndTime = w.clock.GetTime()
-	var term uint64
-	if err != nil {
+	record, term, err := w.SendWrite(ctx, w.getNextClient(), write, comparedRevision)
+	if errors.Is(err, errWrongAnswer) {
+		w.problems.AddViolation("writer", err)
+	} else if err != nil {
 		w.problems.AddError("write", err)
-	} else if term, err = recordResponse(&record, response); err != nil {
-		w.problems.AddViolation("writer", fmt.Errorf("write of key %q: %w", key, err))
 	}
 	w.journal.addWrites(term, record)
 	return record.Outcome
-}
-
-// recordResponse sets the outcome of record. An error means a wrong answer.
-func recordResponse(record *history.Write, response clientv3.OpResponse) (term uint64, err error) {
-	var header *pb.ResponseHeader
-	var deletedCount int64
-	record.Outcome = history.OutcomeApplied
-	switch transaction := response.Txn(); {
-	case response.Put() != nil:
-		header = response.Put().Header
-	case response.Del() != nil:
-		header, deletedCount = response.Del().Header, response.Del().Deleted
-	case len(transaction.Responses) != 1:
-		record.Outcome = history.OutcomeUnknown
-		return 0, fmt.Errorf("the transaction has %d responses, expected 1", len(transaction.Responses))
-	case transaction.Succeeded:
-		header, deletedCount = transaction.Header, transaction.Responses[0].GetResponseDeleteRange().GetDeleted()
-	default:
-		header, record.Outcome = transaction.Header, history.OutcomeConflict
-		for _, keyValue := range transaction.Responses[0].GetResponseRange().GetKvs() {
-			digest, _, digestErr := history.DigestKeyValue(keyValue)
-			record.ConflictDigest, err = record.ConflictDigest+digest, errors.Join(err, digestErr)
-		}
-	}
-	if record.IsDelete && record.Outcome == history.OutcomeApplied && deletedCount == 0 {
-		record.Outcome = history.OutcomeAbsent
-	}
-	record.Revision = header.GetRevision()
-	return header.GetRaftTerm(), err
 }

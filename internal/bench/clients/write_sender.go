@@ -1,0 +1,97 @@
+package clients
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"levee.example/levee/internal/bench/history"
+	"levee.example/levee/internal/bench/workload"
+)
+
+// WriteSender turns writes into requests, and responses into history records. It
+// is safe for concurrent use.
+type WriteSender struct {
+	keyspace    workload.Keyspace
+	values      *workload.ValueGenerator
+	clock       Clock
+	lastWriteID atomic.Uint64
+}
+
+// NewWriteSender returns a sender whose write IDs follow lastWriteID. The senders
+// of one run need disjoint IDs.
+func NewWriteSender(config Config, lastWriteID uint64) *WriteSender {
+	sender := &WriteSender{
+		keyspace: config.Traffic.GetKeyspace(),
+		values:   workload.NewValueGenerator(config.Traffic.Seed, config.Traffic.CompressionRatio),
+		clock:    NewClock(config.Epoch),
+	}
+	sender.lastWriteID.Store(lastWriteID)
+	return sender
+}
+
+// prepareWrite returns the operation for write, and its record with an unknown outcome.
+func (w *WriteSender) prepareWrite(write workload.Write, key string) (clientv3.Op, history.Write) {
+	record := history.Write{ID: w.lastWriteID.Add(1), KeyIndex: int32(write.KeyIndex), SizeBytes: int32(write.SizeBytes), IsDelete: write.IsDelete}
+	if write.IsDelete {
+		return clientv3.OpDelete(key), record
+	}
+	var value []byte
+	value, record.Checksum = w.values.AppendValue(make([]byte, 0, write.SizeBytes), record.ID, w.clock.GetTime(), write.SizeBytes)
+	return clientv3.OpPut(key, string(value)), record
+}
+
+// SendWrite sends write once. A conditional write compares the key's modification
+// revision with comparedRevision. The record is valid even with an error.
+func (w *WriteSender) SendWrite(ctx context.Context, client clientv3.KV, write workload.Write, comparedRevision int64) (record history.Write, term uint64, err error) {
+	key := w.keyspace.FormatKey(write.KeyIndex)
+	operation, record := w.prepareWrite(write, key)
+	if write.IsConditional {
+		record.IsConditional, record.ComparedRevision = true, comparedRevision
+		operation = clientv3.OpTxn(
+			[]clientv3.Cmp{clientv3.Compare(clientv3.ModRevision(key), "=", comparedRevision)},
+			[]clientv3.Op{operation}, []clientv3.Op{clientv3.OpGet(key)})
+	}
+	response, err := client.Do(ctx, operation)
+	record.EndTime = w.clock.GetTime()
+	if err != nil {
+		return record, 0, err
+	}
+	if term, err = recordResponse(&record, response); err != nil {
+		err = markWrongAnswer(fmt.Errorf("write of key %q: %w", key, err))
+	}
+	return record, term, err
+}
+
+// recordResponse sets the outcome of record. An error means a wrong answer.
+func recordResponse(record *history.Write, response clientv3.OpResponse) (term uint64, err error) {
+	var header *pb.ResponseHeader
+	var deletedCount int64
+	record.Outcome = history.OutcomeApplied
+	switch transaction := response.Txn(); {
+	case response.Put() != nil:
+		header = response.Put().Header
+	case response.Del() != nil:
+		header, deletedCount = response.Del().Header, response.Del().Deleted
+	case len(transaction.Responses) != 1:
+		record.Outcome = history.OutcomeUnknown
+		return 0, fmt.Errorf("the transaction has %d responses, expected 1", len(transaction.Responses))
+	case transaction.Succeeded:
+		header, deletedCount = transaction.Header, transaction.Responses[0].GetResponseDeleteRange().GetDeleted()
+	default:
+		header, record.Outcome = transaction.Header, history.OutcomeConflict
+		for _, keyValue := range transaction.Responses[0].GetResponseRange().GetKvs() {
+			digest, _, digestErr := history.DigestKeyValue(keyValue)
+			record.ConflictDigest, err = record.ConflictDigest+digest, errors.Join(err, digestErr)
+		}
+	}
+	if record.IsDelete && record.Outcome == history.OutcomeApplied && deletedCount == 0 {
+		record.Outcome = history.OutcomeAbsent
+	}
+	record.Revision = header.GetRevision()
+	return header.GetRaftTerm(), err
+}

@@ -1,0 +1,105 @@
+package compare
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/HdrHistogram/hdrhistogram-go"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sync/errgroup"
+
+	"levee.example/levee/internal/bench/clients"
+	"levee.example/levee/internal/bench/storm"
+)
+
+// backgroundWriteInterval paces the writes beside a read row. They advance the
+// revision, so that no server can repeat a cached answer.
+const backgroundWriteInterval = 20 * time.Millisecond
+
+// operation sends one request, and returns an error if it fails or is wrong.
+type operation func(ctx context.Context, client *clientv3.Client) error
+
+// tally is the result of a measured task.
+type tally struct {
+	// unitCount is in the row's unit.
+	unitCount float64
+	// latencies holds microseconds.
+	latencies *hdrhistogram.Histogram
+}
+
+// measureTask measures the duration of task, and the members' CPU time during it.
+func (s *session) measureTask(ctx context.Context, task func() (tally, error)) (Measurement, error) {
+	waitForProfiles := s.startProfiles(ctx)
+	startCPUTime, startErr := s.getServerCPUTime()
+	startTime := time.Now()
+	result, err := task()
+	seconds := time.Since(startTime).Seconds()
+	endCPUTime, endErr := s.getServerCPUTime()
+	if err := errors.Join(err, startErr, endErr, waitForProfiles()); err != nil {
+		return Measurement{}, err
+	}
+	if result.unitCount == 0 {
+		return Measurement{}, errors.New("no operation completed")
+	}
+	return Measurement{
+		PerSecond: result.unitCount / seconds, Seconds: seconds, Latency: storm.SummarizeLatency(result.latencies),
+		ServerCPUMicroseconds: float64((endCPUTime - startCPUTime).Microseconds()) / result.unitCount,
+	}, nil
+}
+
+// runClosedLoop makes each of clientCount goroutines send one request, and then
+// further ones in sequence until isDone returns true.
+func (s *session) runClosedLoop(ctx context.Context, clientCount int, isDone func() bool, send operation) (tally, error) {
+	var latenciesMutex sync.Mutex
+	latencies := clients.NewLatencyHistogram()
+	group, ctx := errgroup.WithContext(ctx)
+	for clientIndex := range clientCount {
+		group.Go(func() error {
+			// A context for each goroutine keeps the requests off one context's mutex.
+			ctx, cancel := context.WithCancel(ctx)
+			defer cancel()
+			for {
+				startTime := time.Now()
+				if err := send(ctx, s.connections[clientIndex%len(s.connections)]); err != nil {
+					return err
+				}
+				latency := time.Since(startTime)
+				latenciesMutex.Lock()
+				_ = latencies.RecordValue(latency.Microseconds()) // The histogram's range exceeds any run.
+				latenciesMutex.Unlock()
+				if isDone() {
+					return nil
+				}
+			}
+		})
+	}
+	err := group.Wait()
+	return tally{float64(latencies.TotalCount()), latencies}, err
+}
+
+func (s *session) runForRowDuration(ctx context.Context, clientCount int, send operation) (tally, error) {
+	deadline := time.Now().Add(s.RowDuration)
+	return s.runClosedLoop(ctx, clientCount, func() bool { return time.Until(deadline) <= 0 }, send)
+}
+
+func (s *session) measureClosedLoop(ctx context.Context, clientCount int, send operation) (Measurement, error) {
+	return s.measureTask(ctx, func() (tally, error) { return s.runForRowDuration(ctx, clientCount, send) })
+}
+
+// measureReads is measureTask beside a low rate of writes.
+func (s *session) measureReads(ctx context.Context, task func() (tally, error)) (Measurement, error) {
+	// A write in flight is never cancelled, because its outcome must be known.
+	scheduleCtx, stopWrites := context.WithCancel(ctx)
+	var writer errgroup.Group
+	writer.Go(func() (err error) {
+		for err == nil && clients.SleepFor(scheduleCtx, backgroundWriteInterval) == nil {
+			err = s.putObject(ctx, s.connections[0])
+		}
+		return err
+	})
+	measurement, err := s.measureTask(ctx, task)
+	stopWrites()
+	return measurement, errors.Join(err, writer.Wait())
+}

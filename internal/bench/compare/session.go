@@ -1,0 +1,247 @@
+package compare
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"runtime"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sync/errgroup"
+
+	"levee.example/levee/internal/bench/clients"
+	"levee.example/levee/internal/bench/history"
+	"levee.example/levee/internal/bench/workload"
+	"levee.example/levee/internal/localcluster"
+)
+
+const (
+	// lastLoadWriteID is above the ID of every write of the loading process.
+	lastLoadWriteID = 1 << 40
+	windowBytes     = 1 << 20
+)
+
+// session is one loaded cluster, on which the operation rows run in sequence.
+type session struct {
+	*serverRun
+	dataSet  DataSet
+	members  *localcluster.Cluster
+	config   clients.Config
+	keyspace workload.Keyspace
+	clock    clients.Clock
+	sender   *clients.WriteSender
+	// connections holds clients that each send to all members in turn.
+	connections []*clientv3.Client
+	// objectWrites has only objects, and mixedWrites mostly heartbeats.
+	objectWrites, mixedWrites *writeCycle
+	// modRevisions holds a recently acknowledged modification revision of each key.
+	modRevisions []atomic.Int64
+	// rowName is the name of the current row.
+	rowName string
+
+	recordsMutex sync.Mutex
+	records      history.Run
+}
+
+// measureOperations stops at the first failed request or wrong answer.
+func (r *serverRun) measureOperations(ctx context.Context, dataSet DataSet, rows []operationRow) (err error) {
+	traffic, epoch := r.newTraffic(r.getSeed(), dataSet), time.Now().Round(0)
+	s := &session{serverRun: r, dataSet: dataSet, keyspace: traffic.GetKeyspace(), clock: clients.NewClock(epoch)}
+	startCtx, cancel := context.WithTimeout(ctx, r.Timeout)
+	defer cancel()
+	if s.members, err = localcluster.Start(startCtx, r.cluster); err != nil {
+		return err
+	}
+	defer func() {
+		for _, client := range s.connections {
+			_ = client.Close() // The error is only the cancellation.
+		}
+		for _, member := range s.members.GetMembers() {
+			err = errors.Join(err, member.GetExitError())
+		}
+		err = errors.Join(err, s.members.Close())
+	}()
+	s.config = clients.Config{Traffic: traffic, Endpoints: s.members.GetEndpoints(), Epoch: epoch}
+	if err := s.loadKeys(startCtx); err != nil {
+		return fmt.Errorf("load the keys: %w", err)
+	}
+	for _, row := range rows {
+		if err := s.measureRow(ctx, row); err != nil {
+			return fmt.Errorf("%s: %w", row.name, err)
+		}
+	}
+	return s.verifyRecords(ctx)
+}
+
+func (s *session) loadKeys(ctx context.Context) error {
+	startTime := time.Now()
+	loader, err := clients.StartProcess(s.ClientCommand)
+	if err != nil {
+		return err
+	}
+	defer loader.Close()
+	s.records = history.Run{Keyspace: s.keyspace, IsExclusive: true}
+	if s.records.InitialRevision, err = loader.OpenWriter(ctx, s.config); err != nil {
+		return err
+	}
+	if _, err := loader.LoadKeys(ctx); err != nil {
+		return err
+	}
+	result, err := loader.FinishWriter(ctx)
+	if err != nil {
+		return err
+	}
+	update, err := loader.PollWriter(ctx)
+	if err != nil {
+		return err
+	}
+	s.records.Observations, s.records.FinalRevision = result.Observations, result.FinalRevision
+	s.modRevisions = make([]atomic.Int64, s.keyspace.GetKeyCount())
+	for _, write := range update.Writes {
+		s.addWrite(write)
+	}
+	s.logProgress("%s loaded in %.1f s", s.dataSet, time.Since(startTime).Seconds())
+
+	s.sender = clients.NewWriteSender(s.config, lastLoadWriteID)
+	s.objectWrites, s.mixedWrites = newWriteCycle(s.config.Traffic, 0), newWriteCycle(s.config.Traffic, s.config.Traffic.HeartbeatFraction)
+	for range min(s.ClientCount, s.config.Traffic.WriteClientCount) {
+		client, err := clients.DialAllMembers(s.config.Endpoints, clients.NewWindowOptions(windowBytes)...)
+		if err != nil {
+			return err
+		}
+		s.connections = append(s.connections, client)
+	}
+	return nil
+}
+
+func (s *session) measureRow(ctx context.Context, row operationRow) error {
+	ctx, cancel := context.WithTimeout(ctx, s.Timeout)
+	defer cancel()
+	// No row pays for the previous row's unapplied entries or client garbage.
+	if err := s.members.WaitUntilReady(ctx); err != nil {
+		return err
+	}
+	runtime.GC()
+	s.rowName = row.name
+	measurement, err := row.measure(ctx, s)
+	if err == nil {
+		s.addMeasurement(row.name, row.unit, s.dataSet, measurement)
+	}
+	return err
+}
+
+func (s *session) addWrite(write history.Write) {
+	s.recordsMutex.Lock()
+	defer s.recordsMutex.Unlock()
+	s.records.Writes = append(s.records.Writes, write)
+	if modRevision := &s.modRevisions[write.KeyIndex]; write.Outcome == history.OutcomeApplied {
+		modRevision.Store(max(modRevision.Load(), write.Revision))
+		s.records.FinalRevision = max(s.records.FinalRevision, write.Revision)
+	}
+}
+
+func (s *session) addLists(lists ...history.List) {
+	s.recordsMutex.Lock()
+	defer s.recordsMutex.Unlock()
+	s.records.Lists = append(s.records.Lists, lists...)
+}
+
+// addReaderResult returns an error if a reader had a failed request or a wrong answer.
+func (s *session) addReaderResult(result clients.ReaderResult) error {
+	s.addLists(result.Lists...)
+	s.records.Watches = append(s.records.Watches, result.Watches...)
+	if problems := result.Problems; len(problems.ErrorCounts)+len(problems.Violations) > 0 {
+		return fmt.Errorf("the readers had errors %v and wrong answers %q", problems.ErrorCounts, problems.Violations)
+	}
+	return nil
+}
+
+// verifyRecords lists every key, and compares all answers with the history of the writes.
+func (s *session) verifyRecords(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, s.Timeout)
+	defer cancel()
+	for prefixIndex := range workload.PrefixCount {
+		if _, err := s.listPrefix(ctx, prefixIndex, 0); err != nil {
+			return fmt.Errorf("list every key: %w", err)
+		}
+	}
+	if violations := history.Verify(&s.records); len(violations) > 0 {
+		return fmt.Errorf("wrong answers: %s", strings.Join(violations, "; "))
+	}
+	s.report.VerifiedCount += len(s.records.Writes) + len(s.records.Lists) + len(s.records.Watches)
+	return nil
+}
+
+func (s *session) getServerCPUTime() (cpuTime time.Duration, err error) {
+	for _, member := range s.members.GetMembers() {
+		usage, err := member.GetUsage()
+		if err != nil {
+			return 0, err
+		}
+		cpuTime += usage.CPUTime
+	}
+	return cpuTime, nil
+}
+
+// startProfiles saves each member's CPU profile of the next RowDuration, if
+// profiles were requested. The returned function waits for them.
+func (s *session) startProfiles(ctx context.Context) (waitForProfiles func() error) {
+	var group errgroup.Group
+	if s.ProfileDirectory != "" {
+		for _, member := range s.members.GetMembers() {
+			url := fmt.Sprintf("%s/debug/pprof/profile?seconds=%d", member.ClientURL, max(1, s.RowDuration/time.Second))
+			fileName := fmt.Sprintf("%s-%s-%s-run%d-%s.pprof", s.side, s.dataSet, s.rowName, s.index+1, member.Name)
+			group.Go(func() error { return downloadFile(ctx, url, filepath.Join(s.ProfileDirectory, fileName)) })
+		}
+	}
+	return group.Wait
+}
+
+func downloadFile(ctx context.Context, url, path string) error {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	if err != nil {
+		return err
+	}
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = response.Body.Close() }()
+	if response.StatusCode != http.StatusOK {
+		return fmt.Errorf("GET %s: %s", url, response.Status)
+	}
+	content, err := io.ReadAll(response.Body)
+	if err != nil {
+		return err
+	}
+	return errors.Join(os.MkdirAll(filepath.Dir(path), 0o755), os.WriteFile(path, content, 0o644))
+}
+
+// writeCycle repeats a fixed sequence of unconditional Puts. It is safe for concurrent use.
+type writeCycle struct {
+	writes    []workload.Write
+	nextIndex atomic.Uint64
+}
+
+func newWriteCycle(traffic workload.Traffic, heartbeatFraction float64) *writeCycle {
+	traffic.HeartbeatFraction, traffic.ChurnFraction, traffic.CompareFraction = heartbeatFraction, 0, 0
+	cycle := &writeCycle{}
+	for _, write := range traffic.GenerateWrites() {
+		if cycle.writes = append(cycle.writes, write); len(cycle.writes) >= min(1<<20, 10*traffic.ObjectCount) {
+			break
+		}
+	}
+	return cycle
+}
+
+func (c *writeCycle) takeWrite() workload.Write {
+	return c.writes[c.nextIndex.Add(1)%uint64(len(c.writes))]
+}
