@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"time"
 
@@ -26,8 +27,25 @@ func (n *Node) openWitness() error {
 	} else if err != nil {
 		return fmt.Errorf("--witness-directory: %w", err)
 	}
-	n.storage.Witness, n.closeWitness = file, file.Close
+	n.storage.Witness, n.closeWitness, n.witnessName = file, file.Close, name
 	return nil
+}
+
+// claimWitness deletes the witness unless the last process with this node ID has used it, and records
+// that this process does. A witness of a former name or peer URL matches a copy of the directory from that time.
+func (n *Node) claimWitness(id NodeID) error {
+	path := filepath.Join(n.options.WitnessDirectory, "node-"+id.String())
+	lastName, err := os.ReadFile(path)
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	if string(lastName) == n.witnessName {
+		return nil
+	}
+	if err := n.storage.Witness.Write(nil); err != nil {
+		return err
+	}
+	return os.WriteFile(path, []byte(n.witnessName), 0o600)
 }
 
 // checkOwnership refuses the data directory of another member, whose node ID would then run twice.

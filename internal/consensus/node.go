@@ -10,6 +10,7 @@ import (
 	"context"
 	cryptorand "crypto/rand"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -37,6 +38,8 @@ type Node struct {
 	// serving is closed when clients may be answered, and done when shutdown is complete.
 	serving, done chan struct{}
 	closeWitness  func() error
+	// witnessName is the name of the witness file, or empty if the witness is held in memory.
+	witnessName string
 
 	// appendWork and applyWork each hold the one outstanding piece of work.
 	appendWork chan *protocol.AppendWork
@@ -164,6 +167,9 @@ func newNode(options Options) *Node {
 func (n *Node) startCore(identity protocol.Identity) error {
 	if err := n.checkOwnership(identity); err != nil {
 		return err
+	}
+	if err := n.claimWitness(identity.NodeID); err != nil {
+		return fmt.Errorf("--witness-directory: %w", err)
 	}
 	disk, err := protocol.OpenDisk(n.config, n.storage, identity)
 	if err != nil {

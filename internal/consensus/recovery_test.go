@@ -37,6 +37,26 @@ func TestLostDiskDoesNotLoseAWriteOfABareMajority(t *testing.T) {
 	}
 }
 
+// The witness is named after the member's flags, so former flags find the witness of that time.
+func TestRollbackOfDirectoryAndFlagsIsNotVerified(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t).startFounders(3)
+	holder, victim, lacking := c.members[0], c.members[1], c.members[2]
+	c.killMembers(victim)
+	oldDisk := c.copyDisk(victim)
+	require.NoError(t, c.tryLaunch(victim, func(o *Options) { o.Name = "renamed" }))
+	c.waitUntilServing(victim)
+	c.killMembers(lacking)
+	c.proposeRequests(holder, 1, 10)
+	c.killMembers(holder, victim)
+
+	victim.disk = oldDisk
+	c.launchMembers(victim, lacking)
+	require.False(t, victim.GetStatus().IsVerified)
+	c.startMembers(holder)
+	c.requireConverged(1)
+}
+
 func TestRollbackUnderALiveLeader(t *testing.T) {
 	t.Parallel()
 	c := newTestCluster(t).startFounders(3)
