@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// maxReadAheadCount limits the read-ahead steps that run or wait to be sent, for all followers together.
+	// maxReadAheadCount limits the read-ahead steps that run at once, for all followers together.
 	maxReadAheadCount = 4
 	// maxSnapshotCount limits concurrent snapshot transfers.
 	maxSnapshotCount = 2

@@ -271,6 +271,11 @@ func (c *Core) mirrorState(ready *raft.Ready) {
 	if count := len(ready.Entries); count > 0 {
 		c.lastEntry = raftlog.EntryID{Index: ready.Entries[count-1].GetIndex(), Term: ready.Entries[count-1].GetTerm()}
 	}
+	if c.leader != 0 {
+		c.election.leaderlessTermCount = 0
+	} else if c.term != previousTerm {
+		c.election.leaderlessTermCount++
+	}
 	if c.term != previousTerm || c.vote != previousVote || (previousRole == raft.StateLeader && c.role != raft.StateLeader) {
 		c.resetElectionTimeout()
 	}
@@ -288,6 +293,9 @@ func (c *Core) handleLeaderChange() {
 	c.recovery.poll, c.recovery.pollOutcome = nil, ""
 	if c.role == raft.StateLeader {
 		c.becomeLeader()
+	} else {
+		// A follower forgets its leader when their connection fails, and may reconnect before it hears from it again.
+		c.resendBatches()
 	}
 	c.proposals.canForward = true
 	c.resendRead()

@@ -7,17 +7,28 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 )
 
+// maxElectionBackoffExponent limits the duration of one election to 8 election timeouts.
+const maxElectionBackoffExponent = 3
+
 // electionState replaces the Raft library's election timer, whose randomness
 // cannot be seeded. The library is ticked only while it leads.
 type electionState struct {
 	// deadline is when a follower forgets a silent leader, or a member without a leader campaigns.
 	deadline int64
+	// leaderlessTermCount counts the terms that this member has entered since it last knew a leader.
+	leaderlessTermCount int
 	// transferTerm is the term in which the leader has asked this member to take over, until transferDeadline.
 	transferTerm     uint64
 	transferDeadline int64
 }
 
-func (c *Core) resetElectionTimeout() { c.election.deadline = c.now + c.ElectionTicks }
+// getElectionTimeoutTicks doubles with each failed election. An election needs the candidate's
+// fsync and then a voter's, so with a constant timeout slow disks would never elect a leader.
+func (c *Core) getElectionTimeoutTicks() int64 {
+	return c.ElectionTicks << min(max(c.election.leaderlessTermCount-1, 0), maxElectionBackoffExponent)
+}
+
+func (c *Core) resetElectionTimeout() { c.election.deadline = c.now + c.getElectionTimeoutTicks() }
 
 // scheduleCampaign picks a time within three heartbeat intervals. A pre-vote
 // disturbs nobody, and is refused by members that still hear from a leader.

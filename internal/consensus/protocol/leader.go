@@ -19,6 +19,10 @@ type leaderState struct {
 	// followers also has an element for the leader, which sends itself requests.
 	followers map[NodeID]*followerState
 
+	// lastSequences holds the highest accepted or refused sequence number of each incarnation that has sent a batch.
+	// It outlives followerProcess, because a process resends its batches after a second process of its member has displaced it.
+	lastSequences map[uint64]uint64
+
 	queue       [][]byte
 	queueBytes  int
 	entryBuffer []byte
@@ -54,8 +58,6 @@ type followerProcess struct {
 	activeUntil  int64
 	isVerified   bool
 	appliedIndex uint64
-	// lastSequence is the highest batch sequence number that was accepted or refused.
-	lastSequence uint64
 	// barrierIndex is the entry that this process must apply to become Verified, or zero.
 	barrierIndex uint64
 	isAdmitted   bool
@@ -73,7 +75,7 @@ func (l *leaderState) getFollower(id NodeID) *followerState {
 func (c *Core) becomeLeader() {
 	c.leading = &leaderState{
 		firstIndex: c.lastEntry.Index, changeIndex: c.lastEntry.Index, electedAt: c.now, lastProposedAt: c.now,
-		followers: map[NodeID]*followerState{},
+		followers: map[NodeID]*followerState{}, lastSequences: map[uint64]uint64{},
 	}
 	if campaign := c.recovery.campaign; campaign != nil && campaign.term == c.term {
 		c.admitPolledMembers(campaign)

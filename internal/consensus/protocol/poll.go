@@ -112,8 +112,8 @@ func (c *Core) handlePollResponse(from NodeID, incarnation uint64, response poll
 	}
 	c.Logger.Info("starting a unanimous election because verified voters are not a majority", "term", highestTerm+2)
 	c.recovery.campaign = &unanimousCampaign{term: highestTerm + 2, incarnations: current.incarnations, grants: map[NodeID]*raftpb.Message{}}
-	c.recovery.nextPollAt = c.now + c.ElectionTicks
 	c.campaignAbove(highestTerm)
+	c.recovery.nextPollAt = c.now + c.getElectionTimeoutTicks()
 }
 
 // findPollObstacle returns why this member must not start a unanimous election, or "" if it must.

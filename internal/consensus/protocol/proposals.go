@@ -256,11 +256,11 @@ func (c *Core) handleForward(from NodeID, message forward) {
 	reader := byteReader{data: message.Batch}
 	header := readBatch(&reader, func([]byte, int) {})
 	leading := c.leading
-	process := &leading.getFollower(from).process
-	if reader.err != nil || reader.hasMore() || header.Sequence <= process.lastSequence || (message.Term != c.term && c.enforces(ruleForwardTerm)) {
+	isRepeat := header.Sequence <= leading.lastSequences[header.Incarnation]
+	if reader.err != nil || reader.hasMore() || isRepeat || (message.Term != c.term && c.enforces(ruleForwardTerm)) {
 		return
 	}
-	process.lastSequence = header.Sequence
+	leading.lastSequences[header.Incarnation] = header.Sequence
 	if leading.queueBytes >= c.Limits.LeaderQueueBytes {
 		if refusal := (forwardRefusal{Incarnation: header.Incarnation, Sequence: header.Sequence}); from == c.id {
 			c.handleForwardRefusal(refusal)

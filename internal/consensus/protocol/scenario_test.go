@@ -48,6 +48,10 @@ func listScenarios() []scenario {
 		{"copies predate the cluster, an addition and a removal", 3, ruleNone, restoreCopiesAcrossMembership},
 		{"added voter never starts", 1, rulePromoteVerified, addVoterThatNeverStarts},
 		{"forwarded batch arrives in a later term", 3, ruleForwardTerm, deliverForwardLate},
+		{"second process of a member connects between a batch and its repetition", 3, ruleNone, repeatBatchAfterSecondProcess},
+		{"batch is lost with the connections to the leader", 3, ruleNone, loseBatchInReconnection},
+		{"election with slow disks", 3, ruleNone, electWithSlowDisks((*machine).kill)},
+		{"unanimous election with slow disks", 3, ruleNone, electWithSlowDisks((*machine).cutPower)},
 		{"sole voter is read after a restart", 1, ruleReadAfterFirstEntry, readFromRestartedSoleVoter},
 		{"leader falls silent", 5, ruleNone, silenceLeader},
 		{"leader's disk stalls", 3, ruleNone, stallLeaderDisk},
@@ -241,6 +245,42 @@ func deliverForwardLate(s *simulation, m []*machine) {
 	s.waitUntil("the request is sent again", func() bool { return len(s.held) == 2 })
 	s.releaseHeld()
 	s.waitUntil("the request succeeds", func() bool { return proposal.Result != nil })
+}
+
+// repeatBatchAfterSecondProcess models a copy of a running member's data directory that is started by mistake.
+func repeatBatchAfterSecondProcess(s *simulation, m []*machine) {
+	s.routeIf(routeDrop, func(_, to *machine, message Message) bool { return to == m[1] && hasRaftType(message, raftpb.MsgApp) })
+	proposal := m[1].propose(10)
+	s.waitUntil("the leader has applied the request", func() bool { return s.indexByRequest[string(proposal.Data)] != 0 })
+	incarnation := m[1].process.config.Incarnation
+	m[0].getCore().SetPeerIncarnation(m[1].id, incarnation+2)
+	m[0].getCore().SetPeerIncarnation(m[1].id, incarnation)
+	m[1].getCore().HandleConnected(m[0].id)
+	s.runFor(electionTime / 2)
+}
+
+// loseBatchInReconnection reconnects before the next heartbeat, while the follower has forgotten its leader.
+func loseBatchInReconnection(s *simulation, m []*machine) {
+	s.separate(routeDrop, m[1])
+	proposal := m[1].propose(10)
+	s.router = deliverAll
+	m[1].getCore().HandleDisconnected(m[0].id)
+	m[1].getCore().HandleConnected(m[0].id)
+	s.check(s.runUntil(electionTime, func() bool { return proposal.Result != nil }), "the request has not succeeded within an election timeout")
+}
+
+// electWithSlowDisks needs two consecutive syncs, the candidate's and a voter's, which together outlast an election timeout.
+func electWithSlowDisks(stop func(*machine)) func(*simulation, []*machine) {
+	return func(s *simulation, m []*machine) {
+		for _, syncTime := range []int64{electionTime * 6 / 10, electionTime * 3 / 2} {
+			for _, slow := range m {
+				stop(slow)
+				slow.syncTime = syncTime
+			}
+			s.startAll()
+			m[1].commitWrites(1, 10)
+		}
+	}
 }
 
 func readFromRestartedSoleVoter(s *simulation, m []*machine) {

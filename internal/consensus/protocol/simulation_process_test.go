@@ -229,7 +229,7 @@ func (s *simulation) releaseHeld() {
 }
 
 func (p *process) StartAppend(work *AppendWork) {
-	p.schedule(p.simulation.drawDelay(), func() {
+	p.schedule(p.machine.syncTime+p.simulation.drawDelay(), func() {
 		if p.machine.isDiskStalled {
 			p.schedule(tickTime, func() { p.StartAppend(work) })
 		} else if p.runWorker(func() error { return p.disk.Append(work) }) {

@@ -228,6 +228,8 @@ type machine struct {
 	// trustsDisk, forcesNewCluster and joinsExisting are the flags of the next start.
 	trustsDisk, forcesNewCluster, joinsExisting bool
 	isPaused, isDiskStalled                     bool
+	// syncTime is added to each write of the log.
+	syncTime int64
 	// hasLostData is true from a rollback or a wipe until the member is Verified.
 	hasLostData, isRemoved bool
 	bootstrapReason        string
