@@ -57,5 +57,6 @@ the server ran. None lost a write or gave a wrong answer. Four made members or t
   connection is closed, and clientv3 would resume. A pause of 5 s after the compaction reproduced this 6 times in 6. The
   test now has two cases. With small events it allows no error, as before. With large ones it allows only `Unavailable`, resumes as clientv3 does,
   and requires the same outcome. `docs/guarantees.md` states the limit.
+- **The peer proxy** collapsed under `-race` on an overloaded machine; see `fault-checking.md`.
 - **Ports.** Two test clusters out of about 100 failed to start, because a probed port was taken before the member bound it. `localcluster`
   now reserves its ports (5899a38).

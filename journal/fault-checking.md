@@ -51,7 +51,11 @@ queue, which hides exactly what is to be checked. Calls are canceled by a timer 
 | Network namespaces and packet filters | Need privileges that a laptop or CI job may lack. |
 | A header or certificate that names the sender | Depends on the server. |
 | One proxy address per pair of members | All members must agree on `--initial-cluster`. |
-| One proxy per member, and the owner of the source port from `/proc` | Chosen. It works unchanged for etcd. |
+| One proxy per member, and the owner of the source port from the kernel | Chosen. It works unchanged for etcd. |
+
+The first version found the socket by parsing `/proc/net/tcp` for every connection. With `-race` on an overloaded machine this
+collapsed: handshakes timed out, members dialed again, and each dial added another scan. Three regression tests failed that way,
+one of them looking like a cluster that never recovers from a reboot. The proxy now asks for the one socket through `sock_diag`.
 
 A blocked link holds its bytes instead of closing the connection, because a closed connection tells the sender at once
 what a partition hides. At the end the bytes are either delivered, even if their sender has died, or discarded. A one-way
@@ -67,6 +71,12 @@ call number N, for N = 1, 2, ... until a compaction completes. Neither needs a f
 
 Nothing here drops unsynced writes, because the page cache outlives a killed process. That takes separate machines
 and `--endpoints`, or the crashable file system of the storage packages' own tests.
+
+## What length adds
+
+Runs of 90 s passed while the server had a bug that stopped all writes after two minutes (`bugs-found.md`). Two more bugs needed a particular
+sequence: both other founders replaced before a disk loss, and SIGTERM while a watcher was inside a large event. Over a run of 11 minutes, a round's
+check stayed at 0.4 to 1.3 s. The command held about 230 MB when sampled after 3 minutes.
 
 ## False alarms on etcd
 
