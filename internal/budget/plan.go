@@ -16,6 +16,8 @@ const (
 	// RequestExpansionFactor is the memory that a request needs per byte of its
 	// encoding: the received frames, the decoded message and the log command.
 	RequestExpansionFactor = 3
+	// SmallMessageBytes is the largest reservation from RequestPools.Messages.
+	SmallMessageBytes = 128 << 10
 )
 
 // Plan is the division of a budget. Sizes that are not pools are enforced by the
@@ -36,6 +38,8 @@ type Plan struct {
 	SocketBufferBytes int
 
 	Connections *Pool
+	// ProbeConnections admits HTTP, and no gRPC, while Connections is full.
+	ProbeConnections *Pool
 	// Each class of RPC has its own pools, so that an overloaded class leaves the others working.
 	Reads, Writes, Watches, Control RequestPools
 	Watchers                        *Pool
@@ -44,14 +48,20 @@ type Plan struct {
 	// ComponentPools are those that components carve out of their own share. They
 	// are added before the member serves.
 	ComponentPools []*Pool
+	// ShrinkScanCache, if not nil, makes the scan cache sizeBytes smaller than
+	// planned. It is set before Enforce is called.
+	ShrinkScanCache func(sizeBytes int64)
 }
 
 // RequestPools holds the memory of one class of RPC.
 type RequestPools struct {
-	// Streams pays for open streams, and for the bytes that a queued one has received.
+	// Streams pays for open streams, and for the bytes that they have received and not read.
 	Streams *Pool
 	// Messages pays for requests from the time they are read until they are answered.
 	Messages *Pool
+	// LargeMessages replaces Messages for a request that needs more than
+	// SmallMessageBytes, so that no small request waits for one. All classes share it.
+	LargeMessages *Pool
 }
 
 // GetDefaultBytes returns the memory limit of the process's cgroup, or
@@ -72,10 +82,12 @@ func NewPlan(totalBytes, maxMessageBytes int64) (*Plan, error) {
 			humanize.IBytes(uint64(max(totalBytes, 0))), humanize.IBytes(uint64(minimumBytes)), minimumBytes, humanize.IBytes(uint64(maxMessageBytes)))
 	}
 	getShare := func(percent float64) int64 { return int64(float64(totalBytes) * percent / 100) }
+	largeMessages := NewPool("large_messages", max(getShare(2), largestRequestBytes))
 	newRequestPools := func(name string, streamPercent, messagePercent float64) RequestPools {
 		return RequestPools{
-			Streams:  NewPool(name+"_streams", getShare(streamPercent)),
-			Messages: NewPool(name+"_messages", max(getShare(messagePercent), largestRequestBytes)),
+			Streams:       NewPool(name+"_streams", getShare(streamPercent)),
+			Messages:      NewPool(name+"_messages", getShare(messagePercent)),
+			LargeMessages: largeMessages,
 		}
 	}
 	return &Plan{
@@ -89,9 +101,10 @@ func NewPlan(totalBytes, maxMessageBytes int64) (*Plan, error) {
 		LeaseBytes:        getShare(1),
 		SocketBytes:       getShare(5),
 		SocketBufferBytes: int(min(max(totalBytes>>14, 16<<10), 128<<10)),
-		Connections:       NewPool("connections", getShare(4)),
+		Connections:       NewPool("connections", getShare(6)),
+		ProbeConnections:  NewPool("probe_connections", getShare(0.5)),
 		Reads:             newRequestPools("read", 1.5, 0.5),
-		Writes:            newRequestPools("write", 3, 2),
+		Writes:            newRequestPools("write", 3, 1),
 		Watches:           newRequestPools("watch", 3, 0.25),
 		Control:           newRequestPools("control", 1, 0.25),
 		Watchers:          NewPool("watchers", getShare(1.5)),
@@ -102,7 +115,7 @@ func NewPlan(totalBytes, maxMessageBytes int64) (*Plan, error) {
 
 // GetPools returns every pool of the plan.
 func (p *Plan) GetPools() []*Pool {
-	return slices.Concat(p.getSheddablePools(), []*Pool{p.Control.Streams, p.Control.Messages}, p.ComponentPools)
+	return slices.Concat(p.getSheddablePools(), []*Pool{p.ProbeConnections, p.Control.Streams, p.Control.Messages}, p.ComponentPools)
 }
 
 // HasSendWaiters reports whether a response waits for memory that unsent responses may hold.
@@ -115,6 +128,6 @@ func (p *Plan) HasSendWaiters() bool {
 func (p *Plan) getSheddablePools() []*Pool {
 	return []*Pool{
 		p.Connections, p.Reads.Streams, p.Reads.Messages, p.Writes.Streams, p.Writes.Messages,
-		p.Watches.Streams, p.Watches.Messages, p.Watchers, p.ListSend, p.WatchSend,
+		p.Watches.Streams, p.Watches.Messages, p.Writes.LargeMessages, p.Watchers, p.ListSend, p.WatchSend,
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -19,7 +20,7 @@ const (
 	tlsConnectionBytes       = 64 << 10
 
 	handshakeTimeout = 10 * time.Second
-	// overflowHandshakeTimeout applies to a connection on the control reserve.
+	// overflowHandshakeTimeout applies to a connection on the reserve for probes.
 	overflowHandshakeTimeout = time.Second
 	acceptRetryInterval      = 100 * time.Millisecond
 	// http2Prefix starts the HTTP/2 client preface, and no HTTP/1 method.
@@ -50,7 +51,7 @@ func (s *Server) Serve(listener *net.TCPListener, tlsConfig *tls.Config) {
 	})
 }
 
-// admitConnection charges a connection. When the pool is full, the control
+// admitConnection charges a connection. When the pool is full, a
 // reserve still admits HTTP, so that health probes are answered.
 func (s *Server) admitConnection(socket *net.TCPConn, tlsConfig *tls.Config) {
 	plan := s.options.Plan
@@ -61,9 +62,7 @@ func (s *Server) admitConnection(socket *net.TCPConn, tlsConfig *tls.Config) {
 	reservation, isAdmitted := plan.Connections.TryReserve(sizeBytes)
 	if !isAdmitted {
 		s.options.Logger.Debug("connection pool is full", "error", plan.Connections.Refuse(sizeBytes))
-		if control := plan.Control.Streams; control.GetUsedBytes() < control.GetLimitBytes()/2 {
-			reservation, _ = control.TryReserve(sizeBytes)
-		}
+		reservation = s.reserveProbeConnection(sizeBytes)
 	}
 	rawSocket, err := socket.SyscallConn()
 	if reservation == nil || err != nil {
@@ -80,6 +79,9 @@ func (s *Server) admitConnection(socket *net.TCPConn, tlsConfig *tls.Config) {
 	}
 	s.mutex.Lock()
 	s.connections[connection] = struct{}{}
+	if !isAdmitted {
+		s.probeConnections = append(s.probeConnections, connection)
+	}
 	s.mutex.Unlock()
 	s.goroutines.Go(func() {
 		if err := s.dispatchConnection(connection, isAdmitted); err != nil {
@@ -87,6 +89,25 @@ func (s *Server) admitConnection(socket *net.TCPConn, tlsConfig *tls.Config) {
 			_ = connection.Close()
 		}
 	})
+}
+
+// reserveProbeConnection makes room by closing the oldest connection on the reserve,
+// preferably one that has sent nothing. A probe needs its connection only briefly.
+func (s *Server) reserveProbeConnection(sizeBytes int64) *budget.Reservation {
+	pool := s.options.Plan.ProbeConnections
+	for {
+		if reservation, ok := pool.TryReserve(sizeBytes); ok {
+			return reservation
+		}
+		s.mutex.Lock()
+		candidates := slices.Clone(s.probeConnections[:(len(s.probeConnections)+1)/2])
+		s.mutex.Unlock()
+		if len(candidates) == 0 {
+			return nil
+		}
+		s.options.Logger.Debug("closing a connection on the reserve", "error", pool.Refuse(sizeBytes))
+		candidates[max(0, slices.IndexFunc(candidates, func(c *connection) bool { return !c.isDispatched.Load() }))].reset()
+	}
 }
 
 // dispatchConnection reads the first bytes, and passes the connection to the gRPC or HTTP server.
@@ -99,16 +120,15 @@ func (s *Server) dispatchConnection(connection *connection, isGRPCAllowed bool) 
 	defer cancel()
 	stopTimeout := context.AfterFunc(ctx, connection.reset)
 	prefix := make([]byte, len(http2Prefix))
-	_, err := io.ReadFull(connection.Conn, prefix)
+	_, err := io.ReadFull(connection, prefix)
 	stopTimeout()
 	if err != nil {
 		return err
 	}
 	connection.prefix = prefix
-	if string(prefix) != http2Prefix {
-		return s.httpListener.handOff(connection)
-	}
-	if !isGRPCAllowed {
+	connection.isDispatched.Store(true)
+	isGRPC := string(prefix) == http2Prefix
+	if isGRPC && !isGRPCAllowed {
 		return budget.ErrExhausted
 	}
 	// Without this option the kernel buffers 4 MiB for a client that does not read.
@@ -118,8 +138,8 @@ func (s *Server) dispatchConnection(connection *connection, isGRPCAllowed bool) 
 	if err := errors.Join(controlErr, err); err != nil {
 		return err
 	}
-	if _, isTLS := connection.Conn.(*tls.Conn); isTLS {
-		return s.grpcListener.handOff(connection)
+	if !isGRPC {
+		return s.httpListener.handOff(connection)
 	}
-	return s.grpcListener.handOff(newPlaintextConnection(connection))
+	return s.grpcListener.handOff(newFrameReader(connection))
 }

@@ -1,14 +1,11 @@
 package rpc
 
 import (
-	"errors"
-	"io"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
-
-	"google.golang.org/grpc/mem"
 
 	"levee.example/levee/internal/budget"
 )
@@ -26,6 +23,10 @@ type connection struct {
 	reservation *budget.Reservation
 	// prefix is what protocol detection consumed. Only the reader uses it.
 	prefix []byte
+	// headersStreamID is the stream of the latest HEADERS frame. Only the reader uses it.
+	headersStreamID uint32
+	// isReading is true while the reader waits for the client. isDispatched is set once the protocol is known.
+	isReading, isDispatched atomic.Bool
 	// writeSequence is incremented before and after each Write, so it is odd during one.
 	writeSequence atomic.Uint64
 	// sweepState belongs to the sweeper goroutine.
@@ -34,11 +35,12 @@ type connection struct {
 	// mutex protects the fields below, and the send state of the connection's streams.
 	mutex    sync.Mutex
 	isClosed bool
-	// streams holds those whose handler is running or whose bytes are unsent.
-	streams      map[*Stream]struct{}
-	streamCounts map[*budget.Pool]int
-	// drainingCount counts the streams whose handler has returned.
-	drainingCount int
+	// streams holds, by their HTTP/2 ID, those whose handler has not returned or whose bytes are unsent.
+	streams map[uint32]*Stream
+	// heldBytes is the sum of the streams' reservations from each pool.
+	heldBytes map[*budget.Pool]int64
+	// completedCount counts the streams that ended without an error.
+	completedCount int64
 }
 
 // connectionAddress lets a stream find its connection through grpc-go's peer information.
@@ -55,6 +57,8 @@ func (c *connection) Read(buffer []byte) (int, error) {
 		c.prefix = c.prefix[count:]
 		return count, nil
 	}
+	c.isReading.Store(true)
+	defer c.isReading.Store(false)
 	return c.Conn.Read(buffer)
 }
 
@@ -67,14 +71,15 @@ func (c *connection) Write(buffer []byte) (int, error) {
 // Close releases everything that the connection holds. grpc-go frees no queued
 // buffer when a connection ends, so the pieces are released here.
 func (c *connection) Close() error {
-	if getUnsentBytes(c.rawSocket) > 0 && c.writeSequence.Load()%2 == 1 {
+	if getQueuedBytes(c.rawSocket, querySendQueue) > 0 && c.writeSequence.Load()%2 == 1 {
 		c.discardUnsentBytes()
 	}
 	err := c.Conn.Close()
 	c.mutex.Lock()
 	c.isClosed = true
 	var pieces []*piece
-	for stream := range c.streams {
+	for _, stream := range c.streams {
+		stream.abandonIfUnstartedLocked()
 		for piece := stream.firstPiece; piece != nil; piece = piece.next {
 			pieces = append(pieces, piece)
 		}
@@ -86,6 +91,7 @@ func (c *connection) Close() error {
 	c.reservation.Release()
 	c.server.mutex.Lock()
 	delete(c.server.connections, c)
+	c.server.probeConnections = slices.DeleteFunc(c.server.probeConnections, func(other *connection) bool { return other == c })
 	c.server.mutex.Unlock()
 	return err
 }
@@ -103,60 +109,10 @@ func (c *connection) discardUnsentBytes() {
 	_ = c.socket.Close()
 }
 
-// plaintextConnection lets grpc-go take a read buffer only while data is ready,
-// as it does for a *net.TCPConn. That halves the memory of an idle connection.
-type plaintextConnection struct {
-	*connection
-	// readSocket is bound once, and exchanges its arguments and results through
-	// the fields below, so that a read does not allocate.
-	readSocket      func(descriptor uintptr) (isDone bool)
-	pool            mem.BufferPool
-	bufferSizeBytes int
-	buffer          *[]byte
-	count           int
-	readError       error
-}
-
-func newPlaintextConnection(connection *connection) *plaintextConnection {
-	c := &plaintextConnection{connection: connection}
-	c.readSocket = func(descriptor uintptr) bool {
-		c.buffer = c.pool.Get(c.bufferSizeBytes)
-		c.count, c.readError = syscall.Read(int(descriptor), *c.buffer)
-		if c.count <= 0 {
-			c.pool.Put(c.buffer)
-			c.buffer = nil
-		}
-		return !errors.Is(c.readError, syscall.EAGAIN)
-	}
-	return c
-}
-
-// ReadOnReady implements the optional interface that grpc-go's framer looks for.
-func (c *plaintextConnection) ReadOnReady(bufferSizeBytes int, pool mem.BufferPool) (*[]byte, int, error) {
-	if len(c.prefix) > 0 {
-		buffer := pool.Get(bufferSizeBytes)
-		count, err := c.Read(*buffer)
-		return buffer, count, err
-	}
-	c.pool, c.bufferSizeBytes = pool, bufferSizeBytes
-	if err := c.rawSocket.Read(c.readSocket); err != nil {
-		return nil, 0, err
-	}
-	if c.readError != nil {
-		return nil, 0, c.readError
-	}
-	if c.count == 0 {
-		return nil, 0, io.EOF
-	}
-	buffer := c.buffer
-	c.buffer = nil
-	return buffer, c.count, nil
-}
-
-// getUnsentBytes returns the bytes in the kernel's send queue, or 0 for a closed socket.
-func getUnsentBytes(rawSocket syscall.RawConn) (sizeBytes int64) {
+// getQueuedBytes returns the size of one of a socket's kernel queues, or 0 for a closed socket.
+func getQueuedBytes(rawSocket syscall.RawConn, queryQueue func(descriptor int) (int, error)) (sizeBytes int64) {
 	_ = rawSocket.Control(func(descriptor uintptr) {
-		if count, err := querySendQueue(int(descriptor)); err == nil {
+		if count, err := queryQueue(int(descriptor)); err == nil {
 			sizeBytes = int64(count)
 		}
 	})

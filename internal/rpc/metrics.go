@@ -12,22 +12,23 @@ import (
 type serverMetrics struct {
 	started, handled *prometheus.CounterVec
 	// latency is nil unless Options.RecordsLatency is set.
-	latency                                     *prometheus.HistogramVec
-	receivedBytes, sentBytes, closedConnections prometheus.Counter
-	connections, socketBytes                    prometheus.Gauge
+	latency                                                            *prometheus.HistogramVec
+	receivedBytes, sentBytes, closedConnections, closedIdleConnections prometheus.Counter
+	connections, socketBytes                                           prometheus.Gauge
 }
 
 func newServerMetrics(registerer prometheus.Registerer, recordsLatency bool) *serverMetrics {
 	factory := promauto.With(registerer)
 	labels := []string{"grpc_type", "grpc_service", "grpc_method"}
 	metrics := &serverMetrics{
-		started:           factory.NewCounterVec(prometheus.CounterOpts{Name: "grpc_server_started_total", Help: "RPCs started."}, labels),
-		handled:           factory.NewCounterVec(prometheus.CounterOpts{Name: "grpc_server_handled_total", Help: "RPCs completed, by status code."}, append(labels, "grpc_code")),
-		receivedBytes:     factory.NewCounter(prometheus.CounterOpts{Name: "etcd_network_client_grpc_received_bytes_total", Help: "Message bytes received from clients."}),
-		sentBytes:         factory.NewCounter(prometheus.CounterOpts{Name: "etcd_network_client_grpc_sent_bytes_total", Help: "Message bytes sent to clients."}),
-		closedConnections: factory.NewCounter(prometheus.CounterOpts{Name: "levee_stalled_connections_closed_total", Help: "Connections closed because their client did not read."}),
-		connections:       factory.NewGauge(prometheus.GaugeOpts{Name: "levee_client_connections", Help: "Open client connections."}),
-		socketBytes:       factory.NewGauge(prometheus.GaugeOpts{Name: "levee_socket_bytes", Help: "Data that clients have not read, in kernel and write buffers."}),
+		started:               factory.NewCounterVec(prometheus.CounterOpts{Name: "grpc_server_started_total", Help: "RPCs started."}, labels),
+		handled:               factory.NewCounterVec(prometheus.CounterOpts{Name: "grpc_server_handled_total", Help: "RPCs completed, by status code."}, append(labels, "grpc_code")),
+		receivedBytes:         factory.NewCounter(prometheus.CounterOpts{Name: "etcd_network_client_grpc_received_bytes_total", Help: "Message bytes received from clients."}),
+		sentBytes:             factory.NewCounter(prometheus.CounterOpts{Name: "etcd_network_client_grpc_sent_bytes_total", Help: "Message bytes sent to clients."}),
+		closedConnections:     factory.NewCounter(prometheus.CounterOpts{Name: "levee_stalled_connections_closed_total", Help: "Connections closed because their client did not read."}),
+		closedIdleConnections: factory.NewCounter(prometheus.CounterOpts{Name: "levee_idle_connections_closed_total", Help: "Idle connections closed to admit new ones."}),
+		connections:           factory.NewGauge(prometheus.GaugeOpts{Name: "levee_client_connections", Help: "Open client connections."}),
+		socketBytes:           factory.NewGauge(prometheus.GaugeOpts{Name: "levee_socket_bytes", Help: "Data of client connections in kernel and write buffers."}),
 	}
 	if recordsLatency {
 		metrics.latency = factory.NewHistogramVec(prometheus.HistogramOpts{Name: "grpc_server_handling_seconds", Help: "Duration of RPCs."}, labels)

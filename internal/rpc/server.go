@@ -17,8 +17,10 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/peer"
+	"google.golang.org/grpc/status"
 	"google.golang.org/grpc/tap"
 
 	"levee.example/levee/internal/budget"
@@ -30,9 +32,6 @@ const (
 	// connectionWindowBytes bounds no memory: grpc-go replenishes it on receipt.
 	connectionWindowBytes = 4 << 20
 	maxHeaderBytes        = 8 << 10
-	// fairStreamCount is how many streams of a class a connection may open once
-	// three quarters of the class's pool are in use.
-	fairStreamCount = 32
 )
 
 // Options configures a Server.
@@ -88,24 +87,50 @@ type Server struct {
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
 
-	// mutex protects connections. It is never held with a connection's mutex.
+	methodsByName map[string]*servedMethod
+	// sweepCount is the clock of the timeouts that the sweeper enforces. It starts at 1.
+	sweepCount  atomic.Int64
+	readBuffers sync.Pool
+
+	// mutex protects the fields below. It is never held with a connection's mutex.
 	mutex       sync.Mutex
 	connections map[*connection]struct{}
+	// probeConnections holds those on Plan.ProbeConnections, oldest first.
+	probeConnections []*connection
+}
+
+type servedMethod struct {
+	Method
+	metrics *methodMetrics
+}
+
+// endCall records the end of a call, and returns its status.
+func (m *servedMethod) endCall(startTime time.Time, err error) error {
+	if err != nil && m.MapError != nil {
+		err = m.MapError(err)
+	}
+	m.metrics.recordEnd(startTime, err)
+	return err
 }
 
 // NewServer starts a server for methods. It has no listener until Serve.
 func NewServer(options Options, methods []Method) *Server {
 	server := &Server{
-		options:      options,
-		grpcListener: newHandoffListener(),
-		httpListener: newHandoffListener(),
-		metrics:      newServerMetrics(options.Registerer, options.RecordsLatency),
-		connections:  map[*connection]struct{}{},
-		httpServer:   NewHTTPServer(options.HTTPHandler, options.Logger),
+		options:       options,
+		grpcListener:  newHandoffListener(),
+		httpListener:  newHandoffListener(),
+		metrics:       newServerMetrics(options.Registerer, options.RecordsLatency),
+		connections:   map[*connection]struct{}{},
+		methodsByName: map[string]*servedMethod{},
+		httpServer:    NewHTTPServer(options.HTTPHandler, options.Logger),
 	}
 	server.ctx, server.cancel = context.WithCancel(context.Background())
+	server.sweepCount.Store(1)
+	server.readBuffers.New = func() any { return new([readBufferBytes]byte) }
 	server.grpcServer = grpc.NewServer(
-		grpc.InTapHandle(attachStream),
+		grpc.InTapHandle(server.admitStream),
+		// frameReader does the buffering.
+		grpc.ReadBufferSize(0),
 		grpc.WriteBufferSize(options.Plan.SocketBufferBytes),
 		grpc.StaticStreamWindowSize(streamWindowBytes),
 		grpc.StaticConnWindowSize(connectionWindowBytes),
@@ -118,10 +143,8 @@ func NewServer(options Options, methods []Method) *Server {
 	streamsByService := map[string][]grpc.StreamDesc{}
 	for _, method := range methods {
 		serviceName, methodName, _ := strings.Cut(method.FullName[1:], "/")
-		streamsByService[serviceName] = append(streamsByService[serviceName], grpc.StreamDesc{
-			StreamName: methodName,
-			Handler:    server.newHandler(method, server.metrics.newMethodMetrics(method.Kind, serviceName, methodName)),
-		})
+		server.methodsByName[method.FullName] = &servedMethod{method, server.metrics.newMethodMetrics(method.Kind, serviceName, methodName)}
+		streamsByService[serviceName] = append(streamsByService[serviceName], grpc.StreamDesc{StreamName: methodName, Handler: handleStream})
 	}
 	for serviceName, streams := range streamsByService {
 		server.grpcServer.RegisterService(&grpc.ServiceDesc{ServiceName: serviceName, Streams: streams}, nil)
@@ -138,7 +161,7 @@ func NewHTTPServer(handler http.Handler, logger *slog.Logger) *http.Server {
 	return &http.Server{
 		Handler:        handler,
 		ReadTimeout:    handshakeTimeout,
-		WriteTimeout:   5 * time.Minute, // Long enough for a CPU profile.
+		WriteTimeout:   handshakeTimeout, // net/http/pprof adds the length of a profile.
 		IdleTimeout:    time.Minute,
 		MaxHeaderBytes: maxHeaderBytes,
 		ErrorLog:       slog.NewLogLogger(logger.Handler(), slog.LevelDebug),
@@ -158,30 +181,35 @@ func (s *Server) Stop(ctx context.Context) {
 
 type streamKey struct{}
 
-// attachStream runs on the connection's reader goroutine. The transport waits on
-// the context that it returns, so canceling that context unblocks reads and writes.
-func attachStream(ctx context.Context, info *tap.Info) (context.Context, error) {
+// admitStream runs on the connection's reader goroutine, so a refused stream costs
+// no goroutine. The transport waits on the context that it returns, so canceling
+// that context unblocks reads and writes.
+func (s *Server) admitStream(ctx context.Context, info *tap.Info) (context.Context, error) {
+	method := s.methodsByName[info.FullMethodName]
+	if method == nil {
+		return ctx, status.Errorf(codes.Unimplemented, "unknown method %.100q", info.FullMethodName)
+	}
 	client, _ := peer.FromContext(ctx)
-	stream := &Stream{connection: client.LocalAddr.(connectionAddress).connection, transportContext: ctx, metadata: info.Header}
+	stream := &Stream{
+		connection: client.LocalAddr.(connectionAddress).connection, method: method, transportContext: ctx,
+		metadata: info.Header, startTime: method.metrics.recordStart(),
+	}
 	stream.ctx, stream.cancel = context.WithCancel(ctx)
+	if err := stream.open(); err != nil {
+		stream.cancel()
+		return ctx, method.endCall(stream.startTime, err)
+	}
 	return context.WithValue(stream.ctx, streamKey{}, stream), nil
 }
 
-func (s *Server) newHandler(method Method, metrics *methodMetrics) grpc.StreamHandler {
-	return func(_ any, grpcStream grpc.ServerStream) error {
-		startTime := metrics.recordStart()
-		stream := grpcStream.Context().Value(streamKey{}).(*Stream)
-		err := stream.open(grpc.ServerTransportStreamFromContext(grpcStream.Context()), &method)
-		if err == nil {
-			err = method.Handle(stream)
-			stream.finish()
-		}
-		if err != nil && method.MapError != nil {
-			err = method.MapError(err)
-		}
-		metrics.recordEnd(startTime, err)
-		return err
+func handleStream(_ any, grpcStream grpc.ServerStream) error {
+	stream := grpcStream.Context().Value(streamKey{}).(*Stream)
+	err := context.Canceled
+	if stream.start(grpc.ServerTransportStreamFromContext(grpcStream.Context())) {
+		err = stream.method.Handle(stream)
+		stream.finish(err == nil)
 	}
+	return stream.method.endCall(stream.startTime, err)
 }
 
 func (s *Server) getConnections() []*connection {

@@ -2,26 +2,25 @@ package rpc
 
 import (
 	"context"
-	"encoding/binary"
 	"time"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/metadata"
-	"google.golang.org/grpc/status"
-	"google.golang.org/protobuf/proto"
 
 	"levee.example/levee/internal/budget"
 )
 
 const (
 	messageHeaderBytes = 5
-	// The heap and stacks of an open stream.
+	// The heap and stacks of an open stream, with coveredInputBytes and coveredMetadataBytes.
 	unaryStreamBytes     = 12 << 10
 	streamingStreamBytes = 24 << 10
-	// bodyTimeout limits how long a client holds a reservation without sending the message.
-	bodyTimeout = 10 * time.Second
+	coveredMetadataBytes = 1 << 10
+	// metadataValueBytes is the memory of one metadata value, apart from its text.
+	metadataValueBytes = 96
+	// earnedBytesPerCall lets a connection hold one more unary stream in a nearly full pool for every 8 calls that it has completed.
+	earnedBytesPerCall = unaryStreamBytes / 8
 )
 
 // transportReader is the read side of grpc-go's transport stream.
@@ -34,14 +33,15 @@ type transportReader interface {
 // continue after the handler has returned.
 type Stream struct {
 	connection *connection
+	method     *servedMethod
+	id         uint32
+	startTime  time.Time
 	// transportContext ends when the transport drops the stream. ctx, its child, also ends at Interrupt.
 	transportContext context.Context
 	ctx              context.Context
 	cancel           context.CancelFunc
 	metadata         metadata.MD
 	transport        transportReader
-	pools            budget.RequestPools
-	reservation      *budget.Reservation
 	receiveHeader    [messageHeaderBytes]byte
 
 	// The next three fields belong to the sending goroutine. sendHeader precedes
@@ -52,6 +52,12 @@ type Stream struct {
 	isInsideMessage bool
 
 	// The fields below are protected by connection.mutex.
+	input streamInput
+	// reservation holds reservedBytes >= fixedBytes of the method's stream pool. The rest is for input.
+	reservation               *budget.Reservation
+	reservedBytes, fixedBytes int64
+	// isStarted is set when the handler starts, or when it no longer may.
+	isStarted   bool
 	firstPiece  *piece
 	queuedBytes int64
 	// drained, if not nil, is closed when queuedBytes decreases.
@@ -61,31 +67,73 @@ type Stream struct {
 }
 
 // open charges the stream. It does not wait, because a waiting stream costs as much as an open one.
-func (s *Stream) open(transport grpc.ServerTransportStream, method *Method) error {
-	s.transport, s.pools = transport.(transportReader), method.Pools
-	sizeBytes := int64(streamingStreamBytes)
-	if method.Kind == Unary {
-		sizeBytes = unaryStreamBytes
+func (s *Stream) open() error {
+	s.fixedBytes = streamingStreamBytes
+	if s.method.Kind == Unary {
+		s.fixedBytes = unaryStreamBytes
 	}
-	pool, connection := s.pools.Streams, s.connection
+	var metadataBytes int64
+	for key, values := range s.metadata {
+		for _, value := range values {
+			metadataBytes += int64(len(key)+len(value)) + metadataValueBytes
+		}
+	}
+	s.fixedBytes += max(0, metadataBytes-coveredMetadataBytes)
+
+	connection, pool := s.connection, s.method.Pools.Streams
 	connection.mutex.Lock()
 	defer connection.mutex.Unlock()
-	if connection.streamCounts[pool] < fairStreamCount || pool.GetUsedBytes() < pool.GetLimitBytes()/4*3 {
-		s.reservation, _ = pool.TryReserve(sizeBytes)
-	}
-	if s.reservation == nil {
-		return pool.Refuse(sizeBytes)
-	}
 	if connection.streams == nil {
-		connection.streams, connection.streamCounts = map[*Stream]struct{}{}, map[*budget.Pool]int{}
+		connection.streams, connection.heldBytes = map[uint32]*Stream{}, map[*budget.Pool]int64{}
 	}
-	connection.streams[s] = struct{}{}
-	connection.streamCounts[pool]++
+	s.id, s.reservation = connection.headersStreamID, pool.NewReservation()
+	if connection.isClosed || !s.resizeReservationLocked(s.fixedBytes) {
+		return pool.Refuse(s.fixedBytes)
+	}
+	connection.streams[s.id] = s
+	if s.method.Kind != Bidirectional {
+		s.input.waitStartSweep = connection.server.sweepCount.Load()
+	}
 	return nil
 }
 
+// resizeReservationLocked reports false, and changes nothing, if the connection may not have more of the pool.
+func (s *Stream) resizeReservationLocked(sizeBytes int64) bool {
+	connection, pool, addedBytes := s.connection, s.method.Pools.Streams, sizeBytes-s.reservedBytes
+	switch {
+	case addedBytes == 0:
+		return true
+	case addedBytes < 0:
+		s.reservation.Shrink(sizeBytes)
+	case !s.reservation.TryGrowShare(addedBytes, budget.Share{HeldBytes: connection.heldBytes[pool], EarnedBytes: connection.completedCount * earnedBytesPerCall}):
+		return false
+	}
+	s.reservedBytes = sizeBytes
+	connection.heldBytes[pool] += addedBytes
+	return true
+}
+
+// start reports whether the handler may run.
+func (s *Stream) start(transport grpc.ServerTransportStream) bool {
+	s.transport = transport.(transportReader)
+	s.connection.mutex.Lock()
+	defer s.connection.mutex.Unlock()
+	wasAbandoned := s.isStarted
+	s.isStarted = true
+	return !wasAbandoned
+}
+
+// abandonIfUnstartedLocked releases a stream that has ended before its handler
+// started. grpc-go never calls the handler of a stream whose deadline has passed.
+func (s *Stream) abandonIfUnstartedLocked() {
+	if !s.isStarted {
+		s.isStarted = true
+		s.releaseIfDrainedLocked()
+	}
+}
+
 // finish runs when the handler returns. The stream stays charged until its bytes are sent.
-func (s *Stream) finish() {
+func (s *Stream) finish(isSuccessful bool) {
 	// After a truncated message, a client reports Internal whatever the status is.
 	// A closed connection is Unavailable, which it retries.
 	if s.isInsideMessage && s.transportContext.Err() == nil {
@@ -94,16 +142,16 @@ func (s *Stream) finish() {
 	s.connection.mutex.Lock()
 	defer s.connection.mutex.Unlock()
 	s.drainProgressTime = time.Now()
-	s.connection.drainingCount++
+	if isSuccessful {
+		s.connection.completedCount++
+	}
 	s.releaseIfDrainedLocked()
 }
 
 func (s *Stream) releaseIfDrainedLocked() {
 	if s.firstPiece == nil {
-		delete(s.connection.streams, s)
-		s.connection.streamCounts[s.pools.Streams]--
-		s.connection.drainingCount--
-		s.reservation.Release()
+		delete(s.connection.streams, s.id)
+		s.resizeReservationLocked(0)
 	}
 }
 
@@ -123,65 +171,3 @@ func (s *Stream) Interrupt() { s.cancel() }
 
 // CloseConnection resets the connection, which ends all of its streams without a status.
 func (s *Stream) CloseConnection() { s.connection.reset() }
-
-// Receive reads the next message's length, reserves memory for it, and then
-// reads it into message. The caller releases the reservation when it no longer
-// needs the message. After the client's half-close it returns io.EOF.
-func (s *Stream) Receive(message proto.Message) (*budget.Reservation, error) {
-	if err := s.transport.ReadMessageHeader(s.receiveHeader[:]); err != nil {
-		return nil, err
-	}
-	if s.receiveHeader[0] != 0 {
-		return nil, status.Error(codes.Unimplemented, "grpc: compressed messages are not supported")
-	}
-	server := s.connection.server
-	sizeBytes := int64(binary.BigEndian.Uint32(s.receiveHeader[1:]))
-	if limitBytes := int64(server.options.MaxMessageBytes); sizeBytes > limitBytes {
-		return nil, status.Errorf(codes.ResourceExhausted, "grpc: received message larger than max (%d vs. %d)", sizeBytes, limitBytes)
-	}
-	reservation, err := s.reserveMessage(sizeBytes)
-	if err != nil {
-		return nil, err
-	}
-	if err := s.readBody(int(sizeBytes), message); err != nil {
-		reservation.Release()
-		return nil, err
-	}
-	server.metrics.receivedBytes.Add(float64(sizeBytes))
-	return reservation, nil
-}
-
-func (s *Stream) reserveMessage(sizeBytes int64) (*budget.Reservation, error) {
-	requiredBytes := sizeBytes * budget.RequestExpansionFactor
-	if reservation, ok := s.pools.Messages.TryReserve(requiredBytes); ok {
-		return reservation, nil
-	}
-	// While the stream waits, the transport buffers up to one window of the message.
-	windowBytes := min(sizeBytes, streamWindowBytes)
-	window, ok := s.pools.Streams.TryReserve(windowBytes)
-	if !ok {
-		return nil, s.pools.Streams.Refuse(windowBytes)
-	}
-	defer window.Release()
-	return s.pools.Messages.Reserve(s.ctx, s.GetClientID(), requiredBytes)
-}
-
-func (s *Stream) readBody(sizeBytes int, message proto.Message) error {
-	timer := time.AfterFunc(bodyTimeout, s.cancel)
-	body, err := s.transport.Read(sizeBytes)
-	timer.Stop()
-	if err != nil {
-		return err
-	}
-	defer body.Free()
-	var encoded []byte
-	if len(body) == 1 {
-		encoded = body[0].ReadOnlyData()
-	} else {
-		encoded = body.Materialize()
-	}
-	if err := proto.Unmarshal(encoded, message); err != nil {
-		return status.Errorf(codes.Internal, "grpc: error unmarshalling request: %v", err)
-	}
-	return nil
-}

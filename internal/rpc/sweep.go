@@ -13,23 +13,53 @@ const (
 	drainTimeout = 10 * time.Minute
 	// pressureDrainTimeout replaces drainTimeout while others wait for send memory.
 	pressureDrainTimeout = 5 * time.Second
+	// While new connections are refused, one without streams may be closed after
+	// idleTimeout, or after unusedTimeout if it has never completed a call.
+	idleTimeout   = time.Minute
+	unusedTimeout = 2 * time.Second
+	// idleCloseDivisor makes one sweep close at most 1/idleCloseDivisor of the connections.
+	idleCloseDivisor = 16
 )
 
 // sweepState is the previous sweep's view of a connection.
 type sweepState struct {
-	writeSequence uint64
-	unsentBytes   int64
-	progressTime  time.Time
+	writeSequence  uint64
+	unsentBytes    int64
+	progressTime   time.Time
+	completedCount int64
+	// activeTime is when the connection last had or completed a stream, or was first seen.
+	activeTime time.Time
 }
 
 // connectionUsage is the input of the closing policy for one connection.
 type connectionUsage struct {
-	// socketBytes is the data that the client has not read, in kernel and write buffers.
+	// socketBytes is the data that one side has not read, in kernel and write buffers.
 	socketBytes int64
 	// stallDuration is the time since the socket last accepted or sent any of it.
 	stallDuration time.Duration
 	// drainDuration is the longest time without progress among the ended streams.
 	drainDuration time.Duration
+	// idleDuration is the time since the connection's last stream, and isUsed means that one has completed.
+	idleDuration time.Duration
+	isUsed       bool
+}
+
+// selectIdleConnections returns the indexes of the connections that give way to
+// new ones: first those that were never used, and the longest idle first.
+func selectIdleConnections(usages []connectionUsage) []int {
+	var unused, used []int
+	for index, usage := range usages {
+		if !usage.isUsed && usage.idleDuration > unusedTimeout {
+			unused = append(unused, index)
+		} else if usage.idleDuration > idleTimeout {
+			used = append(used, index)
+		}
+	}
+	compareIdleness := func(a, b int) int { return cmp.Compare(usages[b].idleDuration, usages[a].idleDuration) }
+	slices.SortFunc(unused, compareIdleness)
+	slices.SortFunc(used, compareIdleness)
+	selected := slices.Concat(unused, used)
+	return selected[:min(len(selected), 1+len(usages)/idleCloseDivisor)]
 }
 
 // selectConnectionsToClose returns the indexes of the connections whose ended
@@ -63,24 +93,25 @@ func selectConnectionsToClose(usages []connectionUsage, limitBytes int64, hasSen
 	return selected
 }
 
-// sweepConnections bounds the memory that no reservation covers: what clients
-// leave unread in sockets. It runs until Stop.
+// sweepConnections bounds the memory that no reservation covers: what is left
+// unread in sockets. It also enforces the timeouts of streams and idle connections. It runs until Stop.
 func (s *Server) sweepConnections() {
 	plan := s.options.Plan
 	ticker := time.NewTicker(sweepInterval)
 	defer ticker.Stop()
-	for {
+	for refusalCount := uint64(0); ; {
 		select {
 		case <-ticker.C:
 		case <-s.ctx.Done():
 			return
 		}
 		now := time.Now()
+		s.sweepCount.Add(1)
 		connections := s.getConnections()
 		usages := make([]connectionUsage, len(connections))
 		var totalBytes int64
 		for index, connection := range connections {
-			usages[index] = connection.measureUsage(now)
+			usages[index] = connection.sweep(now)
 			totalBytes += usages[index].socketBytes
 		}
 		s.metrics.connections.Set(float64(len(connections)))
@@ -91,32 +122,52 @@ func (s *Server) sweepConnections() {
 			s.metrics.closedConnections.Inc()
 			connections[index].reset()
 		}
+		if latestCount := plan.Connections.GetStatus().RefusalCount; latestCount > refusalCount {
+			refusalCount = latestCount
+			for _, index := range selectIdleConnections(usages) {
+				s.metrics.closedIdleConnections.Inc()
+				connections[index].reset()
+			}
+		}
 	}
 }
 
-func (c *connection) measureUsage(now time.Time) connectionUsage {
+// sweep measures the connection, and ends its streams that wait too long for their request.
+func (c *connection) sweep(now time.Time) connectionUsage {
 	previous := c.sweepState
-	current := sweepState{writeSequence: c.writeSequence.Load(), progressTime: now}
-	// A connection that had nothing unsent and has not written needs no system call.
+	current := sweepState{writeSequence: c.writeSequence.Load(), progressTime: now, activeTime: previous.activeTime}
+	// A connection that had nothing unsent, has not written, and waits for its client needs no system call.
 	if current.writeSequence != previous.writeSequence || previous.unsentBytes > 0 {
-		current.unsentBytes = getUnsentBytes(c.rawSocket)
+		current.unsentBytes = getQueuedBytes(c.rawSocket, querySendQueue)
 	}
 	if current.writeSequence == previous.writeSequence && current.unsentBytes == previous.unsentBytes && current.unsentBytes > 0 {
 		current.progressTime = previous.progressTime
 	}
-	c.sweepState = current
 	usage := connectionUsage{socketBytes: current.unsentBytes, stallDuration: now.Sub(current.progressTime)}
+	// The server stops reading from a client that does not read its responses.
+	if !c.isReading.Load() {
+		usage.socketBytes += getQueuedBytes(c.rawSocket, queryReceiveQueue)
+	}
 	if current.writeSequence%2 == 1 {
 		usage.socketBytes += int64(c.server.options.Plan.SocketBufferBytes)
 	}
+
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.drainingCount > 0 {
-		for stream := range c.streams {
-			if !stream.drainProgressTime.IsZero() {
-				usage.drainDuration = max(usage.drainDuration, now.Sub(stream.drainProgressTime))
-			}
+	for _, stream := range c.streams {
+		switch {
+		case !stream.drainProgressTime.IsZero():
+			usage.drainDuration = max(usage.drainDuration, now.Sub(stream.drainProgressTime))
+		case !stream.isStarted && stream.transportContext.Err() != nil:
+			stream.abandonIfUnstartedLocked()
+		default:
+			stream.enforceReceiveTimeoutLocked()
 		}
 	}
+	if current.completedCount = c.completedCount; len(c.streams) > 0 || c.completedCount != previous.completedCount || previous.activeTime.IsZero() {
+		current.activeTime = now
+	}
+	usage.idleDuration, usage.isUsed = now.Sub(current.activeTime), c.completedCount > 0
+	c.sweepState = current
 	return usage
 }

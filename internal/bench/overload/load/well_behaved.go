@@ -22,6 +22,8 @@ const (
 	healthCheckInterval = 500 * time.Millisecond
 	// healthCheckTimeout is a third of the timeout of kubeadm's liveness probe.
 	healthCheckTimeout = 5 * time.Second
+	// initialHealthCheckCount stands for the checks of the time before the overload.
+	initialHealthCheckCount = 10
 )
 
 // runWellBehavedClient writes and reads Count keys at a low rate through one
@@ -40,12 +42,14 @@ func (r *runner) runWellBehavedClient() {
 			_, err := health.Check(ctx, &healthpb.HealthCheckRequest{})
 			return err
 		}
-		// The connections exist before the overload begins.
-		r.runHealthCheck(checkGRPC)
+		for range initialHealthCheckCount {
+			r.runHealthCheck(checkGRPC)
+		}
 		tasks.Go(func() { r.repeatHealthCheck(checkGRPC) })
 		tasks.Go(func() { r.repeatHealthCheck(func(ctx context.Context) error { return checkLiveness(ctx, endpoint) }) })
 	}
-	r.markReady()
+	// The client is in use before the overload begins.
+	time.AfterFunc(time.Second, r.markReady)
 	prefix := fmt.Sprintf("%sclient-%08x/", KeyRoot, rand.Uint32())
 	runConcurrently(r.Count, func(index int) { r.useKey(client, prefix+strconv.Itoa(index)) })
 }
