@@ -34,7 +34,7 @@ linters:
           deny: &levee
             - pkg: levee.example/levee
               desc: see the import order in docs/architecture.md
-          allow: [levee.example/levee/internal/diskio]
+          allow: [levee.example/levee/internal/cgroupstat, levee.example/levee/internal/diskio]
         transport:
           list-mode: lax
           files: ["**/internal/rpc/**", "**/internal/peer/**", "!$test"]

@@ -168,7 +168,10 @@ func TestWatchEvictionThroughClient(t *testing.T) {
 	}
 	require.Equal(t, codes.ResourceExhausted, status.Code(err), "error %v", err)
 	require.LessOrEqual(t, processedRevision, parseLastDeliveredRevision(t, err.Error()))
-	requireRevisions(t, pausedClient.Watch(ctx, "key/", clientv3.WithPrefix(), clientv3.WithRev(processedRevision+1)), processedRevision+1, lastRevision)
+	// clientv3 may add an immediate Watch to the stream that is still closing, and fail it with the same error.
+	resumed := clientv3.NewWatcher(pausedClient)
+	defer func() { _ = resumed.Close() }()
+	requireRevisions(t, resumed.Watch(ctx, "key/", clientv3.WithPrefix(), clientv3.WithRev(processedRevision+1)), processedRevision+1, lastRevision)
 }
 
 func TestWatchLargeRevisionThroughClient(t *testing.T) {

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"levee.example/levee/internal/cgroupstat"
 )
 
 func TestPoolAlternatesBetweenClients(t *testing.T) {
@@ -114,13 +116,46 @@ func TestPlanNamesTheMinimumBudget(t *testing.T) {
 	require.ErrorContains(t, err, "the minimum is 601 MiB")
 }
 
-func TestRuntimeLimitYieldsToForeignMemory(t *testing.T) {
-	plan, err := NewPlan(1000<<20, 2<<20)
+func TestPressureFollowsTheMeasuredMemory(t *testing.T) {
+	const mebibyte = 1 << 20
+	plan, err := NewPlan(1000*mebibyte, 2*mebibyte)
 	require.NoError(t, err)
-	require.EqualValues(t, 370<<20, plan.computeRuntimeLimitBytes(memoryUsage{anonymousBytes: 450 << 20, runtimeBytes: 100 << 20}))
-	require.False(t, plan.shouldShed(memoryUsage{anonymousBytes: 760 << 20}, false))
-	require.True(t, plan.shouldShed(memoryUsage{anonymousBytes: 760 << 20}, true))
-	require.True(t, plan.shouldShed(memoryUsage{anonymousBytes: 780 << 20}, false))
+	usage := memoryUsage{anonymousBytes: 450 * mebibyte, runtimeBytes: 200 * mebibyte}
+	require.Equal(t, pressureState{runtimeLimitBytes: 470 * mebibyte}, plan.computePressure(pressureState{}, usage))
+
+	usage.cgroup = cgroupstat.Memory{AnonymousBytes: 450 * mebibyte, SocketBytes: 100 * mebibyte, DirtyBytes: 40 * mebibyte}
+	require.EqualValues(t, 400*mebibyte, plan.computePressure(pressureState{}, usage).runtimeLimitBytes, "the heap yields to the kernel")
+
+	usage.liveBytes, usage.collectionCount = 360*mebibyte, 1
+	state := plan.computePressure(pressureState{}, usage)
+	require.Equal(t, pressureState{runtimeLimitBytes: 400 * mebibyte, cacheShrinkBytes: 20 * mebibyte, collectionCount: 1}, state)
+	require.Equal(t, state, plan.computePressure(state, usage), "the cache changes only after a collection")
+	usage.liveBytes, usage.collectionCount = 380*mebibyte, 2
+	require.True(t, plan.computePressure(state, usage).isShedding)
+	usage.liveBytes = 100 * mebibyte
+	require.Zero(t, plan.computePressure(state, usage).cacheShrinkBytes)
+
+	usage.cgroup.SocketBytes = 300 * mebibyte
+	require.False(t, plan.computePressure(pressureState{}, usage).isShedding)
+	require.True(t, plan.computePressure(pressureState{isShedding: true}, usage).isShedding)
+	usage.cgroup.SocketBytes = 330 * mebibyte
+	require.True(t, plan.computePressure(pressureState{}, usage).isShedding)
+	usage.cgroup.AnonymousBytes *= 2
+	require.False(t, plan.computePressure(pressureState{}, usage).isShedding, "the cgroup has other processes")
+}
+
+func TestClientsThatHoldMemoryLeaveRoomForOneThatEarnedIt(t *testing.T) {
+	pool := NewPool("test", 1000)
+	for range 1000 {
+		for share := (Share{}); pool.NewReservation().TryGrowShare(5, share); {
+			share.HeldBytes += 5
+		}
+	}
+	require.EqualValues(t, 875, pool.GetUsedBytes())
+	pool.SetShedding(true)
+	require.False(t, pool.NewReservation().TryGrowShare(5, Share{HeldBytes: 5, EarnedBytes: 5}))
+	require.True(t, pool.NewReservation().TryGrowShare(5, Share{HeldBytes: 5, EarnedBytes: 10}))
+	require.False(t, pool.NewReservation().TryGrowShare(5, Share{HeldBytes: 25, EarnedBytes: 1000}), "a client leaves four times its part free")
 }
 
 func TestSendRatesConvergeBelowTheCapacityOfSharedCPUs(t *testing.T) {

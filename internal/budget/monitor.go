@@ -12,6 +12,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/prometheus/procfs"
+
+	"levee.example/levee/internal/cgroupstat"
 )
 
 const (
@@ -20,38 +22,10 @@ const (
 	// cost CPU in wakeups, so their number follows the budget.
 	bytesPerThread     = 256 << 20
 	minimumThreadCount = 4
-	// processPercent is the share of the budget for the Go runtime and the C
-	// allocator together. Sockets, dirty pages and the kernel have the rest.
-	processPercent = 72
-	// Shedding starts and stops at these shares of the budget in anonymous memory.
-	sheddingStartPercent = 77
-	sheddingStopPercent  = 74
+	// sheddingCollectionInterval is how often a shedding member collects garbage,
+	// because it may allocate too little to learn that its live memory has shrunk.
+	sheddingCollectionInterval = 2 * time.Second
 )
-
-// memoryUsage is one measurement of the process.
-type memoryUsage struct {
-	anonymousBytes int64
-	// runtimeBytes is the resident memory of the Go runtime, garbage included.
-	runtimeBytes int64
-}
-
-// computeRuntimeLimitBytes returns the Go memory limit: what processPercent
-// leaves after the C allocator's planned or actual size, whichever is larger.
-func (p *Plan) computeRuntimeLimitBytes(usage memoryUsage) int64 {
-	foreignBytes := usage.anonymousBytes - usage.runtimeBytes
-	if !isPebbleOnGoHeap {
-		foreignBytes = max(foreignBytes, p.IndexBytes)
-	}
-	return max(p.TotalBytes*processPercent/100-max(foreignBytes, 0), p.TotalBytes/3)
-}
-
-// shouldShed decides, with hysteresis, whether the pools admit less.
-func (p *Plan) shouldShed(usage memoryUsage, isShedding bool) bool {
-	if isShedding {
-		return usage.anonymousBytes > p.TotalBytes*sheddingStopPercent/100
-	}
-	return usage.anonymousBytes > p.TotalBytes*sheddingStartPercent/100
-}
 
 // Enforce holds the whole process to the plan until ctx ends. It sets the Go
 // memory limit, and because accounting can be wrong, it measures the real usage
@@ -60,28 +34,38 @@ func (p *Plan) Enforce(ctx context.Context, logger *slog.Logger, registerer prom
 	if os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), max(minimumThreadCount, int(p.TotalBytes/bytesPerThread))))
 	}
-	factory := promauto.With(registerer)
-	anonymousGauge := factory.NewGauge(prometheus.GaugeOpts{Name: "levee_memory_anonymous_bytes", Help: "Measured anonymous memory of the process."})
-	sheddingGauge := factory.NewGauge(prometheus.GaugeOpts{Name: "levee_memory_shedding", Help: "1 while measured memory is near the budget and the pools admit less."})
+	readCgroup, err := cgroupstat.OpenOwn()
+	if err != nil {
+		logger.Info("cannot read the cgroup, so only the process's own memory is monitored", "error", err)
+		readCgroup = nil
+	}
+	recordMetrics := registerMonitorMetrics(registerer)
 	ticker := time.NewTicker(monitorInterval)
 	defer ticker.Stop()
-	for isShedding := false; ; {
-		usage := measureMemory()
-		anonymousGauge.Set(float64(usage.anonymousBytes))
-		debug.SetMemoryLimit(p.computeRuntimeLimitBytes(usage))
-		if p.shouldShed(usage, isShedding) != isShedding {
-			isShedding = !isShedding
-			logger.Warn("memory shedding changed", "is_shedding", isShedding,
-				"anonymous_bytes", usage.anonymousBytes, "runtime_bytes", usage.runtimeBytes, "budget_bytes", p.TotalBytes)
+	var state pressureState
+	for collectionTime := time.Now(); ; {
+		usage, previous := measureMemory(readCgroup), state
+		state = p.computePressure(previous, usage)
+		recordMetrics(usage, state)
+		debug.SetMemoryLimit(state.runtimeLimitBytes)
+		if state.cacheShrinkBytes != previous.cacheShrinkBytes && p.ShrinkScanCache != nil {
+			p.ShrinkScanCache(state.cacheShrinkBytes)
+		}
+		if state.isShedding != previous.isShedding {
+			logger.Warn("memory shedding changed", "is_shedding", state.isShedding, "anonymous_bytes", usage.anonymousBytes, "kernel_bytes", p.getKernelBytes(usage),
+				"live_bytes", usage.liveBytes, "runtime_limit_bytes", state.runtimeLimitBytes, "budget_bytes", p.TotalBytes)
 			for _, pool := range p.getSheddablePools() {
-				pool.SetShedding(isShedding)
+				pool.SetShedding(state.isShedding)
 			}
 		}
-		if isShedding {
-			sheddingGauge.Set(1)
+		if state.collectionCount != previous.collectionCount {
+			collectionTime = time.Now()
+		}
+		if state.isShedding {
 			trimAllocator()
-		} else {
-			sheddingGauge.Set(0)
+			if time.Since(collectionTime) > sheddingCollectionInterval {
+				debug.FreeOSMemory()
+			}
 		}
 		select {
 		case <-ticker.C:
@@ -91,16 +75,61 @@ func (p *Plan) Enforce(ctx context.Context, logger *slog.Logger, registerer prom
 	}
 }
 
-func measureMemory() memoryUsage {
-	samples := []metrics.Sample{{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"}}
+// measureMemory accepts a nil readCgroup.
+func measureMemory(readCgroup cgroupstat.Reader) memoryUsage {
+	samples := []metrics.Sample{
+		{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"}, {Name: "/memory/classes/heap/free:bytes"},
+		{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/unused:bytes"}, {Name: "/gc/heap/live:bytes"}, {Name: "/gc/cycles/total:gc-cycles"},
+	}
 	metrics.Read(samples)
-	runtimeBytes := int64(samples[0].Value.Uint64() - samples[1].Value.Uint64())
-	// Systems without /proc have only the runtime's own figure.
-	usage := memoryUsage{anonymousBytes: runtimeBytes, runtimeBytes: runtimeBytes}
+	getBytes := func(index int) int64 { return int64(samples[index].Value.Uint64()) }
+	runtimeBytes := getBytes(0) - getBytes(1)
+	// Stacks and the runtime's metadata are live too. Systems without /proc have only the runtime's own figures.
+	usage := memoryUsage{
+		anonymousBytes: runtimeBytes, runtimeBytes: runtimeBytes,
+		liveBytes: runtimeBytes - getBytes(2) - getBytes(3) - getBytes(4) + getBytes(5), collectionCount: samples[6].Value.Uint64(),
+	}
 	if process, err := procfs.Self(); err == nil {
 		if status, err := process.NewStatus(); err == nil {
 			usage.anonymousBytes = int64(status.RssAnon)
 		}
 	}
+	if readCgroup != nil {
+		if memory, _, err := readCgroup(); err == nil {
+			usage.cgroup = memory
+		}
+	}
 	return usage
+}
+
+func registerMonitorMetrics(registerer prometheus.Registerer) (record func(memoryUsage, pressureState)) {
+	factory := promauto.With(registerer)
+	newGauge := func(name, help string) prometheus.Gauge {
+		return factory.NewGauge(prometheus.GaugeOpts{Name: "levee_memory_" + name, Help: help})
+	}
+	anonymous := newGauge("anonymous_bytes", "Measured anonymous memory of the process.")
+	runtimeTotal := newGauge("runtime_bytes", "Resident memory of the Go runtime, garbage included.")
+	runtimeLimit := newGauge("runtime_limit_bytes", "The Go memory limit.")
+	live := newGauge("live_bytes", "Memory of the Go runtime that the last garbage collection could not free.")
+	cacheShrink := newGauge("cache_shrink_bytes", "Memory that the scan cache has given up for other uses.")
+	shedding := newGauge("shedding", "1 while measured memory is near the budget and the pools admit less.")
+	cgroup := factory.NewGaugeVec(prometheus.GaugeOpts{Name: "levee_memory_cgroup_bytes", Help: "Non-reclaimable memory of the process's cgroup."}, []string{"type"})
+	return func(usage memoryUsage, state pressureState) {
+		anonymous.Set(float64(usage.anonymousBytes))
+		runtimeTotal.Set(float64(usage.runtimeBytes))
+		runtimeLimit.Set(float64(state.runtimeLimitBytes))
+		live.Set(float64(usage.liveBytes))
+		cacheShrink.Set(float64(state.cacheShrinkBytes))
+		if state.isShedding {
+			shedding.Set(1)
+		} else {
+			shedding.Set(0)
+		}
+		for memoryType, sizeBytes := range map[string]int64{
+			"anonymous": usage.cgroup.AnonymousBytes, "kernel": usage.cgroup.KernelBytes, "socket": usage.cgroup.SocketBytes,
+			"dirty": usage.cgroup.DirtyBytes, "shared": usage.cgroup.SharedMemoryBytes,
+		} {
+			cgroup.WithLabelValues(memoryType).Set(float64(sizeBytes))
+		}
+	}
 }

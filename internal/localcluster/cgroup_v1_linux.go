@@ -5,10 +5,11 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 
 	"github.com/containerd/cgroups/v3/cgroup1"
 	"github.com/opencontainers/runtime-spec/specs-go"
+
+	"levee.example/levee/internal/cgroupstat"
 )
 
 // unlimitedSocketBytes turns socket accounting on, which version 1 does only for
@@ -24,10 +25,7 @@ type cgroupV1 struct {
 }
 
 func createCgroupV1(name string, controller cgroup1.Name, resources *specs.LinuxResources) (*cgroupV1, error) {
-	cgroup, err := cgroup1.New(cgroup1.NestedPath(name), resources, cgroup1.WithHierarchy(func() ([]cgroup1.Subsystem, error) {
-		subsystems, err := cgroup1.Default()
-		return slices.DeleteFunc(subsystems, func(subsystem cgroup1.Subsystem) bool { return subsystem.Name() != controller }), err
-	}))
+	cgroup, err := cgroup1.New(cgroup1.NestedPath(name), resources, cgroupstat.WithController(controller))
 	if err != nil {
 		return nil, err
 	}
@@ -59,21 +57,9 @@ func (c *cgroupV1) createChild(name string, memoryLimitBytes int64) (memoryCgrou
 
 func (c *cgroupV1) addProcess(processID int) error { return c.cgroup.AddProc(uint64(processID)) }
 
-func (c *cgroupV1) readMemoryUsage(usage *Usage) error {
-	metrics, err := c.cgroup.Stat()
-	if err != nil {
-		return err
-	}
-	memory := metrics.Memory
-	usage.AnonymousBytes = int64(memory.RSS)
-	usage.KernelBytes = int64(memory.Kernel.Usage)
-	usage.SocketBytes = int64(memory.KernelTCP.Usage)
-	usage.DirtyBytes = int64(memory.Dirty + memory.Writeback)
-	// The library does not parse the shmem row. Shared memory is the part of the
-	// anonymous LRU lists that is not in rss.
-	usage.SharedMemoryBytes = max(0, int64(memory.ActiveAnon+memory.InactiveAnon)-int64(memory.RSS))
-	usage.OOMKillCount = int64(metrics.MemoryOomControl.OomKill)
-	return nil
+func (c *cgroupV1) readMemoryUsage(usage *Usage) (err error) {
+	usage.Memory, usage.OOMKillCount, err = cgroupstat.NewReaderV1(c.cgroup)()
+	return err
 }
 
 func (c *cgroupV1) openDiskCgroup() (diskCgroup, error) {

@@ -11,6 +11,8 @@ import (
 	"strings"
 
 	"github.com/containerd/cgroups/v3/cgroup2"
+
+	"levee.example/levee/internal/cgroupstat"
 )
 
 const (
@@ -110,21 +112,9 @@ type cgroupV2 struct {
 
 func (c *cgroupV2) addProcess(processID int) error { return c.manager.AddProc(uint64(processID)) }
 
-func (c *cgroupV2) readMemoryUsage(usage *Usage) error {
-	metrics, err := c.manager.StatFiltered(cgroup2.StatMemory | cgroup2.StatMemoryEvents)
-	if err != nil {
-		return err
-	}
-	memory := metrics.GetMemory()
-	usage.AnonymousBytes = int64(memory.GetAnon())
-	// The remainder includes page tables, which the library does not parse.
-	usage.KernelBytes = max(int64(memory.GetKernelStack()+memory.GetSlabUnreclaimable()),
-		int64(memory.GetUsage())-int64(memory.GetAnon()+memory.GetFile()+memory.GetSock()+memory.GetSlabReclaimable()))
-	usage.SocketBytes = int64(memory.GetSock())
-	usage.DirtyBytes = int64(memory.GetFileDirty() + memory.GetFileWriteback())
-	usage.SharedMemoryBytes = int64(memory.GetShmem())
-	usage.OOMKillCount = int64(metrics.GetMemoryEvents().GetOomKill())
-	return nil
+func (c *cgroupV2) readMemoryUsage(usage *Usage) (err error) {
+	usage.Memory, usage.OOMKillCount, err = cgroupstat.NewReaderV2(c.manager)()
+	return err
 }
 
 // openDiskCgroup returns c itself: version 2 has one hierarchy for all controllers.

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/prometheus/procfs"
+
+	"levee.example/levee/internal/cgroupstat"
 )
 
 // Usage is a member's resource usage. Without cgroups, only AnonymousBytes and
@@ -19,19 +21,7 @@ type Usage struct {
 	DiskWriteBytes int64
 	OOMKillCount   int64
 
-	AnonymousBytes int64
-	// KernelBytes excludes reclaimable slabs under cgroup v2. Version 1 does not
-	// report them separately, so there it is an upper bound.
-	KernelBytes int64
-	SocketBytes int64
-	// DirtyBytes includes the pages under writeback.
-	DirtyBytes        int64
-	SharedMemoryBytes int64
-}
-
-// GetNonReclaimableBytes returns the memory that the kernel cannot free at once.
-func (u Usage) GetNonReclaimableBytes() int64 {
-	return u.AnonymousBytes + u.KernelBytes + u.SocketBytes + u.DirtyBytes + u.SharedMemoryBytes
+	cgroupstat.Memory
 }
 
 func (u *Usage) addCounters(other Usage) {
@@ -88,11 +78,10 @@ func readProcessUsage(processID int) (Usage, error) {
 	// A kernel without task I/O accounting leaves these counters at zero.
 	diskCounters, _ := entry.IO()
 	return Usage{
-		CPUTime:           time.Duration(stat.CPUTime() * float64(time.Second)),
-		DiskReadBytes:     int64(diskCounters.ReadBytes),
-		DiskWriteBytes:    int64(diskCounters.WriteBytes),
-		AnonymousBytes:    int64(status.RssAnon),
-		SharedMemoryBytes: int64(status.RssShmem),
+		CPUTime:        time.Duration(stat.CPUTime() * float64(time.Second)),
+		DiskReadBytes:  int64(diskCounters.ReadBytes),
+		DiskWriteBytes: int64(diskCounters.WriteBytes),
+		Memory:         cgroupstat.Memory{AnonymousBytes: int64(status.RssAnon), SharedMemoryBytes: int64(status.RssShmem)},
 	}, nil
 }
 

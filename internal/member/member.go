@@ -208,7 +208,7 @@ func (m *Member) startServices(applier *apply.Applier, timers *lease.Timers) (*a
 		StallTimeout: settings.ListStallTimeout, Logger: m.logger, Registerer: m.registry,
 	})
 	m.onStop(scanner.Close)
-	plan.ComponentPools = scanner.GetPools()
+	plan.ComponentPools, plan.ShrinkScanCache = scanner.GetPools(), scanner.ShrinkCache
 
 	hub, err := watch.NewHub(watch.Options{
 		Store: store, CacheSizeBytes: plan.WatchCacheBytes, SendPool: plan.WatchSend, WatcherPool: plan.Watchers, Pacer: m.pacer,

@@ -10,30 +10,27 @@ import (
 	"io"
 	"math/rand/v2"
 	"net"
-	"sync"
 	"sync/atomic"
 	"time"
 )
 
 const (
 	readBufferBytes = 32 << 10
+	// maxHelloBytes limits what a connection can send before it is authorized.
+	maxHelloBytes = 8 << 10
 	// pingsPerTimeout is the number of pings that a connection may miss before it is closed.
 	pingsPerTimeout = 4
 )
 
 func (t *Transport) acceptConnections(listener net.Listener) {
 	for {
-		select {
-		case <-t.ctx.Done():
-			return
-		case t.handshakeSlots <- struct{}{}:
-		}
-		releaseSlot := sync.OnceFunc(func() { <-t.handshakeSlots })
 		connection, err := listener.Accept()
-		if errors.Is(err, net.ErrClosed) {
+		if t.ctx.Err() != nil || errors.Is(err, net.ErrClosed) {
+			if err == nil {
+				closeConnection(connection)
+			}
 			return
 		} else if err != nil {
-			releaseSlot()
 			t.options.Logger.Warn("accepting a peer connection failed", "error", err)
 			time.Sleep(t.options.RetryInterval)
 			continue
@@ -41,6 +38,7 @@ func (t *Transport) acceptConnections(listener net.Listener) {
 		if t.options.ServerTLS != nil {
 			connection = tls.Server(connection, t.options.ServerTLS)
 		}
+		releaseSlot := t.addHandshake(connection)
 		t.group.Go(func() {
 			defer releaseSlot()
 			defer closeConnection(connection)
@@ -52,10 +50,26 @@ func (t *Transport) acceptConnections(listener net.Listener) {
 	}
 }
 
+// addHandshake closes the oldest unidentified connection at the limit, so that
+// silent connections cannot keep a member from connecting.
+func (t *Transport) addHandshake(connection net.Conn) (remove func()) {
+	t.handshakeMutex.Lock()
+	defer t.handshakeMutex.Unlock()
+	if t.handshakes.Len() == maxHandshakeCount {
+		closeConnection(t.handshakes.Remove(t.handshakes.Front()).(net.Conn))
+	}
+	element := t.handshakes.PushBack(connection)
+	return func() {
+		t.handshakeMutex.Lock()
+		defer t.handshakeMutex.Unlock()
+		t.handshakes.Remove(element) // It does nothing the second time.
+	}
+}
+
 func (t *Transport) serveConnection(connection net.Conn, releaseSlot func()) error {
 	handler := t.options.Handler
 	var greeting hello
-	if err := errors.Join(connection.SetDeadline(time.Now().Add(t.options.Timeout)), readHandshake(connection, &greeting)); err != nil {
+	if err := errors.Join(connection.SetDeadline(time.Now().Add(t.options.Timeout)), readHandshake(io.LimitReader(connection, maxHelloBytes), &greeting)); err != nil {
 		// The answer tells a member with another protocol version which one is spoken here.
 		return errors.Join(err, writeHandshake(connection, welcome{Refusal: &Refusal{RefusalUnavailable, err.Error()}}))
 	}

@@ -7,6 +7,7 @@
 package peer
 
 import (
+	"container/list"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -86,8 +87,9 @@ type Transport struct {
 	ctx     context.Context
 	cancel  context.CancelFunc
 	group   sync.WaitGroup
-	// handshakeSlots limits the accepted connections that have not identified themselves.
-	handshakeSlots chan struct{}
+	// handshakeMutex protects handshakes, which holds each accepted net.Conn that has not identified itself, oldest first.
+	handshakeMutex sync.Mutex
+	handshakes     list.List
 
 	// mutex protects remotes and their urls. No Handler method is called under it.
 	mutex   sync.RWMutex
@@ -103,7 +105,7 @@ const (
 func New(options Options) *Transport {
 	t := &Transport{
 		options: options, metrics: newMetrics(options.Registerer),
-		handshakeSlots: make(chan struct{}, maxHandshakeCount), remotes: map[uint64]*remote{},
+		remotes: map[uint64]*remote{},
 	}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	return t

@@ -32,6 +32,8 @@ type frameReader struct {
 	unreadHeader []byte
 	// payloadBytes precede the next header.
 	payloadBytes int
+	// paddedStreamID is not zero before the payload of a padded DATA frame.
+	paddedStreamID uint32
 
 	// readSocket is nil with TLS, which has its own buffer. It is bound once, and
 	// returns its error in readError, so that a read does not allocate.
@@ -100,6 +102,11 @@ func (r *frameReader) Read(destination []byte) (int, error) {
 	}
 	count, err := r.readBuffered(destination[:min(len(destination), r.payloadBytes)])
 	r.payloadBytes -= count
+	if r.paddedStreamID != 0 && count > 0 {
+		// The first byte is the length of the padding, and neither is data.
+		r.removePadding(r.paddedStreamID, 1+int64(destination[0]))
+		r.paddedStreamID = 0
+	}
 	return count, err
 }
 
@@ -117,6 +124,8 @@ func (r *frameReader) readHeader() error {
 		r.headersStreamID = streamID
 	case frameType == http2.FrameData && streamID != 0 && !r.admitData(streamID, r.payloadBytes):
 		binary.BigEndian.PutUint32(r.header[5:], ignoredStreamID)
+	case frameType == http2.FrameData && r.payloadBytes > 0 && http2.Flags(r.header[4]).Has(http2.FlagDataPadded):
+		r.paddedStreamID = streamID
 	}
 	return nil
 }

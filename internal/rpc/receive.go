@@ -65,6 +65,14 @@ func (c *connection) admitData(streamID uint32, sizeBytes int) bool {
 	return s.input.refusal == nil
 }
 
+func (c *connection) removePadding(streamID uint32, sizeBytes int64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if s := c.streams[streamID]; s != nil {
+		s.input.unreadBytes -= sizeBytes
+	}
+}
+
 func (s *Stream) chargeInputLocked() {
 	sizeBytes := s.fixedBytes + max(0, s.input.bufferBytes-s.input.prepaidBytes-coveredInputBytes)
 	if addedBytes := sizeBytes - s.reservedBytes; !s.resizeReservationLocked(sizeBytes) {
@@ -107,7 +115,7 @@ func (s *Stream) endReceive(sizeBytes int64, err error) error {
 	input := &s.input
 	input.waitStartSweep = 0
 	if err == nil {
-		input.bufferBytes -= input.bufferBytes * sizeBytes / input.unreadBytes
+		input.bufferBytes -= input.bufferBytes * sizeBytes / max(input.unreadBytes, sizeBytes)
 		input.unreadBytes, input.prepaidBytes = input.unreadBytes-sizeBytes, 0
 		s.chargeInputLocked()
 	}

@@ -111,7 +111,7 @@ func TestMessagesUpToTheLimitAreEchoed(t *testing.T) {
 
 func TestRequestWaitsForItsReservation(t *testing.T) {
 	server := startServer(t, echoMessage)
-	pool := server.plan.Writes.Messages
+	pool := server.plan.Writes.LargeMessages
 	everything, _ := pool.TryReserve(pool.GetLimitBytes())
 	client := server.dial(t)
 	result := make(chan error, 1)
@@ -119,7 +119,10 @@ func TestRequestWaitsForItsReservation(t *testing.T) {
 		result <- client.Invoke(t.Context(), methodName, wrapperspb.Bytes(make([]byte, 500<<10)), &wrapperspb.BytesValue{})
 	}()
 	waitUntil(t, pool.HasWaiters)
-	require.EqualValues(t, streamingStreamBytes+streamWindowBytes, server.plan.Writes.Streams.GetUsedBytes())
+	waitUntil(t, func() bool {
+		return server.plan.Writes.Streams.GetUsedBytes() > streamingStreamBytes+streamWindowBytes-coveredInputBytes
+	})
+	require.NoError(t, client.Invoke(t.Context(), methodName, wrapperspb.Bytes(make([]byte, 10<<10)), &wrapperspb.BytesValue{}), "a small request does not wait")
 	everything.Release()
 	require.NoError(t, <-result)
 }

@@ -26,7 +26,7 @@ const (
 // loads, so cursors converge without being throttled.
 type cache struct {
 	scanner        *Scanner
-	limitBytes     int64
+	fullLimitBytes int64
 	blockSizeBytes int
 	pageSizeBytes  int
 	builders       sync.Pool
@@ -40,6 +40,8 @@ type cache struct {
 	mutex sync.Mutex
 	// slots is ordered by key, and their ranges are disjoint.
 	slots []*slot
+	// limitBytes <= fullLimitBytes.
+	limitBytes int64
 	// usedBytes is the size of the blocks in slots, and of those being filled.
 	usedBytes int64
 	// cursors holds the lists that make progress.
@@ -90,6 +92,7 @@ func newCache(scanner *Scanner, limitBytes int64, blockSizeBytes, pageSizeBytes 
 		scanner: scanner, limitBytes: limitBytes - limitBytes/metadataShare, blockSizeBytes: blockSizeBytes, pageSizeBytes: pageSizeBytes,
 		cursors: map[*cursor]struct{}{}, hints: map[hintID]hint{}, sizeMap: sizeMap{limitBytes: limitBytes / metadataShare / 2},
 	}
+	c.fullLimitBytes = c.limitBytes
 	c.builders.New = func() any { return &blockBuilder{previousIndexes: map[mvcc.Sequence]int{}} }
 	c.loadContext, c.cancelLoads = context.WithCancel(context.Background())
 	return c

@@ -140,6 +140,16 @@ func (s *Scanner) GetPools() []*budget.Pool {
 	return []*budget.Pool{s.smallResponsePool, s.sortPool}
 }
 
+// ShrinkCache makes the block cache sizeBytes smaller than its full size, and evicts what no longer fits.
+func (s *Scanner) ShrinkCache(sizeBytes int64) {
+	c := s.cache
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.limitBytes = max(c.fullLimitBytes-sizeBytes, c.fullLimitBytes/4); c.usedBytes > c.limitBytes {
+		c.evictLocked()
+	}
+}
+
 // Close cancels the block loads and waits for them. Afterwards the Scanner
 // accesses the Store only on behalf of responses that are still open.
 func (s *Scanner) Close() { s.cache.close() }
