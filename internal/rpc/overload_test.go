@@ -1,0 +1,235 @@
+package rpc
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"io"
+	"net"
+	"net/http"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/wrapperspb"
+
+	"levee.example/levee/internal/budget"
+)
+
+// rawClient writes HTTP/2 frames, and discards what it receives.
+type rawClient struct {
+	*http2.Framer
+	t            *testing.T
+	nextStreamID uint32
+}
+
+func (f fixture) dialTCP(t *testing.T) net.Conn {
+	connection, err := net.Dial("tcp", f.address)
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = connection.Close() })
+	return connection
+}
+
+func (f fixture) dialRaw(t *testing.T) *rawClient {
+	connection := f.dialTCP(t)
+	go func() { _, _ = io.Copy(io.Discard, connection) }()
+	_, err := io.WriteString(connection, http2.ClientPreface)
+	require.NoError(t, err)
+	client := &rawClient{Framer: http2.NewFramer(connection, nil), t: t, nextStreamID: 1}
+	require.NoError(t, client.WriteSettings())
+	return client
+}
+
+func (c *rawClient) openStream(extraFields ...string) (streamID uint32) {
+	var block bytes.Buffer
+	encoder := hpack.NewEncoder(&block)
+	fields := []string{":method", "POST", ":scheme", "http", ":authority", "test", ":path", methodName, "content-type", "application/grpc"}
+	for field := range slices.Chunk(append(fields, extraFields...), 2) {
+		require.NoError(c.t, encoder.WriteField(hpack.HeaderField{Name: field[0], Value: field[1], Sensitive: true}))
+	}
+	streamID, c.nextStreamID = c.nextStreamID, c.nextStreamID+2
+	require.NoError(c.t, c.WriteHeaders(http2.HeadersFrameParam{StreamID: streamID, BlockFragment: block.Bytes(), EndHeaders: true}))
+	return streamID
+}
+
+func waitForEnd(stream *Stream) error {
+	<-stream.Context().Done()
+	return stream.Context().Err()
+}
+
+func TestUnreadDataIsChargedAtItsRealSize(t *testing.T) {
+	server := startServer(t, waitForEnd)
+	client, pool := server.dialRaw(t), server.plan.Writes.Streams
+	streamID := client.openStream()
+	for range 50 {
+		require.NoError(t, client.WriteData(streamID, false, make([]byte, 1025)))
+	}
+	waitUntil(t, func() bool {
+		return pool.GetUsedBytes() == streamingStreamBytes+50*(4<<10+frameOverheadBytes)-coveredInputBytes
+	})
+	require.NoError(t, client.WriteRSTStream(streamID, http2.ErrCodeCancel))
+	waitUntil(t, func() bool { return pool.GetUsedBytes() == 0 })
+}
+
+func TestStreamIsRefusedWhenItsDataDoesNotFit(t *testing.T) {
+	results := make(chan error, 1)
+	server := startServer(t, func(stream *Stream) error {
+		<-stream.Context().Done()
+		_, err := stream.Receive(&wrapperspb.BytesValue{})
+		results <- err
+		return err
+	})
+	client := server.dialRaw(t)
+	streamID := client.openStream()
+	// The header announces more than the window, so the message is never complete.
+	require.NoError(t, client.WriteData(streamID, false, binary.BigEndian.AppendUint32([]byte{0}, 100<<10)))
+	for range 60 << 10 {
+		require.NoError(t, client.WriteData(streamID, false, []byte{0}))
+	}
+	require.ErrorIs(t, <-results, budget.ErrExhausted)
+}
+
+func TestPaddedFramesLeaveNoCharge(t *testing.T) {
+	const messageCount = 200
+	done := make(chan struct{})
+	server := startServer(t, func(stream *Stream) error {
+		for range messageCount {
+			reservation, err := stream.Receive(&wrapperspb.BytesValue{})
+			if err != nil {
+				return err
+			}
+			reservation.Release()
+		}
+		close(done)
+		return waitForEnd(stream)
+	})
+	client := server.dialRaw(t)
+	streamID := client.openStream()
+	for range messageCount {
+		require.NoError(t, client.WriteDataPadded(streamID, false, make([]byte, messageHeaderBytes), make([]byte, 200)))
+	}
+	<-done
+	require.EqualValues(t, streamingStreamBytes, server.plan.Writes.Streams.GetUsedBytes())
+}
+
+func TestWithheldRequestsHoldNoMessageMemoryAndTimeOut(t *testing.T) {
+	server := startServer(t, echoMessage)
+	pools := server.plan.Writes
+	client := server.dialRaw(t)
+	for range pools.Streams.GetLimitBytes() / streamingStreamBytes {
+		require.NoError(t, client.WriteData(client.openStream(), false, binary.BigEndian.AppendUint32([]byte{0}, 40<<10)))
+	}
+	waitUntil(t, func() bool { return pools.Streams.GetStatus().RefusalCount > 0 })
+	require.Zero(t, pools.Messages.GetUsedBytes())
+	waitUntil(t, func() bool { return pools.Streams.GetUsedBytes() <= pools.Streams.GetLimitBytes()/2 })
+}
+
+func TestStreamThatExpiresBeforeItsHandlerIsReleased(t *testing.T) {
+	started := make(chan struct{})
+	server := startServer(t, func(stream *Stream) error {
+		close(started)
+		return waitForEnd(stream)
+	})
+	client := server.dialRaw(t)
+	client.openStream("grpc-timeout", "0n")
+	client.openStream()
+	<-started
+	waitUntil(t, func() bool { return server.plan.Writes.Streams.GetUsedBytes() == streamingStreamBytes })
+}
+
+func TestManyHoldingClientsDoNotExcludeAnActiveOne(t *testing.T) {
+	server := startServer(t, func(stream *Stream) error {
+		if len(stream.GetMetadata("holds")) > 0 {
+			return waitForEnd(stream)
+		}
+		return echoMessage(stream)
+	})
+	active := server.dial(t)
+	call := func() error {
+		return active.Invoke(t.Context(), methodName, wrapperspb.Bytes(nil), &wrapperspb.BytesValue{})
+	}
+	for range 40 {
+		require.NoError(t, call())
+	}
+	pool := server.plan.Writes.Streams
+	for range pool.GetLimitBytes() / streamingStreamBytes {
+		server.dialRaw(t).openStream("holds", "true")
+	}
+	waitUntil(t, func() bool {
+		return pool.GetUsedBytes()+streamingStreamBytes > pool.GetLimitBytes()/8*7 && pool.GetStatus().RefusalCount > 0
+	})
+	require.NoError(t, call())
+}
+
+func TestUnusedConnectionsGiveWayToNewOnes(t *testing.T) {
+	server := startServer(t, echoMessage)
+	pool := server.plan.Connections
+	most, _ := pool.TryReserve(pool.GetLimitBytes() - plaintextConnectionBytes)
+	defer most.Release()
+	server.dialRaw(t)
+	waitUntil(t, func() bool { return pool.GetUsedBytes() == pool.GetLimitBytes() })
+	client := server.dial(t)
+	waitUntil(t, func() bool {
+		client.ResetConnectBackoff()
+		return client.Invoke(t.Context(), methodName, wrapperspb.Bytes(nil), &wrapperspb.BytesValue{}) == nil
+	})
+}
+
+func TestSilentConnectionsDoNotExcludeProbes(t *testing.T) {
+	server := startServer(t, echoMessage)
+	everything, _ := server.plan.Connections.TryReserve(server.plan.Connections.GetLimitBytes())
+	defer everything.Release()
+	for range 2 * server.plan.ProbeConnections.GetLimitBytes() / plaintextConnectionBytes {
+		server.dialTCP(t)
+	}
+	response, err := http.Get("http://" + server.address)
+	require.NoError(t, err)
+	require.NoError(t, response.Body.Close())
+}
+
+func TestSelectIdleConnections(t *testing.T) {
+	usages := make([]connectionUsage, 3*idleCloseDivisor)
+	usages[1] = connectionUsage{idleDuration: time.Hour, isUsed: true}
+	usages[2] = connectionUsage{idleDuration: 10 * time.Second, isUsed: true}
+	usages[3] = connectionUsage{idleDuration: 5 * time.Second}
+	usages[4] = connectionUsage{idleDuration: 9 * time.Second}
+	require.Equal(t, []int{4, 3, 1}, selectIdleConnections(usages))
+	require.Equal(t, []int{4}, selectIdleConnections(usages[:5]))
+}
+
+func TestDecodedStructureIsReserved(t *testing.T) {
+	reservedBytes := make(chan int64, 1)
+	server := startServer(t, func(stream *Stream) error {
+		reservation, err := stream.Receive(&pb.TxnRequest{})
+		if err != nil {
+			return err
+		}
+		defer reservation.Release()
+		reservedBytes <- stream.method.Pools.LargeMessages.GetUsedBytes()
+		return stream.Send(&pb.TxnResponse{})
+	})
+	client := server.dial(t)
+	call := func(request proto.Message) error {
+		ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+		defer cancel()
+		return client.Invoke(ctx, methodName, request, &pb.TxnResponse{})
+	}
+	require.NoError(t, call(&pb.TxnRequest{Success: slices.Repeat([]*pb.RequestOp{{}}, 5000)}))
+	require.Greater(t, <-reservedBytes, int64(5000*200))
+	require.Equal(t, codes.InvalidArgument, status.Code(call(&pb.TxnRequest{Success: slices.Repeat([]*pb.RequestOp{{}}, 400_000)})))
+
+	nested := &pb.TxnRequest{}
+	for depth := 1; depth <= maxNestingDepth; depth++ {
+		if nested = (&pb.TxnRequest{Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestTxn{RequestTxn: nested}}}}); depth == 128 {
+			require.NoError(t, call(nested))
+		}
+	}
+	require.Equal(t, codes.InvalidArgument, status.Code(call(nested)))
+}
