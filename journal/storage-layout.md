@@ -164,3 +164,9 @@ been measured with this benchmark for five members on one disk.
 - A consistency check at start assumed that every revision has an event, and called a restored store with a bumped revision corrupt.
 - I planned to block apply for a checkpoint. That is unnecessary: a checkpoint is a crash image, and opening it undoes
   the unfinished write.
+- **Very large keys took a member over its budget for good.** Pebble keeps the first and the last key of every table in memory,
+  and no cache limit covers them. With a budget of 128 MiB, 150 random keys of 1.4 MB left 436 MiB of live heap, and 405 MiB
+  after a restart, so every member would be OOM-killed at every start. 200 MB of 32 KiB keys left 21 MiB, against 6 MiB for an
+  empty member. The test of very large keys checked only their contents. Larger tables would not help, because a flush ends a
+  table, and hashing long keys would lose their order. A Put is now refused above `--max-key-bytes`. At its default of 8 KiB,
+  two keys are 0.2% of a table of 8 MiB.

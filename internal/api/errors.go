@@ -57,6 +57,9 @@ func convertError(err error, class methodClass) error {
 	if errors.Is(err, lease.ErrTooManyLeases) || errors.Is(err, apply.ErrTooManyAlarms) {
 		return status.Errorf(codes.ResourceExhausted, "levee: %v", err)
 	}
+	if errors.Is(err, apply.ErrKeyTooLarge) {
+		return status.Errorf(codes.InvalidArgument, "levee: %v", err)
+	}
 	for _, mapping := range etcdErrors {
 		if errors.Is(err, mapping.cause) {
 			return mapping.etcdError

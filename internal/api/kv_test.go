@@ -21,6 +21,7 @@ import (
 	"google.golang.org/protobuf/encoding/prototext"
 	"google.golang.org/protobuf/proto"
 
+	"levee.example/levee/internal/apply"
 	"levee.example/levee/internal/member/membertest"
 	"levee.example/levee/internal/rpc"
 )
@@ -193,4 +194,23 @@ func TestCompactionEndsRunningRanges(t *testing.T) {
 	require.ErrorIs(t, err, rpctypes.ErrGRPCCompacted)
 	require.Less(t, len(partial.Kvs), len(expected))
 	requireEqualPairs(t, expected[:len(partial.Kvs)], partial.Kvs)
+}
+
+// Keys of a megabyte would stay in the memory of the index, also after a restart.
+func TestOversizedKeyIsRefused(t *testing.T) {
+	t.Parallel()
+	client, _ := startKVClient(t)
+	largestKey := strings.Repeat("k", apply.DefaultMaxKeyBytes)
+	oversizedPut := &pb.PutRequest{Key: []byte(largestKey + "k")}
+	const expectedError = "rpc error: code = InvalidArgument desc = levee: key is too large: it has 8193 bytes, and --max-key-bytes is 8192"
+
+	_, err := client.Put(t.Context(), oversizedPut)
+	require.EqualError(t, err, expectedError)
+	nested := &pb.TxnRequest{Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestPut{RequestPut: oversizedPut}}}}
+	_, err = client.Txn(t.Context(), &pb.TxnRequest{Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestTxn{RequestTxn: nested}}}})
+	require.EqualError(t, err, expectedError)
+
+	checkKVCall(t, client.Range, fmt.Sprintf("key:%q", oversizedPut.Key), `header{revision:1}`)
+	checkKVCall(t, client.DeleteRange, fmt.Sprintf("key:%q", oversizedPut.Key), `header{revision:1}`)
+	checkKVCall(t, client.Put, fmt.Sprintf("key:%q", largestKey), `header{revision:2}`)
 }

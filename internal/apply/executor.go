@@ -1,7 +1,9 @@
 package apply
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 
@@ -18,13 +20,22 @@ type Node interface {
 	GetHeader() (clusterID uint64, id consensus.NodeID, term uint64)
 }
 
+// DefaultMaxKeyBytes is the default of ExecutorOptions.MaxKeyBytes.
+const DefaultMaxKeyBytes = 8 << 10
+
+// ErrKeyTooLarge means that a request was refused, because it puts a key above ExecutorOptions.MaxKeyBytes.
+var ErrKeyTooLarge = errors.New("key is too large")
+
 // ExecutorOptions configures an Executor. Node and Applier are required.
 type ExecutorOptions struct {
 	Node Node
 	// Applier is the state machine of Node.
 	Applier *Applier
-	Space   SpaceOptions
-	Logger  *slog.Logger
+	// MaxKeyBytes limits the key of a Put. The index keeps the first and the last key of each of its
+	// files in memory, outside every pool, so keys must stay far smaller than a file.
+	MaxKeyBytes int
+	Space       SpaceOptions
+	Logger      *slog.Logger
 }
 
 // Executor runs the requests that this member receives. It is safe for concurrent use.
@@ -34,19 +45,21 @@ type Executor struct {
 	store   *mvcc.Store
 	space   spaceAccount
 	logger  *slog.Logger
+
+	maxKeyBytes int
 }
 
 // NewExecutor returns an Executor. The caller runs MonitorSpace for as long as it is in use.
 func NewExecutor(options ExecutorOptions) *Executor {
-	if options.Logger == nil {
-		options.Logger = slog.New(slog.DiscardHandler)
-	}
+	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	return &Executor{
 		node:    options.Node,
 		applier: options.Applier,
 		store:   options.Applier.store,
 		space:   spaceAccount{options: options.Space, logger: options.Logger},
 		logger:  options.Logger,
+
+		maxKeyBytes: cmp.Or(options.MaxKeyBytes, DefaultMaxKeyBytes),
 	}
 }
 
@@ -54,6 +67,9 @@ func NewExecutor(options ExecutorOptions) *Executor {
 // writes bypasses the log. The caller must release the result.
 func (e *Executor) ExecuteTxn(ctx context.Context, request *pb.TxnRequest) (*TxnResult, error) {
 	summary := summarizeTxn(request)
+	if summary.largestPutKeyBytes > e.maxKeyBytes {
+		return nil, fmt.Errorf("%w: it has %d bytes, and --max-key-bytes is %d", ErrKeyTooLarge, summary.largestPutKeyBytes, e.maxKeyBytes)
+	}
 	command := encodeTxnCommand(request, summary)
 	switch {
 	case summary.hasPut:

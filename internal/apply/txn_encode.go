@@ -15,7 +15,8 @@ const maxItemOverheadBytes = 32
 
 // txnSummary describes all branches of a Txn request.
 type txnSummary struct {
-	hasPut, hasDelete bool
+	hasPut, hasDelete  bool
+	largestPutKeyBytes int
 	// maxEncodedSizeBytes is an upper bound for the size of the command.
 	maxEncodedSizeBytes int
 }
@@ -35,7 +36,7 @@ func (s *txnSummary) addTxn(request *pb.TxnRequest) {
 			s.maxEncodedSizeBytes += maxItemOverheadBytes
 			switch typed := operation.Request.(type) {
 			case *pb.RequestOp_RequestPut:
-				s.hasPut = true
+				s.hasPut, s.largestPutKeyBytes = true, max(s.largestPutKeyBytes, len(typed.RequestPut.Key))
 				s.maxEncodedSizeBytes += len(typed.RequestPut.Key) + mvcc.GetMaxEncodedValueSizeBytes(len(typed.RequestPut.Value))
 			case *pb.RequestOp_RequestDeleteRange:
 				s.hasDelete = true

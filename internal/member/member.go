@@ -187,7 +187,7 @@ func (m *Member) startConsensus(applier *apply.Applier) (err error) {
 func (m *Member) startServices(applier *apply.Applier, timers *lease.Timers) (*api.Server, error) {
 	settings, plan, store := m.settings, m.plan, m.storage.store
 	executor := apply.NewExecutor(apply.ExecutorOptions{
-		Node: m.node, Applier: applier, Logger: m.logger,
+		Node: m.node, Applier: applier, MaxKeyBytes: int(settings.MaxKeyBytes), Logger: m.logger,
 		Space: apply.SpaceOptions{
 			QuotaBytes:      int64(settings.QuotaBytes),
 			GetUsedBytes:    m.storage.getSizeBytes,

@@ -34,6 +34,7 @@ type Config struct {
 
 	MaxRequestBytes      ByteSize
 	MaxTxnOperationCount int
+	MaxKeyBytes          ByteSize
 	// QuotaBytes is zero if the disk is the only limit.
 	QuotaBytes              ByteSize
 	AutoCompactionMode      string
@@ -90,6 +91,7 @@ func Bind(flags *pflag.FlagSet) *Config {
 		ListenClientURLs: URLList{{Scheme: "http", Host: "localhost:2379"}},
 		ListenPeerURLs:   URLList{{Scheme: "http", Host: "localhost:2380"}},
 		MaxRequestBytes:  3 << 19,
+		MaxKeyBytes:      apply.DefaultMaxKeyBytes,
 		LogLevel:         LogLevel(slog.LevelInfo),
 		LogOutputs:       StringList{"stderr"},
 	}
@@ -116,6 +118,7 @@ func (c *Config) bindLeveeFlags(flags *pflag.FlagSet) {
 	flags.BoolVar(&c.TrustDisk, "trust-disk", false, "After a reboot, vote without first hearing from the other members; loses writes if the data directory is an old copy")
 	flags.Var(&c.LogRetentionLimitBytes, "log-retention-limit", "Most log that is kept only for a slow member before it gets a snapshot (default: derived from the data size)")
 	flags.Var(&c.LogSegmentBytes, "log-segment-size", "Size of one log file (default 64MiB, or 1/8 of a smaller quota)")
+	flags.Var(&c.MaxKeyBytes, "max-key-bytes", "Largest key that can be put; many far larger keys take the index over the memory budget")
 	flags.DurationVar(&c.WatchStallTimeout, "watch-stall-timeout", 30*time.Second, "Evict a watch stream that accepts nothing for this long")
 	flags.DurationVar(&c.WatchLagTimeout, "watch-lag-timeout", time.Minute, "Evict a watch stream that stays this far behind without gaining")
 	flags.DurationVar(&c.ListStallTimeout, "list-stall-timeout", 30*time.Second, "End a list that accepts nothing for this long while others need its memory")

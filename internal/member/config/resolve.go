@@ -103,6 +103,7 @@ func (c *Config) validateLimits() (errs []error) {
 	}{
 		{"heartbeat-interval", c.HeartbeatMilliseconds > 0},
 		{"max-request-bytes", c.MaxRequestBytes > 0},
+		{"max-key-bytes", c.MaxKeyBytes > 0},
 		{"max-txn-ops", c.MaxTxnOperationCount > 0},
 		{"max-learners", c.MaxLearnerCount > 0},
 		{"watch-progress-notify-interval", c.ProgressNotifyInterval > 0},
