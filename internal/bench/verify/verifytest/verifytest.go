@@ -5,12 +5,14 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"flag"
 	"fmt"
 	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"strconv"
 	"testing"
 	"time"
 
@@ -27,6 +29,8 @@ const (
 	BudgetBytes = 128 << 20
 	// Timeout limits every wait. It is far above what a loaded machine needs.
 	Timeout = 2 * time.Minute
+	// maxParallelClusterCount bounds the disk space: each member reserves 256 MiB.
+	maxParallelClusterCount = 8
 	// binaryVariable names the environment variable with the path of the levee
 	// binary. Set it to test a binary built with other flags, such as -race.
 	binaryVariable = "LEVEE_TEST_BINARY"
@@ -34,6 +38,10 @@ const (
 
 // RunTests builds the levee binary once, runs the tests and returns the exit code.
 func RunTests(m *testing.M) int {
+	// This changes the default only: m.Run parses the command line afterwards.
+	if err := flag.Set("test.parallel", strconv.Itoa(min(runtime.GOMAXPROCS(0), maxParallelClusterCount))); err != nil {
+		panic(err)
+	}
 	if os.Getenv(binaryVariable) != "" {
 		return m.Run()
 	}
