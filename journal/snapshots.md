@@ -37,8 +37,9 @@ My first design kept the backup's log and only replaced the membership. In a sma
 later would have replayed the old cluster's entries, membership changes included, and missed `--bump-revision`. The import's entries are not even requests.
 The segments cannot be deleted, because they hold values. So the log got a third kind of link, which marks all earlier entries as compacted and keeps their bytes.
 
-The cluster ID includes the file's SHA-256. With an ID from the member list alone, members that were restored from different files would agree on
-one log index and hold different data.
+Restored members recognize each other by a hash that includes the file's SHA-256. With an ID from the member list alone, members that were restored from
+different files would agree on one log index and hold different data. At first that hash stayed the cluster ID, which had the same defect for two
+restores of one file (see `bugs-found.md`).
 
 ## Reading etcd's file
 

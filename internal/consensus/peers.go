@@ -16,10 +16,8 @@ type peerHandler Node
 
 func (h *peerHandler) GetCredentials() peer.Credentials {
 	current := h.view.Load()
-	return peer.Credentials{
-		NodeID: uint64(current.id), ClusterID: current.known.ClusterID, BootstrapID: current.known.BootstrapID,
-		HasLeader: current.leader != 0,
-	}
+	own := protocol.NewCredentials(current.id, current.known)
+	return peer.Credentials{NodeID: uint64(own.NodeID), ClusterID: own.ClusterID, BootstrapID: own.BootstrapID, HasLeader: current.leader != 0}
 }
 
 func (h *peerHandler) Authorize(credentials peer.Credentials, urls []string) *peer.Refusal {

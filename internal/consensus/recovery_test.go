@@ -174,31 +174,86 @@ func TestFoundersWaitForEachOther(t *testing.T) {
 	c.requireConverged(0)
 }
 
+// restoreDisks stops the members, and gives each a restored copy of one backup of 50 requests.
+func (c *testCluster) restoreDisks(members ...*testMember) {
+	c.killMembers(members...)
+	for _, m := range members {
+		c.wipeDisk(m)
+		applied := raftlog.EntryID{Index: 100, Term: 7}
+		clusterState, identity, err := NewRestoredCluster(RestoreOptions{
+			Name: m.name, InitialCluster: c.initial, AdvertisePeerURLs: []string{m.url}, Applied: applied, Seed: []byte("backup"),
+		})
+		require.NoError(c.t, err)
+		m.disk.state, m.disk.identity = counterState{Applied: applied, ClusterState: clusterState, Count: 50}, identity
+		log, err := raftlog.Open(raftlog.Options{FS: m.disk.fileSystem, Directory: m.disk.logDirectory})
+		require.NoError(c.t, err)
+		require.NoError(c.t, fillLog(log, applied, raftlog.State{Term: applied.Term, Commit: applied.Index}))
+		require.NoError(c.t, log.Close())
+	}
+}
+
 func TestRestoredClusterServesAndGrows(t *testing.T) {
 	t.Parallel()
 	c := newTestCluster(t).startFounders(3)
-	// The second restore meets the witnesses of the first, which has the same cluster ID.
+	// The second restore meets the witnesses of the first.
 	for range 2 {
-		c.killMembers(c.members...)
-		for _, m := range c.members {
-			c.wipeDisk(m)
-			applied := raftlog.EntryID{Index: 100, Term: 7}
-			clusterState, identity, err := NewRestoredCluster(RestoreOptions{
-				Name: m.name, InitialCluster: c.initial, AdvertisePeerURLs: []string{m.url}, Applied: applied, Seed: []byte("backup"),
-			})
-			require.NoError(t, err)
-			m.disk.state, m.disk.identity = counterState{Applied: applied, ClusterState: clusterState, Count: 50}, identity
-			log, err := raftlog.Open(raftlog.Options{FS: m.disk.fileSystem, Directory: m.disk.logDirectory})
-			require.NoError(t, err)
-			require.NoError(t, fillLog(log, applied, raftlog.State{Term: applied.Term, Commit: applied.Index}))
-			require.NoError(t, log.Close())
-		}
+		c.restoreDisks(c.members...)
 		c.startMembers(c.members...)
 		c.proposeRequests(c.members[1], 1, 10)
 	}
 	added := c.addMember(false)
 	c.requireConverged(51)
 	require.Equal(t, 1, added.disk.getInstallCount())
+}
+
+// Two restores of one backup write different entries with equal indexes and terms.
+func TestDirectoryOfAnEarlierRestoreIsRefused(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t).startFounders(3)
+	victim := c.members[0]
+	c.restoreDisks(c.members...)
+	c.startMembers(c.members...)
+	c.proposeRequests(victim, 3, 5)
+	c.killMembers(c.members...)
+	earlierDisk := c.copyDisk(victim)
+
+	c.restoreDisks(c.members...)
+	c.startMembers(c.members...)
+	c.proposeRequests(victim, 10, 10)
+	c.killMembers(victim)
+	victim.disk = earlierDisk
+	c.launchMembers(victim)
+	c.waitUntil("the member stops or serves", func() bool { return victim.GetError() != nil || victim.GetStatus().IsServing })
+	if victim.GetError() == nil {
+		c.requireConverged(60)
+	}
+	require.ErrorIs(t, victim.GetError(), ErrClusterMismatch)
+}
+
+func TestRestoredMembersRefuseTheOldClusterAndAdoptAnEmptyMember(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t).startFounders(3)
+	former := c.members[0]
+	c.restoreDisks(c.members[1:]...)
+	c.launchMembers(c.members[1:]...)
+	c.waitForReason(c.members[1], `waiting for "m0"`)
+	c.killMembers(former)
+	c.wipeDisk(former)
+	c.startMembers(former)
+	c.requireConverged(50)
+}
+
+// An interrupted restore leaves the identity without the data.
+func TestInterruptedRestoreServesNoEmptyStore(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t)
+	m := c.newMember()
+	c.restoreDisks(m)
+	identity := m.disk.identity
+	c.wipeDisk(m)
+	m.disk.identity = identity
+	c.launchMembers(m)
+	c.waitForReason(m, "restore a backup")
 }
 
 func TestStoppedFollowerCatchesUpFromTheLog(t *testing.T) {

@@ -32,7 +32,8 @@ func NewRestoredCluster(options RestoreOptions) (clusterState, identity []byte, 
 		return nil, nil, err
 	}
 	state.BaseIndex, state.Index, state.Term = options.Applied.Index, options.Applied.Index, options.Applied.Term
-	state.ClusterID = xxhash.Sum64(append(state.Encode(), options.Seed...)) | 1
+	state.RestoreID = xxhash.Sum64(append(state.Encode(), options.Seed...)) | 1
+	state.ClusterID = state.RestoreID
 	return state.Encode(), protocol.Identity{NodeID: self.ID, Known: state, IsRestored: true}.Encode(), nil
 }
 

@@ -13,7 +13,7 @@ const MaxMemberCount = 64
 type ChangeKind string
 
 const (
-	// ChangeInitialize installs Change.State unless the cluster already has an ID.
+	// ChangeInitialize installs Change.State unless the cluster already has its final ID.
 	ChangeInitialize ChangeKind = "initialize"
 	// ChangeReset installs Change.State unconditionally. It implements --force-new-cluster.
 	ChangeReset ChangeKind = "reset"
@@ -43,7 +43,7 @@ type Change struct {
 // Apply returns the state after change, or the reason why change has no effect.
 // The caller sets Index and Term. Every member computes the same result.
 func (s State) Apply(change Change) (State, error) {
-	if change.Kind == ChangeInitialize && s.ClusterID != 0 {
+	if change.Kind == ChangeInitialize && s.GetFinalClusterID() != 0 {
 		return s, errAlreadyInitialized
 	}
 	if change.Kind == ChangeInitialize || change.Kind == ChangeReset {

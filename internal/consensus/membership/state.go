@@ -11,10 +11,13 @@ const stateVersion = 1
 
 // State is the cluster state after one log entry. Its slices are immutable and may be shared.
 type State struct {
-	// ClusterID is zero until the first leader's Initialize change is applied.
+	// ClusterID equals RestoreID until the first leader's Initialize change is applied.
 	ClusterID uint64 `json:"clusterID"`
 	// BootstrapID is a hash of the initial configuration. It identifies the cluster while ClusterID is zero.
 	BootstrapID uint64 `json:"bootstrapID"`
+	// RestoreID is a hash of the backup that the cluster was restored from and of its configuration, or zero.
+	// It cannot remain the cluster ID, because two restores of one backup go on to write different entries.
+	RestoreID uint64 `json:"restoreID,omitempty"`
 	// BaseIndex is the last entry of the backup that the cluster was restored from, or zero.
 	// Entries up to it belong to another cluster. They may hold values, but are never replicated.
 	BaseIndex uint64 `json:"baseIndex,omitempty"`
@@ -53,6 +56,14 @@ func DecodeState(encoded []byte) (State, error) {
 		return State{}, fmt.Errorf("cluster state has format version %d, expected %d", decoded.Version, stateVersion)
 	}
 	return decoded.State, nil
+}
+
+// GetFinalClusterID returns the random ID that the first leader has drawn, or zero before that.
+func (s State) GetFinalClusterID() uint64 {
+	if s.ClusterID == s.RestoreID {
+		return 0
+	}
+	return s.ClusterID
 }
 
 // GetMember returns the member with the given ID.

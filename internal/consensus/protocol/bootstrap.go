@@ -143,9 +143,16 @@ type Credentials struct {
 	ClusterID, BootstrapID uint64
 }
 
+// NewCredentials returns the credentials of member id. Until it knows the final cluster ID,
+// only the initial configuration and any restored backup identify its cluster.
+func NewCredentials(id NodeID, known membership.State) Credentials {
+	return Credentials{NodeID: id, ClusterID: known.GetFinalClusterID(), BootstrapID: known.BootstrapID ^ known.RestoreID}
+}
+
 // CheckPeer returns ErrClusterMismatch or ErrMemberRemoved if a member that knows known must refuse peer.
 func CheckPeer(known membership.State, peer Credentials) error {
-	if known.BootstrapID != peer.BootstrapID || (known.ClusterID != 0 && peer.ClusterID != 0 && known.ClusterID != peer.ClusterID) {
+	expected := NewCredentials(peer.NodeID, known)
+	if expected.BootstrapID != peer.BootstrapID || (expected.ClusterID != 0 && peer.ClusterID != 0 && expected.ClusterID != peer.ClusterID) {
 		return fmt.Errorf("%w: member %s has cluster ID %x, expected %x", ErrClusterMismatch, peer.NodeID, peer.ClusterID, known.ClusterID)
 	}
 	if known.IsRemoved(peer.NodeID) {

@@ -126,7 +126,7 @@ func (c *Core) proposeChange() {
 	if c.applied.Index < leading.changeIndex || leading.isProposingBlocked {
 		return
 	}
-	if c.cluster.ClusterID == 0 {
+	if c.cluster.GetFinalClusterID() == 0 {
 		initial := c.cluster
 		initial.ClusterID = c.Random.Uint64() | 1
 		c.appendChange(membership.Change{Kind: membership.ChangeInitialize, State: initial})

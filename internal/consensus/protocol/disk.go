@@ -171,7 +171,7 @@ func OpenDisk(config *Config, storage Storage, identity Identity) (*Disk, error)
 		return nil, err
 	}
 	// A restart can find unsynced bytes in the page cache. They are synced before anything is sent.
-	work.clusterID, work.voterCount = d.identity.Known.ClusterID, len(d.identity.Known.GetVoterIDs())
+	work.clusterID, work.voterCount = d.identity.Known.GetFinalClusterID(), len(d.identity.Known.GetVoterIDs())
 	return d, d.Append(work)
 }
 
@@ -181,7 +181,7 @@ func (d *Disk) checkWitness(config *Config, work *AppendWork) error {
 	if err != nil {
 		return err
 	}
-	clusterID := d.identity.Known.ClusterID
+	clusterID := d.identity.Known.GetFinalClusterID()
 	switch {
 	case record == nil || (record.ClusterID != 0 && clusterID != 0 && record.ClusterID != clusterID):
 		// A zero token means that this log never belonged to a Verified member.

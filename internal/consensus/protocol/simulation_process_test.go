@@ -178,8 +178,7 @@ func (s *simulation) isReachable(a, b *machine) bool {
 func (p *process) connect(peer *process) {
 	for _, pair := range [][2]*process{{p, peer}, {peer, p}} {
 		dialer, acceptor := pair[0], pair[1]
-		known := dialer.core.known
-		if err := CheckPeer(acceptor.core.known, Credentials{NodeID: dialer.core.id, ClusterID: known.ClusterID, BootstrapID: known.BootstrapID}); err != nil {
+		if err := CheckPeer(acceptor.core.known, NewCredentials(dialer.core.id, dialer.core.known)); err != nil {
 			delete(acceptor.confirmed, dialer.core.id)
 			if errors.Is(err, ErrMemberRemoved) {
 				dialer.schedule(1, dialer.core.HandleRemoval)

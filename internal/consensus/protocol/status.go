@@ -38,7 +38,7 @@ func (c *Core) GetAppliedIndex() uint64 { return c.applied.Index }
 // IsServing reports whether the member may answer clients.
 func (c *Core) IsServing() bool {
 	self, _ := c.known.GetMember(c.id)
-	return c.recovery.isVerified && c.cluster.ClusterID != 0 && self.HasStarted && c.applied.Index >= c.startCommit
+	return c.recovery.isVerified && c.cluster.GetFinalClusterID() != 0 && self.HasStarted && c.applied.Index >= c.startCommit
 }
 
 // GetStatus returns the current Status.

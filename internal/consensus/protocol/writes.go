@@ -81,7 +81,7 @@ func (c *Core) startAppend() bool {
 		return true
 	}
 	work.term, work.vote, work.commit = c.term, c.vote, c.commit
-	work.clusterID, work.voterCount = c.known.ClusterID, len(c.known.GetVoterIDs())
+	work.clusterID, work.voterCount = c.known.GetFinalClusterID(), len(c.known.GetVoterIDs())
 	c.host.StartAppend(work)
 	return false
 }
