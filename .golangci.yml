@@ -34,7 +34,7 @@ linters:
           deny: &levee
             - pkg: levee.example/levee
               desc: see the import order in docs/architecture.md
-          allow: [levee.example/levee/internal/cgroupstat, levee.example/levee/internal/diskio]
+          allow: [levee.example/levee/internal/cgroupstat, levee.example/levee/internal/diskio, levee.example/levee/internal/wait]
         transport:
           list-mode: lax
           files: ["**/internal/rpc/**", "**/internal/peer/**", "!$test"]
@@ -44,7 +44,7 @@ linters:
           list-mode: lax
           files: ["**/internal/mvcc/**", "!$test"]
           deny: *levee
-          allow: [levee.example/levee/internal/budget, levee.example/levee/internal/diskio, levee.example/levee/internal/raftlog, levee.example/levee/internal/mvcc]
+          allow: [levee.example/levee/internal/budget, levee.example/levee/internal/diskio, levee.example/levee/internal/raftlog, levee.example/levee/internal/wait, levee.example/levee/internal/wire, levee.example/levee/internal/mvcc]
         consensus:
           list-mode: lax
           files: ["**/internal/consensus/**", "!$test"]
@@ -54,7 +54,7 @@ linters:
           list-mode: lax
           files: ["**/internal/scan/**", "**/internal/watch/**", "!$test"]
           deny: *levee
-          allow: [levee.example/levee/internal/budget, levee.example/levee/internal/mvcc]
+          allow: [levee.example/levee/internal/budget, levee.example/levee/internal/wait, levee.example/levee/internal/wire, levee.example/levee/internal/mvcc]
         services:
           files: ["**/internal/apply/**", "**/internal/lease/**", "**/internal/snapshot/**", "!$test"]
           deny:

@@ -16,6 +16,7 @@ import (
 	"levee.example/levee/internal/budget"
 	"levee.example/levee/internal/mvcc"
 	"levee.example/levee/internal/rpc"
+	"levee.example/levee/internal/wire"
 )
 
 const (
@@ -79,9 +80,8 @@ func (s *Server) sendLeaseList(stream *rpc.Stream, _ *pb.LeaseLeasesRequest) err
 	slices.Sort(ids)
 	encoded := make([]byte, 0, len(ids)*maxLeaseStatusBytes)
 	for _, id := range ids {
-		encoded = protowire.AppendTag(encoded, leaseListField, protowire.BytesType)
-		encoded = protowire.AppendVarint(encoded, uint64(protowire.SizeTag(leaseStatusIDField)+protowire.SizeVarint(uint64(id))))
-		encoded = protowire.AppendVarint(protowire.AppendTag(encoded, leaseStatusIDField, protowire.VarintType), uint64(id))
+		encoded = wire.AppendFieldPrefix(encoded, leaseListField, wire.GetVarintFieldSizeBytes(id))
+		encoded = wire.AppendVarintField(encoded, leaseStatusIDField, id)
 	}
 	return sendWithReservedTail(stream, &pb.LeaseLeasesResponse{Header: s.newCurrentHeader()}, encoded, reservation)
 }
@@ -124,7 +124,7 @@ func (s *Server) sendTimeToLive(stream *rpc.Stream, request *pb.LeaseTimeToLiveR
 var errLeaseKeysNeedSearch = errors.New("the lease's keys are too many, or changed while they were read")
 
 func appendLeaseKey(encoded, key []byte) []byte {
-	return protowire.AppendBytes(protowire.AppendTag(encoded, timeToLiveKeysField, protowire.BytesType), key)
+	return append(wire.AppendFieldPrefix(encoded, timeToLiveKeysField, len(key)), key...)
 }
 
 // readLeaseKeys returns the encoded keys of a lease from its attachment rows, and the reservation that pays for them.

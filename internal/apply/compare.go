@@ -59,7 +59,7 @@ func evaluateRangeCompare(state view, c compare) (bool, error) {
 		if stepBytes < compareStepKeyBytes {
 			return true, nil
 		}
-		remaining.Start = getSuccessorKey(versions[len(versions)-1].Key)
+		remaining.Start = mvcc.GetSuccessorKey(versions[len(versions)-1].Key)
 	}
 }
 

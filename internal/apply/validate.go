@@ -6,6 +6,8 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"levee.example/levee/internal/mvcc"
 )
 
 // ValidateRange performs etcd's static checks of a Range request.
@@ -129,7 +131,7 @@ func (s *writeSet) addBranch(branch []*pb.RequestOp) error {
 		case *pb.RequestOp_RequestDeleteRange:
 			start, end := request.RequestDeleteRange.Key, request.RequestDeleteRange.RangeEnd
 			if len(end) == 0 {
-				end = getSuccessorKey(start)
+				end = mvcc.GetSuccessorKey(start)
 			}
 			s.deletes = append(s.deletes, rankedWrite{start: start, end: end})
 		case *pb.RequestOp_RequestTxn:
@@ -180,9 +182,4 @@ func hasConflict(puts, deletes []rankedWrite, deleteRankCount int) bool {
 		}
 	}
 	return false
-}
-
-// getSuccessorKey returns a new slice that holds the lowest key above key.
-func getSuccessorKey(key []byte) []byte {
-	return append(slices.Clip(key), 0)
 }

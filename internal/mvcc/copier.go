@@ -149,8 +149,8 @@ func (e *engine) copyValues(ctx context.Context, isComplete bool) error {
 		if err := e.copyNextWindow(copied, durable.lastEvent, e.newStepRunner(ctx)); err != nil {
 			return fmt.Errorf("copy the values after %s: %w", copied.through, err)
 		}
-		sendSignal(e.mergeSignal)
-		sendSignal(e.reclamationSignal)
+		e.mergeSignal.Notify()
+		e.reclamationSignal.Notify()
 	}
 }
 

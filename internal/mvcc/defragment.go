@@ -3,6 +3,8 @@ package mvcc
 import (
 	"context"
 	"time"
+
+	"levee.example/levee/internal/wait"
 )
 
 // purgePinTimeout is how long Defragment waits for readers that are about to pass the compaction revision.
@@ -48,7 +50,7 @@ func (e *engine) purgeRevision(ctx context.Context, revision Revision) error {
 		return nil
 	}
 	for deadline := time.Now().Add(purgePinTimeout); !e.store.pins.raiseStateFloor(e, revision, time.Now()); {
-		if err := sleepContext(ctx, pinPollInterval); err != nil || time.Now().After(deadline) {
+		if err := wait.SleepFor(ctx, pinPollInterval); err != nil || time.Now().After(deadline) {
 			return err
 		}
 	}

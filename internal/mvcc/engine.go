@@ -15,6 +15,7 @@ import (
 	"levee.example/levee/internal/budget"
 	"levee.example/levee/internal/mvcc/valuestore"
 	"levee.example/levee/internal/raftlog"
+	"levee.example/levee/internal/wait"
 )
 
 // engine is one generation of the store: an open directory and the background work on it.
@@ -53,8 +54,8 @@ type engine struct {
 	// diskFullWarning limits the log, because Pebble retries a failed flush without delay.
 	diskFullWarning rate.Sometimes
 
-	// Each signal has capacity 1, and wakes one background loop before its next tick.
-	copySignal, reclamationSignal, mergeSignal chan struct{}
+	// Each signal wakes one background loop before its next tick.
+	copySignal, reclamationSignal, mergeSignal wait.Signal
 
 	// taskMutex orders the start of a task against stopTasks.
 	taskMutex   sync.Mutex
@@ -75,7 +76,7 @@ func openEngine(store *Store, directory string, generation uint32) (_ *engine, e
 	e := &engine{
 		store: store, options: options, limits: deriveLimits(options), generation: generation,
 		diskFullWarning: rate.Sometimes{Interval: diskFullRetryInterval},
-		copySignal:      make(chan struct{}, 1), reclamationSignal: make(chan struct{}, 1), mergeSignal: make(chan struct{}, 1),
+		copySignal:      wait.NewSignal(), reclamationSignal: wait.NewSignal(), mergeSignal: wait.NewSignal(),
 	}
 	defer func() {
 		if err != nil {

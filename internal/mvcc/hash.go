@@ -43,7 +43,7 @@ func (s *Store) Hash(ctx context.Context, revision Revision) (HashResult, error)
 	var keyRange KeyRange
 	err = h.hashVersions(ctx, func() error {
 		return s.VisitVersions(keyRange, base, h.addVersion)
-	}, func(last *Version) { keyRange.Start = NewKeyRange(last.Key, nil).End })
+	}, func(last *Version) { keyRange.Start = GetSuccessorKey(last.Key) })
 	if err != nil {
 		return HashResult{}, err
 	}

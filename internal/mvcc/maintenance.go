@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"levee.example/levee/internal/wait"
 )
 
 const (
@@ -16,23 +18,6 @@ const (
 	// garbageEstimateDelays is the least time between two garbage estimates, in units of CopyDelay.
 	garbageEstimateDelays = 3
 )
-
-func sendSignal(signal chan<- struct{}) {
-	select {
-	case signal <- struct{}{}:
-	default:
-	}
-}
-
-func sleepContext(ctx context.Context, duration time.Duration) error {
-	if duration > 0 {
-		select {
-		case <-time.After(duration):
-		case <-ctx.Done():
-		}
-	}
-	return ctx.Err()
-}
 
 // startMaintenance starts the background loops. Each has its own goroutine, so that a long merge or
 // compaction does not delay the copier.
@@ -51,7 +36,7 @@ func (e *engine) startMaintenance() {
 }
 
 // startLoop runs task periodically, and when signal arrives.
-func (e *engine) startLoop(name string, signal <-chan struct{}, task func(context.Context) error) {
+func (e *engine) startLoop(name string, signal wait.Signal, task func(context.Context) error) {
 	ctx := e.taskContext
 	e.tasks.Go(func() {
 		ticker := time.NewTicker(min(max(e.options.CopyDelay/4, minMaintenanceInterval), maxMaintenanceInterval))
@@ -65,7 +50,7 @@ func (e *engine) startLoop(name string, signal <-chan struct{}, task func(contex
 			}
 			if err := task(ctx); err != nil && !errors.Is(err, context.Canceled) {
 				e.reportBackgroundError(name, err)
-				if !vfs.IsNoSpaceError(err) || sleepContext(ctx, diskFullRetryInterval) != nil {
+				if !vfs.IsNoSpaceError(err) || wait.SleepFor(ctx, diskFullRetryInterval) != nil {
 					return
 				}
 			}

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"levee.example/levee/internal/mvcc/valuestore"
+	"levee.example/levee/internal/wait"
 )
 
 const (
@@ -44,7 +45,7 @@ func (e *engine) reclaimVersions(ctx context.Context, idleRatio time.Duration) (
 		if e.published.Load().compactedRevision > published.compactedRevision {
 			idleRatio = 0
 		}
-		if err := sleepContext(ctx, idleRatio*workTime); err != nil {
+		if err := wait.SleepFor(ctx, idleRatio*workTime); err != nil {
 			return floor, err
 		}
 	}
@@ -157,7 +158,7 @@ func (s *Store) WaitForReclamation(ctx context.Context, revision Revision) error
 			if completed >= revision-1 {
 				return e.flushIndex(ctx)
 			}
-			if err := sleepContext(ctx, pinPollInterval); err != nil {
+			if err := wait.SleepFor(ctx, pinPollInterval); err != nil {
 				return err
 			}
 		}

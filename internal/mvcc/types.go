@@ -77,7 +77,7 @@ type KeyRange struct{ Start, End []byte }
 func NewKeyRange(key, rangeEnd []byte) KeyRange {
 	switch {
 	case len(rangeEnd) == 0:
-		return KeyRange{Start: key, End: append(key[:len(key):len(key)], 0)}
+		return KeyRange{Start: key, End: GetSuccessorKey(key)}
 	case len(rangeEnd) == 1 && rangeEnd[0] == 0:
 		return KeyRange{Start: key}
 	default:
@@ -85,9 +85,28 @@ func NewKeyRange(key, rangeEnd []byte) KeyRange {
 	}
 }
 
+// GetSuccessorKey returns a new slice that holds the lowest key above key.
+func GetSuccessorKey(key []byte) []byte { return append(key[:len(key):len(key)], 0) }
+
+// IsBeforeEnd reports whether key is below the End of a KeyRange.
+func IsBeforeEnd(key, end []byte) bool { return end == nil || bytes.Compare(key, end) < 0 }
+
+// CompareEnds orders the Ends of two KeyRanges. Nil is the highest.
+func CompareEnds(a, b []byte) int {
+	switch {
+	case a == nil && b == nil:
+		return 0
+	case a == nil:
+		return 1
+	case b == nil:
+		return -1
+	}
+	return bytes.Compare(a, b)
+}
+
 // Contains reports whether key is in r.
 func (r KeyRange) Contains(key []byte) bool {
-	return bytes.Compare(key, r.Start) >= 0 && (r.End == nil || bytes.Compare(key, r.End) < 0)
+	return bytes.Compare(key, r.Start) >= 0 && IsBeforeEnd(key, r.End)
 }
 
 // IsSingleKey reports whether r contains Start and no other key.

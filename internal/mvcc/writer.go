@@ -233,10 +233,10 @@ func (w *Writer) Commit(applied AppliedState) error {
 		w.store.notifyRevisionWaiters()
 	}
 	if published.compactedRevision != previous.compactedRevision {
-		sendSignal(w.engine.reclamationSignal)
+		w.engine.reclamationSignal.Notify()
 	}
 	if w.engine.isCopyBatchFull() {
-		sendSignal(w.engine.copySignal)
+		w.engine.copySignal.Notify()
 	}
 	return nil
 }

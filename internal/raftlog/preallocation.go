@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"levee.example/levee/internal/diskio"
+	"levee.example/levee/internal/wait"
 )
 
 // An fdatasync of blocks that were written before needs no metadata update, and
@@ -70,10 +71,8 @@ func writeZeros(ctx context.Context, file vfs.File, sizeBytes int64) error {
 		if err := file.SyncData(); err != nil || offset >= sizeBytes {
 			return err
 		}
-		select {
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-time.After(zeroStepInterval):
+		if err := wait.SleepFor(ctx, zeroStepInterval); err != nil {
+			return err
 		}
 	}
 }

@@ -97,7 +97,7 @@ func (b *block) findEntries(keyRange mvcc.KeyRange) (first, end int) {
 	if bytes.Compare(keyRange.Start, b.keyRange.Start) > 0 {
 		first = findKey(keyRange.Start)
 	}
-	if compareEnds(keyRange.End, b.keyRange.End) >= 0 {
+	if mvcc.CompareEnds(keyRange.End, b.keyRange.End) >= 0 {
 		return first, len(b.entries)
 	}
 	return first, findKey(keyRange.End)
@@ -167,19 +167,3 @@ func (b *block) removeReference() {
 		}
 	}
 }
-
-// compareEnds compares two range ends, where nil is unbounded.
-func compareEnds(first, second []byte) int {
-	switch {
-	case first == nil && second == nil:
-		return 0
-	case first == nil:
-		return 1
-	case second == nil:
-		return -1
-	}
-	return bytes.Compare(first, second)
-}
-
-// isBeforeEnd reports whether key is below a range end, where nil is unbounded.
-func isBeforeEnd(key, end []byte) bool { return end == nil || bytes.Compare(key, end) < 0 }

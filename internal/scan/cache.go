@@ -160,7 +160,7 @@ func (c *cache) readAheadLocked(reader *cursor) {
 			}
 			return
 		}
-		if compareEnds(target.keyRange.End, reader.readAheadEnd) >= 0 {
+		if mvcc.CompareEnds(target.keyRange.End, reader.readAheadEnd) >= 0 {
 			return
 		}
 		key = target.keyRange.End
@@ -300,7 +300,7 @@ func (c *cache) loadBlock(target *slot, isShared bool) (*block, error) {
 
 // getFreeEndLocked returns the lower of end and the start of the first slot after start.
 func (c *cache) getFreeEndLocked(start, end []byte) []byte {
-	if _, nextIndex := c.findSlotLocked(start); nextIndex < len(c.slots) && isBeforeEnd(c.slots[nextIndex].keyRange.Start, end) {
+	if _, nextIndex := c.findSlotLocked(start); nextIndex < len(c.slots) && mvcc.IsBeforeEnd(c.slots[nextIndex].keyRange.Start, end) {
 		return c.slots[nextIndex].keyRange.Start
 	}
 	return end
@@ -334,7 +334,7 @@ func (c *cache) selectPointsLocked(target *slot) []mvcc.Sequence {
 	var candidates []listPosition
 	for _, candidate := range c.getPositionsLocked() {
 		isAhead := bytes.Compare(candidate.remaining.Start, target.keyRange.Start) <= 0 || target.containsKey(candidate.remaining.Start)
-		if isAhead && isBeforeEnd(target.keyRange.Start, candidate.remaining.End) && candidate.point.Revision >= compactedRevision {
+		if isAhead && mvcc.IsBeforeEnd(target.keyRange.Start, candidate.remaining.End) && candidate.point.Revision >= compactedRevision {
 			candidates = append(candidates, candidate)
 		}
 	}

@@ -99,7 +99,7 @@ func (c *cursor) fillPiece(output *piece) (isLast bool, err error) {
 			c.remaining.Start = append(c.remaining.Start[:0], nextKey...)
 			return false, nil
 		}
-		if compareEnds(current.keyRange.End, c.remaining.End) >= 0 {
+		if mvcc.CompareEnds(current.keyRange.End, c.remaining.End) >= 0 {
 			return true, nil
 		}
 		c.remaining.Start = append(c.remaining.Start[:0], current.keyRange.End...)

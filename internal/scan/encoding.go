@@ -6,6 +6,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"levee.example/levee/internal/mvcc"
+	"levee.example/levee/internal/wire"
 )
 
 // Field numbers of etcd's RangeResponse and RangeStreamResponse. Every response
@@ -25,24 +26,11 @@ const paddingPrefixSizeBytes = 1 + binary.MaxVarintLen32
 
 // getPairSizeBytes returns the size of a key-value field whose number is below 16.
 func getPairSizeBytes(version *mvcc.Version, omit mvcc.Omissions) int {
-	return 1 + protowire.SizeBytes(version.GetEncodedSizeBytes(omit))
+	return wire.GetFieldSizeBytes(version.GetEncodedSizeBytes(omit))
 }
 
 func appendPair(output []byte, field protowire.Number, version *mvcc.Version, value []byte, omit mvcc.Omissions) []byte {
-	return version.AppendKeyValue(appendFieldPrefix(output, field, int64(version.GetEncodedSizeBytes(omit))), value, omit)
-}
-
-// appendFieldPrefix appends the tag and the length of a length-delimited field.
-func appendFieldPrefix(output []byte, field protowire.Number, sizeBytes int64) []byte {
-	return protowire.AppendVarint(protowire.AppendTag(output, field, protowire.BytesType), uint64(sizeBytes))
-}
-
-// appendInteger omits a zero value, as proto3 does.
-func appendInteger(output []byte, field protowire.Number, value int64) []byte {
-	if value == 0 {
-		return output
-	}
-	return protowire.AppendVarint(protowire.AppendTag(output, field, protowire.VarintType), uint64(value))
+	return version.AppendKeyValue(wire.AppendFieldPrefix(output, field, version.GetEncodedSizeBytes(omit)), value, omit)
 }
 
 // encodePaddingPrefix returns the start of an unknown field that has totalBytes

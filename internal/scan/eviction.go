@@ -56,10 +56,10 @@ func computeDistances(ranges []mvcc.KeyRange, lists []listPosition, getOffset fu
 	// started is a stack of the lists that are not past the range; the nearest is on top.
 	var started []mvcc.KeyRange
 	for index, keyRange := range ranges {
-		for len(lists) > 0 && isBeforeEnd(lists[0].remaining.Start, keyRange.End) {
+		for len(lists) > 0 && mvcc.IsBeforeEnd(lists[0].remaining.Start, keyRange.End) {
 			started, lists = append(started, lists[0].remaining), lists[1:]
 		}
-		for len(started) > 0 && !isBeforeEnd(keyRange.Start, started[len(started)-1].End) {
+		for len(started) > 0 && !mvcc.IsBeforeEnd(keyRange.Start, started[len(started)-1].End) {
 			started = started[:len(started)-1]
 		}
 		distances[index] = math.MaxInt64

@@ -40,7 +40,7 @@ func TestDistancesEqualDefinition(t *testing.T) {
 		for index, keyRange := range ranges {
 			expected[index] = math.MaxInt64
 			for _, list := range lists {
-				if isBeforeEnd(list.remaining.Start, keyRange.End) && isBeforeEnd(keyRange.Start, list.remaining.End) {
+				if mvcc.IsBeforeEnd(list.remaining.Start, keyRange.End) && mvcc.IsBeforeEnd(keyRange.Start, list.remaining.End) {
 					expected[index] = min(expected[index], max(getOffset(keyRange.Start)-getOffset(list.remaining.Start), 0))
 				}
 			}

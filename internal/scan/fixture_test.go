@@ -75,7 +75,7 @@ func requireIdleCache(t *testing.T, idle *cache) {
 		for _, page := range cached.block.pages {
 			require.EqualValues(t, 1, page.referenceCount.Load())
 		}
-		require.True(t, index == 0 || !isBeforeEnd(cached.keyRange.Start, idle.slots[index-1].keyRange.End), "slot %d overlaps its predecessor", index)
+		require.True(t, index == 0 || !mvcc.IsBeforeEnd(cached.keyRange.Start, idle.slots[index-1].keyRange.End), "slot %d overlaps its predecessor", index)
 		usedBytes += cached.block.getMemoryBytes()
 		largestBytes = max(largestBytes, cached.block.getMemoryBytes())
 	}

@@ -7,6 +7,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"levee.example/levee/internal/mvcc"
+	"levee.example/levee/internal/wire"
 )
 
 // HeaderFunction returns the response header for the store's revision.
@@ -109,7 +110,7 @@ func (r *Response) sendChunks(selected *selection, header *pb.ResponseHeader) er
 			r.appendRangeSummary(selected)
 			output.appendSlice(r.literal)
 		}
-		output.slices[0] = appendFieldPrefix(nil, rangeResponseField, int64(output.sizeBytes))
+		output.slices[0] = wire.AppendFieldPrefix(nil, rangeResponseField, output.sizeBytes)
 		r.beginMessage(len(output.slices[0]) + output.sizeBytes)
 		return nil
 	})

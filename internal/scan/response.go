@@ -11,6 +11,7 @@ import (
 
 	"levee.example/levee/internal/budget"
 	"levee.example/levee/internal/mvcc"
+	"levee.example/levee/internal/wire"
 )
 
 const (
@@ -70,7 +71,7 @@ func (s *Scanner) NewResponse(stream Stream, renewPin func()) *Response {
 
 // AppendInteger appends a varint field, unless value is zero.
 func (r *Response) AppendInteger(field protowire.Number, value int64) {
-	r.literal = appendInteger(r.literal, field, value)
+	r.literal = wire.AppendVarintField(r.literal, field, value)
 }
 
 // AppendHeader appends the header field of any response of the KV service.
@@ -90,7 +91,7 @@ func (r *Response) BeginField() FieldStart {
 // EndField makes everything that was appended since start the content of field.
 func (r *Response) EndField(field protowire.Number, start FieldStart) {
 	var storage [16]byte
-	prefix := appendFieldPrefix(storage[:0], field, int64(len(r.literal)-start.offset)+r.insertedBytes-start.insertedBytes)
+	prefix := wire.AppendFieldPrefix(storage[:0], field, int64(len(r.literal)-start.offset)+r.insertedBytes-start.insertedBytes)
 	r.literal = slices.Insert(r.literal, start.offset, prefix...)
 	for index := start.insertionCount; index < len(r.insertions); index++ {
 		r.insertions[index].offset += len(prefix)

@@ -67,7 +67,7 @@ func (s *stream) runReceiver() {
 		}
 		select {
 		case s.commands <- command:
-			s.wakeup.notify()
+			s.wakeup.Notify()
 		case <-s.ctx.Done():
 			command.release()
 			return

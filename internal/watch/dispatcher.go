@@ -1,12 +1,12 @@
 package watch
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"time"
 
 	"levee.example/levee/internal/mvcc"
+	"levee.example/levee/internal/wait"
 )
 
 const (
@@ -50,7 +50,7 @@ func (h *Hub) runDispatcher() {
 		if err != nil {
 			h.options.Logger.Error("reading events for watchers failed", "published_revision", h.getPublishedRevision(), "error", err)
 			h.failStreams(fmt.Errorf("%w: %w", ErrAborted, err))
-			sleep(h.ctx, dispatchRetryInterval)
+			_ = wait.SleepFor(h.ctx, dispatchRetryInterval) // The next iteration checks ctx.
 			continue
 		}
 		if elapsed := startTime.Sub(windowTime); elapsed >= rateWindow {
@@ -65,13 +65,6 @@ func (h *Hub) runDispatcher() {
 
 func computeCoalescingInterval(wakeupCount int) time.Duration {
 	return min(max(time.Duration(wakeupCount)*coalescingTimePerWakeup, minCoalescingInterval), maxCoalescingInterval)
-}
-
-func sleep(ctx context.Context, duration time.Duration) {
-	select {
-	case <-time.After(duration):
-	case <-ctx.Done():
-	}
 }
 
 // dispatchEvents publishes the store's current revision, in steps of at most one block.
@@ -94,7 +87,7 @@ func (d *dispatcher) dispatchEvents() error {
 		}
 		for _, s := range d.readyStreams {
 			s.isReady = false
-			s.wakeup.notify()
+			s.wakeup.Notify()
 		}
 		d.wakeupCount += len(d.readyStreams)
 		clear(d.readyStreams)

@@ -1,12 +1,11 @@
 package watch
 
 import (
-	"encoding/binary"
-
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"levee.example/levee/internal/mvcc"
+	"levee.example/levee/internal/wire"
 )
 
 // Field numbers of etcdserverpb.WatchResponse, ResponseHeader and mvccpb.Event.
@@ -32,31 +31,17 @@ const maxPrefixBytes = 64
 // Identity is the part of a response header that identifies the member.
 type Identity struct{ ClusterID, MemberID, Term uint64 }
 
-func appendVarintField(buffer []byte, field protowire.Number, value uint64) []byte {
-	if value == 0 {
-		return buffer
-	}
-	return protowire.AppendVarint(protowire.AppendTag(buffer, field, protowire.VarintType), value)
-}
-
-func appendLengthField(buffer []byte, field protowire.Number, lengthBytes int) []byte {
-	return binary.AppendUvarint(protowire.AppendTag(buffer, field, protowire.BytesType), uint64(lengthBytes))
-}
-
-// getFieldSizeBytes returns the size of a length-delimited field with a number below 16.
-func getFieldSizeBytes(lengthBytes int) int { return 1 + protowire.SizeBytes(lengthBytes) }
-
 // appendResponsePrefix appends the fields of a WatchResponse that precede its events.
 func appendResponsePrefix(buffer []byte, identity Identity, revision mvcc.Revision, watchID int64, isFragment bool) []byte {
-	buffer = appendLengthField(buffer, responseHeaderField, 0)
+	buffer = wire.AppendFieldPrefix(buffer, responseHeaderField, 0)
 	headerIndex := len(buffer)
-	buffer = appendVarintField(buffer, headerClusterIDField, identity.ClusterID)
-	buffer = appendVarintField(buffer, headerMemberIDField, identity.MemberID)
-	buffer = appendVarintField(buffer, headerRevisionField, uint64(revision))
-	buffer = appendVarintField(buffer, headerTermField, identity.Term)
+	buffer = wire.AppendVarintField(buffer, headerClusterIDField, identity.ClusterID)
+	buffer = wire.AppendVarintField(buffer, headerMemberIDField, identity.MemberID)
+	buffer = wire.AppendVarintField(buffer, headerRevisionField, revision)
+	buffer = wire.AppendVarintField(buffer, headerTermField, identity.Term)
 	buffer[headerIndex-1] = byte(len(buffer) - headerIndex) // At most 44, a one-byte varint.
-	buffer = appendVarintField(buffer, responseWatchIDField, uint64(watchID))
-	return appendVarintField(buffer, responseFragmentField, protowire.EncodeBool(isFragment))
+	buffer = wire.AppendVarintField(buffer, responseWatchIDField, watchID)
+	return wire.AppendVarintField(buffer, responseFragmentField, protowire.EncodeBool(isFragment))
 }
 
 // eventLayout holds the sizes of an encoded mvccpb.Event and of its key-values.
@@ -70,20 +55,20 @@ type eventLayout struct {
 // same revision deleted an earlier version of the key.
 func computeEventLayout(event *mvcc.Event, includesPrevious bool) eventLayout {
 	layout := eventLayout{keyValueBytes: event.Version.GetEncodedSizeBytes(0)}
-	layout.bodyBytes = getFieldSizeBytes(layout.keyValueBytes)
+	layout.bodyBytes = wire.GetFieldSizeBytes(layout.keyValueBytes)
 	if event.IsDelete {
 		layout.bodyBytes += 2
 	}
 	if includesPrevious && event.HasPrevious && event.Version.CreateRevision != event.Version.Sequence.Revision {
 		layout.previousBytes = event.Previous.GetEncodedSizeBytes(0)
-		layout.bodyBytes += getFieldSizeBytes(layout.previousBytes)
+		layout.bodyBytes += wire.GetFieldSizeBytes(layout.previousBytes)
 	}
 	return layout
 }
 
 // getEncodedSizeBytes returns the size of event within a WatchResponse for w.
 func (w *watcher) getEncodedSizeBytes(event *mvcc.Event) int {
-	return getFieldSizeBytes(computeEventLayout(event, w.includesPrevious).bodyBytes)
+	return wire.GetFieldSizeBytes(computeEventLayout(event, w.includesPrevious).bodyBytes)
 }
 
 // eventEncoder writes a window of the concatenated encoding of events: it
@@ -121,19 +106,19 @@ func (e *eventEncoder) appendSlot(slots []valueSlot, version *mvcc.Version, size
 
 func (e *eventEncoder) encodeEvent(event *mvcc.Event, includesPrevious bool) {
 	layout := computeEventLayout(event, includesPrevious)
-	e.scratch = appendLengthField(e.scratch[:0], responseEventsField, layout.bodyBytes)
+	e.scratch = wire.AppendFieldPrefix(e.scratch[:0], responseEventsField, layout.bodyBytes)
 	if event.IsDelete {
-		e.scratch = appendVarintField(e.scratch, eventTypeField, uint64(mvccpb.Event_DELETE))
-		e.scratch = appendLengthField(e.scratch, eventKeyValueField, layout.keyValueBytes)
+		e.scratch = wire.AppendVarintField(e.scratch, eventTypeField, mvccpb.Event_DELETE)
+		e.scratch = wire.AppendFieldPrefix(e.scratch, eventKeyValueField, layout.keyValueBytes)
 		e.scratch = event.Version.AppendKeyValue(e.scratch, nil, 0)
 		e.writeScratch()
 	} else {
-		e.scratch = appendLengthField(e.scratch, eventKeyValueField, layout.keyValueBytes)
+		e.scratch = wire.AppendFieldPrefix(e.scratch, eventKeyValueField, layout.keyValueBytes)
 		e.writeScratch()
 		e.currentSlots = e.appendSlot(e.currentSlots, &event.Version, layout.keyValueBytes)
 	}
 	if layout.previousBytes > 0 {
-		e.scratch = appendLengthField(e.scratch[:0], eventPreviousField, layout.previousBytes)
+		e.scratch = wire.AppendFieldPrefix(e.scratch[:0], eventPreviousField, layout.previousBytes)
 		e.writeScratch()
 		e.previousSlots = e.appendSlot(e.previousSlots, &event.Previous, layout.previousBytes)
 	}

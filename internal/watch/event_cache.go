@@ -8,6 +8,7 @@ import (
 
 	"levee.example/levee/internal/budget"
 	"levee.example/levee/internal/mvcc"
+	"levee.example/levee/internal/wait"
 )
 
 const (
@@ -30,7 +31,7 @@ type eventCache struct {
 	metrics         *metrics
 	limitBytes      int64
 	blockEventCount int
-	loaderWakeup    signal
+	loaderWakeup    wait.Signal
 	// wokenStreams belongs to the loader.
 	wokenStreams []wokenStream
 
@@ -62,7 +63,7 @@ func newEventCache(store Store, pacer *budget.Pacer, metrics *metrics, sizeBytes
 		// The tail, the spare and the block being loaded are not in blocks.
 		limitBytes:      sizeBytes - int64(3*eventCount*blockBytesPerEvent),
 		blockEventCount: eventCount,
-		loaderWakeup:    newSignal(),
+		loaderWakeup:    wait.NewSignal(),
 		requests:        map[*stream]loadRequest{},
 	}
 	cache.tail = cache.newBlockLocked(first)

@@ -45,7 +45,7 @@ func (c *eventCache) requestLoad(s *stream, sequence mvcc.Sequence) {
 	}
 	request.sequence = sequence
 	c.requests[s] = request
-	c.loaderWakeup.notify()
+	c.loaderWakeup.Notify()
 }
 
 func (c *eventCache) cancelRequest(s *stream) {
@@ -97,7 +97,7 @@ func (c *eventCache) answerRequests() {
 	c.mutex.RUnlock()
 	c.requestMutex.Unlock()
 	for _, woken := range c.wokenStreams {
-		woken.stream.wakeup.notify()
+		woken.stream.wakeup.Notify()
 	}
 }
 

@@ -209,20 +209,8 @@ func (h *Hub) wakeAfterRevision(s *stream, revision mvcc.Revision) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if h.getPublishedRevision() > revision {
-		s.wakeup.notify()
+		s.wakeup.Notify()
 	} else {
 		h.subscribers[s] = struct{}{}
-	}
-}
-
-// signal is a level-triggered wakeup for one goroutine.
-type signal chan struct{}
-
-func newSignal() signal { return make(signal, 1) }
-
-func (s signal) notify() {
-	select {
-	case s <- struct{}{}:
-	default:
 	}
 }

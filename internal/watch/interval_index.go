@@ -106,37 +106,20 @@ func (x *intervalIndex) visitAll(visit func(*watcherGroup)) {
 	x.root.visitAll(visit)
 }
 
-// compareEnds orders exclusive upper bounds, of which nil is the highest.
-func compareEnds(a, b []byte) int {
-	switch {
-	case a == nil && b == nil:
-		return 0
-	case a == nil:
-		return 1
-	case b == nil:
-		return -1
-	}
-	return bytes.Compare(a, b)
-}
-
 func compareRanges(a, b mvcc.KeyRange) int {
 	if order := bytes.Compare(a.Start, b.Start); order != 0 {
 		return order
 	}
-	return compareEnds(a.End, b.End)
-}
-
-func (g *watcherGroup) endsAfter(key []byte) bool {
-	return g.keyRange.End == nil || bytes.Compare(key, g.keyRange.End) < 0
+	return mvcc.CompareEnds(a.End, b.End)
 }
 
 func (g *watcherGroup) visitMatches(key []byte, visit func(*watcherGroup)) {
-	for ; g != nil && g.farthest.endsAfter(key); g = g.right {
+	for ; g != nil && mvcc.IsBeforeEnd(key, g.farthest.keyRange.End); g = g.right {
 		g.left.visitMatches(key, visit)
 		if bytes.Compare(key, g.keyRange.Start) < 0 {
 			return
 		}
-		if g.endsAfter(key) {
+		if mvcc.IsBeforeEnd(key, g.keyRange.End) {
 			visit(g)
 		}
 	}
@@ -153,7 +136,7 @@ func (g *watcherGroup) visitAll(visit func(*watcherGroup)) {
 func (g *watcherGroup) updateFarthest() *watcherGroup {
 	g.farthest = g
 	for _, child := range [...]*watcherGroup{g.left, g.right} {
-		if child != nil && compareEnds(child.farthest.keyRange.End, g.farthest.keyRange.End) > 0 {
+		if child != nil && mvcc.CompareEnds(child.farthest.keyRange.End, g.farthest.keyRange.End) > 0 {
 			g.farthest = child.farthest
 		}
 	}

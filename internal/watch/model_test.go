@@ -15,6 +15,7 @@ import (
 
 	"levee.example/levee/internal/budget"
 	"levee.example/levee/internal/mvcc/mvcctest"
+	"levee.example/levee/internal/wait"
 )
 
 func drawOneOf[T any](random *rand.Rand, choices ...T) T { return choices[random.IntN(len(choices))] }
@@ -112,7 +113,7 @@ func TestWatchEqualsWriteHistory(t *testing.T) {
 	}
 }
 
-func runRandomClient(f *fixture, random *rand.Rand, isWriting *atomic.Bool, steps signal) error {
+func runRandomClient(f *fixture, random *rand.Rand, isWriting *atomic.Bool, steps wait.Signal) error {
 	c := newHistoryChecker(f, f.openStream())
 	// resumeAfter resumes after the errors that a correct server may return, and returns any other.
 	resumeAfter := func(err error) error {
@@ -129,7 +130,7 @@ func runRandomClient(f *fixture, random *rand.Rand, isWriting *atomic.Bool, step
 		return nil
 	}
 	for isWriting.Load() {
-		steps.notify()
+		steps.Notify()
 		currentRevision := f.getRevision()
 		var err error
 		switch action := random.IntN(100); {
@@ -141,7 +142,7 @@ func runRandomClient(f *fixture, random *rand.Rand, isWriting *atomic.Bool, step
 			err = c.resume()
 		case action < 14:
 			for stallEnd := currentRevision + random.Int64N(100); f.getRevision() < stallEnd && isWriting.Load(); runtime.Gosched() {
-				steps.notify()
+				steps.Notify()
 			}
 		case action < 25 && c.canReceiveProgress(currentRevision):
 			err = c.receiveAll()

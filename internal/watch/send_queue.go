@@ -146,7 +146,7 @@ func (s *stream) recordRelease(costBytes int64) {
 	s.releaseCount.Add(1)
 	s.queuedBytes.Add(-costBytes)
 	if s.isBlocked.Load() {
-		s.released.notify()
+		s.released.Notify()
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 
 	"levee.example/levee/internal/budget"
 	"levee.example/levee/internal/mvcc"
+	"levee.example/levee/internal/wait"
 )
 
 // Transport is the part of *rpc.Stream that a Hub uses.
@@ -41,7 +42,7 @@ type stream struct {
 	ctx    context.Context
 	cancel context.CancelCauseFunc
 	// wakeup tells the sender to look for work; released, that the transport released a write.
-	wakeup, released signal
+	wakeup, released wait.Signal
 	commands         chan *command
 
 	// The sender owns these fields.
@@ -86,7 +87,7 @@ type stream struct {
 func (h *Hub) Serve(ctx context.Context, transport Transport, getIdentity func() Identity) error {
 	s := &stream{
 		hub: h, transport: transport, getIdentity: getIdentity,
-		wakeup: newSignal(), released: newSignal(), evicted: make(chan struct{}),
+		wakeup: wait.NewSignal(), released: wait.NewSignal(), evicted: make(chan struct{}),
 		commands: make(chan *command, maxQueuedCommandCount),
 		watchers: map[int64]*watcher{},
 	}
@@ -96,7 +97,7 @@ func (h *Hub) Serve(ctx context.Context, transport Transport, getIdentity func()
 		return err
 	}
 	defer h.removeStream(s)
-	context.AfterFunc(s.ctx, s.wakeup.notify)
+	context.AfterFunc(s.ctx, s.wakeup.Notify)
 	go s.runReceiver()
 
 	err := s.runSender()
@@ -174,7 +175,7 @@ func (s *stream) evict(reason evictionReason) {
 	if s.evictionReason.CompareAndSwap(nil, &reason) {
 		s.hub.metrics.evictions.WithLabelValues(string(reason)).Inc()
 		close(s.evicted)
-		s.wakeup.notify()
+		s.wakeup.Notify()
 	}
 }
 

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"levee.example/levee/internal/budget"
+	"levee.example/levee/internal/wait"
 )
 
 // testTimeout only turns a hang into a failure.
@@ -40,7 +41,7 @@ type testStream struct {
 	ctx      context.Context
 	cancel   context.CancelFunc
 	requests chan *pb.WatchRequest
-	changed  signal
+	changed  wait.Signal
 	// done is closed when Serve has returned result.
 	done   chan struct{}
 	result error
@@ -53,7 +54,7 @@ type testStream struct {
 }
 
 func openTestStream(t testing.TB, hub *Hub) *testStream {
-	s := &testStream{t: t, requests: make(chan *pb.WatchRequest), changed: newSignal(), done: make(chan struct{})}
+	s := &testStream{t: t, requests: make(chan *pb.WatchRequest), changed: wait.NewSignal(), done: make(chan struct{})}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	go func() {
 		s.result = hub.Serve(s.ctx, s, func() Identity { return testIdentity })
@@ -89,7 +90,7 @@ func (s *testStream) Write(buffers [][]byte, release func(isReusable bool)) erro
 	}
 	s.pieces = append(s.pieces, queuedPiece{s.messageBytes, buffers[0], release})
 	s.messageBytes = 0
-	s.changed.notify()
+	s.changed.Notify()
 	return nil
 }
 

@@ -9,29 +9,16 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"levee.example/levee/internal/bench/clients"
+	"levee.example/levee/internal/bench/clients/clientstest"
 	"levee.example/levee/internal/bench/storm"
 	"levee.example/levee/internal/bench/verify/verifytest"
 	"levee.example/levee/internal/localcluster"
 )
 
-// clientProcessArgument makes the test binary serve as a client process.
-const clientProcessArgument = "client-process"
-
-func TestMain(m *testing.M) {
-	if len(os.Args) == 2 && os.Args[1] == clientProcessArgument {
-		if clients.Serve(context.Background(), os.Stdin, os.Stdout) != nil {
-			os.Exit(1)
-		}
-		return
-	}
-	os.Exit(verifytest.RunTests(m))
-}
+func TestMain(m *testing.M) { os.Exit(clientstest.RunTests(m)) }
 
 func newTestOptions(t *testing.T, rowNames ...string) Options {
 	t.Parallel()
-	executable, err := os.Executable()
-	require.NoError(t, err)
 	newCluster := func(memberCount int) localcluster.Options {
 		return localcluster.Options{
 			Command: verifytest.GetServerCommand(t), MemberCount: memberCount,
@@ -41,7 +28,7 @@ func newTestOptions(t *testing.T, rowNames ...string) Options {
 	return Options{
 		Candidate: newCluster(3), Baseline: newCluster(1), RowNames: rowNames, DataSets: []DataSet{{3000, 200}},
 		RunCount: 1, Seed: 1, RowDuration: 100 * time.Millisecond, ClientCount: 8, Scale: 0.002, Timeout: verifytest.Timeout,
-		ClientCommand: []string{executable, clientProcessArgument}, Progress: t.Output(),
+		ClientCommand: clientstest.GetClientCommand(t), Progress: t.Output(),
 	}
 }
 

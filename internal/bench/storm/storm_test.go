@@ -2,7 +2,6 @@ package storm
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"io"
 	"net"
@@ -20,24 +19,13 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/emptypb"
 
-	"levee.example/levee/internal/bench/clients"
+	"levee.example/levee/internal/bench/clients/clientstest"
 	"levee.example/levee/internal/bench/verify/verifytest"
 	"levee.example/levee/internal/bench/workload"
 	"levee.example/levee/internal/localcluster"
 )
 
-// clientProcessArgument makes the test binary serve as a client process.
-const clientProcessArgument = "client-process"
-
-func TestMain(m *testing.M) {
-	if len(os.Args) == 2 && os.Args[1] == clientProcessArgument {
-		if clients.Serve(context.Background(), os.Stdin, os.Stdout) != nil {
-			os.Exit(1)
-		}
-		return
-	}
-	os.Exit(verifytest.RunTests(m))
-}
+func TestMain(m *testing.M) { os.Exit(clientstest.RunTests(m)) }
 
 func newTestOptions(t *testing.T) Options {
 	t.Parallel()
@@ -45,15 +33,13 @@ func newTestOptions(t *testing.T) Options {
 	traffic.ObjectCount, traffic.WritesPerSecond, traffic.WatcherCount, traffic.ControllerCount = 2000, 200, 30, 6
 	traffic.HeartbeatFraction, traffic.ChurnFraction = 0.3, 0.3
 	traffic.WarmUp, traffic.Retention, traffic.CompactionInterval = time.Second, 10*time.Second, 500*time.Millisecond
-	executable, err := os.Executable()
-	require.NoError(t, err)
 	return Options{
 		Traffic: traffic,
 		Cluster: localcluster.Options{
 			Command: verifytest.GetServerCommand(t), MemberCount: 3, MemoryLimitBytes: 256 << 20,
 			ExtraArguments: []string{"--memory-budget=256MiB", "--witness-directory=" + t.TempDir()},
 		},
-		ClientCommand: []string{executable, clientProcessArgument},
+		ClientCommand: clientstest.GetClientCommand(t),
 		Timeout:       verifytest.Timeout, DrainTimeout: verifytest.Timeout, Progress: t.Output(),
 	}
 }

@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"runtime"
 	"strconv"
@@ -22,6 +21,7 @@ import (
 	"levee.example/levee/internal/bench/verify/check"
 	"levee.example/levee/internal/bench/verify/history"
 	"levee.example/levee/internal/bench/verify/testbed"
+	"levee.example/levee/internal/localcluster/binarytest"
 )
 
 const (
@@ -31,9 +31,6 @@ const (
 	Timeout = 2 * time.Minute
 	// maxParallelClusterCount bounds the disk space: each member reserves 256 MiB.
 	maxParallelClusterCount = 8
-	// binaryVariable names the environment variable with the path of the levee
-	// binary. Set it to test a binary built with other flags, such as -race.
-	binaryVariable = "LEVEE_TEST_BINARY"
 )
 
 // RunTests builds the levee binary once, runs the tests and returns the exit code.
@@ -42,18 +39,14 @@ func RunTests(m *testing.M) int {
 	if err := flag.Set("test.parallel", strconv.Itoa(min(runtime.GOMAXPROCS(0), maxParallelClusterCount))); err != nil {
 		panic(err)
 	}
-	if os.Getenv(binaryVariable) != "" {
-		return m.Run()
-	}
 	directory, err := os.MkdirTemp("", "levee-test-binary-")
 	if err == nil {
 		defer func() { _ = os.RemoveAll(directory) }()
-		build := exec.Command("go", "build", "-o", directory, "levee.example/levee/cmd/levee")
-		build.Stderr = os.Stderr
-		err = errors.Join(build.Run(), os.Setenv(binaryVariable, filepath.Join(directory, "levee")))
+		path, buildErr := binarytest.BuildUnlessProvided(context.Background(), directory)
+		err = errors.Join(buildErr, os.Setenv(binarytest.PathVariable, path))
 	}
 	if err != nil {
-		fmt.Fprintln(os.Stderr, "build the levee binary:", err)
+		fmt.Fprintln(os.Stderr, err)
 		return 1
 	}
 	return m.Run()
@@ -68,7 +61,7 @@ func GetServerCommand(t *testing.T) []string {
 	for _, directory := range []string{"internal", "cmd"} {
 		_ = filepath.WalkDir(filepath.Join(thisFile, "../../../../..", directory), func(string, fs.DirEntry, error) error { return nil })
 	}
-	return []string{os.Getenv(binaryVariable), "serve"}
+	return []string{os.Getenv(binarytest.PathVariable), "serve"}
 }
 
 // Cluster is a testbed with a session that records the calls to it.
