@@ -50,6 +50,16 @@ the server ran. None lost a write or gave a wrong answer. Four made members or t
 - **Fix for the kind** (f86cbfd). `internal/rpc` closes the connection whenever a handler ends with bytes still owed, so the client
   sees `Unavailable`.
 
+## Open: an evicted stream can end without its revision
+
+- **Symptom.** `TestCompactionWhileStreamIsBlocked/evicted` failed once in three runs. The member counted the eviction, but the client received no
+  `last_delivered_revision`. No event was skipped.
+- **Probable cause**, not confirmed from a history. The stream was stalled between two pieces of an event, and pieces can be as small as 8 KiB.
+  An eviction waits for the end of that revision. After 30 s the compaction removed the value, so the connection was closed, as in the
+  `prev_kv` scenario below. The client sees `Unavailable` and resumes, but the promise is an error that names the revision.
+- **Possible fix.** When a stream is evicted inside a message, queue the rest of the message at once if the send pool has room for it. The
+  test is unchanged, and fails at times until then.
+
 ## Failures in which the test was wrong
 
 - **The `prev_kv` scenario** required an event or a compacted error on a stalled raw stream, and once got neither. The stream was stalled
