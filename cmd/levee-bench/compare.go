@@ -50,7 +50,7 @@ follows a second "--". The storm rows run only if --rows names them:
 	flags.Var(sizeFlag[int64]{&options.Baseline.MemoryLimitBytes}, "baseline-memory-limit", "limit of each baseline member's cgroup; 0 for no cgroups")
 	flags.BoolVar(&options.BaselineEndsAfterLists, "baseline-lists-only", true, "end the baseline's storms after the last list, because etcd's watches never catch up")
 	flags.DurationVar(&options.Timeout, "timeout", 10*time.Minute, "limit on each load, row and storm")
-	flags.StringVar(&options.ProfileDirectory, "profile-directory", "", "directory for the members' CPU profiles of each row except the storms")
+	flags.StringVar(&options.ProfileDirectory, "profile-directory", "", "directory for the members' CPU profiles of each row except the restart and the storms")
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
 		if options.DataSets, err = parseDataSets(dataSets); err != nil {
 			return err

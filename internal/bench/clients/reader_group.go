@@ -180,7 +180,7 @@ func (g *readerGroup) startProgressRequests() {
 }
 
 func (g *readerGroup) getUpdate(requiredRevision int64) ReaderUpdate {
-	update := ReaderUpdate{ListedBytes: g.listedBytes.Load(), CPUTime: getCPUTime()}
+	update := ReaderUpdate{ListedBytes: g.listedBytes.Load(), CPUTime: GetCPUTime()}
 	for _, connection := range g.connections {
 		for _, reader := range connection.readers {
 			if listTime := time.Duration(reader.firstListTime.Load()); listTime != 0 {

@@ -42,7 +42,8 @@ func (s *Service) tuneRuntime(config Config, maxThreadCount int) {
 // idle. In the storm the kernel gives each runnable thread only part of a core.
 const writesPerThread = 1500
 
-func getCPUTime() time.Duration {
+// GetCPUTime returns the CPU time of this process.
+func GetCPUTime() time.Duration {
 	var usage syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())

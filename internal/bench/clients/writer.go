@@ -76,7 +76,7 @@ func (w *writer) getNextClient() *clientv3.Client {
 
 func (w *writer) takeUpdate() WriterUpdate {
 	update := w.journal.takeUpdate()
-	update.Problems, update.CPUTime = w.problems.TakeProblems(), getCPUTime()
+	update.Problems, update.CPUTime = w.problems.TakeProblems(), GetCPUTime()
 	return update
 }
 

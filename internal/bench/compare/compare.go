@@ -46,7 +46,7 @@ type Options struct {
 	// Timeout limits each load, row and storm.
 	Timeout time.Duration
 	// ProfileDirectory, if not empty, receives each member's CPU profile of each
-	// operation row. The servers need --enable-pprof.
+	// operation row but the restart. The servers need --enable-pprof.
 	ProfileDirectory string
 	// ClientCommand starts a process that calls clients.Serve.
 	ClientCommand []string
@@ -112,8 +112,8 @@ func (r *serverRun) logProgress(format string, arguments ...any) {
 }
 
 func (r *serverRun) addMeasurement(rowName, unit string, dataSet DataSet, measurement Measurement) {
-	r.logProgress("%s %s: %s %s/s, p99 %s ms, server CPU %s us each", dataSet, rowName, formatNumber(measurement.PerSecond), unit,
-		formatNumber(measurement.Latency.P99Milliseconds), formatNumber(measurement.ServerCPUMicroseconds))
+	r.logProgress("%s %s: %s %s/s, p99 %s ms, CPU for each: servers %s us, client %s us", dataSet, rowName, formatNumber(measurement.PerSecond), unit,
+		formatNumber(measurement.Latency.P99Milliseconds), formatNumber(measurement.ServerCPUMicroseconds), formatNumber(measurement.ClientCPUMicroseconds))
 	r.report.addMeasurement(rowName, unit, dataSet, r.side, measurement)
 }
 

@@ -33,9 +33,9 @@ type tally struct {
 func (s *session) measureTask(ctx context.Context, task func() (tally, error)) (Measurement, error) {
 	waitForProfiles := s.startProfiles(ctx)
 	startCPUTime, startErr := s.getServerCPUTime()
-	startTime := time.Now()
+	startTime, startClientCPUTime := time.Now(), clients.GetCPUTime()
 	result, err := task()
-	seconds := time.Since(startTime).Seconds()
+	seconds, clientCPUTime := time.Since(startTime).Seconds(), clients.GetCPUTime()-startClientCPUTime
 	endCPUTime, endErr := s.getServerCPUTime()
 	if err := errors.Join(err, startErr, endErr, waitForProfiles()); err != nil {
 		return Measurement{}, err
@@ -46,6 +46,7 @@ func (s *session) measureTask(ctx context.Context, task func() (tally, error)) (
 	return Measurement{
 		PerSecond: result.unitCount / seconds, Seconds: seconds, Latency: storm.SummarizeLatency(result.latencies),
 		ServerCPUMicroseconds: float64((endCPUTime - startCPUTime).Microseconds()) / result.unitCount,
+		ClientCPUMicroseconds: float64(clientCPUTime.Microseconds()) / result.unitCount,
 	}, nil
 }
 

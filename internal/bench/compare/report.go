@@ -20,6 +20,9 @@ type Measurement struct {
 	Latency   storm.Latency `json:"latency"`
 	// ServerCPUMicroseconds is the CPU time of all members for each unit.
 	ServerCPUMicroseconds float64 `json:"server_cpu_us"`
+	// ClientCPUMicroseconds is that of the process that sends the requests. It
+	// excludes watchers, and is 0 in a storm.
+	ClientCPUMicroseconds float64 `json:"client_cpu_us"`
 }
 
 // Series holds the runs of one server in one row. Its figures are medians,

@@ -18,6 +18,8 @@ import (
 )
 
 const (
+	restartRowName = "restart"
+
 	smallListKeyCount = 100
 	listPageSize      = 500
 	// largeReadClientCount is the concurrency of the count and small list rows.
@@ -71,7 +73,7 @@ func getOperationRows() []operationRow {
 		{"put-watched", "requests", measureWatchedWrites},
 		{"watch-fan-out", "events", measureFanOut},
 		{"watch-catch-up", "events", measureWatchCatchUp},
-		{"restart", "restarts", measureRestarts},
+		{restartRowName, "restarts", measureRestarts},
 		{"lease-renew-once", "requests", measureUnaryRenewals},
 		{"lease-renew", "requests", measureStreamedRenewals},
 		{"lease-grant", "requests", measureGrants},

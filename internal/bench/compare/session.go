@@ -73,6 +73,10 @@ func (r *serverRun) measureOperations(ctx context.Context, dataSet DataSet, rows
 	if err := s.loadKeys(startCtx); err != nil {
 		return fmt.Errorf("load the keys: %w", err)
 	}
+	// Without this, the first row pays for connecting and for the growth of each heap.
+	if _, err := s.runForRowDuration(startCtx, s.ClientCount, s.getSkewedKey); err != nil {
+		return fmt.Errorf("warm up: %w", err)
+	}
 	for _, row := range rows {
 		if err := s.measureRow(ctx, row); err != nil {
 			return fmt.Errorf("%s: %w", row.name, err)
@@ -195,7 +199,7 @@ func (s *session) getServerCPUTime() (cpuTime time.Duration, err error) {
 // profiles were requested. The returned function waits for them.
 func (s *session) startProfiles(ctx context.Context) (waitForProfiles func() error) {
 	var group errgroup.Group
-	if s.ProfileDirectory != "" {
+	if s.ProfileDirectory != "" && s.rowName != restartRowName {
 		for _, member := range s.members.GetMembers() {
 			url := fmt.Sprintf("%s/debug/pprof/profile?seconds=%d", member.ClientURL, max(1, s.RowDuration/time.Second))
 			fileName := fmt.Sprintf("%s-%s-%s-run%d-%s.pprof", s.side, s.dataSet, s.rowName, s.index+1, member.Name)
