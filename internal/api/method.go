@@ -40,6 +40,11 @@ func (s *Server) newMethod(fullName string, kind rpc.MethodKind, class methodCla
 		Pools:    s.getPools(class),
 		MapError: func(err error) error { return convertError(err, class) },
 		Handle: func(stream *rpc.Stream) error {
+			if class == readClass {
+				growStackTo16KiB(0)
+			} else {
+				growStackTo8KiB(0)
+			}
 			requiresLeader := slices.Contains(stream.GetMetadata(rpctypes.MetadataRequireLeaderKey), rpctypes.MetadataHasLeader)
 			if leader, _, _ := s.Node.GetLeadership(); requiresLeader && leader == 0 {
 				return rpctypes.ErrGRPCNoLeader

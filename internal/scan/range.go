@@ -29,7 +29,6 @@ func (s *Scanner) SendRangeStream(stream Stream, request *pb.RangeRequest, newHe
 
 func (r *Response) answerRange(request *pb.RangeRequest, newHeader HeaderFunction, isStreamed bool) error {
 	defer r.releaseSlot()
-	growStack(0)
 	q := newRangeQuery(request)
 	for {
 		currentRevision, _ := r.scanner.store.GetRevisions()
@@ -64,15 +63,6 @@ func (r *Response) answerRange(request *pb.RangeRequest, newHeader HeaderFunctio
 		}
 		r.clearMessage()
 	}
-}
-
-// growStack makes the stack 16 KiB, which an index lookup needs, while it has few
-// frames. Growing it inside Pebble costs 8 microseconds more for each request.
-//
-//go:noinline
-func growStack(index int) byte {
-	var frame [9 << 10]byte
-	return frame[index]
 }
 
 // isPageOfLargeList estimates the size of the whole range from a page that is not small itself.
