@@ -30,7 +30,7 @@ linters:
               desc: Levee does not depend on etcd's server module
         foundation:
           list-mode: lax
-          files: ["**/internal/budget/**", "**/internal/raftlog/**", "**/internal/datadir/**", "**/internal/localcluster/**", "!$test"]
+          files: ["**/internal/budget/**", "**/internal/raftlog/**", "**/internal/datadir/**", "**/internal/localcluster/**", "**/internal/socketio/**", "!$test"]
           deny: &levee
             - pkg: levee.example/levee
               desc: see the import order in docs/architecture.md
@@ -39,7 +39,7 @@ linters:
           list-mode: lax
           files: ["**/internal/rpc/**", "**/internal/peer/**", "!$test"]
           deny: *levee
-          allow: [levee.example/levee/internal/budget]
+          allow: [levee.example/levee/internal/budget, levee.example/levee/internal/socketio]
         mvcc:
           list-mode: lax
           files: ["**/internal/mvcc/**", "!$test"]

@@ -12,6 +12,8 @@ import (
 	"net"
 	"sync/atomic"
 	"time"
+
+	"levee.example/levee/internal/socketio"
 )
 
 const (
@@ -132,12 +134,13 @@ func (t *Transport) admit(greeting hello) (*remote, *Refusal) {
 // activityReader notes that bytes have arrived, which is cheaper than a deadline for each read.
 type activityReader struct {
 	connection net.Conn
+	source     io.Reader
 	metrics    *peerMetrics
 	isActive   atomic.Bool
 }
 
 func (a *activityReader) Read(buffer []byte) (int, error) {
-	sizeBytes, err := a.connection.Read(buffer)
+	sizeBytes, err := a.source.Read(buffer)
 	a.isActive.Store(true)
 	a.metrics.receivedBytes.Add(float64(sizeBytes))
 	return sizeBytes, err
@@ -145,7 +148,7 @@ func (a *activityReader) Read(buffer []byte) (int, error) {
 
 // receiveMessages passes the handler all the messages that each read has completed.
 func (t *Transport) receiveMessages(r *remote, incarnation uint64, connection net.Conn) error {
-	activity, done, startTime := &activityReader{connection: connection, metrics: r.metrics}, make(chan struct{}), time.Now()
+	activity, done, startTime := &activityReader{connection: connection, source: socketio.NewReader(connection), metrics: r.metrics}, make(chan struct{}), time.Now()
 	defer close(done)
 	t.group.Go(func() { t.sendPings(activity, startTime, done) })
 	reader := bufio.NewReaderSize(activity, readBufferBytes)

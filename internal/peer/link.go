@@ -6,7 +6,7 @@ import (
 	"sync"
 	"syscall"
 
-	"golang.org/x/sys/unix"
+	"levee.example/levee/internal/socketio"
 )
 
 const (
@@ -93,7 +93,7 @@ func newSession(connection net.Conn) *session {
 	}
 	s.writeSocket = func(descriptor uintptr) bool {
 		// The writer goroutine retries after any error, and reports a real one.
-		writtenBytes, _ := unix.Writev(int(descriptor), s.unwritten[:min(len(s.unwritten), maxVectorLength)])
+		writtenBytes, _ := socketio.WriteVector(descriptor, s.unwritten[:min(len(s.unwritten), maxVectorLength)])
 		for writtenBytes > 0 {
 			sizeBytes := min(writtenBytes, len(s.unwritten[0]))
 			writtenBytes -= sizeBytes

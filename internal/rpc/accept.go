@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"levee.example/levee/internal/budget"
+	"levee.example/levee/internal/socketio"
 )
 
 const (
@@ -77,6 +78,7 @@ func (s *Server) admitConnection(socket *net.TCPConn, tlsConfig *tls.Config) {
 	if tlsConfig != nil {
 		connection.Conn = tls.Server(socket, tlsConfig)
 	}
+	connection.writer = socketio.NewWriter(connection.Conn)
 	s.mutex.Lock()
 	s.connections[connection] = struct{}{}
 	if !isAdmitted {

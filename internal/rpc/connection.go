@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"io"
 	"net"
 	"slices"
 	"sync"
@@ -16,6 +17,8 @@ import (
 type connection struct {
 	// Conn is socket, or TLS over it.
 	net.Conn
+	// writer writes to Conn.
+	writer      io.Writer
 	server      *Server
 	socket      *net.TCPConn
 	rawSocket   syscall.RawConn
@@ -65,7 +68,7 @@ func (c *connection) Read(buffer []byte) (int, error) {
 func (c *connection) Write(buffer []byte) (int, error) {
 	c.writeSequence.Add(1)
 	defer c.writeSequence.Add(1)
-	return c.Conn.Write(buffer)
+	return c.writer.Write(buffer)
 }
 
 // Close releases everything that the connection holds. grpc-go frees no queued

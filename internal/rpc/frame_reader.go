@@ -7,6 +7,8 @@ import (
 	"syscall"
 
 	"golang.org/x/net/http2"
+
+	"levee.example/levee/internal/socketio"
 )
 
 const (
@@ -47,7 +49,7 @@ func newFrameReader(connection *connection) *frameReader {
 		r.readSocket = func(descriptor uintptr) bool {
 			r.buffer = r.server.readBuffers.Get().(*[readBufferBytes]byte)
 			var count int
-			if count, r.readError = syscall.Read(int(descriptor), r.buffer[:]); count > 0 {
+			if count, r.readError = socketio.Read(descriptor, r.buffer[:]); count > 0 {
 				r.unread = r.buffer[:count]
 				return true
 			}
