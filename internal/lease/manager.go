@@ -59,6 +59,9 @@ type Proposer interface {
 	RemoveLeases(ctx context.Context, term uint64, grants []Grant) (revision mvcc.Revision, removedCount int, err error)
 }
 
+// maxFirstLeaseID leaves more positive IDs than a process can grant.
+const maxFirstLeaseID = math.MaxInt64 - 1<<48
+
 // Options configures a Manager. Only Logger and Registerer are optional.
 type Options struct {
 	Node     Node
@@ -81,6 +84,9 @@ type Manager struct {
 	// Queries go through immediateCalls first, so that a renewal never waits behind a query that waits for apply.
 	immediateCalls, appliedCalls *batcher
 	pendingGrantCount            atomic.Int64
+	// lastLeaseID starts at a random number below maxFirstLeaseID. Consecutive IDs
+	// are neighbors in the index, which makes their lookups and insertions cheap.
+	lastLeaseID atomic.Int64
 
 	renewedTotal, expiredTotal prometheus.Counter
 
@@ -110,6 +116,7 @@ func Start(options Options) *Manager {
 		stopped:        ctx.Done(),
 		cancel:         cancel,
 	}
+	m.lastLeaseID.Store(rand.Int64N(maxFirstLeaseID))
 	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "levee_leases", Help: "Leases that exist."},
 		func() float64 { return float64(options.Timers.GetCount()) })
 	options.Node.HandleLeaderCalls(m.handleCall)
@@ -141,7 +148,7 @@ func (m *Manager) Grant(ctx context.Context, id mvcc.LeaseID, ttlSeconds int64) 
 		return GrantResult{}, fmt.Errorf("%w: the memory budget allows %d; revoke leases or raise --memory-budget", ErrTooManyLeases, maxCount)
 	}
 	if id == mvcc.NoLease {
-		id = mvcc.LeaseID(1 + rand.Int64N(math.MaxInt64))
+		id = mvcc.LeaseID(m.lastLeaseID.Add(1))
 	}
 	ttlSeconds = max(ttlSeconds, m.minTTLSeconds)
 	revision, err := m.options.Proposer.GrantLease(ctx, id, ttlSeconds)

@@ -182,6 +182,21 @@ func TestLeaseExpiresOneTTLAfterRenewal(t *testing.T) {
 	})
 }
 
+func TestMembersGrantDisjointRunsOfIDs(t *testing.T) {
+	isGranted := map[mvcc.LeaseID]bool{}
+	for range 3 {
+		testWithFakeMember(t, func(t *testing.T, m *fakeMember) {
+			first, err := m.Grant(t.Context(), mvcc.NoLease, 10)
+			require.NoError(t, err)
+			second, err := m.Grant(t.Context(), mvcc.NoLease, 10)
+			require.NoError(t, err)
+			require.Equal(t, first.ID+1, second.ID)
+			require.False(t, isGranted[first.ID] || isGranted[second.ID])
+			isGranted[first.ID], isGranted[second.ID] = true, true
+		})
+	}
+}
+
 func TestGrantAppliesDefaultsAndLimit(t *testing.T) {
 	testWithFakeMember(t, func(t *testing.T, m *fakeMember) {
 		for range maxLeaseCount {
