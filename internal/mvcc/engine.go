@@ -26,8 +26,9 @@ type engine struct {
 	limits     limits
 	generation uint32
 
-	index  *pebble.DB
-	values *valuestore.Store
+	index     *pebble.DB
+	values    *valuestore.Store
+	readCache *readCache
 
 	// These three hold immutable values that only move forward. durable trails published, and copied trails durable.
 	published atomic.Pointer[publishedState]
@@ -101,6 +102,7 @@ func openEngine(store *Store, directory string, generation uint32) (_ *engine, e
 		e.values.Close()
 		return nil, errors.Join(err, e.index.Close())
 	}
+	e.readCache = newReadCache(e.limits.readCacheBytes, e.published.Load().revision)
 	e.taskContext, e.cancelTasks = context.WithCancel(context.Background())
 	return e, nil
 }

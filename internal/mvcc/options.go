@@ -91,6 +91,8 @@ type limits struct {
 	batchBytes int
 	// latestCacheBytes limits the Writer's cache of the latest version of recently used keys.
 	latestCacheBytes int64
+	// readCacheBytes limits the cache of single-key lookups.
+	readCacheBytes int64
 	// runBytes is the cache and the buffers of the value store.
 	runBytes int64
 	// copyBatchBytes limits the values of one copy window, and copyVersionCount its Puts.
@@ -104,6 +106,7 @@ func deriveLimits(o *Options) limits {
 		memtableBytes:    memtableBytes,
 		batchBytes:       int(min(memtableBytes/8, 256<<10)),
 		latestCacheBytes: min(o.IndexBytes/25, 32<<20),
+		readCacheBytes:   o.IndexBytes / 50,
 		runBytes:         o.ValueStoreBytes * 36 / 100,
 		copyBatchBytes:   o.ValueStoreBytes * 50 / 100,
 		copyVersionCount: int(o.ValueStoreBytes * 8 / 100 / (2 * windowVersionSizeBytes)),

@@ -22,7 +22,7 @@ func (s *Store) GetVersion(key []byte, at Sequence) (_ Version, isLive bool, err
 		return Version{}, false, err
 	}
 	defer s.releaseEngine(&err)
-	state, err := e.findKey(key, at)
+	state, err := e.findPublishedKey(key, at)
 	return state.getVersion(key), state.isLive && err == nil, err
 }
 

@@ -149,6 +149,7 @@ func (w *Writer) addEvent(event *storedEvent, latest *keyState) error {
 		event.superseded, event.hasSupersededInlineValue = latest.version.Sequence, latest.version.hasInlineValue()
 	}
 
+	w.engine.readCache.recordChange(version.Key, version.Sequence.Revision)
 	w.batch.setKeyRow(&event.Event)
 	if oldLease := latest.version.Lease; oldLease != version.Lease {
 		if oldLease != NoLease {
