@@ -211,10 +211,12 @@ func TestWatchAcrossRestartAndCompaction(t *testing.T) {
 	m.Start()
 	m.WaitUntilReady()
 	client = m.NewClient()
-	event := (<-client.Watch(ctx, "key/0000", clientv3.WithRev(deleteRevision), clientv3.WithPrevKV())).Events[0]
+	event := (<-client.Watch(ctx, "key/0000", clientv3.WithRev(deleteRevision))).Events[0]
 	require.Equal(t, clientv3.EventTypeDelete, event.Type)
-	require.Len(t, event.PrevKv.Value, 10)
-	response := <-client.Watch(ctx, "key/0000", clientv3.WithRev(deleteRevision-1))
+	response := <-client.Watch(ctx, "key/0000", clientv3.WithRev(deleteRevision), clientv3.WithPrevKV())
+	require.ErrorIs(t, response.Err(), rpctypes.ErrCompacted)
+	require.Equal(t, deleteRevision+1, response.CompactRevision)
+	response = <-client.Watch(ctx, "key/0000", clientv3.WithRev(deleteRevision-1))
 	require.ErrorIs(t, response.Err(), rpctypes.ErrCompacted)
 	require.Equal(t, deleteRevision, response.CompactRevision)
 	require.Equal(t, deleteRevision-2, parseLastDeliveredRevision(t, response.CancelReason))

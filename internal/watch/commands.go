@@ -187,6 +187,7 @@ func (s *stream) createWatcher(w *watcher, keyRange mvcc.KeyRange) error {
 	if w.startRevision != 0 && w.startRevision < compacted {
 		return s.cancelCompacted(w)
 	}
+	w.startsAtCompaction = w.includesPrevious && w.startRevision == compacted
 	return nil
 }
 
@@ -201,8 +202,8 @@ func (s *stream) cancelWatcher(w *watcher, response *pb.WatchResponse) error {
 }
 
 func (s *stream) cancelCompacted(w *watcher) error {
-	// Defragmentation removes the previous values of the compaction revision's own
-	// events. The response always names a revision at which the watch can restart.
+	// The previous values of the compaction revision's own events can count as
+	// compacted. The response always names a revision at which the watch can restart.
 	_, compacted := s.hub.options.Store.GetRevisions()
 	next, _ := w.getBacklog(compacted)
 	compacted = max(compacted, next.Revision+1)

@@ -77,6 +77,12 @@ func (s *stream) deliverRound(published mvcc.Revision) (roundResult, error) {
 // deliverEvents sends whole revisions from the start of [first, last], and
 // returns the watcher's new position.
 func (s *stream) deliverEvents(w *watcher, first, last mvcc.Sequence, published mvcc.Revision) (mvcc.Sequence, error) {
+	if w.startsAtCompaction {
+		if err := s.checkStartRevision(w, first); err != nil {
+			return first, err
+		}
+		w.startsAtCompaction = false
+	}
 	if w.isSearching {
 		result, err := s.hub.events.visitEvents(w, first, last, func(*mvcc.Event) bool {
 			w.isSearching = false
@@ -120,6 +126,31 @@ func (s *stream) deliverEvents(w *watcher, first, last mvcc.Sequence, published 
 	}
 	s.recordDelivery(w, b.events[len(b.events)-1].Version.Sequence.Revision, len(b.events))
 	return next, nil
+}
+
+// checkStartRevision returns mvcc.ErrCompacted if an event of w in its start
+// revision, from first on, has a previous value. That version was compacted before
+// the watch was created. etcd sends such an event without it, and Kubernetes'
+// storage suite requires the watch to fail.
+func (s *stream) checkStartRevision(w *watcher, first mvcc.Sequence) error {
+	for from, last := first, mvcc.AtRevision(w.startRevision); from.Compare(last) <= 0; {
+		hasPrevious := false
+		result, err := s.hub.events.visitEvents(w, from, last, func(event *mvcc.Event) bool {
+			hasPrevious = computeEventLayout(event, true).previousBytes > 0
+			return !hasPrevious
+		})
+		if hasPrevious {
+			return mvcc.ErrCompacted
+		}
+		if errors.Is(err, errNotCached) {
+			err = s.waitForLoad(from)
+		}
+		if err != nil {
+			return err
+		}
+		from = result.next
+	}
+	return nil
 }
 
 func (s *stream) appendPrefix(buffer []byte, w *watcher, published mvcc.Revision, isFragment bool) []byte {

@@ -234,13 +234,20 @@ func TestWatchFromCompactionRevision(t *testing.T) {
 			f.Apply(newPut("key/b", "3"))
 			f.reclaim(3)
 
-			request := newPrefixRequest("key/", 3)
-			request.PrevKv = true
 			s := f.openStream()
-			s.createWatch(request)
-			events := s.requireResponse().Events
-			require.EqualValues(t, 3, events[0].Kv.ModRevision)
-			require.Equal(t, "1", string(events[0].PrevKv.Value))
+			s.createWatch(newPrefixRequest("key/", 3))
+			require.EqualValues(t, 3, s.requireResponse().Events[0].Kv.ModRevision)
+
+			// The previous value is compacted, which matters only to a watch of its key.
+			s = f.openStream()
+			s.createWatch(&pb.WatchCreateRequest{Key: []byte("key/a"), StartRevision: 3, PrevKv: true})
+			s.requireNext(&pb.WatchResponse{
+				Header: newTestHeader(0), Canceled: true, CompactRevision: 4,
+				CancelReason: "mvcc: required revision has been compacted; last_delivered_revision=2",
+			})
+			s = f.openStream()
+			s.createWatch(&pb.WatchCreateRequest{Key: []byte("key/b"), StartRevision: 3, PrevKv: true})
+			require.EqualValues(t, 4, s.requireResponse().Events[0].Kv.ModRevision)
 
 			s = f.openStream()
 			s.createWatch(newPrefixRequest("key/", 2))

@@ -36,6 +36,9 @@ type watcher struct {
 	// isSearching means that the last read found no event. The next one is then
 	// located before any send memory is reserved, which makes sparse catch-up cheap.
 	isSearching bool
+	// startsAtCompaction means that the watcher includes previous values, that startRevision
+	// was the compaction revision at creation, and that checkStartRevision has not passed yet.
+	startsAtCompaction bool
 
 	omitsPuts, omitsDeletes                              bool
 	includesPrevious, acceptsFragments, notifiesProgress bool

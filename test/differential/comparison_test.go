@@ -192,6 +192,9 @@ func (c *comparison) compareWatchCreate() error {
 	if c.alarmDepth != 0 {
 		request.StartRevision = min(request.StartRevision, c.current)
 	}
+	if request.StartRevision > 0 && request.StartRevision == c.compacted {
+		request.PrevKv = false // etcd omits a compacted prev_kv, and Levee cancels the watch.
+	}
 	if err := c.sendWatchRequest(newWatchCreate(request)); err != nil {
 		return err
 	}
@@ -273,7 +276,6 @@ func (c *comparison) compareTranscript(watchID int64) error {
 	delete(c.etcd.transcripts, watchID)
 	delete(c.levee.transcripts, watchID)
 	for index := range min(len(expected), len(actual)) {
-		normalizeEvents(actual[index].Events, c.compacted)
 		c.outcomeCounts["Watch: event"] += len(expected[index].Events)
 		if err := compareMessages(func() string {
 			return fmt.Sprintf("response %d of watch %d {%s}, compacted at %d", index, watchID, formatMessage(c.openWatches[watchID]), c.compacted)

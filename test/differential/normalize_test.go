@@ -36,15 +36,6 @@ func normalizeWatchStatus(response *pb.WatchResponse) {
 	}
 }
 
-// normalizeEvents removes the prev_kv that only Levee has at the compaction revision.
-func normalizeEvents(events []*mvccpb.Event, compactedRevision int64) {
-	for _, event := range events {
-		if event.Kv.GetModRevision() == compactedRevision {
-			event.PrevKv = nil
-		}
-	}
-}
-
 // normalizeHeader keeps only whether each identifier is set.
 func normalizeHeader(header *pb.ResponseHeader) {
 	if header != nil {

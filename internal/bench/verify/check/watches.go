@@ -201,13 +201,19 @@ func (s *streamChecker) checkCancellation(response *history.WatchResponse, curso
 	if s.options.IsEtcd {
 		neededRevision = max(cursor.StartRevision, cursor.lastEventRevision+1)
 	}
+	requested := s.requestedCompaction.getRevisionBefore(response.ReceiveTime)
+	highestRevision := requested
 	if cursor.ReturnsPrevious {
 		neededRevision--
+		// The previous values of the compaction revision's own events are compacted, so the watch can restart only after it.
+		if next := cursor.findNextEvent(); !s.options.IsEtcd && next != nil && next.KeyValue.ModRevision == requested {
+			highestRevision++
+		}
 	}
-	switch requested := s.requestedCompaction.getRevisionBefore(response.ReceiveTime); {
+	switch {
 	case response.CompactRevision == 0:
 		return newViolation(WatchEviction, "the cancellation (reason %q) has no error that clientv3 reports", response.CancelReason)
-	case response.CompactRevision > requested || response.CompactRevision <= neededRevision:
+	case response.CompactRevision > highestRevision || response.CompactRevision <= neededRevision:
 		return newViolation(WatchEviction, "%+v: canceled with compact_revision %d, but it needed revision %d and the highest requested compaction was %d",
 			cursor.Watch, response.CompactRevision, neededRevision, requested)
 	case s.options.IsEtcd:
