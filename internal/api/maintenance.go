@@ -67,6 +67,10 @@ func (s *Server) defragment(ctx context.Context, _ *pb.DefragmentRequest) (*pb.D
 	if err := s.Store.Defragment(ctx); err != nil {
 		return nil, err
 	}
+	// `etcdctl alarm disarm` usually follows at once, and the log counts toward the quota.
+	if err := s.Node.DeleteUnneededSegments(); err != nil {
+		return nil, err
+	}
 	return &pb.DefragmentResponse{Header: s.newCurrentHeader()}, nil
 }
 

@@ -73,6 +73,26 @@ func TestRecoveryFromExceededQuota(t *testing.T) {
 	require.NoError(t, err)
 }
 
+func TestDefragmentReturnsAfterTheSpaceIsFree(t *testing.T) {
+	t.Parallel()
+	const writtenBytes, valueSizeBytes = 32 << 20, 256 << 10
+	member := membertest.StartCluster(t, 1)[0]
+	client := member.NewClient()
+	for index := range writtenBytes / valueSizeBytes {
+		_, err := client.Put(t.Context(), fmt.Sprint(index), generateIncompressibleValue(valueSizeBytes))
+		require.NoError(t, err)
+	}
+	deleted, err := client.Delete(t.Context(), "", clientv3.WithPrefix())
+	require.NoError(t, err)
+	_, err = client.Compact(t.Context(), deleted.Header.Revision)
+	require.NoError(t, err)
+	_, err = client.Defragment(t.Context(), member.ClientURL)
+	require.NoError(t, err)
+	status, err := client.Status(t.Context(), member.ClientURL)
+	require.NoError(t, err)
+	require.Less(t, status.DbSize, int64(writtenBytes/2))
+}
+
 // The test fills the file system of $LEVEE_TEST_SMALL_DISK, which should have about 2 GiB and no other use.
 func TestRecoveryFromFullDisk(t *testing.T) {
 	directory := os.Getenv("LEVEE_TEST_SMALL_DISK")

@@ -145,7 +145,7 @@ func (n *Node) runRetention() {
 			return
 		case <-ticker.C:
 		}
-		if err := n.deleteUnneededSegments(); err != nil {
+		if err := n.DeleteUnneededSegments(); err != nil {
 			n.failFatally(fmt.Errorf("delete log segments: %w", err))
 			return
 		}
@@ -161,7 +161,9 @@ func (n *Node) runRetention() {
 	}
 }
 
-func (n *Node) deleteUnneededSegments() error {
+// DeleteUnneededSegments deletes the log that neither the state machine nor another
+// member needs. The node also calls it periodically.
+func (n *Node) DeleteUnneededSegments() error {
 	n.generationMutex.Lock()
 	defer n.generationMutex.Unlock()
 	usage := protocol.DiskUsage{FirstNeededSegment: n.options.StateMachine.GetFirstNeededSegment(), FreeBytes: math.MaxInt64}
