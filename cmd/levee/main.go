@@ -7,6 +7,8 @@ import (
 	"os"
 	"os/signal"
 	"runtime"
+	"slices"
+	"strings"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -19,10 +21,23 @@ func main() {
 	// After the first signal, a second one ends the process at once.
 	context.AfterFunc(ctx, stop)
 	root := newRootCommand()
-	root.SetArgs(addImplicitServe(os.Args[1:]))
+	root.SetArgs(addImplicitServe(expandSingleDashFlags(os.Args[1:])))
 	if err := root.ExecuteContext(ctx); err != nil {
 		os.Exit(1)
 	}
+}
+
+// expandSingleDashFlags rewrites `-data-dir` as `--data-dir`, because etcd accepts both.
+func expandSingleDashFlags(arguments []string) []string {
+	flags := newServeCommand().Flags()
+	expanded := slices.Clone(arguments)
+	for index, argument := range arguments {
+		name, _, _ := strings.Cut(argument, "=")
+		if name, hasDash := strings.CutPrefix(name, "-"); hasDash && (flags.Lookup(name) != nil || name == "version") {
+			expanded[index] = "-" + argument
+		}
+	}
+	return expanded
 }
 
 // addImplicitServe makes `levee --flag ...` mean `levee serve --flag ...`, and so

@@ -13,7 +13,7 @@ import (
 )
 
 // leaderlessTimeoutCount is the number of election timeouts without a leader
-// after which streams that require one end.
+// after which calls that require one fail.
 const leaderlessTimeoutCount = 3
 
 // methodClass selects a method's memory pools and the error of a refusal.
@@ -46,8 +46,10 @@ func (s *Server) newMethod(fullName string, kind rpc.MethodKind, class methodCla
 				growStackTo8KiB(0)
 			}
 			requiresLeader := slices.Contains(stream.GetMetadata(rpctypes.MetadataRequireLeaderKey), rpctypes.MetadataHasLeader)
-			if leader, _, _ := s.Node.GetLeadership(); requiresLeader && leader == 0 {
-				return rpctypes.ErrGRPCNoLeader
+			if requiresLeader {
+				if err := s.waitForLeader(stream.Context()); err != nil {
+					return err
+				}
 			}
 			if err := s.Node.WaitServing(stream.Context()); err != nil {
 				return err
@@ -105,14 +107,38 @@ func (s *Server) handleStreaming(stream *rpc.Stream, requiresLeader bool, handle
 	}
 	cancelInterrupt := context.AfterFunc(lifetime, stream.Interrupt)
 	err := handle(stream)
-	switch {
-	case cancelInterrupt():
+	if cancelInterrupt() {
 		return err
-	case s.stopping.Err() != nil:
-		return rpctypes.ErrGRPCStopped
-	default:
-		return rpctypes.ErrGRPCNoLeader
 	}
+	return s.getInterruptionError()
+}
+
+// waitForLeader waits out an election. clientv3 resumes its watches on another
+// member as soon as the leader's process exits, and ErrGRPCNoLeader would end
+// them for good: kube-apiserver would then list every resource again.
+func (s *Server) waitForLeader(ctx context.Context) error {
+	for {
+		presence := *s.leaderPresence.Load()
+		leader, _, changed := s.Node.GetLeadership()
+		if leader != 0 {
+			return nil
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-presence.Done():
+			return s.getInterruptionError()
+		}
+	}
+}
+
+// getInterruptionError returns the error of a call that s.stopping or s.leaderPresence has ended.
+func (s *Server) getInterruptionError() error {
+	if s.stopping.Err() != nil {
+		return rpctypes.ErrGRPCStopped
+	}
+	return rpctypes.ErrGRPCNoLeader
 }
 
 func (s *Server) renewLeaderPresence() context.CancelFunc {
@@ -121,14 +147,16 @@ func (s *Server) renewLeaderPresence() context.CancelFunc {
 	return cancel
 }
 
-// monitorLeader ends leaderPresence after each long period without a leader.
+// monitorLeader ends leaderPresence after a long period without a leader, and renews it when there is one again.
 func (s *Server) monitorLeader(endPresence context.CancelFunc) {
-	defer close(s.monitorDone)
 	// timeout is nil while there is a leader.
 	var timeout <-chan time.Time
 	for {
 		leader, _, changed := s.Node.GetLeadership()
 		if leader != 0 {
+			if (*s.leaderPresence.Load()).Err() != nil {
+				endPresence = s.renewLeaderPresence()
+			}
 			timeout = nil
 		} else if timeout == nil {
 			timeout = time.After(leaderlessTimeoutCount * s.ElectionTimeout)
@@ -136,10 +164,7 @@ func (s *Server) monitorLeader(endPresence context.CancelFunc) {
 		select {
 		case <-changed:
 		case <-timeout:
-			endPreviousPresence := endPresence
-			endPresence = s.renewLeaderPresence()
-			endPreviousPresence()
-			timeout = nil
+			endPresence()
 		case <-s.stopping.Done():
 			return
 		}

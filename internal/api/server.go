@@ -5,6 +5,7 @@ import (
 	"context"
 	"log/slog"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -20,6 +21,9 @@ import (
 	"levee.example/levee/internal/snapshot"
 	"levee.example/levee/internal/watch"
 )
+
+// catchUpRetryInterval separates the attempts of a starting member to confirm that it has caught up.
+const catchUpRetryInterval = 10 * time.Millisecond
 
 // Options holds the parts of a member and the limits of its API.
 type Options struct {
@@ -58,24 +62,39 @@ type Server struct {
 	stopping context.Context
 	stop     context.CancelFunc
 	// leaderPresence ends when the member has had no leader for leaderlessTimeoutCount
-	// election timeouts, or stops. It is then replaced.
+	// election timeouts, or stops. It is replaced when there is a leader again.
 	leaderPresence atomic.Pointer[context.Context]
-	monitorDone    chan struct{}
+	started        chan struct{}
+	goroutines     sync.WaitGroup
 }
 
 // NewServer returns the services. The caller must call Stop.
 func NewServer(options Options) *Server {
-	server := &Server{Options: options, monitorDone: make(chan struct{})}
+	server := &Server{Options: options, started: make(chan struct{})}
 	server.stopping, server.stop = context.WithCancel(context.Background())
-	go server.monitorLeader(server.renewLeaderPresence())
+	endPresence := server.renewLeaderPresence()
+	firstPresence := *server.leaderPresence.Load()
+	server.goroutines.Go(func() { server.monitorLeader(endPresence) })
+	server.goroutines.Go(func() {
+		defer close(server.started)
+		for server.Node.WaitLinearizable(firstPresence) != nil && firstPresence.Err() == nil {
+			time.Sleep(catchUpRetryInterval)
+		}
+	})
 	return server
 }
+
+// Started is closed once the member has caught up after its start. Until then it
+// should accept no gRPC connection: a client sends an equal share of its calls to
+// each connected member. Without a leader it is closed too, so that an operator
+// can read the member's status and take a backup.
+func (s *Server) Started() <-chan struct{} { return s.started }
 
 // Stop ends the streams that would never end by themselves, with an error that
 // makes their clients resume on another member.
 func (s *Server) Stop() {
 	s.stop()
-	<-s.monitorDone
+	s.goroutines.Wait()
 }
 
 // GetMethods returns every RPC. Any other method is answered with Unimplemented.

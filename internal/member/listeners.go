@@ -80,7 +80,7 @@ func (m *Member) startListeners(services *api.Server) error {
 	}
 
 	server := rpc.NewServer(rpc.Options{
-		Plan: m.plan, MaxMessageBytes: settings.GetMaxMessageBytes(), HTTPHandler: clientHandler,
+		Plan: m.plan, MaxMessageBytes: settings.GetMaxMessageBytes(), HTTPHandler: clientHandler, GRPCReady: services.Started(),
 		KeepaliveMinTime: settings.KeepaliveMinTime, KeepaliveInterval: settings.KeepaliveInterval, KeepaliveTimeout: settings.KeepaliveTimeout,
 		RecordsLatency: settings.MetricsLevel == "extensive", Logger: m.logger, Registerer: m.registry,
 	}, services.GetMethods())

@@ -13,6 +13,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"levee.example/levee/internal/api"
 	"levee.example/levee/internal/apply"
@@ -68,6 +69,10 @@ func Start(settings *config.Config, logger *slog.Logger) (*Member, error) {
 	}
 	plan.RegisterMetrics(m.registry)
 	m.pacer.RegisterMetrics(m.registry)
+	promauto.With(m.registry).NewGauge(prometheus.GaugeOpts{
+		Name: "etcd_server_version", Help: "1 for the version of etcd's API and of Levee.",
+		ConstLabels: prometheus.Labels{"server_version": version.EtcdServer, "levee_version": version.Levee},
+	}).Set(1)
 	m.registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	return m, nil
 }
@@ -147,7 +152,7 @@ func (m *Member) startConsensus(applier *apply.Applier) (err error) {
 		Registerer:             m.registry,
 	}
 	if settings.ListenPeerURLs[0].Scheme == "https" {
-		if options.PeerServerTLS, err = config.NewServerTLS(settings.PeerTLS); err != nil {
+		if options.PeerServerTLS, err = config.NewPeerServerTLS(settings.PeerTLS, m.logger); err != nil {
 			return err
 		}
 	}

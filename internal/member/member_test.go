@@ -129,7 +129,7 @@ func TestMetricsHaveTheNamesOfTheStandardAlerts(t *testing.T) {
 		etcd_network_client_grpc_received_bytes_total etcd_network_client_grpc_sent_bytes_total
 		etcd_network_peer_received_bytes_total etcd_network_peer_sent_bytes_total etcd_network_peer_sent_failures_total
 		etcd_network_peer_round_trip_time_seconds_bucket grpc_server_started_total grpc_server_handled_total grpc_server_handling_seconds_bucket
-		go_goroutines levee_pool_limit_bytes levee_pool_used_bytes levee_pool_waiters levee_pool_refusals_total`) {
+		etcd_server_version go_goroutines levee_pool_limit_bytes levee_pool_used_bytes levee_pool_waiters levee_pool_refusals_total`) {
 		assert.True(t, strings.Contains(body, "\n"+name+" ") || strings.Contains(body, "\n"+name+"{"), "metric %s is missing", name)
 	}
 }

@@ -6,6 +6,8 @@ import (
 	"log/slog"
 	"sync"
 
+	"github.com/coreos/go-systemd/v22/daemon"
+
 	"levee.example/levee/internal/consensus"
 	"levee.example/levee/internal/member/config"
 )
@@ -36,6 +38,11 @@ func (m *Member) serve(ctx context.Context) error {
 	defer enforcer.Wait()
 	defer stopEnforcing()
 	enforcer.Go(func() { m.plan.Enforce(enforceContext, m.logger, m.registry) })
+	// etcd's systemd units have Type=notify. Waiting for a quorum or a snapshot here
+	// would let systemd's start timeout kill a member that is recovering.
+	if _, err := daemon.SdNotify(false, daemon.SdNotifyReady); err != nil {
+		m.logger.Warn("cannot notify systemd", "error", err)
+	}
 	select {
 	case <-ctx.Done():
 		m.logger.Info("stopping")

@@ -3,6 +3,8 @@ package member_test
 import (
 	"context"
 	"crypto/tls"
+	"fmt"
+	"net"
 	"net/http"
 	"os"
 	"strings"
@@ -88,5 +90,25 @@ func TestReplacedCertificateIsUsedWithoutARestart(t *testing.T) {
 	require.NoError(t, os.Rename(replacement.KeyFile, files.KeyFile))
 	for _, url := range []string{m.ClientURL, m.PeerURL} {
 		require.Equal(t, "new", dialTLS(t, url, m.ClientTLS).ConnectionState().PeerCertificates[0].Subject.CommonName)
+	}
+}
+
+func TestPeerCertificateForAnotherAddressIsRefused(t *testing.T) {
+	t.Parallel()
+	authority := membertest.NewAuthority(t)
+	for _, skipsVerification := range []bool{false, true} {
+		m := membertest.New(t, "a")
+		m.RequireTLS(authority.Issue(m.Name))
+		membertest.StartMembers([]*membertest.Member{m}, fmt.Sprintf("--peer-skip-client-san-verification=%t", skipsVerification))
+		config := newClientTLS(t, authority.IssueForAddress("b", net.IPv4(192, 0, 2, 1)))
+		config.MaxVersion = tls.VersionTLS12 // The handshake then includes the server's verdict.
+		connection, err := tls.Dial("tcp", strings.TrimPrefix(m.PeerURL, "https://"), config)
+		if skipsVerification {
+			require.NoError(t, err)
+			require.NoError(t, connection.Close())
+		} else {
+			require.ErrorContains(t, err, "bad certificate")
+		}
+		require.Equal(t, codes.OK, callHealth(t, m.ClientURL, credentials.NewTLS(config)), "clients are not checked")
 	}
 }

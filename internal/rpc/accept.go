@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"slices"
@@ -132,6 +133,13 @@ func (s *Server) dispatchConnection(connection *connection, isGRPCAllowed bool) 
 	isGRPC := string(prefix) == http2Prefix
 	if isGRPC && !isGRPCAllowed {
 		return budget.ErrExhausted
+	}
+	if isGRPC && s.options.GRPCReady != nil {
+		select {
+		case <-s.options.GRPCReady:
+		case <-ctx.Done():
+			return fmt.Errorf("the server is not ready for gRPC: %w", ctx.Err())
+		}
 	}
 	// Without this option the kernel buffers 4 MiB for a client that does not read.
 	controlErr := connection.rawSocket.Control(func(descriptor uintptr) {

@@ -46,6 +46,8 @@ type Options struct {
 	KeepaliveInterval, KeepaliveTimeout time.Duration
 	// HTTPHandler serves the connections that are not gRPC.
 	HTTPHandler http.Handler
+	// GRPCReady, if not nil, delays the handshake of gRPC connections until it is closed.
+	GRPCReady <-chan struct{}
 	// RecordsLatency adds a latency histogram for each method.
 	RecordsLatency bool
 	Logger         *slog.Logger

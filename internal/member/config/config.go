@@ -145,7 +145,7 @@ func (c *Config) bindMemberFlags(flags *pflag.FlagSet) {
 func (c *Config) bindLimitFlags(flags *pflag.FlagSet) {
 	flags.Var(&c.MaxRequestBytes, "max-request-bytes", "Largest write request")
 	flags.IntVar(&c.MaxTxnOperationCount, "max-txn-ops", 128, "Most operations in one list of a transaction")
-	flags.Var(&c.QuotaBytes, "quota-backend-bytes", "Disk usage at which the NOSPACE alarm is raised (default: the disk is the limit)")
+	flags.Var(quotaValue{&c.QuotaBytes}, "quota-backend-bytes", "Disk usage at which the NOSPACE alarm is raised (default: the disk is the limit)")
 	flags.StringVar(&c.AutoCompactionMode, "auto-compaction-mode", "periodic", "periodic or revision")
 	flags.StringVar(&c.AutoCompactionRetention, "auto-compaction-retention", "0", "History to keep: a duration, hours, or a revision count; 0 turns automatic compaction off")
 	flags.DurationVar(&c.ProgressNotifyInterval, "watch-progress-notify-interval", defaultProgressNotifyInterval, "Interval of progress notifications to idle watchers")
@@ -166,11 +166,13 @@ func (c *Config) bindTLSFlags(flags *pflag.FlagSet) {
 	}
 	flags.StringVar(&c.ClientTLS.CRLFile, "client-crl-file", "", "Revoked client certificates")
 	flags.Var((*StringList)(&c.ClientTLS.AllowedHostnames), "client-cert-allowed-hostname", "Accept only client certificates for these names")
+	flags.Var((*StringList)(&c.ClientTLS.AllowedCNs), "client-cert-allowed-cn", "Accept only client certificates with these common names")
 	flags.StringVar(&c.PeerTLS.ClientCertFile, "peer-client-cert-file", "", "Certificate for dialing peers (default: --peer-cert-file)")
 	flags.StringVar(&c.PeerTLS.ClientKeyFile, "peer-client-key-file", "", "Key of --peer-client-cert-file")
 	flags.StringVar(&c.PeerTLS.CRLFile, "peer-crl-file", "", "Revoked peer certificates")
 	flags.Var((*StringList)(&c.PeerTLS.AllowedCNs), "peer-cert-allowed-cn", "Accept only peer certificates with these common names")
 	flags.Var((*StringList)(&c.PeerTLS.AllowedHostnames), "peer-cert-allowed-hostname", "Accept only peer certificates for these names")
+	flags.BoolVar(&c.PeerTLS.SkipClientSANVerify, "peer-skip-client-san-verification", false, "Accept a peer from an address that its certificate does not name")
 	flags.Var(&c.CipherSuites, "cipher-suites", "TLS 1.2 cipher suites (default: Go's)")
 	flags.StringVar(&c.TLSMinVersion, "tls-min-version", "TLS1.2", "TLS1.2 or TLS1.3")
 	flags.StringVar(&c.TLSMaxVersion, "tls-max-version", "", "TLS1.2 or TLS1.3 (default: Go's newest)")

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/spf13/pflag"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -82,6 +83,42 @@ func TestInvalidSettingsNameTheirCause(t *testing.T) {
 	}
 }
 
+func TestNegativeQuotaMeansNoQuota(t *testing.T) {
+	config, err := Parse("--quota-backend-bytes", "-1")
+	require.NoError(t, err)
+	require.Zero(t, config.QuotaBytes)
+}
+
+func TestDefaultDirectoryIsNotCreatedNextToEtcdData(t *testing.T) {
+	t.Chdir(t.TempDir())
+	require.NoError(t, os.MkdirAll("default.etcd/member", 0o700))
+	_, err := Parse()
+	require.ErrorContains(t, err, "levee snapshot restore")
+	_, err = Parse("--data-dir=default.levee")
+	require.NoError(t, err)
+	require.NoError(t, os.Mkdir("default.levee", 0o700))
+	_, err = Parse()
+	require.NoError(t, err)
+}
+
+func TestFileKeepsClientAndPeerRestrictionsApart(t *testing.T) {
+	config, _, err := resolveConfig(t, "--config-file="+writeFile(t, `listen-client-urls: https://127.0.0.1:2379
+client-transport-security: {cert-file: c, key-file: k, trusted-ca-file: ca, allowed-cn: [a], skip-client-san-verification: true}`))
+	require.NoError(t, err)
+	require.Equal(t, []string{"a"}, config.ClientTLS.AllowedCNs)
+	require.False(t, config.PeerTLS.SkipClientSANVerify)
+}
+
+func TestManualNamesEveryFlag(t *testing.T) {
+	manual, err := os.ReadFile("../../../docs/configuration.md")
+	require.NoError(t, err)
+	flags := pflag.NewFlagSet("test", pflag.ContinueOnError)
+	Bind(flags)
+	flags.VisitAll(func(flag *pflag.Flag) {
+		assert.True(t, strings.Contains(string(manual), "`--"+flag.Name+"`"), "docs/configuration.md lacks --%s", flag.Name)
+	})
+}
+
 func TestEnvironmentFollowsEtcdRules(t *testing.T) {
 	config, notices, err := resolveConfig(t, "", "ETCD_NAME=a\r", "ETCD_DATA_DIR=", "ETCD_SERVICE_HOST=192.0.2.1", "ETCD_MEMORY_BUDGET=1GB", "NAME=b")
 	require.NoError(t, err)
@@ -122,4 +159,6 @@ peer-transport-security:
 	}
 	_, _, err := resolveConfig(t, "--config-file="+writeFile(t, "data_dir: x\n"))
 	require.ErrorContains(t, err, `unknown key "data_dir"`)
+	_, _, err = resolveConfig(t, "--config-file="+writeFile(t, ""))
+	require.ErrorContains(t, err, "no settings")
 }

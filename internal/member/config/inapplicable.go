@@ -25,7 +25,7 @@ const ignoredFlags = `snapshot-count snapshot-catchup-entries max-snapshots max-
 const ignoredSwitches = `initial-election-tick-advance memory-mlock socket-reuse-port socket-reuse-address
 	enable-grpc-gateway strict-reconfig-check pre-vote enable-distributed-tracing unsafe-no-fsync
 	initial-corrupt-check compact-hash-check-enabled enable-lease-checkpoint enable-lease-checkpoint-persist
-	txn-mode-write-with-shared-buffer stop-grpc-service-on-defrag peer-skip-client-san-verification
+	txn-mode-write-with-shared-buffer stop-grpc-service-on-defrag skip-client-san-verification
 	discovery-insecure-transport discovery-insecure-skip-tls-verify`
 
 // refusedFlag is an etcd flag whose effect an operator would wrongly rely on.

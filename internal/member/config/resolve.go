@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -15,6 +17,7 @@ import (
 )
 
 const (
+	defaultDirectorySuffix        = ".levee"
 	defaultProgressNotifyInterval = 10 * time.Minute
 	// minimumElectionHeartbeats is etcd's lower bound on the election timeout, in heartbeat intervals.
 	minimumElectionHeartbeats = 5
@@ -38,6 +41,7 @@ func (c *Config) Resolve(flags *pflag.FlagSet, environment []string) (notices []
 		*c, flags, notices = *fileConfig, fileFlags, append(notices, fileNotices...)
 	}
 	flagNotices, errs := checkInapplicableFlags(flags)
+	errs = append(errs, c.checkDefaultDirectory())
 	c.applyDefaults()
 	c.AutoCompaction, err = apply.ParseRetention(c.AutoCompactionMode, c.AutoCompactionRetention)
 	errs = append(errs, err)
@@ -56,9 +60,19 @@ func Parse(arguments ...string) (*Config, error) {
 	return config, err
 }
 
+// checkDefaultDirectory keeps a replaced etcd binary from serving an empty store next to etcd's data.
+func (c *Config) checkDefaultDirectory() error {
+	etcdDirectory := c.Name + ".etcd"
+	_, etcdErr := os.Stat(filepath.Join(etcdDirectory, "member"))
+	if _, leveeErr := os.Stat(c.Name + defaultDirectorySuffix); c.DataDirectory == "" && etcdErr == nil && leveeErr != nil {
+		return fmt.Errorf("--data-dir is not set, and etcd's default directory %q has data: import it with `levee snapshot restore`, or set --data-dir to start empty", etcdDirectory)
+	}
+	return nil
+}
+
 func (c *Config) applyDefaults() {
 	if c.DataDirectory == "" {
-		c.DataDirectory = c.Name + ".levee"
+		c.DataDirectory = c.Name + defaultDirectorySuffix
 	}
 	if len(c.AdvertiseClientURLs) == 0 {
 		c.AdvertiseClientURLs = c.ListenClientURLs

@@ -43,10 +43,10 @@ func applyEnvironment(flags *pflag.FlagSet, environment []string) (notices []str
 // nestedKeyFlags names the flag of each nested key that is not simply the
 // section's prefix followed by the key.
 var nestedKeyFlags = map[string]string{
+	"allowed-cn":                    "client-cert-allowed-cn",
 	"allowed-hostname":              "client-cert-allowed-hostname",
 	"peer-allowed-cn":               "peer-cert-allowed-cn",
 	"peer-allowed-hostname":         "peer-cert-allowed-hostname",
-	"skip-client-san-verification":  "peer-skip-client-san-verification",
 	"discovery-discovery-token":     "discovery-token",
 	"discovery-discovery-endpoints": "discovery-endpoints",
 }
@@ -69,6 +69,9 @@ func applyFile(flags *pflag.FlagSet, path string) error {
 	useNumber := func(decoder *json.Decoder) *json.Decoder { decoder.UseNumber(); return decoder }
 	if err := yaml.UnmarshalStrict(content, &settings, useNumber); err != nil {
 		return err
+	}
+	if len(settings) == 0 {
+		return errors.New("the file has no settings")
 	}
 	return applySettings(flags, "", settings)
 }

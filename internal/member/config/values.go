@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
+	"strconv"
 	"strings"
 
 	"github.com/dustin/go-humanize"
@@ -115,6 +116,17 @@ func (s *ByteSize) String() string {
 
 // Type implements pflag.Value.
 func (s *ByteSize) Type() string { return "size" }
+
+// quotaValue is a ByteSize that also accepts a negative number, which turns etcd's quota off.
+type quotaValue struct{ *ByteSize }
+
+// Set implements pflag.Value.
+func (q quotaValue) Set(text string) error {
+	if number, err := strconv.ParseInt(text, 10, 64); err == nil && number < 0 {
+		text = "0"
+	}
+	return q.ByteSize.Set(text)
+}
 
 // LogLevel is a flag value with etcd's level names.
 type LogLevel slog.Level

@@ -35,8 +35,13 @@ func NewAuthority(t testing.TB) *Authority {
 
 // Issue returns the files of a new server and client certificate for 127.0.0.1, which trusts the authority.
 func (a *Authority) Issue(commonName string) transport.TLSInfo {
+	return a.IssueForAddress(commonName, net.IPv4(127, 0, 0, 1))
+}
+
+// IssueForAddress is Issue for another address.
+func (a *Authority) IssueForAddress(commonName string, address net.IP) transport.TLSInfo {
 	_, _, files := a.sign(&x509.Certificate{
-		Subject: pkix.Name{CommonName: commonName}, IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1)},
+		Subject: pkix.Name{CommonName: commonName}, IPAddresses: []net.IP{address},
 		KeyUsage: x509.KeyUsageDigitalSignature, ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
 	})
 	files.TrustedCAFile = a.files.CertFile
