@@ -1,11 +1,15 @@
 GOLANGCI_LINT_VERSION := v2.15.0
 ETCD_VERSION := v3.7.4
+KUBERNETES_1_34_VERSION := 1.34.3
+KUBERNETES_1_37_VERSION := v1.37.2
+# The binaries that `make kube-apiserver-test` tests.
+KUBE_APISERVERS ?= bin/kube-apiserver-1.34 bin/kube-apiserver-1.37
 # Extra flags for `make storm`, such as STORM_FLAGS=--scale=1.
 STORM_FLAGS ?= --scale=0.02
 
 export PATH := $(CURDIR)/bin:$(PATH)
 
-.PHONY: build storm test lint unit-test clean
+.PHONY: build storm test lint unit-test kubernetes-test kube-apiserver-test clean
 
 build:
 	go build -o bin/ ./cmd/...
@@ -13,14 +17,24 @@ build:
 storm: build
 	bin/levee-bench storm $(STORM_FLAGS)
 
-test: lint unit-test
+test: lint unit-test kubernetes-test
 
 lint: bin/golangci-lint
 	go vet ./...
 	bin/golangci-lint run ./...
+	cd test/kubernetes && ../../bin/golangci-lint run ./...
 
 unit-test: bin/etcd bin/etcdctl
 	go test -race -timeout 20m ./...
+
+# test/kubernetes is a module of its own. -count=1, because go test does not know that its results depend on bin/levee.
+KUBERNETES_TEST := LEVEE_TEST_BINARY=$(CURDIR)/bin/levee go test -C test/kubernetes -count=1
+
+kubernetes-test: build
+	$(KUBERNETES_TEST) ./storage
+
+kube-apiserver-test: build $(KUBE_APISERVERS)
+	for binary in $(abspath $(KUBE_APISERVERS)); do KUBE_APISERVER=$$binary $(KUBERNETES_TEST) -v ./apiserver || exit; done
 
 clean:
 	rm -rf bin dist
@@ -36,3 +50,10 @@ bin/etcd bin/etcdctl &:
 		go get go.etcd.io/etcd/server/v3@$(ETCD_VERSION) go.etcd.io/etcd/etcdctl/v3@$(ETCD_VERSION) && \
 		go build -mod=mod -o ../etcd go.etcd.io/etcd/server/v3 && \
 		go build -mod=mod -o ../etcdctl go.etcd.io/etcd/etcdctl/v3
+
+bin/kube-apiserver-1.34:
+	micromamba create --yes --prefix $(CURDIR)/bin/kubernetes-1.34 --channel conda-forge kubernetes-server=$(KUBERNETES_1_34_VERSION)
+	ln -sf kubernetes-1.34/bin/kube-apiserver $@
+
+bin/kube-apiserver-1.37:
+	test/kubernetes/build-kube-apiserver.sh $(KUBERNETES_1_37_VERSION) $@
