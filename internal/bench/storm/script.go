@@ -71,6 +71,8 @@ func RunScript(ctx context.Context, options Options, script Script) (_ *Report, 
 		s.addReaderResult(result)
 	}
 	if err == nil {
+		// A watch that starts after the last write keeps its whole stream from reporting progress.
+		s.addFailure(s.waitForReaders(ctx, s.watchers, options.Traffic.WatcherCount, 1))
 		s.finishTraffic(ctx, s.config.Endpoints)
 		s.closeClients()
 		script.InspectIdleCluster(ctx, s.cluster)
