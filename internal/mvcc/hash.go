@@ -23,6 +23,12 @@ type HashResult struct {
 // revision, values included. A revision of 0 or less means the current one. Members with equal
 // compaction revisions agree on it, whatever the progress of their background work.
 func (s *Store) Hash(ctx context.Context, revision Revision) (HashResult, error) {
+	select {
+	case s.hashSlot <- struct{}{}:
+		defer func() { <-s.hashSlot }()
+	case <-ctx.Done():
+		return HashResult{}, ctx.Err()
+	}
 	current, compacted := s.GetRevisions()
 	switch {
 	case revision <= 0:

@@ -46,6 +46,8 @@ type Store struct {
 	isClosed    bool
 
 	pins pinSet
+	// hashSlot admits one Hash at a time, because each keeps its buffers between steps.
+	hashSlot chan struct{}
 	// valueReaders holds *valueReader.
 	valueReaders sync.Pool
 
@@ -62,7 +64,7 @@ func Open(options Options) (*Store, error) {
 	if err := options.validate(); err != nil {
 		return nil, err
 	}
-	s := &Store{options: options, closed: make(chan struct{})}
+	s := &Store{options: options, closed: make(chan struct{}), hashSlot: make(chan struct{}, 1)}
 	s.writer.store = s
 	s.pins.pins = map[*Pin]struct{}{}
 	s.valueReaders.New = func() any { return new(valueReader) }

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"sync"
 	"testing"
 	"time"
 
@@ -15,6 +16,7 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"google.golang.org/protobuf/proto"
 
+	"levee.example/levee/internal/budget"
 	"levee.example/levee/internal/mvcc"
 	"levee.example/levee/internal/mvcc/mvcctest"
 	"levee.example/levee/internal/raftlog"
@@ -452,5 +454,29 @@ func TestFrequentCompactionsDoNotBlockWrites(t *testing.T) {
 	require.Eventually(t, func() bool {
 		sublevelCount, pressure := mvcc.SampleIndex(f.Store)
 		return sublevelCount < 24 && pressure == 0
+	}, time.Minute, time.Millisecond)
+}
+
+func TestOnlyOneHashHoldsMemory(t *testing.T) {
+	t.Parallel()
+	pacer := budget.NewPacer(1)
+	f := mvcctest.New(t, mvcctest.Options{Store: mvcc.Options{Pacer: pacer}})
+	f.Put("key", "value")
+	ctx, cancel := context.WithCancel(t.Context())
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	defer cancel()
+	isBlocked := make(chan struct{})
+	tasks.Go(func() {
+		_ = pacer.Run(ctx, budget.WorkMaintenance, func() error { close(isBlocked); <-ctx.Done(); return nil })
+	})
+	<-isBlocked
+	tasks.Go(func() { _, _ = f.Store.Hash(ctx, 0) })
+	// A future revision is refused at once, unless the call waits for the first one.
+	require.Eventually(t, func() bool {
+		ctx, cancel := context.WithTimeout(ctx, 10*time.Millisecond)
+		defer cancel()
+		_, err := f.Store.Hash(ctx, 1000)
+		return errors.Is(err, context.DeadlineExceeded)
 	}, time.Minute, time.Millisecond)
 }

@@ -264,3 +264,20 @@ func FuzzReadConnection(f *testing.F) {
 		}
 	})
 }
+
+func TestSilentConnectionsGiveWayToMembers(t *testing.T) {
+	receiver := startPeer(t, 2, func(options *Options) { options.Timeout = time.Hour })
+	var silent []net.Conn
+	for range maxHandshakeCount {
+		connection, err := net.Dial("tcp", receiver.address)
+		require.NoError(t, err)
+		t.Cleanup(func() { closeConnection(connection) })
+		require.NoError(t, connection.SetDeadline(time.Now().Add(testTimeout)))
+		silent = append(silent, connection)
+	}
+	startHandshake(t, receiver, 1)
+	requireClosed(t, silent[0])
+
+	_ = writeHandshake(silent[1], hello{URLs: []string{string(bytes.Repeat([]byte{'a'}, maxHelloBytes))}}) // The receiver may close first.
+	requireClosed(t, silent[1])
+}

@@ -387,3 +387,25 @@ func TestOnlyTheFirstPageWaitsForAdmission(t *testing.T) {
 	_, err = waitForFirstPage()
 	require.NoError(t, err)
 }
+
+func TestShrunkCacheEvictsAndStillServes(t *testing.T) {
+	f, _ := newListFixture(t, Options{CacheSizeBytes: 1 << 20})
+	listKeys := func() {
+		_, err := f.startRead(newFakeStream(), newListRequest(), true)()
+		require.NoError(t, err)
+	}
+	cache := f.scanner.cache
+	getUsedBytes := func() int64 {
+		cache.mutex.Lock()
+		defer cache.mutex.Unlock()
+		return cache.usedBytes
+	}
+	listKeys()
+	require.Greater(t, getUsedBytes(), cache.fullLimitBytes/4)
+	f.scanner.ShrinkCache(cache.fullLimitBytes)
+	require.LessOrEqual(t, getUsedBytes(), cache.fullLimitBytes/4)
+	listKeys()
+	f.scanner.ShrinkCache(0)
+	listKeys()
+	require.Greater(t, getUsedBytes(), cache.fullLimitBytes/4)
+}
