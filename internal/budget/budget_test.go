@@ -185,3 +185,16 @@ func TestCPULoadIsTheLargerWait(t *testing.T) {
 	require.InDelta(t, 2, computeCPULoad(start, schedulingTotals{20, 1, 2, 1 + 2*threadWaitTarget}), 1e-9)
 	require.InDelta(t, 3, computeCPULoad(start, schedulingTotals{20, 1 + 30*goroutineWaitTarget.Seconds(), 2, 1}), 1e-9)
 }
+
+func TestWaitingListsDoNotNeedTheMemoryOfWatches(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		plan, err := NewPlan(MinimumBytes, 2<<20)
+		require.NoError(t, err)
+		require.False(t, plan.IsUnsentMemoryNeeded(plan.Reads))
+		_, _ = plan.ListSend.TryReserve(plan.ListSend.GetLimitBytes())
+		go func() { _, _ = plan.ListSend.Reserve(t.Context(), 1, 1) }()
+		synctest.Wait()
+		require.True(t, plan.IsUnsentMemoryNeeded(plan.Reads))
+		require.False(t, plan.IsUnsentMemoryNeeded(plan.Watches))
+	})
+}

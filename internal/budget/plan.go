@@ -118,9 +118,13 @@ func (p *Plan) GetPools() []*Pool {
 	return slices.Concat(p.getSheddablePools(), []*Pool{p.ProbeConnections, p.Control.Streams, p.Control.Messages}, p.ComponentPools)
 }
 
-// HasSendWaiters reports whether a response waits for memory that unsent responses may hold.
-func (p *Plan) HasSendWaiters() bool {
-	return p.ListSend.HasWaiters() || p.WatchSend.HasWaiters() || slices.ContainsFunc(p.ComponentPools, (*Pool).HasWaiters)
+// IsUnsentMemoryNeeded reports whether others lack memory that the ended streams
+// of a class hold with their unsent responses.
+func (p *Plan) IsUnsentMemoryNeeded(class RequestPools) bool {
+	if class == p.Watches {
+		return p.WatchSend.HasWaiters()
+	}
+	return class.Streams.IsNearlyFull() || p.ListSend.HasWaiters() || slices.ContainsFunc(p.ComponentPools, (*Pool).HasWaiters)
 }
 
 // getSheddablePools omits the control pools: health checks and lease renewals

@@ -22,6 +22,13 @@ func isShareAdmitted(limitBytes, usedBytes, addedBytes int64, share Share, isShe
 		share.HeldBytes+addedBytes <= min(share.EarnedBytes, (limitBytes-usedBytes)/4)
 }
 
+// IsNearlyFull reports whether the pool refuses, or soon will refuse, clients that have earned nothing.
+func (p *Pool) IsNearlyFull() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return !isShareAdmitted(p.limitBytes, p.usedBytes, p.limitBytes/8, Share{HeldBytes: 1}, p.isShedding)
+}
+
 // NewReservation returns an empty reservation.
 func (p *Pool) NewReservation() *Reservation { return &Reservation{pool: p} }
 

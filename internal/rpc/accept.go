@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"slices"
+	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -37,6 +38,10 @@ func (s *Server) Serve(listener *net.TCPListener, tlsConfig *tls.Config) {
 		<-s.ctx.Done()
 		_ = listener.Close()
 	})
+	if rawListener, err := listener.SyscallConn(); err == nil {
+		// A failure only lets silent connections take memory sooner.
+		_ = rawListener.Control(func(descriptor uintptr) { _ = deferAccept(int(descriptor), handshakeTimeout) })
+	}
 	s.goroutines.Go(func() {
 		for {
 			socket, err := listener.AcceptTCP()
@@ -53,22 +58,27 @@ func (s *Server) Serve(listener *net.TCPListener, tlsConfig *tls.Config) {
 	})
 }
 
-// admitConnection charges a connection. When the pool is full, a
-// reserve still admits HTTP, so that health probes are answered.
+// admitConnection charges a connection. When the pool is full, a reserve still
+// admits HTTP, so that health probes are answered.
 func (s *Server) admitConnection(socket *net.TCPConn, tlsConfig *tls.Config) {
 	plan := s.options.Plan
 	sizeBytes := int64(plaintextConnectionBytes)
 	if tlsConfig != nil {
 		sizeBytes = tlsConnectionBytes
 	}
+	rawSocket, err := socket.SyscallConn()
+	if err != nil {
+		_ = socket.Close()
+		return
+	}
 	reservation, isAdmitted := plan.Connections.TryReserve(sizeBytes)
 	if !isAdmitted {
 		s.options.Logger.Debug("connection pool is full", "error", plan.Connections.Refuse(sizeBytes))
-		reservation = s.reserveProbeConnection(sizeBytes)
+		if peekPrefix(rawSocket) != http2Prefix {
+			reservation = s.reserveProbeConnection(sizeBytes)
+		}
 	}
-	rawSocket, err := socket.SyscallConn()
-	if reservation == nil || err != nil {
-		reservation.Release()
+	if reservation == nil {
 		_ = socket.Close()
 		return
 	}
@@ -94,8 +104,19 @@ func (s *Server) admitConnection(socket *net.TCPConn, tlsConfig *tls.Config) {
 	})
 }
 
-// reserveProbeConnection makes room by closing the oldest connection on the reserve,
-// preferably one that has sent nothing. A probe needs its connection only briefly.
+// peekPrefix returns the first bytes that have arrived, without consuming them or waiting.
+func peekPrefix(rawSocket syscall.RawConn) (prefix string) {
+	_ = rawSocket.Control(func(descriptor uintptr) {
+		var buffer [len(http2Prefix)]byte
+		if count, _, err := unix.Recvfrom(int(descriptor), buffer[:], unix.MSG_PEEK|unix.MSG_DONTWAIT); err == nil {
+			prefix = string(buffer[:count])
+		}
+	})
+	return prefix
+}
+
+// reserveProbeConnection makes room by closing an old connection on the reserve,
+// preferably one that has not begun a request. A probe needs its connection only briefly.
 func (s *Server) reserveProbeConnection(sizeBytes int64) *budget.Reservation {
 	pool := s.options.Plan.ProbeConnections
 	for {
@@ -109,7 +130,8 @@ func (s *Server) reserveProbeConnection(sizeBytes int64) *budget.Reservation {
 			return nil
 		}
 		s.options.Logger.Debug("closing a connection on the reserve", "error", pool.Refuse(sizeBytes))
-		candidates[max(0, slices.IndexFunc(candidates, func(c *connection) bool { return !c.isDispatched.Load() }))].reset()
+		silentIndex := slices.IndexFunc(candidates, func(c *connection) bool { return !c.isDispatched.Load() && peekPrefix(c.rawSocket) == "" })
+		candidates[max(0, silentIndex)].reset()
 	}
 }
 

@@ -128,7 +128,7 @@ func TestWithheldRequestsHoldNoMessageMemoryAndTimeOut(t *testing.T) {
 	}
 	waitUntil(t, func() bool { return pools.Streams.GetStatus().RefusalCount > 0 })
 	require.Zero(t, pools.Messages.GetUsedBytes())
-	waitUntil(t, func() bool { return pools.Streams.GetUsedBytes() <= pools.Streams.GetLimitBytes()/2 })
+	waitUntil(t, func() bool { return !pools.Streams.IsNearlyFull() })
 }
 
 func TestStreamThatExpiresBeforeItsHandlerIsReleased(t *testing.T) {
@@ -187,7 +187,8 @@ func TestSilentConnectionsDoNotExcludeProbes(t *testing.T) {
 	everything, _ := server.plan.Connections.TryReserve(server.plan.Connections.GetLimitBytes())
 	defer everything.Release()
 	for range 2 * server.plan.ProbeConnections.GetLimitBytes() / plaintextConnectionBytes {
-		server.dialTCP(t)
+		_, err := io.WriteString(server.dialTCP(t), "G")
+		require.NoError(t, err)
 	}
 	response, err := http.Get("http://" + server.address)
 	require.NoError(t, err)

@@ -91,8 +91,8 @@ func (s *Stream) enforceReceiveTimeoutLocked() {
 	if s.input.waitStartSweep == 0 {
 		return
 	}
-	waitDuration, pool := time.Duration(s.connection.server.sweepCount.Load()-s.input.waitStartSweep)*sweepInterval, s.method.Pools.Streams
-	if waitDuration > receiveTimeout || waitDuration > pressureReceiveTimeout && pool.GetUsedBytes() > pool.GetLimitBytes()/2 {
+	waitDuration := time.Duration(s.connection.server.sweepCount.Load()-s.input.waitStartSweep) * sweepInterval
+	if waitDuration > receiveTimeout || waitDuration > pressureReceiveTimeout && s.method.Pools.Streams.IsNearlyFull() {
 		s.refuseInputLocked(fmt.Errorf("%w: the request did not arrive in %s", budget.ErrExhausted, waitDuration))
 	}
 }

@@ -256,8 +256,9 @@ func TestSelectConnectionsToClose(t *testing.T) {
 		{drainDuration: time.Minute},
 		{drainDuration: time.Hour},
 	}
-	require.Equal(t, []int{4}, selectConnectionsToClose(usages, 300, false))
-	require.Equal(t, []int{3, 4}, selectConnectionsToClose(usages, 300, true))
-	require.Equal(t, []int{4, 2}, selectConnectionsToClose(usages, 250, false))
-	require.Equal(t, []int{4, 2, 1}, selectConnectionsToClose(usages, 0, false), "a connection that makes progress stays open")
+	require.Equal(t, []int{4}, selectConnectionsToClose(usages, 300))
+	require.Equal(t, []int{4, 2}, selectConnectionsToClose(usages, 250))
+	require.Equal(t, []int{4, 2, 1}, selectConnectionsToClose(usages, 0), "a connection that makes progress stays open")
+	usages[3].pressureDrainDuration = time.Minute
+	require.Equal(t, []int{3, 4}, selectConnectionsToClose(usages, 300))
 }

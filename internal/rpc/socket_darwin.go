@@ -1,6 +1,10 @@
 package rpc
 
-import "golang.org/x/sys/unix"
+import (
+	"time"
+
+	"golang.org/x/sys/unix"
+)
 
 func querySendQueue(descriptor int) (int, error) {
 	return unix.GetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_NWRITE)
@@ -9,3 +13,5 @@ func querySendQueue(descriptor int) (int, error) {
 func queryReceiveQueue(descriptor int) (int, error) {
 	return unix.GetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_NREAD)
 }
+
+func deferAccept(int, time.Duration) error { return unix.ENOPROTOOPT }

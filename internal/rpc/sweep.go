@@ -38,7 +38,8 @@ type connectionUsage struct {
 	// stallDuration is the time since the socket last accepted or sent any of it.
 	stallDuration time.Duration
 	// drainDuration is the longest time without progress among the ended streams.
-	drainDuration time.Duration
+	// pressureDrainDuration counts only those whose memory others need.
+	drainDuration, pressureDrainDuration time.Duration
 	// idleDuration is the time since the connection's last stream, and isUsed means that one has completed.
 	idleDuration time.Duration
 	isUsed       bool
@@ -65,15 +66,11 @@ func selectIdleConnections(usages []connectionUsage) []int {
 // selectConnectionsToClose returns the indexes of the connections whose ended
 // streams did not drain in time, and of as many stalled connections, longest
 // stall first, as bring the socket memory within limitBytes.
-func selectConnectionsToClose(usages []connectionUsage, limitBytes int64, hasSendWaiters bool) (selected []int) {
-	timeout := drainTimeout
-	if hasSendWaiters {
-		timeout = pressureDrainTimeout
-	}
+func selectConnectionsToClose(usages []connectionUsage, limitBytes int64) (selected []int) {
 	var totalBytes int64
 	var stalled []int
 	for index, usage := range usages {
-		if usage.drainDuration > timeout {
+		if usage.drainDuration > drainTimeout || usage.pressureDrainDuration > pressureDrainTimeout {
 			selected = append(selected, index)
 			continue
 		}
@@ -116,7 +113,7 @@ func (s *Server) sweepConnections() {
 		}
 		s.metrics.connections.Set(float64(len(connections)))
 		s.metrics.socketBytes.Set(float64(totalBytes))
-		for _, index := range selectConnectionsToClose(usages, plan.SocketBytes, plan.HasSendWaiters()) {
+		for _, index := range selectConnectionsToClose(usages, plan.SocketBytes) {
 			s.options.Logger.Warn("closing a connection whose client does not read", "remote_address", connections[index].RemoteAddr(),
 				"stall_duration", usages[index].stallDuration, "drain_duration", usages[index].drainDuration, "total_socket_bytes", totalBytes)
 			s.metrics.closedConnections.Inc()
@@ -157,7 +154,11 @@ func (c *connection) sweep(now time.Time) connectionUsage {
 	for _, stream := range c.streams {
 		switch {
 		case !stream.drainProgressTime.IsZero():
-			usage.drainDuration = max(usage.drainDuration, now.Sub(stream.drainProgressTime))
+			duration := now.Sub(stream.drainProgressTime)
+			usage.drainDuration = max(usage.drainDuration, duration)
+			if duration > usage.pressureDrainDuration && c.server.options.Plan.IsUnsentMemoryNeeded(stream.method.Pools) {
+				usage.pressureDrainDuration = duration
+			}
 		case !stream.isStarted && stream.transportContext.Err() != nil:
 			stream.abandonIfUnstartedLocked()
 		default:
