@@ -3,7 +3,6 @@ package overload
 import (
 	"errors"
 	"os"
-	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -15,18 +14,19 @@ import (
 	"levee.example/levee/internal/bench/verify/verifytest"
 	"levee.example/levee/internal/bench/workload"
 	"levee.example/levee/internal/localcluster"
+	"levee.example/levee/internal/localcluster/binarytest"
 )
 
 const budgetBytes = verifytest.BudgetBytes
 
-func TestMain(m *testing.M) { os.Exit(verifytest.RunTests(m, "levee-bench")) }
+func TestMain(m *testing.M) { os.Exit(verifytest.RunTests(m)) }
 
 // newTestOptions runs the clients in levee-bench, because under the race detector
 // they would be too slow to overload a member.
 func newTestOptions(t *testing.T, cases ...Case) Options {
 	t.Parallel()
-	serverCommand := verifytest.GetServerCommand(t)
-	binary := filepath.Join(filepath.Dir(serverCommand[0]), "levee-bench")
+	binary, err := binarytest.BuildCommand(t.Context(), t.TempDir(), "levee-bench")
+	require.NoError(t, err)
 	traffic := workload.NewDefaultTraffic(1)
 	// The writes fill the window of a stalled watcher within a second.
 	traffic.ObjectCount, traffic.MeanObjectSizeBytes, traffic.WritesPerSecond, traffic.HeartbeatFraction = 2000, 20_000, 300, 0.5
@@ -35,7 +35,7 @@ func newTestOptions(t *testing.T, cases ...Case) Options {
 		Options: storm.Options{
 			Traffic: traffic,
 			Cluster: localcluster.Options{
-				Command: serverCommand, MemberCount: 3, MemoryLimitBytes: budgetBytes,
+				Command: verifytest.GetServerCommand(t), MemberCount: 3, MemoryLimitBytes: budgetBytes,
 				ExtraArguments: []string{"--memory-budget=128MiB", "--witness-directory=" + t.TempDir()},
 			},
 			ClientCommand: []string{binary, "client-process"},

@@ -18,10 +18,14 @@ const (
 	maxPrintedErrorCount = 3
 )
 
-type table struct{ strings.Builder }
+type table struct{ text strings.Builder }
+
+func (t *table) addLine(format string, arguments ...any) {
+	fmt.Fprintln(&t.text, strings.TrimRight(fmt.Sprintf(format, arguments...), " "))
+}
 
 func (t *table) addRow(mark, name, format string, arguments ...any) {
-	fmt.Fprintln(t, strings.TrimRight(fmt.Sprintf("  %-4s  %-48s  %s", mark, name, fmt.Sprintf(format, arguments...)), " "))
+	t.addLine("  %-4s  %-48s  %s", mark, name, fmt.Sprintf(format, arguments...))
 }
 
 func (t *table) addConditions(conditions []Condition) {
@@ -54,7 +58,7 @@ func (r *Report) FormatTable() string {
 	t := &table{}
 	for _, cluster := range r.Clusters {
 		for _, result := range cluster.Cases {
-			fmt.Fprintln(t, result.Name)
+			t.addLine("%s", result.Name)
 			t.addConditions(result.Conditions)
 			client, memory := result.Loads[0], result.LeaderMemory
 			t.addRow("", string(client.Kind), "p99 of writes %.0f ms, of point reads %.0f ms",
@@ -71,17 +75,17 @@ func (r *Report) FormatTable() string {
 				memory.ReservedBytes>>20, memory.LiveBytes>>20, memory.RuntimeBytes>>20, memory.AnonymousBytes>>20, memory.NonReclaimableBytes>>20)
 		}
 		traffic := cluster.Traffic.Traffic
-		fmt.Fprintf(t, "%s: %d members of %s, %d objects, %d writes/s, %d watchers, %d CPUs, seed %d\n", wholeRunName, len(cluster.Traffic.Endpoints),
+		t.addLine("%s: %d members of %s, %d objects, %d writes/s, %d watchers, %d CPUs, seed %d", wholeRunName, len(cluster.Traffic.Endpoints),
 			humanize.IBytes(uint64(r.BudgetBytes)), traffic.ObjectCount, traffic.WritesPerSecond, traffic.WatcherCount, cluster.Traffic.CPUCount, traffic.Seed)
 		t.addConditions(cluster.Conditions)
 		t.addErrors(cluster.Traffic.ErrorCounts)
-		fmt.Fprintln(t)
+		t.addLine("")
 	}
 	for _, condition := range r.GetFailedConditions() {
-		fmt.Fprintf(t, "INVALID: %s: %s\n", condition.Name, condition.Detail)
+		t.addLine("INVALID: %s: %s", condition.Name, condition.Detail)
 	}
 	if r.IsValid {
-		fmt.Fprintln(t, "VALID")
+		t.addLine("VALID")
 	}
-	return t.String()
+	return t.text.String()
 }

@@ -18,9 +18,14 @@ func BuildUnlessProvided(ctx context.Context, directory string) (string, error) 
 	if path := os.Getenv(PathVariable); path != "" {
 		return path, nil
 	}
-	path := filepath.Join(directory, "levee")
-	if output, err := exec.CommandContext(ctx, "go", "build", "-o", path, "levee.example/levee/cmd/levee").CombinedOutput(); err != nil {
-		return "", fmt.Errorf("build the levee binary: %w\n%s", err, output)
+	return BuildCommand(ctx, directory, "levee")
+}
+
+// BuildCommand builds cmd/name in directory, and returns the binary's path.
+func BuildCommand(ctx context.Context, directory, name string) (string, error) {
+	path := filepath.Join(directory, name)
+	if output, err := exec.CommandContext(ctx, "go", "build", "-o", path, "levee.example/levee/cmd/"+name).CombinedOutput(); err != nil {
+		return "", fmt.Errorf("build the %s binary: %w\n%s", name, err, output)
 	}
 	return path, nil
 }
