@@ -142,6 +142,9 @@ func (c *historyChecker) checkResponse(response *pb.WatchResponse) error {
 		if !response.Canceled || response.CompactRevision <= watch.deliveredRevision+1 || !strings.HasSuffix(response.CancelReason, expectedSuffix) {
 			return fmt.Errorf("cancellation %.300v, expected %s", response, expectedSuffix)
 		}
+		if highest := c.getHighestRestartRevision(watch); response.CompactRevision > highest {
+			return fmt.Errorf("cancellation with compact_revision %d, expected at most %d", response.CompactRevision, highest)
+		}
 		watch.compactRevision = response.CompactRevision
 		c.compacted = append(c.compacted, watch)
 		delete(c.watches, response.WatchId)
@@ -200,6 +203,26 @@ func convertKeyValue(keyValue *mvcctest.KeyValue) *mvccpb.KeyValue {
 		Key: keyValue.Key, Value: keyValue.Value, Version: keyValue.VersionNumber, Lease: int64(keyValue.Lease),
 		CreateRevision: int64(keyValue.CreateRevision), ModRevision: int64(keyValue.Sequence.Revision),
 	}
+}
+
+// getHighestRestartRevision returns the revision from which compaction has left every event of watch
+// complete. Defragment removes the previous values of the compaction revision's own events.
+func (c *historyChecker) getHighestRestartRevision(watch *checkedWatch) int64 {
+	_, compacted := c.fixture.Store.GetRevisions()
+	if watch.request.PrevKv {
+		return int64(compacted) + 1
+	}
+	return int64(compacted)
+}
+
+// checkAbort requires that compaction has removed a part of an event that some watch still needed.
+func (c *historyChecker) checkAbort(abort error) error {
+	for _, watch := range c.watches {
+		if len(c.getExpectedEvents(watch, c.getHighestRestartRevision(watch)-1)) > 0 {
+			return nil
+		}
+	}
+	return fmt.Errorf("no undelivered event is compacted, but the stream ended with: %w", abort)
 }
 
 // checkEviction requires every reported position to be one from which a watch

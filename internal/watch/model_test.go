@@ -125,6 +125,8 @@ func runRandomClient(f *fixture, random *rand.Rand, isWriting *atomic.Bool, step
 				}
 			} else if !errors.Is(err, ErrAborted) {
 				return err
+			} else if err := c.checkAbort(err); err != nil {
+				return err
 			}
 		}
 		return nil
