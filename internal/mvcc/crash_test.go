@@ -98,25 +98,38 @@ func (r *crashRecorder) acknowledgeWrites(store *mvcc.Store) {
 	r.revision, r.compacted = store.GetRevisions()
 }
 
-// checkImages recovers each image, replays its log and compares it with model.
-func (r *crashRecorder) checkImages(t *testing.T, model *mvcctest.Model, check func(*testing.T, *mvcctest.Fixture, crashImage)) {
+func (r *crashRecorder) discardImages() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	clear(r.images)
+	clear(r.operationCounts)
+}
+
+// visitImages recovers each image and replays its log, in a subtest of its own.
+func (r *crashRecorder) visitImages(t *testing.T, visit func(*testing.T, *mvcctest.Fixture, crashImage)) {
 	for step, images := range r.images {
 		for index, image := range images {
 			t.Run(fmt.Sprintf("%s/%d", step, index), func(t *testing.T) {
 				t.Parallel()
-				recovered := mvcctest.New(t, mvcctest.Options{Store: mvcc.Options{FS: image.fs}})
-				current, compacted := recovered.Store.GetRevisions()
-				require.GreaterOrEqual(t, current, image.revision)
-				require.GreaterOrEqual(t, compacted, image.compacted)
-				requireEqualToModel(t, recovered.Store, model)
-				// Background work must be able to continue from the recovered state.
-				require.NoError(t, recovered.Store.CollectGarbage(t.Context()))
-				recovered.DeleteFreeSegments()
-				requireEqualToModel(t, recovered.Store, model)
-				check(t, recovered, image)
+				visit(t, mvcctest.New(t, mvcctest.Options{Store: mvcc.Options{FS: image.fs}}), image)
 			})
 		}
 	}
+}
+
+// checkImages compares each recovered image with model.
+func (r *crashRecorder) checkImages(t *testing.T, model *mvcctest.Model, check func(*testing.T, *mvcctest.Fixture, crashImage)) {
+	r.visitImages(t, func(t *testing.T, recovered *mvcctest.Fixture, image crashImage) {
+		current, compacted := recovered.Store.GetRevisions()
+		require.GreaterOrEqual(t, current, image.revision)
+		require.GreaterOrEqual(t, compacted, image.compacted)
+		requireEqualToModel(t, recovered.Store, model)
+		// Background work must be able to continue from the recovered state.
+		require.NoError(t, recovered.Store.CollectGarbage(t.Context()))
+		recovered.DeleteFreeSegments()
+		requireEqualToModel(t, recovered.Store, model)
+		check(t, recovered, image)
+	})
 }
 
 func TestCrashAtEachKindOfStepLosesNoAcknowledgedWrite(t *testing.T) {
@@ -160,10 +173,7 @@ func TestCrashDuringCompactionKeepsRevision(t *testing.T) {
 	}
 	f.Compact(lastRevision)
 	recorder.acknowledgeWrites(f.Store)
-	recorder.mutex.Lock()
-	clear(recorder.images)
-	clear(recorder.operationCounts)
-	recorder.mutex.Unlock()
+	recorder.discardImages()
 	require.NoError(t, f.Store.CollectGarbage(t.Context()))
 	f.DeleteFreeSegments()
 	f.Close()
@@ -173,6 +183,38 @@ func TestCrashDuringCompactionKeepsRevision(t *testing.T) {
 		current, compacted := recovered.Store.GetRevisions()
 		require.Equal(t, []mvcc.Revision{lastRevision, lastRevision}, []mvcc.Revision{current, compacted})
 		require.Equal(t, lastRevision+1, recovered.Put("d", "value"))
+	})
+}
+
+func TestCrashDuringDefragmentKeepsStateOfCompactionRevision(t *testing.T) {
+	t.Parallel()
+	recorder, options := newCrashRecorder(3, 8), getTuningOptions()["tiny"]
+	options.Store.FS = recorder.getFS()
+	f, w := mvcctest.New(t, options), newWorkload(3)
+	for range 30 {
+		f.ApplyBatch(w.generateBatch()...)
+	}
+	compacted := f.Apply(mvcctest.NewDeleteRange(mvcc.KeyRange{Start: []byte{0}}), mvcctest.NewPut([]byte("kept"), generateRandomBytes(5000)))
+	f.Put("kept", "overwritten")
+	f.Compact(compacted)
+	recorder.discardImages()
+	require.NoError(t, f.Store.Defragment(t.Context()))
+	f.DeleteFreeSegments()
+	f.Close()
+	recorder.recordCrash("end")
+
+	recorder.visitImages(t, func(t *testing.T, recovered *mvcctest.Fixture, _ crashImage) {
+		for range 2 {
+			require.NoError(t, compareRange(recovered.Store, f.Model, mvcc.KeyRange{}, mvcc.AtRevision(compacted)))
+			require.NoError(t, compareEvents(recovered.Store, f.Model, compacted+1, compacted+1))
+			// The previous values are either intact or reported as compacted.
+			if err := compareEvents(recovered.Store, f.Model, compacted, compacted); err != nil {
+				require.ErrorIs(t, err, mvcc.ErrCompacted)
+			}
+			require.NoError(t, recovered.Store.Defragment(t.Context()))
+			recovered.DeleteFreeSegments()
+		}
+		require.ErrorIs(t, compareEvents(recovered.Store, f.Model, compacted, compacted), mvcc.ErrCompacted)
 	})
 }
 

@@ -11,6 +11,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+
+	"levee.example/levee/internal/diskio/crashtest"
 )
 
 func runStepDirectly(step func() error) error { return step() }
@@ -86,6 +88,34 @@ func TestRecordsSurviveMergesAndReopening(t *testing.T) {
 			require.Equal(t, []string{manifestFileName}, names)
 		})
 	}
+}
+
+// The progress of each Append is the number of records that exist after it.
+func TestCrashAtEveryOperationKeepsAppendedRecords(t *testing.T) {
+	isAlwaysLive := livenessFunc(func(*RecordKey) bool { return true })
+	var records []record
+	appendedCount := 0
+	fileSystem := crashtest.NewFS(rand.New(rand.NewPCG(1, 2)), func(crashed vfs.FS, operation string) {
+		recovered, err := Open(crashed, "/values", 256<<10)
+		require.NoError(t, err, operation)
+		defer recovered.Close()
+		recoveredCount, _ := binary.Uvarint(recovered.GetProgress())
+		require.GreaterOrEqual(t, int(recoveredCount), appendedCount, operation)
+		requireRecords(t, recovered, records[:recoveredCount], isAlwaysLive)
+	})
+	store, err := Open(fileSystem, "/values", 256<<10)
+	require.NoError(t, err)
+	defer store.Close()
+	for range 20 {
+		added := record{RecordKey{fmt.Append(nil, len(records)%7), newVersionID(len(records) + 1)}, bytes.Repeat(fmt.Append(nil, len(records)), 3000)}
+		records = append(records, added)
+		var batch Batch
+		batch.Add(added.RecordKey, added.value)
+		require.NoError(t, store.Append(&batch, added.ID, binary.AppendUvarint(nil, uint64(len(records))), runStepDirectly))
+		appendedCount = len(records)
+		require.NoError(t, store.MergeDueRuns(func() bool { return false }, isAlwaysLive, runStepDirectly))
+	}
+	fileSystem.Crash("at the end")
 }
 
 func TestMergePolicyBoundsRunCountAndRewrites(t *testing.T) {
