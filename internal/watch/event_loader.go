@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime"
 	"slices"
 	"time"
 
@@ -104,6 +105,8 @@ func (c *eventCache) answerRequests() {
 // waitForReaders lets a large group of streams read a block and request the next.
 // The loader would otherwise serve others meanwhile, and evict the block unread.
 func (c *eventCache) waitForReaders() {
+	// On one processor, the loader and the stream that it woke last would otherwise run alone until that stream is current.
+	runtime.Gosched()
 	for deadline := time.Now().Add(readerTimeout); len(c.wokenStreams) > maxUnreadStreamCount && time.Now().Before(deadline); {
 		time.Sleep(readerPollInterval)
 		c.wokenStreams = slices.DeleteFunc(c.wokenStreams, func(woken wokenStream) bool {

@@ -41,7 +41,7 @@ func TestReservationsCoverWatcherMemory(t *testing.T) {
 
 // The client stalls in the middle of one message that is far larger than the Hub's memory.
 func TestLargeRevisionTakesBoundedMemory(t *testing.T) {
-	const keyCount, valueBytes = 2000, 8000
+	const keyCount, valueBytes = 8000, 2000
 	f := newFixture(t, Options{CacheSizeBytes: 256 << 10})
 	f.putKeys("key/", keyCount, valueBytes)
 	request := newPrefixRequest("key/", 0)

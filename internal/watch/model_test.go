@@ -69,7 +69,7 @@ func drawCreateRequest(random *rand.Rand, currentRevision int64) *pb.WatchCreate
 // whatever the sizes of the caches, batches and fragments.
 func TestWatchEqualsWriteHistory(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(12) {
+	for seed := range uint64(16) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			random := rand.New(rand.NewPCG(seed, 0))
@@ -96,7 +96,7 @@ func TestWatchEqualsWriteHistory(t *testing.T) {
 				close(steps)
 			}()
 			var compactedRevision int64
-			for range 400 {
+			for range 600 {
 				<-steps
 				f.Apply(drawTransaction(random)...)
 				if revision := f.getRevision() - drawOneOf[int64](random, 0, 5, 100); random.IntN(60) == 0 && revision > compactedRevision {

@@ -95,9 +95,8 @@ func TestNarrowWatchersShareCatchUp(t *testing.T) {
 		clients.Go(func() { assert.NoError(t, c.receiveAll()) })
 	}
 	clients.Wait()
-	// Private scans would read the history 750 times. The watchers of a stream always
-	// share one; how many streams share one depends on the scheduler.
-	require.Less(t, testutil.ToFloat64(f.hub.metrics.loadedEvents)/revisionCount, float64(2*streamCount))
+	// Private scans would read the history 750 times, and one scan per stream 40 times.
+	require.Less(t, testutil.ToFloat64(f.hub.metrics.loadedEvents)/revisionCount, float64(streamCount)/2)
 }
 
 func TestLoaderMergesScansFromLowestRevision(t *testing.T) {
