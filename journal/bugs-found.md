@@ -1,6 +1,6 @@
-# Bugs found from outside
+# Bugs found
 
-These were found by `levee-bench verify` and the tests in `test/regression`, in the first half hour in which
+The first five were found by `levee-bench verify` and the tests in `test/regression`, in the first half hour in which
 the server ran. None lost a write or gave a wrong answer. Four made members or the whole cluster unavailable.
 
 ## Every member refused all writes, for good
@@ -60,6 +60,20 @@ the server ran. None lost a write or gave a wrong answer. Four made members or t
 - **Possible fix.** When a stream is evicted inside a message, queue the rest of the message at once if the send pool has room for it. The
   test is unchanged, and fails at times until then.
 
+## Found by reading the code
+
+The simulation and the fault runs had passed with all of these. Each needs a condition that they did not draw: changed flags, a second
+restore, a second process, a disk that is slow for long, or a snapshot from a corrupt member. Each was reproduced by the named test before its fix.
+
+| Symptom | Cause | Fix for the kind | Test |
+|---|---|---|---|
+| A member serves other data than its peers, for good | Two restores of one backup had one cluster ID, and wrote different entries at equal indexes and terms. A directory of the first passed for an old disk of the second. | Every cluster's first leader draws a random ID. The hash of the backup only lets the restored members meet. | `TestDirectoryOfAnEarlierRestoreIsRefused` |
+| An old disk is Verified, so it can outvote an acknowledged write | The witness is named after the name and peer URLs. After a change of either, the former witness stayed, and matched the copy taken before the change. | A file named after the node ID says which witness is current. Naming the witness itself so was rejected: an empty member has no node ID to find its voter count by. | `TestRollbackOfDirectoryAndFlagsIsNotVerified` |
+| A write is applied twice | A second process with a member's node ID reset the leader's last sequence number. The first reconnected and resent its batches. | The leader keeps the number per incarnation, for the term. | Scenario "second process of a member connects..." |
+| One corrupt member becomes two | A snapshot copied damaged files under fresh checksums. | The sender verifies the files as it streams them, and hands over. Setting its data aside instead could leave a damaged majority, if the receiver is empty. | `TestDamageAtRestIsNotSent` |
+| No leader is ever elected: 95 terms in 100 election timeouts | An election needs two consecutive fsyncs, and the candidate waited for exactly one election timeout. Fsyncs of 0.6 timeouts were enough. | The timeout doubles with each term that has no leader, up to 8 times. | Scenarios "election with slow disks", ordinary and unanimous |
+| A write times out after a connection reset | The follower had forgotten its leader when it reconnected, so it resent nothing. | It also resends when it hears from the leader again. | Scenario "batch is lost with the connections..." |
+
 ## Failures in which the test was wrong
 
 - **The `prev_kv` scenario** required an event or a compacted error on a stalled raw stream, and once got neither. The stream was stalled
@@ -70,3 +84,9 @@ the server ran. None lost a write or gave a wrong answer. Four made members or t
 - **The peer proxy** collapsed under `-race` on an overloaded machine; see `fault-checking.md`.
 - **Ports.** Two test clusters out of about 100 failed to start, because a probed port was taken before the member bound it. `localcluster`
   now reserves its ports (5899a38).
+
+## A failure in which the test was right
+
+`TestNarrowWatchersShareCatchUp` allowed 20 scans for 40 streams, sometimes failed, and was relaxed to 80, which no sharing at all would pass.
+On one processor it took 38 scans in 8 runs of 8: the loader and the stream that it had woken last ran alone until that stream was current.
+The loader now yields after it wakes streams. That gives 1.0 scans on one processor, and at most 3.7 in 70 other runs on a loaded machine. The bound is 20 again.

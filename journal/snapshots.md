@@ -13,8 +13,8 @@ state as a file from `etcdctl snapshot save`, and a way in from etcd that keeps 
 | Stream keys and values, and write them through the store | Independent of the file formats, but the receiver rebuilds the index and sorts the values. The etcd import below does exactly that, and takes 47 s |
 | **Stream the files** | Chosen: 6 to 7 s for the same data. Values stay compressed, and their log addresses stay valid because the segments travel unchanged |
 
-The price is that a backup is tied to the store's format version, and that damage at rest on the sender is copied. The archive's checksums cover only
-the transfer. The files' own checksums report such damage when it is read.
+The price is that a backup is tied to the store's format version, and that the archive's checksums cover only the transfer. At first I accepted that
+damage at rest is copied. Between members it no longer is (see `bugs-found.md`). In a backup it still is, and shows when it is read.
 
 The sender hard-links the checkpoint and the segments, so it holds back log deletion for milliseconds, not for the transfer. A slow receiver
 costs it only disk space.

@@ -47,6 +47,8 @@ type testDisk struct {
 	installCount int
 	// sendGate, if set, blocks the snapshots that this member sends until it is closed.
 	sendGate atomic.Pointer[chan struct{}]
+	// isCorrupt fails the snapshots that this member sends.
+	isCorrupt atomic.Bool
 }
 
 func (d *testDisk) getState() counterState {
@@ -133,6 +135,9 @@ func (s *testSnapshot) Send(ctx context.Context, writer io.Writer) error {
 		if err := waitUntilClosed(ctx, *gate); err != nil {
 			return err
 		}
+	}
+	if s.disk.isCorrupt.Load() {
+		return ErrCorruptSnapshotSource
 	}
 	return gob.NewEncoder(writer).Encode(s.state)
 }

@@ -313,6 +313,21 @@ func TestSnapshotOutlastsTheRetentionLimit(t *testing.T) {
 	}
 }
 
+func TestLeaderWithACorruptFileLetsAnotherMemberSendTheSnapshot(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t)
+	c.configure = func(o *Options) { o.LogRetentionLimitBytes = 64 << 10 }
+	c.startFounders(3)
+	leader, followers := c.getRoles()
+	absent := followers[0]
+	c.killMembers(absent)
+	c.proposeRequests(leader, 50, 20<<10)
+	c.waitUntil("the log is given up", func() bool { return leader.disk.log.GetFirstIndex() > absent.disk.log.GetLastIndex()+1 })
+	leader.disk.isCorrupt.Store(true)
+	c.startMembers(absent)
+	c.requireConverged(50)
+}
+
 // stallDisk blocks the member's fsyncs until the returned function is called.
 func (c *testCluster) stallDisk(m *testMember) (resume func()) {
 	gate := make(chan struct{})

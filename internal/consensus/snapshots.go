@@ -20,12 +20,16 @@ const (
 	snapshotInstalled byte = 2
 )
 
+const corruptSourceHandOverInterval = 30 * time.Second
+
 // transferState holds the snapshot transfers in progress. The Node's mutex protects all but receiveMutex.
 type transferState struct {
 	outgoing map[NodeID]context.CancelFunc
 	// cancelIncoming ends the newest incoming transfer, which the leader of incomingTerm has started.
 	cancelIncoming context.CancelFunc
 	incomingTerm   uint64
+	// nextHandOverTime keeps two members with corrupt files from passing leadership back and forth.
+	nextHandOverTime time.Time
 	// receiveMutex allows one incoming transfer at a time.
 	receiveMutex sync.Mutex
 }
@@ -57,9 +61,24 @@ func (n *Node) startSnapshotLocked(to NodeID, term uint64) {
 		if n.lockCore() {
 			delete(n.transfers.outgoing, to)
 			n.core.FinishSnapshot(to, err == nil)
+			if errors.Is(err, ErrCorruptSnapshotSource) {
+				n.handOverCorruptSourceLocked()
+			}
 			n.unlock()
 		}
 	})
+}
+
+// handOverCorruptSourceLocked lets another member send the snapshot. This member does not set its
+// data aside: it can still serve the rest, and the receiver may be a member that has lost its own.
+func (n *Node) handOverCorruptSourceLocked() {
+	n.options.Logger.Error("the data directory has a corrupt file; once all other members serve, stop this member and empty its data directory")
+	if time.Now().Before(n.transfers.nextHandOverTime) {
+		return
+	}
+	if _, err := n.core.TransferLeadership(0); err == nil {
+		n.transfers.nextHandOverTime = time.Now().Add(corruptSourceHandOverInterval)
+	}
 }
 
 func (n *Node) sendSnapshot(ctx context.Context, to NodeID, term uint64) (err error) {

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"context"
+	"errors"
 	"io"
 
 	"levee.example/levee/internal/consensus/membership"
@@ -52,6 +53,9 @@ var (
 	ErrNotEnoughStartedMembers = membership.ErrNotEnoughStartedMembers
 	ErrUnhealthy               = membership.ErrUnhealthy
 )
+
+// ErrCorruptSnapshotSource is returned by OutgoingSnapshot.Send if a file of the sender fails its own checksums.
+var ErrCorruptSnapshotSource = errors.New("a file of the snapshot is corrupt on the sender")
 
 // Snapshots transfers the state machine's files between members.
 type Snapshots interface {

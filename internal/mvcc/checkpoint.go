@@ -4,10 +4,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
+	"strings"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"levee.example/levee/internal/mvcc/valuestore"
 	"levee.example/levee/internal/raftlog"
 )
 
@@ -83,4 +88,27 @@ func (e *engine) writeCheckpoint(directory string, checkpoint *Checkpoint) error
 	checkpoint.AppliedState = AppliedState{Index: state.appliedIndex, Term: state.appliedTerm, ClusterState: clusterState}
 	checkpoint.Revision, checkpoint.CompactedRevision = state.revision, state.compactedRevision
 	return errors.Join(stateError, clusterError, index.Close())
+}
+
+// VerifyCheckpointFile returns ErrCorrupt if the table or run at path fails its checksums. It reads a
+// run from the sizeBytes of content, and a table from fs, because its blocks are found through its index.
+func VerifyCheckpointFile(fs vfs.FS, path string, content io.Reader, sizeBytes int64) error {
+	if !strings.HasSuffix(path, ".sst") {
+		return classifyError(valuestore.VerifyFile(path, content, sizeBytes))
+	}
+	file, err := fs.Open(path)
+	if err != nil {
+		return err
+	}
+	readable, err := sstable.NewSimpleReadable(file)
+	if err != nil {
+		return errors.Join(err, file.Close())
+	}
+	options := &pebble.Options{Comparer: newComparer()}
+	options.EnsureDefaults()
+	table, err := sstable.NewReader(context.Background(), readable, options.MakeReaderOptions())
+	if err != nil {
+		return errors.Join(classifyOpenError(err), readable.Close())
+	}
+	return errors.Join(classifyError(table.ValidateBlockChecksums()), table.Close())
 }

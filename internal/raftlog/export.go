@@ -1,6 +1,11 @@
 package raftlog
 
-import "fmt"
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"io"
+)
 
 // ExportedSegment is a file that Export created. Only its first SizeBytes bytes
 // belong to the export: the file can still grow.
@@ -52,4 +57,23 @@ func (l *Log) selectExportedSegments(first SegmentID, lastIndex uint64) ([]Expor
 		exported = append(exported, ExportedSegment{Name: formatSegmentName(id), SizeBytes: l.catalog.getSegment(id).sizeBytes})
 	}
 	return exported, nil
+}
+
+// VerifySegment returns ErrCorrupt unless the sizeBytes of an ExportedSegment in content match their checksums.
+func VerifySegment(content io.Reader, sizeBytes int64) error {
+	var preamble [preambleSizeBytes]byte
+	if _, err := io.ReadFull(content, preamble[:]); err != nil {
+		return err
+	}
+	_, segmentSalt, err := decodePreamble(&preamble)
+	reader := &recordReader{reader: bufio.NewReader(content), salt: segmentSalt, offset: preambleSizeBytes, end: sizeBytes}
+	for payload := []byte(nil); err == nil && reader.offset < sizeBytes; {
+		if _, err = reader.readHeader(); err == nil {
+			payload, err = reader.readPayload(payload)
+		}
+	}
+	if errors.Is(err, errInvalidRecord) {
+		return fmt.Errorf("%w: %w", ErrCorrupt, err)
+	}
+	return err
 }

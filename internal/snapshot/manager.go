@@ -11,6 +11,7 @@ import (
 	"io"
 	"log/slog"
 	"math"
+	"path"
 	"sync"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -150,9 +151,23 @@ func (s *outgoingSnapshot) Send(ctx context.Context, writer io.Writer) error {
 	if err != nil {
 		return err
 	}
+	source.VerifyFile = s.verifyFile
 	m := s.manager
 	m.options.Logger.Info("sending a snapshot", "index", s.manifest.AppliedIndex, "revision", s.manifest.Revision, "size_bytes", source.GetSizeBytes())
 	return source.Write(io.MultiWriter(writer, newByteCounter(m.sentBytes)), m.newStepRunner(ctx, budget.WorkReplication))
+}
+
+// verifyFile keeps damage at rest from spreading to the receiver, where the archive's checksums would hide it.
+func (s *outgoingSnapshot) verifyFile(file archive.File, content io.Reader) (err error) {
+	if fs := s.manager.options.Directory.GetFS(); path.Dir(file.Name) == datadir.LogName {
+		err = raftlog.VerifySegment(content, file.SizeBytes)
+	} else {
+		err = mvcc.VerifyCheckpointFile(fs, fs.PathJoin(s.links.Path, file.Name), content, file.SizeBytes)
+	}
+	if errors.Is(err, raftlog.ErrCorrupt) || errors.Is(err, mvcc.ErrCorrupt) {
+		return fmt.Errorf("%w: %w", consensus.ErrCorruptSnapshotSource, err)
+	}
+	return err
 }
 
 func (s *outgoingSnapshot) Close() error {

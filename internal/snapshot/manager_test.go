@@ -3,8 +3,11 @@ package snapshot
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
+	"path"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -13,7 +16,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"levee.example/levee/internal/consensus"
 	"levee.example/levee/internal/datadir"
+	"levee.example/levee/internal/diskio"
 	"levee.example/levee/internal/diskio/crashtest"
 	"levee.example/levee/internal/mvcc"
 	"levee.example/levee/internal/mvcc/mvcctest"
@@ -120,6 +125,44 @@ func TestSnapshotIsUnaffectedByLaterWritesAndKeepsReceiverState(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, staged.Install(raftlog.State{Term: 9}))
 	requireHistory(t, sender.Model, third.Store, expectedRevision)
+}
+
+// A copy of the damage would turn one corrupt member into two, which are a majority of three.
+func TestDamageAtRestIsNotSent(t *testing.T) {
+	for _, directory := range []string{"log", "store/values", "store/index"} {
+		sender, receiver := openMember(t, vfs.NewMem()), openMember(t, vfs.NewMem())
+		sender.writeHistory(200)
+		sender.Flush()
+		sender.Put("last", "value")
+		outgoing, err := sender.manager.linkFiles()
+		require.NoError(t, err)
+		fs, damagedCount := sender.directory.GetFS(), 0
+		for _, file := range outgoing.manifest.Files {
+			if path.Dir(file.Name) != directory || (directory != "log" && !slices.Contains([]string{".run", ".sst"}, path.Ext(file.Name))) {
+				continue
+			}
+			linkPath := fs.PathJoin(outgoing.links.Path, file.Name)
+			link, err := fs.Open(linkPath)
+			require.NoError(t, err)
+			intact, err := io.ReadAll(link)
+			require.NoError(t, errors.Join(err, link.Close()))
+			// The offsets precede the zero padding of a run.
+			usedSizeBytes := len(bytes.TrimRight(intact[:file.SizeBytes], "\x00"))
+			for _, offset := range []int{0, 13, usedSizeBytes / 2, usedSizeBytes - 1} {
+				damaged := bytes.Clone(intact)
+				damaged[offset] ^= 0x10
+				require.NoError(t, diskio.ReplaceFile(fs, linkPath, damaged))
+				var stream bytes.Buffer
+				require.ErrorIs(t, outgoing.Send(t.Context(), &stream), consensus.ErrCorruptSnapshotSource, "%s at offset %d", file.Name, offset)
+				_, err = receiver.manager.Receive(t.Context(), &stream)
+				require.Error(t, err, "%s at offset %d", file.Name, offset)
+				damagedCount++
+			}
+			require.NoError(t, diskio.ReplaceFile(fs, linkPath, intact))
+		}
+		require.Positive(t, damagedCount, directory)
+		require.NoError(t, errors.Join(outgoing.Send(t.Context(), io.Discard), outgoing.Close()))
+	}
 }
 
 func TestCrashAtEveryStepOfInstallationLeavesOldOrNewState(t *testing.T) {

@@ -1,6 +1,8 @@
 package archive
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -16,6 +18,9 @@ type StepRunner func(step func() error) error
 
 // Source is an archive of files that do not change within their listed size.
 type Source struct {
+	// VerifyFile, if set, checks each file's own checksums while it is written. It need not read all of content.
+	VerifyFile func(file File, content io.Reader) error
+
 	fs        vfs.FS
 	directory string
 	files     []File
@@ -92,23 +97,65 @@ func (s *Source) writeFile(writer io.Writer, runStep StepRunner, listed File, ru
 	defer diskio.CloseReadOnlyFile(opened)
 	// The files are hard links to live ones. Buffered reads would displace the
 	// cached pages that the member uses, and dropping the pages would too.
-	file := diskio.NewDirectFile(opened)
-	for offset := int64(0); offset < listed.SizeBytes; offset += chunkSizeBytes {
-		sizeBytes := min(listed.SizeBytes-offset, chunkSizeBytes)
-		var sealed []byte
-		err := runStep(func() error {
-			if count, err := file.ReadAt(buffer[:diskio.AlignUp(sizeBytes)], offset); int64(count) < sizeBytes {
-				return fmt.Errorf("read %d bytes at offset %d: %w", sizeBytes, offset, err)
-			}
-			sealed = running.seal(buffer[:sizeBytes])
-			return nil
-		})
-		if err != nil {
-			return err
+	chunks := &chunkCopier{file: diskio.NewDirectFile(opened), sizeBytes: listed.SizeBytes, writer: writer, runStep: runStep, running: running, buffer: buffer}
+	if s.VerifyFile != nil {
+		// A failure of the transfer must not be reported as damage.
+		if err := s.VerifyFile(listed, chunks); err != nil {
+			return cmp.Or(chunks.err, err)
 		}
-		if _, err := writer.Write(sealed); err != nil {
+	}
+	for chunks.err == nil {
+		chunks.err = chunks.advance()
+	}
+	if errors.Is(chunks.err, errCopied) {
+		return nil
+	}
+	return chunks.err
+}
+
+var errCopied = errors.New("the last chunk was written")
+
+// chunkCopier copies one file to the archive, and is an io.Reader of that file. Reading
+// never writes the last chunk, so the archive is incomplete if the reader finds damage.
+type chunkCopier struct {
+	file              diskio.DirectFile
+	offset, sizeBytes int64
+	writer            io.Writer
+	runStep           StepRunner
+	running           *checksum
+	// sealed is the current chunk with its checksum, and unread the part of its data that Read has not returned. Both are in buffer.
+	buffer, sealed, unread []byte
+	err                    error
+}
+
+// advance writes the current chunk and loads the next.
+func (c *chunkCopier) advance() error {
+	if len(c.sealed) > 0 {
+		if _, err := c.writer.Write(c.sealed); err != nil {
 			return err
 		}
 	}
-	return nil
+	sizeBytes := min(c.sizeBytes-c.offset, chunkSizeBytes)
+	if sizeBytes == 0 {
+		return errCopied
+	}
+	return c.runStep(func() error {
+		if count, err := c.file.ReadAt(c.buffer[:diskio.AlignUp(sizeBytes)], c.offset); int64(count) < sizeBytes {
+			return fmt.Errorf("read %d bytes at offset %d: %w", sizeBytes, c.offset, err)
+		}
+		c.sealed, c.unread, c.offset = c.running.seal(c.buffer[:sizeBytes]), c.buffer[:sizeBytes], c.offset+sizeBytes
+		return nil
+	})
+}
+
+func (c *chunkCopier) Read(destination []byte) (int, error) {
+	if len(c.unread) == 0 && c.err == nil {
+		if c.offset == c.sizeBytes {
+			return 0, io.EOF
+		}
+		c.err = c.advance()
+	}
+	count := copy(destination, c.unread)
+	c.unread = c.unread[count:]
+	return count, c.err
 }
