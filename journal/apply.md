@@ -69,6 +69,10 @@ What went wrong:
 - **Background merges filled the disk to the last byte** every 5 s on a 2 GiB ext4 file system, after the alarm and the release of the
   reserve. The test passed only because no log append fell into those moments. Copies and merges now leave space for the log.
 - Every refused writer logged the alarm. Now only the command that raised it does.
+- **Read-only Txns had no limit.** They bypass the log, so nothing serialized them, and a compare of 20 bytes can read a value of 1.4 MB
+  or a whole prefix. On a member with a budget of 512 MiB and 4 CPUs, 500 clients that compared large values raised the live heap from
+  35 to 1,180 MiB, and 500 that compared 192,000 keys delayed a Put by 1.7 s. Such Txns now run two at a time: 75 MiB and 9 ms.
+  The value compares lost half of their throughput, and the range compares gained a factor of 4 (one run each).
 
 ## Automatic compaction
 

@@ -277,6 +277,24 @@ func TestReadOnlyTxnBypassesLog(t *testing.T) {
 	require.Empty(t, m.commands)
 }
 
+func TestOnlyLargeComparesWaitForSlot(t *testing.T) {
+	m := newTestMember(t, SpaceOptions{})
+	m.runTxn(newTxn(newPut("small", "value"), newPut("large", strings.Repeat("v", maxSmallValueBytes+1))))
+	smallValue := &pb.Compare{Key: []byte("small"), Target: pb.Compare_VALUE, Result: pb.Compare_GREATER}
+	largeValue := &pb.Compare{Key: []byte("large"), Target: pb.Compare_VALUE, Result: pb.Compare_GREATER}
+	keyRange := &pb.Compare{Key: []byte("a"), RangeEnd: []byte("z"), Target: pb.Compare_VERSION, Result: pb.Compare_GREATER}
+	require.True(t, m.runTxn(&pb.TxnRequest{Compare: []*pb.Compare{largeValue, keyRange, largeValue}}).Succeeded)
+
+	require.True(t, m.largeCompareSlots.TryAcquire(largeCompareSlotCount), "a finished Txn still has a slot")
+	require.True(t, m.runTxn(&pb.TxnRequest{Compare: []*pb.Compare{smallValue, newModCompare("large", 2)}}).Succeeded)
+	for _, large := range []*pb.Compare{largeValue, keyRange} {
+		ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
+		_, err := m.ExecuteTxn(ctx, &pb.TxnRequest{Compare: []*pb.Compare{large}})
+		cancel()
+		require.ErrorIs(t, err, context.DeadlineExceeded)
+	}
+}
+
 func TestRemoveLeases(t *testing.T) {
 	m := newTestMember(t, SpaceOptions{})
 	first, second, withoutKeys := m.grantLease(1), m.grantLease(-2), m.grantLease(3)

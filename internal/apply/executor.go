@@ -8,6 +8,7 @@ import (
 	"log/slog"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"golang.org/x/sync/semaphore"
 
 	"levee.example/levee/internal/consensus"
 	"levee.example/levee/internal/mvcc"
@@ -46,7 +47,8 @@ type Executor struct {
 	space   spaceAccount
 	logger  *slog.Logger
 
-	maxKeyBytes int
+	maxKeyBytes       int
+	largeCompareSlots *semaphore.Weighted
 }
 
 // NewExecutor returns an Executor. The caller runs MonitorSpace for as long as it is in use.
@@ -59,7 +61,8 @@ func NewExecutor(options ExecutorOptions) *Executor {
 		space:   spaceAccount{options: options.Space, logger: options.Logger},
 		logger:  options.Logger,
 
-		maxKeyBytes: cmp.Or(options.MaxKeyBytes, DefaultMaxKeyBytes),
+		maxKeyBytes:       cmp.Or(options.MaxKeyBytes, DefaultMaxKeyBytes),
+		largeCompareSlots: semaphore.NewWeighted(largeCompareSlotCount),
 	}
 }
 

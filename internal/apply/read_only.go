@@ -6,8 +6,17 @@ import (
 	"errors"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"golang.org/x/sync/semaphore"
 
 	"levee.example/levee/internal/mvcc"
+)
+
+const (
+	// largeCompareSlotCount limits the read-only Txns that compare a range or a large value at one
+	// time. Their memory and CPU time do not follow from the size of the request.
+	largeCompareSlotCount = 2
+	// maxSmallValueBytes is the size up to which the fixed cost of a call covers reading a value.
+	maxSmallValueBytes = 4 << 10
 )
 
 // isSerializable reports whether request may read stale state: it has
@@ -38,7 +47,7 @@ func (e *Executor) executeReadOnlyTxn(ctx context.Context, command []byte, isSer
 	}
 	for {
 		// ErrCompacted means that a compaction overtook the attempt, which is then repeated at a later revision.
-		result, err := evaluateAtCurrentRevision(ctx, e.store, &t)
+		result, err := e.evaluateAtCurrentRevision(ctx, &t)
 		if !errors.Is(err, mvcc.ErrCompacted) {
 			return result, err
 		}
@@ -48,20 +57,21 @@ func (e *Executor) executeReadOnlyTxn(ctx context.Context, command []byte, isSer
 	}
 }
 
-func evaluateAtCurrentRevision(ctx context.Context, store *mvcc.Store, t *transaction) (*TxnResult, error) {
-	state := &revisionView{ctx: ctx, store: store}
-	state.current, state.compacted = store.GetRevisions()
-	e := evaluator{state: state}
-	if err := e.plan(t); err != nil {
+func (e *Executor) evaluateAtCurrentRevision(ctx context.Context, t *transaction) (*TxnResult, error) {
+	state := &revisionView{ctx: ctx, store: e.store, slots: e.largeCompareSlots}
+	defer state.releaseSlot()
+	state.current, state.compacted = e.store.GetRevisions()
+	evaluation := evaluator{state: state}
+	if err := evaluation.plan(t); err != nil {
 		return nil, err
 	}
-	if e.rejection != nil {
-		return nil, e.rejection
+	if evaluation.rejection != nil {
+		return nil, evaluation.rejection
 	}
 	result := &TxnResult{Revision: state.current}
-	err := e.execute(t, result)
-	if err == nil && e.hasReads {
-		result.pin, err = store.Pin(e.oldestReadRevision)
+	err := evaluation.execute(t, result)
+	if err == nil && evaluation.hasReads {
+		result.pin, err = e.store.Pin(evaluation.oldestReadRevision)
 	}
 	if err != nil {
 		return nil, err
@@ -74,6 +84,25 @@ type revisionView struct {
 	ctx                context.Context
 	store              *mvcc.Store
 	current, compacted mvcc.Revision
+	// A view takes one of slots at its first large compare, and keeps it until releaseSlot.
+	slots   *semaphore.Weighted
+	hasSlot bool
+}
+
+// acquireSlot also returns the error of an ended ctx if v already has a slot.
+func (v *revisionView) acquireSlot() error {
+	if v.hasSlot {
+		return v.ctx.Err()
+	}
+	err := v.slots.Acquire(v.ctx, 1)
+	v.hasSlot = err == nil
+	return err
+}
+
+func (v *revisionView) releaseSlot() {
+	if v.hasSlot {
+		v.slots.Release(1)
+	}
 }
 
 func (v *revisionView) GetRevisions() (current, compacted mvcc.Revision) {
@@ -87,13 +116,18 @@ func (v *revisionView) GetVersion(key []byte) (mvcc.Version, bool, error) {
 }
 
 func (v *revisionView) VisitVersions(keyRange mvcc.KeyRange, visit func(*mvcc.Version) bool) error {
-	if err := v.ctx.Err(); err != nil {
+	if err := v.acquireSlot(); err != nil {
 		return err
 	}
 	return v.store.VisitVersions(keyRange, v.GetSequence(), visit)
 }
 
 func (v *revisionView) ReadValue(version *mvcc.Version) (value []byte, err error) {
+	if version.ValueSizeBytes > maxSmallValueBytes {
+		if err := v.acquireSlot(); err != nil {
+			return nil, err
+		}
+	}
 	err = v.store.ReadValues([]mvcc.Version{*version}, func(_ int, read []byte) { value = bytes.Clone(read) })
 	return value, err
 }
