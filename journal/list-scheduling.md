@@ -183,3 +183,5 @@ Chunks of 64, 256 and 512 KiB cost 1.11 to 1.16, 1.00 to 1.04 and 0.97 to 1.03 C
   chunk with a header and a count but only 69 of 81 keys, followed by the compacted error. Chunks are now never written in pieces.
 - Sorts reserved their heap after their first piece. Enough waiting sorts would have held the whole send pool, which the running sorts needed.
   A sort now waits for its heap with no piece and no slot.
+- A count table was charged only when it was complete, and the builds of different range ends all advanced together. With 500 clients
+  that counted 192,000 keys, 2 counts finished in 4 s, and the live heap grew by 56 MiB. With at most 8 builds: 716 counts and 10 MiB.

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"sync"
 
+	"golang.org/x/sync/semaphore"
+
 	"levee.example/levee/internal/mvcc"
 )
 
@@ -18,6 +20,8 @@ const (
 	maxBoundaryKeyBytes = 512
 	// maxIntervalGrowth is the factor by which an interval may outgrow the spacing before the table is rebuilt.
 	maxIntervalGrowth = 8
+	// maxBuildCount limits the incomplete tables, whose memory limitBytes does not cover.
+	maxBuildCount = 8
 )
 
 // A partition divides a key range into intervals of about equal key count.
@@ -68,6 +72,7 @@ func (t *countTable) sumKeyCounts(firstInterval int) (total int64) {
 // countCache holds the most recently used tables.
 type countCache struct {
 	limitBytes int64
+	buildSlots *semaphore.Weighted
 
 	// mutex protects the fields below.
 	mutex     sync.Mutex
@@ -79,7 +84,7 @@ type countCache struct {
 }
 
 func newCountCache(limitBytes int64) *countCache {
-	return &countCache{limitBytes: limitBytes, builds: map[string]chan struct{}{}}
+	return &countCache{limitBytes: limitBytes, buildSlots: semaphore.NewWeighted(maxBuildCount), builds: map[string]chan struct{}{}}
 }
 
 func getRevisionDistance(a, b mvcc.Revision) int64 { return int64(max(a-b, b-a)) }
@@ -238,6 +243,10 @@ func (r *reader) deriveCountTable(source *countTable, revision mvcc.Revision) (*
 
 // buildCountTable walks keyRange, caches its table, and returns its number of keys.
 func (r *reader) buildCountTable(keyRange mvcc.KeyRange, revision mvcc.Revision) (int64, error) {
+	if err := r.scanner.counts.buildSlots.Acquire(r.ctx, 1); err != nil {
+		return 0, err
+	}
+	defer r.scanner.counts.buildSlots.Release(1)
 	keyRange = mvcc.KeyRange{Start: bytes.Clone(keyRange.Start), End: bytes.Clone(keyRange.End)}
 	intervals := &partition{keyRange: keyRange, boundaries: [][]byte{keyRange.Start}, spacing: minBoundarySpacing}
 	table := &countTable{partition: intervals, revision: revision, keyCounts: []int32{0}}

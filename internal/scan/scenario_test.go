@@ -150,6 +150,23 @@ func TestCountTablesAreDerivedInBothDirections(t *testing.T) {
 	require.EqualValues(t, len(revisions)-1, testutil.ToFloat64(f.scanner.metrics.countTablesDerived))
 }
 
+func TestCountTableIsBuiltOnlyWithSlot(t *testing.T) {
+	f := newFixture(t, Options{CacheSizeBytes: 1 << 20})
+	f.putKeys(rand.New(rand.NewPCG(1, 0)), 0, 2*maxUncachedKeyCount, 4)
+	request := newListRequest()
+	request.CountOnly = true
+	slots := f.scanner.counts.buildSlots
+	require.True(t, slots.TryAcquire(maxBuildCount))
+	waitForResult := f.startRead(newFakeStream(), request, false)
+	// TryAcquire fails, whatever the size, while there is a waiter.
+	waitUntil(t, func() bool { return !slots.TryAcquire(0) })
+	require.Zero(t, testutil.ToFloat64(f.scanner.metrics.countTablesBuilt))
+	slots.Release(maxBuildCount)
+	_, err := waitForResult()
+	require.NoError(t, err)
+	require.True(t, slots.TryAcquire(maxBuildCount))
+}
+
 func TestRevisionIsChosenAfterAdmission(t *testing.T) {
 	f, random := newListFixture(t, Options{MaxListCount: 1})
 	require.NoError(t, f.scanner.admission.acquireSlot(t.Context(), priorityNewList))
