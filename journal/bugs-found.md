@@ -50,15 +50,20 @@ the server ran. None lost a write or gave a wrong answer. Four made members or t
 - **Fix for the kind** (f86cbfd). `internal/rpc` closes the connection whenever a handler ends with bytes still owed, so the client
   sees `Unavailable`.
 
-## Open: an evicted stream can end without its revision
+## An evicted stream ended without its revision
 
 - **Symptom.** `TestCompactionWhileStreamIsBlocked/evicted` failed once in three runs. The member counted the eviction, but the client received no
-  `last_delivered_revision`. No event was skipped.
-- **Probable cause**, not confirmed from a history. The stream was stalled between two pieces of an event, and pieces can be as small as 8 KiB.
-  An eviction waits for the end of that revision. After 30 s the compaction removed the value, so the connection was closed, as in the
-  `prev_kv` scenario below. The client sees `Unavailable` and resumes, but the promise is an error that names the revision.
-- **Possible fix.** When a stream is evicted inside a message, queue the rest of the message at once if the send pool has room for it. The
-  test is unchanged, and fails at times until then.
+  `last_delivered_revision`. No event was skipped. The `prev_kv` scenario failed in the same way with 100 KB events, 6 times in 6 once a pause of
+  5 s followed the compaction.
+- **Cause.** The stream was stalled between two pieces of an event, and pieces can be as small as 8 KiB. A status can follow only a complete
+  message. After 30 s the pin expired and compaction removed the value, so the connection was closed.
+- **A wrong first answer.** We took this for a limit, and let the `prev_kv` scenario accept `Unavailable` for large events. The second test showed
+  that it hits ordinary events too. The scenario is strict again.
+- **Options.** Holding the pin for the 10 minutes of draining lets one stopped client block physical compaction, and with it the recovery from a
+  full quota. Reading the rest at the eviction is too late, because the pin expires at the same moment.
+- **Fix.** A stream that blocks inside a revision for 250 ms reads the rest of it into reserved send memory, and no longer depends on the store. The rest
+  must fit in the first quarter of the pool, or in 16 KiB; a revision beyond that still ends as `Unavailable`. The first version read as much as fitted in
+  half of the pool. Existing tests showed that it crowded out the streams that read, and that a stream could wait for memory which it held itself.
 
 ## Found by reading the code
 
@@ -76,11 +81,6 @@ restore, a second process, a disk that is slow for long, or a snapshot from a co
 
 ## Failures in which the test was wrong
 
-- **The `prev_kv` scenario** required an event or a compacted error on a stalled raw stream, and once got neither. The stream was stalled
-  inside a 100 KB event for over 30 s, and compaction removed the value. The message cannot be completed then, so the
-  connection is closed, and clientv3 would resume. A pause of 5 s after the compaction reproduced this 6 times in 6. The
-  test now has two cases. With small events it allows no error, as before. With large ones it allows only `Unavailable`, resumes as clientv3 does,
-  and requires the same outcome. `docs/guarantees.md` states the limit.
 - **The peer proxy** collapsed under `-race` on an overloaded machine; see `fault-checking.md`.
 - **Ports.** Two test clusters out of about 100 failed to start, because a probed port was taken before the member bound it. `localcluster`
   now reserves its ports (5899a38).

@@ -1,6 +1,7 @@
 package watch
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -21,31 +22,41 @@ type messagePlan struct {
 // of each message, and then to write it in pieces. Memory does not depend on the
 // size of the revision or of its values.
 func (s *stream) deliverLargeRevision(w *watcher, first, last mvcc.Sequence, published mvcc.Revision) error {
+	defer s.discardReadAhead()
+	eventCount, err := s.encodeLargeRevision(w, first, last, published)
+	// The stream outlives a compaction between two fragments, so the earlier one must be completed.
+	if err == nil || errors.Is(err, mvcc.ErrCompacted) {
+		err = cmp.Or(s.flushReadAhead(), err)
+	}
+	if err == nil && eventCount > 0 {
+		s.recordDelivery(w, first.Revision, eventCount)
+	}
+	return err
+}
+
+// encodeLargeRevision returns once every piece is written or read ahead.
+func (s *stream) encodeLargeRevision(w *watcher, first, last mvcc.Sequence, published mvcc.Revision) (eventCount int, err error) {
 	pin, err := s.hub.options.Store.Pin(first.Revision)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	defer pin.Release()
 	limitBytes := maxMessageBytes - maxPrefixBytes
 	if w.acceptsFragments {
 		limitBytes = s.hub.options.FragmentSizeBytes - maxPrefixBytes
 	}
-	for eventCount := 0; ; {
+	for {
 		plan, err := s.planMessage(w, first, last, limitBytes)
 		if err != nil || plan.eventCount == 0 {
-			return err
+			return eventCount, err
 		}
 		if plan.isFragment && !w.acceptsFragments {
 			s.evict(reasonOversizedRevision)
-			return errEvicted
+			return 0, errEvicted
 		}
-		if err := s.writePieces(w, plan, s.appendPrefix(nil, w, published, plan.isFragment), pin); err != nil {
-			return err
-		}
-		eventCount += plan.eventCount
-		if !plan.isFragment {
-			s.recordDelivery(w, first.Revision, eventCount)
-			return nil
+		err = s.writePieces(w, plan, s.appendPrefix(nil, w, published, plan.isFragment), pin)
+		if eventCount += plan.eventCount; err != nil || !plan.isFragment {
+			return eventCount, err
 		}
 		first = plan.last.GetSuccessor()
 	}
@@ -85,6 +96,7 @@ func (s *stream) planMessage(w *watcher, from, last mvcc.Sequence, limitBytes in
 func (s *stream) writePieces(w *watcher, plan messagePlan, prefix []byte, pin *mvcc.Pin) error {
 	messageBytes := len(prefix) + plan.sizeBytes
 	from, skipBytes := plan.first, 0
+	s.readAhead.remainingBytes = int64(plan.sizeBytes)
 	writePiece := func() error {
 		b, err := s.collectBatch(w, from, plan.last, skipBytes, plan.largestKeyBytes)
 		if errors.Is(err, errNotCached) {
@@ -103,16 +115,17 @@ func (s *stream) writePieces(w *watcher, plan messagePlan, prefix []byte, pin *m
 		if err != nil {
 			return err
 		}
+		s.readAhead.remainingBytes -= int64(pieceBytes)
 		if skipBytes += pieceBytes; skipBytes < b.sizeBytes {
 			from = b.events[0].Version.Sequence
 		} else {
 			from, skipBytes = b.next, 0
 		}
-		if prefix != nil {
-			s.beginMessage(messageBytes)
-			prefix, s.isWithinRevision = nil, true
+		if prefix == nil {
+			return s.writeBuffer(buffer, 0)
 		}
-		return s.writeBuffer(buffer)
+		prefix, s.isWithinRevision = nil, true
+		return s.writeBuffer(buffer, messageBytes)
 	}
 	for from.Compare(plan.last) <= 0 {
 		if err := writePiece(); err != nil {

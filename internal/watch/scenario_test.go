@@ -332,6 +332,27 @@ func TestStalledStreamIsEvictedWithExactRevision(t *testing.T) {
 	}
 }
 
+func TestEvictionInsideAMessageSurvivesCompaction(t *testing.T) {
+	t.Parallel()
+	for _, acceptsFragments := range []bool{false, true} {
+		t.Run(fmt.Sprint("acceptsFragments=", acceptsFragments), func(t *testing.T) {
+			f := newFixture(t, Options{CacheSizeBytes: 64 << 10, StallTimeout: 200 * time.Millisecond, MonitorInterval: 10 * time.Millisecond, FragmentSizeBytes: 400 << 10})
+			request := newPrefixRequest("key/", 0)
+			request.Fragment = acceptsFragments
+			c := f.startWatch(request)
+			value := drawValue(rand.New(rand.NewPCG(1, 0)), 300<<10)
+			f.Apply(newPut("key/1", value), newPut("key/2", value), newPut("key/3", value))
+			largeRevision := f.getRevision()
+			waitUntil(t, func() bool { return f.getEvictionCount(reasonStalled) == 1 })
+			f.Apply(newPut("key/1", value[:1]), newPut("key/2", value[:1]), newPut("key/3", value[:1]))
+			f.putKeys("filler/", 300, 10<<10) // The log moves on to another segment.
+			f.Flush()
+			f.CompactPhysically(f.Put("other", "1"))
+			require.EqualValues(t, largeRevision, c.receiveEviction().Positions[0].LastDeliveredRevision)
+		})
+	}
+}
+
 func TestStalledStreamsDoNotStarveOthers(t *testing.T) {
 	t.Parallel()
 	for name, testCase := range map[string]struct {

@@ -1,9 +1,11 @@
 package watch
 
 import (
+	"cmp"
 	"errors"
 	"math/bits"
 	"sync"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/protobuf/proto"
@@ -25,6 +27,9 @@ const (
 
 // errEvicted ends the sender of an evicted stream.
 var errEvicted = errors.New("stream was evicted")
+
+// errClientBlocked means that the client accepted too little within a timeout.
+var errClientBlocked = errors.New("client is blocked")
 
 // sendBuffer is the data of one write to the transport.
 type sendBuffer struct {
@@ -77,12 +82,37 @@ func computeSendLimits(freeBytes int64, maxBatchBytes int) (queueLimitBytes int6
 	return min(max(shareBytes-int64(batchLimitBytes), 1), int64(maxBatchBytes)), batchLimitBytes
 }
 
-// waitForSendCapacity waits until the stream may write, and returns the limit
-// for that write. The queue limit is at most the transport's own, so this is the
-// only place where a sender waits for its client. An eviction takes effect
-// between revisions, because a truncated message would hide the status.
+// waitForSendCapacity waits until the stream may write or read ahead, and
+// returns the limit for that write.
 func (s *stream) waitForSendCapacity() (batchLimitBytes int, err error) {
+	if !s.isWithinRevision || !s.canReadAhead() {
+		if err := s.flushReadAhead(); err != nil {
+			return 0, err
+		}
+		return s.waitForClient(0)
+	}
+	if !s.readAhead.isActive {
+		if batchLimitBytes, err = s.waitForClient(s.hub.options.MonitorInterval); !errors.Is(err, errClientBlocked) {
+			return batchLimitBytes, err
+		}
+		s.readAhead.isActive = true
+	}
+	_, batchLimitBytes = s.getSendLimits()
+	return batchLimitBytes, nil
+}
+
+func (s *stream) getSendLimits() (queueLimitBytes int64, batchLimitBytes int) {
 	pool := s.hub.options.SendPool
+	return computeSendLimits(pool.GetLimitBytes()-pool.GetUsedBytes(), s.hub.options.BatchSizeBytes)
+}
+
+// waitForClient waits until the stream's queue is below its limit, and returns
+// errClientBlocked after a timeout that is not 0. The limit is at most the
+// transport's own, so this is the only place where a sender waits for its client.
+// An eviction takes effect between revisions, because a truncated message would
+// hide the status.
+func (s *stream) waitForClient(timeout time.Duration) (batchLimitBytes int, err error) {
+	var expired <-chan time.Time
 	evicted := s.evicted
 	if s.isWithinRevision {
 		evicted = nil
@@ -91,20 +121,25 @@ func (s *stream) waitForSendCapacity() (batchLimitBytes int, err error) {
 		if evicted != nil && s.evictionReason.Load() != nil {
 			return 0, errEvicted
 		}
-		queueLimitBytes, batchLimitBytes := computeSendLimits(pool.GetLimitBytes()-pool.GetUsedBytes(), s.hub.options.BatchSizeBytes)
+		queueLimitBytes, batchLimitBytes := s.getSendLimits()
 		if s.queuedBytes.Load() < queueLimitBytes {
 			return batchLimitBytes, nil
+		}
+		if timeout != 0 && expired == nil {
+			expired = time.After(timeout)
 		}
 		s.isBlocked.Store(true)
 		if s.queuedBytes.Load() >= queueLimitBytes {
 			select {
 			case <-s.released:
 			case <-evicted:
+			case <-expired:
+				err = errClientBlocked
 			case <-s.ctx.Done():
 			}
 		}
 		s.isBlocked.Store(false)
-		if err := s.ctx.Err(); err != nil {
+		if err := cmp.Or(s.ctx.Err(), err); err != nil {
 			return 0, err
 		}
 	}
@@ -113,6 +148,18 @@ func (s *stream) waitForSendCapacity() (batchLimitBytes int, err error) {
 // reserveSendBytes waits without a timeout: a shortage in the server ends no stream.
 func (s *stream) reserveSendBytes(sizeBytes int64) (*budget.Reservation, error) {
 	pool := s.hub.options.SendPool
+	if s.readAhead.isActive {
+		if reservation, ok := pool.TryReserve(sizeBytes); ok {
+			return reservation, nil
+		}
+		// The stream must not wait for memory that only its own writes would free.
+		if err := s.flushReadAhead(); err != nil {
+			return nil, err
+		}
+		if _, err := s.waitForClient(0); err != nil {
+			return nil, err
+		}
+	}
 	for {
 		reservation, err := pool.Reserve(s.ctx, s.transport.GetClientID(), min(sizeBytes, pool.GetLimitBytes()))
 		if !errors.Is(err, budget.ErrExhausted) {
@@ -121,10 +168,20 @@ func (s *stream) reserveSendBytes(sizeBytes int64) (*budget.Reservation, error) 
 	}
 }
 
-// writeBuffer gives buffer and its reservation to the transport.
-func (s *stream) writeBuffer(buffer *sendBuffer) error {
+// writeBuffer gives buffer and its reservation to the transport, or to the
+// read-ahead queue. It starts a message of messageBytes, unless that is 0.
+func (s *stream) writeBuffer(buffer *sendBuffer, messageBytes int) error {
 	costBytes := computeWriteCostBytes(len(buffer.data))
 	buffer.reservation.Shrink(costBytes)
+	if s.readAhead.isActive {
+		s.readAhead.writes = append(s.readAhead.writes, pendingWrite{buffer, messageBytes})
+		s.readAhead.sizeBytes += costBytes
+		return nil
+	}
+	if messageBytes != 0 {
+		s.hub.metrics.sentResponses.Inc()
+		s.transport.BeginMessage(messageBytes)
+	}
 	s.queuedBytes.Add(costBytes)
 	s.hub.metrics.sentBytes.Add(float64(len(buffer.data)))
 	buffer.stream, buffer.vector[0] = s, buffer.data
@@ -132,13 +189,7 @@ func (s *stream) writeBuffer(buffer *sendBuffer) error {
 }
 
 func (s *stream) writeMessage(buffer *sendBuffer) error {
-	s.beginMessage(len(buffer.data))
-	return s.writeBuffer(buffer)
-}
-
-func (s *stream) beginMessage(sizeBytes int) {
-	s.hub.metrics.sentResponses.Inc()
-	s.transport.BeginMessage(sizeBytes)
+	return s.writeBuffer(buffer, len(buffer.data))
 }
 
 // recordRelease runs on the transport's goroutines.

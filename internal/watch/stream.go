@@ -53,6 +53,7 @@ type stream struct {
 	progressState
 	// isWithinRevision means that the transport has a part of a revision.
 	isWithinRevision bool
+	readAhead        readAheadState
 	// hasDeferredWakeup means that waitForLoad may have consumed a wakeup for other work.
 	hasDeferredWakeup bool
 

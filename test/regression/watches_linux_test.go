@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"google.golang.org/grpc/codes"
 
 	"levee.example/levee/internal/bench/verify/check"
 	"levee.example/levee/internal/bench/verify/history"
@@ -166,14 +165,6 @@ func TestPreviousValueSurvivesCompaction(t *testing.T) {
 				s.compactRevision(member, watch.StartRevision)
 
 				streams := []history.WatchStream{s.receiveUntil(s.openWatches(member, watch), watch.StartRevision), s.receiveUntil(stalled, watch.StartRevision)}
-				// An event that is sent in pieces cannot be completed once its value is gone.
-				// Only then may the stream fail, with the code after which clientv3 resumes.
-				if err := streams[1].Error; filler.valueSizeBytes > 64<<10 && err.Code == codes.Unavailable {
-					t.Logf("resuming after: %v", err)
-					if events, cancellation := getEvents(streams[1], 1); len(events) == 0 && !cancellation.IsCanceled {
-						streams[1] = s.receiveUntil(s.openWatches(member, stalled.GetResumedWatches()...), watch.StartRevision)
-					}
-				}
 				for _, stream := range streams {
 					if events, cancellation := getEvents(stream, 1); !cancellation.IsCanceled {
 						require.Len(t, events, 1, "the stream ended with: %v", stream.Error)
