@@ -185,3 +185,6 @@ Chunks of 64, 256 and 512 KiB cost 1.11 to 1.16, 1.00 to 1.04 and 0.97 to 1.03 C
   A sort now waits for its heap with no piece and no slot.
 - A count table was charged only when it was complete, and the builds of different range ends all advanced together. With 500 clients
   that counted 192,000 keys, 2 counts finished in 4 s, and the live heap grew by 56 MiB. With at most 8 builds: 716 counts and 10 MiB.
+- A walk counted only the keys that it returned. Keys that were deleted, or created after the read revision, cost as much, but ran
+  unpaced and could not be cancelled. With 500 clients over 192,000 such keys on 4 CPUs, the slowest Put took 1.7 s and 6.2 s. Every
+  examined key now counts: 0.1 s and 0.5 s (one run each). The price is that these reads share the list workers and finish later.

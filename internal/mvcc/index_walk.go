@@ -73,9 +73,10 @@ func (e *engine) findKey(key []byte, at Sequence) (state keyState, err error) {
 	return finder.findKey(key, at)
 }
 
-// walkVersions visits the versions of up to maxKeysPerIterator keys, as Store.VisitVersionsAtPoints
-// specifies. It returns the key at which to continue, or nil when the walk has ended.
-func (e *engine) walkVersions(r KeyRange, points []Sequence, visit func(*Version, int) bool) (nextKey []byte, err error) {
+// walkVersions visits versions as Store.VisitVersionsAtPoints specifies. It decrements *keyBudget for
+// each key, live or not, and stops at zero. It returns the key at which to continue, or nil when the
+// walk has ended.
+func (e *engine) walkVersions(r KeyRange, points []Sequence, keyBudget *int, visit func(*Version, int) bool) (nextKey []byte, err error) {
 	if r.IsEmpty() {
 		return nil, checkRetained(points[0], e.getStateFloor())
 	}
@@ -95,7 +96,7 @@ func (e *engine) walkVersions(r KeyRange, points []Sequence, visit func(*Version
 	var version Version
 	var seekKey []byte
 	// pointIndex is the highest point whose version of the current key is still to be found.
-	lastPointIndex, pointIndex, keyCount := len(points)-1, len(points)-1, 0
+	lastPointIndex, pointIndex := len(points)-1, len(points)-1
 	for isValid := iterator.First(); isValid; {
 		version.Key, version.Sequence = decodeKeyRowKey(iterator.Key())
 		isSameKey := false
@@ -104,9 +105,10 @@ func (e *engine) walkVersions(r KeyRange, points []Sequence, visit func(*Version
 			isSameKey = bytes.Equal(soughtKey, version.Key)
 		}
 		if !isSameKey {
-			if keyCount++; keyCount > maxKeysPerIterator {
+			if *keyBudget == 0 {
 				return bytes.Clone(version.Key), nil
 			}
+			*keyBudget--
 			pointIndex, seekKey = lastPointIndex, seekKey[:0]
 		}
 		if version.Sequence.Compare(points[pointIndex]) <= 0 {

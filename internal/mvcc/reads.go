@@ -43,20 +43,29 @@ func (s *Store) VisitVersions(r KeyRange, at Sequence, visit func(*Version) bool
 // must be ascending and not empty. The order is by key, and newest first within a key.
 // points[lastPointIndex] is the highest point that sees the version.
 func (s *Store) VisitVersionsAtPoints(r KeyRange, points []Sequence, visit func(v *Version, lastPointIndex int) bool) error {
-	walk := func() (nextKey []byte, err error) {
-		e, err := s.acquireEngineAt(points[len(points)-1].Revision)
-		if err != nil {
-			return nil, err
-		}
-		defer s.releaseEngine(&err)
-		return e.walkVersions(r, points, visit)
-	}
 	for {
 		var err error
-		if r.Start, err = walk(); r.Start == nil || err != nil {
+		if r.Start, err = s.walkVersions(r, points, new(maxKeysPerIterator), visit); r.Start == nil || err != nil {
 			return err
 		}
 	}
+}
+
+// VisitVersionsInStep is VisitVersions that examines at most maxKeyCount keys, so that its duration
+// is bounded even if none of them is live. nextKey is where to continue, or nil if the walk has ended.
+func (s *Store) VisitVersionsInStep(r KeyRange, at Sequence, maxKeyCount int, visit func(*Version) bool) (keyCount int, nextKey []byte, err error) {
+	keyBudget := maxKeyCount
+	nextKey, err = s.walkVersions(r, []Sequence{at}, &keyBudget, func(v *Version, _ int) bool { return visit(v) })
+	return maxKeyCount - keyBudget, nextKey, err
+}
+
+func (s *Store) walkVersions(r KeyRange, points []Sequence, keyBudget *int, visit func(*Version, int) bool) (nextKey []byte, err error) {
+	e, err := s.acquireEngineAt(points[len(points)-1].Revision)
+	if err != nil {
+		return nil, err
+	}
+	defer s.releaseEngine(&err)
+	return e.walkVersions(r, points, keyBudget, visit)
 }
 
 // VisitEvents visits the events from from to the end of revision through, in order, until visit

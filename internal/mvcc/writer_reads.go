@@ -80,7 +80,7 @@ func (w *Writer) VisitVersions(r KeyRange, visit func(*Version) bool) error {
 	points := []Sequence{w.GetSequence()}
 	for w.flushBatch() == nil {
 		var err error
-		r.Start, err = w.engine.walkVersions(r, points, func(v *Version, _ int) bool { return visit(v) })
+		r.Start, err = w.engine.walkVersions(r, points, new(maxKeysPerIterator), func(v *Version, _ int) bool { return visit(v) })
 		if w.recordError(err) != nil || r.Start == nil {
 			break
 		}

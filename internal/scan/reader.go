@@ -1,7 +1,6 @@
 package scan
 
 import (
-	"bytes"
 	"context"
 
 	"levee.example/levee/internal/budget"
@@ -21,7 +20,7 @@ type reader struct {
 	ctx     context.Context
 	// renewPin is nil unless the read points are protected from compaction.
 	renewPin func()
-	// rowCount is the number of index rows read so far.
+	// rowCount is the number of events and keys read so far, including keys that were not live.
 	rowCount int
 }
 
@@ -66,18 +65,11 @@ func (r *reader) walkRange(keyRange mvcc.KeyRange, point mvcc.Sequence, visit fu
 		}
 		return err
 	}
-	remaining := keyRange
 	return r.runSteps(func(rowLimit int) (bool, error) {
-		isDone := true
-		err := r.scanner.store.VisitVersions(remaining, point, func(version *mvcc.Version) bool {
-			if r.rowCount == rowLimit {
-				remaining.Start, isDone = bytes.Clone(version.Key), false
-				return false
-			}
-			r.rowCount++
-			return visit(version)
-		})
-		return isDone, err
+		keyCount, nextKey, err := r.scanner.store.VisitVersionsInStep(keyRange, point, rowLimit-r.rowCount, visit)
+		r.rowCount += keyCount
+		keyRange.Start = nextKey
+		return nextKey == nil, err
 	})
 }
 

@@ -167,6 +167,23 @@ func TestCountTableIsBuiltOnlyWithSlot(t *testing.T) {
 	require.True(t, slots.TryAcquire(maxBuildCount))
 }
 
+// A pacer without workers runs no bulk work.
+func TestWalkOverDeletedKeysIsBulkWork(t *testing.T) {
+	f := newFixture(t, Options{CacheSizeBytes: 1 << 20, Pacer: budget.NewPacer(0)})
+	f.putKeys(rand.New(rand.NewPCG(1, 0)), 0, unpacedRowCount+1, 4)
+	f.deleteKeys(0, unpacedRowCount+1)
+	request := newListRequest()
+	stream := newFakeStream()
+	ctx, cancel := context.WithTimeout(stream.ctx, 200*time.Millisecond)
+	defer cancel()
+	stream.ctx = ctx
+	require.ErrorIs(t, f.scanner.SendRange(stream, request, func(mvcc.Revision) *pb.ResponseHeader { return &pb.ResponseHeader{} }), context.DeadlineExceeded)
+
+	request.Key = formatKey(1)
+	_, err := f.readAndVerify(newFakeStream(), request, false)
+	require.NoError(t, err)
+}
+
 func TestRevisionIsChosenAfterAdmission(t *testing.T) {
 	f, random := newListFixture(t, Options{MaxListCount: 1})
 	require.NoError(t, f.scanner.admission.acquireSlot(t.Context(), priorityNewList))

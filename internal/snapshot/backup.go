@@ -78,17 +78,12 @@ func (m *Manager) countKeys(ctx context.Context, revision mvcc.Revision, pin *mv
 	}
 	runStep := m.newStepRunner(ctx, budget.WorkMaintenance)
 	for start := []byte{}; start != nil && err == nil; pin.Renew() {
-		remaining, stepEnd := mvcc.KeyRange{Start: start}, keyCount+keysPerCountingStep
-		start = nil
-		err = runStep(func() error {
-			return m.options.Store.VisitVersions(remaining, mvcc.AtRevision(revision), func(version *mvcc.Version) bool {
-				if keyCount == stepEnd {
-					start = version.Clone().Key
-					return false
-				}
+		err = runStep(func() (err error) {
+			_, start, err = m.options.Store.VisitVersionsInStep(mvcc.KeyRange{Start: start}, mvcc.AtRevision(revision), keysPerCountingStep, func(*mvcc.Version) bool {
 				keyCount++
 				return true
 			})
+			return err
 		})
 	}
 	return keyCount, err
