@@ -66,6 +66,8 @@ func (d *testDisk) getInstallCount() int {
 func (d *testDisk) ReadIdentity() ([]byte, error) { return d.identity, nil }
 
 func (d *testDisk) WriteIdentity(encoded []byte) error {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
 	d.identity = encoded
 	return nil
 }
@@ -204,6 +206,25 @@ type testMember struct {
 	witnesses  string
 	registry   *prometheus.Registry
 	beforeSync atomic.Pointer[func()]
+	output     logBuffer
+}
+
+// logBuffer collects a member's log lines.
+type logBuffer struct {
+	mutex sync.Mutex
+	text  strings.Builder
+}
+
+func (b *logBuffer) Write(line []byte) (int, error) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.text.Write(line)
+}
+
+func (b *logBuffer) String() string {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.text.String()
 }
 
 type testCluster struct {
@@ -254,8 +275,10 @@ func (c *testCluster) wipeDisk(m *testMember) {
 	m.disk.fileSystem, m.disk.logDirectory = c.newFileSystem()
 }
 
-// copyDisk returns a copy of a stopped member's data directory.
+// copyDisk returns what a power loss would leave of the member's data directory.
 func (c *testCluster) copyDisk(m *testMember) *testDisk {
+	m.disk.mutex.Lock()
+	defer m.disk.mutex.Unlock()
 	fileSystem := m.disk.fileSystem.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{})
 	return &testDisk{state: m.disk.state, identity: m.disk.identity, fileSystem: fileSystem, logDirectory: m.disk.logDirectory}
 }
@@ -273,10 +296,11 @@ func (c *testCluster) tryLaunch(m *testMember, configure ...func(*Options)) (err
 	listener, err := net.FileListener(file)
 	require.NoError(c.t, err)
 	require.NoError(c.t, file.Close())
-	logger := slog.New(slog.DiscardHandler)
+	var output io.Writer = &m.output
 	if testing.Verbose() {
-		logger = slog.New(slog.NewTextHandler(os.Stderr, nil)).With("name", m.name)
+		output = io.MultiWriter(output, os.Stderr)
 	}
+	logger := slog.New(slog.NewTextHandler(output, nil)).With("name", m.name)
 	logOptions := c.logOptions
 	logOptions.FS, logOptions.Directory, logOptions.Logger = slowFileSystem{m.disk.fileSystem, &m.beforeSync}, m.disk.logDirectory, logger
 	m.disk.log, err = raftlog.Open(logOptions)

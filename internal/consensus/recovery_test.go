@@ -57,6 +57,29 @@ func TestRollbackOfDirectoryAndFlagsIsNotVerified(t *testing.T) {
 	c.requireConverged(1)
 }
 
+// The syncs are slow, so an acknowledgement that preceded its sync would be in the lost part of the logs.
+func TestPowerLossOfAllMembersLosesNoAcknowledgedWrite(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t).startFounders(3)
+	for round := range 6 {
+		for _, m := range c.members {
+			m.beforeSync.Store(new(func() { time.Sleep(10 * time.Millisecond) }))
+		}
+		proposer := c.members[round%len(c.members)]
+		c.proposeRequests(proposer, 5, 100)
+		var disks []*testDisk
+		for _, m := range c.members {
+			disks = append(disks, c.copyDisk(m))
+		}
+		c.rebootMachines(c.members...)
+		for i, m := range c.members {
+			m.disk = disks[i]
+		}
+		c.startMembers(c.members...)
+		c.requireConverged(5 * uint64(round+1))
+	}
+}
+
 func TestRollbackUnderALiveLeader(t *testing.T) {
 	t.Parallel()
 	c := newTestCluster(t).startFounders(3)
@@ -309,6 +332,9 @@ func TestSnapshotOutlastsTheRetentionLimit(t *testing.T) {
 			c.requireConverged(stop())
 			require.Equal(t, 1, absent.disk.getInstallCount())
 			require.Equal(t, 1.0, c.getMetric(absent, "levee_snapshots_installed_total"))
+			absentID := absent.GetStatus().ID.String()
+			require.Regexp(t, `no longer retaining the log.* member=`+absentID+` limit=--log-retention-limit .*retained_bytes=[1-9]`, leader.output.String())
+			require.Regexp(t, `sending a snapshot.* member=`+absentID+` reason="it needs entry \d+, and the log starts at \d+"`, leader.output.String())
 		})
 	}
 }

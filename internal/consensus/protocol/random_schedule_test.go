@@ -91,7 +91,7 @@ func (f *faultInjector) issueRequests() {
 
 func (f *faultInjector) injectFault() {
 	m := f.pickMachine()
-	switch f.random.IntN(20) {
+	switch f.random.IntN(22) {
 	case 0:
 		m.kill()
 		for _, peer := range f.machines {
@@ -128,13 +128,31 @@ func (f *faultInjector) injectFault() {
 			_, _ = leader.getCore().TransferLeadership(m.id) // A refusal is a valid outcome.
 			leader.process.flush()
 		}
+	case 16:
+		for _, slow := range f.machines {
+			slow.syncTime = f.random.Int64N(electionTime)
+		}
+	case 17:
+		f.resetConnections(m)
 	default:
 		f.router = deliverAll
 		f.releaseHeld()
 		for _, m := range f.machines {
-			m.isPaused, m.isDiskStalled = false, false
+			m.isPaused, m.isDiskStalled, m.syncTime = false, false, 0
 		}
 		f.startAll()
+	}
+}
+
+// resetConnections reports a failure and a reconnection to both ends of each connection of m.
+func (f *faultInjector) resetConnections(m *machine) {
+	for _, peer := range f.machines {
+		for _, ends := range [][2]*machine{{m, peer}, {peer, m}} {
+			if core, remoteID := ends[0].getCore(), ends[1].id; core != nil && peer != m {
+				ends[0].process.schedule(f.drawDelay(), func() { core.HandleDisconnected(remoteID) })
+				ends[0].process.schedule(f.drawDelay(), func() { core.HandleConnected(remoteID) })
+			}
+		}
 	}
 }
 

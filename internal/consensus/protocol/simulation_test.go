@@ -358,7 +358,7 @@ func (s *simulation) healAndVerify() {
 	s.router, s.faultPercent = deliverAll, 0
 	s.releaseHeld()
 	for _, m := range s.machines {
-		m.isPaused, m.isDiskStalled, m.crashCountdown = false, false, 0
+		m.isPaused, m.isDiskStalled, m.syncTime, m.crashCountdown = false, false, 0, 0
 	}
 	isMember := func(m *machine) bool { return !s.cluster.IsRemoved(m.id) && !m.isRemoved }
 	var nextStartTime int64
