@@ -17,19 +17,19 @@ func TestLostDiskDoesNotLoseAWriteOfABareMajority(t *testing.T) {
 		t.Run(fmt.Sprint("isWiped=", isWiped), func(t *testing.T) {
 			t.Parallel()
 			c := newTestCluster(t).startFounders(3)
-			holder, victim, lacking := c.members[0], c.members[1], c.members[2]
-			c.killMembers(victim, lacking)
-			oldDisk := c.copyDisk(victim)
-			c.startMembers(victim)
+			holder, subject, lacking := c.members[0], c.members[1], c.members[2]
+			c.killMembers(subject, lacking)
+			oldDisk := c.copyDisk(subject)
+			c.startMembers(subject)
 			c.proposeRequests(holder, 1, 10)
-			c.killMembers(holder, victim)
-			if victim.disk = oldDisk; isWiped {
-				c.wipeDisk(victim)
+			c.killMembers(holder, subject)
+			if subject.disk = oldDisk; isWiped {
+				c.wipeDisk(subject)
 			}
 
-			c.launchMembers(victim, lacking)
+			c.launchMembers(subject, lacking)
 			c.waitForReason(lacking, `waiting for "m0"`, "1 of 3 voters", "--trust-disk")
-			require.False(t, victim.GetStatus().IsServing)
+			require.False(t, subject.GetStatus().IsServing)
 			require.Zero(t, lacking.GetStatus().Leader)
 			c.startMembers(holder)
 			c.requireConverged(1)
@@ -41,18 +41,18 @@ func TestLostDiskDoesNotLoseAWriteOfABareMajority(t *testing.T) {
 func TestRollbackOfDirectoryAndFlagsIsNotVerified(t *testing.T) {
 	t.Parallel()
 	c := newTestCluster(t).startFounders(3)
-	holder, victim, lacking := c.members[0], c.members[1], c.members[2]
-	c.killMembers(victim)
-	oldDisk := c.copyDisk(victim)
-	require.NoError(t, c.tryLaunch(victim, func(o *Options) { o.Name = "renamed" }))
-	c.waitUntilServing(victim)
+	holder, subject, lacking := c.members[0], c.members[1], c.members[2]
+	c.killMembers(subject)
+	oldDisk := c.copyDisk(subject)
+	require.NoError(t, c.tryLaunch(subject, func(o *Options) { o.Name = "renamed" }))
+	c.waitUntilServing(subject)
 	c.killMembers(lacking)
 	c.proposeRequests(holder, 1, 10)
-	c.killMembers(holder, victim)
+	c.killMembers(holder, subject)
 
-	victim.disk = oldDisk
-	c.launchMembers(victim, lacking)
-	require.False(t, victim.GetStatus().IsVerified)
+	subject.disk = oldDisk
+	c.launchMembers(subject, lacking)
+	require.False(t, subject.GetStatus().IsVerified)
 	c.startMembers(holder)
 	c.requireConverged(1)
 }
@@ -80,19 +80,34 @@ func TestPowerLossOfAllMembersLosesNoAcknowledgedWrite(t *testing.T) {
 	}
 }
 
+// A copy of a running member's directory is started on another machine. The two
+// processes displace each other's connections, so the original keeps resending its batches.
+func TestCloneOfARunningMemberDuplicatesNoWrite(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t).startFounders(3)
+	_, followers := c.getRoles()
+	original, clone := followers[0], c.newMember()
+	clone.name, clone.disk = original.name, c.copyDisk(original)
+	stop := c.startWriters(100, original)
+	c.launchMembers(clone)
+	c.waitForMoreWrites(original, 2000)
+	c.killMembers(clone)
+	c.requireConverged(stop())
+}
+
 func TestRollbackUnderALiveLeader(t *testing.T) {
 	t.Parallel()
 	c := newTestCluster(t).startFounders(3)
 	_, followers := c.getRoles()
-	victim := followers[0]
+	subject := followers[0]
 	stop := c.startWriters(100, followers[1])
-	c.killMembers(victim)
-	oldDisk := c.copyDisk(victim)
-	c.startMembers(victim)
-	c.waitForMoreWrites(victim, 50)
-	c.killMembers(victim)
-	victim.disk = oldDisk
-	c.startMembers(victim)
+	c.killMembers(subject)
+	oldDisk := c.copyDisk(subject)
+	c.startMembers(subject)
+	c.waitForMoreWrites(subject, 50)
+	c.killMembers(subject)
+	subject.disk = oldDisk
+	c.startMembers(subject)
 	c.requireConverged(stop())
 }
 
@@ -233,24 +248,24 @@ func TestRestoredClusterServesAndGrows(t *testing.T) {
 func TestDirectoryOfAnEarlierRestoreIsRefused(t *testing.T) {
 	t.Parallel()
 	c := newTestCluster(t).startFounders(3)
-	victim := c.members[0]
+	subject := c.members[0]
 	c.restoreDisks(c.members...)
 	c.startMembers(c.members...)
-	c.proposeRequests(victim, 3, 5)
+	c.proposeRequests(subject, 3, 5)
 	c.killMembers(c.members...)
-	earlierDisk := c.copyDisk(victim)
+	earlierDisk := c.copyDisk(subject)
 
 	c.restoreDisks(c.members...)
 	c.startMembers(c.members...)
-	c.proposeRequests(victim, 10, 10)
-	c.killMembers(victim)
-	victim.disk = earlierDisk
-	c.launchMembers(victim)
-	c.waitUntil("the member stops or serves", func() bool { return victim.GetError() != nil || victim.GetStatus().IsServing })
-	if victim.GetError() == nil {
+	c.proposeRequests(subject, 10, 10)
+	c.killMembers(subject)
+	subject.disk = earlierDisk
+	c.launchMembers(subject)
+	c.waitUntil("the member stops or serves", func() bool { return subject.GetError() != nil || subject.GetStatus().IsServing })
+	if subject.GetError() == nil {
 		c.requireConverged(60)
 	}
-	require.ErrorIs(t, victim.GetError(), ErrClusterMismatch)
+	require.ErrorIs(t, subject.GetError(), ErrClusterMismatch)
 }
 
 func TestRestoredMembersRefuseTheOldClusterAndAdoptAnEmptyMember(t *testing.T) {

@@ -30,9 +30,6 @@ func (n *Node) WaitServing(ctx context.Context) error {
 	}
 }
 
-// Serving is closed once WaitServing returns nil.
-func (n *Node) Serving() <-chan struct{} { return n.serving }
-
 // lockServingCore is lockCore for client requests.
 func (n *Node) lockServingCore(ctx context.Context) error {
 	if err := n.WaitServing(ctx); err != nil {

@@ -103,9 +103,9 @@ func (f *faultInjector) injectFault() {
 		m.cutPower()
 		m.start()
 	case 2:
-		for _, victim := range f.machines {
+		for _, target := range f.machines {
 			if f.isChosen(70) {
-				victim.cutPower()
+				target.cutPower()
 			}
 		}
 		f.startAll()
@@ -158,11 +158,11 @@ func (f *faultInjector) resetConnections(m *machine) {
 
 // partitionRandomly cuts the machines in two, or cuts single directions. It either drops or delays.
 func (f *faultInjector) partitionRandomly() {
-	sides, fate, isAsymmetric := f.random.Uint64(), []route{routeDrop, routeHold}[f.random.IntN(2)], f.isChosen(40)
+	sides, chosenRoute, isAsymmetric := f.random.Uint64(), []route{routeDrop, routeHold}[f.random.IntN(2)], f.isChosen(40)
 	edges := f.random.Uint64() & f.random.Uint64()
 	f.router = func(from, to *machine, _ Message) route {
 		if (isAsymmetric && edges>>((from.id*7+to.id)%61)&1 == 1) || (!isAsymmetric && sides>>(from.id%61)&1 != sides>>(to.id%61)&1) {
-			return fate
+			return chosenRoute
 		}
 		return routeDeliver
 	}

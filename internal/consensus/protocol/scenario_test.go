@@ -96,17 +96,17 @@ func TestEachOmittedRuleIsCaught(t *testing.T) {
 
 // TestCrashAtEachWrite ends a process at each write of bootstrap, recovery and the unanimous election.
 func TestCrashAtEachWrite(t *testing.T) {
-	phases := map[string]func(s *simulation, victim *machine){
+	phases := map[string]func(s *simulation, subject *machine){
 		"bootstrap": func(*simulation, *machine) {},
-		"wipe": func(s *simulation, victim *machine) {
+		"wipe": func(s *simulation, subject *machine) {
 			s.startWithLeader(s.machines[0])
-			victim.wipeDirectory()
+			subject.wipeDirectory()
 		},
-		"rollback": func(s *simulation, victim *machine) {
+		"rollback": func(s *simulation, subject *machine) {
 			s.startWithLeader(s.machines[0])
-			image := victim.copyDirectory()
-			victim.commitWrites(2, 10)
-			victim.replaceDirectory(image)
+			image := subject.copyDirectory()
+			subject.commitWrites(2, 10)
+			subject.replaceDirectory(image)
 		},
 		"power loss": func(s *simulation, _ *machine) {
 			s.startWithLeader(s.machines[0])
@@ -122,13 +122,13 @@ func TestCrashAtEachWrite(t *testing.T) {
 				t.Parallel()
 				for ordinal, hasCrashed := 1, true; hasCrashed; ordinal++ {
 					_, err := simulate(uint64(ordinal), founderCount, ruleNone, func(s *simulation) {
-						victim := s.machines[0]
-						prepare(s, victim)
-						victim.crashCountdown = ordinal
+						subject := s.machines[0]
+						prepare(s, subject)
+						subject.crashCountdown = ordinal
 						s.startAll()
-						s.waitUntil("the victim serves or crashes", func() bool { return victim.process == nil || victim.isServing() })
-						if hasCrashed = victim.process == nil; hasCrashed && ordinal%2 == 0 {
-							victim.cutPower()
+						s.waitUntil("the subject serves or crashes", func() bool { return subject.process == nil || subject.isServing() })
+						if hasCrashed = subject.process == nil; hasCrashed && ordinal%2 == 0 {
+							subject.cutPower()
 						}
 						s.healAndVerify()
 					})
@@ -168,21 +168,21 @@ func (s *simulation) moveLeadership(target *machine) {
 }
 
 // separate cuts group off from the other machines.
-func (s *simulation) separate(fate route, group ...*machine) {
+func (s *simulation) separate(chosenRoute route, group ...*machine) {
 	s.router = func(from, to *machine, _ Message) route {
 		if slices.Contains(group, from) != slices.Contains(group, to) {
-			return fate
+			return chosenRoute
 		}
 		return routeDeliver
 	}
 }
 
-// routeIf applies fate to the matching messages, and the current router to the others.
-func (s *simulation) routeIf(fate route, matches func(from, to *machine, message Message) bool) {
+// routeIf applies chosenRoute to the matching messages, and the current router to the others.
+func (s *simulation) routeIf(chosenRoute route, matches func(from, to *machine, message Message) bool) {
 	previous := s.router
 	s.router = func(from, to *machine, message Message) route {
 		if matches(from, to, message) {
-			return fate
+			return chosenRoute
 		}
 		return previous(from, to, message)
 	}

@@ -194,8 +194,8 @@ func (p *process) connect(peer *process) {
 // Send is weaker than the real transport: it duplicates, reorders, and delivers to the receiver's later processes.
 func (p *process) Send(to NodeID, message Message) {
 	s, target := p.simulation, p.simulation.getMachine(to)
-	fate := s.router(p.machine, target, message)
-	if fate == routeDrop || s.isChosen(s.faultPercent) {
+	chosenRoute := s.router(p.machine, target, message)
+	if chosenRoute == routeDrop || s.isChosen(s.faultPercent) {
 		return
 	}
 	var encoded []byte
@@ -209,7 +209,7 @@ func (p *process) Send(to NodeID, message Message) {
 			receiver.schedule(0, func() { receiver.core.Step(p.machine.id, p.config.Incarnation, decoded) })
 		}
 	}
-	if fate == routeHold {
+	if chosenRoute == routeHold {
 		s.held = append(s.held, deliver)
 		return
 	}

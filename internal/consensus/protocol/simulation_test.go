@@ -40,7 +40,7 @@ func (q *eventQueue) Pop() any {
 	return last
 }
 
-// route is the fate of a message.
+// route is what the network does with a message.
 type route int
 
 const (
@@ -66,7 +66,7 @@ type simulation struct {
 	limits    Limits
 	retention RetentionPolicy
 
-	// router decides each message's fate. A nil message stands for a handshake, a query or a snapshot.
+	// router returns the route of each message. A nil message stands for a handshake, a query or a snapshot.
 	router func(from, to *machine, message Message) route
 	held   []func()
 	// faultPercent is the probability of each of loss, duplication and a long delay.
