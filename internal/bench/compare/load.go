@@ -27,6 +27,8 @@ type tally struct {
 	unitCount float64
 	// latencies holds microseconds.
 	latencies *hdrhistogram.Histogram
+	// watcherCPUTime is that of the process that received the counted events.
+	watcherCPUTime time.Duration
 }
 
 // measureTask measures the duration of task, and the members' CPU time during it.
@@ -46,7 +48,7 @@ func (s *session) measureTask(ctx context.Context, task func() (tally, error)) (
 	return Measurement{
 		PerSecond: result.unitCount / seconds, Seconds: seconds, Latency: storm.SummarizeLatency(result.latencies),
 		ServerCPUMicroseconds: float64((endCPUTime - startCPUTime).Microseconds()) / result.unitCount,
-		ClientCPUMicroseconds: float64(clientCPUTime.Microseconds()) / result.unitCount,
+		ClientCPUMicroseconds: float64((clientCPUTime + result.watcherCPUTime).Microseconds()) / result.unitCount,
 	}, nil
 }
 
@@ -77,7 +79,7 @@ func (s *session) runClosedLoop(ctx context.Context, clientCount int, isDone fun
 		})
 	}
 	err := group.Wait()
-	return tally{float64(latencies.TotalCount()), latencies}, err
+	return tally{unitCount: float64(latencies.TotalCount()), latencies: latencies}, err
 }
 
 func (s *session) runForRowDuration(ctx context.Context, clientCount int, send operation) (tally, error) {

@@ -20,8 +20,8 @@ type Measurement struct {
 	Latency   storm.Latency `json:"latency"`
 	// ServerCPUMicroseconds is the CPU time of all members for each unit.
 	ServerCPUMicroseconds float64 `json:"server_cpu_us"`
-	// ClientCPUMicroseconds is that of the process that sends the requests. It
-	// excludes watchers, and is 0 in a storm.
+	// ClientCPUMicroseconds is that of the processes that send the requests and
+	// receive the counted events. It is 0 in a storm.
 	ClientCPUMicroseconds float64 `json:"client_cpu_us"`
 }
 
@@ -33,6 +33,7 @@ type Series struct {
 	P99Milliseconds       float64       `json:"p99_ms"`
 	WorstP99Milliseconds  float64       `json:"worst_p99_ms"`
 	ServerCPUMicroseconds float64       `json:"server_cpu_us"`
+	ClientCPUMicroseconds float64       `json:"client_cpu_us"`
 	Runs                  []Measurement `json:"runs"`
 }
 
@@ -96,6 +97,7 @@ func (s *Series) computeSummary() (bestPerSecond float64) {
 	s.WorstPerSecond, s.PerSecond, bestPerSecond = summarizeRuns(s.Runs, func(m Measurement) float64 { return m.PerSecond })
 	_, s.P99Milliseconds, s.WorstP99Milliseconds = summarizeRuns(s.Runs, func(m Measurement) float64 { return m.Latency.P99Milliseconds })
 	_, s.ServerCPUMicroseconds, _ = summarizeRuns(s.Runs, func(m Measurement) float64 { return m.ServerCPUMicroseconds })
+	_, s.ClientCPUMicroseconds, _ = summarizeRuns(s.Runs, func(m Measurement) float64 { return m.ClientCPUMicroseconds })
 	return bestPerSecond
 }
 
@@ -128,7 +130,7 @@ func (r *Report) FormatTable() string {
 		"Baseline: " + strings.Join(r.BaselineCommand, " "),
 		fmt.Sprintf("%d members, %d CPUs, seed %d. Figures are medians, with the worst run in parentheses.", r.MemberCount, r.CPUCount, r.Seed),
 		"",
-		"Data set\tRow\tPer second\tCandidate\tBaseline\tRatio\tCandidate p99, ms\tBaseline p99, ms\tServer CPU, us each",
+		"Data set\tRow\tPer second\tCandidate\tBaseline\tRatio\tCandidate p99, ms\tBaseline p99, ms\tServer CPU, us each\tClient CPU, us each",
 	}
 	formatPair := func(median, worst float64) string { return formatNumber(median) + " (" + formatNumber(worst) + ")" }
 	for _, row := range r.Rows {
@@ -139,6 +141,7 @@ func (r *Report) FormatTable() string {
 			formatPair(row.Ratio, row.WorstRatio),
 			formatPair(candidate.P99Milliseconds, candidate.WorstP99Milliseconds), formatPair(baseline.P99Milliseconds, baseline.WorstP99Milliseconds),
 			formatNumber(candidate.ServerCPUMicroseconds) + " / " + formatNumber(baseline.ServerCPUMicroseconds),
+			formatNumber(candidate.ClientCPUMicroseconds) + " / " + formatNumber(baseline.ClientCPUMicroseconds),
 		}, "\t"))
 	}
 	lines = append(lines, "", fmt.Sprintf("Verified %s writes, reads and watches.", humanize.Comma(int64(r.VerifiedCount))))

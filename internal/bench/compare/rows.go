@@ -59,6 +59,7 @@ func getOperationRows() []operationRow {
 	}
 	return []operationRow{
 		newReadRow("get-one-client", 1, (*session).getSkewedKey),
+		newReadRow("get-serializable-one-client", 1, (*session).getSkewedKeySerializably),
 		newReadRow("get", allClients, (*session).getSkewedKey),
 		newReadRow("get-serializable", allClients, (*session).getSkewedKeySerializably),
 		newReadRow("get-uniform", allClients, (*session).getUniformKey),

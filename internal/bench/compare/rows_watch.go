@@ -29,6 +29,8 @@ type watcherGroup struct {
 	*clients.Process
 	session *session
 	config  clients.Config
+	// cpuTime is that of the process at the latest poll.
+	cpuTime time.Duration
 }
 
 // newWatcherGroup starts a process for the storm's watchers or, if prefixWatcherCount
@@ -54,7 +56,7 @@ func (g *watcherGroup) startAfter(ctx context.Context, afterRevision, requiredRe
 func (g *watcherGroup) waitForRevision(ctx context.Context, revision int64) error {
 	for {
 		update, err := g.PollReaders(ctx, revision)
-		if err != nil || update.CurrentCount == g.config.Traffic.WatcherCount {
+		if g.cpuTime = update.CPUTime; err != nil || update.CurrentCount == g.config.Traffic.WatcherCount {
 			return err
 		}
 		if err := clients.SleepFor(ctx, watcherPollInterval); err != nil {
@@ -66,7 +68,7 @@ func (g *watcherGroup) waitForRevision(ctx context.Context, revision int64) erro
 // collectEvents stops the watchers, and returns the count and the lags of their events.
 func (g *watcherGroup) collectEvents(ctx context.Context) (tally, error) {
 	result, err := g.FinishReaders(ctx)
-	events := tally{latencies: clients.NewLatencyHistogram()}
+	events := tally{latencies: clients.NewLatencyHistogram(), watcherCPUTime: g.cpuTime}
 	for _, watch := range result.Watches {
 		events.unitCount += float64(watch.Summary.Count)
 	}
@@ -166,6 +168,7 @@ func measureWatchCatchUp(ctx context.Context, s *session) (Measurement, error) {
 			return tally{}, err
 		}
 		events, err := watchers.collectEvents(ctx)
-		return tally{events.unitCount, catchUp.latencies}, err
+		events.latencies = catchUp.latencies
+		return events, err
 	})
 }
