@@ -56,6 +56,24 @@ func (s *Store) ReadValues(versions []Version, consume func(index int, value []b
 	return s.readValuesFrom(e, versions, consume)
 }
 
+// PrefetchValues starts to load the values of versions into the page cache, and does not wait for
+// the disk. It skips large values, and those that the log still has.
+func (s *Store) PrefetchValues(versions []Version) (err error) {
+	e, err := s.acquireEngine()
+	if err != nil {
+		return err
+	}
+	defer s.releaseEngine(&err)
+	var keys []valuestore.RecordKey
+	firstSegment := e.options.Log.GetSegmentID(0)
+	for index := range versions {
+		if version := &versions[index]; version.hasLoggedValue() && version.address.position.GetSegmentID() < firstSegment {
+			keys = append(keys, valuestore.RecordKey{Key: version.Key, ID: version.Sequence.toVersionID()})
+		}
+	}
+	return classifyError(e.values.PrefetchRecords(keys))
+}
+
 func (s *Store) readValuesFrom(e *engine, versions []Version, consume func(int, []byte)) error {
 	r := s.valueReaders.Get().(*valueReader)
 	defer s.releaseValueReader(r)

@@ -116,6 +116,7 @@ func (s *stream) deliverEvents(w *watcher, first, last mvcc.Sequence, published 
 	}
 
 	defer s.releaseBatch(b)
+	s.prefetchPreviousValues(w, b, last)
 	var prefix [maxPrefixBytes]byte
 	buffer, err := s.encodeBatch(w, b, s.appendPrefix(prefix[:0], w, published, false), 0, b.sizeBytes)
 	if err != nil {

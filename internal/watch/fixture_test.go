@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -24,13 +25,25 @@ type fixture struct {
 	*mvcctest.Fixture
 	t   testing.TB
 	hub *Hub
+	// prefetchedCount counts the versions given to PrefetchValues.
+	prefetchedCount atomic.Int64
+}
+
+type prefetchRecorder struct {
+	*mvcc.Store
+	versionCount *atomic.Int64
+}
+
+func (r prefetchRecorder) PrefetchValues(versions []mvcc.Version) error {
+	r.versionCount.Add(int64(len(versions)))
+	return r.Store.PrefetchValues(versions)
 }
 
 func newFixture(t testing.TB, options Options) *fixture {
 	// The ratio is that of the defaults. A stream stalled within a revision delays reclamation for this long.
 	pinTimeout := 120 * options.MonitorInterval
 	f := &fixture{Fixture: mvcctest.New(t, mvcctest.Options{Store: mvcc.Options{PinTimeout: pinTimeout}}), t: t}
-	options.Store, options.Pacer, options.Logger = f.Store, cmp.Or(options.Pacer, budget.NewPacer(1)), slog.New(slog.DiscardHandler)
+	options.Store, options.Pacer, options.Logger = prefetchRecorder{f.Store, &f.prefetchedCount}, cmp.Or(options.Pacer, budget.NewPacer(1)), slog.New(slog.DiscardHandler)
 	options.CacheSizeBytes = cmp.Or(options.CacheSizeBytes, 8<<20)
 	options.SendPool = cmp.Or(options.SendPool, budget.NewPool("send", 64<<20))
 	options.WatcherPool = cmp.Or(options.WatcherPool, budget.NewPool("watchers", 64<<20))

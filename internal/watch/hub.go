@@ -32,6 +32,7 @@ type Store interface {
 	WaitForRevision(ctx context.Context, revision mvcc.Revision) error
 	VisitEvents(from mvcc.Sequence, through mvcc.Revision, visit func(*mvcc.Event) bool) error
 	ReadValues(versions []mvcc.Version, consume func(i int, value []byte)) error
+	PrefetchValues(versions []mvcc.Version) error
 	Pin(revision mvcc.Revision) (*mvcc.Pin, error)
 }
 

@@ -72,6 +72,30 @@ func TestCatchUpReadsBacklogOnceAndBlocksNobody(t *testing.T) {
 	require.EqualValues(t, revisionCount+1, testutil.ToFloat64(f.hub.metrics.loadedValues))
 }
 
+func TestCatchUpPrefetchesEachPreviousValueOnce(t *testing.T) {
+	t.Parallel()
+	const keyCount = 3000
+	f := newFixture(t, Options{CacheSizeBytes: 1 << 20})
+	f.putKeys("key/", keyCount, 500)
+	f.Flush()
+	startRevision := f.getRevision() + 1
+	f.putKeys("key/", keyCount, 500)
+	// These events displace the watched ones from the ring.
+	f.putKeys("other/", keyCount, 1)
+	f.waitForPublication()
+
+	request := newPrefixRequest("key/", startRevision)
+	require.NoError(t, f.startWatch(request).receiveAll())
+	require.Zero(t, f.prefetchedCount.Load(), "a watch without prev_kv")
+
+	request = newPrefixRequest("key/", startRevision)
+	request.PrevKv = true
+	require.NoError(t, f.startWatch(request).receiveAll())
+	// A last batch needs no prefetch.
+	require.Greater(t, f.prefetchedCount.Load(), int64(keyCount-maxPrefetchEventCount))
+	require.LessOrEqual(t, f.prefetchedCount.Load(), int64(keyCount))
+}
+
 func TestNarrowWatchersShareCatchUp(t *testing.T) {
 	t.Parallel()
 	const revisionCount, streamCount, watchersPerStream = 6000, 40, 25

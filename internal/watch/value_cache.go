@@ -90,12 +90,20 @@ func (c *valueCache) getEntryLocked(sequence mvcc.Sequence) *valueEntry {
 	return &c.table[(uint64(sequence.Revision)+uint64(sequence.SubRevision)*subRevisionStride)%uint64(len(c.table))]
 }
 
+// findEntryLocked returns nil unless the arena has the value of sequence.
+func (c *valueCache) findEntryLocked(sequence mvcc.Sequence) *valueEntry {
+	if entry := c.getEntryLocked(sequence); entry.sequence == sequence && c.endPosition-entry.position <= uint64(len(c.arena)) {
+		return entry
+	}
+	return nil
+}
+
 func (c *valueCache) tryCopyLocked(slot valueSlot) bool {
-	entry, arenaBytes := c.getEntryLocked(slot.version.Sequence), uint64(len(c.arena))
-	if entry.sequence != slot.version.Sequence || c.endPosition-entry.position > arenaBytes {
+	entry := c.findEntryLocked(slot.version.Sequence)
+	if entry == nil {
 		return false
 	}
-	copy(slot.destination, c.arena[entry.position%arenaBytes+uint64(slot.offsetBytes):])
+	copy(slot.destination, c.arena[entry.position%uint64(len(c.arena))+uint64(slot.offsetBytes):])
 	return true
 }
 

@@ -22,6 +22,8 @@ type watcher struct {
 	deliveredRevision mvcc.Revision
 	// broadcastCount is stream.broadcastCount at creation.
 	broadcastCount uint64
+	// prefetchEndRevision is the first revision whose previous values were not all prefetched.
+	prefetchEndRevision mvcc.Revision
 
 	// The cursor, protected by stream.mutex. Every undelivered matching event up
 	// to the published revision is in [next, last], and no event of next.Revision

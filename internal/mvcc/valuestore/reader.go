@@ -23,25 +23,55 @@ type lookup struct {
 // announces that the following keys will be read soon.
 func (r *Reader) Read(store *Store, keys []RecordKey, isScan bool, found func(keyIndex int, value []byte)) error {
 	r.isScan = isScan
-	runs := store.acquireRuns()
-	defer releaseRuns(runs)
-	var previousID VersionID
-	for _, current := range runs {
-		if err := r.readRun(current, &previousID, store.cache, keys, found); err != nil {
+	return store.visitRuns(func(source *run, previousID *VersionID) error {
+		r.pending = r.pending[:0]
+		if err := source.locateRecords(previousID, store.cache, keys, func(located lookup) (err error) {
+			if !r.canExtendTo(located.block) {
+				err = r.readPending(source, keys, found)
+			}
+			r.pending = append(r.pending, located)
+			return err
+		}); err != nil {
 			return err
 		}
-		previousID = current.LastID
+		return r.readPending(source, keys, found)
+	})
+}
+
+// PrefetchRecords starts to load the blocks of keys into the page cache, except
+// those that Read would read directly.
+func (s *Store) PrefetchRecords(keys []RecordKey) error {
+	return s.visitRuns(func(source *run, previousID *VersionID) error {
+		return source.locateRecords(previousID, s.cache, keys, func(located lookup) error {
+			if block := located.block; block.SizeBytes < minDirectReadSizeBytes {
+				// It is only advice, and the read that follows reports any error.
+				_ = source.bufferedFile.Prefetch(block.Offset, int64(block.SizeBytes))
+			}
+			return nil
+		})
+	})
+}
+
+// visitRuns passes each run, oldest first, with the LastID of the preceding one.
+func (s *Store) visitRuns(visit func(source *run, previousID *VersionID) error) error {
+	runs := s.acquireRuns()
+	defer releaseRuns(runs)
+	previousID := &VersionID{}
+	for _, current := range runs {
+		if err := visit(current, previousID); err != nil {
+			return err
+		}
+		previousID = &current.LastID
 	}
 	return nil
 }
 
-// readRun reads those keys whose ID is after previousID and at most source.LastID.
-func (r *Reader) readRun(source *run, previousID *VersionID, cache *nodeCache, keys []RecordKey, found func(int, []byte)) error {
-	r.pending = r.pending[:0]
+// locateRecords visits the block that can hold each of the keys whose ID is after previousID and at most r.LastID.
+func (r *run) locateRecords(previousID *VersionID, cache *nodeCache, keys []RecordKey, visit func(lookup) error) error {
 	var leaf node
 	for keyIndex := range keys {
 		key := &keys[keyIndex]
-		if key.ID.Compare(previousID) <= 0 || key.ID.Compare(&source.LastID) > 0 {
+		if key.ID.Compare(previousID) <= 0 || key.ID.Compare(&r.LastID) > 0 {
 			continue
 		}
 		childIndex := -1
@@ -51,7 +81,7 @@ func (r *Reader) readRun(source *run, previousID *VersionID, cache *nodeCache, k
 		// A key that is after the leaf's last entry can belong to a later leaf.
 		if childIndex < 0 || childIndex == leaf.getEntryCount()-1 {
 			var err error
-			if leaf, err = source.findLeaf(cache, func(n node) int { return n.findChildByKey(key) }); err != nil {
+			if leaf, err = r.findLeaf(cache, func(n node) int { return n.findChildByKey(key) }); err != nil {
 				return err
 			}
 			if leaf == nil {
@@ -61,15 +91,11 @@ func (r *Reader) readRun(source *run, previousID *VersionID, cache *nodeCache, k
 				continue
 			}
 		}
-		block := leaf.getChild(childIndex)
-		if !r.canExtendTo(block) {
-			if err := r.readPending(source, keys, found); err != nil {
-				return err
-			}
+		if err := visit(lookup{keyIndex: keyIndex, block: leaf.getChild(childIndex)}); err != nil {
+			return err
 		}
-		r.pending = append(r.pending, lookup{keyIndex: keyIndex, block: block})
 	}
-	return r.readPending(source, keys, found)
+	return nil
 }
 
 func (r *Reader) canExtendTo(block blockHandle) bool {
