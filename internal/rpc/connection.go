@@ -28,6 +28,8 @@ type connection struct {
 	prefix []byte
 	// headersStreamID is the stream of the latest HEADERS frame. Only the reader uses it.
 	headersStreamID uint32
+	// refusalCount counts the streams refused since the reader last yielded. Only the reader uses it.
+	refusalCount int
 	// isReading is true while the reader waits for the client. isDispatched is set once the protocol is known.
 	isReading, isDispatched atomic.Bool
 	// writeSequence is incremented before and after each Write, so it is odd during one.

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
+	"runtime"
 	"syscall"
 
 	"golang.org/x/net/http2"
@@ -12,8 +13,9 @@ import (
 )
 
 const (
-	readBufferBytes  = 32 << 10
-	frameHeaderBytes = 9
+	readBufferBytes        = 32 << 10
+	frameHeaderBytes       = 9
+	maxPendingRefusalCount = 4
 	// ignoredStreamID is even, so no client can open it, and grpc-go discards its data.
 	ignoredStreamID = 2
 )
@@ -113,6 +115,11 @@ func (r *frameReader) Read(destination []byte) (int, error) {
 }
 
 func (r *frameReader) readHeader() error {
+	// A refused stream is charged to no pool, so its handler must run before many more arrive.
+	if r.refusalCount == maxPendingRefusalCount {
+		r.refusalCount = 0
+		runtime.Gosched()
+	}
 	for filledCount := 0; filledCount < frameHeaderBytes; {
 		count, err := r.readBuffered(r.header[filledCount:])
 		if filledCount += count; err != nil && filledCount < frameHeaderBytes {

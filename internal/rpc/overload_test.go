@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"runtime"
 	"slices"
 	"testing"
 	"time"
@@ -233,4 +234,24 @@ func TestDecodedStructureIsReserved(t *testing.T) {
 		}
 	}
 	require.Equal(t, codes.InvalidArgument, status.Code(call(nested)))
+}
+
+func TestRefusedStreamsLeaveNothingInMemory(t *testing.T) {
+	const callCount = 5000
+	server := startServer(t, echoMessage)
+	everything, _ := server.plan.Writes.Streams.TryReserve(server.plan.Writes.Streams.GetLimitBytes())
+	defer everything.Release()
+	client := server.dial(t)
+	countHeapObjects := func() int64 {
+		var statistics runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&statistics)
+		return int64(statistics.HeapObjects)
+	}
+	initialCount := countHeapObjects()
+	for index := range callCount {
+		name := []string{methodName, "/test.Service/Other"}[index%2]
+		require.Error(t, client.Invoke(t.Context(), name, wrapperspb.Bytes(nil), &wrapperspb.BytesValue{}))
+	}
+	require.Less(t, countHeapObjects()-initialCount, int64(callCount/2))
 }

@@ -6,6 +6,7 @@
 package rpc
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"net"
@@ -17,10 +18,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/peer"
-	"google.golang.org/grpc/status"
 	"google.golang.org/grpc/tap"
 
 	"levee.example/levee/internal/budget"
@@ -183,31 +182,33 @@ func (s *Server) Stop(ctx context.Context) {
 
 type streamKey struct{}
 
-// admitStream runs on the connection's reader goroutine, so a refused stream costs
-// no goroutine. The transport waits on the context that it returns, so canceling
-// that context unblocks reads and writes.
+// admitStream runs on the connection's reader goroutine. The transport waits on the
+// context that it returns, so canceling that context unblocks reads and writes.
+//
+// It leaves refusals to the handler: after an error here, grpc-go never cancels
+// ctx, which then stays in memory until its deadline or the end of the connection.
 func (s *Server) admitStream(ctx context.Context, info *tap.Info) (context.Context, error) {
-	method := s.methodsByName[info.FullMethodName]
-	if method == nil {
-		return ctx, status.Errorf(codes.Unimplemented, "unknown method %.100q", info.FullMethodName)
-	}
 	client, _ := peer.FromContext(ctx)
+	connection, method := client.LocalAddr.(connectionAddress).connection, s.methodsByName[info.FullMethodName]
+	if method == nil {
+		connection.refusalCount++
+		return ctx, nil
+	}
 	stream := &Stream{
-		connection: client.LocalAddr.(connectionAddress).connection, method: method, transportContext: ctx,
+		connection: connection, method: method, transportContext: ctx,
 		metadata: info.Header, startTime: method.metrics.recordStart(),
 	}
 	stream.ctx, stream.cancel = context.WithCancel(ctx)
-	if err := stream.open(); err != nil {
-		stream.cancel()
-		return ctx, method.endCall(stream.startTime, err)
+	if stream.openError = stream.open(); stream.openError != nil {
+		connection.refusalCount++
 	}
 	return context.WithValue(stream.ctx, streamKey{}, stream), nil
 }
 
 func handleStream(_ any, grpcStream grpc.ServerStream) error {
 	stream := grpcStream.Context().Value(streamKey{}).(*Stream)
-	err := context.Canceled
-	if stream.start(grpc.ServerTransportStreamFromContext(grpcStream.Context())) {
+	err := cmp.Or(stream.openError, context.Canceled)
+	if stream.openError == nil && stream.start(grpc.ServerTransportStreamFromContext(grpcStream.Context())) {
 		err = stream.method.Handle(stream)
 		stream.finish(err == nil)
 	}

@@ -36,6 +36,8 @@ type Stream struct {
 	method     *servedMethod
 	id         uint32
 	startTime  time.Time
+	// openError is the refusal of a stream that was not admitted.
+	openError error
 	// transportContext ends when the transport drops the stream. ctx, its child, also ends at Interrupt.
 	transportContext context.Context
 	ctx              context.Context
