@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"sync"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -15,6 +16,8 @@ const (
 	leaseTTLSeconds = 24 * 60 * 60
 	// renewedLeaseCount is the count at scale 1.
 	renewedLeaseCount = 2000
+	// maxGrantCount ends the grant row before a 2 GiB Levee member refuses further leases.
+	maxGrantCount = 100_000
 )
 
 // leaseSet holds granted leases. grantLease is safe for concurrent use.
@@ -48,7 +51,10 @@ func (l *leaseSet) getCount() int {
 
 func measureGrants(ctx context.Context, s *session) (Measurement, error) {
 	leases := newLeaseSet()
-	measurement, err := s.measureClosedLoop(ctx, s.ClientCount, leases.grantLease)
+	measurement, err := s.measureTask(ctx, func() (tally, error) {
+		deadline := time.Now().Add(s.RowDuration)
+		return s.runClosedLoop(ctx, s.ClientCount, func() bool { return time.Until(deadline) <= 0 || leases.getCount() >= maxGrantCount }, leases.grantLease)
+	})
 	if err != nil {
 		return Measurement{}, err
 	}
