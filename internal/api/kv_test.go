@@ -51,7 +51,7 @@ func checkKVCall[Request any, Response interface {
 	header.ClusterId, header.MemberId, header.RaftTerm = 0, 0, 0
 	expected := actual.ProtoReflect().New().Interface()
 	require.NoError(t, prototext.Unmarshal([]byte(expectedText), expected))
-	require.True(t, proto.Equal(expected, actual), "got %v, expected %v", actual, expected)
+	require.True(t, proto.Equal(expected, actual), "response is %v, expected %v", actual, expected)
 }
 
 func TestKVResponses(t *testing.T) {

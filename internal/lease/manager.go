@@ -9,6 +9,7 @@
 package lease
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -97,9 +98,7 @@ type Manager struct {
 
 // Start registers the Manager for leader calls and starts its goroutines. Stop ends them.
 func Start(options Options) *Manager {
-	if options.Logger == nil {
-		options.Logger = slog.New(slog.DiscardHandler)
-	}
+	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	ctx, cancel := context.WithCancel(context.Background())
 	requestTimeout := 5*time.Second + 2*options.ElectionTimeout
 	// A call that was lost is repeated after callTimeout, which is below the minimum TTL.

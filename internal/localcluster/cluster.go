@@ -4,6 +4,7 @@
 package localcluster
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -96,9 +97,7 @@ func New(options Options) (*Cluster, error) {
 	if _, err := exec.LookPath(options.Command[0]); err != nil {
 		return nil, fmt.Errorf("find the server command: %w", err)
 	}
-	if options.Logger == nil {
-		options.Logger = slog.Default()
-	}
+	options.Logger = cmp.Or(options.Logger, slog.Default())
 	cluster := &Cluster{options: options, cgroupName: fmt.Sprintf("levee-%d-%s", os.Getpid(), rand.Text()[:6])}
 	if err := cluster.createMembers(); err != nil {
 		return nil, errors.Join(err, cluster.Close())

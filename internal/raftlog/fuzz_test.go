@@ -18,7 +18,6 @@ func requireUsableOrCorrupt(t *testing.T, fs vfs.FS) {
 		entries, err = readAllEntries(l, 100)
 		for i, entry := range entries {
 			require.Equal(t, l.GetFirstIndex()+uint64(i), entry.GetIndex())
-			require.Positive(t, l.GetSizeBytesFrom(entry.GetIndex()))
 			_, termErr := l.GetTerm(entry.GetIndex())
 			require.NoError(t, termErr)
 		}

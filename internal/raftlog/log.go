@@ -259,20 +259,3 @@ func (l *Log) GetSegmentsSizeBytes(first, end SegmentID) int64 {
 	defer l.mutex.RUnlock()
 	return l.catalog.getSizeBytes(first, end)
 }
-
-// GetSizeBytesFrom returns the size of the log from the entry at index to its
-// end. For an entry that is not cached, it can be too high by 1/32 of a segment.
-func (l *Log) GetSizeBytesFrom(index uint64) int64 {
-	l.mutex.RLock()
-	defer l.mutex.RUnlock()
-	index = max(index, l.catalog.getFirstIndex())
-	if index > l.catalog.getLastIndex() {
-		return 0
-	}
-	s := l.catalog.findSegment(index)
-	offset := int64(s.findSeekPoint(uint32(index - s.previous.Index - 1)).Offset)
-	if cached := l.cache.getEntries(index, index+1); cached != nil {
-		offset = cached[0].DataPosition.GetOffset() - entryDataOffset
-	}
-	return l.catalog.getSizeBytes(s.id, math.MaxUint32) - offset
-}

@@ -47,7 +47,6 @@ func TestReadEntriesRespectsBoundsAndSizeLimit(t *testing.T) {
 		_, err = l.ReadEntries(50, 52, 0)
 		require.Equal(t, raft.ErrUnavailable, err)
 		require.ErrorIs(t, l.ReadAt(make([]byte, 1), NewPosition(2, 0)), ErrCorrupt)
-		require.Zero(t, l.GetSizeBytesFrom(51))
 	}
 	largest := &raftpb.Entry{Index: new(uint64(math.MaxUint64)), Term: new(uint64(math.MaxUint64)), Type: raftpb.EntryConfChangeV2.Enum(), Data: make([]byte, 1<<22)}
 	require.LessOrEqual(t, proto.Size(largest), len(largest.Data)+maxEntryEncodingOverheadBytes)
@@ -71,8 +70,6 @@ func TestSequentialDiskReadsSkipNothing(t *testing.T) {
 	require.Len(t, entries, 3000)
 	require.LessOrEqual(t, testutil.ToFloat64(l.metrics.diskReadBytes), float64(l.GetSizeBytes()))
 
-	const batchSizeBytes = entryDataOffset + 100 + stateRecordSizeBytes
-	require.InDelta(t, 2000*batchSizeBytes, l.GetSizeBytesFrom(1001), 200_000/seekPointsPerSegment+2000)
 	require.Equal(t, l.GetSizeBytes(), l.GetSegmentsSizeBytes(1, 2)+l.GetSegmentsSizeBytes(2, 100))
 }
 

@@ -156,7 +156,7 @@ func (f *fixture) readAndVerify(stream *fakeStream, request *pb.RangeRequest, is
 		expected = &pb.RangeResponse{Kvs: expected.Kvs[:min(len(actual.Kvs), len(expected.Kvs))]}
 	}
 	if !proto.Equal(expected, actual) {
-		return nil, fmt.Errorf("request %v, isStreamed %t, revision %d: got %s, expected %s", request, isStreamed, readRevision, describeResponse(actual), describeResponse(expected))
+		return nil, fmt.Errorf("request %v, isStreamed %t, revision %d: response is %s, expected %s", request, isStreamed, readRevision, describeResponse(actual), describeResponse(expected))
 	}
 	return actual, f.classifyError(sendErr, readRevision)
 }

@@ -103,17 +103,17 @@ func (c *eventCache) isCachedLocked(sequence mvcc.Sequence) bool {
 func (c *eventCache) insertLocked(block *eventBlock) {
 	c.sizeBytes += block.getSizeBytes()
 	for c.sizeBytes > c.limitBytes && len(c.blocks) > 0 {
-		victimIndex := 0
+		oldestIndex := 0
 		for i, candidate := range c.blocks[:len(c.blocks)-len(c.blocks)/4] {
-			if candidate.lastUseTick.Load() < c.blocks[victimIndex].lastUseTick.Load() {
-				victimIndex = i
+			if candidate.lastUseTick.Load() < c.blocks[oldestIndex].lastUseTick.Load() {
+				oldestIndex = i
 			}
 		}
-		victim := c.blocks[victimIndex]
-		c.blocks = slices.Delete(c.blocks, victimIndex, victimIndex+1)
-		c.sizeBytes -= victim.getSizeBytes()
-		if victim.readerCount.Load() == 0 && cap(victim.keys) == c.blockEventCount*blockKeyBytesPerEvent {
-			c.spare = victim
+		evicted := c.blocks[oldestIndex]
+		c.blocks = slices.Delete(c.blocks, oldestIndex, oldestIndex+1)
+		c.sizeBytes -= evicted.getSizeBytes()
+		if evicted.readerCount.Load() == 0 && cap(evicted.keys) == c.blockEventCount*blockKeyBytesPerEvent {
+			c.spare = evicted
 		}
 	}
 	c.tick++

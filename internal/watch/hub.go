@@ -78,6 +78,27 @@ type Options struct {
 	Registerer prometheus.Registerer
 }
 
+func (o *Options) validate() error {
+	if o.Store == nil || o.SendPool == nil || o.WatcherPool == nil || o.Pacer == nil {
+		return errors.New("watch options Store, SendPool, WatcherPool and Pacer are required")
+	}
+	if o.CacheSizeBytes <= 0 || min(o.ProgressNotifyInterval, o.StallTimeout, o.LagTimeout) < 0 {
+		return fmt.Errorf("watch cache size (%d) must be positive, and progress notify interval (%s), stall timeout (%s) and lag timeout (%s) must not be negative",
+			o.CacheSizeBytes, o.ProgressNotifyInterval, o.StallTimeout, o.LagTimeout)
+	}
+	return nil
+}
+
+func (o *Options) applyDefaults() {
+	o.ProgressNotifyInterval = max(cmp.Or(o.ProgressNotifyInterval, DefaultProgressNotifyInterval), minimumProgressNotifyInterval)
+	o.StallTimeout = cmp.Or(o.StallTimeout, DefaultStallTimeout)
+	o.LagTimeout = cmp.Or(o.LagTimeout, DefaultLagTimeout)
+	o.MonitorInterval = cmp.Or(o.MonitorInterval, DefaultMonitorInterval)
+	o.BatchSizeBytes = min(cmp.Or(o.BatchSizeBytes, defaultBatchSizeBytes), defaultBatchSizeBytes)
+	o.FragmentSizeBytes = cmp.Or(o.FragmentSizeBytes, DefaultFragmentSizeBytes)
+	o.Logger = cmp.Or(o.Logger, slog.Default())
+}
+
 // Hub serves all Watch streams of a member.
 type Hub struct {
 	options Options
@@ -106,20 +127,10 @@ type Hub struct {
 
 // NewHub starts a Hub. The caller must Close it before closing the store.
 func NewHub(options Options) (*Hub, error) {
-	if options.Store == nil || options.SendPool == nil || options.WatcherPool == nil || options.Pacer == nil {
-		return nil, errors.New("watch options Store, SendPool, WatcherPool and Pacer are required")
+	if err := options.validate(); err != nil {
+		return nil, err
 	}
-	if options.CacheSizeBytes <= 0 || min(options.ProgressNotifyInterval, options.StallTimeout, options.LagTimeout) < 0 {
-		return nil, fmt.Errorf("watch cache size (%d) must be positive, and progress notify interval (%s), stall timeout (%s) and lag timeout (%s) must not be negative",
-			options.CacheSizeBytes, options.ProgressNotifyInterval, options.StallTimeout, options.LagTimeout)
-	}
-	options.ProgressNotifyInterval = max(cmp.Or(options.ProgressNotifyInterval, DefaultProgressNotifyInterval), minimumProgressNotifyInterval)
-	options.StallTimeout = cmp.Or(options.StallTimeout, DefaultStallTimeout)
-	options.LagTimeout = cmp.Or(options.LagTimeout, DefaultLagTimeout)
-	options.MonitorInterval = cmp.Or(options.MonitorInterval, DefaultMonitorInterval)
-	options.BatchSizeBytes = min(cmp.Or(options.BatchSizeBytes, defaultBatchSizeBytes), defaultBatchSizeBytes)
-	options.FragmentSizeBytes = cmp.Or(options.FragmentSizeBytes, DefaultFragmentSizeBytes)
-	options.Logger = cmp.Or(options.Logger, slog.Default())
+	options.applyDefaults()
 
 	currentRevision, _ := options.Store.GetRevisions()
 	hub := &Hub{

@@ -83,11 +83,11 @@ func (m *monitor) checkStreams(now time.Time) {
 	if m.options.SendPool.HasWaiters() {
 		neededBytes = m.options.SendPool.GetUsedBytes() / pressureReleaseDivisor
 	}
-	for _, victim := range selectConnectionsToClose(stalled, neededBytes) {
-		m.options.Logger.Warn("closing the connection of a stalled watch stream", "client_id", victim.stream.transport.GetClientID(),
-			"stall_time", victim.stallTime, "queued_bytes", victim.queuedBytes, "has_memory_pressure", neededBytes > 0)
+	for _, selected := range selectConnectionsToClose(stalled, neededBytes) {
+		m.options.Logger.Warn("closing the connection of a stalled watch stream", "client_id", selected.stream.transport.GetClientID(),
+			"stall_time", selected.stallTime, "queued_bytes", selected.queuedBytes, "has_memory_pressure", neededBytes > 0)
 		m.metrics.closedConnections.Inc()
-		victim.stream.transport.CloseConnection()
+		selected.stream.transport.CloseConnection()
 	}
 }
 

@@ -14,18 +14,13 @@ const (
 type Batch struct {
 	records []record
 	// chunk is the free part of the newest allocation for keys and values.
-	chunk     []byte
-	sizeBytes int64
+	chunk []byte
 }
 
 // Add copies key and value into b.
 func (b *Batch) Add(key RecordKey, value []byte) {
 	b.records = append(b.records, record{RecordKey: RecordKey{Key: b.copyBytes(key.Key), ID: key.ID}, value: b.copyBytes(value)})
-	b.sizeBytes += int64(len(key.Key)+len(value)) + RecordOverheadBytes
 }
-
-// GetSizeBytes returns the memory that the added records use.
-func (b *Batch) GetSizeBytes() int64 { return b.sizeBytes }
 
 func (b *Batch) copyBytes(data []byte) []byte {
 	if len(data) > len(b.chunk) {
