@@ -189,7 +189,7 @@ func (s *Server) checkLeaseKeysWereAtomic(ctx context.Context, id mvcc.LeaseID, 
 // whole index at one pinned revision.
 func (s *Server) sendTimeToLiveInPieces(stream *rpc.Stream, id mvcc.LeaseID) error {
 	revision, _ := s.Store.GetRevisions()
-	pin, err := s.Store.Pin(revision)
+	pin, err := s.Store.AcquirePin(revision)
 	if err != nil {
 		return err
 	}

@@ -75,7 +75,7 @@ func (s *Server) defragment(ctx context.Context, _ *pb.DefragmentRequest) (*pb.D
 }
 
 func (s *Server) hashKeyValues(ctx context.Context, request *pb.HashKVRequest) (*pb.HashKVResponse, error) {
-	result, err := s.Store.Hash(ctx, mvcc.Revision(request.Revision))
+	result, err := s.Store.ComputeHash(ctx, mvcc.Revision(request.Revision))
 	if err != nil {
 		return nil, err
 	}
@@ -83,7 +83,7 @@ func (s *Server) hashKeyValues(ctx context.Context, request *pb.HashKVRequest) (
 }
 
 func (s *Server) hashStore(ctx context.Context, _ *pb.HashRequest) (*pb.HashResponse, error) {
-	result, err := s.Store.Hash(ctx, 0)
+	result, err := s.Store.ComputeHash(ctx, 0)
 	if err != nil {
 		return nil, err
 	}

@@ -208,7 +208,7 @@ func (a *Applier) applyTxn(writer *mvcc.Writer, fields decoder, request *consens
 	result.Revision = revision
 	if e.hasReads {
 		var err error
-		if result.pin, err = a.store.Pin(e.oldestReadRevision); err != nil {
+		if result.pin, err = a.store.AcquirePin(e.oldestReadRevision); err != nil {
 			return nil, fmt.Errorf("pin uncompacted revision %d: %w", e.oldestReadRevision, err)
 		}
 	}

@@ -71,7 +71,7 @@ func (e *Executor) evaluateAtCurrentRevision(ctx context.Context, t *transaction
 	result := &TxnResult{Revision: state.current}
 	err := evaluation.execute(t, result)
 	if err == nil && evaluation.hasReads {
-		result.pin, err = e.store.Pin(evaluation.oldestReadRevision)
+		result.pin, err = e.store.AcquirePin(evaluation.oldestReadRevision)
 	}
 	if err != nil {
 		return nil, err

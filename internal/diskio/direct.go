@@ -36,17 +36,17 @@ func NewDirectFile(file vfs.File) DirectFile {
 
 // ReadAt implements io.ReaderAt.
 func (f DirectFile) ReadAt(buffer []byte, offset int64) (int, error) {
-	return f.transfer(func() (int, error) { return f.File.ReadAt(buffer, offset) })
+	return f.runTransfer(func() (int, error) { return f.File.ReadAt(buffer, offset) })
 }
 
 // Write implements io.Writer.
 func (f DirectFile) Write(buffer []byte) (int, error) {
-	return f.transfer(func() (int, error) { return f.File.Write(buffer) })
+	return f.runTransfer(func() (int, error) { return f.File.Write(buffer) })
 }
 
-// transfer runs a read or write. A file system can accept O_DIRECT and then
+// runTransfer runs a read or write. A file system can accept O_DIRECT and then
 // reject the alignment with EINVAL; the file then continues through the page cache.
-func (f DirectFile) transfer(operation func() (int, error)) (int, error) {
+func (f DirectFile) runTransfer(operation func() (int, error)) (int, error) {
 	count, err := operation()
 	if count == 0 && errors.Is(err, syscall.EINVAL) && setDirectIO(f.File, false) {
 		return operation()

@@ -29,11 +29,11 @@ type Checkpoint struct {
 	releaseSegments func()
 }
 
-// Checkpoint creates directory, which must not exist, mostly from hard links. It includes every
+// CreateCheckpoint creates directory, which must not exist, mostly from hard links. It includes every
 // Commit before the call, and does not block the Writer: Open undoes the rows of an unfinished write.
 // GetFirstNeededSegment does not advance until the Checkpoint is closed. The caller deletes
 // directory, also after an error.
-func (s *Store) Checkpoint(directory string) (*Checkpoint, error) {
+func (s *Store) CreateCheckpoint(directory string) (*Checkpoint, error) {
 	var checkpoint *Checkpoint
 	err := s.runTask(context.Background(), func(ctx context.Context, e *engine) error {
 		if err := e.flushIndex(ctx); err != nil {
@@ -73,7 +73,7 @@ func (e *engine) holdSegments() *Checkpoint {
 // is then what a crash at that moment would have left.
 func (e *engine) writeCheckpoint(directory string, checkpoint *Checkpoint) error {
 	indexPath := e.options.FS.PathJoin(directory, indexDirectoryName)
-	err := e.values.Checkpoint(e.options.FS.PathJoin(directory, valueDirectoryName), func() error { return e.index.Checkpoint(indexPath) })
+	err := e.values.CreateCheckpoint(e.options.FS.PathJoin(directory, valueDirectoryName), func() error { return e.index.Checkpoint(indexPath) })
 	if err != nil {
 		return err
 	}

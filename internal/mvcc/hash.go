@@ -19,10 +19,10 @@ type HashResult struct {
 	Revision, CompactedRevision Revision
 }
 
-// Hash returns a CRC-32C of the state at the compaction revision and of the later events through
+// ComputeHash returns a CRC-32C of the state at the compaction revision and of the later events through
 // revision, values included. A revision of 0 or less means the current one. Members with equal
 // compaction revisions agree on it, whatever the progress of their background work.
-func (s *Store) Hash(ctx context.Context, revision Revision) (HashResult, error) {
+func (s *Store) ComputeHash(ctx context.Context, revision Revision) (HashResult, error) {
 	select {
 	case s.hashSlot <- struct{}{}:
 		defer func() { <-s.hashSlot }()
@@ -38,7 +38,7 @@ func (s *Store) Hash(ctx context.Context, revision Revision) (HashResult, error)
 	case revision < compacted:
 		return HashResult{}, fmt.Errorf("%w: revision %d < compaction revision %d", ErrCompacted, revision, compacted)
 	}
-	pin, err := s.Pin(compacted + 1)
+	pin, err := s.AcquirePin(compacted + 1)
 	if err != nil {
 		return HashResult{}, err
 	}

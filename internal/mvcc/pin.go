@@ -24,9 +24,9 @@ type pinSet struct {
 	pins  map[*Pin]struct{}
 }
 
-// Pin returns a Pin at revision, which may be in the future. It returns ErrCompacted if physical
+// AcquirePin returns a Pin at revision, which may be in the future. It returns ErrCompacted if physical
 // compaction has passed revision; that never happens at or above the compaction revision.
-func (s *Store) Pin(revision Revision) (*Pin, error) {
+func (s *Store) AcquirePin(revision Revision) (*Pin, error) {
 	pin := &Pin{store: s, revision: revision, deadline: time.Now().Add(s.options.PinTimeout)}
 	s.pins.mutex.Lock()
 	defer s.pins.mutex.Unlock()

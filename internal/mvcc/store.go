@@ -46,7 +46,7 @@ type Store struct {
 	isClosed    bool
 
 	pins pinSet
-	// hashSlot admits one Hash at a time, because each keeps its buffers between steps.
+	// hashSlot admits one ComputeHash at a time, because each keeps its buffers between steps.
 	hashSlot chan struct{}
 	// valueReaders holds *valueReader.
 	valueReaders sync.Pool

@@ -130,7 +130,7 @@ func TestDefragmentFreesWhatTheCompactionRevisionDeleted(t *testing.T) {
 		}
 	}
 	revision := f.Apply(mvcctest.NewDeleteRange(mvcc.KeyRange{}))
-	pin, err := f.Store.Pin(revision)
+	pin, err := f.Store.AcquirePin(revision)
 	require.NoError(t, err)
 	f.Compact(revision)
 	require.NoError(t, f.Store.Defragment(t.Context()))
@@ -205,7 +205,7 @@ func TestPinHoldsBackReclamation(t *testing.T) {
 	for range 5 {
 		f.Apply(mvcctest.NewPut([]byte("a"), generateRandomBytes(5000)))
 	}
-	pin, err := f.Store.Pin(4)
+	pin, err := f.Store.AcquirePin(4)
 	require.NoError(t, err)
 	f.Compact(6)
 	require.NoError(t, f.Store.WaitForReclamation(t.Context(), 4))
@@ -214,7 +214,7 @@ func TestPinHoldsBackReclamation(t *testing.T) {
 	require.ErrorIs(t, f.Store.WaitForReclamation(ctx, 6), context.DeadlineExceeded)
 	f.Flush()
 	require.NoError(t, compareEvents(f.Store, f.Model, 4, 6))
-	_, err = f.Store.Pin(3)
+	_, err = f.Store.AcquirePin(3)
 	require.ErrorIs(t, err, mvcc.ErrCompacted)
 
 	pin.Advance(5)
@@ -228,7 +228,7 @@ func TestPinHoldsBackReclamation(t *testing.T) {
 
 func TestPinExpires(t *testing.T) {
 	f := mvcctest.New(t, mvcctest.Options{Store: mvcc.Options{PinTimeout: time.Millisecond}})
-	_, err := f.Store.Pin(f.Put("a", "1"))
+	_, err := f.Store.AcquirePin(f.Put("a", "1"))
 	require.NoError(t, err)
 	f.CompactPhysically(f.Put("a", "2"))
 	require.ErrorIs(t, compareEvents(f.Store, f.Model, 2, 3), mvcc.ErrCompacted)
@@ -379,7 +379,7 @@ func TestReadsContinueAcrossSnapshotInstallation(t *testing.T) {
 func TestCheckpointHoldsSegments(t *testing.T) {
 	f := newSmallSegmentFixture(t, mvcc.Options{})
 	revision := f.Put("a", "value")
-	checkpoint, err := f.Store.Checkpoint("/checkpoint")
+	checkpoint, err := f.Store.CreateCheckpoint("/checkpoint")
 	require.NoError(t, err)
 	require.Equal(t, revision, checkpoint.Revision)
 	require.Equal(t, f.Store.GetAppliedState(), checkpoint.AppliedState)
@@ -404,9 +404,9 @@ func TestHashIsIndependentOfTuningAndBackgroundWork(t *testing.T) {
 		if f.Compact(30); isPhysical {
 			require.NoError(t, f.Store.Defragment(t.Context()))
 		}
-		_, err := f.Store.Hash(t.Context(), 29)
+		_, err := f.Store.ComputeHash(t.Context(), 29)
 		require.ErrorIs(t, err, mvcc.ErrCompacted)
-		result, err := f.Store.Hash(t.Context(), revision)
+		result, err := f.Store.ComputeHash(t.Context(), revision)
 		require.NoError(t, err)
 		require.EqualValues(t, 30, result.CompactedRevision)
 		return result.Hash
@@ -471,12 +471,12 @@ func TestOnlyOneHashHoldsMemory(t *testing.T) {
 		_ = pacer.Run(ctx, budget.WorkMaintenance, func() error { close(isBlocked); <-ctx.Done(); return nil })
 	})
 	<-isBlocked
-	tasks.Go(func() { _, _ = f.Store.Hash(ctx, 0) })
+	tasks.Go(func() { _, _ = f.Store.ComputeHash(ctx, 0) })
 	// A future revision is refused at once, unless the call waits for the first one.
 	require.Eventually(t, func() bool {
 		ctx, cancel := context.WithTimeout(ctx, 10*time.Millisecond)
 		defer cancel()
-		_, err := f.Store.Hash(ctx, 1000)
+		_, err := f.Store.ComputeHash(ctx, 1000)
 		return errors.Is(err, context.DeadlineExceeded)
 	}, time.Minute, time.Millisecond)
 }

@@ -88,7 +88,7 @@ func (l *Log) readSegmentEntries(s *segment, contents *summary, low, high, maxSi
 	defer l.files.release(file)
 
 	skippedCount := uint32(low - s.previous.Index - 1)
-	start := l.seekHints.improve(s, contents.findSeekPoint(skippedCount), skippedCount)
+	start := l.seekHints.findNearestPoint(s, contents.findSeekPoint(skippedCount), skippedCount)
 	reader := newRecordReader(file, s.salt, int64(start.Offset), contents.sizeBytes, readBufferSizeBytes)
 	limit := sizeLimit{remainingBytes: maxSizeBytes}
 	var entries []StoredEntry
@@ -203,8 +203,8 @@ func (h *seekHints) add(s *segment, point seekPoint) {
 	h.nextSlot = (h.nextSlot + 1) % seekHintCount
 }
 
-// improve returns the latest of best and the hints in s that at most entryCount entries precede.
-func (h *seekHints) improve(s *segment, best seekPoint, entryCount uint32) seekPoint {
+// findNearestPoint returns the latest of best and the hints in s that at most entryCount entries precede.
+func (h *seekHints) findNearestPoint(s *segment, best seekPoint, entryCount uint32) seekPoint {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	for _, hint := range h.hints {

@@ -327,7 +327,7 @@ func receiveTxnResponse(t *testing.T, stream *fakeStream) *pb.TxnResponse {
 func TestPinnedResponseOutlastsCompaction(t *testing.T) {
 	f, random := newListFixture(t, Options{})
 	revision, _ := f.Store.GetRevisions()
-	pin, err := f.Store.Pin(revision)
+	pin, err := f.Store.AcquirePin(revision)
 	require.NoError(t, err)
 	defer pin.Release()
 	f.Compact(f.deleteKeys(0, 100))

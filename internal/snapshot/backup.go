@@ -55,7 +55,7 @@ func getBackupSizeBytes(archiveSizeBytes int64) int64 {
 
 func (m *Manager) linkFilesAndCountKeys(ctx context.Context) (*outgoingSnapshot, error) {
 	current, _ := m.options.Store.GetRevisions()
-	pin, err := m.options.Store.Pin(current)
+	pin, err := m.options.Store.AcquirePin(current)
 	if err != nil {
 		return nil, err
 	}

@@ -115,7 +115,7 @@ func (m *Manager) linkFiles() (*outgoingSnapshot, error) {
 func (m *Manager) linkFilesInto(links datadir.Generation) (archive.Manifest, error) {
 	m.generationMutex.RLock()
 	defer m.generationMutex.RUnlock()
-	checkpoint, err := m.options.Store.Checkpoint(links.StorePath)
+	checkpoint, err := m.options.Store.CreateCheckpoint(links.StorePath)
 	if err != nil {
 		return archive.Manifest{}, err
 	}

@@ -80,7 +80,7 @@ func (b *batch) dropRevision(w *watcher, revision mvcc.Revision) {
 // encodeBatch returns prefix, followed by sizeBytes of the events' encoding from
 // skipBytes on. The result takes over the batch's reservation.
 func (s *stream) encodeBatch(w *watcher, b *batch, prefix []byte, skipBytes, sizeBytes int) (*sendBuffer, error) {
-	buffer := s.hub.buffers.get(len(prefix) + sizeBytes)
+	buffer := s.hub.buffers.allocateBuffer(len(prefix) + sizeBytes)
 	encoder := &b.encoder
 	encoder.destination, encoder.skipBytes = buffer.data[copy(buffer.data, prefix):], skipBytes
 	for i := range b.events {

@@ -33,7 +33,7 @@ type Store interface {
 	VisitEvents(from mvcc.Sequence, through mvcc.Revision, visit func(*mvcc.Event) bool) error
 	ReadValues(versions []mvcc.Version, consume func(i int, value []byte)) error
 	PrefetchValues(versions []mvcc.Version) error
-	Pin(revision mvcc.Revision) (*mvcc.Pin, error)
+	AcquirePin(revision mvcc.Revision) (*mvcc.Pin, error)
 }
 
 // Defaults of the Options fields with the same names.

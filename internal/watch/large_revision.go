@@ -36,7 +36,7 @@ func (s *stream) deliverLargeRevision(w *watcher, first, last mvcc.Sequence, pub
 
 // encodeLargeRevision returns once every piece is written or read ahead.
 func (s *stream) encodeLargeRevision(w *watcher, first, last mvcc.Sequence, published mvcc.Revision) (eventCount int, err error) {
-	pin, err := s.hub.options.Store.Pin(first.Revision)
+	pin, err := s.hub.options.Store.AcquirePin(first.Revision)
 	if err != nil {
 		return 0, err
 	}

@@ -94,7 +94,7 @@ func (m *monitor) checkStreams(now time.Time) {
 // movePin takes a new pin before it releases the old one. That also replaces a
 // pin that expired, or that a snapshot installation invalidated.
 func (m *monitor) movePin(revision mvcc.Revision) {
-	if pin, err := m.options.Store.Pin(revision); err == nil {
+	if pin, err := m.options.Store.AcquirePin(revision); err == nil {
 		m.pin.Release()
 		m.pin = pin
 	}

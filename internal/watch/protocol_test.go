@@ -188,7 +188,7 @@ func TestCloseEndsStreams(t *testing.T) {
 type emptyStore struct{ Store }
 
 func (emptyStore) GetRevisions() (current, compacted mvcc.Revision) { return 1, -1 }
-func (emptyStore) Pin(mvcc.Revision) (*mvcc.Pin, error)             { return nil, nil }
+func (emptyStore) AcquirePin(mvcc.Revision) (*mvcc.Pin, error)      { return nil, nil }
 func (emptyStore) WaitForRevision(ctx context.Context, _ mvcc.Revision) error {
 	<-ctx.Done()
 	return ctx.Err()

@@ -53,7 +53,7 @@ func computeWriteCostBytes(sizeBytes int) int64 {
 	return 1<<getBufferShift(sizeBytes) + maxPrefixBytes + writeOverheadBytes
 }
 
-func (p *bufferPool) get(sizeBytes int) *sendBuffer {
+func (p *bufferPool) allocateBuffer(sizeBytes int) *sendBuffer {
 	shift := getBufferShift(sizeBytes)
 	buffer, _ := p[shift].Get().(*sendBuffer)
 	if buffer == nil {
@@ -213,7 +213,7 @@ func (s *stream) sendResponse(response *pb.WatchResponse) error {
 	if err != nil {
 		return err
 	}
-	buffer := s.hub.buffers.get(sizeBytes)
+	buffer := s.hub.buffers.allocateBuffer(sizeBytes)
 	buffer.reservation = reservation
 	if _, err := (proto.MarshalOptions{UseCachedSize: true}).MarshalAppend(buffer.data[:0], response); err != nil {
 		reservation.Release()

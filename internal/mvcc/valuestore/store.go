@@ -241,9 +241,9 @@ func newManifest(runs []*run, progress []byte) manifest {
 	return m
 }
 
-// Checkpoint creates a store in directory from hard links. No Append or merge takes effect between
+// CreateCheckpoint creates a store in directory from hard links. No Append or merge takes effect between
 // the checkpoint and the end of whileUnchanged.
-func (s *Store) Checkpoint(directory string, whileUnchanged func() error) error {
+func (s *Store) CreateCheckpoint(directory string, whileUnchanged func() error) error {
 	s.manifestMutex.Lock()
 	defer s.manifestMutex.Unlock()
 	if err := diskio.CreateDirectory(s.fileSystem, directory); err != nil {
