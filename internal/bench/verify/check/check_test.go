@@ -1,6 +1,7 @@
 package check_test
 
 import (
+	"fmt"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -138,6 +139,20 @@ func TestNextRoundAcceptsLateWriteOnlyOnce(t *testing.T) {
 	requireViolation(t, next, check.Durability, "no request explains")
 }
 
+// startWatchAtCompaction makes the second watch ask for previous values from revision, and cancels it as compacted there.
+func startWatchAtCompaction(h *history.History, revision int64) {
+	stream := &h.WatchStreams[1]
+	h.Compactions[0].Revision, h.Reads, h.Hashes = revision, nil, nil
+	stream.Watches[0].StartRevision, stream.Watches[0].ReturnsPrevious = revision, true
+	stream.Responses[1].CompactRevision, stream.Responses[1].CancelReason = revision+1, fmt.Sprint("last_delivered_revision=", revision-1)
+}
+
+func TestCompactedPreviousValueMayCancelAWatch(t *testing.T) {
+	recorded := newValidHistory()
+	startWatchAtCompaction(recorded, 4)
+	require.Empty(t, check.CheckHistory(recorded, check.Options{}).Violations)
+}
+
 func requireViolation(t *testing.T, recorded *history.History, promise check.Promise, text string) {
 	t.Helper()
 	violations := check.CheckHistory(recorded, check.Options{}).Violations
@@ -192,6 +207,9 @@ func TestEditedHistoryFails(t *testing.T) {
 		{"silent end", check.WatchEviction, "without an error", func(h *history.History) { h.WatchStreams[0].Error = nil }},
 		{"silent cancellation", check.WatchEviction, "has no error", func(h *history.History) { h.WatchStreams[1].Responses[1].CompactRevision = 0 }},
 		{"false compaction", check.WatchEviction, "needed revision 5", func(h *history.History) { h.WatchStreams[1].Watches[0].StartRevision = 5 }},
+		{"compaction of a previous value that never existed", check.WatchEviction, "compact_revision 4", func(h *history.History) {
+			startWatchAtCompaction(h, 3)
+		}},
 		{"OOM kill", check.MemoryBudget, "out of memory", func(h *history.History) { h.Incidents = []history.Incident{{Kind: history.IncidentOutOfMemory}} }},
 		{"error that repeats a write", check.RetryableErrors, "DeadlineExceeded", func(h *history.History) { h.Writes[5].Error = newError(rpctypes.ErrGRPCDeadlineExceeded) }},
 		{"read refusal that is not retried", check.RetryableErrors, "too many", func(h *history.History) { h.Reads[2].Error = newError(rpctypes.ErrGRPCRequestTooManyRequests) }},

@@ -45,6 +45,18 @@ func (w *watchCursor) findSkippedEvent(revision int64) *history.Event {
 	return nil
 }
 
+// needsPreviousValueAt reports whether the next events are of revision, and one of them has a previous value.
+func (w *watchCursor) needsPreviousValueAt(revision int64) bool {
+	cursor := *w
+	for next := cursor.findNextEvent(); next != nil && next.KeyValue.ModRevision == revision; next = cursor.findNextEvent() {
+		if next.Previous.Version != 0 {
+			return true
+		}
+		cursor.remaining = cursor.remaining[1:]
+	}
+	return false
+}
+
 // streamChecker checks one watch stream, and stops at its first violation.
 type streamChecker struct {
 	*checker
@@ -206,7 +218,7 @@ func (s *streamChecker) checkCancellation(response *history.WatchResponse, curso
 	if cursor.ReturnsPrevious {
 		neededRevision--
 		// The previous values of the compaction revision's own events are compacted, so the watch can restart only after it.
-		if next := cursor.findNextEvent(); !s.options.IsEtcd && next != nil && next.KeyValue.ModRevision == requested {
+		if !s.options.IsEtcd && cursor.needsPreviousValueAt(requested) {
 			highestRevision++
 		}
 	}
