@@ -77,6 +77,7 @@ restore, a second process, a disk that is slow for long, or a snapshot from a co
 | A write is applied twice | A second process with a member's node ID reset the leader's last sequence number. The first reconnected and resent its batches. | The leader keeps the number per incarnation, for the term. | Scenario "second process of a member connects...", `TestCloneOfARunningMemberDuplicatesNoWrite` |
 | One corrupt member becomes two | A snapshot copied damaged files under fresh checksums. | The sender verifies the files as it streams them, and hands over. Setting its data aside instead could leave a damaged majority, if the receiver is empty. | `TestDamageAtRestIsNotSent` |
 | No leader is ever elected: 95 terms in 100 election timeouts | An election needs two consecutive fsyncs, and the candidate waited for exactly one election timeout. Fsyncs of 0.6 timeouts were enough. | The timeout doubles with each term that has no leader, up to 8 times. | Scenarios "election with slow disks", ordinary and unanimous |
+| A watch ends silently | After a compaction between two fragments, the cancellation of a blocked stream went into the read-ahead queue, which nothing flushed. | Responses without events are never read ahead. | `TestCompactionBetweenFragmentsReachesABlockedClient` |
 | A write times out after a connection reset | The follower had forgotten its leader when it reconnected, so it resent nothing. | It also resends when it hears from the leader again. | Scenario "batch is lost with the connections..." |
 
 ## Failures in which the test was wrong

@@ -377,6 +377,34 @@ func TestEvictionInsideAMessageSurvivesCompaction(t *testing.T) {
 	}
 }
 
+// A snapshot removes the remaining fragments just before the blocked stream would read them ahead.
+func TestCompactionBetweenFragmentsReachesABlockedClient(t *testing.T) {
+	t.Parallel()
+	const monitorInterval = time.Second
+	f, leader := newFixture(t, Options{CacheSizeBytes: 64 << 10, MonitorInterval: monitorInterval, FragmentSizeBytes: 1}), mvcctest.New(t, mvcctest.Options{})
+	putKeys(leader, "key/", 300, 5<<10)
+	putKeys(leader, "key/", 300, 10)
+	leader.Flush()
+	leader.CompactPhysically(leader.Put("other", "1"))
+
+	request := newPrefixRequest("key/", 0)
+	request.Fragment = true
+	s := f.openStream()
+	s.createWatch(request)
+	random := rand.New(rand.NewPCG(1, 0))
+	var puts []mvcctest.Operation
+	for i := range 300 {
+		puts = append(puts, newPut(fmt.Sprint("key/", i), drawValue(random, 5<<10)))
+	}
+	f.Apply(puts...)
+	waitUntil(t, func() bool { return s.getQueuedPieceCount() > 0 })
+	f.InstallSnapshot(leader)
+	time.Sleep(3 * monitorInterval) // The client stays blocked while the stream reads ahead and then cancels the watch.
+	for response := s.requireResponse(); !response.Canceled && (response.Fragment || len(response.Events) == 0); {
+		response = s.requireResponse()
+	}
+}
+
 func TestStalledStreamsDoNotStarveOthers(t *testing.T) {
 	t.Parallel()
 	for name, testCase := range map[string]struct {

@@ -205,7 +205,8 @@ func (s *stream) recordRelease(costBytes int64) {
 func (s *stream) sendResponse(response *pb.WatchResponse) error {
 	identity := s.getIdentity()
 	response.Header.ClusterId, response.Header.MemberId, response.Header.RaftTerm = identity.ClusterID, identity.MemberID, identity.Term
-	if _, err := s.waitForSendCapacity(); err != nil {
+	// A cancellation can follow a fragment. It must not be read ahead, because nothing would flush it.
+	if _, err := s.waitForClient(0); err != nil {
 		return err
 	}
 	sizeBytes := proto.Size(response)
