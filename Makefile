@@ -9,7 +9,7 @@ STORM_FLAGS ?= --scale=0.02
 
 export PATH := $(CURDIR)/bin:$(PATH)
 
-.PHONY: build storm test lint unit-test kubernetes-test kube-apiserver-test clean
+.PHONY: build storm test lint unit-test cluster-test kubernetes-test kube-apiserver-test clean
 
 build:
 	go build -o bin/ ./cmd/...
@@ -17,15 +17,21 @@ build:
 storm: build
 	bin/levee-bench storm $(STORM_FLAGS)
 
-test: lint unit-test kubernetes-test
+test: lint unit-test cluster-test kubernetes-test
 
 lint: bin/golangci-lint
 	go vet ./...
 	bin/golangci-lint run ./...
 	cd test/kubernetes && ../../bin/golangci-lint run ./...
 
-unit-test: bin/etcd bin/etcdctl
-	go test -race -timeout 20m ./...
+CLUSTER_PACKAGES = $(shell go list ./test/... ./internal/bench/verify ./internal/bench/overload ./internal/bench/storm ./internal/bench/compare)
+
+unit-test:
+	go test -race -timeout 20m $(filter-out $(CLUSTER_PACKAGES),$(shell go list ./...))
+
+# Each of these packages runs many member processes, so they take turns.
+cluster-test: bin/etcd bin/etcdctl
+	go test -race -timeout 20m -p 2 $(CLUSTER_PACKAGES)
 
 # test/kubernetes is a module of its own. -count=1, because go test does not know that its results depend on bin/levee.
 KUBERNETES_TEST := LEVEE_TEST_BINARY=$(CURDIR)/bin/levee go test -C test/kubernetes -count=1

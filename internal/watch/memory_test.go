@@ -7,6 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"levee.example/levee/internal/budget"
 )
 
 func measureLiveHeapBytes() int64 {
@@ -42,7 +44,8 @@ func TestReservationsCoverWatcherMemory(t *testing.T) {
 // The client stalls in the middle of one message that is far larger than the Hub's memory.
 func TestLargeRevisionTakesBoundedMemory(t *testing.T) {
 	const keyCount, valueBytes = 8000, 2000
-	f := newFixture(t, Options{CacheSizeBytes: 256 << 10})
+	// The revision is larger than the send pool, so a pause of the client starts no read-ahead.
+	f := newFixture(t, Options{CacheSizeBytes: 256 << 10, SendPool: budget.NewPool("send", 12<<20)})
 	f.putKeys("key/", keyCount, valueBytes)
 	request := newPrefixRequest("key/", 0)
 	request.PrevKv = true

@@ -207,7 +207,8 @@ func TestCompactionWhileStreamIsBlocked(t *testing.T) {
 func TestCompactionAtNewestRevisionSparesCurrentWatcher(t *testing.T) {
 	t.Parallel()
 	// Nothing is cached, so every event and previous value comes from the store.
-	f := newFixture(t, Options{CacheSizeBytes: 1})
+	// A watcher counts as current for 20 monitor intervals, which must outlast these reads on a loaded machine.
+	f := newFixture(t, Options{CacheSizeBytes: 1, MonitorInterval: 2 * time.Second})
 	request := newPrefixRequest("key/", 0)
 	request.PrevKv = true
 	c := f.startWatch(request)
