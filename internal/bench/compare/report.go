@@ -58,8 +58,8 @@ type Report struct {
 	// Notes names the baseline's invalid storms.
 	Notes []string `json:"notes"`
 	Rows  []*Row   `json:"rows"`
-	// VerifiedCount counts the writes, reads and watches of the operation rows
-	// that were compared with the history of the writes.
+	// VerifiedCount counts the writes, reads and watches that were compared with
+	// the history of the writes.
 	VerifiedCount    int      `json:"verified"`
 	CandidateCommand []string `json:"candidate_command"`
 	BaselineCommand  []string `json:"baseline_command"`

@@ -72,6 +72,7 @@ func (r *serverRun) measureStorm(ctx context.Context, row stormRow) {
 	if !report.IsValid {
 		r.report.Notes = append(r.report.Notes, fmt.Sprintf("run %d, %s: %s is invalid: %s", r.index+1, r.side, row.name, reasons))
 	}
+	r.report.VerifiedCount += report.Verified.WriteCount + report.Verified.ListCount + report.Verified.WatchCount
 	r.addMeasurement(row.name, "controllers", dataSet, Measurement{
 		PerSecond: float64(traffic.ControllerCount) / *seconds,
 		Seconds:   *seconds,
