@@ -170,3 +170,9 @@ been measured with this benchmark for five members on one disk.
   empty member. The test of very large keys checked only their contents. Larger tables would not help, because a flush ends a
   table, and hashing long keys would lose their order. A Put is now refused above `--max-key-bytes`. At its default of 8 KiB,
   two keys are 0.2% of a table of 8 MiB.
+- **A deleted prefix stayed slow after its compaction.** Turning off Pebble's tombstone density compactions left the deletions of
+  reclaimed rows in place until many further writes. After 512,000 keys were deleted and compacted, each list of the empty prefix took
+  130 to 280 ms inside one iterator call, and 500 such clients on 4 CPUs delayed a Put by 4.4 s. Compacting after every reclamation would
+  bring back the rewrites that the setting saved. Instead, a walk that makes 65,536 internal steps over reclaimed rows requests a
+  compaction of the rows that it passed, at most once per copy delay. The first list took 231 ms, those from 2 s later on 1 ms, and the
+  slowest Put 23 ms (one run each).

@@ -52,6 +52,8 @@ type engine struct {
 	statistics atomic.Pointer[engineStatistics]
 	// fullWindowTime is when new values last filled a copy window, or nil.
 	fullWindowTime atomic.Pointer[time.Time]
+	// sparseRange awaits a compaction, or is nil.
+	sparseRange atomic.Pointer[sparseRange]
 	// diskFullWarning limits the log, because Pebble retries a failed flush without delay.
 	diskFullWarning rate.Sometimes
 

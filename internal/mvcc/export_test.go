@@ -3,6 +3,7 @@ package mvcc
 import (
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/require"
 )
 
@@ -39,4 +40,17 @@ func SampleIndex(s *Store) (sublevelCount int, pressure float64) {
 	e := s.engine.Load()
 	e.refreshStatistics()
 	return e.statistics.Load().sublevelCount, e.getPressure()
+}
+
+// CountReclaimedRowSteps returns the steps over reclaimed rows in a walk of all keys.
+func CountReclaimedRowSteps(s *Store) (stepCount int, err error) {
+	iterator, err := s.engine.Load().index.NewIter(&pebble.IterOptions{LowerBound: appendKeyRowPrefix(nil, nil), UpperBound: getUpperBound(keyRowTag)})
+	if err != nil {
+		return 0, err
+	}
+	defer closeIterator(iterator, &err)
+	for isValid := iterator.First(); isValid; {
+		isValid = iterator.NextPrefix()
+	}
+	return countExcessSteps(iterator), nil
 }

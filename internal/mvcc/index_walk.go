@@ -89,6 +89,7 @@ func (e *engine) walkVersions(r KeyRange, points []Sequence, keyBudget *int, vis
 		return nil, err
 	}
 	defer closeIterator(iterator, &err)
+	defer e.reportIfSparse(iterator, bounds.LowerBound, bounds.UpperBound)
 	if err := checkRetained(points[0], e.getStateFloor()); err != nil {
 		return nil, err
 	}

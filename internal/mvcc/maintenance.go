@@ -29,6 +29,7 @@ func (e *engine) startMaintenance() {
 		return err
 	})
 	e.startLoop("flatten index", nil, e.flattenIndex)
+	e.startLoop("compact sparse range", nil, e.compactSparseRange)
 	e.startLoop("read index state", nil, func(context.Context) error {
 		e.refreshStatistics()
 		return e.refreshDurableState()
