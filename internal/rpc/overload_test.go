@@ -248,10 +248,12 @@ func TestRefusedStreamsLeaveNothingInMemory(t *testing.T) {
 		runtime.ReadMemStats(&statistics)
 		return int64(statistics.HeapObjects)
 	}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+	defer cancel()
 	initialCount := countHeapObjects()
 	for index := range callCount {
 		name := []string{methodName, "/test.Service/Other"}[index%2]
-		require.Error(t, client.Invoke(t.Context(), name, wrapperspb.Bytes(nil), &wrapperspb.BytesValue{}))
+		require.Error(t, client.Invoke(ctx, name, wrapperspb.Bytes(nil), &wrapperspb.BytesValue{}))
 	}
 	require.Less(t, countHeapObjects()-initialCount, int64(callCount/2))
 }

@@ -186,7 +186,7 @@ type streamKey struct{}
 // context that it returns, so canceling that context unblocks reads and writes.
 //
 // It leaves refusals to the handler: after an error here, grpc-go never cancels
-// ctx, which then stays in memory until its deadline or the end of the connection.
+// ctx, which then stays in memory until its deadline.
 func (s *Server) admitStream(ctx context.Context, info *tap.Info) (context.Context, error) {
 	client, _ := peer.FromContext(ctx)
 	connection, method := client.LocalAddr.(connectionAddress).connection, s.methodsByName[info.FullMethodName]
