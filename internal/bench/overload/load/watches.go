@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -167,7 +168,11 @@ func (w *watcher) receiveRaw(ctx context.Context, connection *grpc.ClientConn, a
 // receiveWithClient resumes after the last event that it processed, because
 // clientv3 discards its queued events when a stream fails.
 func (w *watcher) receiveWithClient(ctx context.Context, memberIndex int) error {
-	client, err := clients.DialOneMember(w.Config.Endpoints, memberIndex, clients.NewWindowOptions(windowBytes)...)
+	var streamErr atomic.Pointer[error]
+	client, err := clients.DialOneMember(w.Config.Endpoints, memberIndex, append(clients.NewWindowOptions(windowBytes), grpc.WithChainStreamInterceptor(
+		func(ctx context.Context, description *grpc.StreamDesc, connection *grpc.ClientConn, method string, open grpc.Streamer, options ...grpc.CallOption) (grpc.ClientStream, error) {
+			return open(ctx, description, connection, method, append(options, grpc.OnFinish(func(err error) { streamErr.Store(&err) }))...)
+		}))...)
 	if err != nil {
 		return err
 	}
@@ -181,6 +186,11 @@ func (w *watcher) receiveWithClient(ctx context.Context, memberIndex int) error 
 		if err := w.addEvents(response.Events); err != nil {
 			return err
 		}
+	}
+	// clientv3 drops the stream's error if its caller does not take it within 250 ms.
+	if err := streamErr.Load(); err != nil && *err != nil && ctx.Err() == nil {
+		w.addCount("errors that clientv3 received and dropped", 1)
+		return *err
 	}
 	return errors.New("the watch channel was closed")
 }

@@ -15,7 +15,8 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc"
-	"google.golang.org/protobuf/types/known/emptypb"
+	"google.golang.org/grpc/mem"
+	"google.golang.org/protobuf/proto"
 
 	"levee.example/levee/internal/bench/clients"
 	"levee.example/levee/internal/bench/workload"
@@ -42,22 +43,42 @@ func (r *runner) generateValue(sizeBytes int) []byte {
 	return value[:sizeBytes]
 }
 
-func (r *runner) putValue(connection *grpc.ClientConn, key string, value []byte) error {
+// encodedCodec sends a request that is already encoded, without a copy, and discards
+// the response. A refused flood would otherwise spend the machine's CPUs on encoding.
+type encodedCodec struct{}
+
+// Name is empty, so that requests keep the default content type.
+func (encodedCodec) Name() string                         { return "" }
+func (encodedCodec) Unmarshal(mem.BufferSlice, any) error { return nil }
+func (encodedCodec) Marshal(request any) (mem.BufferSlice, error) {
+	return mem.BufferSlice{mem.SliceBuffer(request.([]byte))}, nil
+}
+
+func encodeBody(message proto.Message) []byte { return encodeMessage(message)[messageHeaderBytes:] }
+
+func (r *runner) sendEncoded(connection *grpc.ClientConn, method string, request []byte) error {
 	ctx, cancel := context.WithTimeout(r.active, time.Minute)
 	defer cancel()
-	_, err := pb.NewKVClient(connection).Put(ctx, &pb.PutRequest{Key: []byte(key), Value: value})
-	return err
+	return connection.Invoke(ctx, method, request, nil, grpc.ForceCodecV2(encodedCodec{}))
+}
+
+func (r *runner) putValue(connection *grpc.ClientConn, key string, value []byte) error {
+	return r.sendEncoded(connection, pb.KV_Put_FullMethodName, encodeBody(&pb.PutRequest{Key: []byte(key), Value: value}))
 }
 
 // runLargeWrites makes TotalCount Puts of the maximum size, Count at a time.
 func (r *runner) runLargeWrites() {
 	const writersPerConnection = 10
 	value, connections := r.generateValue(largeValueBytes), r.dialMembers(max(len(r.Config.Endpoints), r.Count/writersPerConnection))
+	requests := make([][]byte, 16)
+	for index := range requests {
+		requests[index] = encodeBody(&pb.PutRequest{Key: fmt.Appendf(nil, "%slarge/%d", KeyRoot, index), Value: value})
+	}
 	var startedCount atomic.Int64
 	r.markReady()
 	runConcurrently(r.Count, func(index int) {
 		for startedCount.Add(1) <= int64(r.TotalCount) && r.retryRequest(r.active, func() error {
-			return r.putValue(connections[index%len(connections)], fmt.Sprintf("%slarge/%d", KeyRoot, index%16), value)
+			return r.sendEncoded(connections[index%len(connections)], pb.KV_Put_FullMethodName, requests[index%len(requests)])
 		}) {
 			r.addCount(AcknowledgedCounter, 1)
 		}
@@ -112,23 +133,17 @@ func (r *runner) runComplexTxns() {
 	}
 	read := &pb.RequestOp{Request: &pb.RequestOp_RequestRange{RequestRange: &pb.RangeRequest{Key: []byte(KeyRoot)}}}
 	reads := newTxnOperation(&pb.TxnRequest{Success: slices.Repeat([]*pb.RequestOp{read}, maxTxnOperationCount/2)})
-	// Unknown fields are sent as they are, so the client does not encode each request again.
-	var requests []*emptypb.Empty
-	for _, encoded := range [][]byte{
-		bytes.Repeat(encodeMessage(&pb.TxnRequest{Success: []*pb.RequestOp{{}}})[messageHeaderBytes:], largeValueBytes/2),
-		encodeMessage(nested)[messageHeaderBytes:],
-		encodeMessage(&pb.TxnRequest{Success: slices.Repeat([]*pb.RequestOp{reads}, maxTxnOperationCount/2)})[messageHeaderBytes:],
-	} {
-		request := &emptypb.Empty{}
-		request.ProtoReflect().SetUnknown(encoded)
-		requests = append(requests, request)
+	requests := [][]byte{
+		bytes.Repeat(encodeBody(&pb.TxnRequest{Success: []*pb.RequestOp{{}}}), largeValueBytes/2),
+		encodeBody(nested),
+		encodeBody(&pb.TxnRequest{Success: slices.Repeat([]*pb.RequestOp{reads}, maxTxnOperationCount/2)}),
 	}
 	connections := r.dialMembers(r.Count)
 	r.markReady()
 	runConcurrently(r.Count, func(index int) {
 		r.repeatRequest(func() error {
 			r.addCount("sent", 1)
-			if err := connections[index].Invoke(r.active, pb.KV_Txn_FullMethodName, requests[rand.IntN(len(requests))], &emptypb.Empty{}); err != nil {
+			if err := r.sendEncoded(connections[index], pb.KV_Txn_FullMethodName, requests[rand.IntN(len(requests))]); err != nil {
 				return err
 			}
 			return clients.SleepFor(r.active, retryInterval)
