@@ -38,7 +38,7 @@ The first experiment's rules used only public API. Probes then showed that five 
 - **Wrapping the connection.** The experiment said to pass the bare `*net.TCPConn`, because a wrapper disables read buffer pooling
   (51 KiB against 20 KiB per idle connection). But a bare connection has no hook for `Close`, and cannot share its port with HTTP. grpc-go
   looks for a `ReadOnReady` method whose types are all public, so the wrapper implements it and keeps the pooling. The alternative, a
-  `stats.Handler`, would add several allocations to every RPC.
+  `stats.Handler`, would add several allocations to every RPC. The wrapper later took over the buffering; see [overload.md](overload.md).
 - **Socket memory is measured, not reserved.** Reserving a write buffer and a socket buffer per connection costs 256 KiB each, which is
   400 MB for 1,600 connections that mostly hold nothing. A sweep every 250 ms reads `SIOCOUTQ` of the connections that wrote, and closes the
   longest-stalled ones only if the sum passes 5% of the budget.

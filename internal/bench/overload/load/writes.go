@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"runtime/debug"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -89,6 +90,8 @@ func (r *runner) runLargeWrites() {
 // an open loop, a write that finds no idle sender is offered as soon as one is.
 func (r *runner) runSmallWrites() {
 	const keyCount = 100_000
+	// Scanning the senders' stacks at the default pace would take the members' CPUs.
+	debug.SetGCPercent(400)
 	value, connections := r.generateValue(r.Config.Traffic.HeartbeatSizeBytes), r.dialMembers(writeConnectionsPerMember*len(r.Config.Endpoints))
 	var offeredCount, acknowledgedCount, refusedCount atomic.Int64
 	// A closed channel never blocks, which makes the loop closed.
