@@ -10,7 +10,7 @@ and a real kube-apiserver do not. They found two faults in their first run, and 
 | Question | Chosen | Rejected, and why |
 |---|---|---|
 | Where | A module of its own | The product's `go.mod` would require most of Kubernetes |
-| Server for the suite | Three processes per function, and a client of all three | One member, as upstream has: no read would reach a follower. A cluster starts in about 0.2 s |
+| Server for the suite | Three processes per function, and a client of all three | One member, as upstream has: no read would reach a follower. A short test takes 0.5 s with its cluster |
 | Upstream's wiring | Our own, through exported names | It assigns unexported fields. A delegating transformer replaces that, and the unexported error for corrupt objects comes from a transformer that fails |
 | In `make test` | The suite: 40 s to compile from a cold cache with `-p 8` on a busy 32-core VM, 21 s to lint, and 79 s to run on 8 cores | kube-apiserver 1.37 took 103 s to download and build, and 1.34 needs micromamba |
 
@@ -28,7 +28,7 @@ Levee's notice the closed connection and start the election at once, so the fast
 | Option | Result |
 |---|---|
 | Report the old leader for an election timeout | Not built. It would lie in `Status` and the metrics too, and would not cover a member that has just started |
-| Let new calls wait under the rule for open streams: 3 election timeouts without a leader | Chosen. No watch ends, and each of the 61 caches is filled once. A member that is cut off still refuses at once after that time |
+| Let new calls wait under the rule for open streams: 3 election timeouts without a leader | Chosen. No watch ends, and no cache is filled again. A member that is cut off still refuses at once after that time |
 
 ## The suite requires a watch to fail
 
@@ -64,6 +64,9 @@ out on a member that is catching up; `/readyz` and `/metrics` answer.
 | etcd's systemd units have `Type=notify`, and Levee never notified | It notifies once it listens. Waiting for a quorum, as etcd does, lets the start timeout kill a recovering member |
 | `defrag` returned before the log was deleted: 16 MB of a 16.8 MB quota were still in use at `alarm disarm` | `Defragment` deletes the unneeded log itself |
 | `--quota-backend-bytes=-1`, `-name`, and `allowed-cn` for clients work in etcd and were refused | Accepted |
+
+Repeating the watch package's random test under the race detector also found a rare needless cancellation: `compact_revision` 347 for a watch that had received
+revision 346. If a new event arrived during a delivery, the cursor stayed inside the delivered revision, whose compaction then ended the watch. The cursor now leaves it.
 
 ## Wrong guesses
 

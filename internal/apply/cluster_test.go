@@ -76,7 +76,8 @@ func TestRecoveryFromExceededQuota(t *testing.T) {
 func TestDefragmentReturnsAfterTheSpaceIsFree(t *testing.T) {
 	t.Parallel()
 	const writtenBytes, valueSizeBytes = 32 << 20, 256 << 10
-	member := membertest.StartCluster(t, 1)[0]
+	// The periodic deletion of the log runs every few heartbeats, which is too late here.
+	member := membertest.StartCluster(t, 1, "--heartbeat-interval=5000", "--election-timeout=25000")[0]
 	client := member.NewClient()
 	for index := range writtenBytes / valueSizeBytes {
 		_, err := client.Put(t.Context(), fmt.Sprint(index), generateIncompressibleValue(valueSizeBytes))

@@ -283,6 +283,19 @@ func TestWatchFromCompactionRevision(t *testing.T) {
 	}
 }
 
+// The dispatcher can extend a cursor while its sender delivers the last event of a revision.
+func TestCursorLeavesADeliveredRevision(t *testing.T) {
+	t.Parallel()
+	w := &watcher{stream: &stream{}}
+	delivered, pending := mvcc.Sequence{Revision: 2}, mvcc.Sequence{Revision: 3}
+	w.extendCursor(delivered, delivered)
+	w.extendCursor(pending, pending)
+	w.deliveredRevision = delivered.Revision
+	w.advanceCursor(delivered.GetSuccessor())
+	first, _ := w.getBacklog(pending.Revision)
+	require.Equal(t, pending, first)
+}
+
 // The metadata of the events stays cached, but their previous values are gone.
 func TestPreviousValueReclaimedDuringStall(t *testing.T) {
 	t.Parallel()

@@ -85,7 +85,12 @@ func (w *watcher) isCaughtUp(revision mvcc.Revision) bool {
 	return first.Compare(last) > 0
 }
 
+// advanceCursor moves the cursor to next, and out of a revision that was delivered.
+// The compaction of that revision would otherwise cancel a watcher that no longer needs it.
 func (w *watcher) advanceCursor(next mvcc.Sequence) {
+	if next.Revision <= w.deliveredRevision {
+		next = mvcc.Sequence{Revision: w.deliveredRevision + 1}
+	}
 	w.stream.mutex.Lock()
 	defer w.stream.mutex.Unlock()
 	w.next = next
