@@ -63,6 +63,7 @@ out on a member that is catching up; `/readyz` and `/metrics` answer.
 | An empty `--config-file` started an empty default member | Refused |
 | etcd's systemd units have `Type=notify`, and Levee never notified | It notifies once it listens. Waiting for a quorum, as etcd does, lets the start timeout kill a recovering member |
 | `defrag` returned before the log was deleted: 16 MB of a 16.8 MB quota were still in use at `alarm disarm` | `Defragment` deletes the unneeded log itself |
+| `levee dev --members 1` failed after a run with 3 members, and so did 1 of 100 differential seeds: the witness in `/dev/shm` is named after the peer URL, and remembered the larger cluster | Both give each member a witness directory of its own |
 | `--quota-backend-bytes=-1`, `-name`, and `allowed-cn` for clients work in etcd and were refused | Accepted |
 
 Repeating the watch package's random test under the race detector also found a rare needless cancellation: `compact_revision` 347 for a watch that had received

@@ -87,6 +87,8 @@ func startServer(t *testing.T, binary string, options serverOptions) *server {
 
 // compareServers returns the first difference of one run, and the outcomes that it covered.
 func compareServers(t *testing.T, binaries binaries, seed uint64, leveeOptions serverOptions) (map[string]int, error) {
+	// The default witness would outlive the run, and mistake a later member on the same port for this one.
+	leveeOptions.arguments = append(slices.Clone(leveeOptions.arguments), "--witness-directory="+t.TempDir())
 	c := &comparison{
 		generator:     &generator{random: rand.New(rand.NewPCG(seed, 0)), current: 1},
 		ctx:           t.Context(),

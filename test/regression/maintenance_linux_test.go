@@ -41,6 +41,10 @@ func TestDefragmentBlocksNoRequest(t *testing.T) {
 		}
 	}
 
+	// This wait can outlast the lease's TTL, so it comes before the grant.
+	compactedRevision := s.GetNewestRevision()
+	require.NoError(t, s.Observer.WaitForRevision(s.newContext(), compactedRevision))
+
 	client := s.getClient(leader)
 	grant := client.GrantLease(s.newContext(), 10*time.Second)
 	require.Nil(t, grant.Error)
@@ -48,8 +52,7 @@ func TestDefragmentBlocksNoRequest(t *testing.T) {
 	leasedPut.Lease = grant.Lease
 	revision := s.writeActions(leader, leasedPut)
 	stream := s.openWatches(leader, history.Watch{Keys: s.getKeyRange("written"), StartRevision: revision})
-	require.NoError(t, s.Observer.WaitForRevision(s.newContext(), revision))
-	require.Nil(t, client.CompactRevision(s.newContext(), revision, false).Error)
+	require.Nil(t, client.CompactRevision(s.newContext(), compactedRevision, false).Error)
 
 	// A round is a put, its watch event, a linearizable read and a renewal, all on the leader.
 	var roundCount atomic.Int64

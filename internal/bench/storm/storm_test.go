@@ -182,7 +182,7 @@ func TestStormEndsAtACorruptList(t *testing.T) {
 	require.False(t, report.IsValid)
 	require.Nil(t, report.Storm.Seconds)
 	require.Contains(t, report.WrongAnswers[0], "does not match its checksum")
-	require.Contains(t, strings.Join(report.WrongAnswers, "\n"), "final reader")
+	require.Contains(t, strings.Join(report.WrongAnswers, "\n"), "list reader")
 }
 
 func TestStormVerifiesAnswersAfterWritesWithUnknownOutcomes(t *testing.T) {
