@@ -67,7 +67,7 @@ the server ran. None lost a write or gave a wrong answer. Four made members or t
 
 ## Found by reading the code
 
-The simulation and the fault runs had passed with all of these. Each needs a condition that they did not draw: changed flags, a second
+The simulation and the fault runs had passed with all of these. Most need a condition that they did not draw: changed flags, a second
 restore, a second process, a disk that is slow for long, or a snapshot from a corrupt member. Each was reproduced by the named test before its fix.
 
 | Symptom | Cause | Fix for the kind | Test |
@@ -78,6 +78,7 @@ restore, a second process, a disk that is slow for long, or a snapshot from a co
 | One corrupt member becomes two | A snapshot copied damaged files under fresh checksums. | The sender verifies the files as it streams them, and hands over. Setting its data aside instead could leave a damaged majority, if the receiver is empty. | `TestDamageAtRestIsNotSent` |
 | No leader is ever elected: 95 terms in 100 election timeouts | An election needs two consecutive fsyncs, and the candidate waited for exactly one election timeout. Fsyncs of 0.6 timeouts were enough. | The timeout doubles with each term that has no leader, up to 8 times. | Scenarios "election with slow disks", ordinary and unanimous |
 | A watch ends silently | After a compaction between two fragments, the cancellation of a blocked stream went into the read-ahead queue, which nothing flushed. | Responses without events are never read ahead. | `TestCompactionBetweenFragmentsReachesABlockedClient` |
+| A watch is cancelled as compacted although its next event exists | If an event arrived during a delivery, the cursor stayed inside the delivered revision, and a compaction of that revision failed the next read. The model test showed it at times. | A watcher that has consumed its backlog moves past the published revision. | `TestCompactionOfADeliveredRevisionCancelsNoWatch` |
 | A write times out after a connection reset | The follower had forgotten its leader when it reconnected, so it resent nothing. | It also resends when it hears from the leader again. | Scenario "batch is lost with the connections..." |
 
 ## Failures in which the test was wrong

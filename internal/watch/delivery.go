@@ -41,10 +41,13 @@ func (s *stream) deliverRound(published mvcc.Revision) (roundResult, error) {
 		next, err := s.deliverEvents(w, first, last, published)
 		switch {
 		case err == nil:
-			w.advanceCursor(next)
 			if next.Compare(last) <= 0 {
 				result.hasReadyBacklog, result.isCaughtUp = true, false
+			} else {
+				// A cursor that stayed inside a delivered revision would fail once that revision is compacted.
+				next = mvcc.Sequence{Revision: published + 1}
 			}
+			w.advanceCursor(next)
 		case errors.Is(err, errNotCached):
 			result.isCaughtUp = false
 			if lowestMissing.Revision == 0 || first.Compare(lowestMissing) < 0 {

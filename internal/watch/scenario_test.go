@@ -391,6 +391,23 @@ func TestEvictionInsideAMessageSurvivesCompaction(t *testing.T) {
 	}
 }
 
+// The watcher's next event is the compaction revision's own, so it has lost nothing.
+func TestCompactionOfADeliveredRevisionCancelsNoWatch(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, Options{CacheSizeBytes: 1, MonitorInterval: time.Millisecond, StallTimeout: time.Hour, LagTimeout: time.Hour})
+	s := f.openStream()
+	c := newHistoryChecker(f, s)
+	c.createWatch(newPrefixRequest("key/", 0))
+	f.Apply(newPut("key/a", drawValue(rand.New(rand.NewPCG(1, 0)), 1<<20)))
+	// The next event arrives while the sender is inside the first.
+	waitUntil(t, func() bool { return s.getQueuedPieceCount() > 0 })
+	f.CompactPhysically(f.Put("key/b", "1"))
+	f.putKeys("other/", 100, 10) // These events displace the first from the cache.
+	f.waitForPublication()
+	require.NoError(t, c.receiveAll())
+	require.Empty(t, c.compacted)
+}
+
 // A snapshot removes the remaining fragments just before the blocked stream would read them ahead.
 func TestCompactionBetweenFragmentsReachesABlockedClient(t *testing.T) {
 	t.Parallel()
