@@ -188,3 +188,13 @@ Chunks of 64, 256 and 512 KiB cost 1.11 to 1.16, 1.00 to 1.04 and 0.97 to 1.03 C
 - A walk counted only the keys that it returned. Keys that were deleted, or created after the read revision, cost as much, but ran
   unpaced and could not be cancelled. With 500 clients over 192,000 such keys on 4 CPUs, the slowest Put took 1.7 s and 6.2 s. Every
   examined key now counts: 0.1 s and 0.5 s (one run each). The price is that these reads share the list workers and finish later.
+
+## Count tables for ranges with different ends
+
+A full storm with `--page-size 10000 --arrival-spread 10s --min-range-fraction 0.5` listed only 2 GB/s, and 41% of a member's CPU went into
+building count tables: 101 in 8 s, and none derived. A table served only ranges with its own end. Here every controller has another end, and its pages
+visit every member, so 300 tables of about 200 KB competed for 9 MiB and were rebuilt page after page. A table now serves every range that it covers, at
+the price of walking a second interval.
+
+That run also showed that such a storm shares almost nothing: 0.91 bytes were scanned per byte sent. Pages of 30 MB at unrelated keys arrive at a member in no
+order, so no cursor stays long enough to converge with another. That is not solved.

@@ -43,6 +43,16 @@ func (p *partition) findInterval(key []byte) int {
 	return index - 1
 }
 
+// findIntervals returns the first and the last interval that keyRange, which the partition must cover, overlaps.
+func (p *partition) findIntervals(keyRange mvcc.KeyRange) (first, last int) {
+	first, last = p.findInterval(keyRange.Start), len(p.boundaries)-1
+	if keyRange.End != nil {
+		endIndex, _ := slices.BinarySearchFunc(p.boundaries, keyRange.End, bytes.Compare)
+		last = max(endIndex-1, first)
+	}
+	return first, last
+}
+
 func (p *partition) getSizeBytes() int64 {
 	sizeBytes := len(p.keyRange.End)
 	for _, boundary := range p.boundaries {
@@ -53,7 +63,7 @@ func (p *partition) getSizeBytes() int64 {
 
 // A countTable holds the number of keys in each interval at one revision. Every
 // page of a list needs the exact number of keys after it; with a table that costs
-// a walk of one interval. It is immutable once cached.
+// a walk of the intervals at the range's ends. It is immutable once cached.
 type countTable struct {
 	partition *partition
 	revision  mvcc.Revision
@@ -62,8 +72,8 @@ type countTable struct {
 
 func (t *countTable) getSizeBytes() int64 { return int64(4*cap(t.keyCounts) + 128) }
 
-func (t *countTable) sumKeyCounts(firstInterval int) (total int64) {
-	for _, keyCount := range t.keyCounts[firstInterval:] {
+func sumKeyCounts(keyCounts []int32) (total int64) {
+	for _, keyCount := range keyCounts {
 		total += int64(keyCount)
 	}
 	return total
@@ -89,7 +99,7 @@ func newCountCache(limitBytes int64) *countCache {
 
 func getRevisionDistance(a, b mvcc.Revision) int64 { return int64(max(a-b, b-a)) }
 
-// findNearestTable returns the table for keyRange that is closest to revision and not below compactedRevision, or nil.
+// findNearestTable returns the table that covers keyRange, is closest to revision and is not below compactedRevision, or nil.
 func (c *countCache) findNearestTable(keyRange mvcc.KeyRange, revision, compactedRevision mvcc.Revision) *countTable {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -97,7 +107,7 @@ func (c *countCache) findNearestTable(keyRange mvcc.KeyRange, revision, compacte
 	for index, table := range slices.Backward(c.tables) {
 		covered := table.partition.keyRange
 		if distance := getRevisionDistance(table.revision, revision); distance < nearestDistance && table.revision >= compactedRevision &&
-			bytes.Equal(covered.End, keyRange.End) && covered.Contains(keyRange.Start) {
+			mvcc.CompareEnds(covered.End, keyRange.End) >= 0 && covered.Contains(keyRange.Start) {
 			nearestIndex, nearestDistance = index, distance
 		}
 	}
@@ -155,12 +165,7 @@ func (r *reader) countKeys(keyRange mvcc.KeyRange, point mvcc.Sequence) (int64, 
 			return 0, err
 		}
 		if table != nil {
-			nextInterval := table.partition.findInterval(keyRange.Start) + 1
-			if nextInterval < len(table.keyCounts) {
-				keyRange.End = table.partition.boundaries[nextInterval]
-			}
-			keyCount, err := r.countByWalking(keyRange, point, math.MaxInt64)
-			return keyCount + table.sumKeyCounts(nextInterval), err
+			return r.countWithTable(keyRange, table)
 		}
 		if !isKnownLarge {
 			if keyCount, err := r.countByWalking(keyRange, point, maxUncachedKeyCount); err != nil || keyCount < maxUncachedKeyCount {
@@ -182,6 +187,19 @@ func (r *reader) countKeys(keyRange mvcc.KeyRange, point mvcc.Sequence) (int64, 
 	}
 }
 
+// countWithTable walks the intervals that keyRange covers in part, and takes the others from table.
+// keyRange overlaps at least two intervals.
+func (r *reader) countWithTable(keyRange mvcc.KeyRange, table *countTable) (int64, error) {
+	point, intervals := mvcc.AtRevision(table.revision), table.partition
+	first, last := intervals.findIntervals(keyRange)
+	headCount, err := r.countByWalking(mvcc.KeyRange{Start: keyRange.Start, End: intervals.boundaries[first+1]}, point, math.MaxInt64)
+	if err != nil || mvcc.CompareEnds(keyRange.End, intervals.keyRange.End) == 0 {
+		return headCount + sumKeyCounts(table.keyCounts[first+1:]), err
+	}
+	tailCount, err := r.countByWalking(mvcc.KeyRange{Start: intervals.boundaries[last], End: keyRange.End}, point, math.MaxInt64)
+	return headCount + sumKeyCounts(table.keyCounts[first+1:last]) + tailCount, err
+}
+
 func (r *reader) countByWalking(keyRange mvcc.KeyRange, point mvcc.Sequence, maxKeyCount int64) (keyCount int64, err error) {
 	countKey := func([]byte, int) bool {
 		keyCount++
@@ -200,9 +218,10 @@ func (r *reader) getCountTable(keyRange mvcc.KeyRange, revision mvcc.Revision) (
 	if table == nil || revision < compactedRevision {
 		return nil, nil
 	}
-	interval := table.partition.findInterval(keyRange.Start)
-	if int64(table.keyCounts[interval]) > maxIntervalGrowth*table.partition.spacing ||
-		getRevisionDistance(table.revision, revision) > table.sumKeyCounts(interval) {
+	first, last := table.partition.findIntervals(keyRange)
+	// A range within two intervals is walked with or without the table.
+	if last-first < 2 || int64(table.keyCounts[first]) > maxIntervalGrowth*table.partition.spacing ||
+		getRevisionDistance(table.revision, revision) > sumKeyCounts(table.keyCounts[first:last+1]) {
 		return nil, nil
 	}
 	if table.revision == revision {
@@ -274,5 +293,5 @@ func (r *reader) buildCountTable(keyRange mvcc.KeyRange, revision mvcc.Revision)
 	}
 	r.scanner.counts.addTable(table)
 	r.scanner.metrics.countTablesBuilt.Inc()
-	return table.sumKeyCounts(0), nil
+	return sumKeyCounts(table.keyCounts), nil
 }

@@ -150,6 +150,28 @@ func TestCountTablesAreDerivedInBothDirections(t *testing.T) {
 	require.EqualValues(t, len(revisions)-1, testutil.ToFloat64(f.scanner.metrics.countTablesDerived))
 }
 
+func TestCountTableServesEveryRangeThatItCovers(t *testing.T) {
+	const keyCount = 8 * maxUncachedKeyCount
+	f, random := newFixture(t, Options{CacheSizeBytes: 8 << 20}), rand.New(rand.NewPCG(1, 0))
+	f.putKeys(random, 0, keyCount, 4)
+	request := newListRequest()
+	request.CountOnly = true
+	for round := range 300 {
+		_, err := f.readAndVerify(newFakeStream(), request, false)
+		require.NoError(t, err)
+		if index := random.IntN(keyCount); round%10 == 0 {
+			f.deleteKeys(index, index+20)
+		}
+		// Every other range starts and ends at a boundary of the table.
+		start, end := random.IntN(keyCount), random.IntN(keyCount)
+		if round%2 == 0 {
+			start, end = start-start%minBoundarySpacing, end-end%minBoundarySpacing
+		}
+		request.Key, request.RangeEnd = formatKey(min(start, end)), formatKey(max(start, end))
+	}
+	require.EqualValues(t, 1, testutil.ToFloat64(f.scanner.metrics.countTablesBuilt))
+}
+
 func TestCountTableIsBuiltOnlyWithSlot(t *testing.T) {
 	f := newFixture(t, Options{CacheSizeBytes: 1 << 20})
 	f.putKeys(rand.New(rand.NewPCG(1, 0)), 0, 2*maxUncachedKeyCount, 4)
