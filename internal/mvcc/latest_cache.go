@@ -1,57 +1,81 @@
 package mvcc
 
-// latestCacheEntryOverheadBytes covers a map slot at the lowest load factor, and the entry.
-const latestCacheEntryOverheadBytes = 160
+const (
+	// latestCacheEntryOverheadBytes covers a map slot at the lowest load factor, and the entry.
+	latestCacheEntryOverheadBytes = 176
+	// latestCacheStepCount is the inverse of the fraction that one eviction frees or one prefetch adds.
+	latestCacheStepCount = 32
+)
 
 // latestCache remembers the latest state of recently used keys, so that a write to a hot key needs
-// no index lookup. It has two generations; when the newer one is full, the older one is dropped.
+// no index lookup. It evicts with the CLOCK policy, and only when evictUnused is called.
 type latestCache struct {
-	newer, older map[string]*latestEntry
-	newerBytes   int64
-	limitBytes   int64
+	entries map[string]*latestEntry
+	// hand is the entry before the next one to examine, in a circular list. It is nil if the list is empty.
+	hand                  *latestEntry
+	sizeBytes, limitBytes int64
 }
 
 type latestEntry struct {
-	key   string
-	state keyState
+	key    string
+	state  keyState
+	next   *latestEntry
+	isUsed bool
 }
 
 func newLatestCache(limitBytes int64) *latestCache {
-	return &latestCache{newer: map[string]*latestEntry{}, older: map[string]*latestEntry{}, limitBytes: limitBytes}
+	return &latestCache{entries: map[string]*latestEntry{}, limitBytes: limitBytes}
 }
 
-// find returns nil if key is not cached. The caller may modify the result until the next rotate.
+func getLatestEntrySizeBytes(keySizeBytes int) int64 {
+	return int64(keySizeBytes) + latestCacheEntryOverheadBytes
+}
+
+// find returns nil if key is not cached. The caller may modify the result until the next evictUnused.
 func (c *latestCache) find(key []byte) *keyState {
-	entry := c.newer[string(key)]
+	entry := c.entries[string(key)]
 	if entry == nil {
-		if entry = c.older[string(key)]; entry == nil {
-			return nil
-		}
-		c.addEntry(entry)
+		return nil
 	}
+	entry.isUsed = true
 	return &entry.state
 }
 
+// add inserts an entry that the hand reaches last.
 func (c *latestCache) add(key []byte, state keyState) *keyState {
 	entry := &latestEntry{key: string(key), state: state}
-	c.addEntry(entry)
+	if c.hand == nil {
+		entry.next = entry
+	} else {
+		entry.next, c.hand.next = c.hand.next, entry
+	}
+	c.hand, c.entries[entry.key] = entry, entry
+	c.sizeBytes += getLatestEntrySizeBytes(len(key))
 	return &entry.state
 }
 
-func (c *latestCache) addEntry(entry *latestEntry) {
-	c.newer[entry.key] = entry
-	c.newerBytes += int64(len(entry.key)) + latestCacheEntryOverheadBytes
-}
+// remove leaves the entry in the list and in sizeBytes until the hand reaches it.
+func (c *latestCache) remove(key []byte) { delete(c.entries, string(key)) }
 
-func (c *latestCache) remove(key []byte) {
-	delete(c.newer, string(key))
-	delete(c.older, string(key))
-}
+// getStepBytes returns how much may be added to a cache that is not full.
+func (c *latestCache) getStepBytes() int64 { return c.limitBytes / latestCacheStepCount }
 
-func (c *latestCache) isFull() bool { return c.newerBytes >= c.limitBytes/2 }
+func (c *latestCache) isFull() bool { return c.sizeBytes >= c.limitBytes-c.getStepBytes() }
 
-// rotate drops the entries that were not used since the preceding call.
-func (c *latestCache) rotate() {
-	clear(c.older)
-	c.newer, c.older, c.newerBytes = c.older, c.newer, 0
+// evictUnused drops entries that were not used since the hand last passed them, until two steps are free.
+func (c *latestCache) evictUnused() {
+	for c.hand != nil && c.sizeBytes > c.limitBytes-2*c.getStepBytes() {
+		entry := c.hand.next
+		if entry.isUsed {
+			entry.isUsed, c.hand = false, entry
+			continue
+		}
+		if c.entries[entry.key] == entry {
+			delete(c.entries, entry.key)
+		}
+		c.sizeBytes -= getLatestEntrySizeBytes(len(entry.key))
+		if c.hand.next = entry.next; entry == c.hand {
+			c.hand = nil
+		}
+	}
 }

@@ -18,7 +18,7 @@ const (
 // getLatest returns the cached state of key, which the caller may modify until it next calls
 // getLatest or Prefetch.
 func (w *Writer) getLatest(key []byte) (*keyState, error) {
-	if err := w.rotateFullCache(); err != nil {
+	if err := w.evictFromFullCache(); err != nil {
 		return nil, err
 	}
 	if cached := w.latest.find(key); cached != nil {
@@ -31,9 +31,9 @@ func (w *Writer) getLatest(key []byte) (*keyState, error) {
 	return w.latest.add(key, state), nil
 }
 
-func (w *Writer) rotateFullCache() error {
+func (w *Writer) evictFromFullCache() error {
 	if w.err == nil && w.latest.isFull() && w.flushBatch() == nil {
-		w.latest.rotate()
+		w.latest.evictUnused()
 	}
 	return w.err
 }
@@ -107,16 +107,16 @@ type prefetchState struct {
 // Prefetch looks up the keys that are not cached, in parallel if that is faster, and caches them.
 // Later calls report its errors.
 func (w *Writer) Prefetch(keys [][]byte) {
-	if w.rotateFullCache() != nil {
+	if w.evictFromFullCache() != nil {
 		return
 	}
 	p := &w.prefetch
 	defer func() { clear(p.keys) }()
 	p.keys, p.states = p.keys[:0], p.states[:0]
-	// More keys would evict each other before they are used.
-	remainingBytes := w.latest.limitBytes / 4
+	// More keys would exceed the limit of the cache.
+	remainingBytes := w.latest.getStepBytes()
 	for _, key := range keys {
-		if remainingBytes -= int64(len(key)) + latestCacheEntryOverheadBytes; remainingBytes < 0 {
+		if remainingBytes -= getLatestEntrySizeBytes(len(key)); remainingBytes < 0 {
 			break
 		}
 		if w.latest.find(key) == nil {
