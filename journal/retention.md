@@ -66,6 +66,7 @@ When the leader was killed at 5,000 writes/s, the longest gap between acknowledg
 
 **A miss.** A pause of 10 minutes with 1 million objects (9.0 million writes, none failed, no snapshot) had not caught up when the run ended
 after 150 s. The target is 180 s. Write p99 in the catch-up was 283 ms against a target of 250, with 7.3 of the 8 cores busy.
+[catch-up.md](catch-up.md) has the profile, and the runs on 32 cores that met both targets.
 
 **Apply is the limit, not the transfer.** After a pause of 40 s at 15,000 writes/s, the follower's commit index had reached the leader's within 3 s,
 and its applied index after 9 s. The 150 s pause replayed about 85,000 writes/s. A faster catch-up needs a faster state machine, or a rule that
