@@ -97,3 +97,13 @@ test passed on the broken code, because its calls had no deadline.
 - clientv3 drops a watch's error if its caller does not take it within 250 ms. That hit 1 of 500 watchers that resumed at once on busy CPUs. The benchmark
   reads the status below clientv3 in that case, and counts it.
 - A refused writer of 1.5 MB that encodes each retry takes more CPU than the server. The benchmark measured its own clients (64% of the peak) until it encoded once.
+
+## Open
+
+- **Throughput under `write-flood` misses 80%.** On 8 cores it is 75% with 6,000 senders, and 53% (512 MiB) or 73% (2 GiB) with 30,000. The clients share
+  the CPUs, and a refused call costs both sides nearly as much as a write. With the leaking refusal in the tap, 6,000 senders reached 106%. A lower
+  garbage collection rate in the client changed nothing. Pausing a connection's reader after refusals would move the queue to the client, but
+  delays that connection's reads and pings, and lets requests expire in the queue. It was not built.
+- **The one run at full size** (5 members of 512 MiB, 15,000 writes/s, a machine with other work and a load average of 47 at the start) held 73.2%, but missed
+  the latency limit in 11 of 12 cases. p99 was 111 ms in the warm-up. A member's write pool admits 960 calls, a third of a second of its writes, so longer
+  stalls became refusals. After `large-writes` one member served no linearizable read within 60 s, while the other four kept up. The cause is not known.

@@ -35,7 +35,7 @@ measurement. The exit status is non-zero unless all conditions are met.
 The cases are:
   ` + strings.Join(overload.GetCaseNames(), "\n  ") + `
 
-At the default scale, all cases take about 25 minutes, 32 cores and 60 GB of disk.`,
+The default scale needs about 32 cores, and more disk space than the storm.`,
 		Example: `  levee-bench overload --scale 0.05 --members 3 --memory-limit 256MiB --duration 10s
   levee-bench overload --memory-limit 512MiB --case unary-ranges,stalled-watchers,all-loads`,
 	}
