@@ -52,7 +52,7 @@ Each was compared with the commit before it, in three alternating runs unless st
 |---|---|---|
 | Grow the handler's stack once, at its entry | Stack copies were 14% of a read and 5% of a Put. A read grew twice, first inside the allocator below the protobuf decoder, and a copy costs time for each frame. | Server CPU: serializable read -10%, linearizable read -7%, Put -3%. The one remaining copy is 5%. |
 | Raw system calls for small socket transfers (`socketio`) | With one client, waking the runtime's monitor thread was 6% of the samples, and the profile lacked a third of the process's CPU time. | Seven runs. Server CPU with one client: read -29%, Put -17%. Saturated: -4%. No measurable change in any rate or latency. |
-| Cache single-key index lookups (`mvcc/read_cache.go`) | The lookup was 15%, mostly cache misses in the memtable's skip list. | Server CPU: serializable read -18%, linearizable read -12%, uniform reads of 20,000 keys -10%. Nothing for uniform reads of 500,000. |
+| Cache single-key index lookups (`mvcc/read_cache.go`) | The lookup was 15%, mostly cache misses in the memtable's skip list. | Server CPU: serializable read -18%, linearizable read -12%, uniform reads of 20,000 keys -10%. It holds 27,000 keys in a 2 GiB member, so uniform reads of 500,000 mostly miss. |
 | Consecutive lease IDs from a random start | The existence check of a random ID was 21% of a grant. | Server CPU -8%, rate +15%. |
 | Prefetch previous values in watch catch-up | The members used 2.7 of 8 cores. A batch holds ten events of 6 kB, and the sender waited for the disk once for each batch. | 127,000 events/s against 91,400; the worst run was 108,000 and the old code's best 103,000. |
 
