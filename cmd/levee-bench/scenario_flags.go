@@ -88,7 +88,7 @@ func addScenarioFlags(command *cobra.Command) *scenarioFlags {
 	flags.Float64Var(&traffic.HeartbeatFraction, "heartbeat-fraction", traffic.HeartbeatFraction, "fraction of writes that are heartbeats")
 	flags.Float64Var(&traffic.CompareFraction, "compare-fraction", traffic.CompareFraction, "fraction of object writes that are compare-and-swap")
 	flags.Float64Var(&traffic.ChurnFraction, "churn-fraction", traffic.ChurnFraction, "fraction of object writes that delete or recreate an object")
-	flags.Float64Var(&traffic.ZipfExponent, "zipf-exponent", traffic.ZipfExponent, "skew of the updates over the objects, above 1")
+	flags.Float64Var(&traffic.ZipfExponent, "zipf-exponent", traffic.ZipfExponent, "skew of the updates over the objects: above 1, or 0 for uniform keys")
 	flags.IntVar(&traffic.WatcherCount, "watchers", traffic.WatcherCount, "long-lived watchers")
 	flags.IntVar(&traffic.PrefixWatcherCount, "prefix-watchers", traffic.PrefixWatcherCount, "how many of the watchers follow a whole prefix with prev_kv")
 	flags.IntVar(&traffic.WatchersPerStream, "watchers-per-stream", traffic.WatchersPerStream, "watchers that share a connection and a stream")
@@ -127,8 +127,8 @@ func (f *scenarioFlags) buildOptions(command *cobra.Command, serverCommand []str
 	}
 	if flags.Changed("endpoints") {
 		options.Endpoints = strings.FieldsFunc(strings.Join(options.Endpoints, ","), func(character rune) bool { return character == ',' || character == ' ' })
-		if len(options.Endpoints) == 0 || len(serverCommand) > 0 || slices.ContainsFunc([]string{"members", "memory-limit", "data-directory", "server-flag"}, flags.Changed) {
-			return options, errors.New("--endpoints needs a URL, and excludes a server command, --members, --memory-limit, --data-directory and --server-flag")
+		if len(options.Endpoints) == 0 || len(serverCommand) > 0 || slices.ContainsFunc([]string{"members", "memory-limit", "data-directory", "server-flag", "tls"}, flags.Changed) {
+			return options, errors.New("--endpoints needs a URL, and excludes a server command, --members, --memory-limit, --data-directory, --server-flag and --tls")
 		}
 		return options, nil
 	}

@@ -42,6 +42,7 @@ follows "--". The default scale needs about 32 cores and 40 GB of disk.`,
 	flags.StringVar((*string)(&options.Fault), "fault", string(storm.FaultNone), "fault in the storm: none, kill-leader, pause-follower or partition")
 	flags.DurationVar(&options.FaultDelay, "fault-delay", 10*time.Second, "time from the start of the storm to the fault")
 	flags.DurationVar(&options.FaultDuration, "fault-duration", 15*time.Second, "time from the fault to its repair")
+	flags.BoolVar(&shared.options.Cluster.UsesTLS, "tls", false, "use TLS with certificates on every client and peer connection")
 	flags.StringSliceVar(&shared.options.Endpoints, "endpoints", nil, "use this cluster instead of starting one; the run compacts its history")
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
 		if options.Options, err = shared.buildOptions(command, arguments); err != nil {

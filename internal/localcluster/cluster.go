@@ -33,6 +33,8 @@ type Options struct {
 	// MemoryLimitBytes is the limit of each member's cgroup. With zero, the
 	// cluster creates no memory cgroups.
 	MemoryLimitBytes int64
+	// UsesTLS makes the members require TLS, with certificates, of clients and peers.
+	UsesTLS bool
 	// ExtraArguments are passed to every member.
 	ExtraArguments []string
 	// ExtraEnvironment holds NAME=VALUE pairs for every member. Members inherit
@@ -58,7 +60,8 @@ type Cluster struct {
 	cgroupName               string
 	isDataDirectoryTemporary bool
 	// cgroups is nil if the members run without memory cgroups.
-	cgroups cgroupParent
+	cgroups     cgroupParent
+	certificate Certificate
 
 	// mutex protects the fields below. members is ordered by Member.Index.
 	mutex            sync.Mutex
@@ -115,6 +118,11 @@ func (c *Cluster) createMembers() (err error) {
 	if err != nil {
 		return fmt.Errorf("create the cluster's data directory: %w", err)
 	}
+	if c.options.UsesTLS {
+		if c.certificate, err = createCertificate(c.options.DataDirectory); err != nil {
+			return err
+		}
+	}
 	if c.options.MemoryLimitBytes > 0 {
 		if c.cgroups, err = openCgroupParent(c.cgroupName); err != nil {
 			c.options.Logger.Warn("cannot create cgroups, so the kernel does not enforce the members' memory limit", "error", err)
@@ -146,9 +154,9 @@ func (c *Cluster) createMember() (*Member, error) {
 	member := &Member{
 		Index:            index,
 		Name:             name,
-		ClientURL:        formatURL(ports.ClientPort),
-		ListenPeerURL:    formatURL(ports.PeerPort),
-		AdvertisePeerURL: formatURL(ports.PeerPort),
+		ClientURL:        c.formatURL(ports.ClientPort),
+		ListenPeerURL:    c.formatURL(ports.PeerPort),
+		AdvertisePeerURL: c.formatURL(ports.PeerPort),
 		DataDirectory:    filepath.Join(c.options.DataDirectory, name),
 		LogPath:          filepath.Join(c.options.DataDirectory, name+".log"),
 		cluster:          c,

@@ -71,7 +71,7 @@ func (m *Member) Start() error {
 		"--initial-advertise-peer-urls=" + m.AdvertisePeerURL,
 		"--initial-cluster=" + m.initialCluster,
 		"--initial-cluster-state=" + m.initialClusterState,
-	}, options.ExtraArguments, m.ExtraArguments)
+	}, m.cluster.certificate.formatMemberArguments(), options.ExtraArguments, m.ExtraArguments)
 	inherited := slices.DeleteFunc(os.Environ(), func(variable string) bool { return strings.HasPrefix(variable, "ETCD_") })
 	environment := slices.Concat(inherited, options.ExtraEnvironment, m.ExtraEnvironment)
 	started, err := startProcess(arguments, environment, m.LogPath, m.addToCgroupsLocked)

@@ -24,7 +24,11 @@ const (
 
 // callMember runs call with a new connection to the member.
 func callMember[T any](ctx context.Context, member *Member, timeout time.Duration, call func(context.Context, *clientv3.Client) (T, error)) (T, error) {
-	client, err := clientv3.New(clientv3.Config{Endpoints: []string{member.ClientURL}, Logger: zap.NewNop()})
+	tlsConfig, err := member.cluster.certificate.NewClientTLS()
+	if err != nil {
+		return *new(T), err
+	}
+	client, err := clientv3.New(clientv3.Config{Endpoints: []string{member.ClientURL}, TLS: tlsConfig, Logger: zap.NewNop()})
 	if err != nil {
 		return *new(T), err
 	}

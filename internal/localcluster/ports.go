@@ -16,7 +16,12 @@ const (
 	maxPortProbeCount = 100
 )
 
-func formatURL(port int) string { return fmt.Sprintf("http://127.0.0.1:%d", port) }
+func (c *Cluster) formatURL(port int) string {
+	if c.options.UsesTLS {
+		return fmt.Sprintf("https://127.0.0.1:%d", port)
+	}
+	return fmt.Sprintf("http://127.0.0.1:%d", port)
+}
 
 // PortPair is a member's two TCP ports. Until Close it holds the UDP port with the
 // client port's number. That keeps every other PortPair on this machine off the

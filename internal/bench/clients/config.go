@@ -16,12 +16,15 @@ import (
 	"google.golang.org/grpc"
 
 	"levee.example/levee/internal/bench/workload"
+	"levee.example/levee/internal/localcluster"
 )
 
 // Config is what every client process of a run receives.
 type Config struct {
 	Traffic   workload.Traffic
 	Endpoints []string
+	// Certificate is the zero value unless the endpoints use TLS.
+	Certificate localcluster.Certificate
 	// Epoch is the origin of all recorded times.
 	Epoch time.Time
 	// UsesStandardDecoder makes lists allocate every key-value, as clientv3 does by default.
@@ -79,9 +82,14 @@ func NewWindowOptions(streamWindowBytes int) []grpc.DialOption {
 
 // DialAllMembers returns a client that sends consecutive requests to different
 // members, which is clientv3's default.
-func DialAllMembers(endpoints []string, options ...grpc.DialOption) (*clientv3.Client, error) {
+func (c Config) DialAllMembers(options ...grpc.DialOption) (*clientv3.Client, error) {
+	tlsConfig, err := c.Certificate.NewClientTLS()
+	if err != nil {
+		return nil, err
+	}
 	return clientv3.New(clientv3.Config{
-		Endpoints:            endpoints,
+		Endpoints:            c.Endpoints,
+		TLS:                  tlsConfig,
 		DialKeepAliveTime:    keepAliveInterval,
 		DialKeepAliveTimeout: keepAliveInterval,
 		Logger:               zap.NewNop(),
@@ -92,9 +100,10 @@ func DialAllMembers(endpoints []string, options ...grpc.DialOption) (*clientv3.C
 // DialOneMember returns a client that uses one connection, to the first
 // reachable member from index preferredIndex on. clientv3's default would put a
 // new client's stream on whichever member accepts its connection first.
-func DialOneMember(endpoints []string, preferredIndex int, options ...grpc.DialOption) (*clientv3.Client, error) {
-	preferredIndex %= len(endpoints)
-	return DialAllMembers(slices.Concat(endpoints[preferredIndex:], endpoints[:preferredIndex]), append(options,
+func (c Config) DialOneMember(preferredIndex int, options ...grpc.DialOption) (*clientv3.Client, error) {
+	preferredIndex %= len(c.Endpoints)
+	c.Endpoints = slices.Concat(c.Endpoints[preferredIndex:], c.Endpoints[:preferredIndex])
+	return c.DialAllMembers(append(options,
 		grpc.WithDisableServiceConfig(),
 		grpc.WithDefaultServiceConfig(`{"loadBalancingPolicy": "pick_first"}`))...)
 }

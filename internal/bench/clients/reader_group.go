@@ -83,9 +83,9 @@ func newReaderGroup(ctx context.Context, config Config) *readerGroup {
 func (g *readerGroup) addConnection(role string, specifications []workload.Reader, usesAllMembers bool, options ...grpc.DialOption) error {
 	added := &connection{preferredIndex: len(g.connections), dial: func(preferredIndex int) (*clientv3.Client, error) {
 		if usesAllMembers {
-			return DialAllMembers(g.config.Endpoints, options...)
+			return g.config.DialAllMembers(options...)
 		}
-		return DialOneMember(g.config.Endpoints, preferredIndex, options...)
+		return g.config.DialOneMember(preferredIndex, options...)
 	}}
 	for i, specification := range specifications {
 		name := fmt.Sprintf("%s %d.%d", role, len(g.connections), i)

@@ -50,7 +50,7 @@ type writer struct {
 func openWriter(ctx context.Context, config Config) (*writer, error) {
 	w := &writer{WriteSender: NewWriteSender(config, 0), traffic: config.Traffic}
 	for range config.Traffic.WriteClientCount {
-		client, err := DialAllMembers(config.Endpoints, NewWindowOptions(defaultWindowBytes)...)
+		client, err := config.DialAllMembers(NewWindowOptions(defaultWindowBytes)...)
 		if err != nil {
 			return nil, err
 		}

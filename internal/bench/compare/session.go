@@ -117,7 +117,7 @@ func (s *session) loadKeys(ctx context.Context) error {
 	s.sender = clients.NewWriteSender(s.config, lastLoadWriteID)
 	s.objectWrites, s.mixedWrites = newWriteCycle(s.config.Traffic, 0), newWriteCycle(s.config.Traffic, s.config.Traffic.HeartbeatFraction)
 	for range min(s.ClientCount, s.config.Traffic.WriteClientCount) {
-		client, err := clients.DialAllMembers(s.config.Endpoints, clients.NewWindowOptions(windowBytes)...)
+		client, err := s.config.DialAllMembers(clients.NewWindowOptions(windowBytes)...)
 		if err != nil {
 			return err
 		}

@@ -8,25 +8,33 @@ import (
 
 	"levee.example/levee/internal/bench/storm"
 	"levee.example/levee/internal/bench/workload"
+	"levee.example/levee/internal/localcluster"
 )
+
+// stormSettings is what a stormRow may change.
+type stormSettings struct {
+	*workload.Traffic
+	cluster *localcluster.Options
+}
 
 // stormRow is a variant of the restart storm. Each run has its own cluster.
 type stormRow struct {
 	name      string
-	configure func(*workload.Traffic)
+	configure func(*stormSettings)
 }
 
 func getStormRows() []stormRow {
 	return []stormRow{
-		{"storm", func(*workload.Traffic) {}},
-		{"storm-mixed", func(t *workload.Traffic) {
-			t.ArrivalSpread, t.MinRangeFraction, t.SlowControllerFraction = 30*time.Second, 0.2, 0.1
+		{"storm", func(*stormSettings) {}},
+		{"storm-mixed", func(s *stormSettings) {
+			s.ArrivalSpread, s.MinRangeFraction, s.SlowControllerFraction = 30*time.Second, 0.2, 0.1
 		}},
-		{"storm-small-pages", func(t *workload.Traffic) { t.PageSize = 500 }},
-		{"storm-large-pages", func(t *workload.Traffic) { t.PageSize = 10_000 }},
-		{"storm-incompressible", func(t *workload.Traffic) { t.CompressionRatio = 1 }},
-		{"storm-object-writes", func(t *workload.Traffic) { t.HeartbeatFraction, t.ZipfExponent = 0, 1.001 }},
-		{"storm-long-history", func(t *workload.Traffic) { t.WarmUp, t.Retention = 10*time.Minute, 10*time.Minute }},
+		{"storm-small-pages", func(s *stormSettings) { s.PageSize = 500 }},
+		{"storm-large-pages", func(s *stormSettings) { s.PageSize = 10_000 }},
+		{"storm-incompressible", func(s *stormSettings) { s.CompressionRatio = 1 }},
+		{"storm-object-writes", func(s *stormSettings) { s.HeartbeatFraction, s.ZipfExponent = 0, 0 }},
+		{"storm-long-history", func(s *stormSettings) { s.WarmUp, s.Retention = 10*time.Minute, 10*time.Minute }},
+		{"storm-tls", func(s *stormSettings) { s.cluster.UsesTLS = true }},
 	}
 }
 
@@ -45,11 +53,12 @@ func (r *serverRun) measureStorm(ctx context.Context, row stormRow) {
 	}
 	// A small storm needs no long warm-up.
 	traffic.WarmUp = max(time.Second, time.Duration(float64(traffic.WarmUp)*min(1, 10*r.Scale)))
-	row.configure(&traffic)
+	cluster := r.cluster
+	row.configure(&stormSettings{&traffic, &cluster})
 	dataSet := DataSet{traffic.ObjectCount, traffic.MeanObjectSizeBytes}
 	report, err := storm.RunStorm(ctx, storm.StormOptions{
 		Options: storm.Options{
-			Traffic: traffic, Cluster: r.cluster, ClientCommand: r.ClientCommand,
+			Traffic: traffic, Cluster: cluster, ClientCommand: r.ClientCommand,
 			Timeout: r.Timeout, DrainTimeout: r.Timeout, Progress: r.Progress,
 		},
 		EndsAfterLists: r.side == baselineSide && r.BaselineEndsAfterLists,

@@ -184,7 +184,7 @@ func (r *caseRun) holdOverload(ctx context.Context, processes []load.Process) (e
 
 // freeDiskSpace takes an operator's steps, until the cluster accepts writes for a whole second.
 func (r *caseRun) freeDiskSpace(ctx context.Context) error {
-	client, err := clients.DialAllMembers(r.stage.Config.Endpoints)
+	client, err := r.stage.Config.DialAllMembers()
 	if err != nil {
 		return err
 	}

@@ -54,8 +54,9 @@ func newFaultInjector(options *StormOptions) (*faultInjector, error) {
 	})
 	options.Cluster.ConfigureMember = func(member *localcluster.Member) error {
 		members.Store(member.Index, member)
-		address, err := injector.network.AddMember(member.Index, strings.TrimPrefix(member.ListenPeerURL, "http://"))
-		member.AdvertisePeerURL = "http://" + address
+		scheme, listenAddress, _ := strings.Cut(member.ListenPeerURL, "://")
+		address, err := injector.network.AddMember(member.Index, listenAddress)
+		member.AdvertisePeerURL = scheme + "://" + address
 		return err
 	}
 	return injector, nil

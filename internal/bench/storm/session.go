@@ -89,7 +89,7 @@ func openSession(ctx context.Context, options Options) (_ *session, err error) {
 		if s.cluster, err = localcluster.Start(startCtx, options.Cluster); err != nil {
 			return nil, err
 		}
-		s.config.Endpoints = s.cluster.GetEndpoints()
+		s.config.Endpoints, s.config.Certificate = s.cluster.GetEndpoints(), s.cluster.GetCertificate()
 		s.logProgress("started %v in %s", s.config.Endpoints, s.cluster.GetDataDirectory())
 	}
 	for _, process := range []**clients.Process{&s.writer, &s.watchers, &s.controllers} {

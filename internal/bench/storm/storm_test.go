@@ -61,6 +61,7 @@ func requireCorrectRun(t *testing.T, report *Report, err error) {
 func TestStorm(t *testing.T) {
 	for name, configure := range map[string]func(*StormOptions){
 		"default": func(*StormOptions) {},
+		"TLS":     func(options *StormOptions) { options.Cluster.UsesTLS = true },
 		"untidy and paginated": func(options *StormOptions) {
 			traffic := &options.Traffic
 			traffic.PageSize, traffic.MinRangeFraction, traffic.ArrivalSpread, traffic.ControllersUsePreviousValues = 70, 0.1, time.Second, true

@@ -43,7 +43,8 @@ type Traffic struct {
 	// sent as compare-and-swap, and those that delete or recreate an object.
 	CompareFraction float64 `json:"compare_fraction"`
 	ChurnFraction   float64 `json:"churn_fraction"`
-	ZipfExponent    float64 `json:"zipf_exponent"`
+	// ZipfExponent is 0 for uniform keys.
+	ZipfExponent float64 `json:"zipf_exponent"`
 
 	// WatcherCount includes PrefixWatcherCount.
 	WatcherCount       int `json:"watchers"`
@@ -100,7 +101,9 @@ func (t Traffic) Validate() error {
 	checkRange("heartbeat-fraction", t.HeartbeatFraction, 0, 1)
 	checkRange("compare-fraction", t.CompareFraction, 0, 1)
 	checkRange("churn-fraction", t.ChurnFraction, 0, 1)
-	checkRange("zipf-exponent", t.ZipfExponent, 1.001, 10)
+	if t.ZipfExponent != 0 {
+		checkRange("zipf-exponent", t.ZipfExponent, 1.001, 10)
+	}
 	checkRange("watchers", float64(t.WatcherCount), 0, 10_000_000)
 	checkRange("prefix-watchers", float64(t.PrefixWatcherCount), 0, 10_000_000)
 	checkRange("watchers-per-stream", float64(t.WatchersPerStream), 1, 10_000_000)

@@ -48,7 +48,10 @@ func (t Traffic) GenerateWrites() iter.Seq2[time.Duration, Write] {
 		random := t.newRandom(writeStream)
 		heartbeatKeyCount := t.GetKeyspace().GetKeyCount() - t.ObjectCount
 		objectByRank := random.Perm(t.ObjectCount)
-		ranks := rand.NewZipf(random, t.ZipfExponent, zipfOffset, uint64(t.ObjectCount-1))
+		drawRank := func() uint64 { return random.Uint64N(uint64(t.ObjectCount)) }
+		if t.ZipfExponent != 0 {
+			drawRank = rand.NewZipf(random, t.ZipfExponent, zipfOffset, uint64(t.ObjectCount-1)).Uint64
+		}
 		// Deleted objects are recreated in order, so the object count stays level.
 		var deletedObjects []int
 		maxDeletedCount := 1 + t.ObjectCount/2000
@@ -59,7 +62,7 @@ func (t Traffic) GenerateWrites() iter.Seq2[time.Duration, Write] {
 			case random.Float64() < t.HeartbeatFraction:
 				write.KeyIndex = t.ObjectCount + random.IntN(heartbeatKeyCount)
 			case random.Float64() >= t.ChurnFraction:
-				write.KeyIndex = objectByRank[ranks.Uint64()]
+				write.KeyIndex = objectByRank[drawRank()]
 			case random.IntN(maxDeletedCount) < len(deletedObjects):
 				write.KeyIndex, deletedObjects = deletedObjects[0], deletedObjects[1:]
 			default:

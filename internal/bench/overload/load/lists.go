@@ -154,7 +154,7 @@ func (r *runner) runLargeRange() {
 }
 
 func (r *runner) compareRangeWithStream() error {
-	client, err := clients.DialOneMember(r.Config.Endpoints, 0)
+	client, err := r.Config.DialOneMember(0)
 	if err != nil {
 		return err
 	}

@@ -169,7 +169,7 @@ func (w *watcher) receiveRaw(ctx context.Context, connection *grpc.ClientConn, a
 // clientv3 discards its queued events when a stream fails.
 func (w *watcher) receiveWithClient(ctx context.Context, memberIndex int) error {
 	var streamErr atomic.Pointer[error]
-	client, err := clients.DialOneMember(w.Config.Endpoints, memberIndex, append(clients.NewWindowOptions(windowBytes), grpc.WithChainStreamInterceptor(
+	client, err := w.Config.DialOneMember(memberIndex, append(clients.NewWindowOptions(windowBytes), grpc.WithChainStreamInterceptor(
 		func(ctx context.Context, description *grpc.StreamDesc, connection *grpc.ClientConn, method string, open grpc.Streamer, options ...grpc.CallOption) (grpc.ClientStream, error) {
 			return open(ctx, description, connection, method, append(options, grpc.OnFinish(func(err error) { streamErr.Store(&err) }))...)
 		}))...)

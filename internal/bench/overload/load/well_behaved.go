@@ -29,7 +29,7 @@ const (
 // runWellBehavedClient writes and reads Count keys at a low rate through one
 // clientv3 client, and checks each member's health.
 func (r *runner) runWellBehavedClient() {
-	client, err := clients.DialAllMembers(r.Config.Endpoints)
+	client, err := r.Config.DialAllMembers()
 	if err != nil {
 		r.addFailure("%v", err)
 		return
