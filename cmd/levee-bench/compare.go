@@ -42,7 +42,7 @@ follows a second "--". The storm rows run only if --rows names them:
 	flags.IntVar(&options.RunCount, "runs", 3, "runs of each server")
 	flags.DurationVar(&options.RowDuration, "duration", 5*time.Second, "duration of each row")
 	flags.IntVar(&options.ClientCount, "clients", 512, "concurrent requests in the throughput rows")
-	flags.Float64Var(&options.Scale, "scale", 1, "multiplies the watchers, the leases, the history for catch-up and the storms")
+	flags.Float64Var(&options.Scale, "scale", 1, "multiplies the watchers, controllers, leases and scratch keys, the history for catch-up and the storms")
 	flags.Uint64Var(&options.Seed, "seed", 0, "seed of the first run's data (default: random)")
 	flags.BoolVar(&printsJSON, "json", false, "print the report as JSON")
 	flags.IntVar(&options.Candidate.MemberCount, "members", 5, "members of each cluster")

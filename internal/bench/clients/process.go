@@ -173,3 +173,13 @@ func (p *Process) FinishReaders(ctx context.Context) (ReaderResult, error) {
 func (p *Process) ListAllKeys(ctx context.Context, config Config) (ReaderResult, error) {
 	return CallService[ReaderResult](ctx, p, "ListAllKeys", config)
 }
+
+// StartEmptyServer calls Service.StartEmptyServer.
+func (p *Process) StartEmptyServer(ctx context.Context, config Config) (endpoint string, err error) {
+	return CallService[string](ctx, p, "StartEmptyServer", config)
+}
+
+// GetCPUTime calls Service.GetCPUTime.
+func (p *Process) GetCPUTime(ctx context.Context) (time.Duration, error) {
+	return CallService[time.Duration](ctx, p, "GetCPUTime", None{})
+}

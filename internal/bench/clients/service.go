@@ -6,11 +6,16 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"levee.example/levee/internal/bench/emptyserver"
 )
 
+// emptyServerBallastBytes makes garbage collections about as rare as in a member.
+const emptyServerBallastBytes = 256 << 20
+
 // Service is what a client process offers to its parent, in the form that
-// net/rpc requires. A process is either the writer or one group of readers: the
-// parent's first call is OpenWriter, StartWatchers or StartControllers.
+// net/rpc requires. A process is the writer, one group of readers or an empty server: the
+// parent's first call is OpenWriter, StartWatchers, StartControllers or StartEmptyServer.
 type Service struct {
 	// ctx ends when the parent is gone.
 	ctx     context.Context
@@ -140,4 +145,17 @@ func (s *Service) FinishReaders(_ None, result *ReaderResult) error {
 func (s *Service) ListAllKeys(config Config, result *ReaderResult) (err error) {
 	*result, err = listAllKeys(s.ctx, config)
 	return err
+}
+
+// StartEmptyServer serves package emptyserver's handlers until the process ends.
+func (s *Service) StartEmptyServer(config Config, endpoint *string) (err error) {
+	s.ballast = make([]byte, emptyServerBallastBytes)
+	*endpoint, err = emptyserver.Start(s.ctx, config.Traffic)
+	return err
+}
+
+// GetCPUTime returns the CPU time of this process.
+func (s *Service) GetCPUTime(_ None, cpuTime *time.Duration) error {
+	*cpuTime = GetCPUTime()
+	return nil
 }

@@ -39,7 +39,7 @@ type Options struct {
 	RowDuration time.Duration
 	// ClientCount is the number of concurrent requests in the throughput rows.
 	ClientCount int
-	// Scale multiplies the watchers, the history of the catch-up row and the storms.
+	// Scale multiplies the watchers, controllers, leases and scratch keys, the history of the catch-up row and the storms.
 	Scale float64
 	// BaselineEndsAfterLists times only the lists of the baseline's storms.
 	BaselineEndsAfterLists bool
@@ -83,16 +83,17 @@ func (o *Options) scaleCount(count int) int { return max(1, int(float64(count)*o
 func (o *Options) newTraffic(seed uint64, dataSet DataSet) workload.Traffic {
 	traffic := workload.NewDefaultTraffic(seed)
 	traffic.ObjectCount, traffic.MeanObjectSizeBytes = dataSet.ObjectCount, dataSet.MeanObjectSizeBytes
-	traffic.WatcherCount = o.scaleCount(traffic.WatcherCount)
+	traffic.WatcherCount, traffic.ControllerCount = o.scaleCount(traffic.WatcherCount), o.scaleCount(traffic.ControllerCount)
 	return traffic
 }
 
-// side identifies one of the two servers.
+// side identifies one of the two servers, or the empty handlers that show the limit.
 type side string
 
 const (
 	candidateSide side = "candidate"
 	baselineSide  side = "baseline"
+	limitSide     side = "limit"
 )
 
 // serverRun is one run of one server.
@@ -139,6 +140,7 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 			for _, run := range []*serverRun{
 				{Options: &options, report: report, side: candidateSide, index: index, cluster: options.Candidate},
 				{Options: &options, report: report, side: baselineSide, index: index, cluster: options.Baseline},
+				{Options: &options, report: report, side: limitSide, index: index},
 			} {
 				if ctx.Err() == nil {
 					measure(run)
@@ -148,13 +150,23 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 	}
 	rows := slices.DeleteFunc(getOperationRows(), func(row operationRow) bool { return !slices.Contains(options.RowNames, row.name) })
 	for _, dataSet := range options.DataSets {
-		if len(rows) > 0 {
-			runAlternately(func(run *serverRun) { run.addFailure(dataSet, run.measureOperations(ctx, dataSet, rows)) })
-		}
+		runAlternately(func(run *serverRun) {
+			switch {
+			case run.side != limitSide && len(rows) > 0:
+				run.addFailure(dataSet, run.measureOperations(ctx, dataSet, rows))
+			case slices.ContainsFunc(rows, func(row operationRow) bool { return row.hasLimit }):
+				run.addFailure(dataSet, run.measureLimits(ctx, dataSet, rows))
+			}
+		})
+		rows = slices.DeleteFunc(rows, func(row operationRow) bool { return row.isIndependent })
 	}
 	for _, row := range getStormRows() {
 		if slices.Contains(options.RowNames, row.name) {
-			runAlternately(func(run *serverRun) { run.measureStorm(ctx, row) })
+			runAlternately(func(run *serverRun) {
+				if run.side != limitSide {
+					run.measureStorm(ctx, row)
+				}
+			})
 		}
 	}
 	if err := ctx.Err(); err != nil {

@@ -39,7 +39,8 @@ func TestEveryOperationRowIsMeasuredAndVerified(t *testing.T) {
 	require.Empty(t, report.Failures)
 	require.Greater(t, report.VerifiedCount, 2*3000)
 	require.Len(t, report.Rows, len(GetOperationRowNames()))
-	for _, row := range report.Rows {
+	for index, row := range report.Rows {
+		require.Equal(t, getOperationRows()[index].hasLimit, row.Limit.PerSecond > 0, row.Name)
 		require.Positive(t, row.Ratio, row.Name)
 		require.Positive(t, row.Candidate.P99Milliseconds, row.Name)
 	}
@@ -80,7 +81,7 @@ func TestWrongAnswerFailsTheRun(t *testing.T) {
 		}
 		return s.measureClosedLoop(ctx, 1, s.putObject)
 	}
-	err := run.measureOperations(t.Context(), options.DataSets[0], []operationRow{{"lost key", "requests", deleteUnrecorded}})
+	err := run.measureOperations(t.Context(), options.DataSets[0], []operationRow{newRow("lost key", "requests", deleteUnrecorded)})
 	require.ErrorContains(t, err, "wrong answers")
 }
 
@@ -100,6 +101,6 @@ func TestReportHasMediansAndWorstRuns(t *testing.T) {
 	}
 	report.addMeasurement("get", "requests", DataSet{4, 20}, candidateSide, Measurement{PerSecond: 123456})
 	report.computeSummaries()
-	require.Regexp(t, `put +requests +3,000 \(1,500\) +1,000 \(500\) +3.00 \(1.25\) +2.00 \(4.00\) +6.00 \(12.0\)`, report.FormatTable())
+	require.Regexp(t, `put +requests +3,000 \(1,500\) +1,000 \(500\) +3.00 \(1.25\) +- +2.00 \(4.00\) +6.00 \(12.0\)`, report.FormatTable())
 	require.Regexp(t, `get +requests +123,000 \(123,000\) +- \(-\) +- \(-\)`, report.FormatTable())
 }

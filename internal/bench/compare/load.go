@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/HdrHistogram/hdrhistogram-go"
@@ -20,6 +21,9 @@ const backgroundWriteInterval = 20 * time.Millisecond
 
 // operation sends one request, and returns an error if it fails or is wrong.
 type operation func(ctx context.Context, client *clientv3.Client) error
+
+// indexedOperation is an operation that depends on its index in a row.
+type indexedOperation func(ctx context.Context, client *clientv3.Client, index int) error
 
 // tally is the result of a measured task.
 type tally struct {
@@ -82,9 +86,24 @@ func (s *session) runClosedLoop(ctx context.Context, clientCount int, isDone fun
 	return tally{unitCount: float64(latencies.TotalCount()), latencies: latencies}, err
 }
 
+// runOnce records the duration of task as the only latency.
+func (s *session) runOnce(ctx context.Context, task func(context.Context) error) (tally, error) {
+	return s.runClosedLoop(ctx, 1, func() bool { return true }, func(ctx context.Context, _ *clientv3.Client) error { return task(ctx) })
+}
+
 func (s *session) runForRowDuration(ctx context.Context, clientCount int, send operation) (tally, error) {
 	deadline := time.Now().Add(s.RowDuration)
 	return s.runClosedLoop(ctx, clientCount, func() bool { return time.Until(deadline) <= 0 }, send)
+}
+
+// runForEachIndex calls send once for each index below indexCount, from at most maxClientCount goroutines.
+func (s *session) runForEachIndex(ctx context.Context, maxClientCount, indexCount int, send indexedOperation) (tally, error) {
+	clientCount := min(maxClientCount, s.ClientCount, indexCount)
+	var startedCount, finishedCount atomic.Int64
+	isDone := func() bool { return finishedCount.Add(1) > int64(indexCount-clientCount) }
+	return s.runClosedLoop(ctx, clientCount, isDone, func(ctx context.Context, client *clientv3.Client) error {
+		return send(ctx, client, int(startedCount.Add(1)-1))
+	})
 }
 
 func (s *session) measureClosedLoop(ctx context.Context, clientCount int, send operation) (Measurement, error) {

@@ -44,6 +44,8 @@ type Row struct {
 	DataSet   string `json:"data_set"`
 	Candidate Series `json:"candidate"`
 	Baseline  Series `json:"baseline"`
+	// Limit holds the runs of the same clients against empty gRPC handlers, if the row has them.
+	Limit Series `json:"limit,omitzero"`
 	// Ratio divides the candidate's median rate by the baseline's, and WorstRatio the
 	// candidate's lowest by the baseline's highest. Both are 0 if a server has no run.
 	Ratio      float64 `json:"ratio"`
@@ -73,10 +75,8 @@ func (r *Report) addMeasurement(name, unit string, dataSet DataSet, server side,
 	if index < 0 {
 		index, r.Rows = len(r.Rows), append(r.Rows, &Row{Name: name, Unit: unit, DataSet: dataSet.String()})
 	}
-	series := &r.Rows[index].Candidate
-	if server == baselineSide {
-		series = &r.Rows[index].Baseline
-	}
+	row := r.Rows[index]
+	series := map[side]*Series{candidateSide: &row.Candidate, baselineSide: &row.Baseline, limitSide: &row.Limit}[server]
 	series.Runs = append(series.Runs, measurement)
 }
 
@@ -105,6 +105,7 @@ func (r *Report) computeSummaries() {
 	r.IsValid = len(r.Failures) == 0
 	for _, row := range r.Rows {
 		row.Candidate.computeSummary()
+		row.Limit.computeSummary()
 		if bestPerSecond := row.Baseline.computeSummary(); bestPerSecond > 0 {
 			row.Ratio, row.WorstRatio = row.Candidate.PerSecond/row.Baseline.PerSecond, row.Candidate.WorstPerSecond/bestPerSecond
 		}
@@ -130,7 +131,7 @@ func (r *Report) FormatTable() string {
 		"Baseline: " + strings.Join(r.BaselineCommand, " "),
 		fmt.Sprintf("%d members, %d CPUs, seed %d. Figures are medians, with the worst run in parentheses.", r.MemberCount, r.CPUCount, r.Seed),
 		"",
-		"Data set\tRow\tPer second\tCandidate\tBaseline\tRatio\tCandidate p99, ms\tBaseline p99, ms\tServer CPU, us each\tClient CPU, us each",
+		"Data set\tRow\tPer second\tCandidate\tBaseline\tRatio\tEmpty handlers\tCandidate p99, ms\tBaseline p99, ms\tServer CPU, us each\tClient CPU, us each",
 	}
 	formatPair := func(median, worst float64) string { return formatNumber(median) + " (" + formatNumber(worst) + ")" }
 	for _, row := range r.Rows {
@@ -138,7 +139,7 @@ func (r *Report) FormatTable() string {
 		lines = append(lines, strings.Join([]string{
 			row.DataSet, row.Name, row.Unit,
 			formatPair(candidate.PerSecond, candidate.WorstPerSecond), formatPair(baseline.PerSecond, baseline.WorstPerSecond),
-			formatPair(row.Ratio, row.WorstRatio),
+			formatPair(row.Ratio, row.WorstRatio), formatNumber(row.Limit.PerSecond),
 			formatPair(candidate.P99Milliseconds, candidate.WorstP99Milliseconds), formatPair(baseline.P99Milliseconds, baseline.WorstP99Milliseconds),
 			formatNumber(candidate.ServerCPUMicroseconds) + " / " + formatNumber(baseline.ServerCPUMicroseconds),
 			formatNumber(candidate.ClientCPUMicroseconds) + " / " + formatNumber(baseline.ClientCPUMicroseconds),

@@ -3,27 +3,24 @@ package compare
 import (
 	"context"
 	"errors"
-	"fmt"
 	"math"
-	"math/rand/v2"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"levee.example/levee/internal/bench/clients"
-	"levee.example/levee/internal/bench/history"
 	"levee.example/levee/internal/bench/workload"
 )
 
 const (
 	restartRowName = "restart"
 
-	smallListKeyCount = 100
-	listPageSize      = 500
-	// largeReadClientCount is the concurrency of the count and small list rows.
-	largeReadClientCount = 16
+	listPageSize = 500
+	// largeRequestClientCount is the concurrency of the rows with ranges or large values.
+	largeRequestClientCount = 16
+	// batchClientCount is the concurrency of the rows whose requests change many keys.
+	batchClientCount = 64
 )
 
 // operationRow is one measurement on a loaded cluster.
@@ -32,6 +29,20 @@ type operationRow struct {
 	// unit is what the row counts per second.
 	unit    string
 	measure func(context.Context, *session) (Measurement, error)
+	// hasLimit means that package emptyserver answers the row's requests.
+	hasLimit bool
+	// isIndependent means that the row uses no key of the data set. It runs only
+	// on the first data set, after the history has been verified.
+	isIndependent bool
+}
+
+func newRow(name, unit string, measure func(context.Context, *session) (Measurement, error)) operationRow {
+	return operationRow{name: name, unit: unit, measure: measure}
+}
+
+func (r operationRow) addLimit() operationRow {
+	r.hasLimit = true
+	return r
 }
 
 // getOperationRows returns the rows in the order of their execution. The reads
@@ -43,45 +54,63 @@ func getOperationRows() []operationRow {
 	}
 	const allClients = math.MaxInt
 	newReadRow := func(name string, maxClientCount int, send sessionOperation) operationRow {
-		return operationRow{name, "requests", func(ctx context.Context, s *session) (Measurement, error) {
+		return newRow(name, "requests", func(ctx context.Context, s *session) (Measurement, error) {
 			return s.measureReads(ctx, func() (tally, error) {
 				return s.runForRowDuration(ctx, min(maxClientCount, s.ClientCount), bindOperation(s, send))
 			})
-		}}
+		})
 	}
 	newWriteRow := func(name string, maxClientCount int, send sessionOperation) operationRow {
-		return operationRow{name, "requests", func(ctx context.Context, s *session) (Measurement, error) {
+		return newRow(name, "requests", func(ctx context.Context, s *session) (Measurement, error) {
 			return s.measureClosedLoop(ctx, min(maxClientCount, s.ClientCount), bindOperation(s, send))
-		}}
+		})
 	}
 	newListRow := func(name string, pageSize int) operationRow {
-		return operationRow{name, "keys", func(ctx context.Context, s *session) (Measurement, error) { return s.measureLoneLists(ctx, pageSize) }}
+		return newRow(name, "keys", func(ctx context.Context, s *session) (Measurement, error) { return s.measureLoneLists(ctx, pageSize) })
+	}
+	newIndependentRow := func(name, unit string, measure func(context.Context, *session) (Measurement, error)) operationRow {
+		return operationRow{name: name, unit: unit, measure: measure, isIndependent: true}
 	}
 	return []operationRow{
 		newReadRow("get-one-client", 1, (*session).getSkewedKey),
-		newReadRow("get-serializable-one-client", 1, (*session).getSkewedKeySerializably),
+		newReadRow("get-serializable-one-client", 1, (*session).getSkewedKeySerializably).addLimit(),
 		newReadRow("get", allClients, (*session).getSkewedKey),
-		newReadRow("get-serializable", allClients, (*session).getSkewedKeySerializably),
+		newReadRow("get-serializable", allClients, (*session).getSkewedKeySerializably).addLimit(),
 		newReadRow("get-uniform", allClients, (*session).getUniformKey),
-		newReadRow("count", largeReadClientCount, (*session).countPrefix),
-		newReadRow("list-small", largeReadClientCount, (*session).listSmallRange),
+		newReadRow("get-txn", allClients, (*session).getKeysInTxn),
+		newReadRow("count", largeRequestClientCount, (*session).countPrefix),
+		newReadRow("list-small", largeRequestClientCount, (*session).listSmallRange).addLimit(),
+		newReadRow("list-keys-only", largeRequestClientCount, (*session).listNamespaceKeys),
+		newReadRow("list-sorted", largeRequestClientCount, (*session).listNewestKeys),
 		newListRow("list-stream", 0),
 		newListRow("list-unary", math.MaxInt32),
 		newListRow("list-pages", listPageSize),
+		newRow("list-small-in-storm", "requests", measureSmallListsInStorm),
 		newWriteRow("put-one-client", 1, (*session).putObject),
-		newWriteRow("put", allClients, (*session).putObject),
+		newWriteRow("put", allClients, (*session).putObject).addLimit(),
 		newWriteRow("txn", allClients, (*session).swapObject),
-		{"put-watched", "requests", measureWatchedWrites},
-		{"watch-fan-out", "events", measureFanOut},
-		{"watch-catch-up", "events", measureWatchCatchUp},
-		{restartRowName, "restarts", measureRestarts},
-		{"lease-renew-once", "requests", measureUnaryRenewals},
-		{"lease-renew", "requests", measureStreamedRenewals},
-		{"lease-grant", "requests", measureGrants},
+		newRow("put-watched", "requests", measureWatchedWrites),
+		newRow("watch-fan-out", "events", measureFanOut),
+		newRow("watch-catch-up", "events", measureWatchCatchUp),
+		newReadRow("get-old-revision", allClients, (*session).getOldVersion),
+		newRow(restartRowName, "restarts", measureRestarts),
+
+		newIndependentRow("watch-create", "watches", measureWatchCreations).addLimit(),
+		newIndependentRow("lease-renew-once", "requests", measureUnaryRenewals).addLimit(),
+		newIndependentRow("lease-renew", "requests", measureStreamedRenewals).addLimit(),
+		newIndependentRow("lease-revoke", "requests", measureRevocations),
+		newIndependentRow("lease-expiry", "leases", measureExpiry),
+		newIndependentRow("lease-grant", "requests", measureGrants),
+		newIndependentRow("delete", "keys", measureKeyDeletions),
+		newIndependentRow("delete-range", "keys", measureGroupDeletions),
+		newIndependentRow("delete-prefix", "keys", measurePrefixDeletion),
+		newIndependentRow("txn-batch", "requests", measureBatchedWrites),
+		newIndependentRow("get-large", "requests", measureLargeReads),
+		newIndependentRow("put-large", "requests", measureLargeWrites),
 	}
 }
 
-// GetOperationRowNames returns the names of the rows that run on each data set.
+// GetOperationRowNames returns the names of the rows that run on a loaded cluster.
 func GetOperationRowNames() (names []string) {
 	for _, row := range getOperationRows() {
 		names = append(names, row.name)
@@ -109,86 +138,6 @@ func (s *session) swapObject(ctx context.Context, client *clientv3.Client) error
 	return err
 }
 
-func (s *session) readRange(ctx context.Context, client *clientv3.Client, keyRange workload.KeyRange, isSerializable bool) error {
-	key, rangeEnd := s.keyspace.FormatRange(keyRange)
-	record := history.List{Client: s.rowName, Range: keyRange, StartTime: s.clock.GetTime()}
-	options := []clientv3.OpOption{clientv3.WithRange(rangeEnd)}
-	if isSerializable {
-		// The answer may be stale, but it must be exact at its revision.
-		options, record.StartTime = append(options, clientv3.WithSerializable()), 0
-	}
-	response, err := client.Get(ctx, key, options...)
-	if err != nil {
-		return err
-	}
-	var recorder history.ListRecorder
-	for _, keyValue := range response.Kvs {
-		if err := recorder.AddKeyValue(keyValue); err != nil {
-			return err
-		}
-	}
-	record.Revision, record.Summary = response.Header.GetRevision(), recorder.Summary
-	s.addLists(record)
-	return nil
-}
-
-func newKeyRange(keyIndex int) workload.KeyRange {
-	return workload.KeyRange{First: keyIndex, End: keyIndex + 1}
-}
-
-func (s *session) getSkewedKey(ctx context.Context, client *clientv3.Client) error {
-	return s.readRange(ctx, client, newKeyRange(s.objectWrites.takeWrite().KeyIndex), false)
-}
-
-func (s *session) getSkewedKeySerializably(ctx context.Context, client *clientv3.Client) error {
-	return s.readRange(ctx, client, newKeyRange(s.objectWrites.takeWrite().KeyIndex), true)
-}
-
-func (s *session) getUniformKey(ctx context.Context, client *clientv3.Client) error {
-	return s.readRange(ctx, client, newKeyRange(rand.IntN(s.keyspace.ObjectCount)), false)
-}
-
-func (s *session) listSmallRange(ctx context.Context, client *clientv3.Client) error {
-	keyIndex := s.objectWrites.takeWrite().KeyIndex
-	keyRange := s.keyspace.GetNamespaceRange(keyIndex)
-	keyRange.First += (keyIndex - keyRange.First) / smallListKeyCount * smallListKeyCount
-	keyRange.End = min(keyRange.End, keyRange.First+smallListKeyCount)
-	return s.readRange(ctx, client, keyRange, false)
-}
-
-func (s *session) countPrefix(ctx context.Context, client *clientv3.Client) error {
-	keyRange := s.keyspace.GetPrefixRange(rand.IntN(workload.ObjectPrefixCount))
-	key, rangeEnd := s.keyspace.FormatRange(keyRange)
-	response, err := client.Get(ctx, key, clientv3.WithRange(rangeEnd), clientv3.WithCountOnly())
-	// No row deletes a key.
-	if expected := int64(keyRange.End - keyRange.First); err == nil && response.Count != expected {
-		return fmt.Errorf("prefix %q has count %d, expected %d", key, response.Count, expected)
-	}
-	return err
-}
-
-// listPrefix streams the list if pageSize is 0.
-func (s *session) listPrefix(ctx context.Context, prefixIndex, pageSize int) (keyCount int, err error) {
-	config, keyRange := s.config, s.keyspace.GetPrefixRange(prefixIndex)
-	config.Traffic.PageSize = pageSize
-	result, err := clients.ListRanges(ctx, config, keyRange)
-	return keyRange.End - keyRange.First, errors.Join(err, s.addReaderResult(result))
-}
-
-// measureLoneLists lists the object prefixes in turn, one at a time.
-func (s *session) measureLoneLists(ctx context.Context, pageSize int) (Measurement, error) {
-	var listCount, keyCount atomic.Int64
-	return s.measureReads(ctx, func() (tally, error) {
-		result, err := s.runForRowDuration(ctx, 1, func(ctx context.Context, _ *clientv3.Client) error {
-			listedCount, err := s.listPrefix(ctx, int(listCount.Add(1)%workload.ObjectPrefixCount), pageSize)
-			keyCount.Add(int64(listedCount))
-			return err
-		})
-		result.unitCount = float64(keyCount.Load())
-		return result, err
-	})
-}
-
 // measureRestarts measures the time from SIGKILL of a follower, or of the only
 // member, until it serves a linearizable read.
 func measureRestarts(ctx context.Context, s *session) (Measurement, error) {
@@ -199,7 +148,7 @@ func measureRestarts(ctx context.Context, s *session) (Measurement, error) {
 	members := s.members.GetMembers()
 	member := members[(slices.Index(members, leader)+1)%len(members)]
 	measurement, err := s.measureTask(ctx, func() (tally, error) {
-		return s.runClosedLoop(ctx, 1, func() bool { return true }, func(ctx context.Context, _ *clientv3.Client) error {
+		return s.runOnce(ctx, func(ctx context.Context) error {
 			if err := errors.Join(member.Kill(), member.Start()); err != nil {
 				return err
 			}

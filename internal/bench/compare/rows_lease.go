@@ -9,13 +9,20 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"levee.example/levee/internal/bench/clients"
+	"levee.example/levee/internal/bench/emptyserver"
 )
 
 const (
 	// leaseTTLSeconds is long enough that no lease expires in a run.
-	leaseTTLSeconds = 24 * 60 * 60
-	// renewedLeaseCount is the count at scale 1.
+	leaseTTLSeconds = emptyserver.LeaseTTLSeconds
+	// The next three counts are those at scale 1.
 	renewedLeaseCount = 2000
+	revokedLeaseCount = 10_000
+	expiredLeaseCount = 2000
+	// expiringTTLSeconds is the minimum with the default election timeout.
+	expiringTTLSeconds = 2
 	// maxGrantCount ends the grant row before a 2 GiB Levee member refuses further leases.
 	maxGrantCount = 100_000
 )
@@ -119,5 +126,63 @@ func measureStreamedRenewals(ctx context.Context, s *session) (Measurement, erro
 			return nil, err
 		}
 		return stream.Recv()
+	})
+}
+
+// grantLeasesWithKeys attaches one scratch key to each new lease.
+func (s *session) grantLeasesWithKeys(ctx context.Context, leaseCount int, ttlSeconds int64) ([]clientv3.LeaseID, error) {
+	ids := make([]clientv3.LeaseID, leaseCount)
+	_, err := s.runForEachIndex(ctx, s.ClientCount, leaseCount, func(ctx context.Context, client *clientv3.Client, index int) error {
+		response, err := client.Grant(ctx, ttlSeconds)
+		if err != nil {
+			return err
+		}
+		ids[index] = response.ID
+		return s.putGroup(ctx, client, index, 1, clientv3.WithLease(response.ID))
+	})
+	return ids, err
+}
+
+func measureRevocations(ctx context.Context, s *session) (Measurement, error) {
+	ids, err := s.grantLeasesWithKeys(ctx, s.scaleCount(revokedLeaseCount), leaseTTLSeconds)
+	if err != nil {
+		return Measurement{}, err
+	}
+	measurement, err := s.measureTask(ctx, func() (tally, error) {
+		return s.runForEachIndex(ctx, s.ClientCount, len(ids), func(ctx context.Context, client *clientv3.Client, index int) error {
+			_, err := client.Revoke(ctx, ids[index])
+			return err
+		})
+	})
+	if err != nil {
+		return Measurement{}, err
+	}
+	return measurement, s.checkScratchKeyCount(ctx, 0)
+}
+
+// measureExpiry measures the time from the earliest possible expiry of leases
+// that were granted together until all of their keys are gone.
+func measureExpiry(ctx context.Context, s *session) (Measurement, error) {
+	expiryTime := s.clock.GetTime() + expiringTTLSeconds*time.Second
+	ids, err := s.grantLeasesWithKeys(ctx, s.scaleCount(expiredLeaseCount), expiringTTLSeconds)
+	if err != nil {
+		return Measurement{}, err
+	}
+	if err := s.clock.SleepUntil(ctx, expiryTime); err != nil {
+		return Measurement{}, err
+	}
+	return s.measureTask(ctx, func() (tally, error) {
+		result, err := s.runOnce(ctx, func(ctx context.Context) error {
+			for {
+				if keyCount, err := s.countScratchKeys(ctx); err != nil || keyCount == 0 {
+					return err
+				}
+				if err := clients.SleepFor(ctx, readerPollInterval); err != nil {
+					return err
+				}
+			}
+		})
+		result.unitCount = float64(len(ids))
+		return result, err
 	})
 }

@@ -3,7 +3,7 @@ package compare
 import (
 	"context"
 	"errors"
-	"sync/atomic"
+	"fmt"
 	"time"
 
 	"github.com/HdrHistogram/hdrhistogram-go"
@@ -21,7 +21,7 @@ const (
 	// fanOutWriterCount is low, so that the watchers set the row's rate.
 	fanOutWriterCount = 16
 
-	watcherPollInterval = 5 * time.Millisecond
+	readerPollInterval = 5 * time.Millisecond
 )
 
 // watcherGroup is a client process with long-lived watchers.
@@ -59,7 +59,7 @@ func (g *watcherGroup) waitForRevision(ctx context.Context, revision int64) erro
 		if g.cpuTime = update.CPUTime; err != nil || update.CurrentCount == g.config.Traffic.WatcherCount {
 			return err
 		}
-		if err := clients.SleepFor(ctx, watcherPollInterval); err != nil {
+		if err := clients.SleepFor(ctx, readerPollInterval); err != nil {
 			return err
 		}
 	}
@@ -151,9 +151,10 @@ func measureWatchCatchUp(ctx context.Context, s *session) (Measurement, error) {
 		return Measurement{}, err
 	}
 	defer watchers.Close()
-	afterRevision, requiredWriteCount := s.records.FinalRevision, int64(s.scaleCount(catchUpWriteCount))
-	var writeCount atomic.Int64
-	if _, err := s.runClosedLoop(ctx, s.ClientCount, func() bool { return writeCount.Add(1) >= requiredWriteCount }, s.putObject); err != nil {
+	afterRevision := s.records.FinalRevision
+	if _, err := s.runForEachIndex(ctx, s.ClientCount, s.scaleCount(catchUpWriteCount), func(ctx context.Context, client *clientv3.Client, _ int) error {
+		return s.putObject(ctx, client)
+	}); err != nil {
 		return Measurement{}, err
 	}
 	lastRevision, err := s.putInEveryPrefix(ctx)
@@ -161,7 +162,7 @@ func measureWatchCatchUp(ctx context.Context, s *session) (Measurement, error) {
 		return Measurement{}, err
 	}
 	return s.measureTask(ctx, func() (tally, error) {
-		catchUp, err := s.runClosedLoop(ctx, 1, func() bool { return true }, func(ctx context.Context, _ *clientv3.Client) error {
+		catchUp, err := s.runOnce(ctx, func(ctx context.Context) error {
 			return watchers.startAfter(ctx, afterRevision, lastRevision)
 		})
 		if err != nil {
@@ -170,5 +171,24 @@ func measureWatchCatchUp(ctx context.Context, s *session) (Measurement, error) {
 		events, err := watchers.collectEvents(ctx)
 		events.latencies = catchUp.latencies
 		return events, err
+	})
+}
+
+// measureWatchCreations creates and cancels watches. Those of one client share a stream.
+func measureWatchCreations(ctx context.Context, s *session) (Measurement, error) {
+	// clientv3 closes a stream with its last watch.
+	streamCtx, closeStreams := context.WithCancel(ctx)
+	defer closeStreams()
+	for _, client := range s.connections {
+		client.Watch(streamCtx, s.formatScratchPrefix())
+	}
+	return s.measureClosedLoop(ctx, s.ClientCount, func(ctx context.Context, client *clientv3.Client) error {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		key := s.keyspace.FormatKey(s.drawSkewedKey().First)
+		if response := <-client.Watch(ctx, key, clientv3.WithCreatedNotify()); !response.Created || response.Canceled {
+			return errors.Join(fmt.Errorf("the watch of key %q was not created", key), response.Err())
+		}
+		return nil
 	})
 }

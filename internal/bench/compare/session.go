@@ -32,12 +32,15 @@ const (
 // session is one loaded cluster, on which the operation rows run in sequence.
 type session struct {
 	*serverRun
-	dataSet  DataSet
-	members  *localcluster.Cluster
-	config   clients.Config
-	keyspace workload.Keyspace
-	clock    clients.Clock
-	sender   *clients.WriteSender
+	dataSet DataSet
+	// members is nil on the limit side.
+	members          *localcluster.Cluster
+	getServerCPUTime func() (time.Duration, error)
+	config           clients.Config
+	keyspace         workload.Keyspace
+	clock            clients.Clock
+	sender           *clients.WriteSender
+	values           *workload.ValueGenerator
 	// connections holds clients that each send to all members in turn.
 	connections []*clientv3.Client
 	// objectWrites has only objects, and mixedWrites mostly heartbeats.
@@ -45,44 +48,64 @@ type session struct {
 	// modRevisions holds a recently acknowledged modification revision of each key.
 	modRevisions []atomic.Int64
 	// rowName is the name of the current row.
-	rowName string
+	rowName                        string
+	loadRevision, rowStartRevision int64
 
 	recordsMutex sync.Mutex
 	records      history.Run
 }
 
+func (r *serverRun) newSession(dataSet DataSet) *session {
+	config := clients.Config{Traffic: r.newTraffic(r.getSeed(), dataSet), Epoch: time.Now().Round(0)}
+	traffic, keyspace := config.Traffic, config.Traffic.GetKeyspace()
+	return &session{
+		serverRun: r, dataSet: dataSet, config: config, keyspace: keyspace, clock: clients.NewClock(config.Epoch),
+		sender: clients.NewWriteSender(config, lastLoadWriteID), values: workload.NewValueGenerator(traffic.Seed, traffic.CompressionRatio),
+		objectWrites: newWriteCycle(traffic, 0), mixedWrites: newWriteCycle(traffic, traffic.HeartbeatFraction),
+		modRevisions: make([]atomic.Int64, keyspace.GetKeyCount()), records: history.Run{Keyspace: keyspace, IsExclusive: true},
+	}
+}
+
 // measureOperations stops at the first failed request or wrong answer.
 func (r *serverRun) measureOperations(ctx context.Context, dataSet DataSet, rows []operationRow) (err error) {
-	traffic, epoch := r.newTraffic(r.getSeed(), dataSet), time.Now().Round(0)
-	s := &session{serverRun: r, dataSet: dataSet, keyspace: traffic.GetKeyspace(), clock: clients.NewClock(epoch)}
+	s := r.newSession(dataSet)
 	startCtx, cancel := context.WithTimeout(ctx, r.Timeout)
 	defer cancel()
 	if s.members, err = localcluster.Start(startCtx, r.cluster); err != nil {
 		return err
 	}
 	defer func() {
-		for _, client := range s.connections {
-			_ = client.Close() // The error is only the cancellation.
-		}
+		s.closeConnections()
 		for _, member := range s.members.GetMembers() {
 			err = errors.Join(err, member.GetExitError())
 		}
 		err = errors.Join(err, s.members.Close())
 	}()
-	s.config = clients.Config{Traffic: traffic, Endpoints: s.members.GetEndpoints(), Epoch: epoch}
+	s.config.Endpoints, s.getServerCPUTime = s.members.GetEndpoints(), s.getMemberCPUTime
 	if err := s.loadKeys(startCtx); err != nil {
 		return fmt.Errorf("load the keys: %w", err)
 	}
-	// Without this, the first row pays for connecting and for the growth of each heap.
-	if _, err := s.runForRowDuration(startCtx, s.ClientCount, s.getSkewedKey); err != nil {
-		return fmt.Errorf("warm up: %w", err)
+	if err := s.connect(startCtx); err != nil {
+		return err
 	}
-	for _, row := range rows {
-		if err := s.measureRow(ctx, row); err != nil {
-			return fmt.Errorf("%s: %w", row.name, err)
+	measureRows := func(areIndependent bool) error {
+		for _, row := range rows {
+			if row.isIndependent != areIndependent {
+				continue
+			}
+			if err := s.measureRow(ctx, row); err != nil {
+				return fmt.Errorf("%s: %w", row.name, err)
+			}
 		}
+		return nil
 	}
-	return s.verifyRecords(ctx)
+	if err := measureRows(false); err != nil {
+		return err
+	}
+	if err := s.verifyRecords(ctx); err != nil {
+		return err
+	}
+	return measureRows(true)
 }
 
 func (s *session) loadKeys(ctx context.Context) error {
@@ -92,7 +115,6 @@ func (s *session) loadKeys(ctx context.Context) error {
 		return err
 	}
 	defer loader.Close()
-	s.records = history.Run{Keyspace: s.keyspace, IsExclusive: true}
 	if s.records.InitialRevision, err = loader.OpenWriter(ctx, s.config); err != nil {
 		return err
 	}
@@ -108,14 +130,17 @@ func (s *session) loadKeys(ctx context.Context) error {
 		return err
 	}
 	s.records.Observations, s.records.FinalRevision = result.Observations, result.FinalRevision
-	s.modRevisions = make([]atomic.Int64, s.keyspace.GetKeyCount())
+	s.loadRevision = result.FinalRevision
 	for _, write := range update.Writes {
 		s.addWrite(write)
 	}
 	s.logProgress("%s loaded in %.1f s", s.dataSet, time.Since(startTime).Seconds())
+	return nil
+}
 
-	s.sender = clients.NewWriteSender(s.config, lastLoadWriteID)
-	s.objectWrites, s.mixedWrites = newWriteCycle(s.config.Traffic, 0), newWriteCycle(s.config.Traffic, s.config.Traffic.HeartbeatFraction)
+// connect also warms up, so that the first row does not pay for connecting and
+// for the growth of each heap. The caller must call closeConnections.
+func (s *session) connect(ctx context.Context) error {
 	for range min(s.ClientCount, s.config.Traffic.WriteClientCount) {
 		client, err := s.config.DialAllMembers(clients.NewWindowOptions(windowBytes)...)
 		if err != nil {
@@ -123,18 +148,29 @@ func (s *session) loadKeys(ctx context.Context) error {
 		}
 		s.connections = append(s.connections, client)
 	}
+	if _, err := s.runForRowDuration(ctx, s.ClientCount, s.getSkewedKey); err != nil {
+		return fmt.Errorf("warm up: %w", err)
+	}
 	return nil
+}
+
+func (s *session) closeConnections() {
+	for _, client := range s.connections {
+		_ = client.Close() // The error is only the cancellation.
+	}
 }
 
 func (s *session) measureRow(ctx context.Context, row operationRow) error {
 	ctx, cancel := context.WithTimeout(ctx, s.Timeout)
 	defer cancel()
 	// No row pays for the previous row's unapplied entries or client garbage.
-	if err := s.members.WaitUntilReady(ctx); err != nil {
-		return err
+	if s.members != nil {
+		if err := s.members.WaitUntilReady(ctx); err != nil {
+			return err
+		}
 	}
 	runtime.GC()
-	s.rowName = row.name
+	s.rowName, s.rowStartRevision = row.name, s.records.FinalRevision
 	measurement, err := row.measure(ctx, s)
 	if err == nil {
 		s.addMeasurement(row.name, row.unit, s.dataSet, measurement)
@@ -184,7 +220,7 @@ func (s *session) verifyRecords(ctx context.Context) error {
 	return nil
 }
 
-func (s *session) getServerCPUTime() (cpuTime time.Duration, err error) {
+func (s *session) getMemberCPUTime() (cpuTime time.Duration, err error) {
 	for _, member := range s.members.GetMembers() {
 		usage, err := member.GetUsage()
 		if err != nil {
@@ -199,7 +235,7 @@ func (s *session) getServerCPUTime() (cpuTime time.Duration, err error) {
 // profiles were requested. The returned function waits for them.
 func (s *session) startProfiles(ctx context.Context) (waitForProfiles func() error) {
 	var group errgroup.Group
-	if s.ProfileDirectory != "" && s.rowName != restartRowName {
+	if s.ProfileDirectory != "" && s.members != nil && s.rowName != restartRowName {
 		for _, member := range s.members.GetMembers() {
 			url := fmt.Sprintf("%s/debug/pprof/profile?seconds=%d", member.ClientURL, max(1, s.RowDuration/time.Second))
 			fileName := fmt.Sprintf("%s-%s-%s-run%d-%s.pprof", s.side, s.dataSet, s.rowName, s.index+1, member.Name)

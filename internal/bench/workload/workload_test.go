@@ -115,6 +115,20 @@ func TestWritesFollowTheRateAndTheMix(t *testing.T) {
 	require.Greater(t, float64(slices.Max(writesByObject)), 50*objectWriteCount/float64(traffic.ObjectCount))
 }
 
+func TestZipfExponentZeroGivesUniformKeys(t *testing.T) {
+	traffic := newTestTraffic(5)
+	traffic.HeartbeatFraction, traffic.ZipfExponent = 0, 0
+	require.NoError(t, traffic.Validate())
+	writesByObject, writeCount := make([]int, traffic.ObjectCount), 0
+	for _, write := range traffic.GenerateWrites() {
+		writesByObject[write.KeyIndex]++
+		if writeCount++; writeCount == 10*traffic.ObjectCount {
+			break
+		}
+	}
+	require.Less(t, slices.Max(writesByObject), 40)
+}
+
 func TestPrefixWatchersCoverEveryPrefix(t *testing.T) {
 	traffic := newTestTraffic(6)
 	watcherCounts := map[KeyRange]int{}
