@@ -70,7 +70,7 @@ linters:
           list-mode: lax
           files: ["**/internal/bench/**", "!$test"]
           deny: *levee
-          allow: [levee.example/levee/internal/bench, levee.example/levee/internal/localcluster]
+          allow: [levee.example/levee/internal/bench, levee.example/levee/internal/cgroupstat, levee.example/levee/internal/localcluster]
 formatters:
   enable:
     - gofmt

@@ -125,8 +125,8 @@ func (f *scenarioFlags) buildOptions(command *cobra.Command, serverCommand []str
 	if len(serverCommand) > 0 && command.ArgsLenAtDash() != 0 {
 		return options, fmt.Errorf("unexpected argument %q: a server command must follow --", serverCommand[0])
 	}
+	options.Endpoints, options.ControllerEndpoints = splitEndpoints(options.Endpoints), splitEndpoints(options.ControllerEndpoints)
 	if flags.Changed("endpoints") {
-		options.Endpoints = strings.FieldsFunc(strings.Join(options.Endpoints, ","), func(character rune) bool { return character == ',' || character == ' ' })
 		if len(options.Endpoints) == 0 || len(serverCommand) > 0 || slices.ContainsFunc([]string{"members", "memory-limit", "data-directory", "server-flag", "tls"}, flags.Changed) {
 			return options, errors.New("--endpoints needs a URL, and excludes a server command, --members, --memory-limit, --data-directory, --server-flag and --tls")
 		}
@@ -137,6 +137,11 @@ func (f *scenarioFlags) buildOptions(command *cobra.Command, serverCommand []str
 	}
 	options.Cluster.Command, err = resolveServerCommand(serverCommand, options.Cluster.MemoryLimitBytes)
 	return options, err
+}
+
+// splitEndpoints drops the spaces and the empty elements of a list of URLs.
+func splitEndpoints(lists []string) []string {
+	return strings.FieldsFunc(strings.Join(lists, ","), func(character rune) bool { return character == ',' || character == ' ' })
 }
 
 // resolveServerCommand returns serverCommand or, if that is empty, Levee's command.

@@ -1,6 +1,8 @@
 package main
 
 import (
+	"fmt"
+	"net"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -39,14 +41,26 @@ follows "--". The default scale needs about 32 cores and 40 GB of disk.`,
 	flags.Var(sizeFlag[int]{&traffic.ControllerWindowBytes}, "controller-window", "HTTP/2 window of a controller's streams; 0 for gRPC's dynamic default")
 	flags.BoolVar(&shared.options.UsesStandardDecoder, "standard-decoder", false, "decode lists with gRPC's standard codec, which costs the controllers more CPU")
 	flags.BoolVar(&options.EndsAfterLists, "lists-only", false, "end the storm after the last list, for a server whose watches never catch up")
-	flags.StringVar((*string)(&options.Fault), "fault", string(storm.FaultNone), "fault in the storm: none, kill-leader, pause-follower or partition")
+	flags.StringVar((*string)(&options.Fault), "fault", string(storm.FaultNone), "fault in the storm: none, kill-leader, pause-follower, partition, or external for one that you cause")
 	flags.DurationVar(&options.FaultDelay, "fault-delay", 10*time.Second, "time from the start of the storm to the fault")
 	flags.DurationVar(&options.FaultDuration, "fault-duration", 15*time.Second, "time from the fault to its repair")
 	flags.BoolVar(&shared.options.Cluster.UsesTLS, "tls", false, "use TLS with certificates on every client and peer connection")
 	flags.StringSliceVar(&shared.options.Endpoints, "endpoints", nil, "use this cluster instead of starting one; the run compacts its history")
+	flags.StringSliceVar(&shared.options.ControllerEndpoints, "controller-endpoints", nil, "members that serve the controllers, such as read replicas (default: --endpoints)")
+	flags.DurationVar(&traffic.ReadProbeInterval, "read-probe-interval", 0, "pause between linearizable reads of the newest write from each member that serves controllers; 0 for none")
+	listenAddress := flags.String("listen", "", "HOST:PORT at which \"levee-bench join\" processes connect to run the controllers")
+	flags.IntVar(&options.RemoteProcessCount, "client-processes", 1, "processes that must join at --listen")
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
 		if options.Options, err = shared.buildOptions(command, arguments); err != nil {
 			return err
+		}
+		if options.RemoteProcessCount < 1 || flags.Changed("client-processes") && *listenAddress == "" {
+			return fmt.Errorf("--client-processes (%d) must be at least 1, and needs --listen", options.RemoteProcessCount)
+		}
+		if *listenAddress != "" {
+			if options.Listener, err = net.Listen("tcp", *listenAddress); err != nil {
+				return err
+			}
 		}
 		report, err := storm.RunStorm(command.Context(), options)
 		return shared.printReport(command, report, err)

@@ -25,7 +25,7 @@ type WriterResult struct {
 
 // compactPeriodically runs until ctx ends.
 func (w *writer) compactPeriodically(ctx context.Context, startTime time.Duration) {
-	if w.traffic.CompactionInterval == 0 {
+	if w.config.Traffic.CompactionInterval == 0 {
 		return
 	}
 	const samplingInterval = 100 * time.Millisecond
@@ -35,14 +35,14 @@ func (w *writer) compactPeriodically(ctx context.Context, startTime time.Duratio
 	var compaction errgroup.Group
 	compaction.SetLimit(1)
 	defer func() { _ = compaction.Wait() }() // The task reports its own errors.
-	nextCompactionTime := w.traffic.CompactionInterval
+	nextCompactionTime := w.config.Traffic.CompactionInterval
 	for elapsed := time.Duration(0); w.clock.SleepUntil(ctx, startTime+elapsed) == nil; elapsed += samplingInterval {
 		revisions = append(revisions, w.journal.getLatestRevision())
 		if elapsed < nextCompactionTime {
 			continue
 		}
-		nextCompactionTime += w.traffic.CompactionInterval
-		revision := revisions[w.traffic.GetCompactionTime(elapsed)/samplingInterval]
+		nextCompactionTime += w.config.Traffic.CompactionInterval
+		revision := revisions[w.config.Traffic.GetCompactionTime(elapsed)/samplingInterval]
 		compaction.TryGo(func() error {
 			if err := w.compactHistory(ctx, revision); err != nil && ctx.Err() == nil {
 				w.problems.AddError("compact", err)

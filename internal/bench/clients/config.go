@@ -23,12 +23,22 @@ import (
 type Config struct {
 	Traffic   workload.Traffic
 	Endpoints []string
+	// ControllerEndpoints replaces Endpoints for the controllers and the read probes, unless it is empty.
+	ControllerEndpoints []string
 	// Certificate is the zero value unless the endpoints use TLS.
 	Certificate localcluster.Certificate
 	// Epoch is the origin of all recorded times.
 	Epoch time.Time
 	// UsesStandardDecoder makes lists allocate every key-value, as clientv3 does by default.
 	UsesStandardDecoder bool
+}
+
+// GetControllerEndpoints returns the members that the controllers and the read probes use.
+func (c Config) GetControllerEndpoints() []string {
+	if len(c.ControllerEndpoints) > 0 {
+		return c.ControllerEndpoints
+	}
+	return c.Endpoints
 }
 
 // Clock measures time from a run's epoch with this process's monotonic clock.
@@ -120,6 +130,17 @@ type Problems struct {
 	ErrorCounts map[string]int
 	// Violations describes the first wrong answers that were evident on arrival.
 	Violations []string
+}
+
+// AddProblems adds the errors and the violations of other.
+func (p *Problems) AddProblems(other Problems) {
+	for message, count := range other.ErrorCounts {
+		if p.ErrorCounts == nil {
+			p.ErrorCounts = map[string]int{}
+		}
+		p.ErrorCounts[message] += count
+	}
+	p.Violations = append(p.Violations, other.Violations...)
 }
 
 const maxProblemCount = 20

@@ -87,9 +87,13 @@ func (p *Process) SendSignal(signal os.Signal) error { return p.command.Process.
 
 // CallService calls a method of the receiver that the process serves.
 func CallService[Reply any](ctx context.Context, p *Process, method string, argument any) (Reply, error) {
+	return callClient[Reply](ctx, p.client, method, argument)
+}
+
+func callClient[Reply any](ctx context.Context, client *rpc.Client, method string, argument any) (Reply, error) {
 	reply := new(Reply)
 	select {
-	case call := <-p.client.Go("Service."+method, argument, reply, nil).Done:
+	case call := <-client.Go("Service."+method, argument, reply, nil).Done:
 		if call.Error != nil {
 			return *new(Reply), fmt.Errorf("%s: %w", method, call.Error)
 		}

@@ -58,6 +58,8 @@ type readerGroup struct {
 	keyspace    workload.Keyspace
 	clock       Clock
 	connections []*connection
+	// firstIndex is the index of connections[0] among the connections of all processes with this role.
+	firstIndex  int
 	listedBytes atomic.Int64
 	problems    ProblemLog
 
@@ -81,14 +83,15 @@ func newReaderGroup(ctx context.Context, config Config) *readerGroup {
 
 // addConnection creates readers that share one client, which connects at its first request.
 func (g *readerGroup) addConnection(role string, specifications []workload.Reader, usesAllMembers bool, options ...grpc.DialOption) error {
-	added := &connection{preferredIndex: len(g.connections), dial: func(preferredIndex int) (*clientv3.Client, error) {
+	index := g.firstIndex + len(g.connections)
+	added := &connection{preferredIndex: index, dial: func(preferredIndex int) (*clientv3.Client, error) {
 		if usesAllMembers {
 			return g.config.DialAllMembers(options...)
 		}
 		return g.config.DialOneMember(preferredIndex, options...)
 	}}
 	for i, specification := range specifications {
-		name := fmt.Sprintf("%s %d.%d", role, len(g.connections), i)
+		name := fmt.Sprintf("%s %d.%d", role, index, i)
 		added.readers = append(added.readers, &reader{Reader: specification, name: name, group: g, connection: added})
 	}
 	g.connections = append(g.connections, added)
@@ -122,16 +125,23 @@ func startWatchers(ctx context.Context, config Config, afterRevision int64) (*re
 	return group, nil
 }
 
-func startControllers(ctx context.Context, config Config, startTime time.Duration) (*readerGroup, error) {
+func startControllers(ctx context.Context, share ControllerShare) (*readerGroup, error) {
+	config := share.Config
+	config.Endpoints = config.GetControllerEndpoints()
 	group := newReaderGroup(ctx, config)
-	for _, specification := range config.Traffic.GenerateControllers() {
+	specifications := config.Traffic.GenerateControllers()
+	// Consecutive controllers use consecutive members. In this order every member serves every prefix,
+	// even if the number of members is a multiple of the number of prefixes.
+	slices.SortStableFunc(specifications, func(a, b workload.Reader) int { return a.Range.First - b.Range.First })
+	group.firstIndex = share.Index * len(specifications) / share.Count
+	for _, specification := range specifications[group.firstIndex : (share.Index+1)*len(specifications)/share.Count] {
 		if err := group.addListConnection("controller", specification); err != nil {
 			return nil, err
 		}
 	}
 	for _, controller := range group.getReaders() {
 		group.tasks.Go(func() {
-			if group.clock.SleepUntil(group.ctx, startTime+controller.ArrivalDelay) == nil {
+			if group.clock.SleepUntil(group.ctx, share.StartTime+controller.ArrivalDelay) == nil {
 				controller.mirrorRange(group.ctx, 0)
 			}
 		})

@@ -110,8 +110,12 @@ func (s *Service) StartWatchers(arguments ReaderArguments, _ *None) error {
 
 // StartControllers schedules the controllers, and does not wait for them.
 func (s *Service) StartControllers(arguments ReaderArguments, _ *None) error {
-	s.tuneRuntime(arguments.Config, runtime.NumCPU())
-	group, err := startControllers(s.ctx, arguments.Config, arguments.StartTime)
+	return s.startControllerShare(ControllerShare{Config: arguments.Config, Count: 1, StartTime: arguments.StartTime})
+}
+
+func (s *Service) startControllerShare(share ControllerShare) error {
+	s.tuneRuntime(share.Config, runtime.NumCPU())
+	group, err := startControllers(s.ctx, share)
 	s.readers.Store(group)
 	return err
 }

@@ -17,6 +17,7 @@ type OfferedWrite struct {
 type WriterUpdate struct {
 	Writes        []history.Write
 	OfferedWrites []OfferedWrite
+	ProbeReads    []ProbeRead
 	// Terms holds each increase of the Raft term in the responses.
 	Terms    []uint64
 	Problems Problems
@@ -42,6 +43,8 @@ type writeJournal struct {
 	term   uint64
 	// isAcknowledged[i] is for revision initialRevision+1+i. Its last element is true.
 	isAcknowledged []bool
+	// latestKeyIndex is a key that was changed at the highest acknowledged revision.
+	latestKeyIndex int
 }
 
 // beginWrite returns the revision to compare with. hasPendingWrite means that a
@@ -79,7 +82,7 @@ func (j *writeJournal) addWrites(term uint64, writes ...history.Write) {
 			continue
 		}
 		for int64(len(j.isAcknowledged)) <= index {
-			j.isAcknowledged = append(j.isAcknowledged, false)
+			j.isAcknowledged, j.latestKeyIndex = append(j.isAcknowledged, false), int(write.KeyIndex)
 		}
 		j.isAcknowledged[index] = true
 		if key := &j.keys[write.KeyIndex]; write.Revision > key.knownRevision {
@@ -93,9 +96,21 @@ func (j *writeJournal) addWrites(term uint64, writes ...history.Write) {
 
 // getLatestRevision returns the highest revision of an acknowledged write.
 func (j *writeJournal) getLatestRevision() int64 {
+	_, revision := j.getLatestWrite()
+	return revision
+}
+
+// getLatestWrite returns the acknowledged write with the highest revision.
+func (j *writeJournal) getLatestWrite() (keyIndex int, revision int64) {
 	j.mutex.Lock()
 	defer j.mutex.Unlock()
-	return j.initialRevision + int64(len(j.isAcknowledged))
+	return j.latestKeyIndex, j.initialRevision + int64(len(j.isAcknowledged))
+}
+
+func (j *writeJournal) addProbeRead(read ProbeRead) {
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	j.update.ProbeReads = append(j.update.ProbeReads, read)
 }
 
 // findUnacknowledgedRevisions returns, in order, the revisions in (after, through]

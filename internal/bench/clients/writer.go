@@ -30,7 +30,7 @@ const (
 // writer sends all writes and compactions of a run.
 type writer struct {
 	*WriteSender
-	traffic workload.Traffic
+	config  Config
 	clients []*clientv3.Client
 	// requestCount selects the client of the next request.
 	requestCount atomic.Uint64
@@ -48,7 +48,7 @@ type writer struct {
 }
 
 func openWriter(ctx context.Context, config Config) (*writer, error) {
-	w := &writer{WriteSender: NewWriteSender(config, 0), traffic: config.Traffic}
+	w := &writer{WriteSender: NewWriteSender(config, 0), config: config}
 	for range config.Traffic.WriteClientCount {
 		client, err := config.DialAllMembers(NewWindowOptions(defaultWindowBytes)...)
 		if err != nil {
@@ -121,14 +121,14 @@ func (w *writer) putBatch(ctx context.Context, operation string, batch []workloa
 
 // writeBarrier writes a heartbeat, and returns its revision or a later one.
 func (w *writer) writeBarrier(ctx context.Context) (int64, error) {
-	err := w.putBatch(ctx, "barrier write", []workload.Write{{KeyIndex: w.traffic.ObjectCount, SizeBytes: w.traffic.HeartbeatSizeBytes}})
+	err := w.putBatch(ctx, "barrier write", []workload.Write{{KeyIndex: w.config.Traffic.ObjectCount, SizeBytes: w.config.Traffic.HeartbeatSizeBytes}})
 	return w.journal.getLatestRevision(), err
 }
 
 func (w *writer) loadKeys(ctx context.Context) (int64, error) {
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.SetLimit(loadConcurrency)
-	for batch := range w.traffic.GenerateLoad() {
+	for batch := range w.config.Traffic.GenerateLoad() {
 		if groupCtx.Err() != nil {
 			break
 		}
@@ -164,13 +164,18 @@ func (w *writer) startWrites(ctx context.Context, startTime time.Duration) {
 	var scheduleCtx context.Context
 	scheduleCtx, w.stopSchedule = context.WithCancel(ctx)
 	w.tasks.Go(func() { w.compactPeriodically(scheduleCtx, startTime) })
+	if w.config.Traffic.ReadProbeInterval > 0 {
+		for _, endpoint := range w.config.GetControllerEndpoints() {
+			w.tasks.Go(func() { w.probeMember(scheduleCtx, endpoint) })
+		}
+	}
 	w.tasks.Go(func() {
 		senders := &senderPool{
-			maxSenderCount: max(100, maxPendingWriteSeconds*w.traffic.WritesPerSecond),
+			maxSenderCount: max(100, maxPendingWriteSeconds*w.config.Traffic.WritesPerSecond),
 			send:           func(write scheduledWrite) { w.sendScheduledWrite(ctx, write) },
 		}
 		defer senders.close()
-		for offset, write := range w.traffic.GenerateWrites() {
+		for offset, write := range w.config.Traffic.GenerateWrites() {
 			next := scheduledWrite{write, startTime + offset}
 			// A writer that is behind its schedule still offers the writes due before the stop.
 			if w.clock.SleepUntil(scheduleCtx, next.scheduledTime) != nil && int64(next.scheduledTime) > w.stopTime.Load() {

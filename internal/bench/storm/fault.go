@@ -24,7 +24,11 @@ const (
 	// FaultPartition separates the largest minority, with the leader in it, from
 	// the other members. Clients still reach every member.
 	FaultPartition Fault = "partition"
+	// FaultExternal declares that the user disturbs the cluster. The run injects nothing.
+	FaultExternal Fault = "external"
 )
+
+func (f Fault) isInjected() bool { return f != FaultNone && f != FaultExternal }
 
 type faultInjector struct {
 	options *StormOptions
@@ -35,11 +39,11 @@ type faultInjector struct {
 // newFaultInjector inserts the peer proxies into options.Cluster if the fault needs them.
 func newFaultInjector(options *StormOptions) (*faultInjector, error) {
 	injector := &faultInjector{options: options}
-	if options.Fault == FaultNone {
+	if !options.Fault.isInjected() {
 		return injector, nil
 	}
 	err := errors.Join(
-		checkChoice("fault", options.Fault, FaultNone, FaultKillLeader, FaultPauseFollower, FaultPartition),
+		checkChoice("fault", options.Fault, FaultNone, FaultKillLeader, FaultPauseFollower, FaultPartition, FaultExternal),
 		options.requireOwnCluster("a fault"))
 	if options.FaultDelay < 0 || options.FaultDuration < 0 {
 		err = errors.Join(err, fmt.Errorf("fault-delay (%s) and fault-duration (%s) must not be negative", options.FaultDelay, options.FaultDuration))
@@ -71,7 +75,7 @@ func (f *faultInjector) close() {
 // injectFault causes the fault, repairs it, and waits until every member serves
 // again. It uses only the concurrency-safe parts of s.
 func (f *faultInjector) injectFault(ctx context.Context, s *session, stormStartTime time.Duration) error {
-	if f.options.Fault == FaultNone {
+	if !f.options.Fault.isInjected() {
 		return nil
 	}
 	if err := s.clock.SleepUntil(ctx, stormStartTime+f.options.FaultDelay); err != nil {

@@ -5,11 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
 	"time"
-
-	"github.com/prometheus/common/expfmt"
-	"github.com/prometheus/common/model"
 
 	"levee.example/levee/internal/localcluster"
 )
@@ -81,46 +77,17 @@ func (r *catchUpRun) waitForTransfer(ctx context.Context, leaderIndex uint64) er
 func countSentSnapshots(ctx context.Context, cluster *localcluster.Cluster) (*int, error) {
 	var total *int
 	for _, member := range cluster.GetMembers() {
-		count, isExported, err := readCounter(ctx, member.ClientURL+"/metrics", "levee_snapshots_sent_total", "etcd_network_snapshot_send_success")
+		families, err := readMetrics(ctx, member.ClientURL)
 		if err != nil {
 			return nil, fmt.Errorf("read the metrics of %s: %w", member.Name, err)
 		}
-		if isExported {
-			total = cmp.Or(total, new(0))
-			*total += int(count)
+		for _, name := range []string{"levee_snapshots_sent_total", "etcd_network_snapshot_send_success"} {
+			if families[name] != nil {
+				total = cmp.Or(total, new(0))
+				*total += int(families.sumSeries(name))
+				break
+			}
 		}
 	}
 	return total, nil
-}
-
-// readCounter returns the sum, over all labels, of the first of names that url exports.
-func readCounter(ctx context.Context, url string, names ...string) (sum float64, isExported bool, err error) {
-	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
-	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
-	if err != nil {
-		return 0, false, err
-	}
-	response, err := http.DefaultClient.Do(request)
-	if err != nil {
-		return 0, false, err
-	}
-	defer func() { _ = response.Body.Close() }()
-	if response.StatusCode != http.StatusOK {
-		return 0, false, fmt.Errorf("GET %s: %s", url, response.Status)
-	}
-	parser := expfmt.NewTextParser(model.UTF8Validation)
-	families, err := parser.TextToMetricFamilies(response.Body)
-	if err != nil {
-		return 0, false, err
-	}
-	for _, name := range names {
-		if family := families[name]; family != nil {
-			for _, metric := range family.Metric {
-				sum += metric.GetCounter().GetValue()
-			}
-			return sum, true, nil
-		}
-	}
-	return 0, false, nil
 }

@@ -113,7 +113,10 @@ type Phase struct {
 	// WatchLag is the time from sending a write until a long-lived watcher has its event.
 	WatchLag Latency `json:"watch_lag"`
 
-	// The server figures are absent for a cluster that the run did not start.
+	// ReadLatency describes the read probes.
+	ReadLatency Latency `json:"read_latency,omitzero"`
+
+	// For a cluster that the run did not start, the server figures come from the members' metrics, which have none for the disk.
 	ServerCores             float64      `json:"server_cores,omitempty"`
 	MemberCores             []float64    `json:"member_cores,omitempty"`
 	DiskReadBytesPerSecond  float64      `json:"disk_read_bytes_per_second,omitempty"`
@@ -147,6 +150,14 @@ func (s *session) measurePhase(name string, startTime, endTime time.Duration) Ph
 		}
 	}
 	phase.WatchLag = SummarizeLatency(lags)
+
+	readLatencies := clients.NewLatencyHistogram()
+	for _, read := range s.probeReads {
+		if read.Record.StartTime >= startTime && read.Record.StartTime < endTime {
+			_ = readLatencies.RecordValue((read.EndTime - read.Record.StartTime).Microseconds()) // The histogram's range exceeds any run.
+		}
+	}
+	phase.ReadLatency = SummarizeLatency(readLatencies)
 
 	samples := s.samples[s.findSampleIndex(startTime) : s.findSampleIndex(endTime)+1]
 	phase.MemoryPeaks = findMemoryPeaks(samples)

@@ -52,6 +52,7 @@ type Report struct {
 type VerifiedCounts struct {
 	WriteCount    int   `json:"writes"`
 	ListCount     int   `json:"lists"`
+	ReadCount     int   `json:"probe_reads"`
 	KeyValueCount int64 `json:"listed_keys"`
 	WatchCount    int   `json:"watches"`
 	EventCount    int64 `json:"events"`
@@ -70,12 +71,12 @@ func (s *session) newReport(phases ...Phase) *Report {
 		RelistCount:       s.relistCount,
 		ErrorCounts:       s.problems.ErrorCounts,
 		WrongAnswers:      append([]string{}, s.problems.Violations...),
-		Endpoints:         s.config.Endpoints,
+		Endpoints:         s.getAllEndpoints(),
 		CPUCount:          runtime.NumCPU(),
 		Traffic:           s.options.Traffic,
 	}
 	if s.isVerified {
-		report.Verified = VerifiedCounts{WriteCount: len(s.run.Writes), ListCount: len(s.run.Lists), WatchCount: len(s.run.Watches)}
+		report.Verified = VerifiedCounts{WriteCount: len(s.run.Writes), ListCount: len(s.run.Lists) - len(s.probeReads), ReadCount: len(s.probeReads), WatchCount: len(s.run.Watches)}
 		for _, list := range s.run.Lists {
 			report.Verified.KeyValueCount += list.Summary.Count
 		}

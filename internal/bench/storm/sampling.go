@@ -26,6 +26,10 @@ func (s *session) takeSample(ctx context.Context) (sample, error) {
 	}
 	s.run.Writes = append(s.run.Writes, update.Writes...)
 	s.offeredWrites = append(s.offeredWrites, update.OfferedWrites...)
+	s.probeReads = append(s.probeReads, update.ProbeReads...)
+	for _, read := range update.ProbeReads {
+		s.run.Lists = append(s.run.Lists, read.Record)
+	}
 	s.terms = append(s.terms, update.Terms...)
 	s.addProblems(update.Problems)
 	for _, write := range update.Writes {
@@ -48,7 +52,7 @@ func (s *session) takeSample(ctx context.Context) (sample, error) {
 	if s.writeStartTime != 0 {
 		// The first sample at or after a time has every revision acknowledged by that time.
 		requiredRevision := s.findSample(latest.time - maxControllerLag).latestRevision
-		if latest.watchers, err = s.pollReaders(ctx, s.watchers, 0); err == nil && s.hasControllers {
+		if latest.watchers, err = s.pollReaders(ctx, s.watchers, 0); err == nil && s.controllers != nil {
 			latest.controllers, err = s.pollReaders(ctx, s.controllers, requiredRevision)
 		}
 		if err != nil {
@@ -63,7 +67,7 @@ func (s *session) takeSample(ctx context.Context) (sample, error) {
 	return latest, nil
 }
 
-func (s *session) pollReaders(ctx context.Context, process *clients.Process, requiredRevision int64) (clients.ReaderUpdate, error) {
+func (s *session) pollReaders(ctx context.Context, process readerProcess, requiredRevision int64) (clients.ReaderUpdate, error) {
 	problems, err := process.TakeReaderProblems(ctx)
 	if err != nil {
 		return clients.ReaderUpdate{}, err
@@ -74,7 +78,7 @@ func (s *session) pollReaders(ctx context.Context, process *clients.Process, req
 
 func (s *session) readMemberUsage() (usages []localcluster.Usage, err error) {
 	if s.cluster == nil {
-		return nil, nil
+		return s.scraper.getUsages(), nil
 	}
 	var exitErrors []error
 	members := s.cluster.GetMembers()
@@ -126,7 +130,7 @@ func (s *session) logSample(latest, earlier sample) {
 			float64(controllers.ListedBytes-earlier.controllers.ListedBytes)/1e9/seconds, controllers.ListedCount, controllers.CurrentCount)
 	}
 	line += fmt.Sprintf("; clients %.1f cores", (latest.getClientCPUTime()-earlier.getClientCPUTime()).Seconds()/seconds)
-	if s.cluster != nil {
+	if len(latest.members) > 0 && len(earlier.members) > 0 {
 		line += fmt.Sprintf("; servers %.1f cores, MiB", (latest.getServerCPUTime()-earlier.getServerCPUTime()).Seconds()/seconds)
 		for _, member := range latest.members {
 			line += fmt.Sprintf(" %d", member.GetNonReclaimableBytes()/humanize.MiByte)

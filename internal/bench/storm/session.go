@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -26,9 +27,13 @@ type session struct {
 	config  clients.Config
 	clock   clients.Clock
 	// cluster is nil if the run uses existing endpoints.
-	cluster                       *localcluster.Cluster
-	writer, watchers, controllers *clients.Process
-	hasControllers                bool
+	cluster *localcluster.Cluster
+	// scraper is nil if the run has started the cluster.
+	scraper *usageScraper
+	// lister makes the final lists, and runs the controllers unless other processes have joined.
+	writer, watchers, lister *clients.Process
+	// controllers is nil until they are scheduled.
+	controllers readerProcess
 
 	loadDuration time.Duration
 	// writeStartTime is a whole second, as are the bounds of every measured window.
@@ -36,6 +41,7 @@ type session struct {
 
 	run           history.Run
 	offeredWrites []clients.OfferedWrite
+	probeReads    []clients.ProbeRead
 	terms         []uint64
 	samples       []sample
 	// watcherResult and compactionCount are set by finishTraffic.
@@ -54,10 +60,17 @@ type session struct {
 	progressMutex sync.Mutex
 }
 
+// readerProcess runs watchers or controllers, in one process or in several.
+type readerProcess interface {
+	PollReaders(ctx context.Context, requiredRevision int64) (clients.ReaderUpdate, error)
+	TakeReaderProblems(ctx context.Context) (clients.Problems, error)
+	FinishReaders(ctx context.Context) (clients.ReaderResult, error)
+}
+
 // sample is the state of the run at one poll. Its counters are cumulative.
 type sample struct {
 	time time.Duration
-	// members is indexed by localcluster.Member.Index.
+	// members is indexed by localcluster.Member.Index, or like Report.Endpoints.
 	members               []localcluster.Usage
 	writerCPUTime         time.Duration
 	watchers, controllers clients.ReaderUpdate
@@ -73,7 +86,7 @@ func openSession(ctx context.Context, options Options) (_ *session, err error) {
 	s := &session{
 		options: options,
 		clock:   clients.NewClock(epoch),
-		config:  clients.Config{Traffic: options.Traffic, Endpoints: options.Endpoints, Epoch: epoch, UsesStandardDecoder: options.UsesStandardDecoder},
+		config:  clients.Config{Traffic: options.Traffic, Endpoints: options.Endpoints, ControllerEndpoints: options.ControllerEndpoints, Epoch: epoch, UsesStandardDecoder: options.UsesStandardDecoder},
 		run:     history.Run{Keyspace: options.Traffic.GetKeyspace(), IsExclusive: len(options.Endpoints) == 0},
 	}
 	s.problems.ErrorCounts = map[string]int{}
@@ -91,8 +104,10 @@ func openSession(ctx context.Context, options Options) (_ *session, err error) {
 		}
 		s.config.Endpoints, s.config.Certificate = s.cluster.GetEndpoints(), s.cluster.GetCertificate()
 		s.logProgress("started %v in %s", s.config.Endpoints, s.cluster.GetDataDirectory())
+	} else {
+		s.scraper = startUsageScraper(ctx, s.getAllEndpoints())
 	}
-	for _, process := range []**clients.Process{&s.writer, &s.watchers, &s.controllers} {
+	for _, process := range []**clients.Process{&s.writer, &s.watchers, &s.lister} {
 		if *process, err = clients.StartProcess(options.ClientCommand); err != nil {
 			return nil, err
 		}
@@ -100,17 +115,27 @@ func openSession(ctx context.Context, options Options) (_ *session, err error) {
 	return s, nil
 }
 
+// getAllEndpoints returns the members of the writers and watchers, and then those of only the controllers.
+func (s *session) getAllEndpoints() []string {
+	return slices.Concat(s.config.Endpoints, slices.DeleteFunc(slices.Clone(s.config.ControllerEndpoints), func(endpoint string) bool {
+		return slices.Contains(s.config.Endpoints, endpoint)
+	}))
+}
+
 func (s *session) closeClients() {
-	for _, process := range []*clients.Process{s.writer, s.watchers, s.controllers} {
+	for _, process := range []*clients.Process{s.writer, s.watchers, s.lister} {
 		if process != nil {
 			process.Close()
 		}
 	}
-	s.writer, s.watchers, s.controllers = nil, nil, nil
+	s.writer, s.watchers, s.lister = nil, nil, nil
 }
 
 func (s *session) close() error {
 	s.closeClients()
+	if s.scraper != nil {
+		s.scraper.stopScraping()
+	}
 	if s.cluster != nil {
 		return s.cluster.Close()
 	}
@@ -160,7 +185,7 @@ func roundUpToSecond(duration time.Duration) time.Duration {
 }
 
 // waitForReaders waits, for at most DrainTimeout, until readerCount readers have reached revision.
-func (s *session) waitForReaders(ctx context.Context, process *clients.Process, readerCount int, revision int64) error {
+func (s *session) waitForReaders(ctx context.Context, process readerProcess, readerCount int, revision int64) error {
 	deadline := s.clock.GetTime() + s.options.DrainTimeout
 	return s.pollDuring(ctx, func(ctx context.Context) error {
 		for {
@@ -276,7 +301,7 @@ func (s *session) collectRecords(ctx context.Context, finalEndpoints []string) e
 		return cmp.Or(stopErr, err)
 	}
 	s.addReaderResult(s.watcherResult)
-	if s.hasControllers {
+	if s.controllers != nil {
 		if len(s.problems.Violations) == 0 {
 			s.addFailure(s.waitForReaders(ctx, s.controllers, s.options.Traffic.ControllerCount, revision))
 		}
@@ -294,7 +319,7 @@ func (s *session) collectRecords(ctx context.Context, finalEndpoints []string) e
 		defer cancel()
 		config := s.config
 		config.Endpoints = finalEndpoints
-		finalLists, err = s.controllers.ListAllKeys(ctx, config)
+		finalLists, err = s.lister.ListAllKeys(ctx, config)
 		return err
 	}); err != nil {
 		s.addFailure(err)
@@ -326,12 +351,11 @@ func (s *session) addReaderResult(result clients.ReaderResult) {
 
 func (s *session) addProblems(problems clients.Problems) {
 	const maxViolationCount = 50
-	for message, count := range problems.ErrorCounts {
+	for message := range problems.ErrorCounts {
 		if s.problems.ErrorCounts[message] == 0 {
 			s.logProgress("error: %s", message)
 		}
-		s.problems.ErrorCounts[message] += count
 	}
-	s.problems.Violations = append(s.problems.Violations, problems.Violations...)
+	s.problems.AddProblems(problems)
 	s.problems.Violations = s.problems.Violations[:min(len(s.problems.Violations), maxViolationCount)]
 }

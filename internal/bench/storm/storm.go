@@ -5,7 +5,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"time"
+
+	"levee.example/levee/internal/bench/clients"
 )
 
 // StormOptions configures RunStorm.
@@ -18,6 +21,9 @@ type StormOptions struct {
 	// FaultDelay is the time from the start of the storm to the fault, and
 	// FaultDuration the time from the fault to its repair.
 	FaultDelay, FaultDuration time.Duration
+	// Listener, if not nil, accepts RemoteProcessCount processes that call clients.JoinRun, which then run the controllers.
+	Listener           net.Listener
+	RemoteProcessCount int
 }
 
 // StormResult holds the figures of the controllers.
@@ -38,6 +44,11 @@ type StormResult struct {
 	Fault                     Fault   `json:"fault"`
 }
 
+type controllerProcess interface {
+	readerProcess
+	StartControllers(ctx context.Context, config clients.Config, startTime time.Duration) error
+}
+
 // RunStorm runs one restart storm. An error means that the storm did not begin.
 // Any later failure, or the end of ctx, gives an invalid report with the figures so far.
 func RunStorm(ctx context.Context, options StormOptions) (_ *Report, err error) {
@@ -51,14 +62,26 @@ func RunStorm(ctx context.Context, options StormOptions) (_ *Report, err error) 
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, s.close()) }()
+	var controllers controllerProcess = s.lister
+	if options.Listener != nil {
+		s.logProgress("waiting for %d client processes at %s", options.RemoteProcessCount, options.Listener.Addr())
+		joinCtx, cancel := context.WithTimeout(ctx, options.Timeout)
+		defer cancel()
+		remote, err := clients.AcceptControllers(joinCtx, options.Listener, options.RemoteProcessCount, s.clock, s.logProgress)
+		if err != nil {
+			return nil, err
+		}
+		defer remote.Close()
+		controllers = remote
+	}
 	startTime, err := s.startTraffic(ctx)
 	if err != nil {
 		return nil, err
 	}
-	if err := s.controllers.StartControllers(ctx, s.config, startTime); err != nil {
+	if err := controllers.StartControllers(ctx, s.config, startTime); err != nil {
 		return nil, err
 	}
-	s.hasControllers = true
+	s.controllers = controllers
 	if err := s.pollUntilTime(ctx, startTime); err != nil {
 		return nil, err
 	}
@@ -91,7 +114,7 @@ func RunStorm(ctx context.Context, options StormOptions) (_ *Report, err error) 
 		err = s.pollUntilTime(ctx, endTime)
 	}
 	if err == nil {
-		s.finishTraffic(ctx, s.config.Endpoints)
+		s.finishTraffic(ctx, s.config.GetControllerEndpoints())
 	}
 	s.addFailure(err)
 

@@ -100,13 +100,14 @@ func TestCatchUp(t *testing.T) {
 }
 
 // startAlteringProxy forwards gRPC calls to endpoint, and returns its own URL.
-// alter may change a list chunk, a watch response or a Txn response, or replace
+// alter may change a list chunk, or a Range, watch or Txn response, or replace
 // it with an error.
 func startAlteringProxy(t *testing.T, endpoint string, alter func(proto.Message) error) string {
 	connection, err := grpc.NewClient(strings.TrimPrefix(endpoint, "http://"), grpc.WithTransportCredentials(insecure.NewCredentials()))
 	require.NoError(t, err)
 	responseTypes := map[string]proto.Message{
 		pb.KV_RangeStream_FullMethodName: &pb.RangeStreamResponse{},
+		pb.KV_Range_FullMethodName:       &pb.RangeResponse{},
 		pb.KV_Txn_FullMethodName:         &pb.TxnResponse{},
 		pb.Watch_Watch_FullMethodName:    &pb.WatchResponse{},
 	}

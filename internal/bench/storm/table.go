@@ -32,12 +32,17 @@ func (r *Report) FormatTable() string {
 	t.addRow("Load\t%d objects in %.1f s", r.Traffic.ObjectCount, r.LoadSeconds)
 	if len(r.MemoryPeaks) > 0 {
 		t.addRow("Peak non-reclaimable memory\t%s", r.formatMemoryPeak())
+	}
+	if r.ServerCommand != nil {
 		t.addRow("OOM kills\t%d", r.OOMKillCount)
 	}
 	t.addRow("Leader changes\t%d", r.LeaderChangeCount)
 	t.addRow("Compactions, relists\t%d, %d", r.CompactionCount, r.RelistCount)
 	t.addRow("Verified\t%d writes, %d lists with %d keys, %d watches with %d events",
 		r.Verified.WriteCount, r.Verified.ListCount, r.Verified.KeyValueCount, r.Verified.WatchCount, r.Verified.EventCount)
+	if r.Traffic.ReadProbeInterval > 0 {
+		t.addRow("Verified read probes\t%d", r.Verified.ReadCount)
+	}
 	t.addRow("Seed\t%d", r.Traffic.Seed)
 	t.addRow("")
 
@@ -127,6 +132,9 @@ func (r *Report) addPhaseRows(t *table) {
 	addPhaseRow("Failed writes", func(p Phase) string { return fmt.Sprintf("%d of %d", p.Writes.FailedCount, p.Writes.OfferedCount) })
 	addPhaseRow("Write p50, p99, p99.9, max (ms)", func(p Phase) string { return p.Writes.Latency.formatPercentiles() })
 	addPhaseRow("Watch lag p50, p99, p99.9, max (ms)", func(p Phase) string { return p.WatchLag.formatPercentiles() })
+	if r.Traffic.ReadProbeInterval > 0 {
+		addPhaseRow("Read p50, p99, p99.9, max (ms)", func(p Phase) string { return p.ReadLatency.formatPercentiles() })
+	}
 	addPhaseRow("Longest write gap (s)", func(p Phase) string { return fmt.Sprintf("%.3f", p.LongestWriteGapSeconds) })
 	addPhaseRow("Writer, watcher, controller cores", func(p Phase) string {
 		return fmt.Sprintf("%.1f, %.1f, %.1f", p.WriterCores, p.WatcherCores, p.ControllerCores)
@@ -135,16 +143,20 @@ func (r *Report) addPhaseRows(t *table) {
 		return
 	}
 	addPhaseRow("Server cores, by member", func(p Phase) string { return fmt.Sprintf("%.1f %.1f", p.ServerCores, p.MemberCores) })
-	addPhaseRow("Disk reads, writes (MB/s)", func(p Phase) string {
-		return fmt.Sprintf("%.0f, %.0f", p.DiskReadBytesPerSecond/1e6, p.DiskWriteBytesPerSecond/1e6)
-	})
+	if r.ServerCommand != nil {
+		addPhaseRow("Disk reads, writes (MB/s)", func(p Phase) string {
+			return fmt.Sprintf("%.0f, %.0f", p.DiskReadBytesPerSecond/1e6, p.DiskWriteBytesPerSecond/1e6)
+		})
+	}
 	addPhaseRow("Peak memory by member (MiB)", func(p Phase) string { return formatPeaks(p.MemoryPeaks) })
 }
 
 func (r *Report) formatMemoryPeak() string {
 	peak := slices.MaxFunc(r.MemoryPeaks, func(a, b MemoryPeak) int { return cmp.Compare(a.TotalBytes, b.TotalBytes) })
 	limit := "no cgroups"
-	if r.MemoryLimitBytes > 0 {
+	if r.ServerCommand == nil {
+		limit = "from the members' metrics"
+	} else if r.MemoryLimitBytes > 0 {
 		limit = fmt.Sprintf("at most %.0f%% of %s", 100*float64(peak.TotalBytes)/float64(r.MemoryLimitBytes), humanize.IBytes(uint64(r.MemoryLimitBytes)))
 	}
 	return fmt.Sprintf("%s MiB, %s (anonymous %d, kernel %d, socket %d, dirty %d, shared %d)", formatPeaks(r.MemoryPeaks), limit,

@@ -63,6 +63,9 @@ type Traffic struct {
 	// ControllerWindowBytes is the HTTP/2 stream window. With zero, gRPC sizes it dynamically.
 	ControllerWindowBytes int `json:"controller_window_bytes"`
 
+	// ReadProbeInterval is the pause between linearizable reads from each member. With zero there are none.
+	ReadProbeInterval time.Duration `json:"read_probe_interval_ns"`
+
 	// WarmUp is how long the writes run before the storm or the fault.
 	WarmUp    time.Duration `json:"warm_up_ns"`
 	Retention time.Duration `json:"retention_ns"`
@@ -116,6 +119,7 @@ func (t Traffic) Validate() error {
 	if t.ControllerWindowBytes != 0 {
 		checkRange("controller-window", float64(t.ControllerWindowBytes), 64<<10, 16<<20)
 	}
+	checkRange("read-probe-interval in seconds", t.ReadProbeInterval.Seconds(), 0, maxSeconds)
 	checkRange("warm-up in seconds", t.WarmUp.Seconds(), 1, maxSeconds)
 	checkRange("retention in seconds", t.Retention.Seconds(), 0, maxSeconds)
 	checkRange("compaction-interval in seconds", t.CompactionInterval.Seconds(), 0, maxSeconds)

@@ -1,0 +1,63 @@
+package clients
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"levee.example/levee/internal/bench/history"
+	"levee.example/levee/internal/bench/workload"
+)
+
+// ProbeRead is a linearizable read of one key from one member.
+type ProbeRead struct {
+	Record  history.List
+	EndTime time.Duration
+}
+
+// probeMember reads from endpoint until ctx ends. It runs in the writer's
+// process, so it knows without a clock which writes precede each read.
+func (w *writer) probeMember(ctx context.Context, endpoint string) {
+	config := w.config
+	config.Endpoints = []string{endpoint}
+	client, err := config.DialAllMembers()
+	if err != nil {
+		w.problems.AddError("connect", err)
+		return
+	}
+	defer func() { _ = client.Close() }() // The error is only the cancellation.
+	for SleepFor(ctx, w.config.Traffic.ReadProbeInterval) == nil {
+		if err := w.readLatestWrite(ctx, client, endpoint); err != nil && ctx.Err() == nil {
+			w.problems.AddError("read probe", err)
+		}
+	}
+}
+
+// readLatestWrite reads the key of the newest acknowledged write, which a lagging member is the least likely to have.
+func (w *writer) readLatestWrite(ctx context.Context, client *clientv3.Client, endpoint string) error {
+	ctx, cancel := context.WithTimeout(ctx, WriteTimeout)
+	defer cancel()
+	keyIndex, acknowledgedRevision := w.journal.getLatestWrite()
+	record := history.List{Client: "read probe of " + endpoint, Range: workload.KeyRange{First: keyIndex, End: keyIndex + 1}, StartTime: w.clock.GetTime()}
+	response, err := client.Get(ctx, w.keyspace.FormatKey(keyIndex))
+	if err != nil {
+		return err
+	}
+	endTime := w.clock.GetTime()
+	if record.Revision = response.Header.GetRevision(); record.Revision < acknowledgedRevision {
+		err = fmt.Errorf("a read at revision %d is stale: revision %d was acknowledged before it began", record.Revision, acknowledgedRevision)
+	}
+	var recorder history.ListRecorder
+	for i := 0; err == nil && i < len(response.Kvs); i++ {
+		err = recorder.AddKeyValue(response.Kvs[i])
+	}
+	if err != nil {
+		w.problems.AddViolation(record.Client, err)
+		return nil
+	}
+	record.Summary = recorder.Summary
+	w.journal.addProbeRead(ProbeRead{Record: record, EndTime: endTime})
+	return nil
+}

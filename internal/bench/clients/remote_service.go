@@ -1,0 +1,156 @@
+package clients
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"levee.example/levee/internal/localcluster"
+)
+
+// ControllerShare assigns part of a run's controllers to a joined process.
+type ControllerShare struct {
+	Config Config
+	// The process runs share Index of Count equal shares.
+	Index, Count int
+	// SendTime is the coordinator's time before the call, and StartTime is when the controllers begin to arrive.
+	SendTime, StartTime time.Duration
+}
+
+// ControllerPoll asks a joined process for its progress towards RequiredRevision.
+type ControllerPoll struct {
+	RequiredRevision int64
+	// SendTime is the coordinator's time before the call.
+	SendTime time.Duration
+}
+
+// RemoteService is what a joined process offers to the coordinator of a run, in
+// the form that net/rpc requires. It takes only the parameters of the
+// controllers, which read from the cluster and never write to it.
+type RemoteService struct {
+	local      Service
+	isFinished atomic.Bool
+
+	// mutex protects clockSamples.
+	mutex        sync.Mutex
+	clockSamples []clockSample
+}
+
+var errNotStarted = errors.New("StartControllers was not called")
+
+// JoinRun connects to the coordinator at address, which may begin to listen
+// later, and runs a share of its controllers. It returns when that run ends.
+func JoinRun(ctx context.Context, address string, connectTimeout time.Duration) error {
+	connection, err := dialCoordinator(ctx, address, connectTimeout)
+	if err != nil {
+		return err
+	}
+	stop := context.AfterFunc(ctx, func() { _ = connection.Close() })
+	defer stop()
+	service := &RemoteService{}
+	if err := ServeService(ctx, connection, connection, func(ctx context.Context) any {
+		service.local.ctx = ctx
+		return service
+	}); err != nil || service.isFinished.Load() {
+		return err
+	}
+	return errors.Join(fmt.Errorf("the connection to %s ended before the run was complete", address), ctx.Err())
+}
+
+func dialCoordinator(ctx context.Context, address string, timeout time.Duration) (net.Conn, error) {
+	if _, _, err := net.SplitHostPort(address); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	for {
+		connection, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+		if err == nil {
+			return connection, nil
+		}
+		if SleepFor(ctx, retryInterval) != nil {
+			return nil, fmt.Errorf("no coordinator within %s: %w", timeout, err)
+		}
+	}
+}
+
+// GetCPUCount returns the number of CPUs of this machine.
+func (s *RemoteService) GetCPUCount(_ None, cpuCount *int) error {
+	*cpuCount = runtime.NumCPU()
+	return nil
+}
+
+// StartControllers schedules a share of the controllers, and does not wait for them.
+func (s *RemoteService) StartControllers(share ControllerShare, _ *None) error {
+	if share.Index < 0 || share.Index >= share.Count || len(share.Config.Endpoints) == 0 || s.local.readers.Load() != nil {
+		return fmt.Errorf("share %d of %d with %d endpoints is invalid, or is not the first", share.Index, share.Count, len(share.Config.Endpoints))
+	}
+	if share.Config.Certificate != (localcluster.Certificate{}) {
+		return errors.New("a joined process reads no file that the coordinator names, so it does not support TLS")
+	}
+	if err := share.Config.Traffic.Validate(); err != nil {
+		return err
+	}
+	// The machines' wall clocks may differ by any amount.
+	share.Config.Epoch = time.Now().Round(0).Add(-share.SendTime)
+	return s.local.startControllerShare(share)
+}
+
+// PollControllers returns the controllers' progress.
+func (s *RemoteService) PollControllers(poll ControllerPoll, update *ReaderUpdate) error {
+	group := s.local.readers.Load()
+	if group == nil {
+		return errNotStarted
+	}
+	s.mutex.Lock()
+	s.clockSamples = append(s.clockSamples, clockSample{sendTime: poll.SendTime, receiveTime: group.clock.GetTime()})
+	s.mutex.Unlock()
+	*update = group.getUpdate(poll.RequiredRevision)
+	return nil
+}
+
+// TakeProblems returns the controllers' problems since its last call.
+func (s *RemoteService) TakeProblems(_ None, problems *Problems) error {
+	if s.local.readers.Load() == nil {
+		return errNotStarted
+	}
+	return s.local.TakeReaderProblems(None{}, problems)
+}
+
+// FinishControllers stops the controllers, and returns their records. The start
+// times of the lists are in the coordinator's time, and never too late.
+func (s *RemoteService) FinishControllers(_ None, result *ReaderResult) error {
+	group := s.local.readers.Load()
+	if group == nil {
+		return errNotStarted
+	}
+	*result = group.stopReaders()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for i := range result.Lists {
+		result.Lists[i].StartTime = computeEarliestCoordinatorTime(s.clockSamples, result.Lists[i].StartTime)
+	}
+	s.isFinished.Store(true)
+	return nil
+}
+
+// clockSample is a call, sent at a time of the coordinator's clock and received at a time of the local one.
+type clockSample struct{ sendTime, receiveTime time.Duration }
+
+// maxClockDrift bounds the relative speed of two monotonic clocks. NTP slews each by at most 500 ppm.
+const maxClockDrift = 0.001
+
+// computeEarliestCoordinatorTime returns a lower bound of the coordinator's time
+// at localTime. A list that is stale at that bound is certainly stale.
+func computeEarliestCoordinatorTime(samples []clockSample, localTime time.Duration) (bound time.Duration) {
+	for _, sample := range samples {
+		elapsed := localTime - sample.receiveTime
+		bound = max(bound, sample.sendTime+elapsed-time.Duration(maxClockDrift*float64(elapsed.Abs())))
+	}
+	return bound
+}

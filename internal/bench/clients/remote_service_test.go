@@ -1,0 +1,75 @@
+package clients
+
+import (
+	"context"
+	"math/rand/v2"
+	"net"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"levee.example/levee/internal/bench/workload"
+)
+
+func TestEarliestCoordinatorTimeIsATightLowerBound(t *testing.T) {
+	const minDelay, pollInterval = 200 * time.Microsecond, 100 * time.Millisecond
+	random := rand.New(rand.NewPCG(1, 1))
+	for _, drift := range []float64{-0.0009, 0, 0.0009} {
+		getLocalTime := func(coordinatorTime time.Duration) time.Duration {
+			return time.Hour + time.Duration(float64(coordinatorTime)*(1+drift))
+		}
+		var samples []clockSample
+		for i := range 6000 {
+			sendTime, delay := time.Duration(i)*pollInterval, minDelay
+			if i%2 == 1 {
+				delay += time.Duration(random.Int64N(int64(time.Second)))
+			}
+			samples = append(samples, clockSample{sendTime: sendTime, receiveTime: getLocalTime(sendTime + delay)})
+		}
+		for range 100 {
+			actual := time.Second + time.Duration(random.Int64N(int64(500*time.Second)))
+			bound := computeEarliestCoordinatorTime(samples, getLocalTime(actual))
+			require.LessOrEqual(t, bound, actual, "drift=%g", drift)
+			require.Greater(t, bound, actual-time.Millisecond, "drift=%g", drift)
+		}
+	}
+}
+
+func newLocalListener(t *testing.T) net.Listener {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	return listener
+}
+
+func TestJoinedProcessRefusesInvalidCallsAndReportsAnIncompleteRun(t *testing.T) {
+	listener := newLocalListener(t)
+	// A connection that is not a client process does not count as one.
+	other, err := net.Dial("tcp", listener.Addr().String())
+	require.NoError(t, err)
+	require.NoError(t, other.Close())
+	joinErrors := make(chan error, 1)
+	go func() { joinErrors <- JoinRun(t.Context(), listener.Addr().String(), time.Minute) }()
+	remote, err := AcceptControllers(t.Context(), listener, 1, NewClock(time.Now()), t.Logf)
+	require.NoError(t, err)
+
+	_, err = remote.PollReaders(t.Context(), 1)
+	require.ErrorContains(t, err, errNotStarted.Error())
+	config := Config{Traffic: workload.NewDefaultTraffic(1)}
+	require.ErrorContains(t, remote.StartControllers(t.Context(), config, 0), "0 endpoints")
+	config.Endpoints, config.Traffic.ControllerCount = []string{listener.Addr().String()}, -1
+	require.ErrorContains(t, remote.StartControllers(t.Context(), config, 0), "controllers (-1)")
+	_, err = callClient[int64](t.Context(), remote.processes[0].client, "OpenWriter", config)
+	require.ErrorContains(t, err, "can't find method")
+
+	remote.Close()
+	require.ErrorContains(t, <-joinErrors, "before the run was complete")
+}
+
+func TestAcceptControllersEndsWithItsContext(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	_, err := AcceptControllers(ctx, newLocalListener(t), 2, NewClock(time.Now()), t.Logf)
+	require.ErrorIs(t, err, context.Canceled)
+	require.ErrorContains(t, err, "0 of 2 client processes")
+}

@@ -1,0 +1,85 @@
+package storm
+
+import (
+	"net"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
+
+	"levee.example/levee/internal/bench/clients"
+	"levee.example/levee/internal/bench/verify/verifytest"
+	"levee.example/levee/internal/bench/workload"
+	"levee.example/levee/internal/localcluster"
+)
+
+// runJoinedStorm runs 7 controllers in 3 joined processes, against a learner. A non-nil alter sees the learner's responses.
+func runJoinedStorm(t *testing.T, alter func(proto.Message) error) (*Report, error) {
+	options := StormOptions{Options: newTestOptions(t), Fault: FaultNone, RemoteProcessCount: 3}
+	options.Cluster.MemberCount, options.Traffic.ControllerCount, options.Traffic.ReadProbeInterval = 1, 7, 10*time.Millisecond
+	ctx := verifytest.NewContext(t)
+	cluster, err := localcluster.Start(ctx, options.Cluster)
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, cluster.Close()) })
+	options.Endpoints = cluster.GetEndpoints()
+	learner, err := cluster.AddMember(ctx, true)
+	require.NoError(t, err)
+	require.NoError(t, learner.WaitUntilReady(ctx))
+	options.ControllerEndpoints = []string{learner.ClientURL}
+	if alter != nil {
+		options.ControllerEndpoints = []string{startAlteringProxy(t, learner.ClientURL, alter)}
+	}
+
+	options.Listener, err = net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	var processes errgroup.Group
+	for range options.RemoteProcessCount {
+		processes.Go(func() error { return clients.JoinRun(ctx, options.Listener.Addr().String(), verifytest.Timeout) })
+	}
+	report, err := RunStorm(ctx, options)
+	require.NoError(t, processes.Wait())
+	return report, err
+}
+
+func TestStormWithJoinedProcessesAndALearner(t *testing.T) {
+	report, err := runJoinedStorm(t, nil)
+	requireCorrectRun(t, report, err)
+	require.Equal(t, 7, report.Storm.ListedCount)
+	require.Equal(t, 7+workload.PrefixCount+report.RelistCount, report.Verified.ListCount)
+	require.Positive(t, report.Verified.ReadCount)
+	require.Len(t, report.MemoryPeaks, 2)
+	for _, peak := range report.MemoryPeaks {
+		require.Positive(t, peak.TotalBytes)
+	}
+}
+
+func TestStormReportsAWrongListOfAJoinedProcess(t *testing.T) {
+	var isAltered atomic.Bool
+	report, err := runJoinedStorm(t, func(message proto.Message) error {
+		if chunk, ok := message.(*pb.RangeStreamResponse); ok && isAltered.CompareAndSwap(false, true) {
+			chunk.RangeResponse.Kvs[0].Version++
+		}
+		return nil
+	})
+	require.NoError(t, err)
+	require.False(t, report.IsValid)
+	require.Len(t, report.WrongAnswers, 1)
+	require.Regexp(t, "^controller .* a wrong key, revision, version or value", report.WrongAnswers[0])
+}
+
+func TestStormReportsAStaleReadProbe(t *testing.T) {
+	var isAltered atomic.Bool
+	report, err := runJoinedStorm(t, func(message proto.Message) error {
+		if response, ok := message.(*pb.RangeResponse); ok && isAltered.CompareAndSwap(false, true) {
+			response.Header.Revision = 1
+		}
+		return nil
+	})
+	require.NoError(t, err)
+	require.False(t, report.IsValid)
+	require.Regexp(t, "^read probe .* is stale", report.WrongAnswers[0])
+}
