@@ -26,6 +26,6 @@ func newRootCommand() *cobra.Command {
 		Short:        "Measure and check Levee, or any etcd-compatible server, from outside",
 		SilenceUsage: true,
 	}
-	root.AddCommand(newStormCommand(), newJoinCommand(), newCatchUpCommand(), newCompareCommand(), newOverloadCommand(), newLoadProcessCommand(), newVerifyCommand(), newClientProcessCommand())
+	root.AddCommand(newStormCommand(), newJoinCommand(), newCatchUpCommand(), newCompareCommand(), newRooflineServerCommand(), newOverloadCommand(), newLoadProcessCommand(), newVerifyCommand(), newClientProcessCommand())
 	return root
 }
