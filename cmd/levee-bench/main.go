@@ -22,8 +22,10 @@ func main() {
 
 func newRootCommand() *cobra.Command {
 	root := &cobra.Command{
-		Use:          "levee-bench",
-		Short:        "Measure and check Levee, or any etcd-compatible server, from outside",
+		Use:   "levee-bench",
+		Short: "Measure and check Levee, or any etcd-compatible server, from outside",
+		Example: `  levee-bench storm --scale 0.02   # a laptop-sized restart storm
+  levee-bench verify               # check the guarantees under faults`,
 		SilenceUsage: true,
 	}
 	root.AddCommand(newStormCommand(), newJoinCommand(), newCatchUpCommand(), newCompareCommand(), newRooflineServerCommand(), newOverloadCommand(), newLoadProcessCommand(), newVerifyCommand(), newClientProcessCommand())

@@ -53,6 +53,9 @@ func newDevCommand() *cobra.Command {
 }
 
 func runDevCluster(ctx context.Context, options localcluster.Options, output io.Writer) error {
+	if _, err := fmt.Fprintf(output, "Starting %d members.\n", options.MemberCount); err != nil {
+		return err
+	}
 	startContext, cancelStart := context.WithTimeout(ctx, devTimeout)
 	defer cancelStart()
 	cluster, err := localcluster.Start(startContext, options)

@@ -55,21 +55,23 @@ func addImplicitServe(arguments []string) []string {
 func newRootCommand() *cobra.Command {
 	versionText := fmt.Sprintf("Levee %s (etcd API %s, %s)\n", version.Levee, version.EtcdServer, runtime.Version())
 	root := &cobra.Command{
-		Use:          "levee",
-		Short:        "A replicated key-value store with etcd's API and a fixed memory budget",
-		Long:         "A replicated key-value store with etcd's API and a fixed memory budget.\n\nWithout a command, levee runs `levee serve`, so it can stand in for the etcd binary.",
+		Use:   "levee",
+		Short: "A replicated key-value store with etcd's API and a fixed memory budget",
+		Long:  "A replicated key-value store with etcd's API and a fixed memory budget.\n\nWithout a command, levee runs `levee serve`, so it can stand in for the etcd binary.",
+		Example: `  levee dev      # five members on this machine
+  levee status   # their roles, lag and memory
+  levee serve --name a --data-dir /var/lib/levee --memory-budget 2GiB`,
 		Version:      version.Levee,
 		SilenceUsage: true,
 	}
 	root.SetVersionTemplate(versionText)
-	root.AddCommand(newServeCommand())
-	root.AddCommand(newDevCommand())
-	root.AddCommand(newSnapshotCommand())
+	root.AddCommand(newServeCommand(), newDevCommand(), newStatusCommand(), newSnapshotCommand())
 	root.AddCommand(&cobra.Command{
-		Use:   "version",
-		Short: "Print Levee's version",
-		Args:  cobra.NoArgs,
-		Run:   func(command *cobra.Command, _ []string) { _, _ = fmt.Fprint(command.OutOrStdout(), versionText) },
+		Use:     "version",
+		Short:   "Print Levee's version",
+		Example: "  levee version",
+		Args:    cobra.NoArgs,
+		Run:     func(command *cobra.Command, _ []string) { _, _ = fmt.Fprint(command.OutOrStdout(), versionText) },
 	})
 	return root
 }

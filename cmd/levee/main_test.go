@@ -1,9 +1,11 @@
 package main
 
 import (
+	"bytes"
 	"strings"
 	"testing"
 
+	"github.com/spf13/cobra"
 	"github.com/stretchr/testify/require"
 )
 
@@ -18,5 +20,33 @@ func TestEtcdCommandLinesAreTranslated(t *testing.T) {
 		"snapshot status -w json": "snapshot status -w json",
 	} {
 		require.Equal(t, strings.Fields(expected), addImplicitServe(expandSingleDashFlags(strings.Fields(commandLine))), "command line %q", commandLine)
+	}
+}
+
+// runCommand returns the standard output and standard error of `levee arguments...`.
+func runCommand(t *testing.T, arguments ...string) (string, error) {
+	var output bytes.Buffer
+	root := newRootCommand()
+	root.SetOut(&output)
+	root.SetErr(&output)
+	root.SetArgs(arguments)
+	err := root.ExecuteContext(t.Context())
+	return output.String(), err
+}
+
+func TestEveryCommandHasExamplesThatParse(t *testing.T) {
+	for commands := []*cobra.Command{newRootCommand()}; len(commands) > 0; commands = append(commands[1:], commands[0].Commands()...) {
+		exampleCount := 0
+		for line := range strings.Lines(strings.ReplaceAll(commands[0].Example, "\\\n", "")) {
+			line, _, _ = strings.Cut(line, "#")
+			if words := strings.Fields(line); len(words) > 0 && words[0] == "levee" {
+				command, arguments, err := newRootCommand().Find(words[1:])
+				require.NoError(t, err, line)
+				require.NoError(t, command.ParseFlags(arguments), line)
+				require.NoError(t, command.ValidateArgs(command.Flags().Args()), line)
+				exampleCount++
+			}
+		}
+		require.Positive(t, exampleCount, "examples of %q", commands[0].CommandPath())
 	}
 }

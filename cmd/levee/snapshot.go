@@ -26,6 +26,9 @@ func newSnapshotCommand() *cobra.Command {
 		Use:   "snapshot",
 		Short: "Verify and restore backups, and import etcd snapshots",
 		Long:  "Verify and restore the files that `etcdctl snapshot save` writes, from Levee or from etcd.",
+		Example: `  etcdctl snapshot save backup.db
+  levee snapshot status backup.db
+  levee snapshot restore backup.db --data-dir default.levee`,
 	}
 	command.AddCommand(newSnapshotStatusCommand(), newSnapshotRestoreCommand())
 	return command
@@ -46,18 +49,17 @@ func newSnapshotStatusCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "status FILE",
 		Short: "Verify a Levee backup or an etcd snapshot, and describe it",
-		Args:  cobra.ExactArgs(1),
+		Example: `  levee snapshot status backup.db
+  levee snapshot status backup.db -w json`,
+		Args: cobra.ExactArgs(1),
 	}
-	outputFormat := command.Flags().StringP("write-out", "w", "simple", "Output format: simple, table (the same) or json")
+	format := addOutputFormatFlag(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		if *outputFormat != "simple" && *outputFormat != "table" && *outputFormat != "json" {
-			return fmt.Errorf("--write-out is %q, expected simple, table or json", *outputFormat)
-		}
 		status, err := snapshot.GetStatus(command.Context(), arguments[0], newProgressPrinter(command.ErrOrStderr()))
 		if err != nil {
 			return fmt.Errorf("verify %s: %w", arguments[0], err)
 		}
-		if *outputFormat == "json" {
+		if *format == formatJSON {
 			return json.NewEncoder(command.OutOrStdout()).Encode(status)
 		}
 		return printSnapshotStatus(command.OutOrStdout(), status)

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"bytes"
 	"path/filepath"
 	"testing"
 
@@ -13,16 +12,6 @@ import (
 	"levee.example/levee/internal/member/membertest"
 )
 
-func runSnapshotCommand(t *testing.T, arguments ...string) (string, error) {
-	var output bytes.Buffer
-	root := newRootCommand()
-	root.SetOut(&output)
-	root.SetErr(&output)
-	root.SetArgs(append([]string{"snapshot"}, arguments...))
-	err := root.ExecuteContext(t.Context())
-	return output.String(), err
-}
-
 func TestSnapshotStatusAndRestore(t *testing.T) {
 	source := membertest.StartCluster(t, 1)[0]
 	_, err := source.NewClient().Put(t.Context(), "key", "value")
@@ -31,17 +20,17 @@ func TestSnapshotStatusAndRestore(t *testing.T) {
 	_, err = etcdsnapshot.SaveWithVersion(t.Context(), zap.NewNop(), clientv3.Config{Endpoints: []string{source.ClientURL}, Logger: zap.NewNop()}, path)
 	require.NoError(t, err)
 
-	output, err := runSnapshotCommand(t, "status", path)
+	output, err := runCommand(t, "snapshot", "status", path)
 	require.NoError(t, err)
 	require.Regexp(t, `(?s)Revision: +2\n.*Keys: +1\n.*\(verified\)`, output)
-	output, err = runSnapshotCommand(t, "status", path, "-w", "json")
+	output, err = runCommand(t, "snapshot", "status", path, "-w", "json")
 	require.NoError(t, err)
 	require.Contains(t, output, `"totalKey":1`)
-	_, err = runSnapshotCommand(t, "status", path, "-w", "yaml")
+	_, err = runCommand(t, "snapshot", "status", path, "-w", "yaml")
 	require.ErrorContains(t, err, "--write-out")
 
 	restored := membertest.New(t, "restored")
-	output, err = runSnapshotCommand(t, "restore", path, "--name", restored.Name, "--data-dir", restored.DataDirectory,
+	output, err = runCommand(t, "snapshot", "restore", path, "--name", restored.Name, "--data-dir", restored.DataDirectory,
 		"--initial-advertise-peer-urls", restored.PeerURL, "--bump-revision", "100", "--mark-compacted")
 	require.NoError(t, err)
 	require.Contains(t, output, "at revision 102")

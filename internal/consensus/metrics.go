@@ -1,6 +1,9 @@
 package consensus
 
 import (
+	"strconv"
+	"strings"
+
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 )
@@ -57,6 +60,12 @@ func (c statusCollector) Collect(output chan<- prometheus.Metric) {
 	emit("etcd_server_proposals_pending", "Proposals of this member that await their result.", float64(status.PendingProposalCount), nil)
 	emit("levee_raft_term", "The current Raft term.", float64(status.Term), nil)
 	emit("levee_disk_verified", "0 while the member recovers from a possibly old or empty disk.", toFloat(status.IsVerified), nil)
+	for _, member := range c.node.GetMembers() {
+		emit("levee_member_info", "1 for each member that this member knows.", 1, prometheus.Labels{
+			"member": member.ID.String(), "is_voter": strconv.FormatBool(member.IsVoter()),
+			"name": strings.ToValidUTF8(member.Name, "?"), "client_urls": strings.ToValidUTF8(strings.Join(member.ClientURLs, ","), "?"),
+		})
+	}
 	for _, lag := range status.Lags {
 		labels := prometheus.Labels{"member": lag.ID.String()}
 		emit("levee_log_retained_bytes", "Log that is kept for a member and not for the store.", float64(lag.RetainedBytes), labels)

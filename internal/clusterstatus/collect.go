@@ -1,0 +1,99 @@
+package clusterstatus
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"net/http"
+	"slices"
+)
+
+// Collect queries endpoints and every member that they know, and returns the members in the order of their names.
+func Collect(ctx context.Context, client *http.Client, endpoints []string) []Member {
+	discovered := queryAll(endpoints, func(endpoint string) result { return queryMetrics(ctx, client, endpoint) })
+	members, failures := discoverMembers(discovered)
+	endpoints = nil
+	for _, member := range members {
+		endpoints = append(endpoints, member.Endpoint)
+	}
+	results := queryAll(endpoints, func(endpoint string) result {
+		if problem, hasFailed := failures[endpoint]; hasFailed {
+			return result{problem: problem}
+		}
+		if endpoint == "" {
+			return result{problem: "the member has never started"}
+		}
+		queried := queryMetrics(ctx, client, endpoint)
+		if queried.report != nil {
+			queried.problem = queryProblem(ctx, client, endpoint)
+		}
+		return queried
+	})
+	applyResults(members, results)
+	return members
+}
+
+// discoverMembers returns the members to query, and the problem of each endpoint that has failed.
+func discoverMembers(results []result) (members []Member, failures map[string]string) {
+	membersByID, failures := map[string]Member{}, map[string]string{}
+	var newest *report
+	for _, queried := range results {
+		if queried.report == nil {
+			failures[queried.endpoint] = queried.problem
+		} else if newest == nil || queried.report.appliedIndex > newest.appliedIndex {
+			newest = queried.report
+		}
+	}
+	if newest != nil {
+		for _, member := range newest.knownMembers {
+			membersByID[member.ID] = member
+		}
+	}
+	// An endpoint that has answered replaces the member's client URL, which may be unreachable from here.
+	for _, queried := range results {
+		if queried.report != nil {
+			id := queried.report.id
+			membersByID[id] = Member{ID: id, Name: membersByID[id].Name, Endpoint: queried.endpoint}
+		}
+	}
+	members = slices.Collect(maps.Values(membersByID))
+	for endpoint := range failures {
+		if !slices.ContainsFunc(members, func(member Member) bool { return member.Endpoint == endpoint }) {
+			members = append(members, Member{Endpoint: endpoint})
+		}
+	}
+	slices.SortFunc(members, func(a, b Member) int {
+		return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.Endpoint, b.Endpoint), cmp.Compare(a.ID, b.ID))
+	})
+	return members, failures
+}
+
+// applyResults completes members[i] from results[i], and from what the other members report about it.
+func applyResults(members []Member, results []result) {
+	var commitIndex int64
+	retainedBytes, firstNeededIndexes := map[string]int64{}, map[string]int64{}
+	for _, queried := range results {
+		if queried.report == nil {
+			continue
+		}
+		commitIndex = max(commitIndex, queried.report.commitIndex)
+		for id, index := range queried.report.firstNeededIndexes {
+			firstNeededIndexes[id] = max(firstNeededIndexes[id], index)
+			retainedBytes[id] = max(retainedBytes[id], queried.report.retainedBytes[id])
+		}
+	}
+	for index, queried := range results {
+		member := &members[index]
+		member.Role, member.Problem, member.RetainedLogBytes = RoleUnreachable, queried.problem, retainedBytes[member.ID]
+		switch report := queried.report; {
+		case report != nil && report.id == member.ID:
+			member.Role, member.Usage, member.LagEntryCount = report.role, &report.usage, new(max(commitIndex-report.appliedIndex, 0))
+			continue
+		case report != nil:
+			member.Problem = "the endpoint belongs to the member " + report.id
+		}
+		if firstNeededIndex, isKnown := firstNeededIndexes[member.ID]; isKnown {
+			member.LagEntryCount = new(max(commitIndex+1-firstNeededIndex, 0))
+		}
+	}
+}
