@@ -6,10 +6,16 @@ KUBERNETES_1_37_VERSION := v1.37.2
 KUBE_APISERVERS ?= bin/kube-apiserver-1.34 bin/kube-apiserver-1.37
 # Extra flags for `make storm`, such as STORM_FLAGS=--scale=1.
 STORM_FLAGS ?= --scale=0.02
+# The archives that `make dist` builds, as GOOS-GOARCH.
+DIST_PLATFORMS ?= linux-amd64 linux-arm64 darwin-arm64
+# Without cgo the binaries are static, and need no cross compiler. With it, only this machine's platform can be built.
+DIST_CGO_ENABLED ?= 0
+# The race detector needs a C compiler.
+RACE_FLAG = $(if $(filter 1,$(shell go env CGO_ENABLED)),-race)
 
 export PATH := $(CURDIR)/bin:$(PATH)
 
-.PHONY: build storm test lint unit-test cluster-test kubernetes-test kube-apiserver-test clean
+.PHONY: build storm test lint unit-test cluster-test kubernetes-test kube-apiserver-test format-fixtures dist clean
 
 build:
 	go build -o bin/ ./cmd/...
@@ -27,11 +33,11 @@ lint: bin/golangci-lint
 CLUSTER_PACKAGES = $(shell go list ./test/... ./internal/bench/verify ./internal/bench/overload ./internal/bench/storm ./internal/bench/compare)
 
 unit-test:
-	go test -race -timeout 20m $(filter-out $(CLUSTER_PACKAGES),$(shell go list ./...))
+	go test $(RACE_FLAG) -timeout 20m $(filter-out $(CLUSTER_PACKAGES),$(shell go list ./...))
 
 # Each of these packages runs many member processes, so they take turns.
 cluster-test: bin/etcd bin/etcdctl
-	go test -race -timeout 20m -p 2 $(CLUSTER_PACKAGES)
+	go test $(RACE_FLAG) -timeout 20m -p 2 $(CLUSTER_PACKAGES)
 
 # test/kubernetes is a module of its own. -count=1, because go test does not know that its results depend on bin/levee.
 KUBERNETES_TEST := LEVEE_TEST_BINARY=$(CURDIR)/bin/levee go test -C test/kubernetes -count=1
@@ -41,6 +47,20 @@ kubernetes-test: build
 
 kube-apiserver-test: build $(KUBE_APISERVERS)
 	for binary in $(abspath $(KUBE_APISERVERS)); do KUBE_APISERVER=$$binary $(KUBERNETES_TEST) -v ./apiserver || exit; done
+
+# Run this only for a version that has not been released: the fixtures stand for data that users have.
+format-fixtures:
+	go test ./test/formats -run TestWriteFixtures -count=1 -write-fixtures
+
+dist:
+	rm -rf dist
+	version=$$(go run ./cmd/levee version | cut -d' ' -f2) && for platform in $(DIST_PLATFORMS); do \
+		name=levee-$$version-$$platform && mkdir -p dist/$$name && \
+		CGO_ENABLED=$(DIST_CGO_ENABLED) GOOS=$${platform%-*} GOARCH=$${platform#*-} go build -trimpath -o dist/$$name/ ./cmd/... && \
+		cp -R README.md CHANGELOG.md LICENSE deploy docs dist/$$name/ && \
+		tar -czf dist/$$name.tar.gz -C dist $$name && rm -r dist/$$name || exit; \
+	done
+	cd dist && $(if $(shell command -v sha256sum),sha256sum,shasum -a 256) *.tar.gz > SHA256SUMS
 
 clean:
 	rm -rf bin dist

@@ -1,0 +1,19 @@
+# Copy this file to /etc/kubernetes/patches on every control plane node.
+spec:
+  containers:
+    - name: etcd
+      # The member takes the limit as its memory budget.
+      resources:
+        requests:
+          memory: 2Gi
+        limits:
+          memory: 2Gi
+      volumeMounts:
+        - name: levee-witness
+          mountPath: /run/levee
+  volumes:
+    # The witness must outlive the pod, but not a reboot.
+    - name: levee-witness
+      hostPath:
+        path: /run/levee
+        type: DirectoryOrCreate
