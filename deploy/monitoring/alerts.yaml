@@ -1,0 +1,76 @@
+# Prometheus rules for the memory budget. etcd's standard alerts cover leaders, latency and disk space.
+groups:
+  - name: levee
+    rules:
+      - alert: LeveeMemoryNearBudget
+        # The cgroup's figures are left out: they include the other processes of a shared cgroup.
+        expr: levee_memory_anonymous_bytes / levee_memory_budget_bytes > 0.85
+        for: 1m
+        labels:
+          severity: critical
+        annotations:
+          summary: "{{ $labels.instance }} uses {{ $value | humanizePercentage }} of its memory budget."
+          description: Shedding should keep it lower. Raise the budget, and report this as a bug.
+      - alert: LeveeMemoryShedding
+        expr: avg_over_time(levee_memory_shedding[5m]) > 0.2
+        labels:
+          severity: warning
+        annotations:
+          summary: "{{ $labels.instance }} sheds load to stay in its memory budget."
+          description: Find the full pools with `levee status`. Raise the budget, or add read replicas.
+      - alert: LeveeRequestsRefused
+        expr: rate(levee_pool_refusals_total[2m]) > 0
+        for: 5m
+        labels:
+          severity: warning
+        annotations:
+          summary: "{{ $labels.instance }} keeps refusing requests, because the pool {{ $labels.pool }} is full."
+          description: Find the client that fills the pool, or raise the budget.
+      - alert: LeveePoolNearlyFull
+        # Refusals start at 75%. The other pools make requests wait, and are full in every storm.
+        expr: levee_pool_used_bytes{pool=~"connections|watchers|.*_streams"} / levee_pool_limit_bytes > 0.7
+        for: 15m
+        labels:
+          severity: warning
+        annotations:
+          summary: "The pool {{ $labels.pool }} of {{ $labels.instance }} is {{ $value | humanizePercentage }} full."
+          description: It has no room for the clients of a failed member. Raise the budget, or add read replicas.
+      - alert: LeveeListsQueued
+        expr: levee_list_queued > 0
+        for: 10m
+        labels:
+          severity: warning
+        annotations:
+          summary: "Lists have waited for admission on {{ $labels.instance }} for 10 minutes."
+          description: Look for clients that list in a loop, or add read replicas.
+      - alert: LeveeWatchersEvicted
+        expr: increase(levee_watch_evictions_total[10m]) > 0
+        labels:
+          severity: info
+        annotations:
+          summary: "{{ $labels.instance }} has evicted watch streams as {{ $labels.reason }}."
+          description: A client reads its events too slowly.
+      - alert: LeveeLogRetainedForMember
+        expr: max without (instance, pod) (levee_log_retained_bytes) > 1024 ^ 3
+        for: 10m
+        labels:
+          severity: warning
+        annotations:
+          summary: "The member {{ $labels.member }} holds back {{ $value | humanize1024 }}B of log."
+          description: It is stopped or slow. Start it, or remove it from the cluster.
+      - alert: LeveeMemberNeedsSnapshot
+        expr: max without (instance, pod) (levee_member_needs_snapshot) == 1
+        for: 15m
+        labels:
+          severity: warning
+        annotations:
+          summary: "The member {{ $labels.member }} has needed a snapshot for 15 minutes."
+          description: Check that it runs and has free disk space, and read the leader's log.
+      - alert: LeveeMemberNotVerified
+        expr: levee_disk_verified == 0
+        for: 10m
+        labels:
+          severity: critical
+        annotations:
+          summary: "{{ $labels.instance }} has not recovered since its start, and does not vote."
+          description: "`levee status` says what it waits for."

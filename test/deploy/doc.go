@@ -1,0 +1,2 @@
+// Package deploy checks the files in deploy/ against the levee binary.
+package deploy

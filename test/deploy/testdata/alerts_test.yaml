@@ -1,0 +1,42 @@
+# For `promtool test rules`. Member a has every problem, and member b is in a storm that it handles.
+rule_files:
+  - ../../../deploy/monitoring/alerts.yaml
+tests:
+  - interval: 1m
+    input_series:
+      - {series: 'levee_memory_budget_bytes{instance="a"}', values: 100x20}
+      - {series: 'levee_memory_budget_bytes{instance="b"}', values: 100x20}
+      - {series: 'levee_memory_anonymous_bytes{instance="a"}', values: 90x20}
+      - {series: 'levee_memory_anonymous_bytes{instance="b"}', values: 75x20}
+      - {series: 'levee_memory_shedding{instance="a"}', values: 1x20}
+      - {series: 'levee_memory_shedding{instance="b"}', values: 0x20}
+      - {series: 'levee_pool_refusals_total{instance="a",pool="read_streams"}', values: 0+5x20}
+      - {series: 'levee_pool_refusals_total{instance="b",pool="read_streams"}', values: 0x17 9 9 9}
+      - {series: 'levee_pool_limit_bytes{instance="a",pool="watch_streams"}', values: 100x20}
+      - {series: 'levee_pool_used_bytes{instance="a",pool="watch_streams"}', values: 74x20}
+      - {series: 'levee_pool_limit_bytes{instance="b",pool="list_send"}', values: 100x20}
+      - {series: 'levee_pool_used_bytes{instance="b",pool="list_send"}', values: 100x20}
+      - {series: 'levee_list_queued{instance="a"}', values: 3x20}
+      - {series: 'levee_list_queued{instance="b"}', values: 0x17 50 50 50}
+      - {series: 'levee_watch_evictions_total{instance="a",reason="stalled"}', values: 0x17 1 1 1}
+      - {series: 'levee_watch_evictions_total{instance="b",reason="stalled"}', values: 4x20}
+      - {series: 'levee_log_retained_bytes{instance="b",member="a"}', values: 2000000000x20}
+      - {series: 'levee_log_retained_bytes{instance="c",member="a"}', values: 2000000000x20}
+      - {series: 'levee_log_retained_bytes{instance="c",member="b"}', values: 67108864x20}
+      - {series: 'levee_member_needs_snapshot{instance="c",member="a"}', values: 1x20}
+      - {series: 'levee_member_needs_snapshot{instance="c",member="b"}', values: 0x20}
+      - {series: 'levee_disk_verified{instance="a"}', values: 0x20}
+      - {series: 'levee_disk_verified{instance="b"}', values: 1x20}
+    promql_expr_test:
+      - expr: count by (alertname, instance, member) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="LeveeMemoryNearBudget",instance="a"}', value: 1}
+          - {labels: '{alertname="LeveeMemoryShedding",instance="a"}', value: 1}
+          - {labels: '{alertname="LeveeRequestsRefused",instance="a"}', value: 1}
+          - {labels: '{alertname="LeveePoolNearlyFull",instance="a"}', value: 1}
+          - {labels: '{alertname="LeveeListsQueued",instance="a"}', value: 1}
+          - {labels: '{alertname="LeveeWatchersEvicted",instance="a"}', value: 1}
+          - {labels: '{alertname="LeveeLogRetainedForMember",member="a"}', value: 1}
+          - {labels: '{alertname="LeveeMemberNeedsSnapshot",member="a"}', value: 1}
+          - {labels: '{alertname="LeveeMemberNotVerified",instance="a"}', value: 1}
