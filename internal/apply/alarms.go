@@ -56,16 +56,21 @@ func newAlarmSet(alarms []Alarm) alarmSet {
 	return set
 }
 
+func decodeAlarmRecord(key, value []byte) (Alarm, error) {
+	if len(key) != alarmKeySizeBytes || len(value) != 1 || value[0] != alarmRecordFormatVersion {
+		return Alarm{}, fmt.Errorf("alarm record with key %x and value %x is not in format version %d", key, value, alarmRecordFormatVersion)
+	}
+	return Alarm{Type: pb.AlarmType(binary.BigEndian.Uint32(key)), Member: consensus.NodeID(binary.BigEndian.Uint64(key[4:]))}, nil
+}
+
 func readAlarms(store *mvcc.Store) (alarmSet, error) {
 	var alarms []Alarm
 	var decodeErr error
 	err := store.VisitRecords(mvcc.TableAlarms, func(key, value []byte) bool {
-		if len(key) != alarmKeySizeBytes || len(value) != 1 || value[0] != alarmRecordFormatVersion {
-			decodeErr = fmt.Errorf("alarm record with key %x and value %x is not in format version %d", key, value, alarmRecordFormatVersion)
-			return false
-		}
-		alarms = append(alarms, Alarm{Type: pb.AlarmType(binary.BigEndian.Uint32(key)), Member: consensus.NodeID(binary.BigEndian.Uint64(key[4:]))})
-		return true
+		var alarm Alarm
+		alarm, decodeErr = decodeAlarmRecord(key, value)
+		alarms = append(alarms, alarm)
+		return decodeErr == nil
 	})
 	return newAlarmSet(alarms), errors.Join(err, decodeErr)
 }

@@ -29,6 +29,16 @@ func TestCommandFormatIsStable(t *testing.T) {
 	require.Equal(t, expected, hex.EncodeToString(encodeTestTxn(newCompareAndSwap("k", 5, "v"))))
 }
 
+func TestUnknownFormatVersionsAreRefused(t *testing.T) {
+	require.ErrorContains(t, checkCommand([]byte{commandFormatVersion + 1, byte(commandCompact), 1}), "format version 2")
+	_, err := decodeAlarmRecord(Alarm{}.encodeKey(), []byte{alarmRecordFormatVersion + 1})
+	require.ErrorContains(t, err, "value 02 is not in format version 1")
+	report := make([]byte, listReportSizeBytes)
+	report[0] = listReportFormatVersion + 1
+	_, err = new(listReports).handleReport(t.Context(), report)
+	require.ErrorContains(t, err, "starts with 02 and has 9 bytes is not in format version 1")
+}
+
 func TestApplyStopsAtUnknownOrTruncatedCommand(t *testing.T) {
 	for _, command := range [][]byte{
 		{commandFormatVersion + 1, byte(commandCompact), 1},

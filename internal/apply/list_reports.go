@@ -48,7 +48,7 @@ func (r *listReports) sendReports(ctx context.Context, interval time.Duration) {
 
 func (r *listReports) handleReport(_ context.Context, report []byte) ([]byte, error) {
 	if len(report) != listReportSizeBytes || report[0] != listReportFormatVersion {
-		return nil, fmt.Errorf("list report of %d bytes is not in format version %d", len(report), listReportFormatVersion)
+		return nil, fmt.Errorf("list report that starts with %.1x and has %d bytes is not in format version %d", report, len(report), listReportFormatVersion)
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

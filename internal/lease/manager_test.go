@@ -333,3 +333,12 @@ func FuzzLeaderCall(f *testing.F) {
 		}
 	})
 }
+
+func TestUnknownFormatVersionsAreRefused(t *testing.T) {
+	_, _, err := decodeCall([]byte{callFormatVersion + 1, 0})
+	require.ErrorContains(t, err, "lease call that starts with 0200 and has 2 bytes is not in format version 1")
+	value := make([]byte, recordSizeBytes)
+	value[0] = recordFormatVersion + 1
+	_, err = decodeRecord(encodeRecordKey(1), value)
+	require.ErrorContains(t, err, "is not in format version 1")
+}

@@ -58,7 +58,7 @@ func encodeCall(queries []query, waitsForApply bool) []byte {
 
 func decodeCall(data []byte) (queries []query, waitsForApply bool, err error) {
 	if len(data) < 2 || data[0] != callFormatVersion || data[1] > 1 || (len(data)-2)%querySizeBytes != 0 {
-		return nil, false, fmt.Errorf("lease call of %d bytes is not in format version %d", len(data), callFormatVersion)
+		return nil, false, fmt.Errorf("lease call that starts with %.2x and has %d bytes is not in format version %d", data, len(data), callFormatVersion)
 	}
 	queries = make([]query, (len(data)-2)/querySizeBytes)
 	for index := range queries {

@@ -87,11 +87,24 @@ func TestDamageIsReportedAsCorruption(t *testing.T) {
 }
 
 func TestUnknownFormatVersionIsRefused(t *testing.T) {
-	err := readDamagedStore(t, "values/MANIFEST", func(contents []byte) []byte {
-		contents[4] = 3
-		return contents
-	})
-	require.ErrorContains(t, err, "format version 3")
+	for _, pattern := range []string{"values/MANIFEST", "values/*.run"} {
+		err := readDamagedStore(t, pattern, func(contents []byte) []byte {
+			contents[4] = 3
+			return contents
+		})
+		require.ErrorContains(t, err, "format version 3", pattern)
+		require.NotErrorIs(t, err, mvcc.ErrCorrupt, pattern)
+	}
+}
+
+func TestUnknownIndexVersionIsRefused(t *testing.T) {
+	fs := vfs.NewMem()
+	f := newSmallSegmentFixture(t, mvcc.Options{FS: fs})
+	f.Put("key", "value")
+	mvcc.SetIndexFormatVersion(t, f.Store, "3")
+	require.NoError(t, f.Store.Close())
+	_, err := mvcc.Open(mvcc.Options{FS: fs, Directory: mvcctest.StoreDirectory, Log: f.Log})
+	require.ErrorContains(t, err, `format version "3"`)
 	require.NotErrorIs(t, err, mvcc.ErrCorrupt)
 }
 

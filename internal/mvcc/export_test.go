@@ -54,3 +54,10 @@ func CountReclaimedRowSteps(s *Store) (stepCount int, err error) {
 	}
 	return countExcessSteps(iterator), nil
 }
+
+// SetIndexFormatVersion durably replaces the index's format row.
+func SetIndexFormatVersion(t *testing.T, s *Store, version string) {
+	index := s.engine.Load().index
+	require.NoError(t, index.Set([]byte(formatRowKey), []byte(version), pebble.NoSync))
+	require.NoError(t, index.Flush())
+}

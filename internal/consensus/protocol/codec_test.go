@@ -71,6 +71,10 @@ func TestDecodersRefuseLocalMessagesAndUnknownVersions(t *testing.T) {
 	disk := &simulatedDisk{directoryImage: directoryImage{identity: []byte(`{"version":2}`)}}
 	_, err := ReadIdentity(disk)
 	require.ErrorContains(t, err, "format version 2")
+	change, err := proto.Marshal(&raftpb.ConfChangeV2{Context: []byte{entryVersion + 1}})
+	require.NoError(t, err)
+	_, err = decodeChange(change)
+	require.ErrorContains(t, err, "format version 2")
 }
 
 func TestRemoteErrorKeepsItsClass(t *testing.T) {

@@ -1,6 +1,7 @@
 package witness
 
 import (
+	"encoding/binary"
 	"path/filepath"
 	"testing"
 
@@ -39,5 +40,17 @@ func TestRecordOutlivesTheProcessButNotTheBoot(t *testing.T) {
 	require.NoError(t, file.Write(record))
 	require.NoError(t, file.Write(nil))
 	requireRecord(t, file, nil)
+	require.NoError(t, file.Close())
+}
+
+func TestUnknownFormatVersionIsRefused(t *testing.T) {
+	file, err := Open(filepath.Join(t.TempDir(), "witness"))
+	require.NoError(t, err)
+	encoded, err := binary.Append(nil, binary.LittleEndian, &page{Version: formatVersion + 1, BootID: file.bootID})
+	require.NoError(t, err)
+	_, err = file.file.WriteAt(appendChecksum(encoded), 0)
+	require.NoError(t, err)
+	_, err = file.Read()
+	require.ErrorContains(t, err, "format version 2")
 	require.NoError(t, file.Close())
 }
