@@ -74,3 +74,10 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has not recovered since its start, and does not vote."
           description: "`levee status` says what it waits for."
+      - alert: LeveeCorruptFile
+        expr: levee_snapshot_corrupt_files_total > 0
+        labels:
+          severity: critical
+        annotations:
+          summary: "{{ $labels.instance }} has found a corrupt file while it sent a snapshot or a backup."
+          description: Once all other members serve, stop it, empty its data directory and start it again.

@@ -7,7 +7,10 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
+	"levee.example/levee/internal/consensus"
 	"levee.example/levee/internal/rpc"
 	"levee.example/levee/internal/version"
 )
@@ -36,7 +39,12 @@ func (s *Server) sendBackup(stream *rpc.Stream, _ *pb.SnapshotRequest) error {
 		Header: s.newHeader(backup.Revision), RemainingBytes: uint64(backup.SizeBytes), Version: version.EtcdCluster,
 	}}
 	defer writer.stallTimer.Stop()
-	return errors.Join(backup.Write(stream.Context(), writer), backup.Close())
+	err = errors.Join(backup.Write(stream.Context(), writer), backup.Close())
+	if errors.Is(err, consensus.ErrCorruptSnapshotSource) {
+		s.Logger.Error("a backup failed, because the data directory has a corrupt file", "error", err)
+		return status.Errorf(codes.DataLoss, "levee: take the backup from another member: %v", err)
+	}
+	return err
 }
 
 // backupWriter sends what it is given as the blobs of SnapshotResponse messages.

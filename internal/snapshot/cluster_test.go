@@ -204,3 +204,24 @@ func TestBackupWithoutQuorum(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, int64(1), status.KeyCount)
 }
+
+func TestBackupOfCorruptFileFails(t *testing.T) {
+	t.Parallel()
+	m := membertest.StartCluster(t, 1, "--value-copy-delay=1h")[0]
+	_, err := m.NewClient().Put(t.Context(), "key", "intact")
+	require.NoError(t, err)
+	segmentPaths, err := filepath.Glob(filepath.Join(m.DataDirectory, "generation-*", "log", "*.log"))
+	require.NoError(t, err)
+	segment, err := os.OpenFile(segmentPaths[len(segmentPaths)-1], os.O_RDWR, 0)
+	require.NoError(t, err)
+	contents, err := io.ReadAll(segment)
+	require.NoError(t, err)
+	_, err = segment.WriteAt([]byte("X"), int64(strings.Index(string(contents), "intact")))
+	require.NoError(t, errors.Join(err, segment.Close()))
+
+	path := filepath.Join(t.TempDir(), "backup.db")
+	_, err = etcdsnapshot.SaveWithVersion(t.Context(), zap.NewNop(), clientv3.Config{Endpoints: []string{m.ClientURL}, Logger: zap.NewNop()}, path)
+	require.ErrorContains(t, err, "take the backup from another member")
+	require.ErrorContains(t, err, filepath.Base(segment.Name()))
+	require.NoFileExists(t, path)
+}

@@ -47,7 +47,7 @@ type Manager struct {
 	generationMutex sync.RWMutex
 	backupSlots     *semaphore.Weighted
 
-	receivedBytes, sentBytes prometheus.Counter
+	receivedBytes, sentBytes, corruptFiles prometheus.Counter
 }
 
 var _ consensus.Snapshots = (*Manager)(nil)
@@ -65,6 +65,9 @@ func NewManager(options Options) *Manager {
 		}),
 		sentBytes: factory.NewCounter(prometheus.CounterOpts{
 			Name: "levee_snapshot_sent_bytes_total", Help: "Bytes of snapshots sent to other members, and of backups.",
+		}),
+		corruptFiles: factory.NewCounter(prometheus.CounterOpts{
+			Name: "levee_snapshot_corrupt_files_total", Help: "Snapshots and backups that were abandoned because a file failed its checksums.",
 		}),
 	}
 }
@@ -143,7 +146,11 @@ func (s *outgoingSnapshot) GetMetadata() (raftlog.EntryID, []byte) {
 }
 
 func (s *outgoingSnapshot) newSource() (*archive.Source, error) {
-	return archive.NewSource(s.manager.options.Directory.GetFS(), s.links.Path, &s.manifest)
+	source, err := archive.NewSource(s.manager.options.Directory.GetFS(), s.links.Path, &s.manifest)
+	if err == nil {
+		source.VerifyFile = s.verifyFile
+	}
+	return source, err
 }
 
 func (s *outgoingSnapshot) Send(ctx context.Context, writer io.Writer) error {
@@ -151,13 +158,12 @@ func (s *outgoingSnapshot) Send(ctx context.Context, writer io.Writer) error {
 	if err != nil {
 		return err
 	}
-	source.VerifyFile = s.verifyFile
 	m := s.manager
 	m.options.Logger.Info("sending a snapshot", "index", s.manifest.AppliedIndex, "revision", s.manifest.Revision, "size_bytes", source.GetSizeBytes())
 	return source.Write(io.MultiWriter(writer, newByteCounter(m.sentBytes)), m.newStepRunner(ctx, budget.WorkReplication))
 }
 
-// verifyFile keeps damage at rest from spreading to the receiver, where the archive's checksums would hide it.
+// verifyFile keeps damage at rest from spreading to another member or a backup, where the archive's checksums would hide it.
 func (s *outgoingSnapshot) verifyFile(file archive.File, content io.Reader) (err error) {
 	if fs := s.manager.options.Directory.GetFS(); path.Dir(file.Name) == datadir.LogName {
 		err = raftlog.VerifySegment(content, file.SizeBytes)
@@ -165,6 +171,7 @@ func (s *outgoingSnapshot) verifyFile(file archive.File, content io.Reader) (err
 		err = mvcc.VerifyCheckpointFile(fs, fs.PathJoin(s.links.Path, file.Name), content, file.SizeBytes)
 	}
 	if errors.Is(err, raftlog.ErrCorrupt) || errors.Is(err, mvcc.ErrCorrupt) {
+		s.manager.corruptFiles.Inc()
 		return fmt.Errorf("%w: %w", consensus.ErrCorruptSnapshotSource, err)
 	}
 	return err
