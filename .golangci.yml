@@ -30,7 +30,7 @@ linters:
               desc: Levee does not depend on etcd's server module
         foundation:
           list-mode: lax
-          files: ["**/internal/budget/**", "**/internal/raftlog/**", "**/internal/datadir/**", "**/internal/localcluster/**", "**/internal/socketio/**", "!$test"]
+          files: ["**/internal/budget/**", "**/internal/raftlog/**", "**/internal/datadir/**", "**/internal/localcluster/**", "**/internal/socketio/**", "**/internal/clusterstatus/**", "**/examples/**", "!$test"]
           deny: &levee
             - pkg: levee.example/levee
               desc: see the import order in docs/architecture.md

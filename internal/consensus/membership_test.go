@@ -106,7 +106,9 @@ func TestPeersUseMutualTLS(t *testing.T) {
 	c.scheme = "https"
 	c.configure = func(o *Options) {
 		o.PeerServerTLS = &tls.Config{Certificates: source.TLS.Certificates, ClientAuth: tls.RequireAnyClientCert}
-		o.PeerClientTLS = &tls.Config{Certificates: source.TLS.Certificates, RootCAs: roots}
+		o.GetPeerClientTLS = func() (*tls.Config, error) {
+			return &tls.Config{Certificates: source.TLS.Certificates, RootCAs: roots}, nil
+		}
 	}
 	c.startFounders(3)
 	for _, m := range c.members {

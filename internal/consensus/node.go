@@ -152,7 +152,7 @@ func newNode(options Options) *Node {
 	n.view.Store(&view{leadershipChanged: make(chan struct{})})
 	n.metrics = newMetrics(n)
 	n.transport = peer.New(peer.Options{
-		Listeners: options.PeerListeners, ServerTLS: options.PeerServerTLS, ClientTLS: options.PeerClientTLS,
+		Listeners: options.PeerListeners, ServerTLS: options.PeerServerTLS, GetClientTLS: options.GetPeerClientTLS,
 		AdvertiseURLs: options.AdvertisePeerURLs, Incarnation: config.Incarnation,
 		Timeout: max(3*options.ElectionTimeout, 2*time.Second), RetryInterval: 2 * options.HeartbeatInterval,
 		// The margin admits the messages of a member with a larger budget or request limit.

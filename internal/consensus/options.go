@@ -47,8 +47,9 @@ type Options struct {
 	AdvertisePeerURLs, AdvertiseClientURLs []string
 	// PeerListeners are plain listeners, which the Node closes. All serve TLS if PeerServerTLS is set.
 	PeerListeners []net.Listener
-	// PeerClientTLS is used to dial https URLs.
-	PeerServerTLS, PeerClientTLS *tls.Config
+	PeerServerTLS *tls.Config
+	// GetPeerClientTLS is called for each dial of an https URL.
+	GetPeerClientTLS func() (*tls.Config, error)
 
 	HeartbeatInterval, ElectionTimeout time.Duration
 	// RequestTimeout limits a proposal, a read and a leader call. It defaults to 5 s plus two election timeouts, as in etcd.

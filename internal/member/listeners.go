@@ -50,12 +50,9 @@ func (m *Member) newHTTPHandler(services *api.Server, servesProfiles bool) http.
 
 func (m *Member) startListeners(services *api.Server) error {
 	settings := m.settings
-	clientTLS, err := config.NewServerTLS(settings.ClientTLS)
+	clientTLS, err := config.NewServerTLS(settings.ClientTLS, "http/1.1", "h2")
 	if err != nil {
 		return err
-	}
-	if clientTLS != nil {
-		clientTLS.NextProtos = []string{"http/1.1", "h2"}
 	}
 	getTLS := func(address url.URL) *tls.Config {
 		if address.Scheme == "https" {

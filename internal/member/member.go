@@ -156,7 +156,7 @@ func (m *Member) startConsensus(applier *apply.Applier) (err error) {
 			return err
 		}
 	}
-	if options.PeerClientTLS, err = config.NewDialerTLS(settings.PeerTLS); err != nil {
+	if options.GetPeerClientTLS, err = config.NewDialerTLS(settings.PeerTLS); err != nil {
 		return err
 	}
 	for _, url := range settings.ListenPeerURLs {

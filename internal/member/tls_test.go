@@ -93,6 +93,40 @@ func TestReplacedCertificateIsUsedWithoutARestart(t *testing.T) {
 	}
 }
 
+func TestReplacedAuthorityIsUsedWithoutARestart(t *testing.T) {
+	t.Parallel()
+	oldAuthority, newAuthority := membertest.NewAuthority(t), membertest.NewAuthority(t)
+	members := []*membertest.Member{membertest.New(t, "a"), membertest.New(t, "b")}
+	files := oldAuthority.Issue("member")
+	for _, m := range members {
+		m.RequireTLS(files)
+	}
+	membertest.StartMembers(members)
+	oldClient, newClient := oldAuthority.Issue("client"), newAuthority.Issue("client")
+	oldClient.TrustedCAFile = newClient.TrustedCAFile
+	resuming := newClientTLS(t, files)
+	resuming.ClientSessionCache, resuming.InsecureSkipVerify = tls.NewLRUClientSessionCache(1), true
+	require.Equal(t, codes.OK, callHealth(t, members[0].ClientURL, credentials.NewTLS(resuming)))
+	resuming.GetClientCertificate = newClientTLS(t, oldClient).GetClientCertificate
+
+	replacement := newAuthority.Issue("member")
+	for source, destination := range map[string]string{replacement.CertFile: files.CertFile, replacement.KeyFile: files.KeyFile, replacement.TrustedCAFile: files.TrustedCAFile} {
+		contents, err := os.ReadFile(source)
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile(destination, contents, 0o600))
+	}
+	for _, m := range members {
+		m.ClientTLS = newClientTLS(t, newClient)
+	}
+	// A write needs both members, so a must accept b's new connections and dial b again.
+	members[1].Stop()
+	members[1].Start()
+	members[1].WaitUntilReady()
+	putValue(t, members[0], "key", "value")
+	require.Equal(t, codes.Unavailable, callHealth(t, members[0].ClientURL, credentials.NewTLS(newClientTLS(t, oldClient))))
+	require.Equal(t, codes.Unavailable, callHealth(t, members[0].ClientURL, credentials.NewTLS(resuming)), "a session of the old authority")
+}
+
 func TestPeerCertificateForAnotherAddressIsRefused(t *testing.T) {
 	t.Parallel()
 	authority := membertest.NewAuthority(t)

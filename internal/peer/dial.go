@@ -28,7 +28,13 @@ func (t *Transport) dial(ctx context.Context, rawURL string, greeting hello) (_ 
 	dialer := &net.Dialer{Timeout: t.options.Timeout}
 	dialContext := dialer.DialContext
 	if parsed.Scheme == "https" {
-		dialContext = (&tls.Dialer{NetDialer: dialer, Config: t.options.ClientTLS}).DialContext
+		tlsDialer := &tls.Dialer{NetDialer: dialer}
+		if t.options.GetClientTLS != nil {
+			if tlsDialer.Config, err = t.options.GetClientTLS(); err != nil {
+				return nil, answer, err
+			}
+		}
+		dialContext = tlsDialer.DialContext
 	}
 	connection, err := dialContext(ctx, "tcp", parsed.Host)
 	if err != nil {

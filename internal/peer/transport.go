@@ -61,8 +61,9 @@ type Handler interface {
 type Options struct {
 	// Listeners are closed by Close. All of them serve TLS if ServerTLS is set.
 	Listeners []net.Listener
-	// ClientTLS is used for https URLs. Nil means the system's roots.
-	ServerTLS, ClientTLS *tls.Config
+	ServerTLS *tls.Config
+	// GetClientTLS is called for each dial of an https URL. Nil means the system's roots.
+	GetClientTLS func() (*tls.Config, error)
 	// AdvertiseURLs lets a peer whose member list is out of date connect back.
 	AdvertiseURLs []string
 	// Incarnation is random and non-zero, and identifies this process.

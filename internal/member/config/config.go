@@ -161,7 +161,7 @@ func (c *Config) bindTLSFlags(flags *pflag.FlagSet) {
 	}{{"", "clients", &c.ClientTLS}, {"peer-", "peers", &c.PeerTLS}} {
 		flags.StringVar(&side.info.CertFile, side.prefix+"cert-file", "", "Certificate shown to "+side.audience+"; read again for every connection")
 		flags.StringVar(&side.info.KeyFile, side.prefix+"key-file", "", "Key of --"+side.prefix+"cert-file")
-		flags.StringVar(&side.info.TrustedCAFile, side.prefix+"trusted-ca-file", "", "Authorities that sign the certificates of "+side.audience+"; implies --"+side.prefix+"client-cert-auth")
+		flags.StringVar(&side.info.TrustedCAFile, side.prefix+"trusted-ca-file", "", "Authorities that sign the certificates of "+side.audience+"; read again for every connection; implies --"+side.prefix+"client-cert-auth")
 		flags.BoolVar(&side.info.ClientCertAuth, side.prefix+"client-cert-auth", false, "Require a certificate from "+side.audience)
 	}
 	flags.StringVar(&c.ClientTLS.CRLFile, "client-crl-file", "", "Revoked client certificates")

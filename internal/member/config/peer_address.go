@@ -33,12 +33,16 @@ type resolver interface {
 // the address that the peer dials from. etcd's library has that check only in a
 // listener with no limit on concurrent handshakes.
 func NewPeerServerTLS(info transport.TLSInfo, logger *slog.Logger) (*tls.Config, error) {
-	shared, err := NewServerTLS(info)
-	if shared == nil || info.SkipClientSANVerify {
-		return shared, err
+	unchecked, err := NewServerTLS(info)
+	if unchecked == nil || info.SkipClientSANVerify {
+		return unchecked, err
 	}
 	refusalLog := &rate.Sometimes{Interval: refusalLogInterval}
 	return &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		shared, err := unchecked.GetConfigForClient(hello)
+		if err != nil {
+			return nil, err
+		}
 		address, _, err := net.SplitHostPort(hello.Conn.RemoteAddr().String())
 		config := shared.Clone()
 		config.VerifyConnection = func(state tls.ConnectionState) (err error) {

@@ -1,9 +1,12 @@
 package config
 
 import (
+	"bytes"
 	"crypto/tls"
 	"fmt"
+	"os"
 	"slices"
+	"sync"
 
 	"go.etcd.io/etcd/client/pkg/v3/tlsutil"
 	"go.etcd.io/etcd/client/pkg/v3/transport"
@@ -55,24 +58,55 @@ func validateListeners(flagPrefix string, info *transport.TLSInfo, urls, metrics
 }
 
 // NewServerTLS returns the configuration of a listener, or nil if info has no certificate.
-func NewServerTLS(info transport.TLSInfo) (*tls.Config, error) {
+func NewServerTLS(info transport.TLSInfo, protocols ...string) (*tls.Config, error) {
 	if info.Empty() {
 		return nil, nil
 	}
-	config, err := info.ServerConfig()
+	getConfig, err := newTLSLoader(info, func() (*tls.Config, error) {
+		config, err := info.ServerConfig()
+		if err == nil {
+			config.NextProtos = protocols
+		}
+		return config, err
+	})
 	if err != nil {
-		return nil, fmt.Errorf("load certificate %s: %w", info.CertFile, err)
+		return nil, err
 	}
-	info.ConfigureCRLVerification(config)
-	return config, nil
+	return &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) { return getConfig() }}, nil
 }
 
-// NewDialerTLS returns the configuration for dialing https peer URLs.
-func NewDialerTLS(info transport.TLSInfo) (*tls.Config, error) {
-	config, err := info.ClientConfig()
-	if err != nil {
-		return nil, fmt.Errorf("load certificate %s: %w", info.CertFile, err)
+// NewDialerTLS returns a function that gives the current configuration for dialing https peer URLs.
+func NewDialerTLS(info transport.TLSInfo) (func() (*tls.Config, error), error) {
+	return newTLSLoader(info, info.ClientConfig)
+}
+
+// newTLSLoader calls buildConfig now, and again whenever info.TrustedCAFile has changed. etcd's library
+// reloads only the other files. Connections share the result, because a pool of authorities can be large.
+func newTLSLoader(info transport.TLSInfo, buildConfig func() (*tls.Config, error)) (getConfig func() (*tls.Config, error), err error) {
+	var (
+		mutex             sync.Mutex
+		loadedConfig      *tls.Config
+		loadedAuthorities []byte
+	)
+	getConfig = func() (_ *tls.Config, err error) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		var authorities []byte
+		if info.TrustedCAFile != "" {
+			if authorities, err = os.ReadFile(info.TrustedCAFile); err != nil {
+				return nil, fmt.Errorf("load the trusted authorities: %w", err)
+			}
+		}
+		if loadedConfig == nil || !bytes.Equal(authorities, loadedAuthorities) {
+			config, err := buildConfig()
+			if err != nil {
+				return nil, fmt.Errorf("load certificate %s: %w", info.CertFile, err)
+			}
+			info.ConfigureCRLVerification(config)
+			loadedConfig, loadedAuthorities = config, authorities
+		}
+		return loadedConfig, nil
 	}
-	info.ConfigureCRLVerification(config)
-	return config, nil
+	_, err = getConfig()
+	return getConfig, err
 }
