@@ -41,7 +41,7 @@ func listAndWatch(ctx context.Context, client *clientv3.Client, prefix string, h
 		}
 		switch {
 		case ctx.Err() != nil:
-			return nil
+			return ctx.Err()
 		case errors.Is(err, rpctypes.ErrCompacted):
 			revision = 0 // Compaction: the missed events are gone, so list again.
 		case !isRetryable(err):
@@ -56,7 +56,7 @@ func listAndWatch(ctx context.Context, client *clientv3.Client, prefix string, h
 		select {
 		case <-time.After(backoff/2 + rand.N(backoff/2)):
 		case <-ctx.Done():
-			return nil
+			return ctx.Err()
 		}
 	}
 }

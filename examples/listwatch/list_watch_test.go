@@ -82,7 +82,7 @@ func (s *scenario) startListAndWatch() {
 	require.NoError(s.t, err)
 	result := make(chan error)
 	s.t.Cleanup(func() {
-		require.NoError(s.t, <-result)
+		require.ErrorIs(s.t, <-result, context.Canceled)
 		_ = client.Close()
 	})
 	go func() {
@@ -124,7 +124,8 @@ func (s *scenario) receiveRetry() error {
 func (s *scenario) waitUntilCurrent(expectedListCount int) {
 	require.EventuallyWithT(s.t, func(t *assert.CollectT) {
 		select {
-		case <-s.retries:
+		case err := <-s.retries:
+			s.t.Log("retrying after:", err)
 		default:
 		}
 		s.mutex.Lock()

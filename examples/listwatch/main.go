@@ -5,6 +5,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"log"
@@ -21,7 +22,7 @@ func main() {
 	endpoints := flag.String("endpoints", "127.0.0.1:2379", "comma-separated client URLs")
 	prefix := flag.String("prefix", "/", "prefix of the keys")
 	flag.Parse()
-	if err := printPrefix(strings.Split(*endpoints, ","), *prefix); err != nil {
+	if err := printPrefix(strings.Split(*endpoints, ","), *prefix); !errors.Is(err, context.Canceled) {
 		log.Fatal(err)
 	}
 }
