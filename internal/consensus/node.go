@@ -66,9 +66,12 @@ type Node struct {
 	isServing       bool
 	encoder         protocol.Encoder
 	// unflushed lists the links with messages queued since the mutex was taken.
-	unflushed []*peer.Link
-	calls     callState
-	transfers transferState
+	unflushed  []*peer.Link
+	calls      callState
+	transfers  transferState
+	entryPacer entryPacer
+	// entryTimer ends the delay of the next entry. It is nil until the first delay.
+	entryTimer *time.Timer
 	// latencySample is an entry whose time from append to apply is being measured.
 	latencySample struct {
 		index     uint64

@@ -63,6 +63,7 @@ func (n *Node) propose(ctx context.Context, data []byte) (any, error) {
 	}
 	proposal := n.proposals.Get().(*protocol.Proposal)
 	proposal.Data = data
+	n.entryPacer.recordRequest(time.Now())
 	err := n.core.Propose(proposal)
 	n.unlock()
 	if err != nil {

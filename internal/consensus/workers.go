@@ -40,6 +40,25 @@ func (h *coreHost) StartReadAhead(work protocol.ReadAheadWork) {
 
 func (h *coreHost) StartSnapshot(to NodeID, term uint64) { (*Node)(h).startSnapshotLocked(to, term) }
 
+func (h *coreHost) StartEntryDelay() bool {
+	if !h.entryPacer.recordEntry(time.Now()) {
+		return false
+	}
+	if h.entryTimer == nil {
+		h.entryTimer = time.AfterFunc(entryInterval, (*Node)(h).finishEntryDelay)
+	} else {
+		h.entryTimer.Reset(entryInterval)
+	}
+	return true
+}
+
+func (n *Node) finishEntryDelay() {
+	if n.lockCore() {
+		n.core.FinishEntryDelay()
+		n.unlock()
+	}
+}
+
 func (h *coreHost) CompleteProposal(proposal *protocol.Proposal) { proposal.Signal <- struct{}{} }
 
 // send queues message until unlock. It requires the mutex, and returns false if the message is dropped.

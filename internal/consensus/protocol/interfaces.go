@@ -97,6 +97,9 @@ type Host interface {
 	// StartSnapshot sends a snapshot to the receiver's Core.OfferSnapshot, and then
 	// calls Core.FinishSnapshot. The transfer is useless once the term has ended.
 	StartSnapshot(to NodeID, term uint64)
+	// StartEntryDelay follows each entry of requests that the leader appends. If it returns true, the
+	// next partly filled entry waits for Core.FinishEntryDelay.
+	StartEntryDelay() bool
 	// CompleteProposal hands proposal, with its Result or Err, back to its caller.
 	CompleteProposal(proposal *Proposal)
 }

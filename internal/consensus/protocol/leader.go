@@ -29,6 +29,8 @@ type leaderState struct {
 	// isProposingBlocked is true from a refusal by the library until the next apply or tick.
 	isProposingBlocked bool
 	lastProposedAt     int64
+	// isEntryDelayed is true from Host.StartEntryDelay until FinishEntryDelay.
+	isEntryDelayed bool
 
 	reads leaderReadState
 

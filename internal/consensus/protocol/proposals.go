@@ -276,7 +276,15 @@ func (c *Core) handleForward(from NodeID, message forward) {
 // isEntryDue reports whether the leader should append a partly filled entry.
 // It waits for the previous entry to commit, so the batch size follows the load.
 func (c *Core) isEntryDue() bool {
-	return !c.leading.isProposingBlocked && (c.commit == c.lastEntry.Index || c.leading.lastProposedAt < c.now-1)
+	leading := c.leading
+	return !leading.isProposingBlocked && (c.commit == c.lastEntry.Index && !leading.isEntryDelayed || leading.lastProposedAt < c.now-1)
+}
+
+// FinishEntryDelay ends the delay that Host.StartEntryDelay began.
+func (c *Core) FinishEntryDelay() {
+	if c.leading != nil {
+		c.leading.isEntryDelayed = false
+	}
 }
 
 // proposeEntries appends the leader's queue to the log.
@@ -298,7 +306,7 @@ func (c *Core) proposeEntries() {
 		}
 		leading.queue = slices.Delete(leading.queue, 0, count)
 		leading.queueBytes -= len(data) - 1
-		leading.lastProposedAt = c.now
+		leading.lastProposedAt, leading.isEntryDelayed = c.now, c.host.StartEntryDelay()
 		c.drainReady()
 	}
 }

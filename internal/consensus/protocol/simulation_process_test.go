@@ -246,6 +246,14 @@ func (p *process) StartApply(throughIndex uint64) {
 	})
 }
 
+func (p *process) StartEntryDelay() bool {
+	isDelayed := p.simulation.isChosen(p.simulation.faultPercent)
+	if isDelayed {
+		p.schedule(p.simulation.drawDelay(), p.core.FinishEntryDelay)
+	}
+	return isDelayed
+}
+
 func (p *process) StartReadAhead(work ReadAheadWork) {
 	s := p.simulation
 	s.statistics.readAheads++
