@@ -49,15 +49,18 @@ func discoverMembers(results []result) (members []Member, failures map[string]st
 			membersByID[member.ID] = member
 		}
 	}
+	var unidentifiedEndpoints []string
 	// An endpoint that has answered replaces the member's client URL, which may be unreachable from here.
 	for _, queried := range results {
-		if queried.report != nil {
+		if queried.report != nil && queried.report.id != "" {
 			id := queried.report.id
 			membersByID[id] = Member{ID: id, Name: membersByID[id].Name, Endpoint: queried.endpoint}
+		} else {
+			unidentifiedEndpoints = append(unidentifiedEndpoints, queried.endpoint)
 		}
 	}
 	members = slices.Collect(maps.Values(membersByID))
-	for endpoint := range failures {
+	for _, endpoint := range unidentifiedEndpoints {
 		if !slices.ContainsFunc(members, func(member Member) bool { return member.Endpoint == endpoint }) {
 			members = append(members, Member{Endpoint: endpoint})
 		}
@@ -71,22 +74,25 @@ func discoverMembers(results []result) (members []Member, failures map[string]st
 // applyResults completes members[i] from results[i], and from what the other members report about it.
 func applyResults(members []Member, results []result) {
 	var commitIndex int64
-	retainedBytes, firstNeededIndexes := map[string]int64{}, map[string]int64{}
+	var firstNeededIndexes map[string]int64
+	retainedBytes := map[string]int64{}
 	for _, queried := range results {
 		if queried.report == nil {
 			continue
 		}
 		commitIndex = max(commitIndex, queried.report.commitIndex)
-		for id, index := range queried.report.firstNeededIndexes {
-			firstNeededIndexes[id] = max(firstNeededIndexes[id], index)
-			retainedBytes[id] = max(retainedBytes[id], queried.report.retainedBytes[id])
+		for id, sizeBytes := range queried.report.retainedBytes {
+			retainedBytes[id] = max(retainedBytes[id], sizeBytes)
+		}
+		if queried.report.role == RoleLeader {
+			firstNeededIndexes = queried.report.firstNeededIndexes
 		}
 	}
 	for index, queried := range results {
 		member := &members[index]
 		member.Role, member.Problem, member.RetainedLogBytes = RoleUnreachable, queried.problem, retainedBytes[member.ID]
 		switch report := queried.report; {
-		case report != nil && report.id == member.ID:
+		case report != nil && (report.id == member.ID || report.id == "" || member.ID == ""):
 			member.Role, member.Usage, member.LagEntryCount = report.role, &report.usage, new(max(commitIndex-report.appliedIndex, 0))
 			continue
 		case report != nil:

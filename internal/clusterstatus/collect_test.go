@@ -38,6 +38,19 @@ http://e:2379:  no such host
 `, FormatTable(members, false))
 }
 
+func TestEndpointsWithoutAnIDKeepTheirRows(t *testing.T) {
+	known := &report{id: "1", appliedIndex: 9, knownMembers: []Member{{ID: "1", Name: "a", Endpoint: "http://a"}, {ID: "2", Name: "b", Endpoint: "http://b"}}}
+	members, _ := discoverMembers([]result{
+		{endpoint: "http://b", report: &report{}}, {endpoint: "http://c", report: &report{}}, {endpoint: "http://d", report: &report{}},
+		{endpoint: "http://localhost", report: known},
+	})
+	require.Equal(t, []Member{
+		{Endpoint: "http://c"}, {Endpoint: "http://d"}, {ID: "1", Name: "a", Endpoint: "http://localhost"}, {ID: "2", Name: "b", Endpoint: "http://b"},
+	}, members)
+	applyResults(members[3:], []result{{report: &report{role: RoleFollower}, problem: "waiting"}})
+	require.Equal(t, RoleFollower, members[3].Role)
+}
+
 func TestAnotherServerIsNotShownWithZeros(t *testing.T) {
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
 		_, _ = writer.Write([]byte("etcd_server_version{server_version=\"3.7.4\"} 1\n"))

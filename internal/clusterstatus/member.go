@@ -15,7 +15,7 @@ const (
 
 // Member is one row of `levee status`. Its JSON form is documented in docs/monitoring.md.
 type Member struct {
-	// ID and Name are empty for an unreachable endpoint that is no member's client URL.
+	// ID and Name are empty for an endpoint that has reported no ID and is no member's client URL.
 	ID       string `json:"id"`
 	Name     string `json:"name"`
 	Endpoint string `json:"endpoint"`
@@ -23,7 +23,7 @@ type Member struct {
 	// Problem is empty if the member is healthy.
 	Problem string `json:"problem"`
 	// LagEntryCount is the number of committed log entries that the member has not applied or, if it is
-	// unreachable, not acknowledged. It is nil if no member knows.
+	// unreachable, not acknowledged. The latter is nil without a leader.
 	LagEntryCount *int64 `json:"lag_entries"`
 	// RetainedLogBytes is the most log that any other member keeps only for this one.
 	RetainedLogBytes int64 `json:"retained_log_bytes"`

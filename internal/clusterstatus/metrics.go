@@ -14,6 +14,7 @@ import (
 
 // report is what one member's metrics say about itself and about the others.
 type report struct {
+	// id is empty until a member with an empty data directory has joined its cluster.
 	id                        string
 	role                      Role
 	commitIndex, appliedIndex int64
@@ -39,6 +40,9 @@ func parseReport(exposition io.Reader) (*report, error) {
 		appliedIndex:       metrics.getSum("etcd_server_proposals_applied_total"),
 		retainedBytes:      indexByLabel(families["levee_log_retained_bytes"].GetMetric(), "member"),
 		firstNeededIndexes: indexByLabel(families["levee_member_first_needed_index"].GetMetric(), "member"),
+	}
+	if result.id == "0" {
+		result.id = ""
 	}
 	for _, series := range families["levee_member_info"].GetMetric() {
 		member := Member{ID: getLabelValue(series, "member"), Name: getLabelValue(series, "name")}

@@ -54,7 +54,7 @@ func (c *Cluster) reserveMemberPorts(memberIndex int) (*PortPair, error) {
 func reservePorts(clientPort int) (*PortPair, error) {
 	reservation, err := net.ListenPacket("udp", fmt.Sprintf("127.0.0.1:%d", clientPort))
 	if err != nil {
-		return nil, fmt.Errorf("port %d is not available: %w", clientPort, err)
+		return nil, fmt.Errorf("port %d is not available, probably because another local cluster runs: %w", clientPort, err)
 	}
 	if err := probePorts(clientPort, clientPort+1); err != nil {
 		return nil, errors.Join(err, reservation.Close())

@@ -8,6 +8,10 @@ spec:
           memory: 2Gi
         limits:
           memory: 2Gi
+      # With /readyz, the kubelet would restart a member that needs over 4 minutes to catch up.
+      startupProbe:
+        httpGet:
+          path: /livez
       volumeMounts:
         - name: levee-witness
           mountPath: /run/levee
