@@ -73,7 +73,7 @@ func addScenarioFlags(command *cobra.Command) *scenarioFlags {
 
 	flags.IntVar(&options.Cluster.MemberCount, "members", 5, "members to start")
 	flags.Var(sizeFlag[int64]{&options.Cluster.MemoryLimitBytes}, "memory-limit", "limit of each member's cgroup; 0 for no cgroups")
-	flags.StringVar(&options.Cluster.DataDirectory, "data-directory", "", "new or empty directory that keeps the members' data and logs (default: a temporary one)")
+	flags.StringVar(&options.Cluster.DataDirectory, "data-directory", "", "new or empty directory that keeps the members' data and logs (default: a temporary one in $TMPDIR or /var/tmp)")
 	flags.StringArrayVar(&options.Cluster.ExtraArguments, "server-flag", nil, "flag for every member, such as --server-flag=--enable-pprof; repeatable")
 	flags.DurationVar(&options.Timeout, "timeout", 10*time.Minute, "limit on the storm or the catch-up")
 	flags.DurationVar(&options.DrainTimeout, "drain-timeout", 2*time.Minute, "limit on each wait for the watches, the final lists and the outcomes of failed writes")

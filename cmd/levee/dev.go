@@ -47,7 +47,7 @@ func newDevCommand() *cobra.Command {
 	}
 	command.Flags().IntVar(&options.MemberCount, "members", 5, "Number of members")
 	command.Flags().Var(&budgetBytes, "memory-budget", "Memory budget and cgroup limit of each member")
-	command.Flags().StringVar(&options.DataDirectory, "data-dir", "", "Directory that keeps the members' data and logs (default: a temporary one, removed at exit)")
+	command.Flags().StringVar(&options.DataDirectory, "data-dir", "", "Directory that keeps the members' data and logs (default: a temporary one in $TMPDIR or /var/tmp, removed at exit)")
 	command.Flags().IntVar(&options.FirstClientPort, "port", 2379, "Client port of the first member; the members use consecutive ports from it, and 0 picks free ones")
 	return command
 }

@@ -110,7 +110,8 @@ func New(options Options) (*Cluster, error) {
 
 func (c *Cluster) createMembers() (err error) {
 	if c.options.DataDirectory == "" {
-		c.options.DataDirectory, err = os.MkdirTemp("", "levee-cluster-")
+		// Many systems keep /tmp in memory, where the data would count against the members' cgroups.
+		c.options.DataDirectory, err = os.MkdirTemp(cmp.Or(os.Getenv("TMPDIR"), "/var/tmp"), "levee-cluster-")
 		c.isDataDirectoryTemporary = err == nil
 	} else {
 		err = os.MkdirAll(c.options.DataDirectory, 0o700)
