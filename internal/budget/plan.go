@@ -62,6 +62,8 @@ type RequestPools struct {
 	// LargeMessages replaces Messages for a request that needs more than
 	// SmallMessageBytes, so that no small request waits for one. All classes share it.
 	LargeMessages *Pool
+	// PausedInput, if not nil, pays for the unary calls that wait in their sockets while Streams is full.
+	PausedInput *Pool
 }
 
 // GetDefaultBytes returns the memory limit of the process's cgroup, or
@@ -90,6 +92,8 @@ func NewPlan(totalBytes, maxMessageBytes int64) (*Plan, error) {
 			LargeMessages: largeMessages,
 		}
 	}
+	writes := newRequestPools("write", 3, 1)
+	writes.PausedInput = NewPool("paused_input", getShare(2))
 	return &Plan{
 		TotalBytes:        totalBytes,
 		IndexBytes:        getShare(18),
@@ -104,7 +108,7 @@ func NewPlan(totalBytes, maxMessageBytes int64) (*Plan, error) {
 		Connections:       NewPool("connections", getShare(6)),
 		ProbeConnections:  NewPool("probe_connections", getShare(0.5)),
 		Reads:             newRequestPools("read", 1.5, 0.5),
-		Writes:            newRequestPools("write", 3, 1),
+		Writes:            writes,
 		Watches:           newRequestPools("watch", 3, 0.25),
 		Control:           newRequestPools("control", 1, 0.25),
 		Watchers:          NewPool("watchers", getShare(1.5)),
@@ -131,7 +135,7 @@ func (p *Plan) IsUnsentMemoryNeeded(class RequestPools) bool {
 // continue under memory pressure.
 func (p *Plan) getSheddablePools() []*Pool {
 	return []*Pool{
-		p.Connections, p.Reads.Streams, p.Reads.Messages, p.Writes.Streams, p.Writes.Messages,
+		p.Connections, p.Reads.Streams, p.Reads.Messages, p.Writes.Streams, p.Writes.Messages, p.Writes.PausedInput,
 		p.Watches.Streams, p.Watches.Messages, p.Writes.LargeMessages, p.Watchers, p.ListSend, p.WatchSend,
 	}
 }

@@ -6,6 +6,8 @@ type Share struct {
 	// EarnedBytes is what the client may hold in a nearly full pool. A client earns
 	// it by releasing reservations, so those that only hold memory have none.
 	EarnedBytes int64
+	// ExcludedBytes of the pool count as used.
+	ExcludedBytes int64
 }
 
 // isShareAdmitted is the policy of TryGrowShare. Anybody may fill three quarters
@@ -17,7 +19,7 @@ func isShareAdmitted(limitBytes, usedBytes, addedBytes int64, share Share, isShe
 	if isShedding {
 		openBytes, firstBytes = limitBytes/4, 0
 	}
-	usedBytes += addedBytes
+	usedBytes += addedBytes + share.ExcludedBytes
 	return usedBytes <= openBytes || share.HeldBytes == 0 && usedBytes <= firstBytes ||
 		share.HeldBytes+addedBytes <= min(share.EarnedBytes, (limitBytes-usedBytes)/4)
 }

@@ -36,6 +36,7 @@ type connection struct {
 	writeSequence atomic.Uint64
 	// sweepState belongs to the sweeper goroutine.
 	sweepState sweepState
+	pause      pauseState
 
 	// mutex protects the fields below, and the send state of the connection's streams.
 	mutex    sync.Mutex
@@ -93,6 +94,7 @@ func (c *connection) Close() error {
 	for _, piece := range pieces {
 		piece.finish(false)
 	}
+	c.pause.releaseNextStream()
 	c.reservation.Release()
 	c.server.mutex.Lock()
 	delete(c.server.connections, c)

@@ -34,6 +34,8 @@ type frameReader struct {
 	// header is the current frame's, and unreadHeader the part that grpc-go still lacks.
 	header       [frameHeaderBytes]byte
 	unreadHeader []byte
+	// readOffset is the number of bytes that were read.
+	readOffset int64
 	// payloadBytes precede the next header.
 	payloadBytes int
 	// paddedStreamID is not zero before the payload of a padded DATA frame.
@@ -106,6 +108,7 @@ func (r *frameReader) Read(destination []byte) (int, error) {
 	}
 	count, err := r.readBuffered(destination[:min(len(destination), r.payloadBytes)])
 	r.payloadBytes -= count
+	r.readOffset += int64(count)
 	if r.paddedStreamID != 0 && count > 0 {
 		// The first byte is the length of the padding, and neither is data.
 		r.removePadding(r.paddedStreamID, 1+int64(destination[0]))
@@ -115,6 +118,7 @@ func (r *frameReader) Read(destination []byte) (int, error) {
 }
 
 func (r *frameReader) readHeader() error {
+	r.pause.releaseNextStream()
 	// A refused stream is charged to no pool, so its handler must run before many more arrive.
 	if r.refusalCount == maxPendingRefusalCount {
 		r.refusalCount = 0
@@ -126,11 +130,13 @@ func (r *frameReader) readHeader() error {
 			return err
 		}
 	}
+	r.readOffset += frameHeaderBytes
 	r.unreadHeader, r.payloadBytes = r.header[:], int(binary.BigEndian.Uint32(r.header[:])>>8)
 	streamID := binary.BigEndian.Uint32(r.header[5:]) &^ (1 << 31)
 	switch frameType := http2.FrameType(r.header[3]); {
 	case frameType == http2.FrameHeaders:
 		r.headersStreamID = streamID
+		r.waitForStream()
 	case frameType == http2.FrameData && streamID != 0 && !r.admitData(streamID, r.payloadBytes):
 		binary.BigEndian.PutUint32(r.header[5:], ignoredStreamID)
 	case frameType == http2.FrameData && r.payloadBytes > 0 && http2.Flags(r.header[4]).Has(http2.FlagDataPadded):

@@ -32,6 +32,8 @@ type streamInput struct {
 	prepaidBytes int64
 	// waitStartSweep is the sweep since which the client owes a request, or zero.
 	waitStartSweep int64
+	// isRunning is true while pauseState.runningCount includes the stream.
+	isRunning bool
 	// refusal, once set, discards all further data and fails Receive.
 	refusal error
 }
@@ -58,6 +60,7 @@ func (c *connection) admitData(streamID uint32, sizeBytes int) bool {
 		return sizeBytes == 0 && (s == nil || s.input.refusal == nil)
 	}
 	if sizeBytes > 0 {
+		s.setRunningLocked(true)
 		s.input.unreadBytes += int64(sizeBytes)
 		s.input.bufferBytes += computeFrameCostBytes(sizeBytes)
 		s.chargeInputLocked()
@@ -157,6 +160,8 @@ func (s *Stream) readMessage(sizeBytes int64, message proto.Message) (reservatio
 	pools, requiredBytes := s.method.Pools, sizeBytes*budget.RequestExpansionFactor
 	var prepaidBytes int64
 	if requiredBytes > budget.SmallMessageBytes {
+		s.connection.addLargeReceives(1)
+		defer s.connection.addLargeReceives(-1)
 		s.setWaiting(false, 0)
 		if reservation, err = pools.LargeMessages.Reserve(s.ctx, s.GetClientID(), requiredBytes); err != nil {
 			return nil, err

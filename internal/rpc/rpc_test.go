@@ -37,12 +37,16 @@ type fixture struct {
 
 // startServer serves handle, and requires that every reservation is released at the end.
 func startServer(t *testing.T, handle func(*Stream) error) fixture {
+	return startServerOfKind(t, Bidirectional, handle)
+}
+
+func startServerOfKind(t *testing.T, kind MethodKind, handle func(*Stream) error) fixture {
 	plan, err := budget.NewPlan(budget.MinimumBytes, maxMessageBytes)
 	require.NoError(t, err)
 	server := NewServer(Options{
 		Plan: plan, MaxMessageBytes: maxMessageBytes, Logger: slog.New(slog.DiscardHandler),
 		HTTPHandler: http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { writer.WriteHeader(http.StatusTeapot) }),
-	}, []Method{{FullName: methodName, Kind: Bidirectional, Pools: plan.Writes, Handle: handle}})
+	}, []Method{{FullName: methodName, Kind: kind, Pools: plan.Writes, Handle: handle}})
 	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	require.NoError(t, err)
 	server.Serve(listener, nil)

@@ -89,7 +89,9 @@ func (s *Stream) open() error {
 		connection.streams, connection.heldBytes = map[uint32]*Stream{}, map[*budget.Pool]int64{}
 	}
 	s.id, s.reservation = connection.headersStreamID, pool.NewReservation()
+	s.takeNextStreamLocked()
 	if connection.isClosed || !s.resizeReservationLocked(s.fixedBytes) {
+		s.resizeReservationLocked(0)
 		return pool.Refuse(s.fixedBytes)
 	}
 	connection.streams[s.id] = s
@@ -107,12 +109,16 @@ func (s *Stream) resizeReservationLocked(sizeBytes int64) bool {
 		return true
 	case addedBytes < 0:
 		s.reservation.Shrink(sizeBytes)
-	case !s.reservation.TryGrowShare(addedBytes, budget.Share{HeldBytes: connection.heldBytes[pool], EarnedBytes: connection.completedCount * earnedBytesPerCall}):
+	case !s.reservation.TryGrowShare(addedBytes, connection.getShareLocked(pool)):
 		return false
 	}
 	s.reservedBytes = sizeBytes
 	connection.heldBytes[pool] += addedBytes
 	return true
+}
+
+func (c *connection) getShareLocked(pool *budget.Pool) budget.Share {
+	return budget.Share{HeldBytes: c.heldBytes[pool], EarnedBytes: c.completedCount * earnedBytesPerCall}
 }
 
 // start reports whether the handler may run.
@@ -154,6 +160,7 @@ func (s *Stream) releaseIfDrainedLocked() {
 	if s.firstPiece == nil {
 		delete(s.connection.streams, s.id)
 		s.resizeReservationLocked(0)
+		s.setRunningLocked(false)
 	}
 }
 

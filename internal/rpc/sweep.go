@@ -149,6 +149,9 @@ func (c *connection) sweep(now time.Time) connectionUsage {
 		usage.socketBytes += int64(c.server.options.Plan.SocketBufferBytes)
 	}
 
+	// A client that withholds the rest of a HEADERS frame must not keep its reservation.
+	c.pause.releaseNextStream()
+
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for _, stream := range c.streams {

@@ -1,0 +1,95 @@
+package rpc
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/types/known/wrapperspb"
+
+	"levee.example/levee/internal/budget"
+)
+
+// startBlockedCalls fills the stream pool through one connection, with calls that end when unblock is closed.
+func startBlockedCalls(t *testing.T, unblock <-chan struct{}) (server fixture, client *rawClient, admittedCount int) {
+	server = startServerOfKind(t, Unary, func(stream *Stream) error {
+		if len(stream.GetMetadata("blocks")) > 0 {
+			select {
+			case <-unblock:
+			case <-stream.Context().Done():
+			}
+		}
+		return echoMessage(stream)
+	})
+	client, pool := server.dialRaw(t), server.plan.Writes.Streams
+	admittedCount = int((pool.GetLimitBytes()/4*3 - pool.GetLimitBytes()/inputReserveDivisor) / unaryStreamBytes)
+	client.sendBlockingCalls(admittedCount)
+	waitUntil(t, func() bool { return pool.GetUsedBytes() == int64(admittedCount)*unaryStreamBytes })
+	return server, client, admittedCount
+}
+
+func (c *rawClient) sendBlockingCalls(callCount int) {
+	for range callCount {
+		require.NoError(c.t, c.WriteData(c.openStream("blocks", "true"), true, make([]byte, messageHeaderBytes)))
+	}
+}
+
+func TestCallsWaitInTheirSocketWhileThePoolIsFull(t *testing.T) {
+	unblock := make(chan struct{})
+	server, client, admittedCount := startBlockedCalls(t, unblock)
+	pools := server.plan.Writes
+	client.sendBlockingCalls(admittedCount)
+	waitUntil(t, func() bool { return pools.PausedInput.GetUsedBytes() > 0 })
+	require.NoError(t, server.dial(t).Invoke(t.Context(), methodName, wrapperspb.Bytes(nil), &wrapperspb.BytesValue{}), "another connection does not wait")
+	close(unblock)
+	waitUntil(t, func() bool { return pools.Streams.GetUsedBytes() == 0 && pools.PausedInput.GetUsedBytes() == 0 })
+	require.Zero(t, pools.Streams.GetStatus().RefusalCount)
+}
+
+func TestWaitingCallsAreRefusedAfterTheMaximumDelay(t *testing.T) {
+	server, client, admittedCount := startBlockedCalls(t, nil)
+	pool, startTime := server.plan.Writes.Streams, time.Now()
+	client.sendBlockingCalls(admittedCount)
+	// With one maxPauseDelay for each call, this would exceed testTimeout.
+	waitUntil(t, func() bool {
+		status := pool.GetStatus()
+		return status.UsedBytes/unaryStreamBytes+int64(status.RefusalCount) == int64(2*admittedCount)
+	})
+	require.GreaterOrEqual(t, time.Since(startTime), maxPauseDelay)
+}
+
+func TestReaderPausesOnlyIfThatCanHelp(t *testing.T) {
+	server := startServer(t, echoMessage)
+	pools := server.plan.Writes
+	everything, _ := pools.Streams.TryReserve(pools.Streams.GetLimitBytes())
+	defer everything.Release()
+	shouldPause := func(heldBytes int64, runningCount, largeReceiveCount int) bool {
+		return (&connection{
+			heldBytes: map[*budget.Pool]int64{pools.Streams: heldBytes},
+			pause:     pauseState{pools: &pools, runningCount: runningCount, largeReceiveCount: largeReceiveCount},
+		}).shouldPause()
+	}
+	require.True(t, shouldPause(0, 0, 0))
+	require.True(t, shouldPause(unaryStreamBytes, 1, 0))
+	require.False(t, shouldPause(unaryStreamBytes, 0, 0), "the request of the only open call follows the HEADERS frame")
+	require.False(t, shouldPause(unaryStreamBytes, 1, 1), "a large message holds memory that other connections wait for")
+}
+
+func TestArrivalLogMeasuresEachFramesOwnDelay(t *testing.T) {
+	var log arrivalLog
+	startTime := time.Now()
+	for _, step := range []struct {
+		elapsed, expectedDelay    time.Duration
+		readOffset, arrivedOffset int64
+	}{
+		{0, 0, 10, 100},
+		{300 * time.Millisecond, 300 * time.Millisecond, 10, 200},
+		{time.Second, time.Second, 100, 300},
+		{time.Second, 700 * time.Millisecond, 101, 300},
+		{time.Hour, 0, 1000, 1000},
+	} {
+		delay, unreadBytes := log.measureBacklog(startTime.Add(step.elapsed), step.readOffset, func() int64 { return step.arrivedOffset - step.readOffset })
+		require.Equal(t, step.expectedDelay, delay)
+		require.Equal(t, step.arrivedOffset-step.readOffset, unreadBytes)
+	}
+}
