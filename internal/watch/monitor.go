@@ -69,7 +69,7 @@ func (m *monitor) checkStreams(now time.Time) {
 			s.evict(reason)
 		}
 		if stallTime := now.Sub(s.history.acceptTime); stallTime > 0 {
-			stalled = append(stalled, stalledStream{s, stallTime, sample.queuedBytes, s.evictionReason.Load() != nil})
+			stalled = append(stalled, stalledStream{s, stallTime, sample.queuedBytes + s.readAhead.sizeBytes.Load(), s.evictionReason.Load() != nil})
 		}
 		if sample.oldestRevision != 0 {
 			if revision := s.getOldestRevision(pinFloor); revision != 0 {

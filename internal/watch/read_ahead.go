@@ -1,5 +1,7 @@
 package watch
 
+import "sync/atomic"
+
 const (
 	// Streams read ahead only while the send pool stays within this share.
 	readAheadPoolDivisor = 4
@@ -12,9 +14,10 @@ const (
 // anything, and by the time that it reads again, compaction may have removed the values.
 type readAheadState struct {
 	// isActive redirects writeBuffer to writes.
-	isActive  bool
-	writes    []pendingWrite
-	sizeBytes int64
+	isActive bool
+	writes   []pendingWrite
+	// sizeBytes is the memory of writes. The monitor reads it.
+	sizeBytes atomic.Int64
 	// remainingBytes is the part of the current message that is not yet encoded.
 	remainingBytes int64
 }
@@ -29,7 +32,7 @@ type pendingWrite struct {
 // use. Once stalled streams hold a share of the pool, only an ordinary event fits.
 func (s *stream) canReadAhead() bool {
 	pool, state := s.hub.options.SendPool, &s.readAhead
-	return state.sizeBytes+state.remainingBytes <= minimumReadAheadBytes ||
+	return state.sizeBytes.Load()+state.remainingBytes <= minimumReadAheadBytes ||
 		pool.GetUsedBytes()+state.remainingBytes <= pool.GetLimitBytes()/readAheadPoolDivisor
 }
 
@@ -43,11 +46,12 @@ func (s *stream) flushReadAhead() error {
 		}
 		next := state.writes[0]
 		state.writes[0], state.writes = pendingWrite{}, state.writes[1:]
+		state.sizeBytes.Add(-computeWriteCostBytes(len(next.buffer.data)))
 		if err := s.writeBuffer(next.buffer, next.messageBytes); err != nil {
 			return err
 		}
 	}
-	state.writes, state.sizeBytes = nil, 0
+	state.writes = nil
 	return nil
 }
 
@@ -56,5 +60,6 @@ func (s *stream) discardReadAhead() {
 	for _, write := range s.readAhead.writes {
 		write.buffer.reservation.Release()
 	}
-	s.readAhead = readAheadState{}
+	s.readAhead.isActive, s.readAhead.writes, s.readAhead.remainingBytes = false, nil, 0
+	s.readAhead.sizeBytes.Store(0)
 }

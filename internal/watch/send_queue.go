@@ -175,7 +175,7 @@ func (s *stream) writeBuffer(buffer *sendBuffer, messageBytes int) error {
 	buffer.reservation.Shrink(costBytes)
 	if s.readAhead.isActive {
 		s.readAhead.writes = append(s.readAhead.writes, pendingWrite{buffer, messageBytes})
-		s.readAhead.sizeBytes += costBytes
+		s.readAhead.sizeBytes.Add(costBytes)
 		return nil
 	}
 	if messageBytes != 0 {
