@@ -57,7 +57,7 @@ func convertError(err error, class methodClass) error {
 	if errors.Is(err, lease.ErrTooManyLeases) || errors.Is(err, apply.ErrTooManyAlarms) {
 		return status.Errorf(codes.ResourceExhausted, "levee: %v", err)
 	}
-	if errors.Is(err, apply.ErrKeyTooLarge) {
+	if errors.Is(err, apply.ErrKeyTooLarge) || errors.Is(err, apply.ErrComparesTooExpensive) {
 		return status.Errorf(codes.InvalidArgument, "levee: %v", err)
 	}
 	for _, mapping := range etcdErrors {

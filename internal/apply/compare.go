@@ -3,6 +3,7 @@ package apply
 import (
 	"bytes"
 	"cmp"
+	"errors"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
@@ -16,43 +17,67 @@ const (
 	versionOverheadBytes = 128
 )
 
+// The compares of a Txn in the log delay every later write, so their cost is limited. It counts
+// only live versions, so every member reaches the limit at the same compare.
+const (
+	maxCompareCostBytes = 256 << 20
+	// valueReadOverheadBytes is the cost of a disk read, relative to that of visiting a key.
+	valueReadOverheadBytes = 32 << 10
+)
+
+// ErrComparesTooExpensive means that a Txn was rejected, because its compares passed maxCompareCostBytes.
+var ErrComparesTooExpensive = errors.New("the compares of a Txn with writes read too many keys or values")
+
+// checkCompareCost precedes each compare and each value read. One pass over the keys of
+// a range is therefore possible whatever its size, as it is for a DeleteRange.
+func (e *evaluator) checkCompareCost() error {
+	if e.writer != nil && e.compareCostBytes > maxCompareCostBytes {
+		return ErrComparesTooExpensive
+	}
+	return nil
+}
+
 // evaluateCompare reports whether c holds for every key that it selects. If it
 // selects none, it is evaluated on a key whose fields are zero, except that a
 // VALUE compare is false.
-func evaluateCompare(state view, c *compare) (bool, error) {
-	if len(c.rangeEnd) != 0 {
-		return evaluateRangeCompare(state, *c)
+func (e *evaluator) evaluateCompare(c *compare) (bool, error) {
+	if err := e.checkCompareCost(); err != nil {
+		return false, err
 	}
-	version, exists, err := state.GetVersion(c.key)
+	if len(c.rangeEnd) != 0 {
+		return e.evaluateRangeCompare(*c)
+	}
+	version, exists, err := e.state.GetVersion(c.key)
 	if err != nil {
 		return false, err
 	}
 	if !exists {
 		return c.holdsForMissingKey(), nil
 	}
-	return c.holdsForVersion(state, &version)
+	return e.evaluateOnVersion(c, &version)
 }
 
 // evaluateRangeCompare works in steps, because a visitor must not read values,
 // and outside the log it must not hold the store for long.
-func evaluateRangeCompare(state view, c compare) (bool, error) {
+func (e *evaluator) evaluateRangeCompare(c compare) (bool, error) {
 	remaining := mvcc.NewKeyRange(c.key, c.rangeEnd)
 	var versions []mvcc.Version
 	for isFirstStep := true; ; isFirstStep = false {
 		versions = versions[:0]
 		stepBytes := 0
-		if err := state.VisitVersions(remaining, func(version *mvcc.Version) bool {
+		if err := e.state.VisitVersions(remaining, func(version *mvcc.Version) bool {
 			versions = append(versions, version.Clone())
 			stepBytes += len(version.Key) + versionOverheadBytes
 			return stepBytes < compareStepKeyBytes
 		}); err != nil {
 			return false, err
 		}
+		e.compareCostBytes += int64(stepBytes)
 		if len(versions) == 0 {
 			return !isFirstStep || c.holdsForMissingKey(), nil
 		}
 		for index := range versions {
-			if holds, err := c.holdsForVersion(state, &versions[index]); err != nil || !holds {
+			if holds, err := e.evaluateOnVersion(&c, &versions[index]); err != nil || !holds {
 				return false, err
 			}
 		}
@@ -67,7 +92,7 @@ func (c *compare) holdsForMissingKey() bool {
 	return c.target != pb.Compare_VALUE && c.holdsForMetadata(&mvcc.Version{})
 }
 
-func (c *compare) holdsForVersion(state view, version *mvcc.Version) (bool, error) {
+func (e *evaluator) evaluateOnVersion(c *compare, version *mvcc.Version) (bool, error) {
 	if c.target != pb.Compare_VALUE {
 		return c.holdsForMetadata(version), nil
 	}
@@ -75,9 +100,13 @@ func (c *compare) holdsForVersion(state view, version *mvcc.Version) (bool, erro
 	if isEqualityTest && version.ValueSizeBytes != len(c.value) {
 		return c.result == pb.Compare_NOT_EQUAL, nil
 	}
+	if err := e.checkCompareCost(); err != nil {
+		return false, err
+	}
+	e.compareCostBytes += int64(valueReadOverheadBytes + version.ValueSizeBytes)
 	// Passing a copy keeps the caller's version off the heap in the other cases.
 	escapingVersion := *version
-	value, err := state.ReadValue(&escapingVersion)
+	value, err := e.state.ReadValue(&escapingVersion)
 	return c.holdsForOrder(bytes.Compare(value, c.value)), err
 }
 

@@ -2,6 +2,7 @@ package apply
 
 import (
 	"bytes"
+	"errors"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
@@ -43,6 +44,8 @@ type evaluator struct {
 	oldestReadRevision mvcc.Revision
 	// deletedFromKey is the lowest start of an unbounded DeleteRange planned so far, or nil.
 	deletedFromKey []byte
+	// compareCostBytes is the work of the compares so far; see maxCompareCostBytes.
+	compareCostBytes int64
 }
 
 type branchChoice struct {
@@ -54,7 +57,10 @@ func (e *evaluator) plan(t *transaction) error {
 	e.rejection, e.choices, e.nextChoiceIndex, e.hasReads = nil, e.choices[:0], 0, false
 	e.oldestReadRevision, _ = e.state.GetRevisions()
 	err := e.planTransaction(t)
-	e.deletedFromKey = nil
+	e.deletedFromKey, e.compareCostBytes = nil, 0
+	if errors.Is(err, ErrComparesTooExpensive) {
+		e.rejection, err = err, nil
+	}
 	return err
 }
 
@@ -64,7 +70,7 @@ func (e *evaluator) planTransaction(t *transaction) error {
 	for compares := t.compares; succeeded && compares.hasMore(); {
 		compares.readCompare(&c, t.impliedKey)
 		var err error
-		if succeeded, err = evaluateCompare(e.state, &c); err != nil {
+		if succeeded, err = e.evaluateCompare(&c); err != nil {
 			return err
 		}
 	}
