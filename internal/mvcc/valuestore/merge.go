@@ -1,6 +1,10 @@
 package valuestore
 
-import "slices"
+import (
+	"slices"
+
+	"levee.example/levee/internal/diskio"
+)
 
 const (
 	// minMergeWidth trades the runs that a scan touches against how often a record is rewritten.
@@ -9,6 +13,9 @@ const (
 	minBulkMergeWidth = 10
 	// maxMergeWidth bounds the read buffers of a merge.
 	maxMergeWidth = 12
+	// A merge is interrupted for merges of newer runs that write at most 1/nestedMergeDivisor of its input.
+	// Their read buffers are smaller by the same factor, which bounds those of all levels together.
+	nestedMergeDivisor = 4
 	// A run is rewritten when more than 1/garbageDivisor of it is garbage.
 	garbageDivisor = 3
 	// garbageSampleCount blocks estimate a run's garbage fraction to about 0.04.
@@ -72,7 +79,7 @@ func (s *Store) MergeDueRuns(isBulkLoading func() bool, checker LivenessChecker,
 		if start == end {
 			return nil
 		}
-		if err := s.mergeRunsLocked(start, end, checker, runStep); err != nil {
+		if err := s.mergeRunsLocked(start, end, s.bufferSizeBytes, checker, runStep); err != nil {
 			return err
 		}
 	}
@@ -84,7 +91,7 @@ func (s *Store) MergeAllRuns(checker LivenessChecker, runStep StepRunner) error 
 	defer s.mergeMutex.Unlock()
 	for end := len(s.GetUsage()); end > 0; {
 		start := max(0, end-maxMergeWidth)
-		if err := s.mergeRunsLocked(start, end, checker, runStep); err != nil || start == 0 {
+		if err := s.mergeRunsLocked(start, end, s.bufferSizeBytes, checker, runStep); err != nil || start == 0 {
 			return err
 		}
 		// The output is missing if no record was live.
@@ -94,13 +101,20 @@ func (s *Store) MergeAllRuns(checker LivenessChecker, runStep StepRunner) error 
 }
 
 // mergeRunsLocked replaces runs[start:end] with one run of their live records. The caller holds mergeMutex.
-func (s *Store) mergeRunsLocked(start, end int, checker LivenessChecker, runStep StepRunner) error {
-	runs := s.acquireRuns()
-	defer releaseRuns(runs)
+//
+// Between its steps it merges the runs after end. They would otherwise accumulate for as
+// long as a large merge takes, until their number delays the writes.
+func (s *Store) mergeRunsLocked(start, end, bufferSizeBytes int, checker LivenessChecker, runStep StepRunner) error {
+	// Only a merge releases a run, so the inputs need no reference.
+	s.runsMutex.Lock()
+	inputs := s.runs[start:end]
+	s.runsMutex.Unlock()
+	var totalBytes int64
 	// scanners is ordered by current record. There are too few for a heap to be faster.
 	var scanners []*runScanner
-	for _, input := range runs[start:end] {
-		scanner := newRunScanner(input, s.bufferSizeBytes)
+	for _, input := range inputs {
+		totalBytes += input.getSizeBytes()
+		scanner := newRunScanner(input, bufferSizeBytes)
 		if _, err := scanner.advance(); err != nil {
 			return err
 		}
@@ -108,7 +122,15 @@ func (s *Store) mergeRunsLocked(start, end int, checker LivenessChecker, runStep
 	}
 	slices.SortFunc(scanners, compareScanners)
 
-	merged, err := s.writeRun(runs[end-1].LastID, runStep, func(writer *runWriter) (hasMore bool, err error) {
+	runStepAfterNewerMerge := func(step func() error) error {
+		if first, last := chooseMerge(s.GetUsage()[end:], minBulkMergeWidth, totalBytes/nestedMergeDivisor); first < last {
+			if err := s.mergeRunsLocked(end+first, end+last, int(diskio.AlignUp(int64(bufferSizeBytes/nestedMergeDivisor))), checker, runStep); err != nil {
+				return err
+			}
+		}
+		return runStep(step)
+	}
+	merged, err := s.writeRun(inputs[len(inputs)-1].LastID, runStepAfterNewerMerge, func(writer *runWriter) (hasMore bool, err error) {
 		defer resetChecker(checker, &err)
 		for inputBytes, recordCount := 0, 0; len(scanners) > 0 && inputBytes < stepSizeBytes && recordCount < maxRecordsPerStep; recordCount++ {
 			current := &scanners[0].current

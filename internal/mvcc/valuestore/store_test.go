@@ -164,3 +164,36 @@ func TestRunLeavesDiskSpaceForOthers(t *testing.T) {
 	require.Empty(t, store.GetUsage())
 	require.NoError(t, appendValue(40_000))
 }
+
+func TestNewRunsAreMergedDuringALargeMerge(t *testing.T) {
+	fileSystem := vfs.NewMem()
+	store, err := Open(fileSystem, "/values", 256<<10)
+	require.NoError(t, err)
+	var records []record
+	appendRun := func(recordCount int) {
+		var batch Batch
+		for range recordCount {
+			added := record{RecordKey{fmt.Append(nil, len(records)%100), newVersionID(len(records) + 1)}, fmt.Append(nil, len(records))}
+			batch.Add(added.RecordKey, added.value)
+			records = append(records, added)
+		}
+		require.NoError(t, store.Append(&batch, newVersionID(len(records)), nil, runStepDirectly))
+	}
+	const largeStepCount = 40
+	for range minMergeWidth {
+		appendRun(largeStepCount * maxRecordsPerStep / minMergeWidth)
+	}
+	isAlwaysLive, stepCount := livenessFunc(func(*RecordKey) bool { return true }), 0
+	require.NoError(t, store.MergeDueRuns(func() bool { return false }, isAlwaysLive, func(step func() error) error {
+		if stepCount++; stepCount < largeStepCount {
+			appendRun(10)
+		}
+		require.Less(t, len(store.GetUsage()), minMergeWidth+2*minBulkMergeWidth)
+		return step()
+	}))
+	store.Close()
+	store, err = Open(fileSystem, "/values", 256<<10)
+	require.NoError(t, err)
+	defer store.Close()
+	requireRecords(t, store, records, isAlwaysLive)
+}
