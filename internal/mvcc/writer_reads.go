@@ -10,7 +10,9 @@ import (
 )
 
 const (
-	maxPrefetchWorkerCount = 8
+	// maxPrefetchWorkerCount is the queue depth of lookups that wait for the disk. It sets the rate
+	// at which a member catches up when the index is larger than its cache.
+	maxPrefetchWorkerCount = 32
 	// prefetchTimePerWorker is the lookup time that pays for waking another goroutine.
 	prefetchTimePerWorker = 500 * time.Microsecond
 )
