@@ -71,12 +71,8 @@ type Node struct {
 	transfers  transferState
 	entryPacer entryPacer
 	// entryTimer ends the delay of the next entry. It is nil until the first delay.
-	entryTimer *time.Timer
-	// latencySample is an entry whose time from append to apply is being measured.
-	latencySample struct {
-		index     uint64
-		startTime time.Time
-	}
+	entryTimer    *time.Timer
+	latencySample latencySample
 	// hasMetOwnCluster is true once a peer of this member's cluster has connected.
 	hasMetOwnCluster bool
 }

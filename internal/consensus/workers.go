@@ -115,13 +115,31 @@ func (n *Node) runApplier() {
 			}
 			n.mutex.Lock()
 			n.core.FinishApply(result)
-			if sample := &n.latencySample; sample.index != 0 && n.core.GetAppliedIndex() >= sample.index {
-				n.options.Pacer.ObserveCommitLatency(time.Since(sample.startTime))
-				sample.index = 0
-			}
+			n.latencySample.reportLatency(n.core.GetAppliedIndex(), n.options.Pacer)
 			n.unlock()
 			n.metrics.requestsApplied.Add(float64(result.RequestCount))
 		}
+	}
+}
+
+// latencySample is an entry whose time from append to apply is being measured. Its index is zero if there is none.
+type latencySample struct {
+	index     uint64
+	startTime time.Time
+}
+
+// reportLatency also reports the age of an entry that still waits. The pacer's average decays
+// within a second, so bulk work would otherwise run at full speed while apply is further behind.
+func (s *latencySample) reportLatency(appliedIndex uint64, pacer *budget.Pacer) {
+	if s.index == 0 {
+		return
+	}
+	age, isApplied := time.Since(s.startTime), appliedIndex >= s.index
+	if isApplied || age > pacer.GetCommitLatency() {
+		pacer.ObserveCommitLatency(age)
+	}
+	if isApplied {
+		s.index = 0
 	}
 }
 
