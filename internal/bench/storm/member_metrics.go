@@ -59,11 +59,12 @@ func (f metricFamilies) sumSeries(name string, labelValues ...string) (sum float
 	return sum
 }
 
-// getMemory returns the figures of the member's cgroup or, if it exports none, its resident memory.
+// getMemory returns the figures of the member's cgroup or, if it exports none or shares it, its resident memory.
 func (f metricFamilies) getMemory() cgroupstat.Memory {
 	getBytes := func(memoryType string) int64 { return int64(f.sumSeries("levee_memory_cgroup_bytes", memoryType)) }
-	if getBytes("anonymous") == 0 {
-		return cgroupstat.Memory{AnonymousBytes: int64(f.sumSeries("process_resident_memory_bytes"))}
+	// The margin covers the time between the two measurements.
+	if residentBytes := int64(f.sumSeries("process_resident_memory_bytes")); getBytes("anonymous") == 0 || getBytes("anonymous") > residentBytes*3/2 {
+		return cgroupstat.Memory{AnonymousBytes: residentBytes}
 	}
 	return cgroupstat.Memory{
 		AnonymousBytes: getBytes("anonymous"), KernelBytes: getBytes("kernel"), SocketBytes: getBytes("socket"),
