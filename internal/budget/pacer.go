@@ -67,6 +67,9 @@ func NewPacer(workerCount int) *Pacer {
 	return pacer
 }
 
+// GetWorkerCount returns the number of workers in each class.
+func (p *Pacer) GetWorkerCount() int { return cap(p.workers[WorkList]) }
+
 // Run calls step on the caller's goroutine once a worker of the class is free,
 // in FIFO order. A step is short, does not call Run, and never waits for a client.
 func (p *Pacer) Run(ctx context.Context, class WorkClass, step func() error) error {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"sort"
 	"sync"
@@ -20,10 +21,9 @@ const (
 	maxReadAheadCount = 4
 )
 
-// The cache shares blocks between lists. Loads run in request order on the
-// pacer's workers, and each serves the read points of all cursors that have the
-// block ahead of them. Trailing cursors hit the cache while leading ones wait for
-// loads, so cursors converge without being throttled.
+// The cache shares blocks between lists. Loads run on the pacer's workers, and
+// each serves the read points of all cursors that have the block ahead of them.
+// Trailing cursors hit the cache while leading ones wait for loads, so cursors converge.
 type cache struct {
 	scanner        *Scanner
 	fullLimitBytes int64
@@ -44,6 +44,13 @@ type cache struct {
 	limitBytes int64
 	// usedBytes is the size of the blocks in slots, and of those being filled.
 	usedBytes int64
+	// queuedSlots holds the slots whose load has not started.
+	queuedSlots      []*slot
+	runningLoadCount int
+	// throttledCount lists wait for the send rate. deadlineTimer starts the loads that they defer.
+	throttledCount int
+	deadlineTimer  *time.Timer
+	generations    generations
 	// cursors holds the lists that make progress.
 	cursors map[*cursor]struct{}
 	// hints holds the positions of paginated lists between two pages.
@@ -71,14 +78,22 @@ func (s *slot) containsKey(key []byte) bool {
 	return bytes.Equal(key, s.keyRange.Start)
 }
 
+// isAheadOf reports whether a list with the remaining range has yet to read from s.
+func (s *slot) isAheadOf(remaining mvcc.KeyRange) bool {
+	return (bytes.Compare(remaining.Start, s.keyRange.Start) <= 0 || s.containsKey(remaining.Start)) && mvcc.IsBeforeEnd(s.keyRange.Start, remaining.End)
+}
+
 // A load creates the next block of a slot.
 type load struct {
 	// point and rangeEnd are those of the cursor that requested the load. The block
 	// always serves that point, which guarantees progress.
 	point    mvcc.Sequence
 	rangeEnd []byte
-	// readAheadCursors continue their read-ahead when the slot's end is known.
-	readAheadCursors []*cursor
+	// requesters wait for the block or read ahead to it. They continue their read-ahead when the slot's end is known.
+	requesters []*cursor
+	// followerCount is counted at requestTime. Each requester is assumed to be one of those lists.
+	followerCount         int
+	requestTime, deadline time.Time
 	// waiterCount references to block are taken for the cursors that wait on done.
 	waiterCount int
 	// block and err are set when done is closed.
@@ -93,6 +108,7 @@ func newCache(scanner *Scanner, limitBytes int64, blockSizeBytes, pageSizeBytes 
 		cursors: map[*cursor]struct{}{}, hints: map[hintID]hint{}, sizeMap: sizeMap{limitBytes: limitBytes / metadataShare / 2},
 	}
 	c.fullLimitBytes = c.limitBytes
+	c.deadlineTimer = time.AfterFunc(math.MaxInt64, c.startLoads)
 	c.builders.New = func() any { return &blockBuilder{previousIndexes: map[mvcc.Sequence]int{}} }
 	c.loadContext, c.cancelLoads = context.WithCancel(context.Background())
 	return c
@@ -101,6 +117,8 @@ func newCache(scanner *Scanner, limitBytes int64, blockSizeBytes, pageSizeBytes 
 func (c *cache) close() {
 	c.mutex.Lock()
 	c.cancelLoads()
+	c.deadlineTimer.Stop()
+	c.startLoadsLocked()
 	c.mutex.Unlock()
 	c.loads.Wait()
 }
@@ -134,9 +152,15 @@ func (c *cache) requestSlotLocked(key []byte, requester *cursor) (*slot, error) 
 		target = &slot{keyRange: mvcc.KeyRange{Start: bytes.Clone(key)}}
 		c.slots = slices.Insert(c.slots, nextIndex, target)
 	}
-	if target.load == nil && !target.block.hasPoint(requester.point) {
-		target.load = &load{point: requester.point, rangeEnd: requester.rangeEnd, done: make(chan struct{})}
-		c.loads.Go(func() { c.runLoad(target) })
+	if target.block.hasPoint(requester.point) {
+		return target, nil
+	}
+	if target.load == nil {
+		c.queueLoadLocked(target, requester)
+	}
+	if !slices.Contains(target.load.requesters, requester) {
+		target.load.addRequester(requester)
+		c.startLoadsLocked()
 	}
 	return target, nil
 }
@@ -151,16 +175,7 @@ func (c *cache) readAheadLocked(reader *cursor) {
 	key := reader.position
 	for range blockCount {
 		target, err := c.requestSlotLocked(key, reader)
-		if err != nil {
-			return
-		}
-		if !target.isPlanned {
-			if !slices.Contains(target.load.readAheadCursors, reader) {
-				target.load.readAheadCursors = append(target.load.readAheadCursors, reader)
-			}
-			return
-		}
-		if mvcc.CompareEnds(target.keyRange.End, reader.readAheadEnd) >= 0 {
+		if err != nil || !target.isPlanned || mvcc.CompareEnds(target.keyRange.End, reader.readAheadEnd) >= 0 {
 			return
 		}
 		key = target.keyRange.End
@@ -255,6 +270,8 @@ func (c *cache) runLoad(target *slot) {
 		c.slots = slices.Delete(c.slots, nextIndex-1, nextIndex)
 	}
 	close(finished.done)
+	c.runningLoadCount--
+	c.startLoadsLocked()
 }
 
 // loadBlock returns a block with one reference, which is already counted in usedBytes.
@@ -321,10 +338,9 @@ func (c *cache) publishPlan(target *slot, planned *block) int64 {
 	if c.usedBytes > c.limitBytes {
 		c.evictLocked()
 	}
-	for _, reader := range target.load.readAheadCursors {
+	for _, reader := range target.load.requesters {
 		c.readAheadLocked(reader)
 	}
-	target.load.readAheadCursors = nil
 	return memoryBytes
 }
 
@@ -333,8 +349,7 @@ func (c *cache) selectPointsLocked(target *slot) []mvcc.Sequence {
 	_, compactedRevision := c.scanner.store.GetRevisions()
 	var candidates []listPosition
 	for _, candidate := range c.getPositionsLocked() {
-		isAhead := bytes.Compare(candidate.remaining.Start, target.keyRange.Start) <= 0 || target.containsKey(candidate.remaining.Start)
-		if isAhead && mvcc.IsBeforeEnd(target.keyRange.Start, candidate.remaining.End) && candidate.point.Revision >= compactedRevision {
+		if target.isAheadOf(candidate.remaining) && candidate.point.Revision >= compactedRevision {
 			candidates = append(candidates, candidate)
 		}
 	}

@@ -28,6 +28,9 @@ type cursor struct {
 	rangeEnd     []byte
 	readAheadEnd []byte
 	hasNextPage  bool
+	// isLarge means that the loads of the cursor may be deferred for other lists, and theirs for it.
+	isLarge    bool
+	generation mvcc.Revision
 	// position is the cache's copy of remaining.Start, and slotStart identifies the
 	// slot from which the cursor last read ahead. The cache's mutex protects both.
 	position, slotStart []byte
@@ -41,9 +44,9 @@ type hintID struct {
 }
 
 // A hint stands for a paginated list between two pages: blocks ahead of it are
-// retained, and are loaded for its revision too.
+// loaded for its revision too, and are retained unless it is remote.
 type hint struct {
-	remaining  mvcc.KeyRange
+	listPosition
 	expiryTime time.Time
 }
 
@@ -51,15 +54,21 @@ type hint struct {
 type listPosition struct {
 	point     mvcc.Sequence
 	remaining mvcc.KeyRange
+	// isRemote means that the next page of the list probably goes to another member.
+	isRemote bool
 }
 
 func (c *cache) openCursor(ctx context.Context, selected *selection) *cursor {
 	opened := &cursor{
 		ctx: ctx, cache: c, point: selected.point, rangeEnd: selected.keyRange.End, hasNextPage: selected.hasMore,
 		remaining: mvcc.KeyRange{Start: bytes.Clone(selected.keyRange.Start), End: selected.stopKey}, readAheadEnd: selected.stopKey,
+		isLarge: !selected.isMeasured || selected.estimateRangeBytes() > c.scanner.admissionThresholdBytes,
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if opened.isLarge {
+		opened.generation = c.generations.assignGeneration(opened.point.Revision, time.Now())
+	}
 	id := hintID{opened.point, string(opened.rangeEnd)}
 	if previous, isFound := c.hints[id]; isFound && bytes.Compare(opened.remaining.Start, previous.remaining.Start) <= 0 {
 		// No page went to another member, so the next one is expected here too.
@@ -69,18 +78,23 @@ func (c *cache) openCursor(ctx context.Context, selected *selection) *cursor {
 	return opened
 }
 
+// getUnreadRangeLocked includes the later pages. The result is valid while the mutex is held.
+func (c *cursor) getUnreadRangeLocked() mvcc.KeyRange {
+	return mvcc.KeyRange{Start: c.position, End: c.rangeEnd}
+}
+
 // getPositionsLocked also removes expired hints. The result is valid while the mutex is held.
 func (c *cache) getPositionsLocked() []listPosition {
 	positions := make([]listPosition, 0, len(c.cursors)+len(c.hints))
 	for reader := range c.cursors {
-		positions = append(positions, listPosition{reader.point, mvcc.KeyRange{Start: reader.position, End: reader.rangeEnd}})
+		positions = append(positions, listPosition{point: reader.point, remaining: reader.getUnreadRangeLocked()})
 	}
 	now := time.Now()
 	for id, paginated := range c.hints {
 		if now.After(paginated.expiryTime) {
 			delete(c.hints, id)
 		} else {
-			positions = append(positions, listPosition{id.point, paginated.remaining})
+			positions = append(positions, paginated.listPosition)
 		}
 	}
 	return positions
@@ -122,7 +136,10 @@ func (c *cursor) closeSource(isComplete bool) {
 	if isComplete && c.hasNextPage && hintOverheadBytes+len(c.remaining.End)+2*len(c.rangeEnd) <= hintSizeBytes &&
 		int64(len(c.cache.hints)) < c.cache.limitBytes/metadataShare/2/hintSizeBytes {
 		c.cache.hints[hintID{c.point, string(c.rangeEnd)}] = hint{
-			remaining:  mvcc.KeyRange{Start: c.remaining.End, End: bytes.Clone(c.rangeEnd)},
+			listPosition: listPosition{
+				point: c.point, remaining: mvcc.KeyRange{Start: c.remaining.End, End: bytes.Clone(c.rangeEnd)},
+				isRemote: mvcc.CompareEnds(c.readAheadEnd, c.rangeEnd) != 0,
+			},
 			expiryTime: time.Now().Add(hintTimeout),
 		}
 	}

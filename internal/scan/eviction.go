@@ -32,7 +32,9 @@ func (c *cache) evictLocked() {
 			candidates = append(candidates, candidate{slot: cached})
 		}
 	}
-	for index, distanceBytes := range computeDistances(ranges, c.getPositionsLocked(), c.sizeMap.newOffsetFunction()) {
+	// A list on another member skips the blocks just ahead of its hint, and would keep exactly those.
+	lists := slices.DeleteFunc(c.getPositionsLocked(), func(list listPosition) bool { return list.isRemote })
+	for index, distanceBytes := range computeDistances(ranges, lists, c.sizeMap.newOffsetFunction()) {
 		candidates[index].distanceBytes = distanceBytes
 	}
 	slices.SortFunc(candidates, func(a, b candidate) int {

@@ -67,7 +67,7 @@ func (r *Response) answerRange(request *pb.RangeRequest, newHeader HeaderFunctio
 
 // isPageOfLargeList estimates the size of the whole range from a page that is not small itself.
 func (r *Response) isPageOfLargeList(page *selection) bool {
-	return page.usesCache && page.hasMore && page.sizeBytes/page.pairCount*page.keyCount > r.scanner.admissionThresholdBytes
+	return page.usesCache && page.hasMore && page.estimateRangeBytes() > r.scanner.admissionThresholdBytes
 }
 
 func (r *Response) sendRangeResult(selected *selection, header *pb.ResponseHeader, isStreamed bool) error {

@@ -34,6 +34,9 @@ type selection struct {
 	usesCache bool
 }
 
+// estimateRangeBytes extrapolates the size of a result that is not empty to the whole key range.
+func (s *selection) estimateRangeBytes() int64 { return s.sizeBytes / s.pairCount * s.keyCount }
+
 func getVersionSizeBytes(version *mvcc.Version) int {
 	return int(unsafe.Sizeof(*version)) + len(version.Key)
 }

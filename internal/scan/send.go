@@ -206,7 +206,7 @@ func (r *Response) sendSelection(selected *selection, framePiece func(output *pi
 			return err
 		}
 		if r.isAdmitted && r.isStarted {
-			if err := r.scanner.pacer.WaitToSend(r.ctx, r.scanner.chunkSizeBytes); err != nil {
+			if err := r.scanner.cache.waitToSend(r.ctx, r.scanner.chunkSizeBytes); err != nil {
 				return err
 			}
 		}
