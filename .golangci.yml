@@ -54,7 +54,7 @@ linters:
           list-mode: lax
           files: ["**/internal/scan/**", "**/internal/watch/**", "!$test"]
           deny: *levee
-          allow: [levee.example/levee/internal/budget, levee.example/levee/internal/wait, levee.example/levee/internal/wire, levee.example/levee/internal/mvcc]
+          allow: [levee.example/levee/internal/budget, levee.example/levee/internal/stack, levee.example/levee/internal/wait, levee.example/levee/internal/wire, levee.example/levee/internal/mvcc]
         services:
           files: ["**/internal/apply/**", "**/internal/lease/**", "**/internal/snapshot/**", "!$test"]
           deny:

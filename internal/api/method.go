@@ -10,6 +10,7 @@ import (
 
 	"levee.example/levee/internal/budget"
 	"levee.example/levee/internal/rpc"
+	"levee.example/levee/internal/stack"
 )
 
 // leaderlessTimeoutCount is the number of election timeouts without a leader
@@ -41,9 +42,9 @@ func (s *Server) newMethod(fullName string, kind rpc.MethodKind, class methodCla
 		MapError: func(err error) error { return convertError(err, class) },
 		Handle: func(stream *rpc.Stream) error {
 			if class == readClass {
-				growStackTo16KiB(0)
+				stack.GrowTo16KiB()
 			} else {
-				growStackTo8KiB(0)
+				stack.GrowTo8KiB()
 			}
 			requiresLeader := slices.Contains(stream.GetMetadata(rpctypes.MetadataRequireLeaderKey), rpctypes.MetadataHasLeader)
 			if requiresLeader {

@@ -50,10 +50,9 @@ func (c *command) release() {
 	}
 }
 
-// runReceiver closes s.commands after the stream has ended. The client's
-// half-close does not end it.
+// runReceiver returns when the stream has ended, or after the client's
+// half-close, which does not end it.
 func (s *stream) runReceiver() {
-	defer close(s.commands)
 	for {
 		command, err := s.receiveCommand()
 		if err != nil {
@@ -67,7 +66,7 @@ func (s *stream) runReceiver() {
 		}
 		select {
 		case s.commands <- command:
-			s.wakeup.Notify()
+			s.wakeSender()
 		case <-s.ctx.Done():
 			command.release()
 			return

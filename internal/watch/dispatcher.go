@@ -87,7 +87,7 @@ func (d *dispatcher) dispatchEvents() error {
 		}
 		for _, s := range d.readyStreams {
 			s.isReady = false
-			s.wakeup.Notify()
+			s.wakeSender()
 		}
 		d.wakeupCount += len(d.readyStreams)
 		clear(d.readyStreams)

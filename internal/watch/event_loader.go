@@ -98,7 +98,7 @@ func (c *eventCache) answerRequests() {
 	c.mutex.RUnlock()
 	c.requestMutex.Unlock()
 	for _, woken := range c.wokenStreams {
-		woken.stream.wakeup.Notify()
+		woken.stream.wakeSender()
 	}
 }
 

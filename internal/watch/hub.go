@@ -221,7 +221,7 @@ func (h *Hub) wakeAfterRevision(s *stream, revision mvcc.Revision) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if h.getPublishedRevision() > revision {
-		s.wakeup.Notify()
+		s.wakeSender()
 	} else {
 		h.subscribers[s] = struct{}{}
 	}

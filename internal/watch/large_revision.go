@@ -146,9 +146,8 @@ func (s *stream) writePieces(w *watcher, plan messagePlan, prefix []byte, pin *m
 func (s *stream) waitForLoad(sequence mvcc.Sequence) error {
 	s.hub.events.requestLoad(s, sequence)
 	s.readCount.Add(1)
-	s.hasDeferredWakeup = true
 	select {
-	case <-s.wakeup:
+	case <-s.changed:
 	case <-s.ctx.Done():
 	}
 	return s.ctx.Err()

@@ -40,7 +40,7 @@ func (s *stream) addProgressWatcher(w *watcher, current mvcc.Revision) {
 	if w.notifiesProgress && s.progressTimer == nil {
 		s.progressTimer = time.AfterFunc(s.drawProgressInterval(), func() {
 			s.hasProgressTick.Store(true)
-			s.wakeup.Notify()
+			s.wakeSender()
 		})
 	}
 }

@@ -16,7 +16,6 @@ import (
 	"levee.example/levee/internal/budget"
 	"levee.example/levee/internal/mvcc"
 	"levee.example/levee/internal/mvcc/mvcctest"
-	"levee.example/levee/internal/wait"
 )
 
 func newPrefixRequest(prefix string, startRevision int64) *pb.WatchCreateRequest {
@@ -133,7 +132,7 @@ func TestLoaderMergesScansFromLowestRevision(t *testing.T) {
 	w := &watcher{group: &watcherGroup{}}
 	positions := map[*stream]mvcc.Sequence{}
 	for revision := mvcc.Revision(2); revision < revisionCount; revision += 7 {
-		positions[&stream{wakeup: wait.NewSignal()}] = mvcc.Sequence{Revision: revision}
+		positions[new(stream)] = mvcc.Sequence{Revision: revision}
 	}
 	// Every stream reads all that it can between two loads.
 	for len(positions) > 0 {

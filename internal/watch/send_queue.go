@@ -113,12 +113,8 @@ func (s *stream) getSendLimits() (queueLimitBytes int64, batchLimitBytes int) {
 // hide the status.
 func (s *stream) waitForClient(timeout time.Duration) (batchLimitBytes int, err error) {
 	var expired <-chan time.Time
-	evicted := s.evicted
-	if s.isWithinRevision {
-		evicted = nil
-	}
 	for {
-		if evicted != nil && s.evictionReason.Load() != nil {
+		if !s.isWithinRevision && s.evictionReason.Load() != nil {
 			return 0, errEvicted
 		}
 		queueLimitBytes, batchLimitBytes := s.getSendLimits()
@@ -131,8 +127,7 @@ func (s *stream) waitForClient(timeout time.Duration) (batchLimitBytes int, err 
 		s.isBlocked.Store(true)
 		if s.queuedBytes.Load() >= queueLimitBytes {
 			select {
-			case <-s.released:
-			case <-evicted:
+			case <-s.changed:
 			case <-expired:
 				err = errClientBlocked
 			case <-s.ctx.Done():
@@ -197,7 +192,7 @@ func (s *stream) recordRelease(costBytes int64) {
 	s.releaseCount.Add(1)
 	s.queuedBytes.Add(-costBytes)
 	if s.isBlocked.Load() {
-		s.released.Notify()
+		s.changed.Notify()
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 
 	"levee.example/levee/internal/budget"
 	"levee.example/levee/internal/mvcc"
+	"levee.example/levee/internal/stack"
 	"levee.example/levee/internal/wait"
 )
 
@@ -31,9 +32,10 @@ type Transport interface {
 // maxQueuedCommandCount bounds the requests that were received and not yet answered.
 const maxQueuedCommandCount = 8
 
-// stream is one Watch RPC. Its receiver goroutine turns requests into commands.
-// Its sender, the goroutine that called Serve, writes every response, so
-// creations, events, progress and cancellations are ordered by construction.
+// stream is one Watch RPC. Its receiver, the goroutine that called Serve, turns
+// requests into commands. Its sender writes every response, so creations, events,
+// progress and cancellations are ordered by construction. The sender is a goroutine
+// that exists only while there is work, so an idle stream has one stack.
 type stream struct {
 	hub         *Hub
 	transport   Transport
@@ -41,9 +43,13 @@ type stream struct {
 	// The cause of ctx is the result of Serve.
 	ctx    context.Context
 	cancel context.CancelCauseFunc
-	// wakeup tells the sender to look for work; released, that the transport released a write.
-	wakeup, released wait.Signal
-	commands         chan *command
+	// wakeupCount counts the wakeups that the sender has not handled. The sender runs while it is positive.
+	wakeupCount atomic.Int64
+	// changed resumes a sender that waits for its client or for the loader, and may be spurious.
+	changed  wait.Signal
+	commands chan *command
+	// sending is done when the sender has ended the stream.
+	sending sync.WaitGroup
 
 	// The sender owns these fields.
 	watchers    map[int64]*watcher
@@ -54,8 +60,6 @@ type stream struct {
 	// isWithinRevision means that the transport has a part of a revision.
 	isWithinRevision bool
 	readAhead        readAheadState
-	// hasDeferredWakeup means that waitForLoad may have consumed a wakeup for other work.
-	hasDeferredWakeup bool
 
 	// mutex protects queue and the watchers' cursors.
 	mutex sync.Mutex
@@ -71,9 +75,7 @@ type stream struct {
 	readCount atomic.Uint64
 	// isBlocked means that the sender has a response, and waits for the client to read.
 	isBlocked atomic.Bool
-	// evicted is closed when evictionReason is set.
 	evictionReason atomic.Pointer[evictionReason]
-	evicted        chan struct{}
 
 	// The dispatcher owns isReady, which reports membership in its readyStreams.
 	isReady bool
@@ -87,30 +89,52 @@ type stream struct {
 // getIdentity is called for each response.
 func (h *Hub) Serve(ctx context.Context, transport Transport, getIdentity func() Identity) error {
 	s := &stream{
-		hub: h, transport: transport, getIdentity: getIdentity,
-		wakeup: wait.NewSignal(), released: wait.NewSignal(), evicted: make(chan struct{}),
+		hub: h, transport: transport, getIdentity: getIdentity, changed: wait.NewSignal(),
 		commands: make(chan *command, maxQueuedCommandCount),
 		watchers: map[int64]*watcher{},
 	}
 	s.ctx, s.cancel = context.WithCancelCause(ctx)
 	defer s.cancel(nil)
+	s.sending.Add(1)
 	if err := h.addStream(s); err != nil {
 		return err
 	}
 	defer h.removeStream(s)
-	context.AfterFunc(s.ctx, s.wakeup.Notify)
-	go s.runReceiver()
-
-	err := s.runSender()
-	if errors.Is(err, errEvicted) {
-		err = s.newEvictionError()
-	}
-	s.cancel(err)
+	context.AfterFunc(s.ctx, s.wakeSender)
+	s.runReceiver()
+	s.sending.Wait()
 	s.close()
 	return context.Cause(s.ctx)
 }
 
-func (s *stream) runSender() error {
+// wakeSender makes the sender look for work, and starts it if it is not running. It never blocks.
+func (s *stream) wakeSender() {
+	if s.wakeupCount.Add(1) == 1 {
+		go s.runSender()
+	} else {
+		s.changed.Notify()
+	}
+}
+
+// runSender returns when it has handled every wakeup, or has ended the stream.
+// In the second case wakeupCount stays positive, so no further sender starts.
+func (s *stream) runSender() {
+	stack.GrowTo8KiB()
+	for count := s.wakeupCount.Load(); count > 0; count = s.wakeupCount.Add(-count) {
+		if err := s.sendPendingResponses(); err != nil {
+			if errors.Is(err, errEvicted) {
+				err = s.newEvictionError()
+			}
+			s.cancel(err)
+			s.transport.Interrupt()
+			s.sending.Done()
+			return
+		}
+	}
+}
+
+// sendPendingResponses returns nil once any further response depends on a later wakeup.
+func (s *stream) sendPendingResponses() error {
 	for {
 		if err := s.ctx.Err(); err != nil {
 			return err
@@ -131,19 +155,18 @@ func (s *stream) runSender() error {
 		if err := s.sendProgress(published, round.isCaughtUp); err != nil {
 			return err
 		}
-		if round.hasReadyBacklog || s.hasDeferredWakeup {
-			s.hasDeferredWakeup = false
+		if round.hasReadyBacklog {
 			continue
 		}
 		if round.hasBacklog || s.isProgressWaiting(published) {
 			s.hub.wakeAfterRevision(s, published)
 		}
-		<-s.wakeup
+		return nil
 	}
 }
 
-// close stops the receiver and releases everything except the queued writes,
-// which stay charged until the transport has sent or dropped them.
+// close runs after the receiver and the sender have ended. It releases everything except
+// the queued writes, which stay charged until the transport has sent or dropped them.
 func (s *stream) close() {
 	for _, w := range slices.Collect(maps.Values(s.watchers)) {
 		s.removeWatcher(w)
@@ -153,9 +176,8 @@ func (s *stream) close() {
 	s.mutex.Unlock()
 	s.stopProgressTimer()
 	s.hub.events.cancelRequest(s)
-	s.transport.Interrupt()
-	for command := range s.commands {
-		command.release()
+	for range len(s.commands) {
+		(<-s.commands).release()
 	}
 }
 
@@ -175,8 +197,7 @@ func (s *stream) removeWatcher(w *watcher) {
 func (s *stream) evict(reason evictionReason) {
 	if s.evictionReason.CompareAndSwap(nil, &reason) {
 		s.hub.metrics.evictions.WithLabelValues(string(reason)).Inc()
-		close(s.evicted)
-		s.wakeup.Notify()
+		s.wakeSender()
 	}
 }
 
