@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 
 	"levee.example/levee/internal/mvcc/valuestore"
@@ -22,6 +23,8 @@ const (
 	maxLogExtentBytes = 128 << 10
 	// maxLogGapBytes is the size of unneeded bytes that cost less to read than another system call.
 	maxLogGapBytes = 8 << 10
+	// maxPrefetchGapBytes is the size of unneeded bytes that cost less to read than another disk operation.
+	maxPrefetchGapBytes = 32 << 10
 	// maxPooledReaderBytes keeps the buffers of very large values out of the pool.
 	maxPooledReaderBytes = 3 << 20
 )
@@ -57,7 +60,7 @@ func (s *Store) ReadValues(versions []Version, consume func(index int, value []b
 }
 
 // PrefetchValues starts to load the values of versions into the page cache, and does not wait for
-// the disk. It skips large values, and those that the log still has.
+// the disk. It skips large values of the value store.
 func (s *Store) PrefetchValues(versions []Version) (err error) {
 	e, err := s.acquireEngine()
 	if err != nil {
@@ -65,11 +68,19 @@ func (s *Store) PrefetchValues(versions []Version) (err error) {
 	}
 	defer s.releaseEngine(&err)
 	var keys []valuestore.RecordKey
+	var loggedIndexes []int
 	firstSegment := e.options.Log.GetSegmentID(0)
 	for index := range versions {
-		if version := &versions[index]; version.hasLoggedValue() && version.address.position.GetSegmentID() < firstSegment {
+		switch version := &versions[index]; {
+		case !version.hasLoggedValue():
+		case version.address.position.GetSegmentID() < firstSegment:
 			keys = append(keys, valuestore.RecordKey{Key: version.Key, ID: version.Sequence.toVersionID()})
+		default:
+			loggedIndexes = append(loggedIndexes, index)
 		}
+	}
+	for extent := range groupLogExtents(versions, loggedIndexes, maxPrefetchGapBytes) {
+		e.options.Log.Prefetch(extent.start, extent.sizeBytes)
 	}
 	return classifyError(e.values.PrefetchRecords(keys))
 }
@@ -214,34 +225,51 @@ func (r *valueReader) loadFromRuns(e *engine, isScan bool) error {
 	return r.runReader.Read(e.values, r.recordKeys, isScan, func(keyIndex int, encoded []byte) { r.setEncoded(r.indexes[keyIndex], encoded) })
 }
 
+// logExtent is a part of one segment that contains the values of the versions with indexes.
+type logExtent struct {
+	start     raftlog.Position
+	sizeBytes int
+	indexes   []int
+}
+
+// groupLogExtents sorts indexes, which select from versions, by position, and joins the values that are at most maxGapBytes apart.
+func groupLogExtents(versions []Version, indexes []int, maxGapBytes int) iter.Seq[logExtent] {
+	return func(yield func(logExtent) bool) {
+		getAddress := func(index int) *valueAddress { return &versions[index].address }
+		slices.SortFunc(indexes, func(a, b int) int { return cmp.Compare(getAddress(a).position, getAddress(b).position) })
+		for remaining := indexes; len(remaining) > 0; {
+			start := getAddress(remaining[0]).position
+			end, count := start, 0
+			for ; count < len(remaining); count++ {
+				address := getAddress(remaining[count])
+				nextEnd := address.position.Add(int(address.encodedSizeBytes))
+				if count > 0 && (address.position.GetSegmentID() != start.GetSegmentID() ||
+					address.position > end.Add(maxGapBytes) || nextEnd > start.Add(maxLogExtentBytes)) {
+					break
+				}
+				end = max(end, nextEnd)
+			}
+			if !yield(logExtent{start, int(end - start), remaining[:count]}) {
+				return
+			}
+			remaining = remaining[count:]
+		}
+	}
+}
+
 // loadFromLog reads nearby values together, and skips those whose segment is deleted.
 func (r *valueReader) loadFromLog(log *raftlog.Log) error {
 	r.selectMissing()
-	getAddress := func(index int) *valueAddress { return &r.group[index].address }
-	slices.SortFunc(r.indexes, func(a, b int) int { return cmp.Compare(getAddress(a).position, getAddress(b).position) })
-	for remaining := r.indexes; len(remaining) > 0; {
-		start := getAddress(remaining[0]).position
-		end, count := start, 0
-		for ; count < len(remaining); count++ {
-			address := getAddress(remaining[count])
-			nextEnd := address.position.Add(int(address.encodedSizeBytes))
-			if count > 0 && (address.position.GetSegmentID() != start.GetSegmentID() ||
-				address.position > end.Add(maxLogGapBytes) || nextEnd > start.Add(maxLogExtentBytes)) {
-				break
-			}
-			end = max(end, nextEnd)
-		}
-		extent := remaining[:count]
-		remaining = remaining[count:]
-		r.logBuffer = slices.Grow(r.logBuffer[:0], int(end-start))[:end-start]
-		if err := log.ReadAt(r.logBuffer, start); errors.Is(err, raftlog.ErrSegmentDeleted) {
+	for extent := range groupLogExtents(r.group, r.indexes, maxLogGapBytes) {
+		r.logBuffer = slices.Grow(r.logBuffer[:0], extent.sizeBytes)[:extent.sizeBytes]
+		if err := log.ReadAt(r.logBuffer, extent.start); errors.Is(err, raftlog.ErrSegmentDeleted) {
 			continue
 		} else if err != nil {
-			return describeValueError(&r.group[extent[0]], err)
+			return describeValueError(&r.group[extent.indexes[0]], err)
 		}
-		for _, index := range extent {
-			address := getAddress(index)
-			encoded := r.logBuffer[address.position-start:][:address.encodedSizeBytes]
+		for _, index := range extent.indexes {
+			address := &r.group[index].address
+			encoded := r.logBuffer[address.position-extent.start:][:address.encodedSizeBytes]
 			if err := verifyEncodedValue(encoded); err != nil {
 				return describeValueError(&r.group[index], fmt.Errorf("log position %s: %w", address.position, err))
 			}

@@ -159,6 +159,22 @@ func (l *Log) ReadAt(buffer []byte, position Position) error {
 	return nil
 }
 
+// Prefetch starts to load the bytes that ReadAt would read into the page cache.
+// It is only advice, and the read that follows reports any error.
+func (l *Log) Prefetch(position Position, sizeBytes int) {
+	l.mutex.RLock()
+	s, err := l.locateLocked(position, sizeBytes)
+	isCached := l.cache.findBytes(position, sizeBytes) != nil
+	l.mutex.RUnlock()
+	if err != nil || isCached {
+		return
+	}
+	if file, err := l.acquireFile(s); err == nil {
+		_ = file.Prefetch(position.GetOffset(), int64(sizeBytes))
+		l.files.release(file)
+	}
+}
+
 // locateLocked returns the segment that contains the sizeBytes bytes at position.
 func (l *Log) locateLocked(position Position, sizeBytes int) (*segment, error) {
 	if l.isClosed {

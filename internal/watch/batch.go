@@ -23,6 +23,8 @@ type batch struct {
 	// sizeBytes is the encoded size of events. It exceeds limitBytes, plus the
 	// skipBytes of collectBatch, only if there is a single event.
 	sizeBytes, limitBytes int
+	// isFull means that a further event did not fit.
+	isFull bool
 	// reservation covers the batch and the buffer for its encoding.
 	reservation *budget.Reservation
 	encoder     eventEncoder
@@ -49,7 +51,7 @@ func (s *stream) collectBatch(w *watcher, from, last mvcc.Sequence, skipBytes, k
 	b.reservation, b.limitBytes = reservation, limitBytes
 	b.visitResult, err = s.hub.events.visitEvents(w, from, last, func(event *mvcc.Event) bool {
 		sizeBytes := b.sizeBytes + w.getEncodedSizeBytes(event)
-		if len(b.events) > 0 && (sizeBytes-skipBytes > limitBytes || len(b.events) == maxEventCount) {
+		if b.isFull = len(b.events) > 0 && (sizeBytes-skipBytes > limitBytes || len(b.events) == maxEventCount); b.isFull {
 			return false
 		}
 		b.events, b.keys = appendEvent(b.events, b.keys, event)

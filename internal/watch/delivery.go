@@ -23,7 +23,7 @@ type roundResult struct {
 }
 
 // deliverRound sends one response, with events up to the published revision, to
-// each watcher with a backlog. A watcher whose events are not cached is left for
+// each watcher with a backlog. A watcher whose events or values are not cached is left for
 // a later round, so it does not delay the others.
 func (s *stream) deliverRound(published mvcc.Revision) (roundResult, error) {
 	s.mutex.Lock()
@@ -48,6 +48,8 @@ func (s *stream) deliverRound(published mvcc.Revision) (roundResult, error) {
 				next = mvcc.Sequence{Revision: published + 1}
 			}
 			w.advanceCursor(next)
+		case errors.Is(err, errValuesRequested):
+			result.isCaughtUp = false
 		case errors.Is(err, errNotCached):
 			result.isCaughtUp = false
 			if lowestMissing.Revision == 0 || first.Compare(lowestMissing) < 0 {
@@ -80,6 +82,9 @@ func (s *stream) deliverRound(published mvcc.Revision) (roundResult, error) {
 // deliverEvents sends whole revisions from the start of [first, last], and
 // returns the watcher's new position.
 func (s *stream) deliverEvents(w *watcher, first, last mvcc.Sequence, published mvcc.Revision) (mvcc.Sequence, error) {
+	if w.awaitsValues.Load() {
+		return first, errValuesRequested
+	}
 	if w.startsAtCompaction {
 		if err := s.checkStartRevision(w, first); err != nil {
 			return first, err
@@ -119,7 +124,9 @@ func (s *stream) deliverEvents(w *watcher, first, last mvcc.Sequence, published 
 	}
 
 	defer s.releaseBatch(b)
-	s.prefetchPreviousValues(w, b, last)
+	if err := s.hub.valueLoader.requestMissingValues(w, b, last); err != nil {
+		return first, err
+	}
 	var prefix [maxPrefixBytes]byte
 	buffer, err := s.encodeBatch(w, b, s.appendPrefix(prefix[:0], w, published, false), 0, b.sizeBytes)
 	if err != nil {
@@ -140,7 +147,7 @@ func (s *stream) checkStartRevision(w *watcher, first mvcc.Sequence) error {
 	for from, last := first, mvcc.AtRevision(w.startRevision); from.Compare(last) <= 0; {
 		hasPrevious := false
 		result, err := s.hub.events.visitEvents(w, from, last, func(event *mvcc.Event) bool {
-			hasPrevious = computeEventLayout(event, true).previousBytes > 0
+			hasPrevious = hasPreviousValue(event)
 			return !hasPrevious
 		})
 		if hasPrevious {

@@ -51,15 +51,19 @@ type eventLayout struct {
 	previousBytes int
 }
 
-// computeEventLayout omits prev_kv from a creation, as etcd does, even if the
-// same revision deleted an earlier version of the key.
+// hasPreviousValue is false for a creation, as in etcd, even if the same
+// revision deleted an earlier version of the key.
+func hasPreviousValue(event *mvcc.Event) bool {
+	return event.HasPrevious && event.Version.CreateRevision != event.Version.Sequence.Revision
+}
+
 func computeEventLayout(event *mvcc.Event, includesPrevious bool) eventLayout {
 	layout := eventLayout{keyValueBytes: event.Version.GetEncodedSizeBytes(0)}
 	layout.bodyBytes = wire.GetFieldSizeBytes(layout.keyValueBytes)
 	if event.IsDelete {
 		layout.bodyBytes += 2
 	}
-	if includesPrevious && event.HasPrevious && event.Version.CreateRevision != event.Version.Sequence.Revision {
+	if includesPrevious && hasPreviousValue(event) {
 		layout.previousBytes = event.Previous.GetEncodedSizeBytes(0)
 		layout.bodyBytes += wire.GetFieldSizeBytes(layout.previousBytes)
 	}

@@ -28,6 +28,17 @@ type loadRequest struct {
 	ordinal uint64
 }
 
+// isPreferredTo reports whether the load after loadCount others serves r rather than other, which may be zero.
+func (r loadRequest) isPreferredTo(other loadRequest, loadCount int) bool {
+	switch {
+	case other.ordinal == 0:
+		return true
+	case loadCount%oldestRequestPeriod == oldestRequestPeriod-1:
+		return r.ordinal < other.ordinal
+	}
+	return r.sequence.Compare(other.sequence) < 0
+}
+
 // wokenStream is a stream whose request was answered, with its readCount at that time.
 type wokenStream struct {
 	stream    *stream
@@ -62,7 +73,7 @@ func (c *eventCache) runLoader(ctx context.Context) {
 	for loadCount := 0; ctx.Err() == nil; {
 		c.answerRequests()
 		c.waitForReaders()
-		block, end := c.beginLoad(loadCount%oldestRequestPeriod == oldestRequestPeriod-1)
+		block, end := c.beginLoad(loadCount)
 		if block == nil {
 			select {
 			case <-c.loaderWakeup:
@@ -119,18 +130,14 @@ func (c *eventCache) waitForReaders() {
 }
 
 // selectRequest returns a request that needs a load, or the zero value.
-func (c *eventCache) selectRequest(prefersOldestRequest bool) (chosen loadRequest) {
+func (c *eventCache) selectRequest(loadCount int) (chosen loadRequest) {
 	c.requestMutex.Lock()
 	defer c.requestMutex.Unlock()
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
 	for _, request := range c.requests {
-		switch {
-		case !c.needsLoadLocked(request):
-			// It arrived after answerRequests, and left a wakeup for the next call.
-		case chosen.ordinal == 0,
-			prefersOldestRequest && request.ordinal < chosen.ordinal,
-			!prefersOldestRequest && request.sequence.Compare(chosen.sequence) < 0:
+		// One that needs no load arrived after answerRequests, and left a wakeup for the next call.
+		if c.needsLoadLocked(request) && request.isPreferredTo(chosen, loadCount) {
 			chosen = request
 		}
 	}
@@ -139,8 +146,8 @@ func (c *eventCache) selectRequest(prefersOldestRequest bool) (chosen loadReques
 
 // beginLoad returns an empty block for a request, if there is one, and the
 // sequence at which the next cached block starts.
-func (c *eventCache) beginLoad(prefersOldestRequest bool) (*eventBlock, mvcc.Sequence) {
-	chosen := c.selectRequest(prefersOldestRequest)
+func (c *eventCache) beginLoad(loadCount int) (*eventBlock, mvcc.Sequence) {
+	chosen := c.selectRequest(loadCount)
 	if chosen.ordinal == 0 {
 		return nil, mvcc.Sequence{}
 	}

@@ -58,6 +58,7 @@ func newFixture(t testing.TB, options Options) *fixture {
 		assert.Empty(t, f.hub.streams)
 		assert.Empty(t, f.hub.subscribers)
 		assert.Empty(t, f.hub.events.requests)
+		assert.Empty(t, f.hub.valueLoader.requests)
 		assert.Empty(t, f.hub.values.loads)
 	})
 	return f

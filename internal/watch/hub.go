@@ -101,12 +101,13 @@ func (o *Options) applyDefaults() {
 
 // Hub serves all Watch streams of a member.
 type Hub struct {
-	options Options
-	metrics *metrics
-	events  *eventCache
-	values  *valueCache
-	buffers bufferPool
-	batches sync.Pool
+	options     Options
+	metrics     *metrics
+	events      *eventCache
+	values      *valueCache
+	valueLoader *valueLoader
+	buffers     bufferPool
+	batches     sync.Pool
 
 	// ctx ends at Close, which then waits for goroutines.
 	ctx        context.Context
@@ -142,13 +143,16 @@ func NewHub(options Options) (*Hub, error) {
 	}
 	eventCacheBytes := options.CacheSizeBytes * 3 / 8
 	hub.events = newEventCache(options.Store, options.Pacer, hub.metrics, eventCacheBytes, mvcc.Sequence{Revision: currentRevision + 1})
-	hub.values = newValueCache(options.Store, options.Pacer, hub.metrics, options.CacheSizeBytes-eventCacheBytes)
+	loadBytes := min(maxLoadBytes, options.CacheSizeBytes/64)
+	hub.values = newValueCache(options.Store, options.Pacer, hub.metrics, options.CacheSizeBytes-eventCacheBytes-loadBytes)
+	hub.valueLoader = newValueLoader(hub.events, hub.values, loadBytes)
 	hub.publishedRevision.Store(int64(currentRevision))
 	hub.ctx, hub.cancel = context.WithCancelCause(context.Background())
 	monitor := newMonitor(hub)
 	hub.goroutines.Go(hub.runDispatcher)
 	hub.goroutines.Go(monitor.run)
 	hub.goroutines.Go(func() { hub.events.runLoader(hub.ctx) })
+	hub.goroutines.Go(func() { hub.valueLoader.run(hub.ctx) })
 	return hub, nil
 }
 

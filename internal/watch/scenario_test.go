@@ -71,28 +71,24 @@ func TestCatchUpReadsBacklogOnceAndBlocksNobody(t *testing.T) {
 	require.EqualValues(t, revisionCount+1, testutil.ToFloat64(f.hub.metrics.loadedValues))
 }
 
-func TestCatchUpPrefetchesEachPreviousValueOnce(t *testing.T) {
+func TestCatchUpPrefetchesEachValueOnce(t *testing.T) {
 	t.Parallel()
-	const keyCount = 3000
-	f := newFixture(t, Options{CacheSizeBytes: 1 << 20})
-	f.putKeys("key/", keyCount, 500)
-	f.Flush()
-	startRevision := f.getRevision() + 1
-	f.putKeys("key/", keyCount, 500)
-	// These events displace the watched ones from the ring.
-	f.putKeys("other/", keyCount, 1)
-	f.waitForPublication()
+	const keyCount, valueBytes, batchBytes = 3000, 500, 4 << 10
+	for valuesPerEvent, includesPrevious := range map[int64]bool{1: false, 2: true} {
+		f := newFixture(t, Options{CacheSizeBytes: 1 << 20, BatchSizeBytes: batchBytes})
+		f.putKeys("key/", keyCount, valueBytes)
+		f.Flush()
+		request := newPrefixRequest("key/", f.getRevision()+1)
+		request.PrevKv = includesPrevious
+		f.putKeys("key/", keyCount, valueBytes)
+		f.waitForPublication()
 
-	request := newPrefixRequest("key/", startRevision)
-	require.NoError(t, f.startWatch(request).receiveAll())
-	require.Zero(t, f.prefetchedCount.Load(), "a watch without prev_kv")
-
-	request = newPrefixRequest("key/", startRevision)
-	request.PrevKv = true
-	require.NoError(t, f.startWatch(request).receiveAll())
-	// A last batch needs no prefetch.
-	require.Greater(t, f.prefetchedCount.Load(), int64(keyCount-maxPrefetchEventCount))
-	require.LessOrEqual(t, f.prefetchedCount.Load(), int64(keyCount))
+		require.NoError(t, f.startWatch(request).receiveAll())
+		require.EqualValues(t, valuesPerEvent*keyCount, testutil.ToFloat64(f.hub.metrics.loadedValues))
+		// The sender itself reads the values of a batch that ends with a block.
+		require.Greater(t, f.prefetchedCount.Load(), valuesPerEvent*keyCount/2)
+		require.LessOrEqual(t, f.prefetchedCount.Load(), valuesPerEvent*keyCount)
+	}
 }
 
 func TestNarrowWatchersShareCatchUp(t *testing.T) {
@@ -150,7 +146,7 @@ func TestLoaderMergesScansFromLowestRevision(t *testing.T) {
 			require.ErrorIs(t, err, errNotCached)
 			cache.requestLoad(s, positions[s])
 		}
-		if block, limit := cache.beginLoad(false); block != nil {
+		if block, limit := cache.beginLoad(0); block != nil {
 			var err error
 			block.blockContents, err = block.readEvents(f.Store, limit)
 			cache.finishLoad(block, err)

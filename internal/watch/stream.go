@@ -74,7 +74,7 @@ type stream struct {
 	// readCount increases each time the sender has read what it can from the event cache.
 	readCount atomic.Uint64
 	// isBlocked means that the sender has a response, and waits for the client to read.
-	isBlocked atomic.Bool
+	isBlocked      atomic.Bool
 	evictionReason atomic.Pointer[evictionReason]
 
 	// The dispatcher owns isReady, which reports membership in its readyStreams.
@@ -183,6 +183,7 @@ func (s *stream) close() {
 
 func (s *stream) removeWatcher(w *watcher) {
 	s.hub.removeWatcher(w)
+	s.hub.valueLoader.cancelRequest(w)
 	delete(s.watchers, w.id)
 	// A map never shrinks, and no reservation pays for its unused capacity.
 	if s.removalCount++; s.removalCount > 4*len(s.watchers)+64 {

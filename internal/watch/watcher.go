@@ -1,6 +1,8 @@
 package watch
 
 import (
+	"sync/atomic"
+
 	"levee.example/levee/internal/budget"
 	"levee.example/levee/internal/mvcc"
 )
@@ -22,8 +24,9 @@ type watcher struct {
 	deliveredRevision mvcc.Revision
 	// broadcastCount is stream.broadcastCount at creation.
 	broadcastCount uint64
-	// prefetchEndRevision is the first revision whose previous values were not all prefetched.
-	prefetchEndRevision mvcc.Revision
+	// loadEndRevision is the first revision whose values may still be requested from
+	// the valueLoader, which owns this field while awaitsValues is set.
+	loadEndRevision mvcc.Revision
 
 	// The cursor, protected by stream.mutex. Every undelivered matching event up
 	// to the published revision is in [next, last], and no event of next.Revision
@@ -31,8 +34,9 @@ type watcher struct {
 	next, last mvcc.Sequence
 
 	// group is set once. groupIndex is the index in group.watchers, protected by Hub.mutex.
-	group      *watcherGroup
-	groupIndex int32
+	group        *watcherGroup
+	groupIndex   int32
+	awaitsValues atomic.Bool
 	// isQueued reports membership in stream.queue, and is protected by stream.mutex.
 	isQueued bool
 	// isSearching means that the last read found no event. The next one is then
