@@ -113,7 +113,7 @@ func NewPlan(totalBytes, maxMessageBytes int64) (*Plan, error) {
 		Control:           newRequestPools("control", 1, 0.25),
 		Watchers:          NewPool("watchers", getShare(1.5)),
 		ListSend:          NewPool("list_send", max(getShare(3), largestRequestBytes)),
-		WatchSend:         NewPool("watch_send", max(getShare(2), largestRequestBytes)),
+		WatchSend:         NewPool("watch_send", max(getShare(3), largestRequestBytes)),
 	}, nil
 }
 

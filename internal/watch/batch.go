@@ -8,8 +8,11 @@ import (
 )
 
 const (
-	// minimumEventBytes limits the number of events in a batch of very small ones.
-	minimumEventBytes = 128
+	// minimumEventBytes and maxBatchEventCount limit the number of events in a batch of very small ones.
+	minimumEventBytes  = 128
+	maxBatchEventCount = 1024
+	// maxPooledKeyBytes keeps batches with very long keys out of Hub.batches.
+	maxPooledKeyBytes = 128 << 10
 	// batchBytesPerEvent is the working memory for one event of a batch, without its key.
 	batchBytesPerEvent = eventSizeBytes + 2*int(unsafe.Sizeof(valueSlot{}))
 )
@@ -42,7 +45,7 @@ func (s *stream) collectBatch(w *watcher, from, last mvcc.Sequence, skipBytes, k
 	if err != nil {
 		return nil, err
 	}
-	maxEventCount := max(limitBytes/minimumEventBytes, 1)
+	maxEventCount := min(max(limitBytes/minimumEventBytes, 1), maxBatchEventCount)
 	reservation, err := s.reserveSendBytes(computeBatchCostBytes(maxEventCount, limitBytes+keyBytes, limitBytes))
 	if err != nil {
 		return nil, err
@@ -106,7 +109,7 @@ func (s *stream) encodeBatch(w *watcher, b *batch, prefix []byte, skipBytes, siz
 
 func (s *stream) releaseBatch(b *batch) {
 	b.reservation.Release()
-	if cap(b.keys) > 2*defaultBatchSizeBytes {
+	if cap(b.keys) > maxPooledKeyBytes {
 		return
 	}
 	clear(b.encoder.currentSlots)

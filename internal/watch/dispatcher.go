@@ -13,12 +13,11 @@ const (
 	// Above busyRevisionsPerSecond, the dispatcher pauses between steps, so that
 	// one wakeup and one system call of a stream carry several events.
 	busyRevisionsPerSecond = 4000
-	// The pause aims at 8,000 stream wakeups per second, within these limits.
-	coalescingTimePerWakeup = 125 * time.Microsecond
-	minCoalescingInterval   = 2 * time.Millisecond
-	maxCoalescingInterval   = 20 * time.Millisecond
+	// The pause aims at 2,000 stream wakeups per second, within these limits.
+	coalescingTimePerWakeup = 500 * time.Microsecond
+	minCoalescingInterval   = 5 * time.Millisecond
+	maxCoalescingInterval   = 50 * time.Millisecond
 	rateWindow              = 50 * time.Millisecond
-	maxPreloadBytes         = 512 << 10
 	dispatchRetryInterval   = time.Second
 )
 
@@ -35,8 +34,8 @@ type dispatcher struct {
 	wakeupCount int
 }
 
-func (h *Hub) runDispatcher() {
-	d := dispatcher{Hub: h, preloadBuffer: make([]byte, min(maxPreloadBytes, h.options.CacheSizeBytes/64))}
+func (h *Hub) runDispatcher(preloadBytes int64) {
+	d := dispatcher{Hub: h, preloadBuffer: make([]byte, preloadBytes)}
 	windowTime, windowRevision, isBusy := time.Now(), h.getPublishedRevision(), false
 	for {
 		err := h.options.Store.WaitForRevision(h.ctx, h.getPublishedRevision()+1)

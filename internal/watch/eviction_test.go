@@ -79,11 +79,11 @@ func TestSelectConnectionsToClose(t *testing.T) {
 
 // Each stream stalls in turn, with as much queued as the limits allow.
 func TestSendLimitsLeaveMemoryForOtherStreams(t *testing.T) {
-	for poolBytes, stalledCount := range map[int64]int{10 << 20: 500, 40 << 20: 1500} {
+	for poolBytes, stalledCount := range map[int64]int{10 << 20: 500, 15 << 20: 900, 40 << 20: 1500, 61 << 20: 2300} {
 		freeBytes := poolBytes
 		for range stalledCount {
 			for queuedBytes := int64(0); ; {
-				queueLimitBytes, batchLimitBytes := computeSendLimits(freeBytes, defaultBatchSizeBytes)
+				queueLimitBytes, batchLimitBytes := computeSendLimits(poolBytes, poolBytes-freeBytes, defaultBatchSizeBytes)
 				if queuedBytes >= queueLimitBytes {
 					break
 				}

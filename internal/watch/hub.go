@@ -48,7 +48,8 @@ const (
 const (
 	// minimumProgressNotifyInterval is etcd's lower limit.
 	minimumProgressNotifyInterval = 100 * time.Millisecond
-	defaultBatchSizeBytes         = 64 << 10
+	// gRPC's Go client clears a buffer of 1 MiB for every message above 32 KiB.
+	defaultBatchSizeBytes = 1 << maxBufferShift
 )
 
 // Options configures a Hub. A zero duration or message size selects its default.
@@ -143,13 +144,14 @@ func NewHub(options Options) (*Hub, error) {
 	}
 	eventCacheBytes := options.CacheSizeBytes * 3 / 8
 	hub.events = newEventCache(options.Store, options.Pacer, hub.metrics, eventCacheBytes, mvcc.Sequence{Revision: currentRevision + 1})
+	// The dispatcher and the value loader each have a buffer of loadBytes.
 	loadBytes := min(maxLoadBytes, options.CacheSizeBytes/64)
-	hub.values = newValueCache(options.Store, options.Pacer, hub.metrics, options.CacheSizeBytes-eventCacheBytes-loadBytes)
+	hub.values = newValueCache(options.Store, options.Pacer, hub.metrics, options.CacheSizeBytes-eventCacheBytes-2*loadBytes)
 	hub.valueLoader = newValueLoader(hub.events, hub.values, loadBytes)
 	hub.publishedRevision.Store(int64(currentRevision))
 	hub.ctx, hub.cancel = context.WithCancelCause(context.Background())
 	monitor := newMonitor(hub)
-	hub.goroutines.Go(hub.runDispatcher)
+	hub.goroutines.Go(func() { hub.runDispatcher(loadBytes) })
 	hub.goroutines.Go(monitor.run)
 	hub.goroutines.Go(func() { hub.events.runLoader(hub.ctx) })
 	hub.goroutines.Go(func() { hub.valueLoader.run(hub.ctx) })

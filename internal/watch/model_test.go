@@ -75,7 +75,7 @@ func TestWatchEqualsWriteHistory(t *testing.T) {
 			random := rand.New(rand.NewPCG(seed, 0))
 			f := newFixture(t, Options{
 				CacheSizeBytes:    drawOneOf[int64](random, 1, 16<<10, 256<<10, 4<<20),
-				BatchSizeBytes:    drawOneOf(random, 100, 700, 8<<10, 64<<10),
+				BatchSizeBytes:    drawOneOf(random, 100, 700, 8<<10, 0),
 				FragmentSizeBytes: drawOneOf(random, 1, 1000, 0),
 				SendPool:          budget.NewPool("send", drawOneOf[int64](random, 4<<20, 64<<20)),
 				StallTimeout:      drawOneOf(random, 5*time.Millisecond, time.Hour),

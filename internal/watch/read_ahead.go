@@ -4,7 +4,7 @@ import "sync/atomic"
 
 const (
 	// Streams read ahead only while the send pool stays within this share.
-	readAheadPoolDivisor = 4
+	readAheadPoolDivisor = 2
 	// minimumReadAheadBytes may be read ahead whatever the pool holds.
 	minimumReadAheadBytes = 16 << 10
 )

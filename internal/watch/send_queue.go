@@ -18,9 +18,11 @@ const (
 	writeOverheadBytes = 384
 	// Buffer sizes are the powers of two from 1<<minBufferShift to 1<<maxBufferShift, plus maxPrefixBytes.
 	minBufferShift = 7
-	maxBufferShift = 16
-	// A stream may queue 1/sendShareDivisor of the send pool's free bytes.
-	sendShareDivisor = 512
+	maxBufferShift = 18
+	// A stream may queue 1/sendShareDivisor of an empty send pool.
+	sendShareDivisor = 128
+	// transportQueueBytes is the queue size at which Transport.Write blocks.
+	transportQueueBytes = 64 << 10
 	// minimumBatchBytes lets a typical event be a single write when the send pool is nearly full.
 	minimumBatchBytes = 8 << 10
 )
@@ -72,14 +74,15 @@ func (p *bufferPool) allocateBuffer(sizeBytes int) *sendBuffer {
 }
 
 // computeSendLimits returns the bytes that a stream may have queued before a
-// write, and the size of that write. Both shrink with the pool's free bytes, so
-// each further stalled stream takes less, and a stream with an empty queue can
-// always write.
-func computeSendLimits(freeBytes int64, maxBatchBytes int) (queueLimitBytes int64, batchLimitBytes int) {
-	shareBytes := max(freeBytes/sendShareDivisor, 1)
+// write, and the size of that write. Both shrink with the cube of the pool's free
+// fraction: a few busy streams get large batches, each further stalled stream
+// takes less, and a stream with an empty queue can always write.
+func computeSendLimits(poolBytes, usedBytes int64, maxBatchBytes int) (queueLimitBytes int64, batchLimitBytes int) {
+	freeFraction := 1 - float64(usedBytes)/float64(poolBytes)
+	shareBytes := max(int64(float64(poolBytes/sendShareDivisor)*freeFraction*freeFraction*freeFraction), 1)
 	// A power of two wastes none of its buffer.
 	batchLimitBytes = min(max(1<<(bits.Len64(uint64(shareBytes))-1), minimumBatchBytes), maxBatchBytes)
-	return min(max(shareBytes-int64(batchLimitBytes), 1), int64(maxBatchBytes)), batchLimitBytes
+	return min(max(shareBytes-int64(batchLimitBytes), 1), int64(maxBatchBytes), transportQueueBytes), batchLimitBytes
 }
 
 // waitForSendCapacity waits until the stream may write or read ahead, and
@@ -103,7 +106,7 @@ func (s *stream) waitForSendCapacity() (batchLimitBytes int, err error) {
 
 func (s *stream) getSendLimits() (queueLimitBytes int64, batchLimitBytes int) {
 	pool := s.hub.options.SendPool
-	return computeSendLimits(pool.GetLimitBytes()-pool.GetUsedBytes(), s.hub.options.BatchSizeBytes)
+	return computeSendLimits(pool.GetLimitBytes(), pool.GetUsedBytes(), s.hub.options.BatchSizeBytes)
 }
 
 // waitForClient waits until the stream's queue is below its limit, and returns
