@@ -18,6 +18,9 @@ const (
 	RequestExpansionFactor = 3
 	// SmallMessageBytes is the largest reservation from RequestPools.Messages.
 	SmallMessageBytes = 128 << 10
+	// surplusThresholdBytes is the budget above which fixed overheads leave memory over. Connections,
+	// watch streams and watchers get a share of the surplus, and the scan cache shrinks while they use it.
+	surplusThresholdBytes = 512 << 20
 )
 
 // Plan is the division of a budget. Sizes that are not pools are enforced by the
@@ -84,15 +87,16 @@ func NewPlan(totalBytes, maxMessageBytes int64) (*Plan, error) {
 			humanize.IBytes(uint64(max(totalBytes, 0))), humanize.IBytes(uint64(minimumBytes)), minimumBytes, humanize.IBytes(uint64(maxMessageBytes)))
 	}
 	getShare := func(percent float64) int64 { return int64(float64(totalBytes) * percent / 100) }
+	getSurplusShare := func(percent int64) int64 { return max(totalBytes-surplusThresholdBytes, 0) * percent / 100 }
 	largeMessages := NewPool("large_messages", max(getShare(2), largestRequestBytes))
-	newRequestPools := func(name string, streamPercent, messagePercent float64) RequestPools {
+	newRequestPools := func(name string, streamBytes, messageBytes int64) RequestPools {
 		return RequestPools{
-			Streams:       NewPool(name+"_streams", getShare(streamPercent)),
-			Messages:      NewPool(name+"_messages", getShare(messagePercent)),
+			Streams:       NewPool(name+"_streams", streamBytes),
+			Messages:      NewPool(name+"_messages", messageBytes),
 			LargeMessages: largeMessages,
 		}
 	}
-	writes := newRequestPools("write", 3, 1)
+	writes := newRequestPools("write", getShare(3), getShare(1))
 	writes.PausedInput = NewPool("paused_input", getShare(2))
 	return &Plan{
 		TotalBytes:        totalBytes,
@@ -105,13 +109,13 @@ func NewPlan(totalBytes, maxMessageBytes int64) (*Plan, error) {
 		LeaseBytes:        getShare(1),
 		SocketBytes:       getShare(5),
 		SocketBufferBytes: int(min(max(totalBytes>>14, 16<<10), 128<<10)),
-		Connections:       NewPool("connections", getShare(6)),
+		Connections:       NewPool("connections", getShare(6)+getSurplusShare(10)),
 		ProbeConnections:  NewPool("probe_connections", getShare(0.5)),
-		Reads:             newRequestPools("read", 1.5, 0.5),
+		Reads:             newRequestPools("read", getShare(1.5), getShare(0.5)),
 		Writes:            writes,
-		Watches:           newRequestPools("watch", 3, 0.25),
-		Control:           newRequestPools("control", 1, 0.25),
-		Watchers:          NewPool("watchers", getShare(1.5)),
+		Watches:           newRequestPools("watch", getShare(3)+getSurplusShare(15), getShare(0.25)),
+		Control:           newRequestPools("control", getShare(1), getShare(0.25)),
+		Watchers:          NewPool("watchers", getShare(1.5)+getSurplusShare(2)),
 		ListSend:          NewPool("list_send", max(getShare(3), largestRequestBytes)),
 		WatchSend:         NewPool("watch_send", max(getShare(3), largestRequestBytes)),
 	}, nil

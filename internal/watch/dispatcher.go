@@ -15,7 +15,7 @@ const (
 	busyRevisionsPerSecond = 4000
 	// The pause aims at 2,000 stream wakeups per second, within these limits.
 	coalescingTimePerWakeup = 500 * time.Microsecond
-	minCoalescingInterval   = 5 * time.Millisecond
+	minCoalescingInterval   = 10 * time.Millisecond
 	maxCoalescingInterval   = 50 * time.Millisecond
 	rateWindow              = 50 * time.Millisecond
 	dispatchRetryInterval   = time.Second

@@ -11,6 +11,7 @@ import (
 
 	"levee.example/levee/internal/budget"
 	"levee.example/levee/internal/mvcc"
+	"levee.example/levee/internal/stack"
 )
 
 const (
@@ -20,7 +21,7 @@ const (
 	readOverheadBytes = 256 << 10
 	// Previous values are scattered on disk, so a batch reads them on several goroutines.
 	maxParallelReadCount = 8
-	minValuesPerRead     = 4
+	minValuesPerRead     = 8
 )
 
 // readClass separates reads, so that slow ones do not queue ahead of fast ones.
@@ -194,21 +195,18 @@ func (c *valueCache) loadSlots(ctx context.Context, slots []valueSlot, class rea
 
 func (s valueSlot) isWhole() bool { return len(s.destination) == s.version.GetEncodedSizeBytes(0) }
 
-// readClaimed reads values that may be on disk on other goroutines: in parallel
-// if they are scattered, and so that the deep calls do not grow the stack of a
-// long-lived sender.
+// readClaimed reads scattered values, which may be on disk, in parallel.
 func (c *valueCache) readClaimed(ctx context.Context, slots []valueSlot, class readClass) error {
 	c.metrics.loadedValues.Add(float64(len(slots)))
-	if class == readRecent {
+	if len(slots) <= minValuesPerRead || slices.IsSortedFunc(slots, func(a, b valueSlot) int { return a.version.Sequence.Compare(b.version.Sequence) }) {
 		return c.readSlots(ctx, slots, class)
 	}
-	slotsPerRead := len(slots)
-	if !slices.IsSortedFunc(slots, func(a, b valueSlot) int { return a.version.Sequence.Compare(b.version.Sequence) }) {
-		slotsPerRead = max((len(slots)+maxParallelReadCount-1)/maxParallelReadCount, minValuesPerRead)
-	}
 	var group errgroup.Group
-	for part := range slices.Chunk(slots, slotsPerRead) {
-		group.Go(func() error { return c.readSlots(ctx, part, class) })
+	for part := range slices.Chunk(slots, max((len(slots)+maxParallelReadCount-1)/maxParallelReadCount, minValuesPerRead)) {
+		group.Go(func() error {
+			stack.GrowTo16KiB()
+			return c.readSlots(ctx, part, class)
+		})
 	}
 	return group.Wait()
 }
