@@ -35,10 +35,12 @@ type eventCache struct {
 	// wokenStreams belongs to the loader.
 	wokenStreams []wokenStream
 
-	// requestMutex protects requests and requestCount. It precedes mutex in the lock order.
+	// requestMutex protects the next three fields. It precedes mutex in the lock order.
 	requestMutex sync.Mutex
 	requests     map[*stream]loadRequest
 	requestCount uint64
+	// readAhead is served when there is no other request, or is zero.
+	readAhead loadRequest
 
 	// mutex protects the fields below.
 	mutex sync.RWMutex

@@ -60,6 +60,16 @@ func (c *eventCache) requestLoad(s *stream, sequence mvcc.Sequence) {
 	c.loaderWakeup.Notify()
 }
 
+// requestReadAhead lets an otherwise idle loader read the events at sequence, which
+// a watcher will need next. It replaces the previous such request.
+func (c *eventCache) requestReadAhead(sequence mvcc.Sequence) {
+	c.requestMutex.Lock()
+	defer c.requestMutex.Unlock()
+	c.requestCount++
+	c.readAhead = loadRequest{sequence, c.requestCount}
+	c.loaderWakeup.Notify()
+}
+
 func (c *eventCache) cancelRequest(s *stream) {
 	c.requestMutex.Lock()
 	defer c.requestMutex.Unlock()
@@ -140,6 +150,12 @@ func (c *eventCache) selectRequest(loadCount int) (chosen loadRequest) {
 		if c.needsLoadLocked(request) && request.isPreferredTo(chosen, loadCount) {
 			chosen = request
 		}
+	}
+	if chosen.ordinal == 0 {
+		if c.readAhead.ordinal != 0 && c.needsLoadLocked(c.readAhead) {
+			chosen = c.readAhead
+		}
+		c.readAhead = loadRequest{}
 	}
 	return chosen
 }

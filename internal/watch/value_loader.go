@@ -10,8 +10,10 @@ import (
 	"levee.example/levee/internal/wait"
 )
 
-// One load covers at most maxLoadEventCount events, and maxLoadBytes of values.
 const (
+	// A backlog is dense if a batch of it is full, or has denseEventCount events.
+	denseEventCount = 16
+	// One load covers at most maxLoadEventCount events, and maxLoadBytes of values.
 	maxLoadEventCount = 512
 	maxLoadBytes      = 1 << 20
 )
@@ -60,7 +62,7 @@ func newValueLoader(events *eventCache, values *valueCache, bufferBytes int64) *
 // dense backlog through last and lacks a value. No event is requested twice for one
 // watcher, so a client that is too slow for the cache at most doubles its reads.
 func (l *valueLoader) requestMissingValues(w *watcher, b *batch, last mvcc.Sequence) error {
-	if !b.isHistorical || !b.isFull || b.next.Revision <= w.loadEndRevision {
+	if isDense := b.isFull || len(b.events) >= denseEventCount; !b.isHistorical || !isDense || b.next.Revision <= w.loadEndRevision {
 		return nil
 	}
 	missing := l.findMissingValue(w, b.events)
@@ -165,6 +167,9 @@ func (l *valueLoader) loadValues(ctx context.Context, w *watcher, request valueR
 		l.loadEvents, l.keys = appendEvent(l.loadEvents, l.keys, event)
 		return true
 	})
+	if result.next.Compare(request.last) <= 0 {
+		l.events.requestReadAhead(result.next)
+	}
 	l.assignSlots(w)
 	_ = l.values.pacer.Run(ctx, budget.WorkWatchCatchUp, func() error { return l.values.store.PrefetchValues(l.versions) })
 	// Current values go first, because they are often the previous values of later events.
