@@ -118,18 +118,26 @@ func (l *valueLoader) cancelRequest(w *watcher) {
 // run serves requests until ctx ends.
 func (l *valueLoader) run(ctx context.Context) {
 	for loadCount := 0; ctx.Err() == nil; {
-		w, request := l.selectRequest(loadCount)
-		if w == nil {
-			select {
-			case <-l.wakeup:
-			case <-ctx.Done():
-			}
+		if l.serveRequest(ctx, loadCount) {
+			loadCount++
 			continue
 		}
-		loadCount++
-		w.loadEndRevision = max(w.loadEndRevision, l.loadValues(ctx, w, request))
-		answerValueRequest(w)
+		select {
+		case <-l.wakeup:
+		case <-ctx.Done():
+		}
 	}
+}
+
+// serveRequest reports whether any request needed a load.
+func (l *valueLoader) serveRequest(ctx context.Context, loadCount int) bool {
+	w, request := l.selectRequest(loadCount)
+	if w == nil {
+		return false
+	}
+	w.loadEndRevision = max(w.loadEndRevision, l.loadValues(ctx, w, request))
+	answerValueRequest(w)
+	return true
 }
 
 func answerValueRequest(w *watcher) {
