@@ -21,6 +21,7 @@ const (
 	LeaseTTLSeconds = 24 * 60 * 60
 
 	windowBytes = 4 << 20
+	workerCount = 256
 )
 
 type server struct {
@@ -43,7 +44,8 @@ func Start(ctx context.Context, traffic workload.Traffic) (endpoint string, err 
 		value, _ := values.AppendValue(nil, uint64(keyIndex), 0, traffic.MeanObjectSizeBytes)
 		s.keyValues = append(s.keyValues, &mvccpb.KeyValue{Key: []byte(keyspace.FormatKey(keyIndex)), Value: value, CreateRevision: 1, ModRevision: 1, Version: 1})
 	}
-	grpcServer := grpc.NewServer(grpc.StaticStreamWindowSize(windowBytes), grpc.StaticConnWindowSize(windowBytes))
+	// Workers keep their grown stacks, which saves each call a goroutine and its stack copies.
+	grpcServer := grpc.NewServer(grpc.NumStreamWorkers(workerCount), grpc.StaticStreamWindowSize(windowBytes), grpc.StaticConnWindowSize(windowBytes))
 	pb.RegisterKVServer(grpcServer, s)
 	pb.RegisterLeaseServer(grpcServer, s)
 	pb.RegisterWatchServer(grpcServer, s)
