@@ -41,14 +41,33 @@ func (s *Server) revokeLease(ctx context.Context, request *pb.LeaseRevokeRequest
 	return &pb.LeaseRevokeResponse{Header: s.newHeader(revision)}, nil
 }
 
-// serveKeepAlives answers in request order. A client renews all of its leases on
-// one stream, so the requests that arrive during one leader call share the next.
 func (s *Server) serveKeepAlives(stream *rpc.Stream) error {
+	// KeepAliveOnce sends one request on each stream, which then needs no second goroutine.
+	id, err := receiveKeepAlive(stream)
+	if err == nil {
+		if err := s.renewLeases(stream, []mvcc.LeaseID{id}); err != nil {
+			return err
+		}
+		if id, err = receiveKeepAlive(stream); err == nil {
+			err = s.renewInBatches(stream, id)
+		}
+	}
+	if errors.Is(err, io.EOF) {
+		return nil
+	}
+	return err
+}
+
+// renewInBatches answers in request order. A client renews all of its leases on
+// one stream, so the requests that arrive during one leader call share the next.
+func (s *Server) renewInBatches(stream *rpc.Stream, firstID mvcc.LeaseID) error {
 	received := make(chan mvcc.LeaseID, lease.MaxRenewalCount-1)
 	var receiveErr error
 	go func() {
 		defer close(received)
-		receiveErr = receiveKeepAlives(stream, received)
+		for id := firstID; receiveErr == nil; id, receiveErr = receiveKeepAlive(stream) {
+			received <- id
+		}
 	}()
 	var ids []mvcc.LeaseID
 	for id := range received {
@@ -66,20 +85,11 @@ func (s *Server) serveKeepAlives(stream *rpc.Stream) error {
 	return receiveErr
 }
 
-func receiveKeepAlives(stream *rpc.Stream, received chan<- mvcc.LeaseID) error {
-	for {
-		var request pb.LeaseKeepAliveRequest
-		reservation, err := stream.Receive(&request)
-		if errors.Is(err, io.EOF) {
-			return nil
-		}
-		if err != nil {
-			return err
-		}
-		id := mvcc.LeaseID(request.ID)
-		reservation.Release()
-		received <- id
-	}
+func receiveKeepAlive(stream *rpc.Stream) (mvcc.LeaseID, error) {
+	var request pb.LeaseKeepAliveRequest
+	reservation, err := stream.Receive(&request)
+	reservation.Release()
+	return mvcc.LeaseID(request.ID), err
 }
 
 func (s *Server) renewLeases(stream *rpc.Stream, ids []mvcc.LeaseID) error {
