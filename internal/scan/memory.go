@@ -20,16 +20,23 @@ type buffer struct {
 	pool *sync.Pool
 }
 
-// bufferPool recycles buffers by size class, so that lists create almost no garbage.
+const (
+	// A buffer above maxChunkSizeBytes holds one large value, and its size is a multiple of largeBufferUnitBytes.
+	largeBufferUnitBytes = 64 << 10
+	maxPooledBufferBytes = 2 << 20
+)
+
+// bufferPool recycles buffers by size class, so that reads create almost no garbage.
 type bufferPool struct {
-	// classes is indexed by the binary logarithm of the size.
-	classes [bits.UintSize]sync.Pool
+	// classes is indexed by the binary logarithm of the size, and largeClasses by the size in units.
+	classes      [bits.UintSize]sync.Pool
+	largeClasses [maxPooledBufferBytes/largeBufferUnitBytes + 1]sync.Pool
 }
 
 // getBufferSize returns the size of the buffer that allocateBuffer returns for sizeBytes.
 func getBufferSize(sizeBytes int) int {
 	if sizeBytes > maxChunkSizeBytes {
-		return sizeBytes
+		return (sizeBytes + largeBufferUnitBytes - 1) &^ (largeBufferUnitBytes - 1)
 	}
 	return 1 << bits.Len(uint(max(sizeBytes, 1)-1))
 }
@@ -41,6 +48,10 @@ func (p *bufferPool) allocateBuffer(sizeBytes int) *buffer {
 	var result *buffer
 	if sizeBytes <= maxChunkSizeBytes {
 		pool = &p.classes[bits.TrailingZeros(uint(sizeBytes))]
+	} else if sizeBytes <= maxPooledBufferBytes {
+		pool = &p.largeClasses[sizeBytes/largeBufferUnitBytes]
+	}
+	if pool != nil {
 		result, _ = pool.Get().(*buffer)
 	}
 	if result == nil {
