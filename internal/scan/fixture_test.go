@@ -60,6 +60,7 @@ func newFixture(t *testing.T, options Options) *fixture {
 		}
 		require.LessOrEqual(t, f.scanner.counts.usedBytes, f.scanner.counts.limitBytes)
 		require.Empty(t, f.scanner.counts.builds)
+		require.Len(t, f.scanner.spareBatches, cap(f.scanner.spareBatches))
 		requireIdleCache(t, f.scanner.cache)
 	})
 	return f

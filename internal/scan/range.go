@@ -29,6 +29,7 @@ func (s *Scanner) SendRangeStream(stream Stream, request *pb.RangeRequest, newHe
 
 func (r *Response) answerRange(request *pb.RangeRequest, newHeader HeaderFunction, isStreamed bool) error {
 	defer r.releaseSlot()
+	defer r.returnBatch()
 	q := newRangeQuery(request)
 	for {
 		currentRevision, _ := r.scanner.store.GetRevisions()
@@ -41,7 +42,11 @@ func (r *Response) answerRange(request *pb.RangeRequest, newHeader HeaderFunctio
 		var selected *selection
 		err := r.checkCompaction(point)
 		if err == nil {
+			if !q.keyRange.IsSingleKey() && !q.isCountOnly {
+				r.borrowBatch()
+			}
 			selected, err = r.measureRequest(q, point, isStreamed)
+			r.returnBatchUnlessSmall(selected)
 		}
 		if err == nil && (selected == nil || !r.isAdmitted && !q.isContinuation && r.isPageOfLargeList(selected)) {
 			// The revision is chosen again after admission, so that it does not age in the queue.
@@ -62,6 +67,7 @@ func (r *Response) answerRange(request *pb.RangeRequest, newHeader HeaderFunctio
 			return err
 		}
 		r.clearMessage()
+		r.returnBatch()
 	}
 }
 

@@ -17,8 +17,6 @@ import (
 const (
 	// maxMessageSizeBytes is the size of the largest message that a gRPC client accepts.
 	maxMessageSizeBytes = math.MaxInt32
-	// maxRetainedBytes limits the Versions that a response keeps from measuring until sending.
-	maxRetainedBytes = 8 << 10
 )
 
 var (
@@ -42,6 +40,8 @@ type Response struct {
 	insertedBytes int64
 
 	retainableBytes int64
+	// borrowedBatch, if not nil, holds the retained Versions.
+	borrowedBatch *versionBatch
 	// isAdmitted means that the response needs an admission slot; hasSlot that it holds one now.
 	isAdmitted, hasSlot bool
 	// isStarted is set as late as possible, so that an early error needs no padding.

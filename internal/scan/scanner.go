@@ -94,10 +94,11 @@ type Scanner struct {
 	// wait for lists, and the latter never hold memory of the pool that they wait for.
 	sendPool, smallResponsePool, sortPool *budget.Pool
 
-	buffers   bufferPool
-	admission *admission
-	cache     *cache
-	counts    *countCache
+	buffers      bufferPool
+	spareBatches chan *versionBatch
+	admission    *admission
+	cache        *cache
+	counts       *countCache
 	// getZeros returns read-only bytes for padding.
 	getZeros func() []byte
 }
@@ -107,7 +108,8 @@ func New(options Options) *Scanner {
 	smallResponseBytes := min(options.CacheSizeBytes/8, 16<<20)
 	sortBytes := options.CacheSizeBytes / 16
 	countBytes := options.CacheSizeBytes / 32
-	blockCacheBytes := options.CacheSizeBytes - smallResponseBytes - sortBytes - countBytes
+	spareBatchBytes := min(options.CacheSizeBytes/48, 6<<20)
+	blockCacheBytes := options.CacheSizeBytes - smallResponseBytes - sortBytes - countBytes - spareBatchBytes
 
 	// A list has one piece in the transport. Half of the pool is left for blocked lists and for pages.
 	sendBytes := int(options.SendPool.GetLimitBytes())
@@ -127,6 +129,7 @@ func New(options Options) *Scanner {
 		sendPool:                options.SendPool,
 		smallResponsePool:       budget.NewPool("small_responses", smallResponseBytes),
 		sortPool:                budget.NewPool("range_sort", sortBytes),
+		spareBatches:            newSpareBatches(spareBatchBytes, chunkSizeBytes),
 		counts:                  newCountCache(countBytes),
 		getZeros:                sync.OnceValue(func() []byte { return make([]byte, paddingPieceBytes) }),
 	}

@@ -60,6 +60,10 @@ func (r *Response) measureSelection(q query, point mvcc.Sequence, maxSizeBytes i
 		s.hasVersions = s.pairCount == 0
 	}
 	if !isStopped {
+		retained := r.borrowedBatch
+		if retained == nil {
+			retained = &versionBatch{}
+		}
 		err := r.walkRange(remaining, point, func(version *mvcc.Version) bool {
 			if !q.filter.matchesVersion(version) {
 				s.keyCount++
@@ -72,13 +76,14 @@ func (r *Response) measureSelection(q query, point mvcc.Sequence, maxSizeBytes i
 			s.largestValueBytes = max(s.largestValueBytes, int64(version.ValueSizeBytes))
 			s.largestVersionBytes = max(s.largestVersionBytes, int64(getVersionSizeBytes(version)))
 			if s.hasVersions = s.hasVersions && s.versionBytes <= r.retainableBytes; s.hasVersions {
-				s.versions = append(s.versions, version.Clone())
+				retained.addVersion(version)
 			}
 			return s.sizeBytes <= maxSizeBytes
 		})
 		if err != nil {
 			return nil, err
 		}
+		s.versions = retained.versions
 	}
 	if s.sizeBytes > maxSizeBytes {
 		return nil, nil
