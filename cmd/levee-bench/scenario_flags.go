@@ -78,7 +78,8 @@ func addScenarioFlags(command *cobra.Command) *scenarioFlags {
 	flags.DurationVar(&options.Timeout, "timeout", 10*time.Minute, "limit on the storm or the catch-up")
 	flags.DurationVar(&options.DrainTimeout, "drain-timeout", 2*time.Minute, "limit on each wait for the watches, the final lists and the outcomes of failed writes")
 
-	flags.IntVar(&traffic.ObjectCount, "objects", traffic.ObjectCount, "objects, under four prefixes")
+	flags.IntVar(&traffic.ObjectCount, "objects", traffic.ObjectCount, "objects under all prefixes")
+	flags.IntVar(&traffic.ObjectPrefixCount, "prefixes", traffic.ObjectPrefixCount, "prefixes that share the objects equally")
 	flags.Var(sizeFlag[int]{&traffic.MeanObjectSizeBytes}, "object-size", "mean size of an object")
 	flags.Float64Var(&traffic.ObjectSizeSkew, "object-size-skew", traffic.ObjectSizeSkew, "sigma of the log-normal object sizes; 0 for equal sizes")
 	flags.Var(sizeFlag[int]{&traffic.HeartbeatSizeBytes}, "heartbeat-size", "mean size of a heartbeat")

@@ -40,6 +40,8 @@ follows "--". The default scale needs about 32 cores and 40 GB of disk.`,
 	flags.BoolVar(&traffic.ControllersUsePreviousValues, "controller-prev-kv", false, "controllers watch with prev_kv")
 	flags.Var(sizeFlag[int]{&traffic.ControllerWindowBytes}, "controller-window", "HTTP/2 window of a controller's streams; 0 for gRPC's dynamic default")
 	flags.BoolVar(&shared.options.UsesStandardDecoder, "standard-decoder", false, "decode lists with gRPC's standard codec, which costs the controllers more CPU")
+	flags.IntVar(&options.RepeatCount, "repeats", 0, "further storms after the first, under the same writes")
+	flags.DurationVar(&options.RepeatPause, "repeat-pause", time.Minute, "time from the end of a storm to the next")
 	flags.BoolVar(&options.EndsAfterLists, "lists-only", false, "end the storm after the last list, for a server whose watches never catch up")
 	flags.StringVar((*string)(&options.Fault), "fault", string(storm.FaultNone), "fault in the storm: none, kill-leader, pause-follower, partition, or external for one that you cause")
 	flags.DurationVar(&options.FaultDelay, "fault-delay", 10*time.Second, "time from the start of the storm to the fault")

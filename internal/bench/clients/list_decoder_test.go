@@ -18,7 +18,7 @@ import (
 
 // newRangeResponse returns a response, and the recorder that its key-values produce.
 func newRangeResponse(t testing.TB, keyCount, valueSizeBytes int) (*pb.RangeResponse, history.ListRecorder) {
-	values, keyspace := workload.NewValueGenerator(1, 2.5), workload.Keyspace{Root: "/test/", ObjectCount: 1000}
+	values, keyspace := workload.NewValueGenerator(1, 2.5), workload.Keyspace{Root: "/test/", ObjectCount: 1000, ObjectPrefixCount: 4}
 	response := &pb.RangeResponse{Header: &pb.ResponseHeader{Revision: 900, RaftTerm: 3}, More: true, Count: 1000}
 	var recorder history.ListRecorder
 	for i := range int64(keyCount) {

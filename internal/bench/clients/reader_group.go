@@ -152,7 +152,7 @@ func startControllers(ctx context.Context, share ControllerShare) (*readerGroup,
 
 func listAllKeys(ctx context.Context, config Config) (ReaderResult, error) {
 	var prefixRanges []workload.KeyRange
-	for prefixIndex := range workload.PrefixCount {
+	for prefixIndex := range config.Traffic.GetKeyspace().GetPrefixCount() {
 		prefixRanges = append(prefixRanges, config.Traffic.GetKeyspace().GetPrefixRange(prefixIndex))
 	}
 	return ListRanges(ctx, config, prefixRanges...)

@@ -125,7 +125,7 @@ func checkCount(response *clientv3.GetResponse, keyRange workload.KeyRange, maxK
 }
 
 func (s *session) countPrefix(ctx context.Context, client *clientv3.Client) error {
-	keyRange := s.keyspace.GetPrefixRange(rand.IntN(workload.ObjectPrefixCount))
+	keyRange := s.keyspace.GetPrefixRange(rand.IntN(s.keyspace.ObjectPrefixCount))
 	response, err := s.getRange(ctx, client, keyRange, clientv3.WithCountOnly())
 	if err != nil {
 		return err
@@ -184,7 +184,7 @@ func (s *session) measureLoneLists(ctx context.Context, pageSize int) (Measureme
 	var listCount, keyCount atomic.Int64
 	return s.measureReads(ctx, func() (tally, error) {
 		result, err := s.runForRowDuration(ctx, 1, func(ctx context.Context, _ *clientv3.Client) error {
-			listedCount, err := s.listPrefix(ctx, int(listCount.Add(1)%workload.ObjectPrefixCount), pageSize)
+			listedCount, err := s.listPrefix(ctx, int(listCount.Add(1))%s.keyspace.ObjectPrefixCount, pageSize)
 			keyCount.Add(int64(listedCount))
 			return err
 		})

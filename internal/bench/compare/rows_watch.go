@@ -81,7 +81,7 @@ func (g *watcherGroup) collectEvents(ctx context.Context) (tally, error) {
 // putInEveryPrefix returns a revision, after all earlier writes, that every
 // prefix watcher reaches without a progress notification.
 func (s *session) putInEveryPrefix(ctx context.Context) (firstRevision int64, err error) {
-	for prefixIndex := range workload.PrefixCount {
+	for prefixIndex := range s.keyspace.GetPrefixCount() {
 		write := workload.Write{KeyIndex: s.keyspace.GetPrefixRange(prefixIndex).First, SizeBytes: workload.MinValueSizeBytes}
 		revision, err := s.sendWrite(ctx, s.connections[0], write)
 		if err != nil {
@@ -120,7 +120,7 @@ func measureWatchedWrites(ctx context.Context, s *session) (Measurement, error) 
 
 // measureFanOut measures the events of prefix watchers, until the last has arrived.
 func measureFanOut(ctx context.Context, s *session) (Measurement, error) {
-	watchers, err := s.newWatcherGroup(max(workload.PrefixCount, s.scaleCount(fanOutWatcherCount)))
+	watchers, err := s.newWatcherGroup(max(s.keyspace.GetPrefixCount(), s.scaleCount(fanOutWatcherCount)))
 	if err != nil {
 		return Measurement{}, err
 	}
@@ -146,7 +146,7 @@ func measureFanOut(ctx context.Context, s *session) (Measurement, error) {
 // measureWatchCatchUp measures prefix watchers that start at an old revision.
 // Its latency is the time until all are current.
 func measureWatchCatchUp(ctx context.Context, s *session) (Measurement, error) {
-	watchers, err := s.newWatcherGroup(max(workload.PrefixCount, s.scaleCount(catchUpWatcherCount)))
+	watchers, err := s.newWatcherGroup(max(s.keyspace.GetPrefixCount(), s.scaleCount(catchUpWatcherCount)))
 	if err != nil {
 		return Measurement{}, err
 	}

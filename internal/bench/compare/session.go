@@ -208,7 +208,7 @@ func (s *session) addReaderResult(result clients.ReaderResult) error {
 func (s *session) verifyRecords(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, s.Timeout)
 	defer cancel()
-	for prefixIndex := range workload.PrefixCount {
+	for prefixIndex := range s.keyspace.GetPrefixCount() {
 		if _, err := s.listPrefix(ctx, prefixIndex, 0); err != nil {
 			return fmt.Errorf("list every key: %w", err)
 		}

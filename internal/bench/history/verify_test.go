@@ -38,7 +38,7 @@ type fixture struct {
 
 func newFixture(seed uint64) *fixture {
 	random := rand.New(rand.NewPCG(seed, 0))
-	keyspace := workload.Keyspace{Root: "/test/", ObjectCount: 40}
+	keyspace := workload.Keyspace{Root: "/test/", ObjectCount: 40, ObjectPrefixCount: 4}
 	f := &fixture{
 		run:      Run{Keyspace: keyspace, InitialRevision: initialRevision, FinalRevision: finalRevision, IsExclusive: true},
 		keyRange: keyspace.GetPrefixRange(1),
@@ -177,7 +177,7 @@ func TestVerifyRejectsWrongAnswers(t *testing.T) {
 	const wrongListDigest, wrongWatchDigest = "a wrong key, revision, version or value", "an event has a wrong"
 	findOutsideEvent := func(f *fixture) *mvccpb.Event {
 		return f.events[slices.IndexFunc(f.events, func(event *mvccpb.Event) bool {
-			return event.Type == mvccpb.Event_PUT && event.Kv.ModRevision > listRevision && strings.Contains(string(event.Kv.Key), "/jobs/")
+			return event.Type == mvccpb.Event_PUT && event.Kv.ModRevision > listRevision && strings.Contains(string(event.Kv.Key), "/kind-003/")
 		})]
 	}
 	for _, test := range []struct {

@@ -122,6 +122,8 @@ type Phase struct {
 	DiskReadBytesPerSecond  float64      `json:"disk_read_bytes_per_second,omitempty"`
 	DiskWriteBytesPerSecond float64      `json:"disk_write_bytes_per_second,omitempty"`
 	MemoryPeaks             []MemoryPeak `json:"memory_peaks,omitempty"`
+	// PeakDiskUseBytes is the highest sampled size of a member's data directory.
+	PeakDiskUseBytes int64 `json:"peak_disk_use_bytes,omitempty"`
 
 	WriterCores     float64 `json:"writer_cores"`
 	WatcherCores    float64 `json:"watcher_cores"`
@@ -161,6 +163,9 @@ func (s *session) measurePhase(name string, startTime, endTime time.Duration) Ph
 
 	samples := s.samples[s.findSampleIndex(startTime) : s.findSampleIndex(endTime)+1]
 	phase.MemoryPeaks = findMemoryPeaks(samples)
+	for _, sample := range samples {
+		phase.PeakDiskUseBytes = max(phase.PeakDiskUseBytes, sample.diskUseBytes)
+	}
 	first, last := samples[0], samples[len(samples)-1]
 	seconds := max(last.time-first.time, pollInterval).Seconds()
 	for index, usage := range last.members {

@@ -13,7 +13,6 @@ import (
 
 	"levee.example/levee/internal/bench/clients"
 	"levee.example/levee/internal/bench/verify/verifytest"
-	"levee.example/levee/internal/bench/workload"
 	"levee.example/levee/internal/localcluster"
 )
 
@@ -49,7 +48,7 @@ func TestStormWithJoinedProcessesAndALearner(t *testing.T) {
 	report, err := runJoinedStorm(t, nil)
 	requireCorrectRun(t, report, err)
 	require.Equal(t, 7, report.Storm.ListedCount)
-	require.Equal(t, 7+workload.PrefixCount+report.RelistCount, report.Verified.ListCount)
+	require.Equal(t, 7+report.Traffic.GetKeyspace().GetPrefixCount()+report.RelistCount, report.Verified.ListCount)
 	require.Positive(t, report.Verified.ReadCount)
 	require.Len(t, report.MemoryPeaks, 2)
 	for _, peak := range report.MemoryPeaks {

@@ -24,6 +24,8 @@ type Report struct {
 	InvalidReasons []string       `json:"invalid_reasons"`
 	Storm          *StormResult   `json:"storm,omitempty"`
 	CatchUp        *CatchUpResult `json:"catch_up,omitempty"`
+	// Repeats holds the storms after the first.
+	Repeats []*StormResult `json:"repeats,omitempty"`
 	// Phases begins with the warm-up.
 	Phases      []Phase `json:"phases"`
 	LoadSeconds float64 `json:"load_seconds"`

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
+	"path/filepath"
 	"sort"
 	"time"
 
@@ -59,11 +61,12 @@ func (s *session) takeSample(ctx context.Context) (sample, error) {
 			return sample{}, err
 		}
 	}
-	s.samples = append(s.samples, latest)
 	if latest.time-s.lastProgress.time >= progressInterval {
+		latest.diskUseBytes = s.measureDiskUse()
 		s.logSample(latest, s.lastProgress)
 		s.lastProgress = latest
 	}
+	s.samples = append(s.samples, latest)
 	return latest, nil
 }
 
@@ -96,6 +99,25 @@ func (s *session) readMemberUsage() (usages []localcluster.Usage, err error) {
 		return nil, fmt.Errorf("the cluster has lost its quorum: %w", errors.Join(exitErrors...))
 	}
 	return usages, nil
+}
+
+// measureDiskUse returns the size of the files in the largest data directory, or zero for a cluster that the run did not start.
+func (s *session) measureDiskUse() (maxSizeBytes int64) {
+	if s.cluster == nil {
+		return 0
+	}
+	for _, member := range s.cluster.GetMembers() {
+		var sizeBytes int64
+		// The member deletes files during the walk, so errors are expected.
+		_ = filepath.Walk(member.DataDirectory, func(_ string, info fs.FileInfo, err error) error {
+			if err == nil {
+				sizeBytes += info.Size()
+			}
+			return nil
+		})
+		maxSizeBytes = max(maxSizeBytes, sizeBytes)
+	}
+	return maxSizeBytes
 }
 
 // findSample returns the first sample at or after sampleTime, or else the last.
@@ -135,6 +157,9 @@ func (s *session) logSample(latest, earlier sample) {
 		for _, member := range latest.members {
 			line += fmt.Sprintf(" %d", member.GetNonReclaimableBytes()/humanize.MiByte)
 		}
+	}
+	if latest.diskUseBytes > 0 {
+		line += fmt.Sprintf("; disk %.1f GB", float64(latest.diskUseBytes)/1e9)
 	}
 	s.logProgress("%s", line)
 }

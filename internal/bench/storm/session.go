@@ -18,6 +18,8 @@ const (
 	pollInterval     = 100 * time.Millisecond
 	progressInterval = 5 * time.Second
 	startTimeout     = time.Minute
+	// scheduleMargin lets a client process prepare its schedule.
+	scheduleMargin = 500 * time.Millisecond
 )
 
 // session is one run: a cluster, the client processes and their records. One
@@ -71,7 +73,9 @@ type readerProcess interface {
 type sample struct {
 	time time.Duration
 	// members is indexed by localcluster.Member.Index, or like Report.Endpoints.
-	members               []localcluster.Usage
+	members []localcluster.Usage
+	// diskUseBytes is the size of the largest data directory. It is set every progressInterval, and otherwise zero.
+	diskUseBytes          int64
 	writerCPUTime         time.Duration
 	watchers, controllers clients.ReaderUpdate
 	acknowledgedCount     int
@@ -174,8 +178,7 @@ func (s *session) startTraffic(ctx context.Context) (warmUpEndTime time.Duration
 	if err := s.waitForReaders(ctx, s.watchers, s.options.Traffic.WatcherCount, loadRevision); err != nil {
 		return 0, fmt.Errorf("start the watchers: %w", err)
 	}
-	// The margin lets the writer prepare its schedule.
-	s.writeStartTime = roundUpToSecond(s.clock.GetTime() + 500*time.Millisecond)
+	s.writeStartTime = roundUpToSecond(s.clock.GetTime() + scheduleMargin)
 	s.logProgress("warming up for %s at %d writes/s", s.options.Traffic.WarmUp, s.options.Traffic.WritesPerSecond)
 	return roundUpToSecond(s.writeStartTime + s.options.Traffic.WarmUp), s.writer.StartWrites(ctx, s.writeStartTime)
 }

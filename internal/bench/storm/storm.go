@@ -21,6 +21,9 @@ type StormOptions struct {
 	// FaultDelay is the time from the start of the storm to the fault, and
 	// FaultDuration the time from the fault to its repair.
 	FaultDelay, FaultDuration time.Duration
+	// RepeatCount further storms follow the first, each RepeatPause after the end of the one before.
+	RepeatCount int
+	RepeatPause time.Duration
 	// Listener, if not nil, accepts RemoteProcessCount processes that call clients.JoinRun, which then run the controllers.
 	Listener           net.Listener
 	RemoteProcessCount int
@@ -49,7 +52,7 @@ type controllerProcess interface {
 	StartControllers(ctx context.Context, config clients.Config, startTime time.Duration) error
 }
 
-// RunStorm runs one restart storm. An error means that the storm did not begin.
+// RunStorm runs the restart storm and its repeats. An error means that the first did not begin.
 // Any later failure, or the end of ctx, gives an invalid report with the figures so far.
 func RunStorm(ctx context.Context, options StormOptions) (_ *Report, err error) {
 	injector, err := newFaultInjector(&options)
@@ -57,6 +60,9 @@ func RunStorm(ctx context.Context, options StormOptions) (_ *Report, err error) 
 		return nil, err
 	}
 	defer injector.close()
+	if options.RepeatCount < 0 || options.RepeatPause < 0 {
+		return nil, fmt.Errorf("repeats (%d) and repeat-pause (%s) must not be negative", options.RepeatCount, options.RepeatPause)
+	}
 	s, err := openSession(ctx, options.Options)
 	if err != nil {
 		return nil, err
@@ -86,12 +92,66 @@ func RunStorm(ctx context.Context, options StormOptions) (_ *Report, err error) 
 		return nil, err
 	}
 
+	latest, err := s.runRound(ctx, injector, startTime)
+	rounds := []round{latest}
+	for err == nil && len(rounds) <= options.RepeatCount && latest.result.Seconds != nil {
+		if startTime, err = s.restartControllers(ctx, controllers, latest.endTime+options.RepeatPause); err == nil {
+			latest, err = s.runRound(ctx, injector, startTime)
+			rounds = append(rounds, latest)
+		}
+	}
+	if err == nil {
+		s.finishTraffic(ctx, s.config.GetControllerEndpoints())
+	}
+	s.addFailure(err)
+
+	report := s.newStormReport(rounds)
+	if latest.result.Seconds == nil {
+		report.addInvalidReason("the storm did not end: %d of %d controllers had listed, and %d were current",
+			latest.result.ListedCount, options.Traffic.ControllerCount, latest.currentCount)
+	}
+	if options.Fault == FaultNone {
+		s.checkUndisturbedService(report)
+	}
+	report.IsValid = len(report.InvalidReasons) == 0
+	return report, nil
+}
+
+// round is one storm of a run.
+type round struct {
+	result *StormResult
+	// listsEndTime is zero unless every controller has listed.
+	startTime, listsEndTime, endTime time.Duration
+	// currentCount controllers were current at the end.
+	currentCount int
+}
+
+// restartControllers stops the controllers at stopTime, and returns when new ones begin to arrive.
+func (s *session) restartControllers(ctx context.Context, controllers controllerProcess, stopTime time.Duration) (startTime time.Duration, err error) {
+	if err := s.pollUntilTime(ctx, stopTime); err != nil {
+		return 0, err
+	}
+	result, err := controllers.FinishReaders(ctx)
+	if err != nil {
+		return 0, err
+	}
+	s.addReaderResult(result)
+	startTime = roundUpToSecond(s.clock.GetTime() + scheduleMargin)
+	if err := controllers.StartControllers(ctx, s.config, startTime); err != nil {
+		return 0, err
+	}
+	return startTime, s.pollUntilTime(ctx, startTime)
+}
+
+// runRound follows the storm that began at startTime to its end. With an error, it returns the figures so far.
+func (s *session) runRound(ctx context.Context, injector *faultInjector, startTime time.Duration) (round, error) {
+	options := injector.options
 	controllerCount := options.Traffic.ControllerCount
 	s.logProgress("storm: %d controllers restart", controllerCount)
 	result := &StormResult{Fault: options.Fault}
 	var listsEndTime time.Duration
 	fault := startTask(ctx, func(ctx context.Context) error { return injector.injectFault(ctx, s, startTime) })
-	err = s.pollUntil(ctx, func(latest sample) bool {
+	err := s.pollUntil(ctx, func(latest sample) bool {
 		if result.ListsSeconds == nil && latest.controllers.ListedCount == controllerCount {
 			listsEndTime = max(startTime, latest.controllers.LastListTime)
 			result.ListsSeconds = new((listsEndTime - startTime).Seconds())
@@ -113,22 +173,26 @@ func RunStorm(ctx context.Context, options StormOptions) (_ *Report, err error) 
 	if err == nil {
 		err = s.pollUntilTime(ctx, endTime)
 	}
-	if err == nil {
-		s.finishTraffic(ctx, s.config.GetControllerEndpoints())
-	}
-	s.addFailure(err)
+	result.ListedCount = atEnd.ListedCount
+	return round{result: result, startTime: startTime, listsEndTime: listsEndTime, endTime: endTime, currentCount: atEnd.CurrentCount}, err
+}
 
-	report := s.newReport(s.measurePhase("warm-up", s.writeStartTime, startTime), s.measurePhase("storm", startTime, endTime))
-	report.Storm, result.ListedCount = result, atEnd.ListedCount
-	result.measureListCost(s.findSample(startTime), s.findSample(cmp.Or(listsEndTime, endTime)), report.Phases[0])
-	if result.Seconds == nil {
-		report.addInvalidReason("the storm did not end: %d of %d controllers had listed, and %d were current", atEnd.ListedCount, controllerCount, atEnd.CurrentCount)
+// newStormReport has two phases for each round: the time before it, and the storm.
+func (s *session) newStormReport(rounds []round) *Report {
+	report, pauseStartTime := s.newReport(), s.writeStartTime
+	for index, current := range rounds {
+		pauseName, stormName := "warm-up", "storm"
+		if index > 0 {
+			pauseName, stormName = fmt.Sprintf("pause %d", index), fmt.Sprintf("repeat %d", index)
+			report.Repeats = append(report.Repeats, current.result)
+		}
+		report.Phases = append(report.Phases,
+			s.measurePhase(pauseName, pauseStartTime, current.startTime), s.measurePhase(stormName, current.startTime, current.endTime))
+		current.result.measureListCost(s.findSample(current.startTime), s.findSample(cmp.Or(current.listsEndTime, current.endTime)), report.Phases[0])
+		pauseStartTime = current.endTime
 	}
-	if options.Fault == FaultNone {
-		s.checkUndisturbedService(report)
-	}
-	report.IsValid = len(report.InvalidReasons) == 0
-	return report, nil
+	report.Storm = rounds[0].result
+	return report
 }
 
 func (r *StormResult) measureListCost(first, last sample, warmUp Phase) {

@@ -53,7 +53,7 @@ func requireCorrectRun(t *testing.T, report *Report, err error) {
 	for _, reason := range report.InvalidReasons {
 		require.Regexp(t, "p99 is|writes failed|leader changes|compaction ended", reason)
 	}
-	require.GreaterOrEqual(t, report.Verified.ListCount, report.Traffic.ControllerCount+workload.PrefixCount)
+	require.GreaterOrEqual(t, report.Verified.ListCount, report.Traffic.ControllerCount+report.Traffic.GetKeyspace().GetPrefixCount())
 	require.GreaterOrEqual(t, report.Verified.WatchCount, report.Traffic.ControllerCount+report.Traffic.WatcherCount)
 	require.Positive(t, report.Verified.EventCount)
 }
@@ -67,6 +67,9 @@ func TestStorm(t *testing.T) {
 			traffic.PageSize, traffic.MinRangeFraction, traffic.ArrivalSpread, traffic.ControllersUsePreviousValues = 70, 0.1, time.Second, true
 			traffic.SlowControllerFraction, traffic.SlowControllerBytesPerSecond = 0.5, 2_000_000
 		},
+		"repeated on seven prefixes": func(options *StormOptions) {
+			options.RepeatCount, options.RepeatPause, options.Traffic.ObjectPrefixCount = 2, time.Second, 7
+		},
 		"leader killed": func(options *StormOptions) {
 			options.Fault, options.FaultDuration, options.UsesStandardDecoder = FaultKillLeader, time.Second, true
 		},
@@ -77,6 +80,9 @@ func TestStorm(t *testing.T) {
 			report, err := RunStorm(t.Context(), options)
 			requireCorrectRun(t, report, err)
 			require.LessOrEqual(t, *report.Storm.ListsSeconds, *report.Storm.Seconds)
+			require.Len(t, report.Repeats, options.RepeatCount)
+			require.Len(t, report.Phases, 2+2*options.RepeatCount)
+			require.GreaterOrEqual(t, report.Verified.ListCount, (1+options.RepeatCount)*options.Traffic.ControllerCount+options.Traffic.ObjectPrefixCount)
 			if options.Fault == FaultKillLeader {
 				require.Positive(t, report.LeaderChangeCount)
 			}

@@ -27,8 +27,14 @@ func (r *Report) FormatTable() string {
 		r.CatchUp.addRows(t)
 	}
 	t.addRow("")
-	r.addPhaseRows(t)
+	r.addPhaseRows(t, r.Phases[:len(r.Phases)-2*len(r.Repeats)])
 	t.addRow("")
+	for index, repeat := range r.Repeats {
+		repeat.addRows(t, r.Traffic.ControllerCount)
+		t.addRow("")
+		r.addPhaseRows(t, r.Phases[2+2*index:][:2])
+		t.addRow("")
+	}
 	t.addRow("Load\t%d objects in %.1f s", r.Traffic.ObjectCount, r.LoadSeconds)
 	if len(r.MemoryPeaks) > 0 {
 		t.addRow("Peak non-reclaimable memory\t%s", r.formatMemoryPeak())
@@ -120,9 +126,9 @@ func formatPeaks(peaks []MemoryPeak) string {
 	return strings.Join(cells, " ")
 }
 
-func (r *Report) addPhaseRows(t *table) {
+func (r *Report) addPhaseRows(t *table, phases []Phase) {
 	addPhaseRow := func(name string, formatCell func(Phase) string) {
-		for _, phase := range r.Phases {
+		for _, phase := range phases {
 			name += "\t" + formatCell(phase)
 		}
 		t.addRow("%s", name)
@@ -147,6 +153,7 @@ func (r *Report) addPhaseRows(t *table) {
 		addPhaseRow("Disk reads, writes (MB/s)", func(p Phase) string {
 			return fmt.Sprintf("%.0f, %.0f", p.DiskReadBytesPerSecond/1e6, p.DiskWriteBytesPerSecond/1e6)
 		})
+		addPhaseRow("Peak disk use of a member (GB)", func(p Phase) string { return fmt.Sprintf("%.1f", float64(p.PeakDiskUseBytes)/1e9) })
 	}
 	addPhaseRow("Peak memory by member (MiB)", func(p Phase) string { return formatPeaks(p.MemoryPeaks) })
 }

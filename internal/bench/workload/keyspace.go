@@ -12,10 +12,8 @@ import (
 )
 
 const (
-	// ObjectPrefixCount is the number of prefixes that hold objects.
-	ObjectPrefixCount = 4
-	// PrefixCount includes the last prefix, which holds the heartbeats.
-	PrefixCount = ObjectPrefixCount + 1
+	// maxObjectPrefixCount keeps the index in a prefix's name at three digits.
+	maxObjectPrefixCount = 1000
 
 	keysPerNamespace       = 1000
 	objectsPerHeartbeatKey = 20
@@ -29,6 +27,8 @@ type Keyspace struct {
 	// Root is the common prefix of all keys.
 	Root        string
 	ObjectCount int
+	// k.ObjectPrefixCount prefixes hold equal shares of the objects.
+	ObjectPrefixCount int
 }
 
 // KeyRange is the half-open interval of key indexes [First, End). It is not
@@ -40,12 +40,15 @@ func (k Keyspace) GetKeyCount() int {
 	return k.ObjectCount + max(1, k.ObjectCount/objectsPerHeartbeatKey)
 }
 
-// GetPrefixRange returns the keys of prefix prefixIndex < PrefixCount.
+// GetPrefixCount includes the last prefix, which holds the heartbeats.
+func (k Keyspace) GetPrefixCount() int { return k.ObjectPrefixCount + 1 }
+
+// GetPrefixRange returns the keys of prefix prefixIndex < GetPrefixCount().
 func (k Keyspace) GetPrefixRange(prefixIndex int) KeyRange {
-	if prefixIndex == ObjectPrefixCount {
+	if prefixIndex == k.ObjectPrefixCount {
 		return KeyRange{k.ObjectCount, k.GetKeyCount()}
 	}
-	return KeyRange{prefixIndex * k.ObjectCount / ObjectPrefixCount, (prefixIndex + 1) * k.ObjectCount / ObjectPrefixCount}
+	return KeyRange{prefixIndex * k.ObjectCount / k.ObjectPrefixCount, (prefixIndex + 1) * k.ObjectCount / k.ObjectPrefixCount}
 }
 
 // GetNamespaceRange returns the keys of the namespace that contains keyIndex.
@@ -56,13 +59,11 @@ func (k Keyspace) GetNamespaceRange(keyIndex int) KeyRange {
 }
 
 func (k Keyspace) findPrefix(keyIndex int) (string, KeyRange) {
-	names := [PrefixCount]string{"configmaps/", "deployments/", "endpoints/", "jobs/", "leases/"}
-	for prefixIndex, name := range names {
-		if prefixRange := k.GetPrefixRange(prefixIndex); keyIndex < prefixRange.End {
-			return k.Root + name, prefixRange
-		}
+	if keyIndex >= k.ObjectCount {
+		return k.Root + "leases/", k.GetPrefixRange(k.ObjectPrefixCount)
 	}
-	panic(fmt.Sprintf("keyIndex %d >= key count %d", keyIndex, k.GetKeyCount()))
+	prefixIndex := ((keyIndex+1)*k.ObjectPrefixCount - 1) / k.ObjectCount
+	return fmt.Sprintf("%skind-%03d/", k.Root, prefixIndex), k.GetPrefixRange(prefixIndex)
 }
 
 func (k Keyspace) formatNamespace(keyIndex int) string {

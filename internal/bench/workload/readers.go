@@ -29,10 +29,10 @@ func (t Traffic) GenerateWatchers() []Reader {
 		}
 	}
 	// Consecutive streams use consecutive members, so this spreads the busiest watchers evenly.
-	prefixWatcherCount := min(t.PrefixWatcherCount, t.WatcherCount)
+	prefixWatcherCount, prefixCount := min(t.PrefixWatcherCount, t.WatcherCount), keyspace.GetPrefixCount()
 	for i := range prefixWatcherCount {
 		stride := min(t.WatchersPerStream, t.WatcherCount/prefixWatcherCount)
-		watchers[i*stride] = Reader{Range: keyspace.GetPrefixRange((i + i/PrefixCount) % PrefixCount), UsesPreviousValues: true}
+		watchers[i*stride] = Reader{Range: keyspace.GetPrefixRange((i + i/prefixCount) % prefixCount), UsesPreviousValues: true}
 	}
 	return watchers
 }
@@ -42,7 +42,7 @@ func (t Traffic) GenerateControllers() []Reader {
 	random, keyspace := t.newRandom(controllerStream), t.GetKeyspace()
 	controllers := make([]Reader, t.ControllerCount)
 	for i := range controllers {
-		prefixRange := keyspace.GetPrefixRange(i % ObjectPrefixCount)
+		prefixRange := keyspace.GetPrefixRange(i % t.ObjectPrefixCount)
 		prefixLength := prefixRange.End - prefixRange.First
 		length := max(1, int(float64(prefixLength)*(1-(1-t.MinRangeFraction)*random.Float64())))
 		first := prefixRange.First + random.IntN(prefixLength-length+1)

@@ -29,6 +29,7 @@ type Traffic struct {
 	Seed uint64 `json:"seed,string"`
 
 	ObjectCount         int `json:"objects"`
+	ObjectPrefixCount   int `json:"prefixes"`
 	MeanObjectSizeBytes int `json:"mean_object_size_bytes"`
 	// ObjectSizeSkew is the standard deviation of the logarithm of object sizes.
 	ObjectSizeSkew     float64 `json:"object_size_skew"`
@@ -77,7 +78,7 @@ type Traffic struct {
 func NewDefaultTraffic(seed uint64) Traffic {
 	return Traffic{
 		Seed:        seed,
-		ObjectCount: 2_000_000, MeanObjectSizeBytes: 3000, ObjectSizeSkew: 0.8, HeartbeatSizeBytes: 300, CompressionRatio: 2.5,
+		ObjectCount: 2_000_000, ObjectPrefixCount: 4, MeanObjectSizeBytes: 3000, ObjectSizeSkew: 0.8, HeartbeatSizeBytes: 300, CompressionRatio: 2.5,
 		WritesPerSecond: 15_000, WriteClientCount: 12, HeartbeatFraction: 0.8, CompareFraction: 0.9, ChurnFraction: 0.05, ZipfExponent: 1.1,
 		WatcherCount: 8000, PrefixWatcherCount: 10, WatchersPerStream: 10,
 		ControllerCount: 300, MinRangeFraction: 1, SlowControllerBytesPerSecond: 25_000_000, ControllerWindowBytes: 1 << 20,
@@ -94,7 +95,8 @@ func (t Traffic) Validate() error {
 		}
 	}
 	const maxSeconds = 24 * 60 * 60
-	checkRange("objects", float64(t.ObjectCount), ObjectPrefixCount, maxObjectCount)
+	checkRange("prefixes", float64(t.ObjectPrefixCount), 1, maxObjectPrefixCount)
+	checkRange("objects", float64(t.ObjectCount), float64(t.ObjectPrefixCount), maxObjectCount)
 	checkRange("object-size", float64(t.MeanObjectSizeBytes), MinValueSizeBytes, MaxValueSizeBytes)
 	checkRange("object-size-skew", t.ObjectSizeSkew, 0, 3)
 	checkRange("heartbeat-size", float64(t.HeartbeatSizeBytes), MinValueSizeBytes, MaxValueSizeBytes)
@@ -128,16 +130,19 @@ func (t Traffic) Validate() error {
 
 // GetKeyspace returns the keys of the run. Their root depends on the seed.
 func (t Traffic) GetKeyspace() Keyspace {
-	return Keyspace{Root: fmt.Sprintf("/storm-%08x/", uint32(t.Seed^t.Seed>>32)), ObjectCount: t.ObjectCount}
+	return Keyspace{Root: fmt.Sprintf("/storm-%08x/", uint32(t.Seed^t.Seed>>32)), ObjectCount: t.ObjectCount, ObjectPrefixCount: t.ObjectPrefixCount}
 }
 
 // GetCompactionTime returns the time up to which history is compacted at time
 // elapsed. Both count from the first write after the load.
 //
 // In the steady state that is elapsed - Retention. A short run would then never
-// compact, so before the steady state the warm-up's history is compacted
+// compact, so the history of a warm-up shorter than Retention is compacted
 // gradually. A revision written after the warm-up is always kept for Retention.
 func (t Traffic) GetCompactionTime(elapsed time.Duration) time.Duration {
+	if t.WarmUp >= t.Retention {
+		return max(0, elapsed-t.Retention)
+	}
 	return max(elapsed-t.Retention, time.Duration(float64(elapsed)*float64(t.WarmUp)/float64(t.WarmUp+t.Retention)))
 }
 

@@ -129,6 +129,23 @@ func TestZipfExponentZeroGivesUniformKeys(t *testing.T) {
 	require.Less(t, slices.Max(writesByObject), 40)
 }
 
+func TestEveryKeyLiesInItsPrefix(t *testing.T) {
+	for _, prefixCount := range []int{1, 7, 103} {
+		keyspace := Keyspace{Root: "/test/", ObjectCount: 103, ObjectPrefixCount: prefixCount}
+		var keys []string
+		for prefixIndex := range keyspace.GetPrefixCount() {
+			prefixRange := keyspace.GetPrefixRange(prefixIndex)
+			prefix, _ := keyspace.FormatRange(prefixRange)
+			for keyIndex := prefixRange.First; keyIndex < prefixRange.End; keyIndex++ {
+				keys = append(keys, keyspace.FormatKey(keyIndex))
+				require.Regexp(t, "^"+prefix+"namespace-000000/", keys[keyIndex])
+			}
+		}
+		require.Len(t, keys, keyspace.GetKeyCount())
+		require.IsIncreasing(t, keys)
+	}
+}
+
 func TestPrefixWatchersCoverEveryPrefix(t *testing.T) {
 	traffic := newTestTraffic(6)
 	watcherCounts := map[KeyRange]int{}
@@ -137,7 +154,7 @@ func TestPrefixWatchersCoverEveryPrefix(t *testing.T) {
 			watcherCounts[watcher.Range]++
 		}
 	}
-	for prefixIndex := range PrefixCount {
+	for prefixIndex := range traffic.GetKeyspace().GetPrefixCount() {
 		require.Equal(t, 2, watcherCounts[traffic.GetKeyspace().GetPrefixRange(prefixIndex)])
 	}
 }
@@ -147,6 +164,8 @@ func TestCompactionKeepsTheStormForTheRetention(t *testing.T) {
 	require.Positive(t, traffic.GetCompactionTime(15*time.Second))
 	require.Less(t, traffic.GetCompactionTime(319*time.Second), traffic.WarmUp)
 	require.Equal(t, 5*time.Minute, traffic.GetCompactionTime(10*time.Minute))
+	traffic.WarmUp = traffic.Retention
+	require.Zero(t, traffic.GetCompactionTime(traffic.WarmUp))
 	traffic.Retention = 0
 	require.Equal(t, time.Second, traffic.GetCompactionTime(time.Second))
 }

@@ -30,7 +30,7 @@ func (r *runner) newRangeRequest(keyRange workload.KeyRange) *pb.RangeRequest {
 }
 
 func (r *runner) getObjectPrefix(index int) workload.KeyRange {
-	return r.keyspace.GetPrefixRange(index % workload.ObjectPrefixCount)
+	return r.keyspace.GetPrefixRange(index % r.keyspace.ObjectPrefixCount)
 }
 
 // sortedRecorder summarizes a list in descending order of modification revision.

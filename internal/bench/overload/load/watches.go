@@ -18,7 +18,6 @@ import (
 	"levee.example/levee/internal/bench/clients"
 	"levee.example/levee/internal/bench/history"
 	verifyhistory "levee.example/levee/internal/bench/verify/history"
-	"levee.example/levee/internal/bench/workload"
 )
 
 const (
@@ -219,7 +218,7 @@ func (r *runner) runPastWatchers() {
 	r.runWatchers(r.PastRevision, func(index int, w *watcher) func(context.Context) error {
 		w.record.Range = r.keyspace.GetNamespaceRange(rand.IntN(r.keyspace.GetKeyCount()))
 		if index%100 == 0 {
-			w.record.Range = r.keyspace.GetPrefixRange(index / 100 % workload.PrefixCount)
+			w.record.Range = r.keyspace.GetPrefixRange(index / 100 % r.keyspace.GetPrefixCount())
 		}
 		return func(ctx context.Context) error {
 			return w.receiveRaw(ctx, connections[index/streamsPerConnection], func() {})
