@@ -20,6 +20,10 @@ const (
 	garbageDivisor = 3
 	// garbageSampleCount blocks estimate a run's garbage fraction to about 0.04.
 	garbageSampleCount = 128
+	// A merge keeps the garbage of a run that has less than 1/keptGarbageDivisor, because checking a
+	// record costs five times as much as copying it. Sampling pays only from minSampledRunBytes on.
+	keptGarbageDivisor = 16
+	minSampledRunBytes = 8 * garbageSampleCount * targetBlockSizeBytes
 	// maxRecordsPerStep bounds a merge step over tiny records, each of which costs a liveness check.
 	maxRecordsPerStep = 4096
 )
@@ -79,7 +83,7 @@ func (s *Store) MergeDueRuns(isBulkLoading func() bool, checker LivenessChecker,
 		if start == end {
 			return nil
 		}
-		if err := s.mergeRunsLocked(start, end, s.bufferSizeBytes, checker, runStep); err != nil {
+		if err := s.mergeRunsLocked(start, end, s.bufferSizeBytes, true, checker, runStep); err != nil {
 			return err
 		}
 	}
@@ -91,7 +95,7 @@ func (s *Store) MergeAllRuns(checker LivenessChecker, runStep StepRunner) error 
 	defer s.mergeMutex.Unlock()
 	for end := len(s.GetUsage()); end > 0; {
 		start := max(0, end-maxMergeWidth)
-		if err := s.mergeRunsLocked(start, end, s.bufferSizeBytes, checker, runStep); err != nil || start == 0 {
+		if err := s.mergeRunsLocked(start, end, s.bufferSizeBytes, false, checker, runStep); err != nil || start == 0 {
 			return err
 		}
 		// The output is missing if no record was live.
@@ -100,21 +104,31 @@ func (s *Store) MergeAllRuns(checker LivenessChecker, runStep StepRunner) error 
 	return nil
 }
 
-// mergeRunsLocked replaces runs[start:end] with one run of their live records. The caller holds mergeMutex.
+// mergeRunsLocked replaces runs[start:end] with one run of their live records, and if mayKeepGarbage
+// also a few others. The caller holds mergeMutex.
 //
 // Between its steps it merges the runs after end. They would otherwise accumulate for as
 // long as a large merge takes, until their number delays the writes.
-func (s *Store) mergeRunsLocked(start, end, bufferSizeBytes int, checker LivenessChecker, runStep StepRunner) error {
+func (s *Store) mergeRunsLocked(start, end, bufferSizeBytes int, mayKeepGarbage bool, checker LivenessChecker, runStep StepRunner) error {
 	// Only a merge releases a run, so the inputs need no reference.
 	s.runsMutex.Lock()
 	inputs := s.runs[start:end]
 	s.runsMutex.Unlock()
-	var totalBytes int64
+	var totalBytes, keptGarbageBytes int64
 	// scanners is ordered by current record. There are too few for a heap to be faster.
 	var scanners []*runScanner
 	for _, input := range inputs {
 		totalBytes += input.getSizeBytes()
 		scanner := newRunScanner(input, bufferSizeBytes)
+		if mayKeepGarbage && input.getSizeBytes() >= minSampledRunBytes {
+			if err := s.sampleRun(input, checker, runStep); err != nil {
+				return err
+			}
+			if garbageBytes := input.garbageBytes.Load(); garbageBytes < input.getSizeBytes()/keptGarbageDivisor {
+				scanner.keepsGarbage = true
+				keptGarbageBytes += garbageBytes
+			}
+		}
 		if _, err := scanner.advance(); err != nil {
 			return err
 		}
@@ -124,7 +138,7 @@ func (s *Store) mergeRunsLocked(start, end, bufferSizeBytes int, checker Livenes
 
 	runStepAfterNewerMerge := func(step func() error) error {
 		if first, last := chooseMerge(s.GetUsage()[end:], minBulkMergeWidth, totalBytes/nestedMergeDivisor); first < last {
-			if err := s.mergeRunsLocked(end+first, end+last, int(diskio.AlignUp(int64(bufferSizeBytes/nestedMergeDivisor))), checker, runStep); err != nil {
+			if err := s.mergeRunsLocked(end+first, end+last, int(diskio.AlignUp(int64(bufferSizeBytes/nestedMergeDivisor))), true, checker, runStep); err != nil {
 				return err
 			}
 		}
@@ -135,11 +149,13 @@ func (s *Store) mergeRunsLocked(start, end, bufferSizeBytes int, checker Livenes
 		for inputBytes, recordCount := 0, 0; len(scanners) > 0 && inputBytes < stepSizeBytes && recordCount < maxRecordsPerStep; recordCount++ {
 			current := &scanners[0].current
 			inputBytes += len(current.Key) + len(current.value)
-			isLive, err := checker.IsLive(&current.RecordKey)
-			if err != nil {
-				return false, err
+			isKept := scanners[0].keepsGarbage
+			if !isKept {
+				if isKept, err = checker.IsLive(&current.RecordKey); err != nil {
+					return false, err
+				}
 			}
-			if isLive {
+			if isKept {
 				writer.addRecord(current)
 			}
 			if scanners, err = advanceFirstScanner(scanners); err != nil {
@@ -150,6 +166,9 @@ func (s *Store) mergeRunsLocked(start, end, bufferSizeBytes int, checker Livenes
 	})
 	if err != nil {
 		return err
+	}
+	for _, output := range merged {
+		output.garbageBytes.Store(keptGarbageBytes)
 	}
 	s.manifestMutex.Lock()
 	defer s.manifestMutex.Unlock()
@@ -181,18 +200,22 @@ func (s *Store) EstimateGarbage(checker LivenessChecker, runStep StepRunner) err
 	runs := s.acquireRuns()
 	defer releaseRuns(runs)
 	for _, sampled := range runs {
-		err := runStep(func() (err error) {
-			defer resetChecker(checker, &err)
-			return s.sampleRun(sampled, checker)
-		})
-		if err != nil {
+		if err := s.sampleRun(sampled, checker, runStep); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (s *Store) sampleRun(sampled *run, checker LivenessChecker) error {
+// sampleRun updates the garbage estimate of sampled, in one step.
+func (s *Store) sampleRun(sampled *run, checker LivenessChecker, runStep StepRunner) error {
+	return runStep(func() (err error) {
+		defer resetChecker(checker, &err)
+		return s.sampleBlocks(sampled, checker)
+	})
+}
+
+func (s *Store) sampleBlocks(sampled *run, checker LivenessChecker) error {
 	var block blockHandle
 	var blockFraction, fractionSum float64
 	for sampleIndex := range int64(garbageSampleCount) {

@@ -164,6 +164,8 @@ type runScanner struct {
 	// records is the rest of the current block, and extent the buffered bytes from offset on.
 	records, extent, buffer []byte
 	offset, readSizeBytes   int64
+	// keepsGarbage makes a merge copy the records without a liveness check.
+	keepsGarbage bool
 }
 
 func newRunScanner(r *run, readSizeBytes int) *runScanner {

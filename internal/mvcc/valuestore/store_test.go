@@ -90,6 +90,40 @@ func TestRecordsSurviveMergesAndReopening(t *testing.T) {
 	}
 }
 
+func TestMergeChecksOnlyRunsWithMuchGarbage(t *testing.T) {
+	const valueSizeBytes = 1 << 10
+	const recordsPerRun = minSampledRunBytes / valueSizeBytes
+	store, err := Open(vfs.NewMem(), "/values", 1<<20)
+	require.NoError(t, err)
+	defer store.Close()
+	var records []record
+	value := bytes.Repeat([]byte{1}, valueSizeBytes)
+	for range minMergeWidth {
+		var batch Batch
+		for index := range recordsPerRun {
+			records = append(records, record{RecordKey{fmt.Appendf(nil, "%05d", index), newVersionID(len(records) + 1)}, value})
+			batch.Add(records[len(records)-1].RecordKey, value)
+		}
+		require.NoError(t, store.Append(&batch, records[len(records)-1].ID, nil, runStepDirectly))
+	}
+	// Half of the first run is garbage, and 1% of the others.
+	getNumber := func(key *RecordKey) int { return int(binary.BigEndian.Uint64(key.ID[:])) }
+	isKept := livenessFunc(func(key *RecordKey) bool { return getNumber(key) > recordsPerRun || getNumber(key)%2 == 0 })
+	checkCount := 0
+	isLive := livenessFunc(func(key *RecordKey) bool {
+		checkCount++
+		return isKept(key) && getNumber(key)%100 != 1
+	})
+	require.NoError(t, store.MergeDueRuns(func() bool { return false }, isLive, runStepDirectly))
+	require.Less(t, checkCount, 2*recordsPerRun)
+	require.Len(t, store.GetUsage(), 1)
+	require.Positive(t, store.GetUsage()[0].GarbageBytes)
+	requireRecords(t, store, records, isKept)
+
+	require.NoError(t, store.MergeAllRuns(isLive, runStepDirectly))
+	requireRecords(t, store, records, isLive)
+}
+
 // The progress of each Append is the number of records that exist after it.
 func TestCrashAtEveryOperationKeepsAppendedRecords(t *testing.T) {
 	isAlwaysLive := livenessFunc(func(*RecordKey) bool { return true })
