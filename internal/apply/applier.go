@@ -105,58 +105,69 @@ func (a *Applier) Apply(entries []consensus.CommittedEntry) error {
 	return writer.Commit(mvcc.AppliedState{Index: a.applied.Index, Term: a.applied.Term, ClusterState: clusterState})
 }
 
-// applyEntries returns the last cluster state in entries, or nil.
+// applyEntries returns the last cluster state in entries, or nil. It applies the requests in
+// groups, and the keys of one group are looked up while the preceding one is applied.
 func (a *Applier) applyEntries(writer *mvcc.Writer, entries []consensus.CommittedEntry) (clusterState []byte, err error) {
 	a.evaluator.state, a.evaluator.writer = writer, writer
-	for len(entries) != 0 {
-		entryCount, err := a.prefetchKeys(writer, entries)
-		if err != nil {
-			return nil, err
+	unchecked := requestCursor{entries: entries}
+	nextGroupSize, err := a.prefetchGroup(writer, &unchecked)
+	if err != nil {
+		return nil, err
+	}
+	remainingCount := 0
+	for _, entry := range entries {
+		if entry.Term != a.applied.Term {
+			a.leaseTimers.StartTerm(entry.Term)
 		}
-		for index := range entryCount {
-			if err := a.applyEntry(writer, &entries[index]); err != nil {
-				return nil, fmt.Errorf("apply entry %d: %w", entries[index].Index, err)
+		a.applied = raftlog.EntryID{Index: entry.Index, Term: entry.Term}
+		for index := range entry.Requests {
+			if remainingCount == 0 {
+				remainingCount = nextGroupSize
+				if nextGroupSize, err = a.prefetchGroup(writer, &unchecked); err != nil {
+					return nil, err
+				}
 			}
-			if entries[index].ClusterState != nil {
-				clusterState = entries[index].ClusterState
+			remainingCount--
+			request := &entry.Requests[index]
+			result, err := a.applyRequest(writer, request)
+			if err != nil {
+				return nil, fmt.Errorf("apply entry %d: %w", entry.Index, err)
+			}
+			if request.IsLocal {
+				request.Result = result
 			}
 		}
-		entries = entries[entryCount:]
+		if entry.ClusterState != nil {
+			clusterState = entry.ClusterState
+		}
 	}
 	return clusterState, nil
 }
 
-// prefetchKeys checks the Txn commands of at least one entry, looks up their
-// keys in parallel, and returns the number of entries that it covered.
-func (a *Applier) prefetchKeys(writer *mvcc.Writer, entries []consensus.CommittedEntry) (entryCount int, err error) {
-	defer a.collector.reset()
-	for ; entryCount < len(entries) && len(a.collector.keys) < maxPrefetchKeyCount/2; entryCount++ {
-		for _, request := range entries[entryCount].Requests {
-			if err := a.collector.addCommand(request.Data); err != nil {
-				return 0, fmt.Errorf("decode entry %d: %w", entries[entryCount].Index, err)
-			}
-		}
-	}
-	writer.Prefetch(a.collector.keys)
-	return entryCount, nil
+// requestCursor is the request at requestIndex in the first of entries.
+type requestCursor struct {
+	entries      []consensus.CommittedEntry
+	requestIndex int
 }
 
-func (a *Applier) applyEntry(writer *mvcc.Writer, entry *consensus.CommittedEntry) error {
-	if entry.Term != a.applied.Term {
-		a.leaseTimers.StartTerm(entry.Term)
-	}
-	a.applied = raftlog.EntryID{Index: entry.Index, Term: entry.Term}
-	for index := range entry.Requests {
-		request := &entry.Requests[index]
-		result, err := a.applyRequest(writer, request)
-		if err != nil {
-			return err
+// prefetchGroup checks the next Txn commands of cursor, and starts to look up their keys. It
+// returns the number of requests that it covered, which is zero only at the end.
+func (a *Applier) prefetchGroup(writer *mvcc.Writer, cursor *requestCursor) (requestCount int, err error) {
+	defer a.collector.reset()
+	for len(cursor.entries) > 0 && len(a.collector.keys) < maxPrefetchKeyCount/2 {
+		entry := &cursor.entries[0]
+		if cursor.requestIndex == len(entry.Requests) {
+			*cursor = requestCursor{entries: cursor.entries[1:]}
+			continue
 		}
-		if request.IsLocal {
-			request.Result = result
+		if err := a.collector.addCommand(entry.Requests[cursor.requestIndex].Data); err != nil {
+			return 0, fmt.Errorf("decode entry %d: %w", entry.Index, err)
 		}
+		cursor.requestIndex++
+		requestCount++
 	}
-	return nil
+	writer.StartPrefetch(a.collector.keys)
+	return requestCount, nil
 }
 
 // applyRequest returns a rejection as result, and an error only if apply cannot continue.

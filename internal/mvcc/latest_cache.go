@@ -14,6 +14,8 @@ type latestCache struct {
 	// hand is the entry before the next one to examine, in a circular list. It is nil if the list is empty.
 	hand                  *latestEntry
 	sizeBytes, limitBytes int64
+	// removalCount increases whenever keys may have left the cache.
+	removalCount uint64
 }
 
 type latestEntry struct {
@@ -55,7 +57,10 @@ func (c *latestCache) add(key []byte, state keyState) *keyState {
 }
 
 // remove leaves the entry in the list and in sizeBytes until the hand reaches it.
-func (c *latestCache) remove(key []byte) { delete(c.entries, string(key)) }
+func (c *latestCache) remove(key []byte) {
+	delete(c.entries, string(key))
+	c.removalCount++
+}
 
 // getStepBytes returns how much may be added to a cache that is not full.
 func (c *latestCache) getStepBytes() int64 { return c.limitBytes / latestCacheStepCount }
@@ -64,6 +69,7 @@ func (c *latestCache) isFull() bool { return c.sizeBytes >= c.limitBytes-c.getSt
 
 // evictUnused drops entries that were not used since the hand last passed them, until two steps are free.
 func (c *latestCache) evictUnused() {
+	c.removalCount++
 	for c.hand != nil && c.sizeBytes > c.limitBytes-2*c.getStepBytes() {
 		entry := c.hand.next
 		if entry.isUsed {

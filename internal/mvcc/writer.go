@@ -252,6 +252,7 @@ func (w *Writer) Abort() {
 }
 
 func (w *Writer) endWrite() {
+	w.finishPrefetch()
 	w.closeFinder()
 	if len(w.records) > 0 {
 		w.records = map[string][]byte{}

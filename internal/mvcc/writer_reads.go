@@ -1,24 +1,9 @@
 package mvcc
 
-import (
-	"bytes"
-	"errors"
-	"slices"
-	"time"
-
-	"golang.org/x/sync/errgroup"
-)
-
-const (
-	// maxPrefetchWorkerCount is the queue depth of lookups that wait for the disk. It sets the rate
-	// at which a member catches up when the index is larger than its cache.
-	maxPrefetchWorkerCount = 32
-	// prefetchTimePerWorker is the lookup time that pays for waking another goroutine.
-	prefetchTimePerWorker = 500 * time.Microsecond
-)
+import "bytes"
 
 // getLatest returns the cached state of key, which the caller may modify until it next calls
-// getLatest or Prefetch.
+// getLatest or StartPrefetch.
 func (w *Writer) getLatest(key []byte) (*keyState, error) {
 	if err := w.evictFromFullCache(); err != nil {
 		return nil, err
@@ -97,65 +82,4 @@ func (w *Writer) ReadValue(version *Version) (value []byte, err error) {
 	}
 	err = w.store.readValuesFrom(w.engine, []Version{*version}, func(_ int, read []byte) { value = bytes.Clone(read) })
 	return value, w.recordError(err)
-}
-
-type prefetchState struct {
-	keys   [][]byte
-	states []keyState
-	// lookupTime is a moving average. It is a few microseconds until lookups wait for the disk.
-	lookupTime time.Duration
-}
-
-// Prefetch looks up the keys that are not cached, in parallel if that is faster, and caches them.
-// Later calls report its errors.
-func (w *Writer) Prefetch(keys [][]byte) {
-	if w.evictFromFullCache() != nil {
-		return
-	}
-	p := &w.prefetch
-	defer func() { clear(p.keys) }()
-	p.keys, p.states = p.keys[:0], p.states[:0]
-	// More keys would exceed the limit of the cache.
-	remainingBytes := w.latest.getStepBytes()
-	for _, key := range keys {
-		if remainingBytes -= getLatestEntrySizeBytes(len(key)); remainingBytes < 0 {
-			break
-		}
-		if w.latest.find(key) == nil {
-			p.keys, p.states = append(p.keys, key), append(p.states, keyState{})
-		}
-	}
-	if len(p.keys) == 0 {
-		return
-	}
-
-	// In key order, consecutive lookups reuse the open files and blocks of the iterator.
-	slices.SortFunc(p.keys, bytes.Compare)
-	workerCount := max(1, min(int(p.lookupTime*time.Duration(len(p.keys))/prefetchTimePerWorker), len(p.keys), maxPrefetchWorkerCount))
-	at := w.GetSequence()
-	findShare := func(workerIndex int, findKey func([]byte, Sequence) (keyState, error)) (err error) {
-		for index := len(p.keys) * workerIndex / workerCount; index < len(p.keys)*(workerIndex+1)/workerCount && err == nil; index++ {
-			p.states[index], err = findKey(p.keys[index], at)
-		}
-		return err
-	}
-	var workers errgroup.Group
-	for workerIndex := 1; workerIndex < workerCount; workerIndex++ {
-		workers.Go(func() (err error) {
-			finder, err := w.engine.newKeyFinder()
-			if err != nil {
-				return err
-			}
-			defer closeIterator(finder.iterator, &err)
-			return findShare(workerIndex, finder.findKey)
-		})
-	}
-	startTime := time.Now()
-	err := findShare(0, w.findKey)
-	p.lookupTime += (time.Since(startTime)/time.Duration(len(p.keys)/workerCount) - p.lookupTime) / 8
-	if w.recordError(errors.Join(err, workers.Wait())) == nil {
-		for index, key := range p.keys {
-			w.latest.add(key, p.states[index])
-		}
-	}
 }

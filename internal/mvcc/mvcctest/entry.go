@@ -76,7 +76,7 @@ func ApplyEntry(writer *mvcc.Writer, entry raftlog.StoredEntry) error {
 			keys = append(keys, operation.Key)
 		}
 	}
-	writer.Prefetch(keys)
+	writer.StartPrefetch(keys)
 	for _, operations := range transactions {
 		for _, operation := range operations {
 			operation.Reference.Position += entry.DataPosition
