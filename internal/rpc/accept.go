@@ -87,7 +87,7 @@ func (s *Server) admitConnection(socket *net.TCPConn, tlsConfig *tls.Config) {
 		clientID: budget.ClientID(s.lastClientID.Add(1)),
 	}
 	if tlsConfig != nil {
-		connection.Conn = tls.Server(socket, tlsConfig)
+		connection.Conn = socketio.NewTLSServer(socket, tlsConfig, plan.SocketBufferBytes)
 	}
 	connection.writer = socketio.NewWriter(connection.Conn)
 	s.mutex.Lock()

@@ -147,6 +147,10 @@ func (c *connection) sweep(now time.Time) connectionUsage {
 	}
 	if current.writeSequence%2 == 1 {
 		usage.socketBytes += int64(c.server.options.Plan.SocketBufferBytes)
+		// TLS also holds the encrypted copy of the write buffer.
+		if c.Conn != c.socket {
+			usage.socketBytes += int64(c.server.options.Plan.SocketBufferBytes)
+		}
 	}
 
 	// A client that withholds the rest of a HEADERS frame must not keep its reservation.

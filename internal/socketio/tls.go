@@ -1,0 +1,91 @@
+package socketio
+
+import (
+	"cmp"
+	"crypto/tls"
+	"io"
+	"net"
+	"sync"
+)
+
+const maxRecordPayloadBytes = 16 << 10
+
+var recordBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// recordSocket is the connection below a *tls.Conn. It can collect the records of one write.
+type recordSocket struct {
+	net.Conn
+	reader io.Reader
+	writer io.Writer
+
+	// mutex keeps the records in order: a TLS read or Close can also write one.
+	mutex sync.Mutex
+	// collected is nil unless records are being collected.
+	collected *[]byte
+}
+
+func (s *recordSocket) Read(buffer []byte) (int, error) { return s.reader.Read(buffer) }
+
+func (s *recordSocket) Write(record []byte) (int, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.collected == nil {
+		return s.writer.Write(record)
+	}
+	*s.collected = append(*s.collected, record...)
+	return len(record), nil
+}
+
+func (s *recordSocket) startCollecting() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.collected = recordBuffers.Get().(*[]byte)
+}
+
+func (s *recordSocket) writeCollected() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	_, err := s.writer.Write(*s.collected)
+	*s.collected = (*s.collected)[:0]
+	recordBuffers.Put(s.collected)
+	s.collected = nil
+	return err
+}
+
+// TLSConn is a *tls.Conn whose Write makes one system call for many records.
+// crypto/tls makes one for each 16 KiB, and each can wake the receiver.
+type TLSConn struct {
+	*tls.Conn
+	socket     *recordSocket
+	batchBytes int
+	// writeMutex is held during Write.
+	writeMutex sync.Mutex
+}
+
+// NewTLSServer is tls.Server. During a Write, the connection holds the records of up to batchBytes.
+func NewTLSServer(socket net.Conn, config *tls.Config, batchBytes int) *TLSConn {
+	records := &recordSocket{Conn: socket, reader: NewReader(socket), writer: NewWriter(socket)}
+	return &TLSConn{Conn: tls.Server(records, config), socket: records, batchBytes: batchBytes}
+}
+
+// Write leaves the connection unusable after an error, as that of a *tls.Conn does.
+func (c *TLSConn) Write(data []byte) (writtenBytes int, err error) {
+	// A handshake waits for the answers to its records, so they cannot be collected.
+	if err := c.Handshake(); err != nil {
+		return 0, err
+	}
+	c.writeMutex.Lock()
+	defer c.writeMutex.Unlock()
+	if len(data) <= maxRecordPayloadBytes {
+		return c.Conn.Write(data)
+	}
+	for writtenBytes < len(data) {
+		c.socket.startCollecting()
+		count, err := c.Conn.Write(data[writtenBytes:min(len(data), writtenBytes+c.batchBytes)])
+		if err = cmp.Or(c.socket.writeCollected(), err); err != nil {
+			return writtenBytes, err
+		}
+		writtenBytes += count
+	}
+	return writtenBytes, nil
+}

@@ -1,0 +1,61 @@
+package socketio_test
+
+import (
+	"crypto/tls"
+	"io"
+	"math/rand/v2"
+	"net"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"levee.example/levee/internal/member/membertest"
+	"levee.example/levee/internal/socketio"
+)
+
+type writeCountingConn struct {
+	net.Conn
+	writeCount atomic.Int64
+}
+
+func (c *writeCountingConn) Write(data []byte) (int, error) {
+	c.writeCount.Add(1)
+	return c.Conn.Write(data)
+}
+
+func TestTLSWriteBatchesRecordsInOrder(t *testing.T) {
+	const batchBytes = 64 << 10
+	files := membertest.NewAuthority(t).Issue("member")
+	serverConfig, err := files.ServerConfig()
+	require.NoError(t, err)
+	clientConfig, err := files.ClientConfig()
+	require.NoError(t, err)
+	clientConfig.ServerName = "127.0.0.1"
+	serverSocket, clientSocket := net.Pipe()
+	counter := &writeCountingConn{Conn: serverSocket}
+	server := socketio.NewTLSServer(counter, serverConfig, batchBytes)
+	expected := make([]byte, 8*batchBytes)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(expected)
+	received := make(chan []byte)
+	go func() {
+		actual := make([]byte, len(expected))
+		_, _ = io.ReadFull(tls.Client(clientSocket, clientConfig), actual) // An error leaves actual incomplete.
+		_ = clientSocket.Close()
+		received <- actual
+	}()
+
+	// The first Write also makes the handshake.
+	_, err = server.Write(expected[:batchBytes])
+	require.NoError(t, err)
+	counter.writeCount.Store(0)
+	for _, data := range [][]byte{expected[batchBytes:][:10], expected[batchBytes+10:]} {
+		count, err := server.Write(data)
+		require.NoError(t, err)
+		require.Equal(t, len(data), count)
+	}
+	require.Equal(t, expected, <-received)
+	require.EqualValues(t, 1+7, counter.writeCount.Load())
+	_, err = server.Write(expected)
+	require.ErrorIs(t, err, io.ErrClosedPipe)
+}
