@@ -9,37 +9,29 @@ import (
 	"levee.example/levee/internal/wait"
 )
 
-const (
-	// Above busyRevisionsPerSecond, the dispatcher pauses between steps, so that
-	// one wakeup and one system call of a stream carry several events.
-	busyRevisionsPerSecond = 4000
-	// The pause aims at 2,000 stream wakeups per second, within these limits.
-	coalescingTimePerWakeup = 500 * time.Microsecond
-	minCoalescingInterval   = 10 * time.Millisecond
-	maxCoalescingInterval   = 50 * time.Millisecond
-	rateWindow              = 50 * time.Millisecond
-	dispatchRetryInterval   = time.Second
-)
+const dispatchRetryInterval = time.Second
 
 // dispatcher is the state of the goroutine that tails the store.
 type dispatcher struct {
 	*Hub
+	coalescer
 	// The slices are empty between steps, and kept for their capacity.
 	matchedGroups []*watcherGroup
-	readyStreams  []*stream
 	// matchedSlots receive the first values of a step that some watcher needs, in preloadBuffer.
 	matchedSlots  []valueSlot
 	preloadBuffer []byte
-	// wakeupCount is the number of streams that the last dispatchEvents woke.
-	wakeupCount int
 }
 
 func (h *Hub) runDispatcher(preloadBytes int64) {
 	d := dispatcher{Hub: h, preloadBuffer: make([]byte, preloadBytes)}
-	windowTime, windowRevision, isBusy := time.Now(), h.getPublishedRevision(), false
 	for {
-		err := h.options.Store.WaitForRevision(h.ctx, h.getPublishedRevision()+1)
+		var err error
+		published := h.getPublishedRevision()
+		if len(d.readyStreams) == 0 {
+			err = h.options.Store.WaitForRevision(h.ctx, published+1)
+		}
 		startTime := time.Now()
+		d.updateLoad(startTime)
 		if err == nil {
 			err = d.dispatchEvents()
 		}
@@ -52,24 +44,17 @@ func (h *Hub) runDispatcher(preloadBytes int64) {
 			_ = wait.SleepFor(h.ctx, dispatchRetryInterval) // The next iteration checks ctx.
 			continue
 		}
-		if elapsed := startTime.Sub(windowTime); elapsed >= rateWindow {
-			isBusy = float64(h.getPublishedRevision()-windowRevision) > busyRevisionsPerSecond*elapsed.Seconds()
-			windowTime, windowRevision = startTime, h.getPublishedRevision()
-		}
-		if isBusy {
-			time.Sleep(computeCoalescingInterval(d.wakeupCount) - time.Since(startTime))
+		d.revisionCount += int(h.getPublishedRevision() - published)
+		d.wakeDueStreams(startTime, (*stream).wakeSender)
+		if d.isBusy {
+			time.Sleep(busyStepInterval - time.Since(startTime))
 		}
 	}
-}
-
-func computeCoalescingInterval(wakeupCount int) time.Duration {
-	return min(max(time.Duration(wakeupCount)*coalescingTimePerWakeup, minCoalescingInterval), maxCoalescingInterval)
 }
 
 // dispatchEvents publishes the store's current revision, in steps of at most one block.
 func (d *dispatcher) dispatchEvents() error {
 	current, _ := d.options.Store.GetRevisions()
-	d.wakeupCount = 0
 	for d.getPublishedRevision() < current && d.ctx.Err() == nil {
 		if d.skipIfUnwatched(current) {
 			return nil
@@ -84,13 +69,10 @@ func (d *dispatcher) dispatchEvents() error {
 		default:
 			return err
 		}
-		for _, s := range d.readyStreams {
-			s.isReady = false
-			s.wakeSender()
+		// Streams must read a long backlog while it is still in the ring.
+		if d.getPublishedRevision() < current {
+			d.wakeDueStreams(time.Now(), (*stream).wakeSender)
 		}
-		d.wakeupCount += len(d.readyStreams)
-		clear(d.readyStreams)
-		d.readyStreams = d.readyStreams[:0]
 	}
 	return nil
 }
@@ -144,6 +126,7 @@ func (d *dispatcher) matchEvents(events []mvcc.Event) {
 		}
 	}
 	for _, group := range d.matchedGroups {
+		d.deliveryCount += int(group.matchCount) * len(group.watchers)
 		group.matchCount = 0
 		d.extendCursorsLocked(group, events[group.firstMatchIndex].Version.Sequence, events[group.lastMatchIndex].Version.Sequence)
 	}
@@ -172,13 +155,6 @@ func (d *dispatcher) extendCursorsLocked(group *watcherGroup, first, last mvcc.S
 	}
 }
 
-func (d *dispatcher) addReadyStream(s *stream) {
-	if !s.isReady {
-		s.isReady = true
-		d.readyStreams = append(d.readyStreams, s)
-	}
-}
-
 // publishLocked publishes the last revision that is completely in the ring.
 func (d *dispatcher) publishLocked() {
 	revision := d.events.getRingEnd().Revision - 1
@@ -187,7 +163,7 @@ func (d *dispatcher) publishLocked() {
 	}
 	d.publishedRevision.Store(int64(revision))
 	for s := range d.subscribers {
-		d.addReadyStream(s)
+		s.wakeSender()
 		delete(d.subscribers, s)
 	}
 }

@@ -77,8 +77,8 @@ type stream struct {
 	isBlocked      atomic.Bool
 	evictionReason atomic.Pointer[evictionReason]
 
-	// The dispatcher owns isReady, which reports membership in its readyStreams.
-	isReady bool
+	// The dispatcher owns coalescing.
+	coalescing coalescingState
 	// The monitor owns history.
 	history streamHistory
 }

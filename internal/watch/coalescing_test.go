@@ -1,0 +1,58 @@
+package watch
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestCoalescerDelaysOnlyRecentlyWokenStreamsOfABusyMember(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		revisionsPerStep, streamCount int
+		expectedInterval              time.Duration
+	}{
+		"few writes":                {1, 5000, busyStepInterval},
+		"few deliveries":            {30, 60, busyStepInterval},
+		"many writes, one stream":   {150, 1, busyStepInterval},
+		"many writes, 60 streams":   {150, 60, 50 * time.Millisecond},
+		"many writes, 600 streams":  {150, 600, maxWakeupInterval},
+		"many deliveries per write": {10, 600, maxWakeupInterval},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var c coalescer
+			streams, now := make([]stream, testCase.streamCount), time.Unix(1, 0)
+			wakeupCounts := map[*stream]int{}
+			runStep := func() {
+				now = now.Add(busyStepInterval)
+				c.updateLoad(now)
+				c.wakeDueStreams(now, func(s *stream) { wakeupCounts[s]++ })
+			}
+			runFor := func(duration time.Duration) {
+				for range duration / busyStepInterval {
+					c.revisionCount += testCase.revisionsPerStep
+					c.deliveryCount += testCase.revisionsPerStep * len(streams)
+					for i := range streams {
+						c.addReadyStream(&streams[i])
+					}
+					runStep()
+				}
+			}
+			runFor(time.Second)
+			clear(wakeupCounts)
+			runFor(time.Second)
+			require.EqualValues(t, time.Second/testCase.expectedInterval, wakeupCounts[&streams[0]])
+
+			quiet := new(stream)
+			c.addReadyStream(quiet)
+			runFor(busyStepInterval)
+			require.Equal(t, 1, wakeupCounts[quiet])
+
+			// No stream waits for a further write.
+			for range maxWakeupInterval / busyStepInterval {
+				runStep()
+			}
+			require.Empty(t, c.readyStreams)
+		})
+	}
+}
