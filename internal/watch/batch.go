@@ -96,15 +96,23 @@ func (s *stream) encodeBatch(w *watcher, b *batch, prefix []byte, skipBytes, siz
 		currentClass, previousClass = readHistorical, readHistorical
 	}
 	// Current values go first: other streams wait for them, and they are often this batch's previous values.
-	err := s.hub.values.fillSlots(s.ctx, encoder.currentSlots, currentClass)
+	err := s.fillSlots(encoder.currentSlots, currentClass)
 	if err == nil {
-		err = s.hub.values.fillSlots(s.ctx, encoder.previousSlots, previousClass)
+		err = s.fillSlots(encoder.previousSlots, previousClass)
 	}
 	if err != nil {
 		return nil, err
 	}
 	buffer.reservation, b.reservation = b.reservation, nil
 	return buffer, nil
+}
+
+func (s *stream) fillSlots(slots []valueSlot, class readClass) error {
+	if slots = s.hub.values.fillCachedSlots(slots); len(slots) == 0 {
+		return nil
+	}
+	s.leaveWorker()
+	return s.hub.values.fillSlots(s.ctx, slots, class)
 }
 
 func (s *stream) releaseBatch(b *batch) {

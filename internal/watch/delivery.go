@@ -30,6 +30,9 @@ func (s *stream) deliverRound(published mvcc.Revision) (roundResult, error) {
 	// The dispatcher only appends to the queue.
 	round := s.queue
 	s.mutex.Unlock()
+	if len(round) > maxWorkerWatcherCount {
+		s.leaveWorker()
+	}
 
 	result := roundResult{isCaughtUp: true}
 	var lowestMissing mvcc.Sequence

@@ -107,6 +107,7 @@ type Hub struct {
 	events      *eventCache
 	values      *valueCache
 	valueLoader *valueLoader
+	scheduler   scheduler
 	buffers     bufferPool
 	batches     sync.Pool
 

@@ -22,6 +22,7 @@ type messagePlan struct {
 // of each message, and then to write it in pieces. Memory does not depend on the
 // size of the revision or of its values.
 func (s *stream) deliverLargeRevision(w *watcher, first, last mvcc.Sequence, published mvcc.Revision) error {
+	s.leaveWorker()
 	defer s.discardReadAhead()
 	eventCount, err := s.encodeLargeRevision(w, first, last, published)
 	// The stream outlives a compaction between two fragments, so the earlier one must be completed.
@@ -146,6 +147,7 @@ func (s *stream) writePieces(w *watcher, plan messagePlan, prefix []byte, pin *m
 func (s *stream) waitForLoad(sequence mvcc.Sequence) error {
 	s.hub.events.requestLoad(s, sequence)
 	s.readCount.Add(1)
+	s.leaveWorker()
 	select {
 	case <-s.changed:
 	case <-s.ctx.Done():

@@ -111,6 +111,9 @@ func (s *stream) sendProgress(published mvcc.Revision, isCaughtUp bool) error {
 
 // sendNotifications notifies each watcher that asked for it and had no event since the previous tick.
 func (s *stream) sendNotifications(published mvcc.Revision) error {
+	if len(s.watchers) > maxWorkerWatcherCount {
+		s.leaveWorker()
+	}
 	for _, w := range s.watchers {
 		isIdle := !w.hasEventsSinceProgressTick
 		w.hasEventsSinceProgressTick = false

@@ -127,6 +127,7 @@ func (s *stream) waitForClient(timeout time.Duration) (batchLimitBytes int, err 
 		if timeout != 0 && expired == nil {
 			expired = time.After(timeout)
 		}
+		s.leaveWorker()
 		s.isBlocked.Store(true)
 		if s.queuedBytes.Load() >= queueLimitBytes {
 			select {
@@ -146,10 +147,11 @@ func (s *stream) waitForClient(timeout time.Duration) (batchLimitBytes int, err 
 // reserveSendBytes waits without a timeout: a shortage in the server ends no stream.
 func (s *stream) reserveSendBytes(sizeBytes int64) (*budget.Reservation, error) {
 	pool := s.hub.options.SendPool
+	if reservation, ok := pool.TryReserve(sizeBytes); ok {
+		return reservation, nil
+	}
+	s.leaveWorker()
 	if s.readAhead.isActive {
-		if reservation, ok := pool.TryReserve(sizeBytes); ok {
-			return reservation, nil
-		}
 		// The stream must not wait for memory that only its own writes would free.
 		if err := s.flushReadAhead(); err != nil {
 			return nil, err

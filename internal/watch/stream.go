@@ -12,7 +12,6 @@ import (
 
 	"levee.example/levee/internal/budget"
 	"levee.example/levee/internal/mvcc"
-	"levee.example/levee/internal/stack"
 	"levee.example/levee/internal/wait"
 )
 
@@ -23,6 +22,7 @@ type Transport interface {
 	Receive(message proto.Message) (*budget.Reservation, error)
 	BeginMessage(sizeBytes int)
 	// Write calls release exactly once, also on error and after Serve has returned.
+	// It does not block while less than transportQueueBytes are unreleased.
 	Write(buffers [][]byte, release func(isReusable bool)) error
 	// Interrupt makes blocked and later calls of Receive and Write fail.
 	Interrupt()
@@ -34,8 +34,8 @@ const maxQueuedCommandCount = 8
 
 // stream is one Watch RPC. Its receiver, the goroutine that called Serve, turns
 // requests into commands. Its sender writes every response, so creations, events,
-// progress and cancellations are ordered by construction. The sender is a goroutine
-// that exists only while there is work, so an idle stream has one stack.
+// progress and cancellations are ordered by construction. The sender is a series
+// of rounds that the scheduler runs, so an idle stream has one stack.
 type stream struct {
 	hub         *Hub
 	transport   Transport
@@ -43,8 +43,10 @@ type stream struct {
 	// The cause of ctx is the result of Serve.
 	ctx    context.Context
 	cancel context.CancelCauseFunc
-	// wakeupCount counts the wakeups that the sender has not handled. The sender runs while it is positive.
+	// wakeupCount counts the wakeups that the sender has not handled. While it is positive, one round is scheduled or running.
 	wakeupCount atomic.Int64
+	// nextScheduled belongs to the scheduler.
+	nextScheduled *stream
 	// changed resumes a sender that waits for its client or for the loader, and may be spurious.
 	changed  wait.Signal
 	commands chan *command
@@ -57,6 +59,8 @@ type stream struct {
 	// removalCount counts the deletions from watchers since it was allocated.
 	removalCount int
 	progressState
+	// isOnWorker means that other streams may wait for the current round.
+	isOnWorker bool
 	// isWithinRevision means that the transport has a part of a revision.
 	isWithinRevision bool
 	readAhead        readAheadState
@@ -107,62 +111,59 @@ func (h *Hub) Serve(ctx context.Context, transport Transport, getIdentity func()
 	return context.Cause(s.ctx)
 }
 
-// wakeSender makes the sender look for work, and starts it if it is not running. It never blocks.
+// wakeSender makes the sender look for work. It never blocks.
 func (s *stream) wakeSender() {
 	if s.wakeupCount.Add(1) == 1 {
-		go s.runSender()
+		s.hub.scheduler.scheduleRound(s)
 	} else {
 		s.changed.Notify()
 	}
 }
 
-// runSender returns when it has handled every wakeup, or has ended the stream.
-// In the second case wakeupCount stays positive, so no further sender starts.
-func (s *stream) runSender() {
-	stack.GrowTo8KiB()
-	for count := s.wakeupCount.Load(); count > 0; count = s.wakeupCount.Add(-count) {
-		if err := s.sendPendingResponses(); err != nil {
-			if errors.Is(err, errEvicted) {
-				err = s.newEvictionError()
-			}
-			s.cancel(err)
-			s.transport.Interrupt()
-			s.sending.Done()
-			return
-		}
+// runSender runs one round, and schedules the next if there is more work. It reports whether its goroutine
+// is still a worker. After an error it ends the stream, and leaves wakeupCount positive, so no round follows.
+func (s *stream) runSender() (isOnWorker bool) {
+	handledCount := s.wakeupCount.Load()
+	hasMoreWork, err := s.sendPendingResponses()
+	isOnWorker = s.isOnWorker
+	if errors.Is(err, errEvicted) {
+		err = s.newEvictionError()
 	}
+	if err != nil {
+		s.cancel(err)
+		s.transport.Interrupt()
+		s.sending.Done()
+	} else if hasMoreWork || s.wakeupCount.Add(-handledCount) > 0 {
+		s.hub.scheduler.scheduleRound(s)
+	}
+	return isOnWorker
 }
 
-// sendPendingResponses returns nil once any further response depends on a later wakeup.
-func (s *stream) sendPendingResponses() error {
-	for {
-		if err := s.ctx.Err(); err != nil {
-			return err
-		}
-		if s.evictionReason.Load() != nil {
-			return errEvicted
-		}
-		for range len(s.commands) {
-			if err := s.executeCommand(<-s.commands); err != nil {
-				return err
-			}
-		}
-		published := s.hub.getPublishedRevision()
-		round, err := s.deliverRound(published)
-		if err != nil {
-			return err
-		}
-		if err := s.sendProgress(published, round.isCaughtUp); err != nil {
-			return err
-		}
-		if round.hasReadyBacklog {
-			continue
-		}
-		if round.hasBacklog || s.isProgressWaiting(published) {
-			s.hub.wakeAfterRevision(s, published)
-		}
-		return nil
+// sendPendingResponses reports whether another round can send more without a further wakeup.
+func (s *stream) sendPendingResponses() (hasMoreWork bool, err error) {
+	if err := s.ctx.Err(); err != nil {
+		return false, err
 	}
+	if s.evictionReason.Load() != nil {
+		return false, errEvicted
+	}
+	for range len(s.commands) {
+		if err := s.executeCommand(<-s.commands); err != nil {
+			return false, err
+		}
+	}
+	published := s.hub.getPublishedRevision()
+	round, err := s.deliverRound(published)
+	if err != nil {
+		return false, err
+	}
+	if err := s.sendProgress(published, round.isCaughtUp); err != nil {
+		return false, err
+	}
+	if !round.hasReadyBacklog && (round.hasBacklog || s.isProgressWaiting(published)) {
+		s.hub.wakeAfterRevision(s, published)
+	}
+	return round.hasReadyBacklog, nil
 }
 
 // close runs after the receiver and the sender have ended. It releases everything except

@@ -121,6 +121,16 @@ func (c *valueCache) insertLocked(sequence mvcc.Sequence, encoded []byte) {
 	c.endPosition += sizeBytes
 }
 
+// fillCachedSlots overwrites the slice, and returns the slots whose values must be read.
+func (c *valueCache) fillCachedSlots(slots []valueSlot) []valueSlot {
+	if len(slots) == 0 {
+		return nil
+	}
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	return slices.DeleteFunc(slots, c.tryCopyLocked)
+}
+
 // fillSlots fills every slot, and overwrites the slice. Of concurrent callers
 // that lack a value, one reads it and the others wait.
 func (c *valueCache) fillSlots(ctx context.Context, slots []valueSlot, class readClass) error {
