@@ -1,0 +1,33 @@
+package watch
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+)
+
+// Each case blocks more streams than there are workers.
+func TestBlockedSendersOccupyNoWorker(t *testing.T) {
+	t.Parallel()
+	for name, request := range map[string]*pb.WatchCreateRequest{"on the client": newPrefixRequest("new/", 102), "on a read": newPrefixRequest("old/000001", 1)} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, Options{StallTimeout: time.Hour})
+			f.putKeys("old/", 100, 100)
+			f.waitForPublication()
+			// This loads the old events, and none of their values.
+			c := f.startWatch(newPrefixRequest("live/", 1))
+			require.NoError(t, c.receiveAll())
+			f.putKeys("new/", 100, 10<<10)
+			f.waitForPublication()
+			f.occupyCatchUpWorker()
+
+			for range 2 * senderWorkerCount {
+				f.openStream().createWatch(request)
+			}
+			f.Apply(newPut("live/a", "1"))
+			require.NoError(t, c.receiveAll())
+		})
+	}
+}
