@@ -4,11 +4,14 @@ const (
 	// latestCacheEntryOverheadBytes covers a map slot at the lowest load factor, and the entry.
 	latestCacheEntryOverheadBytes = 176
 	// latestCacheStepCount is the inverse of the fraction that one eviction frees or one prefetch adds.
-	latestCacheStepCount = 32
+	latestCacheStepCount = 8
+	// One in latestCacheUnpackedDivisor of the cache's bytes holds entries, and the rest packed states.
+	latestCacheUnpackedDivisor = 5
 )
 
 // latestCache remembers the latest state of recently used keys, so that a write to a hot key needs
 // no index lookup. It evicts with the CLOCK policy, and only when evictUnused is called.
+// Evicted states move to a packedCache, from which find brings them back.
 type latestCache struct {
 	entries map[string]*latestEntry
 	// hand is the entry before the next one to examine, in a circular list. It is nil if the list is empty.
@@ -16,6 +19,7 @@ type latestCache struct {
 	sizeBytes, limitBytes int64
 	// removalCount increases whenever keys may have left the cache.
 	removalCount uint64
+	packed       *packedCache
 }
 
 type latestEntry struct {
@@ -25,8 +29,9 @@ type latestEntry struct {
 	isUsed bool
 }
 
-func newLatestCache(limitBytes int64) *latestCache {
-	return &latestCache{entries: map[string]*latestEntry{}, limitBytes: limitBytes}
+func newLatestCache(totalBytes int64, generation uint32) *latestCache {
+	limitBytes := totalBytes / latestCacheUnpackedDivisor
+	return &latestCache{entries: map[string]*latestEntry{}, limitBytes: limitBytes, packed: newPackedCache(totalBytes-limitBytes, generation)}
 }
 
 func getLatestEntrySizeBytes(keySizeBytes int) int64 {
@@ -37,6 +42,9 @@ func getLatestEntrySizeBytes(keySizeBytes int) int64 {
 func (c *latestCache) find(key []byte) *keyState {
 	entry := c.entries[string(key)]
 	if entry == nil {
+		if state, isFound := c.packed.takeState(string(key)); isFound {
+			return c.add(key, state)
+		}
 		return nil
 	}
 	entry.isUsed = true
@@ -60,6 +68,7 @@ func (c *latestCache) add(key []byte, state keyState) *keyState {
 func (c *latestCache) remove(key []byte) {
 	delete(c.entries, string(key))
 	c.removalCount++
+	c.packed.removeRecord(string(key))
 }
 
 // getStepBytes returns how much may be added to a cache that is not full.
@@ -78,6 +87,7 @@ func (c *latestCache) evictUnused() {
 		}
 		if c.entries[entry.key] == entry {
 			delete(c.entries, entry.key)
+			c.packed.putState(entry.key, &entry.state)
 		}
 		c.sizeBytes -= getLatestEntrySizeBytes(len(entry.key))
 		if c.hand.next = entry.next; entry == c.hand {

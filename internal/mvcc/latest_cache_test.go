@@ -6,35 +6,63 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"levee.example/levee/internal/raftlog"
 )
+
+const testGeneration = 7
+
+// generateKeyState returns states of every encoded size.
+func generateKeyState(random *rand.Rand) keyState {
+	drawNumber := func() int64 { return random.Int64() >> random.IntN(64) }
+	version := Version{Sequence: Sequence{Revision: Revision(drawNumber()), SubRevision: uint32(drawNumber())}}
+	if random.IntN(4) == 0 {
+		return keyState{version: version}
+	}
+	version.CreateRevision, version.VersionNumber = Revision(drawNumber()), drawNumber()
+	version.Lease, version.ValueSizeBytes = LeaseID(-drawNumber()), int(drawNumber())
+	version.address = valueAddress{
+		position:         raftlog.NewPosition(raftlog.SegmentID(random.Uint32()), uint32(drawNumber())),
+		encodedSizeBytes: uint32(drawNumber()), generation: testGeneration,
+	}
+	return keyState{version: version, isLive: true}
+}
 
 func TestLatestCacheMatchesModelWithinLimit(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
-	cache := newLatestCache(64 << 10)
-	expectedVersions := map[string]int64{}
-	for versionNumber := range int64(100_000) {
+	cache := newLatestCache(32<<10, testGeneration)
+	expectedStates := map[string]keyState{}
+	hitCount := 0
+	for range 100_000 {
 		if cache.isFull() {
 			cache.evictUnused()
 		}
 		key := fmt.Appendf(nil, "key-%d", random.IntN(1000))
-		if cached := cache.find(key); cached != nil {
-			require.Contains(t, expectedVersions, string(key))
-			require.Equal(t, expectedVersions[string(key)], cached.version.VersionNumber)
-		}
-		if random.IntN(4) == 0 {
+		switch random.IntN(6) {
+		case 0:
 			cache.remove(key)
-			delete(expectedVersions, string(key))
-		} else {
-			cache.add(key, keyState{version: Version{VersionNumber: versionNumber}})
-			expectedVersions[string(key)] = versionNumber
+			delete(expectedStates, string(key))
+		case 1, 2:
+			expectedStates[string(key)] = generateKeyState(random)
+			cache.add(key, expectedStates[string(key)])
+		default:
+			if cached := cache.find(key); cached != nil {
+				require.Contains(t, expectedStates, string(key))
+				require.Equal(t, expectedStates[string(key)], *cached)
+				*cached = generateKeyState(random)
+				expectedStates[string(key)] = *cached
+				hitCount++
+			}
 		}
 		require.LessOrEqual(t, cache.sizeBytes, cache.limitBytes)
 	}
+	require.Greater(t, hitCount, 10_000, "most hits must come from packed states")
 }
 
 func TestLatestCacheKeepsHotKeysAmongColdKeys(t *testing.T) {
+	// The hot keys exceed the unpacked entries several times.
 	const capacityCount, hotKeyCount = 1000, 750
-	cache := newLatestCache(capacityCount * getLatestEntrySizeBytes(8))
+	cache := newLatestCache(capacityCount*getLatestEntrySizeBytes(8), testGeneration)
 	missCount := 0
 	accessKey := func(keyIndex int) {
 		if cache.isFull() {

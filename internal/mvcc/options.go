@@ -82,7 +82,7 @@ func (o *Options) validate() error {
 
 // GetIndexCacheBytes returns the part of indexBytes that goes to Pebble's block cache and memtables.
 // The rest pays for allocator overhead, compactions, table metadata and the Writer.
-func GetIndexCacheBytes(indexBytes int64) int64 { return indexBytes * 74 / 100 }
+func GetIndexCacheBytes(indexBytes int64) int64 { return indexBytes * 68 / 100 }
 
 // limits holds the sizes that derive from Options.
 type limits struct {
@@ -106,7 +106,7 @@ func deriveLimits(o *Options) limits {
 		memtableBytes:    memtableBytes,
 		batchBytes:       int(min(memtableBytes/8, 256<<10)),
 		readCacheBytes:   o.IndexBytes / 50,
-		latestCacheBytes: o.IndexBytes * 9 / 100,
+		latestCacheBytes: o.IndexBytes * 15 / 100,
 		runBytes:         o.ValueStoreBytes * 36 / 100,
 		copyBatchBytes:   o.ValueStoreBytes * 50 / 100,
 		copyVersionCount: int(o.ValueStoreBytes * 8 / 100 / (2 * windowVersionSizeBytes)),

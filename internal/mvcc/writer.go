@@ -62,7 +62,7 @@ func (w *Writer) attachEngine(e *engine) {
 	}
 	*w = Writer{store: w.store, engine: e, err: ErrClosed, records: map[string][]byte{}}
 	if e != nil {
-		w.err, w.batch, w.latest = nil, newIndexBatch(e.index), newLatestCache(e.limits.latestCacheBytes)
+		w.err, w.batch, w.latest = nil, newIndexBatch(e.index), newLatestCache(e.limits.latestCacheBytes, e.generation)
 	}
 }
 
