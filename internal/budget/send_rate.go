@@ -57,6 +57,13 @@ func (p *Pacer) WaitToSend(ctx context.Context, sizeBytes int) error {
 	}
 }
 
+// AreSendsCPULimited reports whether large responses are being sent, at a rate that the CPUs limit.
+func (p *Pacer) AreSendsCPULimited() bool {
+	p.sends.mutex.Lock()
+	defer p.sends.mutex.Unlock()
+	return time.Since(p.sends.startTime) < time.Second && p.sends.lastLoad >= 0.25
+}
+
 func (l *sendLimiter) recordSend(sizeBytes int) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
