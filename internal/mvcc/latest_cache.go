@@ -71,15 +71,15 @@ func (c *latestCache) remove(key []byte) {
 	c.packed.removeRecord(string(key))
 }
 
-// getStepBytes returns how much may be added to a cache that is not full.
+// getStepBytes returns how much one prefetch may add.
 func (c *latestCache) getStepBytes() int64 { return c.limitBytes / latestCacheStepCount }
 
-func (c *latestCache) isFull() bool { return c.sizeBytes >= c.limitBytes-c.getStepBytes() }
+func (c *latestCache) getFreeBytes() int64 { return c.limitBytes - c.sizeBytes }
 
 // evictUnused drops entries that were not used since the hand last passed them, until two steps are free.
 func (c *latestCache) evictUnused() {
 	c.removalCount++
-	for c.hand != nil && c.sizeBytes > c.limitBytes-2*c.getStepBytes() {
+	for c.hand != nil && c.getFreeBytes() < 2*c.getStepBytes() {
 		entry := c.hand.next
 		if entry.isUsed {
 			entry.isUsed, c.hand = false, entry

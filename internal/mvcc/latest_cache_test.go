@@ -34,7 +34,7 @@ func TestLatestCacheMatchesModelWithinLimit(t *testing.T) {
 	expectedStates := map[string]keyState{}
 	hitCount := 0
 	for range 100_000 {
-		if cache.isFull() {
+		if cache.getFreeBytes() < cache.getStepBytes() {
 			cache.evictUnused()
 		}
 		key := fmt.Appendf(nil, "key-%d", random.IntN(1000))
@@ -65,7 +65,7 @@ func TestLatestCacheKeepsHotKeysAmongColdKeys(t *testing.T) {
 	cache := newLatestCache(capacityCount*getLatestEntrySizeBytes(8), testGeneration)
 	missCount := 0
 	accessKey := func(keyIndex int) {
-		if cache.isFull() {
+		if cache.getFreeBytes() < cache.getStepBytes() {
 			cache.evictUnused()
 		}
 		if key := fmt.Appendf(nil, "%08d", keyIndex); cache.find(key) == nil {

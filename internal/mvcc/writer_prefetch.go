@@ -47,7 +47,8 @@ func (w *Writer) Prefetch(keys [][]byte) {
 // StartPrefetch is a Prefetch that completes in the next one, or at the end of the write. Until
 // then the caller may use w, but must not modify the bytes of keys.
 func (w *Writer) StartPrefetch(keys [][]byte) {
-	if w.finishPrefetch(); w.evictFromFullCache() != nil {
+	// Evicting a step ahead makes it rare that an eviction invalidates the lookups.
+	if w.finishPrefetch(); w.err != nil || w.reserveCacheBytes(w.latest.getStepBytes()) != nil {
 		return
 	}
 	p := &w.prefetch

@@ -5,7 +5,7 @@ import "bytes"
 // getLatest returns the cached state of key, which the caller may modify until it next calls
 // getLatest or StartPrefetch.
 func (w *Writer) getLatest(key []byte) (*keyState, error) {
-	if err := w.evictFromFullCache(); err != nil {
+	if err := w.reserveCacheBytes(getLatestEntrySizeBytes(len(key))); err != nil {
 		return nil, err
 	}
 	if cached := w.latest.find(key); cached != nil {
@@ -18,8 +18,9 @@ func (w *Writer) getLatest(key []byte) (*keyState, error) {
 	return w.latest.add(key, state), nil
 }
 
-func (w *Writer) evictFromFullCache() error {
-	if w.err == nil && w.latest.isFull() && w.flushBatch() == nil {
+// reserveCacheBytes evicts unless sizeBytes of the cache are free.
+func (w *Writer) reserveCacheBytes(sizeBytes int64) error {
+	if w.err == nil && w.latest.getFreeBytes() < sizeBytes && w.flushBatch() == nil {
 		w.latest.evictUnused()
 	}
 	return w.err
