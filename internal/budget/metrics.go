@@ -30,6 +30,10 @@ func (p *Pacer) RegisterMetrics(registerer prometheus.Registerer) {
 			defer p.sends.mutex.Unlock()
 			return p.sends.lastLoad
 		})
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "levee_pacer_link_delay_seconds", Help: "Wait in the outgoing network queue, while bulk responses are being sent."},
+		func() float64 { return p.link.getControl().delay.Seconds() })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "levee_pacer_link_limit_bytes_per_second", Help: "Rate to which the network link limits bulk responses, or +Inf."},
+		func() float64 { return p.link.getControl().limit })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "levee_pacer_commit_latency_seconds", Help: "Moving average of the commit latency that paces bulk work."},
 		func() float64 { return p.GetCommitLatency().Seconds() })
 }

@@ -48,6 +48,7 @@ type Pacer struct {
 	// workers holds, for each free worker of a class, the idle time that it owes.
 	workers [workClassCount]chan time.Duration
 	sends   sendLimiter
+	link    *linkLimiter
 
 	// mutex protects the fields below.
 	mutex           sync.Mutex
@@ -57,7 +58,7 @@ type Pacer struct {
 
 // NewPacer returns a pacer with workerCount workers in each class.
 func NewPacer(workerCount int) *Pacer {
-	pacer := &Pacer{sends: sendLimiter{limiter: rate.NewLimiter(rate.Inf, sendBurstBytes)}}
+	pacer := &Pacer{sends: sendLimiter{limiter: rate.NewLimiter(rate.Inf, sendBurstBytes)}, link: newLinkLimiter()}
 	for class := range pacer.workers {
 		pacer.workers[class] = make(chan time.Duration, workerCount)
 		for range workerCount {

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"levee.example/levee/internal/wait"
 )
 
 const (
@@ -42,19 +44,14 @@ type sendLimiter struct {
 	lastLoad float64
 }
 
-// WaitToSend delays sizeBytes of a large response while the CPUs are oversubscribed.
+// WaitToSend delays sizeBytes of a large response while the CPUs are oversubscribed, or the network link has a queue.
 func (p *Pacer) WaitToSend(ctx context.Context, sizeBytes int) error {
 	p.sends.recordSend(sizeBytes)
 	delay := p.sends.limiter.ReserveN(time.Now(), min(sizeBytes, sendBurstBytes)).Delay()
-	if delay == 0 {
-		return nil
+	if err := wait.SleepFor(ctx, delay); err != nil {
+		return err
 	}
-	select {
-	case <-time.After(delay):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
+	return wait.SleepFor(ctx, p.ReserveLink(sizeBytes))
 }
 
 // AreSendsCPULimited reports whether large responses are being sent, at a rate that the CPUs limit.

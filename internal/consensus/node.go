@@ -157,7 +157,7 @@ func newNode(options Options) *Node {
 		// The margin admits the messages of a member with a larger budget or request limit.
 		MaxMessageBytes: 2*options.getMaxProposalBytes() + 32<<20,
 		MaxQueuedBytes:  2 * (config.Limits.WindowBytes + config.Limits.InFlightBytes + options.getMaxProposalBytes()),
-		Handler:         (*peerHandler)(n), Logger: options.Logger, Registerer: options.Registerer,
+		Handler:         (*peerHandler)(n), LinkObserver: options.Pacer, Logger: options.Logger, Registerer: options.Registerer,
 	})
 	return n
 }

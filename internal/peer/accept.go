@@ -150,7 +150,12 @@ func (a *activityReader) Read(buffer []byte) (int, error) {
 func (t *Transport) receiveMessages(r *remote, incarnation uint64, connection net.Conn) error {
 	activity, done, startTime := &activityReader{connection: connection, source: socketio.NewReader(connection), metrics: r.metrics}, make(chan struct{}), time.Now()
 	defer close(done)
-	t.group.Go(func() { t.sendPings(activity, startTime, done) })
+	var probeRequests <-chan struct{}
+	if t.options.LinkObserver != nil && crossesNetwork(connection) {
+		probeRequests = t.options.LinkObserver.GetLinkProbeRequests()
+	}
+	t.group.Go(func() { t.sendPings(activity, startTime, probeRequests, done) })
+	var estimator delayEstimator
 	reader := bufio.NewReaderSize(activity, readBufferBytes)
 	var messages [][]byte
 	for {
@@ -159,7 +164,12 @@ func (t *Transport) receiveMessages(r *remote, incarnation uint64, connection ne
 			return err
 		}
 		if isEcho {
-			r.metrics.roundTrip.Observe((time.Since(startTime) - time.Duration(binary.LittleEndian.Uint64(payload))).Seconds())
+			sendTime, receiveTime := time.Duration(binary.LittleEndian.Uint64(payload)), time.Since(startTime)
+			r.metrics.roundTrip.Observe((receiveTime - sendTime).Seconds())
+			if probeRequests != nil {
+				peerTime := time.Duration(binary.LittleEndian.Uint64(payload[pingSizeBytes:]))
+				t.options.LinkObserver.ObserveLinkDelay(estimator.addEcho(sendTime, peerTime, receiveTime))
+			}
 		} else {
 			messages = append(messages, payload)
 		}
@@ -181,7 +191,7 @@ func readFrame(reader *bufio.Reader, maxSizeBytes int) (payload []byte, isEcho b
 	}
 	header := binary.LittleEndian.Uint32(encoded)
 	sizeBytes, isEcho := int(header&^echoFlag), header&echoFlag != 0
-	if sizeBytes > maxSizeBytes || (isEcho && sizeBytes != pingSizeBytes) {
+	if sizeBytes > maxSizeBytes || (isEcho && sizeBytes != echoSizeBytes) {
 		return nil, false, fmt.Errorf("frame header %#x is invalid or exceeds the limit of %d bytes", header, maxSizeBytes)
 	}
 	if _, err := reader.Discard(frameHeaderSizeBytes); err != nil {
@@ -199,21 +209,23 @@ func hasCompleteFrame(reader *bufio.Reader) bool {
 }
 
 // sendPings keeps the dialer's read deadline from expiring, and closes a connection that has fallen silent.
-func (t *Transport) sendPings(activity *activityReader, startTime time.Time, done <-chan struct{}) {
+func (t *Transport) sendPings(activity *activityReader, startTime time.Time, probeRequests, done <-chan struct{}) {
 	defer closeConnection(activity.connection)
 	ticker := time.NewTicker(t.options.Timeout / pingsPerTimeout)
 	defer ticker.Stop()
-	for silentCount := 0; silentCount <= pingsPerTimeout; silentCount++ {
+	for silentCount := 0; silentCount <= pingsPerTimeout; {
 		if _, err := activity.connection.Write(binary.LittleEndian.AppendUint64(nil, uint64(time.Since(startTime)))); err != nil {
 			return
 		}
 		select {
 		case <-done:
 			return
+		case <-probeRequests:
 		case <-ticker.C:
-		}
-		if activity.isActive.Swap(false) {
-			silentCount = 0
+			if activity.isActive.Swap(false) {
+				silentCount = 0
+			}
+			silentCount++
 		}
 	}
 }

@@ -3,6 +3,7 @@ package peer
 import (
 	"context"
 	"crypto/tls"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -177,13 +178,13 @@ func (t *Transport) serveLink(r *remote, lane Lane, connection *dialedConnection
 	t.group.Go(func() { link.runWriter(s, done) })
 	link.setSession(s)
 	t.options.Handler.HandleConnected(r.id, lane)
-	ping := make([]byte, pingSizeBytes)
+	ping, startTime := make([]byte, pingSizeBytes, echoSizeBytes), time.Now()
 	for err == nil {
 		if err = connection.SetReadDeadline(time.Now().Add(t.options.Timeout)); err == nil {
 			_, err = io.ReadFull(connection, ping)
 		}
 		if err == nil {
-			link.enqueueFrame(echoFlag, []Piece{{Data: ping}})
+			link.enqueueFrame(echoFlag, []Piece{{Data: binary.LittleEndian.AppendUint64(ping, uint64(time.Since(startTime)))}})
 			link.Flush()
 		}
 	}

@@ -15,8 +15,10 @@ const (
 
 	frameHeaderSizeBytes = 4
 	// echoFlag marks the header of a frame that returns a ping.
-	echoFlag          = 1 << 31
-	pingSizeBytes     = 8
+	echoFlag      = 1 << 31
+	pingSizeBytes = 8
+	// An echo is the ping, and the time at which the dialer read it.
+	echoSizeBytes     = pingSizeBytes + 8
 	maxHandshakeBytes = 1 << 20
 )
 

@@ -57,6 +57,14 @@ type Handler interface {
 	HandleStream(ctx context.Context, id, incarnation uint64, stream net.Conn)
 }
 
+// LinkObserver asks for measurements of the outgoing network queue, and takes the results.
+type LinkObserver interface {
+	// GetLinkProbeRequests returns a channel on which each value causes a ping on one connection.
+	GetLinkProbeRequests() <-chan struct{}
+	// ObserveLinkDelay takes the time by which a ping's way out exceeded its recent minimum.
+	ObserveLinkDelay(delay time.Duration)
+}
+
 // Options configures a Transport.
 type Options struct {
 	// Listeners are closed by Close. All of them serve TLS if ServerTLS is set.
@@ -77,8 +85,10 @@ type Options struct {
 	// MaxQueuedBytes limits the send queue of one connection, which is closed when it is exceeded.
 	MaxQueuedBytes int
 	Handler        Handler
-	Logger         *slog.Logger
-	Registerer     prometheus.Registerer
+	// LinkObserver, which may be nil, learns of queues on the way to other machines.
+	LinkObserver LinkObserver
+	Logger       *slog.Logger
+	Registerer   prometheus.Registerer
 }
 
 // Transport is safe for concurrent use.

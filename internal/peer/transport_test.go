@@ -260,7 +260,7 @@ func FuzzReadConnection(f *testing.F) {
 				return
 			}
 			require.LessOrEqual(t, len(payload), limitBytes)
-			require.True(t, !isEcho || len(payload) == pingSizeBytes)
+			require.True(t, !isEcho || len(payload) == echoSizeBytes)
 		}
 	})
 }

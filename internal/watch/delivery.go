@@ -7,10 +7,14 @@ import (
 	"slices"
 
 	"levee.example/levee/internal/mvcc"
+	"levee.example/levee/internal/wait"
 )
 
 // maxMessageBytes is the largest message that gRPC clients can receive.
 const maxMessageBytes = math.MaxInt32
+
+// catchUpStepBytes is what a stream sends in one turn on a full link. It is a list's largest chunk, so both get equal shares.
+const catchUpStepBytes = 256 << 10
 
 // roundResult describes the backlog that deliverRound left.
 type roundResult struct {
@@ -51,6 +55,9 @@ func (s *stream) deliverRound(published mvcc.Revision) (roundResult, error) {
 				next = mvcc.Sequence{Revision: published + 1}
 			}
 			w.advanceCursor(next)
+			if err := s.paceCatchUp(); err != nil {
+				return result, err
+			}
 		case errors.Is(err, errValuesRequested):
 			result.isCaughtUp = false
 		case errors.Is(err, errNotCached):
@@ -80,6 +87,20 @@ func (s *stream) deliverRound(published mvcc.Revision) (roundResult, error) {
 		return !w.isQueued
 	}))
 	return result, nil
+}
+
+// paceCatchUp makes a stream that is catching up share a full network link with the lists.
+func (s *stream) paceCatchUp() error {
+	if s.unpacedBytes < catchUpStepBytes {
+		return nil
+	}
+	delay := s.hub.options.Pacer.ReserveLink(s.unpacedBytes)
+	s.unpacedBytes = 0
+	if delay == 0 {
+		return nil
+	}
+	s.leaveWorker()
+	return wait.SleepFor(s.ctx, delay)
 }
 
 // deliverEvents sends whole revisions from the start of [first, last], and
@@ -139,6 +160,9 @@ func (s *stream) deliverEvents(w *watcher, first, last mvcc.Sequence, published 
 		return first, err
 	}
 	s.recordDelivery(w, b.events[len(b.events)-1].Version.Sequence.Revision, len(b.events))
+	if int64(first.Revision) < s.hub.catchUpRevision.Load() {
+		s.unpacedBytes += b.sizeBytes
+	}
 	return next, nil
 }
 

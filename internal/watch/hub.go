@@ -119,6 +119,8 @@ type Hub struct {
 	// publishedRevision is the newest revision whose events are all included in
 	// their watchers' cursors. It is written under mutex and never decreases.
 	publishedRevision atomic.Int64
+	// catchUpRevision was published a few seconds ago. The delivery of older events is bulk work.
+	catchUpRevision atomic.Int64
 
 	// mutex protects the fields below.
 	mutex   sync.Mutex

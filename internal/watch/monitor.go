@@ -58,6 +58,7 @@ func (m *monitor) checkStreams(now time.Time) {
 	published := m.getPublishedRevision()
 	pinFloor, pinRevision := m.recentRevisions[0]+1, published+1
 	m.recentRevisions = [pinIntervalCount]mvcc.Revision(append(m.recentRevisions[1:], published))
+	m.catchUpRevision.Store(int64(pinFloor))
 	var stalled []stalledStream
 	for _, s := range m.sampledStreams {
 		sample := streamSample{

@@ -64,6 +64,8 @@ type stream struct {
 	// isWithinRevision means that the transport has a part of a revision.
 	isWithinRevision bool
 	readAhead        readAheadState
+	// unpacedBytes counts the catch-up responses since the last paceCatchUp.
+	unpacedBytes int
 
 	// mutex protects queue and the watchers' cursors.
 	mutex sync.Mutex
