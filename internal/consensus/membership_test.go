@@ -67,6 +67,24 @@ func TestClusterGrowsAndShrinksUnderWrites(t *testing.T) {
 	c.waitUntil("the removed member stops again", func() bool { return errors.Is(founder.GetError(), ErrMemberRemoved) })
 }
 
+func TestLearnersKeepUpWhenVotersFail(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t).startFounders(3)
+	voters := slices.Clone(c.members)
+	// This many learners fetch their entries from the followers.
+	learners := []*testMember{c.addMember(true), c.addMember(true), c.addMember(true)}
+	var requestCount uint64
+	for _, voter := range voters {
+		c.killMembers(voter)
+		for _, learner := range learners {
+			c.proposeRequests(learner, 20, 10<<10)
+			requestCount += 20
+		}
+		c.startMembers(voter)
+		c.requireConverged(requestCount)
+	}
+}
+
 func TestMembershipRefusalsReachAFollower(t *testing.T) {
 	t.Parallel()
 	c := newTestCluster(t)

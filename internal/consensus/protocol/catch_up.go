@@ -23,6 +23,8 @@ type ReadAheadWork struct {
 	follower                NodeID
 	term                    uint64
 	low, high, maxSizeBytes uint64
+	// isForRelay is true if the entries answer a learner's relayFetch.
+	isForRelay bool
 }
 
 // catchUpState tracks a follower that is behind the log's cache.
@@ -35,6 +37,11 @@ type catchUpState struct {
 	snapshotFailureCount int
 	// unreadableIndex is an entry that the follower needs and this member's disk cannot return, or zero.
 	unreadableIndex uint64
+}
+
+// getFirstReplicableIndex returns the first entry that can be sent without a snapshot.
+func (c *Core) getFirstReplicableIndex() uint64 {
+	return max(c.log.GetFirstIndex(), c.known.BaseIndex+1)
 }
 
 // getFirstReplicableCachedIndex returns the first entry that can be sent without a read-ahead or a snapshot.
@@ -62,11 +69,11 @@ func (c *Core) takeReadAhead(low, high uint64) []*raftpb.Entry {
 // planCatchUp starts a read-ahead or a snapshot for each responsive follower that needs one.
 func (c *Core) planCatchUp() {
 	c.leading.hasStarvedFollower = false
-	firstCachedIndex, firstIndex := c.getFirstReplicableCachedIndex(), max(c.log.GetFirstIndex(), c.known.BaseIndex+1)
+	firstCachedIndex, firstIndex := c.getFirstReplicableCachedIndex(), c.getFirstReplicableIndex()
 	var lagging []NodeID
 	c.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 		state := &c.leading.getFollower(NodeID(id)).catchUp
-		isLagging := NodeID(id) != c.id && c.isResponsive(NodeID(id)) && progress.Next < firstCachedIndex
+		isLagging := NodeID(id) != c.id && c.isResponsive(NodeID(id)) && !c.isRelayed(NodeID(id)) && progress.Next < firstCachedIndex
 		if isLagging {
 			lagging = append(lagging, NodeID(id))
 		}
@@ -105,6 +112,12 @@ func (c *Core) startReadAhead(id NodeID, low, high uint64) {
 // FinishReadAhead reports the result of Disk.ReadAhead.
 func (c *Core) FinishReadAhead(work ReadAheadWork, entries []*raftpb.Entry, err error) {
 	c.readAheadCount--
+	if work.isForRelay {
+		if err == nil {
+			c.sendRelayedAppend(work, entries)
+		}
+		return
+	}
 	if c.leading == nil || c.term != work.term {
 		return
 	}

@@ -212,7 +212,7 @@ func (c *Core) sendStatus() {
 	if c.leader == 0 {
 		return
 	}
-	status := followerStatus{Term: c.term, AppliedIndex: c.applied.Index, IsVerified: c.recovery.isVerified}
+	status := followerStatus{Term: c.term, AppliedIndex: c.applied.Index, IsVerified: c.recovery.isVerified, IsRelayed: c.relay.source != 0}
 	attributes := membership.Member{Name: c.Name, ClientURLs: c.ClientURLs}
 	if self, _ := c.known.GetMember(c.id); c.recovery.isVerified && !isPublished(self, attributes) {
 		status.Attributes = &attributes
@@ -227,6 +227,7 @@ func (c *Core) handleFollowerStatus(from NodeID, status followerStatus) {
 	process := &c.leading.getFollower(from).process
 	process.isVerified = process.isVerified || status.IsVerified
 	process.appliedIndex = max(process.appliedIndex, status.AppliedIndex)
+	c.assignRelay(from, status)
 	if status.Attributes != nil {
 		c.queueOwnChange(membership.ChangePublish, membership.Member{ID: from, Name: status.Attributes.Name, ClientURLs: status.Attributes.ClientURLs})
 	}

@@ -30,6 +30,10 @@ func (e *Encoder) Encode(message Message) []Piece {
 	switch message := message.(type) {
 	case raftMessage:
 		e.encodeRaftMessage(message)
+	case relayedAppend:
+		e.encodeRaftMessage(message.raftMessage)
+	case relayFetch:
+		e.appendUint64s(message.AfterIndex, message.MaxSizeBytes)
 	case forward:
 		e.appendUint64s(message.Term)
 		e.appendPayload(message.Batch)
@@ -85,6 +89,15 @@ func DecodeMessage(data []byte) (Message, error) {
 	switch kind := messageKind(reader.readUint8()); kind {
 	case kindRaft:
 		message = decodeRaftMessage(&reader)
+	case kindRelayedAppend:
+		relayed := relayedAppend{decodeRaftMessage(&reader)}
+		if message = relayed; relayed.GetType() != raftpb.MsgApp {
+			reader.err = errMalformed
+		}
+	case kindRelayFetch:
+		message = relayFetch{AfterIndex: reader.readUint64(), MaxSizeBytes: reader.readUint64()}
+	case kindRelayAssignment:
+		message = decodeJSON[relayAssignment](&reader)
 	case kindForward:
 		message = forward{Term: reader.readUint64(), Batch: reader.readRemainder()}
 	case kindReadRequest:

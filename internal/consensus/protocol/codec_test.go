@@ -44,6 +44,7 @@ func listSampleMessages() []Message {
 		retentionNotice{Term: 1, Holds: []retentionHold{{ID: 1, FirstIndex: 2, FollowsSnapshot: true}}},
 		changeRequest{Term: 1, Change: newAddChange(1, true)}, changeRefusal{RequestID: 1, Error: *NewRemoteError(ErrTimeout)},
 		admissionRequest{entry}, admission{1, entry}, pollRequest{1, entry}, pollResponse{Nonce: 1, IsDamaged: true, LastEntry: entry},
+		relayAssignment{1, 2, 3}, relayFetch{1, 2},
 		CallRequest{ID: 1, Payload: []byte{0, 0xff}}, CallResponse{ID: 1, Error: NewRemoteError(errors.New("text"))},
 	}
 }

@@ -75,6 +75,8 @@ type Limits struct {
 	WindowBytes int
 	// ApplyBytes limits one StateMachine.Apply call.
 	ApplyBytes int
+	// DirectLearnerCount is the most learners that the leader feeds itself. With more, the followers feed all of them.
+	DirectLearnerCount int
 }
 
 // NewLimits divides memoryBytes among the queues. The windows of all
@@ -91,5 +93,7 @@ func NewLimits(memoryBytes int) Limits {
 		UnwrittenBytes:   share(4, 32<<20),
 		WindowBytes:      share(16, 8<<20),
 		ApplyBytes:       share(32, 1<<20),
+		// A learner that is about to replace a voter does not go through a follower.
+		DirectLearnerCount: 2,
 	}
 }

@@ -51,6 +51,9 @@ type Core struct {
 	reads     readState
 	changes   []*ChangeCall
 	retention retentionState
+	relay     relayState
+	// relayFetches holds the learners' requests that wait for a new committed entry.
+	relayFetches map[NodeID]relayFetch
 	// leading is non-nil exactly while role is StateLeader. It lives for one term.
 	leading *leaderState
 	// lastAcknowledgement is the last successful MsgAppResp sent in this tick.
@@ -72,7 +75,7 @@ func NewCore(config *Config, disk *Disk, host Host) (*Core, error) {
 		Config: config, id: disk.identity.NodeID, host: host, log: disk.Log,
 		term: disk.state.Term, vote: disk.state.Vote, commit: disk.state.Commit, startCommit: disk.state.Commit,
 		lastEntry: getLastEntry(disk.Log), applied: disk.applied,
-		cluster: disk.cluster, known: disk.identity.Known, peers: map[NodeID]*peerState{},
+		cluster: disk.cluster, known: disk.identity.Known, peers: map[NodeID]*peerState{}, relayFetches: map[NodeID]relayFetch{},
 	}
 	if c.known.ClusterID == 0 {
 		c.cluster = c.known
@@ -137,6 +140,7 @@ func (c *Core) Tick() {
 	c.tickPoll()
 	c.tickProposals()
 	c.tickReads()
+	c.tickRelay()
 	c.expireChanges()
 }
 
@@ -186,6 +190,12 @@ func (c *Core) Step(from NodeID, incarnation uint64, message Message) {
 		c.confirmRead(message.ID, message.Index, 0)
 	case retentionNotice:
 		c.handleRetentionNotice(from, message)
+	case relayAssignment:
+		c.handleRelayAssignment(from, message)
+	case relayFetch:
+		c.relayFetches[from] = message
+	case relayedAppend:
+		c.handleRelayedAppend(from, message)
 	case changeRefusal:
 		c.completeChange(message.RequestID, &message.Error)
 	case admission:
@@ -219,6 +229,8 @@ func (c *Core) Flush() {
 		isComplete = !c.startAppend()
 	}
 	c.startApply()
+	c.sendRelayFetch()
+	c.serveRelayFetches()
 	if c.leading != nil {
 		c.sendDeferredAppends()
 	}
@@ -285,7 +297,7 @@ func (c *Core) mirrorState(ready *raft.Ready) {
 }
 
 func (c *Core) handleLeaderChange() {
-	c.leading = nil
+	c.leading, c.relay = nil, relayState{}
 	if c.leader == 0 {
 		return
 	}
@@ -347,6 +359,10 @@ func (c *Core) sendRaftMessage(message *raftpb.Message) {
 				return
 			}
 			c.lastAcknowledgement = acknowledgement
+			if c.relay.source != 0 && !c.known.IsVoter(c.id) {
+				c.relay.acknowledgement = message
+				return
+			}
 		}
 	case raftpb.MsgVote:
 		if campaign := c.recovery.campaign; campaign != nil && campaign.term == message.GetTerm() {

@@ -32,7 +32,8 @@ type leaderState struct {
 	// isEntryDelayed is true from Host.StartEntryDelay until FinishEntryDelay.
 	isEntryDelayed bool
 
-	reads leaderReadState
+	reads        leaderReadState
+	relaySources relaySources
 
 	changeQueue []queuedChange
 	// changeIndex is the last membership change that may be unapplied.
@@ -63,6 +64,8 @@ type followerProcess struct {
 	// barrierIndex is the entry that this process must apply to become Verified, or zero.
 	barrierIndex uint64
 	isAdmitted   bool
+	// isRelayed is true while the process fetches its entries from a follower.
+	isRelayed bool
 }
 
 func (l *leaderState) getFollower(id NodeID) *followerState {
@@ -124,6 +127,7 @@ func (c *Core) tickLeader() {
 	}
 	if c.now%TicksPerHeartbeat == 0 {
 		c.promoteJoiningMembers()
+		c.chooseRelaySources()
 		c.handOverIfStalled()
 	}
 }
@@ -144,6 +148,9 @@ func (c *Core) filterLeaderMessage(message *raftpb.Message) bool {
 	if message.GetType() == raftpb.MsgHeartbeat {
 		// Outside a tick, heartbeats confirm reads, for which learners do not count.
 		return c.leading.isTicking || c.cluster.IsVoter(to)
+	}
+	if c.isRelayed(to) {
+		return false
 	}
 	follower := c.leading.getFollower(to)
 	summary := [2]uint64{message.GetIndex() + uint64(len(message.Entries)), message.GetCommit()}

@@ -30,6 +30,9 @@ const (
 	kindPollResponse
 	kindCallRequest
 	kindCallResponse
+	kindRelayAssignment
+	kindRelayFetch
+	kindRelayedAppend
 )
 
 // raftMessage carries a message of the Raft library.
@@ -57,6 +60,8 @@ type readResponse struct{ ID, Index uint64 }
 type followerStatus struct {
 	Term, AppliedIndex uint64
 	IsVerified         bool
+	// IsRelayed asks the leader to send no entries, because the sender fetches them from a follower.
+	IsRelayed bool `json:",omitempty"`
 	// Attributes is set while the cluster state lacks the sender's name or client URLs.
 	Attributes *membership.Member `json:",omitempty"`
 }
@@ -73,6 +78,18 @@ type retentionHold struct {
 	// FollowsSnapshot is true from the start of a snapshot transfer until the receiver has caught up.
 	FollowsSnapshot bool `json:",omitempty"`
 }
+
+// relayAssignment names the follower from which a learner should fetch entries, or none. Commit is the leader's commit index.
+type relayAssignment struct {
+	Term, Commit uint64
+	Source       NodeID
+}
+
+// relayFetch asks a follower for the committed entries after AfterIndex. The answer waits until there is one.
+type relayFetch struct{ AfterIndex, MaxSizeBytes uint64 }
+
+// relayedAppend answers a relayFetch with a MsgApp of the follower's term.
+type relayedAppend struct{ raftMessage }
 
 // changeRequest asks the leader of Term to propose a membership change.
 type changeRequest struct {
@@ -133,6 +150,9 @@ func (pollRequest) getKind() messageKind      { return kindPollRequest }
 func (pollResponse) getKind() messageKind     { return kindPollResponse }
 func (CallRequest) getKind() messageKind      { return kindCallRequest }
 func (CallResponse) getKind() messageKind     { return kindCallResponse }
+func (relayAssignment) getKind() messageKind  { return kindRelayAssignment }
+func (relayFetch) getKind() messageKind       { return kindRelayFetch }
+func (relayedAppend) getKind() messageKind    { return kindRelayedAppend }
 
 // IsReplication reports whether message belongs to the bulk traffic that
 // heartbeats and votes must not queue behind. Acknowledgements of appends
@@ -141,7 +161,7 @@ func IsReplication(message Message) bool {
 	switch message := message.(type) {
 	case raftMessage:
 		return message.GetType() == raftpb.MsgApp || message.GetType() == raftpb.MsgAppResp
-	case forward:
+	case forward, relayFetch, relayedAppend:
 		return true
 	default:
 		return false

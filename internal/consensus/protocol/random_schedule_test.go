@@ -32,7 +32,7 @@ type faultInjector struct {
 }
 
 func runRandomSchedule(s *simulation) {
-	founderCount := len(s.machines)
+	founderCount := len(s.initial.Members)
 	f := &faultInjector{
 		simulation: s, copies: map[*machine][]directoryImage{}, requestedRemovals: map[NodeID]bool{},
 		maxLostCount: (founderCount - 1) / 2, changesMembership: s.isChosen(50),
@@ -242,6 +242,7 @@ func TestRandomSchedules(t *testing.T) {
 			total = statistics{
 				total.writes + added.writes, total.reads + added.reads, total.snapshots + added.snapshots, total.readAheads + added.readAheads,
 				total.crashes + added.crashes, total.diskFaults + added.diskFaults, total.changes + added.changes, total.elections + added.elections,
+				total.relays + added.relays,
 			}
 			return nil
 		})
@@ -249,7 +250,7 @@ func TestRandomSchedules(t *testing.T) {
 	require.NoError(t, group.Wait())
 	t.Logf("%d schedules: %+v", *scheduleCount, total)
 	if *scheduleCount >= 40 {
-		require.Positive(t, min(total.writes, total.reads, total.snapshots, total.readAheads, total.crashes, total.diskFaults, total.changes))
+		require.Positive(t, min(total.writes, total.reads, total.snapshots, total.readAheads, total.crashes, total.diskFaults, total.changes, total.relays))
 	}
 }
 

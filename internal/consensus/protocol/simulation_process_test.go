@@ -198,6 +198,9 @@ func (p *process) Send(to NodeID, message Message) {
 	if chosenRoute == routeDrop || s.isChosen(s.faultPercent) {
 		return
 	}
+	if _, isRelayed := message.(relayedAppend); isRelayed {
+		s.statistics.relays++
+	}
 	var encoded []byte
 	for _, piece := range s.encoder.Encode(message) {
 		encoded = append(encoded, piece.Data...)

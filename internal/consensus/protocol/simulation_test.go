@@ -85,7 +85,7 @@ type simulation struct {
 	statistics    statistics
 }
 
-type statistics struct{ writes, reads, snapshots, readAheads, crashes, diskFaults, changes, elections int }
+type statistics struct{ writes, reads, snapshots, readAheads, crashes, diskFaults, changes, elections, relays int }
 
 // violation is the panic value of a failed check.
 type violation string
