@@ -18,6 +18,8 @@ const (
 	// sendRateIncrement makes members that share CPUs converge to equal rates.
 	sendRateIncrement = 32 << 20
 	sendBurstBytes    = 4 << 20
+	// peakRateDecay per interval keeps the limit from following every gap in demand. Pages arrive at a member in bursts.
+	peakRateDecay = 0.95
 )
 
 // computeSendRate returns the limit for the next interval, in bytes per second.
@@ -42,6 +44,8 @@ type sendLimiter struct {
 	startTotals schedulingTotals
 	// lastLoad is the CPU load of the previous interval.
 	lastLoad float64
+	// peakRate is the highest recent send rate, in bytes per second.
+	peakRate float64
 }
 
 // WaitToSend delays sizeBytes of a large response while the CPUs are oversubscribed, or the network link has a queue.
@@ -75,7 +79,8 @@ func (l *sendLimiter) recordSend(sizeBytes int) {
 	// After a pause there is no recent measurement, and the first list starts at full speed.
 	if elapsed < time.Second {
 		l.lastLoad = computeCPULoad(l.startTotals, totals)
-		limit = computeSendRate(float64(l.limiter.Limit()), float64(l.sentBytes)/elapsed.Seconds(), l.lastLoad)
+		l.peakRate = max(float64(l.sentBytes)/elapsed.Seconds(), l.peakRate*peakRateDecay)
+		limit = computeSendRate(float64(l.limiter.Limit()), l.peakRate, l.lastLoad)
 	}
 	l.limiter.SetLimitAt(now, rate.Limit(limit))
 	l.startTime, l.sentBytes, l.startTotals = now, 0, totals
