@@ -53,6 +53,10 @@ func (p *partition) findIntervals(keyRange mvcc.KeyRange) (first, last int) {
 	return first, last
 }
 
+func (p *partition) coversRange(keyRange mvcc.KeyRange) bool {
+	return p.keyRange.Contains(keyRange.Start) && mvcc.CompareEnds(p.keyRange.End, keyRange.End) >= 0
+}
+
 func (p *partition) getSizeBytes() int64 {
 	sizeBytes := len(p.keyRange.End)
 	for _, boundary := range p.boundaries {
@@ -105,9 +109,8 @@ func (c *countCache) findNearestTable(keyRange mvcc.KeyRange, revision, compacte
 	defer c.mutex.Unlock()
 	nearestIndex, nearestDistance := -1, int64(math.MaxInt64)
 	for index, table := range slices.Backward(c.tables) {
-		covered := table.partition.keyRange
 		if distance := getRevisionDistance(table.revision, revision); distance < nearestDistance && table.revision >= compactedRevision &&
-			mvcc.CompareEnds(covered.End, keyRange.End) >= 0 && covered.Contains(keyRange.Start) {
+			table.partition.coversRange(keyRange) {
 			nearestIndex, nearestDistance = index, distance
 		}
 	}
@@ -119,7 +122,28 @@ func (c *countCache) findNearestTable(keyRange mvcc.KeyRange, revision, compacte
 	return nearest
 }
 
-func (c *countCache) addTable(table *countTable) {
+// findLargestOverlap returns the part of keyRange that one table covers, for the table
+// that saves the most index rows at revision. The result is empty if none saves any.
+func (c *countCache) findLargestOverlap(keyRange mvcc.KeyRange, revision mvcc.Revision) mvcc.KeyRange {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	largest, largestSavedCount := mvcc.KeyRange{Start: keyRange.Start, End: keyRange.Start}, int64(0)
+	for _, table := range c.tables {
+		overlap := table.partition.keyRange
+		overlap.Start = slices.MaxFunc([][]byte{overlap.Start, keyRange.Start}, bytes.Compare)
+		if overlap.End = slices.MinFunc([][]byte{overlap.End, keyRange.End}, mvcc.CompareEnds); overlap.IsEmpty() {
+			continue
+		}
+		first, last := table.partition.findIntervals(overlap)
+		if savedCount := sumKeyCounts(table.keyCounts[first:last+1]) - getRevisionDistance(table.revision, revision); savedCount > largestSavedCount {
+			largest, largestSavedCount = overlap, savedCount
+		}
+	}
+	return largest
+}
+
+// addTable caches table, and drops the tables of the partition replaced, which may be nil.
+func (c *countCache) addTable(table *countTable, replaced *partition) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.tables = append(c.tables, table)
@@ -127,14 +151,16 @@ func (c *countCache) addTable(table *countTable) {
 	if table.partition.tableCount++; table.partition.tableCount == 1 {
 		c.usedBytes += table.partition.getSizeBytes()
 	}
-	for c.usedBytes > c.limitBytes {
-		evicted := c.tables[0]
-		c.tables = slices.Delete(c.tables, 0, 1)
-		c.usedBytes -= evicted.getSizeBytes()
-		if evicted.partition.tableCount--; evicted.partition.tableCount == 0 {
-			c.usedBytes -= evicted.partition.getSizeBytes()
+	c.tables = slices.DeleteFunc(c.tables, func(cached *countTable) bool {
+		if cached.partition != replaced && c.usedBytes <= c.limitBytes {
+			return false
 		}
-	}
+		c.usedBytes -= cached.getSizeBytes()
+		if cached.partition.tableCount--; cached.partition.tableCount == 0 {
+			c.usedBytes -= cached.partition.getSizeBytes()
+		}
+		return true
+	})
 }
 
 // beginBuild returns a function that ends the build, or else the channel of the build in progress.
@@ -175,9 +201,12 @@ func (r *reader) countKeys(keyRange mvcc.KeyRange, point mvcc.Sequence) (int64, 
 		}
 		endBuild, inProgress := r.scanner.counts.beginBuild(keyRange.End)
 		if endBuild != nil {
-			keyCount, err := r.buildCountTable(keyRange, point.Revision)
+			table, err := r.buildCountTable(keyRange, point.Revision)
 			endBuild()
-			return keyCount, err
+			if err != nil {
+				return 0, err
+			}
+			return r.countWithTable(keyRange, table)
 		}
 		select {
 		case <-inProgress:
@@ -188,10 +217,12 @@ func (r *reader) countKeys(keyRange mvcc.KeyRange, point mvcc.Sequence) (int64, 
 }
 
 // countWithTable walks the intervals that keyRange covers in part, and takes the others from table.
-// keyRange overlaps at least two intervals.
 func (r *reader) countWithTable(keyRange mvcc.KeyRange, table *countTable) (int64, error) {
 	point, intervals := mvcc.AtRevision(table.revision), table.partition
 	first, last := intervals.findIntervals(keyRange)
+	if first == last {
+		return r.countByWalking(keyRange, point, math.MaxInt64)
+	}
 	headCount, err := r.countByWalking(mvcc.KeyRange{Start: keyRange.Start, End: intervals.boundaries[first+1]}, point, math.MaxInt64)
 	if err != nil || mvcc.CompareEnds(keyRange.End, intervals.keyRange.End) == 0 {
 		return headCount + sumKeyCounts(table.keyCounts[first+1:]), err
@@ -255,43 +286,7 @@ func (r *reader) deriveCountTable(source *countTable, revision mvcc.Revision) (*
 	if err != nil {
 		return nil, err
 	}
-	r.scanner.counts.addTable(derived)
+	r.scanner.counts.addTable(derived, nil)
 	r.scanner.metrics.countTablesDerived.Inc()
 	return derived, nil
-}
-
-// buildCountTable walks keyRange, caches its table, and returns its number of keys.
-func (r *reader) buildCountTable(keyRange mvcc.KeyRange, revision mvcc.Revision) (int64, error) {
-	if err := r.scanner.counts.buildSlots.Acquire(r.ctx, 1); err != nil {
-		return 0, err
-	}
-	defer r.scanner.counts.buildSlots.Release(1)
-	keyRange = mvcc.KeyRange{Start: bytes.Clone(keyRange.Start), End: bytes.Clone(keyRange.End)}
-	intervals := &partition{keyRange: keyRange, boundaries: [][]byte{keyRange.Start}, spacing: minBoundarySpacing}
-	table := &countTable{partition: intervals, revision: revision, keyCounts: []int32{0}}
-	// An even count lets intervals merge in pairs. A small cache gets coarser tables, so that several fit.
-	boundaryCount := 2 * min(max(int(r.scanner.counts.limitBytes>>12), 1), maxBoundaryCount/2)
-	err := r.walkRange(keyRange, mvcc.AtRevision(revision), func(version *mvcc.Version) bool {
-		if int64(table.keyCounts[len(table.keyCounts)-1]) >= intervals.spacing && len(version.Key) <= maxBoundaryKeyBytes {
-			if len(table.keyCounts) == boundaryCount {
-				for index := range boundaryCount / 2 {
-					intervals.boundaries[index] = intervals.boundaries[2*index]
-					table.keyCounts[index] = table.keyCounts[2*index] + table.keyCounts[2*index+1]
-				}
-				intervals.boundaries = slices.Delete(intervals.boundaries, boundaryCount/2, boundaryCount)
-				table.keyCounts = table.keyCounts[:boundaryCount/2]
-				intervals.spacing *= 2
-			}
-			intervals.boundaries = append(intervals.boundaries, bytes.Clone(version.Key))
-			table.keyCounts = append(table.keyCounts, 0)
-		}
-		table.keyCounts[len(table.keyCounts)-1]++
-		return true
-	})
-	if err != nil {
-		return 0, err
-	}
-	r.scanner.counts.addTable(table)
-	r.scanner.metrics.countTablesBuilt.Inc()
-	return sumKeyCounts(table.keyCounts), nil
 }

@@ -172,6 +172,33 @@ func TestCountTableServesEveryRangeThatItCovers(t *testing.T) {
 	require.EqualValues(t, 1, testutil.ToFloat64(f.scanner.metrics.countTablesBuilt))
 }
 
+func TestCountTableIsExtendedToOverlappingRanges(t *testing.T) {
+	const keyCount = 8 * maxUncachedKeyCount
+	// The smaller cache merges the intervals of an extended table.
+	for _, cacheSizeBytes := range []int64{2 << 20, 16 << 20} {
+		f, random := newFixture(t, Options{CacheSizeBytes: cacheSizeBytes}), rand.New(rand.NewPCG(1, 0))
+		f.putKeys(random, 0, keyCount, 4)
+		request := &pb.RangeRequest{CountOnly: true}
+		start, end := 3*keyCount/8, 5*keyCount/8
+		for round := range 60 {
+			request.Key, request.RangeEnd = formatKey(start+random.IntN(200)), formatKey(end-random.IntN(200))
+			if round >= 55 {
+				request.Key, request.RangeEnd = pickOne(random, request.Key, []byte{0}), []byte{0}
+			}
+			_, err := f.readAndVerify(newFakeStream(), request, false)
+			require.NoError(t, err)
+			index := random.IntN(keyCount)
+			f.deleteKeys(index, index+20)
+			f.putKeys(random, index+10, index+15, 4)
+			start, end = max(start-random.IntN(100), 0), end+random.IntN(100)
+		}
+		require.EqualValues(t, 1, testutil.ToFloat64(f.scanner.metrics.countTablesBuilt))
+		for _, table := range f.scanner.counts.tables {
+			require.Same(t, f.scanner.counts.tables[0].partition, table.partition)
+		}
+	}
+}
+
 func TestCountTableIsBuiltOnlyWithSlot(t *testing.T) {
 	f := newFixture(t, Options{CacheSizeBytes: 1 << 20})
 	f.putKeys(rand.New(rand.NewPCG(1, 0)), 0, 2*maxUncachedKeyCount, 4)
