@@ -205,7 +205,8 @@ func (r *Response) sendSelection(selected *selection, framePiece func(output *pi
 		if err := r.waitForClient(source); err != nil {
 			return err
 		}
-		if r.isAdmitted && r.isStarted {
+		// A later page may consist of one piece, so that piece is paced too.
+		if r.isAdmitted && (r.isStarted || selected.isContinuation) {
 			if err := r.scanner.cache.waitToSend(r.ctx, r.scanner.chunkSizeBytes); err != nil {
 				return err
 			}
