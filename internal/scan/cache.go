@@ -43,10 +43,8 @@ type cache struct {
 	// limitBytes <= fullLimitBytes.
 	limitBytes int64
 	// usedBytes is the size of the blocks in slots, and of those being filled.
-	usedBytes int64
-	// queuedSlots holds the slots whose load has not started.
-	queuedSlots      []*slot
-	runningLoadCount int
+	usedBytes                         int64
+	queuedLoadCount, runningLoadCount int
 	// throttledCount lists wait for the send rate. deadlineTimer starts the loads that they defer.
 	throttledCount int
 	deadlineTimer  *time.Timer
@@ -78,6 +76,10 @@ func (s *slot) containsKey(key []byte) bool {
 	return bytes.Equal(key, s.keyRange.Start)
 }
 
+// isAbsorbable reports whether the load of a preceding slot may take over the key of s.
+// Otherwise lists at nearby keys would divide a block into many small loads.
+func (s *slot) isAbsorbable() bool { return !s.isPlanned && !s.load.isStarted }
+
 // isAheadOf reports whether a list with the remaining range has yet to read from s.
 func (s *slot) isAheadOf(remaining mvcc.KeyRange) bool {
 	return (bytes.Compare(remaining.Start, s.keyRange.Start) <= 0 || s.containsKey(remaining.Start)) && mvcc.IsBeforeEnd(s.keyRange.Start, remaining.End)
@@ -94,9 +96,10 @@ type load struct {
 	// followerCount is counted at requestTime. Each requester is assumed to be one of those lists.
 	followerCount         int
 	requestTime, deadline time.Time
+	isStarted             bool
 	// waiterCount references to block are taken for the cursors that wait on done.
 	waiterCount int
-	// block and err are set when done is closed.
+	// block or err is set when done is closed, unless the slot was absorbed.
 	done  chan struct{}
 	block *block
 	err   error
@@ -281,15 +284,17 @@ func (c *cache) loadBlock(target *slot, isShared bool) (*block, error) {
 
 	c.mutex.Lock()
 	keyRange, sizeBytes := target.keyRange, c.blockSizeBytes
+	var absorbable []*slot
 	if target.isPlanned {
 		// The slack keeps a slightly grown range in one block.
 		sizeBytes += sizeBytes / 2
 	} else {
-		keyRange.End = c.getFreeEndLocked(keyRange.Start, target.load.rangeEnd)
+		end, firstIndex, endIndex := c.findFreeRangeLocked(mvcc.KeyRange{Start: keyRange.Start, End: target.load.rangeEnd})
+		keyRange.End, absorbable = end, c.slots[firstIndex:endIndex]
 	}
 	points := []mvcc.Sequence{target.load.point}
 	if isShared {
-		points = c.selectPointsLocked(target)
+		points = c.selectPointsLocked(target, absorbable)
 	}
 	previous := target.block
 	if previous != nil {
@@ -315,12 +320,16 @@ func (c *cache) loadBlock(target *slot, isShared bool) (*block, error) {
 	return planned, nil
 }
 
-// getFreeEndLocked returns the lower of end and the start of the first slot after start.
-func (c *cache) getFreeEndLocked(start, end []byte) []byte {
-	if _, nextIndex := c.findSlotLocked(start); nextIndex < len(c.slots) && mvcc.IsBeforeEnd(c.slots[nextIndex].keyRange.Start, end) {
-		return c.slots[nextIndex].keyRange.Start
+// findFreeRangeLocked returns the lower of keyRange.End and the start of the first later slot
+// that is not absorbable. The slots in between have the indexes [firstIndex, endIndex).
+func (c *cache) findFreeRangeLocked(keyRange mvcc.KeyRange) (end []byte, firstIndex, endIndex int) {
+	_, firstIndex = c.findSlotLocked(keyRange.Start)
+	for endIndex = firstIndex; endIndex < len(c.slots) && keyRange.Contains(c.slots[endIndex].keyRange.Start); endIndex++ {
+		if !c.slots[endIndex].isAbsorbable() {
+			return c.slots[endIndex].keyRange.Start, firstIndex, endIndex
+		}
 	}
-	return end
+	return keyRange.End, firstIndex, endIndex
 }
 
 // publishPlan sets the slot's end, makes room for the block, and returns the bytes charged for it.
@@ -328,8 +337,15 @@ func (c *cache) publishPlan(target *slot, planned *block) int64 {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	// Another slot may have been created inside the planned range meanwhile.
-	target.keyRange.End = c.getFreeEndLocked(planned.keyRange.Start, planned.keyRange.End)
-	target.isPlanned = true
+	end, firstIndex, endIndex := c.findFreeRangeLocked(planned.keyRange)
+	target.keyRange.End, target.isPlanned = end, true
+	requesters := slices.Clone(target.load.requesters)
+	for _, absorbed := range c.slots[firstIndex:endIndex] {
+		requesters = append(requesters, absorbed.load.requesters...)
+		c.queuedLoadCount--
+		close(absorbed.load.done)
+	}
+	c.slots = slices.Delete(c.slots, firstIndex, endIndex)
 	c.accessCount++
 	target.lastAccess = c.accessCount
 	c.sizeMap.recordRange(planned.keyRange, int64(planned.getDataSizeBytes()))
@@ -338,14 +354,16 @@ func (c *cache) publishPlan(target *slot, planned *block) int64 {
 	if c.usedBytes > c.limitBytes {
 		c.evictLocked()
 	}
-	for _, reader := range target.load.requesters {
+	for _, reader := range requesters {
 		c.readAheadLocked(reader)
 	}
+	c.startLoadsLocked()
 	return memoryBytes
 }
 
-// selectPointsLocked returns the requester's point, and those of the lists that have the slot ahead of them.
-func (c *cache) selectPointsLocked(target *slot) []mvcc.Sequence {
+// selectPointsLocked returns the requester's point, those of the lists that have the
+// slot ahead of them, and those of the slots that its load may absorb.
+func (c *cache) selectPointsLocked(target *slot, absorbable []*slot) []mvcc.Sequence {
 	_, compactedRevision := c.scanner.store.GetRevisions()
 	var candidates []listPosition
 	for _, candidate := range c.getPositionsLocked() {
@@ -360,6 +378,13 @@ func (c *cache) selectPointsLocked(target *slot) []mvcc.Sequence {
 	points := append(make([]mvcc.Sequence, 0, len(candidates)+1), target.load.point)
 	for _, candidate := range candidates {
 		points = append(points, candidate.point)
+	}
+	for _, following := range absorbable {
+		for _, requester := range following.load.requesters {
+			if len(points) < maxPointCount && requester.point.Revision >= compactedRevision {
+				points = append(points, requester.point)
+			}
+		}
 	}
 	slices.SortFunc(points, mvcc.Sequence.Compare)
 	return slices.Compact(points)

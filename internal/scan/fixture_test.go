@@ -69,6 +69,8 @@ func newFixture(t *testing.T, options Options) *fixture {
 // requireIdleCache checks that the cache is the only owner of its blocks, and is charged for exactly those.
 func requireIdleCache(t *testing.T, idle *cache) {
 	require.Empty(t, idle.cursors)
+	require.Zero(t, idle.queuedLoadCount)
+	require.Zero(t, idle.runningLoadCount)
 	var usedBytes, largestBytes int64
 	for index, cached := range idle.slots {
 		require.Nil(t, cached.load)

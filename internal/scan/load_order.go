@@ -57,7 +57,7 @@ func (c *cache) queueLoadLocked(target *slot, requester *cursor) {
 			target.load.followerCount++
 		}
 	}
-	c.queuedSlots = append(c.queuedSlots, target)
+	c.queuedLoadCount++
 }
 
 // addRequester updates the deadline. A small list, or one of an older generation, waits for no follower.
@@ -74,16 +74,36 @@ func (l *load) addRequester(requester *cursor) {
 func (c *cache) startLoadsLocked() {
 	// After the cache is closed, every load starts and fails at once.
 	isClosed := c.loadContext.Err() != nil
-	for len(c.queuedSlots) > 0 && (isClosed || c.runningLoadCount < c.scanner.pacer.GetWorkerCount()) {
-		earliest := slices.MinFunc(c.queuedSlots, func(a, b *slot) int { return a.load.deadline.Compare(b.load.deadline) })
+	for c.queuedLoadCount > 0 && (isClosed || c.runningLoadCount < c.scanner.pacer.GetWorkerCount()) {
+		earliest := c.findEarliestLoadLocked()
+		if earliest == nil {
+			return
+		}
 		if delay := time.Until(earliest.load.deadline); delay > 0 && c.throttledCount > 0 && !isClosed {
 			c.deadlineTimer.Reset(delay)
 			return
 		}
-		c.queuedSlots = slices.DeleteFunc(c.queuedSlots, func(queued *slot) bool { return queued == earliest })
+		earliest.load.isStarted = true
+		c.queuedLoadCount--
 		c.runningLoadCount++
 		c.loads.Go(func() { c.runLoad(earliest) })
 	}
+}
+
+// findEarliestLoadLocked returns the slot of the queued load with the earliest deadline, or nil.
+// It skips the slots that a running load may absorb.
+func (c *cache) findEarliestLoadLocked() (earliest *slot) {
+	followsUnplannedLoad := false
+	for _, candidate := range c.slots {
+		if !candidate.isAbsorbable() {
+			followsUnplannedLoad = !candidate.isPlanned
+		}
+		if candidate.load != nil && !candidate.load.isStarted && !followsUnplannedLoad &&
+			(earliest == nil || candidate.load.deadline.Before(earliest.load.deadline)) {
+			earliest = candidate
+		}
+	}
+	return earliest
 }
 
 func (c *cache) startLoads() {

@@ -1,10 +1,12 @@
 package scan
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
@@ -33,7 +35,7 @@ func (f *fixture) waitForQueuedLoads(t *testing.T, loadCount int) {
 	waitUntil(t, func() bool {
 		f.scanner.cache.mutex.Lock()
 		defer f.scanner.cache.mutex.Unlock()
-		return len(f.scanner.cache.queuedSlots) == loadCount
+		return f.scanner.cache.queuedLoadCount == loadCount
 	})
 }
 
@@ -56,7 +58,7 @@ func TestFollowersPostponeLoadDeadline(t *testing.T) {
 			require.ErrorIs(t, err, mvcc.ErrClosed)
 		})
 		f.waitForQueuedLoads(t, index+1)
-		queued := f.scanner.cache.queuedSlots[index].load
+		queued := f.scanner.cache.slots[index].load
 		require.Equal(t, testCase.expectedDelay, queued.deadline.Sub(queued.requestTime), testCase.name)
 	}
 	f.scanner.Close()
@@ -106,7 +108,8 @@ func TestLoadsStartInDeadlineOrderWhenThrottlingEnds(t *testing.T) {
 			point: mvcc.AtRevision(revision), deadline: time.Now().Add(time.Duration(keyIndex) * time.Hour), done: make(chan struct{}),
 		}}
 		_, nextIndex := cache.findSlotLocked(queued.keyRange.Start)
-		cache.slots, cache.queuedSlots = slices.Insert(cache.slots, nextIndex, queued), append(cache.queuedSlots, queued)
+		cache.slots = slices.Insert(cache.slots, nextIndex, queued)
+		cache.queuedLoadCount++
 	}
 	cache.startLoadsLocked()
 	require.Zero(t, cache.runningLoadCount)
@@ -115,6 +118,32 @@ func TestLoadsStartInDeadlineOrderWhenThrottlingEnds(t *testing.T) {
 	cache.addThrottledCount(-1)
 	cache.loads.Wait()
 	require.Equal(t, []int{100, 200, 300}, loadedKeys)
+}
+
+func TestLoadAbsorbsQueuedLoadsOfItsKeys(t *testing.T) {
+	f, random := newFixture(t, Options{BlockSizeBytes: 1 << 20, Pacer: budget.NewPacer(4)}), rand.New(rand.NewPCG(1, 0))
+	f.putKeys(random, 0, listKeyCount, 100)
+	cache := f.scanner.cache
+	addRunningLoads := func(delta int) {
+		cache.mutex.Lock()
+		defer cache.mutex.Unlock()
+		cache.runningLoadCount += delta
+		cache.startLoadsLocked()
+	}
+	addRunningLoads(4)
+	var pages []func() (*pb.RangeResponse, error)
+	for index := range 8 {
+		// Each page has its own revision.
+		f.putKeys(random, 10*index, 10*index+20, 100)
+		pages = append(pages, f.startRead(newFakeStream(), f.newPageRequest(10*index, listKeyCount), false))
+		f.waitForQueuedLoads(t, index+1)
+	}
+	addRunningLoads(-4)
+	for _, waitForPage := range pages {
+		_, err := waitForPage()
+		require.NoError(t, err)
+	}
+	require.EqualValues(t, 1, testutil.ToFloat64(f.scanner.metrics.blockLoads))
 }
 
 func TestGenerationsDivideListsByAge(t *testing.T) {
