@@ -20,6 +20,8 @@ const (
 	startTimeout     = time.Minute
 	// scheduleMargin lets a client process prepare its schedule.
 	scheduleMargin = 500 * time.Millisecond
+	// shuffleTimePerObject covers the writer's random assignment of Zipf ranks to objects.
+	shuffleTimePerObject = 150 * time.Nanosecond
 )
 
 // session is one run: a cluster, the client processes and their records. One
@@ -178,7 +180,7 @@ func (s *session) startTraffic(ctx context.Context) (warmUpEndTime time.Duration
 	if err := s.waitForReaders(ctx, s.watchers, s.options.Traffic.WatcherCount, loadRevision); err != nil {
 		return 0, fmt.Errorf("start the watchers: %w", err)
 	}
-	s.writeStartTime = roundUpToSecond(s.clock.GetTime() + scheduleMargin)
+	s.writeStartTime = roundUpToSecond(s.clock.GetTime() + scheduleMargin + time.Duration(s.options.Traffic.ObjectCount)*shuffleTimePerObject)
 	s.logProgress("warming up for %s at %d writes/s", s.options.Traffic.WarmUp, s.options.Traffic.WritesPerSecond)
 	return roundUpToSecond(s.writeStartTime + s.options.Traffic.WarmUp), s.writer.StartWrites(ctx, s.writeStartTime)
 }
