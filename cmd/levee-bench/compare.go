@@ -41,6 +41,7 @@ follows a second "--". The storm rows run only if --rows names them:
 	flags.StringSliceVar(&dataSets, "data-sets", []string{"20000x256B", "500000x3kB"}, "object count and mean size of each data set; storms use --scale instead")
 	flags.IntVar(&options.RunCount, "runs", 3, "runs of each server")
 	flags.DurationVar(&options.RowDuration, "duration", 5*time.Second, "duration of each row")
+	flags.DurationVar(&options.WarmUp, "warm-up", 20*time.Second, "duration of the unmeasured reads after each load")
 	flags.IntVar(&options.ClientCount, "clients", 512, "concurrent requests in the throughput rows")
 	flags.Float64Var(&options.Scale, "scale", 1, "multiplies the watchers, controllers, leases and scratch keys, the history for catch-up and the storms")
 	flags.Uint64Var(&options.Seed, "seed", 0, "seed of the first run's data (default: random)")

@@ -37,6 +37,8 @@ type Options struct {
 	Seed uint64
 	// RowDuration is how long an operation row starts new requests.
 	RowDuration time.Duration
+	// WarmUp is the duration of the unmeasured reads between the load and the first row.
+	WarmUp time.Duration
 	// ClientCount is the number of concurrent requests in the throughput rows.
 	ClientCount int
 	// Scale multiplies the watchers, controllers, leases and scratch keys, the history of the catch-up row and the storms.
@@ -65,9 +67,9 @@ func (o *Options) validate() error {
 	if len(o.RowNames) == 0 || len(o.DataSets) == 0 {
 		violations = append(violations, errors.New("rows and data-sets must not be empty"))
 	}
-	if o.RunCount < 1 || o.ClientCount < 1 || o.RowDuration <= 0 || o.Timeout <= o.RowDuration {
-		violations = append(violations, fmt.Errorf("runs (%d), clients (%d) and duration (%s) must be positive, and timeout (%s) must exceed duration",
-			o.RunCount, o.ClientCount, o.RowDuration, o.Timeout))
+	if o.RunCount < 1 || o.ClientCount < 1 || o.RowDuration <= 0 || o.Timeout <= max(o.RowDuration, o.WarmUp) {
+		violations = append(violations, fmt.Errorf("runs (%d), clients (%d) and duration (%s) must be positive, and timeout (%s) must exceed duration and warm-up (%s)",
+			o.RunCount, o.ClientCount, o.RowDuration, o.Timeout, o.WarmUp))
 	}
 	if !(o.Scale > 0 && o.Scale <= 100) {
 		violations = append(violations, fmt.Errorf("scale (%g) must be above 0 and at most 100", o.Scale))

@@ -36,7 +36,7 @@ func (r *serverRun) measureLimits(ctx context.Context, dataSet DataSet, rows []o
 		}
 		return total, nil
 	}
-	if err := s.connect(ctx); err != nil {
+	if err := s.connect(ctx, min(r.WarmUp, r.RowDuration)); err != nil {
 		return err
 	}
 	for _, row := range rows {

@@ -92,7 +92,11 @@ func (s *session) runOnce(ctx context.Context, task func(context.Context) error)
 }
 
 func (s *session) runForRowDuration(ctx context.Context, clientCount int, send operation) (tally, error) {
-	deadline := time.Now().Add(s.RowDuration)
+	return s.runForDuration(ctx, s.RowDuration, clientCount, send)
+}
+
+func (s *session) runForDuration(ctx context.Context, duration time.Duration, clientCount int, send operation) (tally, error) {
+	deadline := time.Now().Add(duration)
 	return s.runClosedLoop(ctx, clientCount, func() bool { return time.Until(deadline) <= 0 }, send)
 }
 

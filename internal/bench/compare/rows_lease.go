@@ -19,7 +19,7 @@ const (
 	leaseTTLSeconds = emptyserver.LeaseTTLSeconds
 	// The next three counts are those at scale 1.
 	renewedLeaseCount = 2000
-	revokedLeaseCount = 10_000
+	revokedLeaseCount = 4000
 	expiredLeaseCount = 2000
 	// expiringTTLSeconds is the minimum with the default election timeout.
 	expiringTTLSeconds = 2

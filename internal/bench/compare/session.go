@@ -85,7 +85,7 @@ func (r *serverRun) measureOperations(ctx context.Context, dataSet DataSet, rows
 	if err := s.loadKeys(startCtx); err != nil {
 		return fmt.Errorf("load the keys: %w", err)
 	}
-	if err := s.connect(startCtx); err != nil {
+	if err := s.connect(startCtx, r.WarmUp); err != nil {
 		return err
 	}
 	measureRows := func(areIndependent bool) error {
@@ -138,9 +138,9 @@ func (s *session) loadKeys(ctx context.Context) error {
 	return nil
 }
 
-// connect also warms up, so that the first row does not pay for connecting and
-// for the growth of each heap. The caller must call closeConnections.
-func (s *session) connect(ctx context.Context) error {
+// connect also reads for warmUp, so that the first rows do not pay for connecting, for
+// the growth of each heap, or for the load's background work. The caller must call closeConnections.
+func (s *session) connect(ctx context.Context, warmUp time.Duration) error {
 	for range min(s.ClientCount, s.config.Traffic.WriteClientCount) {
 		client, err := s.config.DialAllMembers(clients.NewWindowOptions(windowBytes)...)
 		if err != nil {
@@ -148,7 +148,7 @@ func (s *session) connect(ctx context.Context) error {
 		}
 		s.connections = append(s.connections, client)
 	}
-	if _, err := s.runForRowDuration(ctx, s.ClientCount, s.getSkewedKey); err != nil {
+	if _, err := s.runForDuration(ctx, warmUp, s.ClientCount, s.getSkewedKey); err != nil {
 		return fmt.Errorf("warm up: %w", err)
 	}
 	return nil
