@@ -38,8 +38,9 @@ func (f fixture) dialTCP(t *testing.T) net.Conn {
 	return connection
 }
 
-func (f fixture) dialRaw(t *testing.T) *rawClient {
-	connection := f.dialTCP(t)
+func (f fixture) dialRaw(t *testing.T) *rawClient { return newRawClient(t, f.dialTCP(t)) }
+
+func newRawClient(t *testing.T, connection net.Conn) *rawClient {
 	go func() { _, _ = io.Copy(io.Discard, connection) }()
 	_, err := io.WriteString(connection, http2.ClientPreface)
 	require.NoError(t, err)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"levee.example/levee/internal/budget"
+	"levee.example/levee/internal/socketio"
 )
 
 const (
@@ -69,8 +70,9 @@ func (r *frameReader) waitForStream() {
 		return
 	}
 	for r.shouldPause() {
-		delay, unreadBytes := state.arrivals.measureBacklog(time.Now(), r.readOffset, func() int64 {
-			return int64(len(r.unread)) + getQueuedBytes(r.rawSocket, queryReceiveQueue)
+		frameOffset, bufferedBytes := r.getInputPosition()
+		delay, unreadBytes := state.arrivals.measureBacklog(time.Now(), frameOffset, func() int64 {
+			return bufferedBytes + getQueuedBytes(r.rawSocket, queryReceiveQueue)
 		})
 		if delay >= maxPauseDelay || r.server.ctx.Err() != nil {
 			return
@@ -85,6 +87,16 @@ func (r *frameReader) waitForStream() {
 		}
 		input.Release()
 	}
+}
+
+// getInputPosition returns where the current frame's header ends in the socket's input, and how much
+// input after it has left the socket. crypto/tls reveals neither, so the lowest possible offset stands for it.
+func (r *frameReader) getInputPosition() (frameOffset, bufferedBytes int64) {
+	if secure, isTLS := r.Conn.(*socketio.TLSConn); isTLS {
+		startOffset, endOffset := secure.GetLastSocketRead()
+		return startOffset + 1, endOffset - startOffset - 1
+	}
+	return r.readOffset, int64(len(r.unread))
 }
 
 // shouldPause tries to reserve nextStream. It returns false after a success, and

@@ -1,10 +1,15 @@
 package rpc
 
 import (
+	"bytes"
+	"crypto/tls"
+	"crypto/x509"
+	"net/http/httptest"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/net/http2"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"levee.example/levee/internal/budget"
@@ -12,7 +17,7 @@ import (
 
 // startBlockedCalls fills the stream pool through one connection, with calls that end when unblock is closed.
 func startBlockedCalls(t *testing.T, unblock <-chan struct{}) (server fixture, client *rawClient, admittedCount int) {
-	server = startServerOfKind(t, Unary, func(stream *Stream) error {
+	server = startServerOfKind(t, Unary, nil, func(stream *Stream) error {
 		if len(stream.GetMetadata("blocks")) > 0 {
 			select {
 			case <-unblock:
@@ -55,6 +60,31 @@ func TestWaitingCallsAreRefusedAfterTheMaximumDelay(t *testing.T) {
 		status := pool.GetStatus()
 		return status.UsedBytes/unaryStreamBytes+int64(status.RefusalCount) == int64(2*admittedCount)
 	})
+	require.GreaterOrEqual(t, time.Since(startTime), maxPauseDelay)
+}
+
+// crypto/tls takes a whole record from the socket, so the calls in it are in no kernel queue.
+func TestCallsInOneTLSRecordShareTheMaximumDelay(t *testing.T) {
+	const callCount = 100
+	certificateSource := httptest.NewTLSServer(nil)
+	certificateSource.Close()
+	roots := x509.NewCertPool()
+	roots.AddCert(certificateSource.Certificate())
+	server := startServerOfKind(t, Unary, &tls.Config{Certificates: certificateSource.TLS.Certificates}, echoMessage)
+	pool := server.plan.Writes.Streams
+	connection := tls.Client(server.dialTCP(t), &tls.Config{RootCAs: roots, ServerName: "127.0.0.1", DynamicRecordSizingDisabled: true})
+	client := newRawClient(t, connection)
+	everything, _ := pool.TryReserve(pool.GetLimitBytes())
+	defer everything.Release()
+
+	var record bytes.Buffer
+	client.Framer = http2.NewFramer(&record, nil)
+	client.sendBlockingCalls(callCount)
+	startTime := time.Now()
+	_, err := record.WriteTo(connection)
+	require.NoError(t, err)
+	// With one maxPauseDelay for each call, this would exceed testTimeout.
+	waitUntil(t, func() bool { return pool.GetStatus().RefusalCount == callCount })
 	require.GreaterOrEqual(t, time.Since(startTime), maxPauseDelay)
 }
 

@@ -3,6 +3,7 @@ package rpc
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
 	"errors"
 	"io"
 	"log/slog"
@@ -37,10 +38,10 @@ type fixture struct {
 
 // startServer serves handle, and requires that every reservation is released at the end.
 func startServer(t *testing.T, handle func(*Stream) error) fixture {
-	return startServerOfKind(t, Bidirectional, handle)
+	return startServerOfKind(t, Bidirectional, nil, handle)
 }
 
-func startServerOfKind(t *testing.T, kind MethodKind, handle func(*Stream) error) fixture {
+func startServerOfKind(t *testing.T, kind MethodKind, tlsConfig *tls.Config, handle func(*Stream) error) fixture {
 	plan, err := budget.NewPlan(budget.MinimumBytes, maxMessageBytes)
 	require.NoError(t, err)
 	server := NewServer(Options{
@@ -49,7 +50,7 @@ func startServerOfKind(t *testing.T, kind MethodKind, handle func(*Stream) error
 	}, []Method{{FullName: methodName, Kind: kind, Pools: plan.Writes, Handle: handle}})
 	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	require.NoError(t, err)
-	server.Serve(listener, nil)
+	server.Serve(listener, tlsConfig)
 	t.Cleanup(func() {
 		server.Stop(t.Context())
 		for _, pool := range plan.GetPools() {

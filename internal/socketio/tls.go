@@ -17,6 +17,8 @@ type recordSocket struct {
 	net.Conn
 	reader io.Reader
 	writer io.Writer
+	// The last read returned the bytes from readStartOffset to readEndOffset of the input.
+	readStartOffset, readEndOffset int64
 
 	// mutex keeps the records in order: a TLS read or Close can also write one.
 	mutex sync.Mutex
@@ -24,7 +26,11 @@ type recordSocket struct {
 	collected *[]byte
 }
 
-func (s *recordSocket) Read(buffer []byte) (int, error) { return s.reader.Read(buffer) }
+func (s *recordSocket) Read(buffer []byte) (int, error) {
+	count, err := s.reader.Read(buffer)
+	s.readStartOffset, s.readEndOffset = s.readEndOffset, s.readEndOffset+int64(count)
+	return count, err
+}
 
 func (s *recordSocket) Write(record []byte) (int, error) {
 	s.mutex.Lock()
@@ -66,6 +72,12 @@ type TLSConn struct {
 func NewTLSServer(socket net.Conn, config *tls.Config, batchBytes int) *TLSConn {
 	records := &recordSocket{Conn: socket, reader: NewReader(socket), writer: NewWriter(socket)}
 	return &TLSConn{Conn: tls.Server(records, config), socket: records, batchBytes: batchBytes}
+}
+
+// GetLastSocketRead returns the interval of the encrypted input that the last read of the socket
+// took. Every record that is buffered ends in it. Only the reading goroutine may call it.
+func (c *TLSConn) GetLastSocketRead() (startOffset, endOffset int64) {
+	return c.socket.readStartOffset, c.socket.readEndOffset
 }
 
 // Write leaves the connection unusable after an error, as that of a *tls.Conn does.
