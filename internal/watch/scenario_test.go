@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -69,6 +70,29 @@ func TestCatchUpReadsBacklogOnceAndBlocksNobody(t *testing.T) {
 	require.NoError(t, c.receiveAll())
 	require.EqualValues(t, revisionCount, testutil.ToFloat64(f.hub.metrics.loadedEvents))
 	require.EqualValues(t, revisionCount+1, testutil.ToFloat64(f.hub.metrics.loadedValues))
+}
+
+func TestOnlyOldEventsReserveTheNetworkLink(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, Options{MonitorInterval: time.Hour})
+	// A reservation after a pause requests a probe.
+	var isLinkReserved atomic.Bool
+	go func() {
+		select {
+		case <-f.hub.options.Pacer.GetLinkProbeRequests():
+			isLinkReserved.Store(true)
+		case <-t.Context().Done():
+		}
+	}()
+	f.putKeys("key/", 100, catchUpStepBytes/25)
+	f.waitForPublication()
+	require.NoError(t, f.startWatch(newPrefixRequest("key/", 1)).receiveAll())
+	require.False(t, isLinkReserved.Load())
+
+	f.hub.catchUpRevision.Store(f.getRevision())
+	waitUntil(t, func() bool {
+		return assert.NoError(t, f.startWatch(newPrefixRequest("key/", 1)).receiveAll()) && isLinkReserved.Load()
+	})
 }
 
 func TestCatchUpPrefetchesEachValueOnce(t *testing.T) {
