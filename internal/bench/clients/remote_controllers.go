@@ -10,8 +10,12 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
-// handshakeTimeout is how long an accepted connection has to answer as a joined process.
-const handshakeTimeout = 10 * time.Second
+const (
+	// handshakeTimeout is how long an accepted connection has to answer as a joined process.
+	handshakeTimeout = 10 * time.Second
+	// remoteCallTimeout ends a run that has lost a machine. TCP would retransmit for a quarter of an hour.
+	remoteCallTimeout = time.Minute
+)
 
 // RemoteControllers is the coordinator's handle of the processes that JoinRun
 // has connected. Its methods are those of one Process that runs all controllers.
@@ -66,6 +70,8 @@ func (r *RemoteControllers) Close() {
 // callAllProcesses calls method concurrently, and returns the replies by process index.
 func callAllProcesses[Reply any](ctx context.Context, r *RemoteControllers, method string, newArgument func(index int) any) ([]Reply, error) {
 	replies := make([]Reply, len(r.processes))
+	ctx, cancel := context.WithTimeout(ctx, remoteCallTimeout)
+	defer cancel()
 	group, ctx := errgroup.WithContext(ctx)
 	for index, process := range r.processes {
 		group.Go(func() (err error) {

@@ -2,9 +2,12 @@ package clients
 
 import (
 	"context"
+	"io"
 	"math/rand/v2"
 	"net"
+	"net/rpc"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -64,6 +67,17 @@ func TestJoinedProcessRefusesInvalidCallsAndReportsAnIncompleteRun(t *testing.T)
 
 	remote.Close()
 	require.ErrorContains(t, <-joinErrors, "before the run was complete")
+}
+
+func TestPollFailsWhenAJoinedProcessFallsSilent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		coordinatorEnd, processEnd := net.Pipe()
+		go func() { _, _ = io.Copy(io.Discard, processEnd) }()
+		remote := &RemoteControllers{processes: []remoteProcess{{client: rpc.NewClient(coordinatorEnd), address: processEnd.LocalAddr()}}}
+		defer remote.Close()
+		_, err := remote.PollReaders(t.Context(), 1)
+		require.ErrorIs(t, err, context.DeadlineExceeded)
+	})
 }
 
 func TestAcceptControllersEndsWithItsContext(t *testing.T) {
