@@ -81,6 +81,15 @@ restore, a second process, a disk that is slow for long, or a snapshot from a co
 | A watch is cancelled as compacted although its next event exists | If an event arrived during a delivery, the cursor stayed inside the delivered revision, and a compaction of that revision failed the next read. The model test showed it at times. | A watcher that has consumed its backlog moves past the published revision. | `TestCompactionOfADeliveredRevisionCancelsNoWatch` |
 | A write times out after a connection reset | The follower had forgotten its leader when it reconnected, so it resent nothing. | It also resends when it hears from the leader again. | Scenario "batch is lost with the connections..." |
 
+## With TLS, waiting writes stalled their whole connection
+
+- **Symptom.** While the write pool stayed full, as it does without a leader, each write in one TLS record waited a second of its own.
+  Reads, pings and window updates behind 100 writes would wait 100 s; the stated limit is 1 s. Found by reading the code.
+- **Cause.** The arrival log took the kernel's queue for all unread input. `crypto/tls` buffers at least a record, and does not say how much.
+  The tests of the pause used only plaintext.
+- **Fix.** With TLS, the log counts encrypted bytes, and a frame is as old as the first byte of the socket read that completed it.
+  `TestCallsInOneTLSRecordShareTheMaximumDelay` timed out after 30 s before the fix.
+
 ## Failures in which the test was wrong
 
 - **The peer proxy** collapsed under `-race` on an overloaded machine; see `fault-checking.md`.
