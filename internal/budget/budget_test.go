@@ -2,6 +2,7 @@ package budget
 
 import (
 	"context"
+	"math"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -174,15 +175,26 @@ func TestSendRatesConvergeBelowTheCapacityOfSharedCPUs(t *testing.T) {
 	require.InEpsilon(t, rates[0], rates[2], 0.05)
 }
 
+func TestSendRatesStaySimilarWhenMembersMeasureDifferentLoads(t *testing.T) {
+	const capacity = 7 << 30
+	lowLoadRate, highLoadRate := float64(minimumSendRate), float64(minimumSendRate)
+	for range 1000 {
+		load := math.Pow((lowLoadRate+highLoadRate)/capacity, 4)
+		lowLoadRate = computeSendRate(lowLoadRate, lowLoadRate, load)
+		highLoadRate = computeSendRate(highLoadRate, highLoadRate, 1.2*load)
+	}
+	require.Less(t, lowLoadRate, 3*highLoadRate)
+}
+
 func TestSendRateRecoversQuicklyAndHasAMinimum(t *testing.T) {
 	require.EqualValues(t, 2<<30, computeSendRate(1<<30, 1<<30, 0))
 	require.EqualValues(t, minimumSendRate, computeSendRate(minimumSendRate, minimumSendRate, 100))
 }
 
 func TestCPULoadIsTheLargerWait(t *testing.T) {
-	start := schedulingTotals{goroutineSampleCount: 10, goroutineWaitSeconds: 1, threadRunSeconds: 1, threadWaitSeconds: 1}
+	start := schedulingTotals{goroutineSampleCount: 10, goroutineWaitSeconds: 1, threadSliceCount: 1, threadWaitSeconds: 1}
 	require.Zero(t, computeCPULoad(start, start))
-	require.InDelta(t, 2, computeCPULoad(start, schedulingTotals{20, 1, 2, 1 + 2*threadWaitTarget}), 1e-9)
+	require.InDelta(t, 2, computeCPULoad(start, schedulingTotals{20, 1, 6, 1 + 10*threadWaitTarget.Seconds()}), 1e-9)
 	require.InDelta(t, 3, computeCPULoad(start, schedulingTotals{20, 1 + 30*goroutineWaitTarget.Seconds(), 2, 1}), 1e-9)
 }
 

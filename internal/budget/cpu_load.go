@@ -12,9 +12,10 @@ import (
 // some twenty goroutines, is still fast. See journal/pacing.md.
 const (
 	// goroutineWaitTarget is the mean time that a runnable goroutine waits for a thread.
-	goroutineWaitTarget = time.Millisecond
-	// threadWaitTarget is the time that threads wait for a CPU, per unit of time that they run.
-	threadWaitTarget = 1.5
+	goroutineWaitTarget = 500 * time.Microsecond
+	// threadWaitTarget is the mean time that a runnable thread waits for a CPU. The ratio of
+	// waiting to running time would not do: it rises as a member sends less.
+	threadWaitTarget = 400 * time.Microsecond
 )
 
 // schedulingTotals holds counters of the Go and kernel schedulers. The first
@@ -22,7 +23,7 @@ const (
 // machine has more threads than CPUs, which the first does not notice.
 type schedulingTotals struct {
 	goroutineSampleCount, goroutineWaitSeconds float64
-	threadRunSeconds, threadWaitSeconds        float64
+	threadSliceCount, threadWaitSeconds        float64
 }
 
 func readSchedulingTotals() (totals schedulingTotals) {
@@ -37,7 +38,7 @@ func readSchedulingTotals() (totals schedulingTotals) {
 	threads, _ := procfs.AllThreads(os.Getpid())
 	for _, thread := range threads {
 		if statistics, err := thread.Schedstat(); err == nil {
-			totals.threadRunSeconds += time.Duration(statistics.RunningNanoseconds).Seconds()
+			totals.threadSliceCount += float64(statistics.RunTimeslices)
 			totals.threadWaitSeconds += time.Duration(statistics.WaitingNanoseconds).Seconds()
 		}
 	}
@@ -47,6 +48,6 @@ func readSchedulingTotals() (totals schedulingTotals) {
 // computeCPULoad returns the larger of the two waits between start and end, relative to its target.
 func computeCPULoad(start, end schedulingTotals) float64 {
 	goroutineWait := (end.goroutineWaitSeconds - start.goroutineWaitSeconds) / max(end.goroutineSampleCount-start.goroutineSampleCount, 1)
-	threadWait := (end.threadWaitSeconds - start.threadWaitSeconds) / max(end.threadRunSeconds-start.threadRunSeconds, 0.001)
-	return max(goroutineWait/goroutineWaitTarget.Seconds(), threadWait/threadWaitTarget)
+	threadWait := (end.threadWaitSeconds - start.threadWaitSeconds) / max(end.threadSliceCount-start.threadSliceCount, 1)
+	return max(goroutineWait/goroutineWaitTarget.Seconds(), threadWait/threadWaitTarget.Seconds())
 }

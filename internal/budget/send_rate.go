@@ -15,20 +15,20 @@ const (
 	sendControlInterval = 50 * time.Millisecond
 	// minimumSendRate keeps lists moving when other processes occupy the CPUs. It costs about a quarter of a core.
 	minimumSendRate = 256 << 20
-	// sendRateIncrement makes members that share CPUs converge to equal rates.
-	sendRateIncrement = 32 << 20
+	// sendRateIncrement makes members that share CPUs converge to similar rates, although they measure different loads.
+	sendRateIncrement = 96 << 20
 	sendBurstBytes    = 4 << 20
 	// peakRateDecay per interval keeps the limit from following every gap in demand. Pages arrive at a member in bursts.
 	peakRateDecay = 0.95
 )
 
 // computeSendRate returns the limit for the next interval, in bytes per second.
-// It settles where the CPU load is a little above 1.
+// It settles where the CPU load is above 1: at 1.3 for 3 GB/s, and higher for lower rates.
 func computeSendRate(limit, measuredRate, load float64) float64 {
 	if load < 0.25 {
 		return max(2*min(limit, 2*measuredRate), minimumSendRate)
 	}
-	factor := max(1+0.1*(1-load), 0.7)
+	factor := max(1+0.1*(1-load), 0.6)
 	return max(min(limit, 1.25*measuredRate)*factor+sendRateIncrement, minimumSendRate)
 }
 
