@@ -101,6 +101,7 @@ func (s *stream) encodeBatch(w *watcher, b *batch, prefix []byte, skipBytes, siz
 		err = s.fillSlots(encoder.previousSlots, previousClass)
 	}
 	if err != nil {
+		s.hub.buffers.recycleBuffer(buffer)
 		return nil, err
 	}
 	buffer.reservation, b.reservation = b.reservation, nil
@@ -111,7 +112,9 @@ func (s *stream) fillSlots(slots []valueSlot, class readClass) error {
 	if slots = s.hub.values.fillCachedSlots(slots); len(slots) == 0 {
 		return nil
 	}
-	s.leaveWorker()
+	if err := s.moveToReader(class); err != nil {
+		return err
+	}
 	return s.hub.values.fillSlots(s.ctx, slots, class)
 }
 

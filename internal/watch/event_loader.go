@@ -92,14 +92,35 @@ func (c *eventCache) runLoader(ctx context.Context) {
 			continue
 		}
 		loadCount++
-		err := c.pacer.Run(ctx, budget.WorkWatchCatchUp, func() (err error) {
-			block.blockContents, err = block.readEvents(c.store, end)
-			return err
-		})
-		if ctx.Err() == nil {
-			c.finishLoad(block, err)
+		for blockCount := 1; block != nil && c.loadBlock(ctx, block, end) && blockCount < maxBlocksPerVisit; blockCount++ {
+			block, end = c.continueLoad(block.end)
 		}
 	}
+}
+
+// loadBlock reports whether block is now cached.
+func (c *eventCache) loadBlock(ctx context.Context, block *eventBlock, end mvcc.Sequence) bool {
+	err := c.pacer.Run(ctx, budget.WorkWatchCatchUp, func() (err error) {
+		block.blockContents, err = block.readEvents(c.store, end)
+		return err
+	})
+	if ctx.Err() == nil {
+		c.finishLoad(block, err)
+	}
+	return err == nil
+}
+
+// continueLoad is beginLoad for the block at sequence, if so many streams wait
+// that waking them for each block would cost more than reading it.
+func (c *eventCache) continueLoad(sequence mvcc.Sequence) (*eventBlock, mvcc.Sequence) {
+	c.requestMutex.Lock()
+	defer c.requestMutex.Unlock()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if len(c.requests) <= maxUnreadStreamCount || !c.needsLoadLocked(loadRequest{sequence: sequence}) {
+		return nil, mvcc.Sequence{}
+	}
+	return c.newBlockLocked(sequence), c.getBlockFromLocked(sequence).first
 }
 
 func (c *eventCache) needsLoadLocked(request loadRequest) bool {

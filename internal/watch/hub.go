@@ -107,9 +107,10 @@ type Hub struct {
 	events      *eventCache
 	values      *valueCache
 	valueLoader *valueLoader
-	scheduler   scheduler
 	buffers     bufferPool
 	batches     sync.Pool
+
+	senders, liveReaders, historicalReaders scheduler
 
 	// ctx ends at Close, which then waits for goroutines.
 	ctx        context.Context
@@ -145,6 +146,8 @@ func NewHub(options Options) (*Hub, error) {
 		streams:     map[*stream]struct{}{},
 		subscribers: map[*stream]struct{}{},
 	}
+	hub.senders.maxWorkerCount = senderWorkerCount
+	hub.liveReaders.maxWorkerCount, hub.historicalReaders.maxWorkerCount = readerWorkerCount, readerWorkerCount
 	eventCacheBytes := options.CacheSizeBytes * 3 / 8
 	hub.events = newEventCache(options.Store, options.Pacer, hub.metrics, eventCacheBytes, mvcc.Sequence{Revision: currentRevision + 1})
 	// The dispatcher and the value loader each have a buffer of loadBytes.

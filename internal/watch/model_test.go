@@ -81,6 +81,10 @@ func TestWatchEqualsWriteHistory(t *testing.T) {
 				StallTimeout:      drawOneOf(random, 5*time.Millisecond, time.Hour),
 				MonitorInterval:   time.Millisecond, ProgressNotifyInterval: time.Nanosecond,
 			})
+			// With one worker, the clients' rounds queue and are deferred.
+			if random.IntN(2) == 0 {
+				f.hub.senders.maxWorkerCount, f.hub.liveReaders.maxWorkerCount, f.hub.historicalReaders.maxWorkerCount = 1, 1, 1
+			}
 			var clients sync.WaitGroup
 			var isWriting atomic.Bool
 			isWriting.Store(true)

@@ -21,13 +21,19 @@ func TestBlockedSendersOccupyNoWorker(t *testing.T) {
 			require.NoError(t, c.receiveAll())
 			f.putKeys("new/", 100, 10<<10)
 			f.waitForPublication()
-			f.occupyCatchUpWorker()
+			releaseWorker := f.occupyCatchUpWorker()
 
-			for range 2 * senderWorkerCount {
-				f.openStream().createWatch(request)
+			var blocked []*historyChecker
+			for range 2 * readerWorkerCount {
+				blocked = append(blocked, f.startWatch(request))
 			}
 			f.Apply(newPut("live/a", "1"))
 			require.NoError(t, c.receiveAll())
+
+			releaseWorker()
+			for _, c := range blocked {
+				require.NoError(t, c.receiveAll())
+			}
 		})
 	}
 }

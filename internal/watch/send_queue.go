@@ -64,13 +64,17 @@ func (p *bufferPool) allocateBuffer(sizeBytes int) *sendBuffer {
 			buffer.reservation.Release()
 			buffer.stream.recordRelease(computeWriteCostBytes(len(buffer.data)))
 			if isReusable {
-				buffer.reservation, buffer.stream = nil, nil
-				p[shift].Put(buffer)
+				p.recycleBuffer(buffer)
 			}
 		}
 	}
 	buffer.data = buffer.data[:sizeBytes]
 	return buffer
+}
+
+func (p *bufferPool) recycleBuffer(buffer *sendBuffer) {
+	buffer.reservation, buffer.stream = nil, nil
+	p[getBufferShift(len(buffer.data))].Put(buffer)
 }
 
 // computeSendLimits returns the bytes that a stream may have queued before a

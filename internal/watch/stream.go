@@ -35,7 +35,7 @@ const maxQueuedCommandCount = 8
 // stream is one Watch RPC. Its receiver, the goroutine that called Serve, turns
 // requests into commands. Its sender writes every response, so creations, events,
 // progress and cancellations are ordered by construction. The sender is a series
-// of rounds that the scheduler runs, so an idle stream has one stack.
+// of rounds that the schedulers run, so an idle stream has one stack.
 type stream struct {
 	hub         *Hub
 	transport   Transport
@@ -45,8 +45,7 @@ type stream struct {
 	cancel context.CancelCauseFunc
 	// wakeupCount counts the wakeups that the sender has not handled. While it is positive, one round is scheduled or running.
 	wakeupCount atomic.Int64
-	// nextScheduled belongs to the scheduler.
-	nextScheduled *stream
+	schedulingState
 	// changed resumes a sender that waits for its client or for the loader, and may be spurious.
 	changed  wait.Signal
 	commands chan *command
@@ -59,8 +58,6 @@ type stream struct {
 	// removalCount counts the deletions from watchers since it was allocated.
 	removalCount int
 	progressState
-	// isOnWorker means that other streams may wait for the current round.
-	isOnWorker bool
 	// isWithinRevision means that the transport has a part of a revision.
 	isWithinRevision bool
 	readAhead        readAheadState
@@ -116,29 +113,33 @@ func (h *Hub) Serve(ctx context.Context, transport Transport, getIdentity func()
 // wakeSender makes the sender look for work. It never blocks.
 func (s *stream) wakeSender() {
 	if s.wakeupCount.Add(1) == 1 {
-		s.hub.scheduler.scheduleRound(s)
+		s.hub.senders.scheduleRound(s)
 	} else {
 		s.changed.Notify()
 	}
 }
 
-// runSender runs one round, and schedules the next if there is more work. It reports whether its goroutine
-// is still a worker. After an error it ends the stream, and leaves wakeupCount positive, so no round follows.
-func (s *stream) runSender() (isOnWorker bool) {
+// runSender runs one round, and schedules the next if there is more work. It returns the scheduler whose worker
+// its goroutine now is, or nil. After an error it ends the stream, and leaves wakeupCount positive, so no round follows.
+func (s *stream) runSender() *scheduler {
 	handledCount := s.wakeupCount.Load()
 	hasMoreWork, err := s.sendPendingResponses()
-	isOnWorker = s.isOnWorker
+	// Another worker may own s as soon as wakeupCount is 0, or a round is scheduled.
+	current := s.scheduler
 	if errors.Is(err, errEvicted) {
 		err = s.newEvictionError()
 	}
-	if err != nil {
+	switch {
+	case errors.Is(err, errRoundDeferred):
+		s.deferredTo.scheduleRound(s)
+	case err != nil:
 		s.cancel(err)
 		s.transport.Interrupt()
 		s.sending.Done()
-	} else if hasMoreWork || s.wakeupCount.Add(-handledCount) > 0 {
-		s.hub.scheduler.scheduleRound(s)
+	case hasMoreWork || s.wakeupCount.Add(-handledCount) > 0:
+		s.hub.senders.scheduleRound(s)
 	}
-	return isOnWorker
+	return current
 }
 
 // sendPendingResponses reports whether another round can send more without a further wakeup.
