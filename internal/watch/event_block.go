@@ -143,6 +143,10 @@ func (v *blockView) findKeyRange(keyRange mvcc.KeyRange, maxCount int) (matches 
 	}
 	matches = *keyOrder
 	matches = matches[findKey(keyRange.Start):]
+	// Most blocks have no event of a narrow range, which saves the second search.
+	if len(matches) == 0 || !mvcc.IsBeforeEnd(v.events[matches[0]].Version.Key, keyRange.End) {
+		return nil, true
+	}
 	if keyRange.End != nil {
 		matches = matches[:findKey(keyRange.End)]
 	}

@@ -14,7 +14,7 @@ const (
 	// readerWorkerCount workers run those that read new values, and as many those that read historical ones.
 	readerWorkerCount = 32
 	// A worker yields its processor after roundsPerYield rounds, to the transport's writers among others.
-	roundsPerYield = 16
+	roundsPerYield = 128
 	// A round of more than maxWorkerWatcherCount watchers leaves its worker, so that it delays no other stream.
 	maxWorkerWatcherCount = 64
 )
