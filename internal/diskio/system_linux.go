@@ -1,6 +1,8 @@
 package diskio
 
 import (
+	"errors"
+
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
 )
@@ -37,4 +39,14 @@ func setDirectIO(file vfs.File, isEnabled bool) bool {
 	}
 	_, err = unix.FcntlInt(descriptor, unix.F_SETFL, flags)
 	return err == nil
+}
+
+// tryReadCached fills buffer if the page cache has its bytes. Otherwise the kernel
+// starts to load them, and isLoading is set. Both results are false if that is unsupported.
+func tryReadCached(file vfs.File, buffer []byte, offset int64) (isRead, isLoading bool) {
+	if file.Fd() == vfs.InvalidFd {
+		return false, false
+	}
+	count, err := unix.Preadv2(int(file.Fd()), [][]byte{buffer}, offset, unix.RWF_NOWAIT)
+	return err == nil && count == len(buffer), errors.Is(err, unix.EAGAIN) || err == nil && count < len(buffer)
 }

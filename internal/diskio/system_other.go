@@ -12,3 +12,5 @@ func ReleaseSpaceAfter(vfs.File, int64) {}
 
 // setDirectIO reports that this operating system has no O_DIRECT.
 func setDirectIO(vfs.File, bool) bool { return false }
+
+func tryReadCached(vfs.File, []byte, int64) (isRead, isLoading bool) { return false, false }

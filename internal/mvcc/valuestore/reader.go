@@ -112,11 +112,16 @@ func (r *Reader) readPending(source *run, keys []RecordKey, found func(int, []by
 		return nil
 	}
 	start, end := r.pending[0].block.Offset, r.pending[len(r.pending)-1].block.getEndOffset()
-	isDirect := end-start >= minDirectReadSizeBytes
-	if r.isScan && !isDirect {
+	mode := readBuffered
+	switch {
+	case end-start >= minDirectReadSizeBytes:
+		mode = readDirect
+	case r.isScan:
 		source.readAhead(start, end)
+	case len(keys) == 1:
+		mode = readYielding
 	}
-	extent, err := source.readExtent(start, end, isDirect, &r.buffer)
+	extent, err := source.readExtent(start, end, mode, &r.buffer)
 	if err != nil {
 		return err
 	}

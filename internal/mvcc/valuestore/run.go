@@ -96,8 +96,18 @@ func (r *run) wrapError(offset int64, err error) error {
 	return fmt.Errorf("read %s at offset %d: %w", r.getFileName(), offset, err)
 }
 
+// readMode says how an extent is read.
+type readMode int
+
+const (
+	readBuffered readMode = iota
+	// readYielding is for point reads, of which many are concurrent.
+	readYielding
+	readDirect
+)
+
 // readExtent returns the bytes [start, end) of the file, in *buffer, which grows as needed.
-func (r *run) readExtent(start, end int64, isDirect bool, buffer *[]byte) ([]byte, error) {
+func (r *run) readExtent(start, end int64, mode readMode, buffer *[]byte) ([]byte, error) {
 	alignedStart := diskio.AlignDown(start)
 	alignedSize := int(diskio.AlignUp(end) - alignedStart)
 	if len(*buffer) < alignedSize {
@@ -105,9 +115,12 @@ func (r *run) readExtent(start, end int64, isDirect bool, buffer *[]byte) ([]byt
 	}
 	extent := (*buffer)[start-alignedStart : end-alignedStart]
 	var err error
-	if isDirect {
+	switch mode {
+	case readDirect:
 		_, err = r.directFile.ReadAt((*buffer)[:alignedSize], alignedStart)
-	} else {
+	case readYielding:
+		_, err = diskio.ReadYielding(r.bufferedFile, extent, start)
+	default:
 		_, err = r.bufferedFile.ReadAt(extent, start)
 	}
 	if err != nil {
@@ -207,6 +220,6 @@ func (s *runScanner) fillExtent(sizeBytes int64) (err error) {
 	if sizeBytes > remainingBytes {
 		return s.run.wrapError(s.offset, io.EOF)
 	}
-	s.extent, err = s.run.readExtent(s.offset, s.offset+min(max(sizeBytes, s.readSizeBytes), remainingBytes), true, &s.buffer)
+	s.extent, err = s.run.readExtent(s.offset, s.offset+min(max(sizeBytes, s.readSizeBytes), remainingBytes), readDirect, &s.buffer)
 	return err
 }
