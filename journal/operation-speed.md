@@ -16,6 +16,8 @@ verifier, so a point read is verified as a list of one key, and a lost compare-a
 | 50 writes/s beside each read row | Without them the revision stands still, and Levee's count table and list blocks would answer from cache every time. |
 | Reads before writes | After a timed write row the faster server has more history. |
 | An unmeasured warm-up | The first row ran at 40,800 requests/s and an identical later one at 49,800: the heaps were still taking page faults. |
+| 20 s of that warm-up | Five members copy and merge a load's values for about 15 s after it. On 32 cores, one client's reads then ran at 0.69 times etcd's rate and its writes at 0.67, with a p99 of 21 ms. That is a real cost of a bulk load, but not of those operations. |
+| Empty gRPC handlers as a third side | They measure the limit that was only computed before, in the same run and with the same clients. |
 | Clients on the members' machine | The same condition as the storm. It compresses every ratio, so each row also reports both sides' CPU time. |
 
 All figures below are from 8-core AMD EPYC VMs with three members. **The VMs' speed drifts by 20% and more within a minute**: one
@@ -55,6 +57,19 @@ Each was compared with the commit before it, in three alternating runs unless st
 | Cache single-key index lookups (`mvcc/read_cache.go`) | The lookup was 15%, mostly cache misses in the memtable's skip list. | Server CPU: serializable read -18%, linearizable read -12%, uniform reads of 20,000 keys -10%. It holds 27,000 keys in a 2 GiB member, so uniform reads of 500,000 mostly miss. |
 | Consecutive lease IDs from a random start | The existence check of a random ID was 21% of a grant. | Server CPU -8%, rate +15%. |
 | Prefetch previous values in watch catch-up | The members used 2.7 of 8 cores. A batch holds ten events of 6 kB, and the sender waited for the disk once for each batch. | 127,000 events/s against 91,400; the worst run was 108,000 and the old code's best 103,000. |
+| Yield while a point read waits for the disk (`diskio.ReadYielding`) | Uniform reads of 6 GB ran at 0.66 times etcd's rate, at 21,500/s on a disk that allows 51,700, with a quarter of the cores idle. | 700,000 objects in 1 GiB: uniform reads 40,800/s against 28,500, and the worst run 37,400 against the old code's best 28,900. Skewed reads 55,000 against 42,900. |
+| One index walk for a small list (`scan/retention.go`) | A list of more than about 50 keys walked the index to measure and again to send: 36% of a `keys_only` list. | Rate: 1,000 keys without values +46%, 100 small values +17%, sorted +12% |
+| Recycle response buffers of up to 2 MiB | Allocation and collection were 19% of reading 512 KiB. | Server CPU -16%, rate +14% |
+| Answer a stream's first renewal in the handler | Its channel and second goroutine were 12% of `KeepAliveOnce`. | Server CPU -10%, rate +3% |
+| One system call for 128 KiB of TLS records (`socketio.TLSConn`) | Not profiled: crypto/tls makes a call for each 16 KiB. | Lists in a TLS storm of 31 GB: 1.07 server CPU s/GB against 1.15. The runs overlap, and so do their storm times. |
+
+I first took the uniform reads for disk-bound, until a probe of the disk gave 2.4 times their rate. A goroutine in a blocking `pread`
+keeps its processor until the runtime's monitor thread takes it away, which takes about as long as the read. So hardly more reads
+were in flight than there are processors. `preadv2` with `RWF_NOWAIT` starts the load and returns, and `runtime.Gosched` lets the other
+requests run meanwhile. An idle member returns from that at once, and pays one more system call for a miss.
+
+With TLS, a full storm on 32 cores was valid: 67.6 s, write p99 135 ms, 1.03 server CPU s/GB for lists, one run. A member spent 14% in
+AES-GCM and 10% in copies, and the controllers decrypt the same bytes. Shared blocks cannot be encrypted once, because each connection has its own key.
 
 The read cache needs no lock and no message from apply. Each hash slot has the latest revision that changed any of its keys, which apply
 stores before it publishes that revision. An entry answers a read if that revision is at most both the entry's and the read's. A collision
@@ -72,6 +87,11 @@ the same position does it once.
 - **Fewer threads help one client and hurt everyone else.** `GOMAXPROCS=2` gave one client 1.23 times the reads and 1.25 times the writes,
   and `GOMAXPROCS=1` about 1.19, with peak writes down to 0.70 (one run each). That bounds what removing handoffs inside a member can gain.
   The storm needs the threads.
+- **Filling the first log segment with zeros early.** A new cluster's log grows, so its fsync takes 0.50 ms where etcd's takes 0.41, and
+  one client's Put on the leader is no faster than etcd's. Switching to a zeroed segment after 256 syncs gave medians of 1,340 against
+  1,417 µs with three members, and 1,503 against 1,444 with five. Dropped.
+- **A cache of hot values for point reads.** Reading the value is 19% of a skewed read, but half of that is first reads from disk. The
+  estimated gain was 4% of the rate, for an eighth of the lists' cache. Not built.
 - **gRPC's stream workers** would keep their grown stacks, but each watch stream occupies one for good, so 800 streams leave none. Not built.
 - **A follower's request as its own leadership acknowledgement** would save a linearizable read two of its messages, but only with three
   voters. Not built.
@@ -81,8 +101,9 @@ the same position does it once.
 | Row | Where the time goes | Next idea |
 |---|---|---|
 | Point reads, renewals on a new stream | grpc-go, about half of the server's CPU; then the client | An HTTP/2 server of our own for unary calls. The transport experiment (commit 984d3ef) measured 33 µs against 45. |
-| Uniform reads of large values | Disk reads 17%, index lookup 16%, index compaction after the load 12%. etcd has all of it in 20 GiB of memory. | Fewer level 0 files on an idle member |
+| Uniform reads of large values | Disk reads 12 to 19%, index lookup 16 to 20%. etcd has all of it in 20 GiB of memory. | Fewer level 0 files on an idle member |
+| Reads at old revisions | The index lookup is 32%: a hot key is in every level 0 file, so no filter helps. | The same |
 | One client | Messages between processes, and the fsync | At most 1.25 times more, as above |
-| Small lists | Small values: a second index walk, 8%, because a response keeps only 8 KiB of versions. Large values: a 300 kB list loads a 1 MiB block. | Reserve the versions; read a lone short list directly |
+| Small lists | Small values: reading them 21%, the index 18%, the read index round 13%. Large values: a 300 kB list loads a 1 MiB block, 31%. | Read a lone short list directly |
 | Watch catch-up of large values | clientv3 needs 17 µs for each event, and the server 24, in a flat profile | None |
 | Restart with little data | Not profiled. It varies from 0.2 to 0.8 s, presumably with the part of the last 10 s of peak writes that is replayed. | Flush the index by write count too |
