@@ -8,6 +8,7 @@ import (
 	"iter"
 	"slices"
 
+	"levee.example/levee/internal/diskio"
 	"levee.example/levee/internal/mvcc/valuestore"
 	"levee.example/levee/internal/raftlog"
 )
@@ -257,10 +258,19 @@ func groupLogExtents(versions []Version, indexes []int, maxGapBytes int) iter.Se
 	}
 }
 
-// loadFromLog reads nearby values together, and skips those whose segment is deleted.
+// loadFromLog reads nearby values together, and skips those whose segment is deleted. After a read
+// that waits for the disk, it requests all the others at once.
 func (r *valueReader) loadFromLog(log *raftlog.Log) error {
 	r.selectMissing()
+	var detector diskio.MissDetector
+	remaining := r.indexes
 	for extent := range groupLogExtents(r.group, r.indexes, maxLogGapBytes) {
+		if detector.CheckLastRead() {
+			for later := range groupLogExtents(r.group, remaining, maxLogGapBytes) {
+				log.Prefetch(later.start, later.sizeBytes)
+			}
+		}
+		remaining = remaining[len(extent.indexes):]
 		r.logBuffer = slices.Grow(r.logBuffer[:0], extent.sizeBytes)[:extent.sizeBytes]
 		if err := log.ReadAt(r.logBuffer, extent.start); errors.Is(err, raftlog.ErrSegmentDeleted) {
 			continue

@@ -1,6 +1,11 @@
 package valuestore
 
-import "bytes"
+import (
+	"bytes"
+	"slices"
+
+	"levee.example/levee/internal/diskio"
+)
 
 // maxReadGapBytes is the size of unneeded bytes that cost less to read than another system call.
 const maxReadGapBytes = 16 << 10
@@ -20,13 +25,21 @@ type lookup struct {
 
 // Read calls found for each of keys that store holds, in no particular order. value is valid
 // only during the call. Keys in record order are read with few, sequential reads. isScan
-// announces that the following keys will be read soon.
+// announces that the following keys will be read soon. Keys in another order are requested
+// all at once after the first read that waits for the disk.
 func (r *Reader) Read(store *Store, keys []RecordKey, isScan bool, found func(keyIndex int, value []byte)) error {
 	r.isScan = isScan
+	isScattered := !isScan && !slices.IsSortedFunc(keys, func(a, b RecordKey) int { return a.compare(&b) })
+	var detector diskio.MissDetector
 	return store.visitRuns(func(source *run, previousID *VersionID) error {
 		r.pending = r.pending[:0]
 		if err := source.locateRecords(previousID, store.cache, keys, func(located lookup) (err error) {
 			if !r.canExtendTo(located.block) {
+				if isScattered && detector.CheckLastRead() {
+					if err := store.PrefetchRecords(keys); err != nil {
+						return err
+					}
+				}
 				err = r.readPending(source, keys, found)
 			}
 			r.pending = append(r.pending, located)
