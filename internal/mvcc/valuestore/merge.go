@@ -220,7 +220,7 @@ func (s *Store) sampleBlocks(sampled *run, checker LivenessChecker) error {
 	var blockFraction, fractionSum float64
 	for sampleIndex := range int64(garbageSampleCount) {
 		offset := sampled.Root.Offset * (2*sampleIndex + 1) / (2 * garbageSampleCount)
-		leaf, err := sampled.findLeaf(s.cache, func(n node) int { return n.findChildByOffset(offset) })
+		leaf, err := sampled.findNode(s.cache, leafLevel, func(n node) int { return n.findChildByOffset(offset) })
 		if err != nil {
 			return err
 		}

@@ -55,6 +55,9 @@ func (r *Reader) Read(store *Store, keys []RecordKey, isScan bool, found func(ke
 // those that Read would read directly.
 func (s *Store) PrefetchRecords(keys []RecordKey) error {
 	return s.visitRuns(func(source *run, previousID *VersionID) error {
+		if err := source.prefetchLeaves(previousID, s.cache, keys); err != nil {
+			return err
+		}
 		return source.locateRecords(previousID, s.cache, keys, func(located lookup) error {
 			if block := located.block; block.SizeBytes < minDirectReadSizeBytes {
 				// It is only advice, and the read that follows reports any error.
@@ -79,12 +82,40 @@ func (s *Store) visitRuns(visit func(source *run, previousID *VersionID) error) 
 	return nil
 }
 
+func (r *run) coversID(previousID, id *VersionID) bool {
+	return id.Compare(previousID) > 0 && id.Compare(&r.LastID) <= 0
+}
+
+// prefetchLeaves starts to load the leaves that locateRecords would otherwise read one at a time.
+func (r *run) prefetchLeaves(previousID *VersionID, cache *nodeCache, keys []RecordKey) error {
+	for keyIndex := range keys {
+		key := &keys[keyIndex]
+		if r.Height == leafLevel || !r.coversID(previousID, &key.ID) {
+			continue
+		}
+		parent, err := r.findNode(cache, leafLevel+1, func(n node) int { return n.findChildByKey(key) })
+		if err != nil {
+			return err
+		}
+		if parent == nil {
+			continue
+		}
+		if childIndex := parent.findChildByKey(key); childIndex >= 0 {
+			if leaf := parent.getChild(childIndex); cache.findNode(nodeID{r.Number, leaf.Offset}) == nil {
+				// It is only advice, and the read that follows reports any error.
+				_ = r.bufferedFile.Prefetch(leaf.Offset, int64(leaf.SizeBytes))
+			}
+		}
+	}
+	return nil
+}
+
 // locateRecords visits the block that can hold each of the keys whose ID is after previousID and at most r.LastID.
 func (r *run) locateRecords(previousID *VersionID, cache *nodeCache, keys []RecordKey, visit func(lookup) error) error {
 	var leaf node
 	for keyIndex := range keys {
 		key := &keys[keyIndex]
-		if key.ID.Compare(previousID) <= 0 || key.ID.Compare(&r.LastID) > 0 {
+		if !r.coversID(previousID, &key.ID) {
 			continue
 		}
 		childIndex := -1
@@ -94,7 +125,7 @@ func (r *run) locateRecords(previousID *VersionID, cache *nodeCache, keys []Reco
 		// A key that is after the leaf's last entry can belong to a later leaf.
 		if childIndex < 0 || childIndex == leaf.getEntryCount()-1 {
 			var err error
-			if leaf, err = r.findLeaf(cache, func(n node) int { return n.findChildByKey(key) }); err != nil {
+			if leaf, err = r.findNode(cache, leafLevel, func(n node) int { return n.findChildByKey(key) }); err != nil {
 				return err
 			}
 			if leaf == nil {

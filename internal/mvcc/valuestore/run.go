@@ -20,6 +20,8 @@ const (
 	maxExtentSizeBytes = 640 << 10
 	// readAheadBytes is the unit in which a scan prefetches a run that it reads in small pieces.
 	readAheadBytes = 256 << 10
+	// leafLevel is the level of the nodes whose children are record blocks.
+	leafLevel = 1
 )
 
 // runDescriptor is the manifest entry of a run. The fields are exported for encoding/binary.
@@ -152,13 +154,13 @@ func (r *run) readBlock(handle blockHandle) ([]byte, error) {
 	return payload, nil
 }
 
-// findLeaf descends from the root through the children that chooseChild selects. It returns nil
-// if chooseChild returns -1.
-func (r *run) findLeaf(cache *nodeCache, chooseChild func(node) int) (node, error) {
+// findNode descends from the root to targetLevel, through the children that chooseChild selects. It
+// returns nil if chooseChild returns -1.
+func (r *run) findNode(cache *nodeCache, targetLevel uint32, chooseChild func(node) int) (node, error) {
 	handle := r.Root
 	for level := r.Height; ; level-- {
 		current, err := cache.getNode(r, handle)
-		if err != nil || level == 1 {
+		if err != nil || level == targetLevel {
 			return current, err
 		}
 		index := chooseChild(current)
