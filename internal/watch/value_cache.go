@@ -6,12 +6,10 @@ import (
 	"sync"
 	"unsafe"
 
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
 	"levee.example/levee/internal/budget"
 	"levee.example/levee/internal/mvcc"
-	"levee.example/levee/internal/stack"
 )
 
 const (
@@ -19,9 +17,6 @@ const (
 	arenaBytesPerEntry = 384
 	// readOverheadBytes estimates the buffers of one Store.ReadValues call, apart from its largest value.
 	readOverheadBytes = 256 << 10
-	// Previous values are scattered on disk, so a batch reads them on several goroutines.
-	maxParallelReadCount = 8
-	minValuesPerRead     = 8
 )
 
 // readClass separates reads, so that slow ones do not queue ahead of fast ones.
@@ -183,7 +178,7 @@ func (c *valueCache) loadSlots(ctx context.Context, slots []valueSlot, class rea
 			return nil
 		}
 
-		err := c.readClaimed(ctx, claimed, class)
+		err := c.readSlots(ctx, claimed, class)
 		c.mutex.Lock()
 		for _, slot := range claimed {
 			if err == nil && slot.isWhole() {
@@ -205,23 +200,8 @@ func (c *valueCache) loadSlots(ctx context.Context, slots []valueSlot, class rea
 
 func (s valueSlot) isWhole() bool { return len(s.destination) == s.version.GetEncodedSizeBytes(0) }
 
-// readClaimed reads scattered values, which may be on disk, in parallel.
-func (c *valueCache) readClaimed(ctx context.Context, slots []valueSlot, class readClass) error {
-	c.metrics.loadedValues.Add(float64(len(slots)))
-	if len(slots) <= minValuesPerRead || slices.IsSortedFunc(slots, func(a, b valueSlot) int { return a.version.Sequence.Compare(b.version.Sequence) }) {
-		return c.readSlots(ctx, slots, class)
-	}
-	var group errgroup.Group
-	for part := range slices.Chunk(slots, max((len(slots)+maxParallelReadCount-1)/maxParallelReadCount, minValuesPerRead)) {
-		group.Go(func() error {
-			stack.GrowTo16KiB()
-			return c.readSlots(ctx, part, class)
-		})
-	}
-	return group.Wait()
-}
-
 func (c *valueCache) readSlots(ctx context.Context, slots []valueSlot, class readClass) error {
+	c.metrics.loadedValues.Add(float64(len(slots)))
 	versions := make([]mvcc.Version, len(slots))
 	largestBytes := 0
 	for i, slot := range slots {
