@@ -15,8 +15,9 @@ import (
 const (
 	// arenaBytesPerEntry sizes the table, for values about as small as heartbeats.
 	arenaBytesPerEntry = 384
-	// readOverheadBytes estimates the buffers of one Store.ReadValues call, apart from its largest value.
-	readOverheadBytes = 256 << 10
+	// These estimate the buffers of one Store.ReadValues call, apart from its largest value.
+	readOverheadBytesPerValue = 24 << 10
+	maxReadOverheadBytes      = 256 << 10
 )
 
 // readClass separates reads, so that slow ones do not queue ahead of fast ones.
@@ -209,7 +210,7 @@ func (c *valueCache) readSlots(ctx context.Context, slots []valueSlot, class rea
 		largestBytes = max(largestBytes, slot.version.GetEncodedSizeBytes(0))
 	}
 	// The largest value exists compressed, decoded and encoded.
-	costBytes := min(int64(readOverheadBytes+3*largestBytes), c.readLimitBytes)
+	costBytes := min(int64(min(len(slots)*(readOverheadBytesPerValue+largestBytes), maxReadOverheadBytes)+3*largestBytes), c.readLimitBytes)
 	if err := c.readBudgets[class].Acquire(ctx, costBytes); err != nil {
 		return err
 	}
