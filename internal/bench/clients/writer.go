@@ -141,18 +141,20 @@ func (w *writer) loadKeys(ctx context.Context) (int64, error) {
 }
 
 func (w *writer) deleteKeys(ctx context.Context) error {
-	for keyIndex := 0; keyIndex < w.keyspace.GetKeyCount(); {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(loadConcurrency)
+	for keyIndex := 0; keyIndex < w.keyspace.GetKeyCount() && ctx.Err() == nil; {
 		namespace := w.keyspace.GetNamespaceRange(keyIndex)
 		key, rangeEnd := w.keyspace.FormatRange(namespace)
-		if err := w.retryRequest(ctx, "delete the keys", func(ctx context.Context) error {
-			_, err := w.getNextClient().Delete(ctx, key, clientv3.WithRange(rangeEnd))
-			return err
-		}); err != nil {
-			return err
-		}
+		group.Go(func() error {
+			return w.retryRequest(ctx, "delete the keys", func(ctx context.Context) error {
+				_, err := w.getNextClient().Delete(ctx, key, clientv3.WithRange(rangeEnd))
+				return err
+			})
+		})
 		keyIndex = namespace.End
 	}
-	return nil
+	return group.Wait()
 }
 
 type scheduledWrite struct {
