@@ -15,6 +15,10 @@ const (
 	linkDelayTarget = 5 * time.Millisecond
 	// linkDrainTime is the time in which a reduced rate should empty the queue.
 	linkDrainTime = 400 * time.Millisecond
+	// A delay that remains below linkPeakFraction of the recent peak rate has another cause, such as jitter.
+	linkPeakFraction = 0.6
+	// linkMemoryFactor lets the peak rate and the tolerated delay decay in about 100 s.
+	linkMemoryFactor = 0.9995
 	// minimumLinkRate keeps lists moving when other traffic fills the link.
 	minimumLinkRate = 32 << 20
 	// linkBurstBytes is small, because a burst waits in the queue that the limit must keep short.
@@ -31,14 +35,22 @@ type linkControl struct {
 	// delay is that of the previous interval, and shortQueueCount counts the consecutive intervals below the target.
 	delay           time.Duration
 	shortQueueCount int
+	// averageRate covers about a second, and peakRate is its recent maximum.
+	averageRate, peakRate float64
+	// toleratedDelay is added to the target. It grows while lower rates do not end the delay.
+	toleratedDelay time.Duration
 }
 
 // computeNext returns the state after an interval. The queue empties regularly,
 // which lets the peers' connections keep their estimate of the delay without a queue.
 func (c linkControl) computeNext(measuredRate float64, delay time.Duration) linkControl {
-	next := linkControl{limit: c.limit, delay: delay}
+	next := linkControl{
+		limit: c.limit, delay: delay, averageRate: 0.95*c.averageRate + 0.05*measuredRate,
+		toleratedDelay: time.Duration(float64(c.toleratedDelay) * linkMemoryFactor),
+	}
+	next.peakRate = max(c.peakRate*linkMemoryFactor, next.averageRate)
 	switch {
-	case delay <= linkDelayTarget:
+	case delay <= linkDelayTarget+c.toleratedDelay:
 		// The increase is gentle near the last rate that caused a queue, and fast later.
 		next.shortQueueCount = c.shortQueueCount + 1
 		if next.limit *= 1 + min(0.004*float64(next.shortQueueCount), 0.25); next.limit > 4*max(measuredRate, minimumLinkRate) {
@@ -51,6 +63,10 @@ func (c linkControl) computeNext(measuredRate float64, delay time.Duration) link
 			base = min(max(measuredRate, 0.95*c.limit), c.limit)
 		}
 		next.limit = max(base*max(1-delay.Seconds()/linkDrainTime.Seconds(), 0.85), minimumLinkRate)
+		if next.limit <= max(linkPeakFraction*c.peakRate, minimumLinkRate) {
+			next.toleratedDelay = min(2*c.toleratedDelay+linkDelayTarget, delay)
+			next.averageRate, next.peakRate = next.limit, next.limit
+		}
 	}
 	return next
 }
