@@ -15,8 +15,11 @@ const (
 	minPacedRequestsPerSecond = 1000
 	// pacingPhaseCount is the number of equal parts of entryInterval in which arrivals are counted.
 	pacingPhaseCount = 4
-	// After a window that delayed its clients, pacing stops for a time that doubles within these limits.
-	minPacingBackoff = 25 * time.Millisecond
+	// A paced window ends early if a phase is still empty after this many entries and requests.
+	minJudgedEntryCount   = 4
+	minJudgedRequestCount = 20
+	// After a window that delayed its clients, pacing stops for a time that quadruples within these limits.
+	minPacingBackoff = 100 * time.Millisecond
 	maxPacingBackoff = 6400 * time.Millisecond
 )
 
@@ -49,14 +52,15 @@ func (p *entryPacer) recordRequest(now time.Time) {
 // recordEntry counts an appended entry, and reports whether the next one waits for entryInterval.
 func (p *entryPacer) recordEntry(now time.Time) (shouldDelay bool) {
 	p.lastEntryTime = now
-	if p.entryCount++; p.entryCount < pacingWindowEntryCount {
+	p.entryCount++
+	if isWindowOver := p.entryCount == pacingWindowEntryCount || p.isPacing && p.hasEmptyPhase(); !isWindowOver {
 		return p.isPacing
 	}
 	if p.isPacing {
 		if p.hasEvenArrivals() {
 			p.backoff /= 2
 		} else {
-			p.backoff = min(max(2*p.backoff, minPacingBackoff), maxPacingBackoff)
+			p.backoff = min(max(4*p.backoff, minPacingBackoff), maxPacingBackoff)
 			p.backoffEndTime = now.Add(p.backoff)
 		}
 	}
@@ -64,6 +68,10 @@ func (p *entryPacer) recordEntry(now time.Time) (shouldDelay bool) {
 	p.isPacing = isBusy && !now.Before(p.backoffEndTime)
 	p.windowStartTime, p.entryCount, p.requestCount, p.phaseRequestCounts = now, 0, 0, [pacingPhaseCount]int{}
 	return p.isPacing
+}
+
+func (p *entryPacer) hasEmptyPhase() bool {
+	return p.entryCount >= minJudgedEntryCount && p.requestCount >= minJudgedRequestCount && slices.Min(p.phaseRequestCounts[:]) == 0
 }
 
 // hasEvenArrivals reports whether every phase had more than half of the mean number of requests.

@@ -71,7 +71,7 @@ func TestEntryPacerRarelyDelaysClosedLoopClients(t *testing.T) {
 	for _, clientCount := range []int{4, 20, 200} {
 		for _, turnaroundTime := range []time.Duration{100 * time.Microsecond, time.Millisecond, 3 * time.Millisecond} {
 			t.Run(fmt.Sprintf("clients=%d/turnaround=%s", clientCount, turnaroundTime), func(t *testing.T) {
-				require.Less(t, measurePacedFraction(&entryPacer{}, new(time.Unix(1, 0)), newClosedLoopArrivals(clientCount, turnaroundTime)), 0.03)
+				require.Less(t, measurePacedFraction(&entryPacer{}, new(time.Unix(1, 0)), newClosedLoopArrivals(clientCount, turnaroundTime)), 0.02)
 			})
 		}
 	}
