@@ -5,10 +5,6 @@ import (
 	"slices"
 )
 
-// maxUncommittedEntryCount is the number of partly filled entries that are replicated at once. With
-// one, a request waits for a whole round before its own begins. See journal/write-path.md.
-const maxUncommittedEntryCount = 2
-
 // Proposal is one client request. The Core owns it from Propose until Host.CompleteProposal.
 type Proposal struct {
 	// Data must not be modified, even after the proposal is abandoned.
@@ -278,11 +274,10 @@ func (c *Core) handleForward(from NodeID, message forward) {
 }
 
 // isEntryDue reports whether the leader should append a partly filled entry.
-// It waits for earlier entries to commit, so the batch size follows the load.
+// It waits for the previous entry to commit, so the batch size follows the load.
 func (c *Core) isEntryDue() bool {
 	leading := c.leading
-	hasCapacity := c.lastEntry.Index < c.commit+maxUncommittedEntryCount
-	return !leading.isProposingBlocked && (hasCapacity && !leading.isEntryDelayed || leading.lastProposedAt < c.now-1)
+	return !leading.isProposingBlocked && (c.commit == c.lastEntry.Index && !leading.isEntryDelayed || leading.lastProposedAt < c.now-1)
 }
 
 // FinishEntryDelay ends the delay that Host.StartEntryDelay began.
