@@ -28,6 +28,8 @@ type batch struct {
 	sizeBytes, limitBytes int
 	// isFull means that a further event did not fit.
 	isFull bool
+	// isCatchUp means that the reads of its values are bulk work.
+	isCatchUp bool
 	// reservation covers the batch and the buffer for its encoding.
 	reservation *budget.Reservation
 	encoder     eventEncoder
@@ -65,6 +67,7 @@ func (s *stream) collectBatch(w *watcher, from, last mvcc.Sequence, skipBytes, k
 		s.releaseBatch(b)
 		return nil, err
 	}
+	b.isCatchUp = b.isHistorical && !w.isLiveAt(from)
 	reservation.Shrink(computeBatchCostBytes(len(b.events), len(b.keys), min(b.sizeBytes, limitBytes)))
 	return b, nil
 }
@@ -92,7 +95,7 @@ func (s *stream) encodeBatch(w *watcher, b *batch, prefix []byte, skipBytes, siz
 		encoder.encodeEvent(&b.events[i], w.includesPrevious)
 	}
 	currentClass, previousClass := readRecent, readPrevious
-	if b.isHistorical {
+	if b.isCatchUp {
 		currentClass, previousClass = readHistorical, readHistorical
 	}
 	// Current values go first: other streams wait for them, and they are often this batch's previous values.

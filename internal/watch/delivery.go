@@ -39,7 +39,7 @@ func (s *stream) deliverRound(published mvcc.Revision) (roundResult, error) {
 	}
 
 	result := roundResult{isCaughtUp: true}
-	var lowestMissing mvcc.Sequence
+	var missing loadRequest
 	for _, w := range round {
 		first, last := w.getBacklog(published)
 		if w.isRemoved || first.Compare(last) > 0 {
@@ -52,7 +52,7 @@ func (s *stream) deliverRound(published mvcc.Revision) (roundResult, error) {
 				result.hasReadyBacklog, result.isCaughtUp = true, false
 			} else {
 				// A cursor that stayed inside a delivered revision would fail once that revision is compacted.
-				next = mvcc.Sequence{Revision: published + 1}
+				next, w.wasCurrent = mvcc.Sequence{Revision: published + 1}, true
 			}
 			w.advanceCursor(next)
 			if err := s.paceCatchUp(); err != nil {
@@ -62,8 +62,8 @@ func (s *stream) deliverRound(published mvcc.Revision) (roundResult, error) {
 			result.isCaughtUp = false
 		case errors.Is(err, errNotCached):
 			result.isCaughtUp = false
-			if lowestMissing.Revision == 0 || first.Compare(lowestMissing) < 0 {
-				lowestMissing = first
+			if request := (loadRequest{sequence: first, isLive: w.isLiveAt(first)}); missing.sequence.Revision == 0 || request.precedes(missing) {
+				missing = request
 			}
 		case errors.Is(err, mvcc.ErrCompacted):
 			if err := s.cancelCompacted(w); err != nil {
@@ -74,8 +74,8 @@ func (s *stream) deliverRound(published mvcc.Revision) (roundResult, error) {
 		}
 		s.isWithinRevision = false
 	}
-	if lowestMissing.Revision != 0 {
-		s.hub.events.requestLoad(s, lowestMissing)
+	if missing.sequence.Revision != 0 {
+		s.hub.events.requestLoad(s, missing)
 	}
 	s.readCount.Add(1)
 
@@ -181,7 +181,7 @@ func (s *stream) checkStartRevision(w *watcher, first mvcc.Sequence) error {
 			return mvcc.ErrCompacted
 		}
 		if errors.Is(err, errNotCached) {
-			err = s.waitForLoad(from)
+			err = s.waitForLoad(w, from)
 		}
 		if err != nil {
 			return err

@@ -24,6 +24,8 @@ const (
 
 type loadRequest struct {
 	sequence mvcc.Sequence
+	// isLive is the result of watcher.isLiveAt.
+	isLive bool
 	// ordinal orders the requests by age, and is never 0.
 	ordinal uint64
 }
@@ -36,6 +38,13 @@ func (r loadRequest) isPreferredTo(other loadRequest, loadCount int) bool {
 	case loadCount%oldestRequestPeriod == oldestRequestPeriod-1:
 		return r.ordinal < other.ordinal
 	}
+	return r.precedes(other)
+}
+
+func (r loadRequest) precedes(other loadRequest) bool {
+	if r.isLive != other.isLive {
+		return r.isLive
+	}
 	return r.sequence.Compare(other.sequence) < 0
 }
 
@@ -45,17 +54,15 @@ type wokenStream struct {
 	readCount uint64
 }
 
-// requestLoad wakes s once sequence was loaded or is known to be reclaimed. It
-// replaces the previous request of s.
-func (c *eventCache) requestLoad(s *stream, sequence mvcc.Sequence) {
+// requestLoad wakes s once the request's sequence was loaded or is known to be
+// reclaimed. It replaces the previous request of s, and sets the ordinal.
+func (c *eventCache) requestLoad(s *stream, request loadRequest) {
 	c.requestMutex.Lock()
 	defer c.requestMutex.Unlock()
-	request, exists := c.requests[s]
-	if !exists {
+	if request.ordinal = c.requests[s].ordinal; request.ordinal == 0 {
 		c.requestCount++
 		request.ordinal = c.requestCount
 	}
-	request.sequence = sequence
 	c.requests[s] = request
 	c.loaderWakeup.Notify()
 }
@@ -66,7 +73,7 @@ func (c *eventCache) requestReadAhead(sequence mvcc.Sequence) {
 	c.requestMutex.Lock()
 	defer c.requestMutex.Unlock()
 	c.requestCount++
-	c.readAhead = loadRequest{sequence, c.requestCount}
+	c.readAhead = loadRequest{sequence: sequence, ordinal: c.requestCount}
 	c.loaderWakeup.Notify()
 }
 

@@ -1,6 +1,7 @@
 package watch
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"log/slog"
@@ -27,15 +28,21 @@ type fixture struct {
 	hub *Hub
 	// prefetchedCount counts the versions given to PrefetchValues.
 	prefetchedCount atomic.Int64
+	// oldValuesMutex blocks PrefetchValues for the keys under "old/".
+	oldValuesMutex sync.RWMutex
 }
 
 type prefetchRecorder struct {
 	*mvcc.Store
-	versionCount *atomic.Int64
+	fixture *fixture
 }
 
 func (r prefetchRecorder) PrefetchValues(versions []mvcc.Version) error {
-	r.versionCount.Add(int64(len(versions)))
+	r.fixture.prefetchedCount.Add(int64(len(versions)))
+	if len(versions) > 0 && bytes.HasPrefix(versions[0].Key, []byte("old/")) {
+		r.fixture.oldValuesMutex.RLock()
+		defer r.fixture.oldValuesMutex.RUnlock()
+	}
 	return r.Store.PrefetchValues(versions)
 }
 
@@ -43,7 +50,7 @@ func newFixture(t testing.TB, options Options) *fixture {
 	// The ratio is that of the defaults. A stream stalled within a revision delays reclamation for this long.
 	pinTimeout := 120 * options.MonitorInterval
 	f := &fixture{Fixture: mvcctest.New(t, mvcctest.Options{Store: mvcc.Options{PinTimeout: pinTimeout}}), t: t}
-	options.Store, options.Pacer, options.Logger = prefetchRecorder{f.Store, &f.prefetchedCount}, cmp.Or(options.Pacer, budget.NewPacer(1)), slog.New(slog.DiscardHandler)
+	options.Store, options.Pacer, options.Logger = prefetchRecorder{f.Store, f}, cmp.Or(options.Pacer, budget.NewPacer(1)), slog.New(slog.DiscardHandler)
 	options.CacheSizeBytes = cmp.Or(options.CacheSizeBytes, 8<<20)
 	options.SendPool = cmp.Or(options.SendPool, budget.NewPool("send", 64<<20))
 	options.WatcherPool = cmp.Or(options.WatcherPool, budget.NewPool("watchers", 64<<20))

@@ -122,6 +122,8 @@ type Hub struct {
 	publishedRevision atomic.Int64
 	// catchUpRevision was published a few seconds ago. The delivery of older events is bulk work.
 	catchUpRevision atomic.Int64
+	// liveRevision was published liveIntervalCount monitor intervals ago.
+	liveRevision atomic.Int64
 
 	// mutex protects the fields below.
 	mutex   sync.Mutex
@@ -216,7 +218,7 @@ func (h *Hub) addWatcher(w *watcher, keyRange mvcc.KeyRange) (current, compacted
 	w.next = mvcc.Sequence{Revision: cmp.Or(w.startRevision, current+1)}
 	w.deliveredRevision = w.next.Revision - 1
 	h.index.add(w, keyRange)
-	w.extendCursor(w.next, mvcc.AtRevision(current))
+	w.wasCurrent = !w.extendCursor(w.next, mvcc.AtRevision(current))
 	h.metrics.watchers.Inc()
 	return current, compacted
 }

@@ -82,7 +82,7 @@ func (s *stream) planMessage(w *watcher, from, last mvcc.Sequence, limitBytes in
 			return true
 		})
 		if errors.Is(err, errNotCached) {
-			err = s.waitForLoad(from)
+			err = s.waitForLoad(w, from)
 		}
 		if err != nil {
 			return plan, err
@@ -101,7 +101,7 @@ func (s *stream) writePieces(w *watcher, plan messagePlan, prefix []byte, pin *m
 	writePiece := func() error {
 		b, err := s.collectBatch(w, from, plan.last, skipBytes, plan.largestKeyBytes)
 		if errors.Is(err, errNotCached) {
-			return s.waitForLoad(from)
+			return s.waitForLoad(w, from)
 		}
 		if err != nil {
 			return err
@@ -144,8 +144,8 @@ func (s *stream) writePieces(w *watcher, plan messagePlan, prefix []byte, pin *m
 }
 
 // waitForLoad blocks the sender until the events at sequence may be cached.
-func (s *stream) waitForLoad(sequence mvcc.Sequence) error {
-	s.hub.events.requestLoad(s, sequence)
+func (s *stream) waitForLoad(w *watcher, sequence mvcc.Sequence) error {
+	s.hub.events.requestLoad(s, loadRequest{sequence: sequence, isLive: w.isLiveAt(sequence)})
 	s.readCount.Add(1)
 	s.leaveWorker()
 	select {

@@ -11,6 +11,8 @@ import (
 const (
 	// Reclamation waits for watchers that are at most this many monitor intervals behind: 5 s by default.
 	pinIntervalCount = 20
+	// A watcher that was current stays live while it is at most this many intervals behind: 20 s by default.
+	liveIntervalCount = 80
 	// Under memory pressure, one check frees 1/pressureReleaseDivisor of the send pool.
 	pressureReleaseDivisor = 4
 )
@@ -22,7 +24,7 @@ type monitor struct {
 	// pin is nil if the store refused it.
 	pin *mvcc.Pin
 	// recentRevisions holds the published revision of the last checks, oldest first.
-	recentRevisions [pinIntervalCount]mvcc.Revision
+	recentRevisions [liveIntervalCount]mvcc.Revision
 	sampledStreams  []*stream
 }
 
@@ -56,8 +58,9 @@ func (m *monitor) checkStreams(now time.Time) {
 	defer clear(m.sampledStreams)
 
 	published := m.getPublishedRevision()
-	pinFloor, pinRevision := m.recentRevisions[0]+1, published+1
-	m.recentRevisions = [pinIntervalCount]mvcc.Revision(append(m.recentRevisions[1:], published))
+	pinFloor, pinRevision := m.recentRevisions[liveIntervalCount-pinIntervalCount]+1, published+1
+	m.liveRevision.Store(int64(m.recentRevisions[0]))
+	m.recentRevisions = [liveIntervalCount]mvcc.Revision(append(m.recentRevisions[1:], published))
 	m.catchUpRevision.Store(int64(pinFloor))
 	var stalled []stalledStream
 	for _, s := range m.sampledStreams {

@@ -168,7 +168,7 @@ func TestLoaderMergesScansFromLowestRevision(t *testing.T) {
 				continue
 			}
 			require.ErrorIs(t, err, errNotCached)
-			cache.requestLoad(s, positions[s])
+			cache.requestLoad(s, loadRequest{sequence: positions[s]})
 		}
 		if block, limit := cache.beginLoad(0); block != nil {
 			var err error

@@ -62,7 +62,7 @@ func newValueLoader(events *eventCache, values *valueCache, bufferBytes int64) *
 // dense backlog through last and lacks a value. No event is requested twice for one
 // watcher, so a client that is too slow for the cache at most doubles its reads.
 func (l *valueLoader) requestMissingValues(w *watcher, b *batch, last mvcc.Sequence) error {
-	if isDense := b.isFull || len(b.events) >= denseEventCount; !b.isHistorical || !isDense || b.next.Revision <= w.loadEndRevision {
+	if isDense := b.isFull || len(b.events) >= denseEventCount; !b.isCatchUp || !isDense || b.next.Revision <= w.loadEndRevision {
 		return nil
 	}
 	missing := l.findMissingValue(w, b.events)
@@ -74,7 +74,7 @@ func (l *valueLoader) requestMissingValues(w *watcher, b *batch, last mvcc.Seque
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.requestCount++
-	l.requests[w] = valueRequest{loadRequest{b.events[0].Version.Sequence, l.requestCount}, last, missing.Sequence}
+	l.requests[w] = valueRequest{loadRequest{sequence: b.events[0].Version.Sequence, ordinal: l.requestCount}, last, missing.Sequence}
 	l.wakeup.Notify()
 	return errValuesRequested
 }

@@ -1,7 +1,9 @@
 package watch
 
 import (
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/require"
@@ -36,7 +38,7 @@ func TestValueLoaderMergesWatchersFromLowestRevision(t *testing.T) {
 		for w, index := range positions {
 			for ; index < revisionCount && !w.awaitsValues.Load(); index++ {
 				b := &batch{events: block.events[index : index+1], isFull: true}
-				b.next, b.isHistorical = mvcc.Sequence{Revision: b.events[0].Version.Sequence.Revision + 1}, true
+				b.next, b.isCatchUp = mvcc.Sequence{Revision: b.events[0].Version.Sequence.Revision + 1}, true
 				if err := loader.requestMissingValues(w, b, end.GetPredecessor()); err != nil {
 					require.ErrorIs(t, err, errValuesRequested)
 					break
@@ -72,4 +74,39 @@ func TestWatchersThatAwaitValuesBlockNobodyAndCanBeCancelled(t *testing.T) {
 
 	releaseWorker()
 	require.NoError(t, c.receiveAll())
+}
+
+func TestDelayedCurrentWatcherDoesNotWaitForCatchUp(t *testing.T) {
+	t.Parallel()
+	const keyCount = 3000
+	f := newFixture(t, Options{CacheSizeBytes: 1 << 20, BatchSizeBytes: 8 << 10, Pacer: budget.NewPacer(2), MonitorInterval: time.Hour})
+	f.putKeys("old/", keyCount, 500)
+	f.putKeys("live/", keyCount, 500)
+	f.waitForPublication()
+	request := newPrefixRequest("live/", 0)
+	request.PrevKv = true
+	live := f.startWatch(request)
+
+	// The value loader waits for the disk on behalf of a watcher that catches up.
+	f.oldValuesMutex.Lock()
+	unblockDisk := sync.OnceFunc(f.oldValuesMutex.Unlock)
+	defer unblockDisk()
+	old := f.startWatch(newPrefixRequest("old/", 1))
+	waitUntil(t, func() bool { return f.prefetchedCount.Load() > 0 })
+
+	// The client reads nothing until its events have left the ring.
+	f.putKeys("live/", keyCount, 500)
+	f.waitForPublication()
+	require.NoError(t, live.receiveAll())
+	unblockDisk()
+	require.NoError(t, old.receiveAll())
+}
+
+func TestLoadersPreferLiveRequestsThenTheLowestSequence(t *testing.T) {
+	old, newer := loadRequest{sequence: mvcc.Sequence{Revision: 2}, ordinal: 3}, loadRequest{sequence: mvcc.Sequence{Revision: 5}, ordinal: 1}
+	live := loadRequest{sequence: mvcc.Sequence{Revision: 9}, isLive: true, ordinal: 2}
+	require.True(t, live.isPreferredTo(old, 0))
+	require.False(t, old.isPreferredTo(live, 0))
+	require.True(t, old.isPreferredTo(newer, 0))
+	require.True(t, newer.isPreferredTo(live, oldestRequestPeriod-1))
 }

@@ -42,6 +42,8 @@ type watcher struct {
 	// isSearching means that the last read found no event. The next one is then
 	// located before any send memory is reserved, which makes sparse catch-up cheap.
 	isSearching bool
+	// wasCurrent means that the watcher has had no backlog at some time.
+	wasCurrent bool
 	// startsAtCompaction means that the watcher includes previous values, that startRevision
 	// was the compaction revision at creation, and that checkStartRevision has not passed yet.
 	startsAtCompaction bool
@@ -98,6 +100,12 @@ func (w *watcher) advanceCursor(next mvcc.Sequence) {
 	w.stream.mutex.Lock()
 	defer w.stream.mutex.Unlock()
 	w.next = next
+}
+
+// isLiveAt reports whether w, at sequence, is a current watcher that was briefly delayed. Its
+// reads precede those of catch-up, where the highest revision would be served last.
+func (w *watcher) isLiveAt(sequence mvcc.Sequence) bool {
+	return w.wasCurrent && int64(sequence.Revision) >= w.stream.hub.liveRevision.Load()
 }
 
 // getDeliveredRevision returns the revision after which the client resumes.
