@@ -22,6 +22,10 @@ const (
 	// cost CPU in wakeups, so their number follows the budget.
 	bytesPerThread     = 256 << 20
 	minimumThreadCount = 4
+	// Up to baseThreadCount, a thread needs only baseBytesPerThread. With fewer threads, the workers
+	// of one class of bulk work occupy them all, and the runtime polls the network only every 10 ms.
+	baseThreadCount    = 8
+	baseBytesPerThread = 64 << 20
 	// sheddingCollectionInterval is how often a shedding member collects garbage,
 	// because it may allocate too little to learn that its live memory has shrunk.
 	sheddingCollectionInterval = 2 * time.Second
@@ -32,7 +36,8 @@ const (
 // and sheds load as that nears the budget. A process calls it once.
 func (p *Plan) Enforce(ctx context.Context, logger *slog.Logger, registerer prometheus.Registerer) {
 	if os.Getenv("GOMAXPROCS") == "" {
-		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), max(minimumThreadCount, int(p.TotalBytes/bytesPerThread))))
+		threadCount := max(minimumThreadCount, min(p.TotalBytes/baseBytesPerThread, baseThreadCount), p.TotalBytes/bytesPerThread)
+		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), int(threadCount)))
 	}
 	readCgroup, err := cgroupstat.OpenOwn()
 	if err != nil {
