@@ -173,5 +173,6 @@ func (s *Server) dispatchConnection(connection *connection, isGRPCAllowed bool) 
 	if !isGRPC {
 		return s.httpListener.handOff(connection)
 	}
+	connection.yieldReader(ctx, s.handshakes, 0)
 	return s.grpcListener.handOff(newFrameReader(connection))
 }

@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
-	"runtime"
 	"syscall"
 
 	"golang.org/x/net/http2"
@@ -122,7 +121,7 @@ func (r *frameReader) readHeader() error {
 	// A refused stream is charged to no pool, so its handler must run before many more arrive.
 	if r.refusalCount == maxPendingRefusalCount {
 		r.refusalCount = 0
-		runtime.Gosched()
+		r.yieldReader(r.server.ctx, r.server.refusedReaders, readBufferBytes)
 	}
 	for filledCount := 0; filledCount < frameHeaderBytes; {
 		count, err := r.readBuffered(r.header[filledCount:])

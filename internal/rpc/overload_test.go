@@ -258,3 +258,21 @@ func TestRefusedStreamsLeaveNothingInMemory(t *testing.T) {
 	}
 	require.Less(t, countHeapObjects()-initialCount, int64(callCount/2))
 }
+
+func TestHandshakesWaitForIdleThreadsAndProbesDoNot(t *testing.T) {
+	server := startServer(t, echoMessage)
+	for range yieldQueueWidth {
+		server.server.handshakes <- struct{}{}
+	}
+	client, result := server.dial(t), make(chan error, 1)
+	go func() {
+		result <- client.Invoke(t.Context(), methodName, wrapperspb.Bytes(nil), &wrapperspb.BytesValue{})
+	}()
+	waitUntil(t, func() bool { return server.plan.Writes.PausedInput.GetUsedBytes() > 0 })
+	response, err := http.Get("http://" + server.address)
+	require.NoError(t, err)
+	require.NoError(t, response.Body.Close())
+	require.Empty(t, result)
+	<-server.server.handshakes
+	require.NoError(t, <-result)
+}

@@ -34,6 +34,7 @@ const (
 type fixture struct {
 	plan    *budget.Plan
 	address string
+	server  *Server
 }
 
 // startServer serves handle, and requires that every reservation is released at the end.
@@ -57,7 +58,7 @@ func startServerOfKind(t *testing.T, kind MethodKind, tlsConfig *tls.Config, han
 			waitUntil(t, func() bool { return pool.GetUsedBytes() == 0 })
 		}
 	})
-	return fixture{plan, listener.Addr().String()}
+	return fixture{plan, listener.Addr().String(), server}
 }
 
 func waitUntil(t *testing.T, condition func() bool) {

@@ -92,6 +92,8 @@ type Server struct {
 	// sweepCount is the clock of the timeouts that the sweeper enforces. It starts at 1.
 	sweepCount  atomic.Int64
 	readBuffers sync.Pool
+	// handshakes delays new gRPC connections, and refusedReaders those whose streams are refused.
+	handshakes, refusedReaders yieldQueue
 
 	// mutex protects the fields below. It is never held with a connection's mutex.
 	mutex       sync.Mutex
@@ -127,6 +129,8 @@ func NewServer(options Options, methods []Method) *Server {
 	}
 	server.ctx, server.cancel = context.WithCancel(context.Background())
 	server.sweepCount.Store(1)
+	server.handshakes, server.refusedReaders = newYieldQueue(), newYieldQueue()
+	yieldRepeatedRequests(server.httpServer)
 	server.readBuffers.New = func() any { return new([readBufferBytes]byte) }
 	server.grpcServer = grpc.NewServer(
 		grpc.InTapHandle(server.admitStream),
