@@ -47,7 +47,7 @@ func (n *Node) callLeader(ctx context.Context, payload []byte) ([]byte, error) {
 	if err := n.waitForLeader(ctx, 0); err != nil {
 		return nil, err
 	}
-	if !n.lockCore() {
+	if n.lockForClient(); !n.keepLockIfRunning() {
 		return nil, ErrStopped
 	}
 	current := n.view.Load()
@@ -61,7 +61,7 @@ func (n *Node) callLeader(ctx context.Context, payload []byte) ([]byte, error) {
 	isSent := n.send(current.leader, protocol.CallRequest{ID: id, Payload: payload})
 	n.unlock()
 	defer func() {
-		n.mutex.Lock()
+		n.lockForClient()
 		defer n.mutex.Unlock()
 		delete(n.calls.pending, id)
 	}()

@@ -55,6 +55,8 @@ type Node struct {
 	callSlots   chan struct{}
 	proposals   sync.Pool
 
+	// clientMutex is held by the one client request that waits for mutex.
+	clientMutex sync.Mutex
 	// mutex protects the Core and the fields below. It is released with unlock.
 	mutex sync.Mutex
 	// core and disk are nil until the member has an identity.
@@ -191,6 +193,20 @@ func (n *Node) startCore(identity protocol.Identity) error {
 // lockCore takes the mutex and returns true if the Core is running. Otherwise it leaves the mutex unlocked.
 func (n *Node) lockCore() bool {
 	n.mutex.Lock()
+	return n.keepLockIfRunning()
+}
+
+// lockForClient takes the mutex. Ticks, peer messages and the disk workers wait
+// for at most one client request, so thousands of those cannot delay a heartbeat.
+func (n *Node) lockForClient() {
+	if !n.mutex.TryLock() {
+		n.clientMutex.Lock()
+		n.mutex.Lock()
+		n.clientMutex.Unlock()
+	}
+}
+
+func (n *Node) keepLockIfRunning() bool {
 	if n.core == nil || n.core.GetError() != nil {
 		n.unlock()
 		return false

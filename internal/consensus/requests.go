@@ -35,7 +35,7 @@ func (n *Node) lockServingCore(ctx context.Context) error {
 	if err := n.WaitServing(ctx); err != nil {
 		return err
 	}
-	if !n.lockCore() {
+	if n.lockForClient(); !n.keepLockIfRunning() {
 		return ErrStopped
 	}
 	return nil
@@ -84,7 +84,7 @@ func (n *Node) propose(ctx context.Context, data []byte) (any, error) {
 
 // abandonProposal returns nil if the proposal has completed in the meantime.
 func (n *Node) abandonProposal(proposal *protocol.Proposal) error {
-	n.mutex.Lock()
+	n.lockForClient()
 	defer n.mutex.Unlock()
 	select {
 	case <-proposal.Signal:

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -22,4 +23,29 @@ func TestPacerSeesAnApplyBacklogThroughout(t *testing.T) {
 		}
 		require.Zero(t, sample.index)
 	})
+}
+
+func TestWorkersDoNotWaitForEveryClientRequest(t *testing.T) {
+	const clientCount = 1000
+	var n Node
+	var started, clients sync.WaitGroup
+	servedCount, isWorkerServed := 0, false
+	started.Add(clientCount)
+	for range clientCount {
+		clients.Go(func() {
+			started.Done()
+			n.lockForClient()
+			defer n.mutex.Unlock()
+			if !isWorkerServed {
+				servedCount++
+				time.Sleep(5 * time.Millisecond)
+			}
+		})
+	}
+	started.Wait()
+	n.mutex.Lock()
+	isWorkerServed = true
+	n.mutex.Unlock()
+	clients.Wait()
+	require.Less(t, servedCount, clientCount/2)
 }
