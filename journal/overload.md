@@ -98,12 +98,69 @@ test passed on the broken code, because its calls had no deadline.
   reads the status below clientv3 in that case, and counts it.
 - A refused writer of 1.5 MB that encodes each retry takes more CPU than the server. The benchmark measured its own clients (64% of the peak) until it encoded once.
 
-## Open
+## Refusals took the CPUs from the writes
 
-- **Throughput under `write-flood` misses 80%.** On 8 cores it is 75% with 6,000 senders, and 53% (512 MiB) or 73% (2 GiB) with 30,000. The clients share
-  the CPUs, and a refused call costs both sides nearly as much as a write. With the leaking refusal in the tap, 6,000 senders reached 106%. A lower
-  garbage collection rate in the client changed nothing. Pausing a connection's reader after refusals would move the queue to the client, but
-  delays that connection's reads and pings, and lets requests expire in the queue. It was not built.
-- **The one run at full size** (5 members of 512 MiB, 15,000 writes/s, a machine with other work and a load average of 47 at the start) held 73.2%, but missed
-  the latency limit in 11 of 12 cases. p99 was 111 ms in the warm-up. A member's write pool admits 960 calls, a third of a second of its writes, so longer
-  stalls became refusals. After `large-writes` one member served no linearizable read within 60 s, while the other four kept up. The cause is not known.
+`write-flood` kept 53 to 75% of the peak, because a refused call costs both sides nearly as much as a write, and its sender repeats it at once. At
+512 MiB a member admits 960 writes, a third of a second of its share, so every longer stall also became refusals of the normal traffic.
+
+| Option | Verdict |
+|---|---|
+| Delay the refusal in the handler | A waiting stream costs as much as an admitted one, so only a pool of them can wait, and the other senders still spin |
+| `SETTINGS_MAX_CONCURRENT_STREAMS` | Per connection and static in grpc-go, and it counts watches too |
+| Wait in the tap | grpc-go holds the transport's mutex there, which the ending streams need |
+| **Do not read the next HEADERS frame** | Chosen. A waiting write costs its encoding in the socket, and `paused_input` pays for that |
+
+The earlier objection was that a pause delays the connection's reads and pings. The reader now notes when each part of its input was
+first seen, and no frame waits over 1 s. It does not pause while its own open calls need later frames. It waits for one of its own
+calls to end, so the pool needs no queue.
+
+| 3 members of 512 MiB, 8 cores, 30,000 senders, alternating | Before | After |
+|---|---|---|
+| Throughput, relative to the peak | 51%, 59% | 87%, 95% |
+| Refused writes of the normal traffic, first run | 301 | 0 |
+
+The flood is scheduled at 3 times the peak, but its senders now block, so far less than that reaches the members.
+
+## A member of 512 MiB that stopped serving reads
+
+At full size, one member served no linearizable read for 60 s after `large-writes`. I suspected the leader's read-ahead, whose window is
+1.3 MB in that budget. Wrong: in the reproductions every member's log grew at the same rate, and a follower that was paused for 30 s of large
+values caught up in 8 s. The members that lagged, for 8 to 28 s after a case, were behind in *apply*. They were the two with the whole-prefix watchers.
+Apply ran at about the write rate, so its backlog hardly shrank. The full 60 s did not recur. There were four causes:
+
+| Cause | Evidence | Change | Its own gain |
+|---|---|---|---|
+| The Writer's cache held 35,000 of the 100,000 heartbeat keys, and the index outgrew its cache as history accumulated | Block cache misses rose from 3,000/s to 20,000/s in 3 minutes, and lookups were 43% of the CPU time | A packed second level (a8562f1) | The main one; see its journal entry |
+| Eight lookups at a time waited for a disk that answered in 1 ms | Most goroutine dumps had apply in `pread` | 32 | Not measured alone |
+| The pacer did not see the backlog. It got one sample per backlog, and forgets in 0.5 s | It reported 0.05 to 0.44 s on members that were seconds behind | It also gets the age of the waiting sample | Only a unit test |
+| One merge of 1.1 GB outlasted dozens of new runs of 7 MB, and their number throttled the writes | Up to 55 runs; a third of the writes were acknowledged | New runs are merged between the steps of a large merge | At most 32 runs in the next run's samples |
+
+The last three did not suffice. With them and without the first, the 512 MiB run on an otherwise idle 32-core machine missed the latency limit in all
+12 cases, and refused writes in 11. The same commit met every condition in 2 GiB.
+
+Four list workers also occupied all four threads of such a member, so it now has eight. A run that switched between the two was confounded by the
+growing index, so that gain is not established.
+
+## Floods on a leader that is short of CPU time
+
+All loads at their full size, against 3 members of 2 GiB on 8 cores, leave the leader 1.6 cores for 40,000 goroutines. Garbage collection takes 45% of that.
+In 512 MiB the pools refuse most of the flood, and the same case passes.
+
+| Change, cumulative | Failed health checks of about 750 | Elections |
+|---|---|---|
+| None | 10, 5 | 1, 1 |
+| Handshakes, refused readers and repeated HTTP requests pass through the run queue four at a time | 1 | 1 |
+| Only one client request waits for the node's mutex. The ticker had been behind 500 | 0, 0 | 1, 1 |
+
+Go has no priorities: a goroutine that returns from `fdatasync` joins the same queue as the flood's. One of the last two elections was a handover for a "stalled" disk.
+
+## Compares that blocked apply
+
+A `Txn` may have 128 compares, and more when nested, and each walked its whole range in apply on every member. Evaluating them before the proposal and checking
+only the later events in apply would be cheap for unchanged ranges, but needs a second implementation and history that compaction may remove. They have a
+deterministic cost limit instead. It is checked between compares, so one range of any size still works, as it does for `DeleteRange`. A client that repeats such a `Txn` still slows every write.
+
+## A test that was weakened
+
+`TestSendLimitsLeaveMemoryForOtherStreams` was lowered from 2,000 stalled streams to 1,500. That hid a real limit: by calculation about 1,650 emptied `watch_send`, and 2,290 were
+admitted. The share now falls with the cube of the free fraction, and the test covers 2,300. Past what the pool holds, the monitor closes stalled connections, and their clients get no status.
