@@ -117,32 +117,41 @@ func (b *block) writeData(offset int, source []byte) {
 	b.visitData(offset, offset+len(source), func(data []byte) { source = source[copy(data, source):] })
 }
 
-// fillPiece appends the bytes of keyRange as one run, without copying them. If the
-// piece fills up, it returns the first key that it left out, which is valid as long as b is reachable.
-func (b *block) fillPiece(output *piece, keyRange mvcc.KeyRange) (nextKey []byte) {
+// fillPiece appends the versions of keyRange that are live at point, without
+// copying them. If the piece fills up, it returns the key of the first version
+// that it left out, which is valid as long as b is reachable.
+func (b *block) fillPiece(output *piece, keyRange mvcc.KeyRange, point mvcc.Sequence) (nextKey []byte) {
+	pointIndex, _ := b.findPoint(point)
 	first, end := b.findEntries(keyRange)
-	if first >= end {
-		return nil
+	// [runStart, runEnd) is selected but not yet appended. Pages below nextPage need no further reference.
+	var runStart, runEnd, nextPage int
+	for index := first; index < end; index++ {
+		if !b.entries[index].isLiveAt(pointIndex) {
+			continue
+		}
+		entryStart, entryEnd := b.getOffset(index), b.getOffset(index+1)
+		if entryEnd > nextPage*b.pageSizeBytes {
+			pages := b.pages[max(nextPage, entryStart/b.pageSizeBytes) : (entryEnd-1)/b.pageSizeBytes+1]
+			if requiredBytes := len(pages) * b.pageSizeBytes; output.heldBytes+requiredBytes > output.capacityBytes {
+				// One more page covers any alignment in a reloaded block.
+				output.requiredBytes = requiredBytes + b.pageSizeBytes
+				nextKey = b.getKey(index)
+				break
+			}
+			for _, page := range pages {
+				output.holdBuffer(page.addReference())
+			}
+			nextPage = (entryEnd-1)/b.pageSizeBytes + 1
+		}
+		if entryStart != runEnd {
+			b.visitData(runStart, runEnd, output.appendSlice)
+			runStart = entryStart
+		}
+		runEnd = entryEnd
+		output.pairCount++
 	}
-	firstPage := b.getOffset(first) / b.pageSizeBytes
-	getPages := func(endIndex int) []*buffer { return b.pages[firstPage : (b.getOffset(endIndex)-1)/b.pageSizeBytes+1] }
-	count := sort.Search(end-first, func(index int) bool {
-		return output.heldBytes+len(getPages(first+index+1))*b.pageSizeBytes > output.capacityBytes
-	})
-	if count == 0 {
-		// One more page covers any alignment in a reloaded block.
-		output.requiredBytes = (len(getPages(first+1)) + 1) * b.pageSizeBytes
-		return b.getKey(first)
-	}
-	for _, page := range getPages(first + count) {
-		output.holdBuffer(page.addReference())
-	}
-	b.visitData(b.getOffset(first), b.getOffset(first+count), output.appendSlice)
-	output.pairCount += int64(count)
-	if first+count < end {
-		return b.getKey(first + count)
-	}
-	return nil
+	b.visitData(runStart, runEnd, output.appendSlice)
+	return nextKey
 }
 
 func (b *block) addReference() *block {

@@ -49,8 +49,6 @@ type cache struct {
 	throttledCount int
 	deadlineTimer  *time.Timer
 	generations    generations
-	// openCursorCount includes blocked lists.
-	openCursorCount int
 	// cursors holds the lists that make progress.
 	cursors map[*cursor]struct{}
 	// hints holds the positions of paginated lists between two pages.
@@ -402,5 +400,5 @@ func (c *cache) dropBlockLocked(target *slot) {
 
 func (c *cache) addUsedBytesLocked(deltaBytes int64) {
 	c.usedBytes += deltaBytes
-	c.scanner.metrics.cacheBytes.Add(float64(deltaBytes))
+	c.scanner.metrics.cacheBytes.Set(float64(c.usedBytes))
 }

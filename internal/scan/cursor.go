@@ -69,7 +69,6 @@ func (c *cache) openCursor(ctx context.Context, selected *selection) *cursor {
 	if opened.isLarge {
 		opened.generation = c.generations.assignGeneration(opened.point.Revision, time.Now())
 	}
-	c.openCursorCount++
 	id := hintID{opened.point, string(opened.rangeEnd)}
 	if previous, isFound := c.hints[id]; isFound && bytes.Compare(opened.remaining.Start, previous.remaining.Start) <= 0 {
 		// No page went to another member, so the next one is expected here too.
@@ -108,7 +107,7 @@ func (c *cursor) fillPiece(output *piece) (isLast bool, err error) {
 		if err != nil {
 			return false, err
 		}
-		nextKey := current.fillPiece(output, c.remaining)
+		nextKey := current.fillPiece(output, c.remaining, c.point)
 		current.removeReference()
 		if nextKey != nil {
 			c.remaining.Start = append(c.remaining.Start[:0], nextKey...)
@@ -134,9 +133,8 @@ func (c *cursor) closeSource(isComplete bool) {
 	c.cache.mutex.Lock()
 	defer c.cache.mutex.Unlock()
 	delete(c.cache.cursors, c)
-	c.cache.openCursorCount--
 	if isComplete && c.hasNextPage && hintOverheadBytes+len(c.remaining.End)+2*len(c.rangeEnd) <= hintSizeBytes &&
-		int64(len(c.cache.hints)) < c.cache.fullLimitBytes/metadataShare/2/hintSizeBytes {
+		int64(len(c.cache.hints)) < c.cache.limitBytes/metadataShare/2/hintSizeBytes {
 		c.cache.hints[hintID{c.point, string(c.rangeEnd)}] = hint{
 			listPosition: listPosition{
 				point: c.point, remaining: mvcc.KeyRange{Start: c.remaining.End, End: bytes.Clone(c.rangeEnd)},

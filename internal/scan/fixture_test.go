@@ -8,7 +8,6 @@ import (
 	"math/rand/v2"
 	"strconv"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -52,7 +51,6 @@ func newFixture(t *testing.T, options Options) *fixture {
 	options.SendPool = cmp.Or(options.SendPool, budget.NewPool("list_send", 8<<20))
 	options.Pacer = cmp.Or(options.Pacer, budget.NewPacer(2))
 	f.scanner = New(options)
-	f.scanner.cache.quietPeriod = time.Millisecond
 	slotCount := f.scanner.admission.freeSlotCount
 	t.Cleanup(func() {
 		f.scanner.Close()
@@ -63,9 +61,7 @@ func newFixture(t *testing.T, options Options) *fixture {
 		require.LessOrEqual(t, f.scanner.counts.usedBytes, f.scanner.counts.limitBytes)
 		require.Empty(t, f.scanner.counts.builds)
 		require.Len(t, f.scanner.spareBatches, cap(f.scanner.spareBatches))
-		for _, cohort := range f.scanner.cache.getCaches() {
-			requireIdleCache(t, cohort)
-		}
+		requireIdleCache(t, f.scanner.cache)
 	})
 	return f
 }

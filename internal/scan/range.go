@@ -33,12 +33,6 @@ func (r *Response) answerRange(request *pb.RangeRequest, newHeader HeaderFunctio
 	q := newRangeQuery(request)
 	for {
 		currentRevision, _ := r.scanner.store.GetRevisions()
-		if r.isAdmitted && !q.isContinuation && q.isCacheable() {
-			var err error
-			if currentRevision, err = r.scanner.cache.joinCohort(r.ctx); err != nil {
-				return err
-			}
-		}
 		point, queuePriority := mvcc.AtRevision(currentRevision), priorityNewList
 		if request.Revision > int64(currentRevision) {
 			return fmt.Errorf("%w: read revision %d > current revision %d", mvcc.ErrFutureRevision, request.Revision, currentRevision)

@@ -97,7 +97,7 @@ type Scanner struct {
 	buffers      bufferPool
 	spareBatches chan *versionBatch
 	admission    *admission
-	cache        *cohorts
+	cache        *cache
 	counts       *countCache
 	// getZeros returns read-only bytes for padding.
 	getZeros func() []byte
@@ -134,10 +134,7 @@ func New(options Options) *Scanner {
 		getZeros:                sync.OnceValue(func() []byte { return make([]byte, paddingPieceBytes) }),
 	}
 	s.admission = newAdmission(listCount, s.metrics)
-	s.cache = &cohorts{
-		scanner: s, fullLimitBytes: blockCacheBytes, limitBytes: blockCacheBytes, blockSizeBytes: blockSizeBytes,
-		pageSizeBytes: chunkSizeBytes / pagesPerChunk, quietPeriod: gatherQuietPeriod, caches: map[mvcc.Sequence]*cache{},
-	}
+	s.cache = newCache(s, blockCacheBytes, blockSizeBytes, chunkSizeBytes/pagesPerChunk)
 	return s
 }
 
@@ -147,25 +144,25 @@ func (s *Scanner) GetPools() []*budget.Pool {
 }
 
 // ShrinkCache makes the block cache sizeBytes smaller than its full size, and evicts what no longer fits.
-func (s *Scanner) ShrinkCache(sizeBytes int64) { s.cache.shrinkCaches(sizeBytes) }
+func (s *Scanner) ShrinkCache(sizeBytes int64) {
+	c := s.cache
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.limitBytes = max(c.fullLimitBytes-sizeBytes, c.fullLimitBytes/4); c.usedBytes > c.limitBytes {
+		c.evictLocked()
+	}
+}
 
 // Close cancels the block loads and waits for them. Afterwards the Scanner
 // accesses the Store only on behalf of responses that are still open.
-func (s *Scanner) Close() {
-	for _, cohort := range s.cache.getCaches() {
-		cohort.close()
-	}
-}
+func (s *Scanner) Close() { s.cache.close() }
 
 // GetOldestListedRevision returns the lowest revision of the lists that make
 // progress or are between two pages, and false if there is none.
 func (s *Scanner) GetOldestListedRevision() (mvcc.Revision, bool) {
-	var positions []listPosition
-	for _, cohort := range s.cache.getCaches() {
-		cohort.mutex.Lock()
-		positions = append(positions, cohort.getPositionsLocked()...)
-		cohort.mutex.Unlock()
-	}
+	s.cache.mutex.Lock()
+	defer s.cache.mutex.Unlock()
+	positions := s.cache.getPositionsLocked()
 	if len(positions) == 0 {
 		return 0, false
 	}

@@ -112,12 +112,24 @@ func TestReadErrorReachesClientAndIsNotCached(t *testing.T) {
 	}
 	_, err := f.readAndVerify(newFakeStream(), newListRequest(), false)
 	require.ErrorIs(t, err, mvcc.ErrCorrupt)
-	for _, cohort := range f.scanner.cache.getCaches() {
-		cohort.loads.Wait()
-	}
+	f.scanner.cache.loads.Wait()
 	isRepaired.Store(true)
 	_, err = f.readAndVerify(newFakeStream(), newListRequest(), false)
 	require.NoError(t, err)
+}
+
+func TestListsAtDifferentRevisionsShareValues(t *testing.T) {
+	f, random := newListFixture(t, Options{})
+	_, err := f.readAndVerify(newFakeStream(), newListRequest(), true)
+	require.NoError(t, err)
+	firstReadBytes := testutil.ToFloat64(f.scanner.metrics.readBytes)
+	for range 5 {
+		index := random.IntN(listKeyCount)
+		f.putKeys(random, index, index+1, 1000)
+		_, err := f.readAndVerify(newFakeStream(), newListRequest(), true)
+		require.NoError(t, err)
+	}
+	require.Less(t, testutil.ToFloat64(f.scanner.metrics.readBytes), 1.1*firstReadBytes)
 }
 
 func TestCountTablesAreDerivedInBothDirections(t *testing.T) {
@@ -466,7 +478,11 @@ func TestShrunkCacheEvictsAndStillServes(t *testing.T) {
 		require.NoError(t, err)
 	}
 	cache := f.scanner.cache
-	getUsedBytes := func() int64 { return int64(testutil.ToFloat64(f.scanner.metrics.cacheBytes)) }
+	getUsedBytes := func() int64 {
+		cache.mutex.Lock()
+		defer cache.mutex.Unlock()
+		return cache.usedBytes
+	}
 	listKeys()
 	require.Greater(t, getUsedBytes(), cache.fullLimitBytes/4)
 	f.scanner.ShrinkCache(cache.fullLimitBytes)

@@ -207,7 +207,7 @@ func (r *Response) sendSelection(selected *selection, framePiece func(output *pi
 		}
 		// A later page may consist of one piece, so that piece is paced too.
 		if r.isAdmitted && (r.isStarted || selected.isContinuation) {
-			if err := r.scanner.cache.waitToSend(r.ctx, source, r.scanner.chunkSizeBytes); err != nil {
+			if err := r.scanner.cache.waitToSend(r.ctx, r.scanner.chunkSizeBytes); err != nil {
 				return err
 			}
 		}
