@@ -36,6 +36,8 @@ model-checked only in part, so the production code had to run in a seeded simula
 
 These depend on the pinned version's behavior. The simulation exercises each of them.
 
+Under independent clients the leader now also paces its entries; see [write-path.md](write-path.md).
+
 ## Measurements
 
 `go test ./internal/consensus -bench Requests`: five members in one process on an 8-core VM with one disk, 600-byte requests,

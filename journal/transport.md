@@ -16,6 +16,11 @@ The code and raw results of the experiments below are in commit 984d3ef (`experi
 The price of the choice: `ReadMessageHeader`, `Read` and `Write` of the transport stream are not public API, and a single stream
 cannot be reset without closing its connection. They are confined to `internal/rpc`, whose tests pin each behavior.
 
+A later profile of the whole storm put grpc-go's share at 1 core of a member's 2.75: 0.6 for 3,000 Puts/s with their wakeups, and 0.4 in its writer for
+list bytes, which it copies into a write buffer. I estimated that a server on `x/net/http2`'s framer, writing shared buffers from the handler's goroutine, would save 0.5 to 0.7 cores.
+That is more than the experiment's lower bound above suggests, and it was not measured. It was rejected again: flow control, keepalive and the defenses against floods of
+frames would become ours to maintain.
+
 ## What the probes corrected
 
 The first experiment's rules used only public API. Probes then showed that five of its eight rules did not hold:
