@@ -90,6 +90,14 @@ restore, a second process, a disk that is slow for long, or a snapshot from a co
 - **Fix.** With TLS, the log counts encrypted bytes, and a frame is as old as the first byte of the socket read that completed it.
   `TestCallsInOneTLSRecordShareTheMaximumDelay` timed out after 30 s before the fix.
 
+## The event loader evicted the block that its streams waited for
+
+- **Symptom.** With more than 64 streams catching up, none advanced, and the loader read the same blocks without end. It needs a cache that
+  holds fewer than eight new blocks: keys far above the default limit, or a small budget whose ring advances during the load. Found by reading the code.
+- **Cause.** To save wakeups, the loader had begun to read eight blocks before it answered the requests. That assumed that eight blocks stay cached.
+- **Fix.** It also stops once a quarter of the cache is new, counting the ring's blocks.
+  `TestLoaderKeepsTheRequestedBlockUntilItsStreamsAreWoken` did not end before the fix.
+
 ## Failures in which the test was wrong
 
 - **The peer proxy** collapsed under `-race` on an overloaded machine; see `fault-checking.md`.

@@ -54,6 +54,8 @@ type eventCache struct {
 	spare *eventBlock
 	// tick counts the insertions into blocks.
 	tick uint64
+	// insertedBytes is the size of the insertions since the last beginLoad, those of the ring included.
+	insertedBytes int64
 	// Events up to reclaimedRevision that are not in blocks no longer exist.
 	reclaimedRevision mvcc.Revision
 }
@@ -104,6 +106,7 @@ func (c *eventCache) isCachedLocked(sequence mvcc.Sequence) bool {
 // The newest quarter is exempt, so catch-up does not displace the ring.
 func (c *eventCache) insertLocked(block *eventBlock) {
 	c.sizeBytes += block.getSizeBytes()
+	c.insertedBytes += block.getSizeBytes()
 	for c.sizeBytes > c.limitBytes && len(c.blocks) > 0 {
 		oldestIndex := 0
 		for i, candidate := range c.blocks[:len(c.blocks)-len(c.blocks)/4] {

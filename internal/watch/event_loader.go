@@ -20,6 +20,8 @@ const (
 	maxUnreadStreamCount = 64
 	readerTimeout        = 250 * time.Millisecond
 	readerPollInterval   = time.Millisecond
+	// The loader wakes the streams once 1/unreadCacheDivisor of the cache is new.
+	unreadCacheDivisor = 4
 )
 
 type loadRequest struct {
@@ -118,13 +120,14 @@ func (c *eventCache) loadBlock(ctx context.Context, block *eventBlock, end mvcc.
 }
 
 // continueLoad is beginLoad for the block at sequence, if so many streams wait
-// that waking them for each block would cost more than reading it.
+// that waking them for each block would cost more than reading it. It stops long
+// before the requested block would be evicted, which would repeat the load without end.
 func (c *eventCache) continueLoad(sequence mvcc.Sequence) (*eventBlock, mvcc.Sequence) {
 	c.requestMutex.Lock()
 	defer c.requestMutex.Unlock()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if len(c.requests) <= maxUnreadStreamCount || !c.needsLoadLocked(loadRequest{sequence: sequence}) {
+	if len(c.requests) <= maxUnreadStreamCount || c.insertedBytes > c.limitBytes/unreadCacheDivisor || !c.needsLoadLocked(loadRequest{sequence: sequence}) {
 		return nil, mvcc.Sequence{}
 	}
 	return c.newBlockLocked(sequence), c.getBlockFromLocked(sequence).first
@@ -197,6 +200,7 @@ func (c *eventCache) beginLoad(loadCount int) (*eventBlock, mvcc.Sequence) {
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	c.insertedBytes = 0
 	return c.newBlockLocked(chosen.sequence), c.getBlockFromLocked(chosen.sequence).first
 }
 

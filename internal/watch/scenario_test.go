@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -112,6 +113,24 @@ func TestCatchUpPrefetchesEachValueOnce(t *testing.T) {
 		// The sender itself reads the values of a batch that ends with a block.
 		require.Greater(t, f.prefetchedCount.Load(), valuesPerEvent*keyCount/2)
 		require.LessOrEqual(t, f.prefetchedCount.Load(), valuesPerEvent*keyCount)
+	}
+}
+
+// The loader reads several blocks before it wakes many streams. With keys this long, the cache holds only four.
+func TestLoaderKeepsTheRequestedBlockUntilItsStreamsAreWoken(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, Options{CacheSizeBytes: 768 << 10})
+	f.putKeys(strings.Repeat("k", 56<<10), 4*maxBlocksPerVisit, 10)
+	f.putKeys("key/", 1, 10)
+	f.waitForPublication()
+	releaseWorker := f.occupyCatchUpWorker()
+	var checkers []*historyChecker
+	for range 2 * maxUnreadStreamCount {
+		checkers = append(checkers, f.startWatch(newPrefixRequest("key/", 1)))
+	}
+	releaseWorker()
+	for _, c := range checkers {
+		require.NoError(t, c.receiveAll())
 	}
 }
 
