@@ -14,7 +14,6 @@ const (
 	// maxMergeWidth bounds the read buffers of a merge.
 	maxMergeWidth = 12
 	// A merge is interrupted for merges of newer runs that write at most 1/nestedMergeDivisor of its input.
-	// Their read buffers are smaller by the same factor, which bounds those of all levels together.
 	nestedMergeDivisor = 4
 	// A run is rewritten when more than 1/garbageDivisor of it is garbage.
 	garbageDivisor = 3
@@ -83,7 +82,7 @@ func (s *Store) MergeDueRuns(isBulkLoading func() bool, checker LivenessChecker,
 		if start == end {
 			return nil
 		}
-		if err := s.mergeRunsLocked(start, end, s.bufferSizeBytes, true, checker, runStep); err != nil {
+		if err := s.mergeRunsLocked(start, end, 0, true, checker, runStep); err != nil {
 			return err
 		}
 	}
@@ -95,7 +94,7 @@ func (s *Store) MergeAllRuns(checker LivenessChecker, runStep StepRunner) error 
 	defer s.mergeMutex.Unlock()
 	for end := len(s.GetUsage()); end > 0; {
 		start := max(0, end-maxMergeWidth)
-		if err := s.mergeRunsLocked(start, end, s.bufferSizeBytes, false, checker, runStep); err != nil || start == 0 {
+		if err := s.mergeRunsLocked(start, end, 0, false, checker, runStep); err != nil || start == 0 {
 			return err
 		}
 		// The output is missing if no record was live.
@@ -108,12 +107,15 @@ func (s *Store) MergeAllRuns(checker LivenessChecker, runStep StepRunner) error 
 // also a few others. The caller holds mergeMutex.
 //
 // Between its steps it merges the runs after end. They would otherwise accumulate for as
-// long as a large merge takes, until their number delays the writes.
-func (s *Store) mergeRunsLocked(start, end, bufferSizeBytes int, mayKeepGarbage bool, checker LivenessChecker, runStep StepRunner) error {
+// long as a large merge takes, until their number delays the writes. depth counts the merges
+// that this one interrupts.
+func (s *Store) mergeRunsLocked(start, end, depth int, mayKeepGarbage bool, checker LivenessChecker, runStep StepRunner) error {
 	// Only a merge releases a run, so the inputs need no reference.
 	s.runsMutex.Lock()
 	inputs := s.runs[start:end]
 	s.runsMutex.Unlock()
+	// The first nested level does most of the work. Smaller buffers below it bound those of all levels together.
+	bufferSizeBytes := int(diskio.AlignUp(int64(s.bufferSizeBytes >> (2 * max(depth-1, 0)))))
 	var totalBytes, keptGarbageBytes int64
 	// scanners is ordered by current record. There are too few for a heap to be faster.
 	var scanners []*runScanner
@@ -138,7 +140,7 @@ func (s *Store) mergeRunsLocked(start, end, bufferSizeBytes int, mayKeepGarbage 
 
 	runStepAfterNewerMerge := func(step func() error) error {
 		if first, last := chooseMerge(s.GetUsage()[end:], minBulkMergeWidth, totalBytes/nestedMergeDivisor); first < last {
-			if err := s.mergeRunsLocked(end+first, end+last, int(diskio.AlignUp(int64(bufferSizeBytes/nestedMergeDivisor))), true, checker, runStep); err != nil {
+			if err := s.mergeRunsLocked(end+first, end+last, depth+1, true, checker, runStep); err != nil {
 				return err
 			}
 		}

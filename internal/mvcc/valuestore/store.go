@@ -56,6 +56,7 @@ type Store struct {
 
 // Open opens or creates the store in directory, and deletes files that a crash left behind.
 // memoryBytes covers the cache and the buffers of one Append and one merge, but no Batch or Reader.
+// Nested merges can add a further 40% of it.
 func Open(fileSystem vfs.FS, directory string, memoryBytes int64) (*Store, error) {
 	if err := diskio.CreateDirectory(fileSystem, directory); err != nil {
 		return nil, err
