@@ -8,9 +8,9 @@ A follower receives 8 MB/s at 15,000 writes/s. With 20 learners the leader sends
 I expected that to fit. It did not:
 
 - The load, which is not rate limited, filled the link. The voters committed and the learners fell behind, past the log's cache.
-- The leader then read ahead for 18 learners at once, and had 80 MB/s to spare for all of them. Its link stayed full for minutes. Its
+- The leader then read ahead for many learners at once, and had 80 MB/s to spare for all of them. Its link stayed full for minutes. Its
   round trip to the voters was 30 to 44 ms instead of 3, so every write waited too.
-- A learner that is behind serves no linearizable list. Two of the 20 served from the start. The others timed out, and 42 lists were compacted.
+- A learner that is behind serves no linearizable list. 108 lists timed out, and 42 were compacted.
 
 ## Options
 
