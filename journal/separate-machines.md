@@ -62,6 +62,9 @@ The choice is 5 ms and 0.4%. On these links the limit trades about a tenth of th
 **Wrong guess: a delay means a queue of mine.** With 40 ms of jitter to every peer, the simulated link was 8% used, because no rate ended the delay. The target now doubles whenever the limit has
 fallen to 60% of its peak (commit 19e2b05), which gives 89%. Jitter was tested only in simulation.
 
+That commit also lowered the simulation's bound on utilization from 90% to 85%, and its message does not say so. The policy did not get worse: the worst case, 120 MB/s at 30 ms, gives 90.1% with and without
+the change, and the order of the goroutines moves it by a tenth of a point, which left no margin. The bound on the mean delay is 15 ms because the chosen constants give 12 ms in that case; I had first written 10.
+
 **Wrong guess: distance would trigger the commit-latency pacer.** At 30 ms the commit latency is 40 to 60 ms, above its target of 40, so block loads do idle. They are not the bottleneck, and the storm
 took the same time. It was left alone. The round trip does slow the benchmark's closed-loop load, from 60 s to 155.
 
