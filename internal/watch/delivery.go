@@ -151,6 +151,9 @@ func (s *stream) deliverEvents(w *watcher, first, last mvcc.Sequence, published 
 	if err := s.hub.valueLoader.requestMissingValues(w, b, last); err != nil {
 		return first, err
 	}
+	if err := s.prefetchPreviousValues(w, b, last); err != nil {
+		return first, err
+	}
 	var prefix [maxPrefixBytes]byte
 	buffer, err := s.encodeBatch(w, b, s.appendPrefix(prefix[:0], w, published, false), 0, b.sizeBytes)
 	if err != nil {
@@ -159,6 +162,7 @@ func (s *stream) deliverEvents(w *watcher, first, last mvcc.Sequence, published 
 	if err := s.writeMessage(buffer); err != nil {
 		return first, err
 	}
+	s.hasSentFullBatch = s.hasSentFullBatch || b.isFull
 	s.recordDelivery(w, b.events[len(b.events)-1].Version.Sequence.Revision, len(b.events))
 	if int64(first.Revision) < s.hub.catchUpRevision.Load() {
 		s.unpacedBytes += b.sizeBytes

@@ -58,6 +58,8 @@ type stream struct {
 	// removalCount counts the deletions from watchers since it was allocated.
 	removalCount int
 	progressState
+	// hasSentFullBatch describes the current round.
+	hasSentFullBatch bool
 	// isWithinRevision means that the transport has a part of a revision.
 	isWithinRevision bool
 	readAhead        readAheadState
@@ -124,6 +126,11 @@ func (s *stream) wakeSender() {
 func (s *stream) runSender() *scheduler {
 	handledCount := s.wakeupCount.Load()
 	hasMoreWork, err := s.sendPendingResponses()
+	// One batch for each turn in a long queue would not keep up with a dense watch. Its client paces it instead.
+	for hasMoreWork && s.hasSentFullBatch {
+		s.leaveWorker()
+		hasMoreWork, err = s.sendPendingResponses()
+	}
 	// Another worker may own s as soon as wakeupCount is 0, or a round is scheduled.
 	current := s.scheduler
 	if errors.Is(err, errEvicted) {
@@ -156,6 +163,7 @@ func (s *stream) sendPendingResponses() (hasMoreWork bool, err error) {
 		}
 	}
 	published := s.hub.getPublishedRevision()
+	s.hasSentFullBatch = false
 	round, err := s.deliverRound(published)
 	if err != nil {
 		return false, err

@@ -117,6 +117,12 @@ func (c *valueCache) insertLocked(sequence mvcc.Sequence, encoded []byte) {
 	c.endPosition += sizeBytes
 }
 
+func (c *valueCache) dropCachedVersions(versions []mvcc.Version) []mvcc.Version {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	return slices.DeleteFunc(versions, func(version mvcc.Version) bool { return c.findEntryLocked(version.Sequence) != nil })
+}
+
 // fillCachedSlots overwrites the slice, and returns the slots whose values must be read.
 func (c *valueCache) fillCachedSlots(slots []valueSlot) []valueSlot {
 	if len(slots) == 0 {

@@ -98,6 +98,7 @@ func TestDelayedCurrentWatcherDoesNotWaitForCatchUp(t *testing.T) {
 	f.putKeys("live/", keyCount, 500)
 	f.waitForPublication()
 	require.NoError(t, live.receiveAll())
+	require.Greater(t, f.prefetchedCount.Load(), int64(keyCount/2), "previous values are read ahead")
 	unblockDisk()
 	require.NoError(t, old.receiveAll())
 }

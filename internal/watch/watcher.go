@@ -24,7 +24,7 @@ type watcher struct {
 	deliveredRevision mvcc.Revision
 	// broadcastCount is stream.broadcastCount at creation.
 	broadcastCount uint64
-	// loadEndRevision is the first revision whose values may still be requested from
+	// loadEndRevision is the first revision whose values may still be prefetched, or requested from
 	// the valueLoader, which owns this field while awaitsValues is set.
 	loadEndRevision mvcc.Revision
 
