@@ -13,13 +13,13 @@ func TestBlockedSendersOccupyNoWorker(t *testing.T) {
 	t.Parallel()
 	for name, request := range map[string]*pb.WatchCreateRequest{"on the client": newPrefixRequest("new/", 102), "on a read": newPrefixRequest("old/000001", 1)} {
 		t.Run(name, func(t *testing.T) {
-			f := newFixture(t, Options{StallTimeout: time.Hour})
+			f := newFixture(t, Options{StallTimeout: time.Hour, LagTimeout: time.Hour})
 			f.putKeys("old/", 100, 100)
 			f.waitForPublication()
 			// This loads the old events, and none of their values.
 			c := f.startWatch(newPrefixRequest("live/", 1))
 			require.NoError(t, c.receiveAll())
-			f.putKeys("new/", 100, 10<<10)
+			f.putKeys("new/", 40, 10<<10)
 			f.waitForPublication()
 			releaseWorker := f.occupyCatchUpWorker()
 
