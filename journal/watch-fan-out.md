@@ -1,5 +1,7 @@
 # Watch fan-out
 
+[watch-scale.md](watch-scale.md) records the later changes to the batches, the coalescing, the senders and catch-up.
+
 ## The problem
 
 One member serves 1,600 watchers at 15,000 writes/s. After a storm, 60 controllers each start a whole-prefix watch up to 1.5
