@@ -38,7 +38,7 @@ The earlier entry's estimate, that sharing could gain only 10%, holds only for w
 |---|---|
 | Idle the readers more | Protects writes, and makes the catch-up longer still |
 | A priority gate before each sender's own read | A waiting sender holds its send memory, and a read covers only 20 values |
-| **One loader, lowest revision first, up to 1 MiB a load, with kernel read-ahead of the log** | Chosen: current 7.6 s after the last list, and 9.1 s in a second run |
+| **One loader, lowest revision first, up to 1 MiB a load, with kernel read-ahead of the log** | Chosen: current 7.6 s after the last list, and 9.1 and 3.3 s with later versions |
 
 Watchers merge only while the loader is the bottleneck, so it costs at most one core and a few outstanding megabytes. The price is that early finishers wait for late ones.
 Reading the next block of events during a load took a lone watcher's 37 s of history from 0.7, 0.5 and 0.9 s to 0.6, 0.3 and 0.7 s.
@@ -48,6 +48,7 @@ Reading the next block of events during a load took a lone watcher's 37 s of his
 | Before | 7.9, 6.4 |
 | The loader, 256 KiB, and a longer pause of the dispatcher (b786cd9) | 3.4, 4.3, 3.0 |
 | And coalescing by stream, and one batch for each turn on a worker (5d9a955) | 4.5, 5.1, 3.9 |
+| And a stream with full batches keeps its goroutine (494c26c; not alternating) | 5.3, 3.3, 4.2 |
 
 In the full storm on the host, the last watch was current 2.4 s after the last list, against 4 to 18 s. The controllers then used 10 cores, 46% of them in protobuf decoding.
 
