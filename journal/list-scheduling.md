@@ -61,7 +61,7 @@ The model's blocks served every revision for free. The options:
 4. **A block serves a set of revisions.** The loader collects the read points of all lists that have the block ahead of them, walks the
    index once for all of them, and stores each version that any of them sees, with the interval of points that see it.
 
-Option 4 was built; the others were rejected on these arguments, not by measurement. A list then does no index work: it compares two
+Option 4 was built. Option 2 was built later and lost ([list-convergence.md](list-convergence.md)); the others were rejected on these arguments. A list then does no index work: it compares two
 small integers per key, and passes runs of cached bytes to the transport. A version that it does not see only ends a run. A list that
 arrives after a block was loaded reloads it, for itself and every other newcomer: one index walk, a copy of the unchanged versions
 (or no copy, if nothing changed), and reads of the others.
@@ -155,8 +155,8 @@ down only when the CPU is saturated. One member, 2 GiB, 1.5 million objects on a
 | | 4 | 30.3 | 1.05 | 0.25 |
 | | 10 | 31.0 | 1.03 | 0.20 |
 
-The ratio falls as predicted, but the times are within the noise, so the prototype was not kept. It is the first thing to try again if a
-storm with spread arrivals misses its CPU target.
+The ratio falls as predicted, but the times are within the noise, so the prototype was not kept. With an order among the loads, the same idea
+later gave the largest gain.
 
 **Other reads**, one member with 500,000 keys of 3 KB, against etcd 3.7.4 with `GOGC=400` and no memory limit, with the same raw gRPC client, Zipf keys, 4 s per run:
 
@@ -197,4 +197,4 @@ visit every member, so 300 tables of about 200 KB competed for 9 MiB and were re
 the price of walking a second interval.
 
 That run also showed that such a storm shares almost nothing: 0.91 bytes were scanned per byte sent. Pages of 30 MB at unrelated keys arrive at a member in no
-order, so no cursor stays long enough to converge with another. That is not solved.
+order, so no cursor stays long enough to converge with another. [list-convergence.md](list-convergence.md) solves that, and replaces the FIFO load order.
