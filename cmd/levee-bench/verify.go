@@ -46,7 +46,9 @@ history and the members' logs.`,
 		RunE: values.runVerify,
 	}
 	options, flags := &values.options, command.Flags()
-	flags.IntVar(&options.Cluster.MemberCount, "members", 3, "number of members to start")
+	flags.IntVar(&options.Cluster.MemberCount, "members", 3, "number of voters to start")
+	flags.IntVar(&options.Cluster.LearnerCount, "learners", 0, "number of learners to start")
+	flags.IntVar(&options.ExtraWriterCount, "extra-writers", 0, "number of additional clients that each change a small key up to 20 times per second")
 	flags.StringVar(&values.memoryBudget, "memory-budget", "128MiB", "each member's budget and cgroup limit")
 	flags.BoolVar(&options.Cluster.IsEtcd, "etcd", false, "the server is etcd: use its flags, and omit the faults and checks that only Levee promises to pass")
 	flags.StringSliceVar(&options.Endpoints, "endpoints", nil, "check a running test cluster, which is COMPACTED, and inject no faults")
@@ -58,9 +60,11 @@ history and the members' logs.`,
 	flags.StringVar(&options.OutputDirectory, "output-directory", os.TempDir(), "where to create the run's directory")
 	flags.StringVar(&values.historyPath, "history", "", "check the history file of an earlier run instead of a cluster")
 	flags.BoolVar(&values.isJSON, "json", false, "print the report as JSON")
-	for _, name := range []string{"members", "memory-budget", "faults", "history"} {
+	for _, name := range []string{"members", "learners", "memory-budget", "faults", "history"} {
 		command.MarkFlagsMutuallyExclusive("endpoints", name)
 	}
+	// An etcd learner serves no writes or linearizable reads.
+	command.MarkFlagsMutuallyExclusive("etcd", "learners")
 	return command
 }
 

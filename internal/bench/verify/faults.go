@@ -22,6 +22,8 @@ type faultKind struct {
 	isNetwork bool
 	// isLeveeOnly marks the faults that etcd does not promise to survive.
 	isLeveeOnly bool
+	// requiresLearners marks the faults that affect only the testbed's learners.
+	requiresLearners bool
 }
 
 func getFaultKinds() []faultKind {
@@ -32,12 +34,14 @@ func getFaultKinds() []faultKind {
 		{name: "kill-all", inject: (*injection).killAll},
 		{name: "reboot", inject: (*injection).rebootMembers},
 		{name: "terminate", inject: (*injection).terminateMember},
-		{name: "pause", inject: (*injection).pauseMembers},
+		{name: "pause", inject: (*injection).pauseMinority},
 		{name: "move-leader", inject: (*injection).moveLeader},
 		{name: "replace-member", inject: (*injection).replaceMember},
 		{name: "empty-disk", inject: (*injection).wipeDisks, isLeveeOnly: true},
 		{name: "old-disk", inject: (*injection).rollBackDisks, isLeveeOnly: true},
 		{name: "corrupt-disk", inject: (*injection).corruptDisk, isLeveeOnly: true},
+		{name: "kill-learners", inject: (*injection).killLearners, requiresLearners: true},
+		{name: "pause-learners", inject: (*injection).pauseLearners, requiresLearners: true},
 		{name: "partition", inject: (*injection).partitionMinority, isNetwork: true},
 		{name: "one-way-partition", inject: (*injection).partitionOneWay, isNetwork: true},
 		{name: "bridge-partition", inject: (*injection).partitionWithBridge, isNetwork: true},
@@ -54,18 +58,24 @@ func GetFaultNames() (names []string) {
 }
 
 // selectFaultKinds returns the named kinds, or with no names all that the server must survive.
-func selectFaultKinds(names []string, isEtcd bool) ([]faultKind, error) {
+func selectFaultKinds(names []string, cluster testbed.Options) ([]faultKind, error) {
 	for _, name := range names {
 		if !slices.Contains(GetFaultNames(), name) {
 			return nil, fmt.Errorf("unknown fault %q; the faults are %s", name, strings.Join(GetFaultNames(), ", "))
 		}
 	}
-	return slices.DeleteFunc(getFaultKinds(), func(kind faultKind) bool {
+	kinds := slices.DeleteFunc(getFaultKinds(), func(kind faultKind) bool {
 		if len(names) > 0 {
 			return !slices.Contains(names, kind.name)
 		}
-		return isEtcd && kind.isLeveeOnly
-	}), nil
+		return cluster.IsEtcd && kind.isLeveeOnly || cluster.LearnerCount == 0 && kind.requiresLearners
+	})
+	for _, kind := range kinds {
+		if kind.requiresLearners && cluster.LearnerCount == 0 {
+			return nil, fmt.Errorf("fault %q requires a learner count above 0", kind.name)
+		}
+	}
+	return kinds, nil
 }
 
 // faultSchedule draws the faults of a run. It uses every kind once before it
@@ -101,7 +111,7 @@ type injection struct {
 	testbed  *testbed.Testbed
 	workload *Workload
 	random   *rand.Rand
-	// leader led before the fault. members is in random order, and starts with
+	// leader led before the fault. members holds the voters in random order, and starts with
 	// the leader half of the time.
 	leader  *localcluster.Member
 	members []*localcluster.Member
@@ -111,7 +121,7 @@ type injection struct {
 }
 
 func (i *injection) orderMembers() {
-	i.members = shuffle(i.random, i.testbed.GetMembers())
+	i.members = shuffle(i.random, i.testbed.GetVoters())
 	if index := slices.Index(i.members, i.leader); i.random.IntN(2) == 0 && index >= 0 {
 		i.members[0], i.members[index] = i.members[index], i.members[0]
 	}
@@ -120,6 +130,15 @@ func (i *injection) orderMembers() {
 // drawMinority returns the first members, at least one and less than half.
 func (i *injection) drawMinority() []*localcluster.Member {
 	return i.members[:1+i.random.IntN((len(i.members)-1)/2)]
+}
+
+// drawLearners returns a random subset of the learners, which is empty only if there are none.
+func (i *injection) drawLearners() []*localcluster.Member {
+	learners := shuffle(i.random, i.testbed.GetLearners())
+	if len(learners) == 0 {
+		return nil
+	}
+	return learners[:1+i.random.IntN(len(learners))]
 }
 
 // describeStep adds to the fault's description.

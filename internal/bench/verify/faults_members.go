@@ -60,8 +60,20 @@ func (i *injection) terminateMember() error {
 	return errors.Join(i.testbed.StopMembers(i.ctx, i.members[0]), i.holdFault(true), i.testbed.StartMembers(i.members[0]))
 }
 
-func (i *injection) pauseMembers() (err error) {
-	members := i.drawMinority()
+// killLearners deletes the learners' data half of the time.
+func (i *injection) killLearners() error {
+	if i.random.IntN(2) == 0 {
+		return i.restartMembers(i.drawLearners(), i.clearWitnessAtRandom)
+	}
+	i.describeStep("with empty disks")
+	return errors.Join(i.restartMembers(i.drawLearners(), i.testbed.WipeDisk, i.clearWitnessAtRandom), i.interruptRecovery())
+}
+
+func (i *injection) pauseLearners() error { return i.pauseMembers(i.drawLearners()) }
+
+func (i *injection) pauseMinority() error { return i.pauseMembers(i.drawMinority()) }
+
+func (i *injection) pauseMembers(members []*localcluster.Member) (err error) {
 	i.describeStep("SIGSTOP", members...)
 	for _, member := range members {
 		if member.Pause() == nil { // Otherwise it has exited, which the testbed reports.
@@ -91,7 +103,7 @@ func (i *injection) interruptRecovery() error {
 		i.leader = leader
 	}
 	i.orderMembers()
-	faults := []func() error{i.killLeader, i.killMinority, i.killAll, i.rebootMembers, i.pauseMembers}
+	faults := []func() error{i.killLeader, i.killMinority, i.killAll, i.rebootMembers, i.pauseMinority}
 	return faults[i.random.IntN(len(faults))]()
 }
 

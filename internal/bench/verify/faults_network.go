@@ -2,6 +2,7 @@ package verify
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"levee.example/levee/internal/bench/peerproxy"
@@ -20,10 +21,12 @@ func (i *injection) holdNetworkFault() error {
 	return err
 }
 
+// partitionMinority also cuts some learners off from the majority. The other learners reach both sides.
 func (i *injection) partitionMinority() error {
 	minority := i.drawMinority()
-	i.describeStep("cut off", minority...)
-	i.testbed.Network.Partition(testbed.GetIndexes(minority...), testbed.GetIndexes(i.members[len(minority):]...))
+	isolated := slices.Concat(minority, i.drawLearners())
+	i.describeStep("cut off", isolated...)
+	i.testbed.Network.Partition(testbed.GetIndexes(isolated...), testbed.GetIndexes(i.members[len(minority):]...))
 	return i.holdNetworkFault()
 }
 
@@ -31,7 +34,7 @@ func (i *injection) partitionMinority() error {
 func (i *injection) partitionOneWay() error {
 	isOutgoing := i.random.IntN(2) == 0
 	i.describeStep(map[bool]string{true: "block the connections from", false: "block the connections to"}[isOutgoing], i.members[0])
-	for _, other := range i.members[1:] {
+	for _, other := range slices.Concat(i.members[1:], i.drawLearners()) {
 		link := peerproxy.Link{From: other.Index, To: i.members[0].Index}
 		if isOutgoing {
 			link.From, link.To = link.To, link.From
@@ -55,6 +58,6 @@ func (i *injection) partitionWithBridge() error {
 func (i *injection) slowNetwork() error {
 	condition := peerproxy.Condition{Delay: time.Millisecond << i.random.IntN(11), BytesPerSecond: 1 << (20 + i.random.IntN(4))}
 	i.describeStep(fmt.Sprintf("apply %+v to", condition), i.members[0])
-	i.testbed.Network.SetConditionBetween(testbed.GetIndexes(i.members[0]), testbed.GetIndexes(i.members[1:]...), condition)
+	i.testbed.Network.SetConditionBetween(testbed.GetIndexes(i.members[0]), testbed.GetIndexes(slices.Concat(i.members[1:], i.drawLearners())...), condition)
 	return i.holdNetworkFault()
 }

@@ -31,6 +31,8 @@ type Options struct {
 	// Faults holds names from GetFaultNames. Empty means all.
 	Faults []string
 	Seed   uint64
+	// ExtraWriterCount is the value of SessionOptions.ExtraWriterCount.
+	ExtraWriterCount int
 	// Duration is the time under load. A run that has not exercised everything in
 	// RequiredCounters by then continues for up to three more rounds.
 	Duration         time.Duration
@@ -85,22 +87,26 @@ func (r *runner) validateOptions() error {
 	if options.Duration <= 0 || options.RoundDuration <= 0 || options.RecoveryTimeout <= 0 {
 		return fmt.Errorf("the duration (%v), round duration (%v) and recovery timeout (%v) must be positive", options.Duration, options.RoundDuration, options.RecoveryTimeout)
 	}
+	if options.ExtraWriterCount < 0 || options.Cluster.LearnerCount < 0 {
+		return fmt.Errorf("the extra writer count (%d) and learner count (%d) must not be negative", options.ExtraWriterCount, options.Cluster.LearnerCount)
+	}
 	if len(options.Endpoints) > 0 {
 		return nil
 	}
 	if options.Cluster.MemberCount < 3 {
 		return fmt.Errorf("the member count (%d) must be at least 3, so that a minority can fail", options.Cluster.MemberCount)
 	}
-	kinds, err := selectFaultKinds(options.Faults, options.Cluster.IsEtcd)
+	kinds, err := selectFaultKinds(options.Faults, options.Cluster)
 	r.schedule = &faultSchedule{random: rand.New(rand.NewPCG(options.Seed, 0)), kinds: kinds}
 	return err
 }
 
 func (r *runner) runOnCluster(ctx context.Context) (err error) {
 	sessionOptions := SessionOptions{
-		GetEndpoints:    func() []string { return r.options.Endpoints },
-		RecoveryTimeout: r.options.RecoveryTimeout,
-		Check:           check.Options{IsEtcd: r.options.Cluster.IsEtcd},
+		GetEndpoints:     func() []string { return r.options.Endpoints },
+		RecoveryTimeout:  r.options.RecoveryTimeout,
+		ExtraWriterCount: r.options.ExtraWriterCount,
+		Check:            check.Options{IsEtcd: r.options.Cluster.IsEtcd},
 	}
 	if r.schedule != nil {
 		startContext, cancel := context.WithTimeout(ctx, r.options.RecoveryTimeout)

@@ -20,21 +20,21 @@ func TestMain(m *testing.M) { os.Exit(verifytest.RunTests(m)) }
 // TestSeededFaults is the short set of runs. `levee-bench verify --duration` is the long one.
 func TestSeededFaults(t *testing.T) {
 	for _, test := range []struct {
-		seed        uint64
-		memberCount int
-	}{{1, 3}, {2, 3}, {3, 5}} {
-		t.Run(fmt.Sprintf("seed=%d,members=%d", test.seed, test.memberCount), func(t *testing.T) {
+		seed                                        uint64
+		memberCount, learnerCount, extraWriterCount int
+	}{{1, 3, 0, 0}, {2, 3, 0, 0}, {3, 5, 0, 0}, {4, 3, 3, 20}} {
+		t.Run(fmt.Sprintf("seed=%d,members=%d,learners=%d", test.seed, test.memberCount, test.learnerCount), func(t *testing.T) {
 			t.Parallel()
 			options := verify.Options{
-				Cluster: testbed.Options{Command: verifytest.GetServerCommand(t), MemberCount: test.memberCount, MemoryBudgetBytes: verifytest.BudgetBytes},
-				Seed:    test.seed, Duration: 30 * time.Second, RoundDuration: 15 * time.Second, RecoveryTimeout: verifytest.Timeout, Progress: t.Output(),
+				Cluster: testbed.Options{Command: verifytest.GetServerCommand(t), MemberCount: test.memberCount, LearnerCount: test.learnerCount, MemoryBudgetBytes: verifytest.BudgetBytes},
+				Seed:    test.seed, ExtraWriterCount: test.extraWriterCount, Duration: 30 * time.Second, RoundDuration: 15 * time.Second, RecoveryTimeout: verifytest.Timeout, Progress: t.Output(),
 			}
 			options.RequiredCounters = verify.GetRequiredCounters(options)
 			report, err := verify.Run(t.Context(), options)
 			require.NoError(t, err)
 			require.NoError(t, report.WriteText(t.Output()))
-			require.True(t, report.IsPassed(), "the files are in %s; repeat with: levee-bench verify --seed %d --members %d --duration %v --round-duration %v",
-				report.Directory, test.seed, test.memberCount, options.Duration, options.RoundDuration)
+			require.True(t, report.IsPassed(), "the files are in %s; repeat with: levee-bench verify --seed %d --members %d --learners %d --extra-writers %d --duration %v --round-duration %v",
+				report.Directory, test.seed, test.memberCount, test.learnerCount, test.extraWriterCount, options.Duration, options.RoundDuration)
 		})
 	}
 }
@@ -56,9 +56,11 @@ func TestRunFailsWithoutRequiredCounter(t *testing.T) {
 
 func TestRunRejectsInvalidOptions(t *testing.T) {
 	for expected, change := range map[string]func(*verify.Options){
-		"must be positive":    func(options *verify.Options) { options.Duration = 0 },
-		"must be at least 3":  func(options *verify.Options) { options.Cluster.MemberCount = 2 },
-		`unknown fault "oom"`: func(options *verify.Options) { options.Faults = []string{"pause", "oom"} },
+		"must be positive":         func(options *verify.Options) { options.Duration = 0 },
+		"must be at least 3":       func(options *verify.Options) { options.Cluster.MemberCount = 2 },
+		"must not be negative":     func(options *verify.Options) { options.ExtraWriterCount = -1 },
+		"requires a learner count": func(options *verify.Options) { options.Faults = []string{"kill-learners"} },
+		`unknown fault "oom"`:      func(options *verify.Options) { options.Faults = []string{"pause", "oom"} },
 	} {
 		options := verify.Options{Cluster: testbed.Options{MemberCount: 3}, Duration: time.Second, RoundDuration: time.Second, RecoveryTimeout: time.Second}
 		change(&options)

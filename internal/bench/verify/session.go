@@ -26,7 +26,10 @@ type SessionOptions struct {
 	GetEndpoints func() []string
 	// RecoveryTimeout is how long a cluster without faults may fail to answer.
 	RecoveryTimeout time.Duration
-	Check           check.Options
+	// ExtraWriterCount is the number of additional clients in a workload. Each changes
+	// one of its own small keys up to 20 times per second.
+	ExtraWriterCount int
+	Check            check.Options
 }
 
 // Session records the calls to one cluster, and checks them in rounds. Each round

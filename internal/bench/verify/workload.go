@@ -77,6 +77,7 @@ func StartWorkload(ctx context.Context, session *Session, seed uint64) *Workload
 		{3, 100 * time.Millisecond, (*actor).useLease},
 		{1, 3 * time.Second, (*actor).compactHistory},
 		{1, 10 * time.Second, (*actor).overloadMember},
+		{session.options.ExtraWriterCount, 50 * time.Millisecond, (*actor).changeExtraKey},
 	} {
 		for index := range role.actorCount {
 			a := newActor(index)
@@ -110,7 +111,7 @@ func (w *Workload) WaitForWrite(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, w.session.options.RecoveryTimeout)
 	defer cancel()
 	// Each actor has at most one write in progress.
-	const writerCount = 16
+	writerCount := int64(16 + w.session.options.ExtraWriterCount)
 	for target := w.writeCount.Load() + writerCount; w.writeCount.Load() <= target; {
 		if !sleepFor(ctx, retryInterval) {
 			return ctx.Err()

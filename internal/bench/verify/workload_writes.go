@@ -19,6 +19,8 @@ const (
 	groupCount      = 32
 	groupKeyCount   = 64
 	leaseKeyCount   = 16
+	// The keys of a few hundred extra writers exceed a small member's cache of recently written keys.
+	extraWriterKeyCount = 64
 )
 
 // LoadObjects writes every object once, so that the first lists are long.
@@ -83,6 +85,12 @@ func (a *actor) readRegister() {
 }
 
 func (a *actor) changeRegister() { a.changeKey(a.drawRegisterKey(), 0) }
+
+// changeExtraKey raises the write rate and the key count. Its interval is longer than a
+// commit, so the requests of many actors arrive independently of the responses.
+func (a *actor) changeExtraKey() {
+	a.changeKey(a.session.GetKey("extra/%d/%02d", a.index, a.random.IntN(extraWriterKeyCount)), 0)
+}
 
 // changeKey puts or deletes one key, half the time as Kubernetes does: with a
 // compare that reads the key if it fails, and then a second attempt.

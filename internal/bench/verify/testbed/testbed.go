@@ -26,6 +26,8 @@ type Options struct {
 	// IsEtcd selects etcd's flags. etcd runs without a memory limit.
 	IsEtcd      bool
 	MemberCount int
+	// LearnerCount is the number of additional members that are never promoted.
+	LearnerCount int
 	// Directory receives the members' data and logs. Close leaves it.
 	Directory string
 	// MemoryBudgetBytes is each member's budget, and the limit of its cgroup.
@@ -43,7 +45,9 @@ type Testbed struct {
 	options Options
 	// membersByIndex maps a member's index to its *localcluster.Member.
 	membersByIndex sync.Map
-	monitor        monitor
+	// learners is constant after Start.
+	learners []*localcluster.Member
+	monitor  monitor
 }
 
 // getServerArguments returns limits so small that a run of seconds reaches them.
@@ -83,7 +87,32 @@ func Start(ctx context.Context, options Options) (*Testbed, error) {
 		return nil, err
 	}
 	t.startMonitor()
+	if err := t.addLearners(ctx); err != nil {
+		return nil, errors.Join(err, t.Close())
+	}
 	return t, nil
+}
+
+func (t *Testbed) addLearners(ctx context.Context) error {
+	for range t.options.LearnerCount {
+		learner, err := t.AddMember(ctx, true)
+		if err != nil {
+			return err
+		}
+		t.learners = append(t.learners, learner)
+		if err := learner.WaitUntilReady(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// GetLearners returns the members that Options.LearnerCount added.
+func (t *Testbed) GetLearners() []*localcluster.Member { return slices.Clone(t.learners) }
+
+// GetVoters returns all other members, including any that await their promotion.
+func (t *Testbed) GetVoters() []*localcluster.Member {
+	return slices.DeleteFunc(slices.Clone(t.GetMembers()), func(member *localcluster.Member) bool { return slices.Contains(t.learners, member) })
 }
 
 func (t *Testbed) configureMember(member *localcluster.Member) error {
