@@ -17,6 +17,8 @@ type model struct {
 	versions map[string][]history.KeyValue
 	// events is in revision order, with Previous.
 	events []history.Event
+	// eventsByKey holds the same events, so that a watch of one key does not scan all of them.
+	eventsByKey map[string][]history.Event
 }
 
 func newModel(recorded *history.History) *model {
@@ -24,6 +26,7 @@ func newModel(recorded *history.History) *model {
 		initialRevision: recorded.InitialRevision,
 		revision:        recorded.InitialRevision,
 		versions:        map[string][]history.KeyValue{},
+		eventsByKey:     map[string][]history.Event{},
 	}
 	for _, keyValue := range recorded.InitialState {
 		m.versions[keyValue.Key] = []history.KeyValue{keyValue}
@@ -70,9 +73,13 @@ func (m *model) readRange(keys history.KeyRange, revision int64) []history.KeyVa
 	return keyValues
 }
 
-// getEventsFrom returns the events of revision and all later ones.
-func (m *model) getEventsFrom(revision int64) []history.Event {
-	return m.events[sort.Search(len(m.events), func(i int) bool { return m.events[i].KeyValue.ModRevision >= revision }):]
+// getEventsFrom returns the events of revision and all later ones. It may omit those outside keys.
+func (m *model) getEventsFrom(keys history.KeyRange, revision int64) []history.Event {
+	events := m.events
+	if keys.End == "" {
+		events = m.eventsByKey[keys.Start]
+	}
+	return events[sort.Search(len(events), func(i int) bool { return events[i].KeyValue.ModRevision >= revision }):]
 }
 
 // appendRevision applies the events as the next revision.
@@ -81,7 +88,7 @@ func (m *model) appendRevision(events []history.Event) {
 		key := event.KeyValue.Key
 		event.Previous = m.readKey(key, m.revision)
 		m.versions[key] = append(m.versions[key], event.KeyValue)
-		m.events = append(m.events, event)
+		m.events, m.eventsByKey[key] = append(m.events, event), append(m.eventsByKey[key], event)
 	}
 	m.revision++
 }

@@ -88,7 +88,7 @@ func (c *checker) findContentProblem(read *history.Read) string {
 		lowest = max(lowest, keyValue.ModRevision)
 	}
 	problem := c.compareWithRevision(read, lowest)
-	for _, event := range c.model.getEventsFrom(lowest + 1) {
+	for _, event := range c.model.getEventsFrom(read.Keys, lowest+1) {
 		if problem == "" || event.IsDelete && read.Keys.Contains(event.KeyValue.Key) && c.compareWithRevision(read, event.KeyValue.ModRevision) == "" {
 			return ""
 		}

@@ -146,7 +146,7 @@ func (s *streamChecker) checkCreation(response *history.WatchResponse) *Violatio
 	if cursor.StartRevision == 0 {
 		cursor.StartRevision = response.HeaderRevision + 1
 	}
-	cursor.deliveredRevision, cursor.remaining = cursor.StartRevision-1, s.model.getEventsFrom(cursor.StartRevision)
+	cursor.deliveredRevision, cursor.remaining = cursor.StartRevision-1, s.model.getEventsFrom(cursor.Keys, cursor.StartRevision)
 	if response.IsCanceled {
 		s.result.Counts[Refusals]++
 		if response.CancelReason != rpctypes.ErrTooManyRequests.Error() {
