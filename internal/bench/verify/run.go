@@ -126,7 +126,7 @@ func (r *runner) runOnCluster(ctx context.Context) (err error) {
 		return fmt.Errorf("load the objects: %w", err)
 	}
 	for extraCount := 0; extraCount <= extraRoundCount; {
-		if err := r.runRound(ctx); err != nil || len(r.report.Violations) > 0 {
+		if err := r.runRound(ctx); err != nil || ctx.Err() != nil || len(r.report.Violations) > 0 {
 			return err
 		}
 		if r.report.findMissingCounters(r.options.RequiredCounters); r.report.LoadDuration >= r.options.Duration {
@@ -141,7 +141,8 @@ func (r *runner) runOnCluster(ctx context.Context) (err error) {
 	return nil
 }
 
-func (r *runner) runRound(ctx context.Context) error {
+func (r *runner) runRound(parent context.Context) error {
+	ctx := parent
 	r.report.RoundCount++
 	startTime, duration := time.Now(), min(r.options.RoundDuration, r.options.Duration)
 	workload := StartWorkload(ctx, r.session, r.options.Seed<<16+uint64(r.report.RoundCount))
@@ -158,6 +159,10 @@ func (r *runner) runRound(ctx context.Context) error {
 	r.report.LoadDuration += time.Since(startTime)
 	workload.Stop()
 	r.session.ReadFinalState(ctx)
+	// An interrupted round has no final state, which the check would report as violations.
+	if parent.Err() != nil {
+		return nil
+	}
 	if r.testbed != nil {
 		r.session.RecordIncidents(r.testbed.TakeIncidents())
 		r.report.Counts[Snapshots], r.report.PeakMemoryBytes = r.testbed.CountAllSnapshots(), r.testbed.GetPeakMemoryBytes()

@@ -1,6 +1,7 @@
 package verify_test
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"strings"
@@ -52,6 +53,28 @@ func TestRunFailsWithoutRequiredCounter(t *testing.T) {
 	var text strings.Builder
 	require.NoError(t, report.WriteText(&text))
 	require.Contains(t, text.String(), "FAIL: the run did not exercise")
+}
+
+// cancelingWriter calls itself for each Write.
+type cancelingWriter context.CancelFunc
+
+func (cancel cancelingWriter) Write(line []byte) (int, error) {
+	cancel()
+	return len(line), nil
+}
+
+func TestInterruptedRoundReportsNoViolation(t *testing.T) {
+	t.Parallel()
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	report, err := verify.Run(ctx, verify.Options{
+		Cluster: testbed.Options{Command: verifytest.GetServerCommand(t), MemberCount: 3, MemoryBudgetBytes: verifytest.BudgetBytes},
+		Faults:  []string{"move-leader"}, Duration: time.Minute, RoundDuration: time.Minute, RecoveryTimeout: verifytest.Timeout,
+		OutputDirectory: t.TempDir(), Progress: cancelingWriter(cancel),
+	})
+	require.ErrorIs(t, err, context.Canceled)
+	require.Equal(t, 1, report.RoundCount)
+	require.Empty(t, report.Violations)
 }
 
 func TestRunRejectsInvalidOptions(t *testing.T) {
