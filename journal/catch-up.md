@@ -37,7 +37,7 @@ memory in two generations, of about 35,000 keys each, and the traffic has 100,00
 | One CLOCK list, 9% | about 140,000 | Chosen. Pebble's share fell from 80 to 74%. |
 
 The cost is 22 MiB less for Pebble's block cache; I did not measure its effect on lists. A hot set far above 140,000 keys pays for
-the lookups again.
+the lookups again; [growth.md](growth.md) has the packed level that followed.
 
 ## Five members on 32 cores
 
