@@ -3,7 +3,6 @@ package protocol
 import (
 	"encoding/binary"
 	"encoding/json"
-	"errors"
 	"fmt"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -14,8 +13,6 @@ import (
 
 // entryVersion is the first byte of a non-empty entry payload. docs/formats/peer.md has the format.
 const entryVersion = 1
-
-var errMalformed = errors.New("malformed or truncated data")
 
 // batchHeader precedes the requests that one process sent to the leader together.
 type batchHeader struct {
@@ -88,48 +85,4 @@ func appendJSON(buffer []byte, value any) []byte {
 		panic(err) // Every encoded type has only strings, booleans and integers.
 	}
 	return append(buffer, encoded...)
-}
-
-// byteReader decodes little-endian fields. After the first failure it sets err and returns zeros.
-type byteReader struct {
-	data   []byte
-	offset int
-	err    error
-}
-
-func (r *byteReader) hasMore() bool { return r.err == nil && r.offset < len(r.data) }
-
-func (r *byteReader) readBytes(sizeBytes uint64) []byte {
-	if r.err != nil || sizeBytes > uint64(len(r.data)-r.offset) {
-		r.err = errMalformed
-		return nil
-	}
-	start := r.offset
-	r.offset += int(sizeBytes)
-	return r.data[start:r.offset:r.offset]
-}
-
-func (r *byteReader) readSizedBytes() []byte { return r.readBytes(uint64(r.readUint32())) }
-
-func (r *byteReader) readRemainder() []byte { return r.readBytes(uint64(len(r.data) - r.offset)) }
-
-func (r *byteReader) readUint8() uint8 {
-	if field := r.readBytes(1); r.err == nil {
-		return field[0]
-	}
-	return 0
-}
-
-func (r *byteReader) readUint32() uint32 {
-	if field := r.readBytes(4); r.err == nil {
-		return binary.LittleEndian.Uint32(field)
-	}
-	return 0
-}
-
-func (r *byteReader) readUint64() uint64 {
-	if field := r.readBytes(8); r.err == nil {
-		return binary.LittleEndian.Uint64(field)
-	}
-	return 0
 }

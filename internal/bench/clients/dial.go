@@ -1,0 +1,56 @@
+package clients
+
+import (
+	"slices"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.uber.org/zap"
+	"google.golang.org/grpc"
+)
+
+const (
+	// keepAliveInterval is the shortest that gRPC allows. With the equal timeout,
+	// a client leaves a paused member after 20 s.
+	keepAliveInterval = 10 * time.Second
+	// defaultWindowBytes is the stream window of the writers and the watchers.
+	defaultWindowBytes    = 1 << 20
+	connectionWindowBytes = 16 << 20
+)
+
+// NewWindowOptions fixes the HTTP/2 flow-control windows, which spares both ends
+// gRPC's bandwidth probes. With zero, gRPC sizes the windows dynamically.
+func NewWindowOptions(streamWindowBytes int) []grpc.DialOption {
+	if streamWindowBytes == 0 {
+		return nil
+	}
+	return []grpc.DialOption{grpc.WithStaticStreamWindowSize(int32(streamWindowBytes)), grpc.WithStaticConnWindowSize(connectionWindowBytes)}
+}
+
+// DialAllMembers returns a client that sends consecutive requests to different
+// members, which is clientv3's default.
+func (c Config) DialAllMembers(options ...grpc.DialOption) (*clientv3.Client, error) {
+	tlsConfig, err := c.Certificate.NewClientTLS()
+	if err != nil {
+		return nil, err
+	}
+	return clientv3.New(clientv3.Config{
+		Endpoints:            c.Endpoints,
+		TLS:                  tlsConfig,
+		DialKeepAliveTime:    keepAliveInterval,
+		DialKeepAliveTimeout: keepAliveInterval,
+		Logger:               zap.NewNop(),
+		DialOptions:          options,
+	})
+}
+
+// DialOneMember returns a client that uses one connection, to the first
+// reachable member from index preferredIndex on. clientv3's default would put a
+// new client's stream on whichever member accepts its connection first.
+func (c Config) DialOneMember(preferredIndex int, options ...grpc.DialOption) (*clientv3.Client, error) {
+	preferredIndex %= len(c.Endpoints)
+	c.Endpoints = slices.Concat(c.Endpoints[preferredIndex:], c.Endpoints[:preferredIndex])
+	return c.DialAllMembers(append(options,
+		grpc.WithDisableServiceConfig(),
+		grpc.WithDefaultServiceConfig(`{"loadBalancingPolicy": "pick_first"}`))...)
+}
