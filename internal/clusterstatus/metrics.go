@@ -8,8 +8,8 @@ import (
 	"strings"
 
 	dto "github.com/prometheus/client_model/go"
-	"github.com/prometheus/common/expfmt"
-	"github.com/prometheus/common/model"
+
+	"levee.example/levee/internal/exposition"
 )
 
 // report is what one member's metrics say about itself and about the others.
@@ -25,9 +25,8 @@ type report struct {
 	retainedBytes, firstNeededIndexes map[string]int64
 }
 
-func parseReport(exposition io.Reader) (*report, error) {
-	parser := expfmt.NewTextParser(model.UTF8Validation)
-	families, err := parser.TextToMetricFamilies(exposition)
+func parseReport(body io.Reader) (*report, error) {
+	families, err := exposition.ParseFamilies(body)
 	if err != nil {
 		return nil, fmt.Errorf("parse the metrics: %w", err)
 	}
@@ -86,7 +85,7 @@ func readUsage(metrics *metricReader) Usage {
 
 // metricReader reads required metrics, and records those that are missing so that none is reported as zero.
 type metricReader struct {
-	families     map[string]*dto.MetricFamily
+	families     exposition.Families
 	missingNames []string
 }
 
@@ -100,7 +99,7 @@ func (r *metricReader) getSeries(name string) []*dto.Metric {
 
 func (r *metricReader) getSum(name string) (sum int64) {
 	for _, series := range r.getSeries(name) {
-		sum += getValue(series)
+		sum += int64(exposition.GetValue(series))
 	}
 	return sum
 }
@@ -110,11 +109,6 @@ func (r *metricReader) getLabel(name, labelName string) string {
 		return getLabelValue(series[0], labelName)
 	}
 	return ""
-}
-
-// getValue returns the value of a gauge or of a counter.
-func getValue(series *dto.Metric) int64 {
-	return int64(series.GetGauge().GetValue() + series.GetCounter().GetValue())
 }
 
 func getLabelValue(series *dto.Metric, labelName string) string {
@@ -129,7 +123,7 @@ func getLabelValue(series *dto.Metric, labelName string) string {
 func indexByLabel(allSeries []*dto.Metric, labelName string) map[string]int64 {
 	values := map[string]int64{}
 	for _, series := range allSeries {
-		values[getLabelValue(series, labelName)] = getValue(series)
+		values[getLabelValue(series, labelName)] = int64(exposition.GetValue(series))
 	}
 	return values
 }

@@ -1,6 +1,7 @@
 package deploy
 
 import (
+	"context"
 	"net/http"
 	"os"
 	"os/exec"
@@ -9,12 +10,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/prometheus/common/expfmt"
-	"github.com/prometheus/common/model"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"sigs.k8s.io/yaml"
 
+	"levee.example/levee/internal/exposition"
 	"levee.example/levee/internal/localcluster"
 	"levee.example/levee/internal/member/membertest"
 )
@@ -73,11 +73,7 @@ func readQueries(t *testing.T) (queries []string) {
 
 // fetchLabelNames returns the label names of each metric, with those that Prometheus adds.
 func fetchLabelNames(t *assert.CollectT, clientURL string) map[string][]string {
-	response, err := http.Get(clientURL + "/metrics")
-	require.NoError(t, err)
-	defer func() { require.NoError(t, response.Body.Close()) }()
-	parser := expfmt.NewTextParser(model.UTF8Validation)
-	families, err := parser.TextToMetricFamilies(response.Body)
+	families, err := exposition.FetchFamilies(context.Background(), http.DefaultClient, clientURL)
 	require.NoError(t, err)
 	labelNames := map[string][]string{}
 	for name, family := range families {

@@ -84,7 +84,7 @@ func countSentSnapshots(ctx context.Context, cluster *localcluster.Cluster) (*in
 		for _, name := range []string{"levee_snapshots_sent_total", "etcd_network_snapshot_send_success"} {
 			if families[name] != nil {
 				total = cmp.Or(total, new(0))
-				*total += int(families.sumSeries(name))
+				*total += int(families.SumSeries(name))
 				break
 			}
 		}

@@ -2,19 +2,15 @@ package storm
 
 import (
 	"context"
-	"fmt"
 	"net/http"
 	"slices"
 	"strings"
 	"sync"
 	"time"
 
-	dto "github.com/prometheus/client_model/go"
-	"github.com/prometheus/common/expfmt"
-	"github.com/prometheus/common/model"
-
 	"levee.example/levee/internal/bench/clients"
 	"levee.example/levee/internal/cgroupstat"
+	"levee.example/levee/internal/exposition"
 	"levee.example/levee/internal/localcluster"
 )
 
@@ -23,47 +19,19 @@ const (
 	scrapeTimeout  = 10 * time.Second
 )
 
-// metricFamilies holds a member's metrics by name.
-type metricFamilies map[string]*dto.MetricFamily
-
-func readMetrics(ctx context.Context, endpoint string) (metricFamilies, error) {
+func readMetrics(ctx context.Context, endpoint string) (exposition.Families, error) {
 	ctx, cancel := context.WithTimeout(ctx, scrapeTimeout)
 	defer cancel()
-	url := "http://" + strings.TrimPrefix(endpoint, "http://") + "/metrics"
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
-	if err != nil {
-		return nil, err
-	}
-	response, err := http.DefaultClient.Do(request)
-	if err != nil {
-		return nil, err
-	}
-	defer func() { _ = response.Body.Close() }()
-	if response.StatusCode != http.StatusOK {
-		return nil, fmt.Errorf("GET %s: %s", url, response.Status)
-	}
-	parser := expfmt.NewTextParser(model.UTF8Validation)
-	return parser.TextToMetricFamilies(response.Body)
-}
-
-// sumSeries adds the counters or gauges of a family that have all of labelValues.
-func (f metricFamilies) sumSeries(name string, labelValues ...string) (sum float64) {
-	for _, series := range f[name].GetMetric() {
-		lacksValue := func(value string) bool {
-			return !slices.ContainsFunc(series.Label, func(label *dto.LabelPair) bool { return label.GetValue() == value })
-		}
-		if !slices.ContainsFunc(labelValues, lacksValue) {
-			sum += series.GetCounter().GetValue() + series.GetGauge().GetValue()
-		}
-	}
-	return sum
+	return exposition.FetchFamilies(ctx, http.DefaultClient, "http://"+strings.TrimPrefix(endpoint, "http://"))
 }
 
 // getMemory returns the figures of the member's cgroup or, if it exports none or shares it, its resident memory.
-func (f metricFamilies) getMemory() cgroupstat.Memory {
-	getBytes := func(memoryType string) int64 { return int64(f.sumSeries("levee_memory_cgroup_bytes", memoryType)) }
+func getMemory(families exposition.Families) cgroupstat.Memory {
+	getBytes := func(memoryType string) int64 {
+		return int64(families.SumSeries("levee_memory_cgroup_bytes", memoryType))
+	}
 	// The margin covers the time between the two measurements.
-	if residentBytes := int64(f.sumSeries("process_resident_memory_bytes")); getBytes("anonymous") == 0 || getBytes("anonymous") > residentBytes*3/2 {
+	if residentBytes := int64(families.SumSeries("process_resident_memory_bytes")); getBytes("anonymous") == 0 || getBytes("anonymous") > residentBytes*3/2 {
 		return cgroupstat.Memory{AnonymousBytes: residentBytes}
 	}
 	return cgroupstat.Memory{
@@ -101,14 +69,14 @@ func (s *usageScraper) scrapeMember(ctx context.Context, index int, endpoint str
 		if err != nil {
 			continue
 		}
-		cpuTime := time.Duration(families.sumSeries("process_cpu_seconds_total") * float64(time.Second))
+		cpuTime := time.Duration(families.SumSeries("process_cpu_seconds_total") * float64(time.Second))
 		if cpuTime < previousCPUTime {
 			// The member has restarted.
 			previousCPUTime = 0
 		}
 		s.mutex.Lock()
 		s.usages[index].CPUTime += cpuTime - previousCPUTime
-		s.usages[index].Memory = families.getMemory()
+		s.usages[index].Memory = getMemory(families)
 		s.mutex.Unlock()
 		previousCPUTime = cpuTime
 	}

@@ -7,11 +7,8 @@ import (
 	"sync"
 	"time"
 
-	dto "github.com/prometheus/client_model/go"
-	"github.com/prometheus/common/expfmt"
-	"github.com/prometheus/common/model"
-
 	"levee.example/levee/internal/bench/verify/history"
+	"levee.example/levee/internal/exposition"
 	"levee.example/levee/internal/localcluster"
 )
 
@@ -175,24 +172,14 @@ func ReadMetric(member *localcluster.Member, name string) (float64, error) {
 	if families[name] == nil {
 		return 0, fmt.Errorf("%s has no metric %s", member.Name, name)
 	}
-	var sum float64
-	for _, series := range families[name].Metric {
-		sum += series.GetCounter().GetValue() + series.GetGauge().GetValue()
-	}
-	return sum, nil
+	return families.SumSeries(name), nil
 }
 
 // ReadMetrics returns the member's /metrics, by name.
-func ReadMetrics(member *localcluster.Member) (map[string]*dto.MetricFamily, error) {
+func ReadMetrics(member *localcluster.Member) (exposition.Families, error) {
 	if !member.IsRunning() {
 		return nil, fmt.Errorf("read metrics: %s is not running", member.Name)
 	}
 	client := http.Client{Timeout: metricsTimeout, Transport: &http.Transport{DisableKeepAlives: true}}
-	response, err := client.Get(member.ClientURL + "/metrics")
-	if err != nil {
-		return nil, err
-	}
-	defer func() { _ = response.Body.Close() }()
-	parser := expfmt.NewTextParser(model.UTF8Validation)
-	return parser.TextToMetricFamilies(response.Body)
+	return exposition.FetchFamilies(context.Background(), &client, member.ClientURL)
 }
