@@ -20,57 +20,137 @@ linters:
     nolintlint:
       require-explanation: true
       require-specific: true
-    # Imports point one way. Each rule lists the only Levee packages that its
-    # directory may import; tests may assemble any packages.
+    # Imports point one way. A rule with `allow` lists the only Levee packages
+    # that its directories may import; tests may assemble any packages.
     depguard:
       rules:
         everywhere:
           deny:
             - pkg: go.etcd.io/etcd/server
               desc: Levee does not depend on etcd's server module
-        foundation:
+        leaves:
           list-mode: lax
-          files: ["**/internal/budget/**", "**/internal/raftlog/**", "**/internal/datadir/**", "**/internal/localcluster/**", "**/internal/socketio/**", "**/internal/clusterstatus/**", "**/examples/**", "!$test"]
+          files: ["**/internal/stack/**", "**/internal/wait/**", "**/internal/wire/**", "**/internal/version/**", "**/internal/cgroupstat/**", "**/internal/exposition/**", "**/internal/socketio/**", "**/internal/diskio/**", "**/examples/**", "!$test"]
           deny: &levee
             - pkg: levee.example/levee
               desc: see the import order in docs/architecture.md
-          allow: [levee.example/levee/internal/cgroupstat, levee.example/levee/internal/diskio, levee.example/levee/internal/wait]
+        foundation:
+          list-mode: lax
+          files: ["**/internal/budget/**", "**/internal/datadir/**", "**/internal/raftlog/**", "!$test"]
+          deny: *levee
+          allow:
+            - levee.example/levee/internal/cgroupstat
+            - levee.example/levee/internal/diskio
+            - levee.example/levee/internal/wait
         transport:
           list-mode: lax
           files: ["**/internal/rpc/**", "**/internal/peer/**", "!$test"]
           deny: *levee
-          allow: [levee.example/levee/internal/budget, levee.example/levee/internal/socketio]
+          allow:
+            - levee.example/levee/internal/budget
+            - levee.example/levee/internal/socketio
+            - levee.example/levee/internal/wait
         mvcc:
           list-mode: lax
           files: ["**/internal/mvcc/**", "!$test"]
           deny: *levee
-          allow: [levee.example/levee/internal/budget, levee.example/levee/internal/diskio, levee.example/levee/internal/raftlog, levee.example/levee/internal/wait, levee.example/levee/internal/wire, levee.example/levee/internal/mvcc]
+          allow:
+            - levee.example/levee/internal/budget
+            - levee.example/levee/internal/diskio
+            - levee.example/levee/internal/mvcc
+            - levee.example/levee/internal/raftlog
+            - levee.example/levee/internal/wait
+            - levee.example/levee/internal/wire
         consensus:
           list-mode: lax
           files: ["**/internal/consensus/**", "!$test"]
           deny: *levee
-          allow: [levee.example/levee/internal/budget, levee.example/levee/internal/raftlog, levee.example/levee/internal/peer, levee.example/levee/internal/consensus]
+          allow:
+            - levee.example/levee/internal/budget
+            - levee.example/levee/internal/consensus
+            - levee.example/levee/internal/peer
+            - levee.example/levee/internal/raftlog
         readers:
           list-mode: lax
           files: ["**/internal/scan/**", "**/internal/watch/**", "!$test"]
           deny: *levee
-          allow: [levee.example/levee/internal/budget, levee.example/levee/internal/stack, levee.example/levee/internal/wait, levee.example/levee/internal/wire, levee.example/levee/internal/mvcc]
-        services:
-          files: ["**/internal/apply/**", "**/internal/lease/**", "**/internal/snapshot/**", "!$test"]
-          deny:
-            - pkg: levee.example/levee/internal/api
-            - pkg: levee.example/levee/internal/member
-            - pkg: levee.example/levee/internal/rpc
+          allow:
+            - levee.example/levee/internal/budget
+            - levee.example/levee/internal/mvcc
+            - levee.example/levee/internal/stack
+            - levee.example/levee/internal/wait
+            - levee.example/levee/internal/wire
+        lease:
+          list-mode: lax
+          files: ["**/internal/lease/**", "!$test"]
+          deny: *levee
+          allow:
+            - levee.example/levee/internal/consensus
+            - levee.example/levee/internal/mvcc
+        apply:
+          list-mode: lax
+          files: ["**/internal/apply/**", "!$test"]
+          deny: *levee
+          allow:
+            - levee.example/levee/internal/consensus
+            - levee.example/levee/internal/lease
+            - levee.example/levee/internal/mvcc
+            - levee.example/levee/internal/raftlog
+        snapshot:
+          list-mode: lax
+          files: ["**/internal/snapshot/**", "!$test"]
+          deny: *levee
+          allow:
+            - levee.example/levee/internal/apply
+            - levee.example/levee/internal/budget
+            - levee.example/levee/internal/consensus
+            - levee.example/levee/internal/datadir
+            - levee.example/levee/internal/diskio
+            - levee.example/levee/internal/lease
+            - levee.example/levee/internal/mvcc
+            - levee.example/levee/internal/raftlog
+            - levee.example/levee/internal/snapshot
         api:
+          list-mode: lax
           files: ["**/internal/api/**", "!$test"]
+          deny: *levee
+          allow:
+            - levee.example/levee/internal/apply
+            - levee.example/levee/internal/budget
+            - levee.example/levee/internal/consensus
+            - levee.example/levee/internal/lease
+            - levee.example/levee/internal/mvcc
+            - levee.example/levee/internal/rpc
+            - levee.example/levee/internal/scan
+            - levee.example/levee/internal/snapshot
+            - levee.example/levee/internal/stack
+            - levee.example/levee/internal/version
+            - levee.example/levee/internal/watch
+            - levee.example/levee/internal/wire
+        member:
+          files: ["**/internal/member/**", "!**/membertest/**", "!$test"]
           deny:
-            - pkg: levee.example/levee/internal/member
-        # Benchmarks and checkers see a member only from outside.
+            - pkg: levee.example/levee/internal/bench
+            - pkg: levee.example/levee/internal/clusterstatus
+            - pkg: levee.example/levee/internal/localcluster
+        # Tools, benchmarks and checkers see a member only from outside.
+        tools:
+          list-mode: lax
+          files: ["**/internal/localcluster/**", "**/internal/clusterstatus/**", "!$test"]
+          deny: *levee
+          allow:
+            - levee.example/levee/internal/cgroupstat
+            - levee.example/levee/internal/exposition
         bench:
           list-mode: lax
           files: ["**/internal/bench/**", "!$test"]
           deny: *levee
-          allow: [levee.example/levee/internal/bench, levee.example/levee/internal/cgroupstat, levee.example/levee/internal/localcluster]
+          allow:
+            - levee.example/levee/internal/bench
+            - levee.example/levee/internal/cgroupstat
+            - levee.example/levee/internal/exposition
+            - levee.example/levee/internal/localcluster
+            - levee.example/levee/internal/wait
 formatters:
   enable:
     - gofmt
