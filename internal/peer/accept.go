@@ -105,10 +105,7 @@ func (t *Transport) serveConnection(connection net.Conn, releaseSlot func()) err
 		return nil
 	}
 	for _, link := range r.links {
-		select {
-		case link.redial <- struct{}{}:
-		default:
-		}
+		link.redial.Notify()
 	}
 	return t.receiveMessages(r, greeting.Incarnation, connection)
 }

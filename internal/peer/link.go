@@ -7,6 +7,7 @@ import (
 	"syscall"
 
 	"levee.example/levee/internal/socketio"
+	"levee.example/levee/internal/wait"
 )
 
 const (
@@ -33,7 +34,7 @@ type Link struct {
 	limitBytes int
 	metrics    *peerMetrics
 	// redial ends the wait between two dials.
-	redial chan struct{}
+	redial wait.Signal
 
 	mutex sync.Mutex
 	// session is nil while the lane is not connected.
@@ -83,7 +84,7 @@ func (b *frameBuffer) reset() {
 }
 
 func newLink(limitBytes int, metrics *peerMetrics) *Link {
-	return &Link{limitBytes: limitBytes, metrics: metrics, redial: make(chan struct{}, 1)}
+	return &Link{limitBytes: limitBytes, metrics: metrics, redial: wait.NewSignal()}
 }
 
 func newSession(connection net.Conn) *session {

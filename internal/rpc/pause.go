@@ -6,6 +6,7 @@ import (
 
 	"levee.example/levee/internal/budget"
 	"levee.example/levee/internal/socketio"
+	"levee.example/levee/internal/wait"
 )
 
 const (
@@ -58,7 +59,7 @@ type pauseState struct {
 	// largeReceiveCount counts the large messages that wait for their reservation or their data.
 	largeReceiveCount int
 	// released is not nil after the first pause. It is signaled when one of runningCount ends.
-	released chan struct{}
+	released wait.Signal
 }
 
 // waitForStream runs before a HEADERS frame is decoded, because grpc-go holds the
@@ -115,7 +116,7 @@ func (c *connection) shouldPause() bool {
 		return false
 	}
 	if state.released == nil {
-		state.released = make(chan struct{}, 1)
+		state.released = wait.NewSignal()
 	}
 	return state.largeReceiveCount == 0 && (state.runningCount > 0 || share.HeldBytes == 0)
 }
@@ -152,10 +153,7 @@ func (s *Stream) setRunningLocked(isRunning bool) {
 		return
 	}
 	state.runningCount--
-	select {
-	case state.released <- struct{}{}:
-	default:
-	}
+	state.released.Notify()
 }
 
 func (c *connection) addLargeReceives(count int) {

@@ -10,6 +10,8 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc/mem"
+
+	"levee.example/levee/internal/wait"
 )
 
 const (
@@ -29,7 +31,7 @@ type delivery struct {
 type watchStream struct {
 	pb.Watch_WatchServer
 	// wakeup holds a value if the queue may have grown.
-	wakeup chan struct{}
+	wakeup wait.Signal
 	mutex  sync.Mutex
 	queue  []delivery
 }
@@ -38,14 +40,11 @@ func (s *watchStream) enqueue(added delivery) {
 	s.mutex.Lock()
 	s.queue = append(s.queue, added)
 	s.mutex.Unlock()
-	select {
-	case s.wakeup <- struct{}{}:
-	default:
-	}
+	s.wakeup.Notify()
 }
 
 func (s *server) Watch(grpcStream pb.Watch_WatchServer) error {
-	stream := &watchStream{Watch_WatchServer: grpcStream, wakeup: make(chan struct{}, 1)}
+	stream := &watchStream{Watch_WatchServer: grpcStream, wakeup: wait.NewSignal()}
 	ctx, cancel := context.WithCancel(grpcStream.Context())
 	defer cancel()
 	// Recv fails once this handler has returned.
