@@ -24,7 +24,7 @@ func (s *Server) getMaintenanceMethods() []rpc.Method {
 	return []rpc.Method{
 		newUnaryMethod(s, pb.Maintenance_Status_FullMethodName, controlClass, s.getStatus),
 		newUnaryMethod(s, pb.Maintenance_MoveLeader_FullMethodName, controlClass, s.moveLeader),
-		newUnaryMethod(s, pb.Maintenance_Defragment_FullMethodName, readClass, s.defragment),
+		newUnaryMethod(s, pb.Maintenance_Defragment_FullMethodName, readClass, s.defragmentStore),
 		newUnaryMethod(s, pb.Maintenance_HashKV_FullMethodName, readClass, s.hashKeyValues),
 		newUnaryMethod(s, pb.Maintenance_Hash_FullMethodName, readClass, s.hashStore),
 		newRequestMethod(s, pb.Maintenance_Snapshot_FullMethodName, rpc.ServerStreaming, readClass, s.sendBackup),
@@ -63,7 +63,7 @@ func (s *Server) moveLeader(ctx context.Context, request *pb.MoveLeaderRequest) 
 	return &pb.MoveLeaderResponse{Header: s.newCurrentHeader()}, nil
 }
 
-func (s *Server) defragment(ctx context.Context, _ *pb.DefragmentRequest) (*pb.DefragmentResponse, error) {
+func (s *Server) defragmentStore(ctx context.Context, _ *pb.DefragmentRequest) (*pb.DefragmentResponse, error) {
 	if err := s.Store.Defragment(ctx); err != nil {
 		return nil, err
 	}

@@ -153,7 +153,7 @@ type requestCursor struct {
 // prefetchGroup checks the next Txn commands of cursor, and starts to look up their keys. It
 // returns the number of requests that it covered, which is zero only at the end.
 func (a *Applier) prefetchGroup(writer *mvcc.Writer, cursor *requestCursor) (requestCount int, err error) {
-	defer a.collector.reset()
+	defer a.collector.clearKeys()
 	for len(cursor.entries) > 0 && len(a.collector.keys) < maxPrefetchKeyCount/2 {
 		entry := &cursor.entries[0]
 		if cursor.requestIndex == len(entry.Requests) {
@@ -202,14 +202,14 @@ func (a *Applier) applyTxn(writer *mvcc.Writer, fields decoder, request *consens
 	}
 	e := &a.evaluator
 	e.commandPosition = request.Position
-	if err := e.plan(&t); err != nil || e.rejection != nil {
+	if err := e.planRootTransaction(&t); err != nil || e.rejection != nil {
 		return e.rejection, err
 	}
 	var result *TxnResult
 	if request.IsLocal {
 		result = new(TxnResult)
 	}
-	if err := e.execute(&t, result); err != nil {
+	if err := e.executeTransaction(&t, result); err != nil {
 		return nil, err
 	}
 	revision := writer.EndRevision()

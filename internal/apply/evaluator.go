@@ -32,7 +32,7 @@ type evaluator struct {
 	// commandPosition is the log address of the command's first byte.
 	commandPosition raftlog.Position
 
-	// The remaining fields are set by plan.
+	// The remaining fields are set by planRootTransaction.
 
 	// rejection is the first failed state check.
 	rejection error
@@ -53,7 +53,7 @@ type branchChoice struct {
 	operationCount int
 }
 
-func (e *evaluator) plan(t *transaction) error {
+func (e *evaluator) planRootTransaction(t *transaction) error {
 	e.rejection, e.choices, e.nextChoiceIndex, e.hasReads = nil, e.choices[:0], 0, false
 	e.oldestReadRevision, _ = e.state.GetRevisions()
 	err := e.planTransaction(t)
@@ -145,8 +145,8 @@ func (e *evaluator) planPut(o *operation) error {
 	return nil
 }
 
-// execute performs the planned operations of t. result is nil if nobody needs it.
-func (e *evaluator) execute(t *transaction, result *TxnResult) error {
+// executeTransaction performs the planned operations of t. result is nil if nobody needs it.
+func (e *evaluator) executeTransaction(t *transaction, result *TxnResult) error {
 	choice := e.choices[e.nextChoiceIndex]
 	e.nextChoiceIndex++
 	if result != nil {
@@ -171,7 +171,7 @@ func (e *evaluator) execute(t *transaction, result *TxnResult) error {
 			if result != nil {
 				outcome.Txn = new(TxnResult)
 			}
-			err = e.execute(&o.nested, outcome.Txn)
+			err = e.executeTransaction(&o.nested, outcome.Txn)
 		}
 		if err != nil {
 			return err

@@ -62,14 +62,14 @@ func (e *Executor) evaluateAtCurrentRevision(ctx context.Context, t *transaction
 	defer state.releaseSlot()
 	state.current, state.compacted = e.store.GetRevisions()
 	evaluation := evaluator{state: state}
-	if err := evaluation.plan(t); err != nil {
+	if err := evaluation.planRootTransaction(t); err != nil {
 		return nil, err
 	}
 	if evaluation.rejection != nil {
 		return nil, evaluation.rejection
 	}
 	result := &TxnResult{Revision: state.current}
-	err := evaluation.execute(t, result)
+	err := evaluation.executeTransaction(t, result)
 	if err == nil && evaluation.hasReads {
 		result.pin, err = e.store.AcquirePin(evaluation.oldestReadRevision)
 	}

@@ -116,8 +116,8 @@ type keyCollector struct {
 
 func (k *keyCollector) isFull() bool { return len(k.keys) == cap(k.keys) }
 
-// reset also drops the references to the commands.
-func (k *keyCollector) reset() {
+// clearKeys also drops the references to the commands.
+func (k *keyCollector) clearKeys() {
 	clear(k.keys)
 	k.keys = k.keys[:0]
 }

@@ -58,7 +58,7 @@ func (n *Node) callLeader(ctx context.Context, payload []byte) ([]byte, error) {
 	n.calls.lastID++
 	id, responses := n.calls.lastID, make(chan protocol.CallResponse, 1)
 	n.calls.pending[id] = responses
-	isSent := n.send(current.leader, protocol.CallRequest{ID: id, Payload: payload})
+	isSent := n.sendMessage(current.leader, protocol.CallRequest{ID: id, Payload: payload})
 	n.unlock()
 	defer func() {
 		n.lockForClient()
@@ -108,7 +108,7 @@ func (n *Node) serveCallLocked(from NodeID, request protocol.CallRequest) {
 	select {
 	case n.callSlots <- struct{}{}:
 	default:
-		n.send(from, protocol.CallResponse{ID: request.ID, Error: protocol.NewRemoteError(ErrOverloaded)})
+		n.sendMessage(from, protocol.CallResponse{ID: request.ID, Error: protocol.NewRemoteError(ErrOverloaded)})
 		return
 	}
 	n.workers.Go(func() {
@@ -121,7 +121,7 @@ func (n *Node) serveCallLocked(from NodeID, request protocol.CallRequest) {
 			response.Error = protocol.NewRemoteError(err)
 		}
 		if n.lockCore() {
-			n.send(from, response)
+			n.sendMessage(from, response)
 			n.unlock()
 		}
 	})

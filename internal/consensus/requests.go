@@ -48,13 +48,13 @@ func (n *Node) lockServingCore(ctx context.Context) error {
 // After ErrNoLeader, ErrOverloaded and ErrRequestTooLarge it is not committed and never will be.
 // After any other error it may be. If ctx has ended, the error also wraps ctx.Err().
 func (n *Node) Propose(ctx context.Context, data []byte) (result any, err error) {
-	if result, err = n.propose(ctx, data); err != nil {
+	if result, err = n.proposeData(ctx, data); err != nil {
 		n.metrics.proposalsFailed.Inc()
 	}
 	return result, err
 }
 
-func (n *Node) propose(ctx context.Context, data []byte) (any, error) {
+func (n *Node) proposeData(ctx context.Context, data []byte) (any, error) {
 	if limitBytes := n.options.getMaxProposalBytes(); len(data) > limitBytes {
 		return nil, fmt.Errorf("%w: %d bytes exceed the limit of %d", ErrRequestTooLarge, len(data), limitBytes)
 	}

@@ -23,7 +23,7 @@ const (
 // coreHost is the Node as the Core sees it. Its methods run under the Node's mutex.
 type coreHost Node
 
-func (h *coreHost) Send(to NodeID, message protocol.Message) { (*Node)(h).send(to, message) }
+func (h *coreHost) Send(to NodeID, message protocol.Message) { (*Node)(h).sendMessage(to, message) }
 
 func (h *coreHost) StartAppend(work *protocol.AppendWork) {
 	if count := len(work.Entries); count > 0 && h.latencySample.index == 0 {
@@ -61,8 +61,8 @@ func (n *Node) finishEntryDelay() {
 
 func (h *coreHost) CompleteProposal(proposal *protocol.Proposal) { proposal.Signal <- struct{}{} }
 
-// send queues message until unlock. It requires the mutex, and returns false if the message is dropped.
-func (n *Node) send(to NodeID, message protocol.Message) bool {
+// sendMessage queues message until unlock. It requires the mutex, and returns false if the message is dropped.
+func (n *Node) sendMessage(to NodeID, message protocol.Message) bool {
 	lane := peer.LaneControl
 	if protocol.IsReplication(message) {
 		lane = peer.LaneReplication

@@ -58,7 +58,7 @@ func NewTimers(termGrace time.Duration) *Timers {
 // getNowMilliseconds rounds down. Deadlines are compared strictly, so none passes early.
 func (t *Timers) getNowMilliseconds() int64 { return time.Since(t.origin).Milliseconds() }
 
-func (t *timer) restart(nowMilliseconds int64) {
+func (t *timer) restartCountdown(nowMilliseconds int64) {
 	t.deadlineMilliseconds = nowMilliseconds + t.TTLSeconds*1000
 }
 
@@ -78,7 +78,7 @@ func (t *Timers) StartTerm(term uint64) {
 	t.term = term
 	startMilliseconds := t.getNowMilliseconds() + t.graceMilliseconds
 	for _, timer := range t.byDeadline {
-		timer.restart(startMilliseconds)
+		timer.restartCountdown(startMilliseconds)
 		timer.removal = noRemoval
 	}
 	heap.Init(&t.byDeadline)
@@ -93,7 +93,7 @@ func (t *Timers) Add(record Record) {
 
 func (t *Timers) addLocked(record Record) {
 	added := &timer{Record: record}
-	added.restart(t.getNowMilliseconds())
+	added.restartCountdown(t.getNowMilliseconds())
 	t.byID[record.ID] = added
 	heap.Push(&t.byDeadline, added)
 }
@@ -171,7 +171,7 @@ func (t *Timers) answerQueryLocked(query query, isUpToDate bool, nowMilliseconds
 		// "Not found" could be wrong too: the removal has no effect if the term ends first.
 		return answer{status: statusUncertain}
 	case query.kind == queryRenew:
-		timer.restart(nowMilliseconds)
+		timer.restartCountdown(nowMilliseconds)
 		heap.Fix(&t.byDeadline, int(timer.heapIndex))
 	case query.kind == queryPrepareRevoke:
 		timer.removal = max(timer.removal, revoking)

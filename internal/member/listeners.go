@@ -25,7 +25,7 @@ const (
 	maxScrapeCount = 8
 )
 
-func (m *Member) listen(address url.URL) (*net.TCPListener, error) {
+func (m *Member) openListener(address url.URL) (*net.TCPListener, error) {
 	listener, err := net.Listen("tcp", address.Host)
 	if err != nil {
 		return nil, fmt.Errorf("listen on %s: %w", &address, err)
@@ -88,7 +88,7 @@ func (m *Member) startListeners(services *api.Server) error {
 		server.Stop(ctx)
 	})
 	for _, address := range settings.ListenClientURLs {
-		listener, err := m.listen(address)
+		listener, err := m.openListener(address)
 		if err != nil {
 			return err
 		}
@@ -98,7 +98,7 @@ func (m *Member) startListeners(services *api.Server) error {
 }
 
 func (m *Member) serveHTTP(address url.URL, tlsConfig *tls.Config, handler http.Handler) error {
-	socket, err := m.listen(address)
+	socket, err := m.openListener(address)
 	if err != nil {
 		return err
 	}

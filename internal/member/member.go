@@ -160,7 +160,7 @@ func (m *Member) startConsensus(applier *apply.Applier) (err error) {
 		return err
 	}
 	for _, url := range settings.ListenPeerURLs {
-		listener, err := m.listen(url)
+		listener, err := m.openListener(url)
 		if err != nil {
 			return err
 		}

@@ -18,7 +18,7 @@ func Run(ctx context.Context, settings *config.Config, logger *slog.Logger) erro
 	for {
 		member, err := Start(settings, logger)
 		if err == nil {
-			err = member.serve(ctx)
+			err = member.serveUntilStopped(ctx)
 		}
 		switch {
 		case errors.Is(err, errQuarantined) && ctx.Err() == nil:
@@ -32,7 +32,7 @@ func Run(ctx context.Context, settings *config.Config, logger *slog.Logger) erro
 	}
 }
 
-func (m *Member) serve(ctx context.Context) error {
+func (m *Member) serveUntilStopped(ctx context.Context) error {
 	enforceContext, stopEnforcing := context.WithCancel(context.Background())
 	var enforcer sync.WaitGroup
 	defer enforcer.Wait()

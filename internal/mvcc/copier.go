@@ -33,7 +33,7 @@ type segmentHold struct {
 	revision Revision
 }
 
-func (p *copyProgress) encode() []byte {
+func (p *copyProgress) encodeProgress() []byte {
 	data := appendUvarints(appendVarintSequence(nil, p.through), uint64(p.loggedBytes), uint64(p.lastSegment))
 	for _, hold := range p.holds {
 		data = appendUvarints(data, uint64(hold.segment), uint64(hold.revision))
@@ -173,7 +173,7 @@ func (e *engine) copyNextWindow(copied *copyProgress, lastEvent Sequence, runSte
 	} else if window.hold.revision > 0 {
 		progress.holds = append(progress.holds, window.hold)
 	}
-	if err := e.values.Append(&batch, progress.through.toVersionID(), progress.encode(), runStep); err != nil {
+	if err := e.values.Append(&batch, progress.through.toVersionID(), progress.encodeProgress(), runStep); err != nil {
 		return err
 	}
 	e.copied.Store(&progress)

@@ -95,5 +95,5 @@ func (e *engine) purgeNextEvents(from Sequence) (next Sequence, err error) {
 		e.reclamation.purgedRevision = max(e.reclamation.purgedRevision, from.Revision)
 	}
 	batch.setRow([]byte(reclamationRowKey), e.reclamation.appendRowValue(nil))
-	return next, batch.commit()
+	return next, batch.commitChanges()
 }

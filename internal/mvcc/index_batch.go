@@ -67,8 +67,8 @@ func (b *indexBatch) detachKey(lease LeaseID, key []byte) {
 	b.deleteRow(b.rowKey)
 }
 
-// commit makes the changes visible, but not durable, and empties b.
-func (b *indexBatch) commit() error {
+// commitChanges makes the changes visible, but not durable, and empties b.
+func (b *indexBatch) commitChanges() error {
 	if b.err == nil && !b.isEmpty() {
 		b.err = b.batch.Commit(pebble.NoSync)
 		b.batch.Reset()

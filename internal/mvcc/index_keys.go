@@ -41,8 +41,8 @@ func decodeSequence(data []byte) Sequence {
 	return Sequence{Revision: Revision(binary.BigEndian.Uint64(data)), SubRevision: binary.BigEndian.Uint32(data[8:])}
 }
 
-// invert reverses the order of encoded sequences, so that a key's newest row comes first.
-func (s Sequence) invert() Sequence {
+// invertOrder reverses the order of encoded sequences, so that a key's newest row comes first.
+func (s Sequence) invertOrder() Sequence {
 	return Sequence{Revision: ^s.Revision, SubRevision: ^s.SubRevision}
 }
 
@@ -57,12 +57,12 @@ func appendKeyRowPrefix(buffer, key []byte) []byte {
 }
 
 func appendKeyRowKey(buffer, key []byte, s Sequence) []byte {
-	return append(appendSequence(appendKeyRowPrefix(buffer, key), s.invert()), suffixSizeBytes)
+	return append(appendSequence(appendKeyRowPrefix(buffer, key), s.invertOrder()), suffixSizeBytes)
 }
 
 func decodeKeyRowKey(rowKey []byte) (key []byte, s Sequence) {
 	prefixSize := len(rowKey) - suffixSizeBytes
-	return rowKey[1 : prefixSize-1 : prefixSize-1], decodeSequence(rowKey[prefixSize:]).invert()
+	return rowKey[1 : prefixSize-1 : prefixSize-1], decodeSequence(rowKey[prefixSize:]).invertOrder()
 }
 
 func appendSequenceRowKey(buffer []byte, tag byte, s Sequence) []byte {

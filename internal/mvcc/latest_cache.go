@@ -38,12 +38,12 @@ func getLatestEntrySizeBytes(keySizeBytes int) int64 {
 	return int64(keySizeBytes) + latestCacheEntryOverheadBytes
 }
 
-// find returns nil if key is not cached. The caller may modify the result until the next evictUnused.
-func (c *latestCache) find(key []byte) *keyState {
+// findState returns nil if key is not cached. The caller may modify the result until the next evictUnused.
+func (c *latestCache) findState(key []byte) *keyState {
 	entry := c.entries[string(key)]
 	if entry == nil {
 		if state, isFound := c.packed.takeState(string(key)); isFound {
-			return c.add(key, state)
+			return c.addState(key, state)
 		}
 		return nil
 	}
@@ -51,8 +51,8 @@ func (c *latestCache) find(key []byte) *keyState {
 	return &entry.state
 }
 
-// add inserts an entry that the hand reaches last.
-func (c *latestCache) add(key []byte, state keyState) *keyState {
+// addState inserts an entry that the hand reaches last.
+func (c *latestCache) addState(key []byte, state keyState) *keyState {
 	entry := &latestEntry{key: string(key), state: state}
 	if c.hand == nil {
 		entry.next = entry
@@ -64,8 +64,8 @@ func (c *latestCache) add(key []byte, state keyState) *keyState {
 	return &entry.state
 }
 
-// remove leaves the entry in the list and in sizeBytes until the hand reaches it.
-func (c *latestCache) remove(key []byte) {
+// removeState leaves the entry in the list and in sizeBytes until the hand reaches it.
+func (c *latestCache) removeState(key []byte) {
 	delete(c.entries, string(key))
 	c.removalCount++
 	c.packed.removeRecord(string(key))

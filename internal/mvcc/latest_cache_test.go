@@ -40,13 +40,13 @@ func TestLatestCacheMatchesModelWithinLimit(t *testing.T) {
 		key := fmt.Appendf(nil, "key-%d", random.IntN(1000))
 		switch random.IntN(6) {
 		case 0:
-			cache.remove(key)
+			cache.removeState(key)
 			delete(expectedStates, string(key))
 		case 1, 2:
 			expectedStates[string(key)] = generateKeyState(random)
-			cache.add(key, expectedStates[string(key)])
+			cache.addState(key, expectedStates[string(key)])
 		default:
-			if cached := cache.find(key); cached != nil {
+			if cached := cache.findState(key); cached != nil {
 				require.Contains(t, expectedStates, string(key))
 				require.Equal(t, expectedStates[string(key)], *cached)
 				*cached = generateKeyState(random)
@@ -68,8 +68,8 @@ func TestLatestCacheKeepsHotKeysAmongColdKeys(t *testing.T) {
 		if cache.getFreeBytes() < cache.getStepBytes() {
 			cache.evictUnused()
 		}
-		if key := fmt.Appendf(nil, "%08d", keyIndex); cache.find(key) == nil {
-			cache.add(key, keyState{})
+		if key := fmt.Appendf(nil, "%08d", keyIndex); cache.findState(key) == nil {
+			cache.addState(key, keyState{})
 			missCount++
 		}
 	}

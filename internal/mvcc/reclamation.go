@@ -128,12 +128,12 @@ func (e *engine) reclaimNextEvents(floor Revision) (isDone bool, err error) {
 		for _, rowKey := range rowKeys {
 			batch.deleteRow(rowKey)
 		}
-		if err := batch.commit(); err != nil {
+		if err := batch.commitChanges(); err != nil {
 			return false, err
 		}
 	}
 	lastBatch.setRow([]byte(reclamationRowKey), state.appendRowValue(nil))
-	if err := lastBatch.commit(); err != nil {
+	if err := lastBatch.commitChanges(); err != nil {
 		return false, err
 	}
 	e.reclamation = state

@@ -76,7 +76,7 @@ func (e *engine) undoLastEventRows(lowerBound, upperBound []byte) (remainingBoun
 		}
 		isValid = iterator.Prev()
 	}
-	return remainingBound, batch.commit()
+	return remainingBound, batch.commitChanges()
 }
 
 // undoEvent deletes the rows of event, and restores the key's lease attachment to that of the

@@ -185,7 +185,7 @@ func (w *Writer) flushBatch() error {
 	}
 	w.endEventRow()
 	w.closeFinder()
-	return w.recordError(w.batch.commit())
+	return w.recordError(w.batch.commitChanges())
 }
 
 func (w *Writer) flushFullBatch() error {

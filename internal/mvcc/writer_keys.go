@@ -89,7 +89,7 @@ func (w *Writer) DeleteRange(r KeyRange) (count int64, err error) {
 	var latest keyState
 	err = w.VisitVersions(r, func(version *Version) bool {
 		count++
-		w.latest.remove(version.Key)
+		w.latest.removeState(version.Key)
 		latest = keyState{version: *version, isLive: true}
 		return w.deleteVersion(version.Key, &latest) == nil
 	})

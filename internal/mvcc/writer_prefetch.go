@@ -58,7 +58,7 @@ func (w *Writer) StartPrefetch(keys [][]byte) {
 		if remainingBytes -= getLatestEntrySizeBytes(len(key)); remainingBytes < 0 {
 			break
 		}
-		if w.latest.find(key) == nil {
+		if w.latest.findState(key) == nil {
 			p.keys, p.states = append(p.keys, key), append(p.states, keyState{})
 		}
 	}
@@ -110,8 +110,8 @@ func (w *Writer) finishPrefetch() {
 	err := p.findUnclaimedKeys(w.findKey)
 	if w.recordError(errors.Join(err, p.workers.Wait())) == nil && p.removalCount == w.latest.removalCount {
 		for index, key := range p.keys {
-			if w.latest.find(key) == nil {
-				w.latest.add(key, p.states[index])
+			if w.latest.findState(key) == nil {
+				w.latest.addState(key, p.states[index])
 			}
 		}
 	}

@@ -8,14 +8,14 @@ func (w *Writer) getLatest(key []byte) (*keyState, error) {
 	if err := w.reserveCacheBytes(getLatestEntrySizeBytes(len(key))); err != nil {
 		return nil, err
 	}
-	if cached := w.latest.find(key); cached != nil {
+	if cached := w.latest.findState(key); cached != nil {
 		return cached, nil
 	}
 	state, err := w.findKey(key, w.GetSequence())
 	if err != nil {
 		return nil, err
 	}
-	return w.latest.add(key, state), nil
+	return w.latest.addState(key, state), nil
 }
 
 // reserveCacheBytes evicts unless sizeBytes of the cache are free.

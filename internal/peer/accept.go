@@ -78,12 +78,12 @@ func (t *Transport) serveConnection(connection net.Conn, releaseSlot func()) err
 	if greeting.Purpose == purposeQuery {
 		return writeHandshake(connection, welcome{Description: handler.Describe()})
 	}
-	r, refusal := t.admit(greeting)
+	r, refusal := t.admitPeer(greeting)
 	if refusal != nil {
 		return errors.Join(refusal, writeHandshake(connection, welcome{Refusal: refusal}))
 	}
 	defer context.AfterFunc(r.ctx, func() { closeConnection(connection) })()
-	defer r.register(connection, greeting.Incarnation)()
+	defer r.registerConnection(connection, greeting.Incarnation)()
 
 	nonce := rand.Uint64()
 	if err := writeHandshake(connection, welcome{Incarnation: t.options.Incarnation, Nonce: nonce}); err != nil {
@@ -96,7 +96,7 @@ func (t *Transport) serveConnection(connection net.Conn, releaseSlot func()) err
 	if echo.Nonce != nonce {
 		return fmt.Errorf("the peer returned the nonce %d, expected %d", echo.Nonce, nonce)
 	}
-	if err := errors.Join(r.confirm(connection, handler), connection.SetDeadline(time.Time{})); err != nil {
+	if err := errors.Join(r.confirmIncarnation(connection, handler), connection.SetDeadline(time.Time{})); err != nil {
 		return err
 	}
 	releaseSlot()
@@ -110,7 +110,7 @@ func (t *Transport) serveConnection(connection net.Conn, releaseSlot func()) err
 	return t.receiveMessages(r, greeting.Incarnation, connection)
 }
 
-func (t *Transport) admit(greeting hello) (*remote, *Refusal) {
+func (t *Transport) admitPeer(greeting hello) (*remote, *Refusal) {
 	if refusal := t.options.Handler.Authorize(greeting.Credentials, greeting.URLs); refusal != nil {
 		return nil, refusal
 	}

@@ -20,8 +20,8 @@ const (
 	streamIdleTimeout = 2 * time.Minute
 )
 
-// dial connects to rawURL, sends greeting and returns the answer. The connection closes when ctx ends.
-func (t *Transport) dial(ctx context.Context, rawURL string, greeting hello) (_ *dialedConnection, answer welcome, err error) {
+// dialURL connects to rawURL, sends greeting and returns the answer. The connection closes when ctx ends.
+func (t *Transport) dialURL(ctx context.Context, rawURL string, greeting hello) (_ *dialedConnection, answer welcome, err error) {
 	parsed, err := url.Parse(rawURL)
 	if err != nil {
 		return nil, answer, err
@@ -75,12 +75,12 @@ func (c *dialedConnection) Close() error {
 func (t *Transport) dialRemote(ctx context.Context, r *remote, purpose purpose) (*dialedConnection, error) {
 	failures := []error{fmt.Errorf("connect to member %x", r.id)}
 	for _, rawURL := range t.getURLs(r) {
-		connection, answer, err := t.dial(ctx, rawURL, hello{Purpose: purpose, TargetID: r.id})
+		connection, answer, err := t.dialURL(ctx, rawURL, hello{Purpose: purpose, TargetID: r.id})
 		if err != nil {
 			failures = append(failures, err)
 			continue
 		}
-		connection.unregister = r.register(connection.Conn, answer.Incarnation)
+		connection.unregister = r.registerConnection(connection.Conn, answer.Incarnation)
 		if err := errors.Join(writeHandshake(connection, confirmation{answer.Nonce}), connection.SetDeadline(time.Time{})); err != nil {
 			return nil, errors.Join(err, connection.Close())
 		}
@@ -92,7 +92,7 @@ func (t *Transport) dialRemote(ctx context.Context, r *remote, purpose purpose) 
 // Query returns the result of Handler.Describe on the member at one of urls. The caller needs no identity.
 func (t *Transport) Query(ctx context.Context, urls []string) (description []byte, err error) {
 	for _, rawURL := range urls {
-		connection, answer, dialErr := t.dial(ctx, rawURL, hello{Purpose: purposeQuery})
+		connection, answer, dialErr := t.dialURL(ctx, rawURL, hello{Purpose: purposeQuery})
 		if dialErr == nil {
 			return answer.Description, connection.Close()
 		}

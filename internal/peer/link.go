@@ -75,7 +75,7 @@ func (b *frameBuffer) closeCopies() {
 	}
 }
 
-func (b *frameBuffer) reset() {
+func (b *frameBuffer) clearFrames() {
 	clear(b.buffers)
 	*b = frameBuffer{buffers: b.buffers[:0], copies: b.copies[:0]}
 	if cap(b.copies) > maxIdleBufferBytes {
@@ -169,7 +169,7 @@ func (l *Link) takeQueue(s *session) bool {
 // takeQueueLocked releases the written buffer and takes the queue. If that is empty, it gives up the ownership of writing.
 func (l *Link) takeQueueLocked(s *session) bool {
 	s.queuedBytes -= s.writing.sizeBytes
-	s.writing.reset()
+	s.writing.clearFrames()
 	s.isWriting = s.queue.sizeBytes > 0
 	if s.isWriting {
 		s.queue, s.writing = s.writing, s.queue

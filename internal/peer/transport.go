@@ -221,8 +221,8 @@ type remote struct {
 
 var errSuperseded = errors.New("another process of the peer has connected")
 
-// register closes the connections of the peer's other processes, and returns a function that unregisters connection.
-func (r *remote) register(connection net.Conn, incarnation uint64) (unregister func()) {
+// registerConnection closes the connections of the peer's other processes, and returns a function that unregisters connection.
+func (r *remote) registerConnection(connection net.Conn, incarnation uint64) (unregister func()) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if incarnation != r.incarnation {
@@ -240,9 +240,9 @@ func (r *remote) register(connection net.Conn, incarnation uint64) (unregister f
 	}
 }
 
-// confirm reports the incarnation of a connection that has completed a round trip since it was registered.
+// confirmIncarnation reports the incarnation of a connection that has completed a round trip since it was registered.
 // A delayed handshake of a dead process cannot get here: it either lacks the round trip or was unregistered.
-func (r *remote) confirm(connection net.Conn, handler Handler) error {
+func (r *remote) confirmIncarnation(connection net.Conn, handler Handler) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if _, isRegistered := r.connections[connection]; !isRegistered {

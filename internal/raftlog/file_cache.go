@@ -28,9 +28,9 @@ type openFile struct {
 	referenceCount int
 }
 
-// acquire returns the file of s, which the caller passes to release. The file
+// acquireFile returns the file of s, which the caller passes to release. The file
 // stays readable if s is deleted meanwhile.
-func (c *fileCache) acquire(s *segment) (*openFile, error) {
+func (c *fileCache) acquireFile(s *segment) (*openFile, error) {
 	c.mutex.Lock()
 	if element, isOpen := c.files[s]; isOpen {
 		c.order.MoveToFront(element)
@@ -57,12 +57,12 @@ func (c *fileCache) acquire(s *segment) (*openFile, error) {
 	}
 	c.mutex.Unlock()
 	if evicted != nil {
-		c.release(evicted)
+		c.releaseFile(evicted)
 	}
 	return file, nil
 }
 
-func (c *fileCache) release(file *openFile) {
+func (c *fileCache) releaseFile(file *openFile) {
 	c.mutex.Lock()
 	file.referenceCount--
 	isUnused := file.referenceCount == 0
@@ -72,8 +72,8 @@ func (c *fileCache) release(file *openFile) {
 	}
 }
 
-// retire closes the file of s after the reads in progress, and stops caching it.
-func (c *fileCache) retire(s *segment) {
+// retireSegment closes the file of s after the reads in progress, and stops caching it.
+func (c *fileCache) retireSegment(s *segment) {
 	s.isRetired.Store(true)
 	c.mutex.Lock()
 	element, isOpen := c.files[s]
@@ -83,7 +83,7 @@ func (c *fileCache) retire(s *segment) {
 	}
 	file := c.removeLocked(element)
 	c.mutex.Unlock()
-	c.release(file)
+	c.releaseFile(file)
 }
 
 func (c *fileCache) removeLocked(element *list.Element) *openFile {

@@ -134,7 +134,7 @@ func (l *Log) Reopen(directory string) error {
 	l.cache = tailCache{limitBytes: l.options.CacheSizeBytes}
 	l.mutex.Unlock()
 	for _, s := range retired {
-		l.files.retire(s)
+		l.files.retireSegment(s)
 	}
 	return nil
 }
@@ -157,7 +157,7 @@ func (l *Log) Close() error {
 	l.cache = tailCache{}
 	l.mutex.Unlock()
 	for _, s := range l.catalog.segments {
-		l.files.retire(s)
+		l.files.retireSegment(s)
 	}
 	return err
 }
@@ -180,7 +180,7 @@ func (l *Log) DeleteSegmentsBefore(id SegmentID) error {
 		l.catalog.removeFirstSegment()
 		l.mutex.Unlock()
 
-		l.files.retire(first)
+		l.files.retireSegment(first)
 		// Each removal is durable before the next, so a crash leaves no gap.
 		err := l.options.FS.Remove(first.path)
 		if err == nil {

@@ -86,8 +86,8 @@ func (s *spareFile) isDone() bool {
 	}
 }
 
-// abandon stops the goroutine. The next recovery removes the file.
-func (s *spareFile) abandon() {
+// cancelPreallocation stops the goroutine. The next recovery removes the file.
+func (s *spareFile) cancelPreallocation() {
 	s.cancel()
 	<-s.done
 	if s.err == nil {

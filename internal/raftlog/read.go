@@ -33,7 +33,7 @@ func (l *Log) ReadEntries(low, high, maxSizeBytes uint64) ([]StoredEntry, error)
 	if cached := l.cache.getEntries(low, high); cached != nil {
 		limit := sizeLimit{remainingBytes: maxSizeBytes}
 		count := 0
-		for count < len(cached) && limit.admit(len(cached[count].Data)) {
+		for count < len(cached) && limit.admitEntry(len(cached[count].Data)) {
 			count++
 		}
 		entries := slices.Clone(cached[:count])
@@ -70,7 +70,7 @@ type sizeLimit struct {
 	hasAdmitted    bool
 }
 
-func (s *sizeLimit) admit(dataSizeBytes int) bool {
+func (s *sizeLimit) admitEntry(dataSizeBytes int) bool {
 	sizeBytes := uint64(dataSizeBytes) + maxEntryEncodingOverheadBytes
 	if s.hasAdmitted && sizeBytes > s.remainingBytes {
 		return false
@@ -85,7 +85,7 @@ func (l *Log) readSegmentEntries(s *segment, contents *summary, low, high, maxSi
 	if err != nil {
 		return nil, err
 	}
-	defer l.files.release(file)
+	defer l.files.releaseFile(file)
 
 	skippedCount := uint32(low - s.previous.Index - 1)
 	start := l.seekHints.findNearestPoint(s, contents.findSeekPoint(skippedCount), skippedCount)
@@ -108,7 +108,7 @@ func (l *Log) readSegmentEntries(s *segment, contents *summary, low, high, maxSi
 			}
 			continue
 		}
-		if !limit.admit(reader.getPayloadSizeBytes() - entryPrefixSizeBytes) {
+		if !limit.admitEntry(reader.getPayloadSizeBytes() - entryPrefixSizeBytes) {
 			break
 		}
 		payload, err := reader.readPayload(nil)
@@ -122,7 +122,7 @@ func (l *Log) readSegmentEntries(s *segment, contents *summary, low, high, maxSi
 		entries = append(entries, StoredEntry{Entry: entry, DataPosition: position})
 		index++
 	}
-	l.seekHints.add(s, seekPoint{EntryCount: uint32(index - s.previous.Index - 1), Offset: uint32(reader.offset)})
+	l.seekHints.addHint(s, seekPoint{EntryCount: uint32(index - s.previous.Index - 1), Offset: uint32(reader.offset)})
 	l.metrics.diskReadBytes.Add(float64(reader.offset - int64(start.Offset)))
 	return entries, nil
 }
@@ -148,7 +148,7 @@ func (l *Log) ReadAt(buffer []byte, position Position) error {
 	if err != nil {
 		return err
 	}
-	defer l.files.release(file)
+	defer l.files.releaseFile(file)
 	if count, err := file.ReadAt(buffer, position.GetOffset()); count < len(buffer) {
 		if errors.Is(err, io.EOF) {
 			return fmt.Errorf("%w: %s ends before the %d bytes at %s", ErrCorrupt, s.path, len(buffer), position)
@@ -171,7 +171,7 @@ func (l *Log) Prefetch(position Position, sizeBytes int) {
 	}
 	if file, err := l.acquireFile(s); err == nil {
 		_ = file.Prefetch(position.GetOffset(), int64(sizeBytes))
-		l.files.release(file)
+		l.files.releaseFile(file)
 	}
 }
 
@@ -191,7 +191,7 @@ func (l *Log) locateLocked(position Position, sizeBytes int) (*segment, error) {
 }
 
 func (l *Log) acquireFile(s *segment) (*openFile, error) {
-	file, err := l.files.acquire(s)
+	file, err := l.files.acquireFile(s)
 	if err == nil {
 		return file, nil
 	}
@@ -212,7 +212,7 @@ type seekHints struct {
 	nextSlot int
 }
 
-func (h *seekHints) add(s *segment, point seekPoint) {
+func (h *seekHints) addHint(s *segment, point seekPoint) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.hints[h.nextSlot].segment, h.hints[h.nextSlot].point = s, point

@@ -21,8 +21,8 @@ func getCachedSizeBytes(entry StoredEntry) int64 {
 	return int64(min(cap(entry.Data), 2*len(entry.Data))) + cachedEntryOverheadBytes
 }
 
-// add appends entries, then evicts the oldest ones.
-func (c *tailCache) add(entries []StoredEntry) {
+// addEntries appends entries, then evicts the oldest ones.
+func (c *tailCache) addEntries(entries []StoredEntry) {
 	for _, entry := range entries {
 		c.sizeBytes += getCachedSizeBytes(entry)
 	}

@@ -277,7 +277,7 @@ func (l *Log) publishBatch(started *segment, contents summary, state State) {
 		}
 	}
 	l.catalog.extendLastSegment(contents)
-	l.cache.add(l.writer.stored)
+	l.cache.addEntries(l.writer.stored)
 	l.state = state
 	l.mutex.Unlock()
 	clear(l.writer.stored)
@@ -307,7 +307,7 @@ func (l *Log) abandonWriter() {
 		diskio.CloseReadOnlyFile(l.writer.file)
 	}
 	if l.writer.spare != nil {
-		l.writer.spare.abandon()
+		l.writer.spare.cancelPreallocation()
 	}
 	l.writer = writer{}
 }

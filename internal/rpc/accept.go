@@ -131,7 +131,7 @@ func (s *Server) reserveProbeConnection(sizeBytes int64) *budget.Reservation {
 		}
 		s.options.Logger.Debug("closing a connection on the reserve", "error", pool.Refuse(sizeBytes))
 		silentIndex := slices.IndexFunc(candidates, func(c *connection) bool { return !c.isDispatched.Load() && peekPrefix(c.rawSocket) == "" })
-		candidates[max(0, silentIndex)].reset()
+		candidates[max(0, silentIndex)].resetConnection()
 	}
 }
 
@@ -143,7 +143,7 @@ func (s *Server) dispatchConnection(connection *connection, isGRPCAllowed bool) 
 	}
 	ctx, cancel := context.WithTimeout(s.ctx, timeout)
 	defer cancel()
-	stopTimeout := context.AfterFunc(ctx, connection.reset)
+	stopTimeout := context.AfterFunc(ctx, connection.resetConnection)
 	prefix := make([]byte, len(http2Prefix))
 	_, err := io.ReadFull(connection, prefix)
 	stopTimeout()

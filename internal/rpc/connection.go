@@ -92,7 +92,7 @@ func (c *connection) Close() error {
 	}
 	c.mutex.Unlock()
 	for _, piece := range pieces {
-		piece.finish(false)
+		piece.releaseOnce(false)
 	}
 	c.pause.releaseNextStream()
 	c.reservation.Release()
@@ -103,8 +103,8 @@ func (c *connection) Close() error {
 	return err
 }
 
-// reset closes the connection at once, and frees its kernel buffers.
-func (c *connection) reset() {
+// resetConnection closes the connection at once, and frees its kernel buffers.
+func (c *connection) resetConnection() {
 	c.discardUnsentBytes()
 	_ = c.Close()
 }

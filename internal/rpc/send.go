@@ -33,12 +33,12 @@ func (p *piece) Ref() { p.referenceCount.Add(1) }
 
 func (p *piece) Free() {
 	if p.referenceCount.Add(-1) == 0 {
-		p.finish(true)
+		p.releaseOnce(true)
 	}
 }
 
-// finish releases the piece, the first time that it is called.
-func (p *piece) finish(isReusable bool) {
+// releaseOnce releases the piece, the first time that it is called.
+func (p *piece) releaseOnce(isReusable bool) {
 	if p.isFinished.Swap(true) {
 		return
 	}
@@ -111,7 +111,7 @@ func (s *Stream) Write(buffers [][]byte, release func(isReusable bool)) error {
 		panic(fmt.Sprintf("rpc: %d bytes written to a message that lacks %d", marker.sizeBytes, s.unwrittenBytes))
 	}
 	s.unwrittenBytes -= int(marker.sizeBytes)
-	if !s.enqueue(marker) {
+	if !s.enqueueMarker(marker) {
 		s.cancel()
 	}
 	err := s.ctx.Err()
@@ -128,14 +128,14 @@ func (s *Stream) Write(buffers [][]byte, release func(isReusable bool)) error {
 	// The transport never frees a piece that arrives after it dropped the stream.
 	// It cancels transportContext before it drops the stream.
 	if s.transportContext.Err() != nil {
-		marker.finish(false)
+		marker.releaseOnce(false)
 	}
 	s.connection.server.metrics.sentBytes.Add(float64(marker.sizeBytes))
 	return nil
 }
 
-// enqueue links a piece into the stream, and reports whether the connection is open.
-func (s *Stream) enqueue(marker *piece) bool {
+// enqueueMarker links a piece into the stream, and reports whether the connection is open.
+func (s *Stream) enqueueMarker(marker *piece) bool {
 	s.connection.mutex.Lock()
 	defer s.connection.mutex.Unlock()
 	if marker.next = s.firstPiece; marker.next != nil {

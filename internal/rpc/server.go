@@ -203,7 +203,7 @@ func (s *Server) admitStream(ctx context.Context, info *tap.Info) (context.Conte
 		metadata: info.Header, startTime: method.metrics.recordStart(),
 	}
 	stream.ctx, stream.cancel = context.WithCancel(ctx)
-	if stream.openError = stream.open(); stream.openError != nil {
+	if stream.openError = stream.reserveMemory(); stream.openError != nil {
 		connection.refusalCount++
 	}
 	return context.WithValue(stream.ctx, streamKey{}, stream), nil
@@ -212,9 +212,9 @@ func (s *Server) admitStream(ctx context.Context, info *tap.Info) (context.Conte
 func handleStream(_ any, grpcStream grpc.ServerStream) error {
 	stream := grpcStream.Context().Value(streamKey{}).(*Stream)
 	err := cmp.Or(stream.openError, context.Canceled)
-	if stream.openError == nil && stream.start(grpc.ServerTransportStreamFromContext(grpcStream.Context())) {
+	if stream.openError == nil && stream.startHandler(grpc.ServerTransportStreamFromContext(grpcStream.Context())) {
 		err = stream.method.Handle(stream)
-		stream.finish(err == nil)
+		stream.finishHandler(err == nil)
 	}
 	return stream.method.endCall(stream.startTime, err)
 }
@@ -231,7 +231,7 @@ func (s *Server) getConnections() []*connection {
 
 func (s *Server) closeConnections() {
 	for _, connection := range s.getConnections() {
-		connection.reset()
+		connection.resetConnection()
 	}
 }
 

@@ -68,8 +68,8 @@ type Stream struct {
 	drainProgressTime time.Time
 }
 
-// open charges the stream. It does not wait, because a waiting stream costs as much as an open one.
-func (s *Stream) open() error {
+// reserveMemory charges the stream. It does not wait, because a waiting stream costs as much as an open one.
+func (s *Stream) reserveMemory() error {
 	s.fixedBytes = streamingStreamBytes
 	if s.method.Kind == Unary {
 		s.fixedBytes = unaryStreamBytes
@@ -121,8 +121,8 @@ func (c *connection) getShareLocked(pool *budget.Pool) budget.Share {
 	return budget.Share{HeldBytes: c.heldBytes[pool], EarnedBytes: c.completedCount * earnedBytesPerCall}
 }
 
-// start reports whether the handler may run.
-func (s *Stream) start(transport grpc.ServerTransportStream) bool {
+// startHandler reports whether the handler may run.
+func (s *Stream) startHandler(transport grpc.ServerTransportStream) bool {
 	s.transport = transport.(transportReader)
 	s.connection.mutex.Lock()
 	defer s.connection.mutex.Unlock()
@@ -140,8 +140,8 @@ func (s *Stream) abandonIfUnstartedLocked() {
 	}
 }
 
-// finish runs when the handler returns. The stream stays charged until its bytes are sent.
-func (s *Stream) finish(isSuccessful bool) {
+// finishHandler runs when the handler returns. The stream stays charged until its bytes are sent.
+func (s *Stream) finishHandler(isSuccessful bool) {
 	// After a truncated message, a client reports Internal whatever the status is.
 	// A closed connection is Unavailable, which it retries.
 	if s.isInsideMessage && s.transportContext.Err() == nil {
@@ -179,4 +179,4 @@ func (s *Stream) GetMetadata(key string) []string { return s.metadata[key] }
 func (s *Stream) Interrupt() { s.cancel() }
 
 // CloseConnection resets the connection, which ends all of its streams without a status.
-func (s *Stream) CloseConnection() { s.connection.reset() }
+func (s *Stream) CloseConnection() { s.connection.resetConnection() }

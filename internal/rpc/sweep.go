@@ -108,7 +108,7 @@ func (s *Server) sweepConnections() {
 		usages := make([]connectionUsage, len(connections))
 		var totalBytes int64
 		for index, connection := range connections {
-			usages[index] = connection.sweep(now)
+			usages[index] = connection.sweepStreams(now)
 			totalBytes += usages[index].socketBytes
 		}
 		s.metrics.connections.Set(float64(len(connections)))
@@ -117,20 +117,20 @@ func (s *Server) sweepConnections() {
 			s.options.Logger.Warn("closing a connection whose client does not read", "remote_address", connections[index].RemoteAddr(),
 				"stall_duration", usages[index].stallDuration, "drain_duration", usages[index].drainDuration, "total_socket_bytes", totalBytes)
 			s.metrics.closedConnections.Inc()
-			connections[index].reset()
+			connections[index].resetConnection()
 		}
 		if latestCount := plan.Connections.GetStatus().RefusalCount; latestCount > refusalCount {
 			refusalCount = latestCount
 			for _, index := range selectIdleConnections(usages) {
 				s.metrics.closedIdleConnections.Inc()
-				connections[index].reset()
+				connections[index].resetConnection()
 			}
 		}
 	}
 }
 
-// sweep measures the connection, and ends its streams that wait too long for their request.
-func (c *connection) sweep(now time.Time) connectionUsage {
+// sweepStreams measures the connection, and ends its streams that wait too long for their request.
+func (c *connection) sweepStreams(now time.Time) connectionUsage {
 	previous := c.sweepState
 	current := sweepState{writeSequence: c.writeSequence.Load(), progressTime: now, activeTime: previous.activeTime}
 	// A connection that had nothing unsent, has not written, and waits for its client needs no system call.

@@ -22,7 +22,7 @@ type yieldQueue chan struct{}
 
 func newYieldQueue() yieldQueue { return make(yieldQueue, yieldQueueWidth) }
 
-func (q yieldQueue) waitForTurn(ctx context.Context) {
+func (q yieldQueue) yieldProcessor(ctx context.Context) {
 	select {
 	case q <- struct{}{}:
 		runtime.Gosched()
@@ -39,7 +39,7 @@ func (c *connection) yieldReader(ctx context.Context, queue yieldQueue, bufferBy
 		return
 	}
 	defer input.Release()
-	queue.waitForTurn(ctx)
+	queue.yieldProcessor(ctx)
 }
 
 type lastRequestTimeKey struct{}
@@ -53,7 +53,7 @@ func yieldRepeatedRequests(server *http.Server) {
 	server.Handler = http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		lastRequestTime := request.Context().Value(lastRequestTimeKey{}).(*time.Time)
 		if time.Since(*lastRequestTime) < minHTTPRequestInterval {
-			queue.waitForTurn(request.Context())
+			queue.yieldProcessor(request.Context())
 		}
 		handler.ServeHTTP(writer, request)
 		*lastRequestTime = time.Now()

@@ -35,7 +35,7 @@ const (
 // ProgressFunc receives the progress of a phase, from any one goroutine at a time. It may be nil.
 type ProgressFunc func(phase string, done, total int64)
 
-func (f ProgressFunc) report(phase string, done, total int64) {
+func (f ProgressFunc) reportProgress(phase string, done, total int64) {
 	if f != nil {
 		f(phase, done, total)
 	}
@@ -107,7 +107,7 @@ func (f *backupFile) Read(buffer []byte) (int, error) {
 	count, err := f.body.Read(buffer)
 	f.hash.Write(buffer[:count])
 	f.readSizeBytes += int64(count)
-	f.reportProgress.report("reading the file", f.readSizeBytes, f.body.Size())
+	f.reportProgress.reportProgress("reading the file", f.readSizeBytes, f.body.Size())
 	return count, err
 }
 
@@ -211,7 +211,7 @@ func readEtcdStatus(ctx context.Context, path string, status *Status, reportProg
 		} else if !event.IsDelete && (isCompacted || event.KeyValue.Version == 1) {
 			status.KeyCount++
 		}
-		reportProgress.report("counting keys", int64(event.Sequence.Revision), int64(database.Revision))
+		reportProgress.reportProgress("counting keys", int64(event.Sequence.Revision), int64(database.Revision))
 		return ctx.Err()
 	})
 	if !database.IsCompactionFinished {

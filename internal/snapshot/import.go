@@ -41,7 +41,7 @@ type importedEvent struct {
 	value mvcc.ValueReference
 }
 
-func (b *importBatch) add(event etcdfile.Event) {
+func (b *importBatch) addEvent(event etcdfile.Event) {
 	keyValue, offset := event.KeyValue, len(b.values)
 	if !event.IsDelete {
 		b.values = mvcc.EncodeValue(b.values, keyValue.Value)
@@ -86,14 +86,14 @@ func (r *restorer) importEtcd(ctx context.Context) (err error) {
 			if err := i.writeBatch(groupContext, batch); err != nil {
 				return err
 			}
-			r.options.ReportProgress.report("importing revisions", int64(i.lastRevision), int64(database.Revision))
+			r.options.ReportProgress.reportProgress("importing revisions", int64(i.lastRevision), int64(database.Revision))
 		}
 		return nil
 	})
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	return i.finish(ctx, database)
+	return i.finishImport(ctx, database)
 }
 
 func readBatches(ctx context.Context, database *etcdfile.File, batches chan<- *importBatch) error {
@@ -108,7 +108,7 @@ func readBatches(ctx context.Context, database *etcdfile.File, batches chan<- *i
 		}
 	}
 	err := database.VisitEvents(func(event etcdfile.Event) error {
-		if batch.add(event); batch.isFull() {
+		if batch.addEvent(event); batch.isFull() {
 			return sendBatch()
 		}
 		return nil
@@ -136,7 +136,7 @@ func (i *importer) writeBatch(ctx context.Context, batch *importBatch) error {
 	for index, event := range batch.events {
 		if isCommitDue && event.version.Sequence.Revision != i.lastRevision {
 			isCommitDue = false
-			if err := i.commit(ctx); err != nil {
+			if err := i.commitRevision(ctx); err != nil {
 				return err
 			}
 			i.writer.Prefetch(batch.keys[index:])
@@ -164,8 +164,8 @@ func (i *importer) appendValues(values []byte) (raftlog.Position, error) {
 	return stored[0].DataPosition, nil
 }
 
-// commit ends the open revision and opens the next write, once the copier has kept up.
-func (i *importer) commit(ctx context.Context) error {
+// commitRevision ends the open revision and opens the next write, once the copier has kept up.
+func (i *importer) commitRevision(ctx context.Context) error {
 	if err := i.writer.Commit(i.getAppliedState()); err != nil {
 		return err
 	}
@@ -184,13 +184,13 @@ func (i *importer) deleteCopiedSegments() error {
 	return i.log.DeleteSegmentsBefore(i.store.GetFirstNeededSegment())
 }
 
-// finish stores the leases and the revisions, and moves the remaining values out of the log.
-func (i *importer) finish(ctx context.Context, database *etcdfile.File) error {
+// finishImport stores the leases and the revisions, and moves the remaining values out of the log.
+func (i *importer) finishImport(ctx context.Context, database *etcdfile.File) error {
 	leaseCount := 0
 	err := database.VisitLeases(func(imported etcdfile.Lease) error {
 		lease.WriteRecord(i.writer, lease.Record{Grant: lease.Grant{ID: imported.ID}, TTLSeconds: imported.TTLSeconds})
 		if leaseCount++; leaseCount%importBatchEventCount == 0 {
-			return i.commit(ctx)
+			return i.commitRevision(ctx)
 		}
 		return nil
 	})

@@ -88,7 +88,7 @@ func (s *stagedSnapshot) Discard() error { return s.manager.options.Directory.Di
 // may be closed, and the next start finds either the old state or the new one.
 func (s *stagedSnapshot) Install(state raftlog.State) error {
 	options := &s.manager.options
-	if err := s.activate(state); err != nil {
+	if err := s.activateGeneration(state); err != nil {
 		return fmt.Errorf("install the snapshot at index %d: %w", s.manifest.AppliedIndex, err)
 	}
 	options.Logger.Info("installed a snapshot", "index", s.manifest.AppliedIndex, "revision", s.manifest.Revision)
@@ -101,7 +101,7 @@ func (s *stagedSnapshot) Install(state raftlog.State) error {
 	return options.OnInstalled()
 }
 
-func (s *stagedSnapshot) activate(state raftlog.State) error {
+func (s *stagedSnapshot) activateGeneration(state raftlog.State) error {
 	options := &s.manager.options
 	if err := truncateStagedLog(options.Directory, s.generation, getAppliedEntry(s.manifest), state); err != nil {
 		return err

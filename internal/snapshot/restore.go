@@ -83,7 +83,7 @@ func Restore(ctx context.Context, options RestoreOptions) (_ RestoreResult, err 
 		return RestoreResult{}, err
 	}
 	r := &restorer{options: options, directory: directory, staged: staged, result: RestoreResult{Format: file.format}}
-	if err := r.restore(ctx, file); err != nil {
+	if err := r.restoreFile(ctx, file); err != nil {
 		return RestoreResult{}, errors.Join(err, directory.Discard(staged))
 	}
 	return r.result, directory.RemoveOldGenerations()
@@ -115,7 +115,7 @@ type restorer struct {
 	result   RestoreResult
 }
 
-func (r *restorer) restore(ctx context.Context, file *backupFile) error {
+func (r *restorer) restoreFile(ctx context.Context, file *backupFile) error {
 	if file.format == FormatLevee {
 		reader, err := archive.NewReader(file)
 		if err != nil {
@@ -135,7 +135,7 @@ func (r *restorer) restore(ctx context.Context, file *backupFile) error {
 				return err
 			}
 		}
-		return r.foundCluster(digest)
+		return r.initializeCluster(digest)
 	})
 	if err != nil {
 		return err
@@ -168,10 +168,10 @@ func (r *restorer) editStore(ctx context.Context, edit func(context.Context) err
 	return cmp.Or(context.Cause(ctx), err)
 }
 
-// foundCluster replaces the membership, as if by one more entry that no log
+// initializeCluster replaces the membership, as if by one more entry that no log
 // contains. A member that joins later therefore gets a snapshot, and never
 // replays the entries of the old cluster.
-func (r *restorer) foundCluster(digest []byte) error {
+func (r *restorer) initializeCluster(digest []byte) error {
 	member := r.options.Member
 	member.Applied = raftlog.EntryID{Index: r.log.GetLastIndex() + 1, Term: r.store.GetAppliedState().Term + 1}
 	member.Seed = fmt.Appendf(nil, "%x+%d", digest, r.options.RevisionBump)

@@ -89,7 +89,7 @@ func (c *Core) HandleRemoval() {
 			c.completeChange(call.change.RequestID, nil)
 		}
 	}
-	c.fail(ErrMemberRemoved)
+	c.setFatalError(ErrMemberRemoved)
 }
 
 func (c *Core) handleChangeRequest(from NodeID, request changeRequest) {
@@ -184,7 +184,7 @@ func (c *Core) checkChange(change membership.Change) error {
 		return fmt.Errorf("member %s has already published these attributes", member.ID)
 	case change.Kind == membership.ChangePromote && change.RequestID != 0 && !member.IsLearner:
 		return fmt.Errorf("%w: ID %s", membership.ErrMemberNotLearner, member.ID)
-	case change.Kind == membership.ChangePromote && !c.isReadyToVote(member.ID) && c.enforces(rulePromoteVerified):
+	case change.Kind == membership.ChangePromote && !c.isReadyToVote(member.ID) && c.enforcesRule(rulePromoteVerified):
 		return fmt.Errorf("%w: ID %s", membership.ErrLearnerNotReady, member.ID)
 	}
 	return c.cluster.CheckQuorumIsKept(change, c.isVerifiedAndResponsive)
@@ -198,7 +198,7 @@ func (c *Core) isReadyToVote(id NodeID) bool {
 
 func (c *Core) promoteJoiningMembers() {
 	for _, member := range c.cluster.Members {
-		if member.IsJoining && (c.isReadyToVote(member.ID) || !c.enforces(rulePromoteVerified)) {
+		if member.IsJoining && (c.isReadyToVote(member.ID) || !c.enforcesRule(rulePromoteVerified)) {
 			c.queueOwnChange(membership.ChangePromote, membership.Member{ID: member.ID})
 		}
 	}

@@ -55,7 +55,7 @@ const (
 	ruleReadAfterFirstEntry
 )
 
-func (c *Config) enforces(rule safetyRule) bool { return c.omittedRule != rule }
+func (c *Config) enforcesRule(rule safetyRule) bool { return c.omittedRule != rule }
 
 // Limits bounds each queue. A queue that is empty accepts one item of any size.
 type Limits struct {

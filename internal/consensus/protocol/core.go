@@ -109,7 +109,7 @@ func NewCore(config *Config, disk *Disk, host Host) (*Core, error) {
 // GetError returns the reason why the member must stop, or nil.
 func (c *Core) GetError() error { return c.err }
 
-func (c *Core) fail(err error) {
+func (c *Core) setFatalError(err error) {
 	if c.err == nil {
 		c.err = err
 	}
@@ -178,7 +178,7 @@ func (c *Core) HandleDisconnected(id NodeID) {
 
 // Step handles a message that a process of member from has sent.
 func (c *Core) Step(from NodeID, incarnation uint64, message Message) {
-	if c.known.IsRemoved(from) || (c.getPeer(from).incarnation != incarnation && c.enforces(ruleIncarnationCheck)) {
+	if c.known.IsRemoved(from) || (c.getPeer(from).incarnation != incarnation && c.enforcesRule(ruleIncarnationCheck)) {
 		return
 	}
 	switch message := message.(type) {
@@ -255,7 +255,7 @@ func (c *Core) drainReady() {
 				c.queueAppend(message, ready.MustSync)
 			case message.GetType() == raftpb.MsgStorageApply:
 				c.writes.applicableIndex = message.Entries[len(message.Entries)-1].GetIndex()
-			case message.GetType() == raftpb.MsgVote && c.enforces(ruleHoldVoteRequests):
+			case message.GetType() == raftpb.MsgVote && c.enforcesRule(ruleHoldVoteRequests):
 				// The library would send it before the candidate's own vote is durable.
 				work := c.getPendingAppend()
 				work.responses = append(work.responses, message)
@@ -376,7 +376,7 @@ func (c *Core) sendRaftMessage(message *raftpb.Message) {
 
 // Stop fails every pending request. The Core must not be used afterwards.
 func (c *Core) Stop() {
-	c.fail(ErrStopped)
+	c.setFatalError(ErrStopped)
 	c.failProposals(ErrStopped)
 	c.failReads(ErrStopped)
 	for len(c.changes) > 0 {

@@ -191,7 +191,7 @@ func (d *Disk) checkWitness(config *Config, work *AppendWork) error {
 		}
 		return d.Witness.Write(nil)
 	case record.IsValid && record.Token == d.state.Token &&
-		(d.state.SyncCounter >= record.SyncCounter || !config.enforces(ruleWitnessCounter)):
+		(d.state.SyncCounter >= record.SyncCounter || !config.enforcesRule(ruleWitnessCounter)):
 		d.isVerified = true
 		return nil
 	default:

@@ -139,7 +139,7 @@ func (c *Core) findPollObstacle(complete *poll) string {
 	switch {
 	case membership.IsMajority(verifiedCount, len(complete.voters)):
 		return "waiting for the verified voters to elect a leader"
-	case membership.IsMajority(len(damaged), len(complete.voters)) && c.known.ClusterID != 0 && c.enforces(ruleDamagedMajority):
+	case membership.IsMajority(len(damaged), len(complete.voters)) && c.known.ClusterID != 0 && c.enforcesRule(ruleDamagedMajority):
 		return fmt.Sprintf("a majority of the voters has an empty or old data directory (%s), so acknowledged writes may be lost: "+
 			"restore a backup, or restart %s, which has the newest log, with --force-new-cluster and add the others again",
 			c.describeMembers(damaged), c.known.DescribeMember(newest))
@@ -182,7 +182,7 @@ func (c *Core) describeMembers(ids []NodeID) string {
 // stepVoteResponse withholds the grants of a unanimous election until every voter has granted.
 func (c *Core) stepVoteResponse(response *raftpb.Message) {
 	campaign := c.recovery.campaign
-	if campaign == nil || campaign.term != response.GetTerm() || response.GetReject() || !c.enforces(ruleUnanimity) {
+	if campaign == nil || campaign.term != response.GetTerm() || response.GetReject() || !c.enforcesRule(ruleUnanimity) {
 		c.stepRaft(response)
 		return
 	}
@@ -201,7 +201,7 @@ func (c *Core) admitPolledMembers(campaign *unanimousCampaign) {
 	for _, id := range sortedKeys(campaign.incarnations) {
 		if id == c.id {
 			c.handleAdmission(admission{Incarnation: c.Incarnation, Barrier: c.lastEntry})
-		} else if campaign.incarnations[id] == c.getPeer(id).incarnation || !c.enforces(rulePolledIncarnation) {
+		} else if campaign.incarnations[id] == c.getPeer(id).incarnation || !c.enforcesRule(rulePolledIncarnation) {
 			process := &c.leading.getFollower(id).process
 			process.barrierIndex, process.isAdmitted = c.lastEntry.Index, true
 			c.sendAdmission(id)

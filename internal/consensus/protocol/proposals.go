@@ -257,7 +257,7 @@ func (c *Core) handleForward(from NodeID, message forward) {
 	header := readBatch(&reader, func([]byte, int) {})
 	leading := c.leading
 	isRepeat := header.Sequence <= leading.lastSequences[header.Incarnation]
-	if reader.err != nil || reader.hasMore() || isRepeat || (message.Term != c.term && c.enforces(ruleForwardTerm)) {
+	if reader.err != nil || reader.hasMore() || isRepeat || (message.Term != c.term && c.enforcesRule(ruleForwardTerm)) {
 		return
 	}
 	leading.lastSequences[header.Incarnation] = header.Sequence

@@ -128,7 +128,7 @@ func (c *Core) handleReadRequest(from NodeID, request readRequest) {
 // check for a sole voter, whose stored commit index can precede acknowledged writes.
 func (c *Core) startReadRound() {
 	reads := &c.leading.reads
-	for len(reads.waiting) > 0 && len(reads.inRound) == 0 && (c.commit >= c.leading.firstIndex || !c.enforces(ruleReadAfterFirstEntry)) {
+	for len(reads.waiting) > 0 && len(reads.inRound) == 0 && (c.commit >= c.leading.firstIndex || !c.enforcesRule(ruleReadAfterFirstEntry)) {
 		reads.inRound, reads.waiting = reads.waiting, reads.inRound
 		reads.round++
 		c.raft.ReadIndex(binary.LittleEndian.AppendUint64(nil, reads.round))

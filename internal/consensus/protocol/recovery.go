@@ -42,7 +42,7 @@ func (c *Core) acceptsRaftMessage(message raftMessage) bool {
 	}
 	switch message.GetType() {
 	case raftpb.MsgVote:
-		return message.PolledIncarnation == c.Incarnation || (message.PolledIncarnation != 0 && !c.enforces(rulePolledIncarnation))
+		return message.PolledIncarnation == c.Incarnation || (message.PolledIncarnation != 0 && !c.enforcesRule(rulePolledIncarnation))
 	case raftpb.MsgVoteResp:
 		return c.recovery.campaign != nil && c.recovery.campaign.term == message.GetTerm()
 	case raftpb.MsgPreVote, raftpb.MsgPreVoteResp, raftpb.MsgTimeoutNow:
@@ -70,7 +70,7 @@ func (c *Core) handleAdmissionRequest(from NodeID, request admissionRequest) {
 	case process.isAdmitted:
 		c.sendAdmission(from)
 	case process.barrierIndex != 0 || !isMember || !c.recovery.isVerified:
-	case progress.Match != 0 && c.enforces(ruleMatchCheck) &&
+	case progress.Match != 0 && c.enforcesRule(ruleMatchCheck) &&
 		(request.LastEntry.Index < progress.Match || !containsEntry(c.log, request.LastEntry)):
 		// The library never lowers Match within a term, and the member no longer has what it acknowledged.
 		if c.canCampaign() {
@@ -78,7 +78,7 @@ func (c *Core) handleAdmissionRequest(from NodeID, request admissionRequest) {
 				"member", from, "acknowledged_index", progress.Match, "last_index", request.LastEntry.Index)
 			c.campaignAbove(c.term)
 		}
-	case !c.enforces(ruleBarrier):
+	case !c.enforcesRule(ruleBarrier):
 		process.barrierIndex = c.leading.firstIndex
 	default:
 		if c.raft.Propose(nil) == nil {
@@ -118,7 +118,7 @@ func (c *Core) handleAdmission(message admission) {
 // advanceRecovery stores a new token once the barrier is applied.
 func (c *Core) advanceRecovery() {
 	recovery := &c.recovery
-	if recovery.barrier == nil || recovery.isVerifying || (isOlder(c.applied, *recovery.barrier) && c.enforces(ruleCatchUp)) {
+	if recovery.barrier == nil || recovery.isVerifying || (isOlder(c.applied, *recovery.barrier) && c.enforcesRule(ruleCatchUp)) {
 		return
 	}
 	recovery.isVerifying = true

@@ -46,7 +46,7 @@ type RecordKey struct {
 	ID  VersionID
 }
 
-func (k *RecordKey) compare(other *RecordKey) int {
+func (k *RecordKey) compareKey(other *RecordKey) int {
 	if order := bytes.Compare(k.Key, other.Key); order != 0 {
 		return order
 	}
@@ -139,7 +139,7 @@ func (n node) findChildByKey(key *RecordKey) int {
 	return sort.Search(n.getEntryCount(), func(index int) bool {
 		entry := n.getEntry(index)
 		separator := RecordKey{Key: entry[nodeEntryHeaderSizeBytes:], ID: VersionID(entry[12:])}
-		return separator.compare(key) > 0
+		return separator.compareKey(key) > 0
 	}) - 1
 }
 

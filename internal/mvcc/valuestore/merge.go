@@ -131,7 +131,7 @@ func (s *Store) mergeRunsLocked(start, end, depth int, mayKeepGarbage bool, chec
 				keptGarbageBytes += garbageBytes
 			}
 		}
-		if _, err := scanner.advance(); err != nil {
+		if _, err := scanner.advanceRecord(); err != nil {
 			return err
 		}
 		scanners = append(scanners, scanner)
@@ -177,11 +177,11 @@ func (s *Store) mergeRunsLocked(start, end, depth int, mayKeepGarbage bool, chec
 	return s.replaceRunsLocked(start, end, merged, s.progress)
 }
 
-func compareScanners(a, b *runScanner) int { return a.current.compare(&b.current.RecordKey) }
+func compareScanners(a, b *runScanner) int { return a.current.compareKey(&b.current.RecordKey) }
 
 // advanceFirstScanner advances scanners[0], and restores the order of scanners.
 func advanceFirstScanner(scanners []*runScanner) ([]*runScanner, error) {
-	if hasRecord, err := scanners[0].advance(); !hasRecord {
+	if hasRecord, err := scanners[0].advanceRecord(); !hasRecord {
 		return scanners[1:], err
 	}
 	for index := 1; index < len(scanners) && compareScanners(scanners[index-1], scanners[index]) > 0; index++ {

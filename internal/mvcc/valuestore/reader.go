@@ -29,7 +29,7 @@ type lookup struct {
 // all at once after the first read that waits for the disk.
 func (r *Reader) Read(store *Store, keys []RecordKey, isScan bool, found func(keyIndex int, value []byte)) error {
 	r.isScan = isScan
-	isScattered := !isScan && !slices.IsSortedFunc(keys, func(a, b RecordKey) int { return a.compare(&b) })
+	isScattered := !isScan && !slices.IsSortedFunc(keys, func(a, b RecordKey) int { return a.compareKey(&b) })
 	var detector diskio.MissDetector
 	return store.visitRuns(func(source *run, previousID *VersionID) error {
 		r.pending = r.pending[:0]

@@ -63,7 +63,7 @@ func openRun(fileSystem vfs.FS, directory string, descriptor runDescriptor) (*ru
 	r := &run{runDescriptor: descriptor, bufferedFile: bufferedFile, directFile: diskio.NewDirectFile(secondFile)}
 	r.referenceCount.Store(1)
 	if err := r.verifyFile(); err != nil {
-		r.release()
+		r.releaseReference()
 		return nil, fmt.Errorf("open %s: %w", path, err)
 	}
 	return r, nil
@@ -84,7 +84,7 @@ func (r *run) verifyFile() error {
 	return verifyFileHeader(header, runMagic)
 }
 
-func (r *run) release() {
+func (r *run) releaseReference() {
 	if r.referenceCount.Add(-1) == 0 {
 		diskio.CloseReadOnlyFile(r.bufferedFile)
 		diskio.CloseReadOnlyFile(r.directFile)
@@ -174,7 +174,7 @@ func (r *run) findNode(cache *nodeCache, targetLevel uint32, chooseChild func(no
 // runScanner reads all records of a run in order.
 type runScanner struct {
 	run *run
-	// current is valid until the next call of advance.
+	// current is valid until the next call of advanceRecord.
 	current record
 	// records is the rest of the current block, and extent the buffered bytes from offset on.
 	records, extent, buffer []byte
@@ -187,8 +187,8 @@ func newRunScanner(r *run, readSizeBytes int) *runScanner {
 	return &runScanner{run: r, offset: fileHeaderSizeBytes, readSizeBytes: int64(readSizeBytes)}
 }
 
-// advance moves to the next record and reports whether there is one.
-func (s *runScanner) advance() (bool, error) {
+// advanceRecord moves to the next record and reports whether there is one.
+func (s *runScanner) advanceRecord() (bool, error) {
 	for len(s.records) == 0 {
 		if s.offset == s.run.Root.getEndOffset() {
 			return false, nil

@@ -32,7 +32,7 @@ type nodeBuilder struct {
 
 func newRunWriter(file diskio.DirectFile, bufferSizeBytes int) *runWriter {
 	w := &runWriter{file: file, buffer: diskio.AllocateAligned(bufferSizeBytes)[:0], block: make([]byte, blockHeaderSizeBytes)}
-	w.write(appendFileHeader(nil, runMagic))
+	w.writeBytes(appendFileHeader(nil, runMagic))
 	return w
 }
 
@@ -90,11 +90,11 @@ func (w *runWriter) writeNode(builder *nodeBuilder) blockHandle {
 func (w *runWriter) writeBlock(block []byte, kind byte) blockHandle {
 	sealBlock(block, kind)
 	handle := blockHandle{Offset: w.offset, SizeBytes: uint32(len(block))}
-	w.write(block)
+	w.writeBytes(block)
 	return handle
 }
 
-func (w *runWriter) write(data []byte) {
+func (w *runWriter) writeBytes(data []byte) {
 	w.offset += int64(len(data))
 	for len(data) > 0 {
 		count := min(len(data), cap(w.buffer)-len(w.buffer))
@@ -112,9 +112,9 @@ func (w *runWriter) flushBuffer() {
 	w.buffer = w.buffer[:0]
 }
 
-// finish writes the open blocks and the padding, and syncs the file. height is the number of
+// finishFile writes the open blocks and the padding, and syncs the file. height is the number of
 // node levels, which is 0 for a run without records.
-func (w *runWriter) finish() (root blockHandle, height int, err error) {
+func (w *runWriter) finishFile() (root blockHandle, height int, err error) {
 	w.finishRecordBlock()
 	for level := 0; level < len(w.levels); level++ {
 		builder := w.levels[level]
@@ -124,7 +124,7 @@ func (w *runWriter) finish() (root blockHandle, height int, err error) {
 			w.addChild(level+1, builder.firstKey, w.writeNode(builder))
 		}
 	}
-	w.write(make([]byte, diskio.AlignUp(w.offset)-w.offset))
+	w.writeBytes(make([]byte, diskio.AlignUp(w.offset)-w.offset))
 	if w.flushBuffer(); w.err != nil {
 		return blockHandle{}, 0, w.err
 	}

@@ -143,7 +143,7 @@ func (s *Store) acquireRuns() []*run {
 
 func releaseRuns(runs []*run) {
 	for _, current := range runs {
-		current.release()
+		current.releaseReference()
 	}
 }
 
@@ -152,7 +152,7 @@ func releaseRuns(runs []*run) {
 func (s *Store) Append(batch *Batch, lastID VersionID, progress []byte, runStep StepRunner) error {
 	var added []*run
 	if remaining := batch.records; len(remaining) > 0 {
-		slices.SortFunc(remaining, func(a, b record) int { return a.compare(&b.RecordKey) })
+		slices.SortFunc(remaining, func(a, b record) int { return a.compareKey(&b.RecordKey) })
 		var err error
 		added, err = s.writeRun(lastID, runStep, func(writer *runWriter) (bool, error) {
 			for endOffset := writer.offset + stepSizeBytes; len(remaining) > 0 && writer.offset < endOffset; remaining = remaining[1:] {
@@ -200,7 +200,7 @@ func (s *Store) writeRun(lastID VersionID, runStep StepRunner, addRecords func(*
 	}
 	height := 0
 	if err == nil {
-		descriptor.Root, height, err = writer.finish()
+		descriptor.Root, height, err = writer.finishFile()
 	}
 	if err = errors.Join(err, file.Close()); err != nil || height == 0 {
 		return nil, errors.Join(err, s.fileSystem.Remove(path))

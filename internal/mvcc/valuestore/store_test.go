@@ -65,7 +65,7 @@ func TestRecordsSurviveMergesAndReopening(t *testing.T) {
 			}
 			isAlwaysLive := livenessFunc(func(*RecordKey) bool { return true })
 			requireRecords(t, store, records, isAlwaysLive)
-			slices.SortFunc(records, func(a, b record) int { return a.compare(&b.RecordKey) })
+			slices.SortFunc(records, func(a, b record) int { return a.compareKey(&b.RecordKey) })
 			requireRecords(t, store, records, isAlwaysLive)
 
 			require.NoError(t, store.MergeAllRuns(isAlwaysLive, runStepDirectly))

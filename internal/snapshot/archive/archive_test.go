@@ -49,8 +49,8 @@ func verifyArchive(encoded []byte) error {
 // sealHeader returns a header with valid checksums around any manifest.
 func sealHeader(version uint32, manifest []byte) ([]byte, checksum) {
 	var running checksum
-	header := running.seal(byteOrder.AppendUint32(byteOrder.AppendUint32([]byte(Magic), version), uint32(len(manifest))))
-	header = append(header, running.seal(slices.Clone(manifest))...)
+	header := running.appendChecksum(byteOrder.AppendUint32(byteOrder.AppendUint32([]byte(Magic), version), uint32(len(manifest))))
+	header = append(header, running.appendChecksum(slices.Clone(manifest))...)
 	return header, running
 }
 
@@ -117,7 +117,7 @@ func FuzzExtract(f *testing.F) {
 	f.Fuzz(func(t *testing.T, manifest, chunk []byte) {
 		require.NotPanics(t, func() { _ = verifyArchive(manifest) })
 		header, running := sealHeader(formatVersion, manifest)
-		reader, err := NewReader(bytes.NewReader(append(header, running.seal(slices.Clone(chunk))...)))
+		reader, err := NewReader(bytes.NewReader(append(header, running.appendChecksum(slices.Clone(chunk))...)))
 		if err != nil {
 			require.ErrorIs(t, err, ErrDamaged)
 			return

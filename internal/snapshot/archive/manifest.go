@@ -103,8 +103,8 @@ func encodeHeader(manifest *Manifest) ([]byte, checksum, error) {
 	}
 	var running checksum
 	preamble := byteOrder.AppendUint32(byteOrder.AppendUint32([]byte(Magic), formatVersion), uint32(len(encoded)))
-	header := running.seal(preamble)
-	header = append(header, running.seal(encoded)...)
+	header := running.appendChecksum(preamble)
+	header = append(header, running.appendChecksum(encoded)...)
 	return header, running, nil
 }
 
@@ -141,8 +141,8 @@ func readManifest(reader io.Reader, running *checksum) (*Manifest, error) {
 // is lost, repeated or moved.
 type checksum uint32
 
-// seal adds block to c and returns block followed by c.
-func (c *checksum) seal(block []byte) []byte {
+// appendChecksum adds block to c and returns block followed by c.
+func (c *checksum) appendChecksum(block []byte) []byte {
 	*c = checksum(crc32.Update(uint32(*c), castagnoli, block))
 	return byteOrder.AppendUint32(block, uint32(*c))
 }

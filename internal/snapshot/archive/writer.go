@@ -105,7 +105,7 @@ func (s *Source) writeFile(writer io.Writer, runStep StepRunner, listed File, ru
 		}
 	}
 	for chunks.err == nil {
-		chunks.err = chunks.advance()
+		chunks.err = chunks.advanceChunk()
 	}
 	if errors.Is(chunks.err, errCopied) {
 		return nil
@@ -128,8 +128,8 @@ type chunkCopier struct {
 	err                    error
 }
 
-// advance writes the current chunk and loads the next.
-func (c *chunkCopier) advance() error {
+// advanceChunk writes the current chunk and loads the next.
+func (c *chunkCopier) advanceChunk() error {
 	if len(c.sealed) > 0 {
 		if _, err := c.writer.Write(c.sealed); err != nil {
 			return err
@@ -143,7 +143,7 @@ func (c *chunkCopier) advance() error {
 		if count, err := c.file.ReadAt(c.buffer[:diskio.AlignUp(sizeBytes)], c.offset); int64(count) < sizeBytes {
 			return fmt.Errorf("read %d bytes at offset %d: %w", sizeBytes, c.offset, err)
 		}
-		c.sealed, c.unread, c.offset = c.running.seal(c.buffer[:sizeBytes]), c.buffer[:sizeBytes], c.offset+sizeBytes
+		c.sealed, c.unread, c.offset = c.running.appendChecksum(c.buffer[:sizeBytes]), c.buffer[:sizeBytes], c.offset+sizeBytes
 		return nil
 	})
 }
@@ -153,7 +153,7 @@ func (c *chunkCopier) Read(destination []byte) (int, error) {
 		if c.offset == c.sizeBytes {
 			return 0, io.EOF
 		}
-		c.err = c.advance()
+		c.err = c.advanceChunk()
 	}
 	count := copy(destination, c.unread)
 	c.unread = c.unread[count:]

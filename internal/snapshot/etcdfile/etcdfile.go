@@ -121,7 +121,7 @@ func (f *File) readMetadata(transaction *bbolt.Tx) error {
 
 func (f *File) readRevisions(meta bucket) error {
 	var lastKey []byte
-	lastErr := f.pages.walk(f.keys, true, func(key, _ []byte) error {
+	lastErr := f.pages.walkBucket(f.keys, true, func(key, _ []byte) error {
 		lastKey = bytes.Clone(key)
 		return errStopWalk
 	})
@@ -160,7 +160,7 @@ func decodeRevision(encoded []byte) (sequence mvcc.Sequence, isTombstone bool, e
 // VisitEvents calls visit with each event in ascending Sequence. At and below
 // CompactedRevision, only some events remain.
 func (f *File) VisitEvents(visit func(Event) error) error {
-	return f.pages.walk(f.keys, false, func(key, value []byte) error {
+	return f.pages.walkBucket(f.keys, false, func(key, value []byte) error {
 		sequence, isDelete, err := decodeRevision(key)
 		if err != nil {
 			return err
@@ -184,7 +184,7 @@ func (f *File) VisitEvents(visit func(Event) error) error {
 
 // VisitLeases calls visit with each lease.
 func (f *File) VisitLeases(visit func(Lease) error) error {
-	return f.pages.walk(f.leases, false, func(key, value []byte) error {
+	return f.pages.walkBucket(f.leases, false, func(key, value []byte) error {
 		lease, isValid := decodeLease(value)
 		if !isValid {
 			return fmt.Errorf("%w: invalid lease %.40q", ErrDamaged, key)

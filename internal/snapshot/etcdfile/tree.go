@@ -67,7 +67,7 @@ type treeWalk struct {
 	nodeCount uint64
 }
 
-func (p *pageFile) walk(root bucket, isDescending bool, visit func(key, value []byte) error) (err error) {
+func (p *pageFile) walkBucket(root bucket, isDescending bool, visit func(key, value []byte) error) (err error) {
 	w := &treeWalk{pageFile: p, isDescending: isDescending, visit: visit}
 	if root.rootPageID != 0 {
 		err = w.walkPage(root.rootPageID, 0)
@@ -82,7 +82,7 @@ func (p *pageFile) walk(root bucket, isDescending bool, visit func(key, value []
 
 // getValue returns a copy of the value of key in a small bucket, or nil.
 func (p *pageFile) getValue(root bucket, key string) (found []byte, err error) {
-	err = p.walk(root, false, func(rowKey, value []byte) error {
+	err = p.walkBucket(root, false, func(rowKey, value []byte) error {
 		if string(rowKey) == key {
 			found = bytes.Clone(value)
 		}
