@@ -12,6 +12,7 @@ import (
 	"levee.example/levee/internal/bench/verify/history"
 	"levee.example/levee/internal/bench/verify/testbed"
 	"levee.example/levee/internal/localcluster"
+	"levee.example/levee/internal/wait"
 )
 
 // faultKind is one type of fault. inject starts it, holds it and ends it.
@@ -156,7 +157,7 @@ func (i *injection) describeStep(action string, members ...*localcluster.Member)
 // is connected, it may then wait until that majority acknowledges writes.
 func (i *injection) holdFault(hasMajority bool) error {
 	duration, requiresService := drawDuration(i.random, 100*time.Millisecond, 4*time.Second), i.random.IntN(2) == 0
-	sleepFor(i.ctx, duration)
+	_ = wait.SleepFor(i.ctx, duration)
 	if hasMajority && i.isAlone && requiresService {
 		if err := i.workload.WaitForWrite(i.ctx); err != nil {
 			return errors.Join(errors.New("a connected majority acknowledged no write"), err)

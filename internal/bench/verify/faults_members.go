@@ -7,6 +7,7 @@ import (
 
 	"levee.example/levee/internal/bench/verify/testbed"
 	"levee.example/levee/internal/localcluster"
+	"levee.example/levee/internal/wait"
 )
 
 // Each fault in this file ends with all members started, also after an error.
@@ -22,7 +23,7 @@ func (i *injection) restartMembers(members []*localcluster.Member, changes ...fu
 		}
 	}
 	err = errors.Join(err, i.holdFault(2*len(members) < len(i.members)), i.testbed.StartMembers(members...))
-	if delay := drawDuration(i.random, 0, 1500*time.Millisecond); i.random.IntN(3) == 0 && sleepFor(i.ctx, delay) {
+	if delay := drawDuration(i.random, 0, 1500*time.Millisecond); i.random.IntN(3) == 0 && wait.SleepFor(i.ctx, delay) == nil {
 		i.describeStep("kill again " + delay.Round(time.Millisecond).String() + " after the start")
 		err = errors.Join(err, i.testbed.KillMembers(members...), i.testbed.StartMembers(members...))
 	}
@@ -96,7 +97,7 @@ func (i *injection) interruptRecovery() error {
 		return nil
 	}
 	delay := time.Millisecond << i.random.IntN(11)
-	sleepFor(i.ctx, delay)
+	_ = wait.SleepFor(i.ctx, delay)
 	i.describeStep(delay.String() + " later:")
 	i.isAlone = false
 	if leader, err := i.testbed.FindLeader(i.ctx); err == nil {

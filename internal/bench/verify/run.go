@@ -18,6 +18,7 @@ import (
 	"levee.example/levee/internal/bench/verify/check"
 	"levee.example/levee/internal/bench/verify/history"
 	"levee.example/levee/internal/bench/verify/testbed"
+	"levee.example/levee/internal/wait"
 )
 
 // Options configures Run.
@@ -147,7 +148,7 @@ func (r *runner) runRound(parent context.Context) error {
 	startTime, duration := time.Now(), min(r.options.RoundDuration, r.options.Duration)
 	workload := StartWorkload(ctx, r.session, r.options.Seed<<16+uint64(r.report.RoundCount))
 	if r.testbed == nil {
-		sleepFor(ctx, duration)
+		_ = wait.SleepFor(ctx, duration)
 	} else if err := r.injectFaults(ctx, workload, startTime.Add(duration)); err != nil {
 		r.session.RecordIncident(history.IncidentUnavailable, err.Error())
 		// The round has failed, so there is no reason to wait long for the cluster again.
@@ -187,7 +188,7 @@ func (r *runner) injectFaults(ctx context.Context, workload *Workload, endTime t
 	if err := replaceCorruptDisks(recoveryContext, r.testbed); err != nil {
 		return fmt.Errorf("replace a corrupt disk: %w", err)
 	}
-	for time.Now().Before(endTime) && sleepFor(ctx, drawDuration(r.schedule.random, 200*time.Millisecond, 2*time.Second)) {
+	for time.Now().Before(endTime) && wait.SleepFor(ctx, drawDuration(r.schedule.random, 200*time.Millisecond, 2*time.Second)) == nil {
 		if err := r.injectStep(ctx, workload, r.schedule.drawStep()); err != nil {
 			return err
 		}

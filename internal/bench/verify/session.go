@@ -12,6 +12,7 @@ import (
 	"levee.example/levee/internal/bench/verify/check"
 	"levee.example/levee/internal/bench/verify/history"
 	"levee.example/levee/internal/bench/verify/record"
+	"levee.example/levee/internal/wait"
 )
 
 const (
@@ -133,7 +134,7 @@ func (s *Session) RetryCall(ctx context.Context, clients []*record.Client, call 
 		if reported == nil || !err.IsLocal {
 			reported = fmt.Errorf("%s failed with: %w", client.GetEndpoint(), err)
 		}
-		if !sleepFor(ctx, retryInterval) {
+		if wait.SleepFor(ctx, retryInterval) != nil {
 			return fmt.Errorf("no success within %v: %w", s.options.RecoveryTimeout, reported)
 		}
 	}
@@ -221,13 +222,4 @@ func (s *Session) Close() {
 	for _, client := range s.clients {
 		client.Close()
 	}
-}
-
-// sleepFor returns false if ctx has ended.
-func sleepFor(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-	case <-time.After(duration):
-	}
-	return ctx.Err() == nil
 }

@@ -9,6 +9,7 @@ import (
 
 	"levee.example/levee/internal/bench/verify/history"
 	"levee.example/levee/internal/bench/verify/record"
+	"levee.example/levee/internal/wait"
 )
 
 // LeaseDirectory follows the key prefix in all keys that are attached to a lease.
@@ -82,7 +83,7 @@ func StartWorkload(ctx context.Context, session *Session, seed uint64) *Workload
 		for index := range role.actorCount {
 			a := newActor(index)
 			w.requesters.Go(func() {
-				for sleepFor(running, a.drawDuration(role.meanInterval/2, role.meanInterval*3/2)) {
+				for wait.SleepFor(running, a.drawDuration(role.meanInterval/2, role.meanInterval*3/2)) == nil {
 					role.runStep(a)
 				}
 			})
@@ -113,7 +114,7 @@ func (w *Workload) WaitForWrite(ctx context.Context) error {
 	// Each actor has at most one write in progress.
 	writerCount := int64(16 + w.session.options.ExtraWriterCount)
 	for target := w.writeCount.Load() + writerCount; w.writeCount.Load() <= target; {
-		if !sleepFor(ctx, retryInterval) {
+		if wait.SleepFor(ctx, retryInterval) != nil {
 			return ctx.Err()
 		}
 	}
@@ -159,7 +160,7 @@ func (a *actor) writeTransaction(transaction history.Transaction) history.Write 
 		a.writeCount.Add(1)
 	} else {
 		a.client = nil
-		sleepFor(a.running, retryInterval)
+		_ = wait.SleepFor(a.running, retryInterval)
 	}
 	return write
 }
@@ -169,7 +170,7 @@ func (a *actor) readRange(client *record.Client, request history.ReadRequest) hi
 	defer cancel()
 	read := client.ReadRange(ctx, request)
 	if read.Error != nil {
-		sleepFor(a.running, retryInterval)
+		_ = wait.SleepFor(a.running, retryInterval)
 	}
 	return read
 }

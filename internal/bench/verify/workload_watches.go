@@ -8,6 +8,7 @@ import (
 
 	"levee.example/levee/internal/bench/verify/history"
 	"levee.example/levee/internal/bench/verify/record"
+	"levee.example/levee/internal/wait"
 )
 
 const (
@@ -30,7 +31,7 @@ type watchBehavior struct {
 // streams resume the one before, on another member.
 func (a *actor) watchObjects() {
 	var watches []history.Watch
-	for sleepFor(a.ctx, retryInterval) {
+	for wait.SleepFor(a.ctx, retryInterval) == nil {
 		behavior := a.drawWatchBehavior()
 		if watches == nil || a.running.Err() == nil && a.drawOneIn(3) {
 			watches = a.drawWatches()
@@ -121,7 +122,7 @@ func (a *actor) followStream(watches []history.Watch, behavior watchBehavior) (*
 			return stream, isFinished
 		}
 		if len(response.Events) > 0 && delay > 0 {
-			sleepFor(a.running, delay)
+			_ = wait.SleepFor(a.running, delay)
 			delay = behavior.responseDelay
 		}
 	}
@@ -130,7 +131,7 @@ func (a *actor) followStream(watches []history.Watch, behavior watchBehavior) (*
 // requestProgressUntilEnd returns when the stream must end. Its lifetime does not
 // apply once the workload stops, so that a stuck stream is not replaced.
 func (a *actor) requestProgressUntilEnd(ctx context.Context, stream *record.WatchStream, behavior watchBehavior) {
-	for startTime := time.Now(); sleepFor(ctx, progressRequestInterval); {
+	for startTime := time.Now(); wait.SleepFor(ctx, progressRequestInterval) == nil; {
 		isDraining := a.finalRevision.Load() != 0
 		if !isDraining && behavior.lifetime > 0 && time.Since(startTime) > behavior.lifetime {
 			return

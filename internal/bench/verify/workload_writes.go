@@ -10,6 +10,7 @@ import (
 	"levee.example/levee/internal/bench/verify/check"
 	"levee.example/levee/internal/bench/verify/history"
 	"levee.example/levee/internal/bench/verify/record"
+	"levee.example/levee/internal/wait"
 )
 
 const (
@@ -165,7 +166,7 @@ func (a *actor) useLease() {
 	}
 	a.writeTransaction(history.Transaction{Then: puts})
 	// Some renewals arrive just before the expiry and some just after it.
-	for remainingCount := a.random.IntN(4); remainingCount > 0 && sleepFor(a.running, a.drawDuration(0, grant.TTL*11/10)); remainingCount-- {
+	for remainingCount := a.random.IntN(4); remainingCount > 0 && wait.SleepFor(a.running, a.drawDuration(0, grant.TTL*11/10)) == nil; remainingCount-- {
 		callWithTimeout(func(ctx context.Context, client *record.Client) history.LeaseOperation {
 			return client.RenewLease(ctx, grant.Lease)
 		})
