@@ -2,6 +2,7 @@ package watch
 
 import (
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -437,8 +438,12 @@ func TestCompactionOfADeliveredRevisionCancelsNoWatch(t *testing.T) {
 	c := newHistoryChecker(f, s)
 	c.createWatch(newPrefixRequest("key/", 0))
 	f.Apply(newPut("key/a", drawValue(rand.New(rand.NewPCG(1, 0)), 1<<20)))
-	// The next event arrives while the sender is inside the first.
-	waitUntil(t, func() bool { return s.getQueuedPieceCount() > 0 })
+	// The next event arrives while the sender is inside the first. The sender blocks again only
+	// after it has read the whole value ahead, so it no longer depends on its pin, which expires.
+	f.hub.mutex.Lock()
+	sender := slices.Collect(maps.Keys(f.hub.streams))[0]
+	f.hub.mutex.Unlock()
+	waitUntil(t, func() bool { return sender.readAhead.sizeBytes.Load() > 0 && sender.isBlocked.Load() })
 	f.CompactPhysically(f.Put("key/b", "1"))
 	f.putKeys("other/", 100, 10) // These events displace the first from the cache.
 	f.waitForPublication()

@@ -11,7 +11,11 @@ import (
 // Each case blocks more streams than there are workers.
 func TestBlockedSendersOccupyNoWorker(t *testing.T) {
 	t.Parallel()
-	for name, request := range map[string]*pb.WatchCreateRequest{"on the client": newPrefixRequest("new/", 102), "on a read": newPrefixRequest("old/000001", 1)} {
+	for name, request := range map[string]*pb.WatchCreateRequest{
+		"on the client, after a full batch":    newPrefixRequest("new/", 102),
+		"on the client, after a partial batch": newPrefixRequest("new/", 132),
+		"on a read":                            newPrefixRequest("old/000001", 1),
+	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t, Options{StallTimeout: time.Hour, LagTimeout: time.Hour})
 			f.putKeys("old/", 100, 100)
@@ -27,6 +31,7 @@ func TestBlockedSendersOccupyNoWorker(t *testing.T) {
 			for range 2 * readerWorkerCount {
 				blocked = append(blocked, f.startWatch(request))
 			}
+			f.Apply(newPut("new/last", "1"))
 			f.Apply(newPut("live/a", "1"))
 			require.NoError(t, c.receiveAll())
 
