@@ -56,7 +56,7 @@ A maximum delay of 0.1 s was too short: the guaranteed rates added up to the cap
 The last row is a storm whose clients are the bottleneck, so that no list waits for the send rate. Deferring on CPU load alone gave 0.07, but could leave a member with nothing to send.
 It has a price. In four alternating pairs on the VM, the plain storm took 45.5, 48.3, 52.5 and 52.7 s with it, and 38.8, 42.1, 42.3 and 43.6 s without. The scan ratio
 was equal, and the CPUs were 7% idle instead of 2 to 4%. The likely cause is that lists which have converged now wait for the slowest of them at every block. The next step is to defer in this
-case only while the recent scan ratio is high.
+case only while the recent scan ratio is high. Until then, that change is reverted.
 
 **Small pages needed more.** With the first two changes, mixed pages of 500 keys had a ratio of 0.24, yet ran at 2.5 GB/s on a machine that was 20% idle, and did not end in 100 s.
 Samples every 5 ms on the VM showed most lists on one or two members at a time, moving round the cluster. An idle member's rate limit collapsed, so each member was slower than the one that fed it.

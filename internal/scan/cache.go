@@ -49,8 +49,6 @@ type cache struct {
 	generations    generations
 	// cursors holds the lists that make progress.
 	cursors map[*cursor]struct{}
-	// waitingCursorCount of the cursors wait for a load.
-	waitingCursorCount int
 	// hints holds the positions of paginated lists between two pages.
 	hints   map[hintID]hint
 	sizeMap sizeMap
@@ -206,15 +204,12 @@ func (c *cache) acquireBlock(ctx context.Context, reader *cursor, key []byte) (*
 // reference to pending.block, so an eviction cannot take the block from its waiters.
 func (c *cache) waitForLoadLocked(ctx context.Context, pending *load) error {
 	pending.waiterCount++
-	c.waitingCursorCount++
-	c.startLoadsLocked()
 	c.mutex.Unlock()
 	select {
 	case <-pending.done:
 	case <-ctx.Done():
 	}
 	c.mutex.Lock()
-	c.waitingCursorCount--
 	select {
 	case <-pending.done:
 		return nil

@@ -71,7 +71,6 @@ func requireIdleCache(t *testing.T, idle *cache) {
 	require.Empty(t, idle.cursors)
 	require.Zero(t, idle.queuedLoadCount)
 	require.Zero(t, idle.runningLoadCount)
-	require.Zero(t, idle.waitingCursorCount)
 	var usedBytes, largestBytes int64
 	for index, cached := range idle.slots {
 		require.Nil(t, cached.load)

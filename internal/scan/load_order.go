@@ -12,7 +12,7 @@ import (
 // be slower than those behind it. A follower of a slot is a large list that has the
 // slot ahead of it, and has not yet requested it. Followers postpone the deadline of
 // the slot's load, and loads start in deadline order. They start before their
-// deadlines unless other lists saturate the member, so a delay idles no resource.
+// deadlines only while no list waits for the send rate, so a delay idles no resource.
 // See journal/list-scheduling.md.
 const (
 	// generationDuration limits the difference in age between a list and its followers.
@@ -21,8 +21,6 @@ const (
 	maxGenerationCount = 32
 	// delayPerFollower is divided by the number of requesters, which all suffer the delay.
 	delayPerFollower = 200 * time.Millisecond
-	// minSendingCount lists with cached blocks keep loaded CPUs busy without further loads.
-	minSendingCount = 8
 	// maxLoadDelay guarantees every list a minimum rate.
 	maxLoadDelay = time.Second
 )
@@ -81,7 +79,7 @@ func (c *cache) startLoadsLocked() {
 		if earliest == nil {
 			return
 		}
-		if delay := time.Until(earliest.load.deadline); delay > 0 && !isClosed && c.isSaturatedLocked() {
+		if delay := time.Until(earliest.load.deadline); delay > 0 && c.throttledCount > 0 && !isClosed {
 			c.deadlineTimer.Reset(delay)
 			return
 		}
@@ -90,12 +88,6 @@ func (c *cache) startLoadsLocked() {
 		c.runningLoadCount++
 		c.loads.Go(func() { c.runLoad(earliest) })
 	}
-}
-
-// isSaturatedLocked reports whether the lists that need no load occupy the member. The
-// second case arises when clients on the same CPUs are slower than the send rate.
-func (c *cache) isSaturatedLocked() bool {
-	return c.throttledCount > 0 || len(c.cursors)-c.waitingCursorCount >= minSendingCount && c.scanner.pacer.AreSendsCPULimited()
 }
 
 // findEarliestLoadLocked returns the slot of the queued load with the earliest deadline, or nil.
