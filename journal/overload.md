@@ -119,7 +119,8 @@ calls to end, so the pool needs no queue.
 | Throughput, relative to the peak | 51%, 59% | 87%, 95% |
 | Refused writes of the normal traffic, first run | 301 | 0 |
 
-The flood is scheduled at 3 times the peak, but its senders now block, so far less than that reaches the members.
+A later run on that machine kept 76%: other work had raised the peak from 27,000 to 34,000 writes/s, and the flood reached 26,000, so 30,000 senders
+waited longer than the pause allows. On 32 cores the flood kept 105% in 2 GiB. It is scheduled at 3 times the peak, but its senders now block, so far less than that reaches the members.
 
 ## A member of 512 MiB that stopped serving reads
 
@@ -138,6 +139,10 @@ Apply ran at about the write rate, so its backlog hardly shrank. The full 60 s d
 The last three did not suffice. With them and without the first, the 512 MiB run on an otherwise idle 32-core machine missed the latency limit in all
 12 cases, and refused writes in 11. The same commit met every condition in 2 GiB.
 
+The nested merge first had a quarter of the read buffers, and waited for the disk. With full ones, the delay that a load of 1.5 million objects
+suffered fell from 12.6 and 6.7 s to 1.8 and 3.0 s, summed over its writes. The throttle still starts at 24 runs, which the inputs of two
+nested merges alone reach. Counting only the runs that wait was not tried.
+
 Four list workers also occupied all four threads of such a member, so it now has eight. A run that switched between the two was confounded by the
 growing index, so that gain is not established.
 
@@ -146,13 +151,16 @@ growing index, so that gain is not established.
 All loads at their full size, against 3 members of 2 GiB on 8 cores, leave the leader 1.6 cores for 40,000 goroutines. Garbage collection takes 45% of that.
 In 512 MiB the pools refuse most of the flood, and the same case passes.
 
-| Change, cumulative | Failed health checks of about 750 | Elections |
+| Change | Failed health checks of about 750 | Elections |
 |---|---|---|
 | None | 10, 5 | 1, 1 |
 | Handshakes, refused readers and repeated HTTP requests pass through the run queue four at a time | 1 | 1 |
-| Only one client request waits for the node's mutex. The ticker had been behind 500 | 0, 0 | 1, 1 |
+| Only one client request waits for the node's mutex. The ticker had been behind 500 | 1, 3 | 1, 3 |
+| **Both** | 0, 0 | 1, 1 |
+| Both, and connections that never completed a call yield like refused ones. Not kept | 1, 0 | 1, 3 |
 
-Go has no priorities: a goroutine that returns from `fdatasync` joins the same queue as the flood's. One of the last two elections was a handover for a "stalled" disk.
+Go has no priorities: a goroutine that returns from `fdatasync` joins the same queue as the flood's. One election was a handover for a "stalled" disk.
+The elections remain open. With five members on 32 cores, the case had none. A heartbeat that does not depend on the run queue would need a thread outside the Go scheduler.
 
 ## Compares that blocked apply
 
