@@ -156,7 +156,7 @@ In 512 MiB the pools refuse most of the flood, and the same case passes.
 | None | 10, 5 | 1, 1 |
 | Handshakes, refused readers and repeated HTTP requests pass through the run queue four at a time | 1 | 1 |
 | Only one client request waits for the node's mutex. The ticker had been behind 500 | 1, 3 | 1, 3 |
-| **Both** | 0, 0 | 1, 1 |
+| **Both** | 0, 0, 2 | 1, 1, 1 |
 | Both, and connections that never completed a call yield like refused ones. Not kept | 1, 0 | 1, 3 |
 
 Go has no priorities: a goroutine that returns from `fdatasync` joins the same queue as the flood's. One election was a handover for a "stalled" disk.
