@@ -3,6 +3,8 @@ package clients
 import (
 	"context"
 	"time"
+
+	"levee.example/levee/internal/wait"
 )
 
 // Clock measures time from a run's epoch with this process's monotonic clock.
@@ -22,16 +24,5 @@ func (c Clock) GetTime() time.Duration { return c.startOffset + time.Since(c.sta
 
 // SleepUntil returns ctx's error if ctx ends before wakeTime.
 func (c Clock) SleepUntil(ctx context.Context, wakeTime time.Duration) error {
-	return SleepFor(ctx, wakeTime-c.GetTime())
-}
-
-// SleepFor returns ctx's error if ctx ends within duration.
-func SleepFor(ctx context.Context, duration time.Duration) error {
-	if duration > 0 {
-		select {
-		case <-ctx.Done():
-		case <-time.After(duration):
-		}
-	}
-	return ctx.Err()
+	return wait.SleepFor(ctx, wakeTime-c.GetTime())
 }

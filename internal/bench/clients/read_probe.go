@@ -9,6 +9,7 @@ import (
 
 	"levee.example/levee/internal/bench/history"
 	"levee.example/levee/internal/bench/workload"
+	"levee.example/levee/internal/wait"
 )
 
 // ProbeRead is a linearizable read of one key from one member.
@@ -28,7 +29,7 @@ func (w *writer) probeMember(ctx context.Context, endpoint string) {
 		return
 	}
 	defer func() { _ = client.Close() }() // The error is only the cancellation.
-	for SleepFor(ctx, w.config.Traffic.ReadProbeInterval) == nil {
+	for wait.SleepFor(ctx, w.config.Traffic.ReadProbeInterval) == nil {
 		if err := w.readLatestWrite(ctx, client, endpoint); err != nil && ctx.Err() == nil {
 			w.problems.AddError("read probe", err)
 		}

@@ -13,6 +13,7 @@ import (
 
 	"levee.example/levee/internal/bench/history"
 	"levee.example/levee/internal/bench/workload"
+	"levee.example/levee/internal/wait"
 )
 
 const (
@@ -89,7 +90,7 @@ func (r *reader) recoverFromError(ctx context.Context, operation string, client 
 		}
 	}
 	r.backoff = min(max(2*r.backoff, minBackoff), maxBackoff)
-	_ = SleepFor(ctx, r.backoff+rand.N(r.backoff)) // The caller checks ctx.
+	_ = wait.SleepFor(ctx, r.backoff+rand.N(r.backoff)) // The caller checks ctx.
 }
 
 func requiresList(err error) bool {

@@ -14,6 +14,7 @@ import (
 
 	"levee.example/levee/internal/bench/history"
 	"levee.example/levee/internal/bench/workload"
+	"levee.example/levee/internal/wait"
 )
 
 const (
@@ -178,7 +179,7 @@ func (g *readerGroup) startProgressRequests() {
 	g.progressOnce.Do(func() {
 		for _, connection := range g.connections {
 			g.tasks.Go(func() {
-				for SleepFor(g.ctx, progressInterval) == nil {
+				for wait.SleepFor(g.ctx, progressInterval) == nil {
 					if slices.ContainsFunc(connection.readers, (*reader).isWatchIdle) {
 						// The watches of a broken stream receive its error themselves.
 						_ = connection.getClient().RequestProgress(g.ctx)

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"levee.example/levee/internal/localcluster"
+	"levee.example/levee/internal/wait"
 )
 
 // ControllerShare assigns part of a run's controllers to a joined process.
@@ -73,7 +74,7 @@ func dialCoordinator(ctx context.Context, address string, timeout time.Duration)
 		if err == nil {
 			return connection, nil
 		}
-		if SleepFor(ctx, retryInterval) != nil {
+		if wait.SleepFor(ctx, retryInterval) != nil {
 			return nil, fmt.Errorf("no coordinator within %s: %w", timeout, err)
 		}
 	}

@@ -13,6 +13,7 @@ import (
 
 	"levee.example/levee/internal/bench/history"
 	"levee.example/levee/internal/bench/workload"
+	"levee.example/levee/internal/wait"
 )
 
 const (
@@ -92,7 +93,7 @@ func (w *writer) retryRequest(ctx context.Context, operation string, attempt fun
 		if ctx.Err() == nil {
 			w.problems.AddError(operation, err)
 		}
-		if time.Now().After(deadline) || SleepFor(ctx, retryInterval) != nil {
+		if time.Now().After(deadline) || wait.SleepFor(ctx, retryInterval) != nil {
 			return fmt.Errorf("%s: %w", operation, err)
 		}
 	}

@@ -13,6 +13,7 @@ import (
 
 	"levee.example/levee/internal/bench/clients"
 	"levee.example/levee/internal/bench/storm"
+	"levee.example/levee/internal/wait"
 )
 
 // backgroundWriteInterval paces the writes beside a read row. They advance the
@@ -120,7 +121,7 @@ func (s *session) measureReads(ctx context.Context, task func() (tally, error)) 
 	scheduleCtx, stopWrites := context.WithCancel(ctx)
 	var writer errgroup.Group
 	writer.Go(func() (err error) {
-		for err == nil && clients.SleepFor(scheduleCtx, backgroundWriteInterval) == nil {
+		for err == nil && wait.SleepFor(scheduleCtx, backgroundWriteInterval) == nil {
 			err = s.putObject(ctx, s.connections[0])
 		}
 		return err

@@ -9,8 +9,8 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"levee.example/levee/internal/bench/clients"
 	"levee.example/levee/internal/bench/workload"
+	"levee.example/levee/internal/wait"
 )
 
 const (
@@ -162,5 +162,5 @@ func measureRestarts(ctx context.Context, s *session) (Measurement, error) {
 	for _, client := range s.connections {
 		client.ActiveConnection().ResetConnectBackoff()
 	}
-	return measurement, clients.SleepFor(ctx, min(s.RowDuration, 500*time.Millisecond))
+	return measurement, wait.SleepFor(ctx, min(s.RowDuration, 500*time.Millisecond))
 }

@@ -10,8 +10,8 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"levee.example/levee/internal/bench/clients"
 	"levee.example/levee/internal/bench/emptyserver"
+	"levee.example/levee/internal/wait"
 )
 
 const (
@@ -177,7 +177,7 @@ func measureExpiry(ctx context.Context, s *session) (Measurement, error) {
 				if keyCount, err := s.countScratchKeys(ctx); err != nil || keyCount == 0 {
 					return err
 				}
-				if err := clients.SleepFor(ctx, readerPollInterval); err != nil {
+				if err := wait.SleepFor(ctx, readerPollInterval); err != nil {
 					return err
 				}
 			}

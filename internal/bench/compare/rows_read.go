@@ -16,6 +16,7 @@ import (
 	"levee.example/levee/internal/bench/emptyserver"
 	"levee.example/levee/internal/bench/history"
 	"levee.example/levee/internal/bench/workload"
+	"levee.example/levee/internal/wait"
 )
 
 const (
@@ -209,7 +210,7 @@ func measureSmallListsInStorm(ctx context.Context, s *session) (Measurement, err
 		return err
 	})
 	// An error here means that ctx has ended, which the requests report.
-	_ = clients.SleepFor(ctx, s.RowDuration/2)
+	_ = wait.SleepFor(ctx, s.RowDuration/2)
 	measurement, err := s.measureReads(ctx, func() (tally, error) {
 		return s.runForRowDuration(ctx, min(largeRequestClientCount, s.ClientCount), s.listSmallRange)
 	})
@@ -223,7 +224,7 @@ func (s *session) runListStorm(ctx context.Context, controllers *clients.Process
 		return err
 	}
 	for isOver := false; !isOver; {
-		if err := clients.SleepFor(ctx, readerPollInterval); err != nil {
+		if err := wait.SleepFor(ctx, readerPollInterval); err != nil {
 			return err
 		}
 		update, err := controllers.PollReaders(ctx, 0)

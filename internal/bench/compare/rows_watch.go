@@ -11,6 +11,7 @@ import (
 
 	"levee.example/levee/internal/bench/clients"
 	"levee.example/levee/internal/bench/workload"
+	"levee.example/levee/internal/wait"
 )
 
 // The counts are those at scale 1.
@@ -59,7 +60,7 @@ func (g *watcherGroup) waitForRevision(ctx context.Context, revision int64) erro
 		if g.cpuTime = update.CPUTime; err != nil || update.CurrentCount == g.config.Traffic.WatcherCount {
 			return err
 		}
-		if err := clients.SleepFor(ctx, readerPollInterval); err != nil {
+		if err := wait.SleepFor(ctx, readerPollInterval); err != nil {
 			return err
 		}
 	}

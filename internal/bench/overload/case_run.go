@@ -12,10 +12,10 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
 
-	"levee.example/levee/internal/bench/clients"
 	"levee.example/levee/internal/bench/overload/load"
 	"levee.example/levee/internal/bench/storm"
 	"levee.example/levee/internal/localcluster"
+	"levee.example/levee/internal/wait"
 )
 
 const (
@@ -170,7 +170,7 @@ func (r *caseRun) holdOverload(ctx context.Context, processes []load.Process) (e
 		defer forMajority(func(member *localcluster.Member) error { return member.ThrottleDisk(0) })
 		forMajority(func(member *localcluster.Member) error { return member.ThrottleDisk(bytesPerSecond) })
 	}
-	if r.PausesMajority && clients.SleepFor(caseContext, min(duration/3, r.options.Duration/2)) == nil {
+	if r.PausesMajority && wait.SleepFor(caseContext, min(duration/3, r.options.Duration/2)) == nil {
 		defer forMajority((*localcluster.Member).Resume)
 		forMajority((*localcluster.Member).Pause)
 	}
@@ -201,7 +201,7 @@ func (r *caseRun) freeDiskSpace(ctx context.Context) error {
 		}
 		defragmentations.Wait()
 		_, disarmErr := client.AlarmDisarm(ctx, &clientv3.AlarmMember{})
-		sleepErr := clients.SleepFor(ctx, time.Second)
+		sleepErr := wait.SleepFor(ctx, time.Second)
 		_, putErr := client.Put(ctx, load.KeyRoot, "")
 		return errors.Join(append(errs, disarmErr, sleepErr, putErr)...)
 	})

@@ -9,9 +9,10 @@ import (
 	"sync"
 	"time"
 
-	"levee.example/levee/internal/bench/clients"
 	"levee.example/levee/internal/bench/verify/testbed"
+	"levee.example/levee/internal/exposition"
 	"levee.example/levee/internal/localcluster"
+	"levee.example/levee/internal/wait"
 )
 
 const (
@@ -32,7 +33,7 @@ const (
 // metrics maps a metric's name, and then the value of its first label, to a sum over members.
 type metrics map[string]map[string]float64
 
-// termMetric is not exported by members. readMetrics adds the highest term of their Status.
+// termMetric is not exported by members. waitForMetrics adds the highest term of their Status.
 const termMetric = "term"
 
 func (m metrics) getTotal(name string) (total float64) {
@@ -58,7 +59,7 @@ func readMetrics(members ...*localcluster.Member) (metrics, error) {
 				if len(series.Label) > 0 {
 					label = series.Label[0].GetValue()
 				}
-				sums[name][label] += series.GetCounter().GetValue() + series.GetGauge().GetValue()
+				sums[name][label] += exposition.GetValue(series)
 			}
 		}
 	}
@@ -76,7 +77,7 @@ func retryUntilTimeout(ctx context.Context, timeout time.Duration, attempt func(
 		if err := attempt(ctx); err == nil || lastErr == nil || ctx.Err() == nil {
 			lastErr = err
 		}
-		if lastErr == nil || clients.SleepFor(ctx, pollInterval) != nil {
+		if lastErr == nil || wait.SleepFor(ctx, pollInterval) != nil {
 			return lastErr
 		}
 	}
@@ -151,7 +152,7 @@ func startSampling(ctx context.Context, member *localcluster.Member, peak *Memor
 	ctx, cancel := context.WithCancel(ctx)
 	var sampler sync.WaitGroup
 	sampler.Go(func() {
-		for clients.SleepFor(ctx, 2*pollInterval) == nil {
+		for wait.SleepFor(ctx, 2*pollInterval) == nil {
 			// An overloaded member may answer too late for a sample.
 			current, metricsErr := readMetrics(member)
 			if usage, err := member.GetUsage(); errors.Join(metricsErr, err) == nil && usage.GetNonReclaimableBytes() > peak.NonReclaimableBytes {

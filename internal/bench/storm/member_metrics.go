@@ -8,10 +8,10 @@ import (
 	"sync"
 	"time"
 
-	"levee.example/levee/internal/bench/clients"
 	"levee.example/levee/internal/cgroupstat"
 	"levee.example/levee/internal/exposition"
 	"levee.example/levee/internal/localcluster"
+	"levee.example/levee/internal/wait"
 )
 
 const (
@@ -63,7 +63,7 @@ func startUsageScraper(ctx context.Context, endpoints []string) *usageScraper {
 
 func (s *usageScraper) scrapeMember(ctx context.Context, index int, endpoint string) {
 	var previousCPUTime time.Duration
-	for ; ctx.Err() == nil; _ = clients.SleepFor(ctx, scrapeInterval) {
+	for ; ctx.Err() == nil; _ = wait.SleepFor(ctx, scrapeInterval) {
 		// A member that does not answer keeps its last figures.
 		families, err := readMetrics(ctx, endpoint)
 		if err != nil {

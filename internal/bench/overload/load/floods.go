@@ -18,7 +18,7 @@ import (
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
 
-	"levee.example/levee/internal/bench/clients"
+	"levee.example/levee/internal/wait"
 )
 
 const (
@@ -31,7 +31,7 @@ const (
 
 // repeatConnection connects, calls use, and connects again after it returns.
 func (r *runner) repeatConnection(url string, use func(net.Conn)) {
-	for clients.SleepFor(r.active, rand.N(2*reconnectInterval)) == nil {
+	for wait.SleepFor(r.active, rand.N(2*reconnectInterval)) == nil {
 		connection, err := (&net.Dialer{Timeout: requestTimeout}).DialContext(r.active, "tcp", getAddress(url))
 		if err != nil {
 			r.backOff(r.active, err)
@@ -79,7 +79,7 @@ func (r *runner) runConnections() {
 			case 0, 1, 2:
 			case 3:
 				_, _ = io.WriteString(connection, strings.Repeat("GET /metrics HTTP/1.1\r\nHost: member\r\n\r\n", 100))
-				_ = clients.SleepFor(r.active, requestTimeout)
+				_ = wait.SleepFor(r.active, requestTimeout)
 				return
 			default:
 				writer := bufio.NewWriterSize(connection, 128)

@@ -13,9 +13,9 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"levee.example/levee/internal/bench/clients"
 	"levee.example/levee/internal/bench/history"
 	"levee.example/levee/internal/bench/workload"
+	"levee.example/levee/internal/wait"
 )
 
 // verifiedListInterval makes one in so many unary and Txn clients verify its
@@ -126,7 +126,7 @@ func (r *runner) runAbandonedLists() {
 				return errAbandoned
 			})
 			if errors.Is(err, errAbandoned) {
-				return clients.SleepFor(r.active, retryInterval)
+				return wait.SleepFor(r.active, retryInterval)
 			}
 			return err
 		})

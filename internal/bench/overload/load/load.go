@@ -18,6 +18,7 @@ import (
 	"levee.example/levee/internal/bench/clients"
 	"levee.example/levee/internal/bench/history"
 	"levee.example/levee/internal/bench/workload"
+	"levee.example/levee/internal/wait"
 )
 
 // Kind names a load.
@@ -258,7 +259,7 @@ func (r *runner) retryRequest(ctx context.Context, send func() error) bool {
 func (r *runner) backOff(ctx context.Context, err error) {
 	if ctx.Err() == nil {
 		r.problems.AddError(string(r.Kind), err)
-		_ = clients.SleepFor(ctx, retryInterval+rand.N(4*retryInterval)) // The caller checks ctx.
+		_ = wait.SleepFor(ctx, retryInterval+rand.N(4*retryInterval)) // The caller checks ctx.
 	}
 }
 

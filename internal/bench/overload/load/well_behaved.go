@@ -14,6 +14,7 @@ import (
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 
 	"levee.example/levee/internal/bench/clients"
+	"levee.example/levee/internal/wait"
 )
 
 const (
@@ -58,7 +59,7 @@ func (r *runner) runWellBehavedClient() {
 func (r *runner) useKey(client *clientv3.Client, key string) {
 	var acknowledgedRevision int64
 	var acknowledgedValue string
-	for sequence := 0; clients.SleepFor(r.active, rand.N(2*operationInterval)) == nil; sequence++ {
+	for sequence := 0; wait.SleepFor(r.active, rand.N(2*operationInterval)) == nil; sequence++ {
 		r.measureOperation(WriteOperation, func(ctx context.Context) error {
 			response, err := client.Put(ctx, key, strconv.Itoa(sequence))
 			if err == nil {
@@ -103,7 +104,7 @@ func (r *runner) measureOperation(operation string, send func(context.Context) e
 }
 
 func (r *runner) repeatHealthCheck(check func(context.Context) error) {
-	for clients.SleepFor(r.active, healthCheckInterval) == nil {
+	for wait.SleepFor(r.active, healthCheckInterval) == nil {
 		r.runHealthCheck(check)
 	}
 }

@@ -19,8 +19,8 @@ import (
 	"google.golang.org/grpc/mem"
 	"google.golang.org/protobuf/proto"
 
-	"levee.example/levee/internal/bench/clients"
 	"levee.example/levee/internal/bench/workload"
+	"levee.example/levee/internal/wait"
 )
 
 const (
@@ -98,7 +98,7 @@ func (r *runner) runSmallWrites() {
 	schedule := make(chan struct{}, r.Count)
 	go func() {
 		defer close(schedule)
-		for startTime, sentCount := time.Now(), 0.0; r.RatePerSecond > 0 && clients.SleepFor(r.active, time.Millisecond) == nil; {
+		for startTime, sentCount := time.Now(), 0.0; r.RatePerSecond > 0 && wait.SleepFor(r.active, time.Millisecond) == nil; {
 			for ; sentCount < time.Since(startTime).Seconds()*r.RatePerSecond && len(schedule) < r.Count; sentCount++ {
 				schedule <- struct{}{}
 			}
@@ -149,7 +149,7 @@ func (r *runner) runComplexTxns() {
 			if err := r.sendEncoded(connections[index], pb.KV_Txn_FullMethodName, requests[rand.IntN(len(requests))]); err != nil {
 				return err
 			}
-			return clients.SleepFor(r.active, retryInterval)
+			return wait.SleepFor(r.active, retryInterval)
 		})
 	})
 }
@@ -268,7 +268,7 @@ func (r *runner) receiveDeletes(connection *grpc.ClientConn, request *pb.WatchCr
 		return err
 	}
 	_ = stream.Send(newCreateRequest(request)) // Recv returns the error.
-	_ = clients.SleepFor(ctx, readDelay)
+	_ = wait.SleepFor(ctx, readDelay)
 	var revision int64
 	for index := 0; ; {
 		response, err := stream.Recv()
