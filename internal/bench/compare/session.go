@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -52,7 +53,10 @@ type session struct {
 	loadRevision, rowStartRevision int64
 
 	recordsMutex sync.Mutex
-	records      history.Run
+	// records gets its Writes and Lists from the next two fields when it is verified.
+	records history.Run
+	writes  chunkedList[history.Write]
+	lists   chunkedList[history.List]
 }
 
 func (r *serverRun) newSession(dataSet DataSet) *session {
@@ -181,7 +185,7 @@ func (s *session) measureRow(ctx context.Context, row operationRow) error {
 func (s *session) addWrite(write history.Write) {
 	s.recordsMutex.Lock()
 	defer s.recordsMutex.Unlock()
-	s.records.Writes = append(s.records.Writes, write)
+	s.writes.addRecord(write)
 	if modRevision := &s.modRevisions[write.KeyIndex]; write.Outcome == history.OutcomeApplied {
 		modRevision.Store(max(modRevision.Load(), write.Revision))
 		s.records.FinalRevision = max(s.records.FinalRevision, write.Revision)
@@ -191,7 +195,9 @@ func (s *session) addWrite(write history.Write) {
 func (s *session) addLists(lists ...history.List) {
 	s.recordsMutex.Lock()
 	defer s.recordsMutex.Unlock()
-	s.records.Lists = append(s.records.Lists, lists...)
+	for _, list := range lists {
+		s.lists.addRecord(list)
+	}
 }
 
 // addReaderResult returns an error if a reader had a failed request or a wrong answer.
@@ -213,6 +219,7 @@ func (s *session) verifyRecords(ctx context.Context) error {
 			return fmt.Errorf("list every key: %w", err)
 		}
 	}
+	s.records.Writes, s.records.Lists = slices.Concat(s.writes.chunks...), slices.Concat(s.lists.chunks...)
 	if violations := history.Verify(&s.records); len(violations) > 0 {
 		return fmt.Errorf("wrong answers: %s", strings.Join(violations, "; "))
 	}
@@ -284,4 +291,16 @@ func newWriteCycle(traffic workload.Traffic, heartbeatFraction float64) *writeCy
 
 func (c *writeCycle) takeWrite() workload.Write {
 	return c.writes[c.nextIndex.Add(1)%uint64(len(c.writes))]
+}
+
+// chunkedList grows without copying. A slice of millions of records would stop every request while it grows.
+type chunkedList[T any] struct{ chunks [][]T }
+
+func (l *chunkedList[T]) addRecord(record T) {
+	const chunkLength = 4096
+	if len(l.chunks) == 0 || len(l.chunks[len(l.chunks)-1]) == chunkLength {
+		l.chunks = append(l.chunks, make([]T, 0, chunkLength))
+	}
+	last := &l.chunks[len(l.chunks)-1]
+	*last = append(*last, record)
 }
