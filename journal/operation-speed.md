@@ -92,6 +92,9 @@ the same position does it once.
   1,417 µs with three members, and 1,503 against 1,444 with five. Dropped.
 - **A cache of hot values for point reads.** Reading the value is 19% of a skewed read, but half of that is first reads from disk. The
   estimated gain was 4% of the rate, for an eighth of the lists' cache. Not built.
+- **The yardstick slowed its own fastest row.** On 32 cores `get-txn` ran at 0.72 times etcd's rate with a p99 of 442 ms. Every answer was
+  appended to one slice under a mutex, and growing it stopped all requests. With chunks, the row run by itself gave 1.75 times and 29 ms.
+  The other rows of the 32-core tables were measured before that change.
 - **gRPC's stream workers** would keep their grown stacks, but each watch stream occupies one for good, so 800 streams leave none. Not built.
 - **A follower's request as its own leadership acknowledgement** would save a linearizable read two of its messages, but only with three
   voters. Not built.
