@@ -78,6 +78,43 @@ Runs of 90 s passed while the server had a bug that stopped all writes after two
 sequence: both other founders replaced before a disk loss, and SIGTERM while a watcher was inside a large event. Over a run of 11 minutes, a round's
 check stayed at 0.4 to 1.3 s. The command held about 230 MB when sampled after 3 minutes.
 
+## Code that the default workload does not reach
+
+The default workload has about 1,000 writes/s, 2,000 keys and at most one learner. Optimizations start above that: entry pacing at 1,000 writes/s
+on the leader, watch coalescing at 4,000 revisions/s, the relay at three learners, and the packed level of the Writer's cache once the first level is full.
+A passing run said nothing about them.
+
+| Option | Why or why not |
+|---|---|
+| A larger `--memory-budget` | The clients set the rate, not the budget. At 2 GiB the overload also causes no refusal, so two such runs failed for lack of one, with no violation. |
+| A second load generator beside `--endpoints` | Its writes would not be checked, and the faults would need a second implementation. Not built. |
+| Lower thresholds in a test build | Not the binary that ships. Not built. |
+| `--extra-writers` and `--learners` | Chosen. Every extra write is recorded and checked. Without the flags, a seed gives the same faults as before. |
+
+A server built with `go build -cover -covermode=atomic` shows what a run reaches. Only processes that end by SIGTERM write their counters.
+
+| Run, with 3 voters | Paced windows | Coalescing steps | Relayed appends | Hits in the packed cache |
+|---|---|---|---|---|
+| 3 learners, 500 extra writers of one key each, 256 MiB | 520 of 739 | 14,402 of 16,313 | 26,983 | 0 |
+| 400 extra writers of 64 keys each, 128 MiB | 528 of 1,480 | 15,224 of 20,568 | No learners | 628,165 |
+
+The first row's zero is why each extra writer has 64 keys. The workload still sends no sorted range, `Defragment` or `Snapshot` call, and uses no TLS.
+None of these runs found a bug in the server, and a server built with `-race` reported no race in a run with 3 learners and 100 extra writers.
+They found two defects in the checker:
+
+- Each of an overload's 10,000 idle watches scanned every event of the round. A budget of 128 MiB refuses most of them, which hid the cost. At 512 MiB, a round of 156,000
+  writes took 112 s to check. A watch of one key now scans that key's events, and a round of 458,000 writes takes 20 s.
+- SIGINT made the last round print "11 violations", because it was checked without a final state: unexpired leases, unfinished watches and a canceled final read.
+  An interrupted round is no longer checked.
+
+## Power loss
+
+The clients are idle while a round is checked. In the first attempt, the slow check above made 7 of 16 power losses hit an idle cluster, which
+showed only in the members' log indexes. The counted runs use one round that is longer than the whole schedule.
+
+A member's start script deletes the witness, as a reboot would. To show that the procedure can fail, a server was built without the log's `fdatasync`. After one
+power loss of all members, one logged that its directory was old, no leader was elected, and the run failed on `recovery`.
+
 ## False alarms on etcd
 
 Three runs of 60 s (3 and 5 members, 125,000 acknowledged writes, 18 snapshots) gave one kind of report. After it installs a
