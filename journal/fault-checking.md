@@ -99,13 +99,28 @@ A server built with `go build -cover -covermode=atomic` shows what a run reaches
 | 400 extra writers of 64 keys each, 128 MiB | 528 of 1,480 | 15,224 of 20,568 | No learners | 628,165 |
 
 The first row's zero is why each extra writer has 64 keys. The workload still sends no sorted range, `Defragment` or `Snapshot` call, and uses no TLS.
-None of these runs found a bug in the server, and a server built with `-race` reported no race in a run with 3 learners and 100 extra writers.
+These runs found no wrong answer and no lost write, and a server built with `-race` reported no race in a run with 3 learners and 100 extra writers.
 They found two defects in the checker:
 
 - Each of an overload's 10,000 idle watches scanned every event of the round. A budget of 128 MiB refuses most of them, which hid the cost. At 512 MiB, a round of 156,000
   writes took 112 s to check. A watch of one key now scans that key's events, and a round of 458,000 writes takes 20 s.
 - SIGINT made the last round print "11 violations", because it was checked without a final state: unexpired leases, unfinished watches and a canceled final read.
   An interrupted round is no longer checked.
+
+## Open failure: a leader with slow links
+
+Seed 4865 (`--members 5 --extra-writers 400`) failed in round 11 with "a connected majority acknowledged no write". `slow-network` had put 1.024 s of delay each way
+and a limit of 2 MiB/s on the leader's links. All four followers logged the leader's silence after the election timeout of 1 s, but its delayed heartbeats arrived 32 to 44 ms later,
+before any of them had won an election. From then on the heartbeats were late but regular, so the term never changed.
+
+The cluster kept committing, about 3,000 revisions in the 30 s. Writes were visible 2.1 s or more after they were sent, with medians of 3 to 10 s, and linearizable reads took 3 to 7 s or failed. The
+workload cancels a write after 1.5 s, so only one was acknowledged. No other promise was violated in that round, and service was normal as soon as the delay ended.
+The failure depends on a race between the heartbeat and the first campaign, so the seed may not repeat it.
+
+| Option | State |
+|---|---|
+| The leader transfers the leadership when its round trip to a majority stays above the election timeout | The fix for the cause: the four followers could have served in milliseconds. It needs a guard against endless transfers when all links are slow. Not built. |
+| The check waits for a write with a timeout above the round trip | It would accept a cluster that is useless to clients with short timeouts. Not done; the check is unchanged. |
 
 ## Power loss
 
