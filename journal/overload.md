@@ -139,6 +139,10 @@ Apply ran at about the write rate, so its backlog hardly shrank. The full 60 s d
 The last three did not suffice. With them and without the first, the 512 MiB run on an otherwise idle 32-core machine missed the latency limit in all
 12 cases, and refused writes in 11. The same commit met every condition in 2 GiB.
 
+With all four, the same run met the limit in 11 of 12 cases and recovered from each case within 0.4 s.
+`large-range`, the first case, had one window of 537 ms while a member still had 27 to 35 runs from the load. `large-writes` kept only 66% (104% in a shorter run): the
+runs reached 40, and the peak is measured before merges fall behind. Neither was profiled.
+
 The nested merge first had a quarter of the read buffers, and waited for the disk. With full ones, the delay that a load of 1.5 million objects
 suffered fell from 12.6 and 6.7 s to 1.8 and 3.0 s, summed over its writes. The throttle still starts at 24 runs, which the inputs of two
 nested merges alone reach. Counting only the runs that wait was not tried.
