@@ -50,7 +50,7 @@ afterwards, took 35.2 s. The deferral had been my request, for stock clients, an
 With `--standard-decoder --controller-window 0`, 300 controllers in one Go process decode only 3.3 GB/s, even from the roofline server, with a quarter of the
 machine idle. That process spends its time copying, clearing, collecting garbage and switching threads. Levee took 183 s, and **the run was invalid**:
 the long-lived watchers lagged by 8 s, because live watchers with `prev_kv` queued behind the controllers' catch-up. The default clients had never shown it, since their
-lists end together. After the fix in [watch-scale.md](watch-scale.md) it was valid in 202 s, with a lag p99 of 195 ms (25f274e).
+lists end together. After the fix in [watch-scale.md](watch-scale.md) it was valid in 202 s, with a lag p99 of 195 ms (25f274e), and in 188 s with 126 ms without the deferral (75fe4e6), at 2.3 CPU s/GB instead of 1.1.
 
 ## What remains
 
