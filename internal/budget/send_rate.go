@@ -20,12 +20,16 @@ const (
 	sendBurstBytes    = 4 << 20
 	// peakRateDecay per interval keeps the limit from following every gap in demand. Pages arrive at a member in bursts.
 	peakRateDecay = 0.95
+	// minimumLimitingLoad is the CPU load below which the CPUs do not limit the send rate.
+	minimumLimitingLoad = 0.25
+	// maxMeasurementAge is the pause in sending after which the last CPU load no longer applies.
+	maxMeasurementAge = time.Second
 )
 
 // computeSendRate returns the limit for the next interval, in bytes per second.
 // It settles where the CPU load is above 1: at 1.3 for 3 GB/s, and higher for lower rates.
 func computeSendRate(limit, measuredRate, load float64) float64 {
-	if load < 0.25 {
+	if load < minimumLimitingLoad {
 		return max(2*min(limit, 2*measuredRate), minimumSendRate)
 	}
 	factor := max(1+0.1*(1-load), 0.6)
@@ -62,7 +66,7 @@ func (p *Pacer) WaitToSend(ctx context.Context, sizeBytes int) error {
 func (p *Pacer) AreSendsCPULimited() bool {
 	p.sends.mutex.Lock()
 	defer p.sends.mutex.Unlock()
-	return time.Since(p.sends.startTime) < time.Second && p.sends.lastLoad >= 0.25
+	return time.Since(p.sends.startTime) < maxMeasurementAge && p.sends.lastLoad >= minimumLimitingLoad
 }
 
 func (l *sendLimiter) recordSend(sizeBytes int) {
@@ -77,7 +81,7 @@ func (l *sendLimiter) recordSend(sizeBytes int) {
 	totals := readSchedulingTotals()
 	limit := math.MaxFloat64
 	// After a pause there is no recent measurement, and the first list starts at full speed.
-	if elapsed < time.Second {
+	if elapsed < maxMeasurementAge {
 		l.lastLoad = computeCPULoad(l.startTotals, totals)
 		l.peakRate = max(float64(l.sentBytes)/elapsed.Seconds(), l.peakRate*peakRateDecay)
 		limit = computeSendRate(float64(l.limiter.Limit()), l.peakRate, l.lastLoad)

@@ -13,7 +13,7 @@ import (
 // slot ahead of it, and has not yet requested it. Followers postpone the deadline of
 // the slot's load, and loads start in deadline order. They start before their
 // deadlines only while no list waits for the send rate, so a delay idles no resource.
-// See journal/list-scheduling.md.
+// See journal/list-convergence.md.
 const (
 	// generationDuration limits the difference in age between a list and its followers.
 	// Without it, a steady arrival of lists would delay the oldest until it is compacted.
