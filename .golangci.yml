@@ -30,7 +30,7 @@ linters:
               desc: Levee does not depend on etcd's server module
         leaves:
           list-mode: lax
-          files: ["**/internal/stack/**", "**/internal/wait/**", "**/internal/wire/**", "**/internal/version/**", "**/internal/cgroupstat/**", "**/internal/exposition/**", "**/internal/socketio/**", "**/internal/diskio/**", "**/examples/**", "!$test"]
+          files: ["**/internal/invariants/**", "**/internal/stack/**", "**/internal/wait/**", "**/internal/wire/**", "**/internal/version/**", "**/internal/cgroupstat/**", "**/internal/exposition/**", "**/internal/socketio/**", "**/internal/diskio/**", "**/examples/**", "!$test"]
           deny: &levee
             - pkg: levee.example/levee
               desc: see the import order in docs/architecture.md
@@ -41,6 +41,7 @@ linters:
           allow:
             - levee.example/levee/internal/cgroupstat
             - levee.example/levee/internal/diskio
+            - levee.example/levee/internal/invariants
             - levee.example/levee/internal/wait
         transport:
           list-mode: lax
@@ -48,6 +49,7 @@ linters:
           deny: *levee
           allow:
             - levee.example/levee/internal/budget
+            - levee.example/levee/internal/invariants
             - levee.example/levee/internal/socketio
             - levee.example/levee/internal/wait
         mvcc:
@@ -57,6 +59,7 @@ linters:
           allow:
             - levee.example/levee/internal/budget
             - levee.example/levee/internal/diskio
+            - levee.example/levee/internal/invariants
             - levee.example/levee/internal/mvcc
             - levee.example/levee/internal/raftlog
             - levee.example/levee/internal/wait
@@ -68,6 +71,7 @@ linters:
           allow:
             - levee.example/levee/internal/budget
             - levee.example/levee/internal/consensus
+            - levee.example/levee/internal/invariants
             - levee.example/levee/internal/peer
             - levee.example/levee/internal/raftlog
         readers:
@@ -76,9 +80,11 @@ linters:
           deny: *levee
           allow:
             - levee.example/levee/internal/budget
+            - levee.example/levee/internal/invariants
             - levee.example/levee/internal/mvcc
             - levee.example/levee/internal/stack
             - levee.example/levee/internal/wait
+            - levee.example/levee/internal/watch/history
             - levee.example/levee/internal/wire
         lease:
           list-mode: lax
@@ -93,6 +99,7 @@ linters:
           deny: *levee
           allow:
             - levee.example/levee/internal/consensus
+            - levee.example/levee/internal/invariants
             - levee.example/levee/internal/lease
             - levee.example/levee/internal/mvcc
             - levee.example/levee/internal/raftlog

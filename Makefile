@@ -12,6 +12,8 @@ DIST_PLATFORMS ?= linux-amd64 linux-arm64 darwin-arm64
 DIST_CGO_ENABLED ?= 0
 # The race detector needs a C compiler.
 RACE_FLAG = $(if $(filter 1,$(shell go env CGO_ENABLED)),-race)
+# The tag enables the assertions of internal/invariants.
+TEST_FLAGS = $(RACE_FLAG) -tags invariants
 
 export PATH := $(CURDIR)/bin:$(PATH)
 
@@ -33,11 +35,11 @@ lint: bin/golangci-lint
 CLUSTER_PACKAGES = $(shell go list ./test/... ./internal/bench/verify ./internal/bench/overload ./internal/bench/storm ./internal/bench/compare)
 
 unit-test:
-	go test $(RACE_FLAG) -timeout 20m $(filter-out $(CLUSTER_PACKAGES),$(shell go list ./...))
+	go test $(TEST_FLAGS) -timeout 20m $(filter-out $(CLUSTER_PACKAGES),$(shell go list ./...))
 
 # Each of these packages runs many member processes, so they take turns.
 cluster-test: bin/etcd bin/etcdctl
-	go test $(RACE_FLAG) -timeout 20m -p 2 $(CLUSTER_PACKAGES)
+	go test $(TEST_FLAGS) -timeout 20m -p 2 $(CLUSTER_PACKAGES)
 
 # test/kubernetes is a module of its own. -count=1, because go test does not know that its results depend on bin/levee.
 KUBERNETES_TEST := LEVEE_TEST_BINARY=$(CURDIR)/bin/levee go test -C test/kubernetes -count=1
