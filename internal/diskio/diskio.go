@@ -7,9 +7,12 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
+
+const rewriteBufferSizeBytes = 64 << 10
 
 // SyncDirectory makes the creations, renames and removals in directory durable.
 func SyncDirectory(fs vfs.FS, directory string) error {
@@ -22,10 +25,18 @@ func SyncDirectory(fs vfs.FS, directory string) error {
 
 // CreateDirectory creates directory and its missing parents, durably, with access for the owner only.
 func CreateDirectory(fs vfs.FS, directory string) error {
-	if _, err := fs.Stat(directory); !errors.Is(err, os.ErrNotExist) {
+	parent := fs.PathDir(filepath.Clean(directory))
+	if _, err := fs.Stat(directory); err == nil {
+		// An earlier process may have stopped between the creation and the sync. It cannot
+		// have created anything in a parent that is inaccessible or read-only.
+		err := SyncDirectory(fs, parent)
+		if errors.Is(err, os.ErrPermission) || errors.Is(err, syscall.EROFS) || errors.Is(err, syscall.EINVAL) {
+			return nil
+		}
+		return err
+	} else if !errors.Is(err, os.ErrNotExist) {
 		return err
 	}
-	parent := fs.PathDir(filepath.Clean(directory))
 	if parent != directory {
 		if err := CreateDirectory(fs, parent); err != nil {
 			return err
@@ -54,6 +65,22 @@ func ReplaceFile(fs vfs.FS, path string, contents []byte) error {
 		return err
 	}
 	return SyncDirectory(fs, fs.PathDir(path))
+}
+
+// RewriteRange makes the bytes [start, end) of file durable, which an earlier process wrote. A sync alone
+// does not: after a failed fsync, Linux keeps the unwritten pages readable and marks them as clean.
+func RewriteRange(file vfs.File, start, end int64) error {
+	buffer := make([]byte, rewriteBufferSizeBytes)
+	for offset := start; offset < end; offset += rewriteBufferSizeBytes {
+		chunk := buffer[:min(end-offset, rewriteBufferSizeBytes)]
+		if _, err := file.ReadAt(chunk, offset); err != nil {
+			return err
+		}
+		if _, err := file.WriteAt(chunk, offset); err != nil {
+			return err
+		}
+	}
+	return file.SyncData()
 }
 
 // GetFreeBytes returns the space that this process can use on the file system

@@ -2,7 +2,9 @@ package mvcc_test
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
+	"hash/crc32"
 	"io"
 	"path"
 	"sync/atomic"
@@ -10,10 +12,12 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"levee.example/levee/internal/diskio"
 	"levee.example/levee/internal/mvcc"
 	"levee.example/levee/internal/mvcc/mvcctest"
+	"levee.example/levee/internal/raftlog"
 )
 
 // damageFiles replaces the contents of the files that match pattern. A nil damage deletes them.
@@ -115,4 +119,31 @@ func TestStoreOlderThanItsLogIsCorruption(t *testing.T) {
 	f.Flush()
 	_, err := mvcc.Open(mvcc.Options{FS: vfs.NewMem(), Directory: mvcctest.StoreDirectory, Log: f.Log})
 	require.ErrorIs(t, err, mvcc.ErrCorrupt)
+}
+
+// Every member stores the same encoded value, so reporting it as corrupt would make all of them discard their data.
+func TestUndecodableValueWithValidChecksumFailsOnlyItsRead(t *testing.T) {
+	for name, payload := range map[string]string{"wrong size": "\x00abc", "invalid block": "\x01\xff\xff\xff", "unknown codec": "\x09abc"} {
+		t.Run(name, func(t *testing.T) {
+			f := newSmallSegmentFixture(t, mvcc.Options{})
+			encoded := append(binary.LittleEndian.AppendUint32(nil, crc32.Checksum([]byte(payload), crc32.MakeTable(crc32.Castagnoli))), payload...)
+			require.NoError(t, f.Log.Append([]*raftpb.Entry{{Index: new(uint64(1)), Term: new(uint64(1)), Data: encoded}}, raftlog.State{Term: 1}))
+			entries, err := f.Log.ReadEntries(1, 2, 1)
+			require.NoError(t, err)
+			writer := f.Store.BeginWrite()
+			reference := mvcc.ValueReference{Position: entries[0].DataPosition, EncodedSizeBytes: len(encoded), SizeBytes: 200}
+			_, _, err = writer.Put([]byte("undecodable"), reference, mvcc.NoLease)
+			require.NoError(t, errors.Join(err, writer.Commit(mvcc.AppliedState{Index: 1, Term: 1})))
+			// The first read is from the log, and the second from the value store.
+			for range 2 {
+				at := mvcc.AtRevision(f.Apply(mvcctest.NewPut([]byte("other"), generateRandomBytes(9000))))
+				_, err = readRange(f.Store, mvcc.KeyRange{}, at)
+				require.ErrorIs(t, err, mvcc.ErrUndecodable)
+				require.NotErrorIs(t, err, mvcc.ErrCorrupt)
+				_, err = readRange(f.Store, mvcc.NewKeyRange([]byte("other"), nil), at)
+				require.NoError(t, err)
+				f.Flush()
+			}
+		})
+	}
 }

@@ -43,7 +43,7 @@ func (d *rowDecoder) readSequence() Sequence {
 
 func (d *rowDecoder) getError(rowKind string) error {
 	if d.isMalformed {
-		return fmt.Errorf("%w: malformed %s row", ErrCorrupt, rowKind)
+		return fmt.Errorf("%w: malformed %s row", ErrUndecodable, rowKind)
 	}
 	return nil
 }

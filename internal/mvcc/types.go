@@ -17,6 +17,9 @@ var (
 	ErrFutureRevision = errors.New("revision is in the future")
 	// ErrCorrupt means that stored data failed a checksum or contradicts other stored data.
 	ErrCorrupt = errors.New("store is corrupt")
+	// ErrUndecodable means that stored data has a valid checksum and invalid contents. That is a software
+	// defect, and the other members probably hold the same bytes, so it is no reason to discard any data.
+	ErrUndecodable = errors.New("stored data has a valid checksum but cannot be decoded")
 	// ErrClosed means that the Store is closed.
 	ErrClosed = errors.New("store is closed")
 )

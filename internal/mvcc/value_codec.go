@@ -73,13 +73,13 @@ func decodeValue(encoded []byte, expectedSizeBytes int, scratch *[]byte) ([]byte
 		*scratch = slices.Grow((*scratch)[:0], expectedSizeBytes)
 		var err error
 		if value, err = minlz.Decode(*scratch, value); err != nil {
-			return nil, fmt.Errorf("%w: decompress value: %w", ErrCorrupt, err)
+			return nil, fmt.Errorf("%w: decompress value: %w", ErrUndecodable, err)
 		}
 	default:
-		return nil, fmt.Errorf("%w: unknown value codec %d", ErrCorrupt, codec)
+		return nil, fmt.Errorf("%w: unknown value codec %d", ErrUndecodable, codec)
 	}
 	if len(value) != expectedSizeBytes {
-		return nil, fmt.Errorf("%w: value has %d bytes, expected %d", ErrCorrupt, len(value), expectedSizeBytes)
+		return nil, fmt.Errorf("%w: value has %d bytes, expected %d", ErrUndecodable, len(value), expectedSizeBytes)
 	}
 	return value, nil
 }

@@ -100,7 +100,8 @@ func (s *Store) readValuesFrom(e *engine, versions []Version, consume func(int, 
 			if version := &r.group[index]; version.ValueSizeBytes > 0 {
 				var err error
 				if value, err = decodeValue(encoded, version.ValueSizeBytes, &r.decoded); err != nil {
-					return describeValueError(version, err)
+					// A run has checksums of its own, which miss damage to the value before it was copied.
+					return describeValueError(version, cmp.Or(verifyEncodedValue(encoded), err))
 				}
 			}
 			consume(start+index, value)

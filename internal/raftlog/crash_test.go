@@ -124,6 +124,19 @@ func TestWriteErrorIsPermanentAndLosesNoSyncedBatch(t *testing.T) {
 	}
 }
 
+func TestRestartAfterFailedSyncRecoversOnlyDurableBatches(t *testing.T) {
+	fs := crashtest.NewFailingSyncFS()
+	l, synced := writeSyncedLog(t, Options{FS: fs}, 3)
+	entries, unsynced := synced.generateAppend(rand.New(rand.NewPCG(1, 0)), 100_000)
+	require.NoError(t, l.Append(entries, unsynced.state))
+	fs.FailNextSync()
+	require.Error(t, l.Sync())
+
+	_, recovered := history{synced, unsynced}.requireRecovers(t, Options{FS: fs}, "restart")
+	require.NoError(t, fs.DropPageCache())
+	history{recovered}.requireRecovers(t, Options{FS: fs}, "reboot")
+}
+
 // writeSyncedLog writes batchCount batches, each with its own Sync, and leaves the log open.
 func writeSyncedLog(t testing.TB, options Options, batchCount int) (*Log, model) {
 	l := openLog(t, options)

@@ -168,13 +168,15 @@ func recoverLastSegment(options *Options, s *segment) (summary, State, error) {
 	if err != nil {
 		return summary{}, State{}, err
 	}
-	reader := newRecordReader(file, s.salt, s.sizeBytes, info.Size(), scanBufferSizeBytes)
-	complete, state, scanErr := scanBatches(reader, s.previous.Index, options.SegmentSizeBytes)
+	scanFile := func(end int64) (summary, State, error) {
+		return scanBatches(newRecordReader(file, s.salt, s.sizeBytes, end, scanBufferSizeBytes), s.previous.Index, options.SegmentSizeBytes)
+	}
+	complete, state, scanErr := scanFile(info.Size())
 	// A segment gets its name only after its first batch is durable.
 	if !errors.Is(scanErr, errInvalidRecord) || complete.sizeBytes == 0 {
 		return summary{}, State{}, scanErr
 	}
-	syncedSizeBytes, err := findSyncedSize(file, s.salt, complete.sizeBytes, info.Size())
+	syncedSizeBytes, err := findSyncedSize(file, s.salt, complete.sizeBytes-stateRecordSizeBytes, info.Size())
 	if err != nil {
 		return summary{}, State{}, err
 	}
@@ -182,7 +184,14 @@ func recoverLastSegment(options *Options, s *segment) (summary, State, error) {
 		return summary{}, State{}, fmt.Errorf("%w, but the first %d bytes were synced", scanErr, syncedSizeBytes)
 	}
 	diskio.ReleaseSpaceAfter(file, complete.sizeBytes)
-	return complete, state, file.SyncData()
+	if err := diskio.RewriteRange(file, syncedSizeBytes, complete.sizeBytes); err != nil {
+		return summary{}, State{}, err
+	}
+	// The kernel can have evicted a page that never reached the disk, between the scan and the rewrite.
+	if rewritten, _, _ := scanFile(complete.sizeBytes); rewritten.sizeBytes != complete.sizeBytes {
+		return recoverLastSegment(options, s)
+	}
+	return complete, state, nil
 }
 
 // scanBatches reads until the first error, which it always returns, and

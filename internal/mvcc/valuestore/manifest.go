@@ -41,7 +41,7 @@ func readManifest(fileSystem vfs.FS, directory string) (manifest, error) {
 	runs := make([]runDescriptor, binary.LittleEndian.Uint32(data[4:]))
 	count, err := binary.Decode(data[8:], binary.LittleEndian, runs)
 	if err != nil {
-		return manifest{}, fmt.Errorf("%w: decode %s: %w", ErrCorrupt, path, err)
+		return manifest{}, fmt.Errorf("decode %s, whose checksum is valid: %w", path, err)
 	}
 	return manifest{runs: runs, progress: bytes.Clone(data[8+count:])}, nil
 }

@@ -61,6 +61,10 @@ func Open(fileSystem vfs.FS, directory string, memoryBytes int64) (*Store, error
 	if err := diskio.CreateDirectory(fileSystem, directory); err != nil {
 		return nil, err
 	}
+	// An earlier process may have stopped between the rename of the manifest and its sync.
+	if err := diskio.SyncDirectory(fileSystem, directory); err != nil {
+		return nil, err
+	}
 	fileNames, err := fileSystem.List(directory)
 	if err != nil {
 		return nil, err
