@@ -51,6 +51,7 @@ linters:
             - levee.example/levee/internal/budget
             - levee.example/levee/internal/invariants
             - levee.example/levee/internal/socketio
+            - levee.example/levee/internal/version
             - levee.example/levee/internal/wait
         mvcc:
           list-mode: lax
@@ -62,6 +63,7 @@ linters:
             - levee.example/levee/internal/invariants
             - levee.example/levee/internal/mvcc
             - levee.example/levee/internal/raftlog
+            - levee.example/levee/internal/version
             - levee.example/levee/internal/wait
             - levee.example/levee/internal/wire
         consensus:
@@ -74,6 +76,7 @@ linters:
             - levee.example/levee/internal/invariants
             - levee.example/levee/internal/peer
             - levee.example/levee/internal/raftlog
+            - levee.example/levee/internal/version
         readers:
           list-mode: lax
           files: ["**/internal/scan/**", "**/internal/watch/**", "!$test"]
@@ -103,6 +106,7 @@ linters:
             - levee.example/levee/internal/lease
             - levee.example/levee/internal/mvcc
             - levee.example/levee/internal/raftlog
+            - levee.example/levee/internal/version
         snapshot:
           list-mode: lax
           files: ["**/internal/snapshot/**", "!$test"]
@@ -117,6 +121,7 @@ linters:
             - levee.example/levee/internal/mvcc
             - levee.example/levee/internal/raftlog
             - levee.example/levee/internal/snapshot
+            - levee.example/levee/internal/version
         api:
           list-mode: lax
           files: ["**/internal/api/**", "!$test"]

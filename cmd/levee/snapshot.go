@@ -89,15 +89,19 @@ func newSnapshotRestoreCommand() *cobra.Command {
 		Short: "Create the data directory of a new cluster's member from a Levee backup or an etcd snapshot",
 		Long: "Create the data directory of a new cluster's member from a Levee backup or an etcd snapshot.\n\n" +
 			"Run it once for each member, with the same file, --initial-cluster, --initial-cluster-token and\n" +
-			"--bump-revision. Then start all of the members.",
+			"revision flags. Then start all of the members.\n\n" +
+			"The new cluster raises its revision to the Unix time in microseconds and compacts there, so that no revision\n" +
+			"is used twice and every watcher lists again. A planned migration avoids that with --keep-revisions.",
 		Example: `  # One member
   levee snapshot restore backup.db --data-dir default.levee
 
-  # One of three members. Clients that saw later revisions will list again.
+  # One of three members
   levee snapshot restore backup.db --name a --data-dir /var/lib/levee \
     --initial-advertise-peer-urls http://192.0.2.1:2380 \
-    --initial-cluster a=http://192.0.2.1:2380,b=http://192.0.2.2:2380,c=http://192.0.2.3:2380 \
-    --bump-revision 1000000000 --mark-compacted`,
+    --initial-cluster a=http://192.0.2.1:2380,b=http://192.0.2.2:2380,c=http://192.0.2.3:2380
+
+  # A planned migration: nothing was written after the snapshot, so watchers can resume
+  levee snapshot restore etcd.db --data-dir default.levee --keep-revisions`,
 		Args: cobra.ExactArgs(1),
 	}
 	options := snapshot.RestoreOptions{FS: vfs.Default}
@@ -113,7 +117,8 @@ func newSnapshotRestoreCommand() *cobra.Command {
 	flags.Var(&initialCluster, "initial-cluster", "NAME=PEER_URL of every member (default: this member alone)")
 	flags.StringVar(&options.Member.InitialClusterToken, "initial-cluster-token", "etcd-cluster", "Token that the members share")
 	flags.BoolVar(&options.SkipHashCheck, "skip-hash-check", false, "Accept a file without a valid final SHA-256, such as etcd's member/snap/db")
-	flags.Int64Var(&options.RevisionBump, "bump-revision", 0, "Add this to the revision, so that it does not go back for clients; needs --mark-compacted")
+	flags.BoolVar(&options.Member.KeepsRevisions, "keep-revisions", false, "Keep the file's revision and history. Safe only if nothing was written after the snapshot")
+	flags.Int64Var(&options.RevisionBump, "bump-revision", 0, "Add this to the file's revision, as etcdutl does; needs --mark-compacted")
 	flags.BoolVar(&options.MarkCompacted, "mark-compacted", false, "Compact at the bumped revision, so that watchers list again; needs --bump-revision")
 	flags.Var(&memoryBudgetBytes, "memory-budget", "Memory to use (default: the cgroup's limit, or 2GiB)")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
@@ -127,8 +132,12 @@ func newSnapshotRestoreCommand() *cobra.Command {
 		if err != nil {
 			return fmt.Errorf("restore %s: %w", options.SnapshotPath, err)
 		}
-		_, err = fmt.Fprintf(command.OutOrStdout(), "Restored the %s snapshot at revision %d into %s. The cluster serves once `levee serve` runs for each of its members (%d).\n",
-			result.Format, result.Revision, options.DataDirectory, len(options.Member.InitialCluster))
+		revisionNote := "It first raises the revision to the Unix time in microseconds and compacts there, so watchers list again."
+		if options.Member.KeepsRevisions {
+			revisionNote = "It continues from that revision (--keep-revisions)."
+		}
+		_, err = fmt.Fprintf(command.OutOrStdout(), "Restored the %s snapshot at revision %d into %s. The cluster serves once `levee serve` runs for each of its members (%d).\n%s\n",
+			result.Format, result.Revision, options.DataDirectory, len(options.Member.InitialCluster), revisionNote)
 		return err
 	}
 	return command

@@ -139,6 +139,9 @@ func (a *Applier) applyEntries(writer *mvcc.Writer, entries []consensus.Committe
 		}
 		if entry.ClusterState != nil {
 			clusterState = entry.ClusterState
+			if err := applyClusterChange(writer, entry); err != nil {
+				return nil, fmt.Errorf("apply entry %d: %w", entry.Index, err)
+			}
 		}
 	}
 	return clusterState, nil

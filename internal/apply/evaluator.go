@@ -201,6 +201,7 @@ func (e *evaluator) executePut(o *operation) error {
 		Position:         e.commandPosition.Add(o.valueOffset),
 		EncodedSizeBytes: o.encodedValueSizeBytes,
 		SizeBytes:        o.valueSizeBytes,
+		Checksum:         o.valueChecksum,
 	}, leaseID)
 	return err
 }

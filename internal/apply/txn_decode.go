@@ -37,6 +37,7 @@ type operation struct {
 	lease mvcc.LeaseID // Put
 	// The encoded value of a Put is at valueOffset from the command's first byte.
 	valueOffset, encodedValueSizeBytes, valueSizeBytes int
+	valueChecksum                                      uint32
 
 	nested transaction // Txn
 }
@@ -106,6 +107,7 @@ func (d *decoder) readValue(o *operation) {
 	}
 	value := d.readSection()
 	o.valueSizeBytes, o.valueOffset, o.encodedValueSizeBytes = int(valueSizeBytes), value.offset, len(value.data)-value.offset
+	o.valueChecksum = mvcc.GetEncodedValueChecksum(value.data[value.offset:])
 }
 
 // keyCollector checks the structure of transactions and collects the single keys that they may look up.

@@ -20,6 +20,7 @@ import (
 	"levee.example/levee/internal/consensus/membership"
 	"levee.example/levee/internal/consensus/protocol"
 	"levee.example/levee/internal/peer"
+	"levee.example/levee/internal/version"
 )
 
 // Node is one member's consensus module. It is safe for concurrent use.
@@ -132,6 +133,7 @@ func newNode(options Options) *Node {
 		Name: options.Name, ClientURLs: options.AdvertiseClientURLs, Incarnation: random.Uint64() | 1,
 		ElectionTicks: int64(options.ElectionTimeout / tickInterval), RequestTicks: int64(options.RequestTimeout / tickInterval),
 		Limits: protocol.NewLimits(int(options.MemoryBytes)), Retention: protocol.NewRetentionPolicy(options.LogRetentionLimitBytes),
+		MaxFormat: version.MaxFormat, GetRevisionFloor: func() int64 { return max(time.Now().UnixMicro(), 1) },
 		MaxLearnerCount: options.MaxLearnerCount,
 		TrustDisk:       options.TrustDisk, ForceNewCluster: options.ForceNewCluster, Random: random, Logger: options.Logger,
 	}

@@ -17,7 +17,7 @@ type peerHandler Node
 func (h *peerHandler) GetCredentials() peer.Credentials {
 	current := h.view.Load()
 	own := protocol.NewCredentials(current.id, current.known)
-	return peer.Credentials{NodeID: uint64(own.NodeID), ClusterID: own.ClusterID, BootstrapID: own.BootstrapID, HasLeader: current.leader != 0}
+	return peer.Credentials{NodeID: uint64(own.NodeID), ClusterID: own.ClusterID, BootstrapID: own.BootstrapID, HasLeader: current.leader != 0, MaxFormat: h.config.MaxFormat}
 }
 
 func (h *peerHandler) Authorize(credentials peer.Credentials, urls []string) *peer.Refusal {
@@ -34,6 +34,9 @@ func (h *peerHandler) Authorize(credentials peer.Credentials, urls []string) *pe
 	})
 	switch {
 	case err == nil:
+		if err := protocol.CheckPeerFormat(current.known, credentials.MaxFormat); err != nil {
+			return &peer.Refusal{Code: peer.RefusalOldFormat, Reason: err.Error()}
+		}
 		return nil
 	case errors.Is(err, ErrMemberRemoved):
 		return &peer.Refusal{Code: peer.RefusalRemoved, Reason: err.Error()}

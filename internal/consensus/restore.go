@@ -8,6 +8,7 @@ import (
 	"levee.example/levee/internal/consensus/membership"
 	"levee.example/levee/internal/consensus/protocol"
 	"levee.example/levee/internal/raftlog"
+	"levee.example/levee/internal/version"
 )
 
 // RestoreOptions describes one member of a cluster that is founded from a backup.
@@ -17,6 +18,9 @@ type RestoreOptions struct {
 	InitialCluster      map[string][]string
 	InitialClusterToken string
 	AdvertisePeerURLs   []string
+	// KeepsRevisions omits the revision bump that the first leader otherwise commits, so watchers can resume. It is off by default
+	// because the revisions of writes after the backup are then reused. Use it for a planned migration. See journal/revision-bump.md.
+	KeepsRevisions bool
 	// Applied is the entry that the restored store has applied and the restored log ends with.
 	// Its index and term are not zero.
 	Applied raftlog.EntryID
@@ -32,6 +36,7 @@ func NewRestoredCluster(options RestoreOptions) (clusterState, identity []byte, 
 		return nil, nil, err
 	}
 	state.BaseIndex, state.Index, state.Term = options.Applied.Index, options.Applied.Index, options.Applied.Term
+	state.Format, state.NeedsRevisionBump = version.MaxFormat, !options.KeepsRevisions
 	state.RestoreID = xxhash.Sum64(append(state.Encode(), options.Seed...)) | 1
 	state.ClusterID = state.RestoreID
 	return state.Encode(), protocol.Identity{NodeID: self.ID, Known: state, IsRestored: true}.Encode(), nil

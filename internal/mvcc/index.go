@@ -1,12 +1,10 @@
 package mvcc
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"io/fs"
-	"strconv"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -17,11 +15,10 @@ import (
 	"levee.example/levee/internal/diskio"
 	"levee.example/levee/internal/mvcc/valuestore"
 	"levee.example/levee/internal/raftlog"
+	"levee.example/levee/internal/version"
 )
 
 const (
-	indexFormatVersion = 1
-
 	indexDirectoryName = "index"
 	valueDirectoryName = "values"
 
@@ -209,15 +206,14 @@ func readDurableState(index *pebble.DB) (state durableState, err error) {
 // verifyIndexFormat refuses an unknown format. The format row of a new index becomes durable
 // together with its first other rows.
 func verifyIndexFormat(index *pebble.DB) error {
-	expected := []byte(strconv.Itoa(indexFormatVersion))
 	stored, err := readRow(index, []byte(formatRowKey))
 	switch {
 	case err != nil:
 		return err
 	case stored == nil:
-		return index.Set([]byte(formatRowKey), expected, pebble.NoSync)
-	case !bytes.Equal(stored, expected):
-		return fmt.Errorf("index has format version %q, but this build reads only version %d", stored, indexFormatVersion)
+		return index.Set([]byte(formatRowKey), encodeFormatRow(version.Format1), pebble.NoSync)
+	case !decodeFormatRow(stored).IsSupported():
+		return fmt.Errorf("index has format version %q, but this build reads at most version %d", stored, version.MaxFormat)
 	}
 	return nil
 }

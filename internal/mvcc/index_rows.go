@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"levee.example/levee/internal/raftlog"
+	"levee.example/levee/internal/version"
 )
 
 // rowDecoder reads the fields of a row value. After malformed input it returns zeros.
@@ -162,13 +163,23 @@ type indexState struct {
 	lastEvent Sequence
 	// loggedBytes is the sum of getCopySizeBytes over all versions ever written.
 	loggedBytes int64
+	// format is the cluster format version. It and the fields below are stored from version.Format2 on.
+	format version.Format
+	// stateHash is zero before version.Format2.
+	stateHash StateHash
 }
 
-func newIndexState() indexState { return indexState{revision: 1, compactedRevision: -1} }
+func newIndexState() indexState {
+	return indexState{revision: 1, compactedRevision: -1, format: version.Format1}
+}
 
 func (s *indexState) appendRowValue(buffer []byte) []byte {
 	buffer = appendUvarints(buffer, uint64(s.revision), uint64(s.compactedRevision), s.appliedIndex, s.appliedTerm, uint64(s.loggedBytes))
-	return appendVarintSequence(buffer, s.lastEvent)
+	buffer = appendVarintSequence(buffer, s.lastEvent)
+	if s.format < version.Format2 {
+		return buffer
+	}
+	return appendUvarints(buffer, uint64(s.format), uint64(s.stateHash))
 }
 
 // decodeIndexState accepts a nil rowValue, which stands for a new store.
@@ -180,6 +191,10 @@ func decodeIndexState(rowValue []byte) (indexState, error) {
 	state := indexState{
 		revision: Revision(d.readUvarint()), compactedRevision: Revision(d.readUvarint()),
 		appliedIndex: d.readUvarint(), appliedTerm: d.readUvarint(), loggedBytes: int64(d.readUvarint()), lastEvent: d.readSequence(),
+		format: version.Format1,
+	}
+	if len(d.data) > 0 {
+		state.format, state.stateHash = version.Format(d.readUvarint()), StateHash(d.readUvarint())
 	}
 	return state, d.getError("state")
 }

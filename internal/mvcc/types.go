@@ -177,6 +177,8 @@ type ValueReference struct {
 	EncodedSizeBytes int
 	// SizeBytes is the size of the decoded value.
 	SizeBytes int
+	// Checksum is GetEncodedValueChecksum of the value. Only the StateHash uses it.
+	Checksum uint32
 }
 
 // valueAddress tells where the encoded value of a version was first written. It is meaningless

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"math"
+
+	"github.com/cespare/xxhash/v2"
 )
 
 // eventRowSizeBytes is the size at which an event row ends. Packing events divides Pebble's
@@ -31,8 +33,9 @@ type Writer struct {
 	state           indexState
 	nextSubRevision uint32
 
-	batch    *indexBatch
-	eventRow []byte
+	batch     *indexBatch
+	eventRow  []byte
+	hashInput []byte
 	// records holds the changed record rows, nil for a deletion. They cannot be undone, so they
 	// reach the index only with the last batch.
 	records map[string][]byte
@@ -105,16 +108,19 @@ func (w *Writer) Compact(revision Revision) error {
 		return fmt.Errorf("%w: revision %d > current revision %d", ErrFutureRevision, revision, w.state.revision)
 	}
 	w.state.compactedRevision = revision
+	w.hashRevisions()
 	return nil
 }
 
 // SetRecord creates or replaces a record.
 func (w *Writer) SetRecord(table Table, key, value []byte) {
+	w.hashChange(changeSetRecord, key, uint64(table), xxhash.Sum64(value))
 	w.records[string(encodeRecordRowKey(table, key))] = append([]byte{}, value...)
 }
 
 // DeleteRecord deletes a record if it exists.
 func (w *Writer) DeleteRecord(table Table, key []byte) {
+	w.hashChange(changeDeleteRecord, key, uint64(table))
 	w.records[string(encodeRecordRowKey(table, key))] = nil
 }
 
@@ -149,6 +155,7 @@ func (w *Writer) addEvent(event *storedEvent, latest *keyState) error {
 		event.superseded, event.hasSupersededInlineValue = latest.version.Sequence, latest.version.hasInlineValue()
 	}
 
+	w.hashEvent(event)
 	w.engine.readCache.recordChange(version.Key, version.Sequence.Revision)
 	w.batch.setKeyRow(&event.Event)
 	if oldLease := latest.version.Lease; oldLease != version.Lease {

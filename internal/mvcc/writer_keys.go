@@ -56,6 +56,7 @@ func (w *Writer) putVersion(version Version, value ValueReference, latest *keySt
 	if value.SizeBytes > 0 && value.Position == 0 {
 		return w.recordError(fmt.Errorf("put key %q: the value of %d bytes has no log position", version.Key, value.SizeBytes))
 	}
+	w.hashChange(changeValue, nil, uint64(value.Checksum))
 	version.ValueSizeBytes = value.SizeBytes
 	version.address = valueAddress{position: value.Position, encodedSizeBytes: uint32(value.EncodedSizeBytes), generation: w.engine.generation}
 	if err := w.addEvent(&storedEvent{Event: Event{Version: version}}, latest); err != nil {
@@ -144,5 +145,6 @@ func (w *Writer) SetRevisions(current, compacted Revision) error {
 			w.state.revision, current, w.state.compactedRevision, compacted)
 	}
 	w.state.revision, w.state.compactedRevision = current, compacted
+	w.hashRevisions()
 	return w.err
 }

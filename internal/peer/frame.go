@@ -59,6 +59,8 @@ const (
 	RefusalOtherCluster RefusalCode = "other-cluster"
 	// RefusalRemoved means that the dialer was removed from the cluster.
 	RefusalRemoved RefusalCode = "removed"
+	// RefusalOldFormat means that the dialer does not support the cluster format version.
+	RefusalOldFormat RefusalCode = "old-format"
 )
 
 // Refusal is the reason why a member does not accept a connection.

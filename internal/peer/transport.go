@@ -18,6 +18,8 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+
+	"levee.example/levee/internal/version"
 )
 
 // Lane selects one of a peer's connections. Messages are ordered only within a lane.
@@ -35,6 +37,8 @@ const (
 type Credentials struct {
 	NodeID, ClusterID, BootstrapID uint64
 	HasLeader                      bool
+	// MaxFormat is the highest cluster format version that the member supports.
+	MaxFormat version.Format
 }
 
 // Handler is called from the transport's goroutines. Its methods may call the Transport.

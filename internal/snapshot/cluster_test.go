@@ -27,6 +27,8 @@ import (
 	"levee.example/levee/internal/snapshot"
 )
 
+var plannedMigration = consensus.RestoreOptions{KeepsRevisions: true}
+
 // readTestData returns a file that testdata/generate.sh recorded from etcd.
 func readTestData(t testing.TB, name string) []byte {
 	file, err := os.Open(filepath.Join("testdata", name+".gz"))
@@ -54,7 +56,7 @@ func restoreCluster(t *testing.T, memberCount int, options snapshot.RestoreOptio
 	}
 	for _, m := range members {
 		options.FS, options.DataDirectory = vfs.Default, m.DataDirectory
-		options.Member = consensus.RestoreOptions{Name: m.Name, InitialCluster: initialCluster, AdvertisePeerURLs: []string{m.PeerURL}}
+		options.Member.Name, options.Member.InitialCluster, options.Member.AdvertisePeerURLs = m.Name, initialCluster, []string{m.PeerURL}
 		_, err := snapshot.Restore(t.Context(), options)
 		require.NoError(t, err)
 		m.Start()
@@ -89,7 +91,7 @@ func saveBackup(t *testing.T, m *membertest.Member) string {
 func TestImportedClusterAnswersLikeEtcd(t *testing.T) {
 	t.Parallel()
 	const compactedRevision, lastRevision = 11, 19
-	members := restoreCluster(t, 3, snapshot.RestoreOptions{SnapshotPath: writeTemporaryFile(t, readTestData(t, "etcd.db"))})
+	members := restoreCluster(t, 3, snapshot.RestoreOptions{SnapshotPath: writeTemporaryFile(t, readTestData(t, "etcd.db")), Member: plannedMigration})
 	client := members[2].NewClient()
 	for i, line := range strings.Fields(string(readTestData(t, "etcd-ranges.json"))) {
 		var expected struct{ Kvs []*mvccpb.KeyValue }
@@ -158,7 +160,7 @@ func TestBackupUnderLoadRestoresIntoNewCluster(t *testing.T) {
 	expected := getAllKeys(t, client, revision)
 	require.Equal(t, expected.Count, status.KeyCount)
 
-	for _, m := range restoreCluster(t, 3, snapshot.RestoreOptions{SnapshotPath: path}) {
+	for _, m := range restoreCluster(t, 3, snapshot.RestoreOptions{SnapshotPath: path, Member: plannedMigration}) {
 		restoredClient := m.NewClient()
 		actual := getAllKeys(t, restoredClient, 0)
 		require.Equal(t, revision, actual.Header.Revision)
@@ -175,7 +177,7 @@ func TestMemberJoinsRestoredClusterWithBumpedRevision(t *testing.T) {
 	source := membertest.StartCluster(t, 1)[0]
 	_, err := source.NewClient().Put(t.Context(), "key", "value")
 	require.NoError(t, err)
-	founder := restoreCluster(t, 1, snapshot.RestoreOptions{SnapshotPath: saveBackup(t, source), RevisionBump: revisionBump, MarkCompacted: true})[0]
+	founder := restoreCluster(t, 1, snapshot.RestoreOptions{SnapshotPath: saveBackup(t, source), RevisionBump: revisionBump, MarkCompacted: true, Member: plannedMigration})[0]
 	client := founder.NewClient()
 	require.ErrorIs(t, new(<-client.Watch(t.Context(), "key", clientv3.WithRev(3))).Err(), rpctypes.ErrCompacted)
 

@@ -132,7 +132,7 @@ func (m *Manager) linkFilesInto(links datadir.Generation) (archive.Manifest, err
 		files = append(files, archive.File{Name: datadir.LogName + "/" + segment.Name, SizeBytes: segment.SizeBytes})
 	}
 	return archive.Manifest{
-		AppliedIndex: applied.Index, AppliedTerm: applied.Term, ClusterState: applied.ClusterState,
+		Format: m.options.Store.GetFormat(), AppliedIndex: applied.Index, AppliedTerm: applied.Term, ClusterState: applied.ClusterState,
 		Revision: int64(checkpoint.Revision), CompactedRevision: int64(checkpoint.CompactedRevision), Files: files,
 	}, err
 }

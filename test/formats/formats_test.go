@@ -119,7 +119,7 @@ func TestFilesOfEveryReleaseAreRead(t *testing.T) {
 			peerURLs := []string{member.PeerURL}
 			_, err := snapshot.Restore(t.Context(), snapshot.RestoreOptions{
 				FS: vfs.Default, SnapshotPath: filepath.Join(extractFiles(t, release), backupName), DataDirectory: member.DataDirectory,
-				Member: consensus.RestoreOptions{Name: member.Name, AdvertisePeerURLs: peerURLs, InitialCluster: map[string][]string{member.Name: peerURLs}},
+				Member: consensus.RestoreOptions{Name: member.Name, AdvertisePeerURLs: peerURLs, InitialCluster: map[string][]string{member.Name: peerURLs}, KeepsRevisions: true},
 			})
 			require.NoError(t, err)
 			requireContents(t, member, filepath.Join("testdata", release, backupDumpName))

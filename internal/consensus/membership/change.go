@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+
+	"levee.example/levee/internal/version"
 )
 
 // MaxMemberCount limits voters and learners together. The leader's replication memory grows with it.
@@ -27,6 +29,8 @@ const (
 	ChangePromote ChangeKind = "promote"
 	// ChangePublish sets the name and client URLs of Change.Member.ID.
 	ChangePublish ChangeKind = "publish"
+	// ChangeUpgrade raises the cluster format version to Change.Format.
+	ChangeUpgrade ChangeKind = "upgrade"
 )
 
 var errAlreadyInitialized = errors.New("the cluster already has an ID")
@@ -35,10 +39,16 @@ var errAlreadyInitialized = errors.New("the cluster already has an ID")
 type Change struct {
 	Kind ChangeKind `json:"kind"`
 	// RequestID lets the requesting member recognize the entry. It is zero for a leader's own changes.
-	RequestID uint64 `json:"requestID,omitempty"`
-	Member    Member `json:"member,omitzero"`
-	State     State  `json:"state,omitzero"`
+	RequestID uint64         `json:"requestID,omitempty"`
+	Member    Member         `json:"member,omitzero"`
+	State     State          `json:"state,omitzero"`
+	Format    version.Format `json:"format,omitempty"`
+	// RevisionFloor, if positive, makes the state machine raise its revision to at least this value, and compact there.
+	RevisionFloor int64 `json:"revisionFloor,omitempty"`
 }
+
+// GetRequiredFormat returns the format version that a member must support to apply the change.
+func (c Change) GetRequiredFormat() version.Format { return max(c.Format, c.State.GetFormat()) }
 
 // Apply returns the state after change, or the reason why change has no effect.
 // The caller sets Index and Term. Every member computes the same result.
@@ -48,6 +58,10 @@ func (s State) Apply(change Change) (State, error) {
 	}
 	if change.Kind == ChangeInitialize || change.Kind == ChangeReset {
 		return change.State, nil
+	}
+	if change.Kind == ChangeUpgrade {
+		s.Format = max(s.Format, change.Format)
+		return s, nil
 	}
 	if change.Kind == ChangeAdd {
 		return s.addMember(change.Member)

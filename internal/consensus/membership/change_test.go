@@ -39,8 +39,8 @@ func TestApplyLeavesTheOldStateUnchanged(t *testing.T) {
 	decoded, err := DecodeState(encoded)
 	require.NoError(t, err)
 	require.Equal(t, decoded, state)
-	_, err = DecodeState([]byte(`{"version":2}`))
-	require.ErrorContains(t, err, "format version 2")
+	_, err = DecodeState([]byte(`{"version":3}`))
+	require.ErrorContains(t, err, "format version 3")
 }
 
 func TestCheckQuorumIsKept(t *testing.T) {

@@ -4,10 +4,9 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
-)
 
-// stateVersion is the format version of an encoded State.
-const stateVersion = 1
+	"levee.example/levee/internal/version"
+)
 
 // State is the cluster state after one log entry. Its slices are immutable and may be shared.
 type State struct {
@@ -21,6 +20,10 @@ type State struct {
 	// BaseIndex is the last entry of the backup that the cluster was restored from, or zero.
 	// Entries up to it belong to another cluster. They may hold values, but are never replicated.
 	BaseIndex uint64 `json:"baseIndex,omitempty"`
+	// NeedsRevisionBump is true in a restored cluster whose Initialize change must raise the revision.
+	NeedsRevisionBump bool `json:"needsRevisionBump,omitempty"`
+	// Format is zero until it is first raised. Read it with GetFormat.
+	Format version.Format `json:"format,omitempty"`
 	// Index and Term identify the entry that produced this state.
 	Index uint64 `json:"index"`
 	Term  uint64 `json:"term"`
@@ -30,13 +33,13 @@ type State struct {
 }
 
 type versionedState struct {
-	Version int `json:"version"`
+	Version version.Format `json:"version"`
 	State
 }
 
 // Encode returns the stored form of the state.
 func (s State) Encode() []byte {
-	encoded, err := json.Marshal(versionedState{Version: stateVersion, State: s})
+	encoded, err := json.Marshal(versionedState{Version: s.GetFormat(), State: s})
 	if err != nil {
 		panic(err) // State has only strings and integers.
 	}
@@ -52,11 +55,14 @@ func DecodeState(encoded []byte) (State, error) {
 	if err := json.Unmarshal(encoded, &decoded); err != nil {
 		return State{}, fmt.Errorf("decode cluster state: %w", err)
 	}
-	if decoded.Version != stateVersion {
-		return State{}, fmt.Errorf("cluster state has format version %d, expected %d", decoded.Version, stateVersion)
+	if !decoded.Version.IsSupported() {
+		return State{}, fmt.Errorf("cluster state has format version %d, expected at most %d", decoded.Version, version.MaxFormat)
 	}
 	return decoded.State, nil
 }
+
+// GetFormat returns the cluster format version.
+func (s State) GetFormat() version.Format { return version.ResolveFormat(s.Format) }
 
 // GetFinalClusterID returns the random ID that the first leader has drawn, or zero before that.
 func (s State) GetFinalClusterID() uint64 {

@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"levee.example/levee/internal/consensus/membership"
+	"levee.example/levee/internal/version"
 )
 
 // maxQueuedChangeCount limits the membership changes that wait on one member.
@@ -127,9 +128,10 @@ func (c *Core) proposeChange() {
 		return
 	}
 	if c.cluster.GetFinalClusterID() == 0 {
-		initial := c.cluster
-		initial.ClusterID = c.Random.Uint64() | 1
-		c.appendChange(membership.Change{Kind: membership.ChangeInitialize, State: initial})
+		c.proposeInitialization()
+		return
+	}
+	if c.proposeUpgrade() {
 		return
 	}
 	for len(leading.changeQueue) > 0 {
@@ -170,7 +172,7 @@ func (c *Core) appendChange(change membership.Change) bool {
 }
 
 func (c *Core) checkChange(change membership.Change) error {
-	if change.Kind == membership.ChangeInitialize || change.Kind == membership.ChangeReset {
+	if change.Kind == membership.ChangeInitialize || change.Kind == membership.ChangeReset || change.Kind == membership.ChangeUpgrade {
 		return fmt.Errorf("a membership change of kind %q cannot be requested", change.Kind)
 	}
 	if _, err := c.cluster.Apply(change); err != nil {
@@ -213,6 +215,7 @@ func (c *Core) sendStatus() {
 		return
 	}
 	status := followerStatus{Term: c.term, AppliedIndex: c.applied.Index, IsVerified: c.recovery.isVerified, IsRelayed: c.relay.source != 0}
+	status.MaxFormat = c.MaxFormat
 	attributes := membership.Member{Name: c.Name, ClientURLs: c.ClientURLs}
 	if self, _ := c.known.GetMember(c.id); c.recovery.isVerified && !isPublished(self, attributes) {
 		status.Attributes = &attributes
@@ -227,6 +230,7 @@ func (c *Core) handleFollowerStatus(from NodeID, status followerStatus) {
 	process := &c.leading.getFollower(from).process
 	process.isVerified = process.isVerified || status.IsVerified
 	process.appliedIndex = max(process.appliedIndex, status.AppliedIndex)
+	process.maxFormat = version.ResolveFormat(status.MaxFormat)
 	c.assignRelay(from, status)
 	if status.Attributes != nil {
 		c.queueOwnChange(membership.ChangePublish, membership.Member{ID: from, Name: status.Attributes.Name, ClientURLs: status.Attributes.ClientURLs})

@@ -12,6 +12,7 @@ import (
 
 	"levee.example/levee/internal/consensus/membership"
 	"levee.example/levee/internal/raftlog"
+	"levee.example/levee/internal/version"
 )
 
 func encodeMessage(message Message) (encoded []byte) {
@@ -67,15 +68,15 @@ func TestDecodersRefuseLocalMessagesAndUnknownVersions(t *testing.T) {
 		_, err := DecodeMessage(encodeMessage(raftMessage{Message: &raftpb.Message{Type: &messageType, Term: new(uint64(1))}}))
 		require.ErrorIs(t, err, errMalformed, messageType)
 	}
-	entry := raftlog.StoredEntry{Entry: &raftpb.Entry{Data: []byte{entryVersion + 1}}}
-	require.ErrorContains(t, new(Disk).decodeEntry(entry, &ApplyResult{}), "format version 2")
+	entry := raftlog.StoredEntry{Entry: &raftpb.Entry{Data: []byte{byte(version.MaxFormat + 1)}}}
+	require.ErrorContains(t, new(Disk).decodeEntry(entry, &ApplyResult{}), "format version 3")
 	disk := &simulatedDisk{directoryImage: directoryImage{identity: []byte(`{"version":2}`)}}
 	_, err := ReadIdentity(disk)
 	require.ErrorContains(t, err, "format version 2")
-	change, err := proto.Marshal(&raftpb.ConfChangeV2{Context: []byte{entryVersion + 1}})
+	change, err := proto.Marshal(&raftpb.ConfChangeV2{Context: []byte{byte(version.MaxFormat + 1)}})
 	require.NoError(t, err)
 	_, err = decodeChange(change)
-	require.ErrorContains(t, err, "format version 2")
+	require.ErrorContains(t, err, "format version 3")
 }
 
 func TestRemoteErrorKeepsItsClass(t *testing.T) {

@@ -3,6 +3,8 @@ package protocol
 import (
 	"log/slog"
 	"math/rand/v2"
+
+	"levee.example/levee/internal/version"
 )
 
 // TicksPerHeartbeat is the number of Core.Tick calls in one heartbeat interval.
@@ -27,6 +29,11 @@ type Config struct {
 	TrustDisk bool
 	// ForceNewCluster makes this member the only member of a new cluster that keeps its data.
 	ForceNewCluster bool
+	// MaxFormat is the highest cluster format version that this member supports.
+	MaxFormat version.Format
+	// GetRevisionFloor returns a revision above all that an earlier cluster may have assigned. A restored
+	// or forced cluster continues from there. See journal/revision-bump.md.
+	GetRevisionFloor func() int64
 	// Random is the only source of randomness. It is used by the goroutine that owns the Core.
 	Random *rand.Rand
 	Logger *slog.Logger

@@ -214,9 +214,9 @@ func (d *Disk) forceNewCluster(config *Config, work *AppendWork) error {
 	self.IsLearner, self.IsJoining = false, false
 	forced := membership.State{
 		ClusterID: config.Random.Uint64() | 1, BootstrapID: known.BootstrapID, BaseIndex: min(known.BaseIndex, d.Log.GetLastIndex()),
-		Index: d.Log.GetLastIndex() + 1, Term: d.state.Term + 1, Members: []membership.Member{self},
+		Index: d.Log.GetLastIndex() + 1, Term: d.state.Term + 1, Members: []membership.Member{self}, Format: config.MaxFormat,
 	}
-	data, err := proto.Marshal(encodeChange(membership.Change{Kind: membership.ChangeReset, State: forced}))
+	data, err := proto.Marshal(encodeChange(membership.Change{Kind: membership.ChangeReset, State: forced, RevisionFloor: config.GetRevisionFloor()}))
 	if err != nil {
 		return err
 	}

@@ -71,7 +71,7 @@ func (d *Disk) decodeEntry(entry raftlog.StoredEntry, result *ApplyResult) (err 
 	committed := CommittedEntry{Index: entry.GetIndex(), Term: entry.GetTerm()}
 	start := len(d.requests)
 	if entry.GetType() != raftpb.EntryNormal {
-		committed.ClusterState, err = d.applyChange(entry.Entry, result)
+		err = d.applyChange(entry.Entry, &committed, result)
 	} else if len(entry.Data) > 0 {
 		err = d.decodeRequests(entry, result)
 	}
@@ -100,17 +100,18 @@ func (d *Disk) decodeRequests(entry raftlog.StoredEntry, result *ApplyResult) er
 	return reader.err
 }
 
-// applyChange returns the encoded cluster state if the entry changed it.
-func (d *Disk) applyChange(entry *raftpb.Entry, result *ApplyResult) (encoded []byte, err error) {
+// applyChange sets the fields of committed that describe the change, unless it is refused.
+func (d *Disk) applyChange(entry *raftpb.Entry, committed *CommittedEntry, result *ApplyResult) error {
 	change, err := decodeChange(entry.Data)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	next, refusal := d.cluster.Apply(change)
 	if refusal == nil {
 		next.Index, next.Term = entry.GetIndex(), entry.GetTerm()
-		d.cluster, encoded = next, next.Encode()
+		d.cluster = next
+		committed.ClusterState, committed.Format, committed.RevisionFloor = next.Encode(), next.GetFormat(), change.RevisionFloor
 	}
 	result.changes = append(result.changes, appliedChange{requestID: change.RequestID, state: d.cluster, err: refusal})
-	return encoded, nil
+	return nil
 }

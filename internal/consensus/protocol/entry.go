@@ -9,9 +9,10 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"levee.example/levee/internal/consensus/membership"
+	"levee.example/levee/internal/version"
 )
 
-// entryVersion is the first byte of a non-empty entry payload. docs/formats/peer.md has the format.
+// entryVersion is the first byte of an entry of requests. docs/formats/peer.md has the format.
 const entryVersion = 1
 
 // batchHeader precedes the requests that one process sent to the leader together.
@@ -52,9 +53,10 @@ func readBatch(reader *byteReader, visit func(request []byte, offset int)) batch
 func encodeChange(change membership.Change) *raftpb.ConfChangeV2 {
 	// The Raft library only needs to know that the entry may change the configuration.
 	// A step with node ID zero is its notation for "no effect"; the real steps follow from applying the change.
+	// The version byte stops an older build, which would skip a kind or a field that it does not know.
 	return &raftpb.ConfChangeV2{
 		Changes: []*raftpb.ConfChangeSingle{{Type: raftpb.ConfChangeUpdateNode.Enum()}},
-		Context: appendJSON([]byte{entryVersion}, change),
+		Context: appendJSON([]byte{byte(change.GetRequiredFormat())}, change),
 	}
 }
 
@@ -73,8 +75,8 @@ func checkEntryVersion(payload []byte) error {
 	if len(payload) == 0 {
 		return errMalformed
 	}
-	if payload[0] != entryVersion {
-		return fmt.Errorf("entry has format version %d, expected %d", payload[0], entryVersion)
+	if !version.Format(payload[0]).IsSupported() {
+		return fmt.Errorf("entry has format version %d, expected at most %d", payload[0], version.MaxFormat)
 	}
 	return nil
 }

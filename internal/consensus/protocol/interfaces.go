@@ -6,6 +6,7 @@ import (
 	"levee.example/levee/internal/consensus/membership"
 	"levee.example/levee/internal/consensus/witness"
 	"levee.example/levee/internal/raftlog"
+	"levee.example/levee/internal/version"
 )
 
 // NodeID identifies a member.
@@ -30,6 +31,10 @@ type CommittedEntry struct {
 	Requests    []Request
 	// ClusterState is non-nil if the entry changed it. It must be stored atomically with Index.
 	ClusterState []byte
+	// Format is the cluster format version after the entry. It is set only together with ClusterState.
+	Format version.Format
+	// RevisionFloor is membership.Change.RevisionFloor if the entry is a change that took effect, and zero otherwise.
+	RevisionFloor int64
 }
 
 // StateMachine executes committed entries.

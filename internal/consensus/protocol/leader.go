@@ -6,6 +6,8 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
+
+	"levee.example/levee/internal/version"
 )
 
 // applyStallElectionTimeouts is how long one apply step may run before the leader hands over.
@@ -61,6 +63,8 @@ type followerProcess struct {
 	activeUntil  int64
 	isVerified   bool
 	appliedIndex uint64
+	// maxFormat is zero until the process has sent a status.
+	maxFormat version.Format
 	// barrierIndex is the entry that this process must apply to become Verified, or zero.
 	barrierIndex uint64
 	isAdmitted   bool

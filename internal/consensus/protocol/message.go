@@ -7,6 +7,7 @@ import (
 
 	"levee.example/levee/internal/consensus/membership"
 	"levee.example/levee/internal/raftlog"
+	"levee.example/levee/internal/version"
 )
 
 // Message is one member-to-member message. A sent Message is immutable.
@@ -62,6 +63,8 @@ type followerStatus struct {
 	IsVerified         bool
 	// IsRelayed asks the leader to send no entries, because the sender fetches them from a follower.
 	IsRelayed bool `json:",omitempty"`
+	// MaxFormat is the highest cluster format version that the sender supports.
+	MaxFormat version.Format `json:",omitempty"`
 	// Attributes is set while the cluster state lacks the sender's name or client URLs.
 	Attributes *membership.Member `json:",omitempty"`
 }

@@ -129,7 +129,8 @@ func (c *Core) findPollObstacle(complete *poll) string {
 		if response.IsVerified {
 			verifiedCount++
 		}
-		if response.IsDamaged {
+		// A member whose log ends at BaseIndex was restored again, or has received no entry of this cluster.
+		if response.IsDamaged || (c.known.GetFinalClusterID() != 0 && response.LastEntry.Index <= c.known.BaseIndex) {
 			damaged = append(damaged, id)
 		}
 		if isOlder(complete.responses[newest].LastEntry, response.LastEntry) {

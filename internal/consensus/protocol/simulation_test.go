@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"cmp"
 	"container/heap"
 	"fmt"
 	"hash/crc64"
@@ -12,6 +13,7 @@ import (
 	"strings"
 
 	"levee.example/levee/internal/consensus/membership"
+	"levee.example/levee/internal/version"
 )
 
 // Simulated time is counted in hundredths of a tick.
@@ -218,6 +220,8 @@ func (s *simulation) recordApplied(entry CommittedEntry, hash uint64) {
 
 // machine outlives its processes.
 type machine struct {
+	// maxFormat, if not zero, simulates an older binary.
+	maxFormat version.Format
 	simulatedDisk
 	id       NodeID
 	name     string
@@ -268,6 +272,7 @@ func (m *machine) start() {
 	}
 	p := &process{machine: m, simulation: s, confirmed: map[NodeID]uint64{}, config: &Config{
 		Name: m.name, Incarnation: s.random.Uint64() | 1, ElectionTicks: electionTicks, RequestTicks: 7 * electionTicks,
+		MaxFormat: cmp.Or(m.maxFormat, version.MaxFormat), GetRevisionFloor: func() int64 { return 1 },
 		Limits: s.limits, Retention: s.retention, MaxLearnerCount: 2, TrustDisk: m.trustsDisk, ForceNewCluster: m.forcesNewCluster,
 		Random: s.random, Logger: s.newLogger(m.name), omittedRule: s.omittedRule,
 	}}

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"levee.example/levee/internal/diskio"
+	"levee.example/levee/internal/version"
 )
 
 func runDirectly(step func() error) error { return step() }
@@ -102,11 +103,11 @@ func TestInvalidManifestIsRefused(t *testing.T) {
 	for _, files := range cases {
 		manifest, err := json.Marshal(Manifest{Files: files})
 		require.NoError(t, err)
-		header, _ := sealHeader(formatVersion, manifest)
+		header, _ := sealHeader(uint32(version.Format1), manifest)
 		_, err = NewReader(bytes.NewReader(header))
 		require.ErrorIs(t, err, ErrDamaged, "%s", manifest)
 	}
-	header, _ := sealHeader(formatVersion+1, nil)
+	header, _ := sealHeader(uint32(version.MaxFormat+1), nil)
 	require.ErrorIs(t, verifyArchive(header), ErrUnsupportedVersion)
 }
 
@@ -116,7 +117,7 @@ func FuzzExtract(f *testing.F) {
 	f.Add([]byte(`{"files":[{"name":"../b"}]}`), []byte{})
 	f.Fuzz(func(t *testing.T, manifest, chunk []byte) {
 		require.NotPanics(t, func() { _ = verifyArchive(manifest) })
-		header, running := sealHeader(formatVersion, manifest)
+		header, running := sealHeader(uint32(version.Format1), manifest)
 		reader, err := NewReader(bytes.NewReader(append(header, running.appendChecksum(slices.Clone(chunk))...)))
 		if err != nil {
 			require.ErrorIs(t, err, ErrDamaged)

@@ -13,12 +13,13 @@ import (
 	"io/fs"
 	"regexp"
 	"strings"
+
+	"levee.example/levee/internal/version"
 )
 
 const (
 	// Magic starts every archive.
-	Magic         = "LEVEESNP"
-	formatVersion = 1
+	Magic = "LEVEESNP"
 
 	preambleSizeBytes = 16 // magic, version, manifest size
 	checksumSizeBytes = 4
@@ -47,6 +48,8 @@ var (
 
 // Manifest describes the state in an archive and lists its files in stream order.
 type Manifest struct {
+	// Format is the cluster format version of the files. The preamble holds it.
+	Format version.Format `json:"-"`
 	// AppliedIndex and AppliedTerm identify the last entry that the state includes.
 	AppliedIndex      uint64 `json:"applied_index"`
 	AppliedTerm       uint64 `json:"applied_term"`
@@ -102,7 +105,7 @@ func encodeHeader(manifest *Manifest) ([]byte, checksum, error) {
 		return nil, 0, fmt.Errorf("manifest of %d files has %d bytes, and the limit is %d", len(manifest.Files), len(encoded), maxManifestSizeBytes)
 	}
 	var running checksum
-	preamble := byteOrder.AppendUint32(byteOrder.AppendUint32([]byte(Magic), formatVersion), uint32(len(encoded)))
+	preamble := byteOrder.AppendUint32(byteOrder.AppendUint32([]byte(Magic), uint32(version.ResolveFormat(manifest.Format))), uint32(len(encoded)))
 	header := running.appendChecksum(preamble)
 	header = append(header, running.appendChecksum(encoded)...)
 	return header, running, nil
@@ -116,8 +119,9 @@ func readManifest(reader io.Reader, running *checksum) (*Manifest, error) {
 	if !strings.HasPrefix(string(preamble), Magic) {
 		return nil, fmt.Errorf("%w: it does not start with %q", ErrDamaged, Magic)
 	}
-	if version := byteOrder.Uint32(preamble[8:]); version != formatVersion {
-		return nil, fmt.Errorf("%w %d: this build reads version %d", ErrUnsupportedVersion, version, formatVersion)
+	format := version.Format(byteOrder.Uint32(preamble[8:]))
+	if !format.IsSupported() {
+		return nil, fmt.Errorf("%w %d: this build reads at most version %d", ErrUnsupportedVersion, format, version.MaxFormat)
 	}
 	sizeBytes := byteOrder.Uint32(preamble[12:])
 	if sizeBytes > maxManifestSizeBytes {
@@ -127,7 +131,7 @@ func readManifest(reader io.Reader, running *checksum) (*Manifest, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read the snapshot's manifest: %w", err)
 	}
-	manifest := &Manifest{}
+	manifest := &Manifest{Format: format}
 	if err = json.Unmarshal(encoded, manifest); err == nil {
 		err = manifest.validate()
 	}

@@ -1,0 +1,81 @@
+package snapshot_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"levee.example/levee/internal/member/membertest"
+	"levee.example/levee/internal/snapshot"
+)
+
+// putKeys returns the header of the last Put.
+func putKeys(t *testing.T, m *membertest.Member, prefix string, keyCount int) (header *pb.ResponseHeader) {
+	client := m.NewClient()
+	for index := range keyCount {
+		response, err := client.Put(t.Context(), fmt.Sprint(prefix, index), "value")
+		require.NoError(t, err)
+		header = response.Header
+	}
+	return header
+}
+
+// requireNoRevisionReuse checks the successor of a cluster whose last response had the header lastSeen. It returns the successor's last header.
+func requireNoRevisionReuse(t *testing.T, members []*membertest.Member, lastSeen *pb.ResponseHeader, expectedKeyCount int64) *pb.ResponseHeader {
+	var listed *clientv3.GetResponse
+	for _, m := range members {
+		client := m.NewClient()
+		listed = getAllKeys(t, client, 0)
+		require.Equal(t, expectedKeyCount, listed.Count, m.Name)
+		require.Greater(t, listed.Header.Revision, lastSeen.Revision, m.Name)
+		require.NotEqual(t, lastSeen.ClusterId, listed.Header.ClusterId, m.Name)
+		resumed := <-client.Watch(t.Context(), "", clientv3.WithPrefix(), clientv3.WithRev(lastSeen.Revision+1))
+		require.ErrorIs(t, resumed.Err(), rpctypes.ErrCompacted, m.Name)
+	}
+	header := putKeys(t, members[0], "successor/", 1)
+	for _, m := range members {
+		response := <-m.NewClient().Watch(t.Context(), "", clientv3.WithPrefix(), clientv3.WithRev(listed.Header.Revision+1))
+		require.NoError(t, response.Err(), m.Name)
+		require.Equal(t, header.Revision, response.Events[0].Kv.ModRevision, m.Name)
+	}
+	return header
+}
+
+func TestRestoreReusesNoRevision(t *testing.T) {
+	t.Parallel()
+	source := membertest.StartCluster(t, 1)[0]
+	putKeys(t, source, "kept/", 10)
+	options := snapshot.RestoreOptions{SnapshotPath: saveBackup(t, source)}
+	lastSeen := putKeys(t, source, "lost/", 50)
+	// The second restore of the file must also pass the revisions of the first.
+	for _, memberCount := range []int{3, 1} {
+		lastSeen = requireNoRevisionReuse(t, restoreCluster(t, memberCount, options), lastSeen, 10)
+	}
+}
+
+func TestRestoreOfRevisionAboveClockReusesNoRevision(t *testing.T) {
+	t.Parallel()
+	path := writeTemporaryFile(t, readTestData(t, "etcd-empty.db"))
+	source := restoreCluster(t, 1, snapshot.RestoreOptions{SnapshotPath: path, RevisionBump: 1 << 60, MarkCompacted: true})[0]
+	path = saveBackup(t, source)
+	lastSeen := putKeys(t, source, "lost/", 50)
+	requireNoRevisionReuse(t, restoreCluster(t, 1, snapshot.RestoreOptions{SnapshotPath: path}), lastSeen, 0)
+}
+
+func TestForcedClusterReusesNoRevision(t *testing.T) {
+	t.Parallel()
+	members := membertest.StartCluster(t, 3)
+	survivor := members[0]
+	putKeys(t, survivor, "kept/", 10)
+	survivor.Stop()
+	lastSeen := putKeys(t, members[1], "lost/", 50)
+	members[1].Stop()
+	members[2].Stop()
+	survivor.Arguments = append(survivor.Arguments, "--force-new-cluster")
+	survivor.Start()
+	requireNoRevisionReuse(t, members[:1], lastSeen, 10)
+}

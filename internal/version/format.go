@@ -1,0 +1,21 @@
+package version
+
+// Format is the cluster format version. It selects the commands, entries and file layouts that members may
+// write. The leader raises it through the log once every member supports the new value, and it never decreases.
+// docs/formats/README.md lists what each value enables.
+type Format uint32
+
+const (
+	// Format1 is the format of release 0.1.0.
+	Format1 Format = 1
+	// Format2 is the format of the following release.
+	Format2 Format = 2
+	// MaxFormat is the highest format that this build supports. It supports every lower one.
+	MaxFormat = Format2
+)
+
+// ResolveFormat returns Format1 for the zero value, because release 0.1.0 omits every Format field.
+func ResolveFormat(field Format) Format { return max(field, Format1) }
+
+// IsSupported reports whether this build reads f.
+func (f Format) IsSupported() bool { return Format1 <= f && f <= MaxFormat }
