@@ -214,7 +214,7 @@ func (c *Core) sendStatus() {
 	if c.leader == 0 {
 		return
 	}
-	status := followerStatus{Term: c.term, AppliedIndex: c.applied.Index, IsVerified: c.recovery.isVerified, IsRelayed: c.relay.source != 0}
+	status := followerStatus{Term: c.term, AppliedIndex: c.applied.Index, IsVerified: c.recovery.isVerified, IsRelayed: c.relay.source != 0, DiskSpace: c.diskSpace}
 	status.MaxFormat = c.MaxFormat
 	attributes := membership.Member{Name: c.Name, ClientURLs: c.ClientURLs}
 	if self, _ := c.known.GetMember(c.id); c.recovery.isVerified && !isPublished(self, attributes) {
@@ -231,6 +231,7 @@ func (c *Core) handleFollowerStatus(from NodeID, status followerStatus) {
 	process.isVerified = process.isVerified || status.IsVerified
 	process.appliedIndex = max(process.appliedIndex, status.AppliedIndex)
 	process.maxFormat = version.ResolveFormat(status.MaxFormat)
+	c.leading.getFollower(from).diskSpace = diskSpaceReport{space: status.DiskSpace, receivedAt: c.now}
 	c.assignRelay(from, status)
 	if status.Attributes != nil {
 		c.queueOwnChange(membership.ChangePublish, membership.Member{ID: from, Name: status.Attributes.Name, ClientURLs: status.Attributes.ClientURLs})

@@ -52,6 +52,7 @@ type Core struct {
 	changes   []*ChangeCall
 	retention retentionState
 	relay     relayState
+	diskSpace DiskSpace
 	// relayFetches holds the learners' requests that wait for a new committed entry.
 	relayFetches map[NodeID]relayFetch
 	// leading is non-nil exactly while role is StateLeader. It lives for one term.
@@ -321,7 +322,7 @@ func (c *Core) handleRaftMessage(from NodeID, message raftMessage) {
 	isHeartbeat := messageType == raftpb.MsgHeartbeat || messageType == raftpb.MsgHeartbeatResp
 	// While the disk is behind, messages that add to its queue are dropped. The leader resends entries.
 	isOverLimit := c.leading == nil && !isHeartbeat && c.writes.unwrittenBytes > c.Limits.UnwrittenBytes
-	if isOverLimit || !c.acceptsRaftMessage(message) {
+	if isOverLimit || (messageType == raftpb.MsgApp && c.isDiskExhausted()) || !c.acceptsRaftMessage(message) {
 		return
 	}
 	switch messageType {

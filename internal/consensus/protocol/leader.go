@@ -56,6 +56,7 @@ type followerState struct {
 	// needsHeartbeat makes a newly admitted member start replicating without waiting for the next interval.
 	needsHeartbeat bool
 	catchUp        catchUpState
+	diskSpace      diskSpaceReport
 }
 
 // followerProcess is reset when the member's incarnation changes.
@@ -133,6 +134,7 @@ func (c *Core) tickLeader() {
 		c.promoteJoiningMembers()
 		c.chooseRelaySources()
 		c.handOverIfStalled()
+		c.handOverIfDiskIsFull()
 	}
 }
 

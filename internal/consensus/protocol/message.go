@@ -65,6 +65,7 @@ type followerStatus struct {
 	IsRelayed bool `json:",omitempty"`
 	// MaxFormat is the highest cluster format version that the sender supports.
 	MaxFormat version.Format `json:",omitempty"`
+	DiskSpace DiskSpace      `json:",omitempty"`
 	// Attributes is set while the cluster state lacks the sender's name or client URLs.
 	Attributes *membership.Member `json:",omitempty"`
 }

@@ -184,7 +184,7 @@ func (c *Core) OfferSnapshot(from NodeID, incarnation, term uint64, staged Stage
 
 // AcceptsSnapshot reports whether a snapshot from the leader of term could be stepped now.
 func (c *Core) AcceptsSnapshot(from NodeID, incarnation, term uint64) bool {
-	return c.getPeer(from).incarnation == incarnation && term >= c.term && c.writes.snapshot == nil && c.followsTerm(term)
+	return c.getPeer(from).incarnation == incarnation && term >= c.term && c.writes.snapshot == nil && c.followsTerm(term) && !c.isDiskExhausted()
 }
 
 func (c *Core) finishInstallation() {
