@@ -137,6 +137,7 @@ linters:
             - levee.example/levee/internal/snapshot
             - levee.example/levee/internal/stack
             - levee.example/levee/internal/version
+            - levee.example/levee/internal/wait
             - levee.example/levee/internal/watch
             - levee.example/levee/internal/wire
         member:

@@ -45,7 +45,7 @@ func expandSingleDashFlags(arguments []string) []string {
 func addImplicitServe(arguments []string) []string {
 	if len(arguments) > 0 {
 		switch first := arguments[0]; {
-		case first == "-h", first == "--help", first == "--version", first == "", first[0] != '-':
+		case first == "-h", first == "--help", first == "--version", first != "" && first[0] != '-':
 			return arguments
 		}
 	}
@@ -73,5 +73,31 @@ func newRootCommand() *cobra.Command {
 		Args:    cobra.NoArgs,
 		Run:     func(command *cobra.Command, _ []string) { _, _ = fmt.Fprint(command.OutOrStdout(), versionText) },
 	})
+	root.InitDefaultCompletionCmd()
+	root.InitDefaultHelpCmd()
+	rejectUnknownSubcommands(root)
 	return root
+}
+
+// rejectUnknownSubcommands covers the cases in which cobra prints help and succeeds: an unknown
+// subcommand below the root, and an unknown topic of the help command.
+func rejectUnknownSubcommands(parent *cobra.Command) {
+	for _, command := range parent.Commands() {
+		switch {
+		case command.Name() == "help":
+			command.Args = validateHelpTopic
+		case command.HasSubCommands():
+			command.Args = cobra.NoArgs
+			command.RunE = func(command *cobra.Command, _ []string) error { return command.Help() }
+			rejectUnknownSubcommands(command)
+		}
+	}
+}
+
+func validateHelpTopic(help *cobra.Command, arguments []string) error {
+	topic, remaining, err := help.Root().Find(arguments)
+	if err != nil {
+		return err
+	}
+	return cobra.NoArgs(topic, remaining)
 }

@@ -36,6 +36,9 @@ func runCommand(t *testing.T, arguments ...string) (string, error) {
 
 func TestEveryCommandHasExamplesThatParse(t *testing.T) {
 	for commands := []*cobra.Command{newRootCommand()}; len(commands) > 0; commands = append(commands[1:], commands[0].Commands()...) {
+		if path := commands[0].CommandPath(); path == "levee help" || strings.HasPrefix(path, "levee completion") {
+			continue // cobra generates these commands.
+		}
 		exampleCount := 0
 		for line := range strings.Lines(strings.ReplaceAll(commands[0].Example, "\\\n", "")) {
 			line, _, _ = strings.Cut(line, "#")
@@ -48,5 +51,21 @@ func TestEveryCommandHasExamplesThatParse(t *testing.T) {
 			}
 		}
 		require.Positive(t, exampleCount, "examples of %q", commands[0].CommandPath())
+	}
+}
+
+func TestUnknownSubcommandsFail(t *testing.T) {
+	for commands := []*cobra.Command{newRootCommand()}; len(commands) > 0; commands = append(commands[1:], commands[0].Commands()...) {
+		if !commands[0].HasSubCommands() {
+			continue
+		}
+		path := strings.Fields(commands[0].CommandPath())[1:]
+		for _, arguments := range [][]string{path, append([]string{"help"}, path...)} {
+			output, err := runCommand(t, arguments...)
+			require.NoError(t, err, arguments)
+			require.Contains(t, output, "Available Commands", arguments)
+			_, err = runCommand(t, append(arguments, "unknown")...)
+			require.ErrorContains(t, err, `unknown command "unknown"`, arguments)
+		}
 	}
 }

@@ -24,13 +24,13 @@ const progressInterval = 2 * time.Second
 func newSnapshotCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "snapshot",
-		Short: "Verify and restore backups, and import etcd snapshots",
-		Long:  "Verify and restore the files that `etcdctl snapshot save` writes, from Levee or from etcd.",
-		Example: `  etcdctl snapshot save backup.db
+		Short: "Take, verify and restore backups, and import etcd snapshots",
+		Long:  "Take, verify and restore backups. The files of `etcdctl snapshot save` work too, from Levee or from etcd.",
+		Example: `  levee snapshot save backup.db
   levee snapshot status backup.db
   levee snapshot restore backup.db --data-dir default.levee`,
 	}
-	command.AddCommand(newSnapshotStatusCommand(), newSnapshotRestoreCommand())
+	command.AddCommand(newSnapshotSaveCommand(), newSnapshotStatusCommand(), newSnapshotRestoreCommand())
 	return command
 }
 
@@ -59,15 +59,15 @@ func newSnapshotStatusCommand() *cobra.Command {
 		if err != nil {
 			return fmt.Errorf("verify %s: %w", arguments[0], err)
 		}
-		if *format == formatJSON {
-			return json.NewEncoder(command.OutOrStdout()).Encode(status)
-		}
-		return printSnapshotStatus(command.OutOrStdout(), status)
+		return printSnapshotStatus(command.OutOrStdout(), status, *format)
 	}
 	return command
 }
 
-func printSnapshotStatus(output io.Writer, status snapshot.Status) error {
+func printSnapshotStatus(output io.Writer, status snapshot.Status, format outputFormat) error {
+	if format == formatJSON {
+		return json.NewEncoder(output).Encode(status)
+	}
 	keyCount, hashNote, warning := fmt.Sprint(status.KeyCount), "verified", ""
 	if status.KeyCount < 0 {
 		keyCount = "unknown: the snapshot was taken during a compaction"

@@ -31,6 +31,11 @@ func (s *Server) getMaintenanceMethods() []rpc.Method {
 	}
 }
 
+// isAnsweredWhileWaiting reports whether a member that does not serve answers the method, because an operator needs it for recovery.
+func isAnsweredWhileWaiting(fullName string) bool {
+	return fullName == pb.Maintenance_Status_FullMethodName || fullName == pb.Maintenance_Snapshot_FullMethodName
+}
+
 func (s *Server) getStatus(context.Context, *pb.StatusRequest) (*pb.StatusResponse, error) {
 	status, usage := s.Node.GetStatus(), s.GetDiskUsage()
 	response := &pb.StatusResponse{
@@ -49,6 +54,9 @@ func (s *Server) getStatus(context.Context, *pb.StatusRequest) (*pb.StatusRespon
 	}
 	if status.Leader == 0 {
 		response.Errors = append(response.Errors, rpctypes.ErrNoLeader.Error())
+	}
+	if status.WaitingReason != "" {
+		response.Errors = append(response.Errors, status.WaitingReason)
 	}
 	for _, alarm := range s.Executor.GetAlarms() {
 		response.Errors = append(response.Errors, (&pb.AlarmMember{MemberID: uint64(alarm.Member), Alarm: alarm.Type}).String())

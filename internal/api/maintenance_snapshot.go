@@ -13,23 +13,54 @@ import (
 	"levee.example/levee/internal/consensus"
 	"levee.example/levee/internal/rpc"
 	"levee.example/levee/internal/version"
+	"levee.example/levee/internal/wait"
 )
 
 const (
 	backupBlobSizeBytes = 64 << 10
 	// backupStallTimeout ends a backup whose client stopped reading, because it holds disk space and a slot.
 	backupStallTimeout = time.Minute
-	// backupCatchUpTimeout limits the wait for the cluster's latest writes.
-	backupCatchUpTimeout = 3 * time.Second
+	// staleBackupCatchUpTimeout limits the wait for the cluster's latest writes if the client accepts a stale backup.
+	staleBackupCatchUpTimeout = 3 * time.Second
+	// AllowStaleBackupKey is the gRPC metadata key with which a client of Maintenance.Snapshot
+	// accepts a backup that may lack acknowledged writes. Its value is "true".
+	AllowStaleBackupKey = "levee-allow-stale"
 )
+
+// waitForBackupState returns nil once the store has every acknowledged write. If the client accepts a stale
+// backup, the entries that this member knows to be committed suffice.
+func (s *Server) waitForBackupState(stream *rpc.Stream) error {
+	ctx := stream.Context()
+	// The errors are FailedPrecondition, because clientv3 retries this call forever after Unavailable.
+	if !slices.Contains(stream.GetMetadata(AllowStaleBackupKey), "true") {
+		if err := s.Node.WaitLinearizable(ctx); err != nil {
+			return status.Errorf(codes.FailedPrecondition, "levee: this member cannot confirm that it has the latest writes; "+
+				"take the backup from another member, or use `levee snapshot save --allow-stale`: %v", err)
+		}
+		return nil
+	}
+	catchUpContext, cancel := context.WithTimeout(ctx, staleBackupCatchUpTimeout)
+	defer cancel()
+	if s.Node.WaitLinearizable(catchUpContext) == nil {
+		return nil
+	}
+	commitIndex := s.Node.GetStatus().CommitIndex
+	if commitIndex == 0 {
+		return status.Error(codes.FailedPrecondition, "levee: this member has no data; take the backup from another member")
+	}
+	for s.Node.GetStatus().AppliedIndex < commitIndex {
+		if err := wait.SleepFor(ctx, catchUpRetryInterval); err != nil {
+			return err
+		}
+	}
+	s.Logger.Warn("sending a backup that may lack the latest writes", "commit_index", commitIndex)
+	return nil
+}
 
 // sendBackup implements Maintenance.Snapshot.
 func (s *Server) sendBackup(stream *rpc.Stream, _ *pb.SnapshotRequest) error {
-	// A backup matters most when the quorum is lost, so it does not depend on one.
-	catchUpContext, cancel := context.WithTimeout(stream.Context(), backupCatchUpTimeout)
-	defer cancel()
-	if err := s.Node.WaitLinearizable(catchUpContext); err != nil {
-		s.Logger.Warn("the backup may lack the latest writes, because this member could not confirm them with a majority", "error", err)
+	if err := s.waitForBackupState(stream); err != nil {
+		return err
 	}
 	backup, err := s.Snapshots.CreateBackup(stream.Context())
 	if err != nil {

@@ -52,8 +52,10 @@ func (s *Server) newMethod(fullName string, kind rpc.MethodKind, class methodCla
 					return err
 				}
 			}
-			if err := s.Node.WaitServing(stream.Context()); err != nil {
-				return err
+			if !isAnsweredWhileWaiting(fullName) {
+				if err := s.Node.WaitServing(stream.Context()); err != nil {
+					return err
+				}
 			}
 			if kind == rpc.Unary {
 				return handle(stream)

@@ -46,19 +46,24 @@ func writeTemporaryFile(t testing.TB, contents []byte) string {
 	return path
 }
 
+func restoreMember(t *testing.T, m *membertest.Member, members []*membertest.Member, options snapshot.RestoreOptions) {
+	options.FS, options.DataDirectory = vfs.Default, m.DataDirectory
+	options.Member.Name, options.Member.AdvertisePeerURLs, options.Member.InitialCluster = m.Name, []string{m.PeerURL}, map[string][]string{}
+	for _, member := range members {
+		options.Member.InitialCluster[member.Name] = []string{member.PeerURL}
+	}
+	_, err := snapshot.Restore(t.Context(), options)
+	require.NoError(t, err)
+}
+
 // restoreCluster starts members that are restored with options, without --initial-cluster.
 func restoreCluster(t *testing.T, memberCount int, options snapshot.RestoreOptions) []*membertest.Member {
 	members := make([]*membertest.Member, memberCount)
-	initialCluster := map[string][]string{}
 	for i := range members {
 		members[i] = membertest.New(t, fmt.Sprint("restored", i))
-		initialCluster[members[i].Name] = []string{members[i].PeerURL}
 	}
 	for _, m := range members {
-		options.FS, options.DataDirectory = vfs.Default, m.DataDirectory
-		options.Member.Name, options.Member.InitialCluster, options.Member.AdvertisePeerURLs = m.Name, initialCluster, []string{m.PeerURL}
-		_, err := snapshot.Restore(t.Context(), options)
-		require.NoError(t, err)
+		restoreMember(t, m, members, options)
 		m.Start()
 	}
 	for _, m := range members {
@@ -196,15 +201,16 @@ func TestMemberJoinsRestoredClusterWithBumpedRevision(t *testing.T) {
 	requireEqualJSON(t, getAllKeys(t, client, 0).Kvs, actual.Kvs)
 }
 
-func TestBackupWithoutQuorum(t *testing.T) {
+func TestBackupWithoutQuorumFails(t *testing.T) {
 	t.Parallel()
 	members := membertest.StartCluster(t, 2)
 	_, err := members[0].NewClient().Put(t.Context(), "key", "value")
 	require.NoError(t, err)
 	members[1].Stop()
-	status, err := snapshot.GetStatus(t.Context(), saveBackup(t, members[0]), nil)
-	require.NoError(t, err)
-	require.Equal(t, int64(1), status.KeyCount)
+	path := filepath.Join(t.TempDir(), "backup.db")
+	_, err = etcdsnapshot.SaveWithVersion(t.Context(), zap.NewNop(), clientv3.Config{Endpoints: []string{members[0].ClientURL}}, path)
+	require.ErrorContains(t, err, "cannot confirm that it has the latest writes")
+	require.NoFileExists(t, path)
 }
 
 func TestBackupOfCorruptFileFails(t *testing.T) {

@@ -2,7 +2,10 @@ package snapshot_test
 
 import (
 	"fmt"
+	"os"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -78,4 +81,27 @@ func TestForcedClusterReusesNoRevision(t *testing.T) {
 	survivor.Arguments = append(survivor.Arguments, "--force-new-cluster")
 	survivor.Start()
 	requireNoRevisionReuse(t, members[:1], lastSeen, 10)
+}
+
+// The leftover member lacks writes that the other two had acknowledged before they were restored again.
+func TestRestoredMajorityDoesNotJoinLeftoverMember(t *testing.T) {
+	t.Parallel()
+	options := snapshot.RestoreOptions{SnapshotPath: writeTemporaryFile(t, readTestData(t, "etcd-empty.db"))}
+	members := restoreCluster(t, 3, options)
+	leftover := members[0]
+	leftover.Stop()
+	putKeys(t, members[1], "lost/", 5)
+	for _, m := range members[1:] {
+		m.Stop()
+		require.NoError(t, os.RemoveAll(m.DataDirectory))
+		restoreMember(t, m, members, options)
+	}
+	for _, m := range members {
+		m.Start()
+	}
+	client := leftover.NewClient()
+	require.Eventually(t, func() bool {
+		status, err := client.Status(t.Context(), leftover.ClientURL)
+		return err == nil && strings.Contains(fmt.Sprint(status.Errors), "acknowledged writes may be lost")
+	}, 30*time.Second, 50*time.Millisecond)
 }

@@ -1,0 +1,65 @@
+package main
+
+import (
+	"cmp"
+	"crypto/tls"
+	"fmt"
+	"os"
+	"strings"
+
+	"github.com/spf13/cobra"
+	"go.etcd.io/etcd/client/pkg/v3/transport"
+
+	"levee.example/levee/internal/member/config"
+)
+
+// connectionFlags holds etcdctl's flags for the members to connect to.
+type connectionFlags struct {
+	endpoints string
+	files     transport.TLSInfo
+}
+
+func addConnectionFlags(command *cobra.Command) *connectionFlags {
+	c, flags := &connectionFlags{}, command.Flags()
+	flags.StringVar(&c.endpoints, "endpoints", "", "Comma-separated URLs or HOST:PORT pairs (default: $ETCDCTL_ENDPOINTS, or 127.0.0.1:2379)")
+	flags.StringVar(&c.files.TrustedCAFile, "cacert", "", "Authorities that sign the members' certificates (default: $ETCDCTL_CACERT)")
+	flags.StringVar(&c.files.CertFile, "cert", "", "Client certificate (default: $ETCDCTL_CERT)")
+	flags.StringVar(&c.files.KeyFile, "key", "", "Key of --cert (default: $ETCDCTL_KEY)")
+	return c
+}
+
+// resolveEndpoints applies the defaults, and loads the certificates.
+func (c *connectionFlags) resolveEndpoints() (urls []string, tlsConfig *tls.Config, err error) {
+	files := c.files
+	files.TrustedCAFile = cmp.Or(files.TrustedCAFile, os.Getenv("ETCDCTL_CACERT"))
+	files.CertFile, files.KeyFile = cmp.Or(files.CertFile, os.Getenv("ETCDCTL_CERT")), cmp.Or(files.KeyFile, os.Getenv("ETCDCTL_KEY"))
+	if tlsConfig, err = files.ClientConfig(); err != nil {
+		return nil, nil, fmt.Errorf("load --cacert, --cert and --key: %w", err)
+	}
+	if urls, err = parseEndpoints(cmp.Or(c.endpoints, os.Getenv("ETCDCTL_ENDPOINTS"), "127.0.0.1:2379"), files.TrustedCAFile != "" || !files.Empty()); err != nil {
+		return nil, nil, fmt.Errorf("--endpoints: %w", err)
+	}
+	return urls, tlsConfig, nil
+}
+
+// parseEndpoints accepts HOST:PORT without a scheme, as etcdctl does.
+func parseEndpoints(text string, usesTLS bool) ([]string, error) {
+	scheme := "http://"
+	if usesTLS {
+		scheme = "https://"
+	}
+	var (
+		items config.StringList
+		urls  config.URLList
+	)
+	if err := items.Set(text); err != nil {
+		return nil, err
+	}
+	for index, item := range items {
+		if !strings.Contains(item, "://") {
+			items[index] = scheme + item
+		}
+	}
+	err := urls.Set(items.String())
+	return urls.GetStrings(), err
+}

@@ -1,0 +1,90 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/spf13/cobra"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	etcdsnapshot "go.etcd.io/etcd/client/v3/snapshot"
+	"go.uber.org/zap"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
+
+	"levee.example/levee/internal/api"
+	"levee.example/levee/internal/diskio"
+	"levee.example/levee/internal/snapshot"
+)
+
+// keepaliveInterval makes a backup fail whose member has stopped responding.
+const keepaliveInterval = 30 * time.Second
+
+func newSnapshotSaveCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "save FILE",
+		Short: "Take a backup from one member, and verify it",
+		Long: "Take a backup from one member, and verify it.\n\n" +
+			"The backup has every write that was acknowledged before the command started. The command fails if the\n" +
+			"member cannot confirm that with a majority, unless --allow-stale is given.",
+		Example: `  levee snapshot save backup.db --endpoints http://192.0.2.1:2379
+
+  # The majority is lost, or the member waits after a reboot
+  levee snapshot save backup.db --endpoints http://192.0.2.1:2379 --allow-stale`,
+		Args: cobra.ExactArgs(1),
+	}
+	connection, flags := addConnectionFlags(command), command.Flags()
+	// This is off by default, because a scheduled backup would otherwise succeed with old data. See journal/revision-bump.md.
+	allowsStale := flags.Bool("allow-stale", false, "Accept the data of a member without a majority, which may lack acknowledged writes")
+	format := addOutputFormatFlag(command)
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		urls, tlsConfig, err := connection.resolveEndpoints()
+		if err != nil {
+			return err
+		}
+		if len(urls) != 1 {
+			return fmt.Errorf("--endpoints names %d members, expected exactly one", len(urls))
+		}
+		ctx := command.Context()
+		if *allowsStale {
+			ctx = metadata.AppendToOutgoingContext(ctx, api.AllowStaleBackupKey, "true")
+		}
+		client := clientv3.Config{
+			Endpoints: urls, TLS: tlsConfig, DialKeepAliveTime: keepaliveInterval, DialKeepAliveTimeout: keepaliveInterval,
+			DialOptions: []grpc.DialOption{grpc.WithChainStreamInterceptor(disableWaitForReady)},
+		}
+		status, err := saveVerifiedBackup(ctx, client, arguments[0], newProgressPrinter(command.ErrOrStderr()))
+		if err != nil {
+			return fmt.Errorf("save a backup of %s to %s: %w", urls[0], arguments[0], err)
+		}
+		return printSnapshotStatus(command.OutOrStdout(), status, *format)
+	}
+	return command
+}
+
+// disableWaitForReady makes a failed connection an error that names the cause. clientv3 would wait forever.
+func disableWaitForReady(
+	ctx context.Context, description *grpc.StreamDesc, connection *grpc.ClientConn, method string, openStream grpc.Streamer, options ...grpc.CallOption,
+) (grpc.ClientStream, error) {
+	return openStream(ctx, description, connection, method, append(options, grpc.WaitForReady(false))...)
+}
+
+// saveVerifiedBackup replaces the file at path only with a complete, verified and durable backup.
+func saveVerifiedBackup(ctx context.Context, client clientv3.Config, path string, reportProgress snapshot.ProgressFunc) (snapshot.Status, error) {
+	unverifiedPath := path + ".unverified"
+	if _, err := etcdsnapshot.SaveWithVersion(ctx, zap.NewNop(), client, unverifiedPath); err != nil {
+		return snapshot.Status{}, err
+	}
+	status, err := snapshot.GetStatus(ctx, unverifiedPath, reportProgress)
+	if err == nil {
+		err = os.Rename(unverifiedPath, path)
+	}
+	if err != nil {
+		return status, errors.Join(err, os.Remove(unverifiedPath))
+	}
+	return status, diskio.SyncDirectory(vfs.Default, filepath.Dir(path))
+}

@@ -1,0 +1,41 @@
+# Revisions after a recovery, and stale backups
+
+## Problem
+
+A restore with default flags and `--force-new-cluster` both continued from the revision of the surviving data. Clients had seen later revisions. A resumed watch
+waited until the new cluster reached its revision: `examples/listwatch` missed 50 of 60 events, without an error. The docs recommended `--bump-revision`, as etcd's do,
+and a forced cluster had no such flag.
+
+## Options
+
+These were decided by reasoning; only the last was built.
+
+| Option | Result |
+|---|---|
+| Add a constant, such as 10⁹ | Two restores of one file start from the same revision, and the second reuses those of the first. At 15,000 writes/s, 10⁹ covers 19 hours |
+| Each `levee snapshot restore` reads its clock | Members restore separately, and would disagree |
+| Add the clock to the file's revision | Restoring an older file after a newer one can go back. Six restores in a row pass 2⁵³, above which JSON clients lose precision |
+| Clients compare the cluster ID | clientv3 does not when it resumes a watch |
+| The first leader commits the Unix time in microseconds | Chosen. It needs no knowledge of the lost cluster: one that averages under a million revisions per second never overtakes the clock. It stays below 2⁵³ until 2255 |
+
+The value is a field of the entry that assigns the new cluster ID. No member serves before it has applied that entry, so there is no new waiting state, and a crash cannot
+separate the two. A separate command would have needed both.
+
+A minimum step, `max(clock, revision + step)`, looks safer against a wrong clock but is not. It puts the revision ahead of the clock, and a second restore of the same file within
+that time starts from the same revision. So the step of 2³² applies only if the revision is already at or above the clock.
+
+The cost is a longer varint: a revision takes 8 bytes in responses and index rows, where one below 268 million takes 4.
+
+## A member left over from an earlier restore
+
+Two of three members were restored again from the same file, and the third was not. The third had the newest log, won the unanimous election, and the cluster continued from whatever it
+had, without a bump. This was documented, and found by rereading. Voters whose log ends at the restored entry now count as damaged once the cluster has its ID, so such a majority waits.
+
+## Stale backups
+
+A backup waited 3 s for a majority, logged a warning on the member, and succeeded: one from a cut-off member was 46,448 revisions old. The reasoning had been that a backup matters
+most when the quorum is lost. That holds for an operator who asks for it, but a scheduled job sees only the exit status. The request is now explicit.
+
+- The error is `FailedPrecondition`, because clientv3 retries the stream after `Unavailable`.
+- Wrong guess: `clientv3.Config.DialTimeout` would end a `levee snapshot save` against a stopped member. With 100 ms, the test was still waiting after 45 s, because the call has
+  `WaitForReady`. The command turns that off, which also shows the cause, such as a refused connection.
