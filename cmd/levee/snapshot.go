@@ -145,11 +145,11 @@ func newSnapshotRestoreCommand() *cobra.Command {
 
 func restoreWithinBudget(ctx context.Context, options snapshot.RestoreOptions, budgetBytes int64) (snapshot.RestoreResult, error) {
 	plan, err := budget.NewPlan(budgetBytes, 0)
-	if err != nil {
+	if err = cmp.Or(err, budget.CheckCgroupLimit(budgetBytes)); err != nil {
 		return snapshot.RestoreResult{}, err
 	}
 	// No lists run, and a larger copy window leaves the value store less to merge.
-	options.IndexBytes, options.ValueStoreBytes = plan.IndexBytes, plan.ValueStoreBytes+plan.ScanCacheBytes
+	options.IndexBytes, options.ValueStoreBytes = plan.IndexBytes, plan.ValueStoreBytes+plan.ScanCache.GetMaxBytes()/2
 	ctx, cancel := context.WithCancel(ctx)
 	var enforcer sync.WaitGroup
 	defer enforcer.Wait()

@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/prometheus/procfs"
+	"golang.org/x/time/rate"
 
 	"levee.example/levee/internal/cgroupstat"
 )
@@ -26,14 +27,16 @@ const (
 	// of one class of bulk work occupy them all, and the runtime polls the network only every 10 ms.
 	baseThreadCount    = 8
 	baseBytesPerThread = 64 << 20
-	// sheddingCollectionInterval is how often a shedding member collects garbage,
+	// collectionInterval is how often a member collects garbage while memory is withheld,
 	// because it may allocate too little to learn that its live memory has shrunk.
-	sheddingCollectionInterval = 2 * time.Second
+	collectionInterval = time.Second
+	// trimInterval limits how often the C allocator is locked to return its free pages.
+	trimInterval = 2 * time.Second
 )
 
 // Enforce holds the whole process to the plan until ctx ends. It sets the Go
 // memory limit, and because accounting can be wrong, it measures the real usage
-// and sheds load as that nears the budget. A process calls it once.
+// and withholds memory from the ledger as that nears the budget. A process calls it once.
 func (p *Plan) Enforce(ctx context.Context, logger *slog.Logger, registerer prometheus.Registerer) {
 	if os.Getenv("GOMAXPROCS") == "" {
 		threadCount := max(minimumThreadCount, min(p.TotalBytes/baseBytesPerThread, baseThreadCount), p.TotalBytes/bytesPerThread)
@@ -44,33 +47,35 @@ func (p *Plan) Enforce(ctx context.Context, logger *slog.Logger, registerer prom
 		logger.Info("cannot read the cgroup, so only the process's own memory is monitored", "error", err)
 		readCgroup = nil
 	}
+	cgroupLimitBytes := getCgroupLimitBytes()
+	trim := rate.Sometimes{Interval: trimInterval}
 	recordMetrics := registerMonitorMetrics(registerer)
 	ticker := time.NewTicker(monitorInterval)
 	defer ticker.Stop()
 	var state pressureState
 	for collectionTime := time.Now(); ; {
 		usage, previous := measureMemory(readCgroup), state
-		state = p.computePressure(previous, usage)
+		usage.isCgroupShared = p.isCgroupShared(usage, cgroupLimitBytes)
+		state = p.computePressure(previous, usage, p.GetStatus())
 		recordMetrics(usage, state)
 		debug.SetMemoryLimit(state.runtimeLimitBytes)
-		if state.cacheShrinkBytes != previous.cacheShrinkBytes && p.ShrinkScanCache != nil {
-			p.ShrinkScanCache(state.cacheShrinkBytes)
+		p.SetWithheldBytes(state.withheldBytes)
+		if !isPebbleOnGoHeap {
+			residentBytes := usage.getForeignBytes() - p.getAllocatorOverheadBytes()
+			p.IndexCache.setResidentBytes(residentBytes)
+			if residentBytes > p.IndexCache.getStatus().limitBytes+p.TotalBytes/100 {
+				trim.Do(trimAllocator)
+			}
 		}
 		if state.isShedding != previous.isShedding {
 			logger.Warn("memory shedding changed", "is_shedding", state.isShedding, "anonymous_bytes", usage.anonymousBytes, "kernel_bytes", p.getKernelBytes(usage),
 				"live_bytes", usage.liveBytes, "runtime_limit_bytes", state.runtimeLimitBytes, "budget_bytes", p.TotalBytes)
-			for _, pool := range p.getSheddablePools() {
-				pool.SetShedding(state.isShedding)
-			}
 		}
 		if state.collectionCount != previous.collectionCount {
 			collectionTime = time.Now()
 		}
-		if state.isShedding {
-			trimAllocator()
-			if time.Since(collectionTime) > sheddingCollectionInterval {
-				debug.FreeOSMemory()
-			}
+		if state.withheldBytes > 0 && time.Since(collectionTime) > collectionInterval {
+			debug.FreeOSMemory()
 		}
 		select {
 		case <-ticker.C:
@@ -116,7 +121,7 @@ func registerMonitorMetrics(registerer prometheus.Registerer) (record func(memor
 	runtimeTotal := newGauge("runtime_bytes", "Resident memory of the Go runtime, garbage included.")
 	runtimeLimit := newGauge("runtime_limit_bytes", "The Go memory limit.")
 	live := newGauge("live_bytes", "Memory of the Go runtime that the last garbage collection could not free.")
-	cacheShrink := newGauge("cache_shrink_bytes", "Memory that the scan cache has given up for other uses.")
+	withheld := newGauge("withheld_bytes", "Shared memory that is not lent, because measured memory exceeds the ledger.")
 	shedding := newGauge("shedding", "1 while measured memory is near the budget and the pools admit less.")
 	cgroup := factory.NewGaugeVec(prometheus.GaugeOpts{Name: "levee_memory_cgroup_bytes", Help: "Non-reclaimable memory of the process's cgroup."}, []string{"type"})
 	return func(usage memoryUsage, state pressureState) {
@@ -124,7 +129,7 @@ func registerMonitorMetrics(registerer prometheus.Registerer) (record func(memor
 		runtimeTotal.Set(float64(usage.runtimeBytes))
 		runtimeLimit.Set(float64(state.runtimeLimitBytes))
 		live.Set(float64(usage.liveBytes))
-		cacheShrink.Set(float64(state.cacheShrinkBytes))
+		withheld.Set(float64(state.withheldBytes))
 		if state.isShedding {
 			shedding.Set(1)
 		} else {

@@ -19,7 +19,17 @@ const (
 	WorkWatchCatchUp
 	WorkReplication
 	WorkMaintenance
+	// WorkPointRead is not bulk work. Its workers never idle, and only bound the working memory of short reads.
+	WorkPointRead
 	workClassCount
+)
+
+const (
+	// BulkWorkerCount is a member's number of workers for each class of bulk work.
+	BulkWorkerCount = 4
+	// pointReadWorkerFactor gives short reads more workers, because they wait for the disk.
+	pointReadWorkerFactor = 4
+	maxWorkerCount        = BulkWorkerCount * (int64(WorkPointRead) + pointReadWorkerFactor)
 )
 
 const (
@@ -60,6 +70,9 @@ type Pacer struct {
 func NewPacer(workerCount int) *Pacer {
 	pacer := &Pacer{sends: sendLimiter{limiter: rate.NewLimiter(rate.Inf, sendBurstBytes)}, link: newLinkLimiter()}
 	for class := range pacer.workers {
+		if WorkClass(class) == WorkPointRead {
+			workerCount *= pointReadWorkerFactor
+		}
 		pacer.workers[class] = make(chan time.Duration, workerCount)
 		for range workerCount {
 			pacer.workers[class] <- 0
@@ -81,6 +94,9 @@ func (p *Pacer) Run(ctx context.Context, class WorkClass, step func() error) err
 		return ctx.Err()
 	}
 	defer func() { p.workers[class] <- idleTime }()
+	if class == WorkPointRead {
+		return step()
+	}
 	if idleTime >= minimumSleep {
 		select {
 		case <-time.After(idleTime):

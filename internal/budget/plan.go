@@ -2,9 +2,7 @@ package budget
 
 import (
 	"fmt"
-	"slices"
 
-	"github.com/KimMachineGun/automemlimit/memlimit"
 	"github.com/dustin/go-humanize"
 )
 
@@ -18,23 +16,35 @@ const (
 	RequestExpansionFactor = 3
 	// SmallMessageBytes is the largest reservation from RequestPools.Messages.
 	SmallMessageBytes = 128 << 10
-	// surplusThresholdBytes is the budget above which fixed overheads leave memory over. Connections,
-	// watch streams and watchers get a share of the surplus, and the scan cache shrinks while they use it.
-	surplusThresholdBytes = 512 << 20
+
+	// processPercent is the share of the budget for the Go runtime and the C allocator together.
+	// It shrinks if the kernel's memory would take the sum past totalPercent.
+	processPercent = 76
+	totalPercent   = 82
+	// garbagePercent is the part of processPercent that is not on the ledger. The cost of garbage collection is inverse to it.
+	garbagePercent = 11
+	// idleProcessBytes is the memory of a process without data or clients.
+	idleProcessBytes = 8 << 20
 )
 
-// Plan is the division of a budget. Sizes that are not pools are enforced by the
-// component that receives them.
+// Plan is the ledger of a member. Sizes that are neither pools nor caches are
+// constant, and enforced by the component that receives them.
 type Plan struct {
+	*Ledger
 	TotalBytes int64
+	// fixedBytes is the sum of the constant sizes.
+	fixedBytes int64
 
+	// IndexBytes includes the maximum of IndexCache.
 	IndexBytes      int64
 	ValueStoreBytes int64
-	ScanCacheBytes  int64
-	WatchCacheBytes int64
 	LogCacheBytes   int64
 	RaftBytes       int64
 	LeaseBytes      int64
+	// WorkerBytes is the working memory of one worker of the Pacer.
+	WorkerBytes int64
+	// MaxDecodedRequestBytes limits the memory of one decoded request, which every member needs to apply it.
+	MaxDecodedRequestBytes int64
 	// SocketBytes limits the data that clients have not read, in kernel and connection buffers.
 	SocketBytes int64
 	// SocketBufferBytes is the size of one connection's write buffer, and of its unsent kernel data.
@@ -48,12 +58,11 @@ type Plan struct {
 	Watchers                        *Pool
 	ListSend                        *Pool
 	WatchSend                       *Pool
-	// ComponentPools are those that components carve out of their own share. They
-	// are added before the member serves.
-	ComponentPools []*Pool
-	// ShrinkScanCache, if not nil, makes the scan cache sizeBytes smaller than
-	// planned. It is set before Enforce is called.
-	ShrinkScanCache func(sizeBytes int64)
+	// SmallResponses and RangeSort are apart from ListSend, so that the former never
+	// waits for lists, and the latter never holds memory of the pool that it waits for.
+	SmallResponses, RangeSort *Pool
+
+	IndexCache, ScanCache, WatchCache *Cache
 }
 
 // RequestPools holds the memory of one class of RPC.
@@ -69,15 +78,9 @@ type RequestPools struct {
 	PausedInput *Pool
 }
 
-// GetDefaultBytes returns the memory limit of the process's cgroup, or
-// DefaultBytes if it has none.
-func GetDefaultBytes() int64 {
-	limitBytes, err := memlimit.FromCgroup()
-	if err != nil {
-		return DefaultBytes
-	}
-	return int64(limitBytes)
-}
+// GetIndexCacheBytes returns the part of indexBytes that goes to Pebble's block cache and memtables.
+// The rest is for allocator overhead, compactions, table metadata and the caches of the index's writer.
+func GetIndexCacheBytes(indexBytes int64) int64 { return indexBytes * 68 / 100 }
 
 // NewPlan divides totalBytes. maxMessageBytes is the size of the largest request.
 func NewPlan(totalBytes, maxMessageBytes int64) (*Plan, error) {
@@ -87,59 +90,57 @@ func NewPlan(totalBytes, maxMessageBytes int64) (*Plan, error) {
 			humanize.IBytes(uint64(max(totalBytes, 0))), humanize.IBytes(uint64(minimumBytes)), minimumBytes, humanize.IBytes(uint64(maxMessageBytes)))
 	}
 	getShare := func(percent float64) int64 { return int64(float64(totalBytes) * percent / 100) }
-	getSurplusShare := func(percent int64) int64 { return max(totalBytes-surplusThresholdBytes, 0) * percent / 100 }
-	largeMessages := NewPool("large_messages", max(getShare(2), largestRequestBytes))
-	newRequestPools := func(name string, streamBytes, messageBytes int64) RequestPools {
+	p := &Plan{
+		TotalBytes:             totalBytes,
+		IndexBytes:             getShare(18),
+		ValueStoreBytes:        getShare(6),
+		LogCacheBytes:          getShare(2),
+		RaftBytes:              getShare(4),
+		LeaseBytes:             getShare(1),
+		WorkerBytes:            min(max(totalBytes>>11, 128<<10), 512<<10),
+		MaxDecodedRequestBytes: max(getShare(2), largestRequestBytes),
+		SocketBytes:            getShare(5),
+		SocketBufferBytes:      int(min(max(totalBytes>>14, 16<<10), 128<<10)),
+	}
+	p.fixedBytes = idleProcessBytes + p.IndexBytes - GetIndexCacheBytes(p.IndexBytes) + p.ValueStoreBytes + p.LogCacheBytes + p.RaftBytes + p.LeaseBytes +
+		maxWorkerCount*p.WorkerBytes
+	p.Ledger = NewLedger(getShare(processPercent-garbagePercent)-p.fixedBytes, getShare(garbagePercent)/3)
+
+	addCache := func(name string, floorBytes, maxBytes, weight int64) *Cache {
+		p.sharedBytes -= floorBytes
+		return p.AddCache(name, floorBytes, maxBytes, weight)
+	}
+	// Pebble takes its memtables, up to 5.4% of the budget, out of its cache.
+	p.IndexCache = addCache("index", getShare(6.5), GetIndexCacheBytes(p.IndexBytes), 1)
+	p.ScanCache = addCache("scan", getShare(2), getShare(24), 2)
+	p.WatchCache = addCache("watch", getShare(2), getShare(8), 1)
+
+	// A floor holds the pool's largest reservation, so that every request can complete.
+	addPool := func(name string, kind PoolKind, floorPercent float64, largestBytes int64) *Pool {
+		floorBytes, expressBytes := max(getShare(floorPercent), largestBytes), max(getShare(0.04), 128<<10)
+		p.sharedBytes -= floorBytes + expressBytes
+		return p.AddPool(name, kind, floorBytes, expressBytes)
+	}
+	largeMessages := addPool("large_messages", Transient, 0.25, largestRequestBytes)
+	addRequestPools := func(name string, streamKind, messageKind PoolKind) RequestPools {
 		return RequestPools{
-			Streams:       NewPool(name+"_streams", streamBytes),
-			Messages:      NewPool(name+"_messages", messageBytes),
+			Streams:       addPool(name+"_streams", streamKind, 0.2, 512<<10),
+			Messages:      addPool(name+"_messages", messageKind, 0.05, SmallMessageBytes),
 			LargeMessages: largeMessages,
 		}
 	}
-	writes := newRequestPools("write", getShare(3), getShare(1))
-	writes.PausedInput = NewPool("paused_input", getShare(2))
-	return &Plan{
-		TotalBytes:        totalBytes,
-		IndexBytes:        getShare(18),
-		ValueStoreBytes:   getShare(6),
-		ScanCacheBytes:    getShare(14),
-		WatchCacheBytes:   getShare(6),
-		LogCacheBytes:     getShare(2),
-		RaftBytes:         getShare(4),
-		LeaseBytes:        getShare(1),
-		SocketBytes:       getShare(5),
-		SocketBufferBytes: int(min(max(totalBytes>>14, 16<<10), 128<<10)),
-		Connections:       NewPool("connections", getShare(6)+getSurplusShare(10)),
-		ProbeConnections:  NewPool("probe_connections", getShare(0.5)),
-		Reads:             newRequestPools("read", getShare(1.5), getShare(0.5)),
-		Writes:            writes,
-		Watches:           newRequestPools("watch", getShare(3)+getSurplusShare(15), getShare(0.25)),
-		Control:           newRequestPools("control", getShare(1), getShare(0.25)),
-		Watchers:          NewPool("watchers", getShare(1.5)+getSurplusShare(2)),
-		ListSend:          NewPool("list_send", max(getShare(3), largestRequestBytes)),
-		WatchSend:         NewPool("watch_send", max(getShare(3), largestRequestBytes)),
-	}, nil
-}
-
-// GetPools returns every pool of the plan.
-func (p *Plan) GetPools() []*Pool {
-	return slices.Concat(p.getSheddablePools(), []*Pool{p.ProbeConnections, p.Control.Streams, p.Control.Messages}, p.ComponentPools)
-}
-
-// IsUnsentMemoryNeeded reports whether others lack memory that the ended streams
-// of a class hold with their unsent responses.
-func (p *Plan) IsUnsentMemoryNeeded(class RequestPools) bool {
-	if class == p.Watches {
-		return p.WatchSend.HasWaiters()
-	}
-	return class.Streams.IsNearlyFull() || p.ListSend.HasWaiters() || slices.ContainsFunc(p.ComponentPools, (*Pool).HasWaiters)
-}
-
-// getSheddablePools omits the control pools: health checks and lease renewals
-// continue under memory pressure.
-func (p *Plan) getSheddablePools() []*Pool {
-	return []*Pool{
-		p.Connections, p.Reads.Streams, p.Reads.Messages, p.Writes.Streams, p.Writes.Messages, p.Writes.PausedInput,
-		p.Watches.Streams, p.Watches.Messages, p.Writes.LargeMessages, p.Watchers, p.ListSend, p.WatchSend,
-	}
+	p.Connections = addPool("connections", Resident, 0.2, 512<<10)
+	p.ProbeConnections = addPool("probe_connections", Resident, 0.1, 512<<10)
+	p.Reads = addRequestPools("read", Transient, Transient)
+	p.Writes = addRequestPools("write", Transient, Transient)
+	p.Writes.PausedInput = addPool("paused_input", Transient, 0.2, 0)
+	p.Watches = addRequestPools("watch", Resident, Transient)
+	p.Control = addRequestPools("control", Essential, Essential)
+	p.Watchers = addPool("watchers", Resident, 0.1, 0)
+	p.ListSend = addPool("list_send", Transient, 0.25, maxMessageBytes+512<<10)
+	// An event may have a value and its previous value.
+	p.WatchSend = addPool("watch_send", Transient, 0.25, 2*maxMessageBytes+128<<10)
+	p.SmallResponses = addPool("small_responses", Transient, 0.2, 512<<10)
+	p.RangeSort = addPool("range_sort", Transient, 0.1, 1<<20)
+	return p, nil
 }

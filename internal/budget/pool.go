@@ -1,222 +1,173 @@
-// Package budget divides a member's memory budget between its components, and
-// delays or refuses work that does not fit.
 package budget
 
 import (
 	"container/list"
-	"context"
-	"errors"
 	"fmt"
-	"sync"
 	"time"
 )
 
-// ErrExhausted reports a reservation that was refused. Nothing was reserved,
-// and the same request may succeed later.
-var ErrExhausted = errors.New("memory budget exhausted")
+const (
+	// expressDivisor limits a client to this fraction of the free express memory.
+	expressDivisor = 4
+	// contentionDuration is how long a refusal keeps a pool contended.
+	contentionDuration = time.Second
+)
 
-// QueueTimeout is how long Reserve waits before it returns ErrExhausted.
-const QueueTimeout = 30 * time.Second
-
-// ClientID identifies one client connection, the unit of fair queueing.
-type ClientID uint64
-
-// Pool hands out byte reservations up to a limit. Waiting reservations are
-// granted in FIFO order within a client and round-robin between clients. The
-// next reservation in that order is never overtaken, so a large one cannot starve.
+// Pool is one class of memory on a Ledger. Every reservation counts against a client.
+//
+// A client may hold at most as much as it leaves available, so n greedy clients get
+// 1/(n+1) of the pool each, and past that share a client waits only for itself. When
+// many clients have filled the pool, its express memory still admits those that hold
+// and request little.
 type Pool struct {
-	name       string
-	limitBytes int64
+	ledger *Ledger
+	name   string
+	kind   PoolKind
+	// expressBytes come on top of floorBytes.
+	floorBytes, expressBytes int64
 
-	// mutex protects the fields below.
-	mutex sync.Mutex
-	// usedBytes <= limitBytes.
+	// ledger.mutex protects the fields below. The part of usedBytes above floorBytes is borrowed.
 	usedBytes int64
-	// isShedding lowers the limit for new reservations; see SetShedding.
-	isShedding   bool
-	waiterCount  int
+	// expressUsedBytes <= expressBytes.
+	expressUsedBytes int64
+	// heldBytes has an entry for each client with a reservation that is not empty.
+	heldBytes    map[ClientID]int64
 	refusalCount uint64
-	// rotation holds one *clientQueue for each client that has waiters.
-	rotation list.List
-	queues   map[ClientID]*clientQueue
-}
+	// contentionTime is when a client that held nothing was last denied memory.
+	contentionTime time.Time
 
-type clientQueue struct {
-	client          ClientID
-	waiters         list.List
-	rotationElement *list.Element
-}
-
-type waiter struct {
-	sizeBytes int64
-	granted   chan struct{}
-}
-
-// Reservation is a claim on bytes of a Pool. It is safe for concurrent use.
-type Reservation struct {
-	pool *Pool
-	// sizeBytes is protected by pool.mutex.
-	sizeBytes int64
+	waiterCount int
+	// queues and queuesByNeed hold one queue for each client that has waiters.
+	queues       map[ClientID]*clientQueue
+	queuesByNeed queueHeap
+	// unservedQueues holds those of the clients that hold nothing, in arrival order.
+	unservedQueues list.List
 }
 
 // PoolStatus is a consistent view of a Pool.
 type PoolStatus struct {
-	Name         string
+	Name string
+	// LimitBytes is UsedBytes plus GetAvailableBytes.
 	LimitBytes   int64
 	UsedBytes    int64
 	WaiterCount  int
 	RefusalCount uint64
 }
 
-// NewPool returns an empty pool. The name appears in errors and metrics.
+// AddPool adds an empty pool. The name appears in errors and metrics.
+func (l *Ledger) AddPool(name string, kind PoolKind, floorBytes, expressBytes int64) *Pool {
+	pool := &Pool{
+		ledger: l, name: name, kind: kind, floorBytes: floorBytes, expressBytes: expressBytes,
+		heldBytes: map[ClientID]int64{}, queues: map[ClientID]*clientQueue{},
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.pools = append(l.pools, pool)
+	return pool
+}
+
+// NewPool returns a pool of a fixed size, on a ledger of its own.
 func NewPool(name string, limitBytes int64) *Pool {
-	return &Pool{name: name, limitBytes: limitBytes, queues: map[ClientID]*clientQueue{}}
+	return NewLedger(0, 0).AddPool(name, Transient, limitBytes, 0)
 }
 
-// Reserve waits for sizeBytes. It returns ErrExhausted if sizeBytes exceeds the
-// limit or QueueTimeout passes, and the context's error if ctx ends first.
-func (p *Pool) Reserve(ctx context.Context, client ClientID, sizeBytes int64) (*Reservation, error) {
-	p.mutex.Lock()
-	if p.tryAddLocked(sizeBytes) {
-		p.mutex.Unlock()
-		return &Reservation{pool: p, sizeBytes: sizeBytes}, nil
-	}
-	if sizeBytes > p.limitBytes {
-		p.mutex.Unlock()
-		return nil, p.Refuse(sizeBytes)
-	}
-	queue := p.queues[client]
-	if queue == nil {
-		queue = &clientQueue{client: client}
-		queue.rotationElement = p.rotation.PushBack(queue)
-		p.queues[client] = queue
-	}
-	request := &waiter{sizeBytes: sizeBytes, granted: make(chan struct{})}
-	element := queue.waiters.PushBack(request)
-	p.waiterCount++
-	p.mutex.Unlock()
-
-	timer := time.NewTimer(QueueTimeout)
-	defer timer.Stop()
-	var err error
-	select {
-	case <-request.granted:
-		return &Reservation{pool: p, sizeBytes: sizeBytes}, nil
-	case <-ctx.Done():
-		err = ctx.Err()
-	case <-timer.C:
-		err = p.Refuse(sizeBytes)
-	}
-
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	select {
-	case <-request.granted:
-		p.usedBytes -= sizeBytes
-	default:
-		p.removeWaiterLocked(queue, element)
-	}
-	p.grantWaitersLocked()
-	return nil, err
-}
-
-// TryReserve reserves sizeBytes if they are free and nobody is waiting.
-func (p *Pool) TryReserve(sizeBytes int64) (*Reservation, bool) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if !p.tryAddLocked(sizeBytes) {
+// TryReserve reserves sizeBytes if the client need not wait for them.
+func (p *Pool) TryReserve(client ClientID, sizeBytes int64) (*Reservation, bool) {
+	reservation := p.NewReservation(client)
+	p.ledger.mutex.Lock()
+	defer p.ledger.mutex.Unlock()
+	if !reservation.tryStartLocked(sizeBytes) {
 		return nil, false
 	}
-	return &Reservation{pool: p, sizeBytes: sizeBytes}, true
+	return reservation, true
 }
 
 // Refuse counts a refusal of sizeBytes and returns its ErrExhausted. A caller
 // uses it when it gives up after TryReserve.
 func (p *Pool) Refuse(sizeBytes int64) error {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
+	p.ledger.mutex.Lock()
 	p.refusalCount++
+	status := p.getStatusLocked()
+	p.ledger.mutex.Unlock()
 	return fmt.Errorf("%w: pool %s has %d of %d bytes in use and cannot reserve %d",
-		ErrExhausted, p.name, p.usedBytes, p.limitBytes, sizeBytes)
+		ErrExhausted, p.name, status.UsedBytes, status.LimitBytes, sizeBytes)
 }
 
-// SetShedding limits new reservations to a quarter of the pool while the
-// process uses more memory than its accounting predicts.
-func (p *Pool) SetShedding(isShedding bool) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.isShedding = isShedding
-	p.grantWaitersLocked()
+// IsContended reports whether a client that holds nothing of the pool waits for it,
+// or was denied memory within contentionDuration. Only then do stalled clients harm others.
+func (p *Pool) IsContended() bool {
+	p.ledger.mutex.Lock()
+	defer p.ledger.mutex.Unlock()
+	return p.unservedQueues.Len() > 0 || !p.contentionTime.IsZero() && time.Since(p.contentionTime) < contentionDuration
 }
 
-// HasWaiters reports whether any Reserve call is waiting.
+// HasWaiters reports whether any reservation is waiting.
 func (p *Pool) HasWaiters() bool { return p.GetStatus().WaiterCount > 0 }
 
-// GetLimitBytes returns the pool's size.
-func (p *Pool) GetLimitBytes() int64 { return p.limitBytes }
+// GetFloorBytes returns the size up to which a reservation needs no shared memory.
+func (p *Pool) GetFloorBytes() int64 { return p.floorBytes }
+
+// GetLimitBytes returns the size of the largest reservation, which an otherwise empty ledger grants.
+func (p *Pool) GetLimitBytes() int64 {
+	return p.floorBytes + p.ledger.applyKindLimit(p.kind, p.ledger.sharedBytes, 0)
+}
 
 // GetUsedBytes returns the sum of all reservations.
 func (p *Pool) GetUsedBytes() int64 { return p.GetStatus().UsedBytes }
 
+// GetAvailableBytes returns what a client that holds nothing could reserve, if nobody waits and the caches shrink.
+func (p *Pool) GetAvailableBytes() int64 {
+	p.ledger.mutex.Lock()
+	defer p.ledger.mutex.Unlock()
+	return p.getAvailableBytesLocked()
+}
+
+// GetHeldBytes returns the sum of one client's reservations.
+func (p *Pool) GetHeldBytes(client ClientID) int64 {
+	p.ledger.mutex.Lock()
+	defer p.ledger.mutex.Unlock()
+	return p.heldBytes[client]
+}
+
 // GetStatus returns the pool's counters.
 func (p *Pool) GetStatus() PoolStatus {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	return PoolStatus{p.name, p.limitBytes, p.usedBytes, p.waiterCount, p.refusalCount}
+	p.ledger.mutex.Lock()
+	defer p.ledger.mutex.Unlock()
+	return p.getStatusLocked()
 }
 
-func (p *Pool) hasCapacityLocked(sizeBytes int64) bool {
-	if p.isShedding && p.usedBytes > 0 {
-		return p.usedBytes+sizeBytes <= p.limitBytes/4
-	}
-	return p.usedBytes+sizeBytes <= p.limitBytes
+func (p *Pool) getStatusLocked() PoolStatus {
+	usedBytes := p.usedBytes + p.expressUsedBytes
+	return PoolStatus{p.name, usedBytes + p.getAvailableBytesLocked(), usedBytes, p.waiterCount, p.refusalCount}
 }
 
-func (p *Pool) tryAddLocked(sizeBytes int64) bool {
-	if p.waiterCount > 0 || !p.hasCapacityLocked(sizeBytes) {
-		return false
-	}
-	p.usedBytes += sizeBytes
-	return true
+func (p *Pool) getBorrowedBytesLocked() int64 { return max(p.usedBytes-p.floorBytes, 0) }
+
+func (p *Pool) getAvailableBytesLocked() int64 {
+	eventualBytes, _ := p.ledger.getBorrowableBytesLocked(p.kind, p.getBorrowedBytesLocked())
+	return max(p.floorBytes-p.usedBytes, 0) + eventualBytes
 }
 
-func (p *Pool) removeWaiterLocked(queue *clientQueue, element *list.Element) {
-	queue.waiters.Remove(element)
-	p.waiterCount--
-	if queue.waiters.Len() == 0 {
-		p.rotation.Remove(queue.rotationElement)
-		delete(p.queues, queue.client)
-	}
+// canGrantLocked reports whether a client that holds heldBytes may have addedBytes more. Memory
+// of the caches counts toward its share, but addedBytes must be free now.
+func (p *Pool) canGrantLocked(heldBytes, addedBytes int64) bool {
+	floorBytes := max(p.floorBytes-p.usedBytes, 0)
+	eventualBytes, immediateBytes := p.ledger.getBorrowableBytesLocked(p.kind, p.getBorrowedBytesLocked())
+	return heldBytes+addedBytes <= floorBytes+eventualBytes && addedBytes <= floorBytes+immediateBytes
 }
 
-func (p *Pool) grantWaitersLocked() {
-	for p.waiterCount > 0 {
-		queue := p.rotation.Front().Value.(*clientQueue)
-		element := queue.waiters.Front()
-		request := element.Value.(*waiter)
-		if !p.hasCapacityLocked(request.sizeBytes) {
-			return
-		}
-		p.usedBytes += request.sizeBytes
-		close(request.granted)
-		p.rotation.MoveToBack(queue.rotationElement)
-		p.removeWaiterLocked(queue, element)
+// addUsageLocked changes a client's usage by regularBytes + expressBytes, which may be negative.
+func (p *Pool) addUsageLocked(client ClientID, regularBytes, expressBytes int64) {
+	borrowedBytes := p.getBorrowedBytesLocked()
+	p.usedBytes += regularBytes
+	p.expressUsedBytes += expressBytes
+	p.ledger.addBorrowedBytesLocked(p.getBorrowedBytesLocked() - borrowedBytes)
+	if heldBytes := p.heldBytes[client] + regularBytes + expressBytes; heldBytes == 0 {
+		delete(p.heldBytes, client)
+	} else {
+		p.heldBytes[client] = heldBytes
 	}
-}
-
-// Release returns all bytes to the pool. It may be called repeatedly, and on nil.
-func (r *Reservation) Release() { r.Shrink(0) }
-
-// Shrink lowers the reservation to at most sizeBytes.
-func (r *Reservation) Shrink(sizeBytes int64) {
-	if r == nil {
-		return
-	}
-	r.pool.mutex.Lock()
-	defer r.pool.mutex.Unlock()
-	if sizeBytes < r.sizeBytes {
-		r.pool.usedBytes -= r.sizeBytes - sizeBytes
-		r.sizeBytes = sizeBytes
-		r.pool.grantWaitersLocked()
+	if queue := p.queues[client]; queue != nil {
+		p.reorderQueueLocked(queue)
 	}
 }

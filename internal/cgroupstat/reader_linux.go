@@ -1,6 +1,7 @@
 package cgroupstat
 
 import (
+	"errors"
 	"os"
 	"slices"
 
@@ -13,6 +14,10 @@ import (
 func OpenOwn() (Reader, error) {
 	if cgroups.Mode() != cgroups.Unified {
 		cgroup, err := cgroup1.Load(cgroup1.NestedPath(""), WithController(cgroup1.Memory))
+		if errors.Is(err, cgroup1.ErrCgroupDeleted) {
+			// A container without a cgroup namespace sees the host's path, but has only its own cgroup mounted.
+			cgroup, err = cgroup1.Load(cgroup1.RootPath, WithController(cgroup1.Memory))
+		}
 		return NewReaderV1(cgroup), err
 	}
 	path, err := cgroup2.PidGroupPath(os.Getpid())

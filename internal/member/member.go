@@ -28,8 +28,6 @@ import (
 )
 
 const (
-	// bulkWorkerCount is the number of workers for each class of bulk work.
-	bulkWorkerCount = 4
 	// stopTimeout limits each of the two graceful steps of Stop: finishing the
 	// calls in progress, and handing leadership over.
 	stopTimeout = 2 * time.Second
@@ -61,7 +59,7 @@ func Start(settings *config.Config, logger *slog.Logger) (*Member, error) {
 	if err != nil {
 		return nil, err
 	}
-	m := &Member{settings: settings, logger: logger, registry: prometheus.NewRegistry(), plan: plan, pacer: budget.NewPacer(bulkWorkerCount)}
+	m := &Member{settings: settings, logger: logger, registry: prometheus.NewRegistry(), plan: plan, pacer: budget.NewPacer(budget.BulkWorkerCount)}
 	m.failure, m.fail = context.WithCancelCause(context.Background())
 	logger.Info("starting", "version", version.Levee, "name", settings.Name, "data_directory", settings.DataDirectory, "memory_budget_bytes", plan.TotalBytes)
 	if err := m.startParts(); err != nil {
@@ -102,6 +100,7 @@ func (m *Member) startTask(task func(context.Context)) {
 }
 
 func (m *Member) startParts() error {
+	m.startTask(m.plan.ResizeCaches)
 	if err := m.openStorage(); err != nil {
 		return err
 	}
@@ -209,14 +208,14 @@ func (m *Member) startServices(applier *apply.Applier, timers *lease.Timers) (*a
 	m.onStop(leases.Stop)
 
 	scanner := scan.New(scan.Options{
-		Store: store, CacheSizeBytes: plan.ScanCacheBytes, SendPool: plan.ListSend, Pacer: m.pacer,
+		Store: store, CacheSizeBytes: plan.ScanCache.GetMaxBytes(), SendPool: plan.ListSend, SmallResponsePool: plan.SmallResponses, SortPool: plan.RangeSort, Pacer: m.pacer,
 		StallTimeout: settings.ListStallTimeout, Logger: m.logger, Registerer: m.registry,
 	})
 	m.onStop(scanner.Close)
-	plan.ComponentPools, plan.ShrinkScanCache = scanner.GetPools(), scanner.ShrinkCache
+	m.onStop(plan.ScanCache.Attach(scanner.ResizeCache))
 
 	hub, err := watch.NewHub(watch.Options{
-		Store: store, CacheSizeBytes: plan.WatchCacheBytes, SendPool: plan.WatchSend, WatcherPool: plan.Watchers, Pacer: m.pacer,
+		Store: store, CacheSizeBytes: plan.WatchCache.GetMaxBytes(), SendPool: plan.WatchSend, WatcherPool: plan.Watchers, Pacer: m.pacer,
 		ProgressNotifyInterval: settings.ProgressNotifyInterval, StallTimeout: settings.WatchStallTimeout, LagTimeout: settings.WatchLagTimeout,
 		Logger: m.logger, Registerer: m.registry,
 	})

@@ -8,6 +8,7 @@ import (
 
 	"github.com/coreos/go-systemd/v22/daemon"
 
+	"levee.example/levee/internal/budget"
 	"levee.example/levee/internal/consensus"
 	"levee.example/levee/internal/member/config"
 )
@@ -15,6 +16,9 @@ import (
 // Run is the life of a member process: it holds the process to the memory
 // budget, and serves until ctx ends or the member fails.
 func Run(ctx context.Context, settings *config.Config, logger *slog.Logger) error {
+	if err := budget.CheckCgroupLimit(int64(settings.MemoryBudgetBytes)); err != nil {
+		return err
+	}
 	for {
 		member, err := Start(settings, logger)
 		if err == nil {

@@ -71,7 +71,7 @@ func (m *Member) openGeneration(generation datadir.Generation) (err error) {
 	m.stopSteps = append(m.stopSteps, m.storage.log.Close)
 	m.storage.store, err = mvcc.Open(mvcc.Options{
 		FS: vfs.Default, Directory: generation.StorePath, Log: m.storage.log,
-		IndexBytes: m.plan.IndexBytes, ValueStoreBytes: m.plan.ValueStoreBytes, CopyDelay: m.settings.ValueCopyDelay,
+		IndexBytes: m.plan.IndexBytes, IndexCache: m.plan.IndexCache, ValueStoreBytes: m.plan.ValueStoreBytes, CopyDelay: m.settings.ValueCopyDelay,
 		Pacer: m.pacer, OnFatalError: m.fail, Logger: m.logger, Registerer: m.registry,
 	})
 	if err != nil {

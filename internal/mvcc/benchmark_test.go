@@ -230,7 +230,7 @@ func BenchmarkControlPlane(b *testing.B) {
 	plan, err := budget.NewPlan(*benchmarkBudgetBytes, 1<<20)
 	require.NoError(b, err)
 	// The store's own share of the Go heap, the log cache, and the benchmark's data.
-	defer debug.SetMemoryLimit(debug.SetMemoryLimit(plan.IndexBytes - mvcc.GetIndexCacheBytes(plan.IndexBytes) + plan.ValueStoreBytes + plan.LogCacheBytes + 48<<20))
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(plan.IndexBytes - budget.GetIndexCacheBytes(plan.IndexBytes) + plan.ValueStoreBytes + plan.LogCacheBytes + 48<<20))
 	log, err := raftlog.Open(raftlog.Options{Directory: b.TempDir(), CacheSizeBytes: plan.LogCacheBytes})
 	require.NoError(b, err)
 	s := &storeBenchmark{b: b, random: rand.New(rand.NewPCG(rand.Uint64(), 0)), options: mvcc.Options{

@@ -78,7 +78,7 @@ func (e *engine) writeCheckpoint(directory string, checkpoint *Checkpoint) error
 		return err
 	}
 	indexOptions := e.newIndexOptions()
-	indexOptions.ReadOnly, indexOptions.CacheSize = true, checkpointCacheBytes
+	indexOptions.ReadOnly, indexOptions.Cache, indexOptions.CacheSize = true, nil, checkpointCacheBytes
 	index, err := pebble.Open(indexPath, indexOptions)
 	if err != nil {
 		return err

@@ -37,7 +37,7 @@ func (e *engine) newIndexOptions() *pebble.Options {
 		// The Raft log is the write-ahead log.
 		DisableWAL:                  true,
 		FormatMajorVersion:          pebble.FormatValueSeparation,
-		CacheSize:                   GetIndexCacheBytes(options.IndexBytes),
+		Cache:                       e.store.indexCache.blocks,
 		MemTableSize:                uint64(memtableBytes),
 		MemTableStopWritesThreshold: 3,
 		L0CompactionThreshold:       14,

@@ -32,8 +32,10 @@ type Options struct {
 	Directory string
 	// Log holds the values that Writer.Put refers to. The Store only reads it.
 	Log *raftlog.Log
-	// IndexBytes limits the memory of the index. With cgo, GetIndexCacheBytes of it are outside the Go heap.
+	// IndexBytes limits the memory of the index. With cgo, budget.GetIndexCacheBytes of it are outside the Go heap.
 	IndexBytes int64
+	// IndexCache sizes that part, which holds Pebble's blocks and memtables. The default never shrinks.
+	IndexCache *budget.Cache
 	// ValueStoreBytes limits the memory of the value store and the copier, all on the Go heap.
 	ValueStoreBytes int64
 	// CopyDelay is the interval at which the index is flushed and new values are copied from the log
@@ -53,6 +55,7 @@ type Options struct {
 func (o *Options) applyDefaults() {
 	o.FS = cmp.Or(o.FS, vfs.Default)
 	o.IndexBytes = cmp.Or(o.IndexBytes, defaultIndexBytes)
+	o.IndexCache = cmp.Or(o.IndexCache, budget.NewFixedCache(budget.GetIndexCacheBytes(o.IndexBytes)))
 	o.ValueStoreBytes = cmp.Or(o.ValueStoreBytes, defaultValueStoreBytes)
 	o.CopyDelay = cmp.Or(o.CopyDelay, DefaultCopyDelay)
 	o.PinTimeout = cmp.Or(o.PinTimeout, defaultPinTimeout)
@@ -79,10 +82,6 @@ func (o *Options) validate() error {
 	}
 	return errors.Join(violations...)
 }
-
-// GetIndexCacheBytes returns the part of indexBytes that goes to Pebble's block cache and memtables.
-// The rest pays for allocator overhead, compactions, table metadata and the Writer.
-func GetIndexCacheBytes(indexBytes int64) int64 { return indexBytes * 68 / 100 }
 
 // limits holds the sizes that derive from Options.
 type limits struct {

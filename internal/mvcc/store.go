@@ -34,6 +34,8 @@ const closeFlushTimeout = 30 * time.Second
 type Store struct {
 	options Options
 	metrics *metrics
+	// indexCache outlives the engines.
+	indexCache *indexCache
 
 	// The lock order is writeMutex, engineMutex, then the mutexes of the engine.
 	// writeMutex is held from BeginWrite to Commit, and by Replace and Close. It protects writer.
@@ -68,8 +70,10 @@ func Open(options Options) (*Store, error) {
 	s.writer.store = s
 	s.pins.pins = map[*Pin]struct{}{}
 	s.valueReaders.New = func() any { return new(valueReader) }
+	s.indexCache = newIndexCache(options.IndexCache)
 	e, err := openEngine(s, options.Directory, 1)
 	if err != nil {
+		s.indexCache.close()
 		return nil, err
 	}
 	s.engine.Store(e)
@@ -117,6 +121,7 @@ func (s *Store) restartEngine(swap func() (string, error)) error {
 		}
 	}
 	s.isClosed = true
+	s.indexCache.close()
 	close(s.closed)
 	return err
 }

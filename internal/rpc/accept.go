@@ -71,11 +71,12 @@ func (s *Server) admitConnection(socket *net.TCPConn, tlsConfig *tls.Config) {
 		_ = socket.Close()
 		return
 	}
-	reservation, isAdmitted := plan.Connections.TryReserve(sizeBytes)
+	clientID := budget.ClientID(s.lastClientID.Add(1))
+	reservation, isAdmitted := plan.Connections.TryReserve(clientID, sizeBytes)
 	if !isAdmitted {
 		s.options.Logger.Debug("connection pool is full", "error", plan.Connections.Refuse(sizeBytes))
 		if peekPrefix(rawSocket) != http2Prefix {
-			reservation = s.reserveProbeConnection(sizeBytes)
+			reservation = s.reserveProbeConnection(clientID, sizeBytes)
 		}
 	}
 	if reservation == nil {
@@ -84,7 +85,7 @@ func (s *Server) admitConnection(socket *net.TCPConn, tlsConfig *tls.Config) {
 	}
 	connection := &connection{
 		Conn: socket, server: s, socket: socket, rawSocket: rawSocket, reservation: reservation,
-		clientID: budget.ClientID(s.lastClientID.Add(1)),
+		clientID: clientID,
 	}
 	if tlsConfig != nil {
 		connection.Conn = socketio.NewTLSServer(socket, tlsConfig, plan.SocketBufferBytes)
@@ -117,10 +118,10 @@ func peekPrefix(rawSocket syscall.RawConn) (prefix string) {
 
 // reserveProbeConnection makes room by closing an old connection on the reserve,
 // preferably one that has not begun a request. A probe needs its connection only briefly.
-func (s *Server) reserveProbeConnection(sizeBytes int64) *budget.Reservation {
+func (s *Server) reserveProbeConnection(clientID budget.ClientID, sizeBytes int64) *budget.Reservation {
 	pool := s.options.Plan.ProbeConnections
 	for {
-		if reservation, ok := pool.TryReserve(sizeBytes); ok {
+		if reservation, ok := pool.TryReserve(clientID, sizeBytes); ok {
 			return reservation
 		}
 		s.mutex.Lock()

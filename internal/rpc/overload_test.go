@@ -130,7 +130,7 @@ func TestWithheldRequestsHoldNoMessageMemoryAndTimeOut(t *testing.T) {
 	}
 	waitUntil(t, func() bool { return pools.Streams.GetStatus().RefusalCount > 0 })
 	require.Zero(t, pools.Messages.GetUsedBytes())
-	waitUntil(t, func() bool { return !pools.Streams.IsNearlyFull() })
+	waitUntil(t, func() bool { return pools.Streams.GetUsedBytes() == 0 })
 }
 
 func TestStreamThatExpiresBeforeItsHandlerIsReleased(t *testing.T) {
@@ -146,34 +146,10 @@ func TestStreamThatExpiresBeforeItsHandlerIsReleased(t *testing.T) {
 	waitUntil(t, func() bool { return server.plan.Writes.Streams.GetUsedBytes() == streamingStreamBytes })
 }
 
-func TestManyHoldingClientsDoNotExcludeAnActiveOne(t *testing.T) {
-	server := startServer(t, func(stream *Stream) error {
-		if len(stream.GetMetadata("holds")) > 0 {
-			return waitForEnd(stream)
-		}
-		return echoMessage(stream)
-	})
-	active := server.dial(t)
-	call := func() error {
-		return active.Invoke(t.Context(), methodName, wrapperspb.Bytes(nil), &wrapperspb.BytesValue{})
-	}
-	for range 40 {
-		require.NoError(t, call())
-	}
-	pool := server.plan.Writes.Streams
-	for range pool.GetLimitBytes() / streamingStreamBytes {
-		server.dialRaw(t).openStream("holds", "true")
-	}
-	waitUntil(t, func() bool {
-		return pool.GetUsedBytes()+streamingStreamBytes > pool.GetLimitBytes()/8*7 && pool.GetStatus().RefusalCount > 0
-	})
-	require.NoError(t, call())
-}
-
 func TestUnusedConnectionsGiveWayToNewOnes(t *testing.T) {
 	server := startServer(t, echoMessage)
 	pool := server.plan.Connections
-	most, _ := pool.TryReserve(pool.GetLimitBytes() - plaintextConnectionBytes)
+	most, _ := pool.TryReserve(0, pool.GetLimitBytes()-plaintextConnectionBytes)
 	defer most.Release()
 	server.dialRaw(t)
 	waitUntil(t, func() bool { return pool.GetUsedBytes() == pool.GetLimitBytes() })
@@ -186,7 +162,7 @@ func TestUnusedConnectionsGiveWayToNewOnes(t *testing.T) {
 
 func TestSilentConnectionsDoNotExcludeProbes(t *testing.T) {
 	server := startServer(t, echoMessage)
-	everything, _ := server.plan.Connections.TryReserve(server.plan.Connections.GetLimitBytes())
+	everything, _ := server.plan.Connections.TryReserve(0, server.plan.Connections.GetLimitBytes())
 	defer everything.Release()
 	for range 2 * server.plan.ProbeConnections.GetLimitBytes() / plaintextConnectionBytes {
 		_, err := io.WriteString(server.dialTCP(t), "G")
@@ -240,7 +216,7 @@ func TestDecodedStructureIsReserved(t *testing.T) {
 func TestRefusedStreamsLeaveNothingInMemory(t *testing.T) {
 	const callCount = 5000
 	server := startServer(t, echoMessage)
-	everything, _ := server.plan.Writes.Streams.TryReserve(server.plan.Writes.Streams.GetLimitBytes())
+	everything, _ := server.plan.Writes.Streams.TryReserve(0, server.plan.Writes.Streams.GetLimitBytes())
 	defer everything.Release()
 	client := server.dial(t)
 	countHeapObjects := func() int64 {

@@ -16,8 +16,8 @@ const (
 	pauseCheckInterval = 10 * time.Millisecond
 	// socketOverheadFactor is the kernel's memory per byte in a receive queue.
 	socketOverheadFactor = 2
-	// inputReserveDivisor leaves a part of a stream pool for the DATA frames of admitted calls.
-	inputReserveDivisor = 32
+	// inputReserveBytes is the room that a connection needs beyond a new call's own.
+	inputReserveBytes = streamWindowBytes
 )
 
 // arrivalLog estimates how long the input of a connection has been in its socket.
@@ -67,7 +67,7 @@ type pauseState struct {
 // call would be admitted, or must be refused.
 func (r *frameReader) waitForStream() {
 	state := &r.pause
-	if state.pools == nil || !state.pools.Streams.IsNearlyFull() {
+	if state.pools == nil {
 		return
 	}
 	for r.shouldPause() {
@@ -78,7 +78,7 @@ func (r *frameReader) waitForStream() {
 		if delay >= maxPauseDelay || r.server.ctx.Err() != nil {
 			return
 		}
-		input, isReserved := state.pools.PausedInput.TryReserve(readBufferBytes + socketOverheadFactor*unreadBytes)
+		input, isReserved := state.pools.PausedInput.TryReserve(r.clientID, readBufferBytes+socketOverheadFactor*unreadBytes)
 		if !isReserved {
 			return
 		}
@@ -109,16 +109,16 @@ func (c *connection) shouldPause() bool {
 	if c.isClosed {
 		return false
 	}
-	share := c.getShareLocked(pool)
-	share.ExcludedBytes = pool.GetLimitBytes() / inputReserveDivisor
-	if reservation := pool.NewReservation(); reservation.TryGrowShare(unaryStreamBytes, share) {
+	// The surplus stays available for the DATA frames of admitted calls.
+	if reservation, isReserved := pool.TryReserve(c.clientID, unaryStreamBytes+inputReserveBytes); isReserved {
+		reservation.Shrink(unaryStreamBytes)
 		state.nextStream.Store(reservation)
 		return false
 	}
 	if state.released == nil {
 		state.released = wait.NewSignal()
 	}
-	return state.largeReceiveCount == 0 && (state.runningCount > 0 || share.HeldBytes == 0)
+	return state.largeReceiveCount == 0 && (state.runningCount > 0 || c.heldBytes[pool] == 0)
 }
 
 // releaseNextStream returns the reservation of a HEADERS frame that has opened no call of the class.

@@ -27,7 +27,7 @@ func startBlockedCalls(t *testing.T, unblock <-chan struct{}) (server fixture, c
 		return echoMessage(stream)
 	})
 	client, pool := server.dialRaw(t), server.plan.Writes.Streams
-	admittedCount = int((pool.GetLimitBytes()/4*3 - pool.GetLimitBytes()/inputReserveDivisor) / unaryStreamBytes)
+	admittedCount = int((pool.GetLimitBytes() - inputReserveBytes) / 2 / unaryStreamBytes)
 	client.sendBlockingCalls(admittedCount)
 	waitUntil(t, func() bool { return pool.GetUsedBytes() == int64(admittedCount)*unaryStreamBytes })
 	return server, client, admittedCount
@@ -74,7 +74,7 @@ func TestCallsInOneTLSRecordShareTheMaximumDelay(t *testing.T) {
 	pool := server.plan.Writes.Streams
 	connection := tls.Client(server.dialTCP(t), &tls.Config{RootCAs: roots, ServerName: "127.0.0.1", DynamicRecordSizingDisabled: true})
 	client := newRawClient(t, connection)
-	everything, _ := pool.TryReserve(pool.GetLimitBytes())
+	everything, _ := pool.TryReserve(0, pool.GetLimitBytes())
 	defer everything.Release()
 
 	var record bytes.Buffer
@@ -91,7 +91,7 @@ func TestCallsInOneTLSRecordShareTheMaximumDelay(t *testing.T) {
 func TestReaderPausesOnlyIfThatCanHelp(t *testing.T) {
 	server := startServer(t, echoMessage)
 	pools := server.plan.Writes
-	everything, _ := pools.Streams.TryReserve(pools.Streams.GetLimitBytes())
+	everything, _ := pools.Streams.TryReserve(0, pools.Streams.GetLimitBytes())
 	defer everything.Release()
 	shouldPause := func(heldBytes int64, runningCount, largeReceiveCount int) bool {
 		return (&connection{

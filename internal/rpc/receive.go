@@ -95,7 +95,7 @@ func (s *Stream) enforceReceiveTimeoutLocked() {
 		return
 	}
 	waitDuration := time.Duration(s.connection.server.sweepCount.Load()-s.input.waitStartSweep) * sweepInterval
-	if waitDuration > receiveTimeout || waitDuration > pressureReceiveTimeout && s.method.Pools.Streams.IsNearlyFull() {
+	if waitDuration > receiveTimeout || waitDuration > pressureReceiveTimeout && s.method.Pools.Streams.IsContended() {
 		s.refuseInputLocked(fmt.Errorf("%w: the request did not arrive in %s", budget.ErrExhausted, waitDuration))
 	}
 }
@@ -190,9 +190,9 @@ func (s *Stream) readMessage(sizeBytes int64, message proto.Message) (reservatio
 		pool = pools.LargeMessages
 	}
 	switch {
-	case requiredBytes > pool.GetLimitBytes():
+	case requiredBytes > s.connection.server.options.Plan.MaxDecodedRequestBytes:
 		return reservation, status.Errorf(codes.InvalidArgument,
-			"levee: the request has too many or too deeply nested operations to decode in %d bytes", pool.GetLimitBytes())
+			"levee: the request has too many or too deeply nested operations to decode in %d bytes", s.connection.server.options.Plan.MaxDecodedRequestBytes)
 	case reservation != nil:
 		// Waiting while holding a part of the pool could deadlock.
 		if structureBytes > 0 && !reservation.TryGrow(structureBytes) {
@@ -200,7 +200,7 @@ func (s *Stream) readMessage(sizeBytes int64, message proto.Message) (reservatio
 		}
 	default:
 		var isReserved bool
-		if reservation, isReserved = pool.TryReserve(requiredBytes); !isReserved {
+		if reservation, isReserved = pool.TryReserve(s.GetClientID(), requiredBytes); !isReserved {
 			s.setWaiting(false, 0)
 			if reservation, err = pool.Reserve(s.ctx, s.GetClientID(), requiredBytes); err != nil {
 				return nil, err

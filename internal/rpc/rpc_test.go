@@ -45,6 +45,9 @@ func startServer(t *testing.T, handle func(*Stream) error) fixture {
 func startServerOfKind(t *testing.T, kind MethodKind, tlsConfig *tls.Config, handle func(*Stream) error) fixture {
 	plan, err := budget.NewPlan(budget.MinimumBytes, maxMessageBytes)
 	require.NoError(t, err)
+	// These pools have fixed sizes, so that a test can fill them.
+	plan.Connections, plan.ProbeConnections = budget.NewPool("connections", 32<<20), budget.NewPool("probe_connections", 640<<10)
+	plan.Writes.Streams, plan.Writes.LargeMessages = budget.NewPool("streams", 4<<20), budget.NewPool("large_messages", plan.MaxDecodedRequestBytes)
 	server := NewServer(Options{
 		Plan: plan, MaxMessageBytes: maxMessageBytes, Logger: slog.New(slog.DiscardHandler),
 		HTTPHandler: http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { writer.WriteHeader(http.StatusTeapot) }),
@@ -118,7 +121,7 @@ func TestMessagesUpToTheLimitAreEchoed(t *testing.T) {
 func TestRequestWaitsForItsReservation(t *testing.T) {
 	server := startServer(t, echoMessage)
 	pool := server.plan.Writes.LargeMessages
-	everything, _ := pool.TryReserve(pool.GetLimitBytes())
+	everything, _ := pool.TryReserve(0, pool.GetLimitBytes())
 	client := server.dial(t)
 	result := make(chan error, 1)
 	go func() {
@@ -232,7 +235,7 @@ func TestOneConnectionCannotTakeEveryStream(t *testing.T) {
 
 func TestFullConnectionPoolRefusesGRPCAndServesHTTP(t *testing.T) {
 	server := startServer(t, echoMessage)
-	everything, _ := server.plan.Connections.TryReserve(server.plan.Connections.GetLimitBytes())
+	everything, _ := server.plan.Connections.TryReserve(0, server.plan.Connections.GetLimitBytes())
 	defer everything.Release()
 	err := server.dial(t).Invoke(t.Context(), methodName, wrapperspb.Bytes(nil), &wrapperspb.BytesValue{})
 	require.Equal(t, codes.Unavailable, status.Code(err))

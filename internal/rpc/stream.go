@@ -19,8 +19,6 @@ const (
 	coveredMetadataBytes = 1 << 10
 	// metadataValueBytes is the memory of one metadata value, apart from its text.
 	metadataValueBytes = 96
-	// earnedBytesPerCall lets a connection hold one more unary stream in a nearly full pool for every 8 calls that it has completed.
-	earnedBytesPerCall = unaryStreamBytes / 8
 )
 
 // transportReader is the read side of grpc-go's transport stream.
@@ -88,7 +86,7 @@ func (s *Stream) reserveMemory() error {
 	if connection.streams == nil {
 		connection.streams, connection.heldBytes = map[uint32]*Stream{}, map[*budget.Pool]int64{}
 	}
-	s.id, s.reservation = connection.headersStreamID, pool.NewReservation()
+	s.id, s.reservation = connection.headersStreamID, pool.NewReservation(connection.clientID)
 	s.takeNextStreamLocked()
 	if connection.isClosed || !s.resizeReservationLocked(s.fixedBytes) {
 		s.resizeReservationLocked(0)
@@ -109,16 +107,12 @@ func (s *Stream) resizeReservationLocked(sizeBytes int64) bool {
 		return true
 	case addedBytes < 0:
 		s.reservation.Shrink(sizeBytes)
-	case !s.reservation.TryGrowShare(addedBytes, connection.getShareLocked(pool)):
+	case !s.reservation.TryGrow(addedBytes):
 		return false
 	}
 	s.reservedBytes = sizeBytes
 	connection.heldBytes[pool] += addedBytes
 	return true
-}
-
-func (c *connection) getShareLocked(pool *budget.Pool) budget.Share {
-	return budget.Share{HeldBytes: c.heldBytes[pool], EarnedBytes: c.completedCount * earnedBytesPerCall}
 }
 
 // startHandler reports whether the handler may run.

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"levee.example/levee/internal/budget"
 )
 
 const (
@@ -163,7 +165,7 @@ func (c *connection) sweepStreams(now time.Time) connectionUsage {
 		case !stream.drainProgressTime.IsZero():
 			duration := now.Sub(stream.drainProgressTime)
 			usage.drainDuration = max(usage.drainDuration, duration)
-			if duration > usage.pressureDrainDuration && c.server.options.Plan.IsUnsentMemoryNeeded(stream.method.Pools) {
+			if duration > usage.pressureDrainDuration && isUnsentMemoryNeeded(c.server.options.Plan, stream.method.Pools) {
 				usage.pressureDrainDuration = duration
 			}
 		case !stream.isStarted && stream.transportContext.Err() != nil:
@@ -178,4 +180,13 @@ func (c *connection) sweepStreams(now time.Time) connectionUsage {
 	usage.idleDuration, usage.isUsed = now.Sub(current.activeTime), c.completedCount > 0
 	c.sweepState = current
 	return usage
+}
+
+// isUnsentMemoryNeeded reports whether others lack memory that the ended streams
+// of a class hold with their unsent responses.
+func isUnsentMemoryNeeded(plan *budget.Plan, class budget.RequestPools) bool {
+	if class == plan.Watches {
+		return plan.WatchSend.IsContended()
+	}
+	return class.Streams.IsContended() || plan.ListSend.IsContended() || plan.SmallResponses.IsContended()
 }

@@ -33,7 +33,7 @@ func (q yieldQueue) yieldProcessor(ctx context.Context) {
 
 // yieldReader waits in queue only if the input that stays in the socket meanwhile fits in the budget.
 func (c *connection) yieldReader(ctx context.Context, queue yieldQueue, bufferBytes int64) {
-	input, isReserved := c.server.options.Plan.Writes.PausedInput.TryReserve(bufferBytes + socketOverheadFactor*getQueuedBytes(c.rawSocket, queryReceiveQueue))
+	input, isReserved := c.server.options.Plan.Writes.PausedInput.TryReserve(c.clientID, bufferBytes+socketOverheadFactor*getQueuedBytes(c.rawSocket, queryReceiveQueue))
 	if !isReserved {
 		runtime.Gosched()
 		return

@@ -65,8 +65,9 @@ type Options struct {
 	// buffers of small responses.
 	CacheSizeBytes int64
 	// SendPool pays for the pieces of large responses until the transport releases them.
-	SendPool *budget.Pool
-	Pacer    *budget.Pacer
+	SendPool                    *budget.Pool
+	SmallResponsePool, SortPool *budget.Pool
+	Pacer                       *budget.Pacer
 	// StallTimeout is how long a client may accept nothing while others wait for its memory.
 	StallTimeout time.Duration
 	// ChunkSizeBytes, BlockSizeBytes and MaxListCount are derived from the memory
@@ -127,8 +128,8 @@ func New(options Options) *Scanner {
 		chunkSizeBytes:          chunkSizeBytes,
 		admissionThresholdBytes: int64(blocksPerAdmissionThreshold * blockSizeBytes),
 		sendPool:                options.SendPool,
-		smallResponsePool:       budget.NewPool("small_responses", smallResponseBytes),
-		sortPool:                budget.NewPool("range_sort", sortBytes),
+		smallResponsePool:       cmp.Or(options.SmallResponsePool, budget.NewPool("small_responses", smallResponseBytes)),
+		sortPool:                cmp.Or(options.SortPool, budget.NewPool("range_sort", sortBytes)),
 		spareBatches:            newSpareBatches(spareBatchBytes, chunkSizeBytes),
 		counts:                  newCountCache(countBytes),
 		getZeros:                sync.OnceValue(func() []byte { return make([]byte, paddingPieceBytes) }),
@@ -143,14 +144,15 @@ func (s *Scanner) GetPools() []*budget.Pool {
 	return []*budget.Pool{s.smallResponsePool, s.sortPool}
 }
 
-// ShrinkCache makes the block cache sizeBytes smaller than its full size, and evicts what no longer fits.
-func (s *Scanner) ShrinkCache(sizeBytes int64) {
+// ResizeCache implements budget.ResizeFunc for the block cache.
+func (s *Scanner) ResizeCache(limitBytes int64) (usedBytes int64) {
 	c := s.cache
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.limitBytes = max(c.fullLimitBytes-sizeBytes, c.fullLimitBytes/4); c.usedBytes > c.limitBytes {
+	if c.limitBytes = min(limitBytes, c.fullLimitBytes); c.usedBytes > c.limitBytes {
 		c.evictLocked()
 	}
+	return c.usedBytes
 }
 
 // Close cancels the block loads and waits for them. Afterwards the Scanner

@@ -250,7 +250,7 @@ func TestSmallReadsDoNotWaitForLists(t *testing.T) {
 	f, _ := newListFixture(t, Options{MaxListCount: 1, Pacer: budget.NewPacer(0)})
 	require.NoError(t, f.scanner.admission.acquireSlot(t.Context(), priorityNewList))
 	defer f.scanner.admission.releaseSlot()
-	reservation, _ := f.scanner.sendPool.TryReserve(f.scanner.sendPool.GetLimitBytes())
+	reservation, _ := f.scanner.sendPool.TryReserve(0, f.scanner.sendPool.GetLimitBytes())
 	defer reservation.Release()
 	for _, request := range []*pb.RangeRequest{
 		{Key: formatKey(7)},
@@ -485,10 +485,10 @@ func TestShrunkCacheEvictsAndStillServes(t *testing.T) {
 	}
 	listKeys()
 	require.Greater(t, getUsedBytes(), cache.fullLimitBytes/4)
-	f.scanner.ShrinkCache(cache.fullLimitBytes)
+	f.scanner.ResizeCache(cache.fullLimitBytes / 4)
 	require.LessOrEqual(t, getUsedBytes(), cache.fullLimitBytes/4)
 	listKeys()
-	f.scanner.ShrinkCache(0)
+	f.scanner.ResizeCache(cache.fullLimitBytes)
 	listKeys()
 	require.Greater(t, getUsedBytes(), cache.fullLimitBytes/4)
 }

@@ -57,7 +57,7 @@ func (r *Response) newSortedSource(selected *selection) (*sortedSource, error) {
 		return source, nil
 	}
 	var isReserved bool
-	if source.reservation, isReserved = pool.TryReserve(source.limitBytes); isReserved {
+	if source.reservation, isReserved = pool.TryReserve(r.stream.GetClientID(), source.limitBytes); isReserved {
 		return source, nil
 	}
 	r.releaseSlot()

@@ -151,7 +151,7 @@ func (s *stream) waitForClient(timeout time.Duration) (batchLimitBytes int, err 
 // reserveSendBytes waits without a timeout: a shortage in the server ends no stream.
 func (s *stream) reserveSendBytes(sizeBytes int64) (*budget.Reservation, error) {
 	pool := s.hub.options.SendPool
-	if reservation, ok := pool.TryReserve(sizeBytes); ok {
+	if reservation, ok := pool.TryReserve(s.transport.GetClientID(), sizeBytes); ok {
 		return reservation, nil
 	}
 	s.leaveWorker()

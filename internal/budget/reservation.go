@@ -1,0 +1,74 @@
+package budget
+
+import "time"
+
+// Reservation is one client's claim on bytes of a Pool. It is safe for concurrent use.
+type Reservation struct {
+	pool   *Pool
+	client ClientID
+	// The ledger's mutex protects both sizes. Their sum is the size of the reservation.
+	regularBytes, expressBytes int64
+}
+
+// NewReservation returns an empty reservation.
+func (p *Pool) NewReservation(client ClientID) *Reservation {
+	return &Reservation{pool: p, client: client}
+}
+
+// TryGrow adds addedBytes if the client may have them, ahead of the pool's waiters.
+func (r *Reservation) TryGrow(addedBytes int64) bool {
+	r.pool.ledger.mutex.Lock()
+	defer r.pool.ledger.mutex.Unlock()
+	return r.recordOutcomeLocked(r.tryGrowLocked(addedBytes, true))
+}
+
+// tryStartLocked adds sizeBytes unless that would overtake a waiter that is entitled to them.
+func (r *Reservation) tryStartLocked(sizeBytes int64) bool {
+	pool := r.pool
+	return r.recordOutcomeLocked(r.tryGrowLocked(sizeBytes, pool.unservedQueues.Len() == 0 && pool.queues[r.client] == nil))
+}
+
+func (r *Reservation) recordOutcomeLocked(isGranted bool) bool {
+	if !isGranted && r.pool.heldBytes[r.client] == 0 {
+		r.pool.contentionTime = time.Now()
+	}
+	return isGranted
+}
+
+// tryGrowLocked is the admission rule. Without isNextInOrder it uses only express memory.
+func (r *Reservation) tryGrowLocked(addedBytes int64, isNextInOrder bool) bool {
+	pool := r.pool
+	switch heldBytes := pool.heldBytes[r.client]; {
+	case addedBytes == 0:
+	case isNextInOrder && pool.canGrantLocked(heldBytes, addedBytes):
+		r.regularBytes += addedBytes
+		pool.addUsageLocked(r.client, addedBytes, 0)
+	case heldBytes+addedBytes <= (pool.expressBytes-pool.expressUsedBytes)/expressDivisor:
+		r.expressBytes += addedBytes
+		pool.addUsageLocked(r.client, 0, addedBytes)
+	default:
+		return false
+	}
+	return true
+}
+
+// Release returns all bytes to the pool. It may be called repeatedly, and on nil.
+func (r *Reservation) Release() { r.Shrink(0) }
+
+// Shrink lowers the reservation to at most sizeBytes.
+func (r *Reservation) Shrink(sizeBytes int64) {
+	if r == nil {
+		return
+	}
+	r.pool.ledger.mutex.Lock()
+	defer r.pool.ledger.mutex.Unlock()
+	releasedBytes := r.regularBytes + r.expressBytes - sizeBytes
+	if releasedBytes <= 0 {
+		return
+	}
+	expressBytes := min(releasedBytes, r.expressBytes)
+	r.expressBytes -= expressBytes
+	r.regularBytes -= releasedBytes - expressBytes
+	r.pool.addUsageLocked(r.client, expressBytes-releasedBytes, -expressBytes)
+	r.pool.ledger.grantWaitersLocked()
+}
