@@ -1,11 +1,13 @@
 package consensus
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -66,7 +68,7 @@ func MarkIdentityLost(store IdentityStore) error {
 	return store.WriteIdentity(protocol.Identity{}.Encode())
 }
 
-// startBootstrap founds a one-member cluster at once. Otherwise it asks the peers in the background.
+// startBootstrap checks the flags, and asks the peers for an identity in the background.
 func (n *Node) startBootstrap(mayFoundCluster bool) error {
 	if lastIndex := n.options.Log.GetLastIndex(); lastIndex != 0 {
 		return fmt.Errorf("%w, and the log has %d entries", ErrIdentityLost, lastIndex)
@@ -75,12 +77,11 @@ func (n *Node) startBootstrap(mayFoundCluster bool) error {
 	if err != nil {
 		return err
 	}
-	bootstrap := protocol.Bootstrap{Initial: initial, PeerURLs: n.options.AdvertisePeerURLs, IsNew: mayFoundCluster}
-	if !n.options.ForceNewCluster {
-		if bootstrap.LeftoverWitness, err = n.storage.Witness.Read(); err != nil {
-			return err
-		}
+	bootstrap := protocol.Bootstrap{Initial: initial, PeerURLs: n.options.AdvertisePeerURLs, IsNew: mayFoundCluster, HasForceFlag: n.options.ForceNewCluster}
+	if bootstrap.LeftoverWitness, err = n.storage.Witness.Read(); err != nil {
+		return err
 	}
+	n.config.HasWaitedForCallers = true
 	// A member that may not found a cluster does not vouch for the founders' configuration either.
 	if bootstrap.IsNew {
 		n.initial = initial
@@ -162,15 +163,10 @@ func (n *Node) runBootstrap(bootstrap protocol.Bootstrap, selfID NodeID) error {
 
 func (n *Node) queryRepeatedly(member Member, answers chan<- peerAnswer, done <-chan struct{}) {
 	for {
-		answer := peerAnswer{id: member.ID}
-		encoded, err := n.transport.Query(n.ctx, member.PeerURLs)
-		if answer.err = err; err == nil {
-			answer.err = json.Unmarshal(encoded, &answer.description)
-		}
 		select {
 		case <-done:
 			return
-		case answers <- answer:
+		case answers <- n.queryPeer(n.ctx, member):
 		}
 		select {
 		case <-done:
@@ -178,4 +174,37 @@ func (n *Node) queryRepeatedly(member Member, answers chan<- peerAnswer, done <-
 		case <-time.After(n.options.HeartbeatInterval / 2):
 		}
 	}
+}
+
+func (n *Node) queryPeer(ctx context.Context, member Member) peerAnswer {
+	answer := peerAnswer{id: member.ID}
+	encoded, err := n.transport.Query(ctx, member.PeerURLs)
+	if answer.err = err; err == nil {
+		answer.err = json.Unmarshal(encoded, &answer.description)
+	}
+	return answer
+}
+
+// cancelForceUnderLeader uses up --force-new-cluster without effect if a leader lists this member's
+// peer URL. That cluster has a majority, and a forced one would serve beside it.
+func (n *Node) cancelForceUnderLeader(identity *protocol.Identity) error {
+	if !identity.ShouldForceCluster(n.config) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(n.ctx, n.options.ElectionTimeout)
+	defer cancel()
+	peers := slices.DeleteFunc(slices.Clone(identity.Known.Members), func(member Member) bool { return member.ID == identity.NodeID })
+	answers := make(chan peerAnswer, len(peers))
+	for _, member := range peers {
+		n.workers.Go(func() { answers <- n.queryPeer(ctx, member) })
+	}
+	for range peers {
+		answer := <-answers
+		if _, isListed := answer.description.Known.GetMemberByPeerURL(n.options.AdvertisePeerURLs); isListed && answer.description.IsLeader {
+			n.options.Logger.Error("--force-new-cluster has no effect while the cluster has a leader; stop all members first", "leader", answer.id)
+			identity.HadForceFlag = true
+			return n.options.Identity.WriteIdentity(identity.Encode())
+		}
+	}
+	return nil
 }

@@ -78,6 +78,8 @@ type Node struct {
 	latencySample latencySample
 	// hasMetOwnCluster is true once a peer of this member's cluster has connected.
 	hasMetOwnCluster bool
+	// duplicateReason is set from a peer's refusal of this process as a duplicate until a peer accepts it.
+	duplicateReason string
 }
 
 // view is the immutable part of the state that is read without the mutex.
@@ -136,6 +138,7 @@ func newNode(options Options) *Node {
 		MaxFormat: version.MaxFormat, GetRevisionFloor: func() int64 { return max(time.Now().UnixMicro(), 1) },
 		MaxLearnerCount: options.MaxLearnerCount,
 		TrustDisk:       options.TrustDisk, ForceNewCluster: options.ForceNewCluster, Random: random, Logger: options.Logger,
+		TrustDiskTicks: int64(options.TrustDiskTimeout / tickInterval),
 	}
 	if options.Snapshots == nil {
 		config.Retention = protocol.NewUnlimitedRetentionPolicy()
@@ -168,6 +171,9 @@ func newNode(options Options) *Node {
 
 // startCore decides whether the disk can be trusted, and starts the protocol.
 func (n *Node) startCore(identity protocol.Identity) error {
+	if err := n.cancelForceUnderLeader(&identity); err != nil {
+		return err
+	}
 	if err := n.checkOwnership(identity); err != nil {
 		return err
 	}
@@ -283,6 +289,11 @@ func (n *Node) shutDown() {
 	n.unlock()
 	n.transport.Close()
 	n.workers.Wait()
+	if cause, isSecondCluster := errors.AsType[*protocol.SecondClusterError](context.Cause(n.ctx)); isSecondCluster && n.disk != nil {
+		if err := n.disk.RecordSecondCluster(cause); err != nil {
+			n.options.Logger.Error("recording the second cluster failed", "error", err)
+		}
+	}
 	if err := n.closeWitness(); err != nil {
 		n.options.Logger.Warn("closing the witness failed", "error", err)
 	}
@@ -349,5 +360,9 @@ func (n *Node) GetStatus() Status {
 	if n.core == nil {
 		return Status{WaitingReason: n.bootstrapReason}
 	}
-	return n.core.GetStatus()
+	status := n.core.GetStatus()
+	if status.Leader == 0 && n.duplicateReason != "" {
+		status.WaitingReason = n.duplicateReason
+	}
+	return status
 }

@@ -27,6 +27,7 @@ const (
 	DefaultMaxRequestBytes        = 1536 << 10
 	DefaultLogRetentionLimitBytes = 32 << 30
 	defaultMemoryBytes            = 64 << 20
+	defaultTrustDiskTimeout       = time.Minute
 )
 
 // Values of Options.InitialClusterState.
@@ -69,6 +70,8 @@ type Options struct {
 	WitnessDirectory string
 	// TrustDisk and ForceNewCluster are documented in protocol.Config.
 	TrustDisk, ForceNewCluster bool
+	// TrustDiskTimeout is how long a member with TrustDisk waits for all voters.
+	TrustDiskTimeout time.Duration
 
 	Identity     IdentityStore
 	Log          *raftlog.Log
@@ -87,6 +90,7 @@ func (o *Options) applyDefaults() {
 	o.HeartbeatInterval = cmp.Or(o.HeartbeatInterval, DefaultHeartbeatInterval)
 	o.ElectionTimeout = cmp.Or(o.ElectionTimeout, DefaultElectionTimeout)
 	o.RequestTimeout = cmp.Or(o.RequestTimeout, 5*time.Second+2*o.ElectionTimeout)
+	o.TrustDiskTimeout = cmp.Or(o.TrustDiskTimeout, defaultTrustDiskTimeout)
 	o.MemoryBytes = cmp.Or(o.MemoryBytes, defaultMemoryBytes)
 	o.MaxRequestBytes = cmp.Or(o.MaxRequestBytes, DefaultMaxRequestBytes)
 	o.LogRetentionLimitBytes = cmp.Or(o.LogRetentionLimitBytes, DefaultLogRetentionLimitBytes)

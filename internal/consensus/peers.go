@@ -15,46 +15,58 @@ import (
 type peerHandler Node
 
 func (h *peerHandler) GetCredentials() peer.Credentials {
-	current := h.view.Load()
-	own := protocol.NewCredentials(current.id, current.known)
-	return peer.Credentials{NodeID: uint64(own.NodeID), ClusterID: own.ClusterID, BootstrapID: own.BootstrapID, HasLeader: current.leader != 0, MaxFormat: h.config.MaxFormat}
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if h.core == nil {
+		return peer.Credentials{}
+	}
+	own := h.core.GetCredentials()
+	history, _ := json.Marshal(own.History) // It has only integers.
+	return peer.Credentials{
+		NodeID: uint64(own.NodeID), ClusterID: own.ClusterID, BootstrapID: own.BootstrapID, History: history,
+		HasLeader: h.view.Load().leader != 0, MaxFormat: h.config.MaxFormat,
+	}
+}
+
+// convertCredentials omits the History.
+func convertCredentials(credentials peer.Credentials) protocol.Credentials {
+	return protocol.Credentials{NodeID: NodeID(credentials.NodeID), ClusterID: credentials.ClusterID, BootstrapID: credentials.BootstrapID}
 }
 
 func (h *peerHandler) Authorize(credentials peer.Credentials, urls []string) *peer.Refusal {
-	current := h.view.Load()
-	if current.id == 0 {
+	n, presented := (*Node)(h), convertCredentials(credentials)
+	if len(credentials.History) > 0 {
+		if err := json.Unmarshal(credentials.History, &presented.History); err != nil {
+			return &peer.Refusal{Code: peer.RefusalUnavailable, Reason: "decode the history in the credentials: " + err.Error()}
+		}
+	}
+	if !n.lockCore() {
 		select {
-		case h.callers <- Member{ID: NodeID(credentials.NodeID), PeerURLs: urls}:
+		case n.callers <- Member{ID: presented.NodeID, PeerURLs: urls}:
 		default: // The caller dials again.
 		}
-		return &peer.Refusal{Code: peer.RefusalUnavailable, Reason: "the member has not joined a cluster yet"}
+		return &peer.Refusal{Code: peer.RefusalUnavailable, Reason: "the member has not joined a cluster yet, or is stopping"}
 	}
-	err := protocol.CheckPeer(current.known, protocol.Credentials{
-		NodeID: NodeID(credentials.NodeID), ClusterID: credentials.ClusterID, BootstrapID: credentials.BootstrapID,
-	})
-	switch {
+	defer n.unlock()
+	switch err := n.core.AuthorizePeer(presented); {
 	case err == nil:
-		if err := protocol.CheckPeerFormat(current.known, credentials.MaxFormat); err != nil {
+		if err := protocol.CheckPeerFormat(n.core.GetKnownCluster(), credentials.MaxFormat); err != nil {
 			return &peer.Refusal{Code: peer.RefusalOldFormat, Reason: err.Error()}
 		}
 		return nil
 	case errors.Is(err, ErrMemberRemoved):
 		return &peer.Refusal{Code: peer.RefusalRemoved, Reason: err.Error()}
 	default:
-		(*Node)(h).handleForeignPeer(credentials)
+		n.handleForeignPeerLocked(credentials)
 		return &peer.Refusal{Code: peer.RefusalOtherCluster, Reason: err.Error()}
 	}
 }
 
-// handleForeignPeer stops a member whose data directory evidently comes from another cluster:
+// handleForeignPeerLocked stops a member whose data directory evidently comes from another cluster:
 // a working cluster expects a member at this address, and the directory's own cluster has never answered.
-func (n *Node) handleForeignPeer(foreign peer.Credentials) {
-	if !foreign.HasLeader || !n.lockCore() {
-		return
-	}
-	defer n.unlock()
+func (n *Node) handleForeignPeerLocked(foreign peer.Credentials) {
 	status := n.core.GetStatus()
-	if !n.hasMetOwnCluster && !status.IsVerified && n.core.GetUptimeTicks() > n.config.ElectionTicks {
+	if foreign.HasLeader && !n.hasMetOwnCluster && !status.IsVerified && n.core.GetUptimeTicks() > n.config.ElectionTicks {
 		n.cancel(fmt.Errorf("%w: the data directory belongs to cluster %x, but member %x of the running cluster %x expects one of its own at this address; "+
 			"use the right --data-dir, or empty it to rejoin", ErrClusterMismatch, status.ClusterID, foreign.NodeID, foreign.ClusterID))
 	}
@@ -74,6 +86,9 @@ func (h *peerHandler) HandleRefusal(_ uint64, refusal *peer.Refusal) {
 	if n := (*Node)(h); refusal.Code == peer.RefusalRemoved && n.lockCore() {
 		n.core.HandleRemoval()
 		n.unlock()
+	} else if refusal.Code == peer.RefusalDuplicate && n.lockCore() {
+		n.duplicateReason = refusal.Reason
+		n.unlock()
 	}
 }
 
@@ -87,6 +102,7 @@ func (h *peerHandler) SetIncarnation(id, incarnation uint64) {
 
 func (h *peerHandler) HandleConnected(id uint64, _ peer.Lane) {
 	if n := (*Node)(h); n.lockCore() {
+		n.duplicateReason = ""
 		n.core.HandleConnected(NodeID(id))
 		n.unlock()
 	}
@@ -102,7 +118,7 @@ func (h *peerHandler) HandleDisconnected(id uint64, lane peer.Lane) {
 	}
 }
 
-func (h *peerHandler) HandleMessages(id, incarnation uint64, encoded [][]byte) error {
+func (h *peerHandler) HandleMessages(sender peer.Credentials, incarnation uint64, encoded [][]byte) error {
 	var buffer [8]protocol.Message
 	messages := buffer[:0]
 	for _, data := range encoded {
@@ -117,17 +133,20 @@ func (h *peerHandler) HandleMessages(id, incarnation uint64, encoded [][]byte) e
 		return nil
 	}
 	defer n.unlock()
+	if err := n.core.CheckClusterID(convertCredentials(sender)); err != nil {
+		return err
+	}
 	for _, message := range messages {
 		switch message := message.(type) {
 		case protocol.CallRequest:
-			n.serveCallLocked(NodeID(id), message)
+			n.serveCallLocked(NodeID(sender.NodeID), message)
 		case protocol.CallResponse:
 			if responses := n.calls.pending[message.ID]; responses != nil {
 				responses <- message
 				delete(n.calls.pending, message.ID)
 			}
 		default:
-			n.core.Step(NodeID(id), incarnation, message)
+			n.core.Step(NodeID(sender.NodeID), incarnation, message)
 		}
 	}
 	return nil

@@ -80,21 +80,6 @@ func TestPowerLossOfAllMembersLosesNoAcknowledgedWrite(t *testing.T) {
 	}
 }
 
-// A copy of a running member's directory is started on another machine. The two
-// processes displace each other's connections, so the original keeps resending its batches.
-func TestCloneOfARunningMemberDuplicatesNoWrite(t *testing.T) {
-	t.Parallel()
-	c := newTestCluster(t).startFounders(3)
-	_, followers := c.getRoles()
-	original, clone := followers[0], c.newMember()
-	clone.name, clone.disk = original.name, c.copyDisk(original)
-	stop := c.startWriters(100, original)
-	c.launchMembers(clone)
-	c.waitForMoreWrites(original, 2000)
-	c.killMembers(clone)
-	c.requireConverged(stop())
-}
-
 func TestRollbackUnderALiveLeader(t *testing.T) {
 	t.Parallel()
 	c := newTestCluster(t).startFounders(3)
@@ -117,7 +102,7 @@ func TestTrustDiskAndForceNewCluster(t *testing.T) {
 	c.proposeRequests(c.members[0], 3, 10)
 	c.rebootMachines(c.members...)
 	for _, m := range c.members[:2] {
-		require.NoError(t, c.tryLaunch(m, func(o *Options) { o.TrustDisk = true }))
+		require.NoError(t, c.tryLaunch(m, func(o *Options) { o.TrustDisk, o.TrustDiskTimeout = true, time.Second }))
 	}
 	c.requireConverged(3)
 

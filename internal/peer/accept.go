@@ -78,15 +78,15 @@ func (t *Transport) serveConnection(connection net.Conn, releaseSlot func()) err
 	if greeting.Purpose == purposeQuery {
 		return writeHandshake(connection, welcome{Description: handler.Describe()})
 	}
-	r, refusal := t.admitPeer(greeting)
+	r, unregister, refusal := t.admitPeer(connection, greeting)
 	if refusal != nil {
 		return errors.Join(refusal, writeHandshake(connection, welcome{Refusal: refusal}))
 	}
+	defer unregister()
 	defer context.AfterFunc(r.ctx, func() { closeConnection(connection) })()
-	defer r.registerConnection(connection, greeting.Incarnation)()
 
 	nonce := rand.Uint64()
-	if err := writeHandshake(connection, welcome{Incarnation: t.options.Incarnation, Nonce: nonce}); err != nil {
+	if err := writeHandshake(connection, welcome{Incarnation: t.options.Incarnation, Nonce: nonce, Credentials: new(handler.GetCredentials())}); err != nil {
 		return err
 	}
 	var echo confirmation
@@ -107,25 +107,31 @@ func (t *Transport) serveConnection(connection net.Conn, releaseSlot func()) err
 	for _, link := range r.links {
 		link.redial.Notify()
 	}
-	return t.receiveMessages(r, greeting.Incarnation, connection)
+	return t.receiveMessages(r, greeting, connection)
 }
 
-func (t *Transport) admitPeer(greeting hello) (*remote, *Refusal) {
+// admitPeer authorizes the dialer and registers its connection.
+func (t *Transport) admitPeer(connection net.Conn, greeting hello) (r *remote, unregister func(), refusal *Refusal) {
 	if refusal := t.options.Handler.Authorize(greeting.Credentials, greeting.URLs); refusal != nil {
-		return nil, refusal
+		return nil, nil, refusal
 	}
-	id := t.options.Handler.GetCredentials().NodeID
-	if greeting.TargetID != id || greeting.Credentials.NodeID == id {
-		return nil, &Refusal{RefusalUnavailable, fmt.Sprintf("member %x dialed member %x and reached member %x", greeting.Credentials.NodeID, greeting.TargetID, id)}
+	id, dialerID := t.options.Handler.GetCredentials().NodeID, greeting.Credentials.NodeID
+	if greeting.TargetID != id || dialerID == id {
+		return nil, nil, &Refusal{RefusalUnavailable, fmt.Sprintf("member %x dialed member %x and reached member %x", dialerID, greeting.TargetID, id)}
+	}
+	t.mutex.Lock()
+	r = t.addRemoteLocked(dialerID)
+	t.mutex.Unlock()
+	if r == nil {
+		return nil, nil, &Refusal{RefusalUnavailable, "the member is stopping or has too many peers"}
+	}
+	if unregister = r.registerConnection(connection, greeting.Incarnation, false); unregister == nil {
+		return nil, nil, &Refusal{RefusalDuplicate, fmt.Sprintf("another process of member %x is connected to member %x: stop one of the two processes", dialerID, id)}
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	r := t.addRemoteLocked(greeting.Credentials.NodeID)
-	if r == nil {
-		return nil, &Refusal{RefusalUnavailable, "the member is stopping or has too many peers"}
-	}
 	r.advertisedURLs = greeting.URLs
-	return r, nil
+	return r, unregister, nil
 }
 
 // activityReader notes that bytes have arrived, which is cheaper than a deadline for each read.
@@ -144,7 +150,7 @@ func (a *activityReader) Read(buffer []byte) (int, error) {
 }
 
 // receiveMessages passes the handler all the messages that each read has completed.
-func (t *Transport) receiveMessages(r *remote, incarnation uint64, connection net.Conn) error {
+func (t *Transport) receiveMessages(r *remote, greeting hello, connection net.Conn) error {
 	activity, done, startTime := &activityReader{connection: connection, source: socketio.NewReader(connection), metrics: r.metrics}, make(chan struct{}), time.Now()
 	defer close(done)
 	var probeRequests <-chan struct{}
@@ -171,7 +177,7 @@ func (t *Transport) receiveMessages(r *remote, incarnation uint64, connection ne
 			messages = append(messages, payload)
 		}
 		if len(messages) > 0 && !hasCompleteFrame(reader) {
-			if err := t.options.Handler.HandleMessages(r.id, incarnation, messages); err != nil {
+			if err := t.options.Handler.HandleMessages(greeting.Credentials, greeting.Incarnation, messages); err != nil {
 				t.options.Logger.Warn("closing a peer connection", "member", formatID(r.id), "error", err)
 				return err
 			}

@@ -45,6 +45,8 @@ type welcome struct {
 	Refusal            *Refusal `json:",omitempty"`
 	Description        []byte   `json:",omitempty"`
 	Incarnation, Nonce uint64
+	// Credentials is nil if the acceptor is of release 0.1.0.
+	Credentials *Credentials `json:",omitempty"`
 }
 
 type confirmation struct{ Nonce uint64 }
@@ -55,6 +57,8 @@ type RefusalCode string
 const (
 	// RefusalUnavailable means that the receiver has no identity yet, or is not the expected member.
 	RefusalUnavailable RefusalCode = "unavailable"
+	// RefusalDuplicate means that another process with the dialer's node ID is connected.
+	RefusalDuplicate RefusalCode = "duplicate"
 	// RefusalOtherCluster means that the two members belong to different clusters.
 	RefusalOtherCluster RefusalCode = "other-cluster"
 	// RefusalRemoved means that the dialer was removed from the cluster.

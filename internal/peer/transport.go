@@ -10,6 +10,7 @@ import (
 	"container/list"
 	"context"
 	"crypto/tls"
+	"encoding/json"
 	"errors"
 	"log/slog"
 	"net"
@@ -39,12 +40,14 @@ type Credentials struct {
 	HasLeader                      bool
 	// MaxFormat is the highest cluster format version that the member supports.
 	MaxFormat version.Format
+	// History is opaque to the transport.
+	History json.RawMessage `json:",omitempty"`
 }
 
 // Handler is called from the transport's goroutines. Its methods may call the Transport.
 type Handler interface {
 	GetCredentials() Credentials
-	// Authorize returns nil if the peer, which advertises urls, may connect.
+	// Authorize returns nil if this member may be connected to the peer, which advertises urls. Both ends call it.
 	Authorize(peer Credentials, urls []string) *Refusal
 	// Describe returns the answer to Transport.Query.
 	Describe() []byte
@@ -56,7 +59,7 @@ type Handler interface {
 	HandleConnected(id uint64, lane Lane)
 	HandleDisconnected(id uint64, lane Lane)
 	// HandleMessages owns each message, but not the slice. An error closes the connection.
-	HandleMessages(id, incarnation uint64, messages [][]byte) error
+	HandleMessages(sender Credentials, incarnation uint64, messages [][]byte) error
 	// HandleStream serves the other end of OpenStream. The stream is closed when it returns.
 	HandleStream(ctx context.Context, id, incarnation uint64, stream net.Conn)
 }
@@ -221,21 +224,28 @@ type remote struct {
 	// connections all belong to incarnation. They include those that are not confirmed yet.
 	incarnation uint64
 	connections map[net.Conn]struct{}
+	// isEstablished is true once incarnation has answered a dial or completed a round trip.
+	isEstablished bool
 }
 
 var errSuperseded = errors.New("another process of the peer has connected")
 
 // registerConnection closes the connections of the peer's other processes, and returns a function that unregisters connection.
-func (r *remote) registerConnection(connection net.Conn, incarnation uint64) (unregister func()) {
+// Only a process that answers at the peer's URL displaces one that is still connected. For any other it returns nil.
+func (r *remote) registerConnection(connection net.Conn, incarnation uint64, isDialed bool) (unregister func()) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if incarnation != r.incarnation {
+		if !isDialed && r.isEstablished && len(r.connections) > 0 {
+			return nil
+		}
 		for obsolete := range r.connections {
 			closeConnection(obsolete)
 		}
 		clear(r.connections)
-		r.incarnation = incarnation
+		r.incarnation, r.isEstablished = incarnation, false
 	}
+	r.isEstablished = r.isEstablished || isDialed
 	r.connections[connection] = struct{}{}
 	return func() {
 		r.mutex.Lock()
@@ -252,6 +262,7 @@ func (r *remote) confirmIncarnation(connection net.Conn, handler Handler) error 
 	if _, isRegistered := r.connections[connection]; !isRegistered {
 		return errSuperseded
 	}
+	r.isEstablished = true
 	handler.SetIncarnation(r.id, r.incarnation)
 	return nil
 }

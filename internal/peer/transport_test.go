@@ -97,7 +97,7 @@ func (p *testPeer) Authorize(peer Credentials, _ []string) *Refusal {
 	return nil
 }
 
-func (p *testPeer) HandleMessages(_, _ uint64, messages [][]byte) error {
+func (p *testPeer) HandleMessages(_ Credentials, _ uint64, messages [][]byte) error {
 	for _, message := range messages {
 		if bytes.Equal(message, blockedMessage) {
 			<-p.testContext.Done()
@@ -185,24 +185,37 @@ func requireClosed(t *testing.T, connection net.Conn) {
 	require.NotErrorIs(t, err, os.ErrDeadlineExceeded, "the connection is still open")
 }
 
-func TestNewIncarnationEndsTheConnectionsOfTheOldOne(t *testing.T) {
+func TestNewIncarnationEndsTheUnconfirmedConnectionsOfTheOldOne(t *testing.T) {
 	receiver := startPeer(t, 2, nil)
-	established, echo := startHandshake(t, receiver, 100)
-	require.NoError(t, writeHandshake(established, echo))
-	require.EqualValues(t, 100, receive(t, receiver.incarnations))
+	wrong, echo := startHandshake(t, receiver, 300)
+	require.NoError(t, writeHandshake(wrong, confirmation{echo.Nonce + 1}))
+	requireClosed(t, wrong)
 	unconfirmed, _ := startHandshake(t, receiver, 100)
 
 	current, echo := startHandshake(t, receiver, 200)
-	requireClosed(t, established)
 	requireClosed(t, unconfirmed)
 	require.Empty(t, receiver.incarnations, "an incarnation is reported before its round trip")
 	require.NoError(t, writeHandshake(current, echo))
 	require.EqualValues(t, 200, receive(t, receiver.incarnations))
+}
 
-	wrong, echo := startHandshake(t, receiver, 300)
-	require.NoError(t, writeHandshake(wrong, confirmation{echo.Nonce + 1}))
-	requireClosed(t, wrong)
+func TestOnlyTheProcessAtThePeerURLDisplacesAConnectedOne(t *testing.T) {
+	receiver := startPeer(t, 2, nil)
+	established, echo := startHandshake(t, receiver, 100)
+	require.NoError(t, writeHandshake(established, echo))
+	require.EqualValues(t, 100, receive(t, receiver.incarnations))
+
+	second := startPeer(t, 1, nil)
+	second.SetPeer(2, receiver.listURLs())
+	require.Equal(t, RefusalDuplicate, receive(t, second.refusals).Code)
+	_, err := established.Write([]byte{1, 0, 0, 0, 'a'})
+	require.NoError(t, err)
+	require.Equal(t, "a", string(receive(t, receiver.messages)))
 	require.Empty(t, receiver.incarnations)
+
+	receiver.SetPeer(1, second.listURLs())
+	requireClosed(t, established)
+	require.Equal(t, second.options.Incarnation, receive(t, receiver.incarnations))
 }
 
 func TestOversizedFrameAndSilenceCloseTheConnection(t *testing.T) {

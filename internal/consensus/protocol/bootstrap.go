@@ -11,6 +11,8 @@ import (
 
 const identityVersion = 1
 
+const waitingForCallers = "waiting for one election timeout, in case a running cluster lists this member and connects to it"
+
 // Identity is what a member keeps even when its log and store are lost.
 type Identity struct {
 	Version int `json:"version"`
@@ -21,6 +23,15 @@ type Identity struct {
 	Known membership.State `json:"known"`
 	// IsRestored is true from a restore until the first start, which ignores any leftover witness.
 	IsRestored bool `json:"isRestored,omitempty"`
+	// HasLostLog is true once the member has started with a cluster ID and an empty log.
+	// The member is then damaged for as long as its log has no token.
+	HasLostLog bool `json:"hasLostLog,omitempty"`
+	// HadForceFlag is true if the last start had --force-new-cluster. The next start then ignores that flag.
+	HadForceFlag bool `json:"hadForceFlag,omitempty"`
+	// ReplacedClusterIDs lists the clusters that --force-new-cluster has replaced. Their members may still run.
+	ReplacedClusterIDs []uint64 `json:"replacedClusterIDs,omitempty"`
+	// RivalClusterID is non-zero after a SecondClusterError.
+	RivalClusterID uint64 `json:"rivalClusterID,omitempty"`
 }
 
 // ReadIdentity returns the stored identity, or nil if there is none.
@@ -66,6 +77,8 @@ type Bootstrap struct {
 	PeerURLs []string
 	// IsNew is true if the flags allow founding a cluster.
 	IsNew bool
+	// HasForceFlag is true if --force-new-cluster is set. It has no effect, because there is no data to keep.
+	HasForceFlag bool
 	// LeftoverWitness is the witness of a former data directory, or nil.
 	LeftoverWitness *witness.Record
 }
@@ -111,14 +124,14 @@ func (b Bootstrap) ChooseIdentity(descriptions map[NodeID]Description, isFinal b
 			strings.Join(different, ", ")), nil
 	case len(silent) > 0:
 		return nil, fmt.Sprintf("waiting for %s: every member of --initial-cluster must start to found the cluster", strings.Join(silent, ", ")), nil
-	case hadMoreVoters && !isFinal:
-		return nil, "waiting for a call from the cluster in which this member last ran", nil
+	case (hadMoreVoters || len(b.Initial.Members) == 1) && !isFinal:
+		return nil, waitingForCallers, nil
 	case hadMoreVoters:
 		return nil, "", fmt.Errorf("the data directory is empty, but this member last ran in a cluster of %d voters and --initial-cluster lists %d: "+
-			"list the current members in --initial-cluster to rejoin, or use --force-new-cluster to found an empty cluster",
+			"list the current members in --initial-cluster to rejoin, or delete its file in --witness-directory to found an empty cluster",
 			b.LeftoverWitness.VoterCount, len(b.Initial.Members))
 	}
-	return &Identity{NodeID: self.ID, Known: b.Initial}, "", nil
+	return &Identity{NodeID: self.ID, Known: b.Initial, HadForceFlag: b.HasForceFlag}, "", nil
 }
 
 func (b Bootstrap) adoptCluster(known membership.State) (identity *Identity, waitingReason string) {
@@ -126,7 +139,7 @@ func (b Bootstrap) adoptCluster(known membership.State) (identity *Identity, wai
 	if !isListed {
 		return nil, fmt.Sprintf("cluster %x has no member with the peer URLs %q: add it with `etcdctl member add`", known.ClusterID, b.PeerURLs)
 	}
-	return &Identity{NodeID: member.ID, Known: known}, ""
+	return &Identity{NodeID: member.ID, Known: known, HadForceFlag: b.HasForceFlag}, ""
 }
 
 // StoreNewIdentity deletes any leftover witness and then stores the result of ChooseIdentity.
@@ -135,28 +148,4 @@ func StoreNewIdentity(storage Storage, identity Identity) error {
 		return err
 	}
 	return writeIdentity(storage.Identity, identity)
-}
-
-// Credentials is what members present to each other when they connect.
-type Credentials struct {
-	NodeID                 NodeID
-	ClusterID, BootstrapID uint64
-}
-
-// NewCredentials returns the credentials of member id. Until it knows the final cluster ID,
-// only the initial configuration and any restored backup identify its cluster.
-func NewCredentials(id NodeID, known membership.State) Credentials {
-	return Credentials{NodeID: id, ClusterID: known.GetFinalClusterID(), BootstrapID: known.BootstrapID ^ known.RestoreID}
-}
-
-// CheckPeer returns ErrClusterMismatch or ErrMemberRemoved if a member that knows known must refuse peer.
-func CheckPeer(known membership.State, peer Credentials) error {
-	expected := NewCredentials(peer.NodeID, known)
-	if expected.BootstrapID != peer.BootstrapID || (expected.ClusterID != 0 && peer.ClusterID != 0 && expected.ClusterID != peer.ClusterID) {
-		return fmt.Errorf("%w: member %s has cluster ID %x, expected %x", ErrClusterMismatch, peer.NodeID, peer.ClusterID, known.ClusterID)
-	}
-	if known.IsRemoved(peer.NodeID) {
-		return fmt.Errorf("%w: ID %s", ErrMemberRemoved, peer.NodeID)
-	}
-	return nil
 }

@@ -23,11 +23,15 @@ type Config struct {
 	Retention                   RetentionPolicy
 	// MaxLearnerCount limits the learners that this member accepts as leader.
 	MaxLearnerCount int
-	// TrustDisk treats a missing witness as matching. It lets a majority resume after every
-	// machine has rebooted. It is off by default because an old disk then loses acknowledged
-	// writes; use it when a voter will not return. See journal/disk-recovery.md.
-	TrustDisk bool
+	// HasWaitedForCallers is true if this process has chosen its identity, which includes a sole voter's wait for its former peers.
+	HasWaitedForCallers bool
+	// TrustDisk lets an undamaged member count toward a majority once it has waited for all voters for TrustDiskTicks.
+	// A majority can then resume after every machine has rebooted. It is off by default because an old disk
+	// then loses acknowledged writes; use it when a voter will not return. See journal/disk-recovery.md.
+	TrustDisk      bool
+	TrustDiskTicks int64
 	// ForceNewCluster makes this member the only member of a new cluster that keeps its data.
+	// It is ignored if the previous start had it too.
 	ForceNewCluster bool
 	// MaxFormat is the highest cluster format version that this member supports.
 	MaxFormat version.Format
@@ -57,7 +61,10 @@ const (
 	ruleUnanimity
 	rulePolledIncarnation
 	rulePromoteVerified
-	ruleKnownConfiguration
+	ruleLostLog
+	ruleWaitForCallers
+	ruleSecondCluster
+	ruleHistoryCheck
 	ruleForwardTerm
 	ruleReadAfterFirstEntry
 )

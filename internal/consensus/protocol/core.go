@@ -43,6 +43,8 @@ type Core struct {
 	peers          map[NodeID]*peerState
 	// startCommit is the commit index at start. Clients are served once it is applied.
 	startCommit uint64
+	// replacedClusterIDs is that of the Identity.
+	replacedClusterIDs []uint64
 
 	writes    writeState
 	election  electionState
@@ -66,6 +68,8 @@ type Core struct {
 type peerState struct {
 	// incarnation is the peer's confirmed process start. Messages of others are dropped.
 	incarnation uint64
+	// committed is the newest entry of the History in the peer's last handshake.
+	committed raftlog.EntryID
 	// isSendingSnapshot is true between Host.StartSnapshot and FinishSnapshot.
 	isSendingSnapshot bool
 }
@@ -85,7 +89,15 @@ func NewCore(config *Config, disk *Disk, host Host) (*Core, error) {
 	if err != nil {
 		return nil, err
 	}
-	c.recovery = recoveryState{isVerified: disk.isVerified, hasInvalidWitness: record != nil && !record.IsValid}
+	c.recovery = recoveryState{isVerified: disk.isVerified, hasLostData: record != nil && !record.IsValid}
+	if disk.identity.HasLostLog && disk.state.Token == [16]byte{} && c.enforcesRule(ruleLostLog) {
+		c.recovery.hasLostData = true
+	}
+	c.replacedClusterIDs = disk.identity.ReplacedClusterIDs
+	if disk.hasForcedCluster {
+		// If the directory is an old copy, the cluster of an earlier forced recovery may be running.
+		c.resetElectionTimeout()
+	}
 	c.reads.nextID = config.Incarnation
 	c.retention.holds = map[NodeID]retentionHold{}
 	c.storage = &raftStorage{core: c}
@@ -94,11 +106,10 @@ func NewCore(config *Config, disk *Disk, host Host) (*Core, error) {
 		Storage: c.storage, Applied: c.applied.Index, Logger: raftLogger{config.Logger},
 		AsyncStorageWrites: true, PreVote: true, CheckQuorum: true, ReadOnlyOption: raft.ReadOnlySafe,
 		DisableProposalForwarding: true, StepDownOnRemoval: true,
-		MaxSizePerMsg:             uint64(config.Limits.BatchBytes),
-		MaxInflightMsgs:           maxInflightMessageCount,
-		MaxInflightBytes:          uint64(config.Limits.WindowBytes),
-		MaxUncommittedEntriesSize: uint64(config.Limits.UnappliedBytes),
-		MaxCommittedSizePerReady:  uint64(config.Limits.ApplyBytes),
+		MaxSizePerMsg:            uint64(config.Limits.BatchBytes),
+		MaxInflightMsgs:          maxInflightMessageCount,
+		MaxInflightBytes:         uint64(config.Limits.WindowBytes),
+		MaxCommittedSizePerReady: uint64(config.Limits.ApplyBytes),
 	})
 	if err != nil {
 		return nil, err

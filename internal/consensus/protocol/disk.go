@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -11,6 +12,9 @@ import (
 	"levee.example/levee/internal/consensus/witness"
 	"levee.example/levee/internal/raftlog"
 )
+
+// maxSyncsPerEntry exceeds the mean number of fsyncs per committed entry.
+const maxSyncsPerEntry = 1 << 16
 
 // Storage is everything that a member keeps outside its process.
 type Storage struct {
@@ -26,6 +30,8 @@ type Disk struct {
 	Storage
 	incarnation     uint64
 	applyLimitBytes uint64
+	// hasForcedCluster is true if --force-new-cluster has taken effect at this start.
+	hasForcedCluster bool
 
 	// Owned by Append.
 	state      raftlog.State
@@ -69,6 +75,8 @@ func (d *Disk) Append(work *AppendWork) error {
 	}
 	if work.newToken != nil {
 		d.state.Token, d.isVerified = *work.newToken, true
+		// The counter of an emptied directory has started again. This puts it above that of any earlier token.
+		d.state.SyncCounter = max(d.state.SyncCounter, work.commit*maxSyncsPerEntry)
 	}
 	if err := d.Log.Append(work.Entries, d.state); err != nil {
 		return fmt.Errorf("append to the log: %w", err)
@@ -161,22 +169,42 @@ func OpenDisk(config *Config, storage Storage, identity Identity) (*Disk, error)
 	}
 
 	work := &AppendWork{term: d.state.Term, vote: d.state.Vote, commit: d.state.Commit}
+	if config.ForceNewCluster && d.identity.HadForceFlag {
+		config.Logger.Warn("--force-new-cluster is ignored; remove it. " + forceFlagAdvice)
+	}
 	var err error
-	if config.ForceNewCluster && d.identity.Known.ClusterID != 0 {
+	switch {
+	case d.identity.ShouldForceCluster(config):
 		err = d.forceNewCluster(config, work)
-	} else {
-		err = d.checkWitness(config, work)
+	case d.identity.RivalClusterID != 0:
+		err = errors.Join(&SecondClusterError{RivalClusterID: d.identity.RivalClusterID}, d.recordStart(config))
+	default:
+		err = d.checkWitness(config)
 	}
 	if err != nil {
 		return nil, err
 	}
 	// A restart can find unsynced bytes in the page cache. They are synced before anything is sent.
 	work.clusterID, work.voterCount = d.identity.Known.GetFinalClusterID(), len(d.identity.Known.GetVoterIDs())
-	return d, d.Append(work)
+	if err := d.Append(work); err != nil {
+		return nil, err
+	}
+	// A forced recovery that is interrupted before this write is repeated. It has served no client.
+	return d, d.recordStart(config)
+}
+
+// recordStart stores what later starts must know about this one.
+func (d *Disk) recordStart(config *Config) error {
+	hasLostLog := d.identity.HasLostLog || (d.Log.GetLastIndex() == 0 && d.identity.Known.ClusterID != 0)
+	if d.identity.HadForceFlag == config.ForceNewCluster && d.identity.HasLostLog == hasLostLog {
+		return nil
+	}
+	d.identity.HadForceFlag, d.identity.HasLostLog = config.ForceNewCluster, hasLostLog
+	return writeIdentity(d.Identity, d.identity)
 }
 
 // checkWitness sets isVerified if the witness proves that the disk is current, and otherwise invalidates the witness.
-func (d *Disk) checkWitness(config *Config, work *AppendWork) error {
+func (d *Disk) checkWitness(config *Config) error {
 	record, err := d.Witness.Read()
 	if err != nil {
 		return err
@@ -184,11 +212,9 @@ func (d *Disk) checkWitness(config *Config, work *AppendWork) error {
 	clusterID := d.identity.Known.GetFinalClusterID()
 	switch {
 	case record == nil || (record.ClusterID != 0 && clusterID != 0 && record.ClusterID != clusterID):
-		// A zero token means that this log never belonged to a Verified member.
-		if config.TrustDisk && d.state.Token != [16]byte{} {
-			config.Logger.Warn("no witness was found; --trust-disk accepts the data directory as current")
-			work.newToken = newToken(config)
-		}
+		return d.Witness.Write(nil)
+	case record.Token != d.state.Token && d.state.SyncCounter > record.SyncCounter:
+		// The directory has been Verified on another host since the witness was written.
 		return d.Witness.Write(nil)
 	case record.IsValid && record.Token == d.state.Token &&
 		(d.state.SyncCounter >= record.SyncCounter || !config.enforcesRule(ruleWitnessCounter)):
@@ -198,9 +224,17 @@ func (d *Disk) checkWitness(config *Config, work *AppendWork) error {
 		config.Logger.Warn("the data directory is older than this member's last run; it recovers from its peers before it votes or serves",
 			"disk_sync_counter", d.state.SyncCounter, "witness_sync_counter", record.SyncCounter)
 		invalid := *record
-		invalid.IsValid = false
+		// The token makes the record apply to this directory until it is Verified, whatever its counter.
+		invalid.IsValid, invalid.Token = false, d.state.Token
 		return d.Witness.Write(&invalid)
 	}
+}
+
+const forceFlagAdvice = "--force-new-cluster takes effect only if the previous start did not have it"
+
+// ShouldForceCluster reports whether --force-new-cluster takes effect at this start.
+func (i Identity) ShouldForceCluster(config *Config) bool {
+	return config.ForceNewCluster && !i.HadForceFlag && i.Known.ClusterID != 0
 }
 
 // forceNewCluster commits the whole log and one more entry, which leaves only this member.
@@ -211,6 +245,14 @@ func (d *Disk) forceNewCluster(config *Config, work *AppendWork) error {
 	if !isMember {
 		return fmt.Errorf("--force-new-cluster: %w", ErrMemberRemoved)
 	}
+	if d.Log.GetLastIndex() == 0 {
+		return errors.New("--force-new-cluster: this member has no data; remove the flag, and use it on another member or restore a backup")
+	}
+	d.identity.ReplacedClusterIDs = append(d.identity.ReplacedClusterIDs, known.ClusterID)
+	if d.identity.RivalClusterID != 0 {
+		d.identity.ReplacedClusterIDs = append(d.identity.ReplacedClusterIDs, d.identity.RivalClusterID)
+	}
+	d.identity.RivalClusterID, d.hasForcedCluster = 0, true
 	self.IsLearner, self.IsJoining = false, false
 	forced := membership.State{
 		ClusterID: config.Random.Uint64() | 1, BootstrapID: known.BootstrapID, BaseIndex: min(known.BaseIndex, d.Log.GetLastIndex()),

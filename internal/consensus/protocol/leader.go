@@ -28,7 +28,10 @@ type leaderState struct {
 	queue       [][]byte
 	queueBytes  int
 	entryBuffer []byte
-	// isProposingBlocked is true from a refusal by the library until the next apply or tick.
+	// unappliedBytes is the size of this term's unapplied entries of requests. The library's own limit is not used:
+	// it also drops a membership change, and then replaces the repeated change with an empty entry.
+	unappliedBytes int
+	// isProposingBlocked is true from a refused proposal until the next apply or tick.
 	isProposingBlocked bool
 	lastProposedAt     int64
 	// isEntryDelayed is true from Host.StartEntryDelay until FinishEntryDelay.

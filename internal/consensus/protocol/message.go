@@ -124,6 +124,8 @@ type pollResponse struct {
 	Nonce, Term                     uint64
 	IsVerified, IsDamaged, IsLeader bool
 	LastEntry, Committed            raftlog.EntryID
+	// IsTrusted is true if the sender is undamaged, has --trust-disk, and has waited for all voters.
+	IsTrusted bool `json:",omitempty"`
 }
 
 // CallRequest is a remote procedure call to the leader. The Host handles it, not the Core.

@@ -13,6 +13,9 @@ import (
 	"levee.example/levee/internal/raftlog"
 )
 
+// maxTermJump limits the random number of terms that a Recovering sole voter skips.
+const maxTermJump = 1 << 20
+
 // poll collects the state of every voter when there is no leader.
 type poll struct {
 	nonce        uint64
@@ -22,23 +25,41 @@ type poll struct {
 	incarnations map[NodeID]uint64
 }
 
-// unanimousCampaign is an election that Recovering voters take part in. It needs every voter's grant.
+// unanimousCampaign is an election that Recovering voters take part in. It needs the grant of every voter that has answered the poll.
 type unanimousCampaign struct {
 	term uint64
-	// incarnations has one element for each voter, this member included.
+	// incarnations has one element for each such voter, this member included.
 	incarnations map[NodeID]uint64
 	grants       map[NodeID]*raftpb.Message
 }
 
+// hasTrustedMajority reports whether --trust-disk allows an election without the silent voters.
+func (p *poll) hasTrustedMajority() bool {
+	var trustedCount int
+	for _, response := range p.responses {
+		if response.IsVerified || response.IsTrusted {
+			trustedCount++
+		}
+	}
+	return membership.IsMajority(trustedCount, len(p.voters))
+}
+
 func (c *Core) tickPoll() {
 	recovery := &c.recovery
+	if c.leader != 0 {
+		recovery.lastLeaderAt = c.now
+	}
 	if c.leader != 0 || !c.canCampaign() {
 		recovery.poll = nil
 		return
 	}
 	if current := recovery.poll; current != nil && c.now >= current.startedAt+c.ElectionTicks {
-		c.endPoll(c.describeSilentVoters(current))
-		recovery.nextPollAt = c.now
+		if current.hasTrustedMajority() {
+			c.concludePoll(current)
+		} else {
+			c.endPoll(c.describeSilentVoters(current))
+			recovery.nextPollAt = c.now
+		}
 	}
 	if recovery.poll == nil {
 		if c.now < recovery.nextPollAt {
@@ -69,6 +90,7 @@ func (c *Core) newPollResponse(nonce uint64) pollResponse {
 	return pollResponse{
 		Nonce: nonce, Term: c.term, LastEntry: c.lastEntry, Committed: c.getCommittedEntry(),
 		IsVerified: c.recovery.isVerified, IsDamaged: c.isDamaged(), IsLeader: c.leading != nil,
+		IsTrusted: c.TrustDisk && !c.isDamaged() && c.known.GetFinalClusterID() != 0 && c.now >= c.recovery.lastLeaderAt+c.TrustDiskTicks,
 	}
 }
 
@@ -98,9 +120,13 @@ func (c *Core) handlePollResponse(from NodeID, incarnation uint64, response poll
 		return
 	}
 	current.responses[from], current.incarnations[from] = response, incarnation
-	if len(current.responses) < len(current.voters) {
-		return
+	if len(current.responses) == len(current.voters) {
+		c.concludePoll(current)
 	}
+}
+
+// concludePoll starts a unanimous election among the voters that have answered, unless there is an obstacle.
+func (c *Core) concludePoll(current *poll) {
 	outcome := c.findPollObstacle(current)
 	c.endPoll(outcome)
 	if outcome != "" || !c.canCampaign() || !slices.Equal(current.voters, c.cluster.GetVoterIDs()) {
@@ -109,6 +135,13 @@ func (c *Core) handlePollResponse(from NodeID, incarnation uint64, response poll
 	highestTerm := c.term
 	for _, response := range current.responses {
 		highestTerm = max(highestTerm, response.Term)
+	}
+	if len(current.voters) == 1 && c.known.GetFinalClusterID() != 0 {
+		// If the disk is old, the next terms may be in use elsewhere. A random one keeps each (index, term) unique.
+		highestTerm += c.Random.Uint64N(maxTermJump)
+	}
+	if len(current.responses) < len(current.voters) {
+		c.Logger.Warn("--trust-disk continues without the silent voters", "present_voters", fmt.Sprint(sortedKeys(current.responses)))
 	}
 	c.Logger.Info("starting a unanimous election because verified voters are not a majority", "term", highestTerm+2)
 	c.recovery.campaign = &unanimousCampaign{term: highestTerm + 2, incarnations: current.incarnations, grants: map[NodeID]*raftpb.Message{}}
@@ -120,8 +153,9 @@ func (c *Core) handlePollResponse(from NodeID, incarnation uint64, response poll
 func (c *Core) findPollObstacle(complete *poll) string {
 	var verifiedCount int
 	var damaged []NodeID
-	newest := complete.voters[0]
-	for _, id := range complete.voters {
+	present := sortedKeys(complete.responses)
+	newest := present[0]
+	for _, id := range present {
 		response := complete.responses[id]
 		if response.IsLeader {
 			return "waiting for the leader " + c.known.DescribeMember(id)
@@ -130,7 +164,7 @@ func (c *Core) findPollObstacle(complete *poll) string {
 			verifiedCount++
 		}
 		// A member whose log ends at BaseIndex was restored again, or has received no entry of this cluster.
-		if response.IsDamaged || (c.known.GetFinalClusterID() != 0 && response.LastEntry.Index <= c.known.BaseIndex) {
+		if response.IsDamaged || (c.known.GetFinalClusterID() != 0 && c.known.BaseIndex != 0 && response.LastEntry.Index <= c.known.BaseIndex) {
 			damaged = append(damaged, id)
 		}
 		if isOlder(complete.responses[newest].LastEntry, response.LastEntry) {
@@ -146,6 +180,12 @@ func (c *Core) findPollObstacle(complete *poll) string {
 			c.describeMembers(damaged), c.known.DescribeMember(newest))
 	case newest != c.id:
 		return fmt.Sprintf("waiting for %s, which has the newest log, to start an election", c.known.DescribeMember(newest))
+	case !c.enforcesRule(ruleWaitForCallers):
+	case c.lacksCommittedEntry() || (len(complete.voters) == 1 && c.recovery.isFormerSoleVoter):
+		return "the data directory is old, because another member has committed entries that it lacks; waiting for a leader. " +
+			"If no voter has those entries, restore a backup, or restart the member with the newest log with --force-new-cluster"
+	case len(complete.voters) == 1 && c.now < c.ElectionTicks && !c.HasWaitedForCallers:
+		return waitingForCallers
 	}
 	return ""
 }
@@ -167,6 +207,9 @@ func (c *Core) describeSilentVoters(incomplete *poll) string {
 	}
 	if verifiedCount == len(incomplete.responses) {
 		return reason + ", and a majority is needed. If the others are lost for good, restart this member with --force-new-cluster"
+	}
+	if c.TrustDisk && !c.isDamaged() {
+		return reason + ". With --trust-disk on a majority of undamaged voters, they continue once each has waited for a minute"
 	}
 	return reason + ", and without a verified majority every voter must return. " +
 		"If no data directory was replaced by an older copy, restart the unverified members with --trust-disk"

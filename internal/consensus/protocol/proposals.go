@@ -299,13 +299,15 @@ func (c *Core) proposeEntries() {
 			count++
 		}
 		leading.entryBuffer = data
-		if c.raft.Propose(data) != nil {
+		isOverLimit := leading.unappliedBytes > 0 && leading.unappliedBytes+len(data) > c.Limits.UnappliedBytes
+		if isOverLimit || c.raft.Propose(data) != nil {
 			// Too much is unapplied, or leadership is being transferred.
 			leading.isProposingBlocked = true
 			return
 		}
 		leading.queue = slices.Delete(leading.queue, 0, count)
 		leading.queueBytes -= len(data) - 1
+		leading.unappliedBytes += len(data)
 		leading.lastProposedAt, leading.isEntryDelayed = c.now, c.host.StartEntryDelay()
 		c.drainReady()
 	}

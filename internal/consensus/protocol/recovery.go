@@ -10,8 +10,13 @@ import (
 // member is Recovering: it neither votes nor serves until it has applied an
 // entry that was committed without it. docs/formats/peer.md lists the rules.
 type recoveryState struct {
-	isVerified        bool
-	hasInvalidWitness bool
+	isVerified bool
+	// hasLostData is true if the witness is invalid, or the log has been refilled from empty without becoming Verified.
+	hasLostData bool
+	// isFormerSoleVoter is true once a peer has shown that the configuration in which this member votes alone is obsolete.
+	isFormerSoleVoter bool
+	// lastLeaderAt is the last tick at which a leader was known.
+	lastLeaderAt int64
 	// barrier is non-nil once this incarnation is admitted.
 	barrier *raftlog.EntryID
 	// isVerifying is true once the write of a new token is queued.
@@ -28,7 +33,7 @@ type recoveryState struct {
 // isDamaged reports whether the member is known to have lost data. A founder
 // that has not received its first entry has an empty log too, but no cluster ID.
 func (c *Core) isDamaged() bool {
-	return !c.recovery.isVerified && (c.recovery.hasInvalidWitness || (c.lastEntry.Index == 0 && c.known.ClusterID != 0))
+	return !c.recovery.isVerified && (c.recovery.hasLostData || (c.lastEntry.Index == 0 && c.known.ClusterID != 0))
 }
 
 // followsTerm reports whether the member may take entries from the leader of term.
@@ -128,6 +133,6 @@ func (c *Core) advanceRecovery() {
 
 func (c *Core) becomeVerified() {
 	c.Logger.Info("the data directory is verified", "applied_index", c.applied.Index)
-	c.recovery.isVerified, c.recovery.hasInvalidWitness = true, false
+	c.recovery.isVerified, c.recovery.hasLostData = true, false
 	c.sendStatus()
 }

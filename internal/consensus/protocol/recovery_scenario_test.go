@@ -285,6 +285,9 @@ func wipeFounder(s *simulation, m []*machine) {
 	s.waitUntil("the founder has replayed its old configuration", func() bool { return founder.store.clusterState != nil })
 	s.separate(routeDrop, founder)
 	s.requireNoAnswers(founder)
+	founder.kill()
+	founder.start()
+	s.requireNoAnswers(founder)
 }
 
 func restoreCopiesAcrossMembership(s *simulation, m []*machine) {
@@ -311,4 +314,80 @@ func addVoterThatNeverStarts(s *simulation, m []*machine) {
 	m[0].commitWrites(1, 10)
 	err := m[0].changeMembership(membership.Change{Kind: membership.ChangePromote, Member: membership.Member{ID: s.machines[2].id}})
 	s.check(errors.Is(err, membership.ErrLearnerNotReady), "promotion returns %v", err)
+}
+
+// wipeVotersInSequence leaves two wiped voters with a prefix of the log, and then wipes the last holder of a write.
+func wipeVotersInSequence(s *simulation, m []*machine) {
+	m[0].commitWrites(6, 400)
+	s.separate(routeDrop, m[3], m[4])
+	m[0].commitWrites(1, 10)
+	applyToAll((*machine).wipeDirectory, m[1], m[2])
+	applyToAll((*machine).cutPower, m...)
+	s.router = deliverAll
+	s.routeIf(routeDrop, func(_, to *machine, message Message) bool {
+		return hasRaftType(message, raftpb.MsgApp) && to.GetLastIndex() > 0
+	})
+	s.startAll()
+	s.waitUntil("the wiped voters have their first entries", func() bool { return m[1].GetLastIndex() > 0 && m[2].GetLastIndex() > 0 })
+	intact := m[0].copyDirectory()
+	m[0].wipeDirectory()
+	s.router = deliverAll
+	m[0].start()
+	s.requireNoAnswers(m...)
+	s.requireReason(m[3], "a majority of the voters has an empty or old data directory")
+	m[0].replaceDirectory(intact)
+}
+
+// rebootWithTrustedOldDisk commits a write without lacking, and then rolls m[1] back.
+func (s *simulation) rebootWithTrustedOldDisk(lacking ...*machine) {
+	m := s.machines
+	image := m[1].copyDirectory()
+	s.separate(routeDrop, lacking...)
+	m[0].commitWrites(1, 10)
+	m[1].replaceDirectory(image)
+	applyToAll((*machine).cutPower, m...)
+	applyToAll(func(m *machine) { m.trustsDisk = true }, m...)
+	s.router = deliverAll
+}
+
+func trustDisksWithLateVoter(s *simulation, m []*machine) {
+	s.rebootWithTrustedOldDisk(m[2])
+	m[1].start()
+	s.runFor(2 * trustDiskTime)
+	m[2].start()
+	s.runWithRequests(trustDiskTime-2*electionTime, m...)
+}
+
+func trustDisksWithNewerMinority(s *simulation, m []*machine) {
+	s.rebootWithTrustedOldDisk(m[3], m[4])
+	m[2].trustsDisk = false
+	applyToAll((*machine).start, m[1:]...)
+	m[4].commitWrites(1, 10)
+}
+
+// returnToFormerWitnesses moves two members to other hosts, where each applies change to its directory, and back.
+func returnToFormerWitnesses(change func(*machine)) func(*simulation, []*machine) {
+	return func(s *simulation, m []*machine) {
+		m[0].commitWrites(100, 10)
+		first, second := m[0].witness, m[1].witness
+		for _, moved := range m[:2] {
+			moved.cutPower()
+			change(moved)
+			s.healAndVerify()
+		}
+		applyToAll((*machine).kill, m[0], m[1])
+		m[0].witness, m[1].witness = first, second
+	}
+}
+
+func changeMembershipAtUnappliedLimit(s *simulation, m []*machine) {
+	s.runFor(2 * electionTime)
+	lastIndex := m[0].GetLastIndex()
+	s.routeIf(routeHold, func(_, _ *machine, message Message) bool { return hasRaftType(message, raftpb.MsgAppResp) })
+	m[0].propose(s.limits.UnappliedBytes)
+	s.runFor(tickTime)
+	s.router = deliverAll
+	s.releaseHeld()
+	err := m[0].changeMembership(newAddChange(1, true))
+	s.check(err == nil && m[0].GetLastIndex() == lastIndex+2, "the change returns %v after %d entries", err, m[0].GetLastIndex()-lastIndex)
 }

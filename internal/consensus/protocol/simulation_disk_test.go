@@ -50,6 +50,8 @@ type simulatedDisk struct {
 	crashCountdown int
 	// unreadableIndex fails the reads that start at it.
 	unreadableIndex uint64
+	// runsSecondCluster exempts the machine from the checks of the one history.
+	runsSecondCluster bool
 }
 
 func (d *simulatedDisk) checkCrash() error {
@@ -153,7 +155,9 @@ func (d *simulatedDisk) Apply(entries []CommittedEntry) error {
 				d.store.hash = crc64.Update(d.store.hash, d.simulation.hashTable, entry.Requests[i].Data)
 				entry.Requests[i].Result = entry.Index
 			}
-			d.simulation.recordApplied(entry, d.store.hash)
+			if !d.runsSecondCluster {
+				d.simulation.recordApplied(entry, d.store.hash)
+			}
 		}
 	})
 }

@@ -48,9 +48,14 @@ func (p *process) flush() {
 		m.isRemoved, m.hasLostData = true, false
 		return
 	}
+	if cause, isSecondCluster := errors.AsType[*SecondClusterError](c.err); isSecondCluster && m.runsSecondCluster {
+		p.runWorker(func() error { return p.disk.RecordSecondCluster(cause) })
+		m.kill()
+		return
+	}
 	s.check(c.err == nil, "%s has failed: %v", m.name, c.err)
 	m.hasLostData = m.hasLostData && !c.recovery.isVerified
-	if c.leading != nil {
+	if c.leading != nil && !m.runsSecondCluster {
 		if s.leaderByTerm[c.term] == 0 {
 			s.leaderByTerm[c.term] = c.Incarnation
 			s.statistics.elections++
@@ -102,7 +107,7 @@ func (p *process) bootstrap(descriptions map[NodeID]Description, startTime int64
 		m.isRemoved, m.hasLostData = true, false
 		return
 	}
-	bootstrap := Bootstrap{Initial: m.initial, PeerURLs: m.peerURLs, IsNew: !m.joinsExisting, LeftoverWitness: m.witness}
+	bootstrap := Bootstrap{Initial: m.initial, PeerURLs: m.peerURLs, IsNew: !m.joinsExisting, HasForceFlag: p.config.ForceNewCluster, LeftoverWitness: m.witness}
 	for _, peer := range s.machines {
 		delete(descriptions, peer.id)
 		_, isKnown := m.initial.GetMember(peer.id)
@@ -178,7 +183,8 @@ func (s *simulation) isReachable(a, b *machine) bool {
 func (p *process) connect(peer *process) {
 	for _, pair := range [][2]*process{{p, peer}, {peer, p}} {
 		dialer, acceptor := pair[0], pair[1]
-		if err := CheckPeer(acceptor.core.known, NewCredentials(dialer.core.id, dialer.core.known)); err != nil {
+		err := acceptor.core.AuthorizePeer(dialer.core.GetCredentials())
+		if err != nil || dialer.core.AuthorizePeer(acceptor.core.GetCredentials()) != nil {
 			delete(acceptor.confirmed, dialer.core.id)
 			if errors.Is(err, ErrMemberRemoved) {
 				dialer.schedule(1, dialer.core.HandleRemoval)
@@ -207,6 +213,7 @@ func (p *process) Send(to NodeID, message Message) {
 	}
 	deliver := func() {
 		if receiver := target.process; receiver != nil && receiver.confirmed[p.machine.id] != 0 {
+			s.check(target.runsSecondCluster == p.machine.runsSecondCluster, "%s has received a message of another cluster", target.name)
 			decoded, err := DecodeMessage(encoded)
 			s.check(err == nil, "%v", err)
 			receiver.schedule(0, func() { receiver.core.Step(p.machine.id, p.config.Incarnation, decoded) })

@@ -21,6 +21,7 @@ const (
 	tickTime      = 100
 	electionTicks = 5 * TicksPerHeartbeat
 	electionTime  = electionTicks * tickTime
+	trustDiskTime = 60 * electionTime
 )
 
 type event struct {
@@ -274,7 +275,7 @@ func (m *machine) start() {
 		Name: m.name, Incarnation: s.random.Uint64() | 1, ElectionTicks: electionTicks, RequestTicks: 7 * electionTicks,
 		MaxFormat: cmp.Or(m.maxFormat, version.MaxFormat), GetRevisionFloor: func() int64 { return 1 },
 		Limits: s.limits, Retention: s.retention, MaxLearnerCount: 2, TrustDisk: m.trustsDisk, ForceNewCluster: m.forcesNewCluster,
-		Random: s.random, Logger: s.newLogger(m.name), omittedRule: s.omittedRule,
+		TrustDiskTicks: trustDiskTime / tickTime, Random: s.random, Logger: s.newLogger(m.name), omittedRule: s.omittedRule,
 	}}
 	p.config.Logger.Info("process starts", "id", m.id)
 	m.process, m.forcesNewCluster = p, false

@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"fmt"
+	"strings"
 
 	"levee.example/levee/internal/consensus/membership"
 )
@@ -54,6 +55,14 @@ func (c *Core) GetStatus() Status {
 }
 
 func (c *Core) getWaitingReason() string {
+	reason := c.findWaitingReason()
+	if c.ForceNewCluster && strings.Contains(reason, "--force-new-cluster") {
+		reason += ". " + forceFlagAdvice
+	}
+	return reason
+}
+
+func (c *Core) findWaitingReason() string {
 	switch {
 	case c.known.IsRemoved(c.id):
 		return "this member was removed from the cluster: empty its data directory and add it again"

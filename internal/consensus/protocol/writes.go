@@ -156,6 +156,11 @@ func (c *Core) FinishApply(result ApplyResult) {
 	c.releaseReads()
 	if c.leading != nil {
 		c.leading.isProposingBlocked = false
+		for _, entry := range result.entries {
+			if entry.GetTerm() == c.term && entry.GetType() == raftpb.EntryNormal {
+				c.leading.unappliedBytes -= len(entry.Data)
+			}
+		}
 	}
 }
 

@@ -145,11 +145,12 @@ peer-transport-security:
   auto-tls: false
 `
 	for _, variant := range []string{content, "\ufeff" + strings.ReplaceAll(content, "\n", "\r\n")} {
-		config, notices, err := resolveConfig(t, "--name=from-flag --memory-budget=1234567891 --trust-disk --config-file="+writeFile(t, variant))
+		config, notices, err := resolveConfig(t, "--name=from-flag --memory-budget=1234567891 --trust-disk --force-new-cluster --config-file="+writeFile(t, variant))
 		require.NoError(t, err)
 		require.Equal(t, "from-file", config.Name)
 		require.EqualValues(t, 1234567891, config.MemoryBudgetBytes)
 		require.True(t, config.TrustDisk)
+		require.True(t, config.ForceNewCluster)
 		require.EqualValues(t, 8<<30, config.QuotaBytes)
 		require.Equal(t, 5*time.Second, config.ProgressNotifyInterval)
 		require.Equal(t, time.Second, config.KeepaliveMinTime)

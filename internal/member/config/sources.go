@@ -125,7 +125,8 @@ func formatSetting(value any) string {
 }
 
 // loadFile returns the settings of the file that flags names. As in etcd, the
-// file replaces etcd's flags and variables. Levee's own flags still apply.
+// file replaces etcd's flags and variables. Levee's own flags still apply, and so does
+// --force-new-cluster, which is meant for one start and does not belong in a file.
 func loadFile(flags *pflag.FlagSet, path string) (config *Config, fileFlags *pflag.FlagSet, notices []string, err error) {
 	fileFlags = pflag.NewFlagSet(path, pflag.ContinueOnError)
 	config = Bind(fileFlags)
@@ -133,7 +134,7 @@ func loadFile(flags *pflag.FlagSet, path string) (config *Config, fileFlags *pfl
 		return nil, nil, nil, fmt.Errorf("--config-file %s: %w", path, err)
 	}
 	flags.Visit(func(flag *pflag.Flag) {
-		if _, isOwn := flag.Annotations[leveeAnnotation]; isOwn {
+		if _, isOwn := flag.Annotations[leveeAnnotation]; isOwn || flag.Name == "force-new-cluster" {
 			if size, isSize := flag.Value.(*ByteSize); isSize {
 				// The text of a size is rounded.
 				*fileFlags.Lookup(flag.Name).Value.(*ByteSize) = *size

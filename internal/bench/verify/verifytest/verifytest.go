@@ -98,7 +98,12 @@ func StartTestbed(t *testing.T, options testbed.Options) *testbed.Testbed {
 // StartCluster starts a testbed and a session.
 func StartCluster(t *testing.T, options testbed.Options) *Cluster {
 	t.Helper()
-	started := StartTestbed(t, options)
+	return RecordCluster(t, StartTestbed(t, options))
+}
+
+// RecordCluster starts a session on a running testbed.
+func RecordCluster(t *testing.T, started *testbed.Testbed) *Cluster {
+	t.Helper()
 	session, err := verify.StartSession(t.Context(), verify.SessionOptions{GetEndpoints: started.GetEndpoints, RecoveryTimeout: Timeout})
 	require.NoError(t, err)
 	t.Cleanup(session.Close)
