@@ -78,6 +78,8 @@ type Node struct {
 	latencySample latencySample
 	// hasMetOwnCluster is true once a peer of this member's cluster has connected.
 	hasMetOwnCluster bool
+	// peerProposalLimits holds the MaxProposalBytes of each peer's last handshake.
+	peerProposalLimits map[NodeID]int
 	// duplicateReason is set from a peer's refusal of this process as a duplicate until a peer accepts it.
 	duplicateReason string
 }
@@ -144,7 +146,7 @@ func newNode(options Options) *Node {
 		config.Retention = protocol.NewUnlimitedRetentionPolicy()
 	}
 	n := &Node{
-		options: options, config: config,
+		options: options, config: config, peerProposalLimits: map[NodeID]int{},
 		storage: protocol.Storage{Log: options.Log, StateMachine: options.StateMachine, Identity: options.Identity},
 		serving: make(chan struct{}), done: make(chan struct{}), closeWitness: func() error { return nil },
 		appendWork: make(chan *protocol.AppendWork, 1), applyWork: make(chan uint64, 1),
@@ -161,8 +163,8 @@ func newNode(options Options) *Node {
 		Listeners: options.PeerListeners, ServerTLS: options.PeerServerTLS, GetClientTLS: options.GetPeerClientTLS,
 		AdvertiseURLs: options.AdvertisePeerURLs, Incarnation: config.Incarnation,
 		Timeout: max(3*options.ElectionTimeout, 2*time.Second), RetryInterval: 2 * options.HeartbeatInterval,
-		// The margin admits the messages of a member with a larger budget or request limit.
-		MaxMessageBytes: 2*options.getMaxProposalBytes() + 32<<20,
+		// The limit is equal on all members, because a follower that refused an entry would never get past it.
+		MaxMessageBytes: maxProposalBytes + peerMessageMarginBytes,
 		MaxQueuedBytes:  2 * (config.Limits.WindowBytes + config.Limits.InFlightBytes + options.getMaxProposalBytes()),
 		Handler:         (*peerHandler)(n), LinkObserver: options.Pacer, Logger: options.Logger, Registerer: options.Registerer,
 	})

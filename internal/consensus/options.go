@@ -30,6 +30,13 @@ const (
 	defaultTrustDiskTimeout       = time.Minute
 )
 
+const (
+	// maxProposalBytes limits a request, whatever the options are.
+	maxProposalBytes = 1 << 30
+	// peerMessageMarginBytes is what every release accepts in a peer message beyond its largest request.
+	peerMessageMarginBytes = 32 << 20
+)
+
 // Values of Options.InitialClusterState.
 const (
 	ClusterStateNew      = "new"
@@ -139,4 +146,9 @@ func (o *Options) getTickInterval() time.Duration {
 	return o.HeartbeatInterval / protocol.TicksPerHeartbeat
 }
 
-func (o *Options) getMaxProposalBytes() int { return 2 * o.MaxRequestBytes }
+func (o *Options) getMaxProposalBytes() int { return min(2*o.MaxRequestBytes, maxProposalBytes) }
+
+// getMaxPeerProposalBytes returns the largest request that a member with a higher MaxRequestBytes may propose.
+func (o *Options) getMaxPeerProposalBytes() int {
+	return max(o.getMaxProposalBytes(), int(o.MemoryBytes))
+}

@@ -1,11 +1,13 @@
 package consensus
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"net"
+	"time"
 
 	"levee.example/levee/internal/consensus/protocol"
 	"levee.example/levee/internal/peer"
@@ -24,7 +26,7 @@ func (h *peerHandler) GetCredentials() peer.Credentials {
 	history, _ := json.Marshal(own.History) // It has only integers.
 	return peer.Credentials{
 		NodeID: uint64(own.NodeID), ClusterID: own.ClusterID, BootstrapID: own.BootstrapID, History: history,
-		HasLeader: h.view.Load().leader != 0, MaxFormat: h.config.MaxFormat,
+		HasLeader: h.view.Load().leader != 0, MaxFormat: h.config.MaxFormat, MaxProposalBytes: h.options.getMaxPeerProposalBytes(),
 	}
 }
 
@@ -53,6 +55,7 @@ func (h *peerHandler) Authorize(credentials peer.Credentials, urls []string) *pe
 		if err := protocol.CheckPeerFormat(n.core.GetKnownCluster(), credentials.MaxFormat); err != nil {
 			return &peer.Refusal{Code: peer.RefusalOldFormat, Reason: err.Error()}
 		}
+		n.peerProposalLimits[presented.NodeID] = cmp.Or(credentials.MaxProposalBytes, peerMessageMarginBytes)
 		return nil
 	case errors.Is(err, ErrMemberRemoved):
 		return &peer.Refusal{Code: peer.RefusalRemoved, Reason: err.Error()}
@@ -116,6 +119,12 @@ func (h *peerHandler) HandleDisconnected(id uint64, lane peer.Lane) {
 		}
 		n.unlock()
 	}
+}
+
+func (h *peerHandler) HandleRoundTrip(id uint64, roundTrip time.Duration) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.core.SetPeerRoundTrip(NodeID(id), int64(roundTrip/h.options.getTickInterval())+1)
 }
 
 func (h *peerHandler) HandleMessages(sender peer.Credentials, incarnation uint64, encoded [][]byte) error {

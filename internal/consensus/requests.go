@@ -61,6 +61,10 @@ func (n *Node) proposeData(ctx context.Context, data []byte) (any, error) {
 	if err := n.lockServingCore(ctx); err != nil {
 		return nil, err
 	}
+	if err := n.checkPeerLimitsLocked(len(data)); err != nil {
+		n.unlock()
+		return nil, err
+	}
 	proposal := n.proposals.Get().(*protocol.Proposal)
 	proposal.Data = data
 	n.entryPacer.recordRequest(time.Now())
@@ -80,6 +84,21 @@ func (n *Node) proposeData(ctx context.Context, data []byte) (any, error) {
 	proposal.Data, proposal.Result, proposal.Err = nil, nil, nil
 	n.proposals.Put(proposal)
 	return result, err
+}
+
+// checkPeerLimitsLocked refuses a request that another member has too little memory to replicate.
+func (n *Node) checkPeerLimitsLocked(sizeBytes int) error {
+	if sizeBytes <= n.config.Limits.BatchBytes {
+		return nil
+	}
+	for _, member := range n.core.GetKnownCluster().Members {
+		if limitBytes, isKnown := n.peerProposalLimits[member.ID]; isKnown && sizeBytes > limitBytes {
+			n.options.Logger.Warn("refusing a request that is too large for the --memory-budget and --max-request-bytes of another member",
+				"member", member.ID, "request_bytes", sizeBytes, "limit_bytes", limitBytes)
+			return fmt.Errorf("%w: %d bytes exceed the limit of %d on member %s", ErrRequestTooLarge, sizeBytes, limitBytes, member.ID)
+		}
+	}
+	return nil
 }
 
 // abandonProposal returns nil if the proposal has completed in the meantime.

@@ -169,6 +169,7 @@ func (t *Transport) receiveMessages(r *remote, greeting hello, connection net.Co
 		if isEcho {
 			sendTime, receiveTime := time.Duration(binary.LittleEndian.Uint64(payload)), time.Since(startTime)
 			r.metrics.roundTrip.Observe((receiveTime - sendTime).Seconds())
+			t.options.Handler.HandleRoundTrip(r.id, receiveTime-sendTime)
 			if probeRequests != nil {
 				peerTime := time.Duration(binary.LittleEndian.Uint64(payload[pingSizeBytes:]))
 				t.options.LinkObserver.ObserveLinkDelay(estimator.addEcho(sendTime, peerTime, receiveTime))

@@ -41,7 +41,7 @@ type Link struct {
 	session *session
 }
 
-// session is one connection of a Link. The Link's mutex protects queue, queuedBytes and isWriting.
+// session is one connection of a Link. The Link's mutex protects queue, its sizes and isWriting.
 type session struct {
 	connection net.Conn
 	// socket is nil for TLS, whose writes can block.
@@ -51,6 +51,8 @@ type session struct {
 
 	queue       frameBuffer
 	queuedBytes int
+	// largestBytes is the size of the largest message since the queue was last empty.
+	largestBytes int
 	// isWriting is true while one goroutine owns the fields below.
 	isWriting bool
 
@@ -118,7 +120,7 @@ func (l *Link) enqueueFrame(flags uint32, pieces []Piece) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	s := l.session
-	if s != nil && s.queuedBytes > l.limitBytes {
+	if s != nil && s.queuedBytes-s.largestBytes > l.limitBytes {
 		// Closing tells both ends that messages were lost, which dropping one message would not.
 		closeConnection(s.connection)
 		s, l.session = nil, nil
@@ -138,6 +140,9 @@ func (l *Link) enqueueFrame(flags uint32, pieces []Piece) bool {
 		}
 	}
 	queue.sizeBytes += frameHeaderSizeBytes + sizeBytes
+	if s.queuedBytes == 0 || sizeBytes > s.largestBytes {
+		s.largestBytes = sizeBytes
+	}
 	s.queuedBytes += frameHeaderSizeBytes + sizeBytes
 	return true
 }

@@ -40,6 +40,8 @@ type Credentials struct {
 	HasLeader                      bool
 	// MaxFormat is the highest cluster format version that the member supports.
 	MaxFormat version.Format
+	// MaxProposalBytes is the largest request of another member that fits into this member's memory. Release 0.1.0 omits it.
+	MaxProposalBytes int `json:",omitempty"`
 	// History is opaque to the transport.
 	History json.RawMessage `json:",omitempty"`
 }
@@ -58,6 +60,8 @@ type Handler interface {
 	SetIncarnation(id, incarnation uint64)
 	HandleConnected(id uint64, lane Lane)
 	HandleDisconnected(id uint64, lane Lane)
+	// HandleRoundTrip reports the round-trip time of a ping on either lane of member id.
+	HandleRoundTrip(id uint64, roundTrip time.Duration)
 	// HandleMessages owns each message, but not the slice. An error closes the connection.
 	HandleMessages(sender Credentials, incarnation uint64, messages [][]byte) error
 	// HandleStream serves the other end of OpenStream. The stream is closed when it returns.
@@ -89,7 +93,7 @@ type Options struct {
 	RetryInterval time.Duration
 	// MaxMessageBytes limits a received message.
 	MaxMessageBytes int
-	// MaxQueuedBytes limits the send queue of one connection, which is closed when it is exceeded.
+	// MaxQueuedBytes limits the send queue of one connection, apart from its largest message. Exceeding it closes the connection.
 	MaxQueuedBytes int
 	Handler        Handler
 	// LinkObserver, which may be nil, learns of queues on the way to other machines.

@@ -88,6 +88,8 @@ func (p *testPeer) HandleDisconnected(_ uint64, lane Lane) {
 	sendIfPossible(p.disconnected[lane], struct{}{})
 }
 
+func (*testPeer) HandleRoundTrip(uint64, time.Duration) {}
+
 const removedID = 13
 
 func (p *testPeer) Authorize(peer Credentials, _ []string) *Refusal {

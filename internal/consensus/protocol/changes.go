@@ -216,6 +216,7 @@ func (c *Core) sendStatus() {
 	}
 	status := followerStatus{Term: c.term, AppliedIndex: c.applied.Index, IsVerified: c.recovery.isVerified, IsRelayed: c.relay.source != 0, DiskSpace: c.diskSpace}
 	status.MaxFormat = c.MaxFormat
+	status.QuorumRoundTripTicks = c.getQuorumRoundTripTicks()
 	attributes := membership.Member{Name: c.Name, ClientURLs: c.ClientURLs}
 	if self, _ := c.known.GetMember(c.id); c.recovery.isVerified && !isPublished(self, attributes) {
 		status.Attributes = &attributes
@@ -232,6 +233,7 @@ func (c *Core) handleFollowerStatus(from NodeID, status followerStatus) {
 	process.appliedIndex = max(process.appliedIndex, status.AppliedIndex)
 	process.maxFormat = version.ResolveFormat(status.MaxFormat)
 	c.leading.getFollower(from).diskSpace = diskSpaceReport{space: status.DiskSpace, receivedAt: c.now}
+	process.quorumRoundTripTicks = status.QuorumRoundTripTicks
 	c.assignRelay(from, status)
 	if status.Attributes != nil {
 		c.queueOwnChange(membership.ChangePublish, membership.Member{ID: from, Name: status.Attributes.Name, ClientURLs: status.Attributes.ClientURLs})

@@ -70,6 +70,8 @@ type peerState struct {
 	incarnation uint64
 	// committed is the newest entry of the History in the peer's last handshake.
 	committed raftlog.EntryID
+	// roundTripTicks is zero until the current connections have been measured.
+	roundTripTicks int64
 	// isSendingSnapshot is true between Host.StartSnapshot and FinishSnapshot.
 	isSendingSnapshot bool
 }
@@ -181,6 +183,7 @@ func (c *Core) HandleConnected(id NodeID) {
 
 // HandleDisconnected reports that the connection to id has failed.
 func (c *Core) HandleDisconnected(id NodeID) {
+	c.SetPeerRoundTrip(id, 0)
 	if c.leading != nil {
 		c.leading.getFollower(id).process.activeUntil = c.now
 	} else if id == c.leader {

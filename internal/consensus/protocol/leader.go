@@ -10,9 +10,6 @@ import (
 	"levee.example/levee/internal/version"
 )
 
-// applyStallElectionTimeouts is how long one apply step may run before the leader hands over.
-const applyStallElectionTimeouts = 5
-
 // leaderState is discarded when the term or the role changes.
 type leaderState struct {
 	// firstIndex is the first entry of this term.
@@ -39,6 +36,7 @@ type leaderState struct {
 
 	reads        leaderReadState
 	relaySources relaySources
+	handOver     handOverState
 
 	changeQueue []queuedChange
 	// changeIndex is the last membership change that may be unapplied.
@@ -67,6 +65,8 @@ type followerProcess struct {
 	activeUntil  int64
 	isVerified   bool
 	appliedIndex uint64
+	// quorumRoundTripTicks is that of the last status.
+	quorumRoundTripTicks int64
 	// maxFormat is zero until the process has sent a status.
 	maxFormat version.Format
 	// barrierIndex is the entry that this process must apply to become Verified, or zero.
@@ -133,6 +133,7 @@ func (c *Core) tickLeader() {
 	if c.leading == nil {
 		return
 	}
+	c.handOverIfLinksAreSlow()
 	if c.now%TicksPerHeartbeat == 0 {
 		c.promoteJoiningMembers()
 		c.chooseRelaySources()
@@ -225,37 +226,19 @@ func (c *Core) TransferLeadership(transferee NodeID) (NodeID, error) {
 }
 
 // chooseSuccessor returns the other verified, responsive voter that has applied the most, or zero.
-func (c *Core) chooseSuccessor() (successor NodeID) {
+func (c *Core) chooseSuccessor() NodeID {
+	return c.chooseSuccessorAmong(func(*followerProcess) bool { return true })
+}
+
+func (c *Core) chooseSuccessorAmong(isEligible func(*followerProcess) bool) (successor NodeID) {
 	var highestIndex uint64
 	for _, id := range c.cluster.GetVoterIDs() {
 		progress, _ := c.getProgress(id)
 		// The sum prefers a member that has both stored and applied the most.
 		index := progress.Match + c.leading.getFollower(id).process.appliedIndex
-		if id != c.id && c.isVerifiedAndResponsive(id) && index > highestIndex {
+		if id != c.id && c.isVerifiedAndResponsive(id) && isEligible(&c.leading.getFollower(id).process) && index > highestIndex {
 			successor, highestIndex = id, index
 		}
 	}
 	return successor
-}
-
-// handOverIfStalled transfers leadership if this member's disk is stuck and another member is ahead.
-// Heartbeats do not need the disk, so no election would happen otherwise.
-func (c *Core) handOverIfStalled() {
-	isLogStalled := c.writes.running != nil && c.now-c.writes.appendStartedAt >= c.ElectionTicks
-	isApplyStalled := c.writes.isApplying && c.now-c.writes.applyStartedAt >= applyStallElectionTimeouts*c.ElectionTicks
-	if !isLogStalled && !isApplyStalled {
-		return
-	}
-	successor := c.chooseSuccessor()
-	if successor == 0 || c.raft.BasicStatus().LeadTransferee != 0 {
-		return
-	}
-	// If every member is equally slow, a transfer gains nothing.
-	if c.leading.getFollower(successor).process.appliedIndex <= c.applied.Index {
-		return
-	}
-	c.Logger.Warn("handing leadership over because the disk is stalled", "successor", successor,
-		"is_log_stalled", isLogStalled, "is_apply_stalled", isApplyStalled)
-	c.raft.TransferLeader(uint64(successor))
-	c.drainReady()
 }

@@ -66,6 +66,8 @@ type followerStatus struct {
 	// MaxFormat is the highest cluster format version that the sender supports.
 	MaxFormat version.Format `json:",omitempty"`
 	DiskSpace DiskSpace      `json:",omitempty"`
+	// QuorumRoundTripTicks is the sender's round-trip time to a majority, or zero if it is unknown.
+	QuorumRoundTripTicks int64 `json:",omitempty"`
 	// Attributes is set while the cluster state lacks the sender's name or client URLs.
 	Attributes *membership.Member `json:",omitempty"`
 }

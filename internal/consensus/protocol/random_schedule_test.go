@@ -91,7 +91,7 @@ func (f *faultInjector) issueRequests() {
 
 func (f *faultInjector) injectFault() {
 	m := f.pickMachine()
-	switch f.random.IntN(22) {
+	switch f.random.IntN(23) {
 	case 0:
 		m.kill()
 		for _, peer := range f.machines {
@@ -134,6 +134,9 @@ func (f *faultInjector) injectFault() {
 		}
 	case 17:
 		f.resetConnections(m)
+	case 18:
+		m.linkDelay = f.random.Int64N(2 * electionTime)
+		f.schedule(10*electionTime, func() { m.linkDelay = 0 })
 	default:
 		f.router = deliverAll
 		f.releaseHeld()

@@ -154,6 +154,8 @@ func (p *process) tick() {
 		for _, member := range p.core.known.Members {
 			if peer := s.getMachine(member.ID); peer != m && peer.getCore() != nil && s.isReachable(m, peer) {
 				p.connect(peer.process)
+				roundTrip := 2 * (m.linkDelay + peer.linkDelay)
+				p.schedule(roundTrip, func() { p.core.SetPeerRoundTrip(peer.id, roundTrip/tickTime+1) })
 			}
 		}
 	}
@@ -223,7 +225,7 @@ func (p *process) Send(to NodeID, message Message) {
 		s.held = append(s.held, deliver)
 		return
 	}
-	s.schedule(s.drawDelay(), deliver)
+	s.schedule(p.machine.linkDelay+target.linkDelay+s.drawDelay(), deliver)
 	if s.isChosen(s.faultPercent) {
 		s.schedule(s.drawDelay(), deliver)
 	}
@@ -248,7 +250,7 @@ func (p *process) StartAppend(work *AppendWork) {
 }
 
 func (p *process) StartApply(throughIndex uint64) {
-	p.schedule(p.simulation.drawDelay(), func() {
+	p.schedule(p.machine.applyTime+p.simulation.drawDelay(), func() {
 		var result ApplyResult
 		if p.runWorker(func() (err error) { result, err = p.disk.Apply(throughIndex); return err }) {
 			p.schedule(1, func() { p.core.FinishApply(result) })

@@ -235,6 +235,8 @@ type machine struct {
 	isPaused, isDiskStalled                     bool
 	// syncTime is added to each write of the log.
 	syncTime int64
+	// applyTime is added to each apply step. linkDelay is added to each message from or to the machine.
+	applyTime, linkDelay int64
 	// hasLostData is true from a rollback or a wipe until the member is Verified.
 	hasLostData, isRemoved bool
 	bootstrapReason        string
@@ -365,6 +367,7 @@ func (s *simulation) healAndVerify() {
 	s.releaseHeld()
 	for _, m := range s.machines {
 		m.isPaused, m.isDiskStalled, m.syncTime, m.crashCountdown = false, false, 0, 0
+		m.applyTime, m.linkDelay = 0, 0
 	}
 	isMember := func(m *machine) bool { return !s.cluster.IsRemoved(m.id) && !m.isRemoved }
 	var nextStartTime int64

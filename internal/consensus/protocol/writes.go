@@ -23,6 +23,8 @@ type writeState struct {
 	applicableIndex                 uint64
 	isApplying                      bool
 	appendStartedAt, applyStartedAt int64
+	// applyThroughIndex is the last entry that the running apply step may reach.
+	applyThroughIndex uint64
 	// snapshot is non-nil from its offer until it is installed.
 	snapshot *incomingSnapshot
 }
@@ -130,7 +132,7 @@ func isSuperseded(response *raftpb.Message, later []*raftpb.Message) bool {
 
 func (c *Core) startApply() {
 	if !c.writes.isApplying && c.writes.snapshot == nil && c.writes.applicableIndex > c.applied.Index {
-		c.writes.isApplying, c.writes.applyStartedAt = true, c.now
+		c.writes.isApplying, c.writes.applyStartedAt, c.writes.applyThroughIndex = true, c.now, c.writes.applicableIndex
 		c.host.StartApply(c.writes.applicableIndex)
 	}
 }

@@ -1,0 +1,34 @@
+package consensus
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestUnequalRequestLimitsBlockNoWrite(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t)
+	c.configure = func(o *Options) { o.ElectionTimeout = DefaultElectionTimeout }
+	large, medium, small := c.newMember(), c.newMember(), c.newMember()
+	launchLarge := func() {
+		require.NoError(t, c.tryLaunch(large, func(o *Options) { o.MaxRequestBytes = 50_000_000 }))
+	}
+	launchLarge()
+	require.NoError(t, c.tryLaunch(medium, func(o *Options) { o.MemoryBytes = 64 << 20 }))
+	c.startMembers(small)
+	request := make([]byte, 40_000_000)
+	_, err := large.Propose(c.newContext(), request)
+	require.ErrorIs(t, err, ErrRequestTooLarge)
+	c.proposeRequests(small, 1, 10)
+
+	// The new process has not met the small member, which must still get past the entry when it returns.
+	c.killMembers(small, large)
+	launchLarge()
+	_, err = large.Propose(c.newContext(), request)
+	require.NoError(t, err)
+	c.killMembers(large)
+	c.startMembers(small)
+	c.proposeRequests(small, 1, 10)
+	c.requireConverged(3)
+}
