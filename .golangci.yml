@@ -96,6 +96,15 @@ linters:
           allow:
             - levee.example/levee/internal/consensus
             - levee.example/levee/internal/mvcc
+        space:
+          list-mode: lax
+          files: ["**/internal/space/**", "!$test"]
+          deny: *levee
+          allow:
+            - levee.example/levee/internal/budget
+            - levee.example/levee/internal/consensus
+            - levee.example/levee/internal/diskio
+            - levee.example/levee/internal/wait
         apply:
           list-mode: lax
           files: ["**/internal/apply/**", "!$test"]

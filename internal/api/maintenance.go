@@ -12,9 +12,9 @@ import (
 	"levee.example/levee/internal/version"
 )
 
-// DiskUsage describes the space that the log, the index and the values take.
+// DiskUsage describes how close a member is to the NOSPACE alarm.
 type DiskUsage struct {
-	// InUseBytes is SizeBytes without what Defragment would free.
+	// InUseBytes is the part of SizeBytes that uncompacted versions take.
 	SizeBytes, InUseBytes int64
 	// QuotaBytes is the size at which the NOSPACE alarm is raised.
 	QuotaBytes int64
@@ -75,7 +75,7 @@ func (s *Server) defragmentStore(ctx context.Context, _ *pb.DefragmentRequest) (
 	if err := s.Store.Defragment(ctx); err != nil {
 		return nil, err
 	}
-	// `etcdctl alarm disarm` usually follows at once, and the log counts toward the quota.
+	// `etcdctl alarm disarm` usually follows at once, and needs the free disk space.
 	if err := s.Node.DeleteUnneededSegments(); err != nil {
 		return nil, err
 	}

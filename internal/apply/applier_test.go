@@ -38,7 +38,7 @@ type testMember struct {
 	linearizableReadCount int
 }
 
-func newTestMember(t testing.TB, space SpaceOptions) *testMember {
+func newTestMember(t testing.TB) *testMember {
 	fileSystem := vfs.NewMem()
 	log, err := raftlog.Open(raftlog.Options{FS: fileSystem, Directory: "log"})
 	require.NoError(t, err)
@@ -48,7 +48,7 @@ func newTestMember(t testing.TB, space SpaceOptions) *testMember {
 	m := &testMember{t: t, log: log, timers: lease.NewTimers(0), term: 1}
 	applier, err := NewApplier(Options{Store: store, LeaseTimers: m.timers})
 	require.NoError(t, err)
-	m.Executor = NewExecutor(ExecutorOptions{Node: m, Applier: applier, Space: space})
+	m.Executor = NewExecutor(ExecutorOptions{Node: m, Applier: applier})
 	return m
 }
 
@@ -155,7 +155,7 @@ func newCompareAndSwap(key string, revision int64, value string) *pb.TxnRequest 
 }
 
 func TestOperationsSeeEarlierWritesButComparesDoNot(t *testing.T) {
-	m := newTestMember(t, SpaceOptions{})
+	m := newTestMember(t)
 	m.runTxn(newTxn(newPut("a", "1"), newPut("b", "1")))
 	nested := &pb.TxnRequest{Compare: []*pb.Compare{newModCompare("a", 2)}, Success: []*pb.RequestOp{newDelete("b", "z"), newRange("a", 0)}}
 	result := m.runTxn(newTxn(newRange("a", 0), newDelete("0", ""), newPut("a", "2"), wrapTxn(nested), newRange("a", 2)))
@@ -176,7 +176,7 @@ func TestOperationsSeeEarlierWritesButComparesDoNot(t *testing.T) {
 }
 
 func TestComparesAgreeInsideAndOutsideLog(t *testing.T) {
-	m := newTestMember(t, SpaceOptions{})
+	m := newTestMember(t)
 	// Enough keys for several steps of a range compare. Only the last has another value.
 	for batch := range 25 {
 		var puts []*pb.RequestOp
@@ -213,7 +213,7 @@ func TestComparesAgreeInsideAndOutsideLog(t *testing.T) {
 }
 
 func TestFailedStateCheckChangesNothing(t *testing.T) {
-	m := newTestMember(t, SpaceOptions{})
+	m := newTestMember(t)
 	m.runTxn(newTxn(newPut("a", "1")))
 	m.runTxn(newTxn(newPut("a", "2")))
 	_, err := m.Compact(t.Context(), 3, false)
@@ -231,7 +231,7 @@ func TestFailedStateCheckChangesNothing(t *testing.T) {
 }
 
 func TestCompact(t *testing.T) {
-	m := newTestMember(t, SpaceOptions{})
+	m := newTestMember(t)
 	for _, step := range []struct {
 		revision mvcc.Revision
 		expected error
@@ -242,7 +242,7 @@ func TestCompact(t *testing.T) {
 }
 
 func TestCompactionKeepsKeyRecreatedInItsRevision(t *testing.T) {
-	m := newTestMember(t, SpaceOptions{})
+	m := newTestMember(t)
 	m.runTxn(newTxn(newPut("b", "1")))
 	_, err := m.Compact(t.Context(), m.runTxn(newTxn(newDelete("a", "\x00"), newPut("b", "2"))).Revision, true)
 	require.NoError(t, err)
@@ -251,7 +251,7 @@ func TestCompactionKeepsKeyRecreatedInItsRevision(t *testing.T) {
 }
 
 func TestResultOutlivesCompaction(t *testing.T) {
-	m := newTestMember(t, SpaceOptions{})
+	m := newTestMember(t)
 	m.runTxn(newTxn(newPut("a", "1")))
 	m.runTxn(newTxn(newPut("a", "2")))
 	result := m.runTxn(newTxn(newRange("a", 2), newPut("a", "3")))
@@ -266,7 +266,7 @@ func TestResultOutlivesCompaction(t *testing.T) {
 }
 
 func TestReadOnlyTxnBypassesLog(t *testing.T) {
-	m := newTestMember(t, SpaceOptions{})
+	m := newTestMember(t)
 	serializable := wrapRange(&pb.RangeRequest{Key: []byte("a"), Serializable: true})
 	m.runTxn(newTxn(serializable))
 	require.Zero(t, m.linearizableReadCount)
@@ -278,7 +278,7 @@ func TestReadOnlyTxnBypassesLog(t *testing.T) {
 }
 
 func TestOnlyLargeComparesWaitForSlot(t *testing.T) {
-	m := newTestMember(t, SpaceOptions{})
+	m := newTestMember(t)
 	m.runTxn(newTxn(newPut("small", "value"), newPut("large", strings.Repeat("v", maxSmallValueBytes+1))))
 	smallValue := &pb.Compare{Key: []byte("small"), Target: pb.Compare_VALUE, Result: pb.Compare_GREATER}
 	largeValue := &pb.Compare{Key: []byte("large"), Target: pb.Compare_VALUE, Result: pb.Compare_GREATER}
@@ -296,7 +296,7 @@ func TestOnlyLargeComparesWaitForSlot(t *testing.T) {
 }
 
 func TestRemoveLeases(t *testing.T) {
-	m := newTestMember(t, SpaceOptions{})
+	m := newTestMember(t)
 	first, second, withoutKeys := m.grantLease(1), m.grantLease(-2), m.grantLease(3)
 	_, err := m.GrantLease(t.Context(), 1, 10)
 	require.Equal(t, rpctypes.ErrGRPCLeaseExist, err)
@@ -322,7 +322,7 @@ func TestRemoveLeases(t *testing.T) {
 
 // A second Applier on the same store stands for a snapshot installation.
 func TestApplierReloadsReplacedState(t *testing.T) {
-	m := newTestMember(t, SpaceOptions{})
+	m := newTestMember(t)
 	grant := m.grantLease(1)
 	other, err := NewApplier(Options{Store: m.store, LeaseTimers: lease.NewTimers(0)})
 	require.NoError(t, err)
@@ -358,7 +358,7 @@ func generateTxn(random *rand.Rand, depth int) *pb.TxnRequest {
 func TestBatchingAndLocalityDoNotChangeState(t *testing.T) {
 	for seed := range uint64(3) {
 		random := rand.New(rand.NewPCG(seed, 0))
-		origin, replica := newTestMember(t, SpaceOptions{}), newTestMember(t, SpaceOptions{})
+		origin, replica := newTestMember(t), newTestMember(t)
 		origin.grantLease(1)
 		for range 1000 {
 			_, _ = origin.tryTxn(generateTxn(random, 0)) // Rejected commands are replayed too.

@@ -43,7 +43,7 @@ func BenchmarkApplyCompareAndSwap(b *testing.B) {
 	const keyCount, batchCommandCount = 10_000, 32
 	for _, isLocal := range []bool{false, true} {
 		b.Run(fmt.Sprintf("local=%t", isLocal), func(b *testing.B) {
-			m, value := newTestMember(b, SpaceOptions{}), formatHeartbeatValue(300)
+			m, value := newTestMember(b), formatHeartbeatValue(300)
 			var entries []consensus.CommittedEntry
 			for first := 0; first < b.N; first += batchCommandCount {
 				var commands [][]byte

@@ -48,7 +48,7 @@ func TestApplyStopsAtUnknownOrTruncatedCommand(t *testing.T) {
 		encodeRemoveLeasesCommand(1, []lease.Grant{{ID: 1}})[:4],
 		beginCommand(nil, commandActivateAlarm),
 	} {
-		m := newTestMember(t, SpaceOptions{})
+		m := newTestMember(t)
 		require.ErrorIs(t, m.applier.Apply([]consensus.CommittedEntry{m.appendEntry(false, command)}), ErrMalformedCommand, "%x", command)
 	}
 	command := encodeTestTxn(newTxn(wrapTxn(newCompareAndSwap("k", 5, "v"))))
@@ -87,7 +87,7 @@ func FuzzExecuteTxn(f *testing.F) {
 		}
 		command := encodeTestTxn(request)
 		require.LessOrEqual(t, len(command), summarizeTxn(request).maxEncodedSizeBytes)
-		m := newTestMember(t, SpaceOptions{})
+		m := newTestMember(t)
 		entry := m.appendEntry(false, encodeGrantLeaseCommand(1, 10), encodeTestTxn(newTxn(newPut("a", "1"), newLeasedPut("c", 1))), command, command)
 		require.NoError(t, m.applier.Apply([]consensus.CommittedEntry{entry}))
 		m.formatCurrentState()

@@ -11,7 +11,7 @@ import (
 )
 
 func TestCompareCostLimitsOnlyTxnsWithWrites(t *testing.T) {
-	m := newTestMember(t, SpaceOptions{})
+	m := newTestMember(t)
 	newPut := func(key string) []*pb.RequestOp {
 		return []*pb.RequestOp{{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: []byte(key), Value: []byte("value")}}}}
 	}

@@ -35,8 +35,9 @@ type ExecutorOptions struct {
 	// MaxKeyBytes limits the key of a Put. The index keeps the first and the last key of each of its
 	// files in memory, outside every pool, so keys must stay far smaller than a file.
 	MaxKeyBytes int
-	Space       SpaceOptions
-	Logger      *slog.Logger
+	// Space is nil if nothing limits the data.
+	Space  SpaceLimit
+	Logger *slog.Logger
 }
 
 // Executor runs the requests that this member receives. It is safe for concurrent use.
@@ -44,21 +45,21 @@ type Executor struct {
 	node    Node
 	applier *Applier
 	store   *mvcc.Store
-	space   spaceAccount
+	space   SpaceLimit
 	logger  *slog.Logger
 
 	maxKeyBytes       int
 	largeCompareSlots *semaphore.Weighted
 }
 
-// NewExecutor returns an Executor. The caller runs MonitorSpace for as long as it is in use.
+// NewExecutor returns an Executor.
 func NewExecutor(options ExecutorOptions) *Executor {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	return &Executor{
 		node:    options.Node,
 		applier: options.Applier,
 		store:   options.Applier.store,
-		space:   spaceAccount{options: options.Space, logger: options.Logger},
+		space:   options.Space,
 		logger:  options.Logger,
 
 		maxKeyBytes:       cmp.Or(options.MaxKeyBytes, DefaultMaxKeyBytes),

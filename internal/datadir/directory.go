@@ -141,6 +141,10 @@ func (d *Directory) Close() error { return d.lock.Close() }
 // GetFS returns the file system that the directory's paths refer to.
 func (d *Directory) GetFS() vfs.FS { return d.fs }
 
+// GetFreeBytes returns the free space of the directory's file system, or
+// math.MaxInt64 if it has no fixed size.
+func (d *Directory) GetFreeBytes() (int64, error) { return diskio.GetFreeBytes(d.fs, d.path) }
+
 // GetGeneration returns the active generation.
 func (d *Directory) GetGeneration() Generation {
 	d.mutex.Lock()

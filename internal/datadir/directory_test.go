@@ -106,28 +106,3 @@ func TestCrashLeavesOldOrNewState(t *testing.T) {
 	require.NoError(t, err)
 	require.ElementsMatch(t, []string{"lock", "levee-format-1", "identity", "corrupt-5", "generation-6"}, names)
 }
-
-type fixedUsageFS struct {
-	vfs.FS
-	freeBytes uint64
-}
-
-func (f *fixedUsageFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
-	return vfs.DiskUsage{AvailBytes: f.freeBytes}, nil
-}
-
-func TestReserveIsReleasedOnFullDiskAndTakenBack(t *testing.T) {
-	fs := &fixedUsageFS{FS: vfs.NewMem()}
-	directory := openDirectory(t, fs, "data")
-	for _, step := range []struct {
-		freeBytes  uint64
-		isDiskFull bool
-	}{{1000, false}, {100, false}, {99, true}, {199, true}, {300, false}, {200, false}} {
-		fs.freeBytes = step.freeBytes
-		isDiskFull, err := directory.MaintainReserve(100)
-		require.NoError(t, err)
-		require.Equal(t, step.isDiskFull, isDiskFull, "freeBytes=%d", step.freeBytes)
-		_, err = fs.Stat("data/reserve")
-		require.Equal(t, step.isDiskFull, err != nil)
-	}
-}

@@ -23,6 +23,7 @@ import (
 	"levee.example/levee/internal/member/config"
 	"levee.example/levee/internal/scan"
 	"levee.example/levee/internal/snapshot"
+	"levee.example/levee/internal/space"
 	"levee.example/levee/internal/version"
 	"levee.example/levee/internal/watch"
 )
@@ -31,8 +32,6 @@ const (
 	// stopTimeout limits each of the two graceful steps of Stop: finishing the
 	// calls in progress, and handing leadership over.
 	stopTimeout = 2 * time.Second
-	// diskReserveBytes is the disk space kept for deletes and compaction on a full disk.
-	diskReserveBytes = 256 << 20
 )
 
 // Member is a running member.
@@ -81,6 +80,9 @@ func (m *Member) Failed() <-chan struct{} { return m.failure.Done() }
 // Stop stops the parts in the reverse order of their start. Call it once.
 func (m *Member) Stop() error {
 	errs := []error{context.Cause(m.failure)}
+	if m.storage != nil {
+		m.storage.disk.StopWaiting()
+	}
 	for _, step := range slices.Backward(m.stopSteps) {
 		errs = append(errs, step())
 	}
@@ -138,7 +140,7 @@ func (m *Member) startConsensus(applier *apply.Applier) (err error) {
 		MaxRequestBytes:        int(settings.MaxRequestBytes),
 		MaxLearnerCount:        settings.MaxLearnerCount,
 		LogRetentionLimitBytes: int64(settings.LogRetentionLimitBytes),
-		GetFreeDiskBytes:       m.storage.directory.GetFreeBytes,
+		GetFreeDiskBytes:       func() (int64, error) { return m.storage.disk.GetSpareBytes(), nil },
 		WitnessDirectory:       settings.WitnessDirectory,
 		TrustDisk:              settings.TrustDisk,
 		ForceNewCluster:        settings.ForceNewCluster,
@@ -190,15 +192,13 @@ func (m *Member) startConsensus(applier *apply.Applier) (err error) {
 
 func (m *Member) startServices(applier *apply.Applier, timers *lease.Timers) (*api.Server, error) {
 	settings, plan, store := m.settings, m.plan, m.storage.store
-	executor := apply.NewExecutor(apply.ExecutorOptions{
-		Node: m.node, Applier: applier, MaxKeyBytes: int(settings.MaxKeyBytes), Logger: m.logger,
-		Space: apply.SpaceOptions{
-			QuotaBytes:      int64(settings.QuotaBytes),
-			GetUsedBytes:    m.storage.getSizeBytes,
-			MaintainReserve: func() (bool, error) { return m.storage.directory.MaintainReserve(diskReserveBytes) },
-		},
+	spaceMonitor := space.NewMonitor(space.Options{
+		Node: m.node, Disk: m.storage.disk, QuotaBytes: int64(settings.QuotaBytes), MeasureDataBytes: store.MeasureDataSizeBytes, Registerer: m.registry,
 	})
-	m.startTask(executor.MonitorSpace)
+	executor := apply.NewExecutor(apply.ExecutorOptions{
+		Node: m.node, Applier: applier, MaxKeyBytes: int(settings.MaxKeyBytes), Space: spaceMonitor, Logger: m.logger,
+	})
+	m.startTask(func(ctx context.Context) { spaceMonitor.Run(ctx, executor.RaiseSpaceAlarm) })
 
 	leaderCalls := newLeaderCallRouter(m.node)
 	leases := lease.Start(lease.Options{

@@ -5,13 +5,18 @@ import (
 	"errors"
 	"log/slog"
 	"sync"
+	"syscall"
+	"time"
 
 	"github.com/coreos/go-systemd/v22/daemon"
+	"golang.org/x/time/rate"
 
 	"levee.example/levee/internal/budget"
 	"levee.example/levee/internal/consensus"
 	"levee.example/levee/internal/member/config"
 )
+
+const diskFullRetryInterval = time.Second
 
 // Run is the life of a member process: it holds the process to the memory
 // budget, and serves until ctx ends or the member fails.
@@ -19,6 +24,7 @@ func Run(ctx context.Context, settings *config.Config, logger *slog.Logger) erro
 	if err := budget.CheckCgroupLimit(int64(settings.MemoryBudgetBytes)); err != nil {
 		return err
 	}
+	diskFullWarning := rate.Sometimes{Interval: time.Minute}
 	for {
 		member, err := Start(settings, logger)
 		if err == nil {
@@ -27,6 +33,13 @@ func Run(ctx context.Context, settings *config.Config, logger *slog.Logger) erro
 		switch {
 		case errors.Is(err, errQuarantined) && ctx.Err() == nil:
 			logger.Warn("restarting to recover the data from the other members", "error", err)
+		case errors.Is(err, syscall.ENOSPC):
+			diskFullWarning.Do(func() { logger.Warn("the disk is full; the member starts once it has free space", "error", err) })
+			select {
+			case <-time.After(diskFullRetryInterval):
+			case <-ctx.Done():
+				return nil
+			}
 		case errors.Is(err, consensus.ErrMemberRemoved):
 			logger.Warn("this member was removed from the cluster, and exits")
 			return nil

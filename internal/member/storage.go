@@ -18,6 +18,7 @@ import (
 	"levee.example/levee/internal/datadir"
 	"levee.example/levee/internal/mvcc"
 	"levee.example/levee/internal/raftlog"
+	"levee.example/levee/internal/space"
 )
 
 // errQuarantined means that corrupt data was set aside. The next start recovers it from the other members.
@@ -26,6 +27,7 @@ var errQuarantined = errors.New("corrupt data was set aside")
 // storage is what a member keeps on disk.
 type storage struct {
 	directory *datadir.Directory
+	disk      *space.Disk
 	log       *raftlog.Log
 	store     *mvcc.Store
 }
@@ -42,7 +44,11 @@ func (m *Member) openStorage() error {
 	if err != nil {
 		return err
 	}
-	m.storage = &storage{directory: directory}
+	disk, err := space.OpenDisk(vfs.Default, m.settings.DataDirectory, m.logger)
+	if err != nil {
+		return errors.Join(err, directory.Close())
+	}
+	m.storage = &storage{directory: directory, disk: disk}
 	m.stopSteps = append(m.stopSteps, directory.Close, m.quarantineIfCorrupt)
 	if err := m.openGeneration(directory.GetGeneration()); err != nil {
 		if isCorruption(err) {
@@ -54,24 +60,26 @@ func (m *Member) openStorage() error {
 	addGauge := func(name, help string, getBytes func(api.DiskUsage) int64) {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(getBytes(m.getDiskUsage())) })
 	}
-	addGauge("etcd_mvcc_db_total_size_in_bytes", "Disk space of the log, the index and the values.", func(usage api.DiskUsage) int64 { return usage.SizeBytes })
-	addGauge("etcd_mvcc_db_total_size_in_use_in_bytes", "Disk space that Defragment would not free.", func(usage api.DiskUsage) int64 { return usage.InUseBytes })
-	addGauge("etcd_server_quota_backend_bytes", "Disk space at which the NOSPACE alarm is raised.", func(usage api.DiskUsage) int64 { return usage.QuotaBytes })
+	addGauge("etcd_mvcc_db_total_size_in_bytes", "Size of the data if a quota is set, or else the disk space of the log, the index and the values.", func(usage api.DiskUsage) int64 { return usage.SizeBytes })
+	addGauge("etcd_mvcc_db_total_size_in_use_in_bytes", "Size of the keys and compressed values of all uncompacted versions.", func(usage api.DiskUsage) int64 { return usage.InUseBytes })
+	addGauge("etcd_server_quota_backend_bytes", "Size at which the NOSPACE alarm is raised.", func(usage api.DiskUsage) int64 { return usage.QuotaBytes })
 	return nil
 }
 
 func (m *Member) openGeneration(generation datadir.Generation) (err error) {
+	disk := m.storage.disk
 	m.storage.log, err = raftlog.Open(raftlog.Options{
-		FS: cmp.Or(m.settings.LogFileSystem, vfs.Default), Directory: generation.LogPath, SegmentSizeBytes: int64(m.settings.LogSegmentBytes),
-		CacheSizeBytes: m.plan.LogCacheBytes, Logger: m.logger, Registerer: m.registry,
+		FS: disk.WrapFS(cmp.Or(m.settings.LogFileSystem, vfs.Default)), Directory: generation.LogPath,
+		SegmentSizeBytes: cmp.Or(int64(m.settings.LogSegmentBytes), min(raftlog.DefaultSegmentSizeBytes, disk.GetMaxStepBytes())),
+		CacheSizeBytes:   m.plan.LogCacheBytes, Logger: m.logger, Registerer: m.registry,
 	})
 	if err != nil {
 		return fmt.Errorf("open the log in %s: %w", generation.LogPath, err)
 	}
 	m.stopSteps = append(m.stopSteps, m.storage.log.Close)
 	m.storage.store, err = mvcc.Open(mvcc.Options{
-		FS: vfs.Default, Directory: generation.StorePath, Log: m.storage.log,
 		IndexBytes: m.plan.IndexBytes, IndexCache: m.plan.IndexCache, ValueStoreBytes: m.plan.ValueStoreBytes, CopyDelay: m.settings.ValueCopyDelay,
+		FS: disk.WrapFS(vfs.Default), Directory: generation.StorePath, Log: m.storage.log, GetWorkingSpaceBytes: disk.GetWorkingSpaceBytes,
 		Pacer: m.pacer, OnFatalError: m.fail, Logger: m.logger, Registerer: m.registry,
 	})
 	if err != nil {
@@ -109,19 +117,16 @@ func (m *Member) quarantineIfCorrupt() error {
 	return errQuarantined
 }
 
-// getDiskUsage reports the free disk space as the quota if no quota is set.
+// getDiskUsage reports the size and the quota in the same terms, because etcd's alerts divide one by the other.
 func (m *Member) getDiskUsage() api.DiskUsage {
-	usage := api.DiskUsage{
-		SizeBytes:  m.storage.getSizeBytes(),
-		InUseBytes: m.storage.log.GetSizeBytes() + m.storage.store.GetSizeInUseBytes(),
-		QuotaBytes: int64(m.settings.QuotaBytes),
+	dataBytes := m.storage.store.GetDataSizeBytes()
+	if m.settings.QuotaBytes > 0 {
+		return api.DiskUsage{SizeBytes: dataBytes, InUseBytes: dataBytes, QuotaBytes: int64(m.settings.QuotaBytes)}
 	}
-	if usage.QuotaBytes == 0 {
-		freeBytes, err := m.storage.directory.GetFreeBytes()
-		if err != nil {
-			m.logger.Warn("cannot read the free disk space", "error", err)
-		}
-		usage.QuotaBytes = usage.SizeBytes + min(freeBytes, math.MaxInt64-usage.SizeBytes)
+	freeBytes, err := m.storage.directory.GetFreeBytes()
+	if err != nil {
+		m.logger.Warn("cannot read the free disk space", "error", err)
 	}
-	return usage
+	sizeBytes := m.storage.getSizeBytes()
+	return api.DiskUsage{SizeBytes: sizeBytes, InUseBytes: min(dataBytes, sizeBytes), QuotaBytes: sizeBytes + min(freeBytes, math.MaxInt64-sizeBytes)}
 }

@@ -183,8 +183,9 @@ func (e *engine) copyNextWindow(copied *copyProgress, lastEvent Sequence, runSte
 
 // planWindow extends window to lastEvent, or until it is full.
 func (e *engine) planWindow(window *copyWindow, lastEvent Sequence, runStep valuestore.StepRunner) error {
+	maxLiveBytes := min(e.limits.copyBatchBytes, max(e.options.GetWorkingSpaceBytes(), 1))
 	isFull := func() bool {
-		return window.liveBytes >= e.limits.copyBatchBytes || len(window.versions) >= e.limits.copyVersionCount
+		return window.liveBytes >= maxLiveBytes || len(window.versions) >= e.limits.copyVersionCount
 	}
 	for !isFull() && window.progress.through != lastEvent {
 		eventCount := 0

@@ -49,6 +49,10 @@ type engine struct {
 	firstNeededSegment raftlog.SegmentID
 	checkpointCount    int
 
+	// dataSizeMutex serializes the updates of dataSize. It is a leaf in the lock order.
+	dataSizeMutex sync.Mutex
+	dataSize      atomic.Pointer[dataSize]
+
 	statistics atomic.Pointer[engineStatistics]
 	// fullWindowTime is when new values last filled a copy window, or nil.
 	fullWindowTime atomic.Pointer[time.Time]
@@ -93,7 +97,7 @@ func openEngine(store *Store, directory string, generation uint32) (_ *engine, e
 			return nil, fmt.Errorf("%w: %w", ErrCorrupt, err)
 		}
 	}
-	if e.values, err = valuestore.Open(options.FS, valuePath, e.limits.runBytes); err != nil {
+	if e.values, err = valuestore.Open(options.FS, valuePath, e.limits.runBytes, options.GetWorkingSpaceBytes); err != nil {
 		return nil, err
 	}
 	if e.index, err = pebble.Open(indexPath, e.newIndexOptions()); err != nil {
@@ -189,7 +193,7 @@ func (e *engine) refreshDurableState() error {
 // must have ended.
 func (e *engine) close(shouldFlush bool) error {
 	e.values.Close()
-	if !shouldFlush {
+	if !shouldFlush || e.options.GetWorkingSpaceBytes() < e.limits.memtableBytes {
 		return e.index.Close()
 	}
 	// A flush never completes on a full or failed disk. The log replays what it would have saved.

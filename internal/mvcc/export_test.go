@@ -61,3 +61,8 @@ func SetIndexFormatVersion(t *testing.T, s *Store, version string) {
 	require.NoError(t, index.Set([]byte(formatRowKey), []byte(version), pebble.NoSync))
 	require.NoError(t, index.Flush())
 }
+
+// DeleteDataSizeRow leaves the index as release 0.1.0 writes it.
+func DeleteDataSizeRow(t *testing.T, s *Store) {
+	require.NoError(t, s.engine.Load().index.Delete([]byte(dataSizeRowKey), pebble.NoSync))
+}

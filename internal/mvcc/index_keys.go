@@ -28,6 +28,7 @@ const (
 // The keys of the meta rows.
 const (
 	clusterRowKey     = string(metaRowTag) + "cluster\x00"
+	dataSizeRowKey    = string(metaRowTag) + "datasize\x00"
 	formatRowKey      = string(metaRowTag) + "format\x00"
 	reclamationRowKey = string(metaRowTag) + "reclamation\x00"
 	stateRowKey       = string(metaRowTag) + "state\x00"

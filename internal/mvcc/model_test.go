@@ -225,6 +225,7 @@ func requireEqualToModel(t *testing.T, store *mvcc.Store, model *mvcctest.Model)
 	require.NoError(t, compareRange(store, model, mvcc.KeyRange{}, mvcc.AtRevision(current)))
 	require.NoError(t, compareRange(store, model, mvcc.KeyRange{}, mvcc.AtRevision(max(compacted, 1))))
 	require.NoError(t, compareEvents(store, model, max(compacted, 1), current))
+	requireDataSize(t, store, model)
 	liveKeyValues := model.GetRange(mvcc.KeyRange{}, mvcc.AtRevision(current))
 	for lease := mvcc.LeaseID(-leaseCount); lease < 0; lease++ {
 		var expected, actual []string

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -38,6 +39,9 @@ type Options struct {
 	IndexCache *budget.Cache
 	// ValueStoreBytes limits the memory of the value store and the copier, all on the Go heap.
 	ValueStoreBytes int64
+	// GetWorkingSpaceBytes returns the disk space that the output of one merge or copy window may take.
+	// The default has no limit.
+	GetWorkingSpaceBytes func() int64
 	// CopyDelay is the interval at which the index is flushed and new values are copied from the log
 	// to the value store. A version that is superseded within the same interval is never copied.
 	// It also bounds the log that a restart replays.
@@ -61,6 +65,9 @@ func (o *Options) applyDefaults() {
 	o.PinTimeout = cmp.Or(o.PinTimeout, defaultPinTimeout)
 	o.Pacer = cmp.Or(o.Pacer, budget.NewPacer(2))
 	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
+	if o.GetWorkingSpaceBytes == nil {
+		o.GetWorkingSpaceBytes = func() int64 { return math.MaxInt64 }
+	}
 	if o.OnFatalError == nil {
 		o.OnFatalError = func(err error) { panic(err) }
 	}

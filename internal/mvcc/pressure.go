@@ -66,12 +66,6 @@ func (s *Store) GetSizeBytes() int64 {
 	return statistics.indexBytes + statistics.valueBytes
 }
 
-// GetSizeInUseBytes returns GetSizeBytes without the estimated garbage that Defragment would remove.
-func (s *Store) GetSizeInUseBytes() int64 {
-	statistics := s.engine.Load().statistics.Load()
-	return statistics.indexBytes + statistics.valueBytes - statistics.garbageBytes
-}
-
 // computePressure maps value to 0 at or below start, and linearly to 1 at end.
 func computePressure(value, start, end int64) float64 {
 	return max(0, float64(value-start)/float64(end-start))

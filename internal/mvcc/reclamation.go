@@ -26,7 +26,10 @@ const (
 // itself stay, with their previous versions. After each step it idles idleRatio times as long, unless
 // the next compaction has already arrived.
 func (e *engine) reclaimVersions(ctx context.Context, idleRatio time.Duration) (Revision, error) {
-	published := e.published.Load()
+	published, err := e.updateDataSize(ctx)
+	if err != nil {
+		return 0, err
+	}
 	target := min(published.compactedRevision-1, e.copied.Load().getCompletedRevision(&published.indexState))
 	floor := e.store.pins.raiseFloor(e, target, time.Now())
 	runStep := e.newStepRunner(ctx)

@@ -44,7 +44,10 @@ func (e *engine) recoverState() error {
 	for upperBound := getUpperBound(eventRowTag); upperBound != nil && err == nil; {
 		upperBound, err = e.undoLastEventRows(lowerBound, upperBound)
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return e.recoverDataSize()
 }
 
 // undoLastEventRows undoes one batch of the event rows in [lowerBound, upperBound). It returns the

@@ -50,7 +50,7 @@ func startSpareFile(fs vfs.FS, directory string, sizeBytes int64) *spareFile {
 	go func() {
 		defer close(spare.done)
 		defer cancel()
-		if spare.file, spare.err = fs.Create(spare.path, vfs.WriteCategoryUnspecified); spare.err != nil {
+		if spare.file, spare.err = fs.Create(spare.path, diskio.WriteCategoryOptional); spare.err != nil {
 			return
 		}
 		if err := writeZeros(ctx, spare.file, sizeBytes); err != nil {

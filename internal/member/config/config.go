@@ -117,7 +117,7 @@ func (c *Config) bindLeveeFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&c.WitnessDirectory, "witness-directory", "", "Directory in memory that outlives the process; it tells a restart from a disk that went back (default /dev/shm/levee-UID)")
 	flags.BoolVar(&c.TrustDisk, "trust-disk", false, "After a reboot, vote without first hearing from the other members; loses writes if the data directory is an old copy")
 	flags.Var(&c.LogRetentionLimitBytes, "log-retention-limit", "Most log that is kept only for a slow member before it gets a snapshot (default: derived from the data size)")
-	flags.Var(&c.LogSegmentBytes, "log-segment-size", "Size of one log file (default 64MiB, or 1/8 of a smaller quota)")
+	flags.Var(&c.LogSegmentBytes, "log-segment-size", "Size of one log file (default 64MiB, or 1/64 of a disk below 4GiB)")
 	flags.Var(&c.MaxKeyBytes, "max-key-bytes", "Largest key that can be put; many far larger keys take the index over the memory budget")
 	flags.DurationVar(&c.WatchStallTimeout, "watch-stall-timeout", 30*time.Second, "Evict a watch stream that accepts nothing for this long")
 	flags.DurationVar(&c.WatchLagTimeout, "watch-lag-timeout", time.Minute, "Evict a watch stream that stays this far behind without gaining")
@@ -145,7 +145,7 @@ func (c *Config) bindMemberFlags(flags *pflag.FlagSet) {
 func (c *Config) bindLimitFlags(flags *pflag.FlagSet) {
 	flags.Var(&c.MaxRequestBytes, "max-request-bytes", "Largest write request")
 	flags.IntVar(&c.MaxTxnOperationCount, "max-txn-ops", 128, "Most operations in one list of a transaction")
-	flags.Var(quotaValue{&c.QuotaBytes}, "quota-backend-bytes", "Disk usage at which the NOSPACE alarm is raised (default: the disk is the limit)")
+	flags.Var(quotaValue{&c.QuotaBytes}, "quota-backend-bytes", "Size of the uncompacted data at which the NOSPACE alarm is raised (default: the disk is the limit)")
 	flags.StringVar(&c.AutoCompactionMode, "auto-compaction-mode", "periodic", "periodic or revision")
 	flags.StringVar(&c.AutoCompactionRetention, "auto-compaction-retention", "0", "History to keep: a duration, hours, or a revision count; 0 turns automatic compaction off")
 	flags.DurationVar(&c.ProgressNotifyInterval, "watch-progress-notify-interval", defaultProgressNotifyInterval, "Interval of progress notifications to idle watchers")

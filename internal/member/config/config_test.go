@@ -75,7 +75,6 @@ func TestInvalidSettingsNameTheirCause(t *testing.T) {
 		"--listen-peer-urls=https://127.0.0.1:1": "needs --peer-cert-file",
 		"--peer-cert-allowed-cn=a":               "need --peer-trusted-ca-file",
 		"--cipher-suites=NONE":                   "--cipher-suites",
-		"--quota-backend-bytes=3":                "at least 4 times --log-segment-size",
 		"--no-such-flag":                         "unknown flag",
 	} {
 		_, _, err := resolveConfig(t, arguments)

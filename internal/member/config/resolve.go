@@ -13,7 +13,6 @@ import (
 
 	"levee.example/levee/internal/apply"
 	"levee.example/levee/internal/budget"
-	"levee.example/levee/internal/raftlog"
 )
 
 const (
@@ -22,9 +21,6 @@ const (
 	// minimumElectionHeartbeats is etcd's lower bound on the election timeout, in heartbeat intervals.
 	minimumElectionHeartbeats = 5
 )
-
-// minimumQuotaSegments keeps a quota recoverable: compaction cannot free the last log segment.
-const minimumQuotaSegments = 4
 
 // Resolve completes a Config after its flags were parsed: it adds the
 // environment and the configuration file, fills in the defaults, and reports
@@ -86,9 +82,6 @@ func (c *Config) applyDefaults() {
 	if c.MemoryBudgetBytes == 0 {
 		c.MemoryBudgetBytes = ByteSize(budget.GetDefaultBytes())
 	}
-	if c.LogSegmentBytes == 0 && c.QuotaBytes > 0 {
-		c.LogSegmentBytes = min(raftlog.DefaultSegmentSizeBytes, max(c.QuotaBytes/(2*minimumQuotaSegments), 1))
-	}
 	if c.ProgressNotifyInterval == 0 {
 		c.ProgressNotifyInterval = defaultProgressNotifyInterval
 	}
@@ -133,10 +126,6 @@ func (c *Config) validateLimits() (errs []error) {
 	if c.ElectionMilliseconds < minimumElectionHeartbeats*c.HeartbeatMilliseconds {
 		errs = append(errs, fmt.Errorf("--election-timeout=%d must be at least %d times --heartbeat-interval=%d",
 			c.ElectionMilliseconds, minimumElectionHeartbeats, c.HeartbeatMilliseconds))
-	}
-	if c.QuotaBytes > 0 && c.QuotaBytes/minimumQuotaSegments < c.LogSegmentBytes {
-		errs = append(errs, fmt.Errorf("--quota-backend-bytes=%d must be at least %d times --log-segment-size=%d",
-			c.QuotaBytes, minimumQuotaSegments, c.LogSegmentBytes))
 	}
 	if _, err := c.NewPlan(); err != nil {
 		errs = append(errs, fmt.Errorf("--memory-budget: %w", err))

@@ -69,16 +69,12 @@ func (s *Store) MergeDueRuns(isBulkLoading func() bool, checker LivenessChecker,
 	s.mergeMutex.Lock()
 	defer s.mergeMutex.Unlock()
 	for {
-		maxOutputBytes, err := s.getMaxRunSizeBytes()
-		if err != nil {
-			return err
-		}
 		minWidth := minMergeWidth
 		if isBulkLoading() {
 			minWidth = minBulkMergeWidth
 		}
 		// The margin covers the error of the garbage estimates, and the growth of the log meanwhile.
-		start, end := chooseMerge(s.GetUsage(), minWidth, maxOutputBytes/2)
+		start, end := chooseMerge(s.GetUsage(), minWidth, s.getWorkingSpaceBytes()/2)
 		if start == end {
 			return nil
 		}
@@ -88,17 +84,32 @@ func (s *Store) MergeDueRuns(isBulkLoading func() bool, checker LivenessChecker,
 	}
 }
 
-// MergeAllRuns rewrites the existing runs as one without garbage.
+// MergeAllRuns rewrites the existing runs without garbage, as far as the working space permits.
 func (s *Store) MergeAllRuns(checker LivenessChecker, runStep StepRunner) error {
 	s.mergeMutex.Lock()
 	defer s.mergeMutex.Unlock()
+	if err := s.EstimateGarbage(checker, runStep); err != nil {
+		return err
+	}
 	for end := len(s.GetUsage()); end > 0; {
-		start := max(0, end-maxMergeWidth)
-		if err := s.mergeRunsLocked(start, end, 0, false, checker, runStep); err != nil || start == 0 {
+		runs, start := s.GetUsage(), end
+		for spaceBytes := s.getWorkingSpaceBytes(); start > max(0, end-maxMergeWidth); start-- {
+			if spaceBytes -= runs[start-1].SizeBytes - runs[start-1].GarbageBytes; spaceBytes < 0 {
+				break
+			}
+		}
+		if start == end {
+			end--
+			continue
+		}
+		if err := s.mergeRunsLocked(start, end, 0, false, checker, runStep); err != nil {
 			return err
 		}
-		// The output is missing if no record was live.
-		end = min(start+1, len(s.GetUsage()))
+		if end-start == maxMergeWidth && start > 0 {
+			// The output, which is missing if no record was live, joins the next merge.
+			start = min(start+1, len(s.GetUsage()))
+		}
+		end = start
 	}
 	return nil
 }

@@ -14,7 +14,6 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -24,8 +23,6 @@ import (
 const (
 	// stepSizeBytes is the input of one paced step.
 	stepSizeBytes = 1 << 20
-	// spareDiskBytes stays free for the log and the index, which cannot wait for disk space.
-	spareDiskBytes = 128 << 20
 )
 
 // StepRunner calls step, a piece of bulk work of about 1 MiB, when pacing permits. An error
@@ -34,9 +31,10 @@ type StepRunner func(step func() error) error
 
 // Store is safe for concurrent use, except that calls of Append must not overlap.
 type Store struct {
-	fileSystem vfs.FS
-	directory  string
-	cache      *nodeCache
+	fileSystem           vfs.FS
+	directory            string
+	cache                *nodeCache
+	getWorkingSpaceBytes func() int64
 	// bufferSizeBytes is the size of one write, and of one read of a merge.
 	bufferSizeBytes int
 
@@ -56,8 +54,8 @@ type Store struct {
 
 // Open opens or creates the store in directory, and deletes files that a crash left behind.
 // memoryBytes covers the cache and the buffers of one Append and one merge, but no Batch or Reader.
-// Nested merges can add a further 40% of it.
-func Open(fileSystem vfs.FS, directory string, memoryBytes int64) (*Store, error) {
+// Nested merges can add a further 40% of it. getWorkingSpaceBytes limits the output of a merge.
+func Open(fileSystem vfs.FS, directory string, memoryBytes int64, getWorkingSpaceBytes func() int64) (*Store, error) {
 	if err := diskio.CreateDirectory(fileSystem, directory); err != nil {
 		return nil, err
 	}
@@ -82,7 +80,7 @@ func Open(fileSystem vfs.FS, directory string, memoryBytes int64) (*Store, error
 	const bufferCount = maxMergeWidth + 2
 	bufferSizeBytes := diskio.AlignUp(min(memoryBytes/3/bufferCount+1, stepSizeBytes))
 	s := &Store{
-		fileSystem: fileSystem, directory: directory, progress: m.progress,
+		fileSystem: fileSystem, directory: directory, progress: m.progress, getWorkingSpaceBytes: getWorkingSpaceBytes,
 		cache: newNodeCache(memoryBytes * 2 / 3), bufferSizeBytes: int(bufferSizeBytes),
 	}
 	for _, descriptor := range m.runs {
@@ -173,32 +171,19 @@ func (s *Store) Append(batch *Batch, lastID VersionID, progress []byte, runStep 
 	return s.replaceRunsLocked(len(s.runs), len(s.runs), added, progress)
 }
 
-// getMaxRunSizeBytes returns the disk space that a new run may take. On a nearly full disk that is
-// half of the rest, because recovering from it needs some small runs.
-func (s *Store) getMaxRunSizeBytes() (int64, error) {
-	freeBytes, err := diskio.GetFreeBytes(s.fileSystem, s.directory)
-	return max(freeBytes-spareDiskBytes, freeBytes/2), err
-}
-
 // writeRun calls addRecords in paced steps while it reports more records. It returns the new run,
-// or none if there were no records. It fails with ENOSPC before the disk is really full.
+// or none if there were no records.
 func (s *Store) writeRun(lastID VersionID, runStep StepRunner, addRecords func(*runWriter) (hasMore bool, err error)) ([]*run, error) {
-	maxSizeBytes, err := s.getMaxRunSizeBytes()
-	if err != nil {
-		return nil, err
-	}
 	descriptor := runDescriptor{Number: s.lastRunNumber.Add(1), LastID: lastID}
 	path := s.fileSystem.PathJoin(s.directory, descriptor.getFileName())
-	file, err := s.fileSystem.Create(path, vfs.WriteCategoryUnspecified)
+	file, err := s.fileSystem.Create(path, diskio.WriteCategoryOptional)
 	if err != nil {
 		return nil, err
 	}
 	writer := newRunWriter(diskio.NewDirectFile(file), s.bufferSizeBytes)
 	for hasMore := true; hasMore && err == nil; {
 		err = runStep(func() (err error) {
-			if hasMore, err = addRecords(writer); err == nil && writer.offset > maxSizeBytes {
-				err = fmt.Errorf("%s would exceed the %d bytes that the disk can spare: %w", path, maxSizeBytes, syscall.ENOSPC)
-			}
+			hasMore, err = addRecords(writer)
 			return errors.Join(err, writer.err)
 		})
 	}

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -16,6 +15,8 @@ import (
 )
 
 func runStepDirectly(step func() error) error { return step() }
+
+func getUnlimitedSpace() int64 { return 1 << 60 }
 
 type livenessFunc func(*RecordKey) bool
 
@@ -50,7 +51,7 @@ func TestRecordsSurviveMergesAndReopening(t *testing.T) {
 	for _, prefixSizeBytes := range []int{0, 1500} {
 		t.Run(fmt.Sprint(prefixSizeBytes), func(t *testing.T) {
 			random, fileSystem, directory := rand.New(rand.NewPCG(1, 1)), vfs.NewMem(), "/values"
-			store, err := Open(fileSystem, directory, 256<<10)
+			store, err := Open(fileSystem, directory, 256<<10, getUnlimitedSpace)
 			require.NoError(t, err)
 			var records []record
 			for range maxMergeWidth + 3 {
@@ -77,7 +78,7 @@ func TestRecordsSurviveMergesAndReopening(t *testing.T) {
 			require.NoError(t, store.MergeDueRuns(func() bool { return false }, isEven, runStepDirectly))
 			store.Close()
 
-			store, err = Open(fileSystem, directory, 256<<10)
+			store, err = Open(fileSystem, directory, 256<<10, getUnlimitedSpace)
 			require.NoError(t, err)
 			defer store.Close()
 			require.Equal(t, "progress", string(store.GetProgress()))
@@ -93,7 +94,7 @@ func TestRecordsSurviveMergesAndReopening(t *testing.T) {
 func TestMergeChecksOnlyRunsWithMuchGarbage(t *testing.T) {
 	const valueSizeBytes = 1 << 10
 	const recordsPerRun = minSampledRunBytes / valueSizeBytes
-	store, err := Open(vfs.NewMem(), "/values", 1<<20)
+	store, err := Open(vfs.NewMem(), "/values", 1<<20, getUnlimitedSpace)
 	require.NoError(t, err)
 	defer store.Close()
 	var records []record
@@ -130,14 +131,14 @@ func TestCrashAtEveryOperationKeepsAppendedRecords(t *testing.T) {
 	var records []record
 	appendedCount := 0
 	fileSystem := crashtest.NewFS(rand.New(rand.NewPCG(1, 2)), func(crashed vfs.FS, operation string) {
-		recovered, err := Open(crashed, "/values", 256<<10)
+		recovered, err := Open(crashed, "/values", 256<<10, getUnlimitedSpace)
 		require.NoError(t, err, operation)
 		defer recovered.Close()
 		recoveredCount, _ := binary.Uvarint(recovered.GetProgress())
 		require.GreaterOrEqual(t, int(recoveredCount), appendedCount, operation)
 		requireRecords(t, recovered, records[:recoveredCount], isAlwaysLive)
 	})
-	store, err := Open(fileSystem, "/values", 256<<10)
+	store, err := Open(fileSystem, "/values", 256<<10, getUnlimitedSpace)
 	require.NoError(t, err)
 	defer store.Close()
 	for range 20 {
@@ -178,30 +179,9 @@ func TestMergePolicyRespectsFreeSpace(t *testing.T) {
 	}
 }
 
-type nearlyFullFS struct{ vfs.FS }
-
-func (nearlyFullFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
-	return vfs.DiskUsage{AvailBytes: 100_000}, nil
-}
-
-func TestRunLeavesDiskSpaceForOthers(t *testing.T) {
-	store, err := Open(nearlyFullFS{vfs.NewMem()}, "/values", 256<<10)
-	require.NoError(t, err)
-	defer store.Close()
-	appendValue := func(sizeBytes int) error {
-		var batch Batch
-		batch.Add(RecordKey{Key: []byte("key"), ID: newVersionID(1)}, make([]byte, sizeBytes))
-		batch.Add(RecordKey{Key: []byte("last"), ID: newVersionID(2)}, []byte("value"))
-		return store.Append(&batch, newVersionID(2), nil, runStepDirectly)
-	}
-	require.ErrorIs(t, appendValue(60_000), syscall.ENOSPC)
-	require.Empty(t, store.GetUsage())
-	require.NoError(t, appendValue(40_000))
-}
-
 func TestNewRunsAreMergedDuringALargeMerge(t *testing.T) {
 	fileSystem := vfs.NewMem()
-	store, err := Open(fileSystem, "/values", 256<<10)
+	store, err := Open(fileSystem, "/values", 256<<10, getUnlimitedSpace)
 	require.NoError(t, err)
 	var records []record
 	appendRun := func(recordCount int) {
@@ -226,7 +206,7 @@ func TestNewRunsAreMergedDuringALargeMerge(t *testing.T) {
 		return step()
 	}))
 	store.Close()
-	store, err = Open(fileSystem, "/values", 256<<10)
+	store, err = Open(fileSystem, "/values", 256<<10, getUnlimitedSpace)
 	require.NoError(t, err)
 	defer store.Close()
 	requireRecords(t, store, records, isAlwaysLive)

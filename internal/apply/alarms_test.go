@@ -3,10 +3,7 @@ package apply
 import (
 	"context"
 	"strings"
-	"sync"
-	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -22,18 +19,24 @@ func (m *testMember) deactivateAlarm(alarm Alarm) {
 	require.True(m.t, wasActive)
 }
 
-func TestQuotaRefusesOnlyGrowth(t *testing.T) {
-	var usedBytes atomic.Int64
-	m := newTestMember(t, SpaceOptions{QuotaBytes: 200, GetUsedBytes: usedBytes.Load})
+// fixedSpaceLimit returns the same member for every size.
+type fixedSpaceLimit consensus.NodeID
+
+func (l fixedSpaceLimit) ReserveBytes(context.Context, int64) (consensus.NodeID, error) {
+	return consensus.NodeID(l), nil
+}
+
+func TestSpaceAlarmRefusesOnlyGrowth(t *testing.T) {
+	m := newTestMember(t)
 	grant := m.grantLease(1)
 	request := newTxn(newPut("a", strings.Repeat("v", 100)))
 	m.runTxn(request)
-	usedBytes.Store(150)
+	m.space = fixedSpaceLimit(testMemberID)
 	m.requireRejection(rpctypes.ErrGRPCNoSpace, request)
 	alarm := Alarm{Type: pb.AlarmType_NOSPACE, Member: testMemberID}
 	require.Equal(t, []Alarm{alarm}, m.GetAlarms())
 
-	usedBytes.Store(0)
+	m.space = fixedSpaceLimit(0)
 	commandCount := len(m.commands)
 	m.requireRejection(rpctypes.ErrGRPCNoSpace, &pb.TxnRequest{Failure: request.Success})
 	_, err := m.GrantLease(t.Context(), 2, 10)
@@ -49,24 +52,8 @@ func TestQuotaRefusesOnlyGrowth(t *testing.T) {
 	m.runTxn(request)
 }
 
-func TestFullDiskRaisesAlarmWithoutLocalWrite(t *testing.T) {
-	var isDiskFull atomic.Bool
-	isDiskFull.Store(true)
-	m := newTestMember(t, SpaceOptions{MaintainReserve: func() (bool, error) { return isDiskFull.Load(), nil }})
-	ctx, cancel := context.WithCancel(t.Context())
-	var monitor sync.WaitGroup
-	monitor.Go(func() { m.MonitorSpace(ctx) })
-	require.Eventually(t, func() bool { return len(m.GetAlarms()) != 0 }, time.Minute, time.Millisecond)
-	cancel()
-	monitor.Wait()
-
-	isDiskFull.Store(false)
-	m.deactivateAlarm(Alarm{Type: pb.AlarmType_NOSPACE, Member: testMemberID})
-	m.runTxn(newTxn(newPut("a", "")))
-}
-
 func TestCorruptAlarmRejectsEveryChange(t *testing.T) {
-	m := newTestMember(t, SpaceOptions{})
+	m := newTestMember(t)
 	alarm := Alarm{Type: pb.AlarmType_CORRUPT, Member: 1}
 	require.NoError(t, m.ActivateAlarm(t.Context(), alarm))
 	m.requireRejection(rpctypes.ErrGRPCCorrupt, newTxn(newDelete("a", "")))
@@ -75,7 +62,7 @@ func TestCorruptAlarmRejectsEveryChange(t *testing.T) {
 }
 
 func TestAlarmCountIsBounded(t *testing.T) {
-	m := newTestMember(t, SpaceOptions{})
+	m := newTestMember(t)
 	for member := range consensus.NodeID(maxAlarmCount) {
 		require.NoError(t, m.ActivateAlarm(t.Context(), Alarm{Type: pb.AlarmType_NOSPACE, Member: member}))
 	}

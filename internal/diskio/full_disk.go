@@ -1,0 +1,77 @@
+package diskio
+
+import "github.com/cockroachdb/pebble/v2/vfs"
+
+// WriteCategoryOptional marks a file whose writer handles ENOSPC: it deletes the file, and tries again later.
+const WriteCategoryOptional vfs.DiskWriteCategory = "optional"
+
+// SpaceWaiter is called after an operation has failed with ENOSPC. It may block, and reports whether to repeat
+// the operation. isOptional is true for WriteCategoryOptional and for Pebble's tables.
+type SpaceWaiter func(isOptional bool) (shouldRetry bool)
+
+// WithSpaceWaiter returns fs with operations that call waitForSpace on a full disk, which then acts like a slow one.
+// A sync is never repeated, because a second one can succeed without having written the data.
+func WithSpaceWaiter(fs vfs.FS, waitForSpace SpaceWaiter) vfs.FS { return waitingFS{fs, waitForSpace} }
+
+func (w SpaceWaiter) retryOperation(isOptional bool, operation func() error) error {
+	for {
+		if err := operation(); err == nil || !vfs.IsNoSpaceError(err) || !w(isOptional) {
+			return err
+		}
+	}
+}
+
+type waitingFS struct {
+	vfs.FS
+	waiter SpaceWaiter
+}
+
+func (f waitingFS) openFile(category vfs.DiskWriteCategory, open func() (vfs.File, error)) (vfs.File, error) {
+	file := waitingFile{waiter: f.waiter, isOptional: category == WriteCategoryOptional || category == "pebble-compaction" || category == "pebble-memtable-flush"}
+	err := f.waiter.retryOperation(file.isOptional, func() (err error) {
+		file.File, err = open()
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return file, nil
+}
+
+func (f waitingFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	return f.openFile(category, func() (vfs.File, error) { return f.FS.Create(path, category) })
+}
+
+func (f waitingFS) OpenReadWrite(path string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+	return f.openFile(category, func() (vfs.File, error) { return f.FS.OpenReadWrite(path, category, options...) })
+}
+
+func (f waitingFS) Rename(oldPath, newPath string) error {
+	return f.waiter.retryOperation(false, func() error { return f.FS.Rename(oldPath, newPath) })
+}
+
+func (f waitingFS) Unwrap() vfs.FS { return f.FS }
+
+type waitingFile struct {
+	vfs.File
+	waiter     SpaceWaiter
+	isOptional bool
+}
+
+func (f waitingFile) Write(data []byte) (int, error) {
+	return f.writeAll(func(start int) (int, error) { return f.File.Write(data[start:]) })
+}
+
+func (f waitingFile) WriteAt(data []byte, offset int64) (int, error) {
+	return f.writeAll(func(start int) (int, error) { return f.File.WriteAt(data[start:], offset+int64(start)) })
+}
+
+// writeAll continues after the bytes that a failed call of writeFrom has written.
+func (f waitingFile) writeAll(writeFrom func(start int) (int, error)) (totalCount int, err error) {
+	err = f.waiter.retryOperation(f.isOptional, func() error {
+		count, err := writeFrom(totalCount)
+		totalCount += count
+		return err
+	})
+	return totalCount, err
+}
