@@ -74,6 +74,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has not recovered since its start, and does not vote."
           description: "`levee status` says what it waits for."
+      - alert: LeveeDiskNearlyFull
+        expr: levee_disk_space_state > 0
+        labels:
+          severity: critical
+        annotations:
+          summary: "{{ $labels.instance }} has deleted its disk reserve, and stops replicating when that is used up."
+          description: Add disk space, or delete keys and compact.
       - alert: LeveeCorruptFile
         expr: levee_snapshot_corrupt_files_total > 0
         labels:
