@@ -26,9 +26,11 @@ row with the same client code. It prints the median and the worst run of each se
 and their ratio. The exit status is non-zero after a failed request or a wrong answer.
 
 The candidate is the levee binary beside this one or on PATH, unless its command
-follows a second "--". The storm rows run only if --rows names them:
-  ` + strings.Join(compare.GetStormRowNames(), ", "),
+follows a second "--". The storms run only if --rows names them. "storm-set" stands for
+those from plain to random:
+  ` + strings.Join(compare.GetStormRowNames(), "\n  "),
 		Example: `  levee-bench compare -- env GOGC=400 etcd --quota-backend-bytes=17179869184
+  levee-bench compare --rows storm-set --scale 0.1 -- env GOGC=400 etcd
   levee-bench compare --rows put,txn --data-sets 100000x1kB -- old/levee serve -- new/levee serve`,
 	}
 	var options compare.Options
@@ -50,6 +52,7 @@ follows a second "--". The storm rows run only if --rows names them:
 	flags.Var(sizeFlag[int64]{&options.Candidate.MemoryLimitBytes}, "memory-limit", "limit of each candidate member's cgroup; 0 for no cgroups")
 	flags.Var(sizeFlag[int64]{&options.Baseline.MemoryLimitBytes}, "baseline-memory-limit", "limit of each baseline member's cgroup; 0 for no cgroups")
 	flags.BoolVar(&options.BaselineEndsAfterLists, "baseline-lists-only", true, "end the baseline's storms after the last list, because etcd's watches never catch up")
+	measuresRoofline := flags.Bool("roofline", true, "also run each storm on the roofline server, for its bound")
 	flags.DurationVar(&options.Timeout, "timeout", 10*time.Minute, "limit on each load, row and storm")
 	flags.StringVar(&options.ProfileDirectory, "profile-directory", "", "directory for the members' CPU profiles of each row except the restart and the storms")
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
@@ -78,6 +81,9 @@ follows a second "--". The storm rows run only if --rows names them:
 			return err
 		}
 		options.ClientCommand, options.Progress = []string{executable, clientProcessCommandName}, command.ErrOrStderr()
+		if *measuresRoofline {
+			options.RooflineCommand = []string{executable, rooflineServerCommandName}
+		}
 		// This process sends the requests, and its garbage collector competes with the members for cores.
 		debug.SetGCPercent(400)
 		report, err := compare.Run(command.Context(), options)

@@ -20,9 +20,11 @@ The connection has no authentication or encryption, so use a trusted network.`,
 		Example: "  levee-bench join coordinator.example:7000",
 		Args:    cobra.ExactArgs(1),
 	}
-	connectTimeout := command.Flags().Duration("connect-timeout", 10*time.Minute, "limit on the wait for the storm to listen")
+	var options clients.JoinOptions
+	addCertificateFlags(command.Flags(), &options.Certificate)
+	command.Flags().DurationVar(&options.ConnectTimeout, "connect-timeout", 10*time.Minute, "limit on the wait for the storm to listen")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		return clients.JoinRun(command.Context(), arguments[0], *connectTimeout)
+		return clients.JoinRun(command.Context(), arguments[0], options)
 	}
 	return command
 }

@@ -13,10 +13,12 @@ import (
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"levee.example/levee/internal/bench/clients"
 	"levee.example/levee/internal/bench/storm"
 	"levee.example/levee/internal/bench/workload"
+	"levee.example/levee/internal/localcluster"
 )
 
 const clientProcessCommandName = "client-process"
@@ -37,11 +39,15 @@ type sizeFlag[T int | int64] struct{ sizeBytes *T }
 
 func (f sizeFlag[T]) Type() string { return "size" }
 
+// String returns text that Set parses to the same size.
 func (f sizeFlag[T]) String() string {
-	if *f.sizeBytes%humanize.KiByte == 0 {
-		return humanize.IBytes(uint64(*f.sizeBytes))
+	sizeBytes := uint64(*f.sizeBytes)
+	for _, text := range []string{humanize.Bytes(sizeBytes), humanize.IBytes(sizeBytes)} {
+		if parsedBytes, _ := humanize.ParseBytes(text); parsedBytes == sizeBytes {
+			return text
+		}
 	}
-	return humanize.Bytes(uint64(*f.sizeBytes))
+	return fmt.Sprint(sizeBytes)
 }
 
 func (f sizeFlag[T]) Set(text string) error {
@@ -51,6 +57,13 @@ func (f sizeFlag[T]) Set(text string) error {
 	}
 	*f.sizeBytes = T(sizeBytes)
 	return err
+}
+
+// addCertificateFlags adds etcdctl's TLS flags.
+func addCertificateFlags(flags *pflag.FlagSet, certificate *localcluster.Certificate) {
+	flags.StringVar(&certificate.AuthorityPath, "cacert", "", "authority of the certificates of https endpoints")
+	flags.StringVar(&certificate.CertificatePath, "cert", "", "client certificate for https endpoints")
+	flags.StringVar(&certificate.KeyPath, "key", "", "key of that certificate")
 }
 
 // scenarioFlags holds the flags that the storm and catch-up commands share.
@@ -110,7 +123,7 @@ func (f *scenarioFlags) buildOptions(command *cobra.Command, serverCommand []str
 		"objects": &traffic.ObjectCount, "write-rate": &traffic.WritesPerSecond, "watchers": &traffic.WatcherCount, "controllers": &traffic.ControllerCount,
 	} {
 		if !flags.Changed(name) {
-			*count = max(1, int(math.Round(float64(*count)*f.scale)))
+			*count = workload.ScaleCount(*count, f.scale)
 		}
 	}
 	if !flags.Changed("seed") {
@@ -123,10 +136,10 @@ func (f *scenarioFlags) buildOptions(command *cobra.Command, serverCommand []str
 	options.ClientCommand = []string{executable, clientProcessCommandName}
 	options.Progress = command.ErrOrStderr()
 
-	if len(serverCommand) > 0 && command.ArgsLenAtDash() != 0 {
+	if len(serverCommand) > 0 && command.ArgsLenAtDash() != flags.NArg()-len(serverCommand) {
 		return options, fmt.Errorf("unexpected argument %q: a server command must follow --", serverCommand[0])
 	}
-	options.Endpoints, options.ControllerEndpoints = splitEndpoints(options.Endpoints), splitEndpoints(options.ControllerEndpoints)
+	options.Endpoints, options.ControllerEndpoints = splitLists(options.Endpoints), splitLists(options.ControllerEndpoints)
 	if flags.Changed("endpoints") {
 		if len(options.Endpoints) == 0 || len(serverCommand) > 0 || slices.ContainsFunc([]string{"members", "memory-limit", "data-directory", "server-flag", "tls"}, flags.Changed) {
 			return options, errors.New("--endpoints needs a URL, and excludes a server command, --members, --memory-limit, --data-directory, --server-flag and --tls")
@@ -140,8 +153,8 @@ func (f *scenarioFlags) buildOptions(command *cobra.Command, serverCommand []str
 	return options, err
 }
 
-// splitEndpoints drops the spaces and the empty elements of a list of URLs.
-func splitEndpoints(lists []string) []string {
+// splitLists drops the spaces and the empty elements of comma-separated lists.
+func splitLists(lists []string) []string {
 	return strings.FieldsFunc(strings.Join(lists, ","), func(character rune) bool { return character == ',' || character == ' ' })
 }
 

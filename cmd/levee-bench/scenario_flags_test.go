@@ -45,6 +45,9 @@ func TestScenariosRefuseInvalidFlagsBeforeStartingAnything(t *testing.T) {
 		"is not empty":                   {"storm", "--data-directory", usedDirectory, "--", "false"},
 		"heartbeat-fraction (2)":         {"storm", "--heartbeat-fraction", "2", "--", "false"},
 		`fault ("flood") must be one of`: {"storm", "--fault", "flood", "--", "false"},
+		`data-set ("nodes")`:             {"storm", "--data-set", "nodes", "--", "false"},
+		"needs stock-watchers":           {"storm", "--watcher-lease-ttl", "10s", "--", "false"},
+		"cloud-disk: disk-rate":          {"storm", "plain", "cloud-disk", "--memory-limit", "0", "--", "false"},
 		"at least 3 members":             {"catch-up", "--members", "2", "--", "false"},
 		`needs scenario "join"`:          {"catch-up", "--interrupt", "kill-sender", "--", "false"},
 	} {

@@ -1,5 +1,22 @@
 package localcluster
 
+// cpuPeriodMicroseconds is the period of a CPU limit, as in Kubernetes.
+const cpuPeriodMicroseconds = 100_000
+
+// DiskLimit limits a member's use of the device that holds its data. A zero field is unlimited.
+type DiskLimit struct {
+	ReadBytesPerSecond, WriteBytesPerSecond uint64
+	// OperationsPerSecond applies to the reads, and separately to the writes.
+	OperationsPerSecond uint64
+}
+
+// processCgroup is a cgroup of one member.
+type processCgroup interface {
+	addProcess(processID int) error
+	// remove is idempotent.
+	remove() error
+}
+
 // cgroupParent creates cgroups below the cgroup of this process.
 type cgroupParent interface {
 	createChild(name string, memoryLimitBytes int64) (memoryCgroup, error)
@@ -9,17 +26,17 @@ type cgroupParent interface {
 
 // memoryCgroup limits one member's memory, with no swap.
 type memoryCgroup interface {
-	addProcess(processID int) error
+	processCgroup
 	// readMemoryUsage overwrites the memory fields and OOMKillCount.
 	readMemoryUsage(*Usage) error
 	openDiskCgroup() (diskCgroup, error)
-	remove() error
+	// openCPUCgroup limits the member to quotaMicroseconds of CPU time in each cpuPeriodMicroseconds.
+	openCPUCgroup(quotaMicroseconds int64) (processCgroup, error)
 }
 
 // diskCgroup limits one member's disk bandwidth.
 type diskCgroup interface {
-	addProcess(processID int) error
-	// setBandwidth limits the device that holds path. Zero removes the limit.
-	setBandwidth(path string, bytesPerSecond uint64) error
-	remove() error
+	processCgroup
+	// setDiskLimit limits the device that holds path.
+	setDiskLimit(path string, limit DiskLimit) error
 }

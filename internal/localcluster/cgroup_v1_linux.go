@@ -62,21 +62,39 @@ func (c *cgroupV1) readMemoryUsage(usage *Usage) (err error) {
 	return err
 }
 
+// createInHierarchy creates the member's cgroup in the hierarchy of another controller.
+func (c *cgroupV1) createInHierarchy(controller cgroup1.Name, resources *specs.LinuxResources) (*cgroupV1, error) {
+	return createCgroupV1(filepath.Dir(c.name)+"-"+filepath.Base(c.name), controller, resources)
+}
+
+func (c *cgroupV1) openCPUCgroup(quotaMicroseconds int64) (processCgroup, error) {
+	cpu, err := c.createInHierarchy(cgroup1.Cpu, &specs.LinuxResources{CPU: &specs.LinuxCPU{Quota: &quotaMicroseconds, Period: new(uint64(cpuPeriodMicroseconds))}})
+	if err != nil {
+		return nil, err
+	}
+	return cpu, nil
+}
+
 func (c *cgroupV1) openDiskCgroup() (diskCgroup, error) {
-	disk, err := createCgroupV1(filepath.Dir(c.name)+"-"+filepath.Base(c.name), cgroup1.Blkio, &specs.LinuxResources{})
+	disk, err := c.createInHierarchy(cgroup1.Blkio, &specs.LinuxResources{})
 	if err != nil {
 		return nil, err
 	}
 	return disk, nil
 }
 
-func (c *cgroupV1) setBandwidth(path string, bytesPerSecond uint64) error {
+func (c *cgroupV1) setDiskLimit(path string, limit DiskLimit) error {
 	major, minor, err := getDiskDevice(path)
 	if err != nil {
 		return err
 	}
-	limits := []specs.LinuxThrottleDevice{{LinuxBlockIODevice: specs.LinuxBlockIODevice{Major: major, Minor: minor}, Rate: bytesPerSecond}}
-	return c.cgroup.Update(&specs.LinuxResources{BlockIO: &specs.LinuxBlockIO{ThrottleReadBpsDevice: limits, ThrottleWriteBpsDevice: limits}})
+	newLimits := func(rate uint64) []specs.LinuxThrottleDevice {
+		return []specs.LinuxThrottleDevice{{LinuxBlockIODevice: specs.LinuxBlockIODevice{Major: major, Minor: minor}, Rate: rate}}
+	}
+	return c.cgroup.Update(&specs.LinuxResources{BlockIO: &specs.LinuxBlockIO{
+		ThrottleReadBpsDevice: newLimits(limit.ReadBytesPerSecond), ThrottleWriteBpsDevice: newLimits(limit.WriteBytesPerSecond),
+		ThrottleReadIOPSDevice: newLimits(limit.OperationsPerSecond), ThrottleWriteIOPSDevice: newLimits(limit.OperationsPerSecond),
+	}})
 }
 
 func (c *cgroupV1) remove() error {

@@ -1,6 +1,7 @@
 package localcluster
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -100,7 +101,7 @@ func (p *parentV2) remove() error {
 	leaf := p.leaf
 	p.leaf = nil
 	return errors.Join(
-		p.writeFile("cgroup.subtree_control", "-memory -io"),
+		p.writeFile("cgroup.subtree_control", "-memory -io -cpu"),
 		p.writeFile("cgroup.procs", strconv.Itoa(os.Getpid())),
 		leaf.remove())
 }
@@ -125,18 +126,25 @@ func (c *cgroupV2) openDiskCgroup() (diskCgroup, error) {
 	return c, nil
 }
 
-func (c *cgroupV2) setBandwidth(path string, bytesPerSecond uint64) error {
+func (c *cgroupV2) setDiskLimit(path string, limit DiskLimit) error {
 	major, minor, err := getDiskDevice(path)
 	if err != nil {
 		return err
 	}
-	if bytesPerSecond == 0 {
-		bytesPerSecond = math.MaxUint64
-	}
 	return c.manager.Update(&cgroup2.Resources{IO: &cgroup2.IO{Max: []cgroup2.Entry{
-		{Type: cgroup2.ReadBPS, Major: major, Minor: minor, Rate: bytesPerSecond},
-		{Type: cgroup2.WriteBPS, Major: major, Minor: minor, Rate: bytesPerSecond},
+		{Type: cgroup2.ReadBPS, Major: major, Minor: minor, Rate: cmp.Or(limit.ReadBytesPerSecond, math.MaxUint64)},
+		{Type: cgroup2.WriteBPS, Major: major, Minor: minor, Rate: cmp.Or(limit.WriteBytesPerSecond, math.MaxUint64)},
+		{Type: cgroup2.ReadIOPS, Major: major, Minor: minor, Rate: cmp.Or(limit.OperationsPerSecond, math.MaxUint32)},
+		{Type: cgroup2.WriteIOPS, Major: major, Minor: minor, Rate: cmp.Or(limit.OperationsPerSecond, math.MaxUint32)},
 	}}})
+}
+
+// openCPUCgroup returns c itself, as openDiskCgroup does.
+func (c *cgroupV2) openCPUCgroup(quotaMicroseconds int64) (processCgroup, error) {
+	if err := c.parent.writeFile("cgroup.subtree_control", "+cpu"); err != nil {
+		return nil, err
+	}
+	return c, c.manager.Update(&cgroup2.Resources{CPU: &cgroup2.CPU{Max: cgroup2.NewCPUMax(&quotaMicroseconds, new(uint64(cpuPeriodMicroseconds)))}})
 }
 
 func (c *cgroupV2) remove() error {

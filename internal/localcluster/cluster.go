@@ -33,6 +33,8 @@ type Options struct {
 	// MemoryLimitBytes is the limit of each member's cgroup. With zero, the
 	// cluster creates no memory cgroups.
 	MemoryLimitBytes int64
+	// CPULimitCores, if not zero, is each member's CPU quota. It needs the memory cgroups.
+	CPULimitCores float64
 	// UsesTLS makes the members require TLS, with certificates, of clients and peers.
 	UsesTLS bool
 	// ExtraArguments are passed to every member.
@@ -121,7 +123,7 @@ func (c *Cluster) createMembers() (err error) {
 	}
 	if c.options.UsesTLS {
 		if c.certificate, err = createCertificate(c.options.DataDirectory); err != nil {
-			return err
+			return fmt.Errorf("create the cluster's certificate: %w", err)
 		}
 	}
 	if c.options.MemoryLimitBytes > 0 {
@@ -173,6 +175,14 @@ func (c *Cluster) createMember() (*Member, error) {
 		}
 	}
 	c.members = append(c.members, member)
+	if c.options.CPULimitCores != 0 {
+		if member.cgroup == nil {
+			return nil, fmt.Errorf("limit the CPU time of %s: the member has no cgroup", name)
+		}
+		if member.cpuCgroup, err = member.cgroup.openCPUCgroup(int64(c.options.CPULimitCores * cpuPeriodMicroseconds)); err != nil {
+			return nil, fmt.Errorf("limit %s to %g cores: %w", name, c.options.CPULimitCores, err)
+		}
+	}
 	return member, nil
 }
 

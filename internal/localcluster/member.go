@@ -43,8 +43,10 @@ type Member struct {
 	mutex sync.Mutex
 	// cgroup is nil without memory cgroups, and after close.
 	cgroup memoryCgroup
-	// diskCgroup is nil until the first call of ThrottleDisk.
+	// diskCgroup is nil until the first call of SetDiskLimit.
 	diskCgroup diskCgroup
+	// cpuCgroup is nil unless Options.CPULimitCores is set.
+	cpuCgroup processCgroup
 	// process is the latest process, which may have exited, or nil.
 	process *process
 	// earlierUsage holds the cumulative counters of the processes before it.
@@ -85,14 +87,15 @@ func (m *Member) Start() error {
 	return nil
 }
 
+func (m *Member) getCgroupsLocked() []processCgroup {
+	return slices.DeleteFunc([]processCgroup{m.diskCgroup, m.cpuCgroup, m.cgroup}, func(cgroup processCgroup) bool { return cgroup == nil })
+}
+
 func (m *Member) addToCgroupsLocked(processID int) error {
-	if m.cgroup != nil {
-		if err := m.cgroup.addProcess(processID); err != nil {
+	for _, cgroup := range m.getCgroupsLocked() {
+		if err := cgroup.addProcess(processID); err != nil {
 			return err
 		}
-	}
-	if m.diskCgroup != nil {
-		return m.diskCgroup.addProcess(processID)
 	}
 	return nil
 }
@@ -175,10 +178,14 @@ func (m *Member) sendSignal(signal syscall.Signal) error {
 	return current.sendSignal(signal)
 }
 
-// ThrottleDisk limits the member's reads and its writes, on the device of its
-// data directory, to bytesPerSecond each. Zero removes the limit. Under cgroup
-// v1 the limit covers direct and synchronous I/O, but not background writeback.
-func (m *Member) ThrottleDisk(bytesPerSecond uint64) (err error) {
+// ThrottleDisk limits the member's reads and its writes to bytesPerSecond each. Zero removes the limit.
+func (m *Member) ThrottleDisk(bytesPerSecond uint64) error {
+	return m.SetDiskLimit(DiskLimit{ReadBytesPerSecond: bytesPerSecond, WriteBytesPerSecond: bytesPerSecond})
+}
+
+// SetDiskLimit replaces the member's limit. Under cgroup v1 it covers direct and
+// synchronous I/O, but not background writeback.
+func (m *Member) SetDiskLimit(limit DiskLimit) (err error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if m.cgroup == nil {
@@ -188,13 +195,13 @@ func (m *Member) ThrottleDisk(bytesPerSecond uint64) (err error) {
 		if m.diskCgroup, err = m.cgroup.openDiskCgroup(); err != nil {
 			return fmt.Errorf("create the disk cgroup of %s: %w", m.Name, err)
 		}
-	}
-	if m.process != nil && !m.process.hasExited() {
-		if err := m.diskCgroup.addProcess(m.process.id); err != nil {
-			return err
+		if m.process != nil && !m.process.hasExited() {
+			if err := m.diskCgroup.addProcess(m.process.id); err != nil {
+				return err
+			}
 		}
 	}
-	return m.diskCgroup.setBandwidth(m.cluster.options.DataDirectory, bytesPerSecond)
+	return m.diskCgroup.setDiskLimit(m.cluster.options.DataDirectory, limit)
 }
 
 // close kills the process and removes the member's cgroups.
@@ -205,17 +212,14 @@ func (m *Member) close() error {
 	defer m.mutex.Unlock()
 	if m.diskCgroup != nil {
 		// A process cannot exit before its throttled I/O completes.
-		closeErrors = append(closeErrors, m.diskCgroup.setBandwidth(m.cluster.options.DataDirectory, 0))
+		closeErrors = append(closeErrors, m.diskCgroup.setDiskLimit(m.cluster.options.DataDirectory, DiskLimit{}))
 	}
 	if m.process != nil {
 		closeErrors = append(closeErrors, m.process.terminate(context.Background(), syscall.SIGKILL))
 	}
-	if m.diskCgroup != nil {
-		closeErrors = append(closeErrors, m.diskCgroup.remove())
+	for _, cgroup := range m.getCgroupsLocked() {
+		closeErrors = append(closeErrors, cgroup.remove())
 	}
-	if m.cgroup != nil {
-		closeErrors = append(closeErrors, m.cgroup.remove())
-	}
-	m.cgroup, m.diskCgroup = nil, nil
+	m.cgroup, m.diskCgroup, m.cpuCgroup = nil, nil, nil
 	return errors.Join(closeErrors...)
 }

@@ -1,28 +1,48 @@
 package localcluster
 
 import (
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
-	"fmt"
+	"crypto/x509/pkix"
+	"encoding/pem"
+	"errors"
+	"net"
+	"os"
 	"path/filepath"
+	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/transport"
-	"go.uber.org/zap"
 )
 
-// Certificate names the files of a self-signed certificate, which the members
-// and the clients of one cluster both present and trust. Its zero value means no TLS.
+// Certificate names the PEM files that a client presents and trusts. Its zero value means no TLS.
 type Certificate struct {
-	CertificatePath, KeyPath string
+	CertificatePath, KeyPath, AuthorityPath string
 }
 
+// createCertificate writes a self-signed certificate, which the members and the clients
+// of one cluster both present and trust. transport.SelfCert is not used, because a handshake
+// with its P-521 key costs many times the CPU time of one with the keys that clusters use.
 func createCertificate(dataDirectory string) (Certificate, error) {
-	const validityYears = 1
-	files, err := transport.SelfCert(zap.NewNop(), filepath.Join(dataDirectory, "tls"), []string{"127.0.0.1:0"}, validityYears, x509.ExtKeyUsageClientAuth)
+	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	if err != nil {
-		return Certificate{}, fmt.Errorf("create the cluster's certificate: %w", err)
+		return Certificate{}, err
 	}
-	return Certificate{CertificatePath: files.CertFile, KeyPath: files.KeyFile}, nil
+	template := &x509.Certificate{
+		Subject: pkix.Name{CommonName: "local cluster"}, IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1)},
+		NotBefore: time.Now().Add(-time.Hour), NotAfter: time.Now().AddDate(1, 0, 0),
+		KeyUsage: x509.KeyUsageDigitalSignature, ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
+	}
+	certificateBytes, certificateErr := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
+	keyBytes, keyErr := x509.MarshalPKCS8PrivateKey(key)
+	directory := filepath.Join(dataDirectory, "tls")
+	certificatePath, keyPath := filepath.Join(directory, "cert.pem"), filepath.Join(directory, "key.pem")
+	return Certificate{CertificatePath: certificatePath, KeyPath: keyPath, AuthorityPath: certificatePath}, errors.Join(
+		certificateErr, keyErr, os.MkdirAll(directory, 0o700),
+		os.WriteFile(certificatePath, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificateBytes}), 0o600),
+		os.WriteFile(keyPath, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: keyBytes}), 0o600))
 }
 
 // NewClientTLS returns nil for the zero Certificate.
@@ -30,7 +50,7 @@ func (c Certificate) NewClientTLS() (*tls.Config, error) {
 	if c == (Certificate{}) {
 		return nil, nil
 	}
-	return transport.TLSInfo{CertFile: c.CertificatePath, KeyFile: c.KeyPath, TrustedCAFile: c.CertificatePath}.ClientConfig()
+	return transport.TLSInfo{CertFile: c.CertificatePath, KeyFile: c.KeyPath, TrustedCAFile: c.AuthorityPath}.ClientConfig()
 }
 
 func (c Certificate) formatMemberArguments() (arguments []string) {
@@ -39,7 +59,7 @@ func (c Certificate) formatMemberArguments() (arguments []string) {
 	}
 	for _, prefix := range []string{"--", "--peer-"} {
 		arguments = append(arguments, prefix+"cert-file="+c.CertificatePath, prefix+"key-file="+c.KeyPath,
-			prefix+"trusted-ca-file="+c.CertificatePath, prefix+"client-cert-auth")
+			prefix+"trusted-ca-file="+c.AuthorityPath, prefix+"client-cert-auth")
 	}
 	return arguments
 }

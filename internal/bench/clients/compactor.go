@@ -19,7 +19,6 @@ import (
 type WriterResult struct {
 	FinalRevision      int64
 	CompactionRevision int64
-	CompactionCount    int
 	Observations       []history.Observation
 }
 
@@ -65,7 +64,7 @@ func (w *writer) compactHistory(ctx context.Context, revision int64) error {
 	if _, err := w.getNextClient().Compact(ctx, revision); err != nil {
 		return err
 	}
-	w.result.CompactionCount++
+	w.compactionCount.Add(1)
 	return nil
 }
 

@@ -1,6 +1,6 @@
 // Package clients generates a benchmark's traffic with clientv3, and records
 // what it sends and receives. The writers, the watchers and the controllers run
-// in three separate processes, so that the controllers' goroutines and garbage
+// in separate processes, so that the controllers' goroutines and garbage
 // collection do not add to the latencies that the others measure.
 package clients
 
@@ -31,4 +31,8 @@ func (c Config) GetControllerEndpoints() []string {
 		return c.ControllerEndpoints
 	}
 	return c.Endpoints
+}
+
+func (c *Config) usesStandardDecoder() bool {
+	return c.UsesStandardDecoder || c.Traffic.UsesStockControllers
 }

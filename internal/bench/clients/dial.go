@@ -30,18 +30,16 @@ func NewWindowOptions(streamWindowBytes int) []grpc.DialOption {
 // DialAllMembers returns a client that sends consecutive requests to different
 // members, which is clientv3's default.
 func (c Config) DialAllMembers(options ...grpc.DialOption) (*clientv3.Client, error) {
-	tlsConfig, err := c.Certificate.NewClientTLS()
-	if err != nil {
+	return c.dialMembers(clientv3.Config{DialKeepAliveTime: keepAliveInterval, DialKeepAliveTimeout: keepAliveInterval, DialOptions: options})
+}
+
+// dialMembers sets the endpoints, the certificate and the logger of clientConfig.
+func (c Config) dialMembers(clientConfig clientv3.Config) (_ *clientv3.Client, err error) {
+	if clientConfig.TLS, err = c.Certificate.NewClientTLS(); err != nil {
 		return nil, err
 	}
-	return clientv3.New(clientv3.Config{
-		Endpoints:            c.Endpoints,
-		TLS:                  tlsConfig,
-		DialKeepAliveTime:    keepAliveInterval,
-		DialKeepAliveTimeout: keepAliveInterval,
-		Logger:               zap.NewNop(),
-		DialOptions:          options,
-	})
+	clientConfig.Endpoints, clientConfig.Logger = c.Endpoints, zap.NewNop()
+	return clientv3.New(clientConfig)
 }
 
 // DialOneMember returns a client that uses one connection, to the first

@@ -46,7 +46,7 @@ type listAttempt struct {
 func (a *listAttempt) receiveList(ctx context.Context, client *clientv3.Client) error {
 	key, rangeEnd := a.group.keyspace.FormatRange(a.Range)
 	receive := a.receiveStream
-	if a.group.config.Traffic.PageSize > 0 {
+	if a.PageSize > 0 {
 		receive = a.receivePages
 	}
 	if err := receive(ctx, client, key, rangeEnd); err != nil {
@@ -62,7 +62,7 @@ func (a *listAttempt) receiveList(ctx context.Context, client *clientv3.Client) 
 // newKV returns client's KV interface, with a decoder that passes each key-value
 // to the recorder unless the standard decoder was requested.
 func (a *listAttempt) newKV(client *clientv3.Client, decoder *listDecoder) clientv3.KV {
-	if a.group.config.UsesStandardDecoder {
+	if a.group.config.usesStandardDecoder() {
 		return client
 	}
 	return clientv3.NewKVFromKVClient(&decodingKVClient{KVClient: clientv3.RetryKVClient(client), option: grpc.ForceCodecV2(decoder)}, client)
@@ -72,7 +72,7 @@ func (a *listAttempt) newKV(client *clientv3.Client, decoder *listDecoder) clien
 // key-values that listDecoder removed from it.
 func (a *listAttempt) addResponse(ctx context.Context, response *pb.RangeResponse, decoded decodedMessage) error {
 	previousSizeBytes := a.recorder.SizeBytes
-	if !a.group.config.UsesStandardDecoder {
+	if !a.group.config.usesStandardDecoder() {
 		a.recorder = decoded.recorder
 	}
 	err := decoded.err
@@ -127,7 +127,7 @@ func (a *listAttempt) receiveStream(ctx context.Context, client *clientv3.Client
 }
 
 func (a *listAttempt) receivePages(ctx context.Context, client *clientv3.Client, key, rangeEnd string) error {
-	pageSize := int64(a.group.config.Traffic.PageSize)
+	pageSize := int64(a.PageSize)
 	var totalCount int64
 	for {
 		decoder := &listDecoder{recorder: a.recorder}

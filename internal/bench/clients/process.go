@@ -119,8 +119,8 @@ func (p *Process) LoadKeys(ctx context.Context) (revision int64, err error) {
 }
 
 // StartWrites calls Service.StartWrites.
-func (p *Process) StartWrites(ctx context.Context, startTime time.Duration) error {
-	return callWithoutReply(ctx, p, "StartWrites", startTime)
+func (p *Process) StartWrites(ctx context.Context, schedule WriteSchedule) error {
+	return callWithoutReply(ctx, p, "StartWrites", schedule)
 }
 
 // PollWriter calls Service.PollWriter.
@@ -145,17 +145,17 @@ func (p *Process) DeleteKeys(ctx context.Context) error {
 
 // StartWatchers calls Service.StartWatchers.
 func (p *Process) StartWatchers(ctx context.Context, config Config, afterRevision int64) error {
-	return callWithoutReply(ctx, p, "StartWatchers", ReaderArguments{Config: config, AfterRevision: afterRevision})
+	return callWithoutReply(ctx, p, "StartWatchers", ReaderShare{Config: config, Count: 1, AfterRevision: afterRevision})
 }
 
 // StartControllers calls Service.StartControllers.
 func (p *Process) StartControllers(ctx context.Context, config Config, startTime time.Duration) error {
-	return callWithoutReply(ctx, p, "StartControllers", ReaderArguments{Config: config, StartTime: startTime})
+	return callWithoutReply(ctx, p, "StartControllers", ReaderShare{Config: config, Count: 1, StartTime: startTime})
 }
 
 // PollReaders calls Service.PollReaders.
 func (p *Process) PollReaders(ctx context.Context, requiredRevision int64) (ReaderUpdate, error) {
-	return CallService[ReaderUpdate](ctx, p, "PollReaders", requiredRevision)
+	return CallService[ReaderUpdate](ctx, p, "PollReaders", ReaderPoll{RequiredRevision: requiredRevision})
 }
 
 // TakeReaderProblems calls Service.TakeReaderProblems.

@@ -44,10 +44,9 @@ type reader struct {
 	lastResponseTime atomic.Int64
 
 	// The reader's goroutine owns the remaining fields until it exits.
-	backoff     time.Duration
-	lists       []history.List
-	watches     []history.Watch
-	relistCount int
+	backoff time.Duration
+	lists   []history.List
+	watches []history.Watch
 }
 
 // mirrorRange runs until ctx ends. With a revision of zero, it begins with a list.
@@ -67,7 +66,7 @@ func (r *reader) mirrorRange(ctx context.Context, revision int64) {
 		if ctx.Err() != nil {
 			return
 		}
-		r.relistCount++
+		r.group.relistCount.Add(1)
 		revision = 0
 	}
 }

@@ -10,9 +10,7 @@ import (
 
 	"github.com/HdrHistogram/hdrhistogram-go"
 	clientv3 "go.etcd.io/etcd/client/v3"
-	"google.golang.org/grpc"
 
-	"levee.example/levee/internal/bench/history"
 	"levee.example/levee/internal/bench/workload"
 	"levee.example/levee/internal/wait"
 )
@@ -20,49 +18,32 @@ import (
 const (
 	// progressInterval is how often a stream with an idle watch requests progress.
 	progressInterval = 250 * time.Millisecond
-	// listReadBufferBytes is the size of a controller's socket reads.
-	listReadBufferBytes = 256 << 10
+	// stockWatcherInterval spaces the starts of the stock watchers, whose TLS handshakes are no part of a measurement.
+	stockWatcherInterval = time.Millisecond
 )
 
-// ReaderUpdate is the progress of a group of readers. Its counters are cumulative.
-type ReaderUpdate struct {
-	// ListedCount readers have completed a list, the last of them at LastListTime.
-	ListedCount  int
-	LastListTime time.Duration
-	// CurrentCount readers have a watch that has reached the required revision.
-	CurrentCount int
-	// ListedBytes counts the keys and values of all lists, failed ones too.
-	ListedBytes int64
-	CPUTime     time.Duration
-}
-
-// ReaderResult holds the records of a group of readers.
-type ReaderResult struct {
-	Lists   []history.List
-	Watches []history.Watch
-	// RelistCount is the number of watches that compaction ended.
-	RelistCount int
-	// LagBySecond[i] holds the lag, in microseconds, of the events whose values
-	// were sent in second i of the run. Only watchers measure it.
-	LagBySecond map[int]*hdrhistogram.Snapshot
-	Problems    Problems
-}
-
-// NewLatencyHistogram returns a histogram of microseconds, with an error of at most 1%.
-func NewLatencyHistogram() *hdrhistogram.Histogram {
-	return hdrhistogram.New(1, (48 * time.Hour).Microseconds(), 2)
+// participant is a watcher or a controller. It has one reader for each of its ranges.
+type participant struct {
+	readers []*reader
+	// firstCurrentTime is the time of the first poll that found every reader listed and current, or zero.
+	firstCurrentTime atomic.Int64
 }
 
 // readerGroup is the watchers or the controllers of a run.
 type readerGroup struct {
-	config      Config
-	keyspace    workload.Keyspace
-	clock       Clock
-	connections []*connection
+	config       Config
+	keyspace     workload.Keyspace
+	clock        Clock
+	connections  []*connection
+	participants []*participant
+	// startTime is when the readers begin to arrive.
+	startTime time.Duration
 	// firstIndex is the index of connections[0] among the connections of all processes with this role.
-	firstIndex  int
-	listedBytes atomic.Int64
-	problems    ProblemLog
+	firstIndex        int
+	listedBytes       atomic.Int64
+	relistCount       atomic.Int64
+	expiredLeaseCount atomic.Int64
+	problems          ProblemLog
 
 	// ctx ends when the readers must stop, and tasks waits for their goroutines.
 	ctx          context.Context
@@ -82,27 +63,15 @@ func newReaderGroup(ctx context.Context, config Config) *readerGroup {
 	return group
 }
 
-// addConnection creates readers that share one client, which connects at its first request.
-func (g *readerGroup) addConnection(role string, specifications []workload.Reader, usesAllMembers bool, options ...grpc.DialOption) error {
-	index := g.firstIndex + len(g.connections)
-	added := &connection{preferredIndex: index, dial: func(preferredIndex int) (*clientv3.Client, error) {
-		if usesAllMembers {
-			return g.config.DialAllMembers(options...)
-		}
-		return g.config.DialOneMember(preferredIndex, options...)
-	}}
+// addConnection creates the readers of added, whose client connects at its first request.
+func (g *readerGroup) addConnection(role string, added *connection, specifications []workload.Reader) error {
+	added.preferredIndex = g.firstIndex + len(g.connections)
 	for i, specification := range specifications {
-		name := fmt.Sprintf("%s %d.%d", role, index, i)
+		name := fmt.Sprintf("%s %d.%d", role, added.preferredIndex, i)
 		added.readers = append(added.readers, &reader{Reader: specification, name: name, group: g, connection: added})
 	}
 	g.connections = append(g.connections, added)
 	return added.replaceClient(nil)
-}
-
-func (g *readerGroup) addListConnection(role string, specification workload.Reader) error {
-	// Pages go to the members in turn, as they do from kube-apiserver.
-	return g.addConnection(role, []workload.Reader{specification}, g.config.Traffic.PageSize > 0,
-		append(NewWindowOptions(g.config.Traffic.ControllerWindowBytes), grpc.WithReadBufferSize(listReadBufferBytes))...)
 }
 
 func (g *readerGroup) getReaders() (readers []*reader) {
@@ -112,33 +81,50 @@ func (g *readerGroup) getReaders() (readers []*reader) {
 	return readers
 }
 
-func startWatchers(ctx context.Context, config Config, afterRevision int64) (*readerGroup, error) {
+func startWatchers(ctx context.Context, share ReaderShare) (*readerGroup, error) {
+	config, traffic := share.Config, share.Config.Traffic
 	group := newReaderGroup(ctx, config)
 	group.lagBySecond = map[int]*hdrhistogram.Histogram{}
-	for specifications := range slices.Chunk(config.Traffic.GenerateWatchers(), config.Traffic.WatchersPerStream) {
-		if err := group.addConnection("watcher", specifications, false, NewWindowOptions(defaultWindowBytes)...); err != nil {
+	watchersPerClient, startInterval := traffic.WatchersPerStream, time.Duration(0)
+	if traffic.UsesStockWatchers {
+		watchersPerClient, startInterval = 1, stockWatcherInterval*time.Duration(share.Count)
+	}
+	var streams [][]workload.Reader
+	streams, group.firstIndex = selectShare(share, slices.Collect(slices.Chunk(traffic.GenerateWatchers(), watchersPerClient)))
+	for _, specifications := range streams {
+		if err := group.addConnection("watcher", config.newWatcherConnection(), specifications); err != nil {
 			return nil, err
 		}
 	}
-	for _, watcher := range group.getReaders() {
-		group.tasks.Go(func() { watcher.mirrorRange(group.ctx, afterRevision) })
+	group.startTime = group.clock.GetTime()
+	for index, watcher := range group.getReaders() {
+		group.participants = append(group.participants, &participant{readers: []*reader{watcher}})
+		group.tasks.Go(func() {
+			if group.clock.SleepUntil(group.ctx, group.startTime+time.Duration(index)*startInterval) != nil {
+				return
+			}
+			if traffic.WatcherLeaseTTL > 0 {
+				group.startLeaseRenewal(watcher.connection.getClient())
+			}
+			watcher.mirrorRange(group.ctx, share.AfterRevision)
+		})
 	}
 	return group, nil
 }
 
-func startControllers(ctx context.Context, share ControllerShare) (*readerGroup, error) {
+func startControllers(ctx context.Context, share ReaderShare) (*readerGroup, error) {
 	config := share.Config
 	config.Endpoints = config.GetControllerEndpoints()
 	group := newReaderGroup(ctx, config)
-	specifications := config.Traffic.GenerateControllers()
-	// Consecutive controllers use consecutive members. In this order every member serves every prefix,
-	// even if the number of members is a multiple of the number of prefixes.
-	slices.SortStableFunc(specifications, func(a, b workload.Reader) int { return a.Range.First - b.Range.First })
-	group.firstIndex = share.Index * len(specifications) / share.Count
-	for _, specification := range specifications[group.firstIndex : (share.Index+1)*len(specifications)/share.Count] {
-		if err := group.addListConnection("controller", specification); err != nil {
+	group.startTime = share.StartTime
+	var controllers []workload.Controller
+	controllers, group.firstIndex = selectShare(share, config.Traffic.GenerateControllers())
+	for _, controller := range controllers {
+		added := config.newControllerConnection(controller)
+		if err := group.addConnection("controller", added, controller); err != nil {
 			return nil, err
 		}
+		group.participants = append(group.participants, &participant{readers: added.readers})
 	}
 	for _, controller := range group.getReaders() {
 		group.tasks.Go(func() {
@@ -164,7 +150,8 @@ func listAllKeys(ctx context.Context, config Config) (ReaderResult, error) {
 func ListRanges(ctx context.Context, config Config, keyRanges ...workload.KeyRange) (ReaderResult, error) {
 	group := newReaderGroup(ctx, config)
 	for _, keyRange := range keyRanges {
-		if err := group.addListConnection("list reader", workload.Reader{Range: keyRange}); err != nil {
+		lister := workload.Controller{{Range: keyRange, PageSize: config.Traffic.PageSize}}
+		if err := group.addConnection("list reader", config.newControllerConnection(lister), lister); err != nil {
 			return ReaderResult{}, err
 		}
 	}
@@ -191,16 +178,29 @@ func (g *readerGroup) startProgressRequests() {
 }
 
 func (g *readerGroup) getUpdate(requiredRevision int64) ReaderUpdate {
-	update := ReaderUpdate{ListedBytes: g.listedBytes.Load(), CPUTime: GetCPUTime()}
-	for _, connection := range g.connections {
-		for _, reader := range connection.readers {
-			if listTime := time.Duration(reader.firstListTime.Load()); listTime != 0 {
-				update.ListedCount++
-				update.LastListTime = max(update.LastListTime, listTime)
-			}
-			if revision := reader.watchRevision.Load(); revision != 0 && revision >= requiredRevision {
-				update.CurrentCount++
-			}
+	update := ReaderUpdate{
+		ListedBytes: g.listedBytes.Load(), RelistCount: int(g.relistCount.Load()), ExpiredLeaseCount: int(g.expiredLeaseCount.Load()), CPUTime: GetCPUTime(),
+	}
+	pollTime := g.clock.GetTime()
+	for _, participant := range g.participants {
+		lastListTime, isListed, isCurrent := time.Duration(0), true, true
+		for _, reader := range participant.readers {
+			revision, listTime := reader.watchRevision.Load(), time.Duration(reader.firstListTime.Load())
+			lastListTime, isListed = max(lastListTime, listTime), isListed && listTime != 0
+			isCurrent = isCurrent && revision != 0 && revision >= requiredRevision
+		}
+		if isListed {
+			update.ListedCount++
+			update.LastListTime = max(update.LastListTime, lastListTime)
+		}
+		if isCurrent {
+			update.CurrentCount++
+		}
+		if isListed && isCurrent {
+			participant.firstCurrentTime.CompareAndSwap(0, int64(pollTime))
+		}
+		if currentTime := time.Duration(participant.firstCurrentTime.Load()); currentTime != 0 {
+			update.RecoveryDurations = append(update.RecoveryDurations, currentTime-g.startTime-participant.readers[0].ArrivalDelay)
 		}
 	}
 	return update
@@ -219,11 +219,10 @@ func (g *readerGroup) recordLag(sendTime, receiveTime time.Duration) {
 func (g *readerGroup) stopReaders() ReaderResult {
 	g.cancel()
 	g.tasks.Wait()
-	result := ReaderResult{Problems: g.problems.TakeProblems(), LagBySecond: map[int]*hdrhistogram.Snapshot{}}
+	result := ReaderResult{RelistCount: int(g.relistCount.Load()), Problems: g.problems.TakeProblems(), LagBySecond: map[int]*hdrhistogram.Snapshot{}}
 	for _, reader := range g.getReaders() {
 		result.Lists = append(result.Lists, reader.lists...)
 		result.Watches = append(result.Watches, reader.watches...)
-		result.RelistCount += reader.relistCount
 	}
 	for _, connection := range g.connections {
 		_ = connection.getClient().Close() // The error is only the cancellation.
@@ -232,40 +231,4 @@ func (g *readerGroup) stopReaders() ReaderResult {
 		result.LagBySecond[second] = histogram.Export()
 	}
 	return result
-}
-
-// connection is a client, and the readers whose watches share its one stream.
-type connection struct {
-	readers []*reader
-	dial    func(preferredIndex int) (*clientv3.Client, error)
-
-	mutex          sync.Mutex
-	client         *clientv3.Client
-	preferredIndex int
-}
-
-func (c *connection) getClient() *clientv3.Client {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return c.client
-}
-
-// replaceClient moves to the next member, unless another reader has already
-// replaced failedClient.
-func (c *connection) replaceClient(failedClient *clientv3.Client) error {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.client != failedClient {
-		return nil
-	}
-	client, err := c.dial(c.preferredIndex)
-	if err != nil {
-		return err
-	}
-	if failedClient != nil {
-		_ = failedClient.Close() // The error is only the cancellation.
-	}
-	c.client = client
-	c.preferredIndex++
-	return nil
 }

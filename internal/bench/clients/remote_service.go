@@ -14,26 +14,11 @@ import (
 	"levee.example/levee/internal/wait"
 )
 
-// ControllerShare assigns part of a run's controllers to a joined process.
-type ControllerShare struct {
-	Config Config
-	// The process runs share Index of Count equal shares.
-	Index, Count int
-	// SendTime is the coordinator's time before the call, and StartTime is when the controllers begin to arrive.
-	SendTime, StartTime time.Duration
-}
-
-// ControllerPoll asks a joined process for its progress towards RequiredRevision.
-type ControllerPoll struct {
-	RequiredRevision int64
-	// SendTime is the coordinator's time before the call.
-	SendTime time.Duration
-}
-
 // RemoteService is what a joined process offers to the coordinator of a run, in
 // the form that net/rpc requires. It takes only the parameters of the
 // controllers, which read from the cluster and never write to it.
 type RemoteService struct {
+	options    JoinOptions
 	local      Service
 	isFinished atomic.Bool
 
@@ -44,16 +29,24 @@ type RemoteService struct {
 
 var errNotStarted = errors.New("StartControllers was not called")
 
+// JoinOptions configures JoinRun.
+type JoinOptions struct {
+	// ConnectTimeout limits the wait for the coordinator to listen.
+	ConnectTimeout time.Duration
+	// Certificate is used if the run's endpoints use TLS.
+	Certificate localcluster.Certificate
+}
+
 // JoinRun connects to the coordinator at address, which may begin to listen
 // later, and runs a share of its controllers. It returns when that run ends.
-func JoinRun(ctx context.Context, address string, connectTimeout time.Duration) error {
-	connection, err := dialCoordinator(ctx, address, connectTimeout)
+func JoinRun(ctx context.Context, address string, options JoinOptions) error {
+	connection, err := dialCoordinator(ctx, address, options.ConnectTimeout)
 	if err != nil {
 		return err
 	}
 	stop := context.AfterFunc(ctx, func() { _ = connection.Close() })
 	defer stop()
-	service := &RemoteService{}
+	service := &RemoteService{options: options}
 	if err := ServeService(ctx, connection, connection, func(ctx context.Context) any {
 		service.local.ctx = ctx
 		return service
@@ -87,23 +80,30 @@ func (s *RemoteService) GetCPUCount(_ None, cpuCount *int) error {
 }
 
 // StartControllers schedules a share of the controllers, and does not wait for them.
-func (s *RemoteService) StartControllers(share ControllerShare, _ *None) error {
-	if share.Index < 0 || share.Index >= share.Count || len(share.Config.Endpoints) == 0 || s.local.readers.Load() != nil {
-		return fmt.Errorf("share %d of %d with %d endpoints is invalid, or is not the first", share.Index, share.Count, len(share.Config.Endpoints))
+func (s *RemoteService) StartControllers(share ReaderShare, _ *None) error {
+	if share.Index < 0 || share.Index >= share.Count || len(share.Config.Endpoints) == 0 || s.local.readers.Load() != nil && !s.isFinished.Load() {
+		return fmt.Errorf("share %d of %d with %d endpoints is invalid, or another share is running", share.Index, share.Count, len(share.Config.Endpoints))
 	}
 	if share.Config.Certificate != (localcluster.Certificate{}) {
-		return errors.New("a joined process reads no file that the coordinator names, so it does not support TLS")
+		// A joined process reads no file that the coordinator names.
+		if share.Config.Certificate = s.options.Certificate; share.Config.Certificate == (localcluster.Certificate{}) {
+			return errors.New("the cluster uses TLS, so join needs --cacert, --cert and --key")
+		}
 	}
 	if err := share.Config.Traffic.Validate(); err != nil {
 		return err
 	}
 	// The machines' wall clocks may differ by any amount.
 	share.Config.Epoch = time.Now().Round(0).Add(-share.SendTime)
-	return s.local.startControllerShare(share)
+	s.mutex.Lock()
+	s.clockSamples = nil
+	s.mutex.Unlock()
+	s.isFinished.Store(false)
+	return s.local.startControllerShare(share, 1)
 }
 
-// PollControllers returns the controllers' progress.
-func (s *RemoteService) PollControllers(poll ControllerPoll, update *ReaderUpdate) error {
+// PollReaders returns the controllers' progress.
+func (s *RemoteService) PollReaders(poll ReaderPoll, update *ReaderUpdate) error {
 	group := s.local.readers.Load()
 	if group == nil {
 		return errNotStarted
@@ -115,17 +115,17 @@ func (s *RemoteService) PollControllers(poll ControllerPoll, update *ReaderUpdat
 	return nil
 }
 
-// TakeProblems returns the controllers' problems since its last call.
-func (s *RemoteService) TakeProblems(_ None, problems *Problems) error {
+// TakeReaderProblems returns the controllers' problems since its last call.
+func (s *RemoteService) TakeReaderProblems(_ None, problems *Problems) error {
 	if s.local.readers.Load() == nil {
 		return errNotStarted
 	}
 	return s.local.TakeReaderProblems(None{}, problems)
 }
 
-// FinishControllers stops the controllers, and returns their records. The start
+// FinishReaders stops the controllers, and returns their records. The start
 // times of the lists are in the coordinator's time, and never too late.
-func (s *RemoteService) FinishControllers(_ None, result *ReaderResult) error {
+func (s *RemoteService) FinishReaders(_ None, result *ReaderResult) error {
 	group := s.local.readers.Load()
 	if group == nil {
 		return errNotStarted

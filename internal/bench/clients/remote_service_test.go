@@ -52,8 +52,10 @@ func TestJoinedProcessRefusesInvalidCallsAndReportsAnIncompleteRun(t *testing.T)
 	require.NoError(t, err)
 	require.NoError(t, other.Close())
 	joinErrors := make(chan error, 1)
-	go func() { joinErrors <- JoinRun(t.Context(), listener.Addr().String(), time.Minute) }()
-	remote, err := AcceptControllers(t.Context(), listener, 1, NewClock(time.Now()), t.Logf)
+	go func() {
+		joinErrors <- JoinRun(t.Context(), listener.Addr().String(), JoinOptions{ConnectTimeout: time.Minute})
+	}()
+	remote, err := AcceptControllers(t.Context(), listener, 1, t.Logf)
 	require.NoError(t, err)
 
 	_, err = remote.PollReaders(t.Context(), 1)
@@ -73,8 +75,8 @@ func TestPollFailsWhenAJoinedProcessFallsSilent(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		coordinatorEnd, processEnd := net.Pipe()
 		go func() { _, _ = io.Copy(io.Discard, processEnd) }()
-		remote := &RemoteControllers{processes: []remoteProcess{{client: rpc.NewClient(coordinatorEnd), address: processEnd.LocalAddr()}}}
-		defer remote.Close()
+		remote := &ReaderPool{processes: []poolProcess{{client: rpc.NewClient(coordinatorEnd)}}}
+		defer func() { require.NoError(t, coordinatorEnd.Close()) }()
 		_, err := remote.PollReaders(t.Context(), 1)
 		require.ErrorIs(t, err, context.DeadlineExceeded)
 	})
@@ -83,7 +85,7 @@ func TestPollFailsWhenAJoinedProcessFallsSilent(t *testing.T) {
 func TestAcceptControllersEndsWithItsContext(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
-	_, err := AcceptControllers(ctx, newLocalListener(t), 2, NewClock(time.Now()), t.Logf)
+	_, err := AcceptControllers(ctx, newLocalListener(t), 2, t.Logf)
 	require.ErrorIs(t, err, context.Canceled)
 	require.ErrorContains(t, err, "0 of 2 client processes")
 }

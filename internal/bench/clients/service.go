@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"levee.example/levee/internal/bench/emptyserver"
+	"levee.example/levee/internal/bench/workload"
 )
 
 // emptyServerBallastBytes makes garbage collections about as rare as in a member.
@@ -26,21 +27,16 @@ type Service struct {
 	ballast []byte
 }
 
-// ReaderArguments starts a group of readers.
-type ReaderArguments struct {
-	Config Config
-	// AfterRevision is the revision after which the watchers start.
-	AfterRevision int64
-	// StartTime is when the controllers begin to arrive.
-	StartTime time.Duration
-}
-
 // tuneRuntime sizes the garbage collector's interval by the run's scale. It also
 // limits the threads: at these request rates, waking idle ones costs more than the requests.
-func (s *Service) tuneRuntime(config Config, maxThreadCount int) {
+//
+// The processCount processes that have one role on this machine divide the ballast and
+// totalThreadCount. The kernel shares the cores by thread, so a role with more threads
+// would take CPU time from the members and the other roles: see journal/storm-set.md.
+func (s *Service) tuneRuntime(config Config, totalThreadCount, processCount int) {
 	dataSizeBytes := config.Traffic.ObjectCount * config.Traffic.MeanObjectSizeBytes
-	s.ballast = make([]byte, min(max(dataSizeBytes/10, 32<<20), 1<<30))
-	runtime.GOMAXPROCS(min(maxThreadCount, runtime.GOMAXPROCS(0)))
+	s.ballast = make([]byte, min(max(dataSizeBytes/10/processCount, 32<<20), 1<<30))
+	runtime.GOMAXPROCS(min(workload.ScaleCount(totalThreadCount, 1/float64(processCount)), runtime.GOMAXPROCS(0)))
 }
 
 // writesPerThread keeps the threads of the writer and watcher processes mostly
@@ -56,11 +52,12 @@ func GetCPUTime() time.Duration {
 
 // OpenWriter connects, and returns a revision at which the keyspace is empty.
 func (s *Service) OpenWriter(config Config, initialRevision *int64) error {
-	s.tuneRuntime(config, 2+config.Traffic.WritesPerSecond/writesPerThread)
 	opened, err := openWriter(s.ctx, config)
 	if err != nil {
 		return err
 	}
+	// This follows openWriter, which generates a Kubernetes data set on all cores.
+	s.tuneRuntime(config, 2+config.Traffic.WritesPerSecond/writesPerThread, 1)
 	s.writer.Store(opened)
 	*initialRevision = opened.journal.initialRevision
 	return nil
@@ -72,9 +69,9 @@ func (s *Service) LoadKeys(_ None, revision *int64) (err error) {
 	return err
 }
 
-// StartWrites schedules the open-loop writes and the compactions from startTime on.
-func (s *Service) StartWrites(startTime time.Duration, _ *None) error {
-	s.writer.Load().startWrites(s.ctx, startTime)
+// StartWrites starts the open-loop writes and the compactions, or replaces the schedule of the writes.
+func (s *Service) StartWrites(schedule WriteSchedule, _ *None) error {
+	s.writer.Load().startWrites(s.ctx, schedule)
 	return nil
 }
 
@@ -100,29 +97,29 @@ func (s *Service) FinishWriter(_ None, result *WriterResult) (err error) {
 // DeleteKeys deletes the keyspace.
 func (s *Service) DeleteKeys(_ None, _ *None) error { return s.writer.Load().deleteKeys(s.ctx) }
 
-// StartWatchers starts the long-lived watchers, and does not wait for them.
-func (s *Service) StartWatchers(arguments ReaderArguments, _ *None) error {
-	s.tuneRuntime(arguments.Config, 2+arguments.Config.Traffic.WritesPerSecond/writesPerThread)
-	group, err := startWatchers(s.ctx, arguments.Config, arguments.AfterRevision)
+// StartWatchers starts a share of the long-lived watchers, and does not wait for them.
+func (s *Service) StartWatchers(share ReaderShare, _ *None) error {
+	s.tuneRuntime(share.Config, 2*share.Count+share.Config.Traffic.WritesPerSecond/writesPerThread, share.Count)
+	group, err := startWatchers(s.ctx, share)
 	s.readers.Store(group)
 	return err
 }
 
-// StartControllers schedules the controllers, and does not wait for them.
-func (s *Service) StartControllers(arguments ReaderArguments, _ *None) error {
-	return s.startControllerShare(ControllerShare{Config: arguments.Config, Count: 1, StartTime: arguments.StartTime})
+// StartControllers schedules a share of the controllers, and does not wait for them.
+func (s *Service) StartControllers(share ReaderShare, _ *None) error {
+	return s.startControllerShare(share, share.Count)
 }
 
-func (s *Service) startControllerShare(share ControllerShare) error {
-	s.tuneRuntime(share.Config, runtime.NumCPU())
+func (s *Service) startControllerShare(share ReaderShare, localProcessCount int) error {
+	s.tuneRuntime(share.Config, runtime.NumCPU(), localProcessCount)
 	group, err := startControllers(s.ctx, share)
 	s.readers.Store(group)
 	return err
 }
 
-// PollReaders returns the readers' progress towards requiredRevision.
-func (s *Service) PollReaders(requiredRevision int64, update *ReaderUpdate) error {
-	*update = s.readers.Load().getUpdate(requiredRevision)
+// PollReaders returns the readers' progress.
+func (s *Service) PollReaders(poll ReaderPoll, update *ReaderUpdate) error {
+	*update = s.readers.Load().getUpdate(poll.RequiredRevision)
 	return nil
 }
 

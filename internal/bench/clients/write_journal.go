@@ -9,8 +9,9 @@ import (
 
 // OfferedWrite is one write of the open-loop schedule, over all its attempts.
 type OfferedWrite struct {
-	ScheduledTime, EndTime time.Duration
-	IsAcknowledged         bool
+	// SendTime is when the writer passed the write to its client, or dropped it.
+	ScheduledTime, SendTime, EndTime time.Duration
+	IsAcknowledged                   bool
 }
 
 // WriterUpdate holds the writer's records since the previous update.
@@ -19,8 +20,9 @@ type WriterUpdate struct {
 	OfferedWrites []OfferedWrite
 	ProbeReads    []ProbeRead
 	// Terms holds each increase of the Raft term in the responses.
-	Terms    []uint64
-	Problems Problems
+	Terms           []uint64
+	CompactionCount int
+	Problems        Problems
 	// CPUTime is cumulative.
 	CPUTime time.Duration
 }

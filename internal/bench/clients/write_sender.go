@@ -17,7 +17,7 @@ import (
 // is safe for concurrent use.
 type WriteSender struct {
 	keyspace    workload.Keyspace
-	values      *workload.ValueGenerator
+	values      *workload.ValueSource
 	clock       Clock
 	lastWriteID atomic.Uint64
 }
@@ -27,7 +27,7 @@ type WriteSender struct {
 func NewWriteSender(config Config, lastWriteID uint64) *WriteSender {
 	sender := &WriteSender{
 		keyspace: config.Traffic.GetKeyspace(),
-		values:   workload.NewValueGenerator(config.Traffic.Seed, config.Traffic.CompressionRatio),
+		values:   config.Traffic.NewValueSource(),
 		clock:    NewClock(config.Epoch),
 	}
 	sender.lastWriteID.Store(lastWriteID)
@@ -36,12 +36,13 @@ func NewWriteSender(config Config, lastWriteID uint64) *WriteSender {
 
 // prepareWrite returns the operation for write, and its record with an unknown outcome.
 func (w *WriteSender) prepareWrite(write workload.Write, key string) (clientv3.Op, history.Write) {
-	record := history.Write{ID: w.lastWriteID.Add(1), KeyIndex: int32(write.KeyIndex), SizeBytes: int32(write.SizeBytes), IsDelete: write.IsDelete}
+	record := history.Write{ID: w.lastWriteID.Add(1), KeyIndex: int32(write.KeyIndex), IsDelete: write.IsDelete}
 	if write.IsDelete {
 		return clientv3.OpDelete(key), record
 	}
 	var value []byte
-	value, record.Checksum = w.values.AppendValue(make([]byte, 0, write.SizeBytes), record.ID, w.clock.GetTime(), write.SizeBytes)
+	value, record.Checksum = w.values.GenerateValue(write, record.ID, w.clock.GetTime())
+	record.SizeBytes = int32(len(value))
 	return clientv3.OpPut(key, string(value)), record
 }
 

@@ -2,7 +2,6 @@ package clients
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -34,13 +33,17 @@ type writer struct {
 	config  Config
 	clients []*clientv3.Client
 	// requestCount selects the client of the next request.
-	requestCount atomic.Uint64
-	journal      writeJournal
-	problems     ProblemLog
+	requestCount    atomic.Uint64
+	journal         writeJournal
+	problems        ProblemLog
+	compactionCount atomic.Int64
 
 	// stopTime is zero until stopWrites.
 	stopTime atomic.Int64
-	// stopSchedule and tasks belong to the goroutines of startWrites.
+	// scheduleEndTime ends the latest schedule. It is nil before startWrites.
+	scheduleEndTime *atomic.Int64
+	// scheduleCtx, stopSchedule and tasks belong to the goroutines of startWrites.
+	scheduleCtx  context.Context
 	stopSchedule context.CancelFunc
 	tasks        sync.WaitGroup
 	// result and resolvedRevision belong to the compactor until stopWrites returns.
@@ -78,6 +81,7 @@ func (w *writer) getNextClient() *clientv3.Client {
 func (w *writer) takeUpdate() WriterUpdate {
 	update := w.journal.takeUpdate()
 	update.Problems, update.CPUTime = w.problems.TakeProblems(), GetCPUTime()
+	update.CompactionCount = int(w.compactionCount.Swap(0))
 	return update
 }
 
@@ -156,89 +160,4 @@ func (w *writer) deleteKeys(ctx context.Context) error {
 		keyIndex = namespace.End
 	}
 	return group.Wait()
-}
-
-type scheduledWrite struct {
-	workload.Write
-	scheduledTime time.Duration
-}
-
-func (w *writer) startWrites(ctx context.Context, startTime time.Duration) {
-	var scheduleCtx context.Context
-	scheduleCtx, w.stopSchedule = context.WithCancel(ctx)
-	w.tasks.Go(func() { w.compactPeriodically(scheduleCtx, startTime) })
-	if w.config.Traffic.ReadProbeInterval > 0 {
-		for _, endpoint := range w.config.GetControllerEndpoints() {
-			w.tasks.Go(func() { w.probeMember(scheduleCtx, endpoint) })
-		}
-	}
-	w.tasks.Go(func() {
-		senders := &senderPool{
-			maxSenderCount: max(100, maxPendingWriteSeconds*w.config.Traffic.WritesPerSecond),
-			send:           func(write scheduledWrite) { w.sendScheduledWrite(ctx, write) },
-		}
-		defer senders.close()
-		for offset, write := range w.config.Traffic.GenerateWrites() {
-			next := scheduledWrite{write, startTime + offset}
-			// A writer that is behind its schedule still offers the writes due before the stop.
-			if w.clock.SleepUntil(scheduleCtx, next.scheduledTime) != nil && int64(next.scheduledTime) > w.stopTime.Load() {
-				return
-			}
-			if !senders.trySend(next) {
-				w.dropWrite(next, errTooManyPendingWrites)
-			}
-		}
-	})
-}
-
-func (w *writer) stopWrites(ctx context.Context) (int64, error) {
-	w.stopTime.Store(int64(w.clock.GetTime()))
-	w.stopSchedule()
-	w.tasks.Wait()
-	return w.writeBarrier(ctx)
-}
-
-var (
-	errTooManyPendingWrites = errors.New("not sent, because too many writes were pending")
-	errWriterBehind         = errors.New("not sent, because the writer process was a whole timeout behind its schedule")
-)
-
-func (w *writer) dropWrite(write scheduledWrite, reason error) {
-	w.problems.AddError("write", reason)
-	w.journal.beginWrite(write.KeyIndex)
-	w.journal.endWrite(write.KeyIndex, OfferedWrite{ScheduledTime: write.scheduledTime, EndTime: w.clock.GetTime()})
-}
-
-// sendScheduledWrite sends a write that races with another to the same key, or
-// that lost a comparison, without a condition. Conflicts therefore do not lower
-// the rate of changes.
-func (w *writer) sendScheduledWrite(ctx context.Context, write scheduledWrite) {
-	timeout := write.scheduledTime + WriteTimeout - w.clock.GetTime()
-	if timeout <= 0 {
-		w.dropWrite(write, errWriterBehind)
-		return
-	}
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	modRevision, hasPendingWrite := w.journal.beginWrite(write.KeyIndex)
-	write.IsConditional = write.IsConditional && !hasPendingWrite
-	outcome := w.sendWrite(ctx, write.Write, modRevision)
-	if outcome == history.OutcomeConflict {
-		write.IsConditional = false
-		outcome = w.sendWrite(ctx, write.Write, 0)
-	}
-	w.journal.endWrite(write.KeyIndex, OfferedWrite{
-		ScheduledTime: write.scheduledTime, EndTime: w.clock.GetTime(), IsAcknowledged: outcome != history.OutcomeUnknown,
-	})
-}
-
-func (w *writer) sendWrite(ctx context.Context, write workload.Write, comparedRevision int64) history.Outcome {
-	record, term, err := w.SendWrite(ctx, w.getNextClient(), write, comparedRevision)
-	if errors.Is(err, errWrongAnswer) {
-		w.problems.AddViolation("writer", err)
-	} else if err != nil {
-		w.problems.AddError("write", err)
-	}
-	w.journal.addWrites(term, record)
-	return record.Outcome
 }

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"time"
 
+	"levee.example/levee/internal/bench/storm"
 	"levee.example/levee/internal/bench/workload"
 	"levee.example/levee/internal/localcluster"
 )
@@ -52,6 +53,8 @@ type Options struct {
 	ProfileDirectory string
 	// ClientCommand starts a process that calls clients.Serve.
 	ClientCommand []string
+	// RooflineCommand, if not empty, starts the roofline server after each run of the candidate's storms.
+	RooflineCommand []string
 	// Progress receives a line for each measurement.
 	Progress io.Writer
 }
@@ -80,7 +83,7 @@ func (o *Options) validate() error {
 	return errors.Join(violations...)
 }
 
-func (o *Options) scaleCount(count int) int { return max(1, int(float64(count)*o.Scale+0.5)) }
+func (o *Options) scaleCount(count int) int { return workload.ScaleCount(count, o.Scale) }
 
 func (o *Options) newTraffic(seed uint64, dataSet DataSet) workload.Traffic {
 	traffic := workload.NewDefaultTraffic(seed)
@@ -105,6 +108,8 @@ type serverRun struct {
 	side    side
 	index   int
 	cluster localcluster.Options
+	// verifiedClusters holds the counts that report.VerifiedCount includes.
+	verifiedClusters []storm.VerifiedCounts
 }
 
 func (r *serverRun) getSeed() uint64 { return r.Seed + uint64(r.index) }
@@ -162,15 +167,11 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 		})
 		rows = slices.DeleteFunc(rows, func(row operationRow) bool { return row.isIndependent })
 	}
-	for _, row := range getStormRows() {
-		if slices.Contains(options.RowNames, row.name) {
-			runAlternately(func(run *serverRun) {
-				if run.side != limitSide {
-					run.measureStorm(ctx, row)
-				}
-			})
+	runAlternately(func(run *serverRun) {
+		if run.side != limitSide {
+			run.measureStorms(ctx)
 		}
-	}
+	})
 	if err := ctx.Err(); err != nil {
 		report.Failures = append(report.Failures, "the comparison was interrupted: "+err.Error())
 	}

@@ -60,6 +60,8 @@ type Report struct {
 	// Notes names the baseline's invalid storms.
 	Notes []string `json:"notes"`
 	Rows  []*Row   `json:"rows"`
+	// Storms holds every run of the storm rows, invalid ones too.
+	Storms []*StormRuns `json:"storms,omitempty"`
 	// VerifiedCount counts the writes, reads and watches that were compared with
 	// the history of the writes.
 	VerifiedCount    int      `json:"verified"`
@@ -81,7 +83,7 @@ func (r *Report) addMeasurement(name, unit string, dataSet DataSet, server side,
 }
 
 // summarizeRuns returns zeros if there is no run.
-func summarizeRuns(runs []Measurement, getValue func(Measurement) float64) (lowest, median, highest float64) {
+func summarizeRuns[Run any](runs []Run, getValue func(Run) float64) (lowest, median, highest float64) {
 	if len(runs) == 0 {
 		return 0, 0, 0
 	}
@@ -112,9 +114,9 @@ func (r *Report) computeSummaries() {
 	}
 }
 
-// formatNumber keeps three significant digits, and prints zero as a missing figure.
+// formatNumber keeps three significant digits, and prints zero and infinity as a missing figure.
 func formatNumber(number float64) string {
-	if number <= 0 {
+	if !(number > 0) || math.IsInf(number, 1) {
 		return "-"
 	}
 	exponent := int(math.Floor(math.Log10(number))) - 2
@@ -122,6 +124,10 @@ func formatNumber(number float64) string {
 		return fmt.Sprintf("%.*f", -exponent, number)
 	}
 	return humanize.Comma(int64(math.Round(number/math.Pow10(exponent)) * math.Pow10(exponent)))
+}
+
+func formatPair(median, worst float64) string {
+	return formatNumber(median) + " (" + formatNumber(worst) + ")"
 }
 
 // FormatTable returns the report as text for a terminal.
@@ -133,7 +139,6 @@ func (r *Report) FormatTable() string {
 		"",
 		"Data set\tRow\tPer second\tCandidate\tBaseline\tRatio\tEmpty handlers\tCandidate p99, ms\tBaseline p99, ms\tServer CPU, us each\tClient CPU, us each",
 	}
-	formatPair := func(median, worst float64) string { return formatNumber(median) + " (" + formatNumber(worst) + ")" }
 	for _, row := range r.Rows {
 		candidate, baseline := row.Candidate, row.Baseline
 		lines = append(lines, strings.Join([]string{
@@ -152,6 +157,7 @@ func (r *Report) FormatTable() string {
 	for _, failure := range r.Failures {
 		lines = append(lines, "INVALID: "+failure)
 	}
+	lines = append(lines, r.formatStormSummary()...)
 	var text strings.Builder
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
 	// Writes to a strings.Builder do not fail.

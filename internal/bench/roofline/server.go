@@ -1,17 +1,21 @@
 // Package roofline is the yardstick of the restart storm: a server that gives the
 // storm's clients correct answers with as little work as grpc-go allows. It holds
 // every version in memory, already encoded, and has no disk, replication, pacing
-// or compaction. It supports only the requests of a storm with streamed lists.
+// or compaction. It supports only the requests of a storm.
 package roofline
 
 import (
 	"context"
+	"crypto/tls"
 	"net"
+	"sync"
 
 	"github.com/RaduBerinde/btreemap"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/encoding"
 	grpcproto "google.golang.org/grpc/encoding/proto"
 	"google.golang.org/grpc/keepalive"
@@ -29,18 +33,25 @@ const (
 	chunkResponseField = 1
 )
 
-var errUnsupported = status.Error(codes.Unimplemented, "the roofline server supports only the requests of a storm without --page-size")
+var errUnsupported = status.Error(codes.Unimplemented, "the roofline server supports only the requests of a storm")
 
-// Serve serves listener until ctx ends.
-func Serve(ctx context.Context, listener net.Listener) error {
+// Serve serves listener until ctx ends, with TLS unless tlsConfig is nil.
+func Serve(ctx context.Context, listener net.Listener, tlsConfig *tls.Config) error {
+	transportCredentials := insecure.NewCredentials()
+	if tlsConfig != nil {
+		transportCredentials = credentials.NewTLS(tlsConfig)
+	}
+	service := &server{store: newStore()}
 	grpcServer := grpc.NewServer(
+		grpc.Creds(transportCredentials),
+		grpc.UnaryInterceptor(service.interceptPage),
 		grpc.ForceServerCodecV2(passThroughCodec{encoding.GetCodecV2(grpcproto.Name)}),
 		grpc.WriteBufferSize(writeBufferBytes),
 		grpc.StaticStreamWindowSize(windowBytes),
 		grpc.StaticConnWindowSize(windowBytes),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: 1, PermitWithoutStream: true}),
 	)
-	service := &server{store: newStore()}
+	pb.RegisterLeaseServer(grpcServer, &leaseServer{})
 	pb.RegisterKVServer(grpcServer, service)
 	pb.RegisterWatchServer(grpcServer, service)
 	defer context.AfterFunc(ctx, grpcServer.Stop)()
@@ -77,6 +88,8 @@ type server struct {
 	pb.UnimplementedKVServer
 	pb.UnimplementedWatchServer
 	store *store
+	// cursors maps a pagePosition to its pageCursor.
+	cursors sync.Map
 }
 
 func (s *server) applyOperation(operation *pb.RequestOp) (*pb.ResponseOp, error) {

@@ -21,7 +21,7 @@ func TestStormFindsNoWrongAnswer(t *testing.T) {
 	require.NoError(t, err)
 	ctx, cancel := context.WithCancel(t.Context())
 	result := make(chan error)
-	go func() { result <- Serve(ctx, listener) }()
+	go func() { result <- Serve(ctx, listener, nil) }()
 	defer func() {
 		cancel()
 		require.NoError(t, <-result)
@@ -31,12 +31,14 @@ func TestStormFindsNoWrongAnswer(t *testing.T) {
 	traffic.ObjectCount, traffic.WritesPerSecond, traffic.WatcherCount, traffic.ControllerCount = 8000, 300, 50, 8
 	traffic.HeartbeatFraction, traffic.ChurnFraction, traffic.MinRangeFraction = 0.3, 0.3, 0.2
 	traffic.WarmUp, traffic.ArrivalSpread = time.Second, time.Second
+	traffic.PageSize, traffic.PaginatedFraction, traffic.UsesStockWatchers, traffic.WatcherLeaseTTL = 70, 0.5, true, time.Minute
 	report, err := storm.RunStorm(ctx, storm.StormOptions{Fault: storm.FaultNone, Options: storm.Options{
 		Traffic: traffic, Endpoints: []string{"http://" + listener.Addr().String()}, ClientCommand: clientstest.GetClientCommand(t),
 		Timeout: time.Minute, DrainTimeout: time.Minute, Progress: t.Output(),
 	}})
 	require.NoError(t, err)
 	require.Empty(t, report.WrongAnswers)
+	require.Zero(t, report.ExpiredLeaseCount)
 	require.NotNil(t, report.Storm.Seconds)
 	require.GreaterOrEqual(t, report.Verified.ListCount, traffic.ControllerCount)
 	require.Positive(t, report.Verified.EventCount)

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"slices"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -156,7 +155,7 @@ func (r *catchUpRun) buildReport() *Report {
 		r.result.Member = r.member.Name
 	}
 	if r.options.Interruption == InterruptionNone || r.options.Interruption == InterruptionKillReceiver {
-		r.checkUndisturbedService(report)
+		report.checkUndisturbedService()
 	}
 	if lag := r.result.RevisionLag; lag != nil && *lag < int64(r.options.Traffic.WritesPerSecond) {
 		report.addInvalidReason("the throttled follower was only %d revisions behind, so its disk was not too slow", *lag)
@@ -165,15 +164,10 @@ func (r *catchUpRun) buildReport() *Report {
 	return report
 }
 
-func (r *catchUpRun) selectFollower(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, startTimeout)
-	defer cancel()
-	_, followers, err := findRoles(ctx, r.cluster)
-	if err != nil {
+func (r *catchUpRun) selectFollower(ctx context.Context) (err error) {
+	if r.member, err = r.excludeFollower(ctx); err != nil {
 		return err
 	}
-	r.member = followers[len(followers)-1]
-	r.config.Endpoints = slices.DeleteFunc(r.config.Endpoints, func(endpoint string) bool { return endpoint == r.member.ClientURL })
 	if r.options.Scenario == ScenarioSlowDisk {
 		// This sets no limit. It fails before the load if there can be none.
 		return r.member.ThrottleDisk(0)

@@ -30,26 +30,29 @@ const (
 
 func (f Fault) isInjected() bool { return f != FaultNone && f != FaultExternal }
 
+func (o StormOptions) validateFault() error {
+	if !o.Fault.isInjected() {
+		return nil
+	}
+	err := errors.Join(
+		checkChoice("fault", o.Fault, FaultNone, FaultKillLeader, FaultPauseFollower, FaultPartition, FaultExternal),
+		o.requireOwnCluster("a fault"))
+	if o.FaultDelay < 0 || o.FaultDuration < 0 {
+		err = errors.Join(err, fmt.Errorf("fault-delay (%s) and fault-duration (%s) must not be negative", o.FaultDelay, o.FaultDuration))
+	}
+	return err
+}
+
 type faultInjector struct {
-	options *StormOptions
 	// network is nil unless the fault is a partition: the proxies cost CPU time.
 	network *peerproxy.Network
 }
 
 // newFaultInjector inserts the peer proxies into options.Cluster if the fault needs them.
-func newFaultInjector(options *StormOptions) (*faultInjector, error) {
-	injector := &faultInjector{options: options}
-	if !options.Fault.isInjected() {
-		return injector, nil
-	}
-	err := errors.Join(
-		checkChoice("fault", options.Fault, FaultNone, FaultKillLeader, FaultPauseFollower, FaultPartition, FaultExternal),
-		options.requireOwnCluster("a fault"))
-	if options.FaultDelay < 0 || options.FaultDuration < 0 {
-		err = errors.Join(err, fmt.Errorf("fault-delay (%s) and fault-duration (%s) must not be negative", options.FaultDelay, options.FaultDuration))
-	}
-	if err != nil || options.Fault != FaultPartition {
-		return injector, err
+func newFaultInjector(options *StormOptions) *faultInjector {
+	injector := &faultInjector{}
+	if options.Fault != FaultPartition {
+		return injector
 	}
 	var members sync.Map
 	injector.network = peerproxy.NewNetwork(func(memberIndex int) int {
@@ -63,7 +66,7 @@ func newFaultInjector(options *StormOptions) (*faultInjector, error) {
 		member.AdvertisePeerURL = scheme + "://" + address
 		return err
 	}
-	return injector, nil
+	return injector
 }
 
 func (f *faultInjector) close() {
@@ -74,11 +77,11 @@ func (f *faultInjector) close() {
 
 // injectFault causes the fault, repairs it, and waits until every member serves
 // again. It uses only the concurrency-safe parts of s.
-func (f *faultInjector) injectFault(ctx context.Context, s *session, stormStartTime time.Duration) error {
-	if !f.options.Fault.isInjected() {
+func (f *faultInjector) injectFault(ctx context.Context, s *session, options StormOptions, stormStartTime time.Duration) error {
+	if !options.Fault.isInjected() {
 		return nil
 	}
-	if err := s.clock.SleepUntil(ctx, stormStartTime+f.options.FaultDelay); err != nil {
+	if err := s.clock.SleepUntil(ctx, stormStartTime+options.FaultDelay); err != nil {
 		return err
 	}
 	leader, followers, err := findRoles(ctx, s.cluster)
@@ -86,7 +89,7 @@ func (f *faultInjector) injectFault(ctx context.Context, s *session, stormStartT
 		return err
 	}
 	var repair func() error
-	switch f.options.Fault {
+	switch options.Fault {
 	case FaultKillLeader:
 		s.logProgress("fault: killing the leader, %s", leader.Name)
 		err, repair = leader.Kill(), leader.Start
@@ -109,7 +112,7 @@ func (f *faultInjector) injectFault(ctx context.Context, s *session, stormStartT
 	if err != nil {
 		return err
 	}
-	err = s.clock.SleepUntil(ctx, s.clock.GetTime()+f.options.FaultDuration)
+	err = s.clock.SleepUntil(ctx, s.clock.GetTime()+options.FaultDuration)
 	s.logProgress("fault: repairing")
 	if err := errors.Join(err, repair()); err != nil {
 		return err

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"time"
 
 	"levee.example/levee/internal/localcluster"
@@ -77,7 +78,7 @@ func (r *catchUpRun) waitForTransfer(ctx context.Context, leaderIndex uint64) er
 func countSentSnapshots(ctx context.Context, cluster *localcluster.Cluster) (*int, error) {
 	var total *int
 	for _, member := range cluster.GetMembers() {
-		families, err := readMetrics(ctx, member.ClientURL)
+		families, err := readMetrics(ctx, http.DefaultClient, member.ClientURL)
 		if err != nil {
 			return nil, fmt.Errorf("read the metrics of %s: %w", member.Name, err)
 		}

@@ -36,12 +36,20 @@ type WriteSummary struct {
 	FailedCount       int `json:"failed"`
 	// Latency counts from the scheduled time. A failed write counts as at least clients.WriteTimeout.
 	Latency Latency `json:"latency"`
+	// SendDelay is the part of Latency before the writer sent the request, which no server causes.
+	SendDelay Latency `json:"send_delay"`
+}
+
+// GetFailedPercent returns zero if no write was offered.
+func (s WriteSummary) GetFailedPercent() float64 {
+	return 100 * float64(s.FailedCount) / float64(max(1, s.OfferedCount))
 }
 
 func summarizeWrites(writes []clients.OfferedWrite) WriteSummary {
 	summary := WriteSummary{OfferedCount: len(writes)}
-	histogram := clients.NewLatencyHistogram()
+	histogram, sendDelays := clients.NewLatencyHistogram(), clients.NewLatencyHistogram()
 	for _, write := range writes {
+		_ = sendDelays.RecordValue(max(0, write.SendTime-write.ScheduledTime).Microseconds()) // The histogram's range exceeds any run.
 		latency := write.EndTime - write.ScheduledTime
 		if write.IsAcknowledged {
 			summary.AcknowledgedCount++
@@ -51,7 +59,7 @@ func summarizeWrites(writes []clients.OfferedWrite) WriteSummary {
 		}
 		_ = histogram.RecordValue(max(0, latency).Microseconds()) // The histogram's range exceeds any run.
 	}
-	summary.Latency = SummarizeLatency(histogram)
+	summary.Latency, summary.SendDelay = SummarizeLatency(histogram), SummarizeLatency(sendDelays)
 	return summary
 }
 
@@ -117,8 +125,11 @@ type Phase struct {
 	ReadLatency Latency `json:"read_latency,omitzero"`
 
 	// For a cluster that the run did not start, the server figures come from the members' metrics, which have none for the disk.
-	ServerCores             float64      `json:"server_cores,omitempty"`
-	MemberCores             []float64    `json:"member_cores,omitempty"`
+	ServerCores float64   `json:"server_cores,omitempty"`
+	MemberCores []float64 `json:"member_cores,omitempty"`
+	// The disk figures are sums over the members.
+	DiskReadBytes           int64        `json:"disk_read_bytes,omitempty"`
+	DiskWriteBytes          int64        `json:"disk_write_bytes,omitempty"`
 	DiskReadBytesPerSecond  float64      `json:"disk_read_bytes_per_second,omitempty"`
 	DiskWriteBytesPerSecond float64      `json:"disk_write_bytes_per_second,omitempty"`
 	MemoryPeaks             []MemoryPeak `json:"memory_peaks,omitempty"`
@@ -128,6 +139,9 @@ type Phase struct {
 	WriterCores     float64 `json:"writer_cores"`
 	WatcherCores    float64 `json:"watcher_cores"`
 	ControllerCores float64 `json:"controller_cores"`
+	// StealCores is what the hypervisor withheld from this machine, and OtherCores what programs outside the run used.
+	StealCores float64 `json:"steal_cores"`
+	OtherCores float64 `json:"other_cores"`
 }
 
 // measurePhase requires that startTime and endTime are whole seconds.
@@ -176,11 +190,16 @@ func (s *session) measurePhase(name string, startTime, endTime time.Duration) Ph
 		cores := (usage.CPUTime - earlier.CPUTime).Seconds() / seconds
 		phase.MemberCores = append(phase.MemberCores, cores)
 		phase.ServerCores += cores
-		phase.DiskReadBytesPerSecond += float64(usage.DiskReadBytes-earlier.DiskReadBytes) / seconds
-		phase.DiskWriteBytesPerSecond += float64(usage.DiskWriteBytes-earlier.DiskWriteBytes) / seconds
+		phase.DiskReadBytes += usage.DiskReadBytes - earlier.DiskReadBytes
+		phase.DiskWriteBytes += usage.DiskWriteBytes - earlier.DiskWriteBytes
 	}
+	phase.DiskReadBytesPerSecond, phase.DiskWriteBytesPerSecond = float64(phase.DiskReadBytes)/seconds, float64(phase.DiskWriteBytes)/seconds
 	phase.WriterCores = (last.writerCPUTime - first.writerCPUTime).Seconds() / seconds
 	phase.WatcherCores = (last.watchers.CPUTime - first.watchers.CPUTime).Seconds() / seconds
-	phase.ControllerCores = (last.controllers.CPUTime - first.controllers.CPUTime).Seconds() / seconds
+	phase.ControllerCores = last.getControllerCPUTimeSince(first).Seconds() / seconds
+	phase.StealCores = (last.hostStealSeconds - first.hostStealSeconds) / seconds
+	if s.cluster != nil && s.joined == nil {
+		phase.OtherCores = max(0, (last.hostBusySeconds-first.hostBusySeconds-last.getClientCPUTimeSince(first).Seconds())/seconds-phase.ServerCores)
+	}
 	return phase
 }

@@ -36,21 +36,21 @@ func TestFailedWritesCountAsTimeoutsAndLatencyCountsFromTheSchedule(t *testing.T
 }
 
 func TestEachLimitOfAValidRunIsApplied(t *testing.T) {
-	for expectedReason, exceedLimit := range map[string]func(*session, *Report){
-		"":               func(*session, *Report) {},
-		"writes failed":  func(_ *session, r *Report) { r.Phases[0].Writes.FailedCount++ },
-		"write p99":      func(_ *session, r *Report) { r.Phases[0].Writes.Latency.P99Milliseconds++ },
-		"watch lag p99":  func(_ *session, r *Report) { r.Phases[0].WatchLag.P99Milliseconds++ },
-		"leader changes": func(_ *session, r *Report) { r.LeaderChangeCount++ },
-		"compaction":     func(s *session, _ *Report) { s.watcherResult.RelistCount++ },
+	for expectedReason, exceedLimit := range map[string]func(*Report){
+		"":               func(*Report) {},
+		"writes failed":  func(r *Report) { r.Phases[0].Writes.FailedCount++ },
+		"write p99":      func(r *Report) { r.Phases[0].Writes.Latency.P99Milliseconds++ },
+		"watch lag p99":  func(r *Report) { r.Phases[0].WatchLag.P99Milliseconds++ },
+		"leader changes": func(r *Report) { r.LeaderChangeCount++ },
+		"compaction":     func(r *Report) { r.watcherRelistCount++ },
 	} {
 		s := &session{}
 		report := s.newReport(Phase{
 			Writes:   WriteSummary{OfferedCount: 10_000, FailedCount: 10, Latency: Latency{P99Milliseconds: 1000}},
 			WatchLag: Latency{P99Milliseconds: 2000},
 		})
-		exceedLimit(s, report)
-		s.checkUndisturbedService(report)
+		exceedLimit(report)
+		report.checkUndisturbedService()
 		if expectedReason == "" {
 			require.Empty(t, report.InvalidReasons)
 			continue

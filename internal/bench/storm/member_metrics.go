@@ -19,10 +19,13 @@ const (
 	scrapeTimeout  = 10 * time.Second
 )
 
-func readMetrics(ctx context.Context, endpoint string) (exposition.Families, error) {
+func readMetrics(ctx context.Context, client *http.Client, endpoint string) (exposition.Families, error) {
 	ctx, cancel := context.WithTimeout(ctx, scrapeTimeout)
 	defer cancel()
-	return exposition.FetchFamilies(ctx, http.DefaultClient, "http://"+strings.TrimPrefix(endpoint, "http://"))
+	if !strings.Contains(endpoint, "://") {
+		endpoint = "http://" + endpoint
+	}
+	return exposition.FetchFamilies(ctx, client, endpoint)
 }
 
 // getMemory returns the figures of the member's cgroup or, if it exports none or shares it, its resident memory.
@@ -43,6 +46,7 @@ func getMemory(families exposition.Families) cgroupstat.Memory {
 // usageScraper follows the CPU time and memory of members that the run did not
 // start. Each has its own goroutine, so an unreachable one delays no sample.
 type usageScraper struct {
+	client   *http.Client
 	cancel   context.CancelFunc
 	scrapers sync.WaitGroup
 
@@ -52,20 +56,24 @@ type usageScraper struct {
 }
 
 // startUsageScraper returns a scraper that the caller must stop.
-func startUsageScraper(ctx context.Context, endpoints []string) *usageScraper {
-	s := &usageScraper{usages: make([]localcluster.Usage, len(endpoints))}
+func startUsageScraper(ctx context.Context, endpoints []string, certificate localcluster.Certificate) (*usageScraper, error) {
+	tlsConfig, err := certificate.NewClientTLS()
+	if err != nil {
+		return nil, err
+	}
+	s := &usageScraper{client: &http.Client{Transport: &http.Transport{TLSClientConfig: tlsConfig}}, usages: make([]localcluster.Usage, len(endpoints))}
 	ctx, s.cancel = context.WithCancel(ctx)
 	for index, endpoint := range endpoints {
 		s.scrapers.Go(func() { s.scrapeMember(ctx, index, endpoint) })
 	}
-	return s
+	return s, nil
 }
 
 func (s *usageScraper) scrapeMember(ctx context.Context, index int, endpoint string) {
 	var previousCPUTime time.Duration
 	for ; ctx.Err() == nil; _ = wait.SleepFor(ctx, scrapeInterval) {
 		// A member that does not answer keeps its last figures.
-		families, err := readMetrics(ctx, endpoint)
+		families, err := readMetrics(ctx, s.client, endpoint)
 		if err != nil {
 			continue
 		}
@@ -95,4 +103,5 @@ func (s *usageScraper) getUsages() []localcluster.Usage {
 func (s *usageScraper) stopScraping() {
 	s.cancel()
 	s.scrapers.Wait()
+	s.client.CloseIdleConnections()
 }

@@ -21,6 +21,8 @@ type Options struct {
 	Endpoints []string
 	// ControllerEndpoints, if not empty, are the members of that cluster that serve the controllers, such as read replicas.
 	ControllerEndpoints []string
+	// Certificate is the zero value unless that cluster uses TLS.
+	Certificate localcluster.Certificate
 	// ClientCommand starts a process that calls clients.Serve.
 	ClientCommand       []string
 	UsesStandardDecoder bool
@@ -41,6 +43,11 @@ func (o Options) validate() error {
 		violations = append(violations, errors.New("controller-endpoints needs endpoints"))
 	}
 	return errors.Join(violations...)
+}
+
+func (o Options) printProgress(format string, arguments ...any) {
+	// A closed progress output must not end the run.
+	_, _ = fmt.Fprintf(o.Progress, format+"\n", arguments...)
 }
 
 // requireOwnCluster returns an error unless the run can disturb a member and keep a quorum.

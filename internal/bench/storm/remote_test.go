@@ -16,15 +16,17 @@ import (
 	"levee.example/levee/internal/localcluster"
 )
 
-// runJoinedStorm runs 7 controllers in 3 joined processes, against a learner. A non-nil alter sees the learner's responses.
+// runJoinedStorm runs 7 controllers in 3 joined processes, against a learner. A non-nil alter sees
+// the learner's responses. Without one, the cluster uses TLS.
 func runJoinedStorm(t *testing.T, alter func(proto.Message) error) (*Report, error) {
 	options := StormOptions{Options: newTestOptions(t), Fault: FaultNone, RemoteProcessCount: 3}
 	options.Cluster.MemberCount, options.Traffic.ControllerCount, options.Traffic.ReadProbeInterval = 1, 7, 10*time.Millisecond
+	options.Cluster.UsesTLS = alter == nil
 	ctx := verifytest.NewContext(t)
 	cluster, err := localcluster.Start(ctx, options.Cluster)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, cluster.Close()) })
-	options.Endpoints = cluster.GetEndpoints()
+	options.Endpoints, options.Certificate = cluster.GetEndpoints(), cluster.GetCertificate()
 	learner, err := cluster.AddMember(ctx, true)
 	require.NoError(t, err)
 	require.NoError(t, learner.WaitUntilReady(ctx))
@@ -37,7 +39,9 @@ func runJoinedStorm(t *testing.T, alter func(proto.Message) error) (*Report, err
 	require.NoError(t, err)
 	var processes errgroup.Group
 	for range options.RemoteProcessCount {
-		processes.Go(func() error { return clients.JoinRun(ctx, options.Listener.Addr().String(), verifytest.Timeout) })
+		processes.Go(func() error {
+			return clients.JoinRun(ctx, options.Listener.Addr().String(), clients.JoinOptions{ConnectTimeout: verifytest.Timeout, Certificate: options.Certificate})
+		})
 	}
 	report, err := RunStorm(ctx, options)
 	require.NoError(t, processes.Wait())

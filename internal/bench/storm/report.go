@@ -17,20 +17,25 @@ const (
 	maxWatchLagP99Milliseconds = 2000
 )
 
-// Report is the result of a run. Exactly one of Storm and CatchUp is set.
+// Report is the result of a run. A storm with a stopped follower has both Storm and CatchUp.
 type Report struct {
-	IsValid bool `json:"valid"`
+	// Name is that of a storm of the set.
+	Name    string `json:"name,omitempty"`
+	IsValid bool   `json:"valid"`
 	// InvalidReasons is empty if IsValid is true.
 	InvalidReasons []string       `json:"invalid_reasons"`
 	Storm          *StormResult   `json:"storm,omitempty"`
 	CatchUp        *CatchUpResult `json:"catch_up,omitempty"`
+	Bound          Bound          `json:"bound,omitzero"`
+	// RooflinePhase is the same storm on the roofline server. Its latencies are those of the clients and the machine.
+	RooflinePhase Phase `json:"roofline_phase,omitzero"`
 	// Repeats holds the storms after the first.
 	Repeats []*StormResult `json:"repeats,omitempty"`
 	// Phases begins with the warm-up.
 	Phases      []Phase `json:"phases"`
 	LoadSeconds float64 `json:"load_seconds"`
 
-	// MemoryPeaks covers the whole run, from the first byte loaded.
+	// MemoryPeaks covers the time from the first byte loaded, or from the end of the cluster's previous storm.
 	MemoryPeaks []MemoryPeak `json:"memory_peaks,omitempty"`
 	// MemoryLimitBytes is zero unless cgroups enforced it.
 	MemoryLimitBytes  int64 `json:"memory_limit_bytes"`
@@ -38,9 +43,14 @@ type Report struct {
 	LeaderChangeCount int   `json:"leader_changes"`
 	CompactionCount   int   `json:"compactions"`
 	// RelistCount is the number of watches that compaction ended.
-	RelistCount int            `json:"relists"`
-	ErrorCounts map[string]int `json:"errors"`
+	RelistCount        int `json:"relists"`
+	watcherRelistCount int
+	ExpiredLeaseCount  int            `json:"expired_leases"`
+	ErrorCounts        map[string]int `json:"errors"`
+	// DatabaseSizeBytes is the largest dbSize in the members' Status after a storm. etcd compares it with its quota.
+	DatabaseSizeBytes int64 `json:"database_size_bytes,omitempty"`
 
+	// Verified and WrongAnswers cover all storms of one cluster.
 	Verified     VerifiedCounts `json:"verified"`
 	WrongAnswers []string       `json:"wrong_answers"`
 
@@ -48,6 +58,8 @@ type Report struct {
 	Endpoints     []string         `json:"endpoints"`
 	CPUCount      int              `json:"cpus"`
 	Traffic       workload.Traffic `json:"traffic"`
+	// Parameters describes a storm's data, clients and limits.
+	Parameters []string `json:"parameters,omitempty"`
 }
 
 // VerifiedCounts counts the answers that were compared with the write history.
@@ -67,24 +79,19 @@ func (s *session) newReport(phases ...Phase) *Report {
 		InvalidReasons:    append([]string{}, s.failures...),
 		Phases:            phases,
 		LoadSeconds:       s.loadDuration.Seconds(),
-		MemoryPeaks:       findMemoryPeaks(s.samples),
 		LeaderChangeCount: max(0, len(s.terms)-1),
 		CompactionCount:   s.compactionCount,
 		RelistCount:       s.relistCount,
 		ErrorCounts:       s.problems.ErrorCounts,
-		WrongAnswers:      append([]string{}, s.problems.Violations...),
 		Endpoints:         s.getAllEndpoints(),
 		CPUCount:          runtime.NumCPU(),
 		Traffic:           s.options.Traffic,
 	}
-	if s.isVerified {
-		report.Verified = VerifiedCounts{WriteCount: len(s.run.Writes), ListCount: len(s.run.Lists) - len(s.probeReads), ReadCount: len(s.probeReads), WatchCount: len(s.run.Watches)}
-		for _, list := range s.run.Lists {
-			report.Verified.KeyValueCount += list.Summary.Count
-		}
-		for _, watch := range s.run.Watches {
-			report.Verified.EventCount += watch.Summary.Count
-		}
+	if len(s.samples) > 0 {
+		first, last := s.reportStart.watchers, s.samples[len(s.samples)-1].watchers
+		report.watcherRelistCount, report.ExpiredLeaseCount = last.RelistCount-first.RelistCount, last.ExpiredLeaseCount-first.ExpiredLeaseCount
+		report.RelistCount += report.watcherRelistCount
+		report.MemoryPeaks = findMemoryPeaks(s.samples[s.findSampleIndex(s.reportStart.time):])
 	}
 	if s.cluster != nil {
 		report.ServerCommand = slices.Concat(s.options.Cluster.Command, s.options.Cluster.ExtraArguments)
@@ -99,13 +106,55 @@ func (s *session) newReport(phases ...Phase) *Report {
 			}
 		}
 	}
-	if len(report.WrongAnswers) > 0 {
-		report.addInvalidReason("the cluster gave wrong answers")
-	}
+	s.addVerification(report)
 	if report.OOMKillCount > 0 {
 		report.addInvalidReason("%d OOM kills", report.OOMKillCount)
 	}
+	if report.ExpiredLeaseCount > 0 {
+		report.addInvalidReason("%d renewed leases expired", report.ExpiredLeaseCount)
+	}
 	return report
+}
+
+// addVerification adds the wrong answers and the verified counts of the whole session.
+func (s *session) addVerification(report *Report) {
+	if report.WrongAnswers = append([]string{}, s.problems.Violations...); len(report.WrongAnswers) > 0 {
+		report.addInvalidReason("the cluster gave wrong answers")
+	}
+	if !s.isVerified {
+		return
+	}
+	report.Verified = VerifiedCounts{WriteCount: len(s.run.Writes), ListCount: len(s.run.Lists) - len(s.probeReads), ReadCount: len(s.probeReads), WatchCount: len(s.run.Watches)}
+	for _, list := range s.run.Lists {
+		report.Verified.KeyValueCount += list.Summary.Count
+	}
+	for _, watch := range s.run.Watches {
+		report.Verified.EventCount += watch.Summary.Count
+	}
+}
+
+// resetReportCounters makes the next report begin at the latest sample.
+func (s *session) resetReportCounters() {
+	s.reportStart, s.terms = s.samples[len(s.samples)-1], s.terms[max(0, len(s.terms)-1):]
+	s.relistCount, s.compactionCount, s.problems.ErrorCounts, s.failures = 0, 0, map[string]int{}, nil
+}
+
+const stormPhaseName = "storm"
+
+// GetWarmUpPhase returns the zero Phase if the warm-up did not end.
+func (r *Report) GetWarmUpPhase() Phase {
+	if len(r.Phases) == 0 {
+		return Phase{}
+	}
+	return r.Phases[0]
+}
+
+// GetStormPhase returns the zero Phase if no storm began.
+func (r *Report) GetStormPhase() Phase {
+	if index := slices.IndexFunc(r.Phases, func(phase Phase) bool { return phase.Name == stormPhaseName }); index >= 0 {
+		return r.Phases[index]
+	}
+	return Phase{}
 }
 
 func (r *Report) addInvalidReason(format string, arguments ...any) {
@@ -113,8 +162,8 @@ func (r *Report) addInvalidReason(format string, arguments ...any) {
 }
 
 // checkUndisturbedService applies the limits of a run whose clients no fault should affect.
-func (s *session) checkUndisturbedService(r *Report) {
-	if count := s.watcherResult.RelistCount; count > 0 {
+func (r *Report) checkUndisturbedService() {
+	if count := r.watcherRelistCount; count > 0 {
 		r.addInvalidReason("compaction ended %d watches of long-lived watchers", count)
 	}
 	if r.LeaderChangeCount > 0 {

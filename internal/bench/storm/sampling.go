@@ -4,12 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
-	"path/filepath"
 	"sort"
 	"time"
 
 	"github.com/dustin/go-humanize"
+	"github.com/prometheus/procfs"
 
 	"levee.example/levee/internal/bench/clients"
 	"levee.example/levee/internal/bench/history"
@@ -33,6 +32,7 @@ func (s *session) takeSample(ctx context.Context) (sample, error) {
 		s.run.Lists = append(s.run.Lists, read.Record)
 	}
 	s.terms = append(s.terms, update.Terms...)
+	s.compactionCount += update.CompactionCount
 	s.addProblems(update.Problems)
 	for _, write := range update.Writes {
 		if write.Outcome == history.OutcomeApplied {
@@ -51,11 +51,13 @@ func (s *session) takeSample(ctx context.Context) (sample, error) {
 	if latest.members, err = s.readMemberUsage(); err != nil {
 		return sample{}, err
 	}
+	latest.hostBusySeconds, latest.hostStealSeconds = readHostCPUSeconds()
 	if s.writeStartTime != 0 {
 		// The first sample at or after a time has every revision acknowledged by that time.
 		requiredRevision := s.findSample(latest.time - maxControllerLag).latestRevision
 		if latest.watchers, err = s.pollReaders(ctx, s.watchers, 0); err == nil && s.controllers != nil {
 			latest.controllers, err = s.pollReaders(ctx, s.controllers, requiredRevision)
+			s.recoveryDurations, latest.controllers.RecoveryDurations = latest.controllers.RecoveryDurations, nil
 		}
 		if err != nil {
 			return sample{}, err
@@ -67,10 +69,24 @@ func (s *session) takeSample(ctx context.Context) (sample, error) {
 		s.lastProgress = latest
 	}
 	s.samples = append(s.samples, latest)
-	return latest, nil
+	if s.diskLimit.bytesPerSecond > 0 && latest.time-s.diskLimit.lastUpdate.time >= diskLimitInterval {
+		err = s.updateDiskLimits(latest)
+	}
+	return latest, errors.Join(err, s.checkFreeSpace())
 }
 
-func (s *session) pollReaders(ctx context.Context, process readerProcess, requiredRevision int64) (clients.ReaderUpdate, error) {
+// readHostCPUSeconds returns zeros on a system without /proc.
+func readHostCPUSeconds() (busySeconds, stealSeconds float64) {
+	fileSystem, err := procfs.NewDefaultFS()
+	if err != nil {
+		return 0, 0
+	}
+	stat, _ := fileSystem.Stat()
+	total := stat.CPUTotal
+	return total.User + total.Nice + total.System + total.IRQ + total.SoftIRQ, total.Steal
+}
+
+func (s *session) pollReaders(ctx context.Context, process *clients.ReaderPool, requiredRevision int64) (clients.ReaderUpdate, error) {
 	problems, err := process.TakeReaderProblems(ctx)
 	if err != nil {
 		return clients.ReaderUpdate{}, err
@@ -101,25 +117,6 @@ func (s *session) readMemberUsage() (usages []localcluster.Usage, err error) {
 	return usages, nil
 }
 
-// measureDiskUse returns the size of the files in the largest data directory, or zero for a cluster that the run did not start.
-func (s *session) measureDiskUse() (maxSizeBytes int64) {
-	if s.cluster == nil {
-		return 0
-	}
-	for _, member := range s.cluster.GetMembers() {
-		var sizeBytes int64
-		// The member deletes files during the walk, so errors are expected.
-		_ = filepath.Walk(member.DataDirectory, func(_ string, info fs.FileInfo, err error) error {
-			if err == nil {
-				sizeBytes += info.Size()
-			}
-			return nil
-		})
-		maxSizeBytes = max(maxSizeBytes, sizeBytes)
-	}
-	return maxSizeBytes
-}
-
 // findSample returns the first sample at or after sampleTime, or else the last.
 func (s *session) findSample(sampleTime time.Duration) sample {
 	return s.samples[s.findSampleIndex(sampleTime)]
@@ -136,8 +133,13 @@ func (s sample) getServerCPUTime() (total time.Duration) {
 	return total
 }
 
-func (s sample) getClientCPUTime() time.Duration {
-	return s.writerCPUTime + s.watchers.CPUTime + s.controllers.CPUTime
+// getControllerCPUTimeSince returns zero if new processes have replaced those of earlier.
+func (s sample) getControllerCPUTimeSince(earlier sample) time.Duration {
+	return max(0, s.controllers.CPUTime-earlier.controllers.CPUTime)
+}
+
+func (s sample) getClientCPUTimeSince(earlier sample) time.Duration {
+	return s.writerCPUTime - earlier.writerCPUTime + s.watchers.CPUTime - earlier.watchers.CPUTime + s.getControllerCPUTimeSince(earlier)
 }
 
 func (s *session) logSample(latest, earlier sample) {
@@ -149,9 +151,9 @@ func (s *session) logSample(latest, earlier sample) {
 	}
 	if controllers := latest.controllers; controllers.ListedBytes > 0 {
 		line += fmt.Sprintf("; %s at %.2f GB/s, %d listed, %d current", humanize.Bytes(uint64(controllers.ListedBytes)),
-			float64(controllers.ListedBytes-earlier.controllers.ListedBytes)/1e9/seconds, controllers.ListedCount, controllers.CurrentCount)
+			float64(max(0, controllers.ListedBytes-earlier.controllers.ListedBytes))/1e9/seconds, controllers.ListedCount, controllers.CurrentCount)
 	}
-	line += fmt.Sprintf("; clients %.1f cores", (latest.getClientCPUTime()-earlier.getClientCPUTime()).Seconds()/seconds)
+	line += fmt.Sprintf("; clients %.1f cores", latest.getClientCPUTimeSince(earlier).Seconds()/seconds)
 	if len(latest.members) > 0 && len(earlier.members) > 0 {
 		line += fmt.Sprintf("; servers %.1f cores, MiB", (latest.getServerCPUTime()-earlier.getServerCPUTime()).Seconds()/seconds)
 		for _, member := range latest.members {

@@ -34,10 +34,13 @@ type session struct {
 	cluster *localcluster.Cluster
 	// scraper is nil if the run has started the cluster.
 	scraper *usageScraper
-	// lister makes the final lists, and runs the controllers unless other processes have joined.
-	writer, watchers, lister *clients.Process
-	// controllers is nil until they are scheduled.
-	controllers readerProcess
+	// lister makes the final lists.
+	writer, lister *clients.Process
+	// controllers is nil unless they are scheduled. joined, if not nil, runs them, and outlives the session.
+	watchers, controllers, joined *clients.ReaderPool
+	diskLimit                     diskLimit
+	// requiresFreeSpace makes takeSample call checkFreeSpace.
+	requiresFreeSpace bool
 
 	loadDuration time.Duration
 	// writeStartTime is a whole second, as are the bounds of every measured window.
@@ -48,12 +51,19 @@ type session struct {
 	probeReads    []clients.ProbeRead
 	terms         []uint64
 	samples       []sample
-	// watcherResult and compactionCount are set by finishTraffic.
-	watcherResult   clients.ReaderResult
+	// watcherResult, controllerDrainErr and isVerified are set by finishTraffic.
+	watcherResult      clients.ReaderResult
+	controllerDrainErr error
+	isVerified         bool
+	// recoveryDurations is from the latest poll of the controllers.
+	recoveryDurations []time.Duration
+
+	// A report covers the time since the sample reportStart. resetReportCounters clears the other
+	// fields of this group, except for the violations.
+	reportStart     sample
 	relistCount     int
 	compactionCount int
 	problems        clients.Problems
-	isVerified      bool
 	// failures are the reasons, other than the measurements, that make the run invalid.
 	failures []string
 
@@ -64,26 +74,21 @@ type session struct {
 	progressMutex sync.Mutex
 }
 
-// readerProcess runs watchers or controllers, in one process or in several.
-type readerProcess interface {
-	PollReaders(ctx context.Context, requiredRevision int64) (clients.ReaderUpdate, error)
-	TakeReaderProblems(ctx context.Context) (clients.Problems, error)
-	FinishReaders(ctx context.Context) (clients.ReaderResult, error)
-}
-
 // sample is the state of the run at one poll. Its counters are cumulative.
 type sample struct {
 	time time.Duration
 	// members is indexed by localcluster.Member.Index, or like Report.Endpoints.
 	members []localcluster.Usage
 	// diskUseBytes is the size of the largest data directory. It is set every progressInterval, and otherwise zero.
-	diskUseBytes          int64
-	writerCPUTime         time.Duration
-	watchers, controllers clients.ReaderUpdate
-	acknowledgedCount     int
-	offeredCount          int
-	recordedWriteCount    int
-	latestRevision        int64
+	diskUseBytes int64
+	// hostBusySeconds is the CPU time of all programs on this machine, and hostStealSeconds the time that its hypervisor withheld.
+	hostBusySeconds, hostStealSeconds float64
+	writerCPUTime                     time.Duration
+	watchers, controllers             clients.ReaderUpdate
+	acknowledgedCount                 int
+	offeredCount                      int
+	recordedWriteCount                int
+	latestRevision                    int64
 }
 
 // openSession starts the cluster and the client processes. The caller must call close.
@@ -92,8 +97,11 @@ func openSession(ctx context.Context, options Options) (_ *session, err error) {
 	s := &session{
 		options: options,
 		clock:   clients.NewClock(epoch),
-		config:  clients.Config{Traffic: options.Traffic, Endpoints: options.Endpoints, ControllerEndpoints: options.ControllerEndpoints, Epoch: epoch, UsesStandardDecoder: options.UsesStandardDecoder},
-		run:     history.Run{Keyspace: options.Traffic.GetKeyspace(), IsExclusive: len(options.Endpoints) == 0},
+		config: clients.Config{
+			Traffic: options.Traffic, Endpoints: options.Endpoints, ControllerEndpoints: options.ControllerEndpoints, Certificate: options.Certificate,
+			Epoch: epoch, UsesStandardDecoder: options.UsesStandardDecoder,
+		},
+		run: history.Run{Keyspace: options.Traffic.GetKeyspace(), IsExclusive: len(options.Endpoints) == 0},
 	}
 	s.problems.ErrorCounts = map[string]int{}
 	defer func() {
@@ -110,13 +118,16 @@ func openSession(ctx context.Context, options Options) (_ *session, err error) {
 		}
 		s.config.Endpoints, s.config.Certificate = s.cluster.GetEndpoints(), s.cluster.GetCertificate()
 		s.logProgress("started %v in %s", s.config.Endpoints, s.cluster.GetDataDirectory())
-	} else {
-		s.scraper = startUsageScraper(ctx, s.getAllEndpoints())
+	} else if s.scraper, err = startUsageScraper(ctx, s.getAllEndpoints(), options.Certificate); err != nil {
+		return nil, err
 	}
-	for _, process := range []**clients.Process{&s.writer, &s.watchers, &s.lister} {
+	for _, process := range []**clients.Process{&s.writer, &s.lister} {
 		if *process, err = clients.StartProcess(options.ClientCommand); err != nil {
 			return nil, err
 		}
+	}
+	if s.watchers, err = clients.StartReaderPool(options.ClientCommand, s.config.GetWatcherProcessCount()); err != nil {
+		return nil, err
 	}
 	return s, nil
 }
@@ -129,11 +140,15 @@ func (s *session) getAllEndpoints() []string {
 }
 
 func (s *session) closeClients() {
-	for _, process := range []*clients.Process{s.writer, s.watchers, s.lister} {
+	for _, process := range []*clients.Process{s.writer, s.lister} {
 		if process != nil {
 			process.Close()
 		}
 	}
+	if s.watchers != nil {
+		s.watchers.Close()
+	}
+	s.closeControllers()
 	s.writer, s.watchers, s.lister = nil, nil, nil
 }
 
@@ -152,8 +167,7 @@ func (s *session) close() error {
 func (s *session) logProgress(format string, arguments ...any) {
 	s.progressMutex.Lock()
 	defer s.progressMutex.Unlock()
-	// A closed progress output must not end the run.
-	_, _ = fmt.Fprintf(s.options.Progress, "%6.1fs  %s\n", s.clock.GetTime().Seconds(), fmt.Sprintf(format, arguments...))
+	s.options.printProgress("%6.1fs  %s", s.clock.GetTime().Seconds(), fmt.Sprintf(format, arguments...))
 }
 
 // startTraffic loads the keys, starts the watchers and the writes, and returns
@@ -180,9 +194,15 @@ func (s *session) startTraffic(ctx context.Context) (warmUpEndTime time.Duration
 	if err := s.waitForReaders(ctx, s.watchers, s.options.Traffic.WatcherCount, loadRevision); err != nil {
 		return 0, fmt.Errorf("start the watchers: %w", err)
 	}
-	s.writeStartTime = roundUpToSecond(s.clock.GetTime() + scheduleMargin + time.Duration(s.options.Traffic.ObjectCount)*shuffleTimePerObject)
 	s.logProgress("warming up for %s at %d writes/s", s.options.Traffic.WarmUp, s.options.Traffic.WritesPerSecond)
-	return roundUpToSecond(s.writeStartTime + s.options.Traffic.WarmUp), s.writer.StartWrites(ctx, s.writeStartTime)
+	s.writeStartTime, err = s.startWrites(ctx)
+	return roundUpToSecond(s.writeStartTime + s.options.Traffic.WarmUp), err
+}
+
+// startWrites schedules the writes of s.options.Traffic, in place of any earlier ones, from a whole second on.
+func (s *session) startWrites(ctx context.Context) (startTime time.Duration, err error) {
+	startTime = roundUpToSecond(s.clock.GetTime() + scheduleMargin + time.Duration(s.options.Traffic.ObjectCount)*shuffleTimePerObject)
+	return startTime, s.writer.StartWrites(ctx, clients.WriteSchedule{Traffic: s.options.Traffic, StartTime: startTime})
 }
 
 func roundUpToSecond(duration time.Duration) time.Duration {
@@ -190,7 +210,7 @@ func roundUpToSecond(duration time.Duration) time.Duration {
 }
 
 // waitForReaders waits, for at most DrainTimeout, until readerCount readers have reached revision.
-func (s *session) waitForReaders(ctx context.Context, process readerProcess, readerCount int, revision int64) error {
+func (s *session) waitForReaders(ctx context.Context, process *clients.ReaderPool, readerCount int, revision int64) error {
 	deadline := s.clock.GetTime() + s.options.DrainTimeout
 	return s.pollDuring(ctx, func(ctx context.Context) error {
 		for {
@@ -272,16 +292,16 @@ func (s *session) collectRecords(ctx context.Context, finalEndpoints []string) e
 	if s.watcherResult, err = s.watchers.FinishReaders(ctx); err != nil || stopErr != nil {
 		return cmp.Or(stopErr, err)
 	}
+	// The samples count the watchers' relists.
+	s.watcherResult.RelistCount = 0
 	s.addReaderResult(s.watcherResult)
 	if s.controllers != nil {
 		if len(s.problems.Violations) == 0 {
-			s.addFailure(s.waitForReaders(ctx, s.controllers, s.options.Traffic.ControllerCount, revision))
+			s.controllerDrainErr = s.waitForReaders(ctx, s.controllers, s.options.Traffic.ControllerCount, revision)
 		}
-		result, err := s.controllers.FinishReaders(ctx)
-		if err != nil {
+		if err := s.stopControllers(ctx); err != nil {
 			return err
 		}
-		s.addReaderResult(result)
 	}
 
 	s.logProgress("listing every key")
@@ -310,7 +330,6 @@ func (s *session) collectRecords(ctx context.Context, finalEndpoints []string) e
 		return err
 	}
 	s.run.FinalRevision, s.run.CompactionRevision, s.run.Observations = result.FinalRevision, result.CompactionRevision, result.Observations
-	s.compactionCount = result.CompactionCount
 	return nil
 }
 

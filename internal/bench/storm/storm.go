@@ -1,19 +1,21 @@
 package storm
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"time"
 
 	"levee.example/levee/internal/bench/clients"
 )
 
-// StormOptions configures RunStorm.
+// StormOptions configures one storm.
 type StormOptions struct {
 	Options
+	// Name is empty unless the options come from NewStormSet.
+	Name string
 	// EndsAfterLists ends the storm without waiting for the controllers' watches,
 	// for a server whose watches never become current.
 	EndsAfterLists bool
@@ -21,6 +23,17 @@ type StormOptions struct {
 	// FaultDelay is the time from the start of the storm to the fault, and
 	// FaultDuration the time from the fault to its repair.
 	FaultDelay, FaultDuration time.Duration
+	// FollowerStopDuration, if not zero, is how long a follower is paused before the storm. It resumes when the storm begins.
+	FollowerStopDuration time.Duration
+	// DiskBytesPerSecond limits the sum of each member's reads and writes after the load, and
+	// DiskOperationsPerSecond each of the two. Zero is unlimited.
+	DiskBytesPerSecond, DiskOperationsPerSecond int
+	// LinkBytesPerSecond, if not zero, is what each member's link can send. It only enters the bound.
+	LinkBytesPerSecond int
+	// RooflineCommand, if not empty, starts the roofline server for the bound.
+	RooflineCommand []string
+	// SharedWarmUp replaces Traffic.WarmUp on a cluster that has served another storm.
+	SharedWarmUp time.Duration
 	// RepeatCount further storms follow the first, each RepeatPause after the end of the one before.
 	RepeatCount int
 	RepeatPause time.Duration
@@ -29,181 +42,183 @@ type StormOptions struct {
 	RemoteProcessCount int
 }
 
-// StormResult holds the figures of the controllers.
-type StormResult struct {
-	// Seconds is the time until every controller had listed, and every
-	// controller's watch was within one second of the writes. ListsSeconds is the
-	// time until every controller had listed. Each is nil if that never happened.
-	Seconds      *float64 `json:"seconds"`
-	ListsSeconds *float64 `json:"lists_seconds"`
-	ListedCount  int      `json:"listed_controllers"`
-	// The remaining figures cover the time until the last list ended.
-	ListedBytes int64 `json:"listed_bytes"`
-	// ServerCPUSecondsPerGB includes the writes and watches. NetServerCPUSecondsPerGB
-	// subtracts the warm-up's CPU time per write for each acknowledged write.
-	ServerCPUSecondsPerGB     float64 `json:"server_cpu_seconds_per_gb,omitempty"`
-	NetServerCPUSecondsPerGB  float64 `json:"net_server_cpu_seconds_per_gb,omitempty"`
-	ControllerCPUSecondsPerGB float64 `json:"controller_cpu_seconds_per_gb"`
-	Fault                     Fault   `json:"fault"`
+func (o StormOptions) validate() error {
+	violations := []error{o.Options.validate(), o.validateFault(), o.validateFollowerStop()}
+	if o.RepeatCount < 0 || o.RepeatPause < 0 {
+		violations = append(violations, fmt.Errorf("repeats (%d) and repeat-pause (%s) must not be negative", o.RepeatCount, o.RepeatPause))
+	}
+	if o.DiskOperationsPerSecond < 0 || !(o.Cluster.CPULimitCores >= 0) {
+		violations = append(violations, fmt.Errorf("disk-operations (%d) and member-cores (%g) must not be negative", o.DiskOperationsPerSecond, o.Cluster.CPULimitCores))
+	}
+	if (o.hasDiskLimit() || o.Cluster.CPULimitCores > 0) && (len(o.Endpoints) > 0 || o.Cluster.MemoryLimitBytes == 0) {
+		violations = append(violations, errors.New("disk-rate, disk-operations and member-cores need cgroups, so they exclude endpoints and a memory-limit of 0"))
+	}
+	if processCount := o.Traffic.GetControllerProcessCount(); o.Listener != nil && o.RemoteProcessCount < processCount {
+		violations = append(violations, fmt.Errorf("client-processes (%d) must be at least %d with controllers-per-process %d", o.RemoteProcessCount, processCount, o.Traffic.ControllersPerProcess))
+	}
+	return errors.Join(violations...)
 }
 
-type controllerProcess interface {
-	readerProcess
-	StartControllers(ctx context.Context, config clients.Config, startTime time.Duration) error
-}
-
-// RunStorm runs the restart storm and its repeats. An error means that the first did not begin.
+// RunStorm runs the restart storm and its repeats. Without a report, the error means that the first did not begin.
 // Any later failure, or the end of ctx, gives an invalid report with the figures so far.
-func RunStorm(ctx context.Context, options StormOptions) (_ *Report, err error) {
-	injector, err := newFaultInjector(&options)
-	if err = errors.Join(options.validate(), err); err != nil {
+func RunStorm(ctx context.Context, options StormOptions) (*Report, error) {
+	set, err := RunSet(ctx, []StormOptions{options})
+	if set == nil {
 		return nil, err
 	}
+	return set.Storms[0], err
+}
+
+// stormRun is one storm of a session, with its repeats.
+type stormRun struct {
+	*session
+	options  StormOptions
+	injector *faultInjector
+	// warmUpStartTime is a whole second.
+	warmUpStartTime time.Duration
+	rounds          []round
+	// follower is nil unless options.FollowerStopDuration is set.
+	follower *stoppedFollower
+	report   *Report
+}
+
+// runOnOneCluster runs storms in order, and verifies all answers after the last. It stops early after
+// a storm that did not end or that lost a member, and returns a report for each storm that began.
+// joined is nil unless other processes run the controllers.
+func runOnOneCluster(ctx context.Context, storms []StormOptions, joined *clients.ReaderPool) (reports []*Report, err error) {
+	first := storms[0]
+	injector := newFaultInjector(&first)
 	defer injector.close()
-	if options.RepeatCount < 0 || options.RepeatPause < 0 {
-		return nil, fmt.Errorf("repeats (%d) and repeat-pause (%s) must not be negative", options.RepeatCount, options.RepeatPause)
-	}
-	s, err := openSession(ctx, options.Options)
+	s, err := openSession(ctx, first.Options)
 	if err != nil {
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, s.close()) }()
-	var controllers controllerProcess = s.lister
-	if options.Listener != nil {
-		s.logProgress("waiting for %d client processes at %s", options.RemoteProcessCount, options.Listener.Addr())
-		joinCtx, cancel := context.WithTimeout(ctx, options.Timeout)
-		defer cancel()
-		remote, err := clients.AcceptControllers(joinCtx, options.Listener, options.RemoteProcessCount, s.clock, s.logProgress)
-		if err != nil {
-			return nil, err
-		}
-		defer remote.Close()
-		controllers = remote
-	}
-	startTime, err := s.startTraffic(ctx)
-	if err != nil {
-		return nil, err
-	}
-	if err := controllers.StartControllers(ctx, s.config, startTime); err != nil {
-		return nil, err
-	}
-	s.controllers = controllers
-	if err := s.pollUntilTime(ctx, startTime); err != nil {
-		return nil, err
-	}
+	s.joined, s.requiresFreeSpace = joined, s.cluster != nil
 
-	latest, err := s.runRound(ctx, injector, startTime)
-	rounds := []round{latest}
-	for err == nil && len(rounds) <= options.RepeatCount && latest.result.Seconds != nil {
-		if startTime, err = s.restartControllers(ctx, controllers, latest.endTime+options.RepeatPause); err == nil {
-			latest, err = s.runRound(ctx, injector, startTime)
-			rounds = append(rounds, latest)
+	var runs []*stormRun
+	var runErr error
+	for _, options := range storms {
+		run := &stormRun{session: s, options: options, injector: injector}
+		if len(runs) == 0 {
+			startTime, err := run.warmUpNewCluster(ctx)
+			if err != nil {
+				return nil, err
+			}
+			runErr = run.runRounds(ctx, startTime)
+		} else {
+			if run.checkDiskLimitSupport() != nil {
+				// The storm reports this error on a cluster of its own.
+				break
+			}
+			if runErr = s.stopControllers(ctx); runErr != nil {
+				break
+			}
+			runs[len(runs)-1].takeReport(ctx)
+			var startTime time.Duration
+			if startTime, runErr = run.warmUpSharedCluster(ctx); runErr == nil {
+				runErr = run.runRounds(ctx, startTime)
+			}
+		}
+		if runs = append(runs, run); runErr != nil || !run.isClusterReusable() {
+			break
 		}
 	}
-	if err == nil {
-		s.finishTraffic(ctx, s.config.GetControllerEndpoints())
+	s.addFailure(runErr)
+	// The failures of the final steps apply to every storm of the cluster.
+	sharedFailures := []string{"the answers could not be verified, because a later storm on the same cluster failed"}
+	if runErr == nil || errors.Is(runErr, errDiskAlmostFull) {
+		ownFailureCount := len(s.failures)
+		s.addFailure(s.setDiskLimit(0, 0))
+		s.finishTraffic(ctx, runs[0].getFinalEndpoints())
+		sharedFailures = slices.Clone(s.failures[ownFailureCount:])
 	}
-	s.addFailure(err)
-
-	report := s.newStormReport(rounds)
-	if latest.result.Seconds == nil {
-		report.addInvalidReason("the storm did not end: %d of %d controllers had listed, and %d were current",
-			latest.result.ListedCount, options.Traffic.ControllerCount, latest.currentCount)
+	s.addFailure(s.controllerDrainErr)
+	for _, run := range runs {
+		if run.report == nil {
+			run.takeReport(ctx)
+		} else {
+			run.report.InvalidReasons = append(run.report.InvalidReasons, sharedFailures...)
+			s.addVerification(run.report)
+		}
+		reports = append(reports, run.completeReport())
 	}
-	if options.Fault == FaultNone {
-		s.checkUndisturbedService(report)
-	}
-	report.IsValid = len(report.InvalidReasons) == 0
-	return report, nil
+	return reports, nil
 }
 
-// round is one storm of a run.
-type round struct {
-	result *StormResult
-	// listsEndTime is zero unless every controller has listed.
-	startTime, listsEndTime, endTime time.Duration
-	// currentCount controllers were current at the end.
-	currentCount int
-}
-
-// restartControllers stops the controllers at stopTime, and returns when new ones begin to arrive.
-func (s *session) restartControllers(ctx context.Context, controllers controllerProcess, stopTime time.Duration) (startTime time.Duration, err error) {
-	if err := s.pollUntilTime(ctx, stopTime); err != nil {
+// warmUpNewCluster loads the cluster, and returns when the storm begins.
+func (r *stormRun) warmUpNewCluster(ctx context.Context) (startTime time.Duration, err error) {
+	if err := errors.Join(r.selectStoppedFollower(ctx), r.checkDiskLimitSupport()); err != nil {
 		return 0, err
 	}
-	result, err := controllers.FinishReaders(ctx)
-	if err != nil {
+	if startTime, err = r.startTraffic(ctx); err != nil {
 		return 0, err
 	}
-	s.addReaderResult(result)
-	startTime = roundUpToSecond(s.clock.GetTime() + scheduleMargin)
-	if err := controllers.StartControllers(ctx, s.config, startTime); err != nil {
+	r.warmUpStartTime = r.writeStartTime
+	if err := r.setDiskLimit(r.options.DiskBytesPerSecond, r.options.DiskOperationsPerSecond); err != nil {
 		return 0, err
 	}
-	return startTime, s.pollUntilTime(ctx, startTime)
+	if r.follower != nil {
+		return r.stopFollower(ctx, startTime)
+	}
+	return startTime, r.startControllers(ctx, startTime)
 }
 
-// runRound follows the storm that began at startTime to its end. With an error, it returns the figures so far.
-func (s *session) runRound(ctx context.Context, injector *faultInjector, startTime time.Duration) (round, error) {
-	options := injector.options
-	controllerCount := options.Traffic.ControllerCount
-	s.logProgress("storm: %d controllers restart", controllerCount)
-	result := &StormResult{Fault: options.Fault}
-	var listsEndTime time.Duration
-	fault := startTask(ctx, func(ctx context.Context) error { return injector.injectFault(ctx, s, startTime) })
-	err := s.pollUntil(ctx, func(latest sample) bool {
-		if result.ListsSeconds == nil && latest.controllers.ListedCount == controllerCount {
-			listsEndTime = max(startTime, latest.controllers.LastListTime)
-			result.ListsSeconds = new((listsEndTime - startTime).Seconds())
-			s.logProgress("storm: all controllers have listed after %.1f s", *result.ListsSeconds)
-		}
-		if result.Seconds == nil && latest.controllers.CurrentCount == controllerCount {
-			result.Seconds = new((s.clock.GetTime() - startTime).Seconds())
-			s.logProgress("storm: all controllers are current after %.1f s", *result.Seconds)
-		}
-		isOver := result.Seconds != nil || options.EndsAfterLists && result.ListsSeconds != nil
-		// A controller that has received a wrong list never becomes current.
-		return isOver && fault.isDone() || len(s.problems.Violations) > 0 || latest.time > startTime+options.Timeout
-	})
-	if faultErr := fault.stopTask(); faultErr != nil {
-		s.addFailure(fmt.Errorf("fault %s: %w", options.Fault, faultErr))
+// warmUpSharedCluster replaces the writes and the disk limit of the previous storm,
+// and returns when this storm begins.
+func (r *stormRun) warmUpSharedCluster(ctx context.Context) (startTime time.Duration, err error) {
+	r.logProgress("%s: warming up for %s on the same cluster", r.options.Name, r.options.SharedWarmUp)
+	r.session.options, r.config.Traffic, r.config.UsesStandardDecoder = r.options.Options, r.options.Traffic, r.options.UsesStandardDecoder
+	if err := r.setDiskLimit(r.options.DiskBytesPerSecond, r.options.DiskOperationsPerSecond); err != nil {
+		return 0, err
 	}
-	atEnd := s.samples[len(s.samples)-1].controllers
-	endTime := roundUpToSecond(s.clock.GetTime())
-	if err == nil {
-		err = s.pollUntilTime(ctx, endTime)
+	if r.warmUpStartTime, err = r.startWrites(ctx); err != nil {
+		return 0, err
 	}
-	result.ListedCount = atEnd.ListedCount
-	return round{result: result, startTime: startTime, listsEndTime: listsEndTime, endTime: endTime, currentCount: atEnd.CurrentCount}, err
+	startTime = roundUpToSecond(r.warmUpStartTime + max(time.Second, r.options.SharedWarmUp))
+	return startTime, r.startControllers(ctx, startTime)
 }
 
-// newStormReport has two phases for each round: the time before it, and the storm.
-func (s *session) newStormReport(rounds []round) *Report {
-	report, pauseStartTime := s.newReport(), s.writeStartTime
-	for index, current := range rounds {
-		pauseName, stormName := "warm-up", "storm"
-		if index > 0 {
-			pauseName, stormName = fmt.Sprintf("pause %d", index), fmt.Sprintf("repeat %d", index)
-			report.Repeats = append(report.Repeats, current.result)
+func (r *stormRun) isClusterReusable() bool {
+	if r.cluster != nil {
+		for _, member := range r.cluster.GetMembers() {
+			if !member.IsRunning() {
+				return false
+			}
 		}
-		report.Phases = append(report.Phases,
-			s.measurePhase(pauseName, pauseStartTime, current.startTime), s.measurePhase(stormName, current.startTime, current.endTime))
-		current.result.measureListCost(s.findSample(current.startTime), s.findSample(cmp.Or(current.listsEndTime, current.endTime)), report.Phases[0])
+	}
+	return r.rounds[len(r.rounds)-1].result.isOver(r.options) && len(r.failures) == 0 && len(r.problems.Violations) == 0
+}
+
+// takeReport sets r.report from the records since the previous storm's report.
+func (r *stormRun) takeReport(ctx context.Context) {
+	r.report = r.newReport()
+	r.report.Name, r.report.Storm, r.report.Bound = r.options.Name, &StormResult{Fault: r.options.Fault}, r.computeBound()
+	r.report.Parameters = r.options.describeParameters()
+	if r.cluster != nil {
+		for _, member := range r.cluster.GetMembers() {
+			// A member that does not answer has no size.
+			status, _ := member.GetStatus(ctx)
+			r.report.DatabaseSizeBytes = max(r.report.DatabaseSizeBytes, status.GetDbSize())
+		}
+	}
+	r.resetReportCounters()
+}
+
+// completeReport adds the phases, whose watch lag is known only after finishTraffic, and judges the storm.
+// Each round has two phases: the time before it, and the storm.
+func (r *stormRun) completeReport() *Report {
+	report, pauseStartTime := r.report, r.warmUpStartTime
+	for index, current := range r.rounds {
+		r.addRound(index, pauseStartTime, current)
 		pauseStartTime = current.endTime
 	}
-	report.Storm = rounds[0].result
-	return report
-}
-
-func (r *StormResult) measureListCost(first, last sample, warmUp Phase) {
-	r.ListedBytes = last.controllers.ListedBytes
-	if r.ListedBytes == 0 {
-		return
+	if r.follower != nil {
+		r.addFollowerResult()
 	}
-	gigabytes := float64(r.ListedBytes) / 1e9
-	serverSeconds := (last.getServerCPUTime() - first.getServerCPUTime()).Seconds()
-	writeSeconds := float64(last.acknowledgedCount-first.acknowledgedCount) * warmUp.ServerCores / max(1, warmUp.WritesPerSecond)
-	r.ServerCPUSecondsPerGB = serverSeconds / gigabytes
-	r.NetServerCPUSecondsPerGB = (serverSeconds - writeSeconds) / gigabytes
-	r.ControllerCPUSecondsPerGB = (last.controllers.CPUTime - first.controllers.CPUTime).Seconds() / gigabytes
+	if r.options.Fault == FaultNone {
+		report.checkUndisturbedService()
+	}
+	report.IsValid = len(report.InvalidReasons) == 0
+	return report
 }

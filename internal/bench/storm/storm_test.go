@@ -106,16 +106,17 @@ func TestCatchUp(t *testing.T) {
 }
 
 // startAlteringProxy forwards gRPC calls to endpoint, and returns its own URL.
-// alter may change a list chunk, or a Range, watch or Txn response, or replace
+// alter may change a list chunk, or a Range, watch, keep-alive or Txn response, or replace
 // it with an error.
 func startAlteringProxy(t *testing.T, endpoint string, alter func(proto.Message) error) string {
 	connection, err := grpc.NewClient(strings.TrimPrefix(endpoint, "http://"), grpc.WithTransportCredentials(insecure.NewCredentials()))
 	require.NoError(t, err)
 	responseTypes := map[string]proto.Message{
-		pb.KV_RangeStream_FullMethodName: &pb.RangeStreamResponse{},
-		pb.KV_Range_FullMethodName:       &pb.RangeResponse{},
-		pb.KV_Txn_FullMethodName:         &pb.TxnResponse{},
-		pb.Watch_Watch_FullMethodName:    &pb.WatchResponse{},
+		pb.KV_RangeStream_FullMethodName:       &pb.RangeStreamResponse{},
+		pb.KV_Range_FullMethodName:             &pb.RangeResponse{},
+		pb.KV_Txn_FullMethodName:               &pb.TxnResponse{},
+		pb.Lease_LeaseKeepAlive_FullMethodName: &pb.LeaseKeepAliveResponse{},
+		pb.Watch_Watch_FullMethodName:          &pb.WatchResponse{},
 	}
 	server := grpc.NewServer(grpc.UnknownServiceHandler(func(_ any, downstream grpc.ServerStream) error {
 		method, _ := grpc.MethodFromServerStream(downstream)
@@ -151,8 +152,7 @@ func startAlteringProxy(t *testing.T, endpoint string, alter func(proto.Message)
 	return "http://" + listener.Addr().String()
 }
 
-func runStormThroughProxy(t *testing.T, alter func(proto.Message) error) (*Report, error) {
-	options := newTestOptions(t)
+func runStormThroughProxy(t *testing.T, options Options, alter func(proto.Message) error) (*Report, error) {
 	options.Cluster.MemberCount = 1
 	cluster, err := localcluster.Start(verifytest.NewContext(t), options.Cluster)
 	require.NoError(t, err)
@@ -163,7 +163,7 @@ func runStormThroughProxy(t *testing.T, alter func(proto.Message) error) (*Repor
 
 func TestStormReportsOneWrongListAndOneLostEvent(t *testing.T) {
 	var isListAltered, isEventDropped atomic.Bool
-	report, err := runStormThroughProxy(t, func(message proto.Message) error {
+	report, err := runStormThroughProxy(t, newTestOptions(t), func(message proto.Message) error {
 		if chunk, ok := message.(*pb.RangeStreamResponse); ok && isListAltered.CompareAndSwap(false, true) {
 			chunk.RangeResponse.Kvs[0].Version++
 		}
@@ -180,7 +180,7 @@ func TestStormReportsOneWrongListAndOneLostEvent(t *testing.T) {
 }
 
 func TestStormEndsAtACorruptList(t *testing.T) {
-	report, err := runStormThroughProxy(t, func(message proto.Message) error {
+	report, err := runStormThroughProxy(t, newTestOptions(t), func(message proto.Message) error {
 		if chunk, ok := message.(*pb.RangeStreamResponse); ok {
 			chunk.RangeResponse.Kvs[0].Value[10] ^= 1
 		}
@@ -195,7 +195,7 @@ func TestStormEndsAtACorruptList(t *testing.T) {
 
 func TestStormVerifiesAnswersAfterWritesWithUnknownOutcomes(t *testing.T) {
 	var transactionCount atomic.Int64
-	report, err := runStormThroughProxy(t, func(message proto.Message) error {
+	report, err := runStormThroughProxy(t, newTestOptions(t), func(message proto.Message) error {
 		if _, ok := message.(*pb.TxnResponse); ok && transactionCount.Add(1)%5 == 0 {
 			return rpctypes.ErrGRPCTimeout
 		}
@@ -204,4 +204,21 @@ func TestStormVerifiesAnswersAfterWritesWithUnknownOutcomes(t *testing.T) {
 	requireCorrectRun(t, report, err)
 	require.False(t, report.IsValid)
 	require.Positive(t, report.Phases[0].Writes.FailedCount)
+}
+
+func TestStormReportsAnExpiredLeaseAndACompactedWatcher(t *testing.T) {
+	options := newTestOptions(t)
+	options.Traffic.UsesStockWatchers, options.Traffic.WatcherLeaseTTL = true, 10*time.Minute
+	var isLeaseExpired, isWatchCompacted atomic.Bool
+	report, err := runStormThroughProxy(t, options, func(message proto.Message) error {
+		if response, ok := message.(*pb.LeaseKeepAliveResponse); ok && isLeaseExpired.CompareAndSwap(false, true) {
+			response.TTL = 0
+		}
+		if response, ok := message.(*pb.WatchResponse); ok && len(response.Events) > 0 && response.Events[0].PrevKv != nil && isWatchCompacted.CompareAndSwap(false, true) {
+			response.Events, response.Canceled, response.CompactRevision = nil, true, 1
+		}
+		return nil
+	})
+	require.NoError(t, err)
+	require.Subset(t, report.InvalidReasons, []string{"1 renewed leases expired", "compaction ended 1 watches of long-lived watchers"})
 }

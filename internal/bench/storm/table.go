@@ -18,11 +18,22 @@ func (t *table) addRow(format string, arguments ...any) {
 	t.rows = append(t.rows, fmt.Sprintf(format, arguments...))
 }
 
+// formatText aligns the columns, with at least paddingWidth spaces between them.
+func (t *table) formatText(paddingWidth int) string {
+	var text strings.Builder
+	writer := tabwriter.NewWriter(&text, 0, 0, paddingWidth, ' ', 0)
+	// Writing to a strings.Builder cannot fail.
+	_, _ = fmt.Fprintln(writer, strings.Join(t.rows, "\n"))
+	_ = writer.Flush()
+	return text.String()
+}
+
 // FormatTable returns the report as text for a terminal.
 func (r *Report) FormatTable() string {
 	t := &table{}
 	if r.Storm != nil {
 		r.Storm.addRows(t, r.Traffic.ControllerCount)
+		r.addStormRows(t)
 	} else {
 		r.CatchUp.addRows(t)
 	}
@@ -42,6 +53,12 @@ func (r *Report) FormatTable() string {
 	if r.ServerCommand != nil {
 		t.addRow("OOM kills\t%d", r.OOMKillCount)
 	}
+	if r.DatabaseSizeBytes > 0 {
+		t.addRow("Database size\t%s", humanize.Bytes(uint64(r.DatabaseSizeBytes)))
+	}
+	if r.Traffic.WatcherLeaseTTL > 0 {
+		t.addRow("Expired leases\t%d", r.ExpiredLeaseCount)
+	}
 	t.addRow("Leader changes\t%d", r.LeaderChangeCount)
 	t.addRow("Compactions, relists\t%d, %d", r.CompactionCount, r.RelistCount)
 	t.addRow("Verified\t%d writes, %d lists with %d keys, %d watches with %d events",
@@ -53,10 +70,7 @@ func (r *Report) FormatTable() string {
 	t.addRow("")
 
 	var text strings.Builder
-	writer := tabwriter.NewWriter(&text, 0, 0, 3, ' ', 0)
-	// Writing to a strings.Builder cannot fail.
-	_, _ = fmt.Fprintln(writer, strings.Join(t.rows, "\n"))
-	_ = writer.Flush()
+	text.WriteString(t.formatText(3))
 	for _, message := range slices.Sorted(maps.Keys(r.ErrorCounts)) {
 		fmt.Fprintf(&text, "error (%d times): %s\n", r.ErrorCounts[message], message)
 	}
@@ -72,6 +86,28 @@ func (r *Report) FormatTable() string {
 	return text.String()
 }
 
+func (r *Report) addStormRows(t *table) {
+	if r.Bound.Seconds > 0 {
+		var terms []string
+		for _, name := range slices.Sorted(maps.Keys(r.Bound.TermSeconds)) {
+			terms = append(terms, fmt.Sprintf("%s %.1f s", name, r.Bound.TermSeconds[name]))
+		}
+		t.addRow("Bound (s)\t%s (%s)", r.Bound, strings.Join(terms, ", "))
+	}
+	if roofline := r.RooflinePhase; roofline.Name != "" {
+		t.addRow("Roofline server\twrite p99 %.0f ms, watch lag p99 %.0f ms, %.1f%% failed writes",
+			roofline.Writes.Latency.P99Milliseconds, roofline.WatchLag.P99Milliseconds, roofline.Writes.GetFailedPercent())
+	}
+	if r.MemoryLimitBytes > 0 {
+		memberBytes := r.Storm.ListedBytes / int64(len(r.Endpoints))
+		t.addRow("Listed from each member\t%s, %.0f times its memory limit", humanize.Bytes(uint64(memberBytes)), float64(memberBytes)/float64(r.MemoryLimitBytes))
+	}
+	if r.CatchUp != nil {
+		t.addRow("Stopped follower's catch-up\t%s (%s, %d writes behind)", formatSeconds(r.CatchUp.Seconds), r.CatchUp.Member, r.CatchUp.FaultWriteCount)
+	}
+	t.addRow("Parameters\t%s", strings.Join(r.Parameters, ", "))
+}
+
 func formatSeconds(seconds *float64) string {
 	if seconds == nil {
 		return "not finished"
@@ -82,6 +118,7 @@ func formatSeconds(seconds *float64) string {
 func (r *StormResult) addRows(t *table, controllerCount int) {
 	t.addRow("Storm time\t%s", formatSeconds(r.Seconds))
 	t.addRow("Lists only\t%s (%d of %d controllers, %s)", formatSeconds(r.ListsSeconds), r.ListedCount, controllerCount, humanize.Bytes(uint64(r.ListedBytes)))
+	t.addRow("Median controller\t%s", formatSeconds(r.MedianControllerSeconds))
 	if r.ServerCPUSecondsPerGB != 0 {
 		t.addRow("Server CPU for lists\t%.2f s/GB (%.2f with the writes and watches)", r.NetServerCPUSecondsPerGB, r.ServerCPUSecondsPerGB)
 	}
@@ -137,6 +174,7 @@ func (r *Report) addPhaseRows(t *table, phases []Phase) {
 	addPhaseRow("Writes/s", func(p Phase) string { return fmt.Sprintf("%.0f", p.WritesPerSecond) })
 	addPhaseRow("Failed writes", func(p Phase) string { return fmt.Sprintf("%d of %d", p.Writes.FailedCount, p.Writes.OfferedCount) })
 	addPhaseRow("Write p50, p99, p99.9, max (ms)", func(p Phase) string { return p.Writes.Latency.formatPercentiles() })
+	addPhaseRow("Of that, before the writer sent (ms)", func(p Phase) string { return p.Writes.SendDelay.formatPercentiles() })
 	addPhaseRow("Watch lag p50, p99, p99.9, max (ms)", func(p Phase) string { return p.WatchLag.formatPercentiles() })
 	if r.Traffic.ReadProbeInterval > 0 {
 		addPhaseRow("Read p50, p99, p99.9, max (ms)", func(p Phase) string { return p.ReadLatency.formatPercentiles() })
@@ -145,6 +183,7 @@ func (r *Report) addPhaseRows(t *table, phases []Phase) {
 	addPhaseRow("Writer, watcher, controller cores", func(p Phase) string {
 		return fmt.Sprintf("%.1f, %.1f, %.1f", p.WriterCores, p.WatcherCores, p.ControllerCores)
 	})
+	addPhaseRow("Steal, other programs' cores", func(p Phase) string { return fmt.Sprintf("%.1f, %.1f", p.StealCores, p.OtherCores) })
 	if len(r.MemoryPeaks) == 0 {
 		return
 	}

@@ -1,8 +1,12 @@
 package workload
 
-import "time"
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+)
 
-// Reader describes a watcher or a controller: a client that mirrors a key range.
+// Reader describes a watcher, or one range of a controller. It mirrors a key range.
 type Reader struct {
 	Range              KeyRange
 	UsesPreviousValues bool
@@ -10,7 +14,12 @@ type Reader struct {
 	ArrivalDelay time.Duration
 	// ListBytesPerSecond limits how fast the reader accepts a list. Zero is unlimited.
 	ListBytesPerSecond int
+	// PageSize is the limit of each Range request. With zero, the reader lists with RangeStream.
+	PageSize int
 }
+
+// Controller holds the readers of one client, which differ only in their ranges.
+type Controller []Reader
 
 // GenerateWatchers returns the long-lived watchers. PrefixWatcherCount of them,
 // on different streams, follow a whole prefix with previous values. Of the rest,
@@ -34,26 +43,71 @@ func (t Traffic) GenerateWatchers() []Reader {
 		stride := min(t.WatchersPerStream, t.WatcherCount/prefixWatcherCount)
 		watchers[i*stride] = Reader{Range: keyspace.GetPrefixRange((i + i/prefixCount) % prefixCount), UsesPreviousValues: true}
 	}
+	for i := range watchers {
+		watchers[i].PageSize = t.PageSize
+	}
 	return watchers
 }
 
 // GenerateControllers returns the controllers of the storm, spread evenly over the object prefixes.
-func (t Traffic) GenerateControllers() []Reader {
+//
+// They are ordered by their first key. Consecutive controllers use consecutive members, so every
+// member serves every prefix, even if the number of members is a multiple of the number of prefixes.
+func (t Traffic) GenerateControllers() []Controller {
 	random, keyspace := t.newRandom(controllerStream), t.GetKeyspace()
-	controllers := make([]Reader, t.ControllerCount)
+	paginationRanks := t.newRandom(paginationStream).Perm(t.ControllerCount)
+	controllers := make([]Controller, t.ControllerCount)
 	for i := range controllers {
-		prefixRange := keyspace.GetPrefixRange(i % t.ObjectPrefixCount)
-		prefixLength := prefixRange.End - prefixRange.First
-		length := max(1, int(float64(prefixLength)*(1-(1-t.MinRangeFraction)*random.Float64())))
-		first := prefixRange.First + random.IntN(prefixLength-length+1)
-		controllers[i] = Reader{
-			Range:              KeyRange{first, first + length},
-			UsesPreviousValues: t.ControllersUsePreviousValues,
-			ArrivalDelay:       time.Duration(random.Float64() * float64(t.ArrivalSpread)),
+		keyRanges := make([]KeyRange, max(1, t.SmallRangeCount))
+		for rangeIndex := range keyRanges {
+			keyRanges[rangeIndex] = t.drawRange(random, keyspace.GetPrefixRange((i+rangeIndex)%t.ObjectPrefixCount))
 		}
+		reader := Reader{UsesPreviousValues: t.ControllersUsePreviousValues, ArrivalDelay: time.Duration(random.Float64() * float64(t.ArrivalSpread))}
 		if random.Float64() < t.SlowControllerFraction {
-			controllers[i].ListBytesPerSecond = t.SlowControllerBytesPerSecond
+			reader.ListBytesPerSecond = max(1, t.SlowControllerBytesPerSecond/len(keyRanges))
+		}
+		if float64(paginationRanks[i]) < t.PaginatedFraction*float64(t.ControllerCount) {
+			reader.PageSize = t.PageSize
+		}
+		for _, reader.Range = range keyRanges {
+			controllers[i] = append(controllers[i], reader)
 		}
 	}
+	slices.SortStableFunc(controllers, func(a, b Controller) int { return a[0].Range.First - b[0].Range.First })
 	return controllers
+}
+
+// drawRange returns the part of prefixRange that a controller lists.
+func (t Traffic) drawRange(random *rand.Rand, prefixRange KeyRange) KeyRange {
+	prefixLength := prefixRange.End - prefixRange.First
+	length := int(float64(prefixLength) * (1 - (1-t.MinRangeFraction)*random.Float64()))
+	if t.SmallRangeCount > 0 {
+		length = (t.MinSmallRangeBytes + random.IntN(t.MaxSmallRangeBytes-t.MinSmallRangeBytes+1)) / t.MeanObjectSizeBytes
+	}
+	length = min(max(1, length), prefixLength)
+	first := prefixRange.First + random.IntN(prefixLength-length+1)
+	return KeyRange{first, first + length}
+}
+
+// GetControllerProcessCount returns the number of processes that the controllers need.
+func (t Traffic) GetControllerProcessCount() int {
+	if t.ControllersPerProcess == 0 {
+		return 1
+	}
+	return max(1, (t.ControllerCount+t.ControllersPerProcess-1)/t.ControllersPerProcess)
+}
+
+// GetWatcherBytesPerSecond returns the mean rate of the values in the events of all long-lived watchers.
+func (t Traffic) GetWatcherBytesPerSecond() (bytesPerSecond float64) {
+	for _, watcher := range t.GenerateWatchers() {
+		keyBytesPerSecond := t.GetObjectWriteBytesPerSecond() / float64(t.ObjectCount)
+		if watcher.Range.First >= t.ObjectCount {
+			keyBytesPerSecond = (t.GetWriteBytesPerSecond() - t.GetObjectWriteBytesPerSecond()) / float64(t.GetKeyspace().GetKeyCount()-t.ObjectCount)
+		}
+		if watcher.UsesPreviousValues {
+			keyBytesPerSecond *= 2
+		}
+		bytesPerSecond += keyBytesPerSecond * float64(watcher.Range.End-watcher.Range.First)
+	}
+	return bytesPerSecond
 }

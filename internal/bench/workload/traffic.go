@@ -16,6 +16,8 @@ const (
 	writeStream
 	watcherStream
 	controllerStream
+	objectStream
+	paginationStream
 )
 
 const (
@@ -28,9 +30,11 @@ const (
 type Traffic struct {
 	Seed uint64 `json:"seed,string"`
 
-	ObjectCount         int `json:"objects"`
-	ObjectPrefixCount   int `json:"prefixes"`
-	MeanObjectSizeBytes int `json:"mean_object_size_bytes"`
+	// DataSet is changed with SetDataSet.
+	DataSet             DataSet `json:"data_set"`
+	ObjectCount         int     `json:"objects"`
+	ObjectPrefixCount   int     `json:"prefixes"`
+	MeanObjectSizeBytes int     `json:"mean_object_size_bytes"`
 	// ObjectSizeSkew is the standard deviation of the logarithm of object sizes.
 	ObjectSizeSkew     float64 `json:"object_size_skew"`
 	HeartbeatSizeBytes int     `json:"heartbeat_size_bytes"`
@@ -51,18 +55,33 @@ type Traffic struct {
 	WatcherCount       int `json:"watchers"`
 	PrefixWatcherCount int `json:"prefix_watchers"`
 	WatchersPerStream  int `json:"watchers_per_stream"`
+	// UsesStockWatchers gives each watcher its own client, with clientv3's default options and a connection to every member.
+	UsesStockWatchers bool `json:"stock_watchers"`
+	// WatcherLeaseTTL, if not zero, is the TTL of a lease that each of those clients renews.
+	WatcherLeaseTTL time.Duration `json:"watcher_lease_ttl_ns"`
 
 	ControllerCount int           `json:"controllers"`
 	ArrivalSpread   time.Duration `json:"arrival_spread_ns"`
 	// MinRangeFraction is the smallest part of its prefix that a controller lists.
 	MinRangeFraction float64 `json:"min_range_fraction"`
-	// PageSize is the limit of each Range request. With zero, lists use RangeStream.
+	// With a positive SmallRangeCount, a controller instead lists that many ranges concurrently, each
+	// at a random key and with a size between MinSmallRangeBytes and MaxSmallRangeBytes.
+	SmallRangeCount    int `json:"small_ranges"`
+	MinSmallRangeBytes int `json:"min_small_range_bytes"`
+	MaxSmallRangeBytes int `json:"max_small_range_bytes"`
+	// PageSize is the limit of each Range request of the PaginatedFraction of the controllers.
+	// The other controllers use RangeStream, as all do if PageSize is zero.
 	PageSize                     int     `json:"page_size"`
+	PaginatedFraction            float64 `json:"paginated_fraction"`
 	SlowControllerFraction       float64 `json:"slow_controller_fraction"`
 	SlowControllerBytesPerSecond int     `json:"slow_controller_bytes_per_second"`
 	ControllersUsePreviousValues bool    `json:"controller_prev_kv"`
 	// ControllerWindowBytes is the HTTP/2 stream window. With zero, gRPC sizes it dynamically.
 	ControllerWindowBytes int `json:"controller_window_bytes"`
+	// UsesStockControllers gives the controllers clientv3's default options and decoder, and a connection to every member.
+	UsesStockControllers bool `json:"stock_controllers"`
+	// ControllersPerProcess is a maximum. With zero, there is none.
+	ControllersPerProcess int `json:"controllers_per_process"`
 
 	// ReadProbeInterval is the pause between linearizable reads from each member. With zero there are none.
 	ReadProbeInterval time.Duration `json:"read_probe_interval_ns"`
@@ -77,11 +96,12 @@ type Traffic struct {
 // NewDefaultTraffic returns the full-scale traffic.
 func NewDefaultTraffic(seed uint64) Traffic {
 	return Traffic{
-		Seed:        seed,
+		Seed: seed, DataSet: DataSetSynthetic,
 		ObjectCount: 2_000_000, ObjectPrefixCount: 4, MeanObjectSizeBytes: 3000, ObjectSizeSkew: 0.8, HeartbeatSizeBytes: 300, CompressionRatio: 2.5,
 		WritesPerSecond: 15_000, WriteClientCount: 12, HeartbeatFraction: 0.8, CompareFraction: 0.9, ChurnFraction: 0.05, ZipfExponent: 1.1,
 		WatcherCount: 8000, PrefixWatcherCount: 10, WatchersPerStream: 10,
 		ControllerCount: 300, MinRangeFraction: 1, SlowControllerBytesPerSecond: 25_000_000, ControllerWindowBytes: 1 << 20,
+		MinSmallRangeBytes: 1_000_000, MaxSmallRangeBytes: 15_000_000, PaginatedFraction: 1,
 		WarmUp: 20 * time.Second, Retention: 5 * time.Minute, CompactionInterval: 15 * time.Second,
 	}
 }
@@ -95,6 +115,11 @@ func (t Traffic) Validate() error {
 		}
 	}
 	const maxSeconds = 24 * 60 * 60
+	if properties, isKnown := t.DataSet.getProperties(); !isKnown {
+		violations = append(violations, fmt.Errorf("data-set (%q) must be one of %q", t.DataSet, []DataSet{DataSetSynthetic, DataSetPods, DataSetMix}))
+	} else if t.DataSet != DataSetSynthetic && (t.MeanObjectSizeBytes != properties.meanObjectSizeBytes || t.CompressionRatio != properties.compressionRatio) {
+		violations = append(violations, fmt.Errorf("data-set %q excludes object-size and compression-ratio", t.DataSet))
+	}
 	checkRange("prefixes", float64(t.ObjectPrefixCount), 1, maxObjectPrefixCount)
 	checkRange("objects", float64(t.ObjectCount), float64(t.ObjectPrefixCount), maxObjectCount)
 	checkRange("object-size", float64(t.MeanObjectSizeBytes), MinValueSizeBytes, MaxValueSizeBytes)
@@ -112,6 +137,16 @@ func (t Traffic) Validate() error {
 	checkRange("watchers", float64(t.WatcherCount), 0, 10_000_000)
 	checkRange("prefix-watchers", float64(t.PrefixWatcherCount), 0, 10_000_000)
 	checkRange("watchers-per-stream", float64(t.WatchersPerStream), 1, 10_000_000)
+	if t.WatcherLeaseTTL != 0 {
+		checkRange("watcher-lease-ttl in seconds", t.WatcherLeaseTTL.Seconds(), 1, maxSeconds)
+		if !t.UsesStockWatchers {
+			violations = append(violations, fmt.Errorf("watcher-lease-ttl (%s) needs stock-watchers", t.WatcherLeaseTTL))
+		}
+	}
+	checkRange("controllers-per-process", float64(t.ControllersPerProcess), 0, 1_000_000)
+	checkRange("small-ranges", float64(t.SmallRangeCount), 0, 1000)
+	checkRange("min-small-range", float64(t.MinSmallRangeBytes), 1, float64(t.MaxSmallRangeBytes))
+	checkRange("paginated-fraction", t.PaginatedFraction, 0, 1)
 	checkRange("controllers", float64(t.ControllerCount), 0, 1_000_000)
 	checkRange("arrival-spread in seconds", t.ArrivalSpread.Seconds(), 0, maxSeconds)
 	checkRange("min-range-fraction", t.MinRangeFraction, 0, 1)
@@ -131,6 +166,16 @@ func (t Traffic) Validate() error {
 // GetKeyspace returns the keys of the run. Their root depends on the seed.
 func (t Traffic) GetKeyspace() Keyspace {
 	return Keyspace{Root: fmt.Sprintf("/storm-%08x/", uint32(t.Seed^t.Seed>>32)), ObjectCount: t.ObjectCount, ObjectPrefixCount: t.ObjectPrefixCount}
+}
+
+// GetObjectWriteBytesPerSecond returns the mean rate at which the writes add object values.
+func (t Traffic) GetObjectWriteBytesPerSecond() float64 {
+	return float64(t.WritesPerSecond) * (1 - t.HeartbeatFraction) * float64(t.MeanObjectSizeBytes)
+}
+
+// GetWriteBytesPerSecond returns the mean rate at which the writes add values, heartbeats included.
+func (t Traffic) GetWriteBytesPerSecond() float64 {
+	return t.GetObjectWriteBytesPerSecond() + float64(t.WritesPerSecond)*t.HeartbeatFraction*float64(t.HeartbeatSizeBytes)
 }
 
 // GetCompactionTime returns the time up to which history is compacted at time

@@ -4,6 +4,7 @@ import (
 	"encoding/base64"
 	"encoding/binary"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -92,12 +93,16 @@ func NewValueGenerator(seed uint64, compressionRatio float64) *ValueGenerator {
 // AppendValue appends a value of sizeBytes, which is between MinValueSizeBytes
 // and MaxValueSizeBytes, to buffer.
 func (g *ValueGenerator) AppendValue(buffer []byte, writeID uint64, sendTime time.Duration, sizeBytes int) (_ []byte, checksum uint32) {
+	offset := rand.NewPCG(writeID, corpusStream).Uint64() % (corpusSizeBytes - MaxValueSizeBytes)
+	return appendValue(buffer, writeID, sendTime, g.corpus[offset:][:sizeBytes-MinValueSizeBytes])
+}
+
+func appendValue(buffer []byte, writeID uint64, sendTime time.Duration, body []byte) (_ []byte, checksum uint32) {
 	start := len(buffer)
-	buffer = binary.LittleEndian.AppendUint32(buffer, 0)
+	buffer = binary.LittleEndian.AppendUint32(slices.Grow(buffer, MinValueSizeBytes+len(body)), 0)
 	buffer = binary.LittleEndian.AppendUint64(buffer, writeID)
 	buffer = binary.LittleEndian.AppendUint64(buffer, uint64(sendTime))
-	offset := rand.NewPCG(writeID, corpusStream).Uint64() % (corpusSizeBytes - MaxValueSizeBytes)
-	buffer = append(buffer, g.corpus[offset:][:sizeBytes-MinValueSizeBytes]...)
+	buffer = append(buffer, body...)
 	checksum = computeChecksum(buffer[start+writeIDOffset:])
 	binary.LittleEndian.PutUint32(buffer[start:], checksum)
 	return buffer, checksum

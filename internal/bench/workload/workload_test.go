@@ -40,7 +40,7 @@ func TestFormatRangeSelectsExactlyTheRange(t *testing.T) {
 	for keyIndex := range keys {
 		keys[keyIndex] = keyspace.FormatKey(keyIndex)
 	}
-	for _, reader := range slices.Concat(traffic.GenerateWatchers(), traffic.GenerateControllers()) {
+	for _, reader := range slices.Concat[[]Reader](traffic.GenerateWatchers(), slices.Concat(traffic.GenerateControllers()...)) {
 		key, rangeEnd := keyspace.FormatRange(reader.Range)
 		if rangeEnd == "" {
 			rangeEnd = key + "\x00"

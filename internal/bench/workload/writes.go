@@ -12,7 +12,10 @@ type Write struct {
 	IsDelete bool
 	// IsConditional asks for a compare-and-swap on the key's modification revision.
 	IsConditional bool
-	SizeBytes     int
+	// IsLoad marks the first Put of a key.
+	IsLoad bool
+	// SizeBytes does not apply to a Kubernetes object, whose content determines its size.
+	SizeBytes int
 }
 
 // GenerateLoad yields one Put for every key, in random order, in batches that
@@ -30,7 +33,7 @@ func (t Traffic) GenerateLoad() iter.Seq[[]Write] {
 				}
 				batch, batchSizeBytes = nil, 0
 			}
-			write := Write{KeyIndex: keyIndex, SizeBytes: t.drawSizeBytes(random, keyIndex)}
+			write := Write{KeyIndex: keyIndex, IsLoad: true, SizeBytes: t.drawSizeBytes(random, keyIndex)}
 			batch = append(batch, write)
 			batchSizeBytes += write.SizeBytes
 		}

@@ -1,0 +1,170 @@
+package clients
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"net/rpc"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+)
+
+const (
+	// handshakeTimeout is how long an accepted connection has to answer as a joined process.
+	handshakeTimeout = 10 * time.Second
+	// poolCallTimeout ends a run that has lost a machine. TCP would retransmit for a quarter of an hour.
+	poolCallTimeout = time.Minute
+	// maxConnectionsPerProcess keeps a process of stock watchers below common limits on file descriptors.
+	maxConnectionsPerProcess = 5000
+)
+
+// ReaderPool is the coordinator's handle of the processes that share the watchers
+// or the controllers of a run. They are its children, or have called JoinRun.
+type ReaderPool struct {
+	// clock is set when the readers start.
+	clock     Clock
+	processes []poolProcess
+}
+
+type poolProcess struct {
+	name   string
+	client *rpc.Client
+	close  func()
+}
+
+// GetWatcherProcessCount returns the number of processes that the watchers need.
+func (c Config) GetWatcherProcessCount() int {
+	if !c.Traffic.UsesStockWatchers {
+		return 1
+	}
+	return 1 + (c.Traffic.WatcherCount*len(c.Endpoints)-1)/maxConnectionsPerProcess
+}
+
+// StartReaderPool starts processCount children with command. The caller must call Close.
+func StartReaderPool(command []string, processCount int) (*ReaderPool, error) {
+	pool := &ReaderPool{}
+	for index := range processCount {
+		child, err := StartProcess(command)
+		if err != nil {
+			pool.Close()
+			return nil, err
+		}
+		pool.processes = append(pool.processes, poolProcess{name: fmt.Sprint(index), client: child.client, close: child.Close})
+	}
+	return pool, nil
+}
+
+// AcceptControllers waits until processCount processes have joined, and closes
+// listener. The caller must call Close.
+func AcceptControllers(ctx context.Context, listener net.Listener, processCount int, logProgress func(format string, arguments ...any)) (*ReaderPool, error) {
+	defer func() { _ = listener.Close() }()
+	stop := context.AfterFunc(ctx, func() { _ = listener.Close() })
+	defer stop()
+	pool := &ReaderPool{}
+	for len(pool.processes) < processCount {
+		connection, err := listener.Accept()
+		if err != nil {
+			if ctx.Err() != nil {
+				err = context.Cause(ctx)
+			}
+			pool.Close()
+			return nil, fmt.Errorf("%d of %d client processes have joined at %s: %w", len(pool.processes), processCount, listener.Addr(), err)
+		}
+		client := rpc.NewClient(connection)
+		// The error of Close says only that the connection had ended.
+		process := poolProcess{name: "at " + connection.RemoteAddr().String(), client: client, close: func() { _ = client.Close() }}
+		handshakeCtx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+		cpuCount, err := callClient[int](handshakeCtx, client, "GetCPUCount", None{})
+		cancel()
+		if err != nil {
+			logProgress("%s is not a client process: %v", connection.RemoteAddr(), err)
+			process.close()
+			continue
+		}
+		pool.processes = append(pool.processes, process)
+		logProgress("client process %d of %d has joined from %s, with %d CPUs", len(pool.processes), processCount, connection.RemoteAddr(), cpuCount)
+	}
+	return pool, nil
+}
+
+// Close ends the processes.
+func (p *ReaderPool) Close() {
+	for _, process := range p.processes {
+		process.close()
+	}
+}
+
+// callAllProcesses calls method concurrently, and returns the replies by process index.
+func callAllProcesses[Reply any](ctx context.Context, p *ReaderPool, method string, newArgument func(index int) any) ([]Reply, error) {
+	replies := make([]Reply, len(p.processes))
+	ctx, cancel := context.WithTimeout(ctx, poolCallTimeout)
+	defer cancel()
+	group, ctx := errgroup.WithContext(ctx)
+	for index, process := range p.processes {
+		group.Go(func() (err error) {
+			if replies[index], err = callClient[Reply](ctx, process.client, method, newArgument(index)); err != nil {
+				return fmt.Errorf("client process %s: %w", process.name, err)
+			}
+			return nil
+		})
+	}
+	return replies, group.Wait()
+}
+
+func newNone(int) any { return None{} }
+
+func (p *ReaderPool) startShares(ctx context.Context, method string, template ReaderShare) error {
+	p.clock = NewClock(template.Config.Epoch)
+	_, err := callAllProcesses[None](ctx, p, method, func(index int) any {
+		share := template
+		share.Index, share.Count, share.SendTime = index, len(p.processes), p.clock.GetTime()
+		return share
+	})
+	return err
+}
+
+// StartWatchers gives each process an equal share of the watchers.
+func (p *ReaderPool) StartWatchers(ctx context.Context, config Config, afterRevision int64) error {
+	return p.startShares(ctx, "StartWatchers", ReaderShare{Config: config, AfterRevision: afterRevision})
+}
+
+// StartControllers gives each process an equal share of the controllers.
+func (p *ReaderPool) StartControllers(ctx context.Context, config Config, startTime time.Duration) error {
+	return p.startShares(ctx, "StartControllers", ReaderShare{Config: config, StartTime: startTime})
+}
+
+// PollReaders returns the progress of all readers towards requiredRevision.
+func (p *ReaderPool) PollReaders(ctx context.Context, requiredRevision int64) (total ReaderUpdate, err error) {
+	updates, err := callAllProcesses[ReaderUpdate](ctx, p, "PollReaders", func(int) any {
+		return ReaderPoll{RequiredRevision: requiredRevision, SendTime: p.clock.GetTime()}
+	})
+	for _, update := range updates {
+		total.addUpdate(update)
+	}
+	return total, err
+}
+
+// TakeReaderProblems returns the readers' problems since its last call.
+func (p *ReaderPool) TakeReaderProblems(ctx context.Context) (total Problems, err error) {
+	replies, err := callAllProcesses[Problems](ctx, p, "TakeReaderProblems", newNone)
+	for _, problems := range replies {
+		total.AddProblems(problems)
+	}
+	return total, err
+}
+
+// RequestProgress calls Service.RequestProgress in every process.
+func (p *ReaderPool) RequestProgress(ctx context.Context) error {
+	_, err := callAllProcesses[None](ctx, p, "RequestProgress", newNone)
+	return err
+}
+
+// FinishReaders stops the readers, and returns their records.
+func (p *ReaderPool) FinishReaders(ctx context.Context) (total ReaderResult, err error) {
+	results, err := callAllProcesses[ReaderResult](ctx, p, "FinishReaders", newNone)
+	for _, result := range results {
+		total.addResult(result)
+	}
+	return total, err
+}

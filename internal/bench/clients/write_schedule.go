@@ -1,0 +1,114 @@
+package clients
+
+import (
+	"context"
+	"errors"
+	"math"
+	"sync/atomic"
+	"time"
+
+	"levee.example/levee/internal/bench/history"
+	"levee.example/levee/internal/bench/workload"
+)
+
+// WriteSchedule is the open-loop writes of Traffic from StartTime on.
+type WriteSchedule struct {
+	Traffic   workload.Traffic
+	StartTime time.Duration
+}
+
+type scheduledWrite struct {
+	workload.Write
+	scheduledTime time.Duration
+}
+
+// startWrites ends the previous schedule at schedule.StartTime. The first call
+// also starts the compactions and the read probes.
+func (w *writer) startWrites(ctx context.Context, schedule WriteSchedule) {
+	if w.scheduleEndTime != nil {
+		w.scheduleEndTime.Store(int64(schedule.StartTime))
+	} else {
+		w.scheduleCtx, w.stopSchedule = context.WithCancel(ctx)
+		w.tasks.Go(func() { w.compactPeriodically(w.scheduleCtx, schedule.StartTime) })
+		if w.config.Traffic.ReadProbeInterval > 0 {
+			for _, endpoint := range w.config.GetControllerEndpoints() {
+				w.tasks.Go(func() { w.probeMember(w.scheduleCtx, endpoint) })
+			}
+		}
+	}
+	endTime := &atomic.Int64{}
+	endTime.Store(math.MaxInt64)
+	w.scheduleEndTime = endTime
+	w.tasks.Go(func() {
+		senders := &senderPool{
+			maxSenderCount: max(100, maxPendingWriteSeconds*schedule.Traffic.WritesPerSecond),
+			send:           func(write scheduledWrite) { w.sendScheduledWrite(ctx, write) },
+		}
+		defer senders.close()
+		for offset, write := range schedule.Traffic.GenerateWrites() {
+			next := scheduledWrite{write, schedule.StartTime + offset}
+			// A writer that is behind its schedule still offers the writes due before the stop.
+			isStopped := w.clock.SleepUntil(w.scheduleCtx, next.scheduledTime) != nil
+			if isStopped && int64(next.scheduledTime) > w.stopTime.Load() || int64(next.scheduledTime) > endTime.Load() {
+				return
+			}
+			if !senders.trySend(next) {
+				w.dropWrite(next, errTooManyPendingWrites)
+			}
+		}
+	})
+}
+
+func (w *writer) stopWrites(ctx context.Context) (int64, error) {
+	w.stopTime.Store(int64(w.clock.GetTime()))
+	w.stopSchedule()
+	w.tasks.Wait()
+	return w.writeBarrier(ctx)
+}
+
+var (
+	errTooManyPendingWrites = errors.New("not sent, because too many writes were pending")
+	errWriterBehind         = errors.New("not sent, because the writer process was a whole timeout behind its schedule")
+)
+
+func (w *writer) dropWrite(write scheduledWrite, reason error) {
+	w.problems.AddError("write", reason)
+	dropTime := w.clock.GetTime()
+	w.journal.beginWrite(write.KeyIndex)
+	w.journal.endWrite(write.KeyIndex, OfferedWrite{ScheduledTime: write.scheduledTime, SendTime: dropTime, EndTime: dropTime})
+}
+
+// sendScheduledWrite sends a write that races with another to the same key, or
+// that lost a comparison, without a condition. Conflicts therefore do not lower
+// the rate of changes.
+func (w *writer) sendScheduledWrite(ctx context.Context, write scheduledWrite) {
+	sendTime := w.clock.GetTime()
+	timeout := write.scheduledTime + WriteTimeout - sendTime
+	if timeout <= 0 {
+		w.dropWrite(write, errWriterBehind)
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	modRevision, hasPendingWrite := w.journal.beginWrite(write.KeyIndex)
+	write.IsConditional = write.IsConditional && !hasPendingWrite
+	outcome := w.sendWrite(ctx, write.Write, modRevision)
+	if outcome == history.OutcomeConflict {
+		write.IsConditional = false
+		outcome = w.sendWrite(ctx, write.Write, 0)
+	}
+	w.journal.endWrite(write.KeyIndex, OfferedWrite{
+		ScheduledTime: write.scheduledTime, SendTime: sendTime, EndTime: w.clock.GetTime(), IsAcknowledged: outcome != history.OutcomeUnknown,
+	})
+}
+
+func (w *writer) sendWrite(ctx context.Context, write workload.Write, comparedRevision int64) history.Outcome {
+	record, term, err := w.SendWrite(ctx, w.getNextClient(), write, comparedRevision)
+	if errors.Is(err, errWrongAnswer) {
+		w.problems.AddViolation("writer", err)
+	} else if err != nil {
+		w.problems.AddError("write", err)
+	}
+	w.journal.addWrites(term, record)
+	return record.Outcome
+}

@@ -1,0 +1,120 @@
+package storm
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"levee.example/levee/internal/bench/workload"
+	"levee.example/levee/internal/localcluster"
+)
+
+func newFullSizeStorms(names ...string) []StormOptions {
+	return NewStormSet(names, StormOptions{Fault: FaultNone, Options: Options{
+		Traffic: workload.NewDefaultTraffic(1), Cluster: localcluster.Options{MemberCount: 5, MemoryLimitBytes: 2 << 30},
+		Timeout: time.Minute, DrainTimeout: time.Minute,
+	}}, 1)
+}
+
+func newSmallStorms(t *testing.T, names ...string) []StormOptions {
+	plain := StormOptions{Options: newTestOptions(t), Fault: FaultNone}
+	storms := NewStormSet(names, plain, 0.003)
+	for index := range storms {
+		storms[index].Traffic.WarmUp, storms[index].FaultDuration = plain.Traffic.WarmUp, time.Second
+	}
+	return storms
+}
+
+func TestStormsShareOneCluster(t *testing.T) {
+	set, err := RunSet(t.Context(), newSmallStorms(t, "plain", "namespaces", "object-writes"))
+	require.NoError(t, err)
+	controllerListCount := 0
+	for _, report := range set.Storms {
+		requireCorrectRun(t, report, err)
+		require.Equal(t, set.Storms[0].Endpoints, report.Endpoints)
+		require.Equal(t, report.Traffic.ControllerCount, report.Storm.ListedCount)
+		require.LessOrEqual(t, *report.Storm.MedianControllerSeconds, *report.Storm.Seconds+0.001)
+		// A schedule that outlived its storm would double the writes.
+		warmUp := report.GetWarmUpPhase()
+		require.InEpsilon(t, report.Traffic.WritesPerSecond, float64(warmUp.Writes.OfferedCount)/warmUp.Seconds, 0.3)
+		controllerListCount += report.Traffic.ControllerCount * max(1, report.Traffic.SmallRangeCount)
+	}
+	require.Greater(t, set.Storms[0].Verified.ListCount, controllerListCount)
+}
+
+func TestProductionStorms(t *testing.T) {
+	storms := newSmallStorms(t, "production", "production-leader-kill")
+	for index := range storms {
+		storms[index].Traffic.ControllersPerProcess, storms[index].Traffic.PageSize, storms[index].Traffic.WatcherLeaseTTL = 4, 50, 10*time.Minute
+	}
+	set, err := RunSet(t.Context(), storms)
+	require.NoError(t, err)
+	for _, report := range set.Storms {
+		requireCorrectRun(t, report, err)
+	}
+	require.Positive(t, set.Storms[1].LeaderChangeCount)
+}
+
+func TestStormWithAStoppedFollower(t *testing.T) {
+	report, err := RunStorm(t.Context(), StormOptions{Options: newTestOptions(t), Fault: FaultNone, FollowerStopDuration: 2 * time.Second})
+	requireCorrectRun(t, report, err)
+	require.NotNil(t, report.CatchUp.Seconds)
+	require.Equal(t, "follower stopped", report.Phases[1].Name)
+	require.Equal(t, 2.0, report.Phases[1].Seconds)
+}
+
+func TestPlainStormHasTheDefaultTraffic(t *testing.T) {
+	require.Equal(t, workload.NewDefaultTraffic(1), newFullSizeStorms("plain")[0].Traffic)
+}
+
+func TestRandomStormsAreValidDistinctAndRepeatable(t *testing.T) {
+	names := slices.Repeat([]string{"random"}, 200)
+	storms, production := newFullSizeStorms(names...), definition{newFullSizeStorms("production")[0], 1}
+	require.Equal(t, storms, newFullSizeStorms(names...))
+	descriptions := map[string]bool{}
+	for _, storm := range storms {
+		require.NoError(t, storm.validate())
+		require.LessOrEqual(t, (&definition{storm, 1}).estimateDiskUseBytes(), production.estimateDiskUseBytes())
+		descriptions[strings.Join(storm.describeParameters(), ", ")] = true
+	}
+	require.Len(t, descriptions, len(storms))
+}
+
+func TestBoundIsItsLargestTerm(t *testing.T) {
+	options := newFullSizeStorms("plain")[0]
+	// The 6 GB are in few objects, and the writes are 1 MB/s of the log.
+	traffic := &options.Traffic
+	traffic.ObjectCount, traffic.WatcherCount, traffic.WritesPerSecond, traffic.HeartbeatFraction, traffic.MeanObjectSizeBytes = 6000, 0, 1000, 0, 2500
+	valueSizes := slices.Repeat([]int32{1e6}, traffic.GetKeyspace().GetKeyCount())
+	require.Equal(t, "-", options.computeBound(valueSizes, 5).String())
+
+	options.DiskBytesPerSecond = 101e6
+	require.Equal(t, ">=24.0 disk", options.computeBound(valueSizes, 5).String())
+	traffic.SlowControllerFraction = 0.1
+	require.Equal(t, ">=60.0 client", options.computeBound(valueSizes, 5).String())
+	options.LinkBytesPerSecond = 1000.8e6
+	bound := options.computeBound(valueSizes, 5)
+	require.Equal(t, ">=90.0 link", bound.String())
+	bound.addRooflineTerm(&Report{Storm: &StormResult{Seconds: new(95.0)}})
+	require.Equal(t, "95.0 roofline", bound.String())
+}
+
+func TestSummaryOfTheSetIsCompact(t *testing.T) {
+	set := &SetReport{}
+	latency := Latency{P99Milliseconds: 100_000}
+	phase := Phase{
+		Name: stormPhaseName, Writes: WriteSummary{OfferedCount: 1, FailedCount: 1, Latency: latency}, WatchLag: latency,
+		DiskReadBytes: 500e9, DiskWriteBytes: 500e9, PeakDiskUseBytes: 20e9, StealCores: 10, OtherCores: 10,
+	}
+	for _, name := range GetStormNames() {
+		set.Storms = append(set.Storms, &Report{
+			Name: name, Storm: &StormResult{Seconds: new(600.0), ListsSeconds: new(500.0), MedianControllerSeconds: new(400.0)},
+			Bound: Bound{Seconds: 300, Name: BoundRooflineLists}, Phases: []Phase{phase},
+		})
+	}
+	require.Less(t, len(set.FormatSummary()), 1800)
+	require.Regexp(t, `\nplain +600.0 +500.0 +400.0 +>=300.0 roofline-lists +2.00 .* NO\n`, set.FormatSummary())
+}
