@@ -35,15 +35,20 @@ measurement. The exit status is non-zero unless all conditions are met.
 The cases are:
   ` + strings.Join(overload.GetCaseNames(), "\n  ") + `
 
+The random case has no normal traffic. It draws data, calls and clients from --seed,
+in rounds, until --duration has passed. An odd seed uses mutual TLS.
+
 The default scale needs about 32 cores, and more disk space than the storm.`,
 		Example: `  levee-bench overload --scale 0.05 --members 3 --memory-limit 256MiB --duration 10s
-  levee-bench overload --memory-limit 512MiB --case unary-ranges,stalled-watchers,all-loads`,
+  levee-bench overload --memory-limit 512MiB --case unary-ranges,stalled-watchers,all-loads
+  levee-bench overload --case random --members 1 --memory-limit 128MiB --duration 1h`,
 	}
 	shared := addScenarioFlags(command)
 	var options overload.Options
 	flags := command.Flags()
 	caseNames := flags.StringSlice("case", nil, "cases to run, in this order (default: all)")
-	flags.DurationVar(&options.Duration, "duration", overload.DefaultDuration, "length of a stall; the other cases last 1/4 to 3 times as long")
+	flags.DurationVar(&options.Duration, "duration", overload.DefaultDuration, "length of a stall and of the random case; the other cases last 1/4 to 3 times as long")
+	flags.IntVar(&options.FirstRoundIndex, "first-round", 0, "round at which the random case starts, to repeat a failure with its --seed")
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
 		if options.Options, err = shared.buildOptions(command, arguments); err != nil {
 			return err

@@ -66,3 +66,6 @@ func (c Certificate) formatMemberArguments() (arguments []string) {
 
 // GetCertificate returns the zero Certificate unless Options.UsesTLS is set.
 func (c *Cluster) GetCertificate() Certificate { return c.certificate }
+
+// NewClientTLS returns the configuration of a client of the member, or nil without TLS.
+func (m *Member) NewClientTLS() (*tls.Config, error) { return m.cluster.certificate.NewClientTLS() }

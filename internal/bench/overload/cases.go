@@ -27,6 +27,8 @@ type Case struct {
 	SlowsDisks, PausesMajority bool
 	// FillsDisk needs a cluster with a quota and a short retention.
 	FillsDisk bool
+	// IsRandom selects rounds of random clients, on a cluster without the normal traffic.
+	IsRandom bool
 }
 
 // GetCases returns every case. scale multiplies the numbers of clients and
@@ -79,6 +81,7 @@ func GetCases(scale float64, budgetBytes int64) []Case {
 		},
 		Case{Name: "full-disk", Loads: filler, DurationFactor: 0.5, FillsDisk: true},
 		Case{Name: "all-loads-and-faults", Loads: slices.Concat(allLoads, filler), DurationFactor: 1.5, SlowsDisks: true, PausesMajority: true, FillsDisk: true},
+		Case{Name: "random", IsRandom: true},
 	)
 }
 

@@ -157,7 +157,7 @@ func startSampling(ctx context.Context, member *localcluster.Member, peak *Memor
 			current, metricsErr := readMetrics(member)
 			if usage, err := member.GetUsage(); errors.Join(metricsErr, err) == nil && usage.GetNonReclaimableBytes() > peak.NonReclaimableBytes {
 				*peak = MemoryComparison{
-					ReservedBytes: int64(current.getTotal(usedMetric)), LiveBytes: int64(current.getTotal("levee_memory_live_bytes")),
+					ReservedBytes: int64(current.getTotal(usedMetric)), LiveBytes: int64(current.getTotal(liveMetric)),
 					RuntimeBytes: int64(current.getTotal("levee_memory_runtime_bytes")), AnonymousBytes: usage.AnonymousBytes, NonReclaimableBytes: usage.GetNonReclaimableBytes(),
 				}
 			}

@@ -26,9 +26,11 @@ type Options struct {
 	// Duration is the unit of the cases' lengths. Below DefaultDuration, the
 	// members' stall timeouts and the retention of a full disk shrink with it.
 	Duration time.Duration
+	// FirstRoundIndex is the round at which the random case starts.
+	FirstRoundIndex int
 }
 
-// RunCases runs the cases one after another. Those that fill the disk get a
+// RunCases runs the cases one after another. The random case and those that fill the disk get a
 // cluster each, and the others share one. An error means that a cluster's cases did not begin.
 func RunCases(ctx context.Context, options Options) (*Report, error) {
 	if options.Duration < 2*time.Second || options.Cluster.MemoryLimitBytes <= 0 {
@@ -42,15 +44,18 @@ func RunCases(ctx context.Context, options Options) (*Report, error) {
 	}
 	report := &Report{BudgetBytes: options.Cluster.MemoryLimitBytes}
 	var err error
-	if shared := slices.DeleteFunc(slices.Clone(options.Cases), func(c Case) bool { return c.FillsDisk }); len(shared) > 0 {
+	if shared := slices.DeleteFunc(slices.Clone(options.Cases), func(c Case) bool { return c.FillsDisk || c.IsRandom }); len(shared) > 0 {
 		err = runCluster(ctx, options, shared, report)
 	}
 	for _, c := range options.Cases {
 		if c.FillsDisk && err == nil {
 			err = runCluster(ctx, addQuota(options, c.Name), []Case{c}, report)
 		}
+		if c.IsRandom && err == nil {
+			report.Random, err = runRandomCase(ctx, options)
+		}
 	}
-	if len(report.Clusters) == 0 {
+	if len(report.Clusters) == 0 && report.Random == nil {
 		return nil, err
 	}
 	report.IsValid = err == nil && len(report.GetFailedConditions()) == 0

@@ -174,6 +174,7 @@ type Report struct {
 	IsValid     bool            `json:"valid"`
 	BudgetBytes int64           `json:"budget_bytes"`
 	Clusters    []ClusterResult `json:"clusters"`
+	Random      *RandomResult   `json:"random,omitempty"`
 }
 
 func (r *Report) addCluster(run *storm.Report, cases []*CaseResult, idleErr error) {
@@ -221,6 +222,9 @@ func (r *Report) GetFailedConditions() (failed []Condition) {
 			addFailed(result.Name, result.Conditions)
 		}
 		addFailed(wholeRunName, cluster.Conditions)
+	}
+	if r.Random != nil {
+		addFailed("random", r.Random.Conditions)
 	}
 	return failed
 }

@@ -81,6 +81,13 @@ func (r *Report) FormatTable() string {
 		t.addErrors(cluster.Traffic.ErrorCounts)
 		t.addLine("")
 	}
+	if random := r.Random; random != nil {
+		t.addLine("random: %d members of %s, mutual TLS %t, seed %d, rounds %d to %d", random.MemberCount,
+			humanize.IBytes(uint64(r.BudgetBytes)), random.UsesTLS, random.Seed, random.FirstRoundIndex, random.LastRoundIndex)
+		t.addConditions(random.Conditions)
+		t.addRow("", "calls", "%s", formatCounts(random.Counters))
+		t.addLine("")
+	}
 	for _, condition := range r.GetFailedConditions() {
 		t.addLine("INVALID: %s: %s", condition.Name, condition.Detail)
 	}

@@ -31,7 +31,12 @@ const (
 
 // repeatConnection connects, calls use, and connects again after it returns.
 func (r *runner) repeatConnection(url string, use func(net.Conn)) {
-	for wait.SleepFor(r.active, rand.N(2*reconnectInterval)) == nil {
+	r.repeatConnectionUntil(r.active, url, reconnectInterval, use)
+}
+
+// repeatConnectionUntil leaves the last connection open until ctx ends. It waits about firstDelay before the first.
+func (r *runner) repeatConnectionUntil(ctx context.Context, url string, firstDelay time.Duration, use func(net.Conn)) {
+	for delay := firstDelay; wait.SleepFor(r.active, rand.N(2*delay)) == nil; delay = reconnectInterval {
 		connection, err := (&net.Dialer{Timeout: requestTimeout}).DialContext(r.active, "tcp", getAddress(url))
 		if err != nil {
 			r.backOff(r.active, err)
@@ -41,7 +46,7 @@ func (r *runner) repeatConnection(url string, use func(net.Conn)) {
 		// A reset leaves no socket in TIME_WAIT, which would use up the local ports.
 		_ = connection.(*net.TCPConn).SetLinger(0)
 		closeConnection := func() { _ = connection.Close() }
-		stop := context.AfterFunc(r.active, closeConnection)
+		stop := context.AfterFunc(ctx, closeConnection)
 		use(connection)
 		stop()
 		closeConnection()
@@ -55,6 +60,16 @@ func startHTTP2(writer *bufio.Writer, streamWindowBytes uint32) *http2.Framer {
 	framer := http2.NewFramer(writer, nil)
 	_ = framer.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize, Val: streamWindowBytes})
 	return framer
+}
+
+func encodeCallHeaders(method string) []byte {
+	var headers bytes.Buffer
+	encoder := hpack.NewEncoder(&headers)
+	for field := range slices.Chunk([]string{":method", "POST", ":scheme", "http", ":authority", "member", ":path", method, "content-type", "application/grpc"}, 2) {
+		// A sensitive field is not indexed, so every stream can send the same block.
+		_ = encoder.WriteField(hpack.HeaderField{Name: field[0], Value: field[1], Sensitive: true})
+	}
+	return headers.Bytes()
 }
 
 func waitUntilClosed(connection net.Conn) {
@@ -125,12 +140,7 @@ func (r *runner) runStreams() {
 		if index < len(kinds) {
 			streamCount = max(streamCount, r.Count/2/len(kinds))
 		}
-		var headers bytes.Buffer
-		encoder := hpack.NewEncoder(&headers)
-		for field := range slices.Chunk([]string{":method", "POST", ":scheme", "http", ":authority", "member", ":path", kind.method, "content-type", "application/grpc"}, 2) {
-			// A sensitive field is not indexed, so every stream can send the same block.
-			_ = encoder.WriteField(hpack.HeaderField{Name: field[0], Value: field[1], Sensitive: true})
-		}
+		headers := encodeCallHeaders(kind.method)
 		r.repeatConnection(r.getEndpoint(0), func(connection net.Conn) {
 			_ = connection.SetDeadline(time.Now().Add(2 * requestTimeout))
 			runConcurrently(2, func(direction int) {
@@ -142,7 +152,7 @@ func (r *runner) runStreams() {
 				framer := startHTTP2(writer, 0)
 				for streamIndex := range streamCount {
 					streamID := uint32(2*streamIndex + 1)
-					_ = framer.WriteHeaders(http2.HeadersFrameParam{StreamID: streamID, BlockFragment: headers.Bytes(), EndHeaders: true})
+					_ = framer.WriteHeaders(http2.HeadersFrameParam{StreamID: streamID, BlockFragment: headers, EndHeaders: true})
 					for frame := range slices.Chunk(kind.body, kind.frameSizeBytes) {
 						_ = framer.WriteData(streamID, false, frame)
 					}

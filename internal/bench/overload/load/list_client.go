@@ -1,15 +1,12 @@
 package load
 
 import (
-	"bufio"
 	"bytes"
 	"context"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
-	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -22,6 +19,7 @@ const (
 	// Field numbers of etcd's RangeResponse.
 	headerField    = 1
 	keyValuesField = 2
+	moreField      = 3
 	countField     = 4
 )
 
@@ -52,7 +50,7 @@ func encodeMessage(message proto.Message) []byte {
 func callList(ctx context.Context, endpoint string, method listMethod, request *pb.RangeRequest, consume func(io.Reader) error) error {
 	var message proto.Message = request
 	if method.name == txnMethod.name {
-		message = &pb.TxnRequest{Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestRange{RequestRange: request}}}}
+		message = &pb.TxnRequest{Success: []*pb.RequestOp{newRangeOperation(request)}}
 	}
 	transport := &http.Transport{Protocols: new(http.Protocols), HTTP2: &http.HTTP2Config{MaxReceiveBufferPerStream: windowBytes}}
 	transport.Protocols.SetUnencryptedHTTP2(true)
@@ -86,76 +84,36 @@ func callList(ctx context.Context, endpoint string, method listMethod, request *
 
 // listParser decodes the responses of a list with one key-value in memory at a time.
 type listParser struct {
-	reader *bufio.Reader
-	// remainingBytes is what the current message still has.
-	remainingBytes int
-	field          []byte
-	keyValue       mvccpb.KeyValue
-	addKeyValue    func(*mvccpb.KeyValue)
+	addKeyValue func(*mvccpb.KeyValue) error
 
-	header pb.ResponseHeader
-	count  int64
+	header  pb.ResponseHeader
+	hasMore bool
+	count   int64
 }
 
-func (p *listParser) ReadByte() (byte, error) {
-	p.remainingBytes--
-	return p.reader.ReadByte()
+func (p *listParser) parseMessages(reader *messageReader, method listMethod) error {
+	return reader.readMessages(func(sizeBytes uint64) error {
+		return reader.readPath(sizeBytes, method.path, func(sizeBytes uint64) error { return p.parseRange(reader, sizeBytes) })
+	})
 }
 
-func (p *listParser) parseMessages(body io.Reader, method listMethod) error {
-	p.reader = bufio.NewReaderSize(body, 64<<10)
-	for {
-		var header [messageHeaderBytes]byte
-		if _, err := io.ReadFull(p.reader, header[:]); errors.Is(err, io.EOF) {
-			return nil
-		} else if err != nil {
-			return err
-		}
-		p.remainingBytes = int(binary.BigEndian.Uint32(header[1:]))
-		if err := p.parseFields(method.path, 0); err != nil {
-			return err
-		}
-	}
-}
-
-// parseFields reads until endBytes of the message remain.
-func (p *listParser) parseFields(path []protowire.Number, endBytes int) error {
-	for p.remainingBytes > endBytes {
-		tag, tagErr := binary.ReadUvarint(p)
-		value, valueErr := binary.ReadUvarint(p)
-		err := errors.Join(tagErr, valueErr)
-		switch number, wireType := protowire.DecodeTag(tag); {
-		case err != nil:
-		case wireType == protowire.VarintType:
-			if len(path) == 0 && number == countField {
-				p.count = int64(value)
+// parseRange reads one RangeResponse.
+func (p *listParser) parseRange(reader *messageReader, sizeBytes uint64) error {
+	var keyValue mvccpb.KeyValue
+	return reader.readFields(sizeBytes, func(number protowire.Number, value uint64) error {
+		switch number {
+		case headerField:
+			return reader.decodeField(value, &p.header)
+		case keyValuesField:
+			if err := reader.decodeField(value, &keyValue); err != nil {
+				return err
 			}
-		case wireType != protowire.BytesType || value > uint64(p.remainingBytes-endBytes):
-			err = fmt.Errorf("field %d has wire type %d and length %d, with %d bytes left", number, wireType, value, p.remainingBytes-endBytes)
-		case len(path) > 0 && number == path[0]:
-			err = p.parseFields(path[1:], p.remainingBytes-int(value))
-		case len(path) == 0 && number == headerField:
-			err = p.parseMessage(int(value), &p.header)
-		case len(path) == 0 && number == keyValuesField:
-			if err = p.parseMessage(int(value), &p.keyValue); err == nil {
-				p.addKeyValue(&p.keyValue)
-			}
-		default:
-			p.remainingBytes -= int(value)
-			_, err = p.reader.Discard(int(value))
+			return p.addKeyValue(&keyValue)
+		case moreField:
+			p.hasMore = value != 0
+		case countField:
+			p.count = int64(value)
 		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (p *listParser) parseMessage(sizeBytes int, message proto.Message) error {
-	p.remainingBytes -= sizeBytes
-	p.field = slices.Grow(p.field[:0], sizeBytes)[:sizeBytes]
-	if _, err := io.ReadFull(p.reader, p.field); err != nil {
-		return err
-	}
-	return proto.Unmarshal(p.field, message)
+		return nil
+	})
 }

@@ -1,7 +1,6 @@
 package load
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -59,8 +58,11 @@ func (r *runner) recordList(ctx context.Context, endpoint string, method listMet
 		addKeyValue, summary = sorted.addKeyValue, &sorted.summary
 	}
 	var violation error
-	parser := &listParser{addKeyValue: func(keyValue *mvccpb.KeyValue) { violation = cmp.Or(violation, addKeyValue(keyValue)) }}
-	err := callList(ctx, endpoint, method, request, func(body io.Reader) error { return parser.parseMessages(body, method) })
+	parser := &listParser{addKeyValue: func(keyValue *mvccpb.KeyValue) error {
+		violation = addKeyValue(keyValue)
+		return violation
+	}}
+	err := callList(ctx, endpoint, method, request, func(body io.Reader) error { return parser.parseMessages(newMessageReader(body, 64<<10), method) })
 	if err == nil && violation == nil && parser.count != summary.Count {
 		violation = fmt.Errorf("a response with %d keys has count=%d", summary.Count, parser.count)
 	}

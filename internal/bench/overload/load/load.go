@@ -4,6 +4,7 @@ package load
 
 import (
 	"context"
+	"crypto/tls"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/HdrHistogram/hdrhistogram-go"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
 
 	"levee.example/levee/internal/bench/clients"
@@ -48,6 +50,8 @@ const (
 	Streams         Kind = "streams"
 	WatchCreations  Kind = "watch creations"
 	Leases          Kind = "leases"
+	// Random draws its data and its clients from Config.Traffic.Seed and RoundIndex.
+	Random Kind = "random clients"
 )
 
 var functionsByKind = map[Kind]func(*runner){
@@ -59,7 +63,7 @@ var functionsByKind = map[Kind]func(*runner){
 	LargeWrites: (*runner).runLargeWrites, SmallWrites: (*runner).runSmallWrites, ComplexTxns: (*runner).runComplexTxns,
 	ManyVersions: (*runner).runManyVersions, FillDisk: (*runner).runFillDisk, LargeRevision: (*runner).runLargeRevision,
 	Connections: (*runner).runConnections, Streams: (*runner).runStreams,
-	WatchCreations: (*runner).runWatchCreations, Leases: (*runner).runLeases,
+	WatchCreations: (*runner).runWatchCreations, Leases: (*runner).runLeases, Random: (*runner).runRandomRound,
 }
 
 // The counters that the parent evaluates. Loads have others, which it only prints.
@@ -77,6 +81,8 @@ const (
 const (
 	WriteOperation = "write"
 	ReadOperation  = "point read"
+	// ServiceGap is the time between two successes of the same operation, on any key.
+	ServiceGap = "service gap"
 )
 
 const (
@@ -97,6 +103,9 @@ type Specification struct {
 	TotalCount int
 	// RatePerSecond is the offered rate of an open loop. With zero, the loop is closed.
 	RatePerSecond float64
+	// RoundIndex and BudgetBytes, which scales the sizes and counts, apply to Random.
+	RoundIndex  int
+	BudgetBytes int64
 
 	// Config.Endpoints begins with the leader, which the loads that need one member use.
 	Config clients.Config
@@ -128,6 +137,8 @@ type runner struct {
 	keyspace workload.Keyspace
 	clock    clients.Clock
 	problems clients.ProblemLog
+	// tlsConfig is nil without TLS. Only WellBehaved and Random support TLS.
+	tlsConfig *tls.Config
 	// active ends when the load must stop. ctx ends DrainTimeout later.
 	active, ctx context.Context
 	// markReady tells the parent that the load is in effect.
@@ -137,6 +148,8 @@ type runner struct {
 	mutex     sync.Mutex
 	result    Result
 	latencies map[string]*hdrhistogram.Histogram
+	// successTimes holds the well-behaved client's last success, by operation.
+	successTimes map[string]time.Time
 }
 
 // service is the net/rpc receiver of a load process. The parent calls Start first.
@@ -158,11 +171,15 @@ func (s *service) Start(specification Specification, _ *clients.None) error {
 	if runLoad == nil {
 		return fmt.Errorf("unknown load %q", specification.Kind)
 	}
+	tlsConfig, err := specification.Config.Certificate.NewClientTLS()
+	if err != nil {
+		return err
+	}
 	ready := make(chan struct{})
 	r := &runner{
 		Specification: specification, keyspace: specification.Config.Traffic.GetKeyspace(), clock: clients.NewClock(specification.Config.Epoch),
-		markReady: sync.OnceFunc(func() { close(ready) }),
-		result:    Result{Counters: map[string]int64{}, Latencies: map[string]*hdrhistogram.Snapshot{}}, latencies: map[string]*hdrhistogram.Histogram{},
+		tlsConfig: tlsConfig, markReady: sync.OnceFunc(func() { close(ready) }),
+		result: Result{Counters: map[string]int64{}, Latencies: map[string]*hdrhistogram.Snapshot{}}, latencies: map[string]*hdrhistogram.Histogram{},
 	}
 	var cancel, deactivate context.CancelFunc
 	r.ctx, cancel = context.WithCancel(s.ctx)
@@ -292,12 +309,18 @@ func (r *runner) getEndpoint(index int) string {
 	return r.Config.Endpoints[index%len(r.Config.Endpoints)]
 }
 
-func getAddress(url string) string { return strings.TrimPrefix(url, "http://") }
+func getAddress(url string) string {
+	return strings.TrimPrefix(strings.TrimPrefix(url, "http://"), "https://")
+}
 
 // dial returns a gRPC connection, without clientv3's retries and queues, that lasts until the process exits.
 func (r *runner) dial(endpoint string, streamWindowBytes int) *grpc.ClientConn {
+	transportCredentials := insecure.NewCredentials()
+	if r.tlsConfig != nil {
+		transportCredentials = credentials.NewTLS(r.tlsConfig)
+	}
 	connection, err := grpc.NewClient("passthrough:///"+getAddress(endpoint), append(clients.NewWindowOptions(streamWindowBytes),
-		grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(1<<31-1)))...)
+		grpc.WithTransportCredentials(transportCredentials), grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(1<<31-1)))...)
 	if err != nil {
 		panic(fmt.Sprintf("create a client of %q: %v", endpoint, err)) // NewClient does no I/O, and fails only for invalid options.
 	}

@@ -47,12 +47,24 @@ func (r *runner) runWellBehavedClient() {
 			r.runHealthCheck(checkGRPC)
 		}
 		tasks.Go(func() { r.repeatHealthCheck(checkGRPC) })
-		tasks.Go(func() { r.repeatHealthCheck(func(ctx context.Context) error { return checkLiveness(ctx, endpoint) }) })
+		tasks.Go(func() { r.repeatHealthCheck(func(ctx context.Context) error { return r.checkLiveness(ctx, endpoint) }) })
 	}
 	// The client is in use before the overload begins.
 	time.AfterFunc(time.Second, r.markReady)
 	prefix := fmt.Sprintf("%sclient-%08x/", KeyRoot, rand.Uint32())
+	r.successTimes = map[string]time.Time{WriteOperation: time.Now(), ReadOperation: time.Now()}
+	r.latencies[ServiceGap] = clients.NewLatencyHistogram()
 	runConcurrently(r.Count, func(index int) { r.useKey(client, prefix+strconv.Itoa(index)) })
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.endServiceGapLocked(WriteOperation)
+	r.endServiceGapLocked(ReadOperation)
+}
+
+func (r *runner) endServiceGapLocked(operation string) {
+	gaps := r.latencies[ServiceGap]
+	_ = gaps.RecordValue(min(time.Since(r.successTimes[operation]).Microseconds(), gaps.HighestTrackableValue())) // The value is in range.
+	r.successTimes[operation] = time.Now()
 }
 
 // useKey writes increasing numbers to key, and checks that each read is not older than the last acknowledged write.
@@ -99,6 +111,7 @@ func (r *runner) measureOperation(operation string, send func(context.Context) e
 		r.problems.AddError(string(r.Kind)+" "+operation, err)
 		_ = r.latencies[operation].RecordValues(requestTimeout.Microseconds(), 1+int64(latency/operationInterval))
 	} else {
+		r.endServiceGapLocked(operation)
 		_ = r.latencies[operation].RecordCorrectedValue(latency.Microseconds(), operationInterval.Microseconds())
 	}
 }
@@ -120,12 +133,12 @@ func (r *runner) runHealthCheck(check func(context.Context) error) {
 }
 
 // checkLiveness uses a new connection, as the kubelet does.
-func checkLiveness(ctx context.Context, endpoint string) error {
+func (r *runner) checkLiveness(ctx context.Context, endpoint string) error {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, endpoint+"/livez", nil)
 	if err != nil {
 		return err
 	}
-	response, err := (&http.Transport{DisableKeepAlives: true}).RoundTrip(request)
+	response, err := (&http.Transport{DisableKeepAlives: true, TLSClientConfig: r.tlsConfig}).RoundTrip(request)
 	if err != nil {
 		return err
 	}

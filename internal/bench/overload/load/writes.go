@@ -134,7 +134,7 @@ func (r *runner) runComplexTxns() {
 	for range 4000 {
 		nested = &pb.TxnRequest{Success: []*pb.RequestOp{newTxnOperation(nested)}}
 	}
-	read := &pb.RequestOp{Request: &pb.RequestOp_RequestRange{RequestRange: &pb.RangeRequest{Key: []byte(KeyRoot)}}}
+	read := newRangeOperation(&pb.RangeRequest{Key: []byte(KeyRoot)})
 	reads := newTxnOperation(&pb.TxnRequest{Success: slices.Repeat([]*pb.RequestOp{read}, maxTxnOperationCount/2)})
 	requests := [][]byte{
 		bytes.Repeat(encodeBody(&pb.TxnRequest{Success: []*pb.RequestOp{{}}}), largeValueBytes/2),
@@ -165,7 +165,7 @@ func (r *runner) putKeys(ctx context.Context, formatKey func(index int) string) 
 			request := &pb.TxnRequest{}
 			for index := first; index < min(first+maxTxnOperationCount, r.TotalCount); index++ {
 				put := &pb.PutRequest{Key: []byte(formatKey(index)), Value: fmt.Append(nil, index)}
-				request.Success = append(request.Success, &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: put}})
+				request.Success = append(request.Success, newPutOperation(put))
 			}
 			if len(request.Success) == 0 || !r.retryRequest(ctx, func() error {
 				response, err := pb.NewKVClient(connections[senderIndex%len(connections)]).Txn(ctx, request)

@@ -180,6 +180,10 @@ func ReadMetrics(member *localcluster.Member) (exposition.Families, error) {
 	if !member.IsRunning() {
 		return nil, fmt.Errorf("read metrics: %s is not running", member.Name)
 	}
-	client := http.Client{Timeout: metricsTimeout, Transport: &http.Transport{DisableKeepAlives: true}}
+	tlsConfig, err := member.NewClientTLS()
+	if err != nil {
+		return nil, err
+	}
+	client := http.Client{Timeout: metricsTimeout, Transport: &http.Transport{DisableKeepAlives: true, TLSClientConfig: tlsConfig}}
 	return exposition.FetchFamilies(context.Background(), &client, member.ClientURL)
 }
