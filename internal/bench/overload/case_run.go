@@ -61,7 +61,7 @@ func (r *caseRun) runCase(ctx context.Context) (*CaseResult, error) {
 		loads[0].RatePerSecond = overloadFactor * (result.peak.getRate(load.AcknowledgedCounter) + float64(r.options.Traffic.WritesPerSecond))
 	}
 
-	stopSampling := startSampling(ctx, leader, &result.LeaderMemory)
+	stopSampling := startSampling(ctx, leader, result)
 	result.Loads, err = r.runLoads(ctx, r.Name, loads)
 	stopSampling()
 	if err != nil {

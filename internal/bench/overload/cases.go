@@ -8,6 +8,9 @@ import (
 	"levee.example/levee/internal/bench/overload/load"
 )
 
+// maxFloodConnectionCount leaves some of Linux's 28,000 local ports to the other clients of a member.
+const maxFloodConnectionCount = 22_000
+
 // Case is one kind of overload. It ends after its duration, or when all its loads have ended.
 type Case struct {
 	Name  string
@@ -21,6 +24,8 @@ type Case struct {
 	ChecksLatency bool
 	// EvictsAll means that the case stalls every watcher of its loads beyond the stall timeout.
 	EvictsAll bool
+	// ReachesLimit means that a member must refuse or delay a part of the load.
+	ReachesLimit bool
 
 	// SlowsDisks throttles a majority of the members, and PausesMajority stops
 	// one for the last two thirds of the case. Neither includes the leader.
@@ -41,6 +46,8 @@ func GetCases(scale float64, budgetBytes int64) []Case {
 	budgetMiB := int(budgetBytes >> 20)
 	largeWriteCount := scaleCount(2000)
 	smallWrites := newLoads(load.SmallWrites, scaleCount(30_000), 0)
+	// Two processes can open more connections than a member with the same limit of file descriptors.
+	connections := slices.Repeat(newLoads(load.Connections, min(48*budgetMiB, maxFloodConnectionCount)/2, 0), 2)
 	cases := []Case{
 		{Name: "large-range", Loads: newLoads(load.LargeRange, 1, 0), DurationFactor: 1, ChecksLatency: true},
 		{Name: "unary-ranges", Loads: newLoads(load.UnaryRanges, scaleCount(300), 0), DurationFactor: 1, ChecksLatency: true},
@@ -51,10 +58,10 @@ func GetCases(scale float64, budgetBytes int64) []Case {
 		{Name: "stopped-watchers", Loads: newLoads(load.StoppedWatchers, scaleCount(500), 0), DurationFactor: 1, ChecksLatency: true, EvictsAll: true},
 		{Name: "slow-watchers", Loads: newLoads(load.SlowWatchers, scaleCount(50), 0), DurationFactor: 1, ChecksLatency: true},
 		{Name: "past-watchers", Loads: newLoads(load.PastWatchers, scaleCount(4000), 0), DurationFactor: 0.5, ChecksLatency: true},
-		{Name: "connection-flood", Loads: newLoads(load.Connections, 6*budgetMiB, 0), DurationFactor: 0.5, ChecksLatency: true},
-		{Name: "stream-flood", Loads: newLoads(load.Streams, 24*budgetMiB, 0), DurationFactor: 0.5, ChecksLatency: true},
-		{Name: "watch-flood", Loads: newLoads(load.WatchCreations, scaleCount(100), 200*budgetMiB), DurationFactor: 0.75, ChecksLatency: true},
-		{Name: "lease-flood", Loads: newLoads(load.Leases, scaleCount(256), 120*budgetMiB), DurationFactor: 0.5},
+		{Name: "connection-flood", Loads: connections, DurationFactor: 0.5, ChecksLatency: true, ReachesLimit: true},
+		{Name: "stream-flood", Loads: newLoads(load.Streams, 48*budgetMiB, 0), DurationFactor: 0.5, ChecksLatency: true, ReachesLimit: true},
+		{Name: "watch-flood", Loads: newLoads(load.WatchCreations, scaleCount(100), 2000*budgetMiB), DurationFactor: 0.75, ChecksLatency: true, ReachesLimit: true},
+		{Name: "lease-flood", Loads: newLoads(load.Leases, scaleCount(256), 120*budgetMiB), DurationFactor: 0.5, ReachesLimit: true},
 		{Name: "complex-txns", Loads: newLoads(load.ComplexTxns, scaleCount(200), 0), DurationFactor: 0.25},
 		{
 			Name: "large-writes", Loads: newLoads(load.LargeWrites, largeWriteCount, largeWriteCount), DurationFactor: 1,

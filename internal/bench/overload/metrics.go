@@ -17,13 +17,13 @@ import (
 
 const (
 	pollInterval = 250 * time.Millisecond
-	// trafficTolerance is the share of a pool by which the normal traffic's use of it may vary.
-	trafficTolerance = 0.1
+	// trafficTolerance is the share of the budget by which the normal traffic's use of a pool may vary.
+	trafficTolerance = 0.001
 	// scrapeBytes is above what the connection that reads the metrics holds.
 	scrapeBytes = 100 << 10
 
 	usedMetric     = "levee_pool_used_bytes"
-	limitMetric    = "levee_pool_limit_bytes"
+	budgetMetric   = "levee_memory_budget_bytes"
 	waitersMetric  = "levee_pool_waiters"
 	refusalsMetric = "levee_pool_refusals_total"
 	evictionMetric = "levee_watch_evictions_total"
@@ -104,7 +104,7 @@ func waitForMetrics(ctx context.Context, cluster *localcluster.Cluster, timeout 
 // findExcess returns the pools that have waiters, or hold more than they did in m.
 func (m metrics) findExcess(current metrics, _ int) (errs []error) {
 	for _, pool := range slices.Sorted(maps.Keys(current[usedMetric])) {
-		if used := current[usedMetric][pool]; used > m[usedMetric][pool]+trafficTolerance*m[limitMetric][pool] || current[waitersMetric][pool] > m[waitersMetric][pool] {
+		if used := current[usedMetric][pool]; used > m[usedMetric][pool]+trafficTolerance*m.getTotal(budgetMetric) || current[waitersMetric][pool] > m[waitersMetric][pool] {
 			errs = append(errs, fmt.Errorf("pool %s holds %.0f bytes, %.0f before, and has %.0f waiters", pool, used, m[usedMetric][pool], current[waitersMetric][pool]))
 		}
 	}
@@ -147,14 +147,16 @@ type MemoryComparison struct {
 	NonReclaimableBytes int64 `json:"non_reclaimable_bytes"`
 }
 
-// startSampling updates peak until the returned function is called.
-func startSampling(ctx context.Context, member *localcluster.Member, peak *MemoryComparison) (stop func()) {
+// startSampling updates the LeaderMemory and waiterCount of result until the returned function is called.
+func startSampling(ctx context.Context, member *localcluster.Member, result *CaseResult) (stop func()) {
+	peak := &result.LeaderMemory
 	ctx, cancel := context.WithCancel(ctx)
 	var sampler sync.WaitGroup
 	sampler.Go(func() {
 		for wait.SleepFor(ctx, 2*pollInterval) == nil {
 			// An overloaded member may answer too late for a sample.
 			current, metricsErr := readMetrics(member)
+			result.waiterCount = max(result.waiterCount, int64(current.getTotal(waitersMetric)))
 			if usage, err := member.GetUsage(); errors.Join(metricsErr, err) == nil && usage.GetNonReclaimableBytes() > peak.NonReclaimableBytes {
 				*peak = MemoryComparison{
 					ReservedBytes: int64(current.getTotal(usedMetric)), LiveBytes: int64(current.getTotal(liveMetric)),

@@ -56,6 +56,9 @@ func requireConditions(t *testing.T, options Options) *Report {
 	for _, cluster := range report.Clusters {
 		caseCount += len(cluster.Cases)
 	}
+	if report.Random != nil {
+		caseCount++
+	}
 	require.Len(t, options.Cases, caseCount)
 	return report
 }
@@ -124,7 +127,7 @@ func TestEachConditionCanFail(t *testing.T) {
 	slow := map[string]storm.Latency{load.ReadOperation: {P99Milliseconds: 300}}
 	result := &CaseResult{
 		Name:       "case",
-		definition: Case{ChecksLatency: true, EvictsAll: true, FillsDisk: true, PeakLoad: load.Specification{Kind: load.LargeWrites}},
+		definition: Case{ChecksLatency: true, ReachesLimit: true, EvictsAll: true, FillsDisk: true, PeakLoad: load.Specification{Kind: load.LargeWrites}},
 		Loads: []LoadResult{
 			{Latencies: slow, Counters: map[string]int64{load.HealthCheckCounter: 9, load.HealthFailureCounter: 1}},
 			{Seconds: 1, Counters: map[string]int64{load.AcknowledgedCounter: 79, load.EvictedCounter: 4, load.ResumedCounter: 4}, failures: []string{"failed"}},
@@ -138,7 +141,7 @@ func TestEachConditionCanFail(t *testing.T) {
 		Phases: []storm.Phase{{Name: "case", MemoryPeaks: peaks}}, MemoryPeaks: peaks, OOMKillCount: 1, WrongAnswers: []string{"a gap"},
 		ErrorCounts: map[string]int{"watch: evicted; last_delivered_revision=N; resume": 1},
 	}, []*CaseResult{result}, errors.New("a pool is not empty"))
-	require.Len(t, result.Conditions, 9)
+	require.Len(t, result.Conditions, 10)
 	require.Len(t, report.GetFailedConditions(), len(result.Conditions)+len(report.Clusters[0].Conditions))
 	require.NotContains(t, report.FormatTable(), "  ok  ")
 }

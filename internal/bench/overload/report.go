@@ -70,7 +70,9 @@ type CaseResult struct {
 	// peak is the result of definition.PeakLoad.
 	peak                         LoadResult
 	electionCount, evictionCount int64
-	recoveryErr                  error
+	// waiterCount is the highest number of reservations that waited on the leader.
+	waiterCount int64
+	recoveryErr error
 }
 
 func (r *CaseResult) compareMetrics(before, after metrics) {
@@ -149,6 +151,11 @@ func (r *CaseResult) evaluateConditions(phases map[string]storm.Phase, budgetByt
 	if evictedCount, resumedCount := r.sumCounter(load.EvictedCounter), r.sumCounter(load.ResumedCounter); r.definition.EvictsAll {
 		add(newCondition("evicted watchers learn their revision and resume", evictedCount > 0 && evictedCount >= r.evictionCount && resumedCount == evictedCount,
 			"%d watchers, %d evictions, %d learned, %d resumed", r.Loads[1].Count, r.evictionCount, evictedCount, resumedCount))
+	}
+	if r.definition.ReachesLimit {
+		// A full lease table is no refusal of a pool, and a watch that waits is refused only after 30 s.
+		isReached := len(r.RefusalCounts) > 0 || r.sumCounter(load.RefusedCounter) > 0 || r.waiterCount > 0
+		add(newSpeedCondition("the flood reaches a limit", isReached, "up to %d reservations waited", r.waiterCount))
 	}
 	if r.definition.FillsDisk && !r.definition.SlowsDisks {
 		refusedCount := r.sumCounter(load.NoSpaceCounter)

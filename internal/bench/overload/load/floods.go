@@ -189,7 +189,7 @@ func (r *runner) runWatchCreations() {
 				case err != nil:
 					return err
 				case response.Canceled:
-					r.addCount("refused", 1)
+					r.addCount(RefusedCounter, 1)
 				default:
 					r.addCount("created", 1)
 				}
@@ -210,6 +210,7 @@ func (r *runner) runLeases() {
 			if _, err := client.LeaseGrant(r.active, &pb.LeaseGrantRequest{TTL: ttlSeconds}); err == nil {
 				r.addCount("granted", 1)
 			} else if !errors.Is(r.active.Err(), context.Canceled) {
+				r.addCount(RefusedCounter, 1)
 				r.problems.AddError(string(r.Kind), err)
 			}
 		}

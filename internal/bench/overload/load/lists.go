@@ -71,7 +71,7 @@ func (r *runner) recordList(ctx context.Context, endpoint string, method listMet
 	} else if err == nil {
 		list.Revision, list.Summary = parser.header.Revision, *summary
 		r.addList(list)
-		r.addCount("verified", 1)
+		r.addCount(VerifiedCounter, 1)
 	}
 	return err
 }
@@ -121,7 +121,7 @@ func (r *runner) runAbandonedLists() {
 				if _, err := io.CopyN(io.Discard, body, rand.Int64N(4*windowBytes)); errors.Is(err, io.EOF) {
 					return nil
 				}
-				r.addCount("abandoned", 1)
+				r.addCount(abandonedCounter, 1)
 				if index%2 == 0 {
 					<-r.active.Done()
 				}

@@ -31,7 +31,7 @@ const (
 	// HungCounter counts the calls of fast clients that made no progress after all other clients had left.
 	HungCounter         = "hung"
 	NonRetryableCounter = "not retryable"
-	refusedCounter      = "refused"
+	RefusedCounter      = "refused"
 	disconnectedCounter = "disconnected"
 	abandonedCounter    = "abandoned"
 )
@@ -126,11 +126,12 @@ func (r *roundRun) runClients(ctx context.Context, group *clientGroup, connectio
 			}
 			outcome := r.sendCall(ctx, group, client, call)
 			r.addCount(outcome, 1)
-			if outcome == refusedCounter {
+			switch {
+			case outcome == RefusedCounter:
 				delay += rand.N(retryInterval)
-			} else if outcome == disconnectedCounter {
+			case outcome == disconnectedCounter:
 				disconnect()
-			} else if call.isWrite {
+			case call.isWrite:
 				r.writableBytes.Add(-int64(len(call.body)))
 			}
 			_ = wait.SleepFor(connected, delay) // The loop checks the context.
@@ -282,10 +283,10 @@ func (r *roundRun) classifyError(call *randomCall, err error) string {
 	case err == nil:
 		return AcknowledgedCounter
 	case isReset && reset.Code == http2.ErrCodeRefusedStream, result.Code() == codes.Unavailable:
-		return refusedCounter
+		return RefusedCounter
 	case errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests) && call.method != rangeMethod.name && call.method != streamMethod.name:
 		// clientv3 does not retry this error, so it is no refusal for a read.
-		return refusedCounter
+		return RefusedCounter
 	case !isStatus && !isReset:
 		return disconnectedCounter
 	case call.isInvalid, r.compactionInterval != 0 && errors.Is(err, rpctypes.ErrGRPCCompacted),

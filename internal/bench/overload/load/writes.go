@@ -120,7 +120,7 @@ func (r *runner) runSmallWrites() {
 	})
 	r.addCount(OfferedCounter, offeredCount.Load())
 	r.addCount(AcknowledgedCounter, acknowledgedCount.Load())
-	r.addCount("refused", refusedCount.Load())
+	r.addCount(RefusedCounter, refusedCount.Load())
 }
 
 func newTxnOperation(request *pb.TxnRequest) *pb.RequestOp {
