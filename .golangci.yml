@@ -105,6 +105,14 @@ linters:
             - levee.example/levee/internal/consensus
             - levee.example/levee/internal/diskio
             - levee.example/levee/internal/wait
+        divergence:
+          list-mode: lax
+          files: ["**/internal/divergence/**", "!$test"]
+          deny: *levee
+          allow:
+            - levee.example/levee/internal/consensus
+            - levee.example/levee/internal/mvcc
+            - levee.example/levee/internal/wait
         apply:
           list-mode: lax
           files: ["**/internal/apply/**", "!$test"]

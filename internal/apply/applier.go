@@ -16,11 +16,13 @@ import (
 // maxPrefetchKeyCount limits the index lookups that are made ahead of their commands.
 const maxPrefetchKeyCount = 1024
 
-// Options configures an Applier. Both fields are required.
+// Options configures an Applier. Store and LeaseTimers are required.
 type Options struct {
 	Store *mvcc.Store
 	// LeaseTimers is kept equal to the store's set of leases.
 	LeaseTimers *lease.Timers
+	// RecordHash receives the state hash after each entry, and after each Reload.
+	RecordHash func(index uint64, hash mvcc.StateHash)
 }
 
 // Applier executes committed commands. It implements consensus.StateMachine.
@@ -30,6 +32,7 @@ type Options struct {
 type Applier struct {
 	store       *mvcc.Store
 	leaseTimers *lease.Timers
+	recordHash  func(index uint64, hash mvcc.StateHash)
 	// alarms mirrors mvcc.TableAlarms. The set is immutable; only the apply goroutine replaces it.
 	alarms atomic.Pointer[alarmSet]
 
@@ -52,9 +55,13 @@ type commandResult struct {
 
 // NewApplier loads the alarms and leases of options.Store.
 func NewApplier(options Options) (*Applier, error) {
+	if options.RecordHash == nil {
+		options.RecordHash = func(uint64, mvcc.StateHash) {}
+	}
 	a := &Applier{
 		store:       options.Store,
 		leaseTimers: options.LeaseTimers,
+		recordHash:  options.RecordHash,
 		collector:   keyCollector{keys: make([][]byte, 0, maxPrefetchKeyCount)},
 	}
 	return a, a.Reload()
@@ -73,6 +80,7 @@ func (a *Applier) Reload() error {
 	}
 	a.alarms.Store(&alarms)
 	a.applied = applied
+	a.recordHash(applied.Index, a.store.GetStateHash())
 	return nil
 }
 
@@ -143,6 +151,7 @@ func (a *Applier) applyEntries(writer *mvcc.Writer, entries []consensus.Committe
 				return nil, fmt.Errorf("apply entry %d: %w", entry.Index, err)
 			}
 		}
+		a.recordHash(entry.Index, writer.GetStateHash())
 	}
 	return clusterState, nil
 }

@@ -21,6 +21,7 @@ import (
 	"levee.example/levee/internal/lease"
 	"levee.example/levee/internal/mvcc"
 	"levee.example/levee/internal/raftlog"
+	"levee.example/levee/internal/version"
 )
 
 const testMemberID = 7
@@ -45,6 +46,8 @@ func newTestMember(t testing.TB) *testMember {
 	store, err := mvcc.Open(mvcc.Options{FS: fileSystem, Directory: "store", Log: log})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, errors.Join(store.Close(), log.Close())) })
+	writer := store.BeginWrite()
+	require.NoError(t, errors.Join(writer.UpgradeFormat(version.MaxFormat), writer.Commit(mvcc.AppliedState{})))
 	m := &testMember{t: t, log: log, timers: lease.NewTimers(0), term: 1}
 	applier, err := NewApplier(Options{Store: store, LeaseTimers: m.timers})
 	require.NoError(t, err)
@@ -372,6 +375,7 @@ func TestBatchingAndLocalityDoNotChangeState(t *testing.T) {
 			require.NoError(t, replica.applier.Apply(entries))
 		}
 		require.Equal(t, origin.formatCurrentState(), replica.formatCurrentState(), "seed %d", seed)
+		require.Equal(t, origin.store.GetStateHash(), replica.store.GetStateHash(), "seed %d", seed)
 		current, _ := origin.store.GetRevisions()
 		require.Greater(t, current, mvcc.Revision(200))
 		for revision := mvcc.Revision(1); revision < current; revision++ {

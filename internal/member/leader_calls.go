@@ -14,6 +14,7 @@ type leaderService byte
 const (
 	leaseService      leaderService = 1
 	listReportService leaderService = 2
+	hashReportService leaderService = 3
 )
 
 // leaderCallRouter lets several services share the node's one handler of leader calls.

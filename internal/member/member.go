@@ -19,6 +19,7 @@ import (
 	"levee.example/levee/internal/apply"
 	"levee.example/levee/internal/budget"
 	"levee.example/levee/internal/consensus"
+	"levee.example/levee/internal/divergence"
 	"levee.example/levee/internal/lease"
 	"levee.example/levee/internal/member/config"
 	"levee.example/levee/internal/scan"
@@ -36,14 +37,15 @@ const (
 
 // Member is a running member.
 type Member struct {
-	settings  *config.Config
-	logger    *slog.Logger
-	registry  *prometheus.Registry
-	plan      *budget.Plan
-	pacer     *budget.Pacer
-	storage   *storage
-	snapshots *snapshot.Manager
-	node      *consensus.Node
+	settings    *config.Config
+	logger      *slog.Logger
+	registry    *prometheus.Registry
+	plan        *budget.Plan
+	pacer       *budget.Pacer
+	storage     *storage
+	snapshots   *snapshot.Manager
+	hashChecker *divergence.Checker
+	node        *consensus.Node
 	// failure ends, with its cause, at the first error that the member cannot survive.
 	failure context.Context
 	fail    context.CancelCauseFunc
@@ -107,12 +109,13 @@ func (m *Member) startParts() error {
 		return err
 	}
 	timers := lease.NewTimers(m.settings.GetElectionTimeout())
-	applier, err := apply.NewApplier(apply.Options{Store: m.storage.store, LeaseTimers: timers})
+	m.hashChecker = divergence.NewChecker(m.logger, m.registry)
+	applier, err := apply.NewApplier(apply.Options{Store: m.storage.store, LeaseTimers: timers, RecordHash: m.hashChecker.RecordHash})
 	if err != nil {
 		return err
 	}
 	m.snapshots = snapshot.NewManager(snapshot.Options{
-		Directory: m.storage.directory, Log: m.storage.log, Store: m.storage.store, OnInstalled: applier.Reload,
+		Directory: m.storage.directory, Log: m.storage.log, Store: m.storage.store, OnInstalled: applier.Reload, CheckSendable: m.hashChecker.CheckUndisputed,
 		Pacer: m.pacer, Logger: m.logger, Registerer: m.registry,
 	})
 	if err := m.startConsensus(applier); err != nil {
@@ -201,6 +204,7 @@ func (m *Member) startServices(applier *apply.Applier, timers *lease.Timers) (*a
 	m.startTask(func(ctx context.Context) { spaceMonitor.Run(ctx, executor.RaiseSpaceAlarm) })
 
 	leaderCalls := newLeaderCallRouter(m.node)
+	m.startDivergenceCheck(leaderCalls.getServiceNode(hashReportService))
 	leases := lease.Start(lease.Options{
 		Node: leaderCalls.getServiceNode(leaseService), Proposer: executor, Timers: timers, MemoryBytes: plan.LeaseBytes,
 		ElectionTimeout: settings.GetElectionTimeout(), Logger: m.logger, Registerer: m.registry,

@@ -50,6 +50,9 @@ func (m *Member) openStorage() error {
 	}
 	m.storage = &storage{directory: directory, disk: disk}
 	m.stopSteps = append(m.stopSteps, directory.Close, m.quarantineIfCorrupt)
+	if err := m.refuseDivergedDirectory(); err != nil {
+		return err
+	}
 	if err := m.openGeneration(directory.GetGeneration()); err != nil {
 		if isCorruption(err) {
 			m.fail(err)

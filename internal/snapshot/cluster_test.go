@@ -13,7 +13,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -46,32 +45,6 @@ func writeTemporaryFile(t testing.TB, contents []byte) string {
 	return path
 }
 
-func restoreMember(t *testing.T, m *membertest.Member, members []*membertest.Member, options snapshot.RestoreOptions) {
-	options.FS, options.DataDirectory = vfs.Default, m.DataDirectory
-	options.Member.Name, options.Member.AdvertisePeerURLs, options.Member.InitialCluster = m.Name, []string{m.PeerURL}, map[string][]string{}
-	for _, member := range members {
-		options.Member.InitialCluster[member.Name] = []string{member.PeerURL}
-	}
-	_, err := snapshot.Restore(t.Context(), options)
-	require.NoError(t, err)
-}
-
-// restoreCluster starts members that are restored with options, without --initial-cluster.
-func restoreCluster(t *testing.T, memberCount int, options snapshot.RestoreOptions) []*membertest.Member {
-	members := make([]*membertest.Member, memberCount)
-	for i := range members {
-		members[i] = membertest.New(t, fmt.Sprint("restored", i))
-	}
-	for _, m := range members {
-		restoreMember(t, m, members, options)
-		m.Start()
-	}
-	for _, m := range members {
-		m.WaitUntilReady()
-	}
-	return members
-}
-
 func getAllKeys(t *testing.T, client *clientv3.Client, revision int64) *clientv3.GetResponse {
 	response, err := client.Get(t.Context(), "", clientv3.WithPrefix(), clientv3.WithRev(revision))
 	require.NoError(t, err)
@@ -85,18 +58,10 @@ func requireEqualJSON(t *testing.T, expected, actual any, description ...any) {
 	require.Equal(t, string(expectedJSON), string(actualJSON), description...)
 }
 
-// saveBackup uses the code of `etcdctl snapshot save`.
-func saveBackup(t *testing.T, m *membertest.Member) string {
-	path := filepath.Join(t.TempDir(), "backup.db")
-	_, err := etcdsnapshot.SaveWithVersion(t.Context(), zap.NewNop(), clientv3.Config{Endpoints: []string{m.ClientURL}, Logger: zap.NewNop()}, path)
-	require.NoError(t, err)
-	return path
-}
-
 func TestImportedClusterAnswersLikeEtcd(t *testing.T) {
 	t.Parallel()
 	const compactedRevision, lastRevision = 11, 19
-	members := restoreCluster(t, 3, snapshot.RestoreOptions{SnapshotPath: writeTemporaryFile(t, readTestData(t, "etcd.db")), Member: plannedMigration})
+	members := membertest.StartRestoredCluster(t, 3, snapshot.RestoreOptions{SnapshotPath: writeTemporaryFile(t, readTestData(t, "etcd.db")), Member: plannedMigration})
 	client := members[2].NewClient()
 	for i, line := range strings.Fields(string(readTestData(t, "etcd-ranges.json"))) {
 		var expected struct{ Kvs []*mvccpb.KeyValue }
@@ -154,7 +119,7 @@ func TestBackupUnderLoadRestoresIntoNewCluster(t *testing.T) {
 	}
 	require.Eventually(t, func() bool { return acknowledgedRevision.Load() > 300 }, time.Minute, time.Millisecond)
 	minRevision := acknowledgedRevision.Load()
-	path := saveBackup(t, source[1])
+	path := source[1].SaveBackup()
 	isDone.Store(true)
 	require.NoError(t, writers.Wait())
 
@@ -165,7 +130,7 @@ func TestBackupUnderLoadRestoresIntoNewCluster(t *testing.T) {
 	expected := getAllKeys(t, client, revision)
 	require.Equal(t, expected.Count, status.KeyCount)
 
-	for _, m := range restoreCluster(t, 3, snapshot.RestoreOptions{SnapshotPath: path, Member: plannedMigration}) {
+	for _, m := range membertest.StartRestoredCluster(t, 3, snapshot.RestoreOptions{SnapshotPath: path, Member: plannedMigration}) {
 		restoredClient := m.NewClient()
 		actual := getAllKeys(t, restoredClient, 0)
 		require.Equal(t, revision, actual.Header.Revision)
@@ -182,7 +147,7 @@ func TestMemberJoinsRestoredClusterWithBumpedRevision(t *testing.T) {
 	source := membertest.StartCluster(t, 1)[0]
 	_, err := source.NewClient().Put(t.Context(), "key", "value")
 	require.NoError(t, err)
-	founder := restoreCluster(t, 1, snapshot.RestoreOptions{SnapshotPath: saveBackup(t, source), RevisionBump: revisionBump, MarkCompacted: true, Member: plannedMigration})[0]
+	founder := membertest.StartRestoredCluster(t, 1, snapshot.RestoreOptions{SnapshotPath: source.SaveBackup(), RevisionBump: revisionBump, MarkCompacted: true, Member: plannedMigration})[0]
 	client := founder.NewClient()
 	require.ErrorIs(t, new(<-client.Watch(t.Context(), "key", clientv3.WithRev(3))).Err(), rpctypes.ErrCompacted)
 

@@ -34,9 +34,11 @@ type Options struct {
 	Store     *mvcc.Store
 	// OnInstalled runs at the end of each installation, to reload what is derived from the Store.
 	OnInstalled func() error
-	Pacer       *budget.Pacer
-	Logger      *slog.Logger
-	Registerer  prometheus.Registerer
+	// CheckSendable returns an error while the Store must not be sent to another member. It may be nil.
+	CheckSendable func() error
+	Pacer         *budget.Pacer
+	Logger        *slog.Logger
+	Registerer    prometheus.Registerer
 }
 
 // Manager implements consensus.Snapshots and takes backups. Each transfer uses
@@ -96,6 +98,11 @@ type outgoingSnapshot struct {
 
 // Create returns a snapshot that includes every entry applied before the call.
 func (m *Manager) Create(context.Context) (consensus.OutgoingSnapshot, error) {
+	if m.options.CheckSendable != nil {
+		if err := m.options.CheckSendable(); err != nil {
+			return nil, err
+		}
+	}
 	snapshot, err := m.linkFiles()
 	if err != nil {
 		return nil, err

@@ -78,7 +78,7 @@ func TestStatusOfEtcdSnapshots(t *testing.T) {
 func TestUnusableFileIsRefusedWithItsCause(t *testing.T) {
 	t.Parallel()
 	etcd := readTestData(t, "etcd.db")
-	levee, err := os.ReadFile(saveBackup(t, membertest.StartCluster(t, 1)[0]))
+	levee, err := os.ReadFile(membertest.StartCluster(t, 1)[0].SaveBackup())
 	require.NoError(t, err)
 	flipBit := func(contents []byte, offset int) []byte {
 		contents = slices.Clone(contents)

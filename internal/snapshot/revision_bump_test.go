@@ -52,21 +52,21 @@ func TestRestoreReusesNoRevision(t *testing.T) {
 	t.Parallel()
 	source := membertest.StartCluster(t, 1)[0]
 	putKeys(t, source, "kept/", 10)
-	options := snapshot.RestoreOptions{SnapshotPath: saveBackup(t, source)}
+	options := snapshot.RestoreOptions{SnapshotPath: source.SaveBackup()}
 	lastSeen := putKeys(t, source, "lost/", 50)
 	// The second restore of the file must also pass the revisions of the first.
 	for _, memberCount := range []int{3, 1} {
-		lastSeen = requireNoRevisionReuse(t, restoreCluster(t, memberCount, options), lastSeen, 10)
+		lastSeen = requireNoRevisionReuse(t, membertest.StartRestoredCluster(t, memberCount, options), lastSeen, 10)
 	}
 }
 
 func TestRestoreOfRevisionAboveClockReusesNoRevision(t *testing.T) {
 	t.Parallel()
 	path := writeTemporaryFile(t, readTestData(t, "etcd-empty.db"))
-	source := restoreCluster(t, 1, snapshot.RestoreOptions{SnapshotPath: path, RevisionBump: 1 << 60, MarkCompacted: true})[0]
-	path = saveBackup(t, source)
+	source := membertest.StartRestoredCluster(t, 1, snapshot.RestoreOptions{SnapshotPath: path, RevisionBump: 1 << 60, MarkCompacted: true})[0]
+	path = source.SaveBackup()
 	lastSeen := putKeys(t, source, "lost/", 50)
-	requireNoRevisionReuse(t, restoreCluster(t, 1, snapshot.RestoreOptions{SnapshotPath: path}), lastSeen, 0)
+	requireNoRevisionReuse(t, membertest.StartRestoredCluster(t, 1, snapshot.RestoreOptions{SnapshotPath: path}), lastSeen, 0)
 }
 
 func TestForcedClusterReusesNoRevision(t *testing.T) {
@@ -87,14 +87,14 @@ func TestForcedClusterReusesNoRevision(t *testing.T) {
 func TestRestoredMajorityDoesNotJoinLeftoverMember(t *testing.T) {
 	t.Parallel()
 	options := snapshot.RestoreOptions{SnapshotPath: writeTemporaryFile(t, readTestData(t, "etcd-empty.db"))}
-	members := restoreCluster(t, 3, options)
+	members := membertest.StartRestoredCluster(t, 3, options)
 	leftover := members[0]
 	leftover.Stop()
 	putKeys(t, members[1], "lost/", 5)
 	for _, m := range members[1:] {
 		m.Stop()
 		require.NoError(t, os.RemoveAll(m.DataDirectory))
-		restoreMember(t, m, members, options)
+		m.RestoreBackup(members, options)
 	}
 	for _, m := range members {
 		m.Start()
