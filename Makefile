@@ -1,5 +1,6 @@
 GOLANGCI_LINT_VERSION := v2.15.0
 ETCD_VERSION := v3.7.4
+RELEASE_0_1_0_COMMIT := 9b7248bcbfa4f652404bc668d41e56ad308359ef
 KUBERNETES_1_34_VERSION := 1.34.3
 KUBERNETES_1_37_VERSION := v1.37.2
 # The binaries that `make kube-apiserver-test` tests.
@@ -38,7 +39,7 @@ unit-test:
 	go test $(TEST_FLAGS) -timeout 20m $(filter-out $(CLUSTER_PACKAGES),$(shell go list ./...))
 
 # Each of these packages runs many member processes, so they take turns.
-cluster-test: bin/etcd bin/etcdctl
+cluster-test: bin/etcd bin/etcdctl bin/levee-0.1.0
 	go test $(TEST_FLAGS) -timeout 20m -p 2 $(CLUSTER_PACKAGES)
 
 # test/kubernetes is a module of its own. -count=1, because go test does not know that its results depend on bin/levee.
@@ -78,6 +79,13 @@ bin/etcd bin/etcdctl &:
 		go get go.etcd.io/etcd/server/v3@$(ETCD_VERSION) go.etcd.io/etcd/etcdctl/v3@$(ETCD_VERSION) && \
 		go build -mod=mod -o ../etcd go.etcd.io/etcd/server/v3 && \
 		go build -mod=mod -o ../etcdctl go.etcd.io/etcd/etcdctl/v3
+
+# The release that the upgrade tests start from. It is built from git history, so the clone must not be shallow.
+bin/levee-0.1.0:
+	rm -rf $@-source && mkdir -p $@-source
+	git archive $(RELEASE_0_1_0_COMMIT) | tar -x -C $@-source
+	go build -C $@-source -buildvcs=false -o $(CURDIR)/$@ ./cmd/levee
+	rm -r $@-source
 
 bin/kube-apiserver-1.34:
 	micromamba create --yes --prefix $(CURDIR)/bin/kubernetes-1.34 --channel conda-forge kubernetes-server=$(KUBERNETES_1_34_VERSION)

@@ -88,3 +88,11 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has found a corrupt file while it sent a snapshot or a backup."
           description: Once all other members serve, stop it, empty its data directory and start it again.
+      - alert: LeveeStateDisputed
+        expr: levee_state_hash_disputed == 1
+        for: 1m
+        labels:
+          severity: critical
+        annotations:
+          summary: "{{ $labels.instance }} reports that the voters have different data, and that no majority agrees."
+          description: Start the stopped voters with their data directories, so that a majority decides.

@@ -362,11 +362,13 @@ func TestBatchingAndLocalityDoNotChangeState(t *testing.T) {
 	for seed := range uint64(3) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		origin, replica := newTestMember(t), newTestMember(t)
+		// A lease row holds the log index of its grant, so both logs start with that entry.
 		origin.grantLease(1)
+		replica.grantLease(1)
 		for range 1000 {
 			_, _ = origin.tryTxn(generateTxn(random, 0)) // Rejected commands are replayed too.
 		}
-		for commands := origin.commands; len(commands) != 0; {
+		for commands := origin.commands[1:]; len(commands) != 0; {
 			var entries []consensus.CommittedEntry
 			for range 1 + random.IntN(20) {
 				commandCount := random.IntN(min(len(commands), 40) + 1)

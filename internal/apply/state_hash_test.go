@@ -10,7 +10,7 @@ import (
 
 // Members of different releases compare their hashes, so another result needs a new cluster format version.
 func TestStateHashIsStable(t *testing.T) {
-	m := newTestMember(t, SpaceOptions{})
+	m := newTestMember(t)
 	grant := m.grantLease(1)
 	m.runTxn(newTxn(newPut("a", "1"), newLeasedPut("b", 1)))
 	m.runTxn(newTxn(newPut("a", "2")))
@@ -18,7 +18,7 @@ func TestStateHashIsStable(t *testing.T) {
 	require.NoError(t, err)
 	_, err = m.Compact(t.Context(), 3, false)
 	require.NoError(t, err)
-	require.Equal(t, "GOLDEN", m.store.GetStateHash().String())
+	require.Equal(t, "647da5e0feb3b581", m.store.GetStateHash().String())
 }
 
 func TestStateHashDistinguishesChanges(t *testing.T) {
@@ -37,7 +37,7 @@ func TestStateHashDistinguishesChanges(t *testing.T) {
 			require.NoError(t, err)
 		},
 	} {
-		m := newTestMember(t, SpaceOptions{})
+		m := newTestMember(t)
 		m.grantLease(1)
 		m.runTxn(newTxn(newPut("a", "1")))
 		change(m)

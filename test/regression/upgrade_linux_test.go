@@ -1,7 +1,6 @@
 package regression
 
 import (
-	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
@@ -32,9 +31,9 @@ type upgradeScenario struct {
 
 func startUpgradeScenario(t *testing.T, learnerCount int) *upgradeScenario {
 	t.Parallel()
-	releasedBinary, err := exec.LookPath(releasedBinaryName)
+	releasedBinary, err := exec.LookPath(filepath.Join("..", "..", "bin", releasedBinaryName))
 	if err != nil {
-		t.Skipf("run `make cluster-test`, which builds bin/%s: %v", releasedBinaryName, err)
+		t.Skipf("run `make bin/%s`: %v", releasedBinaryName, err)
 	}
 	command := []string{"sh", "-c", `exec "${MEMBER_BINARY:-$0}" "$@"`, releasedBinary, "serve"}
 	return &upgradeScenario{

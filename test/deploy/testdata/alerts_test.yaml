@@ -29,6 +29,8 @@ tests:
       - {series: 'levee_disk_verified{instance="b"}', values: 1x20}
       - {series: 'levee_snapshot_corrupt_files_total{instance="a"}', values: 1x20}
       - {series: 'levee_snapshot_corrupt_files_total{instance="b"}', values: 0x20}
+      - {series: 'levee_state_hash_disputed{instance="a"}', values: 1x20}
+      - {series: 'levee_state_hash_disputed{instance="b"}', values: 0x20}
     promql_expr_test:
       - expr: count by (alertname, instance, member) (ALERTS{alertstate="firing"})
         eval_time: 20m
@@ -42,4 +44,5 @@ tests:
           - {labels: '{alertname="LeveeLogRetainedForMember",member="a"}', value: 1}
           - {labels: '{alertname="LeveeMemberNeedsSnapshot",member="a"}', value: 1}
           - {labels: '{alertname="LeveeMemberNotVerified",instance="a"}', value: 1}
+          - {labels: '{alertname="LeveeStateDisputed",instance="a"}', value: 1}
           - {labels: '{alertname="LeveeCorruptFile",instance="a"}', value: 1}
