@@ -9,19 +9,19 @@ import (
 	"net/http"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/credentials/insecure"
-	healthpb "google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"levee.example/levee/internal/member/membertest"
 )
@@ -51,6 +51,8 @@ type scenario struct {
 	member *membertest.Member
 	writer *clientv3.Client
 	pause  sync.RWMutex
+	// isRefusing makes the next stream fail.
+	isRefusing atomic.Bool
 	// retries is unbuffered, so listAndWatch does not continue until the test has received the error.
 	retries chan error
 	// expectedRevisions and expectedEvents follow the writes. Each event is its revision.
@@ -74,6 +76,7 @@ func (s *scenario) putKey(key string, valueSizeBytes int) int64 {
 func (s *scenario) startListAndWatch() {
 	client, err := clientv3.New(clientv3.Config{Endpoints: []string{s.member.ClientURL}, Logger: zap.NewNop(), DialOptions: []grpc.DialOption{
 		grpc.WithStaticStreamWindowSize(testWindowBytes),
+		grpc.WithChainStreamInterceptor(s.interceptStream),
 		grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
 			connection, err := new(net.Dialer).DialContext(ctx, "tcp", address)
 			return pausableConnection{connection, &s.pause}, err
@@ -136,20 +139,21 @@ func (s *scenario) waitUntilCurrent(expectedListCount int) {
 	}, testTimeout, 10*time.Millisecond)
 }
 
-// fillReadStreams starts more lists than the member has room for, and reads none of them.
-func (s *scenario) fillReadStreams() (connections []*grpc.ClientConn) {
-	for range 100 {
-		connection, err := grpc.NewClient(strings.TrimPrefix(s.member.ClientURL, "http://"),
-			grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithStaticStreamWindowSize(testWindowBytes))
-		require.NoError(s.t, err)
-		_, err = pb.NewKVClient(connection).RangeStream(s.t.Context(), &pb.RangeRequest{Key: []byte{0}, RangeEnd: []byte{0}})
-		require.NoError(s.t, err)
-		// The response to a later call proves that the member has seen the list.
-		_, err = healthpb.NewHealthClient(connection).Check(s.t.Context(), &healthpb.HealthCheckRequest{})
-		require.NoError(s.t, err)
-		connections = append(connections, connection)
+// refusedStream ends as a stream for which the member has no memory.
+type refusedStream struct{ grpc.ClientStream }
+
+func (refusedStream) RecvMsg(any) error {
+	return status.Error(codes.Unavailable, "levee: overloaded, retry later: memory budget exhausted")
+}
+
+func (s *scenario) interceptStream(ctx context.Context, description *grpc.StreamDesc, connection *grpc.ClientConn, method string,
+	openStream grpc.Streamer, options ...grpc.CallOption,
+) (grpc.ClientStream, error) {
+	stream, err := openStream(ctx, description, connection, method, options...)
+	if s.isRefusing.Swap(false) {
+		stream = refusedStream{stream}
 	}
-	return connections
+	return stream, err
 }
 
 // evictWatch pauses the client, and writes until the member has evicted evictionCount streams in all.
@@ -182,12 +186,9 @@ func TestListAndWatchSurvivesRefusalEvictionAndCompaction(t *testing.T) {
 	}
 
 	// A refused list is repeated.
-	connections := s.fillReadStreams()
+	s.isRefusing.Store(true)
 	s.startListAndWatch()
 	require.ErrorContains(t, s.receiveRetry(), "overloaded, retry later")
-	for _, connection := range connections {
-		require.NoError(t, connection.Close())
-	}
 	s.expectedEvents = nil
 	s.waitUntilCurrent(1)
 	s.putKey("watched", 1)

@@ -15,7 +15,7 @@ import (
 func (s *Server) getHealthMethods() []rpc.Method {
 	return []rpc.Method{
 		newUnaryMethod(s, healthpb.Health_Check_FullMethodName, controlClass, checkHealth),
-		newRequestMethod(s, healthpb.Health_Watch_FullMethodName, rpc.ServerStreaming, watchClass, watchHealth),
+		s.newMethod(healthpb.Health_Watch_FullMethodName, rpc.ServerStreaming, watchClass, watchHealth),
 	}
 }
 
@@ -26,7 +26,13 @@ func checkHealth(_ context.Context, request *healthpb.HealthCheckRequest) (*heal
 	return &healthpb.HealthCheckResponse{Status: healthpb.HealthCheckResponse_SERVING}, nil
 }
 
-func watchHealth(stream *rpc.Stream, request *healthpb.HealthCheckRequest) error {
+func watchHealth(stream *rpc.Stream) error {
+	var request healthpb.HealthCheckRequest
+	reservation, err := stream.Receive(&request)
+	if err != nil {
+		return err
+	}
+	reservation.Release()
 	response := &healthpb.HealthCheckResponse{Status: healthpb.HealthCheckResponse_SERVING}
 	if request.Service != "" {
 		response.Status = healthpb.HealthCheckResponse_SERVICE_UNKNOWN
@@ -34,6 +40,5 @@ func watchHealth(stream *rpc.Stream, request *healthpb.HealthCheckRequest) error
 	if err := stream.Send(response); err != nil {
 		return err
 	}
-	<-stream.Context().Done()
-	return stream.Context().Err()
+	return stream.KeepOpen()
 }

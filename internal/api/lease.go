@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -11,9 +12,6 @@ import (
 	"levee.example/levee/internal/mvcc"
 	"levee.example/levee/internal/rpc"
 )
-
-// maxQueuedKeepAliveBytes keeps the unread responses of a stream within its fixed cost.
-const maxQueuedKeepAliveBytes = 1 << 10
 
 func (s *Server) getLeaseMethods() []rpc.Method {
 	return []rpc.Method{
@@ -42,47 +40,28 @@ func (s *Server) revokeLease(ctx context.Context, request *pb.LeaseRevokeRequest
 }
 
 func (s *Server) serveKeepAlives(stream *rpc.Stream) error {
-	// KeepAliveOnce sends one request on each stream, which then needs no second goroutine.
-	id, err := receiveKeepAlive(stream)
-	if err == nil {
-		if err := s.renewLeases(stream, []mvcc.LeaseID{id}); err != nil {
-			return err
+	return stream.ServeRequests(func() error { return s.renewBatch(stream) }, func(err error) error {
+		if errors.Is(err, io.EOF) {
+			return nil
 		}
-		if id, err = receiveKeepAlive(stream); err == nil {
-			err = s.renewInBatches(stream, id)
-		}
-	}
-	if errors.Is(err, io.EOF) {
-		return nil
-	}
-	return err
+		return err
+	})
 }
 
-// renewInBatches answers in request order. A client renews all of its leases on
-// one stream, so the requests that arrive during one leader call share the next.
-func (s *Server) renewInBatches(stream *rpc.Stream, firstID mvcc.LeaseID) error {
-	received := make(chan mvcc.LeaseID, lease.MaxRenewalCount-1)
-	var receiveErr error
-	go func() {
-		defer close(received)
-		for id := firstID; receiveErr == nil; id, receiveErr = receiveKeepAlive(stream) {
-			received <- id
-		}
-	}()
+// renewBatch answers in request order. A client renews all of its leases on one
+// stream, so the requests that arrive during one leader call share the next.
+func (s *Server) renewBatch(stream *rpc.Stream) error {
 	var ids []mvcc.LeaseID
-	for id := range received {
-		ids = append(ids[:0], id)
-		for range len(received) {
-			ids = append(ids, <-received)
-		}
-		if err := s.renewLeases(stream, ids); err != nil {
-			stream.Interrupt()
-			for range received { // The receiver must end before the handler does.
-			}
-			return err
+	id, err := receiveKeepAlive(stream)
+	for ; err == nil; id, err = receiveKeepAlive(stream) {
+		if ids = append(ids, id); len(ids) == lease.MaxRenewalCount || !stream.HasInput() {
+			break
 		}
 	}
-	return receiveErr
+	if len(ids) == 0 {
+		return err
+	}
+	return cmp.Or(s.renewLeases(stream, ids), err)
 }
 
 func receiveKeepAlive(stream *rpc.Stream) (mvcc.LeaseID, error) {
@@ -100,9 +79,6 @@ func (s *Server) renewLeases(stream *rpc.Stream, ids []mvcc.LeaseID) error {
 		return err
 	}
 	for index, id := range ids {
-		if err := stream.WaitQueuedAtMost(stream.Context(), maxQueuedKeepAliveBytes); err != nil {
-			return err
-		}
 		if err := stream.Send(&pb.LeaseKeepAliveResponse{Header: header, ID: int64(id), TTL: ttlsSeconds[index]}); err != nil {
 			return err
 		}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -30,8 +29,6 @@ const (
 	leaseKeyPieceBytes = 256 << 10
 	// leaseKeyStepCount is the number of index rows in one step of a search for a lease's keys.
 	leaseKeyStepCount = 8192
-	// leaseKeyStallTimeout ends a response that the client has stopped reading.
-	leaseKeyStallTimeout = 30 * time.Second
 )
 
 // beginSplitMessage sends head as the start of a message. The caller then writes
@@ -46,7 +43,7 @@ func beginSplitMessage(stream *rpc.Stream, head proto.Message, tailSizeBytes int
 		return status.Errorf(codes.ResourceExhausted, "grpc: trying to send message larger than max (%d vs. %d)", sizeBytes, rpc.MaxResponseBytes)
 	}
 	stream.BeginMessage(sizeBytes)
-	return stream.Write([][]byte{encoded}, nil)
+	return stream.WritePiece([][]byte{encoded}, nil, nil)
 }
 
 // writeReservedPiece takes over reservation, which pays for piece until it is sent.
@@ -56,7 +53,7 @@ func writeReservedPiece(stream *rpc.Stream, piece []byte, reservation *budget.Re
 		reservation.Release()
 		return nil
 	}
-	return stream.Write([][]byte{piece}, func(bool) { reservation.Release() })
+	return stream.WritePiece([][]byte{piece}, reservation, nil)
 }
 
 func sendWithReservedTail(stream *rpc.Stream, head proto.Message, tail []byte, reservation *budget.Reservation) error {
@@ -72,7 +69,7 @@ func (s *Server) sendLeaseList(stream *rpc.Stream, _ *pb.LeaseLeasesRequest) err
 		return err
 	}
 	const idSizeBytes = 8
-	reservation, err := s.Plan.ListSend.Reserve(stream.Context(), stream.GetClientID(), int64(s.Leases.GetCount())*(idSizeBytes+maxLeaseStatusBytes))
+	reservation, err := stream.ReservePiece(int64(s.Leases.GetCount()) * (idSizeBytes + maxLeaseStatusBytes))
 	if err != nil {
 		return err
 	}
@@ -133,7 +130,7 @@ func (s *Server) readLeaseKeys(stream *rpc.Stream, id mvcc.LeaseID) (encoded []b
 		return nil, nil, err
 	}
 	// The slice's capacity can be twice its length.
-	if reservation, err = s.Plan.ListSend.Reserve(stream.Context(), stream.GetClientID(), 2*leaseKeyPieceBytes); err != nil {
+	if reservation, err = stream.ReservePiece(2 * leaseKeyPieceBytes); err != nil {
 		return nil, nil, err
 	}
 	fits := true
@@ -213,8 +210,6 @@ func (s *Server) sendTimeToLiveInPieces(stream *rpc.Stream, id mvcc.LeaseID) err
 		return err
 	}
 	return s.searchLeaseKeys(stream, id, revision, pin, func(piece []byte, reservation *budget.Reservation) error {
-		stallTimer := time.AfterFunc(leaseKeyStallTimeout, stream.Interrupt)
-		defer stallTimer.Stop()
 		return writeReservedPiece(stream, piece, reservation)
 	})
 }
@@ -227,7 +222,7 @@ func (s *Server) searchLeaseKeys(stream *rpc.Stream, id mvcc.LeaseID, revision m
 	ctx := stream.Context()
 	for nextKey := []byte{0}; nextKey != nil; pin.Renew() {
 		// A piece can exceed its size by one key.
-		reservation, err := s.Plan.ListSend.Reserve(ctx, stream.GetClientID(), int64(2*(leaseKeyPieceBytes+s.MaxRequestBytes)))
+		reservation, err := stream.ReservePiece(int64(2*leaseKeyPieceBytes + s.MaxRequestBytes))
 		if err != nil {
 			return err
 		}

@@ -66,10 +66,10 @@ func (s *Server) sendBackup(stream *rpc.Stream, _ *pb.SnapshotRequest) error {
 	if err != nil {
 		return err
 	}
-	writer := &backupWriter{stream: stream, stallTimer: time.AfterFunc(backupStallTimeout, stream.Interrupt), response: &pb.SnapshotResponse{
+	stream.OnStall(backupStallTimeout, stream.Interrupt)
+	writer := &backupWriter{stream: stream, response: &pb.SnapshotResponse{
 		Header: s.newHeader(backup.Revision), RemainingBytes: uint64(backup.SizeBytes), Version: version.EtcdCluster,
 	}}
-	defer writer.stallTimer.Stop()
 	err = errors.Join(backup.Write(stream.Context(), writer), backup.Close())
 	if errors.Is(err, consensus.ErrCorruptSnapshotSource) {
 		s.Logger.Error("a backup failed, because the data directory has a corrupt file", "error", err)
@@ -80,9 +80,8 @@ func (s *Server) sendBackup(stream *rpc.Stream, _ *pb.SnapshotRequest) error {
 
 // backupWriter sends what it is given as the blobs of SnapshotResponse messages.
 type backupWriter struct {
-	stream     *rpc.Stream
-	stallTimer *time.Timer
-	response   *pb.SnapshotResponse
+	stream   *rpc.Stream
+	response *pb.SnapshotResponse
 }
 
 func (w *backupWriter) Write(data []byte) (sentSizeBytes int, err error) {
@@ -92,7 +91,6 @@ func (w *backupWriter) Write(data []byte) (sentSizeBytes int, err error) {
 		if err := w.stream.Send(w.response); err != nil {
 			return sentSizeBytes, err
 		}
-		w.stallTimer.Reset(backupStallTimeout)
 		sentSizeBytes += len(blob)
 	}
 	return sentSizeBytes, nil

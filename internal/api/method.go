@@ -36,10 +36,14 @@ func (s *Server) getPools(class methodClass) budget.RequestPools {
 // answer clients, and its error is converted to etcd's.
 func (s *Server) newMethod(fullName string, kind rpc.MethodKind, class methodClass, handle func(*rpc.Stream) error) rpc.Method {
 	return rpc.Method{
-		FullName: fullName,
-		Kind:     kind,
-		Pools:    s.getPools(class),
-		MapError: func(err error) error { return convertError(err, class) },
+		FullName:      fullName,
+		Kind:          kind,
+		Pools:         s.getPools(class),
+		IsReadOnly:    class == readClass,
+		HasLargeStack: class == readClass,
+		// A client keeps its watches on one stream, and its lease renewals on another.
+		IsPrepaid: kind == rpc.Bidirectional,
+		MapError:  func(err error) error { return convertError(err, class) },
 		Handle: func(stream *rpc.Stream) error {
 			if class == readClass {
 				stack.GrowTo16KiB()
@@ -57,10 +61,10 @@ func (s *Server) newMethod(fullName string, kind rpc.MethodKind, class methodCla
 					return err
 				}
 			}
-			if kind == rpc.Unary {
-				return handle(stream)
+			if kind != rpc.Unary {
+				s.limitLifetime(stream, requiresLeader)
 			}
-			return s.handleStreaming(stream, requiresLeader, handle)
+			return handle(stream)
 		},
 	}
 }
@@ -91,8 +95,14 @@ func newRequestMethod[Request any, Pointer messagePointer[Request]](
 func newUnaryMethod[Request any, Pointer messagePointer[Request], Response proto.Message](
 	s *Server, fullName string, class methodClass, handle func(context.Context, Pointer) (Response, error),
 ) rpc.Method {
-	return newRequestMethod(s, fullName, rpc.Unary, class, func(stream *rpc.Stream, request Pointer) error {
+	return s.newMethod(fullName, rpc.Unary, class, func(stream *rpc.Stream) error {
+		request := Pointer(new(Request))
+		reservation, err := stream.Receive(request)
+		if err != nil {
+			return err
+		}
 		response, err := handle(stream.Context(), request)
+		reservation.Release()
 		if err != nil {
 			return err
 		}
@@ -100,20 +110,15 @@ func newUnaryMethod[Request any, Pointer messagePointer[Request], Response proto
 	})
 }
 
-// handleStreaming interrupts the stream when the member stops, or when the
+// limitLifetime interrupts the stream when the member stops, or when the
 // client requires a leader and there is none. A watch would otherwise hang on a
 // member that is cut off.
-func (s *Server) handleStreaming(stream *rpc.Stream, requiresLeader bool, handle func(*rpc.Stream) error) error {
+func (s *Server) limitLifetime(stream *rpc.Stream, requiresLeader bool) {
 	lifetime := s.stopping
 	if requiresLeader {
 		lifetime = *s.leaderPresence.Load()
 	}
-	cancelInterrupt := context.AfterFunc(lifetime, stream.Interrupt)
-	err := handle(stream)
-	if cancelInterrupt() {
-		return err
-	}
-	return s.getInterruptionError()
+	stream.InterruptAfter(lifetime, s.getInterruptionError)
 }
 
 // waitForLeader waits out an election. clientv3 resumes its watches on another

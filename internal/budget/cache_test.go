@@ -19,7 +19,7 @@ func attachFullCache(cache *Cache) *atomic.Int64 {
 func TestCachesUseWhatPoolsDoNotAndReturnItAtOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ledger := NewLedger(3200, 0)
-		pool := ledger.AddPool("test", Resident, 0, 0)
+		pool := ledger.AddPool("test", ResidentConnection, 0, 0)
 		large, small := attachFullCache(ledger.AddCache("large", 100, 5000, 2)), attachFullCache(ledger.AddCache("small", 100, 600, 1))
 		getSizes := func() []int64 { synctest.Wait(); return []int64{large.Load(), small.Load()} }
 		go ledger.ResizeCaches(t.Context())
@@ -42,7 +42,7 @@ func TestCachesUseWhatPoolsDoNotAndReturnItAtOnce(t *testing.T) {
 func TestEvictedMemoryIsLentOnlyOnceTheAllocatorHasReleasedIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ledger := NewLedger(3200, 0)
-		pool, cache := ledger.AddPool("test", Resident, 0, 0), ledger.AddCache("cache", 0, 3000, 1)
+		pool, cache := ledger.AddPool("test", ResidentConnection, 0, 0), ledger.AddCache("cache", 0, 3000, 1)
 		sizeBytes := attachFullCache(cache)
 		go ledger.ResizeCaches(t.Context())
 		cache.setResidentBytes(3000)

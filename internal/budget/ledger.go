@@ -26,14 +26,17 @@ const (
 	// Transient memory is released when a call ends. A pool borrows at most as
 	// much as it leaves free, so a flood of one class leaves room for the others.
 	Transient PoolKind = iota
-	// Resident memory stays with a client for as long as that client chooses. It
+	// ResidentConnection memory stays with a client for as long as that client chooses. It
 	// is refused once less than 1/residentReserveDivisor of the shared memory is free.
+	ResidentConnection
+	// Resident memory also stays, and leaves another 1/connectionReserveDivisor, so
+	// that the streams and watches of a few clients cannot keep the others from connecting.
 	Resident
 	// Essential memory serves what the member has already granted, and may take all shared memory.
 	Essential
 )
 
-const residentReserveDivisor = 8
+const residentReserveDivisor, connectionReserveDivisor = 8, 32
 
 // Ledger is the shared memory of a set of pools and caches.
 type Ledger struct {
@@ -124,8 +127,10 @@ func (l *Ledger) applyKindLimit(kind PoolKind, freeBytes, poolBorrowedBytes int6
 	switch kind {
 	case Transient:
 		return (freeBytes - poolBorrowedBytes) / 2
-	case Resident:
+	case ResidentConnection:
 		return freeBytes - l.sharedBytes/residentReserveDivisor
+	case Resident:
+		return freeBytes - l.sharedBytes/residentReserveDivisor - l.sharedBytes/connectionReserveDivisor
 	default:
 		return freeBytes
 	}

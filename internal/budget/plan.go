@@ -47,8 +47,9 @@ type Plan struct {
 	MaxDecodedRequestBytes int64
 	// SocketBytes limits the data that clients have not read, in kernel and connection buffers.
 	SocketBytes int64
-	// SocketBufferBytes is the size of one connection's write buffer, and of its unsent kernel data.
+	// SocketBufferBytes is the largest size of one connection's write buffer, and of its unsent kernel data.
 	SocketBufferBytes int
+	Descriptors       Descriptors
 
 	Connections *Pool
 	// ProbeConnections admits HTTP, and no gRPC, while Connections is full.
@@ -67,8 +68,12 @@ type Plan struct {
 
 // RequestPools holds the memory of one class of RPC.
 type RequestPools struct {
-	// Streams pays for open streams, and for the bytes that they have received and not read.
+	// Streams holds running calls, and the bytes that they have received and not read.
 	Streams *Pool
+	// IdleStreams, if not nil, holds what a streaming call keeps between its requests.
+	IdleStreams *Pool
+	// Responses holds the bytes that the transport has not yet sent.
+	Responses *Pool
 	// Messages pays for requests from the time they are read until they are answered.
 	Messages *Pool
 	// LargeMessages replaces Messages for a request that needs more than
@@ -89,9 +94,14 @@ func NewPlan(totalBytes, maxMessageBytes int64) (*Plan, error) {
 		return nil, fmt.Errorf("memory budget %s is too small: the minimum is %s (%d bytes) with messages of up to %s",
 			humanize.IBytes(uint64(max(totalBytes, 0))), humanize.IBytes(uint64(minimumBytes)), minimumBytes, humanize.IBytes(uint64(maxMessageBytes)))
 	}
+	descriptors, err := planDescriptors()
+	if err != nil {
+		return nil, err
+	}
 	getShare := func(percent float64) int64 { return int64(float64(totalBytes) * percent / 100) }
 	p := &Plan{
 		TotalBytes:             totalBytes,
+		Descriptors:            descriptors,
 		IndexBytes:             getShare(18),
 		ValueStoreBytes:        getShare(6),
 		LogCacheBytes:          getShare(2),
@@ -122,25 +132,28 @@ func NewPlan(totalBytes, maxMessageBytes int64) (*Plan, error) {
 		return p.AddPool(name, kind, floorBytes, expressBytes)
 	}
 	largeMessages := addPool("large_messages", Transient, 0.25, largestRequestBytes)
-	addRequestPools := func(name string, streamKind, messageKind PoolKind) RequestPools {
+	addRequestPools := func(name string, kind PoolKind) RequestPools {
 		return RequestPools{
-			Streams:       addPool(name+"_streams", streamKind, 0.2, 512<<10),
-			Messages:      addPool(name+"_messages", messageKind, 0.05, SmallMessageBytes),
+			Streams:       addPool(name+"_streams", kind, 0.2, 512<<10),
+			Messages:      addPool(name+"_messages", kind, 0.05, SmallMessageBytes),
 			LargeMessages: largeMessages,
 		}
 	}
-	p.Connections = addPool("connections", Resident, 0.2, 512<<10)
-	p.ProbeConnections = addPool("probe_connections", Resident, 0.1, 512<<10)
-	p.Reads = addRequestPools("read", Transient, Transient)
-	p.Writes = addRequestPools("write", Transient, Transient)
+	p.Connections = addPool("connections", ResidentConnection, 0.2, 512<<10)
+	p.ProbeConnections = addPool("probe_connections", ResidentConnection, 0.1, 512<<10)
+	p.Reads = addRequestPools("read", Transient)
+	p.Writes = addRequestPools("write", Transient)
 	p.Writes.PausedInput = addPool("paused_input", Transient, 0.2, 0)
-	p.Watches = addRequestPools("watch", Resident, Transient)
-	p.Control = addRequestPools("control", Essential, Essential)
+	p.Watches = addRequestPools("watch_request", Transient)
+	p.Watches.IdleStreams = addPool("watch_streams", Resident, 0.1, 0)
+	p.Control = addRequestPools("control", Essential)
+	p.Control.IdleStreams = addPool("lease_streams", Resident, 0.1, 0)
 	p.Watchers = addPool("watchers", Resident, 0.1, 0)
 	p.ListSend = addPool("list_send", Transient, 0.25, maxMessageBytes+512<<10)
 	// An event may have a value and its previous value.
 	p.WatchSend = addPool("watch_send", Transient, 0.25, 2*maxMessageBytes+128<<10)
 	p.SmallResponses = addPool("small_responses", Transient, 0.2, 512<<10)
 	p.RangeSort = addPool("range_sort", Transient, 0.1, 1<<20)
+	p.Reads.Responses, p.Writes.Responses, p.Watches.Responses, p.Control.Responses = p.ListSend, p.ListSend, p.WatchSend, p.Control.Messages
 	return p, nil
 }

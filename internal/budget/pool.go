@@ -101,6 +101,9 @@ func (p *Pool) IsContended() bool {
 	return p.unservedQueues.Len() > 0 || !p.contentionTime.IsZero() && time.Since(p.contentionTime) < contentionDuration
 }
 
+// IsResident reports whether clients keep the pool's memory for as long as they choose.
+func (p *Pool) IsResident() bool { return p.kind == Resident || p.kind == ResidentConnection }
+
 // HasWaiters reports whether any reservation is waiting.
 func (p *Pool) HasWaiters() bool { return p.GetStatus().WaiterCount > 0 }
 

@@ -83,7 +83,7 @@ func fillPool(pool *Pool, sizeBytes int64) (reservations []*Reservation) {
 }
 
 func TestPoolKindsBorrowTheirPartOfTheSharedMemory(t *testing.T) {
-	for kind, expectedBytes := range map[PoolKind]int64{Transient: 410, Resident: 710, Essential: 810} {
+	for kind, expectedBytes := range map[PoolKind]int64{Transient: 410, ResidentConnection: 710, Resident: 685, Essential: 810} {
 		pool := NewLedger(800, 0).AddPool("test", kind, 10, 0)
 		fillPool(pool, 1)
 		require.Equal(t, expectedBytes, pool.GetUsedBytes())
@@ -93,7 +93,7 @@ func TestPoolKindsBorrowTheirPartOfTheSharedMemory(t *testing.T) {
 
 func TestFloorAndEssentialPoolSurviveFloodsAndWithholding(t *testing.T) {
 	ledger := NewLedger(800, 0)
-	flooded, other, essential := ledger.AddPool("flooded", Resident, 10, 0), ledger.AddPool("other", Transient, 10, 0), ledger.AddPool("essential", Essential, 0, 0)
+	flooded, other, essential := ledger.AddPool("flooded", ResidentConnection, 10, 0), ledger.AddPool("other", Transient, 10, 0), ledger.AddPool("essential", Essential, 0, 0)
 	fillPool(flooded, 1)
 	ledger.SetWithheldBytes(800)
 	require.Len(t, fillPool(other, 1), 10)
@@ -151,7 +151,7 @@ func TestRandomReservationsStayInsideTheLedgerAndComplete(t *testing.T) {
 	for seed := range uint64(10) {
 		synctest.Test(t, func(t *testing.T) {
 			ledger := NewLedger(sharedBytes, overdraftBytes)
-			pools := []*Pool{ledger.AddPool("a", Transient, floorBytes, expressBytes), ledger.AddPool("b", Transient, floorBytes, expressBytes), ledger.AddPool("c", Resident, floorBytes, expressBytes)}
+			pools := []*Pool{ledger.AddPool("a", Transient, floorBytes, expressBytes), ledger.AddPool("b", Transient, floorBytes, expressBytes), ledger.AddPool("c", ResidentConnection, floorBytes, expressBytes)}
 			var usedBytes atomic.Int64
 			addUsage := func(addedBytes int64) {
 				assert.LessOrEqual(t, usedBytes.Add(addedBytes), int64(sharedBytes+overdraftBytes+3*(floorBytes+expressBytes)+cacheFloorBytes), "seed=%d", seed)

@@ -3,7 +3,6 @@ package member
 import (
 	"context"
 	"crypto/tls"
-	"errors"
 	"fmt"
 	"net"
 	"net/http"
@@ -11,19 +10,14 @@ import (
 	"net/url"
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
-	"golang.org/x/net/netutil"
 
 	"levee.example/levee/internal/api"
 	"levee.example/levee/internal/member/config"
 	"levee.example/levee/internal/rpc"
 )
 
-const (
-	// maxHTTPConnectionCount bounds the memory of a listener that serves only HTTP.
-	maxHTTPConnectionCount = 128
-	// maxScrapeCount bounds the memory of concurrent /metrics responses.
-	maxScrapeCount = 8
-)
+// maxScrapeCount bounds the memory of concurrent /metrics responses.
+const maxScrapeCount = 8
 
 func (m *Member) openListener(address url.URL) (*net.TCPListener, error) {
 	listener, err := net.Listen("tcp", address.Host)
@@ -61,23 +55,8 @@ func (m *Member) startListeners(services *api.Server) error {
 		return nil
 	}
 
-	clientHandler := m.newHTTPHandler(services, settings.EnablePprof)
-	for _, group := range []struct {
-		urls    config.URLList
-		handler http.Handler
-	}{{settings.ListenMetricsURLs, m.newHTTPHandler(services, false)}, {settings.ListenClientHTTPURLs, clientHandler}} {
-		for _, address := range group.urls {
-			if err := m.serveHTTP(address, getTLS(address), group.handler); err != nil {
-				return err
-			}
-		}
-	}
-	if len(settings.ListenClientHTTPURLs) > 0 {
-		clientHandler = http.NotFoundHandler()
-	}
-
 	server := rpc.NewServer(rpc.Options{
-		Plan: m.plan, MaxMessageBytes: settings.GetMaxMessageBytes(), HTTPHandler: clientHandler, GRPCReady: services.Started(),
+		Plan: m.plan, MaxMessageBytes: settings.GetMaxMessageBytes(), StallTimeout: settings.ListStallTimeout, GRPCReady: services.Started(),
 		KeepaliveMinTime: settings.KeepaliveMinTime, KeepaliveInterval: settings.KeepaliveInterval, KeepaliveTimeout: settings.KeepaliveTimeout,
 		RecordsLatency: settings.MetricsLevel == "extensive", Logger: m.logger, Registerer: m.registry,
 	}, services.GetMethods())
@@ -87,31 +66,27 @@ func (m *Member) startListeners(services *api.Server) error {
 		defer cancel()
 		server.Stop(ctx)
 	})
-	for _, address := range settings.ListenClientURLs {
-		listener, err := m.openListener(address)
-		if err != nil {
-			return err
+	httpHandler := m.newHTTPHandler(services, settings.EnablePprof)
+	clientHandler := httpHandler
+	if len(settings.ListenClientHTTPURLs) > 0 {
+		clientHandler = http.NotFoundHandler()
+	}
+	for _, group := range []struct {
+		urls     config.URLList
+		endpoint rpc.Endpoint
+	}{
+		{settings.ListenMetricsURLs, rpc.Endpoint{HTTPHandler: m.newHTTPHandler(services, false)}},
+		{settings.ListenClientHTTPURLs, rpc.Endpoint{HTTPHandler: httpHandler}},
+		{settings.ListenClientURLs, rpc.Endpoint{HTTPHandler: clientHandler, ServesGRPC: true}},
+	} {
+		for _, address := range group.urls {
+			listener, err := m.openListener(address)
+			if err != nil {
+				return err
+			}
+			group.endpoint.TLSConfig = getTLS(address)
+			server.Serve(listener, group.endpoint)
 		}
-		server.Serve(listener, getTLS(address))
 	}
-	return nil
-}
-
-func (m *Member) serveHTTP(address url.URL, tlsConfig *tls.Config, handler http.Handler) error {
-	socket, err := m.openListener(address)
-	if err != nil {
-		return err
-	}
-	listener := netutil.LimitListener(socket, maxHTTPConnectionCount)
-	if tlsConfig != nil {
-		listener = tls.NewListener(listener, tlsConfig)
-	}
-	server := rpc.NewHTTPServer(handler, m.logger)
-	m.startTask(func(ctx context.Context) {
-		defer context.AfterFunc(ctx, func() { _ = server.Close() })()
-		if err := server.Serve(listener); ctx.Err() == nil && !errors.Is(err, net.ErrClosed) {
-			m.fail(fmt.Errorf("serve %s: %w", &address, err))
-		}
-	})
 	return nil
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"net/http"
 	"slices"
 	"syscall"
 	"time"
@@ -15,6 +16,7 @@ import (
 
 	"levee.example/levee/internal/budget"
 	"levee.example/levee/internal/socketio"
+	"levee.example/levee/internal/wait"
 )
 
 const (
@@ -22,18 +24,26 @@ const (
 	plaintextConnectionBytes = 26 << 10
 	tlsConnectionBytes       = 64 << 10
 
-	handshakeTimeout = 10 * time.Second
-	// overflowHandshakeTimeout applies to a connection on the reserve for probes.
-	overflowHandshakeTimeout = time.Second
-	acceptRetryInterval      = 100 * time.Millisecond
+	handshakeTimeout    = 10 * time.Second
+	acceptRetryInterval = 100 * time.Millisecond
 	// http2Prefix starts the HTTP/2 client preface, and no HTTP/1 method.
 	http2Prefix = "PRI"
 )
 
+// Endpoint describes what one listener serves.
+type Endpoint struct {
+	// With a TLSConfig, nothing is served before its handshake succeeds. It
+	// should prefer "http/1.1" to "h2", which leaves HTTP/2 to gRPC clients.
+	TLSConfig *tls.Config
+	// HTTPHandler serves the connections that are not gRPC.
+	HTTPHandler http.Handler
+	// Without ServesGRPC, all connections are on the reserve for probes.
+	ServesGRPC bool
+}
+
 // Serve accepts connections in the background until Stop, which closes listener.
-// With a tlsConfig, nothing is served before its handshake succeeds. The config
-// should prefer "http/1.1" to "h2", which leaves HTTP/2 to gRPC clients.
-func (s *Server) Serve(listener *net.TCPListener, tlsConfig *tls.Config) {
+func (s *Server) Serve(listener *net.TCPListener, endpoint Endpoint) {
+	endpoint.TLSConfig = addHandshakeAdmission(endpoint.TLSConfig)
 	s.goroutines.Go(func() {
 		<-s.ctx.Done()
 		_ = listener.Close()
@@ -53,57 +63,97 @@ func (s *Server) Serve(listener *net.TCPListener, tlsConfig *tls.Config) {
 				time.Sleep(acceptRetryInterval)
 				continue
 			}
-			s.admitConnection(socket, tlsConfig)
+			s.admitConnection(socket, &endpoint)
 		}
 	})
 }
 
-// admitConnection charges a connection. When the pool is full, a reserve still
-// admits HTTP, so that health probes are answered.
-func (s *Server) admitConnection(socket *net.TCPConn, tlsConfig *tls.Config) {
-	plan := s.options.Plan
-	sizeBytes := int64(plaintextConnectionBytes)
-	if tlsConfig != nil {
-		sizeBytes = tlsConnectionBytes
-	}
+// admitConnection charges a connection. When there is no memory or descriptor
+// for it, a reserve still admits HTTP, so that health probes are answered.
+func (s *Server) admitConnection(socket *net.TCPConn, endpoint *Endpoint) {
 	rawSocket, err := socket.SyscallConn()
 	if err != nil {
 		_ = socket.Close()
 		return
 	}
-	clientID := budget.ClientID(s.lastClientID.Add(1))
-	reservation, isAdmitted := plan.Connections.TryReserve(clientID, sizeBytes)
-	if !isAdmitted {
-		s.options.Logger.Debug("connection pool is full", "error", plan.Connections.Refuse(sizeBytes))
-		if peekPrefix(rawSocket) != http2Prefix {
-			reservation = s.reserveProbeConnection(clientID, sizeBytes)
-		}
+	clientID, sizeBytes := budget.ClientID(s.lastClientID.Add(1)), plaintextConnectionBytes+s.prepaidBytes
+	if endpoint.TLSConfig != nil {
+		sizeBytes = tlsConnectionBytes + s.prepaidBytes
+	}
+	var reservation *budget.Reservation
+	if endpoint.ServesGRPC {
+		reservation = s.reserveConnection(clientID, sizeBytes)
+	}
+	isOnReserve := reservation == nil
+	if isOnReserve && peekPrefix(rawSocket) != http2Prefix {
+		reservation = s.reserveProbeConnection(clientID, sizeBytes)
 	}
 	if reservation == nil {
 		_ = socket.Close()
 		return
 	}
 	connection := &connection{
-		Conn: socket, server: s, socket: socket, rawSocket: rawSocket, reservation: reservation,
-		clientID: clientID,
+		Conn: socket, server: s, endpoint: endpoint, socket: socket, rawSocket: rawSocket, socketWriter: socketio.NewWriter(rawSocket),
+		clientID: clientID, reservation: reservation, isOnReserve: isOnReserve, readerWakeup: wait.NewSignal(),
+		streams: map[uint32]*Stream{}, activeTime: s.getRunningTime(), initialStreamWindowBytes: defaultWindowBytes,
 	}
-	if tlsConfig != nil {
-		connection.Conn = socketio.NewTLSServer(socket, tlsConfig, plan.SocketBufferBytes)
+	connection.writer = connection.socketWriter
+	if endpoint.TLSConfig != nil {
+		connection.Conn = socketio.NewTLSServer(socket, connection.socketWriter, endpoint.TLSConfig, s.options.Plan.SocketBufferBytes)
+		connection.writer = connection.Conn
 	}
-	connection.writer = socketio.NewWriter(connection.Conn)
-	s.mutex.Lock()
-	s.connections[connection] = struct{}{}
-	if !isAdmitted {
-		s.probeConnections = append(s.probeConnections, connection)
-	}
-	s.mutex.Unlock()
+	s.addConnection(connection)
 	s.goroutines.Go(func() {
-		if err := s.dispatchConnection(connection, isAdmitted); err != nil {
+		if err := s.dispatchConnection(connection); err != nil {
 			s.options.Logger.Debug("client connection rejected", "remote_address", socket.RemoteAddr(), "error", err)
 			_ = connection.Close()
 		}
 	})
 }
+
+func (s *Server) addConnection(c *connection) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.connections[c] = struct{}{}
+	if c.isOnReserve {
+		s.probeConnections = append(s.probeConnections, c)
+	}
+	s.metrics.connections.Set(float64(len(s.connections)))
+}
+
+func (s *Server) removeConnection(c *connection) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	delete(s.connections, c)
+	if c.isOnReserve {
+		s.probeConnections = slices.DeleteFunc(s.probeConnections, func(other *connection) bool { return other == c })
+	}
+	s.metrics.connections.Set(float64(len(s.connections)))
+}
+
+// reserveConnection returns nil if the connection exceeds the memory or the descriptors of clients.
+func (s *Server) reserveConnection(clientID budget.ClientID, sizeBytes int64) *budget.Reservation {
+	plan := s.options.Plan
+	s.mutex.Lock()
+	connectionCount := len(s.connections) - len(s.probeConnections)
+	s.mutex.Unlock()
+	if connectionCount < plan.Descriptors.ClientConnectionCount {
+		if reservation, isReserved := plan.Connections.TryReserve(clientID, sizeBytes); isReserved {
+			return reservation
+		}
+	}
+	err := plan.Connections.Refuse(sizeBytes)
+	if connectionCount >= plan.Descriptors.ClientConnectionCount {
+		err = errNoDescriptor
+	}
+	s.refusalLog.Do(func() {
+		s.options.Logger.Warn("refusing new gRPC connections", "connection_count", connectionCount, "error", err)
+	})
+	s.hasRefusedConnection.Store(true)
+	return nil
+}
+
+var errNoDescriptor = errors.New("clients use their whole share of the limit of open files (ulimit -n)")
 
 // peekPrefix returns the first bytes that have arrived, without consuming them or waiting.
 func peekPrefix(rawSocket syscall.RawConn) (prefix string) {
@@ -117,63 +167,91 @@ func peekPrefix(rawSocket syscall.RawConn) (prefix string) {
 }
 
 // reserveProbeConnection makes room by closing an old connection on the reserve,
-// preferably one that has not begun a request. A probe needs its connection only briefly.
+// preferably one without a request. A probe needs its connection only briefly.
 func (s *Server) reserveProbeConnection(clientID budget.ClientID, sizeBytes int64) *budget.Reservation {
-	pool := s.options.Plan.ProbeConnections
+	plan := s.options.Plan
 	for {
-		if reservation, ok := pool.TryReserve(clientID, sizeBytes); ok {
-			return reservation
-		}
 		s.mutex.Lock()
-		candidates := slices.Clone(s.probeConnections[:(len(s.probeConnections)+1)/2])
+		connectionCount := len(s.probeConnections)
+		candidates := slices.Clone(s.probeConnections[:(connectionCount+1)/2])
 		s.mutex.Unlock()
-		if len(candidates) == 0 {
+		if connectionCount < plan.Descriptors.ProbeConnectionCount {
+			if reservation, isReserved := plan.ProbeConnections.TryReserve(clientID, sizeBytes); isReserved {
+				return reservation
+			}
+		}
+		if connectionCount == 0 {
 			return nil
 		}
-		s.options.Logger.Debug("closing a connection on the reserve", "error", pool.Refuse(sizeBytes))
-		silentIndex := slices.IndexFunc(candidates, func(c *connection) bool { return !c.isDispatched.Load() && peekPrefix(c.rawSocket) == "" })
+		s.options.Logger.Debug("closing a connection on the reserve", "error", plan.ProbeConnections.Refuse(sizeBytes))
+		silentIndex := slices.IndexFunc(candidates, func(c *connection) bool {
+			return c.isReading.Load() && !c.hasHTTPRequest.Load() && peekPrefix(c.rawSocket) == ""
+		})
 		candidates[max(0, silentIndex)].resetConnection()
 	}
 }
 
-// dispatchConnection reads the first bytes, and passes the connection to the gRPC or HTTP server.
-func (s *Server) dispatchConnection(connection *connection, isGRPCAllowed bool) error {
-	timeout := handshakeTimeout
-	if !isGRPCAllowed {
-		timeout = overflowHandshakeTimeout
+// addHandshakeAdmission makes a gRPC client, which offers only "h2", pass admitGRPC before any cryptography is done for it.
+func addHandshakeAdmission(config *tls.Config) *tls.Config {
+	if config == nil {
+		return nil
 	}
-	ctx, cancel := context.WithTimeout(s.ctx, timeout)
-	defer cancel()
-	stopTimeout := context.AfterFunc(ctx, connection.resetConnection)
-	prefix := make([]byte, len(http2Prefix))
-	_, err := io.ReadFull(connection, prefix)
-	stopTimeout()
-	if err != nil {
-		return err
+	result := config.Clone()
+	result.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		if slices.Contains(hello.SupportedProtos, "h2") && !slices.Contains(hello.SupportedProtos, "http/1.1") {
+			if err := hello.Context().Value(connectionKey{}).(*connection).admitGRPC(hello.Context()); err != nil {
+				return nil, err
+			}
+		}
+		if config.GetConfigForClient == nil {
+			return config, nil
+		}
+		return config.GetConfigForClient(hello)
 	}
-	connection.prefix = prefix
-	connection.isDispatched.Store(true)
-	isGRPC := string(prefix) == http2Prefix
-	if isGRPC && !isGRPCAllowed {
+	return result
+}
+
+type connectionKey struct{}
+
+// admitGRPC waits until the server is ready for a gRPC connection, and has processor time to spare.
+func (c *connection) admitGRPC(ctx context.Context) error {
+	if c.isOnReserve {
 		return budget.ErrExhausted
 	}
-	if isGRPC && s.options.GRPCReady != nil {
+	if ready := c.server.options.GRPCReady; ready != nil {
 		select {
-		case <-s.options.GRPCReady:
+		case <-ready:
 		case <-ctx.Done():
 			return fmt.Errorf("the server is not ready for gRPC: %w", ctx.Err())
 		}
 	}
-	// Without this option the kernel buffers 4 MiB for a client that does not read.
-	controlErr := connection.rawSocket.Control(func(descriptor uintptr) {
-		err = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, s.options.Plan.SocketBufferBytes)
-	})
-	if err := errors.Join(controlErr, err); err != nil {
+	c.yieldReader(ctx, c.server.handshakes, 0)
+	return ctx.Err()
+}
+
+// dispatchConnection reads the first bytes, and passes the connection to the gRPC or HTTP server.
+func (s *Server) dispatchConnection(connection *connection) error {
+	ctx, cancel := context.WithTimeout(s.ctx, handshakeTimeout)
+	defer cancel()
+	defer context.AfterFunc(ctx, connection.resetConnection)()
+	if secure, isTLS := connection.Conn.(*socketio.TLSConn); isTLS {
+		if err := secure.HandshakeContext(context.WithValue(ctx, connectionKey{}, connection)); err != nil {
+			return err
+		}
+	}
+	prefix := make([]byte, len(http2Prefix))
+	if _, err := io.ReadFull(connection, prefix); err != nil {
 		return err
 	}
-	if !isGRPC {
+	connection.prefix = prefix
+	if err := connection.limitUnsentBytes(minBatchBytes); err != nil {
+		return err
+	}
+	if string(prefix) != http2Prefix {
 		return s.httpListener.handOff(connection)
 	}
-	connection.yieldReader(ctx, s.handshakes, 0)
+	if err := connection.admitGRPC(ctx); err != nil {
+		return err
+	}
 	return s.grpcListener.handOff(newFrameReader(connection))
 }

@@ -1,14 +1,19 @@
 package rpc
 
 import (
+	"errors"
 	"io"
 	"net"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
 
 	"levee.example/levee/internal/budget"
+	"levee.example/levee/internal/socketio"
+	"levee.example/levee/internal/wait"
 )
 
 // connection is one client's socket, and the owner of its streams' unsent bytes.
@@ -17,36 +22,58 @@ import (
 type connection struct {
 	// Conn is socket, or TLS over it.
 	net.Conn
-	// writer writes to Conn.
-	writer      io.Writer
-	server      *Server
-	socket      *net.TCPConn
-	rawSocket   syscall.RawConn
-	clientID    budget.ClientID
-	reservation *budget.Reservation
-	// prefix is what protocol detection consumed. Only the reader uses it.
-	prefix []byte
-	// headersStreamID is the stream of the latest HEADERS frame. Only the reader uses it.
-	headersStreamID uint32
-	// refusalCount counts the streams refused since the reader last yielded. Only the reader uses it.
-	refusalCount int
-	// isReading is true while the reader waits for the client. isDispatched is set once the protocol is known.
-	isReading, isDispatched atomic.Bool
-	// writeSequence is incremented before and after each Write, so it is odd during one.
-	writeSequence atomic.Uint64
-	// sweepState belongs to the sweeper goroutine.
-	sweepState sweepState
-	pause      pauseState
+	// writer writes to Conn, and socketWriter to socket.
+	writer       io.Writer
+	socketWriter *socketio.Writer
+	server       *Server
+	endpoint     *Endpoint
+	socket       *net.TCPConn
+	rawSocket    syscall.RawConn
+	clientID     budget.ClientID
+	reservation  *budget.Reservation
+	// isOnReserve means that reservation is from Plan.ProbeConnections.
+	isOnReserve bool
 
-	// mutex protects the fields below, and the send state of the connection's streams.
+	// The next three fields belong to the reader. prefix is what protocol detection consumed.
+	prefix []byte
+	// lastHeaders is the header of the latest HEADERS frame.
+	lastHeaders frameHeader
+	// refusalCount counts the streams refused since the reader last yielded.
+	refusalCount int
+	// readerWakeup is signaled when a reader that waits for its own streams may be able to continue.
+	readerWakeup wait.Signal
+	pause        pauseState
+
+	// isReading is true while the reader waits for the client. isWriting is true during Write.
+	isReading, isWriting atomic.Bool
+	// hasHTTPRequest is true while an HTTP handler runs.
+	hasHTTPRequest atomic.Bool
+	readFrameCount atomic.Uint64
+	// queuedBytes is the sum over the streams. batchBytes is the capacity of the batch that is being written.
+	queuedBytes, batchBytes atomic.Int64
+	// unsentLimitBytes is the socket's TCP_NOTSENT_LOWAT.
+	unsentLimitBytes atomic.Int64
+	// isBatching is true while Server.batchingCount includes the connection.
+	isBatching       atomic.Bool
+	isSweepRequested atomic.Bool
+	// The next two fields belong to the sweeper.
+	sweepState          sweepState
+	socketStallDuration time.Duration
+
+	// mutex protects the fields below, and the shared state of the connection's streams.
 	mutex    sync.Mutex
 	isClosed bool
-	// streams holds, by their HTTP/2 ID, those whose handler has not returned or whose bytes are unsent.
-	streams map[uint32]*Stream
-	// heldBytes is the sum of the streams' reservations from each pool.
-	heldBytes map[*budget.Pool]int64
-	// completedCount counts the streams that ended without an error.
-	completedCount int64
+	// isUsed is set when a call succeeds. activeTime is the running time at which the last stream ended.
+	isUsed     bool
+	activeTime time.Duration
+	// streams holds the admitted streams by their HTTP/2 ID, until their frames have left the transport.
+	// refusedStreams holds the IDs of the others for as long.
+	streams        map[uint32]*Stream
+	refusedStreams map[uint32]struct{}
+	// usedPrepayments holds the methods whose prepaid stream is open.
+	usedPrepayments          []*servedMethod
+	window                   sendWindow
+	initialStreamWindowBytes int64
 }
 
 // connectionAddress lets a stream find its connection through grpc-go's peer information.
@@ -69,15 +96,27 @@ func (c *connection) Read(buffer []byte) (int, error) {
 }
 
 func (c *connection) Write(buffer []byte) (int, error) {
-	c.writeSequence.Add(1)
-	defer c.writeSequence.Add(1)
+	c.isWriting.Store(true)
+	defer c.isWriting.Store(false)
+	c.requestSweep()
 	return c.writer.Write(buffer)
+}
+
+// limitUnsentBytes limits the data that the kernel holds for a client that does not read. Its default is 4 MiB.
+func (c *connection) limitUnsentBytes(sizeBytes int64) (err error) {
+	if c.unsentLimitBytes.Swap(sizeBytes) == sizeBytes {
+		return nil
+	}
+	controlErr := c.rawSocket.Control(func(descriptor uintptr) {
+		err = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, int(sizeBytes))
+	})
+	return errors.Join(controlErr, err)
 }
 
 // Close releases everything that the connection holds. grpc-go frees no queued
 // buffer when a connection ends, so the pieces are released here.
 func (c *connection) Close() error {
-	if getQueuedBytes(c.rawSocket, querySendQueue) > 0 && c.writeSequence.Load()%2 == 1 {
+	if c.socketWriter.IsWaiting() {
 		c.discardUnsentBytes()
 	}
 	err := c.Conn.Close()
@@ -85,21 +124,19 @@ func (c *connection) Close() error {
 	c.isClosed = true
 	var pieces []*piece
 	for _, stream := range c.streams {
-		stream.abandonIfUnstartedLocked()
+		c.closeStreamLocked(stream.id)
 		for piece := stream.firstPiece; piece != nil; piece = piece.next {
 			pieces = append(pieces, piece)
 		}
 	}
 	c.mutex.Unlock()
+	c.readerWakeup.Notify()
 	for _, piece := range pieces {
 		piece.releaseOnce(false)
 	}
 	c.pause.releaseNextStream()
 	c.reservation.Release()
-	c.server.mutex.Lock()
-	delete(c.server.connections, c)
-	c.server.probeConnections = slices.DeleteFunc(c.server.probeConnections, func(other *connection) bool { return other == c })
-	c.server.mutex.Unlock()
+	c.server.removeConnection(c)
 	return err
 }
 

@@ -1,7 +1,6 @@
 package rpc
 
 import (
-	"encoding/binary"
 	"errors"
 	"io"
 	"syscall"
@@ -12,8 +11,8 @@ import (
 )
 
 const (
-	readBufferBytes        = 32 << 10
-	frameHeaderBytes       = 9
+	readBufferBytes = 32 << 10
+	// maxPendingRefusalCount limits a connection's refused streams, which no pool covers.
 	maxPendingRefusalCount = 4
 	// ignoredStreamID is even, so no client can open it, and grpc-go discards its data.
 	ignoredStreamID = 2
@@ -24,14 +23,15 @@ const (
 // own it reads a frame only after it has handled the previous one, so frameReader
 // can charge each DATA frame to its stream before grpc-go allocates it.
 //
-// Only the transport's reader goroutine uses it.
+// Only the transport's reader goroutine uses it, apart from output.
 type frameReader struct {
 	*connection
+	output frameWriter
 	// unread is the rest of buffer, which is nil while the client is idle.
 	buffer *[readBufferBytes]byte
 	unread []byte
 	// header is the current frame's, and unreadHeader the part that grpc-go still lacks.
-	header       [frameHeaderBytes]byte
+	header       frameHeader
 	unreadHeader []byte
 	// readOffset is the number of bytes that were read.
 	readOffset int64
@@ -47,7 +47,7 @@ type frameReader struct {
 }
 
 func newFrameReader(connection *connection) *frameReader {
-	r := &frameReader{connection: connection, payloadBytes: len(http2.ClientPreface)}
+	r := &frameReader{connection: connection, output: frameWriter{connection: connection}, payloadBytes: len(http2.ClientPreface)}
 	if connection.Conn == connection.socket {
 		r.readSocket = func(descriptor uintptr) bool {
 			r.buffer = r.server.readBuffers.Get().(*[readBufferBytes]byte)
@@ -105,7 +105,7 @@ func (r *frameReader) Read(destination []byte) (int, error) {
 		r.unreadHeader = r.unreadHeader[count:]
 		return count, nil
 	}
-	count, err := r.readBuffered(destination[:min(len(destination), r.payloadBytes)])
+	count, err := r.readPayload(destination[:min(len(destination), r.payloadBytes)])
 	r.payloadBytes -= count
 	r.readOffset += int64(count)
 	if r.paddedStreamID != 0 && count > 0 {
@@ -116,30 +116,99 @@ func (r *frameReader) Read(destination []byte) (int, error) {
 	return count, err
 }
 
-func (r *frameReader) readHeader() error {
-	r.pause.releaseNextStream()
-	// A refused stream is charged to no pool, so its handler must run before many more arrive.
-	if r.refusalCount == maxPendingRefusalCount {
-		r.refusalCount = 0
-		r.yieldReader(r.server.ctx, r.server.refusedReaders, readBufferBytes)
+func (r *frameReader) Write(data []byte) (int, error) { return r.output.Write(data) }
+
+// readPayload relies on grpc-go to ask for the whole payload of a control frame at once.
+func (r *frameReader) readPayload(destination []byte) (int, error) {
+	if frameType := r.header.getType(); frameType != http2.FrameWindowUpdate && frameType != http2.FrameSettings {
+		return r.readBuffered(destination)
 	}
-	for filledCount := 0; filledCount < frameHeaderBytes; {
-		count, err := r.readBuffered(r.header[filledCount:])
-		if filledCount += count; err != nil && filledCount < frameHeaderBytes {
+	if err := r.readFull(destination); err != nil {
+		return 0, err
+	}
+	r.recordFlowControl(&r.header, destination)
+	return len(destination), nil
+}
+
+func (r *frameReader) readFull(destination []byte) error {
+	for len(destination) > 0 {
+		count, err := r.readBuffered(destination)
+		if destination = destination[count:]; err != nil && len(destination) > 0 {
 			return err
 		}
 	}
+	return nil
+}
+
+// finishFrame runs when grpc-go has handled the current frame.
+func (r *frameReader) finishFrame() {
+	r.pause.releaseNextStream()
+	if r.header.getType() == http2.FrameData {
+		r.resumeStream(r.header.getStreamID())
+	}
+	if r.refusalCount >= maxPendingRefusalCount {
+		r.refusalCount = 0
+		r.yieldReader(r.server.ctx, r.server.refusedReaders, readBufferBytes)
+	}
+}
+
+func (r *frameReader) readHeader() error {
+	r.finishFrame()
+	header := &r.header
+	if err := r.readFull(header[:]); err != nil {
+		return err
+	}
+	r.readFrameCount.Add(1)
+	r.requestSweep()
 	r.readOffset += frameHeaderBytes
-	r.unreadHeader, r.payloadBytes = r.header[:], int(binary.BigEndian.Uint32(r.header[:])>>8)
-	streamID := binary.BigEndian.Uint32(r.header[5:]) &^ (1 << 31)
-	switch frameType := http2.FrameType(r.header[3]); {
+	r.unreadHeader, r.payloadBytes = header[:], header.getPayloadBytes()
+	switch frameType, streamID := header.getType(), header.getStreamID(); {
 	case frameType == http2.FrameHeaders:
-		r.headersStreamID = streamID
+		r.lastHeaders = *header
+		r.waitForRefusals()
 		r.waitForStream()
-	case frameType == http2.FrameData && streamID != 0 && !r.admitData(streamID, r.payloadBytes):
-		binary.BigEndian.PutUint32(r.header[5:], ignoredStreamID)
-	case frameType == http2.FrameData && r.payloadBytes > 0 && http2.Flags(r.header[4]).Has(http2.FlagDataPadded):
+	case frameType == http2.FrameRSTStream:
+		r.recordReset(streamID)
+	case frameType == http2.FrameData && streamID != 0 && !r.admitData(header):
+		header.setStreamID(ignoredStreamID)
+	case frameType == http2.FrameData && r.payloadBytes > 0 && header.hasFlag(http2.FlagDataPadded):
 		r.paddedStreamID = streamID
 	}
 	return nil
+}
+
+func (c *connection) recordReset(streamID uint32) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	// This releases the charge of a goroutine that has yet to run.
+	if stream := c.streams[streamID]; stream != nil && stream.state == streamAdmitted {
+		c.refusalCount++
+	}
+	c.closeStreamLocked(streamID)
+}
+
+// refuseStream records that the stream of the current HEADERS frame has no reservation.
+func (c *connection) refuseStream() {
+	c.refusalCount++
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.addRefusedStreamLocked(c.lastHeaders.getStreamID())
+}
+
+func (c *connection) addRefusedStreamLocked(streamID uint32) {
+	if c.refusedStreams == nil {
+		c.refusedStreams = map[uint32]struct{}{}
+	}
+	c.refusedStreams[streamID] = struct{}{}
+}
+
+// waitForRefusals stops reading from a client that does not read its refusals. grpc-go would queue them without a limit.
+func (c *connection) waitForRefusals() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for len(c.refusedStreams) >= maxPendingRefusalCount && !c.isClosed {
+		c.mutex.Unlock()
+		<-c.readerWakeup
+		c.mutex.Lock()
+	}
 }

@@ -42,9 +42,13 @@ func (f fixture) dialRaw(t *testing.T) *rawClient { return newRawClient(t, f.dia
 
 func newRawClient(t *testing.T, connection net.Conn) *rawClient {
 	go func() { _, _ = io.Copy(io.Discard, connection) }()
+	return newUnreadClient(t, connection)
+}
+
+func newUnreadClient(t *testing.T, connection net.Conn) *rawClient {
 	_, err := io.WriteString(connection, http2.ClientPreface)
 	require.NoError(t, err)
-	client := &rawClient{Framer: http2.NewFramer(connection, nil), t: t, nextStreamID: 1}
+	client := &rawClient{Framer: http2.NewFramer(connection, connection), t: t, nextStreamID: 1}
 	require.NoError(t, client.WriteSettings())
 	return client
 }
@@ -74,7 +78,7 @@ func TestUnreadDataIsChargedAtItsRealSize(t *testing.T) {
 		require.NoError(t, client.WriteData(streamID, false, make([]byte, 1025)))
 	}
 	waitUntil(t, func() bool {
-		return pool.GetUsedBytes() == streamingStreamBytes+50*(4<<10+frameOverheadBytes)-coveredInputBytes
+		return pool.GetUsedBytes() == callBytes+50*(4<<10+frameOverheadBytes)-coveredInputBytes
 	})
 	require.NoError(t, client.WriteRSTStream(streamID, http2.ErrCodeCancel))
 	waitUntil(t, func() bool { return pool.GetUsedBytes() == 0 })
@@ -118,14 +122,15 @@ func TestPaddedFramesLeaveNoCharge(t *testing.T) {
 		require.NoError(t, client.WriteDataPadded(streamID, false, make([]byte, messageHeaderBytes), make([]byte, 200)))
 	}
 	<-done
-	require.EqualValues(t, streamingStreamBytes, server.plan.Writes.Streams.GetUsedBytes())
+	require.EqualValues(t, callBytes, server.plan.Writes.Streams.GetUsedBytes())
 }
 
 func TestWithheldRequestsHoldNoMessageMemoryAndTimeOut(t *testing.T) {
+	t.Parallel()
 	server := startServer(t, echoMessage)
 	pools := server.plan.Writes
 	client := server.dialRaw(t)
-	for range pools.Streams.GetLimitBytes() / streamingStreamBytes {
+	for range pools.Streams.GetLimitBytes() / callBytes {
 		require.NoError(t, client.WriteData(client.openStream(), false, binary.BigEndian.AppendUint32([]byte{0}, 40<<10)))
 	}
 	waitUntil(t, func() bool { return pools.Streams.GetStatus().RefusalCount > 0 })
@@ -143,10 +148,10 @@ func TestStreamThatExpiresBeforeItsHandlerIsReleased(t *testing.T) {
 	client.openStream("grpc-timeout", "0n")
 	client.openStream()
 	<-started
-	waitUntil(t, func() bool { return server.plan.Writes.Streams.GetUsedBytes() == streamingStreamBytes })
+	waitUntil(t, func() bool { return server.plan.Writes.Streams.GetUsedBytes() == callBytes })
 }
 
-func TestUnusedConnectionsGiveWayToNewOnes(t *testing.T) {
+func TestUnusedConnectionsAreClosedForNewOnes(t *testing.T) {
 	server := startServer(t, echoMessage)
 	pool := server.plan.Connections
 	most, _ := pool.TryReserve(0, pool.GetLimitBytes()-plaintextConnectionBytes)
@@ -174,13 +179,13 @@ func TestSilentConnectionsDoNotExcludeProbes(t *testing.T) {
 }
 
 func TestSelectIdleConnections(t *testing.T) {
-	usages := make([]connectionUsage, 3*idleCloseDivisor)
-	usages[1] = connectionUsage{idleDuration: time.Hour, isUsed: true}
-	usages[2] = connectionUsage{idleDuration: 10 * time.Second, isUsed: true}
-	usages[3] = connectionUsage{idleDuration: 5 * time.Second}
-	usages[4] = connectionUsage{idleDuration: 9 * time.Second}
-	require.Equal(t, []int{4, 3, 1}, selectIdleConnections(usages))
-	require.Equal(t, []int{4}, selectIdleConnections(usages[:5]))
+	candidates := make([]idleConnection, 3*idleCloseDivisor)
+	candidates[1] = idleConnection{idleDuration: time.Hour, isUsed: true}
+	candidates[2] = idleConnection{idleDuration: 10 * time.Second, isUsed: true}
+	candidates[3] = idleConnection{idleDuration: 5 * time.Second}
+	candidates[4] = idleConnection{idleDuration: 9 * time.Second}
+	require.Equal(t, []idleConnection{candidates[4], candidates[3], candidates[1]}, selectIdleConnections(candidates))
+	require.Equal(t, candidates[4:5], selectIdleConnections(candidates[:5]))
 }
 
 func TestDecodedStructureIsReserved(t *testing.T) {

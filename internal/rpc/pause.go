@@ -6,7 +6,6 @@ import (
 
 	"levee.example/levee/internal/budget"
 	"levee.example/levee/internal/socketio"
-	"levee.example/levee/internal/wait"
 )
 
 const (
@@ -16,8 +15,19 @@ const (
 	pauseCheckInterval = 10 * time.Millisecond
 	// socketOverheadFactor is the kernel's memory per byte in a receive queue.
 	socketOverheadFactor = 2
-	// inputReserveBytes is the room that a connection needs beyond a new call's own.
+	// inputReserveBytes of a connection's share are left for the DATA frames of its admitted calls.
 	inputReserveBytes = streamWindowBytes
+)
+
+// pauseRole is how pauseState counts a call.
+type pauseRole uint8
+
+const (
+	pauseUncounted pauseRole = iota
+	// pauseOpen is a call whose request has not begun to arrive, and pauseRunning one whose request has.
+	pauseOpen
+	pauseRunning
+	pauseRoleCount
 )
 
 // arrivalLog estimates how long the input of a connection has been in its socket.
@@ -46,20 +56,17 @@ func (l *arrivalLog) measureBacklog(now time.Time, readOffset int64, getUnreadBy
 // pauseState lets calls wait in their socket while their stream pool is full. There
 // a call costs only its encoding, and a refused one would be sent again at once.
 type pauseState struct {
-	// The next two fields belong to the reader. pools is the class whose calls
+	// The next two fields belong to the reader. method is of the class whose calls
 	// wait, or nil unless the connection's last call or an open one belongs to it.
-	pools    *budget.RequestPools
+	method   *servedMethod
 	arrivals arrivalLog
-	// nextStream, if not nil, holds unaryStreamBytes of pools.Streams for the stream of the current HEADERS frame.
+	// nextStream, if not nil, holds the charge of a call of method, for the stream of the current HEADERS frame.
 	nextStream atomic.Pointer[budget.Reservation]
 
 	// The fields below are protected by connection.mutex.
-	// runningCount counts the open calls of the class whose request has begun to arrive.
-	runningCount int
+	callCounts [pauseRoleCount]int
 	// largeReceiveCount counts the large messages that wait for their reservation or their data.
 	largeReceiveCount int
-	// released is not nil after the first pause. It is signaled when one of runningCount ends.
-	released wait.Signal
 }
 
 // waitForStream runs before a HEADERS frame is decoded, because grpc-go holds the
@@ -67,10 +74,7 @@ type pauseState struct {
 // call would be admitted, or must be refused.
 func (r *frameReader) waitForStream() {
 	state := &r.pause
-	if state.pools == nil {
-		return
-	}
-	for r.shouldPause() {
+	for state.method != nil && r.shouldPause() {
 		frameOffset, bufferedBytes := r.getInputPosition()
 		delay, unreadBytes := state.arrivals.measureBacklog(time.Now(), frameOffset, func() int64 {
 			return bufferedBytes + getQueuedBytes(r.rawSocket, queryReceiveQueue)
@@ -78,12 +82,12 @@ func (r *frameReader) waitForStream() {
 		if delay >= maxPauseDelay || r.server.ctx.Err() != nil {
 			return
 		}
-		input, isReserved := state.pools.PausedInput.TryReserve(r.clientID, readBufferBytes+socketOverheadFactor*unreadBytes)
+		input, isReserved := state.method.Pools.PausedInput.TryReserve(r.clientID, readBufferBytes+socketOverheadFactor*unreadBytes)
 		if !isReserved {
 			return
 		}
 		select {
-		case <-state.released:
+		case <-r.readerWakeup:
 		case <-time.After(pauseCheckInterval):
 		}
 		input.Release()
@@ -103,22 +107,25 @@ func (r *frameReader) getInputPosition() (frameOffset, bufferedBytes int64) {
 // shouldPause tries to reserve nextStream. It returns false after a success, and
 // if the connection's open calls need further frames before they can end.
 func (c *connection) shouldPause() bool {
-	state, pool := &c.pause, c.pause.pools.Streams
+	state, pool := &c.pause, c.pause.method.Pools.Streams
+	reservation, sizeBytes := pool.NewReservation(c.clientID), streamBytes+state.method.getRunningBytes()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.isClosed {
+	// Only a connection with many calls can be near its share, so the others save the second call of the ledger.
+	var extraBytes int64
+	if int64(state.callCounts[pauseRunning])*sizeBytes > inputReserveBytes {
+		extraBytes = inputReserveBytes
+	}
+	if c.reserveOrPreemptLocked(pool, func() bool { return c.isClosed || reservation.TryGrow(sizeBytes+extraBytes) }) {
+		if extraBytes > 0 {
+			reservation.Shrink(sizeBytes)
+		}
+		if state.nextStream.Store(reservation); c.isClosed {
+			state.releaseNextStream()
+		}
 		return false
 	}
-	// The surplus stays available for the DATA frames of admitted calls.
-	if reservation, isReserved := pool.TryReserve(c.clientID, unaryStreamBytes+inputReserveBytes); isReserved {
-		reservation.Shrink(unaryStreamBytes)
-		state.nextStream.Store(reservation)
-		return false
-	}
-	if state.released == nil {
-		state.released = wait.NewSignal()
-	}
-	return state.largeReceiveCount == 0 && (state.runningCount > 0 || c.heldBytes[pool] == 0)
+	return state.largeReceiveCount == 0 && (state.callCounts[pauseRunning] > 0 || state.callCounts[pauseOpen] == 0)
 }
 
 // releaseNextStream returns the reservation of a HEADERS frame that has opened no call of the class.
@@ -127,33 +134,33 @@ func (s *pauseState) releaseNextStream() { s.nextStream.Swap(nil).Release() }
 // canPause reports whether calls of the method wait in their socket.
 func (m *Method) canPause() bool { return m.Kind == Unary && m.Pools.PausedInput != nil }
 
-// takeNextStreamLocked gives the stream the reservation for which its reader has waited, if any.
+// takeNextStreamLocked gives the stream the reservation for which its reader has waited, or an empty one.
 func (s *Stream) takeNextStreamLocked() {
-	connection, state := s.connection, &s.connection.pause
+	state := &s.connection.pause
 	switch {
 	case s.method.canPause():
-		state.pools = &s.method.Pools
-		if reservation := state.nextStream.Swap(nil); reservation != nil {
-			s.reservation, s.reservedBytes = reservation, unaryStreamBytes
-			connection.heldBytes[state.pools.Streams] += unaryStreamBytes
+		state.method = s.method
+		s.setPauseRoleLocked(pauseOpen)
+		if s.memory.reservation = state.nextStream.Swap(nil); s.memory.reservation != nil {
+			s.memory.reservedBytes = streamBytes + s.method.getRunningBytes()
+			return
 		}
-	case state.pools != nil && connection.heldBytes[state.pools.Streams] == 0:
-		state.pools = nil
+	case state.callCounts[pauseOpen]+state.callCounts[pauseRunning] == 0:
+		state.method = nil
 	}
+	s.memory.reservation = s.method.Pools.Streams.NewReservation(s.connection.clientID)
 }
 
-// setRunningLocked counts the stream in pauseState.runningCount.
-func (s *Stream) setRunningLocked(isRunning bool) {
-	if s.input.isRunning == isRunning || !s.method.canPause() {
+func (s *Stream) setPauseRoleLocked(role pauseRole) {
+	if s.input.pauseRole == role || !s.method.canPause() {
 		return
 	}
-	state := &s.connection.pause
-	if s.input.isRunning = isRunning; isRunning {
-		state.runningCount++
-		return
+	counts := &s.connection.pause.callCounts
+	counts[s.input.pauseRole]--
+	counts[role]++
+	if s.input.pauseRole = role; role == pauseUncounted {
+		s.connection.readerWakeup.Notify()
 	}
-	state.runningCount--
-	state.released.Notify()
 }
 
 func (c *connection) addLargeReceives(count int) {

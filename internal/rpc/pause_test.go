@@ -11,8 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/net/http2"
 	"google.golang.org/protobuf/types/known/wrapperspb"
-
-	"levee.example/levee/internal/budget"
 )
 
 // startBlockedCalls fills the stream pool through one connection, with calls that end when unblock is closed.
@@ -27,9 +25,9 @@ func startBlockedCalls(t *testing.T, unblock <-chan struct{}) (server fixture, c
 		return echoMessage(stream)
 	})
 	client, pool := server.dialRaw(t), server.plan.Writes.Streams
-	admittedCount = int((pool.GetLimitBytes() - inputReserveBytes) / 2 / unaryStreamBytes)
+	admittedCount = int((pool.GetLimitBytes() - inputReserveBytes) / 2 / callBytes)
 	client.sendBlockingCalls(admittedCount)
-	waitUntil(t, func() bool { return pool.GetUsedBytes() == int64(admittedCount)*unaryStreamBytes })
+	waitUntil(t, func() bool { return pool.GetUsedBytes() == int64(admittedCount)*callBytes })
 	return server, client, admittedCount
 }
 
@@ -58,7 +56,7 @@ func TestWaitingCallsAreRefusedAfterTheMaximumDelay(t *testing.T) {
 	// With one maxPauseDelay for each call, this would exceed testTimeout.
 	waitUntil(t, func() bool {
 		status := pool.GetStatus()
-		return status.UsedBytes/unaryStreamBytes+int64(status.RefusalCount) == int64(2*admittedCount)
+		return status.UsedBytes/callBytes+int64(status.RefusalCount) == int64(2*admittedCount)
 	})
 	require.GreaterOrEqual(t, time.Since(startTime), maxPauseDelay)
 }
@@ -93,16 +91,16 @@ func TestReaderPausesOnlyIfThatCanHelp(t *testing.T) {
 	pools := server.plan.Writes
 	everything, _ := pools.Streams.TryReserve(0, pools.Streams.GetLimitBytes())
 	defer everything.Release()
-	shouldPause := func(heldBytes int64, runningCount, largeReceiveCount int) bool {
-		return (&connection{
-			heldBytes: map[*budget.Pool]int64{pools.Streams: heldBytes},
-			pause:     pauseState{pools: &pools, runningCount: runningCount, largeReceiveCount: largeReceiveCount},
-		}).shouldPause()
+	shouldPause := func(openCount, runningCount, largeReceiveCount int) bool {
+		return (&connection{server: server.server, pause: pauseState{
+			method: server.server.methodsByName[methodName], largeReceiveCount: largeReceiveCount,
+			callCounts: [...]int{pauseOpen: openCount, pauseRunning: runningCount},
+		}}).shouldPause()
 	}
 	require.True(t, shouldPause(0, 0, 0))
-	require.True(t, shouldPause(unaryStreamBytes, 1, 0))
-	require.False(t, shouldPause(unaryStreamBytes, 0, 0), "the request of the only open call follows the HEADERS frame")
-	require.False(t, shouldPause(unaryStreamBytes, 1, 1), "a large message holds memory that other connections wait for")
+	require.True(t, shouldPause(0, 1, 0))
+	require.False(t, shouldPause(1, 0, 0), "the request of the only open call follows the HEADERS frame")
+	require.False(t, shouldPause(0, 1, 1), "a large message holds memory that other connections wait for")
 }
 
 func TestArrivalLogMeasuresEachFramesOwnDelay(t *testing.T) {

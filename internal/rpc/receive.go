@@ -1,8 +1,11 @@
 package rpc
 
 import (
+	"cmp"
 	"encoding/binary"
+	"errors"
 	"fmt"
+	"io"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -16,12 +19,12 @@ import (
 const (
 	// frameOverheadBytes is the memory of a buffered frame, apart from its data.
 	frameOverheadBytes = 64
-	// coveredInputBytes of buffered frames are part of a stream's fixed cost.
-	coveredInputBytes = 5 << 10
+	// coveredInputBytes of buffered frames are part of a running handler's charge,
+	// and coveredIdleInputBytes part of an idle stream's.
+	coveredInputBytes     = 5 << 10
+	coveredIdleInputBytes = 512
 	// receiveTimeout limits the wait for a request that the client has announced.
-	// pressureReceiveTimeout replaces it while the stream's pool is nearly full.
-	receiveTimeout         = 10 * time.Second
-	pressureReceiveTimeout = 2 * time.Second
+	receiveTimeout = 10 * time.Second
 )
 
 // streamInput is the state of a stream's received data, under connection.mutex.
@@ -30,10 +33,13 @@ type streamInput struct {
 	unreadBytes, bufferBytes int64
 	// prepaidBytes of bufferBytes are covered by the reservation of the message being read.
 	prepaidBytes int64
-	// waitStartSweep is the sweep since which the client owes a request, or zero.
-	waitStartSweep int64
-	// isRunning is true while pauseState.runningCount includes the stream.
-	isRunning bool
+	// waitStartTime is the running time since which the member waits for a request, or zero.
+	waitStartTime time.Duration
+	// hasRequest is set when Receive returns a message.
+	hasRequest bool
+	// hasUnreadEnd is true from the client's half-close until Receive returns io.EOF.
+	hasUnreadEnd bool
+	pauseRole    pauseRole
 	// refusal, once set, discards all further data and fails Receive.
 	refusal error
 }
@@ -51,19 +57,22 @@ func computeFrameCostBytes(sizeBytes int) int64 {
 }
 
 // admitData charges a DATA frame to its stream, and reports false if the frame must be discarded.
-func (c *connection) admitData(streamID uint32, sizeBytes int) bool {
+func (c *connection) admitData(header *frameHeader) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	s := c.streams[streamID]
-	if s == nil || s.input.refusal != nil || !s.drainProgressTime.IsZero() {
+	s, sizeBytes := c.streams[header.getStreamID()], header.getPayloadBytes()
+	if s == nil || s.input.refusal != nil || s.state == streamFinished {
 		// An empty frame may half-close the stream, which spares the client a reset.
 		return sizeBytes == 0 && (s == nil || s.input.refusal == nil)
 	}
+	s.input.hasUnreadEnd = header.isLastOfSender()
 	if sizeBytes > 0 {
-		s.setRunningLocked(true)
+		s.setPauseRoleLocked(pauseRunning)
 		s.input.unreadBytes += int64(sizeBytes)
 		s.input.bufferBytes += computeFrameCostBytes(sizeBytes)
-		s.chargeInputLocked()
+		if pool := s.method.Pools.Streams; !c.reserveOrPreemptLocked(pool, s.updateChargeLocked) {
+			s.refuseInputLocked(pool.Refuse(computeFrameCostBytes(sizeBytes)))
+		}
 	}
 	return s.input.refusal == nil
 }
@@ -76,13 +85,6 @@ func (c *connection) removePadding(streamID uint32, sizeBytes int64) {
 	}
 }
 
-func (s *Stream) chargeInputLocked() {
-	sizeBytes := s.fixedBytes + max(0, s.input.bufferBytes-s.input.prepaidBytes-coveredInputBytes)
-	if addedBytes := sizeBytes - s.reservedBytes; !s.resizeReservationLocked(sizeBytes) {
-		s.refuseInputLocked(s.method.Pools.Streams.Refuse(addedBytes))
-	}
-}
-
 func (s *Stream) refuseInputLocked(refusal error) {
 	if s.input.refusal == nil {
 		s.input.refusal = refusal
@@ -90,13 +92,22 @@ func (s *Stream) refuseInputLocked(refusal error) {
 	}
 }
 
-func (s *Stream) enforceReceiveTimeoutLocked() {
-	if s.input.waitStartSweep == 0 {
-		return
+func (s *Stream) startReceiveTimeoutLocked() {
+	s.input.waitStartTime = s.connection.server.getRunningTime()
+	s.connection.requestSweep()
+}
+
+// getWaitDurationLocked returns the whole sweep intervals for which the client has withheld a request.
+func (s *Stream) getWaitDurationLocked() time.Duration {
+	if s.input.waitStartTime == 0 {
+		return 0
 	}
-	waitDuration := time.Duration(s.connection.server.sweepCount.Load()-s.input.waitStartSweep) * sweepInterval
-	if waitDuration > receiveTimeout || waitDuration > pressureReceiveTimeout && s.method.Pools.Streams.IsContended() {
-		s.refuseInputLocked(fmt.Errorf("%w: the request did not arrive in %s", budget.ErrExhausted, waitDuration))
+	return max(0, s.connection.server.getRunningTime()-s.input.waitStartTime-sweepInterval)
+}
+
+func (s *Stream) enforceReceiveTimeoutLocked() {
+	if s.getWaitDurationLocked() >= receiveTimeout {
+		s.refuseInputLocked(fmt.Errorf("%w: the request did not arrive in %s", budget.ErrExhausted, receiveTimeout))
 	}
 }
 
@@ -104,26 +115,24 @@ func (s *Stream) enforceReceiveTimeoutLocked() {
 func (s *Stream) setWaiting(isWaiting bool, prepaidBytes int64) {
 	s.connection.mutex.Lock()
 	defer s.connection.mutex.Unlock()
-	s.input.waitStartSweep, s.input.prepaidBytes = 0, prepaidBytes
+	s.input.waitStartTime, s.input.prepaidBytes = 0, prepaidBytes
 	if isWaiting {
-		s.input.waitStartSweep = s.connection.server.sweepCount.Load()
+		s.startReceiveTimeoutLocked()
 	}
-	s.chargeInputLocked()
+	s.updateChargeLocked()
 }
 
-// endReceive releases the frames of the sizeBytes that were read, and returns the refusal that caused err, or else err.
+// endReceive releases the frames of the sizeBytes that were read, and returns the stream's refusal, or else err.
 func (s *Stream) endReceive(sizeBytes int64, err error) error {
 	s.connection.mutex.Lock()
 	defer s.connection.mutex.Unlock()
 	input := &s.input
-	input.waitStartSweep = 0
-	if err == nil {
+	input.waitStartTime = 0
+	input.hasUnreadEnd = input.hasUnreadEnd && !errors.Is(err, io.EOF)
+	if err = cmp.Or(input.refusal, err); err == nil {
 		input.bufferBytes -= input.bufferBytes * sizeBytes / max(input.unreadBytes, sizeBytes)
-		input.unreadBytes, input.prepaidBytes = input.unreadBytes-sizeBytes, 0
-		s.chargeInputLocked()
-	}
-	if err != nil && input.refusal != nil {
-		return input.refusal
+		input.unreadBytes, input.prepaidBytes, input.hasRequest = input.unreadBytes-sizeBytes, 0, true
+		s.updateChargeLocked()
 	}
 	return err
 }
@@ -189,10 +198,10 @@ func (s *Stream) readMessage(sizeBytes int64, message proto.Message) (reservatio
 	if requiredBytes > budget.SmallMessageBytes {
 		pool = pools.LargeMessages
 	}
-	switch {
-	case requiredBytes > s.connection.server.options.Plan.MaxDecodedRequestBytes:
+	switch limitBytes := s.connection.server.options.Plan.MaxDecodedRequestBytes; {
+	case requiredBytes > limitBytes:
 		return reservation, status.Errorf(codes.InvalidArgument,
-			"levee: the request has too many or too deeply nested operations to decode in %d bytes", s.connection.server.options.Plan.MaxDecodedRequestBytes)
+			"levee: the request has too many or too deeply nested operations to decode in %d bytes", limitBytes)
 	case reservation != nil:
 		// Waiting while holding a part of the pool could deadlock.
 		if structureBytes > 0 && !reservation.TryGrow(structureBytes) {

@@ -28,6 +28,7 @@ import (
 const (
 	methodName      = "/test.Service/Call"
 	maxMessageBytes = 1 << 20
+	callBytes       = streamBytes + handlerBytes + smallStackBytes
 	testTimeout     = 30 * time.Second
 )
 
@@ -48,16 +49,19 @@ func startServerOfKind(t *testing.T, kind MethodKind, tlsConfig *tls.Config, han
 	// These pools have fixed sizes, so that a test can fill them.
 	plan.Connections, plan.ProbeConnections = budget.NewPool("connections", 32<<20), budget.NewPool("probe_connections", 640<<10)
 	plan.Writes.Streams, plan.Writes.LargeMessages = budget.NewPool("streams", 4<<20), budget.NewPool("large_messages", plan.MaxDecodedRequestBytes)
+	plan.Writes.Responses = plan.AddPool("responses", budget.Transient, 4<<20, 0)
 	server := NewServer(Options{
 		Plan: plan, MaxMessageBytes: maxMessageBytes, Logger: slog.New(slog.DiscardHandler),
-		HTTPHandler: http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { writer.WriteHeader(http.StatusTeapot) }),
+		StallTimeout: time.Second,
 	}, []Method{{FullName: methodName, Kind: kind, Pools: plan.Writes, Handle: handle}})
 	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	require.NoError(t, err)
-	server.Serve(listener, tlsConfig)
+	server.Serve(listener, Endpoint{TLSConfig: tlsConfig, ServesGRPC: true, HTTPHandler: http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		writer.WriteHeader(http.StatusTeapot)
+	})})
 	t.Cleanup(func() {
 		server.Stop(t.Context())
-		for _, pool := range plan.GetPools() {
+		for _, pool := range append(plan.GetPools(), plan.Connections, plan.ProbeConnections, plan.Writes.Streams, plan.Writes.LargeMessages) {
 			waitUntil(t, func() bool { return pool.GetUsedBytes() == 0 })
 		}
 	})
@@ -98,7 +102,7 @@ func writeValue(stream *Stream, piece []byte, pieceCount int, release func(bool)
 	prefix := protowire.AppendVarint([]byte{0x0a}, uint64(len(piece)*pieceCount))
 	stream.BeginMessage(len(prefix) + len(piece)*pieceCount)
 	for range pieceCount {
-		if err := stream.Write([][]byte{prefix, piece}, release); err != nil {
+		if err := stream.WritePiece([][]byte{prefix, piece}, nil, release); err != nil {
 			return err
 		}
 		prefix = nil
@@ -129,7 +133,7 @@ func TestRequestWaitsForItsReservation(t *testing.T) {
 	}()
 	waitUntil(t, pool.HasWaiters)
 	waitUntil(t, func() bool {
-		return server.plan.Writes.Streams.GetUsedBytes() > streamingStreamBytes+streamWindowBytes-coveredInputBytes
+		return server.plan.Writes.Streams.GetUsedBytes() > callBytes+streamWindowBytes-coveredInputBytes
 	})
 	require.NoError(t, client.Invoke(t.Context(), methodName, wrapperspb.Bytes(make([]byte, 10<<10)), &wrapperspb.BytesValue{}), "a small request does not wait")
 	everything.Release()
@@ -183,7 +187,7 @@ func TestInterruptDeliversWrittenMessagesAndThenTheStatus(t *testing.T) {
 func TestTruncatedMessageIsUnavailable(t *testing.T) {
 	server := startServer(t, func(stream *Stream) error {
 		stream.BeginMessage(100)
-		return errors.Join(stream.Write([][]byte{make([]byte, 50)}, nil), context.Canceled)
+		return errors.Join(stream.WritePiece([][]byte{make([]byte, 50)}, nil, nil), context.Canceled)
 	})
 	err := openStream(t.Context(), t, server.dial(t)).RecvMsg(&wrapperspb.BytesValue{})
 	require.Equal(t, codes.Unavailable, status.Code(err), err)
@@ -257,17 +261,19 @@ func TestHalfCloseEndsOnlyTheRequests(t *testing.T) {
 	require.True(t, response.Value)
 }
 
-func TestSelectConnectionsToClose(t *testing.T) {
-	usages := []connectionUsage{
-		{socketBytes: 100},
-		{socketBytes: 100, stallDuration: time.Second},
-		{socketBytes: 100, stallDuration: time.Minute},
-		{drainDuration: time.Minute},
-		{drainDuration: time.Hour},
+func TestPaddingCompletesAMessage(t *testing.T) {
+	sizes := []int{2, 3, 6, 7, 129, 134, 1 << 20}
+	server := startServer(t, func(stream *Stream) (err error) {
+		for _, sizeBytes := range sizes {
+			stream.BeginMessage(sizeBytes)
+			err = errors.Join(err, stream.WritePadding(int64(sizeBytes)))
+		}
+		return err
+	})
+	stream := openStream(t.Context(), t, server.dial(t))
+	for _, sizeBytes := range sizes {
+		var response wrapperspb.BytesValue
+		require.NoError(t, stream.RecvMsg(&response))
+		require.Len(t, response.ProtoReflect().GetUnknown(), sizeBytes)
 	}
-	require.Equal(t, []int{4}, selectConnectionsToClose(usages, 300))
-	require.Equal(t, []int{4, 2}, selectConnectionsToClose(usages, 250))
-	require.Equal(t, []int{4, 2, 1}, selectConnectionsToClose(usages, 0), "a connection that makes progress stays open")
-	usages[3].pressureDrainDuration = time.Minute
-	require.Equal(t, []int{3, 4}, selectConnectionsToClose(usages, 300))
 }

@@ -7,22 +7,39 @@ import (
 	"math"
 	"reflect"
 	"sync/atomic"
-	"time"
 
 	"google.golang.org/grpc/mem"
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
+
+	"levee.example/levee/internal/budget"
+	"levee.example/levee/internal/wait"
 )
 
-// MaxResponseBytes is the size of the largest message that a gRPC client accepts.
-const MaxResponseBytes = math.MaxInt32
+const (
+	// MaxResponseBytes is the size of the largest message that a gRPC client accepts.
+	MaxResponseBytes = math.MaxInt32
+	// maxQueuedBytes is below grpc-go's write quota, so a write to a writable stream does not block.
+	maxQueuedBytes = 32 << 10
+	// maxUnreservedBytes is the size of a piece that the stream's own charge covers.
+	maxUnreservedBytes = 1 << 10
+	// pieceOverheadBytes is the memory of a queued piece, apart from its data.
+	pieceOverheadBytes = 384
+	// paddingField is a field number that no response has.
+	paddingField = 15
+)
 
-// piece is the bytes of one Write. It travels to the transport as an empty
+// zeros is never written, so it takes no physical memory.
+var zeros [256 << 10]byte
+
+// piece is the bytes of one WritePiece. It travels to the transport as an empty
 // buffer after them, so its last Free means that they have all been copied out.
 type piece struct {
 	mem.SliceBuffer
 	stream         *Stream
 	sizeBytes      int64
-	release        func(isReusable bool)
+	reservation    *budget.Reservation
+	recycle        func(isReusable bool)
 	referenceCount atomic.Int32
 	isFinished     atomic.Bool
 	// next and previous link the stream's unfinished pieces, under connection.mutex.
@@ -42,9 +59,17 @@ func (p *piece) releaseOnce(isReusable bool) {
 	if p.isFinished.Swap(true) {
 		return
 	}
-	if p.release != nil {
-		p.release(isReusable)
+	if p.recycle != nil {
+		p.recycle(isReusable)
 	}
+	p.reservation.Release()
+	for _, notify := range p.unlinkPiece() {
+		notify()
+	}
+}
+
+// unlinkPiece returns the NotifyWritable functions that are due.
+func (p *piece) unlinkPiece() (callbacks []func()) {
 	stream := p.stream
 	stream.connection.mutex.Lock()
 	defer stream.connection.mutex.Unlock()
@@ -57,28 +82,60 @@ func (p *piece) releaseOnce(isReusable bool) {
 		p.next.previous = p.previous
 	}
 	stream.queuedBytes -= p.sizeBytes
-	if stream.drained != nil {
-		close(stream.drained)
-		stream.drained = nil
+	stream.connection.queuedBytes.Add(-p.sizeBytes)
+	if stream.queuedBytes <= maxQueuedBytes {
+		callbacks, stream.writableCallbacks = stream.writableCallbacks, nil
+		stream.writable.Notify()
 	}
-	if !stream.drainProgressTime.IsZero() {
-		stream.drainProgressTime = time.Now()
-		stream.releaseIfDrainedLocked()
-	}
+	stream.releaseIfDrainedLocked()
+	return callbacks
 }
 
-// Send writes one small message. Only the stream's fixed cost covers its bytes.
+// Send reserves and writes one message.
 func (s *Stream) Send(message proto.Message) error {
-	encoded, err := proto.Marshal(message)
+	sizeBytes := proto.Size(message)
+	reservation, err := s.ReservePiece(int64(sizeBytes) + pieceOverheadBytes)
 	if err != nil {
+		return err
+	}
+	encoded, err := proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(make([]byte, 0, sizeBytes), message)
+	if err != nil {
+		reservation.Release()
 		return fmt.Errorf("marshal %T: %w", message, err)
 	}
 	s.BeginMessage(len(encoded))
-	return s.Write([][]byte{encoded}, nil)
+	return s.WritePiece([][]byte{encoded}, reservation, nil)
+}
+
+// ReservePiece waits until the stream is writable, and then for sizeBytes of RequestPools.Responses.
+// It has no timeout: a client waits for its own reading, and the stall rule ends those that
+// keep it waiting. The reservation is nil if the stream's own charge covers the piece.
+func (s *Stream) ReservePiece(sizeBytes int64) (*budget.Reservation, error) {
+	queuedBytes := s.GetQueuedBytes()
+	if queuedBytes == 0 && sizeBytes <= maxUnreservedBytes {
+		return nil, nil
+	}
+	if queuedBytes > maxQueuedBytes {
+		if err := s.WaitWritable(s.ctx); err != nil {
+			return nil, err
+		}
+	}
+	return s.method.Pools.Responses.ReserveWithoutTimeout(s.ctx, s.GetClientID(), sizeBytes)
+}
+
+// TryReservePiece reports false where ReservePiece would wait.
+func (s *Stream) TryReservePiece(sizeBytes int64) (*budget.Reservation, bool) {
+	switch queuedBytes := s.GetQueuedBytes(); {
+	case queuedBytes == 0 && sizeBytes <= maxUnreservedBytes:
+		return nil, true
+	case queuedBytes > maxQueuedBytes:
+		return nil, false
+	}
+	return s.method.Pools.Responses.TryReserve(s.GetClientID(), sizeBytes)
 }
 
 // BeginMessage starts a message of at most MaxResponseBytes. The following
-// Write calls, at least one, must supply exactly sizeBytes. If the handler returns
+// writes, at least one, must supply exactly sizeBytes. If the handler returns
 // after only some of them, the connection is closed.
 func (s *Stream) BeginMessage(sizeBytes int) {
 	if s.unwrittenBytes != 0 || sizeBytes > MaxResponseBytes {
@@ -88,16 +145,20 @@ func (s *Stream) BeginMessage(sizeBytes int) {
 	s.unwrittenBytes = sizeBytes
 }
 
-// Write gives the next bytes of the current message to the transport, without
-// copying them. It blocks while 64 KiB or more are queued. After an error, none
-// of the bytes are sent and every later Write fails.
+// Write is WritePiece without a reservation.
+func (s *Stream) Write(buffers [][]byte, recycle func(isReusable bool)) error {
+	return s.WritePiece(buffers, nil, recycle)
+}
+
+// WritePiece gives the next bytes of the current message to the transport, without
+// copying them. It blocks only if the stream is not writable. After an error, none
+// of the bytes are sent and every later write fails.
 //
-// release may be nil. It runs exactly once, also after an error, on any
-// goroutine, and must not block. If isReusable is false the transport may still
-// read the buffers, so they must be left to the garbage collector. The outer
-// slice is not retained.
-func (s *Stream) Write(buffers [][]byte, release func(isReusable bool)) error {
-	marker := &piece{stream: s, release: release}
+// When the bytes have left, also after an error, reservation is released and recycle runs, on any
+// goroutine. Both may be nil. recycle must not block. If isReusable is false the transport may still
+// read the buffers, so they must be left to the garbage collector. The outer slice is not retained.
+func (s *Stream) WritePiece(buffers [][]byte, reservation *budget.Reservation, recycle func(isReusable bool)) error {
+	marker := &piece{stream: s, reservation: reservation, recycle: recycle}
 	marker.Ref()
 	defer marker.Free()
 	data := make(mem.BufferSlice, 0, len(buffers)+1)
@@ -114,6 +175,7 @@ func (s *Stream) Write(buffers [][]byte, release func(isReusable bool)) error {
 	if !s.enqueueMarker(marker) {
 		s.cancel()
 	}
+	s.connection.requestSweep()
 	err := s.ctx.Err()
 	if err == nil {
 		err = writeToTransport(s.transport, s.sendHeader, append(data, marker))
@@ -134,6 +196,24 @@ func (s *Stream) Write(buffers [][]byte, release func(isReusable bool)) error {
 	return nil
 }
 
+// WritePadding writes sizeBytes, at least 2, of fields that a protobuf decoder skips. It completes
+// a message whose content can no longer be read, because a client reports a status only after a whole message.
+func (s *Stream) WritePadding(sizeBytes int64) error {
+	// A length may have leading zeros, which makes the size of the prefix independent of it.
+	lengthBytes := min(sizeBytes-1, binary.MaxVarintLen32)
+	sizeBytes -= 1 + lengthBytes
+	prefix := protowire.AppendTag(nil, paddingField, protowire.BytesType)
+	for index := range lengthBytes {
+		prefix = append(prefix, byte(sizeBytes>>(7*index))|0x80)
+	}
+	prefix[lengthBytes] &^= 0x80
+	err := s.WritePiece([][]byte{prefix}, nil, nil)
+	for ; sizeBytes > 0 && err == nil; sizeBytes -= int64(len(zeros)) {
+		err = s.WritePiece([][]byte{zeros[:min(sizeBytes, int64(len(zeros)))]}, nil, nil)
+	}
+	return err
+}
+
 // enqueueMarker links a piece into the stream, and reports whether the connection is open.
 func (s *Stream) enqueueMarker(marker *piece) bool {
 	s.connection.mutex.Lock()
@@ -142,7 +222,8 @@ func (s *Stream) enqueueMarker(marker *piece) bool {
 		marker.next.previous = marker
 	}
 	s.firstPiece = marker
-	s.queuedBytes += marker.sizeBytes
+	s.queuedBytes, s.hasResponse = s.queuedBytes+marker.sizeBytes, true
+	s.connection.queuedBytes.Add(marker.sizeBytes)
 	return !s.connection.isClosed
 }
 
@@ -153,21 +234,37 @@ func (s *Stream) GetQueuedBytes() int64 {
 	return s.queuedBytes
 }
 
-// WaitQueuedAtMost waits until GetQueuedBytes is at most sizeBytes, or until ctx or the stream ends.
-func (s *Stream) WaitQueuedAtMost(ctx context.Context, sizeBytes int64) error {
+// IsWritable reports whether the transport has taken enough of the earlier pieces for the next one.
+func (s *Stream) IsWritable() bool { return s.GetQueuedBytes() <= maxQueuedBytes }
+
+// NotifyWritable calls notify once, on any goroutine, as soon as the stream is
+// writable. The end of its connection makes it so. notify must not block.
+func (s *Stream) NotifyWritable(notify func()) {
+	s.connection.mutex.Lock()
+	isWritable := s.queuedBytes <= maxQueuedBytes
+	if !isWritable {
+		s.writableCallbacks = append(s.writableCallbacks, notify)
+	}
+	s.connection.mutex.Unlock()
+	if isWritable {
+		notify()
+	}
+}
+
+// WaitWritable waits until the stream is writable, or until ctx or the stream ends. Only the sending goroutine may call it.
+func (s *Stream) WaitWritable(ctx context.Context) error {
 	for {
 		s.connection.mutex.Lock()
-		if s.queuedBytes <= sizeBytes {
-			s.connection.mutex.Unlock()
+		isWritable := s.queuedBytes <= maxQueuedBytes
+		if !isWritable && s.writable == nil {
+			s.writable = wait.NewSignal()
+		}
+		s.connection.mutex.Unlock()
+		if isWritable {
 			return nil
 		}
-		if s.drained == nil {
-			s.drained = make(chan struct{})
-		}
-		drained := s.drained
-		s.connection.mutex.Unlock()
 		select {
-		case <-drained:
+		case <-s.writable:
 		case <-ctx.Done():
 			return ctx.Err()
 		case <-s.ctx.Done():
@@ -176,11 +273,14 @@ func (s *Stream) WaitQueuedAtMost(ctx context.Context, sizeBytes int64) error {
 	}
 }
 
+// WaitQueuedAtMost is WaitWritable.
+func (s *Stream) WaitQueuedAtMost(ctx context.Context, _ int64) error { return s.WaitWritable(ctx) }
+
 // transportWrite caches the transport's Write method. It can be called only by
 // reflection, because the type of its last parameter is internal to grpc-go.
 var transportWrite atomic.Pointer[reflect.Method]
 
-func writeToTransport(transport transportReader, header []byte, data mem.BufferSlice) error {
+func writeToTransport(transport transportStream, header []byte, data mem.BufferSlice) error {
 	method := transportWrite.Load()
 	if method == nil {
 		found, _ := reflect.TypeOf(transport).MethodByName("Write")

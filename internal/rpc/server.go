@@ -6,7 +6,6 @@
 package rpc
 
 import (
-	"cmp"
 	"context"
 	"log/slog"
 	"net"
@@ -17,10 +16,9 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/keepalive"
-	"google.golang.org/grpc/peer"
-	"google.golang.org/grpc/tap"
 
 	"levee.example/levee/internal/budget"
 )
@@ -31,6 +29,8 @@ const (
 	// connectionWindowBytes bounds no memory: grpc-go replenishes it on receipt.
 	connectionWindowBytes = 4 << 20
 	maxHeaderBytes        = 8 << 10
+	// headerTableBytes holds a client's constant headers. Its deadlines fill any table, at four times its nominal size.
+	headerTableBytes = 1 << 10
 )
 
 // Options configures a Server.
@@ -43,8 +43,8 @@ type Options struct {
 	// KeepaliveInterval is the idle time after which the server pings, and
 	// KeepaliveTimeout how long it then waits.
 	KeepaliveInterval, KeepaliveTimeout time.Duration
-	// HTTPHandler serves the connections that are not gRPC.
-	HTTPHandler http.Handler
+	// StallTimeout is how long a stream may be stalled while others need its connection's memory.
+	StallTimeout time.Duration
 	// GRPCReady, if not nil, delays the handshake of gRPC connections until it is closed.
 	GRPCReady <-chan struct{}
 	// RecordsLatency adds a latency histogram for each method.
@@ -69,7 +69,14 @@ type Method struct {
 	FullName string
 	Kind     MethodKind
 	Pools    budget.RequestPools
-	Handle   func(*Stream) error
+	// IsReadOnly lets a call be refused until its response begins.
+	IsReadOnly bool
+	// HasLargeStack is for a handler that reads the index.
+	HasLargeStack bool
+	// IsPrepaid adds one idle stream of a Bidirectional method to the charge of every connection. An
+	// admitted client can then always move that stream here from a member that has failed.
+	IsPrepaid bool
+	Handle    func(*Stream) error
 	// MapError, if set, converts the errors of Handle and the refusal of a stream to a gRPC status.
 	MapError func(error) error
 }
@@ -89,11 +96,22 @@ type Server struct {
 	goroutines sync.WaitGroup
 
 	methodsByName map[string]*servedMethod
-	// sweepCount is the clock of the timeouts that the sweeper enforces. It starts at 1.
-	sweepCount  atomic.Int64
-	readBuffers sync.Pool
+	// prepaidBytes is the part of a connection's charge for Method.IsPrepaid.
+	prepaidBytes     int64
+	preemptionQueues map[*budget.Pool]*preemptionQueue
+	sweepCount       atomic.Int64
+	readBuffers      sync.Pool
+	batchPools       batchPools
+	batchingCount    atomic.Int64
+	// hasRefusedConnection makes the next sweep close idle connections.
+	hasRefusedConnection atomic.Bool
+	refusalLog           rate.Sometimes
 	// handshakes delays new gRPC connections, and refusedReaders those whose streams are refused.
 	handshakes, refusedReaders yieldQueue
+
+	// sweepMutex protects connectionsToSweep. No other mutex is taken under it.
+	sweepMutex         sync.Mutex
+	connectionsToSweep []*connection
 
 	// mutex protects the fields below. It is never held with a connection's mutex.
 	mutex       sync.Mutex
@@ -119,24 +137,25 @@ func (m *servedMethod) endCall(startTime time.Time, err error) error {
 // NewServer starts a server for methods. It has no listener until Serve.
 func NewServer(options Options, methods []Method) *Server {
 	server := &Server{
-		options:       options,
-		grpcListener:  newHandoffListener(),
-		httpListener:  newHandoffListener(),
-		metrics:       newServerMetrics(options.Registerer, options.RecordsLatency),
-		connections:   map[*connection]struct{}{},
-		methodsByName: map[string]*servedMethod{},
-		httpServer:    NewHTTPServer(options.HTTPHandler, options.Logger),
+		options:          options,
+		grpcListener:     newHandoffListener(),
+		httpListener:     newHandoffListener(),
+		metrics:          newServerMetrics(options.Registerer, options.RecordsLatency),
+		connections:      map[*connection]struct{}{},
+		methodsByName:    map[string]*servedMethod{},
+		httpServer:       newHTTPServer(options.Logger),
+		refusalLog:       rate.Sometimes{Interval: time.Minute},
+		preemptionQueues: map[*budget.Pool]*preemptionQueue{},
 	}
 	server.ctx, server.cancel = context.WithCancel(context.Background())
-	server.sweepCount.Store(1)
 	server.handshakes, server.refusedReaders = newYieldQueue(), newYieldQueue()
-	yieldRepeatedRequests(server.httpServer)
 	server.readBuffers.New = func() any { return new([readBufferBytes]byte) }
 	server.grpcServer = grpc.NewServer(
 		grpc.InTapHandle(server.admitStream),
 		// frameReader does the buffering.
 		grpc.ReadBufferSize(0),
-		grpc.WriteBufferSize(options.Plan.SocketBufferBytes),
+		grpc.WriteBufferSize(transportBufferBytes),
+		grpc.HeaderTableSize(headerTableBytes),
 		grpc.StaticStreamWindowSize(streamWindowBytes),
 		grpc.StaticConnWindowSize(connectionWindowBytes),
 		grpc.MaxHeaderListSize(maxHeaderBytes),
@@ -149,6 +168,10 @@ func NewServer(options Options, methods []Method) *Server {
 	for _, method := range methods {
 		serviceName, methodName, _ := strings.Cut(method.FullName[1:], "/")
 		server.methodsByName[method.FullName] = &servedMethod{method, server.metrics.newMethodMetrics(method.Kind, serviceName, methodName)}
+		server.preemptionQueues[method.Pools.Streams] = &preemptionQueue{}
+		if method.IsPrepaid {
+			server.prepaidBytes += streamBytes
+		}
 		streamsByService[serviceName] = append(streamsByService[serviceName], grpc.StreamDesc{StreamName: methodName, Handler: handleStream})
 	}
 	for serviceName, streams := range streamsByService {
@@ -161,18 +184,6 @@ func NewServer(options Options, methods []Method) *Server {
 	return server
 }
 
-// NewHTTPServer returns an HTTP server whose clients cannot hold memory indefinitely.
-func NewHTTPServer(handler http.Handler, logger *slog.Logger) *http.Server {
-	return &http.Server{
-		Handler:        handler,
-		ReadTimeout:    handshakeTimeout,
-		WriteTimeout:   handshakeTimeout, // net/http/pprof adds the length of a profile.
-		IdleTimeout:    time.Minute,
-		MaxHeaderBytes: maxHeaderBytes,
-		ErrorLog:       slog.NewLogLogger(logger.Handler(), slog.LevelDebug),
-	}
-}
-
 // Stop closes the listeners and connections, and waits for the handlers. Calls
 // that are in progress have until ctx ends to finish.
 func (s *Server) Stop(ctx context.Context) {
@@ -182,41 +193,6 @@ func (s *Server) Stop(ctx context.Context) {
 	s.grpcServer.GracefulStop()
 	s.closeConnections()
 	s.goroutines.Wait()
-}
-
-type streamKey struct{}
-
-// admitStream runs on the connection's reader goroutine. The transport waits on the
-// context that it returns, so canceling that context unblocks reads and writes.
-//
-// It leaves refusals to the handler: after an error here, grpc-go never cancels
-// ctx, which then stays in memory until its deadline.
-func (s *Server) admitStream(ctx context.Context, info *tap.Info) (context.Context, error) {
-	client, _ := peer.FromContext(ctx)
-	connection, method := client.LocalAddr.(connectionAddress).connection, s.methodsByName[info.FullMethodName]
-	if method == nil {
-		connection.refusalCount++
-		return ctx, nil
-	}
-	stream := &Stream{
-		connection: connection, method: method, transportContext: ctx,
-		metadata: info.Header, startTime: method.metrics.recordStart(),
-	}
-	stream.ctx, stream.cancel = context.WithCancel(ctx)
-	if stream.openError = stream.reserveMemory(); stream.openError != nil {
-		connection.refusalCount++
-	}
-	return context.WithValue(stream.ctx, streamKey{}, stream), nil
-}
-
-func handleStream(_ any, grpcStream grpc.ServerStream) error {
-	stream := grpcStream.Context().Value(streamKey{}).(*Stream)
-	err := cmp.Or(stream.openError, context.Canceled)
-	if stream.openError == nil && stream.startHandler(grpc.ServerTransportStreamFromContext(grpcStream.Context())) {
-		err = stream.method.Handle(stream)
-		stream.finishHandler(err == nil)
-	}
-	return stream.method.endCall(stream.startTime, err)
 }
 
 func (s *Server) getConnections() []*connection {

@@ -1,31 +1,43 @@
 package rpc
 
 import (
+	"cmp"
 	"context"
+	"runtime"
 	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/peer"
+	"google.golang.org/grpc/status"
+	"google.golang.org/grpc/tap"
 
 	"levee.example/levee/internal/budget"
+	"levee.example/levee/internal/wait"
 )
 
-const (
-	messageHeaderBytes = 5
-	// The heap and stacks of an open stream, with coveredInputBytes and coveredMetadataBytes.
-	unaryStreamBytes     = 12 << 10
-	streamingStreamBytes = 24 << 10
-	coveredMetadataBytes = 1 << 10
-	// metadataValueBytes is the memory of one metadata value, apart from its text.
-	metadataValueBytes = 96
-)
+const messageHeaderBytes = 5
 
-// transportReader is the read side of grpc-go's transport stream.
-type transportReader interface {
+// transportStream is grpc-go's transport stream, without its Write method.
+type transportStream interface {
 	ReadMessageHeader(header []byte) error
 	Read(sizeBytes int) (mem.BufferSlice, error)
+	WriteStatus(result *status.Status) error
 }
+
+// streamState is the state of a stream's handler.
+type streamState uint8
+
+const (
+	// streamAdmitted precedes the handler's start.
+	streamAdmitted streamState = iota
+	streamRunning
+	// streamIdle is a stream in ServeRequests that has no goroutine.
+	streamIdle
+	// streamFinished follows the handler's end, and lasts until the stream's frames have left the transport.
+	streamFinished
+)
 
 // Stream is one RPC. One goroutine may receive while another sends. Neither may
 // continue after the handler has returned.
@@ -41,8 +53,13 @@ type Stream struct {
 	ctx              context.Context
 	cancel           context.CancelFunc
 	metadata         metadata.MD
-	transport        transportReader
+	transport        transportStream
 	receiveHeader    [messageHeaderBytes]byte
+
+	// The next three fields belong to the handler. See ServeRequests and InterruptAfter.
+	handleRequest func() error
+	finish        func(error) error
+	mapResult     func(error) error
 
 	// The next three fields belong to the sending goroutine. sendHeader precedes
 	// the next piece, and unwrittenBytes is what the current message still lacks.
@@ -52,109 +69,124 @@ type Stream struct {
 	isInsideMessage bool
 
 	// The fields below are protected by connection.mutex.
-	input streamInput
-	// reservation holds reservedBytes >= fixedBytes of the method's stream pool. The rest is for input.
-	reservation               *budget.Reservation
-	reservedBytes, fixedBytes int64
-	// isStarted is set when the handler starts, or when it no longer may.
-	isStarted   bool
+	state streamState
+	// isClosed is set when the transport has written the stream's last frame, or will write none.
+	isClosed bool
+	// hasResponse is set by the first write.
+	hasResponse bool
+	input       streamInput
+	memory      streamMemory
+	flow        streamFlow
 	firstPiece  *piece
 	queuedBytes int64
-	// drained, if not nil, is closed when queuedBytes decreases.
-	drained chan struct{}
-	// drainProgressTime is zero until the handler returns.
-	drainProgressTime time.Time
+	// writableCallbacks run, and writable is signaled if it is not nil, when queuedBytes is at most maxQueuedBytes.
+	writableCallbacks []func()
+	writable          wait.Signal
 }
 
-// reserveMemory charges the stream. It does not wait, because a waiting stream costs as much as an open one.
-func (s *Stream) reserveMemory() error {
-	s.fixedBytes = streamingStreamBytes
-	if s.method.Kind == Unary {
-		s.fixedBytes = unaryStreamBytes
-	}
-	var metadataBytes int64
-	for key, values := range s.metadata {
-		for _, value := range values {
-			metadataBytes += int64(len(key)+len(value)) + metadataValueBytes
-		}
-	}
-	s.fixedBytes += max(0, metadataBytes-coveredMetadataBytes)
+type streamKey struct{}
 
-	connection, pool := s.connection, s.method.Pools.Streams
-	connection.mutex.Lock()
-	defer connection.mutex.Unlock()
-	if connection.streams == nil {
-		connection.streams, connection.heldBytes = map[uint32]*Stream{}, map[*budget.Pool]int64{}
+// admitStream runs on the connection's reader goroutine. The transport waits on the
+// context that it returns, so canceling that context unblocks reads and writes.
+//
+// It leaves refusals to the handler: after an error here, grpc-go never cancels
+// ctx, which then stays in memory until its deadline.
+func (s *Server) admitStream(ctx context.Context, info *tap.Info) (context.Context, error) {
+	client, _ := peer.FromContext(ctx)
+	connection, method := client.LocalAddr.(connectionAddress).connection, s.methodsByName[info.FullMethodName]
+	if method == nil {
+		connection.refuseStream()
+		return ctx, nil
 	}
-	s.id, s.reservation = connection.headersStreamID, pool.NewReservation(connection.clientID)
-	s.takeNextStreamLocked()
-	if connection.isClosed || !s.resizeReservationLocked(s.fixedBytes) {
-		s.resizeReservationLocked(0)
-		return pool.Refuse(s.fixedBytes)
+	stream := &Stream{
+		connection: connection, method: method, id: connection.lastHeaders.getStreamID(), transportContext: ctx,
+		metadata: info.Header, startTime: method.metrics.recordStart(),
 	}
-	connection.streams[s.id] = s
-	if s.method.Kind != Bidirectional {
-		s.input.waitStartSweep = connection.server.sweepCount.Load()
+	stream.ctx, stream.cancel = context.WithCancel(ctx)
+	stream.input.hasUnreadEnd = connection.lastHeaders.isLastOfSender()
+	if stream.openError = stream.openStream(); stream.openError != nil {
+		connection.refuseStream()
 	}
-	return nil
+	connection.requestSweep()
+	return context.WithValue(stream.ctx, streamKey{}, stream), nil
 }
 
-// resizeReservationLocked reports false, and changes nothing, if the connection may not have more of the pool.
-func (s *Stream) resizeReservationLocked(sizeBytes int64) bool {
-	connection, pool, addedBytes := s.connection, s.method.Pools.Streams, sizeBytes-s.reservedBytes
-	switch {
-	case addedBytes == 0:
-		return true
-	case addedBytes < 0:
-		s.reservation.Shrink(sizeBytes)
-	case !s.reservation.TryGrow(addedBytes):
-		return false
+// handleStream ends its goroutine without returning if grpc-go must not write a status.
+func handleStream(_ any, grpcStream grpc.ServerStream) error {
+	stream := grpcStream.Context().Value(streamKey{}).(*Stream)
+	if stream.openError != nil || !stream.startHandler(grpc.ServerTransportStreamFromContext(grpcStream.Context())) {
+		return stream.method.endCall(stream.startTime, cmp.Or(stream.openError, context.Canceled))
 	}
-	s.reservedBytes = sizeBytes
-	connection.heldBytes[pool] += addedBytes
-	return true
+	err := stream.method.Handle(stream)
+	if stream.handleRequest != nil {
+		stream.connection.server.goroutines.Add(1)
+		stream.handleRequests()
+		runtime.Goexit()
+	}
+	hasStatus, err := stream.finishHandler(err)
+	if !hasStatus {
+		runtime.Goexit()
+	}
+	return err
 }
 
 // startHandler reports whether the handler may run.
 func (s *Stream) startHandler(transport grpc.ServerTransportStream) bool {
-	s.transport = transport.(transportReader)
+	s.transport = transport.(transportStream)
 	s.connection.mutex.Lock()
 	defer s.connection.mutex.Unlock()
-	wasAbandoned := s.isStarted
-	s.isStarted = true
-	return !wasAbandoned
-}
-
-// abandonIfUnstartedLocked releases a stream that has ended before its handler
-// started. grpc-go never calls the handler of a stream whose deadline has passed.
-func (s *Stream) abandonIfUnstartedLocked() {
-	if !s.isStarted {
-		s.isStarted = true
-		s.releaseIfDrainedLocked()
+	if s.state != streamAdmitted {
+		return false
 	}
+	s.state = streamRunning
+	return true
 }
 
-// finishHandler runs when the handler returns. The stream stays charged until its bytes are sent.
-func (s *Stream) finishHandler(isSuccessful bool) {
-	// After a truncated message, a client reports Internal whatever the status is.
-	// A closed connection is Unavailable, which it retries.
+// finishHandler converts the handler's result to the call's. The stream stays charged until its frames are sent.
+//
+// A truncated message has no status, because a client would report Internal instead. If the deadline
+// has passed, grpc-go resets the stream. Otherwise the connection is closed, which a client retries.
+func (s *Stream) finishHandler(err error) (hasStatus bool, _ error) {
+	if s.mapResult != nil {
+		err = s.mapResult(err)
+	}
 	if s.isInsideMessage && s.transportContext.Err() == nil {
 		s.CloseConnection()
 	}
 	s.connection.mutex.Lock()
-	defer s.connection.mutex.Unlock()
-	s.drainProgressTime = time.Now()
-	if isSuccessful {
-		s.connection.completedCount++
+	if s.memory.isPreempted && err != nil {
+		err = s.input.refusal
 	}
+	s.state, s.input.waitStartTime = streamFinished, 0
+	s.connection.isUsed = s.connection.isUsed || err == nil
 	s.releaseIfDrainedLocked()
+	s.connection.mutex.Unlock()
+	s.connection.requestSweep()
+	return !s.isInsideMessage, s.method.endCall(s.startTime, err)
+}
+
+// closeStreamLocked records that the transport has nothing more to write for a stream.
+func (c *connection) closeStreamLocked(streamID uint32) {
+	if _, isRefused := c.refusedStreams[streamID]; isRefused {
+		delete(c.refusedStreams, streamID)
+		c.readerWakeup.Notify()
+	}
+	stream := c.streams[streamID]
+	if stream == nil {
+		return
+	}
+	// grpc-go answers some streams itself, such as one whose deadline has passed.
+	if stream.isClosed = true; stream.state == streamAdmitted {
+		stream.state = streamFinished
+	}
+	stream.releaseIfDrainedLocked()
 }
 
 func (s *Stream) releaseIfDrainedLocked() {
-	if s.firstPiece == nil {
+	if s.state == streamFinished && s.isClosed && s.firstPiece == nil {
 		delete(s.connection.streams, s.id)
-		s.resizeReservationLocked(0)
-		s.setRunningLocked(false)
+		s.connection.activeTime = s.connection.server.getRunningTime()
+		s.releaseMemoryLocked()
 	}
 }
 
@@ -171,6 +203,18 @@ func (s *Stream) GetMetadata(key string) []string { return s.metadata[key] }
 // The handler's status then reaches the client after the bytes already written.
 // Any goroutine may call it.
 func (s *Stream) Interrupt() { s.cancel() }
+
+// InterruptAfter interrupts the stream when lifetime ends. getError then replaces the handler's result.
+// A handler calls it at most once.
+func (s *Stream) InterruptAfter(lifetime context.Context, getError func() error) {
+	cancelInterrupt := context.AfterFunc(lifetime, s.cancel)
+	s.mapResult = func(err error) error {
+		if cancelInterrupt() {
+			return err
+		}
+		return getError()
+	}
+}
 
 // CloseConnection resets the connection, which ends all of its streams without a status.
 func (s *Stream) CloseConnection() { s.connection.resetConnection() }

@@ -2,18 +2,11 @@ package rpc
 
 import (
 	"context"
-	"net"
-	"net/http"
 	"runtime"
-	"time"
 )
 
-const (
-	// yieldQueueWidth goroutines of a yieldQueue are runnable at one time.
-	yieldQueueWidth = 4
-	// minHTTPRequestInterval is the time between two requests of a connection below which the second one yields.
-	minHTTPRequestInterval = 100 * time.Millisecond
-)
+// yieldQueueWidth goroutines of a yieldQueue are runnable at one time.
+const yieldQueueWidth = 4
 
 // yieldQueue gives work a low priority, which Go's scheduler lacks. Its goroutines pass through the
 // run queue a few at a time, and the others are parked. With idle threads that takes microseconds.
@@ -40,22 +33,4 @@ func (c *connection) yieldReader(ctx context.Context, queue yieldQueue, bufferBy
 	}
 	defer input.Release()
 	queue.yieldProcessor(ctx)
-}
-
-type lastRequestTimeKey struct{}
-
-// yieldRepeatedRequests lowers the priority of the clients of server that send requests without a pause. A probe is not one of them.
-func yieldRepeatedRequests(server *http.Server) {
-	handler, queue := server.Handler, newYieldQueue()
-	server.ConnContext = func(ctx context.Context, _ net.Conn) context.Context {
-		return context.WithValue(ctx, lastRequestTimeKey{}, new(time.Time))
-	}
-	server.Handler = http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		lastRequestTime := request.Context().Value(lastRequestTimeKey{}).(*time.Time)
-		if time.Since(*lastRequestTime) < minHTTPRequestInterval {
-			queue.yieldProcessor(request.Context())
-		}
-		handler.ServeHTTP(writer, request)
-		*lastRequestTime = time.Now()
-	})
 }

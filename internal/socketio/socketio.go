@@ -13,6 +13,7 @@ import (
 	"net"
 	"os"
 	"sync"
+	"sync/atomic"
 	"syscall"
 )
 
@@ -83,21 +84,22 @@ type Writer struct {
 	writeSocket func(descriptor uintptr) (isDone bool)
 	unwritten   [1][]byte
 	err         error
+
+	writtenBytes atomic.Int64
+	isWaiting    atomic.Bool
 }
 
-// NewWriter returns connection itself unless it is a *net.TCPConn.
-func NewWriter(connection net.Conn) io.Writer {
-	socket, isPlain := getSocket(connection)
-	if !isPlain {
-		return connection
-	}
+// NewWriter returns a Writer for a socket.
+func NewWriter(socket syscall.RawConn) *Writer {
 	w := &Writer{socket: socket}
 	w.writeSocket = func(descriptor uintptr) bool {
 		for w.err = nil; len(w.unwritten[0]) > 0 && w.err == nil; {
 			var count int
 			count, w.err = WriteVector(descriptor, w.unwritten[:])
 			w.unwritten[0] = w.unwritten[0][max(count, 0):]
+			w.writtenBytes.Add(int64(max(count, 0)))
 		}
+		w.isWaiting.Store(shouldWait(w.err))
 		return !shouldWait(w.err)
 	}
 	return w
@@ -115,6 +117,12 @@ func (w *Writer) Write(buffer []byte) (int, error) {
 	w.unwritten[0] = nil
 	return count, err
 }
+
+// GetWrittenBytes returns the total that the socket has taken, also of a Write that is in progress.
+func (w *Writer) GetWrittenBytes() int64 { return w.writtenBytes.Load() }
+
+// IsWaiting reports whether the socket was full at the last attempt to write.
+func (w *Writer) IsWaiting() bool { return w.isWaiting.Load() }
 
 // retryInterrupted repeats transfer while a signal interrupts it.
 func retryInterrupted(transfer func() (int, error)) (int, error) {

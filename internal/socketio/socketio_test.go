@@ -41,7 +41,7 @@ func TestTransfersOfEverySizeArriveIntact(t *testing.T) {
 		require.NoError(t, client.SetWriteBuffer(128<<10))
 		var sender errgroup.Group
 		sender.Go(func() error {
-			writer := NewWriter(client)
+			writer := newWriter(t, client)
 			for chunk := range slices.Chunk(expected, sizeBytes) {
 				if _, err := writer.Write(chunk); err != nil {
 					return err
@@ -79,7 +79,7 @@ func TestDeadlineEndsBlockedCalls(t *testing.T) {
 	client, server := connectPair(t)
 	require.NoError(t, client.SetDeadline(time.Now().Add(50*time.Millisecond)))
 	data := make([]byte, 64<<20)
-	writtenCount, err := NewWriter(client).Write(data)
+	writtenCount, err := newWriter(t, client).Write(data)
 	require.ErrorIs(t, err, os.ErrDeadlineExceeded)
 	_, err = NewReader(client).Read(data)
 	require.ErrorIs(t, err, os.ErrDeadlineExceeded)
@@ -89,9 +89,15 @@ func TestDeadlineEndsBlockedCalls(t *testing.T) {
 	require.EqualValues(t, writtenCount, receivedCount)
 }
 
+func newWriter(t *testing.T, socket *net.TCPConn) *Writer {
+	rawSocket, err := socket.SyscallConn()
+	require.NoError(t, err)
+	return NewWriter(rawSocket)
+}
+
 func TestResetAndCloseAreErrors(t *testing.T) {
 	client, server := connectPair(t)
-	reader, writer, buffer := NewReader(client), NewWriter(client), make([]byte, 1)
+	reader, writer, buffer := NewReader(client), newWriter(t, client), make([]byte, 1)
 	require.NoError(t, server.SetLinger(0))
 	require.NoError(t, server.Close())
 	_, err := reader.Read(buffer)

@@ -68,9 +68,9 @@ type TLSConn struct {
 	writeMutex sync.Mutex
 }
 
-// NewTLSServer is tls.Server. During a Write, the connection holds the records of up to batchBytes.
-func NewTLSServer(socket net.Conn, config *tls.Config, batchBytes int) *TLSConn {
-	records := &recordSocket{Conn: socket, reader: NewReader(socket), writer: NewWriter(socket)}
+// NewTLSServer is tls.Server, with a writer for socket. During a Write, the connection holds the records of up to batchBytes.
+func NewTLSServer(socket net.Conn, writer io.Writer, config *tls.Config, batchBytes int) *TLSConn {
+	records := &recordSocket{Conn: socket, reader: NewReader(socket), writer: writer}
 	return &TLSConn{Conn: tls.Server(records, config), socket: records, batchBytes: batchBytes}
 }
 

@@ -34,7 +34,7 @@ func TestTLSWriteBatchesRecordsInOrder(t *testing.T) {
 	clientConfig.ServerName = "127.0.0.1"
 	serverSocket, clientSocket := net.Pipe()
 	counter := &writeCountingConn{Conn: serverSocket}
-	server := socketio.NewTLSServer(counter, serverConfig, batchBytes)
+	server := socketio.NewTLSServer(counter, counter, serverConfig, batchBytes)
 	expected := make([]byte, 8*batchBytes)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(expected)
 	received := make(chan []byte)

@@ -1,0 +1,128 @@
+package rpc
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+const (
+	// drainTimeout is how long the unsent bytes of an ending stream are kept, so
+	// that a client that resumes reading learns why the stream ended.
+	drainTimeout = 10 * time.Minute
+	// reclaimDivisor makes one sweep reclaim about 1/reclaimDivisor of an exhausted pool.
+	reclaimDivisor = 4
+	// While new connections are refused, one without streams may be closed after
+	// idleTimeout, or after unusedTimeout if it has never completed a call.
+	idleTimeout   = time.Minute
+	unusedTimeout = 2 * time.Second
+	// idleCloseDivisor makes one sweep close at most 1/idleCloseDivisor of the connections.
+	idleCloseDivisor = 16
+)
+
+// stalledHolder is a connection that holds heldBytes of some memory.
+type stalledHolder struct {
+	connection    *connection
+	stallDuration time.Duration
+	heldBytes     int64
+}
+
+// selectLongestStalled returns as many of the holders as free neededBytes, longest stall first.
+func selectLongestStalled(holders []stalledHolder, neededBytes int64) (selected []stalledHolder) {
+	if neededBytes <= 0 {
+		return nil
+	}
+	slices.SortFunc(holders, func(a, b stalledHolder) int {
+		return cmp.Or(cmp.Compare(b.stallDuration, a.stallDuration), cmp.Compare(b.heldBytes, a.heldBytes))
+	})
+	for _, holder := range holders {
+		if neededBytes > 0 && holder.heldBytes > 0 && holder.stallDuration > 0 {
+			selected, neededBytes = append(selected, holder), neededBytes-holder.heldBytes
+		}
+	}
+	return selected
+}
+
+// closeStalledConnections closes the connections that stall with memory that others need, or for drainTimeout.
+func (s *Server) closeStalledConnections(usages []connectionUsage) {
+	var socketBytes int64
+	var socketHolders, poolHolders []stalledHolder
+	for _, usage := range usages {
+		if usage.drainDuration >= drainTimeout {
+			s.closeHolders("drain_timeout", stalledHolder{usage.connection, usage.drainDuration, usage.socketBytes})
+			continue
+		}
+		socketBytes += usage.socketBytes
+		socketHolders = append(socketHolders, stalledHolder{usage.connection, usage.socketStallDuration, usage.socketBytes})
+		if usage.stallDuration >= s.options.StallTimeout {
+			poolHolders = append(poolHolders, stalledHolder{connection: usage.connection, stallDuration: usage.stallDuration})
+		}
+	}
+	s.metrics.socketBytes.Set(float64(socketBytes))
+	s.closeHolders("sockets", selectLongestStalled(socketHolders, socketBytes-s.options.Plan.SocketBytes)...)
+	for _, pool := range s.options.Plan.GetPools() {
+		if len(poolHolders) == 0 || pool.IsResident() || !pool.IsContended() {
+			continue
+		}
+		// With memory available, the waiting client only waits for the caches to shrink.
+		status := pool.GetStatus()
+		if status.UsedBytes < status.LimitBytes-status.UsedBytes {
+			continue
+		}
+		for index, holder := range poolHolders {
+			poolHolders[index].heldBytes = pool.GetHeldBytes(holder.connection.clientID)
+		}
+		s.closeHolders(status.Name, selectLongestStalled(poolHolders, status.UsedBytes/reclaimDivisor)...)
+	}
+}
+
+func (s *Server) closeHolders(limitName string, holders ...stalledHolder) {
+	for _, holder := range holders {
+		s.options.Logger.Warn("closing a connection whose client does not read", "remote_address", holder.connection.RemoteAddr(),
+			"stall_duration", holder.stallDuration, "limit", limitName, "held_bytes", holder.heldBytes)
+		s.metrics.closedConnections.Inc()
+		holder.connection.resetConnection()
+	}
+}
+
+// idleConnection is a connection that has had no stream for idleDuration. isUsed means that one has completed.
+type idleConnection struct {
+	connection   *connection
+	idleDuration time.Duration
+	isUsed       bool
+}
+
+// selectIdleConnections returns the connections to close in favor of new ones:
+// first those that were never used, and the longest idle first.
+func selectIdleConnections(candidates []idleConnection) []idleConnection {
+	var unused, used []idleConnection
+	for _, candidate := range candidates {
+		if !candidate.isUsed && candidate.idleDuration > unusedTimeout {
+			unused = append(unused, candidate)
+		} else if candidate.idleDuration > idleTimeout {
+			used = append(used, candidate)
+		}
+	}
+	compareIdleness := func(a, b idleConnection) int { return cmp.Compare(b.idleDuration, a.idleDuration) }
+	slices.SortFunc(unused, compareIdleness)
+	slices.SortFunc(used, compareIdleness)
+	selected := slices.Concat(unused, used)
+	return selected[:min(len(selected), 1+len(candidates)/idleCloseDivisor)]
+}
+
+func (s *Server) closeIdleConnections() {
+	var candidates []idleConnection
+	for _, connection := range s.getConnections() {
+		candidate := idleConnection{connection: connection}
+		connection.mutex.Lock()
+		if len(connection.streams) == 0 && !connection.isOnReserve {
+			candidate.idleDuration, candidate.isUsed = s.getRunningTime()-connection.activeTime, connection.isUsed
+		}
+		connection.mutex.Unlock()
+		candidates = append(candidates, candidate)
+	}
+	for _, selected := range selectIdleConnections(candidates) {
+		s.metrics.closedIdleConnections.Inc()
+		selected.connection.resetConnection()
+	}
+}

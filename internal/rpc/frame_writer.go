@@ -1,0 +1,113 @@
+package rpc
+
+import (
+	"math/bits"
+	"sync"
+
+	"golang.org/x/net/http2"
+)
+
+const (
+	// transportBufferBytes is the size of grpc-go's write buffer. Its writer yields the processor
+	// while it holds that buffer, so one event for all clients takes one for each connection.
+	transportBufferBytes = 4 << 10
+	// minBatchBytes is also the limit of unsent kernel data with which a connection starts.
+	minBatchBytes = 8 << 10
+)
+
+// batchPools holds *[]byte, indexed by the binary logarithm of their capacity.
+type batchPools [bits.UintSize]sync.Pool
+
+// frameWriter is the write side of a gRPC connection. It reads the headers of the
+// frames that leave grpc-go's queues, and joins the parts of a large write.
+//
+// Only the transport's writer goroutine uses it.
+type frameWriter struct {
+	connection *connection
+	// header has headerBytes of the next frame's header, which follows after payloadBytes.
+	header                    frameHeader
+	headerBytes, payloadBytes int
+	// batch is nil unless the last Write ended inside a frame, so that another must follow.
+	batch *[]byte
+}
+
+func (w *frameWriter) Write(data []byte) (int, error) {
+	w.recordFrames(data)
+	if err := w.writeBatched(data, w.headerBytes > 0 || w.payloadBytes > 0); err != nil {
+		// grpc-go leaves that to its reader, which may be waiting for this writer.
+		w.connection.resetConnection()
+		return 0, err
+	}
+	return len(data), nil
+}
+
+func (w *frameWriter) writeBatched(data []byte, isInsideFrame bool) error {
+	if w.batch == nil && !isInsideFrame {
+		_, err := w.connection.Write(data)
+		return err
+	}
+	pools := &w.connection.server.batchPools
+	if w.batch == nil {
+		sizeBytes := w.connection.startBatch()
+		if w.batch, _ = pools[bits.Len(uint(sizeBytes))].Get().(*[]byte); w.batch == nil {
+			w.batch = new(make([]byte, 0, sizeBytes))
+		}
+	}
+	batch := w.batch
+	if *batch = append(*batch, data...); isInsideFrame && len(*batch)+transportBufferBytes <= cap(*batch) {
+		return nil
+	}
+	w.connection.batchBytes.Store(int64(cap(*batch)))
+	_, err := w.connection.Write(*batch)
+	w.connection.batchBytes.Store(0)
+	*batch, w.batch = (*batch)[:0], nil
+	pools[bits.Len(uint(cap(*batch)))].Put(batch)
+	return err
+}
+
+// startBatch returns the size of the next batch, a power of two, and gives the kernel the same limit.
+// The connections that send in batches share Plan.SocketBytes equally.
+func (c *connection) startBatch() int64 {
+	// The batch, its encrypted copy, and the previous batch in the kernel.
+	const copyCount = 3
+	server, plan := c.server, c.server.options.Plan
+	if !c.isBatching.Swap(true) {
+		server.batchingCount.Add(1)
+	}
+	shareBytes := plan.SocketBytes / (copyCount * max(server.batchingCount.Load(), 1))
+	sizeBytes := int64(1) << (bits.Len64(uint64(min(max(shareBytes, minBatchBytes), int64(plan.SocketBufferBytes)))) - 1)
+	// This fails only on a closed socket, and then the write fails too.
+	_ = c.limitUnsentBytes(sizeBytes)
+	return sizeBytes
+}
+
+func (w *frameWriter) recordFrames(data []byte) {
+	if len(data) <= w.payloadBytes {
+		w.payloadBytes -= len(data)
+		return
+	}
+	w.connection.mutex.Lock()
+	defer w.connection.mutex.Unlock()
+	for len(data) > w.payloadBytes {
+		data = data[w.payloadBytes:]
+		count := copy(w.header[w.headerBytes:], data)
+		data, w.payloadBytes = data[count:], 0
+		if w.headerBytes += count; w.headerBytes == frameHeaderBytes {
+			w.headerBytes, w.payloadBytes = 0, w.header.getPayloadBytes()
+			w.connection.recordSentFrameLocked(&w.header)
+		}
+	}
+	w.payloadBytes -= len(data)
+}
+
+func (c *connection) recordSentFrameLocked(header *frameHeader) {
+	if header.getType() == http2.FrameData {
+		c.window.sentBytes += int64(header.getPayloadBytes())
+		if stream := c.streams[header.getStreamID()]; stream != nil {
+			stream.flow.window.sentBytes += int64(header.getPayloadBytes())
+		}
+	}
+	if header.isLastOfSender() || header.getType() == http2.FrameRSTStream {
+		c.closeStreamLocked(header.getStreamID())
+	}
+}

@@ -1,0 +1,46 @@
+package rpc
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"net/http"
+	"time"
+)
+
+// minHTTPRequestInterval is the time between two requests of a connection below which the second one yields.
+const minHTTPRequestInterval = 100 * time.Millisecond
+
+// httpClient is the state of an HTTP connection, whose requests are sequential.
+type httpClient struct {
+	connection      *connection
+	lastRequestTime time.Time
+}
+
+type httpClientKey struct{}
+
+// newHTTPServer returns an HTTP server whose clients cannot hold memory indefinitely. It
+// lowers the priority of those that send requests without a pause. A probe is not one of them.
+func newHTTPServer(logger *slog.Logger) *http.Server {
+	queue := newYieldQueue()
+	return &http.Server{
+		ConnContext: func(ctx context.Context, accepted net.Conn) context.Context {
+			return context.WithValue(ctx, httpClientKey{}, &httpClient{connection: accepted.(*connection)})
+		},
+		Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			client := request.Context().Value(httpClientKey{}).(*httpClient)
+			if time.Since(client.lastRequestTime) < minHTTPRequestInterval {
+				queue.yieldProcessor(request.Context())
+			}
+			client.connection.hasHTTPRequest.Store(true)
+			client.connection.endpoint.HTTPHandler.ServeHTTP(writer, request)
+			client.connection.hasHTTPRequest.Store(false)
+			client.lastRequestTime = time.Now()
+		}),
+		ReadTimeout:    handshakeTimeout,
+		WriteTimeout:   handshakeTimeout, // net/http/pprof adds the length of a profile.
+		IdleTimeout:    time.Minute,
+		MaxHeaderBytes: maxHeaderBytes,
+		ErrorLog:       slog.NewLogLogger(logger.Handler(), slog.LevelDebug),
+	}
+}
