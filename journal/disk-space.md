@@ -38,7 +38,7 @@ Another program can fill the disk at any time. A failed log write is permanent, 
 only once, and blocks deletions while its callback runs. A small wrapper now deletes the reserve and repeats the write until it succeeds, so the disk is merely slow.
 Tables, runs and the preallocated segment fail instead: a waiting merge would hold the space that the log needs. A sync is never repeated.
 
-The reserve is 1/16 of the disk, and log segments and merges are at most a quarter of it. So `test/space` fills real file systems of 128 to 512 MiB, with default settings, in seconds.
+The reserve is deleted when 1/16 of the disk is free, and log segments and merges are at most a quarter of that. So `test/space` fills real file systems of 128 to 512 MiB, with default settings, in seconds.
 
 ## What a restart may trust
 

@@ -183,7 +183,6 @@ func (n *Node) runRetention() {
 		case <-ticker.C:
 		}
 		if err := n.DeleteUnneededSegments(); err != nil {
-			n.failFatally(fmt.Errorf("delete log segments: %w", err))
 			return
 		}
 		status := n.GetStatus()
@@ -199,7 +198,7 @@ func (n *Node) runRetention() {
 }
 
 // DeleteUnneededSegments deletes the log that neither the state machine nor another
-// member needs. The node also calls it periodically.
+// member needs. The node also calls it periodically. An error stops the node, because a later deletion could leave a gap.
 func (n *Node) DeleteUnneededSegments() error {
 	n.generationMutex.Lock()
 	defer n.generationMutex.Unlock()
@@ -218,7 +217,11 @@ func (n *Node) DeleteUnneededSegments() error {
 	}
 	firstKept := n.core.PlanRetention(usage)
 	n.unlock()
-	return n.options.Log.DeleteSegmentsBefore(firstKept)
+	err := n.options.Log.DeleteSegmentsBefore(firstKept)
+	if err != nil {
+		n.failFatally(fmt.Errorf("delete log segments: %w", err))
+	}
+	return err
 }
 
 func getSlowestMember(lags []protocol.MemberLag) (slowest protocol.MemberLag) {

@@ -20,9 +20,9 @@ import (
 
 const (
 	reserveName = "reserve"
-	// The reserve is 1/reserveDivisor of the file system, within these bounds.
-	reserveDivisor  = 16
-	minReserveBytes = 4 << 20
+	// The reserve and the margin are each maxReserveBytes, or these fractions of a small file system.
+	reserveDivisor  = 3
+	marginDivisor   = 16
 	maxReserveBytes = 256 << 20
 	// minStartBytes covers the files that opening the log and the store creates.
 	minStartBytes = 1 << 20
@@ -36,12 +36,13 @@ const (
 // deletes it when the disk is nearly full, so that votes, deletes and compaction can still write.
 // It is safe for concurrent use.
 type Disk struct {
-	fs           vfs.FS
-	directory    string
-	reserveBytes int64
-	logger       *slog.Logger
-	warning      rate.Sometimes
-	isStopping   atomic.Bool
+	fs        vfs.FS
+	directory string
+	// The reserve is deleted when less than marginBytes are free beside it.
+	reserveBytes, marginBytes int64
+	logger                    *slog.Logger
+	warning                   rate.Sometimes
+	isStopping                atomic.Bool
 
 	// mutex serializes measurements and protects the fields below. The reserve file exists exactly while
 	// space is consensus.DiskSpaceAvailable.
@@ -65,24 +66,23 @@ func OpenDisk(fs vfs.FS, directory string, logger *slog.Logger) (*Disk, error) {
 	if usage.AvailBytes < minStartBytes {
 		return nil, fmt.Errorf("a start needs %d free bytes in %s, and %d are free: %w", minStartBytes, directory, usage.AvailBytes, syscall.ENOSPC)
 	}
-	d.reserveBytes = diskio.AlignDown(int64(min(max(usage.TotalBytes/reserveDivisor, minReserveBytes), maxReserveBytes)))
-	if usage.AvailBytes >= uint64(2*d.reserveBytes) {
+	d.reserveBytes = int64(min(usage.TotalBytes/reserveDivisor, maxReserveBytes))
+	d.marginBytes = diskio.AlignUp(int64(min(usage.TotalBytes/marginDivisor, maxReserveBytes)))
+	if usage.AvailBytes >= uint64(d.reserveBytes+d.marginBytes) {
 		return d, d.createReserve()
 	}
 	d.freeBytes = int64(usage.AvailBytes)
 	return d, d.changeSpaceLocked(consensus.DiskSpaceLow)
 }
 
-// classifyFreeSpace returns the state that follows current. freeBytes does not include the reserve file.
-// Each state is left at a higher threshold than it is entered.
-func classifyFreeSpace(current consensus.DiskSpace, freeBytes, reserveBytes int64) consensus.DiskSpace {
-	if current == consensus.DiskSpaceAvailable && freeBytes < reserveBytes {
-		return consensus.DiskSpaceLow
-	}
+// getNextSpaceLocked leaves each state at a higher threshold than it enters it.
+func (d *Disk) getNextSpaceLocked() consensus.DiskSpace {
 	switch {
-	case current == consensus.DiskSpaceAvailable || freeBytes >= 2*reserveBytes+reserveBytes/4:
+	case d.space == consensus.DiskSpaceAvailable && d.freeBytes < d.marginBytes:
+		return consensus.DiskSpaceLow
+	case d.space == consensus.DiskSpaceAvailable || d.freeBytes >= d.reserveBytes+d.marginBytes+d.marginBytes/4:
 		return consensus.DiskSpaceAvailable
-	case freeBytes < reserveBytes/8 || current == consensus.DiskSpaceExhausted && freeBytes < reserveBytes/4:
+	case d.freeBytes < d.marginBytes/8 || d.space == consensus.DiskSpaceExhausted && d.freeBytes < d.marginBytes/4:
 		return consensus.DiskSpaceExhausted
 	default:
 		return consensus.DiskSpaceLow
@@ -103,7 +103,7 @@ func (d *Disk) refreshLocked() error {
 	if err := d.readFreeBytesLocked(); err != nil {
 		return err
 	}
-	next := classifyFreeSpace(d.space, d.freeBytes, d.reserveBytes)
+	next := d.getNextSpaceLocked()
 	if next == d.space {
 		return nil
 	}
@@ -177,20 +177,20 @@ func (d *Disk) WrapFS(fs vfs.FS) vfs.FS {
 func (d *Disk) StopWaiting() { d.isStopping.Store(true) }
 
 // GetMaxStepBytes returns the most space that one step of the storage may take, such as a log segment or a
-// merge, so that it fits beside the others in the reserve.
-func (d *Disk) GetMaxStepBytes() int64 { return d.reserveBytes / 4 }
+// merge, so that it fits beside the others in the margin.
+func (d *Disk) GetMaxStepBytes() int64 { return d.marginBytes / 4 }
 
 // GetSpareBytes returns the free space that optional uses may take, such as the log for a slow member.
 func (d *Disk) GetSpareBytes() int64 {
 	_, freeBytes := d.measureSpace()
-	return max(freeBytes-2*d.reserveBytes, 0)
+	return max(freeBytes-2*d.marginBytes, 0)
 }
 
 // GetWorkingSpaceBytes returns the size of a new file that will replace existing ones.
 func (d *Disk) GetWorkingSpaceBytes() int64 {
 	space, freeBytes := d.measureSpace()
 	if space == consensus.DiskSpaceAvailable {
-		return max(freeBytes-2*d.reserveBytes, d.GetMaxStepBytes())
+		return max(freeBytes-2*d.marginBytes, d.GetMaxStepBytes())
 	}
 	return freeBytes * 3 / 4
 }

@@ -27,6 +27,7 @@ const (
 type Node interface {
 	GetHeader() (clusterID uint64, id consensus.NodeID, term uint64)
 	ReportDiskSpace(consensus.DiskSpace) (voterUsingReserve consensus.NodeID)
+	DeleteUnneededSegments() error
 	WaitLinearizable(context.Context) error
 }
 
@@ -135,6 +136,10 @@ func (m *Monitor) Run(ctx context.Context, raiseAlarm func(ctx context.Context, 
 
 func (m *Monitor) runDiskChecks(ctx context.Context, alarmSignal wait.Signal) {
 	for interval := time.Duration(0); wait.SleepFor(ctx, interval) == nil; {
+		// Copied values are on the disk twice until their segments are deleted, which must not raise the alarm.
+		if consensus.DiskSpace(m.diskSpace.Load()) == consensus.DiskSpaceAvailable && m.options.Disk.GetSpareBytes() == 0 {
+			_ = m.options.Node.DeleteUnneededSegments() // The node stops itself after an error.
+		}
 		space, freeBytes := m.options.Disk.measureSpace()
 		voter := m.options.Node.ReportDiskSpace(space)
 		m.voterUsingReserve.Store(uint64(voter))

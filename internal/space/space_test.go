@@ -19,7 +19,7 @@ import (
 
 const testMemberID consensus.NodeID = 7
 
-// fixedUsageFS has a reserve of 64 MiB.
+// fixedUsageFS has a reserve of 256 MiB and a margin of 64 MiB.
 type fixedUsageFS struct {
 	vfs.FS
 	freeMebibytes uint64
@@ -42,7 +42,7 @@ func TestReserveFollowsFreeSpace(t *testing.T) {
 	for _, step := range []struct {
 		freeMebibytes uint64
 		expected      consensus.DiskSpace
-	}{{64, available}, {63, low}, {143, low}, {144, available}, {80, available}, {0, low}, {8, low}, {7, exhausted}, {15, exhausted}, {16, low}} {
+	}{{64, available}, {63, low}, {335, low}, {336, available}, {80, available}, {0, low}, {8, low}, {7, exhausted}, {15, exhausted}, {16, low}} {
 		fs.freeMebibytes = step.freeMebibytes
 		space, _ := disk.measureSpace()
 		require.Equal(t, step.expected, space, "freeMebibytes=%d", step.freeMebibytes)
@@ -79,6 +79,7 @@ type laggingNode struct{ appliedBytes, committedBytes int64 }
 
 func (n *laggingNode) GetHeader() (uint64, consensus.NodeID, uint64)        { return 1, testMemberID, 1 }
 func (n *laggingNode) ReportDiskSpace(consensus.DiskSpace) consensus.NodeID { return 0 }
+func (n *laggingNode) DeleteUnneededSegments() error                        { return nil }
 func (n *laggingNode) measureDataBytes(context.Context) (int64, error)      { return n.appliedBytes, nil }
 
 func (n *laggingNode) WaitLinearizable(context.Context) error {

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -73,10 +74,14 @@ func (c *cluster) getFreeBytes(member *localcluster.Member) int {
 
 // fillDisk takes the space that is now free on the member's disk, as another program would.
 func (c *cluster) fillDisk(member *localcluster.Member) {
+	c.extendFiller(member, c.getFreeBytes(member))
+}
+
+func (c *cluster) extendFiller(member *localcluster.Member, sizeBytes int) {
 	filler, err := os.OpenFile(filepath.Join(member.DataDirectory, "filler"), os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
 	require.NoError(c.t, err)
 	block := make([]byte, 1<<20)
-	for remainingBytes := c.getFreeBytes(member); remainingBytes > 0; remainingBytes -= len(block) {
+	for remainingBytes := sizeBytes; remainingBytes > 0; remainingBytes -= len(block) {
 		if _, err := filler.Write(block[:min(remainingBytes, len(block))]); err != nil {
 			require.ErrorIs(c.t, err, syscall.ENOSPC)
 		}
@@ -84,14 +89,11 @@ func (c *cluster) fillDisk(member *localcluster.Member) {
 	require.NoError(c.t, filler.Close())
 }
 
-// fillDiskAndReserve also takes the space that the member frees.
-func (c *cluster) fillDiskAndReserve(member *localcluster.Member) {
+// fillDiskAndReserve also takes the space that the member frees, except for freeBytes.
+func (c *cluster) fillDiskAndReserve(member *localcluster.Member, freeBytes int) {
 	c.fillDisk(member)
-	c.waitUntil("the reserve is deleted", func() bool {
-		_, err := os.Stat(filepath.Join(member.DataDirectory, "reserve"))
-		return err != nil
-	})
-	c.fillDisk(member)
+	c.waitUntil("the reserve is deleted", func() bool { return strings.Contains(member.ReadLogTail(), "writes to its reserve") })
+	c.extendFiller(member, c.getFreeBytes(member)-freeBytes)
 }
 
 func (c *cluster) deleteFiller(member *localcluster.Member) {

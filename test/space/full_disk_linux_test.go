@@ -24,25 +24,25 @@ func TestOneFullDiskDoesNotStopWrites(t *testing.T) {
 	for name, fillOneDisk := range map[string]func(*cluster) *localcluster.Member{
 		"follower": func(c *cluster) *localcluster.Member {
 			follower := c.getFollower(2)
-			c.fillDisk(follower)
+			c.fillDiskAndReserve(follower, 16<<20)
 			return follower
 		},
 		"learner": func(c *cluster) *localcluster.Member {
 			learner, err := c.AddMember(c.newContext(), true)
 			require.NoError(c.t, err)
 			require.NoError(c.t, learner.WaitUntilReady(c.newContext()))
-			c.fillDisk(learner)
+			c.fillDiskAndReserve(learner, 16<<20)
 			return learner
 		},
 		"leader without its reserve": func(c *cluster) *localcluster.Member {
 			leader := c.getLeader()
-			c.fillDiskAndReserve(leader)
+			c.fillDiskAndReserve(leader, 0)
 			c.waitUntil("the leader hands over", func() bool { return c.getLeader() != leader })
 			return leader
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			// The values are twice the reserve.
+			// The values are twice the space that the full disk has left.
 			const keyCount = 330
 			c := startCluster(t, 3, 256<<20)
 			writer := c.openClient(c.getFollower(1))
