@@ -26,10 +26,17 @@ func (s *Server) getWatchMethods() []rpc.Method {
 }
 
 func (s *Server) handleWatch(stream *rpc.Stream) error {
-	err := s.WatchHub.Serve(stream.Context(), stream, func() watch.Identity {
+	watchStream, err := s.WatchHub.OpenStream(stream, func() watch.Identity {
 		clusterID, memberID, term := s.Node.GetHeader()
 		return watch.Identity{ClusterID: clusterID, MemberID: uint64(memberID), Term: term}
 	})
+	if err != nil {
+		return convertWatchError(err)
+	}
+	return stream.ServeRequests(watchStream.HandleRequest, func(err error) error { return convertWatchError(watchStream.Finish(err)) })
+}
+
+func convertWatchError(err error) error {
 	var eviction *watch.EvictionError
 	switch {
 	case errors.As(err, &eviction):

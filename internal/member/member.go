@@ -219,7 +219,7 @@ func (m *Member) startServices(applier *apply.Applier, timers *lease.Timers) (*a
 	m.onStop(plan.ScanCache.Attach(scanner.ResizeCache))
 
 	hub, err := watch.NewHub(watch.Options{
-		Store: store, CacheSizeBytes: plan.WatchCache.GetMaxBytes(), SendPool: plan.WatchSend, WatcherPool: plan.Watchers, Pacer: m.pacer,
+		Store: store, Cache: plan.WatchCache, SendPool: plan.WatchSend, WatcherPool: plan.Watchers, Pacer: m.pacer,
 		ProgressNotifyInterval: settings.ProgressNotifyInterval, StallTimeout: settings.WatchStallTimeout, LagTimeout: settings.WatchLagTimeout,
 		Logger: m.logger, Registerer: m.registry,
 	})

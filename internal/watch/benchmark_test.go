@@ -6,7 +6,6 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -21,12 +20,12 @@ const benchmarkCacheBytes = 122 << 20
 // older half of a history that is six times as large as the event cache.
 func BenchmarkNarrowCatchUp(b *testing.B) {
 	const revisionCount = 1_000_000
-	f := newFixture(b, Options{CacheSizeBytes: benchmarkCacheBytes, Pacer: budget.NewPacer(4)})
+	f := newFixture(b, Options{Cache: budget.NewFixedCache(benchmarkCacheBytes), Pacer: budget.NewPacer(4)})
 	f.putKeys("key/", revisionCount, 10)
 	for _, size := range []struct{ streamCount, watchersPerStream int }{{1, 1}, {100, 20}, {2000, 1}, {10_000, 10}} {
 		b.Run(fmt.Sprintf("streams=%d/watchersPerStream=%d", size.streamCount, size.watchersPerStream), func(b *testing.B) {
 			random := rand.New(rand.NewPCG(1, 1))
-			initialCount := testutil.ToFloat64(f.hub.metrics.loadedEvents)
+			initialCount := f.getCounter("levee_watch_loaded_events_total")
 			for b.Loop() {
 				var clients sync.WaitGroup
 				for range size.streamCount {
@@ -51,7 +50,7 @@ func BenchmarkNarrowCatchUp(b *testing.B) {
 				}
 				clients.Wait()
 			}
-			b.ReportMetric((testutil.ToFloat64(f.hub.metrics.loadedEvents)-initialCount)/revisionCount/float64(b.N), "scans/op")
+			b.ReportMetric((f.getCounter("levee_watch_loaded_events_total")-initialCount)/revisionCount/float64(b.N), "scans/op")
 		})
 	}
 }
@@ -59,7 +58,7 @@ func BenchmarkNarrowCatchUp(b *testing.B) {
 // BenchmarkMillionKeyRevision delivers the deletion of a million keys, with their previous values.
 func BenchmarkMillionKeyRevision(b *testing.B) {
 	const keyCount = 1_000_000
-	f := newFixture(b, Options{CacheSizeBytes: benchmarkCacheBytes, Pacer: budget.NewPacer(4)})
+	f := newFixture(b, Options{Cache: budget.NewFixedCache(benchmarkCacheBytes), Pacer: budget.NewPacer(4)})
 	f.putKeys("key/", keyCount, 100)
 	revision := f.Apply(newDeleteRange("key/", "key0"))
 	for _, isFragmented := range []bool{false, true} {

@@ -29,7 +29,7 @@ const (
 type coalescer struct {
 	isBusy bool
 	// readyStreams have events that they were not woken for.
-	readyStreams []*stream
+	readyStreams []*Stream
 
 	// The counts cover the time since windowTime.
 	windowTime                   time.Time
@@ -43,7 +43,7 @@ type coalescingState struct {
 	wakeupTime time.Time
 }
 
-func (c *coalescer) addReadyStream(s *stream) {
+func (c *coalescer) addReadyStream(s *Stream) {
 	if !s.coalescing.isReady {
 		s.coalescing.isReady = true
 		c.readyStreams = append(c.readyStreams, s)
@@ -60,12 +60,12 @@ func (c *coalescer) updateLoad(now time.Time) {
 }
 
 // wakeDueStreams calls wake for the ready streams that need not wait, and removes them.
-func (c *coalescer) wakeDueStreams(now time.Time, wake func(*stream)) {
+func (c *coalescer) wakeDueStreams(now time.Time, wake func(*Stream)) {
 	var interval time.Duration
 	if c.isBusy {
 		interval = min(time.Duration(float64(baseWakeupInterval)*math.Sqrt(float64(len(c.readyStreams)))), maxWakeupInterval)
 	}
-	c.readyStreams = slices.DeleteFunc(c.readyStreams, func(s *stream) bool {
+	c.readyStreams = slices.DeleteFunc(c.readyStreams, func(s *Stream) bool {
 		// Rounding to the nearest step keeps a stream from missing its step by a timer's jitter.
 		if now.Sub(s.coalescing.wakeupTime) < interval-busyStepInterval/2 {
 			return false

@@ -21,12 +21,12 @@ func TestCoalescerDelaysOnlyRecentlyWokenStreamsOfABusyMember(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			var c coalescer
-			streams, now := make([]stream, testCase.streamCount), time.Unix(1, 0)
-			wakeupCounts := map[*stream]int{}
+			streams, now := make([]Stream, testCase.streamCount), time.Unix(1, 0)
+			wakeupCounts := map[*Stream]int{}
 			runStep := func() {
 				now = now.Add(busyStepInterval)
 				c.updateLoad(now)
-				c.wakeDueStreams(now, func(s *stream) { wakeupCounts[s]++ })
+				c.wakeDueStreams(now, func(s *Stream) { wakeupCounts[s]++ })
 			}
 			runFor := func(duration time.Duration) {
 				for range duration / busyStepInterval {
@@ -43,7 +43,7 @@ func TestCoalescerDelaysOnlyRecentlyWokenStreamsOfABusyMember(t *testing.T) {
 			runFor(time.Second)
 			require.EqualValues(t, time.Second/testCase.expectedInterval, wakeupCounts[&streams[0]])
 
-			quiet := new(stream)
+			quiet := new(Stream)
 			c.addReadyStream(quiet)
 			runFor(busyStepInterval)
 			require.Equal(t, 1, wakeupCounts[quiet])

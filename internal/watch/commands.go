@@ -2,6 +2,7 @@ package watch
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"io"
 	"slices"
@@ -11,6 +12,7 @@ import (
 
 	"levee.example/levee/internal/budget"
 	"levee.example/levee/internal/mvcc"
+	"levee.example/levee/internal/watch/history"
 )
 
 const (
@@ -18,6 +20,8 @@ const (
 	automaticWatchID = 0
 	// noWatchID marks a refused create request, and progress of the whole stream.
 	noWatchID = -1
+	// maxQueuedCommandCount bounds the requests that were received and not yet answered.
+	maxQueuedCommandCount = 8
 
 	// These reasons are etcd's.
 	reasonEmptyRange       = "mvcc: watcher range is empty"
@@ -34,7 +38,7 @@ const (
 )
 
 // command is a validated request. Only a commandCreate holds memory of a size
-// that the client chose, and its watcher's reservation pays for it.
+// that the client chose, and its watcher's reservation covers it.
 type command struct {
 	kind          commandKind
 	watcher       *watcher
@@ -50,32 +54,30 @@ func (c *command) release() {
 	}
 }
 
-// runReceiver returns when the stream has ended, or after the client's
-// half-close, which does not end it.
-func (s *stream) runReceiver() {
-	for {
-		command, err := s.receiveCommand()
-		if err != nil {
-			if !errors.Is(err, io.EOF) {
-				s.cancel(err)
-			}
-			return
-		}
-		if command == nil {
-			continue
-		}
-		select {
-		case s.commands <- command:
-			s.wakeSender()
-		case <-s.ctx.Done():
-			command.release()
-			return
-		}
+// HandleRequest receives one request and queues it for the sender. The client's half-close does not end the stream.
+func (s *Stream) HandleRequest() error {
+	command, err := s.receiveCommand()
+	if errors.Is(err, io.EOF) {
+		return nil
 	}
+	if command == nil {
+		return err
+	}
+	defer s.wakeSender()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for len(s.commands) >= maxQueuedCommandCount && !s.isEnded {
+		// Nothing else notices the end of the transport during this wait.
+		stop := context.AfterFunc(s.transport.Context(), func() { s.fail(s.transport.Context().Err()) })
+		s.changed.Wait()
+		stop()
+	}
+	s.commands = append(s.commands, command)
+	return s.err
 }
 
 // receiveCommand returns nil for a request of an unknown kind, which etcd also ignores.
-func (s *stream) receiveCommand() (*command, error) {
+func (s *Stream) receiveCommand() (*command, error) {
 	var request pb.WatchRequest
 	reservation, err := s.transport.Receive(&request)
 	if err != nil {
@@ -95,7 +97,7 @@ func (s *stream) receiveCommand() (*command, error) {
 
 // prepareCreate waits for the watcher's memory, while the sender continues to
 // serve the running watchers.
-func (s *stream) prepareCreate(request *pb.WatchCreateRequest) (*command, error) {
+func (s *Stream) prepareCreate(request *pb.WatchCreateRequest) (*command, error) {
 	if request.StartRevision < 0 {
 		return &command{kind: commandRefuse, refusalReason: rpctypes.ErrCompacted.Error()}, nil
 	}
@@ -109,7 +111,7 @@ func (s *stream) prepareCreate(request *pb.WatchCreateRequest) (*command, error)
 	}
 
 	costBytes := int64(watcherOverheadBytes + len(keyRange.Start) + len(keyRange.End))
-	reservation, err := s.hub.options.WatcherPool.Reserve(s.ctx, s.transport.GetClientID(), costBytes)
+	reservation, err := s.hub.options.WatcherPool.Reserve(s.transport.Context(), s.transport.GetClientID(), costBytes)
 	// Clients retry a failed stream by themselves, but that would restart its other watches.
 	// A watcher larger than the pool is refused at once, and a retry cannot succeed.
 	if errors.Is(err, budget.ErrExhausted) && (s.reservedWatcherCount.Load() > 0 || costBytes > s.hub.options.WatcherPool.GetLimitBytes()) {
@@ -121,9 +123,12 @@ func (s *stream) prepareCreate(request *pb.WatchCreateRequest) (*command, error)
 	s.reservedWatcherCount.Add(1)
 	return &command{kind: commandCreate, keyRange: cloneKeyRange(keyRange), watcher: &watcher{
 		stream: s, reservation: reservation, id: request.WatchId, startRevision: mvcc.Revision(request.StartRevision),
-		omitsPuts:        slices.Contains(request.Filters, pb.WatchCreateRequest_NOPUT),
-		omitsDeletes:     slices.Contains(request.Filters, pb.WatchCreateRequest_NODELETE),
-		includesPrevious: request.PrevKv, acceptsFragments: request.Fragment, notifiesProgress: request.ProgressNotify,
+		acceptsFragments: request.Fragment, notifiesProgress: request.ProgressNotify,
+		filter: history.Filter{
+			OmitsPuts:        slices.Contains(request.Filters, pb.WatchCreateRequest_NOPUT),
+			OmitsDeletes:     slices.Contains(request.Filters, pb.WatchCreateRequest_NODELETE),
+			IncludesPrevious: request.PrevKv,
+		},
 	}}, nil
 }
 
@@ -136,19 +141,52 @@ func cloneKeyRange(keyRange mvcc.KeyRange) mvcc.KeyRange {
 	return mvcc.KeyRange{Start: bytes.Clone(keyRange.Start), End: end}
 }
 
-func (s *stream) executeCommand(c *command) error {
+// executeNextCommand is a step of stateCommands.
+func (s *Stream) executeNextCommand() (waitReason, error) {
+	s.mutex.Lock()
+	hasCommand := len(s.commands) > 0
+	s.mutex.Unlock()
+	if !hasCommand || s.round.commandCount == maxQueuedCommandCount {
+		s.beginRound()
+		return waitNone, nil
+	}
+	// A command takes effect only once its response can be written, so an eviction reports the watches that the client knows.
+	p, reason := s.reservePiece(maxControlResponseBytes)
+	if p == nil {
+		return reason, nil
+	}
+	s.round.commandCount++
+	if response := s.executeCommand(s.takeCommand()); response != nil {
+		return waitNone, s.writeResponse(p, response)
+	}
+	p.discard()
+	return waitNone, nil
+}
+
+func (s *Stream) takeCommand() *command {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	c := s.commands[0]
+	s.commands = slices.Delete(s.commands, 0, 1)
+	s.changed.Broadcast()
+	return c
+}
+
+// executeCommand returns the response to c, or nil if it has none yet.
+func (s *Stream) executeCommand(c *command) *pb.WatchResponse {
 	switch c.kind {
 	case commandCreate:
 		if c.watcher.id != automaticWatchID && s.watchers[c.watcher.id] != nil {
 			c.release()
-			return s.refuseCreate(reasonDuplicateWatchID)
+			return s.newRefusal(reasonDuplicateWatchID)
 		}
 		return s.createWatcher(c.watcher, c.keyRange)
 	case commandRefuse:
-		return s.refuseCreate(c.refusalReason)
+		return s.newRefusal(c.refusalReason)
 	case commandCancel:
 		if w := s.watchers[c.watchID]; w != nil {
-			return s.cancelWatcher(w, &pb.WatchResponse{Header: s.newCurrentHeader()})
+			s.removeWatcher(w)
+			return &pb.WatchResponse{Header: s.newCurrentHeader(), WatchId: w.id, Canceled: true}
 		}
 	case commandProgress:
 		s.requestProgress()
@@ -156,16 +194,16 @@ func (s *stream) executeCommand(c *command) error {
 	return nil
 }
 
-func (s *stream) newCurrentHeader() *pb.ResponseHeader {
+func (s *Stream) newCurrentHeader() *pb.ResponseHeader {
 	current, _ := s.hub.options.Store.GetRevisions()
 	return &pb.ResponseHeader{Revision: int64(current)}
 }
 
-func (s *stream) refuseCreate(reason string) error {
-	return s.sendResponse(&pb.WatchResponse{Header: s.newCurrentHeader(), WatchId: noWatchID, Created: true, Canceled: true, CancelReason: reason})
+func (s *Stream) newRefusal(reason string) *pb.WatchResponse {
+	return &pb.WatchResponse{Header: s.newCurrentHeader(), WatchId: noWatchID, Created: true, Canceled: true, CancelReason: reason}
 }
 
-func (s *stream) createWatcher(w *watcher, keyRange mvcc.KeyRange) error {
+func (s *Stream) createWatcher(w *watcher, keyRange mvcc.KeyRange) *pb.WatchResponse {
 	if w.id == automaticWatchID {
 		for s.watchers[s.nextWatchID] != nil {
 			s.nextWatchID++
@@ -176,40 +214,29 @@ func (s *stream) createWatcher(w *watcher, keyRange mvcc.KeyRange) error {
 	s.watchers[w.id] = w
 	current, compacted := s.hub.addWatcher(w, keyRange)
 	s.addProgressWatcher(w, current)
-	if err := s.sendResponse(&pb.WatchResponse{Header: &pb.ResponseHeader{Revision: int64(current)}, WatchId: w.id, Created: true}); err != nil {
-		// An eviction reports only the watches that the client knows.
-		s.removeWatcher(w)
-		return err
-	}
 	// Only a new watcher is held to the logical compaction revision. A running
 	// one continues for as long as its events exist.
-	if w.startRevision != 0 && w.startRevision < compacted {
-		return s.cancelCompacted(w)
-	}
-	w.startsAtCompaction = w.includesPrevious && w.startRevision == compacted
-	return nil
+	w.isCompacted = w.startRevision != 0 && w.startRevision < compacted
+	// etcd sends an event of the compaction revision without its previous value.
+	// Kubernetes' storage suite requires the watch to fail.
+	w.filter.CompactedRevision = compacted
+	return &pb.WatchResponse{Header: &pb.ResponseHeader{Revision: int64(current)}, WatchId: w.id, Created: true}
 }
 
-// cancelWatcher completes response as the cancellation of w, and sends it.
-func (s *stream) cancelWatcher(w *watcher, response *pb.WatchResponse) error {
-	response.WatchId, response.Canceled = w.id, true
-	err := s.sendResponse(response)
-	if err == nil {
-		s.removeWatcher(w)
+func (s *Stream) cancelCompacted(w *watcher) (waitReason, error) {
+	p, reason := s.reservePiece(maxControlResponseBytes)
+	if p == nil {
+		return reason, nil
 	}
-	return err
-}
-
-func (s *stream) cancelCompacted(w *watcher) error {
 	// The previous values of the compaction revision's own events can count as
 	// compacted. The response always names a revision at which the watch can restart.
 	_, compacted := s.hub.options.Store.GetRevisions()
-	next, _ := w.getBacklog(compacted)
-	compacted = max(compacted, next.Revision+1)
+	compacted = max(compacted, w.getQuery(compacted).From.Revision+1)
 	s.hub.metrics.compactedWatchers.Inc()
+	s.removeWatcher(w)
 	// Like etcd's, this response has no revision in its header.
-	return s.cancelWatcher(w, &pb.WatchResponse{
-		Header: &pb.ResponseHeader{}, CompactRevision: int64(compacted),
+	return waitNone, s.writeResponse(p, &pb.WatchResponse{
+		Header: &pb.ResponseHeader{}, WatchId: w.id, Canceled: true, CompactRevision: int64(compacted),
 		CancelReason: "mvcc: required revision has been compacted; " + formatDeliveredRevision(w.getDeliveredRevision()),
 	})
 }

@@ -1,206 +1,156 @@
 package watch
 
 import (
-	"errors"
 	"fmt"
-	"math"
 	"slices"
 
 	"levee.example/levee/internal/mvcc"
-	"levee.example/levee/internal/wait"
+	"levee.example/levee/internal/watch/history"
 )
 
-// maxMessageBytes is the largest message that gRPC clients can receive.
-const maxMessageBytes = math.MaxInt32
-
-// catchUpStepBytes is what a stream sends in one turn on a full link. It is a list's largest chunk, so both get equal shares.
-const catchUpStepBytes = 256 << 10
-
-// roundResult describes the backlog that deliverRound left.
-type roundResult struct {
-	// hasReadyBacklog means that another round can proceed at once.
-	hasReadyBacklog bool
-	// isCaughtUp means that every watcher has all its events up to the round's revision.
-	isCaughtUp bool
-	// hasBacklog includes events after the round's revision.
+// round is one pass over the watchers of a stream that have a backlog.
+type round struct {
+	// revision was published when the round began. The round sends no later event.
+	revision mvcc.Revision
+	// watchers is the part of Stream.queue that the round has not visited. The dispatcher only appends to the queue.
+	watchers []*watcher
+	// commandCount counts the commands that were executed since the previous round.
+	commandCount uint8
+	// hasBacklog means that a watcher lacks events up to revision.
 	hasBacklog bool
+	// needsRepeat means that another round may send more without a further wakeup.
+	needsRepeat bool
+	// hasCatchUp means that the delivery to a watcher is bulk work.
+	hasCatchUp bool
 }
 
-// deliverRound sends one response, with events up to the published revision, to
-// each watcher with a backlog. A watcher whose events or values are not cached is left for
-// a later round, so it does not delay the others.
-func (s *stream) deliverRound(published mvcc.Revision) (roundResult, error) {
-	s.mutex.Lock()
-	// The dispatcher only appends to the queue.
-	round := s.queue
-	s.mutex.Unlock()
-	if len(round) > maxWorkerWatcherCount {
-		s.leaveWorker()
-	}
-
-	result := roundResult{isCaughtUp: true}
-	var missing loadRequest
-	for _, w := range round {
-		first, last := w.getBacklog(published)
-		if w.isRemoved || first.Compare(last) > 0 {
-			continue
-		}
-		next, err := s.deliverEvents(w, first, last, published)
-		switch {
-		case err == nil:
-			if next.Compare(last) <= 0 {
-				result.hasReadyBacklog, result.isCaughtUp = true, false
-			} else {
-				// A cursor that stayed inside a delivered revision would fail once that revision is compacted.
-				next, w.wasCurrent = mvcc.Sequence{Revision: published + 1}, true
-			}
-			w.advanceCursor(next)
-			if err := s.paceCatchUp(); err != nil {
-				return result, err
-			}
-		case errors.Is(err, errValuesRequested):
-			result.isCaughtUp = false
-		case errors.Is(err, errNotCached):
-			result.isCaughtUp = false
-			if request := (loadRequest{sequence: first, isLive: w.isLiveAt(first)}); missing.sequence.Revision == 0 || request.precedes(missing) {
-				missing = request
-			}
-		case errors.Is(err, mvcc.ErrCompacted):
-			if err := s.cancelCompacted(w); err != nil {
-				return result, err
-			}
-		default:
-			return result, err
-		}
-		s.isWithinRevision = false
-	}
-	if missing.sequence.Revision != 0 {
-		s.hub.events.requestLoad(s, missing)
-	}
-	s.readCount.Add(1)
-
+func (s *Stream) beginRound() {
+	s.round, s.state = round{revision: s.hub.getPublishedRevision()}, stateEvents
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.round.watchers, s.round.hasBacklog = s.queue, len(s.loadingWatchers) > 0
+}
+
+// finishRound returns waitIdle unless another round can send more.
+func (s *Stream) finishRound() waitReason {
+	s.state = stateCommands
+	s.releaseLoads()
+	s.releaseGrantedMemory()
+	s.updatePacing()
+
+	awaitsRevision := s.isProgressWaiting()
+	s.mutex.Lock()
 	s.queue = trimCapacity(slices.DeleteFunc(s.queue, func(w *watcher) bool {
 		w.isQueued = !w.isRemoved && w.hasBacklogLocked()
-		result.hasBacklog = result.hasBacklog || w.isQueued && w.last.Revision > published
+		if w.isQueued && w.load != nil {
+			s.addLoadingWatcherLocked(w)
+			return true
+		}
+		if !w.isQueued || w.next.Revision > s.round.revision {
+			w.wasCurrent, w.catchUpPriority = true, history.Live
+		}
+		awaitsRevision = awaitsRevision || w.isQueued && w.last.Revision > s.round.revision
 		return !w.isQueued
 	}))
-	return result, nil
+	hasCommands := len(s.commands) > 0
+	s.mutex.Unlock()
+
+	if s.round.needsRepeat || hasCommands {
+		return waitNone
+	}
+	if awaitsRevision {
+		s.hub.wakeAfterRevision(s, s.round.revision)
+	}
+	return waitIdle
 }
 
-// paceCatchUp makes a stream that is catching up share a full network link with the lists.
-func (s *stream) paceCatchUp() error {
-	if s.unpacedBytes < catchUpStepBytes {
-		return nil
+// deliverNextBatch is a step of stateEvents.
+func (s *Stream) deliverNextBatch(batch *history.Batch) (waitReason, error) {
+	if len(s.round.watchers) == 0 {
+		s.round.watchers = nil
+		s.beginProgress()
+		return waitNone, nil
 	}
-	delay := s.hub.options.Pacer.ReserveLink(s.unpacedBytes)
-	s.unpacedBytes = 0
-	if delay == 0 {
-		return nil
+	reason, err := s.deliverBatch(s.round.watchers[0], batch)
+	if reason == waitNone {
+		s.round.watchers = s.round.watchers[1:]
 	}
-	s.leaveWorker()
-	return wait.SleepFor(s.ctx, delay)
+	return reason, err
 }
 
-// deliverEvents sends whole revisions from the start of [first, last], and
-// returns the watcher's new position.
-func (s *stream) deliverEvents(w *watcher, first, last mvcc.Sequence, published mvcc.Revision) (mvcc.Sequence, error) {
-	if w.awaitsValues.Load() {
-		return first, errValuesRequested
+// deliverBatch sends one response with whole revisions to w. If w needs a load
+// or a grant first, it is left for a later round, so it does not delay the others.
+func (s *Stream) deliverBatch(w *watcher, batch *history.Batch) (waitReason, error) {
+	query := w.getQuery(s.round.revision)
+	switch {
+	case w.isRemoved || query.IsEmpty():
+		return waitNone, nil
+	case w.isCompacted:
+		return s.cancelCompacted(w)
 	}
-	if w.startsAtCompaction {
-		if err := s.checkStartRevision(w, first); err != nil {
-			return first, err
-		}
-		w.startsAtCompaction = false
+	isCatchUp := w.isCatchUpAt(query.From.Revision)
+	s.round.hasCatchUp = s.round.hasCatchUp || isCatchUp
+	if w.load != nil || isCatchUp && !s.checkCatchUpCredit() {
+		s.round.hasBacklog = true
+		return waitNone, nil
 	}
-	if w.isSearching {
-		result, err := s.hub.events.visitEvents(w, first, last, func(*mvcc.Event) bool {
-			w.isSearching = false
-			return false
-		})
-		if w.isSearching {
-			return result.next, err
-		}
-		first = result.next
-	}
-	b, err := s.collectBatch(w, first, last, 0, 0)
-	w.isSearching = err != nil || len(b.events) == 0
-	if err != nil {
-		return first, err
-	}
-	if b.sizeBytes > b.limitBytes {
-		b.dropRevision(w, b.events[0].Version.Sequence.Revision)
-	} else if b.next.Compare(last) <= 0 {
-		b.dropRevision(w, b.next.Revision)
-	}
-	next := b.next
-	if len(b.events) == 0 {
-		s.releaseBatch(b)
-		if next != first {
-			return next, nil
-		}
-		if last.Revision > first.Revision {
-			last = mvcc.AtRevision(first.Revision)
-		}
-		return last.GetSuccessor(), s.deliverLargeRevision(w, first, last, published)
+	if !s.transport.IsWritable() {
+		return s.awaitClient(), nil
 	}
 
-	defer s.releaseBatch(b)
-	if err := s.hub.valueLoader.requestMissingValues(w, b, last); err != nil {
-		return first, err
+	s.hub.history.ReadRevisions(batch, query, s.getBatchLimitBytes())
+	if batch.EventCount > 0 {
+		if reason, err := s.writeBatch(w, batch); reason != waitNone || err != nil {
+			return reason, err
+		}
+		s.recordDelivery(w, batch.GetLastRevision(), batch.EventCount)
+		if isCatchUp {
+			s.chargeCatchUp(batch.SizeBytes)
+		}
 	}
-	if err := s.prefetchPreviousValues(w, b, last); err != nil {
-		return first, err
+	if batch.Stop == history.StopAtEnd {
+		w.advanceCursor(mvcc.Sequence{Revision: s.round.revision + 1})
+		return waitNone, nil
 	}
-	var prefix [maxPrefixBytes]byte
-	buffer, err := s.encodeBatch(w, b, s.appendPrefix(prefix[:0], w, published, false), 0, b.sizeBytes)
-	if err != nil {
-		return first, err
+	w.advanceCursor(batch.Next)
+	query.From, s.round.hasBacklog = batch.Next, true
+	switch {
+	case batch.Stop == history.StopAtMiss:
+		s.startLoad(w, query, false)
+		return waitNone, nil
+	case batch.Stop == history.StopAtCompacted:
+		w.isCompacted = true
+	case batch.Stop == history.StopAtSizeLimit && batch.EventCount == 0:
+		s.beginLargeRevision(w, query)
 	}
-	if err := s.writeMessage(buffer); err != nil {
-		return first, err
-	}
-	s.hasSentFullBatch = s.hasSentFullBatch || b.isFull
-	s.recordDelivery(w, b.events[len(b.events)-1].Version.Sequence.Revision, len(b.events))
-	if int64(first.Revision) < s.hub.catchUpRevision.Load() {
-		s.unpacedBytes += b.sizeBytes
-	}
-	return next, nil
+	s.round.needsRepeat = true
+	return waitNone, nil
 }
 
-// checkStartRevision returns mvcc.ErrCompacted if an event of w in its start
-// revision, from first on, has a previous value. That version was compacted before
-// the watch was created. etcd sends such an event without it, and Kubernetes'
-// storage suite requires the watch to fail.
-func (s *stream) checkStartRevision(w *watcher, first mvcc.Sequence) error {
-	for from, last := first, mvcc.AtRevision(w.startRevision); from.Compare(last) <= 0; {
-		hasPrevious := false
-		result, err := s.hub.events.visitEvents(w, from, last, func(event *mvcc.Event) bool {
-			hasPrevious = hasPreviousValue(event)
-			return !hasPrevious
-		})
-		if hasPrevious {
-			return mvcc.ErrCompacted
-		}
-		if errors.Is(err, errNotCached) {
-			err = s.waitForLoad(w, from)
-		}
-		if err != nil {
-			return err
-		}
-		from = result.next
+func (s *Stream) writeBatch(w *watcher, batch *history.Batch) (waitReason, error) {
+	var buffer [maxPrefixBytes]byte
+	prefix := s.appendPrefix(buffer[:0], w, false)
+	p, reason := s.reservePiece(len(prefix) + batch.SizeBytes)
+	if p == nil {
+		return reason, nil
 	}
-	return nil
+	s.fillPiece(p, prefix, batch, 0)
+	p.messageBytes = len(p.data)
+	return waitNone, s.writePiece(p)
 }
 
-func (s *stream) appendPrefix(buffer []byte, w *watcher, published mvcc.Revision, isFragment bool) []byte {
-	return appendResponsePrefix(buffer, s.getIdentity(), max(published, s.minimumRevision), w.id, isFragment)
+// fillPiece fills p with prefix, and then with the batch's events from offsetBytes on.
+func (s *Stream) fillPiece(p *piece, prefix []byte, batch *history.Batch, offsetBytes int) {
+	batch.CopyTo(p.data[copy(p.data, prefix):], offsetBytes)
+	s.turnBytes += len(p.data)
+}
+
+func (s *Stream) appendPrefix(buffer []byte, w *watcher, isFragment bool) []byte {
+	return appendResponsePrefix(buffer, s.getIdentity(), max(s.round.revision, s.minimumRevision), w.id, isFragment)
 }
 
 // recordDelivery requires revision > w.deliveredRevision: anything else is a duplicate or a split revision.
-func (s *stream) recordDelivery(w *watcher, revision mvcc.Revision, eventCount int) {
+func (s *Stream) recordDelivery(w *watcher, revision mvcc.Revision, eventCount int) {
 	if revision <= w.deliveredRevision {
 		panic(fmt.Sprintf("watcher %d: revision %d <= deliveredRevision %d", w.id, revision, w.deliveredRevision))
 	}

@@ -15,15 +15,14 @@ const dispatchRetryInterval = time.Second
 type dispatcher struct {
 	*Hub
 	coalescer
-	// The slices are empty between steps, and kept for their capacity.
+	// matchedGroups is empty between steps, and kept for its capacity.
 	matchedGroups []*watcherGroup
-	// matchedSlots receive the first values of a step that some watcher needs, in preloadBuffer.
-	matchedSlots  []valueSlot
-	preloadBuffer []byte
+	// matchedIndexes are the events of a step that some watcher needs.
+	matchedIndexes []int
 }
 
-func (h *Hub) runDispatcher(preloadBytes int64) {
-	d := dispatcher{Hub: h, preloadBuffer: make([]byte, preloadBytes)}
+func (h *Hub) runDispatcher() {
+	d := dispatcher{Hub: h}
 	for {
 		var err error
 		published := h.getPublishedRevision()
@@ -45,7 +44,7 @@ func (h *Hub) runDispatcher(preloadBytes int64) {
 			continue
 		}
 		d.revisionCount += int(h.getPublishedRevision() - published)
-		d.wakeDueStreams(startTime, (*stream).wakeSender)
+		d.wakeDueStreams(startTime, (*Stream).wakeSender)
 		if d.isBusy {
 			time.Sleep(busyStepInterval - time.Since(startTime))
 		}
@@ -59,19 +58,25 @@ func (d *dispatcher) dispatchEvents() error {
 		if d.skipIfUnwatched(current) {
 			return nil
 		}
-		events, err := d.events.extendRing(current)
+		events, err := d.history.ExtendTail(current)
 		switch _, compacted := d.options.Store.GetRevisions(); {
 		case err == nil:
 			d.matchEvents(events)
-			d.preloadValues(current)
-		case errors.Is(err, mvcc.ErrCompacted) && compacted > d.events.getRingEnd().Revision:
+			// The log has the newest values in memory, so reading them here costs less than waking a loader.
+			if d.history.GetTailEnd().Revision > current {
+				d.history.EncodeTailEvents(d.matchedIndexes)
+			}
+			d.mutex.Lock()
+			d.publishLocked()
+			d.mutex.Unlock()
+		case errors.Is(err, mvcc.ErrCompacted) && compacted > d.history.GetTailEnd().Revision:
 			d.skipCompacted(compacted)
 		default:
 			return err
 		}
-		// Streams must read a long backlog while it is still in the ring.
+		// Streams must read a long backlog while it is still in the cache.
 		if d.getPublishedRevision() < current {
-			d.wakeDueStreams(time.Now(), (*stream).wakeSender)
+			d.wakeDueStreams(time.Now(), (*Stream).wakeSender)
 		}
 	}
 	return nil
@@ -84,7 +89,7 @@ func (d *dispatcher) skipIfUnwatched(revision mvcc.Revision) bool {
 	if !d.index.isEmpty() {
 		return false
 	}
-	d.events.restartRing(mvcc.Sequence{Revision: revision + 1})
+	d.history.RestartTail(mvcc.Sequence{Revision: revision + 1})
 	d.publishedRevision.Store(int64(revision))
 	return true
 }
@@ -95,21 +100,21 @@ func (d *dispatcher) skipIfUnwatched(revision mvcc.Revision) bool {
 func (d *dispatcher) skipCompacted(compacted mvcc.Revision) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	first := d.events.getRingEnd()
+	first := d.history.GetTailEnd()
 	d.index.visitAll(func(group *watcherGroup) { d.extendCursorsLocked(group, first, mvcc.AtRevision(compacted-1)) })
-	d.events.restartRing(mvcc.Sequence{Revision: compacted})
+	d.history.RestartTail(mvcc.Sequence{Revision: compacted})
 	d.publishLocked()
 }
 
-// matchEvents extends the cursors of the watchers of events. The work per event
-// follows the number of distinct matching ranges, not the number of watchers.
+// matchEvents extends the cursors of the watchers of events, and sets matchedIndexes. The work
+// per event follows the number of distinct matching ranges, not the number of watchers.
 func (d *dispatcher) matchEvents(events []mvcc.Event) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	buffer := d.preloadBuffer
+	d.matchedIndexes = d.matchedIndexes[:0]
 	for i := range events {
-		version, isMatched := &events[i].Version, false
-		d.index.visitMatches(version.Key, func(group *watcherGroup) {
+		isMatched := false
+		d.index.visitMatches(events[i].Version.Key, func(group *watcherGroup) {
 			isMatched = true
 			if group.matchCount == 0 {
 				group.firstMatchIndex = uint16(i)
@@ -118,11 +123,8 @@ func (d *dispatcher) matchEvents(events []mvcc.Event) {
 			group.matchCount++
 			group.lastMatchIndex = uint16(i)
 		})
-		if isMatched && !events[i].IsDelete {
-			if sizeBytes := version.GetEncodedSizeBytes(0); sizeBytes <= len(buffer) {
-				d.matchedSlots = append(d.matchedSlots, valueSlot{version: version, destination: buffer[:sizeBytes]})
-				buffer = buffer[sizeBytes:]
-			}
+		if isMatched {
+			d.matchedIndexes = append(d.matchedIndexes, i)
 		}
 	}
 	for _, group := range d.matchedGroups {
@@ -132,19 +134,6 @@ func (d *dispatcher) matchEvents(events []mvcc.Event) {
 	}
 	clear(d.matchedGroups)
 	d.matchedGroups = d.matchedGroups[:0]
-	d.publishLocked()
-}
-
-// preloadValues encodes the matched values of the newest events, which the log
-// has in memory, in one call. Otherwise the senders, which wake together, would
-// each wait for the one that claimed a value first.
-func (d *dispatcher) preloadValues(current mvcc.Revision) {
-	if d.getPublishedRevision() == current {
-		// A sender that needs one of the values gets the same error from its own read.
-		_ = d.values.fillSlots(d.ctx, d.matchedSlots, readRecent)
-	}
-	clear(d.matchedSlots)
-	d.matchedSlots = d.matchedSlots[:0]
 }
 
 func (d *dispatcher) extendCursorsLocked(group *watcherGroup, first, last mvcc.Sequence) {
@@ -155,9 +144,9 @@ func (d *dispatcher) extendCursorsLocked(group *watcherGroup, first, last mvcc.S
 	}
 }
 
-// publishLocked publishes the last revision that is completely in the ring.
+// publishLocked publishes the last revision that is completely in the cache.
 func (d *dispatcher) publishLocked() {
-	revision := d.events.getRingEnd().Revision - 1
+	revision := d.history.GetTailEnd().Revision - 1
 	if revision == d.getPublishedRevision() {
 		return
 	}

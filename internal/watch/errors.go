@@ -46,7 +46,7 @@ func formatDeliveredRevision(revision mvcc.Revision) string {
 
 // newEvictionError reports an idle watcher at the published revision, so that
 // its last event, which may be compacted by now, does not become the lowest.
-func (s *stream) newEvictionError() *EvictionError {
+func (s *Stream) newEvictionError() *EvictionError {
 	published := s.hub.getPublishedRevision()
 	positions := make([]WatchPosition, 0, len(s.watchers))
 	for _, w := range s.watchers {

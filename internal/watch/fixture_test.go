@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -24,8 +25,9 @@ import (
 // every reservation was released.
 type fixture struct {
 	*mvcctest.Fixture
-	t   testing.TB
-	hub *Hub
+	t        testing.TB
+	hub      *Hub
+	registry *prometheus.Registry
 	// prefetchedCount counts the versions given to PrefetchValues.
 	prefetchedCount atomic.Int64
 	// oldValuesMutex blocks PrefetchValues for the keys under "old/".
@@ -49,9 +51,9 @@ func (r prefetchRecorder) PrefetchValues(versions []mvcc.Version) error {
 func newFixture(t testing.TB, options Options) *fixture {
 	// The ratio is that of the defaults. A stream stalled within a revision delays reclamation for this long.
 	pinTimeout := 120 * options.MonitorInterval
-	f := &fixture{Fixture: mvcctest.New(t, mvcctest.Options{Store: mvcc.Options{PinTimeout: pinTimeout}}), t: t}
+	f := &fixture{Fixture: mvcctest.New(t, mvcctest.Options{Store: mvcc.Options{PinTimeout: pinTimeout}}), t: t, registry: prometheus.NewRegistry()}
 	options.Store, options.Pacer, options.Logger = prefetchRecorder{f.Store, f}, cmp.Or(options.Pacer, budget.NewPacer(1)), slog.New(slog.DiscardHandler)
-	options.CacheSizeBytes = cmp.Or(options.CacheSizeBytes, 8<<20)
+	options.Cache, options.Registerer = cmp.Or(options.Cache, budget.NewFixedCache(8<<20)), f.registry
 	options.SendPool = cmp.Or(options.SendPool, budget.NewPool("send", 64<<20))
 	options.WatcherPool = cmp.Or(options.WatcherPool, budget.NewPool("watchers", 64<<20))
 	var err error
@@ -64,14 +66,23 @@ func newFixture(t testing.TB, options Options) *fixture {
 		assert.True(t, f.hub.index.isEmpty(), "interval index")
 		assert.Empty(t, f.hub.streams)
 		assert.Empty(t, f.hub.subscribers)
-		assert.Empty(t, f.hub.events.requests)
-		assert.Empty(t, f.hub.valueLoader.requests)
-		assert.Empty(t, f.hub.values.loads)
 	})
 	return f
 }
 
 func (f *fixture) openStream() *testStream { return openTestStream(f.t, f.hub) }
+
+func (f *fixture) getCounter(name string) float64 {
+	families, err := f.registry.Gather()
+	require.NoError(f.t, err)
+	for _, family := range families {
+		if family.GetName() == name {
+			return family.Metric[0].Counter.GetValue()
+		}
+	}
+	require.FailNow(f.t, "unknown counter", name)
+	return 0
+}
 
 func (f *fixture) getRevision() int64 {
 	current, _ := f.Store.GetRevisions()

@@ -2,12 +2,11 @@
 //
 // A watcher is a cursor into the store's history, and owns no events. The Hub
 // tails the store, finds the watchers of each event in an interval index, and
-// extends their cursors. Each stream's sender then reads the events from two
-// shared caches, one of metadata and one of encoded key-values, which load what
-// they lack from the store. Live delivery, catch-up, large revisions and
-// snapshot installations all take this path.
+// extends their cursors. Each stream's sender then reads the events from package
+// history. Live delivery, catch-up, large revisions and snapshot installations
+// all take this path.
 //
-// Lock order: Hub.mutex, then stream.mutex or eventCache.mutex.
+// Lock order: Hub.mutex, then Stream.mutex or the locks of package history.
 package watch
 
 import (
@@ -24,15 +23,14 @@ import (
 
 	"levee.example/levee/internal/budget"
 	"levee.example/levee/internal/mvcc"
+	"levee.example/levee/internal/watch/history"
 )
 
 // Store is the part of *mvcc.Store that a Hub reads.
 type Store interface {
+	history.Store
 	GetRevisions() (current, compacted mvcc.Revision)
 	WaitForRevision(ctx context.Context, revision mvcc.Revision) error
-	VisitEvents(from mvcc.Sequence, through mvcc.Revision, visit func(*mvcc.Event) bool) error
-	ReadValues(versions []mvcc.Version, consume func(i int, value []byte)) error
-	PrefetchValues(versions []mvcc.Version) error
 	AcquirePin(revision mvcc.Revision) (*mvcc.Pin, error)
 }
 
@@ -55,11 +53,10 @@ const (
 // Options configures a Hub. A zero duration or message size selects its default.
 type Options struct {
 	Store Store
-	// CacheSizeBytes limits the event cache, the value cache and their read buffers together.
-	CacheSizeBytes int64
-	// SendPool pays for responses until the transport has released them.
+	Cache *budget.Cache
+	// SendPool is the pool from which the transports reserve pieces.
 	SendPool *budget.Pool
-	// WatcherPool pays for each watcher from its create request on.
+	// WatcherPool has the memory of each watcher from its create request on.
 	WatcherPool *budget.Pool
 	Pacer       *budget.Pacer
 
@@ -80,12 +77,12 @@ type Options struct {
 }
 
 func (o *Options) validate() error {
-	if o.Store == nil || o.SendPool == nil || o.WatcherPool == nil || o.Pacer == nil {
-		return errors.New("watch options Store, SendPool, WatcherPool and Pacer are required")
+	if o.Store == nil || o.Cache == nil || o.SendPool == nil || o.WatcherPool == nil || o.Pacer == nil {
+		return errors.New("watch options Store, Cache, SendPool, WatcherPool and Pacer are required")
 	}
-	if o.CacheSizeBytes <= 0 || min(o.ProgressNotifyInterval, o.StallTimeout, o.LagTimeout) < 0 {
-		return fmt.Errorf("watch cache size (%d) must be positive, and progress notify interval (%s), stall timeout (%s) and lag timeout (%s) must not be negative",
-			o.CacheSizeBytes, o.ProgressNotifyInterval, o.StallTimeout, o.LagTimeout)
+	if min(o.ProgressNotifyInterval, o.StallTimeout, o.LagTimeout) < 0 {
+		return fmt.Errorf("watch progress notify interval (%s), stall timeout (%s) and lag timeout (%s) must not be negative",
+			o.ProgressNotifyInterval, o.StallTimeout, o.LagTimeout)
 	}
 	return nil
 }
@@ -102,15 +99,14 @@ func (o *Options) applyDefaults() {
 
 // Hub serves all Watch streams of a member.
 type Hub struct {
-	options     Options
-	metrics     *metrics
-	events      *eventCache
-	values      *valueCache
-	valueLoader *valueLoader
-	buffers     bufferPool
-	batches     sync.Pool
+	options Options
+	metrics *metrics
+	history *history.Reader
+	pieces  piecePool
+	// batchLimitBytes is the current limit on the events of one piece.
+	batchLimitBytes atomic.Int64
 
-	senders, liveReaders, historicalReaders scheduler
+	liveSenders, catchUpSenders scheduler
 
 	// ctx ends at Close, which then waits for goroutines.
 	ctx        context.Context
@@ -120,17 +116,17 @@ type Hub struct {
 	// publishedRevision is the newest revision whose events are all included in
 	// their watchers' cursors. It is written under mutex and never decreases.
 	publishedRevision atomic.Int64
-	// catchUpRevision was published a few seconds ago. The delivery of older events is bulk work.
-	catchUpRevision atomic.Int64
+	// recentRevision was published a few seconds ago. The delivery of older events is bulk work.
+	recentRevision atomic.Int64
 	// liveRevision was published liveIntervalCount monitor intervals ago.
 	liveRevision atomic.Int64
 
 	// mutex protects the fields below.
 	mutex   sync.Mutex
 	index   intervalIndex
-	streams map[*stream]struct{}
+	streams map[*Stream]struct{}
 	// subscribers are woken, once, when publishedRevision next increases.
-	subscribers map[*stream]struct{}
+	subscribers map[*Stream]struct{}
 }
 
 // NewHub starts a Hub. The caller must Close it before closing the store.
@@ -144,35 +140,28 @@ func NewHub(options Options) (*Hub, error) {
 	hub := &Hub{
 		options:     options,
 		metrics:     newMetrics(options.Registerer),
-		batches:     sync.Pool{New: func() any { return new(batch) }},
-		streams:     map[*stream]struct{}{},
-		subscribers: map[*stream]struct{}{},
+		streams:     map[*Stream]struct{}{},
+		subscribers: map[*Stream]struct{}{},
 	}
-	hub.senders.maxWorkerCount = senderWorkerCount
-	hub.liveReaders.maxWorkerCount, hub.historicalReaders.maxWorkerCount = readerWorkerCount, readerWorkerCount
-	eventCacheBytes := options.CacheSizeBytes * 3 / 8
-	hub.events = newEventCache(options.Store, options.Pacer, hub.metrics, eventCacheBytes, mvcc.Sequence{Revision: currentRevision + 1})
-	// The dispatcher and the value loader each have a buffer of loadBytes.
-	loadBytes := min(maxLoadBytes, options.CacheSizeBytes/64)
-	hub.values = newValueCache(options.Store, options.Pacer, hub.metrics, options.CacheSizeBytes-eventCacheBytes-2*loadBytes)
-	hub.valueLoader = newValueLoader(hub.events, hub.values, loadBytes)
+	hub.liveSenders.maxWorkerCount, hub.catchUpSenders.maxWorkerCount = senderWorkerCount, senderWorkerCount
+	hub.history = history.NewReader(history.Options{Store: options.Store, Cache: options.Cache, Pacer: options.Pacer, Registerer: options.Registerer}, currentRevision+1)
+	hub.updateBatchLimit()
 	hub.publishedRevision.Store(int64(currentRevision))
 	hub.ctx, hub.cancel = context.WithCancelCause(context.Background())
 	monitor := newMonitor(hub)
-	hub.goroutines.Go(func() { hub.runDispatcher(loadBytes) })
+	hub.goroutines.Go(hub.runDispatcher)
 	hub.goroutines.Go(monitor.run)
-	hub.goroutines.Go(func() { hub.events.runLoader(hub.ctx) })
-	hub.goroutines.Go(func() { hub.valueLoader.run(hub.ctx) })
 	return hub, nil
 }
 
-// Close ends every stream with ErrClosed and waits for the Hub's goroutines and Serve calls.
+// Close ends every stream with ErrClosed and waits for the Hub's goroutines and for each stream's Finish.
 func (h *Hub) Close() {
 	h.mutex.Lock()
 	h.cancel(ErrClosed)
 	h.mutex.Unlock()
 	h.failStreams(ErrClosed)
 	h.goroutines.Wait()
+	h.history.Close()
 }
 
 func (h *Hub) getPublishedRevision() mvcc.Revision {
@@ -183,12 +172,12 @@ func (h *Hub) failStreams(err error) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	for s := range h.streams {
-		s.cancel(err)
+		s.fail(err)
 	}
 }
 
 // addStream makes Close wait for removeStream.
-func (h *Hub) addStream(s *stream) error {
+func (h *Hub) addStream(s *Stream) error {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if h.ctx.Err() != nil {
@@ -200,7 +189,7 @@ func (h *Hub) addStream(s *stream) error {
 	return nil
 }
 
-func (h *Hub) removeStream(s *stream) {
+func (h *Hub) removeStream(s *Stream) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	delete(h.subscribers, s)
@@ -231,7 +220,7 @@ func (h *Hub) removeWatcher(w *watcher) {
 }
 
 // wakeAfterRevision wakes s once publishedRevision exceeds revision.
-func (h *Hub) wakeAfterRevision(s *stream, revision mvcc.Revision) {
+func (h *Hub) wakeAfterRevision(s *Stream, revision mvcc.Revision) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if h.getPublishedRevision() > revision {

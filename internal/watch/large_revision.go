@@ -1,156 +1,256 @@
 package watch
 
 import (
-	"cmp"
-	"errors"
 	"fmt"
+	"math"
+	"time"
 
+	"levee.example/levee/internal/invariants"
 	"levee.example/levee/internal/mvcc"
+	"levee.example/levee/internal/watch/history"
 )
 
-// messagePlan describes one response with events of a single revision.
-type messagePlan struct {
-	// first and last are the sequences of its first and last events.
-	first, last                            mvcc.Sequence
-	eventCount, sizeBytes, largestKeyBytes int
-	// isFragment means that more events follow, from the successor of last on.
-	isFragment bool
+const (
+	// maxMessageBytes is the largest message that gRPC clients can receive.
+	maxMessageBytes = math.MaxInt32
+	// Streams read ahead only while the send pool holds at most 1/readAheadShareDivisor of what is still available to it.
+	readAheadShareDivisor = 3
+	// minimumReadAheadBytes may be read ahead whatever the pool holds.
+	minimumReadAheadBytes = 16 << 10
+)
+
+// largeRevision is the delivery of one revision that does not fit in a batch. Its metadata is read
+// twice: for the size of each message, and then to write it in pieces. Memory does not depend on
+// the size of the revision or of its values.
+type largeRevision struct {
+	watcher *watcher
+	pin     *mvcc.Pin
+	// query covers the current message and all later ones. position is where stateMeasuring or stateWriting continues.
+	query    history.Query
+	position mvcc.Sequence
+	// eventCount and sizeBytes cover the messages that were measured.
+	eventCount, sizeBytes int
+
+	// The current message has the events before messageEnd. remainingBytes of
+	// them are not yet encoded, and offsetBytes of the event at position are.
+	messageEnd                  mvcc.Sequence
+	remainingBytes, offsetBytes int
+	// prefix precedes the events, and is nil once it is encoded.
+	prefix []byte
+	// isBegun means that a piece of the revision was encoded.
+	isBegun bool
+
+	// readAheadPieces hold the rest of a revision whose client blocked within it. A message that was begun must be
+	// completed before the client can be told anything, and by then compaction may have removed the values.
+	readAheadPieces []*piece
+	readAheadBytes  int
+	// readAheadTimer wakes the sender at readAheadTime, which is zero unless the client is blocked.
+	readAheadTimer *time.Timer
+	readAheadTime  time.Time
 }
 
-// deliverLargeRevision sends the events of w in [first, last], which are of one
-// revision and do not fit in a batch. It reads the metadata twice: for the size
-// of each message, and then to write it in pieces. Memory does not depend on the
-// size of the revision or of its values.
-func (s *stream) deliverLargeRevision(w *watcher, first, last mvcc.Sequence, published mvcc.Revision) error {
-	s.leaveWorker()
-	defer s.discardReadAhead()
-	eventCount, err := s.encodeLargeRevision(w, first, last, published)
-	// The stream outlives a compaction between two fragments, so the earlier one must be completed.
-	if err == nil || errors.Is(err, mvcc.ErrCompacted) {
-		err = cmp.Or(s.flushReadAhead(), err)
-	}
-	if err == nil && eventCount > 0 {
-		s.recordDelivery(w, first.Revision, eventCount)
-	}
-	return err
-}
-
-// encodeLargeRevision returns once every piece is written or read ahead.
-func (s *stream) encodeLargeRevision(w *watcher, first, last mvcc.Sequence, published mvcc.Revision) (eventCount int, err error) {
-	pin, err := s.hub.options.Store.AcquirePin(first.Revision)
+// beginLargeRevision starts to deliver the first revision of query.
+func (s *Stream) beginLargeRevision(w *watcher, query history.Query) {
+	pin, err := s.hub.options.Store.AcquirePin(query.From.Revision)
 	if err != nil {
-		return 0, err
+		w.isCompacted = true // AcquirePin has no other error.
+		return
 	}
-	defer pin.Release()
-	limitBytes := maxMessageBytes - maxPrefixBytes
+	if query.Last.Revision > query.From.Revision {
+		query.Last = mvcc.AtRevision(query.From.Revision)
+	}
+	s.large, s.state = &largeRevision{watcher: w, pin: pin, query: query, position: query.From}, stateMeasuring
+}
+
+func (l *largeRevision) getQueryThrough(last mvcc.Sequence) history.Query {
+	query := l.query
+	query.From, query.Last = l.position, last
+	return query
+}
+
+// measureMessage is a step of stateMeasuring.
+func (s *Stream) measureMessage() waitReason {
+	l, w := s.large, s.large.watcher
+	switch {
+	case w.load != nil:
+		return waitLoad
+	case w.isCompacted:
+		s.state = stateFlushing
+		return waitNone
+	}
+	limitBytes := maxMessageBytes
 	if w.acceptsFragments {
-		limitBytes = s.hub.options.FragmentSizeBytes - maxPrefixBytes
+		limitBytes = s.hub.options.FragmentSizeBytes
 	}
-	for {
-		plan, err := s.planMessage(w, first, last, limitBytes)
-		if err != nil || plan.eventCount == 0 {
-			return eventCount, err
+	limitBytes -= maxPrefixBytes + l.remainingBytes
+	result := s.hub.history.MeasureEvents(l.getQueryThrough(l.query.Last), limitBytes)
+	// Only the first event of a message may exceed its limit.
+	if l.remainingBytes > 0 && result.EventCount > 0 && result.SizeBytes > limitBytes {
+		result = history.Result{Next: l.position, Stop: history.StopAtSizeLimit}
+	}
+	l.position = result.Next
+	l.eventCount += result.EventCount
+	l.sizeBytes += result.SizeBytes
+	l.remainingBytes += result.SizeBytes
+
+	switch isFragment := result.Stop == history.StopAtSizeLimit; {
+	case result.Stop == history.StopAtWorkLimit:
+	case result.Stop == history.StopAtMiss:
+		s.startLoad(w, l.getQueryThrough(l.query.Last), true)
+	case result.Stop == history.StopAtCompacted:
+		w.isCompacted = true
+	case isFragment && !w.acceptsFragments:
+		s.evict(reasonOversizedRevision)
+	default:
+		l.messageEnd, l.position = l.position, l.query.From
+		l.prefix, s.state = s.appendPrefix(nil, w, isFragment), stateWriting
+	}
+	return waitNone
+}
+
+// writeNextPiece is a step of stateWriting.
+func (s *Stream) writeNextPiece(batch *history.Batch) (waitReason, error) {
+	l, w, isWritable := s.large, s.large.watcher, s.transport.IsWritable()
+	switch {
+	case isWritable && len(l.readAheadPieces) > 0:
+		return waitNone, s.writeReadAheadPiece()
+	case w.load != nil:
+		return waitLoad, nil
+	case w.isCompacted && l.prefix == nil:
+		return waitNone, fmt.Errorf("%w: revision %d was compacted while it was being sent", ErrAborted, l.position.Revision)
+	case w.isCompacted:
+		s.state = stateFlushing
+		return waitNone, nil
+	case !isWritable && !s.canReadAhead():
+		return s.awaitClient(), nil
+	}
+
+	limitBytes := s.getBatchLimitBytes()
+	s.hub.history.ReadEvents(batch, l.getQueryThrough(l.messageEnd.GetPredecessor()), l.offsetBytes+limitBytes)
+	if batch.EventCount == 0 {
+		if invariants.Enabled {
+			invariants.Assert(batch.Stop != history.StopAtEnd, "the message lacks %d bytes at its end %s", l.remainingBytes, l.messageEnd)
 		}
-		if plan.isFragment && !w.acceptsFragments {
-			s.evict(reasonOversizedRevision)
-			return 0, errEvicted
+		l.position, w.isCompacted = batch.Next, batch.Stop == history.StopAtCompacted
+		if batch.Stop == history.StopAtMiss {
+			s.startLoad(w, l.getQueryThrough(l.query.Last), false)
 		}
-		err = s.writePieces(w, plan, s.appendPrefix(nil, w, published, plan.isFragment), pin)
-		if eventCount += plan.eventCount; err != nil || !plan.isFragment {
-			return eventCount, err
-		}
-		first = plan.last.GetSuccessor()
+		return waitNone, nil
+	}
+	eventBytes := min(batch.SizeBytes-l.offsetBytes, limitBytes)
+	p, reason := s.reserveLargePiece(len(l.prefix)+eventBytes, isWritable)
+	if p == nil {
+		return reason, nil
+	}
+	s.fillPiece(p, l.prefix, batch, l.offsetBytes)
+	if l.prefix != nil {
+		p.messageBytes, l.prefix, l.isBegun = len(l.prefix)+l.remainingBytes, nil, true
+	}
+	s.advanceMessage(batch, eventBytes)
+	if isWritable {
+		return waitNone, s.writeLargePiece(p)
+	}
+	l.readAheadPieces, l.readAheadBytes = append(l.readAheadPieces, p), l.readAheadBytes+len(p.data)
+	return waitNone, nil
+}
+
+// advanceMessage follows the encoding of eventBytes of batch. Only a batch of one event is encoded in several pieces.
+func (s *Stream) advanceMessage(batch *history.Batch, eventBytes int) {
+	l := s.large
+	if l.offsetBytes += eventBytes; l.offsetBytes == batch.SizeBytes {
+		l.position, l.offsetBytes = batch.Next, 0
+	}
+	if l.remainingBytes -= eventBytes; l.remainingBytes > 0 {
+		return
+	}
+	l.query.From, l.position, s.state = l.messageEnd, l.messageEnd, stateMeasuring
+	if l.query.IsEmpty() {
+		s.state = stateFlushing
 	}
 }
 
-// planMessage selects the first events of [from, last] that fit in limitBytes, and at least one.
-func (s *stream) planMessage(w *watcher, from, last mvcc.Sequence, limitBytes int) (messagePlan, error) {
-	var plan messagePlan
-	for !plan.isFragment && from.Compare(last) <= 0 {
-		result, err := s.hub.events.visitEvents(w, from, last, func(event *mvcc.Event) bool {
-			sizeBytes := w.getEncodedSizeBytes(event)
-			if plan.eventCount == 0 {
-				plan.first = event.Version.Sequence
-			} else if sizeBytes > limitBytes-plan.sizeBytes {
-				plan.isFragment = true
-				return false
-			}
-			plan.last = event.Version.Sequence
-			plan.eventCount++
-			plan.sizeBytes += sizeBytes
-			plan.largestKeyBytes = max(plan.largestKeyBytes, len(event.Version.Key))
-			return true
-		})
-		if errors.Is(err, errNotCached) {
-			err = s.waitForLoad(w, from)
-		}
-		if err != nil {
-			return plan, err
-		}
-		from = result.next
+func (s *Stream) reserveLargePiece(sizeBytes int, isWritable bool) (*piece, waitReason) {
+	if isWritable {
+		return s.reservePiece(sizeBytes)
 	}
-	return plan, nil
+	// The stream must not wait for memory that only its own writes would free.
+	reservation, isReserved := s.hub.options.SendPool.TryReserve(s.transport.GetClientID(), computePieceCostBytes(sizeBytes))
+	if !isReserved {
+		return nil, s.awaitClient()
+	}
+	return s.hub.pieces.allocatePiece(sizeBytes, reservation), waitNone
 }
 
-// writePieces writes the planned message. A failure after the first piece
-// leaves the message truncated, and is reported as ErrAborted.
-func (s *stream) writePieces(w *watcher, plan messagePlan, prefix []byte, pin *mvcc.Pin) error {
-	messageBytes := len(prefix) + plan.sizeBytes
-	from, skipBytes := plan.first, 0
-	s.readAhead.remainingBytes = int64(plan.sizeBytes)
-	writePiece := func() error {
-		b, err := s.collectBatch(w, from, plan.last, skipBytes, plan.largestKeyBytes)
-		if errors.Is(err, errNotCached) {
-			return s.waitForLoad(w, from)
-		}
-		if err != nil {
-			return err
-		}
-		defer s.releaseBatch(b)
-		pieceBytes := min(b.sizeBytes-skipBytes, b.limitBytes)
-		if pieceBytes == 0 {
-			from = b.next
-			return nil
-		}
-		buffer, err := s.encodeBatch(w, b, prefix, skipBytes, pieceBytes)
-		if err != nil {
-			return err
-		}
-		s.readAhead.remainingBytes -= int64(pieceBytes)
-		if skipBytes += pieceBytes; skipBytes < b.sizeBytes {
-			from = b.events[0].Version.Sequence
-		} else {
-			from, skipBytes = b.next, 0
-		}
-		if prefix == nil {
-			return s.writeBuffer(buffer, 0)
-		}
-		prefix, s.isWithinRevision = nil, true
-		return s.writeBuffer(buffer, messageBytes)
+// canReadAhead requires that the client has been blocked within the revision for a
+// monitor interval, and that the rest of the message fits, since a part is of no use.
+func (s *Stream) canReadAhead() bool {
+	l, pool, delay := s.large, s.hub.options.SendPool, s.hub.options.MonitorInterval
+	switch {
+	case !l.isBegun:
+		return false
+	case l.readAheadTime.IsZero():
+		l.readAheadTime, l.readAheadTimer = time.Now().Add(delay), time.AfterFunc(delay, s.wakeSender)
+		return false
+	case time.Now().Before(l.readAheadTime):
+		return false
 	}
-	for from.Compare(plan.last) <= 0 {
-		if err := writePiece(); err != nil {
-			if prefix == nil && errors.Is(err, mvcc.ErrCompacted) {
-				return fmt.Errorf("%w: revision %d was compacted while it was being sent", ErrAborted, from.Revision)
-			}
-			return err
-		}
-		// A client that reads a revision very slowly must not delay reclamation without limit.
-		if s.evictionReason.Load() == nil {
-			pin.Renew()
-		}
-	}
-	return nil
+	return l.readAheadBytes+l.remainingBytes <= minimumReadAheadBytes ||
+		pool.GetUsedBytes()+int64(l.remainingBytes) <= (pool.GetAvailableBytes()-int64(l.remainingBytes))/readAheadShareDivisor
 }
 
-// waitForLoad blocks the sender until the events at sequence may be cached.
-func (s *stream) waitForLoad(w *watcher, sequence mvcc.Sequence) error {
-	s.hub.events.requestLoad(s, loadRequest{sequence: sequence, isLive: w.isLiveAt(sequence)})
-	s.readCount.Add(1)
-	s.leaveWorker()
-	select {
-	case <-s.changed:
-	case <-s.ctx.Done():
+func (l *largeRevision) stopReadAheadTimer() {
+	if !l.readAheadTime.IsZero() {
+		l.readAheadTimer.Stop()
+		l.readAheadTime = time.Time{}
 	}
-	return s.ctx.Err()
+}
+
+func (s *Stream) writeReadAheadPiece() error {
+	l, p := s.large, s.large.readAheadPieces[0]
+	l.readAheadPieces[0], l.readAheadPieces, l.readAheadBytes = nil, l.readAheadPieces[1:], l.readAheadBytes-len(p.data)
+	return s.writeLargePiece(p)
+}
+
+func (s *Stream) writeLargePiece(p *piece) error {
+	s.large.stopReadAheadTimer()
+	// A client that reads a revision very slowly must not delay reclamation without limit.
+	if s.evictionReason.Load() == nil {
+		s.large.pin.Renew()
+	}
+	return s.writePiece(p)
+}
+
+// flushRevision is a step of stateFlushing. The stream outlives a compaction between two fragments.
+func (s *Stream) flushRevision() (waitReason, error) {
+	l, w := s.large, s.large.watcher
+	switch revision := l.query.Last.Revision; {
+	case len(l.readAheadPieces) > 0 && !s.transport.IsWritable():
+		return s.awaitClient(), nil
+	case len(l.readAheadPieces) > 0:
+		return waitNone, s.writeReadAheadPiece()
+	case w.isCompacted:
+		if reason, err := s.cancelCompacted(w); reason != waitNone || err != nil {
+			return reason, err
+		}
+	default:
+		if w.isCatchUpAt(revision) {
+			s.chargeCatchUp(l.sizeBytes)
+		}
+		s.recordDelivery(w, revision, l.eventCount)
+		w.advanceCursor(mvcc.Sequence{Revision: revision + 1})
+	}
+	s.releaseLargeRevision()
+	s.state = stateEvents
+	return waitNone, nil
+}
+
+func (s *Stream) releaseLargeRevision() {
+	if l := s.large; l != nil {
+		l.pin.Release()
+		l.stopReadAheadTimer()
+		for _, p := range l.readAheadPieces {
+			p.discard()
+		}
+		s.large = nil
+	}
 }

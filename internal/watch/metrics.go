@@ -8,8 +8,7 @@ import (
 type metrics struct {
 	streams, watchers                    prometheus.Gauge
 	sentEvents, sentResponses, sentBytes prometheus.Counter
-	loadedEvents, loadedValues           prometheus.Counter
-	compactedWatchers, closedConnections prometheus.Counter
+	compactedWatchers                    prometheus.Counter
 	evictions                            *prometheus.CounterVec
 }
 
@@ -27,10 +26,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		sentEvents:        newCounter("levee_watch_sent_events_total", "Events sent to watchers."),
 		sentResponses:     newCounter("levee_watch_sent_responses_total", "Watch responses sent."),
 		sentBytes:         newCounter("levee_watch_sent_bytes_total", "Bytes of watch responses sent."),
-		loadedEvents:      newCounter("levee_watch_loaded_events_total", "Events read from the index for watchers behind the ring."),
-		loadedValues:      newCounter("levee_watch_loaded_values_total", "Values read from the store and encoded."),
 		compactedWatchers: newCounter("levee_watch_compacted_watchers_total", "Watches cancelled because their next revision was compacted."),
-		closedConnections: newCounter("levee_watch_closed_connections_total", "Connections closed to free the memory of a stalled watch stream."),
 		evictions: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "levee_watch_evictions_total", Help: "Watch streams evicted, by reason.",
 		}, []string{"reason"}),

@@ -74,16 +74,15 @@ func TestWatchEqualsWriteHistory(t *testing.T) {
 			t.Parallel()
 			random := rand.New(rand.NewPCG(seed, 0))
 			f := newFixture(t, Options{
-				CacheSizeBytes:    drawOneOf[int64](random, 1, 16<<10, 256<<10, 4<<20),
+				Cache:             budget.NewFixedCache(drawOneOf[int64](random, 1, 16<<10, 256<<10, 4<<20)),
 				BatchSizeBytes:    drawOneOf(random, 100, 700, 8<<10, 0),
 				FragmentSizeBytes: drawOneOf(random, 1, 1000, 0),
 				SendPool:          budget.NewPool("send", drawOneOf[int64](random, 4<<20, 64<<20)),
-				StallTimeout:      drawOneOf(random, 5*time.Millisecond, time.Hour),
 				MonitorInterval:   time.Millisecond, ProgressNotifyInterval: time.Nanosecond,
 			})
-			// With one worker, the clients' rounds queue and are deferred.
+			// With one worker, the clients' turns queue.
 			if random.IntN(2) == 0 {
-				f.hub.senders.maxWorkerCount, f.hub.liveReaders.maxWorkerCount, f.hub.historicalReaders.maxWorkerCount = 1, 1, 1
+				f.hub.liveSenders.maxWorkerCount, f.hub.catchUpSenders.maxWorkerCount = 1, 1
 			}
 			var clients sync.WaitGroup
 			var isWriting atomic.Bool
@@ -149,6 +148,9 @@ func runRandomClient(f *fixture, random *rand.Rand, isWriting *atomic.Bool, step
 		case action < 14:
 			for stallEnd := currentRevision + random.Int64N(100); f.getRevision() < stallEnd && isWriting.Load(); runtime.Gosched() {
 				steps.Notify()
+			}
+			if random.IntN(2) == 0 {
+				c.stream.reportStall()
 			}
 		case action < 25 && c.canReceiveProgress(currentRevision):
 			err = c.receiveAll()

@@ -13,19 +13,17 @@ const (
 	pinIntervalCount = 20
 	// A watcher that was current stays live while it is at most this many intervals behind: 20 s by default.
 	liveIntervalCount = 80
-	// Under memory pressure, one check frees 1/pressureReleaseDivisor of the send pool.
-	pressureReleaseDivisor = 4
 )
 
-// monitor is the state of the goroutine that samples the streams. It applies the
-// eviction policy, and keeps the history that current watchers need from being reclaimed.
+// monitor is the state of the goroutine that samples the streams. It evicts those
+// that lag, and keeps the history that current watchers need from being reclaimed.
 type monitor struct {
 	*Hub
 	// pin is nil if the store refused it.
 	pin *mvcc.Pin
 	// recentRevisions holds the published revision of the last checks, oldest first.
 	recentRevisions [liveIntervalCount]mvcc.Revision
-	sampledStreams  []*stream
+	sampledStreams  []*Stream
 }
 
 func newMonitor(hub *Hub) *monitor {
@@ -33,6 +31,7 @@ func newMonitor(hub *Hub) *monitor {
 	for i := range m.recentRevisions {
 		m.recentRevisions[i] = hub.getPublishedRevision()
 	}
+	m.recentRevision.Store(int64(hub.getPublishedRevision() + 1))
 	m.movePin(hub.getPublishedRevision() + 1)
 	return m
 }
@@ -43,7 +42,8 @@ func (m *monitor) run() {
 	for {
 		select {
 		case <-ticker.C:
-			m.checkStreams(time.Now())
+			m.checkStreams()
+			m.updateBatchLimit()
 		case <-m.ctx.Done():
 			m.pin.Release()
 			return
@@ -51,7 +51,7 @@ func (m *monitor) run() {
 	}
 }
 
-func (m *monitor) checkStreams(now time.Time) {
+func (m *monitor) checkStreams() {
 	m.mutex.Lock()
 	m.sampledStreams = slices.AppendSeq(m.sampledStreams[:0], maps.Keys(m.streams))
 	m.mutex.Unlock()
@@ -61,37 +61,31 @@ func (m *monitor) checkStreams(now time.Time) {
 	pinFloor, pinRevision := m.recentRevisions[liveIntervalCount-pinIntervalCount]+1, published+1
 	m.liveRevision.Store(int64(m.recentRevisions[0]))
 	m.recentRevisions = [liveIntervalCount]mvcc.Revision(append(m.recentRevisions[1:], published))
-	m.catchUpRevision.Store(int64(pinFloor))
-	var stalled []stalledStream
+	m.recentRevision.Store(int64(pinFloor))
 	for _, s := range m.sampledStreams {
-		sample := streamSample{
-			time: now, queuedBytes: s.queuedBytes.Load(), releaseCount: s.releaseCount.Load(), isBlocked: s.isBlocked.Load(),
-			oldestRevision: s.getOldestRevision(0), publishedRevision: published,
+		oldestRevision := s.getOldestRevision(0)
+		// A backlog that began after the previous check does not count, which spares the transport of a current stream.
+		if oldestRevision == 0 || oldestRevision > m.recentRevisions[liveIntervalCount-2] {
+			s.lag = nil
+		} else {
+			m.checkLag(s, lagSample{oldestRevision: oldestRevision, publishedRevision: published})
 		}
-		var reason evictionReason
-		if s.history, reason = evaluateStream(s.history, sample, m.options.StallTimeout, m.options.LagTimeout); reason != reasonNone {
-			s.evict(reason)
-		}
-		if stallTime := now.Sub(s.history.acceptTime); stallTime > 0 {
-			stalled = append(stalled, stalledStream{s, stallTime, sample.queuedBytes + s.readAhead.sizeBytes.Load(), s.evictionReason.Load() != nil})
-		}
-		if sample.oldestRevision != 0 {
+		if oldestRevision != 0 {
 			if revision := s.getOldestRevision(pinFloor); revision != 0 {
 				pinRevision = min(pinRevision, revision)
 			}
 		}
 	}
 	m.movePin(pinRevision)
+}
 
-	var neededBytes int64
-	if m.options.SendPool.HasWaiters() {
-		neededBytes = m.options.SendPool.GetUsedBytes() / pressureReleaseDivisor
+func (m *monitor) checkLag(s *Stream, sample lagSample) {
+	if s.lag == nil {
+		s.lag = new(lagHistory)
 	}
-	for _, selected := range selectConnectionsToClose(stalled, neededBytes) {
-		m.options.Logger.Warn("closing the connection of a stalled watch stream", "client_id", selected.stream.transport.GetClientID(),
-			"stall_time", selected.stallTime, "queued_bytes", selected.queuedBytes, "has_memory_pressure", neededBytes > 0)
-		m.metrics.closedConnections.Inc()
-		selected.stream.transport.CloseConnection()
+	sample.observedDuration, sample.clientLimitedDuration = s.transport.GetFlowDurations()
+	if s.lag.addSample(sample, m.options.LagTimeout) {
+		s.evict(reasonLagging)
 	}
 }
 

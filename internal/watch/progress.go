@@ -7,6 +7,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"levee.example/levee/internal/invariants"
 	"levee.example/levee/internal/mvcc"
 )
 
@@ -31,9 +32,11 @@ type progressState struct {
 	hasProgressTick atomic.Bool
 	// areNotificationsDue means that a tick waits for minimumRevision to be published.
 	areNotificationsDue bool
+	// notifiedWatchers have yet to receive their notifications of the current round.
+	notifiedWatchers []*watcher
 }
 
-func (s *stream) addProgressWatcher(w *watcher, current mvcc.Revision) {
+func (s *Stream) addProgressWatcher(w *watcher, current mvcc.Revision) {
 	s.minimumRevision = current
 	s.maxStartRevision = max(s.maxStartRevision, w.startRevision)
 	w.broadcastCount = s.broadcastCount
@@ -46,19 +49,19 @@ func (s *stream) addProgressWatcher(w *watcher, current mvcc.Revision) {
 }
 
 // drawProgressInterval adds up to 10%, so that streams opened together do not notify together.
-func (s *stream) drawProgressInterval() time.Duration {
+func (s *Stream) drawProgressInterval() time.Duration {
 	interval := s.hub.options.ProgressNotifyInterval
 	return interval + rand.N(interval/10)
 }
 
-func (s *stream) stopProgressTimer() {
+func (s *Stream) stopProgressTimer() {
 	if s.progressTimer != nil {
 		s.progressTimer.Stop()
 	}
 }
 
 // canBroadcast applies etcd's condition: there is a watcher, and none starts after revision.
-func (s *stream) canBroadcast(revision mvcc.Revision) bool {
+func (s *Stream) canBroadcast(revision mvcc.Revision) bool {
 	if s.maxStartRevision > revision {
 		s.maxStartRevision = 0
 		for _, w := range s.watchers {
@@ -70,60 +73,68 @@ func (s *stream) canBroadcast(revision mvcc.Revision) bool {
 
 // requestProgress records a progress request. etcd drops one while a watcher is
 // behind; here it is answered when the stream has caught up.
-func (s *stream) requestProgress() {
+func (s *Stream) requestProgress() {
 	if current, _ := s.hub.options.Store.GetRevisions(); s.canBroadcast(current) {
 		s.minimumRevision = current
 		s.progressRequestCount = min(s.progressRequestCount+1, maxProgressRequestCount)
 	}
 }
 
-func (s *stream) isProgressWaiting(published mvcc.Revision) bool {
-	return published < s.minimumRevision && (s.progressRequestCount > 0 || s.areNotificationsDue)
+func (s *Stream) isProgressWaiting() bool {
+	return s.round.revision < s.minimumRevision && (s.progressRequestCount > 0 || s.areNotificationsDue)
 }
 
-// sendProgress sends the progress responses that are due after a round at the published revision.
-func (s *stream) sendProgress(published mvcc.Revision, isCaughtUp bool) error {
+// beginProgress selects the watchers to notify: those that asked for it and had no event since the previous tick.
+func (s *Stream) beginProgress() {
+	s.state = stateProgress
 	if s.hasProgressTick.Swap(false) {
 		s.progressTimer.Reset(s.drawProgressInterval())
 		s.areNotificationsDue = true
 	}
-	if published < s.minimumRevision {
-		return nil
+	if !s.areNotificationsDue || s.round.revision < s.minimumRevision {
+		return
 	}
-	if s.areNotificationsDue {
-		s.areNotificationsDue = false
-		if err := s.sendNotifications(published); err != nil {
-			return err
+	s.areNotificationsDue = false
+	for _, w := range s.watchers {
+		if w.notifiesProgress && !w.hasEventsSinceProgressTick && w.startRevision <= s.round.revision && w.isCaughtUp(s.round.revision) {
+			s.notifiedWatchers = append(s.notifiedWatchers, w)
 		}
+		w.hasEventsSinceProgressTick = false
 	}
-	for ; isCaughtUp && s.progressRequestCount > 0; s.progressRequestCount-- {
-		if !s.canBroadcast(published) {
-			continue
-		}
-		if err := s.sendResponse(&pb.WatchResponse{Header: &pb.ResponseHeader{Revision: int64(published)}, WatchId: noWatchID}); err != nil {
-			return err
-		}
-		s.broadcastCount++
-		s.broadcastRevision = published
-	}
-	return nil
 }
 
-// sendNotifications notifies each watcher that asked for it and had no event since the previous tick.
-func (s *stream) sendNotifications(published mvcc.Revision) error {
-	if len(s.watchers) > maxWorkerWatcherCount {
-		s.leaveWorker()
+// sendNextProgress is a step of stateProgress.
+func (s *Stream) sendNextProgress() (waitReason, error) {
+	revision := s.round.revision
+	isBroadcastDue := s.progressRequestCount > 0 && !s.round.hasBacklog && revision >= s.minimumRevision
+	if isBroadcastDue && !s.canBroadcast(revision) {
+		s.progressRequestCount, isBroadcastDue = 0, false
 	}
-	for _, w := range s.watchers {
-		isIdle := !w.hasEventsSinceProgressTick
-		w.hasEventsSinceProgressTick = false
-		if !w.notifiesProgress || !isIdle || w.startRevision > published || !w.isCaughtUp(published) {
-			continue
-		}
-		if err := s.sendResponse(&pb.WatchResponse{Header: &pb.ResponseHeader{Revision: int64(published)}, WatchId: w.id}); err != nil {
-			return err
-		}
-		w.deliveredRevision = published
+	if len(s.notifiedWatchers) == 0 && !isBroadcastDue {
+		s.notifiedWatchers = nil
+		return s.finishRound(), nil
 	}
-	return nil
+	p, reason := s.reservePiece(maxControlResponseBytes)
+	if p == nil {
+		return reason, nil
+	}
+	response := &pb.WatchResponse{Header: &pb.ResponseHeader{Revision: int64(revision)}, WatchId: noWatchID}
+	if len(s.notifiedWatchers) > 0 {
+		w := s.notifiedWatchers[0]
+		response.WatchId, w.deliveredRevision, s.notifiedWatchers = w.id, revision, s.notifiedWatchers[1:]
+	} else {
+		s.recordBroadcast(revision)
+	}
+	return waitNone, s.writeResponse(p, response)
+}
+
+func (s *Stream) recordBroadcast(revision mvcc.Revision) {
+	if invariants.Enabled {
+		for _, w := range s.watchers {
+			invariants.Assert(w.isCaughtUp(revision), "progress at revision %d precedes an event of watcher %d", revision, w.id)
+		}
+	}
+	s.progressRequestCount--
+	s.broadcastCount++
+	s.broadcastRevision = revision
 }

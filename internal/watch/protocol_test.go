@@ -117,7 +117,7 @@ func TestProgressNotify(t *testing.T) {
 func TestLargeRevisionIsFragmentedOnlyOnRequest(t *testing.T) {
 	t.Parallel()
 	const fragmentBytes = 20 << 10
-	f := newFixture(t, Options{CacheSizeBytes: 64 << 10, BatchSizeBytes: 2 << 10, FragmentSizeBytes: fragmentBytes})
+	f := newFixture(t, Options{Cache: budget.NewFixedCache(64 << 10), BatchSizeBytes: 2 << 10, FragmentSizeBytes: fragmentBytes})
 	f.putKeys("key/", 3000, 40)
 	s := f.openStream()
 	c := newHistoryChecker(f, s)
@@ -141,7 +141,7 @@ func TestLargeRevisionIsFragmentedOnlyOnRequest(t *testing.T) {
 
 func TestValuesLargerThanEveryBuffer(t *testing.T) {
 	t.Parallel()
-	f := newFixture(t, Options{CacheSizeBytes: 256 << 10, SendPool: budget.NewPool("send", 128<<10)})
+	f := newFixture(t, Options{Cache: budget.NewFixedCache(256 << 10), SendPool: budget.NewPool("send", 128<<10)})
 	c := newHistoryChecker(f, f.openStream())
 	c.createWatch(&pb.WatchCreateRequest{Key: []byte{0}, RangeEnd: []byte{0}, PrevKv: true})
 	random := rand.New(rand.NewPCG(1, 1))
@@ -198,7 +198,7 @@ func TestCreateIsRefusedAfterQueueTimeout(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		hub, err := NewHub(Options{
-			Store: emptyStore{}, CacheSizeBytes: 1, Pacer: budget.NewPacer(1),
+			Store: emptyStore{}, Cache: budget.NewFixedCache(1), Pacer: budget.NewPacer(1),
 			SendPool: budget.NewPool("send", 1<<20), WatcherPool: budget.NewPool("watchers", 2*watcherOverheadBytes),
 		})
 		require.NoError(t, err)

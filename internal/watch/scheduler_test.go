@@ -17,9 +17,9 @@ func TestBlockedSendersOccupyNoWorker(t *testing.T) {
 		"on a read":                            newPrefixRequest("old/000001", 1),
 	} {
 		t.Run(name, func(t *testing.T) {
-			f := newFixture(t, Options{StallTimeout: time.Hour, LagTimeout: time.Hour})
+			f := newFixture(t, Options{MonitorInterval: time.Hour})
 			f.putKeys("old/", 100, 100)
-			f.waitForPublication()
+			f.ageHistory()
 			// This loads the old events, and none of their values.
 			c := f.startWatch(newPrefixRequest("live/", 1))
 			require.NoError(t, c.receiveAll())
@@ -28,7 +28,7 @@ func TestBlockedSendersOccupyNoWorker(t *testing.T) {
 			releaseWorker := f.occupyCatchUpWorker()
 
 			var blocked []*historyChecker
-			for range 2 * readerWorkerCount {
+			for range 16 * senderWorkerCount {
 				blocked = append(blocked, f.startWatch(request))
 			}
 			f.Apply(newPut("new/last", "1"))

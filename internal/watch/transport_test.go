@@ -6,9 +6,11 @@ import (
 	"fmt"
 	"io"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/protobuf/proto"
@@ -33,45 +35,137 @@ type queuedPiece struct {
 	release      func(isReusable bool)
 }
 
+// writableQueueBytes is the queue size up to which a testStream is writable.
+const writableQueueBytes = 32 << 10
+
+var lastClientID atomic.Uint64
+
 // testStream is a Transport and its client. It has no buffer between them: a
 // piece is released when the client reads it, so a client that does not call
 // receive is stalled.
 type testStream struct {
-	t        testing.TB
-	ctx      context.Context
-	cancel   context.CancelFunc
-	requests chan *pb.WatchRequest
-	changed  wait.Signal
-	// done is closed when Serve has returned result.
+	t            testing.TB
+	sendPool     *budget.Pool
+	clientID     budget.ClientID
+	server       *Stream
+	ctx          context.Context
+	cancel       context.CancelFunc
+	requests     chan *pb.WatchRequest
+	isHalfClosed bool
+	changed      wait.Signal
+	// done is closed when Finish has returned result.
 	done   chan struct{}
 	result error
+	// reportStall does what the transport does after the stall timeout.
+	reportStall func()
 
 	// mutex protects the fields below.
 	mutex        sync.Mutex
 	messageBytes int
 	pieces       []queuedPiece
-	isClosed     bool
+	// queuedBytes includes an overhead for each piece, so that small responses soon fill the queue.
+	queuedBytes                             int
+	notifyWritable                          func()
+	sampleTime                              time.Time
+	observedDuration, clientLimitedDuration time.Duration
+	isClosed                                bool
 }
 
-func openTestStream(t testing.TB, hub *Hub) *testStream {
-	s := &testStream{t: t, requests: make(chan *pb.WatchRequest), changed: wait.NewSignal(), done: make(chan struct{})}
+// newTestStream returns a stream whose requests nobody handles.
+func newTestStream(t testing.TB, hub *Hub) *testStream {
+	s := &testStream{
+		t: t, sendPool: hub.options.SendPool, clientID: budget.ClientID(lastClientID.Add(1)),
+		requests: make(chan *pb.WatchRequest), changed: wait.NewSignal(), done: make(chan struct{}), sampleTime: time.Now(),
+	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
+	return s
+}
+
+func getTestIdentity() Identity { return testIdentity }
+
+func openTestStream(t testing.TB, hub *Hub) *testStream {
+	s := newTestStream(t, hub)
+	s.server, s.result = hub.OpenStream(s, getTestIdentity)
 	go func() {
-		s.result = hub.Serve(s.ctx, s, func() Identity { return testIdentity })
-		close(s.done)
+		defer close(s.done)
+		if s.server == nil {
+			return
+		}
+		for s.result == nil {
+			s.result = s.server.HandleRequest()
+		}
+		s.result = s.server.Finish(s.result)
 	}()
 	t.Cleanup(s.close)
 	return s
 }
 
-func (s *testStream) GetClientID() budget.ClientID { return 1 }
-func (s *testStream) Interrupt()                   { s.cancel() }
-func (s *testStream) BeginMessage(sizeBytes int)   { s.messageBytes = sizeBytes }
+func (s *testStream) Context() context.Context               { return s.ctx }
+func (s *testStream) GetClientID() budget.ClientID           { return s.clientID }
+func (s *testStream) Interrupt()                             { s.cancel() }
+func (s *testStream) BeginMessage(sizeBytes int)             { s.messageBytes = sizeBytes }
+func (s *testStream) OnStall(_ time.Duration, notify func()) { s.reportStall = notify }
+
+func (s *testStream) GetFlowDurations() (observed, clientLimited time.Duration) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	elapsed := time.Since(s.sampleTime)
+	s.sampleTime, s.observedDuration = s.sampleTime.Add(elapsed), s.observedDuration+elapsed
+	if s.queuedBytes > 0 {
+		s.clientLimitedDuration += elapsed
+	}
+	return s.observedDuration, s.clientLimitedDuration
+}
+
+func (s *testStream) IsWritable() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.queuedBytes <= writableQueueBytes
+}
+
+func (s *testStream) NotifyWritable(notify func()) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.notifyWritable = notify
+	s.notifyIfWritableLocked()
+}
+
+func (s *testStream) notifyIfWritableLocked() {
+	if notify := s.notifyWritable; notify != nil && s.queuedBytes <= writableQueueBytes {
+		s.notifyWritable = nil
+		notify()
+	}
+}
+
+func (s *testStream) isSenderBlocked() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.notifyWritable != nil
+}
+
+func (s *testStream) TryReservePiece(sizeBytes int64) (*budget.Reservation, bool) {
+	if sizeBytes <= 1<<10 && s.getQueuedPieceCount() == 0 {
+		return nil, true
+	}
+	if !s.IsWritable() {
+		return nil, false
+	}
+	return s.sendPool.TryReserve(s.clientID, sizeBytes)
+}
+
+func (s *testStream) ReservePiece(sizeBytes int64) (*budget.Reservation, error) {
+	return s.sendPool.ReserveWithoutTimeout(s.ctx, s.clientID, sizeBytes)
+}
 
 func (s *testStream) Receive(message proto.Message) (*budget.Reservation, error) {
+	requests := s.requests
+	if s.isHalfClosed {
+		requests = nil
+	}
 	select {
-	case request, isOpen := <-s.requests:
+	case request, isOpen := <-requests:
 		if !isOpen {
+			s.isHalfClosed = true
 			return nil, io.EOF
 		}
 		proto.Merge(message, request)
@@ -81,7 +175,12 @@ func (s *testStream) Receive(message proto.Message) (*budget.Reservation, error)
 	}
 }
 
-func (s *testStream) Write(buffers [][]byte, release func(isReusable bool)) error {
+func (s *testStream) WritePiece(buffers [][]byte, reservation *budget.Reservation, recycle func(isReusable bool)) error {
+	release := func(isReusable bool) {
+		reservation.Release()
+		recycle(isReusable)
+	}
+	assert.True(s.t, s.IsWritable(), "the write would block a worker")
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if err := s.ctx.Err(); err != nil {
@@ -89,12 +188,13 @@ func (s *testStream) Write(buffers [][]byte, release func(isReusable bool)) erro
 		return err
 	}
 	s.pieces = append(s.pieces, queuedPiece{s.messageBytes, buffers[0], release})
+	s.queuedBytes += len(buffers[0]) + pieceOverheadBytes
 	s.messageBytes = 0
 	s.changed.Notify()
 	return nil
 }
 
-func (s *testStream) CloseConnection() {
+func (s *testStream) closeConnection() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.isClosed = true
@@ -106,7 +206,7 @@ func (s *testStream) CloseConnection() {
 }
 
 func (s *testStream) close() {
-	s.CloseConnection()
+	s.closeConnection()
 	<-s.done
 }
 
@@ -135,13 +235,15 @@ func (s *testStream) sendProgressRequest() {
 	s.send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_ProgressRequest{ProgressRequest: &pb.WatchProgressRequest{}}})
 }
 
-// takePiece returns the next piece, or after the last one the result of Serve.
+// takePiece returns the next piece, or after the last one the result of Finish.
 func (s *testStream) takePiece() (queuedPiece, error) {
 	for isDone := false; ; {
 		s.mutex.Lock()
 		pieces, isClosed := s.pieces, s.isClosed
 		if len(pieces) > 0 {
 			s.pieces = pieces[1:]
+			s.queuedBytes -= len(pieces[0].data) + pieceOverheadBytes
+			s.notifyIfWritableLocked()
 		}
 		s.mutex.Unlock()
 		switch {

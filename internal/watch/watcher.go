@@ -1,20 +1,20 @@
 package watch
 
 import (
-	"sync/atomic"
-
 	"levee.example/levee/internal/budget"
+	"levee.example/levee/internal/invariants"
 	"levee.example/levee/internal/mvcc"
+	"levee.example/levee/internal/watch/history"
 )
 
 // watcherOverheadBytes is the memory of a watcher without its range's keys: the
-// watcher, its reservation, a watcherGroup, and entries in maps and slices.
-const watcherOverheadBytes = 400
+// watcher, its reservation, a watcherGroup, a load, and entries in maps and slices.
+const watcherOverheadBytes = 608
 
 // watcher is one watch of a stream. The stream's sender owns the fields that
 // have no other comment.
 type watcher struct {
-	stream      *stream
+	stream      *Stream
 	reservation *budget.Reservation
 	id          int64
 	// startRevision is the requested one; 0 means after the revision at creation.
@@ -24,9 +24,11 @@ type watcher struct {
 	deliveredRevision mvcc.Revision
 	// broadcastCount is stream.broadcastCount at creation.
 	broadcastCount uint64
-	// loadEndRevision is the first revision whose values may still be prefetched, or requested from
-	// the valueLoader, which owns this field while awaitsValues is set.
-	loadEndRevision mvcc.Revision
+	filter         history.Filter
+	// load is not nil while the watcher waits for one.
+	load *watcherLoad
+	// catchUpPriority is history.Live until a catch-up first needs a load.
+	catchUpPriority history.Priority
 
 	// The cursor, protected by stream.mutex. Every undelivered matching event up
 	// to the published revision is in [next, last], and no event of next.Revision
@@ -34,23 +36,17 @@ type watcher struct {
 	next, last mvcc.Sequence
 
 	// group is set once. groupIndex is the index in group.watchers, protected by Hub.mutex.
-	group        *watcherGroup
-	groupIndex   int32
-	awaitsValues atomic.Bool
-	// isQueued reports membership in stream.queue, and is protected by stream.mutex.
+	group      *watcherGroup
+	groupIndex int32
+	// isQueued reports membership in stream.queue or stream.loadingWatchers, and is protected by stream.mutex.
 	isQueued bool
-	// isSearching means that the last read found no event. The next one is then
-	// located before any send memory is reserved, which makes sparse catch-up cheap.
-	isSearching bool
 	// wasCurrent means that the watcher has had no backlog at some time.
 	wasCurrent bool
-	// startsAtCompaction means that the watcher includes previous values, that startRevision
-	// was the compaction revision at creation, and that checkStartRevision has not passed yet.
-	startsAtCompaction bool
+	// isCompacted means that the watcher's next response is its cancellation.
+	isCompacted bool
 
-	omitsPuts, omitsDeletes                              bool
-	includesPrevious, acceptsFragments, notifiesProgress bool
-	hasEventsSinceProgressTick, isRemoved                bool
+	acceptsFragments, notifiesProgress    bool
+	hasEventsSinceProgressTick, isRemoved bool
 }
 
 // extendCursor adds [first, last] to the cursor, and reports whether any of it
@@ -76,19 +72,20 @@ func (w *watcher) extendCursor(first, last mvcc.Sequence) bool {
 
 func (w *watcher) hasBacklogLocked() bool { return w.next.Compare(w.last) <= 0 }
 
-// getBacklog returns the part of the cursor up to revision. It is empty if first > last.
-func (w *watcher) getBacklog(revision mvcc.Revision) (first, last mvcc.Sequence) {
+// getQuery returns the part of the cursor up to revision.
+func (w *watcher) getQuery(revision mvcc.Revision) history.Query {
 	w.stream.mutex.Lock()
 	defer w.stream.mutex.Unlock()
+	query := history.Query{Keys: &w.group.keyRange, Filter: w.filter, From: w.next, Last: w.last}
 	if w.last.Revision > revision {
-		return w.next, mvcc.AtRevision(revision)
+		query.Last = mvcc.AtRevision(revision)
 	}
-	return w.next, w.last
+	return query
 }
 
 func (w *watcher) isCaughtUp(revision mvcc.Revision) bool {
-	first, last := w.getBacklog(revision)
-	return first.Compare(last) > 0
+	query := w.getQuery(revision)
+	return query.IsEmpty()
 }
 
 // advanceCursor moves the cursor to next, and out of a revision that was delivered.
@@ -99,13 +96,22 @@ func (w *watcher) advanceCursor(next mvcc.Sequence) {
 	}
 	w.stream.mutex.Lock()
 	defer w.stream.mutex.Unlock()
+	if invariants.Enabled {
+		invariants.Assert(next.Compare(w.next) >= 0, "the cursor of watcher %d moves back from %s to %s", w.id, w.next, next)
+	}
 	w.next = next
 }
 
-// isLiveAt reports whether w, at sequence, is a current watcher that was briefly delayed. Its
-// reads precede those of catch-up, where the highest revision would be served last.
-func (w *watcher) isLiveAt(sequence mvcc.Sequence) bool {
-	return w.wasCurrent && int64(sequence.Revision) >= w.stream.hub.liveRevision.Load()
+// isLiveAt reports whether w, at revision, is nearly current, or was current and is briefly
+// delayed. Its loads do not wait for those of catch-up, where it would be served last.
+func (w *watcher) isLiveAt(revision mvcc.Revision) bool {
+	hub := w.stream.hub
+	return int64(revision) >= hub.recentRevision.Load() || w.wasCurrent && int64(revision) >= hub.liveRevision.Load()
+}
+
+// isCatchUpAt reports whether sending the events of revision to w is bulk work.
+func (w *watcher) isCatchUpAt(revision mvcc.Revision) bool {
+	return !w.wasCurrent || int64(revision) < w.stream.hub.recentRevision.Load()
 }
 
 // getDeliveredRevision returns the revision after which the client resumes.
@@ -114,12 +120,4 @@ func (w *watcher) getDeliveredRevision() mvcc.Revision {
 		return max(w.deliveredRevision, w.stream.broadcastRevision)
 	}
 	return w.deliveredRevision
-}
-
-// passesFilters reports whether the watcher receives event, given that its key is in range.
-func (w *watcher) passesFilters(event *mvcc.Event) bool {
-	if event.IsDelete {
-		return !w.omitsDeletes
-	}
-	return !w.omitsPuts
 }
