@@ -118,6 +118,7 @@ linters:
           files: ["**/internal/apply/**", "!$test"]
           deny: *levee
           allow:
+            - levee.example/levee/internal/budget
             - levee.example/levee/internal/consensus
             - levee.example/levee/internal/invariants
             - levee.example/levee/internal/lease

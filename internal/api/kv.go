@@ -22,9 +22,9 @@ func (s *Server) getKVMethods() []rpc.Method {
 	return []rpc.Method{
 		newRequestMethod(s, pb.KV_Range_FullMethodName, rpc.Unary, readClass, s.handleRange),
 		newRequestMethod(s, pb.KV_RangeStream_FullMethodName, rpc.ServerStreaming, readClass, s.handleRangeStream),
-		newRequestMethod(s, pb.KV_Put_FullMethodName, rpc.Unary, writeClass, s.handlePut),
-		newRequestMethod(s, pb.KV_DeleteRange_FullMethodName, rpc.Unary, writeClass, s.handleDeleteRange),
-		newRequestMethod(s, pb.KV_Txn_FullMethodName, rpc.Unary, writeClass, s.handleTxn),
+		newWriteMethod(s, pb.KV_Put_FullMethodName, s.executePut),
+		newWriteMethod(s, pb.KV_DeleteRange_FullMethodName, s.executeDeleteRange),
+		newWriteMethod(s, pb.KV_Txn_FullMethodName, s.executeTxn),
 		newUnaryMethod(s, pb.KV_Compact_FullMethodName, controlClass, s.handleCompact),
 	}
 }
@@ -51,60 +51,88 @@ func (s *Server) prepareRange(ctx context.Context, request *pb.RangeRequest) err
 	return s.Node.WaitLinearizable(ctx)
 }
 
-func (s *Server) handlePut(stream *rpc.Stream, request *pb.PutRequest) error {
+// A txnCall is a Put, a DeleteRange or a Txn. result and response are nil until it is executed.
+type txnCall struct {
+	stream     *rpc.Stream
+	isReadOnly bool
+	result     *apply.TxnResult
+	response   *scan.Response
+}
+
+// newWriteMethod describes a method whose response is built by execute. The request is
+// freed before that response is sent, so a client that does not read holds none of its values.
+func newWriteMethod[Request any, Pointer messagePointer[Request]](s *Server, fullName string, execute func(*txnCall, Pointer) error) rpc.Method {
+	return s.newMethod(fullName, rpc.Unary, writeClass, func(stream *rpc.Stream) error {
+		request, call := Pointer(new(Request)), &txnCall{stream: stream}
+		reservation, err := stream.Receive(request)
+		if err != nil {
+			return err
+		}
+		defer reservation.Release()
+		if err = execute(call, request); call.result == nil {
+			return err
+		}
+		defer call.result.Release()
+		defer call.response.Close()
+		if err == nil {
+			call.result.Operations = nil
+			reservation.Shrink(call.response.GetRequestBytes())
+			err = call.response.Send()
+		}
+		if call.isReadOnly {
+			return convertSizeError(err, "")
+		}
+		return convertAppliedError(err)
+	})
+}
+
+// startResponse executes request, and appends the header of its response.
+func (s *Server) startResponse(call *txnCall, request *pb.TxnRequest) error {
+	result, err := s.Executor.ExecuteTxn(call.stream.Context(), call.stream.GetClientID(), request)
+	if err != nil {
+		return err
+	}
+	call.result, call.response = result, s.Scanner.NewResponse(call.stream, result.Renew)
+	call.response.AppendHeader(s.newHeader(result.Revision))
+	return nil
+}
+
+func (s *Server) executePut(call *txnCall, request *pb.PutRequest) error {
 	if err := apply.ValidatePut(request); err != nil {
 		return err
 	}
-	return s.executeOperation(stream, request, &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: request}})
+	return s.executeOperation(call, request, &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: request}})
 }
 
-func (s *Server) handleDeleteRange(stream *rpc.Stream, request *pb.DeleteRangeRequest) error {
+func (s *Server) executeDeleteRange(call *txnCall, request *pb.DeleteRangeRequest) error {
 	if err := apply.ValidateDeleteRange(request); err != nil {
 		return err
 	}
-	return s.executeOperation(stream, request, &pb.RequestOp{Request: &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: request}})
+	return s.executeOperation(call, request, &pb.RequestOp{Request: &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: request}})
 }
 
 // executeOperation runs a write request as a Txn with that one operation.
-func (s *Server) executeOperation(stream *rpc.Stream, request proto.Message, operation *pb.RequestOp) error {
+func (s *Server) executeOperation(call *txnCall, request proto.Message, operation *pb.RequestOp) error {
 	if proto.Size(request) > s.MaxRequestBytes {
 		return rpctypes.ErrGRPCRequestTooLarge
 	}
-	result, err := s.Executor.ExecuteTxn(stream.Context(), &pb.TxnRequest{Success: []*pb.RequestOp{operation}})
-	if err != nil {
+	if err := s.startResponse(call, &pb.TxnRequest{Success: []*pb.RequestOp{operation}}); err != nil {
 		return err
 	}
-	defer result.Release()
-	response := s.Scanner.NewResponse(stream, result.Renew)
-	response.AppendHeader(s.newHeader(result.Revision))
-	if err = appendOperationResult(response, operation, &result.Operations[0]); err == nil {
-		err = response.Send()
-	}
-	return convertAppliedError(err)
+	return appendOperationResult(call.response, operation, &call.result.Operations[0])
 }
 
-func (s *Server) handleTxn(stream *rpc.Stream, request *pb.TxnRequest) error {
+func (s *Server) executeTxn(call *txnCall, request *pb.TxnRequest) error {
 	if err := apply.ValidateTxn(request, s.MaxTxnOperationCount); err != nil {
 		return err
 	}
-	isWrite := containsWrite(request)
-	if isWrite && proto.Size(request) > s.MaxRequestBytes {
+	if call.isReadOnly = !containsWrite(request); !call.isReadOnly && proto.Size(request) > s.MaxRequestBytes {
 		return rpctypes.ErrGRPCRequestTooLarge
 	}
-	result, err := s.Executor.ExecuteTxn(stream.Context(), request)
-	if err != nil {
+	if err := s.startResponse(call, request); err != nil {
 		return err
 	}
-	defer result.Release()
-	response := s.Scanner.NewResponse(stream, result.Renew)
-	response.AppendHeader(s.newHeader(result.Revision))
-	if err = appendTxnResult(response, request, result); err == nil {
-		err = response.Send()
-	}
-	if isWrite {
-		return convertAppliedError(err)
-	}
-	return convertSizeError(err, "")
+	return appendTxnResult(call.response, request, call.result)
 }
 
 func (s *Server) handleCompact(ctx context.Context, request *pb.CompactionRequest) (*pb.CompactionResponse, error) {

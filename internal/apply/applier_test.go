@@ -93,7 +93,7 @@ func (m *testMember) tryTxn(request *pb.TxnRequest) (*TxnResult, error) {
 	if err := ValidateTxn(request, maxTestOperationCount); err != nil {
 		return nil, err
 	}
-	result, err := m.ExecuteTxn(m.t.Context(), request)
+	result, err := m.ExecuteTxn(m.t.Context(), 0, request)
 	if err == nil {
 		m.t.Cleanup(result.Release)
 	}
@@ -292,7 +292,7 @@ func TestOnlyLargeComparesWaitForSlot(t *testing.T) {
 	require.True(t, m.runTxn(&pb.TxnRequest{Compare: []*pb.Compare{smallValue, newModCompare("large", 2)}}).Succeeded)
 	for _, large := range []*pb.Compare{largeValue, keyRange} {
 		ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
-		_, err := m.ExecuteTxn(ctx, &pb.TxnRequest{Compare: []*pb.Compare{large}})
+		_, err := m.ExecuteTxn(ctx, 0, &pb.TxnRequest{Compare: []*pb.Compare{large}})
 		cancel()
 		require.ErrorIs(t, err, context.DeadlineExceeded)
 	}

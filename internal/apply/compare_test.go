@@ -26,7 +26,7 @@ func TestCompareCostLimitsOnlyTxnsWithWrites(t *testing.T) {
 		allowedCount := maxCompareCostBytes / (keyCount * costBytesPerKey)
 		executeTxn := func(compareCount int, operations []*pb.RequestOp) error {
 			compare := &pb.Compare{Key: []byte("k"), RangeEnd: []byte("l"), Target: target, Result: pb.Compare_GREATER}
-			result, err := m.ExecuteTxn(t.Context(), &pb.TxnRequest{Compare: slices.Repeat([]*pb.Compare{compare}, compareCount), Success: operations})
+			result, err := m.ExecuteTxn(t.Context(), 0, &pb.TxnRequest{Compare: slices.Repeat([]*pb.Compare{compare}, compareCount), Success: operations})
 			if err == nil {
 				require.True(t, result.Succeeded)
 				result.Release()

@@ -10,6 +10,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"golang.org/x/sync/semaphore"
 
+	"levee.example/levee/internal/budget"
 	"levee.example/levee/internal/consensus"
 	"levee.example/levee/internal/mvcc"
 )
@@ -32,6 +33,8 @@ type ExecutorOptions struct {
 	Node Node
 	// Applier is the state machine of Node.
 	Applier *Applier
+	// Pacer runs the compares of read-only Txns.
+	Pacer *budget.Pacer
 	// MaxKeyBytes limits the key of a Put. The index keeps the first and the last key of each of its
 	// files in memory, outside every pool, so keys must stay far smaller than a file.
 	MaxKeyBytes int
@@ -49,6 +52,7 @@ type Executor struct {
 	logger  *slog.Logger
 
 	maxKeyBytes       int
+	pacer             *budget.Pacer
 	largeCompareSlots *semaphore.Weighted
 }
 
@@ -63,13 +67,14 @@ func NewExecutor(options ExecutorOptions) *Executor {
 		logger:  options.Logger,
 
 		maxKeyBytes:       cmp.Or(options.MaxKeyBytes, DefaultMaxKeyBytes),
+		pacer:             cmp.Or(options.Pacer, budget.NewPacer(1)),
 		largeCompareSlots: semaphore.NewWeighted(largeCompareSlotCount),
 	}
 }
 
 // ExecuteTxn runs request, which has passed ValidateTxn. A request without
 // writes bypasses the log. The caller must release the result.
-func (e *Executor) ExecuteTxn(ctx context.Context, request *pb.TxnRequest) (*TxnResult, error) {
+func (e *Executor) ExecuteTxn(ctx context.Context, client budget.ClientID, request *pb.TxnRequest) (*TxnResult, error) {
 	summary := summarizeTxn(request)
 	if summary.largestPutKeyBytes > e.maxKeyBytes {
 		return nil, fmt.Errorf("%w: it has %d bytes, and --max-key-bytes is %d", ErrKeyTooLarge, summary.largestPutKeyBytes, e.maxKeyBytes)
@@ -84,7 +89,7 @@ func (e *Executor) ExecuteTxn(ctx context.Context, request *pb.TxnRequest) (*Txn
 			return nil, err
 		}
 	case !summary.hasDelete:
-		return e.executeReadOnlyTxn(ctx, command, isSerializable(request))
+		return e.executeReadOnlyTxn(ctx, client, command, isSerializable(request))
 	}
 	return proposeCommand[*TxnResult](ctx, e.node, command)
 }

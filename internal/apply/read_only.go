@@ -8,15 +8,18 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"golang.org/x/sync/semaphore"
 
+	"levee.example/levee/internal/budget"
 	"levee.example/levee/internal/mvcc"
 )
 
 const (
 	// largeCompareSlotCount limits the read-only Txns that compare a range or a large value at one
-	// time. Their memory and CPU time do not follow from the size of the request.
+	// time. Each keeps a step's versions while it waits for a worker.
 	largeCompareSlotCount = 2
-	// maxSmallValueBytes is the size up to which the fixed cost of a call covers reading a value.
+	// maxSmallValueBytes is the size up to which reading a value is a point read.
 	maxSmallValueBytes = 4 << 10
+	// compareStepKeyCount limits the keys, live or not, that one step of a worker examines.
+	compareStepKeyCount = 16 << 10
 )
 
 // isSerializable reports whether request may read stale state: it has
@@ -33,7 +36,7 @@ func isSerializable(request *pb.TxnRequest) bool {
 }
 
 // executeReadOnlyTxn evaluates a command without writes at the store's current revision.
-func (e *Executor) executeReadOnlyTxn(ctx context.Context, command []byte, isSerializable bool) (*TxnResult, error) {
+func (e *Executor) executeReadOnlyTxn(ctx context.Context, client budget.ClientID, command []byte, isSerializable bool) (*TxnResult, error) {
 	_, fields, err := openCommand(command)
 	if err != nil {
 		return nil, err
@@ -47,7 +50,7 @@ func (e *Executor) executeReadOnlyTxn(ctx context.Context, command []byte, isSer
 	}
 	for {
 		// ErrCompacted means that a compaction overtook the attempt, which is then repeated at a later revision.
-		result, err := e.evaluateAtCurrentRevision(ctx, &t)
+		result, err := e.evaluateAtCurrentRevision(ctx, client, &t)
 		if !errors.Is(err, mvcc.ErrCompacted) {
 			return result, err
 		}
@@ -57,8 +60,8 @@ func (e *Executor) executeReadOnlyTxn(ctx context.Context, command []byte, isSer
 	}
 }
 
-func (e *Executor) evaluateAtCurrentRevision(ctx context.Context, t *transaction) (*TxnResult, error) {
-	state := &revisionView{ctx: ctx, store: e.store, slots: e.largeCompareSlots}
+func (e *Executor) evaluateAtCurrentRevision(ctx context.Context, client budget.ClientID, t *transaction) (*TxnResult, error) {
+	state := &revisionView{ctx: ctx, client: client, pacer: e.pacer, store: e.store, slots: e.largeCompareSlots}
 	defer state.releaseSlot()
 	state.current, state.compacted = e.store.GetRevisions()
 	evaluation := evaluator{state: state}
@@ -80,8 +83,11 @@ func (e *Executor) evaluateAtCurrentRevision(ctx context.Context, t *transaction
 }
 
 // revisionView is the store at one published revision. It lives for one evaluation, which ctx cancels.
+// It accesses the store only on a worker.
 type revisionView struct {
 	ctx                context.Context
+	client             budget.ClientID
+	pacer              *budget.Pacer
 	store              *mvcc.Store
 	current, compacted mvcc.Revision
 	// A view takes one of slots at its first large compare, and keeps it until releaseSlot.
@@ -111,23 +117,41 @@ func (v *revisionView) GetRevisions() (current, compacted mvcc.Revision) {
 
 func (v *revisionView) GetSequence() mvcc.Sequence { return mvcc.AtRevision(v.current) }
 
-func (v *revisionView) GetVersion(key []byte) (mvcc.Version, bool, error) {
-	return v.store.GetVersion(key, v.GetSequence())
+func (v *revisionView) runStep(class budget.WorkClass, step func() error) error {
+	if class == budget.WorkList {
+		if err := v.acquireSlot(); err != nil {
+			return err
+		}
+	}
+	return v.pacer.Run(v.ctx, class, step)
+}
+
+func (v *revisionView) GetVersion(key []byte) (version mvcc.Version, isLive bool, err error) {
+	err = v.runStep(budget.WorkPointRead, func() (err error) {
+		version, isLive, err = v.store.GetVersion(key, v.GetSequence())
+		return err
+	})
+	return version, isLive, err
 }
 
 func (v *revisionView) VisitVersions(keyRange mvcc.KeyRange, visit func(*mvcc.Version) bool) error {
-	if err := v.acquireSlot(); err != nil {
-		return err
+	for {
+		if err := v.runStep(budget.WorkList, func() (err error) {
+			_, keyRange.Start, err = v.store.VisitVersionsInStep(keyRange, v.GetSequence(), compareStepKeyCount, visit)
+			return err
+		}); err != nil || keyRange.Start == nil {
+			return err
+		}
 	}
-	return v.store.VisitVersions(keyRange, v.GetSequence(), visit)
 }
 
 func (v *revisionView) ReadValue(version *mvcc.Version) (value []byte, err error) {
+	class := budget.WorkPointRead
 	if version.ValueSizeBytes > maxSmallValueBytes {
-		if err := v.acquireSlot(); err != nil {
-			return nil, err
-		}
+		class = budget.WorkList
 	}
-	err = v.store.ReadValues([]mvcc.Version{*version}, func(_ int, read []byte) { value = bytes.Clone(read) })
+	err = v.runStep(class, func() error {
+		return v.store.ReadValues([]mvcc.Version{*version}, func(_ int, read []byte) { value = bytes.Clone(read) })
+	})
 	return value, err
 }

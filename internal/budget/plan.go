@@ -59,9 +59,8 @@ type Plan struct {
 	Watchers                        *Pool
 	ListSend                        *Pool
 	WatchSend                       *Pool
-	// SmallResponses and RangeSort are apart from ListSend, so that the former never
-	// waits for lists, and the latter never holds memory of the pool that it waits for.
-	SmallResponses, RangeSort *Pool
+	// RangeSort is apart from ListSend, so that a sort never holds memory of the pool that it waits for.
+	RangeSort *Pool
 
 	IndexCache, ScanCache, WatchCache *Cache
 }
@@ -152,7 +151,6 @@ func NewPlan(totalBytes, maxMessageBytes int64) (*Plan, error) {
 	p.ListSend = addPool("list_send", Transient, 0.25, maxMessageBytes+512<<10)
 	// An event may have a value and its previous value.
 	p.WatchSend = addPool("watch_send", Transient, 0.25, 2*maxMessageBytes+128<<10)
-	p.SmallResponses = addPool("small_responses", Transient, 0.2, 512<<10)
 	p.RangeSort = addPool("range_sort", Transient, 0.1, 1<<20)
 	p.Reads.Responses, p.Writes.Responses, p.Watches.Responses, p.Control.Responses = p.ListSend, p.ListSend, p.WatchSend, p.Control.Messages
 	return p, nil

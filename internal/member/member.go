@@ -199,7 +199,7 @@ func (m *Member) startServices(applier *apply.Applier, timers *lease.Timers) (*a
 		Node: m.node, Disk: m.storage.disk, QuotaBytes: int64(settings.QuotaBytes), MeasureDataBytes: store.MeasureDataSizeBytes, Registerer: m.registry,
 	})
 	executor := apply.NewExecutor(apply.ExecutorOptions{
-		Node: m.node, Applier: applier, MaxKeyBytes: int(settings.MaxKeyBytes), Space: spaceMonitor, Logger: m.logger,
+		Node: m.node, Applier: applier, Pacer: m.pacer, MaxKeyBytes: int(settings.MaxKeyBytes), Space: spaceMonitor, Logger: m.logger,
 	})
 	m.startTask(func(ctx context.Context) { spaceMonitor.Run(ctx, executor.RaiseSpaceAlarm) })
 
@@ -212,11 +212,9 @@ func (m *Member) startServices(applier *apply.Applier, timers *lease.Timers) (*a
 	m.onStop(leases.Stop)
 
 	scanner := scan.New(scan.Options{
-		Store: store, CacheSizeBytes: plan.ScanCache.GetMaxBytes(), SendPool: plan.ListSend, SmallResponsePool: plan.SmallResponses, SortPool: plan.RangeSort, Pacer: m.pacer,
-		StallTimeout: settings.ListStallTimeout, Logger: m.logger, Registerer: m.registry,
+		Store: store, Cache: plan.ScanCache, StatePool: plan.Reads.Streams, SortPool: plan.RangeSort, Pacer: m.pacer, Registerer: m.registry,
 	})
 	m.onStop(scanner.Close)
-	m.onStop(plan.ScanCache.Attach(scanner.ResizeCache))
 
 	hub, err := watch.NewHub(watch.Options{
 		Store: store, Cache: plan.WatchCache, SendPool: plan.WatchSend, WatcherPool: plan.Watchers, Pacer: m.pacer,

@@ -24,7 +24,6 @@ const (
 // Trailing cursors hit the cache while leading ones wait for loads, so cursors converge.
 type cache struct {
 	scanner        *Scanner
-	fullLimitBytes int64
 	blockSizeBytes int
 	pageSizeBytes  int
 	builders       sync.Pool
@@ -37,8 +36,7 @@ type cache struct {
 	// never held during a read of the store.
 	mutex sync.Mutex
 	// slots is ordered by key, and their ranges are disjoint.
-	slots []*slot
-	// limitBytes <= fullLimitBytes.
+	slots      []*slot
 	limitBytes int64
 	// usedBytes is the size of the blocks in slots, and of those being filled.
 	usedBytes                         int64
@@ -83,16 +81,26 @@ func (s *slot) isAheadOf(remaining mvcc.KeyRange) bool {
 	return (bytes.Compare(remaining.Start, s.keyRange.Start) <= 0 || s.containsKey(remaining.Start)) && mvcc.IsBeforeEnd(s.keyRange.Start, remaining.End)
 }
 
-func newCache(scanner *Scanner, limitBytes int64, blockSizeBytes, pageSizeBytes int) *cache {
+func newCache(scanner *Scanner, blockSizeBytes, pageSizeBytes int) *cache {
 	c := &cache{
-		scanner: scanner, limitBytes: limitBytes - limitBytes/metadataShare, blockSizeBytes: blockSizeBytes, pageSizeBytes: pageSizeBytes,
-		cursors: map[*cursor]struct{}{}, hints: map[hintID]hint{}, sizeMap: sizeMap{limitBytes: limitBytes / metadataShare / 2},
+		scanner: scanner, blockSizeBytes: blockSizeBytes, pageSizeBytes: pageSizeBytes,
+		cursors: map[*cursor]struct{}{}, hints: map[hintID]hint{},
 	}
-	c.fullLimitBytes = c.limitBytes
 	c.deadlineTimer = time.AfterFunc(math.MaxInt64, c.startLoads)
 	c.builders.New = func() any { return &blockBuilder{previousIndexes: map[mvcc.Sequence]int{}} }
 	c.loadContext, c.cancelLoads = context.WithCancel(context.Background())
 	return c
+}
+
+// setLimit evicts what exceeds limitBytes, and returns the size of the rest.
+func (c *cache) setLimit(limitBytes int64) (usedBytes int64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.limitBytes, c.sizeMap.limitBytes = limitBytes-limitBytes/metadataShare, limitBytes/metadataShare/2
+	if c.usedBytes > c.limitBytes {
+		c.evictLocked()
+	}
+	return c.usedBytes + c.sizeMap.usedBytes + int64(len(c.hints))*hintSizeBytes
 }
 
 func (c *cache) close() {

@@ -13,57 +13,15 @@ import (
 )
 
 const (
-	// maxUncachedKeyCount is the size up to which a range is counted without a table.
+	// maxUncachedKeyCount short keys are counted without a table.
 	maxUncachedKeyCount = 1024
 	minBoundarySpacing  = 64
 	maxBoundaryCount    = 2048
-	maxBoundaryKeyBytes = 512
 	// maxIntervalGrowth is the factor by which an interval may outgrow the spacing before the table is rebuilt.
 	maxIntervalGrowth = 8
 	// maxBuildCount limits the incomplete tables, whose memory limitBytes does not cover.
 	maxBuildCount = 8
 )
-
-// A partition divides a key range into intervals of about equal key count.
-type partition struct {
-	keyRange mvcc.KeyRange
-	// boundaries are the ascending starts of the intervals; the first is keyRange.Start.
-	boundaries [][]byte
-	spacing    int64
-	// tableCount is the number of cached tables that use the partition, protected by countCache.mutex.
-	tableCount int
-}
-
-// findInterval returns the index of the interval that contains key, which must be in keyRange.
-func (p *partition) findInterval(key []byte) int {
-	index, isBoundary := slices.BinarySearchFunc(p.boundaries, key, bytes.Compare)
-	if isBoundary {
-		return index
-	}
-	return index - 1
-}
-
-// findIntervals returns the first and the last interval that keyRange, which the partition must cover, overlaps.
-func (p *partition) findIntervals(keyRange mvcc.KeyRange) (first, last int) {
-	first, last = p.findInterval(keyRange.Start), len(p.boundaries)-1
-	if keyRange.End != nil {
-		endIndex, _ := slices.BinarySearchFunc(p.boundaries, keyRange.End, bytes.Compare)
-		last = max(endIndex-1, first)
-	}
-	return first, last
-}
-
-func (p *partition) coversRange(keyRange mvcc.KeyRange) bool {
-	return p.keyRange.Contains(keyRange.Start) && mvcc.CompareEnds(p.keyRange.End, keyRange.End) >= 0
-}
-
-func (p *partition) getSizeBytes() int64 {
-	sizeBytes := len(p.keyRange.End)
-	for _, boundary := range p.boundaries {
-		sizeBytes += cap(boundary) + 24
-	}
-	return int64(sizeBytes)
-}
 
 // A countTable holds the number of keys in each interval at one revision. Every
 // page of a list needs the exact number of keys after it; with a table that costs
@@ -85,20 +43,34 @@ func sumKeyCounts(keyCounts []int32) (total int64) {
 
 // countCache holds the most recently used tables.
 type countCache struct {
-	limitBytes int64
 	buildSlots *semaphore.Weighted
 
 	// mutex protects the fields below.
-	mutex     sync.Mutex
-	usedBytes int64
+	mutex                 sync.Mutex
+	limitBytes, usedBytes int64
 	// tables is ordered from least to most recently used.
 	tables []*countTable
 	// builds maps a range end to a channel that is closed when the walk of that range ends.
 	builds map[string]chan struct{}
 }
 
-func newCountCache(limitBytes int64) *countCache {
-	return &countCache{limitBytes: limitBytes, buildSlots: semaphore.NewWeighted(maxBuildCount), builds: map[string]chan struct{}{}}
+func newCountCache() *countCache {
+	return &countCache{buildSlots: semaphore.NewWeighted(maxBuildCount), builds: map[string]chan struct{}{}}
+}
+
+// setLimit evicts what exceeds limitBytes, and returns the size of the rest.
+func (c *countCache) setLimit(limitBytes int64) (usedBytes int64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.limitBytes = limitBytes
+	c.evictLocked(nil)
+	return c.usedBytes
+}
+
+func (c *countCache) getLimitBytes() int64 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.limitBytes
 }
 
 func getRevisionDistance(a, b mvcc.Revision) int64 { return int64(max(a-b, b-a)) }
@@ -151,6 +123,10 @@ func (c *countCache) addTable(table *countTable, replaced *partition) {
 	if table.partition.tableCount++; table.partition.tableCount == 1 {
 		c.usedBytes += table.partition.getSizeBytes()
 	}
+	c.evictLocked(replaced)
+}
+
+func (c *countCache) evictLocked(replaced *partition) {
 	c.tables = slices.DeleteFunc(c.tables, func(cached *countTable) bool {
 		if cached.partition != replaced && c.usedBytes <= c.limitBytes {
 			return false
@@ -183,7 +159,7 @@ func (c *countCache) beginBuild(rangeEnd []byte) (endBuild func(), inProgress <-
 // countKeys returns the exact number of keys in keyRange at point.
 func (r *reader) countKeys(keyRange mvcc.KeyRange, point mvcc.Sequence) (int64, error) {
 	if point != mvcc.AtRevision(point.Revision) || keyRange.IsSingleKey() {
-		return r.countByWalking(keyRange, point, math.MaxInt64)
+		return r.countByWalking(keyRange, point)
 	}
 	for isKnownLarge := false; ; isKnownLarge = true {
 		table, err := r.getCountTable(keyRange, point.Revision)
@@ -194,7 +170,7 @@ func (r *reader) countKeys(keyRange mvcc.KeyRange, point mvcc.Sequence) (int64, 
 			return r.countWithTable(keyRange, table)
 		}
 		if !isKnownLarge {
-			if keyCount, err := r.countByWalking(keyRange, point, maxUncachedKeyCount); err != nil || keyCount < maxUncachedKeyCount {
+			if keyCount, isComplete, err := r.countFirstKeys(keyRange, point, maxUncachedKeyCount); err != nil || isComplete {
 				return keyCount, err
 			}
 			continue
@@ -221,25 +197,42 @@ func (r *reader) countWithTable(keyRange mvcc.KeyRange, table *countTable) (int6
 	point, intervals := mvcc.AtRevision(table.revision), table.partition
 	first, last := intervals.findIntervals(keyRange)
 	if first == last {
-		return r.countByWalking(keyRange, point, math.MaxInt64)
+		return r.countByWalking(keyRange, point)
 	}
-	headCount, err := r.countByWalking(mvcc.KeyRange{Start: keyRange.Start, End: intervals.boundaries[first+1]}, point, math.MaxInt64)
-	if err != nil || mvcc.CompareEnds(keyRange.End, intervals.keyRange.End) == 0 {
-		return headCount + sumKeyCounts(table.keyCounts[first+1:]), err
+	// The table is not used after this, so a waiting walk does not keep an evicted one alive.
+	head := mvcc.KeyRange{Start: keyRange.Start, End: intervals.boundaries[first+1].getKey()}
+	tail := mvcc.KeyRange{Start: intervals.boundaries[last].getKey(), End: keyRange.End}
+	if err := r.state.reserveKey(max(len(head.End), len(tail.Start))); err != nil {
+		return 0, err
 	}
-	tailCount, err := r.countByWalking(mvcc.KeyRange{Start: intervals.boundaries[last], End: keyRange.End}, point, math.MaxInt64)
-	return headCount + sumKeyCounts(table.keyCounts[first+1:last]) + tailCount, err
+	if mvcc.CompareEnds(keyRange.End, intervals.keyRange.End) == 0 {
+		tail.End, last = tail.Start, last+1
+	}
+	innerCount := sumKeyCounts(table.keyCounts[first+1 : last])
+	headCount, err := r.countByWalking(head, point)
+	if err != nil {
+		return 0, err
+	}
+	tailCount, err := r.countByWalking(tail, point)
+	return headCount + innerCount + tailCount, err
 }
 
-func (r *reader) countByWalking(keyRange mvcc.KeyRange, point mvcc.Sequence, maxKeyCount int64) (keyCount int64, err error) {
-	countKey := func([]byte, int) bool {
+func (r *reader) countByWalking(keyRange mvcc.KeyRange, point mvcc.Sequence) (int64, error) {
+	keyCount, _, err := r.countFirstKeys(keyRange, point, math.MaxInt)
+	return keyCount, err
+}
+
+// countFirstKeys stops when the keys have cost maxRowCount rows.
+func (r *reader) countFirstKeys(keyRange mvcc.KeyRange, point mvcc.Sequence, maxRowCount int) (keyCount int64, isComplete bool, err error) {
+	countKey := func(key []byte, _ int) bool {
 		keyCount++
-		return keyCount < maxKeyCount
+		maxRowCount -= getRowCost(key)
+		return maxRowCount > 0
 	}
 	if remaining, isStopped := r.walkCachedKeys(keyRange, point, countKey); !isStopped {
-		err = r.walkRange(remaining, point, func(*mvcc.Version) bool { return countKey(nil, 0) })
+		err = r.walkRange(remaining, point, func(version *mvcc.Version) bool { return countKey(version.Key, 0) })
 	}
-	return keyCount, err
+	return keyCount, maxRowCount > 0, err
 }
 
 // getCountTable returns a cached or derived table at revision, or nil if walking the range is cheaper.
@@ -268,6 +261,11 @@ func (r *reader) getCountTable(keyRange mvcc.KeyRange, revision mvcc.Revision) (
 
 // deriveCountTable applies, or undoes, the creations and deletions between two revisions.
 func (r *reader) deriveCountTable(source *countTable, revision mvcc.Revision) (*countTable, error) {
+	sizeBytes := source.getSizeBytes()
+	if err := r.state.reserveBytes(sizeBytes); err != nil {
+		return nil, err
+	}
+	defer r.state.releaseBytes(sizeBytes)
 	derived := &countTable{partition: source.partition, revision: revision, keyCounts: slices.Clone(source.keyCounts)}
 	var creationDelta int32 = 1
 	if revision < source.revision {

@@ -3,6 +3,7 @@ package scan
 import (
 	"bytes"
 	"slices"
+	"sort"
 
 	"levee.example/levee/internal/mvcc"
 )
@@ -10,38 +11,54 @@ import (
 // A countTableBuilder appends intervals to a table, and halves its resolution whenever it is full.
 type countTableBuilder struct {
 	table *countTable
-	// maxIntervalCount is even, so that intervals merge in pairs.
-	maxIntervalCount int
+	// maxBoundaryBytes limits the partition, as maxBoundaryCount does.
+	maxBoundaryBytes int64
+	// previousKey is the key that filled the last interval, if a walk added it.
+	previousKey []byte
+}
+
+// tableShare is the inverse of the fraction of the count cache that one partition may take.
+const tableShare = 16
+
+func (b *countTableBuilder) isIntervalFull(addedCount int32) bool {
+	return int64(b.table.keyCounts[len(b.table.keyCounts)-1]+addedCount/2) >= b.table.partition.spacing
 }
 
 // addKeys counts keyCount keys that are at or after startKey, and after all keys so far.
 func (b *countTableBuilder) addKeys(startKey []byte, keyCount int32) {
 	table, intervals := b.table, b.table.partition
-	if int64(table.keyCounts[len(table.keyCounts)-1]+keyCount/2) >= intervals.spacing && len(startKey) <= maxBoundaryKeyBytes &&
-		bytes.Compare(startKey, intervals.boundaries[len(intervals.boundaries)-1]) > 0 {
-		if len(table.keyCounts) == b.maxIntervalCount {
+	if b.isIntervalFull(keyCount) && intervals.getLastBoundary().compareWithKey(startKey) < 0 {
+		if len(table.keyCounts) == maxBoundaryCount || intervals.boundaryBytes >= b.maxBoundaryBytes {
 			b.mergeIntervals()
 		}
-		intervals.boundaries = append(intervals.boundaries, bytes.Clone(startKey))
+		intervals.appendBoundary(newBoundary(startKey, intervals.getLastBoundary()))
 		table.keyCounts = append(table.keyCounts, 0)
 	}
 	table.keyCounts[len(table.keyCounts)-1] += keyCount
+	b.previousKey = b.previousKey[:0]
 }
 
+// addVersion starts an interval at the shortest prefix of its key that is above the previous key.
 func (b *countTableBuilder) addVersion(version *mvcc.Version) bool {
-	b.addKeys(version.Key, 1)
+	key := version.Key
+	if len(b.previousKey) > 0 {
+		key = key[:sort.Search(len(key), func(length int) bool { return bytes.Compare(key[:length], b.previousKey) > 0 })]
+	}
+	if b.addKeys(key, 1); b.isIntervalFull(1) {
+		b.previousKey = append(b.previousKey, version.Key...)
+	}
 	return true
 }
 
 func (b *countTableBuilder) mergeIntervals() {
-	table, intervals, mergedCount := b.table, b.table.partition, b.maxIntervalCount/2
-	for index := range mergedCount {
-		intervals.boundaries[index] = intervals.boundaries[2*index]
-		table.keyCounts[index] = table.keyCounts[2*index] + table.keyCounts[2*index+1]
+	table, intervals := b.table, b.table.partition
+	boundaries, keyCounts := intervals.boundaries, table.keyCounts
+	intervals.boundaries, intervals.boundaryBytes, table.keyCounts = nil, 0, nil
+	for index := 0; index < len(boundaries); index += 2 {
+		intervals.appendBoundary(boundaries[index])
+		table.keyCounts = append(table.keyCounts, int32(sumKeyCounts(keyCounts[index:min(index+2, len(keyCounts))])))
 	}
-	intervals.boundaries = slices.Delete(intervals.boundaries, mergedCount, b.maxIntervalCount)
-	table.keyCounts = table.keyCounts[:mergedCount]
-	intervals.spacing *= 2
+	intervals.spacing = min(2*intervals.spacing, int64(slices.Max(table.keyCounts)))
 }
 
 // buildCountTable returns a cached table that covers keyRange at revision. If a table
@@ -68,11 +85,10 @@ func (r *reader) buildCountTable(keyRange mvcc.KeyRange, revision mvcc.Revision)
 		keyRange.End = slices.MaxFunc([][]byte{keyRange.End, replaced.keyRange.End}, mvcc.CompareEnds)
 	}
 	intervals.keyRange = mvcc.KeyRange{Start: bytes.Clone(keyRange.Start), End: bytes.Clone(keyRange.End)}
-	intervals.boundaries = [][]byte{intervals.keyRange.Start}
+	intervals.appendBoundary(boundary{suffix: intervals.keyRange.Start})
 	builder := &countTableBuilder{
-		table: &countTable{partition: intervals, revision: revision, keyCounts: []int32{0}},
-		// A small cache gets coarser tables, so that several fit.
-		maxIntervalCount: 2 * min(max(int(counts.limitBytes>>12), 1), maxBoundaryCount/2),
+		table:            &countTable{partition: intervals, revision: revision, keyCounts: []int32{0}},
+		maxBoundaryBytes: counts.getLimitBytes() / tableShare,
 	}
 	if err := r.fillCountTable(builder, source); err != nil {
 		return nil, err
@@ -94,8 +110,8 @@ func (r *reader) fillCountTable(builder *countTableBuilder, source *countTable) 
 	if err := r.walkRange(mvcc.KeyRange{Start: keyRange.Start, End: covered.Start}, point, builder.addVersion); err != nil {
 		return err
 	}
-	for index, boundary := range source.partition.boundaries {
-		builder.addKeys(boundary, source.keyCounts[index])
+	for index, start := range source.partition.boundaries {
+		builder.addKeys(start.getKey(), source.keyCounts[index])
 	}
 	if covered.End == nil {
 		return nil

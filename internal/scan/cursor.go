@@ -107,6 +107,10 @@ func (c *cursor) fillPiece(output *piece) (isLast bool, err error) {
 		if err != nil {
 			return false, err
 		}
+		if !output.tryReserve() {
+			current.removeReference()
+			return false, nil
+		}
 		nextKey := current.fillPiece(output, c.remaining, c.point)
 		current.removeReference()
 		if nextKey != nil {
@@ -126,8 +130,6 @@ func (c *cursor) suspendReading() {
 	defer c.cache.mutex.Unlock()
 	delete(c.cache.cursors, c)
 }
-
-func (*cursor) holdsContendedMemory() bool { return false }
 
 func (c *cursor) closeSource(isComplete bool) {
 	c.cache.mutex.Lock()

@@ -2,11 +2,12 @@ package scan
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"math/rand/v2"
 	"strconv"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -25,7 +26,9 @@ var errJustifiedCompaction = errors.New("the store's compaction revision explain
 // A fixture is a Scanner on a real store, and a model of that store's whole history.
 type fixture struct {
 	*mvcctest.Fixture
-	scanner *Scanner
+	scanner      *Scanner
+	responsePool *budget.Pool
+	streamCount  atomic.Uint64
 	// beforeReadValues, if set, runs before each ReadValues and can fail it.
 	beforeReadValues func() error
 }
@@ -44,23 +47,43 @@ func (s hookedStore) ReadValues(versions []mvcc.Version, consume func(int, []byt
 	return s.Store.ReadValues(versions, consume)
 }
 
-func newFixture(t *testing.T, options Options) *fixture {
-	f := &fixture{Fixture: mvcctest.New(t, mvcctest.Options{})}
-	options.Store, options.Logger = hookedStore{f.Store, f}, slog.New(slog.DiscardHandler)
-	options.CacheSizeBytes = cmp.Or(options.CacheSizeBytes, 16<<20)
-	options.SendPool = cmp.Or(options.SendPool, budget.NewPool("list_send", 8<<20))
-	options.Pacer = cmp.Or(options.Pacer, budget.NewPacer(2))
-	f.scanner = New(options)
+// busyPacer has no worker for bulk work.
+type busyPacer struct{ Pacer }
+
+func (busyPacer) GetWorkerCount() int { return 0 }
+
+func (p busyPacer) Run(ctx context.Context, class budget.WorkClass, step func() error) error {
+	if class == budget.WorkPointRead {
+		return p.Pacer.Run(ctx, class, step)
+	}
+	<-ctx.Done()
+	return ctx.Err()
+}
+
+// fixtureOptions has a default for each zero field.
+type fixtureOptions struct {
+	CacheSizeBytes, ResponsePoolBytes, StatePoolBytes int64
+	ChunkSizeBytes, BlockSizeBytes, MaxListCount      int
+	Pacer                                             Pacer
+}
+
+func newFixture(t *testing.T, options fixtureOptions) *fixture {
+	f := &fixture{Fixture: mvcctest.New(t, mvcctest.Options{}), responsePool: budget.NewPool("responses", cmp.Or(options.ResponsePoolBytes, 8<<20))}
+	cacheBytes := cmp.Or(options.CacheSizeBytes, 16<<20)
+	f.scanner = New(Options{
+		Store: hookedStore{f.Store, f}, Cache: budget.NewFixedCache(cacheBytes), Pacer: cmp.Or[Pacer](options.Pacer, budget.NewPacer(2)),
+		StatePool: budget.NewPool("state", cmp.Or(options.StatePoolBytes, 8<<20)), SortPool: budget.NewPool("sort", cacheBytes/16),
+		ChunkSizeBytes: options.ChunkSizeBytes, BlockSizeBytes: options.BlockSizeBytes, MaxListCount: options.MaxListCount,
+	})
 	slotCount := f.scanner.admission.freeSlotCount
 	t.Cleanup(func() {
 		f.scanner.Close()
 		require.Equal(t, slotCount, f.scanner.admission.freeSlotCount)
-		for _, pool := range append(f.scanner.GetPools(), options.SendPool) {
+		for _, pool := range []*budget.Pool{f.responsePool, f.scanner.statePool, f.scanner.sortPool} {
 			require.Zero(t, pool.GetUsedBytes(), "pool %s", pool.GetStatus().Name)
 		}
 		require.LessOrEqual(t, f.scanner.counts.usedBytes, f.scanner.counts.limitBytes)
 		require.Empty(t, f.scanner.counts.builds)
-		require.Len(t, f.scanner.spareBatches, cap(f.scanner.spareBatches))
 		requireIdleCache(t, f.scanner.cache)
 	})
 	return f
@@ -137,7 +160,7 @@ func (f *fixture) readAndVerify(stream *fakeStream, request *pb.RangeRequest, is
 		return &pb.ResponseHeader{ClusterId: 1 << 63, MemberId: 2, RaftTerm: 3, Revision: int64(revision)}
 	})
 	messages, err := stream.receiveMessages()
-	if sendErr != nil && (stream.ctx.Err() != nil || errors.Is(sendErr, ErrStalled)) {
+	if sendErr != nil && stream.ctx.Err() != nil {
 		return nil, sendErr
 	}
 	var actual *pb.RangeResponse

@@ -40,7 +40,7 @@ func (f *fixture) waitForQueuedLoads(t *testing.T, loadCount int) {
 }
 
 func TestFollowersPostponeLoadDeadline(t *testing.T) {
-	f, _ := newListFixture(t, Options{Pacer: budget.NewPacer(0)})
+	f, _ := newListFixture(t, fixtureOptions{Pacer: busyPacer{budget.NewPacer(1)}})
 	f.addFollower(t)
 	for index, testCase := range []struct {
 		name                 string
@@ -52,7 +52,7 @@ func TestFollowersPostponeLoadDeadline(t *testing.T) {
 		{"small list", 210, 220, 0},
 		{"one range has ended", 260, 400, 2 * delayPerFollower},
 	} {
-		waitForPage := f.startRead(newFakeStream(), f.newPageRequest(testCase.startIndex, testCase.endIndex), false)
+		waitForPage := f.startRead(f.newStream(), f.newPageRequest(testCase.startIndex, testCase.endIndex), false)
 		t.Cleanup(func() {
 			_, err := waitForPage()
 			require.ErrorIs(t, err, mvcc.ErrClosed)
@@ -77,17 +77,17 @@ func TestRequestersAdvanceLoadDeadline(t *testing.T) {
 }
 
 func TestDeferredLoadStartsAtDeadlineWhileListsAreThrottled(t *testing.T) {
-	f, _ := newListFixture(t, Options{})
+	f, _ := newListFixture(t, fixtureOptions{})
 	f.addFollower(t)
 	f.scanner.cache.addThrottledCount(1)
 	startTime := time.Now()
-	_, err := f.readAndVerify(newFakeStream(), f.newPageRequest(100, listKeyCount), false)
+	_, err := f.readAndVerify(f.newStream(), f.newPageRequest(100, listKeyCount), false)
 	require.NoError(t, err)
 	require.GreaterOrEqual(t, time.Since(startTime), delayPerFollower)
 }
 
 func TestLoadsStartInDeadlineOrderWhenThrottlingEnds(t *testing.T) {
-	f, _ := newListFixture(t, Options{Pacer: budget.NewPacer(1)})
+	f, _ := newListFixture(t, fixtureOptions{Pacer: budget.NewPacer(1)})
 	cache := f.scanner.cache
 	revision, _ := f.Store.GetRevisions()
 	var loadedKeys []int
@@ -121,7 +121,7 @@ func TestLoadsStartInDeadlineOrderWhenThrottlingEnds(t *testing.T) {
 }
 
 func TestLoadAbsorbsQueuedLoadsOfItsKeys(t *testing.T) {
-	f, random := newFixture(t, Options{BlockSizeBytes: 1 << 20, Pacer: budget.NewPacer(4)}), rand.New(rand.NewPCG(1, 0))
+	f, random := newFixture(t, fixtureOptions{BlockSizeBytes: 1 << 20, Pacer: budget.NewPacer(4)}), rand.New(rand.NewPCG(1, 0))
 	f.putKeys(random, 0, listKeyCount, 100)
 	cache := f.scanner.cache
 	addRunningLoads := func(delta int) {
@@ -135,7 +135,7 @@ func TestLoadAbsorbsQueuedLoadsOfItsKeys(t *testing.T) {
 	for index := range 8 {
 		// Each page has its own revision.
 		f.putKeys(random, 10*index, 10*index+20, 100)
-		pages = append(pages, f.startRead(newFakeStream(), f.newPageRequest(10*index, listKeyCount), false))
+		pages = append(pages, f.startRead(f.newStream(), f.newPageRequest(10*index, listKeyCount), false))
 		f.waitForQueuedLoads(t, index+1)
 	}
 	addRunningLoads(-4)

@@ -75,10 +75,21 @@ func (b *buffer) removeReference() {
 	}
 }
 
+// releaseFromTransport removes the reference of a piece that was written.
+func (b *buffer) releaseFromTransport(isReusable bool) {
+	if !isReusable {
+		b.isAbandoned.Store(true)
+	}
+	b.removeReference()
+}
+
 // A piece is one write to the transport: whole key-value fields, the buffers
 // that hold them, and the reservation that pays for those buffers.
 type piece struct {
+	stream Stream
+	// reservation may be nil although isReserved.
 	reservation *budget.Reservation
+	isReserved  bool
 	// heldBytes is the size of buffers; heldBytes <= capacityBytes, the reserved size.
 	heldBytes, capacityBytes int
 	// requiredBytes is the capacity that the next key-value needs, if not even that one fitted.
@@ -91,13 +102,27 @@ type piece struct {
 	pairCount int64
 }
 
-func newPiece(reservation *budget.Reservation, capacityBytes int) *piece {
+func newPiece(stream Stream, capacityBytes int) *piece {
 	return &piece{
-		reservation:   reservation,
+		stream:        stream,
 		capacityBytes: capacityBytes,
 		buffers:       make([]*buffer, 0, pagesPerChunk),
 		slices:        make([][]byte, 1, 2*pagesPerChunk),
 	}
+}
+
+// tryReserve reports whether capacityBytes are reserved. It does not wait.
+func (p *piece) tryReserve() bool {
+	if !p.isReserved {
+		p.reservation, p.isReserved = p.stream.TryReservePiece(int64(p.capacityBytes))
+	}
+	return p.isReserved
+}
+
+func (p *piece) reserveMemory() (err error) {
+	p.reservation, err = p.stream.ReservePiece(int64(p.capacityBytes))
+	p.isReserved = err == nil
+	return err
 }
 
 // holdBuffer takes over one reference to held.
@@ -111,13 +136,15 @@ func (p *piece) appendSlice(data []byte) {
 	p.sizeBytes += len(data)
 }
 
-// releaseMemory is the transport's release callback.
-func (p *piece) releaseMemory(isReusable bool) {
+// releaseBuffers is the transport's callback.
+func (p *piece) releaseBuffers(isReusable bool) {
 	for _, held := range p.buffers {
-		if !isReusable {
-			held.isAbandoned.Store(true)
-		}
-		held.removeReference()
+		held.releaseFromTransport(isReusable)
 	}
+}
+
+// discardContents releases a piece that is not written.
+func (p *piece) discardContents() {
+	p.releaseBuffers(true)
 	p.reservation.Release()
 }

@@ -10,7 +10,6 @@ type metrics struct {
 	sharedBytes, privateBytes                       prometheus.Counter
 	readBytes, reusedBytes, blockLoads, loadSeconds prometheus.Counter
 	countTablesBuilt, countTablesDerived            prometheus.Counter
-	stalledLists                                    prometheus.Counter
 }
 
 func newMetrics(registerer prometheus.Registerer) *metrics {
@@ -33,6 +32,5 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		loadSeconds:        newCounter("cache_load_seconds_total", "Time that workers spent loading blocks."),
 		countTablesBuilt:   newCounter("count_tables_built_total", "Count tables built by walking a whole range."),
 		countTablesDerived: newCounter("count_tables_derived_total", "Count tables derived from a table at another revision."),
-		stalledLists:       newCounter("stalled_total", "Responses ended because their client accepted nothing while others needed the memory."),
 	}
 }

@@ -18,14 +18,14 @@ import (
 
 func pickOne[T any](random *rand.Rand, choices ...T) T { return choices[random.IntN(len(choices))] }
 
-func generateOptions(random *rand.Rand) Options {
-	return Options{
-		CacheSizeBytes: pickOne[int64](random, 48<<10, 256<<10, 16<<20),
-		SendPool:       budget.NewPool("list_send", pickOne[int64](random, 300<<10, 8<<20)),
-		Pacer:          budget.NewPacer(pickOne(random, 1, 4)),
-		ChunkSizeBytes: pickOne(random, 128, 512, 2<<10, 16<<10, 0),
-		BlockSizeBytes: pickOne(random, 200, 2<<10, 20<<10, 0),
-		MaxListCount:   pickOne(random, 1, 3, 0),
+func generateOptions(random *rand.Rand) fixtureOptions {
+	return fixtureOptions{
+		CacheSizeBytes:    pickOne[int64](random, 48<<10, 256<<10, 16<<20),
+		ResponsePoolBytes: pickOne[int64](random, 300<<10, 8<<20),
+		Pacer:             budget.NewPacer(pickOne(random, 1, 4)),
+		ChunkSizeBytes:    pickOne(random, 128, 512, 2<<10, 16<<10, 0),
+		BlockSizeBytes:    pickOne(random, 200, 2<<10, 20<<10, 0),
+		MaxListCount:      pickOne(random, 1, 3, 0),
 	}
 }
 
@@ -124,14 +124,14 @@ func TestStreamAndUnaryReadEqualModel(t *testing.T) {
 	runConcurrentReads(t, 16, keyCount, 10, func(f *fixture, random *rand.Rand) error {
 		currentRevision, compactedRevision := f.Store.GetRevisions()
 		request := generateRequest(random, keyCount, currentRevision, compactedRevision)
-		streamed, err := f.readAndVerify(newFakeStream(), request, true)
+		streamed, err := f.readAndVerify(f.newStream(), request, true)
 		if err != nil {
 			return err
 		}
 		if request.Revision <= 0 {
 			request.Revision = streamed.Header.Revision
 		}
-		_, err = f.readAndVerify(newFakeStream(), request, false)
+		_, err = f.readAndVerify(f.newStream(), request, false)
 		return err
 	})
 }
@@ -142,7 +142,7 @@ func TestPagesEqualModel(t *testing.T) {
 	runConcurrentReads(t, 4, keyCount, 3, func(f *fixture, random *rand.Rand) error {
 		request := &pb.RangeRequest{Key: formatKey(0), RangeEnd: []byte("key0"), Limit: 50 + random.Int64N(200)}
 		for skippedCount := pickOne(random, 0, 200); ; {
-			page, err := f.readAndVerify(newFakeStream(), request, random.IntN(3) == 0)
+			page, err := f.readAndVerify(f.newStream(), request, random.IntN(3) == 0)
 			if err != nil || !page.More {
 				return err
 			}

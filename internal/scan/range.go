@@ -28,8 +28,7 @@ func (s *Scanner) SendRangeStream(stream Stream, request *pb.RangeRequest, newHe
 }
 
 func (r *Response) answerRange(request *pb.RangeRequest, newHeader HeaderFunction, isStreamed bool) error {
-	defer r.releaseSlot()
-	defer r.returnBatch()
+	defer r.Close()
 	q := newRangeQuery(request)
 	for {
 		currentRevision, _ := r.scanner.store.GetRevisions()
@@ -42,14 +41,11 @@ func (r *Response) answerRange(request *pb.RangeRequest, newHeader HeaderFunctio
 		var selected *selection
 		err := r.checkCompaction(point)
 		if err == nil {
-			if !q.keyRange.IsSingleKey() && !q.isCountOnly {
-				r.borrowBatch()
-			}
 			selected, err = r.measureRequest(q, point, isStreamed)
-			r.returnBatchUnlessSmall(selected)
 		}
 		if err == nil && (selected == nil || !r.isAdmitted && !q.isContinuation && r.isPageOfLargeList(selected)) {
 			// The revision is chosen again after admission, so that it does not age in the queue.
+			r.state.releaseAll()
 			if err := r.acquireSlot(queuePriority); err != nil {
 				return err
 			}
@@ -67,7 +63,7 @@ func (r *Response) answerRange(request *pb.RangeRequest, newHeader HeaderFunctio
 			return err
 		}
 		r.clearMessage()
-		r.returnBatch()
+		r.state.releaseAll()
 	}
 }
 
@@ -84,7 +80,7 @@ func (r *Response) sendRangeResult(selected *selection, header *pb.ResponseHeade
 	if isStreamed {
 		r.EndField(rangeResponseField, start)
 		// A chunk is never written in pieces: after padding it would look like the last one.
-		if _, isSmall := r.measureSmallResponse(); !isSmall || !selected.isMeasured {
+		if !r.isSmall() || !selected.isMeasured {
 			r.clearMessage()
 			return r.sendChunks(selected, header)
 		}
@@ -121,7 +117,7 @@ func (r *Response) measureRequest(q query, point mvcc.Sequence, isStreamed bool)
 		return r.measureWhole(q, point)
 	case q.limit == noLimit && !q.isFiltered() && !q.isSorted():
 		// The count is the number of keys sent, so the index need not be walked in advance.
-		return &selection{query: q, point: point, stopKey: q.keyRange.End, usesCache: q.isCacheable()}, nil
+		return &selection{query: q, point: point, candidateCount: noLimit, stopKey: q.keyRange.End, usesCache: q.isCacheable()}, nil
 	}
 	return r.measureSelection(q, point, noLimit)
 }

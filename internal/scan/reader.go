@@ -7,44 +7,56 @@ import (
 	"levee.example/levee/internal/mvcc"
 )
 
+// The work of a step is measured in rows: one is the cost of visiting a short key of the index.
 const (
-	// unpacedRowCount is the number of index rows that a response reads before it becomes bulk work.
-	unpacedRowCount = 4096
-	// stepRowCount is the number of index rows in one step of bulk work.
+	// shortReadRowCount is the work after which a response continues as bulk work.
+	shortReadRowCount = 4096
+	// stepRowCount is the work of one bulk step.
 	stepRowCount = 16384
+	// seekRowCount is the cost of positioning an iterator.
+	seekRowCount = 16
+	// bytesPerRow of a key or a value cost one more row.
+	bytesPerRow = 256
 )
 
-// A reader reads the index for one response, in steps that hold nothing in between.
+func getRowCost(key []byte) int { return 1 + len(key)/bytesPerRow }
+
+// A reader reads the store for one response. Every access happens in a step, which runs on a
+// worker, so iterators, pinned index blocks and batches exist once per worker and not per request.
 type reader struct {
 	scanner *Scanner
 	ctx     context.Context
+	client  budget.ClientID
 	// renewPin is nil unless the read points are protected from compaction.
 	renewPin func()
-	// rowCount is the number of events and keys read so far, including keys that were not live.
-	rowCount int
+	// rowCount is the work so far, including keys that were not live. The current step ends at rowLimit.
+	rowCount, rowLimit int
+	state              stateAccount
 }
 
-// runSteps calls step until it reports the end. step stops when rowCount reaches rowLimit.
-func (r *reader) runSteps(step func(rowLimit int) (isDone bool, err error)) (err error) {
-	isDone := false
-	if r.rowCount < unpacedRowCount {
-		isDone, err = step(unpacedRowCount)
-	}
-	for !isDone && err == nil {
-		err = r.runPaced(func() (err error) {
-			isDone, err = step(r.rowCount + stepRowCount)
+// runSteps calls step on a worker until it reports the end. step must not wait, or call runSteps.
+// batch is empty, and belongs to the worker.
+func (r *reader) runSteps(step func(batch *versionBatch) (isDone bool, err error)) error {
+	for isDone := false; !isDone; {
+		class := budget.WorkPointRead
+		if r.rowLimit = shortReadRowCount; r.rowCount >= shortReadRowCount {
+			if err := r.ctx.Err(); err != nil {
+				return err
+			}
+			r.reportProgress()
+			class, r.rowLimit = budget.WorkList, r.rowCount+stepRowCount
+		}
+		if err := r.scanner.pacer.Run(r.ctx, class, func() (err error) {
+			batch := r.scanner.batches.Get().(*versionBatch)
+			defer r.scanner.batches.Put(batch)
+			defer batch.clearVersions()
+			isDone, err = step(batch)
 			return err
-		})
+		}); err != nil {
+			return err
+		}
 	}
-	return err
-}
-
-func (r *reader) runPaced(step func() error) error {
-	if err := r.ctx.Err(); err != nil {
-		return err
-	}
-	r.reportProgress()
-	return r.scanner.pacer.Run(r.ctx, budget.WorkList, step)
+	return nil
 }
 
 func (r *reader) reportProgress() {
@@ -53,24 +65,58 @@ func (r *reader) reportProgress() {
 	}
 }
 
-// walkRange calls visit for the versions of keyRange at point, in key order, until it returns false.
-func (r *reader) walkRange(keyRange mvcc.KeyRange, point mvcc.Sequence, visit func(*mvcc.Version) bool) error {
-	if keyRange.IsEmpty() {
-		return nil
+// A walk is the part of a key range that is not yet visited.
+type walk struct {
+	remaining mvcc.KeyRange
+	point     mvcc.Sequence
+}
+
+// advanceWalk calls visit in key order until the range or the current step ends, or visit returns false.
+// It reports whether the walk is over.
+func (r *reader) advanceWalk(w *walk, visit func(*mvcc.Version) bool) (isDone bool, err error) {
+	if w.remaining.IsEmpty() {
+		return true, nil
 	}
-	if keyRange.IsSingleKey() {
-		version, isFound, err := r.scanner.store.GetVersion(keyRange.Start, point)
+	maxKeyCount := max(r.rowLimit-r.rowCount, 1)
+	r.rowCount += seekRowCount
+	if w.remaining.IsSingleKey() {
+		version, isFound, err := r.scanner.store.GetVersion(w.remaining.Start, w.point)
 		if isFound && err == nil {
 			visit(&version)
 		}
-		return err
+		return true, err
 	}
-	return r.runSteps(func(rowLimit int) (bool, error) {
-		keyCount, nextKey, err := r.scanner.store.VisitVersionsInStep(keyRange, point, rowLimit-r.rowCount, visit)
-		r.rowCount += keyCount
-		keyRange.Start = nextKey
-		return nextKey == nil, err
+	var resumeKey []byte
+	visitedCount := 0
+	keyCount, nextKey, err := r.scanner.store.VisitVersionsInStep(w.remaining, w.point, maxKeyCount, func(version *mvcc.Version) bool {
+		visitedCount++
+		r.rowCount += getRowCost(version.Key)
+		if !visit(version) {
+			return false
+		}
+		if r.rowCount >= r.rowLimit {
+			resumeKey = mvcc.GetSuccessorKey(version.Key)
+		}
+		return resumeKey == nil
 	})
+	r.rowCount += keyCount - visitedCount
+	if nextKey != nil {
+		resumeKey = nextKey
+	}
+	if resumeKey == nil || err != nil {
+		return true, err
+	}
+	w.remaining.Start = resumeKey
+	return false, r.state.reserveKey(len(resumeKey))
+}
+
+// walkRange calls visit for the versions of keyRange at point, in key order, until it returns false.
+func (r *reader) walkRange(keyRange mvcc.KeyRange, point mvcc.Sequence, visit func(*mvcc.Version) bool) error {
+	w := walk{keyRange, point}
+	if keyRange.IsEmpty() {
+		return nil
+	}
+	return r.runSteps(func(*versionBatch) (bool, error) { return r.advanceWalk(&w, visit) })
 }
 
 // walkCachedKeys is like walkRange for as much of the start of keyRange as the
@@ -99,14 +145,14 @@ func (r *reader) walkCachedKeys(keyRange mvcc.KeyRange, point mvcc.Sequence, vis
 // walkEvents calls visit for every event of the revisions in [first, last].
 func (r *reader) walkEvents(first, last mvcc.Revision, visit func(*mvcc.Event)) error {
 	next := mvcc.Sequence{Revision: first}
-	return r.runSteps(func(rowLimit int) (bool, error) {
+	return r.runSteps(func(*versionBatch) (bool, error) {
 		isDone := true
 		err := r.scanner.store.VisitEvents(next, last, func(event *mvcc.Event) bool {
-			if r.rowCount == rowLimit {
+			if r.rowCount >= r.rowLimit {
 				next, isDone = event.Version.Sequence, false
 				return false
 			}
-			r.rowCount++
+			r.rowCount += getRowCost(event.Version.Key)
 			visit(event)
 			return true
 		})

@@ -5,11 +5,11 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"unsafe"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/protobuf/encoding/protowire"
 
-	"levee.example/levee/internal/budget"
 	"levee.example/levee/internal/mvcc"
 	"levee.example/levee/internal/wire"
 )
@@ -22,8 +22,6 @@ const (
 var (
 	// ErrResponseTooLarge means that a response does not fit in one gRPC message. Nothing was sent.
 	ErrResponseTooLarge = errors.New("response is too large")
-	// ErrStalled means that the client accepted nothing for the stall timeout while others needed its memory.
-	ErrStalled = fmt.Errorf("%w: the client stopped reading the response", budget.ErrExhausted)
 
 	errResultChanged = fmt.Errorf("%w: two reads at one revision returned different keys", mvcc.ErrCorrupt)
 )
@@ -39,9 +37,6 @@ type Response struct {
 	insertions    []insertion
 	insertedBytes int64
 
-	retainableBytes int64
-	// borrowedBatch, if not nil, holds the retained Versions.
-	borrowedBatch *versionBatch
 	// isAdmitted means that the response needs an admission slot; hasSlot that it holds one now.
 	isAdmitted, hasSlot bool
 	// isStarted is set as late as possible, so that an early error needs no padding.
@@ -61,12 +56,29 @@ type FieldStart struct {
 
 // NewResponse returns an empty response. If renewPin is not nil, the response's
 // read points are pinned: it is called on progress, and a compaction is ignored
-// unless it has reclaimed the data.
+// unless it has reclaimed the data. The caller must call Close.
 func (s *Scanner) NewResponse(stream Stream, renewPin func()) *Response {
+	client := stream.GetClientID()
 	return &Response{
-		reader: reader{scanner: s, ctx: stream.Context(), renewPin: renewPin}, stream: stream,
-		literal: make([]byte, 0, 96), retainableBytes: maxRetainedBytes,
+		reader: reader{scanner: s, ctx: stream.Context(), client: client, renewPin: renewPin, state: stateAccount{pool: s.statePool, client: client}},
+		stream: stream, literal: make([]byte, 0, 96),
 	}
+}
+
+// Close releases what the response holds. Its bytes in the transport are not affected.
+func (r *Response) Close() {
+	r.releaseSlot()
+	r.state.releaseAll()
+}
+
+// GetRequestBytes returns the memory of the complete response that is proportional to the
+// size of its request. The caller's reservation for the request must cover it until Close.
+func (r *Response) GetRequestBytes() int64 {
+	sizeBytes := cap(r.literal) + cap(r.insertions)*int(unsafe.Sizeof(insertion{}))
+	for _, inserted := range r.insertions {
+		sizeBytes += int(unsafe.Sizeof(selection{})) + len(inserted.selection.keyRange.Start) + len(inserted.selection.keyRange.End)
+	}
+	return int64(sizeBytes)
 }
 
 // AppendInteger appends a varint field, unless value is zero.

@@ -11,11 +11,9 @@ package scan
 import (
 	"cmp"
 	"context"
-	"log/slog"
 	"math/bits"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -24,16 +22,16 @@ import (
 )
 
 const (
-	// DefaultStallTimeout is the default of Options.StallTimeout.
-	DefaultStallTimeout = 30 * time.Second
-
 	maxChunkSizeBytes = 256 << 10
 	minChunkSizeBytes = 64 << 10
 	maxBlockSizeBytes = 1 << 20
 	pagesPerChunk     = 8
 	maxAdmittedCount  = 128
 	// minCachedBlockCount leaves room for shared blocks beside the read-ahead of every list.
-	minCachedBlockCount = 224
+	minCachedBlockCount = 480
+	minCachedChunkCount = 1024
+	// countCacheShare is the inverse of the fraction of the cache that holds count tables.
+	countCacheShare = 32
 	// blocksPerAdmissionThreshold is the size, in blocks, above which a response needs admission.
 	blocksPerAdmissionThreshold = 16
 )
@@ -53,111 +51,96 @@ type Stream interface {
 	Context() context.Context
 	GetClientID() budget.ClientID
 	BeginMessage(sizeBytes int)
-	Write(buffers [][]byte, release func(isReusable bool)) error
-	GetQueuedBytes() int64
-	WaitQueuedAtMost(ctx context.Context, sizeBytes int64) error
+	ReservePiece(sizeBytes int64) (*budget.Reservation, error)
+	TryReservePiece(sizeBytes int64) (*budget.Reservation, bool)
+	WritePiece(buffers [][]byte, reservation *budget.Reservation, recycle func(isReusable bool)) error
+	WritePadding(sizeBytes int64) error
+	IsWritable() bool
+	WaitWritable(ctx context.Context) error
+}
+
+// Pacer is the part of budget.Pacer that a Scanner uses.
+type Pacer interface {
+	Run(ctx context.Context, class budget.WorkClass, step func() error) error
+	GetWorkerCount() int
+	WaitToSend(ctx context.Context, sizeBytes int) error
 }
 
 // Options configures a Scanner.
 type Options struct {
 	Store Store
-	// CacheSizeBytes covers the block cache, the count tables, sorting, and the
-	// buffers of small responses.
-	CacheSizeBytes int64
-	// SendPool pays for the pieces of large responses until the transport releases them.
-	SendPool                    *budget.Pool
-	SmallResponsePool, SortPool *budget.Pool
-	Pacer                       *budget.Pacer
-	// StallTimeout is how long a client may accept nothing while others wait for its memory.
-	StallTimeout time.Duration
+	// Cache covers the block cache and the count tables.
+	Cache *budget.Cache
+	// StatePool covers the keys and index rows that a response keeps between two steps. Nothing waits for it.
+	StatePool *budget.Pool
+	// SortPool covers sorts, which wait for other memory while they hold it.
+	SortPool *budget.Pool
+	Pacer    Pacer
 	// ChunkSizeBytes, BlockSizeBytes and MaxListCount are derived from the memory
 	// sizes when they are zero. They do not affect results.
 	ChunkSizeBytes int
 	BlockSizeBytes int
 	MaxListCount   int
 
-	Logger     *slog.Logger
 	Registerer prometheus.Registerer
 }
 
 // Scanner holds what the range reads of one member share. It is safe for concurrent use.
 type Scanner struct {
-	store        Store
-	pacer        *budget.Pacer
-	logger       *slog.Logger
-	metrics      *metrics
-	stallTimeout time.Duration
+	store   Store
+	pacer   Pacer
+	metrics *metrics
 	// chunkSizeBytes is a power of two.
 	chunkSizeBytes          int
 	admissionThresholdBytes int64
+	statePool, sortPool     *budget.Pool
 
-	// Small responses and sorts have their own pools, so that the former never
-	// wait for lists, and the latter never hold memory of the pool that they wait for.
-	sendPool, smallResponsePool, sortPool *budget.Pool
-
-	buffers      bufferPool
-	spareBatches chan *versionBatch
-	admission    *admission
-	cache        *cache
-	counts       *countCache
-	// getZeros returns read-only bytes for padding.
-	getZeros func() []byte
+	buffers bufferPool
+	// batches holds the *versionBatch of each worker.
+	batches     sync.Pool
+	admission   *admission
+	cache       *cache
+	counts      *countCache
+	detachCache func()
 }
 
 // New returns a Scanner with an empty cache.
 func New(options Options) *Scanner {
-	smallResponseBytes := min(options.CacheSizeBytes/8, 16<<20)
-	sortBytes := options.CacheSizeBytes / 16
-	countBytes := options.CacheSizeBytes / 32
-	spareBatchBytes := min(options.CacheSizeBytes/48, 6<<20)
-	blockCacheBytes := options.CacheSizeBytes - smallResponseBytes - sortBytes - countBytes - spareBatchBytes
-
-	// A list has one piece in the transport. Half of the pool is left for blocked lists and for pages.
-	sendBytes := int(options.SendPool.GetLimitBytes())
-	chunkSizeBytes := cmp.Or(options.ChunkSizeBytes, min(max(sendBytes/maxAdmittedCount, minChunkSizeBytes), maxChunkSizeBytes))
+	cacheBytes := int(options.Cache.GetMaxBytes())
+	chunkSizeBytes := cmp.Or(options.ChunkSizeBytes, min(max(cacheBytes/minCachedChunkCount, minChunkSizeBytes), maxChunkSizeBytes))
 	chunkSizeBytes = 1 << (bits.Len(uint(max(chunkSizeBytes, pagesPerChunk))) - 1)
-	blockSizeBytes := cmp.Or(options.BlockSizeBytes, min(max(int(blockCacheBytes/minCachedBlockCount), chunkSizeBytes), maxBlockSizeBytes))
-	listCount := cmp.Or(options.MaxListCount, min(max(sendBytes/(2*chunkSizeBytes), 1), maxAdmittedCount))
+	blockSizeBytes := cmp.Or(options.BlockSizeBytes, min(max(cacheBytes/minCachedBlockCount, chunkSizeBytes), maxBlockSizeBytes))
+	listCount := cmp.Or(options.MaxListCount, min(max(cacheBytes/(8*chunkSizeBytes), 1), maxAdmittedCount))
 
 	s := &Scanner{
 		store:                   options.Store,
 		pacer:                   options.Pacer,
-		logger:                  cmp.Or(options.Logger, slog.Default()),
 		metrics:                 newMetrics(options.Registerer),
-		stallTimeout:            cmp.Or(options.StallTimeout, DefaultStallTimeout),
 		chunkSizeBytes:          chunkSizeBytes,
 		admissionThresholdBytes: int64(blocksPerAdmissionThreshold * blockSizeBytes),
-		sendPool:                options.SendPool,
-		smallResponsePool:       cmp.Or(options.SmallResponsePool, budget.NewPool("small_responses", smallResponseBytes)),
-		sortPool:                cmp.Or(options.SortPool, budget.NewPool("range_sort", sortBytes)),
-		spareBatches:            newSpareBatches(spareBatchBytes, chunkSizeBytes),
-		counts:                  newCountCache(countBytes),
-		getZeros:                sync.OnceValue(func() []byte { return make([]byte, paddingPieceBytes) }),
+		statePool:               options.StatePool,
+		sortPool:                options.SortPool,
+		batches:                 sync.Pool{New: func() any { return &versionBatch{} }},
+		counts:                  newCountCache(),
 	}
 	s.admission = newAdmission(listCount, s.metrics)
-	s.cache = newCache(s, blockCacheBytes, blockSizeBytes, chunkSizeBytes/pagesPerChunk)
+	s.cache = newCache(s, blockSizeBytes, chunkSizeBytes/pagesPerChunk)
+	s.detachCache = options.Cache.Attach(s.resizeCaches)
 	return s
 }
 
-// GetPools returns the pools that the Scanner created from CacheSizeBytes.
-func (s *Scanner) GetPools() []*budget.Pool {
-	return []*budget.Pool{s.smallResponsePool, s.sortPool}
-}
-
-// ResizeCache implements budget.ResizeFunc for the block cache.
-func (s *Scanner) ResizeCache(limitBytes int64) (usedBytes int64) {
-	c := s.cache
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.limitBytes = min(limitBytes, c.fullLimitBytes); c.usedBytes > c.limitBytes {
-		c.evictLocked()
-	}
-	return c.usedBytes
+// resizeCaches evicts what exceeds limitBytes, and returns the size of the rest.
+func (s *Scanner) resizeCaches(limitBytes int64) (usedBytes int64) {
+	countBytes := limitBytes / countCacheShare
+	return s.counts.setLimit(countBytes) + s.cache.setLimit(limitBytes-countBytes)
 }
 
 // Close cancels the block loads and waits for them. Afterwards the Scanner
 // accesses the Store only on behalf of responses that are still open.
-func (s *Scanner) Close() { s.cache.close() }
+func (s *Scanner) Close() {
+	s.detachCache()
+	s.cache.close()
+}
 
 // GetOldestListedRevision returns the lowest revision of the lists that make
 // progress or are between two pages, and false if there is none.

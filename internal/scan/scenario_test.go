@@ -25,7 +25,7 @@ func newListRequest() *pb.RangeRequest {
 }
 
 // newListFixture stores about 100 blocks, so a whole list needs admission.
-func newListFixture(t *testing.T, options Options) (*fixture, *rand.Rand) {
+func newListFixture(t *testing.T, options fixtureOptions) (*fixture, *rand.Rand) {
 	options.ChunkSizeBytes, options.BlockSizeBytes = 2<<10, 2<<10
 	f, random := newFixture(t, options), rand.New(rand.NewPCG(1, 0))
 	f.putKeys(random, 0, listKeyCount, 1000)
@@ -53,12 +53,12 @@ func waitUntil(t *testing.T, condition func() bool) {
 }
 
 func TestRevisionErrors(t *testing.T) {
-	f, random := newListFixture(t, Options{})
+	f, random := newListFixture(t, fixtureOptions{})
 	currentRevision := f.putKeys(random, 0, 1, 10)
 	f.Compact(currentRevision)
 	for revision, expected := range map[mvcc.Revision]error{currentRevision - 1: mvcc.ErrCompacted, currentRevision: nil, currentRevision + 1: mvcc.ErrFutureRevision} {
 		for _, isStreamed := range []bool{false, true} {
-			_, err := f.readAndVerify(newFakeStream(), &pb.RangeRequest{Key: formatKey(0), Revision: int64(revision)}, isStreamed)
+			_, err := f.readAndVerify(f.newStream(), &pb.RangeRequest{Key: formatKey(0), Revision: int64(revision)}, isStreamed)
 			require.ErrorIs(t, err, expected, "revision=%d", revision)
 		}
 	}
@@ -68,8 +68,8 @@ func TestRevisionErrors(t *testing.T) {
 func TestCompactionInMidResponse(t *testing.T) {
 	for _, isStreamed := range []bool{false, true} {
 		for _, isKeysOnly := range []bool{false, true} {
-			f, random := newListFixture(t, Options{})
-			stream, request := newFakeStream(), newListRequest()
+			f, random := newListFixture(t, fixtureOptions{})
+			stream, request := f.newStream(), newListRequest()
 			request.KeysOnly = isKeysOnly
 			stream.afterWrite = func(writeCount int) {
 				if writeCount == 3 {
@@ -85,7 +85,7 @@ func TestCompactionInMidResponse(t *testing.T) {
 }
 
 func TestCurrentReadRestartsAfterEarlyCompaction(t *testing.T) {
-	f, random := newListFixture(t, Options{})
+	f, random := newListFixture(t, fixtureOptions{})
 	var isCompacted atomic.Bool
 	var compactedRevision mvcc.Revision
 	f.beforeReadValues = func() error {
@@ -95,13 +95,13 @@ func TestCurrentReadRestartsAfterEarlyCompaction(t *testing.T) {
 		}
 		return nil
 	}
-	response, err := f.readAndVerify(newFakeStream(), newListRequest(), true)
+	response, err := f.readAndVerify(f.newStream(), newListRequest(), true)
 	require.NoError(t, err)
 	require.EqualValues(t, compactedRevision, response.Header.Revision)
 }
 
 func TestReadErrorReachesClientAndIsNotCached(t *testing.T) {
-	f, _ := newListFixture(t, Options{})
+	f, _ := newListFixture(t, fixtureOptions{})
 	var readCount atomic.Int64
 	var isRepaired atomic.Bool
 	f.beforeReadValues = func() error {
@@ -110,23 +110,23 @@ func TestReadErrorReachesClientAndIsNotCached(t *testing.T) {
 		}
 		return nil
 	}
-	_, err := f.readAndVerify(newFakeStream(), newListRequest(), false)
+	_, err := f.readAndVerify(f.newStream(), newListRequest(), false)
 	require.ErrorIs(t, err, mvcc.ErrCorrupt)
 	f.scanner.cache.loads.Wait()
 	isRepaired.Store(true)
-	_, err = f.readAndVerify(newFakeStream(), newListRequest(), false)
+	_, err = f.readAndVerify(f.newStream(), newListRequest(), false)
 	require.NoError(t, err)
 }
 
 func TestListsAtDifferentRevisionsShareValues(t *testing.T) {
-	f, random := newListFixture(t, Options{})
-	_, err := f.readAndVerify(newFakeStream(), newListRequest(), true)
+	f, random := newListFixture(t, fixtureOptions{})
+	_, err := f.readAndVerify(f.newStream(), newListRequest(), true)
 	require.NoError(t, err)
 	firstReadBytes := testutil.ToFloat64(f.scanner.metrics.readBytes)
 	for range 5 {
 		index := random.IntN(listKeyCount)
 		f.putKeys(random, index, index+1, 1000)
-		_, err := f.readAndVerify(newFakeStream(), newListRequest(), true)
+		_, err := f.readAndVerify(f.newStream(), newListRequest(), true)
 		require.NoError(t, err)
 	}
 	require.Less(t, testutil.ToFloat64(f.scanner.metrics.readBytes), 1.1*firstReadBytes)
@@ -134,7 +134,7 @@ func TestListsAtDifferentRevisionsShareValues(t *testing.T) {
 
 func TestCountTablesAreDerivedInBothDirections(t *testing.T) {
 	const keyCount = 3 * maxUncachedKeyCount
-	f, random := newFixture(t, Options{CacheSizeBytes: 1 << 20}), rand.New(rand.NewPCG(1, 0))
+	f, random := newFixture(t, fixtureOptions{CacheSizeBytes: 1 << 20}), rand.New(rand.NewPCG(1, 0))
 	revisions := []mvcc.Revision{f.putKeys(random, 0, keyCount, 4)}
 	for range 10 {
 		index := random.IntN(keyCount)
@@ -143,7 +143,7 @@ func TestCountTablesAreDerivedInBothDirections(t *testing.T) {
 	for order, index := range random.Perm(len(revisions)) {
 		request := newListRequest()
 		request.Key, request.CountOnly, request.Revision = formatKey(order*53), true, int64(revisions[index])
-		_, err := f.readAndVerify(newFakeStream(), request, false)
+		_, err := f.readAndVerify(f.newStream(), request, false)
 		require.NoError(t, err)
 	}
 	require.EqualValues(t, 1, testutil.ToFloat64(f.scanner.metrics.countTablesBuilt))
@@ -152,12 +152,12 @@ func TestCountTablesAreDerivedInBothDirections(t *testing.T) {
 
 func TestCountTableServesEveryRangeThatItCovers(t *testing.T) {
 	const keyCount = 8 * maxUncachedKeyCount
-	f, random := newFixture(t, Options{CacheSizeBytes: 8 << 20}), rand.New(rand.NewPCG(1, 0))
+	f, random := newFixture(t, fixtureOptions{CacheSizeBytes: 8 << 20}), rand.New(rand.NewPCG(1, 0))
 	f.putKeys(random, 0, keyCount, 4)
 	request := newListRequest()
 	request.CountOnly = true
 	for round := range 300 {
-		_, err := f.readAndVerify(newFakeStream(), request, false)
+		_, err := f.readAndVerify(f.newStream(), request, false)
 		require.NoError(t, err)
 		if index := random.IntN(keyCount); round%10 == 0 {
 			f.deleteKeys(index, index+20)
@@ -176,7 +176,7 @@ func TestCountTableIsExtendedToOverlappingRanges(t *testing.T) {
 	const keyCount = 8 * maxUncachedKeyCount
 	// The smaller cache merges the intervals of an extended table.
 	for _, cacheSizeBytes := range []int64{2 << 20, 16 << 20} {
-		f, random := newFixture(t, Options{CacheSizeBytes: cacheSizeBytes}), rand.New(rand.NewPCG(1, 0))
+		f, random := newFixture(t, fixtureOptions{CacheSizeBytes: cacheSizeBytes}), rand.New(rand.NewPCG(1, 0))
 		f.putKeys(random, 0, keyCount, 4)
 		request := &pb.RangeRequest{CountOnly: true}
 		start, end := 3*keyCount/8, 5*keyCount/8
@@ -185,7 +185,7 @@ func TestCountTableIsExtendedToOverlappingRanges(t *testing.T) {
 			if round >= 55 {
 				request.Key, request.RangeEnd = pickOne(random, request.Key, []byte{0}), []byte{0}
 			}
-			_, err := f.readAndVerify(newFakeStream(), request, false)
+			_, err := f.readAndVerify(f.newStream(), request, false)
 			require.NoError(t, err)
 			index := random.IntN(keyCount)
 			f.deleteKeys(index, index+20)
@@ -200,13 +200,13 @@ func TestCountTableIsExtendedToOverlappingRanges(t *testing.T) {
 }
 
 func TestCountTableIsBuiltOnlyWithSlot(t *testing.T) {
-	f := newFixture(t, Options{CacheSizeBytes: 1 << 20})
+	f := newFixture(t, fixtureOptions{CacheSizeBytes: 1 << 20})
 	f.putKeys(rand.New(rand.NewPCG(1, 0)), 0, 2*maxUncachedKeyCount, 4)
 	request := newListRequest()
 	request.CountOnly = true
 	slots := f.scanner.counts.buildSlots
 	require.True(t, slots.TryAcquire(maxBuildCount))
-	waitForResult := f.startRead(newFakeStream(), request, false)
+	waitForResult := f.startRead(f.newStream(), request, false)
 	// TryAcquire fails, whatever the size, while there is a waiter.
 	waitUntil(t, func() bool { return !slots.TryAcquire(0) })
 	require.Zero(t, testutil.ToFloat64(f.scanner.metrics.countTablesBuilt))
@@ -216,27 +216,26 @@ func TestCountTableIsBuiltOnlyWithSlot(t *testing.T) {
 	require.True(t, slots.TryAcquire(maxBuildCount))
 }
 
-// A pacer without workers runs no bulk work.
 func TestWalkOverDeletedKeysIsBulkWork(t *testing.T) {
-	f := newFixture(t, Options{CacheSizeBytes: 1 << 20, Pacer: budget.NewPacer(0)})
-	f.putKeys(rand.New(rand.NewPCG(1, 0)), 0, unpacedRowCount+1, 4)
-	f.deleteKeys(0, unpacedRowCount+1)
+	f := newFixture(t, fixtureOptions{CacheSizeBytes: 1 << 20, Pacer: busyPacer{budget.NewPacer(1)}})
+	f.putKeys(rand.New(rand.NewPCG(1, 0)), 0, shortReadRowCount+1, 4)
+	f.deleteKeys(0, shortReadRowCount+1)
 	request := newListRequest()
-	stream := newFakeStream()
+	stream := f.newStream()
 	ctx, cancel := context.WithTimeout(stream.ctx, 200*time.Millisecond)
 	defer cancel()
 	stream.ctx = ctx
 	require.ErrorIs(t, f.scanner.SendRange(stream, request, func(mvcc.Revision) *pb.ResponseHeader { return &pb.ResponseHeader{} }), context.DeadlineExceeded)
 
 	request.Key = formatKey(1)
-	_, err := f.readAndVerify(newFakeStream(), request, false)
+	_, err := f.readAndVerify(f.newStream(), request, false)
 	require.NoError(t, err)
 }
 
 func TestRevisionIsChosenAfterAdmission(t *testing.T) {
-	f, random := newListFixture(t, Options{MaxListCount: 1})
+	f, random := newListFixture(t, fixtureOptions{MaxListCount: 1})
 	require.NoError(t, f.scanner.admission.acquireSlot(t.Context(), priorityNewList))
-	waitForResult := f.startRead(newFakeStream(), newListRequest(), true)
+	waitForResult := f.startRead(f.newStream(), newListRequest(), true)
 	waitUntil(t, func() bool { return testutil.ToFloat64(f.scanner.metrics.queuedLists) == 1 })
 	currentRevision := f.putKeys(random, 0, 1, 10)
 	f.Compact(currentRevision)
@@ -247,59 +246,46 @@ func TestRevisionIsChosenAfterAdmission(t *testing.T) {
 }
 
 func TestSmallReadsDoNotWaitForLists(t *testing.T) {
-	f, _ := newListFixture(t, Options{MaxListCount: 1, Pacer: budget.NewPacer(0)})
+	f, _ := newListFixture(t, fixtureOptions{MaxListCount: 1, Pacer: busyPacer{budget.NewPacer(1)}})
 	require.NoError(t, f.scanner.admission.acquireSlot(t.Context(), priorityNewList))
 	defer f.scanner.admission.releaseSlot()
-	reservation, _ := f.scanner.sendPool.TryReserve(0, f.scanner.sendPool.GetLimitBytes())
-	defer reservation.Release()
 	for _, request := range []*pb.RangeRequest{
 		{Key: formatKey(7)},
 		{Key: formatKey(7), RangeEnd: formatKey(9), SortTarget: pb.RangeRequest_MOD},
 		{Key: formatKey(7), RangeEnd: []byte("key0"), Limit: 1},
 		{Key: formatKey(7), RangeEnd: []byte("key0"), CountOnly: true},
 	} {
-		_, err := f.readAndVerify(newFakeStream(), request, false)
+		_, err := f.readAndVerify(f.newStream(), request, false)
 		require.NoError(t, err)
 	}
 }
 
 func TestBlockedListGivesUpSlotAndCache(t *testing.T) {
-	f, random := newListFixture(t, Options{MaxListCount: 1, CacheSizeBytes: 64 << 10, StallTimeout: time.Millisecond})
-	blockedStream := newBlockedStream()
+	f, random := newListFixture(t, fixtureOptions{MaxListCount: 1, CacheSizeBytes: 64 << 10})
+	blockedStream := f.newBlockedStream()
 	waitForResult := f.startRead(blockedStream, newListRequest(), true)
 	<-blockedStream.blocked
 
 	// This list evicts the blocks of the blocked one, and recycles their pages.
 	f.putKeys(random, 0, listKeyCount, 1000)
-	_, err := f.readAndVerify(newFakeStream(), newListRequest(), true)
+	_, err := f.readAndVerify(f.newStream(), newListRequest(), true)
 	require.NoError(t, err)
 	_, isListing := f.scanner.GetOldestListedRevision()
 	require.False(t, isListing)
-	require.Positive(t, f.scanner.sendPool.GetUsedBytes())
-	require.LessOrEqual(t, f.scanner.sendPool.GetUsedBytes(), int64(f.scanner.chunkSizeBytes))
+	require.Positive(t, f.responsePool.GetUsedBytes())
+	require.LessOrEqual(t, f.responsePool.GetUsedBytes(), int64(f.scanner.chunkSizeBytes))
 
 	blockedStream.resumeReading()
 	_, err = waitForResult()
-	require.NoError(t, err, "nobody needed the memory, so the stall timeout does not apply")
-}
-
-func TestStalledListEndsWhenOthersNeedItsMemory(t *testing.T) {
-	f, _ := newListFixture(t, Options{SendPool: budget.NewPool("list_send", 2<<10), MaxListCount: 2, StallTimeout: time.Millisecond})
-	stalledStream := newBlockedStream()
-	waitForResult := f.startRead(stalledStream, newListRequest(), true)
-	<-stalledStream.blocked
-	_, err := f.readAndVerify(newFakeStream(), newListRequest(), true)
 	require.NoError(t, err)
-	_, err = waitForResult()
-	require.ErrorIs(t, err, ErrStalled)
 }
 
 // The fixture's cleanup checks that every slot, cursor, page and reservation is released.
 func TestCancelledClientsReleaseEverything(t *testing.T) {
-	f, random := newListFixture(t, Options{MaxListCount: 3, CacheSizeBytes: 64 << 10, SendPool: budget.NewPool("list_send", 8<<10)})
+	f, random := newListFixture(t, fixtureOptions{MaxListCount: 3, CacheSizeBytes: 64 << 10, ResponsePoolBytes: 8 << 10})
 	var waitFunctions []func() (*pb.RangeResponse, error)
 	for range 40 {
-		stream, request, lastWriteCount := newFakeStream(), newListRequest(), random.IntN(20)
+		stream, request, lastWriteCount := f.newStream(), newListRequest(), random.IntN(20)
 		request.SortOrder = pickOne(random, pb.RangeRequest_NONE, pb.RangeRequest_DESCEND)
 		stream.afterWrite = func(writeCount int) {
 			if writeCount >= lastWriteCount {
@@ -319,7 +305,7 @@ func TestCancelledClientsReleaseEverything(t *testing.T) {
 
 // Each version of the key exceeds a block, so no block can serve several of these lists.
 func TestHotKeyWithLargeValues(t *testing.T) {
-	f, random := newListFixture(t, Options{CacheSizeBytes: 256 << 10})
+	f, random := newListFixture(t, fixtureOptions{CacheSizeBytes: 256 << 10})
 	var requests []*pb.RangeRequest
 	for range 8 {
 		request := newListRequest()
@@ -328,7 +314,7 @@ func TestHotKeyWithLargeValues(t *testing.T) {
 	}
 	var waitFunctions []func() (*pb.RangeResponse, error)
 	for _, request := range requests {
-		waitFunctions = append(waitFunctions, f.startRead(newFakeStream(), request, true))
+		waitFunctions = append(waitFunctions, f.startRead(f.newStream(), request, true))
 	}
 	for _, waitForResult := range waitFunctions {
 		_, err := waitForResult()
@@ -337,10 +323,11 @@ func TestHotKeyWithLargeValues(t *testing.T) {
 }
 
 func TestOversizedMessageIsRefused(t *testing.T) {
-	f := newFixture(t, Options{})
+	f := newFixture(t, fixtureOptions{})
 	point := mvcc.AtRevision(f.putKeys(rand.New(rand.NewPCG(1, 0)), 0, 8, 1<<20))
-	stream := newFakeStream()
+	stream := f.newStream()
 	response := f.scanner.NewResponse(stream, nil)
+	defer response.Close()
 	var err error
 	for index := 0; index < 10_000 && err == nil; index++ {
 		err = response.AppendRange(newListRequest(), point)
@@ -374,7 +361,7 @@ func receiveTxnResponse(t *testing.T, stream *fakeStream) *pb.TxnResponse {
 }
 
 func TestPinnedResponseOutlastsCompaction(t *testing.T) {
-	f, random := newListFixture(t, Options{})
+	f, random := newListFixture(t, fixtureOptions{})
 	revision, _ := f.Store.GetRevisions()
 	pin, err := f.Store.AcquirePin(revision)
 	require.NoError(t, err)
@@ -382,8 +369,9 @@ func TestPinnedResponseOutlastsCompaction(t *testing.T) {
 	f.Compact(f.deleteKeys(0, 100))
 	f.putKeys(random, 0, listKeyCount, 10)
 
-	stream := newFakeStream()
+	stream := f.newStream()
 	response := f.scanner.NewResponse(stream, pin.Renew)
+	defer response.Close()
 	buildTxnResponse(t, response, mvcc.AtRevision(revision))
 	require.NoError(t, response.Send())
 	decoded, expected := receiveTxnResponse(t, stream), f.getExpectedPairs(makeRange(0, listKeyCount), revision)
@@ -396,7 +384,7 @@ func TestPinnedResponseOutlastsCompaction(t *testing.T) {
 }
 
 func TestNestedMessageIsPaddedAfterReadError(t *testing.T) {
-	f, _ := newListFixture(t, Options{})
+	f, _ := newListFixture(t, fixtureOptions{})
 	revision, _ := f.Store.GetRevisions()
 	injectedErr := errors.New("injected read error")
 	var readCount atomic.Int64
@@ -406,8 +394,9 @@ func TestNestedMessageIsPaddedAfterReadError(t *testing.T) {
 		}
 		return nil
 	}
-	stream := newFakeStream()
+	stream := f.newStream()
 	response := f.scanner.NewResponse(stream, func() {})
+	defer response.Close()
 	buildTxnResponse(t, response, mvcc.AtRevision(revision))
 	require.ErrorIs(t, response.Send(), injectedErr)
 	decoded := receiveTxnResponse(t, stream)
@@ -417,14 +406,14 @@ func TestNestedMessageIsPaddedAfterReadError(t *testing.T) {
 
 // Sorts that wait for sort memory must not hold the slots or pieces that the running sorts need.
 func TestManySortsDoNotDeadlock(t *testing.T) {
-	f, _ := newListFixture(t, Options{
-		MaxListCount: 4, CacheSizeBytes: 512 << 10, SendPool: budget.NewPool("list_send", 4<<10),
+	f, _ := newListFixture(t, fixtureOptions{
+		MaxListCount: 4, CacheSizeBytes: 512 << 10, ResponsePoolBytes: 4 << 10,
 	})
 	var waitFunctions []func() (*pb.RangeResponse, error)
 	for index := range 12 {
 		request := newListRequest()
 		request.SortOrder, request.KeysOnly = pb.RangeRequest_DESCEND, index%2 == 0
-		waitFunctions = append(waitFunctions, f.startRead(newFakeStream(), request, true))
+		waitFunctions = append(waitFunctions, f.startRead(f.newStream(), request, true))
 	}
 	for _, waitForResult := range waitFunctions {
 		_, err := waitForResult()
@@ -433,11 +422,11 @@ func TestManySortsDoNotDeadlock(t *testing.T) {
 }
 
 func TestListContinuesAcrossSnapshotInstallation(t *testing.T) {
-	f, _ := newListFixture(t, Options{})
-	source, random := newListFixture(t, Options{})
+	f, _ := newListFixture(t, fixtureOptions{})
+	source, random := newListFixture(t, fixtureOptions{})
 	source.putKeys(random, 0, listKeyCount, 10)
 	source.Flush()
-	stream := newFakeStream()
+	stream := f.newStream()
 	stream.afterWrite = func(writeCount int) {
 		if writeCount == 3 {
 			f.InstallSnapshot(source.Fixture)
@@ -449,16 +438,16 @@ func TestListContinuesAcrossSnapshotInstallation(t *testing.T) {
 }
 
 func TestOnlyTheFirstPageWaitsForAdmission(t *testing.T) {
-	f, _ := newListFixture(t, Options{MaxListCount: 1})
+	f, _ := newListFixture(t, fixtureOptions{MaxListCount: 1})
 	revision, _ := f.Store.GetRevisions()
 	firstPage, laterPage := newListRequest(), newListRequest()
 	firstPage.Limit, laterPage.Limit, laterPage.Revision = 20, 20, int64(revision)
 	require.NoError(t, f.scanner.admission.acquireSlot(t.Context(), priorityNewList))
-	waitForFirstPage := f.startRead(newFakeStream(), firstPage, false)
+	waitForFirstPage := f.startRead(f.newStream(), firstPage, false)
 	waitUntil(t, func() bool { return testutil.ToFloat64(f.scanner.metrics.queuedLists) == 1 })
 
 	// The later page is sent without a free slot, and the slot that is freed meanwhile covers it.
-	stream := newFakeStream()
+	stream := f.newStream()
 	stream.afterWrite = func(writeCount int) {
 		if writeCount == 1 {
 			f.scanner.admission.releaseSlot()
@@ -472,9 +461,10 @@ func TestOnlyTheFirstPageWaitsForAdmission(t *testing.T) {
 }
 
 func TestShrunkCacheEvictsAndStillServes(t *testing.T) {
-	f, _ := newListFixture(t, Options{CacheSizeBytes: 1 << 20})
+	const smallLimitBytes int64 = 128 << 10
+	f, _ := newListFixture(t, fixtureOptions{CacheSizeBytes: 1 << 20})
 	listKeys := func() {
-		_, err := f.startRead(newFakeStream(), newListRequest(), true)()
+		_, err := f.startRead(f.newStream(), newListRequest(), true)()
 		require.NoError(t, err)
 	}
 	cache := f.scanner.cache
@@ -484,11 +474,11 @@ func TestShrunkCacheEvictsAndStillServes(t *testing.T) {
 		return cache.usedBytes
 	}
 	listKeys()
-	require.Greater(t, getUsedBytes(), cache.fullLimitBytes/4)
-	f.scanner.ResizeCache(cache.fullLimitBytes / 4)
-	require.LessOrEqual(t, getUsedBytes(), cache.fullLimitBytes/4)
+	require.Greater(t, getUsedBytes(), smallLimitBytes)
+	f.scanner.resizeCaches(smallLimitBytes)
+	require.LessOrEqual(t, getUsedBytes(), smallLimitBytes)
 	listKeys()
-	f.scanner.ResizeCache(cache.fullLimitBytes)
+	f.scanner.resizeCaches(1 << 20)
 	listKeys()
-	require.Greater(t, getUsedBytes(), cache.fullLimitBytes/4)
+	require.Greater(t, getUsedBytes(), smallLimitBytes)
 }

@@ -1,34 +1,20 @@
 package scan
 
-import (
-	"context"
-	"errors"
-	"fmt"
-	"time"
-
-	"levee.example/levee/internal/budget"
-	"levee.example/levee/internal/mvcc"
-)
+import "time"
 
 const (
-	// maxUnreservedBytes is the size up to which the stream's fixed cost covers a response.
-	maxUnreservedBytes = 1 << 10
-	// maxQueuedBytes is below the transport's write quota, so Write never blocks.
-	maxQueuedBytes = 32 << 10
 	// blockedTimeout is how long a client may accept nothing before its list gives up its slot.
-	blockedTimeout    = time.Second
-	paddingPieceBytes = 256 << 10
+	blockedTimeout = time.Second
 )
 
 // A pieceSource produces the key-value fields of one selection.
 type pieceSource interface {
-	// fillPiece adds the next key-values to an empty piece. If isLast is false, at
-	// least one more exists. If not even one fits, it sets output.requiredBytes.
+	// fillPiece adds the next key-values to an empty piece. If isLast is false, at least one more
+	// exists. It calls output.tryReserve as late as it can, so that a waiting response holds no
+	// piece, and adds nothing if that fails. If not even one key-value fits, it sets output.requiredBytes.
 	fillPiece(output *piece) (isLast bool, err error)
 	// suspendReading reports that the client is blocked.
 	suspendReading()
-	// holdsContendedMemory reports whether others wait for memory that closeSource would free.
-	holdsContendedMemory() bool
 	closeSource(isComplete bool)
 }
 
@@ -36,14 +22,14 @@ type pieceSource interface {
 // fails after the first piece, the message is padded to its announced length,
 // because a client reports the error only after a complete message.
 func (r *Response) Send() error {
-	defer r.releaseSlot()
 	sizeBytes := r.getSizeBytes()
 	if sizeBytes > maxMessageSizeBytes {
 		return newResponseTooLargeError()
 	}
-	if memoryBytes, isSmall := r.measureSmallResponse(); isSmall {
-		return r.sendSmallResponse(int(sizeBytes), memoryBytes)
+	if r.isSmall() {
+		return r.sendSmallResponse(int(sizeBytes))
 	}
+	r.dropVersions()
 	if err := r.admitIfLarge(sizeBytes); err != nil {
 		return err
 	}
@@ -64,11 +50,11 @@ func (r *Response) Send() error {
 		if readErr == nil {
 			continue
 		}
-		if !r.isStarted || errors.Is(readErr, ErrStalled) || body.writePadding(inserted.offset, unsentBytes) != nil {
+		if !r.isStarted || body.writePadding(inserted.offset, unsentBytes) != nil {
 			return readErr
 		}
 	}
-	if err := r.writeSlices(body.takeLiteral(len(r.literal))); readErr == nil {
+	if err := r.writeLiteral(body.takeLiteral(len(r.literal))); readErr == nil {
 		return err
 	}
 	return readErr
@@ -93,14 +79,13 @@ func (b *messageBody) takeLiteral(endOffset int) []byte {
 
 // writePadding writes an unknown field of sizeBytes at offset.
 func (b *messageBody) writePadding(offset int, sizeBytes int64) error {
-	if sizeBytes < paddingPrefixSizeBytes {
+	if sizeBytes < minPaddingBytes {
 		return errResultChanged
 	}
-	err := b.response.writeSlices(b.takeLiteral(offset), encodePaddingPrefix(sizeBytes))
-	for sizeBytes -= paddingPrefixSizeBytes; sizeBytes > 0 && err == nil; sizeBytes -= paddingPieceBytes {
-		err = b.response.writeSlices(b.response.scanner.getZeros()[:min(sizeBytes, paddingPieceBytes)])
+	if err := b.response.writeLiteral(b.takeLiteral(offset)); err != nil {
+		return err
 	}
-	return err
+	return b.response.stream.WritePadding(sizeBytes)
 }
 
 func (r *Response) beginMessage(sizeBytes int) {
@@ -108,80 +93,68 @@ func (r *Response) beginMessage(sizeBytes int) {
 	r.stream.BeginMessage(sizeBytes)
 }
 
-// writeSlices writes bytes that need no reservation.
-func (r *Response) writeSlices(slices ...[]byte) error {
-	if err := r.waitForClient(nil); err != nil {
+// writeLiteral writes a part of r.literal, all of which it keeps alive.
+func (r *Response) writeLiteral(literal []byte) error {
+	reservation, err := r.stream.ReservePiece(int64(cap(r.literal)))
+	if err != nil {
 		return err
 	}
-	return r.stream.Write(slices, nil)
+	return r.stream.WritePiece([][]byte{literal}, reservation, nil)
 }
 
-// measureSmallResponse reports whether the response is encoded in one step, and the memory for that.
-func (r *Response) measureSmallResponse() (memoryBytes int64, isSmall bool) {
-	sizeBytes := int(r.getSizeBytes())
-	memoryBytes = int64(getBufferSize(sizeBytes))
+// isSmall reports whether the response is encoded into one buffer.
+func (r *Response) isSmall() bool {
 	var pairCount int64
 	for _, inserted := range r.insertions {
 		selected := inserted.selection
-		if selected.usesCache {
-			return 0, false
-		}
-		if !selected.hasVersions {
-			if selected.isSorted() {
-				return 0, false
-			}
-			memoryBytes += selected.versionBytes
+		if selected.usesCache || selected.isSorted() && !selected.hasVersions {
+			return false
 		}
 		pairCount += selected.pairCount
 	}
-	return memoryBytes, (sizeBytes <= r.scanner.chunkSizeBytes || pairCount <= 1) &&
-		(memoryBytes <= maxUnreservedBytes || memoryBytes <= r.scanner.smallResponsePool.GetLimitBytes())
+	return r.getSizeBytes() <= int64(r.scanner.chunkSizeBytes) || pairCount <= 1
 }
 
-func (r *Response) sendSmallResponse(sizeBytes int, memoryBytes int64) (err error) {
-	if len(r.insertions) == 0 && memoryBytes <= maxUnreservedBytes {
+func (r *Response) sendSmallResponse(sizeBytes int) error {
+	if len(r.insertions) == 0 {
 		r.beginMessage(sizeBytes)
-		return r.stream.Write([][]byte{r.literal}, nil)
+		return r.writeLiteral(r.literal)
 	}
-	var reservation *budget.Reservation
-	if memoryBytes > maxUnreservedBytes {
-		if reservation, err = r.scanner.smallResponsePool.Reserve(r.ctx, r.stream.GetClientID(), memoryBytes); err != nil {
+	output := piece{stream: r.stream, capacityBytes: getBufferSize(sizeBytes)}
+	if !output.tryReserve() {
+		r.dropVersions()
+		if err := output.reserveMemory(); err != nil {
 			return err
 		}
 	}
 	encoded := r.scanner.buffers.allocateBuffer(sizeBytes)
-	output := &piece{reservation: reservation, buffers: []*buffer{encoded}}
 	message, err := r.appendMessage(encoded.data[:0])
-	if err == nil && len(message) != sizeBytes {
-		err = errResultChanged
-	}
 	if err != nil {
-		output.releaseMemory(true)
+		encoded.releaseFromTransport(true)
+		output.reservation.Release()
 		return err
 	}
 	r.beginMessage(sizeBytes)
-	return r.stream.Write([][]byte{message}, output.releaseMemory)
+	return r.stream.WritePiece([][]byte{message}, output.reservation, encoded.releaseFromTransport)
 }
 
 // appendMessage appends the whole response. It does not wait for the workers that lists use.
 func (r *Response) appendMessage(output []byte) (_ []byte, err error) {
+	r.rowCount = 0
 	literalOffset := 0
 	for _, inserted := range r.insertions {
 		output = append(output, r.literal[literalOffset:inserted.offset]...)
 		literalOffset = inserted.offset
-		batch := versionBatch{versions: inserted.selection.versions}
-		if !inserted.selection.hasVersions {
-			batch.versions = make([]mvcc.Version, 0, inserted.selection.pairCount)
-			r.rowCount = 0
-			if _, err := r.newCandidateSource(inserted.selection).visitRemaining(func(version *mvcc.Version) bool {
-				batch.addVersion(version)
-				return true
-			}); err != nil {
-				return nil, err
-			}
-		}
-		if output, err = r.appendPairs(output, inserted.selection, batch.versions); err != nil {
+		endOffset := len(output) + int(inserted.selection.sizeBytes)
+		pairs := encoder{reader: &r.reader, selection: inserted.selection}
+		if pairs.source, err = r.newVersionSource(inserted.selection); err != nil {
 			return nil, err
+		}
+		if err := r.runSteps(func(batch *versionBatch) (bool, error) { return pairs.appendPairs(&output, batch) }); err != nil {
+			return nil, err
+		}
+		if len(output) != endOffset {
+			return nil, errResultChanged
 		}
 	}
 	return append(output, r.literal[literalOffset:]...), nil
@@ -190,6 +163,7 @@ func (r *Response) appendMessage(output []byte) (_ []byte, err error) {
 // sendSelection writes the key-values of selected in pieces. framePiece may add
 // bytes to each piece just before it is written.
 func (r *Response) sendSelection(selected *selection, framePiece func(output *piece, isLast bool) error) (err error) {
+	r.rowCount = max(r.rowCount, shortReadRowCount)
 	var source pieceSource
 	if selected.usesCache {
 		source = r.scanner.cache.openCursor(r.ctx, selected)
@@ -219,10 +193,10 @@ func (r *Response) sendSelection(selected *selection, framePiece func(output *pi
 			err = framePiece(output, isLast)
 		}
 		if err != nil {
-			output.releaseMemory(true)
+			output.discardContents()
 			return err
 		}
-		if err := r.stream.Write(output.slices, output.releaseMemory); err != nil {
+		if err := r.stream.WritePiece(output.slices, output.reservation, output.releaseBuffers); err != nil {
 			return err
 		}
 		r.reportProgress()
@@ -237,59 +211,50 @@ func (r *Response) readPiece(source pieceSource) (output *piece, isLast bool, er
 			return nil, false, err
 		}
 	}
-	for capacityBytes := r.scanner.chunkSizeBytes; ; capacityBytes = output.requiredBytes {
-		reservation, err := r.reserveWithoutTimeout(r.scanner.sendPool, int64(capacityBytes))
-		if err != nil {
-			return nil, false, err
-		}
-		output = newPiece(reservation, capacityBytes)
-		if isLast, err = source.fillPiece(output); err == nil && (isLast || output.pairCount > 0) {
-			reservation.Shrink(int64(output.heldBytes))
-			return output, isLast, nil
-		}
-		output.releaseMemory(true)
-		if err != nil {
-			return nil, false, err
-		}
-	}
-}
-
-// reserveWithoutTimeout outlasts the pool's queue timeout, because a refusal would waste the part of a list that is sent.
-func (r *Response) reserveWithoutTimeout(pool *budget.Pool, sizeBytes int64) (*budget.Reservation, error) {
+	output = newPiece(r.stream, r.scanner.chunkSizeBytes)
 	for {
-		reservation, err := pool.Reserve(r.ctx, r.stream.GetClientID(), sizeBytes)
-		if !errors.Is(err, budget.ErrExhausted) || sizeBytes > pool.GetLimitBytes() {
-			return reservation, err
+		isLast, err = source.fillPiece(output)
+		switch {
+		case err != nil:
+			output.discardContents()
+			return nil, false, err
+		case isLast || output.pairCount > 0:
+			output.reservation.Shrink(int64(output.heldBytes))
+			return output, isLast, nil
+		case output.isReserved:
+			output.discardContents()
+			output = newPiece(r.stream, output.requiredBytes)
+		default:
+			// The other responses of a blocked client may hold all of its share.
+			if err := r.suspendIfBlocked(source, output.reserveMemory); err != nil {
+				return nil, false, err
+			}
 		}
 	}
 }
 
 // waitForClient waits until the transport has taken the previous piece. While the
 // client is blocked, the response has no admission slot and no claim on the cache.
-// source may be nil.
 func (r *Response) waitForClient(source pieceSource) error {
-	if r.stream.GetQueuedBytes() <= maxQueuedBytes {
+	if r.stream.IsWritable() {
 		return nil
 	}
-	scanner := r.scanner
-	for startTime := time.Now(); ; {
-		ctx, cancel := context.WithTimeout(context.Background(), min(blockedTimeout, scanner.stallTimeout))
-		err := r.stream.WaitQueuedAtMost(ctx, maxQueuedBytes)
-		cancel()
-		if err == nil || r.ctx.Err() != nil {
-			return r.ctx.Err()
-		}
+	return r.suspendIfBlocked(source, func() error { return r.stream.WaitWritable(r.ctx) })
+}
+
+// suspendIfBlocked calls wait, which must not use r or source, and suspends the response if that takes blockedTimeout.
+func (r *Response) suspendIfBlocked(source pieceSource, wait func() error) error {
+	suspended := make(chan struct{})
+	timer := time.AfterFunc(blockedTimeout, func() {
+		defer close(suspended)
 		r.releaseSlot()
-		if source != nil {
-			source.suspendReading()
-		}
-		stallDuration := time.Since(startTime)
-		if stallDuration >= scanner.stallTimeout && (scanner.sendPool.HasWaiters() || source != nil && source.holdsContendedMemory()) {
-			scanner.metrics.stalledLists.Inc()
-			scanner.logger.Warn("ending a list whose client does not read", "client_id", r.stream.GetClientID(), "stall_duration", stallDuration)
-			return fmt.Errorf("%w for %s", ErrStalled, stallDuration.Round(time.Second))
-		}
+		source.suspendReading()
+	})
+	err := wait()
+	if !timer.Stop() {
+		<-suspended
 	}
+	return err
 }
 
 func (r *Response) admitIfLarge(sizeBytes int64) error {

@@ -3,7 +3,6 @@ package scan
 import (
 	"bytes"
 	"container/heap"
-	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
@@ -12,10 +11,12 @@ import (
 )
 
 const (
-	// concurrentSortCount sorts of any size fit in the sort pool.
-	concurrentSortCount = 2
+	// sortShare is the inverse of the fraction of the available memory that one sort takes.
+	sortShare = 2
 	// sortItemOverheadBytes is the size of a sortItem and its pointer, without the Version.
 	sortItemOverheadBytes = 48
+	// popRowCount is the cost of taking an item from a heap.
+	popRowCount = 8
 )
 
 type sortItem struct {
@@ -37,99 +38,82 @@ type sortedSource struct {
 	remainingCount int64
 	reservation    *budget.Reservation
 	limitBytes     int64
-	// items is the sorted, not yet accepted result of the current pass, and last was its highest item.
-	items []*sortItem
-	last  *sortItem
+	// lowest holds the items of the current pass that are not yet accepted, and last is the highest item of the latest complete pass.
+	lowest *boundedHeap
+	last   *sortItem
+	// candidates is nil unless the current pass is incomplete.
+	candidates *candidateSource
 }
 
 // newSortedSource reserves the memory of the sort. Other sorts hold such memory
 // while they wait for a slot or a piece, so this must wait with neither.
 func (r *Response) newSortedSource(selected *selection) (*sortedSource, error) {
 	pool := r.scanner.sortPool
-	source := &sortedSource{response: r, selection: selected, remainingCount: min(selected.pairCount, selected.limit)}
-	totalBytes, largestBytes := selected.versionBytes, selected.largestVersionBytes
+	source := &sortedSource{response: r, selection: selected, lowest: &boundedHeap{}, remainingCount: min(selected.candidateCount, selected.limit)}
+	totalBytes := selected.versionBytes + selected.candidateCount*sortItemOverheadBytes
+	largestBytes := int64(versionStructBytes + selected.longestKeyBytes + sortItemOverheadBytes)
 	if selected.order.target == pb.RangeRequest_VALUE {
-		totalBytes, largestBytes = totalBytes+selected.valueBytes, largestBytes+selected.largestValueBytes
+		totalBytes, largestBytes = totalBytes+selected.valueBytes, largestBytes+int64(selected.largestValueBytes)
 	}
-	source.limitBytes = min(totalBytes+selected.pairCount*sortItemOverheadBytes,
-		source.remainingCount*(largestBytes+sortItemOverheadBytes), pool.GetLimitBytes()/concurrentSortCount)
-	if source.limitBytes <= maxUnreservedBytes {
+	// The bounds of a pass are two more items.
+	boundBytes := 2 * largestBytes
+	sizeBytes := min(min(totalBytes, source.remainingCount*largestBytes)+boundBytes, max(pool.GetFloorBytes(), pool.GetAvailableBytes())/sortShare)
+	if source.limitBytes = max(sizeBytes-boundBytes, sizeBytes/3); sizeBytes <= coveredStateBytes {
 		return source, nil
 	}
 	var isReserved bool
-	if source.reservation, isReserved = pool.TryReserve(r.stream.GetClientID(), source.limitBytes); isReserved {
+	if source.reservation, isReserved = pool.TryReserve(r.client, sizeBytes); isReserved {
 		return source, nil
 	}
 	r.releaseSlot()
 	var err error
-	source.reservation, err = r.reserveWithoutTimeout(pool, source.limitBytes)
+	source.reservation, err = pool.ReserveWithoutTimeout(r.ctx, r.client, sizeBytes)
 	return source, err
 }
 
-func (s *sortedSource) visitRemaining(accept func(*mvcc.Version) bool) (bool, error) {
-	for ; s.remainingCount > 0; s.remainingCount-- {
-		if len(s.items) == 0 {
-			if err := s.runPass(); err != nil {
-				return false, err
-			}
-		}
-		if !accept(&s.items[0].version) {
-			return false, nil
-		}
-		s.items[0], s.items = nil, s.items[1:]
+func (s *sortedSource) visitNext(batch *versionBatch, accept func(*mvcc.Version) bool) (bool, error) {
+	if s.candidates != nil || s.lowest.Len() == 0 && s.remainingCount > 0 {
+		return false, s.advancePass(batch)
 	}
-	return true, nil
+	for r := s.response; s.lowest.Len() > 0 && r.rowCount < r.rowLimit && accept(&s.lowest.items[0].version); r.rowCount += popRowCount {
+		heap.Pop(s.lowest)
+		s.remainingCount--
+	}
+	return s.remainingCount == 0, nil
 }
 
 func (s *sortedSource) releaseMemory() { s.reservation.Release() }
 
-func (s *sortedSource) runPass() error {
-	selected := s.selection
-	lowest := &boundedHeap{order: selected.order, after: s.last, limitCount: s.remainingCount, limitBytes: s.limitBytes}
-	candidates := s.response.newCandidateSource(selected)
-	var err error
-	if selected.order.target == pb.RangeRequest_VALUE {
-		err = s.offerWithValues(candidates, lowest)
-	} else {
-		_, err = candidates.visitRemaining(func(version *mvcc.Version) bool {
-			lowest.offerVersion(version, nil)
-			return true
-		})
+// advancePass runs one step of a pass.
+func (s *sortedSource) advancePass(batch *versionBatch) error {
+	if s.candidates == nil {
+		s.lowest = &boundedHeap{order: s.selection.order, after: s.last, limitCount: s.remainingCount, limitBytes: s.limitBytes}
+		s.candidates = s.response.newCandidateSource(s.selection)
 	}
-	if err != nil {
+	lowest := s.lowest
+	isDone, err := s.candidates.visitNext(nil, func(version *mvcc.Version) bool {
+		switch {
+		case lowest.order.target != pb.RangeRequest_VALUE:
+			lowest.offerVersion(version, nil)
+		case batch.isFull():
+			return false
+		default:
+			s.response.rowCount += version.ValueSizeBytes / bytesPerRow
+			batch.addVersion(version)
+		}
+		return true
+	})
+	if err == nil && len(batch.versions) > 0 {
+		err = s.response.scanner.store.ReadValues(batch.versions, func(index int, value []byte) { lowest.offerVersion(&batch.versions[index], value) })
+	}
+	if err != nil || !isDone {
 		return err
 	}
 	if len(lowest.items) == 0 {
 		return errResultChanged
 	}
-	slices.SortFunc(lowest.items, func(a, b *sortItem) int { return lowest.compareWithItem(&a.version, a.value, b) })
-	s.items, s.last = lowest.items, lowest.items[len(lowest.items)-1]
-	return nil
-}
-
-func (s *sortedSource) offerWithValues(candidates versionSource, lowest *boundedHeap) error {
-	scanner := s.response.scanner
-	for isDone := false; !isDone; {
-		var batch versionBatch
-		var sizeBytes int
-		var err error
-		isDone, err = candidates.visitRemaining(func(version *mvcc.Version) bool {
-			if sizeBytes >= scanner.chunkSizeBytes {
-				return false
-			}
-			sizeBytes += getVersionSizeBytes(version) + version.ValueSizeBytes
-			batch.addVersion(version)
-			return true
-		})
-		if err != nil {
-			return err
-		}
-		if err := s.response.runPaced(func() error {
-			return scanner.store.ReadValues(batch.versions, func(index int, value []byte) { lowest.offerVersion(&batch.versions[index], value) })
-		}); err != nil {
-			return err
-		}
-	}
+	s.last, s.candidates, lowest.isComplete = lowest.items[0], nil, true
+	heap.Init(lowest)
 	return nil
 }
 
@@ -138,7 +122,8 @@ type boundedHeap struct {
 	order                  sortOrder
 	after                  *sortItem
 	limitCount, limitBytes int64
-	// items is a max-heap. It holds every offered item in (after, lowestDropped).
+	// items holds every offered item in (after, lowestDropped). It is a max-heap, and a min-heap once isComplete.
+	isComplete    bool
 	items         []*sortItem
 	sizeBytes     int64
 	lowestDropped *sortItem
@@ -167,7 +152,7 @@ func (h *boundedHeap) Swap(i, j int) { h.items[i], h.items[j] = h.items[j], h.it
 func (h *boundedHeap) Push(item any) { h.items = append(h.items, item.(*sortItem)) }
 
 func (h *boundedHeap) Less(i, j int) bool {
-	return h.compareWithItem(&h.items[i].version, h.items[i].value, h.items[j]) > 0
+	return h.compareWithItem(&h.items[i].version, h.items[i].value, h.items[j]) > 0 != h.isComplete
 }
 
 func (h *boundedHeap) Pop() any {

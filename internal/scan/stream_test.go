@@ -1,6 +1,7 @@
 package scan
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"runtime"
@@ -14,6 +15,8 @@ import (
 type fakeStream struct {
 	ctx    context.Context
 	cancel context.CancelFunc
+	pool   *budget.Pool
+	client budget.ClientID
 	// afterWrite, if set, runs after each Write with the number of writes so far.
 	afterWrite func(writeCount int)
 	// blocked is closed when the response first waits for a client that does not read.
@@ -25,56 +28,74 @@ type fakeStream struct {
 	messages     [][]byte
 	messageSizes []int
 	queue        []queuedPiece
-	queuedBytes  int64
 	writeCount   int
 }
 
 type queuedPiece struct {
 	messageIndex int
 	buffers      [][]byte
-	release      func(isReusable bool)
+	reservation  *budget.Reservation
+	recycle      func(isReusable bool)
 }
 
-func newBlockedStream() *fakeStream {
-	stream := &fakeStream{blocked: make(chan struct{}), reading: make(chan struct{})}
+func (f *fixture) newBlockedStream() *fakeStream {
+	stream := &fakeStream{pool: f.responsePool, client: budget.ClientID(f.streamCount.Add(1)), blocked: make(chan struct{}), reading: make(chan struct{})}
 	stream.ctx, stream.cancel = context.WithCancel(context.Background())
 	return stream
 }
 
-func newFakeStream() *fakeStream {
-	stream := newBlockedStream()
+func (f *fixture) newStream() *fakeStream {
+	stream := f.newBlockedStream()
 	stream.resumeReading()
 	return stream
 }
 
 func (s *fakeStream) resumeReading()               { close(s.reading) }
 func (s *fakeStream) Context() context.Context     { return s.ctx }
-func (s *fakeStream) GetClientID() budget.ClientID { return 1 }
+func (s *fakeStream) GetClientID() budget.ClientID { return s.client }
 
-// GetQueuedBytes exceeds the sender's threshold whenever a piece is queued, so that small pieces block too.
-func (s *fakeStream) GetQueuedBytes() int64 {
-	if len(s.queue) == 0 {
-		return 0
+// IsWritable is false whenever a piece is queued, so that small pieces block too.
+func (s *fakeStream) IsWritable() bool { return len(s.queue) == 0 }
+
+func (s *fakeStream) TryReservePiece(sizeBytes int64) (*budget.Reservation, bool) {
+	if !s.IsWritable() {
+		return nil, false
 	}
-	return s.queuedBytes + maxQueuedBytes + 1
+	return s.pool.TryReserve(s.client, sizeBytes)
+}
+
+func (s *fakeStream) ReservePiece(sizeBytes int64) (*budget.Reservation, error) {
+	if err := s.WaitWritable(s.ctx); err != nil {
+		return nil, err
+	}
+	return s.pool.ReserveWithoutTimeout(s.ctx, s.client, sizeBytes)
+}
+
+// WritePadding writes unknown varint fields of two bytes, and one of three if sizeBytes is odd.
+func (s *fakeStream) WritePadding(sizeBytes int64) error {
+	padding := bytes.Repeat([]byte{15 << 3, 0}, int(sizeBytes/2))
+	if sizeBytes%2 == 1 {
+		padding = append(padding[:len(padding)-1], 0x80, 1)
+	}
+	return s.WritePiece([][]byte{padding}, nil, nil)
 }
 
 func (s *fakeStream) BeginMessage(sizeBytes int) {
 	s.messages, s.messageSizes = append(s.messages, nil), append(s.messageSizes, sizeBytes)
 }
 
-func (s *fakeStream) Write(buffers [][]byte, release func(isReusable bool)) error {
-	s.queue = append(s.queue, queuedPiece{len(s.messages) - 1, append([][]byte(nil), buffers...), release})
-	for _, data := range buffers {
-		s.queuedBytes += int64(len(data))
-	}
+func (s *fakeStream) WritePiece(buffers [][]byte, reservation *budget.Reservation, recycle func(isReusable bool)) error {
+	s.queue = append(s.queue, queuedPiece{len(s.messages) - 1, append([][]byte(nil), buffers...), reservation, recycle})
 	if s.writeCount++; s.afterWrite != nil {
 		s.afterWrite(s.writeCount)
 	}
 	return s.ctx.Err()
 }
 
-func (s *fakeStream) WaitQueuedAtMost(ctx context.Context, _ int64) error {
+func (s *fakeStream) WaitWritable(ctx context.Context) error {
+	if s.IsWritable() {
+		return nil
+	}
 	select {
 	case <-s.reading:
 	default:
@@ -97,11 +118,12 @@ func (s *fakeStream) drainQueue() {
 		for _, data := range queued.buffers {
 			s.messages[queued.messageIndex] = append(s.messages[queued.messageIndex], data...)
 		}
-		if queued.release != nil {
-			queued.release(s.ctx.Err() == nil)
+		queued.reservation.Release()
+		if queued.recycle != nil {
+			queued.recycle(s.ctx.Err() == nil)
 		}
 	}
-	s.queue, s.queuedBytes = nil, 0
+	s.queue = nil
 }
 
 // receiveMessages releases the queued pieces, and fails if a message differs from its announced length.

@@ -8,10 +8,10 @@ import (
 
 // A versionSource yields the versions of a selection in the order of the response.
 type versionSource interface {
-	// visitRemaining calls accept until it returns false or the versions end. The
-	// refused version is the first of the next call. Its argument is valid only
-	// during the call, and it must not block.
-	visitRemaining(accept func(*mvcc.Version) bool) (isDone bool, err error)
+	// visitNext calls accept until it returns false, or the versions or the current step end. The
+	// refused version is the first of the next call. The argument of accept is valid only during the call.
+	// batch is empty, and is scratch space of a call that does not call accept.
+	visitNext(batch *versionBatch, accept func(*mvcc.Version) bool) (isDone bool, err error)
 	releaseMemory()
 }
 
@@ -28,7 +28,7 @@ func (r *Response) newVersionSource(s *selection) (versionSource, error) {
 // retainedSource yields versions that are in memory.
 type retainedSource struct{ versions []mvcc.Version }
 
-func (s *retainedSource) visitRemaining(accept func(*mvcc.Version) bool) (bool, error) {
+func (s *retainedSource) visitNext(_ *versionBatch, accept func(*mvcc.Version) bool) (bool, error) {
 	for len(s.versions) > 0 && accept(&s.versions[0]) {
 		s.versions = s.versions[1:]
 	}
@@ -39,24 +39,34 @@ func (*retainedSource) releaseMemory() {}
 
 // candidateSource yields the versions that pass the filter, in key order.
 type candidateSource struct {
-	reader    *reader
-	selection *selection
-	remaining mvcc.KeyRange
+	reader         *reader
+	filter         revisionFilter
+	walk           walk
+	remainingCount int64
 }
 
 func (r *reader) newCandidateSource(s *selection) *candidateSource {
-	return &candidateSource{reader: r, selection: s, remaining: mvcc.KeyRange{Start: s.keyRange.Start, End: s.stopKey}}
+	return &candidateSource{reader: r, filter: s.filter, walk: walk{s.keyRange, s.point}, remainingCount: s.candidateCount}
 }
 
-func (s *candidateSource) visitRemaining(accept func(*mvcc.Version) bool) (bool, error) {
-	isDone := true
-	err := s.reader.walkRange(s.remaining, s.selection.point, func(version *mvcc.Version) bool {
-		if s.selection.filter.matchesVersion(version) && !accept(version) {
-			s.remaining.Start, isDone = bytes.Clone(version.Key), false
+func (s *candidateSource) visitNext(_ *versionBatch, accept func(*mvcc.Version) bool) (bool, error) {
+	var refusedKey []byte
+	isDone, err := s.reader.advanceWalk(&s.walk, func(version *mvcc.Version) bool {
+		if !s.filter.matchesVersion(version) {
+			return true
 		}
-		return isDone
+		if !accept(version) {
+			refusedKey = bytes.Clone(version.Key)
+			return false
+		}
+		s.remainingCount--
+		return s.remainingCount > 0
 	})
-	return isDone, err
+	if refusedKey == nil || err != nil {
+		return isDone, err
+	}
+	s.walk.remaining.Start = refusedKey
+	return false, s.reader.state.reserveKey(len(refusedKey))
 }
 
 func (*candidateSource) releaseMemory() {}
@@ -67,67 +77,32 @@ type versionBatch struct {
 	keys     []byte
 }
 
+// maxBatchBytes is the size of a batch at which its step ends.
+const maxBatchBytes = 256 << 10
+
 func (b *versionBatch) addVersion(version *mvcc.Version) {
 	b.keys = append(b.keys, version.Key...)
 	b.versions = append(b.versions, *version)
 	b.versions[len(b.versions)-1].Key = b.keys[len(b.keys)-len(version.Key):]
 }
 
-// appendPairs reads the values that the selection needs, and appends the key-value fields of versions.
-func (r *reader) appendPairs(output []byte, s *selection, versions []mvcc.Version) ([]byte, error) {
-	startSizeBytes := len(output)
-	var err error
-	if s.omit&mvcc.OmitValue != 0 {
-		for index := range versions {
-			output = appendPair(output, s.field, &versions[index], nil, s.omit)
-		}
-	} else if len(versions) > 0 {
-		err = r.scanner.store.ReadValues(versions, func(index int, value []byte) {
-			output = appendPair(output, s.field, &versions[index], value, s.omit)
-		})
+func (b *versionBatch) getSizeBytes() int64 {
+	return int64(len(b.versions)*versionStructBytes + len(b.keys))
+}
+
+func (b *versionBatch) isFull() bool { return b.getSizeBytes() >= maxBatchBytes }
+
+// cloneVersions returns a copy that needs exactly getSizeBytes.
+func (b *versionBatch) cloneVersions() []mvcc.Version {
+	clone := versionBatch{versions: make([]mvcc.Version, 0, len(b.versions)), keys: make([]byte, 0, len(b.keys))}
+	for index := range b.versions {
+		clone.addVersion(&b.versions[index])
 	}
-	r.scanner.metrics.privateBytes.Add(float64(len(output) - startSizeBytes))
-	return output, err
+	return clone.versions
 }
 
-// An encoder is the pieceSource of selections that the cache cannot serve.
-type encoder struct {
-	reader    *reader
-	selection *selection
-	source    versionSource
+func (b *versionBatch) clearVersions() {
+	// A stale Key would keep an outgrown array alive.
+	clear(b.versions)
+	b.versions, b.keys = b.versions[:0], b.keys[:0]
 }
-
-func (e *encoder) fillPiece(output *piece) (isLast bool, err error) {
-	var batch versionBatch
-	var sizeBytes, versionBytes int
-	isLast, err = e.source.visitRemaining(func(version *mvcc.Version) bool {
-		pairBytes := getPairSizeBytes(version, e.selection.omit)
-		versionBytes += getVersionSizeBytes(version)
-		if output.requiredBytes = getBufferSize(sizeBytes+pairBytes) + versionBytes; output.requiredBytes > output.capacityBytes {
-			return false
-		}
-		sizeBytes += pairBytes
-		batch.addVersion(version)
-		return true
-	})
-	if err != nil || sizeBytes == 0 {
-		return isLast, err
-	}
-	encoded := e.reader.scanner.buffers.allocateBuffer(sizeBytes)
-	output.holdBuffer(encoded)
-	output.appendSlice(encoded.data[:sizeBytes])
-	output.pairCount = int64(len(batch.versions))
-	return isLast, e.reader.runPaced(func() error {
-		_, err := e.reader.appendPairs(encoded.data[:0], e.selection, batch.versions)
-		return err
-	})
-}
-
-func (*encoder) suspendReading() {}
-
-func (e *encoder) holdsContendedMemory() bool {
-	_, isSorting := e.source.(*sortedSource)
-	return isSorting && e.reader.scanner.sortPool.HasWaiters()
-}
-
-func (e *encoder) closeSource(bool) { e.source.releaseMemory() }
