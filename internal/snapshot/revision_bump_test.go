@@ -71,16 +71,25 @@ func TestRestoreOfRevisionAboveClockReusesNoRevision(t *testing.T) {
 
 func TestForcedClusterReusesNoRevision(t *testing.T) {
 	t.Parallel()
-	members := membertest.StartCluster(t, 3)
-	survivor := members[0]
-	putKeys(t, survivor, "kept/", 10)
-	survivor.Stop()
-	lastSeen := putKeys(t, members[1], "lost/", 50)
-	members[1].Stop()
-	members[2].Stop()
-	survivor.Arguments = append(survivor.Arguments, "--force-new-cluster")
-	survivor.Start()
-	requireNoRevisionReuse(t, members[:1], lastSeen, 10)
+	for name, expectedKeyCount := range map[string]int64{"lagging survivor": 10, "empty survivor": 0} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			members := membertest.StartCluster(t, 3)
+			survivor := members[0]
+			putKeys(t, survivor, "kept/", 10)
+			survivor.Stop()
+			lastSeen := putKeys(t, members[1], "lost/", 50)
+			members[1].Stop()
+			members[2].Stop()
+			if expectedKeyCount == 0 {
+				require.NoError(t, os.RemoveAll(survivor.DataDirectory))
+				survivor.Arguments = append(survivor.Arguments, "--witness-directory", t.TempDir())
+			}
+			survivor.Arguments = append(survivor.Arguments, "--force-new-cluster", "--initial-cluster", survivor.Name+"="+survivor.PeerURL)
+			survivor.Start()
+			requireNoRevisionReuse(t, members[:1], lastSeen, expectedKeyCount)
+		})
+	}
 }
 
 // The leftover member lacks writes that the other two had acknowledged before they were restored again.
