@@ -36,8 +36,8 @@ func newVerifyCommand() *cobra.Command {
 check the recorded requests and responses against each promise of docs/guarantees.md.
 
 The exit status is 0 only if there was no violation and the run exercised eviction,
-refusal, catch-up, compaction in mid-stream and snapshots. A failed run keeps its
-history and the members' logs.`,
+refusal, catch-up, compaction in mid-stream, snapshots and every fault. A failed run
+keeps its history and the members' logs.`,
 		Example: `  levee-bench verify
   levee-bench verify --members 5 --duration 1h
   levee-bench verify --seed 7 --faults old-disk,partition
@@ -54,7 +54,7 @@ history and the members' logs.`,
 	flags.StringSliceVar(&options.Endpoints, "endpoints", nil, "check a running test cluster, which is COMPACTED, and inject no faults")
 	flags.StringSliceVar(&options.Faults, "faults", nil, "faults to inject (default all): "+strings.Join(verify.GetFaultNames(), ", "))
 	flags.Uint64Var(&options.Seed, "seed", 0, "seed of the faults and requests (default random)")
-	flags.DurationVar(&options.Duration, "duration", 90*time.Second, "time under load")
+	flags.DurationVar(&options.Duration, "duration", 90*time.Second, "time under load; the run continues until each fault has occurred")
 	flags.DurationVar(&options.RoundDuration, "round-duration", 30*time.Second, "time under load between two checks; memory use is proportional to it")
 	flags.DurationVar(&options.RecoveryTimeout, "recovery-timeout", time.Minute, "time within which the cluster must answer again after a fault")
 	flags.StringVar(&options.OutputDirectory, "output-directory", os.TempDir(), "where to create the run's directory")
@@ -118,7 +118,7 @@ func (f *verifyFlags) completeOptions(command *cobra.Command, serverCommand []st
 		options.Seed = rand.Uint64N(1_000_000)
 	}
 	options.Cluster.MemoryBudgetBytes, options.Progress = int64(budgetBytes), command.ErrOrStderr()
-	options.RequiredCounters = verify.GetRequiredCounters(*options)
+	options.RequiredCounters, options.RequiresEveryFault = verify.GetRequiredCounters(*options), true
 	return nil
 }
 

@@ -262,3 +262,19 @@ func TestFailedRunKeepsItsHistory(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, report.Violations, check.CheckHistory(recorded, check.Options{}).Violations)
 }
+
+func TestReportOfDivergenceIsFound(t *testing.T) {
+	t.Parallel()
+	cluster, ctx := verifytest.StartTestbed(t, testbed.Options{MemberCount: 1}), verifytest.NewContext(t)
+	endpoint := startDefectProxy(t, cluster.GetEndpoints()[0], func(e *exchange) {
+		if response := getMessage[*pb.StatusResponse](e); response != nil {
+			response.Errors = []string{(&pb.AlarmMember{MemberID: 1, Alarm: pb.AlarmType_CORRUPT}).String()}
+		}
+	})
+	session, err := verify.StartSession(ctx, verify.SessionOptions{GetEndpoints: func() []string { return []string{endpoint} }, RecoveryTimeout: verifytest.Timeout})
+	require.NoError(t, err)
+	defer session.Close()
+	session.ReadFinalState(ctx)
+	_, result := session.CheckRound()
+	require.True(t, hasViolation(result, check.Convergence), "violations: %v", result.Violations)
+}

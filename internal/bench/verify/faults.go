@@ -25,6 +25,10 @@ type faultKind struct {
 	isLeveeOnly bool
 	// requiresLearners marks the faults that affect only the testbed's learners.
 	requiresLearners bool
+	// requiresMounts marks the faults that need testbed.MountDisk.
+	requiresMounts bool
+	// runScenario replaces inject for a fault that needs a round of its own.
+	runScenario func(*scenario) error
 }
 
 func getFaultKinds() []faultKind {
@@ -41,6 +45,12 @@ func getFaultKinds() []faultKind {
 		{name: "empty-disk", inject: (*injection).wipeDisks, isLeveeOnly: true},
 		{name: "old-disk", inject: (*injection).rollBackDisks, isLeveeOnly: true},
 		{name: "corrupt-disk", inject: (*injection).corruptDisk, isLeveeOnly: true},
+		{name: "full-disk", inject: (*injection).fillDisks, isLeveeOnly: true, requiresMounts: true},
+		{name: "isolated-backup", inject: (*injection).backUpIsolatedMember, isLeveeOnly: true},
+		{name: "quota", runScenario: (*scenario).stopFollowersUnderQuota, isLeveeOnly: true},
+		{name: "restore", runScenario: (*scenario).restoreBackup, isLeveeOnly: true},
+		{name: "forced-recovery", runScenario: (*scenario).forceNewCluster, isLeveeOnly: true},
+		{name: "grown-cluster", runScenario: (*scenario).growFromOneMember, isLeveeOnly: true},
 		{name: "kill-learners", inject: (*injection).killLearners, requiresLearners: true},
 		{name: "pause-learners", inject: (*injection).pauseLearners, requiresLearners: true},
 		{name: "partition", inject: (*injection).partitionMinority, isNetwork: true},
@@ -86,14 +96,19 @@ type faultSchedule struct {
 	kinds, remaining []faultKind
 }
 
-// drawStep returns one fault, or a fault and a network fault that overlaps it.
-func (s *faultSchedule) drawStep() []faultKind {
+// peekKind returns the first fault of the next step.
+func (s *faultSchedule) peekKind() faultKind {
 	if len(s.remaining) == 0 {
 		s.remaining = shuffle(s.random, s.kinds)
 	}
-	step := []faultKind{s.remaining[0]}
+	return s.remaining[0]
+}
+
+// drawStep returns one fault, or a fault and a network fault that overlaps it.
+func (s *faultSchedule) drawStep() []faultKind {
+	step := []faultKind{s.peekKind()}
 	s.remaining = s.remaining[1:]
-	if other := s.kinds[s.random.IntN(len(s.kinds))]; other.isNetwork && !step[0].isNetwork {
+	if other := s.kinds[s.random.IntN(len(s.kinds))]; other.isNetwork && !step[0].isNetwork && step[0].inject != nil {
 		step = append(step, other)
 	}
 	return step

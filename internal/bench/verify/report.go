@@ -49,6 +49,8 @@ type Report struct {
 	Violations      []check.Violation
 	// MissingCounters holds the required counters that stayed at zero.
 	MissingCounters []check.Counter
+	// SkippedFaults gives the reason for each fault that this machine cannot inject.
+	SkippedFaults []string
 	// Directory holds the history, logs and data of a failed run.
 	Directory string
 }
@@ -69,6 +71,9 @@ func (r *Report) WriteText(output io.Writer) error {
 	}
 	for _, name := range slices.Sorted(maps.Keys(r.FaultCounts)) {
 		addLine("fault %s\t%d", name, r.FaultCounts[name])
+	}
+	for _, reason := range r.SkippedFaults {
+		addLine("SKIPPED fault %s", reason)
 	}
 	if r.PeakMemoryBytes > 0 {
 		addLine("peak non-reclaimable memory\t%s", humanize.IBytes(uint64(r.PeakMemoryBytes)))

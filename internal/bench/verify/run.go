@@ -11,6 +11,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -18,6 +19,7 @@ import (
 	"levee.example/levee/internal/bench/verify/check"
 	"levee.example/levee/internal/bench/verify/history"
 	"levee.example/levee/internal/bench/verify/testbed"
+	"levee.example/levee/internal/localcluster"
 	"levee.example/levee/internal/wait"
 )
 
@@ -38,6 +40,8 @@ type Options struct {
 	// RequiredCounters by then continues for up to three more rounds.
 	Duration         time.Duration
 	RequiredCounters []check.Counter
+	// RequiresEveryFault makes the run continue until each kind of fault has occurred.
+	RequiresEveryFault bool
 	// RoundDuration is the time under load between two checks.
 	RoundDuration   time.Duration
 	RecoveryTimeout time.Duration
@@ -103,13 +107,10 @@ func (r *runner) validateOptions() error {
 }
 
 func (r *runner) runOnCluster(ctx context.Context) (err error) {
-	sessionOptions := SessionOptions{
-		GetEndpoints:     func() []string { return r.options.Endpoints },
-		RecoveryTimeout:  r.options.RecoveryTimeout,
-		ExtraWriterCount: r.options.ExtraWriterCount,
-		Check:            check.Options{IsEtcd: r.options.Cluster.IsEtcd},
-	}
 	if r.schedule != nil {
+		if err := r.skipUnavailableFaults(); err != nil {
+			return err
+		}
 		startContext, cancel := context.WithTimeout(ctx, r.options.RecoveryTimeout)
 		defer cancel()
 		r.options.Cluster.Directory = r.report.Directory
@@ -117,20 +118,16 @@ func (r *runner) runOnCluster(ctx context.Context) (err error) {
 			return err
 		}
 		defer func() { err = errors.Join(err, r.testbed.Close()) }()
-		sessionOptions.GetEndpoints = r.testbed.GetEndpoints
 	}
-	if r.session, err = StartSession(ctx, sessionOptions); err != nil {
+	defer r.closeSession()
+	if err := r.startSession(ctx); err != nil {
 		return err
-	}
-	defer r.session.Close()
-	if err := LoadObjects(ctx, r.session, r.options.Seed); err != nil {
-		return fmt.Errorf("load the objects: %w", err)
 	}
 	for extraCount := 0; extraCount <= extraRoundCount; {
 		if err := r.runRound(ctx); err != nil || ctx.Err() != nil || len(r.report.Violations) > 0 {
 			return err
 		}
-		if r.report.findMissingCounters(r.options.RequiredCounters); r.report.LoadDuration >= r.options.Duration {
+		if r.report.findMissingCounters(r.options.RequiredCounters); r.report.LoadDuration >= r.options.Duration && !r.isFaultMissing() {
 			if extraCount++; len(r.report.MissingCounters) == 0 {
 				break
 			}
@@ -142,27 +139,102 @@ func (r *runner) runOnCluster(ctx context.Context) (err error) {
 	return nil
 }
 
-func (r *runner) runRound(parent context.Context) error {
-	ctx := parent
-	r.report.RoundCount++
-	startTime, duration := time.Now(), min(r.options.RoundDuration, r.options.Duration)
-	workload := StartWorkload(ctx, r.session, r.options.Seed<<16+uint64(r.report.RoundCount))
-	if r.testbed == nil {
-		_ = wait.SleepFor(ctx, duration)
-	} else if err := r.injectFaults(ctx, workload, startTime.Add(duration)); err != nil {
-		r.session.RecordIncident(history.IncidentUnavailable, err.Error())
+// skipUnavailableFaults fails instead if such a fault was named in the options.
+func (r *runner) skipUnavailableFaults() error {
+	index := slices.IndexFunc(r.schedule.kinds, func(kind faultKind) bool { return kind.requiresMounts })
+	if index < 0 {
+		return nil
+	}
+	disk, err := testbed.MountDisk(filepath.Join(r.report.Directory, "probe"))
+	if err == nil {
+		return disk.Close()
+	}
+	if err = fmt.Errorf("%s: %w", r.schedule.kinds[index].name, err); len(r.options.Faults) > 0 {
+		return err
+	}
+	r.report.SkippedFaults, r.schedule.kinds = []string{err.Error()}, slices.Delete(r.schedule.kinds, index, index+1)
+	return nil
+}
+
+func (r *runner) isFaultMissing() bool {
+	return r.options.RequiresEveryFault && r.schedule != nil &&
+		slices.ContainsFunc(r.schedule.kinds, func(kind faultKind) bool { return r.report.FaultCounts[kind.name] == 0 })
+}
+
+// startSession replaces the session with one that has new keys.
+func (r *runner) startSession(ctx context.Context) error {
+	options := SessionOptions{
+		GetEndpoints:     func() []string { return r.options.Endpoints },
+		RecoveryTimeout:  r.options.RecoveryTimeout,
+		ExtraWriterCount: r.options.ExtraWriterCount,
+		Check:            check.Options{IsEtcd: r.options.Cluster.IsEtcd},
+	}
+	if r.testbed != nil {
+		options.GetEndpoints = r.testbed.GetEndpoints
+	}
+	session, err := StartSession(ctx, options)
+	if err != nil {
+		return err
+	}
+	r.closeSession()
+	r.session = session
+	if err := LoadObjects(ctx, session, r.options.Seed); err != nil {
+		return fmt.Errorf("load the objects: %w", err)
+	}
+	return nil
+}
+
+func (r *runner) closeSession() {
+	if r.session != nil {
+		r.session.Close()
+	}
+}
+
+func (r *runner) runRound(ctx context.Context) error {
+	if r.schedule != nil && r.schedule.peekKind().runScenario != nil {
+		return r.runScenario(ctx, r.schedule.drawStep()[0])
+	}
+	duration := min(r.options.RoundDuration, r.options.Duration)
+	return r.finishRound(ctx, r.runWorkload(ctx, func(workload *Workload) error {
+		if r.testbed == nil {
+			return wait.SleepFor(ctx, duration)
+		}
+		return r.injectFaults(ctx, workload, time.Now().Add(duration))
+	}))
+}
+
+// runWorkload keeps the cluster under load until task, whose error it returns, has ended.
+func (r *runner) runWorkload(ctx context.Context, task func(*Workload) error) error {
+	startTime := time.Now()
+	workload := StartWorkload(ctx, r.session, r.options.Seed<<16+uint64(r.report.RoundCount+1))
+	defer workload.Stop()
+	err := task(workload)
+	if err != nil {
 		// The round has failed, so there is no reason to wait long for the cluster again.
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, readTimeout)
-		defer cancel()
-		context.AfterFunc(ctx, workload.expireDrainTimeout)
+		time.AfterFunc(readTimeout, workload.expireDrainTimeout)
 	}
 	r.report.LoadDuration += time.Since(startTime)
-	workload.Stop()
-	r.session.ReadFinalState(ctx)
+	return err
+}
+
+// finishRound reads the final state and checks the round. faultErr says that the cluster did not recover from a fault.
+func (r *runner) finishRound(ctx context.Context, faultErr error) error {
+	readContext := ctx
+	if faultErr != nil {
+		r.session.RecordIncident(history.IncidentUnavailable, faultErr.Error())
+		var cancel context.CancelFunc
+		readContext, cancel = context.WithTimeout(ctx, readTimeout)
+		defer cancel()
+	}
+	r.session.ReadFinalState(readContext)
+	return r.checkRound(ctx)
+}
+
+func (r *runner) checkRound(ctx context.Context) error {
+	r.report.RoundCount++
 	// An interrupted round has no final state, which the check would report as violations.
-	if parent.Err() != nil {
-		return nil
+	if err := ctx.Err(); err != nil {
+		return err
 	}
 	if r.testbed != nil {
 		r.session.RecordIncidents(r.testbed.TakeIncidents())
@@ -188,7 +260,8 @@ func (r *runner) injectFaults(ctx context.Context, workload *Workload, endTime t
 	if err := replaceCorruptDisks(recoveryContext, r.testbed); err != nil {
 		return fmt.Errorf("replace a corrupt disk: %w", err)
 	}
-	for time.Now().Before(endTime) && wait.SleepFor(ctx, drawDuration(r.schedule.random, 200*time.Millisecond, 2*time.Second)) == nil {
+	for time.Now().Before(endTime) && r.schedule.peekKind().runScenario == nil &&
+		wait.SleepFor(ctx, drawDuration(r.schedule.random, 200*time.Millisecond, 2*time.Second)) == nil {
 		if err := r.injectStep(ctx, workload, r.schedule.drawStep()); err != nil {
 			return err
 		}
@@ -207,26 +280,9 @@ func (r *runner) injectStep(parent context.Context, workload *Workload, step []f
 	}
 	var faults errgroup.Group
 	for _, kind := range step {
-		current := &injection{
-			ctx: ctx, testbed: r.testbed, workload: workload, leader: leader,
-			random:  rand.New(rand.NewPCG(r.schedule.random.Uint64(), 0)),
-			isAlone: len(step) == 1 && len(r.testbed.GetCorruptMembers()) == 0,
-			fault:   history.Fault{Kind: kind.name, StartTime: r.session.GetTime()},
-		}
-		current.orderMembers()
-		r.report.FaultCounts[kind.name]++
-		faults.Go(func() error {
-			err := kind.inject(current)
-			current.fault.EndTime = r.session.GetTime()
-			r.session.UpdateHistory(func(h *history.History) {
-				h.Faults = append(h.Faults, current.fault)
-				r.printProgress("%s since %v: %s", kind.name, current.fault.StartTime.Round(time.Millisecond), current.fault.Description)
-			})
-			if err != nil {
-				return fmt.Errorf("fault %s (%s): %w", kind.name, current.fault.Description, err)
-			}
-			return nil
-		})
+		current := r.beginFault(ctx, kind, leader)
+		current.workload, current.isAlone = workload, len(step) == 1 && len(r.testbed.GetCorruptMembers()) == 0
+		faults.Go(func() error { return r.endFault(current, kind.inject(current)) })
 	}
 	if err := faults.Wait(); err != nil {
 		return err
@@ -235,6 +291,30 @@ func (r *runner) injectStep(parent context.Context, workload *Workload, step []f
 	defer cancel()
 	if err := r.testbed.WaitUntilReady(recoveryContext); err != nil {
 		return fmt.Errorf("after fault %s: %w", step[0].name, err)
+	}
+	return nil
+}
+
+func (r *runner) beginFault(ctx context.Context, kind faultKind, leader *localcluster.Member) *injection {
+	current := &injection{
+		ctx: ctx, testbed: r.testbed, leader: leader, random: rand.New(rand.NewPCG(r.schedule.random.Uint64(), 0)),
+		fault: history.Fault{Kind: kind.name, StartTime: r.session.GetTime()},
+	}
+	current.orderMembers()
+	r.report.FaultCounts[kind.name]++
+	return current
+}
+
+// endFault records the fault, and returns err with its description.
+func (r *runner) endFault(current *injection, err error) error {
+	fault := current.fault
+	fault.EndTime = r.session.GetTime()
+	r.session.UpdateHistory(func(h *history.History) {
+		h.Faults = append(h.Faults, fault)
+		r.printProgress("%s since %v: %s", fault.Kind, fault.StartTime.Round(time.Millisecond), fault.Description)
+	})
+	if err != nil {
+		return fmt.Errorf("fault %s (%s): %w", fault.Kind, fault.Description, err)
 	}
 	return nil
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -31,13 +32,46 @@ func TestSeededFaults(t *testing.T) {
 				Seed:    test.seed, ExtraWriterCount: test.extraWriterCount, Duration: 30 * time.Second, RoundDuration: 15 * time.Second, RecoveryTimeout: verifytest.Timeout, Progress: t.Output(),
 			}
 			options.RequiredCounters = verify.GetRequiredCounters(options)
-			report, err := verify.Run(t.Context(), options)
-			require.NoError(t, err)
-			require.NoError(t, report.WriteText(t.Output()))
-			require.True(t, report.IsPassed(), "the files are in %s; repeat with: levee-bench verify --seed %d --members %d --learners %d --extra-writers %d --duration %v --round-duration %v",
-				report.Directory, test.seed, test.memberCount, test.learnerCount, test.extraWriterCount, options.Duration, options.RoundDuration)
+			options.Faults = slices.DeleteFunc(verify.GetFaultNames(), func(name string) bool {
+				return slices.Contains(spaceAndRecoveryFaults, name) || test.learnerCount == 0 && strings.HasSuffix(name, "-learners")
+			})
+			requirePass(t, options)
 		})
 	}
+}
+
+// spaceAndRecoveryFaults would take most of a short run, so each has a run of its own.
+var spaceAndRecoveryFaults = []string{"quota", "restore", "forced-recovery", "grown-cluster", "full-disk", "isolated-backup"}
+
+func TestSpaceAndRecoveryFaults(t *testing.T) {
+	t.Parallel()
+	for _, name := range spaceAndRecoveryFaults {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			if name == "full-disk" {
+				disk, err := testbed.MountDisk(t.TempDir())
+				if err != nil {
+					t.Skip(err)
+				}
+				require.NoError(t, disk.Close())
+			}
+			report := requirePass(t, verify.Options{
+				Cluster: testbed.Options{Command: verifytest.GetServerCommand(t), MemberCount: 3, MemoryBudgetBytes: verifytest.BudgetBytes},
+				Seed:    1, Faults: []string{name}, RequiresEveryFault: true, Duration: time.Millisecond, RoundDuration: time.Second, RecoveryTimeout: verifytest.Timeout, Progress: t.Output(),
+			})
+			require.Equal(t, map[string]int{name: 1}, report.FaultCounts)
+		})
+	}
+}
+
+func requirePass(t *testing.T, options verify.Options) *verify.Report {
+	t.Helper()
+	report, err := verify.Run(t.Context(), options)
+	require.NoError(t, err)
+	require.NoError(t, report.WriteText(t.Output()))
+	require.True(t, report.IsPassed(), "the files are in %s; repeat with: levee-bench verify --seed %d --members %d --learners %d --extra-writers %d --duration %v --round-duration %v --faults %s",
+		report.Directory, options.Seed, options.Cluster.MemberCount, options.Cluster.LearnerCount, options.ExtraWriterCount, options.Duration, options.RoundDuration, strings.Join(options.Faults, ","))
+	return report
 }
 
 func TestRunFailsWithoutRequiredCounter(t *testing.T) {

@@ -187,6 +187,9 @@ func (s *Session) CheckRound() (*history.History, check.Result) {
 }
 
 func (s *Session) readEachMember(ctx context.Context) error {
+	for _, client := range s.GetClients() {
+		client.RecordDivergence(ctx)
+	}
 	if err := s.WaitUntilAvailable(ctx); err != nil {
 		return err
 	}

@@ -26,6 +26,8 @@ const (
 	LeaseLifetime    Promise = "lease-lifetime"
 	Recovery         Promise = "recovery"
 	Convergence      Promise = "convergence"
+	BackupFreshness  Promise = "backup-freshness"
+	UniqueRevisions  Promise = "unique-revisions"
 )
 
 // maxViolationsPerPromise limits the report: one defect usually causes many violations.
@@ -95,7 +97,11 @@ func CheckHistory(recorded *history.History, options Options) Result {
 	c.checkLeases()
 	c.checkErrors()
 	c.checkIncidents()
+	c.checkBackups()
 	c.result.Next = c.beginNextHistory()
+	if recorded.Recovery != nil {
+		c.checkRecovery(recorded.Recovery)
+	}
 	return c.result
 }
 
@@ -107,10 +113,12 @@ func (c *checker) reportViolation(promise Promise, format string, arguments ...a
 
 func (c *checker) checkIncidents() {
 	promises := map[history.IncidentKind]Promise{
-		history.IncidentOutOfMemory: MemoryBudget,
-		history.IncidentExit:        Recovery,
-		history.IncidentUnavailable: Recovery,
-		history.IncidentWatchStuck:  WatchDelivery,
+		history.IncidentOutOfMemory:   MemoryBudget,
+		history.IncidentExit:          Recovery,
+		history.IncidentUnavailable:   Recovery,
+		history.IncidentWatchStuck:    WatchDelivery,
+		history.IncidentDivergence:    Convergence,
+		history.IncidentDiscardedData: Recovery,
 	}
 	for _, incident := range c.history.Incidents {
 		c.reportViolation(promises[incident.Kind], "%s at %v: %s", incident.Kind, incident.Time, incident.Description)

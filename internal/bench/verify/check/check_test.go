@@ -107,7 +107,8 @@ func newValidHistory() *history.History {
 			{Call: newCall(2, 3), Kind: history.LeaseGrant, Lease: 7, TTL: 10 * time.Second},
 			{Call: newCall(9, 10), Kind: history.LeaseRenew, Lease: 7, TTL: 10 * time.Second},
 		},
-		Hashes: []history.Hash{hash, hash},
+		Hashes:  []history.Hash{hash, hash},
+		Backups: []history.Backup{{Call: newCall(9, 10), Revision: 4}, {Call: newFailedCall(13, 14, rpctypes.ErrGRPCNoLeader)}},
 	}
 }
 
@@ -195,6 +196,9 @@ func TestEditedHistoryFails(t *testing.T) {
 		{"false future revision", check.RangeConsistency, "future", func(h *history.History) { h.Reads[4].Error = newError(rpctypes.ErrGRPCFutureRev) }},
 		{"wrong count", check.RangeConsistency, "expected count=3", func(h *history.History) { h.Reads[4].Count = 1 }},
 		{"gap", check.WatchDelivery, "expected event", func(h *history.History) { *getResponses(h) = slices.Delete(*getResponses(h), 1, 2) }},
+		{"gap in a watch of one key", check.WatchDelivery, "precedes the event", func(h *history.History) {
+			h.WatchStreams[0].Watches[0].Keys, *getResponses(h) = history.KeyRange{Start: registerKey}, slices.Delete(*getResponses(h), 1, 3)
+		}},
 		{"duplicate", check.WatchDelivery, "expected event", func(h *history.History) { *getResponses(h) = slices.Insert(*getResponses(h), 1, (*getResponses(h))[1]) }},
 		{"split revision", check.WatchDelivery, "splits revision 3", func(h *history.History) { (*getResponses(h))[2].Events = (*getResponses(h))[2].Events[:1] }},
 		{"early progress", check.WatchDelivery, "precedes the event", func(h *history.History) { (*getResponses(h))[3].HeaderRevision = 4 }},
@@ -216,6 +220,9 @@ func TestEditedHistoryFails(t *testing.T) {
 		{"early expiry", check.LeaseLifetime, "had expired", func(h *history.History) { h.LeaseOperations[1].Call = newCall(11, 12) }},
 		{"no expiry", check.LeaseLifetime, "still exists", func(h *history.History) { h.Revisions = h.Revisions[:4] }},
 		{"no recovery", check.Recovery, "unavailable", func(h *history.History) { h.Incidents = []history.Incident{{Kind: history.IncidentUnavailable}} }},
+		{"write refused for lack of space", check.RetryableErrors, "space exceeded", func(h *history.History) { h.Writes[5].Error = newError(rpctypes.ErrGRPCNoSpace) }},
+		{"data discarded for space", check.Recovery, "discarded", func(h *history.History) { h.Incidents = []history.Incident{{Kind: history.IncidentDiscardedData}} }},
+		{"stale backup", check.BackupFreshness, "revision 4 was visible", func(h *history.History) { h.Backups[0].Revision = 3 }},
 		{"member with other keys", check.Convergence, "keys differ", func(h *history.History) { h.Reads[3].KeyValues[0].ValueHash++ }},
 		{"member with another hash", check.Convergence, "HashKV", func(h *history.History) { h.Hashes[1].Value++ }},
 	} {

@@ -21,6 +21,9 @@ const (
 	Refusals             Counter = "refusals"
 	LeaseRenewals        Counter = "lease renewals"
 	LeaseExpiries        Counter = "lease expiries"
+	Backups              Counter = "backups"
+	RefusedBackups       Counter = "refused backups"
+	UndoneRevisions      Counter = "revisions undone by a recovery"
 )
 
 // Counts holds the value of each counter.

@@ -10,11 +10,18 @@ import (
 	"levee.example/levee/internal/bench/verify/history"
 )
 
+// FillerDirectory follows the key prefix in the keys that are written to exceed a quota.
+// No other write may be refused for lack of space.
+const FillerDirectory = "filler/"
+
 // checkErrors checks that every error is either retryable or a defined answer
 // to its request. In particular, clientv3 repeats a write that the server ends
 // with Canceled or DeadlineExceeded, and may thus apply it twice.
 func (c *checker) checkErrors() {
 	for _, write := range c.history.Writes {
+		if write.Error.Matches(rpctypes.ErrGRPCNoSpace) && strings.HasPrefix(write.Then[0].Keys.Start, c.history.KeyPrefix+FillerDirectory) {
+			continue
+		}
 		c.checkError("write", write.Call, rpctypes.ErrGRPCRequestTooManyRequests, rpctypes.ErrGRPCLeaseNotFound)
 	}
 	// clientv3 does not retry "too many requests", so it is no refusal for a read.

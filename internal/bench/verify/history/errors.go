@@ -27,7 +27,7 @@ func (e *Error) IsCompacted() bool { return e.Matches(rpctypes.ErrGRPCCompacted)
 // HasNoEffect reports whether a write that failed with e must not be applied.
 // After any other error the write may be applied once, at any later time.
 func (e *Error) HasNoEffect() bool {
-	return e.Matches(rpctypes.ErrGRPCRequestTooManyRequests, rpctypes.ErrGRPCNoLeader, rpctypes.ErrGRPCLeaseNotFound)
+	return e.Matches(rpctypes.ErrGRPCRequestTooManyRequests, rpctypes.ErrGRPCNoLeader, rpctypes.ErrGRPCLeaseNotFound, rpctypes.ErrGRPCNoSpace)
 }
 
 // ParseLastDeliveredRevision returns the revision that the text of a watch's

@@ -31,6 +31,9 @@ type History struct {
 	Hashes          []Hash
 	Faults          []Fault
 	Incidents       []Incident
+	Backups         []Backup
+	// Recovery is set if the round ended with a restore or a forced recovery.
+	Recovery *Recovery `json:",omitempty"`
 }
 
 // Call holds what all requests have in common.
@@ -254,6 +257,25 @@ type Hash struct {
 	Value                     uint32
 }
 
+// Backup is a Snapshot call. Revision is that of the saved file.
+type Backup struct {
+	Call
+	Revision int64
+}
+
+// Recovery holds the first answers of a cluster that was founded from a backup, or
+// from the disk of one member. That data dates from some time in the round.
+type Recovery struct {
+	// LowestRevision is a revision that the data must include.
+	LowestRevision int64
+	// FirstRead is a successful read of all keys.
+	FirstRead Read
+	// ResumedWatches and RepeatedReads name revisions that clients saw before the recovery.
+	// Each stream has one watch, and was closed at the first response after its creation.
+	ResumedWatches []WatchStream
+	RepeatedReads  []Read
+}
+
 // Fault is a fault that the test injected.
 type Fault struct {
 	Kind               string
@@ -268,10 +290,12 @@ type IncidentKind string
 
 // The incidents.
 const (
-	IncidentOutOfMemory IncidentKind = "out of memory"
-	IncidentExit        IncidentKind = "unexpected exit"
-	IncidentUnavailable IncidentKind = "unavailable"
-	IncidentWatchStuck  IncidentKind = "watch stuck"
+	IncidentOutOfMemory   IncidentKind = "out of memory"
+	IncidentExit          IncidentKind = "unexpected exit"
+	IncidentUnavailable   IncidentKind = "unavailable"
+	IncidentWatchStuck    IncidentKind = "watch stuck"
+	IncidentDivergence    IncidentKind = "divergence reported"
+	IncidentDiscardedData IncidentKind = "data discarded"
 )
 
 // Incident is a failure that is not a response: a process exit or a timeout.

@@ -45,7 +45,7 @@ type Testbed struct {
 	options Options
 	// membersByIndex maps a member's index to its *localcluster.Member.
 	membersByIndex sync.Map
-	// learners is constant after Start.
+	// learners changes only in Start, StartNewCluster and GrowCluster, which must not run beside a fault.
 	learners []*localcluster.Member
 	monitor  monitor
 }
@@ -94,7 +94,7 @@ func Start(ctx context.Context, options Options) (*Testbed, error) {
 }
 
 func (t *Testbed) addLearners(ctx context.Context) error {
-	for range t.options.LearnerCount {
+	for len(t.learners) < t.options.LearnerCount {
 		learner, err := t.AddMember(ctx, true)
 		if err != nil {
 			return err
@@ -125,8 +125,13 @@ func (t *Testbed) configureMember(member *localcluster.Member) error {
 	if t.options.IsEtcd {
 		return nil
 	}
-	member.ExtraArguments = append(member.ExtraArguments, "--witness-directory="+getWitnessDirectory(member))
+	SetArguments(member)
 	return os.MkdirAll(getWitnessDirectory(member), 0o700)
+}
+
+// SetArguments replaces the flags that the member's next starts add to those of all members.
+func SetArguments(member *localcluster.Member, arguments ...string) {
+	member.ExtraArguments = append([]string{"--witness-directory=" + getWitnessDirectory(member)}, arguments...)
 }
 
 func getWitnessDirectory(member *localcluster.Member) string {

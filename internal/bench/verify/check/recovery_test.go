@@ -1,0 +1,57 @@
+package check_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"levee.example/levee/internal/bench/verify/check"
+	"levee.example/levee/internal/bench/verify/history"
+)
+
+// newRecoveredHistory ends with a correct recovery of revision 3, at revision 100.
+func newRecoveredHistory() *history.History {
+	recorded := newValidHistory()
+	recorded.Recovery = &history.Recovery{
+		LowestRevision: 3,
+		FirstRead:      history.Read{HeaderRevisions: []int64{100}, KeyValues: slices.Clone(recorded.Reads[1].KeyValues)},
+		RepeatedReads:  []history.Read{{Call: newFailedCall(0, 1, rpctypes.ErrGRPCCompacted)}},
+		ResumedWatches: []history.WatchStream{{
+			Watches: []history.Watch{{StartRevision: 7}}, Responses: []history.WatchResponse{{IsCreated: true}, {IsCanceled: true, CompactRevision: 100}},
+		}},
+	}
+	return recorded
+}
+
+func TestNextRoundBeginsWithTheRecoveredKeys(t *testing.T) {
+	recorded := newRecoveredHistory()
+	result := check.CheckHistory(recorded, check.Options{})
+	require.Empty(t, result.Violations)
+	require.EqualValues(t, 3, result.Counts[check.UndoneRevisions])
+	require.EqualValues(t, 100, result.Next.InitialRevision)
+	require.Equal(t, recorded.Recovery.FirstRead.KeyValues, result.Next.InitialState)
+}
+
+func TestEditedRecoveryFails(t *testing.T) {
+	for _, test := range []struct {
+		name    string
+		promise check.Promise
+		text    string
+		edit    func(*history.Recovery)
+	}{
+		{"data that is too old", check.Durability, "not those of any revision", func(r *history.Recovery) { r.LowestRevision = 4 }},
+		{"lost key", check.Durability, "not those of any revision", func(r *history.Recovery) { r.FirstRead.KeyValues = r.FirstRead.KeyValues[:2] }},
+		{"reused revision", check.UniqueRevisions, "serves revision 6", func(r *history.Recovery) { r.FirstRead.HeaderRevisions[0] = 6 }},
+		{"silent watch", check.UniqueRevisions, "did not end as compacted", func(r *history.Recovery) { r.ResumedWatches[0].Responses = r.ResumedWatches[0].Responses[:1] }},
+		{"low compact_revision", check.UniqueRevisions, "did not end as compacted", func(r *history.Recovery) { r.ResumedWatches[0].Responses[1].CompactRevision = 5 }},
+		{"readable old revision", check.UniqueRevisions, "did not fail as compacted", func(r *history.Recovery) { r.RepeatedReads[0].Error = nil }},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			recorded := newRecoveredHistory()
+			test.edit(recorded.Recovery)
+			requireViolation(t, recorded, test.promise, test.text)
+		})
+	}
+}
