@@ -10,7 +10,7 @@ breaks that. etcd then panics or loses acknowledged writes, depending on what it
 
 | Option | Outcome |
 |---|---|
-| Trust the disk, as etcd does | Loses a write that a bare majority holds. It remains as `--trust-disk`, for a missing witness only. |
+| Trust the disk, as etcd does | Loses a write that a bare majority holds. A weaker form remains as `--trust-disk`. |
 | Treat every restart as a possible rollback | Safe, but after three of five processes are killed all five must return. |
 | Vote again after hearing from voters that intersect every majority; a new node ID for a lost disk | Unsafe. Seven schedules broke it on the real library (commit 984d3ef): delayed acknowledgements and votes, old disks that verify each other after a power loss, a stale `Match`, and a vote request that leaves before its fsync. |
 | A witness in tmpfs, a barrier, and a unanimous election | Chosen. A process restart is ordinary Raft. After every machine reboots, every voter must return. |
@@ -75,4 +75,17 @@ and the first item below. The simulation models the handshake and does not run t
 - `--force-new-cluster` draws a new cluster ID, unlike etcd. It commits the member's whole log, which may conflict with a former peer's.
 - A restored log keeps the old cluster's entries, because values live in them. A new member must not replay their membership changes, so
   entries up to `baseIndex` are never replicated.
-- `--trust-disk` is off by default, because with it the first table's first row applies. It never trusts a log that was not verified once.
+- `--trust-disk` is off by default, because with it the first table's first row applies. It never trusts a damaged member.
+
+## Three more faults in the rules
+
+An audit of commit 9b7248b found these with scripted scenarios. [second-cluster.md](second-cluster.md) has the others.
+
+| Fault | Cause | Fix |
+|---|---|---|
+| `--trust-disk` lost a write although every voter returned, the last one election timeout late | The flag made a member Verified at its start, so the first majority elected a leader. | The member stays Recovering, and counts as trusted after its own 60 s. Timing only the candidate would not do: it may have waited for an hour when the other two boot a second apart. The election is unanimous among all present voters, so a newer log wins even on a member without the flag. |
+| Members that returned to former hosts were a "damaged majority" | Any witness with another token meant an old disk. | A higher counter on the disk shows that the witness is the old one. That alone fails for a disk that was emptied and refilled elsewhere, whose counter restarted. So a new token raises the counter in proportion to the commit index. A wrong verdict costs little: the member is Recovering either way. |
+| Three of five voters, wiped in sequence, dropped a write | One received entry ended the damage of an empty log. | The identity records the empty log, and the damage lasts until the log has a token. |
+
+The last fix also covers the scenario of "no campaign in an obsolete configuration". That check remains, but no scenario needs it alone any more.
+Counting every voter with an empty log as damaged, once any member has a cluster ID, brought back the stuck founders above in 2 of 1,000 schedules. It is done only in restored clusters.

@@ -53,7 +53,7 @@ func (n *Node) claimWitness(id NodeID) error {
 // checkOwnership refuses the data directory of another member, whose node ID would then run twice.
 func (n *Node) checkOwnership(identity protocol.Identity) error {
 	owner, isMember := identity.Known.GetMember(identity.NodeID)
-	if isMember && len(identity.Known.Members) > 1 && !n.options.ForceNewCluster &&
+	if isMember && len(identity.Known.Members) > 1 && !identity.ShouldForceCluster(n.config) &&
 		owner.Name != n.options.Name && !owner.HasAnyPeerURL(n.options.AdvertisePeerURLs) {
 		return fmt.Errorf("the data directory belongs to member %s of cluster %x, not to %q with the peer URLs %q: "+
 			"use the right --data-dir, or empty it to rejoin",
@@ -77,7 +77,10 @@ func (n *Node) startBootstrap(mayFoundCluster bool) error {
 	if err != nil {
 		return err
 	}
-	bootstrap := protocol.Bootstrap{Initial: initial, PeerURLs: n.options.AdvertisePeerURLs, IsNew: mayFoundCluster, HasForceFlag: n.options.ForceNewCluster}
+	bootstrap := protocol.Bootstrap{
+		Initial: initial, PeerURLs: n.options.AdvertisePeerURLs, IsNew: mayFoundCluster, HasForceFlag: n.options.ForceNewCluster,
+		WitnessPath: filepath.Join(n.options.WitnessDirectory, n.witnessName),
+	}
 	if bootstrap.LeftoverWitness, err = n.storage.Witness.Read(); err != nil {
 		return err
 	}

@@ -91,3 +91,15 @@ func TestForceNewClusterHasNoEffectUnderALeader(t *testing.T) {
 	c.requireConverged(1)
 	require.Contains(t, followers[0].output.String(), "stop all members first")
 }
+
+func TestForceNewClusterHasNoEffectAfterARestore(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t)
+	c.configure = func(o *Options) { o.ForceNewCluster = true }
+	c.restoreDisks(c.newMember(), c.newMember())
+	for range 2 {
+		c.startMembers(c.members...)
+		require.Len(t, c.members[0].GetMembers(), 2)
+		c.killMembers(c.members...)
+	}
+}

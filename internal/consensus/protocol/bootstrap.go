@@ -77,10 +77,11 @@ type Bootstrap struct {
 	PeerURLs []string
 	// IsNew is true if the flags allow founding a cluster.
 	IsNew bool
-	// HasForceFlag is true if --force-new-cluster is set. It has no effect, because there is no data to keep.
+	// HasForceFlag is true if --force-new-cluster is set. It does not keep the member from joining its cluster.
 	HasForceFlag bool
 	// LeftoverWitness is the witness of a former data directory, or nil.
 	LeftoverWitness *witness.Record
+	WitnessPath     string
 }
 
 // ChooseIdentity returns the identity, or else the reason to wait. descriptions
@@ -128,8 +129,8 @@ func (b Bootstrap) ChooseIdentity(descriptions map[NodeID]Description, isFinal b
 		return nil, waitingForCallers, nil
 	case hadMoreVoters:
 		return nil, "", fmt.Errorf("the data directory is empty, but this member last ran in a cluster of %d voters and --initial-cluster lists %d: "+
-			"list the current members in --initial-cluster to rejoin, or delete its file in --witness-directory to found an empty cluster",
-			b.LeftoverWitness.VoterCount, len(b.Initial.Members))
+			"list the current members in --initial-cluster to rejoin, or delete the witness %q to found an empty cluster",
+			b.LeftoverWitness.VoterCount, len(b.Initial.Members), b.WitnessPath)
 	}
 	return &Identity{NodeID: self.ID, Known: b.Initial, HadForceFlag: b.HasForceFlag}, "", nil
 }

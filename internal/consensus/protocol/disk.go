@@ -157,7 +157,7 @@ func OpenDisk(config *Config, storage Storage, identity Identity) (*Disk, error)
 		return nil, err
 	}
 	if d.identity.IsRestored {
-		d.identity.IsRestored = false
+		d.identity.IsRestored, d.identity.HadForceFlag = false, config.ForceNewCluster
 		if err := StoreNewIdentity(storage, d.identity); err != nil {
 			return nil, err
 		}
@@ -232,9 +232,9 @@ func (d *Disk) checkWitness(config *Config) error {
 
 const forceFlagAdvice = "--force-new-cluster takes effect only if the previous start did not have it"
 
-// ShouldForceCluster reports whether --force-new-cluster takes effect at this start.
+// ShouldForceCluster reports whether --force-new-cluster takes effect at this start. A restore has chosen its own members.
 func (i Identity) ShouldForceCluster(config *Config) bool {
-	return config.ForceNewCluster && !i.HadForceFlag && i.Known.ClusterID != 0
+	return config.ForceNewCluster && !i.HadForceFlag && !i.IsRestored && i.Known.ClusterID != 0
 }
 
 // forceNewCluster commits the whole log and one more entry, which leaves only this member.

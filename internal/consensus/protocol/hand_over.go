@@ -76,8 +76,10 @@ func (c *Core) chooseFasterSuccessor() NodeID {
 	if ownTicks <= c.ElectionTicks {
 		return 0
 	}
-	return c.chooseSuccessorAmong(func(process *followerProcess) bool {
-		return process.quorumRoundTripTicks > 0 && 2*process.quorumRoundTripTicks < ownTicks
+	return c.chooseSuccessorAmong(func(follower *followerState) bool {
+		// A voter with less disk space would hand leadership back.
+		ticks := follower.process.quorumRoundTripTicks
+		return ticks > 0 && 2*ticks < ownTicks && follower.diskSpace.space <= c.diskSpace
 	})
 }
 

@@ -227,16 +227,16 @@ func (c *Core) TransferLeadership(transferee NodeID) (NodeID, error) {
 
 // chooseSuccessor returns the other verified, responsive voter that has applied the most, or zero.
 func (c *Core) chooseSuccessor() NodeID {
-	return c.chooseSuccessorAmong(func(*followerProcess) bool { return true })
+	return c.chooseSuccessorAmong(func(*followerState) bool { return true })
 }
 
-func (c *Core) chooseSuccessorAmong(isEligible func(*followerProcess) bool) (successor NodeID) {
+func (c *Core) chooseSuccessorAmong(isEligible func(*followerState) bool) (successor NodeID) {
 	var highestIndex uint64
 	for _, id := range c.cluster.GetVoterIDs() {
 		progress, _ := c.getProgress(id)
 		// The sum prefers a member that has both stored and applied the most.
 		index := progress.Match + c.leading.getFollower(id).process.appliedIndex
-		if id != c.id && c.isVerifiedAndResponsive(id) && isEligible(&c.leading.getFollower(id).process) && index > highestIndex {
+		if id != c.id && c.isVerifiedAndResponsive(id) && isEligible(c.leading.getFollower(id)) && index > highestIndex {
 			successor, highestIndex = id, index
 		}
 	}
