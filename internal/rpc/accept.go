@@ -20,9 +20,11 @@ import (
 )
 
 const (
-	// The heap, stack and kernel memory of an idle connection.
-	plaintextConnectionBytes = 26 << 10
-	tlsConnectionBytes       = 64 << 10
+	// connectionBytes is the heap, stack and kernel memory of an idle connection. TLS adds
+	// tlsBytes, and retainedTLSBytes unless socketio.CanReleaseTLSMemory.
+	connectionBytes  = 26 << 10
+	tlsBytes         = 6 << 10
+	retainedTLSBytes = 32 << 10
 
 	handshakeTimeout    = 10 * time.Second
 	acceptRetryInterval = 100 * time.Millisecond
@@ -76,9 +78,11 @@ func (s *Server) admitConnection(socket *net.TCPConn, endpoint *Endpoint) {
 		_ = socket.Close()
 		return
 	}
-	clientID, sizeBytes := budget.ClientID(s.lastClientID.Add(1)), plaintextConnectionBytes+s.prepaidBytes
+	clientID, sizeBytes := budget.ClientID(s.lastClientID.Add(1)), connectionBytes+s.prepaidBytes
 	if endpoint.TLSConfig != nil {
-		sizeBytes = tlsConnectionBytes + s.prepaidBytes
+		if sizeBytes += tlsBytes; !socketio.CanReleaseTLSMemory() {
+			sizeBytes += retainedTLSBytes
+		}
 	}
 	var reservation *budget.Reservation
 	if endpoint.ServesGRPC {
@@ -238,6 +242,7 @@ func (s *Server) dispatchConnection(connection *connection) error {
 		if err := secure.HandshakeContext(context.WithValue(ctx, connectionKey{}, connection)); err != nil {
 			return err
 		}
+		secure.ReleaseMemory(connection.rawSocket)
 	}
 	prefix := make([]byte, len(http2Prefix))
 	if _, err := io.ReadFull(connection, prefix); err != nil {

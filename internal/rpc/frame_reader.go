@@ -1,17 +1,13 @@
 package rpc
 
 import (
-	"errors"
-	"io"
-	"syscall"
-
 	"golang.org/x/net/http2"
 
 	"levee.example/levee/internal/socketio"
 )
 
 const (
-	readBufferBytes = 32 << 10
+	readBufferBytes = socketio.PooledBufferBytes
 	// maxPendingRefusalCount limits a connection's refused streams, which no pool covers.
 	maxPendingRefusalCount = 4
 	// ignoredStreamID is even, so no client can open it, and grpc-go discards its data.
@@ -27,9 +23,9 @@ const (
 type frameReader struct {
 	*connection
 	output frameWriter
-	// unread is the rest of buffer, which is nil while the client is idle.
-	buffer *[readBufferBytes]byte
-	unread []byte
+	// socketReader is nil with TLS, which does its own buffering. unread is the rest of its last result.
+	socketReader *socketio.PooledReader
+	unread       []byte
 	// header is the current frame's, and unreadHeader the part that grpc-go still lacks.
 	header       frameHeader
 	unreadHeader []byte
@@ -39,59 +35,30 @@ type frameReader struct {
 	payloadBytes int
 	// paddedStreamID is not zero before the payload of a padded DATA frame.
 	paddedStreamID uint32
-
-	// readSocket is nil with TLS, which has its own buffer. It is bound once, and
-	// returns its error in readError, so that a read does not allocate.
-	readSocket func(descriptor uintptr) (isDone bool)
-	readError  error
 }
 
 func newFrameReader(connection *connection) *frameReader {
 	r := &frameReader{connection: connection, output: frameWriter{connection: connection}, payloadBytes: len(http2.ClientPreface)}
 	if connection.Conn == connection.socket {
-		r.readSocket = func(descriptor uintptr) bool {
-			r.buffer = r.server.readBuffers.Get().(*[readBufferBytes]byte)
-			var count int
-			if count, r.readError = socketio.Read(descriptor, r.buffer[:]); count > 0 {
-				r.unread = r.buffer[:count]
-				return true
-			}
-			r.releaseBuffer()
-			if r.readError == nil {
-				r.readError = io.EOF
-			}
-			return !errors.Is(r.readError, syscall.EAGAIN)
-		}
+		r.socketReader = socketio.NewPooledReader(connection.rawSocket)
 	}
 	return r
 }
 
-func (r *frameReader) releaseBuffer() {
-	r.server.readBuffers.Put(r.buffer)
-	r.buffer, r.unread = nil, nil
-}
-
-// readBuffered takes a buffer only while the socket has data, which halves the memory of an idle connection.
-func (r *frameReader) readBuffered(destination []byte) (int, error) {
-	if r.readSocket == nil || len(r.prefix) > 0 {
+func (r *frameReader) readBuffered(destination []byte) (_ int, err error) {
+	if r.socketReader == nil || len(r.prefix) > 0 {
 		return r.connection.Read(destination)
 	}
-	if r.buffer == nil {
+	if len(r.unread) == 0 {
+		// An empty slice would keep its buffer alive.
+		r.unread = nil
 		r.isReading.Store(true)
-		err := r.rawSocket.Read(r.readSocket)
+		r.unread, err = r.socketReader.ReadNext()
 		r.isReading.Store(false)
-		if err != nil {
-			return 0, err
-		}
-		if r.readError != nil {
-			return 0, r.readError
-		}
 	}
 	count := copy(destination, r.unread)
-	if r.unread = r.unread[count:]; len(r.unread) == 0 {
-		r.releaseBuffer()
-	}
-	return count, nil
+	r.unread = r.unread[count:]
+	return count, err
 }
 
 func (r *frameReader) Read(destination []byte) (int, error) {

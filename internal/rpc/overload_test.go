@@ -154,7 +154,7 @@ func TestStreamThatExpiresBeforeItsHandlerIsReleased(t *testing.T) {
 func TestUnusedConnectionsAreClosedForNewOnes(t *testing.T) {
 	server := startServer(t, echoMessage)
 	pool := server.plan.Connections
-	most, _ := pool.TryReserve(0, pool.GetLimitBytes()-plaintextConnectionBytes)
+	most, _ := pool.TryReserve(0, pool.GetLimitBytes()-connectionBytes)
 	defer most.Release()
 	server.dialRaw(t)
 	waitUntil(t, func() bool { return pool.GetUsedBytes() == pool.GetLimitBytes() })
@@ -169,7 +169,7 @@ func TestSilentConnectionsDoNotExcludeProbes(t *testing.T) {
 	server := startServer(t, echoMessage)
 	everything, _ := server.plan.Connections.TryReserve(0, server.plan.Connections.GetLimitBytes())
 	defer everything.Release()
-	for range 2 * server.plan.ProbeConnections.GetLimitBytes() / plaintextConnectionBytes {
+	for range 2 * server.plan.ProbeConnections.GetLimitBytes() / connectionBytes {
 		_, err := io.WriteString(server.dialTCP(t), "G")
 		require.NoError(t, err)
 	}

@@ -145,7 +145,7 @@ func TestLargeMessageIsWrittenInBoundedPieces(t *testing.T) {
 	var reusableCount, peakQueuedBytes atomic.Int64
 	server := startServer(t, func(stream *Stream) error {
 		return writeValue(stream, bytes.Repeat([]byte{9}, pieceBytes), pieceCount, func(isReusable bool) {
-			peakQueuedBytes.Store(max(peakQueuedBytes.Load(), stream.GetQueuedBytes()))
+			peakQueuedBytes.Store(max(peakQueuedBytes.Load(), stream.getQueuedBytes()))
 			if isReusable {
 				reusableCount.Add(1)
 			}
@@ -175,7 +175,7 @@ func TestInterruptDeliversWrittenMessagesAndThenTheStatus(t *testing.T) {
 	})
 	clientStream := openStream(t.Context(), t, server.dial(t))
 	serverStream := <-streams
-	waitUntil(t, func() bool { return serverStream.GetQueuedBytes() > 64<<10 })
+	waitUntil(t, func() bool { return serverStream.getQueuedBytes() > 64<<10 })
 	serverStream.Interrupt()
 	for range <-writtenCounts {
 		require.NoError(t, clientStream.RecvMsg(&wrapperspb.BytesValue{}))

@@ -111,7 +111,7 @@ func (s *Stream) Send(message proto.Message) error {
 // It has no timeout: a client waits for its own reading, and the stall rule ends those that
 // keep it waiting. The reservation is nil if the stream's own charge covers the piece.
 func (s *Stream) ReservePiece(sizeBytes int64) (*budget.Reservation, error) {
-	queuedBytes := s.GetQueuedBytes()
+	queuedBytes := s.getQueuedBytes()
 	if queuedBytes == 0 && sizeBytes <= maxUnreservedBytes {
 		return nil, nil
 	}
@@ -125,7 +125,7 @@ func (s *Stream) ReservePiece(sizeBytes int64) (*budget.Reservation, error) {
 
 // TryReservePiece reports false where ReservePiece would wait.
 func (s *Stream) TryReservePiece(sizeBytes int64) (*budget.Reservation, bool) {
-	switch queuedBytes := s.GetQueuedBytes(); {
+	switch queuedBytes := s.getQueuedBytes(); {
 	case queuedBytes == 0 && sizeBytes <= maxUnreservedBytes:
 		return nil, true
 	case queuedBytes > maxQueuedBytes:
@@ -143,11 +143,6 @@ func (s *Stream) BeginMessage(sizeBytes int) {
 	}
 	s.sendHeader = binary.BigEndian.AppendUint32(make([]byte, 1, messageHeaderBytes), uint32(sizeBytes))
 	s.unwrittenBytes = sizeBytes
-}
-
-// Write is WritePiece without a reservation.
-func (s *Stream) Write(buffers [][]byte, recycle func(isReusable bool)) error {
-	return s.WritePiece(buffers, nil, recycle)
 }
 
 // WritePiece gives the next bytes of the current message to the transport, without
@@ -227,15 +222,15 @@ func (s *Stream) enqueueMarker(marker *piece) bool {
 	return !s.connection.isClosed
 }
 
-// GetQueuedBytes returns the total size of the pieces that are not yet released.
-func (s *Stream) GetQueuedBytes() int64 {
+// getQueuedBytes returns the total size of the pieces that are not yet released.
+func (s *Stream) getQueuedBytes() int64 {
 	s.connection.mutex.Lock()
 	defer s.connection.mutex.Unlock()
 	return s.queuedBytes
 }
 
 // IsWritable reports whether the transport has taken enough of the earlier pieces for the next one.
-func (s *Stream) IsWritable() bool { return s.GetQueuedBytes() <= maxQueuedBytes }
+func (s *Stream) IsWritable() bool { return s.getQueuedBytes() <= maxQueuedBytes }
 
 // NotifyWritable calls notify once, on any goroutine, as soon as the stream is
 // writable. The end of its connection makes it so. notify must not block.
@@ -272,9 +267,6 @@ func (s *Stream) WaitWritable(ctx context.Context) error {
 		}
 	}
 }
-
-// WaitQueuedAtMost is WaitWritable.
-func (s *Stream) WaitQueuedAtMost(ctx context.Context, _ int64) error { return s.WaitWritable(ctx) }
 
 // transportWrite caches the transport's Write method. It can be called only by
 // reflection, because the type of its last parameter is internal to grpc-go.

@@ -100,7 +100,6 @@ type Server struct {
 	prepaidBytes     int64
 	preemptionQueues map[*budget.Pool]*preemptionQueue
 	sweepCount       atomic.Int64
-	readBuffers      sync.Pool
 	batchPools       batchPools
 	batchingCount    atomic.Int64
 	// hasRefusedConnection makes the next sweep close idle connections.
@@ -149,7 +148,6 @@ func NewServer(options Options, methods []Method) *Server {
 	}
 	server.ctx, server.cancel = context.WithCancel(context.Background())
 	server.handshakes, server.refusedReaders = newYieldQueue(), newYieldQueue()
-	server.readBuffers.New = func() any { return new([readBufferBytes]byte) }
 	server.grpcServer = grpc.NewServer(
 		grpc.InTapHandle(server.admitStream),
 		// frameReader does the buffering.

@@ -151,7 +151,7 @@ func (s *Stream) finishHandler(err error) (hasStatus bool, _ error) {
 		err = s.mapResult(err)
 	}
 	if s.isInsideMessage && s.transportContext.Err() == nil {
-		s.CloseConnection()
+		s.connection.resetConnection()
 	}
 	s.connection.mutex.Lock()
 	if s.memory.isPreempted && err != nil {
@@ -215,6 +215,3 @@ func (s *Stream) InterruptAfter(lifetime context.Context, getError func() error)
 		return getError()
 	}
 }
-
-// CloseConnection resets the connection, which ends all of its streams without a status.
-func (s *Stream) CloseConnection() { s.connection.resetConnection() }

@@ -9,7 +9,7 @@ import (
 // TestFixedChargesMatchMeasuredMemory in test/regression compares these sizes with a member's heap and stacks.
 const (
 	// streamBytes is the heap of an open stream, with coveredMetadataBytes.
-	streamBytes          = 4 << 10
+	streamBytes          = 5 << 10
 	coveredMetadataBytes = 1 << 10
 	// metadataValueBytes is the memory of one metadata value, apart from its text.
 	metadataValueBytes = 96

@@ -28,8 +28,12 @@ type recordSocket struct {
 
 func (s *recordSocket) Read(buffer []byte) (int, error) {
 	count, err := s.reader.Read(buffer)
-	s.readStartOffset, s.readEndOffset = s.readEndOffset, s.readEndOffset+int64(count)
+	s.recordRead(count)
 	return count, err
+}
+
+func (s *recordSocket) recordRead(sizeBytes int) {
+	s.readStartOffset, s.readEndOffset = s.readEndOffset, s.readEndOffset+int64(sizeBytes)
 }
 
 func (s *recordSocket) Write(record []byte) (int, error) {
@@ -66,6 +70,9 @@ type TLSConn struct {
 	batchBytes int
 	// writeMutex is held during Write.
 	writeMutex sync.Mutex
+	// The next two fields are set by ReleaseMemory.
+	memory       tlsMemory
+	pooledReader *PooledReader
 }
 
 // NewTLSServer is tls.Server, with a writer for socket. During a Write, the connection holds the records of up to batchBytes.

@@ -1,6 +1,7 @@
 package socketio_test
 
 import (
+	"bytes"
 	"crypto/tls"
 	"io"
 	"math/rand/v2"
@@ -58,4 +59,45 @@ func TestTLSWriteBatchesRecordsInOrder(t *testing.T) {
 	require.EqualValues(t, 1+7, counter.writeCount.Load())
 	_, err = server.Write(expected)
 	require.ErrorIs(t, err, io.ErrClosedPipe)
+}
+
+func TestReleasedTLSConnectionReadsEverythingWithoutCertificates(t *testing.T) {
+	require.True(t, socketio.CanReleaseTLSMemory(), "the fields of tls.Conn have changed")
+	files := membertest.NewAuthority(t).Issue("member")
+	serverConfig, err := files.ServerConfig()
+	require.NoError(t, err)
+	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	require.NoError(t, err)
+	defer func() { _ = listener.Close() }()
+	expected := make([]byte, 4<<20)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(expected)
+	for _, version := range []uint16{tls.VersionTLS12, tls.VersionTLS13} {
+		clientConfig, err := files.ClientConfig()
+		require.NoError(t, err)
+		clientConfig.MaxVersion = version
+		go func() {
+			// An error leaves the server's input incomplete.
+			client, err := tls.Dial("tcp", listener.Addr().String(), clientConfig)
+			for unsent, random := expected, rand.New(rand.NewPCG(1, 2)); err == nil; {
+				var count int
+				count, err = client.Write(unsent[:min(len(unsent), 1+random.IntN(1<<random.IntN(18)))])
+				if unsent = unsent[count:]; len(unsent) == 0 {
+					_ = client.Close()
+				}
+			}
+		}()
+		socket, err := listener.AcceptTCP()
+		require.NoError(t, err)
+		rawSocket, err := socket.SyscallConn()
+		require.NoError(t, err)
+		server := socketio.NewTLSServer(socket, socketio.NewWriter(rawSocket), serverConfig, 64<<10)
+		require.NoError(t, server.Handshake())
+		require.NotEmpty(t, server.ConnectionState().PeerCertificates)
+		server.ReleaseMemory(rawSocket)
+		require.Empty(t, server.ConnectionState().PeerCertificates)
+		actual, err := io.ReadAll(server)
+		require.NoError(t, err)
+		require.True(t, bytes.Equal(expected, actual))
+		require.NoError(t, socket.Close())
+	}
 }

@@ -1,0 +1,76 @@
+package socketio
+
+import (
+	"bytes"
+	"crypto/tls"
+	"crypto/x509"
+	"reflect"
+	"sync"
+	"syscall"
+)
+
+// tlsMemory points to the unexported fields in which a tls.Conn keeps, for its whole life, the largest
+// record that it has received and its peer's certificates. That is over half of its heap, and
+// crypto/tls has no call that frees it. journal/idle-clients.md has the measurements.
+type tlsMemory struct {
+	// input reads the decrypted part of rawInput.
+	rawInput, handshakeInput *bytes.Buffer
+	input                    *bytes.Reader
+	peerCertificates         *[]*x509.Certificate
+	verifiedChains           *[][]*x509.Certificate
+}
+
+// findField returns false unless the connection has a field with that name and type.
+func findField[Field any](connection *tls.Conn, name string, pointer **Field) bool {
+	field := reflect.ValueOf(connection).Elem().FieldByName(name)
+	if !field.IsValid() || field.Type() != reflect.TypeFor[Field]() {
+		return false
+	}
+	*pointer = (*Field)(field.Addr().UnsafePointer())
+	return true
+}
+
+func findTLSMemory(connection *tls.Conn) (memory tlsMemory, isFound bool) {
+	isFound = findField(connection, "rawInput", &memory.rawInput) && findField(connection, "hand", &memory.handshakeInput) &&
+		findField(connection, "input", &memory.input) && findField(connection, "peerCertificates", &memory.peerCertificates) &&
+		findField(connection, "verifiedChains", &memory.verifiedChains)
+	return memory, isFound
+}
+
+// CanReleaseTLSMemory reports whether ReleaseMemory has an effect with this version of Go.
+var CanReleaseTLSMemory = sync.OnceValue(func() bool {
+	_, isFound := findTLSMemory(new(tls.Conn))
+	return isFound
+})
+
+// ReleaseMemory drops the peer's certificates, and makes later reads of socket hold no buffer
+// while they wait. The reading goroutine calls it after the handshake, before any other uses the connection.
+func (c *TLSConn) ReleaseMemory(socket syscall.RawConn) {
+	memory, isFound := findTLSMemory(c.Conn)
+	if !isFound {
+		return
+	}
+	*memory.peerCertificates, *memory.verifiedChains = nil, nil
+	*memory.handshakeInput = *bytes.NewBuffer(append([]byte(nil), memory.handshakeInput.Bytes()...))
+	c.memory, c.pooledReader = memory, NewPooledReader(socket)
+}
+
+// Read is for one goroutine at a time.
+func (c *TLSConn) Read(buffer []byte) (int, error) {
+	if memory := &c.memory; c.pooledReader != nil && memory.input.Len() == 0 && memory.rawInput.Len() == 0 {
+		memory.input.Reset(nil)
+		*memory.rawInput = bytes.Buffer{}
+		records, err := c.pooledReader.ReadNext()
+		if err != nil {
+			return 0, err
+		}
+		c.socket.recordRead(len(records))
+		*memory.rawInput = *bytes.NewBuffer(records)
+	}
+	count, err := c.Conn.Read(buffer)
+	if err != nil {
+		// crypto/tls repeats the error without reading.
+		c.pooledReader = nil
+	}
+	return count, err
+}
