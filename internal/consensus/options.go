@@ -56,6 +56,8 @@ type Options struct {
 	// PeerListeners are plain listeners, which the Node closes. All serve TLS if PeerServerTLS is set.
 	PeerListeners []net.Listener
 	PeerServerTLS *tls.Config
+	// MaxPeerHandshakeCount is peer.Options.MaxHandshakeCount.
+	MaxPeerHandshakeCount int
 	// GetPeerClientTLS is called for each dial of an https URL.
 	GetPeerClientTLS func() (*tls.Config, error)
 

@@ -74,7 +74,7 @@ func (m *Member) openGeneration(generation datadir.Generation) (err error) {
 	m.storage.log, err = raftlog.Open(raftlog.Options{
 		FS: disk.WrapFS(cmp.Or(m.settings.LogFileSystem, vfs.Default)), Directory: generation.LogPath,
 		SegmentSizeBytes: cmp.Or(int64(m.settings.LogSegmentBytes), min(raftlog.DefaultSegmentSizeBytes, disk.GetMaxStepBytes())),
-		CacheSizeBytes:   m.plan.LogCacheBytes, Logger: m.logger, Registerer: m.registry,
+		CacheSizeBytes:   m.plan.LogCacheBytes, MaxOpenFileCount: m.plan.Descriptors.LogFileCount, Logger: m.logger, Registerer: m.registry,
 	})
 	if err != nil {
 		return fmt.Errorf("open the log in %s: %w", generation.LogPath, err)
@@ -82,7 +82,8 @@ func (m *Member) openGeneration(generation datadir.Generation) (err error) {
 	m.stopSteps = append(m.stopSteps, m.storage.log.Close)
 	m.storage.store, err = mvcc.Open(mvcc.Options{
 		IndexBytes: m.plan.IndexBytes, IndexCache: m.plan.IndexCache, ValueStoreBytes: m.plan.ValueStoreBytes, CopyDelay: m.settings.ValueCopyDelay,
-		FS: disk.WrapFS(vfs.Default), Directory: generation.StorePath, Log: m.storage.log, GetWorkingSpaceBytes: disk.GetWorkingSpaceBytes,
+		MaxIndexFileCount: m.plan.Descriptors.IndexFileCount,
+		FS:                disk.WrapFS(vfs.Default), Directory: generation.StorePath, Log: m.storage.log, GetWorkingSpaceBytes: disk.GetWorkingSpaceBytes,
 		Pacer: m.pacer, OnFatalError: m.fail, Logger: m.logger, Registerer: m.registry,
 	})
 	if err != nil {

@@ -44,7 +44,7 @@ func (e *engine) newIndexOptions() *pebble.Options {
 		L0StopWritesThreshold:       level0StallDepth,
 		LBaseMaxBytes:               2 * memtableBytes,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, 2 },
-		MaxOpenFiles:                4000,
+		MaxOpenFiles:                options.MaxIndexFileCount,
 		MaxManifestFileSize:         4 << 20,
 		Logger:                      pebbleLogger{options},
 		EventListener: &pebble.EventListener{

@@ -46,6 +46,8 @@ type Options struct {
 	// to the value store. A version that is superseded within the same interval is never copied.
 	// It also bounds the log that a restart replays.
 	CopyDelay time.Duration
+	// MaxIndexFileCount limits the index files that stay open. Zero means Pebble's default.
+	MaxIndexFileCount int
 	// PinTimeout is the time after which a Pin that was not renewed expires.
 	PinTimeout time.Duration
 	Pacer      *budget.Pacer

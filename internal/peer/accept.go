@@ -2,6 +2,7 @@ package peer
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/binary"
@@ -57,7 +58,7 @@ func (t *Transport) acceptConnections(listener net.Listener) {
 func (t *Transport) addHandshake(connection net.Conn) (remove func()) {
 	t.handshakeMutex.Lock()
 	defer t.handshakeMutex.Unlock()
-	if t.handshakes.Len() == maxHandshakeCount {
+	if t.handshakes.Len() == cmp.Or(t.options.MaxHandshakeCount, defaultMaxHandshakeCount) {
 		closeConnection(t.handshakes.Remove(t.handshakes.Front()).(net.Conn))
 	}
 	element := t.handshakes.PushBack(connection)

@@ -81,6 +81,8 @@ type Options struct {
 	// Listeners are closed by Close. All of them serve TLS if ServerTLS is set.
 	Listeners []net.Listener
 	ServerTLS *tls.Config
+	// MaxHandshakeCount limits the accepted connections that have not identified themselves. Zero means the default.
+	MaxHandshakeCount int
 	// GetClientTLS is called for each dial of an https URL. Nil means the system's roots.
 	GetClientTLS func() (*tls.Config, error)
 	// AdvertiseURLs lets a peer whose member list is out of date connect back.
@@ -119,8 +121,8 @@ type Transport struct {
 }
 
 const (
-	maxHandshakeCount = 256
-	maxRemoteCount    = 256
+	defaultMaxHandshakeCount = 256
+	maxRemoteCount           = 256
 )
 
 // New returns a transport. It accepts connections after Serve is called.

@@ -283,7 +283,7 @@ func FuzzReadConnection(f *testing.F) {
 func TestSilentConnectionsGiveWayToMembers(t *testing.T) {
 	receiver := startPeer(t, 2, func(options *Options) { options.Timeout = time.Hour })
 	var silent []net.Conn
-	for range maxHandshakeCount {
+	for range defaultMaxHandshakeCount {
 		connection, err := net.Dial("tcp", receiver.address)
 		require.NoError(t, err)
 		t.Cleanup(func() { closeConnection(connection) })

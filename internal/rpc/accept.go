@@ -1,11 +1,8 @@
 package rpc
 
 import (
-	"context"
 	"crypto/tls"
 	"errors"
-	"fmt"
-	"io"
 	"net"
 	"net/http"
 	"slices"
@@ -103,7 +100,7 @@ func (s *Server) admitConnection(socket *net.TCPConn, endpoint *Endpoint) {
 	}
 	connection.writer = connection.socketWriter
 	if endpoint.TLSConfig != nil {
-		connection.Conn = socketio.NewTLSServer(socket, connection.socketWriter, endpoint.TLSConfig, s.options.Plan.SocketBufferBytes)
+		connection.Conn = socketio.NewTLSServer(socket, recordWriter{connection}, endpoint.TLSConfig, s.options.Plan.SocketBufferBytes)
 		connection.writer = connection.Conn
 	}
 	s.addConnection(connection)
@@ -193,70 +190,4 @@ func (s *Server) reserveProbeConnection(clientID budget.ClientID, sizeBytes int6
 		})
 		candidates[max(0, silentIndex)].resetConnection()
 	}
-}
-
-// addHandshakeAdmission makes a gRPC client, which offers only "h2", pass admitGRPC before any cryptography is done for it.
-func addHandshakeAdmission(config *tls.Config) *tls.Config {
-	if config == nil {
-		return nil
-	}
-	result := config.Clone()
-	result.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-		if slices.Contains(hello.SupportedProtos, "h2") && !slices.Contains(hello.SupportedProtos, "http/1.1") {
-			if err := hello.Context().Value(connectionKey{}).(*connection).admitGRPC(hello.Context()); err != nil {
-				return nil, err
-			}
-		}
-		if config.GetConfigForClient == nil {
-			return config, nil
-		}
-		return config.GetConfigForClient(hello)
-	}
-	return result
-}
-
-type connectionKey struct{}
-
-// admitGRPC waits until the server is ready for a gRPC connection, and has processor time to spare.
-func (c *connection) admitGRPC(ctx context.Context) error {
-	if c.isOnReserve {
-		return budget.ErrExhausted
-	}
-	if ready := c.server.options.GRPCReady; ready != nil {
-		select {
-		case <-ready:
-		case <-ctx.Done():
-			return fmt.Errorf("the server is not ready for gRPC: %w", ctx.Err())
-		}
-	}
-	c.yieldReader(ctx, c.server.handshakes, 0)
-	return ctx.Err()
-}
-
-// dispatchConnection reads the first bytes, and passes the connection to the gRPC or HTTP server.
-func (s *Server) dispatchConnection(connection *connection) error {
-	ctx, cancel := context.WithTimeout(s.ctx, handshakeTimeout)
-	defer cancel()
-	defer context.AfterFunc(ctx, connection.resetConnection)()
-	if secure, isTLS := connection.Conn.(*socketio.TLSConn); isTLS {
-		if err := secure.HandshakeContext(context.WithValue(ctx, connectionKey{}, connection)); err != nil {
-			return err
-		}
-		secure.ReleaseMemory(connection.rawSocket)
-	}
-	prefix := make([]byte, len(http2Prefix))
-	if _, err := io.ReadFull(connection, prefix); err != nil {
-		return err
-	}
-	connection.prefix = prefix
-	if err := connection.limitUnsentBytes(minBatchBytes); err != nil {
-		return err
-	}
-	if string(prefix) != http2Prefix {
-		return s.httpListener.handOff(connection)
-	}
-	if err := connection.admitGRPC(ctx); err != nil {
-		return err
-	}
-	return s.grpcListener.handOff(newFrameReader(connection))
 }

@@ -33,6 +33,8 @@ type connection struct {
 	reservation  *budget.Reservation
 	// isOnReserve means that reservation is from Plan.ProbeConnections.
 	isOnReserve bool
+	// handshakeSlots is the semaphore that the TLS handshake holds, or nil.
+	handshakeSlots chan struct{}
 
 	// The next three fields belong to the reader. prefix is what protocol detection consumed.
 	prefix []byte

@@ -30,7 +30,8 @@ const (
 	connectionWindowBytes = 4 << 20
 	maxHeaderBytes        = 8 << 10
 	// headerTableBytes holds a client's constant headers. Its deadlines fill any table, at four times its nominal size.
-	headerTableBytes = 1 << 10
+	headerTableBytes   = 1 << 10
+	handshakeSlotCount = 4
 )
 
 // Options configures a Server.
@@ -107,6 +108,8 @@ type Server struct {
 	refusalLog           rate.Sometimes
 	// handshakes delays new gRPC connections, and refusedReaders those whose streams are refused.
 	handshakes, refusedReaders yieldQueue
+	// Probes have their own semaphore for TLS handshakes, so that they do not wait for reconnecting clients.
+	grpcHandshakeSlots, httpHandshakeSlots chan struct{}
 
 	// sweepMutex protects connectionsToSweep. No other mutex is taken under it.
 	sweepMutex         sync.Mutex
@@ -148,6 +151,7 @@ func NewServer(options Options, methods []Method) *Server {
 	}
 	server.ctx, server.cancel = context.WithCancel(context.Background())
 	server.handshakes, server.refusedReaders = newYieldQueue(), newYieldQueue()
+	server.grpcHandshakeSlots, server.httpHandshakeSlots = make(chan struct{}, handshakeSlotCount), make(chan struct{}, handshakeSlotCount)
 	server.grpcServer = grpc.NewServer(
 		grpc.InTapHandle(server.admitStream),
 		// frameReader does the buffering.

@@ -101,6 +101,7 @@ func (f *fleet) requireLeasesAndControlCalls() {
 	_, err = healthpb.NewHealthClient(f.newConnection(f.address)).Check(ctx, &healthpb.HealthCheckRequest{})
 	assert.NoError(f.t, err, "gRPC health check")
 	assert.Zero(f.t, f.getMetric("levee_pool_refusals_total"))
+	assert.Less(f.t, f.getMetric("go_threads"), 128.0, "thread count")
 }
 
 func TestMutualTLSClientsKeepWatchesAndLeasesBesideWrites(t *testing.T) {
