@@ -113,18 +113,45 @@ linters:
             - levee.example/levee/internal/consensus
             - levee.example/levee/internal/mvcc
             - levee.example/levee/internal/wait
+        # The state machine is deterministic, so it imports no clock, context, randomness or operating system.
         apply:
-          list-mode: lax
-          files: ["**/internal/apply/**", "!$test"]
-          deny: *levee
+          list-mode: strict
+          files: ["**/internal/apply/*.go", "!$test"]
           allow:
-            - levee.example/levee/internal/budget
+            - bytes
+            - cmp
+            - encoding/binary
+            - errors
+            - fmt
+            - go.etcd.io/etcd/api/v3
             - levee.example/levee/internal/consensus
             - levee.example/levee/internal/invariants
             - levee.example/levee/internal/lease
             - levee.example/levee/internal/mvcc
             - levee.example/levee/internal/raftlog
             - levee.example/levee/internal/version
+            - math$
+            - slices
+            - sort
+            - sync/atomic
+        execute:
+          list-mode: lax
+          files: ["**/internal/execute/**", "!$test"]
+          deny: *levee
+          allow:
+            - levee.example/levee/internal/apply
+            - levee.example/levee/internal/budget
+            - levee.example/levee/internal/consensus
+            - levee.example/levee/internal/lease
+            - levee.example/levee/internal/mvcc
+        autocompaction:
+          list-mode: lax
+          files: ["**/internal/autocompaction/**", "!$test"]
+          deny: *levee
+          allow:
+            - levee.example/levee/internal/consensus
+            - levee.example/levee/internal/execute
+            - levee.example/levee/internal/mvcc
         snapshot:
           list-mode: lax
           files: ["**/internal/snapshot/**", "!$test"]
@@ -148,6 +175,7 @@ linters:
             - levee.example/levee/internal/apply
             - levee.example/levee/internal/budget
             - levee.example/levee/internal/consensus
+            - levee.example/levee/internal/execute
             - levee.example/levee/internal/lease
             - levee.example/levee/internal/mvcc
             - levee.example/levee/internal/rpc

@@ -11,6 +11,7 @@ import (
 	"levee.example/levee/internal/apply"
 	"levee.example/levee/internal/budget"
 	"levee.example/levee/internal/consensus"
+	"levee.example/levee/internal/execute"
 	"levee.example/levee/internal/lease"
 	"levee.example/levee/internal/mvcc"
 )
@@ -57,7 +58,7 @@ func convertError(err error, class methodClass) error {
 	if errors.Is(err, lease.ErrTooManyLeases) || errors.Is(err, apply.ErrTooManyAlarms) {
 		return status.Errorf(codes.ResourceExhausted, "levee: %v", err)
 	}
-	if errors.Is(err, apply.ErrKeyTooLarge) || errors.Is(err, apply.ErrComparesTooExpensive) {
+	if errors.Is(err, execute.ErrKeyTooLarge) || errors.Is(err, apply.ErrComparesTooExpensive) {
 		return status.Errorf(codes.InvalidArgument, "levee: %v", err)
 	}
 	for _, mapping := range etcdErrors {

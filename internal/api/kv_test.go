@@ -21,7 +21,7 @@ import (
 	"google.golang.org/protobuf/encoding/prototext"
 	"google.golang.org/protobuf/proto"
 
-	"levee.example/levee/internal/apply"
+	"levee.example/levee/internal/execute"
 	"levee.example/levee/internal/member/membertest"
 	"levee.example/levee/internal/rpc"
 )
@@ -200,7 +200,7 @@ func TestCompactionEndsRunningRanges(t *testing.T) {
 func TestOversizedKeyIsRefused(t *testing.T) {
 	t.Parallel()
 	client, _ := startKVClient(t)
-	largestKey := strings.Repeat("k", apply.DefaultMaxKeyBytes)
+	largestKey := strings.Repeat("k", execute.DefaultMaxKeyBytes)
 	oversizedPut := &pb.PutRequest{Key: []byte(largestKey + "k")}
 	const expectedError = "rpc error: code = InvalidArgument desc = levee: key is too large: it has 8193 bytes, and --max-key-bytes is 8192"
 

@@ -11,9 +11,9 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
-	"levee.example/levee/internal/apply"
 	"levee.example/levee/internal/budget"
 	"levee.example/levee/internal/consensus"
+	"levee.example/levee/internal/execute"
 	"levee.example/levee/internal/lease"
 	"levee.example/levee/internal/mvcc"
 	"levee.example/levee/internal/rpc"
@@ -36,7 +36,7 @@ type Options struct {
 
 	Scanner *scan.Scanner
 
-	Executor *apply.Executor
+	Executor *execute.Executor
 	Leases   *lease.Manager
 	Pacer    *budget.Pacer
 

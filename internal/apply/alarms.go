@@ -2,14 +2,12 @@ package apply
 
 import (
 	"cmp"
-	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"levee.example/levee/internal/consensus"
 	"levee.example/levee/internal/mvcc"
@@ -76,60 +74,20 @@ func readAlarms(store *mvcc.Store) (alarmSet, error) {
 	return newAlarmSet(alarms), errors.Join(err, decodeErr)
 }
 
-// GetAlarms returns the active alarms that this member has applied, ordered by
-// type and member. The caller must not modify the slice.
-func (e *Executor) GetAlarms() []Alarm { return e.applier.alarms.Load().sorted }
+// GetAlarms returns the active alarms, ordered by type and member. The caller must not modify the slice. It is safe for concurrent use.
+func (a *Applier) GetAlarms() []Alarm { return a.alarms.Load().sorted }
 
-// ActivateAlarm raises alarm. It succeeds if alarm is already active.
-func (e *Executor) ActivateAlarm(ctx context.Context, alarm Alarm) error {
-	_, err := proposeCommand[commandResult](ctx, e.node, encodeAlarmCommand(commandActivateAlarm, alarm))
-	return err
+// IsOutOfSpace reports whether a NOSPACE alarm is active. It is safe for concurrent use.
+func (a *Applier) IsOutOfSpace() bool { return a.alarms.Load().isOutOfSpace }
+
+// EncodeActivateAlarmCommand returns the command that raises alarm.
+func EncodeActivateAlarmCommand(alarm Alarm) []byte {
+	return encodeAlarmCommand(commandActivateAlarm, alarm)
 }
 
-// DeactivateAlarm clears alarm, and reports whether it was active.
-func (e *Executor) DeactivateAlarm(ctx context.Context, alarm Alarm) (wasActive bool, err error) {
-	result, err := proposeCommand[commandResult](ctx, e.node, encodeAlarmCommand(commandDeactivateAlarm, alarm))
-	return result.affectedCount != 0, err
-}
-
-// SpaceLimit decides whether the cluster has room for a command.
-type SpaceLimit interface {
-	// ReserveBytes returns zero, or the member that lacks the room for sizeBytes.
-	ReserveBytes(ctx context.Context, sizeBytes int64) (fullMember consensus.NodeID, err error)
-}
-
-// admitGrowth refuses a command that adds sizeBytes if the cluster is out of
-// space, so that rejected values do not fill the log.
-func (e *Executor) admitGrowth(ctx context.Context, sizeBytes int64) error {
-	if e.applier.alarms.Load().isOutOfSpace {
-		// The client may have disarmed the alarm through another member.
-		if err := e.node.WaitLinearizable(ctx); err != nil {
-			return err
-		}
-		if e.applier.alarms.Load().isOutOfSpace {
-			return rpctypes.ErrGRPCNoSpace
-		}
-	}
-	if e.space == nil {
-		return nil
-	}
-	fullMember, err := e.space.ReserveBytes(ctx, sizeBytes)
-	if fullMember == 0 {
-		return err
-	}
-	e.RaiseSpaceAlarm(ctx, fullMember)
-	return rpctypes.ErrGRPCNoSpace
-}
-
-// RaiseSpaceAlarm activates a NOSPACE alarm, unless one is active. It ignores a failure, so the caller must repeat it.
-func (e *Executor) RaiseSpaceAlarm(ctx context.Context, fullMember consensus.NodeID) {
-	if e.applier.alarms.Load().isOutOfSpace {
-		return
-	}
-	command := encodeAlarmCommand(commandActivateAlarm, Alarm{Type: pb.AlarmType_NOSPACE, Member: fullMember})
-	if result, err := proposeCommand[commandResult](ctx, e.node, command); err == nil && result.affectedCount != 0 {
-		e.logger.Error("raised the NOSPACE alarm; delete keys and compact, or add space, then run `etcdctl alarm disarm`", "member", fullMember)
-	}
+// EncodeDeactivateAlarmCommand returns the command that clears alarm.
+func EncodeDeactivateAlarmCommand(alarm Alarm) []byte {
+	return encodeAlarmCommand(commandDeactivateAlarm, alarm)
 }
 
 func encodeAlarmCommand(kind commandKind, alarm Alarm) []byte {

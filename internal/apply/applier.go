@@ -28,7 +28,7 @@ type Options struct {
 // Applier executes committed commands. It implements consensus.StateMachine.
 //
 // The Result of a local request is an error for a rejected command, a *TxnResult
-// for a Txn, and a commandResult otherwise.
+// for a Txn, and a CommandResult otherwise.
 type Applier struct {
 	store       *mvcc.Store
 	leaseTimers *lease.Timers
@@ -45,12 +45,12 @@ type Applier struct {
 	collector keyCollector
 }
 
-// commandResult is the outcome of a command other than a Txn.
-type commandResult struct {
-	// revision is the store's revision after the command.
-	revision mvcc.Revision
-	// affectedCount is the number of leases or alarms that the command removed, or of alarms that it raised.
-	affectedCount int
+// CommandResult is the outcome of a command other than a Txn.
+type CommandResult struct {
+	// Revision is the store's revision after the command.
+	Revision mvcc.Revision
+	// AffectedCount is the number of leases or alarms that the command removed, or of alarms that it raised.
+	AffectedCount int
 }
 
 // NewApplier loads the alarms and leases of options.Store.
@@ -238,7 +238,8 @@ func (a *Applier) applyTxn(writer *mvcc.Writer, fields decoder, request *consens
 	return result, nil
 }
 
-func encodeCompactCommand(revision mvcc.Revision) []byte {
+// EncodeCompactCommand returns the command that discards the history before revision.
+func EncodeCompactCommand(revision mvcc.Revision) []byte {
 	return appendSigned(beginCommand(nil, commandCompact), int64(revision))
 }
 
@@ -257,7 +258,7 @@ func applyCompact(writer *mvcc.Writer, fields decoder) (any, error) {
 	return newCommandResult(writer, 0), err
 }
 
-func newCommandResult(writer *mvcc.Writer, affectedCount int) commandResult {
+func newCommandResult(writer *mvcc.Writer, affectedCount int) CommandResult {
 	revision, _ := writer.GetRevisions()
-	return commandResult{revision: revision, affectedCount: affectedCount}
+	return CommandResult{Revision: revision, AffectedCount: affectedCount}
 }

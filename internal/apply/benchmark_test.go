@@ -1,4 +1,4 @@
-package apply
+package apply_test
 
 import (
 	"fmt"
@@ -7,6 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"levee.example/levee/internal/apply"
+	"levee.example/levee/internal/apply/applytest"
 	"levee.example/levee/internal/consensus"
 )
 
@@ -25,10 +27,10 @@ func formatHeartbeatValue(sizeBytes int) string {
 func BenchmarkValidateAndEncodeCompareAndSwap(b *testing.B) {
 	for _, sizeBytes := range []int{300, 3000} {
 		b.Run(fmt.Sprintf("value=%d", sizeBytes), func(b *testing.B) {
-			request := newCompareAndSwap(formatHeartbeatKey(1), 123_456_789, formatHeartbeatValue(sizeBytes))
+			request := applytest.NewCompareAndSwap(formatHeartbeatKey(1), 123_456_789, formatHeartbeatValue(sizeBytes))
 			b.ReportAllocs()
 			for b.Loop() {
-				if err := ValidateTxn(request, maxTestOperationCount); err != nil {
+				if err := apply.ValidateTxn(request, applytest.MaxOperationCount); err != nil {
 					b.Fatal(err)
 				}
 				encodeTestTxn(request)
@@ -43,7 +45,7 @@ func BenchmarkApplyCompareAndSwap(b *testing.B) {
 	const keyCount, batchCommandCount = 10_000, 32
 	for _, isLocal := range []bool{false, true} {
 		b.Run(fmt.Sprintf("local=%t", isLocal), func(b *testing.B) {
-			m, value := newTestMember(b), formatHeartbeatValue(300)
+			m, value := applytest.NewMember(b), formatHeartbeatValue(300)
 			var entries []consensus.CommittedEntry
 			for first := 0; first < b.N; first += batchCommandCount {
 				var commands [][]byte
@@ -52,18 +54,18 @@ func BenchmarkApplyCompareAndSwap(b *testing.B) {
 					if index >= keyCount {
 						previousRevision = int64(index - keyCount + 2)
 					}
-					commands = append(commands, encodeTestTxn(newCompareAndSwap(formatHeartbeatKey(index%keyCount), previousRevision, value)))
+					commands = append(commands, encodeTestTxn(applytest.NewCompareAndSwap(formatHeartbeatKey(index%keyCount), previousRevision, value)))
 				}
-				entries = append(entries, m.appendEntry(isLocal, commands...))
+				entries = append(entries, m.AppendEntry(isLocal, commands...))
 			}
 			b.ReportAllocs()
 			b.ResetTimer()
 			for index := range entries {
-				if err := m.applier.Apply(entries[index : index+1]); err != nil {
+				if err := m.Applier.Apply(entries[index : index+1]); err != nil {
 					b.Fatal(err)
 				}
 			}
-			current, _ := m.store.GetRevisions()
+			current, _ := m.Store.GetRevisions()
 			require.EqualValues(b, b.N+1, current)
 		})
 	}

@@ -1,4 +1,4 @@
-package apply
+package apply_test
 
 import (
 	"encoding/hex"
@@ -9,52 +9,41 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/protobuf/proto"
 
+	"levee.example/levee/internal/apply"
+	"levee.example/levee/internal/apply/applytest"
 	"levee.example/levee/internal/consensus"
 	"levee.example/levee/internal/lease"
 	"levee.example/levee/internal/mvcc"
 )
 
 func encodeTestTxn(request *pb.TxnRequest) []byte {
-	return encodeTxnCommand(request, summarizeTxn(request))
-}
-
-func checkCommand(command []byte) error {
-	return (&keyCollector{keys: make([][]byte, 0, 4)}).addCommand(command)
+	return apply.EncodeTxnCommand(request, apply.SummarizeTxn(request))
 }
 
 // The expected bytes are the example in docs/formats/commands.md.
 func TestCommandFormatIsStable(t *testing.T) {
 	expected := "010101" + "016b" + "05000000" + "0200000005" + "0e000000" + "02000001" + "06000000" +
 		hex.EncodeToString(mvcc.EncodeValue(nil, []byte("v"))) + "02000000" + "0100"
-	require.Equal(t, expected, hex.EncodeToString(encodeTestTxn(newCompareAndSwap("k", 5, "v"))))
-}
-
-func TestUnknownFormatVersionsAreRefused(t *testing.T) {
-	require.ErrorContains(t, checkCommand([]byte{commandFormatVersion + 1, byte(commandCompact), 1}), "format version 2")
-	_, err := decodeAlarmRecord(Alarm{}.encodeKey(), []byte{alarmRecordFormatVersion + 1})
-	require.ErrorContains(t, err, "value 02 is not in format version 1")
-	report := make([]byte, listReportSizeBytes)
-	report[0] = listReportFormatVersion + 1
-	_, err = new(listReports).handleReport(t.Context(), report)
-	require.ErrorContains(t, err, "starts with 02 and has 9 bytes is not in format version 1")
+	require.Equal(t, expected, hex.EncodeToString(encodeTestTxn(applytest.NewCompareAndSwap("k", 5, "v"))))
 }
 
 func TestApplyStopsAtUnknownOrTruncatedCommand(t *testing.T) {
+	compact := apply.EncodeCompactCommand(1)
 	for _, command := range [][]byte{
-		{commandFormatVersion + 1, byte(commandCompact), 1},
-		{commandFormatVersion, 99},
-		{commandFormatVersion, byte(commandCompact)},
-		append(encodeGrantLeaseCommand(1, 2), 0),
-		encodeRemoveLeasesCommand(1, []lease.Grant{{ID: 1}})[:4],
-		beginCommand(nil, commandActivateAlarm),
+		append([]byte{compact[0] + 1}, compact[1:]...),
+		{compact[0], 99},
+		compact[:2],
+		append(apply.EncodeGrantLeaseCommand(1, 2), 0),
+		apply.EncodeRemoveLeasesCommand(1, []lease.Grant{{ID: 1}})[:4],
+		apply.EncodeActivateAlarmCommand(apply.Alarm{})[:2],
 	} {
-		m := newTestMember(t)
-		require.ErrorIs(t, m.applier.Apply([]consensus.CommittedEntry{m.appendEntry(false, command)}), ErrMalformedCommand, "%x", command)
+		m := applytest.NewMember(t)
+		require.ErrorIs(t, m.Applier.Apply([]consensus.CommittedEntry{m.AppendEntry(false, command)}), apply.ErrMalformedCommand, "%x", command)
 	}
-	command := encodeTestTxn(newTxn(wrapTxn(newCompareAndSwap("k", 5, "v"))))
+	command := encodeTestTxn(applytest.NewTxn(applytest.WrapTxn(applytest.NewCompareAndSwap("k", 5, "v"))))
 	for length := range command {
 		if length != 1 { // A missing kind is found by the kind's dispatch.
-			require.ErrorIs(t, checkCommand(command[:length]), ErrMalformedCommand, "length %d", length)
+			require.ErrorIs(t, apply.CheckCommand(command[:length]), apply.ErrMalformedCommand, "length %d", length)
 		}
 	}
 }
@@ -66,8 +55,8 @@ func FuzzDecodeCommand(f *testing.F) {
 		f.Add(encodeTestTxn(generateTxn(random, 0)))
 	}
 	f.Fuzz(func(t *testing.T, command []byte) {
-		if err := checkCommand(command); err != nil {
-			require.ErrorIs(t, err, ErrMalformedCommand)
+		if err := apply.CheckCommand(command); err != nil {
+			require.ErrorIs(t, err, apply.ErrMalformedCommand)
 		}
 	})
 }
@@ -82,14 +71,14 @@ func FuzzExecuteTxn(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		request := &pb.TxnRequest{}
-		if proto.Unmarshal(encoded, request) != nil || ValidateTxn(request, maxTestOperationCount) != nil {
+		if proto.Unmarshal(encoded, request) != nil || apply.ValidateTxn(request, applytest.MaxOperationCount) != nil {
 			return
 		}
 		command := encodeTestTxn(request)
-		require.LessOrEqual(t, len(command), summarizeTxn(request).maxEncodedSizeBytes)
-		m := newTestMember(t)
-		entry := m.appendEntry(false, encodeGrantLeaseCommand(1, 10), encodeTestTxn(newTxn(newPut("a", "1"), newLeasedPut("c", 1))), command, command)
-		require.NoError(t, m.applier.Apply([]consensus.CommittedEntry{entry}))
-		m.formatCurrentState()
+		require.LessOrEqual(t, len(command), apply.SummarizeTxn(request).GetMaxEncodedSizeBytes())
+		m := applytest.NewMember(t)
+		entry := m.AppendEntry(false, apply.EncodeGrantLeaseCommand(1, 10), encodeTestTxn(applytest.NewTxn(applytest.NewPut("a", "1"), applytest.NewLeasedPut("c", 1))), command, command)
+		require.NoError(t, m.Applier.Apply([]consensus.CommittedEntry{entry}))
+		m.FormatCurrentState()
 	})
 }

@@ -1,4 +1,4 @@
-package apply
+package apply_test
 
 import (
 	"fmt"
@@ -8,22 +8,25 @@ import (
 
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"levee.example/levee/internal/apply"
+	"levee.example/levee/internal/apply/applytest"
 )
 
 func TestCompareCostLimitsOnlyTxnsWithWrites(t *testing.T) {
-	m := newTestMember(t)
-	newPut := func(key string) []*pb.RequestOp {
+	m := applytest.NewMember(t)
+	newPutBranch := func(key string) []*pb.RequestOp {
 		return []*pb.RequestOp{{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: []byte(key), Value: []byte("value")}}}}
 	}
 	const keyCount, keyBytes = 500, 4 << 10
 	for index := range keyCount {
-		m.runTxn(&pb.TxnRequest{Success: newPut(fmt.Sprintf("k%03d%s", index, strings.Repeat("-", keyBytes-4)))})
+		m.RunTxn(&pb.TxnRequest{Success: newPutBranch(fmt.Sprintf("k%03d%s", index, strings.Repeat("-", keyBytes-4)))})
 	}
 	for target, costBytesPerKey := range map[pb.Compare_CompareTarget]int{
-		pb.Compare_MOD:   keyBytes + versionOverheadBytes,
-		pb.Compare_VALUE: keyBytes + versionOverheadBytes + valueReadOverheadBytes + len("value"),
+		pb.Compare_MOD:   keyBytes + apply.VersionOverheadBytes,
+		pb.Compare_VALUE: keyBytes + apply.VersionOverheadBytes + apply.ValueReadOverheadBytes + len("value"),
 	} {
-		allowedCount := maxCompareCostBytes / (keyCount * costBytesPerKey)
+		allowedCount := apply.MaxCompareCostBytes / (keyCount * costBytesPerKey)
 		executeTxn := func(compareCount int, operations []*pb.RequestOp) error {
 			compare := &pb.Compare{Key: []byte("k"), RangeEnd: []byte("l"), Target: target, Result: pb.Compare_GREATER}
 			result, err := m.ExecuteTxn(t.Context(), 0, &pb.TxnRequest{Compare: slices.Repeat([]*pb.Compare{compare}, compareCount), Success: operations})
@@ -33,10 +36,10 @@ func TestCompareCostLimitsOnlyTxnsWithWrites(t *testing.T) {
 			}
 			return err
 		}
-		before := m.formatCurrentState()
-		require.ErrorIs(t, executeTxn(allowedCount+2, newPut("result")), ErrComparesTooExpensive)
-		require.Equal(t, before, m.formatCurrentState())
-		require.NoError(t, executeTxn(allowedCount, newPut("result")))
+		before := m.FormatCurrentState()
+		require.ErrorIs(t, executeTxn(allowedCount+2, newPutBranch("result")), apply.ErrComparesTooExpensive)
+		require.Equal(t, before, m.FormatCurrentState())
+		require.NoError(t, executeTxn(allowedCount, newPutBranch("result")))
 		require.NoError(t, executeTxn(allowedCount+2, nil))
 	}
 }

@@ -1,9 +1,8 @@
-// Package apply turns requests into log commands and executes committed commands.
+// Package apply is the replicated state machine: the encoding of commands, and their execution.
 //
-// The Executor runs on the member that received a request. It refuses what must
-// be refused, encodes the rest and proposes it. The Applier runs on every member
-// and executes each committed command. Its effects depend only on the command
-// and the replicated state, never on a clock or a local option.
+// The Applier runs on every member and executes each committed command. Its effects depend
+// only on the command and the replicated state. The linter therefore keeps clocks, contexts,
+// randomness and the operating system out of this package.
 //
 // Errors that a client causes are etcd's rpctypes errors, unwrapped. The command
 // format is specified in docs/formats/commands.md.

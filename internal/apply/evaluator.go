@@ -11,8 +11,8 @@ import (
 	"levee.example/levee/internal/raftlog"
 )
 
-// view is the state that a transaction reads: an mvcc.Writer in the log, and a revisionView outside it.
-type view interface {
+// View is the state that a transaction reads: an mvcc.Writer in the log, and the store at one revision outside it.
+type View interface {
 	GetRevisions() (current, compacted mvcc.Revision)
 	GetSequence() mvcc.Sequence
 	GetVersion(key []byte) (mvcc.Version, bool, error)
@@ -26,7 +26,7 @@ type view interface {
 //
 // A returned error is a storage failure. A refusal of the request is in rejection.
 type evaluator struct {
-	state view
+	state View
 	// writer is the same object as state, or nil for a transaction without writes.
 	writer *mvcc.Writer
 	// commandPosition is the log address of the command's first byte.

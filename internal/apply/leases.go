@@ -1,7 +1,6 @@
 package apply
 
 import (
-	"context"
 	"encoding/binary"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -10,30 +9,8 @@ import (
 	"levee.example/levee/internal/mvcc"
 )
 
-// leaseSizeBytes is the disk space that a grant is assumed to need.
-const leaseSizeBytes = 64
-
-// GrantLease creates the lease id, and returns the store's revision.
-func (e *Executor) GrantLease(ctx context.Context, id mvcc.LeaseID, ttlSeconds int64) (mvcc.Revision, error) {
-	if err := e.admitGrowth(ctx, leaseSizeBytes); err != nil {
-		return 0, err
-	}
-	if ttlSeconds > lease.MaxTTLSeconds {
-		return 0, rpctypes.ErrGRPCLeaseTTLTooLarge
-	}
-	result, err := proposeCommand[commandResult](ctx, e.node, encodeGrantLeaseCommand(id, ttlSeconds))
-	return result.revision, err
-}
-
-// RemoveLeases removes those of grants that still exist, each with its keys in a
-// revision of its own. It fails with lease.ErrStaleTerm unless the command is
-// appended to the log in term.
-func (e *Executor) RemoveLeases(ctx context.Context, term uint64, grants []lease.Grant) (revision mvcc.Revision, removedCount int, err error) {
-	result, err := proposeCommand[commandResult](ctx, e.node, encodeRemoveLeasesCommand(term, grants))
-	return result.revision, result.affectedCount, err
-}
-
-func encodeGrantLeaseCommand(id mvcc.LeaseID, ttlSeconds int64) []byte {
+// EncodeGrantLeaseCommand returns the command that creates the lease id.
+func EncodeGrantLeaseCommand(id mvcc.LeaseID, ttlSeconds int64) []byte {
 	return appendSigned(appendSigned(beginCommand(nil, commandGrantLease), int64(id)), ttlSeconds)
 }
 
@@ -54,7 +31,8 @@ func (a *Applier) applyGrantLease(writer *mvcc.Writer, fields decoder) (any, err
 	return newCommandResult(writer, 0), nil
 }
 
-func encodeRemoveLeasesCommand(term uint64, grants []lease.Grant) []byte {
+// EncodeRemoveLeasesCommand returns the command that removes grants if it is appended in term.
+func EncodeRemoveLeasesCommand(term uint64, grants []lease.Grant) []byte {
 	command := binary.AppendUvarint(beginCommand(nil, commandRemoveLeases), term)
 	for _, grant := range grants {
 		command = binary.AppendUvarint(appendSigned(command, int64(grant.ID)), grant.LogIndex)

@@ -1,47 +1,48 @@
-package apply
+package apply_test
 
 import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"levee.example/levee/internal/apply/applytest"
 	"levee.example/levee/internal/lease"
 )
 
 // Members of different releases compare their hashes, so another result needs a new cluster format version.
 func TestStateHashIsStable(t *testing.T) {
-	m := newTestMember(t)
-	grant := m.grantLease(1)
-	m.runTxn(newTxn(newPut("a", "1"), newLeasedPut("b", 1)))
-	m.runTxn(newTxn(newPut("a", "2")))
+	m := applytest.NewMember(t)
+	grant := m.RequireGrant(1)
+	m.RunTxn(applytest.NewTxn(applytest.NewPut("a", "1"), applytest.NewLeasedPut("b", 1)))
+	m.RunTxn(applytest.NewTxn(applytest.NewPut("a", "2")))
 	_, _, err := m.RemoveLeases(t.Context(), 1, []lease.Grant{grant})
 	require.NoError(t, err)
 	_, err = m.Compact(t.Context(), 3, false)
 	require.NoError(t, err)
-	require.Equal(t, "647da5e0feb3b581", m.store.GetStateHash().String())
+	require.Equal(t, "647da5e0feb3b581", m.Store.GetStateHash().String())
 }
 
 func TestStateHashDistinguishesChanges(t *testing.T) {
 	changesByHash := map[string]string{}
-	for name, change := range map[string]func(*testMember){
-		"none":           func(*testMember) {},
-		"put":            func(m *testMember) { m.runTxn(newTxn(newPut("b", "1"))) },
-		"other value":    func(m *testMember) { m.runTxn(newTxn(newPut("b", "2"))) },
-		"other key":      func(m *testMember) { m.runTxn(newTxn(newPut("c", "1"))) },
-		"empty value":    func(m *testMember) { m.runTxn(newTxn(newPut("b", ""))) },
-		"attached lease": func(m *testMember) { m.runTxn(newTxn(newLeasedPut("b", 1))) },
-		"deletion":       func(m *testMember) { m.runTxn(newTxn(newDelete("a", ""))) },
-		"grant":          func(m *testMember) { m.grantLease(2) },
-		"compaction": func(m *testMember) {
+	for name, change := range map[string]func(*applytest.Member){
+		"none":           func(*applytest.Member) {},
+		"put":            func(m *applytest.Member) { m.RunTxn(applytest.NewTxn(applytest.NewPut("b", "1"))) },
+		"other value":    func(m *applytest.Member) { m.RunTxn(applytest.NewTxn(applytest.NewPut("b", "2"))) },
+		"other key":      func(m *applytest.Member) { m.RunTxn(applytest.NewTxn(applytest.NewPut("c", "1"))) },
+		"empty value":    func(m *applytest.Member) { m.RunTxn(applytest.NewTxn(applytest.NewPut("b", ""))) },
+		"attached lease": func(m *applytest.Member) { m.RunTxn(applytest.NewTxn(applytest.NewLeasedPut("b", 1))) },
+		"deletion":       func(m *applytest.Member) { m.RunTxn(applytest.NewTxn(applytest.NewDelete("a", ""))) },
+		"grant":          func(m *applytest.Member) { m.RequireGrant(2) },
+		"compaction": func(m *applytest.Member) {
 			_, err := m.Compact(t.Context(), 2, false)
 			require.NoError(t, err)
 		},
 	} {
-		m := newTestMember(t)
-		m.grantLease(1)
-		m.runTxn(newTxn(newPut("a", "1")))
+		m := applytest.NewMember(t)
+		m.RequireGrant(1)
+		m.RunTxn(applytest.NewTxn(applytest.NewPut("a", "1")))
 		change(m)
-		hash := m.store.GetStateHash().String()
+		hash := m.Store.GetStateHash().String()
 		require.NotContains(t, changesByHash, hash, name)
 		changesByHash[hash] = name
 	}

@@ -13,21 +13,22 @@ import (
 // command header, without its keys and value.
 const maxItemOverheadBytes = 32
 
-// txnSummary describes all branches of a Txn request.
-type txnSummary struct {
-	hasPut, hasDelete  bool
-	largestPutKeyBytes int
+// TxnSummary describes all branches of a Txn request.
+type TxnSummary struct {
+	HasPut, HasDelete  bool
+	LargestPutKeyBytes int
 	// maxEncodedSizeBytes is an upper bound for the size of the command.
 	maxEncodedSizeBytes int
 }
 
-func summarizeTxn(request *pb.TxnRequest) txnSummary {
-	summary := txnSummary{maxEncodedSizeBytes: maxItemOverheadBytes}
+// SummarizeTxn examines every branch of request.
+func SummarizeTxn(request *pb.TxnRequest) TxnSummary {
+	summary := TxnSummary{maxEncodedSizeBytes: maxItemOverheadBytes}
 	summary.addTxn(request)
 	return summary
 }
 
-func (s *txnSummary) addTxn(request *pb.TxnRequest) {
+func (s *TxnSummary) addTxn(request *pb.TxnRequest) {
 	for _, compare := range request.GetCompare() {
 		s.maxEncodedSizeBytes += maxItemOverheadBytes + len(compare.Key) + len(compare.RangeEnd) + len(compare.GetValue())
 	}
@@ -36,10 +37,10 @@ func (s *txnSummary) addTxn(request *pb.TxnRequest) {
 			s.maxEncodedSizeBytes += maxItemOverheadBytes
 			switch typed := operation.Request.(type) {
 			case *pb.RequestOp_RequestPut:
-				s.hasPut, s.largestPutKeyBytes = true, max(s.largestPutKeyBytes, len(typed.RequestPut.Key))
+				s.HasPut, s.LargestPutKeyBytes = true, max(s.LargestPutKeyBytes, len(typed.RequestPut.Key))
 				s.maxEncodedSizeBytes += len(typed.RequestPut.Key) + mvcc.GetMaxEncodedValueSizeBytes(len(typed.RequestPut.Value))
 			case *pb.RequestOp_RequestDeleteRange:
-				s.hasDelete = true
+				s.HasDelete = true
 				s.maxEncodedSizeBytes += len(typed.RequestDeleteRange.Key) + len(typed.RequestDeleteRange.RangeEnd)
 			case *pb.RequestOp_RequestTxn:
 				s.addTxn(typed.RequestTxn)
@@ -48,11 +49,11 @@ func (s *txnSummary) addTxn(request *pb.TxnRequest) {
 	}
 }
 
-// encodeTxnCommand returns the command for request, which has passed ValidateTxn.
+// EncodeTxnCommand returns the command for request, which has passed ValidateTxn.
 // It compresses each Put's value; no other member does so again.
-func encodeTxnCommand(request *pb.TxnRequest, summary txnSummary) []byte {
+func EncodeTxnCommand(request *pb.TxnRequest, summary TxnSummary) []byte {
 	buffer := beginCommand(make([]byte, 0, summary.maxEncodedSizeBytes), commandTxn)
-	return appendTxn(append(buffer, getFlag(summary.hasPut, flagHasPut)), request)
+	return appendTxn(append(buffer, getFlag(summary.HasPut, flagHasPut)), request)
 }
 
 func getFlag(isSet bool, flag byte) byte {

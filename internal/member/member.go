@@ -17,9 +17,11 @@ import (
 
 	"levee.example/levee/internal/api"
 	"levee.example/levee/internal/apply"
+	"levee.example/levee/internal/autocompaction"
 	"levee.example/levee/internal/budget"
 	"levee.example/levee/internal/consensus"
 	"levee.example/levee/internal/divergence"
+	"levee.example/levee/internal/execute"
 	"levee.example/levee/internal/lease"
 	"levee.example/levee/internal/member/config"
 	"levee.example/levee/internal/scan"
@@ -198,8 +200,8 @@ func (m *Member) startServices(applier *apply.Applier, timers *lease.Timers) (*a
 	spaceMonitor := space.NewMonitor(space.Options{
 		Node: m.node, Disk: m.storage.disk, QuotaBytes: int64(settings.QuotaBytes), MeasureDataBytes: store.MeasureDataSizeBytes, Registerer: m.registry,
 	})
-	executor := apply.NewExecutor(apply.ExecutorOptions{
-		Node: m.node, Applier: applier, Pacer: m.pacer, MaxKeyBytes: int(settings.MaxKeyBytes), Space: spaceMonitor, Logger: m.logger,
+	executor := execute.NewExecutor(execute.Options{
+		Node: m.node, Applier: applier, Store: store, Pacer: m.pacer, MaxKeyBytes: int(settings.MaxKeyBytes), Space: spaceMonitor, Logger: m.logger,
 	})
 	m.startTask(func(ctx context.Context) { spaceMonitor.Run(ctx, executor.RaiseSpaceAlarm) })
 
@@ -226,8 +228,9 @@ func (m *Member) startServices(applier *apply.Applier, timers *lease.Timers) (*a
 	}
 	m.onStop(hub.Close)
 	m.startTask(func(ctx context.Context) {
-		executor.RunAutoCompaction(ctx, apply.AutoCompactionOptions{
+		autocompaction.RunSchedule(ctx, autocompaction.Options{
 			Retention: settings.AutoCompaction, Node: leaderCalls.getServiceNode(listReportService), GetOldestListedRevision: scanner.GetOldestListedRevision,
+			Store: store, Executor: executor, Logger: m.logger,
 		})
 	})
 

@@ -10,7 +10,8 @@ import (
 	"github.com/spf13/pflag"
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 
-	"levee.example/levee/internal/apply"
+	"levee.example/levee/internal/autocompaction"
+	"levee.example/levee/internal/execute"
 )
 
 // Config holds a member's settings. It is complete once Resolve has succeeded.
@@ -40,7 +41,7 @@ type Config struct {
 	AutoCompactionMode      string
 	AutoCompactionRetention string
 	// AutoCompaction is the parsed form of the two fields above.
-	AutoCompaction         apply.Retention
+	AutoCompaction         autocompaction.Retention
 	ProgressNotifyInterval time.Duration
 
 	KeepaliveMinTime, KeepaliveInterval, KeepaliveTimeout time.Duration
@@ -91,7 +92,7 @@ func Bind(flags *pflag.FlagSet) *Config {
 		ListenClientURLs: URLList{{Scheme: "http", Host: "localhost:2379"}},
 		ListenPeerURLs:   URLList{{Scheme: "http", Host: "localhost:2380"}},
 		MaxRequestBytes:  3 << 19,
-		MaxKeyBytes:      apply.DefaultMaxKeyBytes,
+		MaxKeyBytes:      execute.DefaultMaxKeyBytes,
 		LogLevel:         LogLevel(slog.LevelInfo),
 		LogOutputs:       StringList{"stderr"},
 	}

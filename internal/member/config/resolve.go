@@ -11,7 +11,7 @@ import (
 
 	"github.com/spf13/pflag"
 
-	"levee.example/levee/internal/apply"
+	"levee.example/levee/internal/autocompaction"
 	"levee.example/levee/internal/budget"
 )
 
@@ -39,7 +39,7 @@ func (c *Config) Resolve(flags *pflag.FlagSet, environment []string) (notices []
 	flagNotices, errs := checkInapplicableFlags(flags)
 	errs = append(errs, c.checkDefaultDirectory())
 	c.applyDefaults()
-	c.AutoCompaction, err = apply.ParseRetention(c.AutoCompactionMode, c.AutoCompactionRetention)
+	c.AutoCompaction, err = autocompaction.ParseRetention(c.AutoCompactionMode, c.AutoCompactionRetention)
 	errs = append(errs, err)
 	errs = slices.Concat(errs, c.validateChoices(), c.validateLimits(), c.validateURLs(), c.resolveTLS())
 	return append(notices, flagNotices...), errors.Join(errs...)

@@ -1,4 +1,4 @@
-package apply
+package autocompaction
 
 import (
 	"testing"
@@ -50,4 +50,11 @@ func TestCompactionSchedule(t *testing.T) {
 	require.Equal(t, map[int]mvcc.Revision{122: 3, 187: 68, 252: 133},
 		simulateSchedule(Retention{Period: 2 * time.Hour}, func(minute int) bool { return minute != 122 }),
 		"a compaction waits until the list ends, but at most maxListWait")
+}
+
+func TestUnknownReportVersionIsRefused(t *testing.T) {
+	report := make([]byte, listReportSizeBytes)
+	report[0] = listReportFormatVersion + 1
+	_, err := new(listReports).handleReport(t.Context(), report)
+	require.ErrorContains(t, err, "starts with 02 and has 9 bytes is not in format version 1")
 }

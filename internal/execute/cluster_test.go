@@ -1,4 +1,4 @@
-package apply_test
+package execute_test
 
 import (
 	"crypto/rand"

@@ -1,4 +1,8 @@
-package apply
+// Package execute runs the requests that this member receives. It refuses what must be refused, proposes
+// writes as commands of package apply, and evaluates a Txn without writes locally.
+//
+// Errors that a client causes are etcd's rpctypes errors, unwrapped.
+package execute
 
 import (
 	"cmp"
@@ -10,6 +14,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"golang.org/x/sync/semaphore"
 
+	"levee.example/levee/internal/apply"
 	"levee.example/levee/internal/budget"
 	"levee.example/levee/internal/consensus"
 	"levee.example/levee/internal/mvcc"
@@ -22,17 +27,18 @@ type Node interface {
 	GetHeader() (clusterID uint64, id consensus.NodeID, term uint64)
 }
 
-// DefaultMaxKeyBytes is the default of ExecutorOptions.MaxKeyBytes.
+// DefaultMaxKeyBytes is the default of Options.MaxKeyBytes.
 const DefaultMaxKeyBytes = 8 << 10
 
-// ErrKeyTooLarge means that a request was refused, because it puts a key above ExecutorOptions.MaxKeyBytes.
+// ErrKeyTooLarge means that a request was refused, because it puts a key above Options.MaxKeyBytes.
 var ErrKeyTooLarge = errors.New("key is too large")
 
-// ExecutorOptions configures an Executor. Node and Applier are required.
-type ExecutorOptions struct {
+// Options configures an Executor. Node, Applier and Store are required.
+type Options struct {
 	Node Node
-	// Applier is the state machine of Node.
-	Applier *Applier
+	// Applier is the state machine of Node, and Store is its store.
+	Applier *apply.Applier
+	Store   *mvcc.Store
 	// Pacer runs the compares of read-only Txns.
 	Pacer *budget.Pacer
 	// MaxKeyBytes limits the key of a Put. The index keeps the first and the last key of each of its
@@ -46,7 +52,7 @@ type ExecutorOptions struct {
 // Executor runs the requests that this member receives. It is safe for concurrent use.
 type Executor struct {
 	node    Node
-	applier *Applier
+	applier *apply.Applier
 	store   *mvcc.Store
 	space   SpaceLimit
 	logger  *slog.Logger
@@ -57,12 +63,12 @@ type Executor struct {
 }
 
 // NewExecutor returns an Executor.
-func NewExecutor(options ExecutorOptions) *Executor {
+func NewExecutor(options Options) *Executor {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	return &Executor{
 		node:    options.Node,
 		applier: options.Applier,
-		store:   options.Applier.store,
+		store:   options.Store,
 		space:   options.Space,
 		logger:  options.Logger,
 
@@ -74,34 +80,34 @@ func NewExecutor(options ExecutorOptions) *Executor {
 
 // ExecuteTxn runs request, which has passed ValidateTxn. A request without
 // writes bypasses the log. The caller must release the result.
-func (e *Executor) ExecuteTxn(ctx context.Context, client budget.ClientID, request *pb.TxnRequest) (*TxnResult, error) {
-	summary := summarizeTxn(request)
-	if summary.largestPutKeyBytes > e.maxKeyBytes {
-		return nil, fmt.Errorf("%w: it has %d bytes, and --max-key-bytes is %d", ErrKeyTooLarge, summary.largestPutKeyBytes, e.maxKeyBytes)
+func (e *Executor) ExecuteTxn(ctx context.Context, client budget.ClientID, request *pb.TxnRequest) (*apply.TxnResult, error) {
+	summary := apply.SummarizeTxn(request)
+	if summary.LargestPutKeyBytes > e.maxKeyBytes {
+		return nil, fmt.Errorf("%w: it has %d bytes, and --max-key-bytes is %d", ErrKeyTooLarge, summary.LargestPutKeyBytes, e.maxKeyBytes)
 	}
-	command := encodeTxnCommand(request, summary)
+	command := apply.EncodeTxnCommand(request, summary)
 	switch {
-	case summary.hasPut:
+	case summary.HasPut:
 		if err := e.admitGrowth(ctx, int64(len(command))); err != nil {
 			return nil, err
 		}
 		if err := e.store.WaitForWriteCapacity(ctx); err != nil {
 			return nil, err
 		}
-	case !summary.hasDelete:
-		return e.executeReadOnlyTxn(ctx, client, command, isSerializable(request))
+	case !summary.HasDelete:
+		return e.executeReadOnlyTxn(ctx, client, command, apply.IsSerializable(request))
 	}
-	return proposeCommand[*TxnResult](ctx, e.node, command)
+	return proposeCommand[*apply.TxnResult](ctx, e.node, command)
 }
 
 // Compact discards the history before revision, and returns the store's
 // revision. If isPhysical, it waits until this member has reclaimed the history.
 func (e *Executor) Compact(ctx context.Context, revision mvcc.Revision, isPhysical bool) (mvcc.Revision, error) {
-	result, err := proposeCommand[commandResult](ctx, e.node, encodeCompactCommand(revision))
+	result, err := proposeCommand[apply.CommandResult](ctx, e.node, apply.EncodeCompactCommand(revision))
 	if err == nil && isPhysical {
 		err = e.store.WaitForReclamation(ctx, revision)
 	}
-	return result.revision, err
+	return result.Revision, err
 }
 
 // proposeCommand commits command, and returns its result or its rejection.

@@ -1,4 +1,4 @@
-package apply
+package autocompaction
 
 import (
 	"context"
@@ -22,7 +22,7 @@ const (
 // listReports tells the leader which revisions the lists on all members read.
 // It is advisory: a lost report only lets a compaction end a list.
 type listReports struct {
-	options AutoCompactionOptions
+	options Options
 
 	mutex sync.Mutex
 	// reportTimes holds the last report of each revision within listReportLifetime.

@@ -1,9 +1,11 @@
-package apply
+// Package autocompaction compacts the history on a schedule, and postpones a compaction that would end a running list.
+package autocompaction
 
 import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"strconv"
 	"sync"
 	"time"
@@ -11,6 +13,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"levee.example/levee/internal/consensus"
+	"levee.example/levee/internal/execute"
 	"levee.example/levee/internal/mvcc"
 )
 
@@ -112,25 +115,29 @@ func (s *compactionSchedule) scheduleNext(now time.Time) {
 	s.dueTime, s.listWaitDeadline = now.Add(s.retention.getCompactionInterval()), time.Time{}
 }
 
-// LeaderCaller is the part of consensus.Node that automatic compaction uses.
-type LeaderCaller interface {
+// Node is the part of consensus.Node that automatic compaction uses.
+type Node interface {
+	GetHeader() (clusterID uint64, id consensus.NodeID, term uint64)
 	GetLeadership() (leader consensus.NodeID, term uint64, changed <-chan struct{})
 	HandleLeaderCalls(handler func(ctx context.Context, request []byte) ([]byte, error))
 	CallLeader(ctx context.Context, request []byte) ([]byte, error)
 }
 
-// AutoCompactionOptions configures Executor.RunAutoCompaction.
-type AutoCompactionOptions struct {
+// Options configures RunSchedule. All fields are required.
+type Options struct {
 	Retention Retention
-	Node      LeaderCaller
+	Node      Node
 	// GetOldestListedRevision returns the lowest revision that a list on this member reads, if there is one.
 	GetOldestListedRevision func() (mvcc.Revision, bool)
+	Store                   *mvcc.Store
+	Executor                *execute.Executor
+	Logger                  *slog.Logger
 }
 
-// RunAutoCompaction compacts by options.Retention, while this member leads, until
+// RunSchedule compacts by options.Retention, while this member leads, until
 // ctx ends. Followers record revisions too, so that a change of leader does not
 // restart the retention period.
-func (e *Executor) RunAutoCompaction(ctx context.Context, options AutoCompactionOptions) {
+func RunSchedule(ctx context.Context, options Options) {
 	if options.Retention == (Retention{}) {
 		return
 	}
@@ -146,7 +153,7 @@ func (e *Executor) RunAutoCompaction(ctx context.Context, options AutoCompaction
 	ticker := time.NewTicker(sampleInterval)
 	defer ticker.Stop()
 	for {
-		e.compactIfDue(ctx, &schedule, reports)
+		compactIfDue(ctx, &schedule, reports)
 		select {
 		case <-ticker.C:
 		case <-ctx.Done():
@@ -155,24 +162,25 @@ func (e *Executor) RunAutoCompaction(ctx context.Context, options AutoCompaction
 	}
 }
 
-func (e *Executor) compactIfDue(ctx context.Context, schedule *compactionSchedule, reports *listReports) {
-	current, compacted := e.store.GetRevisions()
+func compactIfDue(ctx context.Context, schedule *compactionSchedule, reports *listReports) {
+	options := &reports.options
+	current, compacted := options.Store.GetRevisions()
 	now := time.Now()
 	target := schedule.recordRevision(now, current)
-	leader, _, _ := reports.options.Node.GetLeadership()
-	if _, self, _ := e.node.GetHeader(); leader == 0 || leader != self || target <= max(compacted, 0) {
+	leader, _, _ := options.Node.GetLeadership()
+	if _, self, _ := options.Node.GetHeader(); leader == 0 || leader != self || target <= max(compacted, 0) {
 		schedule.listWaitDeadline = time.Time{}
 		return
 	}
 	if !schedule.shouldCompact(now, reports.hasListBetween(compacted, target)) {
 		return
 	}
-	if _, err := e.Compact(ctx, target, false); err != nil && !errors.Is(err, rpctypes.ErrGRPCCompacted) {
+	if _, err := options.Executor.Compact(ctx, target, false); err != nil && !errors.Is(err, rpctypes.ErrGRPCCompacted) {
 		if ctx.Err() == nil {
-			e.logger.Warn("automatic compaction failed", "revision", target, "error", err)
+			options.Logger.Warn("automatic compaction failed", "revision", target, "error", err)
 		}
 		return
 	}
-	e.logger.Info("compacted automatically", "revision", target)
+	options.Logger.Info("compacted automatically", "revision", target)
 	schedule.scheduleNext(now)
 }

@@ -1,13 +1,13 @@
-package apply
+package execute
 
 import (
 	"bytes"
 	"context"
 	"errors"
 
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"golang.org/x/sync/semaphore"
 
+	"levee.example/levee/internal/apply"
 	"levee.example/levee/internal/budget"
 	"levee.example/levee/internal/mvcc"
 )
@@ -22,27 +22,8 @@ const (
 	compareStepKeyCount = 16 << 10
 )
 
-// isSerializable reports whether request may read stale state: it has
-// operations, and all of them are serializable Ranges.
-func isSerializable(request *pb.TxnRequest) bool {
-	for _, branch := range getBranches(request) {
-		for _, operation := range branch {
-			if !operation.GetRequestRange().GetSerializable() {
-				return false
-			}
-		}
-	}
-	return len(request.GetSuccess())+len(request.GetFailure()) != 0
-}
-
 // executeReadOnlyTxn evaluates a command without writes at the store's current revision.
-func (e *Executor) executeReadOnlyTxn(ctx context.Context, client budget.ClientID, command []byte, isSerializable bool) (*TxnResult, error) {
-	_, fields, err := openCommand(command)
-	if err != nil {
-		return nil, err
-	}
-	var t transaction
-	fields.readTxnCommand(&t)
+func (e *Executor) executeReadOnlyTxn(ctx context.Context, client budget.ClientID, command []byte, isSerializable bool) (*apply.TxnResult, error) {
 	if !isSerializable {
 		if err := e.node.WaitLinearizable(ctx); err != nil {
 			return nil, err
@@ -50,7 +31,7 @@ func (e *Executor) executeReadOnlyTxn(ctx context.Context, client budget.ClientI
 	}
 	for {
 		// ErrCompacted means that a compaction overtook the attempt, which is then repeated at a later revision.
-		result, err := e.evaluateAtCurrentRevision(ctx, client, &t)
+		result, err := e.evaluateAtCurrentRevision(ctx, client, command)
 		if !errors.Is(err, mvcc.ErrCompacted) {
 			return result, err
 		}
@@ -60,26 +41,11 @@ func (e *Executor) executeReadOnlyTxn(ctx context.Context, client budget.ClientI
 	}
 }
 
-func (e *Executor) evaluateAtCurrentRevision(ctx context.Context, client budget.ClientID, t *transaction) (*TxnResult, error) {
+func (e *Executor) evaluateAtCurrentRevision(ctx context.Context, client budget.ClientID, command []byte) (*apply.TxnResult, error) {
 	state := &revisionView{ctx: ctx, client: client, pacer: e.pacer, store: e.store, slots: e.largeCompareSlots}
 	defer state.releaseSlot()
 	state.current, state.compacted = e.store.GetRevisions()
-	evaluation := evaluator{state: state}
-	if err := evaluation.planRootTransaction(t); err != nil {
-		return nil, err
-	}
-	if evaluation.rejection != nil {
-		return nil, evaluation.rejection
-	}
-	result := &TxnResult{Revision: state.current}
-	err := evaluation.executeTransaction(t, result)
-	if err == nil && evaluation.hasReads {
-		result.pin, err = e.store.AcquirePin(evaluation.oldestReadRevision)
-	}
-	if err != nil {
-		return nil, err
-	}
-	return result, nil
+	return apply.EvaluateReadOnlyTxn(command, state, e.store.AcquirePin)
 }
 
 // revisionView is the store at one published revision. It lives for one evaluation, which ctx cancels.

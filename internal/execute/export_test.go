@@ -1,0 +1,7 @@
+package execute
+
+const MaxSmallValueBytes = maxSmallValueBytes
+
+func (e *Executor) TryAcquireAllCompareSlots() bool {
+	return e.largeCompareSlots.TryAcquire(largeCompareSlotCount)
+}
