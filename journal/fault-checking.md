@@ -107,20 +107,44 @@ They found two defects in the checker:
 - SIGINT made the last round print "11 violations", because it was checked without a final state: unexpired leases, unfinished watches and a canceled final read.
   An interrupted round is no longer checked.
 
-## Open failure: a leader with slow links
+## A leader with slow links
 
-Seed 4865 (`--members 5 --extra-writers 400`) failed in round 11 with "a connected majority acknowledged no write". `slow-network` had put 1.024 s of delay each way
-and a limit of 2 MiB/s on the leader's links. All four followers logged the leader's silence after the election timeout of 1 s, but its delayed heartbeats arrived 32 to 44 ms later,
-before any of them had won an election. From then on the heartbeats were late but regular, so the term never changed.
+Seed 4865 (`--members 5 --extra-writers 400`) failed with "a connected majority acknowledged no write". The check was left as it was; [slow-leader.md](slow-leader.md) has the cause and the fix.
 
-The cluster kept committing, about 3,000 revisions in the 30 s. Writes were visible 2.1 s or more after they were sent, with medians of 3 to 10 s, and linearizable reads took 3 to 7 s or failed. The
-workload cancels a write after 1.5 s, so only one was acknowledged. No other promise was violated in that round, and service was normal as soon as the delay ended.
-The failure depends on a race between the heartbeat and the first campaign, so the seed may not repeat it.
+## Recovery and disk space
 
-| Option | State |
+Two hours of faults had passed on a release with six faults in restores, forced recovery, backups and disk space. The checker had never left one cluster with room on its disks.
+
+A recovery undoes acknowledged writes on purpose, so one model cannot span it.
+
+| Option | Outcome |
 |---|---|
-| The leader transfers the leadership when its round trip to a majority stays above the election timeout | The fix for the cause: the four followers could have served in milliseconds. It needs a guard against endless transfers when all links are slow. Not built. |
-| The check waits for a write with a timeout above the round trip | It would accept a cluster that is useless to clients with short timeouts. Not done; the check is unchanged. |
+| A separate script with a few keys | Not built. It would not check the recovered cluster under later faults, where the leftover force flag did its damage. |
+| A new session after the recovery | Used only for the empty grown cluster. It would not notice lost keys. |
+| End the round with the new cluster's first answers, and search the round's model for the revision with exactly those keys | Chosen. The next round starts from them, and the check is part of the saved history. |
+
+The survivor of a forced recovery must lack the last writes, but a round needs every member at its end. So its directory is copied at a kill, and put back after the round.
+
+| Full disk | Outcome |
+|---|---|
+| tmpfs | Rejected: its pages count against the member's cgroup of 128 MiB |
+| A loop device for each member throughout | Not built: every other fault would run on a slower disk, and need root |
+| A loop device during the fault, behind a symbolic link | Chosen. A child process holds the mount in its own namespace, and the member reaches it through `/proc/PID/root`, so a killed run leaves no mount |
+
+The quota has a workload of its own. The random one writes megabytes a second and its compactions fail during faults, so no quota both holds it for certain and is small enough to test anything.
+
+Each fault fails on release 0.1.0 (`--seed 1 --faults NAME --duration 5s`):
+
+| Fault | Violation |
+|---|---|
+| `restore`, `forced-recovery` | Revision 1,096 was served after 1,777, and 1,388 after 1,713. Resumed watches did not end |
+| `grown-cluster` | The founder answered a linearizable read at revision 555 after 3,370, and later exited |
+| `isolated-backup` | A backup had revision 865 after 1,424 |
+| `quota` | `database space exceeded` with one follower stopped |
+| `full-disk` | The member exited |
+
+One false alarm: after a restore on one member, the forced recovery gave that member the `--initial-cluster` of the cluster before the restore. When it was wiped, it rightly
+refused to join a cluster of another origin. It now keeps its current flags.
 
 ## Power loss
 

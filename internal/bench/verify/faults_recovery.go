@@ -95,8 +95,9 @@ func (s *scenario) forceNewCluster() error {
 		return err
 	}
 	s.describeStep("force a new cluster from the disk at that kill")
+	arguments := append(slices.Clone(survivor.ExtraArguments), forceFlag)
 	return s.recoverCluster([]*localcluster.Member{survivor}, read.GetHeaderRevision(), func() error {
-		testbed.SetArguments(survivor, forceFlag)
+		survivor.ExtraArguments = arguments
 		return errors.Join(s.testbed.RestoreDisk(survivor), testbed.ClearWitness(survivor))
 	})
 }
