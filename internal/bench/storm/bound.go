@@ -50,7 +50,6 @@ func (b *Bound) addTerm(name BoundName, seconds float64) {
 // addRooflineTerm takes the report of the roofline server's storm. Its latencies may be of any size.
 func (b *Bound) addRooflineTerm(roofline *Report) {
 	switch result := roofline.Storm; {
-	case len(roofline.WrongAnswers) > 0:
 	case result.Seconds != nil:
 		b.addTerm(BoundRoofline, *result.Seconds)
 	case result.ListsSeconds != nil:

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"reflect"
 	"slices"
+	"strings"
 
 	"levee.example/levee/internal/bench/clients"
 	"levee.example/levee/internal/bench/workload"
@@ -124,6 +125,10 @@ func measureRooflines(ctx context.Context, storms []StormOptions, reports []*Rep
 	rooflineReports, err := runStorms(ctx, rooflines, nil)
 	for index, report := range reports {
 		roofline := rooflineReports[rooflineIndexes[index]]
+		if len(roofline.Phases) > 0 && (roofline.Storm.ListsSeconds == nil || len(roofline.WrongAnswers) > 0) {
+			err = errors.Join(err, fmt.Errorf("%s: %s", roofline.Name, strings.Join(slices.Concat(roofline.InvalidReasons, roofline.WrongAnswers), "; ")))
+			continue
+		}
 		report.Bound.addRooflineTerm(roofline)
 		report.RooflinePhase = roofline.GetStormPhase()
 	}
