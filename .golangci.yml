@@ -43,11 +43,18 @@ linters:
             - levee.example/levee/internal/diskio
             - levee.example/levee/internal/invariants
             - levee.example/levee/internal/wait
+        admission:
+          list-mode: lax
+          files: ["**/internal/admission/**", "!$test"]
+          deny: *levee
+          allow:
+            - levee.example/levee/internal/budget
         transport:
           list-mode: lax
           files: ["**/internal/rpc/**", "**/internal/peer/**", "!$test"]
           deny: *levee
           allow:
+            - levee.example/levee/internal/admission
             - levee.example/levee/internal/budget
             - levee.example/levee/internal/invariants
             - levee.example/levee/internal/socketio
@@ -58,6 +65,7 @@ linters:
           files: ["**/internal/mvcc/**", "!$test"]
           deny: *levee
           allow:
+            - levee.example/levee/internal/admission
             - levee.example/levee/internal/budget
             - levee.example/levee/internal/diskio
             - levee.example/levee/internal/invariants
@@ -71,6 +79,7 @@ linters:
           files: ["**/internal/consensus/**", "!$test"]
           deny: *levee
           allow:
+            - levee.example/levee/internal/admission
             - levee.example/levee/internal/budget
             - levee.example/levee/internal/consensus
             - levee.example/levee/internal/invariants
@@ -82,6 +91,7 @@ linters:
           files: ["**/internal/scan/**", "**/internal/watch/**", "!$test"]
           deny: *levee
           allow:
+            - levee.example/levee/internal/admission
             - levee.example/levee/internal/budget
             - levee.example/levee/internal/invariants
             - levee.example/levee/internal/mvcc
@@ -101,6 +111,7 @@ linters:
           files: ["**/internal/space/**", "!$test"]
           deny: *levee
           allow:
+            - levee.example/levee/internal/admission
             - levee.example/levee/internal/budget
             - levee.example/levee/internal/consensus
             - levee.example/levee/internal/diskio
@@ -140,6 +151,7 @@ linters:
           deny: *levee
           allow:
             - levee.example/levee/internal/apply
+            - levee.example/levee/internal/admission
             - levee.example/levee/internal/budget
             - levee.example/levee/internal/consensus
             - levee.example/levee/internal/lease
@@ -158,6 +170,7 @@ linters:
           deny: *levee
           allow:
             - levee.example/levee/internal/apply
+            - levee.example/levee/internal/admission
             - levee.example/levee/internal/budget
             - levee.example/levee/internal/consensus
             - levee.example/levee/internal/datadir
@@ -173,6 +186,7 @@ linters:
           deny: *levee
           allow:
             - levee.example/levee/internal/apply
+            - levee.example/levee/internal/admission
             - levee.example/levee/internal/budget
             - levee.example/levee/internal/consensus
             - levee.example/levee/internal/execute

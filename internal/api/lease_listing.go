@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
+	"levee.example/levee/internal/admission"
 	"levee.example/levee/internal/budget"
 	"levee.example/levee/internal/mvcc"
 	"levee.example/levee/internal/rpc"
@@ -229,7 +230,7 @@ func (s *Server) searchLeaseKeys(stream *rpc.Stream, id mvcc.LeaseID, revision m
 		var piece []byte
 		remaining, visitedCount := mvcc.KeyRange{Start: nextKey}, 0
 		nextKey = nil
-		if err := s.Pacer.Run(ctx, budget.WorkList, func() error {
+		if err := s.Scheduler.RunStep(ctx, admission.List, admission.NoClient, func() error {
 			return s.Store.VisitVersions(remaining, mvcc.AtRevision(revision), func(version *mvcc.Version) bool {
 				if visitedCount++; visitedCount > leaseKeyStepCount || len(piece) >= leaseKeyPieceBytes {
 					nextKey = slices.Clone(version.Key)

@@ -11,6 +11,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"levee.example/levee/internal/admission"
 	"levee.example/levee/internal/budget"
 	"levee.example/levee/internal/consensus"
 	"levee.example/levee/internal/execute"
@@ -36,9 +37,9 @@ type Options struct {
 
 	Scanner *scan.Scanner
 
-	Executor *execute.Executor
-	Leases   *lease.Manager
-	Pacer    *budget.Pacer
+	Executor  *execute.Executor
+	Leases    *lease.Manager
+	Scheduler *admission.Scheduler
 
 	GetDiskUsage func() DiskUsage
 

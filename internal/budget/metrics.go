@@ -38,20 +38,3 @@ func (p *Plan) getAccountedBytes() int64 {
 	}
 	return accountedBytes
 }
-
-// RegisterMetrics exports the latency that paces bulk work.
-func (p *Pacer) RegisterMetrics(registerer prometheus.Registerer) {
-	factory := promauto.With(registerer)
-	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "levee_pacer_cpu_load", Help: "Wait for CPUs, relative to its target, when the list rate was last adjusted."},
-		func() float64 {
-			p.sends.mutex.Lock()
-			defer p.sends.mutex.Unlock()
-			return p.sends.lastLoad
-		})
-	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "levee_pacer_link_delay_seconds", Help: "Wait in the outgoing network queue, while bulk responses are being sent."},
-		func() float64 { return p.link.getControl().delay.Seconds() })
-	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "levee_pacer_link_limit_bytes_per_second", Help: "Rate to which the network link limits bulk responses, or +Inf."},
-		func() float64 { return p.link.getControl().limit })
-	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "levee_pacer_commit_latency_seconds", Help: "Moving average of the commit latency that paces bulk work."},
-		func() float64 { return p.GetCommitLatency().Seconds() })
-}

@@ -41,7 +41,9 @@ type Plan struct {
 	LogCacheBytes   int64
 	RaftBytes       int64
 	LeaseBytes      int64
-	// WorkerBytes is the working memory of one worker of the Pacer.
+	// WorkerCount is the number of workers for each class of bulk work. WorkerBytes is the working memory of
+	// each one that reads for clients. That of the others is part of the constant sizes.
+	WorkerCount int
 	WorkerBytes int64
 	// MaxDecodedRequestBytes limits the memory of one decoded request, which every member needs to apply it.
 	MaxDecodedRequestBytes int64
@@ -86,6 +88,9 @@ type RequestPools struct {
 // The rest is for allocator overhead, compactions, table metadata and the caches of the index's writer.
 func GetIndexCacheBytes(indexBytes int64) int64 { return indexBytes * 68 / 100 }
 
+// GetPointReadWorkerCount returns how many short reads may run at once. They outnumber the threads, because they wait for the disk.
+func GetPointReadWorkerCount(workerCount int) int { return 3 * workerCount }
+
 // NewPlan divides totalBytes. maxMessageBytes is the size of the largest request.
 func NewPlan(totalBytes, maxMessageBytes int64) (*Plan, error) {
 	largestRequestBytes := maxMessageBytes*RequestExpansionFactor + 64<<10
@@ -106,13 +111,14 @@ func NewPlan(totalBytes, maxMessageBytes int64) (*Plan, error) {
 		LogCacheBytes:          getShare(2),
 		RaftBytes:              getShare(4),
 		LeaseBytes:             getShare(1),
+		WorkerCount:            int(max(minimumThreadCount, totalBytes/bytesPerThread)),
 		WorkerBytes:            min(max(totalBytes>>11, 128<<10), 512<<10),
 		MaxDecodedRequestBytes: max(getShare(2), largestRequestBytes),
 		SocketBytes:            getShare(5),
 		SocketBufferBytes:      int(min(max(totalBytes>>14, 16<<10), 128<<10)),
 	}
 	p.fixedBytes = idleProcessBytes + p.IndexBytes - GetIndexCacheBytes(p.IndexBytes) + p.ValueStoreBytes + p.LogCacheBytes + p.RaftBytes + p.LeaseBytes +
-		maxWorkerCount*p.WorkerBytes
+		int64(2*p.WorkerCount+GetPointReadWorkerCount(p.WorkerCount))*p.WorkerBytes
 	p.Ledger = NewLedger(getShare(processPercent-garbagePercent)-p.fixedBytes, getShare(garbagePercent)/3)
 
 	addCache := func(name string, floorBytes, maxBytes, weight int64) *Cache {

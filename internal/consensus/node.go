@@ -74,8 +74,9 @@ type Node struct {
 	transfers  transferState
 	entryPacer entryPacer
 	// entryTimer ends the delay of the next entry. It is nil until the first delay.
-	entryTimer    *time.Timer
-	latencySample latencySample
+	entryTimer *time.Timer
+	// lastApplyDuration needs no mutex.
+	lastApplyDuration atomic.Int64
 	// hasMetOwnCluster is true once a peer of this member's cluster has connected.
 	hasMetOwnCluster bool
 	// peerProposalLimits holds the MaxProposalBytes of each peer's last handshake.
@@ -166,7 +167,7 @@ func newNode(options Options) *Node {
 		// The limit is equal on all members, because a follower that refused an entry would never get past it.
 		MaxMessageBytes: maxProposalBytes + peerMessageMarginBytes,
 		MaxQueuedBytes:  2 * (config.Limits.WindowBytes + config.Limits.InFlightBytes + options.getMaxProposalBytes()),
-		Handler:         (*peerHandler)(n), LinkObserver: options.Pacer, Logger: options.Logger, Registerer: options.Registerer,
+		Handler:         (*peerHandler)(n), LinkObserver: options.Scheduler, Logger: options.Logger, Registerer: options.Registerer,
 	})
 	return n
 }

@@ -14,7 +14,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"levee.example/levee/internal/budget"
+	"levee.example/levee/internal/admission"
 	"levee.example/levee/internal/consensus/membership"
 	"levee.example/levee/internal/consensus/protocol"
 	"levee.example/levee/internal/raftlog"
@@ -87,7 +87,7 @@ type Options struct {
 	StateMachine StateMachine
 	// Snapshots may be nil. The log is then retained without limit.
 	Snapshots Snapshots
-	Pacer     *budget.Pacer
+	Scheduler *admission.Scheduler
 	// OnFatalError is called after a disk or apply error has stopped the Node. It may be nil.
 	OnFatalError func(error)
 	Logger       *slog.Logger
@@ -106,8 +106,8 @@ func (o *Options) applyDefaults() {
 	o.MaxLearnerCount = cmp.Or(o.MaxLearnerCount, membership.MaxMemberCount)
 	o.WitnessDirectory = cmp.Or(o.WitnessDirectory, getDefaultWitnessDirectory())
 	o.Logger = cmp.Or(o.Logger, slog.Default())
-	if o.Pacer == nil {
-		o.Pacer = budget.NewPacer(1)
+	if o.Scheduler == nil {
+		o.Scheduler = admission.NewScheduler(1)
 	}
 }
 

@@ -8,7 +8,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"levee.example/levee/internal/budget"
+	"levee.example/levee/internal/admission"
 	"levee.example/levee/internal/consensus/protocol"
 	"levee.example/levee/internal/peer"
 )
@@ -26,9 +26,6 @@ type coreHost Node
 func (h *coreHost) Send(to NodeID, message protocol.Message) { (*Node)(h).sendMessage(to, message) }
 
 func (h *coreHost) StartAppend(work *protocol.AppendWork) {
-	if count := len(work.Entries); count > 0 && h.latencySample.index == 0 {
-		h.latencySample.index, h.latencySample.startTime = work.Entries[count-1].GetIndex(), time.Now()
-	}
 	h.appendWork <- work
 }
 
@@ -83,10 +80,13 @@ func (n *Node) runLogWriter() {
 		case <-n.ctx.Done():
 			return
 		case work := <-n.appendWork:
+			startTime := time.Now()
 			if err := n.appendToLog(work); err != nil {
 				n.failFatally(err)
 				return
 			}
+			// A write waits for this member's disk twice: for the log's fsync, and for the reads of its apply.
+			n.options.Scheduler.ObserveDiskDelay(time.Since(startTime) + time.Duration(n.lastApplyDuration.Load()))
 			n.mutex.Lock()
 			n.core.FinishAppend()
 			n.unlock()
@@ -108,45 +108,24 @@ func (n *Node) runApplier() {
 		case <-n.ctx.Done():
 			return
 		case throughIndex := <-n.applyWork:
+			startTime := time.Now()
 			result, err := n.disk.Apply(throughIndex)
+			n.lastApplyDuration.Store(int64(time.Since(startTime)))
 			if err != nil {
 				n.failFatally(err)
 				return
 			}
 			n.mutex.Lock()
 			n.core.FinishApply(result)
-			n.latencySample.reportLatency(n.core.GetAppliedIndex(), n.options.Pacer)
 			n.unlock()
 			n.metrics.requestsApplied.Add(float64(result.RequestCount))
 		}
 	}
 }
 
-// latencySample is an entry whose time from append to apply is being measured. Its index is zero if there is none.
-type latencySample struct {
-	index     uint64
-	startTime time.Time
-}
-
-// reportLatency also reports the age of an entry that still waits. The pacer's average decays
-// within a second, so bulk work would otherwise run at full speed while apply is further behind.
-func (s *latencySample) reportLatency(appliedIndex uint64, pacer *budget.Pacer) {
-	if s.index == 0 {
-		return
-	}
-	age, isApplied := time.Since(s.startTime), appliedIndex >= s.index
-	if isApplied || age > pacer.GetCommitLatency() {
-		pacer.ObserveCommitLatency(age)
-	}
-	if isApplied {
-		s.index = 0
-	}
-}
-
-// readAhead is paced, but never to below half of the disk's speed, so a follower still gains on the writes.
 func (n *Node) readAhead(work protocol.ReadAheadWork) {
 	var entries []*raftpb.Entry
-	err := n.options.Pacer.Run(n.ctx, budget.WorkReplication, func() (err error) {
+	err := n.options.Scheduler.RunStep(n.ctx, admission.Replication, admission.NoClient, func() (err error) {
 		entries, err = n.disk.ReadAhead(work)
 		return err
 	})

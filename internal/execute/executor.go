@@ -14,6 +14,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"golang.org/x/sync/semaphore"
 
+	"levee.example/levee/internal/admission"
 	"levee.example/levee/internal/apply"
 	"levee.example/levee/internal/budget"
 	"levee.example/levee/internal/consensus"
@@ -39,8 +40,8 @@ type Options struct {
 	// Applier is the state machine of Node, and Store is its store.
 	Applier *apply.Applier
 	Store   *mvcc.Store
-	// Pacer runs the compares of read-only Txns.
-	Pacer *budget.Pacer
+	// Scheduler runs the compares of read-only Txns.
+	Scheduler *admission.Scheduler
 	// MaxKeyBytes limits the key of a Put. The index keeps the first and the last key of each of its
 	// files in memory, outside every pool, so keys must stay far smaller than a file.
 	MaxKeyBytes int
@@ -58,7 +59,7 @@ type Executor struct {
 	logger  *slog.Logger
 
 	maxKeyBytes       int
-	pacer             *budget.Pacer
+	scheduler         *admission.Scheduler
 	largeCompareSlots *semaphore.Weighted
 }
 
@@ -73,7 +74,7 @@ func NewExecutor(options Options) *Executor {
 		logger:  options.Logger,
 
 		maxKeyBytes:       cmp.Or(options.MaxKeyBytes, DefaultMaxKeyBytes),
-		pacer:             cmp.Or(options.Pacer, budget.NewPacer(1)),
+		scheduler:         cmp.Or(options.Scheduler, admission.NewScheduler(1)),
 		largeCompareSlots: semaphore.NewWeighted(largeCompareSlotCount),
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"levee.example/levee/internal/admission"
 	"levee.example/levee/internal/apply"
 	"levee.example/levee/internal/budget"
 	"levee.example/levee/internal/mvcc"
@@ -42,7 +43,7 @@ func (e *Executor) executeReadOnlyTxn(ctx context.Context, client budget.ClientI
 }
 
 func (e *Executor) evaluateAtCurrentRevision(ctx context.Context, client budget.ClientID, command []byte) (*apply.TxnResult, error) {
-	state := &revisionView{ctx: ctx, client: client, pacer: e.pacer, store: e.store, slots: e.largeCompareSlots}
+	state := &revisionView{ctx: ctx, client: client, scheduler: e.scheduler, store: e.store, slots: e.largeCompareSlots}
 	defer state.releaseSlot()
 	state.current, state.compacted = e.store.GetRevisions()
 	return apply.EvaluateReadOnlyTxn(command, state, e.store.AcquirePin)
@@ -53,7 +54,7 @@ func (e *Executor) evaluateAtCurrentRevision(ctx context.Context, client budget.
 type revisionView struct {
 	ctx                context.Context
 	client             budget.ClientID
-	pacer              *budget.Pacer
+	scheduler          *admission.Scheduler
 	store              *mvcc.Store
 	current, compacted mvcc.Revision
 	// A view takes one of slots at its first large compare, and keeps it until releaseSlot.
@@ -83,17 +84,17 @@ func (v *revisionView) GetRevisions() (current, compacted mvcc.Revision) {
 
 func (v *revisionView) GetSequence() mvcc.Sequence { return mvcc.AtRevision(v.current) }
 
-func (v *revisionView) runStep(class budget.WorkClass, step func() error) error {
-	if class == budget.WorkList {
+func (v *revisionView) runStep(class admission.Class, step func() error) error {
+	if class == admission.List {
 		if err := v.acquireSlot(); err != nil {
 			return err
 		}
 	}
-	return v.pacer.Run(v.ctx, class, step)
+	return v.scheduler.RunStep(v.ctx, class, admission.NoClient, step)
 }
 
 func (v *revisionView) GetVersion(key []byte) (version mvcc.Version, isLive bool, err error) {
-	err = v.runStep(budget.WorkPointRead, func() (err error) {
+	err = v.runStep(admission.PointRead, func() (err error) {
 		version, isLive, err = v.store.GetVersion(key, v.GetSequence())
 		return err
 	})
@@ -102,7 +103,7 @@ func (v *revisionView) GetVersion(key []byte) (version mvcc.Version, isLive bool
 
 func (v *revisionView) VisitVersions(keyRange mvcc.KeyRange, visit func(*mvcc.Version) bool) error {
 	for {
-		if err := v.runStep(budget.WorkList, func() (err error) {
+		if err := v.runStep(admission.List, func() (err error) {
 			_, keyRange.Start, err = v.store.VisitVersionsInStep(keyRange, v.GetSequence(), compareStepKeyCount, visit)
 			return err
 		}); err != nil || keyRange.Start == nil {
@@ -112,9 +113,9 @@ func (v *revisionView) VisitVersions(keyRange mvcc.KeyRange, visit func(*mvcc.Ve
 }
 
 func (v *revisionView) ReadValue(version *mvcc.Version) (value []byte, err error) {
-	class := budget.WorkPointRead
+	class := admission.PointRead
 	if version.ValueSizeBytes > maxSmallValueBytes {
-		class = budget.WorkList
+		class = admission.List
 	}
 	err = v.runStep(class, func() error {
 		return v.store.ReadValues([]mvcc.Version{*version}, func(_ int, read []byte) { value = bytes.Clone(read) })

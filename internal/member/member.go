@@ -15,6 +15,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"levee.example/levee/internal/admission"
 	"levee.example/levee/internal/api"
 	"levee.example/levee/internal/apply"
 	"levee.example/levee/internal/autocompaction"
@@ -43,7 +44,7 @@ type Member struct {
 	logger      *slog.Logger
 	registry    *prometheus.Registry
 	plan        *budget.Plan
-	pacer       *budget.Pacer
+	scheduler   *admission.Scheduler
 	storage     *storage
 	snapshots   *snapshot.Manager
 	hashChecker *divergence.Checker
@@ -62,14 +63,14 @@ func Start(settings *config.Config, logger *slog.Logger) (*Member, error) {
 	if err != nil {
 		return nil, err
 	}
-	m := &Member{settings: settings, logger: logger, registry: prometheus.NewRegistry(), plan: plan, pacer: budget.NewPacer(budget.BulkWorkerCount)}
+	m := &Member{settings: settings, logger: logger, registry: prometheus.NewRegistry(), plan: plan, scheduler: admission.NewScheduler(plan.WorkerCount)}
 	m.failure, m.fail = context.WithCancelCause(context.Background())
 	logger.Info("starting", "version", version.Levee, "name", settings.Name, "data_directory", settings.DataDirectory, "memory_budget_bytes", plan.TotalBytes)
 	if err := m.startParts(); err != nil {
 		return nil, errors.Join(err, m.Stop())
 	}
 	plan.RegisterMetrics(m.registry)
-	m.pacer.RegisterMetrics(m.registry)
+	m.scheduler.RegisterMetrics(m.registry)
 	promauto.With(m.registry).NewGauge(prometheus.GaugeOpts{
 		Name: "etcd_server_version", Help: "1 for the version of etcd's API and of Levee.",
 		ConstLabels: prometheus.Labels{"server_version": version.EtcdServer, "levee_version": version.Levee},
@@ -107,6 +108,7 @@ func (m *Member) startTask(task func(context.Context)) {
 
 func (m *Member) startParts() error {
 	m.startTask(m.plan.ResizeCaches)
+	m.startTask(m.scheduler.AdjustRates)
 	if err := m.openStorage(); err != nil {
 		return err
 	}
@@ -118,7 +120,7 @@ func (m *Member) startParts() error {
 	}
 	m.snapshots = snapshot.NewManager(snapshot.Options{
 		Directory: m.storage.directory, Log: m.storage.log, Store: m.storage.store, OnInstalled: applier.Reload, CheckSendable: m.hashChecker.CheckUndisputed,
-		Pacer: m.pacer, Logger: m.logger, Registerer: m.registry,
+		Scheduler: m.scheduler, Logger: m.logger, Registerer: m.registry,
 	})
 	if err := m.startConsensus(applier); err != nil {
 		return err
@@ -153,7 +155,7 @@ func (m *Member) startConsensus(applier *apply.Applier) (err error) {
 		Log:                    m.storage.log,
 		StateMachine:           applier,
 		Snapshots:              m.snapshots,
-		Pacer:                  m.pacer,
+		Scheduler:              m.scheduler,
 		Logger:                 m.logger,
 		Registerer:             m.registry,
 	}
@@ -201,7 +203,7 @@ func (m *Member) startServices(applier *apply.Applier, timers *lease.Timers) (*a
 		Node: m.node, Disk: m.storage.disk, QuotaBytes: int64(settings.QuotaBytes), MeasureDataBytes: store.MeasureDataSizeBytes, Registerer: m.registry,
 	})
 	executor := execute.NewExecutor(execute.Options{
-		Node: m.node, Applier: applier, Store: store, Pacer: m.pacer, MaxKeyBytes: int(settings.MaxKeyBytes), Space: spaceMonitor, Logger: m.logger,
+		Node: m.node, Applier: applier, Store: store, Scheduler: m.scheduler, MaxKeyBytes: int(settings.MaxKeyBytes), Space: spaceMonitor, Logger: m.logger,
 	})
 	m.startTask(func(ctx context.Context) { spaceMonitor.Run(ctx, executor.RaiseSpaceAlarm) })
 
@@ -214,12 +216,12 @@ func (m *Member) startServices(applier *apply.Applier, timers *lease.Timers) (*a
 	m.onStop(leases.Stop)
 
 	scanner := scan.New(scan.Options{
-		Store: store, Cache: plan.ScanCache, StatePool: plan.Reads.Streams, SortPool: plan.RangeSort, Pacer: m.pacer, Registerer: m.registry,
+		Store: store, Cache: plan.ScanCache, StatePool: plan.Reads.Streams, SortPool: plan.RangeSort, Scheduler: m.scheduler, Registerer: m.registry,
 	})
 	m.onStop(scanner.Close)
 
 	hub, err := watch.NewHub(watch.Options{
-		Store: store, Cache: plan.WatchCache, SendPool: plan.WatchSend, WatcherPool: plan.Watchers, Pacer: m.pacer,
+		Store: store, Cache: plan.WatchCache, SendPool: plan.WatchSend, WatcherPool: plan.Watchers, Scheduler: m.scheduler,
 		ProgressNotifyInterval: settings.ProgressNotifyInterval, StallTimeout: settings.WatchStallTimeout, LagTimeout: settings.WatchLagTimeout,
 		Logger: m.logger, Registerer: m.registry,
 	})
@@ -242,7 +244,7 @@ func (m *Member) startServices(applier *apply.Applier, timers *lease.Timers) (*a
 		WatchHub:             hub,
 		Executor:             executor,
 		Leases:               leases,
-		Pacer:                m.pacer,
+		Scheduler:            m.scheduler,
 		Snapshots:            m.snapshots,
 		GetDiskUsage:         m.getDiskUsage,
 		MaxRequestBytes:      int(settings.MaxRequestBytes),

@@ -84,7 +84,7 @@ func (m *Member) openGeneration(generation datadir.Generation) (err error) {
 		IndexBytes: m.plan.IndexBytes, IndexCache: m.plan.IndexCache, ValueStoreBytes: m.plan.ValueStoreBytes, CopyDelay: m.settings.ValueCopyDelay,
 		MaxIndexFileCount: m.plan.Descriptors.IndexFileCount,
 		FS:                disk.WrapFS(vfs.Default), Directory: generation.StorePath, Log: m.storage.log, GetWorkingSpaceBytes: disk.GetWorkingSpaceBytes,
-		Pacer: m.pacer, OnFatalError: m.fail, Logger: m.logger, Registerer: m.registry,
+		Scheduler: m.scheduler, OnFatalError: m.fail, Logger: m.logger, Registerer: m.registry,
 	})
 	if err != nil {
 		return fmt.Errorf("open the store in %s: %w", generation.StorePath, err)

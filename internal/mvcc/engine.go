@@ -12,7 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/time/rate"
 
-	"levee.example/levee/internal/budget"
+	"levee.example/levee/internal/admission"
 	"levee.example/levee/internal/mvcc/valuestore"
 	"levee.example/levee/internal/raftlog"
 	"levee.example/levee/internal/wait"
@@ -149,16 +149,12 @@ func (e *engine) stopTasks() {
 	e.tasks.Wait()
 }
 
-// newStepRunner paces bulk work, except while writes are waiting for it.
 func (e *engine) newStepRunner(ctx context.Context) valuestore.StepRunner {
 	return func(step func() error) error {
 		if err := ctx.Err(); err != nil {
 			return err
 		}
-		if e.getValuePressure() > 0 {
-			return step()
-		}
-		return e.options.Pacer.Run(ctx, budget.WorkMaintenance, step)
+		return e.options.Scheduler.RunStep(ctx, admission.Maintenance, admission.NoClient, step)
 	}
 }
 

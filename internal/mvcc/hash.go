@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"hash/crc32"
 
-	"levee.example/levee/internal/budget"
+	"levee.example/levee/internal/admission"
 )
 
 // hashStepBytes is the size of the keys and values that one paced step hashes.
@@ -82,7 +82,7 @@ func (h *hasher) hashVersions(ctx context.Context, collect func() error, continu
 	for {
 		h.pin.Renew()
 		h.versions, h.sizeBytes = h.versions[:0], 0
-		err := h.store.options.Pacer.Run(ctx, budget.WorkMaintenance, func() error {
+		err := h.store.options.Scheduler.RunStep(ctx, admission.Maintenance, admission.NoClient, func() error {
 			if err := collect(); err != nil {
 				return err
 			}

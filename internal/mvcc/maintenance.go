@@ -7,7 +7,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"levee.example/levee/internal/mvcc/valuestore"
 	"levee.example/levee/internal/wait"
 )
 
@@ -18,10 +17,6 @@ const (
 	diskFullRetryInterval = 5 * time.Second
 	// garbageEstimateDelays is the least time between two garbage estimates, in units of CopyDelay.
 	garbageEstimateDelays = 3
-	// mergeIdleRatio is how long a merge idles per unit of working time while lists need the CPUs.
-	mergeIdleRatio = 15
-	// maxDeferredRunCount is the number of runs from which merges no longer idle.
-	maxDeferredRunCount = minPressureRunCount * 2 / 3
 )
 
 // startMaintenance starts the background loops. Each has its own goroutine, so that a long merge or
@@ -37,6 +32,7 @@ func (e *engine) startMaintenance() {
 	e.startLoop("compact sparse range", nil, e.compactSparseRange)
 	e.startLoop("read index state", nil, func(context.Context) error {
 		e.refreshStatistics()
+		e.options.Scheduler.SetMaintenanceBacklog(e.getMaintenanceBacklog())
 		return e.refreshDurableState()
 	})
 }
@@ -92,7 +88,7 @@ func (e *engine) newMergeTask() func(context.Context) error {
 	var estimateTime time.Time
 	checker := &livenessChecker{engine: e}
 	return func(ctx context.Context) error {
-		runStep := e.newMergeStepRunner(ctx)
+		runStep := e.newStepRunner(ctx)
 		reclamation := e.durable.Load().reclamation
 		if reclamation.floor > 0 && reclamation.processed != estimatedThrough && time.Since(estimateTime) >= garbageEstimateDelays*e.options.CopyDelay {
 			if err := e.values.EstimateGarbage(checker, runStep); err != nil {
@@ -101,22 +97,6 @@ func (e *engine) newMergeTask() func(context.Context) error {
 			estimatedThrough, estimateTime = reclamation.processed, time.Now()
 		}
 		return e.values.MergeDueRuns(e.isBulkLoading, checker, runStep)
-	}
-}
-
-// newMergeStepRunner leaves the CPUs to lists, until the runs approach the number that delays writes.
-func (e *engine) newMergeStepRunner(ctx context.Context) valuestore.StepRunner {
-	runStep := e.newStepRunner(ctx)
-	return func(step func() error) error {
-		var workTime time.Duration
-		err := runStep(func() error {
-			defer func(startTime time.Time) { workTime = time.Since(startTime) }(time.Now())
-			return step()
-		})
-		if err != nil || e.statistics.Load().runCount >= maxDeferredRunCount || !e.options.Pacer.AreSendsCPULimited() {
-			return err
-		}
-		return wait.SleepFor(ctx, min(mergeIdleRatio*workTime, maxMaintenanceInterval))
 	}
 }
 

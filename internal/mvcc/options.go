@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
+	"levee.example/levee/internal/admission"
 	"levee.example/levee/internal/budget"
 	"levee.example/levee/internal/raftlog"
 )
@@ -50,7 +51,7 @@ type Options struct {
 	MaxIndexFileCount int
 	// PinTimeout is the time after which a Pin that was not renewed expires.
 	PinTimeout time.Duration
-	Pacer      *budget.Pacer
+	Scheduler  *admission.Scheduler
 	// OnFatalError receives failures of background work, and corruption that a read finds, wrapped in
 	// ErrCorrupt. The Store cannot continue after them. It must not call the Store. The default panics.
 	OnFatalError func(error)
@@ -65,7 +66,7 @@ func (o *Options) applyDefaults() {
 	o.ValueStoreBytes = cmp.Or(o.ValueStoreBytes, defaultValueStoreBytes)
 	o.CopyDelay = cmp.Or(o.CopyDelay, DefaultCopyDelay)
 	o.PinTimeout = cmp.Or(o.PinTimeout, defaultPinTimeout)
-	o.Pacer = cmp.Or(o.Pacer, budget.NewPacer(2))
+	o.Scheduler = cmp.Or(o.Scheduler, admission.NewScheduler(2))
 	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
 	if o.GetWorkingSpaceBytes == nil {
 		o.GetWorkingSpaceBytes = func() int64 { return math.MaxInt64 }

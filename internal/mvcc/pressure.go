@@ -59,6 +59,16 @@ func (e *engine) refreshStatistics() {
 	e.statistics.Store(statistics)
 }
 
+// getMaintenanceBacklog reaches 1, where background work stops yielding to lists, well before back-pressure starts.
+func (e *engine) getMaintenanceBacklog() float64 {
+	return max(computePressure(e.getCopyBacklogBytes(), e.getPressureBacklogBytes()/12, e.getPressureBacklogBytes()/3),
+		computePressure(int64(e.statistics.Load().runCount), minPressureRunCount/3, minPressureRunCount*2/3))
+}
+
+func (e *engine) getPressureBacklogBytes() int64 {
+	return max(minPressureWindowCount*e.limits.copyBatchBytes, minPressureBacklogBytes)
+}
+
 // GetSizeBytes returns the disk space of the index and the value store, about a second ago. The
 // log is not included.
 func (s *Store) GetSizeBytes() int64 {
@@ -72,7 +82,7 @@ func computePressure(value, start, end int64) float64 {
 }
 
 func (e *engine) getValuePressure() float64 {
-	backlogBytes := max(minPressureWindowCount*e.limits.copyBatchBytes, minPressureBacklogBytes)
+	backlogBytes := e.getPressureBacklogBytes()
 	return max(computePressure(e.getCopyBacklogBytes(), backlogBytes, 2*backlogBytes),
 		computePressure(int64(e.statistics.Load().runCount), minPressureRunCount, 2*minPressureRunCount))
 }

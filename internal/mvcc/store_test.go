@@ -16,7 +16,7 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"google.golang.org/protobuf/proto"
 
-	"levee.example/levee/internal/budget"
+	"levee.example/levee/internal/admission"
 	"levee.example/levee/internal/mvcc"
 	"levee.example/levee/internal/mvcc/mvcctest"
 	"levee.example/levee/internal/raftlog"
@@ -483,8 +483,8 @@ func TestFrequentCompactionsDoNotBlockWrites(t *testing.T) {
 
 func TestOnlyOneHashHoldsMemory(t *testing.T) {
 	t.Parallel()
-	pacer := budget.NewPacer(1)
-	f := mvcctest.New(t, mvcctest.Options{Store: mvcc.Options{Pacer: pacer}})
+	scheduler := admission.NewScheduler(1)
+	f := mvcctest.New(t, mvcctest.Options{Store: mvcc.Options{Scheduler: scheduler}})
 	f.Put("key", "value")
 	ctx, cancel := context.WithCancel(t.Context())
 	var tasks sync.WaitGroup
@@ -492,7 +492,7 @@ func TestOnlyOneHashHoldsMemory(t *testing.T) {
 	defer cancel()
 	isBlocked := make(chan struct{})
 	tasks.Go(func() {
-		_ = pacer.Run(ctx, budget.WorkMaintenance, func() error { close(isBlocked); <-ctx.Done(); return nil })
+		_ = scheduler.RunStep(ctx, admission.Maintenance, admission.NoClient, func() error { close(isBlocked); <-ctx.Done(); return nil })
 	})
 	<-isBlocked
 	tasks.Go(func() { _, _ = f.Store.ComputeHash(ctx, 0) })

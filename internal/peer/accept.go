@@ -173,7 +173,7 @@ func (t *Transport) receiveMessages(r *remote, greeting hello, connection net.Co
 			t.options.Handler.HandleRoundTrip(r.id, receiveTime-sendTime)
 			if probeRequests != nil {
 				peerTime := time.Duration(binary.LittleEndian.Uint64(payload[pingSizeBytes:]))
-				t.options.LinkObserver.ObserveLinkDelay(estimator.addEcho(sendTime, peerTime, receiveTime))
+				t.options.LinkObserver.ObserveLinkDelay(estimator.addEcho(sendTime, peerTime, receiveTime), receiveTime-sendTime)
 			}
 		} else {
 			messages = append(messages, payload)

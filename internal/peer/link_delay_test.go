@@ -35,8 +35,8 @@ type testLinkObserver struct {
 	delays        chan time.Duration
 }
 
-func (o testLinkObserver) GetLinkProbeRequests() <-chan struct{} { return o.probeRequests }
-func (o testLinkObserver) ObserveLinkDelay(delay time.Duration)  { sendIfPossible(o.delays, delay) }
+func (o testLinkObserver) GetLinkProbeRequests() <-chan struct{}   { return o.probeRequests }
+func (o testLinkObserver) ObserveLinkDelay(delay, _ time.Duration) { sendIfPossible(o.delays, delay) }
 
 // relabelingListener reports its connections as coming from another machine.
 type relabelingListener struct{ net.Listener }

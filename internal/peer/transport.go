@@ -73,7 +73,7 @@ type LinkObserver interface {
 	// GetLinkProbeRequests returns a channel on which each value causes a ping on one connection.
 	GetLinkProbeRequests() <-chan struct{}
 	// ObserveLinkDelay takes the time by which a ping's way out exceeded its recent minimum.
-	ObserveLinkDelay(delay time.Duration)
+	ObserveLinkDelay(delay, roundTrip time.Duration)
 }
 
 // Options configures a Transport.

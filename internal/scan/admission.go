@@ -16,9 +16,9 @@ const (
 	priorityCount
 )
 
-// admission limits the number of large responses in progress. Without a limit
+// slotQueue limits the number of large responses in progress. Without a limit
 // they would all be slow, and one compaction would end all of them.
-type admission struct {
+type slotQueue struct {
 	metrics *metrics
 
 	// mutex protects the fields below.
@@ -29,13 +29,13 @@ type admission struct {
 	queues [priorityCount]list.List
 }
 
-func newAdmission(slotCount int, metrics *metrics) *admission {
-	return &admission{freeSlotCount: slotCount, metrics: metrics}
+func newAdmission(slotCount int, metrics *metrics) *slotQueue {
+	return &slotQueue{freeSlotCount: slotCount, metrics: metrics}
 }
 
 // acquireSlot waits, in FIFO order within a priority, until ctx ends. There is
 // no other timeout, because no client retries a refused RangeStream.
-func (a *admission) acquireSlot(ctx context.Context, priority priority) error {
+func (a *slotQueue) acquireSlot(ctx context.Context, priority priority) error {
 	a.mutex.Lock()
 	if a.freeSlotCount > 0 {
 		a.freeSlotCount--
@@ -68,20 +68,20 @@ func (a *admission) acquireSlot(ctx context.Context, priority priority) error {
 // takeSlot does not wait, even if no slot is free. It is for the later pages of a
 // list that was admitted at its first page: they delay new lists, but if they
 // queued behind streams, each page would wait for a whole stream to end.
-func (a *admission) takeSlot() {
+func (a *slotQueue) takeSlot() {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	a.freeSlotCount--
 	a.metrics.admittedLists.Inc()
 }
 
-func (a *admission) releaseSlot() {
+func (a *slotQueue) releaseSlot() {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	a.releaseSlotLocked()
 }
 
-func (a *admission) releaseSlotLocked() {
+func (a *slotQueue) releaseSlotLocked() {
 	for priority := range a.queues {
 		if queue := &a.queues[priority]; queue.Len() > 0 && a.freeSlotCount == 0 {
 			close(queue.Remove(queue.Front()).(chan struct{}))

@@ -19,7 +19,7 @@ const (
 	maxReadAheadCount = 4
 )
 
-// The cache shares blocks between lists. Loads run on the pacer's workers, and
+// The cache shares blocks between lists. Loads run on the scheduler's workers, and
 // each serves the read points of all cursors that have the block ahead of them.
 // Trailing cursors hit the cache while leading ones wait for loads, so cursors converge.
 type cache struct {

@@ -15,6 +15,7 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"google.golang.org/protobuf/proto"
 
+	"levee.example/levee/internal/admission"
 	"levee.example/levee/internal/budget"
 	"levee.example/levee/internal/mvcc"
 	"levee.example/levee/internal/mvcc/mvcctest"
@@ -47,14 +48,14 @@ func (s hookedStore) ReadValues(versions []mvcc.Version, consume func(int, []byt
 	return s.Store.ReadValues(versions, consume)
 }
 
-// busyPacer has no worker for bulk work.
-type busyPacer struct{ Pacer }
+// busyScheduler has no worker for bulk work.
+type busyScheduler struct{ Scheduler }
 
-func (busyPacer) GetWorkerCount() int { return 0 }
+func (busyScheduler) GetWorkerCount() int { return 0 }
 
-func (p busyPacer) Run(ctx context.Context, class budget.WorkClass, step func() error) error {
-	if class == budget.WorkPointRead {
-		return p.Pacer.Run(ctx, class, step)
+func (p busyScheduler) RunStep(ctx context.Context, class admission.Class, client budget.ClientID, step func() error) error {
+	if class == admission.PointRead {
+		return p.Scheduler.RunStep(ctx, class, admission.NoClient, step)
 	}
 	<-ctx.Done()
 	return ctx.Err()
@@ -64,14 +65,14 @@ func (p busyPacer) Run(ctx context.Context, class budget.WorkClass, step func() 
 type fixtureOptions struct {
 	CacheSizeBytes, ResponsePoolBytes, StatePoolBytes int64
 	ChunkSizeBytes, BlockSizeBytes, MaxListCount      int
-	Pacer                                             Pacer
+	Scheduler                                         Scheduler
 }
 
 func newFixture(t *testing.T, options fixtureOptions) *fixture {
 	f := &fixture{Fixture: mvcctest.New(t, mvcctest.Options{}), responsePool: budget.NewPool("responses", cmp.Or(options.ResponsePoolBytes, 8<<20))}
 	cacheBytes := cmp.Or(options.CacheSizeBytes, 16<<20)
 	f.scanner = New(Options{
-		Store: hookedStore{f.Store, f}, Cache: budget.NewFixedCache(cacheBytes), Pacer: cmp.Or[Pacer](options.Pacer, budget.NewPacer(2)),
+		Store: hookedStore{f.Store, f}, Cache: budget.NewFixedCache(cacheBytes), Scheduler: cmp.Or[Scheduler](options.Scheduler, admission.NewScheduler(2)),
 		StatePool: budget.NewPool("state", cmp.Or(options.StatePoolBytes, 8<<20)), SortPool: budget.NewPool("sort", cacheBytes/16),
 		ChunkSizeBytes: options.ChunkSizeBytes, BlockSizeBytes: options.BlockSizeBytes, MaxListCount: options.MaxListCount,
 	})

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"levee.example/levee/internal/budget"
+	"levee.example/levee/internal/admission"
 	"levee.example/levee/internal/mvcc"
 )
 
@@ -32,7 +32,7 @@ type load struct {
 
 func (c *cache) runLoad(target *slot) {
 	var loaded *block
-	err := c.scanner.pacer.Run(c.loadContext, budget.WorkList, func() (err error) {
+	err := c.scanner.scheduler.RunStep(c.loadContext, admission.List, admission.NoClient, func() (err error) {
 		startTime := time.Now()
 		loaded, err = c.loadBlock(target, true)
 		if errors.Is(err, errTooManyVersions) || errors.Is(err, mvcc.ErrCompacted) {

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"levee.example/levee/internal/mvcc"
+
+	"levee.example/levee/internal/admission"
 )
 
 // Lists share a block only if they reach it at about the same time, so a list must
@@ -74,7 +76,7 @@ func (l *load) addRequester(requester *cursor) {
 func (c *cache) startLoadsLocked() {
 	// After the cache is closed, every load starts and fails at once.
 	isClosed := c.loadContext.Err() != nil
-	for c.queuedLoadCount > 0 && (isClosed || c.runningLoadCount < c.scanner.pacer.GetWorkerCount()) {
+	for c.queuedLoadCount > 0 && (isClosed || c.runningLoadCount < c.scanner.scheduler.GetWorkerCount()) {
 		earliest := c.findEarliestLoadLocked()
 		if earliest == nil {
 			return
@@ -112,11 +114,11 @@ func (c *cache) startLoads() {
 	c.startLoadsLocked()
 }
 
-// waitToSend waits until the pacer's send rate allows sizeBytes.
+// waitToSend waits until the scheduler's send rate allows sizeBytes.
 func (c *cache) waitToSend(ctx context.Context, sizeBytes int) error {
 	c.addThrottledCount(1)
 	defer c.addThrottledCount(-1)
-	return c.scanner.pacer.WaitToSend(ctx, sizeBytes)
+	return c.scanner.scheduler.WaitToSend(ctx, admission.List, admission.NoClient, sizeBytes)
 }
 
 func (c *cache) addThrottledCount(delta int) {

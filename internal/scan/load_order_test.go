@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
-	"levee.example/levee/internal/budget"
+	"levee.example/levee/internal/admission"
 	"levee.example/levee/internal/mvcc"
 )
 
@@ -40,7 +40,7 @@ func (f *fixture) waitForQueuedLoads(t *testing.T, loadCount int) {
 }
 
 func TestFollowersPostponeLoadDeadline(t *testing.T) {
-	f, _ := newListFixture(t, fixtureOptions{Pacer: busyPacer{budget.NewPacer(1)}})
+	f, _ := newListFixture(t, fixtureOptions{Scheduler: busyScheduler{admission.NewScheduler(1)}})
 	f.addFollower(t)
 	for index, testCase := range []struct {
 		name                 string
@@ -87,7 +87,7 @@ func TestDeferredLoadStartsAtDeadlineWhileListsAreThrottled(t *testing.T) {
 }
 
 func TestLoadsStartInDeadlineOrderWhenThrottlingEnds(t *testing.T) {
-	f, _ := newListFixture(t, fixtureOptions{Pacer: budget.NewPacer(1)})
+	f, _ := newListFixture(t, fixtureOptions{Scheduler: admission.NewScheduler(1)})
 	cache := f.scanner.cache
 	revision, _ := f.Store.GetRevisions()
 	var loadedKeys []int
@@ -121,7 +121,7 @@ func TestLoadsStartInDeadlineOrderWhenThrottlingEnds(t *testing.T) {
 }
 
 func TestLoadAbsorbsQueuedLoadsOfItsKeys(t *testing.T) {
-	f, random := newFixture(t, fixtureOptions{BlockSizeBytes: 1 << 20, Pacer: budget.NewPacer(4)}), rand.New(rand.NewPCG(1, 0))
+	f, random := newFixture(t, fixtureOptions{BlockSizeBytes: 1 << 20, Scheduler: admission.NewScheduler(4)}), rand.New(rand.NewPCG(1, 0))
 	f.putKeys(random, 0, listKeyCount, 100)
 	cache := f.scanner.cache
 	addRunningLoads := func(delta int) {

@@ -12,7 +12,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"golang.org/x/sync/errgroup"
 
-	"levee.example/levee/internal/budget"
+	"levee.example/levee/internal/admission"
 	"levee.example/levee/internal/mvcc"
 )
 
@@ -22,7 +22,7 @@ func generateOptions(random *rand.Rand) fixtureOptions {
 	return fixtureOptions{
 		CacheSizeBytes:    pickOne[int64](random, 48<<10, 256<<10, 16<<20),
 		ResponsePoolBytes: pickOne[int64](random, 300<<10, 8<<20),
-		Pacer:             budget.NewPacer(pickOne(random, 1, 4)),
+		Scheduler:         admission.NewScheduler(pickOne(random, 1, 4)),
 		ChunkSizeBytes:    pickOne(random, 128, 512, 2<<10, 16<<10, 0),
 		BlockSizeBytes:    pickOne(random, 200, 2<<10, 20<<10, 0),
 		MaxListCount:      pickOne(random, 1, 3, 0),

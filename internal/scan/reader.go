@@ -3,6 +3,7 @@ package scan
 import (
 	"context"
 
+	"levee.example/levee/internal/admission"
 	"levee.example/levee/internal/budget"
 	"levee.example/levee/internal/mvcc"
 )
@@ -38,15 +39,15 @@ type reader struct {
 // batch is empty, and belongs to the worker.
 func (r *reader) runSteps(step func(batch *versionBatch) (isDone bool, err error)) error {
 	for isDone := false; !isDone; {
-		class := budget.WorkPointRead
+		class := admission.PointRead
 		if r.rowLimit = shortReadRowCount; r.rowCount >= shortReadRowCount {
 			if err := r.ctx.Err(); err != nil {
 				return err
 			}
 			r.reportProgress()
-			class, r.rowLimit = budget.WorkList, r.rowCount+stepRowCount
+			class, r.rowLimit = admission.List, r.rowCount+stepRowCount
 		}
-		if err := r.scanner.pacer.Run(r.ctx, class, func() (err error) {
+		if err := r.scanner.scheduler.RunStep(r.ctx, class, admission.NoClient, func() (err error) {
 			batch := r.scanner.batches.Get().(*versionBatch)
 			defer r.scanner.batches.Put(batch)
 			defer batch.clearVersions()

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"levee.example/levee/internal/admission"
 	"levee.example/levee/internal/budget"
 	"levee.example/levee/internal/mvcc"
 	"levee.example/levee/internal/mvcc/mvcctest"
@@ -87,7 +88,7 @@ func TestResponseOfManyRangesHoldsOnlyChargedMemory(t *testing.T) {
 
 // Without workers nothing may reach the store, whose methods would panic.
 func TestEveryReadWaitsForWorker(t *testing.T) {
-	f, _ := newListFixture(t, fixtureOptions{Pacer: budget.NewPacer(0)})
+	f, _ := newListFixture(t, fixtureOptions{Scheduler: admission.NewScheduler(0)})
 	f.scanner.store = revisionsOnlyStore{revisions: f.Store}
 	random := rand.New(rand.NewPCG(1, 0))
 	for range 200 {

@@ -17,6 +17,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"levee.example/levee/internal/admission"
 	"levee.example/levee/internal/budget"
 	"levee.example/levee/internal/mvcc"
 )
@@ -59,11 +60,11 @@ type Stream interface {
 	WaitWritable(ctx context.Context) error
 }
 
-// Pacer is the part of budget.Pacer that a Scanner uses.
-type Pacer interface {
-	Run(ctx context.Context, class budget.WorkClass, step func() error) error
+// Scheduler is the part of admission.Scheduler that a Scanner uses.
+type Scheduler interface {
+	RunStep(ctx context.Context, class admission.Class, client budget.ClientID, step func() error) error
 	GetWorkerCount() int
-	WaitToSend(ctx context.Context, sizeBytes int) error
+	WaitToSend(ctx context.Context, class admission.Class, client budget.ClientID, sizeBytes int) error
 }
 
 // Options configures a Scanner.
@@ -74,8 +75,8 @@ type Options struct {
 	// StatePool covers the keys and index rows that a response keeps between two steps. Nothing waits for it.
 	StatePool *budget.Pool
 	// SortPool covers sorts, which wait for other memory while they hold it.
-	SortPool *budget.Pool
-	Pacer    Pacer
+	SortPool  *budget.Pool
+	Scheduler Scheduler
 	// ChunkSizeBytes, BlockSizeBytes and MaxListCount are derived from the memory
 	// sizes when they are zero. They do not affect results.
 	ChunkSizeBytes int
@@ -87,9 +88,9 @@ type Options struct {
 
 // Scanner holds what the range reads of one member share. It is safe for concurrent use.
 type Scanner struct {
-	store   Store
-	pacer   Pacer
-	metrics *metrics
+	store     Store
+	scheduler Scheduler
+	metrics   *metrics
 	// chunkSizeBytes is a power of two.
 	chunkSizeBytes          int
 	admissionThresholdBytes int64
@@ -98,7 +99,7 @@ type Scanner struct {
 	buffers bufferPool
 	// batches holds the *versionBatch of each worker.
 	batches     sync.Pool
-	admission   *admission
+	admission   *slotQueue
 	cache       *cache
 	counts      *countCache
 	detachCache func()
@@ -114,7 +115,7 @@ func New(options Options) *Scanner {
 
 	s := &Scanner{
 		store:                   options.Store,
-		pacer:                   options.Pacer,
+		scheduler:               options.Scheduler,
 		metrics:                 newMetrics(options.Registerer),
 		chunkSizeBytes:          chunkSizeBytes,
 		admissionThresholdBytes: int64(blocksPerAdmissionThreshold * blockSizeBytes),

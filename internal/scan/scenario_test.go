@@ -14,7 +14,7 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"google.golang.org/protobuf/proto"
 
-	"levee.example/levee/internal/budget"
+	"levee.example/levee/internal/admission"
 	"levee.example/levee/internal/mvcc"
 )
 
@@ -217,7 +217,7 @@ func TestCountTableIsBuiltOnlyWithSlot(t *testing.T) {
 }
 
 func TestWalkOverDeletedKeysIsBulkWork(t *testing.T) {
-	f := newFixture(t, fixtureOptions{CacheSizeBytes: 1 << 20, Pacer: busyPacer{budget.NewPacer(1)}})
+	f := newFixture(t, fixtureOptions{CacheSizeBytes: 1 << 20, Scheduler: busyScheduler{admission.NewScheduler(1)}})
 	f.putKeys(rand.New(rand.NewPCG(1, 0)), 0, shortReadRowCount+1, 4)
 	f.deleteKeys(0, shortReadRowCount+1)
 	request := newListRequest()
@@ -246,7 +246,7 @@ func TestRevisionIsChosenAfterAdmission(t *testing.T) {
 }
 
 func TestSmallReadsDoNotWaitForLists(t *testing.T) {
-	f, _ := newListFixture(t, fixtureOptions{MaxListCount: 1, Pacer: busyPacer{budget.NewPacer(1)}})
+	f, _ := newListFixture(t, fixtureOptions{MaxListCount: 1, Scheduler: busyScheduler{admission.NewScheduler(1)}})
 	require.NoError(t, f.scanner.admission.acquireSlot(t.Context(), priorityNewList))
 	defer f.scanner.admission.releaseSlot()
 	for _, request := range []*pb.RangeRequest{

@@ -6,7 +6,7 @@ import (
 	"errors"
 	"io"
 
-	"levee.example/levee/internal/budget"
+	"levee.example/levee/internal/admission"
 	"levee.example/levee/internal/mvcc"
 	"levee.example/levee/internal/snapshot/archive"
 )
@@ -76,7 +76,7 @@ func (m *Manager) countKeys(ctx context.Context, revision mvcc.Revision, pin *mv
 	if err := m.options.Store.WaitForRevision(ctx, revision); err != nil {
 		return 0, err
 	}
-	runStep := m.newStepRunner(ctx, budget.WorkMaintenance)
+	runStep := m.newStepRunner(ctx, admission.List)
 	for start := []byte{}; start != nil && err == nil; pin.Renew() {
 		err = runStep(func() (err error) {
 			_, start, err = m.options.Store.VisitVersionsInStep(mvcc.KeyRange{Start: start}, mvcc.AtRevision(revision), keysPerCountingStep, func(*mvcc.Version) bool {
@@ -93,8 +93,8 @@ func (m *Manager) countKeys(ctx context.Context, revision mvcc.Revision, pin *mv
 func (b *Backup) Write(ctx context.Context, writer io.Writer) error {
 	m := b.snapshot.manager
 	hash := sha256.New()
-	hashed := io.MultiWriter(writer, hash, newByteCounter(m.sentBytes))
-	if err := b.source.Write(hashed, m.newStepRunner(ctx, budget.WorkMaintenance)); err != nil {
+	hashed := io.MultiWriter(m.options.Scheduler.NewWriter(ctx, admission.List, writer), hash, newByteCounter(m.sentBytes))
+	if err := b.source.Write(hashed, m.newStepRunner(ctx, admission.List)); err != nil {
 		return err
 	}
 	if _, err := hashed.Write(make([]byte, b.SizeBytes-sha256.Size-b.source.GetSizeBytes())); err != nil {

@@ -18,7 +18,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/semaphore"
 
-	"levee.example/levee/internal/budget"
+	"levee.example/levee/internal/admission"
 	"levee.example/levee/internal/consensus"
 	"levee.example/levee/internal/datadir"
 	"levee.example/levee/internal/mvcc"
@@ -36,7 +36,7 @@ type Options struct {
 	OnInstalled func() error
 	// CheckSendable returns an error while the Store must not be sent to another member. It may be nil.
 	CheckSendable func() error
-	Pacer         *budget.Pacer
+	Scheduler     *admission.Scheduler
 	Logger        *slog.Logger
 	Registerer    prometheus.Registerer
 }
@@ -56,7 +56,7 @@ var _ consensus.Snapshots = (*Manager)(nil)
 
 // NewManager returns a Manager. It starts no goroutine.
 func NewManager(options Options) *Manager {
-	options.Pacer = cmp.Or(options.Pacer, budget.NewPacer(1))
+	options.Scheduler = cmp.Or(options.Scheduler, admission.NewScheduler(1))
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	factory := promauto.With(options.Registerer)
 	return &Manager{
@@ -79,12 +79,12 @@ func (m *Manager) EstimateSizeBytes() int64 {
 	return m.options.Store.GetSizeBytes() + m.options.Log.GetSegmentsSizeBytes(m.options.Store.GetFirstNeededSegment(), math.MaxUint32)
 }
 
-func (m *Manager) newStepRunner(ctx context.Context, class budget.WorkClass) archive.StepRunner {
+func (m *Manager) newStepRunner(ctx context.Context, class admission.Class) archive.StepRunner {
 	return func(step func() error) error {
 		if err := ctx.Err(); err != nil {
 			return err
 		}
-		return m.options.Pacer.Run(ctx, class, step)
+		return m.options.Scheduler.RunStep(ctx, class, admission.NoClient, step)
 	}
 }
 
@@ -167,7 +167,8 @@ func (s *outgoingSnapshot) Send(ctx context.Context, writer io.Writer) error {
 	}
 	m := s.manager
 	m.options.Logger.Info("sending a snapshot", "index", s.manifest.AppliedIndex, "revision", s.manifest.Revision, "size_bytes", source.GetSizeBytes())
-	return source.Write(io.MultiWriter(writer, newByteCounter(m.sentBytes)), m.newStepRunner(ctx, budget.WorkReplication))
+	writer = m.options.Scheduler.NewWriter(ctx, admission.Replication, writer)
+	return source.Write(io.MultiWriter(writer, newByteCounter(m.sentBytes)), m.newStepRunner(ctx, admission.Replication))
 }
 
 // verifyFile keeps damage at rest from spreading to another member or a backup, where the archive's checksums would hide it.

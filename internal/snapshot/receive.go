@@ -8,7 +8,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
-	"levee.example/levee/internal/budget"
+	"levee.example/levee/internal/admission"
 	"levee.example/levee/internal/consensus"
 	"levee.example/levee/internal/datadir"
 	"levee.example/levee/internal/raftlog"
@@ -72,7 +72,7 @@ func (m *Manager) Receive(ctx context.Context, stream io.Reader) (consensus.Stag
 		return nil, err
 	}
 	staged := &stagedSnapshot{manager: m, generation: generation, manifest: manifest}
-	if err := extractArchive(m.options.Directory, generation, reader, m.newStepRunner(ctx, budget.WorkReplication)); err != nil {
+	if err := extractArchive(m.options.Directory, generation, reader, m.newStepRunner(ctx, admission.Replication)); err != nil {
 		return nil, errors.Join(fmt.Errorf("receive the snapshot at index %d: %w", manifest.AppliedIndex, err), staged.Discard())
 	}
 	return staged, nil

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"levee.example/levee/internal/admission"
 	"levee.example/levee/internal/budget"
 )
 
@@ -20,7 +21,7 @@ const benchmarkCacheBytes = 122 << 20
 // older half of a history that is six times as large as the event cache.
 func BenchmarkNarrowCatchUp(b *testing.B) {
 	const revisionCount = 1_000_000
-	f := newFixture(b, Options{Cache: budget.NewFixedCache(benchmarkCacheBytes), Pacer: budget.NewPacer(4)})
+	f := newFixture(b, Options{Cache: budget.NewFixedCache(benchmarkCacheBytes), Scheduler: admission.NewScheduler(4)})
 	f.putKeys("key/", revisionCount, 10)
 	for _, size := range []struct{ streamCount, watchersPerStream int }{{1, 1}, {100, 20}, {2000, 1}, {10_000, 10}} {
 		b.Run(fmt.Sprintf("streams=%d/watchersPerStream=%d", size.streamCount, size.watchersPerStream), func(b *testing.B) {
@@ -58,7 +59,7 @@ func BenchmarkNarrowCatchUp(b *testing.B) {
 // BenchmarkMillionKeyRevision delivers the deletion of a million keys, with their previous values.
 func BenchmarkMillionKeyRevision(b *testing.B) {
 	const keyCount = 1_000_000
-	f := newFixture(b, Options{Cache: budget.NewFixedCache(benchmarkCacheBytes), Pacer: budget.NewPacer(4)})
+	f := newFixture(b, Options{Cache: budget.NewFixedCache(benchmarkCacheBytes), Scheduler: admission.NewScheduler(4)})
 	f.putKeys("key/", keyCount, 100)
 	revision := f.Apply(newDeleteRange("key/", "key0"))
 	for _, isFragmented := range []bool{false, true} {

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"levee.example/levee/internal/admission"
 	"levee.example/levee/internal/budget"
 )
 
@@ -153,7 +154,7 @@ func TestWatchersThatAwaitValuesBlockNobodyAndCanBeCancelled(t *testing.T) {
 func TestDelayedCurrentWatcherDoesNotWaitForCatchUp(t *testing.T) {
 	t.Parallel()
 	const keyCount = 3000
-	f := newFixture(t, Options{Cache: budget.NewFixedCache(1 << 20), BatchSizeBytes: 8 << 10, Pacer: budget.NewPacer(2), MonitorInterval: time.Hour})
+	f := newFixture(t, Options{Cache: budget.NewFixedCache(1 << 20), BatchSizeBytes: 8 << 10, Scheduler: admission.NewScheduler(2), MonitorInterval: time.Hour})
 	f.putKeys("old/", keyCount, 500)
 	f.putKeys("live/", keyCount, 500)
 	f.ageHistory()

@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"levee.example/levee/internal/admission"
 	"levee.example/levee/internal/budget"
 	"levee.example/levee/internal/mvcc"
 	"levee.example/levee/internal/mvcc/mvcctest"
@@ -52,7 +53,7 @@ func newFixture(t testing.TB, options Options) *fixture {
 	// The ratio is that of the defaults. A stream stalled within a revision delays reclamation for this long.
 	pinTimeout := 120 * options.MonitorInterval
 	f := &fixture{Fixture: mvcctest.New(t, mvcctest.Options{Store: mvcc.Options{PinTimeout: pinTimeout}}), t: t, registry: prometheus.NewRegistry()}
-	options.Store, options.Pacer, options.Logger = prefetchRecorder{f.Store, f}, cmp.Or(options.Pacer, budget.NewPacer(1)), slog.New(slog.DiscardHandler)
+	options.Store, options.Scheduler, options.Logger = prefetchRecorder{f.Store, f}, cmp.Or(options.Scheduler, admission.NewScheduler(1)), slog.New(slog.DiscardHandler)
 	options.Cache, options.Registerer = cmp.Or(options.Cache, budget.NewFixedCache(8<<20)), f.registry
 	options.SendPool = cmp.Or(options.SendPool, budget.NewPool("send", 64<<20))
 	options.WatcherPool = cmp.Or(options.WatcherPool, budget.NewPool("watchers", 64<<20))
@@ -116,7 +117,7 @@ func putKeys(store *mvcctest.Fixture, prefix string, keyCount, valueBytes int) {
 func (f *fixture) occupyCatchUpWorker() (releaseWorker func()) {
 	started, released := make(chan struct{}), make(chan struct{})
 	go func() {
-		assert.NoError(f.t, f.hub.options.Pacer.Run(f.t.Context(), budget.WorkWatchCatchUp, func() error {
+		assert.NoError(f.t, f.hub.options.Scheduler.RunStep(f.t.Context(), admission.WatchCatchUp, admission.NoClient, func() error {
 			close(started)
 			<-released
 			return nil

@@ -21,6 +21,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"levee.example/levee/internal/admission"
 	"levee.example/levee/internal/budget"
 	"levee.example/levee/internal/mvcc"
 	"levee.example/levee/internal/watch/history"
@@ -58,7 +59,7 @@ type Options struct {
 	SendPool *budget.Pool
 	// WatcherPool has the memory of each watcher from its create request on.
 	WatcherPool *budget.Pool
-	Pacer       *budget.Pacer
+	Scheduler   *admission.Scheduler
 
 	ProgressNotifyInterval time.Duration
 	// StallTimeout is how long a stream with pending responses may accept nothing.
@@ -77,8 +78,8 @@ type Options struct {
 }
 
 func (o *Options) validate() error {
-	if o.Store == nil || o.Cache == nil || o.SendPool == nil || o.WatcherPool == nil || o.Pacer == nil {
-		return errors.New("watch options Store, Cache, SendPool, WatcherPool and Pacer are required")
+	if o.Store == nil || o.Cache == nil || o.SendPool == nil || o.WatcherPool == nil || o.Scheduler == nil {
+		return errors.New("watch options Store, Cache, SendPool, WatcherPool and Scheduler are required")
 	}
 	if min(o.ProgressNotifyInterval, o.StallTimeout, o.LagTimeout) < 0 {
 		return fmt.Errorf("watch progress notify interval (%s), stall timeout (%s) and lag timeout (%s) must not be negative",
@@ -144,7 +145,7 @@ func NewHub(options Options) (*Hub, error) {
 		subscribers: map[*Stream]struct{}{},
 	}
 	hub.liveSenders.maxWorkerCount, hub.catchUpSenders.maxWorkerCount = senderWorkerCount, senderWorkerCount
-	hub.history = history.NewReader(history.Options{Store: options.Store, Cache: options.Cache, Pacer: options.Pacer, Registerer: options.Registerer}, currentRevision+1)
+	hub.history = history.NewReader(history.Options{Store: options.Store, Cache: options.Cache, Scheduler: options.Scheduler, Registerer: options.Registerer}, currentRevision+1)
 	hub.updateBatchLimit()
 	hub.publishedRevision.Store(int64(currentRevision))
 	hub.ctx, hub.cancel = context.WithCancelCause(context.Background())

@@ -3,12 +3,7 @@ package watch
 import (
 	"sync/atomic"
 
-	"levee.example/levee/internal/wait"
-)
-
-const (
-	// freeCatchUpBytes of a stream's catch-up need no grant, so a client that reconnects does not wait for a storm.
-	freeCatchUpBytes = 64 << 10
+	"levee.example/levee/internal/admission"
 )
 
 // pacingState makes the catch-up of a stream share the member with other bulk work.
@@ -27,17 +22,17 @@ func (s *Stream) checkCatchUpCredit() bool {
 	if s.isAwaitingGrant.Load() {
 		return false
 	}
-	if s.ungrantedBytes < freeCatchUpBytes {
+	if s.ungrantedBytes < admission.FreeBytes {
 		return true
 	}
-	delay := s.hub.options.Pacer.ReserveLink(s.ungrantedBytes)
+	sizeBytes := s.ungrantedBytes
 	s.ungrantedBytes, s.isCatchingUp = 0, true
-	if delay == 0 {
+	if s.hub.options.Scheduler.TrySend(admission.WatchCatchUp, sizeBytes) {
 		return true
 	}
 	s.isAwaitingGrant.Store(true)
 	s.waiters.Go(func() {
-		if err := wait.SleepFor(s.transport.Context(), delay); err != nil {
+		if err := s.hub.options.Scheduler.WaitToSend(s.transport.Context(), admission.WatchCatchUp, s.transport.GetClientID(), sizeBytes); err != nil {
 			s.fail(err)
 		}
 		s.isAwaitingGrant.Store(false)

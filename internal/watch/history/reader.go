@@ -15,6 +15,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"levee.example/levee/internal/admission"
 	"levee.example/levee/internal/budget"
 	"levee.example/levee/internal/mvcc"
 )
@@ -39,7 +40,7 @@ const (
 type Options struct {
 	Store      Store
 	Cache      *budget.Cache
-	Pacer      *budget.Pacer
+	Scheduler  *admission.Scheduler
 	Registerer prometheus.Registerer
 }
 
@@ -74,8 +75,8 @@ func NewReader(options Options, firstRevision mvcc.Revision) *Reader {
 	r.detachCache = options.Cache.Attach(r.cache.setLimit)
 	ctx, cancel := context.WithCancel(context.Background())
 	r.cancel = cancel
-	for class, l := range map[budget.WorkClass]*loader{budget.WorkPointRead: &r.liveLoader, budget.WorkWatchCatchUp: &r.catchUpLoader} {
-		l.initialize(r, func(step func() error) error { return options.Pacer.Run(ctx, class, step) })
+	for class, l := range map[admission.Class]*loader{admission.PointRead: &r.liveLoader, admission.WatchCatchUp: &r.catchUpLoader} {
+		l.initialize(r, func(step func() error) error { return options.Scheduler.RunStep(ctx, class, admission.NoClient, step) })
 		for range min(max(floorBytes/cacheBytesPerWorker, 1), maxWorkerCount) {
 			r.workers.Go(func() { l.runWorker(ctx) })
 		}

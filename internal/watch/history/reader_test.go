@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"levee.example/levee/internal/admission"
 	"levee.example/levee/internal/budget"
 	"levee.example/levee/internal/mvcc"
 	"levee.example/levee/internal/mvcc/mvcctest"
@@ -46,7 +47,7 @@ func newSimulation(t *testing.T) *simulation {
 			transactions = nil
 		}
 	}
-	s := &simulation{beforeStep: func() {}, Reader: NewReader(Options{Store: store.Store, Cache: budget.NewFixedCache(256 << 10), Pacer: budget.NewPacer(1)}, lastRevision+1)}
+	s := &simulation{beforeStep: func() {}, Reader: NewReader(Options{Store: store.Store, Cache: budget.NewFixedCache(256 << 10), Scheduler: admission.NewScheduler(1)}, lastRevision+1)}
 	t.Cleanup(s.Close)
 	return s
 }

@@ -1,0 +1,36 @@
+package admission
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+// RegisterMetrics exports the state of each resource's controller, and the queue of each class.
+func (s *Scheduler) RegisterMetrics(registerer prometheus.Registerer) {
+	factory := promauto.With(registerer)
+	withLock := func(getValueLocked func() float64) func() float64 {
+		return func() float64 {
+			s.mutex.Lock()
+			defer s.mutex.Unlock()
+			return getValueLocked()
+		}
+	}
+	addGauge := func(name, help string, labels prometheus.Labels, getValueLocked func() float64) {
+		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "levee_admission_" + name, Help: help, ConstLabels: labels}, withLock(getValueLocked))
+	}
+	for resource := range resourceCount {
+		bucket, labels := &s.buckets[resource], prometheus.Labels{"resource": resource.String()}
+		addGauge("rate_limit", "Cores, or bytes per second, to which bulk work is limited, or +Inf.", labels, func() float64 { return bucket.controller.rate })
+		addGauge("delay_seconds", "Queueing delay of the resource.", labels, func() float64 { return bucket.controller.averageDelay.Seconds() })
+		addGauge("baseline_delay_seconds", "Part of the delay that bulk work does not cause.", labels, func() float64 { return bucket.controller.baseline.Seconds() })
+		factory.NewCounterFunc(prometheus.CounterOpts{Name: "levee_admission_used_total", Help: "CPU seconds, or bytes, charged to bulk work.", ConstLabels: labels},
+			withLock(func() float64 { return bucket.totalUsed }))
+	}
+	for class := range classCount {
+		for kind, waiting := range map[string]*flow{"step": s.stepFlows[class], "send": s.sendFlows[class]} {
+			addGauge("waiters", "Requests that wait for a worker or for tokens.", prometheus.Labels{"class": class.String(), "kind": kind},
+				func() float64 { return float64(waiting.requestCount) })
+		}
+	}
+	addGauge("maintenance_backlog", "Backlog of the store's background work. From 1 on, that work no longer yields.", nil, func() float64 { return s.maintenanceBacklog })
+}
