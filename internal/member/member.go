@@ -144,6 +144,7 @@ func (m *Member) startConsensus(applier *apply.Applier) (err error) {
 		HeartbeatInterval:      settings.GetHeartbeatInterval(),
 		ElectionTimeout:        settings.GetElectionTimeout(),
 		MemoryBytes:            m.plan.RaftBytes,
+		MaxPeerHandshakeCount:  m.plan.Descriptors.PeerHandshakeCount,
 		MaxRequestBytes:        int(settings.MaxRequestBytes),
 		MaxLearnerCount:        settings.MaxLearnerCount,
 		LogRetentionLimitBytes: int64(settings.LogRetentionLimitBytes),
