@@ -93,3 +93,15 @@ func TestSnapshotSaveFailsWithoutData(t *testing.T) {
 		require.NoFileExists(t, path)
 	}
 }
+
+func TestSnapshotSaveWithTLS(t *testing.T) {
+	t.Parallel()
+	source, authority := membertest.New(t, "source"), membertest.NewAuthority(t)
+	source.RequireTLS(authority.Issue(source.Name))
+	membertest.StartMembers([]*membertest.Member{source})
+	files := authority.Issue("client")
+	output, err := runCommand(t, "snapshot", "save", filepath.Join(t.TempDir(), "backup.db"), "--endpoints", source.ClientURL,
+		"--cacert", files.TrustedCAFile, "--cert", files.CertFile, "--key", files.KeyFile)
+	require.NoError(t, err)
+	require.Contains(t, output, "(verified)")
+}

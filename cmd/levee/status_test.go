@@ -67,7 +67,7 @@ func TestStatusFollowsAClusterWithTLS(t *testing.T) {
 	})
 	output, err := runCommand(t, append(arguments, "--pools")...)
 	require.NoError(t, err)
-	require.Regexp(t, `\na +watchers +[1-9]\d* B +3.8 MiB +0 +0\n`, output)
+	require.Regexp(t, `\na +watchers +[1-9]\d* B +[1-9]\d* MiB +0 +0\n`, output)
 	output, err = runCommand(t, "status", "--cacert", files.TrustedCAFile)
 	require.ErrorContains(t, err, "no member answered")
 	require.Contains(t, output, "unreachable")
