@@ -1,0 +1,43 @@
+# Overload that nobody chose
+
+## Problem
+
+Release 0.1.0 passed 23 overload cases, and four loads that were not among them killed a member. Each case had been written for a pool that existed,
+so the list could not find memory that no pool covered.
+
+## What is drawn
+
+| Option | Outcome |
+|---|---|
+| Every call draws its own options | Not built. The known kills need thousands of clients that want the same resource, such as a sort buffer, and a uniform mix has a few dozen of each |
+| Each group draws one to four sequences of options, and its calls differ only in their keys | Chosen. The options and the keys come from two generators |
+
+Sizes are log-uniform, but one draw in four is in the top eighth of its range. Otherwise a key of nearly 8 KiB would occur in under 2% of the tables, and hardly ever together with the most clients.
+
+## Verifying answers for an hour
+
+The other cases run beside the storm's traffic, whose history grows with time, so this one has its own cluster. Each round writes its keys once, before the clients start, so every read of them
+has one right answer, whatever its options. Keys and values are functions of an index, so the model takes 40 bytes a key. Responses are parsed as they arrive, because thousands of clients may each ask for a gigabyte.
+
+In the first version, five of seven rounds verified no answer, because their clients were stalled, refused or writers. Every round now also has four fast readers.
+
+## Accounted and live memory
+
+Live memory dates from the last garbage collection, and accounted memory is current. After a load ends, their plain difference would be the whole load. So each sample is compared with the
+highest accounted memory since 2 s before its collection. Only an excess of live memory fails: a reservation is an upper bound, and may be far above its use.
+
+## Findings
+
+On release 0.1.0 with 128 MiB, seed 2 caused an OOM kill in round 3, after 53 s; that round has 69 connections that send and never read.
+
+On the first version of the ledger, before the transport was changed:
+
+| Seed, round, budget | Load | Result |
+|---|---|---|
+| 10, 3, 128 MiB | 654 clients on one connection, with a timeout of 4 ms | 98% of the budget |
+| 30, 18, 128 MiB | 147 connections that never read, among others | 171%, with 140 MiB in sockets |
+| 31, 14, 512 MiB | 2,016 connections that grant leases and never read | 262 MiB of live memory that was not accounted |
+| 31, 18, 512 MiB | 701 connections that send `Txn`s of 286 kB, among others | 99%, with 228 MiB in sockets |
+| 31, 7, 512 MiB | 4,547 connections with mutual TLS | 4 of 45 health checks failed |
+
+Cgroup v1 charges sockets apart from the memory limit, so those members survived.
