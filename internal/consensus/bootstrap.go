@@ -50,8 +50,11 @@ func (n *Node) claimWitness(id NodeID) error {
 	return os.WriteFile(path, []byte(n.witnessName), 0o600)
 }
 
-// checkOwnership refuses the data directory of another member, whose node ID would then run twice.
+// checkOwnership refuses the data directory of another member, whose node ID would then run twice, and one restored for another cluster.
 func (n *Node) checkOwnership(identity protocol.Identity) error {
+	if err := checkRestoredMembership(identity, n.options); err != nil {
+		return err
+	}
 	owner, isMember := identity.Known.GetMember(identity.NodeID)
 	if isMember && len(identity.Known.Members) > 1 && !identity.ShouldForceCluster(n.config) &&
 		owner.Name != n.options.Name && !owner.HasAnyPeerURL(n.options.AdvertisePeerURLs) {

@@ -42,6 +42,25 @@ func NewRestoredCluster(options RestoreOptions) (clusterState, identity []byte, 
 	return state.Encode(), protocol.Identity{NodeID: self.ID, Known: state, IsRestored: true}.Encode(), nil
 }
 
+// checkRestoredMembership refuses the first start after a restore if --initial-cluster names another member that the
+// restore did not. Members that were each restored alone would otherwise serve as separate clusters.
+func checkRestoredMembership(identity protocol.Identity, options Options) error {
+	if !identity.IsRestored {
+		return nil
+	}
+	for name, listedURLs := range options.InitialCluster {
+		peerURLs, err := membership.NormalizePeerURLs(listedURLs)
+		if err != nil {
+			return fmt.Errorf("--initial-cluster: %w", err)
+		}
+		if _, isRestored := identity.Known.GetMemberByPeerURL(peerURLs); !isRestored && name != options.Name {
+			return fmt.Errorf("--initial-cluster lists the member %q at %q, but the data directory was restored without it: "+
+				"restore every member with this --initial-cluster, or start with the one given to `levee snapshot restore`", name, peerURLs)
+		}
+	}
+	return nil
+}
+
 // newInitialState checks that initialCluster lists name with the advertised peer URLs.
 func newInitialState(name string, peerURLs []string, initialCluster map[string][]string, token string) (membership.State, Member, error) {
 	state, err := membership.NewInitialState(initialCluster, token)

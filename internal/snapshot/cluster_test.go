@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"strings"
@@ -22,6 +23,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"levee.example/levee/internal/consensus"
+	"levee.example/levee/internal/member"
+	"levee.example/levee/internal/member/config"
 	"levee.example/levee/internal/member/membertest"
 	"levee.example/levee/internal/snapshot"
 )
@@ -197,4 +200,19 @@ func TestBackupOfCorruptFileFails(t *testing.T) {
 	require.ErrorContains(t, err, "take the backup from another member")
 	require.ErrorContains(t, err, filepath.Base(segment.Name()))
 	require.NoFileExists(t, path)
+}
+
+func TestMemberRestoredAloneRefusesLargerInitialCluster(t *testing.T) {
+	t.Parallel()
+	restored, other := membertest.New(t, "a"), membertest.New(t, "b")
+	restored.RestoreBackup([]*membertest.Member{restored}, snapshot.RestoreOptions{SnapshotPath: writeTemporaryFile(t, readTestData(t, "etcd.db"))})
+	settings, err := config.Parse(append(restored.Arguments, "--initial-cluster", "a="+restored.PeerURL+",b="+other.PeerURL)...)
+	require.NoError(t, err)
+	// A service manager repeats the start.
+	for range 2 {
+		_, err = member.Start(settings, slog.New(slog.DiscardHandler))
+		require.ErrorContains(t, err, "restored without it")
+	}
+	restored.Start()
+	restored.WaitUntilReady()
 }
