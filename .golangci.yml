@@ -30,10 +30,16 @@ linters:
               desc: Levee does not depend on etcd's server module
         leaves:
           list-mode: lax
-          files: ["**/internal/invariants/**", "**/internal/stack/**", "**/internal/wait/**", "**/internal/wire/**", "**/internal/version/**", "**/internal/cgroupstat/**", "**/internal/exposition/**", "**/internal/socketio/**", "**/internal/diskio/**", "**/examples/**", "!$test"]
+          files: ["**/internal/compress/**", "**/internal/invariants/**", "**/internal/stack/**", "**/internal/wait/**", "**/internal/wire/**", "**/internal/version/**", "**/internal/cgroupstat/**", "**/internal/exposition/**", "**/internal/socketio/**", "**/internal/diskio/**", "!$test"]
           deny: &levee
             - pkg: levee.example/levee
               desc: see the import order in docs/architecture.md
+        client:
+          list-mode: lax
+          files: ["**/client/**", "**/examples/**", "!$test"]
+          deny: *levee
+          allow:
+            - levee.example/levee/client
         foundation:
           list-mode: lax
           files: ["**/internal/budget/**", "**/internal/datadir/**", "**/internal/raftlog/**", "!$test"]
@@ -56,6 +62,7 @@ linters:
           allow:
             - levee.example/levee/internal/admission
             - levee.example/levee/internal/budget
+            - levee.example/levee/internal/compress
             - levee.example/levee/internal/invariants
             - levee.example/levee/internal/socketio
             - levee.example/levee/internal/version
@@ -93,6 +100,7 @@ linters:
           allow:
             - levee.example/levee/internal/admission
             - levee.example/levee/internal/budget
+            - levee.example/levee/internal/compress
             - levee.example/levee/internal/invariants
             - levee.example/levee/internal/mvcc
             - levee.example/levee/internal/stack
@@ -188,6 +196,7 @@ linters:
             - levee.example/levee/internal/apply
             - levee.example/levee/internal/admission
             - levee.example/levee/internal/budget
+            - levee.example/levee/internal/compress
             - levee.example/levee/internal/consensus
             - levee.example/levee/internal/execute
             - levee.example/levee/internal/lease
@@ -219,6 +228,7 @@ linters:
           files: ["**/internal/bench/**", "!$test"]
           deny: *levee
           allow:
+            - levee.example/levee/client
             - levee.example/levee/internal/bench
             - levee.example/levee/internal/cgroupstat
             - levee.example/levee/internal/exposition

@@ -144,8 +144,8 @@ func (s *Stream) Receive(message proto.Message) (*budget.Reservation, error) {
 	if err := s.transport.ReadMessageHeader(s.receiveHeader[:]); err != nil {
 		return nil, s.endReceive(0, err)
 	}
-	if s.receiveHeader[0] != 0 {
-		return nil, status.Error(codes.Unimplemented, "grpc: compressed messages are not supported")
+	if err := s.checkCompressionFlag(s.receiveHeader[0]); err != nil {
+		return nil, err
 	}
 	server := s.connection.server
 	sizeBytes := int64(binary.BigEndian.Uint32(s.receiveHeader[1:]))
@@ -166,13 +166,17 @@ func (s *Stream) Receive(message proto.Message) (*budget.Reservation, error) {
 // that withholds it holds no memory that others wait for. The reservation may
 // accompany an error.
 func (s *Stream) readMessage(sizeBytes int64, message proto.Message) (reservation *budget.Reservation, err error) {
-	pools, requiredBytes := s.method.Pools, sizeBytes*budget.RequestExpansionFactor
+	isCompressed, requiredBytes := s.receiveHeader[0] == compressedFlag, sizeBytes*budget.RequestExpansionFactor
 	var prepaidBytes int64
 	if requiredBytes > budget.SmallMessageBytes {
 		s.connection.addLargeReceives(1)
 		defer s.connection.addLargeReceives(-1)
 		s.setWaiting(false, 0)
-		if reservation, err = pools.LargeMessages.Reserve(s.ctx, s.GetClientID(), requiredBytes); err != nil {
+		if isCompressed {
+			// The expanded size is at the end of the body.
+			requiredBytes = int64(s.connection.server.options.MaxMessageBytes)*budget.RequestExpansionFactor + inflaterBytes
+		}
+		if reservation, err = s.method.Pools.LargeMessages.Reserve(s.ctx, s.GetClientID(), requiredBytes); err != nil {
 			return nil, err
 		}
 		// The frames are freed before the decoded message is copied into a command.
@@ -191,13 +195,14 @@ func (s *Stream) readMessage(sizeBytes int64, message proto.Message) (reservatio
 		encoded = body.Materialize()
 		body.Free()
 	}
+	if isCompressed {
+		if encoded, reservation, err = s.expandRequest(encoded, reservation); err != nil {
+			return reservation, err
+		}
+	}
 
 	structureBytes := estimateStructureBytes(encoded, message.ProtoReflect().Descriptor())
-	requiredBytes += structureBytes
-	pool := pools.Messages
-	if requiredBytes > budget.SmallMessageBytes {
-		pool = pools.LargeMessages
-	}
+	requiredBytes = int64(len(encoded))*budget.RequestExpansionFactor + structureBytes
 	switch limitBytes := s.connection.server.options.Plan.MaxDecodedRequestBytes; {
 	case requiredBytes > limitBytes:
 		return reservation, status.Errorf(codes.InvalidArgument,
@@ -205,19 +210,32 @@ func (s *Stream) readMessage(sizeBytes int64, message proto.Message) (reservatio
 	case reservation != nil:
 		// Waiting while holding a part of the pool could deadlock.
 		if structureBytes > 0 && !reservation.TryGrow(structureBytes) {
-			return reservation, pool.Refuse(structureBytes)
+			return reservation, s.getRequestPool(requiredBytes).Refuse(structureBytes)
 		}
 	default:
-		var isReserved bool
-		if reservation, isReserved = pool.TryReserve(s.GetClientID(), requiredBytes); !isReserved {
-			s.setWaiting(false, 0)
-			if reservation, err = pool.Reserve(s.ctx, s.GetClientID(), requiredBytes); err != nil {
-				return nil, err
-			}
+		if reservation, err = s.reserveRequest(requiredBytes); err != nil {
+			return nil, err
 		}
 	}
 	if err := proto.Unmarshal(encoded, message); err != nil {
 		return reservation, status.Errorf(codes.Internal, "grpc: error unmarshalling request: %v", err)
 	}
 	return reservation, nil
+}
+
+func (s *Stream) getRequestPool(requiredBytes int64) *budget.Pool {
+	if requiredBytes > budget.SmallMessageBytes {
+		return s.method.Pools.LargeMessages
+	}
+	return s.method.Pools.Messages
+}
+
+// reserveRequest stops the receive timeout if it has to wait.
+func (s *Stream) reserveRequest(requiredBytes int64) (*budget.Reservation, error) {
+	pool := s.getRequestPool(requiredBytes)
+	if reservation, isReserved := pool.TryReserve(s.GetClientID(), requiredBytes); isReserved {
+		return reservation, nil
+	}
+	s.setWaiting(false, 0)
+	return pool.Reserve(s.ctx, s.GetClientID(), requiredBytes)
 }

@@ -154,6 +154,8 @@ func NewServer(options Options, methods []Method) *Server {
 	server.grpcHandshakeSlots, server.httpHandshakeSlots = make(chan struct{}, handshakeSlotCount), make(chan struct{}, handshakeSlotCount)
 	server.grpcServer = grpc.NewServer(
 		grpc.InTapHandle(server.admitStream),
+		// This only admits calls with gzip requests, which Receive inflates.
+		grpc.RPCDecompressor(grpc.NewGZIPDecompressor()), //nolint:staticcheck // The replacement also changes every client of the process.
 		// frameReader does the buffering.
 		grpc.ReadBufferSize(0),
 		grpc.WriteBufferSize(transportBufferBytes),

@@ -24,6 +24,8 @@ type transportStream interface {
 	ReadMessageHeader(header []byte) error
 	Read(sizeBytes int) (mem.BufferSlice, error)
 	WriteStatus(result *status.Status) error
+	RecvCompress() string
+	SetSendCompress(name string) error
 }
 
 // streamState is the state of a stream's handler.
