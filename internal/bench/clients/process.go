@@ -108,6 +108,11 @@ func callWithoutReply(ctx context.Context, p *Process, method string, argument a
 	return err
 }
 
+// RaisePriority calls Service.RaisePriority.
+func (p *Process) RaisePriority(ctx context.Context) error {
+	return callWithoutReply(ctx, p, "RaisePriority", None{})
+}
+
 // OpenWriter calls Service.OpenWriter.
 func (p *Process) OpenWriter(ctx context.Context, config Config) (initialRevision int64, err error) {
 	return CallService[int64](ctx, p, "OpenWriter", config)
@@ -156,11 +161,6 @@ func (p *Process) StartControllers(ctx context.Context, config Config, startTime
 // PollReaders calls Service.PollReaders.
 func (p *Process) PollReaders(ctx context.Context, requiredRevision int64) (ReaderUpdate, error) {
 	return CallService[ReaderUpdate](ctx, p, "PollReaders", ReaderPoll{RequiredRevision: requiredRevision})
-}
-
-// TakeReaderProblems calls Service.TakeReaderProblems.
-func (p *Process) TakeReaderProblems(ctx context.Context) (Problems, error) {
-	return CallService[Problems](ctx, p, "TakeReaderProblems", None{})
 }
 
 // RequestProgress calls Service.RequestProgress.

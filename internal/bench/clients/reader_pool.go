@@ -154,6 +154,12 @@ func (p *ReaderPool) TakeReaderProblems(ctx context.Context) (total Problems, er
 	return total, err
 }
 
+// RaisePriority calls Service.RaisePriority in every process.
+func (p *ReaderPool) RaisePriority(ctx context.Context) error {
+	_, err := callAllProcesses[None](ctx, p, "RaisePriority", newNone)
+	return err
+}
+
 // RequestProgress calls Service.RequestProgress in every process.
 func (p *ReaderPool) RequestProgress(ctx context.Context) error {
 	_, err := callAllProcesses[None](ctx, p, "RequestProgress", newNone)

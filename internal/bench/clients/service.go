@@ -50,6 +50,16 @@ func GetCPUTime() time.Duration {
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
+// measuringNiceValue gives a thread 9 times the default weight in Linux's scheduler.
+const measuringNiceValue = -10
+
+// RaisePriority reserves CPU time for a process that measures latencies. Without it, the controllers
+// of a saturated machine delay the writer until its writes time out unsent: see journal/storm-set.md.
+func (s *Service) RaisePriority(_ None, _ *None) error {
+	// The process leads its own group, and on Linux only a group's priority applies to all threads.
+	return syscall.Setpriority(syscall.PRIO_PGRP, syscall.Getpid(), measuringNiceValue)
+}
+
 // OpenWriter connects, and returns a revision at which the keyspace is empty.
 func (s *Service) OpenWriter(config Config, initialRevision *int64) error {
 	opened, err := openWriter(s.ctx, config)

@@ -1,6 +1,7 @@
 package storm
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -155,6 +156,9 @@ func (r *stormRun) warmUpNewCluster(ctx context.Context) (startTime time.Duratio
 		return 0, err
 	}
 	r.warmUpStartTime = r.writeStartTime
+	if err := cmp.Or(r.writer.RaisePriority(ctx), r.watchers.RaisePriority(ctx)); err != nil {
+		r.logProgress("the writer and the watchers keep the default priority, so the controllers can delay them: %v", err)
+	}
 	if err := r.setDiskLimit(r.options.DiskBytesPerSecond, r.options.DiskOperationsPerSecond); err != nil {
 		return 0, err
 	}
