@@ -20,7 +20,7 @@ const (
 	// processPercent is the share of the budget for the Go runtime and the C allocator together.
 	// It shrinks if the kernel's memory would take the sum past totalPercent.
 	processPercent = 76
-	totalPercent   = 82
+	totalPercent   = 79
 	// garbagePercent is the part of processPercent that is not on the ledger. The cost of garbage collection is inverse to it.
 	garbagePercent = 11
 	// idleProcessBytes is the memory of a process without data or clients.

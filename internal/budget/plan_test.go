@@ -44,7 +44,7 @@ func TestPressureFollowsTheMeasuredMemory(t *testing.T) {
 	usage := memoryUsage{anonymousBytes: 450 * mebibyte, runtimeBytes: 200 * mebibyte}
 	require.Equal(t, pressureState{runtimeLimitBytes: 510 * mebibyte}, plan.computePressure(pressureState{}, usage, ledger))
 
-	usage.cgroup = cgroupstat.Memory{AnonymousBytes: 450 * mebibyte, SocketBytes: 100 * mebibyte, DirtyBytes: 70 * mebibyte}
+	usage.cgroup = cgroupstat.Memory{AnonymousBytes: 450 * mebibyte, SocketBytes: 100 * mebibyte, DirtyBytes: 40 * mebibyte}
 	require.EqualValues(t, 400*mebibyte, plan.computePressure(pressureState{}, usage, ledger).runtimeLimitBytes, "the heap yields to the kernel")
 
 	usage.liveBytes, usage.collectionCount = 370*mebibyte, 1
@@ -56,7 +56,7 @@ func TestPressureFollowsTheMeasuredMemory(t *testing.T) {
 	usage.liveBytes = 100 * mebibyte
 	require.Zero(t, plan.computePressure(state, usage, ledger).withheldBytes)
 
-	usage.cgroup.SocketBytes = 330 * mebibyte
+	usage.cgroup.SocketBytes = 360 * mebibyte
 	require.EqualValues(t, 40*mebibyte, plan.computePressure(pressureState{}, usage, ledger).withheldBytes)
 	usage.isCgroupShared = true
 	require.Zero(t, plan.computePressure(pressureState{}, usage, ledger).withheldBytes)
