@@ -26,17 +26,20 @@ const (
 	// Transient memory is released when a call ends. A pool borrows at most as
 	// much as it leaves free, so a flood of one class leaves room for the others.
 	Transient PoolKind = iota
-	// ResidentConnection memory stays with a client for as long as that client chooses. It
-	// is refused once less than 1/residentReserveDivisor of the shared memory is free.
+	// ResidentConnection memory stays with a client for as long as that client chooses. It leaves
+	// 1/residentReserveDivisor of the shared memory to the kinds that do not stay.
 	ResidentConnection
 	// Resident memory also stays, and leaves another 1/connectionReserveDivisor, so
 	// that the streams and watches of a few clients cannot keep the others from connecting.
 	Resident
-	// Essential memory serves what the member has already granted, and may take all shared memory.
+	// Essential memory serves what the member has already granted. Clients that hold up to
+	// maxEssentialBytes may take all shared memory, and for the others it is Transient.
 	Essential
 )
 
 const residentReserveDivisor, connectionReserveDivisor = 8, 32
+
+const maxEssentialBytes = 64 << 10
 
 // Ledger is the shared memory of a set of pools and caches.
 type Ledger struct {
@@ -52,6 +55,8 @@ type Ledger struct {
 	caches []*Cache
 	// borrowedBytes and cachedBytes are what the pools and the caches hold above their floors.
 	borrowedBytes, cachedBytes int64
+	// residentBytes is the part of borrowedBytes that is Resident or ResidentConnection.
+	residentBytes int64
 	// withheldBytes of sharedBytes are not lent, because the process uses memory that is not on the ledger.
 	withheldBytes int64
 	// plannedDemandBytes is the borrowedBytes for which the caches were last sized.
@@ -120,23 +125,28 @@ func (l *Ledger) getBorrowableBytesLocked(kind PoolKind, poolBorrowedBytes int64
 		return freeBytes, freeBytes
 	}
 	freeBytes -= l.withheldBytes
-	return max(l.applyKindLimit(kind, freeBytes, poolBorrowedBytes), 0), max(freeBytes-l.cachedBytes+l.overdraftBytes, 0)
+	return max(l.applyKindLimit(kind, freeBytes, poolBorrowedBytes, l.borrowedBytes-l.residentBytes), 0), max(freeBytes-l.cachedBytes+l.overdraftBytes, 0)
 }
 
-func (l *Ledger) applyKindLimit(kind PoolKind, freeBytes, poolBorrowedBytes int64) int64 {
+func (l *Ledger) applyKindLimit(kind PoolKind, freeBytes, poolBorrowedBytes, transientBytes int64) int64 {
+	stepBytes := l.sharedBytes / connectionReserveDivisor
+	reserveBytes := max(l.sharedBytes/residentReserveDivisor-transientBytes, stepBytes)
 	switch kind {
 	case Transient:
 		return (freeBytes - poolBorrowedBytes) / 2
 	case ResidentConnection:
-		return freeBytes - l.sharedBytes/residentReserveDivisor
+		return freeBytes - reserveBytes
 	case Resident:
-		return freeBytes - l.sharedBytes/residentReserveDivisor - l.sharedBytes/connectionReserveDivisor
+		return freeBytes - reserveBytes - stepBytes
 	default:
 		return freeBytes
 	}
 }
 
-func (l *Ledger) addBorrowedBytesLocked(addedBytes int64) {
+func (l *Ledger) addBorrowedBytesLocked(addedBytes int64, isResident bool) {
+	if isResident {
+		l.residentBytes += addedBytes
+	}
 	l.borrowedBytes += addedBytes
 	if addedBytes > 0 && l.borrowedBytes > l.plannedDemandBytes+l.sharedBytes/slackDivisor/2 {
 		l.demandRose.Notify()

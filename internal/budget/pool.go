@@ -112,7 +112,7 @@ func (p *Pool) GetFloorBytes() int64 { return p.floorBytes }
 
 // GetLimitBytes returns the size of the largest reservation, which an otherwise empty ledger grants.
 func (p *Pool) GetLimitBytes() int64 {
-	return p.floorBytes + p.ledger.applyKindLimit(p.kind, p.ledger.sharedBytes, 0)
+	return p.floorBytes + p.ledger.applyKindLimit(p.kind, p.ledger.sharedBytes, 0, 0)
 }
 
 // GetUsedBytes returns the sum of all reservations.
@@ -155,7 +155,11 @@ func (p *Pool) getAvailableBytesLocked() int64 {
 // of the caches counts toward its share, but addedBytes must be free now.
 func (p *Pool) canGrantLocked(heldBytes, addedBytes int64) bool {
 	floorBytes := max(p.floorBytes-p.usedBytes, 0)
-	eventualBytes, immediateBytes := p.ledger.getBorrowableBytesLocked(p.kind, p.getBorrowedBytesLocked())
+	kind := p.kind
+	if kind == Essential && heldBytes+addedBytes > maxEssentialBytes {
+		kind = Transient
+	}
+	eventualBytes, immediateBytes := p.ledger.getBorrowableBytesLocked(kind, p.getBorrowedBytesLocked())
 	return heldBytes+addedBytes <= floorBytes+eventualBytes && addedBytes <= floorBytes+immediateBytes
 }
 
@@ -164,7 +168,7 @@ func (p *Pool) addUsageLocked(client ClientID, regularBytes, expressBytes int64)
 	borrowedBytes := p.getBorrowedBytesLocked()
 	p.usedBytes += regularBytes
 	p.expressUsedBytes += expressBytes
-	p.ledger.addBorrowedBytesLocked(p.getBorrowedBytesLocked() - borrowedBytes)
+	p.ledger.addBorrowedBytesLocked(p.getBorrowedBytesLocked()-borrowedBytes, p.IsResident())
 	if heldBytes := p.heldBytes[client] + regularBytes + expressBytes; heldBytes == 0 {
 		delete(p.heldBytes, client)
 	} else {

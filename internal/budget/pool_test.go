@@ -100,6 +100,15 @@ func TestFloorAndEssentialPoolSurviveFloodsAndWithholding(t *testing.T) {
 	require.Len(t, fillPool(essential, 1), 100)
 }
 
+func TestFloodsOfCallsLeaveMemoryForConnections(t *testing.T) {
+	const unitBytes = 2 * maxEssentialBytes
+	ledger := NewLedger(800*unitBytes, 0)
+	require.Len(t, fillPool(ledger.AddPool("essential", Essential, 0, 0), unitBytes), 400)
+	require.Len(t, fillPool(ledger.AddPool("reads", Transient, 0, 0), unitBytes), 200)
+	require.Len(t, fillPool(ledger.AddPool("writes", Transient, 0, 0), unitBytes), 100)
+	require.Len(t, fillPool(ledger.AddPool("connections", ResidentConnection, 0, 0), unitBytes), 75)
+}
+
 func TestGreedyClientsWaitOnlyForThemselves(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		pool := NewPool("test", 400)

@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/http"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -48,8 +49,12 @@ func (s *Server) Serve(listener *net.TCPListener, endpoint Endpoint) {
 		_ = listener.Close()
 	})
 	if rawListener, err := listener.SyscallConn(); err == nil {
-		// A failure only lets silent connections take memory sooner.
-		_ = rawListener.Control(func(descriptor uintptr) { _ = deferAccept(int(descriptor), handshakeTimeout) })
+		_ = rawListener.Control(func(descriptor uintptr) {
+			// A failure only lets connections take memory sooner.
+			_ = deferAccept(int(descriptor), handshakeTimeout)
+			// A listener that the kernel does not tune would also fix the scale of its connections' windows.
+			_ = setReceiveBuffer(int(descriptor), minReceiveBufferBytes, true)
+		})
 	}
 	s.goroutines.Go(func() {
 		for {
@@ -86,7 +91,7 @@ func (s *Server) admitConnection(socket *net.TCPConn, endpoint *Endpoint) {
 		reservation = s.reserveConnection(clientID, sizeBytes)
 	}
 	isOnReserve := reservation == nil
-	if isOnReserve && peekPrefix(rawSocket) != http2Prefix {
+	if isOnReserve && !isGRPCGreeting(peekInput(rawSocket)) {
 		reservation = s.reserveProbeConnection(clientID, sizeBytes)
 	}
 	if reservation == nil {
@@ -103,6 +108,7 @@ func (s *Server) admitConnection(socket *net.TCPConn, endpoint *Endpoint) {
 		connection.Conn = socketio.NewTLSServer(socket, recordWriter{connection}, endpoint.TLSConfig, s.options.Plan.SocketBufferBytes)
 		connection.writer = connection.Conn
 	}
+	connection.resizeReceiveBufferLocked(minReceiveBufferBytes)
 	s.addConnection(connection)
 	s.goroutines.Go(func() {
 		if err := s.dispatchConnection(connection); err != nil {
@@ -156,10 +162,16 @@ func (s *Server) reserveConnection(clientID budget.ClientID, sizeBytes int64) *b
 
 var errNoDescriptor = errors.New("clients use their whole share of the limit of open files (ulimit -n)")
 
-// peekPrefix returns the first bytes that have arrived, without consuming them or waiting.
-func peekPrefix(rawSocket syscall.RawConn) (prefix string) {
+// isGRPCGreeting recognizes HTTP/2's preface, and a TLS ClientHello whose ALPN extension has only "h2".
+// Refusing these at once keeps reconnecting clients from displacing the probes on the reserve.
+func isGRPCGreeting(input string) bool {
+	return strings.HasPrefix(input, http2Prefix) || strings.Contains(input, "\x00\x10\x00\x05\x00\x03\x02h2")
+}
+
+// peekInput returns the first bytes that have arrived, without consuming them or waiting.
+func peekInput(rawSocket syscall.RawConn) (prefix string) {
 	_ = rawSocket.Control(func(descriptor uintptr) {
-		var buffer [len(http2Prefix)]byte
+		var buffer [4 << 10]byte
 		if count, _, err := unix.Recvfrom(int(descriptor), buffer[:], unix.MSG_PEEK|unix.MSG_DONTWAIT); err == nil {
 			prefix = string(buffer[:count])
 		}
@@ -186,7 +198,7 @@ func (s *Server) reserveProbeConnection(clientID budget.ClientID, sizeBytes int6
 		}
 		s.options.Logger.Debug("closing a connection on the reserve", "error", plan.ProbeConnections.Refuse(sizeBytes))
 		silentIndex := slices.IndexFunc(candidates, func(c *connection) bool {
-			return c.isReading.Load() && !c.hasHTTPRequest.Load() && peekPrefix(c.rawSocket) == ""
+			return c.isReading.Load() && !c.hasHTTPRequest.Load() && getQueuedBytes(c.rawSocket, queryReceiveQueue) == 0
 		})
 		candidates[max(0, silentIndex)].resetConnection()
 	}

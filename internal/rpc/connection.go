@@ -43,8 +43,9 @@ type connection struct {
 	// refusalCount counts the streams refused since the reader last yielded.
 	refusalCount int
 	// readerWakeup is signaled when a reader that waits for its own streams may be able to continue.
-	readerWakeup wait.Signal
-	pause        pauseState
+	readerWakeup  wait.Signal
+	pause         pauseState
+	receiveBuffer receiveBuffer
 
 	// isReading is true while the reader waits for the client. isWriting is true during Write.
 	isReading, isWriting atomic.Bool
@@ -124,6 +125,7 @@ func (c *connection) Close() error {
 	err := c.Conn.Close()
 	c.mutex.Lock()
 	c.isClosed = true
+	c.resizeReceiveBufferLocked(minReceiveBufferBytes)
 	var pieces []*piece
 	for _, stream := range c.streams {
 		c.closeStreamLocked(stream.id)

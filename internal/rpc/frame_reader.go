@@ -129,6 +129,7 @@ func (r *frameReader) readHeader() error {
 	r.requestSweep()
 	r.readOffset += frameHeaderBytes
 	r.unreadHeader, r.payloadBytes = header[:], header.getPayloadBytes()
+	r.recordInput(frameHeaderBytes + r.payloadBytes)
 	switch frameType, streamID := header.getType(), header.getStreamID(); {
 	case frameType == http2.FrameHeaders:
 		r.lastHeaders = *header

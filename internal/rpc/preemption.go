@@ -59,7 +59,7 @@ func (c *connection) preemptUntil(pool *budget.Pool, tryReserveLocked func() boo
 	}
 	for heldBytes := pool.GetHeldBytes(c.clientID); len(queue.candidates) > 0; {
 		candidate := queue.candidates[0]
-		isAboveShare := candidate.heldBytes > preemptionFactor*(heldBytes+typicalCallBytes)
+		isAboveShare := candidate.heldBytes > preemptionFactor*heldBytes+typicalCallBytes
 		if !isAboveShare && heldBytes > preemptionFactor*typicalCallBytes {
 			return false
 		}

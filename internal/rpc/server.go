@@ -103,9 +103,11 @@ type Server struct {
 	sweepCount       atomic.Int64
 	batchPools       batchPools
 	batchingCount    atomic.Int64
-	// hasRefusedConnection makes the next sweep close idle connections.
-	hasRefusedConnection atomic.Bool
-	refusalLog           rate.Sometimes
+	// receiveGrowthBytes is the sum of the receive buffers, less their minimum sizes.
+	receiveGrowthBytes atomic.Int64
+	// These make the next sweep close idle connections, and shrink idle receive buffers.
+	hasRefusedConnection, hasRefusedGrowth atomic.Bool
+	refusalLog                             rate.Sometimes
 	// handshakes delays new gRPC connections, and refusedReaders those whose streams are refused.
 	handshakes, refusedReaders yieldQueue
 	// Probes have their own semaphore for TLS handshakes, so that they do not wait for reconnecting clients.

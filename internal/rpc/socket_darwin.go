@@ -15,3 +15,7 @@ func queryReceiveQueue(descriptor int) (int, error) {
 }
 
 func deferAccept(int, time.Duration) error { return unix.ENOPROTOOPT }
+
+func unlockBuffers(int) error { return unix.ENOPROTOOPT }
+
+func limitReceiveWindow(int, int) error { return unix.ENOPROTOOPT }

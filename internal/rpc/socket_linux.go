@@ -16,3 +16,13 @@ func queryReceiveQueue(descriptor int) (int, error) {
 func deferAccept(descriptor int, timeout time.Duration) error {
 	return unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_DEFER_ACCEPT, int(timeout.Seconds()))
 }
+
+// unlockBuffers lets the kernel tune buffers whose size was set. It needs Linux 5.15.
+func unlockBuffers(descriptor int) error {
+	return unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_BUF_LOCK, 0)
+}
+
+// limitReceiveWindow sets the largest window, which the kernel otherwise derives from the socket's first buffer.
+func limitReceiveWindow(descriptor, sizeBytes int) error {
+	return unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_WINDOW_CLAMP, sizeBytes)
+}

@@ -64,6 +64,9 @@ func (s *Server) sweepConnections() {
 		if s.hasRefusedConnection.Swap(false) {
 			s.closeIdleConnections()
 		}
+		if s.hasRefusedGrowth.Swap(false) {
+			s.shrinkIdleReceiveBuffers()
+		}
 		for _, queue := range s.preemptionQueues {
 			queue.discardIfStale()
 		}
@@ -92,6 +95,9 @@ func (c *connection) sampleSocket() (sample connectionSample, usage connectionUs
 	sample.isReaderBehind = sample.hasUnreadInput && c.sweepState.readFrameCount == previous.readFrameCount
 
 	usage = connectionUsage{connection: c, socketBytes: unsentBytes + unreadBytes + sample.batchBytes, socketStallDuration: c.socketStallDuration}
+	if !c.isReading.Load() {
+		usage.socketBytes += readBufferBytes
+	}
 	// TLS also holds the encrypted copy of the batch.
 	if c.Conn != c.socket {
 		usage.socketBytes += sample.batchBytes

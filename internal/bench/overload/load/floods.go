@@ -36,8 +36,12 @@ func (r *runner) repeatConnection(url string, use func(net.Conn)) {
 
 // repeatConnectionUntil leaves the last connection open until ctx ends. It waits about firstDelay before the first.
 func (r *runner) repeatConnectionUntil(ctx context.Context, url string, firstDelay time.Duration, use func(net.Conn)) {
+	dialer := &net.Dialer{Timeout: requestTimeout}
+	if strings.HasPrefix(getAddress(url), "127.0.0.1:") {
+		setLoopbackSource(dialer, rand.Int())
+	}
 	for delay := firstDelay; wait.SleepFor(r.active, rand.N(2*delay)) == nil; delay = reconnectInterval {
-		connection, err := (&net.Dialer{Timeout: requestTimeout}).DialContext(r.active, "tcp", getAddress(url))
+		connection, err := dialer.DialContext(r.active, "tcp", getAddress(url))
 		if err != nil {
 			r.backOff(r.active, err)
 			continue
