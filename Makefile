@@ -5,8 +5,8 @@ KUBERNETES_1_34_VERSION := 1.34.3
 KUBERNETES_1_37_VERSION := v1.37.2
 # The binaries that `make kube-apiserver-test` tests.
 KUBE_APISERVERS ?= bin/kube-apiserver-1.34 bin/kube-apiserver-1.37
-# Extra flags for `make storm`, such as STORM_FLAGS=--scale=1.
-STORM_FLAGS ?= --scale=0.02
+# The arguments of `make storm`, such as STORM_FLAGS=production. By default, 100 controllers each list 300 MB from members of 256 MiB.
+STORM_FLAGS ?= --scale=0.05 --prefixes=1 --controllers=100 --memory-limit=256MiB --warm-up=5s
 # The archives that `make dist` builds, as GOOS-GOARCH.
 DIST_PLATFORMS ?= linux-amd64 linux-arm64 darwin-arm64
 # Without cgo the binaries are static, and need no cross compiler. With it, only this machine's platform can be built.

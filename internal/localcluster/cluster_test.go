@@ -130,3 +130,20 @@ func TestCgroupHoldsTheMemberFromItsStartAndEnforcesTheLimit(t *testing.T) {
 		return nil
 	}))
 }
+
+func TestCPULimitAppliesFromTheStart(t *testing.T) {
+	const memoryLimitBytes, limitCores = 64 << 20, 0.1
+	if !newScriptCluster(t, "true", Options{MemoryLimitBytes: memoryLimitBytes}).HasCgroups() {
+		t.Skip("this process may not create cgroups")
+	}
+	member := newScriptCluster(t, "while :; do :; done", Options{MemoryLimitBytes: memoryLimitBytes, CPULimitCores: limitCores}).GetMembers()[0]
+	startTime := time.Now()
+	require.NoError(t, member.Start())
+	const cpuTime = 100 * time.Millisecond
+	require.Eventually(t, func() bool {
+		usage, err := member.GetUsage()
+		return err == nil && usage.CPUTime >= cpuTime
+	}, time.Minute, 5*time.Millisecond)
+	// The factor covers the quota of the first period, and the kernel's accounting by ticks.
+	require.Less(t, cpuTime.Seconds()/time.Since(startTime).Seconds(), 2*limitCores)
+}

@@ -100,7 +100,7 @@ func (r *Report) addStormRows(t *table) {
 	}
 	if r.MemoryLimitBytes > 0 {
 		memberBytes := r.Storm.ListedBytes / int64(len(r.Endpoints))
-		t.addRow("Listed from each member\t%s, %.0f times its memory limit", humanize.Bytes(uint64(memberBytes)), float64(memberBytes)/float64(r.MemoryLimitBytes))
+		t.addRow("Listed from each member\t%s, %.1f times its memory limit", humanize.Bytes(uint64(memberBytes)), float64(memberBytes)/float64(r.MemoryLimitBytes))
 	}
 	if r.CatchUp != nil {
 		t.addRow("Stopped follower's catch-up\t%s (%s, %d writes behind)", formatSeconds(r.CatchUp.Seconds), r.CatchUp.Member, r.CatchUp.FaultWriteCount)
