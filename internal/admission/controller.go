@@ -16,8 +16,8 @@ const (
 	accelerationGain = 0.003
 	minRateFactor    = 0.7
 	maxRateFactor    = 1.25
-	// fairnessFraction makes members that share a resource converge to similar rates, although they measure different loads.
-	fairnessFraction = 0.07
+	// fairnessFraction makes members that share CPUs converge to similar rates, although they measure different loads.
+	fairnessFraction = 0.12
 	// minRateFraction keeps bulk work moving when other work fills the resource.
 	minRateFraction = 0.03
 	// idleLoad is the load below which the resource is far from its limit.
@@ -98,7 +98,8 @@ func (c controller) computeNext(measured sample) controller {
 			c.increaseCount = 0
 		}
 		if math.IsInf(c.rate, 1) {
-			c.rate = max(c.shortRate, measured.usedRate)
+			// The work may only have begun, and the rate falls faster than it rises.
+			c.rate = max(c.shortRate, measured.usedRate, c.capacity/4)
 		} else if !measured.hasWaited {
 			// The resource itself limits the work. One interval's rate can be far too low, as after a pause of the machine.
 			factor = min(factor, 1) * min(c.shortRate/c.rate, 1)
@@ -114,7 +115,10 @@ func (c controller) computeNext(measured sample) controller {
 		}
 		return c
 	}
-	c.rate = c.rate*min(max(factor, minRateFactor), maxRateFactor) + speed*speed*loadGain*fairnessFraction*c.capacity
+	c.rate *= min(max(factor, minRateFactor), maxRateFactor)
+	if c.isCapacityKnown {
+		c.rate += loadGain * fairnessFraction * c.capacity
+	}
 	c.rate = max(c.rate, minRateFraction*c.capacity)
 	return c
 }

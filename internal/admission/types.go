@@ -63,4 +63,4 @@ const (
 
 // delayTargets holds the queueing delay that bulk work may add to each resource. A write crosses
 // some twenty goroutines, waits for two to four rounds of the log, and passes outgoing queues about ten times.
-var delayTargets = [resourceCount]time.Duration{CPU: 450 * time.Microsecond, Disk: 20 * time.Millisecond, Link: 5 * time.Millisecond}
+var delayTargets = [resourceCount]time.Duration{CPU: 400 * time.Microsecond, Disk: 20 * time.Millisecond, Link: 5 * time.Millisecond}
