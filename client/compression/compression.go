@@ -1,30 +1,18 @@
-// Package compression lets gRPC clients receive Levee's compressed lists and watch events. Import it for its side effect:
+// Package compression lets gRPC clients receive Levee's compressed responses. Import it for its side effect:
 //
 //	import _ "levee.example/levee/client/compression"
 //
 // Every call of the process then names the encoding in its grpc-accept-encoding header. Servers that do not know it,
-// such as etcd, ignore the name. The encoding is for responses only, so do not pass Name to grpc.UseCompressor.
+// such as etcd, ignore the name.
 package compression
 
 import (
-	"errors"
-	"fmt"
-	"io"
-
 	"google.golang.org/grpc/encoding"
+
+	"levee.example/levee/client/compression/masked"
 )
 
-// Name identifies the encoding in gRPC headers. docs/formats/compression.md specifies it.
-const Name = "levee-masked-minlz"
+// Name identifies the encoding in gRPC headers. It is for responses only, so do not pass it to grpc.UseCompressor.
+const Name = masked.Name
 
-func init() { encoding.RegisterCompressor(compressor{}) }
-
-type compressor struct{}
-
-func (compressor) Name() string { return Name }
-
-func (compressor) Compress(io.Writer) (io.WriteCloser, error) {
-	return nil, fmt.Errorf("%w: %s is an encoding of responses only", errors.ErrUnsupported, Name)
-}
-
-func (compressor) Decompress(input io.Reader) (io.Reader, error) { return openDecoder(input) }
+func init() { encoding.RegisterCompressor(masked.Compressor{}) }

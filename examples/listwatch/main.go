@@ -1,4 +1,4 @@
-// Command listwatch prints the keys under a prefix, and then every change to them.
+// Command listwatch prints the keys under a prefix, and then the changes to them.
 //
 //	go run ./examples/listwatch -endpoints 127.0.0.1:2379 -prefix /fleet/
 package main
@@ -7,42 +7,42 @@ import (
 	"context"
 	"errors"
 	"flag"
-	"fmt"
 	"log"
 	"os"
 	"os/signal"
 	"strings"
-	"time"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"levee.example/levee/client"
 )
 
 func main() {
 	endpoints := flag.String("endpoints", "127.0.0.1:2379", "comma-separated client URLs")
 	prefix := flag.String("prefix", "/", "prefix of the keys")
 	flag.Parse()
-	if err := printPrefix(strings.Split(*endpoints, ","), *prefix); !errors.Is(err, context.Canceled) {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
+	err := printChanges(ctx, log.New(os.Stdout, "", 0), strings.FieldsFunc(*endpoints, func(r rune) bool { return r == ',' }), *prefix)
+	stop()
+	if !errors.Is(err, context.Canceled) {
 		log.Fatal(err)
 	}
 }
 
-func printPrefix(endpoints []string, prefix string) error {
-	// Without keepalives, a watch on a paused or unreachable member stays silent forever.
-	client, err := clientv3.New(clientv3.Config{Endpoints: endpoints, DialKeepAliveTime: 10 * time.Second, DialKeepAliveTimeout: 10 * time.Second})
+func printChanges(ctx context.Context, output *log.Logger, endpoints []string, prefix string) error {
+	cluster, err := client.New(client.Config{Config: clientv3.Config{Endpoints: endpoints}})
 	if err != nil {
 		return err
 	}
-	defer func() { _ = client.Close() }()
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
-	defer stop()
-	return listAndWatch(ctx, client, prefix, handlers{
-		onList: func(keyValues []*mvccpb.KeyValue) {
-			for _, keyValue := range keyValues {
-				fmt.Printf("LIST %q = %q\n", keyValue.Key, keyValue.Value)
-			}
-		},
-		onEvent: func(event *clientv3.Event) { fmt.Printf("%s %q = %q\n", event.Type, event.Kv.Key, event.Kv.Value) },
-		onRetry: func(err error) { log.Printf("retrying after: %v", err) },
-	})
+	defer func() { _ = cluster.Close() }()
+	request := client.NewPrefixRequest(prefix)
+	request.OnRetry = func(err error) { log.Printf("retrying after: %v", err) }
+	return cluster.Mirror(ctx, request, client.NewCache(func(previous, current *mvccpb.KeyValue) {
+		if current == nil {
+			output.Printf("DELETE %q", previous.Key)
+		} else {
+			output.Printf("PUT %q = %q", current.Key, current.Value)
+		}
+	}))
 }

@@ -40,7 +40,9 @@ func (s *Server) handleRangeStream(stream *rpc.Stream, request *pb.RangeRequest)
 	if err := s.prepareRange(stream.Context(), request); err != nil {
 		return err
 	}
-	return s.Scanner.SendRangeStream(stream, request, s.newHeader)
+	s.rangeStreamCount.Add(1)
+	defer s.rangeStreamCount.Add(-1)
+	return s.Scanner.SendRangeStream(stream, request, s.getListHeaderFunction(stream))
 }
 
 // prepareRange validates request, and waits until the store is current enough for it.

@@ -67,6 +67,8 @@ type Server struct {
 	leaderPresence atomic.Pointer[context.Context]
 	started        chan struct{}
 	goroutines     sync.WaitGroup
+	// rangeStreamCount is the number of RangeStream calls that are queued or being sent.
+	rangeStreamCount atomic.Int64
 }
 
 // NewServer returns the services. The caller must call Stop.

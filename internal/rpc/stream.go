@@ -24,6 +24,7 @@ type transportStream interface {
 	ReadMessageHeader(header []byte) error
 	Read(sizeBytes int) (mem.BufferSlice, error)
 	WriteStatus(result *status.Status) error
+	SetHeader(header metadata.MD) error
 	RecvCompress() string
 	SetSendCompress(name string) error
 }
@@ -200,6 +201,11 @@ func (s *Stream) GetClientID() budget.ClientID { return s.connection.clientID }
 
 // GetMetadata returns the request's values for a lower-case key. The caller must not change them.
 func (s *Stream) GetMetadata(key string) []string { return s.metadata[key] }
+
+// AddResponseMetadata adds a value for a lower-case key. After the first write it has no effect.
+func (s *Stream) AddResponseMetadata(key, value string) {
+	_ = s.transport.SetHeader(metadata.MD{key: {value}})
+}
 
 // Interrupt fails the current and all later calls that receive, write or wait.
 // The handler's status then reaches the client after the bytes already written.

@@ -1,4 +1,4 @@
-package compression
+package masked
 
 import (
 	"bytes"
@@ -54,7 +54,7 @@ var malformedMessages = map[string][]byte{
 }
 
 func decodeMessage(input io.Reader) ([]byte, error) {
-	output, err := compressor{}.Decompress(input)
+	output, err := Compressor{}.Decompress(input)
 	if err != nil {
 		return nil, err
 	}
@@ -62,7 +62,7 @@ func decodeMessage(input io.Reader) ([]byte, error) {
 }
 
 func TestDecoderImplementsReader(t *testing.T) {
-	output, err := compressor{}.Decompress(bytes.NewReader(validMessage))
+	output, err := Compressor{}.Decompress(bytes.NewReader(validMessage))
 	require.NoError(t, err)
 	require.NoError(t, iotest.TestReader(output, []byte("ab3456-89")))
 }
@@ -85,7 +85,7 @@ func TestMalformedMessagesAreErrors(t *testing.T) {
 }
 
 func TestRequestsCannotBeCompressed(t *testing.T) {
-	_, err := compressor{}.Compress(io.Discard)
+	_, err := Compressor{}.Compress(io.Discard)
 	require.ErrorIs(t, err, errors.ErrUnsupported)
 }
 

@@ -1,0 +1,128 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"iter"
+	"maps"
+	"slices"
+	"sync"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"google.golang.org/protobuf/proto"
+)
+
+// Cache is a KeyedView in memory, for one Mirror at a time. Any goroutine may read it, and sees the
+// range at one position, also during a list. Callers must not change the key-values that it returns.
+type Cache struct {
+	onChange func(previous, current *mvccpb.KeyValue)
+	// pending holds the uncommitted changes, with nil for a deletion. It and isListing belong to Mirror's goroutine.
+	pending   map[string]*mvccpb.KeyValue
+	isListing bool
+
+	// mutex protects the fields below. Only Commit writes them.
+	mutex     sync.RWMutex
+	keyValues map[string]*mvccpb.KeyValue
+	position  Position
+	// committed is closed and replaced by each commit.
+	committed chan struct{}
+}
+
+// NewCache returns an empty cache. After each commit, it calls onChange, unless that is nil, for each key that differs
+// from the previous commit, in no order. previous is nil for a new key, and current is nil for a deleted one.
+func NewCache(onChange func(previous, current *mvccpb.KeyValue)) *Cache {
+	return &Cache{onChange: onChange, pending: map[string]*mvccpb.KeyValue{}, keyValues: map[string]*mvccpb.KeyValue{}, committed: make(chan struct{})}
+}
+
+// Get returns nil if key does not exist.
+func (c *Cache) Get(key string) *mvccpb.KeyValue {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	return c.keyValues[key]
+}
+
+// GetSnapshot returns all key-values in key order, and their position, which is zero before the first commit.
+func (c *Cache) GetSnapshot() ([]*mvccpb.KeyValue, Position) {
+	c.mutex.RLock()
+	keyValues, position := slices.Collect(maps.Values(c.keyValues)), c.position
+	c.mutex.RUnlock()
+	slices.SortFunc(keyValues, func(a, b *mvccpb.KeyValue) int { return bytes.Compare(a.Key, b.Key) })
+	return keyValues, position
+}
+
+// WaitForRevision waits until the cache has reached revision. Revision 1 waits for the first list.
+func (c *Cache) WaitForRevision(ctx context.Context, revision int64) error {
+	for {
+		c.mutex.RLock()
+		position, committed := c.position, c.committed
+		c.mutex.RUnlock()
+		if position.Revision >= revision {
+			return nil
+		}
+		select {
+		case <-committed:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// GetKeys implements KeyedView.
+func (c *Cache) GetKeys() iter.Seq[string] {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	return slices.Values(slices.Collect(maps.Keys(c.keyValues)))
+}
+
+// Reset implements View.
+func (c *Cache) Reset() { c.pending, c.isListing = map[string]*mvccpb.KeyValue{}, true }
+
+// Apply implements View.
+func (c *Cache) Apply(event *mvccpb.Event) error {
+	key := string(event.Kv.Key)
+	switch previous := c.keyValues[key]; {
+	case event.Type == mvccpb.Event_DELETE:
+		c.pending[key] = nil
+	case c.isListing && proto.Equal(previous, event.Kv):
+		// A second list does not double the memory of unchanged keys.
+		c.pending[key] = previous
+	default:
+		c.pending[key] = proto.CloneOf(event.Kv)
+	}
+	return nil
+}
+
+// Commit implements View.
+func (c *Cache) Commit(position Position) error {
+	if position == c.position {
+		// Anything pending is either unchanged, or left over from a Mirror that has ended.
+		clear(c.pending)
+	} else if c.isListing {
+		for key := range c.keyValues {
+			if _, isListed := c.pending[key]; !isListed {
+				c.pending[key] = nil
+			}
+		}
+	}
+	type change struct{ previous, current *mvccpb.KeyValue }
+	var changes []change
+	c.mutex.Lock()
+	for key, current := range c.pending {
+		if previous := c.keyValues[key]; previous != current && c.onChange != nil {
+			changes = append(changes, change{previous, current})
+		}
+		if current == nil {
+			delete(c.keyValues, key)
+		} else {
+			c.keyValues[key] = current
+		}
+	}
+	close(c.committed)
+	c.position, c.committed = position, make(chan struct{})
+	c.mutex.Unlock()
+	c.pending, c.isListing = map[string]*mvccpb.KeyValue{}, false
+	for _, changed := range changes {
+		c.onChange(changed.previous, changed.current)
+	}
+	return nil
+}

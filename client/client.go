@@ -1,0 +1,155 @@
+// Package client keeps a controller's view of a key range current. It lists and then watches, continues on another
+// member after a failure, and after a compaction fetches only what changed. It also works with etcd.
+// docs/client.md is its manual.
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/connectivity"
+)
+
+const (
+	// defaultKeepAliveInterval is the shortest that gRPC allows. Without keepalives, a watch on a paused member is silent forever.
+	defaultKeepAliveInterval = 10 * time.Second
+	discoveryTimeout         = 5 * time.Second
+)
+
+// Config configures a Client.
+type Config struct {
+	// Config has clientv3's meaning, except that DialKeepAliveTime and DialKeepAliveTimeout default to 10 s,
+	// and that AutoSyncInterval also discovers read replicas for List and Mirror.
+	clientv3.Config
+	// PreferredEndpoint is the one of Endpoints on which List and Mirror start. The default is a random one.
+	PreferredEndpoint string
+	// DisablesCompression stops List and Mirror from requesting compressed responses.
+	DisablesCompression bool
+}
+
+// Client is a clientv3.Client with List and Mirror. It is safe for concurrent use.
+type Client struct {
+	*clientv3.Client
+	config Config
+
+	// mutex protects the fields below.
+	mutex sync.Mutex
+	// endpoints is in the order in which this client prefers them.
+	endpoints     []string
+	discoveryTime time.Time
+	// connections has one connection for each endpoint that was used. It is nil after Close.
+	connections map[string]*grpc.ClientConn
+}
+
+// New returns a client. It connects to a member when it first needs that member.
+func New(config Config) (*Client, error) {
+	if config.PreferredEndpoint != "" && !slices.Contains(config.Endpoints, config.PreferredEndpoint) {
+		return nil, fmt.Errorf("PreferredEndpoint %q is not one of Endpoints %q", config.PreferredEndpoint, config.Endpoints)
+	}
+	config.DialKeepAliveTime = cmp.Or(config.DialKeepAliveTime, defaultKeepAliveInterval)
+	config.DialKeepAliveTimeout = cmp.Or(config.DialKeepAliveTimeout, defaultKeepAliveInterval)
+	config.MaxCallRecvMsgSize = cmp.Or(config.MaxCallRecvMsgSize, math.MaxInt32)
+	//nolint:staticcheck // The replacement copies each message, and changes every gRPC client of the process.
+	config.DialOptions = append(slices.Clip(config.DialOptions), grpc.WithDecompressor(decompressor{config.MaxCallRecvMsgSize}))
+	base, err := clientv3.New(config.Config)
+	if err != nil {
+		return nil, err
+	}
+	c := &Client{Client: base, config: config, connections: map[string]*grpc.ClientConn{}}
+	c.replaceEndpoints(config.Endpoints)
+	return c, nil
+}
+
+// Close ends all calls, and closes the connections.
+func (c *Client) Close() error {
+	err := c.Client.Close()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, connection := range c.connections {
+		err = errors.Join(err, connection.Close())
+	}
+	c.connections = nil
+	return err
+}
+
+// SetEndpoints replaces the endpoints. A running list or watch stays on its member until that fails.
+func (c *Client) SetEndpoints(endpoints ...string) {
+	c.Client.SetEndpoints(endpoints...)
+	c.replaceEndpoints(endpoints)
+}
+
+// replaceEndpoints ignores an empty list. Each client has its own random order, which spreads clients over the members.
+func (c *Client) replaceEndpoints(endpoints []string) {
+	if len(endpoints) == 0 {
+		return
+	}
+	endpoints = slices.Compact(slices.Sorted(slices.Values(endpoints)))
+	swap := func(i, j int) { endpoints[i], endpoints[j] = endpoints[j], endpoints[i] }
+	rand.Shuffle(len(endpoints), swap)
+	swap(0, max(0, slices.Index(endpoints, c.config.PreferredEndpoint)))
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.endpoints = endpoints
+}
+
+// discoverEndpoints reads the member list, at most once in AutoSyncInterval. After a failure the endpoints stay as they are.
+func (c *Client) discoverEndpoints(ctx context.Context) {
+	c.mutex.Lock()
+	isDue := c.config.AutoSyncInterval > 0 && time.Since(c.discoveryTime) >= c.config.AutoSyncInterval
+	if isDue {
+		c.discoveryTime = time.Now()
+	}
+	c.mutex.Unlock()
+	if !isDue {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, discoveryTimeout)
+	defer cancel()
+	if response, err := c.MemberList(ctx); err == nil {
+		var endpoints []string
+		for _, member := range response.Members {
+			endpoints = append(endpoints, member.ClientURLs...)
+		}
+		c.replaceEndpoints(endpoints)
+	}
+}
+
+// getNextEndpoint returns the endpoint after previous, or the first if previous is none of them.
+// It skips those that cannot be connected to, unless that leaves none.
+func (c *Client) getNextEndpoint(previous string) string {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	firstIndex := slices.Index(c.endpoints, previous) + 1
+	for offset := range c.endpoints {
+		endpoint := c.endpoints[(firstIndex+offset)%len(c.endpoints)]
+		if connection := c.connections[endpoint]; connection == nil || connection.GetState() != connectivity.TransientFailure {
+			return endpoint
+		}
+	}
+	return c.endpoints[firstIndex%len(c.endpoints)]
+}
+
+func (c *Client) getConnection(endpoint string) (*grpc.ClientConn, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.connections == nil {
+		return nil, context.Canceled
+	}
+	if c.connections[endpoint] == nil {
+		connection, err := c.Dial(endpoint)
+		if err != nil {
+			return nil, fmt.Errorf("dial endpoint %q: %w", endpoint, err)
+		}
+		c.connections[endpoint] = connection
+	}
+	return c.connections[endpoint], nil
+}

@@ -1,0 +1,50 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
+)
+
+// listInfoKey is the metadata with which a RangeStream requests a listInfo, and in which Levee sends it.
+const listInfoKey = "levee-list-info"
+
+// listInfo is what Levee states before the first chunk of a list. etcd states the position only in the last.
+type listInfo struct {
+	position Position
+	// otherListCount is the number of other RangeStream calls on the member.
+	otherListCount int
+}
+
+// openRangeStream waits for the response's metadata. The listInfo is nil if the server sends none.
+func (c *Client) openRangeStream(ctx context.Context, connection *grpc.ClientConn, request *pb.RangeRequest) (grpc.ClientStream, *listInfo, error) {
+	stream, err := pb.NewKVClient(connection).RangeStream(metadata.AppendToOutgoingContext(ctx, listInfoKey, "1"), request, c.getCallOptions()...)
+	if err != nil {
+		return nil, nil, err
+	}
+	header, err := stream.Header()
+	if err != nil {
+		return nil, nil, err
+	}
+	if header == nil {
+		// The call has ended, and only RecvMsg returns its status.
+		if err = stream.RecvMsg(new(rawMessage)); err == nil || errors.Is(err, io.EOF) {
+			err = fmt.Errorf("%w: a list has no chunk", ErrInvalidResponse)
+		}
+		return nil, nil, err
+	}
+	values := header[listInfoKey]
+	if len(values) == 0 {
+		return stream, nil, nil
+	}
+	var info listInfo
+	if _, err := fmt.Sscanf(values[len(values)-1], "cluster_id=%d revision=%d other_lists=%d", &info.position.ClusterID, &info.position.Revision, &info.otherListCount); err != nil {
+		return nil, nil, fmt.Errorf("%w: metadata %s is %q: %w", ErrInvalidResponse, listInfoKey, values, err)
+	}
+	return stream, &info, nil
+}

@@ -1,0 +1,124 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+)
+
+const (
+	// splitFactor is the number of parts into which an interval with deletions is divided.
+	splitFactor = 4
+	// maxBatchLength is the default limit on the operations of a Txn.
+	maxBatchLength = 128
+)
+
+var errRollbackUndetectable = fmt.Errorf("%w: the server may keep its cluster ID after a restore", ErrFullListRequired)
+
+// An interval is the keys in [startKey, endKey). candidates is a sorted superset of those
+// that exist at the new revision. So if the counts are equal, the sets are.
+type interval struct {
+	startKey, endKey string
+	candidates       []string
+}
+
+// resynchronize brings view from a compacted position to the current one. It changes view only if it succeeds.
+func (s *session) resynchronize(ctx context.Context, view KeyedView) error {
+	var events []*mvccpb.Event
+	var candidates []string
+	changes := s.newList(s.position.Revision+1, func(keyValue *mvccpb.KeyValue) error {
+		events, candidates = append(events, &mvccpb.Event{Kv: proto.CloneOf(keyValue)}), append(candidates, string(keyValue.Key))
+		return nil
+	})
+	if err := s.callWithRetries(ctx, changes.receiveStream); status.Code(err) == codes.Unimplemented {
+		return errRollbackUndetectable
+	} else if err != nil {
+		return err
+	}
+	// Each key that exists now either changed, or is in the view.
+	candidates = slices.AppendSeq(candidates, view.GetKeys())
+	slices.Sort(candidates)
+	deletedKeys, err := s.findDeletedKeys(ctx, changes.position, interval{s.request.Key, s.request.RangeEnd, slices.Compact(candidates)})
+	if err != nil {
+		return err
+	}
+	for _, key := range deletedKeys {
+		events = append(events, &mvccpb.Event{Type: mvccpb.Event_DELETE, Kv: &mvccpb.KeyValue{Key: []byte(key), ModRevision: changes.position.Revision}})
+	}
+	for _, event := range events {
+		if err := s.applyEvent(event); err != nil {
+			return err
+		}
+	}
+	return s.commitPosition(changes.position)
+}
+
+func (s *session) findDeletedKeys(ctx context.Context, position Position, whole interval) (deletedKeys []string, _ error) {
+	if index := slices.IndexFunc(whole.candidates, func(key string) bool { return !s.request.containsKey([]byte(key)) }); index >= 0 {
+		return nil, fmt.Errorf("%w: the view's key %q is outside [%q, %q)", ErrFullListRequired, whole.candidates[index], whole.startKey, whole.endKey)
+	}
+	for queue, batchLength := []interval{whole}, maxBatchLength; len(queue) > 0; {
+		batch := queue[:min(len(queue), batchLength)]
+		responses, err := s.countKeys(ctx, position, batch)
+		if errors.Is(err, rpctypes.ErrTooManyOps) && len(batch) > 1 {
+			batchLength = len(batch) / 2
+			continue
+		} else if err != nil {
+			return nil, err
+		}
+		queue = queue[len(batch):]
+		for index, counted := range batch {
+			switch keyCount := int(responses[index].GetResponseRange().GetCount()); {
+			case keyCount > len(counted.candidates):
+				return nil, fmt.Errorf("%w: the view lacks unchanged keys in [%q, %q)", ErrFullListRequired, counted.startKey, counted.endKey)
+			case keyCount == 0:
+				deletedKeys = append(deletedKeys, counted.candidates...)
+			case keyCount < len(counted.candidates):
+				queue = counted.appendParts(queue)
+			}
+		}
+	}
+	return deletedKeys, nil
+}
+
+func (i interval) appendParts(parts []interval) []interval {
+	partLength := (len(i.candidates) + splitFactor - 1) / splitFactor
+	for len(i.candidates) > partLength {
+		parts = append(parts, interval{i.startKey, i.candidates[partLength], i.candidates[:partLength]})
+		i.startKey, i.candidates = i.candidates[partLength], i.candidates[partLength:]
+	}
+	return append(parts, i)
+}
+
+// countKeys returns one RangeResponse for each interval.
+func (s *session) countKeys(ctx context.Context, position Position, intervals []interval) ([]*pb.ResponseOp, error) {
+	var request pb.TxnRequest
+	for _, counted := range intervals {
+		request.Success = append(request.Success, &pb.RequestOp{Request: &pb.RequestOp_RequestRange{RequestRange: &pb.RangeRequest{
+			Key: []byte(counted.startKey), RangeEnd: []byte(counted.endKey), Revision: position.Revision, CountOnly: true,
+		}}})
+	}
+	var response *pb.TxnResponse
+	if err := s.callWithRetries(ctx, func(ctx context.Context, connection *grpc.ClientConn) (err error) {
+		response, err = pb.NewKVClient(connection).Txn(ctx, &request)
+		return err
+	}); err != nil {
+		return nil, err
+	}
+	s.backoff = 0
+	if len(response.Responses) != len(intervals) || slices.ContainsFunc(response.Responses, func(operation *pb.ResponseOp) bool {
+		return operation.GetResponseRange() == nil || operation.GetResponseRange().Count < 0
+	}) {
+		return nil, fmt.Errorf("%w: the %d responses to a Txn are not %d counts", ErrInvalidResponse, len(response.Responses), len(intervals))
+	}
+	return response.Responses, position.checkClusterID(response.Header.GetClusterId())
+}

@@ -1,0 +1,177 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+
+	"levee.example/levee/client/compression/masked"
+)
+
+const (
+	minBackoff, maxBackoff  = 100 * time.Millisecond, 5 * time.Second
+	defaultProgressInterval = 5 * time.Second
+	// lowestKey is also the range end that means no upper bound.
+	lowestKey = "\x00"
+)
+
+var (
+	// ErrInvalidResponse means that a response was malformed, or contradicted the request or an earlier response.
+	ErrInvalidResponse = errors.New("invalid response")
+	// ErrFullListRequired is passed to Request.OnRetry if what was received so far cannot be continued, such as after a restore.
+	ErrFullListRequired = errors.New("a full list is required")
+)
+
+// viewError has no Unwrap, so that no error of a View is mistaken for one of the server.
+type viewError struct{ error }
+
+// A session is one call of List or Mirror.
+type session struct {
+	client  *Client
+	request Request
+	view    View
+	// position is that of the last commit.
+	position Position
+	endpoint string
+	// backoff is the longest delay after the last error, or zero if the session has made progress since.
+	backoff time.Duration
+}
+
+func (c *Client) runSession(ctx context.Context, request Request, view View, run func(*session, context.Context) error) error {
+	if err := request.applyDefaults(); err != nil {
+		return err
+	}
+	// Without a required leader, a watch on a member that is cut off from the others would wait silently.
+	ctx, cancel := context.WithCancel(clientv3.WithRequireLeader(ctx))
+	defer cancel()
+	defer context.AfterFunc(c.Ctx(), cancel)()
+	if !c.config.DisablesCompression {
+		ctx = metadata.AppendToOutgoingContext(ctx, "grpc-accept-encoding", masked.Name)
+	}
+	c.discoverEndpoints(ctx)
+	err := run(&session{client: c, request: request, view: view, endpoint: c.getNextEndpoint("")}, ctx)
+	if failure, isFromView := errors.AsType[viewError](err); isFromView {
+		return failure.error
+	}
+	return err
+}
+
+// applyDefaults validates the request, and makes both ends of its range explicit.
+func (r *Request) applyDefaults() error {
+	switch {
+	case r.Key == "" && r.RangeEnd == "":
+		return errors.New("the request has neither Key nor RangeEnd")
+	case r.RangeEnd > lowestKey && r.Key >= r.RangeEnd:
+		return fmt.Errorf("the request's Key %q must be below its RangeEnd %q", r.Key, r.RangeEnd)
+	case r.PageSize < 0 || r.ProgressInterval < 0 || r.ResumePosition.Revision < 0:
+		return fmt.Errorf("the request's PageSize (%d), ProgressInterval (%s) and ResumePosition.Revision (%d) must not be negative",
+			r.PageSize, r.ProgressInterval, r.ResumePosition.Revision)
+	}
+	r.Key, r.RangeEnd = cmp.Or(r.Key, lowestKey), cmp.Or(r.RangeEnd, r.Key+lowestKey)
+	r.ProgressInterval = cmp.Or(r.ProgressInterval, defaultProgressInterval)
+	return nil
+}
+
+func (r *Request) containsKey(key []byte) bool {
+	return string(key) >= r.Key && (r.RangeEnd == lowestKey || string(key) < r.RangeEnd)
+}
+
+func (s *session) applyEvent(event *mvccpb.Event) error {
+	if err := s.view.Apply(event); err != nil {
+		return viewError{err}
+	}
+	return nil
+}
+
+func (s *session) commitPosition(position Position) error {
+	s.position = position
+	if err := s.view.Commit(position); err != nil {
+		return viewError{err}
+	}
+	return nil
+}
+
+// An attempt makes calls to one member. Its context ends when it returns.
+type attempt func(context.Context, *grpc.ClientConn) error
+
+func (c *Client) callMember(ctx context.Context, endpoint string, call attempt) error {
+	connection, err := c.getConnection(endpoint)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	return call(ctx, connection)
+}
+
+// callWithRetries repeats call on one member after another, until its result is not retryable.
+func (s *session) callWithRetries(ctx context.Context, call attempt) error {
+	for {
+		err := s.client.callMember(ctx, s.endpoint, call)
+		move, isMove := errors.AsType[moveError](err)
+		switch {
+		case err == nil || errors.As(err, new(viewError)):
+			return err
+		case ctx.Err() != nil:
+			return ctx.Err()
+		case isMove:
+			s.endpoint = move.endpoint
+		case isRetryable(err):
+			s.backOff(ctx, fmt.Errorf("%s: %w", s.endpoint, rpctypes.Error(err)))
+			s.client.discoverEndpoints(ctx)
+			s.endpoint = s.client.getNextEndpoint(s.endpoint)
+		default:
+			return rpctypes.Error(err)
+		}
+	}
+}
+
+// backOff reports cause and waits, with jitter so that refused clients do not return together.
+func (s *session) backOff(ctx context.Context, cause error) {
+	if s.request.OnRetry != nil {
+		s.request.OnRetry(cause)
+	}
+	s.backoff = min(max(2*s.backoff, minBackoff), maxBackoff)
+	select {
+	case <-time.After(s.backoff/2 + rand.N(s.backoff/2)):
+	case <-ctx.Done():
+	}
+}
+
+// isRetryable reports whether the same request may succeed later, or on another member.
+func isRetryable(err error) bool {
+	result, isStatus := status.FromError(err)
+	switch result.Code() {
+	case codes.InvalidArgument, codes.OutOfRange, codes.PermissionDenied, codes.Unauthenticated, codes.Unimplemented:
+		return false
+	case codes.ResourceExhausted:
+		// An oversized message has the code of a refusal and of an eviction.
+		return errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests) || strings.Contains(result.Message(), "last_delivered_revision=")
+	default:
+		return isStatus
+	}
+}
+
+// requiresFullList includes ErrFutureRev, because a linearizable read gets it for a known revision only from another cluster.
+func requiresFullList(err error) bool {
+	return errors.Is(err, ErrFullListRequired) || errors.Is(err, rpctypes.ErrCompacted) || errors.Is(err, rpctypes.ErrFutureRev)
+}
+
+func (p Position) checkClusterID(clusterID uint64) error {
+	if clusterID != p.ClusterID {
+		return fmt.Errorf("%w: the cluster ID changed from %x to %x", ErrFullListRequired, p.ClusterID, clusterID)
+	}
+	return nil
+}

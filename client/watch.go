@@ -1,0 +1,97 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+)
+
+// watchRange applies the events after the session's position, until the watch fails. The watch has
+// its own stream, which is read only as fast as the view accepts events, so the client queues none.
+func (s *session) watchRange(ctx context.Context, connection *grpc.ClientConn) error {
+	var sender sync.WaitGroup
+	defer sender.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	stream, err := pb.NewWatchClient(connection).Watch(ctx, s.client.getCallOptions()...)
+	if err != nil {
+		return err
+	}
+	// After io.EOF, RecvMsg returns the stream's status.
+	if err := stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{
+		Key: []byte(s.request.Key), RangeEnd: []byte(s.request.RangeEnd), StartRevision: s.position.Revision + 1, PrevKv: s.request.IncludesPreviousValues,
+	}}}); err != nil && !errors.Is(err, io.EOF) {
+		return err
+	}
+	var hasNewEvents atomic.Bool
+	sender.Go(func() { requestProgress(ctx, stream, s.request.ProgressInterval, &hasNewEvents) })
+	for {
+		var message rawMessage
+		if err := stream.RecvMsg(&message); errors.Is(err, io.EOF) {
+			return status.Error(codes.Unavailable, "the server ended the watch stream")
+		} else if err != nil {
+			return err
+		}
+		if err := s.applyWatchResponse(&message, &hasNewEvents); err != nil {
+			return err
+		}
+	}
+}
+
+// requestProgress keeps the position of an idle range ahead of compaction.
+func requestProgress(ctx context.Context, stream pb.Watch_WatchClient, interval time.Duration, hasNewEvents *atomic.Bool) {
+	request := &pb.WatchRequest{RequestUnion: &pb.WatchRequest_ProgressRequest{ProgressRequest: &pb.WatchProgressRequest{}}}
+	for ticks := time.Tick(interval); ; {
+		select {
+		case <-ticks:
+		case <-ctx.Done():
+			return
+		}
+		if !hasNewEvents.Swap(false) && stream.Send(request) != nil {
+			return
+		}
+	}
+}
+
+// applyWatchResponse commits after the last event, because a response without fragments has whole revisions.
+func (s *session) applyWatchResponse(message *rawMessage, hasNewEvents *atomic.Bool) error {
+	position := s.position
+	response, err := message.decodeWatchResponse(func(event *mvccpb.Event) error {
+		if revision := event.Kv.ModRevision; revision <= s.position.Revision || revision < position.Revision || !s.request.containsKey(event.Kv.Key) {
+			return fmt.Errorf("%w: the watch of [%q, %q) at revision %d has an event for key %q at revision %d",
+				ErrInvalidResponse, s.request.Key, s.request.RangeEnd, position.Revision, event.Kv.Key, revision)
+		}
+		position.Revision = event.Kv.ModRevision
+		return s.applyEvent(event)
+	})
+	if err != nil {
+		return err
+	}
+	// The first response of a stream has no events, so none of another cluster reaches the view.
+	if err := position.checkClusterID(response.Header.GetClusterId()); err != nil {
+		return err
+	}
+	switch {
+	case response.CompactRevision != 0:
+		return rpctypes.ErrGRPCCompacted
+	case response.Canceled:
+		return fmt.Errorf("the server canceled the watch: %s", response.CancelReason)
+	case position != s.position:
+		hasNewEvents.Store(true)
+		s.backoff = 0
+	case !response.Created:
+		position.Revision, s.backoff = max(position.Revision, response.Header.GetRevision()), 0
+	}
+	return s.commitPosition(position)
+}
