@@ -109,6 +109,17 @@ func TestFloodsOfCallsLeaveMemoryForConnections(t *testing.T) {
 	require.Len(t, fillPool(ledger.AddPool("connections", ResidentConnection, 0, 0), unitBytes), 75)
 }
 
+func TestTakeOverMovesMemoryBetweenClientsOfAFullPool(t *testing.T) {
+	pool := NewPool("test", 100)
+	first, _ := pool.TryReserve(1, 100)
+	second := pool.NewReservation(2)
+	require.EqualValues(t, 100, second.TakeOver(first))
+	first.Release()
+	require.Equal(t, []int64{0, 100, 100}, []int64{pool.GetHeldBytes(1), pool.GetHeldBytes(2), pool.GetUsedBytes()})
+	second.Release()
+	require.Zero(t, pool.GetUsedBytes())
+}
+
 func TestGreedyClientsWaitOnlyForThemselves(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		pool := NewPool("test", 400)

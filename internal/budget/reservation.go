@@ -52,6 +52,19 @@ func (r *Reservation) tryGrowLocked(addedBytes int64, isNextInOrder bool) bool {
 	return true
 }
 
+// TakeOver moves all bytes of another client's reservation of the same pool to r, and returns their number.
+// Neither the client's share nor the pool's waiters apply, because the pool does not grow.
+func (r *Reservation) TakeOver(other *Reservation) int64 {
+	r.pool.ledger.mutex.Lock()
+	defer r.pool.ledger.mutex.Unlock()
+	regularBytes, expressBytes := other.regularBytes, other.expressBytes
+	other.regularBytes, other.expressBytes = 0, 0
+	r.regularBytes, r.expressBytes = r.regularBytes+regularBytes, r.expressBytes+expressBytes
+	r.pool.addUsageLocked(other.client, -regularBytes, -expressBytes)
+	r.pool.addUsageLocked(r.client, regularBytes, expressBytes)
+	return regularBytes + expressBytes
+}
+
 // Release returns all bytes to the pool. It may be called repeatedly, and on nil.
 func (r *Reservation) Release() { r.Shrink(0) }
 

@@ -7,7 +7,6 @@ import (
 )
 
 const (
-	readBufferBytes = socketio.PooledBufferBytes
 	// maxPendingRefusalCount limits a connection's refused streams, which no pool covers.
 	maxPendingRefusalCount = 4
 	// ignoredStreamID is even, so no client can open it, and grpc-go discards its data.
@@ -40,7 +39,7 @@ type frameReader struct {
 func newFrameReader(connection *connection) *frameReader {
 	r := &frameReader{connection: connection, output: frameWriter{connection: connection}, payloadBytes: len(http2.ClientPreface)}
 	if connection.Conn == connection.socket {
-		r.socketReader = socketio.NewPooledReader(connection.rawSocket)
+		r.socketReader = socketio.NewPooledReader(connection.rawSocket, connection.getReadBufferBytes)
 	}
 	return r
 }
@@ -115,7 +114,7 @@ func (r *frameReader) finishFrame() {
 	}
 	if r.refusalCount >= maxPendingRefusalCount {
 		r.refusalCount = 0
-		r.yieldReader(r.server.ctx, r.server.refusedReaders, readBufferBytes)
+		r.yieldReader(r.server.ctx, r.server.refusedReaders, r.getReadBufferBytes())
 	}
 }
 

@@ -84,7 +84,7 @@ func (s *Server) dispatchConnection(connection *connection) error {
 		if connection.releaseHandshakeSlot(); err != nil {
 			return err
 		}
-		secure.ReleaseMemory(connection.rawSocket)
+		secure.ReleaseMemory(socketio.NewPooledReader(connection.rawSocket, connection.getReadBufferBytes))
 	}
 	prefix := make([]byte, len(http2Prefix))
 	if _, err := io.ReadFull(connection, prefix); err != nil {

@@ -79,7 +79,7 @@ func (c *connection) resumeStream(streamID uint32) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if stream := c.streams[streamID]; stream != nil {
-		c.reserveOrPreemptLocked(stream.method.Pools.Streams, stream.resumeIfReadyLocked)
+		c.reserveOrPreemptLocked(stream.method.Pools.Streams, &stream.memory.charge, stream.resumeIfReadyLocked)
 	}
 }
 

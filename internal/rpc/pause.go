@@ -67,6 +67,8 @@ type pauseState struct {
 	callCounts [pauseRoleCount]int
 	// largeReceiveCount counts the large messages that wait for their reservation or their data.
 	largeReceiveCount int
+	// needsWindow is true if the last sweep found a response that waits for a WINDOW_UPDATE frame.
+	needsWindow bool
 }
 
 // waitForStream runs before a HEADERS frame is decoded, because grpc-go holds the
@@ -82,7 +84,7 @@ func (r *frameReader) waitForStream() {
 		if delay >= maxPauseDelay || r.server.ctx.Err() != nil {
 			return
 		}
-		input, isReserved := state.method.Pools.PausedInput.TryReserve(r.clientID, readBufferBytes+socketOverheadFactor*unreadBytes)
+		input, isReserved := state.method.Pools.PausedInput.TryReserve(r.clientID, r.getReadBufferBytes()+socketOverheadFactor*unreadBytes)
 		if !isReserved {
 			return
 		}
@@ -108,7 +110,7 @@ func (r *frameReader) getInputPosition() (frameOffset, bufferedBytes int64) {
 // if the connection's open calls need further frames before they can end.
 func (c *connection) shouldPause() bool {
 	state, pool := &c.pause, c.pause.method.Pools.Streams
-	reservation, sizeBytes := pool.NewReservation(c.clientID), streamBytes+state.method.getRunningBytes()
+	next, sizeBytes := charge{reservation: pool.NewReservation(c.clientID)}, streamBytes+state.method.getRunningBytes()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	// Only a connection with many calls can be near its share, so the others save the second call of the ledger.
@@ -116,16 +118,15 @@ func (c *connection) shouldPause() bool {
 	if int64(state.callCounts[pauseRunning])*sizeBytes > inputReserveBytes {
 		extraBytes = inputReserveBytes
 	}
-	if c.reserveOrPreemptLocked(pool, func() bool { return c.isClosed || reservation.TryGrow(sizeBytes+extraBytes) }) {
-		if extraBytes > 0 {
-			reservation.Shrink(sizeBytes)
-		}
-		if state.nextStream.Store(reservation); c.isClosed {
+	if c.reserveOrPreemptLocked(pool, &next, func() bool { return c.isClosed || next.tryResize(sizeBytes+extraBytes) }) {
+		next.tryResize(sizeBytes)
+		if state.nextStream.Store(next.reservation); c.isClosed {
 			state.releaseNextStream()
 		}
 		return false
 	}
-	return state.largeReceiveCount == 0 && (state.callCounts[pauseRunning] > 0 || state.callCounts[pauseOpen] == 0)
+	next.reservation.Release()
+	return state.largeReceiveCount == 0 && !state.needsWindow && (state.callCounts[pauseRunning] > 0 || state.callCounts[pauseOpen] == 0)
 }
 
 // releaseNextStream returns the reservation of a HEADERS frame that has opened no call of the class.

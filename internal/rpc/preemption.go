@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -34,22 +35,22 @@ type preemptionCandidate struct {
 	stream *Stream
 	// heldBytes is what the stream's connection holds after the earlier candidates have been preempted.
 	heldBytes int64
-	// waitDuration is the time for which the client has withheld the request.
-	waitDuration time.Duration
+	// isWithheld means that the client has announced a request and not sent it.
+	isWithheld bool
 }
 
-// reserveOrPreemptLocked ends calls of other connections until tryReserveLocked succeeds, and
-// reports false if no more are eligible. It releases c.mutex between the attempts.
-func (c *connection) reserveOrPreemptLocked(pool *budget.Pool, tryReserveLocked func() bool) bool {
+// reserveOrPreemptLocked gives target the memory of other connections' calls until tryReserveLocked
+// succeeds, and reports false if no more are eligible. It releases c.mutex between the attempts.
+func (c *connection) reserveOrPreemptLocked(pool *budget.Pool, target *charge, tryReserveLocked func() bool) bool {
 	if tryReserveLocked() {
 		return true
 	}
 	c.mutex.Unlock()
 	defer c.mutex.Lock()
-	return c.preemptUntil(pool, tryReserveLocked)
+	return c.preemptUntil(pool, target, tryReserveLocked)
 }
 
-func (c *connection) preemptUntil(pool *budget.Pool, tryReserveLocked func() bool) bool {
+func (c *connection) preemptUntil(pool *budget.Pool, target *charge, tryReserveLocked func() bool) bool {
 	queue := c.server.preemptionQueues[pool]
 	queue.mutex.Lock()
 	defer queue.mutex.Unlock()
@@ -60,16 +61,21 @@ func (c *connection) preemptUntil(pool *budget.Pool, tryReserveLocked func() boo
 	for heldBytes := pool.GetHeldBytes(c.clientID); len(queue.candidates) > 0; {
 		candidate := queue.candidates[0]
 		isAboveShare := candidate.heldBytes > preemptionFactor*heldBytes+typicalCallBytes
-		if !isAboveShare && heldBytes > preemptionFactor*typicalCallBytes {
+		if !isAboveShare && !candidate.isWithheld {
 			return false
 		}
 		queue.candidates[0], queue.candidates = preemptionCandidate{}, queue.candidates[1:]
-		if candidate.stream.connection == c || !candidate.stream.tryPreempt(isAboveShare) {
+		preempted := pool.NewReservation(c.clientID)
+		if candidate.stream.connection == c || !candidate.stream.tryPreempt(isAboveShare, preempted) {
 			continue
 		}
 		c.mutex.Lock()
+		if !target.isReleased {
+			target.reservedBytes += target.reservation.TakeOver(preempted)
+		}
 		isReserved, isClosed := tryReserveLocked(), c.isClosed
 		c.mutex.Unlock()
+		preempted.Release()
 		if isReserved || isClosed {
 			return isReserved
 		}
@@ -86,7 +92,14 @@ func (q *preemptionQueue) discardIfStale() {
 	}
 }
 
-// rankCandidates orders the calls that hold memory of pool: the newest call of the largest holder first.
+func (c preemptionCandidate) getRank() int64 {
+	if c.isWithheld {
+		return c.heldBytes + math.MaxInt64/2
+	}
+	return c.heldBytes
+}
+
+// rankCandidates orders the calls that hold memory of pool: withheld ones first, and then the newest call of the largest holder.
 func (s *Server) rankCandidates(pool *budget.Pool) (candidates []preemptionCandidate) {
 	var streams []*Stream
 	for _, connection := range s.getConnections() {
@@ -105,14 +118,19 @@ func (s *Server) rankCandidates(pool *budget.Pool) (candidates []preemptionCandi
 		slices.SortFunc(streams, func(a, b *Stream) int { return cmp.Compare(a.id, b.id) })
 		for _, stream := range streams {
 			heldBytes += stream.memory.reservedBytes
-			candidates = append(candidates, preemptionCandidate{stream, heldBytes, stream.getWaitDurationLocked()})
+			candidates = append(candidates, preemptionCandidate{stream, heldBytes, stream.isWithheldLocked()})
 		}
 		connection.mutex.Unlock()
 	}
 	slices.SortFunc(candidates, func(a, b preemptionCandidate) int {
-		return cmp.Or(cmp.Compare(b.heldBytes, a.heldBytes), cmp.Compare(b.waitDuration, a.waitDuration))
+		return cmp.Compare(b.getRank(), a.getRank())
 	})
 	return candidates
+}
+
+// isWithheldLocked reports whether the member has waited for a request, and received none of it, for a whole sweep interval.
+func (s *Stream) isWithheldLocked() bool {
+	return s.getWaitDurationLocked() > 0 && s.connection.server.getRunningTime()-s.input.arrivalTime > sweepInterval
 }
 
 // isRefusableLocked reports whether the call can still end with a refusal, which promises that it had no effect.
@@ -121,21 +139,22 @@ func (s *Stream) isRefusableLocked() bool {
 		return false
 	}
 	if s.method.Kind == Bidirectional {
-		return s.getWaitDurationLocked() > 0
+		return s.isWithheldLocked()
 	}
 	return !s.input.hasRequest || s.method.IsReadOnly && !s.hasResponse
 }
 
-// tryPreempt reports whether it has freed the stream's memory. A connection that is not
-// above its share loses only a call whose request it withholds.
-func (s *Stream) tryPreempt(isAboveShare bool) bool {
+// tryPreempt reports whether it has freed the stream's memory, or moved it to preempted. A
+// connection that is not above its share loses only a call whose request it withholds.
+func (s *Stream) tryPreempt(isAboveShare bool, preempted *budget.Reservation) bool {
 	connection, pool := s.connection, s.method.Pools.Streams
 	connection.mutex.Lock()
 	holder := stalledHolder{connection, s.flow.stallDuration, s.memory.reservedBytes}
-	isRefused := s.isRefusableLocked() && (isAboveShare || s.getWaitDurationLocked() > 0)
+	isRefused := s.isRefusableLocked() && (isAboveShare || s.isWithheldLocked())
 	if isRefused {
 		s.refuseInputLocked(pool.Refuse(s.memory.reservedBytes))
 		s.memory.isPreempted = true
+		preempted.TakeOver(s.memory.reservation)
 		s.releaseMemoryLocked()
 		if !s.isClosed {
 			connection.addRefusedStreamLocked(s.id)

@@ -35,6 +35,8 @@ type streamInput struct {
 	prepaidBytes int64
 	// waitStartTime is the running time since which the member waits for a request, or zero.
 	waitStartTime time.Duration
+	// arrivalTime is the running time of the latest DATA frame.
+	arrivalTime time.Duration
 	// hasRequest is set when Receive returns a message.
 	hasRequest bool
 	// hasUnreadEnd is true from the client's half-close until Receive returns io.EOF.
@@ -68,9 +70,10 @@ func (c *connection) admitData(header *frameHeader) bool {
 	s.input.hasUnreadEnd = header.isLastOfSender()
 	if sizeBytes > 0 {
 		s.setPauseRoleLocked(pauseRunning)
+		s.input.arrivalTime = c.server.getRunningTime()
 		s.input.unreadBytes += int64(sizeBytes)
 		s.input.bufferBytes += computeFrameCostBytes(sizeBytes)
-		if pool := s.method.Pools.Streams; !c.reserveOrPreemptLocked(pool, s.updateChargeLocked) {
+		if pool := s.method.Pools.Streams; !c.reserveOrPreemptLocked(pool, &s.memory.charge, s.updateChargeLocked) {
 			s.refuseInputLocked(pool.Refuse(computeFrameCostBytes(sizeBytes)))
 		}
 	}

@@ -1,9 +1,12 @@
 package rpc
 
 import (
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"levee.example/levee/internal/socketio"
 )
 
 // Linux gives each socket a receive buffer of 128 KiB, and grows it to megabytes. Clients that send
@@ -25,6 +28,7 @@ type receiveBuffer struct {
 	// The next two fields belong to the reader, which has read intervalBytes in the sweep interval of intervalTime.
 	intervalTime  time.Duration
 	intervalBytes int64
+	hasGrown      atomic.Bool
 
 	// The fields below are protected by connection.mutex. sizeBytes is zero if the kernel is in control.
 	sizeBytes int64
@@ -56,7 +60,18 @@ func (c *connection) resizeReceiveBufferLocked(sizeBytes int64) {
 	if err == nil {
 		c.server.receiveGrowthBytes.Add(sizeBytes - max(c.receiveBuffer.sizeBytes, minReceiveBufferBytes))
 		c.receiveBuffer.sizeBytes = sizeBytes
+		c.receiveBuffer.hasGrown.Store(sizeBytes > minReceiveBufferBytes)
+	} else {
+		c.receiveBuffer.hasGrown.Store(true)
 	}
+}
+
+// getReadBufferBytes returns the size of the buffer that the reader holds while it has input.
+func (c *connection) getReadBufferBytes() int64 {
+	if c.receiveBuffer.hasGrown.Load() {
+		return socketio.LargeBufferBytes
+	}
+	return socketio.SmallBufferBytes
 }
 
 // recordInput grows a buffer that may be limiting its client.

@@ -20,18 +20,38 @@ const (
 	largeStackBytes = 16 << 10
 )
 
+// charge is a reservation of reservedBytes, under connection.mutex.
+type charge struct {
+	reservation   *budget.Reservation
+	reservedBytes int64
+	isReleased    bool
+}
+
+// tryResize reports false, and changes nothing, if the connection may not have more of the pool.
+func (c *charge) tryResize(sizeBytes int64) bool {
+	switch {
+	case c.isReleased:
+		return true
+	case sizeBytes < c.reservedBytes:
+		c.reservation.Shrink(sizeBytes)
+	case sizeBytes > c.reservedBytes && !c.reservation.TryGrow(sizeBytes-c.reservedBytes):
+		return false
+	}
+	c.reservedBytes = sizeBytes
+	return true
+}
+
 // streamMemory is a stream's charge, under connection.mutex.
 type streamMemory struct {
-	// reservation holds reservedBytes of RequestPools.Streams: fixedBytes, the running handler and the unread input.
-	reservation               *budget.Reservation
-	reservedBytes, fixedBytes int64
+	// charge is from RequestPools.Streams: fixedBytes, the running handler and the unread input.
+	charge
+	fixedBytes int64
 	// idleReservation replaces fixedBytes for a stream that can become idle. It is from RequestPools.IdleStreams.
 	idleReservation *budget.Reservation
 	// isPrepaid means that the connection's reservation covers streamBytes.
 	isPrepaid bool
 	// isPreempted means that the memory went to another client, and that the stream is ending as a refused one.
 	isPreempted bool
-	isReleased  bool
 }
 
 func (m *Method) getRunningBytes() int64 {
@@ -63,7 +83,7 @@ func (s *Stream) openStream() error {
 			return err
 		}
 	}
-	if !connection.reserveOrPreemptLocked(pool, s.updateChargeLocked) || connection.isClosed {
+	if !connection.reserveOrPreemptLocked(pool, &s.memory.charge, s.updateChargeLocked) || connection.isClosed {
 		s.releaseMemoryLocked()
 		return pool.Refuse(s.memory.fixedBytes + s.method.getRunningBytes())
 	}
@@ -89,24 +109,14 @@ func (s *Stream) reserveIdleMemoryLocked() error {
 	return nil
 }
 
-// updateChargeLocked resizes the reservation for the stream's state and input. It reports
-// false, and changes nothing, if the connection may not have more of the pool.
+// updateChargeLocked tries to resize the charge for the stream's state and input.
 func (s *Stream) updateChargeLocked() bool {
 	memory := &s.memory
 	sizeBytes := memory.fixedBytes + max(0, s.input.bufferBytes-coveredIdleInputBytes)
 	if s.state != streamIdle {
 		sizeBytes = memory.fixedBytes + s.method.getRunningBytes() + max(0, s.input.bufferBytes-s.input.prepaidBytes-coveredInputBytes)
 	}
-	switch {
-	case memory.isReleased:
-		return true
-	case sizeBytes < memory.reservedBytes:
-		memory.reservation.Shrink(sizeBytes)
-	case sizeBytes > memory.reservedBytes && !memory.reservation.TryGrow(sizeBytes-memory.reservedBytes):
-		return false
-	}
-	memory.reservedBytes = sizeBytes
-	return true
+	return memory.tryResize(sizeBytes)
 }
 
 // releaseMemoryLocked may be called repeatedly.

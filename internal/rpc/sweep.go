@@ -96,7 +96,7 @@ func (c *connection) sampleSocket() (sample connectionSample, usage connectionUs
 
 	usage = connectionUsage{connection: c, socketBytes: unsentBytes + unreadBytes + sample.batchBytes, socketStallDuration: c.socketStallDuration}
 	if !c.isReading.Load() {
-		usage.socketBytes += readBufferBytes
+		usage.socketBytes += c.getReadBufferBytes()
 	}
 	// TLS also holds the encrypted copy of the batch.
 	if c.Conn != c.socket {
@@ -129,13 +129,16 @@ func (c *connection) sweepConnection() connectionUsage {
 func (c *connection) sweepStreams(sample connectionSample, usage *connectionUsage) (reports []func(), isBusy bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	c.pause.needsWindow = false
 	sample.window = c.window.takeSample(defaultWindowBytes)
 	sample.hasCompetingMethods = c.queuedBytes.Load() > 0 && c.hasCompetingMethodsLocked()
 	for _, stream := range c.streams {
 		flow, isFinished := &stream.flow, stream.state == streamFinished
 		// The trailers of a finished stream are on offer.
 		hasBytesOnOffer := stream.queuedBytes > 0 || isFinished
-		flow.addSample(hasBytesOnOffer, flow.window.takeSample(c.initialStreamWindowBytes), sample)
+		window := flow.window.takeSample(c.initialStreamWindowBytes)
+		flow.addSample(hasBytesOnOffer, window, sample)
+		c.pause.needsWindow = c.pause.needsWindow || stream.queuedBytes > 0 && (window.isExhausted || sample.window.isExhausted)
 		if flow.reportStall != nil && flow.stallDuration >= flow.stallTimeout {
 			reports, flow.reportStall, flow.isStallReported = append(reports, flow.reportStall), nil, true
 		}

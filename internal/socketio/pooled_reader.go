@@ -7,35 +7,52 @@ import (
 	"syscall"
 )
 
-// PooledBufferBytes is over twice the size of a TLS record, so that a bytes.Buffer moves a partial record instead of growing.
-const PooledBufferBytes = 40 << 10
+// The sizes of a PooledReader's buffer. The large one is over twice the size of a
+// TLS record, so that a bytes.Buffer moves a partial record instead of growing.
+const (
+	SmallBufferBytes = 4 << 10
+	LargeBufferBytes = 40 << 10
+)
 
-var readBuffers = sync.Pool{New: func() any { return new([PooledBufferBytes]byte) }}
+var (
+	smallBuffers = sync.Pool{New: func() any { return new(make([]byte, SmallBufferBytes)) }}
+	largeBuffers = sync.Pool{New: func() any { return new(make([]byte, maxSmallTransferBytes, LargeBufferBytes)) }}
+)
 
 // PooledReader reads from a socket, for one goroutine at a time, and holds no buffer while it waits.
 type PooledReader struct {
 	socket syscall.RawConn
 	// readSocket is bound once, and uses the fields below, so that ReadNext does not allocate.
 	readSocket func(descriptor uintptr) (isDone bool)
-	buffer     *[PooledBufferBytes]byte
-	count      int
-	err        error
+	// buffer, if not nil, is from pool.
+	buffer *[]byte
+	pool   *sync.Pool
+	count  int
+	err    error
 }
 
-// NewPooledReader returns a PooledReader that honors the socket's deadline and Close.
-func NewPooledReader(socket syscall.RawConn) *PooledReader {
+// NewPooledReader returns a PooledReader that honors the socket's deadline and Close. getBufferBytes selects each read's buffer.
+func NewPooledReader(socket syscall.RawConn, getBufferBytes func() int64) *PooledReader {
 	r := &PooledReader{socket: socket}
 	r.readSocket = func(descriptor uintptr) bool {
-		if r.buffer == nil {
-			r.buffer = readBuffers.Get().(*[PooledBufferBytes]byte)
+		r.releaseBuffer()
+		if r.pool = &smallBuffers; getBufferBytes() > SmallBufferBytes {
+			r.pool = &largeBuffers
 		}
-		if r.count, r.err = Read(descriptor, r.buffer[:maxSmallTransferBytes]); r.count <= 0 {
-			readBuffers.Put(r.buffer)
-			r.buffer = nil
+		r.buffer = r.pool.Get().(*[]byte)
+		if r.count, r.err = Read(descriptor, *r.buffer); r.count <= 0 {
+			r.releaseBuffer()
 		}
 		return !shouldWait(r.err)
 	}
 	return r
+}
+
+func (r *PooledReader) releaseBuffer() {
+	if r.buffer != nil {
+		r.pool.Put(r.buffer)
+		r.buffer = nil
+	}
 }
 
 // ReadNext waits for data. The result is valid until the next call.
@@ -48,5 +65,5 @@ func (r *PooledReader) ReadNext() ([]byte, error) {
 	case r.count == 0:
 		return nil, io.EOF
 	}
-	return r.buffer[:r.count], nil
+	return (*r.buffer)[:r.count], nil
 }

@@ -6,7 +6,6 @@ import (
 	"crypto/x509"
 	"reflect"
 	"sync"
-	"syscall"
 )
 
 // tlsMemory points to the unexported fields in which a tls.Conn keeps, for its whole life, the largest
@@ -43,16 +42,16 @@ var CanReleaseTLSMemory = sync.OnceValue(func() bool {
 	return isFound
 })
 
-// ReleaseMemory drops the peer's certificates, and makes later reads of socket hold no buffer
-// while they wait. The reading goroutine calls it after the handshake, before any other uses the connection.
-func (c *TLSConn) ReleaseMemory(socket syscall.RawConn) {
+// ReleaseMemory drops the peer's certificates, and makes later reads wait in reader, without
+// a buffer. The reading goroutine calls it after the handshake, before any other uses the connection.
+func (c *TLSConn) ReleaseMemory(reader *PooledReader) {
 	memory, isFound := findTLSMemory(c.Conn)
 	if !isFound {
 		return
 	}
 	*memory.peerCertificates, *memory.verifiedChains = nil, nil
 	*memory.handshakeInput = *bytes.NewBuffer(append([]byte(nil), memory.handshakeInput.Bytes()...))
-	c.memory, c.pooledReader = memory, NewPooledReader(socket)
+	c.memory, c.pooledReader = memory, reader
 }
 
 // Read is for one goroutine at a time.
