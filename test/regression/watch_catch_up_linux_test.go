@@ -14,8 +14,10 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
 )
 
 const (
@@ -24,11 +26,15 @@ const (
 	historyPrefixCount = 4
 )
 
+// formatHistoryKey repeats one key, so that the log keeps its segments, as it does under real writes.
 func formatHistoryKey(index int) string {
+	if index%100 == 0 {
+		index = 0
+	}
 	return fmt.Sprintf("/history/%d/%08d", index%historyPrefixCount, index)
 }
 
-// startMemberWithHistory writes each of revisionCount keys in its own revision. The tests that use it are measurements, which only -full-size runs.
+// startMemberWithHistory writes revisionCount revisions. The tests that use it are measurements, which only -full-size runs.
 func startMemberWithHistory(t *testing.T, revisionCount, valueBytes int) *fixture {
 	if !*isFullSize {
 		t.Skip("-full-size is not set")
@@ -72,30 +78,35 @@ func catchUp(ctx context.Context, connection *grpc.ClientConn, request *pb.Watch
 	}
 }
 
-// Fifty one-key watches start each second, at random revisions.
+// Fifty watches of the newest key start each second, at random revisions.
 func TestArrivingWatchesStarveNoCatchUp(t *testing.T) {
 	const revisionCount, watchCount, arrivalInterval = 1_000_000, 1000, 20 * time.Millisecond
 	f := startMemberWithHistory(t, revisionCount, 300)
-	connection, random := f.newConnection(f.address), rand.New(rand.NewPCG(1, 1))
-	measureCatchUp := func(keyIndex int, startRevision int64) time.Duration {
+	client, random := f.newClient(f.address), rand.New(rand.NewPCG(1, 1))
+	measureCatchUp := func(streamIndex int, startRevision int64) time.Duration {
+		// clientv3 has one stream for each distinct metadata.
+		ctx, cancel := context.WithCancel(metadata.AppendToOutgoingContext(t.Context(), "stream", fmt.Sprint(streamIndex)))
+		defer cancel()
 		startTime := time.Now()
-		assert.NoError(t, catchUp(t.Context(), connection, &pb.WatchCreateRequest{Key: []byte(formatHistoryKey(keyIndex)), StartRevision: startRevision}))
+		assert.Len(t, (<-client.Watch(ctx, formatHistoryKey(revisionCount-1), clientv3.WithRev(startRevision))).Events, 1)
 		return time.Since(startTime)
 	}
 	t.Logf("alone: %s", measureCatchUp(0, 1))
 
-	durations, initialCPUTime := make([]time.Duration, watchCount), f.getMemberCPUTime()
-	var watches sync.WaitGroup
-	for index := range durations {
-		keyIndex, startRevision := random.IntN(revisionCount), 1+random.Int64N(revisionCount)
-		watches.Go(func() { durations[index] = measureCatchUp(keyIndex, startRevision) })
-		time.Sleep(arrivalInterval)
+	for _, streamCount := range []int{1, watchCount} {
+		durations, initialCPUTime, initialCount := make([]time.Duration, watchCount), f.getMemberCPUTime(), f.getMetric(loadedEventsMetric)
+		var watches sync.WaitGroup
+		for index := range durations {
+			startRevision := 1 + random.Int64N(revisionCount*9/10)
+			watches.Go(func() { durations[index] = measureCatchUp(index%streamCount, startRevision) })
+			time.Sleep(arrivalInterval)
+		}
+		watches.Wait()
+		slices.Sort(durations)
+		t.Logf("%4d streams: median %s, slowest %s, %.0f scans of the index, %s of the member's CPU time", streamCount, durations[watchCount/2],
+			durations[watchCount-1], (f.getMetric(loadedEventsMetric)-initialCount)/revisionCount, f.getMemberCPUTime()-initialCPUTime)
+		assert.Less(t, durations[watchCount-1], watchCount*arrivalInterval/2, "a watch waited for the arrivals to end")
 	}
-	watches.Wait()
-	slices.Sort(durations)
-	t.Logf("median %s, slowest %s, %.0f scans of the index, %s of the member's CPU time",
-		durations[watchCount/2], durations[watchCount-1], f.getMetric(loadedEventsMetric)/revisionCount, f.getMemberCPUTime()-initialCPUTime)
-	require.Less(t, durations[watchCount-1], watchCount*arrivalInterval/2, "a watch waited for the arrivals to end")
 }
 
 // A constant number of prefix watches catch up, each from a random revision.
@@ -132,4 +143,28 @@ func TestCatchUpSharesItsReadsAtEveryConcurrency(t *testing.T) {
 			watchCount, gigabytes/duration.Seconds(), (after[3]-before[3])/gigabytes, readsPerEvent, currentCount.Load())
 		assert.Less(t, readsPerEvent, 1.1, "watchCount=%d", watchCount)
 	}
+	f.logListCost(connections, duration)
+}
+
+// logListCost measures 60 lists of the same prefixes, for comparison.
+func (f *fixture) logListCost(connections []*grpc.ClientConn, duration time.Duration) {
+	const sentMetric = "etcd_network_client_grpc_sent_bytes_total"
+	ctx, cancel := context.WithTimeout(f.t.Context(), duration)
+	defer cancel()
+	initialBytes, initialCPUTime := f.getMetric(sentMetric), f.getMemberCPUTime()
+	var lists sync.WaitGroup
+	for index := range 60 {
+		client, prefix := pb.NewKVClient(connections[index%len(connections)]), fmt.Sprint("/history/", index%historyPrefixCount)
+		lists.Go(func() {
+			for ctx.Err() == nil {
+				stream, err := client.RangeStream(ctx, &pb.RangeRequest{Key: []byte(prefix + "/"), RangeEnd: []byte(prefix + "0")}, grpc.ForceCodecV2(eventDiscardingCodec{}))
+				for err == nil {
+					_, err = stream.Recv()
+				}
+			}
+		})
+	}
+	lists.Wait()
+	gigabytes := (f.getMetric(sentMetric) - initialBytes) / 1e9
+	f.t.Logf("  60 lists:   %.2f GB/s, %.2f CPU s/GB", gigabytes/duration.Seconds(), (f.getMemberCPUTime()-initialCPUTime).Seconds()/gigabytes)
 }
