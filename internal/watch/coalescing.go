@@ -1,7 +1,6 @@
 package watch
 
 import (
-	"math"
 	"slices"
 	"time"
 )
@@ -14,12 +13,13 @@ const (
 	fanOutDeliveryRate = 200_000
 	rateWindow         = 50 * time.Millisecond
 
-	// busyStepInterval is the period of a busy member's dispatcher.
-	busyStepInterval = 10 * time.Millisecond
-	// A busy member wakes a stream at most once in baseWakeupInterval times the square
-	// root of the number of streams that have events, or in maxWakeupInterval.
-	baseWakeupInterval = 6 * time.Millisecond
-	maxWakeupInterval  = 100 * time.Millisecond
+	// A busy member wakes a stream at most once in wakeupIntervalPerStream times
+	// the number of streams that have events, or in maxWakeupInterval.
+	wakeupIntervalPerStream = 500 * time.Microsecond
+	maxWakeupInterval       = 100 * time.Millisecond
+	// That interval is also the period of its dispatcher, within these limits.
+	minStepInterval = 2 * time.Millisecond
+	maxStepInterval = 10 * time.Millisecond
 )
 
 // coalescer decides when the streams that have new events are woken. Both ends
@@ -60,18 +60,21 @@ func (c *coalescer) updateLoad(now time.Time) {
 }
 
 // wakeDueStreams calls wake for the ready streams that need not wait, and removes them.
-func (c *coalescer) wakeDueStreams(now time.Time, wake func(*Stream)) {
+// It returns the time from now until the next step of the dispatcher.
+func (c *coalescer) wakeDueStreams(now time.Time, wake func(*Stream)) (stepInterval time.Duration) {
 	var interval time.Duration
 	if c.isBusy {
-		interval = min(time.Duration(float64(baseWakeupInterval)*math.Sqrt(float64(len(c.readyStreams)))), maxWakeupInterval)
+		interval = min(wakeupIntervalPerStream*time.Duration(len(c.readyStreams)), maxWakeupInterval)
+		stepInterval = min(max(interval, minStepInterval), maxStepInterval)
 	}
 	c.readyStreams = slices.DeleteFunc(c.readyStreams, func(s *Stream) bool {
 		// Rounding to the nearest step keeps a stream from missing its step by a timer's jitter.
-		if now.Sub(s.coalescing.wakeupTime) < interval-busyStepInterval/2 {
+		if now.Sub(s.coalescing.wakeupTime) < interval-stepInterval/2 {
 			return false
 		}
 		s.coalescing = coalescingState{wakeupTime: now}
 		wake(s)
 		return true
 	})
+	return stepInterval
 }

@@ -12,10 +12,10 @@ func TestCoalescerDelaysOnlyRecentlyWokenStreamsOfABusyMember(t *testing.T) {
 		revisionsPerStep, streamCount int
 		expectedInterval              time.Duration
 	}{
-		"few writes":                {1, 5000, busyStepInterval},
-		"few deliveries":            {30, 60, busyStepInterval},
-		"many writes, one stream":   {150, 1, busyStepInterval},
-		"many writes, 60 streams":   {150, 60, 50 * time.Millisecond},
+		"few writes":                {1, 5000, maxStepInterval},
+		"few deliveries":            {30, 60, maxStepInterval},
+		"many writes, one stream":   {150, 1, maxStepInterval},
+		"many writes, 100 streams":  {150, 100, 50 * time.Millisecond},
 		"many writes, 600 streams":  {150, 600, maxWakeupInterval},
 		"many deliveries per write": {10, 600, maxWakeupInterval},
 	} {
@@ -24,12 +24,12 @@ func TestCoalescerDelaysOnlyRecentlyWokenStreamsOfABusyMember(t *testing.T) {
 			streams, now := make([]Stream, testCase.streamCount), time.Unix(1, 0)
 			wakeupCounts := map[*Stream]int{}
 			runStep := func() {
-				now = now.Add(busyStepInterval)
+				now = now.Add(maxStepInterval)
 				c.updateLoad(now)
 				c.wakeDueStreams(now, func(s *Stream) { wakeupCounts[s]++ })
 			}
 			runFor := func(duration time.Duration) {
-				for range duration / busyStepInterval {
+				for range duration / maxStepInterval {
 					c.revisionCount += testCase.revisionsPerStep
 					c.deliveryCount += testCase.revisionsPerStep * len(streams)
 					for i := range streams {
@@ -45,14 +45,24 @@ func TestCoalescerDelaysOnlyRecentlyWokenStreamsOfABusyMember(t *testing.T) {
 
 			quiet := new(Stream)
 			c.addReadyStream(quiet)
-			runFor(busyStepInterval)
+			runFor(maxStepInterval)
 			require.Equal(t, 1, wakeupCounts[quiet])
 
 			// No stream waits for a further write.
-			for range maxWakeupInterval / busyStepInterval {
+			for range maxWakeupInterval / maxStepInterval {
 				runStep()
 			}
 			require.Empty(t, c.readyStreams)
 		})
+	}
+}
+
+func TestStepIntervalOfABusyMemberFollowsItsStreams(t *testing.T) {
+	for streamCount, expectedInterval := range map[int]time.Duration{1: minStepInterval, 8: 4 * time.Millisecond, 600: maxStepInterval} {
+		c := coalescer{isBusy: true}
+		for range streamCount {
+			c.addReadyStream(new(Stream))
+		}
+		require.Equal(t, expectedInterval, c.wakeDueStreams(time.Unix(1, 0), func(*Stream) {}), "streamCount=%d", streamCount)
 	}
 }

@@ -44,10 +44,8 @@ func (h *Hub) runDispatcher() {
 			continue
 		}
 		d.revisionCount += int(h.getPublishedRevision() - published)
-		d.wakeDueStreams(startTime, (*Stream).wakeSender)
-		if d.isBusy {
-			time.Sleep(busyStepInterval - time.Since(startTime))
-		}
+		stepInterval := d.wakeDueStreams(startTime, (*Stream).wakeSender)
+		time.Sleep(stepInterval - time.Since(startTime))
 	}
 }
 
