@@ -53,7 +53,7 @@ func newFixture(t testing.TB, options Options) *fixture {
 	// The ratio is that of the defaults. A stream stalled within a revision delays reclamation for this long.
 	pinTimeout := 120 * options.MonitorInterval
 	f := &fixture{Fixture: mvcctest.New(t, mvcctest.Options{Store: mvcc.Options{PinTimeout: pinTimeout}}), t: t, registry: prometheus.NewRegistry()}
-	options.Store, options.Scheduler, options.Logger = prefetchRecorder{f.Store, f}, cmp.Or(options.Scheduler, admission.NewScheduler(1)), slog.New(slog.DiscardHandler)
+	options.Store, options.Scheduler, options.Logger = prefetchRecorder{f.Store, f}, cmp.Or[Scheduler](options.Scheduler, admission.NewScheduler(1)), slog.New(slog.DiscardHandler)
 	options.Cache, options.Registerer = cmp.Or(options.Cache, budget.NewFixedCache(8<<20)), f.registry
 	options.SendPool = cmp.Or(options.SendPool, budget.NewPool("send", 64<<20))
 	options.WatcherPool = cmp.Or(options.WatcherPool, budget.NewPool("watchers", 64<<20))

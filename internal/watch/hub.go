@@ -35,6 +35,13 @@ type Store interface {
 	AcquirePin(revision mvcc.Revision) (*mvcc.Pin, error)
 }
 
+// Scheduler is the part of *admission.Scheduler that a Hub uses.
+type Scheduler interface {
+	history.Scheduler
+	TrySend(class admission.Class, sizeBytes int) bool
+	WaitToSend(ctx context.Context, class admission.Class, client budget.ClientID, sizeBytes int) error
+}
+
 // Defaults of the Options fields with the same names.
 const (
 	DefaultProgressNotifyInterval = 10 * time.Minute
@@ -59,7 +66,7 @@ type Options struct {
 	SendPool *budget.Pool
 	// WatcherPool has the memory of each watcher from its create request on.
 	WatcherPool *budget.Pool
-	Scheduler   *admission.Scheduler
+	Scheduler   Scheduler
 
 	ProgressNotifyInterval time.Duration
 	// StallTimeout is how long a stream with pending responses may accept nothing.

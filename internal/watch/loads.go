@@ -16,20 +16,20 @@ type watcherLoad struct {
 
 // startLoad sets w.load until the first events of query are cached, or known to be compacted.
 func (s *Stream) startLoad(w *watcher, query history.Query, omitsValues bool) {
-	load := &watcherLoad{history.Load{Query: query, Priority: s.selectPriority(w, query.From.Revision), OmitsValues: omitsValues}, w}
+	load := &watcherLoad{history.Load{Query: query, Generation: s.selectGeneration(w, query.From.Revision), OmitsValues: omitsValues}, w}
 	load.OnDone, w.load = load.notifySender, load
 	s.hub.history.StartLoad(&load.Load)
 }
 
-func (s *Stream) selectPriority(w *watcher, revision mvcc.Revision) history.Priority {
+func (s *Stream) selectGeneration(w *watcher, revision mvcc.Revision) history.Generation {
 	// Within a large revision, the stream's other watchers wait for the load too.
 	if w.isLiveAt(revision) || s.large != nil && len(s.watchers) > 1 {
 		return history.Live
 	}
-	if w.catchUpPriority == history.Live {
-		w.catchUpPriority = s.hub.history.NewPriority(revision)
+	if w.catchUpGeneration == history.Live {
+		w.catchUpGeneration = s.hub.history.JoinGeneration(s.round.revision + 1 - revision)
 	}
-	return w.catchUpPriority
+	return w.catchUpGeneration
 }
 
 func (l *watcherLoad) notifySender() {

@@ -27,8 +27,8 @@ type watcher struct {
 	filter         history.Filter
 	// load is not nil while the watcher waits for one.
 	load *watcherLoad
-	// catchUpPriority is history.Live until a catch-up first needs a load.
-	catchUpPriority history.Priority
+	// catchUpGeneration is history.Live until a catch-up first needs a load.
+	catchUpGeneration history.Generation
 
 	// The cursor, protected by stream.mutex. Every undelivered matching event up
 	// to the published revision is in [next, last], and no event of next.Revision

@@ -13,7 +13,7 @@ const (
 	// maxBlockEventCount keeps an event's index within a uint16.
 	maxBlockEventCount = 4096
 	// metadataBytesPerEvent is the memory of an event without its key and its encoding.
-	metadataBytesPerEvent = int(unsafe.Sizeof(mvcc.Event{}) + partsPerEvent*unsafe.Sizeof(part{}) + unsafe.Sizeof(uint16(0)))
+	metadataBytesPerEvent = int(unsafe.Sizeof(mvcc.Event{}) + partsPerEvent*unsafe.Sizeof(part{}) + 2*unsafe.Sizeof(uint16(0)))
 	pageBytes             = 16 << 10
 )
 
@@ -90,8 +90,7 @@ type block struct {
 	lastUseTick atomic.Uint64
 	// scannedEventCount decides when keyOrder is built.
 	scannedEventCount atomic.Int64
-	// keyOrder holds the indexes of the events, sorted by key.
-	keyOrder atomic.Pointer[[]uint16]
+	keyOrder          atomic.Pointer[keyOrder]
 }
 
 // newBlock returns an empty, pinned block.

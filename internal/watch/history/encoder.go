@@ -2,6 +2,8 @@ package history
 
 import (
 	"errors"
+	"iter"
+	"math/bits"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
@@ -50,6 +52,24 @@ func computePartSizeBytes(event *mvcc.Event, kind int) int {
 	var prefix [maxFieldPrefixBytes]byte
 	keyValueBytes := getPartVersion(event, kind).GetEncodedSizeBytes(0)
 	return len(appendPartPrefix(prefix[:0], event, kind, keyValueBytes)) + keyValueBytes
+}
+
+// bitmap is a set of indexes of a block's parts.
+type bitmap [maxBlockEventCount * partsPerEvent / 64]uint64
+
+func (m *bitmap) addIndex(index int) { m[index/64] |= 1 << (index % 64) }
+
+// getIndexes yields the indexes in ascending order.
+func (m *bitmap) getIndexes() iter.Seq[int] {
+	return func(yield func(int) bool) {
+		for wordIndex, word := range m {
+			for ; word != 0; word &= word - 1 {
+				if !yield(wordIndex*64 + bits.TrailingZeros64(word)) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // encoder reads values from the store and encodes them into a block's pages. It belongs to one goroutine.

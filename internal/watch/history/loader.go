@@ -1,27 +1,26 @@
 package history
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"slices"
 	"sync"
-	"sync/atomic"
 
+	"levee.example/levee/internal/admission"
 	"levee.example/levee/internal/mvcc"
 	"levee.example/levee/internal/wait"
 )
 
-// loader serves the loads of one class. A worker reads the block of the load with the lowest
-// Priority, and serves every load that waits for that block. A load without an event in it moves
+// loader serves the loads of one class. A worker reads the block of the first load in the order of
+// compareLoads, and serves every load that waits for that block. A load without an event in it moves
 // on to the next block, without waking its watcher.
 type loader struct {
-	reader *Reader
-	// runStep runs each read of the store.
-	runStep func(step func() error) error
-	wakeup  wait.Signal
-	// loadedRevisionCount is the sum of the revisions of the blocks that were served.
-	loadedRevisionCount atomic.Int64
+	ctx         context.Context
+	reader      *Reader
+	scheduler   Scheduler
+	class       admission.Class
+	wakeup      wait.Signal
+	generations generations
 	// selectionMutex is held from the selection of a load until its block's extent
 	// is known, so that two workers do not read the same events.
 	selectionMutex sync.Mutex
@@ -33,8 +32,8 @@ type loader struct {
 	enqueuedCount uint64
 }
 
-func (l *loader) initialize(reader *Reader, runStep func(step func() error) error) {
-	l.reader, l.runStep, l.wakeup = reader, runStep, wait.NewSignal()
+func (l *loader) runStep(step func() error) error {
+	return l.scheduler.RunStep(l.ctx, l.class, admission.NoClient, step)
 }
 
 func (l *loader) enqueueLocked(load *Load) {
@@ -52,43 +51,70 @@ func (l *loader) dequeueLocked(load *Load) {
 }
 
 // runWorker serves loads until ctx ends.
-func (l *loader) runWorker(ctx context.Context) {
+func (l *loader) runWorker() {
 	var e encoder
-	for ctx.Err() == nil {
-		b, loads := l.takeLoads(ctx)
-		if b == nil {
-			finishLoads(loads)
-			continue
-		}
-		done, unmatched := l.serveLoads(&e, b, loads)
-		finishLoads(done)
-		b.unpin()
-		// The watchers of done have usually started their next loads by now, so all continue together.
-		finishLoads(l.requeueLoads(unmatched))
+	for l.ctx.Err() == nil {
+		l.serveNextBlock(&e)
 	}
 }
 
-// finishLoads waits until loads are released. A worker could otherwise replace the whole cache before their watchers have read.
-func finishLoads(loads []*Load) {
+func (l *loader) serveNextBlock(e *encoder) {
 	var releases sync.WaitGroup
+	b, loads := l.takeLoads()
+	if b != nil {
+		done, unmatched := l.serveLoads(e, b, loads)
+		finishLoads(done, &releases)
+		if l.class == admission.WatchCatchUp {
+			l.readAhead(e, b, done)
+		}
+		// A worker that did not wait could replace the whole cache before the watchers have read.
+		releases.Wait()
+		b.unpin()
+		// The watchers of done have usually started their next loads by now, so all continue together.
+		loads = l.requeueLoads(unmatched)
+	}
+	finishLoads(loads, &releases)
+}
+
+func finishLoads(loads []*Load, releases *sync.WaitGroup) {
 	releases.Add(len(loads))
 	for _, load := range loads {
-		load.releases = &releases
+		load.releases = releases
 		load.OnDone()
 	}
-	releases.Wait()
+}
+
+// readAhead caches the block after b for the watchers of loads, while they send b. While reading
+// is the bottleneck, the loader therefore stays with them. It leaves any error to their next loads.
+func (l *loader) readAhead(e *encoder, b *block, loads []*Load) {
+	b.mutex.RLock()
+	first := b.end
+	b.mutex.RUnlock()
+	if !slices.ContainsFunc(loads, func(load *Load) bool { return load.Last.Compare(first) >= 0 }) {
+		return
+	}
+	next, err := l.pinOrReadBlock(first)
+	if err != nil {
+		return
+	}
+	defer next.unpin()
+	_ = l.encodeParts(e, next, func() {
+		for _, load := range loads {
+			selectMissingParts(e, next, load)
+		}
+	})
 }
 
 // takeLoads waits for a load. It returns the next block to serve, pinned, and removes the
 // loads that wait for it. If the block cannot be read, it is nil, and the loads have the error.
-func (l *loader) takeLoads(ctx context.Context) (*block, []*Load) {
+func (l *loader) takeLoads() (*block, []*Load) {
 	l.selectionMutex.Lock()
 	defer l.selectionMutex.Unlock()
 	sequence, exists := l.selectSequence()
 	for ; !exists; sequence, exists = l.selectSequence() {
 		select {
 		case <-l.wakeup:
-		case <-ctx.Done():
+		case <-l.ctx.Done():
 			return nil, nil
 		}
 	}
@@ -105,7 +131,7 @@ func (l *loader) takeLoads(ctx context.Context) (*block, []*Load) {
 	b.mutex.RLock()
 	extent := b.blockMetadata
 	b.mutex.RUnlock()
-	l.loadedRevisionCount.Add(int64(extent.end.Revision - sequence.Revision))
+	l.generations.recordServedRevisions(extent.end.Revision - sequence.Revision)
 	return b, l.removeLoads(extent.containsSequence)
 }
 
@@ -116,9 +142,7 @@ func (l *loader) selectSequence() (_ mvcc.Sequence, exists bool) {
 		l.loads = nil
 		return mvcc.Sequence{}, false
 	}
-	return slices.MinFunc(l.loads, func(a, b *Load) int {
-		return cmp.Or(cmp.Compare(a.Priority, b.Priority), cmp.Compare(a.ordinal, b.ordinal))
-	}).From, true
+	return slices.MinFunc(l.loads, compareLoads).From, true
 }
 
 func (l *loader) removeLoads(isSelected func(from mvcc.Sequence) bool) (removed []*Load) {
@@ -151,19 +175,22 @@ func (l *loader) pinOrReadBlock(sequence mvcc.Sequence) (*block, error) {
 	return b, err
 }
 
-// serveLoads encodes the events of b that loads select, and separates the loads that must continue in the next block.
+// serveLoads advances each of loads to its first event in b, and encodes the events that
+// they select. It separates those without one, which must continue in the next block.
 func (l *loader) serveLoads(e *encoder, b *block, loads []*Load) (done, unmatched []*Load) {
-	err := l.runStep(func() error {
-		b.loadMutex.Lock()
-		defer b.loadMutex.Unlock()
+	err := l.encodeParts(e, b, func() {
 		loads = slices.DeleteFunc(loads, func(load *Load) bool {
-			isDone := selectMissingParts(e, b, load)
-			if !isDone {
+			var isMatched bool
+			b.mutex.RLock()
+			load.From, isMatched = b.visitEventsLocked(&load.Query, func(int) bool { return false })
+			b.mutex.RUnlock()
+			if !isMatched && !load.IsEmpty() {
 				unmatched = append(unmatched, load)
+				return true
 			}
-			return !isDone
+			selectMissingParts(e, b, load)
+			return false
 		})
-		return e.encodeSelectedParts(l.reader, b, true)
 	})
 	for _, load := range loads {
 		load.Err = err
@@ -171,23 +198,30 @@ func (l *loader) serveLoads(e *encoder, b *block, loads []*Load) (done, unmatche
 	return loads, unmatched
 }
 
-// selectMissingParts advances load to its first event in b, and selects the parts that it lacks.
-// It returns false if the load must continue in the next block.
-func selectMissingParts(e *encoder, b *block, load *Load) (isDone bool) {
+// encodeParts encodes the parts of b that selectParts selects in e.
+func (l *loader) encodeParts(e *encoder, b *block, selectParts func()) error {
+	return l.runStep(func() error {
+		b.loadMutex.Lock()
+		defer b.loadMutex.Unlock()
+		selectParts()
+		return e.encodeSelectedParts(l.reader, b, true)
+	})
+}
+
+func selectMissingParts(e *encoder, b *block, load *Load) {
+	if load.OmitsValues {
+		return
+	}
 	b.mutex.RLock()
 	defer b.mutex.RUnlock()
-	load.From, isDone = b.visitEventsLocked(&load.Query, func(int) bool { return false })
-	if isDone && !load.OmitsValues {
-		b.visitEventsLocked(&load.Query, func(index int) bool {
-			for kind, p := range b.getEncodedEventLocked(index, &load.Filter).parts {
-				if p.state == partUnallocated || p.state == partAllocated {
-					e.selectPart(getPartIndex(index, kind))
-				}
+	b.visitEventsLocked(&load.Query, func(index int) bool {
+		for kind, p := range b.getEncodedEventLocked(index, &load.Filter).parts {
+			if p.state == partUnallocated || p.state == partAllocated {
+				e.selectPart(getPartIndex(index, kind))
 			}
-			return true
-		})
-	}
-	return isDone || load.IsEmpty()
+		}
+		return true
+	})
 }
 
 // requeueLoads makes loads wait again, and returns those that were canceled instead.

@@ -18,6 +18,7 @@ import (
 	"levee.example/levee/internal/admission"
 	"levee.example/levee/internal/budget"
 	"levee.example/levee/internal/mvcc"
+	"levee.example/levee/internal/wait"
 )
 
 // Store is the part of *mvcc.Store that a Reader reads.
@@ -27,20 +28,26 @@ type Store interface {
 	PrefetchValues(versions []mvcc.Version) error
 }
 
+// Scheduler is the part of *admission.Scheduler that a Reader uses.
+type Scheduler interface {
+	RunStep(ctx context.Context, class admission.Class, client budget.ClientID, step func() error) error
+	IsLimiting(resource admission.Resource) bool
+}
+
 const (
 	// The smallest cache holds minimumBlockCount blocks with all their values.
 	minimumBlockCount = 8
 	maxBlockBytes     = 4 << 20
-	// Each loader has one worker for every cacheBytesPerWorker of the smallest cache, because a worker pins a block.
+	// The live loader has one worker for every cacheBytesPerWorker of the smallest cache, because a worker pins a block.
 	cacheBytesPerWorker = 5 << 20
-	maxWorkerCount      = 4
+	maxLiveWorkerCount  = 4
 )
 
 // Options configures a Reader. Only Registerer may be nil.
 type Options struct {
 	Store      Store
 	Cache      *budget.Cache
-	Scheduler  *admission.Scheduler
+	Scheduler  Scheduler
 	Registerer prometheus.Registerer
 }
 
@@ -76,11 +83,13 @@ func NewReader(options Options, firstRevision mvcc.Revision) *Reader {
 	ctx, cancel := context.WithCancel(context.Background())
 	r.cancel = cancel
 	for class, l := range map[admission.Class]*loader{admission.PointRead: &r.liveLoader, admission.WatchCatchUp: &r.catchUpLoader} {
-		l.initialize(r, func(step func() error) error { return options.Scheduler.RunStep(ctx, class, admission.NoClient, step) })
-		for range min(max(floorBytes/cacheBytesPerWorker, 1), maxWorkerCount) {
-			r.workers.Go(func() { l.runWorker(ctx) })
-		}
+		l.ctx, l.reader, l.scheduler, l.class, l.wakeup = ctx, r, options.Scheduler, class, wait.NewSignal()
 	}
+	for range min(max(floorBytes/cacheBytesPerWorker, 1), maxLiveWorkerCount) {
+		r.workers.Go(r.liveLoader.runWorker)
+	}
+	// Catch-up has one worker, because passes that advance in parallel never merge.
+	r.workers.Go(r.catchUpLoader.runWorker)
 	return r
 }
 

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"runtime"
@@ -47,14 +48,15 @@ func newSimulation(t *testing.T) *simulation {
 			transactions = nil
 		}
 	}
-	s := &simulation{beforeStep: func() {}, Reader: NewReader(Options{Store: store.Store, Cache: budget.NewFixedCache(256 << 10), Scheduler: admission.NewScheduler(1)}, lastRevision+1)}
+	s := &simulation{beforeStep: func() {}}
+	s.Reader = NewReader(Options{Store: store.Store, Cache: budget.NewFixedCache(256 << 10), Scheduler: s}, lastRevision+1)
 	t.Cleanup(s.Close)
 	return s
 }
 
 // startWatcher calls onEnd with the number of events of keys from revision on.
 func (s *simulation) startWatcher(keys mvcc.KeyRange, revision mvcc.Revision, onEnd func(eventCount int)) {
-	query, priority, eventCount := Query{Keys: &keys, From: mvcc.Sequence{Revision: revision}, Last: mvcc.AtRevision(lastRevision)}, s.NewPriority(revision), 0
+	query, generation, eventCount := Query{Keys: &keys, From: mvcc.Sequence{Revision: revision}, Last: mvcc.AtRevision(lastRevision)}, s.JoinGeneration(lastRevision+1-revision), 0
 	var readCachedEvents func()
 	readCachedEvents = func() {
 		var batch Batch
@@ -69,7 +71,7 @@ func (s *simulation) startWatcher(keys mvcc.KeyRange, revision mvcc.Revision, on
 			s.watchers.Done()
 			return
 		}
-		load := &Load{Query: query, Priority: priority}
+		load := &Load{Query: query, Generation: generation}
 		load.OnDone = func() {
 			defer load.Release()
 			query = load.Query
@@ -81,14 +83,17 @@ func (s *simulation) startWatcher(keys mvcc.KeyRange, revision mvcc.Revision, on
 	readCachedEvents()
 }
 
+func (s *simulation) RunStep(_ context.Context, _ admission.Class, _ budget.ClientID, step func() error) error {
+	s.startMutex.Lock()
+	defer s.startMutex.Unlock()
+	s.beforeStep()
+	return step()
+}
+
+func (s *simulation) IsLimiting(admission.Resource) bool { return true }
+
 // runWatchers makes the watchers of startWatchers start together, and waits for all watchers.
 func (s *simulation) runWatchers(startWatchers func()) {
-	s.catchUpLoader.runStep = func(step func() error) error {
-		s.startMutex.Lock()
-		defer s.startMutex.Unlock()
-		s.beforeStep()
-		return step()
-	}
 	s.startMutex.Lock()
 	startWatchers()
 	s.startMutex.Unlock()

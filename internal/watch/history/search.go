@@ -2,8 +2,6 @@ package history
 
 import (
 	"bytes"
-	"iter"
-	"math/bits"
 	"slices"
 	"sort"
 
@@ -30,22 +28,10 @@ type Query struct {
 // IsEmpty reports whether From has passed Last.
 func (q *Query) IsEmpty() bool { return q.From.Compare(q.Last) > 0 }
 
-// bitmap is a set of indexes of a block's events or parts.
-type bitmap [maxBlockEventCount * partsPerEvent / 64]uint64
-
-func (m *bitmap) addIndex(index int) { m[index/64] |= 1 << (index % 64) }
-
-// getIndexes yields the indexes in ascending order.
-func (m *bitmap) getIndexes() iter.Seq[int] {
-	return func(yield func(int) bool) {
-		for wordIndex, word := range m {
-			for ; word != 0; word &= word - 1 {
-				if !yield(wordIndex*64 + bits.TrailingZeros64(word)) {
-					return
-				}
-			}
-		}
-	}
+// keyOrder is the order of a block's events by key.
+type keyOrder struct {
+	// indexes holds the sorted indexes of the events, and ranks is its inverse.
+	indexes, ranks []uint16
 }
 
 // visitEventsLocked calls visit, in order, with the index of each of the block's events that
@@ -64,46 +50,35 @@ func (b *block) visitEventsLocked(query *Query, visit func(index int) bool) (nex
 		return true
 	}
 	startIndex, endIndex := b.findEvent(query.From), b.findEvent(next)
-	switch matches, isSelective := b.findKeyRangeLocked(query.Keys, (endIndex-startIndex)/8); {
-	case !isSelective:
+	order := b.keyOrder.Load()
+	if order == nil {
 		index := startIndex
 		for index < endIndex && (!query.Keys.Contains(b.events[index].Version.Key) || !stopsAt(index)) {
 			index++
 		}
 		b.recordScanLocked(index - startIndex)
-	case len(matches) > 0:
-		var matched bitmap
-		for _, index := range matches {
-			matched.addIndex(int(index))
-		}
-		for index := range matched.getIndexes() {
-			if index >= endIndex || index >= startIndex && stopsAt(index) {
-				break
-			}
+		return next, isStopped
+	}
+	firstRank, rankCount := order.findKeyRange(b.events, query.Keys)
+	for index := startIndex; index < endIndex && rankCount > 0; index++ {
+		// A lower rank wraps around to a large difference.
+		if order.ranks[index]-firstRank < rankCount && stopsAt(index) {
+			break
 		}
 	}
 	return next, isStopped
 }
 
-// findKeyRangeLocked returns the indexes of the events in keys, if the block is sorted and they are at most maxCount.
-func (b *block) findKeyRangeLocked(keys *mvcc.KeyRange, maxCount int) (matches []uint16, isSelective bool) {
-	keyOrder := b.keyOrder.Load()
-	if keyOrder == nil {
-		return nil, false
-	}
-	findKey := func(key []byte) int {
-		return sort.Search(len(matches), func(i int) bool { return bytes.Compare(b.events[matches[i]].Version.Key, key) >= 0 })
-	}
-	matches = *keyOrder
-	matches = matches[findKey(keys.Start):]
+// findKeyRange returns the ranks of the events in keys.
+func (o *keyOrder) findKeyRange(events []mvcc.Event, keys *mvcc.KeyRange) (firstRank, rankCount uint16) {
+	getKey := func(rank int) []byte { return events[o.indexes[rank]].Version.Key }
+	first := sort.Search(len(o.indexes), func(rank int) bool { return bytes.Compare(getKey(rank), keys.Start) >= 0 })
+	isAfterRange := func(offset int) bool { return !mvcc.IsBeforeEnd(getKey(first+offset), keys.End) }
 	// Most blocks have no event of a narrow range, which saves the second search.
-	if len(matches) == 0 || !mvcc.IsBeforeEnd(b.events[matches[0]].Version.Key, keys.End) {
-		return nil, true
+	if first == len(o.indexes) || isAfterRange(0) {
+		return 0, 0
 	}
-	if keys.End != nil {
-		matches = matches[:findKey(keys.End)]
-	}
-	return matches, len(matches) <= maxCount
+	return uint16(first), uint16(sort.Search(len(o.indexes)-first, isAfterRange))
 }
 
 // recordScanLocked sorts a complete block once linear scans have cost as much as sorting it.
@@ -115,10 +90,13 @@ func (b *block) recordScanLocked(eventCount int) {
 	if total := b.scannedEventCount.Add(int64(eventCount)); total < threshold || total-int64(eventCount) >= threshold {
 		return
 	}
-	keyOrder := make([]uint16, len(b.events))
-	for i := range keyOrder {
-		keyOrder[i] = uint16(i)
+	order := &keyOrder{indexes: make([]uint16, len(b.events)), ranks: make([]uint16, len(b.events))}
+	for index := range order.indexes {
+		order.indexes[index] = uint16(index)
 	}
-	slices.SortFunc(keyOrder, func(i, j uint16) int { return bytes.Compare(b.events[i].Version.Key, b.events[j].Version.Key) })
-	b.keyOrder.Store(&keyOrder)
+	slices.SortFunc(order.indexes, func(i, j uint16) int { return bytes.Compare(b.events[i].Version.Key, b.events[j].Version.Key) })
+	for rank, index := range order.indexes {
+		order.ranks[index] = uint16(rank)
+	}
+	b.keyOrder.Store(order)
 }
