@@ -21,7 +21,7 @@ type Config struct {
 	Certificate localcluster.Certificate
 	// Epoch is the origin of all recorded times.
 	Epoch time.Time
-	// UsesStandardDecoder makes lists allocate every key-value, as clientv3 does by default.
+	// UsesStandardDecoder makes the controllers use clientv3, which allocates every key-value, instead of package client.
 	UsesStandardDecoder bool
 }
 
@@ -31,8 +31,4 @@ func (c Config) GetControllerEndpoints() []string {
 		return c.ControllerEndpoints
 	}
 	return c.Endpoints
-}
-
-func (c *Config) usesStandardDecoder() bool {
-	return c.UsesStandardDecoder || c.Traffic.UsesStockControllers
 }

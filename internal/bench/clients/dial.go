@@ -33,13 +33,19 @@ func (c Config) DialAllMembers(options ...grpc.DialOption) (*clientv3.Client, er
 	return c.dialMembers(clientv3.Config{DialKeepAliveTime: keepAliveInterval, DialKeepAliveTimeout: keepAliveInterval, DialOptions: options})
 }
 
-// dialMembers sets the endpoints, the certificate and the logger of clientConfig.
-func (c Config) dialMembers(clientConfig clientv3.Config) (_ *clientv3.Client, err error) {
-	if clientConfig.TLS, err = c.Certificate.NewClientTLS(); err != nil {
+func (c Config) dialMembers(clientConfig clientv3.Config) (*clientv3.Client, error) {
+	clientConfig, err := c.completeClientConfig(clientConfig)
+	if err != nil {
 		return nil, err
 	}
-	clientConfig.Endpoints, clientConfig.Logger = c.Endpoints, zap.NewNop()
 	return clientv3.New(clientConfig)
+}
+
+// completeClientConfig sets the endpoints, the certificate and the logger.
+func (c Config) completeClientConfig(clientConfig clientv3.Config) (_ clientv3.Config, err error) {
+	clientConfig.Endpoints, clientConfig.Logger = c.Endpoints, zap.NewNop()
+	clientConfig.TLS, err = c.Certificate.NewClientTLS()
+	return clientConfig, err
 }
 
 // DialOneMember returns a client that uses one connection, to the first

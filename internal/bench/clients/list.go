@@ -7,28 +7,30 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
-	"google.golang.org/grpc"
 
 	"levee.example/levee/internal/bench/history"
 )
+
+// listBatchBytes is the unit in which a list counts its bytes, and a slow reader pauses.
+const listBatchBytes = 256 << 10
 
 // listWithRetries returns the revision of a complete list, or zero if ctx ends
 // first or an answer is wrong.
 func (r *reader) listWithRetries(ctx context.Context) int64 {
 	for ctx.Err() == nil {
 		client := r.connection.getClient()
-		attempt := &listAttempt{reader: r, record: history.List{Client: r.name, Range: r.Range, StartTime: r.group.clock.GetTime()}}
+		attempt := r.newListAttempt()
 		if err := attempt.receiveList(ctx, client); err != nil {
+			attempt.recordFailure()
 			r.recoverFromError(ctx, "list", client, err)
 			if errors.Is(err, errWrongAnswer) {
 				return 0
 			}
 			continue
 		}
-		r.backoff = 0
-		r.lists = append(r.lists, attempt.record)
-		r.firstListTime.CompareAndSwap(0, int64(r.group.clock.GetTime()))
+		attempt.recordSuccess()
 		return attempt.record.Revision
 	}
 	return 0
@@ -41,6 +43,32 @@ type listAttempt struct {
 	recorder history.ListRecorder
 	// readyTime is when a slow reader has finished with the bytes so far.
 	readyTime time.Duration
+	// countedBytes is the part of the recorder's bytes that the group's listedBytes includes.
+	countedBytes int64
+}
+
+func (r *reader) newListAttempt() *listAttempt {
+	return &listAttempt{reader: r, record: history.List{Client: r.name, Range: r.Range, StartTime: r.group.clock.GetTime()}}
+}
+
+func (a *listAttempt) recordSuccess() {
+	a.countNewBytes()
+	a.record.Summary, a.backoff = a.recorder.Summary, 0
+	a.lists = append(a.lists, a.record)
+	a.firstListTime.CompareAndSwap(0, int64(a.group.clock.GetTime()))
+}
+
+func (a *listAttempt) recordFailure() {
+	a.countNewBytes()
+	if a.recorder.Summary.Count > 0 {
+		a.group.restartedListCount.Add(1)
+	}
+}
+
+func (a *listAttempt) countNewBytes() (sizeBytes int64) {
+	sizeBytes, a.countedBytes = a.recorder.SizeBytes-a.countedBytes, a.recorder.SizeBytes
+	a.group.listedBytes.Add(sizeBytes)
+	return sizeBytes
 }
 
 func (a *listAttempt) receiveList(ctx context.Context, client *clientv3.Client) error {
@@ -55,35 +83,27 @@ func (a *listAttempt) receiveList(ctx context.Context, client *clientv3.Client) 
 	if a.record.Revision <= 0 {
 		return markWrongAnswer(fmt.Errorf("the list has revision %d", a.record.Revision))
 	}
-	a.record.Summary = a.recorder.Summary
 	return nil
 }
 
-// newKV returns client's KV interface, with a decoder that passes each key-value
-// to the recorder unless the standard decoder was requested.
-func (a *listAttempt) newKV(client *clientv3.Client, decoder *listDecoder) clientv3.KV {
-	if a.group.config.usesStandardDecoder() {
-		return client
+// addResponse takes a chunk or a page.
+func (a *listAttempt) addResponse(ctx context.Context, response *pb.RangeResponse) error {
+	for _, keyValue := range response.GetKvs() {
+		if err := a.addKeyValue(ctx, keyValue); err != nil {
+			return err
+		}
 	}
-	return clientv3.NewKVFromKVClient(&decodingKVClient{KVClient: clientv3.RetryKVClient(client), option: grpc.ForceCodecV2(decoder)}, client)
+	return nil
 }
 
-// addResponse takes a chunk or a page, and the recorder's state after the
-// key-values that listDecoder removed from it.
-func (a *listAttempt) addResponse(ctx context.Context, response *pb.RangeResponse, decoded decodedMessage) error {
-	previousSizeBytes := a.recorder.SizeBytes
-	if !a.group.config.usesStandardDecoder() {
-		a.recorder = decoded.recorder
-	}
-	err := decoded.err
-	for i := 0; err == nil && i < len(response.GetKvs()); i++ {
-		err = a.recorder.AddKeyValue(response.Kvs[i])
-	}
-	if err != nil {
+func (a *listAttempt) addKeyValue(ctx context.Context, keyValue *mvccpb.KeyValue) error {
+	if err := a.recorder.AddKeyValue(keyValue); err != nil {
 		return markWrongAnswer(err)
 	}
-	sizeBytes := a.recorder.SizeBytes - previousSizeBytes
-	a.group.listedBytes.Add(sizeBytes)
+	if a.recorder.SizeBytes-a.countedBytes < listBatchBytes {
+		return nil
+	}
+	sizeBytes := a.countNewBytes()
 	if a.ListBytesPerSecond == 0 {
 		return nil
 	}
@@ -96,8 +116,7 @@ func (a *listAttempt) addResponse(ctx context.Context, response *pb.RangeRespons
 func (a *listAttempt) receiveStream(ctx context.Context, client *clientv3.Client, key, rangeEnd string) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	decoder := &listDecoder{}
-	chunks, err := a.newKV(client, decoder).GetStream(ctx, key, clientv3.WithRange(rangeEnd))
+	chunks, err := client.GetStream(ctx, key, clientv3.WithRange(rangeEnd))
 	if err != nil {
 		return err
 	}
@@ -113,7 +132,7 @@ func (a *listAttempt) receiveStream(ctx context.Context, client *clientv3.Client
 			return err
 		}
 		last = chunk.RangeResponse
-		if err := a.addResponse(ctx, last, decoder.takeChunk()); err != nil {
+		if err := a.addResponse(ctx, last); err != nil {
 			return err
 		}
 		if revision := last.GetHeader().GetRevision(); revision != 0 {
@@ -130,8 +149,7 @@ func (a *listAttempt) receivePages(ctx context.Context, client *clientv3.Client,
 	pageSize := int64(a.PageSize)
 	var totalCount int64
 	for {
-		decoder := &listDecoder{recorder: a.recorder}
-		page, err := a.newKV(client, decoder).Get(ctx, key, clientv3.WithRange(rangeEnd), clientv3.WithLimit(pageSize), clientv3.WithRev(a.record.Revision))
+		page, err := client.Get(ctx, key, clientv3.WithRange(rangeEnd), clientv3.WithLimit(pageSize), clientv3.WithRev(a.record.Revision))
 		if err != nil {
 			return err
 		}
@@ -139,7 +157,7 @@ func (a *listAttempt) receivePages(ctx context.Context, client *clientv3.Client,
 			a.record.Revision, totalCount = page.Header.GetRevision(), page.Count
 		}
 		previousCount := a.recorder.Summary.Count
-		if err := a.addResponse(ctx, (*pb.RangeResponse)(page), decoder.page); err != nil {
+		if err := a.addResponse(ctx, (*pb.RangeResponse)(page)); err != nil {
 			return err
 		}
 		keyCount, remainingCount := a.recorder.Summary.Count-previousCount, totalCount-previousCount

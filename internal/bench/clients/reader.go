@@ -51,6 +51,10 @@ type reader struct {
 
 // mirrorRange runs until ctx ends. With a revision of zero, it begins with a list.
 func (r *reader) mirrorRange(ctx context.Context, revision int64) {
+	if mirrorClient := r.connection.mirrorClient; mirrorClient != nil {
+		r.callClient(ctx, mirrorClient.Mirror)
+		return
+	}
 	for {
 		if revision == 0 {
 			revision = r.listWithRetries(ctx)
@@ -58,17 +62,27 @@ func (r *reader) mirrorRange(ctx context.Context, revision int64) {
 		if revision == 0 {
 			return
 		}
-		watch := history.Watch{
-			Client: r.name, Range: r.Range, UsesPreviousValues: r.UsesPreviousValues, AfterRevision: revision, ThroughRevision: revision,
-		}
-		r.watchWithRetries(ctx, &watch)
-		r.watches = append(r.watches, watch)
+		watch := r.newWatch(revision)
+		r.watchWithRetries(ctx, watch)
+		r.watches = append(r.watches, *watch)
 		if ctx.Err() != nil {
 			return
 		}
 		r.group.relistCount.Add(1)
 		revision = 0
 	}
+}
+
+func (r *reader) newWatch(afterRevision int64) *history.Watch {
+	return &history.Watch{Client: r.name, Range: r.Range, UsesPreviousValues: r.UsesPreviousValues, AfterRevision: afterRevision, ThroughRevision: afterRevision}
+}
+
+// addEvent is watch.AddEvent, and marks wrong answers.
+func addEvent(watch *history.Watch, event *clientv3.Event) (sendTime time.Duration, err error) {
+	if sendTime, err = watch.AddEvent(event); err != nil && !errors.Is(err, history.ErrMissingPrevious) {
+		err = markWrongAnswer(err)
+	}
+	return sendTime, err
 }
 
 // recoverFromError records err, moves to another member and backs off.
@@ -124,11 +138,9 @@ func (r *reader) receiveEvents(ctx context.Context, client *clientv3.Client, wat
 		}
 		receiveTime := r.group.clock.GetTime()
 		for _, event := range response.Events {
-			sendTime, err := watch.AddEvent(event)
-			if errors.Is(err, history.ErrMissingPrevious) {
+			sendTime, err := addEvent(watch, event)
+			if err != nil {
 				return err
-			} else if err != nil {
-				return markWrongAnswer(err)
 			}
 			if sendTime != 0 && r.group.lagBySecond != nil {
 				r.group.recordLag(sendTime, receiveTime)

@@ -39,11 +39,13 @@ type readerGroup struct {
 	// startTime is when the readers begin to arrive.
 	startTime time.Duration
 	// firstIndex is the index of connections[0] among the connections of all processes with this role.
-	firstIndex        int
-	listedBytes       atomic.Int64
-	relistCount       atomic.Int64
-	expiredLeaseCount atomic.Int64
-	problems          ProblemLog
+	firstIndex         int
+	listedBytes        atomic.Int64
+	relistCount        atomic.Int64
+	restartedListCount atomic.Int64
+	expiredLeaseCount  atomic.Int64
+	wireCounter        wireCounter
+	problems           ProblemLog
 
 	// ctx ends when the readers must stop, and tasks waits for their goroutines.
 	ctx          context.Context
@@ -117,10 +119,13 @@ func startControllers(ctx context.Context, share ReaderShare) (*readerGroup, err
 	config.Endpoints = config.GetControllerEndpoints()
 	group := newReaderGroup(ctx, config)
 	group.startTime = share.StartTime
+	if traffic := config.Traffic; traffic.ControllersUseCompression && (traffic.UsesStockControllers || config.UsesStandardDecoder) {
+		registerCompression()
+	}
 	var controllers []workload.Controller
 	controllers, group.firstIndex = selectShare(share, config.Traffic.GenerateControllers())
 	for _, controller := range controllers {
-		added := config.newControllerConnection(controller)
+		added := group.newControllerConnection(controller)
 		if err := group.addConnection("controller", added, controller); err != nil {
 			return nil, err
 		}
@@ -151,12 +156,16 @@ func ListRanges(ctx context.Context, config Config, keyRanges ...workload.KeyRan
 	group := newReaderGroup(ctx, config)
 	for _, keyRange := range keyRanges {
 		lister := workload.Controller{{Range: keyRange, PageSize: config.Traffic.PageSize}}
-		if err := group.addConnection("list reader", config.newControllerConnection(lister), lister); err != nil {
+		if err := group.addConnection("list reader", group.newControllerConnection(lister), lister); err != nil {
 			return ReaderResult{}, err
 		}
 	}
 	for _, lister := range group.getReaders() {
-		group.tasks.Go(func() { lister.listWithRetries(group.ctx) })
+		if mirrorClient := lister.connection.mirrorClient; mirrorClient != nil {
+			group.tasks.Go(func() { lister.callClient(group.ctx, mirrorClient.List) })
+		} else {
+			group.tasks.Go(func() { lister.listWithRetries(group.ctx) })
+		}
 	}
 	group.tasks.Wait()
 	return group.stopReaders(), ctx.Err()
@@ -165,6 +174,9 @@ func ListRanges(ctx context.Context, config Config, keyRanges ...workload.KeyRan
 func (g *readerGroup) startProgressRequests() {
 	g.progressOnce.Do(func() {
 		for _, connection := range g.connections {
+			if connection.mirrorClient != nil {
+				continue
+			}
 			g.tasks.Go(func() {
 				for wait.SleepFor(g.ctx, progressInterval) == nil {
 					if slices.ContainsFunc(connection.readers, (*reader).isWatchIdle) {
@@ -180,6 +192,7 @@ func (g *readerGroup) startProgressRequests() {
 func (g *readerGroup) getUpdate(requiredRevision int64) ReaderUpdate {
 	update := ReaderUpdate{
 		ListedBytes: g.listedBytes.Load(), RelistCount: int(g.relistCount.Load()), ExpiredLeaseCount: int(g.expiredLeaseCount.Load()), CPUTime: GetCPUTime(),
+		ListWireBytes: g.wireCounter.listBytes.Load(), WatchWireBytes: g.wireCounter.watchBytes.Load(), RestartedListCount: int(g.restartedListCount.Load()),
 	}
 	pollTime := g.clock.GetTime()
 	for _, participant := range g.participants {
@@ -225,7 +238,7 @@ func (g *readerGroup) stopReaders() ReaderResult {
 		result.Watches = append(result.Watches, reader.watches...)
 	}
 	for _, connection := range g.connections {
-		_ = connection.getClient().Close() // The error is only the cancellation.
+		connection.closeClient()
 	}
 	for second, histogram := range g.lagBySecond {
 		result.LagBySecond[second] = histogram.Export()

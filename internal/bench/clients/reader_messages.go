@@ -43,6 +43,10 @@ type ReaderUpdate struct {
 	RecoveryDurations []time.Duration
 	// ListedBytes counts the keys and values of all lists, failed ones too.
 	ListedBytes int64
+	// ListWireBytes and WatchWireBytes count the controllers' gRPC messages before decompression.
+	ListWireBytes, WatchWireBytes int64
+	// RestartedListCount is the number of lists whose received keys were discarded.
+	RestartedListCount int
 	// RelistCount is the number of watches that compaction ended.
 	RelistCount       int
 	ExpiredLeaseCount int
@@ -55,6 +59,9 @@ func (u *ReaderUpdate) addUpdate(other ReaderUpdate) {
 	u.CurrentCount += other.CurrentCount
 	u.RecoveryDurations = append(u.RecoveryDurations, other.RecoveryDurations...)
 	u.ListedBytes += other.ListedBytes
+	u.ListWireBytes += other.ListWireBytes
+	u.WatchWireBytes += other.WatchWireBytes
+	u.RestartedListCount += other.RestartedListCount
 	u.RelistCount += other.RelistCount
 	u.ExpiredLeaseCount += other.ExpiredLeaseCount
 	u.CPUTime += other.CPUTime

@@ -21,6 +21,11 @@ type StormResult struct {
 	// It is nil if half of them never were.
 	MedianControllerSeconds *float64 `json:"median_controller_seconds"`
 	ListedCount             int      `json:"listed_controllers"`
+	// ListWireBytes and WatchWireBytes count the gRPC messages that the controllers received, before decompression.
+	ListWireBytes  int64 `json:"list_wire_bytes"`
+	WatchWireBytes int64 `json:"watch_wire_bytes"`
+	// RestartedListCount is the number of lists that started again from their first key.
+	RestartedListCount int `json:"restarted_lists"`
 	// The remaining figures cover the time until the last list ended.
 	ListedBytes int64 `json:"listed_bytes"`
 	// ServerCPUSecondsPerGB includes the writes and watches. NetServerCPUSecondsPerGB
@@ -126,7 +131,8 @@ func (r *stormRun) runRound(ctx context.Context, startTime time.Duration) (round
 	if err == nil {
 		err = s.pollUntilTime(ctx, endTime)
 	}
-	result.ListedCount = atEnd.ListedCount
+	result.ListedCount, result.RestartedListCount = atEnd.ListedCount, atEnd.RestartedListCount
+	result.ListWireBytes, result.WatchWireBytes = atEnd.ListWireBytes, atEnd.WatchWireBytes
 	if durations := slices.Sorted(slices.Values(s.recoveryDurations)); len(durations) > controllerCount/2 {
 		result.MedianControllerSeconds = new(durations[controllerCount/2].Seconds())
 	}

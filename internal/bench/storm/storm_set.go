@@ -208,6 +208,7 @@ func (o StormOptions) describeParameters() []string {
 		describeIf(traffic.UsesStockWatchers, "stock watchers"),
 		describeIf(traffic.WatcherLeaseTTL > 0, "leases of %s", traffic.WatcherLeaseTTL),
 		describeIf(traffic.UsesStockControllers, "stock controllers"),
+		describeIf(traffic.ControllersUseCompression, "compression"),
 		describeIf(traffic.ArrivalSpread > 0, "arrivals over %.1f s", traffic.ArrivalSpread.Seconds()),
 		describeIf(traffic.SmallRangeCount > 0, "%d small ranges each", traffic.SmallRangeCount),
 		describeIf(traffic.SmallRangeCount == 0 && traffic.MinRangeFraction < 1, "ranges from %.0f%% of a prefix", 100*traffic.MinRangeFraction),

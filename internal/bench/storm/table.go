@@ -118,6 +118,8 @@ func formatSeconds(seconds *float64) string {
 func (r *StormResult) addRows(t *table, controllerCount int) {
 	t.addRow("Storm time\t%s", formatSeconds(r.Seconds))
 	t.addRow("Lists only\t%s (%d of %d controllers, %s)", formatSeconds(r.ListsSeconds), r.ListedCount, controllerCount, humanize.Bytes(uint64(r.ListedBytes)))
+	t.addRow("Wire bytes\t%s of lists, %s of their watches", humanize.Bytes(uint64(r.ListWireBytes)), humanize.Bytes(uint64(r.WatchWireBytes)))
+	t.addRow("Restarted lists\t%d", r.RestartedListCount)
 	t.addRow("Median controller\t%s", formatSeconds(r.MedianControllerSeconds))
 	if r.ServerCPUSecondsPerGB != 0 {
 		t.addRow("Server CPU for lists\t%.2f s/GB (%.2f with the writes and watches)", r.NetServerCPUSecondsPerGB, r.ServerCPUSecondsPerGB)

@@ -80,6 +80,8 @@ type Traffic struct {
 	ControllerWindowBytes int `json:"controller_window_bytes"`
 	// UsesStockControllers gives the controllers clientv3's default options and decoder, and a connection to every member.
 	UsesStockControllers bool `json:"stock_controllers"`
+	// ControllersUseCompression makes the controllers accept masked MinLZ.
+	ControllersUseCompression bool `json:"controller_compression"`
 	// ControllersPerProcess is a maximum. With zero, there is none.
 	ControllersPerProcess int `json:"controllers_per_process"`
 
