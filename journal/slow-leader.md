@@ -32,6 +32,12 @@ The seed depends on a race, so the comparison used a changed `slow-network`: alw
 The leader handed over when one apply step had run for 5 election timeouts and any follower had applied more. A large range delete takes that long on every member, so it caused an election
 as soon as the first follower finished. Now the time counts from when the successor has finished the same entries, and must also exceed the time that the successor needed.
 
+## Two reasons to hand over
+
+A leader with a nearly full disk first chose the voter with the lowest ID that had more space and had stored all committed entries. A voter with a stalled apply meets both conditions, and hands
+leadership straight back: the simulation counted 7 elections in one stall of 20 election timeouts. Every hand-over now ranks the voters in the same way, and this one also requires an applied entry of
+the current term. Ranking by disk space first was rejected, because a stalled leader would then choose a voter that is far behind.
+
 ## Unequal request limits
 
 A follower closed the connection at a frame above 32 MiB plus four times its own `--max-request-bytes`. A 40 MB Put on a leader with a higher limit was resent for ever, and no later write committed.

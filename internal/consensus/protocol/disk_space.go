@@ -55,20 +55,18 @@ func (c *Core) FindVoterUsingReserve() (voter NodeID) {
 	return voter
 }
 
-// handOverIfDiskIsFull transfers leadership to a voter that has more disk space and all committed entries.
-// A transfer to one that is behind would block proposals until it has caught up.
+// handOverIfDiskIsFull transfers leadership to the most current voter that has more disk space.
 func (c *Core) handOverIfDiskIsFull() {
-	if c.diskSpace == DiskSpaceAvailable || c.leading == nil || c.raft.BasicStatus().LeadTransferee != 0 {
+	if c.diskSpace == DiskSpaceAvailable || c.raft.BasicStatus().LeadTransferee != 0 {
 		return
 	}
-	for _, id := range c.cluster.GetVoterIDs() {
-		progress, _ := c.getProgress(id)
-		if report := c.leading.getFollower(id).diskSpace; report.receivedAt == 0 || report.space >= c.diskSpace || progress.Match < c.commit {
-			continue
-		}
-		if _, err := c.TransferLeadership(id); err == nil {
-			c.Logger.Warn("handing leadership over because the disk is nearly full", "successor", id)
-			return
-		}
+	successor := c.chooseSuccessorAmong(func(follower *followerState) bool {
+		// A voter that has applied nothing in this term may have just handed over because its apply is stalled.
+		return follower.diskSpace.space < c.diskSpace && follower.process.appliedIndex >= c.leading.firstIndex
+	})
+	// A transfer to a voter that is behind would block proposals until it has caught up.
+	if progress, isMember := c.getProgress(successor); isMember && progress.Match >= c.commit {
+		c.Logger.Warn("handing leadership over because the disk is nearly full", "successor", successor)
+		c.startTransfer(successor)
 	}
 }

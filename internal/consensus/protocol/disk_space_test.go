@@ -16,10 +16,15 @@ func TestDiskSpaceScenarios(t *testing.T) {
 		{"leader's disk fills", 3, ruleNone, fillLeaderDisk},
 		{"majority's disks fill", 3, ruleNone, fillMajorityOfDisks},
 		{"one disk is full and one voter stops", 3, ruleNone, stopVoterBesideFullDisk},
+		{"leader's apply stalls and one other disk is low", 3, ruleNone, stallApplyBesideLowDisks(1)},
+		{"leader's apply stalls and both other disks are low", 3, ruleNone, stallApplyBesideLowDisks(2)},
+		{"leader's disk fills and a follower's apply stalls", 3, ruleNone, fillLeaderDiskBesideStalledApply},
 	} {
-		for seed := range uint64(scenarioSeedCount) {
-			require.NoError(t, sc.simulate(seed, ruleNone), sc.name)
-		}
+		t.Run(sc.name, func(t *testing.T) {
+			for seed := range uint64(scenarioSeedCount) {
+				require.NoError(t, sc.simulate(seed, ruleNone))
+			}
+		})
 	}
 }
 
@@ -51,4 +56,28 @@ func stopVoterBesideFullDisk(s *simulation, m []*machine) {
 	usesReserve := func() bool { return m[0].getCore().FindVoterUsingReserve() == m[1].id }
 	s.check(!s.runUntil((silentVoterElectionTimeouts-1)*electionTime, usesReserve), "a restart counts as a lack of space")
 	s.check(s.runUntil(2*electionTime, usesReserve), "a stopped voter counts as having space")
+}
+
+func stallApplyBesideLowDisks(lowDiskCount int) func(*simulation, []*machine) {
+	return func(s *simulation, m []*machine) {
+		applyToAll(func(m *machine) { m.setDiskSpace(DiskSpaceLow) }, m[1:1+lowDiskCount]...)
+		electionCount := s.statistics.elections
+		m[0].applyTime = 20 * electionTime
+		m[1].commitWrites(1, 10)
+		m[0].applyTime = 0
+		s.runFor(15 * electionTime)
+		s.check(s.statistics.elections <= electionCount+2, "%d leaders were elected, expected at most 2", s.statistics.elections-electionCount)
+		s.check(m[1].isLeader() || m[2].isLeader(), "the stalled member still leads")
+		applyToAll(func(m *machine) { m.setDiskSpace(DiskSpaceAvailable) }, m...)
+	}
+}
+
+// A follower that has stored but not applied many entries cannot campaign, and each transfer to it blocks writes.
+func fillLeaderDiskBesideStalledApply(s *simulation, m []*machine) {
+	m[1].applyTime = 10 * electionTime
+	m[0].commitWrites(50, 300)
+	m[1].applyTime = 0
+	m[0].setDiskSpace(DiskSpaceLow)
+	s.runFor(3 * electionTime)
+	s.check(m[2].isLeader(), "the healthy voter does not lead")
 }

@@ -43,8 +43,7 @@ func (c *Core) handOverIfStalled() {
 	}
 	c.Logger.Warn("handing leadership over because the disk is stalled", "successor", successor,
 		"is_log_stalled", isLogStalled, "is_apply_stalled", isApplyStalled)
-	c.raft.TransferLeader(uint64(successor))
-	c.drainReady()
+	c.startTransfer(successor)
 }
 
 // SetPeerRoundTrip records the latest round-trip time to member id, rounded up to a positive number of ticks.
@@ -97,7 +96,6 @@ func (c *Core) handOverIfLinksAreSlow() {
 	case transferTicks >= slowTransferElectionTimeouts*c.ElectionTicks:
 		state.slowTicks = -slowTransferBackoffElectionTimeouts * c.ElectionTicks
 	case c.raft.BasicStatus().LeadTransferee == 0:
-		c.raft.TransferLeader(uint64(successor))
-		c.drainReady()
+		c.startTransfer(successor)
 	}
 }

@@ -220,9 +220,13 @@ func (c *Core) TransferLeadership(transferee NodeID) (NodeID, error) {
 	if !c.cluster.IsVoter(transferee) || !c.isVerifiedAndResponsive(transferee) {
 		return 0, fmt.Errorf("%w: ID %s", ErrBadTransferee, transferee)
 	}
-	c.raft.TransferLeader(uint64(transferee))
-	c.drainReady()
+	c.startTransfer(transferee)
 	return transferee, nil
+}
+
+func (c *Core) startTransfer(successor NodeID) {
+	c.raft.TransferLeader(uint64(successor))
+	c.drainReady()
 }
 
 // chooseSuccessor returns the other verified, responsive voter that has applied the most, or zero.
