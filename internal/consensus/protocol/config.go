@@ -61,6 +61,7 @@ const (
 	ruleUnanimity
 	rulePolledIncarnation
 	rulePromoteVerified
+	ruleKnownConfiguration
 	ruleLostLog
 	ruleWaitForCallers
 	ruleSecondCluster

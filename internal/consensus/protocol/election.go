@@ -60,7 +60,7 @@ func (c *Core) tickElection() {
 // canCampaign requires a configuration that is not known to be obsolete, and
 // unapplied entries that the library can search without reading the disk.
 func (c *Core) canCampaign() bool {
-	return c.cluster.IsVoter(c.id) && c.cluster.Index >= c.known.Index &&
+	return c.cluster.IsVoter(c.id) && (c.cluster.Index >= c.known.Index || !c.enforcesRule(ruleKnownConfiguration)) &&
 		c.writes.snapshot == nil && (c.applied.Index >= c.commit || c.applied.Index+1 >= c.log.GetFirstCachedIndex())
 }
 

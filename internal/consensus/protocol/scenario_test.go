@@ -45,6 +45,7 @@ func listScenarios() []scenario {
 		{"wiped majority under existing", 3, ruleDamagedMajority, wipeMajority(true)},
 		{"wiped minority", 5, ruleNone, wipeMinority},
 		{"wiped founder of a grown cluster", 1, ruleNone, wipeFounder},
+		{"wiped founder is upgraded while it catches up", 1, ruleKnownConfiguration, upgradeWipedFounder},
 		{"rebooted founder with an empty disk waits for its peers", 1, ruleNone, rebootFounder(wipeFounderDisk)},
 		{"rebooted founder with an old disk waits for its peers", 1, ruleWaitForCallers, rebootFounder((*machine).replaceDirectory)},
 		{"founder is cut off while it catches up from an old disk", 1, ruleWaitForCallers, interruptFounderCatchUp},

@@ -43,6 +43,17 @@ func interruptFounderCatchUp(s *simulation, m []*machine) {
 	s.requireNoAnswers(m[0])
 }
 
+// upgradeWipedFounder continues with an identity of release 0.1.0, which does not record the lost log.
+func upgradeWipedFounder(s *simulation, m []*machine) {
+	wipeFounder(s, m)
+	identity := m[0].process.disk.identity
+	m[0].kill()
+	identity.HasLostLog = false
+	m[0].identity = identity.Encode()
+	m[0].start()
+	s.requireNoAnswers(m[0])
+}
+
 func (s *simulation) startSecondCluster(loseData func(*machine, directoryImage)) {
 	s.growAndDamageFounder(loseData)
 	founder := s.machines[0]
