@@ -24,6 +24,32 @@ founded an empty cluster. That now takes deleting the witness.
 
 The record is missing in an old copy and in a directory of 0.1.0. So the member first asks its peers, and ignores the flag if one leads. Exiting there was rejected: a service manager would retry until it met an election.
 
+## The replaced cluster
+
+Asking for a leader was not enough. With all three members stopped, two more cases served several clusters: the old majority returned beside the forced member, or all three had the flag.
+
+| Option | Outcome |
+|---|---|
+| The forced member stops when the old cluster calls | One forgotten machine would undo the operator's decision, and lose the writes since. |
+| The old members stop at any `other-cluster` refusal | One member with a wrong data directory would stop a healthy majority. |
+| They stop if the refusal names their cluster as replaced, at a voter's URL | Chosen. A forced learner, or a forced copy at another address, stops nobody. |
+
+Members with the flag now answer queries while they ask, for a whole election timeout, and none forces if it meets another. Choosing one by ID was rejected: it may lack acknowledged writes,
+while an ordinary election loses none. A restore does not stop the old members, because nothing checks beforehand that they have no leader.
+
+The list of replaced clusters was first kept in the forced member's identity. A member that had joined later lacked it. Once that one voted alone, a call from the original cluster stopped it
+as a second cluster. The list is now part of the cluster state.
+
+## An empty directory with a witness
+
+A sole voter whose volume was not mounted founded an empty cluster at revision 1.
+
+| Option | Outcome |
+|---|---|
+| Always exit | Breaks deleting the directory on purpose, which etcd allows. |
+| Always raise the revision | Still serves an empty store. When the volume returns, watches wait at a revision that the real cluster never reaches. |
+| Exit if the same path is on another device, and otherwise raise the revision | Chosen. A mistyped `--data-dir` still looks deliberate. |
+
 ## The founder
 
 Nothing distinguishes a cut-off former founder from a real cluster of one, so it can only wait and then detect. It waits one election timeout, at least 2.5 dial intervals. That is the cost:

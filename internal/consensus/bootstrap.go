@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -15,6 +14,7 @@ import (
 	"levee.example/levee/internal/consensus/membership"
 	"levee.example/levee/internal/consensus/protocol"
 	"levee.example/levee/internal/consensus/witness"
+	"levee.example/levee/internal/wait"
 )
 
 // openWitness names the file after the member, not after its data directory, which an operator may replace or move.
@@ -87,10 +87,13 @@ func (n *Node) startBootstrap(mayFoundCluster bool) error {
 	if bootstrap.LeftoverWitness, err = n.storage.Witness.Read(); err != nil {
 		return err
 	}
+	if bootstrap.HasFileSystemChanged, err = n.hasFileSystemChanged(); err != nil {
+		return err
+	}
 	n.config.HasWaitedForCallers = true
 	// A member that may not found a cluster does not vouch for the founders' configuration either.
 	if bootstrap.IsNew {
-		n.initial = initial
+		n.initial = bootstrap.GetInitialState()
 	}
 	if isDone, err := n.tryBootstrap(bootstrap, nil, false); isDone || err != nil {
 		return err
@@ -129,13 +132,13 @@ type peerAnswer struct {
 // runBootstrap queries each initial member repeatedly, until the answers determine an identity.
 // It also queries the members that dial this one, because all initial members may have been replaced.
 func (n *Node) runBootstrap(bootstrap protocol.Bootstrap, selfID NodeID) error {
-	answers, done := make(chan peerAnswer), make(chan struct{})
-	defer close(done)
-	queried := map[string]bool{}
+	ctx, cancel := context.WithCancel(n.ctx)
+	defer cancel()
+	answers, queried := make(chan peerAnswer), map[string]bool{}
 	startQueries := func(member Member) {
 		if key := fmt.Sprint(member.PeerURLs); member.ID != selfID && !queried[key] && len(queried) < 2*membership.MaxMemberCount {
 			queried[key] = true
-			n.workers.Go(func() { n.queryRepeatedly(member, answers, done) })
+			n.workers.Go(func() { n.queryRepeatedly(ctx, member, answers) })
 		}
 	}
 	for _, member := range bootstrap.Initial.Members {
@@ -167,50 +170,60 @@ func (n *Node) runBootstrap(bootstrap protocol.Bootstrap, selfID NodeID) error {
 	}
 }
 
-func (n *Node) queryRepeatedly(member Member, answers chan<- peerAnswer, done <-chan struct{}) {
-	for {
-		select {
-		case <-done:
-			return
-		case answers <- n.queryPeer(n.ctx, member):
+func (n *Node) queryRepeatedly(ctx context.Context, member Member, answers chan<- peerAnswer) {
+	for interval := time.Duration(0); wait.SleepFor(ctx, interval) == nil; interval = n.options.HeartbeatInterval / 2 {
+		answer := peerAnswer{id: member.ID}
+		encoded, err := n.transport.Query(ctx, member.PeerURLs)
+		if answer.err = err; err == nil {
+			answer.err = json.Unmarshal(encoded, &answer.description)
 		}
 		select {
-		case <-done:
-			return
-		case <-time.After(n.options.HeartbeatInterval / 2):
+		case <-ctx.Done():
+		case answers <- answer:
 		}
 	}
 }
 
-func (n *Node) queryPeer(ctx context.Context, member Member) peerAnswer {
-	answer := peerAnswer{id: member.ID}
-	encoded, err := n.transport.Query(ctx, member.PeerURLs)
-	if answer.err = err; err == nil {
-		answer.err = json.Unmarshal(encoded, &answer.description)
-	}
-	return answer
-}
-
-// cancelForceUnderLeader uses up --force-new-cluster without effect if a leader lists this member's
-// peer URL. That cluster has a majority, and a forced one would serve beside it.
-func (n *Node) cancelForceUnderLeader(identity *protocol.Identity) error {
-	if !identity.ShouldForceCluster(n.config) {
+// cancelConflictingForce uses up --force-new-cluster without effect if the forced cluster would serve beside another.
+func (n *Node) cancelConflictingForce(identity *protocol.Identity) error {
+	id, conflict := n.findForceConflict(*identity)
+	if conflict == "" {
 		return nil
+	}
+	n.options.Logger.Error("--force-new-cluster has no effect, because another member "+conflict+"; stop all members first, and give the flag to only one",
+		"member", identity.Known.DescribeMember(id))
+	identity.HadForceFlag = true
+	return n.options.Identity.WriteIdentity(identity.Encode())
+}
+
+// findForceConflict queries the other members for up to an election timeout. conflict is empty if none objects.
+func (n *Node) findForceConflict(identity protocol.Identity) (id NodeID, conflict string) {
+	if len(identity.Known.Members) == 1 {
+		return 0, ""
 	}
 	ctx, cancel := context.WithTimeout(n.ctx, n.options.ElectionTimeout)
 	defer cancel()
-	peers := slices.DeleteFunc(slices.Clone(identity.Known.Members), func(member Member) bool { return member.ID == identity.NodeID })
-	answers := make(chan peerAnswer, len(peers))
-	for _, member := range peers {
-		n.workers.Go(func() { answers <- n.queryPeer(ctx, member) })
-	}
-	for range peers {
-		answer := <-answers
-		if _, isListed := answer.description.Known.GetMemberByPeerURL(n.options.AdvertisePeerURLs); isListed && answer.description.IsLeader {
-			n.options.Logger.Error("--force-new-cluster has no effect while the cluster has a leader; stop all members first", "leader", answer.id)
-			identity.HadForceFlag = true
-			return n.options.Identity.WriteIdentity(identity.Encode())
+	answers := make(chan peerAnswer)
+	for _, member := range identity.Known.Members {
+		if member.ID != identity.NodeID && !member.HasAnyPeerURL(n.options.AdvertisePeerURLs) {
+			n.workers.Go(func() { n.queryRepeatedly(ctx, member, answers) })
 		}
 	}
-	return nil
+	// A copy of the data directory at another peer URL may be forced beside its cluster.
+	_, wasListed := identity.Known.GetMemberByPeerURL(n.options.AdvertisePeerURLs)
+	for {
+		select {
+		case <-ctx.Done():
+			return 0, ""
+		case answer := <-answers:
+			switch _, isListed := answer.description.Known.GetMemberByPeerURL(n.options.AdvertisePeerURLs); {
+			case isListed && answer.description.IsLeader:
+				return answer.id, "leads a cluster that lists this one"
+			case wasListed && answer.description.Known.HasReplaced(identity.Known.ClusterID):
+				return answer.id, "has already forced a cluster"
+			case wasListed && answer.description.IsForcing:
+				return answer.id, "has the flag too"
+			}
+		}
+	}
 }

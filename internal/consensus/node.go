@@ -41,6 +41,8 @@ type Node struct {
 	closeWitness  func() error
 	// witnessName is the name of the witness file, or empty if the witness is held in memory.
 	witnessName string
+	// isForcing is protocol.Description.IsForcing. It is set before the transport serves.
+	isForcing bool
 
 	// appendWork and applyWork each hold the one outstanding piece of work.
 	appendWork chan *protocol.AppendWork
@@ -117,6 +119,13 @@ func Start(options Options) (_ *Node, err error) {
 	if err != nil {
 		return nil, err
 	}
+	if n.isForcing = identity != nil && identity.ShouldForceCluster(n.config); n.isForcing {
+		// Of two members that answer before they ask, at least one learns of the other's flag.
+		n.transport.Serve()
+		if err := n.cancelConflictingForce(identity); err != nil {
+			return nil, err
+		}
+	}
 	if identity != nil && identity.NodeID != 0 {
 		err = n.startCore(*identity)
 	} else {
@@ -125,7 +134,9 @@ func Start(options Options) (_ *Node, err error) {
 	if err != nil {
 		return nil, err
 	}
-	n.transport.Serve()
+	if !n.isForcing {
+		n.transport.Serve()
+	}
 	context.AfterFunc(n.ctx, n.shutDown)
 	return n, nil
 }
@@ -174,13 +185,10 @@ func newNode(options Options) *Node {
 
 // startCore decides whether the disk can be trusted, and starts the protocol.
 func (n *Node) startCore(identity protocol.Identity) error {
-	if err := n.cancelForceUnderLeader(&identity); err != nil {
-		return err
-	}
 	if err := n.checkOwnership(identity); err != nil {
 		return err
 	}
-	if err := n.claimWitness(identity.NodeID); err != nil {
+	if err := errors.Join(n.claimWitness(identity.NodeID), n.recordDataLocation()); err != nil {
 		return fmt.Errorf("--witness-directory: %w", err)
 	}
 	disk, err := protocol.OpenDisk(n.config, n.storage, identity)

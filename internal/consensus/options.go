@@ -77,6 +77,8 @@ type Options struct {
 
 	// WitnessDirectory should be memory-backed and outlive the process. It defaults to a directory under /dev/shm.
 	WitnessDirectory string
+	// DataDirectory is the path that holds Identity and Log. The Node reads only its device number.
+	DataDirectory string
 	// TrustDisk and ForceNewCluster are documented in protocol.Config.
 	TrustDisk, ForceNewCluster bool
 	// TrustDiskTimeout is how long a member with TrustDisk waits for all voters.

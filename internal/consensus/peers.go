@@ -50,15 +50,18 @@ func (h *peerHandler) Authorize(credentials peer.Credentials, urls []string) *pe
 		return &peer.Refusal{Code: peer.RefusalUnavailable, Reason: "the member has not joined a cluster yet, or is stopping"}
 	}
 	defer n.unlock()
+	known := n.core.GetKnownCluster()
 	switch err := n.core.AuthorizePeer(presented); {
 	case err == nil:
-		if err := protocol.CheckPeerFormat(n.core.GetKnownCluster(), credentials.MaxFormat); err != nil {
+		if err := protocol.CheckPeerFormat(known, credentials.MaxFormat); err != nil {
 			return &peer.Refusal{Code: peer.RefusalOldFormat, Reason: err.Error()}
 		}
 		n.peerProposalLimits[presented.NodeID] = cmp.Or(credentials.MaxProposalBytes, peerMessageMarginBytes)
 		return nil
 	case errors.Is(err, ErrMemberRemoved):
 		return &peer.Refusal{Code: peer.RefusalRemoved, Reason: err.Error()}
+	case known.HasReplaced(presented.ClusterID):
+		return &peer.Refusal{Code: peer.RefusalReplaced, Reason: err.Error(), ClusterID: known.ClusterID}
 	default:
 		n.handleForeignPeerLocked(credentials)
 		return &peer.Refusal{Code: peer.RefusalOtherCluster, Reason: err.Error()}
@@ -77,7 +80,7 @@ func (n *Node) handleForeignPeerLocked(foreign peer.Credentials) {
 
 func (h *peerHandler) Describe() []byte {
 	current := h.view.Load()
-	description := protocol.Description{Known: current.known, IsLeader: current.id != 0 && current.leader == current.id}
+	description := protocol.Description{Known: current.known, IsLeader: current.id != 0 && current.leader == current.id, IsForcing: h.isForcing}
 	if current.id == 0 {
 		description.Known = h.initial
 	}
@@ -85,13 +88,20 @@ func (h *peerHandler) Describe() []byte {
 	return encoded
 }
 
-func (h *peerHandler) HandleRefusal(_ uint64, refusal *peer.Refusal) {
-	if n := (*Node)(h); refusal.Code == peer.RefusalRemoved && n.lockCore() {
+func (h *peerHandler) HandleRefusal(id uint64, refusal *peer.Refusal) {
+	n := (*Node)(h)
+	if !n.lockCore() {
+		return
+	}
+	defer n.unlock()
+	switch refusal.Code {
+	case peer.RefusalRemoved:
 		n.core.HandleRemoval()
-		n.unlock()
-	} else if refusal.Code == peer.RefusalDuplicate && n.lockCore() {
+	case peer.RefusalReplaced:
+		n.core.HandleReplacement(NodeID(id), refusal.ClusterID)
+	case peer.RefusalDuplicate:
 		n.duplicateReason = refusal.Reason
-		n.unlock()
+	default: // The transport dials again.
 	}
 }
 

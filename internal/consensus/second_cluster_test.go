@@ -2,6 +2,8 @@ package consensus
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -41,6 +43,17 @@ func (c *testCluster) dropPendingConnections(m *testMember) {
 	}
 }
 
+// requireStoppedAsSecondCluster waits until each member stops by itself, and checks that it refuses the next start.
+func (c *testCluster) requireStoppedAsSecondCluster(members ...*testMember) {
+	c.t.Helper()
+	for _, m := range members {
+		c.waitUntil(m.name+" stops", func() bool { return m.GetError() != nil })
+		require.ErrorContains(c.t, m.GetError(), "its data is left in place")
+		c.killMembers(m)
+		require.ErrorContains(c.t, c.tryLaunch(m), "its data is left in place")
+	}
+}
+
 func TestSecondClusterStopsWhenItsFormerPeersReturn(t *testing.T) {
 	for _, isWiped := range []bool{false, true} {
 		t.Run(fmt.Sprint("isWiped=", isWiped), func(t *testing.T) {
@@ -63,43 +76,42 @@ func TestSecondClusterStopsWhenItsFormerPeersReturn(t *testing.T) {
 			c.proposeRequests(founder, 50, 10)
 
 			c.startMembers(c.members[1:]...)
-			c.waitUntil("the founder stops", func() bool { return founder.GetError() != nil })
-			require.ErrorContains(t, founder.GetError(), "its data is left in place")
-			c.killMembers(founder)
+			c.requireStoppedAsSecondCluster(founder)
 			c.requireConverged(3)
 			c.killMembers(c.members...)
-			require.ErrorContains(t, c.tryLaunch(founder), "its data is left in place")
 
 			// The operator keeps the founder's data. Members of the replaced cluster cannot stop it.
-			require.NoError(t, c.tryLaunch(founder, func(o *Options) { o.ForceNewCluster = true }))
-			c.startMembers(c.members[1:]...)
-			c.proposeRequests(c.members[1], 1, 10)
-			c.killMembers(c.members[1:]...)
+			require.NoError(t, c.tryLaunch(founder, setForceFlag))
+			c.launchMembers(c.members[1:]...)
+			c.requireStoppedAsSecondCluster(c.members[1:]...)
 			c.requireConverged(50)
 		})
 	}
 }
 
-func TestForceNewClusterHasNoEffectUnderALeader(t *testing.T) {
+func TestSoleVoterWithoutItsVolumeFoundsNoCluster(t *testing.T) {
 	t.Parallel()
+	// A symbolic link stands for the mount point, and /dev for any other file system. The test disk is in memory.
+	mountPoint := filepath.Join(t.TempDir(), "data")
+	require.NoError(t, os.Symlink("/dev", mountPoint))
 	c := newTestCluster(t)
-	c.configure = func(o *Options) { o.ElectionTimeout = 3 * DefaultElectionTimeout }
-	leader, followers := c.startFounders(3).getRoles()
-	c.killMembers(followers[0])
-	require.NoError(t, c.tryLaunch(followers[0], func(o *Options) { o.ForceNewCluster = true }))
-	c.proposeRequests(leader, 1, 10)
-	c.requireConverged(1)
-	require.Contains(t, followers[0].output.String(), "stop all members first")
-}
+	c.configure = func(o *Options) { o.DataDirectory = mountPoint }
+	m := c.startFounders(1).members[0]
+	c.proposeRequests(m, 3, 10)
+	c.killMembers(m)
 
-func TestForceNewClusterHasNoEffectAfterARestore(t *testing.T) {
-	t.Parallel()
-	c := newTestCluster(t)
-	c.configure = func(o *Options) { o.ForceNewCluster = true }
-	c.restoreDisks(c.newMember(), c.newMember())
+	volume := m.disk
+	c.wipeDisk(m)
+	require.NoError(t, os.Remove(mountPoint))
+	require.NoError(t, os.Mkdir(mountPoint, 0o700))
+	// A service manager repeats the start.
 	for range 2 {
-		c.startMembers(c.members...)
-		require.Len(t, c.members[0].GetMembers(), 2)
-		c.killMembers(c.members...)
+		c.launchMembers(m)
+		c.waitUntil("the member stops or serves", func() bool { return m.GetError() != nil || m.GetStatus().IsServing })
+		require.ErrorContains(t, m.GetError(), "mount its volume")
+		c.killMembers(m)
 	}
+	m.disk = volume
+	c.startMembers(m)
+	c.requireConverged(3)
 }

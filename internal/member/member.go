@@ -150,6 +150,7 @@ func (m *Member) startConsensus(applier *apply.Applier) (err error) {
 		LogRetentionLimitBytes: int64(settings.LogRetentionLimitBytes),
 		GetFreeDiskBytes:       func() (int64, error) { return m.storage.disk.GetSpareBytes(), nil },
 		WitnessDirectory:       settings.WitnessDirectory,
+		DataDirectory:          settings.DataDirectory,
 		TrustDisk:              settings.TrustDisk,
 		ForceNewCluster:        settings.ForceNewCluster,
 		Identity:               m.storage.directory,

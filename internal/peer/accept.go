@@ -74,7 +74,7 @@ func (t *Transport) serveConnection(connection net.Conn, releaseSlot func()) err
 	var greeting hello
 	if err := errors.Join(connection.SetDeadline(time.Now().Add(t.options.Timeout)), readHandshake(io.LimitReader(connection, maxHelloBytes), &greeting)); err != nil {
 		// The answer tells a member with another protocol version which one is spoken here.
-		return errors.Join(err, writeHandshake(connection, welcome{Refusal: &Refusal{RefusalUnavailable, err.Error()}}))
+		return errors.Join(err, writeHandshake(connection, welcome{Refusal: &Refusal{Code: RefusalUnavailable, Reason: err.Error()}}))
 	}
 	if greeting.Purpose == purposeQuery {
 		return writeHandshake(connection, welcome{Description: handler.Describe()})
@@ -118,16 +118,16 @@ func (t *Transport) admitPeer(connection net.Conn, greeting hello) (r *remote, u
 	}
 	id, dialerID := t.options.Handler.GetCredentials().NodeID, greeting.Credentials.NodeID
 	if greeting.TargetID != id || dialerID == id {
-		return nil, nil, &Refusal{RefusalUnavailable, fmt.Sprintf("member %x dialed member %x and reached member %x", dialerID, greeting.TargetID, id)}
+		return nil, nil, &Refusal{Code: RefusalUnavailable, Reason: fmt.Sprintf("member %x dialed member %x and reached member %x", dialerID, greeting.TargetID, id)}
 	}
 	t.mutex.Lock()
 	r = t.addRemoteLocked(dialerID)
 	t.mutex.Unlock()
 	if r == nil {
-		return nil, nil, &Refusal{RefusalUnavailable, "the member is stopping or has too many peers"}
+		return nil, nil, &Refusal{Code: RefusalUnavailable, Reason: "the member is stopping or has too many peers"}
 	}
 	if unregister = r.registerConnection(connection, greeting.Incarnation, false); unregister == nil {
-		return nil, nil, &Refusal{RefusalDuplicate, fmt.Sprintf("another process of member %x is connected to member %x: stop one of the two processes", dialerID, id)}
+		return nil, nil, &Refusal{Code: RefusalDuplicate, Reason: fmt.Sprintf("another process of member %x is connected to member %x: stop one of the two processes", dialerID, id)}
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()

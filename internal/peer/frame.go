@@ -63,6 +63,8 @@ const (
 	RefusalOtherCluster RefusalCode = "other-cluster"
 	// RefusalRemoved means that the dialer was removed from the cluster.
 	RefusalRemoved RefusalCode = "removed"
+	// RefusalReplaced means that the receiver's cluster was forced from the dialer's.
+	RefusalReplaced RefusalCode = "replaced"
 	// RefusalOldFormat means that the dialer does not support the cluster format version.
 	RefusalOldFormat RefusalCode = "old-format"
 )
@@ -71,6 +73,8 @@ const (
 type Refusal struct {
 	Code   RefusalCode
 	Reason string
+	// ClusterID is that of the receiver. Only RefusalReplaced sets it.
+	ClusterID uint64 `json:",omitempty"`
 }
 
 func (r *Refusal) Error() string { return fmt.Sprintf("connection refused by the peer: %q", r.Reason) }

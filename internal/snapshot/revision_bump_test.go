@@ -92,6 +92,37 @@ func TestForcedClusterReusesNoRevision(t *testing.T) {
 	}
 }
 
+func TestClusterFoundedAgainBeforeARebootReusesNoRevision(t *testing.T) {
+	t.Parallel()
+	for _, memberCount := range []int{1, 2} {
+		members := membertest.StartCluster(t, memberCount)
+		lastSeen := putKeys(t, members[0], "lost/", 5)
+		// One witness suffices, whichever member becomes the first leader.
+		for _, witnessHolder := range members {
+			for _, m := range members {
+				m.Stop()
+				require.NoError(t, os.RemoveAll(m.DataDirectory))
+				if m != witnessHolder {
+					m.Arguments = append(m.Arguments, "--witness-directory", t.TempDir())
+				}
+			}
+			for _, m := range members {
+				m.Start()
+			}
+			lastSeen = requireNoRevisionReuse(t, members, lastSeen, 0)
+		}
+	}
+}
+
+func TestForceFlagDoesNotOverrideKeepRevisions(t *testing.T) {
+	t.Parallel()
+	m := membertest.New(t, "a")
+	m.RestoreBackup([]*membertest.Member{m}, snapshot.RestoreOptions{SnapshotPath: writeTemporaryFile(t, readTestData(t, "etcd.db")), Member: plannedMigration})
+	m.Arguments = append(m.Arguments, "--force-new-cluster")
+	m.Start()
+	require.EqualValues(t, 19, getAllKeys(t, m.NewClient(), 0).Header.Revision)
+}
+
 // The leftover member lacks writes that the other two had acknowledged before they were restored again.
 func TestRestoredMajorityDoesNotJoinLeftoverMember(t *testing.T) {
 	t.Parallel()

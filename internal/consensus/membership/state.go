@@ -20,7 +20,9 @@ type State struct {
 	// BaseIndex is the last entry of the backup that the cluster was restored from, or zero.
 	// Entries up to it belong to another cluster. They may hold values, but are never replicated.
 	BaseIndex uint64 `json:"baseIndex,omitempty"`
-	// NeedsRevisionBump is true in a restored cluster whose Initialize change must raise the revision.
+	// ReplacedClusterIDs lists the clusters that --force-new-cluster has replaced with this one. Their members may still run.
+	ReplacedClusterIDs []uint64 `json:"replacedClusterIDs,omitempty"`
+	// NeedsRevisionBump is true if the Initialize change must raise the revision, because clients may have used an earlier cluster.
 	NeedsRevisionBump bool `json:"needsRevisionBump,omitempty"`
 	// Format is zero until it is first raised. Read it with GetFormat.
 	Format version.Format `json:"format,omitempty"`
@@ -70,6 +72,11 @@ func (s State) GetFinalClusterID() uint64 {
 		return 0
 	}
 	return s.ClusterID
+}
+
+// HasReplaced reports whether --force-new-cluster has made this cluster the successor of clusterID.
+func (s State) HasReplaced(clusterID uint64) bool {
+	return slices.Contains(s.ReplacedClusterIDs, clusterID)
 }
 
 // GetMember returns the member with the given ID.

@@ -28,8 +28,6 @@ type Identity struct {
 	HasLostLog bool `json:"hasLostLog,omitempty"`
 	// HadForceFlag is true if the last start had --force-new-cluster. The next start then ignores that flag.
 	HadForceFlag bool `json:"hadForceFlag,omitempty"`
-	// ReplacedClusterIDs lists the clusters that --force-new-cluster has replaced. Their members may still run.
-	ReplacedClusterIDs []uint64 `json:"replacedClusterIDs,omitempty"`
 	// RivalClusterID is non-zero after a SecondClusterError.
 	RivalClusterID uint64 `json:"rivalClusterID,omitempty"`
 }
@@ -63,11 +61,13 @@ func writeIdentity(store IdentityStore, identity Identity) error {
 	return nil
 }
 
-// Description is a member's answer to an empty member that asks about the cluster.
+// Description is a member's answer to an empty member, or one with --force-new-cluster, that asks about the cluster.
 type Description struct {
 	// Known has no cluster ID if the member is still bootstrapping.
 	Known    membership.State
 	IsLeader bool
+	// IsForcing is true if the process has started with a --force-new-cluster that the previous start did not have.
+	IsForcing bool `json:",omitempty"`
 }
 
 // Bootstrap holds the inputs with which a member without an identity chooses one.
@@ -82,6 +82,27 @@ type Bootstrap struct {
 	// LeftoverWitness is the witness of a former data directory, or nil.
 	LeftoverWitness *witness.Record
 	WitnessPath     string
+	// HasFileSystemChanged is true if the data directory had the same path, on another file system, at the last start.
+	HasFileSystemChanged bool
+}
+
+// GetInitialState returns the configuration that this member shows to the other founders.
+func (b Bootstrap) GetInitialState() membership.State {
+	b.Initial.NeedsRevisionBump = b.HasForceFlag || (b.LeftoverWitness != nil && b.LeftoverWitness.ClusterID != 0)
+	return b.Initial
+}
+
+// findFoundingObstacle returns the evidence that the empty data directory is a mistake, with its remedy, or "".
+func (b Bootstrap) findFoundingObstacle() string {
+	switch {
+	case b.LeftoverWitness == nil:
+	case b.HasFileSystemChanged:
+		return "it was on another file system at this member's last start: mount its volume or restore a backup"
+	case int(b.LeftoverWitness.VoterCount) > len(b.Initial.Members):
+		return fmt.Sprintf("this member last ran in a cluster of %d voters and --initial-cluster lists %d: "+
+			"list the current members in --initial-cluster to rejoin", b.LeftoverWitness.VoterCount, len(b.Initial.Members))
+	}
+	return ""
 }
 
 // ChooseIdentity returns the identity, or else the reason to wait. descriptions
@@ -93,10 +114,13 @@ func (b Bootstrap) ChooseIdentity(descriptions map[NodeID]Description, isFinal b
 		return nil, "", fmt.Errorf("--initial-cluster lists none of the advertised peer URLs %q", b.PeerURLs)
 	}
 	var newest Description
+	initial := b.GetInitialState()
 	for _, id := range sortedKeys(descriptions) {
 		description := descriptions[id]
 		// A founder does not join a cluster with another origin merely because that cluster calls its address.
 		_, isListed := b.Initial.GetMember(id)
+		// Any founder may become the first leader.
+		initial.NeedsRevisionBump = initial.NeedsRevisionBump || (isListed && description.Known.NeedsRevisionBump)
 		isEligible := description.Known.ClusterID != 0 && (isListed || !b.IsNew || description.Known.BootstrapID == b.Initial.BootstrapID)
 		if isEligible && (description.Known.Index > newest.Known.Index || (description.Known.Index == newest.Known.Index && description.IsLeader)) {
 			newest = description
@@ -110,7 +134,7 @@ func (b Bootstrap) ChooseIdentity(descriptions map[NodeID]Description, isFinal b
 			different = append(different, b.Initial.DescribeMember(member.ID))
 		}
 	}
-	hadMoreVoters := b.LeftoverWitness != nil && int(b.LeftoverWitness.VoterCount) > len(b.Initial.Members)
+	obstacle := b.findFoundingObstacle()
 	switch {
 	case newest.Known.ClusterID != 0 && (newest.IsLeader || isFinal || len(silent) == 0):
 		identity, waitingReason = b.adoptCluster(newest.Known)
@@ -125,14 +149,12 @@ func (b Bootstrap) ChooseIdentity(descriptions map[NodeID]Description, isFinal b
 			strings.Join(different, ", ")), nil
 	case len(silent) > 0:
 		return nil, fmt.Sprintf("waiting for %s: every member of --initial-cluster must start to found the cluster", strings.Join(silent, ", ")), nil
-	case (hadMoreVoters || len(b.Initial.Members) == 1) && !isFinal:
+	case (obstacle != "" || len(b.Initial.Members) == 1) && !isFinal:
 		return nil, waitingForCallers, nil
-	case hadMoreVoters:
-		return nil, "", fmt.Errorf("the data directory is empty, but this member last ran in a cluster of %d voters and --initial-cluster lists %d: "+
-			"list the current members in --initial-cluster to rejoin, or delete the witness %q to found an empty cluster",
-			b.LeftoverWitness.VoterCount, len(b.Initial.Members), b.WitnessPath)
+	case obstacle != "":
+		return nil, "", fmt.Errorf("the data directory is empty, but %s, or delete the witness %q to found an empty cluster", obstacle, b.WitnessPath)
 	}
-	return &Identity{NodeID: self.ID, Known: b.Initial, HadForceFlag: b.HasForceFlag}, "", nil
+	return &Identity{NodeID: self.ID, Known: initial, HadForceFlag: b.HasForceFlag}, "", nil
 }
 
 func (b Bootstrap) adoptCluster(known membership.State) (identity *Identity, waitingReason string) {

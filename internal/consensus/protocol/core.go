@@ -43,8 +43,6 @@ type Core struct {
 	peers          map[NodeID]*peerState
 	// startCommit is the commit index at start. Clients are served once it is applied.
 	startCommit uint64
-	// replacedClusterIDs is that of the Identity.
-	replacedClusterIDs []uint64
 
 	writes    writeState
 	election  electionState
@@ -95,7 +93,6 @@ func NewCore(config *Config, disk *Disk, host Host) (*Core, error) {
 	if disk.identity.HasLostLog && disk.state.Token == [16]byte{} && c.enforcesRule(ruleLostLog) {
 		c.recovery.hasLostData = true
 	}
-	c.replacedClusterIDs = disk.identity.ReplacedClusterIDs
 	if disk.hasForcedCluster {
 		// If the directory is an old copy, the cluster of an earlier forced recovery may be running.
 		c.resetElectionTimeout()

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
@@ -248,15 +249,16 @@ func (d *Disk) forceNewCluster(config *Config, work *AppendWork) error {
 	if d.Log.GetLastIndex() == 0 {
 		return errors.New("--force-new-cluster: this member has no data; remove the flag, and use it on another member or restore a backup")
 	}
-	d.identity.ReplacedClusterIDs = append(d.identity.ReplacedClusterIDs, known.ClusterID)
+	replacedIDs := append(slices.Clip(known.ReplacedClusterIDs), known.ClusterID)
 	if d.identity.RivalClusterID != 0 {
-		d.identity.ReplacedClusterIDs = append(d.identity.ReplacedClusterIDs, d.identity.RivalClusterID)
+		replacedIDs = append(replacedIDs, d.identity.RivalClusterID)
 	}
 	d.identity.RivalClusterID, d.hasForcedCluster = 0, true
 	self.IsLearner, self.IsJoining = false, false
 	forced := membership.State{
 		ClusterID: config.Random.Uint64() | 1, BootstrapID: known.BootstrapID, BaseIndex: min(known.BaseIndex, d.Log.GetLastIndex()),
 		Index: d.Log.GetLastIndex() + 1, Term: d.state.Term + 1, Members: []membership.Member{self}, Format: config.MaxFormat,
+		ReplacedClusterIDs: replacedIDs,
 	}
 	data, err := proto.Marshal(encodeChange(membership.Change{Kind: membership.ChangeReset, State: forced, RevisionFloor: config.GetRevisionFloor()}))
 	if err != nil {

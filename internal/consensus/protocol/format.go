@@ -41,8 +41,7 @@ func (c *Core) proposeInitialization() {
 	if common > c.cluster.GetFormat() {
 		change.State.Format = common
 	}
-	// ForceNewCluster with an empty data directory founds the successor of a cluster that clients have used.
-	if (c.cluster.NeedsRevisionBump || c.ForceNewCluster) && change.State.GetFormat() >= version.Format2 {
+	if c.cluster.NeedsRevisionBump && change.State.GetFormat() >= version.Format2 {
 		change.RevisionFloor = c.GetRevisionFloor()
 	}
 	c.appendChange(change)

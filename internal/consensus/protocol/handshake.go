@@ -111,7 +111,7 @@ func (c *Core) hasElectedItself() bool {
 // and that the operator has not replaced with this one through a restore or --force-new-cluster.
 func (c *Core) isRivalCluster(peer Credentials) bool {
 	own := newCredentials(c.id, c.known)
-	return peer.ClusterID != 0 && peer.ClusterID != own.ClusterID && !slices.Contains(c.replacedClusterIDs, peer.ClusterID) &&
+	return peer.ClusterID != 0 && peer.ClusterID != own.ClusterID && !c.known.HasReplaced(peer.ClusterID) &&
 		c.known.RestoreID == 0 && (peer.BootstrapID == own.BootstrapID || peer.History.OriginID == own.BootstrapID)
 }
 
@@ -119,6 +119,14 @@ func (c *Core) stopSecondCluster(peer Credentials) error {
 	err := &SecondClusterError{RivalClusterID: peer.ClusterID}
 	c.setFatalError(err)
 	return err
+}
+
+// HandleReplacement reports that the process at the URL of member id belongs to successorClusterID, which was forced from this
+// member's cluster. Only a voter stops this member: the cluster of a forced learner is a copy, and the voters continue without it.
+func (c *Core) HandleReplacement(id NodeID, successorClusterID uint64) {
+	if c.known.IsVoter(id) {
+		c.setFatalError(&SecondClusterError{RivalClusterID: successorClusterID})
+	}
 }
 
 // lacksCommittedEntry reports whether a peer has presented a committed entry that is newer than this member's log.
@@ -160,11 +168,12 @@ func (c *Core) findHistoryConflict(peer History) string {
 	return ""
 }
 
-// SecondClusterError stops a sole voter that a member of another cluster expects as one of its own.
+// SecondClusterError stops a sole voter that a member of another cluster expects as
+// one of its own, and a member of a cluster that --force-new-cluster has replaced.
 type SecondClusterError struct{ RivalClusterID uint64 }
 
 func (e *SecondClusterError) Error() string {
-	return fmt.Sprintf("this member has elected itself from an empty or old data directory, but other members continue cluster %x; "+
+	return fmt.Sprintf("other members continue as cluster %x without this member, after --force-new-cluster or because it elected itself from an empty or old data directory; "+
 		"its data is left in place: move the data directory away to rejoin them, or stop them and use --force-new-cluster to keep this data instead",
 		e.RivalClusterID)
 }
