@@ -93,6 +93,7 @@ linters:
             - levee.example/levee/internal/peer
             - levee.example/levee/internal/raftlog
             - levee.example/levee/internal/version
+            - levee.example/levee/internal/wait
         readers:
           list-mode: lax
           files: ["**/internal/scan/**", "**/internal/watch/**", "!$test"]
