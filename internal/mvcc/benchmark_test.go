@@ -100,6 +100,10 @@ func formatObjectKey(number int) []byte {
 	return fmt.Appendf(nil, "/registry/kind%d/namespace-%04d/object-%012x", hash>>62, hash>>40%2000, hash>>16)
 }
 
+func formatHeartbeatKey(number int) []byte {
+	return fmt.Appendf(nil, "/registry/leases/kube-node-lease/node-%06d", number)
+}
+
 func (s *storeBenchmark) writeBatch(count int, chooseWrite func() ([]byte, encodedValue)) {
 	startTime := getCPUTime(unix.CLOCK_THREAD_CPUTIME_ID)
 	keys, references, data := make([][]byte, count), make([]mvcc.ValueReference, count), make([]byte, 0, count*700)
@@ -143,16 +147,13 @@ func (s *storeBenchmark) runSteadyState(writeCount, objectCount int, historyLeng
 	for writtenCount := 0; writtenCount < writeCount; writtenCount += batchSize {
 		s.writeBatch(batchSize, func() ([]byte, encodedValue) {
 			if s.random.IntN(5) > 0 {
-				key := fmt.Appendf(nil, "/registry/leases/kube-node-lease/node-%06d", s.random.IntN(heartbeatKeyCount))
-				return key, s.smallValues[s.random.IntN(len(s.smallValues))]
+				return formatHeartbeatKey(s.random.IntN(heartbeatKeyCount)), s.smallValues[s.random.IntN(len(s.smallValues))]
 			}
 			rank := int(math.Pow(float64(objectCount), s.random.Float64())) - 1
 			return formatObjectKey(rank), s.objectValues[s.random.IntN(len(s.objectValues))]
 		})
 		if current, compacted := s.store.GetRevisions(); current-historyLength >= max(compacted, mvcc.Revision(objectCount)-historyLength/5)+historyLength/5 {
-			applied, writer := s.store.GetAppliedState(), s.store.BeginWrite()
-			require.NoError(s.b, writer.Compact(current-historyLength))
-			require.NoError(s.b, writer.Commit(applied))
+			s.commitChange(func(writer *mvcc.Writer) error { return writer.Compact(current - historyLength) })
 		}
 		if lead := time.Duration(writtenCount)*time.Second/(nominalWriteRate*speedupFactor) - time.Since(startTime); lead > 5*time.Millisecond {
 			time.Sleep(lead)

@@ -66,3 +66,6 @@ func SetIndexFormatVersion(t *testing.T, s *Store, version string) {
 func DeleteDataSizeRow(t *testing.T, s *Store) {
 	require.NoError(t, s.engine.Load().index.Delete([]byte(dataSizeRowKey), pebble.NoSync))
 }
+
+// GetRunCount returns the number of runs of the value store.
+func GetRunCount(s *Store) int { return s.engine.Load().statistics.Load().runCount }
