@@ -72,7 +72,7 @@ func (m *Member) openStorage() error {
 func (m *Member) openGeneration(generation datadir.Generation) (err error) {
 	disk := m.storage.disk
 	m.storage.log, err = raftlog.Open(raftlog.Options{
-		FS: disk.WrapFS(cmp.Or(m.settings.LogFileSystem, vfs.Default)), Directory: generation.LogPath,
+		FS: disk.WrapFS(cmp.Or(m.settings.LogFileSystem, vfs.Default)), Directory: generation.LogPath, IsDiskNearlyFull: disk.IsNearlyFull,
 		SegmentSizeBytes: cmp.Or(int64(m.settings.LogSegmentBytes), min(raftlog.DefaultSegmentSizeBytes, disk.GetMaxStepBytes())),
 		CacheSizeBytes:   m.plan.LogCacheBytes, MaxOpenFileCount: m.plan.Descriptors.LogFileCount, Logger: m.logger, Registerer: m.registry,
 	})
@@ -83,7 +83,7 @@ func (m *Member) openGeneration(generation datadir.Generation) (err error) {
 	m.storage.store, err = mvcc.Open(mvcc.Options{
 		IndexBytes: m.plan.IndexBytes, IndexCache: m.plan.IndexCache, ValueStoreBytes: m.plan.ValueStoreBytes, CopyDelay: m.settings.ValueCopyDelay,
 		MaxIndexFileCount: m.plan.Descriptors.IndexFileCount,
-		FS:                disk.WrapFS(vfs.Default), Directory: generation.StorePath, Log: m.storage.log, GetWorkingSpaceBytes: disk.GetWorkingSpaceBytes,
+		FS:                disk.WrapFS(vfs.Default), Directory: generation.StorePath, Log: m.storage.log, Disk: disk,
 		Scheduler: m.scheduler, OnFatalError: m.fail, Logger: m.logger, Registerer: m.registry,
 	})
 	if err != nil {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"time"
 	"unsafe"
 
 	"levee.example/levee/internal/mvcc/valuestore"
@@ -93,6 +92,8 @@ const windowVersionSizeBytes = int64(unsafe.Sizeof(windowVersion{}))
 type copyWindow struct {
 	versions  []windowVersion
 	liveBytes int64
+	// createdCount counts the versions that create a key.
+	createdCount int
 	// progress is the state after the window.
 	progress copyProgress
 	// hold gets its revision while the window is planned, and its segment while values are loaded.
@@ -114,6 +115,9 @@ func (w *copyWindow) addEvent(event *storedEvent) {
 	if sizeBytes := getCopySizeBytes(&event.Version); sizeBytes > 0 {
 		w.versions = append(w.versions, windowVersion{w.progress.through.Revision, w.progress.through.SubRevision, uint32(sizeBytes)})
 		w.liveBytes += sizeBytes
+		if !event.HasPrevious {
+			w.createdCount++
+		}
 		w.progress.loggedBytes += sizeBytes
 		w.progress.lastSegment = event.Version.address.position.GetSegmentID()
 	}
@@ -122,28 +126,22 @@ func (w *copyWindow) addEvent(event *storedEvent) {
 // isCopyBatchFull reports whether the values that await the copier could fill a window.
 func (e *engine) isCopyBatchFull() bool { return e.getCopyBacklogBytes() >= 2*e.limits.copyBatchBytes }
 
-// isBulkLoading reports whether the write rate, rather than CopyDelay, has recently ended a window.
-func (e *engine) isBulkLoading() bool {
-	fullWindowTime := e.fullWindowTime.Load()
-	return fullWindowTime != nil && time.Since(*fullWindowTime) < e.options.CopyDelay
-}
-
 func (e *engine) getCopyBacklogBytes() int64 {
 	copiedBytes := e.copied.Load().loggedBytes
 	return e.published.Load().loggedBytes - copiedBytes
 }
 
 // copyValues flushes the index, and copies the values of its events. Unless isComplete, it leaves a
-// remainder that would make a small run.
+// remainder after the first window that would make a small run.
 func (e *engine) copyValues(ctx context.Context, isComplete bool) error {
 	e.copyMutex.Lock()
 	defer e.copyMutex.Unlock()
 	if err := e.flushIndex(ctx); err != nil {
 		return err
 	}
-	for durable := e.durable.Load(); ; {
+	for durable, isRequired := e.durable.Load(), true; ; isRequired = isComplete {
 		copied := e.copied.Load()
-		if copied.through.Compare(durable.lastEvent) >= 0 || !isComplete && durable.loggedBytes-copied.loggedBytes < e.limits.copyBatchBytes {
+		if copied.through.Compare(durable.lastEvent) >= 0 || !isRequired && durable.loggedBytes-copied.loggedBytes < e.limits.copyBatchBytes {
 			return nil
 		}
 		if err := e.copyNextWindow(copied, durable.lastEvent, e.newStepRunner(ctx)); err != nil {
@@ -154,14 +152,20 @@ func (e *engine) copyValues(ctx context.Context, isComplete bool) error {
 	}
 }
 
+// copyThrough makes the copier pass revision, which is published.
+func (e *engine) copyThrough(ctx context.Context, revision Revision) error {
+	if e.copied.Load().getCompletedRevision(&e.published.Load().indexState) >= revision {
+		return nil
+	}
+	return e.copyValues(ctx, true)
+}
+
 func (e *engine) copyNextWindow(copied *copyProgress, lastEvent Sequence, runStep valuestore.StepRunner) error {
 	window := &copyWindow{progress: *copied}
 	if err := e.planWindow(window, lastEvent, runStep); err != nil {
 		return err
 	}
-	if window.liveBytes >= e.limits.copyBatchBytes {
-		e.fullWindowTime.Store(new(time.Now()))
-	}
+	e.isBulkLoading.Store(window.progress.through != lastEvent && window.createdCount > len(window.versions)/2)
 	var batch valuestore.Batch
 	if err := e.loadWindow(window, &batch, runStep); err != nil {
 		return err
@@ -183,7 +187,7 @@ func (e *engine) copyNextWindow(copied *copyProgress, lastEvent Sequence, runSte
 
 // planWindow extends window to lastEvent, or until it is full.
 func (e *engine) planWindow(window *copyWindow, lastEvent Sequence, runStep valuestore.StepRunner) error {
-	maxLiveBytes := min(e.limits.copyBatchBytes, max(e.options.GetWorkingSpaceBytes(), 1))
+	maxLiveBytes := min(e.limits.copyBatchBytes, max(e.options.Disk.GetWorkingSpaceBytes(), 1))
 	isFull := func() bool {
 		return window.liveBytes >= maxLiveBytes || len(window.versions) >= e.limits.copyVersionCount
 	}

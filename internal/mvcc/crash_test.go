@@ -147,6 +147,7 @@ func TestCrashAtEachKindOfStepLosesNoAcknowledgedWrite(t *testing.T) {
 				f.DeleteFreeSegments()
 				if batchIndex%50 == 49 {
 					f.CompactPhysically(f.Put("marker", "value"))
+					f.UpgradeFormat()
 				}
 			}
 			f.Close()
@@ -191,6 +192,7 @@ func TestCrashDuringDefragmentKeepsStateOfCompactionRevision(t *testing.T) {
 	recorder, options := newCrashRecorder(3, 8), getTuningOptions()["tiny"]
 	options.Store.FS = recorder.getFS()
 	f, w := mvcctest.New(t, options), newWorkload(3)
+	f.UpgradeFormat()
 	for range 30 {
 		f.ApplyBatch(w.generateBatch()...)
 	}

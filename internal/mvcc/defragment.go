@@ -11,11 +11,11 @@ import (
 const purgePinTimeout = time.Second
 
 // CollectGarbage returns the space of all compacted versions to the file system now, which background
-// work would do only once a third of a file is garbage. Reads and writes continue meanwhile.
+// work would do only once about a third of a run is garbage. Reads and writes continue meanwhile.
 func (s *Store) CollectGarbage(ctx context.Context) error { return s.collectGarbage(ctx, false) }
 
 // Defragment is CollectGarbage that also removes what the events of the compaction revision
-// superseded, unless a Pin protects it. Otherwise etcd's recovery from a full quota (delete, compact
+// superseded, unless a Pin protects it. Otherwise etcd's recovery from a full disk (delete, compact
 // at the current revision, defragment) would free nothing. Those events stay, and ReadValues
 // returns ErrCompacted for their Previous versions.
 func (s *Store) Defragment(ctx context.Context) error { return s.collectGarbage(ctx, true) }
@@ -35,11 +35,34 @@ func (s *Store) collectGarbage(ctx context.Context, shouldPurge bool) error {
 				return err
 			}
 		}
-		if err := e.values.MergeAllRuns(&livenessChecker{engine: e}, e.newStepRunner(ctx)); err != nil {
+		if err := e.mergeAllRuns(ctx); err != nil {
 			return err
 		}
 		return e.compactIndex(ctx)
 	})
+}
+
+// freeDiskSpace turns everything that is compacted into garbage at once, including what Defragment adds.
+func (e *engine) freeDiskSpace(ctx context.Context) error {
+	published, err := e.updateDataSize(ctx)
+	if err != nil || e.durable.Load().reclamation.purgedRevision >= published.compactedRevision {
+		return err
+	}
+	if err := e.copyThrough(ctx, published.compactedRevision); err != nil {
+		return err
+	}
+	if err := e.completeReclamation(ctx, published.compactedRevision); err != nil {
+		return err
+	}
+	if err := e.purgeRevision(ctx, published.compactedRevision); err != nil {
+		return err
+	}
+	e.mergeSignal.Notify()
+	// A pin can have prevented the purge, and the next call then repeats it.
+	if e.durable.Load().reclamation.purgedRevision < published.compactedRevision || e.statistics.Load().indexBytes > e.options.Disk.GetWorkingSpaceBytes()/2 {
+		return nil
+	}
+	return e.compactIndex(ctx)
 }
 
 // purgeRevision durably deletes the versions that the events of revision superseded, but not the
@@ -81,6 +104,7 @@ func (e *engine) purgeNextEvents(from Sequence) (next Sequence, err error) {
 		}
 		if event.superseded.Revision != 0 {
 			batch.deleteKeyRow(event.Version.Key, event.superseded)
+			e.reclamation.removedBytes += getVersionSizeBytes(&event.Previous)
 		}
 		if event.hasSupersededInlineValue {
 			batch.deleteSequenceRow(inlineRowTag, event.superseded)

@@ -122,7 +122,7 @@ func measureDiskTraffic(b *testing.B, objectCount int, chooseObject func() int) 
 	require.NoError(b, err)
 	s := &storeBenchmark{b: b, random: rand.New(rand.NewPCG(rand.Uint64(), 0)), options: mvcc.Options{
 		FS: counter, Directory: directory, Log: log, IndexBytes: scaleSize(plan.IndexBytes), ValueStoreBytes: scaleSize(plan.ValueStoreBytes),
-		CopyDelay: time.Duration(scaleSize(int64(mvcc.DefaultCopyDelay))),
+		CopyDelay: time.Duration(scaleSize(int64(mvcc.DefaultCopyDelay))), Disk: &testDisk{maxStepBytes: scaleSize(64 << 20)},
 	}}
 	s.objectValues, s.smallValues = generateValues(s.random, 3000), generateValues(s.random, 300)
 	s.openStore()
@@ -176,7 +176,7 @@ func measureDiskTraffic(b *testing.B, objectCount int, chooseObject func() int) 
 	b.ReportMetric(float64(runCountSum)/float64(sampleCount), "mean-runs")
 	b.ReportMetric(0, "ns/op")
 
-	waitUntilIdle()
+	mvcc.CompleteMaintenance(b, s.store)
 	counter.resetCounts()
 	current, _ := s.store.GetRevisions()
 	listedBytes := s.listObjects(current, objectCount, true)

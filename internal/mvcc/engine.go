@@ -6,10 +6,10 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"levee.example/levee/internal/admission"
@@ -49,13 +49,16 @@ type engine struct {
 	firstNeededSegment raftlog.SegmentID
 	checkpointCount    int
 
+	// mergeSlot admits one merge or garbage estimate, and protects estimatedAt, which is the state of the last estimate or nil.
+	mergeSlot   *semaphore.Weighted
+	estimatedAt *reclamationState
 	// dataSizeMutex serializes the updates of dataSize. It is a leaf in the lock order.
 	dataSizeMutex sync.Mutex
 	dataSize      atomic.Pointer[dataSize]
 
 	statistics atomic.Pointer[engineStatistics]
-	// fullWindowTime is when new values last filled a copy window, or nil.
-	fullWindowTime atomic.Pointer[time.Time]
+	// isBulkLoading is true if the last copy window was full, and mostly created keys.
+	isBulkLoading atomic.Bool
 	// sparseRange awaits a compaction, or is nil.
 	sparseRange atomic.Pointer[sparseRange]
 	// diskFullWarning limits the log, because Pebble retries a failed flush without delay.
@@ -81,7 +84,7 @@ type publishedState struct {
 func openEngine(store *Store, directory string, generation uint32) (_ *engine, err error) {
 	options := &store.options
 	e := &engine{
-		store: store, options: options, limits: deriveLimits(options), generation: generation,
+		store: store, options: options, limits: deriveLimits(options), generation: generation, mergeSlot: semaphore.NewWeighted(1),
 		diskFullWarning: rate.Sometimes{Interval: diskFullRetryInterval},
 		copySignal:      wait.NewSignal(), reclamationSignal: wait.NewSignal(), mergeSignal: wait.NewSignal(),
 	}
@@ -97,7 +100,7 @@ func openEngine(store *Store, directory string, generation uint32) (_ *engine, e
 			return nil, fmt.Errorf("%w: %w", ErrCorrupt, err)
 		}
 	}
-	if e.values, err = valuestore.Open(options.FS, valuePath, e.limits.runBytes, options.GetWorkingSpaceBytes); err != nil {
+	if e.values, err = e.openValueStore(valuePath); err != nil {
 		return nil, err
 	}
 	if e.index, err = pebble.Open(indexPath, e.newIndexOptions()); err != nil {
@@ -189,7 +192,7 @@ func (e *engine) refreshDurableState() error {
 // must have ended.
 func (e *engine) close(shouldFlush bool) error {
 	e.values.Close()
-	if !shouldFlush || e.options.GetWorkingSpaceBytes() < e.limits.memtableBytes {
+	if !shouldFlush || e.options.Disk.GetWorkingSpaceBytes() < e.limits.memtableBytes {
 		return e.index.Close()
 	}
 	// A flush never completes on a full or failed disk. The log replays what it would have saved.

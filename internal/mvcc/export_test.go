@@ -32,7 +32,7 @@ func ReclaimAndMerge(t *testing.T, s *Store) {
 	e := s.engine.Load()
 	_, err := e.reclaimVersions(t.Context(), 0)
 	require.NoError(t, err)
-	require.NoError(t, e.values.MergeAllRuns(&livenessChecker{engine: e}, e.newStepRunner(t.Context())))
+	require.NoError(t, e.mergeAllRuns(t.Context()))
 }
 
 // SampleIndex returns the current number of level 0 sublevels, and the back-pressure.
@@ -68,4 +68,11 @@ func DeleteDataSizeRow(t *testing.T, s *Store) {
 }
 
 // GetRunCount returns the number of runs of the value store.
-func GetRunCount(s *Store) int { return s.engine.Load().statistics.Load().runCount }
+func GetRunCount(s *Store) int { return s.engine.Load().statistics.Load().values.RunCount }
+
+// CompleteMaintenance returns once physical compaction and the merges that it makes due are complete.
+func CompleteMaintenance(t testing.TB, s *Store) {
+	_, compacted := s.GetRevisions()
+	require.NoError(t, s.WaitForReclamation(t.Context(), compacted))
+	require.NoError(t, s.engine.Load().mergeDueRuns(t.Context()))
+}

@@ -208,6 +208,8 @@ type reclamationState struct {
 	// Defragment raises stateFloor to floor+1 before it deletes what the events of that revision
 	// superseded, and purgedRevision afterwards. Neither matters once floor has caught up.
 	stateFloor, purgedRevision Revision
+	// removedBytes is a running total of the sizes of the deleted versions. Release 0.1.0 resets it.
+	removedBytes int64
 }
 
 // getCompletedRevision returns the highest revision all of whose events are processed.
@@ -216,7 +218,7 @@ func (s *reclamationState) getCompletedRevision() Revision {
 }
 
 func (s *reclamationState) appendRowValue(buffer []byte) []byte {
-	return appendUvarints(appendVarintSequence(appendUvarints(buffer, uint64(s.floor)), s.processed), uint64(s.stateFloor), uint64(s.purgedRevision))
+	return appendUvarints(appendVarintSequence(appendUvarints(buffer, uint64(s.floor)), s.processed), uint64(s.stateFloor), uint64(s.purgedRevision), uint64(s.removedBytes))
 }
 
 // decodeReclamationState accepts a nil rowValue, which stands for a new store.
@@ -228,6 +230,9 @@ func decodeReclamationState(rowValue []byte) (reclamationState, error) {
 	state := reclamationState{
 		floor: Revision(d.readUvarint()), processed: d.readSequence(),
 		stateFloor: Revision(d.readUvarint()), purgedRevision: Revision(d.readUvarint()),
+	}
+	if len(d.data) > 0 {
+		state.removedBytes = int64(d.readUvarint())
 	}
 	return state, d.getError("reclamation")
 }

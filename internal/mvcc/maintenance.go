@@ -15,16 +15,17 @@ const (
 	minMaintenanceInterval = time.Millisecond
 	// diskFullRetryInterval limits how often background work fills the disk again.
 	diskFullRetryInterval = 5 * time.Second
-	// garbageEstimateDelays is the least time between two garbage estimates, in units of CopyDelay.
-	garbageEstimateDelays = 3
 )
 
 // startMaintenance starts the background loops. Each has its own goroutine, so that a long merge or
 // compaction does not delay the copier.
 func (e *engine) startMaintenance() {
 	e.startLoop("copy values", e.copySignal, e.newCopyTask())
-	e.startLoop("merge values", e.mergeSignal, e.newMergeTask())
+	e.startLoop("merge values", e.mergeSignal, e.mergeDueRuns)
 	e.startLoop("reclaim versions", e.reclamationSignal, func(ctx context.Context) error {
+		if e.options.Disk.IsNearlyFull() {
+			return e.freeDiskSpace(ctx)
+		}
 		_, err := e.reclaimVersions(ctx, reclamationIdleRatio)
 		return err
 	})
@@ -77,26 +78,7 @@ func (e *engine) newCopyTask() func(context.Context) error {
 			durable.reclamation.getCompletedRevision() == e.getFloor() {
 			return nil
 		}
-		return e.copyValues(ctx, true)
-	}
-}
-
-// newMergeTask returns the task that merges the runs of the value store. It estimates their garbage
-// again after physical compaction has advanced.
-func (e *engine) newMergeTask() func(context.Context) error {
-	var estimatedThrough Sequence
-	var estimateTime time.Time
-	checker := &livenessChecker{engine: e}
-	return func(ctx context.Context) error {
-		runStep := e.newStepRunner(ctx)
-		reclamation := e.durable.Load().reclamation
-		if reclamation.floor > 0 && reclamation.processed != estimatedThrough && time.Since(estimateTime) >= garbageEstimateDelays*e.options.CopyDelay {
-			if err := e.values.EstimateGarbage(checker, runStep); err != nil {
-				return err
-			}
-			estimatedThrough, estimateTime = reclamation.processed, time.Now()
-		}
-		return e.values.MergeDueRuns(e.isBulkLoading, checker, runStep)
+		return e.copyValues(ctx, false)
 	}
 }
 

@@ -35,11 +35,11 @@ func newMetrics(s *Store) *metrics {
 	addGauge("index_level0_sublevels", "Flushes of the index that await compaction.",
 		func(e *engine) int64 { return int64(e.statistics.Load().sublevelCount) })
 	addGauge("value_store_size_bytes", "Disk space of the value store.",
-		func(e *engine) int64 { return e.statistics.Load().valueBytes })
+		func(e *engine) int64 { return e.statistics.Load().values.SizeBytes })
 	addGauge("value_store_garbage_bytes", "Estimated size of the compacted values in the value store.",
-		func(e *engine) int64 { return e.statistics.Load().garbageBytes })
-	addGauge("value_store_runs", "Sorted files of the value store.",
-		func(e *engine) int64 { return int64(e.statistics.Load().runCount) })
+		func(e *engine) int64 { return e.statistics.Load().values.GarbageBytes })
+	addGauge("value_store_runs", "Sorted runs of the value store, all of which a scan reads.",
+		func(e *engine) int64 { return int64(e.statistics.Load().values.RunCount) })
 	addCounter("index_cache_hits_total", "Index blocks found in the block cache.",
 		func(e *engine) int64 { return e.statistics.Load().indexCacheHits })
 	addCounter("index_cache_misses_total", "Index blocks read from a file.",

@@ -5,8 +5,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -263,18 +265,34 @@ func checkRandomRead(f *mvcctest.Fixture, w *workload) error {
 	return err
 }
 
+// testDisk has room for one step while isNearlyFull, and otherwise no limit.
+type testDisk struct {
+	maxStepBytes int64
+	isNearlyFull atomic.Bool
+}
+
+func (d *testDisk) GetMaxStepBytes() int64 { return d.maxStepBytes }
+func (d *testDisk) IsNearlyFull() bool     { return d.isNearlyFull.Load() }
+
+func (d *testDisk) GetWorkingSpaceBytes() int64 {
+	if d.IsNearlyFull() {
+		return d.maxStepBytes
+	}
+	return math.MaxInt64
+}
+
 func getTuningOptions() map[string]mvcctest.Options {
 	return map[string]mvcctest.Options{
 		"tiny": {
-			Store: mvcc.Options{IndexBytes: 1 << 20, ValueStoreBytes: 64 << 10, CopyDelay: time.Millisecond},
+			Store: mvcc.Options{IndexBytes: 1 << 20, ValueStoreBytes: 64 << 10, CopyDelay: time.Millisecond, Disk: &testDisk{maxStepBytes: 32 << 10}},
 			Log:   raftlog.Options{SegmentSizeBytes: 16 << 10, CacheSizeBytes: 4 << 10},
 		},
 		"small": {
-			Store: mvcc.Options{IndexBytes: 4 << 20, ValueStoreBytes: 1 << 20, CopyDelay: 30 * time.Millisecond},
+			Store: mvcc.Options{IndexBytes: 4 << 20, ValueStoreBytes: 1 << 20, CopyDelay: 30 * time.Millisecond, Disk: &testDisk{maxStepBytes: 128 << 10}},
 			Log:   raftlog.Options{SegmentSizeBytes: 64 << 10},
 		},
 		"full windows only": {
-			Store: mvcc.Options{IndexBytes: 2 << 20, ValueStoreBytes: 256 << 10, CopyDelay: time.Hour},
+			Store: mvcc.Options{IndexBytes: 2 << 20, ValueStoreBytes: 256 << 10, CopyDelay: time.Hour, Disk: &testDisk{maxStepBytes: 64 << 10}},
 			Log:   raftlog.Options{SegmentSizeBytes: 32 << 10},
 		},
 		"default": {},
@@ -300,6 +318,7 @@ func TestStoreEqualsModelUnderConcurrentReadsAndCompaction(t *testing.T) {
 					requireEqualToModel(t, f.Store, f.Model)
 					f.Restart()
 					requireEqualToModel(t, f.Store, f.Model)
+					f.UpgradeFormat()
 				}
 				f.CompactPhysically(f.Put("last", "value"))
 				requireEqualToModel(t, f.Store, f.Model)

@@ -23,9 +23,26 @@ const (
 	defaultIndexBytes      = 64 << 20
 	defaultValueStoreBytes = 32 << 20
 	defaultPinTimeout      = 30 * time.Second
+	defaultMaxStepBytes    = 64 << 20
 	minIndexBytes          = 1 << 20
 	minValueStoreBytes     = 64 << 10
 )
+
+// Disk describes the free space of the store's file system.
+type Disk interface {
+	// GetMaxStepBytes is constant, and at most GetWorkingSpaceBytes while the disk accepts writes.
+	GetMaxStepBytes() int64
+	// GetWorkingSpaceBytes returns the space that a merge or a copy window may take before it frees any.
+	GetWorkingSpaceBytes() int64
+	// IsNearlyFull reports whether all garbage is worth collecting.
+	IsNearlyFull() bool
+}
+
+type unlimitedDisk struct{}
+
+func (unlimitedDisk) GetMaxStepBytes() int64      { return defaultMaxStepBytes }
+func (unlimitedDisk) GetWorkingSpaceBytes() int64 { return math.MaxInt64 }
+func (unlimitedDisk) IsNearlyFull() bool          { return false }
 
 // Options configures a Store. Only Directory and Log are required.
 type Options struct {
@@ -40,14 +57,13 @@ type Options struct {
 	IndexCache *budget.Cache
 	// ValueStoreBytes limits the memory of the value store and the copier, all on the Go heap.
 	ValueStoreBytes int64
-	// GetWorkingSpaceBytes returns the disk space that the output of one merge or copy window may take.
-	// The default has no limit.
-	GetWorkingSpaceBytes func() int64
+	// Disk limits the temporary use of disk space. The default has no limit.
+	Disk Disk
 	// CopyDelay is the interval at which the index is flushed and new values are copied from the log
 	// to the value store. A version that is superseded within the same interval is never copied.
 	// It also bounds the log that a restart replays.
 	CopyDelay time.Duration
-	// MaxIndexFileCount limits the index files that stay open. Zero means Pebble's default.
+	// MaxIndexFileCount limits the index files that stay open, and separately those of the value store. Zero means the defaults.
 	MaxIndexFileCount int
 	// PinTimeout is the time after which a Pin that was not renewed expires.
 	PinTimeout time.Duration
@@ -68,9 +84,7 @@ func (o *Options) applyDefaults() {
 	o.PinTimeout = cmp.Or(o.PinTimeout, defaultPinTimeout)
 	o.Scheduler = cmp.Or(o.Scheduler, admission.NewScheduler(2))
 	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
-	if o.GetWorkingSpaceBytes == nil {
-		o.GetWorkingSpaceBytes = func() int64 { return math.MaxInt64 }
-	}
+	o.Disk = cmp.Or[Disk](o.Disk, unlimitedDisk{})
 	if o.OnFatalError == nil {
 		o.OnFatalError = func(err error) { panic(err) }
 	}

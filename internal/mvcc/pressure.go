@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"levee.example/levee/internal/budget"
+	"levee.example/levee/internal/mvcc/valuestore"
 )
 
 const (
@@ -27,11 +28,14 @@ const (
 
 // engineStatistics is a recent sample of the sizes that are too costly to compute for each write.
 type engineStatistics struct {
-	indexBytes, valueBytes, garbageBytes int64
-	indexWrittenBytes                    int64
-	indexCacheBytes                      int64
-	indexCacheHits, indexCacheMisses     int64
-	sublevelCount, runCount              int
+	values                           valuestore.Usage
+	indexBytes                       int64
+	indexWrittenBytes                int64
+	indexCacheBytes                  int64
+	indexCacheHits, indexCacheMisses int64
+	sublevelCount                    int
+	// mergeableRunCount is the run count, or 0 if no merge fits on the disk. Delaying writes would then never end.
+	mergeableRunCount int64
 	// Pebble compacts level 0 from a level0Percent of 100 on.
 	level0Percent int64
 	// isIndexBusy means that a compaction is running or due.
@@ -39,7 +43,7 @@ type engineStatistics struct {
 }
 
 func (e *engine) refreshStatistics() {
-	indexMetrics, runs := e.index.Metrics(), e.values.GetUsage()
+	indexMetrics := e.index.Metrics()
 	total := indexMetrics.Total()
 	statistics := &engineStatistics{
 		indexBytes:        total.TablesSize,
@@ -48,13 +52,12 @@ func (e *engine) refreshStatistics() {
 		indexCacheHits:    indexMetrics.BlockCache.Hits,
 		indexCacheMisses:  indexMetrics.BlockCache.Misses,
 		sublevelCount:     int(indexMetrics.Levels[0].Sublevels),
-		runCount:          len(runs),
+		values:            e.values.GetUsage(),
 		level0Percent:     int64(100 * indexMetrics.Levels[0].FillFactor),
 		isIndexBusy:       indexMetrics.Compact.NumInProgress > 0 || indexMetrics.Levels[0].Score > 0,
 	}
-	for _, run := range runs {
-		statistics.valueBytes += run.SizeBytes
-		statistics.garbageBytes += run.GarbageBytes
+	if e.values.CanReduceRunCount(e.getMergeConditions()) {
+		statistics.mergeableRunCount = int64(statistics.values.RunCount)
 	}
 	e.statistics.Store(statistics)
 }
@@ -62,7 +65,7 @@ func (e *engine) refreshStatistics() {
 // getMaintenanceBacklog reaches 1, where background work stops yielding to lists, well before back-pressure starts.
 func (e *engine) getMaintenanceBacklog() float64 {
 	return max(computePressure(e.getCopyBacklogBytes(), e.getPressureBacklogBytes()/12, e.getPressureBacklogBytes()/3),
-		computePressure(int64(e.statistics.Load().runCount), minPressureRunCount/3, minPressureRunCount*2/3))
+		computePressure(e.statistics.Load().mergeableRunCount, minPressureRunCount/2, minPressureRunCount*5/6))
 }
 
 func (e *engine) getPressureBacklogBytes() int64 {
@@ -73,7 +76,7 @@ func (e *engine) getPressureBacklogBytes() int64 {
 // log is not included.
 func (s *Store) GetSizeBytes() int64 {
 	statistics := s.engine.Load().statistics.Load()
-	return statistics.indexBytes + statistics.valueBytes
+	return statistics.indexBytes + statistics.values.SizeBytes
 }
 
 // computePressure maps value to 0 at or below start, and linearly to 1 at end.
@@ -84,7 +87,7 @@ func computePressure(value, start, end int64) float64 {
 func (e *engine) getValuePressure() float64 {
 	backlogBytes := e.getPressureBacklogBytes()
 	return max(computePressure(e.getCopyBacklogBytes(), backlogBytes, 2*backlogBytes),
-		computePressure(int64(e.statistics.Load().runCount), minPressureRunCount, 2*minPressureRunCount))
+		computePressure(e.statistics.Load().mergeableRunCount, minPressureRunCount, 2*minPressureRunCount))
 }
 
 func (e *engine) getPressure() float64 {

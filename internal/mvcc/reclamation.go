@@ -99,6 +99,7 @@ func (e *engine) reclaimNextEvents(floor Revision) (isDone bool, err error) {
 	addEvent := func(event *storedEvent) bool {
 		if event.superseded.Revision != 0 {
 			superseded.addRowKey(appendKeyRowKey(superseded.data, event.Version.Key, event.superseded))
+			state.removedBytes += getVersionSizeBytes(&event.Previous)
 		}
 		if event.hasSupersededInlineValue {
 			lastBatch.deleteSequenceRow(inlineRowTag, event.superseded)
@@ -144,28 +145,36 @@ func (e *engine) reclaimNextEvents(floor Revision) (isDone bool, err error) {
 	return !isFull, nil
 }
 
-// WaitForReclamation returns once physical compaction for the compaction revision revision is
-// complete and durable. It runs the work without the usual delays, but waits for pins.
+// WaitForReclamation returns once physical compaction for the compaction revision revision is complete
+// and durable, and on a nearly full disk once its space is free. It runs the work without the usual delays, but waits for pins.
 func (s *Store) WaitForReclamation(ctx context.Context, revision Revision) error {
 	return s.runTask(ctx, func(ctx context.Context, e *engine) error {
-		for {
-			if e.copied.Load().getCompletedRevision(&e.published.Load().indexState) < revision-1 {
-				if err := e.copyValues(ctx, true); err != nil {
-					return err
-				}
-			}
-			completed, err := e.reclaimVersions(ctx, 0)
-			if err != nil {
-				return err
-			}
-			if completed >= revision-1 {
-				return e.flushIndex(ctx)
-			}
-			if err := wait.SleepFor(ctx, pinPollInterval); err != nil {
-				return err
-			}
+		if err := e.completeReclamation(ctx, revision); err != nil || !e.options.Disk.IsNearlyFull() {
+			return err
 		}
+		if err := e.freeDiskSpace(ctx); err != nil {
+			return err
+		}
+		return e.mergeDueRuns(ctx)
 	})
+}
+
+func (e *engine) completeReclamation(ctx context.Context, revision Revision) error {
+	for {
+		if err := e.copyThrough(ctx, revision-1); err != nil {
+			return err
+		}
+		completed, err := e.reclaimVersions(ctx, 0)
+		if err != nil {
+			return err
+		}
+		if completed >= revision-1 {
+			return e.flushIndex(ctx)
+		}
+		if err := wait.SleepFor(ctx, pinPollInterval); err != nil {
+			return err
+		}
+	}
 }
 
 // livenessChecker considers a value live while the flushed index has its key row.

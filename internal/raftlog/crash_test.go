@@ -63,11 +63,12 @@ func TestCrashAtEveryOperationKeepsSyncedBatches(t *testing.T) {
 					l = openLog(t, options)
 					models = history{models.getLatest()}
 				case 1:
+					l.isPreallocating.Store(seed%2 == 0)
 					keptIndex = max(keptIndex, models[0].state.Commit)
 					require.NoError(t, l.DeleteSegmentsBefore(l.GetSegmentID(keptIndex)))
 				case 5:
 					if l.writer.spare == nil {
-						l.writer.spare = startSpareFile(fs, testDirectory, options.SegmentSizeBytes)
+						l.writer.spare = l.prepareSpareFile()
 						<-l.writer.spare.done
 					}
 				case 2, 3, 4:

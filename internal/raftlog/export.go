@@ -54,6 +54,7 @@ func (l *Log) selectExportedSegments(first SegmentID, lastIndex uint64) ([]Expor
 	}
 	var exported []ExportedSegment
 	for id := min(first, last.id); id <= last.id; id++ {
+		l.catalog.getSegment(id).isExported = true
 		exported = append(exported, ExportedSegment{Name: formatSegmentName(id), SizeBytes: l.catalog.getSegment(id).sizeBytes})
 	}
 	return exported, nil

@@ -2,12 +2,12 @@ package raftlog
 
 import (
 	"cmp"
-	"container/list"
 	"errors"
 	"fmt"
 	"log/slog"
 	"math"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
@@ -38,6 +38,8 @@ type Options struct {
 	CacheSizeBytes int64
 	// MaxOpenFileCount limits the segment files that stay open between reads.
 	MaxOpenFileCount int
+	// IsDiskNearlyFull stops the use of space for future segments. The default returns false.
+	IsDiskNearlyFull func() bool
 	Logger           *slog.Logger
 	Registerer       prometheus.Registerer
 }
@@ -47,6 +49,9 @@ func (o *Options) applyDefaults() {
 	o.SegmentSizeBytes = cmp.Or(o.SegmentSizeBytes, DefaultSegmentSizeBytes)
 	o.CacheSizeBytes = cmp.Or(o.CacheSizeBytes, defaultCacheSizeBytes)
 	o.MaxOpenFileCount = cmp.Or(o.MaxOpenFileCount, defaultMaxOpenFileCount)
+	if o.IsDiskNearlyFull == nil {
+		o.IsDiskNearlyFull = func() bool { return false }
+	}
 	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
 }
 
@@ -69,8 +74,10 @@ func (o *Options) validate() error {
 type Log struct {
 	options   Options
 	metrics   metrics
-	files     fileCache
+	files     *diskio.FileCache
 	seekHints seekHints
+	// isPreallocating is the result of shouldPreallocate for the last full segment.
+	isPreallocating atomic.Bool
 
 	// deletionMutex serializes the operations that remove or link segment files.
 	deletionMutex sync.Mutex
@@ -86,6 +93,8 @@ type Log struct {
 	state     State
 	cache     tailCache
 	isClosed  bool
+	// freePaths holds the files of deleted segments that later segments will overwrite.
+	freePaths []string
 }
 
 // Open recovers the log in options.Directory. It discards a torn final write,
@@ -99,7 +108,7 @@ func Open(options Options) (*Log, error) {
 	}
 	l := &Log{
 		options:  options,
-		files:    fileCache{fs: options.FS, limit: options.MaxOpenFileCount, files: map[*segment]*list.Element{}},
+		files:    diskio.NewFileCache(options.FS, options.MaxOpenFileCount),
 		catalog:  newCatalog(),
 		isClosed: true,
 	}
@@ -131,10 +140,10 @@ func (l *Log) Reopen(directory string) error {
 	l.mutex.Lock()
 	retired := l.catalog.segments
 	l.directory, l.catalog, l.state, l.isClosed = directory, recovered, state, false
-	l.cache = tailCache{limitBytes: l.options.CacheSizeBytes}
+	l.cache, l.freePaths = tailCache{limitBytes: l.options.CacheSizeBytes}, nil
 	l.mutex.Unlock()
 	for _, s := range retired {
-		l.files.retireSegment(s)
+		l.files.RetireFile(&s.cacheEntry)
 	}
 	return nil
 }
@@ -157,7 +166,7 @@ func (l *Log) Close() error {
 	l.cache = tailCache{}
 	l.mutex.Unlock()
 	for _, s := range l.catalog.segments {
-		l.files.retireSegment(s)
+		l.files.RetireFile(&s.cacheEntry)
 	}
 	return err
 }
@@ -174,19 +183,14 @@ func (l *Log) DeleteSegmentsBefore(id SegmentID) error {
 		l.mutex.Lock()
 		if len(l.catalog.segments) < 2 || l.catalog.segments[0].id >= id {
 			l.mutex.Unlock()
-			return nil
+			return l.deleteExcessFreeFiles()
 		}
 		first := l.catalog.segments[0]
 		l.catalog.removeFirstSegment()
 		l.mutex.Unlock()
 
-		l.files.retireSegment(first)
 		// Each removal is durable before the next, so a crash leaves no gap.
-		err := l.options.FS.Remove(first.path)
-		if err == nil {
-			err = diskio.SyncDirectory(l.options.FS, l.directory)
-		}
-		if err != nil {
+		if err := l.removeSegmentFile(first); err != nil {
 			return fmt.Errorf("delete raft log segment %d: %w", first.id, err)
 		}
 	}

@@ -143,7 +143,7 @@ func TestRandomOperationsMatchModel(t *testing.T) {
 					require.NoError(t, l.Append(entries, expected.state))
 				}
 				require.LessOrEqual(t, l.cache.sizeBytes, options.CacheSizeBytes)
-				require.LessOrEqual(t, len(l.files.files), options.MaxOpenFileCount)
+				require.LessOrEqual(t, l.files.GetOpenFileCount(), options.MaxOpenFileCount)
 			}
 			requireLogEquals(t, expected, l)
 		})

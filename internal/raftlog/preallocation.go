@@ -35,13 +35,25 @@ func shouldPreallocate(sizeBytes, syncCount, segmentSizeBytes int64) bool {
 	return sizeBytes >= segmentSizeBytes/2 && syncCount >= minPreallocationSyncCount && sizeBytes/syncCount <= maxPreallocationBytesPerSync
 }
 
-// spareFile is a file that a goroutine fills with zeros. It owns file and err until done is closed.
+// spareFile is a free file, or one that a goroutine fills with zeros. That goroutine owns err until done is closed.
 type spareFile struct {
 	path   string
 	cancel context.CancelFunc
 	done   chan struct{}
-	file   vfs.File
 	err    error
+}
+
+// prepareSpareFile returns nil if there is no room for one.
+func (l *Log) prepareSpareFile() *spareFile {
+	if path := l.takeFreePath(0); path != "" {
+		spare := &spareFile{path: path, cancel: func() {}, done: make(chan struct{})}
+		close(spare.done)
+		return spare
+	}
+	if l.options.IsDiskNearlyFull() {
+		return nil
+	}
+	return startSpareFile(l.options.FS, l.directory, l.options.SegmentSizeBytes)
 }
 
 func startSpareFile(fs vfs.FS, directory string, sizeBytes int64) *spareFile {
@@ -50,11 +62,12 @@ func startSpareFile(fs vfs.FS, directory string, sizeBytes int64) *spareFile {
 	go func() {
 		defer close(spare.done)
 		defer cancel()
-		if spare.file, spare.err = fs.Create(spare.path, diskio.WriteCategoryOptional); spare.err != nil {
+		var file vfs.File
+		if file, spare.err = fs.Create(spare.path, diskio.WriteCategoryOptional); spare.err != nil {
 			return
 		}
-		if err := writeZeros(ctx, spare.file, sizeBytes); err != nil {
-			spare.err = errors.Join(err, spare.file.Close(), fs.Remove(spare.path))
+		if err := errors.Join(writeZeros(ctx, file, sizeBytes), file.Close()); err != nil {
+			spare.err = errors.Join(err, fs.Remove(spare.path))
 		}
 	}()
 	return spare
@@ -90,9 +103,6 @@ func (s *spareFile) isDone() bool {
 func (s *spareFile) cancelPreallocation() {
 	s.cancel()
 	<-s.done
-	if s.err == nil {
-		diskio.CloseReadOnlyFile(s.file)
-	}
 }
 
 // createSegmentFile returns a file with a temporary name for the segment at
@@ -101,11 +111,13 @@ func (l *Log) createSegmentFile(path string) (file vfs.File, temporaryPath strin
 	if spare := l.writer.spare; spare != nil && spare.isDone() {
 		l.writer.spare = nil
 		if spare.err == nil {
-			return spare.file, spare.path, nil
+			l.writer.isOverwriting = true
+			file, err = l.options.FS.OpenReadWrite(spare.path, vfs.WriteCategoryUnspecified)
+			return file, spare.path, err
 		}
 		l.options.Logger.Warn("could not preallocate a log segment; syncs will be slower", "error", spare.err)
 	}
-	temporaryPath = path + temporarySuffix
+	temporaryPath, l.writer.isOverwriting = path+temporarySuffix, false
 	file, err = l.options.FS.Create(temporaryPath, vfs.WriteCategoryUnspecified)
 	return file, temporaryPath, err
 }

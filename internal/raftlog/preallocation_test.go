@@ -1,10 +1,14 @@
 package raftlog
 
 import (
+	"math/rand/v2"
 	"os"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+
+	"levee.example/levee/internal/diskio/crashtest"
 )
 
 func TestPreallocationNeedsManySmallSyncs(t *testing.T) {
@@ -39,4 +43,46 @@ func TestPreallocatedSegmentIsUsedAndTrimmed(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, entries, int(lastIndex))
 	require.Less(t, getFileSize(), int64(1000))
+}
+
+func TestCrashWhileOverwritingADeletedSegmentRevivesNoEntry(t *testing.T) {
+	t.Parallel()
+	random, models := rand.New(rand.NewPCG(1, 0)), history{{}}
+	fs := crashtest.NewFS(rand.New(rand.NewPCG(1, 1)), func(crashed vfs.FS, operation string) {
+		recovered, _ := models.requireRecovers(t, Options{FS: crashed}, operation)
+		require.NoError(t, recovered.Close())
+	})
+	l, recycledCount := openLog(t, Options{FS: fs, SegmentSizeBytes: 20_000}), 0
+	for recycledCount < 8 {
+		entries, next := models.getLatest().generateAppend(random, 3000)
+		models = append(models, next)
+		require.NoError(t, l.Append(entries, next.state))
+		require.NoError(t, l.Sync())
+		models = history{next}
+		l.isPreallocating.Store(true)
+		require.NoError(t, l.DeleteSegmentsBefore(l.GetSegmentID(next.state.Commit)))
+		if l.writer.spare == nil && len(l.freePaths) > 0 {
+			l.writer.spare = l.prepareSpareFile()
+			recycledCount++
+		}
+	}
+}
+
+func TestOnlyUnusedFilesAreRecycledWhileTheDiskHasRoom(t *testing.T) {
+	fs, isDiskNearlyFull := vfs.NewMem(), false
+	l, _ := writeSyncedLog(t, Options{FS: fs, SegmentSizeBytes: 300, IsDiskNearlyFull: func() bool { return isDiskNearlyFull }}, 30)
+	_, err := l.Export("export", 1, 0)
+	require.NoError(t, err)
+	file, err := l.acquireFile(l.catalog.getSegment(2))
+	require.NoError(t, err)
+	defer l.files.ReleaseFile(file)
+	freePath := l.catalog.getSegment(3).path + freeSuffix
+	l.isPreallocating.Store(true)
+	require.NoError(t, l.DeleteSegmentsBefore(4))
+	require.Equal(t, []string{freePath}, l.freePaths)
+
+	isDiskNearlyFull = true
+	require.NoError(t, l.DeleteSegmentsBefore(4))
+	_, err = fs.Stat(freePath)
+	require.ErrorIs(t, err, os.ErrNotExist)
 }

@@ -8,6 +8,8 @@ import (
 	"sync"
 
 	"go.etcd.io/raft/v3"
+
+	"levee.example/levee/internal/diskio"
 )
 
 const (
@@ -85,7 +87,7 @@ func (l *Log) readSegmentEntries(s *segment, contents *summary, low, high, maxSi
 	if err != nil {
 		return nil, err
 	}
-	defer l.files.releaseFile(file)
+	defer l.files.ReleaseFile(file)
 
 	skippedCount := uint32(low - s.previous.Index - 1)
 	start := l.seekHints.findNearestPoint(s, contents.findSeekPoint(skippedCount), skippedCount)
@@ -148,7 +150,7 @@ func (l *Log) ReadAt(buffer []byte, position Position) error {
 	if err != nil {
 		return err
 	}
-	defer l.files.releaseFile(file)
+	defer l.files.ReleaseFile(file)
 	if count, err := file.ReadAt(buffer, position.GetOffset()); count < len(buffer) {
 		if errors.Is(err, io.EOF) {
 			return fmt.Errorf("%w: %s ends before the %d bytes at %s", ErrCorrupt, s.path, len(buffer), position)
@@ -171,7 +173,7 @@ func (l *Log) Prefetch(position Position, sizeBytes int) {
 	}
 	if file, err := l.acquireFile(s); err == nil {
 		_ = file.Prefetch(position.GetOffset(), int64(sizeBytes))
-		l.files.releaseFile(file)
+		l.files.ReleaseFile(file)
 	}
 }
 
@@ -190,12 +192,12 @@ func (l *Log) locateLocked(position Position, sizeBytes int) (*segment, error) {
 	return s, nil
 }
 
-func (l *Log) acquireFile(s *segment) (*openFile, error) {
-	file, err := l.files.acquireFile(s)
+func (l *Log) acquireFile(s *segment) (*diskio.OpenFile, error) {
+	file, err := l.files.AcquireFile(&s.cacheEntry, s.path)
 	if err == nil {
 		return file, nil
 	}
-	if s.isRetired.Load() {
+	if errors.Is(err, diskio.ErrFileRetired) {
 		return nil, ErrSegmentDeleted
 	}
 	return nil, s.wrapReadError(err)

@@ -8,7 +8,8 @@ import (
 	"sort"
 	"strconv"
 	"strings"
-	"sync/atomic"
+
+	"levee.example/levee/internal/diskio"
 )
 
 const (
@@ -65,8 +66,10 @@ type segment struct {
 	// previous is the entry that precedes the segment's first entry.
 	previous EntryID
 
-	// isRetired is set once the Log no longer contains the segment.
-	isRetired atomic.Bool
+	// cacheEntry is retired once the Log no longer contains the segment.
+	cacheEntry diskio.CacheEntry
+	// isExported means that the file can have another name. Log.deletionMutex guards it.
+	isExported bool
 
 	// The remaining fields are guarded by Log.mutex.
 	summary

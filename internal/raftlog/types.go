@@ -2,7 +2,7 @@
 // files. The log is also the home of recent values: an entry's Data is stored
 // verbatim, and a Position addresses any byte of it until its segment is deleted.
 //
-// Written bytes are never modified. Replacing a suffix of the log starts a new
+// The bytes of a segment never change. Replacing a suffix of the log starts a new
 // segment whose header names the last entry that remains valid.
 // docs/formats/log.md specifies the format and the recovery rules.
 package raftlog

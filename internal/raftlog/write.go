@@ -26,6 +26,8 @@ type writer struct {
 	file vfs.File
 	// syncedSizeBytes <= the size of the last segment.
 	syncedSizeBytes int64
+	// isOverwriting is true if file had contents before it became a segment.
+	isOverwriting bool
 	// syncCount counts the syncs of file.
 	syncCount int64
 	// spare becomes a later segment. It is nil unless shouldPreallocate held.
@@ -104,7 +106,7 @@ func (l *Log) Sync() error {
 		return l.recordError(err)
 	}
 	if l.writer.spare == nil && shouldPreallocate(l.writer.syncedSizeBytes, l.writer.syncCount, l.options.SegmentSizeBytes) {
-		l.writer.spare = startSpareFile(l.options.FS, l.directory, l.options.SegmentSizeBytes)
+		l.writer.spare = l.prepareSpareFile()
 	}
 	return nil
 }
@@ -189,6 +191,7 @@ func (l *Log) startSegment(previous EntryID, entries []*raftpb.Entry, state Stat
 	nextLink := link{previous: previous}
 	last := l.getLastSegment()
 	if last != nil {
+		l.isPreallocating.Store(shouldPreallocate(last.sizeBytes, l.writer.syncCount, l.options.SegmentSizeBytes))
 		next.id, nextLink.sealedSalt, nextLink.sealed = last.id+1, last.salt, last.summary
 	}
 	next.path = fs.PathJoin(l.directory, formatSegmentName(next.id))
@@ -256,10 +259,16 @@ func (l *Log) writeBatch(file vfs.File, s *segment, header []byte, entries []*ra
 	}
 	payload := appendStatePayload(scratch[:0], s.salt, l.writer.syncedSizeBytes, state)
 	buffer = appendRecordHead(buffer, s.salt, extended.sizeBytes+int64(len(buffer)), recordState, payload, nil)
+	endOffset := extended.sizeBytes + int64(len(buffer))
+	if l.writer.isOverwriting {
+		// The kernel would read a page from the disk before it overwrites a part of it.
+		buffer = append(buffer, make([]byte, diskio.AlignUp(endOffset)-endOffset)...)
+	}
 	l.writer.buffer = buffer
 	if err := write(buffer); err != nil {
 		return summary{}, err
 	}
+	extended.sizeBytes = endOffset
 	l.metrics.writtenBytes.Add(float64(extended.sizeBytes - s.sizeBytes))
 	return extended, nil
 }

@@ -182,9 +182,15 @@ func (d *Disk) GetMaxStepBytes() int64 { return d.marginBytes / 4 }
 
 // GetSpareBytes returns the free space that optional uses may take, such as the log for a slow member.
 func (d *Disk) GetSpareBytes() int64 {
-	_, freeBytes := d.measureSpace()
+	space, freeBytes := d.measureSpace()
+	if space != consensus.DiskSpaceAvailable {
+		return 0
+	}
 	return max(freeBytes-2*d.marginBytes, 0)
 }
+
+// IsNearlyFull reports whether there are no spare bytes. It turns true one margin before the reserve is deleted.
+func (d *Disk) IsNearlyFull() bool { return d.GetSpareBytes() == 0 }
 
 // GetWorkingSpaceBytes returns the size of a new file that will replace existing ones.
 func (d *Disk) GetWorkingSpaceBytes() int64 {

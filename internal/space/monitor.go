@@ -137,7 +137,7 @@ func (m *Monitor) Run(ctx context.Context, raiseAlarm func(ctx context.Context, 
 func (m *Monitor) runDiskChecks(ctx context.Context, alarmSignal wait.Signal) {
 	for interval := time.Duration(0); wait.SleepFor(ctx, interval) == nil; {
 		// Copied values are on the disk twice until their segments are deleted, which must not raise the alarm.
-		if consensus.DiskSpace(m.diskSpace.Load()) == consensus.DiskSpaceAvailable && m.options.Disk.GetSpareBytes() == 0 {
+		if consensus.DiskSpace(m.diskSpace.Load()) == consensus.DiskSpaceAvailable && m.options.Disk.IsNearlyFull() {
 			_ = m.options.Node.DeleteUnneededSegments() // The node stops itself after an error.
 		}
 		space, freeBytes := m.options.Disk.measureSpace()

@@ -116,3 +116,34 @@ func TestDefragmentOnHalfFullDiskRaisesNoAlarm(t *testing.T) {
 	require.NoError(t, err)
 	writer.requireLastingWrites()
 }
+
+func TestDeletingATenthAndCompactingFreesAFullDisk(t *testing.T) {
+	for name, getDeletes := range map[string]func(keyCount int) []clientv3.Op{
+		"one range at the compaction revision": func(keyCount int) []clientv3.Op {
+			return []clientv3.Op{clientv3.OpDelete(formatKey(0), clientv3.WithRange(formatKey(keyCount/10)))}
+		},
+		"every tenth key": func(keyCount int) (deletes []clientv3.Op) {
+			for index := range keyCount / 10 {
+				deletes = append(deletes, clientv3.OpDelete(formatKey(10*index)))
+			}
+			return deletes
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			const diskSizeBytes = 512 << 20
+			c := startCluster(t, 1, diskSizeBytes)
+			writer := c.openClient(c.getLeader())
+			keyCount, err := writer.putValues(diskSizeBytes / valueSizeBytes)
+			require.ErrorIs(t, err, rpctypes.ErrNoSpace)
+			require.Greater(t, keyCount*valueSizeBytes, diskSizeBytes/2, "the reserve and the margin take only 40%")
+			for _, operation := range getDeletes(keyCount) {
+				_, err := writer.Do(c.newContext(), operation)
+				require.NoError(t, err)
+			}
+			writer.compactPhysically()
+			writer.disarmAlarms()
+			writer.requirePuts(keyCount / 30)
+			writer.requireLastingWrites()
+		})
+	}
+}

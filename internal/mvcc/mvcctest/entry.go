@@ -7,6 +7,7 @@ import (
 
 	"levee.example/levee/internal/mvcc"
 	"levee.example/levee/internal/raftlog"
+	"levee.example/levee/internal/version"
 )
 
 // Kind selects the Writer method of an Operation.
@@ -20,6 +21,7 @@ const (
 	KindDeleteRange
 	KindDeleteLeaseKeys
 	KindCompact
+	KindUpgradeFormat
 )
 
 // Operation is one step of a transaction.
@@ -102,6 +104,8 @@ func applyOperation(writer *mvcc.Writer, operation *loggedOperation) (err error)
 		_, err = writer.DeleteRange(operation.Range)
 	case KindDeleteLeaseKeys:
 		_, err = writer.DeleteLeaseKeys(operation.Lease)
+	case KindUpgradeFormat:
+		err = writer.UpgradeFormat(version.MaxFormat)
 	case KindCompact:
 		err = writer.Compact(operation.Revision)
 	}

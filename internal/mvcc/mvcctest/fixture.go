@@ -155,6 +155,12 @@ func (f *Fixture) Compact(revision mvcc.Revision) {
 	f.Apply(Operation{Kind: KindCompact, Revision: revision})
 }
 
+// UpgradeFormat raises the format version, which starts at version.Format1, to version.MaxFormat.
+func (f *Fixture) UpgradeFormat() {
+	f.t.Helper()
+	f.Apply(Operation{Kind: KindUpgradeFormat})
+}
+
 // CompactPhysically is Compact, followed by the removal of every compacted row, value and log
 // segment. It waits for pins.
 func (f *Fixture) CompactPhysically(revision mvcc.Revision) {

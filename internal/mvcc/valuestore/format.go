@@ -13,9 +13,9 @@ import (
 var ErrCorrupt = errors.New("value store is corrupt")
 
 const (
-	formatVersion = 1
-	runMagic      = "LVVR"
-	manifestMagic = "LVVM"
+	runFileVersion = 1
+	runMagic       = "LVVR"
+	manifestMagic  = "LVVM"
 	// A file header is the magic and the format version.
 	fileHeaderSizeBytes = 8
 
@@ -51,6 +51,13 @@ func (k *RecordKey) compareKey(other *RecordKey) int {
 		return order
 	}
 	return other.ID.Compare(&k.ID)
+}
+
+func (k *RecordKey) cloneKey() RecordKey { return RecordKey{Key: bytes.Clone(k.Key), ID: k.ID} }
+
+// newLowestKey returns the RecordKey that no record precedes.
+func newLowestKey() RecordKey {
+	return RecordKey{ID: VersionID(bytes.Repeat([]byte{0xff}, versionIDSizeBytes))}
 }
 
 type record struct {
@@ -103,18 +110,18 @@ func verifyBlock(block []byte) (kind byte, payload []byte, err error) {
 	return block[8], block[blockHeaderSizeBytes:], nil
 }
 
-func appendFileHeader(buffer []byte, magic string) []byte {
-	return binary.LittleEndian.AppendUint32(append(buffer, magic...), formatVersion)
+func appendFileHeader(buffer []byte, magic string, version uint32) []byte {
+	return binary.LittleEndian.AppendUint32(append(buffer, magic...), version)
 }
 
-func verifyFileHeader(data []byte, magic string) error {
+func decodeFileHeader(data []byte, magic string, maxVersion uint32) (version uint32, err error) {
 	if len(data) < fileHeaderSizeBytes || string(data[:len(magic)]) != magic {
-		return fmt.Errorf("%w: file does not start with %q", ErrCorrupt, magic)
+		return 0, fmt.Errorf("%w: file does not start with %q", ErrCorrupt, magic)
 	}
-	if version := binary.LittleEndian.Uint32(data[len(magic):]); version != formatVersion {
-		return fmt.Errorf("value store has format version %d, but this build reads only version %d", version, formatVersion)
+	if version = binary.LittleEndian.Uint32(data[len(magic):]); version == 0 || version > maxVersion {
+		return 0, fmt.Errorf("file has format version %d, but this build reads at most version %d", version, maxVersion)
 	}
-	return nil
+	return version, nil
 }
 
 // node is the payload of a tree node: the entries, the start offset of each entry, the end

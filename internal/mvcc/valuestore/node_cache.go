@@ -8,7 +8,7 @@ import (
 // nodeOverheadBytes covers the map entry, the list element and the allocator's rounding.
 const nodeOverheadBytes = 1400
 
-// nodeCache is a byte-limited LRU cache of tree nodes. Nodes of deleted runs age out.
+// nodeCache is a byte-limited LRU cache of tree nodes. Nodes of deleted files age out.
 type nodeCache struct {
 	limitBytes int64
 
@@ -21,8 +21,8 @@ type nodeCache struct {
 }
 
 type nodeID struct {
-	runNumber uint64
-	offset    int64
+	fileNumber uint64
+	offset     int64
 }
 
 type cachedNode struct {
@@ -34,12 +34,12 @@ func newNodeCache(limitBytes int64) *nodeCache {
 	return &nodeCache{limitBytes: limitBytes, elements: make(map[nodeID]*list.Element)}
 }
 
-func (c *nodeCache) getNode(r *run, handle blockHandle) (node, error) {
-	id := nodeID{runNumber: r.Number, offset: handle.Offset}
+func (c *nodeCache) getNode(file *runFile, handle blockHandle) (node, error) {
+	id := nodeID{fileNumber: file.Number, offset: handle.Offset}
 	if cached := c.findNode(id); cached != nil {
 		return cached, nil
 	}
-	payload, err := r.readBlock(handle)
+	payload, err := file.readBlock(handle)
 	if err == nil {
 		c.addNode(id, payload)
 	}

@@ -20,6 +20,7 @@ type Reader struct {
 
 type lookup struct {
 	keyIndex int
+	file     *runFile
 	block    blockHandle
 }
 
@@ -31,131 +32,104 @@ func (r *Reader) Read(store *Store, keys []RecordKey, isScan bool, found func(ke
 	r.isScan = isScan
 	isScattered := !isScan && !slices.IsSortedFunc(keys, func(a, b RecordKey) int { return a.compareKey(&b) })
 	var detector diskio.MissDetector
-	return store.visitRuns(func(source *run, previousID *VersionID) error {
-		r.pending = r.pending[:0]
-		if err := source.locateRecords(previousID, store.cache, keys, func(located lookup) (err error) {
-			if !r.canExtendTo(located.block) {
-				if isScattered && detector.CheckLastRead() {
-					if err := store.PrefetchRecords(keys); err != nil {
-						return err
-					}
+	current := store.acquireLayout()
+	defer current.readers.Done()
+	r.pending = r.pending[:0]
+	err := current.locateRecords(keys, func(located lookup) (err error) {
+		if !r.canExtendTo(located) {
+			if isScattered && detector.CheckLastRead() {
+				if err := current.prefetchRecords(keys); err != nil {
+					return err
 				}
-				err = r.readPending(source, keys, found)
 			}
-			r.pending = append(r.pending, located)
-			return err
-		}); err != nil {
-			return err
+			err = r.readPending(keys, found)
 		}
-		return r.readPending(source, keys, found)
+		r.pending = append(r.pending, located)
+		return err
 	})
+	if err != nil {
+		return err
+	}
+	return r.readPending(keys, found)
 }
 
 // PrefetchRecords starts to load the blocks of keys into the page cache, except
 // those that Read would read directly.
 func (s *Store) PrefetchRecords(keys []RecordKey) error {
-	return s.visitRuns(func(source *run, previousID *VersionID) error {
-		if err := source.prefetchLeaves(previousID, s.cache, keys); err != nil {
-			return err
+	current := s.acquireLayout()
+	defer current.readers.Done()
+	return current.prefetchRecords(keys)
+}
+
+func (l *layout) prefetchRecords(keys []RecordKey) error {
+	// locateRecords would read the leaves one at a time.
+	if err := l.locateFiles(keys, func(keyIndex int, file *runFile) error { return file.prefetchLeaf(&keys[keyIndex]) }); err != nil {
+		return err
+	}
+	return l.locateRecords(keys, func(located lookup) error {
+		if block := located.block; block.SizeBytes < minDirectReadSizeBytes {
+			located.file.prefetchRange(block.Offset, int64(block.SizeBytes))
 		}
-		return source.locateRecords(previousID, s.cache, keys, func(located lookup) error {
-			if block := located.block; block.SizeBytes < minDirectReadSizeBytes {
-				// It is only advice, and the read that follows reports any error.
-				_ = source.bufferedFile.Prefetch(block.Offset, int64(block.SizeBytes))
-			}
-			return nil
-		})
+		return nil
 	})
 }
 
-// visitRuns passes each run, oldest first, with the LastID of the preceding one.
-func (s *Store) visitRuns(visit func(source *run, previousID *VersionID) error) error {
-	runs := s.acquireRuns()
-	defer releaseRuns(runs)
-	previousID := &VersionID{}
-	for _, current := range runs {
-		if err := visit(current, previousID); err != nil {
-			return err
-		}
-		previousID = &current.LastID
+func (f *runFile) prefetchLeaf(key *RecordKey) error {
+	if f.Height == leafLevel {
+		return nil
 	}
-	return nil
-}
-
-func (r *run) coversID(previousID, id *VersionID) bool {
-	return id.Compare(previousID) > 0 && id.Compare(&r.LastID) <= 0
-}
-
-// prefetchLeaves starts to load the leaves that locateRecords would otherwise read one at a time.
-func (r *run) prefetchLeaves(previousID *VersionID, cache *nodeCache, keys []RecordKey) error {
-	for keyIndex := range keys {
-		key := &keys[keyIndex]
-		if r.Height == leafLevel || !r.coversID(previousID, &key.ID) {
-			continue
-		}
-		parent, err := r.findNode(cache, leafLevel+1, func(n node) int { return n.findChildByKey(key) })
-		if err != nil {
-			return err
-		}
-		if parent == nil {
-			continue
-		}
-		if childIndex := parent.findChildByKey(key); childIndex >= 0 {
-			if leaf := parent.getChild(childIndex); cache.findNode(nodeID{r.Number, leaf.Offset}) == nil {
-				// It is only advice, and the read that follows reports any error.
-				_ = r.bufferedFile.Prefetch(leaf.Offset, int64(leaf.SizeBytes))
-			}
+	parent, err := f.findNode(leafLevel+1, func(n node) int { return n.findChildByKey(key) })
+	if err != nil || parent == nil {
+		return err
+	}
+	if childIndex := parent.findChildByKey(key); childIndex >= 0 {
+		if leaf := parent.getChild(childIndex); f.store.nodes.findNode(nodeID{f.Number, leaf.Offset}) == nil {
+			f.prefetchRange(leaf.Offset, int64(leaf.SizeBytes))
 		}
 	}
 	return nil
 }
 
-// locateRecords visits the block that can hold each of the keys whose ID is after previousID and at most r.LastID.
-func (r *run) locateRecords(previousID *VersionID, cache *nodeCache, keys []RecordKey, visit func(lookup) error) error {
+// locateRecords visits the block that can hold each of keys, in the order of locateFiles.
+func (l *layout) locateRecords(keys []RecordKey, visit func(lookup) error) error {
 	var leaf node
-	for keyIndex := range keys {
-		key := &keys[keyIndex]
-		if !r.coversID(previousID, &key.ID) {
-			continue
-		}
-		childIndex := -1
-		if leaf != nil {
+	var leafFile *runFile
+	return l.locateFiles(keys, func(keyIndex int, file *runFile) (err error) {
+		key, childIndex := &keys[keyIndex], -1
+		if leaf != nil && file == leafFile {
 			childIndex = leaf.findChildByKey(key)
 		}
 		// A key that is after the leaf's last entry can belong to a later leaf.
 		if childIndex < 0 || childIndex == leaf.getEntryCount()-1 {
-			var err error
-			if leaf, err = r.findNode(cache, leafLevel, func(n node) int { return n.findChildByKey(key) }); err != nil {
+			leafFile = file
+			if leaf, err = file.findLeaf(key); err != nil || leaf == nil {
 				return err
 			}
-			if leaf == nil {
-				continue
-			}
 			if childIndex = leaf.findChildByKey(key); childIndex < 0 {
-				continue
+				return nil
 			}
 		}
-		if err := visit(lookup{keyIndex: keyIndex, block: leaf.getChild(childIndex)}); err != nil {
-			return err
-		}
-	}
-	return nil
+		return visit(lookup{keyIndex: keyIndex, file: file, block: leaf.getChild(childIndex)})
+	})
 }
 
-func (r *Reader) canExtendTo(block blockHandle) bool {
+func (r *Reader) canExtendTo(next lookup) bool {
 	if len(r.pending) == 0 {
 		return true
 	}
-	first, last := r.pending[0].block, r.pending[len(r.pending)-1].block
+	if next.file != r.pending[0].file {
+		return false
+	}
+	block, first, last := next.block, r.pending[0].block, r.pending[len(r.pending)-1].block
 	return block == last || block.Offset > last.Offset && block.Offset-last.getEndOffset() <= maxReadGapBytes &&
 		block.getEndOffset()-first.Offset <= maxExtentSizeBytes
 }
 
-func (r *Reader) readPending(source *run, keys []RecordKey, found func(int, []byte)) error {
+func (r *Reader) readPending(keys []RecordKey, found func(int, []byte)) error {
 	if len(r.pending) == 0 {
 		return nil
 	}
-	start, end := r.pending[0].block.Offset, r.pending[len(r.pending)-1].block.getEndOffset()
+	source, start, end := r.pending[0].file, r.pending[0].block.Offset, r.pending[len(r.pending)-1].block.getEndOffset()
 	mode := readBuffered
 	switch {
 	case end-start >= minDirectReadSizeBytes:

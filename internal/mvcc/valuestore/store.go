@@ -1,15 +1,17 @@
 // Package valuestore keeps immutable values in key order, so that a scan reads them sequentially.
 //
-// The store is a list of runs. A run is one sorted file that holds the versions of one interval of
-// time, so a version's ID alone selects its run: there are no Bloom filters, merging iterators or
-// tombstones. A merge combines adjacent runs, and drops the records that the caller no longer needs.
-// docs/formats/store.md specifies the files.
+// The store is a list of runs. A run holds the versions of one interval of time, in files that
+// partition it by key range. A version's ID selects its run and its key selects the file: there are no
+// Bloom filters, merging iterators or tombstones. A merge combines adjacent runs, and drops the
+// records that the caller no longer needs. It commits one file at a time and deletes the input files
+// that it has passed, so it needs little free space. docs/formats/store.md specifies the files.
 package valuestore
 
 import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"slices"
 	"strings"
 	"sync"
@@ -20,42 +22,54 @@ import (
 	"levee.example/levee/internal/diskio"
 )
 
-const (
-	// stepSizeBytes is the input of one paced step.
-	stepSizeBytes = 1 << 20
-)
+// stepSizeBytes is the input of one paced step.
+const stepSizeBytes = 1 << 20
 
 // StepRunner calls step, a piece of bulk work of about 1 MiB, when pacing permits. An error
 // abandons the operation.
 type StepRunner func(step func() error) error
 
-// Store is safe for concurrent use, except that calls of Append must not overlap.
+// Options configures a Store. All fields are required.
+type Options struct {
+	FS        vfs.FS
+	Directory string
+	// MemoryBytes covers the cache and the buffers of one Append and one merge, but no Batch or Reader.
+	MemoryBytes int64
+	// MaxOpenFileCount limits the files that stay open between reads.
+	MaxOpenFileCount int
+	// FileSizeBytes is the size after which a file ends, if MayPartition.
+	FileSizeBytes int64
+	// MayPartition is false while release 0.1.0 must be able to read the store. Each run is then one file.
+	// It must not change from true to false.
+	MayPartition func() bool
+}
+
+// Store is safe for concurrent use, except that calls of Append must not overlap, and neither must
+// those of MergeDueRuns, MergeAllRuns and EstimateGarbage. So only the running merge changes the index of a run.
 type Store struct {
-	fileSystem           vfs.FS
-	directory            string
-	cache                *nodeCache
-	getWorkingSpaceBytes func() int64
+	options Options
+	nodes   *nodeCache
+	files   *diskio.FileCache
 	// bufferSizeBytes is the size of one write, and of one read of a merge.
 	bufferSizeBytes int
 
-	lastRunNumber atomic.Uint64
-	writtenBytes  atomic.Int64
+	lastFileNumber atomic.Uint64
+	writtenBytes   atomic.Int64
 
-	// The lock order is mergeMutex, manifestMutex, runsMutex.
-	// mergeMutex serializes merges, so the index of a run is stable while it is held.
-	mergeMutex sync.Mutex
-	// manifestMutex is held while the manifest changes, and protects progress.
+	// The lock order is manifestMutex, layoutMutex.
+	// manifestMutex is held while the manifest changes, and protects the two fields below it.
 	manifestMutex sync.Mutex
 	progress      []byte
-	// runsMutex is never held during I/O. Replacing runs, which is immutable, needs manifestMutex too.
-	runsMutex sync.Mutex
-	runs      []*run
+	// checkpointDirectories may include deleted ones.
+	checkpointDirectories []string
+	// layoutMutex is never held during I/O. Replacing layout needs manifestMutex too.
+	layoutMutex sync.Mutex
+	layout      *layout
 }
 
-// Open opens or creates the store in directory, and deletes files that a crash left behind.
-// memoryBytes covers the cache and the buffers of one Append and one merge, but no Batch or Reader.
-// Nested merges can add a further 40% of it. getWorkingSpaceBytes limits the output of a merge.
-func Open(fileSystem vfs.FS, directory string, memoryBytes int64, getWorkingSpaceBytes func() int64) (*Store, error) {
+// Open opens or creates the store, and deletes files that a crash left behind.
+func Open(options Options) (*Store, error) {
+	fileSystem, directory := options.FS, options.Directory
 	if err := diskio.CreateDirectory(fileSystem, directory); err != nil {
 		return nil, err
 	}
@@ -78,36 +92,50 @@ func Open(fileSystem vfs.FS, directory string, memoryBytes int64, getWorkingSpac
 		return nil, err
 	}
 	const bufferCount = maxMergeWidth + 2
-	bufferSizeBytes := diskio.AlignUp(min(memoryBytes/3/bufferCount+1, stepSizeBytes))
 	s := &Store{
-		fileSystem: fileSystem, directory: directory, progress: m.progress, getWorkingSpaceBytes: getWorkingSpaceBytes,
-		cache: newNodeCache(memoryBytes * 2 / 3), bufferSizeBytes: int(bufferSizeBytes),
+		options: options, progress: m.progress, layout: &layout{runs: m.runs}, nodes: newNodeCache(options.MemoryBytes * 2 / 3),
+		files:           diskio.NewFileCache(fileSystem, options.MaxOpenFileCount, vfs.RandomReadsOption),
+		bufferSizeBytes: int(diskio.AlignUp(min(options.MemoryBytes/3/bufferCount+1, stepSizeBytes))),
 	}
-	for _, descriptor := range m.runs {
-		opened, err := openRun(fileSystem, directory, descriptor)
-		if err != nil {
-			s.Close()
-			return nil, err
-		}
-		s.runs = append(s.runs, opened)
-		s.lastRunNumber.Store(max(s.lastRunNumber.Load(), descriptor.Number))
-	}
-	for _, name := range fileNames {
-		if name == manifestFileName || slices.ContainsFunc(m.runs, func(d runDescriptor) bool { return d.getFileName() == name }) {
-			continue
-		}
-		if err := fileSystem.Remove(fileSystem.PathJoin(directory, name)); err != nil {
-			s.Close()
-			return nil, err
-		}
+	if err := s.recoverFiles(fileNames); err != nil {
+		s.Close()
+		return nil, err
 	}
 	return s, nil
 }
 
+// recoverFiles verifies the files of the manifest, and deletes the others of fileNames.
+func (s *Store) recoverFiles(fileNames []string) error {
+	isNeeded := map[string]bool{manifestFileName: true}
+	for _, file := range listFiles(s.layout.runs...) {
+		s.attachFile(file, false)
+		if err := file.verifySizeAndHeader(); err != nil {
+			return err
+		}
+		isNeeded[file.getFileName()] = true
+		s.lastFileNumber.Store(max(s.lastFileNumber.Load(), file.Number))
+	}
+	for _, name := range slices.DeleteFunc(fileNames, func(name string) bool { return isNeeded[name] }) {
+		if err := s.options.FS.Remove(s.getPath(name)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *Store) getPath(name string) string { return s.options.FS.PathJoin(s.options.Directory, name) }
+
+// attachFile completes file. One that was written with the size limit is never oversized, although its last record can be large.
+func (s *Store) attachFile(file *runFile, hadSizeLimit bool) {
+	file.store, file.path = s, s.getPath(file.getFileName())
+	file.isOversized = !hadSizeLimit && file.getSizeBytes()/2 > s.options.FileSizeBytes
+}
+
 // Close releases the files. No other call may be in progress.
 func (s *Store) Close() {
-	releaseRuns(s.runs)
-	s.runs = nil
+	for _, file := range listFiles(s.layout.runs...) {
+		s.files.RetireFile(&file.entry)
+	}
 }
 
 // GetProgress returns the progress argument of the last successful Append, or no bytes.
@@ -117,71 +145,63 @@ func (s *Store) GetProgress() []byte {
 	return s.progress
 }
 
-// RunUsage is the disk usage of one run. GarbageBytes is an estimate.
-type RunUsage struct{ SizeBytes, GarbageBytes int64 }
+// GetUsage describes the current files.
+func (s *Store) GetUsage() Usage { return measureRuns(s.getRuns()...) }
 
-// GetUsage describes the runs, oldest first.
-func (s *Store) GetUsage() []RunUsage {
-	s.runsMutex.Lock()
-	defer s.runsMutex.Unlock()
-	usage := make([]RunUsage, len(s.runs))
-	for index, current := range s.runs {
-		usage[index] = RunUsage{SizeBytes: current.getSizeBytes(), GarbageBytes: current.garbageBytes.Load()}
-	}
-	return usage
-}
-
-// GetWrittenBytes returns the total size of the runs written since Open, merges included.
+// GetWrittenBytes returns the total size of the files written since Open, merges included.
 func (s *Store) GetWrittenBytes() int64 { return s.writtenBytes.Load() }
 
-func (s *Store) acquireRuns() []*run {
-	s.runsMutex.Lock()
-	defer s.runsMutex.Unlock()
-	for _, current := range s.runs {
-		current.referenceCount.Add(1)
-	}
-	return s.runs
+// getRuns returns runs whose files the next merge can delete.
+func (s *Store) getRuns() []*run {
+	s.layoutMutex.Lock()
+	defer s.layoutMutex.Unlock()
+	return s.layout.runs
 }
 
-func releaseRuns(runs []*run) {
-	for _, current := range runs {
-		current.releaseReference()
-	}
+// acquireLayout returns the current layout. The caller must call readers.Done on it soon.
+func (s *Store) acquireLayout() *layout {
+	s.layoutMutex.Lock()
+	defer s.layoutMutex.Unlock()
+	s.layout.readers.Add(1)
+	return s.layout
 }
 
 // Append durably and atomically adds the records of batch, which may be empty, and stores
 // progress. The records' IDs must be after the lastID of every earlier call, and at most lastID.
 func (s *Store) Append(batch *Batch, lastID VersionID, progress []byte, runStep StepRunner) error {
-	var added []*run
-	if remaining := batch.records; len(remaining) > 0 {
-		slices.SortFunc(remaining, func(a, b record) int { return a.compareKey(&b.RecordKey) })
-		var err error
-		added, err = s.writeRun(lastID, runStep, func(writer *runWriter) (bool, error) {
-			for endOffset := writer.offset + stepSizeBytes; len(remaining) > 0 && writer.offset < endOffset; remaining = remaining[1:] {
+	added, remaining := &run{lastID: lastID}, batch.records
+	slices.SortFunc(remaining, func(a, b record) int { return a.compareKey(&b.RecordKey) })
+	for len(remaining) > 0 {
+		written, err := s.writeFile(s.options.MayPartition(), runStep, func(writer *fileWriter) (bool, error) {
+			for endOffset := writer.offset + stepSizeBytes; len(remaining) > 0 && writer.offset < endOffset && !writer.isFull(); remaining = remaining[1:] {
 				writer.addRecord(&remaining[0])
 			}
 			return len(remaining) > 0, nil
 		})
 		if err != nil {
-			return err
+			return errors.Join(err, s.deleteFiles(added.files))
 		}
+		added.files = append(added.files, written...)
 	}
 	s.manifestMutex.Lock()
 	defer s.manifestMutex.Unlock()
-	return s.replaceRunsLocked(len(s.runs), len(s.runs), added, progress)
+	return s.replaceRunsLocked(len(s.layout.runs), len(s.layout.runs), added, progress)
 }
 
-// writeRun calls addRecords in paced steps while it reports more records. It returns the new run,
-// or none if there were no records.
-func (s *Store) writeRun(lastID VersionID, runStep StepRunner, addRecords func(*runWriter) (hasMore bool, err error)) ([]*run, error) {
-	descriptor := runDescriptor{Number: s.lastRunNumber.Add(1), LastID: lastID}
-	path := s.fileSystem.PathJoin(s.directory, descriptor.getFileName())
-	file, err := s.fileSystem.Create(path, diskio.WriteCategoryOptional)
+// writeFile calls addRecords in paced steps while it reports more records and the file is not full.
+// It returns the new file, or none if there were no records.
+func (s *Store) writeFile(hasSizeLimit bool, runStep StepRunner, addRecords func(*fileWriter) (hasMore bool, err error)) ([]*runFile, error) {
+	descriptor := fileDescriptor{Number: s.lastFileNumber.Add(1)}
+	path := s.getPath(descriptor.getFileName())
+	file, err := s.options.FS.Create(path, diskio.WriteCategoryOptional)
 	if err != nil {
 		return nil, err
 	}
-	writer := newRunWriter(diskio.NewDirectFile(file), s.bufferSizeBytes)
-	for hasMore := true; hasMore && err == nil; {
+	writer := newFileWriter(diskio.NewDirectFile(file), s.bufferSizeBytes)
+	if writer.limitBytes = math.MaxInt64; hasSizeLimit {
+		writer.limitBytes = s.options.FileSizeBytes
+	}
+	for hasMore := true; hasMore && err == nil && !writer.isFull(); {
 		err = runStep(func() (err error) {
 			hasMore, err = addRecords(writer)
 			return errors.Join(err, writer.err)
@@ -192,43 +212,51 @@ func (s *Store) writeRun(lastID VersionID, runStep StepRunner, addRecords func(*
 		descriptor.Root, height, err = writer.finishFile()
 	}
 	if err = errors.Join(err, file.Close()); err != nil || height == 0 {
-		return nil, errors.Join(err, s.fileSystem.Remove(path))
+		return nil, errors.Join(err, s.options.FS.Remove(path))
 	}
 	descriptor.Height = uint32(height)
 	s.writtenBytes.Add(descriptor.getSizeBytes())
-	written, err := openRun(s.fileSystem, s.directory, descriptor)
-	if err != nil {
-		return nil, errors.Join(err, s.fileSystem.Remove(path))
-	}
-	return []*run{written}, nil
+	written := &runFile{fileDescriptor: descriptor, firstKey: *writer.firstKey}
+	s.attachFile(written, hasSizeLimit)
+	return []*runFile{written}, nil
 }
 
-// replaceRunsLocked replaces runs[start:end] with added, whose references it takes over, and
-// deletes the replaced files. The caller holds manifestMutex.
-func (s *Store) replaceRunsLocked(start, end int, added []*run, progress []byte) error {
-	replaced, runs := s.runs[start:end], slices.Concat(s.runs[:start], added, s.runs[end:])
-	if err := writeManifest(s.fileSystem, s.directory, newManifest(runs, progress)); err != nil {
+func (s *Store) replaceRuns(start, end int, replacement *run) error {
+	s.manifestMutex.Lock()
+	defer s.manifestMutex.Unlock()
+	return s.replaceRunsLocked(start, end, replacement, s.progress)
+}
+
+// replaceRunsLocked durably replaces the runs [start, end) with replacement, or with none if that is
+// empty, and deletes the files that are no longer used. The caller holds manifestMutex.
+func (s *Store) replaceRunsLocked(start, end int, replacement *run, progress []byte) error {
+	previous, keptFiles := s.layout, listFiles(replacement)
+	runs := slices.Concat(previous.runs[:start], previous.runs[end:])
+	if len(keptFiles) > 0 {
+		runs = slices.Insert(runs, start, replacement)
+	}
+	if err := writeManifest(s.options.FS, s.options.Directory, manifest{runs: runs, progress: progress}); err != nil {
 		// Either manifest may be on disk now, so the files of both stay until the next Open.
-		releaseRuns(added)
 		return err
 	}
-	s.runsMutex.Lock()
-	s.runs, s.progress = runs, progress
-	s.runsMutex.Unlock()
-	var err error
-	for _, current := range replaced {
-		err = errors.Join(err, s.fileSystem.Remove(s.fileSystem.PathJoin(s.directory, current.getFileName())))
+	s.layoutMutex.Lock()
+	s.layout, s.progress = &layout{runs: runs}, progress
+	s.layoutMutex.Unlock()
+	// Every replacement waits, so no earlier layout has readers either.
+	previous.readers.Wait()
+	isKept := map[*runFile]bool{}
+	for _, file := range keptFiles {
+		isKept[file] = true
 	}
-	releaseRuns(replaced)
-	return err
+	return s.deleteFiles(slices.DeleteFunc(listFiles(previous.runs[start:end]...), func(file *runFile) bool { return isKept[file] }))
 }
 
-func newManifest(runs []*run, progress []byte) manifest {
-	m := manifest{progress: progress}
-	for _, current := range runs {
-		m.runs = append(m.runs, current.runDescriptor)
+func (s *Store) deleteFiles(files []*runFile) (err error) {
+	for _, file := range files {
+		s.files.RetireFile(&file.entry)
+		err = errors.Join(err, s.options.FS.Remove(file.path))
 	}
-	return m
+	return err
 }
 
 // CreateCheckpoint creates a store in directory from hard links. No Append or merge takes effect between
@@ -236,17 +264,32 @@ func newManifest(runs []*run, progress []byte) manifest {
 func (s *Store) CreateCheckpoint(directory string, whileUnchanged func() error) error {
 	s.manifestMutex.Lock()
 	defer s.manifestMutex.Unlock()
-	if err := diskio.CreateDirectory(s.fileSystem, directory); err != nil {
+	fileSystem := s.options.FS
+	if err := diskio.CreateDirectory(fileSystem, directory); err != nil {
 		return err
 	}
-	for _, current := range s.runs {
-		name := current.getFileName()
-		if err := vfs.LinkOrCopy(s.fileSystem, s.fileSystem.PathJoin(s.directory, name), s.fileSystem.PathJoin(directory, name)); err != nil {
+	s.checkpointDirectories = append(s.listCheckpointsLocked(), directory)
+	for _, file := range listFiles(s.layout.runs...) {
+		if err := vfs.LinkOrCopy(fileSystem, file.path, fileSystem.PathJoin(directory, file.getFileName())); err != nil {
 			return err
 		}
 	}
-	if err := writeManifest(s.fileSystem, directory, newManifest(s.runs, s.progress)); err != nil {
+	if err := writeManifest(fileSystem, directory, manifest{runs: s.layout.runs, progress: s.progress}); err != nil {
 		return err
 	}
 	return whileUnchanged()
+}
+
+func (s *Store) listCheckpointsLocked() []string {
+	return slices.DeleteFunc(slices.Clone(s.checkpointDirectories), func(directory string) bool {
+		_, err := s.options.FS.Stat(directory)
+		return err != nil
+	})
+}
+
+// hasCheckpoint reports whether hard links can keep the space of the files that a merge deletes.
+func (s *Store) hasCheckpoint() bool {
+	s.manifestMutex.Lock()
+	defer s.manifestMutex.Unlock()
+	return len(s.listCheckpointsLocked()) > 0
 }

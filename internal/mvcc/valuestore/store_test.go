@@ -3,7 +3,9 @@ package valuestore
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -15,8 +17,6 @@ import (
 )
 
 func runStepDirectly(step func() error) error { return step() }
-
-func getUnlimitedSpace() int64 { return 1 << 60 }
 
 type livenessFunc func(*RecordKey) bool
 
@@ -46,168 +46,270 @@ func requireRecords(t *testing.T, store *Store, records []record, isLive livenes
 	}
 }
 
+func getVersionNumber(key *RecordKey) int { return int(binary.BigEndian.Uint64(key.ID[:])) }
+func isAlwaysLive(*RecordKey) bool        { return true }
+func isEvenVersion(key *RecordKey) bool   { return getVersionNumber(key)%2 == 0 }
+
+const (
+	testDirectory     = "/values"
+	testFileSizeBytes = 32 << 10
+	// dueRunCount runs of about equal size are due for a merge.
+	dueRunCount = runGrowthFactor + 2
+)
+
+// testStore remembers the records that it appends. The progress of each Append is their number.
+type testStore struct {
+	*Store
+	t            *testing.T
+	random       *rand.Rand
+	records      []record
+	mayPartition bool
+	conditions   Conditions
+	runStep      StepRunner
+}
+
+func openTestStore(t *testing.T, fileSystem vfs.FS) *testStore {
+	s := &testStore{t: t, random: rand.New(rand.NewPCG(1, 1)), mayPartition: true, conditions: Conditions{WorkingSpaceBytes: math.MaxInt64}, runStep: runStepDirectly}
+	s.openFiles(fileSystem)
+	return s
+}
+
+func (s *testStore) openFiles(fileSystem vfs.FS) {
+	var err error
+	s.Store, err = Open(Options{
+		FS: fileSystem, Directory: testDirectory, MemoryBytes: 256 << 10, MaxOpenFileCount: 4,
+		FileSizeBytes: testFileSizeBytes, MayPartition: func() bool { return s.mayPartition },
+	})
+	require.NoError(s.t, err)
+}
+
+func (s *testStore) reopenFiles() {
+	s.Close()
+	s.openFiles(s.options.FS)
+}
+
+// appendRun uses 500 keys that start with keyPrefix.
+func (s *testStore) appendRun(recordCount, maxValueBytes int, keyPrefix []byte) {
+	var batch Batch
+	for range recordCount {
+		key := RecordKey{fmt.Append(slices.Clip(keyPrefix), s.random.IntN(500)), newVersionID(len(s.records) + 1)}
+		value := fmt.Append(make([]byte, s.random.IntN(maxValueBytes)), len(s.records))
+		batch.Add(key, value)
+		s.records = append(s.records, record{key, value})
+	}
+	require.NoError(s.t, s.Append(&batch, newVersionID(len(s.records)), binary.AppendUvarint(nil, uint64(len(s.records))), runStepDirectly))
+}
+
+// prepareMerge estimates the garbage.
+func (s *testStore) prepareMerge(isLive livenessFunc) MergeOptions {
+	require.NoError(s.t, s.EstimateGarbage(newVersionID(len(s.records)), isLive, runStepDirectly))
+	return MergeOptions{Checker: isLive, RunStep: s.runStep, GetConditions: func() Conditions { return s.conditions }}
+}
+
+// requireLiveRecords ignores the garbage, which may or may not remain.
+func requireLiveRecords(t *testing.T, store *Store, records []record, isLive livenessFunc) {
+	t.Helper()
+	requireRecords(t, store, slices.DeleteFunc(slices.Clone(records), func(r record) bool { return !isLive(&r.RecordKey) }), isLive)
+}
+
+func (s *testStore) measureDirectoryBytes() (sizeBytes int64) {
+	names, err := s.options.FS.List(testDirectory)
+	require.NoError(s.t, err)
+	for _, name := range names {
+		info, err := s.options.FS.Stat(s.getPath(name))
+		require.NoError(s.t, err)
+		sizeBytes += info.Size()
+	}
+	return sizeBytes
+}
+
+// limitWorkingSpace fails the test if a later merge takes more than sizeBytes.
+func (s *testStore) limitWorkingSpace(sizeBytes int64) {
+	limitBytes := s.measureDirectoryBytes() + sizeBytes
+	s.conditions.WorkingSpaceBytes = sizeBytes
+	s.runStep = func(step func() error) error {
+		err := step()
+		require.LessOrEqual(s.t, s.measureDirectoryBytes(), limitBytes)
+		return err
+	}
+}
+
+func (s *testStore) readManifestVersion() byte {
+	file, err := s.options.FS.Open(s.getPath(manifestFileName))
+	require.NoError(s.t, err)
+	var version [1]byte
+	_, err = file.ReadAt(version[:], int64(len(manifestMagic)))
+	require.NoError(s.t, errors.Join(err, file.Close()))
+	return version[0]
+}
+
 func TestRecordsSurviveMergesAndReopening(t *testing.T) {
-	// A long common prefix leaves few entries in a node, and so makes a tall tree.
+	t.Parallel()
+	// A long common prefix leaves few entries in a node, and so makes a tall tree in a large file.
 	for _, prefixSizeBytes := range []int{0, 1500} {
-		t.Run(fmt.Sprint(prefixSizeBytes), func(t *testing.T) {
-			random, fileSystem, directory := rand.New(rand.NewPCG(1, 1)), vfs.NewMem(), "/values"
-			store, err := Open(fileSystem, directory, 256<<10, getUnlimitedSpace)
-			require.NoError(t, err)
-			var records []record
-			for range maxMergeWidth + 3 {
-				var batch Batch
-				for range 200 {
-					key := fmt.Appendf(make([]byte, prefixSizeBytes), "%d", random.IntN(500))
-					added := record{RecordKey{key, newVersionID(len(records) + 1)}, bytes.Repeat(fmt.Append(nil, len(records)), 1<<random.IntN(12))}
-					batch.Add(added.RecordKey, added.value)
-					records = append(records, added)
-				}
-				require.NoError(t, store.Append(&batch, newVersionID(len(records)), []byte("progress"), runStepDirectly))
+		for _, mayPartition := range []bool{false, true} {
+			s := openTestStore(t, vfs.NewMem())
+			s.mayPartition = mayPartition
+			for runIndex := range maxMergeWidth + 3 {
+				s.appendRun(200, 1<<runIndex, make([]byte, prefixSizeBytes))
 			}
-			isAlwaysLive := livenessFunc(func(*RecordKey) bool { return true })
-			requireRecords(t, store, records, isAlwaysLive)
-			slices.SortFunc(records, func(a, b record) int { return a.compareKey(&b.RecordKey) })
-			requireRecords(t, store, records, isAlwaysLive)
+			requireRecords(t, s.Store, s.records, isAlwaysLive)
+			slices.SortFunc(s.records, func(a, b record) int { return a.compareKey(&b.RecordKey) })
+			requireRecords(t, s.Store, s.records, isAlwaysLive)
 
-			require.NoError(t, store.MergeAllRuns(isAlwaysLive, runStepDirectly))
-			isEven := livenessFunc(func(key *RecordKey) bool { return key.ID[7]%2 == 0 })
-			require.NoError(t, store.EstimateGarbage(isEven, runStepDirectly))
-			usage := store.GetUsage()
-			require.Len(t, usage, 1)
-			require.InDelta(t, 0.5, float64(usage[0].GarbageBytes)/float64(usage[0].SizeBytes), 0.12)
-			require.NoError(t, store.MergeDueRuns(func() bool { return false }, isEven, runStepDirectly))
-			store.Close()
+			require.NoError(t, s.MergeAllRuns(s.prepareMerge(isAlwaysLive)))
+			options := s.prepareMerge(isEvenVersion)
+			require.Equal(t, 1, s.GetUsage().RunCount)
+			require.InDelta(t, 0.5, s.GetUsage().getGarbageFraction(), 0.12)
+			require.NoError(t, s.MergeAllRuns(options))
+			s.reopenFiles()
+			requireRecords(t, s.Store, s.records, isEvenVersion)
+			require.LessOrEqual(t, s.files.GetOpenFileCount(), s.options.MaxOpenFileCount)
 
-			store, err = Open(fileSystem, directory, 256<<10, getUnlimitedSpace)
-			require.NoError(t, err)
-			defer store.Close()
-			require.Equal(t, "progress", string(store.GetProgress()))
-			requireRecords(t, store, records, isEven)
-			require.NoError(t, store.MergeAllRuns(livenessFunc(func(*RecordKey) bool { return false }), runStepDirectly))
-			names, err := fileSystem.List(directory)
+			require.NoError(t, s.MergeDueRuns(s.prepareMerge(func(*RecordKey) bool { return false })))
+			names, err := s.options.FS.List(testDirectory)
 			require.NoError(t, err)
 			require.Equal(t, []string{manifestFileName}, names)
-		})
-	}
-}
-
-func TestMergeChecksOnlyRunsWithMuchGarbage(t *testing.T) {
-	const valueSizeBytes = 1 << 10
-	const recordsPerRun = minSampledRunBytes / valueSizeBytes
-	store, err := Open(vfs.NewMem(), "/values", 1<<20, getUnlimitedSpace)
-	require.NoError(t, err)
-	defer store.Close()
-	var records []record
-	value := bytes.Repeat([]byte{1}, valueSizeBytes)
-	for range minMergeWidth {
-		var batch Batch
-		for index := range recordsPerRun {
-			records = append(records, record{RecordKey{fmt.Appendf(nil, "%05d", index), newVersionID(len(records) + 1)}, value})
-			batch.Add(records[len(records)-1].RecordKey, value)
 		}
-		require.NoError(t, store.Append(&batch, records[len(records)-1].ID, nil, runStepDirectly))
 	}
-	// Half of the first run is garbage, and 1% of the others.
-	getNumber := func(key *RecordKey) int { return int(binary.BigEndian.Uint64(key.ID[:])) }
-	isKept := livenessFunc(func(key *RecordKey) bool { return getNumber(key) > recordsPerRun || getNumber(key)%2 == 0 })
-	checkCount := 0
-	isLive := livenessFunc(func(key *RecordKey) bool {
-		checkCount++
-		return isKept(key) && getNumber(key)%100 != 1
-	})
-	require.NoError(t, store.MergeDueRuns(func() bool { return false }, isLive, runStepDirectly))
-	require.Less(t, checkCount, 2*recordsPerRun)
-	require.Len(t, store.GetUsage(), 1)
-	require.Positive(t, store.GetUsage()[0].GarbageBytes)
-	requireRecords(t, store, records, isKept)
-
-	require.NoError(t, store.MergeAllRuns(isLive, runStepDirectly))
-	requireRecords(t, store, records, isLive)
 }
 
-// The progress of each Append is the number of records that exist after it.
-func TestCrashAtEveryOperationKeepsAppendedRecords(t *testing.T) {
-	isAlwaysLive := livenessFunc(func(*RecordKey) bool { return true })
-	var records []record
-	appendedCount := 0
+func TestCrashAtEveryOperationKeepsLiveRecords(t *testing.T) {
+	t.Parallel()
+	s, appendedCount, incompleteCount := &testStore{}, 0, 0
 	fileSystem := crashtest.NewFS(rand.New(rand.NewPCG(1, 2)), func(crashed vfs.FS, operation string) {
-		recovered, err := Open(crashed, "/values", 256<<10, getUnlimitedSpace)
-		require.NoError(t, err, operation)
-		defer recovered.Close()
+		recovered := openTestStore(t, crashed)
 		recoveredCount, _ := binary.Uvarint(recovered.GetProgress())
 		require.GreaterOrEqual(t, int(recoveredCount), appendedCount, operation)
-		requireRecords(t, recovered, records[:recoveredCount], isAlwaysLive)
+		requireLiveRecords(t, recovered.Store, s.records[:recoveredCount], isEvenVersion)
+		if slices.ContainsFunc(recovered.getRuns(), (*run).isMerging) {
+			incompleteCount++
+			require.NoError(t, recovered.MergeAllRuns(recovered.prepareMerge(isEvenVersion)))
+			requireRecords(t, recovered.Store, s.records[:recoveredCount], isEvenVersion)
+		}
 	})
-	store, err := Open(fileSystem, "/values", 256<<10, getUnlimitedSpace)
-	require.NoError(t, err)
-	defer store.Close()
-	for range 20 {
-		added := record{RecordKey{fmt.Append(nil, len(records)%7), newVersionID(len(records) + 1)}, bytes.Repeat(fmt.Append(nil, len(records)), 3000)}
-		records = append(records, added)
-		var batch Batch
-		batch.Add(added.RecordKey, added.value)
-		require.NoError(t, store.Append(&batch, added.ID, binary.AppendUvarint(nil, uint64(len(records))), runStepDirectly))
-		appendedCount = len(records)
-		require.NoError(t, store.MergeDueRuns(func() bool { return false }, isAlwaysLive, runStepDirectly))
+	s = openTestStore(t, fileSystem)
+	s.conditions.IsBulkLoading = true
+	for runIndex := range 2 * dueRunCount {
+		// The first merge writes a run as release 0.1.0 does, and the later ones partition it.
+		s.mayPartition = runIndex >= dueRunCount
+		s.appendRun(12, 6000, nil)
+		appendedCount = len(s.records)
+		require.NoError(t, s.MergeDueRuns(s.prepareMerge(func(key *RecordKey) bool {
+			return isEvenVersion(key) || getVersionNumber(key) > 24*(runIndex-dueRunCount)
+		})))
 	}
 	fileSystem.Crash("at the end")
+	require.Positive(t, incompleteCount)
+}
+
+func TestRecordsAreReadableAndNewRunsAreMergedDuringALargeMerge(t *testing.T) {
+	t.Parallel()
+	for _, mergeRuns := range []func(*Store, MergeOptions) error{(*Store).MergeDueRuns, (*Store).MergeAllRuns} {
+		s, stepCount := openTestStore(t, vfs.NewMem()), 0
+		for range dueRunCount {
+			s.appendRun(100, 4000, nil)
+		}
+		s.runStep = func(step func() error) error {
+			if stepCount++; stepCount < 5*dueRunCount {
+				s.appendRun(2, 10, nil)
+			}
+			require.Less(t, s.GetUsage().RunCount, 3*dueRunCount)
+			requireRecords(t, s.Store, s.records, isAlwaysLive)
+			return step()
+		}
+		require.NoError(t, mergeRuns(s.Store, s.prepareMerge(isAlwaysLive)))
+		require.Greater(t, stepCount, 5*dueRunCount)
+	}
+}
+
+func TestMergeNeedsSpaceForOneFileOfEachInput(t *testing.T) {
+	s := openTestStore(t, vfs.NewMem())
+	for range 4 {
+		s.appendRun(1000, 2000, nil)
+	}
+	s.limitWorkingSpace(6 * testFileSizeBytes)
+	require.NoError(t, s.MergeAllRuns(s.prepareMerge(isAlwaysLive)))
+	require.Equal(t, 1, s.GetUsage().RunCount)
+	requireRecords(t, s.Store, s.records, isAlwaysLive)
+}
+
+func TestFullDiskCollectsATenthWithSpaceForOneFile(t *testing.T) {
+	s := openTestStore(t, vfs.NewMem())
+	s.appendRun(4000, 2000, nil)
+	isLive, sizeBytes := func(key *RecordKey) bool { return getVersionNumber(key)%10 != 0 }, s.GetUsage().SizeBytes
+	require.NoError(t, s.MergeDueRuns(s.prepareMerge(isLive)))
+	require.Equal(t, sizeBytes, s.GetUsage().SizeBytes, "a tenth is not worth a rewrite while the disk has room")
+
+	s.limitWorkingSpace(testFileSizeBytes * 5 / 4)
+	s.conditions.IsDiskNearlyFull = true
+	require.NoError(t, s.CreateCheckpoint("/checkpoint", func() error { return nil }))
+	require.NoError(t, s.MergeDueRuns(s.prepareMerge(isLive)))
+	require.Equal(t, sizeBytes, s.GetUsage().SizeBytes, "rewriting a linked file frees nothing")
+	require.NoError(t, s.options.FS.RemoveAll("/checkpoint"))
+	require.NoError(t, s.MergeDueRuns(s.prepareMerge(isLive)))
+	require.Less(t, s.GetUsage().SizeBytes, sizeBytes*92/100)
+	requireLiveRecords(t, s.Store, s.records, isLive)
+}
+
+func TestOnlyTheKeyRangeWithGarbageIsRewritten(t *testing.T) {
+	s := openTestStore(t, vfs.NewMem())
+	s.appendRun(4000, 2000, nil)
+	isLive, sizeBytes := func(key *RecordKey) bool { return key.Key[0] != '2' }, s.GetWrittenBytes()
+	require.NoError(t, s.MergeDueRuns(s.prepareMerge(isLive)))
+	require.Less(t, s.GetUsage().SizeBytes, sizeBytes*85/100)
+	require.LessOrEqual(t, s.GetWrittenBytes()-sizeBytes, int64(2*testFileSizeBytes))
+	requireLiveRecords(t, s.Store, s.records, isLive)
+}
+
+func TestMergeKeepsAndCountsLittleGarbageWithoutCheckingIt(t *testing.T) {
+	s := openTestStore(t, vfs.NewMem())
+	for range dueRunCount {
+		s.appendRun(1000, 20, nil)
+	}
+	options := s.prepareMerge(func(key *RecordKey) bool { return getVersionNumber(key)%100 != 0 })
+	options.Checker = livenessFunc(func(*RecordKey) bool { return false })
+	require.NoError(t, s.MergeDueRuns(options))
+	require.Equal(t, 1, s.GetUsage().RunCount)
+	require.Positive(t, s.GetUsage().GarbageBytes)
+	requireRecords(t, s.Store, s.records, isAlwaysLive)
+}
+
+func TestSingleFileRunIsPartitionedBeforeTheDiskFills(t *testing.T) {
+	s := openTestStore(t, vfs.NewMem())
+	s.mayPartition = false
+	s.conditions.IsBulkLoading = true
+	for range dueRunCount {
+		s.appendRun(100, 2000, nil)
+	}
+	for _, step := range []struct {
+		mayPartition    bool
+		spaceFactor     int64
+		expectedVersion byte
+	}{{false, 2, singleFileVersion}, {true, 10, singleFileVersion}, {true, 0, singleFileVersion}, {true, 2, partitionedVersion}} {
+		s.mayPartition, s.conditions.WorkingSpaceBytes = step.mayPartition, step.spaceFactor*s.GetUsage().SizeBytes
+		require.NoError(t, s.MergeDueRuns(s.prepareMerge(isAlwaysLive)))
+		require.Equal(t, step.expectedVersion, s.readManifestVersion(), "%+v", step)
+		require.Equal(t, 1, s.GetUsage().RunCount)
+		s.reopenFiles()
+		requireRecords(t, s.Store, s.records, isAlwaysLive)
+	}
 }
 
 func TestMergePolicyBoundsRunCountAndRewrites(t *testing.T) {
-	const appendCount = 10_000
-	var runs []RunUsage
+	const appendCount, appendBytes = 20_000, 4096
+	newRun := func(sizeBytes int64) *run {
+		return &run{files: []*runFile{{fileDescriptor: fileDescriptor{Root: blockHandle{Offset: sizeBytes}}}}}
+	}
+	var runs []*run
 	var rewrittenBytes int64
 	for range appendCount {
-		runs = append(runs, RunUsage{SizeBytes: 1})
-		for start, end := chooseMerge(runs, minMergeWidth, appendCount); start < end; start, end = chooseMerge(runs, minMergeWidth, appendCount) {
-			var merged RunUsage
-			for _, input := range runs[start:end] {
-				merged.SizeBytes += input.SizeBytes
-			}
-			runs, rewrittenBytes = slices.Replace(runs, start, end, merged), rewrittenBytes+merged.SizeBytes
+		runs = append(runs, newRun(appendBytes))
+		if next, isDue := chooseTask(runs, Conditions{WorkingSpaceBytes: math.MaxInt64}, true); isDue {
+			sizeBytes := measureRuns(runs[next.start:next.end]...).SizeBytes
+			runs, rewrittenBytes = slices.Replace(runs, next.start, next.end, newRun(sizeBytes)), rewrittenBytes+sizeBytes
 		}
-		require.LessOrEqual(t, len(runs), 15)
+		require.LessOrEqual(t, len(runs), maxLazyRunCount)
 	}
-	require.Less(t, rewrittenBytes, int64(8*appendCount))
-}
-
-func TestMergePolicyRespectsFreeSpace(t *testing.T) {
-	runs := []RunUsage{{SizeBytes: 100}, {SizeBytes: 90, GarbageBytes: 40}, {SizeBytes: 20}, {SizeBytes: 20}, {SizeBytes: 20}, {SizeBytes: 20}}
-	for maxOutputBytes, expected := range map[int64][2]int{230: {0, 6}, 130: {1, 6}, 80: {2, 6}, 50: {1, 2}, 49: {0, 0}} {
-		start, end := chooseMerge(runs, minMergeWidth, maxOutputBytes)
-		require.Equal(t, expected, [2]int{start, end}, "maxOutputBytes=%d", maxOutputBytes)
-	}
-}
-
-func TestNewRunsAreMergedDuringALargeMerge(t *testing.T) {
-	fileSystem := vfs.NewMem()
-	store, err := Open(fileSystem, "/values", 256<<10, getUnlimitedSpace)
-	require.NoError(t, err)
-	var records []record
-	appendRun := func(recordCount int) {
-		var batch Batch
-		for range recordCount {
-			added := record{RecordKey{fmt.Append(nil, len(records)%100), newVersionID(len(records) + 1)}, fmt.Append(nil, len(records))}
-			batch.Add(added.RecordKey, added.value)
-			records = append(records, added)
-		}
-		require.NoError(t, store.Append(&batch, newVersionID(len(records)), nil, runStepDirectly))
-	}
-	const largeStepCount = 40
-	for range minMergeWidth {
-		appendRun(largeStepCount * maxRecordsPerStep / minMergeWidth)
-	}
-	isAlwaysLive, stepCount := livenessFunc(func(*RecordKey) bool { return true }), 0
-	require.NoError(t, store.MergeDueRuns(func() bool { return false }, isAlwaysLive, func(step func() error) error {
-		if stepCount++; stepCount < largeStepCount {
-			appendRun(10)
-		}
-		require.Less(t, len(store.GetUsage()), minMergeWidth+2*minBulkMergeWidth)
-		return step()
-	}))
-	store.Close()
-	store, err = Open(fileSystem, "/values", 256<<10, getUnlimitedSpace)
-	require.NoError(t, err)
-	defer store.Close()
-	requireRecords(t, store, records, isAlwaysLive)
+	require.Less(t, rewrittenBytes, int64(8*appendCount*appendBytes))
 }

@@ -10,7 +10,7 @@ import (
 	"levee.example/levee/internal/diskio"
 )
 
-// VerifyFile returns ErrCorrupt if path names a run and a block among the sizeBytes of content fails its checksum.
+// VerifyFile returns ErrCorrupt if path names a file of a run and a block among the sizeBytes of content fails its checksum.
 func VerifyFile(path string, content io.Reader, sizeBytes int64) error {
 	if !strings.HasSuffix(path, runFileSuffix) {
 		return nil
@@ -19,7 +19,7 @@ func VerifyFile(path string, content io.Reader, sizeBytes int64) error {
 	if _, err := io.ReadFull(content, buffer[:fileHeaderSizeBytes]); err != nil {
 		return err
 	}
-	if err := verifyFileHeader(buffer, runMagic); err != nil {
+	if _, err := decodeFileHeader(buffer, runMagic, runFileVersion); err != nil {
 		return err
 	}
 	var header [blockHeaderSizeBytes]byte

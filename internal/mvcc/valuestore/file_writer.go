@@ -1,25 +1,26 @@
 package valuestore
 
 import (
-	"bytes"
 	"encoding/binary"
 
 	"levee.example/levee/internal/diskio"
 )
 
-// runWriter writes records, which must arrive in order, and the tree that locates them.
-type runWriter struct {
+// fileWriter writes records, which must arrive in order, and the tree that locates them.
+type fileWriter struct {
 	file diskio.DirectFile
 	// err is the first write error. Later writes are skipped.
 	err error
 	// buffer is aligned, and holds the last bytes before offset, which are not yet written.
-	buffer []byte
-	offset int64
+	buffer             []byte
+	offset, limitBytes int64
 
 	// block is the open record block, and separator its key in the tree.
 	block     []byte
 	separator RecordKey
 	lastKey   []byte
+	// firstKey is nil until the first record.
+	firstKey *RecordKey
 	// levels holds the open node of each level of the tree, starting at the leaves.
 	levels []*nodeBuilder
 }
@@ -30,13 +31,21 @@ type nodeBuilder struct {
 	firstKey RecordKey
 }
 
-func newRunWriter(file diskio.DirectFile, bufferSizeBytes int) *runWriter {
-	w := &runWriter{file: file, buffer: diskio.AllocateAligned(bufferSizeBytes)[:0], block: make([]byte, blockHeaderSizeBytes)}
-	w.writeBytes(appendFileHeader(nil, runMagic))
+func newFileWriter(file diskio.DirectFile, bufferSizeBytes int) *fileWriter {
+	w := &fileWriter{file: file, buffer: diskio.AllocateAligned(bufferSizeBytes)[:0], block: make([]byte, blockHeaderSizeBytes)}
+	w.writeBytes(appendFileHeader(nil, runMagic, runFileVersion))
 	return w
 }
 
-func (w *runWriter) addRecord(r *record) {
+// isFull is false before the first record.
+func (w *fileWriter) isFull() bool {
+	return w.firstKey != nil && w.offset+int64(len(w.block)) >= w.limitBytes
+}
+
+func (w *fileWriter) addRecord(r *record) {
+	if w.firstKey == nil {
+		w.firstKey = new(r.cloneKey())
+	}
 	if len(w.block) >= targetBlockSizeBytes || len(r.value) >= targetBlockSizeBytes {
 		w.finishRecordBlock()
 	}
@@ -52,20 +61,20 @@ func (w *runWriter) addRecord(r *record) {
 	w.lastKey = append(w.lastKey[:0], r.Key...)
 }
 
-func (w *runWriter) finishRecordBlock() {
+func (w *fileWriter) finishRecordBlock() {
 	if len(w.block) > blockHeaderSizeBytes {
 		w.addChild(0, w.separator, w.writeBlock(w.block, blockKindRecords))
 		w.block = w.block[:blockHeaderSizeBytes]
 	}
 }
 
-func (w *runWriter) addChild(level int, key RecordKey, child blockHandle) {
+func (w *fileWriter) addChild(level int, key RecordKey, child blockHandle) {
 	if level == len(w.levels) {
 		w.levels = append(w.levels, &nodeBuilder{block: make([]byte, blockHeaderSizeBytes)})
 	}
 	builder := w.levels[level]
 	if len(builder.offsets) == 0 {
-		builder.firstKey = RecordKey{Key: bytes.Clone(key.Key), ID: key.ID}
+		builder.firstKey = key.cloneKey()
 	}
 	builder.offsets = append(builder.offsets, uint32(len(builder.block)-blockHeaderSizeBytes))
 	builder.block = binary.LittleEndian.AppendUint64(builder.block, uint64(child.Offset))
@@ -77,7 +86,7 @@ func (w *runWriter) addChild(level int, key RecordKey, child blockHandle) {
 	}
 }
 
-func (w *runWriter) writeNode(builder *nodeBuilder) blockHandle {
+func (w *fileWriter) writeNode(builder *nodeBuilder) blockHandle {
 	block := builder.block
 	for _, field := range append(builder.offsets, uint32(len(block)-blockHeaderSizeBytes), uint32(len(builder.offsets))) {
 		block = binary.LittleEndian.AppendUint32(block, field)
@@ -87,14 +96,14 @@ func (w *runWriter) writeNode(builder *nodeBuilder) blockHandle {
 	return handle
 }
 
-func (w *runWriter) writeBlock(block []byte, kind byte) blockHandle {
+func (w *fileWriter) writeBlock(block []byte, kind byte) blockHandle {
 	sealBlock(block, kind)
 	handle := blockHandle{Offset: w.offset, SizeBytes: uint32(len(block))}
 	w.writeBytes(block)
 	return handle
 }
 
-func (w *runWriter) writeBytes(data []byte) {
+func (w *fileWriter) writeBytes(data []byte) {
 	w.offset += int64(len(data))
 	for len(data) > 0 {
 		count := min(len(data), cap(w.buffer)-len(w.buffer))
@@ -105,7 +114,7 @@ func (w *runWriter) writeBytes(data []byte) {
 	}
 }
 
-func (w *runWriter) flushBuffer() {
+func (w *fileWriter) flushBuffer() {
 	if w.err == nil && len(w.buffer) > 0 {
 		_, w.err = w.file.Write(w.buffer)
 	}
@@ -113,8 +122,8 @@ func (w *runWriter) flushBuffer() {
 }
 
 // finishFile writes the open blocks and the padding, and syncs the file. height is the number of
-// node levels, which is 0 for a run without records.
-func (w *runWriter) finishFile() (root blockHandle, height int, err error) {
+// node levels, which is 0 for a file without records.
+func (w *fileWriter) finishFile() (root blockHandle, height int, err error) {
 	w.finishRecordBlock()
 	for level := 0; level < len(w.levels); level++ {
 		builder := w.levels[level]

@@ -1,0 +1,74 @@
+package valuestore
+
+import "io"
+
+// runScanner reads the records of consecutive files in order.
+type runScanner struct {
+	// files starts with the file of current. It is empty after the last record.
+	files []*runFile
+	// current is valid until the next call of advanceRecord.
+	current record
+	// records is the rest of the current block, and extent the buffered bytes from offset on.
+	records, extent, buffer []byte
+	offset, readSizeBytes   int64
+}
+
+// newRunScanner returns a scanner at the first record of source that is at or after key.
+func newRunScanner(source *run, key *RecordKey, readSizeBytes int) (*runScanner, error) {
+	s := &runScanner{files: source.files[max(source.findFileIndex(key), 0):], offset: fileHeaderSizeBytes, readSizeBytes: int64(readSizeBytes)}
+	leaf, err := s.files[0].findLeaf(key)
+	if err != nil {
+		return nil, err
+	}
+	if leaf != nil {
+		s.offset = leaf.getChild(max(leaf.findChildByKey(key), 0)).Offset
+	}
+	for {
+		if err := s.advanceRecord(); err != nil || s.isExhausted() || s.current.compareKey(key) >= 0 {
+			return s, err
+		}
+	}
+}
+
+func (s *runScanner) isExhausted() bool { return len(s.files) == 0 }
+
+func (s *runScanner) advanceRecord() error {
+	for len(s.records) == 0 {
+		if s.offset == s.files[0].Root.getEndOffset() {
+			if s.files, s.offset = s.files[1:], fileHeaderSizeBytes; s.isExhausted() {
+				return nil
+			}
+		}
+		if err := s.fillExtent(blockHeaderSizeBytes); err != nil {
+			return err
+		}
+		sizeBytes := int64(getBlockSize(s.extent))
+		if err := s.fillExtent(sizeBytes); err != nil {
+			return err
+		}
+		kind, payload, err := verifyBlock(s.extent[:sizeBytes])
+		if err != nil {
+			return s.files[0].wrapError(s.offset, err)
+		}
+		s.extent, s.offset = s.extent[sizeBytes:], s.offset+sizeBytes
+		if kind == blockKindRecords {
+			s.records = payload
+		}
+	}
+	s.records = decodeRecord(s.records, &s.current)
+	return nil
+}
+
+// fillExtent makes extent at least sizeBytes long.
+func (s *runScanner) fillExtent(sizeBytes int64) (err error) {
+	if int64(len(s.extent)) >= sizeBytes {
+		return nil
+	}
+	file := s.files[0]
+	remainingBytes := file.Root.getEndOffset() - s.offset
+	if sizeBytes > remainingBytes {
+		return file.wrapError(s.offset, io.EOF)
+	}
+	s.extent, err = file.readExtent(s.offset, s.offset+min(max(sizeBytes, s.readSizeBytes), remainingBytes), readDirect, &s.buffer)
+	return err
+}
