@@ -1,6 +1,7 @@
 package clients
 
 import (
+	"slices"
 	"sync"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -111,4 +112,10 @@ func (c *connection) replaceClient(failedClient *clientv3.Client) error {
 	c.client = client
 	c.preferredIndex++
 	return nil
+}
+
+// needsProgress is false until the server has confirmed every watch of the stream. etcd can deliver
+// a progress notification after the confirmation of a later watch, which it does not cover.
+func (c *connection) needsProgress() bool {
+	return !slices.ContainsFunc(c.readers, func(r *reader) bool { return r.watchRevision.Load() == 0 }) && slices.ContainsFunc(c.readers, (*reader).isWatchIdle)
 }

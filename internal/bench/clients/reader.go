@@ -160,5 +160,5 @@ func (r *reader) receiveEvents(ctx context.Context, client *clientv3.Client, wat
 }
 
 func (r *reader) isWatchIdle() bool {
-	return r.watchRevision.Load() != 0 && r.group.clock.GetTime()-time.Duration(r.lastResponseTime.Load()) >= progressInterval
+	return r.group.clock.GetTime()-time.Duration(r.lastResponseTime.Load()) >= progressInterval
 }

@@ -179,7 +179,7 @@ func (g *readerGroup) startProgressRequests() {
 			}
 			g.tasks.Go(func() {
 				for wait.SleepFor(g.ctx, progressInterval) == nil {
-					if slices.ContainsFunc(connection.readers, (*reader).isWatchIdle) {
+					if connection.needsProgress() {
 						// The watches of a broken stream receive its error themselves.
 						_ = connection.getClient().RequestProgress(g.ctx)
 					}
