@@ -64,6 +64,9 @@ func (e *engine) refreshStatistics() {
 
 // getMaintenanceBacklog reaches 1, where background work stops yielding to lists, well before back-pressure starts.
 func (e *engine) getMaintenanceBacklog() float64 {
+	if e.options.Disk.IsNearlyFull() {
+		return 1
+	}
 	return max(computePressure(e.getCopyBacklogBytes(), e.getPressureBacklogBytes()/12, e.getPressureBacklogBytes()/3),
 		computePressure(e.statistics.Load().mergeableRunCount, minPressureRunCount/2, minPressureRunCount*5/6))
 }

@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"golang.org/x/sync/errgroup"
 
+	"levee.example/levee/internal/budget"
 	"levee.example/levee/internal/lease"
 	"levee.example/levee/internal/mvcc"
 	"levee.example/levee/internal/raftlog"
@@ -169,7 +170,12 @@ func (i *importer) commitRevision(ctx context.Context) error {
 	if err := i.writer.Commit(i.getAppliedState()); err != nil {
 		return err
 	}
-	if err := errors.Join(i.store.WaitForWriteCapacity(ctx), i.deleteCopiedSegments()); err != nil {
+	// An import has no client to refuse, so it waits for as long as a merge takes.
+	err := i.store.WaitForWriteCapacity(ctx)
+	for errors.Is(err, budget.ErrExhausted) {
+		err = i.store.WaitForWriteCapacity(ctx)
+	}
+	if err := errors.Join(err, i.deleteCopiedSegments()); err != nil {
 		return err
 	}
 	i.writer = i.store.BeginWrite()
