@@ -71,6 +71,16 @@ func (c *latestCache) removeState(key []byte) {
 	c.packed.removeRecord(string(key))
 }
 
+// getMaxRemovalCount returns the number of removeState calls from which removeAllStates is cheaper.
+func (c *latestCache) getMaxRemovalCount() int64 { return 4 * int64(len(c.packed.buckets)) }
+
+func (c *latestCache) removeAllStates() {
+	clear(c.entries)
+	clear(c.packed.buckets)
+	c.hand, c.sizeBytes = nil, 0
+	c.removalCount++
+}
+
 // getStepBytes returns how much one prefetch may add.
 func (c *latestCache) getStepBytes() int64 { return c.limitBytes / latestCacheStepCount }
 

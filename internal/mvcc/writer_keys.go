@@ -89,8 +89,11 @@ func (w *Writer) DeleteRange(r KeyRange) (count int64, err error) {
 	// The keys bypass the cache, which they would only evict, so their rows must reach the index.
 	var latest keyState
 	err = w.VisitVersions(r, func(version *Version) bool {
-		count++
-		w.latest.removeState(version.Key)
+		if count++; count < w.latest.getMaxRemovalCount() {
+			w.latest.removeState(version.Key)
+		} else if count == w.latest.getMaxRemovalCount() {
+			w.latest.removeAllStates()
+		}
 		latest = keyState{version: *version, isLive: true}
 		return w.deleteVersion(version.Key, &latest) == nil
 	})
