@@ -129,6 +129,7 @@ func (c *connection) Close() error {
 	var pieces []*piece
 	for _, stream := range c.streams {
 		c.closeStreamLocked(stream.id)
+		stream.abandonIfClosedLocked()
 		for piece := stream.firstPiece; piece != nil; piece = piece.next {
 			pieces = append(pieces, piece)
 		}

@@ -9,6 +9,8 @@ import (
 const (
 	// maxPendingRefusalCount limits a connection's refused streams, which no pool covers.
 	maxPendingRefusalCount = 4
+	// refusalsPerYield is high enough that an ordinary client's calls do not expire behind its refused ones.
+	refusalsPerYield = 64
 	// ignoredStreamID is even, so no client can open it, and grpc-go discards its data.
 	ignoredStreamID = 2
 )
@@ -112,7 +114,7 @@ func (r *frameReader) finishFrame() {
 	if r.header.getType() == http2.FrameData {
 		r.resumeStream(r.header.getStreamID())
 	}
-	if r.refusalCount >= maxPendingRefusalCount {
+	if r.refusalCount >= refusalsPerYield {
 		r.refusalCount = 0
 		r.yieldReader(r.server.ctx, r.server.refusedReaders, r.getReadBufferBytes())
 	}
@@ -147,10 +149,6 @@ func (r *frameReader) readHeader() error {
 func (c *connection) recordReset(streamID uint32) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	// This releases the charge of a goroutine that has yet to run.
-	if stream := c.streams[streamID]; stream != nil && stream.state == streamAdmitted {
-		c.refusalCount++
-	}
 	c.closeStreamLocked(streamID)
 }
 

@@ -81,7 +81,7 @@ func (r *frameReader) waitForStream() {
 		delay, unreadBytes := state.arrivals.measureBacklog(time.Now(), frameOffset, func() int64 {
 			return bufferedBytes + getQueuedBytes(r.rawSocket, queryReceiveQueue)
 		})
-		if delay >= maxPauseDelay || r.server.ctx.Err() != nil {
+		if delay >= maxPauseDelay || r.server.ctx.Err() != nil || r.mayHideRenewals(unreadBytes) {
 			return
 		}
 		input, isReserved := state.method.Pools.PausedInput.TryReserve(r.clientID, r.getReadBufferBytes()+socketOverheadFactor*unreadBytes)
@@ -94,6 +94,14 @@ func (r *frameReader) waitForStream() {
 		}
 		input.Release()
 	}
+}
+
+// mayHideRenewals reports whether a lease renewal or a watch request may be waiting in the client's
+// socket, behind a receive buffer that is nearly full. The member cannot measure that delay.
+func (c *connection) mayHideRenewals(unreadBytes int64) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return len(c.usedPrepayments) > 0 && c.receiveBuffer.sizeBytes > 0 && 2*socketOverheadFactor*unreadBytes >= c.receiveBuffer.sizeBytes
 }
 
 // getInputPosition returns where the current frame's header ends in the socket's input, and how much

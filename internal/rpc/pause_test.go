@@ -103,6 +103,14 @@ func TestReaderPausesOnlyIfThatCanHelp(t *testing.T) {
 	require.False(t, shouldPause(0, 1, 1), "a large message holds memory that other connections wait for")
 }
 
+func TestReaderWithAStreamDoesNotPauseBehindAFullReceiveBuffer(t *testing.T) {
+	client := &connection{receiveBuffer: receiveBuffer{sizeBytes: minReceiveBufferBytes}}
+	require.False(t, client.mayHideRenewals(minReceiveBufferBytes))
+	client.usedPrepayments = []*servedMethod{{}}
+	require.False(t, client.mayHideRenewals(100))
+	require.True(t, client.mayHideRenewals(minReceiveBufferBytes/2))
+}
+
 func TestArrivalLogMeasuresEachFramesOwnDelay(t *testing.T) {
 	var log arrivalLog
 	startTime := time.Now()

@@ -138,7 +138,7 @@ func (s *Stream) startHandler(transport grpc.ServerTransportStream) bool {
 	s.transport = transport.(transportStream)
 	s.connection.mutex.Lock()
 	defer s.connection.mutex.Unlock()
-	if s.state != streamAdmitted {
+	if s.abandonIfClosedLocked(); s.state != streamAdmitted {
 		return false
 	}
 	s.state = streamRunning
@@ -178,11 +178,17 @@ func (c *connection) closeStreamLocked(streamID uint32) {
 	if stream == nil {
 		return
 	}
-	// grpc-go answers some streams itself, such as one whose deadline has passed.
-	if stream.isClosed = true; stream.state == streamAdmitted {
-		stream.state = streamFinished
-	}
+	stream.isClosed = true
 	stream.releaseIfDrainedLocked()
+}
+
+// abandonIfClosedLocked finishes a stream that was closed before its handler started. Until then its
+// goroutine stays charged. The sweeper calls it too, because grpc-go starts no handler after a deadline.
+func (s *Stream) abandonIfClosedLocked() {
+	if s.isClosed && s.state == streamAdmitted {
+		s.state = streamFinished
+		s.releaseIfDrainedLocked()
+	}
 }
 
 func (s *Stream) releaseIfDrainedLocked() {

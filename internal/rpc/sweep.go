@@ -146,9 +146,11 @@ func (c *connection) sweepStreams(sample connectionSample, usage *connectionUsag
 		if isFinished || flow.isStallReported {
 			usage.drainDuration = max(usage.drainDuration, flow.stallDuration)
 		}
+		stream.abandonIfClosedLocked()
 		stream.enforceReceiveTimeoutLocked()
 		stream.resumeIfReadyLocked()
-		isBusy = isBusy || hasBytesOnOffer || stream.input.waitStartTime != 0 || stream.state == streamIdle && stream.hasInputLocked()
+		isBusy = isBusy || hasBytesOnOffer || stream.input.waitStartTime != 0 ||
+			stream.state == streamAdmitted || stream.state == streamIdle && stream.hasInputLocked()
 	}
 	return reports, !c.isClosed && (isBusy || !c.isReading.Load())
 }
