@@ -122,7 +122,7 @@ func (c *Config) bindLeveeFlags(flags *pflag.FlagSet) {
 	flags.Var(&c.MaxKeyBytes, "max-key-bytes", "Largest key that can be put; many far larger keys take the index over the memory budget")
 	flags.DurationVar(&c.WatchStallTimeout, "watch-stall-timeout", 30*time.Second, "Evict a watch stream that accepts nothing for this long")
 	flags.DurationVar(&c.WatchLagTimeout, "watch-lag-timeout", time.Minute, "Evict a watch stream that stays this far behind without gaining")
-	flags.DurationVar(&c.ListStallTimeout, "list-stall-timeout", 30*time.Second, "End a list that accepts nothing for this long while others need its memory")
+	flags.DurationVar(&c.ListStallTimeout, "list-stall-timeout", 5*time.Second, "Close a connection that leaves a response unread for this long while others need its memory")
 	flags.DurationVar(&c.ValueCopyDelay, "value-copy-delay", 10*time.Second, "Age at which a value moves from the log to the key-ordered store")
 }
 
