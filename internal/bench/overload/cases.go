@@ -4,12 +4,10 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"syscall"
 
 	"levee.example/levee/internal/bench/overload/load"
 )
-
-// maxFloodConnectionCount leaves some of Linux's 28,000 local ports to the other clients of a member.
-const maxFloodConnectionCount = 22_000
 
 // Case is one kind of overload. It ends after its duration, or when all its loads have ended.
 type Case struct {
@@ -47,7 +45,7 @@ func GetCases(scale float64, budgetBytes int64) []Case {
 	largeWriteCount := scaleCount(2000)
 	smallWrites := newLoads(load.SmallWrites, scaleCount(30_000), 0)
 	// Two processes can open more connections than a member with the same limit of file descriptors.
-	connections := slices.Repeat(newLoads(load.Connections, min(48*budgetMiB, maxFloodConnectionCount)/2, 0), 2)
+	connections := slices.Repeat(newLoads(load.Connections, getFloodConnectionCount(budgetMiB)/2, 0), 2)
 	cases := []Case{
 		{Name: "large-range", Loads: newLoads(load.LargeRange, 1, 0), DurationFactor: 1, ChecksLatency: true},
 		{Name: "unary-ranges", Loads: newLoads(load.UnaryRanges, scaleCount(300), 0), DurationFactor: 1, ChecksLatency: true},
@@ -61,7 +59,7 @@ func GetCases(scale float64, budgetBytes int64) []Case {
 		{Name: "connection-flood", Loads: connections, DurationFactor: 0.5, ChecksLatency: true, ReachesLimit: true},
 		{Name: "stream-flood", Loads: newLoads(load.Streams, 48*budgetMiB, 0), DurationFactor: 0.5, ChecksLatency: true, ReachesLimit: true},
 		{Name: "watch-flood", Loads: newLoads(load.WatchCreations, scaleCount(100), 2000*budgetMiB), DurationFactor: 0.75, ChecksLatency: true, ReachesLimit: true},
-		{Name: "lease-flood", Loads: newLoads(load.Leases, scaleCount(256), 120*budgetMiB), DurationFactor: 0.5, ReachesLimit: true},
+		{Name: "lease-flood", Loads: newLoads(load.Leases, 256, 120*budgetMiB), DurationFactor: 0.5, ReachesLimit: true},
 		{Name: "complex-txns", Loads: newLoads(load.ComplexTxns, scaleCount(200), 0), DurationFactor: 0.25},
 		{
 			Name: "large-writes", Loads: newLoads(load.LargeWrites, largeWriteCount, largeWriteCount), DurationFactor: 1,
@@ -90,6 +88,16 @@ func GetCases(scale float64, budgetBytes int64) []Case {
 		Case{Name: "all-loads-and-faults", Loads: slices.Concat(allLoads, filler), DurationFactor: 1.5, SlowsDisks: true, PausesMajority: true, FillsDisk: true},
 		Case{Name: "random", IsRandom: true},
 	)
+}
+
+// getFloodConnectionCount exceeds a member's memory, or the limit of file descriptors that it inherits.
+func getFloodConnectionCount(budgetMiB int) int {
+	count := uint64(64 * budgetMiB)
+	var limit syscall.Rlimit
+	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) == nil && limit.Max < count {
+		count = limit.Max + limit.Max/4
+	}
+	return int(count)
 }
 
 // SelectCases returns the cases with the given names, in that order, or all cases if there is no name.
