@@ -29,6 +29,8 @@ func (e moveError) Error() string { return "the list moves to " + e.endpoint }
 type balancer struct {
 	client    *Client
 	probedKey string
+	// listCount is the last known count of the list's member. A probe can time out behind the list's own data.
+	listCount atomic.Int64
 	// The list's goroutine writes receivedBytes and isViewBusy.
 	receivedBytes atomic.Int64
 	isViewBusy    atomic.Bool
@@ -75,7 +77,11 @@ func (b *balancer) waitForBetterEndpoint(ctx context.Context, endpoint string) s
 		} else if err != nil {
 			continue
 		}
-		compared.listCount, err = b.fetchListCount(ctx, endpoint)
+		listCount, err := b.fetchListCount(ctx, endpoint)
+		if err == nil {
+			b.listCount.Store(int64(listCount))
+		}
+		compared.listCount = int(b.listCount.Load())
 		compared.isUnresponsive = err != nil && b.receivedBytes.Load() == previousBytes
 		compared.bytesPerSecond = float64(b.receivedBytes.Load()-startBytes) / time.Since(startTime).Seconds()
 		compared.candidateBytesPerSecond, compared.hasLeftCandidate = b.previousRates[candidate]

@@ -114,6 +114,7 @@ func (l *list) receiveChunks(ctx context.Context, connection *grpc.ClientConn) e
 	switch {
 	case err != nil:
 	case info != nil:
+		l.balancer.listCount.Store(int64(info.otherListCount) + 1)
 		err = l.adoptPosition(info.position)
 	case l.minModRevision != 0:
 		err = errRollbackUndetectable
