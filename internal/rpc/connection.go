@@ -59,6 +59,7 @@ type connection struct {
 	// isBatching is true while Server.batchingCount includes the connection.
 	isBatching       atomic.Bool
 	isSweepRequested atomic.Bool
+	path             networkPath
 	// The next two fields belong to the sweeper.
 	sweepState          sweepState
 	socketStallDuration time.Duration

@@ -19,3 +19,5 @@ func deferAccept(int, time.Duration) error { return unix.ENOPROTOOPT }
 func unlockBuffers(int) error { return unix.ENOPROTOOPT }
 
 func limitReceiveWindow(int, int) error { return unix.ENOPROTOOPT }
+
+func queryTransmitDuration(int) (time.Duration, error) { return 0, unix.ENOPROTOOPT }

@@ -82,6 +82,7 @@ func (c *connection) sampleSocket() (sample connectionSample, usage connectionUs
 		unsentBytes = getQueuedBytes(c.rawSocket, querySendQueue)
 	}
 	sample.acceptedBytes = sample.writtenBytes - unsentBytes
+	c.observePath(sample.acceptedBytes-previous.acceptedBytes, unsentBytes)
 	sample.isSocketStalled = previous.writtenBytes > previous.acceptedBytes && sample.acceptedBytes == previous.acceptedBytes
 	sample.isSocketFull = c.socketWriter.IsWaiting() && unsentBytes >= c.unsentLimitBytes.Load()/2
 	if c.socketStallDuration += sweepInterval; !sample.isSocketStalled {
