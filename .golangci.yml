@@ -65,6 +65,7 @@ linters:
             - levee.example/levee/internal/compress
             - levee.example/levee/internal/invariants
             - levee.example/levee/internal/socketio
+            - levee.example/levee/internal/stack
             - levee.example/levee/internal/version
             - levee.example/levee/internal/wait
         mvcc:

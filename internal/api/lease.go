@@ -7,6 +7,7 @@ import (
 	"io"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/protobuf/proto"
 
 	"levee.example/levee/internal/lease"
 	"levee.example/levee/internal/mvcc"
@@ -78,10 +79,9 @@ func (s *Server) renewLeases(stream *rpc.Stream, ids []mvcc.LeaseID) error {
 	if err != nil {
 		return err
 	}
-	for index, id := range ids {
-		if err := stream.Send(&pb.LeaseKeepAliveResponse{Header: header, ID: int64(id), TTL: ttlsSeconds[index]}); err != nil {
-			return err
-		}
-	}
-	return nil
+	response := &pb.LeaseKeepAliveResponse{Header: header}
+	return stream.SendAll(len(ids), func(index int) proto.Message {
+		response.ID, response.TTL = int64(ids[index]), ttlsSeconds[index]
+		return response
+	})
 }

@@ -8,6 +8,8 @@ import (
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	"levee.example/levee/internal/stack"
 )
 
 // ServeRequests continues a Bidirectional call without a goroutine of its own. The
@@ -94,6 +96,9 @@ func (s *Stream) resumeIfReadyLocked() bool {
 		s.connection.requestSweep()
 		return false
 	}
-	go s.handleRequests()
+	go func() {
+		stack.GrowTo8KiB()
+		s.handleRequests()
+	}()
 	return true
 }

@@ -23,6 +23,8 @@ const (
 	// and coveredIdleInputBytes part of an idle stream's.
 	coveredInputBytes     = 5 << 10
 	coveredIdleInputBytes = 512
+	// coveredRequestBytes of a decoded request need no reservation of their own.
+	coveredRequestBytes = 256
 	// receiveTimeout limits the wait for a request that the client has announced.
 	receiveTimeout = 10 * time.Second
 )
@@ -215,7 +217,7 @@ func (s *Stream) readMessage(sizeBytes int64, message proto.Message) (reservatio
 		if structureBytes > 0 && !reservation.TryGrow(structureBytes) {
 			return reservation, s.getRequestPool(requiredBytes).Refuse(structureBytes)
 		}
-	default:
+	case requiredBytes > coveredRequestBytes:
 		if reservation, err = s.reserveRequest(requiredBytes); err != nil {
 			return nil, err
 		}

@@ -93,17 +93,29 @@ func (p *piece) unlinkPiece() (callbacks []func()) {
 
 // Send reserves and writes one message.
 func (s *Stream) Send(message proto.Message) error {
-	sizeBytes := proto.Size(message)
+	return s.SendAll(1, func(int) proto.Message { return message })
+}
+
+// SendAll reserves and writes messageCount messages as one piece. It calls getMessage twice for each, and keeps no result.
+func (s *Stream) SendAll(messageCount int, getMessage func(index int) proto.Message) error {
+	sizeBytes := messageCount * messageHeaderBytes
+	for index := range messageCount {
+		sizeBytes += proto.Size(getMessage(index))
+	}
 	reservation, err := s.ReservePiece(int64(sizeBytes) + pieceOverheadBytes)
 	if err != nil {
 		return err
 	}
-	encoded, err := proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(make([]byte, 0, sizeBytes), message)
-	if err != nil {
-		reservation.Release()
-		return fmt.Errorf("marshal %T: %w", message, err)
+	encoded := make([]byte, 0, sizeBytes)
+	for index := range messageCount {
+		offset, message := len(encoded), getMessage(index)
+		if encoded, err = (proto.MarshalOptions{}).MarshalAppend(encoded[:offset+messageHeaderBytes], message); err != nil {
+			reservation.Release()
+			return fmt.Errorf("marshal %T: %w", message, err)
+		}
+		binary.BigEndian.PutUint32(encoded[offset+1:], uint32(len(encoded)-offset-messageHeaderBytes))
 	}
-	s.BeginMessage(len(encoded))
+	s.unwrittenBytes = len(encoded)
 	return s.WritePiece([][]byte{encoded}, reservation, nil)
 }
 
