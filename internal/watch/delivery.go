@@ -47,7 +47,7 @@ func (s *Stream) finishRound() waitReason {
 			return true
 		}
 		if !w.isQueued || w.next.Revision > s.round.revision {
-			w.wasCurrent, w.catchUpGeneration = true, history.Live
+			w.wasCurrent, w.catchUpLoadCount = true, 0
 		}
 		awaitsRevision = awaitsRevision || w.isQueued && w.last.Revision > s.round.revision
 		return !w.isQueued

@@ -8,6 +8,9 @@ import (
 	"levee.example/levee/internal/watch/history"
 )
 
+// A catch-up is sparse for its first maxSparseLoadCount loads. A watch that resumes after its last event rarely needs more.
+const maxSparseLoadCount = 4
+
 // watcherLoad is the load that a watcher waits for.
 type watcherLoad struct {
 	history.Load
@@ -26,9 +29,13 @@ func (s *Stream) selectGeneration(w *watcher, revision mvcc.Revision) history.Ge
 	if w.isLiveAt(revision) || s.large != nil && len(s.watchers) > 1 {
 		return history.Live
 	}
-	if w.catchUpGeneration == history.Live {
-		w.catchUpGeneration = s.hub.history.JoinGeneration(s.round.revision + 1 - revision)
+	switch backlogCount := s.round.revision + 1 - revision; w.catchUpLoadCount {
+	case 0:
+		w.catchUpGeneration = s.hub.history.JoinGeneration(history.Sparse, backlogCount)
+	case maxSparseLoadCount:
+		w.catchUpGeneration = s.hub.history.JoinGeneration(history.Dense, backlogCount)
 	}
+	w.catchUpLoadCount = min(w.catchUpLoadCount, maxSparseLoadCount) + 1
 	return w.catchUpGeneration
 }
 

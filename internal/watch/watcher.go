@@ -27,7 +27,7 @@ type watcher struct {
 	filter         history.Filter
 	// load is not nil while the watcher waits for one.
 	load *watcherLoad
-	// catchUpGeneration is history.Live until a catch-up first needs a load.
+	// catchUpGeneration is valid while catchUpLoadCount is positive.
 	catchUpGeneration history.Generation
 
 	// The cursor, protected by stream.mutex. Every undelivered matching event up
@@ -38,6 +38,8 @@ type watcher struct {
 	// group is set once. groupIndex is the index in group.watchers, protected by Hub.mutex.
 	group      *watcherGroup
 	groupIndex int32
+	// catchUpLoadCount counts the first loads of the current catch-up.
+	catchUpLoadCount uint8
 	// isQueued reports membership in stream.queue or stream.loadingWatchers, and is protected by stream.mutex.
 	isQueued bool
 	// wasCurrent means that the watcher has had no backlog at some time.

@@ -12,18 +12,19 @@ import (
 )
 
 // loader serves the loads of one class. A worker reads the block of the first load in the order of
-// compareLoads, and serves every load that waits for that block. A load without an event in it moves
+// compareLoadsLocked, and serves every load that waits for that block. A load without an event in it moves
 // on to the next block, without waking its watcher.
 type loader struct {
-	ctx         context.Context
-	reader      *Reader
-	scheduler   Scheduler
-	class       admission.Class
-	wakeup      wait.Signal
-	generations generations
+	ctx       context.Context
+	reader    *Reader
+	scheduler Scheduler
+	class     admission.Class
+	wakeup    wait.Signal
 	// selectionMutex is held from the selection of a load until its block's extent
 	// is known, so that two workers do not read the same events.
 	selectionMutex sync.Mutex
+	// servedGeneration is that of the last selected load. selectionMutex protects it.
+	servedGeneration Generation
 
 	// mutex protects the fields below.
 	mutex sync.Mutex
@@ -131,7 +132,7 @@ func (l *loader) takeLoads() (*block, []*Load) {
 	b.mutex.RLock()
 	extent := b.blockMetadata
 	b.mutex.RUnlock()
-	l.generations.recordServedRevisions(extent.end.Revision - sequence.Revision)
+	l.reader.recordServedRevisions(l.servedGeneration, extent.end.Revision-sequence.Revision)
 	return b, l.removeLoads(extent.containsSequence)
 }
 
@@ -142,7 +143,9 @@ func (l *loader) selectSequence() (_ mvcc.Sequence, exists bool) {
 		l.loads = nil
 		return mvcc.Sequence{}, false
 	}
-	return slices.MinFunc(l.loads, compareLoads).From, true
+	selected := slices.MinFunc(l.loads, l.compareLoadsLocked)
+	l.servedGeneration = selected.Generation
+	return selected.From, true
 }
 
 func (l *loader) removeLoads(isSelected func(from mvcc.Sequence) bool) (removed []*Load) {

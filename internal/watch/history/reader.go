@@ -31,7 +31,6 @@ type Store interface {
 // Scheduler is the part of *admission.Scheduler that a Reader uses.
 type Scheduler interface {
 	RunStep(ctx context.Context, class admission.Class, client budget.ClientID, step func() error) error
-	IsLimiting(resource admission.Resource) bool
 }
 
 const (
@@ -58,6 +57,7 @@ type Reader struct {
 	// blockLimitBytes limits the size that a block of several events has once all are encoded.
 	blockLimitBytes            int
 	liveLoader, catchUpLoader  loader
+	generationCounters         [densityCount]generationCounter
 	loadedEvents, loadedValues prometheus.Counter
 
 	// tail is the newest block, which is pinned. Its events from tailIndex on are those of the last ExtendTail.

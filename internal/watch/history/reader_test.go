@@ -56,7 +56,11 @@ func newSimulation(t *testing.T) *simulation {
 
 // startWatcher calls onEnd with the number of events of keys from revision on.
 func (s *simulation) startWatcher(keys mvcc.KeyRange, revision mvcc.Revision, onEnd func(eventCount int)) {
-	query, generation, eventCount := Query{Keys: &keys, From: mvcc.Sequence{Revision: revision}, Last: mvcc.AtRevision(lastRevision)}, s.JoinGeneration(lastRevision+1-revision), 0
+	density := Dense
+	if keys.IsSingleKey() {
+		density = Sparse
+	}
+	query, generation, eventCount := Query{Keys: &keys, From: mvcc.Sequence{Revision: revision}, Last: mvcc.AtRevision(lastRevision)}, s.JoinGeneration(density, lastRevision+1-revision), 0
 	var readCachedEvents func()
 	readCachedEvents = func() {
 		var batch Batch
@@ -89,8 +93,6 @@ func (s *simulation) RunStep(_ context.Context, _ admission.Class, _ budget.Clie
 	s.beforeStep()
 	return step()
 }
-
-func (s *simulation) IsLimiting(admission.Resource) bool { return true }
 
 // runWatchers makes the watchers of startWatchers start together, and waits for all watchers.
 func (s *simulation) runWatchers(startWatchers func()) {
@@ -134,6 +136,39 @@ func TestArrivalsDelayNoWatcherByMoreThanAFewPasses(t *testing.T) {
 	s.runWatchers(s.beforeStep)
 	t.Logf("%.1f passes in all, and at most %.1f for one watcher", testutil.ToFloat64(s.loadedEvents)/revisionCount, maxLoadedCount/revisionCount)
 	require.Less(t, maxLoadedCount/revisionCount, float64(maxPassCount))
+}
+
+func TestSparseWatcherDoesNotWaitForADensePass(t *testing.T) {
+	t.Parallel()
+	s := newSimulation(t)
+	s.runWatchers(func() {
+		s.startWatcher(mvcc.KeyRange{}, firstRevision, func(int) {})
+		s.startWatcher(mvcc.NewKeyRange(formatKey(lastRevision), nil), lastRevision-revisionCount/10, func(int) {
+			assert.Less(t, testutil.ToFloat64(s.loadedValues), float64(revisionCount/4))
+		})
+	})
+}
+
+// The older watcher needs the same block again and again, like a client that is too slow for the cache.
+func TestEndlessGenerationStarvesNoLaterOne(t *testing.T) {
+	t.Parallel()
+	s, isLaterDone := newSimulation(t), false
+	generation := s.JoinGeneration(Dense, 0)
+	var repeatLoad func(remainingCount int)
+	repeatLoad = func(remainingCount int) {
+		load := &Load{Query: Query{Keys: &mvcc.KeyRange{}, From: mvcc.Sequence{Revision: firstRevision}, Last: mvcc.AtRevision(firstRevision)}, Generation: generation}
+		load.OnDone = func() {
+			defer load.Release()
+			if !isLaterDone && assert.Positive(t, remainingCount) {
+				repeatLoad(remainingCount - 1)
+			}
+		}
+		s.StartLoad(load)
+	}
+	s.runWatchers(func() {
+		repeatLoad(revisionCount)
+		s.startWatcher(mvcc.KeyRange{}, firstRevision, func(int) { isLaterDone = true })
+	})
 }
 
 func TestCacheFollowsItsLimit(t *testing.T) {
