@@ -15,6 +15,7 @@ import (
 	"levee.example/levee/internal/mvcc"
 	"levee.example/levee/internal/rpc"
 	"levee.example/levee/internal/scan"
+	"levee.example/levee/internal/stack"
 )
 
 // getKVMethods returns etcd's KV service.
@@ -134,7 +135,12 @@ func (s *Server) executeTxn(call *txnCall, request *pb.TxnRequest) error {
 	if err := s.startResponse(call, request); err != nil {
 		return err
 	}
-	return appendTxnResult(call.response, request, call.result)
+	appendResult := func() error { return appendTxnResult(call.response, request, call.result) }
+	if hasOnlyPointReads(getExecutedBranch(request, call.result)) {
+		stack.GrowTo16KiB()
+		return call.response.AppendPointReads(appendResult)
+	}
+	return appendResult()
 }
 
 func (s *Server) handleCompact(ctx context.Context, request *pb.CompactionRequest) (*pb.CompactionResponse, error) {

@@ -1,6 +1,8 @@
 package api
 
 import (
+	"slices"
+
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -23,14 +25,26 @@ const (
 	operationTxnField    protowire.Number = 4
 )
 
+func getExecutedBranch(request *pb.TxnRequest, result *apply.TxnResult) []*pb.RequestOp {
+	if result.Succeeded {
+		return request.Success
+	}
+	return request.Failure
+}
+
+// hasOnlyPointReads reports whether branch is a short list of Ranges of one key each.
+func hasOnlyPointReads(branch []*pb.RequestOp) bool {
+	return len(branch) > 0 && len(branch) <= scan.MaxPointReadCount && !slices.ContainsFunc(branch, func(operation *pb.RequestOp) bool {
+		return operation.GetRequestRange() == nil || len(operation.GetRequestRange().RangeEnd) > 0
+	})
+}
+
 // appendTxnResult appends the fields of a TxnResponse, except the header.
 func appendTxnResult(response *scan.Response, request *pb.TxnRequest, result *apply.TxnResult) error {
-	branch := request.Failure
 	if result.Succeeded {
-		branch = request.Success
 		response.AppendInteger(txnSucceededField, 1)
 	}
-	for index, operation := range branch {
+	for index, operation := range getExecutedBranch(request, result) {
 		operationResult := &result.Operations[index]
 		var header pb.ResponseHeader
 		if operationResult.Txn == nil {

@@ -33,31 +33,42 @@ type reader struct {
 	// rowCount is the work so far, including keys that were not live. The current step ends at rowLimit.
 	rowCount, rowLimit int
 	state              stateAccount
+	// batch belongs to the worker that the reader holds, and is nil between steps.
+	batch *versionBatch
 }
 
-// runSteps calls step on a worker until it reports the end. step must not wait, or call runSteps.
-// batch is empty, and belongs to the worker.
-func (r *reader) runSteps(step func(batch *versionBatch) (isDone bool, err error)) error {
-	for isDone := false; !isDone; {
-		class := admission.PointRead
-		if r.rowLimit = shortReadRowCount; r.rowCount >= shortReadRowCount {
-			if err := r.ctx.Err(); err != nil {
-				return err
-			}
-			r.reportProgress()
-			class, r.rowLimit = admission.List, r.rowCount+stepRowCount
-		}
-		if err := r.scanner.scheduler.RunStep(r.ctx, class, admission.NoClient, func() (err error) {
-			batch := r.scanner.batches.Get().(*versionBatch)
-			defer r.scanner.batches.Put(batch)
-			defer batch.clearVersions()
-			isDone, err = step(batch)
-			return err
-		}); err != nil {
-			return err
+// runSteps calls step on a worker until it reports the end. step must not wait. batch is empty.
+// Inside a step, it runs on that step's worker.
+func (r *reader) runSteps(step func(batch *versionBatch) (isDone bool, err error)) (err error) {
+	for isDone := false; !isDone && err == nil; {
+		if r.batch != nil {
+			isDone, err = step(r.batch)
+			r.batch.clearVersions()
+		} else {
+			isDone, err = r.runStep(step)
 		}
 	}
-	return nil
+	return err
+}
+
+func (r *reader) runStep(step func(*versionBatch) (bool, error)) (isDone bool, err error) {
+	runWithBatch := func() (err error) {
+		r.batch = r.scanner.batches.Get().(*versionBatch)
+		isDone, err = step(r.batch)
+		r.batch.clearVersions()
+		r.scanner.batches.Put(r.batch)
+		r.batch = nil
+		return err
+	}
+	if r.rowCount < shortReadRowCount {
+		r.rowLimit = shortReadRowCount
+		err = r.scanner.scheduler.RunStep(r.ctx, admission.PointRead, r.client, runWithBatch)
+	} else if err = r.ctx.Err(); err == nil {
+		r.reportProgress()
+		r.rowLimit = r.rowCount + stepRowCount
+		err = r.scanner.scheduler.RunStep(r.ctx, admission.List, r.client, runWithBatch)
+	}
+	return isDone, err
 }
 
 func (r *reader) reportProgress() {

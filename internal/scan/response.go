@@ -130,6 +130,14 @@ func (r *Response) AppendRange(request *pb.RangeRequest, point mvcc.Sequence) er
 	return err
 }
 
+// MaxPointReadCount is the most single keys that AppendPointReads may read.
+const MaxPointReadCount = shortReadRowCount / seekRowCount
+
+// AppendPointReads calls appendFields, whose ranges must be single keys, with one wait for a worker instead of one for each key.
+func (r *Response) AppendPointReads(appendFields func() error) error {
+	return r.runSteps(func(*versionBatch) (bool, error) { return true, appendFields() })
+}
+
 // measureWhole measures a selection that becomes part of the one message.
 func (r *Response) measureWhole(q query, point mvcc.Sequence) (*selection, error) {
 	r.reportProgress()

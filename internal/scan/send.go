@@ -141,23 +141,29 @@ func (r *Response) sendSmallResponse(sizeBytes int) error {
 // appendMessage appends the whole response. It does not wait for the workers that lists use.
 func (r *Response) appendMessage(output []byte) (_ []byte, err error) {
 	r.rowCount = 0
-	literalOffset := 0
-	for _, inserted := range r.insertions {
-		output = append(output, r.literal[literalOffset:inserted.offset]...)
-		literalOffset = inserted.offset
-		endOffset := len(output) + int(inserted.selection.sizeBytes)
-		pairs := encoder{reader: &r.reader, selection: inserted.selection}
-		if pairs.source, err = r.newVersionSource(inserted.selection); err != nil {
-			return nil, err
+	remaining, literalOffset := r.insertions, 0
+	var pairs encoder
+	err = r.runSteps(func(batch *versionBatch) (_ bool, err error) {
+		for ; len(remaining) > 0 && r.rowCount < r.rowLimit; remaining = remaining[1:] {
+			if next := remaining[0]; pairs.selection != next.selection {
+				output, literalOffset = append(output, r.literal[literalOffset:next.offset]...), next.offset
+				pairs = encoder{reader: &r.reader, selection: next.selection}
+				if pairs.source, err = r.newVersionSource(next.selection); err != nil {
+					return false, err
+				}
+			}
+			if isComplete, err := pairs.appendPairs(&output, batch); err != nil || !isComplete {
+				return false, err
+			}
+			if pairs.encodedBytes != pairs.selection.sizeBytes {
+				return false, errResultChanged
+			}
+			batch.clearVersions()
+			r.rowCount += seekRowCount
 		}
-		if err := r.runSteps(func(batch *versionBatch) (bool, error) { return pairs.appendPairs(&output, batch) }); err != nil {
-			return nil, err
-		}
-		if len(output) != endOffset {
-			return nil, errResultChanged
-		}
-	}
-	return append(output, r.literal[literalOffset:]...), nil
+		return len(remaining) == 0, nil
+	})
+	return append(output, r.literal[literalOffset:]...), err
 }
 
 // sendSelection writes the key-values of selected in pieces. framePiece may add
