@@ -10,12 +10,12 @@ import (
 
 func TestAdmissionOrder(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		slots := newAdmission(1, newMetrics(nil))
-		require.NoError(t, slots.acquireSlot(t.Context(), priorityNewList))
+		slots := &listSemaphore{freeSlotCount: 1, metrics: newMetrics(nil)}
+		require.NoError(t, slots.acquireSlot(t.Context(), priorityNewList, nil))
 		results := make(chan string, 4)
 		enqueue := func(ctx context.Context, name string, priority priority) {
 			go func() {
-				if err := slots.acquireSlot(ctx, priority); err != nil {
+				if err := slots.acquireSlot(ctx, priority, nil); err != nil {
 					name += ": " + err.Error()
 				}
 				results <- name

@@ -25,24 +25,24 @@ type blockBuilder struct {
 }
 
 // planBlock returns a block without pages that starts at keyRange.Start, and ends
-// at keyRange.End or at the first key after sizeBytes.
+// at keyRange.End or at the first key that does not fit in sizeBytes.
 func (b *blockBuilder) planBlock(store Store, keyRange mvcc.KeyRange, points []mvcc.Sequence, sizeBytes, pageSizeBytes int) (*block, error) {
 	b.versions = b.versions[:0]
 	planned := &block{keyRange: keyRange, points: points, entries: b.entries[:0], keys: b.keys[:0], pageSizeBytes: pageSizeBytes}
 	var dataBytes, keyStartBytes int
 	var planErr error
 	err := store.VisitVersionsAtPoints(keyRange, points, func(version *mvcc.Version, lastPointIndex int) bool {
-		entryCount := len(planned.entries)
+		entryCount, pairBytes := len(planned.entries), getPairSizeBytes(version, 0)
 		if entryCount > 0 && bytes.Equal(version.Key, planned.getKey(entryCount-1)) {
 			if dataBytes-keyStartBytes > sizeBytes {
 				planErr = errTooManyVersions
 				return false
 			}
-		} else if keyStartBytes = dataBytes; dataBytes >= sizeBytes || entryCount >= maxBlockEntryCount {
+		} else if keyStartBytes = dataBytes; entryCount > 0 && dataBytes+pairBytes > sizeBytes || entryCount >= maxBlockEntryCount {
 			planned.keyRange.End = bytes.Clone(version.Key)
 			return false
 		}
-		dataBytes += getPairSizeBytes(version, 0)
+		dataBytes += pairBytes
 		planned.keys = append(planned.keys, version.Key...)
 		firstPointIndex := 0
 		if version.Sequence.Compare(points[0]) > 0 {

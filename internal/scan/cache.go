@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"levee.example/levee/internal/mvcc"
+	"levee.example/levee/internal/scan/sharing"
 )
 
 const (
@@ -41,14 +42,16 @@ type cache struct {
 	// usedBytes is the size of the blocks in slots, and of those being filled.
 	usedBytes                         int64
 	queuedLoadCount, runningLoadCount int
+	// startedLoadCount is the logical clock of the deadlines.
+	startedLoadCount int64
 	// throttledCount lists wait for the send rate. deadlineTimer starts the loads that they defer.
 	throttledCount int
 	deadlineTimer  *time.Timer
-	generations    generations
+	generations    sharing.Generations
 	// cursors holds the lists that make progress.
 	cursors map[*cursor]struct{}
 	// hints holds the positions of paginated lists between two pages.
-	hints   map[hintID]hint
+	hints   map[hintID]*hint
 	sizeMap sizeMap
 	// accessCount is a logical clock for slot.lastAccess.
 	accessCount uint64
@@ -84,7 +87,7 @@ func (s *slot) isAheadOf(remaining mvcc.KeyRange) bool {
 func newCache(scanner *Scanner, blockSizeBytes, pageSizeBytes int) *cache {
 	c := &cache{
 		scanner: scanner, blockSizeBytes: blockSizeBytes, pageSizeBytes: pageSizeBytes,
-		cursors: map[*cursor]struct{}{}, hints: map[hintID]hint{},
+		cursors: map[*cursor]struct{}{}, hints: map[hintID]*hint{},
 	}
 	c.deadlineTimer = time.AfterFunc(math.MaxInt64, c.startLoads)
 	c.builders.New = func() any { return &blockBuilder{previousIndexes: map[mvcc.Sequence]int{}} }
@@ -144,14 +147,31 @@ func (c *cache) requestSlotLocked(key []byte, requester *cursor) (*slot, error) 
 	if target.block.hasPoint(requester.point) {
 		return target, nil
 	}
-	if target.load == nil {
+	switch {
+	case target.load == nil:
 		c.queueLoadLocked(target, requester)
+	case !slices.Contains(target.load.requesters, requester):
+		target.load.requesters = append(target.load.requesters, requester)
+	default:
+		return target, nil
 	}
-	if !slices.Contains(target.load.requesters, requester) {
-		target.load.addRequester(requester)
-		c.startLoadsLocked()
-	}
+	requester.group = target.load.group
+	c.startLoadsLocked()
 	return target, nil
+}
+
+var adapts = sharing.Knob("ADAPT", 1) == 1
+
+// computeReadAheadLocked returns the size of a group's blocks, and how many of them each of its cursors requests.
+// A block of one chunk goes from its load straight into a piece, so it needs no room in the cache.
+func (c *cache) computeReadAheadLocked(group sharing.Group) (blockSizeBytes, blockCount int) {
+	if !adapts {
+		return c.blockSizeBytes, min(int(c.limitBytes)/c.blockSizeBytes/max(1, len(c.cursors))+2, maxReadAheadCount)
+	}
+	sizeBytes := int(group.ComputeReadAheadBytes(c.limitBytes, len(c.cursors)))
+	chunkSizeBytes := c.scanner.chunkSizeBytes
+	blockSizeBytes = min(max(sizeBytes/chunkSizeBytes, 1)*chunkSizeBytes, c.blockSizeBytes)
+	return blockSizeBytes, min(sizeBytes/blockSizeBytes+1, maxReadAheadCount)
 }
 
 // readAheadLocked requests the next blocks of a cursor. It stops at a slot whose
@@ -160,8 +180,8 @@ func (c *cache) readAheadLocked(reader *cursor) {
 	if _, isActive := c.cursors[reader]; !isActive {
 		return
 	}
-	blockCount := min(int(c.limitBytes)/c.blockSizeBytes/len(c.cursors)+2, maxReadAheadCount)
-	key := reader.position
+	_, blockCount := c.computeReadAheadLocked(reader.group)
+	key := reader.position.remaining.Start
 	for range blockCount {
 		target, err := c.requestSlotLocked(key, reader)
 		if err != nil || !target.isPlanned || mvcc.CompareEnds(target.keyRange.End, reader.readAheadEnd) >= 0 {
@@ -175,7 +195,7 @@ func (c *cache) readAheadLocked(reader *cursor) {
 func (c *cache) acquireBlock(ctx context.Context, reader *cursor, key []byte) (*block, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	reader.position = append(reader.position[:0], key...)
+	reader.position.remaining.Start = append(reader.position.remaining.Start[:0], key...)
 	_, isActive := c.cursors[reader]
 	c.cursors[reader] = struct{}{}
 	for {
@@ -202,7 +222,7 @@ func (c *cache) acquireBlock(ctx context.Context, reader *cursor, key []byte) (*
 			return pending.block, nil
 		}
 		pending.block.removeReference()
-		if pending.err != nil && pending.point == reader.point {
+		if pending.err != nil && pending.requesters[0].point == reader.point {
 			return nil, pending.err
 		}
 	}

@@ -5,12 +5,15 @@ import (
 	"context"
 	"time"
 
+	"levee.example/levee/internal/budget"
 	"levee.example/levee/internal/mvcc"
+	"levee.example/levee/internal/scan/sharing"
 )
 
 const (
-	// hintTimeout is how long the cache expects the next page of a list.
-	hintTimeout = 10 * time.Second
+	// The cache expects the next page of a list for this long. A short list has often ended on another member.
+	longHintTimeout  = 10 * time.Second
+	shortHintTimeout = time.Second
 	// hintSizeBytes is the largest size of a hint; a list with longer keys gets none.
 	hintSizeBytes = 512
 	// hintOverheadBytes is the size of a hint without its keys.
@@ -28,12 +31,16 @@ type cursor struct {
 	rangeEnd     []byte
 	readAheadEnd []byte
 	hasNextPage  bool
-	// isLarge means that the loads of the cursor may be deferred for other lists, and theirs for it.
-	isLarge    bool
-	generation mvcc.Revision
-	// position is the cache's copy of remaining.Start, and slotStart identifies the
-	// slot from which the cursor last read ahead. The cache's mutex protects both.
-	position, slotStart []byte
+	// unsentCount key-values of a measured selection are not yet in a piece. It is noLimit for any other.
+	unsentCount int64
+	client      budget.ClientID
+
+	// The cache's mutex protects the fields below. position.remaining starts at the cache's copy of remaining.Start.
+	position listPosition
+	// slotStart identifies the slot from which the cursor last read ahead.
+	slotStart []byte
+	// group is that of the last load that the cursor requested.
+	group sharing.Group
 }
 
 // A hintID identifies a paginated list. It omits the next key, because clients
@@ -56,18 +63,25 @@ type listPosition struct {
 	remaining mvcc.KeyRange
 	// isRemote means that the next page of the list probably goes to another member.
 	isRemote bool
+	// isLong means that the loads of the list may be deferred for other lists of its generation, and theirs for it.
+	isLong     bool
+	generation int64
 }
 
-func (c *cache) openCursor(ctx context.Context, selected *selection) *cursor {
+func (c *cache) openCursor(ctx context.Context, client budget.ClientID, selected *selection) *cursor {
 	opened := &cursor{
 		ctx: ctx, cache: c, point: selected.point, rangeEnd: selected.keyRange.End, hasNextPage: selected.hasMore,
 		remaining: mvcc.KeyRange{Start: bytes.Clone(selected.keyRange.Start), End: selected.stopKey}, readAheadEnd: selected.stopKey,
-		isLarge: !selected.isMeasured || selected.estimateRangeBytes() > c.scanner.admissionThresholdBytes,
+		unsentCount: selected.candidateCount, client: client,
+		position: listPosition{
+			point: selected.point, remaining: mvcc.KeyRange{End: selected.keyRange.End},
+			isLong: !selected.isMeasured || selected.estimateRangeBytes() > c.scanner.longListBytes,
+		},
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if opened.isLarge {
-		opened.generation = c.generations.assignGeneration(opened.point.Revision, time.Now())
+	if opened.position.isLong {
+		opened.position.generation = c.generations.AssignGeneration(int64(opened.point.Revision), time.Now())
 	}
 	id := hintID{opened.point, string(opened.rangeEnd)}
 	if previous, isFound := c.hints[id]; isFound && bytes.Compare(opened.remaining.Start, previous.remaining.Start) <= 0 {
@@ -78,30 +92,30 @@ func (c *cache) openCursor(ctx context.Context, selected *selection) *cursor {
 	return opened
 }
 
-// getUnreadRangeLocked includes the later pages. The result is valid while the mutex is held.
-func (c *cursor) getUnreadRangeLocked() mvcc.KeyRange {
-	return mvcc.KeyRange{Start: c.position, End: c.rangeEnd}
-}
-
-// getPositionsLocked also removes expired hints. The result is valid while the mutex is held.
-func (c *cache) getPositionsLocked() []listPosition {
-	positions := make([]listPosition, 0, len(c.cursors)+len(c.hints))
+// visitPositionsLocked is an iterator over the cursors and the hints. It removes expired hints.
+func (c *cache) visitPositionsLocked(visit func(*listPosition) bool) {
 	for reader := range c.cursors {
-		positions = append(positions, listPosition{point: reader.point, remaining: reader.getUnreadRangeLocked()})
+		if !visit(&reader.position) {
+			return
+		}
 	}
 	now := time.Now()
 	for id, paginated := range c.hints {
 		if now.After(paginated.expiryTime) {
 			delete(c.hints, id)
-		} else {
-			positions = append(positions, paginated.listPosition)
+		} else if !visit(&paginated.listPosition) {
+			return
 		}
 	}
-	return positions
 }
 
 func (c *cursor) fillPiece(output *piece) (isLast bool, err error) {
-	defer func() { c.cache.scanner.metrics.sharedBytes.Add(float64(output.sizeBytes)) }()
+	defer func() {
+		c.cache.scanner.metrics.sharedBytes.Add(float64(output.sizeBytes))
+		if c.unsentCount != noLimit {
+			c.unsentCount -= output.pairCount
+		}
+	}()
 	for {
 		current, err := c.cache.acquireBlock(c.ctx, c, c.remaining.Start)
 		if err != nil {
@@ -117,10 +131,14 @@ func (c *cursor) fillPiece(output *piece) (isLast bool, err error) {
 			c.remaining.Start = append(c.remaining.Start[:0], nextKey...)
 			return false, nil
 		}
-		if mvcc.CompareEnds(current.keyRange.End, c.remaining.End) >= 0 {
+		if mvcc.CompareEnds(current.keyRange.End, c.remaining.End) >= 0 || output.pairCount == c.unsentCount {
 			return true, nil
 		}
 		c.remaining.Start = append(c.remaining.Start[:0], current.keyRange.End...)
+		// Without a count, only the next block tells whether this piece is the last.
+		if c.unsentCount != noLimit && output.pairCount > 0 && c.cache.getCachedBlock(c.remaining.Start, c.point) == nil {
+			return false, nil
+		}
 	}
 }
 
@@ -137,12 +155,11 @@ func (c *cursor) closeSource(isComplete bool) {
 	delete(c.cache.cursors, c)
 	if isComplete && c.hasNextPage && hintOverheadBytes+len(c.remaining.End)+2*len(c.rangeEnd) <= hintSizeBytes &&
 		int64(len(c.cache.hints)) < c.cache.limitBytes/metadataShare/2/hintSizeBytes {
-		c.cache.hints[hintID{c.point, string(c.rangeEnd)}] = hint{
-			listPosition: listPosition{
-				point: c.point, remaining: mvcc.KeyRange{Start: c.remaining.End, End: bytes.Clone(c.rangeEnd)},
-				isRemote: mvcc.CompareEnds(c.readAheadEnd, c.rangeEnd) != 0,
-			},
-			expiryTime: time.Now().Add(hintTimeout),
+		added := &hint{listPosition: c.position, expiryTime: time.Now().Add(shortHintTimeout)}
+		added.remaining = mvcc.KeyRange{Start: c.remaining.End, End: bytes.Clone(c.rangeEnd)}
+		if added.isRemote = mvcc.CompareEnds(c.readAheadEnd, c.rangeEnd) != 0; added.isLong {
+			added.expiryTime = time.Now().Add(longHintTimeout)
 		}
+		c.cache.hints[hintID{c.point, string(c.rangeEnd)}] = added
 	}
 }

@@ -33,7 +33,7 @@ func (c *cache) evictLocked() {
 		}
 	}
 	// A list on another member skips the blocks just ahead of its hint, and would keep exactly those.
-	lists := slices.DeleteFunc(c.getPositionsLocked(), func(list listPosition) bool { return list.isRemote })
+	lists := slices.DeleteFunc(slices.Collect(c.visitPositionsLocked), func(list *listPosition) bool { return list.isRemote })
 	for index, distanceBytes := range computeDistances(ranges, lists, c.sizeMap.newOffsetFunction()) {
 		candidates[index].distanceBytes = distanceBytes
 	}
@@ -52,8 +52,8 @@ func (c *cache) evictLocked() {
 // computeDistances returns, for each of the ordered and disjoint ranges, the fewest
 // bytes that any list must send before it reaches the range, or math.MaxInt64 if
 // no list will. It reorders lists.
-func computeDistances(ranges []mvcc.KeyRange, lists []listPosition, getOffset func(key []byte) int64) []int64 {
-	slices.SortFunc(lists, func(a, b listPosition) int { return bytes.Compare(a.remaining.Start, b.remaining.Start) })
+func computeDistances(ranges []mvcc.KeyRange, lists []*listPosition, getOffset func(key []byte) int64) []int64 {
+	slices.SortFunc(lists, func(a, b *listPosition) int { return bytes.Compare(a.remaining.Start, b.remaining.Start) })
 	distances := make([]int64, len(ranges))
 	// started is a stack of the lists that are not past the range; the nearest is on top.
 	var started []mvcc.KeyRange
@@ -89,6 +89,16 @@ type sizeSample struct {
 func (m *sizeMap) findSample(key []byte) int {
 	index, _ := slices.BinarySearchFunc(m.samples, key, func(sample sizeSample, key []byte) int { return bytes.Compare(sample.key, key) })
 	return index
+}
+
+// findKeyBefore returns a key that is at least distanceBytes below key, or nil.
+func (m *sizeMap) findKeyBefore(key []byte, distanceBytes int64) []byte {
+	for _, sample := range slices.Backward(m.samples[:m.findSample(key)]) {
+		if distanceBytes -= sample.sizeBytes; distanceBytes <= 0 {
+			return sample.key
+		}
+	}
+	return nil
 }
 
 // recordRange replaces the samples in keyRange. It retains keyRange.Start.

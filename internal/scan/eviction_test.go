@@ -29,10 +29,10 @@ func TestDistancesEqualDefinition(t *testing.T) {
 		for start := random.IntN(10); start < 100; start += 3 + random.IntN(10) {
 			ranges = append(ranges, makeRange(start, start+1+random.IntN(3)))
 		}
-		lists := make([]listPosition, random.IntN(8))
+		lists := make([]*listPosition, random.IntN(8))
 		for index := range lists {
 			start := random.IntN(100)
-			if lists[index].remaining = makeRange(start, start+1+random.IntN(50)); random.IntN(5) == 0 {
+			if lists[index] = (&listPosition{remaining: makeRange(start, start+1+random.IntN(50))}); random.IntN(5) == 0 {
 				lists[index].remaining.End = nil
 			}
 		}

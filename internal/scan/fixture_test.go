@@ -76,10 +76,10 @@ func newFixture(t *testing.T, options fixtureOptions) *fixture {
 		StatePool: budget.NewPool("state", cmp.Or(options.StatePoolBytes, 8<<20)), SortPool: budget.NewPool("sort", cacheBytes/16),
 		ChunkSizeBytes: options.ChunkSizeBytes, BlockSizeBytes: options.BlockSizeBytes, MaxListCount: options.MaxListCount,
 	})
-	slotCount := f.scanner.admission.freeSlotCount
+	slotCount := f.scanner.longLists.freeSlotCount
 	t.Cleanup(func() {
 		f.scanner.Close()
-		require.Equal(t, slotCount, f.scanner.admission.freeSlotCount)
+		require.Equal(t, slotCount, f.scanner.longLists.freeSlotCount)
 		for _, pool := range []*budget.Pool{f.responsePool, f.scanner.statePool, f.scanner.sortPool} {
 			require.Zero(t, pool.GetUsedBytes(), "pool %s", pool.GetStatus().Name)
 		}

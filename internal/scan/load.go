@@ -8,20 +8,21 @@ import (
 
 	"levee.example/levee/internal/admission"
 	"levee.example/levee/internal/mvcc"
+	"levee.example/levee/internal/scan/sharing"
 )
 
 // A load creates the next block of a slot.
 type load struct {
-	// point and rangeEnd are those of the cursor that requested the load. The block
-	// always serves that point, which guarantees progress.
-	point    mvcc.Sequence
-	rangeEnd []byte
-	// requesters wait for the block or read ahead to it. They continue their read-ahead when the slot's end is known.
+	// requesters wait for the block or read ahead to it. They continue their read-ahead when the slot's
+	// end is known. The block always serves the first one's point, which guarantees progress.
 	requesters []*cursor
-	// followerCount is counted at requestTime. Each requester is assumed to be one of those lists.
-	followerCount         int
-	requestTime, deadline time.Time
-	isStarted             bool
+	// requestIndex was the cache's startedLoadCount at requestTime.
+	requestIndex int64
+	requestTime  time.Time
+	// group was counted at groupTime.
+	group     sharing.Group
+	groupTime time.Time
+	isStarted bool
 	// waiterCount references to block are taken for the cursors that wait on done.
 	waiterCount int
 	// block or err is set when done is closed, unless the slot was absorbed.
@@ -78,10 +79,16 @@ func (c *cache) loadBlock(target *slot, isShared bool) (*block, error) {
 		// The slack keeps a slightly grown range in one block.
 		sizeBytes += sizeBytes / 2
 	} else {
-		end, firstIndex, endIndex := c.findFreeRangeLocked(mvcc.KeyRange{Start: keyRange.Start, End: target.load.rangeEnd})
+		first, group := target.load.requesters[0], target.load.group
+		sizeBytes, _ = c.computeReadAheadLocked(group)
+		if keyRange.End = first.rangeEnd; group.SharerCount <= 1 && trims {
+			// Nobody needs the keys after a page whose successor goes to another member.
+			keyRange.End = first.readAheadEnd
+		}
+		end, firstIndex, endIndex := c.findFreeRangeLocked(keyRange)
 		keyRange.End, absorbable = end, c.slots[firstIndex:endIndex]
 	}
-	points := []mvcc.Sequence{target.load.point}
+	points := []mvcc.Sequence{target.load.requesters[0].point}
 	if isShared {
 		points = c.selectPointsLocked(target, absorbable)
 	}
@@ -154,17 +161,17 @@ func (c *cache) publishPlan(target *slot, planned *block) int64 {
 // slot ahead of them, and those of the slots that its load may absorb.
 func (c *cache) selectPointsLocked(target *slot, absorbable []*slot) []mvcc.Sequence {
 	_, compactedRevision := c.scanner.store.GetRevisions()
-	var candidates []listPosition
-	for _, candidate := range c.getPositionsLocked() {
+	var candidates []*listPosition
+	for candidate := range c.visitPositionsLocked {
 		if target.isAheadOf(candidate.remaining) && candidate.point.Revision >= compactedRevision {
 			candidates = append(candidates, candidate)
 		}
 	}
 	if len(candidates) >= maxPointCount {
-		slices.SortFunc(candidates, func(a, b listPosition) int { return bytes.Compare(b.remaining.Start, a.remaining.Start) })
+		slices.SortFunc(candidates, func(a, b *listPosition) int { return bytes.Compare(b.remaining.Start, a.remaining.Start) })
 		candidates = candidates[:maxPointCount-1]
 	}
-	points := append(make([]mvcc.Sequence, 0, len(candidates)+1), target.load.point)
+	points := append(make([]mvcc.Sequence, 0, len(candidates)+1), target.load.requesters[0].point)
 	for _, candidate := range candidates {
 		points = append(points, candidate.point)
 	}
@@ -178,3 +185,5 @@ func (c *cache) selectPointsLocked(target *slot, absorbable []*slot) []mvcc.Sequ
 	slices.SortFunc(points, mvcc.Sequence.Compare)
 	return slices.Compact(points)
 }
+
+var trims = sharing.Knob("TRIM", 1) == 1

@@ -1,75 +1,61 @@
 package scan
 
 import (
+	"bytes"
 	"context"
-	"slices"
 	"time"
 
-	"levee.example/levee/internal/mvcc"
-
 	"levee.example/levee/internal/admission"
+	"levee.example/levee/internal/scan/sharing"
 )
 
-// Lists share a block only if they reach it at about the same time, so a list must
-// be slower than those behind it. A follower of a slot is a large list that has the
-// slot ahead of it, and has not yet requested it. Followers postpone the deadline of
-// the slot's load, and loads start in deadline order. They start before their
-// deadlines only while no list waits for the send rate, so a delay idles no resource.
-// See journal/list-convergence.md.
+// Loads start in the order of their deadlines, which followers postpone. A load starts before its
+// deadline only while the member has capacity to spare, so a delay idles no resource.
 const (
-	// generationDuration limits the difference in age between a list and its followers.
-	// Without it, a steady arrival of lists would delay the oldest until it is compacted.
-	generationDuration = 30 * time.Second
-	maxGenerationCount = 32
-	// delayPerFollower is divided by the number of requesters, which all suffer the delay.
-	delayPerFollower = 200 * time.Millisecond
-	// maxLoadDelay guarantees every list a minimum rate.
-	maxLoadDelay = time.Second
+	// groupInterval is how long the counts of a group stay valid.
+	groupInterval = 20 * time.Millisecond
 )
 
-// generations groups lists by age. It uses their revisions, because the pages of a list have no other common state.
-type generations struct {
-	// firstRevisions is ascending. Its last element belongs to the current generation, which started at startTime.
-	firstRevisions []mvcc.Revision
-	startTime      time.Time
-	// newestRevision is the highest revision of any list so far.
-	newestRevision mvcc.Revision
-}
-
-// assignGeneration returns the first revision of the generation of a list, or zero for a very old list.
-func (g *generations) assignGeneration(listRevision mvcc.Revision, now time.Time) mvcc.Revision {
-	if listRevision > g.newestRevision {
-		if now.Sub(g.startTime) >= generationDuration {
-			g.firstRevisions, g.startTime = append(g.firstRevisions, g.newestRevision+1), now
-			g.firstRevisions = g.firstRevisions[max(len(g.firstRevisions)-maxGenerationCount, 0):]
-		}
-		g.newestRevision = listRevision
-	}
-	if nextIndex, _ := slices.BinarySearch(g.firstRevisions, listRevision+1); nextIndex > 0 {
-		return g.firstRevisions[nextIndex-1]
-	}
-	return 0
-}
+// maxLoadDelay guarantees every list a minimum rate.
+var maxLoadDelay = time.Duration(sharing.Knob("MAXD", 5)) * time.Second
+var earlyMode = sharing.Knob("EARLY", 1)
+var hintMode = sharing.Knob("HINT", 1)
 
 // queueLoadLocked gives target a load whose first requester is requester.
 func (c *cache) queueLoadLocked(target *slot, requester *cursor) {
-	target.load = &load{point: requester.point, rangeEnd: requester.rangeEnd, requestTime: time.Now(), done: make(chan struct{})}
-	for reader := range c.cursors {
-		if reader.isLarge && reader.generation == requester.generation && target.isAheadOf(reader.getUnreadRangeLocked()) {
-			target.load.followerCount++
-		}
-	}
+	target.load = &load{requesters: []*cursor{requester}, requestTime: time.Now(), requestIndex: c.startedLoadCount, done: make(chan struct{})}
+	c.countGroupLocked(target, target.load.requestTime)
 	c.queuedLoadCount++
 }
 
-// addRequester updates the deadline. A small list, or one of an older generation, waits for no follower.
-func (l *load) addRequester(requester *cursor) {
-	l.requesters = append(l.requesters, requester)
-	l.followerCount = max(l.followerCount-1, 0)
-	if !requester.isLarge || requester.generation < l.requesters[0].generation {
-		l.followerCount = 0
+// countGroupLocked counts the lists that have the slot of a load ahead of them.
+func (c *cache) countGroupLocked(target *slot, now time.Time) {
+	pending, first := target.load, target.load.requesters[0]
+	pending.group, pending.groupTime = sharing.Group{}, now
+	windowStart := c.sizeMap.findKeyBefore(target.keyRange.Start, sharing.ComputeWindowBytes(c.limitBytes))
+	for list := range c.visitPositionsLocked {
+		switch {
+		case !target.isAheadOf(list.remaining):
+		case list.isRemote && hintMode == 0:
+		case bytes.Compare(list.remaining.Start, windowStart) >= 0 || list == &first.position:
+			pending.group.SharerCount++
+		case list.isLong && list.generation == first.position.generation:
+			pending.group.FollowerCount++
+		}
 	}
-	l.deadline = l.requestTime.Add(min(delayPerFollower*time.Duration(l.followerCount)/time.Duration(len(l.requesters)), maxLoadDelay))
+}
+
+// computeDeadline returns a value of startedLoadCount. A short list, or one of an older generation, waits for no follower.
+func (l *load) computeDeadline(now time.Time) int64 {
+	if l.group.FollowerCount == 0 || now.Sub(l.requestTime) >= maxLoadDelay {
+		return l.requestIndex
+	}
+	for _, requester := range l.requesters {
+		if !requester.position.isLong || requester.position.generation < l.requesters[0].position.generation {
+			return l.requestIndex
+		}
+	}
+	return l.requestIndex + l.group.ComputeDelay()
 }
 
 // startLoadsLocked starts queued loads on the free workers.
@@ -77,35 +63,57 @@ func (c *cache) startLoadsLocked() {
 	// After the cache is closed, every load starts and fails at once.
 	isClosed := c.loadContext.Err() != nil
 	for c.queuedLoadCount > 0 && (isClosed || c.runningLoadCount < c.scanner.scheduler.GetWorkerCount()) {
-		earliest := c.findEarliestLoadLocked()
+		earliest, deadline := c.findEarliestLoadLocked()
 		if earliest == nil {
 			return
 		}
-		if delay := time.Until(earliest.load.deadline); delay > 0 && c.throttledCount > 0 && !isClosed {
-			c.deadlineTimer.Reset(delay)
+		if deadline > c.startedLoadCount && !isClosed && !c.hasSpareCapacityLocked() {
+			c.deadlineTimer.Reset(groupInterval)
 			return
 		}
 		earliest.load.isStarted = true
 		c.queuedLoadCount--
 		c.runningLoadCount++
+		c.startedLoadCount++
 		c.loads.Go(func() { c.runLoad(earliest) })
 	}
 }
 
+// hasSpareCapacityLocked reports whether one more load would delay no other list.
+func (c *cache) hasSpareCapacityLocked() bool {
+	isSaturated := false
+	if s, ok := c.scanner.scheduler.(interface{ IsSaturated() bool }); ok && earlyMode > 0 {
+		isSaturated = s.IsSaturated()
+	}
+	return c.throttledCount == 0 && c.runningLoadCount < c.scanner.scheduler.GetWorkerCount() && (c.runningLoadCount == 0 && earlyMode != 2 || !isSaturated)
+}
+
+func (c *cache) hasSpareCapacity() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.hasSpareCapacityLocked()
+}
+
 // findEarliestLoadLocked returns the slot of the queued load with the earliest deadline, or nil.
 // It skips the slots that a running load may absorb.
-func (c *cache) findEarliestLoadLocked() (earliest *slot) {
-	followsUnplannedLoad := false
+func (c *cache) findEarliestLoadLocked() (earliest *slot, earliestDeadline int64) {
+	followsUnplannedLoad, now := false, time.Now()
 	for _, candidate := range c.slots {
 		if !candidate.isAbsorbable() {
 			followsUnplannedLoad = !candidate.isPlanned
 		}
-		if candidate.load != nil && !candidate.load.isStarted && !followsUnplannedLoad &&
-			(earliest == nil || candidate.load.deadline.Before(earliest.load.deadline)) {
-			earliest = candidate
+		pending := candidate.load
+		if pending == nil || pending.isStarted || followsUnplannedLoad {
+			continue
+		}
+		if pending.group.FollowerCount > 0 && now.Sub(pending.groupTime) >= groupInterval {
+			c.countGroupLocked(candidate, now)
+		}
+		if deadline := pending.computeDeadline(now); earliest == nil || deadline < earliestDeadline {
+			earliest, earliestDeadline = candidate, deadline
 		}
 	}
-	return earliest
+	return earliest, earliestDeadline
 }
 
 func (c *cache) startLoads() {

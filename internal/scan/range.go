@@ -30,6 +30,7 @@ func (s *Scanner) SendRangeStream(stream Stream, request *pb.RangeRequest, newHe
 func (r *Response) answerRange(request *pb.RangeRequest, newHeader HeaderFunction, isStreamed bool) error {
 	defer r.Close()
 	q := newRangeQuery(request)
+	r.startKey = q.keyRange.Start
 	for {
 		currentRevision, _ := r.scanner.store.GetRevisions()
 		point, queuePriority := mvcc.AtRevision(currentRevision), priorityNewList
@@ -43,19 +44,22 @@ func (r *Response) answerRange(request *pb.RangeRequest, newHeader HeaderFunctio
 		if err == nil {
 			selected, err = r.measureRequest(q, point, isStreamed)
 		}
-		if err == nil && (selected == nil || !r.isAdmitted && !q.isContinuation && r.isPageOfLargeList(selected)) {
+		if err == nil && (selected == nil || !r.isLong && !q.isContinuation && r.isPageOfLongList(selected)) {
 			// The revision is chosen again after admission, so that it does not age in the queue.
 			r.state.releaseAll()
-			if err := r.acquireSlot(queuePriority); err != nil {
+			if !q.isContinuation && (waveMode == 2 || waveMode == 1 && q.limit == noLimit) {
+				keyRange := q.keyRange
+				defer r.scanner.waves.leaveWave(&keyRange)
+				if err := r.scanner.waves.joinWave(r.ctx, &keyRange, r.scanner.cache.hasSpareCapacity); err != nil {
+					return err
+				}
+			}
+			if err := r.admitLongList(queuePriority); err != nil {
 				return err
 			}
 			continue
 		}
 		if err == nil {
-			if !r.isAdmitted && q.isContinuation && q.limit != noLimit && selected.usesCache {
-				r.scanner.admission.takeSlot()
-				r.isAdmitted, r.hasSlot = true, true
-			}
 			err = r.sendRangeResult(selected, newHeader(currentRevision), isStreamed)
 		}
 		// A request for the current revision starts again if a compaction overtook it before its first byte.
@@ -67,9 +71,9 @@ func (r *Response) answerRange(request *pb.RangeRequest, newHeader HeaderFunctio
 	}
 }
 
-// isPageOfLargeList estimates the size of the whole range from a page that is not small itself.
-func (r *Response) isPageOfLargeList(page *selection) bool {
-	return page.usesCache && page.hasMore && page.estimateRangeBytes() > r.scanner.admissionThresholdBytes
+// isPageOfLongList estimates the size of the whole range from a page that is not small itself.
+func (r *Response) isPageOfLongList(page *selection) bool {
+	return page.usesCache && page.hasMore && page.estimateRangeBytes() > r.scanner.longListBytes
 }
 
 func (r *Response) sendRangeResult(selected *selection, header *pb.ResponseHeader, isStreamed bool) error {
@@ -90,7 +94,7 @@ func (r *Response) sendRangeResult(selected *selection, header *pb.ResponseHeade
 
 // sendChunks sends each piece as one RangeStreamResponse.
 func (r *Response) sendChunks(selected *selection, header *pb.ResponseHeader) error {
-	if err := r.admitIfLarge(selected.sizeBytes); err != nil {
+	if err := r.admitResponse(selected, selected.sizeBytes); err != nil {
 		return err
 	}
 	return r.sendSelection(selected, func(output *piece, isLast bool) error {
@@ -111,8 +115,8 @@ func (r *Response) sendChunks(selected *selection, header *pb.ResponseHeader) er
 // measureRequest returns nil if the request must be admitted first.
 func (r *Response) measureRequest(q query, point mvcc.Sequence, isStreamed bool) (*selection, error) {
 	switch {
-	case !r.isAdmitted && (isStreamed && q.limit == noLimit || !q.isContinuation):
-		return r.measureSelection(q, point, r.scanner.admissionThresholdBytes)
+	case !r.isLong && (isStreamed && q.limit == noLimit || !q.isContinuation):
+		return r.measureSelection(q, point, r.scanner.longListBytes)
 	case !isStreamed:
 		return r.measureWhole(q, point)
 	case q.limit == noLimit && !q.isFiltered() && !q.isSorted():

@@ -37,8 +37,11 @@ type Response struct {
 	insertions    []insertion
 	insertedBytes int64
 
-	// isAdmitted means that the response needs an admission slot; hasSlot that it holds one now.
-	isAdmitted, hasSlot bool
+	// isLong means that the response needs a slot of longLists. It holds a slot of heldSlots, unless that is nil.
+	isLong    bool
+	heldSlots *listSemaphore
+	// startKey orders the response among those that wait for a slot.
+	startKey []byte
 	// isStarted is set as late as possible, so that an early error needs no padding.
 	isStarted bool
 }

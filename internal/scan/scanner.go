@@ -20,6 +20,7 @@ import (
 	"levee.example/levee/internal/admission"
 	"levee.example/levee/internal/budget"
 	"levee.example/levee/internal/mvcc"
+	"levee.example/levee/internal/scan/sharing"
 )
 
 const (
@@ -33,8 +34,8 @@ const (
 	minCachedChunkCount = 1024
 	// countCacheShare is the inverse of the fraction of the cache that holds count tables.
 	countCacheShare = 32
-	// blocksPerAdmissionThreshold is the size, in blocks, above which a response needs admission.
-	blocksPerAdmissionThreshold = 16
+	// longListBlockCount is the size above which a list is long.
+	longListBlockCount = 16
 )
 
 // Store is the part of mvcc.Store that a Scanner reads.
@@ -92,17 +93,18 @@ type Scanner struct {
 	scheduler Scheduler
 	metrics   *metrics
 	// chunkSizeBytes is a power of two.
-	chunkSizeBytes          int
-	admissionThresholdBytes int64
-	statePool, sortPool     *budget.Pool
+	chunkSizeBytes      int
+	longListBytes       int64
+	statePool, sortPool *budget.Pool
 
 	buffers bufferPool
 	// batches holds the *versionBatch of each worker.
-	batches     sync.Pool
-	admission   *slotQueue
-	cache       *cache
-	counts      *countCache
-	detachCache func()
+	batches               sync.Pool
+	longLists, shortLists *listSemaphore
+	cache                 *cache
+	counts                *countCache
+	waves                 waves
+	detachCache           func()
 }
 
 // New returns a Scanner with an empty cache.
@@ -114,17 +116,18 @@ func New(options Options) *Scanner {
 	listCount := cmp.Or(options.MaxListCount, min(max(cacheBytes/(8*chunkSizeBytes), 1), maxAdmittedCount))
 
 	s := &Scanner{
-		store:                   options.Store,
-		scheduler:               options.Scheduler,
-		metrics:                 newMetrics(options.Registerer),
-		chunkSizeBytes:          chunkSizeBytes,
-		admissionThresholdBytes: int64(blocksPerAdmissionThreshold * blockSizeBytes),
-		statePool:               options.StatePool,
-		sortPool:                options.SortPool,
-		batches:                 sync.Pool{New: func() any { return &versionBatch{} }},
-		counts:                  newCountCache(),
+		store:          options.Store,
+		scheduler:      options.Scheduler,
+		metrics:        newMetrics(options.Registerer),
+		chunkSizeBytes: chunkSizeBytes,
+		longListBytes:  int64(longListBlockCount * blockSizeBytes),
+		statePool:      options.StatePool,
+		sortPool:       options.SortPool,
+		batches:        sync.Pool{New: func() any { return &versionBatch{} }},
+		counts:         newCountCache(),
 	}
-	s.admission = newAdmission(listCount, s.metrics)
+	s.longLists = &listSemaphore{metrics: s.metrics, freeSlotCount: int(sharing.Knob("LONGN", int64(listCount)))}
+	s.shortLists = &listSemaphore{metrics: s.metrics, freeSlotCount: int(sharing.Knob("SHORTN", int64((listCount+1)/2)))}
 	s.cache = newCache(s, blockSizeBytes, chunkSizeBytes/pagesPerChunk)
 	s.detachCache = options.Cache.Attach(s.resizeCaches)
 	return s
@@ -148,9 +151,9 @@ func (s *Scanner) Close() {
 func (s *Scanner) GetOldestListedRevision() (mvcc.Revision, bool) {
 	s.cache.mutex.Lock()
 	defer s.cache.mutex.Unlock()
-	positions := s.cache.getPositionsLocked()
+	positions := slices.Collect(s.cache.visitPositionsLocked)
 	if len(positions) == 0 {
 		return 0, false
 	}
-	return slices.MinFunc(positions, func(a, b listPosition) int { return a.point.Compare(b.point) }).point.Revision, true
+	return slices.MinFunc(positions, func(a, b *listPosition) int { return a.point.Compare(b.point) }).point.Revision, true
 }

@@ -234,12 +234,12 @@ func TestWalkOverDeletedKeysIsBulkWork(t *testing.T) {
 
 func TestRevisionIsChosenAfterAdmission(t *testing.T) {
 	f, random := newListFixture(t, fixtureOptions{MaxListCount: 1})
-	require.NoError(t, f.scanner.admission.acquireSlot(t.Context(), priorityNewList))
+	require.NoError(t, f.scanner.longLists.acquireSlot(t.Context(), priorityNewList, nil))
 	waitForResult := f.startRead(f.newStream(), newListRequest(), true)
 	waitUntil(t, func() bool { return testutil.ToFloat64(f.scanner.metrics.queuedLists) == 1 })
 	currentRevision := f.putKeys(random, 0, 1, 10)
 	f.Compact(currentRevision)
-	f.scanner.admission.releaseSlot()
+	f.scanner.longLists.releaseSlot()
 	response, err := waitForResult()
 	require.NoError(t, err)
 	require.EqualValues(t, currentRevision, response.Header.Revision)
@@ -247,8 +247,8 @@ func TestRevisionIsChosenAfterAdmission(t *testing.T) {
 
 func TestSmallReadsDoNotWaitForLists(t *testing.T) {
 	f, _ := newListFixture(t, fixtureOptions{MaxListCount: 1, Scheduler: busyScheduler{admission.NewScheduler(1)}})
-	require.NoError(t, f.scanner.admission.acquireSlot(t.Context(), priorityNewList))
-	defer f.scanner.admission.releaseSlot()
+	require.NoError(t, f.scanner.longLists.acquireSlot(t.Context(), priorityNewList, nil))
+	defer f.scanner.longLists.releaseSlot()
 	for _, request := range []*pb.RangeRequest{
 		{Key: formatKey(7)},
 		{Key: formatKey(7), RangeEnd: formatKey(9), SortTarget: pb.RangeRequest_MOD},
@@ -442,7 +442,7 @@ func TestOnlyTheFirstPageWaitsForAdmission(t *testing.T) {
 	revision, _ := f.Store.GetRevisions()
 	firstPage, laterPage := newListRequest(), newListRequest()
 	firstPage.Limit, laterPage.Limit, laterPage.Revision = 20, 20, int64(revision)
-	require.NoError(t, f.scanner.admission.acquireSlot(t.Context(), priorityNewList))
+	require.NoError(t, f.scanner.longLists.acquireSlot(t.Context(), priorityNewList, nil))
 	waitForFirstPage := f.startRead(f.newStream(), firstPage, false)
 	waitUntil(t, func() bool { return testutil.ToFloat64(f.scanner.metrics.queuedLists) == 1 })
 
@@ -450,8 +450,8 @@ func TestOnlyTheFirstPageWaitsForAdmission(t *testing.T) {
 	stream := f.newStream()
 	stream.afterWrite = func(writeCount int) {
 		if writeCount == 1 {
-			f.scanner.admission.releaseSlot()
-			require.Equal(t, 1, f.scanner.admission.queues[priorityNewList].Len())
+			f.scanner.longLists.releaseSlot()
+			require.Equal(t, 1, f.scanner.longLists.queues[priorityNewList].GetLength())
 		}
 	}
 	_, err := f.readAndVerify(stream, laterPage, false)

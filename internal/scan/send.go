@@ -30,7 +30,7 @@ func (r *Response) Send() error {
 		return r.sendSmallResponse(int(sizeBytes))
 	}
 	r.dropVersions()
-	if err := r.admitIfLarge(sizeBytes); err != nil {
+	if err := r.admitResponse(r.insertions[0].selection, sizeBytes); err != nil {
 		return err
 	}
 	body := messageBody{response: r, sizeBytes: int(sizeBytes)}
@@ -172,7 +172,7 @@ func (r *Response) sendSelection(selected *selection, framePiece func(output *pi
 	r.rowCount = max(r.rowCount, shortReadRowCount)
 	var source pieceSource
 	if selected.usesCache {
-		source = r.scanner.cache.openCursor(r.ctx, selected)
+		source = r.scanner.cache.openCursor(r.ctx, r.client, selected)
 	} else {
 		versions, err := r.newVersionSource(selected)
 		if err != nil {
@@ -186,7 +186,7 @@ func (r *Response) sendSelection(selected *selection, framePiece func(output *pi
 			return err
 		}
 		// A later page may consist of one piece, so that piece is paced too.
-		if r.isAdmitted && (r.isStarted || selected.isContinuation) {
+		if r.isStarted || selected.isContinuation {
 			if err := r.scanner.cache.waitToSend(r.ctx, r.scanner.chunkSizeBytes); err != nil {
 				return err
 			}
@@ -212,8 +212,8 @@ func (r *Response) sendSelection(selected *selection, framePiece func(output *pi
 
 // readPiece returns a piece that is not empty, unless it is the last.
 func (r *Response) readPiece(source pieceSource) (output *piece, isLast bool, err error) {
-	if r.isAdmitted && !r.hasSlot {
-		if err := r.acquireSlot(priorityFixedRevision); err != nil {
+	if r.isLong && r.heldSlots == nil {
+		if err := r.admitLongList(priorityFixedRevision); err != nil {
 			return nil, false, err
 		}
 	}
@@ -245,6 +245,9 @@ func (r *Response) waitForClient(source pieceSource) error {
 	if r.stream.IsWritable() {
 		return nil
 	}
+	if r.heldSlots == r.scanner.shortLists && r.scanner.cache.hasSpareCapacity() {
+		r.releaseSlot()
+	}
 	return r.suspendIfBlocked(source, func() error { return r.stream.WaitWritable(r.ctx) })
 }
 
@@ -261,24 +264,4 @@ func (r *Response) suspendIfBlocked(source pieceSource, wait func() error) error
 		<-suspended
 	}
 	return err
-}
-
-func (r *Response) admitIfLarge(sizeBytes int64) error {
-	if r.hasSlot || sizeBytes <= r.scanner.admissionThresholdBytes {
-		return nil
-	}
-	return r.acquireSlot(priorityFixedRevision)
-}
-
-func (r *Response) acquireSlot(priority priority) error {
-	err := r.scanner.admission.acquireSlot(r.ctx, priority)
-	r.isAdmitted, r.hasSlot = true, err == nil
-	return err
-}
-
-func (r *Response) releaseSlot() {
-	if r.hasSlot {
-		r.hasSlot = false
-		r.scanner.admission.releaseSlot()
-	}
 }
