@@ -90,7 +90,7 @@ func (v *revisionView) runStep(class admission.Class, step func() error) error {
 			return err
 		}
 	}
-	return v.scheduler.RunStep(v.ctx, class, admission.NoClient, step)
+	return v.scheduler.RunStep(v.ctx, class, v.client, step)
 }
 
 func (v *revisionView) GetVersion(key []byte) (version mvcc.Version, isLive bool, err error) {

@@ -102,11 +102,11 @@ func (r *Response) acquireSlot(slots *listSemaphore, priority priority) error {
 }
 
 func (r *Response) admitLongList(priority priority) error {
+	// A list that starts again may have been short.
+	r.releaseSlot()
 	r.isLong = true
 	return r.acquireSlot(r.scanner.longLists, priority)
 }
-
-var admitsShort = sharing.Knob("SHORT", 1) == 1
 
 // admitResponse waits for a slot if a response of sizeBytes, which begins with first, needs one.
 func (r *Response) admitResponse(first *selection, sizeBytes int64) error {
@@ -122,7 +122,7 @@ func (r *Response) admitResponse(first *selection, sizeBytes int64) error {
 		slots = r.scanner.longLists
 	}
 	switch {
-	case !r.isLong && (sizeBytes <= int64(r.scanner.cache.blockSizeBytes) || !admitsShort):
+	case !r.isLong && sizeBytes <= int64(r.scanner.cache.blockSizeBytes):
 		return nil
 	case isPage && first.isContinuation:
 		slots.takeSlot()

@@ -22,7 +22,6 @@ const (
 
 // The cache shares blocks between lists. Loads run on the scheduler's workers, and
 // each serves the read points of all cursors that have the block ahead of them.
-// Trailing cursors hit the cache while leading ones wait for loads, so cursors converge.
 type cache struct {
 	scanner        *Scanner
 	blockSizeBytes int
@@ -44,10 +43,11 @@ type cache struct {
 	queuedLoadCount, runningLoadCount int
 	// startedLoadCount is the logical clock of the deadlines.
 	startedLoadCount int64
-	// throttledCount lists wait for the send rate. deadlineTimer starts the loads that they defer.
-	throttledCount int
-	deadlineTimer  *time.Timer
-	generations    sharing.Generations
+	// throttledCounts has the number of lists of each generation that wait for the send rate, if that is
+	// positive. deadlineTimer starts the loads that they defer.
+	throttledCounts map[int64]int
+	deadlineTimer   *time.Timer
+	generations     sharing.Generations
 	// cursors holds the lists that make progress.
 	cursors map[*cursor]struct{}
 	// hints holds the positions of paginated lists between two pages.
@@ -87,7 +87,7 @@ func (s *slot) isAheadOf(remaining mvcc.KeyRange) bool {
 func newCache(scanner *Scanner, blockSizeBytes, pageSizeBytes int) *cache {
 	c := &cache{
 		scanner: scanner, blockSizeBytes: blockSizeBytes, pageSizeBytes: pageSizeBytes,
-		cursors: map[*cursor]struct{}{}, hints: map[hintID]*hint{},
+		cursors: map[*cursor]struct{}{}, hints: map[hintID]*hint{}, throttledCounts: map[int64]int{},
 	}
 	c.deadlineTimer = time.AfterFunc(math.MaxInt64, c.startLoads)
 	c.builders.New = func() any { return &blockBuilder{previousIndexes: map[mvcc.Sequence]int{}} }
@@ -155,20 +155,14 @@ func (c *cache) requestSlotLocked(key []byte, requester *cursor) (*slot, error) 
 	default:
 		return target, nil
 	}
-	requester.group = target.load.group
 	c.startLoadsLocked()
 	return target, nil
 }
 
-var adapts = sharing.Knob("ADAPT", 1) == 1
-
-// computeReadAheadLocked returns the size of a group's blocks, and how many of them each of its cursors requests.
+// computeReadAheadLocked returns the size of the blocks for sharerCount lists, and how many of them each requests.
 // A block of one chunk goes from its load straight into a piece, so it needs no room in the cache.
-func (c *cache) computeReadAheadLocked(group sharing.Group) (blockSizeBytes, blockCount int) {
-	if !adapts {
-		return c.blockSizeBytes, min(int(c.limitBytes)/c.blockSizeBytes/max(1, len(c.cursors))+2, maxReadAheadCount)
-	}
-	sizeBytes := int(group.ComputeReadAheadBytes(c.limitBytes, len(c.cursors)))
+func (c *cache) computeReadAheadLocked(sharerCount int) (blockSizeBytes, blockCount int) {
+	sizeBytes := int(sharing.ComputeReadAheadBytes(c.limitBytes, sharerCount, len(c.cursors)))
 	chunkSizeBytes := c.scanner.chunkSizeBytes
 	blockSizeBytes = min(max(sizeBytes/chunkSizeBytes, 1)*chunkSizeBytes, c.blockSizeBytes)
 	return blockSizeBytes, min(sizeBytes/blockSizeBytes+1, maxReadAheadCount)
@@ -180,7 +174,7 @@ func (c *cache) readAheadLocked(reader *cursor) {
 	if _, isActive := c.cursors[reader]; !isActive {
 		return
 	}
-	_, blockCount := c.computeReadAheadLocked(reader.group)
+	_, blockCount := c.computeReadAheadLocked(reader.sharerCount)
 	key := reader.position.remaining.Start
 	for range blockCount {
 		target, err := c.requestSlotLocked(key, reader)

@@ -3,17 +3,19 @@ package scan
 import (
 	"bytes"
 	"context"
+	"math"
 	"time"
 
-	"levee.example/levee/internal/budget"
 	"levee.example/levee/internal/mvcc"
-	"levee.example/levee/internal/scan/sharing"
 )
 
 const (
 	// The cache expects the next page of a list for this long. A short list has often ended on another member.
 	longHintTimeout  = 10 * time.Second
 	shortHintTimeout = time.Second
+	// noGeneration is the generation of a list that no other waits for.
+	noGeneration  = math.MaxInt64
+	anyGeneration = -1
 	// hintSizeBytes is the largest size of a hint; a list with longer keys gets none.
 	hintSizeBytes = 512
 	// hintOverheadBytes is the size of a hint without its keys.
@@ -28,19 +30,19 @@ type cursor struct {
 	// remaining is the part of the selection that is not yet in a piece. The cursor owns remaining.Start.
 	remaining mvcc.KeyRange
 	// rangeEnd is the end of the request's range, which is after remaining.End if a limit applies.
-	rangeEnd     []byte
-	readAheadEnd []byte
-	hasNextPage  bool
+	rangeEnd      []byte
+	readAheadEnd  []byte
+	hasNextPage   bool
+	hasLargePages bool
 	// unsentCount key-values of a measured selection are not yet in a piece. It is noLimit for any other.
 	unsentCount int64
-	client      budget.ClientID
 
 	// The cache's mutex protects the fields below. position.remaining starts at the cache's copy of remaining.Start.
 	position listPosition
 	// slotStart identifies the slot from which the cursor last read ahead.
 	slotStart []byte
-	// group is that of the last load that the cursor requested.
-	group sharing.Group
+	// sharerCount lists, at least one, requested the last load that the cursor did.
+	sharerCount int
 }
 
 // A hintID identifies a paginated list. It omits the next key, because clients
@@ -63,19 +65,22 @@ type listPosition struct {
 	remaining mvcc.KeyRange
 	// isRemote means that the next page of the list probably goes to another member.
 	isRemote bool
+	// isUncertain means that a remote list may already have ended, or be far past its position.
+	isUncertain bool
 	// isLong means that the loads of the list may be deferred for other lists of its generation, and theirs for it.
 	isLong     bool
 	generation int64
 }
 
-func (c *cache) openCursor(ctx context.Context, client budget.ClientID, selected *selection) *cursor {
+func (c *cache) openCursor(ctx context.Context, selected *selection) *cursor {
 	opened := &cursor{
 		ctx: ctx, cache: c, point: selected.point, rangeEnd: selected.keyRange.End, hasNextPage: selected.hasMore,
 		remaining: mvcc.KeyRange{Start: bytes.Clone(selected.keyRange.Start), End: selected.stopKey}, readAheadEnd: selected.stopKey,
-		unsentCount: selected.candidateCount, client: client,
+		unsentCount: selected.candidateCount, sharerCount: 1, hasLargePages: selected.sizeBytes > c.scanner.longListBytes/2,
 		position: listPosition{
 			point: selected.point, remaining: mvcc.KeyRange{End: selected.keyRange.End},
-			isLong: !selected.isMeasured || selected.estimateRangeBytes() > c.scanner.longListBytes,
+			generation: noGeneration,
+			isLong:     !selected.isMeasured || selected.estimateRangeBytes() > c.scanner.longListBytes,
 		},
 	}
 	c.mutex.Lock()
@@ -160,6 +165,7 @@ func (c *cursor) closeSource(isComplete bool) {
 		if added.isRemote = mvcc.CompareEnds(c.readAheadEnd, c.rangeEnd) != 0; added.isLong {
 			added.expiryTime = time.Now().Add(longHintTimeout)
 		}
+		added.isUncertain = added.isRemote && (!added.isLong || c.hasLargePages)
 		c.cache.hints[hintID{c.point, string(c.rangeEnd)}] = added
 	}
 }

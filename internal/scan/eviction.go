@@ -91,16 +91,6 @@ func (m *sizeMap) findSample(key []byte) int {
 	return index
 }
 
-// findKeyBefore returns a key that is at least distanceBytes below key, or nil.
-func (m *sizeMap) findKeyBefore(key []byte, distanceBytes int64) []byte {
-	for _, sample := range slices.Backward(m.samples[:m.findSample(key)]) {
-		if distanceBytes -= sample.sizeBytes; distanceBytes <= 0 {
-			return sample.key
-		}
-	}
-	return nil
-}
-
 // recordRange replaces the samples in keyRange. It retains keyRange.Start.
 func (m *sizeMap) recordRange(keyRange mvcc.KeyRange, sizeBytes int64) {
 	first, end := m.findSample(keyRange.Start), len(m.samples)

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -76,10 +77,9 @@ func newFixture(t *testing.T, options fixtureOptions) *fixture {
 		StatePool: budget.NewPool("state", cmp.Or(options.StatePoolBytes, 8<<20)), SortPool: budget.NewPool("sort", cacheBytes/16),
 		ChunkSizeBytes: options.ChunkSizeBytes, BlockSizeBytes: options.BlockSizeBytes, MaxListCount: options.MaxListCount,
 	})
-	slotCount := f.scanner.longLists.freeSlotCount
 	t.Cleanup(func() {
 		f.scanner.Close()
-		require.Equal(t, slotCount, f.scanner.longLists.freeSlotCount)
+		require.Zero(t, testutil.ToFloat64(f.scanner.metrics.admittedLists))
 		for _, pool := range []*budget.Pool{f.responsePool, f.scanner.statePool, f.scanner.sortPool} {
 			require.Zero(t, pool.GetUsedBytes(), "pool %s", pool.GetStatus().Name)
 		}
@@ -93,6 +93,7 @@ func newFixture(t *testing.T, options fixtureOptions) *fixture {
 // requireIdleCache checks that the cache is the only owner of its blocks, and is charged for exactly those.
 func requireIdleCache(t *testing.T, idle *cache) {
 	require.Empty(t, idle.cursors)
+	require.Empty(t, idle.throttledCounts)
 	require.Zero(t, idle.queuedLoadCount)
 	require.Zero(t, idle.runningLoadCount)
 	var usedBytes, largestBytes int64

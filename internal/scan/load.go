@@ -8,7 +8,6 @@ import (
 
 	"levee.example/levee/internal/admission"
 	"levee.example/levee/internal/mvcc"
-	"levee.example/levee/internal/scan/sharing"
 )
 
 // A load creates the next block of a slot.
@@ -19,9 +18,9 @@ type load struct {
 	// requestIndex was the cache's startedLoadCount at requestTime.
 	requestIndex int64
 	requestTime  time.Time
-	// group was counted at groupTime.
-	group     sharing.Group
-	groupTime time.Time
+	// At countTime, peerCount long lists of the first requester's generation had the slot ahead of them, requesters included.
+	peerCount int
+	countTime time.Time
 	isStarted bool
 	// waiterCount references to block are taken for the cursors that wait on done.
 	waiterCount int
@@ -79,14 +78,14 @@ func (c *cache) loadBlock(target *slot, isShared bool) (*block, error) {
 		// The slack keeps a slightly grown range in one block.
 		sizeBytes += sizeBytes / 2
 	} else {
-		first, group := target.load.requesters[0], target.load.group
-		sizeBytes, _ = c.computeReadAheadLocked(group)
-		if keyRange.End = first.rangeEnd; group.SharerCount <= 1 && trims {
+		first := target.load.requesters[0]
+		sizeBytes, _ = c.computeReadAheadLocked(len(target.load.requesters))
+		end, firstIndex, endIndex := c.findFreeRangeLocked(mvcc.KeyRange{Start: keyRange.Start, End: first.rangeEnd})
+		keyRange.End, absorbable = end, c.slots[firstIndex:endIndex]
+		if len(absorbable) == 0 && mvcc.CompareEnds(first.readAheadEnd, end) < 0 && c.countListsLocked(target, anyGeneration) <= 1 {
 			// Nobody needs the keys after a page whose successor goes to another member.
 			keyRange.End = first.readAheadEnd
 		}
-		end, firstIndex, endIndex := c.findFreeRangeLocked(keyRange)
-		keyRange.End, absorbable = end, c.slots[firstIndex:endIndex]
 	}
 	points := []mvcc.Sequence{target.load.requesters[0].point}
 	if isShared {
@@ -151,6 +150,7 @@ func (c *cache) publishPlan(target *slot, planned *block) int64 {
 		c.evictLocked()
 	}
 	for _, reader := range requesters {
+		reader.sharerCount = len(requesters)
 		c.readAheadLocked(reader)
 	}
 	c.startLoadsLocked()
@@ -185,5 +185,3 @@ func (c *cache) selectPointsLocked(target *slot, absorbable []*slot) []mvcc.Sequ
 	slices.SortFunc(points, mvcc.Sequence.Compare)
 	return slices.Compact(points)
 }
-
-var trims = sharing.Knob("TRIM", 1) == 1

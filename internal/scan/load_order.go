@@ -1,61 +1,65 @@
 package scan
 
 import (
-	"bytes"
 	"context"
 	"time"
 
 	"levee.example/levee/internal/admission"
+	"levee.example/levee/internal/budget"
 	"levee.example/levee/internal/scan/sharing"
 )
 
 // Loads start in the order of their deadlines, which followers postpone. A load starts before its
-// deadline only while the member has capacity to spare, so a delay idles no resource.
+// deadline only if that delays no list as old as its own, so waiting for followers idles no resource.
 const (
-	// groupInterval is how long the counts of a group stay valid.
-	groupInterval = 20 * time.Millisecond
+	// recountInterval is how long the follower count of a load stays valid.
+	recountInterval = 50 * time.Millisecond
+	// maxLoadDelay guarantees every list a minimum rate.
+	maxLoadDelay = 5 * time.Second
+	// minRunningLoadCount loads keep a limiting disk or CPU busy. More early ones would queue ahead of those that are due.
+	minRunningLoadCount = 2
 )
-
-// maxLoadDelay guarantees every list a minimum rate.
-var maxLoadDelay = time.Duration(sharing.Knob("MAXD", 5)) * time.Second
-var earlyMode = sharing.Knob("EARLY", 1)
-var hintMode = sharing.Knob("HINT", 1)
 
 // queueLoadLocked gives target a load whose first requester is requester.
 func (c *cache) queueLoadLocked(target *slot, requester *cursor) {
 	target.load = &load{requesters: []*cursor{requester}, requestTime: time.Now(), requestIndex: c.startedLoadCount, done: make(chan struct{})}
-	c.countGroupLocked(target, target.load.requestTime)
+	if requester.position.isLong {
+		c.countPeersLocked(target, target.load.requestTime)
+	}
 	c.queuedLoadCount++
 }
 
-// countGroupLocked counts the lists that have the slot of a load ahead of them.
-func (c *cache) countGroupLocked(target *slot, now time.Time) {
-	pending, first := target.load, target.load.requesters[0]
-	pending.group, pending.groupTime = sharing.Group{}, now
-	windowStart := c.sizeMap.findKeyBefore(target.keyRange.Start, sharing.ComputeWindowBytes(c.limitBytes))
+func (c *cache) countPeersLocked(target *slot, now time.Time) {
+	target.load.peerCount, target.load.countTime = c.countListsLocked(target, target.load.getGeneration()), now
+}
+
+// countListsLocked counts the lists of generation, or of anyGeneration, that have target ahead of them.
+func (c *cache) countListsLocked(target *slot, generation int64) (listCount int) {
 	for list := range c.visitPositionsLocked {
-		switch {
-		case !target.isAheadOf(list.remaining):
-		case list.isRemote && hintMode == 0:
-		case bytes.Compare(list.remaining.Start, windowStart) >= 0 || list == &first.position:
-			pending.group.SharerCount++
-		case list.isLong && list.generation == first.position.generation:
-			pending.group.FollowerCount++
+		if (generation == anyGeneration || generation == list.generation) && !list.isUncertain && target.isAheadOf(list.remaining) {
+			listCount++
 		}
 	}
+	return listCount
+}
+
+func (l *load) getGeneration() int64 { return l.requesters[0].position.generation }
+
+func (l *load) getGroup() sharing.Group {
+	return sharing.Group{SharerCount: len(l.requesters), FollowerCount: max(l.peerCount-len(l.requesters), 0)}
 }
 
 // computeDeadline returns a value of startedLoadCount. A short list, or one of an older generation, waits for no follower.
 func (l *load) computeDeadline(now time.Time) int64 {
-	if l.group.FollowerCount == 0 || now.Sub(l.requestTime) >= maxLoadDelay {
+	if l.getGroup().FollowerCount == 0 || now.Sub(l.requestTime) >= maxLoadDelay {
 		return l.requestIndex
 	}
 	for _, requester := range l.requesters {
-		if !requester.position.isLong || requester.position.generation < l.requesters[0].position.generation {
+		if !requester.position.isLong || requester.position.generation < l.getGeneration() {
 			return l.requestIndex
 		}
 	}
-	return l.requestIndex + l.group.ComputeDelay()
+	return l.requestIndex + l.getGroup().ComputeDelay()
 }
 
 // startLoadsLocked starts queued loads on the free workers.
@@ -67,8 +71,8 @@ func (c *cache) startLoadsLocked() {
 		if earliest == nil {
 			return
 		}
-		if deadline > c.startedLoadCount && !isClosed && !c.hasSpareCapacityLocked() {
-			c.deadlineTimer.Reset(groupInterval)
+		if deadline > c.startedLoadCount && !isClosed && !c.canStartEarlyLocked(earliest.load) {
+			c.deadlineTimer.Reset(recountInterval)
 			return
 		}
 		earliest.load.isStarted = true
@@ -79,19 +83,27 @@ func (c *cache) startLoadsLocked() {
 	}
 }
 
-// hasSpareCapacityLocked reports whether one more load would delay no other list.
-func (c *cache) hasSpareCapacityLocked() bool {
-	isSaturated := false
-	if s, ok := c.scanner.scheduler.(interface{ IsSaturated() bool }); ok && earlyMode > 0 {
-		isSaturated = s.IsSaturated()
+func (c *cache) canStartEarlyLocked(pending *load) bool {
+	for generation := range c.throttledCounts {
+		if generation <= pending.getGeneration() {
+			return false
+		}
 	}
-	return c.throttledCount == 0 && c.runningLoadCount < c.scanner.scheduler.GetWorkerCount() && (c.runningLoadCount == 0 && earlyMode != 2 || !isSaturated)
+	return c.canLoadMoreLocked()
 }
 
+// canLoadMoreLocked reports whether one more load would wait for neither a worker nor tokens.
+func (c *cache) canLoadMoreLocked() bool {
+	scheduler := c.scanner.scheduler
+	return c.runningLoadCount < scheduler.GetWorkerCount() &&
+		(c.runningLoadCount < minRunningLoadCount || !scheduler.IsLimiting(admission.CPU) && !scheduler.IsLimiting(admission.Disk))
+}
+
+// hasSpareCapacity reports whether one more list would delay no other.
 func (c *cache) hasSpareCapacity() bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.hasSpareCapacityLocked()
+	return len(c.throttledCounts) == 0 && c.canLoadMoreLocked()
 }
 
 // findEarliestLoadLocked returns the slot of the queued load with the earliest deadline, or nil.
@@ -106,8 +118,8 @@ func (c *cache) findEarliestLoadLocked() (earliest *slot, earliestDeadline int64
 		if pending == nil || pending.isStarted || followsUnplannedLoad {
 			continue
 		}
-		if pending.group.FollowerCount > 0 && now.Sub(pending.groupTime) >= groupInterval {
-			c.countGroupLocked(candidate, now)
+		if pending.getGroup().FollowerCount > 0 && now.Sub(pending.countTime) >= recountInterval {
+			c.countPeersLocked(candidate, now)
 		}
 		if deadline := pending.computeDeadline(now); earliest == nil || deadline < earliestDeadline {
 			earliest, earliestDeadline = candidate, deadline
@@ -122,17 +134,22 @@ func (c *cache) startLoads() {
 	c.startLoadsLocked()
 }
 
-// waitToSend waits until the scheduler's send rate allows sizeBytes.
-func (c *cache) waitToSend(ctx context.Context, sizeBytes int) error {
-	c.addThrottledCount(1)
-	defer c.addThrottledCount(-1)
-	return c.scanner.scheduler.WaitToSend(ctx, admission.List, admission.NoClient, sizeBytes)
+// waitToSend waits until the scheduler's rates allow sizeBytes of a list of generation.
+func (c *cache) waitToSend(ctx context.Context, client budget.ClientID, generation int64, sizeBytes int) error {
+	scheduler := c.scanner.scheduler
+	if scheduler.TrySend(admission.List, sizeBytes) {
+		return nil
+	}
+	c.addThrottledCount(generation, 1)
+	defer c.addThrottledCount(generation, -1)
+	return scheduler.WaitToSend(ctx, admission.List, client, sizeBytes)
 }
 
-func (c *cache) addThrottledCount(delta int) {
+func (c *cache) addThrottledCount(generation int64, delta int) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.throttledCount += delta; c.throttledCount == 0 {
+	if c.throttledCounts[generation] += delta; c.throttledCounts[generation] == 0 {
+		delete(c.throttledCounts, generation)
 		c.startLoadsLocked()
 	}
 }

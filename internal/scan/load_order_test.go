@@ -2,7 +2,9 @@ package scan
 
 import (
 	"math/rand/v2"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/require"
@@ -23,6 +25,59 @@ func (f *fixture) waitForQueuedLoads(t *testing.T, loadCount int) {
 		defer f.scanner.cache.mutex.Unlock()
 		return f.scanner.cache.queuedLoadCount == loadCount
 	})
+}
+
+func TestOnlyLongListsOfOneGenerationWaitForFollowers(t *testing.T) {
+	newRequester := func(isLong bool, generation int64) *cursor {
+		return &cursor{position: listPosition{isLong: isLong, generation: generation}}
+	}
+	requestTime, peer := time.Now(), newRequester(true, 5)
+	computeDelay := func(elapsed time.Duration, others ...*cursor) int64 {
+		pending := &load{requesters: append([]*cursor{peer}, others...), peerCount: 3, requestTime: requestTime}
+		return pending.computeDeadline(requestTime.Add(elapsed))
+	}
+	require.Positive(t, computeDelay(0, peer))
+	require.Equal(t, 4*computeDelay(0, peer), computeDelay(0), "twice the followers and half the sharers")
+	require.Zero(t, computeDelay(0, peer, peer), "no follower")
+	require.Zero(t, computeDelay(0, newRequester(false, noGeneration)), "a short list")
+	require.Zero(t, computeDelay(0, newRequester(true, 1)), "an older list")
+	require.Zero(t, computeDelay(maxLoadDelay))
+}
+
+func TestYoungerThrottledListsDeferNoLoad(t *testing.T) {
+	cache := newFixture(t, fixtureOptions{}).scanner.cache
+	pending := &load{requesters: []*cursor{{position: listPosition{isLong: true, generation: 5}}}}
+	for generation, canStart := range map[int64]bool{4: false, 5: false, 6: true, noGeneration: true} {
+		cache.addThrottledCount(generation, 1)
+		require.Equal(t, canStart, cache.canStartEarlyLocked(pending), "generation %d", generation)
+		cache.addThrottledCount(generation, -1)
+	}
+}
+
+func TestShortListWaitsForNoLongOrBlockedList(t *testing.T) {
+	f, _ := newListFixture(t, fixtureOptions{MaxListCount: 1})
+	require.NoError(t, f.scanner.longLists.acquireSlot(t.Context(), priorityNewList, nil))
+	defer f.scanner.longLists.releaseSlot()
+	request, blockedStream := &pb.RangeRequest{Key: formatKey(0), RangeEnd: formatKey(30)}, f.newBlockedStream()
+	waitForResult := f.startRead(blockedStream, request, true)
+	<-blockedStream.blocked
+	_, err := f.readAndVerify(f.newStream(), request, true)
+	require.NoError(t, err)
+	blockedStream.resumeReading()
+	_, err = waitForResult()
+	require.NoError(t, err)
+}
+
+func TestShortListThatRestartsAsLongReleasesItsSlot(t *testing.T) {
+	f, random := newListFixture(t, fixtureOptions{})
+	growRange := sync.OnceFunc(func() { f.Compact(f.putKeys(random, 0, 30, 10_000)) })
+	f.beforeReadValues = func() error {
+		growRange()
+		return nil
+	}
+	_, err := f.readAndVerify(f.newStream(), &pb.RangeRequest{Key: formatKey(0), RangeEnd: formatKey(30)}, true)
+	require.NoError(t, err)
+	require.Zero(t, testutil.ToFloat64(f.scanner.metrics.admittedLists))
 }
 
 func TestLoadAbsorbsQueuedLoadsOfItsKeys(t *testing.T) {

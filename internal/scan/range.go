@@ -47,13 +47,6 @@ func (r *Response) answerRange(request *pb.RangeRequest, newHeader HeaderFunctio
 		if err == nil && (selected == nil || !r.isLong && !q.isContinuation && r.isPageOfLongList(selected)) {
 			// The revision is chosen again after admission, so that it does not age in the queue.
 			r.state.releaseAll()
-			if !q.isContinuation && (waveMode == 2 || waveMode == 1 && q.limit == noLimit) {
-				keyRange := q.keyRange
-				defer r.scanner.waves.leaveWave(&keyRange)
-				if err := r.scanner.waves.joinWave(r.ctx, &keyRange, r.scanner.cache.hasSpareCapacity); err != nil {
-					return err
-				}
-			}
 			if err := r.admitLongList(queuePriority); err != nil {
 				return err
 			}

@@ -42,6 +42,8 @@ type Response struct {
 	heldSlots *listSemaphore
 	// startKey orders the response among those that wait for a slot.
 	startKey []byte
+	// The response has acquired tokens for pacedBytes, and has written sentBytes in pieces.
+	sentBytes, pacedBytes int64
 	// isStarted is set as late as possible, so that an early error needs no padding.
 	isStarted bool
 }

@@ -20,7 +20,6 @@ import (
 	"levee.example/levee/internal/admission"
 	"levee.example/levee/internal/budget"
 	"levee.example/levee/internal/mvcc"
-	"levee.example/levee/internal/scan/sharing"
 )
 
 const (
@@ -65,6 +64,8 @@ type Stream interface {
 type Scheduler interface {
 	RunStep(ctx context.Context, class admission.Class, client budget.ClientID, step func() error) error
 	GetWorkerCount() int
+	IsLimiting(resource admission.Resource) bool
+	TrySend(class admission.Class, sizeBytes int) bool
 	WaitToSend(ctx context.Context, class admission.Class, client budget.ClientID, sizeBytes int) error
 }
 
@@ -103,7 +104,6 @@ type Scanner struct {
 	longLists, shortLists *listSemaphore
 	cache                 *cache
 	counts                *countCache
-	waves                 waves
 	detachCache           func()
 }
 
@@ -126,8 +126,8 @@ func New(options Options) *Scanner {
 		batches:        sync.Pool{New: func() any { return &versionBatch{} }},
 		counts:         newCountCache(),
 	}
-	s.longLists = &listSemaphore{metrics: s.metrics, freeSlotCount: int(sharing.Knob("LONGN", int64(listCount)))}
-	s.shortLists = &listSemaphore{metrics: s.metrics, freeSlotCount: int(sharing.Knob("SHORTN", int64((listCount+1)/2)))}
+	s.longLists = &listSemaphore{metrics: s.metrics, freeSlotCount: listCount}
+	s.shortLists = &listSemaphore{metrics: s.metrics, freeSlotCount: (listCount + 1) / 2}
 	s.cache = newCache(s, blockSizeBytes, chunkSizeBytes/pagesPerChunk)
 	s.detachCache = options.Cache.Attach(s.resizeCaches)
 	return s

@@ -142,6 +142,16 @@ func (r *Response) measureSorted(s *selection) error {
 	if s.pairCount <= s.limit {
 		return nil
 	}
+	if !s.hasVersions && r.heldSlots == nil {
+		// Thousands of sorts that advance together would all end late.
+		defer func(wasLong bool) {
+			r.releaseSlot()
+			r.isLong = wasLong
+		}(r.isLong)
+		if err := r.admitResponse(s, s.sizeBytes); err != nil {
+			return err
+		}
+	}
 	source, err := r.newVersionSource(s)
 	if err != nil {
 		return err

@@ -171,8 +171,10 @@ func (r *Response) appendMessage(output []byte) (_ []byte, err error) {
 func (r *Response) sendSelection(selected *selection, framePiece func(output *piece, isLast bool) error) (err error) {
 	r.rowCount = max(r.rowCount, shortReadRowCount)
 	var source pieceSource
+	generation := int64(noGeneration)
 	if selected.usesCache {
-		source = r.scanner.cache.openCursor(r.ctx, r.client, selected)
+		opened := r.scanner.cache.openCursor(r.ctx, selected)
+		source, generation = opened, opened.position.generation
 	} else {
 		versions, err := r.newVersionSource(selected)
 		if err != nil {
@@ -181,20 +183,22 @@ func (r *Response) sendSelection(selected *selection, framePiece func(output *pi
 		source = &encoder{reader: &r.reader, selection: selected, source: versions}
 	}
 	defer func() { source.closeSource(err == nil) }()
+	endBytes := int64(noLimit)
+	if selected.isMeasured {
+		endBytes = r.sentBytes + selected.sizeBytes
+	}
 	for isLast := false; !isLast; {
 		if err := r.waitForClient(source); err != nil {
 			return err
 		}
-		// A later page may consist of one piece, so that piece is paced too.
-		if r.isStarted || selected.isContinuation {
-			if err := r.scanner.cache.waitToSend(r.ctx, r.scanner.chunkSizeBytes); err != nil {
-				return err
-			}
+		if err := r.waitForSendRate(selected, generation, endBytes); err != nil {
+			return err
 		}
 		var output *piece
 		if output, isLast, err = r.readPiece(source); err != nil {
 			return err
 		}
+		r.sentBytes += int64(output.sizeBytes)
 		if err = r.checkCompaction(selected.point); err == nil {
 			err = framePiece(output, isLast)
 		}
@@ -208,6 +212,18 @@ func (r *Response) sendSelection(selected *selection, framePiece func(output *pi
 		r.reportProgress()
 	}
 	return nil
+}
+
+// waitForSendRate acquires tokens for the next piece of a selection that ends at endBytes. It precedes the
+// reading, so that a throttled list holds no piece. The next call corrects the estimated size. The first piece of a list is free.
+func (r *Response) waitForSendRate(selected *selection, generation, endBytes int64) error {
+	expectedBytes := min(r.sentBytes+int64(r.scanner.chunkSizeBytes), endBytes)
+	addedBytes := expectedBytes - r.pacedBytes
+	if addedBytes <= 0 || !r.isStarted && !selected.isContinuation {
+		return nil
+	}
+	r.pacedBytes = expectedBytes
+	return r.scanner.cache.waitToSend(r.ctx, r.client, generation, int(addedBytes))
 }
 
 // readPiece returns a piece that is not empty, unless it is the last.

@@ -56,14 +56,15 @@ func (r *resource) runJob(nanoseconds float64) {
 func (r *resource) isSaturated() bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return time.Since(r.queueTime) < 50*time.Millisecond
+	return time.Since(r.queueTime) < 500*time.Millisecond
 }
 
 // A simulatedMember is the Store and the Scheduler of one Scanner. Its keys are the integers below
 // keyCount, which never change, and its revision counts milliseconds.
 type simulatedMember struct {
-	*admission.Scheduler
 	Store
+	// workers has an element for each running bulk step.
+	workers                chan struct{}
 	scanner                *Scanner
 	keyCount               int
 	cpu, disk              *resource
@@ -74,7 +75,11 @@ type simulatedMember struct {
 func encodeKey(index int) []byte { return binary.BigEndian.AppendUint32(nil, uint32(index)) }
 
 // decodeKey returns the index of the first key at or after key.
-func decodeKey(key []byte) int { return int(binary.BigEndian.Uint32(key)) + min(len(key)-4, 1) }
+func decodeKey(key []byte) int {
+	var padded [4]byte
+	copiedBytes := copy(padded[:], key)
+	return int(binary.BigEndian.Uint32(padded[:])) + min(len(key)-copiedBytes, 1)
+}
 
 func (m *simulatedMember) GetRevisions() (current, compacted mvcc.Revision) {
 	return 2 + mvcc.Revision(time.Since(m.startTime).Milliseconds()), 0
@@ -116,6 +121,16 @@ func (m *simulatedMember) ReadValues(versions []mvcc.Version, consume func(int, 
 	return nil
 }
 
+func (m *simulatedMember) GetWorkerCount() int { return cap(m.workers) }
+
+func (m *simulatedMember) RunStep(_ context.Context, class admission.Class, _ budget.ClientID, step func() error) error {
+	if class != admission.PointRead {
+		m.workers <- struct{}{}
+		defer func() { <-m.workers }()
+	}
+	return step()
+}
+
 func (m *simulatedMember) waitForCPU() {
 	startTime, _ := m.cpu.scheduleJob(0)
 	time.Sleep(time.Until(startTime))
@@ -126,7 +141,14 @@ func (m *simulatedMember) WaitToSend(context.Context, admission.Class, budget.Cl
 	return nil
 }
 
-func (m *simulatedMember) IsSaturated() bool { return m.cpu.isSaturated() || m.disk.isSaturated() }
+func (m *simulatedMember) TrySend(admission.Class, int) bool {
+	startTime, _ := m.cpu.scheduleJob(0)
+	return time.Until(startTime) <= 0
+}
+
+func (m *simulatedMember) IsLimiting(limit admission.Resource) bool {
+	return limit == admission.CPU && m.cpu.isSaturated() || limit == admission.Disk && m.disk.isSaturated()
+}
 
 // A simulatedClient is the Stream of each call of one controller.
 type simulatedClient struct {

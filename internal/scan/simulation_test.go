@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"flag"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -15,13 +16,12 @@ import (
 	"github.com/stretchr/testify/assert"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
-	"levee.example/levee/internal/admission"
 	"levee.example/levee/internal/budget"
 	"levee.example/levee/internal/mvcc"
 )
 
 var (
-	simulationScale = flag.Float64("simulation-scale", 0.25, "multiplies the data, the cache and the arrival times of the simulated storms")
+	simulationScale = flag.Float64("simulation-scale", 0.1, "multiplies the data, the cache, the arrival times and the number of short lists of the simulated storms")
 	simulationSeed  = flag.Uint64("simulation-seed", 1, "seed of the simulated controllers")
 )
 
@@ -40,6 +40,8 @@ type simulatedStorm struct {
 	paginatedFraction float64
 	// maxAmplification limits the bytes read per byte sent.
 	maxAmplification float64
+	// needsFullScale skips a storm that takes long to simulate, unless -simulation-scale is at least 1.
+	needsFullScale bool
 }
 
 type simulation struct {
@@ -61,13 +63,16 @@ const (
 func newSimulation(t *testing.T, storm simulatedStorm) *simulation {
 	memberCount := cmp.Or(storm.memberCount, 1)
 	storm.controllerCount = cmp.Or(storm.controllerCount, 60*memberCount)
+	if storm.smallRangeCount > 0 {
+		storm.controllerCount = int(float64(storm.controllerCount) * *simulationScale)
+	}
 	s := &simulation{
 		simulatedStorm: storm, prefixKeyCount: int(1.5e9 * *simulationScale / bytesPerKey),
 		clientCPU: &resource{unitCount: cmp.Or(storm.clientCoreCount, 1000)},
 	}
 	for range memberCount {
 		member := &simulatedMember{
-			Scheduler: admission.NewScheduler(4), keyCount: simulatedPrefixCount * s.prefixKeyCount, startTime: time.Now(),
+			workers: make(chan struct{}, 8), keyCount: simulatedPrefixCount * s.prefixKeyCount, startTime: time.Now(),
 			cpu: &resource{unitCount: cmp.Or(storm.coreCount, 2)}, disk: &resource{unitCount: 1}, diskNanosecondsPerByte: 1e9 / cmp.Or(storm.diskBytesPerSecond, 2e9),
 		}
 		member.scanner = New(Options{
@@ -148,25 +153,28 @@ func (s *simulation) listRange(client *simulatedClient, memberIndex, first, end 
 }
 
 func TestSimulatedStormsShareReads(t *testing.T) {
+	// Virtual time passes several times faster on one thread.
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	for name, storm := range map[string]simulatedStorm{
-		"plain":                   {maxAmplification: 9},
-		"plain, clients limit":    {clientCoreCount: 2, maxAmplification: 9},
-		"mixed":                   {isMixed: true, maxAmplification: 9},
-		"mixed, 16 cores":         {isMixed: true, coreCount: 16, maxAmplification: 9},
-		"mixed, slow disk":        {isMixed: true, diskBytesPerSecond: 125e6, maxAmplification: 9},
-		"mixed, small cache":      {isMixed: true, cacheBytes: 60e6, maxAmplification: 9},
-		"mixed, pages":            {isMixed: true, memberCount: 3, paginatedFraction: 0.5, maxAmplification: 9},
-		"mixed, pages, slow disk": {isMixed: true, memberCount: 3, paginatedFraction: 0.5, diskBytesPerSecond: 125e6, maxAmplification: 9},
-		"large pages, slow disk":  {isMixed: true, memberCount: 3, paginatedFraction: 1, pageBytes: 30e6, diskBytesPerSecond: 125e6, maxAmplification: 9},
-		"mixed, 1 core":           {isMixed: true, coreCount: 0.7, maxAmplification: 9},
-		"mixed, 300 lists":        {isMixed: true, controllerCount: 300, maxAmplification: 9},
-		"namespaces":              {controllerCount: 600, smallRangeCount: 4, maxAmplification: 9},
-		"namespaces, pages":       {controllerCount: 1800, memberCount: 3, smallRangeCount: 4, paginatedFraction: 1, maxAmplification: 9},
-		"3000 paginated lists":    {controllerCount: 3000, smallRangeCount: 2, paginatedFraction: 1, maxAmplification: 9},
-		"3000 slow lists":         {controllerCount: 3000, smallRangeCount: 1, clientCoreCount: 1, maxAmplification: 9},
+		"plain":                   {maxAmplification: 0.08},
+		"plain, clients limit":    {clientCoreCount: 2, maxAmplification: 0.08},
+		"mixed":                   {isMixed: true, maxAmplification: 0.45},
+		"mixed, 1 core":           {isMixed: true, coreCount: 0.7, maxAmplification: 0.22},
+		"mixed, slow disk":        {isMixed: true, diskBytesPerSecond: 125e6, maxAmplification: 0.21},
+		"mixed, small cache":      {isMixed: true, cacheBytes: 60e6, maxAmplification: 0.5},
+		"mixed, 300 lists":        {isMixed: true, controllerCount: 300, maxAmplification: 0.11},
+		"mixed, pages":            {isMixed: true, memberCount: 3, paginatedFraction: 0.5, maxAmplification: 0.45, needsFullScale: true},
+		"mixed, pages, slow disk": {isMixed: true, memberCount: 3, paginatedFraction: 0.5, diskBytesPerSecond: 125e6, maxAmplification: 0.31},
+		"large pages, slow disk":  {isMixed: true, memberCount: 3, paginatedFraction: 1, pageBytes: 30e6, diskBytesPerSecond: 125e6, maxAmplification: 0.22},
+		"namespaces":              {controllerCount: 600, smallRangeCount: 4, maxAmplification: 0.85},
+		"namespaces, pages":       {controllerCount: 1800, memberCount: 3, smallRangeCount: 4, paginatedFraction: 1, maxAmplification: 1, needsFullScale: true},
+		"3000 paginated lists":    {controllerCount: 3000, smallRangeCount: 2, paginatedFraction: 1, maxAmplification: 0.65},
+		"3000 slow lists":         {controllerCount: 3000, smallRangeCount: 1, clientCoreCount: 1, maxAmplification: 1},
 	} {
+		if storm.needsFullScale && *simulationScale < 1 {
+			continue
+		}
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
 			synctest.Test(t, func(t *testing.T) {
 				s, startTime := newSimulation(t, storm), time.Now()
 				durations := make([]time.Duration, s.controllerCount)

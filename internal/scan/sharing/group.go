@@ -5,26 +5,14 @@
 // behind it, and waiting readers are admitted in the order of their positions.
 package sharing
 
-import (
-	"os"
-	"strconv"
-)
-
-func Knob(name string, value int64) int64 {
-	if parsed, err := strconv.ParseInt(os.Getenv(name), 10, 64); err == nil {
-		return parsed
-	}
-	return value
-}
-
 // loadsPerFollower is the number of other loads that may overtake that of a lone reader for each of its followers.
-var loadsPerFollower = Knob("K", 100)
+const loadsPerFollower = 100
 
 // A Group describes the readers that have yet to read one position.
 type Group struct {
-	// SharerCount readers are so close that a load of the position stays cached until they arrive.
+	// SharerCount readers have requested the position.
 	SharerCount int
-	// FollowerCount readers are farther behind, and would have to load the position again.
+	// FollowerCount readers are farther behind, and may have to load it again.
 	FollowerCount int
 }
 
@@ -32,18 +20,12 @@ type Group struct {
 // divided among the sharers, which all suffer it. It counts loads and not time, so that leading
 // readers take the same small fraction of a slow disk as of a fast one.
 func (g Group) ComputeDelay() int64 {
-	return loadsPerFollower * int64(g.FollowerCount) / int64(max(g.SharerCount, 1))
+	return loadsPerFollower * int64(g.FollowerCount) / int64(g.SharerCount)
 }
 
-// ComputeReadAheadBytes returns how much of a cache the group may fill ahead of its reading. Each of
-// readerCount readers has an equal part of half of the cache, and sharers pool theirs. So any number
-// of lone readers evict neither each other's blocks nor those that others share.
-func (g Group) ComputeReadAheadBytes(cacheBytes int64, readerCount int) int64 {
-	sharerCount := max(g.SharerCount, 1)
+// ComputeReadAheadBytes returns how much of a cache sharerCount readers at one position may fill ahead
+// of it. Each of readerCount readers has an equal part of half of the cache, and sharers pool theirs. So any
+// number of lone readers evict neither each other's blocks nor those that others share.
+func ComputeReadAheadBytes(cacheBytes int64, sharerCount, readerCount int) int64 {
 	return cacheBytes / 2 * int64(sharerCount) / int64(max(readerCount, sharerCount))
 }
-
-var windowShare = Knob("W", 8)
-
-// ComputeWindowBytes returns the distance up to which readers are sharers.
-func ComputeWindowBytes(cacheBytes int64) int64 { return cacheBytes / windowShare }

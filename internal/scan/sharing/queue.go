@@ -35,13 +35,8 @@ func (q *Queue[Reader]) findEntry(entry *Entry[Reader]) (index int, isFound bool
 // GetLength returns the number of waiting readers.
 func (q *Queue[Reader]) GetLength() int { return len(q.entries) }
 
-var isCircular = Knob("CIRC", 1) == 1
-
 // PushReader adds a reader, and retains position. Readers at one position leave in arrival order.
 func (q *Queue[Reader]) PushReader(reader Reader, position []byte) *Entry[Reader] {
-	if !isCircular {
-		position = nil
-	}
 	q.arrivalCount++
 	entry := &Entry[Reader]{reader: reader, position: position, sweep: q.sweep + 1, arrival: q.arrivalCount}
 	if q.joinCount > 0 && bytes.Compare(position, q.position) >= 0 {
