@@ -105,6 +105,7 @@ linters:
             - levee.example/levee/internal/compress
             - levee.example/levee/internal/invariants
             - levee.example/levee/internal/mvcc
+            - levee.example/levee/internal/scan
             - levee.example/levee/internal/stack
             - levee.example/levee/internal/wait
             - levee.example/levee/internal/watch/history

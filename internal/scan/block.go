@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"unsafe"
 
+	"levee.example/levee/internal/compress"
 	"levee.example/levee/internal/mvcc"
 )
 
@@ -27,7 +28,10 @@ type block struct {
 	points  []mvcc.Sequence
 	entries []entry
 	keys    []byte
-	// pages hold the concatenated encodings; an encoding may span pages.
+	// encodings tells which lists the block serves. It has pages for Identity, and segments for the others.
+	encodings encodingSet
+	segments  [encodingCount][]segment
+	// pages hold the concatenated fields; a field may span pages.
 	pages         []*buffer
 	pageSizeBytes int
 	// referenceCount counts the cache and the goroutines that read the block.
@@ -62,6 +66,11 @@ func (b *block) hasPoint(point mvcc.Sequence) bool {
 	return isFound
 }
 
+// servesCursor reports whether b, which may be nil, has the point and the encoding of reader.
+func (b *block) servesCursor(reader *cursor) bool {
+	return b.hasPoint(reader.point) && b.encodings[reader.position.encoding]
+}
+
 func (b *block) getKey(index int) []byte {
 	if index == 0 {
 		return b.keys[:b.entries[0].keyEnd]
@@ -85,7 +94,11 @@ func (b *block) getPageCount() int {
 
 // getMemoryBytes is valid once the entries are complete, before the pages are allocated.
 func (b *block) getMemoryBytes() int64 {
-	return int64(b.getPageCount()*b.pageSizeBytes + cap(b.keys) + cap(b.entries)*int(unsafe.Sizeof(entry{})) +
+	dataBytes := sumSegmentBytes(b.segments[compress.Masked]) + sumSegmentBytes(b.segments[compress.Gzip])
+	if b.encodings[compress.Identity] {
+		dataBytes += b.getPageCount() * b.pageSizeBytes
+	}
+	return int64(dataBytes + cap(b.keys) + cap(b.entries)*int(unsafe.Sizeof(entry{})) +
 		cap(b.points)*int(unsafe.Sizeof(mvcc.Sequence{})) + len(b.keyRange.Start) + len(b.keyRange.End) + blockOverheadBytes)
 }
 
@@ -123,10 +136,17 @@ func (b *block) writeData(offset int, source []byte) {
 func (b *block) fillPiece(output *piece, keyRange mvcc.KeyRange, point mvcc.Sequence) (nextKey []byte) {
 	pointIndex, _ := b.findPoint(point)
 	first, end := b.findEntries(keyRange)
+	return b.appendPages(output, entrySpan{first, end, pointIndex})
+}
+
+// An entrySpan selects the entries in [first, end) that are live at the point with pointIndex.
+type entrySpan struct{ first, end, pointIndex int }
+
+func (b *block) appendPages(output *piece, selected entrySpan) (nextKey []byte) {
 	// [runStart, runEnd) is selected but not yet appended. Pages below nextPage need no further reference.
 	var runStart, runEnd, nextPage int
-	for index := first; index < end; index++ {
-		if !b.entries[index].isLiveAt(pointIndex) {
+	for index := selected.first; index < selected.end; index++ {
+		if !b.entries[index].isLiveAt(selected.pointIndex) {
 			continue
 		}
 		entryStart, entryEnd := b.getOffset(index), b.getOffset(index+1)
@@ -162,8 +182,19 @@ func (b *block) addReference() *block {
 // removeReference may be called on nil.
 func (b *block) removeReference() {
 	if b != nil && b.referenceCount.Add(-1) == 0 {
-		for _, page := range b.pages {
-			page.removeReference()
-		}
+		b.releasePages()
+	}
+}
+
+func (b *block) allocatePages(buffers *bufferPool) {
+	b.pages = make([]*buffer, b.getPageCount())
+	for index := range b.pages {
+		b.pages[index] = buffers.allocateBuffer(b.pageSizeBytes)
+	}
+}
+
+func (b *block) releasePages() {
+	for _, page := range b.pages {
+		page.removeReference()
 	}
 }

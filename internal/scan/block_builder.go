@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"levee.example/levee/internal/compress"
 	"levee.example/levee/internal/mvcc"
 )
 
@@ -29,6 +30,7 @@ type blockBuilder struct {
 func (b *blockBuilder) planBlock(store Store, keyRange mvcc.KeyRange, points []mvcc.Sequence, sizeBytes, pageSizeBytes int) (*block, error) {
 	b.versions = b.versions[:0]
 	planned := &block{keyRange: keyRange, points: points, entries: b.entries[:0], keys: b.keys[:0], pageSizeBytes: pageSizeBytes}
+	planned.encodings[compress.Identity] = true
 	var dataBytes, keyStartBytes int
 	var planErr error
 	err := store.VisitVersionsAtPoints(keyRange, points, func(version *mvcc.Version, lastPointIndex int) bool {
@@ -60,21 +62,34 @@ func (b *blockBuilder) planBlock(store Store, keyRange mvcc.KeyRange, points []m
 	return planned, errors.Join(err, planErr)
 }
 
-// fillBlock gives planned its pages. Versions that previous, which may be nil,
+// fillBlock makes planned serve encodings. Versions that previous, which may be nil,
 // already holds are taken from it. It returns the number of bytes read from the store.
-func (b *blockBuilder) fillBlock(store Store, buffers *bufferPool, planned, previous *block) (readBytes int, err error) {
-	planned.pages = make([]*buffer, planned.getPageCount())
-	if previous != nil && slices.EqualFunc(planned.entries, previous.entries, func(a, b entry) bool { return a.sequence == b.sequence }) {
-		for index, page := range previous.pages {
-			planned.pages[index] = page.addReference()
+func (b *blockBuilder) fillBlock(scanner *Scanner, planned, previous *block, encodings encodingSet) (readBytes int, err error) {
+	isUnchanged := previous != nil && slices.EqualFunc(planned.entries, previous.entries, func(a, b entry) bool { return a.sequence == b.sequence })
+	if isUnchanged {
+		if planned.segments, planned.encodings = previous.segments, previous.encodings; !planned.encodings[compress.Identity] && planned.encodings == encodings {
+			return 0, nil
 		}
-		return 0, nil
+		planned.encodings[compress.Identity] = true
 	}
-	for index := range planned.pages {
-		planned.pages[index] = buffers.allocateBuffer(planned.pageSizeBytes)
+	previous = previous.expandSegments(&scanner.buffers)
+	defer previous.removeReference()
+	if isUnchanged {
+		for _, page := range previous.pages {
+			planned.pages = append(planned.pages, page.addReference())
+		}
+	} else {
+		planned.allocatePages(&scanner.buffers)
+		b.copyCachedVersions(planned, previous)
+		readBytes, err = b.readMissingVersions(scanner.store, planned)
 	}
-	b.copyCachedVersions(planned, previous)
+	if err == nil {
+		planned.addEncodings(encodings, scanner.chunkSizeBytes)
+	}
+	return readBytes, err
+}
 
+func (b *blockBuilder) readMissingVersions(store Store, planned *block) (readBytes int, err error) {
 	missing := b.versions[:0]
 	for _, index := range b.missingIndexes {
 		missing = append(missing, b.versions[index])

@@ -144,7 +144,7 @@ func (c *cache) requestSlotLocked(key []byte, requester *cursor) (*slot, error) 
 		target = &slot{keyRange: mvcc.KeyRange{Start: bytes.Clone(key)}}
 		c.slots = slices.Insert(c.slots, nextIndex, target)
 	}
-	if target.block.hasPoint(requester.point) {
+	if target.block.servesCursor(requester) {
 		return target, nil
 	}
 	switch {
@@ -190,6 +190,7 @@ func (c *cache) acquireBlock(ctx context.Context, reader *cursor, key []byte) (*
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	reader.position.remaining.Start = append(reader.position.remaining.Start[:0], key...)
+	reader.position.encoding = reader.encoding
 	_, isActive := c.cursors[reader]
 	c.cursors[reader] = struct{}{}
 	for {
@@ -199,7 +200,7 @@ func (c *cache) acquireBlock(ctx context.Context, reader *cursor, key []byte) (*
 		}
 		c.accessCount++
 		target.lastAccess = c.accessCount
-		if target.block.hasPoint(reader.point) {
+		if target.block.servesCursor(reader) {
 			acquired := target.block.addReference()
 			if !isActive || !bytes.Equal(reader.slotStart, target.keyRange.Start) {
 				reader.slotStart = target.keyRange.Start
@@ -212,7 +213,7 @@ func (c *cache) acquireBlock(ctx context.Context, reader *cursor, key []byte) (*
 		if err := c.waitForLoadLocked(ctx, pending); err != nil {
 			return nil, err
 		}
-		if pending.block.hasPoint(reader.point) && pending.block.keyRange.Contains(key) {
+		if pending.block.servesCursor(reader) && pending.block.keyRange.Contains(key) {
 			return pending.block, nil
 		}
 		pending.block.removeReference()

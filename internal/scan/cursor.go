@@ -6,6 +6,7 @@ import (
 	"math"
 	"time"
 
+	"levee.example/levee/internal/compress"
 	"levee.example/levee/internal/mvcc"
 )
 
@@ -29,6 +30,9 @@ type cursor struct {
 	point mvcc.Sequence
 	// remaining is the part of the selection that is not yet in a piece. The cursor owns remaining.Start.
 	remaining mvcc.KeyRange
+	// encoding is that of the current piece.
+	encoding   compress.Encoding
+	rangeStart []byte
 	// rangeEnd is the end of the request's range, which is after remaining.End if a limit applies.
 	rangeEnd      []byte
 	readAheadEnd  []byte
@@ -63,6 +67,7 @@ type hint struct {
 type listPosition struct {
 	point     mvcc.Sequence
 	remaining mvcc.KeyRange
+	encoding  compress.Encoding
 	// isRemote means that the next page of the list probably goes to another member.
 	isRemote bool
 	// isUncertain means that a remote list may already have ended, or be far past its position.
@@ -74,7 +79,7 @@ type listPosition struct {
 
 func (c *cache) openCursor(ctx context.Context, selected *selection) *cursor {
 	opened := &cursor{
-		ctx: ctx, cache: c, point: selected.point, rangeEnd: selected.keyRange.End, hasNextPage: selected.hasMore,
+		ctx: ctx, cache: c, point: selected.point, rangeStart: selected.keyRange.Start, rangeEnd: selected.keyRange.End, hasNextPage: selected.hasMore,
 		remaining: mvcc.KeyRange{Start: bytes.Clone(selected.keyRange.Start), End: selected.stopKey}, readAheadEnd: selected.stopKey,
 		unsentCount: selected.candidateCount, sharerCount: 1, hasLargePages: selected.sizeBytes > c.scanner.longListBytes/2,
 		position: listPosition{
@@ -121,7 +126,7 @@ func (c *cursor) fillPiece(output *piece) (isLast bool, err error) {
 			c.unsentCount -= output.pairCount
 		}
 	}()
-	for {
+	for c.encoding = output.encoding; ; {
 		current, err := c.cache.acquireBlock(c.ctx, c, c.remaining.Start)
 		if err != nil {
 			return false, err
@@ -130,7 +135,12 @@ func (c *cursor) fillPiece(output *piece) (isLast bool, err error) {
 			current.removeReference()
 			return false, nil
 		}
-		nextKey := current.fillPiece(output, c.remaining, c.point)
+		var nextKey []byte
+		if c.encoding == compress.Identity {
+			nextKey = current.fillPiece(output, c.remaining, c.point)
+		} else {
+			nextKey = current.fillCompressedPiece(output, c)
+		}
 		current.removeReference()
 		if nextKey != nil {
 			c.remaining.Start = append(c.remaining.Start[:0], nextKey...)

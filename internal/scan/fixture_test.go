@@ -62,6 +62,12 @@ func (p busyScheduler) RunStep(ctx context.Context, class admission.Class, clien
 	return ctx.Err()
 }
 
+type linkLimitedScheduler struct{ Scheduler }
+
+func (linkLimitedScheduler) IsLimiting(resource admission.Resource) bool {
+	return resource == admission.Link
+}
+
 // fixtureOptions has a default for each zero field.
 type fixtureOptions struct {
 	CacheSizeBytes, ResponsePoolBytes, StatePoolBytes int64
@@ -117,10 +123,10 @@ func parseKey(key []byte) int {
 	return index
 }
 
-// generateValue returns a value with a mean size of half of maxSizeBytes.
+// generateValue returns a value with a mean size of half of maxSizeBytes. Every other value is incompressible.
 func generateValue(random *rand.Rand, maxSizeBytes int) []byte {
 	value := make([]byte, random.IntN(maxSizeBytes+1))
-	_, _ = rand.NewChaCha8([32]byte{byte(random.Uint32()), byte(random.Uint32())}).Read(value)
+	_, _ = rand.NewChaCha8([32]byte{byte(random.Uint32()), byte(random.Uint32())}).Read(value[:pickOne(random, len(value), len(value)/4)])
 	return value
 }
 

@@ -88,8 +88,10 @@ func (c *cache) loadBlock(target *slot, isShared bool) (*block, error) {
 		}
 	}
 	points := []mvcc.Sequence{target.load.requesters[0].point}
+	var encodings encodingSet
+	encodings[target.load.requesters[0].position.encoding] = true
 	if isShared {
-		points = c.selectPointsLocked(target, absorbable)
+		points = c.selectPointsLocked(target, absorbable, &encodings)
 	}
 	previous := target.block
 	if previous != nil {
@@ -102,13 +104,15 @@ func (c *cache) loadBlock(target *slot, isShared bool) (*block, error) {
 		return nil, err
 	}
 	memoryBytes := c.publishPlan(target, planned)
-	readBytes, err := builder.fillBlock(c.scanner.store, &c.scanner.buffers, planned.addReference(), previous)
-	if err != nil {
+	readBytes, err := builder.fillBlock(c.scanner, planned.addReference(), previous, encodings)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.addUsedBytesLocked(-memoryBytes); err != nil {
 		planned.removeReference()
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
-		c.addUsedBytesLocked(-memoryBytes)
 		return nil, err
+	}
+	if c.addUsedBytesLocked(planned.getMemoryBytes()); c.usedBytes > c.limitBytes {
+		c.evictLocked()
 	}
 	c.scanner.metrics.readBytes.Add(float64(readBytes))
 	c.scanner.metrics.reusedBytes.Add(float64(planned.getDataSizeBytes() - readBytes))
@@ -158,8 +162,8 @@ func (c *cache) publishPlan(target *slot, planned *block) int64 {
 }
 
 // selectPointsLocked returns the requester's point, those of the lists that have the
-// slot ahead of them, and those of the slots that its load may absorb.
-func (c *cache) selectPointsLocked(target *slot, absorbable []*slot) []mvcc.Sequence {
+// slot ahead of them, and those of the slots that its load may absorb. It adds their encodings to encodings.
+func (c *cache) selectPointsLocked(target *slot, absorbable []*slot, encodings *encodingSet) []mvcc.Sequence {
 	_, compactedRevision := c.scanner.store.GetRevisions()
 	var candidates []*listPosition
 	for candidate := range c.visitPositionsLocked {
@@ -173,12 +177,12 @@ func (c *cache) selectPointsLocked(target *slot, absorbable []*slot) []mvcc.Sequ
 	}
 	points := append(make([]mvcc.Sequence, 0, len(candidates)+1), target.load.requesters[0].point)
 	for _, candidate := range candidates {
-		points = append(points, candidate.point)
+		points, encodings[candidate.encoding] = append(points, candidate.point), true
 	}
 	for _, following := range absorbable {
 		for _, requester := range following.load.requesters {
 			if len(points) < maxPointCount && requester.point.Revision >= compactedRevision {
-				points = append(points, requester.point)
+				points, encodings[requester.position.encoding] = append(points, requester.point), true
 			}
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	"levee.example/levee/internal/budget"
+	"levee.example/levee/internal/compress"
 )
 
 // A buffer is recycled, reference-counted memory. Blocks consist of equally
@@ -97,14 +98,19 @@ type piece struct {
 
 	buffers []*buffer
 	// slices holds the bytes to send. The first is reserved for a prefix.
-	slices    [][]byte
-	sizeBytes int
-	pairCount int64
+	slices [][]byte
+	// segmentRanges go between the slices. They are in encoding.
+	segmentRanges []segmentRange
+	encoding      compress.Encoding
+	// sizeBytes is the size of the decoded contents, and wireBytes about that of the encoded ones.
+	sizeBytes, wireBytes int
+	pairCount            int64
 }
 
-func newPiece(stream Stream, capacityBytes int) *piece {
+func newPiece(stream Stream, encoding compress.Encoding, capacityBytes int) *piece {
 	return &piece{
 		stream:        stream,
+		encoding:      encoding,
 		capacityBytes: capacityBytes,
 		buffers:       make([]*buffer, 0, pagesPerChunk),
 		slices:        make([][]byte, 1, 2*pagesPerChunk),
@@ -133,7 +139,12 @@ func (p *piece) holdBuffer(held *buffer) {
 
 func (p *piece) appendSlice(data []byte) {
 	p.slices = append(p.slices, data)
-	p.sizeBytes += len(data)
+	p.sizeBytes, p.wireBytes = p.sizeBytes+len(data), p.wireBytes+len(data)
+}
+
+func (p *piece) setPrefix(data []byte) {
+	p.slices[0] = data
+	p.sizeBytes, p.wireBytes = p.sizeBytes+len(data), p.wireBytes+len(data)
 }
 
 // releaseBuffers is the transport's callback.

@@ -7,7 +7,7 @@ import (
 
 type metrics struct {
 	admittedLists, queuedLists, cacheBytes          prometheus.Gauge
-	sharedBytes, privateBytes                       prometheus.Counter
+	sharedBytes, privateBytes, savedBytes           prometheus.Counter
 	readBytes, reusedBytes, blockLoads, loadSeconds prometheus.Counter
 	countTablesBuilt, countTablesDerived            prometheus.Counter
 }
@@ -26,6 +26,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		cacheBytes:         newGauge("cache_bytes", "Size of the cached and loading blocks."),
 		sharedBytes:        newCounter("sent_shared_bytes_total", "Key-value bytes sent from the block cache."),
 		privateBytes:       newCounter("sent_private_bytes_total", "Key-value bytes that were read and encoded for one response."),
+		savedBytes:         newCounter("compression_saved_bytes_total", "Bytes by which compressed messages were smaller than their contents."),
 		readBytes:          newCounter("cache_read_bytes_total", "Block bytes read from the store."),
 		reusedBytes:        newCounter("cache_reused_bytes_total", "Block bytes taken from a block of the same keys at other revisions."),
 		blockLoads:         newCounter("cache_loads_total", "Blocks loaded."),

@@ -13,16 +13,21 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"levee.example/levee/internal/admission"
+	"levee.example/levee/internal/compress"
 	"levee.example/levee/internal/mvcc"
 )
 
 func pickOne[T any](random *rand.Rand, choices ...T) T { return choices[random.IntN(len(choices))] }
 
+func pickEncoding(random *rand.Rand) compress.Encoding {
+	return pickOne(random, compress.Identity, compress.Masked, compress.Masked, compress.Gzip)
+}
+
 func generateOptions(random *rand.Rand) fixtureOptions {
 	return fixtureOptions{
 		CacheSizeBytes:    pickOne[int64](random, 48<<10, 256<<10, 16<<20),
 		ResponsePoolBytes: pickOne[int64](random, 300<<10, 8<<20),
-		Scheduler:         admission.NewScheduler(pickOne(random, 1, 4)),
+		Scheduler:         linkLimitedScheduler{admission.NewScheduler(pickOne(random, 1, 4))},
 		ChunkSizeBytes:    pickOne(random, 128, 512, 2<<10, 16<<10, 0),
 		BlockSizeBytes:    pickOne(random, 200, 2<<10, 20<<10, 0),
 		MaxListCount:      pickOne(random, 1, 3, 0),
@@ -124,14 +129,14 @@ func TestStreamAndUnaryReadEqualModel(t *testing.T) {
 	runConcurrentReads(t, 16, keyCount, 10, func(f *fixture, random *rand.Rand) error {
 		currentRevision, compactedRevision := f.Store.GetRevisions()
 		request := generateRequest(random, keyCount, currentRevision, compactedRevision)
-		streamed, err := f.readAndVerify(f.newStream(), request, true)
+		streamed, err := f.readAndVerify(f.newEncodedStream(pickEncoding(random)), request, true)
 		if err != nil {
 			return err
 		}
 		if request.Revision <= 0 {
 			request.Revision = streamed.Header.Revision
 		}
-		_, err = f.readAndVerify(f.newStream(), request, false)
+		_, err = f.readAndVerify(f.newEncodedStream(pickEncoding(random)), request, false)
 		return err
 	})
 }
@@ -142,7 +147,7 @@ func TestPagesEqualModel(t *testing.T) {
 	runConcurrentReads(t, 4, keyCount, 3, func(f *fixture, random *rand.Rand) error {
 		request := &pb.RangeRequest{Key: formatKey(0), RangeEnd: []byte("key0"), Limit: 50 + random.Int64N(200)}
 		for skippedCount := pickOne(random, 0, 200); ; {
-			page, err := f.readAndVerify(f.newStream(), request, random.IntN(3) == 0)
+			page, err := f.readAndVerify(f.newEncodedStream(pickEncoding(random)), request, random.IntN(3) == 0)
 			if err != nil || !page.More {
 				return err
 			}

@@ -6,6 +6,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"levee.example/levee/internal/compress"
 	"levee.example/levee/internal/mvcc"
 	"levee.example/levee/internal/wire"
 )
@@ -81,6 +82,10 @@ func (r *Response) sendRangeResult(selected *selection, header *pb.ResponseHeade
 			r.clearMessage()
 			return r.sendChunks(selected, header)
 		}
+	} else if encoding := r.selectEncoding(selected); encoding != compress.Identity {
+		if err := r.sendCompressedPage(selected, encoding); !errors.Is(err, errPageNotCompressed) {
+			return err
+		}
 	}
 	return r.Send()
 }
@@ -90,7 +95,7 @@ func (r *Response) sendChunks(selected *selection, header *pb.ResponseHeader) er
 	if err := r.admitResponse(selected, selected.sizeBytes); err != nil {
 		return err
 	}
-	return r.sendSelection(selected, func(output *piece, isLast bool) error {
+	return r.readPieces(selected, func() compress.Encoding { return r.selectEncoding(selected) }, func(output *piece, isLast bool) error {
 		if !selected.isMeasured {
 			selected.keyCount += output.pairCount
 		}
@@ -99,9 +104,8 @@ func (r *Response) sendChunks(selected *selection, header *pb.ResponseHeader) er
 			r.appendRangeSummary(selected)
 			output.appendSlice(r.literal)
 		}
-		output.slices[0] = wire.AppendFieldPrefix(nil, rangeResponseField, output.sizeBytes)
-		r.beginMessage(len(output.slices[0]) + output.sizeBytes)
-		return nil
+		output.setPrefix(wire.AppendFieldPrefix(nil, rangeResponseField, output.sizeBytes))
+		return r.writeMessage(output.encoding, output)
 	})
 }
 

@@ -10,6 +10,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"levee.example/levee/internal/compress"
 	"levee.example/levee/internal/mvcc"
 	"levee.example/levee/internal/wire"
 )
@@ -44,6 +45,9 @@ type Response struct {
 	startKey []byte
 	// The response has acquired tokens for pacedBytes, and has written sentBytes in pieces.
 	sentBytes, pacedBytes int64
+	acceptedEncoding      compress.Encoding
+	// holdsPieces means that the response has unwritten pieces, so waiting for memory could deadlock.
+	holdsPieces bool
 	// isStarted is set as late as possible, so that an early error needs no padding.
 	isStarted bool
 }

@@ -14,11 +14,14 @@ import (
 	"math/bits"
 	"slices"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"levee.example/levee/internal/admission"
 	"levee.example/levee/internal/budget"
+	"levee.example/levee/internal/compress"
 	"levee.example/levee/internal/mvcc"
 )
 
@@ -51,7 +54,10 @@ type Store interface {
 type Stream interface {
 	Context() context.Context
 	GetClientID() budget.ClientID
+	SelectEncoding() compress.Encoding
+	HasSlowPath() bool
 	BeginMessage(sizeBytes int)
+	BeginCompressedMessage(sizeBytes int)
 	ReservePiece(sizeBytes int64) (*budget.Reservation, error)
 	TryReservePiece(sizeBytes int64) (*budget.Reservation, bool)
 	WritePiece(buffers [][]byte, reservation *budget.Reservation, recycle func(isReusable bool)) error
@@ -104,7 +110,9 @@ type Scanner struct {
 	longLists, shortLists *listSemaphore
 	cache                 *cache
 	counts                *countCache
-	detachCache           func()
+	// linkLimitTime is when a response last found that the link limits the member.
+	linkLimitTime atomic.Pointer[time.Time]
+	detachCache   func()
 }
 
 // New returns a Scanner with an empty cache.

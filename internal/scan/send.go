@@ -1,6 +1,10 @@
 package scan
 
-import "time"
+import (
+	"time"
+
+	"levee.example/levee/internal/compress"
+)
 
 const (
 	// blockedTimeout is how long a client may accept nothing before its list gives up its slot.
@@ -38,13 +42,14 @@ func (r *Response) Send() error {
 	for _, inserted := range r.insertions {
 		unsentBytes := inserted.selection.sizeBytes
 		if readErr == nil {
-			readErr = r.sendSelection(inserted.selection, func(output *piece, isLast bool) error {
+			readErr = r.readPieces(inserted.selection, getIdentityEncoding, func(output *piece, isLast bool) error {
 				if remainingBytes := unsentBytes - int64(output.sizeBytes); remainingBytes < 0 || isLast != (remainingBytes == 0) {
+					output.discardContents()
 					return errResultChanged
 				}
 				unsentBytes -= int64(output.sizeBytes)
-				output.slices[0] = body.takeLiteral(inserted.offset)
-				return nil
+				output.setPrefix(body.takeLiteral(inserted.offset))
+				return r.stream.WritePiece(output.slices, output.reservation, output.releaseBuffers)
 			})
 		}
 		if readErr == nil {
@@ -166,9 +171,10 @@ func (r *Response) appendMessage(output []byte) (_ []byte, err error) {
 	return append(output, r.literal[literalOffset:]...), err
 }
 
-// sendSelection writes the key-values of selected in pieces. framePiece may add
-// bytes to each piece just before it is written.
-func (r *Response) sendSelection(selected *selection, framePiece func(output *piece, isLast bool) error) (err error) {
+func getIdentityEncoding() compress.Encoding { return compress.Identity }
+
+// readPieces reads the key-values of selected as the client and the scheduler allow. consume takes over each piece.
+func (r *Response) readPieces(selected *selection, getEncoding func() compress.Encoding, consume func(output *piece, isLast bool) error) (err error) {
 	r.rowCount = max(r.rowCount, shortReadRowCount)
 	var source pieceSource
 	generation := int64(noGeneration)
@@ -183,30 +189,29 @@ func (r *Response) sendSelection(selected *selection, framePiece func(output *pi
 		source = &encoder{reader: &r.reader, selection: selected, source: versions}
 	}
 	defer func() { source.closeSource(err == nil) }()
-	endBytes := int64(noLimit)
+	// expectedBytes estimates the next piece on the wire.
+	unreadBytes, expectedBytes := int64(noLimit), int64(r.scanner.chunkSizeBytes)
 	if selected.isMeasured {
-		endBytes = r.sentBytes + selected.sizeBytes
+		unreadBytes = selected.sizeBytes
 	}
 	for isLast := false; !isLast; {
 		if err := r.waitForClient(source); err != nil {
 			return err
 		}
-		if err := r.waitForSendRate(selected, generation, endBytes); err != nil {
+		if err := r.waitForSendRate(selected, generation, min(expectedBytes, unreadBytes)); err != nil {
 			return err
 		}
 		var output *piece
-		if output, isLast, err = r.readPiece(source); err != nil {
+		if output, isLast, err = r.readPiece(source, getEncoding()); err != nil {
 			return err
 		}
-		r.sentBytes += int64(output.sizeBytes)
-		if err = r.checkCompaction(selected.point); err == nil {
-			err = framePiece(output, isLast)
-		}
-		if err != nil {
+		unreadBytes, expectedBytes = unreadBytes-int64(output.sizeBytes), int64(output.wireBytes)
+		r.sentBytes += expectedBytes
+		if err := r.checkCompaction(selected.point); err != nil {
 			output.discardContents()
 			return err
 		}
-		if err := r.stream.WritePiece(output.slices, output.reservation, output.releaseBuffers); err != nil {
+		if err := consume(output, isLast); err != nil {
 			return err
 		}
 		r.reportProgress()
@@ -214,12 +219,12 @@ func (r *Response) sendSelection(selected *selection, framePiece func(output *pi
 	return nil
 }
 
-// waitForSendRate acquires tokens for the next piece of a selection that ends at endBytes. It precedes the
+// waitForSendRate acquires tokens for the next piece, of about sizeBytes. It precedes the
 // reading, so that a throttled list holds no piece. The next call corrects the estimated size. The first piece of a list is free.
-func (r *Response) waitForSendRate(selected *selection, generation, endBytes int64) error {
-	expectedBytes := min(r.sentBytes+int64(r.scanner.chunkSizeBytes), endBytes)
+func (r *Response) waitForSendRate(selected *selection, generation, sizeBytes int64) error {
+	expectedBytes := r.sentBytes + sizeBytes
 	addedBytes := expectedBytes - r.pacedBytes
-	if addedBytes <= 0 || !r.isStarted && !selected.isContinuation {
+	if addedBytes <= 0 || r.sentBytes == 0 && !selected.isContinuation {
 		return nil
 	}
 	r.pacedBytes = expectedBytes
@@ -227,13 +232,13 @@ func (r *Response) waitForSendRate(selected *selection, generation, endBytes int
 }
 
 // readPiece returns a piece that is not empty, unless it is the last.
-func (r *Response) readPiece(source pieceSource) (output *piece, isLast bool, err error) {
+func (r *Response) readPiece(source pieceSource, encoding compress.Encoding) (output *piece, isLast bool, err error) {
 	if r.isLong && r.heldSlots == nil {
 		if err := r.admitLongList(priorityFixedRevision); err != nil {
 			return nil, false, err
 		}
 	}
-	output = newPiece(r.stream, r.scanner.chunkSizeBytes)
+	output = newPiece(r.stream, encoding, r.scanner.chunkSizeBytes)
 	for {
 		isLast, err = source.fillPiece(output)
 		switch {
@@ -245,7 +250,9 @@ func (r *Response) readPiece(source pieceSource) (output *piece, isLast bool, er
 			return output, isLast, nil
 		case output.isReserved:
 			output.discardContents()
-			output = newPiece(r.stream, output.requiredBytes)
+			output = newPiece(r.stream, encoding, output.requiredBytes)
+		case r.holdsPieces:
+			return nil, false, errPageNotCompressed
 		default:
 			// The other responses of a blocked client may hold all of its share.
 			if err := r.suspendIfBlocked(source, output.reserveMemory); err != nil {

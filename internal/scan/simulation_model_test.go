@@ -8,6 +8,7 @@ import (
 
 	"levee.example/levee/internal/admission"
 	"levee.example/levee/internal/budget"
+	"levee.example/levee/internal/compress"
 	"levee.example/levee/internal/mvcc"
 )
 
@@ -162,10 +163,11 @@ type simulatedClient struct {
 	pieceEndTimes [4]time.Time
 }
 
-func (*simulatedClient) Context() context.Context       { return context.Background() }
-func (c *simulatedClient) GetClientID() budget.ClientID { return c.id }
-func (*simulatedClient) BeginMessage(int)               {}
-func (c *simulatedClient) IsWritable() bool             { return time.Until(c.pieceEndTimes[0]) <= 0 }
+func (*simulatedClient) Context() context.Context          { return context.Background() }
+func (c *simulatedClient) GetClientID() budget.ClientID    { return c.id }
+func (*simulatedClient) SelectEncoding() compress.Encoding { return compress.Identity }
+func (*simulatedClient) BeginMessage(int)                  {}
+func (c *simulatedClient) IsWritable() bool                { return time.Until(c.pieceEndTimes[0]) <= 0 }
 
 func (c *simulatedClient) waitForWindow() { time.Sleep(time.Until(c.pieceEndTimes[0])) }
 

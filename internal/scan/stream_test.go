@@ -2,21 +2,27 @@ package scan
 
 import (
 	"bytes"
+	"compress/gzip"
 	"context"
 	"fmt"
+	"io"
 	"runtime"
+	"slices"
 	"sync"
 
+	"levee.example/levee/client/compression/masked"
 	"levee.example/levee/internal/budget"
+	"levee.example/levee/internal/compress"
 )
 
 // fakeStream is a transport that copies each piece as late as possible, so a
 // buffer that is recycled too early corrupts the result.
 type fakeStream struct {
-	ctx    context.Context
-	cancel context.CancelFunc
-	pool   *budget.Pool
-	client budget.ClientID
+	ctx      context.Context
+	cancel   context.CancelFunc
+	pool     *budget.Pool
+	client   budget.ClientID
+	encoding compress.Encoding
 	// afterWrite, if set, runs after each Write with the number of writes so far.
 	afterWrite func(writeCount int)
 	// blocked is closed when the response first waits for a client that does not read.
@@ -25,10 +31,11 @@ type fakeStream struct {
 	// reading is closed while the client reads.
 	reading chan struct{}
 
-	messages     [][]byte
-	messageSizes []int
-	queue        []queuedPiece
-	writeCount   int
+	messages          [][]byte
+	messageSizes      []int
+	compressedIndexes []int
+	queue             []queuedPiece
+	writeCount        int
 }
 
 type queuedPiece struct {
@@ -41,6 +48,12 @@ type queuedPiece struct {
 func (f *fixture) newBlockedStream() *fakeStream {
 	stream := &fakeStream{pool: f.responsePool, client: budget.ClientID(f.streamCount.Add(1)), blocked: make(chan struct{}), reading: make(chan struct{})}
 	stream.ctx, stream.cancel = context.WithCancel(context.Background())
+	return stream
+}
+
+func (f *fixture) newEncodedStream(encoding compress.Encoding) *fakeStream {
+	stream := f.newStream()
+	stream.encoding = encoding
 	return stream
 }
 
@@ -82,6 +95,27 @@ func (s *fakeStream) WritePadding(sizeBytes int64) error {
 
 func (s *fakeStream) BeginMessage(sizeBytes int) {
 	s.messages, s.messageSizes = append(s.messages, nil), append(s.messageSizes, sizeBytes)
+}
+
+func (*fakeStream) HasSlowPath() bool                   { return false }
+func (s *fakeStream) SelectEncoding() compress.Encoding { return s.encoding }
+
+func (s *fakeStream) BeginCompressedMessage(sizeBytes int) {
+	s.compressedIndexes = append(s.compressedIndexes, len(s.messages))
+	s.BeginMessage(sizeBytes)
+}
+
+func (s *fakeStream) decompressMessage(message []byte) (_ []byte, err error) {
+	var reader io.Reader
+	if s.encoding == compress.Gzip {
+		reader, err = gzip.NewReader(bytes.NewReader(message))
+	} else {
+		reader, err = masked.Compressor{}.Decompress(bytes.NewReader(message))
+	}
+	if err != nil {
+		return nil, err
+	}
+	return io.ReadAll(reader)
 }
 
 func (s *fakeStream) WritePiece(buffers [][]byte, reservation *budget.Reservation, recycle func(isReusable bool)) error {
@@ -134,5 +168,12 @@ func (s *fakeStream) receiveMessages() ([][]byte, error) {
 			return nil, fmt.Errorf("message %d has %d bytes, announced %d", index, len(message), s.messageSizes[index])
 		}
 	}
-	return s.messages, nil
+	messages := slices.Clone(s.messages)
+	for _, index := range s.compressedIndexes {
+		var err error
+		if messages[index], err = s.decompressMessage(messages[index]); err != nil {
+			return nil, err
+		}
+	}
+	return messages, nil
 }
