@@ -73,6 +73,14 @@ func (e *engine) findKey(key []byte, at Sequence) (state keyState, err error) {
 	return finder.findKey(key, at)
 }
 
+func getKeyRowBounds(r KeyRange) pebble.IterOptions {
+	bounds := pebble.IterOptions{LowerBound: appendKeyRowPrefix(nil, r.Start), UpperBound: getUpperBound(keyRowTag)}
+	if r.End != nil {
+		bounds.UpperBound = appendKeyRowPrefix(nil, r.End)
+	}
+	return bounds
+}
+
 // walkVersions visits versions as Store.VisitVersionsAtPoints specifies. It decrements *keyBudget for
 // each key, live or not, and stops at zero. It returns the key at which to continue, or nil when the
 // walk has ended.
@@ -80,10 +88,7 @@ func (e *engine) walkVersions(r KeyRange, points []Sequence, keyBudget *int, vis
 	if r.IsEmpty() {
 		return nil, checkRetained(points[0], e.getStateFloor())
 	}
-	bounds := pebble.IterOptions{LowerBound: appendKeyRowPrefix(nil, r.Start), UpperBound: getUpperBound(keyRowTag)}
-	if r.End != nil {
-		bounds.UpperBound = appendKeyRowPrefix(nil, r.End)
-	}
+	bounds := getKeyRowBounds(r)
 	iterator, err := e.index.NewIter(&bounds)
 	if err != nil {
 		return nil, err

@@ -1,6 +1,10 @@
 package scan
 
-import "levee.example/levee/internal/mvcc"
+import (
+	"slices"
+
+	"levee.example/levee/internal/mvcc"
+)
 
 // An encoder reads and encodes a selection for one response. It is the pieceSource of
 // the selections that the cache does not serve.
@@ -31,7 +35,7 @@ func (e *encoder) appendPairs(output *[]byte, batch *versionBatch) (isComplete b
 		return true
 	})
 	if err == nil && sizeBytes > 0 {
-		*output, err = e.appendVersions(*output, batch.versions)
+		*output, err = e.appendVersions(*output, batch.versions, sizeBytes)
 		e.pairCount, e.encodedBytes = e.pairCount+int64(len(batch.versions)), e.encodedBytes+int64(sizeBytes)
 		e.reader.scanner.metrics.privateBytes.Add(float64(sizeBytes))
 	}
@@ -41,14 +45,24 @@ func (e *encoder) appendPairs(output *[]byte, batch *versionBatch) (isComplete b
 	return isDone || e.nextPairBytes > 0, err
 }
 
-// appendVersions reads the values that the selection needs, and appends the key-value fields of versions.
-func (e *encoder) appendVersions(output []byte, versions []mvcc.Version) ([]byte, error) {
+// appendVersions reads the values that the selection needs, and appends the key-value fields of versions, which have sizeBytes.
+func (e *encoder) appendVersions(output []byte, versions []mvcc.Version, sizeBytes int) ([]byte, error) {
 	field, omit := e.selection.field, e.selection.omit
 	if omit&mvcc.OmitValue != 0 {
 		for index := range versions {
 			output = appendPair(output, field, &versions[index], nil, omit)
 		}
 		return output, nil
+	}
+	if e.selection.isReversed {
+		// The store reads ascending keys sequentially, so the fields are written from the last to the first.
+		slices.Reverse(versions)
+		output = output[:len(output)+sizeBytes]
+		offset := len(output)
+		return output, e.reader.scanner.store.ReadValues(versions, func(index int, value []byte) {
+			offset -= getPairSizeBytes(&versions[index], omit)
+			appendPair(output[:offset], field, &versions[index], value, omit)
+		})
 	}
 	err := e.reader.scanner.store.ReadValues(versions, func(index int, value []byte) {
 		output = appendPair(output, field, &versions[index], value, omit)

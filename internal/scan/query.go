@@ -19,13 +19,15 @@ type query struct {
 	// field is the number of the response's key-value field.
 	field protowire.Number
 	omit  mvcc.Omissions
-	// limit applies after filtering and sorting. candidateLimit applies after filtering, in key order.
+	// limit applies after filtering and sorting. candidateLimit applies after filtering, in the order of the walk.
 	limit, candidateLimit int64
 	isCountOnly           bool
 	// isContinuation marks a request with an explicit revision, like every page after the first.
 	isContinuation bool
 	filter         revisionFilter
 	order          sortOrder
+	// isReversed selects descending key order, which needs no sort. order is then zero.
+	isReversed bool
 }
 
 // A revisionFilter has inclusive bounds; zero is no bound.
@@ -43,6 +45,9 @@ func newRangeQuery(request *pb.RangeRequest) query {
 		limit: noLimit, candidateLimit: noLimit, isCountOnly: request.CountOnly, isContinuation: request.Revision > 0,
 		filter: revisionFilter{request.MinModRevision, request.MaxModRevision, request.MinCreateRevision, request.MaxCreateRevision},
 		order:  sortOrder{request.SortTarget, request.SortOrder == pb.RangeRequest_DESCEND},
+	}
+	if q.isReversed = q.order == (sortOrder{pb.RangeRequest_KEY, true}); q.isReversed {
+		q.order = sortOrder{}
 	}
 	if request.KeysOnly {
 		// etcd reads only its index in this case, and that has no lease.
@@ -68,7 +73,7 @@ func (q *query) isFiltered() bool { return q.filter != revisionFilter{} }
 
 // isCacheable reports whether the result is a contiguous part of the cache's blocks.
 func (q *query) isCacheable() bool {
-	return !q.isSorted() && !q.isFiltered() && q.omit == 0 && q.field == rangePairsField
+	return !q.isSorted() && !q.isReversed && !q.isFiltered() && q.omit == 0 && q.field == rangePairsField
 }
 
 func (f *revisionFilter) matchesVersion(version *mvcc.Version) bool {

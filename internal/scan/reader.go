@@ -1,6 +1,7 @@
 package scan
 
 import (
+	"bytes"
 	"context"
 
 	"levee.example/levee/internal/admission"
@@ -79,11 +80,21 @@ func (r *reader) reportProgress() {
 
 // A walk is the part of a key range that is not yet visited.
 type walk struct {
-	remaining mvcc.KeyRange
-	point     mvcc.Sequence
+	remaining  mvcc.KeyRange
+	point      mvcc.Sequence
+	isReversed bool
 }
 
-// advanceWalk calls visit in key order until the range or the current step ends, or visit returns false.
+// resumeAt removes the keys before key, in the order of the walk. It retains neither key nor a part of it.
+func (w *walk) resumeAt(key []byte) {
+	if w.isReversed {
+		w.remaining.End = mvcc.GetSuccessorKey(key)
+	} else {
+		w.remaining.Start = bytes.Clone(key)
+	}
+}
+
+// advanceWalk calls visit in order until the range or the current step ends, or visit returns false.
 // It reports whether the walk is over.
 func (r *reader) advanceWalk(w *walk, visit func(*mvcc.Version) bool) (isDone bool, err error) {
 	if w.remaining.IsEmpty() {
@@ -98,33 +109,34 @@ func (r *reader) advanceWalk(w *walk, visit func(*mvcc.Version) bool) (isDone bo
 		}
 		return true, err
 	}
-	var resumeKey []byte
-	visitedCount := 0
-	keyCount, nextKey, err := r.scanner.store.VisitVersionsInStep(w.remaining, w.point, maxKeyCount, func(version *mvcc.Version) bool {
-		visitedCount++
-		r.rowCount += getRowCost(version.Key)
-		if !visit(version) {
+	visitVersions, bound := r.scanner.store.VisitVersionsInStep, &w.remaining.Start
+	if w.isReversed {
+		visitVersions, bound = r.scanner.store.VisitVersionsDescendingInStep, &w.remaining.End
+	}
+	isDone, visitedCount := true, 0
+	keyCount, nextBound, err := visitVersions(w.remaining, w.point, maxKeyCount, func(version *mvcc.Version) bool {
+		if r.rowCount >= r.rowLimit && visitedCount > 0 {
+			w.resumeAt(version.Key)
+			isDone = false
 			return false
 		}
-		if r.rowCount >= r.rowLimit {
-			resumeKey = mvcc.GetSuccessorKey(version.Key)
-		}
-		return resumeKey == nil
+		visitedCount++
+		r.rowCount += getRowCost(version.Key)
+		return visit(version)
 	})
 	r.rowCount += keyCount - visitedCount
-	if nextKey != nil {
-		resumeKey = nextKey
+	if nextBound != nil {
+		*bound, isDone = nextBound, false
 	}
-	if resumeKey == nil || err != nil {
+	if isDone || err != nil {
 		return true, err
 	}
-	w.remaining.Start = resumeKey
-	return false, r.state.reserveKey(len(resumeKey))
+	return false, r.state.reserveKey(len(*bound))
 }
 
 // walkRange calls visit for the versions of keyRange at point, in key order, until it returns false.
 func (r *reader) walkRange(keyRange mvcc.KeyRange, point mvcc.Sequence, visit func(*mvcc.Version) bool) error {
-	w := walk{keyRange, point}
+	w := walk{remaining: keyRange, point: point}
 	if keyRange.IsEmpty() {
 		return nil
 	}

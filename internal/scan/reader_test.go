@@ -33,6 +33,12 @@ func (s *walkCountingStore) VisitVersionsInStep(keyRange mvcc.KeyRange, at mvcc.
 	return keyCount, nextKey, err
 }
 
+func (s *walkCountingStore) VisitVersionsDescendingInStep(keyRange mvcc.KeyRange, at mvcc.Sequence, maxKeyCount int, visit func(*mvcc.Version) bool) (int, []byte, error) {
+	keyCount, nextEnd, err := s.Store.VisitVersionsDescendingInStep(keyRange, at, maxKeyCount, visit)
+	s.keyCount.Add(int64(keyCount))
+	return keyCount, nextEnd, err
+}
+
 // countWalks runs and verifies request.
 func (f *fixture) countWalks(t *testing.T, request *pb.RangeRequest) *walkCountingStore {
 	f.scanner.cache.loads.Wait()
@@ -126,5 +132,23 @@ func TestCountOfLongKeysWalksOneInterval(t *testing.T) {
 			request.Key = fmt.Appendf(nil, format, first)
 			require.LessOrEqual(t, f.countWalks(t, request).keyCount.Load(), int64(minBoundarySpacing), "format %s, first key %d", format, first)
 		}
+	}
+}
+
+func TestDescendingListWalksBackward(t *testing.T) {
+	f, random := newListFixture(t, fixtureOptions{CacheSizeBytes: 64 << 10})
+	// Three keys get more versions than a walk steps over, with deletions among them.
+	var revisions []mvcc.Revision
+	for range 150 {
+		index := pickOne(random, 0, 200, listKeyCount)
+		if revisions = append(revisions, f.putKeys(random, index, index+1, 100)); random.IntN(4) == 0 {
+			revisions = append(revisions, f.deleteKeys(index, index+1))
+		}
+	}
+	request := newListRequest()
+	request.SortOrder = pb.RangeRequest_DESCEND
+	for index := 0; index < len(revisions); index += 5 {
+		request.Revision = int64(revisions[index])
+		require.Less(t, f.countWalks(t, request).keyCount.Load(), int64(3*listKeyCount), "one walk measures, and one sends")
 	}
 }

@@ -45,6 +45,7 @@ type Store interface {
 	GetRevisions() (current, compacted mvcc.Revision)
 	GetVersion(key []byte, at mvcc.Sequence) (mvcc.Version, bool, error)
 	VisitVersionsInStep(keyRange mvcc.KeyRange, at mvcc.Sequence, maxKeyCount int, visit func(*mvcc.Version) bool) (keyCount int, nextKey []byte, err error)
+	VisitVersionsDescendingInStep(keyRange mvcc.KeyRange, at mvcc.Sequence, maxKeyCount int, visit func(*mvcc.Version) bool) (keyCount int, nextEnd []byte, err error)
 	VisitVersionsAtPoints(keyRange mvcc.KeyRange, points []mvcc.Sequence, visit func(version *mvcc.Version, lastPointIndex int) bool) error
 	VisitEvents(from mvcc.Sequence, through mvcc.Revision, visit func(*mvcc.Event) bool) error
 	ReadValues(versions []mvcc.Version, consume func(index int, value []byte)) error

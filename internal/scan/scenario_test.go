@@ -286,7 +286,7 @@ func TestCancelledClientsReleaseEverything(t *testing.T) {
 	var waitFunctions []func() (*pb.RangeResponse, error)
 	for range 40 {
 		stream, request, lastWriteCount := f.newStream(), newListRequest(), random.IntN(20)
-		request.SortOrder = pickOne(random, pb.RangeRequest_NONE, pb.RangeRequest_DESCEND)
+		request.SortTarget = pickOne(random, pb.RangeRequest_KEY, pb.RangeRequest_MOD)
 		stream.afterWrite = func(writeCount int) {
 			if writeCount >= lastWriteCount {
 				stream.cancel()
@@ -412,7 +412,7 @@ func TestManySortsDoNotDeadlock(t *testing.T) {
 	var waitFunctions []func() (*pb.RangeResponse, error)
 	for index := range 12 {
 		request := newListRequest()
-		request.SortOrder, request.KeysOnly = pb.RangeRequest_DESCEND, index%2 == 0
+		request.SortTarget, request.KeysOnly = pb.RangeRequest_MOD, index%2 == 0
 		waitFunctions = append(waitFunctions, f.startRead(f.newStream(), request, true))
 	}
 	for _, waitForResult := range waitFunctions {

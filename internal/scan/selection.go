@@ -93,7 +93,7 @@ func (r *Response) measureCandidates(s *selection, maxSizeBytes int64) error {
 		s.longestKeyBytes = max(s.longestKeyBytes, len(key))
 		return s.sizeBytes <= maxSizeBytes
 	}
-	w, isStopped := walk{s.keyRange, s.point}, false
+	w, isStopped := walk{s.keyRange, s.point, s.isReversed}, false
 	if s.isCacheable() && s.isContinuation && !s.keyRange.IsSingleKey() {
 		w.remaining, isStopped = r.walkCachedKeys(w.remaining, s.point, addCandidate)
 	}

@@ -1,8 +1,6 @@
 package scan
 
 import (
-	"bytes"
-
 	"levee.example/levee/internal/mvcc"
 )
 
@@ -37,7 +35,7 @@ func (s *retainedSource) visitNext(_ *versionBatch, accept func(*mvcc.Version) b
 
 func (*retainedSource) releaseMemory() {}
 
-// candidateSource yields the versions that pass the filter, in key order.
+// candidateSource yields the versions that pass the filter, in the order of the walk.
 type candidateSource struct {
 	reader         *reader
 	filter         revisionFilter
@@ -46,27 +44,27 @@ type candidateSource struct {
 }
 
 func (r *reader) newCandidateSource(s *selection) *candidateSource {
-	return &candidateSource{reader: r, filter: s.filter, walk: walk{s.keyRange, s.point}, remainingCount: s.candidateCount}
+	return &candidateSource{reader: r, filter: s.filter, walk: walk{s.keyRange, s.point, s.isReversed}, remainingCount: s.candidateCount}
 }
 
 func (s *candidateSource) visitNext(_ *versionBatch, accept func(*mvcc.Version) bool) (bool, error) {
-	var refusedKey []byte
+	isRefused, keyBytes := false, 0
 	isDone, err := s.reader.advanceWalk(&s.walk, func(version *mvcc.Version) bool {
 		if !s.filter.matchesVersion(version) {
 			return true
 		}
 		if !accept(version) {
-			refusedKey = bytes.Clone(version.Key)
+			s.walk.resumeAt(version.Key)
+			isRefused, keyBytes = true, len(version.Key)
 			return false
 		}
 		s.remainingCount--
 		return s.remainingCount > 0
 	})
-	if refusedKey == nil || err != nil {
+	if !isRefused || err != nil {
 		return isDone, err
 	}
-	s.walk.remaining.Start = refusedKey
-	return false, s.reader.state.reserveKey(len(refusedKey))
+	return false, s.reader.state.reserveKey(keyBytes)
 }
 
 func (*candidateSource) releaseMemory() {}
