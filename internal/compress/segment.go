@@ -69,8 +69,10 @@ func Compress(encoding Encoding, input [][]byte, store func(compressed []byte) [
 	c := compressors.Get().(*compressor)
 	defer compressors.Put(c)
 	joined := c.joinInput(input, decodedBytes)
-	c.output.Reset()
-	c.output.Grow(minlz.MaxEncodedLen(decodedBytes))
+	// Grow could double the capacity, beyond GetScratchBytes.
+	if c.output.Reset(); c.output.Cap() < minlz.MaxEncodedLen(decodedBytes) {
+		c.output = *bytes.NewBuffer(make([]byte, 0, minlz.MaxEncodedLen(decodedBytes)))
+	}
 	var compressed []byte
 	var checksum uint32
 	if encoding == Gzip {
