@@ -78,7 +78,7 @@ func TestUnreadDataIsChargedAtItsRealSize(t *testing.T) {
 		require.NoError(t, client.WriteData(streamID, false, make([]byte, 1025)))
 	}
 	waitUntil(t, func() bool {
-		return pool.GetUsedBytes() == callBytes+50*(4<<10+frameOverheadBytes)-coveredInputBytes
+		return pool.GetUsedBytes() == callBytes+roundInputBytes(50*(4<<10+frameOverheadBytes)-coveredInputBytes)
 	})
 	require.NoError(t, client.WriteRSTStream(streamID, http2.ErrCodeCancel))
 	waitUntil(t, func() bool { return pool.GetUsedBytes() == 0 })

@@ -1,11 +1,14 @@
 package rpc
 
 import (
+	"context"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/net/http2"
 	"google.golang.org/protobuf/types/known/wrapperspb"
+
+	"levee.example/levee/internal/budget"
 )
 
 func TestHoldingClientsDoNotExcludeANewOne(t *testing.T) {
@@ -62,4 +65,14 @@ func TestOnlyCallsWithoutAnEffectArePreempted(t *testing.T) {
 		rest.Release()
 		require.Equal(t, isReadOnly, err == nil, err)
 	}
+}
+
+func TestRefusalDoesNotCancelAStreamBeforeItsHandlerStarts(t *testing.T) {
+	stream := &Stream{}
+	stream.ctx, stream.cancel = context.WithCancel(t.Context())
+	stream.refuseInputLocked(budget.ErrExhausted)
+	require.NoError(t, stream.ctx.Err())
+	stream.state = streamRunning
+	stream.refuseInputLocked(budget.ErrExhausted)
+	require.Error(t, stream.ctx.Err())
 }

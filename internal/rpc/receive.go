@@ -90,9 +90,11 @@ func (c *connection) removePadding(streamID uint32, sizeBytes int64) {
 	}
 }
 
+// refuseInputLocked leaves the interruption of a new stream to startHandler. grpc-go
+// answers DeadlineExceeded if it finds the context canceled right after admitStream.
 func (s *Stream) refuseInputLocked(refusal error) {
-	if s.input.refusal == nil {
-		s.input.refusal = refusal
+	s.input.refusal = cmp.Or(s.input.refusal, refusal)
+	if s.state != streamAdmitted {
 		s.cancel()
 	}
 }

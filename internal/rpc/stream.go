@@ -141,7 +141,9 @@ func (s *Stream) startHandler(transport grpc.ServerTransportStream) bool {
 	if s.abandonIfClosedLocked(); s.state != streamAdmitted {
 		return false
 	}
-	s.state = streamRunning
+	if s.state = streamRunning; s.input.refusal != nil {
+		s.cancel()
+	}
 	return true
 }
 

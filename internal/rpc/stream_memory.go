@@ -109,12 +109,18 @@ func (s *Stream) reserveIdleMemoryLocked() error {
 	return nil
 }
 
+// roundInputBytes rounds up, so that small frames and requests do not each lock the ledger.
+func roundInputBytes(sizeBytes int64) int64 {
+	const stepBytes = 4 << 10
+	return (max(0, sizeBytes) + stepBytes - 1) / stepBytes * stepBytes
+}
+
 // updateChargeLocked tries to resize the charge for the stream's state and input.
 func (s *Stream) updateChargeLocked() bool {
 	memory := &s.memory
-	sizeBytes := memory.fixedBytes + max(0, s.input.bufferBytes-coveredIdleInputBytes)
+	sizeBytes := memory.fixedBytes + roundInputBytes(s.input.bufferBytes-coveredIdleInputBytes)
 	if s.state != streamIdle {
-		sizeBytes = memory.fixedBytes + s.method.getRunningBytes() + max(0, s.input.bufferBytes-s.input.prepaidBytes-coveredInputBytes)
+		sizeBytes = memory.fixedBytes + s.method.getRunningBytes() + roundInputBytes(s.input.bufferBytes-s.input.prepaidBytes-coveredInputBytes)
 	}
 	return memory.tryResize(sizeBytes)
 }
