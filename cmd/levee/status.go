@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -21,7 +20,8 @@ func newStatusCommand() *cobra.Command {
 
 One endpoint is enough: the other members are queried at their client URLs. The command
 uses only /metrics and /health, so it works without a quorum, and on --listen-metrics-urls.
-The exit status is non-zero only if no member answers.`,
+The exit status is non-zero if no member answers, without a quorum, and if the endpoints
+belong to more than one cluster.`,
 		Example: `  levee status
   levee status --pools
   levee status -w json --endpoints https://192.0.2.1:2379 --cacert ca.crt --cert client.crt --key client.key`,
@@ -43,10 +43,7 @@ The exit status is non-zero only if no member answers.`,
 		} else {
 			_, err = fmt.Fprint(command.OutOrStdout(), clusterstatus.FormatTable(members, *showsPools))
 		}
-		if !slices.ContainsFunc(members, func(member clusterstatus.Member) bool { return member.Usage != nil }) {
-			return errors.New("no member answered: check --endpoints, and --cacert, --cert and --key for https")
-		}
-		return err
+		return errors.Join(err, clusterstatus.CheckCluster(members))
 	}
 	return command
 }

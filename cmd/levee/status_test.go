@@ -90,7 +90,19 @@ func TestStatusFollowsAClusterWithTLS(t *testing.T) {
 	})
 
 	killFunctions[1]()
-	waitForStatus(func(t *assert.CollectT, rows []clusterstatus.Member) {
-		require.Contains(t, rows[0].Problem, "waiting for")
-	})
+	require.EventuallyWithT(t, func(collector *assert.CollectT) {
+		output, err := runCommand(t, arguments...)
+		require.ErrorContains(collector, err, "no quorum")
+		require.Regexp(collector, `\na: +waiting for`, output)
+	}, time.Minute, 50*time.Millisecond)
+}
+
+func TestStatusFailsForTwoClusters(t *testing.T) {
+	binary, first, second := membertest.BuildBinary(t), membertest.New(t, "a"), membertest.New(t, "b")
+	startProcess(t, binary, first)
+	startProcess(t, binary, second)
+	first.WaitUntilReady()
+	second.WaitUntilReady()
+	_, err := runCommand(t, "status", "--endpoints", first.ClientURL+","+second.ClientURL)
+	require.ErrorContains(t, err, "2 clusters")
 }

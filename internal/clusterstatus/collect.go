@@ -50,16 +50,22 @@ func discoverMembers(results []result) (members []Member, failures map[string]st
 		}
 	}
 	var unidentifiedEndpoints []string
+	clusterIDsByMember := map[string]string{}
 	// An endpoint that has answered replaces the member's client URL, which may be unreachable from here.
 	for _, queried := range results {
 		if queried.report != nil && queried.report.id != "" {
-			id := queried.report.id
+			id, clusterID := queried.report.id, queried.report.usage.ClusterID
+			// Clusters that were founded with equal flags have equal member IDs.
+			if previousID, hasAnswered := clusterIDsByMember[id]; hasAnswered && previousID != clusterID {
+				members = append(members, membersByID[id])
+			}
+			clusterIDsByMember[id] = clusterID
 			membersByID[id] = Member{ID: id, Name: membersByID[id].Name, Endpoint: queried.endpoint}
 		} else {
 			unidentifiedEndpoints = append(unidentifiedEndpoints, queried.endpoint)
 		}
 	}
-	members = slices.Collect(maps.Values(membersByID))
+	members = slices.AppendSeq(members, maps.Values(membersByID))
 	for _, endpoint := range unidentifiedEndpoints {
 		if !slices.ContainsFunc(members, func(member Member) bool { return member.Endpoint == endpoint }) {
 			members = append(members, Member{Endpoint: endpoint})

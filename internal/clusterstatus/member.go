@@ -33,6 +33,8 @@ type Member struct {
 
 // Usage is what a member reports about itself. Totals count from its start.
 type Usage struct {
+	// ClusterID is empty until the member has joined its cluster, and for version 0.1.0.
+	ClusterID         string `json:"cluster_id"`
 	Version           string `json:"version"`
 	Revision          int64  `json:"revision"`
 	LogBytes          int64  `json:"log_bytes"`

@@ -40,6 +40,9 @@ func parseReport(body io.Reader) (*report, error) {
 		retainedBytes:      indexByLabel(families["levee_log_retained_bytes"].GetMetric(), "member"),
 		firstNeededIndexes: indexByLabel(families["levee_member_first_needed_index"].GetMetric(), "member"),
 	}
+	for _, series := range families["levee_cluster_info"].GetMetric() {
+		result.usage.ClusterID = getLabelValue(series, "cluster_id")
+	}
 	if result.id == "0" {
 		result.id = ""
 	}

@@ -123,7 +123,7 @@ func TestPeersUseMutualTLS(t *testing.T) {
 	c := newTestCluster(t)
 	c.scheme = "https"
 	c.configure = func(o *Options) {
-		o.PeerServerTLS = &tls.Config{Certificates: source.TLS.Certificates, ClientAuth: tls.RequireAnyClientCert}
+		o.PeerListeners[0] = tls.NewListener(o.PeerListeners[0], &tls.Config{Certificates: source.TLS.Certificates, ClientAuth: tls.RequireAnyClientCert})
 		o.GetPeerClientTLS = func() (*tls.Config, error) {
 			return &tls.Config{Certificates: source.TLS.Certificates, RootCAs: roots}, nil
 		}

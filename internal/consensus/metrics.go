@@ -60,6 +60,9 @@ func (c statusCollector) Collect(output chan<- prometheus.Metric) {
 	emit("etcd_server_proposals_pending", "Proposals of this member that await their result.", float64(status.PendingProposalCount), nil)
 	emit("levee_raft_term", "The current Raft term.", float64(status.Term), nil)
 	emit("levee_cluster_format_version", "The format version that all members write.", float64(c.node.view.Load().known.GetFormat()), nil)
+	if clusterID := c.node.view.Load().known.GetFinalClusterID(); clusterID != 0 {
+		emit("levee_cluster_info", "1 for the ID of this member's cluster.", 1, prometheus.Labels{"cluster_id": strconv.FormatUint(clusterID, 16)})
+	}
 	emit("levee_disk_verified", "0 while the member recovers from a possibly old or empty disk.", toFloat(status.IsVerified), nil)
 	for _, member := range c.node.GetMembers() {
 		emit("levee_member_info", "1 for each member that this member knows.", 1, prometheus.Labels{

@@ -172,7 +172,7 @@ func newNode(options Options) *Node {
 	n.view.Store(&view{leadershipChanged: make(chan struct{})})
 	n.metrics = newMetrics(n)
 	n.transport = peer.New(peer.Options{
-		Listeners: options.PeerListeners, ServerTLS: options.PeerServerTLS, GetClientTLS: options.GetPeerClientTLS,
+		Listeners: options.PeerListeners, OnTLSError: options.OnPeerTLSError, GetClientTLS: options.GetPeerClientTLS,
 		AdvertiseURLs: options.AdvertisePeerURLs, Incarnation: config.Incarnation, MaxHandshakeCount: options.MaxPeerHandshakeCount,
 		Timeout: max(3*options.ElectionTimeout, 2*time.Second), RetryInterval: 2 * options.HeartbeatInterval,
 		// The limit is equal on all members, because a follower that refused an entry would never get past it.

@@ -53,11 +53,12 @@ type Options struct {
 	InitialClusterToken string
 
 	AdvertisePeerURLs, AdvertiseClientURLs []string
-	// PeerListeners are plain listeners, which the Node closes. All serve TLS if PeerServerTLS is set.
+	// PeerListeners are plaintext or TLS listeners, which the Node closes.
 	PeerListeners []net.Listener
-	PeerServerTLS *tls.Config
 	// MaxPeerHandshakeCount is peer.Options.MaxHandshakeCount.
 	MaxPeerHandshakeCount int
+	// OnPeerTLSError, if not nil, receives the error of each failed incoming TLS handshake.
+	OnPeerTLSError func(remoteAddress net.Addr, err error)
 	// GetPeerClientTLS is called for each dial of an https URL.
 	GetPeerClientTLS func() (*tls.Config, error)
 

@@ -58,6 +58,7 @@ func (m *Member) startListeners(services *api.Server) error {
 	server := rpc.NewServer(rpc.Options{
 		Plan: m.plan, MaxMessageBytes: settings.GetMaxMessageBytes(), StallTimeout: settings.ListStallTimeout, GRPCReady: services.Started(),
 		KeepaliveMinTime: settings.KeepaliveMinTime, KeepaliveInterval: settings.KeepaliveInterval, KeepaliveTimeout: settings.KeepaliveTimeout,
+		OnTLSError:     m.newHandshakeReporter("client"),
 		RecordsLatency: settings.MetricsLevel == "extensive", Logger: m.logger, Registerer: m.registry,
 	}, services.GetMethods())
 	m.onStop(func() {

@@ -3,6 +3,7 @@ package member
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -60,7 +61,7 @@ type Member struct {
 // other members. The caller must call Stop.
 func Start(settings *config.Config, logger *slog.Logger) (*Member, error) {
 	plan, err := settings.NewPlan()
-	if err != nil {
+	if err = errors.Join(err, settings.CheckTLSFiles()); err != nil {
 		return nil, err
 	}
 	m := &Member{settings: settings, logger: logger, registry: prometheus.NewRegistry(), plan: plan, scheduler: admission.NewScheduler(plan.WorkerCount)}
@@ -145,6 +146,7 @@ func (m *Member) startConsensus(applier *apply.Applier) (err error) {
 		ElectionTimeout:        settings.GetElectionTimeout(),
 		MemoryBytes:            m.plan.RaftBytes,
 		MaxPeerHandshakeCount:  m.plan.Descriptors.PeerHandshakeCount,
+		OnPeerTLSError:         m.newHandshakeReporter("peer"),
 		MaxRequestBytes:        int(settings.MaxRequestBytes),
 		MaxLearnerCount:        settings.MaxLearnerCount,
 		LogRetentionLimitBytes: int64(settings.LogRetentionLimitBytes),
@@ -161,20 +163,22 @@ func (m *Member) startConsensus(applier *apply.Applier) (err error) {
 		Logger:                 m.logger,
 		Registerer:             m.registry,
 	}
-	if settings.ListenPeerURLs[0].Scheme == "https" {
-		if options.PeerServerTLS, err = config.NewPeerServerTLS(settings.PeerTLS, m.logger); err != nil {
-			return err
-		}
+	serverTLS, err := config.NewPeerServerTLS(settings.PeerTLS)
+	if err != nil {
+		return err
 	}
 	if options.GetPeerClientTLS, err = config.NewDialerTLS(settings.PeerTLS); err != nil {
 		return err
 	}
 	for _, url := range settings.ListenPeerURLs {
-		listener, err := m.openListener(url)
-		if err != nil {
+		var listener net.Listener
+		if listener, err = m.openListener(url); err != nil {
 			return err
 		}
-		options.PeerListeners = append(options.PeerListeners, net.Listener(listener))
+		if url.Scheme == "https" {
+			listener = tls.NewListener(listener, serverTLS)
+		}
+		options.PeerListeners = append(options.PeerListeners, listener)
 	}
 	if m.node, err = consensus.Start(options); err != nil {
 		if isCorruption(err) {

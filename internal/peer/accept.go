@@ -38,9 +38,6 @@ func (t *Transport) acceptConnections(listener net.Listener) {
 			time.Sleep(t.options.RetryInterval)
 			continue
 		}
-		if t.options.ServerTLS != nil {
-			connection = tls.Server(connection, t.options.ServerTLS)
-		}
 		releaseSlot := t.addHandshake(connection)
 		t.group.Go(func() {
 			defer releaseSlot()
@@ -71,8 +68,17 @@ func (t *Transport) addHandshake(connection net.Conn) (remove func()) {
 
 func (t *Transport) serveConnection(connection net.Conn, releaseSlot func()) error {
 	handler := t.options.Handler
+	if err := connection.SetDeadline(time.Now().Add(t.options.Timeout)); err != nil {
+		return err
+	}
+	if secure, isTLS := connection.(*tls.Conn); isTLS && t.options.OnTLSError != nil {
+		if err := secure.HandshakeContext(t.ctx); err != nil {
+			t.options.OnTLSError(connection.RemoteAddr(), err)
+			return err
+		}
+	}
 	var greeting hello
-	if err := errors.Join(connection.SetDeadline(time.Now().Add(t.options.Timeout)), readHandshake(io.LimitReader(connection, maxHelloBytes), &greeting)); err != nil {
+	if err := readHandshake(io.LimitReader(connection, maxHelloBytes), &greeting); err != nil {
 		// The answer tells a member with another protocol version which one is spoken here.
 		return errors.Join(err, writeHandshake(connection, welcome{Refusal: &Refusal{Code: RefusalUnavailable, Reason: err.Error()}}))
 	}

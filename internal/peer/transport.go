@@ -78,9 +78,10 @@ type LinkObserver interface {
 
 // Options configures a Transport.
 type Options struct {
-	// Listeners are closed by Close. All of them serve TLS if ServerTLS is set.
+	// Listeners are closed by Close. Each may be the result of tls.NewListener.
 	Listeners []net.Listener
-	ServerTLS *tls.Config
+	// OnTLSError, if not nil, receives the error of each failed incoming TLS handshake.
+	OnTLSError func(remoteAddress net.Addr, err error)
 	// MaxHandshakeCount limits the accepted connections that have not identified themselves. Zero means the default.
 	MaxHandshakeCount int
 	// GetClientTLS is called for each dial of an https URL. Nil means the system's roots.

@@ -82,6 +82,9 @@ func (s *Server) dispatchConnection(connection *connection) error {
 	if secure, isTLS := connection.Conn.(*socketio.TLSConn); isTLS {
 		err := secure.HandshakeContext(context.WithValue(ctx, connectionKey{}, connection))
 		if connection.releaseHandshakeSlot(); err != nil {
+			if s.options.OnTLSError != nil {
+				s.options.OnTLSError(connection.RemoteAddr(), err)
+			}
 			return err
 		}
 		secure.ReleaseMemory(socketio.NewPooledReader(connection.rawSocket, connection.getReadBufferBytes))

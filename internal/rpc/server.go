@@ -48,6 +48,8 @@ type Options struct {
 	StallTimeout time.Duration
 	// GRPCReady, if not nil, delays the handshake of gRPC connections until it is closed.
 	GRPCReady <-chan struct{}
+	// OnTLSError, if not nil, receives the error of each failed handshake.
+	OnTLSError func(remoteAddress net.Addr, err error)
 	// RecordsLatency adds a latency histogram for each method.
 	RecordsLatency bool
 	Logger         *slog.Logger

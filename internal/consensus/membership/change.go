@@ -128,11 +128,11 @@ func (s State) checkPeerURLsAreFree(member Member) error {
 // with the rules of etcd's strict reconfiguration check. The leader calls it
 // before proposing. isActive reports whether a member is verified and responsive.
 func (s State) CheckQuorumIsKept(change Change, isActive func(NodeID) bool) error {
-	id := change.Member.ID
+	id, isNewLearner := change.Member.ID, change.Kind == ChangeAdd && change.Member.IsLearner
 	var voterCount, startedCount, activeCount int
 	for _, member := range s.Members {
 		// Joining members count as voters, as they do in etcd, only when another one is added.
-		isCounted := member.IsVoter() || (member.IsJoining && change.Kind == ChangeAdd)
+		isCounted := member.IsVoter() || (member.IsJoining && change.Kind == ChangeAdd && !isNewLearner)
 		if !isCounted || member.ID == id {
 			continue
 		}
@@ -145,13 +145,14 @@ func (s State) CheckQuorumIsKept(change Change, isActive func(NodeID) bool) erro
 		}
 	}
 	switch {
-	case change.Kind == ChangeAdd && !change.Member.IsLearner && voterCount > 1:
+	case change.Kind == ChangeAdd && voterCount > 1:
+		// As in etcd, a learner too is added only if the quorum would survive its promotion.
 		voterCount++
 	case change.Kind == ChangeRemove && s.IsVoter(id):
 	default:
 		return nil
 	}
-	if !IsMajority(startedCount, voterCount) {
+	if !isNewLearner && !IsMajority(startedCount, voterCount) {
 		return fmt.Errorf("%w: %d of %d voters after the change", ErrNotEnoughStartedMembers, startedCount, voterCount)
 	}
 	// Removing an inactive voter cannot reduce availability.

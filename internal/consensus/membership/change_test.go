@@ -55,13 +55,14 @@ func TestCheckQuorumIsKept(t *testing.T) {
 		change       Change
 		expected     error
 	}{
-		"second voter":                    {newStartedState(1), 1, addVoter, nil},
-		"third before the second starts":  {withJoiningMember, 1, addVoter, ErrNotEnoughStartedMembers},
-		"voter while all are active":      {newStartedState(3), 3, addVoter, nil},
-		"voter while one is down":         {newStartedState(3), 2, addVoter, ErrUnhealthy},
-		"learner while one is down":       {newStartedState(3), 2, addLearner, nil},
-		"remove the one that is down":     {newStartedState(3), 2, removeThird, nil},
-		"remove another while it is down": {newStartedState(3), 2, removeFirst, ErrUnhealthy},
+		"second voter":                      {newStartedState(1), 1, addVoter, nil},
+		"third before the second starts":    {withJoiningMember, 1, addVoter, ErrNotEnoughStartedMembers},
+		"voter while all are active":        {newStartedState(3), 3, addVoter, nil},
+		"voter while one is down":           {newStartedState(3), 2, addVoter, ErrUnhealthy},
+		"learner while one is down":         {newStartedState(3), 2, addLearner, ErrUnhealthy},
+		"learner while one of five is down": {newStartedState(5), 4, addLearner, nil},
+		"remove the one that is down":       {newStartedState(3), 2, removeThird, nil},
+		"remove another while it is down":   {newStartedState(3), 2, removeFirst, ErrUnhealthy},
 	} {
 		err := test.state.CheckQuorumIsKept(test.change, func(id NodeID) bool { return id <= test.lastActiveID })
 		require.ErrorIs(t, err, test.expected, name)

@@ -6,22 +6,16 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
-	"log/slog"
 	"net"
 	"slices"
 	"strings"
 	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/transport"
-	"golang.org/x/time/rate"
 )
 
-const (
-	// lookupTimeout limits the DNS queries for one peer connection.
-	lookupTimeout = 5 * time.Second
-	// refusalLogInterval limits the log lines about a peer that keeps dialing.
-	refusalLogInterval = 10 * time.Second
-)
+// lookupTimeout limits the DNS queries for one peer connection.
+const lookupTimeout = 5 * time.Second
 
 // resolver is the part of net.Resolver that verifyAddress uses.
 type resolver interface {
@@ -32,12 +26,11 @@ type resolver interface {
 // NewPeerServerTLS is NewServerTLS that also requires a peer's certificate to name
 // the address that the peer dials from. etcd's library has that check only in a
 // listener with no limit on concurrent handshakes.
-func NewPeerServerTLS(info transport.TLSInfo, logger *slog.Logger) (*tls.Config, error) {
+func NewPeerServerTLS(info transport.TLSInfo) (*tls.Config, error) {
 	unchecked, err := NewServerTLS(info)
 	if unchecked == nil || info.SkipClientSANVerify {
 		return unchecked, err
 	}
-	refusalLog := &rate.Sometimes{Interval: refusalLogInterval}
 	return &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		shared, err := unchecked.GetConfigForClient(hello)
 		if err != nil {
@@ -51,9 +44,6 @@ func NewPeerServerTLS(info transport.TLSInfo, logger *slog.Logger) (*tls.Config,
 			}
 			if err == nil && len(state.PeerCertificates) > 0 {
 				err = verifyAddress(hello.Context(), net.DefaultResolver, state.PeerCertificates[0], address)
-			}
-			if err != nil {
-				refusalLog.Do(func() { logger.Warn("refused a peer's certificate", "address", address, "error", err) })
 			}
 			return err
 		}

@@ -5,7 +5,9 @@ import (
 	"context"
 	"crypto/tls"
 	"fmt"
+	"io"
 	"log/slog"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -34,8 +36,9 @@ type Member struct {
 	// ClientTLS is what NewClient uses. RequireTLS sets it.
 	ClientTLS *tls.Config
 
-	t       testing.TB
-	running *member.Member
+	t         testing.TB
+	running   *member.Member
+	logOutput io.Writer
 }
 
 // New returns a member that has addresses and a directory, and is not started.
@@ -45,7 +48,7 @@ func New(t testing.TB, name string) *Member {
 	t.Cleanup(func() { require.NoError(t, ports.Close()) })
 	directory := t.TempDir()
 	m := &Member{
-		Name: name, DataDirectory: filepath.Join(directory, "data"), t: t,
+		Name: name, DataDirectory: filepath.Join(directory, "data"), t: t, logOutput: t.Output(),
 		ClientURL: fmt.Sprintf("http://127.0.0.1:%d", ports.ClientPort),
 		PeerURL:   fmt.Sprintf("http://127.0.0.1:%d", ports.PeerPort),
 	}
@@ -101,9 +104,22 @@ func (m *Member) Start() {
 	settings, err := config.Parse(m.Arguments...)
 	require.NoError(m.t, err)
 	settings.LogFileSystem = m.LogFileSystem
-	logger := slog.New(slog.NewTextHandler(m.t.Output(), &slog.HandlerOptions{Level: slog.Level(settings.LogLevel)}))
+	logger := slog.New(slog.NewTextHandler(m.logOutput, &slog.HandlerOptions{Level: slog.Level(settings.LogLevel)}))
 	m.running, err = member.Start(settings, logger.With("member", m.Name))
 	require.NoError(m.t, err)
+}
+
+// CaptureLog returns a function that reads what the member has logged since its next start.
+func (m *Member) CaptureLog() (readLog func() string) {
+	file, err := os.Create(m.DataDirectory + ".log")
+	require.NoError(m.t, err)
+	m.t.Cleanup(func() { require.NoError(m.t, file.Close()) })
+	m.logOutput = io.MultiWriter(m.logOutput, file)
+	return func() string {
+		contents, err := os.ReadFile(file.Name())
+		require.NoError(m.t, err)
+		return string(contents)
+	}
 }
 
 // Stop stops the member if it runs.
