@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"levee.example/levee/internal/raftlog"
@@ -26,7 +25,7 @@ func getProcessCPUTime(b *testing.B) time.Duration {
 func BenchmarkRequests(b *testing.B) {
 	c := newTestCluster(b)
 	c.logOptions = raftlog.Options{CacheSizeBytes: 32 << 20}
-	c.newFileSystem = func() (vfs.FS, string) { return vfs.Default, b.TempDir() }
+	c.newFileSystem = c.newRealFileSystem
 	c.configure = func(o *Options) { o.HeartbeatInterval, o.ElectionTimeout, o.MemoryBytes = 0, 0, 0 }
 	c.startFounders(5)
 	leader, followers := c.getRoles()

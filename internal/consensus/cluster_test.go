@@ -168,6 +168,9 @@ func fillLog(log *raftlog.Log, last raftlog.EntryID, state raftlog.State) error 
 	return errors.Join(log.Append(entries, state), log.TruncateAfter(last, state))
 }
 
+// newRealFileSystem is for large logs. The file system in memory copies the whole file whenever it grows.
+func (c *testCluster) newRealFileSystem() (vfs.FS, string) { return vfs.Default, c.t.TempDir() }
+
 // slowFileSystem delays each sync of a file that it has created.
 type slowFileSystem struct {
 	vfs.FS

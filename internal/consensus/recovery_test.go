@@ -365,7 +365,9 @@ func (c *testCluster) stallDisk(m *testMember) (resume func()) {
 
 func TestStalledFollowerDiskBoundsItsQueueAndStopsNoWrite(t *testing.T) {
 	t.Parallel()
-	c := newTestCluster(t).startFounders(3)
+	c := newTestCluster(t)
+	c.newFileSystem = c.newRealFileSystem
+	c.startFounders(3)
 	leader, followers := c.getRoles()
 	slow := followers[0]
 	resume := c.stallDisk(slow)

@@ -150,6 +150,8 @@ func (t *Transport) keepConnected(r *remote, lane Lane) {
 	retryInterval := minRetryInterval
 	// The first failures are expected while the members start.
 	nextLogTime := time.Now().Add(t.options.Timeout)
+	// A refusal names the cause, so an earlier network error does not suppress it.
+	hasLoggedNetworkError := false
 	for {
 		connection, err := t.dialRemote(r.ctx, r, purposeMessages)
 		if err == nil {
@@ -162,12 +164,13 @@ func (t *Transport) keepConnected(r *remote, lane Lane) {
 		if r.ctx.Err() != nil {
 			return
 		}
-		if refusal, isRefusal := errors.AsType[*Refusal](err); isRefusal {
+		refusal, isRefusal := errors.AsType[*Refusal](err)
+		if isRefusal {
 			t.options.Handler.HandleRefusal(r.id, refusal)
 		}
-		if lane == LaneControl && time.Now().After(nextLogTime) {
+		if lane == LaneControl && (time.Now().After(nextLogTime) || isRefusal && hasLoggedNetworkError) {
 			t.options.Logger.Warn("a peer is unreachable", "member", formatID(r.id), "error", err)
-			nextLogTime = time.Now().Add(failureLogInterval)
+			nextLogTime, hasLoggedNetworkError = time.Now().Add(failureLogInterval), !isRefusal
 		}
 		select {
 		case <-r.ctx.Done():
