@@ -19,7 +19,7 @@ const (
 	// fairnessFraction makes members that share CPUs converge to similar rates, although they measure different loads.
 	fairnessFraction = 0.12
 	// minRateFraction keeps bulk work moving when other work fills the resource.
-	minRateFraction = 0.03
+	minRateFraction = 0.06
 	// idleLoad is the load below which the resource is far from its limit.
 	idleLoad = 0.25
 	// A learned capacity decays by memoryFactor, which is 63% in 50 s.
