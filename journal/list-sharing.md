@@ -82,3 +82,16 @@ One member of 2 GiB with its clients on an 8-core VM, one run each. `go test ./t
 | 3,000 | 16, 3.05 | 2,525, 0.02 |
 
 `levee-bench storm namespaces --members 1 --scale 0.2 --objects 1000000 --watchers 800` took 11.5 s and read 3.3 GB. Version 0.1.0 had listed for 41 of the 600 controllers after 97 s, and read 49 GB.
+
+The next rows compare with the same tree without these rules, which already had the scheduler. Storm and median controller, in seconds, on the same VM:
+
+| Storm | Members | Without | With |
+|---|---|---|---|
+| `plain`, 60 controllers, 3 GB, three storms | 1 of 2 GiB | 13.1, 10.7, 12.3 | 12.6, 11.2, 12.7 |
+| `incompressible`, `--scale 0.3`, 60 controllers, `--disk-rate 60MiB` | 1 of 512 MiB | 85.8 / 65.3 | 62.9 / 38.1 |
+| `incompressible`, `--scale 0.2`, 180 controllers | 3 of 512 MiB | 14.8 / 8.3 | 13.6 / 7.3 |
+| `production`, the same | 3 of 512 MiB | 41.1 / 34.0 | 42.3 / 29.4 |
+| `namespaces`, the same | 3 of 512 MiB | 6.8 / 6.1 | 7.2 / 6.2 |
+
+On the limited disk, reads fell from 3.6 to 2.4 GB. That run also wrote 2.7 GB instead of 1.8, and its write p99 was 350 ms instead of 241. Sixty short lists a member never queue, so the last row shows no gain.
+`production` is limited by the CPUs. In a profile without TLS, at 2 GiB, the transport's writers took 39% of a member, loads 15% and the lists' goroutines 10%, so better sharing has little left to gain there.

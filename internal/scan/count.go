@@ -244,7 +244,7 @@ func (r *reader) getCountTable(keyRange mvcc.KeyRange, revision mvcc.Revision) (
 	}
 	first, last := table.partition.findIntervals(keyRange)
 	// A range within two intervals is walked with or without the table.
-	if last-first < 2 || int64(table.keyCounts[first]) > maxIntervalGrowth*table.partition.spacing ||
+	if last-first < 2 || int64(table.keyCounts[first]) > maxIntervalGrowth*max(table.partition.spacing, minBoundarySpacing) ||
 		getRevisionDistance(table.revision, revision) > sumKeyCounts(table.keyCounts[first:last+1]) {
 		return nil, nil
 	}

@@ -41,6 +41,10 @@ func (b *countTableBuilder) addKeys(startKey []byte, keyCount int32) {
 // addVersion starts an interval at the shortest prefix of its key that is above the previous key.
 func (b *countTableBuilder) addVersion(version *mvcc.Version) bool {
 	key := version.Key
+	if keyCounts := b.table.keyCounts; len(keyCounts) == 1 && keyCounts[0] == 0 && b.table.partition.spacing == minBoundarySpacing {
+		// An interval should cost the same to walk, however long its keys are.
+		b.table.partition.spacing = int64(max(minBoundarySpacing/getRowCost(key), 1))
+	}
 	if len(b.previousKey) > 0 {
 		key = key[:sort.Search(len(key), func(length int) bool { return bytes.Compare(key[:length], b.previousKey) > 0 })]
 	}

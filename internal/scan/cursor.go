@@ -6,6 +6,7 @@ import (
 	"math"
 	"time"
 
+	"levee.example/levee/internal/budget"
 	"levee.example/levee/internal/compress"
 	"levee.example/levee/internal/mvcc"
 )
@@ -25,9 +26,10 @@ const (
 
 // A cursor sends one selection from the cache. It refers to no block between two pieces.
 type cursor struct {
-	ctx   context.Context
-	cache *cache
-	point mvcc.Sequence
+	ctx    context.Context
+	client budget.ClientID
+	cache  *cache
+	point  mvcc.Sequence
 	// remaining is the part of the selection that is not yet in a piece. The cursor owns remaining.Start.
 	remaining mvcc.KeyRange
 	// encoding is that of the current piece.
@@ -77,9 +79,9 @@ type listPosition struct {
 	generation int64
 }
 
-func (c *cache) openCursor(ctx context.Context, selected *selection) *cursor {
+func (c *cache) openCursor(ctx context.Context, client budget.ClientID, selected *selection) *cursor {
 	opened := &cursor{
-		ctx: ctx, cache: c, point: selected.point, rangeStart: selected.keyRange.Start, rangeEnd: selected.keyRange.End, hasNextPage: selected.hasMore,
+		ctx: ctx, client: client, cache: c, point: selected.point, rangeStart: selected.keyRange.Start, rangeEnd: selected.keyRange.End, hasNextPage: selected.hasMore,
 		remaining: mvcc.KeyRange{Start: bytes.Clone(selected.keyRange.Start), End: selected.stopKey}, readAheadEnd: selected.stopKey,
 		unsentCount: selected.candidateCount, sharerCount: 1, hasLargePages: selected.sizeBytes > c.scanner.longListBytes/2,
 		position: listPosition{

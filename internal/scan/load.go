@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"levee.example/levee/internal/admission"
+	"levee.example/levee/internal/budget"
 	"levee.example/levee/internal/mvcc"
 )
 
@@ -30,9 +31,10 @@ type load struct {
 	err   error
 }
 
-func (c *cache) runLoad(target *slot) {
+// runLoad takes the turn of client, so that all loads together do not count as one client in the scheduler's queue.
+func (c *cache) runLoad(target *slot, client budget.ClientID) {
 	var loaded *block
-	err := c.scanner.scheduler.RunStep(c.loadContext, admission.List, admission.NoClient, func() (err error) {
+	err := c.scanner.scheduler.RunStep(c.loadContext, admission.List, client, func() (err error) {
 		startTime := time.Now()
 		loaded, err = c.loadBlock(target, true)
 		if errors.Is(err, errTooManyVersions) || errors.Is(err, mvcc.ErrCompacted) {

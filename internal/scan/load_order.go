@@ -79,7 +79,8 @@ func (c *cache) startLoadsLocked() {
 		c.queuedLoadCount--
 		c.runningLoadCount++
 		c.startedLoadCount++
-		c.loads.Go(func() { c.runLoad(earliest) })
+		client := earliest.load.requesters[0].client
+		c.loads.Go(func() { c.runLoad(earliest, client) })
 	}
 }
 

@@ -130,7 +130,7 @@ func TestCountOfLongKeysWalksOneInterval(t *testing.T) {
 		f.countWalks(t, request)
 		for _, first := range []int{1, minBoundarySpacing, 1000} {
 			request.Key = fmt.Appendf(nil, format, first)
-			require.LessOrEqual(t, f.countWalks(t, request).keyCount.Load(), int64(minBoundarySpacing), "format %s, first key %d", format, first)
+			require.LessOrEqual(t, f.countWalks(t, request).keyCount.Load(), int64(minBoundarySpacing/2), "format %s, first key %d", format, first)
 		}
 	}
 }

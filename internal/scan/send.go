@@ -179,7 +179,7 @@ func (r *Response) readPieces(selected *selection, getEncoding func() compress.E
 	var source pieceSource
 	generation := int64(noGeneration)
 	if selected.usesCache {
-		opened := r.scanner.cache.openCursor(r.ctx, selected)
+		opened := r.scanner.cache.openCursor(r.ctx, r.client, selected)
 		source, generation = opened, opened.position.generation
 	} else {
 		versions, err := r.newVersionSource(selected)
