@@ -184,3 +184,26 @@ func TestRequestsSelectRangesAsInEtcd(t *testing.T) {
 		require.ErrorContains(t, c.List(t.Context(), request, NewCache(nil)), "the request")
 	}
 }
+
+func TestListIsCompressedUnlessThatIsDisabled(t *testing.T) {
+	t.Parallel()
+	const keyCount, valueBytes = 3000, 3000
+	c := newTestClient(t, getEndpoints(membertest.StartCluster(t, 1)))
+	var operations []clientv3.Op
+	for index := range keyCount {
+		operations = append(operations, clientv3.OpPut(formatKey(index), fmt.Sprintf("%*d", valueBytes, index)))
+	}
+	applyOperations(t, c, operations...)
+	receivedBytes := &c.links[c.config.PreferredEndpoint].receivedBytes
+	for _, c.config.DisablesCompression = range []bool{false, true} {
+		for _, pageSize := range []int64{0, 1000} {
+			view := newTestView()
+			request := view.newRequest()
+			request.PageSize = pageSize
+			receivedBytes.Store(0)
+			require.NoError(t, c.List(t.Context(), request, view))
+			require.Equal(t, c.config.DisablesCompression, receivedBytes.Load() > keyCount*valueBytes/3, "%d bytes with PageSize %d", receivedBytes.Load(), pageSize)
+			waitUntilExact(t, c, view)
+		}
+	}
+}

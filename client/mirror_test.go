@@ -111,6 +111,17 @@ func TestResynchronizationDetectsAViewThatLacksAKey(t *testing.T) {
 	require.ErrorIs(t, errors.Join(view.getRetries()...), ErrFullListRequired)
 }
 
+func TestResynchronizationOfMostKeysBecomesAFullList(t *testing.T) {
+	t.Parallel()
+	view, c := newTestView(), newTestClient(t, getEndpoints(membertest.StartCluster(t, 1)))
+	require.NoError(t, c.List(t.Context(), view.newRequest(), view))
+	putKeys(t, c, minChangeLimit+1, 1)
+	compactHistory(t, c)
+	c.startMirror(t, view)
+	waitUntilExact(t, c, view)
+	require.EqualValues(t, 2, view.listCount.Load())
+}
+
 type failingView struct {
 	*Cache
 	err error

@@ -18,6 +18,9 @@ import (
 const (
 	// splitFactor is the number of parts into which an interval with deletions is divided.
 	splitFactor = 4
+	// A full list is cheaper once over 1/maxChangedDivisor of the view's keys, and over minChangeLimit, have
+	// changed: a member reads and compresses it once for all clients, and the changes once for each.
+	maxChangedDivisor, minChangeLimit = 5, 1000
 	// maxBatchLength is the default limit on the operations of a Txn.
 	maxBatchLength = 128
 )
@@ -34,8 +37,13 @@ type interval struct {
 // resynchronize brings view from a compacted position to the current one. It changes view only if it succeeds.
 func (s *session) resynchronize(ctx context.Context, view KeyedView) error {
 	var events []*mvccpb.Event
-	var candidates []string
+	// Each key that exists now either is in the view, or has changed.
+	candidates := slices.Collect(view.GetKeys())
+	changeLimit := max(len(candidates)/maxChangedDivisor, minChangeLimit)
 	changes := s.newList(s.position.Revision+1, func(keyValue *mvccpb.KeyValue) error {
+		if len(events) == changeLimit {
+			return fmt.Errorf("%w: more than %d keys have changed", ErrFullListRequired, changeLimit)
+		}
 		events, candidates = append(events, &mvccpb.Event{Kv: proto.CloneOf(keyValue)}), append(candidates, string(keyValue.Key))
 		return nil
 	})
@@ -44,8 +52,6 @@ func (s *session) resynchronize(ctx context.Context, view KeyedView) error {
 	} else if err != nil {
 		return err
 	}
-	// Each key that exists now either changed, or is in the view.
-	candidates = slices.AppendSeq(candidates, view.GetKeys())
 	slices.Sort(candidates)
 	deletedKeys, err := s.findDeletedKeys(ctx, changes.position, interval{s.request.Key, s.request.RangeEnd, slices.Compact(candidates)})
 	if err != nil {

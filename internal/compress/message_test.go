@@ -117,6 +117,6 @@ func TestScratchBytesCoverTheAllocations(t *testing.T) {
 		runtime.ReadMemStats(&before)
 		Compress(encoding, [][]byte{text, text}, func([]byte) [][]byte { return nil })
 		runtime.ReadMemStats(&after)
-		require.LessOrEqual(t, int(after.TotalAlloc-before.TotalAlloc), GetScratchBytes(2*len(text)), encoding)
+		require.LessOrEqual(t, int(after.TotalAlloc-before.TotalAlloc), GetScratchBytes(encoding, 2*len(text)), encoding)
 	}
 }

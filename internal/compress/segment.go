@@ -31,8 +31,8 @@ func (e Encoding) String() string {
 const (
 	// A segment must be smaller than its input by at least 1/minSavingDivisor.
 	minSavingDivisor = 8
-	// encoderStateBytes covers the tables of either encoder.
-	encoderStateBytes = 1200 << 10
+	// The sizes of the encoders' tables.
+	minlzStateBytes, deflateStateBytes = 160 << 10, 1200 << 10
 )
 
 // Segment is an immutable run of bytes in compressed form.
@@ -54,7 +54,12 @@ type compressor struct {
 var compressors = sync.Pool{New: func() any { return new(compressor) }}
 
 // GetScratchBytes returns the memory that Compress uses, during the call, for inputBytes.
-func GetScratchBytes(inputBytes int) int { return encoderStateBytes + 2*inputBytes }
+func GetScratchBytes(encoding Encoding, inputBytes int) int {
+	if encoding == Gzip {
+		return deflateStateBytes + 2*inputBytes
+	}
+	return minlzStateBytes + 2*inputBytes
+}
 
 // Compress compresses the concatenation of input with Masked or Gzip. store must copy its argument, and returns
 // Segment.Data. The result is nil, and store is not called, if the input is incompressible or exceeds 8 MiB.
@@ -88,6 +93,11 @@ func Compress(encoding Encoding, input [][]byte, store func(compressed []byte) [
 
 // StoreOnHeap is a store function for Compress that allocates one slice.
 func StoreOnHeap(compressed []byte) [][]byte { return [][]byte{bytes.Clone(compressed)} }
+
+// StoreIn returns a store function for Compress that overwrites buffer, which may be the input and must be as long.
+func StoreIn(buffer []byte) func(compressed []byte) [][]byte {
+	return func(compressed []byte) [][]byte { return [][]byte{buffer[:copy(buffer, compressed)]} }
+}
 
 func (c *compressor) joinInput(input [][]byte, sizeBytes int) []byte {
 	if len(input) == 1 {

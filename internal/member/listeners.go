@@ -11,6 +11,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"levee.example/levee/internal/admission"
 	"levee.example/levee/internal/api"
 	"levee.example/levee/internal/member/config"
 	"levee.example/levee/internal/rpc"
@@ -60,6 +61,7 @@ func (m *Member) startListeners(services *api.Server) error {
 		KeepaliveMinTime: settings.KeepaliveMinTime, KeepaliveInterval: settings.KeepaliveInterval, KeepaliveTimeout: settings.KeepaliveTimeout,
 		OnTLSError:     m.newHandshakeReporter("client"),
 		RecordsLatency: settings.MetricsLevel == "extensive", Logger: m.logger, Registerer: m.registry,
+		IsLinkLimiting: func() bool { return m.scheduler.IsLimiting(admission.Link) },
 	}, services.GetMethods())
 	m.onStop(func() {
 		services.Stop()

@@ -32,9 +32,7 @@ var inflaters = sync.Pool{New: func() any { return new(gzip.Reader) }}
 func (s *Stream) SelectEncoding() compress.Encoding {
 	for _, encoding := range []compress.Encoding{compress.Masked, compress.Gzip} {
 		if s.acceptsEncoding(encoding) && s.transport.SetSendCompress(encoding.String()) == nil {
-			if encoding == compress.Gzip {
-				s.connection.path.isObserved.Store(true)
-			}
+			s.connection.path.isObserved.Store(true)
 			return encoding
 		}
 	}

@@ -46,6 +46,20 @@ func TestStreamMixesCompressedAndUncompressedMessages(t *testing.T) {
 	}
 }
 
+func TestFullLinkGivesEveryStreamASlowPathUntilThatExpires(t *testing.T) {
+	isLimiting := false
+	server := &Server{options: Options{IsLinkLimiting: func() bool { return isLimiting }}}
+	stream := &Stream{connection: &connection{server: server}}
+	server.observeLink()
+	require.False(t, stream.HasSlowPath())
+	for _, isLimiting = range []bool{true, false} {
+		server.observeLink()
+		require.True(t, stream.HasSlowPath())
+	}
+	server.sweepCount.Add(int64(slowPathDuration / sweepInterval))
+	require.False(t, stream.HasSlowPath())
+}
+
 func TestGzipRequestsAreReservedAndLimitedByTheirExpandedSize(t *testing.T) {
 	client := startServer(t, func(stream *Stream) error {
 		var message wrapperspb.BytesValue

@@ -16,34 +16,47 @@ const (
 
 // networkPath detects that the network limits a connection, and not its client or the member.
 type networkPath struct {
-	// isObserved is set by the first stream that selects gzip.
+	// isObserved is set by the first stream that selects an encoding.
 	isObserved atomic.Bool
 	// slowUntil is a running time.
 	slowUntil atomic.Int64
-	// transmitDuration is the previous result of queryTransmitDuration. It belongs to the sweeper.
+	// The sweeper owns the remaining fields. transmitDuration is the last result of
+	// queryTransmitDuration, and isStale means that a later sweep saw traffic without a query.
 	transmitDuration time.Duration
+	isStale          bool
 }
 
-// HasSlowPath reports whether the network path to the client has recently been slower than gzip. It needs SelectEncoding
-// to have returned Gzip, and a sweep interval of bulk data. It also sees a bottleneck that no other member's traffic crosses.
+// HasSlowPath reports whether the member's link, or the rest of the path to this client, has recently been the limit.
+// It must follow SelectEncoding.
 func (s *Stream) HasSlowPath() bool {
-	return s.connection.server.getRunningTime() < time.Duration(s.connection.path.slowUntil.Load())
+	server := s.connection.server
+	return server.getRunningTime() < time.Duration(max(s.connection.path.slowUntil.Load(), server.linkSlowUntil.Load()))
 }
 
-// observePath takes the bytes that the client acknowledged since the previous sweep, and those that it has not yet.
+func (s *Server) observeLink() {
+	if s.options.IsLinkLimiting != nil && s.options.IsLinkLimiting() {
+		s.linkSlowUntil.Store(int64(s.getRunningTime() + slowPathDuration))
+	}
+}
+
+// observePath takes the bytes that the client acknowledged since the previous sweep, and
+// those that it has not yet. It makes no system call for a connection with little traffic.
 func (c *connection) observePath(acknowledgedBytes, unacknowledgedBytes int64) {
-	if !c.path.isObserved.Load() {
+	path, sizeBytes := &c.path, acknowledgedBytes+unacknowledgedBytes
+	if !path.isObserved.Load() || sizeBytes < minPathSampleBytes {
+		path.isStale = path.isStale || sizeBytes > 0
 		return
 	}
-	previous := c.path.transmitDuration
+	previous := path.transmitDuration
 	_ = c.rawSocket.Control(func(descriptor uintptr) {
 		if duration, err := queryTransmitDuration(int(descriptor)); err == nil {
-			c.path.transmitDuration = duration
+			path.transmitDuration = duration
 		}
 	})
-	if isPathSlow(acknowledgedBytes, unacknowledgedBytes, c.path.transmitDuration-previous) {
-		c.path.slowUntil.Store(int64(c.server.getRunningTime() + slowPathDuration))
+	if !path.isStale && isPathSlow(acknowledgedBytes, unacknowledgedBytes, path.transmitDuration-previous) {
+		path.slowUntil.Store(int64(c.server.getRunningTime() + slowPathDuration))
 	}
+	path.isStale = false
 }
 
 func isPathSlow(acknowledgedBytes, unacknowledgedBytes int64, transmitDuration time.Duration) bool {

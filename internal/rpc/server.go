@@ -50,6 +50,8 @@ type Options struct {
 	GRPCReady <-chan struct{}
 	// OnTLSError, if not nil, receives the error of each failed handshake.
 	OnTLSError func(remoteAddress net.Addr, err error)
+	// IsLinkLimiting, if not nil, reports whether bulk work waits for the member's network link.
+	IsLinkLimiting func() bool
 	// RecordsLatency adds a latency histogram for each method.
 	RecordsLatency bool
 	Logger         *slog.Logger
@@ -114,6 +116,9 @@ type Server struct {
 	handshakes, refusedReaders yieldQueue
 	// Probes have their own semaphore for TLS handshakes, so that they do not wait for reconnecting clients.
 	grpcHandshakeSlots, httpHandshakeSlots chan struct{}
+
+	// linkSlowUntil is the running time until which every stream has a slow path.
+	linkSlowUntil atomic.Int64
 
 	// sweepMutex protects connectionsToSweep. No other mutex is taken under it.
 	sweepMutex         sync.Mutex

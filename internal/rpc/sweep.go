@@ -48,6 +48,7 @@ func (s *Server) sweepConnections() {
 			return
 		}
 		s.sweepCount.Add(1)
+		s.observeLink()
 		s.sweepMutex.Lock()
 		connections := s.connectionsToSweep
 		s.connectionsToSweep = make([]*connection, 0, len(connections))

@@ -2,9 +2,7 @@ package scan
 
 import (
 	"errors"
-	"time"
 
-	"levee.example/levee/internal/admission"
 	"levee.example/levee/internal/compress"
 )
 
@@ -15,8 +13,6 @@ const (
 	// of memory, which its first sampleChunkCount chunks predict.
 	maxPageChunkCount = 48
 	sampleChunkCount  = 8
-	// gzipDuration is how long Gzip stays on after the link was the limit, which it then no longer is.
-	gzipDuration = 5 * time.Second
 )
 
 var errPageNotCompressed = errors.New("the compressed page does not fit in its memory")
@@ -49,26 +45,15 @@ func (p *piece) appendToMessage(message *compress.Message) {
 	appendSlices(len(p.slices))
 }
 
-// selectEncoding returns the encoding of the next message of selected. Gzip costs
-// a client more CPU time than it saves, so it is used only while the member's link or the client's path is the limit.
-func (r *Response) selectEncoding(selected *selection) compress.Encoding {
-	if !selected.usesCache {
-		return compress.Identity
-	}
+// selectEncoding returns the encoding of the next message. On a fast network, Gzip costs a client more time than it saves.
+func (r *Response) selectEncoding() compress.Encoding {
 	if !r.isStarted {
 		r.acceptedEncoding = r.stream.SelectEncoding()
 	}
-	if r.acceptedEncoding != compress.Gzip {
-		return r.acceptedEncoding
+	if r.acceptedEncoding == compress.Gzip && !r.stream.HasSlowPath() {
+		return compress.Identity
 	}
-	now := time.Now()
-	if r.scanner.scheduler.IsLimiting(admission.Link) {
-		r.scanner.linkLimitTime.Store(&now)
-	}
-	if limitTime := r.scanner.linkLimitTime.Load(); r.stream.HasSlowPath() || limitTime != nil && now.Sub(*limitTime) < gzipDuration {
-		return compress.Gzip
-	}
-	return compress.Identity
+	return r.acceptedEncoding
 }
 
 // writeMessage sends pieces as one message, which is compressed if any of them has a segment.

@@ -11,7 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
-	"levee.example/levee/internal/admission"
 	"levee.example/levee/internal/compress"
 	"levee.example/levee/internal/mvcc/mvcctest"
 )
@@ -44,17 +43,17 @@ func (f *fixture) readEncoded(t *testing.T, encoding compress.Encoding, request 
 }
 
 func TestListsAreCompressedWhenThatPays(t *testing.T) {
-	linkLimited := fixtureOptions{Scheduler: linkLimitedScheduler{admission.NewScheduler(2)}}
+	fastPath := fixtureOptions{HasFastPaths: true}
 	for name, testCase := range map[string]struct {
 		encoding                             compress.Encoding
 		randomBytes                          int
 		options                              fixtureOptions
 		isStreamCompressed, isPageCompressed bool
 	}{
-		"masked":                {compress.Masked, 100, fixtureOptions{}, true, true},
-		"gzip on a full link":   {compress.Gzip, 100, linkLimited, true, true},
-		"gzip on an idle link":  {compress.Gzip, 100, fixtureOptions{}, false, false},
-		"nothing accepted":      {compress.Identity, 100, linkLimited, false, false},
+		"masked":                {compress.Masked, 100, fastPath, true, true},
+		"gzip on a full link":   {compress.Gzip, 100, fixtureOptions{}, true, true},
+		"gzip on an idle link":  {compress.Gzip, 100, fastPath, false, false},
+		"nothing accepted":      {compress.Identity, 100, fixtureOptions{}, false, false},
 		"incompressible":        {compress.Masked, compressionValueBytes, fixtureOptions{}, false, false},
 		"page exceeds its pool": {compress.Masked, 100, fixtureOptions{ResponsePoolBytes: 48 << 10}, true, false},
 	} {
@@ -67,6 +66,13 @@ func TestListsAreCompressedWhenThatPays(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestFilteredStreamIsCompressed(t *testing.T) {
+	request := newListRequest()
+	request.MinModRevision = 1
+	stream := newCompressionFixture(t, 100, fixtureOptions{}).readEncoded(t, compress.Masked, request, true)
+	require.Less(t, len(bytes.Join(stream.messages, nil)), compressionListBytes/5)
 }
 
 func TestCompressedBlocksStayCachedAndServeOtherEncodings(t *testing.T) {

@@ -3,6 +3,7 @@ package scan
 import (
 	"slices"
 
+	"levee.example/levee/internal/compress"
 	"levee.example/levee/internal/mvcc"
 )
 
@@ -76,6 +77,7 @@ func (e *encoder) fillPiece(output *piece) (isLast bool, err error) {
 	}
 	startPairCount := e.pairCount
 	var data []byte
+	var compressed *compress.Segment
 	err = e.reader.runSteps(func(batch *versionBatch) (bool, error) {
 		if !output.tryReserve() {
 			return true, nil
@@ -85,9 +87,18 @@ func (e *encoder) fillPiece(output *piece) (isLast bool, err error) {
 			output.holdBuffer(encoded)
 			data = encoded.data[:0]
 		}
-		return e.appendPairs(&data, batch)
+		isComplete, err := e.appendPairs(&data, batch)
+		// The limit bounds the worker's memory for a piece that is one large value.
+		if isComplete && output.encoding != compress.Identity && len(data) <= e.reader.scanner.chunkSizeBytes {
+			compressed = compress.Compress(output.encoding, [][]byte{data}, compress.StoreIn(data))
+		}
+		return isComplete, err
 	})
-	output.appendSlice(data)
+	if compressed != nil {
+		output.appendSegmentRange(compressed, 0, len(data))
+	} else {
+		output.appendSlice(data)
+	}
 	output.pairCount, output.requiredBytes = e.pairCount-startPairCount, getBufferSize(e.nextPairBytes)
 	return output.isReserved && e.nextPairBytes == 0, err
 }

@@ -28,6 +28,7 @@ var errJustifiedCompaction = errors.New("the store's compaction revision explain
 // A fixture is a Scanner on a real store, and a model of that store's whole history.
 type fixture struct {
 	*mvcctest.Fixture
+	hasFastPaths bool
 	scanner      *Scanner
 	responsePool *budget.Pool
 	streamCount  atomic.Uint64
@@ -62,21 +63,16 @@ func (p busyScheduler) RunStep(ctx context.Context, class admission.Class, clien
 	return ctx.Err()
 }
 
-type linkLimitedScheduler struct{ Scheduler }
-
-func (linkLimitedScheduler) IsLimiting(resource admission.Resource) bool {
-	return resource == admission.Link
-}
-
 // fixtureOptions has a default for each zero field.
 type fixtureOptions struct {
+	HasFastPaths                                      bool
 	CacheSizeBytes, ResponsePoolBytes, StatePoolBytes int64
 	ChunkSizeBytes, BlockSizeBytes, MaxListCount      int
 	Scheduler                                         Scheduler
 }
 
 func newFixture(t *testing.T, options fixtureOptions) *fixture {
-	f := &fixture{Fixture: mvcctest.New(t, mvcctest.Options{}), responsePool: budget.NewPool("responses", cmp.Or(options.ResponsePoolBytes, 8<<20))}
+	f := &fixture{Fixture: mvcctest.New(t, mvcctest.Options{}), hasFastPaths: options.HasFastPaths, responsePool: budget.NewPool("responses", cmp.Or(options.ResponsePoolBytes, 8<<20))}
 	cacheBytes := cmp.Or(options.CacheSizeBytes, 16<<20)
 	f.scanner = New(Options{
 		Store: hookedStore{f.Store, f}, Cache: budget.NewFixedCache(cacheBytes), Scheduler: cmp.Or[Scheduler](options.Scheduler, admission.NewScheduler(2)),

@@ -82,8 +82,8 @@ func (r *Response) sendRangeResult(selected *selection, header *pb.ResponseHeade
 			r.clearMessage()
 			return r.sendChunks(selected, header)
 		}
-	} else if encoding := r.selectEncoding(selected); encoding != compress.Identity {
-		if err := r.sendCompressedPage(selected, encoding); !errors.Is(err, errPageNotCompressed) {
+	} else if selected.usesCache && r.selectEncoding() != compress.Identity {
+		if err := r.sendCompressedPage(selected, r.acceptedEncoding); !errors.Is(err, errPageNotCompressed) {
 			return err
 		}
 	}
@@ -95,7 +95,7 @@ func (r *Response) sendChunks(selected *selection, header *pb.ResponseHeader) er
 	if err := r.admitResponse(selected, selected.sizeBytes); err != nil {
 		return err
 	}
-	return r.readPieces(selected, func() compress.Encoding { return r.selectEncoding(selected) }, func(output *piece, isLast bool) error {
+	return r.readPieces(selected, r.selectEncoding, func(output *piece, isLast bool) error {
 		if !selected.isMeasured {
 			selected.keyCount += output.pairCount
 		}

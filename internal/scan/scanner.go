@@ -14,8 +14,6 @@ import (
 	"math/bits"
 	"slices"
 	"sync"
-	"sync/atomic"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -111,9 +109,7 @@ type Scanner struct {
 	longLists, shortLists *listSemaphore
 	cache                 *cache
 	counts                *countCache
-	// linkLimitTime is when a response last found that the link limits the member.
-	linkLimitTime atomic.Pointer[time.Time]
-	detachCache   func()
+	detachCache           func()
 }
 
 // New returns a Scanner with an empty cache.

@@ -18,11 +18,12 @@ import (
 // fakeStream is a transport that copies each piece as late as possible, so a
 // buffer that is recycled too early corrupts the result.
 type fakeStream struct {
-	ctx      context.Context
-	cancel   context.CancelFunc
-	pool     *budget.Pool
-	client   budget.ClientID
-	encoding compress.Encoding
+	ctx         context.Context
+	cancel      context.CancelFunc
+	pool        *budget.Pool
+	client      budget.ClientID
+	encoding    compress.Encoding
+	hasFastPath bool
 	// afterWrite, if set, runs after each Write with the number of writes so far.
 	afterWrite func(writeCount int)
 	// blocked is closed when the response first waits for a client that does not read.
@@ -53,7 +54,7 @@ func (f *fixture) newBlockedStream() *fakeStream {
 
 func (f *fixture) newEncodedStream(encoding compress.Encoding) *fakeStream {
 	stream := f.newStream()
-	stream.encoding = encoding
+	stream.encoding, stream.hasFastPath = encoding, f.hasFastPaths
 	return stream
 }
 
@@ -97,7 +98,7 @@ func (s *fakeStream) BeginMessage(sizeBytes int) {
 	s.messages, s.messageSizes = append(s.messages, nil), append(s.messageSizes, sizeBytes)
 }
 
-func (*fakeStream) HasSlowPath() bool                   { return false }
+func (s *fakeStream) HasSlowPath() bool                 { return !s.hasFastPath }
 func (s *fakeStream) SelectEncoding() compress.Encoding { return s.encoding }
 
 func (s *fakeStream) BeginCompressedMessage(sizeBytes int) {

@@ -100,13 +100,10 @@ func (s *Stream) deliverBatch(w *watcher, batch *history.Batch) (waitReason, err
 
 	s.hub.history.ReadRevisions(batch, query, s.getBatchLimitBytes())
 	if batch.EventCount > 0 {
-		if reason, err := s.writeBatch(w, batch); reason != waitNone || err != nil {
+		if reason, err := s.writeBatch(w, batch, isCatchUp); reason != waitNone || err != nil {
 			return reason, err
 		}
 		s.recordDelivery(w, batch.GetLastRevision(), batch.EventCount)
-		if isCatchUp {
-			s.chargeCatchUp(batch.SizeBytes)
-		}
 	}
 	if batch.Stop == history.StopAtEnd {
 		w.advanceCursor(mvcc.Sequence{Revision: s.round.revision + 1})
@@ -127,7 +124,7 @@ func (s *Stream) deliverBatch(w *watcher, batch *history.Batch) (waitReason, err
 	return waitNone, nil
 }
 
-func (s *Stream) writeBatch(w *watcher, batch *history.Batch) (waitReason, error) {
+func (s *Stream) writeBatch(w *watcher, batch *history.Batch, isCatchUp bool) (waitReason, error) {
 	var buffer [maxPrefixBytes]byte
 	prefix := s.appendPrefix(buffer[:0], w, false)
 	p, reason := s.reservePiece(len(prefix) + batch.SizeBytes)
@@ -135,7 +132,12 @@ func (s *Stream) writeBatch(w *watcher, batch *history.Batch) (waitReason, error
 		return reason, nil
 	}
 	s.fillPiece(p, prefix, batch, 0)
-	p.messageBytes = len(p.data)
+	if p.messageBytes = len(p.data); s.shouldCompress(p.messageBytes, isCatchUp) {
+		s.compressPiece(p)
+	}
+	if isCatchUp {
+		s.chargeCatchUp(p.messageBytes)
+	}
 	return waitNone, s.writePiece(p)
 }
 

@@ -41,6 +41,8 @@ type piece struct {
 	reservation *budget.Reservation
 	// messageBytes is the size of the message that the piece begins, or 0.
 	messageBytes int
+	// compressed, if not nil, is the whole message. It refers to data, which it has overwritten.
+	compressed [][]byte
 	// vector and recycle are arguments of Transport.WritePiece, kept here to save allocations.
 	vector  [1][]byte
 	recycle func(isReusable bool)
@@ -164,14 +166,19 @@ func (s *Stream) reservePiece(sizeBytes int) (*piece, waitReason) {
 
 // writePiece gives p and its reservation to the transport, which must be writable.
 func (s *Stream) writePiece(p *piece) error {
-	if p.messageBytes != 0 {
-		s.hub.metrics.sentResponses.Inc()
+	buffers, sizeBytes, reservation := p.vector[:], len(p.data), p.reservation
+	if p.compressed != nil {
+		buffers, sizeBytes = p.compressed, p.messageBytes
+		s.transport.BeginCompressedMessage(p.messageBytes)
+	} else if p.messageBytes != 0 {
 		s.transport.BeginMessage(p.messageBytes)
 	}
-	s.hub.metrics.sentBytes.Add(float64(len(p.data)))
-	reservation := p.reservation
-	p.vector[0], p.reservation = p.data, nil
-	return s.transport.WritePiece(p.vector[:], reservation, p.recycle)
+	if p.messageBytes != 0 {
+		s.hub.metrics.sentResponses.Inc()
+	}
+	s.hub.metrics.sentBytes.Add(float64(sizeBytes))
+	p.vector[0], p.compressed, p.reservation = p.data, nil, nil
+	return s.transport.WritePiece(buffers, reservation, p.recycle)
 }
 
 func (p *piece) discard() {

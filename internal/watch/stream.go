@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"levee.example/levee/internal/budget"
+	"levee.example/levee/internal/compress"
 	"levee.example/levee/internal/mvcc"
 )
 
@@ -27,6 +28,10 @@ type Transport interface {
 	BeginMessage(sizeBytes int)
 	WritePiece(buffers [][]byte, reservation *budget.Reservation, recycle func(isReusable bool)) error
 
+	SelectEncoding() compress.Encoding
+	HasSlowPath() bool
+	BeginCompressedMessage(sizeBytes int)
+
 	OnStall(timeout time.Duration, notify func())
 	GetFlowDurations() (observed, clientLimited time.Duration)
 }
@@ -38,6 +43,7 @@ type Stream struct {
 	hub         *Hub
 	transport   Transport
 	getIdentity func() Identity
+	encoding    compress.Encoding
 	sender
 
 	// mutex protects the fields below, and the watchers' cursors.
@@ -68,7 +74,7 @@ type Stream struct {
 // OpenStream starts to serve a Watch RPC, or returns ErrClosed. The caller calls HandleRequest
 // until it fails, and then Finish. getIdentity is called for each response.
 func (h *Hub) OpenStream(transport Transport, getIdentity func() Identity) (*Stream, error) {
-	s := &Stream{hub: h, transport: transport, getIdentity: getIdentity}
+	s := &Stream{hub: h, transport: transport, getIdentity: getIdentity, encoding: transport.SelectEncoding()}
 	s.changed.L, s.watchers = &s.mutex, map[int64]*watcher{}
 	if err := h.addStream(s); err != nil {
 		return nil, err

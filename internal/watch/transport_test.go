@@ -1,6 +1,8 @@
 package watch
 
 import (
+	"bytes"
+	"compress/gzip"
 	"context"
 	"errors"
 	"fmt"
@@ -15,7 +17,9 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/protobuf/proto"
 
+	"levee.example/levee/client/compression/masked"
 	"levee.example/levee/internal/budget"
+	"levee.example/levee/internal/compress"
 	"levee.example/levee/internal/wait"
 )
 
@@ -31,6 +35,7 @@ var (
 type queuedPiece struct {
 	// messageBytes is nonzero for the first piece of a message.
 	messageBytes int
+	isCompressed bool
 	data         []byte
 	release      func(isReusable bool)
 }
@@ -52,6 +57,8 @@ type testStream struct {
 	cancel       context.CancelFunc
 	requests     chan *pb.WatchRequest
 	isHalfClosed bool
+	encoding     compress.Encoding
+	hasSlowPath  bool
 	changed      wait.Signal
 	// done is closed when Finish has returned result.
 	done   chan struct{}
@@ -62,6 +69,7 @@ type testStream struct {
 	// mutex protects the fields below.
 	mutex        sync.Mutex
 	messageBytes int
+	isCompressed bool
 	pieces       []queuedPiece
 	// queuedBytes includes an overhead for each piece, so that small responses soon fill the queue.
 	queuedBytes                             int
@@ -84,7 +92,10 @@ func newTestStream(t testing.TB, hub *Hub) *testStream {
 func getTestIdentity() Identity { return testIdentity }
 
 func openTestStream(t testing.TB, hub *Hub) *testStream {
-	s := newTestStream(t, hub)
+	return newTestStream(t, hub).startServing(hub)
+}
+
+func (s *testStream) startServing(hub *Hub) *testStream {
 	s.server, s.result = hub.OpenStream(s, getTestIdentity)
 	go func() {
 		defer close(s.done)
@@ -96,7 +107,7 @@ func openTestStream(t testing.TB, hub *Hub) *testStream {
 		}
 		s.result = s.server.Finish(s.result)
 	}()
-	t.Cleanup(s.close)
+	s.t.Cleanup(s.close)
 	return s
 }
 
@@ -105,6 +116,13 @@ func (s *testStream) GetClientID() budget.ClientID           { return s.clientID
 func (s *testStream) Interrupt()                             { s.cancel() }
 func (s *testStream) BeginMessage(sizeBytes int)             { s.messageBytes = sizeBytes }
 func (s *testStream) OnStall(_ time.Duration, notify func()) { s.reportStall = notify }
+
+func (s *testStream) SelectEncoding() compress.Encoding { return s.encoding }
+func (s *testStream) HasSlowPath() bool                 { return s.hasSlowPath }
+
+func (s *testStream) BeginCompressedMessage(sizeBytes int) {
+	s.messageBytes, s.isCompressed = sizeBytes, true
+}
 
 func (s *testStream) GetFlowDurations() (observed, clientLimited time.Duration) {
 	s.mutex.Lock()
@@ -187,9 +205,13 @@ func (s *testStream) WritePiece(buffers [][]byte, reservation *budget.Reservatio
 		release(false)
 		return err
 	}
-	s.pieces = append(s.pieces, queuedPiece{s.messageBytes, buffers[0], release})
-	s.queuedBytes += len(buffers[0]) + pieceOverheadBytes
-	s.messageBytes = 0
+	data := buffers[0]
+	if len(buffers) > 1 {
+		data = bytes.Join(buffers, nil)
+	}
+	s.pieces = append(s.pieces, queuedPiece{s.messageBytes, s.isCompressed, data, release})
+	s.queuedBytes += len(data) + pieceOverheadBytes
+	s.messageBytes, s.isCompressed = 0, false
 	s.changed.Notify()
 	return nil
 }
@@ -285,9 +307,25 @@ func (s *testStream) receive() (*pb.WatchResponse, error) {
 		}
 		message = append(message, piece.data...)
 		piece.release(true)
+		if piece.isCompressed {
+			message = s.decompressMessage(message)
+			break
+		}
 	}
 	response := &pb.WatchResponse{}
 	return response, proto.Unmarshal(message, response)
+}
+
+func (s *testStream) decompressMessage(message []byte) []byte {
+	decompress := masked.Compressor{}.Decompress
+	if s.encoding == compress.Gzip {
+		decompress = func(input io.Reader) (io.Reader, error) { return gzip.NewReader(input) }
+	}
+	output, err := decompress(bytes.NewReader(message))
+	require.NoError(s.t, err)
+	message, err = io.ReadAll(output)
+	require.NoError(s.t, err)
+	return message
 }
 
 func (s *testStream) requireResponse() *pb.WatchResponse {
