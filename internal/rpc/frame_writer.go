@@ -81,6 +81,13 @@ func (c *connection) startBatch() int64 {
 	return sizeBytes
 }
 
+func (c *connection) stopBatching() {
+	if c.isBatching.Swap(false) {
+		c.server.batchingCount.Add(-1)
+		_ = c.limitUnsentBytes(minBatchBytes)
+	}
+}
+
 func (w *frameWriter) recordFrames(data []byte) {
 	if len(data) <= w.payloadBytes {
 		w.payloadBytes -= len(data)

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"testing"
 	"time"
+	"weak"
 
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -256,4 +257,17 @@ func TestHandshakesWaitForIdleThreadsAndProbesDoNot(t *testing.T) {
 	require.Empty(t, result)
 	<-server.server.handshakes
 	require.NoError(t, <-result)
+}
+
+func TestClosedConnectionIsGarbageCollected(t *testing.T) {
+	server := startServer(t, echoMessage)
+	client := server.dial(t)
+	require.NoError(t, client.Invoke(t.Context(), methodName, wrapperspb.Bytes(make([]byte, 100<<10)), &wrapperspb.BytesValue{}))
+	reference := weak.Make(server.server.getConnections()[0])
+	require.NoError(t, client.Close())
+	require.Eventually(t, func() bool {
+		runtime.GC()
+		return reference.Value() == nil
+	}, testTimeout, sweepInterval/2)
+	require.Zero(t, server.server.batchingCount.Load())
 }

@@ -109,6 +109,13 @@ func (c *connection) sampleSocket() (sample connectionSample, usage connectionUs
 
 // sweepConnection advances the connection's clocks by one sweepInterval.
 func (c *connection) sweepConnection() connectionUsage {
+	c.mutex.Lock()
+	isClosed := c.isClosed
+	c.mutex.Unlock()
+	if isClosed {
+		c.stopBatching()
+		return connectionUsage{}
+	}
 	wasWriting := c.isWriting.Load()
 	sample, usage := c.sampleSocket()
 	// A client that withholds the rest of a HEADERS frame must not keep its reservation.
@@ -117,9 +124,8 @@ func (c *connection) sweepConnection() connectionUsage {
 	for _, report := range reports {
 		report()
 	}
-	if usage.socketBytes == 0 && c.queuedBytes.Load() == 0 && c.isBatching.Swap(false) {
-		c.server.batchingCount.Add(-1)
-		_ = c.limitUnsentBytes(minBatchBytes)
+	if usage.socketBytes == 0 && c.queuedBytes.Load() == 0 {
+		c.stopBatching()
 	}
 	if isBusy || wasWriting || usage.socketBytes > 0 || c.isBatching.Load() {
 		c.requestSweep()
@@ -154,7 +160,7 @@ func (c *connection) sweepStreams(sample connectionSample, usage *connectionUsag
 		isBusy = isBusy || hasBytesOnOffer || stream.input.waitStartTime != 0 ||
 			stream.state == streamAdmitted || stream.state == streamIdle && stream.hasInputLocked()
 	}
-	return reports, !c.isClosed && (isBusy || !c.isReading.Load())
+	return reports, isBusy || !c.isReading.Load()
 }
 
 func (c *connection) hasCompetingMethodsLocked() bool {
