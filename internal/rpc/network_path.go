@@ -11,7 +11,9 @@ const (
 	// minPathSampleBytes exceeds what a receiver leaves to a delayed acknowledgement.
 	minPathSampleBytes = 16 << 10
 	// slowPathDuration is how long one observation counts. Compression removes the backlog that revealed the path's limit.
-	slowPathDuration = time.Minute
+	slowPathDuration = 30 * time.Second
+	// minSlowSampleCount consecutive samples make a path slow, because single ones vary tenfold.
+	minSlowSampleCount = 2
 )
 
 // networkPath detects that the network limits a connection, and not its client or the member.
@@ -20,10 +22,21 @@ type networkPath struct {
 	isObserved atomic.Bool
 	// slowUntil is a running time.
 	slowUntil atomic.Int64
-	// The sweeper owns the remaining fields. transmitDuration is the last result of
-	// queryTransmitDuration, and isStale means that a later sweep saw traffic without a query.
+	// The sweeper owns the remaining fields. transmitDuration is the socket's total at
+	// the last query, and isStale means that a later sweep saw traffic without a query.
 	transmitDuration time.Duration
 	isStale          bool
+	slowSampleCount  uint8
+}
+
+// A pathSample describes the time since the previous sweep.
+type pathSample struct {
+	acknowledgedBytes, unacknowledgedBytes int64
+	// transmitDuration is the time for which the socket had unacknowledged data, and the peer had room for more.
+	// It includes the acknowledgements that a busy client delays, so it overstates the time of a fast path.
+	transmitDuration time.Duration
+	// deliveryBytesPerSecond is the kernel's latest measurement.
+	deliveryBytesPerSecond float64
 }
 
 // HasSlowPath reports whether the member's link, or the rest of the path to this client, has recently been the limit.
@@ -47,19 +60,24 @@ func (c *connection) observePath(acknowledgedBytes, unacknowledgedBytes int64) {
 		path.isStale = path.isStale || sizeBytes > 0
 		return
 	}
-	previous := path.transmitDuration
 	_ = c.rawSocket.Control(func(descriptor uintptr) {
-		if duration, err := queryTransmitDuration(int(descriptor)); err == nil {
-			path.transmitDuration = duration
+		total, err := queryPathSample(int(descriptor))
+		sample := pathSample{acknowledgedBytes, unacknowledgedBytes, total.transmitDuration - path.transmitDuration, total.deliveryBytesPerSecond}
+		if err == nil && !path.isStale && path.addSample(sample) {
+			path.slowUntil.Store(int64(c.server.getRunningTime() + slowPathDuration))
 		}
+		path.transmitDuration, path.isStale = total.transmitDuration, err != nil
 	})
-	if !path.isStale && isPathSlow(acknowledgedBytes, unacknowledgedBytes, path.transmitDuration-previous) {
-		path.slowUntil.Store(int64(c.server.getRunningTime() + slowPathDuration))
-	}
-	path.isStale = false
 }
 
-func isPathSlow(acknowledgedBytes, unacknowledgedBytes int64, transmitDuration time.Duration) bool {
-	return min(acknowledgedBytes, unacknowledgedBytes) >= minPathSampleBytes && transmitDuration >= sweepInterval/4 &&
-		float64(acknowledgedBytes) < slowPathBytesPerSecond*transmitDuration.Seconds()
+// addSample reports whether sample shows that the path is slow. It ignores a sample without a backlog.
+func (p *networkPath) addSample(sample pathSample) bool {
+	if min(sample.acknowledgedBytes, sample.unacknowledgedBytes) < minPathSampleBytes || sample.transmitDuration < sweepInterval/4 {
+		return false
+	}
+	p.slowSampleCount = min(p.slowSampleCount+1, minSlowSampleCount)
+	if max(float64(sample.acknowledgedBytes)/sample.transmitDuration.Seconds(), sample.deliveryBytesPerSecond) >= slowPathBytesPerSecond {
+		p.slowSampleCount = 0
+	}
+	return p.slowSampleCount == minSlowSampleCount
 }

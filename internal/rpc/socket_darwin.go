@@ -20,4 +20,4 @@ func unlockBuffers(int) error { return unix.ENOPROTOOPT }
 
 func limitReceiveWindow(int, int) error { return unix.ENOPROTOOPT }
 
-func queryTransmitDuration(int) (time.Duration, error) { return 0, unix.ENOPROTOOPT }
+func queryPathSample(int) (pathSample, error) { return pathSample{}, unix.ENOPROTOOPT }

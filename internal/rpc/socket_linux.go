@@ -27,11 +27,10 @@ func limitReceiveWindow(descriptor, sizeBytes int) error {
 	return unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_WINDOW_CLAMP, sizeBytes)
 }
 
-// queryTransmitDuration returns the total time for which the socket had unacknowledged data, and the peer had room for more.
-func queryTransmitDuration(descriptor int) (time.Duration, error) {
+func queryPathSample(descriptor int) (pathSample, error) {
 	info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
 	if err != nil {
-		return 0, err
+		return pathSample{}, err
 	}
-	return time.Duration(info.Busy_time-info.Rwnd_limited) * time.Microsecond, nil
+	return pathSample{transmitDuration: time.Duration(info.Busy_time-info.Rwnd_limited) * time.Microsecond, deliveryBytesPerSecond: float64(info.Delivery_rate)}, nil
 }
