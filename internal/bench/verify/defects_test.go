@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"path/filepath"
 	"slices"
 	"sync/atomic"
@@ -23,7 +24,6 @@ import (
 	"levee.example/levee/internal/bench/verify"
 	"levee.example/levee/internal/bench/verify/check"
 	"levee.example/levee/internal/bench/verify/history"
-	"levee.example/levee/internal/bench/verify/record"
 	"levee.example/levee/internal/bench/verify/testbed"
 	"levee.example/levee/internal/bench/verify/verifytest"
 )
@@ -233,17 +233,22 @@ func TestCrashIsFound(t *testing.T) {
 	require.Contains(t, fmt.Sprint(result.Violations), history.IncidentExit)
 }
 
-// TestExceededBudgetIsFound tells a member that it has far more memory than the testbed allows.
+// TestExceededBudgetIsFound starts the server from a shell, which leaks 200 MB once a file exists.
 func TestExceededBudgetIsFound(t *testing.T) {
 	t.Parallel()
-	cluster := verifytest.StartCluster(t, testbed.Options{MemberCount: 1, MemoryBudgetBytes: 96 << 20, Arguments: []string{"--memory-budget=16GiB"}})
-	ctx := verifytest.NewContext(t)
+	const script = `"$@" & until [ -e "$0" ]; do sleep 0.1; done; leak=$(yes | head -c 200000000); wait`
+	triggerPath := filepath.Join(t.TempDir(), "leak")
+	cluster := verifytest.StartCluster(t, testbed.Options{MemberCount: 1, Command: append([]string{"sh", "-c", script, triggerPath}, verifytest.GetServerCommand(t)...)})
+	// An OOM kill of the shell leaves the server running in its process group.
+	groupID := cluster.GetMembers()[0].GetProcessID()
+	defer require.Eventually(t, func() bool { return syscall.Kill(-groupID, syscall.SIGKILL) != nil }, verifytest.Timeout, 50*time.Millisecond)
+	require.Empty(t, cluster.TakeIncidents())
+	require.NoError(t, os.WriteFile(triggerPath, nil, 0o600))
 	var incidents []history.Incident
-	for i := 0; len(incidents) == 0; i++ {
-		require.NoError(t, ctx.Err())
-		cluster.Session.GetClients()[0].WriteActions(ctx, record.NewPut(cluster.Session.GetKey("%d", i), 1<<20))
+	require.Eventually(t, func() bool {
 		incidents = cluster.TakeIncidents()
-	}
+		return len(incidents) > 0
+	}, verifytest.Timeout, 50*time.Millisecond)
 	cluster.Session.RecordIncidents(append(incidents, cluster.TakeIncidents()...))
 	_, result := cluster.Session.CheckRound()
 	require.True(t, hasViolation(result, check.MemoryBudget), "violations: %v", result.Violations)
