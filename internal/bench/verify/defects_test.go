@@ -241,7 +241,12 @@ func TestExceededBudgetIsFound(t *testing.T) {
 	cluster := verifytest.StartCluster(t, testbed.Options{MemberCount: 1, Command: append([]string{"sh", "-c", script, triggerPath}, verifytest.GetServerCommand(t)...)})
 	// An OOM kill of the shell leaves the server running in its process group.
 	groupID := cluster.GetMembers()[0].GetProcessID()
-	defer require.Eventually(t, func() bool { return syscall.Kill(-groupID, syscall.SIGKILL) != nil }, verifytest.Timeout, 50*time.Millisecond)
+	defer func() {
+		// The wait is limited, because the group keeps its zombies in a container without an init process.
+		for deadline := time.Now().Add(5 * time.Second); syscall.Kill(-groupID, syscall.SIGKILL) == nil && time.Now().Before(deadline); {
+			time.Sleep(50 * time.Millisecond)
+		}
+	}()
 	require.Empty(t, cluster.TakeIncidents())
 	require.NoError(t, os.WriteFile(triggerPath, nil, 0o600))
 	var incidents []history.Incident
