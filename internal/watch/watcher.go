@@ -9,7 +9,7 @@ import (
 
 // watcherOverheadBytes is the memory of a watcher without its range's keys: the
 // watcher, its reservation, a watcherGroup, a load, and entries in maps and slices.
-const watcherOverheadBytes = 608
+const watcherOverheadBytes = 640
 
 // watcher is one watch of a stream. The stream's sender owns the fields that
 // have no other comment.

@@ -42,9 +42,10 @@ type Result struct {
 
 // encodedEvent refers to the parts of an event that a query needs.
 type encodedEvent struct {
-	pages    []*page
-	parts    [partsPerEvent]part
-	sequence mvcc.Sequence
+	pages [][]byte
+	parts [partsPerEvent]part
+	// sequence is a pointer, because most reads need not touch the memory of the metadata.
+	sequence *mvcc.Sequence
 }
 
 func (e *encodedEvent) getBodyBytes() int {
@@ -56,7 +57,7 @@ func (e *encodedEvent) getState() partState {
 }
 
 func (b *block) getEncodedEventLocked(index int, filter *Filter) encodedEvent {
-	event := encodedEvent{pages: b.pages, parts: [partsPerEvent]part(b.parts[getPartIndex(index, 0):]), sequence: b.events[index].Version.Sequence}
+	event := encodedEvent{pages: b.pages, parts: [partsPerEvent]part(b.parts[getPartIndex(index, 0):]), sequence: &b.events[index].Version.Sequence}
 	if previous := &event.parts[previousPart]; !filter.IncludesPrevious {
 		*previous = part{}
 	} else if previous.sizeBytes > 0 && event.sequence.Revision == filter.CompactedRevision {
@@ -149,7 +150,7 @@ func (r *Reader) ReadRevisions(batch *Batch, query Query, limitBytes int) {
 	for batch.EventCount > 0 && batch.GetLastRevision() == revision {
 		batch.EventCount--
 		event := &batch.events[batch.EventCount]
-		batch.Next, batch.SizeBytes = event.sequence, batch.SizeBytes-wire.GetFieldSizeBytes(event.getBodyBytes())
+		batch.Next, batch.SizeBytes = *event.sequence, batch.SizeBytes-wire.GetFieldSizeBytes(event.getBodyBytes())
 		*event, batch.events = encodedEvent{}, batch.events[:batch.EventCount]
 	}
 	// A Load covers one block, so it cannot complete a revision that continues in another.

@@ -54,7 +54,7 @@ var (
 )
 
 // getPageSuffix returns the bytes from offsetBytes to the end of their page.
-func getPageSuffix(pages []*page, offsetBytes int) []byte {
+func getPageSuffix(pages [][]byte, offsetBytes int) []byte {
 	return pages[offsetBytes/pageBytes][offsetBytes%pageBytes:]
 }
 
@@ -76,7 +76,7 @@ type block struct {
 	blockMetadata
 	// parts has partsPerEvent elements for each event.
 	parts          []part
-	pages          []*page
+	pages          [][]byte
 	allocatedBytes int
 	// isTail means that the block may still gain events.
 	isTail    bool
@@ -105,8 +105,8 @@ func (b *block) unpin() { b.pinCount.Add(-1) }
 
 // recycle requires that nothing refers to b.
 func (b *block) recycle() {
-	for _, page := range b.pages {
-		pagePool.Put(page)
+	for _, data := range b.pages {
+		pagePool.Put((*page)(data))
 	}
 	// Capacity that this block did not need would be charged to the next.
 	if cap(b.events) <= 2*len(b.events) && cap(b.keys) <= maxBlockBytes/minimumBlockCount {
@@ -199,7 +199,7 @@ func (b *block) allocatePartLocked(index int) {
 	p.offsetBytes, p.state = uint32(b.allocatedBytes), partAllocated
 	b.allocatedBytes += int(p.sizeBytes)
 	for len(b.pages)*pageBytes < b.allocatedBytes {
-		b.pages = append(b.pages, pagePool.Get().(*page))
+		b.pages = append(b.pages, pagePool.Get().(*page)[:])
 	}
 }
 

@@ -143,7 +143,7 @@ func (e *encoder) encodeGroup(r *Reader, b *block, isOnDisk bool) error {
 }
 
 // readParts encodes parts[start:end]. It finds the compacted ones by bisection, so that they cancel only the watchers that need them.
-func (e *encoder) readParts(store Store, events []mvcc.Event, pages []*page, start, end int) error {
+func (e *encoder) readParts(store Store, events []mvcc.Event, pages [][]byte, start, end int) error {
 	err := store.ReadValues(e.versions[start:end], func(i int, value []byte) {
 		index, p, version := e.indexes[start+i], &e.parts[start+i], &e.versions[start+i]
 		destination := getPageSuffix(pages, int(p.offsetBytes))

@@ -1,7 +1,6 @@
 package history
 
 import (
-	"cmp"
 	"sync"
 
 	"levee.example/levee/internal/mvcc"
@@ -56,14 +55,4 @@ func (r *Reader) recordServedRevisions(generation Generation, count mvcc.Revisio
 		defer c.mutex.Unlock()
 		c.servedCount += count
 	}
-}
-
-// compareLoadsLocked orders the waiting loads. The lowest is served next.
-func (l *loader) compareLoadsLocked(a, b *Load) int {
-	if a.Generation == Live {
-		return cmp.Compare(a.ordinal, b.ordinal)
-	}
-	// The difference wraps around for the generations that have had their turn.
-	next := l.servedGeneration + 1
-	return cmp.Or(cmp.Compare(a.Generation-next, b.Generation-next), a.From.Compare(b.From))
 }

@@ -2,6 +2,7 @@ package history
 
 import (
 	"sync"
+	"sync/atomic"
 )
 
 // Load is a request to cache the first block in which its Query has an event.
@@ -9,7 +10,7 @@ type Load struct {
 	// When the load is done, From has advanced over events that the query does not select.
 	Query
 	Generation Generation
-	// OnDone is called once, unless CancelLoad succeeds. It must not block.
+	// OnDone is called once, unless the load is canceled. It must not block.
 	// The block stays cached, and a worker stays occupied, until Release is called.
 	OnDone func()
 	// Err is mvcc.ErrCompacted, another error of the store, or nil.
@@ -17,12 +18,8 @@ type Load struct {
 	// OmitsValues loads only what MeasureEvents needs.
 	OmitsValues bool
 
-	// loader.mutex protects isCanceled and queueIndex, which is the index in loader.loads, or -1.
-	isCanceled bool
-	queueIndex int32
-	// ordinal orders loads by arrival.
-	ordinal  uint64
-	releases *sync.WaitGroup
+	isCanceled atomic.Bool
+	releases   *sync.WaitGroup
 }
 
 // Release follows OnDone.
@@ -37,18 +34,11 @@ func (r *Reader) getLoader(load *Load) *loader {
 
 // StartLoad takes over load until its OnDone is called. Its Query must not be empty.
 func (r *Reader) StartLoad(load *Load) {
-	l := r.getLoader(load)
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	l.enqueueLocked(load)
+	r.getLoader(load).queue.addEntries(queueEntry{load, load.From, load.Last.Revision, load.Generation, computeRangeHash(load.Keys)})
 }
 
-// CancelLoad ends a load that waits. One that a worker has taken is done after the current block.
+// CancelLoad lets the loader drop load. Its OnDone may still be called.
 func (r *Reader) CancelLoad(load *Load) {
-	l := r.getLoader(load)
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if load.isCanceled = true; load.queueIndex >= 0 {
-		l.dequeueLocked(load)
-	}
+	load.isCanceled.Store(true)
+	r.getLoader(load).queue.recordCancellation()
 }

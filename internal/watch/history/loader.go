@@ -8,156 +8,127 @@ import (
 
 	"levee.example/levee/internal/admission"
 	"levee.example/levee/internal/mvcc"
-	"levee.example/levee/internal/wait"
 )
 
-// loader serves the loads of one class. A worker reads the block of the first load in the order of
-// compareLoadsLocked, and serves every load that waits for that block. A load without an event in it moves
-// on to the next block, without waking its watcher.
+// loader serves the loads of one class. A worker reads the block of the load that the queue selects,
+// and serves every load that waits for that block. A load without an event in it moves on to the
+// next block, without waking its watcher.
 type loader struct {
 	ctx       context.Context
 	reader    *Reader
 	scheduler Scheduler
 	class     admission.Class
-	wakeup    wait.Signal
+	queue     queue
 	// selectionMutex is held from the selection of a load until its block's extent
 	// is known, so that two workers do not read the same events.
 	selectionMutex sync.Mutex
-	// servedGeneration is that of the last selected load. selectionMutex protects it.
-	servedGeneration Generation
+}
 
-	// mutex protects the fields below.
-	mutex sync.Mutex
-	// loads wait for a worker, and have no order.
-	loads         []*Load
-	enqueuedCount uint64
+// worker is the working memory of one of a loader's goroutines.
+type worker struct {
+	*loader
+	encoder encoder
+	// entries wait for the block that is being served.
+	entries  []queueEntry
+	releases sync.WaitGroup
 }
 
 func (l *loader) runStep(step func() error) error {
 	return l.scheduler.RunStep(l.ctx, l.class, admission.NoClient, step)
 }
 
-func (l *loader) enqueueLocked(load *Load) {
-	l.enqueuedCount++
-	load.queueIndex, load.ordinal = int32(len(l.loads)), l.enqueuedCount
-	l.loads = append(l.loads, load)
-	l.wakeup.Notify()
-}
-
-func (l *loader) dequeueLocked(load *Load) {
-	lastIndex := len(l.loads) - 1
-	l.loads[load.queueIndex] = l.loads[lastIndex]
-	l.loads[lastIndex].queueIndex = load.queueIndex
-	l.loads, load.queueIndex = slices.Delete(l.loads, lastIndex, lastIndex+1), -1
-}
-
 // runWorker serves loads until ctx ends.
 func (l *loader) runWorker() {
-	var e encoder
+	w := worker{loader: l}
 	for l.ctx.Err() == nil {
-		l.serveNextBlock(&e)
-	}
-}
-
-func (l *loader) serveNextBlock(e *encoder) {
-	var releases sync.WaitGroup
-	b, loads := l.takeLoads()
-	if b != nil {
-		done, unmatched := l.serveLoads(e, b, loads)
-		finishLoads(done, &releases)
-		if l.class == admission.WatchCatchUp {
-			l.readAhead(e, b, done)
+		if b, err := w.takeEntries(); b != nil {
+			w.serveBlock(b)
+		} else {
+			w.finishLoads(getLoads(w.entries), err)
 		}
-		// A worker that did not wait could replace the whole cache before the watchers have read.
-		releases.Wait()
-		b.unpin()
-		// The watchers of done have usually started their next loads by now, so all continue together.
-		loads = l.requeueLoads(unmatched)
+		clear(w.entries)
+		w.entries = w.entries[:0]
 	}
-	finishLoads(loads, &releases)
 }
 
-func finishLoads(loads []*Load, releases *sync.WaitGroup) {
-	releases.Add(len(loads))
+// getLoads returns the loads of entries, each with its From updated.
+func getLoads(entries []queueEntry) []*Load {
+	loads := make([]*Load, len(entries))
+	for index, entry := range entries {
+		loads[index], entry.load.From = entry.load, entry.from
+	}
+	return loads
+}
+
+// serveBlock encodes the events of b that the loads of entries select, and unpins b.
+func (w *worker) serveBlock(b *block) {
+	var done []*Load
+	err := w.encodeParts(b, func() []*Load {
+		done = getLoads(w.entries[:advanceEntries(b, w.entries)])
+		return done
+	})
+	w.finishLoads(done, err)
+	if w.class == admission.WatchCatchUp {
+		w.readAhead(b, done)
+	}
+	// A worker that did not wait could replace the whole cache before the watchers have read.
+	w.releases.Wait()
+	b.unpin()
+	// The watchers of done have usually started their next loads by now, so all continue together.
+	w.queue.addEntries(w.entries[len(done):]...)
+}
+
+func (w *worker) finishLoads(loads []*Load, err error) {
+	w.releases.Add(len(loads))
 	for _, load := range loads {
-		load.releases = releases
+		load.Err, load.releases = err, &w.releases
 		load.OnDone()
 	}
 }
 
 // readAhead caches the block after b for the watchers of loads, while they send b. While reading
 // is the bottleneck, the loader therefore stays with them. It leaves any error to their next loads.
-func (l *loader) readAhead(e *encoder, b *block, loads []*Load) {
+func (w *worker) readAhead(b *block, loads []*Load) {
 	b.mutex.RLock()
 	first := b.end
 	b.mutex.RUnlock()
 	if !slices.ContainsFunc(loads, func(load *Load) bool { return load.Last.Compare(first) >= 0 }) {
 		return
 	}
-	next, err := l.pinOrReadBlock(first)
+	next, err := w.pinOrReadBlock(first)
 	if err != nil {
 		return
 	}
 	defer next.unpin()
-	_ = l.encodeParts(e, next, func() {
-		for _, load := range loads {
-			selectMissingParts(e, next, load)
-		}
-	})
+	_ = w.encodeParts(next, func() []*Load { return loads })
 }
 
-// takeLoads waits for a load. It returns the next block to serve, pinned, and removes the
-// loads that wait for it. If the block cannot be read, it is nil, and the loads have the error.
-func (l *loader) takeLoads() (*block, []*Load) {
-	l.selectionMutex.Lock()
-	defer l.selectionMutex.Unlock()
-	sequence, exists := l.selectSequence()
-	for ; !exists; sequence, exists = l.selectSequence() {
+// takeEntries waits for a load. It returns the next block to serve, pinned, and takes the
+// entries that wait for it. If the block cannot be read, it takes those that the error concerns.
+func (w *worker) takeEntries() (*block, error) {
+	w.selectionMutex.Lock()
+	defer w.selectionMutex.Unlock()
+	selected, exists := w.queue.selectEntry()
+	for ; !exists; selected, exists = w.queue.selectEntry() {
+		w.entries = nil
 		select {
-		case <-l.wakeup:
-		case <-l.ctx.Done():
-			return nil, nil
+		case <-w.queue.wakeup:
+		case <-w.ctx.Done():
+			return nil, w.ctx.Err()
 		}
 	}
-	b, err := l.pinOrReadBlock(sequence)
-	if err != nil {
-		loads := l.removeLoads(func(from mvcc.Sequence) bool {
-			return from == sequence || from.Revision <= sequence.Revision && errors.Is(err, mvcc.ErrCompacted)
-		})
-		for _, load := range loads {
-			load.Err = err
-		}
-		return nil, loads
+	first, end := selected.from, selected.from.GetSuccessor()
+	b, err := w.pinOrReadBlock(first)
+	if errors.Is(err, mvcc.ErrCompacted) {
+		first = mvcc.Sequence{}
+	} else if err == nil {
+		b.mutex.RLock()
+		first, end = b.first, b.end
+		b.mutex.RUnlock()
+		w.reader.recordServedRevisions(selected.generation, end.Revision-selected.from.Revision)
 	}
-	b.mutex.RLock()
-	extent := b.blockMetadata
-	b.mutex.RUnlock()
-	l.reader.recordServedRevisions(l.servedGeneration, extent.end.Revision-sequence.Revision)
-	return b, l.removeLoads(extent.containsSequence)
-}
-
-func (l *loader) selectSequence() (_ mvcc.Sequence, exists bool) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if len(l.loads) == 0 {
-		l.loads = nil
-		return mvcc.Sequence{}, false
-	}
-	selected := slices.MinFunc(l.loads, l.compareLoadsLocked)
-	l.servedGeneration = selected.Generation
-	return selected.From, true
-}
-
-func (l *loader) removeLoads(isSelected func(from mvcc.Sequence) bool) (removed []*Load) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	for _, load := range slices.Backward(l.loads) {
-		if isSelected(load.From) {
-			l.dequeueLocked(load)
-			removed = append(removed, load)
-		}
-	}
-	return removed
+	w.entries = w.queue.removeEntries(w.entries, first, end)
+	return b, err
 }
 
 func (l *loader) pinOrReadBlock(sequence mvcc.Sequence) (*block, error) {
@@ -178,36 +149,42 @@ func (l *loader) pinOrReadBlock(sequence mvcc.Sequence) (*block, error) {
 	return b, err
 }
 
-// serveLoads advances each of loads to its first event in b, and encodes the events that
-// they select. It separates those without one, which must continue in the next block.
-func (l *loader) serveLoads(e *encoder, b *block, loads []*Load) (done, unmatched []*Load) {
-	err := l.encodeParts(e, b, func() {
-		loads = slices.DeleteFunc(loads, func(load *Load) bool {
-			var isMatched bool
-			b.mutex.RLock()
-			load.From, isMatched = b.visitEventsLocked(&load.Query, func(int) bool { return false })
-			b.mutex.RUnlock()
-			if !isMatched && !load.IsEmpty() {
-				unmatched = append(unmatched, load)
-				return true
-			}
-			selectMissingParts(e, b, load)
-			return false
-		})
-	})
-	for _, load := range loads {
-		load.Err = err
+// advanceEntries advances each of entries to its first event in b, or else to the end of b or
+// of its query. It moves those that need no further block to the front, and returns their count.
+func advanceEntries(b *block, entries []queueEntry) (doneCount int) {
+	b.mutex.RLock()
+	defer b.mutex.RUnlock()
+	var filter *keyFilter
+	if len(entries) >= minFilteredLoadCount && !b.isTail {
+		filter = new(keyFilter)
+		filter.addEvents(b.events)
 	}
-	return loads, unmatched
+	for index := range entries {
+		entry := &entries[index]
+		if filter != nil && !filter.mayContain(entry.keyHash) && entry.lastRevision > b.end.Revision {
+			entry.from = b.end
+			continue
+		}
+		query := entry.load.Query
+		query.From = entry.from
+		next, isMatched := b.visitEventsLocked(&query, func(int) bool { return false })
+		if entry.from = next; isMatched || next.Compare(query.Last) > 0 {
+			entries[index], entries[doneCount] = entries[doneCount], entries[index]
+			doneCount++
+		}
+	}
+	return doneCount
 }
 
-// encodeParts encodes the parts of b that selectParts selects in e.
-func (l *loader) encodeParts(e *encoder, b *block, selectParts func()) error {
-	return l.runStep(func() error {
+// encodeParts encodes, in one step of the scheduler, the parts of b that the result of selectLoads lacks.
+func (w *worker) encodeParts(b *block, selectLoads func() []*Load) error {
+	return w.runStep(func() error {
 		b.loadMutex.Lock()
 		defer b.loadMutex.Unlock()
-		selectParts()
-		return e.encodeSelectedParts(l.reader, b, true)
+		for _, load := range selectLoads() {
+			selectMissingParts(&w.encoder, b, load)
+		}
+		return w.encoder.encodeSelectedParts(w.reader, b, true)
 	})
 }
 
@@ -225,18 +202,4 @@ func selectMissingParts(e *encoder, b *block, load *Load) {
 		}
 		return true
 	})
-}
-
-// requeueLoads makes loads wait again, and returns those that were canceled instead.
-func (l *loader) requeueLoads(loads []*Load) (canceled []*Load) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	for _, load := range loads {
-		if load.isCanceled {
-			canceled = append(canceled, load)
-		} else {
-			l.enqueueLocked(load)
-		}
-	}
-	return canceled
 }

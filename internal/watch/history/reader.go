@@ -5,7 +5,7 @@
 // wait. After a miss, the caller starts a Load, and reads again when it is done.
 // One load serves every caller that waits for the same block.
 //
-// Lock order: loader.selectionMutex, block.loadMutex, loader.mutex, cache.mutex, block.mutex.
+// Lock order: loader.selectionMutex, block.loadMutex, queue.mutex, cache.mutex, block.mutex.
 package history
 
 import (
@@ -83,7 +83,7 @@ func NewReader(options Options, firstRevision mvcc.Revision) *Reader {
 	ctx, cancel := context.WithCancel(context.Background())
 	r.cancel = cancel
 	for class, l := range map[admission.Class]*loader{admission.PointRead: &r.liveLoader, admission.WatchCatchUp: &r.catchUpLoader} {
-		l.ctx, l.reader, l.scheduler, l.class, l.wakeup = ctx, r, options.Scheduler, class, wait.NewSignal()
+		l.ctx, l.reader, l.scheduler, l.class, l.queue.wakeup = ctx, r, options.Scheduler, class, wait.NewSignal()
 	}
 	for range min(max(floorBytes/cacheBytesPerWorker, 1), maxLiveWorkerCount) {
 		r.workers.Go(r.liveLoader.runWorker)

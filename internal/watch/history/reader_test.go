@@ -171,6 +171,24 @@ func TestEndlessGenerationStarvesNoLaterOne(t *testing.T) {
 	})
 }
 
+func TestCanceledLoadsDoNotAccumulate(t *testing.T) {
+	t.Parallel()
+	s := newSimulation(t)
+	s.runWatchers(func() {
+		s.startWatcher(mvcc.KeyRange{}, firstRevision, func(eventCount int) { assert.Equal(t, revisionCount, eventCount) })
+		for range 1000 {
+			load := &Load{Query: Query{Keys: &mvcc.KeyRange{}, From: mvcc.Sequence{Revision: firstRevision}, Last: mvcc.AtRevision(lastRevision)}, Generation: 1}
+			load.OnDone = load.Release
+			s.StartLoad(load)
+			s.CancelLoad(load)
+		}
+		queue := &s.catchUpLoader.queue
+		queue.mutex.Lock()
+		defer queue.mutex.Unlock()
+		assert.Len(t, queue.entries, 1)
+	})
+}
+
 func TestCacheFollowsItsLimit(t *testing.T) {
 	t.Parallel()
 	s := newSimulation(t)

@@ -43,7 +43,7 @@ func (b *block) visitEventsLocked(query *Query, visit func(index int) bool) (nex
 	}
 	stopsAt := func(index int) bool {
 		event := &b.events[index]
-		if event.IsDelete && query.OmitsDeletes || !event.IsDelete && query.OmitsPuts || visit(index) {
+		if query.OmitsDeletes && event.IsDelete || query.OmitsPuts && !event.IsDelete || visit(index) {
 			return false
 		}
 		next, isStopped = event.Version.Sequence, true
