@@ -9,8 +9,6 @@ import (
 const (
 	// maxPendingRefusalCount limits a connection's refused streams, which no pool covers.
 	maxPendingRefusalCount = 4
-	// refusalsPerYield is high enough that an ordinary client's calls do not expire behind its refused ones.
-	refusalsPerYield = 64
 	// ignoredStreamID is even, so no client can open it, and grpc-go discards its data.
 	ignoredStreamID = 2
 )
@@ -114,9 +112,12 @@ func (r *frameReader) finishFrame() {
 	if r.header.getType() == http2.FrameData {
 		r.resumeStream(r.header.getStreamID())
 	}
-	if r.refusalCount >= refusalsPerYield {
+	if r.refusalCount >= maxPendingRefusalCount {
 		r.refusalCount = 0
-		r.yieldReader(r.server.ctx, r.server.refusedReaders, r.getReadBufferBytes())
+		// A client that waits for its answers is not part of a flood.
+		if getQueuedBytes(r.rawSocket, queryReceiveQueue) > 0 {
+			r.server.refusedReaders.yieldProcessor(r.server.ctx)
+		}
 	}
 }
 

@@ -70,7 +70,7 @@ func (c *connection) admitGRPC(ctx context.Context) error {
 			return fmt.Errorf("the server is not ready for gRPC: %w", ctx.Err())
 		}
 	}
-	c.yieldReader(ctx, c.server.handshakes, 0)
+	c.server.handshakes.yieldProcessor(ctx)
 	return ctx.Err()
 }
 

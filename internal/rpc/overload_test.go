@@ -250,7 +250,7 @@ func TestHandshakesWaitForIdleThreadsAndProbesDoNot(t *testing.T) {
 	go func() {
 		result <- client.Invoke(t.Context(), methodName, wrapperspb.Bytes(nil), &wrapperspb.BytesValue{})
 	}()
-	waitUntil(t, func() bool { return server.plan.Writes.PausedInput.GetUsedBytes() > 0 })
+	waitUntil(t, func() bool { return len(server.server.getConnections()) > 0 })
 	response, err := http.Get("http://" + server.address)
 	require.NoError(t, err)
 	require.NoError(t, response.Body.Close())

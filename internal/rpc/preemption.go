@@ -24,9 +24,11 @@ const (
 // preemptionQueue restores fair shares in one pool of streams. The ledger limits a client to
 // what it leaves available, so a few dozen that never release their streams would fill the pool.
 type preemptionQueue struct {
-	// mutex protects the fields below. It is taken before a connection's mutex.
+	// mutex protects the fields below. No other mutex is taken under it, because thousands of readers may need it.
 	mutex       sync.Mutex
 	rankingTime time.Time
+	// ranked is not nil while a ranking is in progress, and is closed at its end.
+	ranked chan struct{}
 	// candidates is in the order of preemption.
 	candidates []preemptionCandidate
 }
@@ -52,21 +54,14 @@ func (c *connection) reserveOrPreemptLocked(pool *budget.Pool, target *charge, t
 
 func (c *connection) preemptUntil(pool *budget.Pool, target *charge, tryReserveLocked func() bool) bool {
 	queue := c.server.preemptionQueues[pool]
-	queue.mutex.Lock()
-	defer queue.mutex.Unlock()
-	if age := time.Since(queue.rankingTime); age > sweepInterval || age > minRankingInterval && len(queue.candidates) == 0 {
-		queue.candidates = c.server.rankCandidates(pool)
-		queue.rankingTime = time.Now()
-	}
-	for heldBytes := pool.GetHeldBytes(c.clientID); len(queue.candidates) > 0; {
-		candidate := queue.candidates[0]
-		isAboveShare := candidate.heldBytes > preemptionFactor*heldBytes+typicalCallBytes
-		if !isAboveShare && !candidate.isWithheld {
+	queue.refreshRanking(c.server, pool)
+	for heldBytes := pool.GetHeldBytes(c.clientID); ; {
+		candidate, isAboveShare := queue.takeCandidate(heldBytes)
+		if candidate == nil {
 			return false
 		}
-		queue.candidates[0], queue.candidates = preemptionCandidate{}, queue.candidates[1:]
 		preempted := pool.NewReservation(c.clientID)
-		if candidate.stream.connection == c || !candidate.stream.tryPreempt(isAboveShare, preempted) {
+		if candidate.connection == c || !candidate.tryPreempt(isAboveShare, preempted) {
 			continue
 		}
 		c.mutex.Lock()
@@ -80,14 +75,50 @@ func (c *connection) preemptUntil(pool *budget.Pool, target *charge, tryReserveL
 			return isReserved
 		}
 	}
-	return false
+}
+
+func (q *preemptionQueue) refreshRanking(server *Server, pool *budget.Pool) {
+	q.mutex.Lock()
+	if age := time.Since(q.rankingTime); q.ranked == nil && (age > sweepInterval || age > minRankingInterval && len(q.candidates) == 0) {
+		q.ranked = make(chan struct{})
+		server.goroutines.Go(func() {
+			candidates := server.rankCandidates(pool)
+			q.mutex.Lock()
+			defer q.mutex.Unlock()
+			close(q.ranked)
+			q.candidates, q.rankingTime, q.ranked = candidates, time.Now(), nil
+		})
+	}
+	ranked, hasCandidates := q.ranked, len(q.candidates) > 0
+	q.mutex.Unlock()
+	if ranked != nil && !hasCandidates {
+		select {
+		case <-ranked:
+		case <-time.After(sweepInterval):
+		}
+	}
+}
+
+// takeCandidate returns nil if a client that holds heldBytes may not preempt the next call.
+func (q *preemptionQueue) takeCandidate(heldBytes int64) (_ *Stream, isAboveShare bool) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if len(q.candidates) == 0 {
+		return nil, false
+	}
+	candidate := q.candidates[0]
+	if isAboveShare = candidate.heldBytes > preemptionFactor*heldBytes+typicalCallBytes; !isAboveShare && !candidate.isWithheld {
+		return nil, false
+	}
+	q.candidates[0], q.candidates = preemptionCandidate{}, q.candidates[1:]
+	return candidate.stream, isAboveShare
 }
 
 // discardIfStale lets the garbage collector free the streams of an old ranking.
 func (q *preemptionQueue) discardIfStale() {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if time.Since(q.rankingTime) > sweepInterval {
+	if time.Since(q.rankingTime) > 2*sweepInterval {
 		q.candidates = nil
 	}
 }

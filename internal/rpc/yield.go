@@ -23,14 +23,3 @@ func (q yieldQueue) yieldProcessor(ctx context.Context) {
 	case <-ctx.Done():
 	}
 }
-
-// yieldReader waits in queue only if the input that stays in the socket meanwhile fits in the budget.
-func (c *connection) yieldReader(ctx context.Context, queue yieldQueue, bufferBytes int64) {
-	input, isReserved := c.server.options.Plan.Writes.PausedInput.TryReserve(c.clientID, bufferBytes+socketOverheadFactor*getQueuedBytes(c.rawSocket, queryReceiveQueue))
-	if !isReserved {
-		runtime.Gosched()
-		return
-	}
-	defer input.Release()
-	queue.yieldProcessor(ctx)
-}
