@@ -49,6 +49,12 @@ linters:
             - levee.example/levee/internal/diskio
             - levee.example/levee/internal/invariants
             - levee.example/levee/internal/wait
+        activity:
+          list-mode: lax
+          files: ["**/internal/activity/**", "!$test"]
+          deny: *levee
+          allow:
+            - levee.example/levee/internal/wait
         admission:
           list-mode: lax
           files: ["**/internal/admission/**", "!$test"]
@@ -60,6 +66,7 @@ linters:
           files: ["**/internal/rpc/**", "**/internal/peer/**", "!$test"]
           deny: *levee
           allow:
+            - levee.example/levee/internal/activity
             - levee.example/levee/internal/admission
             - levee.example/levee/internal/budget
             - levee.example/levee/internal/compress
@@ -196,6 +203,7 @@ linters:
           files: ["**/internal/api/**", "!$test"]
           deny: *levee
           allow:
+            - levee.example/levee/internal/activity
             - levee.example/levee/internal/apply
             - levee.example/levee/internal/admission
             - levee.example/levee/internal/budget
@@ -224,6 +232,7 @@ linters:
           files: ["**/internal/localcluster/**", "**/internal/clusterstatus/**", "!$test"]
           deny: *levee
           allow:
+            - levee.example/levee/internal/activity
             - levee.example/levee/internal/cgroupstat
             - levee.example/levee/internal/exposition
         bench:

@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"crypto/tls"
 	"fmt"
+	"net/http"
 	"os"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 	"go.etcd.io/etcd/client/pkg/v3/transport"
@@ -40,6 +42,12 @@ func (c *connectionFlags) resolveEndpoints() (urls []string, tlsConfig *tls.Conf
 		return nil, nil, fmt.Errorf("--endpoints: %w", err)
 	}
 	return urls, tlsConfig, nil
+}
+
+// newHTTPClient is resolveEndpoints for the members' HTTP paths.
+func (c *connectionFlags) newHTTPClient(timeout time.Duration) (urls []string, client *http.Client, err error) {
+	urls, tlsConfig, err := c.resolveEndpoints()
+	return urls, &http.Client{Timeout: timeout, Transport: &http.Transport{TLSClientConfig: tlsConfig, DisableKeepAlives: true}}, err
 }
 
 // parseEndpoints accepts HOST:PORT without a scheme, as etcdctl does.

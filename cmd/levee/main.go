@@ -60,12 +60,13 @@ func newRootCommand() *cobra.Command {
 		Long:  "A replicated key-value store with etcd's API and a fixed memory budget.\n\nWithout a command, levee runs `levee serve`, so it can stand in for the etcd binary.",
 		Example: `  levee dev      # five members on this machine
   levee status   # their roles, lag and memory
+  levee top      # the busiest clients and prefixes
   levee serve --name a --data-dir /var/lib/levee --memory-budget 2GiB`,
 		Version:      version.Levee,
 		SilenceUsage: true,
 	}
 	root.SetVersionTemplate(versionText)
-	root.AddCommand(newServeCommand(), newDevCommand(), newStatusCommand(), newSnapshotCommand())
+	root.AddCommand(newServeCommand(), newDevCommand(), newStatusCommand(), newTopCommand(), newSnapshotCommand())
 	root.AddCommand(&cobra.Command{
 		Use:     "version",
 		Short:   "Print Levee's version",

@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"net/http"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -32,11 +31,10 @@ belong to more than one cluster.`,
 	showsPools := flags.Bool("pools", false, "Add a table of all pools; JSON always has them")
 	format := addOutputFormatFlag(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		urls, tlsConfig, err := connection.resolveEndpoints()
+		urls, client, err := connection.newHTTPClient(*timeout)
 		if err != nil {
 			return err
 		}
-		client := &http.Client{Timeout: *timeout, Transport: &http.Transport{TLSClientConfig: tlsConfig, DisableKeepAlives: true}}
 		members := clusterstatus.Collect(command.Context(), client, urls)
 		if *format == formatJSON {
 			err = json.NewEncoder(command.OutOrStdout()).Encode(map[string]any{"members": members})

@@ -25,7 +25,7 @@ groups:
           severity: warning
         annotations:
           summary: "{{ $labels.instance }} keeps refusing requests, because the pool {{ $labels.pool }} is full."
-          description: Find the client that fills the pool, or raise the budget.
+          description: Find the client that fills the pool with `levee top --sort memory`, or raise the budget.
       - alert: LeveePoolNearlyFull
         # Refusals start at 75%. The other pools make requests wait, and are full in every storm.
         expr: levee_pool_used_bytes{pool=~"connections|watchers|.*_streams"} / levee_pool_limit_bytes > 0.7
@@ -42,14 +42,14 @@ groups:
           severity: warning
         annotations:
           summary: "Lists have waited for admission on {{ $labels.instance }} for 10 minutes."
-          description: Look for clients that list in a loop, or add read replicas.
+          description: Look for clients that list in a loop with `levee top`, or add read replicas.
       - alert: LeveeWatchersEvicted
         expr: increase(levee_watch_evictions_total[10m]) > 0
         labels:
           severity: info
         annotations:
           summary: "{{ $labels.instance }} has evicted watch streams as {{ $labels.reason }}."
-          description: A client reads its events too slowly.
+          description: A client reads its events too slowly. The log and `levee top --sort lag` name it.
       - alert: LeveeLogRetainedForMember
         expr: max without (instance, pod) (levee_log_retained_bytes) > 1024 ^ 3
         for: 10m

@@ -46,9 +46,13 @@ var etcdErrors = []struct{ cause, etcdError error }{
 	{context.DeadlineExceeded, rpctypes.ErrGRPCTimeout},
 }
 
+func isRefusal(err error) bool {
+	return errors.Is(err, budget.ErrExhausted) || errors.Is(err, consensus.ErrOverloaded)
+}
+
 // convertError returns the gRPC status for an error of a method of the given class.
 func convertError(err error, class methodClass) error {
-	if errors.Is(err, budget.ErrExhausted) || errors.Is(err, consensus.ErrOverloaded) {
+	if isRefusal(err) {
 		if class == writeClass {
 			return rpctypes.ErrGRPCRequestTooManyRequests
 		}

@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/protobuf/proto"
 
+	"levee.example/levee/internal/activity"
 	"levee.example/levee/internal/budget"
 	"levee.example/levee/internal/rpc"
 	"levee.example/levee/internal/stack"
@@ -42,8 +43,9 @@ func (s *Server) newMethod(fullName string, kind rpc.MethodKind, class methodCla
 		IsReadOnly:    class == readClass,
 		HasLargeStack: class == readClass,
 		// A client keeps its watches on one stream, and its lease renewals on another.
-		IsPrepaid: kind == rpc.Bidirectional,
-		MapError:  func(err error) error { return convertError(err, class) },
+		IsPrepaid:  kind == rpc.Bidirectional,
+		MapError:   func(err error) error { return convertError(err, class) },
+		GetOutcome: func(err error) activity.Outcome { return classifyOutcome(fullName, kind, err) },
 		Handle: func(stream *rpc.Stream) error {
 			if class == readClass {
 				stack.GrowTo16KiB()

@@ -97,10 +97,10 @@ func (s *Server) serveHealth(writer http.ResponseWriter, request *http.Request) 
 	writeJSON(writer, http.StatusOK, map[string]string{"health": "true", "reason": ""})
 }
 
-func writeJSON(writer http.ResponseWriter, statusCode int, fields map[string]string) {
+func writeJSON(writer http.ResponseWriter, statusCode int, value any) {
 	writer.Header().Set("Content-Type", "application/json")
 	writer.WriteHeader(statusCode)
-	_ = json.NewEncoder(writer).Encode(fields) // The only possible error is a client that has left.
+	_ = json.NewEncoder(writer).Encode(value) // The only possible error is a client that has left.
 }
 
 // checkSerializableRead needs no quorum: a member that waits for one must not be restarted.

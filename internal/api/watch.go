@@ -40,7 +40,7 @@ func convertWatchError(err error) error {
 	var eviction *watch.EvictionError
 	switch {
 	case errors.As(err, &eviction):
-		return newEvictionStatus(eviction)
+		return errors.Join(newEvictionStatus(eviction), eviction) // The client gets the status, and classifyOutcome the cause.
 	case errors.Is(err, watch.ErrClosed):
 		return rpctypes.ErrGRPCStopped
 	case errors.Is(err, watch.ErrAborted):

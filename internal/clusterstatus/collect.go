@@ -3,15 +3,27 @@ package clusterstatus
 import (
 	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"net/http"
 	"slices"
 )
 
+var errNeverStarted = errors.New("the member has never started")
+
+// FindMembers returns the ID, Name and Endpoint of every member that endpoints know.
+func FindMembers(ctx context.Context, client *http.Client, endpoints []string) []Member {
+	members, _ := queryMembers(ctx, client, endpoints)
+	return members
+}
+
+func queryMembers(ctx context.Context, client *http.Client, endpoints []string) (members []Member, failures map[string]string) {
+	return discoverMembers(queryAll(endpoints, func(endpoint string) result { return queryMetrics(ctx, client, endpoint) }))
+}
+
 // Collect queries endpoints and every member that they know, and returns the members in the order of their names.
 func Collect(ctx context.Context, client *http.Client, endpoints []string) []Member {
-	discovered := queryAll(endpoints, func(endpoint string) result { return queryMetrics(ctx, client, endpoint) })
-	members, failures := discoverMembers(discovered)
+	members, failures := queryMembers(ctx, client, endpoints)
 	endpoints = nil
 	for _, member := range members {
 		endpoints = append(endpoints, member.Endpoint)
@@ -21,7 +33,7 @@ func Collect(ctx context.Context, client *http.Client, endpoints []string) []Mem
 			return result{problem: problem}
 		}
 		if endpoint == "" {
-			return result{problem: "the member has never started"}
+			return result{problem: errNeverStarted.Error()}
 		}
 		queried := queryMetrics(ctx, client, endpoint)
 		if queried.report != nil {

@@ -59,7 +59,11 @@ func queryProblem(ctx context.Context, client *http.Client, endpoint string) str
 }
 
 func fetchPage(ctx context.Context, client *http.Client, address string, readPage func(statusCode int, body io.Reader) error) error {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, address, nil)
+	return sendRequest(ctx, client, http.MethodGet, address, nil, readPage)
+}
+
+func sendRequest(ctx context.Context, client *http.Client, method, address string, body io.Reader, readPage func(statusCode int, body io.Reader) error) error {
+	request, err := http.NewRequestWithContext(ctx, method, address, body)
 	if err != nil {
 		return err
 	}

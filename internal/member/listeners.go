@@ -11,6 +11,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"levee.example/levee/internal/activity"
 	"levee.example/levee/internal/admission"
 	"levee.example/levee/internal/api"
 	"levee.example/levee/internal/member/config"
@@ -59,7 +60,7 @@ func (m *Member) startListeners(services *api.Server) error {
 	server := rpc.NewServer(rpc.Options{
 		Plan: m.plan, MaxMessageBytes: settings.GetMaxMessageBytes(), StallTimeout: settings.ListStallTimeout, GRPCReady: services.Started(),
 		KeepaliveMinTime: settings.KeepaliveMinTime, KeepaliveInterval: settings.KeepaliveInterval, KeepaliveTimeout: settings.KeepaliveTimeout,
-		OnTLSError:     m.newHandshakeReporter("client"),
+		OnTLSError: m.newHandshakeReporter("client"), SlowThreshold: settings.SlowRequestThreshold,
 		RecordsLatency: settings.MetricsLevel == "extensive", Logger: m.logger, Registerer: m.registry,
 		IsLinkLimiting: func() bool { return m.scheduler.IsLimiting(admission.Link) },
 	}, services.GetMethods())
@@ -70,9 +71,11 @@ func (m *Member) startListeners(services *api.Server) error {
 		server.Stop(ctx)
 	})
 	httpHandler := m.newHTTPHandler(services, settings.EnablePprof)
-	clientHandler := httpHandler
-	if len(settings.ListenClientHTTPURLs) > 0 {
-		clientHandler = http.NotFoundHandler()
+	// Reports contain keys, so they are served only where reads are.
+	clientHandler := http.NewServeMux()
+	clientHandler.Handle("POST "+activity.Path, services.NewTopHandler(server))
+	if len(settings.ListenClientHTTPURLs) == 0 {
+		clientHandler.Handle("/", httpHandler)
 	}
 	for _, group := range []struct {
 		urls     config.URLList

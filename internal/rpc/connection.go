@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"levee.example/levee/internal/activity"
 	"levee.example/levee/internal/budget"
 	"levee.example/levee/internal/socketio"
 	"levee.example/levee/internal/wait"
@@ -31,6 +32,8 @@ type connection struct {
 	rawSocket    syscall.RawConn
 	clientID     budget.ClientID
 	reservation  *budget.Reservation
+	// client is nil before the first call.
+	client atomic.Pointer[activity.Client]
 	// isOnReserve means that reservation is from Plan.ProbeConnections.
 	isOnReserve bool
 	// handshakeSlots is the semaphore that the TLS handshake holds, or nil.

@@ -53,21 +53,13 @@ func (m *serverMetrics) newMethodMetrics(kind MethodKind, serviceName, methodNam
 	return metrics
 }
 
-func (m *methodMetrics) recordStart() (startTime time.Time) {
-	m.started.Inc()
-	if m.latency != nil {
-		startTime = time.Now()
-	}
-	return startTime
-}
-
-func (m *methodMetrics) recordEnd(startTime time.Time, err error) {
+func (m *methodMetrics) recordEnd(duration time.Duration, err error) {
 	if err == nil {
 		m.succeeded.Inc()
 	} else {
 		m.handledByCode.WithLabelValues(status.Code(err).String()).Inc()
 	}
 	if m.latency != nil {
-		m.latency.Observe(time.Since(startTime).Seconds())
+		m.latency.Observe(duration.Seconds())
 	}
 }

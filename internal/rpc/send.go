@@ -199,6 +199,7 @@ func (s *Stream) WritePiece(buffers [][]byte, reservation *budget.Reservation, r
 	if s.transportContext.Err() != nil {
 		marker.releaseOnce(false)
 	}
+	s.call.RecordResponse(marker.sizeBytes, int64(s.unwrittenBytes))
 	s.connection.server.metrics.sentBytes.Add(float64(marker.sizeBytes))
 	return nil
 }

@@ -20,6 +20,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/keepalive"
 
+	"levee.example/levee/internal/activity"
 	"levee.example/levee/internal/budget"
 )
 
@@ -52,6 +53,8 @@ type Options struct {
 	OnTLSError func(remoteAddress net.Addr, err error)
 	// IsLinkLimiting, if not nil, reports whether bulk work waits for the member's network link.
 	IsLinkLimiting func() bool
+	// SlowThreshold is the duration from which a call is logged. Zero logs none as slow.
+	SlowThreshold time.Duration
 	// RecordsLatency adds a latency histogram for each method.
 	RecordsLatency bool
 	Logger         *slog.Logger
@@ -84,6 +87,8 @@ type Method struct {
 	Handle    func(*Stream) error
 	// MapError, if set, converts the errors of Handle and the refusal of a stream to a gRPC status.
 	MapError func(error) error
+	// GetOutcome, if set, classifies the same errors, and nil, for the log.
+	GetOutcome func(error) activity.Outcome
 }
 
 // Server serves gRPC and HTTP/1 on the same listeners.
@@ -94,6 +99,7 @@ type Server struct {
 	grpcListener *handoffListener
 	httpListener *handoffListener
 	metrics      *serverMetrics
+	monitor      *activity.Monitor
 	lastClientID atomic.Uint64
 	// ctx ends at Stop; goroutines counts what Stop waits for.
 	ctx        context.Context
@@ -136,15 +142,6 @@ type servedMethod struct {
 	metrics *methodMetrics
 }
 
-// endCall records the end of a call, and returns its status.
-func (m *servedMethod) endCall(startTime time.Time, err error) error {
-	if err != nil && m.MapError != nil {
-		err = m.MapError(err)
-	}
-	m.metrics.recordEnd(startTime, err)
-	return err
-}
-
 // NewServer starts a server for methods. It has no listener until Serve.
 func NewServer(options Options, methods []Method) *Server {
 	server := &Server{
@@ -152,6 +149,7 @@ func NewServer(options Options, methods []Method) *Server {
 		grpcListener:     newHandoffListener(),
 		httpListener:     newHandoffListener(),
 		metrics:          newServerMetrics(options.Registerer, options.RecordsLatency),
+		monitor:          activity.NewMonitor(options.Logger, options.SlowThreshold),
 		connections:      map[*connection]struct{}{},
 		methodsByName:    map[string]*servedMethod{},
 		httpServer:       newHTTPServer(options.Logger),

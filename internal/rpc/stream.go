@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"runtime"
-	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/mem"
@@ -13,6 +12,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/grpc/tap"
 
+	"levee.example/levee/internal/activity"
 	"levee.example/levee/internal/budget"
 	"levee.example/levee/internal/wait"
 )
@@ -48,7 +48,7 @@ type Stream struct {
 	connection *connection
 	method     *servedMethod
 	id         uint32
-	startTime  time.Time
+	call       activity.Call
 	// openError is the refusal of a stream that was not admitted.
 	openError error
 	// transportContext ends when the transport drops the stream. ctx, its child, also ends at Interrupt.
@@ -103,8 +103,9 @@ func (s *Server) admitStream(ctx context.Context, info *tap.Info) (context.Conte
 	}
 	stream := &Stream{
 		connection: connection, method: method, id: connection.lastHeaders.getStreamID(), transportContext: ctx,
-		metadata: info.Header, startTime: method.metrics.recordStart(),
+		metadata: info.Header,
 	}
+	stream.startCall()
 	stream.ctx, stream.cancel = context.WithCancel(ctx)
 	stream.input.hasUnreadEnd = connection.lastHeaders.isLastOfSender()
 	if stream.openError = stream.openStream(); stream.openError != nil {
@@ -118,7 +119,7 @@ func (s *Server) admitStream(ctx context.Context, info *tap.Info) (context.Conte
 func handleStream(_ any, grpcStream grpc.ServerStream) error {
 	stream := grpcStream.Context().Value(streamKey{}).(*Stream)
 	if stream.openError != nil || !stream.startHandler(grpc.ServerTransportStreamFromContext(grpcStream.Context())) {
-		return stream.method.endCall(stream.startTime, cmp.Or(stream.openError, context.Canceled))
+		return stream.endCall(cmp.Or(stream.openError, context.Canceled))
 	}
 	err := stream.method.Handle(stream)
 	if stream.handleRequest != nil {
@@ -167,7 +168,7 @@ func (s *Stream) finishHandler(err error) (hasStatus bool, _ error) {
 	s.releaseIfDrainedLocked()
 	s.connection.mutex.Unlock()
 	s.connection.requestSweep()
-	return !s.isInsideMessage, s.method.endCall(s.startTime, err)
+	return !s.isInsideMessage, s.endCall(err)
 }
 
 // closeStreamLocked records that the transport has nothing more to write for a stream.

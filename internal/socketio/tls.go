@@ -70,7 +70,8 @@ type TLSConn struct {
 	batchBytes int
 	// writeMutex is held during Write.
 	writeMutex sync.Mutex
-	// The next two fields are set by ReleaseMemory.
+	// The next three fields are set by ReleaseMemory.
+	peerName     string
 	memory       tlsMemory
 	pooledReader *PooledReader
 }

@@ -5,8 +5,12 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"reflect"
+	"strings"
 	"sync"
 )
+
+// maxCommonNameBytes is the limit of RFC 5280.
+const maxCommonNameBytes = 64
 
 // tlsMemory points to the unexported fields in which a tls.Conn keeps, for its whole life, the largest
 // record that it has received and its peer's certificates. That is over half of its heap, and
@@ -45,6 +49,10 @@ var CanReleaseTLSMemory = sync.OnceValue(func() bool {
 // ReleaseMemory drops the peer's certificates, and makes later reads wait in reader, without
 // a buffer. The reading goroutine calls it after the handshake, before any other uses the connection.
 func (c *TLSConn) ReleaseMemory(reader *PooledReader) {
+	if certificates := c.ConnectionState().PeerCertificates; len(certificates) > 0 {
+		name := certificates[0].Subject.CommonName
+		c.peerName = strings.Clone(name[:min(len(name), maxCommonNameBytes)])
+	}
 	memory, isFound := findTLSMemory(c.Conn)
 	if !isFound {
 		return
@@ -53,6 +61,9 @@ func (c *TLSConn) ReleaseMemory(reader *PooledReader) {
 	*memory.handshakeInput = *bytes.NewBuffer(append([]byte(nil), memory.handshakeInput.Bytes()...))
 	c.memory, c.pooledReader = memory, reader
 }
+
+// GetPeerName returns the common name of the certificate that ReleaseMemory has dropped.
+func (c *TLSConn) GetPeerName() string { return c.peerName }
 
 // Read is for one goroutine at a time.
 func (c *TLSConn) Read(buffer []byte) (int, error) {

@@ -64,7 +64,5 @@ func (s *Stream) newEvictionError() *EvictionError {
 		eviction.LastDeliveredRevision = positions[0].LastDeliveredRevision
 		eviction.Positions = slices.Clone(positions[:min(len(positions), maxReportedWatchCount)])
 	}
-	s.hub.options.Logger.Warn("evicted a watch stream", "client_id", s.transport.GetClientID(), "reason", eviction.reason,
-		"watch_count", len(positions), "last_delivered_revision", eviction.LastDeliveredRevision, "published_revision", published)
 	return eviction
 }

@@ -150,12 +150,18 @@ func (s *Stream) removeWatcher(w *watcher) {
 
 // getOldestRevision returns the lowest revision, at or above floor, at which a
 // watcher has a backlog, or 0 if there is none.
-func (s *Stream) getOldestRevision(floor mvcc.Revision) (oldest mvcc.Revision) {
+func (s *Stream) getOldestRevision(floor mvcc.Revision) mvcc.Revision {
+	_, revision := s.findOldestWatcher(floor)
+	return revision
+}
+
+// findOldestWatcher returns the watcher of getOldestRevision too, or nil.
+func (s *Stream) findOldestWatcher(floor mvcc.Revision) (found *watcher, oldest mvcc.Revision) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	visit := func(w *watcher) {
 		if revision := w.next.Revision; w.hasBacklogLocked() && revision >= floor && (oldest == 0 || revision < oldest) {
-			oldest = revision
+			found, oldest = w, revision
 		}
 	}
 	for _, w := range s.queue {
@@ -164,5 +170,5 @@ func (s *Stream) getOldestRevision(floor mvcc.Revision) (oldest mvcc.Revision) {
 	for w := range s.loadingWatchers {
 		visit(w)
 	}
-	return oldest
+	return found, oldest
 }

@@ -55,6 +55,8 @@ type Config struct {
 	LogOutputs   StringList
 	MetricsLevel string
 	EnablePprof  bool
+	// SlowRequestThreshold is the duration from which a call is logged.
+	SlowRequestThreshold time.Duration
 
 	MemoryBudgetBytes ByteSize
 	WitnessDirectory  string
@@ -184,6 +186,7 @@ func (c *Config) bindMonitoringFlags(flags *pflag.FlagSet) {
 	flags.Var(&c.ListenClientHTTPURLs, "listen-client-http-urls", "URLs that serve the HTTP endpoints instead of --listen-client-urls")
 	flags.StringVar(&c.MetricsLevel, "metrics", "basic", "basic, or extensive to add RPC latency histograms")
 	flags.BoolVar(&c.EnablePprof, "enable-pprof", false, "Serve /debug/pprof/ on the client URLs")
+	flags.DurationVar(&c.SlowRequestThreshold, "warning-unary-request-duration", defaultSlowRequestThreshold, "Log requests and lists that take this long")
 	flags.Var(&c.LogLevel, "log-level", "debug, info, warn or error")
 	flags.StringVar(&c.LogFormat, "log-format", "json", "json or console")
 	flags.Var(&c.LogOutputs, "log-outputs", "stderr, stdout or file paths")

@@ -14,7 +14,7 @@ const ignoredFlags = `snapshot-count snapshot-catchup-entries max-snapshots max-
 	backend-bbolt-freelist-type backend-batch-interval backend-batch-limit bootstrap-defrag-threshold-megabytes
 	max-concurrent-streams raft-read-timeout raft-write-timeout feature-gates v2-deprecation
 	client-cert-file client-key-file self-signed-cert-validity cors host-whitelist bcrypt-cost auth-token-ttl
-	logger log-rotation-config-json warning-unary-request-duration warning-apply-duration
+	logger log-rotation-config-json warning-apply-duration
 	distributed-tracing-address distributed-tracing-service-name distributed-tracing-instance-id distributed-tracing-sampling-rate
 	corrupt-check-time compact-hash-check-time compaction-batch-limit compaction-sleep-interval downgrade-check-time
 	discovery-fallback discovery-proxy discovery-srv-name discovery-dial-timeout discovery-request-timeout

@@ -18,6 +18,7 @@ import (
 const (
 	defaultDirectorySuffix        = ".levee"
 	defaultProgressNotifyInterval = 10 * time.Minute
+	defaultSlowRequestThreshold   = 300 * time.Millisecond
 	// minimumElectionHeartbeats is etcd's lower bound on the election timeout, in heartbeat intervals.
 	minimumElectionHeartbeats = 5
 )
@@ -81,6 +82,9 @@ func (c *Config) applyDefaults() {
 	}
 	if c.MemoryBudgetBytes == 0 {
 		c.MemoryBudgetBytes = ByteSize(budget.GetDefaultBytes())
+	}
+	if c.SlowRequestThreshold == 0 {
+		c.SlowRequestThreshold = defaultSlowRequestThreshold
 	}
 	if c.ProgressNotifyInterval == 0 {
 		c.ProgressNotifyInterval = defaultProgressNotifyInterval
