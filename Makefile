@@ -39,7 +39,7 @@ unit-test:
 	go test $(TEST_FLAGS) -timeout 20m $(filter-out $(CLUSTER_PACKAGES),$(shell go list ./...))
 
 # Each of these packages runs many member processes, so they take turns.
-cluster-test: bin/etcd bin/etcdctl bin/levee-0.1.0
+cluster-test: bin/etcd bin/etcdctl bin/etcdutl bin/levee-0.1.0
 	go test $(TEST_FLAGS) -timeout 20m -p 2 $(CLUSTER_PACKAGES)
 
 # test/kubernetes is a module of its own. -count=1, because go test does not know that its results depend on bin/levee.
@@ -73,11 +73,12 @@ bin/golangci-lint:
 
 # The reference for the differential tests. It is built in a scratch module, so
 # that etcd's server stays out of go.mod.
-bin/etcd bin/etcdctl &:
+bin/etcd bin/etcdctl bin/etcdutl &:
 	mkdir -p bin/etcd-module
 	cd bin/etcd-module && rm -f go.mod go.sum && go mod init etcd-reference && \
-		go get go.etcd.io/etcd/server/v3@$(ETCD_VERSION) go.etcd.io/etcd/etcdctl/v3@$(ETCD_VERSION) && \
+		go get go.etcd.io/etcd/server/v3@$(ETCD_VERSION) go.etcd.io/etcd/etcdctl/v3@$(ETCD_VERSION) go.etcd.io/etcd/etcdutl/v3@$(ETCD_VERSION) && \
 		go build -mod=mod -o ../etcd go.etcd.io/etcd/server/v3 && \
+		go build -mod=mod -o ../etcdutl go.etcd.io/etcd/etcdutl/v3 && \
 		go build -mod=mod -o ../etcdctl go.etcd.io/etcd/etcdctl/v3
 
 # The release that the upgrade tests start from. It is built from git history, so the clone must not be shallow.

@@ -24,13 +24,13 @@ const progressInterval = 2 * time.Second
 func newSnapshotCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "snapshot",
-		Short: "Take, verify and restore backups, and import etcd snapshots",
+		Short: "Take, verify and restore backups, and import or export etcd snapshots",
 		Long:  "Take, verify and restore backups. The files of `etcdctl snapshot save` work too, from Levee or from etcd.",
 		Example: `  levee snapshot save backup.db
   levee snapshot status backup.db
   levee snapshot restore backup.db --data-dir default.levee`,
 	}
-	command.AddCommand(newSnapshotSaveCommand(), newSnapshotStatusCommand(), newSnapshotRestoreCommand())
+	command.AddCommand(newSnapshotSaveCommand(), newSnapshotStatusCommand(), newSnapshotRestoreCommand(), newSnapshotExportCommand())
 	return command
 }
 
@@ -106,9 +106,8 @@ func newSnapshotRestoreCommand() *cobra.Command {
 	}
 	options := snapshot.RestoreOptions{FS: vfs.Default}
 	var (
-		initialCluster    config.InitialCluster
-		memoryBudgetBytes config.ByteSize
-		peerURLs          = config.URLList{{Scheme: "http", Host: "localhost:2380"}}
+		initialCluster config.InitialCluster
+		peerURLs       = config.URLList{{Scheme: "http", Host: "localhost:2380"}}
 	)
 	flags := command.Flags()
 	flags.StringVar(&options.Member.Name, "name", "default", "Name of this member")
@@ -120,7 +119,7 @@ func newSnapshotRestoreCommand() *cobra.Command {
 	flags.BoolVar(&options.Member.KeepsRevisions, "keep-revisions", false, "Keep the file's revision and history. Safe only if nothing was written after the snapshot")
 	flags.Int64Var(&options.RevisionBump, "bump-revision", 0, "Add this to the file's revision, as etcdutl does; needs --mark-compacted")
 	flags.BoolVar(&options.MarkCompacted, "mark-compacted", false, "Compact at the bumped revision, so that watchers list again; needs --bump-revision")
-	flags.Var(&memoryBudgetBytes, "memory-budget", "Memory to use (default: the cgroup's limit, or 2GiB)")
+	memoryBudget := addMemoryBudgetFlag(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		options.SnapshotPath, options.ReportProgress = arguments[0], newProgressPrinter(command.ErrOrStderr())
 		options.DataDirectory = cmp.Or(options.DataDirectory, options.Member.Name+".levee")
@@ -128,7 +127,11 @@ func newSnapshotRestoreCommand() *cobra.Command {
 		if len(initialCluster) == 0 {
 			options.Member.InitialCluster = map[string][]string{options.Member.Name: peerURLs.GetStrings()}
 		}
-		result, err := restoreWithinBudget(command.Context(), options, cmp.Or(int64(memoryBudgetBytes), budget.GetDefaultBytes()))
+		result, err := runWithinBudget(command.Context(), *memoryBudget, func(plan *budget.Plan) (snapshot.RestoreResult, error) {
+			// No lists run, and a larger copy window leaves the value store less to merge.
+			options.IndexBytes, options.ValueStoreBytes = plan.IndexBytes, plan.ValueStoreBytes+plan.ScanCache.GetMaxBytes()/2
+			return snapshot.Restore(command.Context(), options)
+		})
 		if err != nil {
 			return fmt.Errorf("restore %s: %w", options.SnapshotPath, err)
 		}
@@ -143,17 +146,23 @@ func newSnapshotRestoreCommand() *cobra.Command {
 	return command
 }
 
-func restoreWithinBudget(ctx context.Context, options snapshot.RestoreOptions, budgetBytes int64) (snapshot.RestoreResult, error) {
+func addMemoryBudgetFlag(command *cobra.Command) *config.ByteSize {
+	size := new(config.ByteSize)
+	command.Flags().Var(size, "memory-budget", "Memory to use (default: the cgroup's limit, or 2GiB)")
+	return size
+}
+
+// runWithinBudget holds the process to a budget of size, or to the default, during run.
+func runWithinBudget[Result any](ctx context.Context, size config.ByteSize, run func(*budget.Plan) (Result, error)) (result Result, _ error) {
+	budgetBytes := cmp.Or(int64(size), budget.GetDefaultBytes())
 	plan, err := budget.NewPlan(budgetBytes, 0)
 	if err = cmp.Or(err, budget.CheckCgroupLimit(budgetBytes)); err != nil {
-		return snapshot.RestoreResult{}, err
+		return result, err
 	}
-	// No lists run, and a larger copy window leaves the value store less to merge.
-	options.IndexBytes, options.ValueStoreBytes = plan.IndexBytes, plan.ValueStoreBytes+plan.ScanCache.GetMaxBytes()/2
 	ctx, cancel := context.WithCancel(ctx)
 	var enforcer sync.WaitGroup
 	defer enforcer.Wait()
 	defer cancel()
 	enforcer.Go(func() { plan.Enforce(ctx, slog.New(slog.DiscardHandler), nil) })
-	return snapshot.Restore(ctx, options)
+	return run(plan)
 }

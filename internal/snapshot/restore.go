@@ -115,17 +115,22 @@ type restorer struct {
 	result   RestoreResult
 }
 
-func (r *restorer) restoreFile(ctx context.Context, file *backupFile) error {
+// extractFile reads all of file, and stages the contents of a Levee backup.
+func (r *restorer) extractFile(file *backupFile) (digest []byte, err error) {
 	if file.format == FormatLevee {
 		reader, err := archive.NewReader(file)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		if err := extractArchive(r.directory, r.staged, reader, func(step func() error) error { return step() }); err != nil {
-			return err
+			return nil, err
 		}
 	}
-	digest, err := file.finishHash(!r.options.SkipHashCheck)
+	return file.finishHash(!r.options.SkipHashCheck)
+}
+
+func (r *restorer) restoreFile(ctx context.Context, file *backupFile) error {
+	digest, err := r.extractFile(file)
 	if err != nil {
 		return err
 	}

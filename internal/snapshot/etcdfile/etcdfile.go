@@ -1,5 +1,5 @@
-// Package etcdfile reads the bbolt database of etcd 3.x, which is also the body
-// of etcd's snapshots. It never modifies the file.
+// Package etcdfile reads and creates the bbolt database of etcd 3.x, which is also the body
+// of etcd's snapshots. It never modifies an existing file.
 package etcdfile
 
 import (
@@ -28,6 +28,9 @@ const (
 	// A revision is encoded as 8 bytes, an underscore and an 8-byte sub-revision.
 	revisionSizeBytes = 17
 	tombstoneSuffix   = 't'
+
+	// The fields of leasepb.Lease.
+	leaseIDField, leaseTTLField = 1, 2
 
 	lockTimeout = time.Second
 )
@@ -195,7 +198,6 @@ func (f *File) VisitLeases(visit func(Lease) error) error {
 
 // decodeLease decodes leasepb.Lease, which only etcd's server module defines.
 func decodeLease(encoded []byte) (lease Lease, isValid bool) {
-	const idField, ttlField = 1, 2
 	for len(encoded) > 0 {
 		number, wireType, sizeBytes := protowire.ConsumeField(encoded)
 		if sizeBytes < 0 {
@@ -204,9 +206,9 @@ func decodeLease(encoded []byte) (lease Lease, isValid bool) {
 		if wireType == protowire.VarintType {
 			value, _ := protowire.ConsumeVarint(encoded[protowire.SizeTag(number):])
 			switch number {
-			case idField:
+			case leaseIDField:
 				lease.ID = mvcc.LeaseID(value)
-			case ttlField:
+			case leaseTTLField:
 				lease.TTLSeconds = int64(value)
 			}
 		}

@@ -1,0 +1,156 @@
+package migration
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/protobuf/proto"
+
+	"levee.example/levee/internal/member/membertest"
+)
+
+func runProgram(t *testing.T, name string, arguments ...string) {
+	output, err := exec.CommandContext(t.Context(), name, arguments...).CombinedOutput()
+	require.NoError(t, err, "%s", output)
+}
+
+// startEtcd starts etcd at the addresses of a new member, from the snapshot at path unless that is empty.
+func startEtcd(t *testing.T, path string) *membertest.Member {
+	for _, name := range []string{"etcd", "etcdutl"} {
+		if _, err := exec.LookPath(name); err != nil {
+			t.Skipf("%s is not in PATH; `make cluster-test` builds it", name)
+		}
+	}
+	m := membertest.New(t, "etcd")
+	flags := []string{"--data-dir", m.DataDirectory, "--initial-cluster", "default=" + m.PeerURL, "--initial-advertise-peer-urls", m.PeerURL}
+	if path != "" {
+		runProgram(t, "etcdutl", "snapshot", "status", path)
+		runProgram(t, "etcdutl", append([]string{"snapshot", "restore", path}, flags...)...)
+	}
+	process := exec.CommandContext(t.Context(), "etcd", append(flags, "--log-level=error",
+		"--listen-peer-urls", m.PeerURL, "--listen-client-urls", m.ClientURL, "--advertise-client-urls", m.ClientURL)...)
+	process.Stderr = t.Output()
+	require.NoError(t, process.Start())
+	t.Cleanup(func() { _ = process.Wait() })
+	m.WaitUntilReady()
+	return m
+}
+
+func exportToEtcd(t *testing.T, binary string, source *membertest.Member) *membertest.Member {
+	path := filepath.Join(t.TempDir(), "etcd.db")
+	runProgram(t, binary, "snapshot", "export", source.SaveBackup(), path, "--memory-budget=128MiB")
+	files, err := filepath.Glob(path + "*")
+	require.NoError(t, err)
+	require.Equal(t, []string{path}, files, "temporary files are removed")
+	return startEtcd(t, path)
+}
+
+// writeRandomKeys grants a lease, and returns the revision of its last write, which puts one key and deletes another.
+func writeRandomKeys(t *testing.T, client *clientv3.Client, seed byte) int64 {
+	source := rand.NewChaCha8([32]byte{seed})
+	random := rand.New(source)
+	grant, err := client.Grant(t.Context(), 1000+int64(seed))
+	require.NoError(t, err)
+	commitOperations := func(operations ...clientv3.Op) int64 {
+		response, err := client.Txn(t.Context()).Then(operations...).Commit()
+		require.NoError(t, err)
+		return response.Header.Revision
+	}
+	for range 20 {
+		var operations []clientv3.Op
+		for _, number := range random.Perm(2000)[:100] {
+			key, value := fmt.Sprintf("/key/\xff%d", number), make([]byte, random.IntN(4)*5000)
+			_, _ = source.Read(value)
+			operations = append(operations, []clientv3.Op{
+				clientv3.OpDelete(key), clientv3.OpPut(key, string(value)), clientv3.OpPut(key, string(value), clientv3.WithLease(grant.ID)),
+			}[random.IntN(3)])
+		}
+		commitOperations(append(operations, clientv3.OpPut("/deleted", ""))...)
+	}
+	return commitOperations(clientv3.OpDelete("/deleted"), clientv3.OpPut("/last", "value"))
+}
+
+// readState returns the encoded keys at the compaction revision and now, the events between them, and the leases.
+func readState(t *testing.T, client *clientv3.Client, compacted int64) (state []string) {
+	addMessage := func(message proto.Message) {
+		encoded, err := proto.Marshal(message)
+		require.NoError(t, err)
+		state = append(state, string(encoded))
+	}
+	_, err := client.Get(t.Context(), "/", clientv3.WithRev(compacted-1))
+	require.ErrorIs(t, err, rpctypes.ErrCompacted)
+	var current int64
+	for _, revision := range []int64{compacted, 0} {
+		response, err := client.Get(t.Context(), "/", clientv3.WithPrefix(), clientv3.WithRev(revision))
+		require.NoError(t, err)
+		current = response.Header.Revision
+		for _, keyValue := range response.Kvs {
+			addMessage(keyValue)
+		}
+	}
+	for response := range client.Watch(t.Context(), "/", clientv3.WithPrefix(), clientv3.WithRev(compacted)) {
+		require.NoError(t, response.Err())
+		for _, event := range response.Events {
+			addMessage(event.Kv)
+		}
+		if response.Events[len(response.Events)-1].Kv.ModRevision == current {
+			break
+		}
+	}
+	listing, err := client.Leases(t.Context())
+	require.NoError(t, err)
+	leases := map[clientv3.LeaseID]string{}
+	for _, lease := range listing.Leases {
+		response, err := client.TimeToLive(t.Context(), lease.ID, clientv3.WithAttachedKeys())
+		require.NoError(t, err)
+		leases[lease.ID] = fmt.Sprint(response.GrantedTTL, len(response.Keys))
+	}
+	return append(state, fmt.Sprint(current, leases))
+}
+
+func TestDataMovesFromEtcdToLeveeAndBack(t *testing.T) {
+	t.Parallel()
+	original, binary, levee := startEtcd(t, ""), membertest.BuildBinary(t), membertest.New(t, "a")
+	writeRandomKeys(t, original.NewClient(), 1)
+	runProgram(t, binary, "snapshot", "restore", original.SaveBackup(), "--keep-revisions", "--name=a", "--data-dir", levee.DataDirectory, "--initial-advertise-peer-urls", levee.PeerURL)
+	membertest.StartMembers([]*membertest.Member{levee})
+	client := levee.NewClient()
+	compacted := writeRandomKeys(t, client, 2)
+	_, err := client.Compact(t.Context(), compacted, clientv3.WithCompactPhysical())
+	require.NoError(t, err)
+	current := writeRandomKeys(t, client, 3)
+
+	restored := exportToEtcd(t, binary, levee).NewClient()
+	expected, actual := readState(t, client, compacted), readState(t, restored, compacted)
+	require.Equal(t, len(expected), len(actual))
+	for index := range expected {
+		require.Equal(t, expected[index], actual[index], "element %d", index)
+	}
+	require.Equal(t, current+21, writeRandomKeys(t, restored, 4))
+	_, err = restored.Compact(t.Context(), current, clientv3.WithCompactPhysical())
+	require.NoError(t, err)
+}
+
+func TestExportKeepsARevisionThatHasNoEvent(t *testing.T) {
+	t.Parallel()
+	binary, levee := membertest.BuildBinary(t), membertest.StartCluster(t, 1)[0]
+	requireEqualExport := func() {
+		expected, err := levee.NewClient().Get(t.Context(), "key")
+		require.NoError(t, err)
+		actual, err := exportToEtcd(t, binary, levee).NewClient().Get(t.Context(), "key")
+		require.NoError(t, err)
+		require.Equal(t, []int64{expected.Header.Revision, expected.Count}, []int64{actual.Header.Revision, actual.Count})
+	}
+	requireEqualExport()
+	_, err := levee.NewClient().Put(t.Context(), "key", "value")
+	require.NoError(t, err)
+	levee.Stop()
+	membertest.StartMembers([]*membertest.Member{levee}, "--force-new-cluster")
+	requireEqualExport()
+}
