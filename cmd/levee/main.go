@@ -65,7 +65,8 @@ func newRootCommand() *cobra.Command {
 		Version:      version.Levee,
 		SilenceUsage: true,
 	}
-	root.SetVersionTemplate(versionText)
+	// Tools parse the first line of `etcd --version`.
+	root.SetVersionTemplate("etcd Version: " + version.EtcdServer + "\n" + versionText)
 	root.AddCommand(newServeCommand(), newDevCommand(), newStatusCommand(), newTopCommand(), newSnapshotCommand())
 	root.AddCommand(&cobra.Command{
 		Use:     "version",

@@ -69,3 +69,9 @@ func TestUnknownSubcommandsFail(t *testing.T) {
 		}
 	}
 }
+
+func TestVersionFlagBeginsWithTheLineOfEtcd(t *testing.T) {
+	output, err := runCommand(t, "--version")
+	require.NoError(t, err)
+	require.Regexp(t, `^etcd Version: 3\.\d+\.\d+\nLevee `, output)
+}

@@ -26,6 +26,7 @@ import (
 	"levee.example/levee/internal/execute"
 	"levee.example/levee/internal/lease"
 	"levee.example/levee/internal/member/config"
+	"levee.example/levee/internal/peer"
 	"levee.example/levee/internal/scan"
 	"levee.example/levee/internal/snapshot"
 	"levee.example/levee/internal/space"
@@ -113,6 +114,9 @@ func (m *Member) startParts() error {
 	if err := m.openStorage(); err != nil {
 		return err
 	}
+	if err := m.settings.CreateAutoCertificates(); err != nil {
+		return err
+	}
 	timers := lease.NewTimers(m.settings.GetElectionTimeout())
 	m.hashChecker = divergence.NewChecker(m.logger, m.registry)
 	applier, err := apply.NewApplier(apply.Options{Store: m.storage.store, LeaseTimers: timers, RecordHash: m.hashChecker.RecordHash})
@@ -175,7 +179,7 @@ func (m *Member) startConsensus(applier *apply.Applier) (err error) {
 		if listener, err = m.openListener(url); err != nil {
 			return err
 		}
-		if url.Scheme == "https" {
+		if peer.UsesTLS(&url) {
 			listener = tls.NewListener(listener, serverTLS)
 		}
 		options.PeerListeners = append(options.PeerListeners, listener)

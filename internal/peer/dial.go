@@ -28,7 +28,7 @@ func (t *Transport) dialURL(ctx context.Context, rawURL string, greeting hello) 
 	}
 	dialer := &net.Dialer{Timeout: t.options.Timeout}
 	dialContext := dialer.DialContext
-	if parsed.Scheme == "https" {
+	if UsesTLS(parsed) {
 		tlsDialer := &tls.Dialer{NetDialer: dialer}
 		if t.options.GetClientTLS != nil {
 			if tlsDialer.Config, err = t.options.GetClientTLS(); err != nil {
@@ -37,7 +37,8 @@ func (t *Transport) dialURL(ctx context.Context, rawURL string, greeting hello) 
 		}
 		dialContext = tlsDialer.DialContext
 	}
-	connection, err := dialContext(ctx, "tcp", parsed.Host)
+	network, socketAddress := GetSocketAddress(parsed)
+	connection, err := dialContext(ctx, network, socketAddress)
 	if err != nil {
 		return nil, answer, err
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net"
 	"net/http"
+	"runtime"
 	"slices"
 	"strings"
 	"syscall"
@@ -28,21 +29,30 @@ const (
 	acceptRetryInterval = 100 * time.Millisecond
 	// http2Prefix starts the HTTP/2 client preface, and no HTTP/1 method.
 	http2Prefix = "PRI"
+	// tlsPrefix is the type of a handshake record.
+	tlsPrefix = "\x16"
 )
 
 // Endpoint describes what one listener serves.
 type Endpoint struct {
-	// With a TLSConfig, nothing is served before its handshake succeeds. It
-	// should prefer "http/1.1" to "h2", which leaves HTTP/2 to gRPC clients.
+	// With a TLSConfig, nothing is served before its handshake succeeds, unless AcceptsPlaintext.
 	TLSConfig *tls.Config
+	// AcceptsPlaintext applies TLSConfig only to the connections that begin with a TLS record.
+	AcceptsPlaintext bool
 	// HTTPHandler serves the connections that are not gRPC.
 	HTTPHandler http.Handler
 	// Without ServesGRPC, all connections are on the reserve for probes.
 	ServesGRPC bool
 }
 
+// Listener is a *net.TCPListener or a *net.UnixListener.
+type Listener interface {
+	net.Listener
+	syscall.Conn
+}
+
 // Serve accepts connections in the background until Stop, which closes listener.
-func (s *Server) Serve(listener *net.TCPListener, endpoint Endpoint) {
+func (s *Server) Serve(listener Listener, endpoint Endpoint) {
 	endpoint.TLSConfig = addHandshakeAdmission(endpoint.TLSConfig)
 	s.goroutines.Go(func() {
 		<-s.ctx.Done()
@@ -58,7 +68,7 @@ func (s *Server) Serve(listener *net.TCPListener, endpoint Endpoint) {
 	}
 	s.goroutines.Go(func() {
 		for {
-			socket, err := listener.AcceptTCP()
+			socket, err := listener.Accept()
 			if errors.Is(err, net.ErrClosed) {
 				return
 			}
@@ -74,14 +84,15 @@ func (s *Server) Serve(listener *net.TCPListener, endpoint Endpoint) {
 
 // admitConnection charges a connection. When there is no memory or descriptor
 // for it, a reserve still admits HTTP, so that health probes are answered.
-func (s *Server) admitConnection(socket *net.TCPConn, endpoint *Endpoint) {
-	rawSocket, err := socket.SyscallConn()
+func (s *Server) admitConnection(socket net.Conn, endpoint *Endpoint) {
+	rawSocket, err := socket.(syscall.Conn).SyscallConn()
 	if err != nil {
 		_ = socket.Close()
 		return
 	}
 	clientID, sizeBytes := budget.ClientID(s.lastClientID.Add(1)), connectionBytes+s.prepaidBytes
-	if endpoint.TLSConfig != nil {
+	usesTLS := endpoint.TLSConfig != nil && (!endpoint.AcceptsPlaintext || startsWithTLS(rawSocket))
+	if usesTLS {
 		if sizeBytes += tlsBytes; !socketio.CanReleaseTLSMemory() {
 			sizeBytes += retainedTLSBytes
 		}
@@ -104,7 +115,7 @@ func (s *Server) admitConnection(socket *net.TCPConn, endpoint *Endpoint) {
 		streams: map[uint32]*Stream{}, activeTime: s.getRunningTime(), initialStreamWindowBytes: defaultWindowBytes,
 	}
 	connection.writer = connection.socketWriter
-	if endpoint.TLSConfig != nil {
+	if usesTLS {
 		connection.Conn = socketio.NewTLSServer(socket, recordWriter{connection}, endpoint.TLSConfig, s.options.Plan.SocketBufferBytes)
 		connection.writer = connection.Conn
 	}
@@ -166,6 +177,16 @@ var errNoDescriptor = errors.New("clients use their whole share of the limit of 
 // Refusing these at once keeps reconnecting clients from displacing the probes on the reserve.
 func isGRPCGreeting(input string) bool {
 	return strings.HasPrefix(input, http2Prefix) || strings.Contains(input, "\x00\x10\x00\x05\x00\x03\x02h2")
+}
+
+// startsWithTLS relies on deferAccept. Where that has no effect, it waits briefly for the first byte.
+func startsWithTLS(rawSocket syscall.RawConn) bool {
+	if runtime.GOOS != "linux" {
+		_ = rawSocket.Control(func(descriptor uintptr) {
+			_, _ = unix.Poll([]unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLIN}}, int(firstRequestTimeout.Milliseconds()))
+		})
+	}
+	return strings.HasPrefix(peekInput(rawSocket), tlsPrefix)
 }
 
 // peekInput returns the first bytes that have arrived, without consuming them or waiting.

@@ -28,7 +28,7 @@ type connection struct {
 	socketWriter *socketio.Writer
 	server       *Server
 	endpoint     *Endpoint
-	socket       *net.TCPConn
+	socket       net.Conn
 	rawSocket    syscall.RawConn
 	clientID     budget.ClientID
 	reservation  *budget.Reservation
@@ -36,6 +36,8 @@ type connection struct {
 	client atomic.Pointer[activity.Client]
 	// isOnReserve means that reservation is from Plan.ProbeConnections.
 	isOnReserve bool
+	// offersHTTP1 is set by a TLS handshake whose client supports "http/1.1".
+	offersHTTP1 bool
 	// handshakeSlots is the semaphore that the TLS handshake holds, or nil.
 	handshakeSlots chan struct{}
 
@@ -94,7 +96,9 @@ func (c *connection) LocalAddr() net.Addr { return connectionAddress{c.Conn.Loca
 func (c *connection) Read(buffer []byte) (int, error) {
 	if len(c.prefix) > 0 {
 		count := copy(buffer, c.prefix)
-		c.prefix = c.prefix[count:]
+		if c.prefix = c.prefix[count:]; len(c.prefix) == 0 {
+			c.prefix = nil // An empty slice would keep its buffer alive.
+		}
 		return count, nil
 	}
 	c.isReading.Store(true)
@@ -114,8 +118,12 @@ func (c *connection) limitUnsentBytes(sizeBytes int64) (err error) {
 	if c.unsentLimitBytes.Swap(sizeBytes) == sizeBytes {
 		return nil
 	}
+	level, option := unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT
+	if _, isUnix := c.socket.(*net.UnixConn); isUnix {
+		level, option = unix.SOL_SOCKET, unix.SO_SNDBUF
+	}
 	controlErr := c.rawSocket.Control(func(descriptor uintptr) {
-		err = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, int(sizeBytes))
+		err = unix.SetsockoptInt(int(descriptor), level, option, int(sizeBytes))
 	})
 	return errors.Join(controlErr, err)
 }
@@ -158,7 +166,9 @@ func (c *connection) resetConnection() {
 // discardUnsentBytes closes the socket with SO_LINGER 0. After a plain close, the
 // kernel keeps the data of a client that does not read.
 func (c *connection) discardUnsentBytes() {
-	_ = c.socket.SetLinger(0)
+	if socket, isTCP := c.socket.(*net.TCPConn); isTCP {
+		_ = socket.SetLinger(0)
+	}
 	_ = c.socket.Close()
 }
 

@@ -21,7 +21,8 @@ func addHandshakeAdmission(config *tls.Config) *tls.Config {
 	result.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		connection := hello.Context().Value(connectionKey{}).(*connection)
 		slots := connection.server.httpHandshakeSlots
-		if slices.Contains(hello.SupportedProtos, "h2") && !slices.Contains(hello.SupportedProtos, "http/1.1") {
+		connection.offersHTTP1 = slices.Contains(hello.SupportedProtos, "http/1.1")
+		if slices.Contains(hello.SupportedProtos, "h2") && !connection.offersHTTP1 && connection.endpoint.ServesGRPC {
 			if err := connection.admitGRPC(hello.Context()); err != nil {
 				return nil, err
 			}
@@ -97,7 +98,7 @@ func (s *Server) dispatchConnection(connection *connection) error {
 	if err := connection.limitUnsentBytes(minBatchBytes); err != nil {
 		return err
 	}
-	if string(prefix) != http2Prefix {
+	if string(prefix) != http2Prefix || connection.Conn != connection.socket && connection.isHTTPClient() {
 		return s.httpListener.handOff(connection)
 	}
 	if err := connection.admitGRPC(ctx); err != nil {

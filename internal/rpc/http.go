@@ -23,7 +23,13 @@ type httpClientKey struct{}
 // lowers the priority of those that send requests without a pause. A probe is not one of them.
 func newHTTPServer(logger *slog.Logger) *http.Server {
 	queue := newYieldQueue()
+	// The server does not see the TLS of a connection, so to it all HTTP/2 is unencrypted.
+	var protocols http.Protocols
+	protocols.SetHTTP1(true)
+	protocols.SetUnencryptedHTTP2(true)
 	return &http.Server{
+		Protocols: &protocols,
+		HTTP2:     &http.HTTP2Config{MaxConcurrentStreams: 1, MaxReadFrameSize: 16 << 10, MaxReceiveBufferPerStream: maxHeaderBytes, WriteByteTimeout: handshakeTimeout},
 		ConnContext: func(ctx context.Context, accepted net.Conn) context.Context {
 			return context.WithValue(ctx, httpClientKey{}, &httpClient{connection: accepted.(*connection)})
 		},

@@ -91,7 +91,7 @@ type Method struct {
 	GetOutcome func(error) activity.Outcome
 }
 
-// Server serves gRPC and HTTP/1 on the same listeners.
+// Server serves gRPC and HTTP on the same listeners.
 type Server struct {
 	options      Options
 	grpcServer   *grpc.Server

@@ -23,8 +23,12 @@ func NormalizePeerURLs(peerURLs []string) ([]string, error) {
 		if err != nil {
 			return nil, fmt.Errorf("%w: %w", ErrInvalidPeerURL, err)
 		}
+		if (parsed.Scheme == "unix" || parsed.Scheme == "unixs") && parsed.Host+parsed.Path != "" {
+			normalized = append(normalized, parsed.Scheme+"://"+parsed.Host+parsed.EscapedPath())
+			continue
+		}
 		if (parsed.Scheme != "http" && parsed.Scheme != "https") || parsed.Port() == "" || (parsed.Path != "" && parsed.Path != "/") {
-			return nil, fmt.Errorf("%w: %q, expected http://host:port or https://host:port", ErrInvalidPeerURL, text)
+			return nil, fmt.Errorf("%w: %q, expected http://host:port, https://host:port, unix://path or unixs://path", ErrInvalidPeerURL, text)
 		}
 		normalized = append(normalized, parsed.Scheme+"://"+parsed.Host)
 	}

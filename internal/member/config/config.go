@@ -47,6 +47,8 @@ type Config struct {
 	KeepaliveMinTime, KeepaliveInterval, KeepaliveTimeout time.Duration
 
 	ClientTLS, PeerTLS           transport.TLSInfo
+	ClientAutoTLS, PeerAutoTLS   bool
+	SelfSignedValidityYears      uint
 	CipherSuites                 StringList
 	TLSMinVersion, TLSMaxVersion string
 
@@ -176,6 +178,9 @@ func (c *Config) bindTLSFlags(flags *pflag.FlagSet) {
 	flags.Var((*StringList)(&c.PeerTLS.AllowedCNs), "peer-cert-allowed-cn", "Accept only peer certificates with these common names")
 	flags.Var((*StringList)(&c.PeerTLS.AllowedHostnames), "peer-cert-allowed-hostname", "Accept only peer certificates for these names")
 	flags.BoolVar(&c.PeerTLS.SkipClientSANVerify, "peer-skip-client-san-verification", false, "Accept a peer from an address that its certificate does not name")
+	flags.BoolVar(&c.ClientAutoTLS, "auto-tls", false, "Without --cert-file, show clients a self-signed certificate")
+	flags.BoolVar(&c.PeerAutoTLS, "peer-auto-tls", false, "Without --peer-cert-file, encrypt with self-signed certificates; peers are not authenticated")
+	flags.UintVar(&c.SelfSignedValidityYears, "self-signed-cert-validity", 1, "Years for which those certificates are valid")
 	flags.Var(&c.CipherSuites, "cipher-suites", "TLS 1.2 cipher suites (default: Go's)")
 	flags.StringVar(&c.TLSMinVersion, "tls-min-version", "TLS1.2", "TLS1.2 or TLS1.3")
 	flags.StringVar(&c.TLSMaxVersion, "tls-max-version", "", "TLS1.2 or TLS1.3 (default: Go's newest)")

@@ -61,21 +61,21 @@ func TestUntidyValuesEqualCleanOnes(t *testing.T) {
 
 func TestInvalidSettingsNameTheirCause(t *testing.T) {
 	for arguments, expected := range map[string]string{
-		"--memory-budget=1,5GiB":                 "ambiguous",
-		"--memory-budget=2048":                   "the minimum is 128 MiB",
-		"--listen-client-urls=localhost:2379":    "must start with http",
-		"--initial-cluster=http://a:1":           "NAME=PEER_URL",
-		"--wal-dir=/wal":                         "stays in --data-dir",
-		"--auth-token=jwt":                       "Auth service is not available",
-		"--auto-tls":                             "--cert-file",
-		"--election-timeout=100":                 "at least 5 times",
-		"--initial-cluster-state=old":            "must be one of",
-		"--client-cert-auth":                     "needs --trusted-ca-file",
-		"--trusted-ca-file=ca":                   "would serve without the certificate",
-		"--listen-peer-urls=https://127.0.0.1:1": "needs --peer-cert-file",
-		"--peer-cert-allowed-cn=a":               "need --peer-trusted-ca-file",
-		"--cipher-suites=NONE":                   "--cipher-suites",
-		"--no-such-flag":                         "unknown flag",
+		"--memory-budget=1,5GiB":                   "ambiguous",
+		"--memory-budget=2048":                     "the minimum is 128 MiB",
+		"--listen-client-urls=localhost:2379":      "must start with http",
+		"--initial-cluster=http://a:1":             "NAME=PEER_URL",
+		"--wal-dir=/wal":                           "stays in --data-dir",
+		"--auth-token=jwt":                         "Auth service is not available",
+		"--peer-auto-tls --peer-trusted-ca-file=c": "--peer-cert-file",
+		"--election-timeout=100":                   "at least 5 times",
+		"--initial-cluster-state=old":              "must be one of",
+		"--client-cert-auth":                       "needs --trusted-ca-file",
+		"--trusted-ca-file=ca":                     "would serve without the certificate",
+		"--listen-peer-urls=https://127.0.0.1:1":   "needs --peer-cert-file",
+		"--peer-cert-allowed-cn=a":                 "need --peer-trusted-ca-file",
+		"--cipher-suites=NONE":                     "--cipher-suites",
+		"--no-such-flag":                           "unknown flag",
 	} {
 		_, _, err := resolveConfig(t, arguments)
 		require.ErrorContains(t, err, expected, arguments)

@@ -33,8 +33,8 @@ func NewPeerServerTLS(info transport.TLSInfo) (*tls.Config, error) {
 	}
 	return &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		shared, err := unchecked.GetConfigForClient(hello)
-		if err != nil {
-			return nil, err
+		if err != nil || hello.Conn.LocalAddr().Network() == "unix" {
+			return shared, err
 		}
 		address, _, err := net.SplitHostPort(hello.Conn.RemoteAddr().String())
 		config := shared.Clone()

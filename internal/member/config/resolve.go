@@ -43,7 +43,7 @@ func (c *Config) Resolve(flags *pflag.FlagSet, environment []string) (notices []
 	c.AutoCompaction, err = autocompaction.ParseRetention(c.AutoCompactionMode, c.AutoCompactionRetention)
 	errs = append(errs, err)
 	errs = slices.Concat(errs, c.validateChoices(), c.validateLimits(), c.validateURLs(), c.resolveTLS())
-	return append(notices, flagNotices...), errors.Join(errs...)
+	return slices.Concat(notices, flagNotices, describePlaintextURLs("peer-", &c.PeerTLS, c.ListenPeerURLs)), errors.Join(errs...)
 }
 
 // Parse returns the resolved Config for command-line arguments alone.
@@ -148,11 +148,6 @@ func (c *Config) validateURLs() (errs []error) {
 	}
 	if len(c.ListenClientURLs) == 0 || len(c.ListenPeerURLs) == 0 {
 		errs = append(errs, errors.New("--listen-client-urls and --listen-peer-urls must each have a URL"))
-	}
-	for _, url := range c.ListenPeerURLs {
-		if url.Scheme != c.ListenPeerURLs[0].Scheme {
-			errs = append(errs, fmt.Errorf("--listen-peer-urls=%s mixes http and https", &c.ListenPeerURLs))
-		}
 	}
 	for _, url := range c.AdvertisePeerURLs {
 		if net.ParseIP(url.Hostname()).IsUnspecified() && len(c.InitialCluster) > 1 {

@@ -3,6 +3,7 @@ package config
 import (
 	"bytes"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -10,10 +11,12 @@ import (
 
 	"go.etcd.io/etcd/client/pkg/v3/tlsutil"
 	"go.etcd.io/etcd/client/pkg/v3/transport"
+
+	"levee.example/levee/internal/peer"
 )
 
-// resolveTLS copies the shared TLS settings to both sides, and checks that no
-// listener is less protected than the flags suggest.
+// resolveTLS copies the shared TLS settings to both sides, and checks that no client listener is less
+// protected than the flags suggest. A peer listener may be, because that is a step of enabling TLS by rolling restarts.
 func (c *Config) resolveTLS() (errs []error) {
 	cipherSuites, err := tlsutil.GetCipherSuites(c.CipherSuites)
 	if err != nil {
@@ -33,25 +36,38 @@ func (c *Config) resolveTLS() (errs []error) {
 	for _, info := range []*transport.TLSInfo{&c.ClientTLS, &c.PeerTLS} {
 		info.CipherSuites, info.MinVersion, info.MaxVersion = cipherSuites, minVersion, maxVersion
 	}
+	for _, problem := range describePlaintextURLs("", &c.ClientTLS, slices.Concat(c.ListenClientURLs, c.ListenClientHTTPURLs)) {
+		errs = append(errs, errors.New(problem))
+	}
+	if c.PeerAutoTLS && c.PeerTLS.Empty() && c.PeerTLS.TrustedCAFile != "" {
+		errs = append(errs, errors.New("--peer-trusted-ca-file would reject the certificates of --peer-auto-tls: give --peer-cert-file and --peer-key-file"))
+	}
 	return slices.Concat(errs,
-		validateListeners("", &c.ClientTLS, slices.Concat(c.ListenClientURLs, c.ListenClientHTTPURLs), c.ListenMetricsURLs),
-		validateListeners("peer-", &c.PeerTLS, c.ListenPeerURLs, nil))
+		validateListeners("", &c.ClientTLS, c.ClientAutoTLS, slices.Concat(c.ListenClientURLs, c.ListenClientHTTPURLs, c.ListenMetricsURLs)),
+		validateListeners("peer-", &c.PeerTLS, c.PeerAutoTLS, c.ListenPeerURLs))
 }
 
-// validateListeners checks one side. A metrics URL may be plaintext on any side.
-func validateListeners(flagPrefix string, info *transport.TLSInfo, urls, metricsURLs URLList) (errs []error) {
+// describePlaintextURLs returns a message for each of urls on which the certificate that info requires cannot be checked.
+func describePlaintextURLs(flagPrefix string, info *transport.TLSInfo, urls URLList) (messages []string) {
+	for _, url := range urls {
+		if !peer.UsesTLS(&url) && (info.ClientCertAuth || info.TrustedCAFile != "") {
+			messages = append(messages, fmt.Sprintf("%s would serve without the certificate that --%strusted-ca-file requires: use %ss", &url, flagPrefix, url.Scheme))
+		}
+	}
+	return messages
+}
+
+// validateListeners checks one side.
+func validateListeners(flagPrefix string, info *transport.TLSInfo, hasAutoTLS bool, urls URLList) (errs []error) {
 	if info.ClientCertAuth && info.TrustedCAFile == "" {
 		errs = append(errs, fmt.Errorf("--%[1]sclient-cert-auth needs --%[1]strusted-ca-file", flagPrefix))
 	}
 	if info.TrustedCAFile == "" && (len(info.AllowedCNs) > 0 || len(info.AllowedHostnames) > 0 || info.CRLFile != "") {
 		errs = append(errs, fmt.Errorf("allowed certificate names and revocation lists need --%strusted-ca-file", flagPrefix))
 	}
-	for index, url := range slices.Concat(urls, metricsURLs) {
-		if url.Scheme == "https" && (info.CertFile == "" || info.KeyFile == "") {
+	for _, url := range urls {
+		if peer.UsesTLS(&url) && !hasAutoTLS && (info.CertFile == "" || info.KeyFile == "") {
 			errs = append(errs, fmt.Errorf("listening on %[2]s needs --%[1]scert-file and --%[1]skey-file", flagPrefix, &url))
-		}
-		if url.Scheme == "http" && index < len(urls) && (info.ClientCertAuth || info.TrustedCAFile != "") {
-			errs = append(errs, fmt.Errorf("%s would serve without the certificate that --%strusted-ca-file requires: use https", &url, flagPrefix))
 		}
 	}
 	return errs

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -32,15 +33,15 @@ func (l *StringList) String() string        { return strings.Join(*l, ",") }
 // Type implements pflag.Value.
 func (l *StringList) Type() string { return "list" }
 
-// URLList is a flag value of comma-separated http and https URLs.
+// URLList is a flag value of comma-separated http, https, unix and unixs URLs.
 type URLList types.URLs
 
 // Set implements pflag.Value.
 func (l *URLList) Set(text string) error {
 	*l = nil
 	for _, item := range splitList(text) {
-		if !strings.HasPrefix(item, "http://") && !strings.HasPrefix(item, "https://") {
-			return fmt.Errorf("URL %q must start with http:// or https://", item)
+		if scheme, _, _ := strings.Cut(item, "://"); !slices.Contains([]string{"http", "https", "unix", "unixs"}, scheme) {
+			return fmt.Errorf("URL %q must start with http://, https://, unix:// or unixs://", item)
 		}
 		urls, err := types.NewURLs([]string{strings.TrimSuffix(item, "/")})
 		if err != nil {
