@@ -45,6 +45,7 @@ func (s *Server) promoteMember(ctx context.Context, request *pb.MemberPromoteReq
 	if err := s.Node.PromoteMember(ctx, consensus.NodeID(request.ID)); err != nil {
 		return nil, err
 	}
+	s.metrics.promotions.Inc()
 	return &pb.MemberPromoteResponse{Header: s.newCurrentHeader(), Members: s.getMembers()}, nil
 }
 

@@ -48,6 +48,7 @@ func (s *Server) handleRangeStream(stream *rpc.Stream, request *pb.RangeRequest)
 
 // prepareRange validates request, and waits until the store is current enough for it.
 func (s *Server) prepareRange(ctx context.Context, request *pb.RangeRequest) error {
+	s.metrics.ranges.Inc()
 	if err := apply.ValidateRange(request); err != nil || request.Serializable {
 		return err
 	}

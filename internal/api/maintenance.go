@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 
+	"github.com/prometheus/client_golang/prometheus"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
@@ -72,6 +73,9 @@ func (s *Server) moveLeader(ctx context.Context, request *pb.MoveLeaderRequest) 
 }
 
 func (s *Server) defragmentStore(ctx context.Context, _ *pb.DefragmentRequest) (*pb.DefragmentResponse, error) {
+	defer prometheus.NewTimer(s.metrics.defragmentSeconds).ObserveDuration()
+	s.metrics.defragmentations.Inc()
+	defer s.metrics.defragmentations.Dec()
 	if err := s.Store.Defragment(ctx); err != nil {
 		return nil, err
 	}
@@ -83,6 +87,7 @@ func (s *Server) defragmentStore(ctx context.Context, _ *pb.DefragmentRequest) (
 }
 
 func (s *Server) hashKeyValues(ctx context.Context, request *pb.HashKVRequest) (*pb.HashKVResponse, error) {
+	defer prometheus.NewTimer(s.metrics.hashRevisionSeconds).ObserveDuration()
 	result, err := s.Store.ComputeHash(ctx, mvcc.Revision(request.Revision))
 	if err != nil {
 		return nil, err
@@ -91,6 +96,7 @@ func (s *Server) hashKeyValues(ctx context.Context, request *pb.HashKVRequest) (
 }
 
 func (s *Server) hashStore(ctx context.Context, _ *pb.HashRequest) (*pb.HashResponse, error) {
+	defer prometheus.NewTimer(s.metrics.hashSeconds).ObserveDuration()
 	result, err := s.Store.ComputeHash(ctx, 0)
 	if err != nil {
 		return nil, err

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -59,6 +60,7 @@ func (s *Server) waitForBackupState(stream *rpc.Stream) error {
 
 // sendBackup implements Maintenance.Snapshot.
 func (s *Server) sendBackup(stream *rpc.Stream, _ *pb.SnapshotRequest) error {
+	defer prometheus.NewTimer(s.metrics.backupSeconds).ObserveDuration()
 	if err := s.waitForBackupState(stream); err != nil {
 		return err
 	}

@@ -91,9 +91,11 @@ func (s *Server) serveHealth(writer http.ResponseWriter, request *http.Request) 
 		errs = append(errs, s.checkLinearizableRead(ctx))
 	}
 	if err := errors.Join(append(errs, s.checkSerializableRead(ctx))...); err != nil {
+		s.metrics.healthFailures.Inc()
 		writeJSON(writer, http.StatusServiceUnavailable, map[string]string{"health": "false", "reason": err.Error()})
 		return
 	}
+	s.metrics.healthSuccesses.Inc()
 	writeJSON(writer, http.StatusOK, map[string]string{"health": "true", "reason": ""})
 }
 

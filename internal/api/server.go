@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"levee.example/levee/internal/admission"
@@ -53,12 +54,14 @@ type Options struct {
 
 	ElectionTimeout time.Duration
 
-	Logger *slog.Logger
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
 }
 
 // Server implements the services.
 type Server struct {
 	Options
+	metrics metrics
 	// stopping ends at Stop.
 	stopping context.Context
 	stop     context.CancelFunc
@@ -73,7 +76,7 @@ type Server struct {
 
 // NewServer returns the services. The caller must call Stop.
 func NewServer(options Options) *Server {
-	server := &Server{Options: options, started: make(chan struct{})}
+	server := &Server{Options: options, metrics: newMetrics(options.Registerer), started: make(chan struct{})}
 	server.stopping, server.stop = context.WithCancel(context.Background())
 	endPresence := server.renewLeaderPresence()
 	firstPresence := *server.leaderPresence.Load()

@@ -31,6 +31,7 @@ type evaluator struct {
 	writer *mvcc.Writer
 	// commandPosition is the log address of the command's first byte.
 	commandPosition raftlog.Position
+	counts          OperationCounts
 
 	// The remaining fields are set by planRootTransaction.
 
@@ -164,8 +165,11 @@ func (e *evaluator) executeTransaction(t *transaction, result *TxnResult) error 
 				outcome.ReadPoint = mvcc.AtRevision(o.revision)
 			}
 		case operationPut:
+			e.counts.Puts.Add(1)
+			e.counts.PutBytes.Add(int64(len(o.key) + o.valueSizeBytes))
 			err = e.executePut(&o)
 		case operationDeleteRange:
+			e.counts.Deletes.Add(1)
 			outcome.DeletedCount, err = e.writer.DeleteRange(mvcc.NewKeyRange(o.key, o.rangeEnd))
 		case operationTxn:
 			if result != nil {

@@ -28,6 +28,7 @@ func (a *Applier) applyGrantLease(writer *mvcc.Writer, fields decoder) (any, err
 	}
 	lease.WriteRecord(writer, record)
 	a.leaseTimers.Add(record)
+	a.evaluator.counts.LeaseGrants.Add(1)
 	return newCommandResult(writer, 0), nil
 }
 
@@ -63,6 +64,7 @@ func (a *Applier) applyRemoveLeases(writer *mvcc.Writer, fields decoder) (any, e
 		lease.DeleteRecord(writer, grant.ID)
 		writer.EndRevision()
 		a.leaseTimers.Remove(grant.ID)
+		a.evaluator.counts.LeaseRemovals.Add(1)
 		removedCount++
 	}
 	return newCommandResult(writer, removedCount), nil

@@ -14,6 +14,7 @@ import (
 	"strings"
 	"syscall"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"levee.example/levee/internal/activity"
@@ -80,7 +81,8 @@ func (m *Member) serveURLs(server *rpc.Server, urls config.URLList, template rpc
 func (m *Member) newHTTPHandler(services *api.Server, servesProfiles bool) http.Handler {
 	mux := http.NewServeMux()
 	services.RegisterProbes(mux)
-	mux.Handle("GET /metrics", promhttp.HandlerFor(m.registry, promhttp.HandlerOpts{MaxRequestsInFlight: maxScrapeCount}))
+	mux.Handle("GET /metrics", promhttp.InstrumentMetricHandler(m.registry,
+		promhttp.HandlerFor(prometheus.GathererFunc(m.gatherMetrics), promhttp.HandlerOpts{MaxRequestsInFlight: maxScrapeCount})))
 	if servesProfiles {
 		mux.HandleFunc("/debug/pprof/", pprof.Index)
 		mux.HandleFunc("/debug/pprof/profile", pprof.Profile)

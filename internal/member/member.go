@@ -14,7 +14,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
-	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"levee.example/levee/internal/admission"
 	"levee.example/levee/internal/api"
@@ -73,10 +72,7 @@ func Start(settings *config.Config, logger *slog.Logger) (*Member, error) {
 	}
 	plan.RegisterMetrics(m.registry)
 	m.scheduler.RegisterMetrics(m.registry)
-	promauto.With(m.registry).NewGauge(prometheus.GaugeOpts{
-		Name: "etcd_server_version", Help: "1 for the version of etcd's API and of Levee.",
-		ConstLabels: prometheus.Labels{"server_version": version.EtcdServer, "levee_version": version.Levee},
-	}).Set(1)
+	m.registerVersionMetrics()
 	m.registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	return m, nil
 }
@@ -123,6 +119,7 @@ func (m *Member) startParts() error {
 	if err != nil {
 		return err
 	}
+	m.registerOperationMetrics(applier.GetOperationCounts())
 	m.snapshots = snapshot.NewManager(snapshot.Options{
 		Directory: m.storage.directory, Log: m.storage.log, Store: m.storage.store, OnInstalled: applier.Reload, CheckSendable: m.hashChecker.CheckUndisputed,
 		Scheduler: m.scheduler, Logger: m.logger, Registerer: m.registry,
@@ -261,6 +258,7 @@ func (m *Member) startServices(applier *apply.Applier, timers *lease.Timers) (*a
 		MaxTxnOperationCount: settings.MaxTxnOperationCount,
 		ElectionTimeout:      settings.GetElectionTimeout(),
 		Logger:               m.logger,
+		Registerer:           m.registry,
 	})
 	m.onStop(services.Stop)
 	return services, nil

@@ -10,7 +10,7 @@ import (
 )
 
 type serverMetrics struct {
-	started, handled *prometheus.CounterVec
+	started, handled, receivedMessages, sentMessages *prometheus.CounterVec
 	// latency is nil unless Options.RecordsLatency is set.
 	latency                                                            *prometheus.HistogramVec
 	receivedBytes, sentBytes, closedConnections, closedIdleConnections prometheus.Counter
@@ -23,6 +23,8 @@ func newServerMetrics(registerer prometheus.Registerer, recordsLatency bool) *se
 	metrics := &serverMetrics{
 		started:               factory.NewCounterVec(prometheus.CounterOpts{Name: "grpc_server_started_total", Help: "RPCs started."}, labels),
 		handled:               factory.NewCounterVec(prometheus.CounterOpts{Name: "grpc_server_handled_total", Help: "RPCs completed, by status code."}, append(labels, "grpc_code")),
+		receivedMessages:      factory.NewCounterVec(prometheus.CounterOpts{Name: "grpc_server_msg_received_total", Help: "Request messages received."}, labels),
+		sentMessages:          factory.NewCounterVec(prometheus.CounterOpts{Name: "grpc_server_msg_sent_total", Help: "Response messages begun."}, labels),
 		receivedBytes:         factory.NewCounter(prometheus.CounterOpts{Name: "etcd_network_client_grpc_received_bytes_total", Help: "Message bytes received from clients."}),
 		sentBytes:             factory.NewCounter(prometheus.CounterOpts{Name: "etcd_network_client_grpc_sent_bytes_total", Help: "Message bytes sent to clients."}),
 		closedConnections:     factory.NewCounter(prometheus.CounterOpts{Name: "levee_stalled_connections_closed_total", Help: "Connections closed because their client did not read."}),
@@ -38,14 +40,15 @@ func newServerMetrics(registerer prometheus.Registerer, recordsLatency bool) *se
 
 // methodMetrics holds one method's series, resolved once.
 type methodMetrics struct {
-	started, succeeded prometheus.Counter
-	handledByCode      *prometheus.CounterVec
-	latency            prometheus.Observer
+	started, succeeded, receivedMessages, sentMessages prometheus.Counter
+	handledByCode                                      *prometheus.CounterVec
+	latency                                            prometheus.Observer
 }
 
 func (m *serverMetrics) newMethodMetrics(kind MethodKind, serviceName, methodName string) *methodMetrics {
 	labels := prometheus.Labels{"grpc_type": string(kind), "grpc_service": serviceName, "grpc_method": methodName}
 	metrics := &methodMetrics{started: m.started.With(labels), handledByCode: m.handled.MustCurryWith(labels)}
+	metrics.receivedMessages, metrics.sentMessages = m.receivedMessages.With(labels), m.sentMessages.With(labels)
 	metrics.succeeded = metrics.handledByCode.WithLabelValues(codes.OK.String())
 	if m.latency != nil {
 		metrics.latency = m.latency.With(labels)

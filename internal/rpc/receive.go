@@ -164,6 +164,7 @@ func (s *Stream) Receive(message proto.Message) (*budget.Reservation, error) {
 		reservation.Release()
 		return nil, err
 	}
+	s.method.metrics.receivedMessages.Inc()
 	s.call.RecordRequest(message, sizeBytes)
 	server.metrics.receivedBytes.Add(float64(sizeBytes))
 	return reservation, nil

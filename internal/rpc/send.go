@@ -116,6 +116,7 @@ func (s *Stream) SendAll(messageCount int, getMessage func(index int) proto.Mess
 		binary.BigEndian.PutUint32(encoded[offset+1:], uint32(len(encoded)-offset-messageHeaderBytes))
 	}
 	s.unwrittenBytes = len(encoded)
+	s.method.metrics.sentMessages.Add(float64(messageCount))
 	return s.WritePiece([][]byte{encoded}, reservation, nil)
 }
 
@@ -155,6 +156,7 @@ func (s *Stream) BeginMessage(sizeBytes int) {
 	}
 	s.sendHeader = binary.BigEndian.AppendUint32(make([]byte, 1, messageHeaderBytes), uint32(sizeBytes))
 	s.unwrittenBytes = sizeBytes
+	s.method.metrics.sentMessages.Inc()
 }
 
 // WritePiece gives the next bytes of the current message to the transport, without
