@@ -40,7 +40,7 @@ refresh until Ctrl-C. Otherwise, and with JSON, the default is one sample.`,
 	var query activity.Query
 	connection, flags := addConnectionFlags(command), command.Flags()
 	flags.DurationVar(&query.Duration, "interval", 2*time.Second, "Duration of one sample")
-	flags.StringVar(&query.SortKey, "sort", "load", "requests, bytes, memory, lag, or load, which combines them")
+	flags.StringVar(&query.SortKey, "sort", "load", "requests, lists, bytes, memory, lag, or load, which combines them")
 	flags.IntVar(&query.Depth, "depth", 2, "Slash-separated segments in a prefix")
 	flags.IntVar(&query.RowCount, "limit", 10, "Rows in each table")
 	flags.BoolVar(&query.IsStored, "stored", false, "Instead, count the stored keys and bytes of each prefix, once")

@@ -42,7 +42,7 @@ groups:
           severity: warning
         annotations:
           summary: "Lists have waited for admission on {{ $labels.instance }} for 10 minutes."
-          description: Look for clients that list in a loop with `levee top`, or add read replicas.
+          description: Look for clients that list in a loop with `levee top --sort lists`, or add read replicas.
       - alert: LeveeWatchersEvicted
         expr: increase(levee_watch_evictions_total[10m]) > 0
         labels:

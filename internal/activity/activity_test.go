@@ -79,9 +79,9 @@ func TestSampleFindsHeavyClientsAmongMoreThanItsTablesHold(t *testing.T) {
 			require.Equal(t, PrefixUsage{row.Prefix, row.Usage}, report.Prefixes[index])
 		}
 		require.Equal(t, []string{
-			"{192.0.2.1:1 name lister} /registry/secrets/ {{0 0 1073741824} 0 123 0}",
-			"{192.0.2.1 name script} /registry/pods/ {{4 40 419430400} 0 0 0}",
-			"{192.0.2.1:2 name watcher} /a/b/ {{0 0 0} 0 0 5000}",
+			"{192.0.2.1:1 name lister} /registry/secrets/ {{0 0 1073741824} 0 0 123 0}",
+			"{192.0.2.1 name script} /registry/pods/ {{4 40 419430400} 4 0 0 0}",
+			"{192.0.2.1:2 name watcher} /a/b/ {{0 0 0} 0 0 0 5000}",
 		}, rows)
 		require.Equal(t, []List{{lister.getIdentity(), "/registry/secrets/", `\x00`, 1, 1<<30 + 7, 1<<30 + 16}}, report.Lists)
 	})

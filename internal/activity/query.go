@@ -20,6 +20,7 @@ const (
 var sortKeys = map[string]func(*Usage) int64{
 	"load":     (*Usage).getWeight,
 	"requests": func(u *Usage) int64 { return u.RequestCount + u.RefusalCount },
+	"lists":    func(u *Usage) int64 { return u.ListCount },
 	"bytes":    func(u *Usage) int64 { return u.ReceivedBytes + u.SentBytes },
 	"memory":   func(u *Usage) int64 { return u.HeldBytes },
 	"lag":      func(u *Usage) int64 { return u.WatchLagRevisions },

@@ -7,9 +7,11 @@ type Traffic struct {
 	SentBytes     int64 `json:"sent_bytes"`
 }
 
-// Usage is the load of a client or a prefix. Traffic and RefusalCount cover the sample. The rest describes its end.
+// Usage is the load of a client or a prefix. Traffic and the counts cover the sample. The rest describes its end.
 type Usage struct {
 	Traffic
+	// ListCount is the part of RequestCount that reads more than one key.
+	ListCount         int64 `json:"lists"`
 	RefusalCount      int64 `json:"refusals"`
 	HeldBytes         int64 `json:"held_bytes"`
 	WatchLagRevisions int64 `json:"watch_lag_revisions"`
@@ -19,6 +21,7 @@ func (u *Usage) addUsage(other Usage) {
 	u.RequestCount += other.RequestCount
 	u.ReceivedBytes += other.ReceivedBytes
 	u.SentBytes += other.SentBytes
+	u.ListCount += other.ListCount
 	u.RefusalCount += other.RefusalCount
 	u.HeldBytes += other.HeldBytes
 	u.WatchLagRevisions = max(u.WatchLagRevisions, other.WatchLagRevisions)

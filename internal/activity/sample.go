@@ -33,6 +33,9 @@ type sample struct {
 }
 
 func (s *sample) addTraffic(call *callState, usage Usage) {
+	if call.isList() {
+		usage.ListCount = usage.RequestCount
+	}
 	prefix := call.keys.getPrefix(s.query.Depth)
 	s.clientTraffic.addUsage(rowKey{call.client, prefix}, usage)
 	s.prefixes.addUsage(rowKey{prefix: prefix}, usage)

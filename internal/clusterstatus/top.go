@@ -92,7 +92,7 @@ func (t *rankedTable) formatHighest(rowCount int) string {
 // FormatLoad returns the tables of `levee top`, each with the highest rows of all members.
 func FormatLoad(loads []MemberLoad, query activity.Query) string {
 	clientHeader := []string{"MEMBER", "CLIENT", "CERTIFICATE", "USER AGENT"}
-	usageHeader := []string{"PREFIX", "REQUESTS/S", "REFUSALS/S", "RECEIVED/S", "SENT/S", "MEMORY", "WATCH LAG"}
+	usageHeader := []string{"PREFIX", "REQUESTS/S", "LISTS/S", "REFUSALS/S", "RECEIVED/S", "SENT/S", "MEMORY", "WATCH LAG"}
 	clients, prefixes := &rankedTable{header: slices.Concat(clientHeader, usageHeader)}, &rankedTable{header: slices.Concat(clientHeader[:1], usageHeader)}
 	lists, stored := &rankedTable{}, &rankedTable{header: []string{"PREFIX", "KEYS", "SIZE"}}
 	var problemRows [][]string
@@ -139,7 +139,7 @@ func (l *MemberLoad) formatClient(client activity.Identity) []string {
 func (l *MemberLoad) formatRates(prefix string, usage activity.Usage) []string {
 	getRate := func(count int64) float64 { return float64(count) / l.DurationSeconds }
 	return []string{
-		prefix, fmt.Sprintf("%.1f", getRate(usage.RequestCount)), fmt.Sprintf("%.1f", getRate(usage.RefusalCount)),
+		prefix, fmt.Sprintf("%.1f", getRate(usage.RequestCount)), fmt.Sprintf("%.1f", getRate(usage.ListCount)), fmt.Sprintf("%.1f", getRate(usage.RefusalCount)),
 		formatBytes(int64(getRate(usage.ReceivedBytes))), formatBytes(int64(getRate(usage.SentBytes))), formatBytes(usage.HeldBytes), fmt.Sprint(usage.WatchLagRevisions),
 	}
 }
