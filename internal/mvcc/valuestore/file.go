@@ -16,6 +16,8 @@ const (
 	runFileSuffix = ".run"
 	// Smaller reads use the page cache, so that a value that is read often costs no disk access.
 	minDirectReadSizeBytes = 64 << 10
+	// A scan reads a piece of each run. Read-ahead joins the smaller pieces into fewer disk operations.
+	minDirectScanSizeBytes = readAheadBytes / 2
 	// maxExtentSizeBytes limits one read of a Reader, unless a single block is larger.
 	maxExtentSizeBytes = 640 << 10
 	// readAheadBytes is the unit in which a scan prefetches a run that it reads in small pieces.

@@ -132,10 +132,10 @@ func (r *Reader) readPending(keys []RecordKey, found func(int, []byte)) error {
 	source, start, end := r.pending[0].file, r.pending[0].block.Offset, r.pending[len(r.pending)-1].block.getEndOffset()
 	mode := readBuffered
 	switch {
+	case r.isScan && end-start < minDirectScanSizeBytes:
+		source.readAhead(start, end)
 	case end-start >= minDirectReadSizeBytes:
 		mode = readDirect
-	case r.isScan:
-		source.readAhead(start, end)
 	case len(keys) == 1:
 		mode = readYielding
 	}
