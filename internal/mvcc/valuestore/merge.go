@@ -137,8 +137,12 @@ func (m merger) extendRun(merging *run, hasSizeLimit, mayKeepGarbage bool) (_ *r
 		if scanners[index], err = newRunScanner(input, &merging.resumeKey, m.bufferSizeBytes); err != nil {
 			return nil, err
 		}
+		limitBuffers(scanners[:index+1], m.options.MemoryBytes)
 	}
-	copier := recordCopier{scanners: slices.DeleteFunc(slices.Clone(scanners), (*runScanner).isExhausted), checker: m.Checker, mayKeepGarbage: mayKeepGarbage}
+	copier := recordCopier{
+		scanners: slices.DeleteFunc(slices.Clone(scanners), (*runScanner).isExhausted),
+		checker:  m.Checker, mayKeepGarbage: mayKeepGarbage, maxBufferBytes: m.options.MemoryBytes,
+	}
 	slices.SortFunc(copier.scanners, compareScanners)
 	written, err := m.writeFile(hasSizeLimit, m.RunStep, copier.copyNextRecords)
 	if err != nil {
@@ -165,12 +169,16 @@ type recordCopier struct {
 	scanners         []*runScanner
 	checker          LivenessChecker
 	mayKeepGarbage   bool
+	maxBufferBytes   int64
 	keptGarbageBytes float64
 }
 
 func (c *recordCopier) copyNextRecords(writer *fileWriter) (hasMore bool, err error) {
 	defer resetChecker(c.checker, &err)
 	for inputBytes, recordCount := 0, 0; len(c.scanners) > 0 && inputBytes < stepSizeBytes && recordCount < maxRecordsPerStep && !writer.isFull(); recordCount++ {
+		if err := c.scanners[0].restoreBuffer(); err != nil {
+			return false, err
+		}
 		current := &c.scanners[0].current
 		sizeBytes, isKept := len(current.Key)+len(current.value), true
 		inputBytes += sizeBytes
@@ -194,11 +202,24 @@ func compareScanners(a, b *runScanner) int { return a.current.compareKey(&b.curr
 func (c *recordCopier) advanceFirstScanner() error {
 	scanners := c.scanners
 	if err := scanners[0].advanceRecord(); err != nil || scanners[0].isExhausted() {
+		scanners[0].releaseBuffer()
 		c.scanners = scanners[1:]
 		return err
 	}
 	for index := 1; index < len(scanners) && compareScanners(scanners[index-1], scanners[index]) > 0; index++ {
 		scanners[index-1], scanners[index] = scanners[index], scanners[index-1]
 	}
+	limitBuffers(scanners, c.maxBufferBytes)
 	return nil
+}
+
+// limitBuffers releases the buffers of the later scanners beyond limitBytes. A buffer grows to its largest record.
+func limitBuffers(scanners []*runScanner, limitBytes int64) {
+	for index, scanner := range scanners {
+		if sizeBytes := int64(len(scanner.buffer)); index > 0 && sizeBytes > max(limitBytes, 2*scanner.readSizeBytes) {
+			scanner.releaseBuffer()
+		} else {
+			limitBytes -= sizeBytes
+		}
+	}
 }

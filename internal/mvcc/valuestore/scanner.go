@@ -15,19 +15,36 @@ type runScanner struct {
 
 // newRunScanner returns a scanner at the first record of source that is at or after key.
 func newRunScanner(source *run, key *RecordKey, readSizeBytes int) (*runScanner, error) {
-	s := &runScanner{files: source.files[max(source.findFileIndex(key), 0):], offset: fileHeaderSizeBytes, readSizeBytes: int64(readSizeBytes)}
+	s := &runScanner{files: source.files[max(source.findFileIndex(key), 0):], readSizeBytes: int64(readSizeBytes)}
+	return s, s.seekRecord(key)
+}
+
+// seekRecord moves to the first record at or after key, starting in files[0].
+func (s *runScanner) seekRecord(key *RecordKey) error {
 	leaf, err := s.files[0].findLeaf(key)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	if leaf != nil {
+	if s.offset = fileHeaderSizeBytes; leaf != nil {
 		s.offset = leaf.getChild(max(leaf.findChildByKey(key), 0)).Offset
 	}
 	for {
 		if err := s.advanceRecord(); err != nil || s.isExhausted() || s.current.compareKey(key) >= 0 {
-			return s, err
+			return err
 		}
 	}
+}
+
+// releaseBuffer keeps only the key of current, until restoreBuffer.
+func (s *runScanner) releaseBuffer() {
+	s.current, s.records, s.extent, s.buffer = record{RecordKey: s.current.cloneKey()}, nil, nil, nil
+}
+
+func (s *runScanner) restoreBuffer() error {
+	if s.buffer != nil {
+		return nil
+	}
+	return s.seekRecord(new(s.current.RecordKey))
 }
 
 func (s *runScanner) isExhausted() bool { return len(s.files) == 0 }

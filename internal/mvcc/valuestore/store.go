@@ -34,6 +34,7 @@ type Options struct {
 	FS        vfs.FS
 	Directory string
 	// MemoryBytes covers the cache and the buffers of one Append and one merge, but no Batch or Reader.
+	// A merge of large records can hold as much again, plus two records.
 	MemoryBytes int64
 	// MaxOpenFileCount limits the files that stay open between reads.
 	MaxOpenFileCount int

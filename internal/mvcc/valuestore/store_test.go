@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"testing"
 
@@ -232,6 +233,36 @@ func TestMergeNeedsSpaceForOneFileOfEachInput(t *testing.T) {
 	require.NoError(t, s.MergeAllRuns(s.prepareMerge(isAlwaysLive)))
 	require.Equal(t, 1, s.GetUsage().RunCount)
 	requireRecords(t, s.Store, s.records, isAlwaysLive)
+}
+
+func TestMergeHoldsFewLargeRecords(t *testing.T) {
+	const maxValueBytes = 1 << 20
+	s := openTestStore(t, vfs.NewMem())
+	s.mayPartition = false
+	for range maxMergeWidth {
+		s.appendRun(4, maxValueBytes, nil)
+	}
+	measureHeapBytes := func() uint64 {
+		var statistics runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&statistics)
+		return statistics.HeapAlloc
+	}
+	// Without live records the file system, which is on the heap too, does not grow.
+	options, limitBytes := s.prepareMerge(func(*RecordKey) bool { return false }), measureHeapBytes()+4*maxValueBytes
+	options.RunStep = func(step func() error) error {
+		require.Less(t, measureHeapBytes(), limitBytes)
+		return step()
+	}
+	require.NoError(t, s.MergeAllRuns(options))
+
+	s.records, s.mayPartition = nil, true
+	for range 4 {
+		s.appendRun(8, maxValueBytes/4, nil)
+	}
+	s.options.FileSizeBytes = maxValueBytes
+	require.NoError(t, s.MergeAllRuns(s.prepareMerge(isEvenVersion)))
+	requireRecords(t, s.Store, s.records, isEvenVersion)
 }
 
 func TestFullDiskCollectsATenthWithSpaceForOneFile(t *testing.T) {
