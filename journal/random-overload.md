@@ -41,3 +41,10 @@ On the first version of the ledger, before the transport was changed:
 | 31, 7, 512 MiB | 4,547 connections with mutual TLS | 4 of 45 health checks failed |
 
 Cgroup v1 charges sockets apart from the memory limit, so those members survived.
+
+After the socket buffers were bounded, two more faults showed:
+
+- **A leak.** In seed 31, the unaccounted memory rose with nearly every round, to 232 MiB after 14, and seed 30 ended with an OOM kill in round 20. The pools were empty after each round, so the check of
+  released reservations passed. A heap profile without clients held the TLS state and read buffers of thousands of closed connections: one that was closed with unread input kept requesting the next sweep.
+  A repeat of five rounds on a newer build passed that condition, which looked like a fix and was merely too short.
+- **A false `DeadlineExceeded`**, for a few of over 100,000 calls that had no deadline. grpc-go writes that status if a stream's context ends between its admission and its handler, as a preemption could cause.

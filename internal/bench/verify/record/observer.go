@@ -14,6 +14,8 @@ import (
 const (
 	// observerIdleTimeout ends the watch of a member that may be paused or cut off.
 	observerIdleTimeout = time.Second
+	// observerWindowBytes is large, because the observer must keep up with all writers.
+	observerWindowBytes = 8 << 20
 	pollInterval        = 10 * time.Millisecond
 )
 
@@ -38,9 +40,15 @@ func (r *Recorder) StartObserver(getClients func() []*Client) *Observer {
 	r.observeRevision(o.GetRevision())
 	go func() {
 		defer close(o.stopped)
+		ownClients := map[string]*Client{}
 		for attempt := 0; ctx.Err() == nil; attempt++ {
 			clients := getClients()
-			o.followMember(ctx, clients[attempt%len(clients)])
+			endpoint := clients[attempt%len(clients)].endpoint
+			if ownClients[endpoint] == nil {
+				ownClients[endpoint], _ = r.connectWithWindow(endpoint, observerWindowBytes) // Connect has accepted this endpoint.
+				defer ownClients[endpoint].Close()
+			}
+			o.followMember(ctx, ownClients[endpoint])
 			time.Sleep(pollInterval)
 		}
 	}()

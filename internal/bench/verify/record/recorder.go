@@ -98,12 +98,16 @@ type Client struct {
 // Connect returns a client that connects on its first call, and again after a
 // failure. endpoint is host:port, with or without http://.
 func (r *Recorder) Connect(endpoint string) (*Client, error) {
+	return r.connectWithWindow(endpoint, streamWindowBytes)
+}
+
+func (r *Recorder) connectWithWindow(endpoint string, windowBytes int32) (*Client, error) {
 	if strings.HasPrefix(endpoint, "https://") {
 		return nil, fmt.Errorf("endpoint %q: the recorder does not support TLS", endpoint)
 	}
 	connection, err := grpc.NewClient("passthrough:///"+strings.TrimPrefix(endpoint, "http://"),
 		grpc.WithTransportCredentials(insecure.NewCredentials()),
-		grpc.WithStaticStreamWindowSize(streamWindowBytes),
+		grpc.WithStaticStreamWindowSize(windowBytes),
 		grpc.WithStaticConnWindowSize(16<<20),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(1<<30)),
 		// A machine that loses power does not close its connections.
