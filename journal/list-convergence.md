@@ -1,5 +1,7 @@
 # Making lists converge
 
+[list-sharing.md](list-sharing.md) later changed the delays from seconds to loads, and added admission for short lists.
+
 ## The problem
 
 `levee-bench storm --page-size 10000 --arrival-spread 10s --min-range-fraction 0.5` was invalid at full scale. The lists took 177 s, 76 of

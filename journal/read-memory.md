@@ -46,3 +46,22 @@ A sort's heap outlives its steps by nature, so it keeps its reservation. A piece
 
 **Long keys had no count table.** A boundary was limited to 512 bytes, so every limited Range over longer keys walked its whole range: one call ended in 5 s. A boundary is now the shortest prefix that separates
 two keys, and consecutive boundaries share their common start.
+
+**Sorts that advance together end together.** Three of the 5,000 ended in the first 45 s. Since a sort with a limit takes an admission slot ([list-sharing.md](list-sharing.md)), and with 8 workers instead of 4, 11,841 did.
+
+## The cost for other reads
+
+A Txn of ten Gets first waited for a worker twenty times, and took 301 to 359 µs of CPU time instead of 153 to 252 on a busy machine. It now waits once for its lookups and once for its values.
+
+`levee-bench compare --members 1 --baseline-memory-limit 2GiB --data-sets 200000x3kB --clients 128 --scale 0.2` on an 8-core VM gave these rates relative to 0.1.0, as the median and the worst of three runs. They include
+the new scheduler, transport and value store, and the losses have not been attributed.
+
+| Row | Ratio |
+|---|---|
+| `get-serializable` | 1.06 (0.97) |
+| `get-uniform` | 0.99 (0.96) |
+| `get-txn` | 0.91 (0.83) |
+| `list-unary` | 0.89 (0.87) |
+| `list-small-in-storm` | 0.77 (0.66) |
+
+Earlier comparisons looked far worse, because the baseline gets 20 GiB by default, and its cache then held all the data.
