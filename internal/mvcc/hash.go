@@ -7,6 +7,7 @@ import (
 	"hash/crc32"
 
 	"levee.example/levee/internal/admission"
+	"levee.example/levee/internal/version"
 )
 
 // hashStepBytes is the size of the keys and values that one paced step hashes.
@@ -15,12 +16,15 @@ const hashStepBytes = 1 << 20
 // HashResult is the answer to etcd's HashKV.
 type HashResult struct {
 	Hash uint32
-	// Revision is the one whose state Hash covers.
+	// Revision is the last revision that Hash covers.
 	Revision, CompactedRevision Revision
 }
 
 // ComputeHash returns a CRC-32C of the keys that are live at revision, with their metadata and values.
 // A revision of 0 or less means the current one. Compaction and background work do not change it.
+//
+// Before version.Format2 it must equal the hash of release 0.1.0, which covers the state at the
+// compaction revision and the later events through revision.
 func (s *Store) ComputeHash(ctx context.Context, revision Revision) (HashResult, error) {
 	select {
 	case s.hashSlot <- struct{}{}:
@@ -37,14 +41,28 @@ func (s *Store) ComputeHash(ctx context.Context, revision Revision) (HashResult,
 	case revision < compacted:
 		return HashResult{}, fmt.Errorf("%w: revision %d < compaction revision %d", ErrCompacted, revision, compacted)
 	}
-	pin, err := s.AcquirePin(revision + 1)
+	base := AtRevision(revision)
+	if s.GetFormat() < version.Format2 {
+		base = AtRevision(max(compacted, 0))
+	}
+	pin, err := s.AcquirePin(base.Revision + 1)
 	if err != nil {
 		return HashResult{}, err
 	}
 	defer pin.Release()
 
 	h := &hasher{store: s, pin: pin}
-	err = h.hashVersions(ctx, AtRevision(revision))
+	var keyRange KeyRange
+	err = h.hashVersions(ctx, func() error {
+		return s.VisitVersions(keyRange, base, h.addVersion)
+	}, func(last *Version) { keyRange.Start = GetSuccessorKey(last.Key) })
+	if err != nil {
+		return HashResult{}, err
+	}
+	from := base.GetSuccessor()
+	err = h.hashVersions(ctx, func() error {
+		return s.VisitEvents(from, revision, func(event *Event) bool { return h.addVersion(&event.Version) })
+	}, func(last *Version) { from = last.Sequence.GetSuccessor() })
 	return HashResult{Hash: h.checksum, Revision: revision, CompactedRevision: compacted}, err
 }
 
@@ -52,7 +70,7 @@ type hasher struct {
 	store    *Store
 	pin      *Pin
 	checksum uint32
-	// versions is the input of the current step.
+	// versions is the input of the current step. A deletion is a Version with VersionNumber 0.
 	versions  []Version
 	sizeBytes int
 	buffer    []byte
@@ -65,14 +83,13 @@ func (h *hasher) addVersion(v *Version) bool {
 	return h.sizeBytes < hashStepBytes && len(h.versions) < maxGroupVersionCount
 }
 
-// hashVersions hashes the versions that are live at a read point, in paced steps.
-func (h *hasher) hashVersions(ctx context.Context, at Sequence) error {
-	var remaining KeyRange
+// hashVersions hashes what collect adds, in paced steps, until a step adds nothing.
+func (h *hasher) hashVersions(ctx context.Context, collect func() error, continueAfter func(*Version)) error {
 	for {
 		h.pin.Renew()
 		h.versions, h.sizeBytes = h.versions[:0], 0
 		err := h.store.options.Scheduler.RunStep(ctx, admission.Maintenance, admission.NoClient, func() error {
-			if err := h.store.VisitVersions(remaining, at, h.addVersion); err != nil {
+			if err := collect(); err != nil {
 				return err
 			}
 			return h.store.ReadValues(h.versions, func(index int, value []byte) {
@@ -84,6 +101,6 @@ func (h *hasher) hashVersions(ctx context.Context, at Sequence) error {
 		if err != nil || len(h.versions) == 0 {
 			return err
 		}
-		remaining.Start = GetSuccessorKey(h.versions[len(h.versions)-1].Key)
+		continueAfter(&h.versions[len(h.versions)-1])
 	}
 }
