@@ -1,0 +1,14 @@
+# Export to etcd
+
+**Problem.** Copying keys back with Put loses revisions and leases.
+
+etcd's file is a B+tree in revision order. Levee has the history in that order, but the compacted state only in key order.
+
+| Option | Result |
+|---|---|
+| Insert into bbolt in key order | Not built. Each small transaction would copy leaves all over the file |
+| Sort only the index rows, then read each value | Not built. One random read for each key |
+| Sort whole rows externally, then append | Chosen. Pebble without compactions is that sort, and bbolt writes full pages |
+
+A backup of 499 MB with 314,921 keys became 1.25 GB in 21.6 s, with `--memory-budget 128MiB` and a peak of 72 MiB of anonymous memory (one run, no cgroup, a shared VM).
+`etcdutl snapshot status` gave the same revision and key count. A store of 6 GB was not tried.
