@@ -1,0 +1,53 @@
+# Idle clients
+
+**Problem.** A mutual-TLS client with a watch and a lease was charged 112 KiB. The goal was 12,000 of them in 2 GiB, which leaves 47 KiB each.
+And with `ulimit -n 1024`, 1,124 idle connections stopped a member.
+
+`TestFixedChargesMatchMeasuredMemory` measures a real member after garbage collection. Its connections have each sent a request of 40 kB and 30 deadlines.
+
+| Bytes each | Heap + stacks before | Charge before | Heap + stacks now | Charge now |
+|---|---|---|---|---|
+| Connection | 11,306 + 10,355 | 26,624 | 11,196 + 10,355 | 26,624 |
+| Mutual-TLS connection | 38,660 + 10,617 | 65,536 | 14,454 + 10,936 | 32,768 |
+| Watch stream with one watch | 5,870 + 8,389 | 24,983 | 4,460 + 0 | 5,735 |
+| Renewal stream | 4,630 + 8,389 | 24,576 | 3,403 + 0 | 5,120 |
+| Put that waits for its request | 4,131 + 8,389 | 12,288 | 3,985 + 8,200 | 19,456 |
+
+A connection's charge also covers about 3 KiB in the kernel. A call's old charge was too low: it claimed to cover 6 KiB of input as well, and a read's stack is 16 KiB while it runs.
+
+With 12,000 clients, one member on a shared 32-core machine took 14,111 of 15,000 offered writes/s, refused nothing and lost no lease. It had reserved 500 MiB, and peaked at 1,139 MiB.
+
+## Streams without a goroutine: 8 KiB each
+
+A waiting handler's stack does not shrink below 8 KiB, because grpc-go's own frames are too large. And grpc-go ends a stream when its handler returns.
+The handler now ends with `runtime.Goexit`, which runs grpc-go's deferred calls and skips its status. The frame reader starts a goroutine when a request arrives, and that stack is charged while it runs.
+Without memory for it the request waits, and the stream stays open.
+
+It has a price. At saturation, on an 8-core VM, `lease-renew` ran at 0.88 of its earlier rate and `lease-renew-once` at 0.91 (medians of three, with all other changes since 0.1.0). I guessed at the ledger and at stack growth. Answering a batch with one
+write, reserving nothing for tiny requests and growing the stack in one step changed nothing: 209,000 against 239,000 renewals/s in one run. It was not profiled.
+
+## TLS: 24 KiB each
+
+`tls.Conn` keeps the buffer of the largest record that it has received (16 KiB), the parsed certificates (2.6 KiB with one small certificate) and its handshake buffer (1.3 KiB).
+
+| Option | Verdict |
+|---|---|
+| Charge the worst case | 62 KiB a client, so about 9,000 clients |
+| Charge the buffer as it grows | About 48 KiB for a client that never writes. A full member would have to close a client that starts to |
+| **Clear those fields by reflection** | Chosen. The reader puts a pooled buffer in their place only while it has input |
+
+The fields are found by name and type. If a Go version changes them, a test fails, and the member leaves them alone and charges 32 KiB more.
+The table for decoding headers is 1 KiB instead of 4, because deadlines fill it. That was not measured alone. A client that ignores the setting can still fill 4 KiB, which only the monitor sees.
+
+## Clients of a failed member
+
+clientv3 is connected to every member, so only its two streams move. Each connection therefore prepays one watch stream and one renewal stream. That costs nothing in a
+fleet that uses them, and a member that admitted the connection has their memory. The alternative, keeping 1/N of the connections free, would also serve clients behind a load balancer. By calculation it
+lowers the capacity of three members to 9,000 clients, so it was not built.
+
+## Descriptors and threads
+
+`budget.Descriptors` divides `RLIMIT_NOFILE`. Clients get what the index, the log, peer handshakes, probes and a reserve leave. The metrics listeners had a plain limit of 128 connections, which idle ones filled. They
+now share the reserve for probes, where a new connection closes an old one.
+
+Threads need no limit of their own. Sockets take none, and disk reads run under the scheduler's workers. The exception was the TLS handshake, which reads three files: eight at a time now compute their answer.
