@@ -193,5 +193,6 @@ func TestEveryCommitEqualsTheClusterUnderFaults(t *testing.T) {
 	}
 	compactions := slices.DeleteFunc(r.view.getRetries(), func(err error) bool { return !errors.Is(err, rpctypes.ErrCompacted) })
 	require.GreaterOrEqual(t, len(compactions), 5)
+	require.ErrorContains(t, errors.Join(r.view.getRetries()...), "the cluster ID changed")
 	require.EqualValues(t, 2, r.view.listCount.Load(), "only the start and the restore need a full list")
 }
