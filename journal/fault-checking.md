@@ -146,6 +146,19 @@ Each fault fails on release 0.1.0 (`--seed 1 --faults NAME --duration 5s`):
 One false alarm: after a restore on one member, the forced recovery gave that member the `--initial-cluster` of the cluster before the restore. When it was wiped, it rightly
 refused to join a cluster of another origin. It now keeps its current flags.
 
+## Following the recovery steps, with mistakes
+
+The checker follows the manual, so it found none of these. They came from doing each step on three members with one plausible mistake.
+
+| Mistake | Before | Now |
+|---|---|---|
+| Restore on each machine without `--initial-cluster` | Three clusters served, with no warning | The first start exits |
+| The former members return after `--force-new-cluster` | They acknowledged writes at revision 5 beside the forced cluster | They exit when they reach it |
+| The flag is in a configuration that all members share | Each served its own cluster | It has no effect |
+| A sole voter starts empty, with its witness | Revision 1 again | A raised revision |
+| Restore the highest of the `--allow-stale` backups, as the manual advised | Both survivors gave revision 24, after 25 was acknowledged | The manual prefers `--trust-disk`, which kept it |
+| All reboot, and the wiped founder of a grown cluster starts first | | Open: it serves an empty cluster and acknowledges writes until a peer starts |
+
 ## Power loss
 
 The clients are idle while a round is checked. In the first attempt, the slow check above made 7 of 16 power losses hit an idle cluster, which
