@@ -14,11 +14,14 @@ import (
 	"levee.example/levee/internal/rpc"
 )
 
+// maxUnsentRenewalBytes limits the work that is done for a client that does not read.
+const maxUnsentRenewalBytes = 512
+
 func (s *Server) getLeaseMethods() []rpc.Method {
 	return []rpc.Method{
 		newUnaryMethod(s, pb.Lease_LeaseGrant_FullMethodName, writeClass, s.grantLease),
 		newUnaryMethod(s, pb.Lease_LeaseRevoke_FullMethodName, writeClass, s.revokeLease),
-		s.newMethod(pb.Lease_LeaseKeepAlive_FullMethodName, rpc.Bidirectional, controlClass, s.serveKeepAlives),
+		s.newMethod(pb.Lease_LeaseKeepAlive_FullMethodName, rpc.Bidirectional, renewalClass, s.serveKeepAlives),
 		newRequestMethod(s, pb.Lease_LeaseTimeToLive_FullMethodName, rpc.Unary, readClass, s.sendTimeToLive),
 		newRequestMethod(s, pb.Lease_LeaseLeases_FullMethodName, rpc.Unary, readClass, s.sendLeaseList),
 	}
@@ -52,6 +55,9 @@ func (s *Server) serveKeepAlives(stream *rpc.Stream) error {
 // renewBatch answers in request order. A client renews all of its leases on one
 // stream, so the requests that arrive during one leader call share the next.
 func (s *Server) renewBatch(stream *rpc.Stream) error {
+	if err := stream.WaitQueuedAtMost(stream.Context(), maxUnsentRenewalBytes); err != nil {
+		return err
+	}
 	var ids []mvcc.LeaseID
 	id, err := receiveKeepAlive(stream)
 	for ; err == nil; id, err = receiveKeepAlive(stream) {

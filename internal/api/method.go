@@ -25,12 +25,15 @@ const (
 	readClass methodClass = iota
 	writeClass
 	watchClass
-	// controlClass is the reserve for health checks, lease renewals and administration.
+	// controlClass is the reserve for health checks and administration, and renewalClass that for lease renewals.
 	controlClass
+	renewalClass
 )
 
 func (s *Server) getPools(class methodClass) budget.RequestPools {
-	return [...]budget.RequestPools{readClass: s.Plan.Reads, writeClass: s.Plan.Writes, watchClass: s.Plan.Watches, controlClass: s.Plan.Control}[class]
+	return [...]budget.RequestPools{
+		readClass: s.Plan.Reads, writeClass: s.Plan.Writes, watchClass: s.Plan.Watches, controlClass: s.Plan.Control, renewalClass: s.Plan.Renewals,
+	}[class]
 }
 
 // newMethod adds what all methods share: handle runs only while the member may

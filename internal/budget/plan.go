@@ -57,10 +57,10 @@ type Plan struct {
 	// ProbeConnections admits HTTP, and no gRPC, while Connections is full.
 	ProbeConnections *Pool
 	// Each class of RPC has its own pools, so that an overloaded class leaves the others working.
-	Reads, Writes, Watches, Control RequestPools
-	Watchers                        *Pool
-	ListSend                        *Pool
-	WatchSend                       *Pool
+	Reads, Writes, Watches, Control, Renewals RequestPools
+	Watchers                                  *Pool
+	ListSend                                  *Pool
+	WatchSend                                 *Pool
 	// RangeSort is apart from ListSend, so that a sort never holds memory of the pool that it waits for.
 	RangeSort *Pool
 
@@ -152,7 +152,9 @@ func NewPlan(totalBytes, maxMessageBytes int64) (*Plan, error) {
 	p.Watches = addRequestPools("watch_request", Transient)
 	p.Watches.IdleStreams = addPool("watch_streams", Resident, 0.1, 0)
 	p.Control = addRequestPools("control", Essential)
-	p.Control.IdleStreams = addPool("lease_streams", Resident, 0.1, 0)
+	p.Renewals = p.Control
+	p.Renewals.Streams, p.Renewals.Responses = addPool("lease_renewals", Essential, 0.1, 0), p.Control.Messages
+	p.Renewals.IdleStreams = addPool("lease_streams", Resident, 0.1, 0)
 	p.Watchers = addPool("watchers", Resident, 0.1, 0)
 	p.ListSend = addPool("list_send", Transient, 0.25, maxMessageBytes+512<<10)
 	// An event may have a value and its previous value.

@@ -27,6 +27,8 @@ const (
 
 	handshakeTimeout    = 10 * time.Second
 	acceptRetryInterval = 100 * time.Millisecond
+	// One acceptor would get one turn among thousands of runnable goroutines, and leave probes in the backlog.
+	acceptorCount = 8
 	// http2Prefix starts the HTTP/2 client preface, and no HTTP/1 method.
 	http2Prefix = "PRI"
 	// tlsPrefix is the type of a handshake record.
@@ -66,7 +68,7 @@ func (s *Server) Serve(listener Listener, endpoint Endpoint) {
 			_ = setReceiveBuffer(int(descriptor), minReceiveBufferBytes, true)
 		})
 	}
-	s.goroutines.Go(func() {
+	acceptConnections := func() {
 		for {
 			socket, err := listener.Accept()
 			if errors.Is(err, net.ErrClosed) {
@@ -79,7 +81,10 @@ func (s *Server) Serve(listener Listener, endpoint Endpoint) {
 			}
 			s.admitConnection(socket, &endpoint)
 		}
-	})
+	}
+	for range acceptorCount {
+		s.goroutines.Go(acceptConnections)
+	}
 }
 
 // admitConnection charges a connection. When there is no memory or descriptor

@@ -9,6 +9,8 @@ import (
 const (
 	// maxPendingRefusalCount limits a connection's refused streams, which no pool covers.
 	maxPendingRefusalCount = 4
+	// uselessFramesPerRefusal DATA frames that are discarded, or too short for a message header, cost as much as a refusal.
+	uselessFramesPerRefusal = 32
 	// ignoredStreamID is even, so no client can open it, and grpc-go discards its data.
 	ignoredStreamID = 2
 )
@@ -33,7 +35,8 @@ type frameReader struct {
 	// payloadBytes precede the next header.
 	payloadBytes int
 	// paddedStreamID is not zero before the payload of a padded DATA frame.
-	paddedStreamID uint32
+	paddedStreamID    uint32
+	uselessFrameCount int
 }
 
 func newFrameReader(connection *connection) *frameReader {
@@ -111,6 +114,11 @@ func (r *frameReader) finishFrame() {
 	r.pause.releaseNextStream()
 	if r.header.getType() == http2.FrameData {
 		r.resumeStream(r.header.getStreamID())
+		if r.header.getStreamID() == ignoredStreamID || r.header.getPayloadBytes() < messageHeaderBytes && !r.header.isLastOfSender() {
+			if r.uselessFrameCount++; r.uselessFrameCount%uselessFramesPerRefusal == 0 {
+				r.refusalCount++
+			}
+		}
 	}
 	if r.refusalCount >= maxPendingRefusalCount {
 		r.refusalCount = 0

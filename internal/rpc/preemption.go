@@ -54,8 +54,10 @@ func (c *connection) reserveOrPreemptLocked(pool *budget.Pool, target *charge, t
 
 func (c *connection) preemptUntil(pool *budget.Pool, target *charge, tryReserveLocked func() bool) bool {
 	queue := c.server.preemptionQueues[pool]
-	queue.refreshRanking(c.server, pool)
-	for heldBytes := pool.GetHeldBytes(c.clientID); ; {
+	heldBytes := pool.GetHeldBytes(c.clientID)
+	// Waiting would delay all the other calls of a busy connection.
+	queue.refreshRanking(c.server, pool, heldBytes <= typicalCallBytes)
+	for {
 		candidate, isAboveShare := queue.takeCandidate(heldBytes)
 		if candidate == nil {
 			return false
@@ -77,7 +79,7 @@ func (c *connection) preemptUntil(pool *budget.Pool, target *charge, tryReserveL
 	}
 }
 
-func (q *preemptionQueue) refreshRanking(server *Server, pool *budget.Pool) {
+func (q *preemptionQueue) refreshRanking(server *Server, pool *budget.Pool, mayWait bool) {
 	q.mutex.Lock()
 	if age := time.Since(q.rankingTime); q.ranked == nil && (age > sweepInterval || age > minRankingInterval && len(q.candidates) == 0) {
 		q.ranked = make(chan struct{})
@@ -91,7 +93,7 @@ func (q *preemptionQueue) refreshRanking(server *Server, pool *budget.Pool) {
 	}
 	ranked, hasCandidates := q.ranked, len(q.candidates) > 0
 	q.mutex.Unlock()
-	if ranked != nil && !hasCandidates {
+	if mayWait && ranked != nil && !hasCandidates {
 		select {
 		case <-ranked:
 		case <-time.After(sweepInterval):

@@ -263,9 +263,18 @@ func (s *Stream) NotifyWritable(notify func()) {
 
 // WaitWritable waits until the stream is writable, or until ctx or the stream ends. Only the sending goroutine may call it.
 func (s *Stream) WaitWritable(ctx context.Context) error {
+	return s.WaitQueuedAtMost(ctx, maxQueuedBytes)
+}
+
+// WaitQueuedAtMost is WaitWritable with a lower limit.
+func (s *Stream) WaitQueuedAtMost(ctx context.Context, limitBytes int64) error {
 	for {
 		s.connection.mutex.Lock()
-		isWritable := s.queuedBytes <= maxQueuedBytes
+		isWritable := s.queuedBytes <= limitBytes
+		if !isWritable {
+			// The member is not waiting for a request.
+			s.input.waitStartTime = 0
+		}
 		if !isWritable && s.writable == nil {
 			s.writable = wait.NewSignal()
 		}
