@@ -70,7 +70,7 @@ Five files, each with a 9,000-byte write and an `fdatasync` per millisecond, thr
 - `O_DIRECT` is the fastest, by about 75 µs. It was rejected because the copier and lagging watchers read the last minute of the log,
   and would then read all of it from disk.
 - Recycling deleted segments needs no zeros, but a snapshot may have linked the file and a reader may have it open. It also gives nothing until
-  the first compaction frees a segment. Not built.
+  the first compaction frees a segment. It was [added later](partitioned-values.md#log-files-are-recycled).
 
 Chosen: a goroutine fills the next segment with zeros once the current one is half full. That doubles the log's writes, so it happens only while the
 average sync is at most 64 KiB. A bulk load, a catch-up or a slow disk makes batches larger, which turns it off when bandwidth matters. If the file is
