@@ -1,6 +1,7 @@
 # Watches at scale: catch-up, large batches and 100,000 watchers
 
-[watch-fan-out.md](watch-fan-out.md) has the design. This entry has the limits that it hit. "VM" is one member and all clients on 8 cores, whose speed
+[watch-fan-out.md](watch-fan-out.md) has the first design, and [watch-history.md](watch-history.md) its successor. This entry has the limits that the first hit.
+"VM" is one member and all clients on 8 cores, whose speed
 varied by a factor of two within an hour, so compare only alternating runs. "Host" is 32 cores shared with compilers. Figures are single runs unless several
 are given. All runs are `levee-bench storm --seed 1` at 15,000 writes/s, with these flags:
 
