@@ -136,17 +136,19 @@ func (s *Server) readLeaseKeys(stream *rpc.Stream, id mvcc.LeaseID) (encoded []b
 	}
 	fits := true
 	revision, _ := s.Store.GetRevisions()
-	err = s.Store.VisitLeaseKeys(id, nil, func(key []byte) bool {
-		if fits = len(encoded)+len(key) <= leaseKeyPieceBytes; fits {
-			encoded = appendLeaseKey(encoded, key)
-		}
-		return fits
+	err = s.Scheduler.RunStep(stream.Context(), admission.PointRead, stream.GetClientID(), func() error {
+		return s.Store.VisitLeaseKeys(id, nil, func(key []byte) bool {
+			if fits = len(encoded)+len(key) <= leaseKeyPieceBytes; fits {
+				encoded = appendLeaseKey(encoded, key)
+			}
+			return fits
+		})
 	})
 	if err == nil && !fits {
 		err = errLeaseKeysNeedSearch
 	}
 	if err == nil {
-		err = s.checkLeaseKeysWereAtomic(stream.Context(), id, revision)
+		err = s.checkLeaseKeysWereAtomic(stream, id, revision)
 	}
 	if err != nil {
 		reservation.Release()
@@ -158,7 +160,8 @@ func (s *Server) readLeaseKeys(stream *rpc.Stream, id mvcc.LeaseID) (encoded []b
 
 // checkLeaseKeysWereAtomic returns errLeaseKeysNeedSearch if attachment rows that
 // were read after startRevision may have shown only part of a revision's events.
-func (s *Server) checkLeaseKeysWereAtomic(ctx context.Context, id mvcc.LeaseID, startRevision mvcc.Revision) error {
+func (s *Server) checkLeaseKeysWereAtomic(stream *rpc.Stream, id mvcc.LeaseID, startRevision mvcc.Revision) error {
+	ctx := stream.Context()
 	// The revision that was being applied is committed, so this waits for it.
 	if err := s.Node.WaitLinearizable(ctx); err != nil {
 		return err
@@ -169,12 +172,14 @@ func (s *Server) checkLeaseKeysWereAtomic(ctx context.Context, id mvcc.LeaseID, 
 	}
 	var changedRevision mvcc.Revision
 	isAtomic := true
-	err := s.Store.VisitEvents(mvcc.Sequence{Revision: startRevision + 1}, endRevision, func(event *mvcc.Event) bool {
-		if event.Version.Lease == id || (event.HasPrevious && event.Previous.Lease == id) {
-			changedRevision = event.Version.Sequence.Revision
-		}
-		isAtomic = event.Version.Sequence.Revision != changedRevision || event.Version.Sequence.SubRevision == 0
-		return isAtomic
+	err := s.Scheduler.RunStep(ctx, admission.PointRead, stream.GetClientID(), func() error {
+		return s.Store.VisitEvents(mvcc.Sequence{Revision: startRevision + 1}, endRevision, func(event *mvcc.Event) bool {
+			if event.Version.Lease == id || (event.HasPrevious && event.Previous.Lease == id) {
+				changedRevision = event.Version.Sequence.Revision
+			}
+			isAtomic = event.Version.Sequence.Revision != changedRevision || event.Version.Sequence.SubRevision == 0
+			return isAtomic
+		})
 	})
 	if !isAtomic || errors.Is(err, mvcc.ErrCompacted) {
 		return errLeaseKeysNeedSearch
@@ -230,7 +235,7 @@ func (s *Server) searchLeaseKeys(stream *rpc.Stream, id mvcc.LeaseID, revision m
 		var piece []byte
 		remaining, visitedCount := mvcc.KeyRange{Start: nextKey}, 0
 		nextKey = nil
-		if err := s.Scheduler.RunStep(ctx, admission.List, admission.NoClient, func() error {
+		if err := s.Scheduler.RunStep(ctx, admission.List, stream.GetClientID(), func() error {
 			return s.Store.VisitVersions(remaining, mvcc.AtRevision(revision), func(version *mvcc.Version) bool {
 				if visitedCount++; visitedCount > leaseKeyStepCount || len(piece) >= leaseKeyPieceBytes {
 					nextKey = slices.Clone(version.Key)

@@ -151,7 +151,12 @@ func (s *Server) rankCandidates(pool *budget.Pool) (candidates []preemptionCandi
 		slices.SortFunc(streams, func(a, b *Stream) int { return cmp.Compare(a.id, b.id) })
 		for _, stream := range streams {
 			heldBytes += stream.memory.reservedBytes
-			candidates = append(candidates, preemptionCandidate{stream, heldBytes, stream.isWithheldLocked()})
+			candidate := preemptionCandidate{stream, heldBytes, stream.isWithheldLocked()}
+			// After a longer stall, even a single call is above the share of a client that has none.
+			if stream.flow.stallDuration >= 2*preemptionStallTimeout {
+				candidate.heldBytes = max(heldBytes, typicalCallBytes+1)
+			}
+			candidates = append(candidates, candidate)
 		}
 		connection.mutex.Unlock()
 	}

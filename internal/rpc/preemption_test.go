@@ -19,6 +19,7 @@ func TestHoldingClientsDoNotExcludeANewOne(t *testing.T) {
 		"few connections withhold requests":  {connectionCount: 20, streamCount: 100},
 		"many connections withhold requests": {connectionCount: 400, streamCount: 1},
 		"responses are not read":             {connectionCount: 20, streamCount: 100, sendsRequests: true},
+		"many connections read no response":  {connectionCount: 400, streamCount: 1, sendsRequests: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -35,7 +36,7 @@ func TestHoldingClientsDoNotExcludeANewOne(t *testing.T) {
 			}
 			waitUntil(t, func() bool { return pool.GetStatus().RefusalCount > 0 })
 			startTime := server.server.getRunningTime()
-			waitUntil(t, func() bool { return server.server.getRunningTime()-startTime > 2*preemptionStallTimeout })
+			waitUntil(t, func() bool { return server.server.getRunningTime()-startTime > 4*preemptionStallTimeout })
 			rest, _ := pool.TryReserve(0, pool.GetAvailableBytes())
 			defer rest.Release()
 			require.NoError(t, server.dial(t).Invoke(t.Context(), methodName, wrapperspb.Bytes(nil), &wrapperspb.BytesValue{}))
