@@ -16,6 +16,14 @@ different revisions see different parts of a block, lists accept different encod
 
 A page never waits for memory while it holds pieces, because such pages could fill the pool and wait for each other.
 
+A review found three gaps, each now a test:
+
+| Gap | Measured | Fix | Rejected, by argument only |
+|---|---|---|---|
+| Scratch memory was not charged | 0.7 to 1.7 MB for each call, against at most 0.5 MB for a worker | Each call reserves it from `range_sort`, or leaves its segment uncompressed while the block is cached | A larger constant for each worker: 5% of a 128 MiB member, used or not. The pool of read streams: optional work would cause refusals |
+| The slices of a piece were not charged. Small values at two revisions make one for each key | 200 pieces held 23 MB for 13 MB charged, and masked ones 16 MB for 3 kB | 96 bytes for each run after the first 32 | Copying the runs of every list together |
+| A page that had lost its slot in a wait for memory kept its first piece while it queued again | The piece stayed reserved until a slot was free | It drops the piece, and goes uncompressed | |
+
 ## Results
 
 One member of 2 GiB and its clients on an 8-core VM, one run each, all valid:

@@ -150,6 +150,10 @@ func (b *block) appendPages(output *piece, selected entrySpan) (nextKey []byte) 
 			continue
 		}
 		entryStart, entryEnd := b.getOffset(index), b.getOffset(index+1)
+		if entryStart != runEnd && !output.tryChargeRun() {
+			nextKey = b.getKey(index)
+			break
+		}
 		if entryEnd > nextPage*b.pageSizeBytes {
 			pages := b.pages[max(nextPage, entryStart/b.pageSizeBytes) : (entryEnd-1)/b.pageSizeBytes+1]
 			if requiredBytes := len(pages) * b.pageSizeBytes; output.heldBytes+requiredBytes > output.capacityBytes {

@@ -84,7 +84,7 @@ func (b *blockBuilder) fillBlock(scanner *Scanner, planned, previous *block, enc
 		readBytes, err = b.readMissingVersions(scanner.store, planned)
 	}
 	if err == nil {
-		planned.addEncodings(encodings, scanner.chunkSizeBytes)
+		planned.addEncodings(scanner, encodings)
 	}
 	return readBytes, err
 }

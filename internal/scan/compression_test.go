@@ -4,10 +4,13 @@ import (
 	"bytes"
 	"encoding/binary"
 	"math/rand/v2"
+	"runtime"
 	"testing"
+	"time"
 
 	"github.com/minio/minlz"
 	"github.com/prometheus/client_golang/prometheus/testutil"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
@@ -16,13 +19,15 @@ import (
 )
 
 const (
+	// scratchPoolBytes lets all workers compress at once.
+	scratchPoolBytes      = 16 << 20
 	compressionValueBytes = 1000
 	compressionListBytes  = listKeyCount * compressionValueBytes
 )
 
 // newCompressionFixture stores values that start with randomBytes of incompressible data.
 func newCompressionFixture(t *testing.T, randomBytes int, options fixtureOptions) *fixture {
-	options.ChunkSizeBytes, options.BlockSizeBytes = 16<<10, 64<<10
+	options.ChunkSizeBytes, options.BlockSizeBytes, options.SortPoolBytes = 16<<10, 64<<10, scratchPoolBytes
 	f, random := newFixture(t, options), rand.NewChaCha8([32]byte{})
 	var operations []mvcctest.Operation
 	for index := range listKeyCount {
@@ -111,5 +116,97 @@ func TestMaskedBlocksHoldOnlyRequestedKeys(t *testing.T) {
 	}
 	for index, isExpected := range map[int]bool{first - 1: false, (first + end) / 2: true, end: false} {
 		require.Equal(t, isExpected, bytes.Contains(blocks, formatKey(index)), "key %d", index)
+	}
+}
+
+func TestNothingIsCompressedWithoutScratchMemory(t *testing.T) {
+	for _, encoding := range []compress.Encoding{compress.Masked, compress.Gzip} {
+		f := newCompressionFixture(t, 100, fixtureOptions{})
+		reservation, _ := f.scanner.sortPool.TryReserve(1, scratchPoolBytes-int64(compress.GetScratchBytes(encoding, 0)))
+		t.Cleanup(reservation.Release)
+		// A filter selects the encoder instead of the cache.
+		for minModRevision := range int64(2) {
+			request := newListRequest()
+			request.MinModRevision = minModRevision
+			require.Empty(t, f.readEncoded(t, encoding, request, true).compressedIndexes, "%s, minModRevision=%d", encoding, minModRevision)
+		}
+	}
+}
+
+func TestCompressedPageWaitsForASlotWithoutMemory(t *testing.T) {
+	t.Parallel()
+	f := newCompressionFixture(t, 100, fixtureOptions{MaxListCount: 1})
+	f.scanner.longListBytes = compressionListBytes / 2
+	reservation, _ := f.responsePool.TryReserve(0, f.responsePool.GetLimitBytes())
+	result := make(chan error)
+	go func() {
+		_, err := f.readAndVerify(f.newEncodedStream(compress.Masked), newListRequest(), false)
+		result <- err
+	}()
+	require.Eventually(t, f.responsePool.HasWaiters, time.Minute, time.Millisecond)
+	// The page releases its slot after blockedTimeout.
+	require.NoError(t, f.scanner.longLists.acquireSlot(t.Context(), priorityNewList, nil))
+	reservation.Release()
+	require.Eventually(t, func() bool { return testutil.ToFloat64(f.scanner.metrics.queuedLists) == 1 }, time.Minute, time.Millisecond)
+	heldBytes := f.responsePool.GetUsedBytes()
+	f.scanner.longLists.releaseSlot()
+	require.NoError(t, <-result)
+	require.Zero(t, heldBytes)
+}
+
+// Every other entry of the block belongs to another revision, so each key-value is one run.
+func TestPieceOfManyRunsHoldsOnlyChargedMemory(t *testing.T) {
+	const entryBytes, capacityBytes, pieceCount = 16, maxBlockEntryCount * 16, 200
+	var buffers bufferPool
+	source := &block{pageSizeBytes: capacityBytes / pagesPerChunk}
+	for index := range maxBlockEntryCount {
+		source.keys = binary.BigEndian.AppendUint16(source.keys, uint16(index))
+		source.entries = append(source.entries, entry{
+			keyEnd: uint32(len(source.keys)), dataEnd: uint32((index + 1) * entryBytes), firstPointIndex: uint16(index % 2), lastPointIndex: uint16(index % 2),
+		})
+	}
+	source.allocatePages(&buffers)
+	masked := &segment{end: maxBlockEntryCount, compressed: compress.Compress(compress.Masked, source.getSlices(0, maxBlockEntryCount), compress.StoreOnHeap)}
+	selected := entrySpan{end: maxBlockEntryCount}
+	measureHeapBytes := func() int {
+		var statistics runtime.MemStats
+		runtime.GC()
+		runtime.GC()
+		runtime.ReadMemStats(&statistics)
+		return int(statistics.HeapAlloc)
+	}
+	f := newFixture(t, fixtureOptions{})
+	for name, fillPiece := range map[string]func(*piece){
+		"pages":           func(output *piece) { source.appendPages(output, selected) },
+		"masked segment":  func(output *piece) { source.appendSegment(output, masked, selected, true, &buffers) },
+		"decoded segment": func(output *piece) { source.appendSegment(output, masked, selected, false, &buffers) },
+	} {
+		stream, chargedBytes, startBytes := f.newBlockedStream(), 0, measureHeapBytes()
+		for range pieceCount {
+			output := newPiece(stream, compress.Masked, capacityBytes)
+			fillPiece(output)
+			require.Positive(t, output.pairCount, name)
+			require.LessOrEqual(t, output.heldBytes, capacityBytes, name)
+			chargedBytes += output.heldBytes
+			require.NoError(t, f.scanner.NewResponse(stream, nil).writeMessage(compress.Masked, output))
+		}
+		assert.Less(t, measureHeapBytes()-startBytes, chargedBytes*11/10, name)
+		runtime.KeepAlive(stream)
+	}
+}
+
+func TestListOfManyRunsEqualsModel(t *testing.T) {
+	for _, encoding := range []compress.Encoding{compress.Identity, compress.Masked, compress.Gzip} {
+		const keyCount, maxValueBytes = 2000, 8
+		f := newFixture(t, fixtureOptions{ChunkSizeBytes: 8 << 10, BlockSizeBytes: 32 << 10, SortPoolBytes: scratchPoolBytes})
+		random := rand.New(rand.NewPCG(1, 1))
+		f.putKeys(random, 0, keyCount, maxValueBytes)
+		// The hint of this page adds its revision to the blocks of the next lists.
+		f.readEncoded(t, encoding, &pb.RangeRequest{Key: formatKey(0), RangeEnd: formatKey(keyCount), Limit: 400}, false)
+		f.putKeys(random, 0, keyCount, maxValueBytes)
+		for _, isStreamed := range []bool{true, false} {
+			f.readEncoded(t, encoding, &pb.RangeRequest{Key: formatKey(0), RangeEnd: formatKey(keyCount)}, isStreamed)
+			f.readEncoded(t, encoding, &pb.RangeRequest{Key: formatKey(777), RangeEnd: formatKey(1777)}, isStreamed)
+		}
 	}
 }

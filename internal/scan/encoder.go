@@ -90,7 +90,7 @@ func (e *encoder) fillPiece(output *piece) (isLast bool, err error) {
 		isComplete, err := e.appendPairs(&data, batch)
 		// The limit bounds the worker's memory for a piece that is one large value.
 		if isComplete && output.encoding != compress.Identity && len(data) <= e.reader.scanner.chunkSizeBytes {
-			compressed = compress.Compress(output.encoding, [][]byte{data}, compress.StoreIn(data))
+			compressed = e.reader.scanner.compressData(output.encoding, [][]byte{data}, len(data), compress.StoreIn(data))
 		}
 		return isComplete, err
 	})

@@ -67,6 +67,7 @@ func (p busyScheduler) RunStep(ctx context.Context, class admission.Class, clien
 type fixtureOptions struct {
 	HasFastPaths                                      bool
 	CacheSizeBytes, ResponsePoolBytes, StatePoolBytes int64
+	SortPoolBytes                                     int64
 	ChunkSizeBytes, BlockSizeBytes, MaxListCount      int
 	Scheduler                                         Scheduler
 }
@@ -76,7 +77,7 @@ func newFixture(t *testing.T, options fixtureOptions) *fixture {
 	cacheBytes := cmp.Or(options.CacheSizeBytes, 16<<20)
 	f.scanner = New(Options{
 		Store: hookedStore{f.Store, f}, Cache: budget.NewFixedCache(cacheBytes), Scheduler: cmp.Or[Scheduler](options.Scheduler, admission.NewScheduler(2)),
-		StatePool: budget.NewPool("state", cmp.Or(options.StatePoolBytes, 8<<20)), SortPool: budget.NewPool("sort", cacheBytes/16),
+		StatePool: budget.NewPool("state", cmp.Or(options.StatePoolBytes, 8<<20)), SortPool: budget.NewPool("sort", cmp.Or(options.SortPoolBytes, cacheBytes/16)),
 		ChunkSizeBytes: options.ChunkSizeBytes, BlockSizeBytes: options.BlockSizeBytes, MaxListCount: options.MaxListCount,
 	})
 	t.Cleanup(func() {

@@ -25,6 +25,10 @@ const (
 	// A buffer above maxChunkSizeBytes holds one large value, and its size is a multiple of largeBufferUnitBytes.
 	largeBufferUnitBytes = 64 << 10
 	maxPooledBufferBytes = 2 << 20
+	// A run is consecutive key-values of a block. runOverheadBytes is the memory that describes
+	// one in a piece and in the transport. The first freeRunCount of a piece are not charged.
+	runOverheadBytes = 96
+	freeRunCount     = 32
 )
 
 // bufferPool recycles buffers by size class, so that reads create almost no garbage.
@@ -91,10 +95,11 @@ type piece struct {
 	// reservation may be nil although isReserved.
 	reservation *budget.Reservation
 	isReserved  bool
-	// heldBytes is the size of buffers; heldBytes <= capacityBytes, the reserved size.
+	// heldBytes is the size of buffers, segments and runs; heldBytes <= capacityBytes, the reserved size.
 	heldBytes, capacityBytes int
 	// requiredBytes is the capacity that the next key-value needs, if not even that one fitted.
 	requiredBytes int
+	runCount      int
 
 	buffers []*buffer
 	// slices holds the bytes to send. The first is reserved for a prefix.
@@ -135,6 +140,18 @@ func (p *piece) reserveMemory() (err error) {
 func (p *piece) holdBuffer(held *buffer) {
 	p.buffers = append(p.buffers, held)
 	p.heldBytes += len(held.data)
+}
+
+// tryChargeRun reports whether one more run fits in capacityBytes.
+func (p *piece) tryChargeRun() bool {
+	if p.runCount >= freeRunCount {
+		if p.heldBytes+runOverheadBytes > p.capacityBytes {
+			return false
+		}
+		p.heldBytes += runOverheadBytes
+	}
+	p.runCount++
+	return true
 }
 
 func (p *piece) appendSlice(data []byte) {

@@ -28,9 +28,11 @@ func generateOptions(random *rand.Rand) fixtureOptions {
 		CacheSizeBytes:    pickOne[int64](random, 48<<10, 256<<10, 16<<20),
 		ResponsePoolBytes: pickOne[int64](random, 300<<10, 8<<20),
 		Scheduler:         admission.NewScheduler(pickOne(random, 1, 4)),
-		ChunkSizeBytes:    pickOne(random, 128, 512, 2<<10, 16<<10, 0),
-		BlockSizeBytes:    pickOne(random, 200, 2<<10, 20<<10, 0),
-		MaxListCount:      pickOne(random, 1, 3, 0),
+		// Only the largest pool has scratch memory for Gzip. The default, a sixteenth of the cache, forces sorts in several passes.
+		SortPoolBytes:  pickOne[int64](random, 0, 0, 400<<10, scratchPoolBytes, scratchPoolBytes),
+		ChunkSizeBytes: pickOne(random, 128, 512, 2<<10, 16<<10, 0),
+		BlockSizeBytes: pickOne(random, 200, 2<<10, 20<<10, 0),
+		MaxListCount:   pickOne(random, 1, 3, 0),
 	}
 }
 

@@ -46,7 +46,7 @@ type Response struct {
 	// The response has acquired tokens for pacedBytes, and has written sentBytes in pieces.
 	sentBytes, pacedBytes int64
 	acceptedEncoding      compress.Encoding
-	// holdsPieces means that the response has unwritten pieces, so waiting for memory could deadlock.
+	// holdsPieces means that the response has unwritten pieces, so it must wait for neither memory nor a slot.
 	holdsPieces bool
 	// isStarted is set as late as possible, so that an early error needs no padding.
 	isStarted bool

@@ -81,7 +81,7 @@ type Options struct {
 	Cache *budget.Cache
 	// StatePool covers the keys and index rows that a response keeps between two steps. Nothing waits for it.
 	StatePool *budget.Pool
-	// SortPool covers sorts, which wait for other memory while they hold it.
+	// SortPool covers sorts, which wait for other memory while they hold it, and the scratch memory of compression.
 	SortPool  *budget.Pool
 	Scheduler Scheduler
 	// ChunkSizeBytes, BlockSizeBytes and MaxListCount are derived from the memory

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sort"
 
+	"levee.example/levee/internal/admission"
 	"levee.example/levee/internal/compress"
 	"levee.example/levee/internal/mvcc"
 )
@@ -21,7 +22,7 @@ type encodingSet [encodingCount]bool
 // A segment is the compressed form of the entries in [first, end) of a block.
 type segment struct {
 	first, end int
-	// compressed is nil if the entries are incompressible. literal then holds them if the block has no pages.
+	// compressed is nil if the entries are incompressible or memory was short. literal then holds them if the block has no pages.
 	compressed *compress.Segment
 	literal    []byte
 }
@@ -45,28 +46,40 @@ func (b *block) getSlices(first, end int) (slices [][]byte) {
 	return slices
 }
 
-// compressEntries divides a block with pages into segments of at most sizeBytes, or one entry.
-func (b *block) compressEntries(encoding compress.Encoding, sizeBytes int) (segments []segment) {
+// compressData is compress.Compress with reserved scratch memory. It runs in a step, which must
+// not wait, so it returns nil if that memory is not free. All calls together count as one client.
+func (s *Scanner) compressData(encoding compress.Encoding, input [][]byte, inputBytes int, store func([]byte) [][]byte) *compress.Segment {
+	scratch, isReserved := s.sortPool.TryReserve(admission.NoClient, int64(compress.GetScratchBytes(encoding, inputBytes)))
+	if !isReserved {
+		return nil
+	}
+	defer scratch.Release()
+	return compress.Compress(encoding, input, store)
+}
+
+// compressEntries divides a block with pages into segments of at most one chunk, or one entry.
+func (b *block) compressEntries(scanner *Scanner, encoding compress.Encoding) (segments []segment) {
 	for end := 0; end < len(b.entries); {
 		first := end
-		for end++; end < len(b.entries) && b.getOffset(end+1)-b.getOffset(first) <= sizeBytes; end++ {
+		for end++; end < len(b.entries) && b.getOffset(end+1)-b.getOffset(first) <= scanner.chunkSizeBytes; end++ {
 			// A list must see all of a Gzip segment or nothing.
 			if head, next := &b.entries[first], &b.entries[end]; encoding == compress.Gzip &&
 				(head.firstPointIndex != next.firstPointIndex || head.lastPointIndex != next.lastPointIndex) {
 				break
 			}
 		}
-		segments = append(segments, segment{first: first, end: end, compressed: compress.Compress(encoding, b.getSlices(first, end), compress.StoreOnHeap)})
+		compressed := scanner.compressData(encoding, b.getSlices(first, end), b.getOffset(end)-b.getOffset(first), compress.StoreOnHeap)
+		segments = append(segments, segment{first: first, end: end, compressed: compressed})
 	}
 	return segments
 }
 
 // addEncodings makes a block with pages serve encodings. If Masked is the only one, it drops
 // the pages, and the cache then holds several times the keys.
-func (b *block) addEncodings(encodings encodingSet, segmentSizeBytes int) {
+func (b *block) addEncodings(scanner *Scanner, encodings encodingSet) {
 	for _, encoding := range [...]compress.Encoding{compress.Masked, compress.Gzip} {
 		if encodings[encoding] && !b.encodings[encoding] {
-			b.segments[encoding], b.encodings[encoding] = b.compressEntries(encoding, segmentSizeBytes), true
+			b.segments[encoding], b.encodings[encoding] = b.compressEntries(scanner, encoding), true
 		}
 	}
 	segments := b.segments[compress.Masked]
@@ -124,8 +137,8 @@ func (b *block) fillCompressedPiece(output *piece, reader *cursor) (nextKey []by
 			(reader.encoding == compress.Masked || b.countLiveEntries(selected) == current.end-current.first)
 		if !isSendable && b.encodings[compress.Identity] {
 			nextKey = b.appendPages(output, selected)
-		} else if !b.appendSegment(output, current, selected, isSendable, &reader.cache.scanner.buffers) {
-			nextKey = b.getKey(first)
+		} else {
+			nextKey = b.appendSegment(output, current, selected, isSendable, &reader.cache.scanner.buffers)
 		}
 		if nextKey != nil {
 			return nextKey
@@ -144,17 +157,17 @@ func (b *block) countLiveEntries(selected entrySpan) (liveCount int) {
 	return liveCount
 }
 
-// appendSegment appends the selected entries of source, compressed if isSendable. It reports whether they fitted.
-func (b *block) appendSegment(output *piece, source *segment, selected entrySpan, isSendable bool, buffers *bufferPool) bool {
+// appendSegment appends the selected entries of source, compressed if isSendable. It returns the key of the first that did not fit.
+func (b *block) appendSegment(output *piece, source *segment, selected entrySpan, isSendable bool, buffers *bufferPool) (nextKey []byte) {
 	baseOffset := b.getOffset(source.first)
 	decodedBytes, mustDecode := b.getOffset(source.end)-baseOffset, !isSendable && source.compressed != nil
 	if output.requiredBytes = source.getMemoryBytes() - segmentOverheadBytes; mustDecode {
 		output.requiredBytes = getBufferSize(decodedBytes)
 	}
 	if output.heldBytes+output.requiredBytes > output.capacityBytes || output.pairCount > 0 && output.sizeBytes+decodedBytes > maxExpansionFactor*output.capacityBytes {
-		return false
+		return b.getKey(selected.first)
 	}
-	literal := source.literal
+	literal, compactedBytes := source.literal, 0
 	if mustDecode {
 		decoded := buffers.allocateBuffer(decodedBytes)
 		source.compressed.DecodeInto(decoded.data)
@@ -168,14 +181,21 @@ func (b *block) appendSegment(output *piece, source *segment, selected entrySpan
 		for index < selected.end && b.entries[index].isLiveAt(selected.pointIndex) {
 			index++
 		}
-		output.pairCount += int64(index - runFirst)
 		switch start, end := b.getOffset(runFirst)-baseOffset, b.getOffset(index)-baseOffset; {
 		case start == end:
+		case mustDecode:
+			compactedBytes += copy(literal[compactedBytes:], literal[start:end])
+		case !output.tryChargeRun():
+			return b.getKey(runFirst)
 		case isSendable:
 			output.appendSegmentRange(source.compressed, start, end)
 		default:
 			output.appendSlice(literal[start:end])
 		}
+		output.pairCount += int64(index - runFirst)
 	}
-	return true
+	if mustDecode {
+		output.appendSlice(literal[:compactedBytes])
+	}
+	return nil
 }

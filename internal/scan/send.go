@@ -234,6 +234,9 @@ func (r *Response) waitForSendRate(selected *selection, generation, sizeBytes in
 // readPiece returns a piece that is not empty, unless it is the last.
 func (r *Response) readPiece(source pieceSource, encoding compress.Encoding) (output *piece, isLast bool, err error) {
 	if r.isLong && r.heldSlots == nil {
+		if r.holdsPieces {
+			return nil, false, errPageNotCompressed
+		}
 		if err := r.admitLongList(priorityFixedRevision); err != nil {
 			return nil, false, err
 		}
