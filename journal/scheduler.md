@@ -39,3 +39,18 @@ every 8 s at the target and every second far above it, and takes the remaining d
 **A limit.** With all three resources within 10% of each other and only half a core free, lists form convoys behind steps of 3 ms. Utilization is 85%, and the CPUs are full in over 5% of the intervals.
 
 The disk's signal is the duration of a log append plus that of the last apply, because a throttled cloud disk limits reads and writes separately. The commit latency included the distance to other members, and their disks.
+
+## Short lists have their own class
+
+Connections take turns, so a list of two chunks waited for one turn of every list in a storm, for its load and again for its send.
+`levee-bench compare --rows list-small-in-storm --data-sets 100000x3kB --members 3 --duration 4s` reads lists of 300 kB. On an 8-core VM, with two runs of the first two rows and one of the others:
+
+| Variant | Lists per second | p99, ms |
+|---|---|---|
+| 9b7248b, where no limit applies to short lists | 1,510 | 32 |
+| One class for all lists | 440 | 85 |
+| A class for the sends of short lists | 911 | 56 |
+| **A class for their sends and loads** | 1,100 | 45 |
+| That, and no send tokens for a response of up to 1 MiB | 1,360 | 45 |
+
+The last variant was rejected, because many such lists could then fill the link that writes need.

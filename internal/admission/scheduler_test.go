@@ -24,7 +24,7 @@ func TestWorkersServeClientsInTurnAndNoClassWaitsForAnother(t *testing.T) {
 		defer cancel()
 		failStep := func() error { return io.EOF }
 		require.ErrorIs(t, scheduler.RunStep(ctx, List, 3, failStep), context.DeadlineExceeded)
-		for _, class := range []Class{WatchCatchUp, Replication, Maintenance, PointRead} {
+		for _, class := range []Class{ShortList, WatchCatchUp, Replication, Maintenance, PointRead} {
 			require.ErrorIs(t, scheduler.RunStep(t.Context(), class, 1, failStep), io.EOF)
 		}
 		require.Equal(t, []budget.ClientID{1, 1, 2, 1, 2, 1}, []budget.ClientID{<-order, <-order, <-order, <-order, <-order, <-order})

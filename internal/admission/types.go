@@ -18,6 +18,8 @@ type Class int
 const (
 	// List is range reads, lease listings and backups.
 	List Class = iota
+	// ShortList is the sends and block loads of short lists. In List, each would wait for one turn of every long list.
+	ShortList
 	WatchCatchUp
 	// Replication is Raft catch-up and snapshots.
 	Replication
@@ -32,7 +34,7 @@ const (
 const NoClient budget.ClientID = 0
 
 func (c Class) String() string {
-	return [...]string{"list", "watch_catch_up", "replication", "maintenance"}[c]
+	return [...]string{"list", "short_list", "watch_catch_up", "replication", "maintenance"}[c]
 }
 
 // Resource is something that bulk work competes for.
@@ -48,7 +50,7 @@ const (
 
 func (r Resource) String() string { return [...]string{"cpu", "disk", "link"}[r] }
 
-// FreeBytes is what each response may send before it calls WaitToSend.
+// FreeBytes is what a watch stream may send before it calls WaitToSend.
 const FreeBytes = 64 << 10
 
 // cost is a number of tokens of each resource.

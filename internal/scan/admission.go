@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync"
 
+	"levee.example/levee/internal/admission"
 	"levee.example/levee/internal/scan/sharing"
 )
 
@@ -92,6 +93,13 @@ func (s *listSemaphore) releaseSlotLocked() {
 //
 // The limit on short lists makes them run beside their neighbors, with whom they share blocks. A short
 // list gives its slot up for good as soon as it waits for its client while the member has capacity.
+
+func getListClass(isLong bool) admission.Class {
+	if isLong {
+		return admission.List
+	}
+	return admission.ShortList
+}
 
 func (r *Response) acquireSlot(slots *listSemaphore, priority priority) error {
 	if err := slots.acquireSlot(r.ctx, priority, r.startKey); err != nil {

@@ -79,8 +79,9 @@ func (c *cache) startLoadsLocked() {
 		c.queuedLoadCount--
 		c.runningLoadCount++
 		c.startedLoadCount++
-		client := earliest.load.requesters[0].client
-		c.loads.Go(func() { c.runLoad(earliest, client) })
+		requester := earliest.load.requesters[0]
+		class, client := getListClass(requester.position.isLong), requester.client
+		c.loads.Go(func() { c.runLoad(earliest, class, client) })
 	}
 }
 
@@ -136,14 +137,14 @@ func (c *cache) startLoads() {
 }
 
 // waitToSend waits until the scheduler's rates allow sizeBytes of a list of generation.
-func (c *cache) waitToSend(ctx context.Context, client budget.ClientID, generation int64, sizeBytes int) error {
+func (c *cache) waitToSend(ctx context.Context, class admission.Class, client budget.ClientID, generation int64, sizeBytes int) error {
 	scheduler := c.scanner.scheduler
-	if scheduler.TrySend(admission.List, sizeBytes) {
+	if scheduler.TrySend(class, sizeBytes) {
 		return nil
 	}
 	c.addThrottledCount(generation, 1)
 	defer c.addThrottledCount(generation, -1)
-	return scheduler.WaitToSend(ctx, admission.List, client, sizeBytes)
+	return scheduler.WaitToSend(ctx, class, client, sizeBytes)
 }
 
 func (c *cache) addThrottledCount(generation int64, delta int) {

@@ -1,6 +1,7 @@
 package scan
 
 import (
+	"context"
 	"math/rand/v2"
 	"sync"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"levee.example/levee/internal/admission"
+	"levee.example/levee/internal/budget"
 )
 
 // newPageRequest returns a request for a later page of a list that ends at endIndex.
@@ -66,6 +68,39 @@ func TestShortListWaitsForNoLongOrBlockedList(t *testing.T) {
 	blockedStream.resumeReading()
 	_, err = waitForResult()
 	require.NoError(t, err)
+}
+
+// classRecorder records the classes of bulk work, and grants every send after a call of WaitToSend.
+type classRecorder struct {
+	Scheduler
+	stepClasses, sendClasses sync.Map
+}
+
+func (r *classRecorder) RunStep(ctx context.Context, class admission.Class, client budget.ClientID, step func() error) error {
+	r.stepClasses.Store(class, nil)
+	return r.Scheduler.RunStep(ctx, class, client, step)
+}
+
+func (*classRecorder) TrySend(admission.Class, int) bool { return false }
+
+func (r *classRecorder) WaitToSend(_ context.Context, class admission.Class, _ budget.ClientID, _ int) error {
+	r.sendClasses.Store(class, nil)
+	return nil
+}
+
+func TestShortAndLongListsShareNoSchedulerQueue(t *testing.T) {
+	for keyCount, expectedClass := range map[int]admission.Class{30: admission.ShortList, listKeyCount: admission.List} {
+		recorder := &classRecorder{Scheduler: admission.NewScheduler(2)}
+		f, _ := newListFixture(t, fixtureOptions{Scheduler: recorder})
+		_, err := f.readAndVerify(f.newStream(), &pb.RangeRequest{Key: formatKey(0), RangeEnd: formatKey(keyCount)}, false)
+		require.NoError(t, err)
+		for _, class := range []admission.Class{admission.ShortList, admission.List} {
+			_, hasStep := recorder.stepClasses.Load(class)
+			_, hasSend := recorder.sendClasses.Load(class)
+			require.Equal(t, class == expectedClass, hasStep, "steps of class %s for %d keys", class, keyCount)
+			require.Equal(t, class == expectedClass, hasSend, "sends of class %s for %d keys", class, keyCount)
+		}
+	}
 }
 
 func TestShortListThatRestartsAsLongReleasesItsSlot(t *testing.T) {

@@ -228,7 +228,7 @@ func (r *Response) waitForSendRate(selected *selection, generation, sizeBytes in
 		return nil
 	}
 	r.pacedBytes = expectedBytes
-	return r.scanner.cache.waitToSend(r.ctx, r.client, generation, int(addedBytes))
+	return r.scanner.cache.waitToSend(r.ctx, getListClass(r.isLong), r.client, generation, int(addedBytes))
 }
 
 // readPiece returns a piece that is not empty, unless it is the last.
