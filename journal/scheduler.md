@@ -50,6 +50,7 @@ Connections take turns, so a list of two chunks waited for one turn of every lis
 | 9b7248b, where no limit applies to short lists | 1,510 | 32 |
 | One class for all lists | 440 | 85 |
 | A class for the sends of short lists | 911 | 56 |
+| That, and no send tokens for a response of up to 1 MiB | 1,080 | 47 |
 | **A class for their sends and loads** | 1,100 | 45 |
 | That, and no send tokens for a response of up to 1 MiB | 1,360 | 45 |
 

@@ -25,6 +25,8 @@ const (
 	garbagePercent = 11
 	// idleProcessBytes is the memory of a process without data or clients.
 	idleProcessBytes = 8 << 20
+	// readClassCount classes of bulk work read for clients: long lists, short lists and watch catch-up.
+	readClassCount = 3
 )
 
 // Plan is the ledger of a member. Sizes that are neither pools nor caches are
@@ -62,6 +64,7 @@ type Plan struct {
 	ListSend                                  *Pool
 	WatchSend                                 *Pool
 	// RangeSort is apart from ListSend, so that a sort never holds memory of the pool that it waits for.
+	// It also holds the scratch memory of list compression.
 	RangeSort *Pool
 
 	IndexCache, ScanCache, WatchCache *Cache
@@ -118,7 +121,7 @@ func NewPlan(totalBytes, maxMessageBytes int64) (*Plan, error) {
 		SocketBufferBytes:      int(min(max(totalBytes>>14, 16<<10), 128<<10)),
 	}
 	p.fixedBytes = idleProcessBytes + p.IndexBytes - GetIndexCacheBytes(p.IndexBytes) + p.ValueStoreBytes + p.LogCacheBytes + p.RaftBytes + p.LeaseBytes +
-		int64(2*p.WorkerCount+GetPointReadWorkerCount(p.WorkerCount))*p.WorkerBytes
+		int64(readClassCount*p.WorkerCount+GetPointReadWorkerCount(p.WorkerCount))*p.WorkerBytes
 	p.Ledger = NewLedger(getShare(processPercent-garbagePercent)-p.fixedBytes, getShare(garbagePercent)/3)
 
 	addCache := func(name string, floorBytes, maxBytes, weight int64) *Cache {
