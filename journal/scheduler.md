@@ -55,3 +55,8 @@ Connections take turns, so a list of two chunks waited for one turn of every lis
 | That, and no send tokens for a response of up to 1 MiB | 1,360 | 45 |
 
 The last variant was rejected, because many such lists could then fill the link that writes need.
+
+## Open: the CPU controller over a longer run
+
+In the simulation of 4 cores with local clients, the p95 delay from 4 to 16 s is 2.4 to 4.6 times the target, and fails its test in about one run of 80.
+A longer run was meant to average that out. Instead, from 16 to 64 s the CPUs are full in at least 5% of the intervals (22 times the target, in 79 of 81 runs), at a utilization of 86 to 88%.

@@ -17,8 +17,7 @@ const gigabit = 125e6
 func TestBottleneckStaysBusyWithAShortQueue(t *testing.T) {
 	for _, s := range []scenario{
 		{name: "2 cores", coreCount: 2, foregroundCores: 1},
-		// With durationFactor 1, the p95 of this scenario varies from 2.4 to 4.6 with the order of the goroutines.
-		{name: "4 cores with local clients", coreCount: 4, foregroundCores: 2, hasLocalClients: true, durationFactor: 4},
+		{name: "4 cores with local clients", coreCount: 4, foregroundCores: 2, hasLocalClients: true},
 		{name: "8 cores", coreCount: 8, foregroundCores: 4},
 		{name: "five members and clients on 32 cores", coreCount: 32, memberCount: 5, foregroundCores: 20, hasLocalClients: true},
 		{name: "1,000 lists without sharing", coreCount: 4, foregroundCores: 2, listCount: 1000, chunksPerLoad: 4},
