@@ -93,5 +93,15 @@ func GetFreeBytes(fs vfs.FS, path string) (int64, error) {
 	return int64(min(usage.AvailBytes, math.MaxInt64)), err
 }
 
+// MayHaveOtherLinks reports whether the link count of path is above 1, or Stat fails.
+func MayHaveOtherLinks(fs vfs.FS, path string) bool {
+	info, err := fs.Stat(path)
+	if err != nil {
+		return true
+	}
+	status, hasLinkCount := info.Sys().(*syscall.Stat_t)
+	return hasLinkCount && status.Nlink > 1
+}
+
 // CloseReadOnlyFile closes a file that has no unsynced writes of value, so an error loses nothing.
 func CloseReadOnlyFile(file vfs.File) { _ = file.Close() }

@@ -3,10 +3,12 @@ package raftlog
 import (
 	"math/rand/v2"
 	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"levee.example/levee/internal/diskio/crashtest"
 )
@@ -59,10 +61,7 @@ func TestCrashWhileOverwritingADeletedSegmentRevivesNoEntry(t *testing.T) {
 		require.NoError(t, l.Append(entries, next.state))
 		require.NoError(t, l.Sync())
 		models = history{next}
-		l.isPreallocating.Store(true)
-		require.NoError(t, l.DeleteSegmentsBefore(l.GetSegmentID(next.state.Commit)))
-		if l.writer.spare == nil && len(l.freePaths) > 0 {
-			l.writer.spare = l.prepareSpareFile()
+		if recycleSegments(t, l, next.state.Commit) {
 			recycledCount++
 		}
 	}
@@ -85,4 +84,38 @@ func TestOnlyUnusedFilesAreRecycledWhileTheDiskHasRoom(t *testing.T) {
 	require.NoError(t, l.DeleteSegmentsBefore(4))
 	_, err = fs.Stat(freePath)
 	require.ErrorIs(t, err, os.ErrNotExist)
+}
+
+func TestRecyclingPreservesHardLinkedCopyOfStoppedLog(t *testing.T) {
+	t.Parallel()
+	options, copyDirectory := Options{FS: vfs.Default, Directory: t.TempDir(), SegmentSizeBytes: 300}, t.TempDir()
+	l, expected := writeSyncedLog(t, options, 10)
+	require.NoError(t, l.Close())
+	for _, s := range l.catalog.segments {
+		require.NoError(t, os.Link(s.path, filepath.Join(copyDirectory, filepath.Base(s.path))))
+	}
+
+	l = openLog(t, options)
+	random, current := rand.New(rand.NewPCG(1, 0)), expected
+	for recycledCount := 0; recycledCount < 3; {
+		var entries []*raftpb.Entry
+		entries, current = current.generateAppend(random, 20)
+		require.NoError(t, l.Append(entries, current.state))
+		require.Less(t, l.getLastSegment().id, SegmentID(100), "files without a second link must be recycled")
+		if recycleSegments(t, l, current.state.Commit) {
+			recycledCount++
+		}
+	}
+	requireLogEquals(t, expected, openLog(t, Options{FS: vfs.Default, Directory: copyDirectory}))
+}
+
+// recycleSegments deletes the segments before keptIndex, and reports whether a free file became the spare.
+func recycleSegments(t *testing.T, l *Log, keptIndex uint64) bool {
+	l.isPreallocating.Store(true)
+	require.NoError(t, l.DeleteSegmentsBefore(l.GetSegmentID(keptIndex)))
+	if l.writer.spare != nil || len(l.freePaths) == 0 {
+		return false
+	}
+	l.writer.spare = l.prepareSpareFile()
+	return true
 }

@@ -16,7 +16,9 @@ func (l *Log) isRecycling() bool { return l.isPreallocating.Load() && !l.options
 // The caller holds deletionMutex, and calls deleteExcessFreeFiles afterwards.
 func (l *Log) removeSegmentFile(s *segment) error {
 	fs := l.options.FS
-	if hasReaders := l.files.RetireFile(&s.cacheEntry); hasReaders || s.isExported || !l.isRecycling() {
+	hasReaders := l.files.RetireFile(&s.cacheEntry)
+	// Another program, such as `cp -al`, can have linked the file. An exported file can still be open after its link is removed.
+	if hasReaders || s.isExported || !l.isRecycling() || diskio.MayHaveOtherLinks(fs, s.path) {
 		return errors.Join(fs.Remove(s.path), diskio.SyncDirectory(fs, l.directory))
 	}
 	if err := errors.Join(fs.Rename(s.path, s.path+freeSuffix), diskio.SyncDirectory(fs, l.directory)); err != nil {
