@@ -63,6 +63,22 @@ that end inside a frame, because more must follow those. The batch and `TCP_NOTS
 
 Then 2,016 blocked readers held 79 MiB of unaccounted read buffers. A connection now reads through 4 KiB until its socket's buffer has grown, which brought that to 0.
 
+## Floods on 8 cores
+
+Three members of 2 GiB, with 5,000 writes/s. The second VM was the slower one. The larger pools admit more of a flood, which then takes more CPU.
+
+| | `stream-flood`: p99 of normal writes, ms (limit 250) | `all-loads`: failed health checks of about 500 |
+|---|---|---|
+| First VM, at several stages | 90, 261 | 0, 0, 1, 0, 0 |
+| Second VM | 1,311 and 770 | 7 |
+| The same, with the changes below | 234 and 545 | 0 and 1 |
+
+Tiny and discarded frames now count toward a reader's yield, a renewal stream stops after 512 unsent bytes, busy connections do not wait for a ranking, and eight goroutines accept. They were not measured apart.
+None of the eight runs of `all-loads` had an election.
+
+Still open: those two misses, and round 0 of `random` with seed 53 in 512 MiB. There 3,392 connections keep `control_streams` full of `Alarm` calls, which cannot be preempted, and 32 of 172 health checks are refused.
+I first suspected renewals, and gave them a pool of their own, which did not help that round.
+
 ## Wrong guesses
 
 - `connection-flood` had a p99 of 7.6 s, and I suspected the member. The flood had used all 16,384 local ports of the machine, and `connect` spent the CPUs on searching. From 64 source addresses: 189 ms.
