@@ -54,9 +54,13 @@ Connections take turns, so a list of two chunks waited for one turn of every lis
 | **A class for their sends and loads** | 1,100 | 45 |
 | That, and no send tokens for a response of up to 1 MiB | 1,360 | 45 |
 
-The last variant was rejected, because many such lists could then fill the link that writes need.
+The variants without tokens were rejected, because many such lists could then fill the link that writes need.
+In three later runs with a longer warm-up, the chosen one gave 1,030 against 2,080 for 9b7248b, so half of the rate is still lost.
+A wrong guess for the rest: separate limits on the running loads of short and long lists gave 1,130 against 1,190.
 
 ## Open: the CPU controller over a longer run
 
 In the simulation of 4 cores with local clients, the p95 delay from 4 to 16 s is 2.4 to 4.6 times the target, and fails its test in about one run of 80.
 A longer run was meant to average that out. Instead, from 16 to 64 s the CPUs are full in at least 5% of the intervals (22 times the target, in 79 of 81 runs), at a utilization of 86 to 88%.
+Without block loads the same run stays at 2.3. So the likely cause is that local clients make a send cost twice its tokens: one token rate is then a different load for each mix of sends and loads.
+Forbidding the fast increase right after a cut did not repair it (3.9 to 22).
