@@ -48,3 +48,11 @@ After the socket buffers were bounded, two more faults showed:
   released reservations passed. A heap profile without clients held the TLS state and read buffers of thousands of closed connections: one that was closed with unread input kept requesting the next sweep.
   A repeat of five rounds on a newer build passed that condition, which looked like a fix and was merely too short.
 - **A false `DeadlineExceeded`**, for a few of over 100,000 calls that had no deadline. grpc-go writes that status if a stream's context ends between its admission and its handler, as a preemption could cause.
+
+With both fixed, these rounds still failed. Each run had one member, and shared an 8-core virtual machine with its clients and another run.
+
+| Seed, rounds, budget | Result |
+|---|---|
+| 30, 18 and 19, 128 MiB | 97% and 88% of the budget, with 147 and 628 connections that never read |
+| 30, 5 of 23; 60, 6; both 128 MiB | The established client was not served for 10 to 18 s, at times with refusals from `read_streams` |
+| 71, 9, 2 GiB | It was not served for 99 s. Apply stood still while the round deleted and compacted the 221,000 keys of 4 to 8 KiB of the round before |

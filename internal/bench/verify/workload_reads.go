@@ -79,11 +79,12 @@ func (a *actor) compactRevision(revision int64) {
 
 const (
 	overloadConnectionCount = 32
-	overloadListCount       = 128
-	overloadWriteCount      = 32
-	overloadStreamCount     = 128
-	overloadWatchCount      = 10_000
-	overloadDuration        = 4 * time.Second
+	// overloadListCount exceeds the memory that the smallest budget can lend, so some lists are refused at once.
+	overloadListCount   = 1024
+	overloadWriteCount  = 32
+	overloadStreamCount = 128
+	overloadWatchCount  = 10_000
+	overloadDuration    = 4 * time.Second
 )
 
 // overloadMember asks one member for far more than the smallest budget holds:
