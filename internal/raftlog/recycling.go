@@ -49,6 +49,17 @@ func (l *Log) deleteExcessFreeFiles() error {
 		keptCount = len(l.catalog.segments)
 		l.mutex.RUnlock()
 	}
+	return l.deleteFreeFiles(keptCount)
+}
+
+// DeleteFreeFiles returns the space of the deleted segments that await recycling to the file system.
+func (l *Log) DeleteFreeFiles() error {
+	l.deletionMutex.Lock()
+	defer l.deletionMutex.Unlock()
+	return l.deleteFreeFiles(0)
+}
+
+func (l *Log) deleteFreeFiles(keptCount int) error {
 	for path := l.takeFreePath(keptCount); path != ""; path = l.takeFreePath(keptCount) {
 		if err := l.options.FS.Remove(path); err != nil {
 			return err

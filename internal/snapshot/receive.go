@@ -67,6 +67,10 @@ func (m *Manager) Receive(ctx context.Context, stream io.Reader) (consensus.Stag
 	}
 	manifest := reader.Manifest
 	m.options.Logger.Info("receiving a snapshot", "index", manifest.AppliedIndex, "revision", manifest.Revision, "size_bytes", manifest.GetContentSizeBytes())
+	// A member that needs a snapshot appends no entries, so it would never reuse these files.
+	if err := m.options.Log.DeleteFreeFiles(); err != nil {
+		return nil, err
+	}
 	generation, err := m.options.Directory.CreateStagingGeneration()
 	if err != nil {
 		return nil, err
