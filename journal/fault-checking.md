@@ -167,6 +167,24 @@ showed only in the members' log indexes. The counted runs use one round that is 
 A member's start script deletes the witness, as a reboot would. To show that the procedure can fail, a server was built without the log's `fdatasync`. After one
 power loss of all members, one logged that its directory was old, no leader was elected, and the run failed on `recovery`.
 
+Release 0.1.0 lost none of 862,647 writes in 32 power losses. The test was repeated for [recycled log files and partitioned values](partitioned-values.md), with `--memory-budget 256MiB --value-copy-delay 1s`.
+The checker's 18 MB of objects never fill a value file of 32 MiB. So the first run added a throwaway client that overwrote 16,000 values of 8 kB, and checked each `prev_kv` and every member's final state.
+The second used a build with value files of 256 KiB. Each directory was inspected before its member started again.
+
+| | First run, at 2767d3d | Second run |
+|---|---|---|
+| `--log-segment-size` | 8 MiB | 4 MiB |
+| `verify --duration` and `--round-duration`; `--extra-writers` | 330 s; 50 | 310 s; 20 |
+| Power losses of one, three and five members | 5, 5, 6 | 3, 3, 10 |
+| Acknowledged writes, none lost | 338,040 + 109,447 | 243,134 |
+| Directories after a power loss | 50 | 62 |
+| With log files that awaited recycling | 28 | 23 |
+| With records of a deleted segment in the last one | Not counted | 19 |
+| With an incomplete merge in the manifest | 3 | 5 |
+| With a value file that the manifest did not name | 5 | 15 |
+
+The three members of a majority lost power about 0.6 s apart, and all five within a second.
+
 ## False alarms on etcd
 
 Three runs of 60 s (3 and 5 members, 125,000 acknowledged writes, 18 snapshots) gave one kind of report. After it installs a

@@ -67,8 +67,22 @@ A nearly full disk exposed a permanent stall: no merge fitted, the run count rea
 
 ## Log files are recycled
 
-Half of the log's writes were the zeros that make its syncs fast ([raft-log.md](raft-log.md)). A deleted segment's file now becomes a later segment, unless a reader has it open or a snapshot
-has linked it. The salt already makes its old records invalid. Each write is padded to a whole page, or the kernel would first read the old page. This is the log's row in the first table.
+Half of the log's writes were the zeros that make its syncs fast ([raft-log.md](raft-log.md)). A deleted segment's file now becomes a later segment, unless a reader has it open or it
+has another link. The salt already makes its old records invalid. Each write is padded to a whole page, or the kernel would first read the old page. This is the log's row in the first table.
+
+A review for lost data found two faults, both in recycling:
+
+- **It overwrote a copy made of hard links.** In 0.1.0 a segment never changed, so `cp -al` of a stopped member copied its log. Recycling knew only the links of its own snapshots. It now
+  checks the link count too. The count alone would miss a snapshot's file that is unlinked but still open.
+- **The waiting files could block a snapshot.** They can be as large as the log, and were deleted only on a nearly full disk. A member that needs a snapshot appends nothing, so it refused one
+  for lack of space until a restart. Receiving a snapshot now deletes them first.
+
+These found nothing:
+
+- [32 power losses](fault-checking.md#power-loss) on five machines.
+- `TestFailedMergesUnderRandomConditionsKeepLiveRecords` with `-seed-count 400`.
+- Three members of 0.1.0 with 150 MB of live values, under `verify --endpoints` and 397,610 acknowledged writes. Each change of a binary followed a SIGKILL. One member was upgraded and went back three times,
+  once with recycled files, and kept manifest version 1 with runs of 130 MB. Release 0.1.0 installed two of its snapshots and restored its backup. After the last upgrade, no file exceeded 34 MB.
 
 ## The rival: Pebble with value separation
 
@@ -93,3 +107,5 @@ It matches the runs' writes only when a table may refer to 40 blob files, and th
 - Deleting all of them cost 3.5 µs of CPU per key. Half of the Writer's time was removing each key from its cache. It now clears the cache once: 2.0 µs.
 - A uniform Get costs about 83 µs, half in index blocks that miss Pebble's cache and half in a cold read of the value. Not improved.
 - A walk costs about 0.5 µs per tombstone, nearly all in Pebble's merging iterator. Not improved.
+- One `DeleteRange` of 220,000 keys of 4 to 8 KiB holds the Writer for 15 s, because each key is written again as a tombstone and as an event. Repeating it 5 s after their physical compaction
+  still took 4.7 s. One run, beside another load. Not improved; see seed 71 in [random-overload.md](random-overload.md).
