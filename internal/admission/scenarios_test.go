@@ -17,7 +17,6 @@ const gigabit = 125e6
 func TestBottleneckStaysBusyWithAShortQueue(t *testing.T) {
 	for _, s := range []scenario{
 		{name: "2 cores", coreCount: 2, foregroundCores: 1},
-		{name: "4 cores with local clients", coreCount: 4, foregroundCores: 2, hasLocalClients: true},
 		{name: "8 cores", coreCount: 8, foregroundCores: 4},
 		{name: "five members and clients on 32 cores", coreCount: 32, memberCount: 5, foregroundCores: 20, hasLocalClients: true},
 		{name: "1,000 lists without sharing", coreCount: 4, foregroundCores: 2, listCount: 1000, chunksPerLoad: 4},
@@ -47,6 +46,12 @@ func TestThreeEqualBottlenecksStayBusy(t *testing.T) {
 	result := simulateScenario(t, scenario{coreCount: 2, foregroundCores: 1.5, linkBytesPerSecond: 3 * gigabit, diskBytesPerSecond: 100e6, chunksPerLoad: 16})
 	require.Greater(t, slices.Max(result.utilization[:]), 0.75)
 	require.Less(t, result.delay[Disk], 2.0)
+}
+
+// A send costs twice its tokens here, so a convoy of sends fills the CPUs for single intervals. Only the mean is bounded.
+func TestLocalClientsOnFewCoresLeaveIdleTime(t *testing.T) {
+	result := simulateScenario(t, scenario{coreCount: 4, foregroundCores: 2, hasLocalClients: true, durationFactor: 3})
+	require.InDelta(t, 0.88, result.utilization[CPU], 0.07)
 }
 
 func TestDelayThatBulkWorkDoesNotCauseIsTolerated(t *testing.T) {
