@@ -30,7 +30,7 @@ linters:
               desc: Levee does not depend on etcd's server module
         leaves:
           list-mode: lax
-          files: ["**/internal/compress/**", "**/internal/invariants/**", "**/internal/stack/**", "**/internal/wait/**", "**/internal/wire/**", "**/internal/version/**", "**/internal/cgroupstat/**", "**/internal/exposition/**", "**/internal/socketio/**", "**/internal/diskio/**", "!$test"]
+          files: ["**/internal/read/compress/**", "**/internal/base/invariants/**", "**/internal/base/stack/**", "**/internal/base/wait/**", "**/internal/base/wire/**", "**/internal/base/version/**", "**/internal/base/cgroupstat/**", "**/internal/tools/exposition/**", "**/internal/base/socketio/**", "**/internal/base/diskio/**", "!$test"]
           deny: &levee
             - pkg: levee.example/levee
               desc: see the import order in docs/architecture.md
@@ -42,110 +42,110 @@ linters:
             - levee.example/levee/client
         foundation:
           list-mode: lax
-          files: ["**/internal/budget/**", "**/internal/datadir/**", "**/internal/raftlog/**", "!$test"]
+          files: ["**/internal/resource/budget/**", "**/internal/storage/datadir/**", "**/internal/storage/raftlog/**", "!$test"]
           deny: *levee
           allow:
-            - levee.example/levee/internal/cgroupstat
-            - levee.example/levee/internal/diskio
-            - levee.example/levee/internal/invariants
-            - levee.example/levee/internal/wait
+            - levee.example/levee/internal/base/cgroupstat
+            - levee.example/levee/internal/base/diskio
+            - levee.example/levee/internal/base/invariants
+            - levee.example/levee/internal/base/wait
         activity:
           list-mode: lax
-          files: ["**/internal/activity/**", "!$test"]
+          files: ["**/internal/server/activity/**", "!$test"]
           deny: *levee
           allow:
-            - levee.example/levee/internal/wait
+            - levee.example/levee/internal/base/wait
         admission:
           list-mode: lax
-          files: ["**/internal/admission/**", "!$test"]
+          files: ["**/internal/resource/admission/**", "!$test"]
           deny: *levee
           allow:
-            - levee.example/levee/internal/budget
+            - levee.example/levee/internal/resource/budget
         transport:
           list-mode: lax
-          files: ["**/internal/rpc/**", "**/internal/peer/**", "!$test"]
+          files: ["**/internal/server/rpc/**", "**/internal/replication/peer/**", "!$test"]
           deny: *levee
           allow:
-            - levee.example/levee/internal/activity
-            - levee.example/levee/internal/admission
-            - levee.example/levee/internal/budget
-            - levee.example/levee/internal/compress
-            - levee.example/levee/internal/invariants
-            - levee.example/levee/internal/socketio
-            - levee.example/levee/internal/stack
-            - levee.example/levee/internal/version
-            - levee.example/levee/internal/wait
+            - levee.example/levee/internal/server/activity
+            - levee.example/levee/internal/resource/admission
+            - levee.example/levee/internal/resource/budget
+            - levee.example/levee/internal/read/compress
+            - levee.example/levee/internal/base/invariants
+            - levee.example/levee/internal/base/socketio
+            - levee.example/levee/internal/base/stack
+            - levee.example/levee/internal/base/version
+            - levee.example/levee/internal/base/wait
         mvcc:
           list-mode: lax
-          files: ["**/internal/mvcc/**", "!$test"]
+          files: ["**/internal/storage/mvcc/**", "!$test"]
           deny: *levee
           allow:
-            - levee.example/levee/internal/admission
-            - levee.example/levee/internal/budget
-            - levee.example/levee/internal/diskio
-            - levee.example/levee/internal/invariants
-            - levee.example/levee/internal/mvcc
-            - levee.example/levee/internal/raftlog
-            - levee.example/levee/internal/version
-            - levee.example/levee/internal/wait
-            - levee.example/levee/internal/wire
+            - levee.example/levee/internal/resource/admission
+            - levee.example/levee/internal/resource/budget
+            - levee.example/levee/internal/base/diskio
+            - levee.example/levee/internal/base/invariants
+            - levee.example/levee/internal/storage/mvcc
+            - levee.example/levee/internal/storage/raftlog
+            - levee.example/levee/internal/base/version
+            - levee.example/levee/internal/base/wait
+            - levee.example/levee/internal/base/wire
         consensus:
           list-mode: lax
-          files: ["**/internal/consensus/**", "!$test"]
+          files: ["**/internal/replication/consensus/**", "!$test"]
           deny: *levee
           allow:
-            - levee.example/levee/internal/admission
-            - levee.example/levee/internal/budget
-            - levee.example/levee/internal/consensus
-            - levee.example/levee/internal/invariants
-            - levee.example/levee/internal/peer
-            - levee.example/levee/internal/raftlog
-            - levee.example/levee/internal/version
-            - levee.example/levee/internal/wait
+            - levee.example/levee/internal/resource/admission
+            - levee.example/levee/internal/resource/budget
+            - levee.example/levee/internal/replication/consensus
+            - levee.example/levee/internal/base/invariants
+            - levee.example/levee/internal/replication/peer
+            - levee.example/levee/internal/storage/raftlog
+            - levee.example/levee/internal/base/version
+            - levee.example/levee/internal/base/wait
         readers:
           list-mode: lax
-          files: ["**/internal/scan/**", "**/internal/watch/**", "!$test"]
+          files: ["**/internal/read/scan/**", "**/internal/read/watch/**", "!$test"]
           deny: *levee
           allow:
-            - levee.example/levee/internal/admission
-            - levee.example/levee/internal/budget
-            - levee.example/levee/internal/compress
-            - levee.example/levee/internal/invariants
-            - levee.example/levee/internal/mvcc
-            - levee.example/levee/internal/scan
-            - levee.example/levee/internal/stack
-            - levee.example/levee/internal/wait
-            - levee.example/levee/internal/watch/history
-            - levee.example/levee/internal/wire
+            - levee.example/levee/internal/resource/admission
+            - levee.example/levee/internal/resource/budget
+            - levee.example/levee/internal/read/compress
+            - levee.example/levee/internal/base/invariants
+            - levee.example/levee/internal/storage/mvcc
+            - levee.example/levee/internal/read/scan
+            - levee.example/levee/internal/base/stack
+            - levee.example/levee/internal/base/wait
+            - levee.example/levee/internal/read/watch/history
+            - levee.example/levee/internal/base/wire
         lease:
           list-mode: lax
-          files: ["**/internal/lease/**", "!$test"]
+          files: ["**/internal/write/lease/**", "!$test"]
           deny: *levee
           allow:
-            - levee.example/levee/internal/consensus
-            - levee.example/levee/internal/mvcc
+            - levee.example/levee/internal/replication/consensus
+            - levee.example/levee/internal/storage/mvcc
         space:
           list-mode: lax
-          files: ["**/internal/space/**", "!$test"]
+          files: ["**/internal/storage/space/**", "!$test"]
           deny: *levee
           allow:
-            - levee.example/levee/internal/admission
-            - levee.example/levee/internal/budget
-            - levee.example/levee/internal/consensus
-            - levee.example/levee/internal/diskio
-            - levee.example/levee/internal/wait
+            - levee.example/levee/internal/resource/admission
+            - levee.example/levee/internal/resource/budget
+            - levee.example/levee/internal/replication/consensus
+            - levee.example/levee/internal/base/diskio
+            - levee.example/levee/internal/base/wait
         divergence:
           list-mode: lax
-          files: ["**/internal/divergence/**", "!$test"]
+          files: ["**/internal/replication/divergence/**", "!$test"]
           deny: *levee
           allow:
-            - levee.example/levee/internal/consensus
-            - levee.example/levee/internal/mvcc
-            - levee.example/levee/internal/wait
+            - levee.example/levee/internal/replication/consensus
+            - levee.example/levee/internal/storage/mvcc
+            - levee.example/levee/internal/base/wait
         # The state machine is deterministic, so it imports no clock, context, randomness or operating system.
         apply:
           list-mode: strict
-          files: ["**/internal/apply/*.go", "!$test"]
+          files: ["**/internal/write/apply/*.go", "!$test"]
           allow:
             - bytes
             - cmp
@@ -153,88 +153,88 @@ linters:
             - errors
             - fmt
             - go.etcd.io/etcd/api/v3
-            - levee.example/levee/internal/consensus
-            - levee.example/levee/internal/invariants
-            - levee.example/levee/internal/lease
-            - levee.example/levee/internal/mvcc
-            - levee.example/levee/internal/raftlog
-            - levee.example/levee/internal/version
+            - levee.example/levee/internal/replication/consensus
+            - levee.example/levee/internal/base/invariants
+            - levee.example/levee/internal/write/lease
+            - levee.example/levee/internal/storage/mvcc
+            - levee.example/levee/internal/storage/raftlog
+            - levee.example/levee/internal/base/version
             - math$
             - slices
             - sort
             - sync/atomic
         execute:
           list-mode: lax
-          files: ["**/internal/execute/**", "!$test"]
+          files: ["**/internal/write/execute/**", "!$test"]
           deny: *levee
           allow:
-            - levee.example/levee/internal/apply
-            - levee.example/levee/internal/admission
-            - levee.example/levee/internal/budget
-            - levee.example/levee/internal/consensus
-            - levee.example/levee/internal/lease
-            - levee.example/levee/internal/mvcc
+            - levee.example/levee/internal/write/apply
+            - levee.example/levee/internal/resource/admission
+            - levee.example/levee/internal/resource/budget
+            - levee.example/levee/internal/replication/consensus
+            - levee.example/levee/internal/write/lease
+            - levee.example/levee/internal/storage/mvcc
         autocompaction:
           list-mode: lax
-          files: ["**/internal/autocompaction/**", "!$test"]
+          files: ["**/internal/write/autocompaction/**", "!$test"]
           deny: *levee
           allow:
-            - levee.example/levee/internal/consensus
-            - levee.example/levee/internal/execute
-            - levee.example/levee/internal/mvcc
+            - levee.example/levee/internal/replication/consensus
+            - levee.example/levee/internal/write/execute
+            - levee.example/levee/internal/storage/mvcc
         snapshot:
           list-mode: lax
-          files: ["**/internal/snapshot/**", "!$test"]
+          files: ["**/internal/storage/snapshot/**", "!$test"]
           deny: *levee
           allow:
-            - levee.example/levee/internal/apply
-            - levee.example/levee/internal/admission
-            - levee.example/levee/internal/budget
-            - levee.example/levee/internal/consensus
-            - levee.example/levee/internal/datadir
-            - levee.example/levee/internal/diskio
-            - levee.example/levee/internal/lease
-            - levee.example/levee/internal/mvcc
-            - levee.example/levee/internal/raftlog
-            - levee.example/levee/internal/snapshot
-            - levee.example/levee/internal/version
+            - levee.example/levee/internal/write/apply
+            - levee.example/levee/internal/resource/admission
+            - levee.example/levee/internal/resource/budget
+            - levee.example/levee/internal/replication/consensus
+            - levee.example/levee/internal/storage/datadir
+            - levee.example/levee/internal/base/diskio
+            - levee.example/levee/internal/write/lease
+            - levee.example/levee/internal/storage/mvcc
+            - levee.example/levee/internal/storage/raftlog
+            - levee.example/levee/internal/storage/snapshot
+            - levee.example/levee/internal/base/version
         api:
           list-mode: lax
-          files: ["**/internal/api/**", "!$test"]
+          files: ["**/internal/server/api/**", "!$test"]
           deny: *levee
           allow:
-            - levee.example/levee/internal/activity
-            - levee.example/levee/internal/apply
-            - levee.example/levee/internal/admission
-            - levee.example/levee/internal/budget
-            - levee.example/levee/internal/compress
-            - levee.example/levee/internal/consensus
-            - levee.example/levee/internal/execute
-            - levee.example/levee/internal/lease
-            - levee.example/levee/internal/mvcc
-            - levee.example/levee/internal/rpc
-            - levee.example/levee/internal/scan
-            - levee.example/levee/internal/snapshot
-            - levee.example/levee/internal/stack
-            - levee.example/levee/internal/version
-            - levee.example/levee/internal/wait
-            - levee.example/levee/internal/watch
-            - levee.example/levee/internal/wire
+            - levee.example/levee/internal/server/activity
+            - levee.example/levee/internal/write/apply
+            - levee.example/levee/internal/resource/admission
+            - levee.example/levee/internal/resource/budget
+            - levee.example/levee/internal/read/compress
+            - levee.example/levee/internal/replication/consensus
+            - levee.example/levee/internal/write/execute
+            - levee.example/levee/internal/write/lease
+            - levee.example/levee/internal/storage/mvcc
+            - levee.example/levee/internal/server/rpc
+            - levee.example/levee/internal/read/scan
+            - levee.example/levee/internal/storage/snapshot
+            - levee.example/levee/internal/base/stack
+            - levee.example/levee/internal/base/version
+            - levee.example/levee/internal/base/wait
+            - levee.example/levee/internal/read/watch
+            - levee.example/levee/internal/base/wire
         member:
-          files: ["**/internal/member/**", "!**/membertest/**", "!$test"]
+          files: ["**/internal/server/member/**", "!**/membertest/**", "!$test"]
           deny:
             - pkg: levee.example/levee/internal/bench
-            - pkg: levee.example/levee/internal/clusterstatus
-            - pkg: levee.example/levee/internal/localcluster
+            - pkg: levee.example/levee/internal/tools/clusterstatus
+            - pkg: levee.example/levee/internal/tools/localcluster
         # Tools, benchmarks and checkers see a member only from outside.
         tools:
           list-mode: lax
-          files: ["**/internal/localcluster/**", "**/internal/clusterstatus/**", "!$test"]
+          files: ["**/internal/tools/localcluster/**", "**/internal/tools/clusterstatus/**", "!$test"]
           deny: *levee
           allow:
-            - levee.example/levee/internal/activity
-            - levee.example/levee/internal/cgroupstat
-            - levee.example/levee/internal/exposition
+            - levee.example/levee/internal/server/activity
+            - levee.example/levee/internal/base/cgroupstat
+            - levee.example/levee/internal/tools/exposition
         bench:
           list-mode: lax
           files: ["**/internal/bench/**", "!$test"]
@@ -242,10 +242,10 @@ linters:
           allow:
             - levee.example/levee/client
             - levee.example/levee/internal/bench
-            - levee.example/levee/internal/cgroupstat
-            - levee.example/levee/internal/exposition
-            - levee.example/levee/internal/localcluster
-            - levee.example/levee/internal/wait
+            - levee.example/levee/internal/base/cgroupstat
+            - levee.example/levee/internal/tools/exposition
+            - levee.example/levee/internal/tools/localcluster
+            - levee.example/levee/internal/base/wait
 formatters:
   enable:
     - gofmt

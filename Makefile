@@ -13,7 +13,7 @@ DIST_PLATFORMS ?= linux-amd64 linux-arm64 darwin-arm64
 DIST_CGO_ENABLED ?= 0
 # The race detector needs a C compiler.
 RACE_FLAG = $(if $(filter 1,$(shell go env CGO_ENABLED)),-race)
-# The tag enables the assertions of internal/invariants.
+# The tag enables the assertions of internal/base/invariants.
 TEST_FLAGS = $(RACE_FLAG) -tags invariants
 
 export PATH := $(CURDIR)/bin:$(PATH)

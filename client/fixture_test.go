@@ -19,7 +19,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
 
-	"levee.example/levee/internal/member/membertest"
+	"levee.example/levee/internal/server/member/membertest"
 )
 
 const (

@@ -19,7 +19,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"levee.example/levee/internal/member/membertest"
+	"levee.example/levee/internal/server/member/membertest"
 )
 
 // refusedStream ends as a stream for which the member has no memory.

@@ -19,8 +19,8 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc"
 
-	"levee.example/levee/internal/member/membertest"
-	"levee.example/levee/internal/snapshot"
+	"levee.example/levee/internal/server/member/membertest"
+	"levee.example/levee/internal/storage/snapshot"
 )
 
 var modelSeed = flag.Uint64("model-seed", 1, "seed of the model test's writes and faults")

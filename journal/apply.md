@@ -23,7 +23,7 @@ Only the last one was measured. Decoding three times was the worry, and it does 
 | Apply including the store, result not needed | 3.6 to 4.6 µs | 1, in the store |
 | Apply including the store, with a result | 3.8 to 5.3 µs | 3 |
 
-A profile puts 0.9 µs of apply outside the store. The command is `go test ./internal/apply -run '^$' -bench . -benchtime 300000x`.
+A profile puts 0.9 µs of apply outside the store. The command is `go test ./internal/write/apply -run '^$' -bench . -benchtime 300000x`.
 
 Two things are left out of the log:
 

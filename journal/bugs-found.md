@@ -14,7 +14,7 @@ the server ran. None lost a write or gave a wrong answer. Four made members or t
 - **Fix for the kind** (440d2c4). Back-pressure uses the number by which Pebble itself schedules, so it cannot be positive
   while no work is due. An idle chain is also compacted, because it slows reads.
 - **Lesson.** It needs age, not load: the seeded runs of 30 s cannot reach it. Two small scenarios of 150 puts with a physical compaction
-  each did not reproduce it either, so its regression test is in `internal/mvcc`. Run the long mode after any change
+  each did not reproduce it either, so its regression test is in `internal/storage/mvcc`. Run the long mode after any change
   to storage tuning.
 
 ## A wiped founder never rejoined
@@ -47,7 +47,7 @@ the server ran. None lost a write or gave a wrong answer. Four made members or t
   that, and resumes a watch without any backoff. Seeds 1 and 102.
 - **Cause.** Large messages are written in pieces. A handler that was interrupted between two pieces sent its status after a truncated
   message, and gRPC's client reports the truncation instead of the status.
-- **Fix for the kind** (f86cbfd). `internal/rpc` closes the connection whenever a handler ends with bytes still owed, so the client
+- **Fix for the kind** (f86cbfd). `internal/server/rpc` closes the connection whenever a handler ends with bytes still owed, so the client
   sees `Unavailable`.
 
 ## An evicted stream ended without its revision

@@ -40,7 +40,7 @@ Under independent clients the leader now also paces its entries; see [write-path
 
 ## Measurements
 
-`go test ./internal/consensus -bench Requests`: five members in one process on an 8-core VM with one disk, 600-byte requests,
+`go test ./internal/replication/consensus -bench Requests`: five members in one process on an 8-core VM with one disk, 600-byte requests,
 closed-loop clients, a state machine that only hashes.
 
 | Clients | Write latency or rate | Entries/s | CPU per write and member | Linearizable reads |

@@ -25,7 +25,7 @@ receiver's later processes. Any write can end the process. It checks that all me
 most once and never after a refusal, that reads are linearizable, that a term has one leader, that queues stay bounded, and that every member
 writes and reads after the faults end.
 
-    go test ./internal/consensus/protocol -run Random -args -schedules 8000
+    go test ./internal/replication/consensus/protocol -run Random -args -schedules 8000
 
 8,000 schedules took 146 s on 8 cores, with no violation in 1.8 million writes, 2.0 million reads, 155,000 crashes, 40,000 lost disks,
 34,000 snapshots, 45,000 membership changes and 78,000 elections. After later changes, 5,000 further seeds also passed.

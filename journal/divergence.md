@@ -17,7 +17,7 @@ other members by snapshot. The only check was `HashKV`, which an operator must c
 Only the last was built. The chain leaves out what legitimately differs: log positions, batch boundaries, tombstones and other traces of physical compaction. A value enters by the CRC that its
 proposer has already computed. The limit is that a wrong stored row counts only when its key is next written, through the version numbers and the superseded revision.
 
-`go test ./internal/apply -bench ApplyCompareAndSwap/local=false -benchtime 500000x`, alternately with the store at format 1 (no hash) and 2, on a machine with a load average of 56 on 32 cores:
+`go test ./internal/write/apply -bench ApplyCompareAndSwap/local=false -benchtime 500000x`, alternately with the store at format 1 (no hash) and 2, on a machine with a load average of 56 on 32 cores:
 
 | | ns per write, five runs |
 |---|---|

@@ -10,7 +10,7 @@ The rules of [list-convergence.md](list-convergence.md) were tuned on 60 long li
 
 ## The simulation
 
-`go test ./internal/scan -v -run Simulated -simulation-scale 1` runs the real `Scanner` in virtual time. Only the store, the CPUs, the disks and the clients are models, with costs from
+`go test ./internal/read/scan -v -run Simulated -simulation-scale 1` runs the real `Scanner` in virtual time. Only the store, the CPUs, the disks and the clients are models, with costs from
 [list-scheduling.md](list-scheduling.md): 2.5 s/GB to read, 0.7 to send, and 2 to 3 in the client. The scheduler is ideal: it grants a send whenever the CPUs have no queue. A controller
 watches after its list, and counts as done when its watch is current. A member has 2 cores and 400 MB of cache. Every figure is from seed 1, as seconds of the last / the median controller / bytes read per byte sent.
 

@@ -15,7 +15,7 @@ with Space-Saving in each set: no allocation, no sort, and one mutex for each se
 
 On a shared 32-core VM under other load.
 
-- `go test ./internal/activity -bench .`: 598 and 621 ns for each call without a sample, 895 and 970 ns with one.
+- `go test ./internal/server/activity -bench .`: 598 and 621 ns for each call without a sample, 895 and 970 ns with one.
 - `levee-bench storm --scale 0.15 --members 3 --memory-limit 512MiB`, sampled continuously: the accounting had 0.05 s of a member's 13.06 CPU seconds (0.4%) in a profile.
   Storm times with and without it were not compared.
 - In that storm, `etcdctl get --prefix` ran in a loop beside up to 46 lists. `levee top --sort lists` had it in the first row in five of five samples, each in 2.1 to 2.3 s.

@@ -8,7 +8,7 @@ deleting a quarter of the keys freed nothing, because a run was one file and rew
 ## Where the bytes go
 
 ```
-go test ./internal/mvcc -run '^$' -bench DiskTraffic -benchtime 1x
+go test ./internal/storage/mvcc -run '^$' -bench DiskTraffic -benchtime 1x
 ```
 
 This counts the bytes of one store at the file system interface, so it omits the file system's journal and includes reads that the page cache serves. Sizes and durations

@@ -30,7 +30,7 @@ segment adds a file, a cache and a crash step. Instead each segment has about 32
 header, so sealing writes nothing to the sealed file. Memory is about 500 bytes per 64 MiB segment. A random read skips up to 2 MiB,
 so a ring of the 64 latest read positions lets a sequential reader skip nothing.
 
-`go test ./internal/raftlog -bench LargeLog`, 1 GB of 9 KB entries in the page cache, one run:
+`go test ./internal/storage/raftlog -bench LargeLog`, 1 GB of 9 KB entries in the page cache, one run:
 
 | | |
 |---|---|

@@ -17,7 +17,7 @@ Disk operations are not counted: the learned rate in bytes is that of the curren
 
 ## The controller, in simulation
 
-The real scheduler runs in virtual time against FIFO models of a link and a disk, and an M/M/1 model of the CPUs (`internal/admission/simulation_test.go`).
+The real scheduler runs in virtual time against FIFO models of a link and a disk, and an M/M/1 model of the CPUs (`internal/resource/admission/simulation_test.go`).
 Figures are the bottleneck's utilization, and in parentheses its p95 delay in units of the target. Each row adds one change.
 
 | Version | 1 Gbit/s, 80 ms | 40 MB/s disk | 100 MB/s disk, 60 ms fsync | Link, 100 ms fsync | Link, 20 ms jitter | Link, 100 ms jitter |

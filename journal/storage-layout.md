@@ -42,7 +42,7 @@ guesses of those experiments:
 The prototype spent 120 to 190 µs per write, and the goal was 25. The figures below are from
 
 ```
-go test ./internal/mvcc -run '^$' -bench ControlPlane -benchtime 1x -scale 1
+go test ./internal/storage/mvcc -run '^$' -bench ControlPlane -benchtime 1x -scale 1
 ```
 
 on an 8-core AMD EPYC virtual machine, outside a cgroup, one run each unless a range is given. Other runs often shared it. The benchmark runs five times faster

@@ -14,7 +14,7 @@ The code and raw results of the experiments below are in commit 984d3ef (`experi
 | Own HTTP/2 server | 0.54 | 33 µs | 12 to 25% cheaper, as a lower bound without TLS or validation; an HTTP/2 stack to maintain |
 
 The price of the choice: `ReadMessageHeader`, `Read` and `Write` of the transport stream are not public API, and a single stream
-cannot be reset without closing its connection. They are confined to `internal/rpc`, whose tests pin each behavior.
+cannot be reset without closing its connection. They are confined to `internal/server/rpc`, whose tests pin each behavior.
 
 A later profile of the whole storm put grpc-go's share at 1 core of a member's 2.75: 0.6 for 3,000 Puts/s with their wakeups, and 0.4 in its writer for
 list bytes, which it copies into a write buffer. I estimated that a server on `x/net/http2`'s framer, writing shared buffers from the handler's goroutine, would save 0.5 to 0.7 cores.

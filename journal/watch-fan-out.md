@@ -68,7 +68,7 @@ cache; with a cold log the balance may differ.
 
 ## Catch-up of many narrow watchers
 
-`go test -run '^$' -bench Narrow -benchtime 1x ./internal/watch`: single-key watchers at random revisions in the older half of a
+`go test -run '^$' -bench Narrow -benchtime 1x ./internal/read/watch`: single-key watchers at random revisions in the older half of a
 million. A block that has been scanned 16 times is sorted by key, so a watcher then costs two binary searches per 4,096 events.
 
 | Streams x watchers | First version | Loader waits; search before reserving | Block lookup under a read lock |

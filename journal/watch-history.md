@@ -18,7 +18,7 @@ runs of one member and its clients on an 8-core VM, whose speed varied by about 
 ## The structure
 
 **The sender never blocks.** It is a machine of six states, and each step either writes one piece or names what it waits for. The transport, a loader or a short-lived goroutine
-wakes it. It reserves a piece before a command takes effect, so nothing is ever undone. The scripts in `internal/watch/testdata` print its states. An idle stream takes 966 bytes
+wakes it. It reserves a piece before a command takes effect, so nothing is ever undone. The scripts in `internal/read/watch/testdata` print its states. An idle stream takes 966 bytes
 here and no goroutine. A watch takes 700 bytes with a 42-byte key while it waits for a load, and is charged for that.
 
 **One cache of blocks.** A block holds the metadata of consecutive events, and pages with the encoding of those that someone needs. Senders only copy from it. Loaders

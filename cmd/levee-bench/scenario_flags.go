@@ -18,7 +18,7 @@ import (
 	"levee.example/levee/internal/bench/clients"
 	"levee.example/levee/internal/bench/storm"
 	"levee.example/levee/internal/bench/workload"
-	"levee.example/levee/internal/localcluster"
+	"levee.example/levee/internal/tools/localcluster"
 )
 
 const clientProcessCommandName = "client-process"

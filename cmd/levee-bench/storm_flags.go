@@ -10,7 +10,7 @@ import (
 
 	"levee.example/levee/internal/bench/storm"
 	"levee.example/levee/internal/bench/workload"
-	"levee.example/levee/internal/localcluster"
+	"levee.example/levee/internal/tools/localcluster"
 )
 
 // stormFlags holds the flags of the storm command.

@@ -12,7 +12,7 @@ import (
 	"github.com/spf13/cobra"
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 
-	"levee.example/levee/internal/member/config"
+	"levee.example/levee/internal/server/member/config"
 )
 
 // connectionFlags holds etcdctl's flags for the members to connect to.

@@ -12,9 +12,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"levee.example/levee/internal/budget"
-	"levee.example/levee/internal/localcluster"
-	"levee.example/levee/internal/member/config"
+	"levee.example/levee/internal/resource/budget"
+	"levee.example/levee/internal/server/member/config"
+	"levee.example/levee/internal/tools/localcluster"
 )
 
 const devTimeout = time.Minute

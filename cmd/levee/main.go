@@ -13,7 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"levee.example/levee/internal/version"
+	"levee.example/levee/internal/base/version"
 )
 
 func main() {

@@ -5,8 +5,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"levee.example/levee/internal/member"
-	"levee.example/levee/internal/member/config"
+	"levee.example/levee/internal/server/member"
+	"levee.example/levee/internal/server/member/config"
 )
 
 func newServeCommand() *cobra.Command {

@@ -14,9 +14,9 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
-	"levee.example/levee/internal/budget"
-	"levee.example/levee/internal/member/config"
-	"levee.example/levee/internal/snapshot"
+	"levee.example/levee/internal/resource/budget"
+	"levee.example/levee/internal/server/member/config"
+	"levee.example/levee/internal/storage/snapshot"
 )
 
 const progressInterval = 2 * time.Second

@@ -5,8 +5,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"levee.example/levee/internal/budget"
-	"levee.example/levee/internal/snapshot"
+	"levee.example/levee/internal/resource/budget"
+	"levee.example/levee/internal/storage/snapshot"
 )
 
 func newSnapshotExportCommand() *cobra.Command {

@@ -8,8 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"levee.example/levee/internal/member/membertest"
-	"levee.example/levee/internal/snapshot"
+	"levee.example/levee/internal/server/member/membertest"
+	"levee.example/levee/internal/storage/snapshot"
 )
 
 func TestExportRefusesBadInputAndKeepsAnExistingOutput(t *testing.T) {

@@ -16,9 +16,9 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
 
-	"levee.example/levee/internal/api"
-	"levee.example/levee/internal/diskio"
-	"levee.example/levee/internal/snapshot"
+	"levee.example/levee/internal/base/diskio"
+	"levee.example/levee/internal/server/api"
+	"levee.example/levee/internal/storage/snapshot"
 )
 
 // keepaliveInterval makes a backup fail whose member has stopped responding.

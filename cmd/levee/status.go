@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"levee.example/levee/internal/clusterstatus"
+	"levee.example/levee/internal/tools/clusterstatus"
 )
 
 func newStatusCommand() *cobra.Command {

@@ -11,8 +11,8 @@ import (
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"levee.example/levee/internal/clusterstatus"
-	"levee.example/levee/internal/member/membertest"
+	"levee.example/levee/internal/server/member/membertest"
+	"levee.example/levee/internal/tools/clusterstatus"
 )
 
 // startProcess runs member as a process, because only a process measures its memory.

@@ -13,8 +13,8 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sys/unix"
 
-	"levee.example/levee/internal/activity"
-	"levee.example/levee/internal/clusterstatus"
+	"levee.example/levee/internal/server/activity"
+	"levee.example/levee/internal/tools/clusterstatus"
 )
 
 const (

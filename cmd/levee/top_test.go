@@ -13,7 +13,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
 
-	"levee.example/levee/internal/member/membertest"
+	"levee.example/levee/internal/server/member/membertest"
 )
 
 func TestTopNamesAClientAndItsPrefixes(t *testing.T) {

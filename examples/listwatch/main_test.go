@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"levee.example/levee/internal/member/membertest"
+	"levee.example/levee/internal/server/member/membertest"
 )
 
 func TestListedKeysAndChangesArePrinted(t *testing.T) {

@@ -14,9 +14,9 @@ import (
 	"github.com/stretchr/testify/require"
 	"sigs.k8s.io/yaml"
 
-	"levee.example/levee/internal/exposition"
-	"levee.example/levee/internal/localcluster"
-	"levee.example/levee/internal/member/membertest"
+	"levee.example/levee/internal/server/member/membertest"
+	"levee.example/levee/internal/tools/exposition"
+	"levee.example/levee/internal/tools/localcluster"
 )
 
 var (

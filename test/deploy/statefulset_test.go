@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"sigs.k8s.io/yaml"
 
-	"levee.example/levee/internal/member/config"
+	"levee.example/levee/internal/server/member/config"
 )
 
 type podSpec struct {

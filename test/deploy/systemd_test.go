@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"levee.example/levee/internal/member/config"
+	"levee.example/levee/internal/server/member/config"
 )
 
 func TestSystemdUnitAndItsFileAreValidSettings(t *testing.T) {

@@ -11,7 +11,7 @@ import (
 	"go.uber.org/zap"
 
 	"levee.example/levee/client"
-	"levee.example/levee/internal/localcluster"
+	"levee.example/levee/internal/tools/localcluster"
 )
 
 // The client names Levee's encoding and metadata in its requests, which etcd must ignore.

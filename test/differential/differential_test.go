@@ -25,8 +25,8 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
 
-	"levee.example/levee/internal/localcluster"
-	"levee.example/levee/internal/member/membertest"
+	"levee.example/levee/internal/server/member/membertest"
+	"levee.example/levee/internal/tools/localcluster"
 )
 
 var (

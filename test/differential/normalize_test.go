@@ -10,7 +10,7 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"google.golang.org/protobuf/proto"
 
-	"levee.example/levee/internal/mvcc"
+	"levee.example/levee/internal/storage/mvcc"
 )
 
 // Each rule in this file removes a difference that docs/compatibility.md lists.

@@ -14,10 +14,10 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"levee.example/levee/internal/consensus"
-	"levee.example/levee/internal/member/membertest"
-	"levee.example/levee/internal/snapshot"
-	"levee.example/levee/internal/version"
+	"levee.example/levee/internal/base/version"
+	"levee.example/levee/internal/replication/consensus"
+	"levee.example/levee/internal/server/member/membertest"
+	"levee.example/levee/internal/storage/snapshot"
 )
 
 const (

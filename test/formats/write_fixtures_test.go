@@ -16,9 +16,9 @@ import (
 	etcdsnapshot "go.etcd.io/etcd/client/v3/snapshot"
 	"go.uber.org/zap"
 
-	"levee.example/levee/internal/localcluster"
-	"levee.example/levee/internal/member/membertest"
-	"levee.example/levee/internal/version"
+	"levee.example/levee/internal/base/version"
+	"levee.example/levee/internal/server/member/membertest"
+	"levee.example/levee/internal/tools/localcluster"
 )
 
 var writesFixtures = flag.Bool("write-fixtures", false, "replace testdata/VERSION with the files of this build")

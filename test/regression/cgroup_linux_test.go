@@ -12,10 +12,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"levee.example/levee/internal/base/cgroupstat"
 	"levee.example/levee/internal/bench/verify/verifytest"
-	"levee.example/levee/internal/budget"
-	"levee.example/levee/internal/cgroupstat"
-	"levee.example/levee/internal/localcluster"
+	"levee.example/levee/internal/resource/budget"
+	"levee.example/levee/internal/tools/localcluster"
 )
 
 // The child process sees a mock of a container's /proc and /sys, with a limit of 512 MiB.

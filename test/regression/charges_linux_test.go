@@ -13,8 +13,8 @@ import (
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 
 	"levee.example/levee/internal/bench/verify/verifytest"
-	"levee.example/levee/internal/exposition"
-	"levee.example/levee/internal/localcluster"
+	"levee.example/levee/internal/tools/exposition"
+	"levee.example/levee/internal/tools/localcluster"
 )
 
 // runConcurrently calls run for each index below count, a few at a time.

@@ -14,7 +14,7 @@ import (
 	"levee.example/levee/internal/bench/verify/history"
 	"levee.example/levee/internal/bench/verify/record"
 	"levee.example/levee/internal/bench/verify/testbed"
-	"levee.example/levee/internal/localcluster"
+	"levee.example/levee/internal/tools/localcluster"
 )
 
 // listFilesByType groups a member's files by their paths without numbers.

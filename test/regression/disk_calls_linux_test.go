@@ -19,7 +19,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"levee.example/levee/internal/bench/verify/verifytest"
-	"levee.example/levee/internal/localcluster"
+	"levee.example/levee/internal/tools/localcluster"
 )
 
 // interceptCommand makes the test binary act as a launcher of a member.

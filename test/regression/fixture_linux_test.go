@@ -26,8 +26,8 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 
 	"levee.example/levee/internal/bench/verify/verifytest"
-	"levee.example/levee/internal/exposition"
-	"levee.example/levee/internal/localcluster"
+	"levee.example/levee/internal/tools/exposition"
+	"levee.example/levee/internal/tools/localcluster"
 )
 
 const mebibyte = 1 << 20

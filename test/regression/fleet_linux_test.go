@@ -18,7 +18,7 @@ import (
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 
 	"levee.example/levee/internal/bench/verify/verifytest"
-	"levee.example/levee/internal/localcluster"
+	"levee.example/levee/internal/tools/localcluster"
 )
 
 // fleet is a set of clientv3 clients, each with a concurrency.Session and a watch of its own key.

@@ -19,9 +19,9 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"google.golang.org/grpc"
 
+	"levee.example/levee/internal/base/wait"
 	"levee.example/levee/internal/bench/verify/verifytest"
-	"levee.example/levee/internal/localcluster"
-	"levee.example/levee/internal/wait"
+	"levee.example/levee/internal/tools/localcluster"
 )
 
 const modelKeyCount = 6000

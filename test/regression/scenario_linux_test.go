@@ -16,7 +16,7 @@ import (
 	"levee.example/levee/internal/bench/verify/record"
 	"levee.example/levee/internal/bench/verify/testbed"
 	"levee.example/levee/internal/bench/verify/verifytest"
-	"levee.example/levee/internal/localcluster"
+	"levee.example/levee/internal/tools/localcluster"
 )
 
 const (

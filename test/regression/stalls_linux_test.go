@@ -11,7 +11,7 @@ import (
 
 	"levee.example/levee/internal/bench/verify"
 	"levee.example/levee/internal/bench/verify/record"
-	"levee.example/levee/internal/localcluster"
+	"levee.example/levee/internal/tools/localcluster"
 )
 
 // Killing a process does not show whether its writes were synced, so this test

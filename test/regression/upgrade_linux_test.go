@@ -9,11 +9,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"levee.example/levee/internal/base/version"
 	"levee.example/levee/internal/bench/verify"
 	"levee.example/levee/internal/bench/verify/testbed"
 	"levee.example/levee/internal/bench/verify/verifytest"
-	"levee.example/levee/internal/localcluster"
-	"levee.example/levee/internal/version"
+	"levee.example/levee/internal/tools/localcluster"
 )
 
 const (

@@ -18,7 +18,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"levee.example/levee/internal/bench/verify/verifytest"
-	"levee.example/levee/internal/localcluster"
+	"levee.example/levee/internal/tools/localcluster"
 )
 
 const valueSizeBytes = 100_000

@@ -9,7 +9,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"levee.example/levee/internal/localcluster"
+	"levee.example/levee/internal/tools/localcluster"
 )
 
 // requireReturn frees the disk of member, which must then catch up in the same process and with its own data.

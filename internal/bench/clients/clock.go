@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"levee.example/levee/internal/wait"
+	"levee.example/levee/internal/base/wait"
 )
 
 // Clock measures time from a run's epoch with this process's monotonic clock.

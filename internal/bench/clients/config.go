@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"levee.example/levee/internal/bench/workload"
-	"levee.example/levee/internal/localcluster"
+	"levee.example/levee/internal/tools/localcluster"
 )
 
 // Config is what every client process of a run receives.

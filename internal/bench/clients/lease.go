@@ -6,7 +6,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc/metadata"
 
-	"levee.example/levee/internal/wait"
+	"levee.example/levee/internal/base/wait"
 )
 
 // startLeaseRenewal returns when client has a lease, or g.ctx ends. The lease is

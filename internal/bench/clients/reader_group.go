@@ -11,8 +11,8 @@ import (
 	"github.com/HdrHistogram/hdrhistogram-go"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"levee.example/levee/internal/base/wait"
 	"levee.example/levee/internal/bench/workload"
-	"levee.example/levee/internal/wait"
 )
 
 const (

@@ -10,8 +10,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"levee.example/levee/internal/localcluster"
-	"levee.example/levee/internal/wait"
+	"levee.example/levee/internal/base/wait"
+	"levee.example/levee/internal/tools/localcluster"
 )
 
 // RemoteService is what a joined process offers to the coordinator of a run, in

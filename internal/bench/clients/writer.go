@@ -10,9 +10,9 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
 
+	"levee.example/levee/internal/base/wait"
 	"levee.example/levee/internal/bench/history"
 	"levee.example/levee/internal/bench/workload"
-	"levee.example/levee/internal/wait"
 )
 
 const (

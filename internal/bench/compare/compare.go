@@ -13,7 +13,7 @@ import (
 
 	"levee.example/levee/internal/bench/storm"
 	"levee.example/levee/internal/bench/workload"
-	"levee.example/levee/internal/localcluster"
+	"levee.example/levee/internal/tools/localcluster"
 )
 
 // DataSet is the content of a cluster before its first row.

@@ -12,7 +12,7 @@ import (
 	"levee.example/levee/internal/bench/clients/clientstest"
 	"levee.example/levee/internal/bench/storm"
 	"levee.example/levee/internal/bench/verify/verifytest"
-	"levee.example/levee/internal/localcluster"
+	"levee.example/levee/internal/tools/localcluster"
 )
 
 func TestMain(m *testing.M) { os.Exit(clientstest.RunTests(m)) }

@@ -11,9 +11,9 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
 
+	"levee.example/levee/internal/base/wait"
 	"levee.example/levee/internal/bench/clients"
 	"levee.example/levee/internal/bench/storm"
-	"levee.example/levee/internal/wait"
 )
 
 // backgroundWriteInterval paces the writes beside a read row. They advance the

@@ -10,8 +10,8 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"levee.example/levee/internal/base/wait"
 	"levee.example/levee/internal/bench/emptyserver"
-	"levee.example/levee/internal/wait"
 )
 
 const (

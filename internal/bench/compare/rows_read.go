@@ -12,11 +12,11 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
 
+	"levee.example/levee/internal/base/wait"
 	"levee.example/levee/internal/bench/clients"
 	"levee.example/levee/internal/bench/emptyserver"
 	"levee.example/levee/internal/bench/history"
 	"levee.example/levee/internal/bench/workload"
-	"levee.example/levee/internal/wait"
 )
 
 const (

@@ -9,9 +9,9 @@ import (
 	"github.com/HdrHistogram/hdrhistogram-go"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"levee.example/levee/internal/base/wait"
 	"levee.example/levee/internal/bench/clients"
 	"levee.example/levee/internal/bench/workload"
-	"levee.example/levee/internal/wait"
 )
 
 // The counts are those at scale 1.

@@ -12,10 +12,10 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
 
+	"levee.example/levee/internal/base/wait"
 	"levee.example/levee/internal/bench/overload/load"
 	"levee.example/levee/internal/bench/storm"
-	"levee.example/levee/internal/localcluster"
-	"levee.example/levee/internal/wait"
+	"levee.example/levee/internal/tools/localcluster"
 )
 
 const (

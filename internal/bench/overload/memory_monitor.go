@@ -8,9 +8,9 @@ import (
 	"sync"
 	"time"
 
+	"levee.example/levee/internal/base/wait"
 	"levee.example/levee/internal/bench/storm"
-	"levee.example/levee/internal/localcluster"
-	"levee.example/levee/internal/wait"
+	"levee.example/levee/internal/tools/localcluster"
 )
 
 const (

@@ -9,10 +9,10 @@ import (
 	"sync"
 	"time"
 
+	"levee.example/levee/internal/base/wait"
 	"levee.example/levee/internal/bench/verify/testbed"
-	"levee.example/levee/internal/exposition"
-	"levee.example/levee/internal/localcluster"
-	"levee.example/levee/internal/wait"
+	"levee.example/levee/internal/tools/exposition"
+	"levee.example/levee/internal/tools/localcluster"
 )
 
 const (

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"levee.example/levee/internal/bench/storm"
-	"levee.example/levee/internal/localcluster"
+	"levee.example/levee/internal/tools/localcluster"
 )
 
 // DefaultDuration is the length of a stall for which the members' default timeouts suit.

@@ -13,8 +13,8 @@ import (
 	"levee.example/levee/internal/bench/storm"
 	"levee.example/levee/internal/bench/verify/verifytest"
 	"levee.example/levee/internal/bench/workload"
-	"levee.example/levee/internal/localcluster"
-	"levee.example/levee/internal/localcluster/binarytest"
+	"levee.example/levee/internal/tools/localcluster"
+	"levee.example/levee/internal/tools/localcluster/binarytest"
 )
 
 const budgetBytes = verifytest.BudgetBytes

@@ -7,11 +7,11 @@ import (
 	"strings"
 	"time"
 
+	"levee.example/levee/internal/base/wait"
 	"levee.example/levee/internal/bench/clients"
 	"levee.example/levee/internal/bench/overload/load"
 	"levee.example/levee/internal/bench/storm"
-	"levee.example/levee/internal/localcluster"
-	"levee.example/levee/internal/wait"
+	"levee.example/levee/internal/tools/localcluster"
 )
 
 const (

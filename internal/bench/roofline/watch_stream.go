@@ -11,7 +11,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc/mem"
 
-	"levee.example/levee/internal/wait"
+	"levee.example/levee/internal/base/wait"
 )
 
 const (

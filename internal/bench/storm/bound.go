@@ -6,7 +6,7 @@ import (
 
 	"levee.example/levee/internal/bench/history"
 	"levee.example/levee/internal/bench/workload"
-	"levee.example/levee/internal/localcluster"
+	"levee.example/levee/internal/tools/localcluster"
 )
 
 // BoundName identifies what limits a storm's time.

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"levee.example/levee/internal/bench/peerproxy"
-	"levee.example/levee/internal/localcluster"
+	"levee.example/levee/internal/tools/localcluster"
 )
 
 // Fault is a disturbance in the middle of the storm.

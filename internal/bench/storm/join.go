@@ -8,7 +8,7 @@ import (
 	"net/http"
 	"time"
 
-	"levee.example/levee/internal/localcluster"
+	"levee.example/levee/internal/tools/localcluster"
 )
 
 // joinCluster adds a learner and promotes it, as kubeadm does. It runs beside

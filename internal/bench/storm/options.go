@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"levee.example/levee/internal/bench/workload"
-	"levee.example/levee/internal/localcluster"
+	"levee.example/levee/internal/tools/localcluster"
 )
 
 // Options is what all scenarios share.

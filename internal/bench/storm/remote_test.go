@@ -13,7 +13,7 @@ import (
 
 	"levee.example/levee/internal/bench/clients"
 	"levee.example/levee/internal/bench/verify/verifytest"
-	"levee.example/levee/internal/localcluster"
+	"levee.example/levee/internal/tools/localcluster"
 )
 
 // runJoinedStorm runs 7 controllers in 3 joined processes, against a learner. A non-nil alter sees

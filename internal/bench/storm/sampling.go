@@ -12,7 +12,7 @@ import (
 
 	"levee.example/levee/internal/bench/clients"
 	"levee.example/levee/internal/bench/history"
-	"levee.example/levee/internal/localcluster"
+	"levee.example/levee/internal/tools/localcluster"
 )
 
 // maxControllerLag is how far behind the writes a controller's watch may be at the end of the storm.

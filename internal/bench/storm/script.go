@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"levee.example/levee/internal/bench/clients"
-	"levee.example/levee/internal/localcluster"
+	"levee.example/levee/internal/tools/localcluster"
 )
 
 // Script is a scenario that another package runs beside the normal writes and

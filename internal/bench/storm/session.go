@@ -11,7 +11,7 @@ import (
 
 	"levee.example/levee/internal/bench/clients"
 	"levee.example/levee/internal/bench/history"
-	"levee.example/levee/internal/localcluster"
+	"levee.example/levee/internal/tools/localcluster"
 )
 
 const (

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"levee.example/levee/internal/localcluster"
+	"levee.example/levee/internal/tools/localcluster"
 )
 
 // stoppedFollower is a member that is paused between the warm-up and the storm, and so catches

@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"levee.example/levee/internal/bench/workload"
-	"levee.example/levee/internal/localcluster"
+	"levee.example/levee/internal/tools/localcluster"
 )
 
 func newFullSizeStorms(names ...string) []StormOptions {

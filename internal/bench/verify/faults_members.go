@@ -5,9 +5,9 @@ import (
 	"errors"
 	"time"
 
+	"levee.example/levee/internal/base/wait"
 	"levee.example/levee/internal/bench/verify/testbed"
-	"levee.example/levee/internal/localcluster"
-	"levee.example/levee/internal/wait"
+	"levee.example/levee/internal/tools/localcluster"
 )
 
 // Each fault in this file ends with all members started, also after an error.

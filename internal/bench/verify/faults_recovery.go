@@ -12,11 +12,11 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc/codes"
 
+	"levee.example/levee/internal/base/wait"
 	"levee.example/levee/internal/bench/verify/history"
 	"levee.example/levee/internal/bench/verify/record"
 	"levee.example/levee/internal/bench/verify/testbed"
-	"levee.example/levee/internal/localcluster"
-	"levee.example/levee/internal/wait"
+	"levee.example/levee/internal/tools/localcluster"
 )
 
 const forceFlag = "--force-new-cluster"

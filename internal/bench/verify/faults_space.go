@@ -13,12 +13,12 @@ import (
 	"go.uber.org/zap"
 	"golang.org/x/sync/errgroup"
 
+	"levee.example/levee/internal/base/wait"
 	"levee.example/levee/internal/bench/verify/check"
 	"levee.example/levee/internal/bench/verify/history"
 	"levee.example/levee/internal/bench/verify/record"
 	"levee.example/levee/internal/bench/verify/testbed"
-	"levee.example/levee/internal/localcluster"
-	"levee.example/levee/internal/wait"
+	"levee.example/levee/internal/tools/localcluster"
 )
 
 const (

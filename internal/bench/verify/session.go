@@ -9,10 +9,10 @@ import (
 	"sync"
 	"time"
 
+	"levee.example/levee/internal/base/wait"
 	"levee.example/levee/internal/bench/verify/check"
 	"levee.example/levee/internal/bench/verify/history"
 	"levee.example/levee/internal/bench/verify/record"
-	"levee.example/levee/internal/wait"
 )
 
 const (

@@ -7,9 +7,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"levee.example/levee/internal/base/wait"
 	"levee.example/levee/internal/bench/verify/history"
 	"levee.example/levee/internal/bench/verify/record"
-	"levee.example/levee/internal/wait"
 )
 
 // LeaseDirectory follows the key prefix in all keys that are attached to a lease.

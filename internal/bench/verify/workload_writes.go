@@ -7,10 +7,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"levee.example/levee/internal/base/wait"
 	"levee.example/levee/internal/bench/verify/check"
 	"levee.example/levee/internal/bench/verify/history"
 	"levee.example/levee/internal/bench/verify/record"
-	"levee.example/levee/internal/wait"
 )
 
 const (

@@ -16,8 +16,8 @@ import (
 	"k8s.io/apimachinery/pkg/watch"
 	"k8s.io/client-go/kubernetes"
 
-	"levee.example/levee/internal/localcluster"
-	"levee.example/levee/internal/member/membertest"
+	"levee.example/levee/internal/server/member/membertest"
+	"levee.example/levee/internal/tools/localcluster"
 )
 
 const (

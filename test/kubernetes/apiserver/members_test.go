@@ -14,8 +14,8 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
 
-	"levee.example/levee/internal/localcluster"
-	"levee.example/levee/internal/member/membertest"
+	"levee.example/levee/internal/server/member/membertest"
+	"levee.example/levee/internal/tools/localcluster"
 )
 
 // storageCluster is three members with kubeadm's flags and mutual TLS.

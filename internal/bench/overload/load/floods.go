@@ -18,7 +18,7 @@ import (
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
 
-	"levee.example/levee/internal/wait"
+	"levee.example/levee/internal/base/wait"
 )
 
 const (

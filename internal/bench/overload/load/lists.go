@@ -12,9 +12,9 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"levee.example/levee/internal/base/wait"
 	"levee.example/levee/internal/bench/history"
 	"levee.example/levee/internal/bench/workload"
-	"levee.example/levee/internal/wait"
 )
 
 // verifiedListInterval makes one in so many unary and Txn clients verify its

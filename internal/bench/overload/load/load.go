@@ -17,10 +17,10 @@ import (
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
 
+	"levee.example/levee/internal/base/wait"
 	"levee.example/levee/internal/bench/clients"
 	"levee.example/levee/internal/bench/history"
 	"levee.example/levee/internal/bench/workload"
-	"levee.example/levee/internal/wait"
 )
 
 // Kind names a load.

@@ -22,7 +22,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"levee.example/levee/internal/wait"
+	"levee.example/levee/internal/base/wait"
 )
 
 // The outcomes of random calls.

@@ -13,8 +13,8 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 
+	"levee.example/levee/internal/base/wait"
 	"levee.example/levee/internal/bench/clients"
-	"levee.example/levee/internal/wait"
 )
 
 const (

@@ -8,7 +8,7 @@ import (
 	"os"
 	"path/filepath"
 
-	"levee.example/levee/internal/localcluster"
+	"levee.example/levee/internal/tools/localcluster"
 )
 
 // All functions in this file require that the member is not running.

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"levee.example/levee/internal/bench/verify/history"
-	"levee.example/levee/internal/exposition"
-	"levee.example/levee/internal/localcluster"
+	"levee.example/levee/internal/tools/exposition"
+	"levee.example/levee/internal/tools/localcluster"
 )
 
 const (

@@ -10,7 +10,7 @@ import (
 	"slices"
 	"strings"
 
-	"levee.example/levee/internal/localcluster"
+	"levee.example/levee/internal/tools/localcluster"
 )
 
 // runTool runs a subcommand of the server's executable, and returns its standard output.

@@ -16,7 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"levee.example/levee/internal/bench/peerproxy"
-	"levee.example/levee/internal/localcluster"
+	"levee.example/levee/internal/tools/localcluster"
 )
 
 // Options configures a Testbed.

@@ -21,7 +21,7 @@ import (
 	"levee.example/levee/internal/bench/verify/check"
 	"levee.example/levee/internal/bench/verify/history"
 	"levee.example/levee/internal/bench/verify/testbed"
-	"levee.example/levee/internal/localcluster/binarytest"
+	"levee.example/levee/internal/tools/localcluster/binarytest"
 )
 
 const (

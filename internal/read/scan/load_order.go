@@ -1,0 +1,157 @@
+package scan
+
+import (
+	"context"
+	"time"
+
+	"levee.example/levee/internal/read/scan/sharing"
+	"levee.example/levee/internal/resource/admission"
+	"levee.example/levee/internal/resource/budget"
+)
+
+// Loads start in the order of their deadlines, which followers postpone. A load starts before its
+// deadline only if that delays no list as old as its own, so waiting for followers idles no resource.
+const (
+	// recountInterval is how long the follower count of a load stays valid.
+	recountInterval = 50 * time.Millisecond
+	// maxLoadDelay guarantees every list a minimum rate.
+	maxLoadDelay = 5 * time.Second
+	// minRunningLoadCount loads keep a limiting disk or CPU busy. More early ones would queue ahead of those that are due.
+	minRunningLoadCount = 2
+)
+
+// queueLoadLocked gives target a load whose first requester is requester.
+func (c *cache) queueLoadLocked(target *slot, requester *cursor) {
+	target.load = &load{requesters: []*cursor{requester}, requestTime: time.Now(), requestIndex: c.startedLoadCount, done: make(chan struct{})}
+	if requester.position.isLong {
+		c.countPeersLocked(target, target.load.requestTime)
+	}
+	c.queuedLoadCount++
+}
+
+func (c *cache) countPeersLocked(target *slot, now time.Time) {
+	target.load.peerCount, target.load.countTime = c.countListsLocked(target, target.load.getGeneration()), now
+}
+
+// countListsLocked counts the lists of generation, or of anyGeneration, that have target ahead of them.
+func (c *cache) countListsLocked(target *slot, generation int64) (listCount int) {
+	for list := range c.visitPositionsLocked {
+		if (generation == anyGeneration || generation == list.generation) && !list.isUncertain && target.isAheadOf(list.remaining) {
+			listCount++
+		}
+	}
+	return listCount
+}
+
+func (l *load) getGeneration() int64 { return l.requesters[0].position.generation }
+
+func (l *load) getGroup() sharing.Group {
+	return sharing.Group{SharerCount: len(l.requesters), FollowerCount: max(l.peerCount-len(l.requesters), 0)}
+}
+
+// computeDeadline returns a value of startedLoadCount. A short list, or one of an older generation, waits for no follower.
+func (l *load) computeDeadline(now time.Time) int64 {
+	if l.getGroup().FollowerCount == 0 || now.Sub(l.requestTime) >= maxLoadDelay {
+		return l.requestIndex
+	}
+	for _, requester := range l.requesters {
+		if !requester.position.isLong || requester.position.generation < l.getGeneration() {
+			return l.requestIndex
+		}
+	}
+	return l.requestIndex + l.getGroup().ComputeDelay()
+}
+
+// startLoadsLocked starts queued loads on the free workers.
+func (c *cache) startLoadsLocked() {
+	// After the cache is closed, every load starts and fails at once.
+	isClosed := c.loadContext.Err() != nil
+	for c.queuedLoadCount > 0 && (isClosed || c.runningLoadCount < c.scanner.scheduler.GetWorkerCount()) {
+		earliest, deadline := c.findEarliestLoadLocked()
+		if earliest == nil {
+			return
+		}
+		if deadline > c.startedLoadCount && !isClosed && !c.canStartEarlyLocked(earliest.load) {
+			c.deadlineTimer.Reset(recountInterval)
+			return
+		}
+		earliest.load.isStarted = true
+		c.queuedLoadCount--
+		c.runningLoadCount++
+		c.startedLoadCount++
+		requester := earliest.load.requesters[0]
+		class, client := getListClass(requester.position.isLong), requester.client
+		c.loads.Go(func() { c.runLoad(earliest, class, client) })
+	}
+}
+
+func (c *cache) canStartEarlyLocked(pending *load) bool {
+	for generation := range c.throttledCounts {
+		if generation <= pending.getGeneration() {
+			return false
+		}
+	}
+	return c.canLoadMoreLocked()
+}
+
+// canLoadMoreLocked reports whether one more load would wait for neither a worker nor tokens.
+func (c *cache) canLoadMoreLocked() bool {
+	scheduler := c.scanner.scheduler
+	return c.runningLoadCount < scheduler.GetWorkerCount() &&
+		(c.runningLoadCount < minRunningLoadCount || !scheduler.IsLimiting(admission.CPU) && !scheduler.IsLimiting(admission.Disk))
+}
+
+// hasSpareCapacity reports whether one more list would delay no other.
+func (c *cache) hasSpareCapacity() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return len(c.throttledCounts) == 0 && c.canLoadMoreLocked()
+}
+
+// findEarliestLoadLocked returns the slot of the queued load with the earliest deadline, or nil.
+// It skips the slots that a running load may absorb.
+func (c *cache) findEarliestLoadLocked() (earliest *slot, earliestDeadline int64) {
+	followsUnplannedLoad, now := false, time.Now()
+	for _, candidate := range c.slots {
+		if !candidate.isAbsorbable() {
+			followsUnplannedLoad = !candidate.isPlanned
+		}
+		pending := candidate.load
+		if pending == nil || pending.isStarted || followsUnplannedLoad {
+			continue
+		}
+		if pending.getGroup().FollowerCount > 0 && now.Sub(pending.countTime) >= recountInterval {
+			c.countPeersLocked(candidate, now)
+		}
+		if deadline := pending.computeDeadline(now); earliest == nil || deadline < earliestDeadline {
+			earliest, earliestDeadline = candidate, deadline
+		}
+	}
+	return earliest, earliestDeadline
+}
+
+func (c *cache) startLoads() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.startLoadsLocked()
+}
+
+// waitToSend waits until the scheduler's rates allow sizeBytes of a list of generation.
+func (c *cache) waitToSend(ctx context.Context, class admission.Class, client budget.ClientID, generation int64, sizeBytes int) error {
+	scheduler := c.scanner.scheduler
+	if scheduler.TrySend(class, sizeBytes) {
+		return nil
+	}
+	c.addThrottledCount(generation, 1)
+	defer c.addThrottledCount(generation, -1)
+	return scheduler.WaitToSend(ctx, class, client, sizeBytes)
+}
+
+func (c *cache) addThrottledCount(generation int64, delta int) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.throttledCounts[generation] += delta; c.throttledCounts[generation] == 0 {
+		delete(c.throttledCounts, generation)
+		c.startLoadsLocked()
+	}
+}

@@ -1,0 +1,124 @@
+package scan
+
+import (
+	"errors"
+	"fmt"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"levee.example/levee/internal/base/wire"
+	"levee.example/levee/internal/read/compress"
+	"levee.example/levee/internal/storage/mvcc"
+)
+
+// HeaderFunction returns the response header for the store's revision.
+type HeaderFunction func(mvcc.Revision) *pb.ResponseHeader
+
+// SendRange answers a valid Range request with one RangeResponse. Without an explicit
+// revision it reads at one that is current during the call, so the caller makes the
+// read linearizable by waiting before the call.
+func (s *Scanner) SendRange(stream Stream, request *pb.RangeRequest, newHeader HeaderFunction) error {
+	return s.NewResponse(stream, nil).answerRange(request, newHeader, false)
+}
+
+// SendRangeStream is like SendRange, but sends RangeStreamResponse chunks whose
+// merge equals the RangeResponse. The last chunk has the header, count and more.
+// No chunk is without keys, unless it is the only one.
+func (s *Scanner) SendRangeStream(stream Stream, request *pb.RangeRequest, newHeader HeaderFunction) error {
+	return s.NewResponse(stream, nil).answerRange(request, newHeader, true)
+}
+
+func (r *Response) answerRange(request *pb.RangeRequest, newHeader HeaderFunction, isStreamed bool) error {
+	defer r.Close()
+	q := newRangeQuery(request)
+	r.startKey = q.keyRange.Start
+	for {
+		currentRevision, _ := r.scanner.store.GetRevisions()
+		point, queuePriority := mvcc.AtRevision(currentRevision), priorityNewList
+		if request.Revision > int64(currentRevision) {
+			return fmt.Errorf("%w: read revision %d > current revision %d", mvcc.ErrFutureRevision, request.Revision, currentRevision)
+		} else if request.Revision > 0 {
+			point, queuePriority = mvcc.AtRevision(mvcc.Revision(request.Revision)), priorityFixedRevision
+		}
+		var selected *selection
+		err := r.checkCompaction(point)
+		if err == nil {
+			selected, err = r.measureRequest(q, point, isStreamed)
+		}
+		if err == nil && (selected == nil || !r.isLong && !q.isContinuation && r.isPageOfLongList(selected)) {
+			// The revision is chosen again after admission, so that it does not age in the queue.
+			r.state.releaseAll()
+			if err := r.admitLongList(queuePriority); err != nil {
+				return err
+			}
+			continue
+		}
+		if err == nil {
+			err = r.sendRangeResult(selected, newHeader(currentRevision), isStreamed)
+		}
+		// A request for the current revision starts again if a compaction overtook it before its first byte.
+		if !errors.Is(err, mvcc.ErrCompacted) || q.isContinuation || r.isStarted || r.checkCompaction(point) == nil {
+			return err
+		}
+		r.clearMessage()
+		r.state.releaseAll()
+	}
+}
+
+// isPageOfLongList estimates the size of the whole range from a page that is not small itself.
+func (r *Response) isPageOfLongList(page *selection) bool {
+	return page.usesCache && page.hasMore && page.estimateRangeBytes() > r.scanner.longListBytes
+}
+
+func (r *Response) sendRangeResult(selected *selection, header *pb.ResponseHeader, isStreamed bool) error {
+	start := r.BeginField()
+	r.AppendHeader(header)
+	r.appendSelection(selected)
+	r.appendRangeSummary(selected)
+	if isStreamed {
+		r.EndField(rangeResponseField, start)
+		// A chunk is never written in pieces: after padding it would look like the last one.
+		if !r.isSmall() || !selected.isMeasured {
+			r.clearMessage()
+			return r.sendChunks(selected, header)
+		}
+	} else if selected.usesCache && r.selectEncoding() != compress.Identity {
+		if err := r.sendCompressedPage(selected, r.acceptedEncoding); !errors.Is(err, errPageNotCompressed) {
+			return err
+		}
+	}
+	return r.Send()
+}
+
+// sendChunks sends each piece as one RangeStreamResponse.
+func (r *Response) sendChunks(selected *selection, header *pb.ResponseHeader) error {
+	if err := r.admitResponse(selected, selected.sizeBytes); err != nil {
+		return err
+	}
+	return r.readPieces(selected, r.selectEncoding, func(output *piece, isLast bool) error {
+		if !selected.isMeasured {
+			selected.keyCount += output.pairCount
+		}
+		if isLast {
+			r.AppendHeader(header)
+			r.appendRangeSummary(selected)
+			output.appendSlice(r.literal)
+		}
+		output.setPrefix(wire.AppendFieldPrefix(nil, rangeResponseField, output.sizeBytes))
+		return r.writeMessage(output.encoding, output)
+	})
+}
+
+// measureRequest returns nil if the request must be admitted first.
+func (r *Response) measureRequest(q query, point mvcc.Sequence, isStreamed bool) (*selection, error) {
+	switch {
+	case !r.isLong && (isStreamed && q.limit == noLimit || !q.isContinuation):
+		return r.measureSelection(q, point, r.scanner.longListBytes)
+	case !isStreamed:
+		return r.measureWhole(q, point)
+	case q.limit == noLimit && !q.isFiltered() && !q.isSorted():
+		// The count is the number of keys sent, so the index need not be walked in advance.
+		return &selection{query: q, point: point, candidateCount: noLimit, stopKey: q.keyRange.End, usesCache: q.isCacheable()}, nil
+	}
+	return r.measureSelection(q, point, noLimit)
+}

@@ -1,0 +1,185 @@
+package scan
+
+import (
+	"bytes"
+	"context"
+
+	"levee.example/levee/internal/resource/admission"
+	"levee.example/levee/internal/resource/budget"
+	"levee.example/levee/internal/storage/mvcc"
+)
+
+// The work of a step is measured in rows: one is the cost of visiting a short key of the index.
+const (
+	// shortReadRowCount is the work after which a response continues as bulk work.
+	shortReadRowCount = 4096
+	// stepRowCount is the work of one bulk step.
+	stepRowCount = 16384
+	// seekRowCount is the cost of positioning an iterator.
+	seekRowCount = 16
+	// bytesPerRow of a key or a value cost one more row.
+	bytesPerRow = 256
+)
+
+func getRowCost(key []byte) int { return 1 + len(key)/bytesPerRow }
+
+// A reader reads the store for one response. Every access happens in a step, which runs on a
+// worker, so iterators, pinned index blocks and batches exist once per worker and not per request.
+type reader struct {
+	scanner *Scanner
+	ctx     context.Context
+	client  budget.ClientID
+	// renewPin is nil unless the read points are protected from compaction.
+	renewPin func()
+	// rowCount is the work so far, including keys that were not live. The current step ends at rowLimit.
+	rowCount, rowLimit int
+	state              stateAccount
+	// batch belongs to the worker that the reader holds, and is nil between steps.
+	batch *versionBatch
+}
+
+// runSteps calls step on a worker until it reports the end. step must not wait. batch is empty.
+// Inside a step, it runs on that step's worker.
+func (r *reader) runSteps(step func(batch *versionBatch) (isDone bool, err error)) (err error) {
+	for isDone := false; !isDone && err == nil; {
+		if r.batch != nil {
+			isDone, err = step(r.batch)
+			r.batch.clearVersions()
+		} else {
+			isDone, err = r.runStep(step)
+		}
+	}
+	return err
+}
+
+func (r *reader) runStep(step func(*versionBatch) (bool, error)) (isDone bool, err error) {
+	runWithBatch := func() (err error) {
+		r.batch = r.scanner.batches.Get().(*versionBatch)
+		isDone, err = step(r.batch)
+		r.batch.clearVersions()
+		r.scanner.batches.Put(r.batch)
+		r.batch = nil
+		return err
+	}
+	if r.rowCount < shortReadRowCount {
+		r.rowLimit = shortReadRowCount
+		err = r.scanner.scheduler.RunStep(r.ctx, admission.PointRead, r.client, runWithBatch)
+	} else if err = r.ctx.Err(); err == nil {
+		r.reportProgress()
+		r.rowLimit = r.rowCount + stepRowCount
+		err = r.scanner.scheduler.RunStep(r.ctx, admission.List, r.client, runWithBatch)
+	}
+	return isDone, err
+}
+
+func (r *reader) reportProgress() {
+	if r.renewPin != nil {
+		r.renewPin()
+	}
+}
+
+// A walk is the part of a key range that is not yet visited.
+type walk struct {
+	remaining  mvcc.KeyRange
+	point      mvcc.Sequence
+	isReversed bool
+}
+
+// resumeAt removes the keys before key, in the order of the walk. It retains neither key nor a part of it.
+func (w *walk) resumeAt(key []byte) {
+	if w.isReversed {
+		w.remaining.End = mvcc.GetSuccessorKey(key)
+	} else {
+		w.remaining.Start = bytes.Clone(key)
+	}
+}
+
+// advanceWalk calls visit in order until the range or the current step ends, or visit returns false.
+// It reports whether the walk is over.
+func (r *reader) advanceWalk(w *walk, visit func(*mvcc.Version) bool) (isDone bool, err error) {
+	if w.remaining.IsEmpty() {
+		return true, nil
+	}
+	maxKeyCount := max(r.rowLimit-r.rowCount, 1)
+	r.rowCount += seekRowCount
+	if w.remaining.IsSingleKey() {
+		version, isFound, err := r.scanner.store.GetVersion(w.remaining.Start, w.point)
+		if isFound && err == nil {
+			visit(&version)
+		}
+		return true, err
+	}
+	visitVersions, bound := r.scanner.store.VisitVersionsInStep, &w.remaining.Start
+	if w.isReversed {
+		visitVersions, bound = r.scanner.store.VisitVersionsDescendingInStep, &w.remaining.End
+	}
+	isDone, visitedCount := true, 0
+	keyCount, nextBound, err := visitVersions(w.remaining, w.point, maxKeyCount, func(version *mvcc.Version) bool {
+		if r.rowCount >= r.rowLimit && visitedCount > 0 {
+			w.resumeAt(version.Key)
+			isDone = false
+			return false
+		}
+		visitedCount++
+		r.rowCount += getRowCost(version.Key)
+		return visit(version)
+	})
+	r.rowCount += keyCount - visitedCount
+	if nextBound != nil {
+		*bound, isDone = nextBound, false
+	}
+	if isDone || err != nil {
+		return true, err
+	}
+	return false, r.state.reserveKey(len(*bound))
+}
+
+// walkRange calls visit for the versions of keyRange at point, in key order, until it returns false.
+func (r *reader) walkRange(keyRange mvcc.KeyRange, point mvcc.Sequence, visit func(*mvcc.Version) bool) error {
+	w := walk{remaining: keyRange, point: point}
+	if keyRange.IsEmpty() {
+		return nil
+	}
+	return r.runSteps(func(*versionBatch) (bool, error) { return r.advanceWalk(&w, visit) })
+}
+
+// walkCachedKeys is like walkRange for as much of the start of keyRange as the
+// block cache holds, at a fraction of the cost. It returns the rest of keyRange,
+// and whether visit stopped the walk.
+func (r *reader) walkCachedKeys(keyRange mvcc.KeyRange, point mvcc.Sequence, visit func(key []byte, pairSizeBytes int) bool) (remaining mvcc.KeyRange, isStopped bool) {
+	for !keyRange.IsEmpty() {
+		cached := r.scanner.cache.getCachedBlock(keyRange.Start, point)
+		if cached == nil {
+			break
+		}
+		pointIndex, _ := cached.findPoint(point)
+		for index, end := cached.findEntries(keyRange); index < end; index++ {
+			if cached.entries[index].isLiveAt(pointIndex) && !visit(cached.getKey(index), cached.getOffset(index+1)-cached.getOffset(index)) {
+				return keyRange, true
+			}
+		}
+		if cached.keyRange.End == nil {
+			return mvcc.KeyRange{Start: keyRange.Start, End: keyRange.Start}, false
+		}
+		keyRange.Start = cached.keyRange.End
+	}
+	return keyRange, false
+}
+
+// walkEvents calls visit for every event of the revisions in [first, last].
+func (r *reader) walkEvents(first, last mvcc.Revision, visit func(*mvcc.Event)) error {
+	next := mvcc.Sequence{Revision: first}
+	return r.runSteps(func(*versionBatch) (bool, error) {
+		isDone := true
+		err := r.scanner.store.VisitEvents(next, last, func(event *mvcc.Event) bool {
+			if r.rowCount >= r.rowLimit {
+				next, isDone = event.Version.Sequence, false
+				return false
+			}
+			r.rowCount += getRowCost(event.Version.Key)
+			visit(event)
+			return true
+		})
+		return isDone, err
+	})
+}

@@ -1,0 +1,164 @@
+// Package scan reads key ranges from the store and sends them to clients in
+// bounded memory.
+//
+// A Response is the state of one RPC. It measures each range in the index, and
+// then sends it in one of three ways: a small response is encoded into one
+// buffer; a large range in key order is sent from a cache of encoded blocks that
+// all lists share; any other range is read and encoded piece by piece. Between
+// two pieces a Response holds no iterator, lock or cache block.
+package scan
+
+import (
+	"cmp"
+	"context"
+	"math/bits"
+	"slices"
+	"sync"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"levee.example/levee/internal/read/compress"
+	"levee.example/levee/internal/resource/admission"
+	"levee.example/levee/internal/resource/budget"
+	"levee.example/levee/internal/storage/mvcc"
+)
+
+const (
+	maxChunkSizeBytes = 256 << 10
+	minChunkSizeBytes = 64 << 10
+	maxBlockSizeBytes = 1 << 20
+	pagesPerChunk     = 8
+	maxAdmittedCount  = 128
+	// minCachedBlockCount leaves room for shared blocks beside the read-ahead of every list.
+	minCachedBlockCount = 480
+	minCachedChunkCount = 1024
+	// countCacheShare is the inverse of the fraction of the cache that holds count tables.
+	countCacheShare = 32
+	// longListBlockCount is the size above which a list is long.
+	longListBlockCount = 16
+)
+
+// Store is the part of mvcc.Store that a Scanner reads.
+type Store interface {
+	GetRevisions() (current, compacted mvcc.Revision)
+	GetVersion(key []byte, at mvcc.Sequence) (mvcc.Version, bool, error)
+	VisitVersionsInStep(keyRange mvcc.KeyRange, at mvcc.Sequence, maxKeyCount int, visit func(*mvcc.Version) bool) (keyCount int, nextKey []byte, err error)
+	VisitVersionsDescendingInStep(keyRange mvcc.KeyRange, at mvcc.Sequence, maxKeyCount int, visit func(*mvcc.Version) bool) (keyCount int, nextEnd []byte, err error)
+	VisitVersionsAtPoints(keyRange mvcc.KeyRange, points []mvcc.Sequence, visit func(version *mvcc.Version, lastPointIndex int) bool) error
+	VisitEvents(from mvcc.Sequence, through mvcc.Revision, visit func(*mvcc.Event) bool) error
+	ReadValues(versions []mvcc.Version, consume func(index int, value []byte)) error
+}
+
+// Stream is the part of rpc.Stream that a Response writes to.
+type Stream interface {
+	Context() context.Context
+	GetClientID() budget.ClientID
+	SelectEncoding() compress.Encoding
+	HasSlowPath() bool
+	BeginMessage(sizeBytes int)
+	BeginCompressedMessage(sizeBytes int)
+	ReservePiece(sizeBytes int64) (*budget.Reservation, error)
+	TryReservePiece(sizeBytes int64) (*budget.Reservation, bool)
+	WritePiece(buffers [][]byte, reservation *budget.Reservation, recycle func(isReusable bool)) error
+	WritePadding(sizeBytes int64) error
+	IsWritable() bool
+	WaitWritable(ctx context.Context) error
+}
+
+// Scheduler is the part of admission.Scheduler that a Scanner uses.
+type Scheduler interface {
+	RunStep(ctx context.Context, class admission.Class, client budget.ClientID, step func() error) error
+	GetWorkerCount() int
+	IsLimiting(resource admission.Resource) bool
+	TrySend(class admission.Class, sizeBytes int) bool
+	WaitToSend(ctx context.Context, class admission.Class, client budget.ClientID, sizeBytes int) error
+}
+
+// Options configures a Scanner.
+type Options struct {
+	Store Store
+	// Cache covers the block cache and the count tables.
+	Cache *budget.Cache
+	// StatePool covers the keys and index rows that a response keeps between two steps. Nothing waits for it.
+	StatePool *budget.Pool
+	// SortPool covers sorts, which wait for other memory while they hold it, and the scratch memory of compression.
+	SortPool  *budget.Pool
+	Scheduler Scheduler
+	// ChunkSizeBytes, BlockSizeBytes and MaxListCount are derived from the memory
+	// sizes when they are zero. They do not affect results.
+	ChunkSizeBytes int
+	BlockSizeBytes int
+	MaxListCount   int
+
+	Registerer prometheus.Registerer
+}
+
+// Scanner holds what the range reads of one member share. It is safe for concurrent use.
+type Scanner struct {
+	store     Store
+	scheduler Scheduler
+	metrics   *metrics
+	// chunkSizeBytes is a power of two.
+	chunkSizeBytes      int
+	longListBytes       int64
+	statePool, sortPool *budget.Pool
+
+	buffers bufferPool
+	// batches holds the *versionBatch of each worker.
+	batches               sync.Pool
+	longLists, shortLists *listSemaphore
+	cache                 *cache
+	counts                *countCache
+	detachCache           func()
+}
+
+// New returns a Scanner with an empty cache.
+func New(options Options) *Scanner {
+	cacheBytes := int(options.Cache.GetMaxBytes())
+	chunkSizeBytes := cmp.Or(options.ChunkSizeBytes, min(max(cacheBytes/minCachedChunkCount, minChunkSizeBytes), maxChunkSizeBytes))
+	chunkSizeBytes = 1 << (bits.Len(uint(max(chunkSizeBytes, pagesPerChunk))) - 1)
+	blockSizeBytes := cmp.Or(options.BlockSizeBytes, min(max(cacheBytes/minCachedBlockCount, chunkSizeBytes), maxBlockSizeBytes))
+	listCount := cmp.Or(options.MaxListCount, min(max(cacheBytes/(8*chunkSizeBytes), 1), maxAdmittedCount))
+
+	s := &Scanner{
+		store:          options.Store,
+		scheduler:      options.Scheduler,
+		metrics:        newMetrics(options.Registerer),
+		chunkSizeBytes: chunkSizeBytes,
+		longListBytes:  int64(longListBlockCount * blockSizeBytes),
+		statePool:      options.StatePool,
+		sortPool:       options.SortPool,
+		batches:        sync.Pool{New: func() any { return &versionBatch{} }},
+		counts:         newCountCache(),
+	}
+	s.longLists = &listSemaphore{metrics: s.metrics, freeSlotCount: listCount}
+	s.shortLists = &listSemaphore{metrics: s.metrics, freeSlotCount: (listCount + 1) / 2}
+	s.cache = newCache(s, blockSizeBytes, chunkSizeBytes/pagesPerChunk)
+	s.detachCache = options.Cache.Attach(s.resizeCaches)
+	return s
+}
+
+// resizeCaches evicts what exceeds limitBytes, and returns the size of the rest.
+func (s *Scanner) resizeCaches(limitBytes int64) (usedBytes int64) {
+	countBytes := limitBytes / countCacheShare
+	return s.counts.setLimit(countBytes) + s.cache.setLimit(limitBytes-countBytes)
+}
+
+// Close cancels the block loads and waits for them. Afterwards the Scanner
+// accesses the Store only on behalf of responses that are still open.
+func (s *Scanner) Close() {
+	s.detachCache()
+	s.cache.close()
+}
+
+// GetOldestListedRevision returns the lowest revision of the lists that make
+// progress or are between two pages, and false if there is none.
+func (s *Scanner) GetOldestListedRevision() (mvcc.Revision, bool) {
+	s.cache.mutex.Lock()
+	defer s.cache.mutex.Unlock()
+	positions := slices.Collect(s.cache.visitPositionsLocked)
+	if len(positions) == 0 {
+		return 0, false
+	}
+	return slices.MinFunc(positions, func(a, b *listPosition) int { return a.point.Compare(b.point) }).point.Revision, true
+}

@@ -1,0 +1,242 @@
+package watch
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"slices"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"levee.example/levee/internal/read/watch/history"
+	"levee.example/levee/internal/resource/budget"
+	"levee.example/levee/internal/storage/mvcc"
+)
+
+const (
+	// automaticWatchID in a create request lets the server choose the ID.
+	automaticWatchID = 0
+	// noWatchID marks a refused create request, and progress of the whole stream.
+	noWatchID = -1
+	// maxQueuedCommandCount bounds the requests that were received and not yet answered.
+	maxQueuedCommandCount = 8
+
+	// These reasons are etcd's.
+	reasonEmptyRange       = "mvcc: watcher range is empty"
+	reasonDuplicateWatchID = "mvcc: duplicate watch ID provided on the WatchStream"
+)
+
+type commandKind int
+
+const (
+	commandCreate commandKind = iota
+	commandRefuse
+	commandCancel
+	commandProgress
+)
+
+// command is a validated request. Only a commandCreate holds memory of a size
+// that the client chose, and its watcher's reservation covers it.
+type command struct {
+	kind          commandKind
+	watcher       *watcher
+	keyRange      mvcc.KeyRange
+	refusalReason string
+	watchID       int64
+}
+
+func (c *command) release() {
+	if c.watcher != nil {
+		c.watcher.reservation.Release()
+		c.watcher.stream.reservedWatcherCount.Add(-1)
+	}
+}
+
+// HandleRequest receives one request and queues it for the sender. The client's half-close does not end the stream.
+func (s *Stream) HandleRequest() error {
+	command, err := s.receiveCommand()
+	if errors.Is(err, io.EOF) {
+		return nil
+	}
+	if command == nil {
+		return err
+	}
+	defer s.wakeSender()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for len(s.commands) >= maxQueuedCommandCount && !s.isEnded {
+		// Nothing else notices the end of the transport during this wait.
+		stop := context.AfterFunc(s.transport.Context(), func() { s.fail(s.transport.Context().Err()) })
+		s.changed.Wait()
+		stop()
+	}
+	s.commands = append(s.commands, command)
+	return s.err
+}
+
+// receiveCommand returns nil for a request of an unknown kind, which etcd also ignores.
+func (s *Stream) receiveCommand() (*command, error) {
+	var request pb.WatchRequest
+	reservation, err := s.transport.Receive(&request)
+	if err != nil {
+		return nil, err
+	}
+	defer reservation.Release()
+	switch {
+	case request.GetCreateRequest() != nil:
+		return s.prepareCreate(request.GetCreateRequest())
+	case request.GetCancelRequest() != nil:
+		return &command{kind: commandCancel, watchID: request.GetCancelRequest().WatchId}, nil
+	case request.GetProgressRequest() != nil:
+		return &command{kind: commandProgress}, nil
+	}
+	return nil, nil
+}
+
+// prepareCreate waits for the watcher's memory, while the sender continues to
+// serve the running watchers.
+func (s *Stream) prepareCreate(request *pb.WatchCreateRequest) (*command, error) {
+	if request.StartRevision < 0 {
+		return &command{kind: commandRefuse, refusalReason: rpctypes.ErrCompacted.Error()}, nil
+	}
+	key := request.Key
+	if len(key) == 0 {
+		key = []byte{0}
+	}
+	keyRange := mvcc.NewKeyRange(key, request.RangeEnd)
+	if keyRange.IsEmpty() {
+		return &command{kind: commandRefuse, refusalReason: reasonEmptyRange}, nil
+	}
+
+	costBytes := int64(watcherOverheadBytes + len(keyRange.Start) + len(keyRange.End))
+	reservation, err := s.hub.options.WatcherPool.Reserve(s.transport.Context(), s.transport.GetClientID(), costBytes)
+	// Clients retry a failed stream by themselves, but that would restart its other watches.
+	// A watcher larger than the pool is refused at once, and a retry cannot succeed.
+	if errors.Is(err, budget.ErrExhausted) && (s.reservedWatcherCount.Load() > 0 || costBytes > s.hub.options.WatcherPool.GetLimitBytes()) {
+		return &command{kind: commandRefuse, refusalReason: rpctypes.ErrTooManyRequests.Error()}, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	s.reservedWatcherCount.Add(1)
+	return &command{kind: commandCreate, keyRange: cloneKeyRange(keyRange), watcher: &watcher{
+		stream: s, reservation: reservation, id: request.WatchId, startRevision: mvcc.Revision(request.StartRevision),
+		acceptsFragments: request.Fragment, notifiesProgress: request.ProgressNotify,
+		filter: history.Filter{
+			OmitsPuts:        slices.Contains(request.Filters, pb.WatchCreateRequest_NOPUT),
+			OmitsDeletes:     slices.Contains(request.Filters, pb.WatchCreateRequest_NODELETE),
+			IncludesPrevious: request.PrevKv,
+		},
+	}}, nil
+}
+
+// cloneKeyRange returns a copy that does not retain the request.
+func cloneKeyRange(keyRange mvcc.KeyRange) mvcc.KeyRange {
+	end := bytes.Clone(keyRange.End)
+	if keyRange.IsSingleKey() {
+		return mvcc.KeyRange{Start: end[:len(end)-1], End: end}
+	}
+	return mvcc.KeyRange{Start: bytes.Clone(keyRange.Start), End: end}
+}
+
+// executeNextCommand is a step of stateCommands.
+func (s *Stream) executeNextCommand() (waitReason, error) {
+	s.mutex.Lock()
+	hasCommand := len(s.commands) > 0
+	s.mutex.Unlock()
+	if !hasCommand || s.round.commandCount == maxQueuedCommandCount {
+		s.beginRound()
+		return waitNone, nil
+	}
+	// A command takes effect only once its response can be written, so an eviction reports the watches that the client knows.
+	p, reason := s.reservePiece(maxControlResponseBytes)
+	if p == nil {
+		return reason, nil
+	}
+	s.round.commandCount++
+	if response := s.executeCommand(s.takeCommand()); response != nil {
+		return waitNone, s.writeResponse(p, response)
+	}
+	p.discard()
+	return waitNone, nil
+}
+
+func (s *Stream) takeCommand() *command {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	c := s.commands[0]
+	s.commands = slices.Delete(s.commands, 0, 1)
+	s.changed.Broadcast()
+	return c
+}
+
+// executeCommand returns the response to c, or nil if it has none yet.
+func (s *Stream) executeCommand(c *command) *pb.WatchResponse {
+	switch c.kind {
+	case commandCreate:
+		if c.watcher.id != automaticWatchID && s.watchers[c.watcher.id] != nil {
+			c.release()
+			return s.newRefusal(reasonDuplicateWatchID)
+		}
+		return s.createWatcher(c.watcher, c.keyRange)
+	case commandRefuse:
+		return s.newRefusal(c.refusalReason)
+	case commandCancel:
+		if w := s.watchers[c.watchID]; w != nil {
+			s.removeWatcher(w)
+			return &pb.WatchResponse{Header: s.newCurrentHeader(), WatchId: w.id, Canceled: true}
+		}
+	case commandProgress:
+		s.requestProgress()
+	}
+	return nil
+}
+
+func (s *Stream) newCurrentHeader() *pb.ResponseHeader {
+	current, _ := s.hub.options.Store.GetRevisions()
+	return &pb.ResponseHeader{Revision: int64(current)}
+}
+
+func (s *Stream) newRefusal(reason string) *pb.WatchResponse {
+	return &pb.WatchResponse{Header: s.newCurrentHeader(), WatchId: noWatchID, Created: true, Canceled: true, CancelReason: reason}
+}
+
+func (s *Stream) createWatcher(w *watcher, keyRange mvcc.KeyRange) *pb.WatchResponse {
+	if w.id == automaticWatchID {
+		for s.watchers[s.nextWatchID] != nil {
+			s.nextWatchID++
+		}
+		w.id = s.nextWatchID
+		s.nextWatchID++
+	}
+	s.watchers[w.id] = w
+	current, compacted := s.hub.addWatcher(w, keyRange)
+	s.addProgressWatcher(w, current)
+	// Only a new watcher is held to the logical compaction revision. A running
+	// one continues for as long as its events exist.
+	w.isCompacted = w.startRevision != 0 && w.startRevision < compacted
+	// etcd sends an event of the compaction revision without its previous value.
+	// Kubernetes' storage suite requires the watch to fail.
+	w.filter.CompactedRevision = compacted
+	return &pb.WatchResponse{Header: &pb.ResponseHeader{Revision: int64(current)}, WatchId: w.id, Created: true}
+}
+
+func (s *Stream) cancelCompacted(w *watcher) (waitReason, error) {
+	p, reason := s.reservePiece(maxControlResponseBytes)
+	if p == nil {
+		return reason, nil
+	}
+	// The previous values of the compaction revision's own events can count as
+	// compacted. The response always names a revision at which the watch can restart.
+	_, compacted := s.hub.options.Store.GetRevisions()
+	compacted = max(compacted, w.getQuery(compacted).From.Revision+1)
+	s.hub.metrics.compactedWatchers.Inc()
+	s.removeWatcher(w)
+	// Like etcd's, this response has no revision in its header.
+	return waitNone, s.writeResponse(p, &pb.WatchResponse{
+		Header: &pb.ResponseHeader{}, WatchId: w.id, Canceled: true, CompactRevision: int64(compacted),
+		CancelReason: "mvcc: required revision has been compacted; " + formatDeliveredRevision(w.getDeliveredRevision()),
+	})
+}

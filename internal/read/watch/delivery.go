@@ -1,0 +1,161 @@
+package watch
+
+import (
+	"fmt"
+	"slices"
+
+	"levee.example/levee/internal/read/watch/history"
+	"levee.example/levee/internal/storage/mvcc"
+)
+
+// round is one pass over the watchers of a stream that have a backlog.
+type round struct {
+	// revision was published when the round began. The round sends no later event.
+	revision mvcc.Revision
+	// watchers is the part of Stream.queue that the round has not visited. The dispatcher only appends to the queue.
+	watchers []*watcher
+	// commandCount counts the commands that were executed since the previous round.
+	commandCount uint8
+	// hasBacklog means that a watcher lacks events up to revision.
+	hasBacklog bool
+	// needsRepeat means that another round may send more without a further wakeup.
+	needsRepeat bool
+	// hasCatchUp means that the delivery to a watcher is bulk work.
+	hasCatchUp bool
+}
+
+func (s *Stream) beginRound() {
+	s.round, s.state = round{revision: s.hub.getPublishedRevision()}, stateEvents
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.round.watchers, s.round.hasBacklog = s.queue, len(s.loadingWatchers) > 0
+}
+
+// finishRound returns waitIdle unless another round can send more.
+func (s *Stream) finishRound() waitReason {
+	s.state = stateCommands
+	s.releaseLoads()
+	s.releaseGrantedMemory()
+	s.updatePacing()
+
+	awaitsRevision := s.isProgressWaiting()
+	s.mutex.Lock()
+	s.queue = trimCapacity(slices.DeleteFunc(s.queue, func(w *watcher) bool {
+		w.isQueued = !w.isRemoved && w.hasBacklogLocked()
+		if w.isQueued && w.load != nil {
+			s.addLoadingWatcherLocked(w)
+			return true
+		}
+		if !w.isQueued || w.next.Revision > s.round.revision {
+			w.wasCurrent, w.catchUpLoadCount = true, 0
+		}
+		awaitsRevision = awaitsRevision || w.isQueued && w.last.Revision > s.round.revision
+		return !w.isQueued
+	}))
+	hasCommands := len(s.commands) > 0
+	s.mutex.Unlock()
+
+	if s.round.needsRepeat || hasCommands {
+		return waitNone
+	}
+	if awaitsRevision {
+		s.hub.wakeAfterRevision(s, s.round.revision)
+	}
+	return waitIdle
+}
+
+// deliverNextBatch is a step of stateEvents.
+func (s *Stream) deliverNextBatch(batch *history.Batch) (waitReason, error) {
+	if len(s.round.watchers) == 0 {
+		s.round.watchers = nil
+		s.beginProgress()
+		return waitNone, nil
+	}
+	reason, err := s.deliverBatch(s.round.watchers[0], batch)
+	if reason == waitNone {
+		s.round.watchers = s.round.watchers[1:]
+	}
+	return reason, err
+}
+
+// deliverBatch sends one response with whole revisions to w. If w needs a load
+// or a grant first, it is left for a later round, so it does not delay the others.
+func (s *Stream) deliverBatch(w *watcher, batch *history.Batch) (waitReason, error) {
+	query := w.getQuery(s.round.revision)
+	switch {
+	case w.isRemoved || query.IsEmpty():
+		return waitNone, nil
+	case w.isCompacted:
+		return s.cancelCompacted(w)
+	}
+	isCatchUp := w.isCatchUpAt(query.From.Revision)
+	s.round.hasCatchUp = s.round.hasCatchUp || isCatchUp
+	if w.load != nil || isCatchUp && !s.checkCatchUpCredit() {
+		s.round.hasBacklog = true
+		return waitNone, nil
+	}
+	if !s.transport.IsWritable() {
+		return s.awaitClient(), nil
+	}
+
+	s.hub.history.ReadRevisions(batch, query, s.getBatchLimitBytes())
+	if batch.EventCount > 0 {
+		if reason, err := s.writeBatch(w, batch, isCatchUp); reason != waitNone || err != nil {
+			return reason, err
+		}
+		s.recordDelivery(w, batch.GetLastRevision(), batch.EventCount)
+	}
+	if batch.Stop == history.StopAtEnd {
+		w.advanceCursor(mvcc.Sequence{Revision: s.round.revision + 1})
+		return waitNone, nil
+	}
+	w.advanceCursor(batch.Next)
+	query.From, s.round.hasBacklog = batch.Next, true
+	switch {
+	case batch.Stop == history.StopAtMiss:
+		s.startLoad(w, query, false)
+		return waitNone, nil
+	case batch.Stop == history.StopAtCompacted:
+		w.isCompacted = true
+	case batch.Stop == history.StopAtSizeLimit && batch.EventCount == 0:
+		s.beginLargeRevision(w, query)
+	}
+	s.round.needsRepeat = true
+	return waitNone, nil
+}
+
+func (s *Stream) writeBatch(w *watcher, batch *history.Batch, isCatchUp bool) (waitReason, error) {
+	var buffer [maxPrefixBytes]byte
+	prefix := s.appendPrefix(buffer[:0], w, false)
+	p, reason := s.reservePiece(len(prefix) + batch.SizeBytes)
+	if p == nil {
+		return reason, nil
+	}
+	s.fillPiece(p, prefix, batch, 0)
+	if p.messageBytes = len(p.data); s.shouldCompress(p.messageBytes, isCatchUp) {
+		s.compressPiece(p)
+	}
+	if isCatchUp {
+		s.chargeCatchUp(p.messageBytes)
+	}
+	return waitNone, s.writePiece(p)
+}
+
+// fillPiece fills p with prefix, and then with the batch's events from offsetBytes on.
+func (s *Stream) fillPiece(p *piece, prefix []byte, batch *history.Batch, offsetBytes int) {
+	batch.CopyTo(p.data[copy(p.data, prefix):], offsetBytes)
+	s.turnBytes += len(p.data)
+}
+
+func (s *Stream) appendPrefix(buffer []byte, w *watcher, isFragment bool) []byte {
+	return appendResponsePrefix(buffer, s.getIdentity(), max(s.round.revision, s.minimumRevision), w.id, isFragment)
+}
+
+// recordDelivery requires revision > w.deliveredRevision: anything else is a duplicate or a split revision.
+func (s *Stream) recordDelivery(w *watcher, revision mvcc.Revision, eventCount int) {
+	if revision <= w.deliveredRevision {
+		panic(fmt.Sprintf("watcher %d: revision %d <= deliveredRevision %d", w.id, revision, w.deliveredRevision))
+	}
+	w.deliveredRevision, w.hasEventsSinceProgressTick = revision, true
+	s.hub.metrics.sentEvents.Add(float64(eventCount))
+}

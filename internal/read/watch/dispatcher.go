@@ -1,0 +1,156 @@
+package watch
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"levee.example/levee/internal/base/wait"
+	"levee.example/levee/internal/storage/mvcc"
+)
+
+const dispatchRetryInterval = time.Second
+
+// dispatcher is the state of the goroutine that tails the store.
+type dispatcher struct {
+	*Hub
+	coalescer
+	// matchedGroups is empty between steps, and kept for its capacity.
+	matchedGroups []*watcherGroup
+	// matchedIndexes are the events of a step that some watcher needs.
+	matchedIndexes []int
+}
+
+func (h *Hub) runDispatcher() {
+	d := dispatcher{Hub: h}
+	for {
+		var err error
+		published := h.getPublishedRevision()
+		if len(d.readyStreams) == 0 {
+			err = h.options.Store.WaitForRevision(h.ctx, published+1)
+		}
+		startTime := time.Now()
+		d.updateLoad(startTime)
+		if err == nil {
+			err = d.dispatchEvents()
+		}
+		if h.ctx.Err() != nil {
+			return
+		}
+		if err != nil {
+			h.options.Logger.Error("reading events for watchers failed", "published_revision", h.getPublishedRevision(), "error", err)
+			h.failStreams(fmt.Errorf("%w: %w", ErrAborted, err))
+			_ = wait.SleepFor(h.ctx, dispatchRetryInterval) // The next iteration checks ctx.
+			continue
+		}
+		d.revisionCount += int(h.getPublishedRevision() - published)
+		stepInterval := d.wakeDueStreams(startTime, (*Stream).wakeSender)
+		time.Sleep(stepInterval - time.Since(startTime))
+	}
+}
+
+// dispatchEvents publishes the store's current revision, in steps of at most one block.
+func (d *dispatcher) dispatchEvents() error {
+	current, _ := d.options.Store.GetRevisions()
+	for d.getPublishedRevision() < current && d.ctx.Err() == nil {
+		if d.skipIfUnwatched(current) {
+			return nil
+		}
+		events, err := d.history.ExtendTail(current)
+		switch _, compacted := d.options.Store.GetRevisions(); {
+		case err == nil:
+			d.matchEvents(events)
+			// The log has the newest values in memory, so reading them here costs less than waking a loader.
+			if d.history.GetTailEnd().Revision > current {
+				d.history.EncodeTailEvents(d.matchedIndexes)
+			}
+			d.mutex.Lock()
+			d.publishLocked()
+			d.mutex.Unlock()
+		case errors.Is(err, mvcc.ErrCompacted) && compacted > d.history.GetTailEnd().Revision:
+			d.skipCompacted(compacted)
+		default:
+			return err
+		}
+		// Streams must read a long backlog while it is still in the cache.
+		if d.getPublishedRevision() < current {
+			d.wakeDueStreams(time.Now(), (*Stream).wakeSender)
+		}
+	}
+	return nil
+}
+
+// skipIfUnwatched publishes revision without reading its events, if there is no watcher.
+func (d *dispatcher) skipIfUnwatched(revision mvcc.Revision) bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if !d.index.isEmpty() {
+		return false
+	}
+	d.history.RestartTail(mvcc.Sequence{Revision: revision + 1})
+	d.publishedRevision.Store(int64(revision))
+	return true
+}
+
+// skipCompacted passes history that no longer exists, as after a snapshot
+// installation. Any watcher may have missed an event, so every cursor gets the
+// whole gap, and its sender reports the compaction.
+func (d *dispatcher) skipCompacted(compacted mvcc.Revision) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	first := d.history.GetTailEnd()
+	d.index.visitAll(func(group *watcherGroup) { d.extendCursorsLocked(group, first, mvcc.AtRevision(compacted-1)) })
+	d.history.RestartTail(mvcc.Sequence{Revision: compacted})
+	d.publishLocked()
+}
+
+// matchEvents extends the cursors of the watchers of events, and sets matchedIndexes. The work
+// per event follows the number of distinct matching ranges, not the number of watchers.
+func (d *dispatcher) matchEvents(events []mvcc.Event) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.matchedIndexes = d.matchedIndexes[:0]
+	for i := range events {
+		isMatched := false
+		d.index.visitMatches(events[i].Version.Key, func(group *watcherGroup) {
+			isMatched = true
+			if group.matchCount == 0 {
+				group.firstMatchIndex = uint16(i)
+				d.matchedGroups = append(d.matchedGroups, group)
+			}
+			group.matchCount++
+			group.lastMatchIndex = uint16(i)
+		})
+		if isMatched {
+			d.matchedIndexes = append(d.matchedIndexes, i)
+		}
+	}
+	for _, group := range d.matchedGroups {
+		d.deliveryCount += int(group.matchCount) * len(group.watchers)
+		group.matchCount = 0
+		d.extendCursorsLocked(group, events[group.firstMatchIndex].Version.Sequence, events[group.lastMatchIndex].Version.Sequence)
+	}
+	clear(d.matchedGroups)
+	d.matchedGroups = d.matchedGroups[:0]
+}
+
+func (d *dispatcher) extendCursorsLocked(group *watcherGroup, first, last mvcc.Sequence) {
+	for _, w := range group.watchers {
+		if w.extendCursor(first, last) {
+			d.addReadyStream(w.stream)
+		}
+	}
+}
+
+// publishLocked publishes the last revision that is completely in the cache.
+func (d *dispatcher) publishLocked() {
+	revision := d.history.GetTailEnd().Revision - 1
+	if revision == d.getPublishedRevision() {
+		return
+	}
+	d.publishedRevision.Store(int64(revision))
+	for s := range d.subscribers {
+		s.wakeSender()
+		delete(d.subscribers, s)
+	}
+}

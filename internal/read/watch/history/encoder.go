@@ -1,0 +1,176 @@
+package history
+
+import (
+	"errors"
+	"iter"
+	"math/bits"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+
+	"levee.example/levee/internal/base/invariants"
+	"levee.example/levee/internal/base/wire"
+	"levee.example/levee/internal/storage/mvcc"
+)
+
+// Field numbers of mvccpb.Event.
+const (
+	eventTypeField     = 1
+	eventKeyValueField = 2
+	eventPreviousField = 3
+)
+
+const (
+	// maxReadVersionCount bounds the working memory of an encoder.
+	maxReadVersionCount = 512
+	// maxRetainedBufferBytes keeps an encoder from retaining the buffer of a very large value.
+	maxRetainedBufferBytes = 64 << 10
+)
+
+func getPartVersion(event *mvcc.Event, kind int) *mvcc.Version {
+	if kind == previousPart {
+		return &event.Previous
+	}
+	return &event.Version
+}
+
+// appendPartPrefix appends the bytes of a part that precede its mvccpb.KeyValue.
+func appendPartPrefix(buffer []byte, event *mvcc.Event, kind, keyValueBytes int) []byte {
+	if kind == previousPart {
+		return wire.AppendFieldPrefix(buffer, eventPreviousField, keyValueBytes)
+	}
+	if event.IsDelete {
+		buffer = wire.AppendVarintField(buffer, eventTypeField, mvccpb.Event_DELETE)
+	}
+	return wire.AppendFieldPrefix(buffer, eventKeyValueField, keyValueBytes)
+}
+
+func computePartSizeBytes(event *mvcc.Event, kind int) int {
+	// As in etcd, a creation has no previous value, even if the same revision deleted an earlier version of the key.
+	if kind == previousPart && (!event.HasPrevious || event.Version.CreateRevision == event.Version.Sequence.Revision) {
+		return 0
+	}
+	var prefix [maxFieldPrefixBytes]byte
+	keyValueBytes := getPartVersion(event, kind).GetEncodedSizeBytes(0)
+	return len(appendPartPrefix(prefix[:0], event, kind, keyValueBytes)) + keyValueBytes
+}
+
+// bitmap is a set of indexes of a block's parts.
+type bitmap [maxBlockEventCount * partsPerEvent / 64]uint64
+
+func (m *bitmap) addIndex(index int) { m[index/64] |= 1 << (index % 64) }
+
+// getIndexes yields the indexes in ascending order.
+func (m *bitmap) getIndexes() iter.Seq[int] {
+	return func(yield func(int) bool) {
+		for wordIndex, word := range m {
+			for ; word != 0; word &= word - 1 {
+				if !yield(wordIndex*64 + bits.TrailingZeros64(word)) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// encoder reads values from the store and encodes them into a block's pages. It belongs to one goroutine.
+type encoder struct {
+	selected      bitmap
+	hasSelections bool
+	// parts[i] is a copy of the block's part at indexes[i], and versions[i] is its version.
+	indexes  []int
+	parts    []part
+	versions []mvcc.Version
+	buffer   []byte
+}
+
+func (e *encoder) selectPart(index int) {
+	e.selected.addIndex(index)
+	e.hasSelections = true
+}
+
+// encodeSelectedParts leaves each selected part of b encoded or compacted, unless it fails, and
+// clears the selection. isOnDisk starts all disk reads of a group before it waits for one.
+func (e *encoder) encodeSelectedParts(r *Reader, b *block, isOnDisk bool) error {
+	if !e.hasSelections {
+		return nil
+	}
+	defer func() {
+		e.selected, e.hasSelections, e.indexes = bitmap{}, false, e.indexes[:0]
+		if cap(e.buffer) > maxRetainedBufferBytes {
+			e.buffer = nil
+		}
+	}()
+	r.cache.updateBlock(b, func() {
+		for index := range e.selected.getIndexes() {
+			b.allocatePartLocked(index)
+		}
+	})
+	for index := range e.selected.getIndexes() {
+		if len(e.indexes) == maxReadVersionCount {
+			if err := e.encodeGroup(r, b, isOnDisk); err != nil {
+				return err
+			}
+			e.indexes = e.indexes[:0]
+		}
+		e.indexes = append(e.indexes, index)
+	}
+	return e.encodeGroup(r, b, isOnDisk)
+}
+
+// encodeGroup encodes the parts at indexes. It holds no lock during the reads.
+func (e *encoder) encodeGroup(r *Reader, b *block, isOnDisk bool) error {
+	e.parts, e.versions = e.parts[:0], e.versions[:0]
+	b.mutex.RLock()
+	events, pages := b.events, b.pages
+	for _, index := range e.indexes {
+		e.parts = append(e.parts, b.parts[index])
+		e.versions = append(e.versions, *getPartVersion(&events[index/partsPerEvent], index%partsPerEvent))
+	}
+	b.mutex.RUnlock()
+	defer clear(e.versions)
+
+	r.loadedValues.Add(float64(len(e.versions)))
+	if isOnDisk && len(e.versions) > 1 {
+		_ = r.store.PrefetchValues(e.versions) // It is only advice, and the reads report any error.
+	}
+	err := e.readParts(r.store, events, pages, 0, len(e.indexes))
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	for i, index := range e.indexes {
+		b.parts[index].state = e.parts[i].state
+	}
+	return err
+}
+
+// readParts encodes parts[start:end]. It finds the compacted ones by bisection, so that they cancel only the watchers that need them.
+func (e *encoder) readParts(store Store, events []mvcc.Event, pages [][]byte, start, end int) error {
+	err := store.ReadValues(e.versions[start:end], func(i int, value []byte) {
+		index, p, version := e.indexes[start+i], &e.parts[start+i], &e.versions[start+i]
+		destination := getPageSuffix(pages, int(p.offsetBytes))
+		isContiguous, buffer := len(destination) >= int(p.sizeBytes), e.buffer
+		if isContiguous {
+			buffer = destination
+		}
+		buffer = appendPartPrefix(buffer[:0], &events[index/partsPerEvent], index%partsPerEvent, version.GetEncodedSizeBytes(0))
+		buffer = version.AppendKeyValue(buffer, value, 0)
+		if invariants.Enabled {
+			invariants.Assert(len(buffer) == int(p.sizeBytes), "the part of version %s has %d bytes, expected %d", version.Sequence, len(buffer), p.sizeBytes)
+		}
+		if !isContiguous {
+			e.buffer = buffer
+			for copiedBytes := 0; copiedBytes < len(buffer); {
+				copiedBytes += copy(getPageSuffix(pages, int(p.offsetBytes)+copiedBytes), buffer[copiedBytes:])
+			}
+		}
+		p.state = partEncoded
+	})
+	switch middle := (start + end) / 2; {
+	case !errors.Is(err, mvcc.ErrCompacted):
+		return err
+	case middle == start:
+		e.parts[start].state = partCompacted
+		return nil
+	default:
+		return errors.Join(e.readParts(store, events, pages, start, middle), e.readParts(store, events, pages, middle, end))
+	}
+}

@@ -1,0 +1,205 @@
+package history
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+
+	"levee.example/levee/internal/resource/admission"
+	"levee.example/levee/internal/storage/mvcc"
+)
+
+// loader serves the loads of one class. A worker reads the block of the load that the queue selects,
+// and serves every load that waits for that block. A load without an event in it moves on to the
+// next block, without waking its watcher.
+type loader struct {
+	ctx       context.Context
+	reader    *Reader
+	scheduler Scheduler
+	class     admission.Class
+	queue     queue
+	// selectionMutex is held from the selection of a load until its block's extent
+	// is known, so that two workers do not read the same events.
+	selectionMutex sync.Mutex
+}
+
+// worker is the working memory of one of a loader's goroutines.
+type worker struct {
+	*loader
+	encoder encoder
+	// entries wait for the block that is being served.
+	entries  []queueEntry
+	releases sync.WaitGroup
+}
+
+func (l *loader) runStep(step func() error) error {
+	return l.scheduler.RunStep(l.ctx, l.class, admission.NoClient, step)
+}
+
+// runWorker serves loads until ctx ends.
+func (l *loader) runWorker() {
+	w := worker{loader: l}
+	for l.ctx.Err() == nil {
+		if b, err := w.takeEntries(); b != nil {
+			w.serveBlock(b)
+		} else {
+			w.finishLoads(getLoads(w.entries), err)
+		}
+		clear(w.entries)
+		w.entries = w.entries[:0]
+	}
+}
+
+// getLoads returns the loads of entries, each with its From updated.
+func getLoads(entries []queueEntry) []*Load {
+	loads := make([]*Load, len(entries))
+	for index, entry := range entries {
+		loads[index], entry.load.From = entry.load, entry.from
+	}
+	return loads
+}
+
+// serveBlock encodes the events of b that the loads of entries select, and unpins b.
+func (w *worker) serveBlock(b *block) {
+	var done []*Load
+	err := w.encodeParts(b, func() []*Load {
+		done = getLoads(w.entries[:advanceEntries(b, w.entries)])
+		return done
+	})
+	w.finishLoads(done, err)
+	if w.class == admission.WatchCatchUp {
+		w.readAhead(b, done)
+	}
+	// A worker that did not wait could replace the whole cache before the watchers have read.
+	w.releases.Wait()
+	b.unpin()
+	// The watchers of done have usually started their next loads by now, so all continue together.
+	w.queue.addEntries(w.entries[len(done):]...)
+}
+
+func (w *worker) finishLoads(loads []*Load, err error) {
+	w.releases.Add(len(loads))
+	for _, load := range loads {
+		load.Err, load.releases = err, &w.releases
+		load.OnDone()
+	}
+}
+
+// readAhead caches the block after b for the watchers of loads, while they send b. While reading
+// is the bottleneck, the loader therefore stays with them. It leaves any error to their next loads.
+func (w *worker) readAhead(b *block, loads []*Load) {
+	b.mutex.RLock()
+	first := b.end
+	b.mutex.RUnlock()
+	if !slices.ContainsFunc(loads, func(load *Load) bool { return load.Last.Compare(first) >= 0 }) {
+		return
+	}
+	next, err := w.pinOrReadBlock(first)
+	if err != nil {
+		return
+	}
+	defer next.unpin()
+	_ = w.encodeParts(next, func() []*Load { return loads })
+}
+
+// takeEntries waits for a load. It returns the next block to serve, pinned, and takes the
+// entries that wait for it. If the block cannot be read, it takes those that the error concerns.
+func (w *worker) takeEntries() (*block, error) {
+	w.selectionMutex.Lock()
+	defer w.selectionMutex.Unlock()
+	selected, exists := w.queue.selectEntry()
+	for ; !exists; selected, exists = w.queue.selectEntry() {
+		w.entries = nil
+		select {
+		case <-w.queue.wakeup:
+		case <-w.ctx.Done():
+			return nil, w.ctx.Err()
+		}
+	}
+	first, end := selected.from, selected.from.GetSuccessor()
+	b, err := w.pinOrReadBlock(first)
+	if errors.Is(err, mvcc.ErrCompacted) {
+		first = mvcc.Sequence{}
+	} else if err == nil {
+		b.mutex.RLock()
+		first, end = b.first, b.end
+		b.mutex.RUnlock()
+		w.reader.recordServedRevisions(selected.generation, end.Revision-selected.from.Revision)
+	}
+	w.entries = w.queue.removeEntries(w.entries, first, end)
+	return b, err
+}
+
+func (l *loader) pinOrReadBlock(sequence mvcc.Sequence) (*block, error) {
+	r := l.reader
+	b, gapEnd := r.cache.pinBlock(sequence)
+	if b != nil {
+		return b, nil
+	}
+	err := l.runStep(func() error {
+		empty := newBlock(sequence)
+		metadata, err := empty.readEvents(r.store, gapEnd, r.blockLimitBytes)
+		if err == nil {
+			r.loadedEvents.Add(float64(len(metadata.events)))
+			b = r.cache.insertBlock(empty, metadata)
+		}
+		return err
+	})
+	return b, err
+}
+
+// advanceEntries advances each of entries to its first event in b, or else to the end of b or
+// of its query. It moves those that need no further block to the front, and returns their count.
+func advanceEntries(b *block, entries []queueEntry) (doneCount int) {
+	b.mutex.RLock()
+	defer b.mutex.RUnlock()
+	var filter *keyFilter
+	if len(entries) >= minFilteredLoadCount && !b.isTail {
+		filter = new(keyFilter)
+		filter.addEvents(b.events)
+	}
+	for index := range entries {
+		entry := &entries[index]
+		if filter != nil && !filter.mayContain(entry.keyHash) && entry.lastRevision > b.end.Revision {
+			entry.from = b.end
+			continue
+		}
+		query := entry.load.Query
+		query.From = entry.from
+		next, isMatched := b.visitEventsLocked(&query, func(int) bool { return false })
+		if entry.from = next; isMatched || next.Compare(query.Last) > 0 {
+			entries[index], entries[doneCount] = entries[doneCount], entries[index]
+			doneCount++
+		}
+	}
+	return doneCount
+}
+
+// encodeParts encodes, in one step of the scheduler, the parts of b that the result of selectLoads lacks.
+func (w *worker) encodeParts(b *block, selectLoads func() []*Load) error {
+	return w.runStep(func() error {
+		b.loadMutex.Lock()
+		defer b.loadMutex.Unlock()
+		for _, load := range selectLoads() {
+			selectMissingParts(&w.encoder, b, load)
+		}
+		return w.encoder.encodeSelectedParts(w.reader, b, true)
+	})
+}
+
+func selectMissingParts(e *encoder, b *block, load *Load) {
+	if load.OmitsValues {
+		return
+	}
+	b.mutex.RLock()
+	defer b.mutex.RUnlock()
+	b.visitEventsLocked(&load.Query, func(index int) bool {
+		for kind, p := range b.getEncodedEventLocked(index, &load.Filter).parts {
+			if p.state == partUnallocated || p.state == partAllocated {
+				e.selectPart(getPartIndex(index, kind))
+			}
+		}
+		return true
+	})
+}

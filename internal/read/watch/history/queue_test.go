@@ -1,0 +1,32 @@
+package history
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"levee.example/levee/internal/base/wait"
+	"levee.example/levee/internal/storage/mvcc"
+)
+
+func TestQueueOrder(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		generations                  []Generation
+		revisions, expectedRevisions []mvcc.Revision
+	}{
+		"live loads in order of arrival":         {[]Generation{Live, Live, Live}, []mvcc.Revision{30, 10, 20}, []mvcc.Revision{30, 10, 20}},
+		"a watcher that fell behind comes first": {[]Generation{3, 3, 3}, []mvcc.Revision{30, 20, 10}, []mvcc.Revision{10, 20, 30}},
+		"generations take turns":                 {[]Generation{3, 3, 5, 5}, []mvcc.Revision{40, 30, 20, 10}, []mvcc.Revision{30, 10, 40, 20}},
+	} {
+		q := queue{wakeup: wait.NewSignal()}
+		for index, generation := range testCase.generations {
+			q.addEntries(queueEntry{load: new(Load), from: mvcc.Sequence{Revision: testCase.revisions[index]}, generation: generation})
+		}
+		var revisions []mvcc.Revision
+		for entry, exists := q.selectEntry(); exists; entry, exists = q.selectEntry() {
+			revisions = append(revisions, entry.from.Revision)
+			q.removeEntries(nil, entry.from, entry.from.GetSuccessor())
+		}
+		require.Equal(t, testCase.expectedRevisions, revisions, name)
+	}
+}

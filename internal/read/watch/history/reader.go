@@ -1,0 +1,134 @@
+// Package history reads the store's events for all watchers, through one cache.
+//
+// The cache holds blocks of consecutive events: the metadata of all, and the
+// encoding of those that some watcher needs. Reads never touch the store and never
+// wait. After a miss, the caller starts a Load, and reads again when it is done.
+// One load serves every caller that waits for the same block.
+//
+// Lock order: loader.selectionMutex, block.loadMutex, queue.mutex, cache.mutex, block.mutex.
+package history
+
+import (
+	"context"
+	"sync"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"levee.example/levee/internal/base/wait"
+	"levee.example/levee/internal/resource/admission"
+	"levee.example/levee/internal/resource/budget"
+	"levee.example/levee/internal/storage/mvcc"
+)
+
+// Store is the part of *mvcc.Store that a Reader reads.
+type Store interface {
+	VisitEvents(from mvcc.Sequence, through mvcc.Revision, visit func(*mvcc.Event) bool) error
+	ReadValues(versions []mvcc.Version, consume func(i int, value []byte)) error
+	PrefetchValues(versions []mvcc.Version) error
+}
+
+// Scheduler is the part of *admission.Scheduler that a Reader uses.
+type Scheduler interface {
+	RunStep(ctx context.Context, class admission.Class, client budget.ClientID, step func() error) error
+}
+
+const (
+	// The smallest cache holds minimumBlockCount blocks with all their values.
+	minimumBlockCount = 8
+	maxBlockBytes     = 4 << 20
+	// The live loader has one worker for every cacheBytesPerWorker of the smallest cache, because a worker pins a block.
+	cacheBytesPerWorker = 5 << 20
+	maxLiveWorkerCount  = 4
+)
+
+// Options configures a Reader. Only Registerer may be nil.
+type Options struct {
+	Store      Store
+	Cache      *budget.Cache
+	Scheduler  Scheduler
+	Registerer prometheus.Registerer
+}
+
+// Reader is the cache and its loaders. One goroutine at a time may call the methods with Tail in their names.
+type Reader struct {
+	store Store
+	cache cache
+	// blockLimitBytes limits the size that a block of several events has once all are encoded.
+	blockLimitBytes            int
+	liveLoader, catchUpLoader  loader
+	generationCounters         [densityCount]generationCounter
+	loadedEvents, loadedValues prometheus.Counter
+
+	// tail is the newest block, which is pinned. Its events from tailIndex on are those of the last ExtendTail.
+	tail        *block
+	tailIndex   int
+	tailEncoder encoder
+
+	cancel      context.CancelFunc
+	workers     sync.WaitGroup
+	detachCache func()
+}
+
+// NewReader starts a Reader whose tail begins at firstRevision. The caller must Close it.
+func NewReader(options Options, firstRevision mvcc.Revision) *Reader {
+	factory, floorBytes := promauto.With(options.Registerer), options.Cache.GetFloorBytes()
+	r := &Reader{
+		store: options.Store, blockLimitBytes: int(min(floorBytes/minimumBlockCount, maxBlockBytes)),
+		loadedEvents: factory.NewCounter(prometheus.CounterOpts{Name: "levee_watch_loaded_events_total", Help: "Events read from the index for watchers that are behind the cache."}),
+		loadedValues: factory.NewCounter(prometheus.CounterOpts{Name: "levee_watch_loaded_values_total", Help: "Values read from the store and encoded."}),
+	}
+	r.RestartTail(mvcc.Sequence{Revision: firstRevision})
+	r.detachCache = options.Cache.Attach(r.cache.setLimit)
+	ctx, cancel := context.WithCancel(context.Background())
+	r.cancel = cancel
+	for class, l := range map[admission.Class]*loader{admission.PointRead: &r.liveLoader, admission.WatchCatchUp: &r.catchUpLoader} {
+		l.ctx, l.reader, l.scheduler, l.class, l.queue.wakeup = ctx, r, options.Scheduler, class, wait.NewSignal()
+	}
+	for range min(max(floorBytes/cacheBytesPerWorker, 1), maxLiveWorkerCount) {
+		r.workers.Go(r.liveLoader.runWorker)
+	}
+	// Catch-up has one worker, because passes that advance in parallel never merge.
+	r.workers.Go(r.catchUpLoader.runWorker)
+	return r
+}
+
+// Close stops the loaders. The callers of StartLoad must have stopped.
+func (r *Reader) Close() {
+	r.cancel()
+	r.workers.Wait()
+	r.detachCache()
+}
+
+// GetTailEnd returns the sequence after the newest event that was read. Every Query must end before it.
+func (r *Reader) GetTailEnd() mvcc.Sequence { return r.tail.end }
+
+// RestartTail continues the tail at first, and leaves the events before it to the loaders.
+func (r *Reader) RestartTail(first mvcc.Sequence) {
+	r.tail, r.tailIndex = r.cache.replaceTail(r.tail, first), 0
+}
+
+// ExtendTail reads at most one block of new events, up to revision through, and
+// returns them. They are valid until the tail next changes.
+func (r *Reader) ExtendTail(through mvcc.Revision) ([]mvcc.Event, error) {
+	r.tailIndex = len(r.tail.events)
+	metadata, err := r.tail.readEvents(r.store, mvcc.Sequence{Revision: through + 1}, r.blockLimitBytes)
+	if err != nil {
+		return nil, err
+	}
+	if len(metadata.events) == r.tailIndex && metadata.end.Revision <= through {
+		r.RestartTail(r.tail.end)
+		return r.ExtendTail(through)
+	}
+	r.cache.updateBlock(r.tail, func() { r.tail.setMetadataLocked(metadata) })
+	return metadata.events[r.tailIndex:], nil
+}
+
+// EncodeTailEvents encodes the events with the given indexes in the last result of ExtendTail, without
+// their previous values. No Query may include them yet. It leaves any error to a later Load.
+func (r *Reader) EncodeTailEvents(indexes []int) {
+	for _, index := range indexes {
+		r.tailEncoder.selectPart(getPartIndex(r.tailIndex+index, currentPart))
+	}
+	_ = r.tailEncoder.encodeSelectedParts(r, r.tail, false)
+}

@@ -1,0 +1,239 @@
+// Package watch implements etcd's Watch protocol in bounded memory.
+//
+// A watcher is a cursor into the store's history, and owns no events. The Hub
+// tails the store, finds the watchers of each event in an interval index, and
+// extends their cursors. Each stream's sender then reads the events from package
+// history. Live delivery, catch-up, large revisions and snapshot installations
+// all take this path.
+//
+// Lock order: Hub.mutex, then Stream.mutex or the locks of package history.
+package watch
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"levee.example/levee/internal/read/watch/history"
+	"levee.example/levee/internal/resource/admission"
+	"levee.example/levee/internal/resource/budget"
+	"levee.example/levee/internal/storage/mvcc"
+)
+
+// Store is the part of *mvcc.Store that a Hub reads.
+type Store interface {
+	history.Store
+	GetRevisions() (current, compacted mvcc.Revision)
+	WaitForRevision(ctx context.Context, revision mvcc.Revision) error
+	AcquirePin(revision mvcc.Revision) (*mvcc.Pin, error)
+}
+
+// Scheduler is the part of *admission.Scheduler that a Hub uses.
+type Scheduler interface {
+	history.Scheduler
+	TrySend(class admission.Class, sizeBytes int) bool
+	WaitToSend(ctx context.Context, class admission.Class, client budget.ClientID, sizeBytes int) error
+}
+
+// Defaults of the Options fields with the same names.
+const (
+	DefaultProgressNotifyInterval = 10 * time.Minute
+	DefaultStallTimeout           = 30 * time.Second
+	DefaultLagTimeout             = 60 * time.Second
+	DefaultMonitorInterval        = 250 * time.Millisecond
+	DefaultFragmentSizeBytes      = 2 << 20
+)
+
+const (
+	// minimumProgressNotifyInterval is etcd's lower limit.
+	minimumProgressNotifyInterval = 100 * time.Millisecond
+	// gRPC's Go client clears a buffer of 1 MiB for every message above 32 KiB.
+	defaultBatchSizeBytes = 1 << maxBufferShift
+)
+
+// Options configures a Hub. A zero duration or message size selects its default.
+type Options struct {
+	Store Store
+	Cache *budget.Cache
+	// SendPool is the pool from which the transports reserve pieces.
+	SendPool *budget.Pool
+	// WatcherPool has the memory of each watcher from its create request on.
+	WatcherPool *budget.Pool
+	Scheduler   Scheduler
+
+	ProgressNotifyInterval time.Duration
+	// StallTimeout is how long a stream with pending responses may accept nothing.
+	StallTimeout time.Duration
+	// LagTimeout is how far a stream may stay behind without gaining.
+	LagTimeout time.Duration
+	// MonitorInterval is the period of the eviction checks.
+	MonitorInterval time.Duration
+	// BatchSizeBytes limits the events of one write to the transport.
+	BatchSizeBytes int
+	// FragmentSizeBytes limits a response to a watcher that accepts fragments.
+	FragmentSizeBytes int
+
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
+}
+
+func (o *Options) validate() error {
+	if o.Store == nil || o.Cache == nil || o.SendPool == nil || o.WatcherPool == nil || o.Scheduler == nil {
+		return errors.New("watch options Store, Cache, SendPool, WatcherPool and Scheduler are required")
+	}
+	if min(o.ProgressNotifyInterval, o.StallTimeout, o.LagTimeout) < 0 {
+		return fmt.Errorf("watch progress notify interval (%s), stall timeout (%s) and lag timeout (%s) must not be negative",
+			o.ProgressNotifyInterval, o.StallTimeout, o.LagTimeout)
+	}
+	return nil
+}
+
+func (o *Options) applyDefaults() {
+	o.ProgressNotifyInterval = max(cmp.Or(o.ProgressNotifyInterval, DefaultProgressNotifyInterval), minimumProgressNotifyInterval)
+	o.StallTimeout = cmp.Or(o.StallTimeout, DefaultStallTimeout)
+	o.LagTimeout = cmp.Or(o.LagTimeout, DefaultLagTimeout)
+	o.MonitorInterval = cmp.Or(o.MonitorInterval, DefaultMonitorInterval)
+	o.BatchSizeBytes = min(cmp.Or(o.BatchSizeBytes, defaultBatchSizeBytes), defaultBatchSizeBytes)
+	o.FragmentSizeBytes = cmp.Or(o.FragmentSizeBytes, DefaultFragmentSizeBytes)
+	o.Logger = cmp.Or(o.Logger, slog.Default())
+}
+
+// Hub serves all Watch streams of a member.
+type Hub struct {
+	options Options
+	metrics *metrics
+	history *history.Reader
+	pieces  piecePool
+	// batchLimitBytes is the current limit on the events of one piece.
+	batchLimitBytes atomic.Int64
+
+	liveSenders, catchUpSenders scheduler
+
+	// ctx ends at Close, which then waits for goroutines.
+	ctx        context.Context
+	cancel     context.CancelCauseFunc
+	goroutines sync.WaitGroup
+
+	// publishedRevision is the newest revision whose events are all included in
+	// their watchers' cursors. It is written under mutex and never decreases.
+	publishedRevision atomic.Int64
+	// recentRevision was published a few seconds ago. The delivery of older events is bulk work.
+	recentRevision atomic.Int64
+	// liveRevision was published liveIntervalCount monitor intervals ago.
+	liveRevision atomic.Int64
+
+	// mutex protects the fields below.
+	mutex   sync.Mutex
+	index   intervalIndex
+	streams map[*Stream]struct{}
+	// subscribers are woken, once, when publishedRevision next increases.
+	subscribers map[*Stream]struct{}
+}
+
+// NewHub starts a Hub. The caller must Close it before closing the store.
+func NewHub(options Options) (*Hub, error) {
+	if err := options.validate(); err != nil {
+		return nil, err
+	}
+	options.applyDefaults()
+
+	currentRevision, _ := options.Store.GetRevisions()
+	hub := &Hub{
+		options:     options,
+		metrics:     newMetrics(options.Registerer),
+		streams:     map[*Stream]struct{}{},
+		subscribers: map[*Stream]struct{}{},
+	}
+	hub.liveSenders.maxWorkerCount, hub.catchUpSenders.maxWorkerCount = senderWorkerCount, senderWorkerCount
+	hub.history = history.NewReader(history.Options{Store: options.Store, Cache: options.Cache, Scheduler: options.Scheduler, Registerer: options.Registerer}, currentRevision+1)
+	hub.updateBatchLimit()
+	hub.publishedRevision.Store(int64(currentRevision))
+	hub.ctx, hub.cancel = context.WithCancelCause(context.Background())
+	monitor := newMonitor(hub)
+	hub.goroutines.Go(hub.runDispatcher)
+	hub.goroutines.Go(monitor.run)
+	return hub, nil
+}
+
+// Close ends every stream with ErrClosed and waits for the Hub's goroutines and for each stream's Finish.
+func (h *Hub) Close() {
+	h.mutex.Lock()
+	h.cancel(ErrClosed)
+	h.mutex.Unlock()
+	h.failStreams(ErrClosed)
+	h.goroutines.Wait()
+	h.history.Close()
+}
+
+func (h *Hub) getPublishedRevision() mvcc.Revision {
+	return mvcc.Revision(h.publishedRevision.Load())
+}
+
+func (h *Hub) failStreams(err error) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	for s := range h.streams {
+		s.fail(err)
+	}
+}
+
+// addStream makes Close wait for removeStream.
+func (h *Hub) addStream(s *Stream) error {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if h.ctx.Err() != nil {
+		return ErrClosed
+	}
+	h.goroutines.Add(1)
+	h.streams[s] = struct{}{}
+	h.metrics.streams.Inc()
+	return nil
+}
+
+func (h *Hub) removeStream(s *Stream) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	delete(h.subscribers, s)
+	delete(h.streams, s)
+	h.metrics.streams.Dec()
+	h.goroutines.Done()
+}
+
+// addWatcher initializes the cursor of w and indexes it. The cursor covers the
+// history through the returned revision, and the dispatcher adds later events.
+func (h *Hub) addWatcher(w *watcher, keyRange mvcc.KeyRange) (current, compacted mvcc.Revision) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	current, compacted = h.options.Store.GetRevisions()
+	w.next = mvcc.Sequence{Revision: cmp.Or(w.startRevision, current+1)}
+	w.deliveredRevision = w.next.Revision - 1
+	h.index.add(w, keyRange)
+	w.wasCurrent = !w.extendCursor(w.next, mvcc.AtRevision(current))
+	h.metrics.watchers.Inc()
+	return current, compacted
+}
+
+func (h *Hub) removeWatcher(w *watcher) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.index.remove(w)
+	h.metrics.watchers.Dec()
+}
+
+// wakeAfterRevision wakes s once publishedRevision exceeds revision.
+func (h *Hub) wakeAfterRevision(s *Stream, revision mvcc.Revision) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if h.getPublishedRevision() > revision {
+		s.wakeSender()
+	} else {
+		h.subscribers[s] = struct{}{}
+	}
+}

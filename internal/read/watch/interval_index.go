@@ -1,0 +1,192 @@
+package watch
+
+import (
+	"bytes"
+	"math/rand/v2"
+
+	"levee.example/levee/internal/storage/mvcc"
+)
+
+// watcherGroup holds the watchers of one key range, and is a node of the intervalIndex.
+type watcherGroup struct {
+	// keyRange is immutable.
+	keyRange mvcc.KeyRange
+	watchers []*watcher
+
+	left, right *watcherGroup
+	// farthest is the group of this subtree with the highest End.
+	farthest *watcherGroup
+	priority uint16
+
+	// The dispatcher's record of the current step; matchCount is 0 between steps.
+	matchCount, firstMatchIndex, lastMatchIndex uint16
+}
+
+// intervalIndex finds the ranges that contain a key. Single keys are in a map.
+// Other ranges are in a treap ordered by (Start, End) and augmented with each
+// subtree's highest End, so a lookup costs O(log n) per match.
+type intervalIndex struct {
+	keys map[string]*watcherGroup
+	root *watcherGroup
+}
+
+func (x *intervalIndex) isEmpty() bool { return x.root == nil && len(x.keys) == 0 }
+
+// add sets w.group. The index keeps keyRange, which must not change.
+func (x *intervalIndex) add(w *watcher, keyRange mvcc.KeyRange) {
+	group := x.findGroup(keyRange)
+	if group == nil {
+		group = &watcherGroup{keyRange: keyRange, priority: uint16(rand.Uint32())}
+		switch {
+		case !keyRange.IsSingleKey():
+			x.root = x.root.insert(group)
+		case x.keys == nil:
+			x.keys = map[string]*watcherGroup{string(keyRange.Start): group}
+		default:
+			x.keys[string(keyRange.Start)] = group
+		}
+	}
+	w.group, w.groupIndex = group, int32(len(group.watchers))
+	group.watchers = append(group.watchers, w)
+}
+
+func (x *intervalIndex) remove(w *watcher) {
+	group := w.group
+	lastIndex := len(group.watchers) - 1
+	moved := group.watchers[lastIndex]
+	group.watchers[w.groupIndex], moved.groupIndex = moved, w.groupIndex
+	group.watchers[lastIndex] = nil
+	group.watchers = trimCapacity(group.watchers[:lastIndex])
+	switch {
+	case lastIndex > 0:
+	case group.keyRange.IsSingleKey():
+		delete(x.keys, string(group.keyRange.Start))
+	default:
+		x.root = x.root.remove(group)
+	}
+}
+
+// trimCapacity reallocates a mostly unused slice, whose capacity no reservation pays for.
+func trimCapacity(watchers []*watcher) []*watcher {
+	if cap(watchers) > 4*len(watchers)+64 {
+		return append([]*watcher(nil), watchers...)
+	}
+	return watchers
+}
+
+func (x *intervalIndex) findGroup(keyRange mvcc.KeyRange) *watcherGroup {
+	if keyRange.IsSingleKey() {
+		return x.keys[string(keyRange.Start)]
+	}
+	for node := x.root; node != nil; {
+		switch order := compareRanges(keyRange, node.keyRange); {
+		case order < 0:
+			node = node.left
+		case order > 0:
+			node = node.right
+		default:
+			return node
+		}
+	}
+	return nil
+}
+
+// visitMatches calls visit for each group whose range contains key.
+func (x *intervalIndex) visitMatches(key []byte, visit func(*watcherGroup)) {
+	if group := x.keys[string(key)]; group != nil {
+		visit(group)
+	}
+	x.root.visitMatches(key, visit)
+}
+
+func (x *intervalIndex) visitAll(visit func(*watcherGroup)) {
+	for _, group := range x.keys {
+		visit(group)
+	}
+	x.root.visitAll(visit)
+}
+
+func compareRanges(a, b mvcc.KeyRange) int {
+	if order := bytes.Compare(a.Start, b.Start); order != 0 {
+		return order
+	}
+	return mvcc.CompareEnds(a.End, b.End)
+}
+
+func (g *watcherGroup) visitMatches(key []byte, visit func(*watcherGroup)) {
+	for ; g != nil && mvcc.IsBeforeEnd(key, g.farthest.keyRange.End); g = g.right {
+		g.left.visitMatches(key, visit)
+		if bytes.Compare(key, g.keyRange.Start) < 0 {
+			return
+		}
+		if mvcc.IsBeforeEnd(key, g.keyRange.End) {
+			visit(g)
+		}
+	}
+}
+
+func (g *watcherGroup) visitAll(visit func(*watcherGroup)) {
+	for ; g != nil; g = g.right {
+		g.left.visitAll(visit)
+		visit(g)
+	}
+}
+
+// updateFarthest restores the augmentation after a child changed, and returns g.
+func (g *watcherGroup) updateFarthest() *watcherGroup {
+	g.farthest = g
+	for _, child := range [...]*watcherGroup{g.left, g.right} {
+		if child != nil && mvcc.CompareEnds(child.farthest.keyRange.End, g.farthest.keyRange.End) > 0 {
+			g.farthest = child.farthest
+		}
+	}
+	return g
+}
+
+// insert returns the root of the subtree g with node added.
+func (g *watcherGroup) insert(node *watcherGroup) *watcherGroup {
+	lower, upper := g.split(node.keyRange)
+	return mergeTreaps(mergeTreaps(lower, node.updateFarthest()), upper)
+}
+
+// remove returns the root of the subtree g without node, which must be in it.
+func (g *watcherGroup) remove(node *watcherGroup) *watcherGroup {
+	switch {
+	case g == node:
+		return mergeTreaps(g.left, g.right)
+	case compareRanges(node.keyRange, g.keyRange) < 0:
+		g.left = g.left.remove(node)
+	default:
+		g.right = g.right.remove(node)
+	}
+	return g.updateFarthest()
+}
+
+// split divides the subtree g into the ranges before keyRange and the others.
+func (g *watcherGroup) split(keyRange mvcc.KeyRange) (lower, upper *watcherGroup) {
+	if g == nil {
+		return nil, nil
+	}
+	if compareRanges(g.keyRange, keyRange) < 0 {
+		g.right, upper = g.right.split(keyRange)
+		return g.updateFarthest(), upper
+	}
+	lower, g.left = g.left.split(keyRange)
+	return lower, g.updateFarthest()
+}
+
+// mergeTreaps requires every range of lower to be before every range of upper.
+func mergeTreaps(lower, upper *watcherGroup) *watcherGroup {
+	switch {
+	case lower == nil:
+		return upper
+	case upper == nil:
+		return lower
+	case lower.priority > upper.priority:
+		lower.right = mergeTreaps(lower.right, upper)
+		return lower.updateFarthest()
+	default:
+		upper.left = mergeTreaps(lower, upper.left)
+		return upper.updateFarthest()
+	}
+}

@@ -1,0 +1,204 @@
+package watch
+
+import (
+	"math/bits"
+	"sync"
+	"sync/atomic"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/protobuf/proto"
+
+	"levee.example/levee/internal/base/invariants"
+	"levee.example/levee/internal/resource/budget"
+)
+
+const (
+	// pieceOverheadBytes is the memory of one queued piece, apart from its data.
+	pieceOverheadBytes = 384
+	// Buffer sizes are the powers of two from 1<<minBufferShift to 1<<maxBufferShift, plus maxPrefixBytes.
+	minBufferShift = 7
+	maxBufferShift = 18
+	// maxControlResponseBytes bounds the size of a response without events.
+	maxControlResponseBytes = 256
+	// A batch may take 1/batchShareDivisor of an unused send pool.
+	batchShareDivisor = 256
+	// minimumBatchBytes lets a typical event be a single piece when the send pool is nearly full.
+	minimumBatchBytes = 8 << 10
+)
+
+// outputState is the sender's part of the transport's flow control.
+type outputState struct {
+	// grantedPiece is the result of the last wait for memory, and has no buffer. The next reservation takes it over.
+	grantedPiece                       atomic.Pointer[piece]
+	isAwaitingClient, isAwaitingMemory atomic.Bool
+	// turnBytes counts the bytes that were encoded in the current turn.
+	turnBytes int
+}
+
+// piece is the data of one write to the transport.
+type piece struct {
+	data        []byte
+	reservation *budget.Reservation
+	// messageBytes is the size of the message that the piece begins, or 0.
+	messageBytes int
+	// compressed, if not nil, is the whole message. It refers to data, which it has overwritten.
+	compressed [][]byte
+	// vector and recycle are arguments of Transport.WritePiece, kept here to save allocations.
+	vector  [1][]byte
+	recycle func(isReusable bool)
+}
+
+// piecePool recycles pieces by size class.
+type piecePool [maxBufferShift + 1]sync.Pool
+
+func getBufferShift(sizeBytes int) int {
+	return max(bits.Len(uint(max(sizeBytes-maxPrefixBytes, 1)-1)), minBufferShift)
+}
+
+// computePieceCostBytes returns the memory that a queued piece of sizeBytes holds.
+func computePieceCostBytes(sizeBytes int) int64 {
+	return 1<<getBufferShift(sizeBytes) + maxPrefixBytes + pieceOverheadBytes
+}
+
+func (p *piecePool) allocatePiece(sizeBytes int, reservation *budget.Reservation) *piece {
+	pool := &p[getBufferShift(sizeBytes)]
+	allocated, _ := pool.Get().(*piece)
+	if allocated == nil {
+		allocated = &piece{data: make([]byte, 1<<getBufferShift(sizeBytes)+maxPrefixBytes)}
+		allocated.recycle = func(isReusable bool) {
+			if isReusable {
+				pool.Put(allocated)
+			}
+		}
+	}
+	allocated.data, allocated.reservation, allocated.messageBytes = allocated.data[:sizeBytes], reservation, 0
+	return allocated
+}
+
+// computeBatchLimitBytes returns the size of the next batch. It shrinks with the cube of the send pool's
+// free fraction: a few busy streams get large batches, and each further stalled stream takes less.
+func computeBatchLimitBytes(usedBytes, availableBytes int64) int {
+	freeFraction := float64(availableBytes) / float64(max(usedBytes+availableBytes, 1))
+	shareBytes := max(int64(float64(availableBytes/batchShareDivisor)*freeFraction*freeFraction), minimumBatchBytes)
+	// A power of two wastes none of its buffer.
+	return 1 << min(bits.Len64(uint64(shareBytes))-1, maxBufferShift)
+}
+
+func (s *Stream) getMinimumBatchBytes() int {
+	return min(minimumBatchBytes, s.hub.options.BatchSizeBytes)
+}
+
+func (s *Stream) getBatchLimitBytes() int {
+	if s.grantedPiece.Load() != nil {
+		return s.getMinimumBatchBytes()
+	}
+	return int(s.hub.batchLimitBytes.Load())
+}
+
+// updateBatchLimit takes the ledger's mutex, so it runs after large reservations and periodically, and not for each batch.
+func (h *Hub) updateBatchLimit() {
+	pool := h.options.SendPool
+	h.batchLimitBytes.Store(int64(min(computeBatchLimitBytes(pool.GetUsedBytes(), pool.GetAvailableBytes()), h.options.BatchSizeBytes)))
+}
+
+// awaitClient wakes the sender once the transport is writable.
+func (s *Stream) awaitClient() waitReason {
+	if !s.isAwaitingClient.Swap(true) {
+		s.transport.NotifyWritable(func() {
+			s.isAwaitingClient.Store(false)
+			s.wakeSender()
+		})
+	}
+	return waitClient
+}
+
+// awaitMemory wakes the sender once it has memory for the smallest batch.
+// There is no timeout: a shortage in the server ends no stream.
+func (s *Stream) awaitMemory() waitReason {
+	s.isAwaitingMemory.Store(true)
+	s.waiters.Go(func() {
+		reservation, err := s.transport.ReservePiece(computePieceCostBytes(maxPrefixBytes + minimumBatchBytes))
+		if err != nil {
+			s.fail(err)
+			return
+		}
+		s.grantedPiece.Store(&piece{reservation: reservation})
+		s.isAwaitingMemory.Store(false)
+		s.wakeSender()
+	})
+	return waitMemory
+}
+
+func (s *Stream) releaseGrantedMemory() {
+	if granted := s.grantedPiece.Swap(nil); granted != nil {
+		granted.reservation.Release()
+	}
+}
+
+// reservePiece returns a piece that can be written without blocking, or else nil and the reason.
+func (s *Stream) reservePiece(sizeBytes int) (*piece, waitReason) {
+	if s.isAwaitingMemory.Load() {
+		return nil, waitMemory
+	}
+	costBytes := computePieceCostBytes(sizeBytes)
+	if s.grantedPiece.Load() != nil {
+		// The memory arrived after the caller had chosen sizeBytes, so a wakeup is pending.
+		if sizeBytes > maxPrefixBytes+minimumBatchBytes {
+			return nil, waitMemory
+		}
+		reservation := s.grantedPiece.Swap(nil).reservation
+		reservation.Shrink(costBytes)
+		return s.hub.pieces.allocatePiece(sizeBytes, reservation), waitNone
+	}
+	reservation, isReserved := s.transport.TryReservePiece(costBytes)
+	if sizeBytes > minimumBatchBytes {
+		s.hub.updateBatchLimit()
+	}
+	switch {
+	case isReserved:
+		return s.hub.pieces.allocatePiece(sizeBytes, reservation), waitNone
+	case s.transport.IsWritable():
+		return nil, s.awaitMemory()
+	default:
+		return nil, s.awaitClient()
+	}
+}
+
+// writePiece gives p and its reservation to the transport, which must be writable.
+func (s *Stream) writePiece(p *piece) error {
+	buffers, sizeBytes, reservation := p.vector[:], len(p.data), p.reservation
+	if p.compressed != nil {
+		buffers, sizeBytes = p.compressed, p.messageBytes
+		s.transport.BeginCompressedMessage(p.messageBytes)
+	} else if p.messageBytes != 0 {
+		s.transport.BeginMessage(p.messageBytes)
+	}
+	if p.messageBytes != 0 {
+		s.hub.metrics.sentResponses.Inc()
+	}
+	s.hub.metrics.sentBytes.Add(float64(sizeBytes))
+	p.vector[0], p.compressed, p.reservation = p.data, nil, nil
+	return s.transport.WritePiece(buffers, reservation, p.recycle)
+}
+
+func (p *piece) discard() {
+	p.reservation.Release()
+	p.reservation = nil
+	p.recycle(true)
+}
+
+// writeResponse sends a response without events in p, which has maxControlResponseBytes.
+// It completes the header, whose revision the caller sets.
+func (s *Stream) writeResponse(p *piece, response *pb.WatchResponse) (err error) {
+	identity := s.getIdentity()
+	response.Header.ClusterId, response.Header.MemberId, response.Header.RaftTerm = identity.ClusterID, identity.MemberID, identity.Term
+	if p.data, err = (proto.MarshalOptions{}).MarshalAppend(p.data[:0], response); err != nil {
+		p.reservation.Release()
+		return err
+	}
+	if invariants.Enabled {
+		invariants.Assert(len(p.data) <= maxControlResponseBytes, "response %v has %d bytes", response, len(p.data))
+	}
+	p.messageBytes = len(p.data)
+	return s.writePiece(p)
+}

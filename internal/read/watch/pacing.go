@@ -1,0 +1,47 @@
+package watch
+
+import (
+	"sync/atomic"
+
+	"levee.example/levee/internal/resource/admission"
+)
+
+// pacingState makes the catch-up of a stream share the member with other bulk work.
+type pacingState struct {
+	// ungrantedBytes is the catch-up that was sent minus what was granted.
+	ungrantedBytes  int
+	isAwaitingGrant atomic.Bool
+	// isCatchingUp selects the scheduler of the next turn. It changes only during a turn.
+	isCatchingUp bool
+}
+
+func (s *Stream) chargeCatchUp(sizeBytes int) { s.ungrantedBytes += sizeBytes }
+
+// checkCatchUpCredit reports whether a batch of catch-up may be sent. If not, the sender is woken once it may.
+func (s *Stream) checkCatchUpCredit() bool {
+	if s.isAwaitingGrant.Load() {
+		return false
+	}
+	if s.ungrantedBytes < admission.FreeBytes {
+		return true
+	}
+	sizeBytes := s.ungrantedBytes
+	s.ungrantedBytes, s.isCatchingUp = 0, true
+	if s.hub.options.Scheduler.TrySend(admission.WatchCatchUp, sizeBytes) {
+		return true
+	}
+	s.isAwaitingGrant.Store(true)
+	s.waiters.Go(func() {
+		if err := s.hub.options.Scheduler.WaitToSend(s.transport.Context(), admission.WatchCatchUp, s.transport.GetClientID(), sizeBytes); err != nil {
+			s.fail(err)
+		}
+		s.isAwaitingGrant.Store(false)
+		s.wakeSender()
+	})
+	return false
+}
+
+// updatePacing follows a round.
+func (s *Stream) updatePacing() {
+	s.isCatchingUp = s.isCatchingUp && s.round.hasCatchUp && s.round.hasBacklog
+}

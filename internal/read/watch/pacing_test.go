@@ -1,0 +1,55 @@
+package watch
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"levee.example/levee/internal/resource/admission"
+	"levee.example/levee/internal/resource/budget"
+)
+
+// blockingScheduler grants no bytes until unblocked is closed.
+type blockingScheduler struct {
+	*admission.Scheduler
+	unblocked      chan struct{}
+	requestedBytes atomic.Int64
+}
+
+func (*blockingScheduler) TrySend(admission.Class, int) bool { return false }
+
+func (s *blockingScheduler) WaitToSend(ctx context.Context, _ admission.Class, _ budget.ClientID, sizeBytes int) error {
+	s.requestedBytes.Add(int64(sizeBytes))
+	select {
+	case <-s.unblocked:
+	case <-ctx.Done():
+	}
+	return ctx.Err()
+}
+
+func TestOnlyCatchUpBeyondTheFreeBytesWaitsForTheScheduler(t *testing.T) {
+	t.Parallel()
+	const historyBytes, slackBytes = 4 << 20, 1 << 20
+	// The larger values are written in pieces.
+	for _, valueBytes := range []int{8 << 10, 512 << 10} {
+		scheduler := &blockingScheduler{Scheduler: admission.NewScheduler(1), unblocked: make(chan struct{})}
+		f := newFixture(t, Options{Scheduler: scheduler, MonitorInterval: time.Hour})
+		f.putKeys("small/", 10, 1000)
+		f.putKeys("large/", historyBytes/valueBytes, valueBytes)
+		f.ageHistory()
+		require.NoError(t, f.startWatch(newPrefixRequest("small/", 1)).receiveAll())
+
+		c := f.startWatch(newPrefixRequest("live/", 0))
+		c.createWatch(newPrefixRequest("large/", 1))
+		f.putKeys("live/", historyBytes/valueBytes, valueBytes)
+		require.NoError(t, c.receiveUntil(func() bool { return c.watches[0].deliveredRevision == f.getRevision() }))
+		require.Less(t, f.getCounter("levee_watch_sent_bytes_total"), float64(historyBytes+slackBytes))
+
+		close(scheduler.unblocked)
+		require.NoError(t, c.receiveAll())
+		require.InDelta(t, historyBytes, scheduler.requestedBytes.Load(), slackBytes)
+	}
+}

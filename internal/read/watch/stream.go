@@ -1,0 +1,174 @@
+package watch
+
+import (
+	"context"
+	"maps"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"levee.example/levee/internal/read/compress"
+	"levee.example/levee/internal/resource/budget"
+	"levee.example/levee/internal/storage/mvcc"
+)
+
+// Transport is the part of *rpc.Stream that a Hub uses.
+type Transport interface {
+	Context() context.Context
+	GetClientID() budget.ClientID
+	Receive(message proto.Message) (*budget.Reservation, error)
+	Interrupt()
+
+	IsWritable() bool
+	NotifyWritable(notify func())
+	TryReservePiece(sizeBytes int64) (*budget.Reservation, bool)
+	ReservePiece(sizeBytes int64) (*budget.Reservation, error)
+	BeginMessage(sizeBytes int)
+	WritePiece(buffers [][]byte, reservation *budget.Reservation, recycle func(isReusable bool)) error
+
+	SelectEncoding() compress.Encoding
+	HasSlowPath() bool
+	BeginCompressedMessage(sizeBytes int)
+
+	OnStall(timeout time.Duration, notify func())
+	GetFlowDurations() (observed, clientLimited time.Duration)
+}
+
+// Stream is one Watch RPC. HandleRequest turns its requests into commands. Its sender writes
+// every response, so creations, events, progress and cancellations are ordered by construction.
+// The sender is a state machine that never blocks, so a stream has no goroutine of its own.
+type Stream struct {
+	hub         *Hub
+	transport   Transport
+	getIdentity func() Identity
+	encoding    compress.Encoding
+	sender
+
+	// mutex protects the fields below, and the watchers' cursors.
+	mutex sync.Mutex
+	// changed is signaled when commands shrinks, and when isEnded is set.
+	changed  sync.Cond
+	commands []*command
+	// Every watcher with a backlog is in queue, which rounds visit, or in loadingWatchers until its load is done.
+	queue           []*watcher
+	loadingWatchers map[*watcher]struct{}
+	// doneLoads have not been seen by the sender.
+	doneLoads []*watcherLoad
+	// err is the first failure, and the result of Finish.
+	err error
+	// isEnded means that the sender has stopped.
+	isEnded bool
+
+	// reservedWatcherCount counts the watchers, including those of queued commands.
+	reservedWatcherCount atomic.Int64
+	evictionReason       atomic.Pointer[evictionReason]
+
+	// The dispatcher owns coalescing.
+	coalescing coalescingState
+	// The monitor owns lag, which is nil while the stream has no backlog.
+	lag *lagHistory
+}
+
+// OpenStream starts to serve a Watch RPC, or returns ErrClosed. The caller calls HandleRequest
+// until it fails, and then Finish. getIdentity is called for each response.
+func (h *Hub) OpenStream(transport Transport, getIdentity func() Identity) (*Stream, error) {
+	s := &Stream{hub: h, transport: transport, getIdentity: getIdentity, encoding: transport.SelectEncoding()}
+	s.changed.L, s.watchers = &s.mutex, map[int64]*watcher{}
+	if err := h.addStream(s); err != nil {
+		return nil, err
+	}
+	transport.OnStall(h.options.StallTimeout, func() { s.evict(reasonStalled) })
+	return s, nil
+}
+
+// Finish ends the stream with requestErr, the error of HandleRequest. It returns the first failure: an *EvictionError,
+// ErrAborted, ErrClosed, budget.ErrExhausted, or an error of the transport or the store.
+// Queued responses stay charged until the transport has sent or dropped them.
+func (s *Stream) Finish(requestErr error) error {
+	s.fail(requestErr)
+	s.mutex.Lock()
+	for !s.isEnded {
+		s.changed.Wait()
+	}
+	commands := s.commands
+	s.commands = nil
+	s.mutex.Unlock()
+
+	s.waiters.Wait()
+	s.releaseGrantedMemory()
+	for _, c := range commands {
+		c.release()
+	}
+	for _, w := range s.watchers {
+		s.removeWatcher(w)
+	}
+	s.hub.removeStream(s)
+	return s.getError()
+}
+
+// fail makes the sender end the stream, with err unless it has already failed.
+func (s *Stream) fail(err error) {
+	s.mutex.Lock()
+	if s.err == nil {
+		s.err = err
+	}
+	s.mutex.Unlock()
+	s.wakeSender()
+}
+
+func (s *Stream) getError() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.err
+}
+
+// evict makes the sender end the stream before its next revision.
+func (s *Stream) evict(reason evictionReason) {
+	if s.getError() == nil && s.evictionReason.CompareAndSwap(nil, &reason) {
+		s.hub.metrics.evictions.WithLabelValues(string(reason)).Inc()
+		s.wakeSender()
+	}
+}
+
+func (s *Stream) removeWatcher(w *watcher) {
+	s.hub.removeWatcher(w)
+	if w.load != nil {
+		s.hub.history.CancelLoad(&w.load.Load)
+		s.requeueWatcher(w)
+	}
+	delete(s.watchers, w.id)
+	// A map never shrinks, and no reservation covers its unused capacity.
+	if s.removalCount++; s.removalCount > 4*len(s.watchers)+64 {
+		s.watchers, s.removalCount = maps.Collect(maps.All(s.watchers)), 0
+	}
+	w.isRemoved = true
+	w.reservation.Release()
+	s.reservedWatcherCount.Add(-1)
+}
+
+// getOldestRevision returns the lowest revision, at or above floor, at which a
+// watcher has a backlog, or 0 if there is none.
+func (s *Stream) getOldestRevision(floor mvcc.Revision) mvcc.Revision {
+	_, revision := s.findOldestWatcher(floor)
+	return revision
+}
+
+// findOldestWatcher returns the watcher of getOldestRevision too, or nil.
+func (s *Stream) findOldestWatcher(floor mvcc.Revision) (found *watcher, oldest mvcc.Revision) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	visit := func(w *watcher) {
+		if revision := w.next.Revision; w.hasBacklogLocked() && revision >= floor && (oldest == 0 || revision < oldest) {
+			found, oldest = w, revision
+		}
+	}
+	for _, w := range s.queue {
+		visit(w)
+	}
+	for w := range s.loadingWatchers {
+		visit(w)
+	}
+	return found, oldest
+}

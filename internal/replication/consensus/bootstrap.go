@@ -1,0 +1,229 @@
+package consensus
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"levee.example/levee/internal/base/wait"
+	"levee.example/levee/internal/replication/consensus/membership"
+	"levee.example/levee/internal/replication/consensus/protocol"
+	"levee.example/levee/internal/replication/consensus/witness"
+)
+
+// openWitness names the file after the member, not after its data directory, which an operator may replace or move.
+func (n *Node) openWitness() error {
+	name := fmt.Sprintf("witness-%016x", xxhash.Sum64String(fmt.Sprintf("%q %q", n.options.Name, n.options.AdvertisePeerURLs)))
+	file, err := witness.Open(filepath.Join(n.options.WitnessDirectory, name))
+	if errors.Is(err, witness.ErrLocked) {
+		n.options.Logger.Warn("another process with the same name and peer URLs holds the witness; " +
+			"this member will recover from its peers at its next start, unless it has its own --witness-directory")
+		n.storage.Witness = &witness.Memory{}
+		return nil
+	} else if err != nil {
+		return fmt.Errorf("--witness-directory: %w", err)
+	}
+	n.storage.Witness, n.closeWitness, n.witnessName = file, file.Close, name
+	return nil
+}
+
+// claimWitness deletes the witness unless the last process with this node ID has used it, and records
+// that this process does. A witness of a former name or peer URL matches a copy of the directory from that time.
+func (n *Node) claimWitness(id NodeID) error {
+	path := filepath.Join(n.options.WitnessDirectory, "node-"+id.String())
+	lastName, err := os.ReadFile(path)
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	if string(lastName) == n.witnessName {
+		return nil
+	}
+	if err := n.storage.Witness.Write(nil); err != nil {
+		return err
+	}
+	return os.WriteFile(path, []byte(n.witnessName), 0o600)
+}
+
+// checkOwnership refuses the data directory of another member, whose node ID would then run twice, and one restored for another cluster.
+func (n *Node) checkOwnership(identity protocol.Identity) error {
+	if err := checkRestoredMembership(identity, n.options); err != nil {
+		return err
+	}
+	owner, isMember := identity.Known.GetMember(identity.NodeID)
+	if isMember && len(identity.Known.Members) > 1 && !identity.ShouldForceCluster(n.config) &&
+		owner.Name != n.options.Name && !owner.HasAnyPeerURL(n.options.AdvertisePeerURLs) {
+		return fmt.Errorf("the data directory belongs to member %s of cluster %x, not to %q with the peer URLs %q: "+
+			"use the right --data-dir, or empty it to rejoin",
+			identity.Known.DescribeMember(owner.ID), identity.Known.ClusterID, n.options.Name, n.options.AdvertisePeerURLs)
+	}
+	return nil
+}
+
+// MarkIdentityLost replaces a missing or corrupt identity. Once its log and store are emptied too, the
+// member rejoins its cluster. It never founds one, so members that all lose their identity do not serve an empty store.
+func MarkIdentityLost(store IdentityStore) error {
+	return store.WriteIdentity(protocol.Identity{}.Encode())
+}
+
+// startBootstrap checks the flags, and asks the peers for an identity in the background.
+func (n *Node) startBootstrap(mayFoundCluster bool) error {
+	if lastIndex := n.options.Log.GetLastIndex(); lastIndex != 0 {
+		return fmt.Errorf("%w, and the log has %d entries", ErrIdentityLost, lastIndex)
+	}
+	initial, self, err := newInitialState(n.options.Name, n.options.AdvertisePeerURLs, n.options.InitialCluster, n.options.InitialClusterToken)
+	if err != nil {
+		return err
+	}
+	bootstrap := protocol.Bootstrap{
+		Initial: initial, PeerURLs: n.options.AdvertisePeerURLs, IsNew: mayFoundCluster, HasForceFlag: n.options.ForceNewCluster,
+		WitnessPath: filepath.Join(n.options.WitnessDirectory, n.witnessName),
+	}
+	if bootstrap.LeftoverWitness, err = n.storage.Witness.Read(); err != nil {
+		return err
+	}
+	if bootstrap.HasFileSystemChanged, err = n.hasFileSystemChanged(); err != nil {
+		return err
+	}
+	n.config.HasWaitedForCallers = true
+	// A member that may not found a cluster does not vouch for the founders' configuration either.
+	if bootstrap.IsNew {
+		n.initial = bootstrap.GetInitialState()
+	}
+	if isDone, err := n.tryBootstrap(bootstrap, nil, false); isDone || err != nil {
+		return err
+	}
+	n.workers.Go(func() {
+		if err := n.runBootstrap(bootstrap, self.ID); err != nil {
+			n.cancel(err)
+		}
+	})
+	return nil
+}
+
+func (n *Node) tryBootstrap(bootstrap protocol.Bootstrap, descriptions map[NodeID]protocol.Description, isFinal bool) (isDone bool, err error) {
+	identity, waitingReason, err := bootstrap.ChooseIdentity(descriptions, isFinal)
+	if err != nil {
+		return false, err
+	}
+	if identity == nil {
+		n.mutex.Lock()
+		defer n.mutex.Unlock()
+		n.bootstrapReason = waitingReason
+		return false, nil
+	}
+	if err := protocol.StoreNewIdentity(n.storage, *identity); err != nil {
+		return false, err
+	}
+	return true, n.startCore(*identity)
+}
+
+type peerAnswer struct {
+	id          NodeID
+	description protocol.Description
+	err         error
+}
+
+// runBootstrap queries each initial member repeatedly, until the answers determine an identity.
+// It also queries the members that dial this one, because all initial members may have been replaced.
+func (n *Node) runBootstrap(bootstrap protocol.Bootstrap, selfID NodeID) error {
+	ctx, cancel := context.WithCancel(n.ctx)
+	defer cancel()
+	answers, queried := make(chan peerAnswer), map[string]bool{}
+	startQueries := func(member Member) {
+		if key := fmt.Sprint(member.PeerURLs); member.ID != selfID && !queried[key] && len(queried) < 2*membership.MaxMemberCount {
+			queried[key] = true
+			n.workers.Go(func() { n.queryRepeatedly(ctx, member, answers) })
+		}
+	}
+	for _, member := range bootstrap.Initial.Members {
+		startQueries(member)
+	}
+	descriptions, startTime := map[NodeID]protocol.Description{}, time.Now()
+	var waits reporter
+	var lastQueryErr error
+	for {
+		select {
+		case <-n.ctx.Done():
+			return nil
+		case <-time.After(n.options.ElectionTimeout):
+		case caller := <-n.callers:
+			startQueries(caller)
+		case answer := <-answers:
+			descriptions[answer.id] = answer.description
+			if answer.err != nil {
+				lastQueryErr = answer.err
+				delete(descriptions, answer.id)
+			}
+		}
+		if isDone, err := n.tryBootstrap(bootstrap, descriptions, time.Since(startTime) > n.options.ElectionTimeout); isDone || err != nil {
+			return err
+		}
+		if waits.isDue(true, 2*n.options.ElectionTimeout) {
+			n.options.Logger.Warn("the member is waiting", "reason", n.GetStatus().WaitingReason, "last_peer_error", lastQueryErr)
+		}
+	}
+}
+
+func (n *Node) queryRepeatedly(ctx context.Context, member Member, answers chan<- peerAnswer) {
+	for interval := time.Duration(0); wait.SleepFor(ctx, interval) == nil; interval = n.options.HeartbeatInterval / 2 {
+		answer := peerAnswer{id: member.ID}
+		encoded, err := n.transport.Query(ctx, member.PeerURLs)
+		if answer.err = err; err == nil {
+			answer.err = json.Unmarshal(encoded, &answer.description)
+		}
+		select {
+		case <-ctx.Done():
+		case answers <- answer:
+		}
+	}
+}
+
+// cancelConflictingForce uses up --force-new-cluster without effect if the forced cluster would serve beside another.
+func (n *Node) cancelConflictingForce(identity *protocol.Identity) error {
+	id, conflict := n.findForceConflict(*identity)
+	if conflict == "" {
+		return nil
+	}
+	n.options.Logger.Error("--force-new-cluster has no effect, because another member "+conflict+"; stop all members first, and give the flag to only one",
+		"member", identity.Known.DescribeMember(id))
+	identity.HadForceFlag = true
+	return n.options.Identity.WriteIdentity(identity.Encode())
+}
+
+// findForceConflict queries the other members for up to an election timeout. conflict is empty if none objects.
+func (n *Node) findForceConflict(identity protocol.Identity) (id NodeID, conflict string) {
+	if len(identity.Known.Members) == 1 {
+		return 0, ""
+	}
+	ctx, cancel := context.WithTimeout(n.ctx, n.options.ElectionTimeout)
+	defer cancel()
+	answers := make(chan peerAnswer)
+	for _, member := range identity.Known.Members {
+		if member.ID != identity.NodeID && !member.HasAnyPeerURL(n.options.AdvertisePeerURLs) {
+			n.workers.Go(func() { n.queryRepeatedly(ctx, member, answers) })
+		}
+	}
+	// A copy of the data directory at another peer URL may be forced beside its cluster.
+	_, wasListed := identity.Known.GetMemberByPeerURL(n.options.AdvertisePeerURLs)
+	for {
+		select {
+		case <-ctx.Done():
+			return 0, ""
+		case answer := <-answers:
+			switch _, isListed := answer.description.Known.GetMemberByPeerURL(n.options.AdvertisePeerURLs); {
+			case isListed && answer.description.IsLeader:
+				return answer.id, "leads a cluster that lists this one"
+			case wasListed && answer.description.Known.HasReplaced(identity.Known.ClusterID):
+				return answer.id, "has already forced a cluster"
+			case wasListed && answer.description.IsForcing:
+				return answer.id, "has the flag too"
+			}
+		}
+	}
+}

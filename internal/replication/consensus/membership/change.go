@@ -1,0 +1,163 @@
+package membership
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"levee.example/levee/internal/base/version"
+)
+
+// MaxMemberCount limits voters and learners together. The leader's replication memory grows with it.
+const MaxMemberCount = 64
+
+// ChangeKind names the operation of a Change.
+type ChangeKind string
+
+const (
+	// ChangeInitialize installs Change.State unless the cluster already has its final ID.
+	ChangeInitialize ChangeKind = "initialize"
+	// ChangeReset installs Change.State unconditionally. It implements --force-new-cluster.
+	ChangeReset ChangeKind = "reset"
+	// ChangeAdd adds Change.Member, as a learner or as a joining voter.
+	ChangeAdd ChangeKind = "add"
+	// ChangeRemove removes Change.Member.ID permanently.
+	ChangeRemove ChangeKind = "remove"
+	// ChangeUpdate replaces the peer URLs of Change.Member.ID.
+	ChangeUpdate ChangeKind = "update"
+	// ChangePromote makes the learner or joining member Change.Member.ID a voter.
+	ChangePromote ChangeKind = "promote"
+	// ChangePublish sets the name and client URLs of Change.Member.ID.
+	ChangePublish ChangeKind = "publish"
+	// ChangeUpgrade raises the cluster format version to Change.Format.
+	ChangeUpgrade ChangeKind = "upgrade"
+)
+
+var errAlreadyInitialized = errors.New("the cluster already has an ID")
+
+// Change is one modification of State. It is the payload of a log entry.
+type Change struct {
+	Kind ChangeKind `json:"kind"`
+	// RequestID lets the requesting member recognize the entry. It is zero for a leader's own changes.
+	RequestID uint64         `json:"requestID,omitempty"`
+	Member    Member         `json:"member,omitzero"`
+	State     State          `json:"state,omitzero"`
+	Format    version.Format `json:"format,omitempty"`
+	// RevisionFloor, if positive, makes the state machine raise its revision to at least this value, and compact there.
+	RevisionFloor int64 `json:"revisionFloor,omitempty"`
+}
+
+// GetRequiredFormat returns the format version that a member must support to apply the change.
+func (c Change) GetRequiredFormat() version.Format { return max(c.Format, c.State.GetFormat()) }
+
+// Apply returns the state after change, or the reason why change has no effect.
+// The caller sets Index and Term. Every member computes the same result.
+func (s State) Apply(change Change) (State, error) {
+	if change.Kind == ChangeInitialize && s.GetFinalClusterID() != 0 {
+		return s, errAlreadyInitialized
+	}
+	if change.Kind == ChangeInitialize || change.Kind == ChangeReset {
+		return change.State, nil
+	}
+	if change.Kind == ChangeUpgrade {
+		s.Format = max(s.Format, change.Format)
+		return s, nil
+	}
+	if change.Kind == ChangeAdd {
+		return s.addMember(change.Member)
+	}
+	id := change.Member.ID
+	index := slices.IndexFunc(s.Members, func(member Member) bool { return member.ID == id })
+	if index < 0 {
+		return s, fmt.Errorf("%w: ID %s", ErrMemberNotFound, id)
+	}
+	next := s
+	next.Members = slices.Clone(s.Members)
+	member := &next.Members[index]
+	switch change.Kind {
+	case ChangeRemove:
+		if member.IsVoter() && len(s.GetVoterIDs()) == 1 {
+			return s, fmt.Errorf("%w: member %s is the only voter", ErrNotEnoughStartedMembers, id)
+		}
+		next.Members = slices.Delete(next.Members, index, index+1)
+		next.RemovedIDs = append(slices.Clip(s.RemovedIDs), id)
+	case ChangeUpdate:
+		if err := s.checkPeerURLsAreFree(change.Member); err != nil {
+			return s, err
+		}
+		member.PeerURLs = change.Member.PeerURLs
+	case ChangePromote:
+		if member.IsVoter() {
+			return s, fmt.Errorf("%w: ID %s", ErrMemberNotLearner, id)
+		}
+		member.IsLearner, member.IsJoining = false, false
+	case ChangePublish:
+		member.Name, member.ClientURLs, member.HasStarted = change.Member.Name, change.Member.ClientURLs, true
+	default:
+		return s, fmt.Errorf("unknown membership change kind %q", change.Kind)
+	}
+	return next, nil
+}
+
+func (s State) addMember(member Member) (State, error) {
+	if _, exists := s.GetMember(member.ID); exists || s.IsRemoved(member.ID) {
+		return s, fmt.Errorf("%w: ID %s", ErrMemberExists, member.ID)
+	}
+	if err := s.checkPeerURLsAreFree(member); err != nil {
+		return s, err
+	}
+	if len(s.Members) >= MaxMemberCount {
+		return s, fmt.Errorf("%w: the limit is %d", ErrTooManyLearners, MaxMemberCount)
+	}
+	member.IsJoining = !member.IsLearner
+	s.Members = append(slices.Clone(s.Members), member)
+	sortMembers(s.Members)
+	return s, nil
+}
+
+func (s State) checkPeerURLsAreFree(member Member) error {
+	for _, other := range s.Members {
+		if other.ID != member.ID && other.HasAnyPeerURL(member.PeerURLs) {
+			return fmt.Errorf("%w: member %s has %q", ErrPeerURLExists, other.ID, other.PeerURLs)
+		}
+	}
+	return nil
+}
+
+// CheckQuorumIsKept refuses a requested change that would endanger the quorum,
+// with the rules of etcd's strict reconfiguration check. The leader calls it
+// before proposing. isActive reports whether a member is verified and responsive.
+func (s State) CheckQuorumIsKept(change Change, isActive func(NodeID) bool) error {
+	id, isNewLearner := change.Member.ID, change.Kind == ChangeAdd && change.Member.IsLearner
+	var voterCount, startedCount, activeCount int
+	for _, member := range s.Members {
+		// Joining members count as voters, as they do in etcd, only when another one is added.
+		isCounted := member.IsVoter() || (member.IsJoining && change.Kind == ChangeAdd && !isNewLearner)
+		if !isCounted || member.ID == id {
+			continue
+		}
+		voterCount++
+		if member.HasStarted {
+			startedCount++
+		}
+		if isActive(member.ID) {
+			activeCount++
+		}
+	}
+	switch {
+	case change.Kind == ChangeAdd && voterCount > 1:
+		// As in etcd, a learner too is added only if the quorum would survive its promotion.
+		voterCount++
+	case change.Kind == ChangeRemove && s.IsVoter(id):
+	default:
+		return nil
+	}
+	if !isNewLearner && !IsMajority(startedCount, voterCount) {
+		return fmt.Errorf("%w: %d of %d voters after the change", ErrNotEnoughStartedMembers, startedCount, voterCount)
+	}
+	// Removing an inactive voter cannot reduce availability.
+	if !IsMajority(activeCount, voterCount) && (change.Kind == ChangeAdd || isActive(id)) {
+		return fmt.Errorf("%w: %d of %d voters after the change", ErrUnhealthy, activeCount, voterCount)
+	}
+	return nil
+}

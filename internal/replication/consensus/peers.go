@@ -1,0 +1,178 @@
+package consensus
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net"
+	"time"
+
+	"levee.example/levee/internal/replication/consensus/protocol"
+	"levee.example/levee/internal/replication/peer"
+)
+
+// peerHandler is the Node as the transport sees it.
+type peerHandler Node
+
+func (h *peerHandler) GetCredentials() peer.Credentials {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if h.core == nil {
+		return peer.Credentials{}
+	}
+	own := h.core.GetCredentials()
+	history, _ := json.Marshal(own.History) // It has only integers.
+	return peer.Credentials{
+		NodeID: uint64(own.NodeID), ClusterID: own.ClusterID, BootstrapID: own.BootstrapID, History: history,
+		HasLeader: h.view.Load().leader != 0, MaxFormat: h.config.MaxFormat, MaxProposalBytes: h.options.getMaxPeerProposalBytes(),
+	}
+}
+
+// convertCredentials omits the History.
+func convertCredentials(credentials peer.Credentials) protocol.Credentials {
+	return protocol.Credentials{NodeID: NodeID(credentials.NodeID), ClusterID: credentials.ClusterID, BootstrapID: credentials.BootstrapID}
+}
+
+func (h *peerHandler) Authorize(credentials peer.Credentials, urls []string) *peer.Refusal {
+	n, presented := (*Node)(h), convertCredentials(credentials)
+	if len(credentials.History) > 0 {
+		if err := json.Unmarshal(credentials.History, &presented.History); err != nil {
+			return &peer.Refusal{Code: peer.RefusalUnavailable, Reason: "decode the history in the credentials: " + err.Error()}
+		}
+	}
+	if !n.lockCore() {
+		select {
+		case n.callers <- Member{ID: presented.NodeID, PeerURLs: urls}:
+		default: // The caller dials again.
+		}
+		return &peer.Refusal{Code: peer.RefusalUnavailable, Reason: "the member has not joined a cluster yet, or is stopping"}
+	}
+	defer n.unlock()
+	known := n.core.GetKnownCluster()
+	switch err := n.core.AuthorizePeer(presented); {
+	case err == nil:
+		if err := protocol.CheckPeerFormat(known, credentials.MaxFormat); err != nil {
+			return &peer.Refusal{Code: peer.RefusalOldFormat, Reason: err.Error()}
+		}
+		n.peerProposalLimits[presented.NodeID] = cmp.Or(credentials.MaxProposalBytes, peerMessageMarginBytes)
+		return nil
+	case errors.Is(err, ErrMemberRemoved):
+		return &peer.Refusal{Code: peer.RefusalRemoved, Reason: err.Error()}
+	case known.HasReplaced(presented.ClusterID):
+		return &peer.Refusal{Code: peer.RefusalReplaced, Reason: err.Error(), ClusterID: known.ClusterID}
+	default:
+		n.handleForeignPeerLocked(credentials)
+		return &peer.Refusal{Code: peer.RefusalOtherCluster, Reason: err.Error()}
+	}
+}
+
+// handleForeignPeerLocked stops a member whose data directory evidently comes from another cluster:
+// a working cluster expects a member at this address, and the directory's own cluster has never answered.
+func (n *Node) handleForeignPeerLocked(foreign peer.Credentials) {
+	status := n.core.GetStatus()
+	if foreign.HasLeader && !n.hasMetOwnCluster && !status.IsVerified && n.core.GetUptimeTicks() > n.config.ElectionTicks {
+		n.cancel(fmt.Errorf("%w: the data directory belongs to cluster %x, but member %x of the running cluster %x expects one of its own at this address; "+
+			"use the right --data-dir, or empty it to rejoin", ErrClusterMismatch, status.ClusterID, foreign.NodeID, foreign.ClusterID))
+	}
+}
+
+func (h *peerHandler) Describe() []byte {
+	current := h.view.Load()
+	description := protocol.Description{Known: current.known, IsLeader: current.id != 0 && current.leader == current.id, IsForcing: h.isForcing}
+	if current.id == 0 {
+		description.Known = h.initial
+	}
+	encoded, _ := json.Marshal(description) // It has only strings, booleans and integers.
+	return encoded
+}
+
+func (h *peerHandler) HandleRefusal(id uint64, refusal *peer.Refusal) {
+	n := (*Node)(h)
+	if !n.lockCore() {
+		return
+	}
+	defer n.unlock()
+	switch refusal.Code {
+	case peer.RefusalRemoved:
+		n.core.HandleRemoval()
+	case peer.RefusalReplaced:
+		n.core.HandleReplacement(NodeID(id), refusal.ClusterID)
+	case peer.RefusalDuplicate:
+		n.duplicateReason = refusal.Reason
+	default: // The transport dials again.
+	}
+}
+
+func (h *peerHandler) SetIncarnation(id, incarnation uint64) {
+	if n := (*Node)(h); n.lockCore() {
+		n.hasMetOwnCluster = true
+		n.core.SetPeerIncarnation(NodeID(id), incarnation)
+		n.unlock()
+	}
+}
+
+func (h *peerHandler) HandleConnected(id uint64, _ peer.Lane) {
+	if n := (*Node)(h); n.lockCore() {
+		n.duplicateReason = ""
+		n.core.HandleConnected(NodeID(id))
+		n.unlock()
+	}
+}
+
+func (h *peerHandler) HandleDisconnected(id uint64, lane peer.Lane) {
+	if n := (*Node)(h); lane == peer.LaneControl && n.lockCore() {
+		n.core.HandleDisconnected(NodeID(id))
+		if cancel := n.transfers.outgoing[NodeID(id)]; cancel != nil {
+			cancel()
+		}
+		n.unlock()
+	}
+}
+
+func (h *peerHandler) HandleRoundTrip(id uint64, roundTrip time.Duration) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.core.SetPeerRoundTrip(NodeID(id), int64(roundTrip/h.options.getTickInterval())+1)
+}
+
+func (h *peerHandler) HandleMessages(sender peer.Credentials, incarnation uint64, encoded [][]byte) error {
+	var buffer [8]protocol.Message
+	messages := buffer[:0]
+	for _, data := range encoded {
+		message, err := protocol.DecodeMessage(data)
+		if err != nil {
+			return err
+		}
+		messages = append(messages, message)
+	}
+	n := (*Node)(h)
+	if !n.lockCore() {
+		return nil
+	}
+	defer n.unlock()
+	if err := n.core.CheckClusterID(convertCredentials(sender)); err != nil {
+		return err
+	}
+	for _, message := range messages {
+		switch message := message.(type) {
+		case protocol.CallRequest:
+			n.serveCallLocked(NodeID(sender.NodeID), message)
+		case protocol.CallResponse:
+			if responses := n.calls.pending[message.ID]; responses != nil {
+				responses <- message
+				delete(n.calls.pending, message.ID)
+			}
+		default:
+			n.core.Step(NodeID(sender.NodeID), incarnation, message)
+		}
+	}
+	return nil
+}
+
+func (h *peerHandler) HandleStream(ctx context.Context, id, incarnation uint64, stream net.Conn) {
+	if err := (*Node)(h).receiveSnapshot(ctx, NodeID(id), incarnation, stream); err != nil {
+		h.options.Logger.Warn("receiving a snapshot failed", "sender", NodeID(id), "error", err)
+	}
+}

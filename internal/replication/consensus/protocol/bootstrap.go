@@ -1,0 +1,174 @@
+package protocol
+
+import (
+	"encoding/json"
+	"fmt"
+	"strings"
+
+	"levee.example/levee/internal/replication/consensus/membership"
+	"levee.example/levee/internal/replication/consensus/witness"
+)
+
+const identityVersion = 1
+
+const waitingForCallers = "waiting for one election timeout, in case a running cluster lists this member and connects to it"
+
+// Identity is what a member keeps even when its log and store are lost.
+type Identity struct {
+	Version int `json:"version"`
+	// NodeID is zero after the identity was lost. Such a member rejoins its cluster, and never founds one.
+	NodeID NodeID `json:"nodeID"`
+	// Known is the newest cluster state that the member has applied or adopted
+	// from a peer. While the cluster has no ID, it is the initial configuration.
+	Known membership.State `json:"known"`
+	// IsRestored is true from a restore until the first start, which ignores any leftover witness.
+	IsRestored bool `json:"isRestored,omitempty"`
+	// HasLostLog is true once the member has started with a cluster ID and an empty log.
+	// The member is then damaged for as long as its log has no token.
+	HasLostLog bool `json:"hasLostLog,omitempty"`
+	// HadForceFlag is true if the last start had --force-new-cluster. The next start then ignores that flag.
+	HadForceFlag bool `json:"hadForceFlag,omitempty"`
+	// RivalClusterID is non-zero after a SecondClusterError.
+	RivalClusterID uint64 `json:"rivalClusterID,omitempty"`
+}
+
+// ReadIdentity returns the stored identity, or nil if there is none.
+func ReadIdentity(store IdentityStore) (*Identity, error) {
+	encoded, err := store.ReadIdentity()
+	if err != nil || encoded == nil {
+		return nil, err
+	}
+	var identity Identity
+	if err := json.Unmarshal(encoded, &identity); err != nil {
+		return nil, fmt.Errorf("decode member identity: %w", err)
+	}
+	if identity.Version != identityVersion {
+		return nil, fmt.Errorf("member identity has format version %d, expected %d", identity.Version, identityVersion)
+	}
+	return &identity, nil
+}
+
+// Encode returns the stored form of the identity.
+func (i Identity) Encode() []byte {
+	i.Version = identityVersion
+	return appendJSON(nil, i)
+}
+
+func writeIdentity(store IdentityStore, identity Identity) error {
+	if err := store.WriteIdentity(identity.Encode()); err != nil {
+		return fmt.Errorf("write member identity: %w", err)
+	}
+	return nil
+}
+
+// Description is a member's answer to an empty member, or one with --force-new-cluster, that asks about the cluster.
+type Description struct {
+	// Known has no cluster ID if the member is still bootstrapping.
+	Known    membership.State
+	IsLeader bool
+	// IsForcing is true if the process has started with a --force-new-cluster that the previous start did not have.
+	IsForcing bool `json:",omitempty"`
+}
+
+// Bootstrap holds the inputs with which a member without an identity chooses one.
+type Bootstrap struct {
+	// Initial is the configuration given by this member's flags.
+	Initial  membership.State
+	PeerURLs []string
+	// IsNew is true if the flags allow founding a cluster.
+	IsNew bool
+	// HasForceFlag is true if --force-new-cluster is set. It does not keep the member from joining its cluster.
+	HasForceFlag bool
+	// LeftoverWitness is the witness of a former data directory, or nil.
+	LeftoverWitness *witness.Record
+	WitnessPath     string
+	// HasFileSystemChanged is true if the data directory had the same path, on another file system, at the last start.
+	HasFileSystemChanged bool
+}
+
+// GetInitialState returns the configuration that this member shows to the other founders.
+func (b Bootstrap) GetInitialState() membership.State {
+	b.Initial.NeedsRevisionBump = b.HasForceFlag || (b.LeftoverWitness != nil && b.LeftoverWitness.ClusterID != 0)
+	return b.Initial
+}
+
+// findFoundingObstacle returns the evidence that the empty data directory is a mistake, with its remedy, or "".
+func (b Bootstrap) findFoundingObstacle() string {
+	switch {
+	case b.LeftoverWitness == nil:
+	case b.HasFileSystemChanged:
+		return "it was on another file system at this member's last start: mount its volume or restore a backup"
+	case int(b.LeftoverWitness.VoterCount) > len(b.Initial.Members):
+		return fmt.Sprintf("this member last ran in a cluster of %d voters and --initial-cluster lists %d: "+
+			"list the current members in --initial-cluster to rejoin", b.LeftoverWitness.VoterCount, len(b.Initial.Members))
+	}
+	return ""
+}
+
+// ChooseIdentity returns the identity, or else the reason to wait. descriptions
+// holds the latest answers of the other initial members, and of the members that
+// have dialed this one. isFinal says that more were awaited for an election timeout.
+func (b Bootstrap) ChooseIdentity(descriptions map[NodeID]Description, isFinal bool) (identity *Identity, waitingReason string, err error) {
+	self, isListed := b.Initial.GetMemberByPeerURL(b.PeerURLs)
+	if !isListed {
+		return nil, "", fmt.Errorf("--initial-cluster lists none of the advertised peer URLs %q", b.PeerURLs)
+	}
+	var newest Description
+	initial := b.GetInitialState()
+	for _, id := range sortedKeys(descriptions) {
+		description := descriptions[id]
+		// A founder does not join a cluster with another origin merely because that cluster calls its address.
+		_, isListed := b.Initial.GetMember(id)
+		// Any founder may become the first leader.
+		initial.NeedsRevisionBump = initial.NeedsRevisionBump || (isListed && description.Known.NeedsRevisionBump)
+		isEligible := description.Known.ClusterID != 0 && (isListed || !b.IsNew || description.Known.BootstrapID == b.Initial.BootstrapID)
+		if isEligible && (description.Known.Index > newest.Known.Index || (description.Known.Index == newest.Known.Index && description.IsLeader)) {
+			newest = description
+		}
+	}
+	var silent, different []string
+	for _, member := range b.Initial.Members {
+		if description, hasAnswered := descriptions[member.ID]; !hasAnswered && member.ID != self.ID {
+			silent = append(silent, b.Initial.DescribeMember(member.ID))
+		} else if hasAnswered && description.Known.BootstrapID != b.Initial.BootstrapID {
+			different = append(different, b.Initial.DescribeMember(member.ID))
+		}
+	}
+	obstacle := b.findFoundingObstacle()
+	switch {
+	case newest.Known.ClusterID != 0 && (newest.IsLeader || isFinal || len(silent) == 0):
+		identity, waitingReason = b.adoptCluster(newest.Known)
+		return identity, waitingReason, nil
+	case newest.Known.ClusterID != 0:
+		return nil, "waiting for the leader's member list", nil
+	case !b.IsNew:
+		return nil, "waiting for a member of an existing cluster to answer at the URLs of --initial-cluster; " +
+			"founding a cluster needs an empty data directory and --initial-cluster-state=new", nil
+	case len(different) > 0:
+		return nil, fmt.Sprintf("waiting for %s to use the same --initial-cluster and --initial-cluster-token as this member",
+			strings.Join(different, ", ")), nil
+	case len(silent) > 0:
+		return nil, fmt.Sprintf("waiting for %s: every member of --initial-cluster must start to found the cluster", strings.Join(silent, ", ")), nil
+	case (obstacle != "" || len(b.Initial.Members) == 1) && !isFinal:
+		return nil, waitingForCallers, nil
+	case obstacle != "":
+		return nil, "", fmt.Errorf("the data directory is empty, but %s, or delete the witness %q to found an empty cluster", obstacle, b.WitnessPath)
+	}
+	return &Identity{NodeID: self.ID, Known: initial, HadForceFlag: b.HasForceFlag}, "", nil
+}
+
+func (b Bootstrap) adoptCluster(known membership.State) (identity *Identity, waitingReason string) {
+	member, isListed := known.GetMemberByPeerURL(b.PeerURLs)
+	if !isListed {
+		return nil, fmt.Sprintf("cluster %x has no member with the peer URLs %q: add it with `etcdctl member add`", known.ClusterID, b.PeerURLs)
+	}
+	return &Identity{NodeID: member.ID, Known: known, HadForceFlag: b.HasForceFlag}, ""
+}
+
+// StoreNewIdentity deletes any leftover witness and then stores the result of ChooseIdentity.
+func StoreNewIdentity(storage Storage, identity Identity) error {
+	if err := storage.Witness.Write(nil); err != nil {
+		return err
+	}
+	return writeIdentity(storage.Identity, identity)
+}

@@ -1,0 +1,282 @@
+package protocol
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"levee.example/levee/internal/base/version"
+	"levee.example/levee/internal/replication/consensus/membership"
+)
+
+// maxQueuedChangeCount limits the membership changes that wait on one member.
+const maxQueuedChangeCount = 2 * membership.MaxMemberCount
+
+// ChangeCall is a membership change that this member's client has requested.
+type ChangeCall struct {
+	// Done is closed when the change is applied on this member, or has failed with Err.
+	Done chan struct{}
+	Err  error
+
+	change   membership.Change
+	deadline int64
+	// sentTerm is the only term in which the change can be appended, or zero before it is sent.
+	sentTerm uint64
+}
+
+type queuedChange struct {
+	from   NodeID
+	change membership.Change
+}
+
+// RequestChange asks the leader to check and propose change.
+func (c *Core) RequestChange(change membership.Change) *ChangeCall {
+	change.RequestID = c.Random.Uint64() | 1
+	if change.Kind == membership.ChangeAdd {
+		change.Member.ID = membership.NewNodeID(change.RequestID)
+	}
+	call := &ChangeCall{Done: make(chan struct{}), change: change, deadline: c.now + c.RequestTicks}
+	c.changes = append(c.changes, call)
+	if len(c.changes) > maxQueuedChangeCount {
+		c.completeChange(change.RequestID, ErrOverloaded)
+	}
+	return call
+}
+
+// GetMember returns the subject of the change, with the ID chosen for a new member.
+func (call *ChangeCall) GetMember() membership.Member { return call.change.Member }
+
+// sendChanges sends each change that is unsent, or whose term has ended without it.
+func (c *Core) sendChanges() {
+	if len(c.changes) == 0 || c.leader == 0 {
+		return
+	}
+	for _, call := range slices.Clone(c.changes) {
+		if call.sentTerm == 0 || call.sentTerm < c.applied.Term {
+			call.sentTerm = c.term
+			c.sendToLeader(changeRequest{Term: c.term, Change: call.change})
+		}
+	}
+}
+
+func (c *Core) completeChange(requestID uint64, err error) {
+	c.changes = slices.DeleteFunc(c.changes, func(call *ChangeCall) bool {
+		if call.change.RequestID != requestID {
+			return false
+		}
+		call.Err = err
+		close(call.Done)
+		return true
+	})
+}
+
+func (c *Core) expireChanges() {
+	for len(c.changes) > 0 && c.changes[0].deadline <= c.now {
+		call, err := c.changes[0], ErrTimeout
+		if call.sentTerm == 0 {
+			err = ErrNoLeader
+		}
+		c.completeChange(call.change.RequestID, err)
+	}
+}
+
+// HandleRemoval stops the member after a peer has refused it as removed. Applying its own
+// removal is not enough: until a peer has stored that, the others may need this member's vote.
+func (c *Core) HandleRemoval() {
+	for _, call := range slices.Clone(c.changes) {
+		if call.change.Kind == membership.ChangeRemove && call.change.Member.ID == c.id {
+			c.completeChange(call.change.RequestID, nil)
+		}
+	}
+	c.setFatalError(ErrMemberRemoved)
+}
+
+func (c *Core) handleChangeRequest(from NodeID, request changeRequest) {
+	switch {
+	case request.Term != c.term:
+	case len(c.leading.changeQueue) >= maxQueuedChangeCount:
+		c.refuseChange(queuedChange{from, request.Change}, ErrOverloaded)
+	default:
+		c.leading.changeQueue = append(c.leading.changeQueue, queuedChange{from, request.Change})
+	}
+}
+
+// queueOwnChange queues a change that the leader makes without a client, unless it is already queued.
+func (c *Core) queueOwnChange(kind membership.ChangeKind, member membership.Member) {
+	isQueued := slices.ContainsFunc(c.leading.changeQueue, func(queued queuedChange) bool {
+		return queued.change.Kind == kind && queued.change.Member.ID == member.ID
+	})
+	if !isQueued {
+		c.leading.changeQueue = append(c.leading.changeQueue, queuedChange{c.id, membership.Change{Kind: kind, Member: member}})
+	}
+}
+
+func (c *Core) refuseChange(queued queuedChange, err error) {
+	if queued.from == c.id {
+		c.completeChange(queued.change.RequestID, err)
+	} else {
+		c.host.Send(queued.from, changeRefusal{RequestID: queued.change.RequestID, Error: *NewRemoteError(err)})
+	}
+}
+
+// proposeChange proposes the next change once the previous one is applied, so each is checked against its real predecessor.
+func (c *Core) proposeChange() {
+	leading := c.leading
+	if c.applied.Index < leading.changeIndex || leading.isProposingBlocked {
+		return
+	}
+	if c.cluster.GetFinalClusterID() == 0 {
+		c.proposeInitialization()
+		return
+	}
+	if c.proposeUpgrade() {
+		return
+	}
+	for len(leading.changeQueue) > 0 {
+		queued := leading.changeQueue[0]
+		err := c.checkChange(queued.change)
+		// A new leader learns which members are active from their first status messages.
+		dependsOnActivity := errors.Is(err, membership.ErrUnhealthy) || errors.Is(err, membership.ErrLearnerNotReady)
+		if dependsOnActivity && queued.change.RequestID != 0 && c.now < leading.electedAt+c.ElectionTicks {
+			return
+		}
+		if err == nil && queued.change.Kind == membership.ChangeRemove && queued.change.Member.ID == c.id {
+			// The requester repeats the change to the successor, so the cluster is never without a leader.
+			if _, err = c.TransferLeadership(0); err == nil {
+				leading.isProposingBlocked = true
+				return
+			}
+			err = fmt.Errorf("%w: no voter can take over from the leader", membership.ErrUnhealthy)
+		}
+		if err == nil && !c.appendChange(queued.change) {
+			return
+		}
+		leading.changeQueue = slices.Delete(leading.changeQueue, 0, 1)
+		if err == nil {
+			return
+		}
+		c.refuseChange(queued, err)
+	}
+}
+
+func (c *Core) appendChange(change membership.Change) bool {
+	if c.raft.ProposeConfChange(encodeChange(change)) != nil {
+		c.leading.isProposingBlocked = true
+		return false
+	}
+	c.drainReady()
+	c.leading.changeIndex = c.lastEntry.Index
+	return true
+}
+
+func (c *Core) checkChange(change membership.Change) error {
+	if change.Kind == membership.ChangeInitialize || change.Kind == membership.ChangeReset || change.Kind == membership.ChangeUpgrade {
+		return fmt.Errorf("a membership change of kind %q cannot be requested", change.Kind)
+	}
+	if _, err := c.cluster.Apply(change); err != nil {
+		return err
+	}
+	member, _ := c.cluster.GetMember(change.Member.ID)
+	switch {
+	case change.Kind == membership.ChangeAdd && change.Member.IsLearner && c.cluster.GetLearnerCount() >= c.MaxLearnerCount:
+		return fmt.Errorf("%w: --max-learners is %d", membership.ErrTooManyLearners, c.MaxLearnerCount)
+	case change.Kind == membership.ChangePublish && isPublished(member, change.Member):
+		return fmt.Errorf("member %s has already published these attributes", member.ID)
+	case change.Kind == membership.ChangePromote && change.RequestID != 0 && !member.IsLearner:
+		return fmt.Errorf("%w: ID %s", membership.ErrMemberNotLearner, member.ID)
+	case change.Kind == membership.ChangePromote && !c.isReadyToVote(member.ID) && c.enforcesRule(rulePromoteVerified):
+		return fmt.Errorf("%w: ID %s", membership.ErrLearnerNotReady, member.ID)
+	}
+	return c.cluster.CheckQuorumIsKept(change, c.isVerifiedAndResponsive)
+}
+
+// isReadyToVote requires a Verified member that is close enough to the end of the log not to delay commits.
+func (c *Core) isReadyToVote(id NodeID) bool {
+	progress, _ := c.getProgress(id)
+	return c.isVerifiedAndResponsive(id) && (progress.Match >= c.commit || progress.Match+1 >= c.log.GetFirstCachedIndex())
+}
+
+func (c *Core) promoteJoiningMembers() {
+	for _, member := range c.cluster.Members {
+		if member.IsJoining && (c.isReadyToVote(member.ID) || !c.enforcesRule(rulePromoteVerified)) {
+			c.queueOwnChange(membership.ChangePromote, membership.Member{ID: member.ID})
+		}
+	}
+}
+
+func isPublished(member, attributes membership.Member) bool {
+	return member.HasStarted && member.Name == attributes.Name && slices.Equal(member.ClientURLs, attributes.ClientURLs)
+}
+
+func (c *Core) sendStatus() {
+	if c.leader == 0 {
+		return
+	}
+	status := followerStatus{Term: c.term, AppliedIndex: c.applied.Index, IsVerified: c.recovery.isVerified, IsRelayed: c.relay.source != 0, DiskSpace: c.diskSpace}
+	status.MaxFormat = c.MaxFormat
+	status.QuorumRoundTripTicks = c.getQuorumRoundTripTicks()
+	attributes := membership.Member{Name: c.Name, ClientURLs: c.ClientURLs}
+	if self, _ := c.known.GetMember(c.id); c.recovery.isVerified && !isPublished(self, attributes) {
+		status.Attributes = &attributes
+	}
+	c.sendToLeader(status)
+}
+
+func (c *Core) handleFollowerStatus(from NodeID, status followerStatus) {
+	if status.Term != c.term {
+		return
+	}
+	process := &c.leading.getFollower(from).process
+	process.isVerified = process.isVerified || status.IsVerified
+	process.appliedIndex = max(process.appliedIndex, status.AppliedIndex)
+	process.maxFormat = version.ResolveFormat(status.MaxFormat)
+	c.leading.getFollower(from).diskSpace = diskSpaceReport{space: status.DiskSpace, receivedAt: c.now}
+	process.quorumRoundTripTicks = status.QuorumRoundTripTicks
+	c.assignRelay(from, status)
+	if status.Attributes != nil {
+		c.queueOwnChange(membership.ChangePublish, membership.Member{ID: from, Name: status.Attributes.Name, ClientURLs: status.Attributes.ClientURLs})
+	}
+}
+
+// reconfigureRaft changes the library's configuration from c.cluster to next, one member at a time.
+// Voters are added first, because the library refuses a configuration without one.
+func (c *Core) reconfigureRaft(next membership.State) {
+	apply := func(changeType raftpb.ConfChangeType, id NodeID) {
+		c.raft.ApplyConfChange(&raftpb.ConfChange{Type: &changeType, NodeId: new(uint64(id))})
+	}
+	for _, id := range next.GetVoterIDs() {
+		if !c.cluster.IsVoter(id) {
+			apply(raftpb.ConfChangeAddNode, id)
+		}
+	}
+	for _, member := range next.Members {
+		if _, exists := c.cluster.GetMember(member.ID); !exists && !member.IsVoter() {
+			apply(raftpb.ConfChangeAddLearnerNode, member.ID)
+			if c.leading != nil {
+				c.retention.holds[member.ID] = retentionHold{ID: member.ID, FirstIndex: 1}
+			}
+		}
+	}
+	for _, member := range c.cluster.Members {
+		if _, exists := next.GetMember(member.ID); !exists {
+			apply(raftpb.ConfChangeRemoveNode, member.ID)
+			c.restartReadRound()
+		}
+	}
+}
+
+func (c *Core) setCluster(cluster membership.State) {
+	c.cluster = cluster
+	if cluster.Index <= c.known.Index {
+		return
+	}
+	c.known = cluster
+	c.Logger.Info("membership changed", "index", cluster.Index, "member_count", len(cluster.Members), "voters", fmt.Sprint(cluster.GetVoterIDs()))
+	// The write stores the commit index, and updates the cluster ID and the voter count in the witness.
+	c.getPendingAppend().mustSync = true
+	for _, id := range cluster.RemovedIDs {
+		delete(c.peers, id)
+	}
+}

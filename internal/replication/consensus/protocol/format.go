@@ -1,0 +1,60 @@
+package protocol
+
+import (
+	"fmt"
+
+	"levee.example/levee/internal/base/version"
+	"levee.example/levee/internal/replication/consensus/membership"
+)
+
+// CheckPeerFormat returns an error if a peer that supports at most peerMaxFormat cannot read the log of the cluster known.
+func CheckPeerFormat(known membership.State, peerMaxFormat version.Format) error {
+	if supported := version.ResolveFormat(peerMaxFormat); supported < known.GetFormat() {
+		return fmt.Errorf("the cluster uses format version %d, and the connecting member supports at most version %d: upgrade its levee binary",
+			known.GetFormat(), supported)
+	}
+	return nil
+}
+
+// getCommonFormat returns the highest format that the running process of every member supports, learners
+// included. It returns zero if some member is unresponsive or has not sent its status to this leader.
+func (c *Core) getCommonFormat() version.Format {
+	common := c.MaxFormat
+	for _, member := range c.cluster.Members {
+		if !c.isResponsive(member.ID) {
+			return 0
+		}
+		common = min(common, c.leading.getFollower(member.ID).process.maxFormat)
+	}
+	return common
+}
+
+// proposeInitialization proposes the first change of a new or restored cluster. No member serves before it has applied it.
+func (c *Core) proposeInitialization() {
+	common := c.getCommonFormat()
+	// Every founder has just voted, so its status is about to arrive.
+	if common == 0 && c.now < c.leading.electedAt+c.ElectionTicks {
+		return
+	}
+	change := membership.Change{Kind: membership.ChangeInitialize, State: c.cluster}
+	change.State.ClusterID, change.State.NeedsRevisionBump = c.Random.Uint64()|1, false
+	if common > c.cluster.GetFormat() {
+		change.State.Format = common
+	}
+	if c.cluster.NeedsRevisionBump && change.State.GetFormat() >= version.Format2 {
+		change.RevisionFloor = c.GetRevisionFloor()
+	}
+	c.appendChange(change)
+}
+
+// proposeUpgrade reports whether every member supports a higher format, and proposes that format if so.
+func (c *Core) proposeUpgrade() (isDue bool) {
+	if c.cluster.GetFormat() >= c.MaxFormat {
+		return false
+	}
+	common := c.getCommonFormat()
+	if isDue = common > c.cluster.GetFormat(); isDue && c.appendChange(membership.Change{Kind: membership.ChangeUpgrade, Format: common}) {
+		c.Logger.Info("raising the cluster format version, because every member supports it", "format_version", common)
+	}
+	return isDue
+}

@@ -1,0 +1,56 @@
+package protocol
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"levee.example/levee/internal/base/version"
+	"levee.example/levee/internal/replication/consensus/membership"
+)
+
+func (m *machine) restartWithMaxFormat(maxFormat version.Format) {
+	m.kill()
+	m.maxFormat = maxFormat
+	m.start()
+}
+
+func TestFormatIsRaisedOnlyWhenEveryMemberSupportsIt(t *testing.T) {
+	for seed := range uint64(scenarioSeedCount) {
+		_, err := simulate(*firstSeed+seed, 3, ruleNone, func(s *simulation) {
+			m := s.machines
+			hasFormat := func(format version.Format) bool {
+				return slices.ContainsFunc(m, func(m *machine) bool { return m.getCore() != nil && m.getCore().cluster.GetFormat() == format })
+			}
+			requireNoUpgrade := func(situation string) {
+				s.runWithRequests(10*electionTime, m[0], m[1])
+				s.check(!hasFormat(version.Format2), "the format was raised although %s", situation)
+			}
+			applyToAll(func(m *machine) { m.maxFormat = version.Format1 }, m...)
+			s.startWithLeader(m[0])
+			m[0].restartWithMaxFormat(version.Format2)
+			m[2].restartWithMaxFormat(version.Format2)
+			s.moveLeadership(m[0])
+			requireNoUpgrade("one voter is old")
+
+			m[2].kill()
+			s.runFor(2 * electionTime)
+			m[1].restartWithMaxFormat(version.Format2)
+			requireNoUpgrade("one voter is stopped")
+			m[2].restartWithMaxFormat(version.Format1)
+			requireNoUpgrade("one voter was downgraded")
+
+			learner := membership.Member{PeerURLs: []string{"http://learner:2380"}, IsLearner: true}
+			s.check(m[0].changeMembership(membership.Change{Kind: membership.ChangeAdd, Member: learner}) == nil, "the learner was refused")
+			m[2].restartWithMaxFormat(version.Format2)
+			requireNoUpgrade("one learner has never started")
+
+			learner, _ = m[0].getCore().cluster.GetMemberByPeerURL(learner.PeerURLs)
+			s.check(m[0].changeMembership(membership.Change{Kind: membership.ChangeRemove, Member: learner}) == nil, "the removal was refused")
+			s.waitUntil("every member has the new format", func() bool { return !hasFormat(version.Format1) })
+			s.healAndVerify()
+		})
+		require.NoError(t, err)
+	}
+}

@@ -1,0 +1,189 @@
+package protocol
+
+import (
+	"fmt"
+	"slices"
+
+	"levee.example/levee/internal/replication/consensus/membership"
+	"levee.example/levee/internal/storage/raftlog"
+)
+
+// A former sole voter whose disk is empty or old, and whose witness is gone, can elect itself while the
+// cluster that it founded continues without it. The checks in this file keep the two apart. See journal/second-cluster.md.
+
+// Credentials is what members present to each other when they connect.
+type Credentials struct {
+	NodeID                 NodeID
+	ClusterID, BootstrapID uint64
+	// History is zero if the peer is of release 0.1.0.
+	History History
+}
+
+// History summarizes what a member knows to be committed.
+type History struct {
+	// OriginID is the cluster state's BootstrapID, which a restore with the same flags keeps.
+	OriginID uint64
+	Applied  raftlog.EntryID
+	// Configuration is the entry of the newest known cluster state, which lists MemberIDs.
+	Configuration raftlog.EntryID
+	MemberIDs     []NodeID
+}
+
+func (h History) getNewestEntry() raftlog.EntryID {
+	if isOlder(h.Applied, h.Configuration) {
+		return h.Configuration
+	}
+	return h.Applied
+}
+
+// newCredentials returns the credentials of member id, without a History. Until the member knows
+// the final cluster ID, only the initial configuration and any restored backup identify its cluster.
+func newCredentials(id NodeID, known membership.State) Credentials {
+	return Credentials{NodeID: id, ClusterID: known.GetFinalClusterID(), BootstrapID: known.BootstrapID ^ known.RestoreID}
+}
+
+// GetCredentials returns what this member presents to a peer.
+func (c *Core) GetCredentials() Credentials {
+	own := newCredentials(c.id, c.known)
+	own.History = History{OriginID: c.known.BootstrapID, Applied: c.applied, Configuration: c.getCommittedEntry()}
+	for _, member := range c.known.Members {
+		own.History.MemberIDs = append(own.History.MemberIDs, member.ID)
+	}
+	return own
+}
+
+// CheckClusterID returns ErrClusterMismatch if peer names another cluster. The Host repeats
+// it before each Step, because this member may have learned its cluster ID since the handshake.
+func (c *Core) CheckClusterID(peer Credentials) error {
+	own := newCredentials(c.id, c.known)
+	if own.BootstrapID != peer.BootstrapID || (own.ClusterID != 0 && peer.ClusterID != 0 && own.ClusterID != peer.ClusterID) {
+		return fmt.Errorf("%w: member %s has cluster ID %x, expected %x", ErrClusterMismatch, peer.NodeID, peer.ClusterID, c.known.ClusterID)
+	}
+	return nil
+}
+
+// AuthorizePeer runs on both ends of a handshake. It returns ErrClusterMismatch or
+// ErrMemberRemoved if the connection must be refused. It may stop this member with a SecondClusterError.
+func (c *Core) AuthorizePeer(peer Credentials) error {
+	isSoleVoter := c.isSoleVoter() && c.enforcesRule(ruleSecondCluster)
+	err := c.CheckClusterID(peer)
+	if isSoleVoter && c.isRivalCluster(peer) && (err != nil || c.hasElectedItself()) {
+		return c.stopSecondCluster(peer)
+	}
+	if err != nil {
+		return err
+	}
+	if c.known.IsRemoved(peer.NodeID) {
+		return fmt.Errorf("%w: ID %s", ErrMemberRemoved, peer.NodeID)
+	}
+	conflict := c.findHistoryConflict(peer.History)
+	newest := peer.History.getNewestEntry()
+	if conflict == "" {
+		c.getPeer(peer.NodeID).committed = newest
+	}
+	// A peer without a History shows only by its ID that this member's configuration is obsolete.
+	isUnknown := len(peer.History.MemberIDs) == 0 && !c.isPastOrPresentMember(peer.NodeID)
+	switch {
+	case !isSoleVoter || (conflict == "" && !isUnknown && !isOlder(c.lastEntry, newest)):
+	case !c.hasElectedItself():
+		c.recovery.isFormerSoleVoter = true
+	case c.leading != nil && c.applied.Index >= c.leading.changeIndex && peer.ClusterID != 0:
+		return c.stopSecondCluster(peer)
+	case conflict == "":
+		// An unapplied entry may still add a voter.
+		conflict = "it has committed entries that this sole voter lacks"
+	}
+	if conflict != "" {
+		return fmt.Errorf("%w: member %s has another history: %s", ErrClusterMismatch, peer.NodeID, conflict)
+	}
+	return nil
+}
+
+func (c *Core) isSoleVoter() bool { return slices.Equal(c.known.GetVoterIDs(), []NodeID{c.id}) }
+
+// hasElectedItself reports whether a sole voter may have written entries that its peers cannot overwrite.
+// A founder's vote covers a process that ended between its election and the application of its cluster ID.
+func (c *Core) hasElectedItself() bool {
+	return c.recovery.isVerified || c.recovery.campaign != nil || (c.known.GetFinalClusterID() == 0 && c.vote == uint64(c.id))
+}
+
+// isRivalCluster reports whether peer belongs to another cluster that was founded with the same flags,
+// and that the operator has not replaced with this one through a restore or --force-new-cluster.
+func (c *Core) isRivalCluster(peer Credentials) bool {
+	own := newCredentials(c.id, c.known)
+	return peer.ClusterID != 0 && peer.ClusterID != own.ClusterID && !c.known.HasReplaced(peer.ClusterID) &&
+		c.known.RestoreID == 0 && (peer.BootstrapID == own.BootstrapID || peer.History.OriginID == own.BootstrapID)
+}
+
+func (c *Core) stopSecondCluster(peer Credentials) error {
+	err := &SecondClusterError{RivalClusterID: peer.ClusterID}
+	c.setFatalError(err)
+	return err
+}
+
+// HandleReplacement reports that the process at the URL of member id belongs to successorClusterID, which was forced from this
+// member's cluster. Only a voter stops this member: the cluster of a forced learner is a copy, and the voters continue without it.
+func (c *Core) HandleReplacement(id NodeID, successorClusterID uint64) {
+	if c.known.IsVoter(id) {
+		c.setFatalError(&SecondClusterError{RivalClusterID: successorClusterID})
+	}
+}
+
+// lacksCommittedEntry reports whether a peer has presented a committed entry that is newer than this member's log.
+func (c *Core) lacksCommittedEntry() bool {
+	for _, peer := range c.peers {
+		if isOlder(c.lastEntry, peer.committed) {
+			return true
+		}
+	}
+	return false
+}
+
+func (c *Core) isPastOrPresentMember(id NodeID) bool {
+	_, isMember := c.known.GetMember(id)
+	return isMember || c.known.IsRemoved(id)
+}
+
+// findHistoryConflict returns why no log contains both this member's committed entries and the peer's, or "".
+func (c *Core) findHistoryConflict(peer History) string {
+	if !c.enforcesRule(ruleHistoryCheck) {
+		return ""
+	}
+	for _, entry := range []raftlog.EntryID{peer.Applied, peer.Configuration} {
+		term, err := c.log.GetTerm(entry.Index)
+		isApplied := entry.Index <= c.applied.Index
+		if (isApplied && (entry.Term > c.applied.Term || (err == nil && term != entry.Term))) || (!isApplied && entry.Term < c.applied.Term) {
+			return fmt.Sprintf("its committed entry %+v conflicts with the entries up to %+v", entry, c.applied)
+		}
+	}
+	// While a snapshot is pending, applied changes do not update c.known.
+	if index := peer.Configuration.Index; index > c.known.Index && index <= c.applied.Index && c.writes.snapshot == nil {
+		return fmt.Sprintf("its entry %d changes the membership", index)
+	}
+	for _, id := range peer.MemberIDs {
+		if peer.Configuration.Index <= c.known.Index && !c.isPastOrPresentMember(id) {
+			return fmt.Sprintf("it lists member %s, which this cluster has never had", id)
+		}
+	}
+	return ""
+}
+
+// SecondClusterError stops a sole voter that a member of another cluster expects as
+// one of its own, and a member of a cluster that --force-new-cluster has replaced.
+type SecondClusterError struct{ RivalClusterID uint64 }
+
+func (e *SecondClusterError) Error() string {
+	return fmt.Sprintf("other members continue as cluster %x without this member, after --force-new-cluster or because it elected itself from an empty or old data directory; "+
+		"its data is left in place: move the data directory away to rejoin them, or stop them and use --force-new-cluster to keep this data instead",
+		e.RivalClusterID)
+}
+
+// Unwrap returns ErrClusterMismatch.
+func (*SecondClusterError) Unwrap() error { return ErrClusterMismatch }
+
+// RecordSecondCluster makes later starts fail with cause, so that a restart does not serve until the next handshake.
+// No other Disk method may be running.
+func (d *Disk) RecordSecondCluster(cause *SecondClusterError) error {
+	d.identity.RivalClusterID = cause.RivalClusterID
+	return writeIdentity(d.Identity, d.identity)
+}

@@ -1,0 +1,216 @@
+package protocol
+
+import (
+	"errors"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"levee.example/levee/internal/base/version"
+	"levee.example/levee/internal/replication/consensus/membership"
+	"levee.example/levee/internal/storage/raftlog"
+)
+
+// Message is one member-to-member message. A sent Message is immutable.
+type Message interface{ getKind() messageKind }
+
+type messageKind byte
+
+const (
+	kindRaft messageKind = iota + 1
+	kindForward
+	kindForwardRefusal
+	kindReadRequest
+	kindReadResponse
+	kindFollowerStatus
+	kindRetentionNotice
+	kindChangeRequest
+	kindChangeRefusal
+	kindAdmissionRequest
+	kindAdmission
+	kindPollRequest
+	kindPollResponse
+	kindCallRequest
+	kindCallResponse
+	kindRelayAssignment
+	kindRelayFetch
+	kindRelayedAppend
+)
+
+// raftMessage carries a message of the Raft library.
+type raftMessage struct {
+	*raftpb.Message
+	// PolledIncarnation is the receiver's incarnation in the vote request of a unanimous election.
+	PolledIncarnation uint64
+}
+
+// forward asks the leader of Term to append an encoded batch. No other term accepts it.
+type forward struct {
+	Term  uint64
+	Batch []byte
+}
+
+// forwardRefusal says that the leader has dropped a batch and will never accept its sequence number.
+type forwardRefusal struct{ Incarnation, Sequence uint64 }
+
+// readRequest asks the leader for a read index. ID is unique across process starts.
+type readRequest struct{ ID uint64 }
+
+type readResponse struct{ ID, Index uint64 }
+
+// followerStatus is sent to the leader once per heartbeat interval.
+type followerStatus struct {
+	Term, AppliedIndex uint64
+	IsVerified         bool
+	// IsRelayed asks the leader to send no entries, because the sender fetches them from a follower.
+	IsRelayed bool `json:",omitempty"`
+	// MaxFormat is the highest cluster format version that the sender supports.
+	MaxFormat version.Format `json:",omitempty"`
+	DiskSpace DiskSpace      `json:",omitempty"`
+	// QuorumRoundTripTicks is the sender's round-trip time to a majority, or zero if it is unknown.
+	QuorumRoundTripTicks int64 `json:",omitempty"`
+	// Attributes is set while the cluster state lacks the sender's name or client URLs.
+	Attributes *membership.Member `json:",omitempty"`
+}
+
+// retentionNotice distributes the first entry that each member needs.
+type retentionNotice struct {
+	Term  uint64
+	Holds []retentionHold
+}
+
+type retentionHold struct {
+	ID         NodeID
+	FirstIndex uint64
+	// FollowsSnapshot is true from the start of a snapshot transfer until the receiver has caught up.
+	FollowsSnapshot bool `json:",omitempty"`
+}
+
+// relayAssignment names the follower from which a learner should fetch entries, or none. Commit is the leader's commit index.
+type relayAssignment struct {
+	Term, Commit uint64
+	Source       NodeID
+}
+
+// relayFetch asks a follower for the committed entries after AfterIndex. The answer waits until there is one.
+type relayFetch struct{ AfterIndex, MaxSizeBytes uint64 }
+
+// relayedAppend answers a relayFetch with a MsgApp of the follower's term.
+type relayedAppend struct{ raftMessage }
+
+// changeRequest asks the leader of Term to propose a membership change.
+type changeRequest struct {
+	Term   uint64
+	Change membership.Change
+}
+
+type changeRefusal struct {
+	RequestID uint64
+	Error     RemoteError
+}
+
+// admissionRequest is sent by a Recovering member until it is admitted.
+type admissionRequest struct{ LastEntry raftlog.EntryID }
+
+// admission lets one incarnation follow leaders of Barrier.Term and later.
+type admission struct {
+	Incarnation uint64
+	Barrier     raftlog.EntryID
+}
+
+type pollRequest struct {
+	Nonce     uint64
+	Committed raftlog.EntryID
+}
+
+type pollResponse struct {
+	Nonce, Term                     uint64
+	IsVerified, IsDamaged, IsLeader bool
+	LastEntry, Committed            raftlog.EntryID
+	// IsTrusted is true if the sender is undamaged, has --trust-disk, and has waited for all voters.
+	IsTrusted bool `json:",omitempty"`
+}
+
+// CallRequest is a remote procedure call to the leader. The Host handles it, not the Core.
+type CallRequest struct {
+	ID      uint64
+	Payload []byte
+}
+
+// CallResponse answers the CallRequest with the same ID.
+type CallResponse struct {
+	ID      uint64
+	Payload []byte       `json:",omitempty"`
+	Error   *RemoteError `json:",omitempty"`
+}
+
+func (raftMessage) getKind() messageKind      { return kindRaft }
+func (forward) getKind() messageKind          { return kindForward }
+func (forwardRefusal) getKind() messageKind   { return kindForwardRefusal }
+func (readRequest) getKind() messageKind      { return kindReadRequest }
+func (readResponse) getKind() messageKind     { return kindReadResponse }
+func (followerStatus) getKind() messageKind   { return kindFollowerStatus }
+func (retentionNotice) getKind() messageKind  { return kindRetentionNotice }
+func (changeRequest) getKind() messageKind    { return kindChangeRequest }
+func (changeRefusal) getKind() messageKind    { return kindChangeRefusal }
+func (admissionRequest) getKind() messageKind { return kindAdmissionRequest }
+func (admission) getKind() messageKind        { return kindAdmission }
+func (pollRequest) getKind() messageKind      { return kindPollRequest }
+func (pollResponse) getKind() messageKind     { return kindPollResponse }
+func (CallRequest) getKind() messageKind      { return kindCallRequest }
+func (CallResponse) getKind() messageKind     { return kindCallResponse }
+func (relayAssignment) getKind() messageKind  { return kindRelayAssignment }
+func (relayFetch) getKind() messageKind       { return kindRelayFetch }
+func (relayedAppend) getKind() messageKind    { return kindRelayedAppend }
+
+// IsReplication reports whether message belongs to the bulk traffic that
+// heartbeats and votes must not queue behind. Acknowledgements of appends
+// belong to it, so that they share a system call with forwarded batches.
+func IsReplication(message Message) bool {
+	switch message := message.(type) {
+	case raftMessage:
+		return message.GetType() == raftpb.MsgApp || message.GetType() == raftpb.MsgAppResp
+	case forward, relayFetch, relayedAppend:
+		return true
+	default:
+		return false
+	}
+}
+
+// RemoteError is an error that was returned on another member.
+type RemoteError struct {
+	Text string
+	// Class is the text of the sentinel error that it wraps, if any.
+	Class string `json:",omitempty"`
+}
+
+func listRemoteErrorClasses() []error {
+	return []error{
+		ErrNoLeader, ErrOverloaded, ErrTimeout, ErrLeaderChanged, ErrStopped, ErrNotLeader, ErrBadTransferee,
+		membership.ErrMemberNotFound, membership.ErrMemberExists, membership.ErrPeerURLExists,
+		membership.ErrMemberNotLearner, membership.ErrLearnerNotReady, membership.ErrTooManyLearners,
+		membership.ErrNotEnoughStartedMembers, membership.ErrUnhealthy,
+	}
+}
+
+// NewRemoteError converts err, keeping its identity if it wraps a sentinel of this package or of membership.
+func NewRemoteError(err error) *RemoteError {
+	remote := &RemoteError{Text: err.Error()}
+	for _, class := range listRemoteErrorClasses() {
+		if errors.Is(err, class) {
+			remote.Class = class.Error()
+		}
+	}
+	return remote
+}
+
+func (e *RemoteError) Error() string { return e.Text }
+
+// Unwrap returns the sentinel named by Class, or nil.
+func (e *RemoteError) Unwrap() error {
+	for _, class := range listRemoteErrorClasses() {
+		if class.Error() == e.Class {
+			return class
+		}
+	}
+	return nil
+}

@@ -1,0 +1,78 @@
+package consensus
+
+import (
+	"fmt"
+
+	"github.com/cespare/xxhash/v2"
+
+	"levee.example/levee/internal/base/version"
+	"levee.example/levee/internal/replication/consensus/membership"
+	"levee.example/levee/internal/replication/consensus/protocol"
+	"levee.example/levee/internal/storage/raftlog"
+)
+
+// RestoreOptions describes one member of a cluster that is founded from a backup.
+type RestoreOptions struct {
+	Name string
+	// InitialCluster maps each member's name to its peer URLs.
+	InitialCluster      map[string][]string
+	InitialClusterToken string
+	AdvertisePeerURLs   []string
+	// KeepsRevisions omits the revision bump that the first leader otherwise commits, so watchers can resume. It is off by default
+	// because the revisions of writes after the backup are then reused. Use it for a planned migration. See journal/revision-bump.md.
+	KeepsRevisions bool
+	// Applied is the entry that the restored store has applied and the restored log ends with.
+	// Its index and term are not zero.
+	Applied raftlog.EntryID
+	// Seed identifies the restored content. Members with different seeds refuse each other.
+	Seed []byte
+}
+
+// NewRestoredCluster returns the cluster state for the restored store and the identity for its data directory.
+// The cluster state is equal on all members that restore the same backup with the same initial cluster.
+func NewRestoredCluster(options RestoreOptions) (clusterState, identity []byte, err error) {
+	state, self, err := newInitialState(options.Name, options.AdvertisePeerURLs, options.InitialCluster, options.InitialClusterToken)
+	if err != nil {
+		return nil, nil, err
+	}
+	state.BaseIndex, state.Index, state.Term = options.Applied.Index, options.Applied.Index, options.Applied.Term
+	state.Format, state.NeedsRevisionBump = version.MaxFormat, !options.KeepsRevisions
+	state.RestoreID = xxhash.Sum64(append(state.Encode(), options.Seed...)) | 1
+	state.ClusterID = state.RestoreID
+	return state.Encode(), protocol.Identity{NodeID: self.ID, Known: state, IsRestored: true}.Encode(), nil
+}
+
+// checkRestoredMembership refuses the first start after a restore if --initial-cluster names another member that the
+// restore did not. Members that were each restored alone would otherwise serve as separate clusters.
+func checkRestoredMembership(identity protocol.Identity, options Options) error {
+	if !identity.IsRestored {
+		return nil
+	}
+	for name, listedURLs := range options.InitialCluster {
+		peerURLs, err := membership.NormalizePeerURLs(listedURLs)
+		if err != nil {
+			return fmt.Errorf("--initial-cluster: %w", err)
+		}
+		if _, isRestored := identity.Known.GetMemberByPeerURL(peerURLs); !isRestored && name != options.Name {
+			return fmt.Errorf("--initial-cluster lists the member %q at %q, but the data directory was restored without it: "+
+				"restore every member with this --initial-cluster, or start with the one given to `levee snapshot restore`", name, peerURLs)
+		}
+	}
+	return nil
+}
+
+// newInitialState checks that initialCluster lists name with the advertised peer URLs.
+func newInitialState(name string, peerURLs []string, initialCluster map[string][]string, token string) (membership.State, Member, error) {
+	state, err := membership.NewInitialState(initialCluster, token)
+	if err != nil {
+		return state, Member{}, fmt.Errorf("--initial-cluster: %w", err)
+	}
+	if peerURLs, err = membership.NormalizePeerURLs(peerURLs); err != nil {
+		return state, Member{}, fmt.Errorf("--initial-advertise-peer-urls: %w", err)
+	}
+	self, isListed := state.GetMemberByPeerURL(peerURLs)
+	if !isListed || self.Name != name {
+		return state, Member{}, fmt.Errorf("--initial-cluster must list the member %q with its advertised peer URLs %q", name, peerURLs)
+	}
+	return state, self, nil
+}

@@ -1,0 +1,151 @@
+package admission
+
+import (
+	"context"
+	"math"
+	"time"
+
+	"levee.example/levee/internal/resource/budget"
+)
+
+const (
+	// Replication must outrun the writes. Maintenance starts at a small share, and reaches Replication's at a full backlog.
+	readWeight           = 8
+	replicationWeight    = 32
+	minMaintenanceWeight = 1
+	// minTimerDelay lets one wakeup grant several requests.
+	minTimerDelay = time.Millisecond
+	// maxLagSeconds is the virtual time that a flow keeps while it has no request. Without
+	// it, a single goroutine would lose its share during each of its own steps.
+	maxLagSeconds = 0.01
+)
+
+// waitForGrant returns once the flow's turn has come, and the request has a worker and tokens.
+func (s *Scheduler) waitForGrant(ctx context.Context, waiting *flow, client budget.ClientID, unitCount int) (chargedCost cost, err error) {
+	s.mutex.Lock()
+	now := time.Now()
+	if s.canStartLocked(waiting, now) {
+		defer s.mutex.Unlock()
+		return s.startRequestLocked(waiting, unitCount, now), nil
+	}
+	added := waiting.addRequest(client, unitCount)
+	s.dispatchLocked(now)
+	s.mutex.Unlock()
+	select {
+	case <-added.granted:
+		return added.chargedCost, nil
+	case <-ctx.Done():
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if added.queue == nil {
+		return added.chargedCost, nil
+	}
+	waiting.removeRequest(added)
+	return cost{}, ctx.Err()
+}
+
+// canStartLocked reports whether a worker and tokens remain for a new request after the earlier ones.
+func (s *Scheduler) canStartLocked(candidate *flow, now time.Time) bool {
+	s.dispatchLocked(now)
+	return candidate.requestCount == 0 && candidate.freeWorkerCount != 0 && s.getTokenWaitLocked(candidate, now) == 0
+}
+
+// dispatchLocked grants all requests that can start, and sets the timer for the next one.
+func (s *Scheduler) dispatchLocked(now time.Time) {
+	s.refillTokensLocked(now)
+	for {
+		var next *flow
+		shortestWait := time.Duration(math.MaxInt64)
+		for _, candidate := range s.flows {
+			if candidate.requestCount == 0 || candidate.freeWorkerCount == 0 {
+				continue
+			}
+			if tokenWait := s.getTokenWaitLocked(candidate, now); tokenWait > 0 {
+				shortestWait = min(shortestWait, tokenWait)
+			} else if next == nil || candidate.virtualTime < next.virtualTime {
+				next = candidate
+			}
+		}
+		if next == nil {
+			if shortestWait != math.MaxInt64 {
+				s.setTimerLocked(now, max(shortestWait, minTimerDelay))
+			}
+			return
+		}
+		granted := next.popRequest()
+		granted.chargedCost = s.startRequestLocked(next, granted.unitCount, now)
+		close(granted.granted)
+	}
+}
+
+func (s *Scheduler) refillTokensLocked(now time.Time) {
+	for resource := range s.buckets {
+		s.buckets[resource].refillTokens(now)
+	}
+}
+
+// getTokenWaitLocked returns how long the flow's next request lacks tokens, and records that it does.
+func (s *Scheduler) getTokenWaitLocked(candidate *flow, now time.Time) (tokenWait time.Duration) {
+	if candidate.class == Maintenance && s.maintenanceBacklog >= 1 {
+		// Writes are about to wait for this work, so delaying it would not protect them.
+		return 0
+	}
+	for resource, tokens := range candidate.expectedCost {
+		if bucket := &s.buckets[resource]; tokens > 0 && bucket.tokens < 0 {
+			bucket.waitTime = now
+			tokenWait = max(tokenWait, bucket.getDeficitDuration())
+		}
+	}
+	return tokenWait
+}
+
+func (s *Scheduler) setTimerLocked(now time.Time, delay time.Duration) {
+	if dispatchTime := now.Add(delay); s.dispatchTime.IsZero() || dispatchTime.Before(s.dispatchTime) {
+		s.dispatchTime = dispatchTime
+		s.timer.Reset(delay)
+	}
+}
+
+func (s *Scheduler) handleTimer() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.dispatchTime = time.Time{}
+	s.dispatchLocked(time.Now())
+}
+
+func (s *Scheduler) startRequestLocked(started *flow, unitCount int, now time.Time) (chargedCost cost) {
+	for resource, tokens := range started.expectedCost {
+		chargedCost[resource] = tokens * float64(unitCount)
+	}
+	if started.freeWorkerCount != unlimitedWorkerCount {
+		started.freeWorkerCount--
+	}
+	if chargedCost[Link] > 0 {
+		s.requestLinkProbeLocked(now)
+	}
+	started.virtualTime = max(started.virtualTime, s.virtualTime-maxLagSeconds)
+	s.virtualTime = max(s.virtualTime, started.virtualTime)
+	s.chargeLocked(started, chargedCost)
+	return chargedCost
+}
+
+// chargeLocked advances the flow by its use of the resource that it occupies for longest.
+func (s *Scheduler) chargeLocked(charged *flow, used cost) {
+	var occupiedSeconds float64
+	for resource, tokens := range used {
+		occupiedSeconds = max(occupiedSeconds, s.buckets[resource].takeTokens(tokens))
+	}
+	charged.virtualTime += occupiedSeconds / s.getWeightLocked(charged.class)
+}
+
+func (s *Scheduler) getWeightLocked(class Class) float64 {
+	switch class {
+	case Replication:
+		return replicationWeight
+	case Maintenance:
+		return minMaintenanceWeight * math.Pow(replicationWeight/minMaintenanceWeight, min(s.maintenanceBacklog, 1))
+	default:
+		return readWeight
+	}
+}

@@ -1,0 +1,144 @@
+package admission
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"levee.example/levee/internal/resource/budget"
+)
+
+const (
+	unlimitedWorkerCount = -1
+	// limitingDuration is how long a resource counts as limiting after work has waited for it.
+	limitingDuration = 500 * time.Millisecond
+)
+
+// Scheduler admits the bulk work of one member. It is safe for concurrent use.
+// It limits nothing but the number of workers unless AdjustRates runs.
+type Scheduler struct {
+	machine     machine
+	workerCount int
+	// pointReadWorkers holds one element for each running point read.
+	pointReadWorkers  chan struct{}
+	linkProbeRequests chan struct{}
+
+	// mutex protects the fields below, and the flows.
+	mutex   sync.Mutex
+	buckets [resourceCount]bucket
+	// flows holds stepFlows and sendFlows.
+	flows                []*flow
+	stepFlows, sendFlows [classCount]*flow
+	// virtualTime is the highest with which a flow has started a request.
+	virtualTime        float64
+	maintenanceBacklog float64
+	// timer runs handleTimer at dispatchTime, unless that is zero.
+	timer         *time.Timer
+	dispatchTime  time.Time
+	linkProbeTime time.Time
+}
+
+// NewScheduler returns a scheduler with workerCount workers for each class, so that no class waits behind another's steps.
+func NewScheduler(workerCount int) *Scheduler { return newScheduler(workerCount, &realMachine{}) }
+
+func newScheduler(workerCount int, machine machine) *Scheduler {
+	s := &Scheduler{
+		machine: machine, workerCount: workerCount,
+		pointReadWorkers: make(chan struct{}, budget.GetPointReadWorkerCount(workerCount)), linkProbeRequests: make(chan struct{}),
+	}
+	for resource := range s.buckets {
+		s.buckets[resource] = bucket{controller: newController(delayTargets[resource], 0), startTime: time.Now()}
+	}
+	addFlow := func(class Class, freeWorkerCount int, expectedCost cost) *flow {
+		added := &flow{class: class, freeWorkerCount: freeWorkerCount, expectedCost: expectedCost, queues: map[budget.ClientID]*clientQueue{}}
+		s.flows = append(s.flows, added)
+		return added
+	}
+	for class := range classCount {
+		s.stepFlows[class] = addFlow(class, workerCount, cost{})
+		s.sendFlows[class] = addFlow(class, unlimitedWorkerCount, cost{CPU: machine.getSendSecondsPerByte(), Link: 1})
+	}
+	s.timer = time.AfterFunc(time.Hour, s.handleTimer)
+	s.timer.Stop()
+	return s
+}
+
+// GetWorkerCount returns the number of workers of each class.
+func (s *Scheduler) GetWorkerCount() int { return s.workerCount }
+
+// RunStep calls step on the caller's goroutine, as a worker of the class, and charges the CPU time and
+// the disk bytes of that goroutine. A step is short, does not call the Scheduler, and never waits for a client.
+func (s *Scheduler) RunStep(ctx context.Context, class Class, client budget.ClientID, step func() error) (err error) {
+	if class == PointRead {
+		return s.runPointRead(ctx, step)
+	}
+	running := s.stepFlows[class]
+	chargedCost, err := s.waitForGrant(ctx, running, client, 1)
+	if err != nil {
+		return err
+	}
+	used := s.machine.measureStep(func() { err = step() })
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	now := time.Now()
+	s.refillTokensLocked(now)
+	var correction cost
+	for resource, tokens := range used {
+		correction[resource] = tokens - chargedCost[resource]
+		// Work that finds its data in memory does not wait for the disk.
+		running.expectedCost[resource] = min((running.expectedCost[resource]+tokens)/2, 2*tokens)
+	}
+	s.chargeLocked(running, correction)
+	running.freeWorkerCount++
+	s.dispatchLocked(now)
+	return err
+}
+
+func (s *Scheduler) runPointRead(ctx context.Context, step func() error) error {
+	select {
+	case s.pointReadWorkers <- struct{}{}:
+	default:
+		// ctx.Done allocates, so it is called only for a wait.
+		select {
+		case s.pointReadWorkers <- struct{}{}:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	defer func() { <-s.pointReadWorkers }()
+	return step()
+}
+
+// WaitToSend delays sizeBytes of a bulk response while the CPUs or the link have a queue.
+// Sending is most of a list's CPU cost, and happens on transport goroutines that no worker covers.
+func (s *Scheduler) WaitToSend(ctx context.Context, class Class, client budget.ClientID, sizeBytes int) error {
+	_, err := s.waitForGrant(ctx, s.sendFlows[class], client, sizeBytes)
+	return err
+}
+
+// TrySend is WaitToSend if that would not wait. Otherwise it returns false, and charges nothing.
+func (s *Scheduler) TrySend(class Class, sizeBytes int) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	now := time.Now()
+	canStart := s.canStartLocked(s.sendFlows[class], now)
+	if canStart {
+		s.startRequestLocked(s.sendFlows[class], sizeBytes, now)
+	}
+	return canStart
+}
+
+// IsLimiting reports whether bulk work has recently waited for the resource.
+func (s *Scheduler) IsLimiting(resource Resource) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return time.Since(s.buckets[resource].waitTime) < limitingDuration
+}
+
+// SetMaintenanceBacklog raises the share of Maintenance as fraction goes from 0 to 1. From 1 on, it waits for no tokens.
+func (s *Scheduler) SetMaintenanceBacklog(fraction float64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.maintenanceBacklog = fraction
+	s.dispatchLocked(time.Now())
+}

@@ -1,0 +1,145 @@
+package budget
+
+import (
+	"context"
+	"log/slog"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"runtime/metrics"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"github.com/prometheus/procfs"
+	"golang.org/x/time/rate"
+
+	"levee.example/levee/internal/base/cgroupstat"
+)
+
+const (
+	monitorInterval = 200 * time.Millisecond
+	// Each thread that runs Go code has its own allocation caches, and idle ones
+	// cost CPU in wakeups, so their number follows the budget.
+	bytesPerThread     = 256 << 20
+	minimumThreadCount = 4
+	// Up to baseThreadCount, a thread needs only baseBytesPerThread. With fewer threads, the workers
+	// of one class of bulk work occupy them all, and the runtime polls the network only every 10 ms.
+	baseThreadCount    = 8
+	baseBytesPerThread = 64 << 20
+	// collectionInterval is how often a member collects garbage while memory is withheld,
+	// because it may allocate too little to learn that its live memory has shrunk.
+	collectionInterval = time.Second
+	// trimInterval limits how often the C allocator is locked to return its free pages.
+	trimInterval = 2 * time.Second
+)
+
+// Enforce holds the whole process to the plan until ctx ends. It sets the Go
+// memory limit, and because accounting can be wrong, it measures the real usage
+// and withholds memory from the ledger as that nears the budget. A process calls it once.
+func (p *Plan) Enforce(ctx context.Context, logger *slog.Logger, registerer prometheus.Registerer) {
+	if os.Getenv("GOMAXPROCS") == "" {
+		threadCount := max(minimumThreadCount, min(p.TotalBytes/baseBytesPerThread, baseThreadCount), p.TotalBytes/bytesPerThread)
+		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), int(threadCount)))
+	}
+	readCgroup, err := cgroupstat.OpenOwn()
+	if err != nil {
+		logger.Info("cannot read the cgroup, so only the process's own memory is monitored", "error", err)
+		readCgroup = nil
+	}
+	cgroupLimitBytes := getCgroupLimitBytes()
+	trim := rate.Sometimes{Interval: trimInterval}
+	recordMetrics := registerMonitorMetrics(registerer)
+	ticker := time.NewTicker(monitorInterval)
+	defer ticker.Stop()
+	var state pressureState
+	for collectionTime := time.Now(); ; {
+		usage, previous := measureMemory(readCgroup), state
+		usage.isCgroupShared = p.isCgroupShared(usage, cgroupLimitBytes)
+		state = p.computePressure(previous, usage, p.GetStatus())
+		recordMetrics(usage, state)
+		debug.SetMemoryLimit(state.runtimeLimitBytes)
+		p.SetWithheldBytes(state.withheldBytes)
+		if !isPebbleOnGoHeap {
+			residentBytes := usage.getForeignBytes() - p.getAllocatorOverheadBytes()
+			p.IndexCache.setResidentBytes(residentBytes)
+			if residentBytes > p.IndexCache.getStatus().limitBytes+p.TotalBytes/100 {
+				trim.Do(trimAllocator)
+			}
+		}
+		if state.isShedding != previous.isShedding {
+			logger.Warn("memory shedding changed", "is_shedding", state.isShedding, "anonymous_bytes", usage.anonymousBytes, "kernel_bytes", p.getKernelBytes(usage),
+				"live_bytes", usage.liveBytes, "runtime_limit_bytes", state.runtimeLimitBytes, "budget_bytes", p.TotalBytes)
+		}
+		if state.collectionCount != previous.collectionCount {
+			collectionTime = time.Now()
+		}
+		if state.withheldBytes > 0 && time.Since(collectionTime) > collectionInterval {
+			debug.FreeOSMemory()
+		}
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// measureMemory accepts a nil readCgroup.
+func measureMemory(readCgroup cgroupstat.Reader) memoryUsage {
+	samples := []metrics.Sample{
+		{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"}, {Name: "/memory/classes/heap/free:bytes"},
+		{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/unused:bytes"}, {Name: "/gc/heap/live:bytes"}, {Name: "/gc/cycles/total:gc-cycles"},
+	}
+	metrics.Read(samples)
+	getBytes := func(index int) int64 { return int64(samples[index].Value.Uint64()) }
+	runtimeBytes := getBytes(0) - getBytes(1)
+	// Stacks and the runtime's metadata are live too. Systems without /proc have only the runtime's own figures.
+	usage := memoryUsage{
+		anonymousBytes: runtimeBytes, runtimeBytes: runtimeBytes,
+		liveBytes: runtimeBytes - getBytes(2) - getBytes(3) - getBytes(4) + getBytes(5), collectionCount: samples[6].Value.Uint64(),
+	}
+	if process, err := procfs.Self(); err == nil {
+		if status, err := process.NewStatus(); err == nil {
+			usage.anonymousBytes = int64(status.RssAnon)
+		}
+	}
+	if readCgroup != nil {
+		if memory, _, err := readCgroup(); err == nil {
+			usage.cgroup = memory
+		}
+	}
+	return usage
+}
+
+func registerMonitorMetrics(registerer prometheus.Registerer) (record func(memoryUsage, pressureState)) {
+	factory := promauto.With(registerer)
+	newGauge := func(name, help string) prometheus.Gauge {
+		return factory.NewGauge(prometheus.GaugeOpts{Name: "levee_memory_" + name, Help: help})
+	}
+	anonymous := newGauge("anonymous_bytes", "Measured anonymous memory of the process.")
+	runtimeTotal := newGauge("runtime_bytes", "Resident memory of the Go runtime, garbage included.")
+	runtimeLimit := newGauge("runtime_limit_bytes", "The Go memory limit.")
+	live := newGauge("live_bytes", "Memory of the Go runtime that the last garbage collection could not free.")
+	withheld := newGauge("withheld_bytes", "Shared memory that is not lent, because measured memory exceeds the ledger.")
+	shedding := newGauge("shedding", "1 while measured memory is near the budget and the pools admit less.")
+	cgroup := factory.NewGaugeVec(prometheus.GaugeOpts{Name: "levee_memory_cgroup_bytes", Help: "Non-reclaimable memory of the process's cgroup."}, []string{"type"})
+	return func(usage memoryUsage, state pressureState) {
+		anonymous.Set(float64(usage.anonymousBytes))
+		runtimeTotal.Set(float64(usage.runtimeBytes))
+		runtimeLimit.Set(float64(state.runtimeLimitBytes))
+		live.Set(float64(usage.liveBytes))
+		withheld.Set(float64(state.withheldBytes))
+		if state.isShedding {
+			shedding.Set(1)
+		} else {
+			shedding.Set(0)
+		}
+		for memoryType, sizeBytes := range map[string]int64{
+			"anonymous": usage.cgroup.AnonymousBytes, "kernel": usage.cgroup.KernelBytes, "socket": usage.cgroup.SocketBytes,
+			"dirty": usage.cgroup.DirtyBytes, "shared": usage.cgroup.SharedMemoryBytes,
+		} {
+			cgroup.WithLabelValues(memoryType).Set(float64(sizeBytes))
+		}
+	}
+}

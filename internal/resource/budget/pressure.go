@@ -1,0 +1,81 @@
+package budget
+
+import "levee.example/levee/internal/base/cgroupstat"
+
+const (
+	// The monitor withholds memory from the ledger while the non-reclaimable memory exceeds
+	// maxUsedPercent of the budget, or the room for garbage is below minGarbagePercent.
+	maxUsedPercent    = 83
+	minGarbagePercent = 9
+)
+
+// memoryUsage is one measurement of the process.
+type memoryUsage struct {
+	anonymousBytes int64
+	// runtimeBytes is the resident memory of the Go runtime, garbage included.
+	runtimeBytes int64
+	// liveBytes is the part of runtimeBytes that the last garbage collection could not free.
+	liveBytes       int64
+	collectionCount uint64
+	// cgroup is zero if the process has none.
+	cgroup cgroupstat.Memory
+	// isCgroupShared means that the cgroup's figures include the memory of other processes.
+	isCgroupShared bool
+}
+
+// isCgroupShared reports whether the cgroup has other large processes, or room for them. Its dirty
+// pages and slabs may then be theirs, and the kernel has no reason to keep them within the budget.
+func (p *Plan) isCgroupShared(usage memoryUsage, cgroupLimitBytes int64) bool {
+	return cgroupLimitBytes > p.TotalBytes*5/4 || usage.cgroup.AnonymousBytes > usage.anonymousBytes+p.TotalBytes/20
+}
+
+// getKernelBytes returns the sockets, dirty pages and other memory that the kernel holds for the member.
+func (p *Plan) getKernelBytes(usage memoryUsage) int64 {
+	if usage.isCgroupShared {
+		return 0
+	}
+	return usage.cgroup.GetNonReclaimableBytes() - usage.cgroup.AnonymousBytes
+}
+
+// getForeignBytes returns the resident memory outside the Go runtime, which is mostly Pebble's.
+func (u memoryUsage) getForeignBytes() int64 { return max(u.anonymousBytes-u.runtimeBytes, 0) }
+
+// getAllocatorOverheadBytes returns the planned memory outside the Go runtime beside Plan.IndexCache.
+func (p *Plan) getAllocatorOverheadBytes() int64 { return p.IndexBytes / 10 }
+
+// pressureState is how the member responds to its measured memory.
+type pressureState struct {
+	runtimeLimitBytes int64
+	withheldBytes     int64
+	// isShedding means that withheldBytes has reached the pools, after the caches.
+	isShedding bool
+	// collectionCount is that of the measurement which set withheldBytes.
+	collectionCount uint64
+}
+
+// computePressure is the monitor's policy.
+func (p *Plan) computePressure(previous pressureState, usage memoryUsage, ledger LedgerStatus) pressureState {
+	state, kernelBytes := previous, p.getKernelBytes(usage)
+	// The Go runtime gets what the C allocator's planned or actual size leaves, whichever is larger.
+	foreignBytes := usage.getForeignBytes()
+	if !isPebbleOnGoHeap {
+		foreignBytes = max(foreignBytes, p.IndexCache.getStatus().limitBytes+p.getAllocatorOverheadBytes())
+	}
+	processBytes := min(p.TotalBytes*processPercent/100, p.TotalBytes*totalPercent/100-kernelBytes)
+	state.runtimeLimitBytes = max(processBytes-foreignBytes, p.TotalBytes/3)
+
+	// A change shows only after the next collections, so each one corrects half of the error.
+	if usage.collectionCount != previous.collectionCount {
+		excessBytes := max(usage.liveBytes+p.TotalBytes*minGarbagePercent/100-state.runtimeLimitBytes,
+			usage.anonymousBytes+kernelBytes-p.TotalBytes*maxUsedPercent/100)
+		if excessBytes > 0 {
+			// Withholding memory that nobody uses releases nothing.
+			state.withheldBytes = max(state.withheldBytes, ledger.UnusedSharedBytes)
+		}
+		state.withheldBytes = min(max(state.withheldBytes+excessBytes/2, 0), ledger.SharedBytes)
+		state.collectionCount = usage.collectionCount
+	}
+	state.isShedding = state.withheldBytes > 0 &&
+		ledger.SharedBytes-ledger.BorrowedBytes-state.withheldBytes < ledger.SharedBytes/residentReserveDivisor
+	return state
+}

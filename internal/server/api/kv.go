@@ -1,0 +1,181 @@
+package api
+
+import (
+	"context"
+	"errors"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"levee.example/levee/internal/base/stack"
+	"levee.example/levee/internal/read/scan"
+	"levee.example/levee/internal/resource/budget"
+	"levee.example/levee/internal/server/rpc"
+	"levee.example/levee/internal/storage/mvcc"
+	"levee.example/levee/internal/write/apply"
+)
+
+// getKVMethods returns etcd's KV service.
+func (s *Server) getKVMethods() []rpc.Method {
+	return []rpc.Method{
+		newRequestMethod(s, pb.KV_Range_FullMethodName, rpc.Unary, readClass, s.handleRange),
+		newRequestMethod(s, pb.KV_RangeStream_FullMethodName, rpc.ServerStreaming, readClass, s.handleRangeStream),
+		newWriteMethod(s, pb.KV_Put_FullMethodName, s.executePut),
+		newWriteMethod(s, pb.KV_DeleteRange_FullMethodName, s.executeDeleteRange),
+		newWriteMethod(s, pb.KV_Txn_FullMethodName, s.executeTxn),
+		newUnaryMethod(s, pb.KV_Compact_FullMethodName, controlClass, s.handleCompact),
+	}
+}
+
+func (s *Server) handleRange(stream *rpc.Stream, request *pb.RangeRequest) error {
+	if err := s.prepareRange(stream.Context(), request); err != nil {
+		return err
+	}
+	return convertSizeError(s.Scanner.SendRange(stream, request, s.newHeader), "")
+}
+
+func (s *Server) handleRangeStream(stream *rpc.Stream, request *pb.RangeRequest) error {
+	if err := s.prepareRange(stream.Context(), request); err != nil {
+		return err
+	}
+	s.rangeStreamCount.Add(1)
+	defer s.rangeStreamCount.Add(-1)
+	return s.Scanner.SendRangeStream(stream, request, s.getListHeaderFunction(stream))
+}
+
+// prepareRange validates request, and waits until the store is current enough for it.
+func (s *Server) prepareRange(ctx context.Context, request *pb.RangeRequest) error {
+	s.metrics.ranges.Inc()
+	if err := apply.ValidateRange(request); err != nil || request.Serializable {
+		return err
+	}
+	return s.Node.WaitLinearizable(ctx)
+}
+
+// A txnCall is a Put, a DeleteRange or a Txn. result and response are nil until it is executed.
+type txnCall struct {
+	stream     *rpc.Stream
+	isReadOnly bool
+	result     *apply.TxnResult
+	response   *scan.Response
+}
+
+// newWriteMethod describes a method whose response is built by execute. The request is
+// freed before that response is sent, so a client that does not read holds none of its values.
+func newWriteMethod[Request any, Pointer messagePointer[Request]](s *Server, fullName string, execute func(*txnCall, Pointer) error) rpc.Method {
+	return s.newMethod(fullName, rpc.Unary, writeClass, func(stream *rpc.Stream) error {
+		request, call := Pointer(new(Request)), &txnCall{stream: stream}
+		reservation, err := stream.Receive(request)
+		if err != nil {
+			return err
+		}
+		defer reservation.Release()
+		if err = execute(call, request); call.result == nil {
+			return err
+		}
+		defer call.result.Release()
+		defer call.response.Close()
+		if err == nil {
+			call.result.Operations = nil
+			reservation.Shrink(call.response.GetRequestBytes())
+			err = call.response.Send()
+		}
+		if call.isReadOnly {
+			return convertSizeError(err, "")
+		}
+		return convertAppliedError(err)
+	})
+}
+
+// startResponse executes request, and appends the header of its response.
+func (s *Server) startResponse(call *txnCall, request *pb.TxnRequest) error {
+	result, err := s.Executor.ExecuteTxn(call.stream.Context(), call.stream.GetClientID(), request)
+	if err != nil {
+		return err
+	}
+	call.result, call.response = result, s.Scanner.NewResponse(call.stream, result.Renew)
+	call.response.AppendHeader(s.newHeader(result.Revision))
+	return nil
+}
+
+func (s *Server) executePut(call *txnCall, request *pb.PutRequest) error {
+	if err := apply.ValidatePut(request); err != nil {
+		return err
+	}
+	return s.executeOperation(call, request, &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: request}})
+}
+
+func (s *Server) executeDeleteRange(call *txnCall, request *pb.DeleteRangeRequest) error {
+	if err := apply.ValidateDeleteRange(request); err != nil {
+		return err
+	}
+	return s.executeOperation(call, request, &pb.RequestOp{Request: &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: request}})
+}
+
+// executeOperation runs a write request as a Txn with that one operation.
+func (s *Server) executeOperation(call *txnCall, request proto.Message, operation *pb.RequestOp) error {
+	if proto.Size(request) > s.MaxRequestBytes {
+		return rpctypes.ErrGRPCRequestTooLarge
+	}
+	if err := s.startResponse(call, &pb.TxnRequest{Success: []*pb.RequestOp{operation}}); err != nil {
+		return err
+	}
+	return appendOperationResult(call.response, operation, &call.result.Operations[0])
+}
+
+func (s *Server) executeTxn(call *txnCall, request *pb.TxnRequest) error {
+	if err := apply.ValidateTxn(request, s.MaxTxnOperationCount); err != nil {
+		return err
+	}
+	if call.isReadOnly = !containsWrite(request); !call.isReadOnly && proto.Size(request) > s.MaxRequestBytes {
+		return rpctypes.ErrGRPCRequestTooLarge
+	}
+	if err := s.startResponse(call, request); err != nil {
+		return err
+	}
+	appendResult := func() error { return appendTxnResult(call.response, request, call.result) }
+	if hasOnlyPointReads(getExecutedBranch(request, call.result)) {
+		stack.GrowTo16KiB()
+		return call.response.AppendPointReads(appendResult)
+	}
+	return appendResult()
+}
+
+func (s *Server) handleCompact(ctx context.Context, request *pb.CompactionRequest) (*pb.CompactionResponse, error) {
+	currentRevision, err := s.Executor.Compact(ctx, mvcc.Revision(request.Revision), request.Physical)
+	if err != nil {
+		return nil, err
+	}
+	return &pb.CompactionResponse{Header: s.newHeader(currentRevision)}, nil
+}
+
+func containsWrite(request *pb.TxnRequest) bool {
+	for _, branch := range [...][]*pb.RequestOp{request.Success, request.Failure} {
+		for _, operation := range branch {
+			if nested := operation.GetRequestTxn(); nested == nil && operation.GetRequestRange() == nil || nested != nil && containsWrite(nested) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// convertAppliedError converts the failure to deliver the response of an applied
+// write. It must not become an error that tells the client that nothing changed.
+func convertAppliedError(err error) error {
+	if errors.Is(err, mvcc.ErrCompacted) || errors.Is(err, budget.ErrExhausted) {
+		return rpctypes.ErrGRPCTimeout
+	}
+	return convertSizeError(err, "the request was applied, but its ")
+}
+
+// convertSizeError gives an oversized response the code that grpc-go uses for it, which no client retries.
+func convertSizeError(err error, prefix string) error {
+	if errors.Is(err, scan.ErrResponseTooLarge) {
+		return status.Errorf(codes.ResourceExhausted, "levee: %s%v", prefix, err)
+	}
+	return err
+}

@@ -1,0 +1,27 @@
+package api
+
+import (
+	"fmt"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"levee.example/levee/internal/read/scan"
+	"levee.example/levee/internal/server/rpc"
+	"levee.example/levee/internal/storage/mvcc"
+)
+
+// listInfoKey is the metadata that lets a client continue a RangeStream on another member. See docs/client.md.
+const listInfoKey = "levee-list-info"
+
+// getListHeaderFunction returns a function that also puts the header into the response's metadata, if the
+// client requested that. A list that chooses its revision again before its first byte adds a second value.
+func (s *Server) getListHeaderFunction(stream *rpc.Stream) scan.HeaderFunction {
+	if len(stream.GetMetadata(listInfoKey)) == 0 {
+		return s.newHeader
+	}
+	return func(revision mvcc.Revision) *pb.ResponseHeader {
+		header := s.newHeader(revision)
+		stream.AddResponseMetadata(listInfoKey, fmt.Sprintf("cluster_id=%d revision=%d other_lists=%d", header.ClusterId, header.Revision, s.rangeStreamCount.Load()-1))
+		return header
+	}
+}

@@ -1,0 +1,185 @@
+package api
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/protobuf/proto"
+
+	"levee.example/levee/internal/base/stack"
+	"levee.example/levee/internal/resource/budget"
+	"levee.example/levee/internal/server/activity"
+	"levee.example/levee/internal/server/rpc"
+)
+
+// leaderlessTimeoutCount is the number of election timeouts without a leader
+// after which calls that require one fail.
+const leaderlessTimeoutCount = 3
+
+// methodClass selects a method's memory pools and the error of a refusal.
+type methodClass int
+
+const (
+	readClass methodClass = iota
+	writeClass
+	watchClass
+	// controlClass is the reserve for health checks and administration, and renewalClass that for lease renewals.
+	controlClass
+	renewalClass
+)
+
+func (s *Server) getPools(class methodClass) budget.RequestPools {
+	return [...]budget.RequestPools{
+		readClass: s.Plan.Reads, writeClass: s.Plan.Writes, watchClass: s.Plan.Watches, controlClass: s.Plan.Control, renewalClass: s.Plan.Renewals,
+	}[class]
+}
+
+// newMethod adds what all methods share: handle runs only while the member may
+// answer clients, and its error is converted to etcd's.
+func (s *Server) newMethod(fullName string, kind rpc.MethodKind, class methodClass, handle func(*rpc.Stream) error) rpc.Method {
+	return rpc.Method{
+		FullName:      fullName,
+		Kind:          kind,
+		Pools:         s.getPools(class),
+		IsReadOnly:    class == readClass,
+		HasLargeStack: class == readClass,
+		// A client keeps its watches on one stream, and its lease renewals on another.
+		IsPrepaid:  kind == rpc.Bidirectional,
+		MapError:   func(err error) error { return convertError(err, class) },
+		GetOutcome: func(err error) activity.Outcome { return classifyOutcome(fullName, kind, err) },
+		Handle: func(stream *rpc.Stream) error {
+			if class == readClass {
+				stack.GrowTo16KiB()
+			} else {
+				stack.GrowTo8KiB()
+			}
+			requiresLeader := slices.Contains(stream.GetMetadata(rpctypes.MetadataRequireLeaderKey), rpctypes.MetadataHasLeader)
+			if requiresLeader {
+				if err := s.waitForLeader(stream.Context()); err != nil {
+					return err
+				}
+			}
+			if !isAnsweredWhileWaiting(fullName) {
+				if err := s.Node.WaitServing(stream.Context()); err != nil {
+					return err
+				}
+			}
+			if kind != rpc.Unary {
+				s.limitLifetime(stream, requiresLeader)
+			}
+			return handle(stream)
+		},
+	}
+}
+
+// messagePointer constrains a type parameter to the pointer to a protobuf message.
+type messagePointer[Message any] interface {
+	*Message
+	proto.Message
+}
+
+// newRequestMethod describes a method that receives one request and writes its
+// own responses. The request stays reserved until handle returns.
+func newRequestMethod[Request any, Pointer messagePointer[Request]](
+	s *Server, fullName string, kind rpc.MethodKind, class methodClass, handle func(*rpc.Stream, Pointer) error,
+) rpc.Method {
+	return s.newMethod(fullName, kind, class, func(stream *rpc.Stream) error {
+		request := Pointer(new(Request))
+		reservation, err := stream.Receive(request)
+		if err != nil {
+			return err
+		}
+		defer reservation.Release()
+		return handle(stream, request)
+	})
+}
+
+// newUnaryMethod describes a method with one request and one small response.
+func newUnaryMethod[Request any, Pointer messagePointer[Request], Response proto.Message](
+	s *Server, fullName string, class methodClass, handle func(context.Context, Pointer) (Response, error),
+) rpc.Method {
+	return s.newMethod(fullName, rpc.Unary, class, func(stream *rpc.Stream) error {
+		request := Pointer(new(Request))
+		reservation, err := stream.Receive(request)
+		if err != nil {
+			return err
+		}
+		response, err := handle(stream.Context(), request)
+		reservation.Release()
+		if err != nil {
+			return err
+		}
+		return stream.Send(response)
+	})
+}
+
+// limitLifetime interrupts the stream when the member stops, or when the
+// client requires a leader and there is none. A watch would otherwise hang on a
+// member that is cut off.
+func (s *Server) limitLifetime(stream *rpc.Stream, requiresLeader bool) {
+	lifetime := s.stopping
+	if requiresLeader {
+		lifetime = *s.leaderPresence.Load()
+	}
+	stream.InterruptAfter(lifetime, s.getInterruptionError)
+}
+
+// waitForLeader waits out an election. clientv3 resumes its watches on another
+// member as soon as the leader's process exits, and ErrGRPCNoLeader would end
+// them for good: kube-apiserver would then list every resource again.
+func (s *Server) waitForLeader(ctx context.Context) error {
+	for {
+		presence := *s.leaderPresence.Load()
+		leader, _, changed := s.Node.GetLeadership()
+		if leader != 0 {
+			return nil
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-presence.Done():
+			return s.getInterruptionError()
+		}
+	}
+}
+
+// getInterruptionError returns the error of a call that s.stopping or s.leaderPresence has ended.
+func (s *Server) getInterruptionError() error {
+	if s.stopping.Err() != nil {
+		return rpctypes.ErrGRPCStopped
+	}
+	return rpctypes.ErrGRPCNoLeader
+}
+
+func (s *Server) renewLeaderPresence() context.CancelFunc {
+	presence, cancel := context.WithCancel(s.stopping)
+	s.leaderPresence.Store(&presence)
+	return cancel
+}
+
+// monitorLeader ends leaderPresence after a long period without a leader, and renews it when there is one again.
+func (s *Server) monitorLeader(endPresence context.CancelFunc) {
+	// timeout is nil while there is a leader.
+	var timeout <-chan time.Time
+	for {
+		leader, _, changed := s.Node.GetLeadership()
+		if leader != 0 {
+			if (*s.leaderPresence.Load()).Err() != nil {
+				endPresence = s.renewLeaderPresence()
+			}
+			timeout = nil
+		} else if timeout == nil {
+			timeout = time.After(leaderlessTimeoutCount * s.ElectionTimeout)
+		}
+		select {
+		case <-changed:
+		case <-timeout:
+			endPresence()
+		case <-s.stopping.Done():
+			return
+		}
+	}
+}

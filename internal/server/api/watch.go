@@ -1,0 +1,64 @@
+package api
+
+import (
+	"errors"
+	"fmt"
+	"strconv"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/genproto/googleapis/rpc/errdetails"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"levee.example/levee/internal/read/watch"
+	"levee.example/levee/internal/server/rpc"
+)
+
+// The google.rpc.ErrorInfo of an eviction. Its metadata maps watch IDs to their last delivered revisions.
+const (
+	evictionInfoDomain = "levee"
+	evictionInfoReason = "WATCH_EVICTED"
+)
+
+func (s *Server) getWatchMethods() []rpc.Method {
+	return []rpc.Method{s.newMethod(pb.Watch_Watch_FullMethodName, rpc.Bidirectional, watchClass, s.handleWatch)}
+}
+
+func (s *Server) handleWatch(stream *rpc.Stream) error {
+	watchStream, err := s.WatchHub.OpenStream(stream, func() watch.Identity {
+		clusterID, memberID, term := s.Node.GetHeader()
+		return watch.Identity{ClusterID: clusterID, MemberID: uint64(memberID), Term: term}
+	})
+	if err != nil {
+		return convertWatchError(err)
+	}
+	return stream.ServeRequests(watchStream.HandleRequest, func(err error) error { return convertWatchError(watchStream.Finish(err)) })
+}
+
+func convertWatchError(err error) error {
+	var eviction *watch.EvictionError
+	switch {
+	case errors.As(err, &eviction):
+		return errors.Join(newEvictionStatus(eviction), eviction) // The client gets the status, and classifyOutcome the cause.
+	case errors.Is(err, watch.ErrClosed):
+		return rpctypes.ErrGRPCStopped
+	case errors.Is(err, watch.ErrAborted):
+		return status.Errorf(codes.Unavailable, "levee: %v", err)
+	}
+	return err
+}
+
+// newEvictionStatus uses ResourceExhausted: clientv3 passes that status to its
+// caller, whereas it drops a cancel_reason and silently retries Unavailable.
+func newEvictionStatus(eviction *watch.EvictionError) error {
+	info := &errdetails.ErrorInfo{Domain: evictionInfoDomain, Reason: evictionInfoReason, Metadata: map[string]string{}}
+	for _, position := range eviction.Positions {
+		info.Metadata[strconv.FormatInt(position.WatchID, 10)] = strconv.FormatInt(int64(position.LastDeliveredRevision), 10)
+	}
+	detailed, err := status.Newf(codes.ResourceExhausted, "levee: %v", eviction).WithDetails(info)
+	if err != nil {
+		return fmt.Errorf("%w: add status details: %w", eviction, err)
+	}
+	return detailed.Err()
+}

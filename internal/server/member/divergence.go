@@ -1,0 +1,30 @@
+package member
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"levee.example/levee/internal/replication/divergence"
+)
+
+func (m *Member) addDivergenceRemedy(err error) error {
+	return fmt.Errorf("%w; the data is left in place: once all other members serve, move %q aside and start the member again", err, m.settings.DataDirectory)
+}
+
+// refuseDivergedDirectory returns divergence.ErrDiverged if an earlier process has stopped with that error.
+func (m *Member) refuseDivergedDirectory() error {
+	if isMarked, err := m.storage.directory.IsMarkedDiverged(); !isMarked {
+		return err
+	}
+	return m.addDivergenceRemedy(divergence.ErrDiverged)
+}
+
+// startDivergenceCheck makes the member fail, now and at every later start, once a majority contradicts its state.
+func (m *Member) startDivergenceCheck(node divergence.Node) {
+	m.startTask(func(ctx context.Context) {
+		if err := m.hashChecker.CompareHashes(ctx, node); err != nil {
+			m.fail(m.addDivergenceRemedy(errors.Join(err, m.storage.directory.MarkDiverged(err.Error()))))
+		}
+	})
+}

@@ -1,0 +1,265 @@
+// Package member starts and stops the parts of one member.
+package member
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+
+	"levee.example/levee/internal/base/version"
+	"levee.example/levee/internal/read/scan"
+	"levee.example/levee/internal/read/watch"
+	"levee.example/levee/internal/replication/consensus"
+	"levee.example/levee/internal/replication/divergence"
+	"levee.example/levee/internal/replication/peer"
+	"levee.example/levee/internal/resource/admission"
+	"levee.example/levee/internal/resource/budget"
+	"levee.example/levee/internal/server/api"
+	"levee.example/levee/internal/server/member/config"
+	"levee.example/levee/internal/storage/snapshot"
+	"levee.example/levee/internal/storage/space"
+	"levee.example/levee/internal/write/apply"
+	"levee.example/levee/internal/write/autocompaction"
+	"levee.example/levee/internal/write/execute"
+	"levee.example/levee/internal/write/lease"
+)
+
+const (
+	// stopTimeout limits each of the two graceful steps of Stop: finishing the
+	// calls in progress, and handing leadership over.
+	stopTimeout = 2 * time.Second
+)
+
+// Member is a running member.
+type Member struct {
+	settings    *config.Config
+	logger      *slog.Logger
+	registry    *prometheus.Registry
+	plan        *budget.Plan
+	scheduler   *admission.Scheduler
+	storage     *storage
+	snapshots   *snapshot.Manager
+	hashChecker *divergence.Checker
+	node        *consensus.Node
+	// failure ends, with its cause, at the first error that the member cannot survive.
+	failure context.Context
+	fail    context.CancelCauseFunc
+	// stopSteps run in reverse order.
+	stopSteps []func() error
+}
+
+// Start opens the data directory and the listeners. It does not wait for the
+// other members. The caller must call Stop.
+func Start(settings *config.Config, logger *slog.Logger) (*Member, error) {
+	plan, err := settings.NewPlan()
+	if err = errors.Join(err, settings.CheckTLSFiles()); err != nil {
+		return nil, err
+	}
+	m := &Member{settings: settings, logger: logger, registry: prometheus.NewRegistry(), plan: plan, scheduler: admission.NewScheduler(plan.WorkerCount)}
+	m.failure, m.fail = context.WithCancelCause(context.Background())
+	logger.Info("starting", "version", version.Levee, "name", settings.Name, "data_directory", settings.DataDirectory, "memory_budget_bytes", plan.TotalBytes)
+	if err := m.startParts(); err != nil {
+		return nil, errors.Join(err, m.Stop())
+	}
+	plan.RegisterMetrics(m.registry)
+	m.scheduler.RegisterMetrics(m.registry)
+	m.registerVersionMetrics()
+	m.registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	return m, nil
+}
+
+// Failed is closed when the member can no longer work. Stop then returns the cause.
+func (m *Member) Failed() <-chan struct{} { return m.failure.Done() }
+
+// Stop stops the parts in the reverse order of their start. Call it once.
+func (m *Member) Stop() error {
+	errs := []error{context.Cause(m.failure)}
+	if m.storage != nil {
+		m.storage.disk.StopWaiting()
+	}
+	for _, step := range slices.Backward(m.stopSteps) {
+		errs = append(errs, step())
+	}
+	return errors.Join(errs...)
+}
+
+func (m *Member) onStop(step func()) {
+	m.stopSteps = append(m.stopSteps, func() error { step(); return nil })
+}
+
+// startTask runs task until the member stops.
+func (m *Member) startTask(task func(context.Context)) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var running sync.WaitGroup
+	running.Go(func() { task(ctx) })
+	m.onStop(func() { cancel(); running.Wait() })
+}
+
+func (m *Member) startParts() error {
+	m.startTask(m.plan.ResizeCaches)
+	m.startTask(m.scheduler.AdjustRates)
+	if err := m.openStorage(); err != nil {
+		return err
+	}
+	if err := m.settings.CreateAutoCertificates(); err != nil {
+		return err
+	}
+	timers := lease.NewTimers(m.settings.GetElectionTimeout())
+	m.hashChecker = divergence.NewChecker(m.logger, m.registry)
+	applier, err := apply.NewApplier(apply.Options{Store: m.storage.store, LeaseTimers: timers, RecordHash: m.hashChecker.RecordHash})
+	if err != nil {
+		return err
+	}
+	m.registerOperationMetrics(applier.GetOperationCounts())
+	m.snapshots = snapshot.NewManager(snapshot.Options{
+		Directory: m.storage.directory, Log: m.storage.log, Store: m.storage.store, OnInstalled: applier.Reload, CheckSendable: m.hashChecker.CheckUndisputed,
+		Scheduler: m.scheduler, Logger: m.logger, Registerer: m.registry,
+	})
+	if err := m.startConsensus(applier); err != nil {
+		return err
+	}
+	services, err := m.startServices(applier, timers)
+	if err != nil {
+		return err
+	}
+	return m.startListeners(services)
+}
+
+func (m *Member) startConsensus(applier *apply.Applier) (err error) {
+	settings := m.settings
+	options := consensus.Options{
+		Name:                   settings.Name,
+		InitialCluster:         settings.InitialCluster,
+		InitialClusterState:    settings.InitialClusterState,
+		InitialClusterToken:    settings.InitialClusterToken,
+		AdvertisePeerURLs:      settings.AdvertisePeerURLs.GetStrings(),
+		AdvertiseClientURLs:    settings.AdvertiseClientURLs.GetStrings(),
+		HeartbeatInterval:      settings.GetHeartbeatInterval(),
+		ElectionTimeout:        settings.GetElectionTimeout(),
+		MemoryBytes:            m.plan.RaftBytes,
+		MaxPeerHandshakeCount:  m.plan.Descriptors.PeerHandshakeCount,
+		OnPeerTLSError:         m.newHandshakeReporter("peer"),
+		MaxRequestBytes:        int(settings.MaxRequestBytes),
+		MaxLearnerCount:        settings.MaxLearnerCount,
+		LogRetentionLimitBytes: int64(settings.LogRetentionLimitBytes),
+		GetFreeDiskBytes:       func() (int64, error) { return m.storage.disk.GetSpareBytes(), nil },
+		WitnessDirectory:       settings.WitnessDirectory,
+		DataDirectory:          settings.DataDirectory,
+		TrustDisk:              settings.TrustDisk,
+		ForceNewCluster:        settings.ForceNewCluster,
+		Identity:               m.storage.directory,
+		Log:                    m.storage.log,
+		StateMachine:           applier,
+		Snapshots:              m.snapshots,
+		Scheduler:              m.scheduler,
+		Logger:                 m.logger,
+		Registerer:             m.registry,
+	}
+	serverTLS, err := config.NewPeerServerTLS(settings.PeerTLS)
+	if err != nil {
+		return err
+	}
+	if options.GetPeerClientTLS, err = config.NewDialerTLS(settings.PeerTLS); err != nil {
+		return err
+	}
+	for _, url := range settings.ListenPeerURLs {
+		var listener net.Listener
+		if listener, err = m.openListener(url); err != nil {
+			return err
+		}
+		if peer.UsesTLS(&url) {
+			listener = tls.NewListener(listener, serverTLS)
+		}
+		options.PeerListeners = append(options.PeerListeners, listener)
+	}
+	if m.node, err = consensus.Start(options); err != nil {
+		if isCorruption(err) {
+			m.fail(err)
+		}
+		return fmt.Errorf("start consensus: %w", err)
+	}
+	m.stopSteps = append(m.stopSteps, func() error {
+		ctx, cancel := context.WithTimeout(context.Background(), stopTimeout)
+		defer cancel()
+		err := m.node.Stop(ctx)
+		<-m.node.Done()
+		return err
+	})
+	m.startTask(func(ctx context.Context) {
+		select {
+		case <-m.node.Done():
+			m.fail(m.node.GetError())
+		case <-ctx.Done():
+		}
+	})
+	return nil
+}
+
+func (m *Member) startServices(applier *apply.Applier, timers *lease.Timers) (*api.Server, error) {
+	settings, plan, store := m.settings, m.plan, m.storage.store
+	spaceMonitor := space.NewMonitor(space.Options{
+		Node: m.node, Disk: m.storage.disk, QuotaBytes: int64(settings.QuotaBytes), MeasureDataBytes: store.MeasureDataSizeBytes, Registerer: m.registry,
+	})
+	executor := execute.NewExecutor(execute.Options{
+		Node: m.node, Applier: applier, Store: store, Scheduler: m.scheduler, MaxKeyBytes: int(settings.MaxKeyBytes), Space: spaceMonitor, Logger: m.logger,
+	})
+	m.startTask(func(ctx context.Context) { spaceMonitor.Run(ctx, executor.RaiseSpaceAlarm) })
+
+	leaderCalls := newLeaderCallRouter(m.node)
+	m.startDivergenceCheck(leaderCalls.getServiceNode(hashReportService))
+	leases := lease.Start(lease.Options{
+		Node: leaderCalls.getServiceNode(leaseService), Proposer: executor, Timers: timers, MemoryBytes: plan.LeaseBytes,
+		ElectionTimeout: settings.GetElectionTimeout(), Logger: m.logger, Registerer: m.registry,
+	})
+	m.onStop(leases.Stop)
+
+	scanner := scan.New(scan.Options{
+		Store: store, Cache: plan.ScanCache, StatePool: plan.Reads.Streams, SortPool: plan.RangeSort, Scheduler: m.scheduler, Registerer: m.registry,
+	})
+	m.onStop(scanner.Close)
+
+	hub, err := watch.NewHub(watch.Options{
+		Store: store, Cache: plan.WatchCache, SendPool: plan.WatchSend, WatcherPool: plan.Watchers, Scheduler: m.scheduler,
+		ProgressNotifyInterval: settings.ProgressNotifyInterval, StallTimeout: settings.WatchStallTimeout, LagTimeout: settings.WatchLagTimeout,
+		Logger: m.logger, Registerer: m.registry,
+	})
+	if err != nil {
+		return nil, err
+	}
+	m.onStop(hub.Close)
+	m.startTask(func(ctx context.Context) {
+		autocompaction.RunSchedule(ctx, autocompaction.Options{
+			Retention: settings.AutoCompaction, Node: leaderCalls.getServiceNode(listReportService), GetOldestListedRevision: scanner.GetOldestListedRevision,
+			Store: store, Executor: executor, Logger: m.logger,
+		})
+	})
+
+	services := api.NewServer(api.Options{
+		Node:                 m.node,
+		Store:                store,
+		Plan:                 plan,
+		Scanner:              scanner,
+		WatchHub:             hub,
+		Executor:             executor,
+		Leases:               leases,
+		Scheduler:            m.scheduler,
+		Snapshots:            m.snapshots,
+		GetDiskUsage:         m.getDiskUsage,
+		MaxRequestBytes:      int(settings.MaxRequestBytes),
+		MaxTxnOperationCount: settings.MaxTxnOperationCount,
+		ElectionTimeout:      settings.GetElectionTimeout(),
+		Logger:               m.logger,
+		Registerer:           m.registry,
+	})
+	m.onStop(services.Stop)
+	return services, nil
+}

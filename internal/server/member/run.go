@@ -1,0 +1,70 @@
+package member
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/coreos/go-systemd/v22/daemon"
+	"golang.org/x/time/rate"
+
+	"levee.example/levee/internal/replication/consensus"
+	"levee.example/levee/internal/resource/budget"
+	"levee.example/levee/internal/server/member/config"
+)
+
+const diskFullRetryInterval = time.Second
+
+// Run is the life of a member process: it holds the process to the memory
+// budget, and serves until ctx ends or the member fails.
+func Run(ctx context.Context, settings *config.Config, logger *slog.Logger) error {
+	if err := budget.CheckCgroupLimit(int64(settings.MemoryBudgetBytes)); err != nil {
+		return err
+	}
+	diskFullWarning := rate.Sometimes{Interval: time.Minute}
+	for {
+		member, err := Start(settings, logger)
+		if err == nil {
+			err = member.serveUntilStopped(ctx)
+		}
+		switch {
+		case errors.Is(err, errQuarantined) && ctx.Err() == nil:
+			logger.Warn("restarting to recover the data from the other members", "error", err)
+		case errors.Is(err, syscall.ENOSPC):
+			diskFullWarning.Do(func() { logger.Warn("the disk is full; the member starts once it has free space", "error", err) })
+			select {
+			case <-time.After(diskFullRetryInterval):
+			case <-ctx.Done():
+				return nil
+			}
+		case errors.Is(err, consensus.ErrMemberRemoved):
+			logger.Warn("this member was removed from the cluster, and exits")
+			return nil
+		default:
+			return err
+		}
+	}
+}
+
+func (m *Member) serveUntilStopped(ctx context.Context) error {
+	enforceContext, stopEnforcing := context.WithCancel(context.Background())
+	var enforcer sync.WaitGroup
+	defer enforcer.Wait()
+	defer stopEnforcing()
+	enforcer.Go(func() { m.plan.Enforce(enforceContext, m.logger, m.registry) })
+	// etcd's systemd units have Type=notify. Waiting for a quorum or a snapshot here
+	// would let systemd's start timeout kill a member that is recovering.
+	if _, err := daemon.SdNotify(false, daemon.SdNotifyReady); err != nil {
+		m.logger.Warn("cannot notify systemd", "error", err)
+	}
+	select {
+	case <-ctx.Done():
+		m.logger.Info("stopping")
+	case <-m.Failed():
+		m.logger.Error("stopping after a failure", "error", context.Cause(m.failure))
+	}
+	return m.Stop()
+}

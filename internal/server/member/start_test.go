@@ -1,0 +1,109 @@
+package member_test
+
+import (
+	"context"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"levee.example/levee/internal/server/member/membertest"
+	"levee.example/levee/internal/tools/localcluster"
+)
+
+// A member that accepted connections earlier would delay its share of every client's calls.
+func TestRestartedMemberAcceptsGRPCOnlyOnceItHasCaughtUp(t *testing.T) {
+	t.Parallel()
+	members := membertest.StartCluster(t, 3)
+	members[2].Stop()
+	for range 50 {
+		putValue(t, members[0], "key", strings.Repeat("v", 1<<20))
+	}
+	expectedRevision := getStatus(t, members[0]).Header.Revision
+	members[2].Start()
+	require.Equal(t, expectedRevision, getStatus(t, members[2]).Header.Revision)
+}
+
+func TestStartingMemberAnswersProbes(t *testing.T) {
+	t.Parallel()
+	m, absent := membertest.New(t, "a"), membertest.New(t, "b")
+	m.Arguments = append(m.Arguments, "--election-timeout=50000", "--initial-cluster=a="+m.PeerURL+",b="+absent.PeerURL)
+	m.Start()
+	statusCode, _ := fetchPage(t, http.DefaultClient, m.ClientURL+"/livez")
+	require.Equal(t, http.StatusOK, statusCode)
+}
+
+func TestCallsThatRequireALeaderWaitForAnElection(t *testing.T) {
+	t.Parallel()
+	members := membertest.StartCluster(t, 2, "--heartbeat-interval=200", "--election-timeout=2000")
+	if status := getStatus(t, members[0]); status.Leader == status.Header.MemberId {
+		slices.Reverse(members)
+	}
+	follower, leader := members[0], members[1]
+	ctx, client := clientv3.WithRequireLeader(t.Context()), follower.NewClient()
+	stopLeader := func() {
+		leader.Stop()
+		require.Eventually(t, func() bool {
+			status, err := client.Status(t.Context(), follower.ClientURL)
+			return err == nil && status.Leader == 0
+		}, testTimeout, 10*time.Millisecond)
+	}
+	// clientv3 would hide the order of the steps, and retry unary calls.
+	openWatch := func() pb.Watch_WatchClient {
+		stream, err := pb.NewWatchClient(client.ActiveConnection()).Watch(ctx)
+		require.NoError(t, err)
+		_ = stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{}}}) // Recv returns the error.
+		return stream
+	}
+
+	stopLeader()
+	stream := openWatch()
+	leader.Start()
+	response, err := stream.Recv()
+	require.NoError(t, err)
+	require.True(t, response.Created)
+
+	stopLeader()
+	_, err = openWatch().Recv()
+	require.ErrorIs(t, err, rpctypes.ErrGRPCNoLeader)
+
+	leader.Start()
+	follower.WaitUntilReady()
+	_, err = openWatch().Recv()
+	require.NoError(t, err)
+}
+
+func TestSystemdIsNotified(t *testing.T) {
+	t.Parallel()
+	directory, err := os.MkdirTemp("", "notify") //nolint:usetesting // t.TempDir can exceed the length limit of a socket's path.
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, os.RemoveAll(directory)) })
+	socketPath := filepath.Join(directory, "socket")
+	socket, err := net.ListenPacket("unixgram", socketPath)
+	require.NoError(t, err)
+	defer func() { require.NoError(t, socket.Close()) }()
+
+	options := localcluster.Options{
+		Command: []string{membertest.BuildBinary(t)}, MemberCount: 1, ExtraEnvironment: []string{"NOTIFY_SOCKET=" + socketPath},
+		ExtraArguments: []string{"--memory-budget=128MiB", "--witness-directory=" + t.TempDir()},
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	defer cancel()
+	cluster, err := localcluster.Start(ctx, options)
+	require.NoError(t, err)
+	defer func() { require.NoError(t, cluster.Close()) }()
+	require.NoError(t, socket.SetReadDeadline(time.Now().Add(testTimeout)))
+	message := make([]byte, 100)
+	sizeBytes, _, err := socket.ReadFrom(message)
+	require.NoError(t, err)
+	require.Equal(t, "READY=1", string(message[:sizeBytes]))
+}

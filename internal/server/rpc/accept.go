@@ -1,0 +1,231 @@
+package rpc
+
+import (
+	"crypto/tls"
+	"errors"
+	"net"
+	"net/http"
+	"runtime"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"levee.example/levee/internal/base/socketio"
+	"levee.example/levee/internal/base/wait"
+	"levee.example/levee/internal/resource/budget"
+)
+
+const (
+	// connectionBytes is the heap, stack and kernel memory of an idle connection. TLS adds
+	// tlsBytes, and retainedTLSBytes unless socketio.CanReleaseTLSMemory.
+	connectionBytes  = 26 << 10
+	tlsBytes         = 6 << 10
+	retainedTLSBytes = 32 << 10
+
+	handshakeTimeout    = 10 * time.Second
+	acceptRetryInterval = 100 * time.Millisecond
+	// One acceptor would get one turn among thousands of runnable goroutines, and leave probes in the backlog.
+	acceptorCount = 8
+	// http2Prefix starts the HTTP/2 client preface, and no HTTP/1 method.
+	http2Prefix = "PRI"
+	// tlsPrefix is the type of a handshake record.
+	tlsPrefix = "\x16"
+)
+
+// Endpoint describes what one listener serves.
+type Endpoint struct {
+	// With a TLSConfig, nothing is served before its handshake succeeds, unless AcceptsPlaintext.
+	TLSConfig *tls.Config
+	// AcceptsPlaintext applies TLSConfig only to the connections that begin with a TLS record.
+	AcceptsPlaintext bool
+	// HTTPHandler serves the connections that are not gRPC.
+	HTTPHandler http.Handler
+	// Without ServesGRPC, all connections are on the reserve for probes.
+	ServesGRPC bool
+}
+
+// Listener is a *net.TCPListener or a *net.UnixListener.
+type Listener interface {
+	net.Listener
+	syscall.Conn
+}
+
+// Serve accepts connections in the background until Stop, which closes listener.
+func (s *Server) Serve(listener Listener, endpoint Endpoint) {
+	endpoint.TLSConfig = addHandshakeAdmission(endpoint.TLSConfig)
+	s.goroutines.Go(func() {
+		<-s.ctx.Done()
+		_ = listener.Close()
+	})
+	if rawListener, err := listener.SyscallConn(); err == nil {
+		_ = rawListener.Control(func(descriptor uintptr) {
+			// A failure only lets connections take memory sooner.
+			_ = deferAccept(int(descriptor), handshakeTimeout)
+			// A listener that the kernel does not tune would also fix the scale of its connections' windows.
+			_ = setReceiveBuffer(int(descriptor), minReceiveBufferBytes, true)
+		})
+	}
+	acceptConnections := func() {
+		for {
+			socket, err := listener.Accept()
+			if errors.Is(err, net.ErrClosed) {
+				return
+			}
+			if err != nil {
+				s.options.Logger.Warn("cannot accept a client connection", "error", err)
+				time.Sleep(acceptRetryInterval)
+				continue
+			}
+			s.admitConnection(socket, &endpoint)
+		}
+	}
+	for range acceptorCount {
+		s.goroutines.Go(acceptConnections)
+	}
+}
+
+// admitConnection charges a connection. When there is no memory or descriptor
+// for it, a reserve still admits HTTP, so that health probes are answered.
+func (s *Server) admitConnection(socket net.Conn, endpoint *Endpoint) {
+	rawSocket, err := socket.(syscall.Conn).SyscallConn()
+	if err != nil {
+		_ = socket.Close()
+		return
+	}
+	clientID, sizeBytes := budget.ClientID(s.lastClientID.Add(1)), connectionBytes+s.prepaidBytes
+	usesTLS := endpoint.TLSConfig != nil && (!endpoint.AcceptsPlaintext || startsWithTLS(rawSocket))
+	if usesTLS {
+		if sizeBytes += tlsBytes; !socketio.CanReleaseTLSMemory() {
+			sizeBytes += retainedTLSBytes
+		}
+	}
+	var reservation *budget.Reservation
+	if endpoint.ServesGRPC {
+		reservation = s.reserveConnection(clientID, sizeBytes)
+	}
+	isOnReserve := reservation == nil
+	if isOnReserve && !isGRPCGreeting(peekInput(rawSocket)) {
+		reservation = s.reserveProbeConnection(clientID, sizeBytes)
+	}
+	if reservation == nil {
+		_ = socket.Close()
+		return
+	}
+	connection := &connection{
+		Conn: socket, server: s, endpoint: endpoint, socket: socket, rawSocket: rawSocket, socketWriter: socketio.NewWriter(rawSocket),
+		clientID: clientID, reservation: reservation, isOnReserve: isOnReserve, readerWakeup: wait.NewSignal(),
+		streams: map[uint32]*Stream{}, activeTime: s.getRunningTime(), initialStreamWindowBytes: defaultWindowBytes,
+	}
+	connection.writer = connection.socketWriter
+	if usesTLS {
+		connection.Conn = socketio.NewTLSServer(socket, recordWriter{connection}, endpoint.TLSConfig, s.options.Plan.SocketBufferBytes)
+		connection.writer = connection.Conn
+	}
+	connection.resizeReceiveBufferLocked(minReceiveBufferBytes)
+	s.addConnection(connection)
+	s.goroutines.Go(func() {
+		if err := s.dispatchConnection(connection); err != nil {
+			s.options.Logger.Debug("client connection rejected", "remote_address", socket.RemoteAddr(), "error", err)
+			_ = connection.Close()
+		}
+	})
+}
+
+func (s *Server) addConnection(c *connection) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.connections[c] = struct{}{}
+	if c.isOnReserve {
+		s.probeConnections = append(s.probeConnections, c)
+	}
+	s.metrics.connections.Set(float64(len(s.connections)))
+}
+
+func (s *Server) removeConnection(c *connection) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	delete(s.connections, c)
+	if c.isOnReserve {
+		s.probeConnections = slices.DeleteFunc(s.probeConnections, func(other *connection) bool { return other == c })
+	}
+	s.metrics.connections.Set(float64(len(s.connections)))
+}
+
+// reserveConnection returns nil if the connection exceeds the memory or the descriptors of clients.
+func (s *Server) reserveConnection(clientID budget.ClientID, sizeBytes int64) *budget.Reservation {
+	plan := s.options.Plan
+	s.mutex.Lock()
+	connectionCount := len(s.connections) - len(s.probeConnections)
+	s.mutex.Unlock()
+	if connectionCount < plan.Descriptors.ClientConnectionCount {
+		if reservation, isReserved := plan.Connections.TryReserve(clientID, sizeBytes); isReserved {
+			return reservation
+		}
+	}
+	err := plan.Connections.Refuse(sizeBytes)
+	if connectionCount >= plan.Descriptors.ClientConnectionCount {
+		err = errNoDescriptor
+	}
+	s.refusalLog.Do(func() {
+		s.options.Logger.Warn("refusing new gRPC connections", "connection_count", connectionCount, "error", err)
+	})
+	s.hasRefusedConnection.Store(true)
+	return nil
+}
+
+var errNoDescriptor = errors.New("clients use their whole share of the limit of open files (ulimit -n)")
+
+// isGRPCGreeting recognizes HTTP/2's preface, and a TLS ClientHello whose ALPN extension has only "h2".
+// Refusing these at once keeps reconnecting clients from displacing the probes on the reserve.
+func isGRPCGreeting(input string) bool {
+	return strings.HasPrefix(input, http2Prefix) || strings.Contains(input, "\x00\x10\x00\x05\x00\x03\x02h2")
+}
+
+// startsWithTLS relies on deferAccept. Where that has no effect, it waits briefly for the first byte.
+func startsWithTLS(rawSocket syscall.RawConn) bool {
+	if runtime.GOOS != "linux" {
+		_ = rawSocket.Control(func(descriptor uintptr) {
+			_, _ = unix.Poll([]unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLIN}}, int(firstRequestTimeout.Milliseconds()))
+		})
+	}
+	return strings.HasPrefix(peekInput(rawSocket), tlsPrefix)
+}
+
+// peekInput returns the first bytes that have arrived, without consuming them or waiting.
+func peekInput(rawSocket syscall.RawConn) (prefix string) {
+	_ = rawSocket.Control(func(descriptor uintptr) {
+		var buffer [4 << 10]byte
+		if count, _, err := unix.Recvfrom(int(descriptor), buffer[:], unix.MSG_PEEK|unix.MSG_DONTWAIT); err == nil {
+			prefix = string(buffer[:count])
+		}
+	})
+	return prefix
+}
+
+// reserveProbeConnection makes room by closing an old connection on the reserve,
+// preferably one without a request. A probe needs its connection only briefly.
+func (s *Server) reserveProbeConnection(clientID budget.ClientID, sizeBytes int64) *budget.Reservation {
+	plan := s.options.Plan
+	for {
+		s.mutex.Lock()
+		connectionCount := len(s.probeConnections)
+		candidates := slices.Clone(s.probeConnections[:(connectionCount+1)/2])
+		s.mutex.Unlock()
+		if connectionCount < plan.Descriptors.ProbeConnectionCount {
+			if reservation, isReserved := plan.ProbeConnections.TryReserve(clientID, sizeBytes); isReserved {
+				return reservation
+			}
+		}
+		if connectionCount == 0 {
+			return nil
+		}
+		s.options.Logger.Debug("closing a connection on the reserve", "error", plan.ProbeConnections.Refuse(sizeBytes))
+		silentIndex := slices.IndexFunc(candidates, func(c *connection) bool {
+			return c.isReading.Load() && !c.hasHTTPRequest.Load() && getQueuedBytes(c.rawSocket, queryReceiveQueue) == 0
+		})
+		candidates[max(0, silentIndex)].resetConnection()
+	}
+}

@@ -1,0 +1,188 @@
+package rpc
+
+import (
+	"golang.org/x/net/http2"
+
+	"levee.example/levee/internal/base/socketio"
+)
+
+const (
+	// maxPendingRefusalCount limits a connection's refused streams, which no pool covers.
+	maxPendingRefusalCount = 4
+	// uselessFramesPerRefusal DATA frames that are discarded, or too short for a message header, cost as much as a refusal.
+	uselessFramesPerRefusal = 32
+	// ignoredStreamID is even, so no client can open it, and grpc-go discards its data.
+	ignoredStreamID = 2
+)
+
+// frameReader is the read side of a gRPC connection. grpc-go buffers a window of
+// data for every stream, and has no limit on their sum. Without a read buffer of its
+// own it reads a frame only after it has handled the previous one, so frameReader
+// can charge each DATA frame to its stream before grpc-go allocates it.
+//
+// Only the transport's reader goroutine uses it, apart from output.
+type frameReader struct {
+	*connection
+	output frameWriter
+	// socketReader is nil with TLS, which does its own buffering. unread is the rest of its last result.
+	socketReader *socketio.PooledReader
+	unread       []byte
+	// header is the current frame's, and unreadHeader the part that grpc-go still lacks.
+	header       frameHeader
+	unreadHeader []byte
+	// readOffset is the number of bytes that were read.
+	readOffset int64
+	// payloadBytes precede the next header.
+	payloadBytes int
+	// paddedStreamID is not zero before the payload of a padded DATA frame.
+	paddedStreamID    uint32
+	uselessFrameCount int
+}
+
+func newFrameReader(connection *connection) *frameReader {
+	r := &frameReader{connection: connection, output: frameWriter{connection: connection}, payloadBytes: len(http2.ClientPreface)}
+	if connection.Conn == connection.socket {
+		r.socketReader = socketio.NewPooledReader(connection.rawSocket, connection.getReadBufferBytes)
+	}
+	return r
+}
+
+func (r *frameReader) readBuffered(destination []byte) (_ int, err error) {
+	if r.socketReader == nil || len(r.prefix) > 0 {
+		return r.connection.Read(destination)
+	}
+	if len(r.unread) == 0 {
+		// An empty slice would keep its buffer alive.
+		r.unread = nil
+		r.isReading.Store(true)
+		r.unread, err = r.socketReader.ReadNext()
+		r.isReading.Store(false)
+	}
+	count := copy(destination, r.unread)
+	r.unread = r.unread[count:]
+	return count, err
+}
+
+func (r *frameReader) Read(destination []byte) (int, error) {
+	if len(r.unreadHeader) == 0 && r.payloadBytes == 0 {
+		if err := r.readHeader(); err != nil {
+			return 0, err
+		}
+	}
+	if len(r.unreadHeader) > 0 {
+		count := copy(destination, r.unreadHeader)
+		r.unreadHeader = r.unreadHeader[count:]
+		return count, nil
+	}
+	count, err := r.readPayload(destination[:min(len(destination), r.payloadBytes)])
+	r.payloadBytes -= count
+	r.readOffset += int64(count)
+	if r.paddedStreamID != 0 && count > 0 {
+		// The first byte is the length of the padding, and neither is data.
+		r.removePadding(r.paddedStreamID, 1+int64(destination[0]))
+		r.paddedStreamID = 0
+	}
+	return count, err
+}
+
+func (r *frameReader) Write(data []byte) (int, error) { return r.output.Write(data) }
+
+// readPayload relies on grpc-go to ask for the whole payload of a control frame at once.
+func (r *frameReader) readPayload(destination []byte) (int, error) {
+	if frameType := r.header.getType(); frameType != http2.FrameWindowUpdate && frameType != http2.FrameSettings {
+		return r.readBuffered(destination)
+	}
+	if err := r.readFull(destination); err != nil {
+		return 0, err
+	}
+	r.recordFlowControl(&r.header, destination)
+	return len(destination), nil
+}
+
+func (r *frameReader) readFull(destination []byte) error {
+	for len(destination) > 0 {
+		count, err := r.readBuffered(destination)
+		if destination = destination[count:]; err != nil && len(destination) > 0 {
+			return err
+		}
+	}
+	return nil
+}
+
+// finishFrame runs when grpc-go has handled the current frame.
+func (r *frameReader) finishFrame() {
+	r.pause.releaseNextStream()
+	if r.header.getType() == http2.FrameData {
+		r.resumeStream(r.header.getStreamID())
+		if r.header.getStreamID() == ignoredStreamID || r.header.getPayloadBytes() < messageHeaderBytes && !r.header.isLastOfSender() {
+			if r.uselessFrameCount++; r.uselessFrameCount%uselessFramesPerRefusal == 0 {
+				r.refusalCount++
+			}
+		}
+	}
+	if r.refusalCount >= maxPendingRefusalCount {
+		r.refusalCount = 0
+		// A client that waits for its answers is not part of a flood.
+		if getQueuedBytes(r.rawSocket, queryReceiveQueue) > 0 {
+			r.server.refusedReaders.yieldProcessor(r.server.ctx)
+		}
+	}
+}
+
+func (r *frameReader) readHeader() error {
+	r.finishFrame()
+	header := &r.header
+	if err := r.readFull(header[:]); err != nil {
+		return err
+	}
+	r.readFrameCount.Add(1)
+	r.requestSweep()
+	r.readOffset += frameHeaderBytes
+	r.unreadHeader, r.payloadBytes = header[:], header.getPayloadBytes()
+	r.recordInput(frameHeaderBytes + r.payloadBytes)
+	switch frameType, streamID := header.getType(), header.getStreamID(); {
+	case frameType == http2.FrameHeaders:
+		r.lastHeaders = *header
+		r.waitForRefusals()
+		r.waitForStream()
+	case frameType == http2.FrameRSTStream:
+		r.recordReset(streamID)
+	case frameType == http2.FrameData && streamID != 0 && !r.admitData(header):
+		header.setStreamID(ignoredStreamID)
+	case frameType == http2.FrameData && r.payloadBytes > 0 && header.hasFlag(http2.FlagDataPadded):
+		r.paddedStreamID = streamID
+	}
+	return nil
+}
+
+func (c *connection) recordReset(streamID uint32) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.closeStreamLocked(streamID)
+}
+
+// refuseStream records that the stream of the current HEADERS frame has no reservation.
+func (c *connection) refuseStream() {
+	c.refusalCount++
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.addRefusedStreamLocked(c.lastHeaders.getStreamID())
+}
+
+func (c *connection) addRefusedStreamLocked(streamID uint32) {
+	if c.refusedStreams == nil {
+		c.refusedStreams = map[uint32]struct{}{}
+	}
+	c.refusedStreams[streamID] = struct{}{}
+}
+
+// waitForRefusals stops reading from a client that does not read its refusals. grpc-go would queue them without a limit.
+func (c *connection) waitForRefusals() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for len(c.refusedStreams) >= maxPendingRefusalCount && !c.isClosed {
+		c.mutex.Unlock()
+		<-c.readerWakeup
+		c.mutex.Lock()
+	}
+}

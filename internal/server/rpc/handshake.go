@@ -1,0 +1,108 @@
+package rpc
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"io"
+	"slices"
+
+	"levee.example/levee/internal/base/socketio"
+	"levee.example/levee/internal/resource/budget"
+)
+
+// addHandshakeAdmission makes a gRPC client, which offers only "h2", pass admitGRPC before any cryptography is done for it.
+// A few handshakes at a time then compute their answer. That reads certificate files, which takes descriptors and threads.
+func addHandshakeAdmission(config *tls.Config) *tls.Config {
+	if config == nil {
+		return nil
+	}
+	result := config.Clone()
+	result.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		connection := hello.Context().Value(connectionKey{}).(*connection)
+		slots := connection.server.httpHandshakeSlots
+		connection.offersHTTP1 = slices.Contains(hello.SupportedProtos, "http/1.1")
+		if slices.Contains(hello.SupportedProtos, "h2") && !connection.offersHTTP1 && connection.endpoint.ServesGRPC {
+			if err := connection.admitGRPC(hello.Context()); err != nil {
+				return nil, err
+			}
+			slots = connection.server.grpcHandshakeSlots
+		}
+		select {
+		case slots <- struct{}{}:
+			connection.handshakeSlots = slots
+		case <-hello.Context().Done():
+			return nil, hello.Context().Err()
+		}
+		if config.GetConfigForClient == nil {
+			return config, nil
+		}
+		return config.GetConfigForClient(hello)
+	}
+	return result
+}
+
+type connectionKey struct{}
+
+// recordWriter writes a connection's TLS records. A handshake does not wait for its client with a slot.
+type recordWriter struct{ *connection }
+
+func (w recordWriter) Write(records []byte) (int, error) {
+	w.releaseHandshakeSlot()
+	return w.socketWriter.Write(records)
+}
+
+func (c *connection) releaseHandshakeSlot() {
+	if c.handshakeSlots != nil {
+		<-c.handshakeSlots
+		c.handshakeSlots = nil
+	}
+}
+
+// admitGRPC waits until the server is ready for a gRPC connection, and has processor time to spare.
+func (c *connection) admitGRPC(ctx context.Context) error {
+	if c.isOnReserve {
+		return budget.ErrExhausted
+	}
+	if ready := c.server.options.GRPCReady; ready != nil {
+		select {
+		case <-ready:
+		case <-ctx.Done():
+			return fmt.Errorf("the server is not ready for gRPC: %w", ctx.Err())
+		}
+	}
+	c.server.handshakes.yieldProcessor(ctx)
+	return ctx.Err()
+}
+
+// dispatchConnection reads the first bytes, and passes the connection to the gRPC or HTTP server.
+func (s *Server) dispatchConnection(connection *connection) error {
+	ctx, cancel := context.WithTimeout(s.ctx, handshakeTimeout)
+	defer cancel()
+	defer context.AfterFunc(ctx, connection.resetConnection)()
+	if secure, isTLS := connection.Conn.(*socketio.TLSConn); isTLS {
+		err := secure.HandshakeContext(context.WithValue(ctx, connectionKey{}, connection))
+		if connection.releaseHandshakeSlot(); err != nil {
+			if s.options.OnTLSError != nil {
+				s.options.OnTLSError(connection.RemoteAddr(), err)
+			}
+			return err
+		}
+		secure.ReleaseMemory(socketio.NewPooledReader(connection.rawSocket, connection.getReadBufferBytes))
+	}
+	prefix := make([]byte, len(http2Prefix))
+	if _, err := io.ReadFull(connection, prefix); err != nil {
+		return err
+	}
+	connection.prefix = prefix
+	if err := connection.limitUnsentBytes(minBatchBytes); err != nil {
+		return err
+	}
+	if string(prefix) != http2Prefix || connection.Conn != connection.socket && connection.isHTTPClient() {
+		return s.httpListener.handOff(connection)
+	}
+	if err := connection.admitGRPC(ctx); err != nil {
+		return err
+	}
+	return s.grpcListener.handOff(newFrameReader(connection))
+}

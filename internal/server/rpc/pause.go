@@ -1,0 +1,179 @@
+package rpc
+
+import (
+	"sync/atomic"
+	"time"
+
+	"levee.example/levee/internal/base/socketio"
+	"levee.example/levee/internal/resource/budget"
+)
+
+const (
+	// maxPauseDelay limits the time by which pauses delay any frame of a connection.
+	maxPauseDelay = time.Second
+	// pauseCheckInterval is how often a paused reader measures its socket and the pool.
+	pauseCheckInterval = 10 * time.Millisecond
+	// socketOverheadFactor is the kernel's memory per byte in a receive queue.
+	socketOverheadFactor = 2
+	// inputReserveBytes of a connection's share are left for the DATA frames of its admitted calls.
+	inputReserveBytes = streamWindowBytes
+)
+
+// pauseRole is how pauseState counts a call.
+type pauseRole uint8
+
+const (
+	pauseUncounted pauseRole = iota
+	// pauseOpen is a call whose request has not begun to arrive, and pauseRunning one whose request has.
+	pauseOpen
+	pauseRunning
+	pauseRoleCount
+)
+
+// arrivalLog estimates how long the input of a connection has been in its socket.
+// The offsets of its elements ascend.
+type arrivalLog []arrival
+
+// arrival records that the input up to endOffset had arrived at observationTime.
+type arrival struct {
+	observationTime time.Time
+	endOffset       int64
+}
+
+// measureBacklog returns the delay of the frame that ends at readOffset, and the size of the input after it.
+func (l *arrivalLog) measureBacklog(now time.Time, readOffset int64, getUnreadBytes func() int64) (delay time.Duration, unreadBytes int64) {
+	log := *l
+	for len(log) > 0 && log[0].endOffset < readOffset || len(log) > 1 && now.Sub(log[1].observationTime) >= maxPauseDelay {
+		log = log[1:]
+	}
+	if len(log) == 0 || now.Sub(log[len(log)-1].observationTime) >= pauseCheckInterval {
+		log = append(log, arrival{now, readOffset + getUnreadBytes()})
+	}
+	*l = log
+	return now.Sub(log[0].observationTime), log[len(log)-1].endOffset - readOffset
+}
+
+// pauseState lets calls wait in their socket while their stream pool is full. There
+// a call costs only its encoding, and a refused one would be sent again at once.
+type pauseState struct {
+	// The next two fields belong to the reader. method is of the class whose calls
+	// wait, or nil unless the connection's last call or an open one belongs to it.
+	method   *servedMethod
+	arrivals arrivalLog
+	// nextStream, if not nil, holds the charge of a call of method, for the stream of the current HEADERS frame.
+	nextStream atomic.Pointer[budget.Reservation]
+
+	// The fields below are protected by connection.mutex.
+	callCounts [pauseRoleCount]int
+	// largeReceiveCount counts the large messages that wait for their reservation or their data.
+	largeReceiveCount int
+	// needsWindow is true if the last sweep found a response that waits for a WINDOW_UPDATE frame.
+	needsWindow bool
+}
+
+// waitForStream runs before a HEADERS frame is decoded, because grpc-go holds the
+// transport's mutex once the method is known. It returns when the connection's next
+// call would be admitted, or must be refused.
+func (r *frameReader) waitForStream() {
+	state := &r.pause
+	for state.method != nil && r.shouldPause() {
+		frameOffset, bufferedBytes := r.getInputPosition()
+		delay, unreadBytes := state.arrivals.measureBacklog(time.Now(), frameOffset, func() int64 {
+			return bufferedBytes + getQueuedBytes(r.rawSocket, queryReceiveQueue)
+		})
+		if delay >= maxPauseDelay || r.server.ctx.Err() != nil || r.mayHideRenewals(unreadBytes) {
+			return
+		}
+		input, isReserved := state.method.Pools.PausedInput.TryReserve(r.clientID, r.getReadBufferBytes()+socketOverheadFactor*unreadBytes)
+		if !isReserved {
+			return
+		}
+		select {
+		case <-r.readerWakeup:
+		case <-time.After(pauseCheckInterval):
+		}
+		input.Release()
+	}
+}
+
+// mayHideRenewals reports whether a lease renewal or a watch request may be waiting in the client's
+// socket, behind a receive buffer that is nearly full. The member cannot measure that delay.
+func (c *connection) mayHideRenewals(unreadBytes int64) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return len(c.usedPrepayments) > 0 && c.receiveBuffer.sizeBytes > 0 && 2*socketOverheadFactor*unreadBytes >= c.receiveBuffer.sizeBytes
+}
+
+// getInputPosition returns where the current frame's header ends in the socket's input, and how much
+// input after it has left the socket. crypto/tls reveals neither, so the lowest possible offset stands for it.
+func (r *frameReader) getInputPosition() (frameOffset, bufferedBytes int64) {
+	if secure, isTLS := r.Conn.(*socketio.TLSConn); isTLS {
+		startOffset, endOffset := secure.GetLastSocketRead()
+		return startOffset + 1, endOffset - startOffset - 1
+	}
+	return r.readOffset, int64(len(r.unread))
+}
+
+// shouldPause tries to reserve nextStream. It returns false after a success, and
+// if the connection's open calls need further frames before they can end.
+func (c *connection) shouldPause() bool {
+	state, pool := &c.pause, c.pause.method.Pools.Streams
+	next, sizeBytes := charge{reservation: pool.NewReservation(c.clientID)}, streamBytes+state.method.getRunningBytes()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	// Only a connection with many calls can be near its share, so the others save the second call of the ledger.
+	var extraBytes int64
+	if int64(state.callCounts[pauseRunning])*sizeBytes > inputReserveBytes {
+		extraBytes = inputReserveBytes
+	}
+	if c.reserveOrPreemptLocked(pool, &next, func() bool { return c.isClosed || next.tryResize(sizeBytes+extraBytes) }) {
+		next.tryResize(sizeBytes)
+		if state.nextStream.Store(next.reservation); c.isClosed {
+			state.releaseNextStream()
+		}
+		return false
+	}
+	next.reservation.Release()
+	return state.largeReceiveCount == 0 && !state.needsWindow && (state.callCounts[pauseRunning] > 0 || state.callCounts[pauseOpen] == 0)
+}
+
+// releaseNextStream returns the reservation of a HEADERS frame that has opened no call of the class.
+func (s *pauseState) releaseNextStream() { s.nextStream.Swap(nil).Release() }
+
+// canPause reports whether calls of the method wait in their socket.
+func (m *Method) canPause() bool { return m.Kind == Unary && m.Pools.PausedInput != nil }
+
+// takeNextStreamLocked gives the stream the reservation for which its reader has waited, or an empty one.
+func (s *Stream) takeNextStreamLocked() {
+	state := &s.connection.pause
+	switch {
+	case s.method.canPause():
+		state.method = s.method
+		s.setPauseRoleLocked(pauseOpen)
+		if s.memory.reservation = state.nextStream.Swap(nil); s.memory.reservation != nil {
+			s.memory.reservedBytes = streamBytes + s.method.getRunningBytes()
+			return
+		}
+	case state.callCounts[pauseOpen]+state.callCounts[pauseRunning] == 0:
+		state.method = nil
+	}
+	s.memory.reservation = s.method.Pools.Streams.NewReservation(s.connection.clientID)
+}
+
+func (s *Stream) setPauseRoleLocked(role pauseRole) {
+	if s.input.pauseRole == role || !s.method.canPause() {
+		return
+	}
+	counts := &s.connection.pause.callCounts
+	counts[s.input.pauseRole]--
+	counts[role]++
+	if s.input.pauseRole = role; role == pauseUncounted {
+		s.connection.readerWakeup.Notify()
+	}
+}
+
+func (c *connection) addLargeReceives(count int) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.pause.largeReceiveCount += count
+}

@@ -1,0 +1,207 @@
+package rpc
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"levee.example/levee/internal/resource/budget"
+)
+
+const (
+	// minRankingInterval limits the cost of searching for calls to preempt.
+	minRankingInterval = 25 * time.Millisecond
+	// preemptionFactor is how many times more than the requester a connection must hold to lose a call that makes progress.
+	preemptionFactor = 2
+	// preemptionStallTimeout is the stall after which a connection that holds that much may be closed.
+	preemptionStallTimeout = 2 * sweepInterval
+	// typicalCallBytes is what a requester is assumed to need.
+	typicalCallBytes = streamBytes + handlerBytes + largeStackBytes
+)
+
+// preemptionQueue restores fair shares in one pool of streams. The ledger limits a client to
+// what it leaves available, so a few dozen that never release their streams would fill the pool.
+type preemptionQueue struct {
+	// mutex protects the fields below. No other mutex is taken under it, because thousands of readers may need it.
+	mutex       sync.Mutex
+	rankingTime time.Time
+	// ranked is not nil while a ranking is in progress, and is closed at its end.
+	ranked chan struct{}
+	// candidates is in the order of preemption.
+	candidates []preemptionCandidate
+}
+
+type preemptionCandidate struct {
+	stream *Stream
+	// heldBytes is what the stream's connection holds after the earlier candidates have been preempted.
+	heldBytes int64
+	// isWithheld means that the client has announced a request and not sent it.
+	isWithheld bool
+}
+
+// reserveOrPreemptLocked gives target the memory of other connections' calls until tryReserveLocked
+// succeeds, and reports false if no more are eligible. It releases c.mutex between the attempts.
+func (c *connection) reserveOrPreemptLocked(pool *budget.Pool, target *charge, tryReserveLocked func() bool) bool {
+	if tryReserveLocked() {
+		return true
+	}
+	c.mutex.Unlock()
+	defer c.mutex.Lock()
+	return c.preemptUntil(pool, target, tryReserveLocked)
+}
+
+func (c *connection) preemptUntil(pool *budget.Pool, target *charge, tryReserveLocked func() bool) bool {
+	queue := c.server.preemptionQueues[pool]
+	heldBytes := pool.GetHeldBytes(c.clientID)
+	// Waiting would delay all the other calls of a busy connection.
+	queue.refreshRanking(c.server, pool, heldBytes <= typicalCallBytes)
+	for {
+		candidate, isAboveShare := queue.takeCandidate(heldBytes)
+		if candidate == nil {
+			return false
+		}
+		preempted := pool.NewReservation(c.clientID)
+		if candidate.connection == c || !candidate.tryPreempt(isAboveShare, preempted) {
+			continue
+		}
+		c.mutex.Lock()
+		if !target.isReleased {
+			target.reservedBytes += target.reservation.TakeOver(preempted)
+		}
+		isReserved, isClosed := tryReserveLocked(), c.isClosed
+		c.mutex.Unlock()
+		preempted.Release()
+		if isReserved || isClosed {
+			return isReserved
+		}
+	}
+}
+
+func (q *preemptionQueue) refreshRanking(server *Server, pool *budget.Pool, mayWait bool) {
+	q.mutex.Lock()
+	if age := time.Since(q.rankingTime); q.ranked == nil && (age > sweepInterval || age > minRankingInterval && len(q.candidates) == 0) {
+		q.ranked = make(chan struct{})
+		server.goroutines.Go(func() {
+			candidates := server.rankCandidates(pool)
+			q.mutex.Lock()
+			defer q.mutex.Unlock()
+			close(q.ranked)
+			q.candidates, q.rankingTime, q.ranked = candidates, time.Now(), nil
+		})
+	}
+	ranked, hasCandidates := q.ranked, len(q.candidates) > 0
+	q.mutex.Unlock()
+	if mayWait && ranked != nil && !hasCandidates {
+		select {
+		case <-ranked:
+		case <-time.After(sweepInterval):
+		}
+	}
+}
+
+// takeCandidate returns nil if a client that holds heldBytes may not preempt the next call.
+func (q *preemptionQueue) takeCandidate(heldBytes int64) (_ *Stream, isAboveShare bool) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if len(q.candidates) == 0 {
+		return nil, false
+	}
+	candidate := q.candidates[0]
+	if isAboveShare = candidate.heldBytes > preemptionFactor*heldBytes+typicalCallBytes; !isAboveShare && !candidate.isWithheld {
+		return nil, false
+	}
+	q.candidates[0], q.candidates = preemptionCandidate{}, q.candidates[1:]
+	return candidate.stream, isAboveShare
+}
+
+// discardIfStale lets the garbage collector free the streams of an old ranking.
+func (q *preemptionQueue) discardIfStale() {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if time.Since(q.rankingTime) > 2*sweepInterval {
+		q.candidates = nil
+	}
+}
+
+func (c preemptionCandidate) getRank() int64 {
+	if c.isWithheld {
+		return c.heldBytes + math.MaxInt64/2
+	}
+	return c.heldBytes
+}
+
+// rankCandidates orders the calls that hold memory of pool: withheld ones first, and then the newest call of the largest holder.
+func (s *Server) rankCandidates(pool *budget.Pool) (candidates []preemptionCandidate) {
+	var streams []*Stream
+	for _, connection := range s.getConnections() {
+		var heldBytes int64
+		streams = streams[:0]
+		connection.mutex.Lock()
+		for _, stream := range connection.streams {
+			switch {
+			case stream.method.Pools.Streams != pool || stream.memory.reservedBytes == 0:
+			case stream.isRefusableLocked() || stream.flow.stallDuration >= preemptionStallTimeout:
+				streams = append(streams, stream)
+			default:
+				heldBytes += stream.memory.reservedBytes
+			}
+		}
+		slices.SortFunc(streams, func(a, b *Stream) int { return cmp.Compare(a.id, b.id) })
+		for _, stream := range streams {
+			heldBytes += stream.memory.reservedBytes
+			candidate := preemptionCandidate{stream, heldBytes, stream.isWithheldLocked()}
+			// After a longer stall, even a single call is above the share of a client that has none.
+			if stream.flow.stallDuration >= 2*preemptionStallTimeout {
+				candidate.heldBytes = max(heldBytes, typicalCallBytes+1)
+			}
+			candidates = append(candidates, candidate)
+		}
+		connection.mutex.Unlock()
+	}
+	slices.SortFunc(candidates, func(a, b preemptionCandidate) int {
+		return cmp.Compare(b.getRank(), a.getRank())
+	})
+	return candidates
+}
+
+// isWithheldLocked reports whether the member has waited for a request, and received none of it, for a whole sweep interval.
+func (s *Stream) isWithheldLocked() bool {
+	return s.getWaitDurationLocked() > 0 && s.connection.server.getRunningTime()-s.input.arrivalTime > sweepInterval
+}
+
+// isRefusableLocked reports whether the call can still end with a refusal, which promises that it had no effect.
+func (s *Stream) isRefusableLocked() bool {
+	if s.state == streamFinished || s.memory.isPreempted || s.queuedBytes > 0 {
+		return false
+	}
+	if s.method.Kind == Bidirectional {
+		return s.isWithheldLocked()
+	}
+	return !s.input.hasRequest || s.method.IsReadOnly && !s.hasResponse
+}
+
+// tryPreempt reports whether it has freed the stream's memory, or moved it to preempted. A
+// connection that is not above its share loses only a call whose request it withholds.
+func (s *Stream) tryPreempt(isAboveShare bool, preempted *budget.Reservation) bool {
+	connection, pool := s.connection, s.method.Pools.Streams
+	connection.mutex.Lock()
+	holder := stalledHolder{connection, s.flow.stallDuration, s.memory.reservedBytes}
+	isRefused := s.isRefusableLocked() && (isAboveShare || s.isWithheldLocked())
+	if isRefused {
+		s.refuseInputLocked(pool.Refuse(s.memory.reservedBytes))
+		s.memory.isPreempted = true
+		preempted.TakeOver(s.memory.reservation)
+		s.releaseMemoryLocked()
+		if !s.isClosed {
+			connection.addRefusedStreamLocked(s.id)
+		}
+	}
+	isStalled := !isRefused && isAboveShare && !connection.isClosed && holder.heldBytes > 0 && holder.stallDuration >= preemptionStallTimeout
+	connection.mutex.Unlock()
+	if isStalled {
+		connection.server.closeHolders(pool.GetStatus().Name, holder)
+	}
+	return isRefused || isStalled
+}

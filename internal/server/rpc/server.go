@@ -1,0 +1,256 @@
+// Package rpc serves gRPC at the level of bytes, so that every request is
+// reserved before it is read and every response is charged until it is sent.
+//
+// It calls methods of grpc-go's transport stream that are not public API. They
+// stay inside this package, and its tests pin each behavior that it relies on.
+package rpc
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"net/http"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/keepalive"
+
+	"levee.example/levee/internal/resource/budget"
+	"levee.example/levee/internal/server/activity"
+)
+
+const (
+	// streamWindowBytes is what a client can send on a stream before the server reads.
+	streamWindowBytes = 64 << 10
+	// connectionWindowBytes bounds no memory: grpc-go replenishes it on receipt.
+	connectionWindowBytes = 4 << 20
+	maxHeaderBytes        = 8 << 10
+	// headerTableBytes holds a client's constant headers. Its deadlines fill any table, at four times its nominal size.
+	headerTableBytes   = 1 << 10
+	handshakeSlotCount = 4
+)
+
+// Options configures a Server.
+type Options struct {
+	Plan *budget.Plan
+	// MaxMessageBytes is the size of the largest request message.
+	MaxMessageBytes int
+	// KeepaliveMinTime is the shortest interval at which a client may ping.
+	KeepaliveMinTime time.Duration
+	// KeepaliveInterval is the idle time after which the server pings, and
+	// KeepaliveTimeout how long it then waits.
+	KeepaliveInterval, KeepaliveTimeout time.Duration
+	// StallTimeout is how long a stream may be stalled while others need its connection's memory.
+	StallTimeout time.Duration
+	// GRPCReady, if not nil, delays the handshake of gRPC connections until it is closed.
+	GRPCReady <-chan struct{}
+	// OnTLSError, if not nil, receives the error of each failed handshake.
+	OnTLSError func(remoteAddress net.Addr, err error)
+	// IsLinkLimiting, if not nil, reports whether bulk work waits for the member's network link.
+	IsLinkLimiting func() bool
+	// SlowThreshold is the duration from which a call is logged. Zero logs none as slow.
+	SlowThreshold time.Duration
+	// RecordsLatency adds a latency histogram for each method.
+	RecordsLatency bool
+	Logger         *slog.Logger
+	Registerer     prometheus.Registerer
+}
+
+// MethodKind is the streaming type of a method, as it appears in metrics.
+type MethodKind string
+
+// The kinds of method.
+const (
+	Unary           MethodKind = "unary"
+	ServerStreaming MethodKind = "server_stream"
+	Bidirectional   MethodKind = "bidi_stream"
+)
+
+// Method describes one RPC.
+type Method struct {
+	// FullName has the form "/package.Service/Method".
+	FullName string
+	Kind     MethodKind
+	Pools    budget.RequestPools
+	// IsReadOnly lets a call be refused until its response begins.
+	IsReadOnly bool
+	// HasLargeStack is for a handler that reads the index.
+	HasLargeStack bool
+	// IsPrepaid adds one idle stream of a Bidirectional method to the charge of every connection. An
+	// admitted client can then always move that stream here from a member that has failed.
+	IsPrepaid bool
+	Handle    func(*Stream) error
+	// MapError, if set, converts the errors of Handle and the refusal of a stream to a gRPC status.
+	MapError func(error) error
+	// GetOutcome, if set, classifies the same errors, and nil, for the log.
+	GetOutcome func(error) activity.Outcome
+}
+
+// Server serves gRPC and HTTP on the same listeners.
+type Server struct {
+	options      Options
+	grpcServer   *grpc.Server
+	httpServer   *http.Server
+	grpcListener *handoffListener
+	httpListener *handoffListener
+	metrics      *serverMetrics
+	monitor      *activity.Monitor
+	lastClientID atomic.Uint64
+	// ctx ends at Stop; goroutines counts what Stop waits for.
+	ctx        context.Context
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+
+	methodsByName map[string]*servedMethod
+	// prepaidBytes is the part of a connection's charge for Method.IsPrepaid.
+	prepaidBytes     int64
+	preemptionQueues map[*budget.Pool]*preemptionQueue
+	sweepCount       atomic.Int64
+	batchPools       batchPools
+	batchingCount    atomic.Int64
+	// receiveGrowthBytes is the sum of the receive buffers, less their minimum sizes.
+	receiveGrowthBytes atomic.Int64
+	// These make the next sweep close idle connections, and shrink idle receive buffers.
+	hasRefusedConnection, hasRefusedGrowth atomic.Bool
+	refusalLog                             rate.Sometimes
+	// handshakes delays new gRPC connections, and refusedReaders those whose streams are refused.
+	handshakes, refusedReaders yieldQueue
+	// Probes have their own semaphore for TLS handshakes, so that they do not wait for reconnecting clients.
+	grpcHandshakeSlots, httpHandshakeSlots chan struct{}
+
+	// linkSlowUntil is the running time until which every stream has a slow path.
+	linkSlowUntil atomic.Int64
+
+	// sweepMutex protects connectionsToSweep. No other mutex is taken under it.
+	sweepMutex         sync.Mutex
+	connectionsToSweep []*connection
+
+	// mutex protects the fields below. It is never held with a connection's mutex.
+	mutex       sync.Mutex
+	connections map[*connection]struct{}
+	// probeConnections holds those on Plan.ProbeConnections, oldest first.
+	probeConnections []*connection
+}
+
+type servedMethod struct {
+	Method
+	metrics *methodMetrics
+}
+
+// NewServer starts a server for methods. It has no listener until Serve.
+func NewServer(options Options, methods []Method) *Server {
+	server := &Server{
+		options:          options,
+		grpcListener:     newHandoffListener(),
+		httpListener:     newHandoffListener(),
+		metrics:          newServerMetrics(options.Registerer, options.RecordsLatency),
+		monitor:          activity.NewMonitor(options.Logger, options.SlowThreshold),
+		connections:      map[*connection]struct{}{},
+		methodsByName:    map[string]*servedMethod{},
+		httpServer:       newHTTPServer(options.Logger),
+		refusalLog:       rate.Sometimes{Interval: time.Minute},
+		preemptionQueues: map[*budget.Pool]*preemptionQueue{},
+	}
+	server.ctx, server.cancel = context.WithCancel(context.Background())
+	server.handshakes, server.refusedReaders = newYieldQueue(), newYieldQueue()
+	server.grpcHandshakeSlots, server.httpHandshakeSlots = make(chan struct{}, handshakeSlotCount), make(chan struct{}, handshakeSlotCount)
+	server.grpcServer = grpc.NewServer(
+		grpc.InTapHandle(server.admitStream),
+		// This only admits calls with gzip requests, which Receive inflates.
+		grpc.RPCDecompressor(grpc.NewGZIPDecompressor()), //nolint:staticcheck // The replacement also changes every client of the process.
+		// frameReader does the buffering.
+		grpc.ReadBufferSize(0),
+		grpc.WriteBufferSize(transportBufferBytes),
+		grpc.HeaderTableSize(headerTableBytes),
+		grpc.StaticStreamWindowSize(streamWindowBytes),
+		grpc.StaticConnWindowSize(connectionWindowBytes),
+		grpc.MaxHeaderListSize(maxHeaderBytes),
+		grpc.ConnectionTimeout(handshakeTimeout),
+		grpc.WaitForHandlers(true),
+		grpc.KeepaliveParams(keepalive.ServerParameters{Time: options.KeepaliveInterval, Timeout: options.KeepaliveTimeout}),
+		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: options.KeepaliveMinTime, PermitWithoutStream: true}),
+	)
+	streamsByService := map[string][]grpc.StreamDesc{}
+	for _, method := range methods {
+		serviceName, methodName, _ := strings.Cut(method.FullName[1:], "/")
+		server.methodsByName[method.FullName] = &servedMethod{method, server.metrics.newMethodMetrics(method.Kind, serviceName, methodName)}
+		server.preemptionQueues[method.Pools.Streams] = &preemptionQueue{}
+		if method.IsPrepaid {
+			server.prepaidBytes += streamBytes
+		}
+		streamsByService[serviceName] = append(streamsByService[serviceName], grpc.StreamDesc{StreamName: methodName, Handler: handleStream})
+	}
+	for serviceName, streams := range streamsByService {
+		server.grpcServer.RegisterService(&grpc.ServiceDesc{ServiceName: serviceName, Streams: streams}, nil)
+	}
+	// Both Serve calls return only after Stop, because a handoffListener has no other error.
+	server.goroutines.Go(func() { _ = server.grpcServer.Serve(server.grpcListener) })
+	server.goroutines.Go(func() { _ = server.httpServer.Serve(server.httpListener) })
+	server.goroutines.Go(server.sweepConnections)
+	return server
+}
+
+// Stop closes the listeners and connections, and waits for the handlers. Calls
+// that are in progress have until ctx ends to finish.
+func (s *Server) Stop(ctx context.Context) {
+	s.cancel()
+	_ = s.httpServer.Close()
+	defer context.AfterFunc(ctx, s.closeConnections)()
+	s.grpcServer.GracefulStop()
+	s.closeConnections()
+	s.goroutines.Wait()
+}
+
+func (s *Server) getConnections() []*connection {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	connections := make([]*connection, 0, len(s.connections))
+	for connection := range s.connections {
+		connections = append(connections, connection)
+	}
+	return connections
+}
+
+func (s *Server) closeConnections() {
+	for _, connection := range s.getConnections() {
+		connection.resetConnection()
+	}
+}
+
+// handoffListener passes connections whose protocol is known to that protocol's server.
+type handoffListener struct {
+	connections chan net.Conn
+	ctx         context.Context
+	cancel      context.CancelFunc
+}
+
+func newHandoffListener() *handoffListener {
+	ctx, cancel := context.WithCancel(context.Background())
+	return &handoffListener{connections: make(chan net.Conn), ctx: ctx, cancel: cancel}
+}
+
+func (l *handoffListener) handOff(connection net.Conn) error {
+	select {
+	case l.connections <- connection:
+		return nil
+	case <-l.ctx.Done():
+		return net.ErrClosed
+	}
+}
+
+func (l *handoffListener) Accept() (net.Conn, error) {
+	select {
+	case connection := <-l.connections:
+		return connection, nil
+	case <-l.ctx.Done():
+		return nil, net.ErrClosed
+	}
+}
+
+func (l *handoffListener) Close() error   { l.cancel(); return nil }
+func (l *handoffListener) Addr() net.Addr { return &net.TCPAddr{} }

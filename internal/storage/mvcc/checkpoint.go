@@ -1,0 +1,114 @@
+package mvcc
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"levee.example/levee/internal/storage/mvcc/valuestore"
+	"levee.example/levee/internal/storage/raftlog"
+)
+
+// checkpointCacheBytes is the block cache for reading the state of a checkpoint.
+const checkpointCacheBytes = 1 << 20
+
+// Checkpoint describes a directory that Open accepts, together with the log from FirstNeededSegment
+// through the entry AppliedState.Index.
+type Checkpoint struct {
+	AppliedState                AppliedState
+	Revision, CompactedRevision Revision
+	FirstNeededSegment          raftlog.SegmentID
+
+	releaseSegments func()
+}
+
+// CreateCheckpoint creates directory, which must not exist, mostly from hard links. It includes every
+// Commit before the call, and does not block the Writer: Open undoes the rows of an unfinished write.
+// GetFirstNeededSegment does not advance until the Checkpoint is closed. The caller deletes
+// directory, also after an error.
+func (s *Store) CreateCheckpoint(directory string) (*Checkpoint, error) {
+	var checkpoint *Checkpoint
+	err := s.runTask(context.Background(), func(ctx context.Context, e *engine) error {
+		if err := e.flushIndex(ctx); err != nil {
+			return err
+		}
+		checkpoint = e.holdSegments()
+		if err := e.writeCheckpoint(directory, checkpoint); err != nil {
+			return errors.Join(err, checkpoint.Close())
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, fmt.Errorf("create checkpoint in %s: %w", directory, err)
+	}
+	return checkpoint, nil
+}
+
+// Close lets GetFirstNeededSegment advance again. It leaves the directory, and always returns nil.
+func (c *Checkpoint) Close() error {
+	c.releaseSegments()
+	return nil
+}
+
+func (e *engine) holdSegments() *Checkpoint {
+	e.getFirstNeededSegment()
+	e.segmentMutex.Lock()
+	defer e.segmentMutex.Unlock()
+	e.checkpointCount++
+	return &Checkpoint{FirstNeededSegment: e.firstNeededSegment, releaseSegments: sync.OnceFunc(func() {
+		e.segmentMutex.Lock()
+		defer e.segmentMutex.Unlock()
+		e.checkpointCount--
+	})}
+}
+
+// writeCheckpoint links the flushed files of the index while the value store is unchanged. The pair
+// is then what a crash at that moment would have left.
+func (e *engine) writeCheckpoint(directory string, checkpoint *Checkpoint) error {
+	indexPath := e.options.FS.PathJoin(directory, indexDirectoryName)
+	err := e.values.CreateCheckpoint(e.options.FS.PathJoin(directory, valueDirectoryName), func() error { return e.index.Checkpoint(indexPath) })
+	if err != nil {
+		return err
+	}
+	indexOptions := e.newIndexOptions()
+	indexOptions.ReadOnly, indexOptions.Cache, indexOptions.CacheSize = true, nil, checkpointCacheBytes
+	index, err := pebble.Open(indexPath, indexOptions)
+	if err != nil {
+		return err
+	}
+	state, stateError := readDurableState(index)
+	clusterState, clusterError := readRow(index, []byte(clusterRowKey))
+	checkpoint.AppliedState = AppliedState{Index: state.appliedIndex, Term: state.appliedTerm, ClusterState: clusterState}
+	checkpoint.Revision, checkpoint.CompactedRevision = state.revision, state.compactedRevision
+	return errors.Join(stateError, clusterError, index.Close())
+}
+
+// VerifyCheckpointFile returns ErrCorrupt if the table or run at path fails its checksums. It reads a
+// run from the sizeBytes of content, and a table from fs, because its blocks are found through its index.
+func VerifyCheckpointFile(fs vfs.FS, path string, content io.Reader, sizeBytes int64) error {
+	if !strings.HasSuffix(path, ".sst") {
+		return classifyError(valuestore.VerifyFile(path, content, sizeBytes))
+	}
+	file, err := fs.Open(path)
+	if err != nil {
+		return err
+	}
+	readable, err := sstable.NewSimpleReadable(file)
+	if err != nil {
+		return errors.Join(err, file.Close())
+	}
+	options := &pebble.Options{Comparer: newComparer()}
+	options.EnsureDefaults()
+	table, err := sstable.NewReader(context.Background(), readable, options.MakeReaderOptions())
+	if err != nil {
+		return errors.Join(classifyOpenError(err), readable.Close())
+	}
+	return errors.Join(classifyError(table.ValidateBlockChecksums()), table.Close())
+}

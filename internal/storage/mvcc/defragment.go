@@ -1,0 +1,123 @@
+package mvcc
+
+import (
+	"context"
+	"time"
+
+	"levee.example/levee/internal/base/wait"
+)
+
+// purgePinTimeout is how long Defragment waits for readers that are about to pass the compaction revision.
+const purgePinTimeout = time.Second
+
+// CollectGarbage returns the space of all compacted versions to the file system now, which background
+// work would do only once about a third of a run is garbage. Reads and writes continue meanwhile.
+func (s *Store) CollectGarbage(ctx context.Context) error { return s.collectGarbage(ctx, false) }
+
+// Defragment is CollectGarbage that also removes what the events of the compaction revision
+// superseded, unless a Pin protects it. Otherwise etcd's recovery from a full disk (delete, compact
+// at the current revision, defragment) would free nothing. Those events stay, and ReadValues
+// returns ErrCompacted for their Previous versions.
+func (s *Store) Defragment(ctx context.Context) error { return s.collectGarbage(ctx, true) }
+
+func (s *Store) collectGarbage(ctx context.Context, shouldPurge bool) error {
+	_, compacted := s.GetRevisions()
+	if err := s.WaitForReclamation(ctx, compacted); err != nil {
+		return err
+	}
+	return s.runTask(ctx, func(ctx context.Context, e *engine) error {
+		defer e.refreshStatistics()
+		if err := e.copyValues(ctx, true); err != nil {
+			return err
+		}
+		if shouldPurge {
+			if err := e.purgeRevision(ctx, compacted); err != nil {
+				return err
+			}
+		}
+		if err := e.mergeAllRuns(ctx); err != nil {
+			return err
+		}
+		return e.compactIndex(ctx)
+	})
+}
+
+// freeDiskSpace turns everything that is compacted into garbage at once, including what Defragment adds.
+func (e *engine) freeDiskSpace(ctx context.Context) error {
+	published, err := e.updateDataSize(ctx)
+	if err != nil || e.durable.Load().reclamation.purgedRevision >= published.compactedRevision {
+		return err
+	}
+	if err := e.copyThrough(ctx, published.compactedRevision); err != nil {
+		return err
+	}
+	if err := e.completeReclamation(ctx, published.compactedRevision); err != nil {
+		return err
+	}
+	if err := e.purgeRevision(ctx, published.compactedRevision); err != nil {
+		return err
+	}
+	e.mergeSignal.Notify()
+	// A pin can have prevented the purge, and the next call then repeats it.
+	if e.durable.Load().reclamation.purgedRevision < published.compactedRevision || e.statistics.Load().indexBytes > e.options.Disk.GetWorkingSpaceBytes()/2 {
+		return nil
+	}
+	return e.compactIndex(ctx)
+}
+
+// purgeRevision durably deletes the versions that the events of revision superseded, but not the
+// events. revision is compacted, and the copier has passed it.
+func (e *engine) purgeRevision(ctx context.Context, revision Revision) error {
+	// A snapshot installation can have brought an index whose physical compaction is further behind.
+	if revision < 1 || e.durable.Load().reclamation.getCompletedRevision() != revision-1 {
+		return nil
+	}
+	for deadline := time.Now().Add(purgePinTimeout); !e.store.pins.raiseStateFloor(e, revision, time.Now()); {
+		if err := wait.SleepFor(ctx, pinPollInterval); err != nil || time.Now().After(deadline) {
+			return err
+		}
+	}
+	runStep := e.newStepRunner(ctx)
+	for from := (Sequence{Revision: revision}); from.Revision == revision; {
+		err := runStep(func() (err error) {
+			from, err = e.purgeNextEvents(from)
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return e.flushIndex(ctx)
+}
+
+// purgeNextEvents purges one batch, and returns where to continue.
+func (e *engine) purgeNextEvents(from Sequence) (next Sequence, err error) {
+	e.reclamationMutex.Lock()
+	defer e.reclamationMutex.Unlock()
+	batch := newIndexBatch(e.index)
+	defer batch.close()
+	next = Sequence{Revision: from.Revision + 1}
+	err = e.walkEvents(from, AtRevision(from.Revision), nil, func(event *storedEvent) bool {
+		if batch.getSizeBytes() >= e.limits.batchBytes {
+			next = event.Version.Sequence
+			return false
+		}
+		if event.superseded.Revision != 0 {
+			batch.deleteKeyRow(event.Version.Key, event.superseded)
+			e.reclamation.removedBytes += getVersionSizeBytes(&event.Previous)
+		}
+		if event.hasSupersededInlineValue {
+			batch.deleteSequenceRow(inlineRowTag, event.superseded)
+		}
+		return true
+	})
+	if err != nil {
+		return next, err
+	}
+	e.reclamation.stateFloor = max(e.reclamation.stateFloor, from.Revision)
+	if next.Revision > from.Revision {
+		e.reclamation.purgedRevision = max(e.reclamation.purgedRevision, from.Revision)
+	}
+	batch.setRow([]byte(reclamationRowKey), e.reclamation.appendRowValue(nil))
+	return next, batch.commitChanges()
+}

@@ -1,0 +1,202 @@
+package mvcc
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
+
+	"levee.example/levee/internal/base/wait"
+	"levee.example/levee/internal/resource/admission"
+	"levee.example/levee/internal/storage/mvcc/valuestore"
+	"levee.example/levee/internal/storage/raftlog"
+)
+
+// engine is one generation of the store: an open directory and the background work on it.
+// A snapshot installation replaces it.
+type engine struct {
+	store      *Store
+	options    *Options
+	limits     limits
+	generation uint32
+
+	index     *pebble.DB
+	values    *valuestore.Store
+	readCache *readCache
+
+	// These three hold immutable values that only move forward. durable trails published, and copied trails durable.
+	published atomic.Pointer[publishedState]
+	durable   atomic.Pointer[durableState]
+	copied    atomic.Pointer[copyProgress]
+	// These lead the fields of reclamationState. They rise under the mutex of the store's pins.
+	floor, stateFloor atomic.Int64
+
+	// The lock order is copyMutex or reclamationMutex, then durableMutex, then segmentMutex.
+	copyMutex sync.Mutex
+	// reclamationMutex protects reclamation.
+	reclamationMutex sync.Mutex
+	reclamation      reclamationState
+	durableMutex     sync.Mutex
+	// segmentMutex protects the two fields below. firstNeededSegment never decreases, and is
+	// constant while any Checkpoint is open.
+	segmentMutex       sync.Mutex
+	firstNeededSegment raftlog.SegmentID
+	checkpointCount    int
+
+	// mergeSlot admits one merge or garbage estimate, and protects estimatedAt, which is the state of the last estimate or nil.
+	mergeSlot   *semaphore.Weighted
+	estimatedAt *reclamationState
+	// dataSizeMutex serializes the updates of dataSize. It is a leaf in the lock order.
+	dataSizeMutex sync.Mutex
+	dataSize      atomic.Pointer[dataSize]
+
+	statistics atomic.Pointer[engineStatistics]
+	// isBulkLoading is true if the last copy window was full, and mostly created keys.
+	isBulkLoading atomic.Bool
+	// sparseRange awaits a compaction, or is nil.
+	sparseRange atomic.Pointer[sparseRange]
+	// diskFullWarning limits the log, because Pebble retries a failed flush without delay.
+	diskFullWarning rate.Sometimes
+
+	// Each signal wakes one background loop before its next tick.
+	copySignal, reclamationSignal, mergeSignal wait.Signal
+
+	// taskMutex orders the start of a task against stopTasks.
+	taskMutex   sync.Mutex
+	taskContext context.Context
+	cancelTasks context.CancelFunc
+	tasks       sync.WaitGroup
+}
+
+// publishedState is the result of the last Writer.Commit.
+type publishedState struct {
+	indexState
+	clusterState []byte
+}
+
+// openEngine recovers directory. The caller starts the background work.
+func openEngine(store *Store, directory string, generation uint32) (_ *engine, err error) {
+	options := &store.options
+	e := &engine{
+		store: store, options: options, limits: deriveLimits(options), generation: generation, mergeSlot: semaphore.NewWeighted(1),
+		diskFullWarning: rate.Sometimes{Interval: diskFullRetryInterval},
+		copySignal:      wait.NewSignal(), reclamationSignal: wait.NewSignal(), mergeSignal: wait.NewSignal(),
+	}
+	defer func() {
+		if err != nil {
+			err = fmt.Errorf("open store in %s: %w", directory, classifyError(err))
+		}
+	}()
+	// The value store is created first, so an index without one is detected as corruption.
+	indexPath, valuePath := options.FS.PathJoin(directory, indexDirectoryName), options.FS.PathJoin(directory, valueDirectoryName)
+	if _, err := options.FS.Stat(indexPath); err == nil {
+		if _, err := options.FS.Stat(valuePath); err != nil {
+			return nil, fmt.Errorf("%w: %w", ErrCorrupt, err)
+		}
+	}
+	if e.values, err = e.openValueStore(valuePath); err != nil {
+		return nil, err
+	}
+	if e.index, err = pebble.Open(indexPath, e.newIndexOptions()); err != nil {
+		e.values.Close()
+		return nil, classifyOpenError(err)
+	}
+	if err := e.recoverState(); err != nil {
+		e.values.Close()
+		return nil, errors.Join(err, e.index.Close())
+	}
+	e.readCache = newReadCache(e.limits.readCacheBytes, e.published.Load().revision)
+	e.taskContext, e.cancelTasks = context.WithCancel(context.Background())
+	return e, nil
+}
+
+func (e *engine) getFloor() Revision { return Revision(e.floor.Load()) }
+
+// getStateFloor returns the lowest revision whose state is complete.
+func (e *engine) getStateFloor() Revision { return max(e.getFloor(), Revision(e.stateFloor.Load())) }
+
+// errTasksStopped means that the engine is being closed or replaced.
+var errTasksStopped = errors.New("background work has stopped")
+
+// runTask runs long work that does not hold Store.engineMutex. stopTasks cancels it and waits for it.
+func (e *engine) runTask(ctx context.Context, task func(context.Context) error) error {
+	e.taskMutex.Lock()
+	if e.taskContext.Err() != nil {
+		e.taskMutex.Unlock()
+		return errTasksStopped
+	}
+	e.tasks.Add(1)
+	e.taskMutex.Unlock()
+	defer e.tasks.Done()
+
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(e.taskContext, cancel)()
+	err := task(ctx)
+	if errors.Is(err, context.Canceled) && e.taskContext.Err() != nil {
+		return errTasksStopped
+	}
+	return classifyError(err)
+}
+
+func (e *engine) stopTasks() {
+	e.taskMutex.Lock()
+	e.cancelTasks()
+	e.taskMutex.Unlock()
+	e.tasks.Wait()
+}
+
+func (e *engine) newStepRunner(ctx context.Context) valuestore.StepRunner {
+	return func(step func() error) error {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		return e.options.Scheduler.RunStep(ctx, admission.Maintenance, admission.NoClient, step)
+	}
+}
+
+// flushIndex makes everything durable that was written to the index before the call.
+func (e *engine) flushIndex(ctx context.Context) error {
+	timer := prometheus.NewTimer(e.store.metrics.flushSeconds)
+	flushed, err := e.index.AsyncFlush()
+	if err != nil {
+		return err
+	}
+	select {
+	case <-flushed:
+		timer.ObserveDuration()
+		return e.refreshDurableState()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// refreshDurableState learns of the flushes that have completed.
+func (e *engine) refreshDurableState() error {
+	e.durableMutex.Lock()
+	defer e.durableMutex.Unlock()
+	state, err := readDurableState(e.index)
+	if err == nil {
+		e.durable.Store(&state)
+	}
+	return err
+}
+
+// close closes the files. A flush first saves the next Open from replaying the log. Tasks and readers
+// must have ended.
+func (e *engine) close(shouldFlush bool) error {
+	e.values.Close()
+	if !shouldFlush || e.options.Disk.GetWorkingSpaceBytes() < e.limits.memtableBytes {
+		return e.index.Close()
+	}
+	// A flush never completes on a full or failed disk. The log replays what it would have saved.
+	ctx, cancel := context.WithTimeout(context.Background(), closeFlushTimeout)
+	defer cancel()
+	return errors.Join(e.flushIndex(ctx), e.index.Close())
+}

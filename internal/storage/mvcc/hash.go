@@ -1,0 +1,106 @@
+package mvcc
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"hash/crc32"
+
+	"levee.example/levee/internal/base/version"
+	"levee.example/levee/internal/resource/admission"
+)
+
+// hashStepBytes is the size of the keys and values that one paced step hashes.
+const hashStepBytes = 1 << 20
+
+// HashResult is the answer to etcd's HashKV.
+type HashResult struct {
+	Hash uint32
+	// Revision is the last revision that Hash covers.
+	Revision, CompactedRevision Revision
+}
+
+// ComputeHash returns a CRC-32C of the keys that are live at revision, with their metadata and values.
+// A revision of 0 or less means the current one. Compaction and background work do not change it.
+//
+// Before version.Format2 it must equal the hash of release 0.1.0, which covers the state at the
+// compaction revision and the later events through revision.
+func (s *Store) ComputeHash(ctx context.Context, revision Revision) (HashResult, error) {
+	select {
+	case s.hashSlot <- struct{}{}:
+		defer func() { <-s.hashSlot }()
+	case <-ctx.Done():
+		return HashResult{}, ctx.Err()
+	}
+	current, compacted := s.GetRevisions()
+	switch {
+	case revision <= 0:
+		revision = current
+	case revision > current:
+		return HashResult{}, fmt.Errorf("%w: revision %d > current revision %d", ErrFutureRevision, revision, current)
+	case revision < compacted:
+		return HashResult{}, fmt.Errorf("%w: revision %d < compaction revision %d", ErrCompacted, revision, compacted)
+	}
+	base := AtRevision(revision)
+	if s.GetFormat() < version.Format2 {
+		base = AtRevision(max(compacted, 0))
+	}
+	pin, err := s.AcquirePin(base.Revision + 1)
+	if err != nil {
+		return HashResult{}, err
+	}
+	defer pin.Release()
+
+	h := &hasher{store: s, pin: pin}
+	var keyRange KeyRange
+	err = h.hashVersions(ctx, func() error {
+		return s.VisitVersions(keyRange, base, h.addVersion)
+	}, func(last *Version) { keyRange.Start = GetSuccessorKey(last.Key) })
+	if err != nil {
+		return HashResult{}, err
+	}
+	from := base.GetSuccessor()
+	err = h.hashVersions(ctx, func() error {
+		return s.VisitEvents(from, revision, func(event *Event) bool { return h.addVersion(&event.Version) })
+	}, func(last *Version) { from = last.Sequence.GetSuccessor() })
+	return HashResult{Hash: h.checksum, Revision: revision, CompactedRevision: compacted}, err
+}
+
+type hasher struct {
+	store    *Store
+	pin      *Pin
+	checksum uint32
+	// versions is the input of the current step. A deletion is a Version with VersionNumber 0.
+	versions  []Version
+	sizeBytes int
+	buffer    []byte
+}
+
+// addVersion reports whether the step has room for more.
+func (h *hasher) addVersion(v *Version) bool {
+	h.versions = append(h.versions, v.Clone())
+	h.sizeBytes += len(v.Key) + v.ValueSizeBytes
+	return h.sizeBytes < hashStepBytes && len(h.versions) < maxGroupVersionCount
+}
+
+// hashVersions hashes what collect adds, in paced steps, until a step adds nothing.
+func (h *hasher) hashVersions(ctx context.Context, collect func() error, continueAfter func(*Version)) error {
+	for {
+		h.pin.Renew()
+		h.versions, h.sizeBytes = h.versions[:0], 0
+		err := h.store.options.Scheduler.RunStep(ctx, admission.Maintenance, admission.NoClient, func() error {
+			if err := collect(); err != nil {
+				return err
+			}
+			return h.store.ReadValues(h.versions, func(index int, value []byte) {
+				h.buffer = h.versions[index].AppendKeyValue(h.buffer[:0], value, 0)
+				h.buffer = binary.LittleEndian.AppendUint32(h.buffer, uint32(len(h.buffer)))
+				h.checksum = crc32.Update(h.checksum, castagnoliTable, h.buffer)
+			})
+		})
+		if err != nil || len(h.versions) == 0 {
+			return err
+		}
+		continueAfter(&h.versions[len(h.versions)-1])
+	}
+}

@@ -1,0 +1,90 @@
+package mvcc
+
+import (
+	"cmp"
+	"context"
+
+	"levee.example/levee/internal/base/version"
+	"levee.example/levee/internal/storage/mvcc/valuestore"
+)
+
+const (
+	maxOpenValueFileCount = 512
+
+	// Garbage is estimated again once physical compaction has removed this fraction of the value store.
+	estimateFraction = 1.0 / 16
+	// fullDiskEstimateFraction applies on a nearly full disk.
+	fullDiskEstimateFraction = 1.0 / 256
+	// earlyEstimateFraction applies while physical compaction continues, because a merge would copy what it is about to remove.
+	earlyEstimateFraction = 1.0 / 2
+)
+
+func (e *engine) openValueStore(directory string) (*valuestore.Store, error) {
+	return valuestore.Open(valuestore.Options{
+		FS: e.options.FS, Directory: directory, MemoryBytes: e.limits.runBytes,
+		MaxOpenFileCount: cmp.Or(min(e.options.MaxIndexFileCount, maxOpenValueFileCount), maxOpenValueFileCount),
+		FileSizeBytes:    e.options.Disk.GetMaxStepBytes() / 2,
+		// A snapshot or a crash can expose the durable state to a build that supports only its format.
+		MayPartition: func() bool { return e.durable.Load().format >= version.Format2 },
+	})
+}
+
+func (e *engine) newMergeOptions(runStep valuestore.StepRunner) valuestore.MergeOptions {
+	return valuestore.MergeOptions{Checker: &livenessChecker{engine: e}, RunStep: runStep, GetConditions: e.getMergeConditions}
+}
+
+func (e *engine) getMergeConditions() valuestore.Conditions {
+	disk := e.options.Disk
+	return valuestore.Conditions{WorkingSpaceBytes: disk.GetWorkingSpaceBytes(), IsDiskNearlyFull: disk.IsNearlyFull(), IsBulkLoading: e.isBulkLoading.Load()}
+}
+
+// mergeDueRuns performs the merges that the number of runs and their garbage call for.
+func (e *engine) mergeDueRuns(ctx context.Context) error {
+	if err := e.mergeSlot.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer e.mergeSlot.Release(1)
+	options := e.newMergeOptions(e.newStepRunner(ctx))
+	if e.isEstimateDue() {
+		if err := e.estimateGarbage(options); err != nil {
+			return err
+		}
+	}
+	return e.values.MergeDueRuns(options)
+}
+
+func (e *engine) mergeAllRuns(ctx context.Context) error {
+	if err := e.mergeSlot.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer e.mergeSlot.Release(1)
+	options := e.newMergeOptions(e.newStepRunner(ctx))
+	if err := e.estimateGarbage(options); err != nil {
+		return err
+	}
+	return e.values.MergeAllRuns(options)
+}
+
+// isEstimateDue requires mergeSlot.
+func (e *engine) isEstimateDue() bool {
+	reclamation, fraction := e.durable.Load().reclamation, estimateFraction
+	switch {
+	case e.estimatedAt == nil:
+		return reclamation.floor > 0
+	case e.options.Disk.IsNearlyFull():
+		fraction = fullDiskEstimateFraction
+	case reclamation.getCompletedRevision() < reclamation.floor:
+		fraction = earlyEstimateFraction
+	}
+	return float64(reclamation.removedBytes-e.estimatedAt.removedBytes) > fraction*float64(e.statistics.Load().values.SizeBytes)
+}
+
+// estimateGarbage requires mergeSlot.
+func (e *engine) estimateGarbage(options valuestore.MergeOptions) error {
+	reclamation := e.durable.Load().reclamation
+	err := e.values.EstimateGarbage(AtRevision(e.getStateFloor()).toVersionID(), options.Checker, options.RunStep)
+	if err == nil {
+		e.estimatedAt = &reclamation
+	}
+	return err
+}

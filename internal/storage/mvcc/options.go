@@ -1,0 +1,137 @@
+package mvcc
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"levee.example/levee/internal/resource/admission"
+	"levee.example/levee/internal/resource/budget"
+	"levee.example/levee/internal/storage/raftlog"
+)
+
+const (
+	// DefaultCopyDelay is the default of Options.CopyDelay.
+	DefaultCopyDelay = 10 * time.Second
+
+	defaultIndexBytes      = 64 << 20
+	defaultValueStoreBytes = 32 << 20
+	defaultPinTimeout      = 30 * time.Second
+	defaultMaxStepBytes    = 64 << 20
+	minIndexBytes          = 1 << 20
+	minValueStoreBytes     = 64 << 10
+)
+
+// Disk describes the free space of the store's file system.
+type Disk interface {
+	// GetMaxStepBytes is constant, and at most GetWorkingSpaceBytes while the disk accepts writes.
+	GetMaxStepBytes() int64
+	// GetWorkingSpaceBytes returns the space that a merge or a copy window may take before it frees any.
+	GetWorkingSpaceBytes() int64
+	// IsNearlyFull reports whether all garbage is worth collecting.
+	IsNearlyFull() bool
+}
+
+type unlimitedDisk struct{}
+
+func (unlimitedDisk) GetMaxStepBytes() int64      { return defaultMaxStepBytes }
+func (unlimitedDisk) GetWorkingSpaceBytes() int64 { return math.MaxInt64 }
+func (unlimitedDisk) IsNearlyFull() bool          { return false }
+
+// Options configures a Store. Only Directory and Log are required.
+type Options struct {
+	FS vfs.FS
+	// Directory is created if it does not exist. Nothing else may write to it.
+	Directory string
+	// Log holds the values that Writer.Put refers to. The Store only reads it.
+	Log *raftlog.Log
+	// IndexBytes limits the memory of the index. With cgo, budget.GetIndexCacheBytes of it are outside the Go heap.
+	IndexBytes int64
+	// IndexCache sizes that part, which holds Pebble's blocks and memtables. The default never shrinks.
+	IndexCache *budget.Cache
+	// ValueStoreBytes limits the memory of the value store and the copier, all on the Go heap.
+	ValueStoreBytes int64
+	// Disk limits the temporary use of disk space. The default has no limit.
+	Disk Disk
+	// CopyDelay is the interval at which the index is flushed and new values are copied from the log
+	// to the value store. A version that is superseded within the same interval is never copied.
+	// It also bounds the log that a restart replays.
+	CopyDelay time.Duration
+	// MaxIndexFileCount limits the index files that stay open, and separately those of the value store. Zero means the defaults.
+	MaxIndexFileCount int
+	// PinTimeout is the time after which a Pin that was not renewed expires.
+	PinTimeout time.Duration
+	Scheduler  *admission.Scheduler
+	// OnFatalError receives failures of background work, and corruption that a read finds, wrapped in
+	// ErrCorrupt. The Store cannot continue after them. It must not call the Store. The default panics.
+	OnFatalError func(error)
+	Logger       *slog.Logger
+	Registerer   prometheus.Registerer
+}
+
+func (o *Options) applyDefaults() {
+	o.FS = cmp.Or(o.FS, vfs.Default)
+	o.IndexBytes = cmp.Or(o.IndexBytes, defaultIndexBytes)
+	o.IndexCache = cmp.Or(o.IndexCache, budget.NewFixedCache(budget.GetIndexCacheBytes(o.IndexBytes)))
+	o.ValueStoreBytes = cmp.Or(o.ValueStoreBytes, defaultValueStoreBytes)
+	o.CopyDelay = cmp.Or(o.CopyDelay, DefaultCopyDelay)
+	o.PinTimeout = cmp.Or(o.PinTimeout, defaultPinTimeout)
+	o.Scheduler = cmp.Or(o.Scheduler, admission.NewScheduler(2))
+	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
+	o.Disk = cmp.Or[Disk](o.Disk, unlimitedDisk{})
+	if o.OnFatalError == nil {
+		o.OnFatalError = func(err error) { panic(err) }
+	}
+}
+
+func (o *Options) validate() error {
+	var violations []error
+	if o.Directory == "" || o.Log == nil {
+		violations = append(violations, errors.New("options Directory and Log are required"))
+	}
+	if o.IndexBytes < minIndexBytes {
+		violations = append(violations, fmt.Errorf("IndexBytes (%d) must be >= %d", o.IndexBytes, minIndexBytes))
+	}
+	if o.ValueStoreBytes < minValueStoreBytes {
+		violations = append(violations, fmt.Errorf("ValueStoreBytes (%d) must be >= %d", o.ValueStoreBytes, minValueStoreBytes))
+	}
+	if o.CopyDelay < 0 || o.PinTimeout < 0 {
+		violations = append(violations, fmt.Errorf("CopyDelay (%s) and PinTimeout (%s) must not be negative", o.CopyDelay, o.PinTimeout))
+	}
+	return errors.Join(violations...)
+}
+
+// limits holds the sizes that derive from Options.
+type limits struct {
+	memtableBytes int64
+	// batchBytes is the size at which the Writer hands its batch to Pebble.
+	batchBytes int
+	// latestCacheBytes limits the Writer's cache of the latest version of recently used keys.
+	latestCacheBytes int64
+	// readCacheBytes limits the cache of single-key lookups.
+	readCacheBytes int64
+	// runBytes is the cache and the buffers of the value store.
+	runBytes int64
+	// copyBatchBytes limits the values of one copy window, and copyVersionCount its Puts.
+	copyBatchBytes   int64
+	copyVersionCount int
+}
+
+func deriveLimits(o *Options) limits {
+	memtableBytes := min(o.IndexBytes/10, 64<<20)
+	return limits{
+		memtableBytes:    memtableBytes,
+		batchBytes:       int(min(memtableBytes/8, 256<<10)),
+		readCacheBytes:   o.IndexBytes / 50,
+		latestCacheBytes: o.IndexBytes * 15 / 100,
+		runBytes:         o.ValueStoreBytes * 36 / 100,
+		copyBatchBytes:   o.ValueStoreBytes * 50 / 100,
+		copyVersionCount: int(o.ValueStoreBytes * 8 / 100 / (2 * windowVersionSizeBytes)),
+	}
+}

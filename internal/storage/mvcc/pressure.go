@@ -1,0 +1,125 @@
+package mvcc
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"levee.example/levee/internal/resource/budget"
+	"levee.example/levee/internal/storage/mvcc/valuestore"
+)
+
+const (
+	// Back-pressure starts when the copier is this many windows behind, and is complete at twice that.
+	minPressureWindowCount = 12
+	// minPressureBacklogBytes keeps a small budget from throttling bursts that are harmless on disk.
+	minPressureBacklogBytes = 256 << 20
+	// Back-pressure starts at this many runs, and is complete at twice that.
+	minPressureRunCount = 24
+	// Back-pressure starts at this fill of level 0, and is complete at twice that. It must use
+	// Pebble's own measure: on any other, writes could wait for a compaction that is never scheduled.
+	minPressureLevel0Percent = 300
+
+	// maxWriteDelay is the delay just below complete back-pressure, and the polling interval above it.
+	maxWriteDelay = 100 * time.Millisecond
+	// writeCapacityTimeout is how long a write waits at complete back-pressure before it is refused.
+	writeCapacityTimeout = 5 * time.Second
+)
+
+// engineStatistics is a recent sample of the sizes that are too costly to compute for each write.
+type engineStatistics struct {
+	values                           valuestore.Usage
+	indexBytes                       int64
+	indexWrittenBytes                int64
+	indexCacheBytes                  int64
+	indexCacheHits, indexCacheMisses int64
+	sublevelCount                    int
+	// mergeableRunCount is the run count, or 0 if no merge fits on the disk. Delaying writes would then never end.
+	mergeableRunCount int64
+	// Pebble compacts level 0 from a level0Percent of 100 on.
+	level0Percent int64
+	// isIndexBusy means that a compaction is running or due.
+	isIndexBusy bool
+}
+
+func (e *engine) refreshStatistics() {
+	indexMetrics := e.index.Metrics()
+	total := indexMetrics.Total()
+	statistics := &engineStatistics{
+		indexBytes:        total.TablesSize,
+		indexWrittenBytes: int64(total.TableBytesFlushed + total.TableBytesCompacted),
+		indexCacheBytes:   indexMetrics.BlockCache.Size + int64(indexMetrics.MemTable.Size+indexMetrics.MemTable.ZombieSize),
+		indexCacheHits:    indexMetrics.BlockCache.Hits,
+		indexCacheMisses:  indexMetrics.BlockCache.Misses,
+		sublevelCount:     int(indexMetrics.Levels[0].Sublevels),
+		values:            e.values.GetUsage(),
+		level0Percent:     int64(100 * indexMetrics.Levels[0].FillFactor),
+		isIndexBusy:       indexMetrics.Compact.NumInProgress > 0 || indexMetrics.Levels[0].Score > 0,
+	}
+	if e.values.CanReduceRunCount(e.getMergeConditions()) {
+		statistics.mergeableRunCount = int64(statistics.values.RunCount)
+	}
+	e.statistics.Store(statistics)
+}
+
+// getMaintenanceBacklog reaches 1, where background work stops yielding to lists, well before back-pressure starts.
+func (e *engine) getMaintenanceBacklog() float64 {
+	if e.options.Disk.IsNearlyFull() {
+		return 1
+	}
+	return max(computePressure(e.getCopyBacklogBytes(), e.getPressureBacklogBytes()/12, e.getPressureBacklogBytes()/3),
+		computePressure(e.statistics.Load().mergeableRunCount, minPressureRunCount/2, minPressureRunCount*5/6))
+}
+
+func (e *engine) getPressureBacklogBytes() int64 {
+	return max(minPressureWindowCount*e.limits.copyBatchBytes, minPressureBacklogBytes)
+}
+
+// GetSizeBytes returns the disk space of the index and the value store, about a second ago. The
+// log is not included.
+func (s *Store) GetSizeBytes() int64 {
+	statistics := s.engine.Load().statistics.Load()
+	return statistics.indexBytes + statistics.values.SizeBytes
+}
+
+// computePressure maps value to 0 at or below start, and linearly to 1 at end.
+func computePressure(value, start, end int64) float64 {
+	return max(0, float64(value-start)/float64(end-start))
+}
+
+func (e *engine) getValuePressure() float64 {
+	backlogBytes := e.getPressureBacklogBytes()
+	return max(computePressure(e.getCopyBacklogBytes(), backlogBytes, 2*backlogBytes),
+		computePressure(e.statistics.Load().mergeableRunCount, minPressureRunCount, 2*minPressureRunCount))
+}
+
+func (e *engine) getPressure() float64 {
+	return max(e.getValuePressure(), computePressure(e.statistics.Load().level0Percent, minPressureLevel0Percent, 2*minPressureLevel0Percent))
+}
+
+// WaitForWriteCapacity delays a write before it is proposed while background work is behind. The
+// delay grows with the backlog, and at the limit lasts until the backlog shrinks, or ends in
+// budget.ErrExhausted. It normally returns at once and takes no lock.
+func (s *Store) WaitForWriteCapacity(ctx context.Context) error {
+	for totalDelay := time.Duration(0); ; totalDelay += maxWriteDelay {
+		pressure := s.engine.Load().getPressure()
+		if pressure == 0 {
+			return nil
+		}
+		if totalDelay >= writeCapacityTimeout {
+			return fmt.Errorf("%w: the store's background work has been too far behind for %s", budget.ErrExhausted, totalDelay)
+		}
+		delay := time.Duration(min(pressure*pressure, 1) * float64(maxWriteDelay))
+		s.metrics.writeDelaySeconds.Add(delay.Seconds())
+		select {
+		case <-time.After(delay):
+		case <-s.closed:
+			return ErrClosed
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		if pressure < 1 {
+			return nil
+		}
+	}
+}

@@ -1,0 +1,54 @@
+package mvcc
+
+import (
+	"bytes"
+	"context"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"levee.example/levee/internal/base/wait"
+)
+
+const (
+	// minSparseStepCount steps over reclaimed rows add about 8 ms to a walk.
+	minSparseStepCount = 64 << 10
+	// maxStepsPerCall is what a call of an iterator takes internally without reclaimed rows.
+	maxStepsPerCall = 4
+)
+
+// sparseRange is an interval of row keys that consists mostly of reclaimed rows. An iterator steps
+// over those within one call, which nothing can pace or cancel, until Pebble compacts them. Pebble
+// does that only after many further writes.
+type sparseRange struct{ start, end []byte }
+
+// countExcessSteps estimates the steps that iterator has made over reclaimed rows.
+func countExcessSteps(iterator *pebble.Iterator) int {
+	stepCounts := iterator.Stats().ForwardStepCount
+	return stepCounts[pebble.InternalIterCall] - maxStepsPerCall*stepCounts[pebble.InterfaceCall]
+}
+
+// reportIfSparse requests a compaction of the rows that iterator has walked, if they were sparse. It
+// replaces an earlier request, which the next walk of that range repeats.
+func (e *engine) reportIfSparse(iterator *pebble.Iterator, lowerBound, upperBound []byte) {
+	if countExcessSteps(iterator) < minSparseStepCount {
+		return
+	}
+	if iterator.Valid() {
+		upperBound = bytes.Clone(iterator.Key())
+	}
+	e.sparseRange.Store(&sparseRange{start: lowerBound, end: upperBound})
+}
+
+// compactSparseRange serves the latest request. It then pauses for CopyDelay, because a compaction
+// flushes the memtable, and running physical compaction can make a range sparse again at once.
+func (e *engine) compactSparseRange(ctx context.Context) error {
+	requested := e.sparseRange.Load()
+	if requested == nil {
+		return nil
+	}
+	if err := e.index.Compact(ctx, requested.start, requested.end, false); err != nil {
+		return err
+	}
+	e.sparseRange.Store(nil)
+	return wait.SleepFor(ctx, e.options.CopyDelay)
+}

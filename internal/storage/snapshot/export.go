@@ -1,0 +1,231 @@
+package snapshot
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"google.golang.org/protobuf/proto"
+
+	"levee.example/levee/internal/base/diskio"
+	"levee.example/levee/internal/storage/datadir"
+	"levee.example/levee/internal/storage/mvcc"
+	"levee.example/levee/internal/storage/snapshot/etcdfile"
+	"levee.example/levee/internal/write/lease"
+)
+
+const (
+	exportBatchBytes = 1 << 20
+	// versionOverheadBytes is the memory of a version in a batch, apart from its key and value.
+	versionOverheadBytes = 256
+	maxTransactionBytes  = 32 << 20
+)
+
+// ExportOptions describes the conversion of a Levee backup to an etcd snapshot.
+type ExportOptions struct {
+	// The directory of OutputPath also holds the temporary files.
+	BackupPath, OutputPath string
+	// IndexBytes and ValueStoreBytes are as in mvcc.Options. BufferBytes is the memory for sorting and writing.
+	IndexBytes, ValueStoreBytes, BufferBytes int64
+	ReportProgress                           ProgressFunc
+}
+
+// ExportResult describes the etcd snapshot.
+type ExportResult struct {
+	Revision                 mvcc.Revision
+	VersionCount, LeaseCount int64
+}
+
+// Export writes a file for `etcdutl snapshot restore` with the keys, the uncompacted history and the
+// leases of a backup. The file appears atomically, at the end.
+func Export(ctx context.Context, options ExportOptions) (_ ExportResult, err error) {
+	if _, err := os.Lstat(options.OutputPath); err == nil {
+		return ExportResult{}, fmt.Errorf("%s: %w", options.OutputPath, fs.ErrExist)
+	}
+	file, err := openBackupFile(ctx, options.BackupPath, options.ReportProgress)
+	if err != nil {
+		return ExportResult{}, err
+	}
+	defer file.close()
+	if file.format == FormatEtcd {
+		return ExportResult{}, errors.New("the file is an etcd snapshot already; expected a Levee backup")
+	}
+	outputDirectory := filepath.Dir(options.OutputPath)
+	e := &exporter{options: options}
+	if e.temporaryPath, err = os.MkdirTemp(outputDirectory, filepath.Base(options.OutputPath)+".export-"); err != nil {
+		return ExportResult{}, err
+	}
+	defer func() { err = errors.Join(err, os.RemoveAll(e.temporaryPath)) }()
+	databasePath := filepath.Join(e.temporaryPath, "db")
+	if err := e.readBackup(ctx, file, func(ctx context.Context) error { return e.writeDatabase(ctx, databasePath) }); err != nil {
+		return ExportResult{}, err
+	}
+	if err := appendHash(databasePath); err != nil {
+		return ExportResult{}, err
+	}
+	return e.result, errors.Join(os.Rename(databasePath, options.OutputPath), diskio.SyncDirectory(vfs.Default, outputDirectory))
+}
+
+func appendHash(path string) error {
+	file, err := os.OpenFile(path, os.O_RDWR, 0)
+	if err != nil {
+		return err
+	}
+	hash := sha256.New()
+	if _, err = io.Copy(hash, file); err == nil {
+		_, err = file.Write(hash.Sum(nil))
+	}
+	return errors.Join(err, file.Sync(), file.Close())
+}
+
+type exporter struct {
+	options       ExportOptions
+	temporaryPath string
+	store         *mvcc.Store
+	result        ExportResult
+}
+
+// rowFunc receives a row of etcd's key bucket, and may keep its arguments.
+type rowFunc func(eventKey, keyValue []byte) error
+
+// readBackup extracts and verifies file, and runs read while e.store is open.
+func (e *exporter) readBackup(ctx context.Context, file *backupFile, read func(context.Context) error) (err error) {
+	if err := file.checkHasHash(); err != nil {
+		return err
+	}
+	r := &restorer{options: RestoreOptions{FS: vfs.Default, IndexBytes: e.options.IndexBytes, ValueStoreBytes: e.options.ValueStoreBytes}}
+	if r.directory, err = datadir.Open(vfs.Default, filepath.Join(e.temporaryPath, "backup")); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, r.directory.Close()) }()
+	if r.staged, err = r.directory.CreateStagingGeneration(); err != nil {
+		return err
+	}
+	if _, err := r.extractFile(file); err != nil {
+		return err
+	}
+	return r.editStore(ctx, func(ctx context.Context) error {
+		e.store = r.store
+		return read(ctx)
+	})
+}
+
+func (e *exporter) writeDatabase(ctx context.Context, path string) (err error) {
+	current, compacted := e.store.GetRevisions()
+	e.result.Revision, compacted = current, max(compacted, 0)
+	database, err := etcdfile.Create(path, compacted, min(e.options.BufferBytes/8, maxTransactionBytes))
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, database.Close()) }()
+	var writtenCount int64
+	err = sortRows(ctx, filepath.Join(e.temporaryPath, "sort"), e.options.BufferBytes/2,
+		func(addRow rowFunc) error { return e.readCompactedState(ctx, compacted, addRow) },
+		func(eventKey, keyValue []byte) error {
+			writtenCount++
+			e.options.ReportProgress.reportProgress("writing keys", writtenCount, e.result.VersionCount)
+			return database.AddEvent(eventKey, keyValue)
+		})
+	if err != nil {
+		return err
+	}
+	if err := e.readHistory(ctx, compacted, database.AddEvent); err != nil {
+		return err
+	}
+	var writeErr error
+	err = lease.VisitRecords(e.store, func(record lease.Record) {
+		if e.result.LeaseCount++; writeErr == nil {
+			writeErr = database.AddLease(etcdfile.Lease{ID: record.ID, TTLSeconds: record.TTLSeconds})
+		}
+	})
+	return errors.Join(err, writeErr)
+}
+
+// readCompactedState reads, in key order, the versions that are live at compacted and older than it.
+func (e *exporter) readCompactedState(ctx context.Context, compacted mvcc.Revision, addRow rowFunc) error {
+	return e.readBatches(ctx, addRow, func(batch *exportBatch, previous *mvcc.Version) error {
+		var remaining mvcc.KeyRange
+		if previous != nil {
+			remaining.Start = mvcc.GetSuccessorKey(previous.Key)
+		}
+		if compacted == 0 {
+			return nil
+		}
+		return e.store.VisitVersions(remaining, mvcc.AtRevision(compacted), func(version *mvcc.Version) bool {
+			return version.Sequence.Revision == compacted || batch.addEvent(version, false)
+		})
+	})
+}
+
+// readHistory reads the events from compacted on.
+func (e *exporter) readHistory(ctx context.Context, compacted mvcc.Revision, addRow rowFunc) error {
+	return e.readBatches(ctx, addRow, func(batch *exportBatch, previous *mvcc.Version) error {
+		from := mvcc.Sequence{Revision: max(compacted, 1)}
+		if previous != nil {
+			from = previous.Sequence.GetSuccessor()
+		}
+		e.options.ReportProgress.reportProgress("writing history", int64(from.Revision-compacted), int64(e.result.Revision-compacted))
+		return e.store.VisitEvents(from, e.result.Revision, func(event *mvcc.Event) bool { return batch.addEvent(&event.Version, event.IsDelete) })
+	})
+}
+
+// exportBatch is the events whose values are read together.
+type exportBatch struct {
+	events    []mvcc.Event
+	sizeBytes int
+}
+
+// addEvent reports whether the batch has room for more.
+func (b *exportBatch) addEvent(version *mvcc.Version, isDelete bool) bool {
+	b.events = append(b.events, mvcc.Event{Version: version.Clone(), IsDelete: isDelete})
+	b.sizeBytes += len(version.Key) + version.ValueSizeBytes + versionOverheadBytes
+	return b.sizeBytes < exportBatchBytes
+}
+
+// readBatches calls fillBatch, with the last version of the previous batch, until it adds nothing.
+func (e *exporter) readBatches(ctx context.Context, addRow rowFunc, fillBatch func(batch *exportBatch, previous *mvcc.Version) error) error {
+	for previous := (*mvcc.Version)(nil); ctx.Err() == nil; {
+		var batch exportBatch
+		if err := fillBatch(&batch, previous); err != nil || len(batch.events) == 0 {
+			return err
+		}
+		keyValues, err := e.encodeEvents(batch.events)
+		if err != nil {
+			return err
+		}
+		for index, event := range batch.events {
+			if err := addRow(etcdfile.EncodeEventKey(event.Version.Sequence, event.IsDelete), keyValues[index]); err != nil {
+				return err
+			}
+		}
+		e.result.VersionCount += int64(len(batch.events))
+		previous = &batch.events[len(batch.events)-1].Version
+	}
+	return ctx.Err()
+}
+
+// encodeEvents returns the mvccpb.KeyValue of each event.
+func (e *exporter) encodeEvents(events []mvcc.Event) (keyValues [][]byte, err error) {
+	var (
+		puts       []mvcc.Version
+		putIndexes []int
+	)
+	keyValues = make([][]byte, len(events))
+	for index, event := range events {
+		if !event.IsDelete {
+			puts, putIndexes = append(puts, event.Version), append(putIndexes, index)
+		} else if keyValues[index], err = proto.Marshal(&mvccpb.KeyValue{Key: event.Version.Key}); err != nil {
+			return nil, err
+		}
+	}
+	return keyValues, e.store.ReadValues(puts, func(index int, value []byte) {
+		keyValues[putIndexes[index]] = puts[index].AppendKeyValue(nil, value, 0)
+	})
+}

@@ -1,0 +1,220 @@
+package snapshot
+
+import (
+	"context"
+	"errors"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"golang.org/x/sync/errgroup"
+
+	"levee.example/levee/internal/resource/budget"
+	"levee.example/levee/internal/storage/mvcc"
+	"levee.example/levee/internal/storage/raftlog"
+	"levee.example/levee/internal/storage/snapshot/etcdfile"
+	"levee.example/levee/internal/write/lease"
+)
+
+// ErrAuthEnabled reports an etcd snapshot whose access rules Levee would not enforce.
+var ErrAuthEnabled = errors.New("the etcd snapshot has authentication enabled, which Levee does not implement; " +
+	"run `etcdctl auth disable`, save another snapshot, and restrict access with client certificates")
+
+// The batch limits decide the restored log's last index, so they do not depend on the memory budget.
+const (
+	importBatchSizeBytes  = 1 << 20
+	importBatchEventCount = 4096
+	queuedBatchCount      = 4
+	importTerm            = 1
+)
+
+// importBatch is the events whose encoded values form one log entry.
+type importBatch struct {
+	events []importedEvent
+	// keys[i] is the key of events[i].
+	keys         [][]byte
+	keySizeBytes int
+	values       []byte
+}
+
+type importedEvent struct {
+	version  mvcc.Version
+	isDelete bool
+	// value.Position is an offset in importBatch.values.
+	value mvcc.ValueReference
+}
+
+func (b *importBatch) addEvent(event etcdfile.Event) {
+	keyValue, offset := event.KeyValue, len(b.values)
+	if !event.IsDelete {
+		b.values = mvcc.EncodeValue(b.values, keyValue.Value)
+	}
+	b.keys, b.keySizeBytes = append(b.keys, keyValue.Key), b.keySizeBytes+len(keyValue.Key)
+	b.events = append(b.events, importedEvent{
+		version: mvcc.Version{
+			Key: keyValue.Key, Sequence: event.Sequence, CreateRevision: mvcc.Revision(keyValue.CreateRevision),
+			VersionNumber: keyValue.Version, Lease: mvcc.LeaseID(keyValue.Lease),
+		},
+		isDelete: event.IsDelete,
+		value:    mvcc.ValueReference{Position: raftlog.Position(offset), EncodedSizeBytes: len(b.values) - offset, SizeBytes: len(keyValue.Value)},
+	})
+}
+
+func (b *importBatch) isFull() bool {
+	return len(b.values)+b.keySizeBytes >= importBatchSizeBytes || len(b.events) >= importBatchEventCount
+}
+
+// importEtcd writes the history and the leases of an etcd snapshot through the
+// ordinary write path. One goroutine reads and compresses, and another writes.
+func (r *restorer) importEtcd(ctx context.Context) (err error) {
+	database, err := etcdfile.Open(r.options.SnapshotPath)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, database.Close()) }()
+	if database.IsAuthEnabled {
+		return ErrAuthEnabled
+	}
+	i := &importer{log: r.log, store: r.store, writer: r.store.BeginWrite()}
+	defer func() { i.writer.Abort() }()
+
+	batches := make(chan *importBatch, queuedBatchCount)
+	group, groupContext := errgroup.WithContext(ctx)
+	group.Go(func() error {
+		defer close(batches)
+		return readBatches(groupContext, database, batches)
+	})
+	group.Go(func() error {
+		for batch := range batches {
+			if err := i.writeBatch(groupContext, batch); err != nil {
+				return err
+			}
+			r.options.ReportProgress.reportProgress("importing revisions", int64(i.lastRevision), int64(database.Revision))
+		}
+		return nil
+	})
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return i.finishImport(ctx, database)
+}
+
+func readBatches(ctx context.Context, database *etcdfile.File, batches chan<- *importBatch) error {
+	batch := &importBatch{}
+	sendBatch := func() error {
+		select {
+		case batches <- batch:
+			batch = &importBatch{values: make([]byte, 0, importBatchSizeBytes+importBatchSizeBytes/8)}
+			return nil
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	err := database.VisitEvents(func(event etcdfile.Event) error {
+		if batch.addEvent(event); batch.isFull() {
+			return sendBatch()
+		}
+		return nil
+	})
+	if err != nil || len(batch.events) == 0 {
+		return err
+	}
+	return sendBatch()
+}
+
+type importer struct {
+	log   *raftlog.Log
+	store *mvcc.Store
+	// writer stays open between batches, because one revision can span many.
+	writer       *mvcc.Writer
+	lastRevision mvcc.Revision
+}
+
+func (i *importer) writeBatch(ctx context.Context, batch *importBatch) error {
+	position, err := i.appendValues(batch.values)
+	if err != nil {
+		return err
+	}
+	isCommitDue := true
+	for index, event := range batch.events {
+		if isCommitDue && event.version.Sequence.Revision != i.lastRevision {
+			isCommitDue = false
+			if err := i.commitRevision(ctx); err != nil {
+				return err
+			}
+			i.writer.Prefetch(batch.keys[index:])
+		}
+		event.value.Position += position
+		if err := i.writer.Import(event.version, event.value, event.isDelete); err != nil {
+			return err
+		}
+		i.lastRevision = event.version.Sequence.Revision
+	}
+	return nil
+}
+
+// appendValues returns the position of values in the log. It syncs to bound the dirty pages.
+func (i *importer) appendValues(values []byte) (raftlog.Position, error) {
+	index := i.log.GetLastIndex() + 1
+	entry := &raftpb.Entry{Index: &index, Term: new(uint64(importTerm)), Data: values}
+	if err := errors.Join(i.log.Append([]*raftpb.Entry{entry}, raftlog.State{}), i.log.Sync()); err != nil {
+		return 0, err
+	}
+	stored, err := i.log.ReadEntries(index, index+1, 0)
+	if err != nil {
+		return 0, err
+	}
+	return stored[0].DataPosition, nil
+}
+
+// commitRevision ends the open revision and opens the next write, once the copier has kept up.
+func (i *importer) commitRevision(ctx context.Context) error {
+	if err := i.writer.Commit(i.getAppliedState()); err != nil {
+		return err
+	}
+	// An import has no client to refuse, so it waits for as long as a merge takes.
+	err := i.store.WaitForWriteCapacity(ctx)
+	for errors.Is(err, budget.ErrExhausted) {
+		err = i.store.WaitForWriteCapacity(ctx)
+	}
+	if err := errors.Join(err, i.deleteCopiedSegments()); err != nil {
+		return err
+	}
+	i.writer = i.store.BeginWrite()
+	return nil
+}
+
+func (i *importer) getAppliedState() mvcc.AppliedState {
+	return mvcc.AppliedState{Index: i.log.GetLastIndex(), Term: importTerm}
+}
+
+func (i *importer) deleteCopiedSegments() error {
+	return i.log.DeleteSegmentsBefore(i.store.GetFirstNeededSegment())
+}
+
+// finishImport stores the leases and the revisions, and moves the remaining values out of the log.
+func (i *importer) finishImport(ctx context.Context, database *etcdfile.File) error {
+	leaseCount := 0
+	err := database.VisitLeases(func(imported etcdfile.Lease) error {
+		lease.WriteRecord(i.writer, lease.Record{Grant: lease.Grant{ID: imported.ID}, TTLSeconds: imported.TTLSeconds})
+		if leaseCount++; leaseCount%importBatchEventCount == 0 {
+			return i.commitRevision(ctx)
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	_, compacted := i.writer.GetRevisions()
+	if database.CompactedRevision > 0 {
+		compacted = database.CompactedRevision
+	}
+	if err := i.writer.SetRevisions(database.Revision, compacted); err != nil {
+		return err
+	}
+	if err := i.writer.Commit(i.getAppliedState()); err != nil {
+		return err
+	}
+	if err := i.store.Flush(ctx); err != nil {
+		return err
+	}
+	return i.deleteCopiedSegments()
+}

@@ -1,0 +1,205 @@
+// Package snapshot moves a member's state as files: to another member, to a
+// backup, and from a backup or an etcd snapshot into a new data directory.
+// docs/formats/snapshot.md specifies the streams.
+package snapshot
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"math"
+	"path"
+	"sync"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/semaphore"
+
+	"levee.example/levee/internal/replication/consensus"
+	"levee.example/levee/internal/resource/admission"
+	"levee.example/levee/internal/storage/datadir"
+	"levee.example/levee/internal/storage/mvcc"
+	"levee.example/levee/internal/storage/raftlog"
+	"levee.example/levee/internal/storage/snapshot/archive"
+)
+
+// Options configures a Manager. Directory, Log and Store are required.
+type Options struct {
+	// Directory's active generation is the one that Log and Store have open.
+	Directory *datadir.Directory
+	Log       *raftlog.Log
+	Store     *mvcc.Store
+	// OnInstalled runs at the end of each installation, to reload what is derived from the Store.
+	OnInstalled func() error
+	// CheckSendable returns an error while the Store must not be sent to another member. It may be nil.
+	CheckSendable func() error
+	Scheduler     *admission.Scheduler
+	Logger        *slog.Logger
+	Registerer    prometheus.Registerer
+}
+
+// Manager implements consensus.Snapshots and takes backups. Each transfer uses
+// one buffer of 1 MiB, and at most 8 MiB of page cache.
+type Manager struct {
+	options Options
+	// generationMutex keeps an installation from separating a checkpoint from its log.
+	generationMutex sync.RWMutex
+	backupSlots     *semaphore.Weighted
+
+	receivedBytes, sentBytes, corruptFiles prometheus.Counter
+}
+
+var _ consensus.Snapshots = (*Manager)(nil)
+
+// NewManager returns a Manager. It starts no goroutine.
+func NewManager(options Options) *Manager {
+	options.Scheduler = cmp.Or(options.Scheduler, admission.NewScheduler(1))
+	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	factory := promauto.With(options.Registerer)
+	return &Manager{
+		options:     options,
+		backupSlots: semaphore.NewWeighted(maxConcurrentBackupCount),
+		receivedBytes: factory.NewCounter(prometheus.CounterOpts{
+			Name: "levee_snapshot_received_bytes_total", Help: "Bytes of snapshots received from other members.",
+		}),
+		sentBytes: factory.NewCounter(prometheus.CounterOpts{
+			Name: "levee_snapshot_sent_bytes_total", Help: "Bytes of snapshots sent to other members, and of backups.",
+		}),
+		corruptFiles: factory.NewCounter(prometheus.CounterOpts{
+			Name: "levee_snapshot_corrupt_files_total", Help: "Snapshots and backups that were abandoned because a file failed its checksums.",
+		}),
+	}
+}
+
+// EstimateSizeBytes returns the size of the store and of the log that it refers to.
+func (m *Manager) EstimateSizeBytes() int64 {
+	return m.options.Store.GetSizeBytes() + m.options.Log.GetSegmentsSizeBytes(m.options.Store.GetFirstNeededSegment(), math.MaxUint32)
+}
+
+func (m *Manager) newStepRunner(ctx context.Context, class admission.Class) archive.StepRunner {
+	return func(step func() error) error {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		return m.options.Scheduler.RunStep(ctx, class, admission.NoClient, step)
+	}
+}
+
+// outgoingSnapshot is a staging generation of hard links. It holds disk space,
+// but does not delay the member's compaction or log deletion.
+type outgoingSnapshot struct {
+	manager  *Manager
+	links    datadir.Generation
+	manifest archive.Manifest
+}
+
+// Create returns a snapshot that includes every entry applied before the call.
+func (m *Manager) Create(context.Context) (consensus.OutgoingSnapshot, error) {
+	if m.options.CheckSendable != nil {
+		if err := m.options.CheckSendable(); err != nil {
+			return nil, err
+		}
+	}
+	snapshot, err := m.linkFiles()
+	if err != nil {
+		return nil, err
+	}
+	return snapshot, nil
+}
+
+func (m *Manager) linkFiles() (*outgoingSnapshot, error) {
+	links, err := m.options.Directory.CreateStagingGeneration()
+	if err != nil {
+		return nil, err
+	}
+	snapshot := &outgoingSnapshot{manager: m, links: links}
+	if snapshot.manifest, err = m.linkFilesInto(links); err != nil {
+		return nil, errors.Join(err, snapshot.Close())
+	}
+	return snapshot, nil
+}
+
+func (m *Manager) linkFilesInto(links datadir.Generation) (archive.Manifest, error) {
+	m.generationMutex.RLock()
+	defer m.generationMutex.RUnlock()
+	checkpoint, err := m.options.Store.CreateCheckpoint(links.StorePath)
+	if err != nil {
+		return archive.Manifest{}, err
+	}
+	applied := checkpoint.AppliedState
+	segments, err := m.options.Log.Export(links.LogPath, checkpoint.FirstNeededSegment, applied.Index)
+	if err := errors.Join(err, checkpoint.Close()); err != nil {
+		return archive.Manifest{}, err
+	}
+	files, err := archive.ListFiles(m.options.Directory.GetFS(), links.Path, datadir.StoreName)
+	for _, segment := range segments {
+		files = append(files, archive.File{Name: datadir.LogName + "/" + segment.Name, SizeBytes: segment.SizeBytes})
+	}
+	return archive.Manifest{
+		Format: m.options.Store.GetFormat(), AppliedIndex: applied.Index, AppliedTerm: applied.Term, ClusterState: applied.ClusterState,
+		Revision: int64(checkpoint.Revision), CompactedRevision: int64(checkpoint.CompactedRevision), Files: files,
+	}, err
+}
+
+func getAppliedEntry(manifest *archive.Manifest) raftlog.EntryID {
+	return raftlog.EntryID{Index: manifest.AppliedIndex, Term: manifest.AppliedTerm}
+}
+
+func (s *outgoingSnapshot) GetMetadata() (raftlog.EntryID, []byte) {
+	return getAppliedEntry(&s.manifest), s.manifest.ClusterState
+}
+
+func (s *outgoingSnapshot) newSource() (*archive.Source, error) {
+	source, err := archive.NewSource(s.manager.options.Directory.GetFS(), s.links.Path, &s.manifest)
+	if err == nil {
+		source.VerifyFile = s.verifyFile
+	}
+	return source, err
+}
+
+func (s *outgoingSnapshot) Send(ctx context.Context, writer io.Writer) error {
+	source, err := s.newSource()
+	if err != nil {
+		return err
+	}
+	m := s.manager
+	m.options.Logger.Info("sending a snapshot", "index", s.manifest.AppliedIndex, "revision", s.manifest.Revision, "size_bytes", source.GetSizeBytes())
+	writer = m.options.Scheduler.NewWriter(ctx, admission.Replication, writer)
+	return source.Write(io.MultiWriter(writer, newByteCounter(m.sentBytes)), m.newStepRunner(ctx, admission.Replication))
+}
+
+// verifyFile keeps damage at rest from spreading to another member or a backup, where the archive's checksums would hide it.
+func (s *outgoingSnapshot) verifyFile(file archive.File, content io.Reader) (err error) {
+	if fs := s.manager.options.Directory.GetFS(); path.Dir(file.Name) == datadir.LogName {
+		err = raftlog.VerifySegment(content, file.SizeBytes)
+	} else {
+		err = mvcc.VerifyCheckpointFile(fs, fs.PathJoin(s.links.Path, file.Name), content, file.SizeBytes)
+	}
+	if errors.Is(err, raftlog.ErrCorrupt) || errors.Is(err, mvcc.ErrCorrupt) {
+		s.manager.corruptFiles.Inc()
+		return fmt.Errorf("%w: %w", consensus.ErrCorruptSnapshotSource, err)
+	}
+	return err
+}
+
+func (s *outgoingSnapshot) Close() error {
+	if err := s.manager.options.Directory.Discard(s.links); err != nil {
+		return fmt.Errorf("remove the links of a snapshot: %w", err)
+	}
+	return nil
+}
+
+// byteCounter is an io.Writer that only reports the size of each write.
+type byteCounter func(sizeBytes int)
+
+func (c byteCounter) Write(data []byte) (int, error) {
+	c(len(data))
+	return len(data), nil
+}
+
+func newByteCounter(counter prometheus.Counter) byteCounter {
+	return func(sizeBytes int) { counter.Add(float64(sizeBytes)) }
+}

@@ -1,0 +1,205 @@
+package snapshot
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"levee.example/levee/internal/replication/consensus"
+	"levee.example/levee/internal/storage/datadir"
+	"levee.example/levee/internal/storage/mvcc"
+	"levee.example/levee/internal/storage/raftlog"
+	"levee.example/levee/internal/storage/snapshot/archive"
+	"levee.example/levee/internal/write/apply"
+)
+
+// ErrDirectoryNotEmpty reports a restore into the data directory of a member.
+var ErrDirectoryNotEmpty = errors.New("the data directory already has a member's data; remove it, or choose another --data-dir")
+
+// RestoreOptions describes one member of the cluster that is founded from a backup.
+type RestoreOptions struct {
+	// SnapshotPath is a Levee backup or an etcd snapshot, on the operating system's file system.
+	SnapshotPath  string
+	FS            vfs.FS
+	DataDirectory string
+	// Member's Applied and Seed are set by Restore.
+	Member consensus.RestoreOptions
+	// SkipHashCheck accepts a missing or wrong final SHA-256. A Levee backup's own checksums are always verified.
+	SkipHashCheck bool
+	// RevisionBump is added to the revision. It requires MarkCompacted, which compacts at the result.
+	RevisionBump  int64
+	MarkCompacted bool
+	// IndexBytes and ValueStoreBytes are as in mvcc.Options.
+	IndexBytes, ValueStoreBytes int64
+	ReportProgress              ProgressFunc
+}
+
+// RestoreResult describes the restored store.
+type RestoreResult struct {
+	Format                      Format
+	Revision, CompactedRevision mvcc.Revision
+}
+
+func (o *RestoreOptions) validate() error {
+	if o.RevisionBump < 0 || o.RevisionBump > math.MaxInt64/2 {
+		return fmt.Errorf("--bump-revision (%d) must be between 0 and %d", o.RevisionBump, int64(math.MaxInt64/2))
+	}
+	if (o.RevisionBump > 0) != o.MarkCompacted {
+		return errors.New("--bump-revision and --mark-compacted must be used together, because the skipped revisions have no events")
+	}
+	_, _, err := consensus.NewRestoredCluster(o.Member)
+	return err
+}
+
+// Restore creates a member's data directory from a backup file. The members that
+// are restored from one file with the same cluster and revision options form a
+// new cluster. The data appears in the directory atomically, at the end.
+func Restore(ctx context.Context, options RestoreOptions) (_ RestoreResult, err error) {
+	if err := options.validate(); err != nil {
+		return RestoreResult{}, err
+	}
+	file, err := openBackupFile(ctx, options.SnapshotPath, options.ReportProgress)
+	if err != nil {
+		return RestoreResult{}, err
+	}
+	defer file.close()
+	if err := file.checkHasHash(); err != nil && !options.SkipHashCheck {
+		return RestoreResult{}, err
+	}
+	directory, err := datadir.Open(options.FS, options.DataDirectory)
+	if err != nil {
+		return RestoreResult{}, err
+	}
+	defer func() { err = errors.Join(err, directory.Close()) }()
+	if err := checkUnused(directory); err != nil {
+		return RestoreResult{}, fmt.Errorf("%s: %w", options.DataDirectory, err)
+	}
+	staged, err := directory.CreateStagingGeneration()
+	if err != nil {
+		return RestoreResult{}, err
+	}
+	r := &restorer{options: options, directory: directory, staged: staged, result: RestoreResult{Format: file.format}}
+	if err := r.restoreFile(ctx, file); err != nil {
+		return RestoreResult{}, errors.Join(err, directory.Discard(staged))
+	}
+	return r.result, directory.RemoveOldGenerations()
+}
+
+// checkUnused accepts a new directory, and what an unfinished restore leaves.
+func checkUnused(directory *datadir.Directory) error {
+	identity, err := directory.ReadIdentity()
+	if err != nil {
+		return err
+	}
+	names, err := directory.GetFS().List(directory.GetGeneration().Path)
+	if err == nil && (identity != nil || len(names) > 0) {
+		return ErrDirectoryNotEmpty
+	}
+	return err
+}
+
+// restorer fills one staging generation.
+type restorer struct {
+	options   RestoreOptions
+	directory *datadir.Directory
+	staged    datadir.Generation
+	// log and store are open during editStore.
+	log   *raftlog.Log
+	store *mvcc.Store
+
+	identity []byte
+	result   RestoreResult
+}
+
+// extractFile reads all of file, and stages the contents of a Levee backup.
+func (r *restorer) extractFile(file *backupFile) (digest []byte, err error) {
+	if file.format == FormatLevee {
+		reader, err := archive.NewReader(file)
+		if err != nil {
+			return nil, err
+		}
+		if err := extractArchive(r.directory, r.staged, reader, func(step func() error) error { return step() }); err != nil {
+			return nil, err
+		}
+	}
+	return file.finishHash(!r.options.SkipHashCheck)
+}
+
+func (r *restorer) restoreFile(ctx context.Context, file *backupFile) error {
+	digest, err := r.extractFile(file)
+	if err != nil {
+		return err
+	}
+	err = r.editStore(ctx, func(ctx context.Context) error {
+		if file.format == FormatEtcd {
+			if err := r.importEtcd(ctx); err != nil {
+				return err
+			}
+		}
+		return r.initializeCluster(digest)
+	})
+	if err != nil {
+		return err
+	}
+	// With only the identity, a member recovers from its peers like one whose disk was wiped.
+	if err := r.directory.WriteIdentity(r.identity); err != nil {
+		return err
+	}
+	_, err = r.directory.Activate(r.staged)
+	return err
+}
+
+// editStore runs edit with the staged log and store open, and makes its changes
+// durable. A failure of the store's background work cancels edit.
+func (r *restorer) editStore(ctx context.Context, edit func(context.Context) error) (err error) {
+	ctx, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	if r.log, err = raftlog.Open(raftlog.Options{FS: r.options.FS, Directory: r.staged.LogPath}); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, r.log.Close()) }()
+	r.store, err = mvcc.Open(mvcc.Options{
+		FS: r.options.FS, Directory: r.staged.StorePath, Log: r.log,
+		IndexBytes: r.options.IndexBytes, ValueStoreBytes: r.options.ValueStoreBytes, OnFatalError: fail,
+	})
+	if err != nil {
+		return err
+	}
+	err = errors.Join(edit(ctx), r.store.Close())
+	return cmp.Or(context.Cause(ctx), err)
+}
+
+// initializeCluster replaces the membership, as if by one more entry that no log
+// contains. A member that joins later therefore gets a snapshot, and never
+// replays the entries of the old cluster.
+func (r *restorer) initializeCluster(digest []byte) error {
+	member := r.options.Member
+	member.Applied = raftlog.EntryID{Index: r.log.GetLastIndex() + 1, Term: r.store.GetAppliedState().Term + 1}
+	member.Seed = fmt.Appendf(nil, "%x+%d", digest, r.options.RevisionBump)
+	clusterState, identity, err := consensus.NewRestoredCluster(member)
+	if err != nil {
+		return err
+	}
+	if err := r.log.SkipTo(member.Applied, raftlog.State{Term: member.Applied.Term, Commit: member.Applied.Index}); err != nil {
+		return err
+	}
+	writer := r.store.BeginWrite()
+	defer writer.Abort()
+	if err := apply.ClearAlarms(r.store, writer); err != nil {
+		return err
+	}
+	if r.options.MarkCompacted {
+		current, _ := writer.GetRevisions()
+		bumped := current + mvcc.Revision(r.options.RevisionBump)
+		if err := writer.SetRevisions(bumped, bumped); err != nil {
+			return err
+		}
+	}
+	r.identity = identity
+	r.result.Revision, r.result.CompactedRevision = writer.GetRevisions()
+	return writer.Commit(mvcc.AppliedState{Index: member.Applied.Index, Term: member.Applied.Term, ClusterState: clusterState})
+}

@@ -1,0 +1,202 @@
+// Package space keeps a member within its quota and its disk. docs/space.md describes the behavior.
+package space
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/time/rate"
+
+	"levee.example/levee/internal/base/diskio"
+	"levee.example/levee/internal/replication/consensus"
+)
+
+const (
+	reserveName = "reserve"
+	// The reserve and the margin are each maxReserveBytes, or these fractions of a small file system.
+	reserveDivisor  = 3
+	marginDivisor   = 16
+	maxReserveBytes = 256 << 20
+	// minStartBytes covers the files that opening the log and the store creates.
+	minStartBytes = 1 << 20
+
+	// writeRetryInterval separates the attempts of a write that fails with ENOSPC.
+	writeRetryInterval = 50 * time.Millisecond
+	warningInterval    = 30 * time.Second
+)
+
+// Disk watches the file system of a data directory. It keeps a reserve file while space is available, and
+// deletes it when the disk is nearly full, so that votes, deletes and compaction can still write.
+// It is safe for concurrent use.
+type Disk struct {
+	fs        vfs.FS
+	directory string
+	// The reserve is deleted when less than marginBytes are free beside it.
+	reserveBytes, marginBytes int64
+	logger                    *slog.Logger
+	warning                   rate.Sometimes
+	isStopping                atomic.Bool
+
+	// mutex serializes measurements and protects the fields below. The reserve file exists exactly while
+	// space is consensus.DiskSpaceAvailable.
+	mutex     sync.Mutex
+	space     consensus.DiskSpace
+	freeBytes int64
+}
+
+// OpenDisk must precede all other writes to directory, which the caller has locked. It returns
+// ENOSPC if the member cannot start even without the reserve.
+func OpenDisk(fs vfs.FS, directory string, logger *slog.Logger) (*Disk, error) {
+	d := &Disk{fs: fs, directory: directory, logger: logger, warning: rate.Sometimes{Interval: warningInterval}}
+	// The existing reserve can have another size, or can have lost its blocks in a copy of the directory.
+	if err := d.deleteReserve(); err != nil {
+		return nil, err
+	}
+	usage, err := fs.GetDiskUsage(directory)
+	if err != nil {
+		return nil, err
+	}
+	if usage.AvailBytes < minStartBytes {
+		return nil, fmt.Errorf("a start needs %d free bytes in %s, and %d are free: %w", minStartBytes, directory, usage.AvailBytes, syscall.ENOSPC)
+	}
+	d.reserveBytes = int64(min(usage.TotalBytes/reserveDivisor, maxReserveBytes))
+	d.marginBytes = diskio.AlignUp(int64(min(usage.TotalBytes/marginDivisor, maxReserveBytes)))
+	if usage.AvailBytes >= uint64(d.reserveBytes+d.marginBytes) {
+		return d, d.createReserve()
+	}
+	d.freeBytes = int64(usage.AvailBytes)
+	return d, d.changeSpaceLocked(consensus.DiskSpaceLow)
+}
+
+// getNextSpaceLocked leaves each state at a higher threshold than it enters it.
+func (d *Disk) getNextSpaceLocked() consensus.DiskSpace {
+	switch {
+	case d.space == consensus.DiskSpaceAvailable && d.freeBytes < d.marginBytes:
+		return consensus.DiskSpaceLow
+	case d.space == consensus.DiskSpaceAvailable || d.freeBytes >= d.reserveBytes+d.marginBytes+d.marginBytes/4:
+		return consensus.DiskSpaceAvailable
+	case d.freeBytes < d.marginBytes/8 || d.space == consensus.DiskSpaceExhausted && d.freeBytes < d.marginBytes/4:
+		return consensus.DiskSpaceExhausted
+	default:
+		return consensus.DiskSpaceLow
+	}
+}
+
+// measureSpace also creates or deletes the reserve. It keeps the previous result if that fails.
+func (d *Disk) measureSpace() (space consensus.DiskSpace, freeBytes int64) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if err := d.refreshLocked(); err != nil {
+		d.warning.Do(func() { d.logger.Warn("could not maintain the disk reserve", "error", err) })
+	}
+	return d.space, d.freeBytes
+}
+
+func (d *Disk) refreshLocked() error {
+	if err := d.readFreeBytesLocked(); err != nil {
+		return err
+	}
+	next := d.getNextSpaceLocked()
+	if next == d.space {
+		return nil
+	}
+	return errors.Join(d.changeSpaceLocked(next), d.readFreeBytesLocked())
+}
+
+func (d *Disk) readFreeBytesLocked() error {
+	freeBytes, err := diskio.GetFreeBytes(d.fs, d.directory)
+	if err == nil {
+		d.freeBytes = freeBytes
+	}
+	return err
+}
+
+func (d *Disk) changeSpaceLocked(next consensus.DiskSpace) error {
+	changeReserve := d.deleteReserve
+	if next == consensus.DiskSpaceAvailable {
+		changeReserve = d.createReserve
+	}
+	if err := changeReserve(); err != nil {
+		return err
+	}
+	switch d.space = next; next {
+	case consensus.DiskSpaceAvailable:
+		d.logger.Info("the disk has free space again", "free_bytes", d.freeBytes)
+	case consensus.DiskSpaceLow:
+		d.logger.Warn("the disk is nearly full; this member now writes to its reserve", "free_bytes", d.freeBytes)
+	default:
+		d.logger.Warn("the disk is full; this member accepts no entries until it has free space", "free_bytes", d.freeBytes)
+	}
+	return nil
+}
+
+func (d *Disk) getReservePath() string { return d.fs.PathJoin(d.directory, reserveName) }
+
+func (d *Disk) createReserve() error {
+	file, err := d.fs.Create(d.getReservePath(), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	// Without fallocate the file stays empty, and only the free space threshold protects the disk.
+	if err = file.Preallocate(0, d.reserveBytes); errors.Is(err, errors.ErrUnsupported) {
+		err = nil
+	}
+	if err := errors.Join(err, file.Close()); err != nil {
+		return errors.Join(fmt.Errorf("allocate %d bytes for %s: %w", d.reserveBytes, d.getReservePath(), err), d.deleteReserve())
+	}
+	return nil
+}
+
+func (d *Disk) deleteReserve() error {
+	if err := d.fs.Remove(d.getReservePath()); !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+// WrapFS returns fs with writes that delete the reserve and wait, instead of failing with ENOSPC. Another
+// program can fill the disk between two measurements, and neither the log nor Pebble survives that error.
+func (d *Disk) WrapFS(fs vfs.FS) vfs.FS {
+	return diskio.WithSpaceWaiter(fs, func(isOptional bool) bool {
+		d.measureSpace()
+		d.warning.Do(func() { d.logger.Warn("a write waits for disk space", "directory", d.directory) })
+		// An optional write is delayed too, because Pebble repeats a failed flush at once.
+		time.Sleep(writeRetryInterval)
+		return !isOptional && !d.isStopping.Load()
+	})
+}
+
+// StopWaiting makes the writes of WrapFS fail on a full disk, so that the member can stop.
+func (d *Disk) StopWaiting() { d.isStopping.Store(true) }
+
+// GetMaxStepBytes returns the most space that one step of the storage may take, such as a log segment or a
+// merge, so that it fits beside the others in the margin.
+func (d *Disk) GetMaxStepBytes() int64 { return d.marginBytes / 4 }
+
+// GetSpareBytes returns the free space that optional uses may take, such as the log for a slow member.
+func (d *Disk) GetSpareBytes() int64 {
+	space, freeBytes := d.measureSpace()
+	if space != consensus.DiskSpaceAvailable {
+		return 0
+	}
+	return max(freeBytes-2*d.marginBytes, 0)
+}
+
+// IsNearlyFull reports whether there are no spare bytes. It turns true one margin before the reserve is deleted.
+func (d *Disk) IsNearlyFull() bool { return d.GetSpareBytes() == 0 }
+
+// GetWorkingSpaceBytes returns the size of a new file that will replace existing ones.
+func (d *Disk) GetWorkingSpaceBytes() int64 {
+	space, freeBytes := d.measureSpace()
+	if space == consensus.DiskSpaceAvailable {
+		return max(freeBytes-2*d.marginBytes, d.GetMaxStepBytes())
+	}
+	return freeBytes * 3 / 4
+}

@@ -1,0 +1,154 @@
+package space
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"levee.example/levee/internal/base/wait"
+	"levee.example/levee/internal/replication/consensus"
+	"levee.example/levee/internal/resource/budget"
+)
+
+const (
+	checkInterval = 100 * time.Millisecond
+	// A disk with less than nearlyFullBytes free can fill within a few checkIntervals.
+	nearlyFullCheckInterval = 10 * time.Millisecond
+	nearlyFullBytes         = 1 << 30
+)
+
+// Node is the part of consensus.Node that a Monitor uses.
+type Node interface {
+	GetHeader() (clusterID uint64, id consensus.NodeID, term uint64)
+	ReportDiskSpace(consensus.DiskSpace) (voterUsingReserve consensus.NodeID)
+	DeleteUnneededSegments() error
+	WaitLinearizable(context.Context) error
+}
+
+// Options configures a Monitor. Only QuotaBytes and Registerer may be zero.
+type Options struct {
+	Node Node
+	Disk *Disk
+	// QuotaBytes limits MeasureDataBytes if it is positive.
+	QuotaBytes int64
+	// MeasureDataBytes returns the size of the uncompacted versions, as of the last applied entry.
+	MeasureDataBytes func(context.Context) (int64, error)
+	Registerer       prometheus.Registerer
+}
+
+// Monitor decides when the cluster is out of space. It is safe for concurrent use.
+type Monitor struct {
+	options Options
+	// quotaBalanceBytes is the free quota at the last measurement, minus the writes admitted since.
+	quotaBalanceBytes atomic.Int64
+	// diskSpace and voterUsingReserve are the argument and the result of the last Node.ReportDiskSpace.
+	diskSpace         atomic.Uint32
+	voterUsingReserve atomic.Uint64
+}
+
+// NewMonitor returns a Monitor. The caller calls Run for as long as it is in use.
+func NewMonitor(options Options) *Monitor {
+	m := &Monitor{options: options}
+	promauto.With(options.Registerer).NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "levee_disk_space_state", Help: "0 while the disk has room, 1 while the member writes to its reserve, 2 while it accepts no entries.",
+	}, func() float64 { return float64(m.diskSpace.Load()) })
+	return m
+}
+
+// ReserveBytes admits a command that adds sizeBytes. If the cluster has no room for it, the result is
+// the member that the NOSPACE alarm must name.
+func (m *Monitor) ReserveBytes(ctx context.Context, sizeBytes int64) (fullMember consensus.NodeID, err error) {
+	if voter := m.voterUsingReserve.Load(); voter != 0 {
+		return consensus.NodeID(voter), nil
+	}
+	// The other members would commit the command, but this one could not answer.
+	if consensus.DiskSpace(m.diskSpace.Load()) == consensus.DiskSpaceExhausted {
+		return 0, fmt.Errorf("%w: the disk of this member is full", budget.ErrExhausted)
+	}
+	if m.quotaBalanceBytes.Add(-sizeBytes) >= 0 {
+		return 0, nil
+	}
+	return m.checkQuota(ctx, sizeBytes)
+}
+
+// checkQuota measures the data, and returns this member if sizeBytes more would exceed the quota.
+func (m *Monitor) checkQuota(ctx context.Context, sizeBytes int64) (fullMember consensus.NodeID, err error) {
+	if isWithin, err := m.resetQuotaBalance(ctx, sizeBytes); isWithin || err != nil {
+		return 0, err
+	}
+	// A member that is behind may not have applied the compaction that freed the quota.
+	if err := m.options.Node.WaitLinearizable(ctx); err != nil {
+		return 0, err
+	}
+	if isWithin, err := m.resetQuotaBalance(ctx, sizeBytes); isWithin || err != nil {
+		return 0, err
+	}
+	_, self, _ := m.options.Node.GetHeader()
+	return self, nil
+}
+
+func (m *Monitor) resetQuotaBalance(ctx context.Context, sizeBytes int64) (isWithinQuota bool, err error) {
+	balanceBytes := int64(math.MaxInt64)
+	if m.options.QuotaBytes > 0 {
+		dataBytes, err := m.options.MeasureDataBytes(ctx)
+		if err != nil {
+			return false, err
+		}
+		balanceBytes = m.options.QuotaBytes - dataBytes - sizeBytes
+	}
+	m.quotaBalanceBytes.Store(balanceBytes)
+	return balanceBytes >= 0, nil
+}
+
+// Run maintains the reserve, and calls raiseAlarm periodically while the cluster is out of space, also
+// through writes that other members received. It returns when ctx ends.
+func (m *Monitor) Run(ctx context.Context, raiseAlarm func(ctx context.Context, fullMember consensus.NodeID)) {
+	// Checking the quota and raising the alarm can block for seconds, and the disk must be measured meanwhile.
+	alarmSignal := wait.NewSignal()
+	var diskChecks sync.WaitGroup
+	defer diskChecks.Wait()
+	diskChecks.Go(func() { m.runDiskChecks(ctx, alarmSignal) })
+	ticker := time.NewTicker(checkInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ticker.C:
+		case <-alarmSignal:
+		case <-ctx.Done():
+			return
+		}
+		fullMember := consensus.NodeID(m.voterUsingReserve.Load())
+		if fullMember == 0 {
+			// The next check repeats a failed one.
+			fullMember, _ = m.checkQuota(ctx, 0)
+		}
+		if fullMember != 0 {
+			raiseAlarm(ctx, fullMember)
+		}
+	}
+}
+
+func (m *Monitor) runDiskChecks(ctx context.Context, alarmSignal wait.Signal) {
+	for interval := time.Duration(0); wait.SleepFor(ctx, interval) == nil; {
+		// Copied values are on the disk twice until their segments are deleted, which must not raise the alarm.
+		if consensus.DiskSpace(m.diskSpace.Load()) == consensus.DiskSpaceAvailable && m.options.Disk.IsNearlyFull() {
+			_ = m.options.Node.DeleteUnneededSegments() // The node stops itself after an error.
+		}
+		space, freeBytes := m.options.Disk.measureSpace()
+		voter := m.options.Node.ReportDiskSpace(space)
+		m.voterUsingReserve.Store(uint64(voter))
+		m.diskSpace.Store(uint32(space))
+		if voter != 0 {
+			alarmSignal.Notify()
+		}
+		if interval = checkInterval; freeBytes < nearlyFullBytes {
+			interval = nearlyFullCheckInterval
+		}
+	}
+}

@@ -1,0 +1,71 @@
+package apply
+
+import (
+	"encoding/binary"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"levee.example/levee/internal/storage/mvcc"
+	"levee.example/levee/internal/write/lease"
+)
+
+// EncodeGrantLeaseCommand returns the command that creates the lease id.
+func EncodeGrantLeaseCommand(id mvcc.LeaseID, ttlSeconds int64) []byte {
+	return appendSigned(appendSigned(beginCommand(nil, commandGrantLease), int64(id)), ttlSeconds)
+}
+
+func (a *Applier) applyGrantLease(writer *mvcc.Writer, fields decoder) (any, error) {
+	record := lease.Record{Grant: lease.Grant{ID: mvcc.LeaseID(fields.readSigned()), LogIndex: a.applied.Index}}
+	record.TTLSeconds = fields.readSigned()
+	if !fields.isComplete() {
+		return nil, ErrMalformedCommand
+	}
+	if a.alarms.Load().isOutOfSpace {
+		return rpctypes.ErrGRPCNoSpace, nil
+	}
+	if _, exists, err := lease.ReadRecord(writer, record.ID); err != nil || exists {
+		return rpctypes.ErrGRPCLeaseExist, err
+	}
+	lease.WriteRecord(writer, record)
+	a.leaseTimers.Add(record)
+	a.evaluator.counts.LeaseGrants.Add(1)
+	return newCommandResult(writer, 0), nil
+}
+
+// EncodeRemoveLeasesCommand returns the command that removes grants if it is appended in term.
+func EncodeRemoveLeasesCommand(term uint64, grants []lease.Grant) []byte {
+	command := binary.AppendUvarint(beginCommand(nil, commandRemoveLeases), term)
+	for _, grant := range grants {
+		command = binary.AppendUvarint(appendSigned(command, int64(grant.ID)), grant.LogIndex)
+	}
+	return command
+}
+
+func (a *Applier) applyRemoveLeases(writer *mvcc.Writer, fields decoder) (any, error) {
+	if term := fields.readUnsigned(); term != a.applied.Term && !fields.isMalformed {
+		return lease.ErrStaleTerm, nil
+	}
+	removedCount := 0
+	for !fields.isComplete() {
+		grant := lease.Grant{ID: mvcc.LeaseID(fields.readSigned()), LogIndex: fields.readUnsigned()}
+		if fields.isMalformed {
+			return nil, ErrMalformedCommand
+		}
+		record, exists, err := lease.ReadRecord(writer, grant.ID)
+		if err != nil {
+			return nil, err
+		}
+		if !exists || record.Grant != grant {
+			continue
+		}
+		if _, err := writer.DeleteLeaseKeys(grant.ID); err != nil {
+			return nil, err
+		}
+		lease.DeleteRecord(writer, grant.ID)
+		writer.EndRevision()
+		a.leaseTimers.Remove(grant.ID)
+		a.evaluator.counts.LeaseRemovals.Add(1)
+		removedCount++
+	}
+	return newCommandResult(writer, removedCount), nil
+}

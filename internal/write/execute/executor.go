@@ -1,0 +1,128 @@
+// Package execute runs the requests that this member receives. It refuses what must be refused, proposes
+// writes as commands of package apply, and evaluates a Txn without writes locally.
+//
+// Errors that a client causes are etcd's rpctypes errors, unwrapped.
+package execute
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"golang.org/x/sync/semaphore"
+
+	"levee.example/levee/internal/replication/consensus"
+	"levee.example/levee/internal/resource/admission"
+	"levee.example/levee/internal/resource/budget"
+	"levee.example/levee/internal/storage/mvcc"
+	"levee.example/levee/internal/write/apply"
+)
+
+// Node is the part of consensus.Node that the Executor uses.
+type Node interface {
+	Propose(ctx context.Context, data []byte) (result any, err error)
+	WaitLinearizable(ctx context.Context) error
+	GetHeader() (clusterID uint64, id consensus.NodeID, term uint64)
+}
+
+// DefaultMaxKeyBytes is the default of Options.MaxKeyBytes.
+const DefaultMaxKeyBytes = 8 << 10
+
+// ErrKeyTooLarge means that a request was refused, because it puts a key above Options.MaxKeyBytes.
+var ErrKeyTooLarge = errors.New("key is too large")
+
+// Options configures an Executor. Node, Applier and Store are required.
+type Options struct {
+	Node Node
+	// Applier is the state machine of Node, and Store is its store.
+	Applier *apply.Applier
+	Store   *mvcc.Store
+	// Scheduler runs the compares of read-only Txns.
+	Scheduler *admission.Scheduler
+	// MaxKeyBytes limits the key of a Put. The index keeps the first and the last key of each of its
+	// files in memory, outside every pool, so keys must stay far smaller than a file.
+	MaxKeyBytes int
+	// Space is nil if nothing limits the data.
+	Space  SpaceLimit
+	Logger *slog.Logger
+}
+
+// Executor runs the requests that this member receives. It is safe for concurrent use.
+type Executor struct {
+	node    Node
+	applier *apply.Applier
+	store   *mvcc.Store
+	space   SpaceLimit
+	logger  *slog.Logger
+
+	maxKeyBytes       int
+	scheduler         *admission.Scheduler
+	largeCompareSlots *semaphore.Weighted
+}
+
+// NewExecutor returns an Executor.
+func NewExecutor(options Options) *Executor {
+	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	return &Executor{
+		node:    options.Node,
+		applier: options.Applier,
+		store:   options.Store,
+		space:   options.Space,
+		logger:  options.Logger,
+
+		maxKeyBytes:       cmp.Or(options.MaxKeyBytes, DefaultMaxKeyBytes),
+		scheduler:         cmp.Or(options.Scheduler, admission.NewScheduler(1)),
+		largeCompareSlots: semaphore.NewWeighted(largeCompareSlotCount),
+	}
+}
+
+// ExecuteTxn runs request, which has passed ValidateTxn. A request without
+// writes bypasses the log. The caller must release the result.
+func (e *Executor) ExecuteTxn(ctx context.Context, client budget.ClientID, request *pb.TxnRequest) (*apply.TxnResult, error) {
+	summary := apply.SummarizeTxn(request)
+	if summary.LargestPutKeyBytes > e.maxKeyBytes {
+		return nil, fmt.Errorf("%w: it has %d bytes, and --max-key-bytes is %d", ErrKeyTooLarge, summary.LargestPutKeyBytes, e.maxKeyBytes)
+	}
+	command := apply.EncodeTxnCommand(request, summary)
+	switch {
+	case summary.HasPut:
+		if err := e.admitGrowth(ctx, int64(len(command))); err != nil {
+			return nil, err
+		}
+		if err := e.store.WaitForWriteCapacity(ctx); err != nil {
+			return nil, err
+		}
+	case !summary.HasDelete:
+		return e.executeReadOnlyTxn(ctx, client, command, apply.IsSerializable(request))
+	}
+	return proposeCommand[*apply.TxnResult](ctx, e.node, command)
+}
+
+// Compact discards the history before revision, and returns the store's
+// revision. If isPhysical, it waits until this member has reclaimed the history.
+func (e *Executor) Compact(ctx context.Context, revision mvcc.Revision, isPhysical bool) (mvcc.Revision, error) {
+	result, err := proposeCommand[apply.CommandResult](ctx, e.node, apply.EncodeCompactCommand(revision))
+	if err == nil && isPhysical {
+		err = e.store.WaitForReclamation(ctx, revision)
+	}
+	return result.Revision, err
+}
+
+// proposeCommand commits command, and returns its result or its rejection.
+func proposeCommand[Result any](ctx context.Context, node Node, command []byte) (result Result, err error) {
+	applied, err := node.Propose(ctx, command)
+	if err != nil {
+		return result, err
+	}
+	switch typed := applied.(type) {
+	case error:
+		return result, typed
+	case Result:
+		return typed, nil
+	default:
+		return result, fmt.Errorf("command has a result of type %T, expected %T", applied, result)
+	}
+}

@@ -1,0 +1,34 @@
+package execute
+
+import (
+	"context"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"levee.example/levee/internal/storage/mvcc"
+	"levee.example/levee/internal/write/apply"
+	"levee.example/levee/internal/write/lease"
+)
+
+// leaseSizeBytes is the disk space that a grant is assumed to need.
+const leaseSizeBytes = 64
+
+// GrantLease creates the lease id, and returns the store's revision.
+func (e *Executor) GrantLease(ctx context.Context, id mvcc.LeaseID, ttlSeconds int64) (mvcc.Revision, error) {
+	if err := e.admitGrowth(ctx, leaseSizeBytes); err != nil {
+		return 0, err
+	}
+	if ttlSeconds > lease.MaxTTLSeconds {
+		return 0, rpctypes.ErrGRPCLeaseTTLTooLarge
+	}
+	result, err := proposeCommand[apply.CommandResult](ctx, e.node, apply.EncodeGrantLeaseCommand(id, ttlSeconds))
+	return result.Revision, err
+}
+
+// RemoveLeases removes those of grants that still exist, each with its keys in a
+// revision of its own. It fails with lease.ErrStaleTerm unless the command is
+// appended to the log in term.
+func (e *Executor) RemoveLeases(ctx context.Context, term uint64, grants []lease.Grant) (revision mvcc.Revision, removedCount int, err error) {
+	result, err := proposeCommand[apply.CommandResult](ctx, e.node, apply.EncodeRemoveLeasesCommand(term, grants))
+	return result.Revision, result.AffectedCount, err
+}

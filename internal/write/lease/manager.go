@@ -1,0 +1,260 @@
+// Package lease keeps the deadlines of leases and decides their expiry.
+//
+// Leases and their keys are replicated state, changed only by log commands.
+// Deadlines exist only in the leader's memory, so every member forwards renewals
+// to it. Every removal, by expiry or by a revoke, is first marked in the leader's
+// timers, and its command takes effect only in that leader's term. Therefore a
+// deposed leader removes nothing, and a confirmed leader can renew an unmarked
+// lease without waiting for apply. See journal/leases.md.
+package lease
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"levee.example/levee/internal/replication/consensus"
+	"levee.example/levee/internal/storage/mvcc"
+)
+
+const (
+	// MaxTTLSeconds is etcd's largest TTL.
+	MaxTTLSeconds = 9_000_000_000
+	// queryRetryInterval is the pause after a failed or inconclusive leader call.
+	queryRetryInterval = 25 * time.Millisecond
+)
+
+var (
+	// ErrTooManyLeases means that a grant was refused, and not proposed, because the timers are at their memory limit.
+	ErrTooManyLeases = errors.New("too many leases")
+	// ErrStaleTerm means that a removal had no effect, because it was committed in a later term than it was decided in.
+	ErrStaleTerm = errors.New("lease removal was decided in an earlier term")
+)
+
+// Node is the part of consensus.Node that the Manager uses.
+type Node interface {
+	GetHeader() (clusterID uint64, id consensus.NodeID, term uint64)
+	GetLeadership() (leader consensus.NodeID, term uint64, changed <-chan struct{})
+	WaitLinearizable(ctx context.Context) error
+	ConfirmLeadership(ctx context.Context, term uint64) error
+	HandleLeaderCalls(handler func(ctx context.Context, request []byte) ([]byte, error))
+	CallLeader(ctx context.Context, request []byte) ([]byte, error)
+}
+
+// Proposer commits lease commands. Each method returns the store's revision after its command.
+type Proposer interface {
+	// GrantLease refuses a TTL above MaxTTLSeconds.
+	GrantLease(ctx context.Context, id mvcc.LeaseID, ttlSeconds int64) (mvcc.Revision, error)
+	// RemoveLeases removes those of grants that still exist, or fails with ErrStaleTerm.
+	RemoveLeases(ctx context.Context, term uint64, grants []Grant) (revision mvcc.Revision, removedCount int, err error)
+}
+
+// maxFirstLeaseID leaves more positive IDs than a process can grant.
+const maxFirstLeaseID = math.MaxInt64 - 1<<48
+
+// Options configures a Manager. Only Logger and Registerer are optional.
+type Options struct {
+	Node     Node
+	Proposer Proposer
+	// Timers is the object that the applier updates.
+	Timers *Timers
+	// MemoryBytes limits the number of leases, at TimerSizeBytes each.
+	MemoryBytes int64
+	// ElectionTimeout determines the minimum TTL and the timeouts, as in etcd.
+	ElectionTimeout time.Duration
+	Logger          *slog.Logger
+	Registerer      prometheus.Registerer
+}
+
+// Manager serves lease requests on any member, and expires leases on the leader.
+type Manager struct {
+	options        Options
+	minTTLSeconds  int64
+	requestTimeout time.Duration
+	// Queries go through immediateCalls first, so that a renewal never waits behind a query that waits for apply.
+	immediateCalls, appliedCalls *batcher
+	pendingGrantCount            atomic.Int64
+	// lastLeaseID starts at a random number below maxFirstLeaseID. Consecutive IDs
+	// are neighbors in the index, which makes their lookups and insertions cheap.
+	lastLeaseID atomic.Int64
+
+	renewedTotal, expiredTotal prometheus.Counter
+
+	stopped    <-chan struct{}
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+}
+
+// Start registers the Manager for leader calls and starts its goroutines. Stop ends them.
+func Start(options Options) *Manager {
+	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	ctx, cancel := context.WithCancel(context.Background())
+	requestTimeout := 5*time.Second + 2*options.ElectionTimeout
+	// A call that was lost is repeated after callTimeout, which is below the minimum TTL.
+	callTimeout := max(options.ElectionTimeout, 750*time.Millisecond)
+	metrics := promauto.With(options.Registerer)
+	m := &Manager{
+		options:        options,
+		minTTLSeconds:  int64(math.Ceil(1.5 * options.ElectionTimeout.Seconds())),
+		requestTimeout: requestTimeout,
+		immediateCalls: newBatcher(options.Node, false, callTimeout),
+		appliedCalls:   newBatcher(options.Node, true, 2*callTimeout),
+		renewedTotal:   metrics.NewCounter(prometheus.CounterOpts{Name: "levee_lease_renewed_total", Help: "Lease renewals acknowledged by this member."}),
+		expiredTotal:   metrics.NewCounter(prometheus.CounterOpts{Name: "levee_lease_expired_total", Help: "Leases that this member expired as the leader."}),
+		stopped:        ctx.Done(),
+		cancel:         cancel,
+	}
+	m.lastLeaseID.Store(rand.Int64N(maxFirstLeaseID))
+	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "levee_leases", Help: "Leases that exist."},
+		func() float64 { return float64(options.Timers.GetCount()) })
+	options.Node.HandleLeaderCalls(m.handleCall)
+	m.goroutines.Go(func() { m.immediateCalls.sendBatches(ctx) })
+	m.goroutines.Go(func() { m.appliedCalls.sendBatches(ctx) })
+	m.goroutines.Go(func() { m.runExpiry(ctx) })
+	return m
+}
+
+// Stop ends the Manager's goroutines and waits for them.
+func (m *Manager) Stop() {
+	m.cancel()
+	m.goroutines.Wait()
+}
+
+// GrantResult describes a new lease.
+type GrantResult struct {
+	ID         mvcc.LeaseID
+	TTLSeconds int64
+	Revision   mvcc.Revision
+}
+
+// Grant creates a lease. It picks a positive ID if id is mvcc.NoLease, and raises a TTL below the minimum.
+func (m *Manager) Grant(ctx context.Context, id mvcc.LeaseID, ttlSeconds int64) (GrantResult, error) {
+	// Grants in progress on other members can exceed the limit by their number.
+	pendingCount := m.pendingGrantCount.Add(1)
+	defer m.pendingGrantCount.Add(-1)
+	if maxCount := m.options.MemoryBytes / TimerSizeBytes; int64(m.options.Timers.GetCount())+pendingCount > maxCount {
+		return GrantResult{}, fmt.Errorf("%w: the memory budget allows %d; revoke leases or raise --memory-budget", ErrTooManyLeases, maxCount)
+	}
+	if id == mvcc.NoLease {
+		id = mvcc.LeaseID(m.lastLeaseID.Add(1))
+	}
+	ttlSeconds = max(ttlSeconds, m.minTTLSeconds)
+	revision, err := m.options.Proposer.GrantLease(ctx, id, ttlSeconds)
+	return GrantResult{ID: id, TTLSeconds: ttlSeconds, Revision: revision}, err
+}
+
+// Revoke removes a lease and deletes its keys. It returns the store's revision afterwards.
+func (m *Manager) Revoke(ctx context.Context, id mvcc.LeaseID) (mvcc.Revision, error) {
+	for {
+		prepared, err := m.queryLease(ctx, queryPrepareRevoke, id)
+		if err != nil {
+			return 0, err
+		}
+		revision, removedCount, err := m.options.Proposer.RemoveLeases(ctx, prepared.term, []Grant{{ID: id, LogIndex: prepared.grantLogIndex}})
+		if err == nil && removedCount == 0 {
+			return 0, rpctypes.ErrGRPCLeaseNotFound
+		}
+		if !errors.Is(err, ErrStaleTerm) {
+			return revision, err
+		}
+	}
+}
+
+// Renew restarts the timers of at most MaxRenewalCount leases. It returns their
+// TTLs in the same order, with 0 for a lease that does not exist.
+func (m *Manager) Renew(ctx context.Context, ids []mvcc.LeaseID) (ttlsSeconds []int64, err error) {
+	answers, err := m.queryLeases(ctx, queryRenew, ids)
+	if err != nil {
+		return nil, err
+	}
+	ttlsSeconds = make([]int64, len(ids))
+	for index, answer := range answers {
+		if answer.status == statusFound {
+			ttlsSeconds[index] = answer.ttlSeconds
+			m.renewedTotal.Inc()
+		}
+	}
+	return ttlsSeconds, nil
+}
+
+// GetTimeToLive returns the remaining and the granted TTL of a lease, or rpctypes.ErrGRPCLeaseNotFound.
+func (m *Manager) GetTimeToLive(ctx context.Context, id mvcc.LeaseID) (remainingSeconds, grantedSeconds int64, err error) {
+	found, err := m.queryLease(ctx, queryTimeToLive, id)
+	return found.remainingSeconds, found.ttlSeconds, err
+}
+
+// GetCount returns the number of leases that this member has applied.
+func (m *Manager) GetCount() int { return m.options.Timers.GetCount() }
+
+// ListIDs returns the leases that this member has applied, in no particular order.
+func (m *Manager) ListIDs() []mvcc.LeaseID { return m.options.Timers.listIDs() }
+
+func (m *Manager) queryLease(ctx context.Context, kind queryKind, id mvcc.LeaseID) (answer, error) {
+	answers, err := m.queryLeases(ctx, kind, []mvcc.LeaseID{id})
+	if err != nil {
+		return answer{}, err
+	}
+	if answers[0].status == statusNotFound {
+		return answer{}, rpctypes.ErrGRPCLeaseNotFound
+	}
+	return answers[0], nil
+}
+
+// queryLeases repeats each query until a leader answers it with certainty. Every query is idempotent.
+func (m *Manager) queryLeases(ctx context.Context, kind queryKind, ids []mvcc.LeaseID) ([]answer, error) {
+	ctx, cancel := context.WithTimeoutCause(ctx, m.requestTimeout, consensus.ErrTimeout)
+	defer cancel()
+	answers := make([]answer, len(ids))
+	for calls := m.immediateCalls; ; {
+		isComplete, err := m.resolveUncertainAnswers(ctx, calls, kind, ids, answers)
+		switch {
+		case isComplete:
+			return answers, nil
+		case errors.Is(err, consensus.ErrStopped):
+			return nil, err
+		case err == nil && calls == m.immediateCalls:
+			calls = m.appliedCalls
+			continue
+		case err != nil:
+			m.options.Logger.Debug("lease call to the leader failed", "error", err)
+		}
+		select {
+		case <-time.After(queryRetryInterval):
+		case <-ctx.Done():
+			return nil, context.Cause(ctx)
+		}
+	}
+}
+
+// resolveUncertainAnswers queries each ids[i] whose answers[i] is uncertain, and reports whether none remains.
+func (m *Manager) resolveUncertainAnswers(ctx context.Context, calls *batcher, kind queryKind, ids []mvcc.LeaseID, answers []answer) (bool, error) {
+	queries := make([]query, 0, len(ids))
+	for index, id := range ids {
+		if answers[index].status == statusUncertain {
+			queries = append(queries, query{kind: kind, id: id})
+		}
+	}
+	received, err := calls.submitQueries(ctx, m.stopped, queries)
+	if err != nil {
+		return false, err
+	}
+	isComplete := true
+	for index := range answers {
+		if answers[index].status == statusUncertain {
+			answers[index], received = received[0], received[1:]
+			isComplete = isComplete && answers[index].status != statusUncertain
+		}
+	}
+	return isComplete, nil
+}

@@ -1,0 +1,211 @@
+package lease
+
+import (
+	"container/heap"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"levee.example/levee/internal/storage/mvcc"
+)
+
+// TimerSizeBytes is an upper bound for the memory of one lease in Timers: its
+// timer, its map slot and its heap slot, including spare capacity.
+const TimerSizeBytes = 128
+
+// removalState tells whether a removal of the lease may be in the log of the current term.
+type removalState byte
+
+const (
+	// noRemoval guarantees that the lease exists while this member leads the term.
+	noRemoval removalState = iota
+	// revoking means that a client asked to revoke the lease. It may never be proposed.
+	revoking
+	// expiring means that the leader decided to remove the lease. It refuses renewals for the rest of the term.
+	expiring
+)
+
+type timer struct {
+	Record
+	// deadlineMilliseconds is relative to Timers.origin. The largest TTL almost overflows a time.Duration.
+	deadlineMilliseconds int64
+	heapIndex            int32
+	removal              removalState
+}
+
+// Timers holds the deadline of every lease. The applier keeps its set of leases
+// equal to the store's on every member. Deadlines and removal states mean
+// something only on the leader of term, because only it receives renewals.
+type Timers struct {
+	// origin carries a monotonic clock reading, so changes of the wall clock have no effect.
+	origin            time.Time
+	graceMilliseconds int64
+
+	mutex sync.Mutex
+	// term is the term of the last applied entry.
+	term       uint64
+	byID       map[mvcc.LeaseID]*timer
+	byDeadline timerHeap
+}
+
+// NewTimers returns an empty set of timers. In a new term each lease gets its
+// full TTL plus termGrace, the time that a client needs to reach the new leader.
+func NewTimers(termGrace time.Duration) *Timers {
+	return &Timers{origin: time.Now(), graceMilliseconds: termGrace.Milliseconds(), byID: map[mvcc.LeaseID]*timer{}}
+}
+
+// getNowMilliseconds rounds down. Deadlines are compared strictly, so none passes early.
+func (t *Timers) getNowMilliseconds() int64 { return time.Since(t.origin).Milliseconds() }
+
+func (t *timer) restartCountdown(nowMilliseconds int64) {
+	t.deadlineMilliseconds = nowMilliseconds + t.TTLSeconds*1000
+}
+
+// Load replaces all timers with the leases in store, whose last applied entry has the given term.
+func (t *Timers) Load(store *mvcc.Store, term uint64) error {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.term, t.byID, t.byDeadline = term, map[mvcc.LeaseID]*timer{}, nil
+	return VisitRecords(store, t.addLocked)
+}
+
+// StartTerm restarts every timer. The applier calls it before the first entry
+// of term: no removal decided in an earlier term can take effect after that.
+func (t *Timers) StartTerm(term uint64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.term = term
+	startMilliseconds := t.getNowMilliseconds() + t.graceMilliseconds
+	for _, timer := range t.byDeadline {
+		timer.restartCountdown(startMilliseconds)
+		timer.removal = noRemoval
+	}
+	heap.Init(&t.byDeadline)
+}
+
+// Add starts the timer of a new lease.
+func (t *Timers) Add(record Record) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.addLocked(record)
+}
+
+func (t *Timers) addLocked(record Record) {
+	added := &timer{Record: record}
+	added.restartCountdown(t.getNowMilliseconds())
+	t.byID[record.ID] = added
+	heap.Push(&t.byDeadline, added)
+}
+
+// Remove deletes the timer of the lease id, which must exist.
+func (t *Timers) Remove(id mvcc.LeaseID) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	heap.Remove(&t.byDeadline, int(t.byID[id].heapIndex))
+	delete(t.byID, id)
+}
+
+// GetCount returns the number of leases.
+func (t *Timers) GetCount() int {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return len(t.byID)
+}
+
+// listIDs returns the ID of every lease, in no particular order.
+func (t *Timers) listIDs() []mvcc.LeaseID {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return slices.AppendSeq(make([]mvcc.LeaseID, 0, len(t.byID)), maps.Keys(t.byID))
+}
+
+func (t *Timers) getTerm() uint64 {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.term
+}
+
+// markExpired marks up to maxCount leases whose deadlines have passed, and
+// returns them. A lease that still exists after retryInterval is returned again.
+func (t *Timers) markExpired(term uint64, maxCount int, retryInterval time.Duration) []Grant {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	var expired []Grant
+	nowMilliseconds := t.getNowMilliseconds()
+	for t.term == term && len(expired) < maxCount && len(t.byDeadline) != 0 && t.byDeadline[0].deadlineMilliseconds < nowMilliseconds {
+		first := t.byDeadline[0]
+		first.removal = expiring
+		first.deadlineMilliseconds = nowMilliseconds + retryInterval.Milliseconds()
+		heap.Fix(&t.byDeadline, 0)
+		expired = append(expired, first.Grant)
+	}
+	return expired
+}
+
+// answerQueries returns one answer for each query, or false if the timers are
+// not those of term. isUpToDate means that this member has applied every entry
+// that was committed when the queries arrived.
+func (t *Timers) answerQueries(term uint64, queries []query, isUpToDate bool) ([]answer, bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.term != term {
+		return nil, false
+	}
+	nowMilliseconds := t.getNowMilliseconds()
+	answers := make([]answer, len(queries))
+	for index, query := range queries {
+		answers[index] = t.answerQueryLocked(query, isUpToDate, nowMilliseconds)
+	}
+	return answers, true
+}
+
+func (t *Timers) answerQueryLocked(query query, isUpToDate bool, nowMilliseconds int64) answer {
+	timer := t.byID[query.id]
+	switch {
+	case !isUpToDate && (timer == nil || timer.removal != noRemoval):
+		return answer{status: statusUncertain}
+	case timer == nil:
+		return answer{status: statusNotFound}
+	case query.kind == queryRenew && timer.removal == expiring:
+		// "Not found" could be wrong too: the removal has no effect if the term ends first.
+		return answer{status: statusUncertain}
+	case query.kind == queryRenew:
+		timer.restartCountdown(nowMilliseconds)
+		heap.Fix(&t.byDeadline, int(timer.heapIndex))
+	case query.kind == queryPrepareRevoke:
+		timer.removal = max(timer.removal, revoking)
+	}
+	found := answer{status: statusFound, term: t.term, grantLogIndex: timer.LogIndex, ttlSeconds: timer.TTLSeconds}
+	if timer.removal != expiring {
+		// The current millisecond has partly elapsed, so it is not counted.
+		found.remainingSeconds = max(timer.deadlineMilliseconds-nowMilliseconds-1, 0) / 1000
+	}
+	return found
+}
+
+// timerHeap implements heap.Interface with the earliest deadline first.
+type timerHeap []*timer
+
+func (h timerHeap) Len() int { return len(h) }
+
+func (h timerHeap) Less(i, j int) bool { return h[i].deadlineMilliseconds < h[j].deadlineMilliseconds }
+
+func (h timerHeap) Swap(i, j int) {
+	h[i], h[j] = h[j], h[i]
+	h[i].heapIndex, h[j].heapIndex = int32(i), int32(j)
+}
+
+func (h *timerHeap) Push(element any) {
+	pushed := element.(*timer)
+	pushed.heapIndex = int32(len(*h))
+	*h = append(*h, pushed)
+}
+
+func (h *timerHeap) Pop() any {
+	lastIndex := len(*h) - 1
+	last := (*h)[lastIndex]
+	(*h)[lastIndex] = nil
+	*h = (*h)[:lastIndex]
+	return last
+}
