@@ -45,7 +45,10 @@ func (e *evaluator) evaluateCompare(c *compare) (bool, error) {
 		return false, err
 	}
 	if len(c.rangeEnd) != 0 {
-		return e.evaluateRangeCompare(*c)
+		if c.target == pb.Compare_VALUE {
+			return e.evaluateRangeValues(*c)
+		}
+		return e.evaluateRangeMetadata(*c)
 	}
 	version, exists, err := e.state.GetVersion(c.key)
 	if err != nil {
@@ -57,9 +60,25 @@ func (e *evaluator) evaluateCompare(c *compare) (bool, error) {
 	return e.evaluateOnVersion(c, &version)
 }
 
-// evaluateRangeCompare works in steps, because a visitor must not read values,
-// and outside the log it must not hold the store for long.
-func (e *evaluator) evaluateRangeCompare(c compare) (bool, error) {
+// evaluateRangeMetadata needs one walk and copies no key. It stops only at the end of a step,
+// because the cost decides rejections, and must equal the cost that release 0.1.0 computes.
+func (e *evaluator) evaluateRangeMetadata(c compare) (bool, error) {
+	holds, isEmpty, stepBytes := true, true, 0
+	err := e.state.VisitVersions(mvcc.NewKeyRange(c.key, c.rangeEnd), func(version *mvcc.Version) bool {
+		holds, isEmpty = holds && c.holdsForMetadata(version), false
+		sizeBytes := len(version.Key) + versionOverheadBytes
+		e.compareCostBytes += int64(sizeBytes)
+		if stepBytes += sizeBytes; stepBytes < compareStepKeyBytes {
+			return true
+		}
+		stepBytes = 0
+		return holds
+	})
+	return holds && (!isEmpty || c.holdsForMissingKey()), err
+}
+
+// evaluateRangeValues works in steps, because a visitor must not read values.
+func (e *evaluator) evaluateRangeValues(c compare) (bool, error) {
 	remaining := mvcc.NewKeyRange(c.key, c.rangeEnd)
 	var versions []mvcc.Version
 	for isFirstStep := true; ; isFirstStep = false {
@@ -74,7 +93,7 @@ func (e *evaluator) evaluateRangeCompare(c compare) (bool, error) {
 		}
 		e.compareCostBytes += int64(stepBytes)
 		if len(versions) == 0 {
-			return !isFirstStep || c.holdsForMissingKey(), nil
+			return !isFirstStep, nil
 		}
 		for index := range versions {
 			if holds, err := e.evaluateOnVersion(&c, &versions[index]); err != nil || !holds {
@@ -92,12 +111,15 @@ func (c *compare) holdsForMissingKey() bool {
 	return c.target != pb.Compare_VALUE && c.holdsForMetadata(&mvcc.Version{})
 }
 
+func isEqualityTest(result pb.Compare_CompareResult) bool {
+	return result == pb.Compare_EQUAL || result == pb.Compare_NOT_EQUAL
+}
+
 func (e *evaluator) evaluateOnVersion(c *compare, version *mvcc.Version) (bool, error) {
 	if c.target != pb.Compare_VALUE {
 		return c.holdsForMetadata(version), nil
 	}
-	isEqualityTest := c.result == pb.Compare_EQUAL || c.result == pb.Compare_NOT_EQUAL
-	if isEqualityTest && version.ValueSizeBytes != len(c.value) {
+	if isEqualityTest(c.result) && version.ValueSizeBytes != len(c.value) {
 		return c.result == pb.Compare_NOT_EQUAL, nil
 	}
 	if err := e.checkCompareCost(); err != nil {

@@ -17,6 +17,7 @@ const maxItemOverheadBytes = 32
 type TxnSummary struct {
 	HasPut, HasDelete  bool
 	LargestPutKeyBytes int
+	UnboundedReads     []UnboundedRead
 	// maxEncodedSizeBytes is an upper bound for the size of the command.
 	maxEncodedSizeBytes int
 }
@@ -31,6 +32,11 @@ func SummarizeTxn(request *pb.TxnRequest) TxnSummary {
 func (s *TxnSummary) addTxn(request *pb.TxnRequest) {
 	for _, compare := range request.GetCompare() {
 		s.maxEncodedSizeBytes += maxItemOverheadBytes + len(compare.Key) + len(compare.RangeEnd) + len(compare.GetValue())
+		// An equality test reads a value only if it has the size of the operand.
+		readsValues := compare.Target == pb.Compare_VALUE
+		if len(compare.RangeEnd) != 0 || readsValues && !isEqualityTest(compare.Result) {
+			s.UnboundedReads = append(s.UnboundedReads, UnboundedRead{keyRange: mvcc.NewKeyRange(compare.Key, compare.RangeEnd), readsValues: readsValues})
+		}
 	}
 	for _, branch := range getBranches(request) {
 		for _, operation := range branch {
@@ -42,6 +48,9 @@ func (s *TxnSummary) addTxn(request *pb.TxnRequest) {
 			case *pb.RequestOp_RequestDeleteRange:
 				s.HasDelete = true
 				s.maxEncodedSizeBytes += len(typed.RequestDeleteRange.Key) + len(typed.RequestDeleteRange.RangeEnd)
+				if deletion := typed.RequestDeleteRange; len(deletion.RangeEnd) != 0 {
+					s.UnboundedReads = append(s.UnboundedReads, UnboundedRead{keyRange: mvcc.NewKeyRange(deletion.Key, deletion.RangeEnd)})
+				}
 			case *pb.RequestOp_RequestTxn:
 				s.addTxn(typed.RequestTxn)
 			}

@@ -61,6 +61,8 @@ type Executor struct {
 	maxKeyBytes       int
 	scheduler         *admission.Scheduler
 	largeCompareSlots *semaphore.Weighted
+	// These two hold the estimated cost of the unapplied Txns; see proposeTxn.
+	unappliedCost, largeTxnSlot *semaphore.Weighted
 }
 
 // NewExecutor returns an Executor.
@@ -76,6 +78,8 @@ func NewExecutor(options Options) *Executor {
 		maxKeyBytes:       cmp.Or(options.MaxKeyBytes, DefaultMaxKeyBytes),
 		scheduler:         cmp.Or(options.Scheduler, admission.NewScheduler(1)),
 		largeCompareSlots: semaphore.NewWeighted(largeCompareSlotCount),
+		largeTxnSlot:      semaphore.NewWeighted(apply.MaxEstimatedCostBytes),
+		unappliedCost:     semaphore.NewWeighted(maxUnappliedCostBytes),
 	}
 }
 
@@ -98,7 +102,7 @@ func (e *Executor) ExecuteTxn(ctx context.Context, client budget.ClientID, reque
 	case !summary.HasDelete:
 		return e.executeReadOnlyTxn(ctx, client, command, apply.IsSerializable(request))
 	}
-	return proposeCommand[*apply.TxnResult](ctx, e.node, command)
+	return e.proposeTxn(ctx, client, command, summary.UnboundedReads)
 }
 
 // Compact discards the history before revision, and returns the store's

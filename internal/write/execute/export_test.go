@@ -1,6 +1,9 @@
 package execute
 
-const MaxSmallValueBytes = maxSmallValueBytes
+const (
+	MaxSmallValueBytes    = maxSmallValueBytes
+	MaxUnappliedCostBytes = maxUnappliedCostBytes
+)
 
 func (e *Executor) TryAcquireAllCompareSlots() bool {
 	return e.largeCompareSlots.TryAcquire(largeCompareSlotCount)

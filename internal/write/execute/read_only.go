@@ -21,6 +21,8 @@ const (
 	maxSmallValueBytes = 4 << 10
 	// compareStepKeyCount limits the keys, live or not, that one step of a worker examines.
 	compareStepKeyCount = 16 << 10
+	// compareStepSizeBytes limits the total size of the live keys of such a step.
+	compareStepSizeBytes = 1 << 20
 )
 
 // executeReadOnlyTxn evaluates a command without writes at the store's current revision.
@@ -104,7 +106,19 @@ func (v *revisionView) GetVersion(key []byte) (version mvcc.Version, isLive bool
 func (v *revisionView) VisitVersions(keyRange mvcc.KeyRange, visit func(*mvcc.Version) bool) error {
 	for {
 		if err := v.runStep(admission.List, func() (err error) {
-			_, keyRange.Start, err = v.store.VisitVersionsInStep(keyRange, v.GetSequence(), compareStepKeyCount, visit)
+			var firstUnvisitedKey []byte
+			visitedBytes := 0
+			_, keyRange.Start, err = v.store.VisitVersionsInStep(keyRange, v.GetSequence(), compareStepKeyCount, func(version *mvcc.Version) bool {
+				if visitedBytes >= compareStepSizeBytes {
+					firstUnvisitedKey = bytes.Clone(version.Key)
+					return false
+				}
+				visitedBytes += len(version.Key)
+				return visit(version)
+			})
+			if firstUnvisitedKey != nil {
+				keyRange.Start = firstUnvisitedKey
+			}
 			return err
 		}); err != nil || keyRange.Start == nil {
 			return err

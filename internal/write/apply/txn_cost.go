@@ -1,0 +1,37 @@
+package apply
+
+import "levee.example/levee/internal/storage/mvcc"
+
+// MaxEstimatedCostBytes is about 1,500 short keys, in the unit of maxCompareCostBytes.
+const MaxEstimatedCostBytes = 256 << 10
+
+// UnboundedRead is a compare or a DeleteRange whose cost in apply depends on the stored data, and not on the size of the request.
+type UnboundedRead struct {
+	keyRange    mvcc.KeyRange
+	readsValues bool
+}
+
+// EstimateCostBytes returns the cost of reads, up to MaxEstimatedCostBytes, at the current revision
+// of store. It reads at most that much of the index, and no value. Deleted keys count until they are
+// compacted, so the result differs between members and must not affect apply.
+func EstimateCostBytes(store *mvcc.Store, reads []UnboundedRead) (int64, error) {
+	revision, _ := store.GetRevisions()
+	remainingBytes := MaxEstimatedCostBytes
+	for _, read := range reads {
+		maxKeyCount := remainingBytes/versionOverheadBytes + 1
+		keyCount, _, err := store.VisitVersionsInStep(read.keyRange, mvcc.AtRevision(revision), maxKeyCount, func(version *mvcc.Version) bool {
+			remainingBytes -= len(version.Key)
+			if read.readsValues {
+				remainingBytes -= valueReadOverheadBytes + version.ValueSizeBytes
+			}
+			return remainingBytes >= 0
+		})
+		if err != nil {
+			return 0, err
+		}
+		if remainingBytes -= keyCount * versionOverheadBytes; remainingBytes < 0 {
+			return MaxEstimatedCostBytes, nil
+		}
+	}
+	return int64(MaxEstimatedCostBytes - remainingBytes), nil
+}

@@ -1,0 +1,79 @@
+package execute
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"levee.example/levee/internal/resource/admission"
+	"levee.example/levee/internal/resource/budget"
+	"levee.example/levee/internal/storage/mvcc"
+	"levee.example/levee/internal/write/apply"
+)
+
+// The costs are in the unit of apply.EstimateCostBytes.
+const (
+	// maxExemptCostBytes is about 25 keys. Such a Txn costs as much as a few Puts, and never waits.
+	maxExemptCostBytes = 4 << 10
+	// maxUnappliedCostBytes limits the total cost of this member's unapplied Txns, without the one large Txn.
+	maxUnappliedCostBytes = 64 * apply.MaxEstimatedCostBytes
+	// txnQueueTimeout is how long a Txn waits for earlier ones before it is refused.
+	txnQueueTimeout = 5 * time.Second
+)
+
+// proposeTxn limits the work that this member queues for apply. Consensus limits only the
+// bytes of unapplied commands, and a short command can take seconds to apply.
+func (e *Executor) proposeTxn(ctx context.Context, client budget.ClientID, command []byte, reads []apply.UnboundedRead) (*apply.TxnResult, error) {
+	costBytes, err := e.estimateCostBytes(ctx, client, reads)
+	if err != nil {
+		return nil, err
+	}
+	if costBytes <= maxExemptCostBytes {
+		return proposeCommand[*apply.TxnResult](ctx, e.node, command)
+	}
+	// The estimate of a large Txn is only a lower bound.
+	capacity, isLarge := e.unappliedCost, costBytes == apply.MaxEstimatedCostBytes
+	if isLarge {
+		capacity = e.largeTxnSlot
+	}
+	if err := acquireApplyCapacity(ctx, capacity, costBytes); err != nil {
+		return nil, err
+	}
+	defer capacity.Release(costBytes)
+	if isLarge {
+		// The preceding large Txn can have timed out while it was being applied.
+		if err := e.node.WaitLinearizable(ctx); err != nil {
+			return nil, err
+		}
+	}
+	// Cancellation does not remove a command from the log, so it must not release the capacity.
+	return proposeCommand[*apply.TxnResult](context.WithoutCancel(ctx), e.node, command)
+}
+
+func (e *Executor) estimateCostBytes(ctx context.Context, client budget.ClientID, reads []apply.UnboundedRead) (int64, error) {
+	if len(reads) == 0 {
+		return 0, nil
+	}
+	var costBytes int64
+	err := e.scheduler.RunStep(ctx, admission.PointRead, client, func() (err error) {
+		costBytes, err = apply.EstimateCostBytes(e.store, reads)
+		return err
+	})
+	if errors.Is(err, mvcc.ErrCompacted) {
+		// A compaction overtook the estimate, so the cost is unknown.
+		return apply.MaxEstimatedCostBytes, nil
+	}
+	return costBytes, err
+}
+
+func acquireApplyCapacity(ctx context.Context, capacity *semaphore.Weighted, costBytes int64) error {
+	queueContext, cancel := context.WithTimeout(ctx, txnQueueTimeout)
+	defer cancel()
+	if err := capacity.Acquire(queueContext, costBytes); err == nil || ctx.Err() != nil {
+		return err
+	}
+	return fmt.Errorf("%w: waited %s for other Txns that compare or delete ranges", budget.ErrExhausted, txnQueueTimeout)
+}
