@@ -1,4 +1,4 @@
-// Package wait has the two ways in which background goroutines pause.
+// Package wait has the ways in which goroutines wait for time or for each other.
 package wait
 
 import (

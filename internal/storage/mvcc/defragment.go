@@ -17,8 +17,10 @@ func (s *Store) CollectGarbage(ctx context.Context) error { return s.collectGarb
 // Defragment is CollectGarbage that also removes what the events of the compaction revision
 // superseded, unless a Pin protects it. Otherwise etcd's recovery from a full disk (delete, compact
 // at the current revision, defragment) would free nothing. Those events stay, and ReadValues
-// returns ErrCompacted for their Previous versions.
-func (s *Store) Defragment(ctx context.Context) error { return s.collectGarbage(ctx, true) }
+// returns ErrCompacted for their Previous versions. Concurrent calls share a run.
+func (s *Store) Defragment(ctx context.Context) error {
+	return s.defragmentations.RunTask(ctx, func() error { return s.collectGarbage(ctx, true) })
+}
 
 func (s *Store) collectGarbage(ctx context.Context, shouldPurge bool) error {
 	_, compacted := s.GetRevisions()

@@ -29,6 +29,8 @@ type engine struct {
 	index     *pebble.DB
 	values    *valuestore.Store
 	readCache *readCache
+	// flushes coalesces the calls of flushIndex. Each flush replaces the memtable, and blocks the Writer meanwhile.
+	flushes *wait.Coalescer
 
 	// These three hold immutable values that only move forward. durable trails published, and copied trails durable.
 	published atomic.Pointer[publishedState]
@@ -85,6 +87,7 @@ func openEngine(store *Store, directory string, generation uint32) (_ *engine, e
 	options := &store.options
 	e := &engine{
 		store: store, options: options, limits: deriveLimits(options), generation: generation, mergeSlot: semaphore.NewWeighted(1),
+		flushes:         wait.NewCoalescer(),
 		diskFullWarning: rate.Sometimes{Interval: diskFullRetryInterval},
 		copySignal:      wait.NewSignal(), reclamationSignal: wait.NewSignal(), mergeSignal: wait.NewSignal(),
 	}
@@ -163,18 +166,20 @@ func (e *engine) newStepRunner(ctx context.Context) valuestore.StepRunner {
 
 // flushIndex makes everything durable that was written to the index before the call.
 func (e *engine) flushIndex(ctx context.Context) error {
-	timer := prometheus.NewTimer(e.store.metrics.flushSeconds)
-	flushed, err := e.index.AsyncFlush()
-	if err != nil {
-		return err
-	}
-	select {
-	case <-flushed:
-		timer.ObserveDuration()
-		return e.refreshDurableState()
-	case <-ctx.Done():
-		return ctx.Err()
-	}
+	return e.flushes.RunTask(ctx, func() error {
+		timer := prometheus.NewTimer(e.store.metrics.flushSeconds)
+		flushed, err := e.index.AsyncFlush()
+		if err != nil {
+			return err
+		}
+		select {
+		case <-flushed:
+			timer.ObserveDuration()
+			return e.refreshDurableState()
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	})
 }
 
 // refreshDurableState learns of the flushes that have completed.

@@ -1,9 +1,11 @@
 package mvcc
 
 import (
+	"context"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
+	dto "github.com/prometheus/client_model/go"
 	"github.com/stretchr/testify/require"
 )
 
@@ -75,4 +77,38 @@ func CompleteMaintenance(t testing.TB, s *Store) {
 	_, compacted := s.GetRevisions()
 	require.NoError(t, s.WaitForReclamation(t.Context(), compacted))
 	require.NoError(t, s.engine.Load().mergeDueRuns(t.Context()))
+}
+
+// PauseFlushes blocks flushIndex until resume is called.
+func PauseFlushes(s *Store) (resume func()) {
+	paused, resumed := make(chan struct{}), make(chan struct{})
+	go func() {
+		// RunTask skips the task if it shares a background flush.
+		for hasRun := false; !hasRun; {
+			_ = s.engine.Load().flushes.RunTask(context.Background(), func() error {
+				hasRun = true
+				close(paused)
+				<-resumed
+				return context.Canceled
+			})
+		}
+	}()
+	<-paused
+	return func() { close(resumed) }
+}
+
+// GetFlushCount returns the number of flushes that flushIndex has completed.
+func GetFlushCount(t *testing.T, s *Store) uint64 {
+	var metric dto.Metric
+	require.NoError(t, s.metrics.flushSeconds.Write(&metric))
+	return metric.GetHistogram().GetSampleCount()
+}
+
+// CountExaminedKeys returns the number of keys, live or not, that the Writer examines in r.
+func CountExaminedKeys(t *testing.T, s *Store, r KeyRange) int {
+	writer := s.BeginWrite()
+	defer writer.endWrite()
+	keyCount, err := writer.walkRange(r, func(*Version) bool { return true })
+	require.NoError(t, err)
+	return keyCount
 }

@@ -19,6 +19,7 @@ package mvcc
 import (
 	"context"
 	"errors"
+	"levee.example/levee/internal/base/wait"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -49,7 +50,8 @@ type Store struct {
 
 	pins pinSet
 	// hashSlot admits one ComputeHash at a time, because each keeps its buffers between steps.
-	hashSlot chan struct{}
+	hashSlot         chan struct{}
+	defragmentations *wait.Coalescer
 	// valueReaders holds *valueReader.
 	valueReaders sync.Pool
 
@@ -66,7 +68,7 @@ func Open(options Options) (*Store, error) {
 	if err := options.validate(); err != nil {
 		return nil, err
 	}
-	s := &Store{options: options, closed: make(chan struct{}), hashSlot: make(chan struct{}, 1)}
+	s := &Store{options: options, closed: make(chan struct{}), hashSlot: make(chan struct{}, 1), defragmentations: wait.NewCoalescer()}
 	s.writer.store = s
 	s.pins.pins = map[*Pin]struct{}{}
 	s.valueReaders.New = func() any { return new(valueReader) }

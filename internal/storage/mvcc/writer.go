@@ -45,6 +45,8 @@ type Writer struct {
 	// finder sees the batches handed over so far. It is nil until needed.
 	finder   *keyFinder
 	prefetch prefetchState
+	// emptyRange has no live key, or is nil. It is the range of the last large DeleteRange.
+	emptyRange *KeyRange
 }
 
 // BeginWrite returns the store's Writer, after waiting for the Commit of the preceding one.
@@ -155,6 +157,9 @@ func (w *Writer) addEvent(event *storedEvent, latest *keyState) error {
 		event.superseded, event.hasSupersededInlineValue = latest.version.Sequence, latest.version.hasInlineValue()
 	}
 
+	if !event.IsDelete && w.emptyRange != nil && w.emptyRange.Contains(version.Key) {
+		w.emptyRange = nil
+	}
 	w.hashEvent(event)
 	w.engine.readCache.recordChange(version.Key, version.Sequence.Revision)
 	w.batch.setKeyRow(&event.Event)

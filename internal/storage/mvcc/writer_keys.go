@@ -1,8 +1,12 @@
 package mvcc
 
 import (
+	"bytes"
 	"fmt"
 )
+
+// minEmptyRangeKeyCount is the number of examined keys from which a DeleteRange replaces Writer.emptyRange.
+const minEmptyRangeKeyCount = 1024
 
 // Put adds a version of key to the open revision. It returns the version that it supersedes,
 // whose Key is key.
@@ -88,7 +92,7 @@ func (w *Writer) DeleteRange(r KeyRange) (count int64, err error) {
 	}
 	// The keys bypass the cache, which they would only evict, so their rows must reach the index.
 	var latest keyState
-	err = w.VisitVersions(r, func(version *Version) bool {
+	keyCount, err := w.walkRange(r, func(version *Version) bool {
 		if count++; count < w.latest.getMaxRemovalCount() {
 			w.latest.removeState(version.Key)
 		} else if count == w.latest.getMaxRemovalCount() {
@@ -99,6 +103,10 @@ func (w *Writer) DeleteRange(r KeyRange) (count int64, err error) {
 	})
 	if err != nil {
 		return 0, err
+	}
+	// A client repeats a DeleteRange that timed out. Walking the deleted keys could time out again, indefinitely.
+	if keyCount >= minEmptyRangeKeyCount {
+		w.emptyRange = &KeyRange{Start: bytes.Clone(r.Start), End: bytes.Clone(r.End)}
 	}
 	return count, w.flushBatch()
 }

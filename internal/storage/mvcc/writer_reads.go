@@ -65,15 +65,25 @@ func (w *Writer) VisitVersions(r KeyRange, visit func(*Version) bool) error {
 		}
 		return err
 	}
+	_, err := w.walkRange(r, visit)
+	return err
+}
+
+// walkRange is VisitVersions without the cache of single keys. keyCount includes the deleted keys that it examined.
+func (w *Writer) walkRange(r KeyRange, visit func(*Version) bool) (keyCount int, err error) {
+	if empty := w.emptyRange; empty != nil && empty.Contains(r.Start) && CompareEnds(r.End, empty.End) <= 0 {
+		return 0, w.err
+	}
 	points := []Sequence{w.GetSequence()}
 	for w.flushBatch() == nil {
-		var err error
-		r.Start, err = w.engine.walkVersions(r, points, new(maxKeysPerIterator), func(v *Version, _ int) bool { return visit(v) })
+		keyBudget := maxKeysPerIterator
+		r.Start, err = w.engine.walkVersions(r, points, &keyBudget, func(v *Version, _ int) bool { return visit(v) })
+		keyCount += maxKeysPerIterator - keyBudget
 		if w.recordError(err) != nil || r.Start == nil {
 			break
 		}
 	}
-	return w.err
+	return keyCount, w.err
 }
 
 // ReadValue returns a copy of the value of a version that w returned.
