@@ -19,10 +19,11 @@ package mvcc
 import (
 	"context"
 	"errors"
-	"levee.example/levee/internal/base/wait"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"levee.example/levee/internal/base/wait"
 )
 
 const closeFlushTimeout = 30 * time.Second
