@@ -7,16 +7,18 @@ import (
 	"syscall"
 )
 
-// The sizes of a PooledReader's buffer. The large one is over twice the size of a
-// TLS record, so that a bytes.Buffer moves a partial record instead of growing.
+// The sizes of a PooledReader's buffer.
 const (
 	SmallBufferBytes = 4 << 10
 	LargeBufferBytes = 40 << 10
+	// mediumBufferBytes replaces SmallBufferBytes for a TLS record that needs more.
+	mediumBufferBytes = 18 << 10
 )
 
 var (
-	smallBuffers = sync.Pool{New: func() any { return new(make([]byte, SmallBufferBytes)) }}
-	largeBuffers = sync.Pool{New: func() any { return new(make([]byte, maxSmallTransferBytes, LargeBufferBytes)) }}
+	smallBuffers  = sync.Pool{New: func() any { return new(make([]byte, SmallBufferBytes)) }}
+	mediumBuffers = sync.Pool{New: func() any { return new(make([]byte, mediumBufferBytes)) }}
+	largeBuffers  = sync.Pool{New: func() any { return new(make([]byte, maxSmallTransferBytes, LargeBufferBytes)) }}
 )
 
 // PooledReader reads from a socket, for one goroutine at a time, and holds no buffer while it waits.
@@ -53,6 +55,19 @@ func (r *PooledReader) releaseBuffer() {
 		r.pool.Put(r.buffer)
 		r.buffer = nil
 	}
+}
+
+// moveToFront copies unread to the start of a buffer that has at least capacityBytes, which must not
+// exceed mediumBufferBytes. It invalidates the result of ReadNext.
+func (r *PooledReader) moveToFront(unread []byte, capacityBytes int) []byte {
+	if r.buffer != nil && capacityBytes <= cap(*r.buffer) {
+		return append((*r.buffer)[:0], unread...)
+	}
+	buffer := mediumBuffers.Get().(*[]byte)
+	unread = append((*buffer)[:0], unread...)
+	r.releaseBuffer()
+	r.buffer, r.pool = buffer, &mediumBuffers
+	return unread
 }
 
 // ReadNext waits for data. The result is valid until the next call.

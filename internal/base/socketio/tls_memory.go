@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/binary"
 	"reflect"
 	"strings"
 	"sync"
@@ -65,6 +66,19 @@ func (c *TLSConn) ReleaseMemory(reader *PooledReader) {
 // GetPeerName returns the common name of the certificate that ReleaseMemory has dropped.
 func (c *TLSConn) GetPeerName() string { return c.peerName }
 
+// preparePartialRecord provides the capacity for the rest of the next record. crypto/tls would double rawInput up to 40 KiB.
+func (c *TLSConn) preparePartialRecord() {
+	const headerBytes, lengthOffset = 5, 3
+	unread, recordBytes := c.memory.rawInput.Bytes(), headerBytes
+	if len(unread) >= headerBytes {
+		recordBytes += int(binary.BigEndian.Uint16(unread[lengthOffset:]))
+	}
+	if capacityBytes := recordBytes + bytes.MinRead; len(unread) < recordBytes && capacityBytes <= mediumBufferBytes {
+		c.memory.input.Reset(nil)
+		*c.memory.rawInput = *bytes.NewBuffer(c.pooledReader.moveToFront(unread, capacityBytes))
+	}
+}
+
 // Read is for one goroutine at a time.
 func (c *TLSConn) Read(buffer []byte) (int, error) {
 	if memory := &c.memory; c.pooledReader != nil && memory.input.Len() == 0 && memory.rawInput.Len() == 0 {
@@ -76,6 +90,9 @@ func (c *TLSConn) Read(buffer []byte) (int, error) {
 		}
 		c.socket.recordRead(len(records))
 		*memory.rawInput = *bytes.NewBuffer(records)
+	}
+	if c.pooledReader != nil && c.memory.input.Len() == 0 {
+		c.preparePartialRecord()
 	}
 	count, err := c.Conn.Read(buffer)
 	if err != nil {

@@ -102,3 +102,37 @@ func TestReleasedTLSConnectionReadsEverythingWithoutCertificates(t *testing.T) {
 		require.NoError(t, socket.Close())
 	}
 }
+
+func TestSmallReadBufferGrowsToOneTLSRecord(t *testing.T) {
+	const chunkBytes, chunkCount, maxCapacityBytes = 1 << 10, 1 << 10, 18 << 10
+	files := membertest.NewAuthority(t).Issue("member")
+	serverConfig, err := files.ServerConfig()
+	require.NoError(t, err)
+	clientConfig, err := files.ClientConfig()
+	require.NoError(t, err)
+	clientConfig.DynamicRecordSizingDisabled = true
+	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	require.NoError(t, err)
+	defer func() { _ = listener.Close() }()
+	go func() {
+		// An error leaves the server's input incomplete.
+		if client, err := tls.Dial("tcp", listener.Addr().String(), clientConfig); err == nil {
+			_, _ = client.Write(make([]byte, chunkBytes*chunkCount))
+			_, _ = io.Copy(io.Discard, client)
+			_ = client.Close()
+		}
+	}()
+	socket, err := listener.AcceptTCP()
+	require.NoError(t, err)
+	defer func() { _ = socket.Close() }()
+	rawSocket, err := socket.SyscallConn()
+	require.NoError(t, err)
+	server := socketio.NewTLSServer(socket, socketio.NewWriter(rawSocket), serverConfig, 64<<10)
+	require.NoError(t, server.Handshake())
+	server.ReleaseMemory(socketio.NewPooledReader(rawSocket, func() int64 { return socketio.SmallBufferBytes }))
+	for range chunkCount {
+		_, err := io.CopyN(io.Discard, server, chunkBytes)
+		require.NoError(t, err)
+		require.LessOrEqual(t, server.GetInputCapacityBytes(), maxCapacityBytes)
+	}
+}
