@@ -59,10 +59,10 @@ type Plan struct {
 	// ProbeConnections admits HTTP, and no gRPC, while Connections is full.
 	ProbeConnections *Pool
 	// Each class of RPC has its own pools, so that an overloaded class leaves the others working.
-	Reads, Writes, Watches, Control, Renewals RequestPools
-	Watchers                                  *Pool
-	ListSend                                  *Pool
-	WatchSend                                 *Pool
+	Reads, Writes, Watches, Control, Renewals, Health RequestPools
+	Watchers                                          *Pool
+	ListSend                                          *Pool
+	WatchSend                                         *Pool
 	// RangeSort is apart from ListSend, so that a sort never holds memory of the pool that it waits for.
 	// It also holds the scratch memory of list compression.
 	RangeSort *Pool
@@ -155,7 +155,8 @@ func NewPlan(totalBytes, maxMessageBytes int64) (*Plan, error) {
 	p.Watches = addRequestPools("watch_request", Transient)
 	p.Watches.IdleStreams = addPool("watch_streams", Resident, 0.1, 0)
 	p.Control = addRequestPools("control", Essential)
-	p.Renewals = p.Control
+	p.Renewals, p.Health = p.Control, p.Control
+	p.Health.Streams = addPool("health_streams", Essential, 0.02, 0)
 	p.Renewals.Streams, p.Renewals.Responses = addPool("lease_renewals", Essential, 0.1, 0), p.Control.Messages
 	p.Renewals.IdleStreams = addPool("lease_streams", Resident, 0.1, 0)
 	p.Watchers = addPool("watchers", Resident, 0.1, 0)

@@ -14,7 +14,7 @@ import (
 // answered only while the member serves, so the answer is always SERVING.
 func (s *Server) getHealthMethods() []rpc.Method {
 	return []rpc.Method{
-		newUnaryMethod(s, healthpb.Health_Check_FullMethodName, controlClass, checkHealth),
+		newUnaryMethod(s, healthpb.Health_Check_FullMethodName, healthClass, checkHealth),
 		s.newMethod(healthpb.Health_Watch_FullMethodName, rpc.ServerStreaming, watchClass, watchHealth),
 	}
 }

@@ -25,14 +25,16 @@ const (
 	readClass methodClass = iota
 	writeClass
 	watchClass
-	// controlClass is the reserve for health checks and administration, and renewalClass that for lease renewals.
+	// controlClass is the reserve for administration, renewalClass that for lease renewals, and healthClass that for health checks.
 	controlClass
 	renewalClass
+	healthClass
 )
 
 func (s *Server) getPools(class methodClass) budget.RequestPools {
 	return [...]budget.RequestPools{
-		readClass: s.Plan.Reads, writeClass: s.Plan.Writes, watchClass: s.Plan.Watches, controlClass: s.Plan.Control, renewalClass: s.Plan.Renewals,
+		readClass: s.Plan.Reads, writeClass: s.Plan.Writes, watchClass: s.Plan.Watches,
+		controlClass: s.Plan.Control, renewalClass: s.Plan.Renewals, healthClass: s.Plan.Health,
 	}[class]
 }
 
