@@ -2,6 +2,9 @@ module levee.example/levee
 
 go 1.26.8
 
+// A Multipath TCP listener rejects the socket options that limit the input of connections in its backlog.
+godebug multipathtcp=0
+
 require (
 	github.com/HdrHistogram/hdrhistogram-go v1.4.0
 	github.com/KimMachineGun/automemlimit v1.0.2

@@ -130,7 +130,9 @@ func (s *Server) executeTxn(call *txnCall, request *pb.TxnRequest) error {
 	if err := apply.ValidateTxn(request, s.MaxTxnOperationCount); err != nil {
 		return err
 	}
-	if call.isReadOnly = !containsWrite(request); !call.isReadOnly && proto.Size(request) > s.MaxRequestBytes {
+	if call.isReadOnly = !containsWrite(request); call.isReadOnly {
+		call.stream.MarkReadOnly()
+	} else if proto.Size(request) > s.MaxRequestBytes {
 		return rpctypes.ErrGRPCRequestTooLarge
 	}
 	if err := s.startResponse(call, request); err != nil {

@@ -60,14 +60,7 @@ func (s *Server) Serve(listener Listener, endpoint Endpoint) {
 		<-s.ctx.Done()
 		_ = listener.Close()
 	})
-	if rawListener, err := listener.SyscallConn(); err == nil {
-		_ = rawListener.Control(func(descriptor uintptr) {
-			// A failure only lets connections take memory sooner.
-			_ = deferAccept(int(descriptor), handshakeTimeout)
-			// A listener that the kernel does not tune would also fix the scale of its connections' windows.
-			_ = setReceiveBuffer(int(descriptor), minReceiveBufferBytes, true)
-		})
-	}
+	limitBacklogMemory(listener)
 	acceptConnections := func() {
 		for {
 			socket, err := listener.Accept()
@@ -84,6 +77,18 @@ func (s *Server) Serve(listener Listener, endpoint Endpoint) {
 	}
 	for range acceptorCount {
 		s.goroutines.Go(acceptConnections)
+	}
+}
+
+// limitBacklogMemory limits the kernel's memory for connections that are not yet accepted, and so not charged.
+func limitBacklogMemory(listener Listener) {
+	if rawListener, err := listener.SyscallConn(); err == nil {
+		_ = rawListener.Control(func(descriptor uintptr) {
+			// A failure only lets connections take memory sooner.
+			_ = deferAccept(int(descriptor), handshakeTimeout)
+			// A listener that the kernel does not tune would also fix the scale of its connections' windows.
+			_ = setReceiveBuffer(int(descriptor), minReceiveBufferBytes, true)
+		})
 	}
 }
 
@@ -118,6 +123,7 @@ func (s *Server) admitConnection(socket net.Conn, endpoint *Endpoint) {
 		Conn: socket, server: s, endpoint: endpoint, socket: socket, rawSocket: rawSocket, socketWriter: socketio.NewWriter(rawSocket),
 		clientID: clientID, reservation: reservation, isOnReserve: isOnReserve, readerWakeup: wait.NewSignal(),
 		streams: map[uint32]*Stream{}, activeTime: s.getRunningTime(), initialStreamWindowBytes: defaultWindowBytes,
+		callDurations: s.newCallDurations(),
 	}
 	connection.writer = connection.socketWriter
 	if usesTLS {

@@ -59,13 +59,16 @@ type connection struct {
 	readFrameCount atomic.Uint64
 	// queuedBytes is the sum over the streams. batchBytes is the capacity of the batch that is being written.
 	queuedBytes, batchBytes atomic.Int64
+	// callDurations has, for each pool of streams, the longest time.Duration of the ended calls. Each later call halves it.
+	callDurations []atomic.Int64
 	// unsentLimitBytes is the socket's TCP_NOTSENT_LOWAT.
 	unsentLimitBytes atomic.Int64
 	// isBatching is true while Server.batchingCount includes the connection.
 	isBatching       atomic.Bool
 	isSweepRequested atomic.Bool
 	path             networkPath
-	// The next two fields belong to the sweeper.
+	// The next three fields belong to the sweeper.
+	sweptSocketBytes    int64
 	sweepState          sweepState
 	socketStallDuration time.Duration
 

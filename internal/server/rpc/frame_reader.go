@@ -11,6 +11,8 @@ const (
 	maxPendingRefusalCount = 4
 	// uselessFramesPerRefusal DATA frames that are discarded, or too short for a message header, cost as much as a refusal.
 	uselessFramesPerRefusal = 32
+	// A reader yields after maxDiscardedBytes of DATA frames. Such frames empty a small receive buffer, which hides their flood.
+	maxDiscardedBytes = 16 << 10
 	// ignoredStreamID is even, so no client can open it, and grpc-go discards its data.
 	ignoredStreamID = 2
 )
@@ -37,6 +39,7 @@ type frameReader struct {
 	// paddedStreamID is not zero before the payload of a padded DATA frame.
 	paddedStreamID    uint32
 	uselessFrameCount int
+	discardedBytes    int
 }
 
 func newFrameReader(connection *connection) *frameReader {
@@ -120,13 +123,25 @@ func (r *frameReader) finishFrame() {
 			}
 		}
 	}
-	if r.refusalCount >= maxPendingRefusalCount {
-		r.refusalCount = 0
-		// A client that waits for its answers is not part of a flood.
-		if getQueuedBytes(r.rawSocket, queryReceiveQueue) > 0 {
-			r.server.refusedReaders.yieldProcessor(r.server.ctx)
+	if r.shouldYield() {
+		r.server.refusedReaders.yieldProcessor(r.server.ctx)
+	}
+}
+
+// shouldYield reports whether the input up to the current frame has caused enough useless work to give the reader a low priority.
+func (r *frameReader) shouldYield() bool {
+	if r.header.getType() == http2.FrameData && r.header.getStreamID() == ignoredStreamID {
+		if r.discardedBytes += r.header.getPayloadBytes(); r.discardedBytes >= maxDiscardedBytes {
+			r.discardedBytes = 0
+			return true
 		}
 	}
+	if r.refusalCount < maxPendingRefusalCount {
+		return false
+	}
+	r.refusalCount = 0
+	// A client that waits for its answers is not part of a flood.
+	return getQueuedBytes(r.rawSocket, queryReceiveQueue) > 0
 }
 
 func (r *frameReader) readHeader() error {

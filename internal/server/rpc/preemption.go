@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"sort"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"levee.example/levee/internal/resource/budget"
@@ -17,6 +19,8 @@ const (
 	preemptionFactor = 2
 	// preemptionStallTimeout is the stall after which a connection that holds that much may be closed.
 	preemptionStallTimeout = 2 * sweepInterval
+	// minLongCallDuration is the margin by which a call must exceed preemptionFactor times the requester's callDurations.
+	minLongCallDuration = 2 * sweepInterval
 	// typicalCallBytes is what a requester is assumed to need.
 	typicalCallBytes = streamBytes + handlerBytes + largeStackBytes
 )
@@ -24,6 +28,8 @@ const (
 // preemptionQueue restores fair shares in one pool of streams. The ledger limits a client to
 // what it leaves available, so a few dozen that never release their streams would fill the pool.
 type preemptionQueue struct {
+	// index is that of the pool in connection.callDurations.
+	index int
 	// mutex protects the fields below. No other mutex is taken under it, because thousands of readers may need it.
 	mutex       sync.Mutex
 	rankingTime time.Time
@@ -31,6 +37,8 @@ type preemptionQueue struct {
 	ranked chan struct{}
 	// candidates is in the order of preemption.
 	candidates []preemptionCandidate
+	// longCalls is the result of selectLongCalls.
+	longCalls []*Stream
 }
 
 type preemptionCandidate struct {
@@ -59,6 +67,10 @@ func (c *connection) preemptUntil(pool *budget.Pool, target *charge, tryReserveL
 	queue.refreshRanking(c.server, pool, heldBytes <= typicalCallBytes)
 	for {
 		candidate, isAboveShare := queue.takeCandidate(heldBytes)
+		if candidate == nil && heldBytes == 0 {
+			minDuration := preemptionFactor*time.Duration(c.callDurations[queue.index].Load()) + minLongCallDuration
+			candidate, isAboveShare = queue.takeLongCall(c.server.getRunningTime()-minDuration), true
+		}
 		if candidate == nil {
 			return false
 		}
@@ -85,10 +97,11 @@ func (q *preemptionQueue) refreshRanking(server *Server, pool *budget.Pool, mayW
 		q.ranked = make(chan struct{})
 		server.goroutines.Go(func() {
 			candidates := server.rankCandidates(pool)
+			longCalls := selectLongCalls(candidates)
 			q.mutex.Lock()
 			defer q.mutex.Unlock()
 			close(q.ranked)
-			q.candidates, q.rankingTime, q.ranked = candidates, time.Now(), nil
+			q.candidates, q.longCalls, q.rankingTime, q.ranked = candidates, longCalls, time.Now(), nil
 		})
 	}
 	ranked, hasCandidates := q.ranked, len(q.candidates) > 0
@@ -116,12 +129,60 @@ func (q *preemptionQueue) takeCandidate(heldBytes int64) (_ *Stream, isAboveShar
 	return candidate.stream, isAboveShare
 }
 
+// selectLongCalls returns the calls that a client with shorter calls may preempt, newest first. Equal shares of
+// bytes do not help it when connections outnumber the calls that fit. The older half is exempt, so that long calls complete too.
+func selectLongCalls(candidates []preemptionCandidate) []*Stream {
+	streams := make([]*Stream, len(candidates))
+	for index, candidate := range candidates {
+		streams[index] = candidate.stream
+	}
+	slices.SortFunc(streams, func(a, b *Stream) int { return cmp.Compare(b.openTime, a.openTime) })
+	return streams[:len(streams)/2]
+}
+
+// takeLongCall returns the newest of longCalls whose openTime is at most maxOpenTime, or nil.
+func (q *preemptionQueue) takeLongCall(maxOpenTime time.Duration) *Stream {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	index := sort.Search(len(q.longCalls), func(index int) bool { return q.longCalls[index].openTime <= maxOpenTime })
+	if index == len(q.longCalls) {
+		return nil
+	}
+	stream := q.longCalls[index]
+	q.longCalls = slices.Delete(q.longCalls, index, index+1)
+	return stream
+}
+
+// newCallDurations assumes long calls, so that a connection with measured short calls preempts before a new one.
+func (s *Server) newCallDurations() []atomic.Int64 {
+	durations := make([]atomic.Int64, len(s.preemptionQueues))
+	for index := range durations {
+		durations[index].Store(int64(minLongCallDuration))
+	}
+	return durations
+}
+
+// recordDurationLocked updates connection.callDurations when an admitted call releases its memory.
+func (s *Stream) recordDurationLocked() {
+	if c := s.connection; s.method.Pools.IdleStreams == nil {
+		duration := &c.callDurations[c.server.preemptionQueues[s.method.Pools.Streams].index]
+		duration.Store(int64(max(c.server.getRunningTime()-s.openTime, time.Duration(duration.Load()/2).Truncate(sweepInterval))))
+	}
+}
+
+// MarkReadOnly applies Method.IsReadOnly to one call, whose request has turned out to change nothing.
+func (s *Stream) MarkReadOnly() {
+	s.connection.mutex.Lock()
+	defer s.connection.mutex.Unlock()
+	s.isReadOnly = true
+}
+
 // discardIfStale lets the garbage collector free the streams of an old ranking.
 func (q *preemptionQueue) discardIfStale() {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if time.Since(q.rankingTime) > 2*sweepInterval {
-		q.candidates = nil
+		q.candidates, q.longCalls = nil, nil
 	}
 }
 
@@ -179,7 +240,7 @@ func (s *Stream) isRefusableLocked() bool {
 	if s.method.Kind == Bidirectional {
 		return s.isWithheldLocked()
 	}
-	return !s.input.hasRequest || s.method.IsReadOnly && !s.hasResponse
+	return !s.input.hasRequest || (s.method.IsReadOnly || s.isReadOnly) && !s.hasResponse
 }
 
 // tryPreempt reports whether it has freed the stream's memory, or moved it to preempted. A

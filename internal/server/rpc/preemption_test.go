@@ -3,9 +3,11 @@ package rpc
 import (
 	"context"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/net/http2"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"levee.example/levee/internal/resource/budget"
@@ -66,6 +68,50 @@ func TestOnlyCallsWithoutAnEffectArePreempted(t *testing.T) {
 		rest.Release()
 		require.Equal(t, isReadOnly, err == nil, err)
 	}
+}
+
+func TestLongReadOnlyCallsDoNotExcludeAClientWithShortCalls(t *testing.T) {
+	t.Parallel()
+	const connectionCount = 20
+	received := make(chan struct{}, connectionCount)
+	server := startServerOfKind(t, ServerStreaming, nil, func(stream *Stream) error {
+		if len(stream.GetMetadata("blocks")) == 0 {
+			return echoMessage(stream)
+		}
+		reservation, _ := stream.Receive(&wrapperspb.BytesValue{})
+		reservation.Release()
+		stream.MarkReadOnly()
+		received <- struct{}{}
+		return waitForEnd(stream)
+	})
+	pool, longCallClient := server.plan.Writes.Streams, server.dial(t)
+	ctx, cancel := context.WithCancel(metadata.AppendToOutgoingContext(t.Context(), "blocks", "true"))
+	defer cancel()
+	require.NoError(t, openStream(ctx, t, longCallClient).SendMsg(wrapperspb.Bytes(nil)))
+	for range connectionCount - 1 {
+		server.dialRaw(t).sendBlockingCalls(1)
+	}
+	waitUntil(t, func() bool { return len(received) == connectionCount })
+	server.server.sweepCount.Add(int64(time.Minute / sweepInterval))
+	cancel()
+	waitUntil(t, func() bool { return pool.GetUsedBytes() == (connectionCount-1)*callBytes })
+	rest, _ := pool.TryReserve(0, pool.GetAvailableBytes())
+	defer rest.Release()
+
+	err := longCallClient.Invoke(t.Context(), methodName, wrapperspb.Bytes(nil), &wrapperspb.BytesValue{})
+	require.ErrorContains(t, err, budget.ErrExhausted.Error())
+	require.NoError(t, server.dial(t).Invoke(t.Context(), methodName, wrapperspb.Bytes(nil), &wrapperspb.BytesValue{}))
+}
+
+func TestOlderHalfOfLongCallsIsNotPreempted(t *testing.T) {
+	var candidates []preemptionCandidate
+	for openTime := range time.Duration(6) {
+		candidates = append(candidates, preemptionCandidate{stream: &Stream{openTime: openTime}})
+	}
+	queue := preemptionQueue{longCalls: selectLongCalls(candidates)}
+	require.Same(t, candidates[4].stream, queue.takeLongCall(4))
+	require.Same(t, candidates[3].stream, queue.takeLongCall(4))
+	require.Nil(t, queue.takeLongCall(4))
 }
 
 func TestRefusalDoesNotCancelAStreamBeforeItsHandlerStarts(t *testing.T) {

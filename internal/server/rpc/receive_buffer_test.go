@@ -1,7 +1,9 @@
 package rpc
 
 import (
+	"net"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
@@ -27,4 +29,27 @@ func TestReceiveBufferGrowsWithItsInputAndWithinTheBudget(t *testing.T) {
 	require.Equal(t, minReceiveBufferBytes*receiveBufferGrowthFactor, measureAfterCall(900<<10))
 	require.NoError(t, client.Close())
 	waitUntil(t, func() bool { return server.server.receiveGrowthBytes.Load() == 0 })
+}
+
+func TestConnectionInTheBacklogHasTheMinimumReceiveBuffer(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer func() { _ = listener.Close() }()
+	limitBacklogMemory(listener.(Listener))
+	client, err := net.Dial("tcp", listener.Addr().String())
+	require.NoError(t, err)
+	defer func() { _ = client.Close() }()
+	require.NoError(t, client.SetWriteDeadline(time.Now().Add(sweepInterval)))
+	_, _ = client.Write(make([]byte, 1<<20)) // It times out if the send buffer is smaller.
+
+	socket, err := listener.Accept()
+	require.NoError(t, err)
+	defer func() { _ = socket.Close() }()
+	rawSocket, err := socket.(*net.TCPConn).SyscallConn()
+	require.NoError(t, err)
+	require.NoError(t, rawSocket.Control(func(descriptor uintptr) { err = unlockBuffers(int(descriptor)) }))
+	if err != nil {
+		t.Skip("this kernel sizes the buffers itself")
+	}
+	require.LessOrEqual(t, getQueuedBytes(rawSocket, queryReceiveQueue), int64(minReceiveBufferBytes))
 }

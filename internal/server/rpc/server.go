@@ -179,7 +179,9 @@ func NewServer(options Options, methods []Method) *Server {
 	for _, method := range methods {
 		serviceName, methodName, _ := strings.Cut(method.FullName[1:], "/")
 		server.methodsByName[method.FullName] = &servedMethod{method, server.metrics.newMethodMetrics(method.Kind, serviceName, methodName)}
-		server.preemptionQueues[method.Pools.Streams] = &preemptionQueue{}
+		if pool := method.Pools.Streams; server.preemptionQueues[pool] == nil {
+			server.preemptionQueues[pool] = &preemptionQueue{index: len(server.preemptionQueues)}
+		}
 		if method.IsPrepaid {
 			server.prepaidBytes += streamBytes
 		}

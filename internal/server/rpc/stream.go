@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"runtime"
+	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/mem"
@@ -49,6 +50,8 @@ type Stream struct {
 	method     *servedMethod
 	id         uint32
 	call       activity.Call
+	// openTime is the running time of the HEADERS frame.
+	openTime time.Duration
 	// openError is the refusal of a stream that was not admitted.
 	openError error
 	// transportContext ends when the transport drops the stream. ctx, its child, also ends at Interrupt.
@@ -75,6 +78,8 @@ type Stream struct {
 	state streamState
 	// isClosed is set when the transport has written the stream's last frame, or will write none.
 	isClosed bool
+	// isReadOnly is set by MarkReadOnly.
+	isReadOnly bool
 	// hasResponse is set by the first write.
 	hasResponse bool
 	input       streamInput
@@ -103,7 +108,7 @@ func (s *Server) admitStream(ctx context.Context, info *tap.Info) (context.Conte
 	}
 	stream := &Stream{
 		connection: connection, method: method, id: connection.lastHeaders.getStreamID(), transportContext: ctx,
-		metadata: info.Header,
+		metadata: info.Header, openTime: s.getRunningTime(),
 	}
 	stream.startCall()
 	stream.ctx, stream.cancel = context.WithCancel(ctx)
@@ -198,6 +203,7 @@ func (s *Stream) releaseIfDrainedLocked() {
 	if s.state == streamFinished && s.isClosed && s.firstPiece == nil {
 		delete(s.connection.streams, s.id)
 		s.connection.activeTime = s.connection.server.getRunningTime()
+		s.recordDurationLocked()
 		s.releaseMemoryLocked()
 	}
 }

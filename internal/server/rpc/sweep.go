@@ -107,9 +107,13 @@ func (c *connection) sampleSocket() (sample connectionSample, usage connectionUs
 	return sample, usage
 }
 
-// sweepConnection advances the connection's clocks by one sweepInterval.
+// sweepConnection advances the connection's clocks by one sweepInterval, unless its mutex is held.
 func (c *connection) sweepConnection() connectionUsage {
-	c.mutex.Lock()
+	// The holder may be waiting for the ledger among thousands of goroutines, and such waits add up to seconds.
+	if !c.mutex.TryLock() {
+		c.requestSweep()
+		return connectionUsage{connection: c, socketBytes: c.sweptSocketBytes}
+	}
 	isClosed := c.isClosed
 	c.mutex.Unlock()
 	if isClosed {
@@ -118,6 +122,7 @@ func (c *connection) sweepConnection() connectionUsage {
 	}
 	wasWriting := c.isWriting.Load()
 	sample, usage := c.sampleSocket()
+	c.sweptSocketBytes = usage.socketBytes
 	// A client that withholds the rest of a HEADERS frame must not keep its reservation.
 	c.pause.releaseNextStream()
 	reports, isBusy := c.sweepStreams(sample, &usage)
