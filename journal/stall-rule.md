@@ -76,7 +76,7 @@ Three members of 2 GiB, with 5,000 writes/s. The second VM was the slower one. T
 Tiny and discarded frames now count toward a reader's yield, a renewal stream stops after 512 unsent bytes, busy connections do not wait for a ranking, and eight goroutines accept. They were not measured apart.
 None of the eight runs of `all-loads` had an election.
 
-Still open: those two misses, and round 0 of `random` with seed 53 in 512 MiB. There 3,392 connections keep `control_streams` full of `Alarm` calls, which cannot be preempted, and 32 of 172 health checks are refused.
+Still open: those two misses. In round 0 of `random` with seed 53 in 512 MiB, `Alarm` calls kept `control_streams` full, and 32 of 172 health checks were refused ([since fixed](connection-floods.md#health-checks)).
 I first suspected renewals, and gave them a pool of their own, which did not help that round.
 
 ## Wrong guesses
