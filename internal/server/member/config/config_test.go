@@ -109,7 +109,7 @@ client-transport-security: {cert-file: c, key-file: k, trusted-ca-file: ca, allo
 }
 
 func TestManualNamesEveryFlag(t *testing.T) {
-	manual, err := os.ReadFile("../../../docs/configuration.md")
+	manual, err := os.ReadFile("../../../../docs/configuration.md")
 	require.NoError(t, err)
 	flags := pflag.NewFlagSet("test", pflag.ContinueOnError)
 	Bind(flags)
