@@ -55,8 +55,12 @@ The older half is exempt, so long calls complete too.
 | **One for each pool, initially 0.5 s** | 3.0 | 1.5 | 1.4 | 4.5 | 0.4 |
 
 In the first version, connections that had never been admitted, or had also called `Status`, counted as having short calls.
+With all changes, rounds 0 to 22 of seed 30 passed in one run: at most 84% of the budget, and a gap of 5.6 s.
 
 ## Still open
 
 Seed 31, round 5, in 512 MiB has gaps of 9.4 to 12.5 s, and had 8.7 s on the same VM before. Its reads time out while hundreds of refused readers wait for the ledger's mutex,
 which a refusal takes at least four times. And the minimum receive buffers are not on the ledger: 3,000 full ones take 9% of 512 MiB, where sockets should take 5%.
+
+Goroutines that wait for a mutex leave threads idle, so I made each yielding reader also lock the ledger while it held its slot. That gave gaps of 12.8, 12.8 and 7.3 s, and was dropped.
+One of those runs reached 87% of the budget. The other runs of that round stayed at or below 82%.
