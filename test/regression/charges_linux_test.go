@@ -2,6 +2,7 @@ package regression
 
 import (
 	"context"
+	"errors"
 	"io"
 	"net"
 	"testing"
@@ -70,7 +71,8 @@ func openStream(method string, request any) func(*fixture, *grpc.ClientConn) err
 		if err != nil || request == nil {
 			return err
 		}
-		if err := stream.SendMsg(request); err != nil {
+		// After a refusal SendMsg returns io.EOF, and RecvMsg has the status.
+		if err := stream.SendMsg(request); err != nil && !errors.Is(err, io.EOF) {
 			return err
 		}
 		return stream.RecvMsg(&pb.StatusRequest{})

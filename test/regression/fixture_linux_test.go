@@ -11,6 +11,7 @@ import (
 	"math"
 	"net"
 	"net/http"
+	"runtime"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -33,6 +34,9 @@ import (
 const mebibyte = 1 << 20
 
 var isFullSize = flag.Bool("full-size", false, "run the load tests at their full size, one at a time")
+
+// loadTestSlots limits the concurrent load tests. The clients of each use several cores of this process, which the other tests share.
+var loadTestSlots = make(chan struct{}, max(runtime.GOMAXPROCS(0)/8, 1))
 
 // chooseSize returns full with -full-size, and otherwise small.
 func chooseSize[T any](small, full T) T {
@@ -60,6 +64,8 @@ func startMember(t *testing.T, budgetMebibytes int, arguments ...string) *fixtur
 func startCluster(t *testing.T, options localcluster.Options, budgetMebibytes int) *fixture {
 	if !*isFullSize {
 		t.Parallel()
+		loadTestSlots <- struct{}{}
+		t.Cleanup(func() { <-loadTestSlots })
 	}
 	f := &fixture{t: t, budgetBytes: int64(budgetMebibytes) * mebibyte}
 	options.Command, options.DataDirectory = append(options.Command, verifytest.GetServerCommand(t)...), t.TempDir()
