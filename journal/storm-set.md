@@ -96,3 +96,61 @@ A limit of 310 s on each run was too short. Only the first run of 76a549e verifi
 on arrival, and four of them were interrupted at or shortly before the storm's timeout.
 
 **A reduced scale hides the cliff.** `namespaces` took 2.4 times its bound at a tenth of the scale, and does not end at full scale.
+
+## Full scale, after the ledger, the scheduler and compression
+
+Three alternating pairs on a quiet 32-core machine, with the benchmark of 5570575. All were valid. Release 0.1.0 ignores `--compression`.
+
+| | 0.1.0 | 5570575 |
+|---|---|---|
+| `plain`, s | 65.5, 58.5, 84.0 | 69.6, 67.5, 67.4 |
+| Its lists alone, s | 61.7, 55.7, 77.3 | 61.8, 59.9, 60.8 |
+| Its write p99, ms | 91, 81, 124 | 132, 124, 133 |
+| `plain --data-set pods --compression`, s | 61.7, 63.6, 71.3 | 22.9, 30.3, 23.6 |
+
+The host stole over 2 cores in the runs of 84.0 and 30.3 s. So `plain` gained nothing, and probably lost 5 s: its lists take as long, but the watches then need 6.6 to 7.8 s to become current, against 2.8 and 3.8 s
+in the release's undisturbed runs. Catch-up now passes the CPU limit, which it used to bypass, and has a new reader. No profile separates the two. The write p99 rose by 40 ms, and that is not explained either.
+
+A follower that was stopped for 10 minutes was current 195 s after it resumed with the storm (1d8073a).
+
+### The figures of 0.1.0 on a faster machine
+
+| | Levee in 2 GiB, three runs | etcd 3.7.4 in 20 GiB, one run | Roofline server, two runs |
+|---|---|---|---|
+| Storm time, s | 47.9, 44.6, 46.0 | Invalid; the lists alone took 183.9 | 36.2, 35.2 |
+| Failed writes | 0 | 94% | 0 |
+| Write p99, ms | 98, 88, 93 | Over 10,000 | 1,049, 426 |
+| Write p99.9 and maximum of any run, ms | 154, 291 | | |
+| Watch lag p99, ms | 122, 115, 115 | 22,020 | 1,081, 457 |
+| Server CPU for lists, s/GB | 0.93, 0.81, 0.88 | 8.92 | 0.94, 0.83 |
+| Peak non-reclaimable memory of a member, MiB | 1,370, 1,392, 1,381 | 9,811 | 18,030, 17,988 |
+
+The **roofline server** shows what the machine and the clients allow. It is one process that answers the same clients from encoded bytes in memory, with
+no disk, replication or pacing. etcd already refused 48% of the writes before the storm. Memory does not follow the load: with `--controllers 30` the storm took 10.2 s, and
+the peak was 1,353 MiB. [memory.md](../docs/memory.md) has a plot.
+
+The controllers verify lists in their receive buffers. With clientv3's own decoder and windows (`--standard-decoder --controller-window 0`), their one process reads only
+3.3 GB/s even from the roofline server, and the storm took 188 s (one run, valid, write p99 88 ms). Such lists drift apart, and cost the members 2.3 CPU s/GB.
+
+#### With faults
+
+One run each. Every answer was right, and no member exceeded 69% of its budget. Writes that were sent to an affected member failed, since the benchmark does not retry them.
+
+| `--fault` | Storm time, s | Longest time without an acknowledged write, s | Failed writes | Write p99, ms |
+|---|---|---|---|---|
+| `kill-leader` | 53.7 | 0.48 | 0.16% | 249 |
+| `pause-follower` | 45.7 | 0.04 | 6.9% | Failed |
+| `partition` | 75.8 | 1.06 | 8.1% | Failed |
+
+#### Untidy and paginated storms
+
+One run each, on another, slower 32-core machine. "Mixed" is `--arrival-spread 10s --min-range-fraction 0.5`. [sizing.md](../docs/sizing.md) has larger loads and separate machines.
+
+| Storm | Storm time, s | Write p99, ms | Verdict |
+|---|---|---|---|
+| Plain | 73.5 | 106 | Valid |
+| `--page-size 500` | 88.9 | 95 | Valid |
+| Mixed, `--page-size 500` | 74.9 | 77 | Valid |
+| Mixed, `--page-size 10000` | 85.0 | 140 | Valid |
+| Mixed, `--slow-controller-fraction 0.25` | 80.0 | 96 | Valid |
+| `--compression-ratio 1 --objects 1200000` | 69.3 | 457 | **Invalid**: in the warm-up the shared disk was saturated, and watch lag p99 was 2.5 s |
