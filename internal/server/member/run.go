@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"runtime"
 	"sync"
 	"syscall"
 	"time"
@@ -18,11 +19,18 @@ import (
 
 const diskFullRetryInterval = time.Second
 
+// disableHeapProfile stops the runtime from recording allocation stacks. It never frees
+// those records, which reached 8 MiB in 40 minutes of varied load.
+var disableHeapProfile = sync.OnceFunc(func() { runtime.MemProfileRate = 0 })
+
 // Run is the life of a member process: it holds the process to the memory
 // budget, and serves until ctx ends or the member fails.
 func Run(ctx context.Context, settings *config.Config, logger *slog.Logger) error {
 	if err := budget.CheckCgroupLimit(int64(settings.MemoryBudgetBytes)); err != nil {
 		return err
+	}
+	if !settings.EnablePprof {
+		disableHeapProfile()
 	}
 	diskFullWarning := rate.Sometimes{Interval: time.Minute}
 	for {
