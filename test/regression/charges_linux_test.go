@@ -3,8 +3,10 @@ package regression
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -32,13 +34,20 @@ func (f *fixture) runConcurrently(count int, run func(index int) error) {
 func (f *fixture) measureMemory() (heapBytes, stackBytes, chargedBytes float64) {
 	// A sync.Pool keeps its objects for two collections.
 	for range 3 {
-		response, err := f.newHTTPClient().Get(f.ClientURL + "/debug/pprof/heap?gc=1")
+		// The text format has the statistics from directly after the collection. A metric would include the profile's own garbage.
+		response, err := f.newHTTPClient().Get(f.ClientURL + "/debug/pprof/heap?gc=1&debug=1")
 		require.NoError(f.t, err)
-		require.NoError(f.t, response.Body.Close())
+		profile, err := io.ReadAll(response.Body)
+		require.NoError(f.t, errors.Join(err, response.Body.Close()))
+		for name, value := range map[string]*float64{"HeapAlloc": &heapBytes, "Stack": &stackBytes} {
+			_, text, _ := strings.Cut(string(profile), "# "+name+" = ")
+			_, err = fmt.Sscan(text, value)
+			require.NoError(f.t, err, name)
+		}
 	}
 	families, err := exposition.FetchFamilies(f.t.Context(), f.newHTTPClient(), f.ClientURL)
 	require.NoError(f.t, err)
-	return families.SumSeries("go_memstats_heap_alloc_bytes"), families.SumSeries("go_memstats_stack_inuse_bytes"), families.SumSeries("levee_pool_used_bytes")
+	return heapBytes, stackBytes, families.SumSeries("levee_pool_used_bytes")
 }
 
 // useConnection fills the header tables with deadlines, and the buffers with a large request.
