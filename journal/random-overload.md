@@ -56,3 +56,20 @@ With both fixed, these rounds still failed. Each run had one member, and shared 
 | 30, 18 and 19, 128 MiB | 97% and 88% of the budget, with 147 and 628 connections that never read |
 | 30, 5 of 23; 60, 6; both 128 MiB | The established client was not served for 10 to 18 s, at times with refusals from `read_streams` |
 | 71, 9, 2 GiB | It was not served for 99 s. Apply stood still while the round deleted and compacted the 221,000 keys of 4 to 8 KiB of the round before |
+
+## Long runs
+
+One member on an 8-core VM. None had an OOM kill or a wrong answer.
+
+| Commit | Budget | Seed | Minutes, rounds | Rounds above 85% (peak) | Gaps above 10 s (longest) | Other |
+|---|---|---|---|---|---|---|
+| 5570575 | 128 MiB | 5674745873452192445 | 55, 189 | 18 (95.8%) | 8 (39 s) | Health checks failed in 3 rounds |
+| 5570575 | 512 MiB | 18262243651182422655 | 53, 169 | 4 (89.0%) | 12 (49 s) | The same; up to 93 MiB unaccounted; in round 143 an overloaded member refused a backup with `FailedPrecondition` |
+| 5570575 | 2 GiB | 14210341285640365491 | 8, 15 | 0 | 2 (18 s) | Ended by the hang of [apply-stalls.md](apply-stalls.md) |
+| 976642c | 128 MiB | 17623101175924431679 | 25, 98 | 8 (92.2%) | 0 | |
+| 976642c | 2 GiB | 7437443167994077726 | 25, 67 | 0 | 5 (20 s) | |
+| 6c93261 | 128 MiB | 5674745873452192445, from round 58 | 16, 65 | 1 (86.2%) | 0 | One health check failed |
+
+The first run's excesses began only after 19 minutes. The live member then had 8 MiB of heap profile records, which the runtime never frees, and 10 to 13 MiB of free slots in its spans.
+6c93261 disables that profile without `--enable-pprof`. The same 65 rounds had 10 excesses before and one after, but the second process was also younger, so the gain is not isolated.
+The monitor counts free slots as room for garbage, although only objects of the same size can use them. That is the next suspect. Counting them as live would withhold memory after every collection.

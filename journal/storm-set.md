@@ -154,3 +154,8 @@ One run each, on another, slower 32-core machine. "Mixed" is `--arrival-spread 1
 | Mixed, `--page-size 10000` | 85.0 | 140 | Valid |
 | Mixed, `--slow-controller-fraction 0.25` | 80.0 | 96 | Valid |
 | `--compression-ratio 1 --objects 1200000` | 69.3 | 457 | **Invalid**: in the warm-up the shared disk was saturated, and watch lag p99 was 2.5 s |
+
+## `production` at full scale
+
+One valid run of 976642c took 134.5 s, which is 1.54 times its slowest client's 87.6 s. The roofline server was not run, so the bound may be higher. Members read 119 GB from the disk to list 276 GB, at 2.7 CPU s/GB
+against 1.25 in `plain`, and the rate fell from 3.0 to 1.7 GB/s while 26 cores stayed busy. So the lists share too little, and the controllers that already watch take a growing part of the machine.
