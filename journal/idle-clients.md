@@ -51,3 +51,8 @@ lowers the capacity of three members to 9,000 clients, so it was not built.
 now share the reserve for probes, where a new connection closes an old one.
 
 Threads need no limit of their own. Sockets take none, and disk reads run under the scheduler's workers. The exception was the TLS handshake, which reads three files: eight at a time now compute their answer.
+
+## Open: a burst on one new connection
+
+The small fleet test failed in one of three full test runs: four Puts were refused just after their connection had opened, in 128 MiB with 9 MiB reserved. It had scaled down the budget, the clients and the rate, but still
+allowed 125 calls in flight on a connection. That number now follows the budget. The server is unchanged. By reading, a burst above a connection's share is refused instead of waiting in its socket if its HEADERS frames precede all of its DATA frames.
