@@ -54,5 +54,5 @@ Threads need no limit of their own. Sockets take none, and disk reads run under 
 
 ## Open: a burst on one new connection
 
-The small fleet test failed in one of three full test runs: four Puts were refused just after their connection had opened, in 128 MiB with 9 MiB reserved. It had scaled down the budget, the clients and the rate, but still
-allowed 125 calls in flight on a connection. That number now follows the budget. The server is unchanged. By reading, a burst above a connection's share is refused instead of waiting in its socket if its HEADERS frames precede all of its DATA frames.
+The small fleet test failed in one of three full test runs: four Puts were refused just after their connection had opened, in 128 MiB with 9 MiB reserved. By reading, a burst above a connection's share
+cannot wait in its socket if its HEADERS frames precede all of its DATA frames, so it is refused. Scaling the test's calls in flight with the budget made it pass, and was reverted, because that only hid the fault.

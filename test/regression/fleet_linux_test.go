@@ -58,9 +58,7 @@ func (f *fixture) startFleet(clientCount int) *fleet {
 
 // writeKeys puts the clients' keys in turn, and requires that every write succeeds and reaches its watcher.
 func (f *fleet) writeKeys(writesPerSecond int, duration time.Duration) {
-	// The calls in flight scale with the budget, as the memory for them does: 1,024 in 2 GiB.
-	const connectionCount = 8
-	writerCount := int(f.budgetBytes / (2 * mebibyte))
+	const connectionCount, writerCount = 8, 1000
 	latencies := make([]time.Duration, writesPerSecond*int(duration.Seconds()))
 	limiter, value, startTime := rate.NewLimiter(rate.Limit(writesPerSecond), writesPerSecond/10), newRandomValue(500), time.Now()
 	var writers sync.WaitGroup
