@@ -17,11 +17,13 @@ import (
 )
 
 const (
-	releasedBinaryName  = "levee-0.1.0"
 	formatVersionMetric = "levee_cluster_format_version"
 	// revisionsPerUpgradeStep is the number of writes that each mix of binaries must commit.
 	revisionsPerUpgradeStep = 300
 )
+
+// releasedFormats has the cluster format version of each earlier release, by the name of its binary.
+var releasedFormats = map[string]version.Format{"levee-0.1.0": version.Format1, "levee-0.2.0": version.Format2}
 
 // upgradeScenario is a cluster that the released binary has founded.
 type upgradeScenario struct {
@@ -29,7 +31,15 @@ type upgradeScenario struct {
 	releasedBinary, currentBinary string
 }
 
-func startUpgradeScenario(t *testing.T, learnerCount int) *upgradeScenario {
+// runForEachRelease runs test once for the binary of each earlier release.
+func runForEachRelease(t *testing.T, test func(t *testing.T, releasedBinaryName string)) {
+	t.Parallel()
+	for name := range releasedFormats {
+		t.Run(name, func(t *testing.T) { test(t, name) })
+	}
+}
+
+func startUpgradeScenario(t *testing.T, releasedBinaryName string, learnerCount int) *upgradeScenario {
 	t.Parallel()
 	releasedBinary, err := exec.LookPath(filepath.Join("..", "..", "bin", releasedBinaryName))
 	if err != nil {
@@ -62,7 +72,11 @@ func (s *upgradeScenario) waitForUpgrade() {
 }
 
 func TestRollingUpgradeFromReleaseUnderLoad(t *testing.T) {
-	s := startUpgradeScenario(t, 1)
+	runForEachRelease(t, testRollingUpgradeFromReleaseUnderLoad)
+}
+
+func testRollingUpgradeFromReleaseUnderLoad(t *testing.T, releasedBinaryName string) {
+	s := startUpgradeScenario(t, releasedBinaryName, 1)
 	voters, learner := s.GetVoters(), s.GetLearners()[0]
 	workload := verify.StartWorkload(t.Context(), s.Session, 1)
 	waitForWrites := func() {
@@ -86,7 +100,7 @@ func TestRollingUpgradeFromReleaseUnderLoad(t *testing.T) {
 		require.NoError(t, s.MoveLeader(s.newContext(), step.leader))
 		waitForWrites()
 	}
-	require.EqualValues(t, version.Format1, s.readMetric(voters[0], formatVersionMetric), "the learner still runs the released binary")
+	require.EqualValues(t, releasedFormats[releasedBinaryName], s.readMetric(voters[0], formatVersionMetric), "the learner still runs the released binary")
 
 	s.replaceBinary(learner, s.currentBinary)
 	waitForWrites()
@@ -99,7 +113,11 @@ func TestRollingUpgradeFromReleaseUnderLoad(t *testing.T) {
 }
 
 func TestSnapshotsCrossReleasesDuringUpgrade(t *testing.T) {
-	s := startUpgradeScenario(t, 0)
+	runForEachRelease(t, testSnapshotsCrossReleasesDuringUpgrade)
+}
+
+func testSnapshotsCrossReleasesDuringUpgrade(t *testing.T, releasedBinaryName string) {
+	s := startUpgradeScenario(t, releasedBinaryName, 0)
 	upgraded, released := s.GetMembers()[0], s.GetMembers()[1]
 	s.replaceBinary(upgraded, s.currentBinary)
 	revision := s.putKey(upgraded, "key")
@@ -114,7 +132,11 @@ func TestSnapshotsCrossReleasesDuringUpgrade(t *testing.T) {
 }
 
 func TestReleasedBinaryIsRefusedAfterUpgrade(t *testing.T) {
-	s := startUpgradeScenario(t, 0)
+	runForEachRelease(t, testReleasedBinaryIsRefusedAfterUpgrade)
+}
+
+func testReleasedBinaryIsRefusedAfterUpgrade(t *testing.T, releasedBinaryName string) {
+	s := startUpgradeScenario(t, releasedBinaryName, 0)
 	members := s.GetMembers()
 	for _, member := range members {
 		s.replaceBinary(member, s.currentBinary)
@@ -130,7 +152,7 @@ func TestReleasedBinaryIsRefusedAfterUpgrade(t *testing.T) {
 		member.ExtraEnvironment = nil
 		require.NoError(t, member.Start())
 		s.waitUntil("the released binary exits", func() bool { return !member.IsRunning() })
-		require.Regexp(t, `has format version "?2`, member.GetExitError())
+		require.Regexp(t, `has format version "?3`, member.GetExitError())
 		member.ExtraEnvironment = environment
 	}
 	// Without the third member, the two serve only if they have kept their data and their witnesses.

@@ -8,10 +8,12 @@ type Format uint32
 const (
 	// Format1 is the format of release 0.1.0.
 	Format1 Format = 1
-	// Format2 is the format of the following release.
+	// Format2 is the format of release 0.2.0.
 	Format2 Format = 2
+	// Format3 is the format of release 0.3.0.
+	Format3 Format = 3
 	// MaxFormat is the highest format that this build supports. It supports every lower one.
-	MaxFormat = Format2
+	MaxFormat = Format3
 )
 
 // ResolveFormat returns Format1 for the zero value, because release 0.1.0 omits every Format field.

@@ -105,10 +105,10 @@ func TestUnknownIndexVersionIsRefused(t *testing.T) {
 	fs := vfs.NewMem()
 	f := newSmallSegmentFixture(t, mvcc.Options{FS: fs})
 	f.Put("key", "value")
-	mvcc.SetIndexFormatVersion(t, f.Store, "3")
+	mvcc.SetIndexFormatVersion(t, f.Store, "4")
 	require.NoError(t, f.Store.Close())
 	_, err := mvcc.Open(mvcc.Options{FS: fs, Directory: mvcctest.StoreDirectory, Log: f.Log})
-	require.ErrorContains(t, err, `format version "3"`)
+	require.ErrorContains(t, err, `format version "4"`)
 	require.NotErrorIs(t, err, mvcc.ErrCorrupt)
 }
 
