@@ -120,6 +120,10 @@ func (c *historyChecker) checkResponse(response *pb.WatchResponse) error {
 		if response.WatchId != c.fragment.WatchId || len(response.Events) == 0 && response.CompactRevision == 0 {
 			return fmt.Errorf("response interrupts the fragments of watch %d", c.fragment.WatchId)
 		}
+		// clientv3 keeps the header of the first fragment.
+		if response.CompactRevision == 0 && response.Header.Revision != c.fragment.Header.Revision {
+			return fmt.Errorf("the previous fragment has header revision %d", c.fragment.Header.Revision)
+		}
 		response.Events, c.fragment = append(c.fragment.Events, response.Events...), nil
 	}
 	watch := c.watches[response.WatchId]
@@ -157,7 +161,12 @@ func (c *historyChecker) checkResponse(response *pb.WatchResponse) error {
 	case response.Header.Revision < response.Events[len(response.Events)-1].Kv.ModRevision:
 		return fmt.Errorf("header revision is below the last event's")
 	default:
-		return c.checkDelivery(watch, response.Events, response.Events[len(response.Events)-1].Kv.ModRevision)
+		if err := c.checkDelivery(watch, response.Events, response.Events[len(response.Events)-1].Kv.ModRevision); err != nil {
+			return err
+		}
+		if undelivered := c.getExpectedEvents(watch, response.Header.Revision); len(undelivered) > 0 {
+			return fmt.Errorf("header revision covers %d undelivered events", len(undelivered))
+		}
 	}
 	return nil
 }

@@ -125,8 +125,12 @@ func (s *Stream) deliverBatch(w *watcher, batch *history.Batch) (waitReason, err
 }
 
 func (s *Stream) writeBatch(w *watcher, batch *history.Batch, isCatchUp bool) (waitReason, error) {
+	completeRevision := batch.GetLastRevision()
+	if batch.Stop == history.StopAtEnd {
+		completeRevision = s.round.revision
+	}
 	var buffer [maxPrefixBytes]byte
-	prefix := s.appendPrefix(buffer[:0], w, false)
+	prefix := s.appendPrefix(buffer[:0], w, completeRevision, false)
 	p, reason := s.reservePiece(len(prefix) + batch.SizeBytes)
 	if p == nil {
 		return reason, nil
@@ -147,8 +151,10 @@ func (s *Stream) fillPiece(p *piece, prefix []byte, batch *history.Batch, offset
 	s.turnBytes += len(p.data)
 }
 
-func (s *Stream) appendPrefix(buffer []byte, w *watcher, isFragment bool) []byte {
-	return appendResponsePrefix(buffer, s.getIdentity(), max(s.round.revision, s.minimumRevision), w.id, isFragment)
+// appendPrefix requires that w has every event up to completeRevision after the response, or after its
+// last fragment. That is the header's revision, after which clients such as etcd's grpc-proxy resume.
+func (s *Stream) appendPrefix(buffer []byte, w *watcher, completeRevision mvcc.Revision, isFragment bool) []byte {
+	return appendResponsePrefix(buffer, s.getIdentity(), completeRevision, w.id, isFragment)
 }
 
 // recordDelivery requires revision > w.deliveredRevision: anything else is a duplicate or a split revision.

@@ -103,7 +103,7 @@ func (s *Stream) measureMessage() waitReason {
 		s.evict(reasonOversizedRevision)
 	default:
 		l.messageEnd, l.position = l.position, l.query.From
-		l.prefix, s.state = s.appendPrefix(nil, w, isFragment), stateWriting
+		l.prefix, s.state = s.appendPrefix(nil, w, l.query.Last.Revision, isFragment), stateWriting
 	}
 	return waitNone
 }
