@@ -71,7 +71,7 @@ func (p *copyProgress) getActiveHolds(durable *durableState) []segmentHold {
 
 // getCopySizeBytes returns the memory that the copier needs for the value of version.
 func getCopySizeBytes(version *Version) int64 {
-	if !version.hasLoggedValue() {
+	if !version.hasLoggedValue() || version.hasSharedValue() {
 		return 0
 	}
 	return int64(len(version.Key)) + int64(version.address.encodedSizeBytes) + valuestore.RecordOverheadBytes
@@ -102,7 +102,7 @@ type copyWindow struct {
 
 func (w *copyWindow) addEvent(event *storedEvent) {
 	w.progress.through = event.Version.Sequence
-	if len(w.versions) > 0 && event.superseded.Revision >= w.versions[0].revision {
+	if len(w.versions) > 0 && event.superseded.Revision >= w.versions[0].revision && !event.Version.hasSharedValue() {
 		index, isFound := slices.BinarySearchFunc(w.versions, event.superseded, func(v windowVersion, target Sequence) int {
 			return Sequence{Revision: v.revision, SubRevision: v.subRevision}.Compare(target)
 		})
@@ -221,7 +221,7 @@ func (e *engine) loadWindow(window *copyWindow, batch *valuestore.Batch, runStep
 			eventCount, liveBytes := 0, 0
 			from := Sequence{Revision: remaining[0].revision, SubRevision: remaining[0].subRevision}
 			err := e.walkEvents(from, window.progress.through, nil, func(event *storedEvent) bool {
-				if version := event.Version; version.hasLoggedValue() {
+				if version := event.Version; getCopySizeBytes(&version) > 0 {
 					if remaining[0].copySizeBytes > 0 {
 						keys = append(keys, version.Key...)
 						version.Key = keys[len(keys)-len(version.Key):]

@@ -24,7 +24,11 @@ func getVersionSizeBytes(version *Version) int64 {
 }
 
 // getReleasedBytes returns what compacting event removes: its tombstone, and the version that it supersedes.
+// A shared value counts once, until the last of its versions is removed.
 func (e *engine) getReleasedBytes(event *storedEvent) (sizeBytes int64, err error) {
+	if event.Version.hasSharedValue() {
+		return getAddedBytes(event)
+	}
 	if event.IsDelete {
 		sizeBytes = getVersionSizeBytes(&event.Version)
 	}
@@ -42,6 +46,9 @@ func (e *engine) getReleasedBytes(event *storedEvent) (sizeBytes int64, err erro
 }
 
 func getAddedBytes(event *storedEvent) (int64, error) {
+	if event.Version.hasSharedValue() {
+		return versionOverheadBytes + int64(len(event.Version.Key)), nil
+	}
 	return getVersionSizeBytes(&event.Version), nil
 }
 

@@ -19,7 +19,8 @@ func requireDataSize(t *testing.T, store *mvcc.Store, model *mvcctest.Model) {
 	}
 	var expectedBytes int
 	for _, event := range events {
-		if expectedBytes += 32 + len(event.Key); !event.IsDelete {
+		isValueCounted := event.Sequence.Revision > compacted && model.HasSharedValue(event.Sequence)
+		if expectedBytes += 32 + len(event.Key); !event.IsDelete && !isValueCounted {
 			expectedBytes += len(mvcc.EncodeValue(nil, event.Value))
 		}
 	}

@@ -108,8 +108,8 @@ func (e *engine) purgeNextEvents(from Sequence) (next Sequence, err error) {
 			batch.deleteKeyRow(event.Version.Key, event.superseded)
 			e.reclamation.removedBytes += getVersionSizeBytes(&event.Previous)
 		}
-		if event.hasSupersededInlineValue {
-			batch.deleteSequenceRow(inlineRowTag, event.superseded)
+		if event.releasedInlineRow.Revision != 0 {
+			batch.deleteSequenceRow(inlineRowTag, event.releasedInlineRow)
 		}
 		return true
 	})

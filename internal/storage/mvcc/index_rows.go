@@ -63,9 +63,23 @@ func appendVarintSequence(buffer []byte, s Sequence) []byte {
 // appendVersionFields appends everything but the key and the sequence. This is the value of a key
 // row; a tombstone's value is empty.
 func appendVersionFields(buffer []byte, v *Version) []byte {
-	return appendUvarints(buffer, uint64(v.Sequence.Revision-v.CreateRevision), uint64(v.VersionNumber), uint64(v.Lease),
-		uint64(v.ValueSizeBytes), uint64(v.address.encodedSizeBytes),
-		uint64(v.address.position.GetSegmentID()), uint64(v.address.position.GetOffset()))
+	buffer = appendUvarints(buffer, uint64(v.Sequence.Revision-v.CreateRevision), uint64(v.VersionNumber), uint64(v.Lease),
+		uint64(v.ValueSizeBytes), uint64(v.address.encodedSizeBytes))
+	if v.hasSharedValue() {
+		buffer = appendVarintSequence(appendPosition(buffer, sharedValueMarker), v.address.origin)
+	}
+	return appendPosition(buffer, v.address.position)
+}
+
+// sharedValueMarker is offset 1 of segment 0, which does not exist. The origin and the real position follow it.
+const sharedValueMarker raftlog.Position = 1
+
+func appendPosition(buffer []byte, position raftlog.Position) []byte {
+	return appendUvarints(buffer, uint64(position.GetSegmentID()), uint64(position.GetOffset()))
+}
+
+func (d *rowDecoder) readPosition() raftlog.Position {
+	return raftlog.NewPosition(raftlog.SegmentID(d.readUvarint()), uint32(d.readUvarint()))
 }
 
 // readVersionFields completes v, whose Sequence is set.
@@ -75,7 +89,9 @@ func (d *rowDecoder) readVersionFields(v *Version, generation uint32) {
 	v.Lease = LeaseID(d.readUvarint())
 	v.ValueSizeBytes = int(d.readUvarint())
 	v.address.encodedSizeBytes = uint32(d.readUvarint())
-	v.address.position = raftlog.NewPosition(raftlog.SegmentID(d.readUvarint()), uint32(d.readUvarint()))
+	if v.address.origin, v.address.position = (Sequence{}), d.readPosition(); v.address.position == sharedValueMarker {
+		v.address.origin, v.address.position = d.readSequence(), d.readPosition()
+	}
 	v.address.generation = generation
 }
 
@@ -90,8 +106,9 @@ func decodeKeyRowValue(rowValue []byte, v *Version, generation uint32) error {
 type storedEvent struct {
 	Event
 	// superseded is zero if the key was not live just before the event.
-	superseded               Sequence
-	hasSupersededInlineValue bool
+	superseded Sequence
+	// releasedInlineRow is the inline row of the superseded version, unless the new version shares it. Otherwise it is zero.
+	releasedInlineRow Sequence
 }
 
 const (
@@ -100,6 +117,7 @@ const (
 	eventFlagSupersedesPrevious
 	eventFlagSupersedesSameRevision
 	eventFlagSupersedesInlineValue
+	eventFlagSupersedesSharedValue
 )
 
 // appendEvent appends e to the value of an event row, which is a concatenation of events.
@@ -126,8 +144,13 @@ func appendEvent(buffer []byte, e *storedEvent) []byte {
 	default:
 		flags |= eventFlagSupersedesPrevious
 	}
-	if e.hasSupersededInlineValue {
+	switch e.releasedInlineRow {
+	case Sequence{}:
+	case e.superseded:
 		flags |= eventFlagSupersedesInlineValue
+	default:
+		flags |= eventFlagSupersedesSharedValue
+		buffer = appendVarintSequence(buffer, e.releasedInlineRow)
 	}
 	buffer[flagsIndex] = flags
 	return buffer
@@ -152,7 +175,11 @@ func (d *rowDecoder) readEvent(e *storedEvent, generation uint32) {
 	} else if flags&eventFlagSupersedesPrevious != 0 {
 		e.superseded = e.Previous.Sequence
 	}
-	e.hasSupersededInlineValue = flags&eventFlagSupersedesInlineValue != 0
+	if flags&eventFlagSupersedesInlineValue != 0 {
+		e.releasedInlineRow = e.superseded
+	} else if flags&eventFlagSupersedesSharedValue != 0 {
+		e.releasedInlineRow = d.readSequence()
+	}
 }
 
 // indexState is what Writer.Commit stores and publishes.

@@ -2,6 +2,7 @@ package mvcc
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -101,8 +102,8 @@ func (e *engine) reclaimNextEvents(floor Revision) (isDone bool, err error) {
 			superseded.addRowKey(appendKeyRowKey(superseded.data, event.Version.Key, event.superseded))
 			state.removedBytes += getVersionSizeBytes(&event.Previous)
 		}
-		if event.hasSupersededInlineValue {
-			lastBatch.deleteSequenceRow(inlineRowTag, event.superseded)
+		if event.releasedInlineRow.Revision != 0 {
+			lastBatch.deleteSequenceRow(inlineRowTag, event.releasedInlineRow)
 		}
 		if event.IsDelete {
 			lastBatch.deleteKeyRow(event.Version.Key, event.Version.Sequence)
@@ -177,11 +178,11 @@ func (e *engine) completeReclamation(ctx context.Context, revision Revision) err
 	}
 }
 
-// livenessChecker considers a value live while the flushed index has its key row.
+// livenessChecker considers a value live while the flushed index has its key row, or an inline row that marks it as shared.
 type livenessChecker struct {
-	engine        *engine
-	iterator      *pebble.Iterator
-	rowKey, limit []byte
+	engine               *engine
+	iterator, inlineRows *pebble.Iterator
+	rowKey, limit        []byte
 }
 
 func (c *livenessChecker) IsLive(key *valuestore.RecordKey) (bool, error) {
@@ -196,20 +197,26 @@ func (c *livenessChecker) IsLive(key *valuestore.RecordKey) (bool, error) {
 			return false, err
 		}
 		c.iterator = iterator
+		if c.inlineRows, err = iterator.Clone(pebble.CloneOptions{}); err != nil {
+			return false, err
+		}
 	}
 	// The limit stops the seek from stepping over all the Pebble tombstones that follow a deleted row.
 	c.rowKey = appendKeyRowKey(c.rowKey[:0], key.Key, sequence)
 	c.limit = appendKeyRowKey(c.limit[:0], key.Key, sequence.GetPredecessor())
-	if c.iterator.SeekGEWithLimit(c.rowKey, c.limit) != pebble.IterValid {
-		return false, c.iterator.Error()
+	if c.iterator.SeekGEWithLimit(c.rowKey, c.limit) == pebble.IterValid && bytes.Equal(c.iterator.Key(), c.rowKey) {
+		return true, nil
 	}
-	return bytes.Equal(c.iterator.Key(), c.rowKey), nil
+	c.rowKey = appendSequenceRowKey(c.rowKey[:0], inlineRowTag, sequence)
+	return c.inlineRows.SeekPrefixGE(c.rowKey), cmp.Or(c.iterator.Error(), c.inlineRows.Error())
 }
 
 func (c *livenessChecker) Reset() (err error) {
-	if c.iterator != nil {
-		closeIterator(c.iterator, &err)
-		c.iterator = nil
+	for _, iterator := range []*pebble.Iterator{c.iterator, c.inlineRows} {
+		if iterator != nil {
+			closeIterator(iterator, &err)
+		}
 	}
+	c.iterator, c.inlineRows = nil, nil
 	return err
 }

@@ -87,8 +87,8 @@ func (e *engine) undoLastEventRows(lowerBound, upperBound []byte) (remainingBoun
 func undoEvent(batch *indexBatch, event *Event) {
 	key := event.Version.Key
 	batch.deleteKeyRow(key, event.Version.Sequence)
-	if event.Version.hasInlineValue() {
-		batch.deleteSequenceRow(inlineRowTag, event.Version.Sequence)
+	if hasCreatedInlineRow(event) {
+		batch.deleteSequenceRow(inlineRowTag, event.Version.getValueSequence())
 	}
 	if event.Version.Lease != NoLease {
 		batch.detachKey(event.Version.Lease, key)

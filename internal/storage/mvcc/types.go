@@ -189,7 +189,14 @@ type valueAddress struct {
 	encodedSizeBytes uint32
 	// generation identifies the log that position refers to. It is not persistent.
 	generation uint32
+	// origin is the Put that stored the value, if the version shares it with its predecessor. Otherwise it is zero.
+	origin Sequence
 }
+
+func (v *Version) hasSharedValue() bool { return v.address.origin.Revision != 0 }
+
+// getValueSequence returns the sequence that identifies the value in the value store and in its inline row.
+func (v *Version) getValueSequence() Sequence { return cmp.Or(v.address.origin, v.Sequence) }
 
 func (v *Version) hasInlineValue() bool { return v.ValueSizeBytes > 0 && v.address.position == 0 }
 func (v *Version) hasLoggedValue() bool { return v.ValueSizeBytes > 0 && v.address.position != 0 }

@@ -75,7 +75,7 @@ func (s *Store) PrefetchValues(versions []Version) (err error) {
 		switch version := &versions[index]; {
 		case !version.hasLoggedValue():
 		case version.address.position.GetSegmentID() < firstSegment:
-			keys = append(keys, valuestore.RecordKey{Key: version.Key, ID: version.Sequence.toVersionID()})
+			keys = append(keys, valuestore.RecordKey{Key: version.Key, ID: version.getValueSequence().toVersionID()})
 		default:
 			loggedIndexes = append(loggedIndexes, index)
 		}
@@ -185,7 +185,7 @@ func (r *valueReader) loadFromIndex(e *engine) (err error) {
 			}
 		}
 		if version.hasInlineValue() {
-			if r.encoded[index], err = readRow(e.index, appendSequenceRowKey(nil, inlineRowTag, version.Sequence)); err != nil {
+			if r.encoded[index], err = readRow(e.index, appendSequenceRowKey(nil, inlineRowTag, version.getValueSequence())); err != nil {
 				return describeValueError(version, err)
 			}
 		}
@@ -222,7 +222,7 @@ func (r *valueReader) loadFromRuns(e *engine, isScan bool) error {
 	}
 	r.recordKeys = r.recordKeys[:0]
 	for _, index := range r.indexes {
-		r.recordKeys = append(r.recordKeys, valuestore.RecordKey{Key: r.group[index].Key, ID: r.group[index].Sequence.toVersionID()})
+		r.recordKeys = append(r.recordKeys, valuestore.RecordKey{Key: r.group[index].Key, ID: r.group[index].getValueSequence().toVersionID()})
 	}
 	return r.runReader.Read(e.values, r.recordKeys, isScan, func(keyIndex int, encoded []byte) { r.setEncoded(r.indexes[keyIndex], encoded) })
 }

@@ -154,7 +154,10 @@ func (w *Writer) addEvent(event *storedEvent, latest *keyState) error {
 	}
 	event.Previous, event.HasPrevious = previous.getVersion(version.Key), previous.isLive
 	if latest.isLive {
-		event.superseded, event.hasSupersededInlineValue = latest.version.Sequence, latest.version.hasInlineValue()
+		event.superseded = latest.version.Sequence
+		if !version.hasSharedValue() && latest.version.hasInlineRow() {
+			event.releasedInlineRow = latest.version.getValueSequence()
+		}
 	}
 
 	if !event.IsDelete && w.emptyRange != nil && w.emptyRange.Contains(version.Key) {

@@ -19,8 +19,8 @@ func (w *Writer) Put(key []byte, value ValueReference, lease LeaseID) (previous 
 	return previous, existed, w.putVersion(w.newVersion(key, latest, lease), value, latest)
 }
 
-// PutKeepingValue is Put with the current value of key, which must be live. The value goes into
-// the index, because the log entry does not contain it.
+// PutKeepingValue is Put with the current value of key, which must be live. Before version.Format3,
+// the value goes into the index, because the log entry does not contain it.
 func (w *Writer) PutKeepingValue(key []byte, lease LeaseID) (previous Version, err error) {
 	latest, err := w.getLatest(key)
 	if err != nil {
@@ -30,6 +30,9 @@ func (w *Writer) PutKeepingValue(key []byte, lease LeaseID) (previous Version, e
 		return Version{}, fmt.Errorf("keep the value of key %q: the key does not exist", key)
 	}
 	previous = latest.getVersion(key)
+	if w.canShareValues() && previous.ValueSizeBytes > 0 {
+		return previous, w.putSharedValue(w.newVersion(key, latest, lease), latest)
+	}
 	value, err := w.ReadValue(&previous)
 	if err != nil {
 		return Version{}, err

@@ -43,6 +43,9 @@ type Model struct {
 	events   []Event
 	// histories holds the events of each key in order.
 	histories map[string][]Event
+	// isUpgraded is true after KindUpgradeFormat. sharedValues holds the ascending sequences of each later KindPutKeepingValue.
+	isUpgraded   bool
+	sharedValues []mvcc.Sequence
 }
 
 // NewModel returns an empty model at revision 1.
@@ -99,6 +102,14 @@ func (m *Model) GetEvents(r mvcc.KeyRange, from, through mvcc.Revision) (result 
 	return result
 }
 
+// HasSharedValue reports whether the version at sequence shares the stored value of its predecessor.
+func (m *Model) HasSharedValue(sequence mvcc.Sequence) bool {
+	m.mutex.RLock()
+	defer m.mutex.RUnlock()
+	_, isFound := slices.BinarySearchFunc(m.sharedValues, sequence, mvcc.Sequence.Compare)
+	return isFound
+}
+
 // Apply executes operations as one transaction, and returns the revision after it.
 func (m *Model) Apply(operations ...Operation) mvcc.Revision {
 	m.mutex.Lock()
@@ -126,9 +137,13 @@ func (m *Model) Apply(operations ...Operation) mvcc.Revision {
 				if live == nil {
 					continue
 				}
-				put.Value = live.Value
+				if put.Value = live.Value; m.isUpgraded && len(put.Value) > 0 {
+					m.sharedValues = append(m.sharedValues, next)
+				}
 			}
 			addEvent(put, false)
+		case KindUpgradeFormat:
+			m.isUpgraded = true
 		case KindDeleteRange, KindDeleteLeaseKeys:
 			for _, live := range m.getRangeLocked(operation.Range, next) {
 				if operation.Kind == KindDeleteRange || live.Lease == operation.Lease {
@@ -149,6 +164,7 @@ func (m *Model) copyFrom(source *Model) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.revision, m.events = source.revision, slices.Clone(source.events)
+	m.isUpgraded, m.sharedValues = source.isUpgraded, slices.Clone(source.sharedValues)
 	for key, history := range source.histories {
 		m.histories[key] = slices.Clone(history)
 	}
