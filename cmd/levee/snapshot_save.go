@@ -74,17 +74,30 @@ func disableWaitForReady(
 }
 
 // saveVerifiedBackup replaces the file at path only with a complete, verified and durable backup.
-func saveVerifiedBackup(ctx context.Context, client clientv3.Config, path string, reportProgress snapshot.ProgressFunc) (snapshot.Status, error) {
-	unverifiedPath := path + ".unverified"
+func saveVerifiedBackup(ctx context.Context, client clientv3.Config, path string, reportProgress snapshot.ProgressFunc) (_ snapshot.Status, err error) {
+	// Several commands can save to one path at a time.
+	temporaryDirectory, err := os.MkdirTemp(filepath.Dir(path), filepath.Base(path)+".unverified-")
+	if err != nil {
+		return snapshot.Status{}, err
+	}
+	defer func() { err = errors.Join(err, os.RemoveAll(temporaryDirectory)) }()
+	unverifiedPath := filepath.Join(temporaryDirectory, "backup")
 	if _, err := etcdsnapshot.SaveWithVersion(ctx, zap.NewNop(), client, unverifiedPath); err != nil {
 		return snapshot.Status{}, err
 	}
+	// The verification must read what the disk has stored.
+	file, err := vfs.Default.Open(unverifiedPath)
+	if err != nil {
+		return snapshot.Status{}, err
+	}
+	diskio.DropPageCache(file, 0, 0)
+	diskio.CloseReadOnlyFile(file)
 	status, err := snapshot.GetStatus(ctx, unverifiedPath, reportProgress)
 	if err == nil {
 		err = os.Rename(unverifiedPath, path)
 	}
 	if err != nil {
-		return status, errors.Join(err, os.Remove(unverifiedPath))
+		return status, err
 	}
 	return status, diskio.SyncDirectory(vfs.Default, filepath.Dir(path))
 }
