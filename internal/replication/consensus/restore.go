@@ -42,6 +42,12 @@ func NewRestoredCluster(options RestoreOptions) (clusterState, identity []byte, 
 	return state.Encode(), protocol.Identity{NodeID: self.ID, Known: state, IsRestored: true}.Encode(), nil
 }
 
+// IsNewlyRestored reports whether a restore has written the identity in store, and no member has started with it.
+func IsNewlyRestored(store IdentityStore) (bool, error) {
+	identity, err := protocol.ReadIdentity(store)
+	return identity != nil && identity.IsRestored, err
+}
+
 // checkRestoredMembership refuses the first start after a restore if --initial-cluster names another member that the
 // restore did not. Members that were each restored alone would otherwise serve as separate clusters.
 func checkRestoredMembership(identity protocol.Identity, options Options) error {

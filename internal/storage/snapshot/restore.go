@@ -96,10 +96,14 @@ func checkUnused(directory *datadir.Directory) error {
 		return err
 	}
 	names, err := directory.GetFS().List(directory.GetGeneration().Path)
-	if err == nil && (identity != nil || len(names) > 0) {
-		return ErrDirectoryNotEmpty
+	if err != nil || identity == nil && len(names) == 0 {
+		return err
 	}
-	return err
+	isNewlyRestored, err := consensus.IsNewlyRestored(directory)
+	if len(names) > 0 || !isNewlyRestored {
+		return errors.Join(ErrDirectoryNotEmpty, err)
+	}
+	return nil
 }
 
 // restorer fills one staging generation.
