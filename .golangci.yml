@@ -89,6 +89,16 @@ linters:
             - levee.example/levee/internal/base/version
             - levee.example/levee/internal/base/wait
             - levee.example/levee/internal/base/wire
+        integrity:
+          list-mode: lax
+          files: ["**/internal/storage/integrity/**", "!$test"]
+          deny: *levee
+          allow:
+            - levee.example/levee/internal/storage/datadir
+            - levee.example/levee/internal/base/diskio
+            - levee.example/levee/internal/storage/mvcc
+            - levee.example/levee/internal/storage/raftlog
+            - levee.example/levee/internal/base/wait
         consensus:
           list-mode: lax
           files: ["**/internal/replication/consensus/**", "!$test"]
@@ -193,6 +203,7 @@ linters:
             - levee.example/levee/internal/replication/consensus
             - levee.example/levee/internal/storage/datadir
             - levee.example/levee/internal/base/diskio
+            - levee.example/levee/internal/storage/integrity
             - levee.example/levee/internal/write/lease
             - levee.example/levee/internal/storage/mvcc
             - levee.example/levee/internal/storage/raftlog

@@ -28,7 +28,7 @@ type transferState struct {
 	// cancelIncoming ends the newest incoming transfer, which the leader of incomingTerm has started.
 	cancelIncoming context.CancelFunc
 	incomingTerm   uint64
-	// nextHandOverTime keeps two members with corrupt files from passing leadership back and forth.
+	// nextHandOverTime keeps two members that cannot send snapshots from passing leadership back and forth.
 	nextHandOverTime time.Time
 	// receiveMutex allows one incoming transfer at a time.
 	receiveMutex sync.Mutex
@@ -63,6 +63,8 @@ func (n *Node) startSnapshotLocked(to NodeID, term uint64) {
 			n.core.FinishSnapshot(to, err == nil)
 			if errors.Is(err, ErrCorruptSnapshotSource) {
 				n.handOverCorruptSourceLocked()
+			} else if errors.Is(err, ErrSnapshotCreationFailed) && ctx.Err() == nil {
+				n.handOverFailedSourceLocked()
 			}
 			n.unlock()
 		}
@@ -73,6 +75,10 @@ func (n *Node) startSnapshotLocked(to NodeID, term uint64) {
 // data aside: it can still serve the rest, and the receiver may be a member that has lost its own.
 func (n *Node) handOverCorruptSourceLocked() {
 	n.options.Logger.Error("the data directory has a corrupt file; once all other members serve, stop this member and empty its data directory")
+	n.handOverFailedSourceLocked()
+}
+
+func (n *Node) handOverFailedSourceLocked() {
 	if time.Now().Before(n.transfers.nextHandOverTime) {
 		return
 	}

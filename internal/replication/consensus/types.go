@@ -54,8 +54,12 @@ var (
 	ErrUnhealthy               = membership.ErrUnhealthy
 )
 
-// ErrCorruptSnapshotSource is returned by OutgoingSnapshot.Send if a file of the sender fails its own checksums.
+// ErrCorruptSnapshotSource is returned by Snapshots.Create and OutgoingSnapshot.Send if a file of the sender is missing, is
+// unreadable or fails its own checksums. The sender keeps its data, because the receiver may have lost its own.
 var ErrCorruptSnapshotSource = errors.New("a file of the snapshot is corrupt on the sender")
+
+// ErrSnapshotCreationFailed is returned by Snapshots.Create if another member could succeed instead.
+var ErrSnapshotCreationFailed = errors.New("the files of the sender cannot be prepared")
 
 // Snapshots transfers the state machine's files between members.
 type Snapshots interface {

@@ -66,13 +66,16 @@ func (s *Server) sendBackup(stream *rpc.Stream, _ *pb.SnapshotRequest) error {
 	}
 	backup, err := s.Snapshots.CreateBackup(stream.Context())
 	if err != nil {
-		return err
+		return s.describeBackupError(err)
 	}
 	stream.OnStall(backupStallTimeout, stream.Interrupt)
 	writer := &backupWriter{stream: stream, response: &pb.SnapshotResponse{
 		Header: s.newHeader(backup.Revision), RemainingBytes: uint64(backup.SizeBytes), Version: version.EtcdCluster,
 	}}
-	err = errors.Join(backup.Write(stream.Context(), writer), backup.Close())
+	return s.describeBackupError(errors.Join(backup.Write(stream.Context(), writer), backup.Close()))
+}
+
+func (s *Server) describeBackupError(err error) error {
 	if errors.Is(err, consensus.ErrCorruptSnapshotSource) {
 		s.Logger.Error("a backup failed, because the data directory has a corrupt file", "error", err)
 		return status.Errorf(codes.DataLoss, "levee: take the backup from another member: %v", err)

@@ -91,13 +91,13 @@ func TestDamageIsReportedAsCorruption(t *testing.T) {
 }
 
 func TestUnknownFormatVersionIsRefused(t *testing.T) {
-	for _, pattern := range []string{"values/MANIFEST", "values/*.run"} {
+	for pattern, isCorrupt := range map[string]bool{"values/MANIFEST": false, "values/*.run": true} {
 		err := readDamagedStore(t, pattern, func(contents []byte) []byte {
 			contents[4] = 3
 			return contents
 		})
 		require.ErrorContains(t, err, "format version 3", pattern)
-		require.NotErrorIs(t, err, mvcc.ErrCorrupt, pattern)
+		require.Equal(t, isCorrupt, errors.Is(err, mvcc.ErrCorrupt), pattern)
 	}
 }
 

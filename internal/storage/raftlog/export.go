@@ -62,16 +62,17 @@ func (l *Log) selectExportedSegments(first SegmentID, lastIndex uint64) ([]Expor
 
 // VerifySegment returns ErrCorrupt unless the sizeBytes of an ExportedSegment in content match their checksums.
 func VerifySegment(content io.Reader, sizeBytes int64) error {
+	if sizeBytes < preambleSizeBytes {
+		return fmt.Errorf("%w: segment has %d bytes", ErrCorrupt, sizeBytes)
+	}
 	var preamble [preambleSizeBytes]byte
 	if _, err := io.ReadFull(content, preamble[:]); err != nil {
 		return err
 	}
 	_, segmentSalt, err := decodePreamble(&preamble)
-	reader := &recordReader{reader: bufio.NewReader(content), salt: segmentSalt, offset: preambleSizeBytes, end: sizeBytes}
-	for payload := []byte(nil); err == nil && reader.offset < sizeBytes; {
-		if _, err = reader.readHeader(); err == nil {
-			payload, err = reader.readPayload(payload)
-		}
+	reader := &recordReader{reader: bufio.NewReaderSize(content, readBufferSizeBytes), salt: segmentSalt, offset: preambleSizeBytes, end: sizeBytes}
+	if err == nil {
+		err = reader.verifyRecordsBefore(sizeBytes)
 	}
 	if errors.Is(err, errInvalidRecord) {
 		return fmt.Errorf("%w: %w", ErrCorrupt, err)

@@ -2,6 +2,7 @@ package raftlog
 
 import (
 	"bufio"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -238,11 +239,42 @@ func (r *recordReader) readPayload(buffer []byte) ([]byte, error) {
 	if _, err := io.ReadFull(r.reader, payload); err != nil {
 		return nil, r.classifyError(err)
 	}
-	if r.salt.computeChecksum(r.offset, r.header[4:], payload) != byteOrder.Uint32(r.header[:]) {
-		return nil, fmt.Errorf("%w at offset %d: checksum mismatch", errInvalidRecord, r.offset)
+	if err := r.finishRecord(r.salt.computeChecksum(r.offset, r.header[4:], payload)); err != nil {
+		return nil, err
 	}
-	r.offset += recordHeaderSizeBytes + int64(sizeBytes)
 	return payload, nil
+}
+
+// verifyRecordsBefore verifies the records that start before endOffset. It needs no memory
+// for a payload, whose damaged size could be as large as the segment.
+func (r *recordReader) verifyRecordsBefore(endOffset int64) error {
+	for r.offset < endOffset {
+		if _, err := r.readHeader(); err != nil {
+			return err
+		}
+		checksum := r.salt.computeChecksum(r.offset, r.header[4:], nil)
+		for remainingBytes := r.getPayloadSizeBytes(); remainingBytes > 0; {
+			part, err := r.reader.Peek(min(remainingBytes, cmp.Or(r.reader.Buffered(), r.reader.Size())))
+			if err != nil {
+				return r.classifyError(err)
+			}
+			checksum, remainingBytes = crc32.Update(checksum, castagnoli, part), remainingBytes-len(part)
+			_, _ = r.reader.Discard(len(part)) // The bytes are buffered.
+		}
+		if err := r.finishRecord(checksum); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// finishRecord moves to the next record if the current one has checksum.
+func (r *recordReader) finishRecord(checksum uint32) error {
+	if checksum != byteOrder.Uint32(r.header[:]) {
+		return fmt.Errorf("%w at offset %d: checksum mismatch", errInvalidRecord, r.offset)
+	}
+	r.offset += recordHeaderSizeBytes + int64(r.getPayloadSizeBytes())
+	return nil
 }
 
 // skipPayload does not verify the record. A damaged size makes the next checksum fail.

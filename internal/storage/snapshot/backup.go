@@ -95,7 +95,7 @@ func (b *Backup) Write(ctx context.Context, writer io.Writer) error {
 	hash := sha256.New()
 	hashed := io.MultiWriter(m.options.Scheduler.NewWriter(ctx, admission.List, writer), hash, newByteCounter(m.sentBytes))
 	if err := b.source.Write(hashed, m.newStepRunner(ctx, admission.List)); err != nil {
-		return err
+		return m.classifySourceError(err)
 	}
 	if _, err := hashed.Write(make([]byte, b.SizeBytes-sha256.Size-b.source.GetSizeBytes())); err != nil {
 		return err

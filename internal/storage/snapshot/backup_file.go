@@ -193,6 +193,11 @@ func readLeveeStatus(file *backupFile, status *Status) error {
 	manifest := reader.Manifest
 	status.Revision, status.CompactedRevision = mvcc.Revision(manifest.Revision), mvcc.Revision(max(manifest.CompactedRevision, 0))
 	status.KeyCount = manifest.KeyCount
+	fs, err := archive.NewFS(file.file, manifest)
+	if err != nil {
+		return err
+	}
+	reader.VerifyFile = newIncomingVerifier(fs, "")
 	return reader.Verify()
 }
 

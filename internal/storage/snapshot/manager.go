@@ -11,7 +11,6 @@ import (
 	"io"
 	"log/slog"
 	"math"
-	"path"
 	"sync"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -21,6 +20,7 @@ import (
 	"levee.example/levee/internal/replication/consensus"
 	"levee.example/levee/internal/resource/admission"
 	"levee.example/levee/internal/storage/datadir"
+	"levee.example/levee/internal/storage/integrity"
 	"levee.example/levee/internal/storage/mvcc"
 	"levee.example/levee/internal/storage/raftlog"
 	"levee.example/levee/internal/storage/snapshot/archive"
@@ -105,7 +105,7 @@ func (m *Manager) Create(context.Context) (consensus.OutgoingSnapshot, error) {
 	}
 	snapshot, err := m.linkFiles()
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("%w: %w", consensus.ErrSnapshotCreationFailed, err)
 	}
 	return snapshot, nil
 }
@@ -117,7 +117,7 @@ func (m *Manager) linkFiles() (*outgoingSnapshot, error) {
 	}
 	snapshot := &outgoingSnapshot{manager: m, links: links}
 	if snapshot.manifest, err = m.linkFilesInto(links); err != nil {
-		return nil, errors.Join(err, snapshot.Close())
+		return nil, errors.Join(m.classifySourceError(err), snapshot.Close())
 	}
 	return snapshot, nil
 }
@@ -168,21 +168,22 @@ func (s *outgoingSnapshot) Send(ctx context.Context, writer io.Writer) error {
 	m := s.manager
 	m.options.Logger.Info("sending a snapshot", "index", s.manifest.AppliedIndex, "revision", s.manifest.Revision, "size_bytes", source.GetSizeBytes())
 	writer = m.options.Scheduler.NewWriter(ctx, admission.Replication, writer)
-	return source.Write(io.MultiWriter(writer, newByteCounter(m.sentBytes)), m.newStepRunner(ctx, admission.Replication))
+	return m.classifySourceError(source.Write(io.MultiWriter(writer, newByteCounter(m.sentBytes)), m.newStepRunner(ctx, admission.Replication)))
 }
 
-// verifyFile keeps damage at rest from spreading to another member or a backup, where the archive's checksums would hide it.
-func (s *outgoingSnapshot) verifyFile(file archive.File, content io.Reader) (err error) {
-	if fs := s.manager.options.Directory.GetFS(); path.Dir(file.Name) == datadir.LogName {
-		err = raftlog.VerifySegment(content, file.SizeBytes)
-	} else {
-		err = mvcc.VerifyCheckpointFile(fs, fs.PathJoin(s.links.Path, file.Name), content, file.SizeBytes)
+// verifyFile keeps damage at rest from spreading to another member or a backup.
+func (s *outgoingSnapshot) verifyFile(file archive.File, content io.Reader) error {
+	return verifyFile(s.manager.options.Directory.GetFS(), s.links.Path, file, content)
+}
+
+// classifySourceError marks an error that a damaged file of this member has caused. It replaces
+// the class of a corruption error, because the member keeps its data; see consensus.ErrCorruptSnapshotSource.
+func (m *Manager) classifySourceError(err error) error {
+	if !integrity.IsCorruption(err) && !integrity.IsMediaError(err) && !errors.Is(err, archive.ErrUnreadableFile) {
+		return err
 	}
-	if errors.Is(err, raftlog.ErrCorrupt) || errors.Is(err, mvcc.ErrCorrupt) {
-		s.manager.corruptFiles.Inc()
-		return fmt.Errorf("%w: %w", consensus.ErrCorruptSnapshotSource, err)
-	}
-	return err
+	m.corruptFiles.Inc()
+	return fmt.Errorf("%w: %s", consensus.ErrCorruptSnapshotSource, err.Error())
 }
 
 func (s *outgoingSnapshot) Close() error {

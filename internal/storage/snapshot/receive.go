@@ -36,6 +36,7 @@ func extractArchive(directory *datadir.Directory, staged datadir.Generation, rea
 	if err := checkFreeSpace(directory, reader.Manifest); err != nil {
 		return err
 	}
+	reader.VerifyFile = newIncomingVerifier(directory.GetFS(), staged.Path)
 	if err := reader.Extract(directory.GetFS(), staged.Path, runStep); err != nil {
 		return err
 	}

@@ -96,8 +96,7 @@ func (f *runFile) verifySizeAndHeader() error {
 		if _, err := file.ReadAt(header, 0); err != nil {
 			return err
 		}
-		_, err = decodeFileHeader(header, runMagic, runFileVersion)
-		return err
+		return verifyRunHeader(header)
 	})
 	if err != nil {
 		return f.wrapError(0, err)

@@ -12,6 +12,9 @@ import (
 // ErrCorrupt means that a file of the value store is missing, truncated or fails its checksum.
 var ErrCorrupt = errors.New("value store is corrupt")
 
+// ErrUnknownVersion means that the manifest is of a newer release, or that its version field, which no checksum covers, is damaged.
+var ErrUnknownVersion = errors.New("unknown value store format version")
+
 const (
 	runFileVersion = 1
 	runMagic       = "LVVR"
@@ -119,9 +122,18 @@ func decodeFileHeader(data []byte, magic string, maxVersion uint32) (version uin
 		return 0, fmt.Errorf("%w: file does not start with %q", ErrCorrupt, magic)
 	}
 	if version = binary.LittleEndian.Uint32(data[len(magic):]); version == 0 || version > maxVersion {
-		return 0, fmt.Errorf("file has format version %d, but this build reads at most version %d", version, maxVersion)
+		return 0, fmt.Errorf("%w %d: this build reads at most version %d", ErrUnknownVersion, version, maxVersion)
 	}
 	return version, nil
+}
+
+// verifyRunHeader takes an unknown version for damage, because a new version of the runs raises that of the manifest.
+func verifyRunHeader(data []byte) error {
+	_, err := decodeFileHeader(data, runMagic, runFileVersion)
+	if errors.Is(err, ErrUnknownVersion) {
+		return fmt.Errorf("%w: %s", ErrCorrupt, err.Error())
+	}
+	return err
 }
 
 // node is the payload of a tree node: the entries, the start offset of each entry, the end

@@ -15,11 +15,14 @@ func VerifyFile(path string, content io.Reader, sizeBytes int64) error {
 	if !strings.HasSuffix(path, runFileSuffix) {
 		return nil
 	}
+	if sizeBytes == 0 || sizeBytes%diskio.AlignmentBytes != 0 {
+		return fmt.Errorf("%w: file has %d bytes, expected a positive multiple of %d", ErrCorrupt, sizeBytes, diskio.AlignmentBytes)
+	}
 	buffer := make([]byte, 4*targetBlockSizeBytes)
 	if _, err := io.ReadFull(content, buffer[:fileHeaderSizeBytes]); err != nil {
 		return err
 	}
-	if _, err := decodeFileHeader(buffer, runMagic, runFileVersion); err != nil {
+	if err := verifyRunHeader(buffer); err != nil {
 		return err
 	}
 	var header [blockHeaderSizeBytes]byte

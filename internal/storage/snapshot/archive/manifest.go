@@ -59,12 +59,20 @@ type Manifest struct {
 	// KeyCount is the number of live keys. Only a backup has it.
 	KeyCount int64  `json:"key_count,omitempty"`
 	Files    []File `json:"files"`
+
+	// headerSizeBytes is the offset of the first chunk. Only a Reader sets it.
+	headerSizeBytes int64
 }
 
 // File is the first SizeBytes bytes of a file. Name is relative and slash-separated.
 type File struct {
 	Name      string `json:"name"`
 	SizeBytes int64  `json:"size_bytes"`
+}
+
+// getArchivedSizeBytes includes the checksums of the chunks.
+func (f File) getArchivedSizeBytes() int64 {
+	return f.SizeBytes + (f.SizeBytes+chunkSizeBytes-1)/chunkSizeBytes*checksumSizeBytes
 }
 
 // GetContentSizeBytes returns the total size of the files.
@@ -131,7 +139,7 @@ func readManifest(reader io.Reader, running *checksum) (*Manifest, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read the snapshot's manifest: %w", err)
 	}
-	manifest := &Manifest{Format: format}
+	manifest := &Manifest{Format: format, headerSizeBytes: preambleSizeBytes + int64(sizeBytes) + 2*checksumSizeBytes}
 	if err = json.Unmarshal(encoded, manifest); err == nil {
 		err = manifest.validate()
 	}

@@ -16,9 +16,12 @@ const writebackSizeBytes = 4 << 20
 // Reader reads one archive, and no byte after it. Its user calls Extract or Verify once.
 type Reader struct {
 	Manifest *Manifest
-	reader   io.Reader
-	running  checksum
-	buffer   []byte
+	// VerifyFile, if set, checks each file. Extract has written each byte of content before the verifier reads it.
+	VerifyFile FileVerifier
+
+	reader  io.Reader
+	running checksum
+	buffer  []byte
 }
 
 // NewReader reads and validates the manifest.
@@ -73,7 +76,8 @@ func (r *Reader) extractFile(fs vfs.FS, path string, listed File, runStep StepRu
 	}
 	err = r.readChunks(listed, func(chunk []byte, offset int64) error {
 		return runStep(func() error {
-			if _, err := file.Write(chunk); err != nil {
+			// Write may modify its argument, which the verifier reads next.
+			if _, err := file.WriteAt(chunk, offset); err != nil {
 				return err
 			}
 			end := offset + int64(len(chunk))
@@ -95,14 +99,18 @@ func (r *Reader) extractFile(fs vfs.FS, path string, listed File, runStep StepRu
 
 // readChunks passes each verified chunk of file to consume, which must not keep it.
 func (r *Reader) readChunks(file File, consume func(chunk []byte, offset int64) error) error {
-	for offset := int64(0); offset < file.SizeBytes; offset += chunkSizeBytes {
-		chunk, err := r.running.readBlock(r.reader, r.buffer[:min(file.SizeBytes-offset, chunkSizeBytes)+checksumSizeBytes])
+	err := verifyChunks(file, r.VerifyFile, func(offset, sizeBytes int64) ([]byte, error) {
+		chunk, err := r.running.readBlock(r.reader, r.buffer[:sizeBytes+checksumSizeBytes])
 		if err == nil {
 			err = consume(chunk, offset)
 		}
 		if err != nil {
-			return fmt.Errorf("offset %d of snapshot file %s: %w", offset, file.Name, err)
+			return nil, fmt.Errorf("offset %d: %w", offset, err)
 		}
+		return chunk, nil
+	})
+	if err != nil {
+		return fmt.Errorf("snapshot file %s: %w", file.Name, err)
 	}
 	return nil
 }

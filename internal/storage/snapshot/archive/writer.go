@@ -1,7 +1,6 @@
 package archive
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -13,13 +12,16 @@ import (
 	"levee.example/levee/internal/base/diskio"
 )
 
+// ErrUnreadableFile reports a file of a Source that is shorter than listed, or whose read fails.
+var ErrUnreadableFile = errors.New("cannot read the file")
+
 // StepRunner runs one chunk's disk operation. It may delay the step, or refuse it with an error.
 type StepRunner func(step func() error) error
 
 // Source is an archive of files that do not change within their listed size.
 type Source struct {
-	// VerifyFile, if set, checks each file's own checksums while it is written. It need not read all of content.
-	VerifyFile func(file File, content io.Reader) error
+	// VerifyFile, if set, checks each file while it is written. After its error, the file's last chunk is withheld.
+	VerifyFile FileVerifier
 
 	fs        vfs.FS
 	directory string
@@ -69,7 +71,7 @@ func ListFiles(fs vfs.FS, directory, name string) ([]File, error) {
 func (s *Source) GetSizeBytes() int64 {
 	total := int64(len(s.header))
 	for _, file := range s.files {
-		total += file.SizeBytes + (file.SizeBytes+chunkSizeBytes-1)/chunkSizeBytes*checksumSizeBytes
+		total += file.getArchivedSizeBytes()
 	}
 	return total
 }
@@ -97,65 +99,29 @@ func (s *Source) writeFile(writer io.Writer, runStep StepRunner, listed File, ru
 	defer diskio.CloseReadOnlyFile(opened)
 	// The files are hard links to live ones. Buffered reads would displace the
 	// cached pages that the member uses, and dropping the pages would too.
-	chunks := &chunkCopier{file: diskio.NewDirectFile(opened), sizeBytes: listed.SizeBytes, writer: writer, runStep: runStep, running: running, buffer: buffer}
-	if s.VerifyFile != nil {
-		// A failure of the transfer must not be reported as damage.
-		if err := s.VerifyFile(listed, chunks); err != nil {
-			return cmp.Or(chunks.err, err)
+	file := diskio.NewDirectFile(opened)
+	// sealed is the current chunk with its checksum. It is written only when the next one is needed.
+	var sealed []byte
+	writeSealed := func() (err error) {
+		if len(sealed) > 0 {
+			_, err = writer.Write(sealed)
 		}
+		return err
 	}
-	for chunks.err == nil {
-		chunks.err = chunks.advanceChunk()
-	}
-	if errors.Is(chunks.err, errCopied) {
-		return nil
-	}
-	return chunks.err
-}
-
-var errCopied = errors.New("the last chunk was written")
-
-// chunkCopier copies one file to the archive, and is an io.Reader of that file. Reading
-// never writes the last chunk, so the archive is incomplete if the reader finds damage.
-type chunkCopier struct {
-	file              diskio.DirectFile
-	offset, sizeBytes int64
-	writer            io.Writer
-	runStep           StepRunner
-	running           *checksum
-	// sealed is the current chunk with its checksum, and unread the part of its data that Read has not returned. Both are in buffer.
-	buffer, sealed, unread []byte
-	err                    error
-}
-
-// advanceChunk writes the current chunk and loads the next.
-func (c *chunkCopier) advanceChunk() error {
-	if len(c.sealed) > 0 {
-		if _, err := c.writer.Write(c.sealed); err != nil {
-			return err
+	err = verifyChunks(listed, s.VerifyFile, func(offset, sizeBytes int64) ([]byte, error) {
+		if err := writeSealed(); err != nil {
+			return nil, err
 		}
-	}
-	sizeBytes := min(c.sizeBytes-c.offset, chunkSizeBytes)
-	if sizeBytes == 0 {
-		return errCopied
-	}
-	return c.runStep(func() error {
-		if count, err := c.file.ReadAt(c.buffer[:diskio.AlignUp(sizeBytes)], c.offset); int64(count) < sizeBytes {
-			return fmt.Errorf("read %d bytes at offset %d: %w", sizeBytes, c.offset, err)
-		}
-		c.sealed, c.unread, c.offset = c.running.appendChecksum(c.buffer[:sizeBytes]), c.buffer[:sizeBytes], c.offset+sizeBytes
-		return nil
+		return buffer[:sizeBytes], runStep(func() error {
+			if count, err := file.ReadAt(buffer[:diskio.AlignUp(sizeBytes)], offset); int64(count) < sizeBytes {
+				return fmt.Errorf("%w: %d bytes at offset %d: %w", ErrUnreadableFile, sizeBytes, offset, err)
+			}
+			sealed = running.appendChecksum(buffer[:sizeBytes])
+			return nil
+		})
 	})
-}
-
-func (c *chunkCopier) Read(destination []byte) (int, error) {
-	if len(c.unread) == 0 && c.err == nil {
-		if c.offset == c.sizeBytes {
-			return 0, io.EOF
-		}
-		c.err = c.advanceChunk()
+	if err != nil {
+		return err
 	}
-	count := copy(destination, c.unread)
-	c.unread = c.unread[count:]
-	return count, c.err
+	return writeSealed()
 }
