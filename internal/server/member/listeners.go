@@ -101,7 +101,7 @@ func (m *Member) startListeners(services *api.Server) error {
 		Plan: m.plan, MaxMessageBytes: settings.GetMaxMessageBytes(), StallTimeout: settings.ListStallTimeout, GRPCReady: services.Started(),
 		KeepaliveMinTime: settings.KeepaliveMinTime, KeepaliveInterval: settings.KeepaliveInterval, KeepaliveTimeout: settings.KeepaliveTimeout,
 		OnTLSError: m.newHandshakeReporter("client"), SlowThreshold: settings.SlowRequestThreshold,
-		RecordsLatency: settings.MetricsLevel == "extensive", Logger: m.logger, Registerer: m.registry,
+		MaxTxnOperationCount: settings.MaxTxnOperationCount, RecordsLatency: settings.MetricsLevel == "extensive", Logger: m.logger, Registerer: m.registry,
 		IsLinkLimiting: func() bool { return m.scheduler.IsLimiting(admission.Link) },
 	}, services.GetMethods())
 	m.onStop(func() {

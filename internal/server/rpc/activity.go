@@ -27,10 +27,12 @@ func (s *Stream) endCall(err error) error {
 	if method.GetOutcome != nil {
 		outcome = method.GetOutcome(err)
 	}
+	// The log gets the cause, which etcd's fixed messages omit.
+	duration := s.connection.server.monitor.EndCall(&s.call, outcome, err)
 	if err != nil && method.MapError != nil {
 		err = method.MapError(err)
 	}
-	method.metrics.recordEnd(s.connection.server.monitor.EndCall(&s.call, outcome, err), err)
+	method.metrics.recordEnd(duration, err)
 	return err
 }
 

@@ -41,10 +41,11 @@ type connection struct {
 	// handshakeSlots is the semaphore that the TLS handshake holds, or nil.
 	handshakeSlots chan struct{}
 
-	// The next three fields belong to the reader. prefix is what protocol detection consumed.
+	// The next four fields belong to the reader. prefix is what protocol detection consumed.
 	prefix []byte
-	// lastHeaders is the header of the latest HEADERS frame.
-	lastHeaders frameHeader
+	// lastHeaders is the header of the latest HEADERS frame. hasLastStreamRecord means that admitStream has admitted or refused its stream.
+	lastHeaders         frameHeader
+	hasLastStreamRecord bool
 	// refusalCount counts the streams refused since the reader last yielded.
 	refusalCount int
 	// readerWakeup is signaled when a reader that waits for its own streams may be able to continue.
@@ -82,6 +83,7 @@ type connection struct {
 	// refusedStreams holds the IDs of the others for as long.
 	streams        map[uint32]*Stream
 	refusedStreams map[uint32]struct{}
+	controlQueue   controlQueue
 	// usedPrepayments holds the methods whose prepaid stream is open.
 	usedPrepayments          []*servedMethod
 	window                   sendWindow

@@ -3,8 +3,12 @@ package rpc
 import (
 	"math"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"levee.example/levee/internal/resource/budget"
 )
 
 const (
@@ -33,6 +37,19 @@ func estimateStructureBytes(encoded []byte, descriptor protoreflect.MessageDescr
 		return excessiveBytes
 	}
 	return max(0, estimate.sizeBytes+int64(estimate.depth)*nestingLevelBytes-coveredStructureBytes)
+}
+
+// getStructureAllowanceBytes returns what a large Txn reserves for its structure together with
+// the dataBytes of its data. It cannot wait for more once it holds those.
+func (s *Stream) getStructureAllowanceBytes(message proto.Message, dataBytes int64) int64 {
+	// A compare is one message, and an operation of each of the two branches is two.
+	const messagesPerOperation = 5
+	if _, isTxn := message.(*pb.TxnRequest); !isTxn || dataBytes <= budget.SmallMessageBytes {
+		return 0
+	}
+	options := &s.connection.server.options
+	operationCount := int64(min(options.MaxTxnOperationCount, options.MaxMessageBytes))
+	return max(0, min(operationCount*messagesPerOperation*nestedMessageBytes, options.Plan.MaxDecodedRequestBytes-dataBytes-inflaterBytes))
 }
 
 type structureEstimate struct {

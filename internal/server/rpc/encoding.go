@@ -73,15 +73,12 @@ func (s *Stream) checkCompressionFlag(flag byte) error {
 
 // expandRequest reserves the size in the trailer of a gzip member, and then inflates the member. A reservation that
 // is not nil must cover the largest request, and shrinks. The returned reservation may accompany an error.
-func (s *Stream) expandRequest(compressed []byte, reservation *budget.Reservation) (expanded []byte, _ *budget.Reservation, err error) {
-	var sizeBytes int64
-	if len(compressed) >= gzipSizeFieldBytes {
-		sizeBytes = int64(binary.LittleEndian.Uint32(compressed[len(compressed)-gzipSizeFieldBytes:]))
-	}
+func (s *Stream) expandRequest(compressed []byte, reservation *budget.Reservation, allowanceBytes int64) (expanded []byte, _ *budget.Reservation, err error) {
+	sizeBytes := getExpandedBytes(compressed)
 	if limitBytes := int64(s.connection.server.options.MaxMessageBytes); sizeBytes > limitBytes {
 		return nil, reservation, status.Errorf(codes.ResourceExhausted, "grpc: received message after decompression larger than max %d", limitBytes)
 	}
-	requiredBytes := max(sizeBytes, int64(len(compressed)))*budget.RequestExpansionFactor + inflaterBytes
+	requiredBytes := max(sizeBytes, int64(len(compressed)))*budget.RequestExpansionFactor + inflaterBytes + allowanceBytes
 	if reservation != nil {
 		reservation.Shrink(requiredBytes)
 	} else if reservation, err = s.reserveRequest(requiredBytes); err != nil {
@@ -92,6 +89,14 @@ func (s *Stream) expandRequest(compressed []byte, reservation *budget.Reservatio
 		return nil, reservation, status.Errorf(codes.Internal, "grpc: failed to decompress the message: %v", err)
 	}
 	return expanded, reservation, nil
+}
+
+// getExpandedBytes returns the size in the gzip trailer.
+func getExpandedBytes(compressed []byte) int64 {
+	if len(compressed) < gzipSizeFieldBytes {
+		return 0
+	}
+	return int64(binary.LittleEndian.Uint32(compressed[len(compressed)-gzipSizeFieldBytes:]))
 }
 
 // inflateMember fails unless compressed decodes to exactly len(output) bytes.

@@ -32,6 +32,9 @@ type frameReader struct {
 	// header is the current frame's, and unreadHeader the part that grpc-go still lacks.
 	header       frameHeader
 	unreadHeader []byte
+	// isBarrier means that the current frame is not the client's. nextBarrier covers the frames since the last such frame.
+	isBarrier   bool
+	nextBarrier barrier
 	// readOffset is the number of bytes that were read.
 	readOffset int64
 	// payloadBytes precede the next header.
@@ -145,7 +148,13 @@ func (r *frameReader) shouldYield() bool {
 }
 
 func (r *frameReader) readHeader() error {
-	r.finishFrame()
+	if r.isBarrier {
+		r.isBarrier = false
+		r.waitForWriter(r.isControlQueueFullLocked)
+	} else if r.finishFrame(); r.insertBarrier() {
+		r.isBarrier = true
+		return nil
+	}
 	header := &r.header
 	if err := r.readFull(header[:]); err != nil {
 		return err
@@ -157,23 +166,19 @@ func (r *frameReader) readHeader() error {
 	r.recordInput(frameHeaderBytes + r.payloadBytes)
 	switch frameType, streamID := header.getType(), header.getStreamID(); {
 	case frameType == http2.FrameHeaders:
-		r.lastHeaders = *header
-		r.waitForRefusals()
+		r.lastHeaders, r.hasLastStreamRecord = *header, false
+		r.waitForWriter(r.hasTooManyRefusalsLocked)
 		r.waitForStream()
 	case frameType == http2.FrameRSTStream:
 		r.recordReset(streamID)
+	case frameType == http2.FrameSettings && !header.hasFlag(http2.FlagSettingsAck):
+		r.addBarrier(barrier{})
 	case frameType == http2.FrameData && streamID != 0 && !r.admitData(header):
 		header.setStreamID(ignoredStreamID)
 	case frameType == http2.FrameData && r.payloadBytes > 0 && header.hasFlag(http2.FlagDataPadded):
 		r.paddedStreamID = streamID
 	}
 	return nil
-}
-
-func (c *connection) recordReset(streamID uint32) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.closeStreamLocked(streamID)
 }
 
 // refuseStream records that the stream of the current HEADERS frame has no reservation.
@@ -189,15 +194,4 @@ func (c *connection) addRefusedStreamLocked(streamID uint32) {
 		c.refusedStreams = map[uint32]struct{}{}
 	}
 	c.refusedStreams[streamID] = struct{}{}
-}
-
-// waitForRefusals stops reading from a client that does not read its refusals. grpc-go would queue them without a limit.
-func (c *connection) waitForRefusals() {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	for len(c.refusedStreams) >= maxPendingRefusalCount && !c.isClosed {
-		c.mutex.Unlock()
-		<-c.readerWakeup
-		c.mutex.Lock()
-	}
 }

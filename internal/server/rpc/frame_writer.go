@@ -27,13 +27,14 @@ type frameWriter struct {
 	// header has headerBytes of the next frame's header, which follows after payloadBytes.
 	header                    frameHeader
 	headerBytes, payloadBytes int
+	// heldHeader is the copy of header that writeFrames sends once the header is complete.
+	heldHeader frameHeader
 	// batch is nil unless the last Write ended inside a frame, so that another must follow.
 	batch *[]byte
 }
 
 func (w *frameWriter) Write(data []byte) (int, error) {
-	w.recordFrames(data)
-	if err := w.writeBatched(data, w.headerBytes > 0 || w.payloadBytes > 0); err != nil {
+	if err := w.writeFrames(data); err != nil {
 		// grpc-go leaves that to its reader, which may be waiting for this writer.
 		w.connection.resetConnection()
 		return 0, err
@@ -41,7 +42,32 @@ func (w *frameWriter) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
+// writeFrames omits the acknowledgements of barriers. An incomplete header may be one, so it stays in w.header.
+func (w *frameWriter) writeFrames(data []byte) error {
+	for len(data) > 0 {
+		w.heldHeader = w.header
+		held := w.heldHeader[:w.headerBytes]
+		recordedBytes, endsWithBarrier := w.recordFrames(data)
+		outputBytes := len(held) + recordedBytes - w.headerBytes
+		if endsWithBarrier {
+			outputBytes -= frameHeaderBytes
+		}
+		held = held[:min(len(held), outputBytes)]
+		if err := w.writeBatched(held, true); err != nil {
+			return err
+		}
+		if err := w.writeBatched(data[:outputBytes-len(held)], recordedBytes < len(data) || w.headerBytes > 0 || w.payloadBytes > 0); err != nil {
+			return err
+		}
+		data = data[recordedBytes:]
+	}
+	return nil
+}
+
 func (w *frameWriter) writeBatched(data []byte, isInsideFrame bool) error {
+	if len(data) == 0 && (w.batch == nil || isInsideFrame) {
+		return nil
+	}
 	if w.batch == nil && !isInsideFrame {
 		_, err := w.connection.Write(data)
 		return err
@@ -88,10 +114,12 @@ func (c *connection) stopBatching() {
 	}
 }
 
-func (w *frameWriter) recordFrames(data []byte) {
+// recordFrames takes all of data, or its start up to the end of the first acknowledgement of a barrier.
+func (w *frameWriter) recordFrames(data []byte) (recordedBytes int, endsWithBarrier bool) {
+	sizeBytes := len(data)
 	if len(data) <= w.payloadBytes {
 		w.payloadBytes -= len(data)
-		return
+		return sizeBytes, false
 	}
 	w.connection.mutex.Lock()
 	defer w.connection.mutex.Unlock()
@@ -101,10 +129,14 @@ func (w *frameWriter) recordFrames(data []byte) {
 		data, w.payloadBytes = data[count:], 0
 		if w.headerBytes += count; w.headerBytes == frameHeaderBytes {
 			w.headerBytes, w.payloadBytes = 0, w.header.getPayloadBytes()
+			if w.header == settingsAcknowledgementHeader && w.connection.recordAcknowledgementLocked() {
+				return sizeBytes - len(data), true
+			}
 			w.connection.recordSentFrameLocked(&w.header)
 		}
 	}
 	w.payloadBytes -= len(data)
+	return sizeBytes, false
 }
 
 func (c *connection) recordSentFrameLocked(header *frameHeader) {

@@ -27,6 +27,8 @@ const (
 	coveredRequestBytes = 256
 	// receiveTimeout limits the wait for a request that the client has announced.
 	receiveTimeout = 10 * time.Second
+	// A request that arrives at minReceiveBytesPerSecond has no timeout, unless others need its memory.
+	minReceiveBytesPerSecond = 1 << 10
 )
 
 // streamInput is the state of a stream's received data, under connection.mutex.
@@ -113,7 +115,13 @@ func (s *Stream) getWaitDurationLocked() time.Duration {
 }
 
 func (s *Stream) enforceReceiveTimeoutLocked() {
-	if s.getWaitDurationLocked() >= receiveTimeout {
+	waitDuration := s.getWaitDurationLocked()
+	if waitDuration < receiveTimeout {
+		return
+	}
+	isArriving := s.connection.server.getRunningTime()-s.input.arrivalTime < receiveTimeout &&
+		s.input.unreadBytes >= int64(waitDuration/time.Second)*minReceiveBytesPerSecond
+	if !isArriving || s.input.prepaidBytes > 0 && s.method.Pools.LargeMessages.IsContended() {
 		s.refuseInputLocked(fmt.Errorf("%w: the request did not arrive in %s", budget.ErrExhausted, receiveTimeout))
 	}
 }
@@ -131,6 +139,9 @@ func (s *Stream) setWaiting(isWaiting bool, prepaidBytes int64) {
 
 // endReceive releases the frames of the sizeBytes that were read, and returns the stream's refusal, or else err.
 func (s *Stream) endReceive(sizeBytes int64, err error) error {
+	if errors.Is(err, io.ErrUnexpectedEOF) || sizeBytes > 0 && errors.Is(err, io.EOF) {
+		err = status.Error(codes.Internal, "grpc: the client closed the stream inside a message")
+	}
 	s.connection.mutex.Lock()
 	defer s.connection.mutex.Unlock()
 	input := &s.input
@@ -176,7 +187,7 @@ func (s *Stream) Receive(message proto.Message) (*budget.Reservation, error) {
 // accompany an error.
 func (s *Stream) readMessage(sizeBytes int64, message proto.Message) (reservation *budget.Reservation, err error) {
 	isCompressed, requiredBytes := s.receiveHeader[0] == compressedFlag, sizeBytes*budget.RequestExpansionFactor
-	var prepaidBytes int64
+	var prepaidBytes, allowanceBytes int64
 	if requiredBytes > budget.SmallMessageBytes {
 		s.connection.addLargeReceives(1)
 		defer s.connection.addLargeReceives(-1)
@@ -185,7 +196,8 @@ func (s *Stream) readMessage(sizeBytes int64, message proto.Message) (reservatio
 			// The expanded size is at the end of the body.
 			requiredBytes = int64(s.connection.server.options.MaxMessageBytes)*budget.RequestExpansionFactor + inflaterBytes
 		}
-		if reservation, err = s.method.Pools.LargeMessages.Reserve(s.ctx, s.GetClientID(), requiredBytes); err != nil {
+		allowanceBytes = s.getStructureAllowanceBytes(message, requiredBytes)
+		if reservation, err = s.method.Pools.LargeMessages.Reserve(s.ctx, s.GetClientID(), requiredBytes+allowanceBytes); err != nil {
 			return nil, err
 		}
 		// The frames are freed before the decoded message is copied into a command.
@@ -205,7 +217,10 @@ func (s *Stream) readMessage(sizeBytes int64, message proto.Message) (reservatio
 		body.Free()
 	}
 	if isCompressed {
-		if encoded, reservation, err = s.expandRequest(encoded, reservation); err != nil {
+		if reservation == nil {
+			allowanceBytes = s.getStructureAllowanceBytes(message, getExpandedBytes(encoded)*budget.RequestExpansionFactor)
+		}
+		if encoded, reservation, err = s.expandRequest(encoded, reservation, allowanceBytes); err != nil {
 			return reservation, err
 		}
 	}
@@ -216,9 +231,11 @@ func (s *Stream) readMessage(sizeBytes int64, message proto.Message) (reservatio
 	case requiredBytes > limitBytes:
 		return reservation, status.Errorf(codes.InvalidArgument,
 			"levee: the request has too many or too deeply nested operations to decode in %d bytes", limitBytes)
+	case allowanceBytes > structureBytes:
+		reservation.Shrink(requiredBytes)
 	case reservation != nil:
 		// Waiting while holding a part of the pool could deadlock.
-		if structureBytes > 0 && !reservation.TryGrow(structureBytes) {
+		if structureBytes > allowanceBytes && !reservation.TryGrow(structureBytes-allowanceBytes) {
 			return reservation, s.getRequestPool(requiredBytes).Refuse(structureBytes)
 		}
 	case requiredBytes > coveredRequestBytes:

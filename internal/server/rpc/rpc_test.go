@@ -26,10 +26,11 @@ import (
 )
 
 const (
-	methodName      = "/test.Service/Call"
-	maxMessageBytes = 1 << 20
-	callBytes       = streamBytes + handlerBytes + smallStackBytes
-	testTimeout     = 30 * time.Second
+	methodName           = "/test.Service/Call"
+	maxMessageBytes      = 1 << 20
+	maxTxnOperationCount = 128
+	callBytes            = streamBytes + handlerBytes + smallStackBytes
+	testTimeout          = 30 * time.Second
 )
 
 type fixture struct {
@@ -52,7 +53,7 @@ func startServerOfKind(t *testing.T, kind MethodKind, tlsConfig *tls.Config, han
 	plan.Writes.Responses = plan.AddPool("responses", budget.Transient, 4<<20, 0)
 	server := NewServer(Options{
 		Plan: plan, MaxMessageBytes: maxMessageBytes, Logger: slog.New(slog.DiscardHandler),
-		StallTimeout: time.Second,
+		StallTimeout: time.Second, MaxTxnOperationCount: maxTxnOperationCount,
 	}, []Method{{FullName: methodName, Kind: kind, Pools: plan.Writes, Handle: handle}})
 	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	require.NoError(t, err)

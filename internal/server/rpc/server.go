@@ -40,6 +40,8 @@ type Options struct {
 	Plan *budget.Plan
 	// MaxMessageBytes is the size of the largest request message.
 	MaxMessageBytes int
+	// MaxTxnOperationCount is the limit of each list of a Txn. A large Txn waits for the memory of that many operations.
+	MaxTxnOperationCount int
 	// KeepaliveMinTime is the shortest interval at which a client may ping.
 	KeepaliveMinTime time.Duration
 	// KeepaliveInterval is the idle time after which the server pings, and

@@ -78,6 +78,8 @@ type Stream struct {
 	state streamState
 	// isClosed is set when the transport has written the stream's last frame, or will write none.
 	isClosed bool
+	// isReset is set by the client's RST_STREAM frame.
+	isReset bool
 	// isReadOnly is set by MarkReadOnly.
 	isReadOnly bool
 	// hasResponse is set by the first write.
@@ -102,6 +104,7 @@ type streamKey struct{}
 func (s *Server) admitStream(ctx context.Context, info *tap.Info) (context.Context, error) {
 	client, _ := peer.FromContext(ctx)
 	connection, method := client.LocalAddr.(connectionAddress).connection, s.methodsByName[info.FullMethodName]
+	connection.hasLastStreamRecord = true
 	if method == nil {
 		connection.refuseStream()
 		return ctx, nil
@@ -193,7 +196,7 @@ func (c *connection) closeStreamLocked(streamID uint32) {
 // abandonIfClosedLocked finishes a stream that was closed before its handler started. Until then its
 // goroutine stays charged. The sweeper calls it too, because grpc-go starts no handler after a deadline.
 func (s *Stream) abandonIfClosedLocked() {
-	if s.isClosed && s.state == streamAdmitted {
+	if (s.isClosed || s.isReset) && s.state == streamAdmitted {
 		s.state = streamFinished
 		s.releaseIfDrainedLocked()
 	}

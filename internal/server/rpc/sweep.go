@@ -150,6 +150,8 @@ func (c *connection) sweepStreams(sample connectionSample, usage *connectionUsag
 		// The trailers of a finished stream are on offer.
 		hasBytesOnOffer := stream.queuedBytes > 0 || isFinished
 		window := flow.window.takeSample(c.initialStreamWindowBytes)
+		// A reset stream waits for the transport's writer, and needs no window.
+		window.isExhausted = window.isExhausted && !stream.isReset
 		flow.addSample(hasBytesOnOffer, window, sample)
 		c.pause.needsWindow = c.pause.needsWindow || stream.queuedBytes > 0 && (window.isExhausted || sample.window.isExhausted)
 		if flow.reportStall != nil && flow.stallDuration >= flow.stallTimeout {
