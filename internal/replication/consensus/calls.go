@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
+	"sync"
 
 	"levee.example/levee/internal/replication/consensus/protocol"
 )
@@ -27,6 +28,8 @@ type LeaderCallHandler = func(ctx context.Context, request []byte) ([]byte, erro
 type callState struct {
 	lastID  uint64
 	pending map[uint64]chan protocol.CallResponse
+	// logReadMutex limits the memory of all handlers' reads of the log to that of one. It is never held with Node.mutex.
+	logReadMutex sync.Mutex
 }
 
 // HandleLeaderCalls sets the handler that runs while this member is the leader.

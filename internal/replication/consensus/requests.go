@@ -48,13 +48,20 @@ func (n *Node) lockServingCore(ctx context.Context) error {
 // After ErrNoLeader, ErrOverloaded and ErrRequestTooLarge it is not committed and never will be.
 // After any other error it may be. If ctx has ended, the error also wraps ctx.Err().
 func (n *Node) Propose(ctx context.Context, data []byte) (result any, err error) {
-	if result, err = n.proposeData(ctx, data); err != nil {
-		n.metrics.proposalsFailed.Inc()
-	}
-	return result, err
+	return n.proposeData(ctx, data, false)
 }
 
-func (n *Node) proposeData(ctx context.Context, data []byte) (any, error) {
+// ProposeAndAwaitApply is Propose, except that the request timeout excludes the time in which this member applies entries.
+func (n *Node) ProposeAndAwaitApply(ctx context.Context, data []byte) (result any, err error) {
+	return n.proposeData(ctx, data, true)
+}
+
+func (n *Node) proposeData(ctx context.Context, data []byte, awaitsApply bool) (result any, err error) {
+	defer func() {
+		if err != nil {
+			n.metrics.proposalsFailed.Inc()
+		}
+	}()
 	if limitBytes := n.options.getMaxProposalBytes(); len(data) > limitBytes {
 		return nil, fmt.Errorf("%w: %d bytes exceed the limit of %d", ErrRequestTooLarge, len(data), limitBytes)
 	}
@@ -66,9 +73,9 @@ func (n *Node) proposeData(ctx context.Context, data []byte) (any, error) {
 		return nil, err
 	}
 	proposal := n.proposals.Get().(*protocol.Proposal)
-	proposal.Data = data
+	proposal.Data, proposal.AwaitsApply = data, awaitsApply
 	n.entryPacer.recordRequest(time.Now())
-	err := n.core.Propose(proposal)
+	err = n.core.Propose(proposal)
 	n.unlock()
 	if err != nil {
 		return nil, err
@@ -80,7 +87,7 @@ func (n *Node) proposeData(ctx context.Context, data []byte) (any, error) {
 			return nil, fmt.Errorf("%w: %w", err, ctx.Err())
 		}
 	}
-	result, err := proposal.Result, proposal.Err
+	result, err = proposal.Result, proposal.Err
 	proposal.Data, proposal.Result, proposal.Err = nil, nil, nil
 	n.proposals.Put(proposal)
 	return result, err

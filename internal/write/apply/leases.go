@@ -41,13 +41,17 @@ func EncodeRemoveLeasesCommand(term uint64, grants []lease.Grant) []byte {
 	return command
 }
 
+func (d *decoder) readGrant() lease.Grant {
+	return lease.Grant{ID: mvcc.LeaseID(d.readSigned()), LogIndex: d.readUnsigned()}
+}
+
 func (a *Applier) applyRemoveLeases(writer *mvcc.Writer, fields decoder) (any, error) {
 	if term := fields.readUnsigned(); term != a.applied.Term && !fields.isMalformed {
 		return lease.ErrStaleTerm, nil
 	}
 	removedCount := 0
 	for !fields.isComplete() {
-		grant := lease.Grant{ID: mvcc.LeaseID(fields.readSigned()), LogIndex: fields.readUnsigned()}
+		grant := fields.readGrant()
 		if fields.isMalformed {
 			return nil, ErrMalformedCommand
 		}

@@ -24,6 +24,8 @@ import (
 // Node is the part of consensus.Node that the Executor uses.
 type Node interface {
 	Propose(ctx context.Context, data []byte) (result any, err error)
+	ProposeAndAwaitApply(ctx context.Context, data []byte) (result any, err error)
+	VisitUnappliedRequests(ctx context.Context, term uint64, visit func(data []byte)) error
 	WaitLinearizable(ctx context.Context) error
 	GetHeader() (clusterID uint64, id consensus.NodeID, term uint64)
 }
@@ -116,8 +118,11 @@ func (e *Executor) Compact(ctx context.Context, revision mvcc.Revision, isPhysic
 }
 
 // proposeCommand commits command, and returns its result or its rejection.
-func proposeCommand[Result any](ctx context.Context, node Node, command []byte) (result Result, err error) {
-	applied, err := node.Propose(ctx, command)
+func proposeCommand[Result any](ctx context.Context, node Node, command []byte) (Result, error) {
+	return convertResult[Result](node.Propose(ctx, command))
+}
+
+func convertResult[Result any](applied any, err error) (result Result, _ error) {
 	if err != nil {
 		return result, err
 	}

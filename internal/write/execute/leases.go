@@ -29,6 +29,13 @@ func (e *Executor) GrantLease(ctx context.Context, id mvcc.LeaseID, ttlSeconds i
 // revision of its own. It fails with lease.ErrStaleTerm unless the command is
 // appended to the log in term.
 func (e *Executor) RemoveLeases(ctx context.Context, term uint64, grants []lease.Grant) (revision mvcc.Revision, removedCount int, err error) {
-	result, err := proposeCommand[apply.CommandResult](ctx, e.node, apply.EncodeRemoveLeasesCommand(term, grants))
+	// clientv3 repeats a revoke after a timeout, and would report that the lease was not found.
+	result, err := convertResult[apply.CommandResult](e.node.ProposeAndAwaitApply(ctx, apply.EncodeRemoveLeasesCommand(term, grants)))
 	return result.Revision, result.AffectedCount, err
+}
+
+// VisitUnappliedLeases calls visit for each lease that a committed and unapplied command
+// may grant or remove. It fails unless this member is the leader of term.
+func (e *Executor) VisitUnappliedLeases(ctx context.Context, term uint64, visit func(mvcc.LeaseID)) error {
+	return e.node.VisitUnappliedRequests(ctx, term, func(command []byte) { apply.VisitAffectedLeases(command, visit) })
 }

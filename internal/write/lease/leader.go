@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"levee.example/levee/internal/replication/consensus"
+	"levee.example/levee/internal/storage/mvcc"
 )
 
 const (
@@ -14,6 +15,8 @@ const (
 	expiryRetryInterval = time.Second
 	// maxExpiryBatchCount limits how long one command of expiries occupies apply.
 	maxExpiryBatchCount = 256
+	// maxLogSearchDelay limits the time for which a search of the log delays the answers that do not need it.
+	maxLogSearchDelay = 50 * time.Millisecond
 )
 
 // getLedTerm returns the current term, if this member believes that it is the leader.
@@ -37,23 +40,60 @@ func (m *Manager) handleCall(ctx context.Context, request []byte) ([]byte, error
 	if !isLeader {
 		return nil, consensus.ErrNotLeader
 	}
-	if waitsForApply = waitsForApply || m.options.Timers.getTerm() != term; waitsForApply {
-		// This also confirms the term: a read through a later leader would advance the timers' term.
-		if err := m.options.Node.WaitLinearizable(ctx); err != nil {
-			return nil, err
-		}
+	answers := make([]answer, len(queries))
+	if waitsForApply {
+		err = m.answerAfterApply(ctx, term, queries, answers)
+	} else {
+		err = m.answerBeforeApply(ctx, term, queries, answers)
 	}
-	answers, isSameTerm := m.options.Timers.answerQueries(term, queries, waitsForApply)
-	if !isSameTerm {
-		return nil, consensus.ErrLeaderChanged
-	}
-	// A revoke needs no confirmation, because its command names the term.
-	if !waitsForApply && slices.ContainsFunc(queries, func(q query) bool { return q.kind != queryPrepareRevoke }) {
-		if err := m.options.Node.ConfirmLeadership(ctx, term); err != nil {
-			return nil, err
-		}
+	if err != nil {
+		return nil, err
 	}
 	return encodeAnswers(answers), nil
+}
+
+func (m *Manager) answerAfterApply(ctx context.Context, term uint64, queries []query, answers []answer) error {
+	// This also confirms the term: a read through a later leader would advance the timers' term.
+	if err := m.options.Node.WaitLinearizable(ctx); err != nil {
+		return err
+	}
+	return m.options.Timers.answerQueries(term, queries, answers, func(mvcc.LeaseID) bool { return true })
+}
+
+// answerBeforeApply leaves an answer uncertain if its lease is being granted or removed, or if the search of the log fails.
+func (m *Manager) answerBeforeApply(ctx context.Context, term uint64, queries []query, answers []answer) error {
+	timers := m.options.Timers
+	if err := timers.answerQueries(term, queries, answers, func(mvcc.LeaseID) bool { return false }); err != nil {
+		return err
+	}
+	// A revoke needs no confirmation, because its command names the term.
+	if !slices.ContainsFunc(queries, func(q query) bool { return q.kind != queryPrepareRevoke }) {
+		return nil
+	}
+	if err := m.options.Node.ConfirmLeadership(ctx, term); err != nil {
+		return err
+	}
+	isUpToDate := map[mvcc.LeaseID]bool{}
+	for index, query := range queries {
+		if answers[index].status == statusUncertain {
+			isUpToDate[query.id] = true
+		}
+	}
+	if len(isUpToDate) == 0 {
+		return nil
+	}
+	// Until the timers are those of term, every answer depends on the search.
+	searchTimeout := m.options.ElectionTimeout
+	if timers.getTerm() == term {
+		searchTimeout = maxLogSearchDelay
+	}
+	ctx, cancel := context.WithTimeout(ctx, searchTimeout)
+	defer cancel()
+	if err := m.options.Proposer.VisitUnappliedLeases(ctx, term, func(id mvcc.LeaseID) { delete(isUpToDate, id) }); err != nil {
+		m.options.Logger.Debug("searching the log for lease commands failed", "error", err)
+		clear(isUpToDate)
+	}
+	return timers.answerQueries(term, queries, answers, func(id mvcc.LeaseID) bool { return isUpToDate[id] })
 }
 
 func (m *Manager) runExpiry(ctx context.Context) {

@@ -5,7 +5,8 @@
 // to it. Every removal, by expiry or by a revoke, is first marked in the leader's
 // timers, and its command takes effect only in that leader's term. Therefore a
 // deposed leader removes nothing, and a confirmed leader can renew an unmarked
-// lease without waiting for apply. See journal/leases.md.
+// lease without waiting for apply. For any other lease, and in a term of which it
+// has applied no entry, it first searches its unapplied log. See journal/leases.md.
 package lease
 
 import (
@@ -16,6 +17,7 @@ import (
 	"log/slog"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -52,12 +54,14 @@ type Node interface {
 	CallLeader(ctx context.Context, request []byte) ([]byte, error)
 }
 
-// Proposer commits lease commands. Each method returns the store's revision after its command.
+// Proposer commits lease commands, and returns the store's revision after each.
 type Proposer interface {
 	// GrantLease refuses a TTL above MaxTTLSeconds.
 	GrantLease(ctx context.Context, id mvcc.LeaseID, ttlSeconds int64) (mvcc.Revision, error)
 	// RemoveLeases removes those of grants that still exist, or fails with ErrStaleTerm.
 	RemoveLeases(ctx context.Context, term uint64, grants []Grant) (revision mvcc.Revision, removedCount int, err error)
+	// VisitUnappliedLeases visits each lease that a command may grant or remove which the leader of term has committed and not applied.
+	VisitUnappliedLeases(ctx context.Context, term uint64, visit func(mvcc.LeaseID)) error
 }
 
 // maxFirstLeaseID leaves more positive IDs than a process can grant.
@@ -82,6 +86,8 @@ type Manager struct {
 	options        Options
 	minTTLSeconds  int64
 	requestTimeout time.Duration
+	// renewalTimeout is shorter, so that a client leaves a member that cannot reach the leader before its leases expire.
+	renewalTimeout time.Duration
 	// Queries go through immediateCalls first, so that a renewal never waits behind a query that waits for apply.
 	immediateCalls, appliedCalls *batcher
 	pendingGrantCount            atomic.Int64
@@ -108,6 +114,7 @@ func Start(options Options) *Manager {
 		options:        options,
 		minTTLSeconds:  int64(math.Ceil(1.5 * options.ElectionTimeout.Seconds())),
 		requestTimeout: requestTimeout,
+		renewalTimeout: 3 * callTimeout,
 		immediateCalls: newBatcher(options.Node, false, callTimeout),
 		appliedCalls:   newBatcher(options.Node, true, 2*callTimeout),
 		renewedTotal:   metrics.NewCounter(prometheus.CounterOpts{Name: "levee_lease_renewed_total", Help: "Lease renewals acknowledged by this member."}),
@@ -171,21 +178,40 @@ func (m *Manager) Revoke(ctx context.Context, id mvcc.LeaseID) (mvcc.Revision, e
 	}
 }
 
-// Renew restarts the timers of at most MaxRenewalCount leases. It returns their
-// TTLs in the same order, with 0 for a lease that does not exist.
-func (m *Manager) Renew(ctx context.Context, ids []mvcc.LeaseID) (ttlsSeconds []int64, err error) {
-	answers, err := m.queryLeases(ctx, queryRenew, ids)
+// Renewal is the outcome of one renewal. TTLSeconds is 0 if the lease does not exist.
+type Renewal struct {
+	ID         mvcc.LeaseID
+	TTLSeconds int64
+}
+
+// Renew restarts the timers of at most MaxRenewalCount leases, and divides ids between its results, in order.
+// The caller repeats undecidedIDs, whose leases are being granted or removed. With waitsForApply,
+// Renew waits for a limited time for the leader to apply that, if it can decide no other lease.
+func (m *Manager) Renew(ctx context.Context, ids []mvcc.LeaseID, waitsForApply bool) (renewals []Renewal, undecidedIDs []mvcc.LeaseID, err error) {
+	answers := make([]answer, len(ids))
+	err = m.repeatCall(ctx, m.renewalTimeout, func(ctx context.Context) (bool, error) {
+		_, err := m.resolveUncertainAnswers(ctx, m.immediateCalls, queryRenew, ids, answers)
+		return err == nil, err
+	})
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	ttlsSeconds = make([]int64, len(ids))
+	if waitsForApply && !slices.ContainsFunc(answers, func(a answer) bool { return a.status != statusUncertain }) {
+		// After a failure the answers are still uncertain.
+		_, _ = m.resolveUncertainAnswers(ctx, m.appliedCalls, queryRenew, ids, answers)
+	}
+	renewals = make([]Renewal, 0, len(ids))
 	for index, answer := range answers {
+		if answer.status == statusUncertain {
+			undecidedIDs = append(undecidedIDs, ids[index])
+			continue
+		}
 		if answer.status == statusFound {
-			ttlsSeconds[index] = answer.ttlSeconds
 			m.renewedTotal.Inc()
 		}
+		renewals = append(renewals, Renewal{ID: ids[index], TTLSeconds: answer.ttlSeconds})
 	}
-	return ttlsSeconds, nil
+	return renewals, undecidedIDs, nil
 }
 
 // GetTimeToLive returns the remaining and the granted TTL of a lease, or rpctypes.ErrGRPCLeaseNotFound.
@@ -200,39 +226,38 @@ func (m *Manager) GetCount() int { return m.options.Timers.GetCount() }
 // ListIDs returns the leases that this member has applied, in no particular order.
 func (m *Manager) ListIDs() []mvcc.LeaseID { return m.options.Timers.listIDs() }
 
+// queryLease repeats a query until a leader answers it with certainty.
 func (m *Manager) queryLease(ctx context.Context, kind queryKind, id mvcc.LeaseID) (answer, error) {
-	answers, err := m.queryLeases(ctx, kind, []mvcc.LeaseID{id})
-	if err != nil {
-		return answer{}, err
-	}
+	ids, answers := []mvcc.LeaseID{id}, make([]answer, 1)
+	err := m.repeatCall(ctx, m.requestTimeout, func(ctx context.Context) (bool, error) {
+		if isComplete, err := m.resolveUncertainAnswers(ctx, m.immediateCalls, kind, ids, answers); isComplete || err != nil {
+			return isComplete, err
+		}
+		return m.resolveUncertainAnswers(ctx, m.appliedCalls, kind, ids, answers)
+	})
 	if answers[0].status == statusNotFound {
 		return answer{}, rpctypes.ErrGRPCLeaseNotFound
 	}
-	return answers[0], nil
+	return answers[0], err
 }
 
-// queryLeases repeats each query until a leader answers it with certainty. Every query is idempotent.
-func (m *Manager) queryLeases(ctx context.Context, kind queryKind, ids []mvcc.LeaseID) ([]answer, error) {
-	ctx, cancel := context.WithTimeoutCause(ctx, m.requestTimeout, consensus.ErrTimeout)
+// repeatCall repeats callLeader until it reports completion, or for timeout. Every query is idempotent.
+func (m *Manager) repeatCall(ctx context.Context, timeout time.Duration, callLeader func(context.Context) (isComplete bool, err error)) error {
+	ctx, cancel := context.WithTimeoutCause(ctx, timeout, consensus.ErrTimeout)
 	defer cancel()
-	answers := make([]answer, len(ids))
-	for calls := m.immediateCalls; ; {
-		isComplete, err := m.resolveUncertainAnswers(ctx, calls, kind, ids, answers)
-		switch {
+	for {
+		switch isComplete, err := callLeader(ctx); {
 		case isComplete:
-			return answers, nil
+			return nil
 		case errors.Is(err, consensus.ErrStopped):
-			return nil, err
-		case err == nil && calls == m.immediateCalls:
-			calls = m.appliedCalls
-			continue
+			return err
 		case err != nil:
 			m.options.Logger.Debug("lease call to the leader failed", "error", err)
 		}
 		select {
 		case <-time.After(queryRetryInterval):
 		case <-ctx.Done():
-			return nil, context.Cause(ctx)
+			return context.Cause(ctx)
 		}
 	}
 }

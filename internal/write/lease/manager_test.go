@@ -34,12 +34,16 @@ type fakeMember struct {
 	logIndex                  uint64
 	leases                    map[mvcc.LeaseID]Grant
 	callCount                 int
+	// unappliedCounts has the number of commands of each lease that wait for apply.
+	unappliedCounts map[mvcc.LeaseID]int
+	// logErr fails the searches of the log.
+	logErr error
 	// applyResumed is closed unless apply is blocked.
 	applyResumed chan struct{}
 }
 
 func startFakeMember(t *testing.T) *fakeMember {
-	m := &fakeMember{timers: NewTimers(electionTimeout), leases: map[mvcc.LeaseID]Grant{}, applyResumed: make(chan struct{})}
+	m := &fakeMember{timers: NewTimers(electionTimeout), leases: map[mvcc.LeaseID]Grant{}, unappliedCounts: map[mvcc.LeaseID]int{}, applyResumed: make(chan struct{})}
 	close(m.applyResumed)
 	m.startTerm(1)
 	m.Manager = Start(Options{Node: m, Proposer: m, Timers: m.timers, MemoryBytes: maxLeaseCount * TimerSizeBytes, ElectionTimeout: electionTimeout})
@@ -116,7 +120,24 @@ func (m *fakeMember) CallLeader(ctx context.Context, request []byte) ([]byte, er
 	return m.handler(ctx, request)
 }
 
+func (m *fakeMember) addUnappliedCommand(id mvcc.LeaseID) (remove func()) {
+	m.runLocked(func() { m.unappliedCounts[id]++ })
+	return func() { m.runLocked(func() { m.unappliedCounts[id]-- }) }
+}
+
+func (m *fakeMember) VisitUnappliedLeases(_ context.Context, _ uint64, visit func(mvcc.LeaseID)) error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for id, count := range m.unappliedCounts {
+		if count > 0 && m.logErr == nil {
+			visit(id)
+		}
+	}
+	return m.logErr
+}
+
 func (m *fakeMember) GrantLease(ctx context.Context, id mvcc.LeaseID, ttlSeconds int64) (mvcc.Revision, error) {
+	defer m.addUnappliedCommand(id)()
 	if err := m.waitForApply(ctx); err != nil {
 		return 0, err
 	}
@@ -129,6 +150,9 @@ func (m *fakeMember) GrantLease(ctx context.Context, id mvcc.LeaseID, ttlSeconds
 }
 
 func (m *fakeMember) RemoveLeases(ctx context.Context, term uint64, grants []Grant) (_ mvcc.Revision, removedCount int, err error) {
+	for _, grant := range grants {
+		defer m.addUnappliedCommand(grant.ID)()
+	}
 	if err := m.waitForApply(ctx); err != nil {
 		return 0, 0, err
 	}
@@ -153,9 +177,16 @@ func (m *fakeMember) grantLease(t *testing.T, id mvcc.LeaseID, ttlSeconds int64)
 }
 
 func (m *fakeMember) assertRenewal(t *testing.T, id mvcc.LeaseID, expectedTTLSeconds int64) {
-	ttlsSeconds, err := m.Renew(t.Context(), []mvcc.LeaseID{id})
+	renewals, _, err := m.Renew(t.Context(), []mvcc.LeaseID{id}, true)
 	assert.NoError(t, err)
-	assert.Equal(t, []int64{expectedTTLSeconds}, ttlsSeconds)
+	assert.Equal(t, []Renewal{{ID: id, TTLSeconds: expectedTTLSeconds}}, renewals)
+}
+
+func (m *fakeMember) requireUndecided(t *testing.T, id mvcc.LeaseID) {
+	renewals, undecidedIDs, err := m.Renew(t.Context(), []mvcc.LeaseID{id}, true)
+	require.NoError(t, err)
+	require.Empty(t, renewals)
+	require.Equal(t, []mvcc.LeaseID{id}, undecidedIDs)
 }
 
 func testWithFakeMember(t *testing.T, test func(*testing.T, *fakeMember)) {
@@ -218,7 +249,7 @@ func TestDeposedLeaderAcknowledgesAndRemovesNothing(t *testing.T) {
 	testWithFakeMember(t, func(t *testing.T, m *fakeMember) {
 		m.grantLease(t, 1, 10)
 		m.runLocked(func() { m.clusterTerm = 2 })
-		_, err := m.Renew(t.Context(), []mvcc.LeaseID{1})
+		_, _, err := m.Renew(t.Context(), []mvcc.LeaseID{1}, true)
 		require.ErrorIs(t, err, consensus.ErrTimeout)
 		time.Sleep(time.Minute)
 		require.True(t, m.hasLease(1))
@@ -233,7 +264,7 @@ func TestRenewalsContinueWhileApplyIsBlocked(t *testing.T) {
 	testWithFakeMember(t, func(t *testing.T, m *fakeMember) {
 		m.grantLease(t, 1, 2)
 		resumeApply := m.blockApply()
-		// A query about an unknown lease must wait for apply, and must not delay the others.
+		// A query about an unknown lease must not delay the others.
 		var unknownQuery sync.WaitGroup
 		unknownQuery.Go(func() { m.assertRenewal(t, 2, 0) })
 		for range 5 {
@@ -265,8 +296,7 @@ func TestRenewalWaitsForPendingRemoval(t *testing.T) {
 				m.grantLease(t, 1, 100) // The TTL outlasts the revoke, which would otherwise race with the expiry.
 				defer m.blockApply()()
 				startRemoval(t, m)
-				_, err := m.Renew(t.Context(), []mvcc.LeaseID{1})
-				require.ErrorIs(t, err, consensus.ErrTimeout)
+				m.requireUndecided(t, 1)
 				t.Cleanup(synctest.Wait)
 			})
 		})

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"levee.example/levee/internal/replication/consensus"
 	"levee.example/levee/internal/storage/mvcc"
 )
 
@@ -143,21 +144,38 @@ func (t *Timers) markExpired(term uint64, maxCount int, retryInterval time.Durat
 	return expired
 }
 
-// answerQueries returns one answer for each query, or false if the timers are
-// not those of term. isUpToDate means that this member has applied every entry
-// that was committed when the queries arrived.
-func (t *Timers) answerQueries(term uint64, queries []query, isUpToDate bool) ([]answer, bool) {
+// answerQueries replaces the uncertain ones of answers, for the leader of term. isUpToDate reports whether
+// this member has applied every grant and removal of a lease that was committed when the queries arrived.
+func (t *Timers) answerQueries(term uint64, queries []query, answers []answer, isUpToDate func(mvcc.LeaseID) bool) error {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.term != term {
-		return nil, false
+	if t.term > term {
+		return consensus.ErrLeaderChanged
 	}
 	nowMilliseconds := t.getNowMilliseconds()
-	answers := make([]answer, len(queries))
 	for index, query := range queries {
-		answers[index] = t.answerQueryLocked(query, isUpToDate, nowMilliseconds)
+		switch {
+		case answers[index].status != statusUncertain:
+		case t.term == term:
+			answers[index] = t.answerQueryLocked(query, isUpToDate(query.id), nowMilliseconds)
+		case isUpToDate(query.id):
+			answers[index] = t.answerBeforeTermLocked(query, term)
+		}
 	}
-	return answers, true
+	return nil
+}
+
+// answerBeforeTermLocked answers before StartTerm(term). A renewal has nothing to change,
+// because that call restarts the timer. A revoke must wait, because that call would clear its mark.
+func (t *Timers) answerBeforeTermLocked(query query, term uint64) answer {
+	switch timer := t.byID[query.id]; {
+	case timer == nil:
+		return answer{status: statusNotFound}
+	case query.kind == queryPrepareRevoke:
+		return answer{status: statusUncertain}
+	default:
+		return answer{status: statusFound, term: term, grantLogIndex: timer.LogIndex, ttlSeconds: timer.TTLSeconds, remainingSeconds: timer.TTLSeconds}
+	}
 }
 
 func (t *Timers) answerQueryLocked(query query, isUpToDate bool, nowMilliseconds int64) answer {

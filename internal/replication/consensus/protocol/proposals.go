@@ -9,6 +9,8 @@ import (
 type Proposal struct {
 	// Data must not be modified, even after the proposal is abandoned.
 	Data []byte
+	// AwaitsApply excludes the ticks in which the member applies entries from the request timeout.
+	AwaitsApply bool
 	// Result and Err are set at completion.
 	Result any
 	Err    error
@@ -229,10 +231,25 @@ func (c *Core) failRequestsCoveredBySnapshot(snapshotTerm uint64) {
 func (c *Core) tickProposals() {
 	state := &c.proposals
 	state.canForward, state.hasJustAcknowledged, state.isRefused = true, true, false
+	if c.writes.isApplying {
+		extendDeadlines(state.unsent)
+		for _, batch := range state.inFlight {
+			extendDeadlines(batch.proposals)
+		}
+	}
 	c.failBatches(ErrTimeout, func(batch *sentBatch) bool {
 		return !slices.ContainsFunc(batch.proposals, func(proposal *Proposal) bool { return proposal.deadline > c.now })
 	})
 	c.failUnsent(c.getUnsentError(), func(proposal *Proposal) bool { return proposal.isAbandoned || proposal.deadline <= c.now })
+}
+
+// extendDeadlines adds one tick for the proposals that have AwaitsApply.
+func extendDeadlines(proposals []*Proposal) {
+	for _, proposal := range proposals {
+		if proposal.AwaitsApply && !proposal.isAbandoned {
+			proposal.deadline++
+		}
+	}
 }
 
 func (c *Core) failUnsent(err error, matches func(*Proposal) bool) {

@@ -90,6 +90,14 @@ func (m *Member) Propose(_ context.Context, command []byte) (any, error) {
 	return entry.Requests[0].Result, err
 }
 
+// ProposeAndAwaitApply implements execute.Node.
+func (m *Member) ProposeAndAwaitApply(ctx context.Context, command []byte) (any, error) {
+	return m.Propose(ctx, command)
+}
+
+// VisitUnappliedRequests implements execute.Node. There are none, because Propose applies its command at once.
+func (m *Member) VisitUnappliedRequests(context.Context, uint64, func([]byte)) error { return nil }
+
 // WaitLinearizable implements execute.Node.
 func (m *Member) WaitLinearizable(context.Context) error {
 	m.mutex.Lock()

@@ -1,0 +1,18 @@
+package protocol
+
+import "go.etcd.io/raft/v3/raftpb"
+
+// VisitRequests passes the Data of each Proposal in entry to visit.
+func VisitRequests(entry *raftpb.Entry, visit func(data []byte)) error {
+	if entry.GetType() != raftpb.EntryNormal || len(entry.Data) == 0 {
+		return nil
+	}
+	if err := checkEntryVersion(entry.Data); err != nil {
+		return err
+	}
+	reader := byteReader{data: entry.Data, offset: 1}
+	for reader.hasMore() {
+		readBatch(&reader, func(request []byte, _ int) { visit(request) })
+	}
+	return reader.err
+}
