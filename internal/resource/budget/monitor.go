@@ -34,6 +34,11 @@ const (
 	trimInterval = 2 * time.Second
 )
 
+// LimitRuntime sets a Go memory limit for the time before Enforce runs, in which the store opens.
+func LimitRuntime(totalBytes int64) {
+	debug.SetMemoryLimit(totalBytes * (processPercent - indexPercent) / 100)
+}
+
 // Enforce holds the whole process to the plan until ctx ends. It sets the Go
 // memory limit, and because accounting can be wrong, it measures the real usage
 // and withholds memory from the ledger as that nears the budget. A process calls it once.

@@ -23,6 +23,7 @@ const (
 	totalPercent   = 79
 	// garbagePercent is the part of processPercent that is not on the ledger. The cost of garbage collection is inverse to it.
 	garbagePercent = 11
+	indexPercent   = 18
 	// idleProcessBytes is the memory of a process without data or clients.
 	idleProcessBytes = 8 << 20
 	// readClassCount classes of bulk work read for clients: long lists, short lists and watch catch-up.
@@ -68,6 +69,8 @@ type Plan struct {
 	RangeSort *Pool
 
 	IndexCache, ScanCache, WatchCache *Cache
+	// IndexTables is the metadata of the index's tables. It cannot be evicted, so it comes out of the shared memory.
+	IndexTables *Cache
 }
 
 // RequestPools holds the memory of one class of RPC.
@@ -91,6 +94,9 @@ type RequestPools struct {
 // The rest is for allocator overhead, compactions, table metadata and the caches of the index's writer.
 func GetIndexCacheBytes(indexBytes int64) int64 { return indexBytes * 68 / 100 }
 
+// GetTotalBytesForIndex returns the budget whose Plan.IndexBytes is indexBytes.
+func GetTotalBytesForIndex(indexBytes int64) int64 { return indexBytes * 100 / indexPercent }
+
 // GetPointReadWorkerCount returns how many short reads may run at once. They outnumber the threads, because they wait for the disk.
 func GetPointReadWorkerCount(workerCount int) int { return 3 * workerCount }
 
@@ -109,7 +115,7 @@ func NewPlan(totalBytes, maxMessageBytes int64) (*Plan, error) {
 	p := &Plan{
 		TotalBytes:             totalBytes,
 		Descriptors:            descriptors,
-		IndexBytes:             getShare(18),
+		IndexBytes:             getShare(indexPercent),
 		ValueStoreBytes:        getShare(6),
 		LogCacheBytes:          getShare(2),
 		RaftBytes:              getShare(4),
@@ -130,6 +136,7 @@ func NewPlan(totalBytes, maxMessageBytes int64) (*Plan, error) {
 	}
 	// Pebble takes its memtables, up to 5.4% of the budget, out of its cache.
 	p.IndexCache = addCache("index", getShare(6.5), GetIndexCacheBytes(p.IndexBytes), 1)
+	p.IndexTables = addCache("index_tables", 0, 0, 1)
 	p.ScanCache = addCache("scan", getShare(2), getShare(24), 2)
 	p.WatchCache = addCache("watch", getShare(2), getShare(8), 1)
 

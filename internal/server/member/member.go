@@ -208,6 +208,7 @@ func (m *Member) startServices(applier *apply.Applier, timers *lease.Timers) (*a
 	settings, plan, store := m.settings, m.plan, m.storage.store
 	spaceMonitor := space.NewMonitor(space.Options{
 		Node: m.node, Disk: m.storage.disk, QuotaBytes: int64(settings.QuotaBytes), MeasureDataBytes: store.MeasureDataSizeBytes, Registerer: m.registry,
+		CheckIndexCapacity: store.CheckIndexCapacity,
 	})
 	executor := execute.NewExecutor(execute.Options{
 		Node: m.node, Applier: applier, Store: store, Scheduler: m.scheduler, MaxKeyBytes: int(settings.MaxKeyBytes), Space: spaceMonitor, Logger: m.logger,

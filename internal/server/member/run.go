@@ -32,6 +32,7 @@ func Run(ctx context.Context, settings *config.Config, logger *slog.Logger) erro
 	if !settings.EnablePprof {
 		disableHeapProfile()
 	}
+	budget.LimitRuntime(int64(settings.MemoryBudgetBytes))
 	diskFullWarning := rate.Sometimes{Interval: time.Minute}
 	for {
 		member, err := Start(settings, logger)

@@ -82,8 +82,8 @@ func (m *Member) openGeneration(generation datadir.Generation) (err error) {
 	m.stopSteps = append(m.stopSteps, m.storage.log.Close)
 	m.storage.store, err = mvcc.Open(mvcc.Options{
 		IndexBytes: m.plan.IndexBytes, IndexCache: m.plan.IndexCache, ValueStoreBytes: m.plan.ValueStoreBytes, CopyDelay: m.settings.ValueCopyDelay,
-		MaxIndexFileCount: m.plan.Descriptors.IndexFileCount,
-		FS:                disk.WrapFS(vfs.Default), Directory: generation.StorePath, Log: m.storage.log, Disk: disk,
+		MaxIndexFileCount: m.plan.Descriptors.IndexFileCount, IndexTables: m.plan.IndexTables,
+		FS: disk.WrapFS(vfs.Default), Directory: generation.StorePath, Log: m.storage.log, Disk: disk,
 		Scheduler: m.scheduler, OnFatalError: m.fail, Logger: m.logger, Registerer: m.registry,
 	})
 	if err != nil {

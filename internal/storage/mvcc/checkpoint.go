@@ -8,8 +8,6 @@ import (
 	"strings"
 	"sync"
 
-	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"levee.example/levee/internal/storage/mvcc/valuestore"
@@ -77,9 +75,10 @@ func (e *engine) writeCheckpoint(directory string, checkpoint *Checkpoint) error
 	if err != nil {
 		return err
 	}
-	indexOptions := e.newIndexOptions()
-	indexOptions.ReadOnly, indexOptions.Cache, indexOptions.CacheSize = true, nil, checkpointCacheBytes
-	index, err := pebble.Open(indexPath, indexOptions)
+	// An open index has its own copy of the table metadata, and the ledger is charged for one.
+	e.checkpointReadMutex.Lock()
+	defer e.checkpointReadMutex.Unlock()
+	index, err := e.openReadOnlyIndex(indexPath)
 	if err != nil {
 		return err
 	}
@@ -96,19 +95,9 @@ func VerifyCheckpointFile(fs vfs.FS, path string, content io.Reader, sizeBytes i
 	if !strings.HasSuffix(path, ".sst") {
 		return classifyError(valuestore.VerifyFile(path, content, sizeBytes))
 	}
-	file, err := fs.Open(path)
+	table, err := openTable(fs, path)
 	if err != nil {
 		return err
-	}
-	readable, err := sstable.NewSimpleReadable(file)
-	if err != nil {
-		return errors.Join(err, file.Close())
-	}
-	options := &pebble.Options{Comparer: newComparer()}
-	options.EnsureDefaults()
-	table, err := sstable.NewReader(context.Background(), readable, options.MakeReaderOptions())
-	if err != nil {
-		return errors.Join(classifyOpenError(err), readable.Close())
 	}
 	return errors.Join(classifyError(table.ValidateBlockChecksums()), table.Close())
 }

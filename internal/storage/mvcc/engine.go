@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/prometheus/client_golang/prometheus"
@@ -25,6 +26,11 @@ type engine struct {
 	options    *Options
 	limits     limits
 	generation uint32
+
+	indexPath string
+	tables    tableTracker
+	// iteratorMemory holds limits.iteratorBytes; see admitIterator.
+	iteratorMemory *semaphore.Weighted
 
 	index     *pebble.DB
 	values    *valuestore.Store
@@ -50,6 +56,8 @@ type engine struct {
 	segmentMutex       sync.Mutex
 	firstNeededSegment raftlog.SegmentID
 	checkpointCount    int
+	// checkpointReadMutex is held while the index of a checkpoint is open.
+	checkpointReadMutex sync.Mutex
 
 	// mergeSlot admits one merge or garbage estimate, and protects estimatedAt, which is the state of the last estimate or nil.
 	mergeSlot   *semaphore.Weighted
@@ -106,11 +114,20 @@ func openEngine(store *Store, directory string, generation uint32) (_ *engine, e
 	if e.values, err = e.openValueStore(valuePath); err != nil {
 		return nil, err
 	}
+	e.tables = tableTracker{changed: wait.NewSignal(), capacityWarning: rate.Sometimes{Interval: time.Minute}}
+	e.indexPath, e.iteratorMemory = indexPath, semaphore.NewWeighted(e.limits.iteratorBytes)
+	if err := e.checkOpeningMemory(); err != nil {
+		e.values.Close()
+		return nil, err
+	}
 	if e.index, err = pebble.Open(indexPath, e.newIndexOptions()); err != nil {
 		e.values.Close()
 		return nil, classifyOpenError(err)
 	}
-	if err := e.recoverState(); err != nil {
+	if _, err = e.measureTables(); err == nil {
+		err = e.recoverState()
+	}
+	if err != nil {
 		e.values.Close()
 		return nil, errors.Join(err, e.index.Close())
 	}
@@ -175,6 +192,9 @@ func (e *engine) flushIndex(ctx context.Context) error {
 		select {
 		case <-flushed:
 			timer.ObserveDuration()
+			if _, err := e.measureTables(); err != nil {
+				return err
+			}
 			return e.refreshDurableState()
 		case <-ctx.Done():
 			return ctx.Err()

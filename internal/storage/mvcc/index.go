@@ -26,6 +26,10 @@ const (
 	level0StallDepth = 64
 	// maxIdleSublevelCount is the number of level 0 sublevels at which flattenIndex intervenes.
 	maxIdleSublevelCount = 24
+	// A table's index has up to one whole row key for each data block, and its top level one for
+	// each index block. So both kinds of block must be well above the default limit of a key.
+	dataBlockSizeBytes  = 16 << 10
+	indexBlockSizeBytes = 64 << 10
 )
 
 // newIndexOptions returns Pebble's configuration. journal/storage-layout.md has the measurements behind it.
@@ -53,14 +57,17 @@ func (e *engine) newIndexOptions() *pebble.Options {
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
 				options.Logger.Error("index file is corrupt", "path", info.Path, "error", info.Details)
 			},
+			TableCreated:  e.delayFlush,
+			FlushEnd:      func(pebble.FlushInfo) { e.tables.changed.Notify() },
+			CompactionEnd: func(pebble.CompactionInfo) { e.tables.changed.Notify() },
 		},
 	}
 	for level := range indexOptions.TargetFileSizes {
-		indexOptions.TargetFileSizes[level] = min(memtableBytes/2, 8<<20)
+		indexOptions.TargetFileSizes[level] = e.limits.tableBytes
 	}
 	indexOptions.Levels[0] = pebble.LevelOptions{
-		BlockSize:      8 << 10,
-		IndexBlockSize: 32 << 10,
+		BlockSize:      dataBlockSizeBytes,
+		IndexBlockSize: indexBlockSizeBytes,
 		FilterPolicy:   bloom.FilterPolicy(10),
 		Compression:    func() *sstable.CompressionProfile { return sstable.MinLZCompression },
 	}
@@ -71,14 +78,12 @@ func (e *engine) newIndexOptions() *pebble.Options {
 	return indexOptions
 }
 
-// getSpanPolicy keeps event rows, key rows and the other rows in separate files. Event rows are
-// written in order, so their files can then move between levels without being rewritten.
+// getSpanPolicy keeps each tableKind in separate files. Event rows are written in order, so their files
+// can then move between levels without being rewritten. No iterator over other rows loads an inline value.
 func getSpanPolicy(startKey []byte) (_ pebble.SpanPolicy, endKey []byte, _ error) {
 	policy := pebble.SpanPolicy{DisableValueSeparationBySuffix: true}
-	for _, tag := range []byte{eventRowTag, keyRowTag} {
-		if endKey = getUpperBound(tag); compareRowKeys(startKey, endKey) < 0 {
-			return policy, endKey, nil
-		}
+	if kind := getTableKind(startKey); kind != inlineTables {
+		return policy, getUpperBound(lastTags[kind]), nil
 	}
 	return policy, nil, nil
 }
@@ -185,7 +190,7 @@ type durableState struct {
 }
 
 func readDurableState(index *pebble.DB) (state durableState, err error) {
-	iterator, err := index.NewIter(&pebble.IterOptions{OnlyReadGuaranteedDurable: true})
+	iterator, err := index.NewIter(&pebble.IterOptions{LowerBound: getUpperBound(metaRowTag - 1), UpperBound: getUpperBound(metaRowTag), OnlyReadGuaranteedDurable: true})
 	if err != nil {
 		return state, err
 	}

@@ -35,7 +35,9 @@ type keyFinder struct {
 
 func (e *engine) newKeyFinder() (*keyFinder, error) {
 	// Filters of the last level pay off because many lookups are for new keys.
-	iterator, err := e.index.NewIter(&pebble.IterOptions{UseL6Filters: true})
+	options := getKeyRowBounds(KeyRange{})
+	options.UseL6Filters = true
+	iterator, err := e.index.NewIter(&options)
 	return &keyFinder{iterator: iterator, generation: e.generation}, err
 }
 
@@ -62,6 +64,7 @@ func checkRetained(at Sequence, floor Revision) error {
 }
 
 func (e *engine) findKey(key []byte, at Sequence) (state keyState, err error) {
+	defer e.releaseIterator(e.admitIterator(keyTables))
 	finder, err := e.newKeyFinder()
 	if err != nil {
 		return state, err

@@ -30,6 +30,8 @@ func (e *engine) startMaintenance() {
 		return err
 	})
 	e.startLoop("flatten index", nil, e.flattenIndex)
+	e.startLoop("measure index tables", e.tables.changed, e.updateIteratorAdmission)
+	e.startLoop("merge small index tables", nil, e.mergeSmallTables)
 	e.startLoop("compact sparse range", nil, e.compactSparseRange)
 	e.startLoop("read index state", nil, func(context.Context) error {
 		e.refreshStatistics()

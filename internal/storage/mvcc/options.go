@@ -26,6 +26,8 @@ const (
 	defaultMaxStepBytes    = 64 << 20
 	minIndexBytes          = 1 << 20
 	minValueStoreBytes     = 64 << 10
+	// tableMetadataDivisor divides Options.IndexBytes to give the limit of the table metadata.
+	tableMetadataDivisor = 3
 )
 
 // Disk describes the free space of the store's file system.
@@ -55,6 +57,8 @@ type Options struct {
 	IndexBytes int64
 	// IndexCache sizes that part, which holds Pebble's blocks and memtables. The default never shrinks.
 	IndexCache *budget.Cache
+	// IndexTables is charged for the metadata of the index's tables, which comes on top of IndexBytes.
+	IndexTables *budget.Cache
 	// ValueStoreBytes limits the memory of the value store and the copier, all on the Go heap.
 	ValueStoreBytes int64
 	// Disk limits the temporary use of disk space. The default has no limit.
@@ -79,6 +83,7 @@ func (o *Options) applyDefaults() {
 	o.FS = cmp.Or(o.FS, vfs.Default)
 	o.IndexBytes = cmp.Or(o.IndexBytes, defaultIndexBytes)
 	o.IndexCache = cmp.Or(o.IndexCache, budget.NewFixedCache(budget.GetIndexCacheBytes(o.IndexBytes)))
+	o.IndexTables = cmp.Or(o.IndexTables, budget.NewFixedCache(0))
 	o.ValueStoreBytes = cmp.Or(o.ValueStoreBytes, defaultValueStoreBytes)
 	o.CopyDelay = cmp.Or(o.CopyDelay, DefaultCopyDelay)
 	o.PinTimeout = cmp.Or(o.PinTimeout, defaultPinTimeout)
@@ -110,6 +115,12 @@ func (o *Options) validate() error {
 // limits holds the sizes that derive from Options.
 type limits struct {
 	memtableBytes int64
+	// tableBytes is the target size of an index table.
+	tableBytes int64
+	// Above tableMetadataBytes, CheckIndexCapacity fails.
+	tableMetadataBytes int64
+	// iteratorBytes limits the blocks that the admitted iterators pin.
+	iteratorBytes int64
 	// batchBytes is the size at which the Writer hands its batch to Pebble.
 	batchBytes int
 	// latestCacheBytes limits the Writer's cache of the latest version of recently used keys.
@@ -126,12 +137,15 @@ type limits struct {
 func deriveLimits(o *Options) limits {
 	memtableBytes := min(o.IndexBytes/10, 64<<20)
 	return limits{
-		memtableBytes:    memtableBytes,
-		batchBytes:       int(min(memtableBytes/8, 256<<10)),
-		readCacheBytes:   o.IndexBytes / 50,
-		latestCacheBytes: o.IndexBytes * 15 / 100,
-		runBytes:         o.ValueStoreBytes * 36 / 100,
-		copyBatchBytes:   o.ValueStoreBytes * 50 / 100,
-		copyVersionCount: int(o.ValueStoreBytes * 8 / 100 / (2 * windowVersionSizeBytes)),
+		memtableBytes:      memtableBytes,
+		tableBytes:         min(memtableBytes/2, 8<<20),
+		tableMetadataBytes: o.IndexBytes / tableMetadataDivisor,
+		iteratorBytes:      o.IndexBytes / 6,
+		batchBytes:         int(min(memtableBytes/8, 256<<10)),
+		readCacheBytes:     o.IndexBytes / 50,
+		latestCacheBytes:   o.IndexBytes * 15 / 100,
+		runBytes:           o.ValueStoreBytes * 36 / 100,
+		copyBatchBytes:     o.ValueStoreBytes * 50 / 100,
+		copyVersionCount:   int(o.ValueStoreBytes * 8 / 100 / (2 * windowVersionSizeBytes)),
 	}
 }

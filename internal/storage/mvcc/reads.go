@@ -65,6 +65,7 @@ func (s *Store) walkVersions(r KeyRange, points []Sequence, keyBudget *int, visi
 		return nil, err
 	}
 	defer s.releaseEngine(&err)
+	defer e.releaseIterator(e.admitIterator(keyTables))
 	return e.walkVersions(r, points, keyBudget, visit)
 }
 
@@ -76,6 +77,7 @@ func (s *Store) VisitEvents(from Sequence, through Revision, visit func(*Event) 
 		return err
 	}
 	defer s.releaseEngine(&err)
+	defer e.releaseIterator(e.admitIterator(eventTables))
 	return e.walkRetainedEvents(from, AtRevision(through), visit)
 }
 
@@ -108,5 +110,6 @@ func (s *Store) visitRows(startKey []byte, headerSize int, visit func(name, valu
 		return err
 	}
 	defer s.releaseEngine(&err)
+	defer e.releaseIterator(e.admitIterator(otherTables))
 	return visitRows(e.index, startKey, headerSize, visit)
 }

@@ -38,6 +38,8 @@ type Store struct {
 	metrics *metrics
 	// indexCache outlives the engines.
 	indexCache *indexCache
+	// detachTables ends the reports to Options.IndexTables.
+	detachTables func()
 
 	// The lock order is writeMutex, engineMutex, then the mutexes of the engine.
 	// writeMutex is held from BeginWrite to Commit, and by Replace and Close. It protects writer.
@@ -80,6 +82,7 @@ func Open(options Options) (*Store, error) {
 		return nil, err
 	}
 	s.engine.Store(e)
+	s.detachTables = options.IndexTables.Attach(func(int64) int64 { return s.engine.Load().tables.usage.Load().metadataBytes })
 	s.metrics = newMetrics(s)
 	s.startEngine(e)
 	return s, nil
@@ -124,6 +127,7 @@ func (s *Store) restartEngine(swap func() (string, error)) error {
 		}
 	}
 	s.isClosed = true
+	s.detachTables()
 	s.indexCache.close()
 	close(s.closed)
 	return err

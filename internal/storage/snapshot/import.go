@@ -148,7 +148,7 @@ func (i *importer) writeBatch(ctx context.Context, batch *importBatch) error {
 		}
 		i.lastRevision = event.version.Sequence.Revision
 	}
-	return nil
+	return i.store.CheckIndexCapacity()
 }
 
 // appendValues returns the position of values in the log. It syncs to bound the dirty pages.
@@ -216,5 +216,5 @@ func (i *importer) finishImport(ctx context.Context, database *etcdfile.File) er
 	if err := i.store.Flush(ctx); err != nil {
 		return err
 	}
-	return i.deleteCopiedSegments()
+	return errors.Join(i.store.CheckIndexCapacity(), i.deleteCopiedSegments())
 }

@@ -31,7 +31,7 @@ type Node interface {
 	WaitLinearizable(context.Context) error
 }
 
-// Options configures a Monitor. Only QuotaBytes and Registerer may be zero.
+// Options configures a Monitor. Only QuotaBytes, CheckIndexCapacity and Registerer may be zero.
 type Options struct {
 	Node Node
 	Disk *Disk
@@ -39,7 +39,9 @@ type Options struct {
 	QuotaBytes int64
 	// MeasureDataBytes returns the size of the uncompacted versions, as of the last applied entry.
 	MeasureDataBytes func(context.Context) (int64, error)
-	Registerer       prometheus.Registerer
+	// CheckIndexCapacity fails while this member has no memory for a larger index.
+	CheckIndexCapacity func() error
+	Registerer         prometheus.Registerer
 }
 
 // Monitor decides when the cluster is out of space. It is safe for concurrent use.
@@ -71,13 +73,17 @@ func (m *Monitor) ReserveBytes(ctx context.Context, sizeBytes int64) (fullMember
 	if consensus.DiskSpace(m.diskSpace.Load()) == consensus.DiskSpaceExhausted {
 		return 0, fmt.Errorf("%w: the disk of this member is full", budget.ErrExhausted)
 	}
-	if m.quotaBalanceBytes.Add(-sizeBytes) >= 0 {
+	if m.quotaBalanceBytes.Add(-sizeBytes) >= 0 && !m.isIndexFull() {
 		return 0, nil
 	}
 	return m.checkQuota(ctx, sizeBytes)
 }
 
-// checkQuota measures the data, and returns this member if sizeBytes more would exceed the quota.
+func (m *Monitor) isIndexFull() bool {
+	return m.options.CheckIndexCapacity != nil && m.options.CheckIndexCapacity() != nil
+}
+
+// checkQuota measures the data, and returns this member if sizeBytes more would exceed the quota, or if its index is full.
 func (m *Monitor) checkQuota(ctx context.Context, sizeBytes int64) (fullMember consensus.NodeID, err error) {
 	if isWithin, err := m.resetQuotaBalance(ctx, sizeBytes); isWithin || err != nil {
 		return 0, err
@@ -103,7 +109,7 @@ func (m *Monitor) resetQuotaBalance(ctx context.Context, sizeBytes int64) (isWit
 		balanceBytes = m.options.QuotaBytes - dataBytes - sizeBytes
 	}
 	m.quotaBalanceBytes.Store(balanceBytes)
-	return balanceBytes >= 0, nil
+	return balanceBytes >= 0 && !m.isIndexFull(), nil
 }
 
 // Run maintains the reserve, and calls raiseAlarm periodically while the cluster is out of space, also
