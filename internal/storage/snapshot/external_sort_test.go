@@ -26,7 +26,7 @@ func TestSortRowsMergesAnyNumberOfRuns(t *testing.T) {
 		require.NoError(t, sortRows(t.Context(), filepath.Join(t.TempDir(), "sort"), 64<<10, produce, func(key, value []byte) error {
 			expectedKey, expectedValue := getRow(consumedCount)
 			require.Equal(t, expectedKey, key)
-			require.Equal(t, expectedValue, value)
+			require.Equal(t, string(expectedValue), string(value))
 			consumedCount++
 			return nil
 		}))
