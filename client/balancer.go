@@ -59,15 +59,10 @@ func (b *balancer) waitForBetterEndpoint(ctx context.Context, endpoint string) s
 	startTime, startBytes := time.Now(), b.receivedBytes.Load()
 	for candidate := endpoint; ; {
 		previousBytes := b.receivedBytes.Load()
-		select {
-		case <-time.After(probeInterval/2 + rand.N(probeInterval)):
-		case <-ctx.Done():
+		if !waitForNextProbe(ctx) {
 			return ""
 		}
-		if candidate = b.client.getNextEndpoint(candidate); candidate == endpoint {
-			candidate = b.client.getNextEndpoint(candidate)
-		}
-		if candidate == endpoint || b.isViewBusy.Load() {
+		if candidate = b.client.getOtherEndpoint(candidate, endpoint); candidate == endpoint || b.isViewBusy.Load() {
 			continue
 		}
 		var compared comparison
@@ -92,6 +87,16 @@ func (b *balancer) waitForBetterEndpoint(ctx context.Context, endpoint string) s
 			b.previousRates[endpoint] = compared.bytesPerSecond
 			return candidate
 		}
+	}
+}
+
+// waitForNextProbe returns false if ctx ends first.
+func waitForNextProbe(ctx context.Context) bool {
+	select {
+	case <-time.After(probeInterval/2 + rand.N(probeInterval)):
+		return true
+	case <-ctx.Done():
+		return false
 	}
 }
 

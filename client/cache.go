@@ -14,11 +14,12 @@ import (
 
 // Cache is a KeyedView in memory, for one Mirror at a time. Any goroutine may read it, and sees the
 // range at one position, also during a list. Callers must not change the key-values that it returns.
+// A View that extends a Cache embeds it.
 type Cache struct {
 	onChange func(previous, current *mvccpb.KeyValue)
-	// pending holds the uncommitted changes, with nil for a deletion. It and isListing belong to Mirror's goroutine.
-	pending   map[string]*mvccpb.KeyValue
-	isListing bool
+	// pending holds the uncommitted changes, with nil for a deletion. It and the flags belong to Mirror's goroutine.
+	pending                   map[string]*mvccpb.KeyValue
+	isListing, isListComplete bool
 
 	// mutex protects the fields below. Only Commit writes them.
 	mutex     sync.RWMutex
@@ -92,10 +93,13 @@ func (c *Cache) Apply(event *mvccpb.Event) error {
 	return nil
 }
 
+// finishList distinguishes the Commit of a list from that of a ResumePosition, which can have the same position.
+func (c *Cache) finishList() { c.isListComplete = true }
+
 // Commit implements View.
 func (c *Cache) Commit(position Position) error {
-	if position == c.position {
-		// Anything pending is either unchanged, or left over from a Mirror that has ended.
+	if position == c.position && !c.isListComplete {
+		// Anything pending is left over from a Mirror that has ended.
 		clear(c.pending)
 	} else if c.isListing {
 		for key := range c.keyValues {
@@ -120,7 +124,7 @@ func (c *Cache) Commit(position Position) error {
 	close(c.committed)
 	c.position, c.committed = position, make(chan struct{})
 	c.mutex.Unlock()
-	c.pending, c.isListing = map[string]*mvccpb.KeyValue{}, false
+	c.pending, c.isListing, c.isListComplete = map[string]*mvccpb.KeyValue{}, false, false
 	for _, changed := range changes {
 		c.onChange(changed.previous, changed.current)
 	}

@@ -81,9 +81,15 @@ func (c *Client) Close() error {
 	return err
 }
 
-// SetEndpoints replaces the endpoints. A running list or watch stays on its member until that fails.
+// SetEndpoints replaces the endpoints, unless the list is empty. A running list or watch stays on its member until that fails.
 func (c *Client) SetEndpoints(endpoints ...string) {
+	if len(endpoints) == 0 {
+		return
+	}
+	// clientv3's Dial, which getConnection calls, reads the endpoints without a lock.
+	c.mutex.Lock()
 	c.Client.SetEndpoints(endpoints...)
+	c.mutex.Unlock()
 	c.replaceEndpoints(endpoints)
 }
 
@@ -136,6 +142,14 @@ func (c *Client) getNextEndpoint(previous string) string {
 		}
 	}
 	return c.endpoints[firstIndex%len(c.endpoints)]
+}
+
+// getOtherEndpoint is getNextEndpoint, and skips excluded unless that leaves none.
+func (c *Client) getOtherEndpoint(previous, excluded string) string {
+	if endpoint := c.getNextEndpoint(previous); endpoint != excluded {
+		return endpoint
+	}
+	return c.getNextEndpoint(excluded)
 }
 
 func (c *Client) getConnection(endpoint string) (*grpc.ClientConn, error) {

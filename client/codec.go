@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"math"
@@ -21,6 +22,8 @@ const minExpansionBufferBytes = 64 << 10
 // expansionBuffers holds the *[]byte of released messages.
 var expansionBuffers = sync.Pool{New: func() any { return new(make([]byte, 0, minExpansionBufferBytes)) }}
 
+var errMalformedCompression = errors.New("malformed compressed message")
+
 // decompressor is a grpc.Decompressor, whose result gRPC passes to the codec without a copy.
 type decompressor struct{ maxMessageBytes int }
 
@@ -30,11 +33,13 @@ func (decompressor) Type() string { return masked.Name }
 func (d decompressor) Do(input io.Reader) ([]byte, error) {
 	decoded, err := masked.Compressor{}.Decompress(input)
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("%w: %w", errMalformedCompression, err)
 	}
 	output := bytes.NewBuffer((*expansionBuffers.Get().(*[]byte))[:0])
-	_, err = output.ReadFrom(io.LimitReader(decoded, min(int64(d.maxMessageBytes), math.MaxInt32)+1))
-	return output.Bytes(), err
+	if _, err := output.ReadFrom(io.LimitReader(decoded, min(int64(d.maxMessageBytes), math.MaxInt32)+1)); err != nil {
+		return nil, fmt.Errorf("%w: %w", errMalformedCompression, err)
+	}
+	return output.Bytes(), nil
 }
 
 // rawMessage is a response in its receive buffers. The standard codec would copy each value twice and allocate it,

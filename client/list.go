@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"sync"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -27,6 +26,9 @@ type list struct {
 	balancer balancer
 }
 
+// listFinisher is a Cache, or a View that embeds one.
+type listFinisher interface{ finishList() }
+
 func (s *session) newList(minModRevision int64, visit func(*mvccpb.KeyValue) error) *list {
 	return &list{session: s, minModRevision: minModRevision, visit: visit, nextKey: []byte(s.request.Key), balancer: balancer{client: s.client, probedKey: s.request.Key}}
 }
@@ -46,6 +48,9 @@ func (s *session) listAllKeys(ctx context.Context) error {
 			err = s.callWithRetries(ctx, l.receiveStream)
 		}
 		if err == nil {
+			if finisher, isFinisher := s.view.(listFinisher); isFinisher {
+				finisher.finishList()
+			}
 			return s.commitPosition(l.position)
 		} else if !requiresFullList(err) {
 			return err
@@ -85,17 +90,8 @@ func (l *list) addKeyValue(keyValue *mvccpb.KeyValue) error {
 
 // receiveStream reads the rest of the list, unless the balancer finds a better member first.
 func (l *list) receiveStream(ctx context.Context, connection *grpc.ClientConn) error {
-	ctx, cancel := context.WithCancel(ctx)
-	var search sync.WaitGroup
-	var betterEndpoint string
-	search.Go(func() {
-		if betterEndpoint = l.balancer.waitForBetterEndpoint(ctx, l.session.endpoint); betterEndpoint != "" {
-			cancel()
-		}
-	})
-	err := l.receiveChunks(ctx, connection)
-	cancel()
-	search.Wait()
+	betterEndpoint, err := runUntilMoved(ctx, func(ctx context.Context) error { return l.receiveChunks(ctx, connection) },
+		func(ctx context.Context) string { return l.balancer.waitForBetterEndpoint(ctx, l.session.endpoint) })
 	switch {
 	case err == nil || !isRetryable(err):
 		return err
@@ -148,11 +144,11 @@ func (l *list) checkLastChunk(request *pb.RangeRequest, last *pb.RangeResponse, 
 
 func (l *list) receivePages(ctx context.Context) error {
 	s := l.session
-	for totalCount := int64(0); ; s.endpoint = s.client.getNextEndpoint(s.endpoint) {
+	for totalCount := int64(0); ; s.rotateEndpoint() {
 		request, previousKeyCount := l.newRequest(), l.keyCount
 		request.Limit = s.request.PageSize
 		var message rawMessage
-		if err := s.callWithRetries(ctx, func(ctx context.Context, connection *grpc.ClientConn) error {
+		if err := s.callUnary(ctx, func(ctx context.Context, connection *grpc.ClientConn) error {
 			return connection.Invoke(ctx, pb.KV_Range_FullMethodName, request, &message, s.client.getCallOptions()...)
 		}); err != nil {
 			return err

@@ -81,7 +81,8 @@ func (s *session) mirrorRange(ctx context.Context) (err error) {
 	}
 	for err == nil {
 		err = s.callWithRetries(ctx, s.watchRange)
-		if keyed, isKeyed := s.view.(KeyedView); isKeyed && errors.Is(err, rpctypes.ErrCompacted) {
+		// A resynchronization starts from the last commit, so the view must not have a part of a later revision.
+		if keyed, isKeyed := s.view.(KeyedView); isKeyed && s.uncommittedEventCount == 0 && errors.Is(err, rpctypes.ErrCompacted) {
 			s.backOff(ctx, err)
 			err = s.resynchronize(ctx, keyed)
 		}

@@ -75,10 +75,13 @@ func (s *session) findDeletedKeys(ctx context.Context, position Position, whole 
 	for queue, batchLength := []interval{whole}, maxBatchLength; len(queue) > 0; {
 		batch := queue[:min(len(queue), batchLength)]
 		responses, err := s.countKeys(ctx, position, batch)
-		if errors.Is(err, rpctypes.ErrTooManyOps) && len(batch) > 1 {
+		switch {
+		case isRequestTooLarge(err) && len(batch) > 1:
 			batchLength = len(batch) / 2
 			continue
-		} else if err != nil {
+		case isRequestTooLarge(err):
+			return nil, fmt.Errorf("%w: the server refuses a Txn with one count: %w", ErrFullListRequired, err)
+		case err != nil:
 			return nil, err
 		}
 		queue = queue[len(batch):]
@@ -94,6 +97,11 @@ func (s *session) findDeletedKeys(ctx context.Context, position Position, whole 
 		}
 	}
 	return deletedKeys, nil
+}
+
+// isRequestTooLarge requires an error that is not retryable.
+func isRequestTooLarge(err error) bool {
+	return errors.Is(err, rpctypes.ErrTooManyOps) || errors.Is(err, rpctypes.ErrRequestTooLarge) || status.Code(err) == codes.ResourceExhausted
 }
 
 func (i interval) appendParts(parts []interval) []interval {
@@ -114,7 +122,7 @@ func (s *session) countKeys(ctx context.Context, position Position, intervals []
 		}}})
 	}
 	var response *pb.TxnResponse
-	if err := s.callWithRetries(ctx, func(ctx context.Context, connection *grpc.ClientConn) (err error) {
+	if err := s.callUnary(ctx, func(ctx context.Context, connection *grpc.ClientConn) (err error) {
 		response, err = pb.NewKVClient(connection).Txn(ctx, &request)
 		return err
 	}); err != nil {

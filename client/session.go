@@ -47,6 +47,12 @@ type session struct {
 	endpoint string
 	// backoff is the longest delay after the last error, or zero if the session has made progress since.
 	backoff time.Duration
+	// hasFailed has the outcome of the last unary call to each endpoint.
+	hasFailed map[string]bool
+	// acceptsFragments is set once a revision has been too large for one message.
+	acceptsFragments bool
+	// uncommittedEventCount counts the events of the watch that the view has received since the last commit.
+	uncommittedEventCount int
 }
 
 func (c *Client) runSession(ctx context.Context, request Request, view View, run func(*session, context.Context) error) error {
@@ -61,7 +67,7 @@ func (c *Client) runSession(ctx context.Context, request Request, view View, run
 		ctx = metadata.AppendToOutgoingContext(ctx, "grpc-accept-encoding", masked.Name)
 	}
 	c.discoverEndpoints(ctx)
-	err := run(&session{client: c, request: request, view: view, endpoint: c.getNextEndpoint("")}, ctx)
+	err := run(&session{client: c, request: request, view: view, endpoint: c.getNextEndpoint(""), hasFailed: map[string]bool{}}, ctx)
 	if failure, isFromView := errors.AsType[viewError](err); isFromView {
 		return failure.error
 	}
@@ -96,7 +102,7 @@ func (s *session) applyEvent(event *mvccpb.Event) error {
 }
 
 func (s *session) commitPosition(position Position) error {
-	s.position = position
+	s.position, s.uncommittedEventCount = position, 0
 	if err := s.view.Commit(position); err != nil {
 		return viewError{err}
 	}
@@ -113,7 +119,12 @@ func (c *Client) callMember(ctx context.Context, endpoint string, call attempt) 
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	return call(ctx, connection)
+	err = call(ctx, connection)
+	// gRPC keeps only the text of a decompressor's error.
+	if status.Code(err) == codes.Internal && strings.Contains(err.Error(), errMalformedCompression.Error()) {
+		return fmt.Errorf("%w: %s", ErrInvalidResponse, err.Error())
+	}
+	return err
 }
 
 // callWithRetries repeats call on one member after another, until its result is not retryable.

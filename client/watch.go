@@ -1,10 +1,12 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -16,6 +18,17 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 )
+
+// oversizedRevisionText is in the status of a watch that was evicted because a revision does not fit in one message.
+const oversizedRevisionText = "needs a watch with fragment=true"
+
+// watchState is the state of one watch stream.
+type watchState struct {
+	hasNewEvents atomic.Bool
+	// eventCount counts the stream's events since the last commit. lastRevision is that of its last event.
+	eventCount   int
+	lastRevision int64
+}
 
 // watchRange applies the events after the session's position, until the watch fails. The watch has
 // its own stream, which is read only as fast as the view accepts events, so the client queues none.
@@ -30,20 +43,22 @@ func (s *session) watchRange(ctx context.Context, connection *grpc.ClientConn) e
 	}
 	// After io.EOF, RecvMsg returns the stream's status.
 	if err := stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{
-		Key: []byte(s.request.Key), RangeEnd: []byte(s.request.RangeEnd), StartRevision: s.position.Revision + 1, PrevKv: s.request.IncludesPreviousValues,
+		Key: []byte(s.request.Key), RangeEnd: []byte(s.request.RangeEnd), StartRevision: s.position.Revision + 1,
+		PrevKv: s.request.IncludesPreviousValues, Fragment: s.acceptsFragments,
 	}}}); err != nil && !errors.Is(err, io.EOF) {
 		return err
 	}
-	var hasNewEvents atomic.Bool
-	sender.Go(func() { requestProgress(ctx, stream, s.request.ProgressInterval, &hasNewEvents) })
+	var state watchState
+	sender.Go(func() { requestProgress(ctx, stream, s.request.ProgressInterval, &state.hasNewEvents) })
 	for {
 		var message rawMessage
 		if err := stream.RecvMsg(&message); errors.Is(err, io.EOF) {
 			return status.Error(codes.Unavailable, "the server ended the watch stream")
 		} else if err != nil {
+			s.acceptsFragments = s.acceptsFragments || strings.Contains(err.Error(), oversizedRevisionText)
 			return err
 		}
-		if err := s.applyWatchResponse(&message, &hasNewEvents); err != nil {
+		if err := s.applyWatchResponse(&message, &state); err != nil {
 			return err
 		}
 	}
@@ -64,22 +79,27 @@ func requestProgress(ctx context.Context, stream pb.Watch_WatchClient, interval 
 	}
 }
 
-// applyWatchResponse commits after the last event, because a response without fragments has whole revisions.
-func (s *session) applyWatchResponse(message *rawMessage, hasNewEvents *atomic.Bool) error {
-	position := s.position
+// applyWatchResponse commits after the last event, unless a fragment of the same revision follows.
+func (s *session) applyWatchResponse(message *rawMessage, state *watchState) error {
+	position := Position{ClusterID: s.position.ClusterID, Revision: max(s.position.Revision, state.lastRevision)}
 	response, err := message.decodeWatchResponse(func(event *mvccpb.Event) error {
 		if revision := event.Kv.ModRevision; revision <= s.position.Revision || revision < position.Revision || !s.request.containsKey(event.Kv.Key) {
 			return fmt.Errorf("%w: the watch of [%q, %q) at revision %d has an event for key %q at revision %d",
 				ErrInvalidResponse, s.request.Key, s.request.RangeEnd, position.Revision, event.Kv.Key, revision)
 		}
-		position.Revision = event.Kv.ModRevision
+		position.Revision, state.lastRevision = event.Kv.ModRevision, event.Kv.ModRevision
+		// An earlier stream may have failed between two fragments.
+		if state.eventCount++; state.eventCount <= s.uncommittedEventCount {
+			return nil
+		}
+		s.uncommittedEventCount++
 		return s.applyEvent(event)
 	})
 	if err != nil {
 		return err
 	}
-	// The first response of a stream has no events, so none of another cluster reaches the view.
-	if err := position.checkClusterID(response.Header.GetClusterId()); err != nil {
+	// The first response of a stream has no events, so none of another cluster reaches the view. grpc-proxy can omit its cluster ID.
+	if err := position.checkClusterID(cmp.Or(response.Header.GetClusterId(), position.ClusterID)); err != nil {
 		return err
 	}
 	switch {
@@ -87,9 +107,11 @@ func (s *session) applyWatchResponse(message *rawMessage, hasNewEvents *atomic.B
 		return rpctypes.ErrGRPCCompacted
 	case response.Canceled:
 		return fmt.Errorf("the server canceled the watch: %s", response.CancelReason)
+	case response.Fragment || state.eventCount < s.uncommittedEventCount:
+		return nil
 	case position != s.position:
-		hasNewEvents.Store(true)
-		s.backoff = 0
+		state.hasNewEvents.Store(true)
+		state.eventCount, s.backoff = 0, 0
 	case !response.Created:
 		position.Revision, s.backoff = max(position.Revision, response.Header.GetRevision()), 0
 	}

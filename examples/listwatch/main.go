@@ -38,11 +38,29 @@ func printChanges(ctx context.Context, output *log.Logger, endpoints []string, p
 	defer func() { _ = cluster.Close() }()
 	request := client.NewPrefixRequest(prefix)
 	request.OnRetry = func(err error) { log.Printf("retrying after: %v", err) }
-	return cluster.Mirror(ctx, request, client.NewCache(func(previous, current *mvccpb.KeyValue) {
-		if current == nil {
-			output.Printf("DELETE %q", previous.Key)
-		} else {
-			output.Printf("PUT %q = %q", current.Key, current.Value)
-		}
-	}))
+	return cluster.Mirror(ctx, request, &printer{output: output})
 }
+
+// printer is a client.View. A client.Cache would report only the difference between two commits.
+type printer struct {
+	output    *log.Logger
+	hasOutput bool
+}
+
+// Reset announces that a new list replaces all earlier output, such as after a compaction.
+func (p *printer) Reset() {
+	if p.hasOutput {
+		p.output.Print("RESET")
+	}
+}
+
+func (p *printer) Apply(event *mvccpb.Event) error {
+	if p.hasOutput = true; event.Type == mvccpb.Event_DELETE {
+		p.output.Printf("DELETE %q", event.Kv.Key)
+	} else {
+		p.output.Printf("PUT %q = %q", event.Kv.Key, event.Kv.Value)
+	}
+	return nil
+}
+
+func (*printer) Commit(client.Position) error { return nil }

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"levee.example/levee/internal/server/member/membertest"
 )
@@ -32,4 +33,29 @@ func TestListedKeysAndChangesArePrinted(t *testing.T) {
 	cancel()
 	require.False(t, lines.Scan())
 	require.ErrorIs(t, lines.Err(), context.Canceled)
+}
+
+func TestEachChangeOfABacklogIsPrinted(t *testing.T) {
+	member := membertest.StartCluster(t, 1)[0]
+	writer := member.NewClient()
+	_, err := writer.Put(t.Context(), "/fleet/a", "1")
+	require.NoError(t, err)
+	input, output := io.Pipe()
+	defer func() { require.NoError(t, input.Close()) }()
+	go func() {
+		output.CloseWithError(printChanges(t.Context(), log.New(output, "", 0), []string{member.ClientURL}, "/fleet/"))
+	}()
+	// The program stays blocked within the first line of its list while the backlog is written.
+	_, err = input.Read(make([]byte, 1))
+	require.NoError(t, err)
+	for _, operation := range []clientv3.Op{clientv3.OpPut("/fleet/b", "1"), clientv3.OpDelete("/fleet/b"), clientv3.OpPut("/fleet/b", "2")} {
+		_, err := writer.Do(t.Context(), operation)
+		require.NoError(t, err)
+	}
+	lines := bufio.NewScanner(input)
+	require.True(t, lines.Scan())
+	for _, expected := range []string{`PUT "/fleet/b" = "1"`, `DELETE "/fleet/b"`, `PUT "/fleet/b" = "2"`} {
+		require.True(t, lines.Scan())
+		require.Equal(t, expected, lines.Text())
+	}
 }
