@@ -11,8 +11,9 @@ import (
 )
 
 const (
-	// sortShare is the inverse of the fraction of the available memory that one sort takes.
-	sortShare = 2
+	// sortShare is the inverse of the fraction of its client's available memory that one sort takes.
+	// Half would be the client's whole share of the pool.
+	sortShare = 3
 	// sortItemOverheadBytes is the size of a sortItem and its pointer, without the Version.
 	sortItemOverheadBytes = 48
 	// popRowCount is the cost of taking an item from a heap.
@@ -55,20 +56,39 @@ func (r *Response) newSortedSource(selected *selection) (*sortedSource, error) {
 	if selected.order.target == pb.RangeRequest_VALUE {
 		totalBytes, largestBytes = totalBytes+selected.valueBytes, largestBytes+int64(selected.largestValueBytes)
 	}
-	// The bounds of a pass are two more items.
+	// A pass holds at least one item, and its bounds are two more.
 	boundBytes := 2 * largestBytes
-	sizeBytes := min(min(totalBytes, source.remainingCount*largestBytes)+boundBytes, max(pool.GetFloorBytes(), pool.GetAvailableBytes())/sortShare)
-	if source.limitBytes = max(sizeBytes-boundBytes, sizeBytes/3); sizeBytes <= coveredStateBytes {
-		return source, nil
+	shareBytes := max(pool.GetFloorBytes(), pool.GetAvailableBytes()-pool.GetHeldBytes(r.client)) / sortShare
+	sizeBytes := min(totalBytes, source.remainingCount*largestBytes+boundBytes, max(shareBytes, largestBytes+boundBytes))
+	if source.limitBytes = sizeBytes; sizeBytes < totalBytes {
+		source.limitBytes -= boundBytes
 	}
-	var isReserved bool
-	if source.reservation, isReserved = pool.TryReserve(r.client, sizeBytes); isReserved {
-		return source, nil
+	var err error
+	source.reservation, err = r.reserveSortMemory(sizeBytes)
+	return source, err
+}
+
+// reserveSortMemory returns nil if the stream's fixed cost covers sizeBytes.
+func (r *Response) reserveSortMemory(sizeBytes int64) (*budget.Reservation, error) {
+	if sizeBytes <= coveredStateBytes {
+		return nil, nil
+	}
+	pool := r.scanner.sortPool
+	if reservation, isReserved := pool.TryReserve(r.client, sizeBytes); isReserved {
+		return reservation, nil
+	}
+	// A small sort must not wait for sorted lists, whose clients may wait for it.
+	if sizeBytes <= 2*int64(r.scanner.chunkSizeBytes) {
+		if reservation, isReserved := r.scanner.statePool.TryReserve(r.client, sizeBytes); isReserved {
+			return reservation, nil
+		}
 	}
 	r.releaseSlot()
-	var err error
-	source.reservation, err = pool.ReserveWithoutTimeout(r.ctx, r.client, sizeBytes)
-	return source, err
+	if sizeBytes > pool.GetFloorBytes() || pool.GetHeldBytes(r.client) > 0 {
+		// Neither shared memory nor the client's own sorts need ever be released.
+		return pool.Reserve(r.ctx, r.client, sizeBytes)
+	}
+	return pool.ReserveWithoutTimeout(r.ctx, r.client, sizeBytes)
 }
 
 func (s *sortedSource) visitNext(batch *versionBatch, accept func(*mvcc.Version) bool) (bool, error) {
