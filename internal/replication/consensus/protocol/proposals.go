@@ -68,6 +68,8 @@ func (c *Core) AbandonProposal(proposal *Proposal) error {
 	proposal.isAbandoned = true
 	c.proposals.pendingCount--
 	if proposal.isSent {
+		// The caller no longer pays for Data, and the batch has its own copy.
+		proposal.Data = nil
 		return ErrTimeout
 	}
 	c.proposals.unsentBytes -= len(proposal.Data)
