@@ -41,8 +41,8 @@ type Core struct {
 	// cluster is the state at applied, and defines Raft's configuration. known is at least as new.
 	cluster, known membership.State
 	peers          map[NodeID]*peerState
-	// startCommit is the commit index at start. Clients are served once it is applied.
-	startCommit uint64
+	// startCommit is the last committed entry at start. Clients are served once it is applied.
+	startCommit raftlog.EntryID
 
 	writes    writeState
 	election  electionState
@@ -78,7 +78,7 @@ type peerState struct {
 func NewCore(config *Config, disk *Disk, host Host) (*Core, error) {
 	c := &Core{
 		Config: config, id: disk.identity.NodeID, host: host, log: disk.Log,
-		term: disk.state.Term, vote: disk.state.Vote, commit: disk.state.Commit, startCommit: disk.state.Commit,
+		term: disk.state.Term, vote: disk.state.Vote, commit: disk.state.Commit, startCommit: getEntry(disk.Log, disk.state.Commit),
 		lastEntry: getLastEntry(disk.Log), applied: disk.applied,
 		cluster: disk.cluster, known: disk.identity.Known, peers: map[NodeID]*peerState{}, relayFetches: map[NodeID]relayFetch{},
 	}

@@ -284,9 +284,11 @@ func containsEntry(log Log, id raftlog.EntryID) bool {
 	return err == nil && term == id.Term
 }
 
-func getLastEntry(log Log) raftlog.EntryID {
-	index := log.GetLastIndex()
-	term, _ := log.GetTerm(index) // The last entry's term is always known.
+func getLastEntry(log Log) raftlog.EntryID { return getEntry(log, log.GetLastIndex()) }
+
+// getEntry requires an index from the applied entry to the last one, whose terms are always known.
+func getEntry(log Log, index uint64) raftlog.EntryID {
+	term, _ := log.GetTerm(index)
 	return raftlog.EntryID{Index: index, Term: term}
 }
 

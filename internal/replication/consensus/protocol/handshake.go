@@ -23,7 +23,8 @@ type Credentials struct {
 type History struct {
 	// OriginID is the cluster state's BootstrapID, which a restore with the same flags keeps.
 	OriginID uint64
-	Applied  raftlog.EntryID
+	// Applied may also be a committed entry that the member is still replaying after its start.
+	Applied raftlog.EntryID
 	// Configuration is the entry of the newest known cluster state, which lists MemberIDs.
 	Configuration raftlog.EntryID
 	MemberIDs     []NodeID
@@ -45,11 +46,19 @@ func newCredentials(id NodeID, known membership.State) Credentials {
 // GetCredentials returns what this member presents to a peer.
 func (c *Core) GetCredentials() Credentials {
 	own := newCredentials(c.id, c.known)
-	own.History = History{OriginID: c.known.BootstrapID, Applied: c.applied, Configuration: c.getCommittedEntry()}
+	own.History = History{OriginID: c.known.BootstrapID, Applied: c.getHistoryEnd(), Configuration: c.getCommittedEntry()}
 	for _, member := range c.known.Members {
 		own.History.MemberIDs = append(own.History.MemberIDs, member.ID)
 	}
 	return own
+}
+
+// getHistoryEnd returns the last entry that this process, or possibly an earlier one, has applied.
+func (c *Core) getHistoryEnd() raftlog.EntryID {
+	if c.applied.Index < c.startCommit.Index {
+		return c.startCommit
+	}
+	return c.applied
 }
 
 // CheckClusterID returns ErrClusterMismatch if peer names another cluster. The Host repeats
@@ -149,11 +158,12 @@ func (c *Core) findHistoryConflict(peer History) string {
 	if !c.enforcesRule(ruleHistoryCheck) {
 		return ""
 	}
+	own := c.getHistoryEnd()
 	for _, entry := range []raftlog.EntryID{peer.Applied, peer.Configuration} {
 		term, err := c.log.GetTerm(entry.Index)
-		isApplied := entry.Index <= c.applied.Index
-		if (isApplied && (entry.Term > c.applied.Term || (err == nil && term != entry.Term))) || (!isApplied && entry.Term < c.applied.Term) {
-			return fmt.Sprintf("its committed entry %+v conflicts with the entries up to %+v", entry, c.applied)
+		isApplied := entry.Index <= own.Index
+		if (isApplied && (entry.Term > own.Term || (err == nil && term != entry.Term))) || (!isApplied && entry.Term < own.Term) {
+			return fmt.Sprintf("its committed entry %+v conflicts with the entries up to %+v", entry, own)
 		}
 	}
 	// While a snapshot is pending, applied changes do not update c.known.

@@ -80,16 +80,20 @@ func stopSecondCluster(loseData func(*machine, directoryImage)) func(*simulation
 	}
 }
 
-// rebootSecondCluster presents a Recovering member whose applied entries differ from its peers'.
-func rebootSecondCluster(s *simulation, m []*machine) {
-	s.startSecondCluster((*machine).replaceDirectory)
-	m[0].cutPower()
-	log, term := m[0].log, s.findLeader().getCore().term
-	s.router = deliverAll
-	m[0].start()
-	s.requireNoAnswers(m[0])
-	s.check(s.findLeader().getCore().term == term, "the second cluster has caused an election")
-	m[0].discardSecondCluster(log)
+// rebootSecondCluster presents a Recovering member whose committed entries differ from its peers'.
+func rebootSecondCluster(applyTime int64) func(*simulation, []*machine) {
+	return func(s *simulation, m []*machine) {
+		s.startSecondCluster((*machine).replaceDirectory)
+		m[0].cutPower()
+		m[0].applyTime = applyTime
+		log, term := m[0].log, s.findLeader().getCore().term
+		s.router = deliverAll
+		m[0].start()
+		s.requireNoAnswers(m[0])
+		s.check(s.findLeader().getCore().term == term, "the second cluster has caused an election")
+		m[0].discardSecondCluster(log)
+		m[0].applyTime = 0
+	}
 }
 
 func rollBackSoleVoterWithLearner(s *simulation, m []*machine) {

@@ -39,7 +39,7 @@ func (c *Core) GetAppliedIndex() uint64 { return c.applied.Index }
 // IsServing reports whether the member may answer clients.
 func (c *Core) IsServing() bool {
 	self, _ := c.known.GetMember(c.id)
-	return c.recovery.isVerified && c.cluster.GetFinalClusterID() != 0 && self.HasStarted && c.applied.Index >= c.startCommit
+	return c.recovery.isVerified && c.cluster.GetFinalClusterID() != 0 && self.HasStarted && c.applied.Index >= c.startCommit.Index
 }
 
 // GetStatus returns the current Status.
@@ -70,8 +70,8 @@ func (c *Core) findWaitingReason() string {
 		return ""
 	case c.leader != 0:
 		return fmt.Sprintf("catching up with the leader %s: applied index %d", c.known.DescribeMember(c.leader), c.applied.Index)
-	case c.applied.Index < c.startCommit:
-		return fmt.Sprintf("replaying the log: applied index %d of %d", c.applied.Index, c.startCommit)
+	case c.applied.Index < c.startCommit.Index:
+		return fmt.Sprintf("replaying the log: applied index %d of %d", c.applied.Index, c.startCommit.Index)
 	case c.recovery.pollOutcome != "" && c.canCampaign():
 		return c.recovery.pollOutcome
 	case c.isDamaged() && c.known.ClusterID != 0:
