@@ -31,6 +31,8 @@ const (
 	ChangePublish ChangeKind = "publish"
 	// ChangeUpgrade raises the cluster format version to Change.Format.
 	ChangeUpgrade ChangeKind = "upgrade"
+	// ChangeAdmit gives the members Change.AdmittedIDs the epoch Change.Epoch.
+	ChangeAdmit ChangeKind = "admit"
 )
 
 var errAlreadyInitialized = errors.New("the cluster already has an ID")
@@ -44,7 +46,10 @@ type Change struct {
 	State     State          `json:"state,omitzero"`
 	Format    version.Format `json:"format,omitempty"`
 	// RevisionFloor, if positive, makes the state machine raise its revision to at least this value, and compact there.
-	RevisionFloor int64 `json:"revisionFloor,omitempty"`
+	RevisionFloor int64    `json:"revisionFloor,omitempty"`
+	AdmittedIDs   []NodeID `json:"admittedIDs,omitempty"`
+	// Epoch is the entry that holds the change. It is set when that entry is decoded.
+	Epoch Epoch `json:"-"`
 }
 
 // GetRequiredFormat returns the format version that a member must support to apply the change.
@@ -65,6 +70,9 @@ func (s State) Apply(change Change) (State, error) {
 	}
 	if change.Kind == ChangeAdd {
 		return s.addMember(change.Member)
+	}
+	if change.Kind == ChangeAdmit {
+		return s.setEpochs(change.AdmittedIDs, change.Epoch), nil
 	}
 	id := change.Member.ID
 	index := slices.IndexFunc(s.Members, func(member Member) bool { return member.ID == id })
@@ -97,6 +105,16 @@ func (s State) Apply(change Change) (State, error) {
 		return s, fmt.Errorf("unknown membership change kind %q", change.Kind)
 	}
 	return next, nil
+}
+
+func (s State) setEpochs(ids []NodeID, epoch Epoch) State {
+	s.Members = slices.Clone(s.Members)
+	for i, member := range s.Members {
+		if slices.Contains(ids, member.ID) {
+			s.Members[i].Epoch = epoch
+		}
+	}
+	return s
 }
 
 func (s State) addMember(member Member) (State, error) {

@@ -31,6 +31,14 @@ type Member struct {
 	IsJoining bool `json:"isJoining,omitempty"`
 	// HasStarted is true once the member has published its name and client URLs.
 	HasStarted bool `json:"hasStarted,omitempty"`
+	// Epoch is zero until a ChangeAdmit names the member.
+	Epoch Epoch `json:"epoch,omitzero"`
+}
+
+// Epoch identifies the entry of a member's last ChangeAdmit. No process that was admitted earlier counts toward a quorum.
+type Epoch struct {
+	Index uint64 `json:"index"`
+	Term  uint64 `json:"term"`
 }
 
 // IsVoter reports whether the member counts toward the quorum.

@@ -172,7 +172,7 @@ func (c *Core) appendChange(change membership.Change) bool {
 }
 
 func (c *Core) checkChange(change membership.Change) error {
-	if change.Kind == membership.ChangeInitialize || change.Kind == membership.ChangeReset || change.Kind == membership.ChangeUpgrade {
+	if slices.Contains([]membership.ChangeKind{membership.ChangeInitialize, membership.ChangeReset, membership.ChangeUpgrade, membership.ChangeAdmit}, change.Kind) {
 		return fmt.Errorf("a membership change of kind %q cannot be requested", change.Kind)
 	}
 	if _, err := c.cluster.Apply(change); err != nil {
@@ -215,7 +215,7 @@ func (c *Core) sendStatus() {
 		return
 	}
 	status := followerStatus{Term: c.term, AppliedIndex: c.applied.Index, IsVerified: c.recovery.isVerified, IsRelayed: c.relay.source != 0, DiskSpace: c.diskSpace}
-	status.MaxFormat = c.MaxFormat
+	status.MaxFormat, status.Epoch = c.MaxFormat, c.recovery.epoch
 	status.QuorumRoundTripTicks = c.getQuorumRoundTripTicks()
 	attributes := membership.Member{Name: c.Name, ClientURLs: c.ClientURLs}
 	if self, _ := c.known.GetMember(c.id); c.recovery.isVerified && !isPublished(self, attributes) {
@@ -225,7 +225,7 @@ func (c *Core) sendStatus() {
 }
 
 func (c *Core) handleFollowerStatus(from NodeID, status followerStatus) {
-	if status.Term != c.term {
+	if status.Term != c.term || !c.isCurrentEpoch(from, status.Epoch) {
 		return
 	}
 	process := &c.leading.getFollower(from).process
@@ -273,6 +273,7 @@ func (c *Core) setCluster(cluster membership.State) {
 		return
 	}
 	c.known = cluster
+	c.adoptKnownEpochs()
 	c.Logger.Info("membership changed", "index", cluster.Index, "member_count", len(cluster.Members), "voters", fmt.Sprint(cluster.GetVoterIDs()))
 	// The write stores the commit index, and updates the cluster ID and the voter count in the witness.
 	c.getPendingAppend().mustSync = true

@@ -6,6 +6,8 @@ import (
 	"fmt"
 
 	"go.etcd.io/raft/v3/raftpb"
+
+	"levee.example/levee/internal/storage/raftlog"
 )
 
 // Encoder serializes messages without copying entry payloads. The zero value is ready to use.
@@ -29,6 +31,9 @@ func (e *Encoder) Encode(message Message) []Piece {
 	e.buffer, e.pieceStart, e.pieces = append(e.buffer[:0], byte(message.getKind())), 0, e.pieces[:0]
 	switch message := message.(type) {
 	case raftMessage:
+		if message.getKind() == kindRaftWithEpoch {
+			e.appendUint64s(message.Epoch.Index, message.Epoch.Term)
+		}
 		e.encodeRaftMessage(message)
 	case relayedAppend:
 		e.encodeRaftMessage(message.raftMessage)
@@ -89,6 +94,11 @@ func DecodeMessage(data []byte) (Message, error) {
 	switch kind := messageKind(reader.readUint8()); kind {
 	case kindRaft:
 		message = decodeRaftMessage(&reader)
+	case kindRaftWithEpoch:
+		epoch := raftlog.EntryID{Index: reader.readUint64(), Term: reader.readUint64()}
+		decoded := decodeRaftMessage(&reader)
+		decoded.Epoch = epoch
+		message = decoded
 	case kindRelayedAppend:
 		relayed := relayedAppend{decodeRaftMessage(&reader)}
 		if message = relayed; relayed.GetType() != raftpb.MsgApp {

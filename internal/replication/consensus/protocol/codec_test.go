@@ -44,7 +44,7 @@ func listSampleMessages() []Message {
 		followerStatus{Term: 1, AppliedIndex: 2, IsVerified: true, Attributes: &membership.Member{Name: "name"}},
 		retentionNotice{Term: 1, Holds: []retentionHold{{ID: 1, FirstIndex: 2, FollowsSnapshot: true}}},
 		changeRequest{Term: 1, Change: newAddChange(1, true)}, changeRefusal{RequestID: 1, Error: *NewRemoteError(ErrTimeout)},
-		admissionRequest{entry}, admission{1, entry}, pollRequest{1, entry}, pollResponse{Nonce: 1, IsDamaged: true, LastEntry: entry},
+		admissionRequest{entry, 3}, admission{1, entry, entry}, pollRequest{1, entry, entry}, pollResponse{Nonce: 1, IsDamaged: true, LastEntry: entry},
 		relayAssignment{1, 2, 3}, relayFetch{1, 2},
 		CallRequest{ID: 1, Payload: []byte{0, 0xff}}, CallResponse{ID: 1, Error: NewRemoteError(errors.New("text"))},
 	}
@@ -56,11 +56,15 @@ func TestMessagesSurviveEncoding(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, expected, actual)
 	}
-	expected := newSampleAppend()
-	actual, err := DecodeMessage(encodeMessage(expected))
-	require.NoError(t, err)
-	require.True(t, proto.Equal(expected.Message, actual.(raftMessage).Message), "decoded %v", actual)
-	require.Equal(t, expected.PolledIncarnation, actual.(raftMessage).PolledIncarnation)
+	for _, epoch := range []raftlog.EntryID{{}, {Index: 7, Term: 3}} {
+		expected := newSampleAppend()
+		expected.Epoch = epoch
+		actual, err := DecodeMessage(encodeMessage(expected))
+		require.NoError(t, err)
+		require.True(t, proto.Equal(expected.Message, actual.(raftMessage).Message), "decoded %v", actual)
+		require.Equal(t, expected.PolledIncarnation, actual.(raftMessage).PolledIncarnation)
+		require.Equal(t, epoch, actual.(raftMessage).Epoch)
+	}
 }
 
 func TestDecodersRefuseLocalMessagesAndUnknownVersions(t *testing.T) {
@@ -75,7 +79,7 @@ func TestDecodersRefuseLocalMessagesAndUnknownVersions(t *testing.T) {
 	require.ErrorContains(t, err, "format version 2")
 	change, err := proto.Marshal(&raftpb.ConfChangeV2{Context: []byte{byte(version.MaxFormat + 1)}})
 	require.NoError(t, err)
-	_, err = decodeChange(change)
+	_, err = decodeChange(&raftpb.Entry{Type: raftpb.EntryConfChangeV2.Enum(), Data: change})
 	require.ErrorContains(t, err, "format version 4")
 }
 

@@ -66,6 +66,8 @@ const (
 	ruleWaitForCallers
 	ruleSecondCluster
 	ruleHistoryCheck
+	ruleEpochs
+	ruleRecoverAfterUnanimousVote
 	ruleForwardTerm
 	ruleReadAfterFirstEntry
 )

@@ -40,7 +40,9 @@ type Core struct {
 	applied raftlog.EntryID
 	// cluster is the state at applied, and defines Raft's configuration. known is at least as new.
 	cluster, known membership.State
-	peers          map[NodeID]*peerState
+	// unappliedChanges is in index order.
+	unappliedChanges []unappliedChange
+	peers            map[NodeID]*peerState
 	// startCommit is the last committed entry at start. Clients are served once it is applied.
 	startCommit raftlog.EntryID
 
@@ -93,6 +95,13 @@ func NewCore(config *Config, disk *Disk, host Host) (*Core, error) {
 	if disk.identity.HasLostLog && disk.state.Token == [16]byte{} && c.enforcesRule(ruleLostLog) {
 		c.recovery.hasLostData = true
 	}
+	if disk.isVerified {
+		c.recovery.epoch = decodeEpochToken(disk.state.Token)
+	}
+	if c.unappliedChanges, err = disk.readUnappliedChanges(); err != nil {
+		return nil, err
+	}
+	c.adoptKnownEpochs()
 	if disk.hasForcedCluster {
 		// If the directory is an old copy, the cluster of an earlier forced recovery may be running.
 		c.resetElectionTimeout()
@@ -291,9 +300,11 @@ func (c *Core) mirrorState(ready *raft.Ready) {
 	}
 	if metadata := ready.Snapshot.GetMetadata(); metadata.GetIndex() != 0 {
 		c.lastEntry = raftlog.EntryID{Index: metadata.GetIndex(), Term: metadata.GetTerm()}
+		c.unappliedChanges = nil
 	}
 	if count := len(ready.Entries); count > 0 {
 		c.lastEntry = raftlog.EntryID{Index: ready.Entries[count-1].GetIndex(), Term: ready.Entries[count-1].GetTerm()}
+		c.trackUnappliedChanges(ready.Entries)
 	}
 	if c.leader != 0 {
 		c.election.leaderlessTermCount = 0
@@ -333,7 +344,7 @@ func (c *Core) handleRaftMessage(from NodeID, message raftMessage) {
 	isHeartbeat := messageType == raftpb.MsgHeartbeat || messageType == raftpb.MsgHeartbeatResp
 	// While the disk is behind, messages that add to its queue are dropped. The leader resends entries.
 	isOverLimit := c.leading == nil && !isHeartbeat && c.writes.unwrittenBytes > c.Limits.UnwrittenBytes
-	if isOverLimit || (messageType == raftpb.MsgApp && c.isDiskExhausted()) || !c.acceptsRaftMessage(message) {
+	if isOverLimit || (messageType == raftpb.MsgApp && c.isDiskExhausted()) || !c.acceptsRaftMessage(from, message) {
 		return
 	}
 	switch messageType {
@@ -341,6 +352,8 @@ func (c *Core) handleRaftMessage(from NodeID, message raftMessage) {
 		c.election.transferTerm, c.election.transferDeadline = message.GetTerm(), c.now+c.ElectionTicks
 	case raftpb.MsgVoteResp:
 		c.stepVoteResponse(message.Message)
+	case raftpb.MsgVote:
+		c.stepVoteRequest(from, message)
 	default:
 		c.stepRaft(message.Message)
 	}
@@ -382,7 +395,7 @@ func (c *Core) sendRaftMessage(message *raftpb.Message) {
 		}
 	}
 	if to != 0 {
-		c.host.Send(to, outgoing)
+		c.sendWithEpoch(to, outgoing)
 	}
 }
 

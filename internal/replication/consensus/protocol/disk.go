@@ -53,6 +53,8 @@ type AppendWork struct {
 	term, vote, commit uint64
 	mustSync           bool
 	snapshot           StagedSnapshot
+	// endsVerification deletes the witness, or invalidates it if hasLostData is set too.
+	endsVerification, hasLostData bool
 	// newToken is non-nil if the member becomes Verified with this write.
 	newToken   *[16]byte
 	clusterID  uint64
@@ -69,6 +71,11 @@ func (w *AppendWork) InstallsSnapshot() bool { return w.snapshot != nil }
 func (d *Disk) Append(work *AppendWork) error {
 	d.state.Term, d.state.Vote, d.state.Commit = work.term, work.vote, work.commit
 	d.state.SyncCounter++
+	if work.endsVerification && d.isVerified {
+		if err := d.endVerification(work); err != nil {
+			return err
+		}
+	}
 	if work.snapshot != nil {
 		if err := d.installSnapshot(work.snapshot); err != nil {
 			return err
@@ -88,10 +95,22 @@ func (d *Disk) Append(work *AppendWork) error {
 	if !d.isVerified {
 		return nil
 	}
+	return d.writeWitness(work)
+}
+
+func (d *Disk) writeWitness(work *AppendWork) error {
 	return d.Witness.Write(&witness.Record{
-		IsValid: true, ClusterID: work.clusterID, VoterCount: uint32(work.voterCount),
+		IsValid: d.isVerified, ClusterID: work.clusterID, VoterCount: uint32(work.voterCount),
 		Token: d.state.Token, SyncCounter: d.state.SyncCounter,
 	})
+}
+
+func (d *Disk) endVerification(work *AppendWork) error {
+	d.isVerified = false
+	if work.hasLostData {
+		return d.writeWitness(work)
+	}
+	return d.Witness.Write(nil)
 }
 
 func (d *Disk) installSnapshot(snapshot StagedSnapshot) error {
@@ -254,7 +273,7 @@ func (d *Disk) forceNewCluster(config *Config, work *AppendWork) error {
 		replacedIDs = append(replacedIDs, d.identity.RivalClusterID)
 	}
 	d.identity.RivalClusterID, d.hasForcedCluster = 0, true
-	self.IsLearner, self.IsJoining = false, false
+	self.IsLearner, self.IsJoining, self.Epoch = false, false, membership.Epoch{}
 	forced := membership.State{
 		ClusterID: config.Random.Uint64() | 1, BootstrapID: known.BootstrapID, BaseIndex: min(known.BaseIndex, d.Log.GetLastIndex()),
 		Index: d.Log.GetLastIndex() + 1, Term: d.state.Term + 1, Members: []membership.Member{self}, Format: config.MaxFormat,

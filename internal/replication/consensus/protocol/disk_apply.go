@@ -70,7 +70,7 @@ func (d *Disk) Apply(throughIndex uint64) (ApplyResult, error) {
 func (d *Disk) decodeEntry(entry raftlog.StoredEntry, result *ApplyResult) (err error) {
 	committed := CommittedEntry{Index: entry.GetIndex(), Term: entry.GetTerm()}
 	start := len(d.requests)
-	if entry.GetType() != raftpb.EntryNormal {
+	if isChangeEntry(entry.Entry) {
 		err = d.applyChange(entry.Entry, &committed, result)
 	} else if len(entry.Data) > 0 {
 		err = d.decodeRequests(entry, result)
@@ -102,7 +102,7 @@ func (d *Disk) decodeRequests(entry raftlog.StoredEntry, result *ApplyResult) er
 
 // applyChange sets the fields of committed that describe the change, unless it is refused.
 func (d *Disk) applyChange(entry *raftpb.Entry, committed *CommittedEntry, result *ApplyResult) error {
-	change, err := decodeChange(entry.Data)
+	change, err := decodeChange(entry)
 	if err != nil {
 		return err
 	}

@@ -15,6 +15,9 @@ import (
 // entryVersion is the first byte of an entry of requests. docs/formats/peer.md has the format.
 const entryVersion = 1
 
+// barrierEntryVersion is the first byte of a barrier that holds a membership.ChangeAdmit.
+const barrierEntryVersion = byte(version.Format3)
+
 // batchHeader precedes the requests that one process sent to the leader together.
 type batchHeader struct {
 	Incarnation, Sequence uint64
@@ -60,9 +63,23 @@ func encodeChange(change membership.Change) *raftpb.ConfChangeV2 {
 	}
 }
 
-func decodeChange(data []byte) (change membership.Change, err error) {
+// encodeBarrier returns the data of a normal entry. The Raft library allows only one unapplied
+// configuration entry, and none before a new leader has applied its log, which may need the admitted members.
+func encodeBarrier(ids []NodeID) []byte {
+	return appendJSON([]byte{barrierEntryVersion}, membership.Change{Kind: membership.ChangeAdmit, AdmittedIDs: ids})
+}
+
+func isChangeEntry(entry *raftpb.Entry) bool {
+	return entry.GetType() != raftpb.EntryNormal || (len(entry.Data) > 0 && entry.Data[0] == barrierEntryVersion)
+}
+
+func decodeChange(entry *raftpb.Entry) (change membership.Change, err error) {
+	if entry.GetType() == raftpb.EntryNormal {
+		change.Epoch = membership.Epoch{Index: entry.GetIndex(), Term: entry.GetTerm()}
+		return change, json.Unmarshal(entry.Data[1:], &change)
+	}
 	var envelope raftpb.ConfChangeV2
-	if err := proto.Unmarshal(data, &envelope); err != nil {
+	if err := proto.Unmarshal(entry.Data, &envelope); err != nil {
 		return change, err
 	}
 	if err := checkEntryVersion(envelope.Context); err != nil {

@@ -71,7 +71,9 @@ type followerProcess struct {
 	maxFormat version.Format
 	// barrierIndex is the entry that this process must apply to become Verified, or zero.
 	barrierIndex uint64
-	isAdmitted   bool
+	// hasEpoch is false if that barrier precedes Format3.
+	hasEpoch   bool
+	isAdmitted bool
 	// isRelayed is true while the process fetches its entries from a follower.
 	isRelayed bool
 }
@@ -181,10 +183,10 @@ func (c *Core) sendDeferredAppends() {
 		follower := c.leading.getFollower(member.ID)
 		if follower.needsHeartbeat {
 			follower.needsHeartbeat = false
-			c.host.Send(member.ID, raftMessage{Message: &raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), Term: new(c.term)}})
+			c.sendWithEpoch(member.ID, raftMessage{Message: &raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), Term: new(c.term)}})
 		}
 		if follower.deferredAppend != nil {
-			c.host.Send(member.ID, raftMessage{Message: follower.deferredAppend})
+			c.sendWithEpoch(member.ID, raftMessage{Message: follower.deferredAppend})
 			follower.deferredAppend = nil
 		}
 	}

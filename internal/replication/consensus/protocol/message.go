@@ -34,6 +34,7 @@ const (
 	kindRelayAssignment
 	kindRelayFetch
 	kindRelayedAppend
+	kindRaftWithEpoch
 )
 
 // raftMessage carries a message of the Raft library.
@@ -41,6 +42,8 @@ type raftMessage struct {
 	*raftpb.Message
 	// PolledIncarnation is the receiver's incarnation in the vote request of a unanimous election.
 	PolledIncarnation uint64
+	// Epoch is the receiver's latest barrier in the log of a request's sender, and the epoch of a response's sender.
+	Epoch raftlog.EntryID
 }
 
 // forward asks the leader of Term to append an encoded batch. No other term accepts it.
@@ -61,6 +64,7 @@ type readResponse struct{ ID, Index uint64 }
 type followerStatus struct {
 	Term, AppliedIndex uint64
 	IsVerified         bool
+	Epoch              raftlog.EntryID `json:",omitzero"`
 	// IsRelayed asks the leader to send no entries, because the sender fetches them from a follower.
 	IsRelayed bool `json:",omitempty"`
 	// MaxFormat is the highest cluster format version that the sender supports.
@@ -109,17 +113,26 @@ type changeRefusal struct {
 }
 
 // admissionRequest is sent by a Recovering member until it is admitted.
-type admissionRequest struct{ LastEntry raftlog.EntryID }
+type admissionRequest struct {
+	LastEntry raftlog.EntryID
+	// Term is the lowest term from which the sender accepts an admission. No later leader appends an epoch
+	// for the request, so a delayed request does not revoke a process that was admitted meanwhile.
+	Term uint64 `json:",omitempty"`
+}
 
 // admission lets one incarnation follow leaders of Barrier.Term and later.
 type admission struct {
 	Incarnation uint64
 	Barrier     raftlog.EntryID
+	// Epoch equals Barrier, or is zero before Format3.
+	Epoch raftlog.EntryID `json:",omitzero"`
 }
 
 type pollRequest struct {
 	Nonce     uint64
 	Committed raftlog.EntryID
+	// Epoch is the receiver's latest barrier in the sender's log.
+	Epoch raftlog.EntryID `json:",omitzero"`
 }
 
 type pollResponse struct {
@@ -143,7 +156,13 @@ type CallResponse struct {
 	Error   *RemoteError `json:",omitempty"`
 }
 
-func (raftMessage) getKind() messageKind      { return kindRaft }
+func (m raftMessage) getKind() messageKind {
+	if m.Epoch == (raftlog.EntryID{}) {
+		return kindRaft
+	}
+	return kindRaftWithEpoch
+}
+
 func (forward) getKind() messageKind          { return kindForward }
 func (forwardRefusal) getKind() messageKind   { return kindForwardRefusal }
 func (readRequest) getKind() messageKind      { return kindReadRequest }

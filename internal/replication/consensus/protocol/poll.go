@@ -76,7 +76,7 @@ func (c *Core) tickPoll() {
 	}
 	for _, id := range current.voters {
 		if _, hasResponded := current.responses[id]; !hasResponded && id != c.id {
-			c.host.Send(id, pollRequest{Nonce: current.nonce, Committed: c.getCommittedEntry()})
+			c.host.Send(id, pollRequest{Nonce: current.nonce, Committed: c.getCommittedEntry(), Epoch: c.getEpoch(id)})
 		}
 	}
 	c.handlePollResponse(c.id, c.Incarnation, c.newPollResponse(current.nonce))
@@ -109,6 +109,7 @@ func (c *Core) learnCommittedEntry(committed raftlog.EntryID) {
 }
 
 func (c *Core) handlePollRequest(from NodeID, request pollRequest) {
+	c.observeOwnEpoch(request.Epoch)
 	c.learnCommittedEntry(request.Committed)
 	c.host.Send(from, c.newPollResponse(request.Nonce))
 }
@@ -146,6 +147,7 @@ func (c *Core) concludePoll(current *poll) {
 	c.Logger.Info("starting a unanimous election because verified voters are not a majority", "term", highestTerm+2)
 	c.recovery.campaign = &unanimousCampaign{term: highestTerm + 2, incarnations: current.incarnations, grants: map[NodeID]*raftpb.Message{}}
 	c.campaignAbove(highestTerm)
+	c.recoverAfterUnanimousVote()
 	c.recovery.nextPollAt = c.now + c.getElectionTimeoutTicks()
 }
 
@@ -223,6 +225,21 @@ func (c *Core) describeMembers(ids []NodeID) string {
 	return strings.Join(descriptions, ", ")
 }
 
+func (c *Core) stepVoteRequest(from NodeID, request raftMessage) {
+	c.stepRaft(request.Message)
+	if request.PolledIncarnation != 0 && c.term == request.GetTerm() && c.vote == uint64(from) {
+		c.recoverAfterUnanimousVote()
+	}
+}
+
+// recoverAfterUnanimousVote makes this member Recovering before its vote leaves. The winner admits processes before
+// their barrier has committed, so a voter that lacks that barrier must not form a quorum with their predecessors.
+func (c *Core) recoverAfterUnanimousVote() {
+	if c.recovery.minimumBarrier.Term < c.term && (!c.recovery.isVerified || c.enforcesRule(ruleRecoverAfterUnanimousVote)) {
+		c.restartRecovery(raftlog.EntryID{Term: c.term})
+	}
+}
+
 // stepVoteResponse withholds the grants of a unanimous election until every voter has granted.
 func (c *Core) stepVoteResponse(response *raftpb.Message) {
 	campaign := c.recovery.campaign
@@ -240,14 +257,16 @@ func (c *Core) stepVoteResponse(response *raftpb.Message) {
 	}
 }
 
-// admitPolledMembers runs when a unanimous election is won. The polled processes need no barrier of their own.
+// admitPolledMembers runs when a unanimous election is won. The polled processes share one barrier, which they help to commit.
 func (c *Core) admitPolledMembers(campaign *unanimousCampaign) {
-	for _, id := range sortedKeys(campaign.incarnations) {
-		if id == c.id {
-			c.handleAdmission(admission{Incarnation: c.Incarnation, Barrier: c.lastEntry})
-		} else if campaign.incarnations[id] == c.getPeer(id).incarnation || !c.enforcesRule(rulePolledIncarnation) {
-			process := &c.leading.getFollower(id).process
-			process.barrierIndex, process.isAdmitted = c.lastEntry.Index, true
+	ids, barrierIndex := sortedKeys(campaign.incarnations), c.lastEntry.Index
+	// The caller drains the library's output.
+	if c.usesEpochs() && c.proposeBarrier(ids) {
+		barrierIndex++
+	}
+	for _, id := range ids {
+		if id == c.id || campaign.incarnations[id] == c.getPeer(id).incarnation || !c.enforcesRule(rulePolledIncarnation) {
+			c.leading.getFollower(id).process = followerProcess{barrierIndex: barrierIndex, hasEpoch: c.usesEpochs(), isAdmitted: true}
 			c.sendAdmission(id)
 		}
 	}

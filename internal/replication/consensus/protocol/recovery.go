@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"levee.example/levee/internal/storage/raftlog"
@@ -19,6 +20,10 @@ type recoveryState struct {
 	lastLeaderAt int64
 	// barrier is non-nil once this incarnation is admitted.
 	barrier *raftlog.EntryID
+	// epoch is the barrier of this process or of the directory that it has started with Verified. It is zero for a barrier before Format3.
+	epoch raftlog.EntryID
+	// minimumBarrier makes the member ignore admissions at older barriers.
+	minimumBarrier raftlog.EntryID
 	// isVerifying is true once the write of a new token is queued.
 	isVerifying bool
 
@@ -41,29 +46,60 @@ func (c *Core) followsTerm(term uint64) bool {
 	return c.recovery.isVerified || (c.recovery.barrier != nil && term >= c.recovery.barrier.Term)
 }
 
-func (c *Core) acceptsRaftMessage(message raftMessage) bool {
-	if c.recovery.isVerified {
-		return true
+func (c *Core) acceptsRaftMessage(from NodeID, message raftMessage) bool {
+	messageType := message.GetType()
+	if messageType == raftpb.MsgHeartbeat {
+		c.observeLeaderTerm(message.GetTerm())
 	}
-	switch message.GetType() {
-	case raftpb.MsgVote:
-		return message.PolledIncarnation == c.Incarnation || (message.PolledIncarnation != 0 && !c.enforcesRule(rulePolledIncarnation))
-	case raftpb.MsgVoteResp:
-		return c.recovery.campaign != nil && c.recovery.campaign.term == message.GetTerm()
-	case raftpb.MsgPreVote, raftpb.MsgPreVoteResp, raftpb.MsgTimeoutNow:
+	switch {
+	case messageType == raftpb.MsgVote && message.PolledIncarnation != 0:
+		return message.PolledIncarnation == c.Incarnation || !c.enforcesRule(rulePolledIncarnation)
+	case messageType == raftpb.MsgVoteResp && c.recovery.campaign != nil && c.recovery.campaign.term == message.GetTerm():
+		return true
+	case raft.IsResponseMsg(messageType) && !c.isCurrentEpoch(from, message.Epoch):
 		return false
+	case !raft.IsResponseMsg(messageType) && !c.observeOwnEpoch(message.Epoch):
+		// The commit index of a heartbeat is valid only for the log of the process that it was meant for.
+		return false
+	}
+	switch messageType {
+	case raftpb.MsgVote, raftpb.MsgVoteResp, raftpb.MsgPreVote, raftpb.MsgPreVoteResp, raftpb.MsgTimeoutNow:
+		return c.recovery.isVerified
 	default:
 		return c.followsTerm(message.GetTerm())
 	}
 }
 
+func (c *Core) needsAdmission() bool { return !c.recovery.isVerified && c.recovery.barrier == nil }
+
+// observeLeaderTerm addresses the admission request to the leader of term.
+func (c *Core) observeLeaderTerm(term uint64) {
+	if c.needsAdmission() && term > c.recovery.minimumBarrier.Term {
+		c.recovery.minimumBarrier = raftlog.EntryID{Term: term}
+		c.requestAdmission()
+	}
+}
+
+// restartRecovery discards this process's admission, and its witness before any later response is sent.
+func (c *Core) restartRecovery(minimumBarrier raftlog.EntryID) {
+	recovery := &c.recovery
+	if recovery.isVerified || recovery.isVerifying {
+		work := c.getPendingAppend()
+		work.endsVerification, work.hasLostData, work.newToken, work.mustSync = true, recovery.hasLostData, nil, true
+	}
+	recovery.isVerified, recovery.isVerifying, recovery.barrier, recovery.epoch = false, false, nil, raftlog.EntryID{}
+	if isOlder(recovery.minimumBarrier, minimumBarrier) {
+		recovery.minimumBarrier = minimumBarrier
+	}
+}
+
 func (c *Core) requestAdmission() {
-	if c.recovery.isVerified || c.recovery.barrier != nil {
+	if !c.needsAdmission() {
 		return
 	}
 	// The leader may be a member that this disk does not know yet, so every connected peer is asked.
 	for _, id := range sortedKeys(c.peers) {
-		c.host.Send(id, admissionRequest{LastEntry: c.lastEntry})
+		c.host.Send(id, admissionRequest{LastEntry: c.lastEntry, Term: c.recovery.minimumBarrier.Term})
 	}
 }
 
@@ -72,9 +108,15 @@ func (c *Core) handleAdmissionRequest(from NodeID, request admissionRequest) {
 	process := &c.leading.getFollower(from).process
 	progress, isMember := c.getProgress(from)
 	switch {
-	case process.isAdmitted:
+	case process.isAdmitted && request.Term <= c.term:
 		c.sendAdmission(from)
-	case process.barrierIndex != 0 || !isMember || !c.recovery.isVerified:
+	case !isMember || !c.recovery.isVerified || c.known.GetFinalClusterID() == 0:
+	case request.Term > c.term:
+		// The member has voted in a unanimous election that this leader has not seen.
+		if c.canCampaign() {
+			c.campaignAbove(request.Term)
+		}
+	case process.barrierIndex != 0 || (request.Term < c.term && c.usesEpochs()):
 	case progress.Match != 0 && c.enforcesRule(ruleMatchCheck) &&
 		(request.LastEntry.Index < progress.Match || !containsEntry(c.log, request.LastEntry)):
 		// The library never lowers Match within a term, and the member no longer has what it acknowledged.
@@ -85,12 +127,23 @@ func (c *Core) handleAdmissionRequest(from NodeID, request admissionRequest) {
 		}
 	case !c.enforcesRule(ruleBarrier):
 		process.barrierIndex = c.leading.firstIndex
-	default:
-		if c.raft.Propose(nil) == nil {
-			c.drainReady()
-			process.barrierIndex = c.lastEntry.Index
-		}
+	case c.proposeBarrier([]NodeID{from}):
+		c.drainReady()
+		*process = followerProcess{barrierIndex: c.lastEntry.Index, hasEpoch: c.usesEpochs()}
 	}
+}
+
+// proposeBarrier returns false during a leadership transfer.
+func (c *Core) proposeBarrier(ids []NodeID) bool {
+	var data []byte
+	if c.usesEpochs() {
+		data = encodeBarrier(ids)
+	}
+	if c.raft.Propose(data) != nil {
+		return false
+	}
+	c.leading.unappliedBytes += len(data)
+	return true
 }
 
 // admitMembers admits each member whose barrier has been applied in this term.
@@ -106,17 +159,22 @@ func (c *Core) admitMembers() {
 
 func (c *Core) sendAdmission(to NodeID) {
 	follower := c.leading.getFollower(to)
-	follower.needsHeartbeat = true
-	c.host.Send(to, admission{
-		Incarnation: c.getPeer(to).incarnation,
-		Barrier:     raftlog.EntryID{Index: follower.process.barrierIndex, Term: c.term},
-	})
+	message := admission{Incarnation: c.Incarnation, Barrier: raftlog.EntryID{Index: follower.process.barrierIndex, Term: c.term}}
+	if follower.process.hasEpoch {
+		message.Epoch = message.Barrier
+	}
+	if to == c.id {
+		c.handleAdmission(message)
+		return
+	}
+	follower.needsHeartbeat, message.Incarnation = true, c.getPeer(to).incarnation
+	c.host.Send(to, message)
 }
 
 func (c *Core) handleAdmission(message admission) {
-	if message.Incarnation == c.Incarnation && c.recovery.barrier == nil && !c.recovery.isVerified {
+	if message.Incarnation == c.Incarnation && c.needsAdmission() && !isOlder(message.Barrier, c.recovery.minimumBarrier) {
 		c.Logger.Info("admitted; catching up", "barrier_index", message.Barrier.Index, "barrier_term", message.Barrier.Term)
-		c.recovery.barrier = &message.Barrier
+		c.recovery.barrier, c.recovery.epoch = &message.Barrier, message.Epoch
 	}
 }
 
@@ -126,9 +184,17 @@ func (c *Core) advanceRecovery() {
 	if recovery.barrier == nil || recovery.isVerifying || (isOlder(c.applied, *recovery.barrier) && c.enforcesRule(ruleCatchUp)) {
 		return
 	}
+	if recovery.epoch != c.getEpoch(c.id) && c.applied.Term > recovery.epoch.Term {
+		// A later leader has replaced the barrier of a unanimous election.
+		c.restartRecovery(raftlog.EntryID{Term: c.applied.Term})
+		return
+	}
 	recovery.isVerifying = true
 	work := c.getPendingAppend()
 	work.newToken, work.mustSync = newToken(c.Config), true
+	if recovery.epoch != (raftlog.EntryID{}) {
+		work.newToken = encodeEpochToken(recovery.epoch)
+	}
 }
 
 func (c *Core) becomeVerified() {

@@ -135,35 +135,56 @@ func overtakePoll(s *simulation, m []*machine) {
 	s.requireNoAnswers(m[0], m[1])
 }
 
+// deliverUnanimousVoteLate lets two polled processes commit a write, and delivers their vote requests to their successors on old disks.
 func deliverUnanimousVoteLate(s *simulation, m []*machine) {
 	s.moveLeadership(m[2])
 	// m[1] applies its barrier, but the write of its new token stalls.
 	m[1].cutPower()
-	image := m[1].copyDirectory()
+	first, second := m[1].copyDirectory(), m[2].copyDirectory()
 	m[1].start()
 	s.waitUntil("the member stores its token", func() bool { return m[1].getCore().recovery.isVerifying })
 	m[1].isDiskStalled = true
 	s.runFor(tickTime)
 	m[2].kill()
 	m[0].cutPower()
-	s.routeIf(routeHold, func(from, to *machine, message Message) bool {
-		return from == m[0] && to == m[1] && hasRaftType(message, raftpb.MsgVote)
+	s.routeIf(routeHold, func(from, _ *machine, message Message) bool {
+		return from == m[0] && hasRaftType(message, raftpb.MsgVote)
 	})
 	s.startAll()
-	s.waitUntil("two of three have granted", func() bool {
-		campaign := m[0].getCore().recovery.campaign
-		return campaign != nil && len(campaign.grants) == 2
-	})
+	s.waitUntil("both vote requests are sent", func() bool { return len(s.held) == 2 })
 	m[0].isPaused, m[1].isDiskStalled = true, false
 	s.separate(routeDrop, m[0])
 	m[1].commitWrites(1, 10)
-	m[1].replaceDirectory(image)
-	s.separate(routeDrop, m[2])
-	m[1].start()
-	m[0].isPaused = false
-	s.waitUntil("the new process is connected", func() bool { return m[1].process.confirmed[m[0].id] != 0 })
+	intact := m[2].copyDirectory()
+	m[1].replaceDirectory(first)
+	m[2].replaceDirectory(second)
+	s.router, m[0].isPaused = deliverAll, false
+	s.startAll()
+	s.waitUntil("the new processes are connected", func() bool {
+		return m[1].process.confirmed[m[0].id] != 0 && m[2].process.confirmed[m[0].id] != 0
+	})
 	s.releaseHeld()
-	s.requireNoAnswers(m[0], m[1])
+	s.requireNoAnswers(m...)
+	m[2].replaceDirectory(intact)
+	m[2].cutPower()
+}
+
+func deliverAdmissionRequestLate(s *simulation, m []*machine) {
+	image := m[1].copyDirectory()
+	m[1].commitWrites(2, 10)
+	m[1].cutPower()
+	isRequest := func(_, to *machine, message Message) bool {
+		return to == m[0] && hasKind(message, kindAdmissionRequest)
+	}
+	s.routeIf(routeHold, isRequest)
+	m[1].start()
+	s.runFor(electionTime)
+	m[1].replaceDirectory(image)
+	s.routeIf(routeDrop, isRequest)
+	m[1].start()
+	s.runFor(electionTime)
+	s.releaseHeld()
+	s.runFor(electionTime)
 }
 
 func rollBackToShorterLog(s *simulation, m []*machine) {

@@ -100,7 +100,7 @@ func (c *Core) handleRelayAssignment(from NodeID, assignment relayAssignment) {
 func (c *Core) tickRelay() {
 	relay := &c.relay
 	if relay.acknowledgement != nil {
-		c.host.Send(NodeID(relay.acknowledgement.GetTo()), raftMessage{Message: relay.acknowledgement})
+		c.sendWithEpoch(NodeID(relay.acknowledgement.GetTo()), raftMessage{Message: relay.acknowledgement})
 		relay.acknowledgement = nil
 	}
 	if relay.source != 0 && relay.fetch != nil && c.now >= relay.deadline {

@@ -109,6 +109,9 @@ func (p *process) bootstrap(descriptions map[NodeID]Description, startTime int64
 	}
 	bootstrap := Bootstrap{Initial: m.initial, PeerURLs: m.peerURLs, IsNew: !m.joinsExisting, HasForceFlag: p.config.ForceNewCluster, LeftoverWitness: m.witness}
 	for _, peer := range s.machines {
+		if m.resolvePeer(peer.id) != peer {
+			continue
+		}
 		delete(descriptions, peer.id)
 		_, isKnown := m.initial.GetMember(peer.id)
 		if peer.getCore() != nil && !isKnown {
@@ -116,7 +119,7 @@ func (p *process) bootstrap(descriptions map[NodeID]Description, startTime int64
 			_, isKnown = peer.getCore().known.GetMember(m.id)
 		}
 		switch {
-		case peer == m || !isKnown || !s.isReachable(m, peer):
+		case peer.id == m.id || !isKnown || !s.isReachable(m, peer):
 		case peer.getCore() != nil:
 			descriptions[peer.id] = Description{Known: peer.getCore().known, IsLeader: peer.isLeader()}
 		case !peer.joinsExisting:
@@ -152,7 +155,7 @@ func (p *process) tick() {
 	s, m := p.simulation, p.machine
 	if p.core.now%TicksPerHeartbeat == 0 {
 		for _, member := range p.core.known.Members {
-			if peer := s.getMachine(member.ID); peer != m && peer.getCore() != nil && s.isReachable(m, peer) {
+			if peer := m.resolvePeer(member.ID); peer.id != m.id && peer.resolvePeer(m.id) == m && peer.getCore() != nil && s.isReachable(m, peer) {
 				p.connect(peer.process)
 				roundTrip := 2 * (m.linkDelay + peer.linkDelay)
 				p.schedule(roundTrip, func() { p.core.SetPeerRoundTrip(peer.id, roundTrip/tickTime+1) })
@@ -201,7 +204,7 @@ func (p *process) connect(peer *process) {
 
 // Send is weaker than the real transport: it duplicates, reorders, and delivers to the receiver's later processes.
 func (p *process) Send(to NodeID, message Message) {
-	s, target := p.simulation, p.simulation.getMachine(to)
+	s, target := p.simulation, p.machine.resolvePeer(to)
 	chosenRoute := s.router(p.machine, target, message)
 	if chosenRoute == routeDrop || s.isChosen(s.faultPercent) {
 		return
@@ -278,7 +281,7 @@ func (p *process) StartReadAhead(work ReadAheadWork) {
 }
 
 func (p *process) StartSnapshot(to NodeID, term uint64) {
-	s, target := p.simulation, p.simulation.getMachine(to)
+	s, target := p.simulation, p.machine.resolvePeer(to)
 	finish := func(isSuccess bool) { p.schedule(s.drawDelay(), func() { p.core.FinishSnapshot(to, isSuccess) }) }
 	snapshot := &simulatedSnapshot{store: p.machine.store, target: &target.simulatedDisk, onInstalled: func() { s.statistics.snapshots++ }}
 	s.schedule(s.random.Int64N(3*electionTime), func() {

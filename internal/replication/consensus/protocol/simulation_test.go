@@ -240,6 +240,10 @@ type machine struct {
 	// hasLostData is true from a rollback or a wipe until the member is Verified.
 	hasLostData, isRemoved bool
 	bootstrapReason        string
+	// isReplaced is true while another machine has this one's peer URL.
+	isReplaced bool
+	// pinnedPeers holds the machines that this one reaches in place of those at their members' peer URLs.
+	pinnedPeers map[NodeID]*machine
 }
 
 func (s *simulation) addMachine(member membership.Member) {
@@ -247,15 +251,19 @@ func (s *simulation) addMachine(member membership.Member) {
 	if m.joinsExisting {
 		m.name, m.initial = fmt.Sprint("m", len(s.machines)), membership.State{Members: s.cluster.Members}
 	}
-	m.simulation = s
+	m.simulation, m.pinnedPeers = s, map[NodeID]*machine{}
 	s.machines = append(s.machines, m)
 }
 
 func (s *simulation) getMachine(id NodeID) *machine {
-	if index := slices.IndexFunc(s.machines, func(m *machine) bool { return m.id == id }); index >= 0 {
+	if index := slices.IndexFunc(s.machines, func(m *machine) bool { return m.id == id && !m.isReplaced }); index >= 0 {
 		return s.machines[index]
 	}
 	return nil
+}
+
+func (m *machine) resolvePeer(id NodeID) *machine {
+	return cmp.Or(m.pinnedPeers[id], m.simulation.getMachine(id))
 }
 
 func (m *machine) getCore() *Core {

@@ -96,7 +96,7 @@ func (c *Core) FinishAppend() {
 	if work.snapshot != nil {
 		c.finishInstallation()
 	}
-	if work.newToken != nil {
+	if work.newToken != nil && c.recovery.isVerifying {
 		c.becomeVerified()
 	}
 	for i, response := range work.responses {
