@@ -109,6 +109,7 @@ linters:
             - levee.example/levee/internal/replication/consensus
             - levee.example/levee/internal/base/invariants
             - levee.example/levee/internal/replication/peer
+            - levee.example/levee/internal/base/socketio
             - levee.example/levee/internal/storage/raftlog
             - levee.example/levee/internal/base/version
             - levee.example/levee/internal/base/wait
@@ -152,6 +153,7 @@ linters:
             - levee.example/levee/internal/replication/consensus
             - levee.example/levee/internal/storage/mvcc
             - levee.example/levee/internal/base/wait
+            - levee.example/levee/internal/base/version
         # The state machine is deterministic, so it imports no clock, context, randomness or operating system.
         apply:
           list-mode: strict

@@ -17,3 +17,5 @@ peer-transport-security:
   cert-file: /etc/levee/member.crt
   key-file: /etc/levee/member.key
   trusted-ca-file: /etc/levee/ca.crt
+  # The common name of the members' certificates. Without it, a client's certificate would be valid for a peer.
+  allowed-cn: [member]

@@ -2,10 +2,12 @@ package socketio
 
 import (
 	"cmp"
+	"context"
 	"crypto/tls"
 	"io"
 	"net"
 	"sync"
+	"sync/atomic"
 )
 
 const maxRecordPayloadBytes = 16 << 10
@@ -19,6 +21,8 @@ type recordSocket struct {
 	writer io.Writer
 	// The last read returned the bytes from readStartOffset to readEndOffset of the input.
 	readStartOffset, readEndOffset int64
+	// checkInput, if not nil, can fail a read after its bytes have arrived.
+	checkInput func(sizeBytes int) error
 
 	// mutex keeps the records in order: a TLS read or Close can also write one.
 	mutex sync.Mutex
@@ -29,6 +33,9 @@ type recordSocket struct {
 func (s *recordSocket) Read(buffer []byte) (int, error) {
 	count, err := s.reader.Read(buffer)
 	s.recordRead(count)
+	if s.checkInput != nil && err == nil {
+		err = s.checkInput(count)
+	}
 	return count, err
 }
 
@@ -70,7 +77,8 @@ type TLSConn struct {
 	batchBytes int
 	// writeMutex is held during Write.
 	writeMutex sync.Mutex
-	// The next three fields are set by ReleaseMemory.
+	// The next four fields are set by ReleaseMemory.
+	peerChain    atomic.Pointer[PeerChain]
 	peerName     string
 	memory       tlsMemory
 	pooledReader *PooledReader
@@ -80,6 +88,13 @@ type TLSConn struct {
 func NewTLSServer(socket net.Conn, writer io.Writer, config *tls.Config, batchBytes int) *TLSConn {
 	records := &recordSocket{Conn: socket, reader: NewReader(socket), writer: writer}
 	return &TLSConn{Conn: tls.Server(records, config), socket: records, batchBytes: batchBytes}
+}
+
+// RunMeteredHandshake is HandshakeContext, and fails if meter does.
+func (c *TLSConn) RunMeteredHandshake(ctx context.Context, meter *HandshakeMeter) error {
+	c.socket.checkInput = meter.RecordInput
+	defer func() { c.socket.checkInput = nil }()
+	return c.HandshakeContext(ctx)
 }
 
 // GetLastSocketRead returns the interval of the encrypted input that the last read of the socket

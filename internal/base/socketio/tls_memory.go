@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/binary"
+	"fmt"
 	"reflect"
 	"strings"
 	"sync"
@@ -50,6 +51,7 @@ var CanReleaseTLSMemory = sync.OnceValue(func() bool {
 // ReleaseMemory drops the peer's certificates, and makes later reads wait in reader, without
 // a buffer. The reading goroutine calls it after the handshake, before any other uses the connection.
 func (c *TLSConn) ReleaseMemory(reader *PooledReader) {
+	c.peerChain.Store(NewPeerChain(c.ConnectionState()))
 	if certificates := c.ConnectionState().PeerCertificates; len(certificates) > 0 {
 		name := certificates[0].Subject.CommonName
 		c.peerName = strings.Clone(name[:min(len(name), maxCommonNameBytes)])
@@ -61,7 +63,20 @@ func (c *TLSConn) ReleaseMemory(reader *PooledReader) {
 	*memory.peerCertificates, *memory.verifiedChains = nil, nil
 	*memory.handshakeInput = *bytes.NewBuffer(append([]byte(nil), memory.handshakeInput.Bytes()...))
 	c.memory, c.pooledReader = memory, reader
+	c.socket.checkInput = c.checkHandshakeInput
 }
+
+// checkHandshakeInput limits a handshake message that follows the handshake. crypto/tls would buffer 256 KiB of it.
+func (c *TLSConn) checkHandshakeInput(int) error {
+	const keyUpdateBytes = 5
+	if sizeBytes := c.memory.handshakeInput.Len(); sizeBytes > keyUpdateBytes {
+		return fmt.Errorf("tls: received %d bytes of a handshake message after the handshake", sizeBytes)
+	}
+	return nil
+}
+
+// GetPeerChain returns nil before ReleaseMemory. Any goroutine may call it.
+func (c *TLSConn) GetPeerChain() *PeerChain { return c.peerChain.Load() }
 
 // GetPeerName returns the common name of the certificate that ReleaseMemory has dropped.
 func (c *TLSConn) GetPeerName() string { return c.peerName }

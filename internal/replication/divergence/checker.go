@@ -12,11 +12,14 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/time/rate"
 
+	"levee.example/levee/internal/base/version"
 	"levee.example/levee/internal/base/wait"
 	"levee.example/levee/internal/replication/consensus"
 	"levee.example/levee/internal/storage/mvcc"
@@ -44,6 +47,13 @@ type Checker struct {
 	logger         *slog.Logger
 	confirmedIndex prometheus.Gauge
 	disputed       prometheus.Gauge
+	storage        Storage
+	// isSuspended changes only under mutex.
+	isSuspended atomic.Bool
+	suspensions wait.Signal
+	// The next two fields belong to CompareHashes.
+	isMarkedDisputed   bool
+	lastConfirmedIndex uint64
 
 	// mutex protects the fields below.
 	mutex   sync.Mutex
@@ -55,6 +65,8 @@ type Checker struct {
 	unchecked sample
 	// isDisputed is copied from the leader, so that it outlasts a leader change.
 	isDisputed bool
+	// disputedIndex is the lowest index whose confirmation ends a suspension.
+	disputedIndex uint64
 	// round is used while this member leads.
 	round round
 }
@@ -63,7 +75,7 @@ type Checker struct {
 func NewChecker(logger *slog.Logger, registerer prometheus.Registerer) *Checker {
 	factory := promauto.With(registerer)
 	return &Checker{
-		logger: logger,
+		logger: logger, suspensions: wait.NewSignal(),
 		confirmedIndex: factory.NewGauge(prometheus.GaugeOpts{
 			Name: "levee_state_hash_confirmed_index", Help: "Last applied index at which this member's state hash equaled that of a majority of the voters.",
 		}),
@@ -80,18 +92,18 @@ func (c *Checker) RecordHash(index uint64, hash mvcc.StateHash) {
 	c.history.addSample(sample{Index: index, Hash: hash})
 }
 
-// CheckUndisputed returns ErrDisputed or nil. A disputed state must not be sent as a snapshot, because its copy would count as a second vote.
+// CheckUndisputed returns ErrDisputed or nil. A disputed state must not be sent as a snapshot.
 func (c *Checker) CheckUndisputed() error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.isDisputed {
+	if c.isDisputed || c.isSuspended.Load() {
 		return ErrDisputed
 	}
 	return nil
 }
 
 func (c *Checker) setDisputedLocked(isDisputed bool) {
-	if c.isDisputed = isDisputed; isDisputed {
+	if c.isDisputed = isDisputed; isDisputed || c.isSuspended.Load() {
 		c.disputed.Set(1)
 	} else {
 		c.disputed.Set(0)
@@ -101,17 +113,21 @@ func (c *Checker) setDisputedLocked(isDisputed bool) {
 // CompareHashes returns ErrDiverged when a majority contradicts this member, or nil when ctx ends.
 func (c *Checker) CompareHashes(ctx context.Context, node Node) error {
 	node.HandleLeaderCalls(func(_ context.Context, encoded []byte) ([]byte, error) {
-		var received report
-		if _, err := binary.Decode(encoded, binary.BigEndian, &received); err != nil || received.Version != reportFormatVersion {
-			return nil, fmt.Errorf("hash report that starts with %.1x and has %d bytes is not in format version %d", encoded, len(encoded), reportFormatVersion)
+		received, err := decodeReport(encoded)
+		if err != nil {
+			return nil, err
 		}
 		return binary.Append(nil, binary.BigEndian, c.countReport(received, node.GetMembers(), time.Now()))
 	})
 	var divergence error
+	warnings := rate.Sometimes{Interval: roundTimeout}
 	for divergence == nil && wait.SleepFor(ctx, reportInterval) == nil {
 		// The call fails without a leader, and if the leader runs release 0.1.0. The next interval repeats it.
 		if received, err := c.sendReport(ctx, node); err == nil {
 			divergence = c.handleResponse(received)
+			if err := c.storeState(); err != nil {
+				warnings.Do(func() { c.logger.Warn("cannot store the result of the comparison of state hashes", "error", err) })
+			}
 		}
 	}
 	return divergence
@@ -122,8 +138,15 @@ func (c *Checker) sendReport(ctx context.Context, node Node) (received response,
 	c.mutex.Lock()
 	own := c.history.findSample(c.requestedIndex)
 	c.mutex.Unlock()
-	encoded, err := binary.Append(nil, binary.BigEndian, report{Version: reportFormatVersion, Member: self, Sample: own})
+	isCopy, err := c.storage.IsUnconfirmedCopy()
+	if err != nil {
+		return received, err
+	}
+	encoded, err := binary.Append(nil, binary.BigEndian, report{Version: reportFormatVersion, Member: self, Sample: own, IsCopy: isCopy})
 	if err == nil {
+		if c.storage.GetFormat() < version.Format3 {
+			encoded = encoded[:len(encoded)-1]
+		}
 		encoded, err = node.CallLeader(ctx, encoded)
 	}
 	if err == nil {
@@ -136,7 +159,10 @@ func (c *Checker) handleResponse(received response) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.requestedIndex = received.RequestedIndex
-	c.setDisputedLocked(received.IsDisputed)
+	defer c.setDisputedLocked(received.IsDisputed)
+	if received.IsDisputed {
+		c.suspendLocked(received.RequestedIndex)
+	}
 	for _, agreed := range []sample{c.unchecked, received.Agreed} {
 		if agreed.Index > c.history.lastIndex {
 			c.unchecked = agreed
@@ -146,6 +172,9 @@ func (c *Checker) handleResponse(received response) error {
 		case sample{}:
 		case agreed:
 			c.confirmedIndex.Set(float64(agreed.Index))
+			if c.lastConfirmedIndex = agreed.Index; !received.IsDisputed && agreed.Index >= c.disputedIndex {
+				c.isSuspended.Store(false)
+			}
 		default:
 			return fmt.Errorf("%w: its state hash at index %d is %s, expected %s", ErrDiverged, agreed.Index, own.Hash, agreed.Hash)
 		}

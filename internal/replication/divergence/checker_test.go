@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"levee.example/levee/internal/base/version"
 	"levee.example/levee/internal/replication/consensus"
 	"levee.example/levee/internal/storage/mvcc"
 )
@@ -42,11 +43,23 @@ func TestHistoryReturnsOnlyRecordedHashes(t *testing.T) {
 
 // fakeMember applies one entry per step. The first member leads.
 type fakeMember struct {
-	isLearner, isStopped bool
+	isLearner, isStopped, isCopy bool
 	// hashOffset is added to the correct hashes.
 	hashOffset uint64
 	// lagStepCount is the number of steps by which the member applies each entry late.
 	lagStepCount uint64
+}
+
+type fakeStorage struct{ isDisputed, isCopy bool }
+
+func (*fakeStorage) GetFormat() version.Format           { return version.MaxFormat }
+func (s *fakeStorage) IsMarkedDisputed() (bool, error)   { return s.isDisputed, nil }
+func (s *fakeStorage) SetDisputed(isDisputed bool) error { s.isDisputed = isDisputed; return nil }
+func (s *fakeStorage) IsUnconfirmedCopy() (bool, error)  { return s.isCopy, nil }
+
+func (s *fakeStorage) ConfirmCopy(index uint64) error {
+	s.isCopy = s.isCopy && index == 0
+	return nil
 }
 
 type fakeCluster struct {
@@ -88,6 +101,7 @@ func simulateCluster(t *testing.T, members []fakeMember) (divergedIndexes []int,
 	var running sync.WaitGroup
 	for index, member := range members {
 		if checkers[index] = NewChecker(slog.New(slog.DiscardHandler), nil); !member.isStopped {
+			require.NoError(t, checkers[index].LoadState(&fakeStorage{isCopy: member.isCopy}))
 			running.Go(func() {
 				results[index] = checkers[index].CompareHashes(ctx, fakeNode{cluster, cluster.members[index].ID})
 			})
@@ -127,6 +141,9 @@ func TestOnlyMemberThatMajorityContradictsStops(t *testing.T) {
 		"learners do not vote":              {members: []fakeMember{diverged, divergedLearner, divergedLearner, {}, {}}, expectedIndexes: []int{0, 1, 2}},
 		"tie with a stopped voter":          {members: []fakeMember{{}, {isStopped: true}, diverged}, expectsDispute: true},
 		"two against two":                   {members: []fakeMember{{}, {}, diverged, diverged}, expectsDispute: true},
+		"a copy adds no vote":               {members: []fakeMember{diverged, {hashOffset: 1, isCopy: true}, {}}, expectsDispute: true},
+		"originals outvote a copy":          {members: []fakeMember{{}, {hashOffset: 1, isCopy: true}, {}}, expectedIndexes: []int{1}},
+		"unanimous copies stop a learner":   {members: []fakeMember{{isCopy: true}, divergedLearner, {isCopy: true}}, expectedIndexes: []int{1}},
 		"all differ":                        {members: []fakeMember{{}, diverged, {hashOffset: 2}}, expectsDispute: true},
 	} {
 		synctest.Test(t, func(t *testing.T) {

@@ -124,11 +124,13 @@ func TestDivergedLeaderSendsNoSnapshotAndStopsOnceOutvoted(t *testing.T) {
 	learner := membertest.New(t, "learner")
 	_, err := healthy.NewClient().MemberAddAsLearner(t.Context(), []string{learner.PeerURL})
 	require.NoError(t, err)
-	absent.Stop()
+	// Only the diverged member has the last entries, so it is elected.
+	healthy.Stop()
+	diverged.WaitUntilReady()
 	injectDivergence(t, diverged)
+	absent.Stop()
+	healthy.Start()
 	running, err := startFallibleMember(t, diverged)
-	require.NoError(t, err)
-	_, err = healthy.NewClient().MoveLeader(t.Context(), getStatus(t, diverged).Header.MemberId)
 	require.NoError(t, err)
 	waitForMetric(t, diverged, "levee_state_hash_disputed", 1)
 

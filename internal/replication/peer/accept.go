@@ -71,9 +71,8 @@ func (t *Transport) serveConnection(connection net.Conn, releaseSlot func()) err
 	if err := connection.SetDeadline(time.Now().Add(t.options.Timeout)); err != nil {
 		return err
 	}
-	if secure, isTLS := connection.(*tls.Conn); isTLS && t.options.OnTLSError != nil {
-		if err := secure.HandshakeContext(t.ctx); err != nil {
-			t.options.OnTLSError(connection.RemoteAddr(), err)
+	if secure, isTLS := connection.(*tls.Conn); isTLS {
+		if err := t.acceptTLS(secure); err != nil {
 			return err
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"io"
 	"net"
 	"net/url"
+	"slices"
 	"time"
 )
 
@@ -43,7 +44,8 @@ func (t *Transport) dialURL(ctx context.Context, rawURL string, greeting hello) 
 		return nil, answer, err
 	}
 	dialed := &dialedConnection{Conn: connection, stop: context.AfterFunc(ctx, func() { closeConnection(connection) })}
-	greeting.Credentials, greeting.Incarnation, greeting.URLs = t.options.Handler.GetCredentials(), t.options.Incarnation, t.options.AdvertiseURLs
+	greeting.Credentials, greeting.Incarnation = t.options.Handler.GetCredentials(), t.options.Incarnation
+	greeting.URLs = slices.DeleteFunc(slices.Clone(t.options.AdvertiseURLs), func(url string) bool { return !t.options.Handler.MayAdvertise(url) })
 	if err = errors.Join(connection.SetDeadline(time.Now().Add(t.options.Timeout)), writeHandshake(connection, greeting)); err == nil {
 		err = readHandshake(connection, &answer)
 	}

@@ -51,6 +51,8 @@ type Handler interface {
 	GetCredentials() Credentials
 	// Authorize returns nil if this member may be connected to the peer, which advertises urls. Both ends call it.
 	Authorize(peer Credentials, urls []string) *Refusal
+	// MayAdvertise reports whether peers may dial this member at one of Options.AdvertiseURLs.
+	MayAdvertise(url string) bool
 	// Describe returns the answer to Transport.Query.
 	Describe() []byte
 	// HandleRefusal reports that member id has refused a connection.
@@ -78,7 +80,7 @@ type LinkObserver interface {
 
 // Options configures a Transport.
 type Options struct {
-	// Listeners are closed by Close. Each may be the result of tls.NewListener.
+	// Listeners are closed by Close. Each may be the result of NewTLSListener.
 	Listeners []net.Listener
 	// OnTLSError, if not nil, receives the error of each failed incoming TLS handshake.
 	OnTLSError func(remoteAddress net.Addr, err error)

@@ -90,6 +90,8 @@ func (p *testPeer) HandleDisconnected(_ uint64, lane Lane) {
 
 func (*testPeer) HandleRoundTrip(uint64, time.Duration) {}
 
+func (*testPeer) MayAdvertise(string) bool { return true }
+
 const removedID = 13
 
 func (p *testPeer) Authorize(peer Credentials, _ []string) *Refusal {

@@ -59,6 +59,9 @@ func (s *Server) getStatus(context.Context, *pb.StatusRequest) (*pb.StatusRespon
 	if status.WaitingReason != "" {
 		response.Errors = append(response.Errors, status.WaitingReason)
 	}
+	if err := s.CheckServable(); err != nil {
+		response.Errors = append(response.Errors, err.Error())
+	}
 	for _, alarm := range s.Executor.GetAlarms() {
 		response.Errors = append(response.Errors, (&pb.AlarmMember{MemberID: uint64(alarm.Member), Alarm: alarm.Type}).String())
 	}

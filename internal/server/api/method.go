@@ -57,6 +57,9 @@ func (s *Server) newMethod(fullName string, kind rpc.MethodKind, class methodCla
 			} else {
 				stack.GrowTo8KiB()
 			}
+			if err := s.refuseDuringDispute(fullName, stream); err != nil {
+				return err
+			}
 			requiresLeader := slices.Contains(stream.GetMetadata(rpctypes.MetadataRequireLeaderKey), rpctypes.MetadataHasLeader)
 			if requiresLeader {
 				if err := s.waitForLeader(stream.Context()); err != nil {

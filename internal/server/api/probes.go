@@ -116,6 +116,9 @@ func (s *Server) checkSerializableRead(context.Context) error {
 }
 
 func (s *Server) checkLinearizableRead(ctx context.Context) error {
+	if err := s.CheckServable(); err != nil {
+		return err
+	}
 	if reason := s.Node.GetStatus().WaitingReason; reason != "" {
 		return errors.New(reason)
 	}

@@ -44,6 +44,9 @@ type Options struct {
 
 	GetDiskUsage func() DiskUsage
 
+	// CheckServable returns an error while the members dispute their data.
+	CheckServable func() error
+
 	WatchHub *watch.Hub
 
 	// MaxRequestBytes limits the encoded size of a write request.

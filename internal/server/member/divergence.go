@@ -6,6 +6,9 @@ import (
 	"fmt"
 
 	"levee.example/levee/internal/replication/divergence"
+	"levee.example/levee/internal/server/rpc"
+	"levee.example/levee/internal/storage/datadir"
+	"levee.example/levee/internal/storage/mvcc"
 )
 
 func (m *Member) addDivergenceRemedy(err error) error {
@@ -18,6 +21,24 @@ func (m *Member) refuseDivergedDirectory() error {
 		return err
 	}
 	return m.addDivergenceRemedy(divergence.ErrDiverged)
+}
+
+// divergenceStorage implements divergence.Storage.
+type divergenceStorage struct {
+	*datadir.Directory
+	*mvcc.Store
+}
+
+// closeConnectionsAtDisputes ends the calls in progress, such as watches, when a dispute begins. It runs until ctx ends.
+func (m *Member) closeConnectionsAtDisputes(ctx context.Context, server *rpc.Server) {
+	for {
+		select {
+		case <-m.hashChecker.GetSuspensions():
+			server.CloseConnectionsWithCalls()
+		case <-ctx.Done():
+			return
+		}
+	}
 }
 
 // startDivergenceCheck makes the member fail, now and at every later start, once a majority contradicts its state.

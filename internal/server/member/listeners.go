@@ -110,6 +110,8 @@ func (m *Member) startListeners(services *api.Server) error {
 		defer cancel()
 		server.Stop(ctx)
 	})
+	m.startRevocationCheck(settings.ClientTLS, server.CloseUntrustedConnections)
+	m.startTask(func(ctx context.Context) { m.closeConnectionsAtDisputes(ctx, server) })
 	httpHandler := m.newHTTPHandler(services, settings.EnablePprof)
 	// Reports contain keys, so they are served only where reads are.
 	clientHandler := http.NewServeMux()

@@ -3,7 +3,6 @@ package member
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -37,6 +36,8 @@ const (
 	// stopTimeout limits each of the two graceful steps of Stop: finishing the
 	// calls in progress, and handing leadership over.
 	stopTimeout = 2 * time.Second
+	// budgetBytesPerPeerHandshake keeps unidentified peer connections, of up to 60 KiB each, within 3% of the budget.
+	budgetBytesPerPeerHandshake = 2 << 20
 )
 
 // Member is a running member.
@@ -115,6 +116,9 @@ func (m *Member) startParts() error {
 	}
 	timers := lease.NewTimers(m.settings.GetElectionTimeout())
 	m.hashChecker = divergence.NewChecker(m.logger, m.registry)
+	if err := m.hashChecker.LoadState(divergenceStorage{m.storage.directory, m.storage.store}); err != nil {
+		return err
+	}
 	applier, err := apply.NewApplier(apply.Options{Store: m.storage.store, LeaseTimers: timers, RecordHash: m.hashChecker.RecordHash})
 	if err != nil {
 		return err
@@ -127,6 +131,7 @@ func (m *Member) startParts() error {
 	if err := m.startConsensus(applier); err != nil {
 		return err
 	}
+	m.startRevocationCheck(m.settings.PeerTLS, m.node.CloseUntrustedConnections)
 	services, err := m.startServices(applier, timers)
 	if err != nil {
 		return err
@@ -146,7 +151,7 @@ func (m *Member) startConsensus(applier *apply.Applier) (err error) {
 		HeartbeatInterval:      settings.GetHeartbeatInterval(),
 		ElectionTimeout:        settings.GetElectionTimeout(),
 		MemoryBytes:            m.plan.RaftBytes,
-		MaxPeerHandshakeCount:  m.plan.Descriptors.PeerHandshakeCount,
+		MaxPeerHandshakeCount:  min(m.plan.Descriptors.PeerHandshakeCount, int(m.plan.TotalBytes/budgetBytesPerPeerHandshake)),
 		OnPeerTLSError:         m.newHandshakeReporter("peer"),
 		MaxRequestBytes:        int(settings.MaxRequestBytes),
 		MaxLearnerCount:        settings.MaxLearnerCount,
@@ -177,7 +182,7 @@ func (m *Member) startConsensus(applier *apply.Applier) (err error) {
 			return err
 		}
 		if peer.UsesTLS(&url) {
-			listener = tls.NewListener(listener, serverTLS)
+			listener = peer.NewTLSListener(listener, serverTLS)
 		}
 		options.PeerListeners = append(options.PeerListeners, listener)
 	}
@@ -249,6 +254,7 @@ func (m *Member) startServices(applier *apply.Applier, timers *lease.Timers) (*a
 		Store:                store,
 		Plan:                 plan,
 		Scanner:              scanner,
+		CheckServable:        m.hashChecker.CheckServable,
 		WatchHub:             hub,
 		Executor:             executor,
 		Leases:               leases,

@@ -5,11 +5,15 @@ import (
 	"crypto/tls"
 	"fmt"
 	"io"
+	"net"
 	"slices"
 
 	"levee.example/levee/internal/base/socketio"
 	"levee.example/levee/internal/resource/budget"
 )
+
+// maxServerNameBytes is the limit of a DNS name.
+const maxServerNameBytes = 255
 
 // addHandshakeAdmission makes a gRPC client, which offers only "h2", pass admitGRPC before any cryptography is done for it.
 // A few handshakes at a time then compute their answer. That reads certificate files, which takes descriptors and threads.
@@ -19,6 +23,10 @@ func addHandshakeAdmission(config *tls.Config) *tls.Config {
 	}
 	result := config.Clone()
 	result.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		// crypto/tls keeps the name for the life of the connection.
+		if len(hello.ServerName) > maxServerNameBytes {
+			return nil, fmt.Errorf("the server name has %d bytes, and the limit is %d", len(hello.ServerName), maxServerNameBytes)
+		}
 		connection := hello.Context().Value(connectionKey{}).(*connection)
 		slots := connection.server.httpHandshakeSlots
 		connection.offersHTTP1 = slices.Contains(hello.SupportedProtos, "http/1.1")
@@ -40,6 +48,15 @@ func addHandshakeAdmission(config *tls.Config) *tls.Config {
 		return config.GetConfigForClient(hello)
 	}
 	return result
+}
+
+// CloseUntrustedConnections closes each TLS connection for which isTrusted returns false.
+func (s *Server) CloseUntrustedConnections(isTrusted func(net.Addr, *socketio.PeerChain) bool) {
+	for _, connection := range s.getConnections() {
+		if secure, isTLS := connection.Conn.(*socketio.TLSConn); isTLS && secure.GetPeerChain() != nil && !isTrusted(secure.RemoteAddr(), secure.GetPeerChain()) {
+			connection.resetConnection()
+		}
+	}
 }
 
 type connectionKey struct{}
@@ -81,7 +98,9 @@ func (s *Server) dispatchConnection(connection *connection) error {
 	defer cancel()
 	defer context.AfterFunc(ctx, connection.resetConnection)()
 	if secure, isTLS := connection.Conn.(*socketio.TLSConn); isTLS {
-		err := secure.HandshakeContext(context.WithValue(ctx, connectionKey{}, connection))
+		input := s.options.Plan.Connections.NewReservation(connection.clientID)
+		err := secure.RunMeteredHandshake(context.WithValue(ctx, connectionKey{}, connection), &socketio.HandshakeMeter{TryGrow: input.TryGrow})
+		input.Release()
 		if connection.releaseHandshakeSlot(); err != nil {
 			if s.options.OnTLSError != nil {
 				s.options.OnTLSError(connection.RemoteAddr(), err)

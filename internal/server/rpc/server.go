@@ -226,6 +226,18 @@ func (s *Server) closeConnections() {
 	}
 }
 
+// CloseConnectionsWithCalls ends every call that is in progress.
+func (s *Server) CloseConnectionsWithCalls() {
+	for _, connection := range s.getConnections() {
+		connection.mutex.Lock()
+		hasCalls := len(connection.streams) > 0
+		connection.mutex.Unlock()
+		if hasCalls {
+			connection.resetConnection()
+		}
+	}
+}
+
 // handoffListener passes connections whose protocol is known to that protocol's server.
 type handoffListener struct {
 	connections chan net.Conn

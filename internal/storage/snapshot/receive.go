@@ -8,6 +8,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
+	"levee.example/levee/internal/base/version"
 	"levee.example/levee/internal/replication/consensus"
 	"levee.example/levee/internal/resource/admission"
 	"levee.example/levee/internal/storage/datadir"
@@ -110,6 +111,11 @@ func (s *stagedSnapshot) activateGeneration(state raftlog.State) error {
 	options := &s.manager.options
 	if err := truncateStagedLog(options.Directory, s.generation, getAppliedEntry(s.manifest), state); err != nil {
 		return err
+	}
+	if s.manifest.Format >= version.Format3 {
+		if err := options.Directory.MarkUnconfirmedCopy(s.generation, s.manifest.AppliedIndex); err != nil {
+			return err
+		}
 	}
 	s.manager.generationMutex.Lock()
 	defer s.manager.generationMutex.Unlock()

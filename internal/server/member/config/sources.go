@@ -1,16 +1,19 @@
 package config
 
 import (
-	"encoding/json"
+	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"os"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/spf13/pflag"
-	"sigs.k8s.io/yaml"
+	"go.yaml.in/yaml/v3"
 )
 
 const variablePrefix = "ETCD_"
@@ -47,6 +50,9 @@ var nestedKeyFlags = map[string]string{
 	"allowed-hostname":              "client-cert-allowed-hostname",
 	"peer-allowed-cn":               "peer-cert-allowed-cn",
 	"peer-allowed-hostname":         "peer-cert-allowed-hostname",
+	"discovery-keep-alive-time":     "discovery-keepalive-time",
+	"discovery-keep-alive-timeout":  "discovery-keepalive-timeout",
+	"discovery-username":            "discovery-user",
 	"discovery-discovery-token":     "discovery-token",
 	"discovery-discovery-endpoints": "discovery-endpoints",
 }
@@ -57,6 +63,9 @@ var sectionPrefixes = map[string]string{
 	"peer-transport-security":   "peer-",
 	"socket-options":            "socket-",
 	"discovery-config":          "discovery-",
+	"discovery-client":          "discovery-",
+	"discovery-secure":          "discovery-",
+	"discovery-auth":            "discovery-",
 }
 
 // applyFile sets the flags from an etcd configuration file.
@@ -65,63 +74,82 @@ func applyFile(flags *pflag.FlagSet, path string) error {
 	if err != nil {
 		return err
 	}
-	var settings map[string]any
-	useNumber := func(decoder *json.Decoder) *json.Decoder { decoder.UseNumber(); return decoder }
-	if err := yaml.UnmarshalStrict(content, &settings, useNumber); err != nil {
-		return err
+	decoder := yaml.NewDecoder(bytes.NewReader(content))
+	var settings map[string]yaml.Node
+	for {
+		var document map[string]yaml.Node
+		switch err := decoder.Decode(&document); {
+		case errors.Is(err, io.EOF) && settings == nil:
+			return errors.New("the file has no settings")
+		case errors.Is(err, io.EOF):
+			return applySettings(flags, "", settings)
+		case err != nil:
+			return err
+		case len(document) > 0 && settings != nil:
+			return errors.New("the file has several YAML documents: remove the line `---` between them")
+		case len(document) > 0:
+			settings = document
+		}
 	}
-	if len(settings) == 0 {
-		return errors.New("the file has no settings")
-	}
-	return applySettings(flags, "", settings)
 }
 
-func applySettings(flags *pflag.FlagSet, prefix string, settings map[string]any) error {
+func applySettings(flags *pflag.FlagSet, prefix string, settings map[string]yaml.Node) error {
 	var errs []error
 	for _, key := range slices.Sorted(maps.Keys(settings)) {
-		value := settings[key]
-		if sectionPrefix, isSection := sectionPrefixes[key]; isSection {
-			section, isMap := value.(map[string]any)
-			if !isMap && value != nil {
-				errs = append(errs, fmt.Errorf("key %q must hold a mapping, not %v", key, value))
-			}
-			errs = append(errs, applySettings(flags, sectionPrefix, section))
-			continue
-		}
-		name := prefix + key
-		if renamed, ok := nestedKeyFlags[name]; ok {
-			name = renamed
-		}
-		flag := flags.Lookup(name)
-		text := formatSetting(value)
-		if _, isNumber := value.(json.Number); isNumber && flag != nil && flag.Value.Type() == "duration" {
-			text += "ns" // The unit of a number in etcd's file.
-		}
-		switch {
-		case text == "":
-		case flag == nil:
-			errs = append(errs, fmt.Errorf("unknown key %q", key))
-		default:
-			errs = append(errs, flags.Set(name, text))
+		if err := applySetting(flags, prefix+key, new(settings[key])); err != nil {
+			errs = append(errs, fmt.Errorf("line %d: key %q: %w", settings[key].Line, key, err))
 		}
 	}
 	return errors.Join(errs...)
 }
 
-// formatSetting returns a YAML value as it would be written in a flag.
-func formatSetting(value any) string {
-	switch value := value.(type) {
-	case nil:
-		return ""
-	case []any:
-		items := make([]string, len(value))
-		for index, item := range value {
-			items[index] = formatSetting(item)
+func applySetting(flags *pflag.FlagSet, name string, node *yaml.Node) error {
+	if prefix, isSection := sectionPrefixes[name]; isSection {
+		var section map[string]yaml.Node
+		if err := node.Decode(&section); err != nil {
+			return err
 		}
-		return strings.Join(items, ",")
-	default:
-		return strings.TrimSpace(fmt.Sprint(value))
+		return applySettings(flags, prefix, section)
 	}
+	flag, flagType := flags.Lookup(cmp.Or(nestedKeyFlags[name], name)), "string"
+	if flag != nil {
+		flagType = flag.Value.Type()
+	}
+	text, err := formatSetting(node, flagType == "string" || flagType == "list")
+	if err != nil || text == "" {
+		return err
+	} else if flag == nil {
+		return fmt.Errorf("unknown key %q", name)
+	}
+	// In etcd's file a number has this unit. For Levee's own flags, 30 is more likely meant as seconds, and is refused.
+	if _, isOwn := flag.Annotations[leveeAnnotation]; flagType == "duration" && node.ShortTag() != "!!str" && !isOwn {
+		text += "ns"
+	}
+	return flags.Set(flag.Name, text)
+}
+
+// formatSetting returns a YAML value as it would be written in a flag. With keepsSpelling, 01 and no stay text.
+func formatSetting(node *yaml.Node, keepsSpelling bool) (text string, err error) {
+	var (
+		items   []string
+		integer int64
+		number  float64
+		isTrue  bool
+	)
+	switch {
+	case node.ShortTag() == "!!null":
+	case node.Decode(&items) == nil:
+		text = strings.Join(items, ",")
+	case !keepsSpelling && node.ShortTag() == "!!int" && node.Decode(&integer) == nil:
+		text = strconv.FormatInt(integer, 10)
+	case !keepsSpelling && node.Decode(&number) == nil:
+		text = strconv.FormatFloat(number, 'f', -1, 64)
+	case !keepsSpelling && node.Decode(&isTrue) == nil:
+		text = strconv.FormatBool(isTrue)
+	default:
+		err = node.Decode(&text)
+	}
+	return strings.TrimSpace(text), err
 }
 
 // loadFile returns the settings of the file that flags names. As in etcd, the

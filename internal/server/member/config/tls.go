@@ -5,13 +5,13 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 	"sync"
 
 	"go.etcd.io/etcd/client/pkg/v3/tlsutil"
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 
+	"levee.example/levee/internal/base/socketio"
 	"levee.example/levee/internal/replication/peer"
 )
 
@@ -104,21 +104,30 @@ func newTLSLoader(info transport.TLSInfo, buildConfig func() (*tls.Config, error
 		loadedConfig      *tls.Config
 		loadedAuthorities []byte
 	)
-	getConfig = func() (_ *tls.Config, err error) {
+	loadTrust := NewTrustLoader(info)
+	verifyConnection := func(state tls.ConnectionState) error {
+		trust, err := loadTrust()
+		if err != nil {
+			return err
+		}
+		return trust.CheckChain(socketio.NewPeerChain(state))
+	}
+	getConfig = func() (*tls.Config, error) {
 		mutex.Lock()
 		defer mutex.Unlock()
-		var authorities []byte
-		if info.TrustedCAFile != "" {
-			if authorities, err = os.ReadFile(info.TrustedCAFile); err != nil {
-				return nil, fmt.Errorf("load the trusted authorities: %w", err)
-			}
+		trust, err := loadTrust()
+		if err != nil {
+			return nil, err
 		}
+		authorities := trust.encodedAuthorities
 		if loadedConfig == nil || !bytes.Equal(authorities, loadedAuthorities) {
 			config, err := buildConfig()
 			if err != nil {
 				return nil, fmt.Errorf("load certificate %s: %w", info.CertFile, err)
 			}
-			info.ConfigureCRLVerification(config)
+			if info.CRLFile != "" {
+				config.VerifyConnection = verifyConnection
+			}
 			loadedConfig, loadedAuthorities = config, authorities
 		}
 		return loadedConfig, nil

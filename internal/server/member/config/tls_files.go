@@ -2,7 +2,6 @@ package config
 
 import (
 	"crypto/tls"
-	"crypto/x509"
 	"errors"
 	"fmt"
 	"os"
@@ -20,16 +19,12 @@ func checkTLSFiles(info transport.TLSInfo, flagPrefix, revocationFlag string) er
 		checkKeyPair(flagPrefix, info.CertFile, info.KeyFile),
 		checkKeyPair(flagPrefix+"client-", info.ClientCertFile, info.ClientKeyFile),
 		checkFile(flagPrefix+"trusted-ca-file", info.TrustedCAFile, func(contents []byte) error {
-			if !x509.NewCertPool().AppendCertsFromPEM(contents) {
-				return errors.New("the file has no certificate in PEM format")
-			}
-			return nil
+			_, err := parseAuthorities(contents)
+			return err
 		}),
 		checkFile(revocationFlag, info.CRLFile, func(contents []byte) error {
-			if _, err := x509.ParseRevocationList(contents); err != nil {
-				return fmt.Errorf("expected a revocation list in DER format (openssl crl -outform DER): %w", err)
-			}
-			return nil
+			_, err := parseRevocationLists(contents)
+			return err
 		}),
 	)
 }

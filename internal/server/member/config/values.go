@@ -1,6 +1,7 @@
 package config
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -40,7 +41,7 @@ type URLList types.URLs
 func (l *URLList) Set(text string) error {
 	*l = nil
 	for _, item := range splitList(text) {
-		if scheme, _, _ := strings.Cut(item, "://"); !slices.Contains([]string{"http", "https", "unix", "unixs"}, scheme) {
+		if scheme, _, _ := strings.Cut(item, ":/"); !slices.Contains([]string{"http", "https", "unix", "unixs"}, strings.ToLower(scheme)) {
 			return fmt.Errorf("URL %q must start with http://, https://, unix:// or unixs://", item)
 		}
 		urls, err := types.NewURLs([]string{strings.TrimSuffix(item, "/")})
@@ -50,6 +51,7 @@ func (l *URLList) Set(text string) error {
 		*l = append(*l, urls...)
 	}
 	(*types.URLs)(l).Sort()
+	*l = slices.Compact(*l)
 	return nil
 }
 
@@ -134,10 +136,10 @@ type LogLevel slog.Level
 
 // Set implements pflag.Value.
 func (l *LogLevel) Set(text string) error {
-	if text == "panic" || text == "fatal" {
+	if text == "dpanic" || text == "panic" || text == "fatal" {
 		text = "error"
 	}
-	return (*slog.Level)(l).UnmarshalText([]byte(text))
+	return (*slog.Level)(l).UnmarshalText([]byte(cmp.Or(text, "info")))
 }
 
 func (l *LogLevel) String() string { return strings.ToLower(slog.Level(*l).String()) }

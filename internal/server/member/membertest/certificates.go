@@ -4,9 +4,11 @@ import (
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
+	"crypto/tls"
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"encoding/pem"
+	"math/big"
 	"net"
 	"os"
 	"path/filepath"
@@ -28,7 +30,7 @@ type Authority struct {
 // NewAuthority creates a self-signed authority.
 func NewAuthority(t testing.TB) *Authority {
 	authority := &Authority{t: t}
-	template := &x509.Certificate{Subject: pkix.Name{CommonName: "authority"}, IsCA: true, BasicConstraintsValid: true, KeyUsage: x509.KeyUsageCertSign}
+	template := &x509.Certificate{Subject: pkix.Name{CommonName: "authority"}, IsCA: true, BasicConstraintsValid: true, KeyUsage: x509.KeyUsageCertSign | x509.KeyUsageCRLSign}
 	authority.certificate, authority.key, authority.files = authority.sign(template)
 	return authority
 }
@@ -46,6 +48,19 @@ func (a *Authority) IssueForAddress(commonName string, address net.IP) transport
 	})
 	files.TrustedCAFile = a.files.CertFile
 	return files
+}
+
+// CreateRevocationList returns a list, in DER format, that revokes the given results of Issue.
+func (a *Authority) CreateRevocationList(revoked ...transport.TLSInfo) []byte {
+	list := &x509.RevocationList{Number: big.NewInt(1)}
+	for _, files := range revoked {
+		certificate, err := tls.LoadX509KeyPair(files.CertFile, files.KeyFile)
+		require.NoError(a.t, err)
+		list.RevokedCertificateEntries = append(list.RevokedCertificateEntries, x509.RevocationListEntry{SerialNumber: certificate.Leaf.SerialNumber, RevocationTime: time.Now()})
+	}
+	encoded, err := x509.CreateRevocationList(rand.Reader, list, a.certificate, a.key)
+	require.NoError(a.t, err)
+	return encoded
 }
 
 func (a *Authority) sign(template *x509.Certificate) (*x509.Certificate, *ecdsa.PrivateKey, transport.TLSInfo) {

@@ -1,0 +1,35 @@
+package config
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestFileValuesMeanWhatTheyDoInFlags(t *testing.T) {
+	expected, err := Parse("--name=01", "--initial-cluster-token=1e5", "--data-dir=no", "--enable-pprof", "--quota-backend-bytes=8GB")
+	require.NoError(t, err)
+	actual, err := Parse("--config-file", writeFile(t, "---\n{name: 01, initial-cluster-token: 1e5, data-dir: no, enable-pprof: yes, quota-backend-bytes: 8e+09, proxy: off}\n---\n"))
+	require.NoError(t, err)
+	require.Equal(t, expected, actual)
+}
+
+func TestFileKeepsEveryDigitOfAnInteger(t *testing.T) {
+	config, err := Parse("--config-file", writeFile(t, "quota-backend-bytes: 9223372036854775807"))
+	require.NoError(t, err)
+	require.EqualValues(t, int64(9223372036854775807), config.QuotaBytes)
+}
+
+func TestInvalidFilesNameTheirCause(t *testing.T) {
+	for content, expected := range map[string]string{
+		"name: a\ndata_dir: x":      `line 2: key "data_dir": unknown key`,
+		"":                          "no settings",
+		"name: a\nname: b":          "already defined",
+		"name: a\n---\ndata-dir: x": "several YAML documents",
+		"data-dir: {a: b}":          "cannot unmarshal",
+		"watch-stall-timeout: 30":   "missing unit",
+	} {
+		_, err := Parse("--config-file", writeFile(t, content))
+		require.ErrorContains(t, err, expected, content)
+	}
+}
