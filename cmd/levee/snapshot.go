@@ -128,6 +128,9 @@ func newSnapshotRestoreCommand() *cobra.Command {
 			options.Member.InitialCluster = map[string][]string{options.Member.Name: peerURLs.GetStrings()}
 		}
 		result, err := runWithinBudget(command.Context(), *memoryBudget, func(plan *budget.Plan) (snapshot.RestoreResult, error) {
+			if err := budget.CheckDataDirectory(options.DataDirectory, plan.TotalBytes); err != nil {
+				return snapshot.RestoreResult{}, err
+			}
 			// No lists run, and a larger copy window leaves the value store less to merge.
 			options.IndexBytes, options.ValueStoreBytes = plan.IndexBytes, plan.ValueStoreBytes+plan.ScanCache.GetMaxBytes()/2
 			return snapshot.Restore(command.Context(), options)

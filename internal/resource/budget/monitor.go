@@ -18,7 +18,11 @@ import (
 )
 
 const (
-	monitorInterval = 200 * time.Millisecond
+	// The monitor measures every monitorInterval, and sooner if growth at
+	// burstBytesPerSecond could take the memory to maxUsedPercent before then.
+	monitorInterval     = 200 * time.Millisecond
+	minMonitorInterval  = 20 * time.Millisecond
+	burstBytesPerSecond = 200 << 20
 	// Each thread that runs Go code has its own allocation caches, and idle ones
 	// cost CPU in wakeups, so their number follows the budget.
 	bytesPerThread     = 256 << 20
@@ -55,15 +59,13 @@ func (p *Plan) Enforce(ctx context.Context, logger *slog.Logger, registerer prom
 	cgroupLimitBytes := getCgroupLimitBytes()
 	trim := rate.Sometimes{Interval: trimInterval}
 	recordMetrics := registerMonitorMetrics(registerer)
-	ticker := time.NewTicker(monitorInterval)
-	defer ticker.Stop()
 	var state pressureState
 	for collectionTime := time.Now(); ; {
 		usage, previous := measureMemory(readCgroup), state
 		usage.isCgroupShared = p.isCgroupShared(usage, cgroupLimitBytes)
 		state = p.computePressure(previous, usage, p.GetStatus())
 		recordMetrics(usage, state)
-		debug.SetMemoryLimit(state.runtimeLimitBytes)
+		debug.SetMemoryLimit(p.getCollectionLimitBytes(state, usage))
 		p.SetWithheldBytes(state.withheldBytes)
 		if !isPebbleOnGoHeap {
 			residentBytes := usage.getForeignBytes() - p.getAllocatorOverheadBytes()
@@ -83,11 +85,16 @@ func (p *Plan) Enforce(ctx context.Context, logger *slog.Logger, registerer prom
 			debug.FreeOSMemory()
 		}
 		select {
-		case <-ticker.C:
+		case <-time.After(p.getMonitorInterval(usage)):
 		case <-ctx.Done():
 			return
 		}
 	}
+}
+
+func (p *Plan) getMonitorInterval(usage memoryUsage) time.Duration {
+	marginBytes := p.TotalBytes*maxUsedPercent/100 - usage.anonymousBytes - p.getKernelBytes(usage)
+	return min(max(time.Duration(float64(marginBytes)/burstBytesPerSecond*float64(time.Second)), minMonitorInterval), monitorInterval)
 }
 
 // measureMemory accepts a nil readCgroup.

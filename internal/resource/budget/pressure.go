@@ -7,6 +7,8 @@ const (
 	// maxUsedPercent of the budget, or the room for garbage is below minGarbagePercent.
 	maxUsedPercent    = 83
 	minGarbagePercent = 9
+	// Room for garbage above ampleGarbagePercent saves little CPU time, so it may become a second burst margin.
+	ampleGarbagePercent = 18
 )
 
 // memoryUsage is one measurement of the process.
@@ -26,7 +28,7 @@ type memoryUsage struct {
 // isCgroupShared reports whether the cgroup has other large processes, or room for them. Its dirty
 // pages and slabs may then be theirs, and the kernel has no reason to keep them within the budget.
 func (p *Plan) isCgroupShared(usage memoryUsage, cgroupLimitBytes int64) bool {
-	return cgroupLimitBytes > p.TotalBytes*5/4 || usage.cgroup.AnonymousBytes > usage.anonymousBytes+p.TotalBytes/20
+	return hasRoomForOthers(cgroupLimitBytes, p.TotalBytes) || usage.cgroup.AnonymousBytes > usage.anonymousBytes+p.TotalBytes/20
 }
 
 // getKernelBytes returns the sockets, dirty pages and other memory that the kernel holds for the member.
@@ -43,6 +45,10 @@ func (u memoryUsage) getForeignBytes() int64 { return max(u.anonymousBytes-u.run
 // getAllocatorOverheadBytes returns the planned memory outside the Go runtime beside Plan.IndexCache.
 func (p *Plan) getAllocatorOverheadBytes() int64 { return p.IndexBytes / 10 }
 
+// getBurstMarginBytes returns the growth to expect between two measurements: Pebble's memtables and pinned
+// blocks, dirty pages, sockets, and large allocations above the Go memory limit.
+func (p *Plan) getBurstMarginBytes() int64 { return 4<<20 + p.TotalBytes*3/100 }
+
 // pressureState is how the member responds to its measured memory.
 type pressureState struct {
 	runtimeLimitBytes int64
@@ -53,6 +59,13 @@ type pressureState struct {
 	collectionCount uint64
 }
 
+// getCollectionLimitBytes returns the Go memory limit. Garbage always fills the heap up to it, so it
+// stays below state.runtimeLimitBytes while that costs little.
+func (p *Plan) getCollectionLimitBytes(state pressureState, usage memoryUsage) int64 {
+	spareBytes := state.runtimeLimitBytes - usage.liveBytes - p.TotalBytes*ampleGarbagePercent/100
+	return state.runtimeLimitBytes - min(max(spareBytes, 0), p.getBurstMarginBytes())
+}
+
 // computePressure is the monitor's policy.
 func (p *Plan) computePressure(previous pressureState, usage memoryUsage, ledger LedgerStatus) pressureState {
 	state, kernelBytes := previous, p.getKernelBytes(usage)
@@ -61,7 +74,7 @@ func (p *Plan) computePressure(previous pressureState, usage memoryUsage, ledger
 	if !isPebbleOnGoHeap {
 		foreignBytes = max(foreignBytes, p.IndexCache.getStatus().limitBytes+p.getAllocatorOverheadBytes())
 	}
-	processBytes := min(p.TotalBytes*processPercent/100, p.TotalBytes*totalPercent/100-kernelBytes)
+	processBytes := min(p.TotalBytes*processPercent/100, min(p.TotalBytes*totalPercent/100, p.TotalBytes*maxUsedPercent/100-p.getBurstMarginBytes())-kernelBytes)
 	state.runtimeLimitBytes = max(processBytes-foreignBytes, p.TotalBytes/3)
 
 	// A change shows only after the next collections, so each one corrects half of the error.
