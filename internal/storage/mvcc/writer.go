@@ -60,6 +60,9 @@ func (s *Store) BeginWrite() *Writer {
 	return w
 }
 
+// GetWriterStepCount returns a number that rises at each Commit, and after each batch of a long write. It takes no lock.
+func (s *Store) GetWriterStepCount() uint64 { return s.writerStepCount.Load() }
+
 // attachEngine points w at a new generation, or at none. The caller holds Store.writeMutex.
 func (w *Writer) attachEngine(e *engine) {
 	if w.batch != nil {
@@ -195,6 +198,7 @@ func (w *Writer) endEventRow() {
 // flushBatch hands the pending rows to the index. Each batch holds the event rows of its key rows,
 // from which recovery can undo them.
 func (w *Writer) flushBatch() error {
+	w.store.writerStepCount.Add(1)
 	if w.err != nil || w.batch.isEmpty() {
 		return w.err
 	}
