@@ -4,7 +4,7 @@ import "go.etcd.io/raft/v3/raftpb"
 
 // VisitRequests passes the Data of each Proposal in entry to visit.
 func VisitRequests(entry *raftpb.Entry, visit func(data []byte)) error {
-	if entry.GetType() != raftpb.EntryNormal || len(entry.Data) == 0 {
+	if isChangeEntry(entry) || len(entry.Data) == 0 {
 		return nil
 	}
 	if err := checkEntryVersion(entry.Data); err != nil {
