@@ -65,14 +65,20 @@ func appendVarintSequence(buffer []byte, s Sequence) []byte {
 func appendVersionFields(buffer []byte, v *Version) []byte {
 	buffer = appendUvarints(buffer, uint64(v.Sequence.Revision-v.CreateRevision), uint64(v.VersionNumber), uint64(v.Lease),
 		uint64(v.ValueSizeBytes), uint64(v.address.encodedSizeBytes))
+	if v.address.checksum != 0 {
+		buffer = appendUvarints(appendPosition(buffer, checksumMarker), uint64(v.address.checksum))
+	}
 	if v.hasSharedValue() {
 		buffer = appendVarintSequence(appendPosition(buffer, sharedValueMarker), v.address.origin)
 	}
 	return appendPosition(buffer, v.address.position)
 }
 
-// sharedValueMarker is offset 1 of segment 0, which does not exist. The origin and the real position follow it.
-const sharedValueMarker raftlog.Position = 1
+// A marker is an offset of segment 0, which does not exist. It precedes an optional field, and the real position follows the last one.
+const (
+	sharedValueMarker raftlog.Position = 1
+	checksumMarker    raftlog.Position = 2
+)
 
 func appendPosition(buffer []byte, position raftlog.Position) []byte {
 	return appendUvarints(buffer, uint64(position.GetSegmentID()), uint64(position.GetOffset()))
@@ -88,11 +94,13 @@ func (d *rowDecoder) readVersionFields(v *Version, generation uint32) {
 	v.VersionNumber = int64(d.readUvarint())
 	v.Lease = LeaseID(d.readUvarint())
 	v.ValueSizeBytes = int(d.readUvarint())
-	v.address.encodedSizeBytes = uint32(d.readUvarint())
-	if v.address.origin, v.address.position = (Sequence{}), d.readPosition(); v.address.position == sharedValueMarker {
+	v.address = valueAddress{encodedSizeBytes: uint32(d.readUvarint()), position: d.readPosition(), generation: generation}
+	if v.address.position == checksumMarker {
+		v.address.checksum, v.address.position = uint32(d.readUvarint()), d.readPosition()
+	}
+	if v.address.position == sharedValueMarker {
 		v.address.origin, v.address.position = d.readSequence(), d.readPosition()
 	}
-	v.address.generation = generation
 }
 
 func decodeKeyRowValue(rowValue []byte, v *Version, generation uint32) error {

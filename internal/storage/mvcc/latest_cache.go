@@ -2,7 +2,7 @@ package mvcc
 
 const (
 	// latestCacheEntryOverheadBytes covers a map slot at the lowest load factor, and the entry.
-	latestCacheEntryOverheadBytes = 192
+	latestCacheEntryOverheadBytes = 208
 	// latestCacheStepCount is the inverse of the fraction that one eviction frees or one prefetch adds.
 	latestCacheStepCount = 8
 	// One in latestCacheUnpackedDivisor of the cache's bytes holds entries, and the rest packed states.

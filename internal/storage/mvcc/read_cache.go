@@ -8,7 +8,7 @@ import (
 const (
 	maxReadCacheKeyBytes = 160
 	// readCacheSlotBytes covers a slot, its entry and the longest key.
-	readCacheSlotBytes = 288
+	readCacheSlotBytes = 320
 )
 
 // readCache spares repeated reads of a key the index lookup. Each key hashes to one

@@ -177,7 +177,7 @@ type ValueReference struct {
 	EncodedSizeBytes int
 	// SizeBytes is the size of the decoded value.
 	SizeBytes int
-	// Checksum is GetEncodedValueChecksum of the value. Only the StateHash uses it.
+	// Checksum is GetEncodedValueChecksum of the value, or 0 if the caller does not know it.
 	Checksum uint32
 }
 
@@ -191,6 +191,8 @@ type valueAddress struct {
 	generation uint32
 	// origin is the Put that stored the value, if the version shares it with its predecessor. Otherwise it is zero.
 	origin Sequence
+	// checksum is that of the encoded value. It is 0 if the row has none, as before version.Format3.
+	checksum uint32
 }
 
 func (v *Version) hasSharedValue() bool { return v.address.origin.Revision != 0 }

@@ -151,8 +151,8 @@ func (r *valueReader) loadGroup(e *engine, isKeyOrdered bool) error {
 	if err := r.loadFromIndex(e); err != nil {
 		return err
 	}
-	if isKeyOrdered {
-		if err := r.loadFromRuns(e, len(r.group) >= minScanVersionCount); err != nil {
+	if isKeyOrdered || slices.ContainsFunc(r.group, needsVerifiedLogRead) {
+		if err := r.loadFromRuns(e, isKeyOrdered && len(r.group) >= minScanVersionCount); err != nil {
 			return err
 		}
 	}
@@ -273,7 +273,11 @@ func (r *valueReader) loadFromLog(log *raftlog.Log) error {
 		}
 		remaining = remaining[len(extent.indexes):]
 		r.logBuffer = slices.Grow(r.logBuffer[:0], extent.sizeBytes)[:extent.sizeBytes]
-		if err := log.ReadAt(r.logBuffer, extent.start); errors.Is(err, raftlog.ErrSegmentDeleted) {
+		readLog := log.ReadAt
+		if slices.ContainsFunc(extent.indexes, func(index int) bool { return needsVerifiedLogRead(r.group[index]) }) {
+			readLog = log.ReadVerifiedAt
+		}
+		if err := readLog(r.logBuffer, extent.start); errors.Is(err, raftlog.ErrSegmentDeleted) {
 			continue
 		} else if err != nil {
 			return describeValueError(&r.group[extent.indexes[0]], err)
@@ -281,7 +285,7 @@ func (r *valueReader) loadFromLog(log *raftlog.Log) error {
 		for _, index := range extent.indexes {
 			address := &r.group[index].address
 			encoded := r.logBuffer[address.position-extent.start:][:address.encodedSizeBytes]
-			if err := verifyEncodedValue(encoded); err != nil {
+			if err := verifyLoggedValue(encoded, address); err != nil {
 				return describeValueError(&r.group[index], fmt.Errorf("log position %s: %w", address.position, err))
 			}
 			r.setEncoded(index, encoded)

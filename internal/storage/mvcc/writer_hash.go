@@ -25,6 +25,7 @@ const (
 	changeSetRecord    changeKind = 3
 	changeDeleteRecord changeKind = 4
 	changeRevisions    changeKind = 5
+	changeSharedValue  changeKind = 6
 )
 
 // GetStateHash returns the hash at the last Commit. It takes no lock.

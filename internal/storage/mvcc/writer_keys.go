@@ -66,6 +66,9 @@ func (w *Writer) putVersion(version Version, value ValueReference, latest *keySt
 	w.hashChange(changeValue, nil, uint64(value.Checksum))
 	version.ValueSizeBytes = value.SizeBytes
 	version.address = valueAddress{position: value.Position, encodedSizeBytes: uint32(value.EncodedSizeBytes), generation: w.engine.generation}
+	if w.canStoreChecksums() && version.hasLoggedValue() {
+		version.address.checksum = value.Checksum
+	}
 	if err := w.addEvent(&storedEvent{Event: Event{Version: version}}, latest); err != nil {
 		return err
 	}

@@ -9,6 +9,7 @@ func (w *Writer) canShareValues() bool { return w.state.format >= version.Format
 func (w *Writer) putSharedValue(next Version, latest *keyState) error {
 	next.ValueSizeBytes, next.address = latest.version.ValueSizeBytes, latest.version.address
 	next.address.origin = latest.version.getValueSequence()
+	w.hashChange(changeSharedValue, nil, uint64(next.address.origin.Revision), uint64(next.address.origin.SubRevision), uint64(next.address.checksum))
 	needsInlineRow := !latest.version.hasInlineRow()
 	if err := w.addEvent(&storedEvent{Event: Event{Version: next}}, latest); err != nil {
 		return err

@@ -131,9 +131,19 @@ func (l *Log) readSegmentEntries(s *segment, contents *summary, low, high, maxSi
 
 // ReadAt fills buffer with the bytes at position. The range may span several
 // entries of one segment; the bytes between their Data are unspecified. ReadAt
-// verifies no checksum: a value carries its own. It returns ErrSegmentDeleted
-// if the segment is gone.
+// verifies no checksum, so the caller must know that of the bytes. It returns
+// ErrSegmentDeleted if the segment is gone.
 func (l *Log) ReadAt(buffer []byte, position Position) error {
+	return l.readBytes(buffer, position, func(file io.ReaderAt, _ *segment) error {
+		if count, err := file.ReadAt(buffer, position.GetOffset()); count < len(buffer) {
+			return err
+		}
+		return nil
+	})
+}
+
+// readBytes fills buffer from the cache, or else by calling readFile.
+func (l *Log) readBytes(buffer []byte, position Position, readFile func(io.ReaderAt, *segment) error) error {
 	l.mutex.RLock()
 	s, err := l.locateLocked(position, len(buffer))
 	cached := l.cache.findBytes(position, len(buffer))
@@ -151,7 +161,7 @@ func (l *Log) ReadAt(buffer []byte, position Position) error {
 		return err
 	}
 	defer l.files.ReleaseFile(file)
-	if count, err := file.ReadAt(buffer, position.GetOffset()); count < len(buffer) {
+	if err := readFile(file, s); err != nil {
 		if errors.Is(err, io.EOF) {
 			return fmt.Errorf("%w: %s ends before the %d bytes at %s", ErrCorrupt, s.path, len(buffer), position)
 		}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 	"sort"
 	"strconv"
@@ -80,9 +81,9 @@ type segment struct {
 	startBytes int64
 }
 
-// wrapReadError classifies an invalid record in the durable part of s as corruption.
+// wrapReadError classifies a missing file, and an invalid record in the durable part of s, as corruption.
 func (s *segment) wrapReadError(err error) error {
-	if errors.Is(err, errInvalidRecord) {
+	if errors.Is(err, errInvalidRecord) || errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("%w: %s: %w", ErrCorrupt, s.path, err)
 	}
 	return fmt.Errorf("read %s: %w", s.path, err)

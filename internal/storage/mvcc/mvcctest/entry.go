@@ -58,6 +58,7 @@ func encodeEntry(transactions [][]Operation) ([]byte, error) {
 			start := len(data)
 			data = mvcc.EncodeValue(data, operation.Value)
 			reference := mvcc.ValueReference{Position: raftlog.Position(start), EncodedSizeBytes: len(data) - start, SizeBytes: len(operation.Value)}
+			reference.Checksum = mvcc.GetEncodedValueChecksum(data[start:])
 			logged[index] = append(logged[index], loggedOperation{Operation: operation, Reference: reference})
 		}
 	}
