@@ -1,6 +1,7 @@
 package overload
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"syscall"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
 
@@ -189,11 +191,17 @@ func (r *caseRun) freeDiskSpace(ctx context.Context) error {
 		return err
 	}
 	defer func() { _ = client.Close() }()
+	var deletionRevision int64
 	return retryUntilTimeout(ctx, r.options.DrainTimeout, func(ctx context.Context) error {
-		if _, err := client.Delete(ctx, load.KeyRoot, clientv3.WithPrefix()); err != nil {
+		deletion, err := client.Delete(ctx, load.KeyRoot, clientv3.WithPrefix())
+		if err != nil {
 			return fmt.Errorf("delete the filler: %w", err)
 		}
+		deletionRevision = cmp.Or(deletionRevision, deletion.Header.Revision)
 		// The normal traffic compacts. Another compaction would remove history that it has yet to verify.
+		if _, err := client.Get(ctx, load.KeyRoot, clientv3.WithRev(deletionRevision-1)); !errors.Is(err, rpctypes.ErrCompacted) {
+			return errors.Join(fmt.Errorf("the filler's deletion at revision %d is not compacted", deletionRevision), err)
+		}
 		var defragmentations sync.WaitGroup
 		errs := make([]error, len(r.members))
 		for index, member := range r.members {

@@ -4,8 +4,10 @@ import (
 	"context"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+	"k8s.io/apimachinery/pkg/runtime"
 	"k8s.io/apiserver/pkg/features"
 	"k8s.io/apiserver/pkg/storage"
 	"k8s.io/apiserver/pkg/storage/etcd3"
@@ -33,6 +35,16 @@ func withCompaction(run func(context.Context, *testing.T, storage.Interface, sui
 // withSynchronousCreate adapts a watch-list function of the suite.
 func withSynchronousCreate(run func(context.Context, *testing.T, storage.Interface)) caseFunction {
 	return func(ctx context.Context, t *testing.T, f *fixture) { run(ctx, t, synchronousCreator{f}) }
+}
+
+// detachedCreator is for a case that gives Create the context whose deadline is the normal end of its watch.
+type detachedCreator struct{ storage.Interface }
+
+func (c detachedCreator) Create(ctx context.Context, key string, object, result runtime.Object, ttl uint64) error {
+	// That deadline is also the most that one Create could take.
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 3*time.Second)
+	defer cancel()
+	return c.Interface.Create(ctx, key, object, result, ttl)
 }
 
 // getTestCases returns every test function of the suite. Writes pass through the
@@ -135,7 +147,9 @@ func getWatchCases() []testCase {
 		{name: "WatchDispatchBookmarkEvents", layers: cached, run: func(ctx context.Context, t *testing.T, f *fixture) {
 			suite.RunTestWatchDispatchBookmarkEvents(ctx, t, f, true)
 		}},
-		{name: "WatchBookmarksWithCorrectResourceVersion", layers: cached, run: withStore(suite.RunTestOptionalWatchBookmarksWithCorrectResourceVersion)},
+		{name: "WatchBookmarksWithCorrectResourceVersion", layers: cached, isSerial: true, run: func(ctx context.Context, t *testing.T, f *fixture) {
+			suite.RunTestOptionalWatchBookmarksWithCorrectResourceVersion(ctx, t, detachedCreator{f})
+		}},
 		{name: "SendInitialEventsBackwardCompatibility", layers: bothLayers, run: withStore(suite.RunSendInitialEventsBackwardCompatibility)},
 		{name: "WatchSemantics", layers: bothLayers, isSerial: true, run: withSynchronousCreate(suite.RunWatchSemantics)},
 		{name: "WatchSemanticInitialEventsExtended", layers: bothLayers, isSerial: true, run: withSynchronousCreate(suite.RunWatchSemanticInitialEventsExtended)},
