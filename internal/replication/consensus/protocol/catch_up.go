@@ -93,7 +93,10 @@ func (c *Core) planCatchUp() {
 			c.startSnapshot(id, progress, fmt.Sprintf("it needs entry %d, which cannot be read", progress.Next))
 		case progress.Next == 1 && c.Retention.prefersSnapshotForEmptyMember(c.log.GetSizeBytes()):
 			c.startSnapshot(id, progress, fmt.Sprintf("its log is empty, and copying files is faster than replaying %d bytes", c.log.GetSizeBytes()))
-		case !progress.MsgAppFlowPaused:
+		case progress.MsgAppFlowPaused:
+		case c.isRepeatedProbe(id, progress.Next):
+			c.sendEmptyProbe(id, progress.Next-1)
+		case c.admitEntries(id, progress.Next):
 			c.startReadAhead(id, progress.Next, firstCachedIndex)
 		}
 	}

@@ -46,6 +46,8 @@ type Core struct {
 	// startCommit is the last committed entry at start. Clients are served once it is applied.
 	startCommit raftlog.EntryID
 
+	learnerAppends learnerAppends
+
 	writes    writeState
 	election  electionState
 	recovery  recoveryState
@@ -161,6 +163,7 @@ func (c *Core) Tick() {
 	c.tickProposals()
 	c.tickReads()
 	c.tickRelay()
+	c.learnerAppends.expireAppends(c.now)
 	c.expireChanges()
 }
 
@@ -214,6 +217,7 @@ func (c *Core) Step(from NodeID, incarnation uint64, message Message) {
 	case relayAssignment:
 		c.handleRelayAssignment(from, message)
 	case relayFetch:
+		c.learnerAppends.acknowledgeEntries(from, message.AfterIndex)
 		c.relayFetches[from] = message
 	case relayedAppend:
 		c.handleRelayedAppend(from, message)
@@ -350,6 +354,11 @@ func (c *Core) handleRaftMessage(from NodeID, message raftMessage) {
 	switch messageType {
 	case raftpb.MsgTimeoutNow:
 		c.election.transferTerm, c.election.transferDeadline = message.GetTerm(), c.now+c.ElectionTicks
+	case raftpb.MsgAppResp:
+		if !message.GetReject() {
+			c.learnerAppends.acknowledgeEntries(from, message.GetIndex())
+		}
+		c.stepRaft(message.Message)
 	case raftpb.MsgVoteResp:
 		c.stepVoteResponse(message.Message)
 	case raftpb.MsgVote:

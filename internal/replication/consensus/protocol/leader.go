@@ -52,8 +52,10 @@ type followerState struct {
 	process followerProcess
 	// deferredAppend carries no entries. It is sent at the end of Flush unless a later append replaces it.
 	deferredAppend *raftpb.Message
-	// lastAppend is the last index and the commit index of the last append sent in this tick.
+	// lastAppend is the next index and the commit index of the last append sent in this tick.
 	lastAppend [2]uint64
+	// firstSentIndex is the first entry of the last append that had any.
+	firstSentIndex uint64
 	// needsHeartbeat makes a newly admitted member start replicating without waiting for the next interval.
 	needsHeartbeat bool
 	catchUp        catchUpState
@@ -165,11 +167,18 @@ func (c *Core) filterLeaderMessage(message *raftpb.Message) bool {
 		return false
 	}
 	follower := c.leading.getFollower(to)
-	summary := [2]uint64{message.GetIndex() + uint64(len(message.Entries)), message.GetCommit()}
+	if firstIndex := message.GetIndex() + 1; len(message.Entries) == 0 || c.isRepeatedProbe(to, firstIndex) {
+		message.Entries = nil
+	} else if !c.admitEntries(to, firstIndex) {
+		// As for a relayed learner, the library finds the real position again from a rejection.
+		return false
+	}
+	summary := [2]uint64{message.GetIndex() + 1 + uint64(len(message.Entries)), message.GetCommit()}
 	isRepeat := summary == follower.lastAppend
 	follower.lastAppend = summary
 	if len(message.Entries) > 0 {
-		follower.deferredAppend = nil
+		follower.deferredAppend, follower.firstSentIndex = nil, message.GetIndex()+1
+		c.recordSentEntries(to, message.Entries)
 		return true
 	}
 	if !isRepeat {

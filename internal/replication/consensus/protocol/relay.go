@@ -138,7 +138,7 @@ func (c *Core) serveRelayFetches() {
 	lastIndex := max(c.writes.applicableIndex, c.applied.Index)
 	for _, member := range c.known.Members {
 		fetch, isWaiting := c.relayFetches[member.ID]
-		if !isWaiting || fetch.AfterIndex >= lastIndex {
+		if !isWaiting || fetch.AfterIndex >= lastIndex || !c.admitEntries(member.ID, fetch.AfterIndex+1) {
 			continue
 		}
 		work := ReadAheadWork{
@@ -163,6 +163,7 @@ func (c *Core) serveRelayFetches() {
 // sendRelayedAppend sends nothing after a failed read. The learner then turns to the leader.
 func (c *Core) sendRelayedAppend(work ReadAheadWork, entries []*raftpb.Entry) {
 	if previousTerm, err := c.log.GetTerm(work.low - 1); err == nil && len(entries) > 0 {
+		c.recordSentEntries(work.follower, entries)
 		c.host.Send(work.follower, relayedAppend{raftMessage{Message: &raftpb.Message{
 			Type: raftpb.MsgApp.Enum(), Term: &work.term, LogTerm: &previousTerm, Index: new(work.low - 1),
 			Entries: entries, Commit: entries[len(entries)-1].Index,
