@@ -115,7 +115,8 @@ func TestRelay(t *testing.T) {
 			c.learners[0].isPaused = true
 			c.waitUntil("the log is truncated", func() bool {
 				c.leader.commitWrites(1, 100)
-				return c.leader.GetFirstIndex() > c.learners[0].GetLastIndex()+20
+				// A follower that still has the entries would relay them.
+				return min(c.leader.GetFirstIndex(), c.machines[1].GetFirstIndex(), c.machines[2].GetFirstIndex()) > c.learners[0].GetLastIndex()+20
 			})
 			c.learners[0].isPaused = false
 			c.waitUntil("the learner has installed a snapshot", func() bool { return c.statistics.snapshots > 0 })
