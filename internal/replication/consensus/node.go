@@ -362,7 +362,12 @@ func (n *Node) GetLeadership() (leader NodeID, term uint64, changed <-chan struc
 }
 
 // GetMembers returns the members in order of ID. Call WaitLinearizable first for a current list.
-func (n *Node) GetMembers() []Member { return slices.Clone(n.view.Load().known.Members) }
+func (n *Node) GetMembers() []Member {
+	// The goroutine that has released a read publishes the new member list before it unlocks.
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return slices.Clone(n.view.Load().known.Members)
+}
 
 // GetStatus returns the member's indexes, role and recovery state.
 func (n *Node) GetStatus() Status {

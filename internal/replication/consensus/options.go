@@ -130,6 +130,9 @@ func (o *Options) validate() error {
 		violations = append(violations, fmt.Errorf("--initial-advertise-peer-urls: %w", err))
 	}
 	o.AdvertisePeerURLs = peerURLs
+	if err := (Member{Name: o.Name, ClientURLs: o.AdvertiseClientURLs}).CheckSize(); err != nil {
+		violations = append(violations, fmt.Errorf("--name and --advertise-client-urls: %w", err))
+	}
 	if o.InitialClusterState != ClusterStateNew && o.InitialClusterState != ClusterStateExisting {
 		violations = append(violations, fmt.Errorf("--initial-cluster-state is %q, expected %q or %q", o.InitialClusterState, ClusterStateNew, ClusterStateExisting))
 	}

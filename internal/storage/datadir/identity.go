@@ -12,9 +12,10 @@ import (
 )
 
 const (
-	identityName         = "identity"
-	checksumSizeBytes    = 4
-	maxIdentitySizeBytes = 4 << 20
+	identityName      = "identity"
+	checksumSizeBytes = 4
+	// maxIdentitySizeBytes admits the largest member list that a release without limits on peer URLs could commit.
+	maxIdentitySizeBytes = 16 << 20
 )
 
 func computeChecksum(contents []byte) uint32 {

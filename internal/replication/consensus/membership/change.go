@@ -66,7 +66,7 @@ func (s State) Apply(change Change) (State, error) {
 	}
 	if change.Kind == ChangeUpgrade {
 		s.Format = max(s.Format, change.Format)
-		return s, nil
+		return s.trimRemovedIDs(), nil
 	}
 	if change.Kind == ChangeAdd {
 		return s.addMember(change.Member)
@@ -89,6 +89,7 @@ func (s State) Apply(change Change) (State, error) {
 		}
 		next.Members = slices.Delete(next.Members, index, index+1)
 		next.RemovedIDs = append(slices.Clip(s.RemovedIDs), id)
+		next = next.trimRemovedIDs()
 	case ChangeUpdate:
 		if err := s.checkPeerURLsAreFree(change.Member); err != nil {
 			return s, err

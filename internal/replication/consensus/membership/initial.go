@@ -33,7 +33,8 @@ func NormalizePeerURLs(peerURLs []string) ([]string, error) {
 		normalized = append(normalized, parsed.Scheme+"://"+parsed.Host)
 	}
 	slices.Sort(normalized)
-	return slices.Compact(normalized), nil
+	normalized = slices.Compact(normalized)
+	return normalized, Member{PeerURLs: normalized}.CheckSize()
 }
 
 // NewInitialState returns the configuration that founding members agree on.

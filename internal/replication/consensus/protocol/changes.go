@@ -55,6 +55,10 @@ func (c *Core) sendChanges() {
 	}
 	for _, call := range slices.Clone(c.changes) {
 		if call.sentTerm == 0 || call.sentTerm < c.applied.Term {
+			if call.sentTerm != 0 {
+				// A delayed refusal of the former leader must not complete this attempt.
+				call.change.RequestID += 2
+			}
 			call.sentTerm = c.term
 			c.sendToLeader(changeRequest{Term: c.term, Change: call.change})
 		}
@@ -174,6 +178,9 @@ func (c *Core) appendChange(change membership.Change) bool {
 func (c *Core) checkChange(change membership.Change) error {
 	if slices.Contains([]membership.ChangeKind{membership.ChangeInitialize, membership.ChangeReset, membership.ChangeUpgrade, membership.ChangeAdmit}, change.Kind) {
 		return fmt.Errorf("a membership change of kind %q cannot be requested", change.Kind)
+	}
+	if err := change.Member.CheckSize(); err != nil {
+		return err
 	}
 	if _, err := c.cluster.Apply(change); err != nil {
 		return err

@@ -207,7 +207,7 @@ func listRemoteErrorClasses() []error {
 		ErrNoLeader, ErrOverloaded, ErrTimeout, ErrLeaderChanged, ErrStopped, ErrNotLeader, ErrBadTransferee,
 		membership.ErrMemberNotFound, membership.ErrMemberExists, membership.ErrPeerURLExists,
 		membership.ErrMemberNotLearner, membership.ErrLearnerNotReady, membership.ErrTooManyLearners,
-		membership.ErrNotEnoughStartedMembers, membership.ErrUnhealthy,
+		membership.ErrNotEnoughStartedMembers, membership.ErrUnhealthy, membership.ErrInvalidPeerURL,
 	}
 }
 
