@@ -2,7 +2,6 @@ package watch
 
 import (
 	"errors"
-	"fmt"
 	"time"
 
 	"levee.example/levee/internal/base/wait"
@@ -15,8 +14,9 @@ const dispatchRetryInterval = time.Second
 type dispatcher struct {
 	*Hub
 	coalescer
-	// matchedGroups is empty between steps, and kept for its capacity.
-	matchedGroups []*watcherGroup
+	matcher matcher
+	// matchDuration is how long the last match held Hub.mutex.
+	matchDuration time.Duration
 	// matchedIndexes are the events of a step that some watcher needs.
 	matchedIndexes []int
 }
@@ -39,12 +39,13 @@ func (h *Hub) runDispatcher() {
 		}
 		if err != nil {
 			h.options.Logger.Error("reading events for watchers failed", "published_revision", h.getPublishedRevision(), "error", err)
-			h.failStreams(fmt.Errorf("%w: %w", ErrAborted, err))
+			h.AbortStreams(err)
 			_ = wait.SleepFor(h.ctx, dispatchRetryInterval) // The next iteration checks ctx.
 			continue
 		}
 		d.revisionCount += int(h.getPublishedRevision() - published)
 		stepInterval := d.wakeDueStreams(startTime, (*Stream).wakeSender)
+		d.yieldMutex()
 		time.Sleep(stepInterval - time.Since(startTime))
 	}
 }
@@ -104,34 +105,24 @@ func (d *dispatcher) skipCompacted(compacted mvcc.Revision) {
 	d.publishLocked()
 }
 
-// matchEvents extends the cursors of the watchers of events, and sets matchedIndexes. The work
-// per event follows the number of distinct matching ranges, not the number of watchers.
+// matchEvents extends the cursors of the watchers of events, and sets matchedIndexes.
 func (d *dispatcher) matchEvents(events []mvcc.Event) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.matchedIndexes = d.matchedIndexes[:0]
-	for i := range events {
-		isMatched := false
-		d.index.visitMatches(events[i].Version.Key, func(group *watcherGroup) {
-			isMatched = true
-			if group.matchCount == 0 {
-				group.firstMatchIndex = uint16(i)
-				d.matchedGroups = append(d.matchedGroups, group)
-			}
-			group.matchCount++
-			group.lastMatchIndex = uint16(i)
-		})
-		if isMatched {
-			d.matchedIndexes = append(d.matchedIndexes, i)
-		}
+	startTime := time.Now()
+	d.matchedIndexes = d.matcher.matchGroups(&d.index, events, d.matchedIndexes[:0], func(group *watcherGroup, span eventSpan) {
+		d.deliveryCount += int(span.eventCount) * len(group.watchers)
+		d.extendCursorsLocked(group, events[span.firstIndex].Version.Sequence, events[span.lastIndex].Version.Sequence)
+	})
+	d.matchDuration = time.Since(startTime)
+}
+
+// yieldMutex pauses after a long match. Creating or canceling a watch would otherwise get Hub.mutex once for each step.
+func (d *dispatcher) yieldMutex() {
+	if d.matchDuration > maxStepInterval {
+		time.Sleep(min(d.matchDuration, maxWakeupInterval))
 	}
-	for _, group := range d.matchedGroups {
-		d.deliveryCount += int(group.matchCount) * len(group.watchers)
-		group.matchCount = 0
-		d.extendCursorsLocked(group, events[group.firstMatchIndex].Version.Sequence, events[group.lastMatchIndex].Version.Sequence)
-	}
-	clear(d.matchedGroups)
-	d.matchedGroups = d.matchedGroups[:0]
+	d.matchDuration = 0
 }
 
 func (d *dispatcher) extendCursorsLocked(group *watcherGroup, first, last mvcc.Sequence) {

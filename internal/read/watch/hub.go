@@ -176,6 +176,9 @@ func (h *Hub) getPublishedRevision() mvcc.Revision {
 	return mvcc.Revision(h.publishedRevision.Load())
 }
 
+// AbortStreams ends every stream with ErrAborted and cause.
+func (h *Hub) AbortStreams(cause error) { h.failStreams(fmt.Errorf("%w: %w", ErrAborted, cause)) }
+
 func (h *Hub) failStreams(err error) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
@@ -220,11 +223,14 @@ func (h *Hub) addWatcher(w *watcher, keyRange mvcc.KeyRange) (current, compacted
 	return current, compacted
 }
 
-func (h *Hub) removeWatcher(w *watcher) {
+// removeWatchers takes the mutex once, because each acquisition can wait for a step of the dispatcher.
+func (h *Hub) removeWatchers(watchers ...*watcher) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	h.index.remove(w)
-	h.metrics.watchers.Dec()
+	for _, w := range watchers {
+		h.index.remove(w)
+	}
+	h.metrics.watchers.Sub(float64(len(watchers)))
 }
 
 // wakeAfterRevision wakes s once publishedRevision exceeds revision.

@@ -18,11 +18,11 @@ type watcherGroup struct {
 	farthest *watcherGroup
 	priority uint16
 
-	// The dispatcher's record of the current step; matchCount is 0 between steps.
-	matchCount, firstMatchIndex, lastMatchIndex uint16
+	// matches is the matcher's record of the current step, and is empty between steps.
+	matches eventSpan
 }
 
-// intervalIndex finds the ranges that contain a key. Single keys are in a map.
+// intervalIndex holds the ranges that a matcher searches. Single keys are in a map.
 // Other ranges are in a treap ordered by (Start, End) and augmented with each
 // subtree's highest End, so a lookup costs O(log n) per match.
 type intervalIndex struct {
@@ -91,14 +91,6 @@ func (x *intervalIndex) findGroup(keyRange mvcc.KeyRange) *watcherGroup {
 	return nil
 }
 
-// visitMatches calls visit for each group whose range contains key.
-func (x *intervalIndex) visitMatches(key []byte, visit func(*watcherGroup)) {
-	if group := x.keys[string(key)]; group != nil {
-		visit(group)
-	}
-	x.root.visitMatches(key, visit)
-}
-
 func (x *intervalIndex) visitAll(visit func(*watcherGroup)) {
 	for _, group := range x.keys {
 		visit(group)
@@ -111,18 +103,6 @@ func compareRanges(a, b mvcc.KeyRange) int {
 		return order
 	}
 	return mvcc.CompareEnds(a.End, b.End)
-}
-
-func (g *watcherGroup) visitMatches(key []byte, visit func(*watcherGroup)) {
-	for ; g != nil && mvcc.IsBeforeEnd(key, g.farthest.keyRange.End); g = g.right {
-		g.left.visitMatches(key, visit)
-		if bytes.Compare(key, g.keyRange.Start) < 0 {
-			return
-		}
-		if mvcc.IsBeforeEnd(key, g.keyRange.End) {
-			visit(g)
-		}
-	}
 }
 
 func (g *watcherGroup) visitAll(visit func(*watcherGroup)) {

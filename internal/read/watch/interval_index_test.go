@@ -1,6 +1,7 @@
 package watch
 
 import (
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -20,6 +21,7 @@ func TestIntervalIndexEqualsLinearSearch(t *testing.T) {
 		return key
 	}
 	var index intervalIndex
+	var m matcher
 	var watchers []*watcher
 	removeWatcher := func() {
 		i := random.IntN(len(watchers))
@@ -37,20 +39,30 @@ func TestIntervalIndexEqualsLinearSearch(t *testing.T) {
 			removeWatcher()
 		}
 
-		key := drawKey()
-		var expectedIDs, actualIDs []int64
-		for _, w := range watchers {
-			if keyRanges[w].Contains(key) {
-				expectedIDs = append(expectedIDs, w.id)
+		events, expectedSpans, expectedIndexes := make([]mvcc.Event, random.IntN(8)), map[int64]eventSpan{}, []int(nil)
+		for i := range events {
+			events[i].Version.Key = drawKey()
+			for _, w := range watchers {
+				if keyRanges[w].Contains(events[i].Version.Key) {
+					span, isMatched := expectedSpans[w.id]
+					if !isMatched {
+						span.firstIndex = uint16(i)
+					}
+					expectedSpans[w.id] = eventSpan{eventCount: span.eventCount + 1, firstIndex: span.firstIndex, lastIndex: uint16(i)}
+					expectedIndexes = append(expectedIndexes, i)
+				}
 			}
 		}
-		index.visitMatches(key, func(group *watcherGroup) {
+		actualSpans, visitCount := map[int64]eventSpan{}, 0
+		actualIndexes := m.matchGroups(&index, events, nil, func(group *watcherGroup, span eventSpan) {
 			for _, w := range group.watchers {
-				actualIDs = append(actualIDs, w.id)
+				actualSpans[w.id] = span
+				visitCount++
 			}
 		})
-		slices.Sort(actualIDs)
-		require.Equal(t, expectedIDs, actualIDs, "key=%q", key)
+		require.True(t, maps.Equal(expectedSpans, actualSpans), "expected %v, got %v", expectedSpans, actualSpans)
+		require.Len(t, expectedSpans, visitCount)
+		require.Equal(t, slices.Compact(expectedIndexes), actualIndexes)
 
 		watcherCount := 0
 		index.visitAll(func(group *watcherGroup) { watcherCount += len(group.watchers) })

@@ -3,6 +3,7 @@ package watch
 import (
 	"context"
 	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -101,8 +102,10 @@ func (s *Stream) Finish(requestErr error) error {
 	for _, c := range commands {
 		c.release()
 	}
-	for _, w := range s.watchers {
-		s.removeWatcher(w)
+	watchers := slices.Collect(maps.Values(s.watchers))
+	s.hub.removeWatchers(watchers...)
+	for _, w := range watchers {
+		s.releaseWatcher(w)
 	}
 	s.hub.removeStream(s)
 	return s.getError()
@@ -133,7 +136,12 @@ func (s *Stream) evict(reason evictionReason) {
 }
 
 func (s *Stream) removeWatcher(w *watcher) {
-	s.hub.removeWatcher(w)
+	s.hub.removeWatchers(w)
+	s.releaseWatcher(w)
+}
+
+// releaseWatcher requires that the Hub has removed w.
+func (s *Stream) releaseWatcher(w *watcher) {
 	if w.load != nil {
 		s.hub.history.CancelLoad(&w.load.Load)
 		s.requeueWatcher(w)

@@ -1,0 +1,125 @@
+package watch
+
+import (
+	"bytes"
+	"slices"
+	"sort"
+
+	"levee.example/levee/internal/storage/mvcc"
+)
+
+// eventSpan summarizes a set of the events of one step by their indexes. The zero value is the empty set.
+type eventSpan struct{ eventCount, firstIndex, lastIndex uint16 }
+
+func newEventSpan(index int) eventSpan { return eventSpan{1, uint16(index), uint16(index)} }
+
+func mergeSpans(a, b eventSpan) eventSpan {
+	if a.eventCount == 0 {
+		return b
+	}
+	return eventSpan{a.eventCount + b.eventCount, min(a.firstIndex, b.firstIndex), max(a.lastIndex, b.lastIndex)}
+}
+
+// matcher finds the groups that the events of one step concern. It sorts the events by key, and visits
+// each range once. So its work follows the sum of the events and the matching ranges, not their product.
+// Its slices are kept for their capacity.
+type matcher struct {
+	events []mvcc.Event
+	// groups holds the groups whose matches are not empty.
+	groups []*watcherGroup
+	// isMatched is parallel to events.
+	isMatched []bool
+
+	// sortedIndexes has the indexes of events in key order. A rank is an index into it.
+	sortedIndexes []int
+	// spans is a segment tree: the leaf of a rank is spans[len(events)+rank], and spans[i] merges spans[2*i] and spans[2*i+1].
+	spans []eventSpan
+	// The ranges that remain to be visited contain no rank below startRank. Those visited contain none from coveredRank on.
+	startRank, coveredRank int
+}
+
+// matchGroups calls visit once for each group of index that contains a key of events, and appends the indexes of those events to matchedIndexes.
+func (m *matcher) matchGroups(index *intervalIndex, events []mvcc.Event, matchedIndexes []int, visit func(*watcherGroup, eventSpan)) []int {
+	m.events, m.isMatched = events, m.isMatched[:0]
+	for i := range events {
+		group := index.keys[string(events[i].Version.Key)]
+		if m.isMatched = append(m.isMatched, group != nil); group != nil {
+			m.addMatches(group, newEventSpan(i))
+		}
+	}
+	if index.root != nil {
+		m.sortEvents()
+		m.matchSubtree(index.root)
+	}
+	for _, group := range m.groups {
+		visit(group, group.matches)
+		group.matches = eventSpan{}
+	}
+	clear(m.groups)
+	m.events, m.groups = nil, m.groups[:0]
+	for i, isMatched := range m.isMatched {
+		if isMatched {
+			matchedIndexes = append(matchedIndexes, i)
+		}
+	}
+	return matchedIndexes
+}
+
+func (m *matcher) addMatches(group *watcherGroup, span eventSpan) {
+	if group.matches.eventCount == 0 {
+		m.groups = append(m.groups, group)
+	}
+	group.matches = mergeSpans(group.matches, span)
+}
+
+func (m *matcher) sortEvents() {
+	eventCount := len(m.events)
+	m.sortedIndexes, m.startRank, m.coveredRank = m.sortedIndexes[:0], 0, 0
+	for i := range eventCount {
+		m.sortedIndexes = append(m.sortedIndexes, i)
+	}
+	slices.SortFunc(m.sortedIndexes, func(a, b int) int { return bytes.Compare(m.events[a].Version.Key, m.events[b].Version.Key) })
+	m.spans = slices.Grow(m.spans[:0], 2*eventCount)[:2*eventCount]
+	for rank, index := range m.sortedIndexes {
+		m.spans[eventCount+rank] = newEventSpan(index)
+	}
+	for i := eventCount - 1; i > 0; i-- {
+		m.spans[i] = mergeSpans(m.spans[2*i], m.spans[2*i+1])
+	}
+}
+
+func (m *matcher) getKey(rank int) []byte { return m.events[m.sortedIndexes[rank]].Version.Key }
+
+// findRank returns the first rank from startRank on for whose key isBefore is false.
+func (m *matcher) findRank(isBefore func(key []byte) bool) int {
+	return m.startRank + sort.Search(len(m.events)-m.startRank, func(offset int) bool { return !isBefore(m.getKey(m.startRank + offset)) })
+}
+
+// matchSubtree visits the ranges in the order of their starts.
+func (m *matcher) matchSubtree(g *watcherGroup) {
+	for ; g != nil && m.startRank < len(m.events) && mvcc.IsBeforeEnd(m.getKey(m.startRank), g.farthest.keyRange.End); g = g.right {
+		m.matchSubtree(g.left)
+		m.startRank = m.findRank(func(key []byte) bool { return bytes.Compare(key, g.keyRange.Start) < 0 })
+		endRank := m.findRank(func(key []byte) bool { return mvcc.IsBeforeEnd(key, g.keyRange.End) })
+		if endRank == m.startRank {
+			continue
+		}
+		m.addMatches(g, m.computeSpan(m.startRank, endRank))
+		for m.coveredRank = max(m.coveredRank, m.startRank); m.coveredRank < endRank; m.coveredRank++ {
+			m.isMatched[m.sortedIndexes[m.coveredRank]] = true
+		}
+	}
+}
+
+// computeSpan returns the span of the ranks [startRank, endRank).
+func (m *matcher) computeSpan(startRank, endRank int) (span eventSpan) {
+	for low, high := len(m.events)+startRank, len(m.events)+endRank; low < high; low, high = (low+1)/2, high/2 {
+		if low%2 == 1 {
+			span = mergeSpans(span, m.spans[low])
+		}
+		if high%2 == 1 {
+			span = mergeSpans(span, m.spans[high-1])
+		}
+	}
+	return span
+}
