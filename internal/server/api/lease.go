@@ -28,8 +28,11 @@ func (s *Server) grantLease(ctx context.Context, request *pb.LeaseGrantRequest) 
 }
 
 func (s *Server) revokeLease(ctx context.Context, request *pb.LeaseRevokeRequest) (*pb.LeaseRevokeResponse, error) {
-	revision, err := s.Leases.Revoke(ctx, mvcc.LeaseID(request.ID))
-	if err != nil {
+	var revision mvcc.Revision
+	if err := s.runUntilStalled(ctx, func(ctx context.Context) (err error) {
+		revision, err = s.Leases.Revoke(ctx, mvcc.LeaseID(request.ID))
+		return err
+	}); err != nil {
 		return nil, err
 	}
 	return &pb.LeaseRevokeResponse{Header: s.newHeader(revision)}, nil

@@ -34,7 +34,7 @@ func (s *Server) waitForBackupState(stream *rpc.Stream) error {
 	ctx := stream.Context()
 	// The errors are FailedPrecondition, because clientv3 retries this call forever after Unavailable.
 	if !slices.Contains(stream.GetMetadata(AllowStaleBackupKey), "true") {
-		if err := s.Node.WaitLinearizable(ctx); err != nil {
+		if err := s.runUntilStalled(ctx, s.waitUntilCurrent); err != nil {
 			return status.Errorf(codes.FailedPrecondition, "levee: this member cannot confirm that it has the latest writes; "+
 				"take the backup from another member, or use `levee snapshot save --allow-stale`: %v", err)
 		}
@@ -56,6 +56,15 @@ func (s *Server) waitForBackupState(stream *rpc.Stream) error {
 	}
 	s.Logger.Warn("sending a backup that may lack the latest writes", "commit_index", commitIndex)
 	return nil
+}
+
+// waitUntilCurrent is WaitLinearizable without its timeout, for as long as there is a leader.
+func (s *Server) waitUntilCurrent(ctx context.Context) error {
+	for {
+		if err := s.Node.WaitLinearizable(ctx); !errors.Is(err, consensus.ErrTimeout) || ctx.Err() != nil {
+			return err
+		}
+	}
 }
 
 // sendBackup implements Maintenance.Snapshot.

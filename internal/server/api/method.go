@@ -66,7 +66,11 @@ func (s *Server) newMethod(fullName string, kind rpc.MethodKind, class methodCla
 					return err
 				}
 			}
-			if !isAnsweredWhileWaiting(fullName) {
+			if kind == rpc.Bidirectional {
+				if err := s.admitStream(stream, class, requiresLeader); err != nil {
+					return err
+				}
+			} else if !isAnsweredWhileWaiting(fullName) {
 				if err := s.Node.WaitServing(stream.Context()); err != nil {
 					return err
 				}

@@ -71,6 +71,7 @@ type Server struct {
 	// leaderPresence ends when the member has had no leader for leaderlessTimeoutCount
 	// election timeouts, or stops. It is replaced when there is a leader again.
 	leaderPresence atomic.Pointer[context.Context]
+	stall          *stallState
 	started        chan struct{}
 	goroutines     sync.WaitGroup
 	// rangeStreamCount is the number of RangeStream calls that are queued or being sent.
@@ -79,11 +80,12 @@ type Server struct {
 
 // NewServer returns the services. The caller must call Stop.
 func NewServer(options Options) *Server {
-	server := &Server{Options: options, metrics: newMetrics(options.Registerer), started: make(chan struct{})}
+	server := &Server{Options: options, metrics: newMetrics(options.Registerer), stall: newStallState(), started: make(chan struct{})}
 	server.stopping, server.stop = context.WithCancel(context.Background())
 	endPresence := server.renewLeaderPresence()
 	firstPresence := *server.leaderPresence.Load()
 	server.goroutines.Go(func() { server.monitorLeader(endPresence) })
+	server.goroutines.Go(server.monitorStalls)
 	server.goroutines.Go(func() {
 		defer close(server.started)
 		for server.Node.WaitLinearizable(firstPresence) != nil && firstPresence.Err() == nil {

@@ -1,0 +1,126 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"sync"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"levee.example/levee/internal/base/wait"
+	"levee.example/levee/internal/resource/budget"
+	"levee.example/levee/internal/server/rpc"
+)
+
+const (
+	// streamRefusalDelay precedes the refusal of a watch or renewal stream, because clientv3 opens the next one almost at once.
+	streamRefusalDelay = 250 * time.Millisecond
+	// maxRefusalGap is the longest time between two refusals of a client that has no other member.
+	maxRefusalGap = time.Second
+)
+
+var errStalled = errors.New("this member has a leader, but does not receive or apply its writes; use another member")
+
+// stallState is the API's view of consensus.Node.MonitorStalls.
+type stallState struct {
+	mutex sync.Mutex
+	// progress ends when the member stalls. It is replaced when the stall ends.
+	progress    context.Context
+	endProgress context.CancelFunc
+	// refusals has the connections whose watch streams were refused within maxRefusalGap.
+	refusals map[budget.ClientID]refusalPeriod
+}
+
+type refusalPeriod struct{ firstTime, lastTime time.Time }
+
+func newStallState() *stallState {
+	s := &stallState{refusals: map[budget.ClientID]refusalPeriod{}}
+	s.progress, s.endProgress = context.WithCancel(context.Background())
+	return s
+}
+
+func (s *stallState) getProgress() context.Context {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.progress
+}
+
+func (s *stallState) recordSample(isStalled bool, now time.Time) (hasChanged bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	maps.DeleteFunc(s.refusals, func(_ budget.ClientID, period refusalPeriod) bool { return now.Sub(period.lastTime) > maxRefusalGap })
+	switch wasStalled := s.progress.Err() != nil; {
+	case isStalled == wasStalled:
+		return false
+	case isStalled:
+		s.endProgress()
+	default:
+		s.progress, s.endProgress = context.WithCancel(context.Background())
+	}
+	return true
+}
+
+// recordRefusal returns for how long client has been refused without a gap.
+func (s *stallState) recordRefusal(client budget.ClientID, now time.Time) time.Duration {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	period := s.refusals[client]
+	if now.Sub(period.lastTime) > maxRefusalGap {
+		period.firstTime = now
+	}
+	s.refusals[client] = refusalPeriod{firstTime: period.firstTime, lastTime: now}
+	return now.Sub(period.firstTime)
+}
+
+// monitorStalls ends the watches of a stalled member, so that their clients resume on another one.
+func (s *Server) monitorStalls() {
+	s.Node.MonitorStalls(s.stopping, s.Store.GetWriterStepCount, func(isStalled bool) {
+		switch hasChanged := s.stall.recordSample(isStalled, time.Now()); {
+		case hasChanged && isStalled:
+			s.Logger.Warn("ending and refusing watches, because the member does not receive or apply the leader's writes; check its disk and its peer links")
+		case hasChanged:
+			s.Logger.Info("accepting watches again, because the member has caught up")
+		}
+		// A stream can pass admitStream just before the stall, so this is repeated.
+		if isStalled {
+			s.WatchHub.AbortStreams(errStalled)
+		}
+	})
+}
+
+// admitStream replaces WaitServing for a stream of watches or renewals. Its refusals are Unavailable, after which clientv3 tries the
+// next member. ErrGRPCNoLeader ends clientv3's watches for good, so it is only for a client that requires a leader and keeps returning.
+func (s *Server) admitStream(stream *rpc.Stream, class methodClass, requiresLeader bool) error {
+	ctx, cancel := context.WithTimeout(stream.Context(), streamRefusalDelay)
+	defer cancel()
+	var cause error
+	switch {
+	case s.Node.WaitServing(ctx) != nil:
+		cause = errors.New("this member does not serve: " + s.Node.GetStatus().WaitingReason)
+	case class == watchClass && s.stall.getProgress().Err() != nil:
+		cause = errStalled
+		_ = wait.SleepFor(ctx, streamRefusalDelay) // The stream is refused in any case.
+	default:
+		return nil
+	}
+	if class == watchClass && requiresLeader && s.stall.recordRefusal(stream.GetClientID(), time.Now()) >= leaderlessTimeoutCount*s.ElectionTimeout {
+		return rpctypes.ErrGRPCNoLeader
+	}
+	return status.Errorf(codes.Unavailable, "levee: %v", cause)
+}
+
+// runUntilStalled runs a call that has no timeout while the member applies entries. It ends the call's context if the member stalls.
+func (s *Server) runUntilStalled(ctx context.Context, call func(context.Context) error) error {
+	progress := s.stall.getProgress()
+	if progress.Err() != nil {
+		return status.Errorf(codes.Unavailable, "levee: %v", errStalled)
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(progress, cancel)()
+	return call(ctx)
+}

@@ -1,0 +1,128 @@
+package api_test
+
+import (
+	"context"
+	"io"
+	"slices"
+	"sync"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"levee.example/levee/internal/server/member/membertest"
+)
+
+// openRawWatch returns a stream that does not resume by itself, and the error in place of its first response.
+func openRawWatch(ctx context.Context, t *testing.T, m *membertest.Member) (pb.Watch_WatchClient, error) {
+	stream, err := pb.NewWatchClient(m.NewClient().ActiveConnection()).Watch(ctx)
+	require.NoError(t, err)
+	// Recv returns the cause of a failed Send.
+	_ = stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{Key: []byte("key/"), RangeEnd: []byte("key0")}}})
+	_, err = stream.Recv()
+	return stream, err
+}
+
+// requireResumableError requires an error after which clientv3 resumes its watches.
+func requireResumableError(t *testing.T, err error) {
+	t.Helper()
+	require.Equal(t, codes.Unavailable, status.Code(err), "error %v", err)
+	require.NotErrorIs(t, err, rpctypes.ErrGRPCNoLeader)
+}
+
+func TestMemberWithAHungDiskEndsItsWatchesUntilItHasCaughtUp(t *testing.T) {
+	t.Parallel()
+	// The syncs of the first member block while the gate is locked.
+	var syncGate sync.RWMutex
+	members := []*membertest.Member{membertest.New(t, "hung"), membertest.New(t, "m1"), membertest.New(t, "m2")}
+	hung := members[0]
+	hung.LogFileSystem = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileSync || operation.Kind == errorfs.OpFileSyncData {
+			syncGate.RLock()
+			defer syncGate.RUnlock()
+		}
+		return nil
+	}))
+	membertest.StartMembers(members)
+	ctx := newWatchContext(t)
+	raw, err := openRawWatch(ctx, t, hung)
+	require.NoError(t, err)
+	movingClient := hung.NewClient()
+	moving := movingClient.Watch(clientv3.WithRequireLeader(ctx), "key/", clientv3.WithPrefix())
+	staying := hung.NewClient().Watch(clientv3.WithRequireLeader(ctx), "key/", clientv3.WithPrefix())
+	stayingErr := make(chan error, 1)
+	go func() {
+		response := <-staying
+		stayingErr <- response.Err()
+	}()
+	movingClient.SetEndpoints(hung.ClientURL, members[1].ClientURL)
+
+	syncGate.Lock()
+	resume := sync.OnceFunc(syncGate.Unlock)
+	defer resume()
+	revision := putWatchedKeys(t, members[1].NewClient(), 1, 1)
+	_, err = raw.Recv()
+	requireResumableError(t, err)
+	requireRevisions(t, moving, revision, revision)
+	require.ErrorIs(t, <-stayingErr, rpctypes.ErrNoLeader)
+	_, err = hung.NewClient().SnapshotWithVersion(ctx)
+	require.Equal(t, codes.FailedPrecondition, status.Code(err), "error %v", err)
+
+	resume()
+	for err != nil {
+		require.NoError(t, ctx.Err())
+		_, err = openRawWatch(ctx, t, hung)
+	}
+}
+
+func TestRebootedMemberWithoutLeaderRefusesStreamsWithAResumableError(t *testing.T) {
+	t.Parallel()
+	members := membertest.StartCluster(t, 3)
+	for _, m := range members {
+		m.Stop()
+	}
+	rebooted := members[0]
+	rebooted.Arguments[slices.Index(rebooted.Arguments, "--witness-directory")+1] = t.TempDir()
+	rebooted.Start()
+	ctx, client := newWatchContext(t), rebooted.NewClient()
+	_, err := client.Status(ctx, rebooted.ClientURL)
+	require.NoError(t, err)
+
+	_, err = openRawWatch(ctx, t, rebooted)
+	requireResumableError(t, err)
+	renewals, err := pb.NewLeaseClient(client.ActiveConnection()).LeaseKeepAlive(ctx)
+	require.NoError(t, err)
+	_, err = renewals.Recv()
+	requireResumableError(t, err)
+}
+
+func TestBackupAndWatchOutlastTheRequestTimeoutDuringALongApply(t *testing.T) {
+	t.Parallel()
+	members, blockApply := membertest.StartClusterWithApplyGate(t, 1)
+	ctx, client := newWatchContext(t), members[0].NewClient()
+	watch, err := openRawWatch(clientv3.WithRequireLeader(ctx), t, members[0])
+	require.NoError(t, err)
+	resumeApply := blockApply()
+	backup, err := pb.NewMaintenanceClient(client.ActiveConnection()).Snapshot(ctx, &pb.SnapshotRequest{})
+	require.NoError(t, err)
+	_, err = client.Get(ctx, "key", clientv3.WithSerializable())
+	require.NoError(t, err)
+	// This request is later than the backup's, so its timeout is too.
+	_, err = client.Put(ctx, "key/0", "")
+	require.ErrorIs(t, err, rpctypes.ErrTimeout)
+	resumeApply()
+
+	for _, err = backup.Recv(); err == nil; {
+		_, err = backup.Recv()
+	}
+	require.ErrorIs(t, err, io.EOF)
+	response, err := watch.Recv()
+	require.NoError(t, err)
+	require.Len(t, response.Events, 1)
+}
