@@ -105,9 +105,6 @@ func (f *fleet) requireLeasesAndControlCalls() {
 }
 
 func TestMutualTLSClientsKeepWatchesAndLeasesBesideWrites(t *testing.T) {
-	if !*isFullSize {
-		t.Skip("known fault: in 128 MiB, a burst of Puts on a new connection is sometimes refused; see journal/idle-clients.md")
-	}
 	f := startCluster(t, localcluster.Options{MemberCount: 1, UsesTLS: true}, chooseSize(128, 2048)).startFleet(chooseSize(200, 12_000))
 	f.writeKeys(chooseSize(300, 15_000), chooseSize(f.ttl*3/2, 3*f.ttl))
 	f.requireLeasesAndControlCalls()

@@ -48,6 +48,8 @@ type connection struct {
 	hasLastStreamRecord bool
 	// refusalCount counts the streams refused since the reader last yielded.
 	refusalCount int
+	// reader is nil unless the connection is gRPC.
+	reader *frameReader
 	// readerWakeup is signaled when a reader that waits for its own streams may be able to continue.
 	readerWakeup  wait.Signal
 	pause         pauseState

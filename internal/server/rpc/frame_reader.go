@@ -47,6 +47,7 @@ type frameReader struct {
 
 func newFrameReader(connection *connection) *frameReader {
 	r := &frameReader{connection: connection, output: frameWriter{connection: connection}, payloadBytes: len(http2.ClientPreface)}
+	connection.reader = r
 	if connection.Conn == connection.socket {
 		r.socketReader = socketio.NewPooledReader(connection.rawSocket, connection.getReadBufferBytes)
 	}

@@ -96,6 +96,21 @@ func (r *frameReader) waitForStream() {
 	}
 }
 
+// waitForOnlyStream is waitForStream for a call whose class the reader could not predict, such as the
+// first. It runs under the transport's mutex, so it waits only if that delays no other stream.
+func (r *frameReader) waitForOnlyStream(method *servedMethod) {
+	if r.pause.method != nil || !method.canPause() {
+		return
+	}
+	r.mutex.Lock()
+	hasStreams := len(r.streams) > 0
+	r.mutex.Unlock()
+	if !hasStreams {
+		r.pause.method = method
+		r.waitForStream()
+	}
+}
+
 // mayHideRenewals reports whether a lease renewal or a watch request may be waiting in the client's
 // socket, behind a receive buffer that is nearly full. The member cannot measure that delay.
 func (c *connection) mayHideRenewals(unreadBytes int64) bool {
@@ -115,7 +130,7 @@ func (r *frameReader) getInputPosition() (frameOffset, bufferedBytes int64) {
 }
 
 // shouldPause tries to reserve nextStream. It returns false after a success, and
-// if the connection's open calls need further frames before they can end.
+// if no call can end before the connection's further frames are read.
 func (c *connection) shouldPause() bool {
 	state, pool := &c.pause, c.pause.method.Pools.Streams
 	next, sizeBytes := charge{reservation: pool.NewReservation(c.clientID)}, streamBytes+state.method.getRunningBytes()
@@ -134,7 +149,8 @@ func (c *connection) shouldPause() bool {
 		return false
 	}
 	next.reservation.Release()
-	return state.largeReceiveCount == 0 && !state.needsWindow && (state.callCounts[pauseRunning] > 0 || state.callCounts[pauseOpen] == 0)
+	hasRunningCalls := state.callCounts[pauseRunning] > 0 || c.server.runningConnectionCount.Load() > 0
+	return state.largeReceiveCount == 0 && !state.needsWindow && (hasRunningCalls || state.callCounts[pauseOpen] == 0)
 }
 
 // releaseNextStream returns the reservation of a HEADERS frame that has opened no call of the class.
@@ -165,8 +181,12 @@ func (s *Stream) setPauseRoleLocked(role pauseRole) {
 		return
 	}
 	counts := &s.connection.pause.callCounts
+	previousCount := counts[pauseRunning]
 	counts[s.input.pauseRole]--
 	counts[role]++
+	if difference := min(counts[pauseRunning], 1) - min(previousCount, 1); difference != 0 {
+		s.connection.server.runningConnectionCount.Add(int64(difference))
+	}
 	if s.input.pauseRole = role; role == pauseUncounted {
 		s.connection.readerWakeup.Notify()
 	}

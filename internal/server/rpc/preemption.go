@@ -240,6 +240,10 @@ func (s *Stream) isRefusableLocked() bool {
 	if s.method.Kind == Bidirectional {
 		return s.isWithheldLocked()
 	}
+	// The request of a new write is usually on its way. The requester can wait in its socket meanwhile.
+	if s.method.canPause() && !s.input.hasRequest {
+		return s.connection.server.getRunningTime()-s.openTime >= maxPauseDelay
+	}
 	return !s.input.hasRequest || (s.method.IsReadOnly || s.isReadOnly) && !s.hasResponse
 }
 

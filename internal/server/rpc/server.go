@@ -115,6 +115,8 @@ type Server struct {
 	sweepCount       atomic.Int64
 	batchPools       batchPools
 	batchingCount    atomic.Int64
+	// runningConnectionCount counts the connections with a call in pauseRunning.
+	runningConnectionCount atomic.Int64
 	// receiveGrowthBytes is the sum of the receive buffers, less their minimum sizes.
 	receiveGrowthBytes atomic.Int64
 	// These make the next sweep close idle connections, and shrink idle receive buffers.

@@ -109,6 +109,7 @@ func (s *Server) admitStream(ctx context.Context, info *tap.Info) (context.Conte
 		connection.refuseStream()
 		return ctx, nil
 	}
+	connection.reader.waitForOnlyStream(method)
 	stream := &Stream{
 		connection: connection, method: method, id: connection.lastHeaders.getStreamID(), transportContext: ctx,
 		metadata: info.Header, openTime: s.getRunningTime(),

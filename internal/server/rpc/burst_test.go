@@ -1,0 +1,67 @@
+package rpc
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/types/known/wrapperspb"
+
+	"levee.example/levee/internal/tools/expectedfailure"
+)
+
+func TestFirstWriteOfAConnectionWaitsBeforeItsRefusal(t *testing.T) {
+	t.Parallel()
+	server := startServerOfKind(t, Unary, nil, echoMessage)
+	pool := server.plan.Writes.Streams
+	everything, _ := pool.TryReserve(0, pool.GetLimitBytes())
+	defer everything.Release()
+	startTime := time.Now()
+	require.Error(t, server.dial(t).Invoke(t.Context(), methodName, wrapperspb.Bytes(nil), &wrapperspb.BytesValue{}))
+	require.GreaterOrEqual(t, time.Since(startTime), maxPauseDelay)
+}
+
+func TestWriteIsNotPreemptedBeforeTheMaximumDelay(t *testing.T) {
+	t.Parallel()
+	const callCount = 10
+	server := startServerOfKind(t, Unary, nil, echoMessage)
+	client, pool, startTime := server.dialRaw(t), server.plan.Writes.Streams, server.server.getRunningTime()
+	for range callCount {
+		client.openStream()
+	}
+	waitUntil(t, func() bool { return pool.GetUsedBytes() == callCount*callBytes })
+	remainder, _ := pool.TryReserve(0, pool.GetLimitBytes()-pool.GetUsedBytes())
+	defer remainder.Release()
+	other := server.dial(t)
+	waitUntil(t, func() bool {
+		return other.Invoke(t.Context(), methodName, wrapperspb.Bytes(nil), &wrapperspb.BytesValue{}) == nil
+	})
+	require.GreaterOrEqual(t, server.server.getRunningTime()-startTime, maxPauseDelay)
+}
+
+func TestBurstWhoseHeadersPrecedeItsDataWaits(t *testing.T) {
+	t.Parallel()
+	expectedfailure.Run(t, "calls of the burst were refused", func(t *testing.T) {
+		server := startServerOfKind(t, Unary, nil, echoMessage)
+		client, pool := server.dialRaw(t), server.plan.Writes.Streams
+		var streamIDs []uint32
+		for range pool.GetLimitBytes() / callBytes {
+			streamIDs = append(streamIDs, client.openStream())
+		}
+		waitUntil(t, func() bool { return pool.GetUsedBytes() > 0 })
+		for _, streamID := range streamIDs {
+			require.NoError(t, client.WriteData(streamID, true, make([]byte, messageHeaderBytes)))
+		}
+		waitUntil(t, func() bool { return pool.GetUsedBytes() == 0 })
+		require.Zero(t, pool.GetStatus().RefusalCount, "calls of the burst were refused")
+	})
+}
+
+func TestReaderWithOnlyOpenCallsWaitsForThoseOfAnotherConnection(t *testing.T) {
+	server, _, _ := startBlockedCalls(t, nil)
+	pool := server.plan.Writes.Streams
+	remainder, _ := pool.TryReserve(0, pool.GetLimitBytes()-pool.GetUsedBytes())
+	defer remainder.Release()
+	waiting := &connection{server: server.server, pause: pauseState{method: server.server.methodsByName[methodName], callCounts: [pauseRoleCount]int{pauseOpen: 1}}}
+	require.True(t, waiting.shouldPause())
+}
