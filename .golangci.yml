@@ -140,6 +140,8 @@ linters:
           files: ["**/internal/storage/space/**", "!$test"]
           deny: *levee
           allow:
+            - levee.example/levee/internal/base/version
+            - levee.example/levee/internal/storage/mvcc
             - levee.example/levee/internal/resource/admission
             - levee.example/levee/internal/resource/budget
             - levee.example/levee/internal/replication/consensus
@@ -199,6 +201,7 @@ linters:
           files: ["**/internal/storage/snapshot/**", "!$test"]
           deny: *levee
           allow:
+            - levee.example/levee/internal/base/wait
             - levee.example/levee/internal/write/apply
             - levee.example/levee/internal/resource/admission
             - levee.example/levee/internal/resource/budget

@@ -1,13 +1,23 @@
 package diskio
 
-import "github.com/cockroachdb/pebble/v2/vfs"
+import (
+	"errors"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// IsDiskFull reports whether err is ENOSPC, or EDQUOT from a file system's quota.
+func IsDiskFull(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+}
 
 // WriteCategoryOptional marks a file whose writer handles ENOSPC: it deletes the file, and tries again later.
 const WriteCategoryOptional vfs.DiskWriteCategory = "optional"
 
-// SpaceWaiter is called after an operation has failed with ENOSPC. It may block, and reports whether to repeat
+// SpaceWaiter is called after an operation has failed on a full disk. It may block, and reports whether to repeat
 // the operation. isOptional is true for WriteCategoryOptional and for Pebble's tables.
-type SpaceWaiter func(isOptional bool) (shouldRetry bool)
+type SpaceWaiter func(cause error, isOptional bool) (shouldRetry bool)
 
 // WithSpaceWaiter returns fs with operations that call waitForSpace on a full disk, which then acts like a slow one.
 // A sync is never repeated, because a second one can succeed without having written the data.
@@ -15,7 +25,7 @@ func WithSpaceWaiter(fs vfs.FS, waitForSpace SpaceWaiter) vfs.FS { return waitin
 
 func (w SpaceWaiter) retryOperation(isOptional bool, operation func() error) error {
 	for {
-		if err := operation(); err == nil || !vfs.IsNoSpaceError(err) || !w(isOptional) {
+		if err := operation(); err == nil || !IsDiskFull(err) || !w(err, isOptional) {
 			return err
 		}
 	}

@@ -59,7 +59,7 @@ func convertError(err error, class methodClass) error {
 		// clientv3 retries Unavailable only if the message is not one of etcd's.
 		return status.Errorf(codes.Unavailable, "levee: overloaded, retry later: %v", err)
 	}
-	if errors.Is(err, lease.ErrTooManyLeases) || errors.Is(err, apply.ErrTooManyAlarms) {
+	if errors.Is(err, lease.ErrTooManyLeases) || errors.Is(err, apply.ErrTooManyAlarms) || errors.Is(err, mvcc.ErrDeletionTooLarge) {
 		return status.Errorf(codes.ResourceExhausted, "levee: %v", err)
 	}
 	if errors.Is(err, execute.ErrKeyTooLarge) || errors.Is(err, apply.ErrComparesTooExpensive) {

@@ -15,6 +15,7 @@ const (
 	leaseService      leaderService = 1
 	listReportService leaderService = 2
 	hashReportService leaderService = 3
+	capacityService   leaderService = 4
 )
 
 // leaderCallRouter lets several services share the node's one handler of leader calls.

@@ -215,12 +215,15 @@ func (m *Member) startServices(applier *apply.Applier, timers *lease.Timers) (*a
 		Node: m.node, Disk: m.storage.disk, QuotaBytes: int64(settings.QuotaBytes), MeasureDataBytes: store.MeasureDataSizeBytes, Registerer: m.registry,
 		CheckIndexCapacity: store.CheckIndexCapacity,
 	})
+	leaderCalls := newLeaderCallRouter(m.node)
+	deletions := space.NewDeletionLimit(leaderCalls.getServiceNode(capacityService), store, m.storage.disk)
+	m.startTask(deletions.Run)
 	executor := execute.NewExecutor(execute.Options{
-		Node: m.node, Applier: applier, Store: store, Scheduler: m.scheduler, MaxKeyBytes: int(settings.MaxKeyBytes), Space: spaceMonitor, Logger: m.logger,
+		Node: m.node, Applier: applier, Store: store, Scheduler: m.scheduler, MaxKeyBytes: int(settings.MaxKeyBytes),
+		Space: spaceMonitor, Deletions: deletions, Logger: m.logger,
 	})
 	m.startTask(func(ctx context.Context) { spaceMonitor.Run(ctx, executor.RaiseSpaceAlarm) })
 
-	leaderCalls := newLeaderCallRouter(m.node)
 	m.startDivergenceCheck(leaderCalls.getServiceNode(hashReportService))
 	leases := lease.Start(lease.Options{
 		Node: leaderCalls.getServiceNode(leaseService), Proposer: executor, Timers: timers, MemoryBytes: plan.LeaseBytes,

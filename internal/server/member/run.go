@@ -6,18 +6,23 @@ import (
 	"log/slog"
 	"runtime"
 	"sync"
-	"syscall"
 	"time"
 
 	"github.com/coreos/go-systemd/v22/daemon"
 	"golang.org/x/time/rate"
 
+	"levee.example/levee/internal/base/diskio"
+	"levee.example/levee/internal/base/wait"
 	"levee.example/levee/internal/replication/consensus"
 	"levee.example/levee/internal/resource/budget"
 	"levee.example/levee/internal/server/member/config"
 )
 
-const diskFullRetryInterval = time.Second
+const (
+	diskFullRetryInterval = time.Second
+	// exitTimeout is above the sum of the timeouts of Member.Stop.
+	exitTimeout = 40 * time.Second
+)
 
 // disableHeapProfile stops the runtime from recording allocation stacks. It never frees
 // those records, which reached 8 MiB in 40 minutes of varied load.
@@ -33,6 +38,12 @@ func Run(ctx context.Context, settings *config.Config, logger *slog.Logger) erro
 		disableHeapProfile()
 	}
 	budget.LimitRuntime(int64(settings.MemoryBudgetBytes))
+	// On a full disk, a write to the index waits for a flush, and Pebble cannot cancel that. Exiting is as safe as a kill.
+	return wait.RunOrAbandon(ctx, exitTimeout, func() error { return runMembers(ctx, settings, logger) })
+}
+
+// runMembers starts the member again after each failure that a restart can end.
+func runMembers(ctx context.Context, settings *config.Config, logger *slog.Logger) error {
 	diskFullWarning := rate.Sometimes{Interval: time.Minute}
 	for {
 		member, err := Start(settings, logger)
@@ -42,7 +53,7 @@ func Run(ctx context.Context, settings *config.Config, logger *slog.Logger) erro
 		switch {
 		case errors.Is(err, errQuarantined) && ctx.Err() == nil:
 			logger.Warn("restarting to recover the data from the other members", "error", err)
-		case errors.Is(err, syscall.ENOSPC):
+		case diskio.IsDiskFull(err):
 			diskFullWarning.Do(func() { logger.Warn("the disk is full; the member starts once it has free space", "error", err) })
 			select {
 			case <-time.After(diskFullRetryInterval):

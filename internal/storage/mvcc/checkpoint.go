@@ -31,9 +31,9 @@ type Checkpoint struct {
 // Commit before the call, and does not block the Writer: Open undoes the rows of an unfinished write.
 // GetFirstNeededSegment does not advance until the Checkpoint is closed. The caller deletes
 // directory, also after an error.
-func (s *Store) CreateCheckpoint(directory string) (*Checkpoint, error) {
+func (s *Store) CreateCheckpoint(ctx context.Context, directory string) (*Checkpoint, error) {
 	var checkpoint *Checkpoint
-	err := s.runTask(context.Background(), func(ctx context.Context, e *engine) error {
+	err := s.runTask(ctx, func(ctx context.Context, e *engine) error {
 		if err := e.flushIndex(ctx); err != nil {
 			return err
 		}

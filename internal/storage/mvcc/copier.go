@@ -6,6 +6,7 @@ import (
 	"slices"
 	"unsafe"
 
+	"levee.example/levee/internal/base/wait"
 	"levee.example/levee/internal/storage/mvcc/valuestore"
 	"levee.example/levee/internal/storage/raftlog"
 )
@@ -132,7 +133,7 @@ func (e *engine) getCopyBacklogBytes() int64 {
 }
 
 // copyValues flushes the index, and copies the values of its events. Unless isComplete, it leaves a
-// remainder after the first window that would make a small run.
+// remainder after the first window that would make a small run. It also ends early while isCopierPaused.
 func (e *engine) copyValues(ctx context.Context, isComplete bool) error {
 	e.copyMutex.Lock()
 	defer e.copyMutex.Unlock()
@@ -144,6 +145,9 @@ func (e *engine) copyValues(ctx context.Context, isComplete bool) error {
 		if copied.through.Compare(durable.lastEvent) >= 0 || !isRequired && durable.loggedBytes-copied.loggedBytes < e.limits.copyBatchBytes {
 			return nil
 		}
+		if e.isCopierPaused() {
+			return nil
+		}
 		if err := e.copyNextWindow(copied, durable.lastEvent, e.newStepRunner(ctx)); err != nil {
 			return fmt.Errorf("copy the values after %s: %w", copied.through, err)
 		}
@@ -152,12 +156,38 @@ func (e *engine) copyValues(ctx context.Context, isComplete bool) error {
 	}
 }
 
-// copyThrough makes the copier pass revision, which is published.
+// copyThrough makes the copier pass revision, which is compacted. While the copier is paused,
+// it reclaims the events that hold the log.
 func (e *engine) copyThrough(ctx context.Context, revision Revision) error {
-	if e.copied.Load().getCompletedRevision(&e.published.Load().indexState) >= revision {
-		return nil
+	hasPassed := func() bool { return e.copied.Load().getCompletedRevision(&e.published.Load().indexState) >= revision }
+	for !hasPassed() {
+		if err := e.copyValues(ctx, true); err != nil || hasPassed() {
+			return err
+		}
+		if _, err := e.reclaimVersions(ctx, 0); err != nil {
+			return err
+		}
+		if err := wait.SleepFor(ctx, pinPollInterval); err != nil {
+			return err
+		}
 	}
-	return e.copyValues(ctx, true)
+	return nil
+}
+
+// isCopierPaused keeps second copies out of the disk's reserve: the next window then waits until the log
+// of the copied values is deleted. It ignores a hold that cannot end before the copier continues.
+func (e *engine) isCopierPaused() bool {
+	if !e.options.Disk.IsUsingReserve() {
+		return false
+	}
+	copied, durable := e.copied.Load(), e.durable.Load()
+	firstSegment := copied.lastSegment
+	for _, hold := range copied.getActiveHolds(durable) {
+		if hold.revision > copied.getCompletedRevision(&durable.indexState) {
+			firstSegment = min(firstSegment, hold.segment)
+		}
+	}
+	return e.options.Log.GetSegmentID(0) < firstSegment || e.values.AreMergesPaused(e.getMergeConditions())
 }
 
 func (e *engine) copyNextWindow(copied *copyProgress, lastEvent Sequence, runStep valuestore.StepRunner) error {
@@ -188,6 +218,9 @@ func (e *engine) copyNextWindow(copied *copyProgress, lastEvent Sequence, runSte
 // planWindow extends window to lastEvent, or until it is full.
 func (e *engine) planWindow(window *copyWindow, lastEvent Sequence, runStep valuestore.StepRunner) error {
 	maxLiveBytes := min(e.limits.copyBatchBytes, max(e.options.Disk.GetWorkingSpaceBytes(), 1))
+	if e.options.Disk.IsUsingReserve() {
+		maxLiveBytes = min(maxLiveBytes, e.options.Disk.GetMaxStepBytes())
+	}
 	isFull := func() bool {
 		return window.liveBytes >= maxLiveBytes || len(window.versions) >= e.limits.copyVersionCount
 	}

@@ -5,6 +5,8 @@ import (
 	"context"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"levee.example/levee/internal/base/version"
 )
 
 // versionOverheadBytes is less than what etcd's database needs for a version beyond its key and
@@ -17,6 +19,7 @@ type dataSize struct {
 	// sizeBytes includes what the events up to added wrote, without what those up to released superseded.
 	sizeBytes       int64
 	added, released Sequence
+	deletion        DeletionSizes
 }
 
 func getVersionSizeBytes(version *Version) int64 {
@@ -32,17 +35,23 @@ func (e *engine) getReleasedBytes(event *storedEvent) (sizeBytes int64, err erro
 	if event.IsDelete {
 		sizeBytes = getVersionSizeBytes(&event.Version)
 	}
+	err = e.visitSuperseded(event, func(superseded *Version) { sizeBytes += getVersionSizeBytes(superseded) })
+	return sizeBytes, err
+}
+
+// visitSuperseded visits the version that event supersedes, if there is one.
+func (e *engine) visitSuperseded(event *storedEvent, visit func(*Version)) error {
 	switch event.superseded.Revision {
 	case 0:
 	case event.Version.Sequence.Revision:
-		err = e.walkEvents(event.superseded, event.superseded, nil, func(superseded *storedEvent) bool {
-			sizeBytes += getVersionSizeBytes(&superseded.Version)
+		return e.walkEvents(event.superseded, event.superseded, nil, func(superseded *storedEvent) bool {
+			visit(&superseded.Version)
 			return false
 		})
 	default:
-		sizeBytes += getVersionSizeBytes(&event.Previous)
+		visit(&event.Previous)
 	}
-	return sizeBytes, err
+	return nil
 }
 
 func getAddedBytes(event *storedEvent) (int64, error) {
@@ -73,12 +82,23 @@ func (e *engine) updateDataSize(ctx context.Context) (*publishedState, error) {
 	e.dataSizeMutex.Lock()
 	defer e.dataSizeMutex.Unlock()
 	previous, published := e.dataSize.Load(), e.published.Load()
-	next := dataSize{added: AtRevision(published.revision), released: AtRevision(max(published.compactedRevision, 0))}
+	next := dataSize{added: AtRevision(published.revision), released: AtRevision(max(published.compactedRevision, 0)), deletion: previous.deletion}
 	if next.added == previous.added && next.released == previous.released {
 		return published, nil
 	}
-	addedBytes, addError := e.sumEvents(ctx, previous.added, next.added, getAddedBytes)
-	releasedBytes, releaseError := e.sumEvents(ctx, previous.released, next.released, e.getReleasedBytes)
+	addedBytes, addError := e.sumEvents(ctx, previous.added, next.added, func(event *storedEvent) (int64, error) {
+		if err := e.addDeletionSizes(&next.deletion, event); err != nil {
+			return 0, err
+		}
+		return getAddedBytes(event)
+	})
+	if next.released != previous.released {
+		next.deletion.RetainedBytes = 0
+	}
+	releasedBytes, releaseError := e.sumEvents(ctx, previous.released, next.released, func(event *storedEvent) (int64, error) {
+		next.deletion.addCompactedEvent(event, next.released.Revision)
+		return e.getReleasedBytes(event)
+	})
 	if err := cmp.Or(addError, releaseError); err != nil {
 		return nil, err
 	}
@@ -89,11 +109,14 @@ func (e *engine) updateDataSize(ctx context.Context) (*publishedState, error) {
 func (e *engine) storeDataSize(size dataSize) error {
 	e.dataSize.Store(&size)
 	rowValue := appendVarintSequence(appendVarintSequence(appendUvarints(nil, uint64(size.sizeBytes)), size.added), size.released)
+	if e.published.Load().format >= version.Format3 {
+		rowValue = appendUvarints(rowValue, uint64(size.deletion.LeasedBytes), uint64(size.deletion.UnleasedBytes), uint64(size.deletion.RetainedBytes))
+	}
 	return e.index.Set([]byte(dataSizeRowKey), rowValue, pebble.NoSync)
 }
 
 // recoverDataSize loads the data size. It counts again if release 0.1.0, which does not maintain the
-// row, has removed events that the row does not cover.
+// row, has removed events that the row does not cover, or if the row is from before version.Format3.
 func (e *engine) recoverDataSize() error {
 	rowValue, err := readRow(e.index, []byte(dataSizeRowKey))
 	if err != nil {
@@ -103,7 +126,11 @@ func (e *engine) recoverDataSize() error {
 	if rowValue != nil {
 		size = dataSize{sizeBytes: int64(d.readUvarint()), added: d.readSequence(), released: d.readSequence()}
 	}
-	if err := d.getError("data size"); err != nil || size.released.Revision >= e.getFloor() {
+	isComplete := rowValue == nil || len(d.data) > 0
+	if len(d.data) > 0 {
+		size.deletion = DeletionSizes{LeasedBytes: int64(d.readUvarint()), UnleasedBytes: int64(d.readUvarint()), RetainedBytes: int64(d.readUvarint())}
+	}
+	if err := d.getError("data size"); err != nil || isComplete && size.released.Revision >= e.getFloor() {
 		e.dataSize.Store(&size)
 		return err
 	}
@@ -112,6 +139,7 @@ func (e *engine) recoverDataSize() error {
 	for remaining := (KeyRange{Start: []byte{}}); remaining.Start != nil && err == nil; {
 		remaining.Start, err = e.walkVersions(remaining, []Sequence{size.added}, new(maxKeysPerIterator), func(live *Version, _ int) bool {
 			size.sizeBytes += getVersionSizeBytes(live)
+			size.deletion.addLiveKeys(live, 1)
 			return true
 		})
 	}

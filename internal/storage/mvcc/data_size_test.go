@@ -27,6 +27,23 @@ func requireDataSize(t *testing.T, store *mvcc.Store, model *mvcctest.Model) {
 	actualBytes, err := store.MeasureDataSizeBytes(t.Context())
 	require.NoError(t, err)
 	require.EqualValues(t, expectedBytes, actualBytes)
+
+	var expected mvcc.DeletionSizes
+	for _, live := range model.GetRange(mvcc.KeyRange{}, mvcc.AtRevision(current)) {
+		if sizeBytes := mvcc.GetDeletionSizeBytes(live.Key, live.Lease); live.Lease == mvcc.NoLease {
+			expected.UnleasedBytes += sizeBytes
+		} else {
+			expected.LeasedBytes += sizeBytes
+		}
+	}
+	for _, event := range model.GetEvents(mvcc.KeyRange{}, compacted, compacted) {
+		if event.IsDelete {
+			expected.RetainedBytes += mvcc.GetDeletionSizeBytes(event.Key, mvcc.NoLease)
+		}
+	}
+	actual, err := store.MeasureDeletionSizes(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, expected, actual)
 }
 
 func TestDataSizeIsCountedIfTheIndexLacksIt(t *testing.T) {

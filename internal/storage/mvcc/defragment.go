@@ -46,11 +46,12 @@ func (s *Store) collectGarbage(ctx context.Context, shouldPurge bool) error {
 
 // freeDiskSpace turns everything that is compacted into garbage at once, including what Defragment adds.
 func (e *engine) freeDiskSpace(ctx context.Context) error {
+	return e.spaceRecoveries.RunTask(ctx, func() error { return e.freeCompactedRevisions(ctx) })
+}
+
+func (e *engine) freeCompactedRevisions(ctx context.Context) error {
 	published, err := e.updateDataSize(ctx)
-	if err != nil || e.durable.Load().reclamation.purgedRevision >= published.compactedRevision {
-		return err
-	}
-	if err := e.copyThrough(ctx, published.compactedRevision); err != nil {
+	if err != nil || e.freedRevision >= published.compactedRevision {
 		return err
 	}
 	if err := e.completeReclamation(ctx, published.compactedRevision); err != nil {
@@ -60,19 +61,26 @@ func (e *engine) freeDiskSpace(ctx context.Context) error {
 		return err
 	}
 	e.mergeSignal.Notify()
-	// A pin can have prevented the purge, and the next call then repeats it.
-	if e.durable.Load().reclamation.purgedRevision < published.compactedRevision || e.statistics.Load().indexBytes > e.options.Disk.GetWorkingSpaceBytes()/2 {
+	// A pin can have prevented the purge, or a checkpoint can hold the tables. The next call then repeats the work.
+	if e.durable.Load().reclamation.purgedRevision < published.compactedRevision || e.values.AreMergesPaused(e.getMergeConditions()) {
 		return nil
 	}
-	return e.compactIndex(ctx)
+	if err := e.compactIndex(ctx); err != nil {
+		return err
+	}
+	e.freedRevision = published.compactedRevision
+	return nil
 }
 
 // purgeRevision durably deletes the versions that the events of revision superseded, but not the
-// events. revision is compacted, and the copier has passed it.
+// events. revision is compacted.
 func (e *engine) purgeRevision(ctx context.Context, revision Revision) error {
 	// A snapshot installation can have brought an index whose physical compaction is further behind.
-	if revision < 1 || e.durable.Load().reclamation.getCompletedRevision() != revision-1 {
+	if reclamation := e.durable.Load().reclamation; revision <= reclamation.purgedRevision || reclamation.getCompletedRevision() != revision-1 {
 		return nil
+	}
+	if err := e.copyThrough(ctx, revision); err != nil {
+		return err
 	}
 	for deadline := time.Now().Add(purgePinTimeout); !e.store.pins.raiseStateFloor(e, revision, time.Now()); {
 		if err := wait.SleepFor(ctx, pinPollInterval); err != nil || time.Now().After(deadline) {
@@ -86,6 +94,9 @@ func (e *engine) purgeRevision(ctx context.Context, revision Revision) error {
 			return err
 		})
 		if err != nil {
+			return err
+		}
+		if err := e.compactReclaimedRows(ctx); err != nil {
 			return err
 		}
 	}
@@ -120,6 +131,7 @@ func (e *engine) purgeNextEvents(from Sequence) (next Sequence, err error) {
 	if next.Revision > from.Revision {
 		e.reclamation.purgedRevision = max(e.reclamation.purgedRevision, from.Revision)
 	}
+	e.reclaimedRowBytes.Add(int64(batch.getSizeBytes()))
 	batch.setRow([]byte(reclamationRowKey), e.reclamation.appendRowValue(nil))
 	return next, batch.commitChanges()
 }

@@ -62,6 +62,11 @@ type engine struct {
 	// mergeSlot admits one merge or garbage estimate, and protects estimatedAt, which is the state of the last estimate or nil.
 	mergeSlot   *semaphore.Weighted
 	estimatedAt *reclamationState
+	// spaceRecoveries coalesces the calls of freeDiskSpace, and protects freedRevision, the compaction revision of the last complete one.
+	spaceRecoveries *wait.Coalescer
+	freedRevision   Revision
+	// reclaimedRowBytes is what physical compaction has written on a nearly full disk since compactIndex last started.
+	reclaimedRowBytes atomic.Int64
 	// dataSizeMutex serializes the updates of dataSize. It is a leaf in the lock order.
 	dataSizeMutex sync.Mutex
 	dataSize      atomic.Pointer[dataSize]
@@ -96,6 +101,7 @@ func openEngine(store *Store, directory string, generation uint32) (_ *engine, e
 	e := &engine{
 		store: store, options: options, limits: deriveLimits(options), generation: generation, mergeSlot: semaphore.NewWeighted(1),
 		flushes:         wait.NewCoalescer(),
+		spaceRecoveries: wait.NewCoalescer(),
 		diskFullWarning: rate.Sometimes{Interval: diskFullRetryInterval},
 		copySignal:      wait.NewSignal(), reclamationSignal: wait.NewSignal(), mergeSignal: wait.NewSignal(),
 	}

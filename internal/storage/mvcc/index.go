@@ -10,7 +10,6 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/sstable"
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"levee.example/levee/internal/base/diskio"
 	"levee.example/levee/internal/base/version"
@@ -89,7 +88,8 @@ func getSpanPolicy(startKey []byte) (_ pebble.SpanPolicy, endKey []byte, _ error
 }
 
 func (e *engine) compactIndex(ctx context.Context) error {
-	return e.index.Compact(ctx, []byte{prefixTerminator}, getUpperBound(inlineRowTag), false)
+	e.reclaimedRowBytes.Store(0)
+	return e.compactIndexRange(ctx, []byte{prefixTerminator}, getUpperBound(inlineRowTag))
 }
 
 // flattenIndex compacts a level 0 that Pebble ignores. Pebble counts the files that overlap at one
@@ -122,7 +122,7 @@ func (l pebbleLogger) Fatalf(format string, arguments ...any) {
 
 // reportBackgroundError ends the process, unless the work can be retried once there is disk space.
 func (e *engine) reportBackgroundError(work string, err error) {
-	if vfs.IsNoSpaceError(err) {
+	if diskio.IsDiskFull(err) {
 		e.diskFullWarning.Do(func() { e.options.Logger.Warn("disk is full; retrying", "work", work, "error", err) })
 		return
 	}

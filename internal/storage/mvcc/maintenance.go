@@ -5,8 +5,7 @@ import (
 	"errors"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
+	"levee.example/levee/internal/base/diskio"
 	"levee.example/levee/internal/base/wait"
 )
 
@@ -55,7 +54,7 @@ func (e *engine) startLoop(name string, signal wait.Signal, task func(context.Co
 			}
 			if err := task(ctx); err != nil && !errors.Is(err, context.Canceled) {
 				e.reportBackgroundError(name, err)
-				if !vfs.IsNoSpaceError(err) || wait.SleepFor(ctx, diskFullRetryInterval) != nil {
+				if !diskio.IsDiskFull(err) || wait.SleepFor(ctx, diskFullRetryInterval) != nil {
 					return
 				}
 			}

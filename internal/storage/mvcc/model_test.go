@@ -272,6 +272,7 @@ type testDisk struct {
 }
 
 func (d *testDisk) GetMaxStepBytes() int64 { return d.maxStepBytes }
+func (d *testDisk) IsUsingReserve() bool   { return false }
 func (d *testDisk) IsNearlyFull() bool     { return d.isNearlyFull.Load() }
 
 func (d *testDisk) GetWorkingSpaceBytes() int64 {

@@ -38,12 +38,15 @@ type Disk interface {
 	GetWorkingSpaceBytes() int64
 	// IsNearlyFull reports whether all garbage is worth collecting.
 	IsNearlyFull() bool
+	// IsUsingReserve reports whether the remaining space is needed for deleting and compacting. It implies IsNearlyFull.
+	IsUsingReserve() bool
 }
 
 type unlimitedDisk struct{}
 
 func (unlimitedDisk) GetMaxStepBytes() int64      { return defaultMaxStepBytes }
 func (unlimitedDisk) GetWorkingSpaceBytes() int64 { return math.MaxInt64 }
+func (unlimitedDisk) IsUsingReserve() bool        { return false }
 func (unlimitedDisk) IsNearlyFull() bool          { return false }
 
 // Options configures a Store. Only Directory and Log are required.
@@ -135,7 +138,8 @@ type limits struct {
 }
 
 func deriveLimits(o *Options) limits {
-	memtableBytes := min(o.IndexBytes/10, 64<<20)
+	// A flush is a step too: no measurement of the disk includes the rows that await it.
+	memtableBytes := min(o.IndexBytes/10, 64<<20, max(o.Disk.GetMaxStepBytes(), minIndexBytes))
 	return limits{
 		memtableBytes:      memtableBytes,
 		tableBytes:         min(memtableBytes/2, 8<<20),

@@ -46,6 +46,9 @@ func (e *engine) reclaimVersions(ctx context.Context, idleRatio time.Duration) (
 		if err != nil || isDone {
 			return floor, err
 		}
+		if err := e.compactReclaimedRows(ctx); err != nil {
+			return floor, err
+		}
 		if e.published.Load().compactedRevision > published.compactedRevision {
 			idleRatio = 0
 		}
@@ -53,6 +56,24 @@ func (e *engine) reclaimVersions(ctx context.Context, idleRatio time.Duration) (
 			return floor, err
 		}
 	}
+}
+
+// compactReclaimedRows runs between the steps of physical compaction. The deletion of a row takes as much
+// space as the row's key until Pebble compacts both, so on a nearly full disk only few may accumulate.
+func (e *engine) compactReclaimedRows(ctx context.Context) error {
+	disk := e.options.Disk
+	if !disk.IsNearlyFull() {
+		e.reclaimedRowBytes.Store(0)
+	}
+	for e.reclaimedRowBytes.Load() > disk.GetWorkingSpaceBytes()/2 {
+		if !e.values.AreMergesPaused(e.getMergeConditions()) {
+			return e.compactIndex(ctx)
+		}
+		if err := wait.SleepFor(ctx, pinPollInterval); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // rowKeyList holds row keys in one allocation.
@@ -137,6 +158,7 @@ func (e *engine) reclaimNextEvents(floor Revision) (isDone bool, err error) {
 			return false, err
 		}
 	}
+	e.reclaimedRowBytes.Add(int64(len(superseded.data) + lastBatch.getSizeBytes()))
 	lastBatch.setRow([]byte(reclamationRowKey), state.appendRowValue(nil))
 	if err := lastBatch.commitChanges(); err != nil {
 		return false, err

@@ -46,7 +46,7 @@ func (e *engine) compactSparseRange(ctx context.Context) error {
 	if requested == nil {
 		return nil
 	}
-	if err := e.index.Compact(ctx, requested.start, requested.end, false); err != nil {
+	if err := e.compactIndexRange(ctx, requested.start, requested.end); err != nil {
 		return err
 	}
 	e.sparseRange.Store(nil)

@@ -403,7 +403,7 @@ func TestReadsContinueAcrossSnapshotInstallation(t *testing.T) {
 func TestCheckpointHoldsSegments(t *testing.T) {
 	f := newSmallSegmentFixture(t, mvcc.Options{})
 	revision := f.Put("a", "value")
-	checkpoint, err := f.Store.CreateCheckpoint("/checkpoint")
+	checkpoint, err := f.Store.CreateCheckpoint(t.Context(), "/checkpoint")
 	require.NoError(t, err)
 	require.Equal(t, revision, checkpoint.Revision)
 	require.Equal(t, f.Store.GetAppliedState(), checkpoint.AppliedState)

@@ -60,7 +60,7 @@ func (m *Manager) linkFilesAndCountKeys(ctx context.Context) (*outgoingSnapshot,
 		return nil, err
 	}
 	defer pin.Release()
-	snapshot, err := m.linkFiles()
+	snapshot, err := m.linkFiles(ctx)
 	if err != nil {
 		return nil, err
 	}

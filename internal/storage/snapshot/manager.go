@@ -97,35 +97,35 @@ type outgoingSnapshot struct {
 }
 
 // Create returns a snapshot that includes every entry applied before the call.
-func (m *Manager) Create(context.Context) (consensus.OutgoingSnapshot, error) {
+func (m *Manager) Create(ctx context.Context) (consensus.OutgoingSnapshot, error) {
 	if m.options.CheckSendable != nil {
 		if err := m.options.CheckSendable(); err != nil {
 			return nil, err
 		}
 	}
-	snapshot, err := m.linkFiles()
+	snapshot, err := m.linkFiles(ctx)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", consensus.ErrSnapshotCreationFailed, err)
 	}
 	return snapshot, nil
 }
 
-func (m *Manager) linkFiles() (*outgoingSnapshot, error) {
+func (m *Manager) linkFiles(ctx context.Context) (*outgoingSnapshot, error) {
 	links, err := m.options.Directory.CreateStagingGeneration()
 	if err != nil {
 		return nil, err
 	}
 	snapshot := &outgoingSnapshot{manager: m, links: links}
-	if snapshot.manifest, err = m.linkFilesInto(links); err != nil {
+	if snapshot.manifest, err = m.linkFilesInto(ctx, links); err != nil {
 		return nil, errors.Join(m.classifySourceError(err), snapshot.Close())
 	}
 	return snapshot, nil
 }
 
-func (m *Manager) linkFilesInto(links datadir.Generation) (archive.Manifest, error) {
+func (m *Manager) linkFilesInto(ctx context.Context, links datadir.Generation) (archive.Manifest, error) {
 	m.generationMutex.RLock()
 	defer m.generationMutex.RUnlock()
-	checkpoint, err := m.options.Store.CreateCheckpoint(links.StorePath)
+	checkpoint, err := m.options.Store.CreateCheckpoint(ctx, links.StorePath)
 	if err != nil {
 		return archive.Manifest{}, err
 	}

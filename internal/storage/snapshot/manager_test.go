@@ -134,7 +134,7 @@ func TestDamageAtRestIsNotSent(t *testing.T) {
 		sender.writeHistory(200)
 		sender.Flush()
 		sender.Put("last", "value")
-		outgoing, err := sender.manager.linkFiles()
+		outgoing, err := sender.manager.linkFiles(t.Context())
 		require.NoError(t, err)
 		fs, damagedCount := sender.directory.GetFS(), 0
 		for _, file := range outgoing.manifest.Files {

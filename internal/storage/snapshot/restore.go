@@ -6,9 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"levee.example/levee/internal/base/diskio"
+	"levee.example/levee/internal/base/wait"
 	"levee.example/levee/internal/replication/consensus"
 	"levee.example/levee/internal/storage/datadir"
 	"levee.example/levee/internal/storage/mvcc"
@@ -16,6 +19,9 @@ import (
 	"levee.example/levee/internal/storage/snapshot/archive"
 	"levee.example/levee/internal/write/apply"
 )
+
+// editStopTimeout ends the wait for a canceled edit. On a full disk, a write to the index can block, and Pebble cannot cancel it.
+const editStopTimeout = 10 * time.Second
 
 // ErrDirectoryNotEmpty reports a restore into the data directory of a member.
 var ErrDirectoryNotEmpty = errors.New("the data directory already has a member's data; remove it, or choose another --data-dir")
@@ -166,14 +172,19 @@ func (r *restorer) editStore(ctx context.Context, edit func(context.Context) err
 		return err
 	}
 	defer func() { err = errors.Join(err, r.log.Close()) }()
+	// The store would repeat its background work until there is space.
+	fs := diskio.WithSpaceWaiter(r.options.FS, func(cause error, _ bool) bool {
+		fail(cause)
+		return false
+	})
 	r.store, err = mvcc.Open(mvcc.Options{
-		FS: r.options.FS, Directory: r.staged.StorePath, Log: r.log,
+		FS: fs, Directory: r.staged.StorePath, Log: r.log,
 		IndexBytes: r.options.IndexBytes, ValueStoreBytes: r.options.ValueStoreBytes, OnFatalError: fail,
 	})
 	if err != nil {
 		return err
 	}
-	err = errors.Join(edit(ctx), r.store.Close())
+	err = wait.RunOrAbandon(ctx, editStopTimeout, func() error { return errors.Join(edit(ctx), r.store.Close()) })
 	return cmp.Or(context.Cause(ctx), err)
 }
 

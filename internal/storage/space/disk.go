@@ -16,6 +16,7 @@ import (
 
 	"levee.example/levee/internal/base/diskio"
 	"levee.example/levee/internal/replication/consensus"
+	"levee.example/levee/internal/storage/mvcc"
 )
 
 const (
@@ -24,6 +25,8 @@ const (
 	reserveDivisor  = 3
 	marginDivisor   = 16
 	maxReserveBytes = 256 << 20
+	// The deletion of this fraction of the keys without a lease always fits.
+	deletableKeyDivisor = 8
 	// minStartBytes covers the files that opening the log and the store creates.
 	minStartBytes = 1 << 20
 
@@ -49,6 +52,11 @@ type Disk struct {
 	mutex     sync.Mutex
 	space     consensus.DiskSpace
 	freeBytes int64
+	// deletionBytes of freeBytes are kept for the tombstones of the live keys, in addition to the reserve.
+	deletionBytes int64
+	// allocatedBytes is the space that deleting the reserve file frees.
+	allocatedBytes int64
+	quota          quotaProbe
 }
 
 // OpenDisk must precede all other writes to directory, which the caller has locked. It returns
@@ -56,7 +64,8 @@ type Disk struct {
 func OpenDisk(fs vfs.FS, directory string, logger *slog.Logger) (*Disk, error) {
 	d := &Disk{fs: fs, directory: directory, logger: logger, warning: rate.Sometimes{Interval: warningInterval}}
 	// The existing reserve can have another size, or can have lost its blocks in a copy of the directory.
-	if err := d.deleteReserve(); err != nil {
+	d.quota = quotaProbe{fs: fs, path: fs.PathJoin(directory, quotaProbeName)}
+	if err := errors.Join(d.deleteReserve(), fs.RemoveAll(d.quota.path)); err != nil {
 		return nil, err
 	}
 	usage, err := fs.GetDiskUsage(directory)
@@ -69,7 +78,10 @@ func OpenDisk(fs vfs.FS, directory string, logger *slog.Logger) (*Disk, error) {
 	d.reserveBytes = int64(min(usage.TotalBytes/reserveDivisor, maxReserveBytes))
 	d.marginBytes = diskio.AlignUp(int64(min(usage.TotalBytes/marginDivisor, maxReserveBytes)))
 	if usage.AvailBytes >= uint64(d.reserveBytes+d.marginBytes) {
-		return d, d.createReserve()
+		if err = d.createReserve(); !errors.Is(err, syscall.EDQUOT) {
+			return d, err
+		}
+		d.quota.recordFailure(err)
 	}
 	d.freeBytes = int64(usage.AvailBytes)
 	return d, d.changeSpaceLocked(consensus.DiskSpaceLow)
@@ -78,9 +90,9 @@ func OpenDisk(fs vfs.FS, directory string, logger *slog.Logger) (*Disk, error) {
 // getNextSpaceLocked leaves each state at a higher threshold than it enters it.
 func (d *Disk) getNextSpaceLocked() consensus.DiskSpace {
 	switch {
-	case d.space == consensus.DiskSpaceAvailable && d.freeBytes < d.marginBytes:
+	case d.space == consensus.DiskSpaceAvailable && d.freeBytes-d.deletionBytes < d.marginBytes:
 		return consensus.DiskSpaceLow
-	case d.space == consensus.DiskSpaceAvailable || d.freeBytes >= d.reserveBytes+d.marginBytes+d.marginBytes/4:
+	case d.space == consensus.DiskSpaceAvailable || d.freeBytes-d.deletionBytes >= d.reserveBytes+d.marginBytes+d.marginBytes/4:
 		return consensus.DiskSpaceAvailable
 	case d.freeBytes < d.marginBytes/8 || d.space == consensus.DiskSpaceExhausted && d.freeBytes < d.marginBytes/4:
 		return consensus.DiskSpaceExhausted
@@ -90,11 +102,15 @@ func (d *Disk) getNextSpaceLocked() consensus.DiskSpace {
 }
 
 // measureSpace also creates or deletes the reserve. It keeps the previous result if that fails.
+// While space is available, freeBytes excludes what is kept for deletions.
 func (d *Disk) measureSpace() (space consensus.DiskSpace, freeBytes int64) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if err := d.refreshLocked(); err != nil {
 		d.warning.Do(func() { d.logger.Warn("could not maintain the disk reserve", "error", err) })
+	}
+	if d.space == consensus.DiskSpaceAvailable {
+		return d.space, d.freeBytes - d.deletionBytes
 	}
 	return d.space, d.freeBytes
 }
@@ -113,7 +129,7 @@ func (d *Disk) refreshLocked() error {
 func (d *Disk) readFreeBytesLocked() error {
 	freeBytes, err := diskio.GetFreeBytes(d.fs, d.directory)
 	if err == nil {
-		d.freeBytes = freeBytes
+		d.freeBytes = min(freeBytes, d.quota.measureBytes(d.deletionBytes+d.reserveBytes+2*d.marginBytes, d.marginBytes/8))
 	}
 	return err
 }
@@ -123,7 +139,9 @@ func (d *Disk) changeSpaceLocked(next consensus.DiskSpace) error {
 	if next == consensus.DiskSpaceAvailable {
 		changeReserve = d.createReserve
 	}
+	d.quota.measuredAt = time.Time{}
 	if err := changeReserve(); err != nil {
+		d.quota.recordFailure(err)
 		return err
 	}
 	switch d.space = next; next {
@@ -145,8 +163,9 @@ func (d *Disk) createReserve() error {
 		return err
 	}
 	// Without fallocate the file stays empty, and only the free space threshold protects the disk.
+	d.allocatedBytes = d.reserveBytes
 	if err = file.Preallocate(0, d.reserveBytes); errors.Is(err, errors.ErrUnsupported) {
-		err = nil
+		d.allocatedBytes, err = 0, nil
 	}
 	if err := errors.Join(err, file.Close()); err != nil {
 		return errors.Join(fmt.Errorf("allocate %d bytes for %s: %w", d.reserveBytes, d.getReservePath(), err), d.deleteReserve())
@@ -155,6 +174,7 @@ func (d *Disk) createReserve() error {
 }
 
 func (d *Disk) deleteReserve() error {
+	d.allocatedBytes = 0
 	if err := d.fs.Remove(d.getReservePath()); !errors.Is(err, os.ErrNotExist) {
 		return err
 	}
@@ -164,7 +184,8 @@ func (d *Disk) deleteReserve() error {
 // WrapFS returns fs with writes that delete the reserve and wait, instead of failing with ENOSPC. Another
 // program can fill the disk between two measurements, and neither the log nor Pebble survives that error.
 func (d *Disk) WrapFS(fs vfs.FS) vfs.FS {
-	return diskio.WithSpaceWaiter(fs, func(isOptional bool) bool {
+	return diskio.WithSpaceWaiter(fs, func(cause error, isOptional bool) bool {
+		d.quota.recordFailure(cause)
 		d.measureSpace()
 		d.warning.Do(func() { d.logger.Warn("a write waits for disk space", "directory", d.directory) })
 		// An optional write is delayed too, because Pebble repeats a failed flush at once.
@@ -191,6 +212,29 @@ func (d *Disk) GetSpareBytes() int64 {
 
 // IsNearlyFull reports whether there are no spare bytes. It turns true one margin before the reserve is deleted.
 func (d *Disk) IsNearlyFull() bool { return d.GetSpareBytes() == 0 }
+
+// IsUsingReserve reports whether the reserve is deleted.
+func (d *Disk) IsUsingReserve() bool {
+	space, _ := d.measureSpace()
+	return space != consensus.DiskSpaceAvailable
+}
+
+// setDeletionSizes keeps room for the expiry of all leases, and for deleting a part of the other keys. The deletions of
+// the compaction revision count toward that part, because no compaction frees their rows before the next write.
+func (d *Disk) setDeletionSizes(sizes mvcc.DeletionSizes) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.deletionBytes = sizes.LeasedBytes + max(sizes.UnleasedBytes/deletableKeyDivisor-sizes.RetainedBytes, 0)
+}
+
+// getDeletionCapacityBytes returns the space that tombstones may take, which can be negative. It leaves
+// the margin for the rows that are not flushed yet, and for the compaction that follows.
+func (d *Disk) getDeletionCapacityBytes() int64 {
+	d.measureSpace()
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.freeBytes + d.allocatedBytes - d.marginBytes
+}
 
 // GetWorkingSpaceBytes returns the size of a new file that will replace existing ones.
 func (d *Disk) GetWorkingSpaceBytes() int64 {

@@ -142,8 +142,8 @@ func (m *Monitor) Run(ctx context.Context, raiseAlarm func(ctx context.Context, 
 
 func (m *Monitor) runDiskChecks(ctx context.Context, alarmSignal wait.Signal) {
 	for interval := time.Duration(0); wait.SleepFor(ctx, interval) == nil; {
-		// Copied values are on the disk twice until their segments are deleted, which must not raise the alarm.
-		if consensus.DiskSpace(m.diskSpace.Load()) == consensus.DiskSpaceAvailable && m.options.Disk.IsNearlyFull() {
+		// Copied values are on the disk twice until their segments are deleted, which must neither raise the alarm nor pause the copier.
+		if m.options.Disk.IsNearlyFull() {
 			_ = m.options.Node.DeleteUnneededSegments() // The node stops itself after an error.
 		}
 		space, freeBytes := m.options.Disk.measureSpace()

@@ -18,6 +18,7 @@ type TxnSummary struct {
 	HasPut, HasDelete  bool
 	LargestPutKeyBytes int
 	UnboundedReads     []UnboundedRead
+	DeletedRanges      []mvcc.KeyRange
 	// maxEncodedSizeBytes is an upper bound for the size of the command.
 	maxEncodedSizeBytes int
 }
@@ -48,8 +49,10 @@ func (s *TxnSummary) addTxn(request *pb.TxnRequest) {
 			case *pb.RequestOp_RequestDeleteRange:
 				s.HasDelete = true
 				s.maxEncodedSizeBytes += len(typed.RequestDeleteRange.Key) + len(typed.RequestDeleteRange.RangeEnd)
-				if deletion := typed.RequestDeleteRange; len(deletion.RangeEnd) != 0 {
-					s.UnboundedReads = append(s.UnboundedReads, UnboundedRead{keyRange: mvcc.NewKeyRange(deletion.Key, deletion.RangeEnd)})
+				deleted := mvcc.NewKeyRange(typed.RequestDeleteRange.Key, typed.RequestDeleteRange.RangeEnd)
+				s.DeletedRanges = append(s.DeletedRanges, deleted)
+				if len(typed.RequestDeleteRange.RangeEnd) != 0 {
+					s.UnboundedReads = append(s.UnboundedReads, UnboundedRead{keyRange: deleted})
 				}
 			case *pb.RequestOp_RequestTxn:
 				s.addTxn(typed.RequestTxn)

@@ -48,17 +48,20 @@ type Options struct {
 	// files in memory, outside every pool, so keys must stay far smaller than a file.
 	MaxKeyBytes int
 	// Space is nil if nothing limits the data.
-	Space  SpaceLimit
-	Logger *slog.Logger
+	Space SpaceLimit
+	// Deletions is nil if nothing limits the tombstones.
+	Deletions DeletionLimit
+	Logger    *slog.Logger
 }
 
 // Executor runs the requests that this member receives. It is safe for concurrent use.
 type Executor struct {
-	node    Node
-	applier *apply.Applier
-	store   *mvcc.Store
-	space   SpaceLimit
-	logger  *slog.Logger
+	node      Node
+	applier   *apply.Applier
+	store     *mvcc.Store
+	space     SpaceLimit
+	deletions DeletionLimit
+	logger    *slog.Logger
 
 	maxKeyBytes       int
 	scheduler         *admission.Scheduler
@@ -71,11 +74,12 @@ type Executor struct {
 func NewExecutor(options Options) *Executor {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	return &Executor{
-		node:    options.Node,
-		applier: options.Applier,
-		store:   options.Store,
-		space:   options.Space,
-		logger:  options.Logger,
+		node:      options.Node,
+		applier:   options.Applier,
+		store:     options.Store,
+		space:     options.Space,
+		deletions: cmp.Or[DeletionLimit](options.Deletions, noDeletionLimit{}),
+		logger:    options.Logger,
 
 		maxKeyBytes:       cmp.Or(options.MaxKeyBytes, DefaultMaxKeyBytes),
 		scheduler:         cmp.Or(options.Scheduler, admission.NewScheduler(1)),
@@ -104,7 +108,7 @@ func (e *Executor) ExecuteTxn(ctx context.Context, client budget.ClientID, reque
 	case !summary.HasDelete:
 		return e.executeReadOnlyTxn(ctx, client, command, apply.IsSerializable(request))
 	}
-	return e.proposeTxn(ctx, client, command, summary.UnboundedReads)
+	return e.proposeTxn(ctx, client, command, &summary)
 }
 
 // Compact discards the history before revision, and returns the store's

@@ -1,7 +1,9 @@
 package execute
 
 import (
+	"cmp"
 	"context"
+	"errors"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
@@ -29,6 +31,16 @@ func (e *Executor) GrantLease(ctx context.Context, id mvcc.LeaseID, ttlSeconds i
 // revision of its own. It fails with lease.ErrStaleTerm unless the command is
 // appended to the log in term.
 func (e *Executor) RemoveLeases(ctx context.Context, term uint64, grants []lease.Grant) (revision mvcc.Revision, removedCount int, err error) {
+	release, err := e.admitLeaseDeletion(ctx, grants)
+	if errors.Is(err, mvcc.ErrDeletionTooLarge) && len(grants) > 1 {
+		// A lease that does not fit must not keep the others from expiring.
+		_, firstCount, firstError := e.RemoveLeases(ctx, term, grants[:len(grants)/2])
+		revision, removedCount, err = e.RemoveLeases(ctx, term, grants[len(grants)/2:])
+		return revision, firstCount + removedCount, cmp.Or(firstError, err)
+	} else if err != nil {
+		return 0, 0, err
+	}
+	defer release()
 	// clientv3 repeats a revoke after a timeout, and would report that the lease was not found.
 	result, err := convertResult[apply.CommandResult](e.node.ProposeAndAwaitApply(ctx, apply.EncodeRemoveLeasesCommand(term, grants)))
 	return result.Revision, result.AffectedCount, err

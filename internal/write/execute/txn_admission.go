@@ -26,13 +26,21 @@ const (
 
 // proposeTxn limits the work that this member queues for apply. Consensus limits only the
 // bytes of unapplied commands, and a short command can take seconds to apply.
-func (e *Executor) proposeTxn(ctx context.Context, client budget.ClientID, command []byte, reads []apply.UnboundedRead) (*apply.TxnResult, error) {
-	costBytes, err := e.estimateCostBytes(ctx, client, reads)
+func (e *Executor) proposeTxn(ctx context.Context, client budget.ClientID, command []byte, summary *apply.TxnSummary) (*apply.TxnResult, error) {
+	costBytes, err := e.estimateCostBytes(ctx, client, summary.UnboundedReads)
 	if err != nil {
 		return nil, err
 	}
+	admitAndPropose := func(proposalContext context.Context) (*apply.TxnResult, error) {
+		release, err := e.admitRangeDeletion(ctx, client, summary.DeletedRanges)
+		if err != nil {
+			return nil, err
+		}
+		defer release()
+		return proposeCommand[*apply.TxnResult](proposalContext, e.node, command)
+	}
 	if costBytes <= maxExemptCostBytes {
-		return proposeCommand[*apply.TxnResult](ctx, e.node, command)
+		return admitAndPropose(ctx)
 	}
 	// The estimate of a large Txn is only a lower bound.
 	capacity, isLarge := e.unappliedCost, costBytes == apply.MaxEstimatedCostBytes
@@ -50,7 +58,7 @@ func (e *Executor) proposeTxn(ctx context.Context, client budget.ClientID, comma
 		}
 	}
 	// Cancellation does not remove a command from the log, so it must not release the capacity.
-	return proposeCommand[*apply.TxnResult](context.WithoutCancel(ctx), e.node, command)
+	return admitAndPropose(context.WithoutCancel(ctx))
 }
 
 func (e *Executor) estimateCostBytes(ctx context.Context, client budget.ClientID, reads []apply.UnboundedRead) (int64, error) {

@@ -193,7 +193,7 @@ func (f *Fixture) InstallSnapshot(source *Fixture) {
 	defer source.mutex.Unlock()
 	sourceFS, targetFS := source.options.Store.FS, f.options.Store.FS
 	exportPath := source.options.Store.Directory + ".export"
-	checkpoint, err := source.Store.CreateCheckpoint(sourceFS.PathJoin(exportPath, "store"))
+	checkpoint, err := source.Store.CreateCheckpoint(f.t.Context(), sourceFS.PathJoin(exportPath, "store"))
 	require.NoError(f.t, err)
 	_, err = source.Log.Export(sourceFS.PathJoin(exportPath, "log"), checkpoint.FirstNeededSegment, checkpoint.AppliedState.Index)
 	require.NoError(f.t, err)

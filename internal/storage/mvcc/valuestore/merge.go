@@ -47,10 +47,11 @@ func (s *Store) MergeDueRuns(options MergeOptions) error {
 // CanReduceRunCount reports whether MergeDueRuns would merge runs because of their number.
 func (s *Store) CanReduceRunCount(conditions Conditions) bool {
 	_, isDue := chooseRunCountTask(s.getRuns(), 0, conditions)
-	return isDue && !s.areMergesPaused(conditions)
+	return isDue && !s.AreMergesPaused(conditions)
 }
 
-func (s *Store) areMergesPaused(conditions Conditions) bool {
+// AreMergesPaused reports whether the hard links of a checkpoint would keep the space of rewritten files on a nearly full disk.
+func (s *Store) AreMergesPaused(conditions Conditions) bool {
 	return conditions.IsDiskNearlyFull && s.hasCheckpoint()
 }
 
@@ -98,7 +99,7 @@ func (m merger) completeMerge(current task) (*run, error) {
 
 // writeNextFile commits one output file of t, and returns the run that replaces those of t.
 func (m merger) writeNextFile(t task) (output *run, err error) {
-	if m.areMergesPaused(m.GetConditions()) {
+	if m.AreMergesPaused(m.GetConditions()) {
 		return nil, errFilesAreLinked
 	}
 	runs := m.getRuns()[t.start:t.end]

@@ -1,0 +1,120 @@
+package space
+
+import (
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"levee.example/levee/internal/replication/consensus"
+)
+
+const (
+	// reportLifetime is how long a voter counts after its last report.
+	reportLifetime = 5 * time.Second
+	// reservationTimeout ends the reservation of a member that has failed. By then its command is in the log, or never will be.
+	reservationTimeout = 30 * time.Second
+)
+
+// deletionLedger is the leader's account of the space that deletions may take. It is safe for concurrent use.
+type deletionLedger struct {
+	mutex        sync.Mutex
+	reports      map[consensus.NodeID]*capacityReport
+	reservations map[reservationID]reservation
+}
+
+type reservationID uint64
+
+type reservation struct {
+	sizeBytes int64
+	deadline  time.Time
+}
+
+// capacityReport is the result of Disk.getDeletionCapacityBytes on one member.
+type capacityReport struct {
+	capacityBytes int64
+	receivedAt    time.Time
+	// The measurement does not include the deletions of unappliedBytes, whose entries end at unappliedIndex.
+	unappliedBytes int64
+	unappliedIndex uint64
+}
+
+func newDeletionLedger() *deletionLedger {
+	return &deletionLedger{reports: map[consensus.NodeID]*capacityReport{}, reservations: map[reservationID]reservation{}}
+}
+
+// addReport records that member had capacityBytes after it had applied appliedIndex.
+func (l *deletionLedger) addReport(member consensus.NodeID, appliedIndex uint64, capacityBytes int64) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	report := &capacityReport{capacityBytes: capacityBytes, receivedAt: time.Now()}
+	if previous := l.reports[member]; previous != nil && previous.unappliedIndex > appliedIndex {
+		report.unappliedBytes, report.unappliedIndex = previous.unappliedBytes, previous.unappliedIndex
+	}
+	l.reports[member] = report
+}
+
+// reserveBytes adds the reservation id if sizeBytes is positive, and at most the returned UnreservedBytes.
+// lastIndex is the end of the leader's log.
+func (l *deletionLedger) reserveBytes(id reservationID, sizeBytes int64, members []consensus.Member, lastIndex uint64) capacityResponse {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	now := time.Now()
+	maps.DeleteFunc(l.reports, func(_ consensus.NodeID, report *capacityReport) bool {
+		return now.Sub(report.receivedAt) > reportLifetime
+	})
+	var reservedBytes int64
+	for otherID, other := range l.reservations {
+		if now.After(other.deadline) {
+			l.endReservationLocked(otherID, lastIndex)
+		} else {
+			reservedBytes += other.sizeBytes
+		}
+	}
+	response := capacityResponse{
+		CapacityBytes:   l.getMajorityBytesLocked(members, func(r *capacityReport) int64 { return r.capacityBytes }),
+		UnreservedBytes: l.getMajorityBytesLocked(members, func(r *capacityReport) int64 { return r.capacityBytes - r.unappliedBytes }) - reservedBytes,
+	}
+	if 0 < sizeBytes && sizeBytes <= response.UnreservedBytes {
+		l.reservations[id] = reservation{sizeBytes: sizeBytes, deadline: now.Add(reservationTimeout)}
+	}
+	return response
+}
+
+// getMajorityBytesLocked returns what a majority of the voters has at least, or all that report if they are fewer.
+func (l *deletionLedger) getMajorityBytesLocked(members []consensus.Member, getBytes func(*capacityReport) int64) int64 {
+	var sizes []int64
+	voterCount := 0
+	for _, member := range members {
+		if !member.IsVoter() {
+			continue
+		}
+		voterCount++
+		if report := l.reports[member.ID]; report != nil {
+			sizes = append(sizes, getBytes(report))
+		}
+	}
+	if len(sizes) == 0 {
+		return 0
+	}
+	slices.Sort(sizes)
+	return sizes[max(len(sizes)-(voterCount/2+1), 0)]
+}
+
+// endReservation charges the reservation id to each member until that member has applied lastIndex.
+func (l *deletionLedger) endReservation(id reservationID, lastIndex uint64) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.endReservationLocked(id, lastIndex)
+}
+
+func (l *deletionLedger) endReservationLocked(id reservationID, lastIndex uint64) {
+	ended, exists := l.reservations[id]
+	if !exists {
+		return
+	}
+	delete(l.reservations, id)
+	for _, report := range l.reports {
+		report.unappliedBytes, report.unappliedIndex = report.unappliedBytes+ended.sizeBytes, lastIndex
+	}
+}

@@ -1,0 +1,98 @@
+package execute
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"levee.example/levee/internal/resource/admission"
+	"levee.example/levee/internal/resource/budget"
+	"levee.example/levee/internal/storage/mvcc"
+	"levee.example/levee/internal/write/lease"
+)
+
+// measuredKeysPerStep keeps one step of a measurement as short as a point read.
+const measuredKeysPerStep = 1024
+
+// DeletionLimit decides whether the cluster has room for the tombstones of a command. See space.DeletionLimit.
+type DeletionLimit interface {
+	AdmitDeletion(ctx context.Context, measureBytes func() (int64, error)) (release func(), err error)
+}
+
+type noDeletionLimit struct{}
+
+func (noDeletionLimit) AdmitDeletion(context.Context, func() (int64, error)) (func(), error) {
+	return func() {}, nil
+}
+
+// admitRangeDeletion admits the deletion of the keys in ranges, which it sorts.
+func (e *Executor) admitRangeDeletion(ctx context.Context, client budget.ClientID, ranges []mvcc.KeyRange) (release func(), err error) {
+	if len(ranges) == 0 {
+		return func() {}, nil
+	}
+	return e.deletions.AdmitDeletion(ctx, func() (sizeBytes int64, err error) {
+		// A member that is behind would miss keys.
+		if err := e.node.WaitLinearizable(ctx); err != nil {
+			return 0, convertMeasurementError(err)
+		}
+		for _, remaining := range mergeRanges(ranges) {
+			for remaining.Start != nil && err == nil {
+				err = e.scheduler.RunStep(ctx, admission.PointRead, client, func() (err error) {
+					revision, _ := e.store.GetRevisions()
+					_, remaining.Start, err = e.store.VisitVersionsInStep(remaining, mvcc.AtRevision(revision), measuredKeysPerStep, func(version *mvcc.Version) bool {
+						sizeBytes += mvcc.GetDeletionSizeBytes(version.Key, version.Lease)
+						return true
+					})
+					return err
+				})
+			}
+		}
+		return sizeBytes, convertMeasurementError(err)
+	})
+}
+
+// mergeRanges sorts ranges, and returns their union as disjoint ranges.
+func mergeRanges(ranges []mvcc.KeyRange) (merged []mvcc.KeyRange) {
+	slices.SortFunc(ranges, func(a, b mvcc.KeyRange) int { return bytes.Compare(a.Start, b.Start) })
+	for _, next := range ranges {
+		if last := len(merged) - 1; last < 0 || !merged[last].Contains(next.Start) {
+			merged = append(merged, next)
+		} else if mvcc.CompareEnds(next.End, merged[last].End) > 0 {
+			merged[last].End = next.End
+		}
+	}
+	return merged
+}
+
+// admitLeaseDeletion admits the deletion of the keys of grants.
+func (e *Executor) admitLeaseDeletion(ctx context.Context, grants []lease.Grant) (release func(), err error) {
+	return e.deletions.AdmitDeletion(ctx, func() (sizeBytes int64, err error) {
+		err = e.node.WaitLinearizable(ctx)
+		for _, grant := range grants {
+			for nextKey := []byte{}; nextKey != nil && err == nil; {
+				err = e.scheduler.RunStep(ctx, admission.PointRead, admission.NoClient, func() error {
+					fromKey, keyCount := nextKey, 0
+					nextKey = nil
+					return e.store.VisitLeaseKeys(grant.ID, fromKey, func(key []byte) bool {
+						sizeBytes += mvcc.GetDeletionSizeBytes(key, grant.ID)
+						if keyCount++; keyCount == measuredKeysPerStep {
+							nextKey = mvcc.GetSuccessorKey(key)
+						}
+						return nextKey == nil
+					})
+				})
+			}
+		}
+		return sizeBytes, convertMeasurementError(err)
+	})
+}
+
+// convertMeasurementError turns an interrupted measurement into a retryable refusal, because nothing was proposed.
+func convertMeasurementError(err error) error {
+	if errors.Is(err, mvcc.ErrCompacted) {
+		return fmt.Errorf("%w: a compaction overtook the measurement of a deletion", budget.ErrExhausted)
+	}
+	return err
+}
