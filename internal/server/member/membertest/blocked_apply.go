@@ -33,7 +33,7 @@ func StartClusterWithApplyGate(t testing.TB, memberCount int, arguments ...strin
 	}
 	StartMembers(members, append([]string{"--memory-budget=128MiB", "--value-copy-delay=1h"}, arguments...)...)
 
-	// The command keeps a value that later ones have evicted from the log's cache, so it reads the log's file.
+	// The command compares a value that later ones have evicted from the log's cache, so it reads the log's file.
 	const key = "apply-gate"
 	client, value := members[0].NewClient(), make([]byte, 1<<20)
 	for _, key := range []string{key, key + "/1", key + "/2", key + "/3"} {
@@ -48,7 +48,10 @@ func StartClusterWithApplyGate(t testing.TB, memberCount int, arguments ...strin
 		isBlocking.Store(true)
 		ctx, cancel := context.WithCancel(t.Context())
 		var command sync.WaitGroup
-		command.Go(func() { _, _ = client.Txn(ctx).Then(clientv3.OpPut(key, "", clientv3.WithIgnoreValue())).Commit() })
+		hasValue := clientv3.Compare(clientv3.Value(key), ">", "")
+		command.Go(func() {
+			_, _ = client.Txn(ctx).If(hasValue).Then(clientv3.OpPut(key, "", clientv3.WithIgnoreValue())).Commit()
+		})
 		resumeApply := sync.OnceFunc(func() {
 			close(resumed)
 			cancel()
