@@ -2,6 +2,7 @@ package space
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -12,6 +13,8 @@ import (
 const (
 	// reportLifetime is how long a voter counts after its last report.
 	reportLifetime = 5 * time.Second
+	// firstReportTimeout is how long a new leader expects the first report of each voter.
+	firstReportTimeout = 2 * time.Second
 	// reservationTimeout ends the reservation of a member that has failed. By then its command is in the log, or never will be.
 	reservationTimeout = 30 * time.Second
 )
@@ -21,6 +24,9 @@ type deletionLedger struct {
 	mutex        sync.Mutex
 	reports      map[consensus.NodeID]*capacityReport
 	reservations map[reservationID]reservation
+	// termStartTime is the first call of reserveBytes in term.
+	term          uint64
+	termStartTime time.Time
 }
 
 type reservationID uint64
@@ -55,8 +61,7 @@ func (l *deletionLedger) addReport(member consensus.NodeID, appliedIndex uint64,
 }
 
 // reserveBytes adds the reservation id if sizeBytes is positive, and at most the returned UnreservedBytes.
-// lastIndex is the end of the leader's log.
-func (l *deletionLedger) reserveBytes(id reservationID, sizeBytes int64, members []consensus.Member, lastIndex uint64) capacityResponse {
+func (l *deletionLedger) reserveBytes(id reservationID, sizeBytes int64, members []consensus.Member, leader consensus.Status) capacityResponse {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	now := time.Now()
@@ -66,7 +71,7 @@ func (l *deletionLedger) reserveBytes(id reservationID, sizeBytes int64, members
 	var reservedBytes int64
 	for otherID, other := range l.reservations {
 		if now.After(other.deadline) {
-			l.endReservationLocked(otherID, lastIndex)
+			l.endReservationLocked(otherID, leader.LastIndex)
 		} else {
 			reservedBytes += other.sizeBytes
 		}
@@ -74,6 +79,14 @@ func (l *deletionLedger) reserveBytes(id reservationID, sizeBytes int64, members
 	response := capacityResponse{
 		CapacityBytes:   l.getMajorityBytesLocked(members, func(r *capacityReport) int64 { return r.capacityBytes }),
 		UnreservedBytes: l.getMajorityBytesLocked(members, func(r *capacityReport) int64 { return r.capacityBytes - r.unappliedBytes }) - reservedBytes,
+	}
+	if l.term != leader.Term {
+		l.term, l.termStartTime = leader.Term, now
+	}
+	// The voters that have reported so far may be the ones with full disks, so the deletion waits.
+	isReportMissing := slices.ContainsFunc(members, func(m consensus.Member) bool { return m.IsVoter() && l.reports[m.ID] == nil })
+	if isReportMissing && now.Sub(l.termStartTime) < firstReportTimeout {
+		response.CapacityBytes = math.MaxInt64
 	}
 	if 0 < sizeBytes && sizeBytes <= response.UnreservedBytes {
 		l.reservations[id] = reservation{sizeBytes: sizeBytes, deadline: now.Add(reservationTimeout)}

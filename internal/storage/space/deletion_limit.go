@@ -198,7 +198,7 @@ func (l *DeletionLimit) executeCall(call capacityCall, members []consensus.Membe
 	l.ledger.endReservation(call.Reservation, status.LastIndex)
 	l.ledger.addReport(call.Member, call.AppliedIndex, call.CapacityBytes)
 	l.ledger.addReport(status.ID, status.AppliedIndex, l.disk.getDeletionCapacityBytes())
-	response := l.ledger.reserveBytes(call.Reservation, call.SizeBytes, members, status.LastIndex)
+	response := l.ledger.reserveBytes(call.Reservation, call.SizeBytes, members, status)
 	// The margin covers the keys that are created until the next report.
 	sizes := l.sizes.Load()
 	response.IsUnlimited = sizes != nil && response.UnreservedBytes >= sizes.LeasedBytes+sizes.UnleasedBytes+l.disk.marginBytes
