@@ -121,6 +121,12 @@ func applySetting(flags *pflag.FlagSet, name string, node *yaml.Node) error {
 	} else if flag == nil {
 		return fmt.Errorf("unknown key %q", name)
 	}
+	// An item of a YAML list can contain a comma, as a common name does.
+	var items StringList
+	if list, isList := flag.Value.(*StringList); isList && node.Decode(&items) == nil {
+		*list = slices.DeleteFunc(items, func(item string) bool { return item == "" })
+		return nil
+	}
 	// In etcd's file a number has this unit. For Levee's own flags, 30 is more likely meant as seconds, and is refused.
 	if _, isOwn := flag.Annotations[leveeAnnotation]; flagType == "duration" && node.ShortTag() != "!!str" && !isOwn {
 		text += "ns"

@@ -33,3 +33,12 @@ func TestInvalidFilesNameTheirCause(t *testing.T) {
 		require.ErrorContains(t, err, expected, content)
 	}
 }
+
+func TestListItemInFileKeepsItsComma(t *testing.T) {
+	const security = `{cert-file: c, key-file: k, trusted-ca-file: ca, allowed-cn: ["admin, production", other]}`
+	config, err := Parse("--config-file", writeFile(t, "listen-client-urls: https://a:1\nlisten-peer-urls: https://a:2\n"+
+		"client-transport-security: "+security+"\npeer-transport-security: "+security))
+	require.NoError(t, err)
+	require.Equal(t, []string{"admin, production", "other"}, config.ClientTLS.AllowedCNs)
+	require.Equal(t, []string{"admin, production", "other"}, config.PeerTLS.AllowedCNs)
+}
