@@ -3,11 +3,13 @@ package config
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"net"
 	"os"
 	"path/filepath"
 	"slices"
 	"time"
+	"unicode/utf8"
 
 	"github.com/spf13/pflag"
 
@@ -127,6 +129,19 @@ func (c *Config) validateLimits() (errs []error) {
 			errs = append(errs, fmt.Errorf("--%s must be greater than 0", limit.flag))
 		}
 	}
+	for _, setting := range []struct {
+		flag     string
+		duration time.Duration
+	}{
+		{"grpc-keepalive-min-time", c.KeepaliveMinTime},
+		{"grpc-keepalive-interval", c.KeepaliveInterval},
+		{"grpc-keepalive-timeout", c.KeepaliveTimeout},
+		{"warning-unary-request-duration", c.SlowRequestThreshold},
+	} {
+		if setting.duration < 0 {
+			errs = append(errs, fmt.Errorf("--%s=%v must not be negative", setting.flag, setting.duration))
+		}
+	}
 	if c.ElectionMilliseconds < minimumElectionHeartbeats*c.HeartbeatMilliseconds {
 		errs = append(errs, fmt.Errorf("--election-timeout=%d must be at least %d times --heartbeat-interval=%d",
 			c.ElectionMilliseconds, minimumElectionHeartbeats, c.HeartbeatMilliseconds))
@@ -150,6 +165,13 @@ func (c *Config) NewPlan() (*budget.Plan, error) {
 func (c *Config) validateURLs() (errs []error) {
 	if c.Name == "" {
 		errs = append(errs, errors.New("--name must not be empty"))
+	}
+	// The member list is stored as JSON, which replaces invalid bytes.
+	for _, name := range append(slices.Sorted(maps.Keys(c.InitialCluster)), c.Name) {
+		if !utf8.ValidString(name) {
+			errs = append(errs, fmt.Errorf("--name or --initial-cluster: the name %q is not valid UTF-8", name))
+			break
+		}
 	}
 	if len(c.ListenClientURLs) == 0 || len(c.ListenPeerURLs) == 0 {
 		errs = append(errs, errors.New("--listen-client-urls and --listen-peer-urls must each have a URL"))
