@@ -110,6 +110,8 @@ linters:
             - levee.example/levee/internal/base/invariants
             - levee.example/levee/internal/replication/peer
             - levee.example/levee/internal/base/socketio
+            - levee.example/levee/internal/base/diskio
+            - levee.example/levee/internal/storage/datadir
             - levee.example/levee/internal/storage/raftlog
             - levee.example/levee/internal/base/version
             - levee.example/levee/internal/base/wait

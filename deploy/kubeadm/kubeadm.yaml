@@ -18,3 +18,5 @@ etcd:
     extraArgs:
       - name: witness-directory
         value: /run/levee
+      - name: state-directory
+        value: /var/lib/levee-state

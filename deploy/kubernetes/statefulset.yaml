@@ -61,6 +61,7 @@ spec:
             - --name=$(NAME)
             - --data-dir=/var/lib/levee
             - --witness-directory=/run/levee/$(NAMESPACE)
+            - --state-directory=/var/lib/levee-state/$(NAMESPACE)
             - --listen-client-urls=https://0.0.0.0:2379
             - --listen-peer-urls=https://0.0.0.0:2380
             - --listen-metrics-urls=http://0.0.0.0:2381
@@ -104,12 +105,16 @@ spec:
           volumeMounts:
             - {name: data, mountPath: /var/lib/levee}
             - {name: witness, mountPath: /run/levee}
+            - {name: state, mountPath: /var/lib/levee-state}
             - {name: server-tls, mountPath: /etc/levee/server, readOnly: true}
             - {name: peer-tls, mountPath: /etc/levee/peer, readOnly: true}
       volumes:
         # The witness must outlive the pod, but not a reboot.
         - name: witness
           hostPath: {path: /run/levee, type: DirectoryOrCreate}
+        # The cluster record must outlive a reboot and the data's volume.
+        - name: state
+          hostPath: {path: /var/lib/levee-state, type: DirectoryOrCreate}
         - name: server-tls
           secret: {secretName: levee-server}
         - name: peer-tls

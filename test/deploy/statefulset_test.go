@@ -49,4 +49,5 @@ func TestStatefulSetHasValidSettingsAndAWitnessOnTheHost(t *testing.T) {
 		}
 	}
 	require.Equal(t, "/run/levee", hostPathsByMountPath[path.Dir(settings.WitnessDirectory)])
+	require.Equal(t, "/var/lib/levee-state", hostPathsByMountPath[path.Dir(settings.StateDirectory)])
 }

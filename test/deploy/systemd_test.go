@@ -21,4 +21,6 @@ func TestSystemdUnitAndItsFileAreValidSettings(t *testing.T) {
 	require.Len(t, settings.InitialCluster, 3)
 	require.Equal(t, "/var/lib/levee", settings.DataDirectory)
 	require.Equal(t, "/run/levee", settings.WitnessDirectory)
+	require.Equal(t, "/var/lib/levee-state", settings.StateDirectory)
+	require.Contains(t, string(unit), "StateDirectory=levee levee-state\n")
 }

@@ -15,9 +15,16 @@ spec:
       volumeMounts:
         - name: levee-witness
           mountPath: /run/levee
+        - name: levee-state
+          mountPath: /var/lib/levee-state
   volumes:
     # The witness must outlive the pod, but not a reboot.
     - name: levee-witness
       hostPath:
         path: /run/levee
+        type: DirectoryOrCreate
+    # The cluster record must outlive a reboot and the data's volume.
+    - name: levee-state
+      hostPath:
+        path: /var/lib/levee-state
         type: DirectoryOrCreate

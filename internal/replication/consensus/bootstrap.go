@@ -9,17 +9,22 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
-
 	"levee.example/levee/internal/base/wait"
 	"levee.example/levee/internal/replication/consensus/membership"
 	"levee.example/levee/internal/replication/consensus/protocol"
 	"levee.example/levee/internal/replication/consensus/witness"
 )
 
-// openWitness names the file after the member, not after its data directory, which an operator may replace or move.
+// maxCallerHeartbeatCount keeps a long election timeout from delaying several founders. A running cluster dials every other heartbeat.
+const maxCallerHeartbeatCount = 50
+
+// formatFileName names a file after the member, not after its data directory, which an operator may replace or move.
+func (n *Node) formatFileName(prefix string) string {
+	return fmt.Sprintf("%s-%016x", prefix, Member{Name: n.options.Name, PeerURLs: n.options.AdvertisePeerURLs}.HashNameAndPeerURLs())
+}
+
 func (n *Node) openWitness() error {
-	name := fmt.Sprintf("witness-%016x", xxhash.Sum64String(fmt.Sprintf("%q %q", n.options.Name, n.options.AdvertisePeerURLs)))
+	name := n.formatFileName("witness")
 	file, err := witness.Open(filepath.Join(n.options.WitnessDirectory, name))
 	if errors.Is(err, witness.ErrLocked) {
 		n.options.Logger.Warn("another process with the same name and peer URLs holds the witness; " +
@@ -55,11 +60,14 @@ func (n *Node) checkOwnership(identity protocol.Identity) error {
 	if err := checkRestoredMembership(identity, n.options); err != nil {
 		return err
 	}
+	if err := n.recorder.checkIdentity(identity, identity.ShouldForceCluster(n.config)); err != nil {
+		return err
+	}
 	owner, isMember := identity.Known.GetMember(identity.NodeID)
 	if isMember && len(identity.Known.Members) > 1 && !identity.ShouldForceCluster(n.config) &&
 		owner.Name != n.options.Name && !owner.HasAnyPeerURL(n.options.AdvertisePeerURLs) {
 		return fmt.Errorf("the data directory belongs to member %s of cluster %x, not to %q with the peer URLs %q: "+
-			"use the right --data-dir, or empty it to rejoin",
+			"keep it, and use the right --data-dir, or a new one to rejoin",
 			identity.Known.DescribeMember(owner.ID), identity.Known.ClusterID, n.options.Name, n.options.AdvertisePeerURLs)
 	}
 	return nil
@@ -82,17 +90,18 @@ func (n *Node) startBootstrap(mayFoundCluster bool) error {
 	}
 	bootstrap := protocol.Bootstrap{
 		Initial: initial, PeerURLs: n.options.AdvertisePeerURLs, IsNew: mayFoundCluster, HasForceFlag: n.options.ForceNewCluster,
-		WitnessPath: filepath.Join(n.options.WitnessDirectory, n.witnessName),
+		Token: n.options.InitialClusterToken, FormerVoters: n.recorder.record.OtherVoters, LocationMistake: n.recorder.findLocationMistake(),
+		EvidencePaths: n.recorder.paths,
 	}
 	if bootstrap.LeftoverWitness, err = n.storage.Witness.Read(); err != nil {
 		return err
 	}
-	if bootstrap.HasFileSystemChanged, err = n.hasFileSystemChanged(); err != nil {
-		return err
+	if bootstrap.LeftoverWitness != nil {
+		bootstrap.EvidencePaths = append([]string{filepath.Join(n.options.WitnessDirectory, n.witnessName)}, n.recorder.paths...)
 	}
 	n.config.HasWaitedForCallers = true
 	// A member that may not found a cluster does not vouch for the founders' configuration either.
-	if bootstrap.IsNew {
+	if bootstrap.MayFoundCluster() {
 		n.initial = bootstrap.GetInitialState()
 	}
 	if isDone, err := n.tryBootstrap(bootstrap, nil, false); isDone || err != nil {
@@ -130,21 +139,18 @@ type peerAnswer struct {
 }
 
 // runBootstrap queries each initial member repeatedly, until the answers determine an identity.
-// It also queries the members that dial this one, because all initial members may have been replaced.
+// It also queries the recorded voters and the members that dial this one, because all initial members may have been replaced.
 func (n *Node) runBootstrap(bootstrap protocol.Bootstrap, selfID NodeID) error {
 	ctx, cancel := context.WithCancel(n.ctx)
 	defer cancel()
-	answers, queried := make(chan peerAnswer), map[string]bool{}
-	startQueries := func(member Member) {
-		if key := fmt.Sprint(member.PeerURLs); member.ID != selfID && !queried[key] && len(queried) < 2*membership.MaxMemberCount {
-			queried[key] = true
-			n.workers.Go(func() { n.queryRepeatedly(ctx, member, answers) })
-		}
-	}
-	for _, member := range bootstrap.Initial.Members {
-		startQueries(member)
-	}
+	answers, startQueries := n.newPeerQueries(ctx, selfID)
+	startQueries(bootstrap.Initial.Members...)
+	startQueries(bootstrap.FormerVoters...)
 	descriptions, startTime := map[NodeID]protocol.Description{}, time.Now()
+	callerTimeout := n.options.ElectionTimeout
+	if len(bootstrap.Initial.Members) > 1 {
+		callerTimeout = min(callerTimeout, maxCallerHeartbeatCount*n.options.HeartbeatInterval)
+	}
 	var waits reporter
 	var lastQueryErr error
 	for {
@@ -161,11 +167,25 @@ func (n *Node) runBootstrap(bootstrap protocol.Bootstrap, selfID NodeID) error {
 				delete(descriptions, answer.id)
 			}
 		}
-		if isDone, err := n.tryBootstrap(bootstrap, descriptions, time.Since(startTime) > n.options.ElectionTimeout); isDone || err != nil {
+		if isDone, err := n.tryBootstrap(bootstrap, descriptions, time.Since(startTime) > callerTimeout); isDone || err != nil {
 			return err
 		}
 		if waits.isDue(true, 2*n.options.ElectionTimeout) {
 			n.options.Logger.Warn("the member is waiting", "reason", n.GetStatus().WaitingReason, "last_peer_error", lastQueryErr)
+		}
+	}
+}
+
+// newPeerQueries returns the answers of the members that are passed to startQueries, until ctx ends.
+func (n *Node) newPeerQueries(ctx context.Context, selfID NodeID) (_ <-chan peerAnswer, startQueries func(...Member)) {
+	answers, queried := make(chan peerAnswer), map[string]bool{}
+	return answers, func(members ...Member) {
+		for _, member := range members {
+			isSelf := member.ID == selfID || member.HasAnyPeerURL(n.options.AdvertisePeerURLs)
+			if key := fmt.Sprint(member.PeerURLs); !isSelf && !queried[key] && len(queried) < 2*membership.MaxMemberCount {
+				queried[key] = true
+				n.workers.Go(func() { n.queryRepeatedly(ctx, member, answers) })
+			}
 		}
 	}
 }
@@ -180,50 +200,6 @@ func (n *Node) queryRepeatedly(ctx context.Context, member Member, answers chan<
 		select {
 		case <-ctx.Done():
 		case answers <- answer:
-		}
-	}
-}
-
-// cancelConflictingForce uses up --force-new-cluster without effect if the forced cluster would serve beside another.
-func (n *Node) cancelConflictingForce(identity *protocol.Identity) error {
-	id, conflict := n.findForceConflict(*identity)
-	if conflict == "" {
-		return nil
-	}
-	n.options.Logger.Error("--force-new-cluster has no effect, because another member "+conflict+"; stop all members first, and give the flag to only one",
-		"member", identity.Known.DescribeMember(id))
-	identity.HadForceFlag = true
-	return n.options.Identity.WriteIdentity(identity.Encode())
-}
-
-// findForceConflict queries the other members for up to an election timeout. conflict is empty if none objects.
-func (n *Node) findForceConflict(identity protocol.Identity) (id NodeID, conflict string) {
-	if len(identity.Known.Members) == 1 {
-		return 0, ""
-	}
-	ctx, cancel := context.WithTimeout(n.ctx, n.options.ElectionTimeout)
-	defer cancel()
-	answers := make(chan peerAnswer)
-	for _, member := range identity.Known.Members {
-		if member.ID != identity.NodeID && !member.HasAnyPeerURL(n.options.AdvertisePeerURLs) {
-			n.workers.Go(func() { n.queryRepeatedly(ctx, member, answers) })
-		}
-	}
-	// A copy of the data directory at another peer URL may be forced beside its cluster.
-	_, wasListed := identity.Known.GetMemberByPeerURL(n.options.AdvertisePeerURLs)
-	for {
-		select {
-		case <-ctx.Done():
-			return 0, ""
-		case answer := <-answers:
-			switch _, isListed := answer.description.Known.GetMemberByPeerURL(n.options.AdvertisePeerURLs); {
-			case isListed && answer.description.IsLeader:
-				return answer.id, "leads a cluster that lists this one"
-			case wasListed && answer.description.Known.HasReplaced(identity.Known.ClusterID):
-				return answer.id, "has already forced a cluster"
-			case wasListed && answer.description.IsForcing:
-				return answer.id, "has the flag too"
-			}
 		}
 	}
 }

@@ -202,14 +202,15 @@ func (f slowFile) SyncData() error {
 // testMember keeps its port for the whole test, so that no other process can take it between restarts.
 type testMember struct {
 	*Node
-	name       string
-	url        string
-	socket     *net.TCPListener
-	disk       *testDisk
-	witnesses  string
-	registry   *prometheus.Registry
-	beforeSync atomic.Pointer[func()]
-	output     logBuffer
+	name           string
+	url            string
+	socket         *net.TCPListener
+	disk           *testDisk
+	witnesses      string
+	stateDirectory string
+	registry       *prometheus.Registry
+	beforeSync     atomic.Pointer[func()]
+	output         logBuffer
 }
 
 // logBuffer collects a member's log lines.
@@ -263,7 +264,7 @@ func (c *testCluster) startFounders(memberCount int) *testCluster {
 func (c *testCluster) newMember() *testMember {
 	socket, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	require.NoError(c.t, err)
-	m := &testMember{name: fmt.Sprintf("m%d", len(c.members)), url: c.scheme + "://" + socket.Addr().String(), socket: socket, witnesses: c.t.TempDir()}
+	m := &testMember{name: fmt.Sprintf("m%d", len(c.members)), url: c.scheme + "://" + socket.Addr().String(), socket: socket, witnesses: c.t.TempDir(), stateDirectory: c.t.TempDir()}
 	c.wipeDisk(m)
 	c.members, c.initial[m.name] = append(c.members, m), []string{m.url}
 	c.t.Cleanup(func() {
@@ -312,7 +313,7 @@ func (c *testCluster) tryLaunch(m *testMember, configure ...func(*Options)) (err
 	options := Options{
 		Name: m.name, InitialCluster: c.initial, AdvertisePeerURLs: []string{m.url}, AdvertiseClientURLs: []string{"http://" + m.name + ".invalid:2379"},
 		PeerListeners: []net.Listener{listener}, HeartbeatInterval: 20 * time.Millisecond, ElectionTimeout: 400 * time.Millisecond,
-		RequestTimeout: testTimeout, MemoryBytes: 4 << 20, WitnessDirectory: m.witnesses,
+		RequestTimeout: testTimeout, MemoryBytes: 4 << 20, WitnessDirectory: m.witnesses, StateDirectory: m.stateDirectory,
 		Identity: m.disk, Log: m.disk.log, StateMachine: m.disk, Snapshots: m.disk, Logger: logger, Registerer: m.registry,
 		OnFatalError: func(err error) { c.t.Errorf("member %s failed: %v", m.name, err) },
 	}

@@ -1,47 +1,49 @@
 package consensus
 
 import (
-	"errors"
+	"encoding/json"
 	"fmt"
-	"os"
 	"path/filepath"
-	"strings"
 
 	"golang.org/x/sys/unix"
+
+	"levee.example/levee/internal/replication/consensus/protocol"
+	"levee.example/levee/internal/storage/datadir"
 )
 
-// A volume that is not mounted leaves an empty data directory, like one that was emptied on purpose.
-// Only the former moves the path to another device, so a file beside the witness records both.
-
-func (n *Node) getLocationFilePath() string {
-	return filepath.Join(n.options.WitnessDirectory, n.witnessName+".location")
+// dataLocation tells a data directory that was emptied on purpose from a volume that
+// is not mounted, which moves the path to another device, and from a mistyped path.
+type dataLocation struct {
+	Path   string `json:"path"`
+	Device string `json:"device"`
 }
 
-func (n *Node) getDataLocation() (device, path string, err error) {
-	if path, err = filepath.Abs(n.options.DataDirectory); err != nil {
-		return "", "", err
+func getDataLocation(dataDirectory string) (dataLocation, error) {
+	path, err := filepath.Abs(dataDirectory)
+	if err != nil {
+		return dataLocation{}, err
 	}
 	var status unix.Stat_t
 	if err := unix.Stat(path, &status); err != nil {
-		return "", "", fmt.Errorf("read the device number of %q: %w", path, err)
+		return dataLocation{}, fmt.Errorf("read the device number of %q: %w", path, err)
 	}
-	return fmt.Sprint(status.Dev), path, nil
+	return dataLocation{Path: path, Device: fmt.Sprint(status.Dev)}, nil
 }
 
-func (n *Node) recordDataLocation() error {
-	device, path, err := n.getDataLocation()
-	if err != nil {
-		return err
+// findLocationMistake returns the evidence that this member's data is not in its empty data directory, with the remedy, or "".
+func (r *clusterRecorder) findLocationMistake() string {
+	last := r.record.Location
+	if r.record.ClusterID == 0 || last == r.location {
+		return ""
 	}
-	return os.WriteFile(n.getLocationFilePath(), []byte(device+" "+path), 0o600)
-}
-
-func (n *Node) hasFileSystemChanged() (bool, error) {
-	recorded, err := os.ReadFile(n.getLocationFilePath())
-	if err != nil && !errors.Is(err, os.ErrNotExist) {
-		return false, err
+	if last.Path == r.location.Path {
+		return "it was on another file system at this member's last start: mount its volume or restore a backup"
 	}
-	lastDevice, lastPath, _ := strings.Cut(string(recorded), " ")
-	device, path, err := n.getDataLocation()
-	return path == lastPath && device != lastDevice, err
+	// An identity that cannot be read may be this member's.
+	encoded, err := datadir.ReadIdentityAt(last.Path)
+	var identity protocol.Identity
+	if err == nil && (json.Unmarshal(encoded, &identity) != nil || identity.Known.ClusterID != r.record.ClusterID) {
+		return ""
+	}
+	return fmt.Sprintf("%q has this member's data of cluster %x: correct --data-dir", last.Path, r.record.ClusterID)
 }

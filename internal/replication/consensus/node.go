@@ -41,6 +41,7 @@ type Node struct {
 	closeWitness  func() error
 	// witnessName is the name of the witness file, or empty if the witness is held in memory.
 	witnessName string
+	recorder    *clusterRecorder
 	// isForcing is protocol.Description.IsForcing. It is set before the transport serves.
 	isForcing bool
 
@@ -115,6 +116,10 @@ func Start(options Options) (_ *Node, err error) {
 	if err := n.openWitness(); err != nil {
 		return nil, err
 	}
+	if n.recorder, err = openClusterRecorder(options, n.formatFileName("cluster")); err != nil {
+		return nil, err
+	}
+	n.storage.Identity = n.recorder
 	identity, err := protocol.ReadIdentity(options.Identity)
 	if err != nil {
 		return nil, err
@@ -150,8 +155,8 @@ func newNode(options Options) *Node {
 		ElectionTicks: int64(options.ElectionTimeout / tickInterval), RequestTicks: int64(options.RequestTimeout / tickInterval),
 		Limits: protocol.NewLimits(int(options.MemoryBytes)), Retention: protocol.NewRetentionPolicy(options.LogRetentionLimitBytes),
 		MaxFormat: version.MaxFormat, GetRevisionFloor: func() int64 { return max(time.Now().UnixMicro(), 1) },
-		MaxLearnerCount: options.MaxLearnerCount,
-		TrustDisk:       options.TrustDisk, ForceNewCluster: options.ForceNewCluster, Random: random, Logger: options.Logger,
+		MaxLearnerCount: options.MaxLearnerCount, ClusterToken: options.InitialClusterToken, GetUnixMicroseconds: func() int64 { return time.Now().UnixMicro() },
+		TrustDisk: options.TrustDisk, ForceNewCluster: options.ForceNewCluster, Random: random, Logger: options.Logger,
 		TrustDiskTicks: int64(options.TrustDiskTimeout / tickInterval),
 	}
 	if options.Snapshots == nil {
@@ -188,13 +193,17 @@ func (n *Node) startCore(identity protocol.Identity) error {
 	if err := n.checkOwnership(identity); err != nil {
 		return err
 	}
-	if err := errors.Join(n.claimWitness(identity.NodeID), n.recordDataLocation()); err != nil {
+	if err := n.claimWitness(identity.NodeID); err != nil {
 		return fmt.Errorf("--witness-directory: %w", err)
+	}
+	if err := n.recorder.recordIdentity(identity); err != nil {
+		return err
 	}
 	disk, err := protocol.OpenDisk(n.config, n.storage, identity)
 	if err != nil {
 		return err
 	}
+	n.config.RecordedEntry = n.recorder.getVotersEntry(identity)
 	core, err := protocol.NewCore(n.config, disk, (*coreHost)(n))
 	if err != nil {
 		return err

@@ -78,6 +78,8 @@ type Options struct {
 
 	// WitnessDirectory should be memory-backed and outlive the process. It defaults to a directory under /dev/shm.
 	WitnessDirectory string
+	// StateDirectory should outlive a reboot and the data directory. It defaults to a directory under XDG_STATE_HOME.
+	StateDirectory string
 	// DataDirectory is the path that holds Identity and Log. The Node reads only its device number.
 	DataDirectory string
 	// TrustDisk and ForceNewCluster are documented in protocol.Config.
@@ -143,6 +145,9 @@ func (o *Options) validate() error {
 	if o.MemoryBytes < 0 || o.MaxRequestBytes < 0 || o.LogRetentionLimitBytes < 0 {
 		violations = append(violations, fmt.Errorf("MemoryBytes (%d), --max-request-bytes (%d) and --log-retention-limit (%d) must be positive",
 			o.MemoryBytes, o.MaxRequestBytes, o.LogRetentionLimitBytes))
+	}
+	if relative, err := filepath.Rel(o.DataDirectory, o.StateDirectory); o.StateDirectory != "" && err == nil && filepath.IsLocal(relative) {
+		violations = append(violations, fmt.Errorf("--state-directory (%q) must be outside --data-dir (%q)", o.StateDirectory, o.DataDirectory))
 	}
 	if o.Identity == nil || o.Log == nil || o.StateMachine == nil {
 		violations = append(violations, errors.New("the options Identity, Log and StateMachine are required"))

@@ -74,13 +74,14 @@ func (n *Node) handleForeignPeerLocked(foreign peer.Credentials) {
 	status := n.core.GetStatus()
 	if foreign.HasLeader && !n.hasMetOwnCluster && !status.IsVerified && n.core.GetUptimeTicks() > n.config.ElectionTicks {
 		n.cancel(fmt.Errorf("%w: the data directory belongs to cluster %x, but member %x of the running cluster %x expects one of its own at this address; "+
-			"use the right --data-dir, or empty it to rejoin", ErrClusterMismatch, status.ClusterID, foreign.NodeID, foreign.ClusterID))
+			"keep the directory, and use the right --data-dir, or a new one to join that cluster", ErrClusterMismatch, status.ClusterID, foreign.NodeID, foreign.ClusterID))
 	}
 }
 
 func (h *peerHandler) Describe() []byte {
 	current := h.view.Load()
 	description := protocol.Description{Known: current.known, IsLeader: current.id != 0 && current.leader == current.id, IsForcing: h.isForcing}
+	description.HasLeader, description.IsVerified = current.leader != 0, (*Node)(h).GetStatus().IsVerified
 	if current.id == 0 {
 		description.Known = h.initial
 	}

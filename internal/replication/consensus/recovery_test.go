@@ -144,8 +144,7 @@ func TestStartRefusesWrongInput(t *testing.T) {
 	require.ErrorContains(t, c.tryLaunch(m, func(o *Options) { o.Name = "other" }), "--initial-cluster must list")
 	require.ErrorContains(t, c.tryLaunch(m, func(o *Options) { o.ElectionTimeout = o.HeartbeatInterval }), "--election-timeout")
 	require.NoError(t, c.tryLaunch(m, func(o *Options) { o.InitialCluster = map[string][]string{m.name: {m.url}} }))
-	c.waitUntil("the member stops", func() bool { return m.GetError() != nil })
-	require.ErrorContains(t, m.GetError(), "cluster of 2 voters")
+	c.requireWaiting(m, "cluster of 2 voters")
 }
 
 func TestMembersThatLostTheirIdentityRejoinButFoundNoCluster(t *testing.T) {

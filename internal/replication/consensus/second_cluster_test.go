@@ -67,7 +67,7 @@ func TestSecondClusterStopsWhenItsFormerPeersReturn(t *testing.T) {
 			}
 			c.proposeRequests(founder, 3, 10)
 			c.killMembers(c.members...)
-			c.rebootMachines(founder)
+			c.reinstallMachines(founder)
 			c.dropPendingConnections(founder)
 			if founder.disk = oldDisk; isWiped {
 				c.wipeDisk(founder)
@@ -98,8 +98,8 @@ func TestSoleVoterWithoutItsVolumeFoundsNoCluster(t *testing.T) {
 	c.configure = func(o *Options) { o.DataDirectory = mountPoint }
 	m := c.startFounders(1).members[0]
 	c.proposeRequests(m, 3, 10)
-	c.killMembers(m)
 
+	c.rebootMachines(m)
 	volume := m.disk
 	c.wipeDisk(m)
 	require.NoError(t, os.Remove(mountPoint))

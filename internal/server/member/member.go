@@ -158,6 +158,7 @@ func (m *Member) startConsensus(applier *apply.Applier) (err error) {
 		LogRetentionLimitBytes: int64(settings.LogRetentionLimitBytes),
 		GetFreeDiskBytes:       func() (int64, error) { return m.storage.disk.GetSpareBytes(), nil },
 		WitnessDirectory:       settings.WitnessDirectory,
+		StateDirectory:         settings.StateDirectory,
 		DataDirectory:          settings.DataDirectory,
 		TrustDisk:              settings.TrustDisk,
 		ForceNewCluster:        settings.ForceNewCluster,

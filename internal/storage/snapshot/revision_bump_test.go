@@ -83,7 +83,7 @@ func TestForcedClusterReusesNoRevision(t *testing.T) {
 			members[2].Stop()
 			if expectedKeyCount == 0 {
 				require.NoError(t, os.RemoveAll(survivor.DataDirectory))
-				survivor.Arguments = append(survivor.Arguments, "--witness-directory", t.TempDir())
+				survivor.Arguments = append(survivor.Arguments, "--witness-directory", t.TempDir(), "--state-directory", t.TempDir())
 			}
 			survivor.Arguments = append(survivor.Arguments, "--force-new-cluster", "--initial-cluster", survivor.Name+"="+survivor.PeerURL)
 			survivor.Start()

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -35,6 +36,7 @@ type Member struct {
 	cluster             *Cluster
 	initialCluster      string
 	initialClusterState string
+	isReplacement       bool
 	// isRemoved is set when the member leaves the cluster or the cluster is
 	// closed. Start fails from then on.
 	isRemoved atomic.Bool
@@ -75,7 +77,7 @@ func (m *Member) Start() error {
 		"--initial-cluster-state=" + m.initialClusterState,
 	}, m.cluster.certificate.formatMemberArguments(), options.ExtraArguments, m.ExtraArguments)
 	inherited := slices.DeleteFunc(os.Environ(), func(variable string) bool { return strings.HasPrefix(variable, "ETCD_") })
-	environment := slices.Concat(inherited, options.ExtraEnvironment, m.ExtraEnvironment)
+	environment := slices.Concat(inherited, []string{"XDG_STATE_HOME=" + m.GetStateHome()}, options.ExtraEnvironment, m.ExtraEnvironment)
 	started, err := startProcess(arguments, environment, m.LogPath, m.addToCgroupsLocked)
 	if err != nil {
 		return fmt.Errorf("start %s: %w", m.Name, err)
@@ -86,6 +88,9 @@ func (m *Member) Start() error {
 	m.process = started
 	return nil
 }
+
+// GetStateHome returns the member's XDG_STATE_HOME. In the user's own, a later member with the same ports would find this one's files.
+func (m *Member) GetStateHome() string { return filepath.Clean(m.DataDirectory) + ".state" }
 
 func (m *Member) getCgroupsLocked() []processCgroup {
 	return slices.DeleteFunc([]processCgroup{m.diskCgroup, m.cpuCgroup, m.cgroup}, func(cgroup processCgroup) bool { return cgroup == nil })

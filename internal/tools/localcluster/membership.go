@@ -145,7 +145,7 @@ func (c *Cluster) changeMembership(ctx context.Context, member *Member, change f
 // AddMember adds a new member to the cluster and starts its process. It retries
 // until ctx ends, and does not wait until the member serves.
 func (c *Cluster) AddMember(ctx context.Context, isLearner bool) (*Member, error) {
-	member, err := c.createMember()
+	member, err := c.createMember(false)
 	if err != nil {
 		return nil, err
 	}

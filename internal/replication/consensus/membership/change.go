@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -33,6 +34,8 @@ const (
 	ChangeUpgrade ChangeKind = "upgrade"
 	// ChangeAdmit gives the members Change.AdmittedIDs the epoch Change.Epoch.
 	ChangeAdmit ChangeKind = "admit"
+	// ChangeStop stops every member, because the cluster is a second one beside Change.RivalClusterID.
+	ChangeStop ChangeKind = "stop"
 )
 
 var errAlreadyInitialized = errors.New("the cluster already has an ID")
@@ -48,6 +51,10 @@ type Change struct {
 	// RevisionFloor, if positive, makes the state machine raise its revision to at least this value, and compact there.
 	RevisionFloor int64    `json:"revisionFloor,omitempty"`
 	AdmittedIDs   []NodeID `json:"admittedIDs,omitempty"`
+	// TokenHash in a ChangeUpgrade, BranchTime in a ChangeAdmit and RivalClusterID in a ChangeStop set those fields of the State.
+	TokenHash      uint64 `json:"tokenHash,omitempty"`
+	BranchTime     int64  `json:"branchTime,omitempty"`
+	RivalClusterID uint64 `json:"rivalClusterID,omitempty"`
 	// Epoch is the entry that holds the change. It is set when that entry is decoded.
 	Epoch Epoch `json:"-"`
 }
@@ -65,13 +72,18 @@ func (s State) Apply(change Change) (State, error) {
 		return change.State, nil
 	}
 	if change.Kind == ChangeUpgrade {
-		s.Format = max(s.Format, change.Format)
+		s.Format, s.TokenHash = max(s.Format, change.Format), cmp.Or(s.TokenHash, change.TokenHash)
 		return s.trimRemovedIDs(), nil
 	}
 	if change.Kind == ChangeAdd {
 		return s.addMember(change.Member)
 	}
+	if change.Kind == ChangeStop {
+		s.RivalClusterID = change.RivalClusterID
+		return s, nil
+	}
 	if change.Kind == ChangeAdmit {
+		s.BranchTime = max(s.BranchTime, change.BranchTime)
 		return s.setEpochs(change.AdmittedIDs, change.Epoch), nil
 	}
 	id := change.Member.ID

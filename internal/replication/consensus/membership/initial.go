@@ -52,12 +52,31 @@ func NewInitialState(peerURLsByName map[string][]string, token string) (State, e
 		if other, exists := state.GetMemberByPeerURL(peerURLs); exists {
 			return State{}, fmt.Errorf("initial members %q and %q: %w", other.Name, name, ErrPeerURLExists)
 		}
-		id := NewNodeID(xxhash.Sum64String(fmt.Sprintf("%q %q", token, peerURLs)))
-		state.Members = append(state.Members, Member{ID: id, Name: name, PeerURLs: peerURLs})
+		state.Members = append(state.Members, Member{ID: newFounderID(token, peerURLs), Name: name, PeerURLs: peerURLs})
 	}
 	sortMembers(state.Members)
 	state.BootstrapID = xxhash.Sum64(append(state.Encode(), token...))
 	return state, nil
+}
+
+func newFounderID(token string, peerURLs []string) NodeID {
+	return NewNodeID(xxhash.Sum64String(fmt.Sprintf("%q %q", token, peerURLs)))
+}
+
+// IsFounder reports whether the member is an initial one under token, and still has its initial peer URLs.
+func (m Member) IsFounder(token string) bool { return m.ID == newFounderID(token, m.PeerURLs) }
+
+// HashNameAndPeerURLs identifies a member across clusters.
+func (m Member) HashNameAndPeerURLs() uint64 {
+	return xxhash.Sum64String(fmt.Sprintf("%q %q", m.Name, m.PeerURLs))
+}
+
+// HashToken returns State.TokenHash for token.
+func HashToken(token string) uint64 { return xxhash.Sum64String(token) | 1 }
+
+// MatchesToken reports whether tokenHash is that of token, or unknown.
+func MatchesToken(tokenHash uint64, token string) bool {
+	return tokenHash == 0 || tokenHash == HashToken(token)
 }
 
 // NewNodeID maps 64 random bits to an ID that is neither zero nor reserved by the Raft library.

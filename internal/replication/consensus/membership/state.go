@@ -22,6 +22,13 @@ type State struct {
 	BaseIndex uint64 `json:"baseIndex,omitempty"`
 	// ReplacedClusterIDs lists the clusters that --force-new-cluster has replaced with this one. Their members may still run.
 	ReplacedClusterIDs []uint64 `json:"replacedClusterIDs,omitempty"`
+	// TokenHash identifies the --initial-cluster-token. It is zero if that is unknown.
+	TokenHash uint64 `json:"tokenHash,omitempty"`
+	// BranchTime is when the cluster was founded, or a sole voter last elected itself from an unverified disk.
+	// It is in microseconds since 1970, and zero before Format3.
+	BranchTime int64 `json:"branchTime,omitempty"`
+	// RivalClusterID is non-zero after a ChangeStop.
+	RivalClusterID uint64 `json:"rivalClusterID,omitempty"`
 	// NeedsRevisionBump is true if the Initialize change must raise the revision, because clients may have used an earlier cluster.
 	NeedsRevisionBump bool `json:"needsRevisionBump,omitempty"`
 	// Format is zero until it is first raised. Read it with GetFormat.

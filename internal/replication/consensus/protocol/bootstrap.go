@@ -2,7 +2,9 @@ package protocol
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"levee.example/levee/internal/replication/consensus/membership"
@@ -66,6 +68,9 @@ type Description struct {
 	// Known has no cluster ID if the member is still bootstrapping.
 	Known    membership.State
 	IsLeader bool
+	// HasLeader and IsVerified are false before release 0.3.0.
+	HasLeader  bool `json:",omitempty"`
+	IsVerified bool `json:",omitempty"`
 	// IsForcing is true if the process has started with a --force-new-cluster that the previous start did not have.
 	IsForcing bool `json:",omitempty"`
 }
@@ -75,15 +80,20 @@ type Bootstrap struct {
 	// Initial is the configuration given by this member's flags.
 	Initial  membership.State
 	PeerURLs []string
+	// Token is --initial-cluster-token.
+	Token string
 	// IsNew is true if the flags allow founding a cluster.
 	IsNew bool
 	// HasForceFlag is true if --force-new-cluster is set. It does not keep the member from joining its cluster.
 	HasForceFlag bool
 	// LeftoverWitness is the witness of a former data directory, or nil.
 	LeftoverWitness *witness.Record
-	WitnessPath     string
-	// HasFileSystemChanged is true if the data directory had the same path, on another file system, at the last start.
-	HasFileSystemChanged bool
+	// FormerVoters are the other voters of the cluster in which this member last ran.
+	FormerVoters []membership.Member
+	// LocationMistake says why the member's data must be elsewhere, or is empty.
+	LocationMistake string
+	// EvidencePaths are the files that the previous three fields come from.
+	EvidencePaths []string
 }
 
 // GetInitialState returns the configuration that this member shows to the other founders.
@@ -94,15 +104,34 @@ func (b Bootstrap) GetInitialState() membership.State {
 
 // findFoundingObstacle returns the evidence that the empty data directory is a mistake, with its remedy, or "".
 func (b Bootstrap) findFoundingObstacle() string {
-	switch {
-	case b.LeftoverWitness == nil:
-	case b.HasFileSystemChanged:
-		return "it was on another file system at this member's last start: mount its volume or restore a backup"
-	case int(b.LeftoverWitness.VoterCount) > len(b.Initial.Members):
-		return fmt.Sprintf("this member last ran in a cluster of %d voters and --initial-cluster lists %d: "+
-			"list the current members in --initial-cluster to rejoin", b.LeftoverWitness.VoterCount, len(b.Initial.Members))
+	voterCount := len(b.FormerVoters) + 1
+	if b.LeftoverWitness != nil {
+		voterCount = max(voterCount, int(b.LeftoverWitness.VoterCount))
 	}
-	return ""
+	hasUnlistedVoter := voterCount > len(b.Initial.Members) || slices.ContainsFunc(b.FormerVoters, func(voter membership.Member) bool {
+		_, isListed := b.Initial.GetMemberByPeerURL(voter.PeerURLs)
+		return !isListed
+	})
+	evidence := b.LocationMistake
+	if evidence == "" && hasUnlistedVoter {
+		evidence = fmt.Sprintf("this member last ran in a cluster of %d voters, and --initial-cluster does not list them all: start the others, so that it rejoins them", voterCount)
+	}
+	if evidence == "" {
+		return ""
+	}
+	return fmt.Sprintf("the data directory is empty, but %s. To found an empty cluster instead, delete %q and start this member again", evidence, b.EvidencePaths)
+}
+
+// MayFoundCluster reports whether the flags allow founding a cluster, and nothing shows that it would be a mistake.
+func (b Bootstrap) MayFoundCluster() bool { return b.IsNew && b.findFoundingObstacle() == "" }
+
+// isOwnCluster reports whether the cluster known, as member id has described it, can be this member's.
+func (b Bootstrap) isOwnCluster(self membership.Member, id NodeID, known membership.State) bool {
+	// A founder does not join another cluster merely because that cluster calls its address.
+	// The name identifies it after a restore or a change of its peer URLs, which change the BootstrapID.
+	_, isListed := b.Initial.GetMember(id)
+	expected, _ := known.GetMemberByPeerURL(b.PeerURLs)
+	return known.ClusterID != 0 && (!b.IsNew || isListed || known.BootstrapID == b.Initial.BootstrapID || expected.Name == self.Name)
 }
 
 // ChooseIdentity returns the identity, or else the reason to wait. descriptions
@@ -117,12 +146,10 @@ func (b Bootstrap) ChooseIdentity(descriptions map[NodeID]Description, isFinal b
 	initial := b.GetInitialState()
 	for _, id := range sortedKeys(descriptions) {
 		description := descriptions[id]
-		// A founder does not join a cluster with another origin merely because that cluster calls its address.
 		_, isListed := b.Initial.GetMember(id)
 		// Any founder may become the first leader.
 		initial.NeedsRevisionBump = initial.NeedsRevisionBump || (isListed && description.Known.NeedsRevisionBump)
-		isEligible := description.Known.ClusterID != 0 && (isListed || !b.IsNew || description.Known.BootstrapID == b.Initial.BootstrapID)
-		if isEligible && (description.Known.Index > newest.Known.Index || (description.Known.Index == newest.Known.Index && description.IsLeader)) {
+		if b.isOwnCluster(self, id, description.Known) && (description.Known.Index > newest.Known.Index || (description.Known.Index == newest.Known.Index && description.IsLeader)) {
 			newest = description
 		}
 	}
@@ -136,6 +163,9 @@ func (b Bootstrap) ChooseIdentity(descriptions map[NodeID]Description, isFinal b
 	}
 	obstacle := b.findFoundingObstacle()
 	switch {
+	case b.IsNew && !membership.MatchesToken(newest.Known.TokenHash, b.Token):
+		return nil, fmt.Sprintf("the running cluster %x was founded with another --initial-cluster-token than %q: correct the flags, "+
+			"use --initial-cluster-state=existing to join that cluster, or stop its members to found a new one", newest.Known.ClusterID, b.Token), nil
 	case newest.Known.ClusterID != 0 && (newest.IsLeader || isFinal || len(silent) == 0):
 		identity, waitingReason = b.adoptCluster(newest.Known)
 		return identity, waitingReason, nil
@@ -144,15 +174,17 @@ func (b Bootstrap) ChooseIdentity(descriptions map[NodeID]Description, isFinal b
 	case !b.IsNew:
 		return nil, "waiting for a member of an existing cluster to answer at the URLs of --initial-cluster; " +
 			"founding a cluster needs an empty data directory and --initial-cluster-state=new", nil
+	case b.LocationMistake != "" && isFinal && len(silent) == 0:
+		return nil, "", errors.New(obstacle)
+	case obstacle != "":
+		return nil, obstacle, nil
 	case len(different) > 0:
 		return nil, fmt.Sprintf("waiting for %s to use the same --initial-cluster and --initial-cluster-token as this member",
 			strings.Join(different, ", ")), nil
 	case len(silent) > 0:
 		return nil, fmt.Sprintf("waiting for %s: every member of --initial-cluster must start to found the cluster", strings.Join(silent, ", ")), nil
-	case (obstacle != "" || len(b.Initial.Members) == 1) && !isFinal:
+	case !isFinal:
 		return nil, waitingForCallers, nil
-	case obstacle != "":
-		return nil, "", fmt.Errorf("the data directory is empty, but %s, or delete the witness %q to found an empty cluster", obstacle, b.WitnessPath)
 	}
 	return &Identity{NodeID: self.ID, Known: initial, HadForceFlag: b.HasForceFlag}, "", nil
 }

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 
 	"levee.example/levee/internal/base/version"
+	"levee.example/levee/internal/storage/raftlog"
 )
 
 // TicksPerHeartbeat is the number of Core.Tick calls in one heartbeat interval.
@@ -25,6 +26,10 @@ type Config struct {
 	MaxLearnerCount int
 	// HasWaitedForCallers is true if this process has chosen its identity, which includes a sole voter's wait for its former peers.
 	HasWaitedForCallers bool
+	// ClusterToken is --initial-cluster-token.
+	ClusterToken string
+	// RecordedEntry is a committed entry that a record outside the data directory names, or zero.
+	RecordedEntry raftlog.EntryID
 	// TrustDisk lets an undamaged member count toward a majority once it has waited for all voters for TrustDiskTicks.
 	// A majority can then resume after every machine has rebooted. It is off by default because an old disk
 	// then loses acknowledged writes; use it when a voter will not return. See journal/disk-recovery.md.
@@ -38,6 +43,8 @@ type Config struct {
 	// GetRevisionFloor returns a revision above all that an earlier cluster may have assigned. A restored
 	// or forced cluster continues from there. See journal/revision-bump.md.
 	GetRevisionFloor func() int64
+	// GetUnixMicroseconds returns the time for membership.State.BranchTime.
+	GetUnixMicroseconds func() int64
 	// Random is the only source of randomness. It is used by the goroutine that owns the Core.
 	Random *rand.Rand
 	Logger *slog.Logger

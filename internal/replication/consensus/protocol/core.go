@@ -165,6 +165,7 @@ func (c *Core) Tick() {
 	c.tickRelay()
 	c.learnerAppends.expireAppends(c.now)
 	c.expireChanges()
+	c.tickSecondClusterStop()
 }
 
 // SetPeerIncarnation records the process that a round trip has confirmed behind a node ID.

@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -138,7 +139,7 @@ func (d *Disk) updateIdentity() error {
 	if d.cluster.Index <= d.identity.Known.Index {
 		return nil
 	}
-	d.identity.Known = d.cluster
+	d.identity.Known, d.identity.RivalClusterID = d.cluster, cmp.Or(d.identity.RivalClusterID, d.cluster.RivalClusterID)
 	return writeIdentity(d.Identity, d.identity)
 }
 
@@ -277,7 +278,7 @@ func (d *Disk) forceNewCluster(config *Config, work *AppendWork) error {
 	forced := membership.State{
 		ClusterID: config.Random.Uint64() | 1, BootstrapID: known.BootstrapID, BaseIndex: min(known.BaseIndex, d.Log.GetLastIndex()),
 		Index: d.Log.GetLastIndex() + 1, Term: d.state.Term + 1, Members: []membership.Member{self}, Format: config.MaxFormat,
-		ReplacedClusterIDs: replacedIDs,
+		ReplacedClusterIDs: replacedIDs, RestoreID: known.RestoreID, TokenHash: known.TokenHash, BranchTime: known.BranchTime,
 	}
 	data, err := proto.Marshal(encodeChange(membership.Change{Kind: membership.ChangeReset, State: forced, RevisionFloor: config.GetRevisionFloor()}))
 	if err != nil {

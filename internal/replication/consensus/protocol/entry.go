@@ -65,8 +65,8 @@ func encodeChange(change membership.Change) *raftpb.ConfChangeV2 {
 
 // encodeBarrier returns the data of a normal entry. The Raft library allows only one unapplied
 // configuration entry, and none before a new leader has applied its log, which may need the admitted members.
-func encodeBarrier(ids []NodeID) []byte {
-	return appendJSON([]byte{barrierEntryVersion}, membership.Change{Kind: membership.ChangeAdmit, AdmittedIDs: ids})
+func encodeBarrier(ids []NodeID, branchTime int64) []byte {
+	return appendJSON([]byte{barrierEntryVersion}, membership.Change{Kind: membership.ChangeAdmit, AdmittedIDs: ids, BranchTime: branchTime})
 }
 
 func isChangeEntry(entry *raftpb.Entry) bool {

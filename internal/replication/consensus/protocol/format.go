@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"fmt"
+	"slices"
 
 	"levee.example/levee/internal/base/version"
 	"levee.example/levee/internal/replication/consensus/membership"
@@ -44,7 +45,18 @@ func (c *Core) proposeInitialization() {
 	if c.cluster.NeedsRevisionBump && change.State.GetFormat() >= version.Format2 {
 		change.RevisionFloor = c.GetRevisionFloor()
 	}
+	if change.State.GetFormat() >= version.Format3 {
+		change.State.TokenHash, change.State.BranchTime = c.getProvenTokenHash(), c.GetUnixMicroseconds()
+	}
 	c.appendChange(change)
+}
+
+// getProvenTokenHash returns zero unless a founder's ID shows that this member's token is the cluster's. One that has joined may have any.
+func (c *Core) getProvenTokenHash() uint64 {
+	if slices.ContainsFunc(c.cluster.Members, func(member membership.Member) bool { return member.IsFounder(c.ClusterToken) }) {
+		return membership.HashToken(c.ClusterToken)
+	}
+	return 0
 }
 
 // proposeUpgrade reports whether every member supports a higher format, and proposes that format if so.
@@ -53,7 +65,11 @@ func (c *Core) proposeUpgrade() (isDue bool) {
 		return false
 	}
 	common := c.getCommonFormat()
-	if isDue = common > c.cluster.GetFormat(); isDue && c.appendChange(membership.Change{Kind: membership.ChangeUpgrade, Format: common}) {
+	change := membership.Change{Kind: membership.ChangeUpgrade, Format: common}
+	if common >= version.Format3 {
+		change.TokenHash = c.getProvenTokenHash()
+	}
+	if isDue = common > c.cluster.GetFormat(); isDue && c.appendChange(change) {
 		c.Logger.Info("raising the cluster format version, because every member supports it", "format_version", common)
 	}
 	return isDue

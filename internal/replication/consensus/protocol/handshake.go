@@ -28,6 +28,12 @@ type History struct {
 	// Configuration is the entry of the newest known cluster state, which lists MemberIDs.
 	Configuration raftlog.EntryID
 	MemberIDs     []NodeID
+	// The remaining fields are zero before release 0.3.0. TokenHash and BranchTime are those of that cluster state.
+	TokenHash  uint64 `json:",omitempty"`
+	BranchTime int64  `json:",omitempty"`
+	// VoterHashes holds Member.HashNameAndPeerURLs of each voter.
+	VoterHashes []uint64 `json:",omitempty"`
+	IsVoter     bool     `json:",omitempty"`
 }
 
 func (h History) getNewestEntry() raftlog.EntryID {
@@ -47,8 +53,12 @@ func newCredentials(id NodeID, known membership.State) Credentials {
 func (c *Core) GetCredentials() Credentials {
 	own := newCredentials(c.id, c.known)
 	own.History = History{OriginID: c.known.BootstrapID, Applied: c.getHistoryEnd(), Configuration: c.getCommittedEntry()}
+	own.History.TokenHash, own.History.BranchTime, own.History.IsVoter = c.known.TokenHash, c.known.BranchTime, c.known.IsVoter(c.id)
 	for _, member := range c.known.Members {
 		own.History.MemberIDs = append(own.History.MemberIDs, member.ID)
+		if member.IsVoter() {
+			own.History.VoterHashes = append(own.History.VoterHashes, member.HashNameAndPeerURLs())
+		}
 	}
 	return own
 }
@@ -76,7 +86,7 @@ func (c *Core) CheckClusterID(peer Credentials) error {
 func (c *Core) AuthorizePeer(peer Credentials) error {
 	isSoleVoter := c.isSoleVoter() && c.enforcesRule(ruleSecondCluster)
 	err := c.CheckClusterID(peer)
-	if isSoleVoter && c.isRivalCluster(peer) && (err != nil || c.hasElectedItself()) {
+	if (isSoleVoter && c.isRivalCluster(peer) && (err != nil || c.hasElectedItself())) || (err != nil && c.isSecondClusterOf(peer)) {
 		return c.stopSecondCluster(peer)
 	}
 	if err != nil {
@@ -93,6 +103,8 @@ func (c *Core) AuthorizePeer(peer Credentials) error {
 	// A peer without a History shows only by its ID that this member's configuration is obsolete.
 	isUnknown := len(peer.History.MemberIDs) == 0 && !c.isPastOrPresentMember(peer.NodeID)
 	switch {
+	case !isSoleVoter && conflict != "" && c.isSecondClusterOf(peer):
+		return c.stopSecondCluster(peer)
 	case !isSoleVoter || (conflict == "" && !isUnknown && !isOlder(c.lastEntry, newest)):
 	case !c.hasElectedItself():
 		c.recovery.isFormerSoleVoter = true
@@ -125,9 +137,13 @@ func (c *Core) isRivalCluster(peer Credentials) bool {
 }
 
 func (c *Core) stopSecondCluster(peer Credentials) error {
-	err := &SecondClusterError{RivalClusterID: peer.ClusterID}
-	c.setFatalError(err)
-	return err
+	if c.isSoleVoter() {
+		c.setFatalError(&SecondClusterError{RivalClusterID: peer.ClusterID})
+	} else {
+		c.requestSecondClusterStop(peer.ClusterID)
+	}
+	// The peer logs this text, so it must not have the advice for this member.
+	return fmt.Errorf("%w: member %s runs a second cluster, and is stopping it", ErrClusterMismatch, c.id)
 }
 
 // HandleReplacement reports that the process at the URL of member id belongs to successorClusterID, which was forced from this
@@ -138,14 +154,14 @@ func (c *Core) HandleReplacement(id NodeID, successorClusterID uint64) {
 	}
 }
 
-// lacksCommittedEntry reports whether a peer has presented a committed entry that is newer than this member's log.
+// lacksCommittedEntry reports whether a peer or the cluster record has presented a committed entry that is newer than this member's log.
 func (c *Core) lacksCommittedEntry() bool {
 	for _, peer := range c.peers {
 		if isOlder(c.lastEntry, peer.committed) {
 			return true
 		}
 	}
-	return false
+	return isOlder(c.lastEntry, c.RecordedEntry)
 }
 
 func (c *Core) isPastOrPresentMember(id NodeID) bool {
@@ -178,13 +194,15 @@ func (c *Core) findHistoryConflict(peer History) string {
 	return ""
 }
 
-// SecondClusterError stops a sole voter that a member of another cluster expects as
-// one of its own, and a member of a cluster that --force-new-cluster has replaced.
+// SecondClusterError stops the members of a cluster whose founder another cluster expects
+// as one of its own, and a member of a cluster that --force-new-cluster has replaced.
 type SecondClusterError struct{ RivalClusterID uint64 }
 
 func (e *SecondClusterError) Error() string {
-	return fmt.Sprintf("other members continue as cluster %x without this member, after --force-new-cluster or because it elected itself from an empty or old data directory; "+
-		"its data is left in place: move the data directory away to rejoin them, or stop them and use --force-new-cluster to keep this data instead",
+	return fmt.Sprintf("other members continue as cluster %x without this member, after --force-new-cluster or because its cluster began with an empty or old data directory; "+
+		"its data is left in place. Each of the two clusters may have writes that the other lacks, so keep every data directory. "+
+		"To continue with this member's data, stop both clusters and start its cluster's member with the newest log with --force-new-cluster. "+
+		"To continue with the other data, start this member with a new --data-dir",
 		e.RivalClusterID)
 }
 

@@ -44,6 +44,16 @@ func (p *poll) hasTrustedMajority() bool {
 	return membership.IsMajority(trustedCount, len(p.voters))
 }
 
+// findNewestLog returns the voter with the newest log among those that have answered. The lowest ID wins a tie.
+func (p *poll) findNewestLog() (newest NodeID) {
+	for _, id := range sortedKeys(p.responses) {
+		if newest == 0 || isOlder(p.responses[newest].LastEntry, p.responses[id].LastEntry) {
+			newest = id
+		}
+	}
+	return newest
+}
+
 func (c *Core) tickPoll() {
 	recovery := &c.recovery
 	if c.leader != 0 {
@@ -155,9 +165,8 @@ func (c *Core) concludePoll(current *poll) {
 func (c *Core) findPollObstacle(complete *poll) string {
 	var verifiedCount int
 	var damaged []NodeID
-	present := sortedKeys(complete.responses)
-	newest := present[0]
-	for _, id := range present {
+	newest := complete.findNewestLog()
+	for _, id := range sortedKeys(complete.responses) {
 		response := complete.responses[id]
 		if response.IsLeader {
 			return "waiting for the leader " + c.known.DescribeMember(id)
@@ -169,23 +178,22 @@ func (c *Core) findPollObstacle(complete *poll) string {
 		if response.IsDamaged || (c.known.GetFinalClusterID() != 0 && c.known.BaseIndex != 0 && response.LastEntry.Index <= c.known.BaseIndex) {
 			damaged = append(damaged, id)
 		}
-		if isOlder(complete.responses[newest].LastEntry, response.LastEntry) {
-			newest = id
-		}
 	}
+	isLogObsolete := c.lacksCommittedEntry() || (len(complete.voters) == 1 && c.recovery.isFormerSoleVoter)
 	switch {
 	case membership.IsMajority(verifiedCount, len(complete.voters)):
 		return "waiting for the verified voters to elect a leader"
+	case newest == c.id && isLogObsolete && c.enforcesRule(ruleWaitForCallers):
+		return "the data directory is old, because another member has committed entries that it lacks; waiting for a leader. Start the other members. " +
+			"If no voter has those entries, restart the member with the newest log, which may be a learner, with --force-new-cluster, or restore a backup"
 	case membership.IsMajority(len(damaged), len(complete.voters)) && c.known.ClusterID != 0 && c.enforcesRule(ruleDamagedMajority):
 		return fmt.Sprintf("a majority of the voters has an empty or old data directory (%s), so acknowledged writes may be lost: "+
-			"restore a backup, or restart %s, which has the newest log, with --force-new-cluster and add the others again",
+			"start them with their current data if it exists. Otherwise restart %s, which has the newest log of the voters, "+
+			"with --force-new-cluster and add the others again, or restore a backup",
 			c.describeMembers(damaged), c.known.DescribeMember(newest))
 	case newest != c.id:
 		return fmt.Sprintf("waiting for %s, which has the newest log, to start an election", c.known.DescribeMember(newest))
 	case !c.enforcesRule(ruleWaitForCallers):
-	case c.lacksCommittedEntry() || (len(complete.voters) == 1 && c.recovery.isFormerSoleVoter):
-		return "the data directory is old, because another member has committed entries that it lacks; waiting for a leader. " +
-			"If no voter has those entries, restore a backup, or restart the member with the newest log with --force-new-cluster"
 	case len(complete.voters) == 1 && c.now < c.ElectionTicks && !c.HasWaitedForCallers:
 		return waitingForCallers
 	}
@@ -208,7 +216,8 @@ func (c *Core) describeSilentVoters(incomplete *poll) string {
 		return reason + ", and every initial member must start once to found the cluster"
 	}
 	if verifiedCount == len(incomplete.responses) {
-		return reason + ", and a majority is needed. If the others are lost for good, restart this member with --force-new-cluster"
+		return reason + ", and a majority is needed. Only if the others' data is lost for good, stop all members and restart " +
+			c.known.DescribeMember(incomplete.findNewestLog()) + ", which has the newest reachable log, with --force-new-cluster"
 	}
 	if c.TrustDisk && !c.isDamaged() {
 		return reason + ". With --trust-disk on a majority of undamaged voters, they continue once each has waited for a minute"

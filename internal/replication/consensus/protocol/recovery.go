@@ -1,6 +1,8 @@
 package protocol
 
 import (
+	"slices"
+
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -16,6 +18,8 @@ type recoveryState struct {
 	hasLostData bool
 	// isFormerSoleVoter is true once a peer has shown that the configuration in which this member votes alone is obsolete.
 	isFormerSoleVoter bool
+	// stoppingTicks counts the ticks since a membership.ChangeStop was applied.
+	stoppingTicks int64
 	// lastLeaderAt is the last tick at which a leader was known.
 	lastLeaderAt int64
 	// barrier is non-nil once this incarnation is admitted.
@@ -137,7 +141,11 @@ func (c *Core) handleAdmissionRequest(from NodeID, request admissionRequest) {
 func (c *Core) proposeBarrier(ids []NodeID) bool {
 	var data []byte
 	if c.usesEpochs() {
-		data = encodeBarrier(ids)
+		var branchTime int64
+		if slices.Equal(ids, []NodeID{c.id}) {
+			branchTime = c.GetUnixMicroseconds()
+		}
+		data = encodeBarrier(ids, branchTime)
 	}
 	if c.raft.Propose(data) != nil {
 		return false

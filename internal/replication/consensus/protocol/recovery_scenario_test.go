@@ -294,7 +294,7 @@ func wipeFounder(s *simulation, m []*machine) {
 	s.separate(routeDrop, founder)
 	founder.start()
 	s.runFor(2 * electionTime)
-	s.check(founder.process == nil && strings.Contains(founder.bootstrapReason, "3 voters"), "the founder has started a second cluster")
+	s.check(founder.getCore() == nil && strings.Contains(founder.bootstrapReason, "3 voters"), "the founder has started a second cluster")
 
 	// It replays the part of the log in which it was the sole voter, and is then cut off.
 	s.router = deliverAll

@@ -284,7 +284,8 @@ func (m *machine) start() {
 	p := &process{machine: m, simulation: s, confirmed: map[NodeID]uint64{}, config: &Config{
 		Name: m.name, Incarnation: s.random.Uint64() | 1, ElectionTicks: electionTicks, RequestTicks: 7 * electionTicks,
 		MaxFormat: cmp.Or(m.maxFormat, version.MaxFormat), GetRevisionFloor: func() int64 { return 1 },
-		Limits: s.limits, Retention: s.retention, MaxLearnerCount: 2, TrustDisk: m.trustsDisk, ForceNewCluster: m.forcesNewCluster,
+		GetUnixMicroseconds: func() int64 { return s.now },
+		Limits:              s.limits, Retention: s.retention, MaxLearnerCount: 2, TrustDisk: m.trustsDisk, ForceNewCluster: m.forcesNewCluster,
 		TrustDiskTicks: trustDiskTime / tickTime, Random: s.random, Logger: s.newLogger(m.name), omittedRule: s.omittedRule,
 	}}
 	p.config.Logger.Info("process starts", "id", m.id)

@@ -65,7 +65,7 @@ func (c *Core) getWaitingReason() string {
 func (c *Core) findWaitingReason() string {
 	switch {
 	case c.known.IsRemoved(c.id):
-		return "this member was removed from the cluster: empty its data directory and add it again"
+		return "this member was removed from the cluster: add it again, and start it with a new --data-dir"
 	case c.leader != 0 && c.IsServing():
 		return ""
 	case c.leader != 0:
@@ -76,7 +76,7 @@ func (c *Core) findWaitingReason() string {
 		return c.recovery.pollOutcome
 	case c.isDamaged() && c.known.ClusterID != 0:
 		return fmt.Sprintf("the data directory is empty or old; waiting for a leader among the voters %s. "+
-			"If most of them lost their data, restore a backup or restart the one with the newest log with --force-new-cluster",
+			"If most of them lost their data, restart the one with the newest log with --force-new-cluster, or restore a backup",
 			c.describeMembers(c.known.GetVoterIDs()))
 	default:
 		return "waiting for a leader among the voters " + c.describeMembers(c.known.GetVoterIDs())

@@ -62,6 +62,7 @@ type Config struct {
 
 	MemoryBudgetBytes ByteSize
 	WitnessDirectory  string
+	StateDirectory    string
 	TrustDisk         bool
 	// LogRetentionLimitBytes and LogSegmentBytes are zero for their components' defaults.
 	LogRetentionLimitBytes, LogSegmentBytes ByteSize
@@ -120,6 +121,7 @@ const leveeAnnotation = "levee"
 func (c *Config) bindLeveeFlags(flags *pflag.FlagSet) {
 	flags.Var(&c.MemoryBudgetBytes, "memory-budget", "Memory that the member never exceeds, such as 2GiB (default: the cgroup's limit, or else 2GiB)")
 	flags.StringVar(&c.WitnessDirectory, "witness-directory", "", "Directory in memory that outlives the process; it tells a restart from a disk that went back (default /dev/shm/levee-UID)")
+	flags.StringVar(&c.StateDirectory, "state-directory", "", "Directory that outlives a reboot and the data's volume; it keeps a member that has lost its data from founding a second cluster (default $XDG_STATE_HOME/levee or ~/.local/state/levee)")
 	flags.BoolVar(&c.TrustDisk, "trust-disk", false, "After reboots, wait only 60s for all voters; can lose writes if the data directory is an old copy")
 	flags.Var(&c.LogRetentionLimitBytes, "log-retention-limit", "Most log that is kept only for a slow member before it gets a snapshot (default: derived from the data size)")
 	flags.Var(&c.LogSegmentBytes, "log-segment-size", "Size of one log file (default 64MiB, or 1/64 of a disk below 4GiB)")

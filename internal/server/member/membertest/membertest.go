@@ -54,6 +54,7 @@ func New(t testing.TB, name string) *Member {
 	}
 	m.Arguments = []string{
 		"--name", name, "--data-dir", m.DataDirectory, "--witness-directory", filepath.Join(directory, "witness"),
+		"--state-directory", filepath.Join(directory, "state"),
 		"--listen-client-urls", m.ClientURL, "--listen-peer-urls", m.PeerURL,
 		"--memory-budget", "256MiB", "--log-segment-size", "4MiB", "--log-level", "warn",
 	}

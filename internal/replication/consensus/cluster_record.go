@@ -1,0 +1,160 @@
+package consensus
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"reflect"
+	"slices"
+	"strings"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
+
+	"levee.example/levee/internal/base/diskio"
+	"levee.example/levee/internal/replication/consensus/protocol"
+	"levee.example/levee/internal/storage/raftlog"
+)
+
+const clusterRecordVersion = 1
+
+// clusterRecord is what a member remembers of its cluster when its data directory is empty, old or not the right one.
+type clusterRecord struct {
+	Version   int    `json:"version"`
+	ClusterID uint64 `json:"clusterID"`
+	// OtherVoters has only IDs, names and peer URLs. VotersEntry is a committed entry at which they were the voters.
+	OtherVoters []Member        `json:"otherVoters,omitempty"`
+	VotersEntry raftlog.EntryID `json:"votersEntry"`
+	Location    dataLocation    `json:"location"`
+}
+
+// clusterRecorder is an IdentityStore that keeps the clusterRecord current.
+type clusterRecorder struct {
+	IdentityStore
+	// paths has a copy beside the witness, which outlives a container, and one in the state directory, which outlives a reboot.
+	paths    []string
+	location dataLocation
+	// record is zero if none was found or written.
+	record clusterRecord
+	logger *slog.Logger
+}
+
+func openClusterRecorder(options Options, fileName string) (_ *clusterRecorder, err error) {
+	r := &clusterRecorder{IdentityStore: options.Identity, paths: []string{filepath.Join(options.WitnessDirectory, fileName)}, logger: options.Logger}
+	if r.location, err = getDataLocation(options.DataDirectory); err != nil {
+		return nil, err
+	}
+	switch directory, err := createStateDirectory(options.StateDirectory); {
+	case err == nil:
+		r.paths = append(r.paths, filepath.Join(directory, fileName))
+	case options.StateDirectory != "":
+		return nil, fmt.Errorf("--state-directory: %w", err)
+	default:
+		r.logger.Error("the default --state-directory is unusable, so after a reboot this member cannot tell a lost data directory from a first start; set the flag", "error", err)
+	}
+	for _, path := range r.paths {
+		encoded, err := os.ReadFile(path)
+		if errors.Is(err, os.ErrNotExist) {
+			continue
+		} else if err != nil {
+			return nil, err
+		}
+		var record clusterRecord
+		if json.Unmarshal(encoded, &record) != nil || record.Version != clusterRecordVersion {
+			return nil, fmt.Errorf("%q is not a cluster record of format version %d: check that --data-dir has this member's current data, and delete that file", path, clusterRecordVersion)
+		}
+		r.record = record
+	}
+	return r, nil
+}
+
+func createStateDirectory(directory string) (string, error) {
+	if directory == "" {
+		stateHome := os.Getenv("XDG_STATE_HOME")
+		home, err := os.UserHomeDir()
+		if stateHome == "" && err != nil {
+			return "", err
+		}
+		directory = filepath.Join(cmp.Or(stateHome, filepath.Join(home, ".local", "state")), "levee")
+	}
+	if err := diskio.CreateDirectory(vfs.Default, directory); err != nil {
+		return "", err
+	}
+	if err := unix.Access(directory, unix.W_OK); err != nil {
+		return "", fmt.Errorf("%q is not writable: %w", directory, err)
+	}
+	return directory, nil
+}
+
+func (r *clusterRecorder) WriteIdentity(encoded []byte) error {
+	var identity protocol.Identity
+	if err := errors.Join(json.Unmarshal(encoded, &identity), r.IdentityStore.WriteIdentity(encoded)); err != nil {
+		return err
+	}
+	return r.recordIdentity(identity)
+}
+
+// recordIdentity writes the copies that differ. An identity from an old data directory does not replace newer voters.
+func (r *clusterRecorder) recordIdentity(identity protocol.Identity) error {
+	known := identity.Known
+	if known.ClusterID == 0 {
+		return nil
+	}
+	next := clusterRecord{Version: clusterRecordVersion, ClusterID: known.ClusterID, VotersEntry: raftlog.EntryID{Index: known.Index, Term: known.Term}}
+	for _, member := range known.Members {
+		if member.ID != identity.NodeID && member.IsVoter() {
+			next.OtherVoters = append(next.OtherVoters, Member{ID: member.ID, Name: member.Name, PeerURLs: member.PeerURLs})
+		}
+	}
+	if next.ClusterID != r.record.ClusterID || (known.Index > r.record.VotersEntry.Index && !reflect.DeepEqual(next.OtherVoters, r.record.OtherVoters)) {
+		r.record = next
+	}
+	r.record.Location = r.location
+	encoded, _ := json.Marshal(r.record) // It has only strings and integers.
+	for _, path := range r.paths {
+		if stored, err := os.ReadFile(path); err == nil && bytes.Equal(stored, encoded) {
+			continue
+		}
+		if err := diskio.ReplaceFile(vfs.Default, path, encoded); errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
+			// A member with a full disk must start, because the others may need its vote.
+			r.logger.Error("the cluster record stays out of date until the next start or membership change", "error", err)
+		} else if err != nil {
+			return fmt.Errorf("write the cluster record: %w", err)
+		}
+	}
+	return nil
+}
+
+// checkIdentity refuses a data directory of an earlier cluster that would serve alone beside the voters of the recorded one.
+func (r *clusterRecorder) checkIdentity(identity protocol.Identity, isForcing bool) error {
+	known := identity.Known
+	servesAlone := isForcing || slices.Equal(known.GetVoterIDs(), []NodeID{identity.NodeID})
+	if !servesAlone || len(r.record.OtherVoters) == 0 || identity.IsRestored || known.ClusterID == r.record.ClusterID || known.HasReplaced(r.record.ClusterID) {
+		return nil
+	}
+	return fmt.Errorf("%w: the data directory belongs to cluster %x, but this member last ran in cluster %x with the voters %s: "+
+		"use the right --data-dir, or a new one to rejoin them. To serve this data instead, stop those voters and delete %q",
+		ErrClusterMismatch, known.ClusterID, r.record.ClusterID, describeVoters(r.record.OtherVoters), r.paths)
+}
+
+// getVotersEntry returns an entry that every current log of the identity's cluster has, or zero.
+func (r *clusterRecorder) getVotersEntry(identity protocol.Identity) raftlog.EntryID {
+	if identity.Known.GetFinalClusterID() != r.record.ClusterID {
+		return raftlog.EntryID{}
+	}
+	return r.record.VotersEntry
+}
+
+func describeVoters(voters []Member) string {
+	var descriptions []string
+	for _, voter := range voters {
+		descriptions = append(descriptions, fmt.Sprintf("%q at %q", voter.Name, voter.PeerURLs))
+	}
+	return strings.Join(descriptions, ", ")
+}
