@@ -25,9 +25,9 @@ type chunk struct {
 	readTime time.Time
 }
 
-// serveConnection forwards source to targetAddress until both directions end.
+// serveConnection forwards source to its target until both directions end.
 // It closes a connection that no member owns, because no condition would apply.
-func (n *Network) serveConnection(source net.Conn, targetIndex int, targetAddress string) {
+func (n *Network) serveConnection(source net.Conn, targetIndex int) {
 	ctx, cancel := context.WithCancel(n.ctx)
 	defer cancel()
 	context.AfterFunc(ctx, func() { _ = source.Close() })
@@ -38,6 +38,10 @@ func (n *Network) serveConnection(source net.Conn, targetIndex int, targetAddres
 	}
 	current := &connection{link: Link{From: sourceIndex, To: targetIndex}, cancel: cancel}
 	n.mutex.Lock()
+	if index, isRedirected := n.redirects[current.link]; isRedirected {
+		current.link.To = index
+	}
+	targetAddress := n.addresses[current.link.To]
 	n.connections[current] = struct{}{}
 	n.mutex.Unlock()
 	defer func() {

@@ -50,6 +50,8 @@ type Network struct {
 
 	mutex       sync.Mutex
 	listeners   map[int]net.Listener // By member index.
+	addresses   map[int]string       // By member index.
+	redirects   map[Link]int
 	links       map[Link]*linkState
 	connections map[*connection]struct{}
 }
@@ -63,6 +65,8 @@ func NewNetwork(getProcessID func(memberIndex int) int) *Network {
 		ctx:          ctx,
 		cancel:       cancel,
 		listeners:    map[int]net.Listener{},
+		addresses:    map[int]string{},
+		redirects:    map[Link]int{},
 		links:        map[Link]*linkState{},
 		connections:  map[*connection]struct{}{},
 	}
@@ -76,7 +80,7 @@ func (n *Network) AddMember(memberIndex int, targetAddress string) (string, erro
 		return "", fmt.Errorf("listen for the peer proxy of member %d: %w", memberIndex, err)
 	}
 	n.mutex.Lock()
-	n.listeners[memberIndex] = listener
+	n.listeners[memberIndex], n.addresses[memberIndex] = listener, targetAddress
 	n.mutex.Unlock()
 	n.goroutines.Go(func() {
 		for {
@@ -84,10 +88,17 @@ func (n *Network) AddMember(memberIndex int, targetAddress string) (string, erro
 			if err != nil {
 				return
 			}
-			n.goroutines.Go(func() { n.serveConnection(source, memberIndex, targetAddress) })
+			n.goroutines.Go(func() { n.serveConnection(source, memberIndex) })
 		}
 	})
 	return listener.Addr().String(), nil
+}
+
+// RedirectLink makes later dials of link reach member targetIndex, under the condition of the link to that member.
+func (n *Network) RedirectLink(link Link, targetIndex int) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.redirects[link] = targetIndex
 }
 
 // SetCondition replaces the condition of one link.

@@ -42,6 +42,7 @@ func getFaultKinds() []faultKind {
 		{name: "pause", inject: (*injection).pauseMinority},
 		{name: "move-leader", inject: (*injection).moveLeader},
 		{name: "replace-member", inject: (*injection).replaceMember},
+		{name: "replace-process", inject: (*injection).replaceProcess, isLeveeOnly: true},
 		{name: "empty-disk", inject: (*injection).wipeDisks, isLeveeOnly: true},
 		{name: "old-disk", inject: (*injection).rollBackDisks, isLeveeOnly: true},
 		{name: "corrupt-disk", inject: (*injection).corruptDisk, isLeveeOnly: true},

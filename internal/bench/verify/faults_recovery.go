@@ -196,7 +196,7 @@ func (s *scenario) growFromOneMember() error {
 	return runSteps(
 		func() error { return s.stopCluster(s.members[:1]) },
 		s.checkRound,
-		func() error { return errors.Join(s.testbed.WipeDisk(founder), testbed.ClearWitness(founder)) },
+		func() error { return s.testbed.WipeMachine(founder) },
 		func() error { return s.testbed.StartNewCluster(s.ctx, founder) },
 		func() error { return s.runner.startSession(s.ctx) },
 		func() error {
@@ -213,10 +213,14 @@ func (s *scenario) growAndDamageFounder(founder *localcluster.Member) error {
 		return func() error {
 			s.orderMembers()
 			s.describeStep(description)
-			return s.restartMembers([]*localcluster.Member{founder}, changes...)
+			return s.restartFounder(founder, changes...)
 		}
 	}
-	err := s.runUnderLoad(append([]func() error{newRestart("copy the disk", testbed.SaveDisk), func() error {
+	return s.runUnderLoad(append([]func() error{func() error {
+		s.orderMembers()
+		s.describeStep("copy the disk")
+		return s.restartMembers([]*localcluster.Member{founder}, testbed.SaveDisk)
+	}, func() error {
 		s.describeStep("grow")
 		return s.testbed.GrowCluster(s.ctx)
 	}}, shuffle(s.random, []func() error{
@@ -224,7 +228,4 @@ func (s *scenario) growAndDamageFounder(founder *localcluster.Member) error {
 		newRestart("with the copy", s.testbed.RestoreDisk, s.clearWitness),
 		newRestart("with an empty disk", s.testbed.WipeDisk, s.clearWitness),
 	})...)...)
-	// A later fault may wipe this member while it is cut off, which the fault model excludes for a founder.
-	founder.ExtraArguments = append(founder.ExtraArguments, testbed.FormatInitialCluster(s.testbed.GetVoters()...), "--initial-cluster-state=existing")
-	return err
 }

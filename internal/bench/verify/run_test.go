@@ -41,7 +41,7 @@ func TestSeededFaults(t *testing.T) {
 }
 
 // spaceAndRecoveryFaults would take most of a short run, so each has a run of its own.
-var spaceAndRecoveryFaults = []string{"quota", "restore", "forced-recovery", "grown-cluster", "full-disk", "isolated-backup"}
+var spaceAndRecoveryFaults = []string{"quota", "restore", "forced-recovery", "grown-cluster", "full-disk", "isolated-backup", "replace-process"}
 
 func TestSpaceAndRecoveryFaults(t *testing.T) {
 	t.Parallel()

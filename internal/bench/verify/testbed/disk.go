@@ -18,6 +18,11 @@ func ClearWitness(member *localcluster.Member) error {
 	return errors.Join(os.RemoveAll(getWitnessDirectory(member)), os.Mkdir(getWitnessDirectory(member), 0o700))
 }
 
+// WipeMachine deletes everything that the member has stored: its data, its witness and its cluster record.
+func (t *Testbed) WipeMachine(member *localcluster.Member) error {
+	return errors.Join(t.WipeDisk(member), ClearWitness(member), os.RemoveAll(member.GetStateHome()))
+}
+
 func getCopyDirectory(member *localcluster.Member) string {
 	return filepath.Clean(member.DataDirectory) + ".copy"
 }
