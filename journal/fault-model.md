@@ -1,0 +1,21 @@
+# What the fault model excludes
+
+A fault is excluded only if the running members have the same flags, disks and messages as in another run in which they must serve. No rule can then refuse one run and serve the other.
+
+| Excluded run | Equal run that must serve |
+|---|---|
+| `b` and `c` acknowledge a write without `a`. Both reboot with copies from before it. | They reboot before that write. |
+| `b` and `c` move to copies, which are admitted and run on without `a`. The originals reboot, and reach `a`. | The originals themselves rebooted, asked for those barriers and lost power before they stored them. |
+| `a` and `b` acknowledge a write. `b` returns to a memory snapshot from before it, and reaches only `c`. | `b` was paused, and `a` was cut off before that write. |
+| The founder's machine is reinstalled, and starts while its peers are down. | A new machine starts its first cluster. |
+| The founder's whole machine goes back to before the cluster grew. | A sole voter reboots at that time. |
+| A majority of the former members starts after a restore or a forced recovery, and does not reach the new cluster. | They restart, and there was no recovery. |
+
+Two remarks limit this.
+
+- In the second row, `a` could tell the runs apart if it knew that the second barrier had committed, because that needed the first copy's acknowledgement. It need not know that. If the originals have not rebooted, they are noticed as a damaged majority.
+- Former members that do reach a restored cluster see only that one address belongs to another cluster. That equals one member with a wrong data directory or a trial restore, which must not stop a healthy majority. A forced member can name the cluster that it replaces because it has first looked for a leader.
+
+Only another input separates such runs: `--initial-cluster-state existing` for the reinstalled founder, and stopping the former members for a recovery.
+
+The model used to exclude three cases that are not of this kind: a [founder that keeps its home directory](bug-founder-after-reboot.md), [unmounted volumes](bug-empty-store-in-place-of-data.md), and an [original directory whose copy has run](bug-replaced-process.md).
