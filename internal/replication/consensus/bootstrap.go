@@ -126,6 +126,7 @@ func (n *Node) tryBootstrap(bootstrap protocol.Bootstrap, descriptions map[NodeI
 		n.bootstrapReason = waitingReason
 		return false, nil
 	}
+	n.recorder.forgetVotersEntry()
 	if err := protocol.StoreNewIdentity(n.storage, *identity); err != nil {
 		return false, err
 	}

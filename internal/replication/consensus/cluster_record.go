@@ -112,8 +112,12 @@ func (r *clusterRecorder) recordIdentity(identity protocol.Identity) error {
 			next.OtherVoters = append(next.OtherVoters, Member{ID: member.ID, Name: member.Name, PeerURLs: member.PeerURLs})
 		}
 	}
-	if next.ClusterID != r.record.ClusterID || (known.Index > r.record.VotersEntry.Index && !reflect.DeepEqual(next.OtherVoters, r.record.OtherVoters)) {
+	hasNewVoters := known.Index > r.record.VotersEntry.Index && !reflect.DeepEqual(next.OtherVoters, r.record.OtherVoters)
+	if next.ClusterID != r.record.ClusterID || r.record.VotersEntry.Index == 0 || hasNewVoters {
 		r.record = next
+	}
+	if identity.RivalClusterID != 0 {
+		r.forgetVotersEntry()
 	}
 	r.record.Location = r.location
 	encoded, _ := json.Marshal(r.record) // It has only strings and integers.
@@ -130,6 +134,9 @@ func (r *clusterRecorder) recordIdentity(identity protocol.Identity) error {
 	}
 	return nil
 }
+
+// forgetVotersEntry lets the next identity replace the record. The entry may be that of a second cluster with the same ID.
+func (r *clusterRecorder) forgetVotersEntry() { r.record.VotersEntry = raftlog.EntryID{} }
 
 // checkIdentity refuses a data directory of an earlier cluster that would serve alone beside the voters of the recorded one.
 func (r *clusterRecorder) checkIdentity(identity protocol.Identity, isForcing bool) error {

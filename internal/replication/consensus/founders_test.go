@@ -95,10 +95,13 @@ func TestGrownSecondClusterStopsAndTheFirstServes(t *testing.T) {
 		})
 		second.requireStoppedAsSecondCluster(stopped...)
 
-		c.reinstallMachines(founder)
+		c.rebootMachines(founder)
 		c.wipeDisk(founder)
+		second.killMembers(second.members...)
 		c.startMembers(founder)
 		c.requireConverged(3)
+		// An entry of the second cluster would keep the founder from ever starting a unanimous election.
+		require.LessOrEqual(c.t, founder.config.RecordedEntry.Term, founder.GetStatus().Term)
 	})
 }
 

@@ -22,7 +22,8 @@ func (c *Core) isSecondClusterOf(peer Credentials) bool {
 	case !peer.History.IsVoter || peer.History.BranchTime >= c.known.BranchTime:
 		return false
 	case peer.ClusterID == c.known.ClusterID:
-		return slices.Contains(peer.History.MemberIDs, c.id)
+		// A sole voter stops itself.
+		return len(peer.History.VoterHashes) > 1 && slices.Contains(peer.History.MemberIDs, c.id)
 	}
 	// A restore, --force-new-cluster and another token show that the operator has replaced the older cluster.
 	isDeliberate := c.known.RestoreID != 0 || len(c.known.ReplacedClusterIDs) > 0 || !membership.MatchesToken(peer.History.TokenHash, c.ClusterToken)
