@@ -16,7 +16,8 @@ const (
 	probeInterval = 2 * time.Second
 	probeTimeout  = 2 * time.Second
 	// minGainFactor keeps the lists of an evenly loaded cluster on their members, where they share reads.
-	minGainFactor = 2
+	minGainFactor       = 2
+	silenceGrowthFactor = 4
 )
 
 // moveError ends an attempt that is to continue on endpoint at once.
@@ -36,6 +37,9 @@ type balancer struct {
 	isViewBusy    atomic.Bool
 	// previousRates has the bytes per second of each endpoint that the list has moved from.
 	previousRates map[string]float64
+	// minSilence is how long a member may complete no chunk before it counts as unresponsive. It grows
+	// with each attempt that completes none, because on a slow link a chunk takes as long from every member.
+	minSilence time.Duration
 }
 
 // A comparison holds what is known about a list's member and a candidate. listCount includes the list itself.
@@ -57,8 +61,11 @@ func (c comparison) shouldMove() bool {
 // waitForBetterEndpoint returns "" if ctx ends first, or if the server is not Levee.
 func (b *balancer) waitForBetterEndpoint(ctx context.Context, endpoint string) string {
 	startTime, startBytes := time.Now(), b.receivedBytes.Load()
+	chunkTime, previousBytes := startTime, startBytes
 	for candidate := endpoint; ; {
-		previousBytes := b.receivedBytes.Load()
+		if receivedBytes := b.receivedBytes.Load(); receivedBytes != previousBytes {
+			chunkTime, previousBytes = time.Now(), receivedBytes
+		}
 		if !waitForNextProbe(ctx) {
 			return ""
 		}
@@ -77,7 +84,7 @@ func (b *balancer) waitForBetterEndpoint(ctx context.Context, endpoint string) s
 			b.listCount.Store(int64(listCount))
 		}
 		compared.listCount = int(b.listCount.Load())
-		compared.isUnresponsive = err != nil && b.receivedBytes.Load() == previousBytes
+		compared.isUnresponsive = err != nil && b.receivedBytes.Load() == previousBytes && time.Since(chunkTime) >= b.minSilence
 		compared.bytesPerSecond = float64(b.receivedBytes.Load()-startBytes) / time.Since(startTime).Seconds()
 		compared.candidateBytesPerSecond, compared.hasLeftCandidate = b.previousRates[candidate]
 		if compared.shouldMove() && ctx.Err() == nil {
@@ -85,6 +92,9 @@ func (b *balancer) waitForBetterEndpoint(ctx context.Context, endpoint string) s
 				b.previousRates = map[string]float64{}
 			}
 			b.previousRates[endpoint] = compared.bytesPerSecond
+			if b.receivedBytes.Load() == startBytes {
+				b.minSilence = silenceGrowthFactor * time.Since(startTime)
+			}
 			return candidate
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -40,6 +41,8 @@ type Config struct {
 type Client struct {
 	*clientv3.Client
 	config Config
+	// dialer opens the connections. Its endpoints never change, because clientv3's Dial reads them without a lock.
+	dialer *clientv3.Client
 
 	// mutex protects the fields below.
 	mutex sync.Mutex
@@ -64,14 +67,21 @@ func New(config Config) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &Client{Client: base, config: config, connections: map[string]*grpc.ClientConn{}}
+	// With these settings, the dialer's own connection stays idle.
+	dialerConfig := config.Config
+	dialerConfig.AutoSyncInterval, dialerConfig.DialTimeout, dialerConfig.RejectOldCluster, dialerConfig.Logger = 0, 0, false, base.GetLogger()
+	dialer, err := clientv3.New(dialerConfig)
+	if err != nil {
+		return nil, errors.Join(err, base.Close())
+	}
+	c := &Client{Client: base, config: config, dialer: dialer, connections: map[string]*grpc.ClientConn{}}
 	c.replaceEndpoints(config.Endpoints)
 	return c, nil
 }
 
 // Close ends all calls, and closes the connections.
 func (c *Client) Close() error {
-	err := c.Client.Close()
+	err := errors.Join(c.Client.Close(), c.dialer.Close())
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for _, connection := range c.connections {
@@ -86,11 +96,17 @@ func (c *Client) SetEndpoints(endpoints ...string) {
 	if len(endpoints) == 0 {
 		return
 	}
-	// clientv3's Dial, which getConnection calls, reads the endpoints without a lock.
-	c.mutex.Lock()
 	c.Client.SetEndpoints(endpoints...)
-	c.mutex.Unlock()
 	c.replaceEndpoints(endpoints)
+}
+
+// Sync replaces the endpoints with those of the cluster's voters.
+func (c *Client) Sync(ctx context.Context) error {
+	if err := c.Client.Sync(ctx); err != nil {
+		return err
+	}
+	c.replaceEndpoints(c.Endpoints())
+	return nil
 }
 
 // replaceEndpoints ignores an empty list. Each client has its own random order, which spreads clients over the members.
@@ -101,10 +117,18 @@ func (c *Client) replaceEndpoints(endpoints []string) {
 	endpoints = slices.Compact(slices.Sorted(slices.Values(endpoints)))
 	swap := func(i, j int) { endpoints[i], endpoints[j] = endpoints[j], endpoints[i] }
 	rand.Shuffle(len(endpoints), swap)
-	swap(0, max(0, slices.Index(endpoints, c.config.PreferredEndpoint)))
+	swap(0, max(0, slices.IndexFunc(endpoints, func(endpoint string) bool { return trimScheme(endpoint) == trimScheme(c.config.PreferredEndpoint) })))
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.endpoints = endpoints
+}
+
+// trimScheme makes an advertised URL comparable with an endpoint of the form HOST:PORT.
+func trimScheme(endpoint string) string {
+	if _, address, hasScheme := strings.Cut(endpoint, "://"); hasScheme {
+		return address
+	}
+	return endpoint
 }
 
 // discoverEndpoints reads the member list, at most once in AutoSyncInterval. After a failure the endpoints stay as they are.
@@ -159,7 +183,7 @@ func (c *Client) getConnection(endpoint string) (*grpc.ClientConn, error) {
 		return nil, context.Canceled
 	}
 	if c.connections[endpoint] == nil {
-		connection, err := c.Dial(endpoint)
+		connection, err := c.dialer.Dial(endpoint)
 		if err != nil {
 			return nil, fmt.Errorf("dial endpoint %q: %w", endpoint, err)
 		}
