@@ -40,6 +40,8 @@ func (r *Response) answerRange(request *pb.RangeRequest, newHeader HeaderFunctio
 		} else if request.Revision > 0 {
 			point, queuePriority = mvcc.AtRevision(mvcc.Revision(request.Revision)), priorityFixedRevision
 		}
+		r.markStopped()
+		r.listedRevision = point.Revision
 		var selected *selection
 		err := r.checkCompaction(point)
 		if err == nil {
@@ -48,6 +50,9 @@ func (r *Response) answerRange(request *pb.RangeRequest, newHeader HeaderFunctio
 		if err == nil && (selected == nil || !r.isLong && !q.isContinuation && r.isPageOfLongList(selected)) {
 			// The revision is chosen again after admission, so that it does not age in the queue.
 			r.state.releaseAll()
+			if r.markStopped(); q.isContinuation {
+				r.markRunning()
+			}
 			if err := r.admitLongList(queuePriority); err != nil {
 				return err
 			}
@@ -55,6 +60,9 @@ func (r *Response) answerRange(request *pb.RangeRequest, newHeader HeaderFunctio
 		}
 		if err == nil {
 			err = r.sendRangeResult(selected, newHeader(currentRevision), isStreamed)
+		}
+		if err == nil {
+			r.scanner.activeLists.recordPage(selected, r.isLong)
 		}
 		// A request for the current revision starts again if a compaction overtook it before its first byte.
 		if !errors.Is(err, mvcc.ErrCompacted) || q.isContinuation || r.isStarted || r.checkCompaction(point) == nil {
@@ -87,6 +95,21 @@ func (r *Response) sendRangeResult(selected *selection, header *pb.ResponseHeade
 			return err
 		}
 	}
+	if r.isSmall() || r.stream.NeedsPadding() {
+		return r.Send()
+	}
+	return r.sendPinned(selected.point.Revision)
+}
+
+// sendPinned keeps a compaction from truncating the message, which not every client reports with its status.
+func (r *Response) sendPinned(revision mvcc.Revision) error {
+	pin, err := r.scanner.store.AcquirePin(revision)
+	if err != nil {
+		return err
+	}
+	defer pin.Release()
+	r.renewPin = pin.Renew
+	defer func() { r.renewPin = nil }()
 	return r.Send()
 }
 

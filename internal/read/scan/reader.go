@@ -31,6 +31,9 @@ type reader struct {
 	client  budget.ClientID
 	// renewPin is nil unless the read points are protected from compaction.
 	renewPin func()
+	// listedRevision is zero for a pinned response. isRunning reports membership in activeLists.running.
+	listedRevision mvcc.Revision
+	isRunning      bool
 	// rowCount is the work so far, including keys that were not live. The current step ends at rowLimit.
 	rowCount, rowLimit int
 	state              stateAccount
@@ -73,6 +76,7 @@ func (r *reader) runStep(step func(*versionBatch) (bool, error)) (isDone bool, e
 }
 
 func (r *reader) reportProgress() {
+	r.markRunning()
 	if r.renewPin != nil {
 		r.renewPin()
 	}

@@ -12,7 +12,6 @@ import (
 	"cmp"
 	"context"
 	"math/bits"
-	"slices"
 	"sync"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -41,6 +40,7 @@ const (
 // Store is the part of mvcc.Store that a Scanner reads.
 type Store interface {
 	GetRevisions() (current, compacted mvcc.Revision)
+	AcquirePin(revision mvcc.Revision) (*mvcc.Pin, error)
 	GetVersion(key []byte, at mvcc.Sequence) (mvcc.Version, bool, error)
 	VisitVersionsInStep(keyRange mvcc.KeyRange, at mvcc.Sequence, maxKeyCount int, visit func(*mvcc.Version) bool) (keyCount int, nextKey []byte, err error)
 	VisitVersionsDescendingInStep(keyRange mvcc.KeyRange, at mvcc.Sequence, maxKeyCount int, visit func(*mvcc.Version) bool) (keyCount int, nextEnd []byte, err error)
@@ -60,6 +60,8 @@ type Stream interface {
 	ReservePiece(sizeBytes int64) (*budget.Reservation, error)
 	TryReservePiece(sizeBytes int64) (*budget.Reservation, bool)
 	WritePiece(buffers [][]byte, reservation *budget.Reservation, recycle func(isReusable bool)) error
+	NeedsPadding() bool
+	TruncateMessage()
 	WritePadding(sizeBytes int64) error
 	IsWritable() bool
 	WaitWritable(ctx context.Context) error
@@ -110,6 +112,7 @@ type Scanner struct {
 	cache                 *cache
 	counts                *countCache
 	detachCache           func()
+	activeLists           *activeLists
 }
 
 // New returns a Scanner with an empty cache.
@@ -130,6 +133,7 @@ func New(options Options) *Scanner {
 		sortPool:       options.SortPool,
 		batches:        sync.Pool{New: func() any { return &versionBatch{} }},
 		counts:         newCountCache(),
+		activeLists:    newActiveLists(),
 	}
 	s.longLists = &listSemaphore{metrics: s.metrics, freeSlotCount: listCount}
 	s.shortLists = &listSemaphore{metrics: s.metrics, freeSlotCount: (listCount + 1) / 2}
@@ -149,16 +153,4 @@ func (s *Scanner) resizeCaches(limitBytes int64) (usedBytes int64) {
 func (s *Scanner) Close() {
 	s.detachCache()
 	s.cache.close()
-}
-
-// GetOldestListedRevision returns the lowest revision of the lists that make
-// progress or are between two pages, and false if there is none.
-func (s *Scanner) GetOldestListedRevision() (mvcc.Revision, bool) {
-	s.cache.mutex.Lock()
-	defer s.cache.mutex.Unlock()
-	positions := slices.Collect(s.cache.visitPositionsLocked)
-	if len(positions) == 0 {
-		return 0, false
-	}
-	return slices.MinFunc(positions, func(a, b *listPosition) int { return a.point.Compare(b.point) }).point.Revision, true
 }

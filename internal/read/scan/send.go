@@ -23,8 +23,8 @@ type pieceSource interface {
 }
 
 // Send writes the response as one message, in pieces if it is large. If a read
-// fails after the first piece, the message is padded to its announced length,
-// because a client reports the error only after a complete message.
+// fails after the first piece, the message is truncated, or padded to its
+// announced length for a client that reports the error only after a complete message.
 func (r *Response) Send() error {
 	sizeBytes := r.getSizeBytes()
 	if sizeBytes > maxMessageSizeBytes {
@@ -54,6 +54,10 @@ func (r *Response) Send() error {
 		}
 		if readErr == nil {
 			continue
+		}
+		if r.isStarted && !r.stream.NeedsPadding() {
+			r.stream.TruncateMessage()
+			return readErr
 		}
 		if !r.isStarted || body.writePadding(inserted.offset, unsentBytes) != nil {
 			return readErr
@@ -201,6 +205,7 @@ func (r *Response) readPieces(selected *selection, getEncoding func() compress.E
 		if err := r.waitForSendRate(selected, generation, min(expectedBytes, unreadBytes)); err != nil {
 			return err
 		}
+		r.markRunning()
 		var output *piece
 		if output, isLast, err = r.readPiece(source, getEncoding()); err != nil {
 			return err
@@ -283,6 +288,7 @@ func (r *Response) suspendIfBlocked(source pieceSource, wait func() error) error
 	timer := time.AfterFunc(blockedTimeout, func() {
 		defer close(suspended)
 		r.releaseSlot()
+		r.markStopped()
 		source.suspendReading()
 	})
 	err := wait()

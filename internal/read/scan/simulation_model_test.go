@@ -82,6 +82,8 @@ func decodeKey(key []byte) int {
 	return int(binary.BigEndian.Uint32(padded[:])) + min(len(key)-copiedBytes, 1)
 }
 
+func (m *simulatedMember) AcquirePin(mvcc.Revision) (*mvcc.Pin, error) { return nil, nil }
+
 func (m *simulatedMember) GetRevisions() (current, compacted mvcc.Revision) {
 	return 2 + mvcc.Revision(time.Since(m.startTime).Milliseconds()), 0
 }

@@ -85,6 +85,9 @@ func (s *fakeStream) ReservePiece(sizeBytes int64) (*budget.Reservation, error) 
 	return s.pool.ReserveWithoutTimeout(s.ctx, s.client, sizeBytes)
 }
 
+func (s *fakeStream) NeedsPadding() bool { return true }
+func (s *fakeStream) TruncateMessage()   { panic("the stream needs padding") }
+
 // WritePadding writes unknown varint fields of two bytes, and one of three if sizeBytes is odd.
 func (s *fakeStream) WritePadding(sizeBytes int64) error {
 	padding := bytes.Repeat([]byte{15 << 3, 0}, int(sizeBytes/2))

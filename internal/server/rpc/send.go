@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"math"
 	"reflect"
+	"slices"
+	"strings"
 	"sync/atomic"
 
 	"google.golang.org/grpc/mem"
@@ -206,8 +208,17 @@ func (s *Stream) WritePiece(buffers [][]byte, reservation *budget.Reservation, r
 	return nil
 }
 
+// NeedsPadding reports whether the client is grpc-go, which replaces the status after a truncated message with Internal.
+// No other client may get a padded message, because some libraries return it as a success without reading the status.
+func (s *Stream) NeedsPadding() bool {
+	return slices.ContainsFunc(s.GetMetadata("user-agent"), func(agent string) bool { return strings.Contains(agent, "grpc-go/") })
+}
+
+// TruncateMessage lets the handler's error follow the written part of the current message. Nothing may be written afterwards.
+func (s *Stream) TruncateMessage() { s.unwrittenBytes, s.isInsideMessage = 0, false }
+
 // WritePadding writes sizeBytes, at least 2, of fields that a protobuf decoder skips. It completes
-// a message whose content can no longer be read, because a client reports a status only after a whole message.
+// a message whose content can no longer be read, because grpc-go reports a status only after a whole message.
 func (s *Stream) WritePadding(sizeBytes int64) error {
 	// A length may have leading zeros, which makes the size of the prefix independent of it.
 	lengthBytes := min(sizeBytes-1, binary.MaxVarintLen32)
