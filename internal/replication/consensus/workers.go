@@ -37,6 +37,12 @@ func (h *coreHost) StartReadAhead(work protocol.ReadAheadWork) {
 
 func (h *coreHost) StartSnapshot(to NodeID, term uint64) { (*Node)(h).startSnapshotLocked(to, term) }
 
+func (h *coreHost) CancelSnapshot(to NodeID) {
+	if cancel := h.transfers.outgoing[to]; cancel != nil {
+		cancel()
+	}
+}
+
 func (h *coreHost) StartEntryDelay() bool {
 	if !h.entryPacer.recordEntry(time.Now()) {
 		return false

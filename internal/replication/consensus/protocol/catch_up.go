@@ -3,6 +3,7 @@ package protocol
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -81,9 +82,14 @@ func (c *Core) planCatchUp() {
 			state.entries = nil
 		}
 	})
-	for i := range lagging {
-		// The rotation shares the read-ahead steps among the followers.
-		id := lagging[(i+int(c.now))%len(lagging)]
+	if len(lagging) == 0 {
+		return
+	}
+	// The rotation shares the read-ahead steps among the followers of one priority.
+	offset := int(c.now) % len(lagging)
+	lagging = slices.Concat(lagging[offset:], lagging[:offset])
+	slices.SortStableFunc(lagging, func(a, b NodeID) int { return c.getCatchUpPriority(b) - c.getCatchUpPriority(a) })
+	for _, id := range lagging {
 		progress, _ := c.getProgress(id)
 		switch {
 		case c.getPeer(id).isSendingSnapshot:
@@ -99,6 +105,18 @@ func (c *Core) planCatchUp() {
 		case c.admitEntries(id, progress.Next):
 			c.startReadAhead(id, progress.Next, firstCachedIndex)
 		}
+	}
+}
+
+// getCatchUpPriority is highest for a voter, which commits may need, and lowest for a member that is not about to become one.
+func (c *Core) getCatchUpPriority(id NodeID) int {
+	switch {
+	case c.cluster.IsVoter(id):
+		return 2
+	case c.isLearner(id):
+		return 0
+	default:
+		return 1
 	}
 }
 
@@ -144,19 +162,24 @@ func (c *Core) startSnapshot(id NodeID, progress tracker.Progress, reason string
 		c.stepRaft(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: new(uint64(id)), Term: new(c.term), Index: &applied})
 		return
 	}
-	var runningCount int
-	for _, peer := range c.peers {
-		if peer.isSendingSnapshot {
-			runningCount++
-		}
+	if c.now < follower.catchUp.nextSnapshotAt {
+		return
 	}
-	if c.now < follower.catchUp.nextSnapshotAt || runningCount >= maxSnapshotCount {
+	if receivers := c.listSnapshotReceivers(); len(receivers) >= maxSnapshotCount {
+		lowest := slices.MinFunc(receivers, func(a, b NodeID) int { return c.getCatchUpPriority(a) - c.getCatchUpPriority(b) })
+		if c.getCatchUpPriority(lowest) < c.getCatchUpPriority(id) {
+			c.host.CancelSnapshot(lowest)
+		}
 		return
 	}
 	c.Logger.Info("sending a snapshot", "member", id, "reason", reason, "applied_index", c.applied.Index)
 	c.getPeer(id).isSendingSnapshot = true
 	c.retention.holds[id] = retentionHold{ID: id, FirstIndex: c.applied.Index + 1, FollowsSnapshot: true}
 	c.host.StartSnapshot(id, c.term)
+}
+
+func (c *Core) listSnapshotReceivers() []NodeID {
+	return slices.DeleteFunc(sortedKeys(c.peers), func(id NodeID) bool { return !c.peers[id].isSendingSnapshot })
 }
 
 // FinishSnapshot reports that the receiver has installed or discarded the snapshot, or that the transfer has failed.

@@ -30,6 +30,13 @@ func (c *Core) getElectionTimeoutTicks() int64 {
 
 func (c *Core) resetElectionTimeout() { c.election.deadline = c.now + c.getElectionTimeoutTicks() }
 
+// extendElection runs when a vote has become durable. The election still needs another member's write, which may take as long.
+func (c *Core) extendElection(writeTicks int64) {
+	if c.leader == 0 {
+		c.election.deadline = c.now + c.getElectionTimeoutTicks() + min(writeTicks, c.ElectionTicks<<maxElectionBackoffExponent)
+	}
+}
+
 // scheduleCampaign picks a time within three heartbeat intervals. A pre-vote
 // disturbs nobody, and is refused by members that still hear from a leader.
 func (c *Core) scheduleCampaign() {

@@ -18,13 +18,14 @@ const (
 )
 
 type handOverState struct {
+	logProbe logProbe
 	// applyOvertakenAt is the last tick at which the successor had not finished the running apply step.
 	applyOvertakenAt int64
 	// slowTicks counts the consecutive ticks with slow links and a faster successor. It is negative during a backoff.
 	slowTicks int64
 }
 
-// handOverIfStalled transfers leadership if this member's disk is stuck and another member is ahead.
+// handOverIfStalled transfers leadership if this member's apply is stuck and another member is ahead.
 func (c *Core) handOverIfStalled() {
 	state, successor := &c.leading.handOver, c.chooseSuccessor()
 	var successorIndex uint64
@@ -37,12 +38,10 @@ func (c *Core) handOverIfStalled() {
 	// A large request takes long on every member. The step is stalled only if it takes twice as long as on the successor.
 	overtakenAt := max(state.applyOvertakenAt, c.writes.applyStartedAt)
 	isApplyStalled := c.now-overtakenAt >= max(applyStallElectionTimeouts*c.ElectionTicks, overtakenAt-c.writes.applyStartedAt)
-	isLogStalled := c.writes.running != nil && c.now-c.writes.appendStartedAt >= c.ElectionTicks && successorIndex > c.applied.Index
-	if (!isLogStalled && !isApplyStalled) || c.raft.BasicStatus().LeadTransferee != 0 {
+	if !isApplyStalled || c.raft.BasicStatus().LeadTransferee != 0 {
 		return
 	}
-	c.Logger.Warn("handing leadership over because the disk is stalled", "successor", successor,
-		"is_log_stalled", isLogStalled, "is_apply_stalled", isApplyStalled)
+	c.Logger.Warn("handing leadership over because the disk is stalled", "successor", successor, "is_apply_stalled", true)
 	c.startTransfer(successor)
 }
 

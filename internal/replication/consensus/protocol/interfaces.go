@@ -102,6 +102,8 @@ type Host interface {
 	// StartSnapshot sends a snapshot to the receiver's Core.OfferSnapshot, and then
 	// calls Core.FinishSnapshot. The transfer is useless once the term has ended.
 	StartSnapshot(to NodeID, term uint64)
+	// CancelSnapshot makes a running transfer call Core.FinishSnapshot soon. It may be repeated until then.
+	CancelSnapshot(to NodeID)
 	// StartEntryDelay follows each entry of requests that the leader appends. If it returns true, the
 	// next partly filled entry waits for Core.FinishEntryDelay.
 	StartEntryDelay() bool

@@ -138,6 +138,7 @@ func (c *Core) tickLeader() {
 		return
 	}
 	c.handOverIfLinksAreSlow()
+	c.handOverIfLogIsStalled()
 	if c.now%TicksPerHeartbeat == 0 {
 		c.promoteJoiningMembers()
 		c.chooseRelaySources()

@@ -15,6 +15,8 @@ type process struct {
 	// confirmed holds the incarnations that a handshake has confirmed.
 	confirmed map[NodeID]uint64
 	reads     []*clientRead
+	// stalledSnapshotReceivers lists the members whose snapshots from this process end only by CancelSnapshot.
+	stalledSnapshotReceivers []NodeID
 }
 
 type clientRead struct {
@@ -280,7 +282,16 @@ func (p *process) StartReadAhead(work ReadAheadWork) {
 	})
 }
 
+func (p *process) CancelSnapshot(to NodeID) {
+	if slices.Contains(p.stalledSnapshotReceivers, to) {
+		p.schedule(p.simulation.drawDelay(), func() { p.core.FinishSnapshot(to, false) })
+	}
+}
+
 func (p *process) StartSnapshot(to NodeID, term uint64) {
+	if slices.Contains(p.stalledSnapshotReceivers, to) {
+		return
+	}
 	s, target := p.simulation, p.machine.resolvePeer(to)
 	finish := func(isSuccess bool) { p.schedule(s.drawDelay(), func() { p.core.FinishSnapshot(to, isSuccess) }) }
 	snapshot := &simulatedSnapshot{store: p.machine.store, target: &target.simulatedDisk, onInstalled: func() { s.statistics.snapshots++ }}

@@ -100,6 +100,9 @@ func (c *Core) FinishAppend() {
 		c.becomeVerified()
 	}
 	for i, response := range work.responses {
+		if response.GetType() == raftpb.MsgVoteResp && !response.GetReject() && response.GetTerm() == c.term {
+			c.extendElection(c.now - c.writes.appendStartedAt)
+		}
 		switch {
 		case NodeID(response.GetTo()) != c.id:
 			if !isSuperseded(response, work.responses[i+1:]) {

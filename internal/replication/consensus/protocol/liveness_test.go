@@ -1,0 +1,103 @@
+package protocol
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestLiveness(t *testing.T) {
+	for _, sc := range []scenario{
+		{"three disks are equally slow", 3, ruleNone, slowAllDisks},
+		{"five disks are equally slow", 5, ruleNone, slowAllDisks},
+		{"shared storage stalls after the followers have written", 3, ruleNone, stallSharedStorage},
+		{"slow disks elect in one term", 3, ruleNone, transferWithSlowDisks},
+		{"leader's disk stalls while a voter catches up", 3, ruleNone, stallLeaderDiskDuringCatchUp},
+		{"learners occupy the snapshot transfers", 3, ruleNone, occupySnapshotTransfers},
+	} {
+		t.Run(sc.name, func(t *testing.T) {
+			t.Parallel()
+			for seed := range uint64(scenarioSeedCount) {
+				require.NoError(t, sc.simulate(*firstSeed+seed, ruleNone))
+			}
+		})
+	}
+}
+
+// slowAllDisks gives the leader the fastest disk. The differences move the writes out of phase.
+func slowAllDisks(s *simulation, m []*machine) {
+	for i, slow := range m {
+		slow.syncTime = electionTime * int64(150+3*i) / 100
+	}
+	s.requireNoElection(func() {
+		for range 300 {
+			m[s.random.IntN(len(m))].propose(10)
+			s.runFor(s.random.Int64N(electionTime))
+			s.check(m[0].getCore().raft.BasicStatus().LeadTransferee == 0, "the leader hands over")
+		}
+		s.runFor(10 * electionTime)
+		lastIndex := m[0].GetLastIndex()
+		s.runFor(10 * electionTime)
+		s.check(m[0].GetLastIndex() == lastIndex, "the idle cluster has appended %d entries", m[0].GetLastIndex()-lastIndex)
+	})
+}
+
+func stallSharedStorage(s *simulation, m []*machine) {
+	s.requireNoElection(func() {
+		m[0].isDiskStalled = true
+		m[1].commitWrites(1, 10)
+		m[1].isDiskStalled, m[2].isDiskStalled = true, true
+		s.runFor(20 * electionTime)
+		s.healAndVerify()
+	})
+}
+
+func transferWithSlowDisks(s *simulation, m []*machine) {
+	applyToAll(func(slow *machine) { slow.syncTime = electionTime * 3 / 2 }, m...)
+	term := m[0].getCore().term
+	m[0].getCore().startTransfer(m[1].id)
+	s.waitUntil("a later term has a leader", func() bool { return s.findLeader() != nil && s.findLeader().getCore().term > term })
+	s.check(m[1].getCore().term == term+1, "the election has taken %d terms", m[1].getCore().term-term)
+}
+
+// truncateLogAfterKilling makes each of machines need a snapshot.
+func (s *simulation) truncateLogAfterKilling(machines ...*machine) {
+	applyToAll((*machine).kill, machines...)
+	for leader, lastIndex := s.machines[0], s.machines[0].GetLastIndex(); leader.GetFirstIndex() <= lastIndex+1; {
+		leader.commitWrites(10, 10)
+	}
+}
+
+func stallLeaderDiskDuringCatchUp(s *simulation, m []*machine) {
+	s.restartWithRetentionLimit(entriesPerSegment * entrySizeBytes)
+	s.truncateLogAfterKilling(m[2])
+	m[0].isDiskStalled, m[0].process.stalledSnapshotReceivers = true, []NodeID{m[2].id}
+	s.requireNoElection(func() { s.runWithRequests(20*electionTime, m[1]) })
+	s.check(m[0].isLeader(), "the leader has handed over to a voter that cannot be elected")
+	m[2].start()
+	writeCount := s.statistics.writes
+	s.runWithRequests(8*electionTime, m[1])
+	s.check(s.statistics.writes > writeCount, "no write has succeeded")
+}
+
+func occupySnapshotTransfers(s *simulation, m []*machine) {
+	for number := range maxSnapshotCount {
+		s.check(m[0].changeMembership(newAddChange(number, true)) == nil, "adding a learner failed")
+	}
+	learners := s.machines[3:]
+	s.restartWithRetentionLimit(entriesPerSegment * entrySizeBytes)
+	s.truncateLogAfterKilling(s.machines[2:]...)
+	for _, learner := range learners {
+		m[0].process.stalledSnapshotReceivers = append(m[0].process.stalledSnapshotReceivers, learner.id)
+		learner.start()
+		s.waitUntil("a learner's snapshot has started", func() bool { return m[0].getCore().getPeer(learner.id).isSendingSnapshot })
+	}
+	s.requireNoElection(func() {
+		m[2].start()
+		s.runFor(electionTime)
+		m[1].kill()
+		m[0].commitWrites(1, 10)
+	})
+	s.check(m[0].getCore().getPeer(learners[0].id).isSendingSnapshot || m[0].getCore().getPeer(learners[1].id).isSendingSnapshot, "both transfers were canceled")
+	m[0].kill()
+}
