@@ -15,23 +15,34 @@ func HashKey(certificate *x509.Certificate) KeyHash {
 	return sha256.Sum256(certificate.RawSubjectPublicKeyInfo)
 }
 
-// PeerChain is the part of a connection's verified certificates that is needed to check them again.
+// NameHash identifies an encoded distinguished name.
+type NameHash [sha256.Size]byte
+
+// CertificateID is what a revocation list knows of a certificate.
+type CertificateID struct {
+	Issuer NameHash
+	// SerialNumber is hexadecimal.
+	SerialNumber string
+}
+
+// PeerChain is the part of a connection's verified certificates that is needed to check them again. It is empty if none was verified.
 type PeerChain struct {
-	// SerialNumbers are those of the certificates that the peer presented, in hexadecimal.
-	SerialNumbers []string
-	// Keys are those of all certificates, including the trusted authorities. It is empty if none was verified.
+	// Certificates starts with the peer's own. It omits self-signed authorities, which no list can revoke.
+	Certificates []CertificateID
+	// Keys are those of all certificates, including the trusted authorities.
 	Keys []KeyHash
 }
 
 // NewPeerChain returns the PeerChain of a handshake.
 func NewPeerChain(state tls.ConnectionState) *PeerChain {
 	var chain PeerChain
-	for _, certificate := range slices.Concat(state.VerifiedChains...) {
+	for index, certificate := range slices.Concat(state.VerifiedChains...) {
 		if key := HashKey(certificate); !slices.Contains(chain.Keys, key) {
 			chain.Keys = append(chain.Keys, key)
 		}
-		if number := certificate.SerialNumber.Text(16); !slices.Contains(chain.SerialNumbers, number) && slices.ContainsFunc(state.PeerCertificates, certificate.Equal) {
-			chain.SerialNumbers = append(chain.SerialNumbers, number)
+		id := CertificateID{Issuer: sha256.Sum256(certificate.RawIssuer), SerialNumber: certificate.SerialNumber.Text(16)}
+		if index == 0 || !slices.Equal(certificate.RawIssuer, certificate.RawSubject) && !slices.Contains(chain.Certificates, id) {
+			chain.Certificates = append(chain.Certificates, id)
 		}
 	}
 	return &chain

@@ -93,7 +93,8 @@ func (m *Member) newHTTPHandler(services *api.Server, servesProfiles bool) http.
 
 func (m *Member) startListeners(services *api.Server) error {
 	settings := m.settings
-	clientTLS, err := config.NewServerTLS(settings.ClientTLS, "h2", "http/1.1")
+	loadTrust := config.NewTrustLoader(settings.ClientTLS, m.plan.TotalBytes)
+	clientTLS, err := config.NewServerTLS(settings.ClientTLS, loadTrust, "h2", "http/1.1")
 	if err != nil {
 		return err
 	}
@@ -110,7 +111,7 @@ func (m *Member) startListeners(services *api.Server) error {
 		defer cancel()
 		server.Stop(ctx)
 	})
-	m.startRevocationCheck(settings.ClientTLS, server.CloseUntrustedConnections)
+	m.startRevocationCheck(settings.ClientTLS, loadTrust, server.CloseUntrustedConnections)
 	m.startTask(func(ctx context.Context) { m.closeConnectionsAtDisputes(ctx, server) })
 	httpHandler := m.newHTTPHandler(services, settings.EnablePprof)
 	// Reports contain keys, so they are served only where reads are.

@@ -131,7 +131,6 @@ func (m *Member) startParts() error {
 	if err := m.startConsensus(applier); err != nil {
 		return err
 	}
-	m.startRevocationCheck(m.settings.PeerTLS, m.node.CloseUntrustedConnections)
 	services, err := m.startServices(applier, timers)
 	if err != nil {
 		return err
@@ -170,11 +169,12 @@ func (m *Member) startConsensus(applier *apply.Applier) (err error) {
 		Logger:                 m.logger,
 		Registerer:             m.registry,
 	}
-	serverTLS, err := config.NewPeerServerTLS(settings.PeerTLS)
+	loadTrust := config.NewTrustLoader(settings.PeerTLS, m.plan.TotalBytes)
+	serverTLS, err := config.NewPeerServerTLS(settings.PeerTLS, loadTrust)
 	if err != nil {
 		return err
 	}
-	if options.GetPeerClientTLS, err = config.NewDialerTLS(settings.PeerTLS); err != nil {
+	if options.GetPeerClientTLS, err = config.NewDialerTLS(settings.PeerTLS, loadTrust); err != nil {
 		return err
 	}
 	for _, url := range settings.ListenPeerURLs {
@@ -200,6 +200,7 @@ func (m *Member) startConsensus(applier *apply.Applier) (err error) {
 		<-m.node.Done()
 		return err
 	})
+	m.startRevocationCheck(settings.PeerTLS, loadTrust, m.node.CloseUntrustedConnections)
 	m.startTask(func(ctx context.Context) {
 		select {
 		case <-m.node.Done():

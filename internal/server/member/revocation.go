@@ -16,11 +16,11 @@ import (
 const revocationCheckInterval = time.Second
 
 // startRevocationCheck closes the open connections whose certificates info's files no longer accept.
-func (m *Member) startRevocationCheck(info transport.TLSInfo, closeUntrustedConnections func(isTrusted func(net.Addr, *socketio.PeerChain) bool)) {
+func (m *Member) startRevocationCheck(info transport.TLSInfo, loadTrust config.TrustLoader, closeUntrustedConnections func(isTrusted func(net.Addr, *socketio.PeerChain) bool)) {
 	if info.TrustedCAFile == "" {
 		return
 	}
-	loadTrust, warnings := config.NewTrustLoader(info), rate.Sometimes{Interval: 10 * time.Second}
+	warnings := rate.Sometimes{Interval: 10 * time.Second}
 	m.startTask(func(ctx context.Context) {
 		var previous *config.Trust
 		for wait.SleepFor(ctx, revocationCheckInterval) == nil {

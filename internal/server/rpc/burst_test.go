@@ -1,12 +1,15 @@
 package rpc
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
+	"levee.example/levee/internal/resource/budget"
 	"levee.example/levee/internal/tools/expectedfailure"
 )
 
@@ -64,4 +67,12 @@ func TestReaderWithOnlyOpenCallsWaitsForThoseOfAnotherConnection(t *testing.T) {
 	defer remainder.Release()
 	waiting := &connection{server: server.server, pause: pauseState{method: server.server.methodsByName[methodName], callCounts: [pauseRoleCount]int{pauseOpen: 1}}}
 	require.True(t, waiting.shouldPause())
+}
+
+func TestLargeNestedTxnWaitsForTheMemoryOfItsOperations(t *testing.T) {
+	t.Parallel()
+	expectedfailure.Run(t, budget.ErrExhausted.Error(), func(t *testing.T) {
+		nested := &pb.RequestOp{Request: &pb.RequestOp_RequestTxn{RequestTxn: &pb.TxnRequest{Success: newPuts(100)}}}
+		requireTxnWaits(t, &pb.TxnRequest{Success: slices.Repeat([]*pb.RequestOp{nested}, 16)}, 256<<10)
+	})
 }

@@ -29,6 +29,8 @@ const (
 	receiveTimeout = 10 * time.Second
 	// A request that arrives at minReceiveBytesPerSecond has no timeout, unless others need its memory.
 	minReceiveBytesPerSecond = 1 << 10
+	// Nor has one whose connection receives DATA frames of largeFrameBytes.
+	largeFrameBytes = 8 << 10
 )
 
 // streamInput is the state of a stream's received data, under connection.mutex.
@@ -75,6 +77,9 @@ func (c *connection) admitData(header *frameHeader) bool {
 	if sizeBytes > 0 {
 		s.setPauseRoleLocked(pauseRunning)
 		s.input.arrivalTime = c.server.getRunningTime()
+		if sizeBytes >= largeFrameBytes {
+			c.largeFrameTime = s.input.arrivalTime
+		}
 		s.input.unreadBytes += int64(sizeBytes)
 		s.input.bufferBytes += computeFrameCostBytes(sizeBytes)
 		if pool := s.method.Pools.Streams; !c.reserveOrPreemptLocked(pool, &s.memory.charge, s.updateChargeLocked) {
@@ -121,7 +126,9 @@ func (s *Stream) enforceReceiveTimeoutLocked() {
 	}
 	isArriving := s.connection.server.getRunningTime()-s.input.arrivalTime < receiveTimeout &&
 		s.input.unreadBytes >= int64(waitDuration/time.Second)*minReceiveBytesPerSecond
-	if !isArriving || s.input.prepaidBytes > 0 && s.method.Pools.LargeMessages.IsContended() {
+	// HTTP/2 sends one frame for each request in turn.
+	isBehindOthers := s.connection.largeFrameTime != 0 && s.connection.server.getRunningTime()-s.connection.largeFrameTime < receiveTimeout
+	if !isArriving && !isBehindOthers || s.input.prepaidBytes > 0 && s.method.Pools.LargeMessages.IsContended() {
 		s.refuseInputLocked(fmt.Errorf("%w: the request did not arrive in %s", budget.ErrExhausted, receiveTimeout))
 	}
 }

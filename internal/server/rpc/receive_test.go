@@ -35,7 +35,16 @@ func TestHalfCloseInsideAMessageFailsTheStream(t *testing.T) {
 	}
 }
 
+func newPuts(valueBytes int) []*pb.RequestOp {
+	return slices.Repeat([]*pb.RequestOp{{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Value: make([]byte, valueBytes)}}}}, maxTxnOperationCount)
+}
+
 func TestLargeTxnWaitsForTheMemoryOfItsOperations(t *testing.T) {
+	requireTxnWaits(t, &pb.TxnRequest{Compare: slices.Repeat([]*pb.Compare{{}}, maxTxnOperationCount), Success: newPuts(1000), Failure: newPuts(1000)}, 0)
+}
+
+// requireTxnWaits sends request while the pool has room only for its data and spareBytes.
+func requireTxnWaits(t *testing.T, request *pb.TxnRequest, spareBytes int64) {
 	server := startServer(t, func(stream *Stream) error {
 		reservation, err := stream.Receive(&pb.TxnRequest{})
 		if err != nil {
@@ -44,10 +53,8 @@ func TestLargeTxnWaitsForTheMemoryOfItsOperations(t *testing.T) {
 		defer reservation.Release()
 		return stream.Send(&pb.TxnResponse{})
 	})
-	puts := slices.Repeat([]*pb.RequestOp{{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Value: make([]byte, 1000)}}}}, maxTxnOperationCount)
-	request := &pb.TxnRequest{Compare: slices.Repeat([]*pb.Compare{{}}, maxTxnOperationCount), Success: puts, Failure: puts}
 	pool := server.plan.Writes.LargeMessages
-	remainder, _ := pool.TryReserve(0, pool.GetLimitBytes()-int64(proto.Size(request))*budget.RequestExpansionFactor)
+	remainder, _ := pool.TryReserve(0, pool.GetLimitBytes()-spareBytes-int64(proto.Size(request))*budget.RequestExpansionFactor)
 	defer remainder.Release()
 	client, result := server.dial(t), make(chan error, 1)
 	go func() { result <- client.Invoke(t.Context(), methodName, request, &pb.TxnResponse{}) }()
@@ -74,4 +81,21 @@ func TestRequestThatKeepsArrivingHasNoTimeout(t *testing.T) {
 		waitUntil(t, func() bool { return server.server.sweepCount.Load() >= sweepCount })
 	}
 	require.NoError(t, <-results)
+}
+
+func TestRequestBehindOthersOfItsConnectionHasNoTimeout(t *testing.T) {
+	t.Parallel()
+	server := startServerOfKind(t, Unary, nil, echoMessage)
+	client, startTime := server.dialRaw(t), server.server.getRunningTime()
+	var streamCount int
+	for sweepCount := server.server.sweepCount.Load(); server.server.getRunningTime()-startTime < receiveTimeout+8*sweepInterval; sweepCount++ {
+		frame := binary.BigEndian.AppendUint32(make([]byte, 1, 8<<10), 10<<10)
+		require.NoError(t, client.WriteData(client.openStream(), false, frame[:cap(frame)]))
+		streamCount++
+		waitUntil(t, func() bool { return server.server.sweepCount.Load() > sweepCount })
+	}
+	accepted := server.server.getConnections()[0]
+	accepted.mutex.Lock()
+	defer accepted.mutex.Unlock()
+	require.NotNil(t, accepted.streams[1], "the first of %d requests was refused", streamCount)
 }

@@ -26,8 +26,8 @@ type resolver interface {
 // NewPeerServerTLS is NewServerTLS that also requires a peer's certificate to name
 // the address that the peer dials from. etcd's library has that check only in a
 // listener with no limit on concurrent handshakes.
-func NewPeerServerTLS(info transport.TLSInfo) (*tls.Config, error) {
-	unchecked, err := NewServerTLS(info)
+func NewPeerServerTLS(info transport.TLSInfo, loadTrust TrustLoader) (*tls.Config, error) {
+	unchecked, err := NewServerTLS(info, loadTrust)
 	if unchecked == nil || info.SkipClientSANVerify {
 		return unchecked, err
 	}

@@ -74,11 +74,11 @@ func validateListeners(flagPrefix string, info *transport.TLSInfo, hasAutoTLS bo
 }
 
 // NewServerTLS returns the configuration of a listener, or nil if info has no certificate.
-func NewServerTLS(info transport.TLSInfo, protocols ...string) (*tls.Config, error) {
+func NewServerTLS(info transport.TLSInfo, loadTrust TrustLoader, protocols ...string) (*tls.Config, error) {
 	if info.Empty() {
 		return nil, nil
 	}
-	getConfig, err := newTLSLoader(info, func() (*tls.Config, error) {
+	getConfig, err := newTLSLoader(info, loadTrust, func() (*tls.Config, error) {
 		config, err := info.ServerConfig()
 		if err == nil {
 			config.NextProtos = protocols
@@ -92,19 +92,18 @@ func NewServerTLS(info transport.TLSInfo, protocols ...string) (*tls.Config, err
 }
 
 // NewDialerTLS returns a function that gives the current configuration for dialing https peer URLs.
-func NewDialerTLS(info transport.TLSInfo) (func() (*tls.Config, error), error) {
-	return newTLSLoader(info, info.ClientConfig)
+func NewDialerTLS(info transport.TLSInfo, loadTrust TrustLoader) (func() (*tls.Config, error), error) {
+	return newTLSLoader(info, loadTrust, info.ClientConfig)
 }
 
 // newTLSLoader calls buildConfig now, and again whenever info.TrustedCAFile has changed. etcd's library
 // reloads only the other files. Connections share the result, because a pool of authorities can be large.
-func newTLSLoader(info transport.TLSInfo, buildConfig func() (*tls.Config, error)) (getConfig func() (*tls.Config, error), err error) {
+func newTLSLoader(info transport.TLSInfo, loadTrust TrustLoader, buildConfig func() (*tls.Config, error)) (getConfig func() (*tls.Config, error), err error) {
 	var (
 		mutex             sync.Mutex
 		loadedConfig      *tls.Config
 		loadedAuthorities []byte
 	)
-	loadTrust := NewTrustLoader(info)
 	verifyConnection := func(state tls.ConnectionState) error {
 		trust, err := loadTrust()
 		if err != nil {

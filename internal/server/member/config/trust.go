@@ -2,14 +2,17 @@ package config
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"crypto/x509"
 	"encoding/pem"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"slices"
 	"sync"
 
+	"github.com/cespare/xxhash/v2"
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 
 	"levee.example/levee/internal/base/socketio"
@@ -17,15 +20,31 @@ import (
 
 // Trust is the contents of one side's files of authorities and of revocation lists.
 type Trust struct {
-	encodedAuthorities, encodedLists []byte
-	authorityKeys                    []socketio.KeyHash
-	lists                            []revocationList
+	encodedAuthorities []byte
+	listsHash          uint64
+	authorityKeys      []socketio.KeyHash
+	lists              []revocationList
 }
 
+// budgetBytesPerListByte limits a file of revocation lists. crypto/x509 needs about 20 times its size to parse it.
+const budgetBytesPerListByte = 256
+
 type revocationList struct {
-	// signerKey is nil unless a trusted authority has signed the list. Other lists apply to every chain.
-	signerKey     *socketio.KeyHash
-	serialNumbers map[string]bool
+	issuer socketio.NameHash
+	// isVerified means that a trusted authority has signed the list.
+	isVerified bool
+	// serialNumbers is sorted.
+	serialNumbers []string
+}
+
+// findRevoked returns the index of a revoked certificate, or -1. As in etcd, a list of an unknown issuer applies to the peer's own certificate.
+func (l *revocationList) findRevoked(certificates []socketio.CertificateID) int {
+	isIssued := func(id socketio.CertificateID) bool { return id.Issuer == l.issuer }
+	isUnknown := !l.isVerified && !slices.ContainsFunc(certificates, isIssued)
+	return slices.IndexFunc(certificates, func(id socketio.CertificateID) bool {
+		_, isListed := slices.BinarySearch(l.serialNumbers, id.SerialNumber)
+		return isListed && (isIssued(id) || isUnknown && id == certificates[0])
+	})
 }
 
 // CheckChain returns an error if a verified chain has a revoked certificate, or no authority that is still trusted.
@@ -35,17 +54,18 @@ func (t *Trust) CheckChain(chain *socketio.PeerChain) error {
 		return errors.New("the certificate's authority is no longer trusted")
 	}
 	for _, list := range t.lists {
-		for _, number := range chain.SerialNumbers {
-			if list.serialNumbers[number] && (list.signerKey == nil || slices.Contains(chain.Keys, *list.signerKey)) {
-				return fmt.Errorf("certificate serial %s revoked", number)
-			}
+		if index := list.findRevoked(chain.Certificates); index >= 0 {
+			return fmt.Errorf("certificate serial %s revoked", chain.Certificates[index].SerialNumber)
 		}
 	}
 	return nil
 }
 
-// NewTrustLoader returns a function that reads info's files. Its result stays the same pointer while they are unchanged.
-func NewTrustLoader(info transport.TLSInfo) (loadTrust func() (*Trust, error)) {
+// TrustLoader reads the files of a Trust. Its result stays the same pointer while they are unchanged.
+type TrustLoader func() (*Trust, error)
+
+// NewTrustLoader returns the TrustLoader of info's files.
+func NewTrustLoader(info transport.TLSInfo, budgetBytes int64) TrustLoader {
 	var (
 		mutex  sync.Mutex
 		loaded *Trust
@@ -60,11 +80,11 @@ func NewTrustLoader(info transport.TLSInfo) (loadTrust func() (*Trust, error)) {
 			}
 		}
 		if info.CRLFile != "" {
-			if current.encodedLists, err = os.ReadFile(info.CRLFile); err != nil {
+			if current.listsHash, err = hashRevocationLists(info.CRLFile, budgetBytes); err != nil {
 				return nil, fmt.Errorf("load the revocation lists: %w", err)
 			}
 		}
-		if loaded == nil || !bytes.Equal(current.encodedAuthorities, loaded.encodedAuthorities) || !bytes.Equal(current.encodedLists, loaded.encodedLists) {
+		if loaded == nil || !bytes.Equal(current.encodedAuthorities, loaded.encodedAuthorities) || current.listsHash != loaded.listsHash {
 			if err := current.parseFiles(info); err != nil {
 				return nil, err
 			}
@@ -74,26 +94,43 @@ func NewTrustLoader(info transport.TLSInfo) (loadTrust func() (*Trust, error)) {
 	}
 }
 
+func hashRevocationLists(path string, budgetBytes int64) (uint64, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return 0, err
+	}
+	digest := xxhash.New()
+	sizeBytes, err := io.Copy(digest, file)
+	if requiredBytes := sizeBytes * budgetBytesPerListByte; requiredBytes > budgetBytes {
+		err = fmt.Errorf("%s has %d bytes, which needs a --memory-budget of %d bytes: remove its expired certificates, or raise the budget", path, sizeBytes, requiredBytes)
+	}
+	return digest.Sum64(), errors.Join(err, file.Close())
+}
+
 func (t *Trust) parseFiles(info transport.TLSInfo) error {
 	authorities, err := parseAuthorities(t.encodedAuthorities)
 	if err != nil && info.TrustedCAFile != "" {
 		return fmt.Errorf("load %s: %w", info.TrustedCAFile, err)
 	}
-	lists, err := parseRevocationLists(t.encodedLists)
-	if err != nil && info.CRLFile != "" {
-		return fmt.Errorf("load %s: %w", info.CRLFile, err)
+	var lists []*x509.RevocationList
+	if err := checkFile("revocation lists", info.CRLFile, func(contents []byte) (err error) {
+		lists, err = parseRevocationLists(contents)
+		return err
+	}); err != nil {
+		return err
 	}
 	for _, authority := range authorities {
 		t.authorityKeys = append(t.authorityKeys, socketio.HashKey(authority))
 	}
 	for _, parsed := range lists {
-		list := revocationList{serialNumbers: map[string]bool{}}
+		list := revocationList{issuer: sha256.Sum256(parsed.RawIssuer)}
 		if index := slices.IndexFunc(authorities, func(authority *x509.Certificate) bool { return parsed.CheckSignatureFrom(authority) == nil }); index >= 0 {
-			list.signerKey = &t.authorityKeys[index]
+			list.issuer, list.isVerified = sha256.Sum256(authorities[index].RawSubject), true
 		}
 		for _, entry := range parsed.RevokedCertificateEntries {
-			list.serialNumbers[entry.SerialNumber.Text(16)] = true
+			list.serialNumbers = append(list.serialNumbers, entry.SerialNumber.Text(16))
 		}
+		slices.Sort(list.serialNumbers)
 		t.lists = append(t.lists, list)
 	}
 	return nil
