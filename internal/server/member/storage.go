@@ -13,9 +13,11 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"levee.example/levee/internal/replication/consensus"
+	"levee.example/levee/internal/replication/consensus/membership"
 	"levee.example/levee/internal/replication/consensus/protocol"
 	"levee.example/levee/internal/server/api"
 	"levee.example/levee/internal/storage/datadir"
+	"levee.example/levee/internal/storage/integrity"
 	"levee.example/levee/internal/storage/mvcc"
 	"levee.example/levee/internal/storage/raftlog"
 	"levee.example/levee/internal/storage/space"
@@ -30,13 +32,14 @@ type storage struct {
 	disk      *space.Disk
 	log       *raftlog.Log
 	store     *mvcc.Store
+	// storedCluster is the cluster state that inspectGeneration has read, or empty.
+	storedCluster membership.State
 }
 
 func (s *storage) getSizeBytes() int64 { return s.log.GetSizeBytes() + s.store.GetSizeBytes() }
 
 func isCorruption(err error) bool {
-	return errors.Is(err, raftlog.ErrCorrupt) || errors.Is(err, mvcc.ErrCorrupt) ||
-		errors.Is(err, datadir.ErrCorrupt) || errors.Is(err, consensus.ErrIdentityLost)
+	return integrity.IsCorruption(err) || errors.Is(err, consensus.ErrIdentityLost)
 }
 
 func (m *Member) openStorage() error {
@@ -54,7 +57,7 @@ func (m *Member) openStorage() error {
 		return err
 	}
 	if err := m.openGeneration(directory.GetGeneration()); err != nil {
-		if isCorruption(err) {
+		if mayBeCorruption(err) {
 			m.fail(err)
 		}
 		return err
@@ -70,6 +73,9 @@ func (m *Member) openStorage() error {
 }
 
 func (m *Member) openGeneration(generation datadir.Generation) (err error) {
+	if err := m.inspectGeneration(generation); err != nil {
+		return err
+	}
 	disk := m.storage.disk
 	m.storage.log, err = raftlog.Open(raftlog.Options{
 		FS: disk.WrapFS(cmp.Or(m.settings.LogFileSystem, vfs.Default)), Directory: generation.LogPath, IsDiskNearlyFull: disk.IsNearlyFull,
@@ -84,7 +90,7 @@ func (m *Member) openGeneration(generation datadir.Generation) (err error) {
 		IndexBytes: m.plan.IndexBytes, IndexCache: m.plan.IndexCache, ValueStoreBytes: m.plan.ValueStoreBytes, CopyDelay: m.settings.ValueCopyDelay,
 		MaxIndexFileCount: m.plan.Descriptors.IndexFileCount, IndexTables: m.plan.IndexTables,
 		FS: disk.WrapFS(vfs.Default), Directory: generation.StorePath, Log: m.storage.log, Disk: disk,
-		Scheduler: m.scheduler, OnFatalError: m.fail, Logger: m.logger, Registerer: m.registry,
+		Scheduler: m.scheduler, OnFatalError: m.fail, OnReadError: m.startReadErrorMonitor(), Logger: m.logger, Registerer: m.registry,
 	})
 	if err != nil {
 		return fmt.Errorf("open the store in %s: %w", generation.StorePath, err)
@@ -96,14 +102,14 @@ func (m *Member) openGeneration(generation datadir.Generation) (err error) {
 // quarantineIfCorrupt runs after the log and the store are closed. It sets them
 // aside if the member failed because they are corrupt, unless they are the only copy.
 func (m *Member) quarantineIfCorrupt() error {
-	if !isCorruption(context.Cause(m.failure)) {
+	if !isCorruption(m.confirmUnreadable(context.Background(), context.Cause(m.failure))) {
 		return nil
 	}
 	identity, err := protocol.ReadIdentity(m.storage.directory)
-	if err != nil && !errors.Is(err, datadir.ErrCorrupt) {
+	if err != nil && !isCorruption(m.confirmUnreadable(context.Background(), err)) {
 		return err
 	}
-	hasIdentity, hasOtherCopy := identity != nil && identity.NodeID != 0, len(m.settings.InitialCluster) > 1
+	hasIdentity, hasOtherCopy := identity != nil && identity.NodeID != 0, m.hasOtherStoredVoter()
 	if hasIdentity {
 		hasOtherCopy = slices.ContainsFunc(identity.Known.GetVoterIDs(), func(id protocol.NodeID) bool { return id != identity.NodeID })
 	}

@@ -16,10 +16,10 @@ func isAnyOf(err error, targets ...error) bool {
 	return slices.ContainsFunc(targets, func(target error) bool { return errors.Is(err, target) })
 }
 
-// IsCorruption reports whether err proves that stored data is missing or altered.
-// An unknown format version and an I/O error do not.
+// IsCorruption reports whether err proves that stored data is missing, altered or permanently unreadable.
+// An unknown format version and a single I/O error do not.
 func IsCorruption(err error) bool {
-	return isAnyOf(err, raftlog.ErrCorrupt, mvcc.ErrCorrupt, datadir.ErrCorrupt)
+	return isAnyOf(err, raftlog.ErrCorrupt, mvcc.ErrCorrupt, datadir.ErrCorrupt, ErrUnreadable)
 }
 
 // IsMediaError reports whether err is how the kernel reports a bad sector, a failed checksum of the

@@ -30,20 +30,21 @@ type Checkpoint struct {
 // CreateCheckpoint creates directory, which must not exist, mostly from hard links. It includes every
 // Commit before the call, and does not block the Writer: Open undoes the rows of an unfinished write.
 // GetFirstNeededSegment does not advance until the Checkpoint is closed. The caller deletes
-// directory, also after an error.
+// directory, also after an error. A damaged file gives ErrCorrupt, and the Store continues.
 func (s *Store) CreateCheckpoint(ctx context.Context, directory string) (*Checkpoint, error) {
 	var checkpoint *Checkpoint
+	var writeError error
 	err := s.runTask(ctx, func(ctx context.Context, e *engine) error {
 		if err := e.flushIndex(ctx); err != nil {
 			return err
 		}
 		checkpoint = e.holdSegments()
 		if err := e.writeCheckpoint(directory, checkpoint); err != nil {
-			return errors.Join(err, checkpoint.Close())
+			writeError = errors.Join(classifyOpenError(err), checkpoint.Close())
 		}
 		return nil
 	})
-	if err != nil {
+	if err := errors.Join(err, writeError); err != nil {
 		return nil, fmt.Errorf("create checkpoint in %s: %w", directory, err)
 	}
 	return checkpoint, nil
@@ -70,7 +71,7 @@ func (e *engine) holdSegments() *Checkpoint {
 // writeCheckpoint links the flushed files of the index while the value store is unchanged. The pair
 // is then what a crash at that moment would have left.
 func (e *engine) writeCheckpoint(directory string, checkpoint *Checkpoint) error {
-	indexPath := e.options.FS.PathJoin(directory, indexDirectoryName)
+	indexPath, flushedIndex := e.options.FS.PathJoin(directory, indexDirectoryName), e.durable.Load().appliedIndex
 	err := e.values.CreateCheckpoint(e.options.FS.PathJoin(directory, valueDirectoryName), func() error { return e.index.Checkpoint(indexPath) })
 	if err != nil {
 		return err
@@ -83,6 +84,10 @@ func (e *engine) writeCheckpoint(directory string, checkpoint *Checkpoint) error
 		return err
 	}
 	state, stateError := readDurableState(index)
+	// Pebble takes the damaged end of a manifest for a torn write.
+	if stateError == nil && state.appliedIndex < flushedIndex {
+		stateError = fmt.Errorf("the manifest of the index ends at entry %d, expected at least %d", state.appliedIndex, flushedIndex)
+	}
 	clusterState, clusterError := readRow(index, []byte(clusterRowKey))
 	checkpoint.AppliedState = AppliedState{Index: state.appliedIndex, Term: state.appliedTerm, ClusterState: clusterState}
 	checkpoint.Revision, checkpoint.CompactedRevision = state.revision, state.compactedRevision

@@ -91,13 +91,20 @@ func TestDamageIsReportedAsCorruption(t *testing.T) {
 }
 
 func TestUnknownFormatVersionIsRefused(t *testing.T) {
-	for pattern, isCorrupt := range map[string]bool{"values/MANIFEST": false, "values/*.run": true} {
-		err := readDamagedStore(t, pattern, func(contents []byte) []byte {
+	fs := vfs.NewMem()
+	f := newSmallSegmentFixture(t, mvcc.Options{FS: fs})
+	f.Put("key", "value")
+	f.Flush()
+	mvcc.SetIndexFormatVersion(t, f.Store, "4")
+	require.NoError(t, f.Store.Close())
+	for _, pattern := range []string{"values/MANIFEST", "values/*.run"} {
+		damageFiles(t, fs, path.Join(mvcctest.StoreDirectory, pattern), func(contents []byte) []byte {
 			contents[4] = 3
 			return contents
 		})
+		_, err := mvcc.Open(mvcc.Options{FS: fs, Directory: mvcctest.StoreDirectory, Log: f.Log})
 		require.ErrorContains(t, err, "format version 3", pattern)
-		require.Equal(t, isCorrupt, errors.Is(err, mvcc.ErrCorrupt), pattern)
+		require.NotErrorIs(t, err, mvcc.ErrCorrupt, pattern)
 	}
 }
 

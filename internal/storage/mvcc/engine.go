@@ -28,6 +28,7 @@ type engine struct {
 	generation uint32
 
 	indexPath string
+	indexFS   *tableHeadFS
 	tables    tableTracker
 	// iteratorMemory holds limits.iteratorBytes; see admitIterator.
 	iteratorMemory *semaphore.Weighted
@@ -110,23 +111,16 @@ func openEngine(store *Store, directory string, generation uint32) (_ *engine, e
 			err = fmt.Errorf("open store in %s: %w", directory, classifyError(err))
 		}
 	}()
-	// The value store is created first, so an index without one is detected as corruption.
-	indexPath, valuePath := options.FS.PathJoin(directory, indexDirectoryName), options.FS.PathJoin(directory, valueDirectoryName)
-	if _, err := options.FS.Stat(indexPath); err == nil {
-		if _, err := options.FS.Stat(valuePath); err != nil {
-			return nil, fmt.Errorf("%w: %w", ErrCorrupt, err)
-		}
-	}
-	if e.values, err = e.openValueStore(valuePath); err != nil {
+	e.indexPath, e.iteratorMemory = options.FS.PathJoin(directory, indexDirectoryName), semaphore.NewWeighted(e.limits.iteratorBytes)
+	if e.values, err = e.openValues(options.FS.PathJoin(directory, valueDirectoryName)); err != nil {
 		return nil, err
 	}
 	e.tables = tableTracker{changed: wait.NewSignal(), capacityWarning: rate.Sometimes{Interval: time.Minute}}
-	e.indexPath, e.iteratorMemory = indexPath, semaphore.NewWeighted(e.limits.iteratorBytes)
 	if err := e.checkOpeningMemory(); err != nil {
 		e.values.Close()
 		return nil, err
 	}
-	if e.index, err = pebble.Open(indexPath, e.newIndexOptions()); err != nil {
+	if e.index, err = e.openIndex(); err != nil {
 		e.values.Close()
 		return nil, classifyOpenError(err)
 	}

@@ -216,7 +216,9 @@ func verifyIndexFormat(index *pebble.DB) error {
 	case err != nil:
 		return err
 	case stored == nil:
-		return index.Set([]byte(formatRowKey), encodeFormatRow(version.Format1), pebble.NoSync)
+		if err := index.Set([]byte(formatRowKey), encodeFormatRow(version.Format1), pebble.NoSync); !errors.Is(err, pebble.ErrReadOnly) {
+			return err
+		}
 	case !decodeFormatRow(stored).IsSupported():
 		return fmt.Errorf("index has format version %q, but this build reads at most version %d", stored, version.MaxFormat)
 	}

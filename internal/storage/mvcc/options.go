@@ -78,8 +78,12 @@ type Options struct {
 	// OnFatalError receives failures of background work, and corruption that a read finds, wrapped in
 	// ErrCorrupt. The Store cannot continue after them. It must not call the Store. The default panics.
 	OnFatalError func(error)
-	Logger       *slog.Logger
-	Registerer   prometheus.Registerer
+	// OnReadError, if set, receives every other error of a read. It must neither block nor call the Store.
+	OnReadError func(error)
+	Logger      *slog.Logger
+	Registerer  prometheus.Registerer
+
+	isReadOnly bool
 }
 
 func (o *Options) applyDefaults() {

@@ -38,6 +38,9 @@ func (e *engine) recoverState() error {
 	e.stateFloor.Store(int64(e.reclamation.stateFloor))
 	e.firstNeededSegment = e.options.Log.GetSegmentID(0)
 	e.refreshStatistics()
+	if err := e.verifyReferences(); err != nil || e.options.isReadOnly {
+		return err
+	}
 
 	// Rows are undone newest first, each atomically, so a crash in between leaves a shorter suffix to undo.
 	lowerBound := appendSequenceRowKey(nil, eventRowTag, Sequence{Revision: durable.revision + 1})

@@ -92,6 +92,10 @@ func Open(options Options) (*Store, error) {
 
 func (s *Store) startEngine(e *engine) {
 	s.engine.Store(e)
+	if s.options.isReadOnly {
+		s.writer.attachEngine(nil)
+		return
+	}
 	s.writer.attachEngine(e)
 	e.startMaintenance()
 }
@@ -121,7 +125,7 @@ func (s *Store) restartEngine(swap func() (string, error)) error {
 		return ErrClosed
 	}
 	s.writer.attachEngine(nil)
-	err := old.close(swap == nil)
+	err := old.close(swap == nil && !s.options.isReadOnly)
 	if err == nil && swap != nil {
 		if err = s.openNextEngine(old, swap); err == nil {
 			s.notifyRevisionWaiters()
@@ -167,6 +171,8 @@ func (s *Store) releaseEngine(err *error) {
 func (s *Store) reportCorruption(err error) {
 	if err != nil && errors.Is(err, ErrCorrupt) {
 		s.options.OnFatalError(err)
+	} else if err != nil && s.options.OnReadError != nil {
+		s.options.OnReadError(err)
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 )
 
 // ExportedSegment is a file that Export created. Only its first SizeBytes bytes
@@ -30,7 +31,9 @@ func (l *Log) Export(directory string, first SegmentID, lastIndex uint64) ([]Exp
 		return nil, err
 	}
 	for _, s := range exported {
-		if err := fs.Link(fs.PathJoin(l.directory, s.Name), fs.PathJoin(directory, s.Name)); err != nil {
+		if err := fs.Link(fs.PathJoin(l.directory, s.Name), fs.PathJoin(directory, s.Name)); errors.Is(err, os.ErrNotExist) {
+			return nil, fmt.Errorf("%w: %w", ErrCorrupt, err)
+		} else if err != nil {
 			return nil, err
 		}
 	}

@@ -38,6 +38,8 @@ type Options struct {
 	CacheSizeBytes int64
 	// MaxOpenFileCount limits the segment files that stay open between reads.
 	MaxOpenFileCount int
+	// IsReadOnly makes Open change no file, and every append fail. A missing Directory is then an empty log.
+	IsReadOnly bool
 	// IsDiskNearlyFull stops the use of space for future segments. The default returns false.
 	IsDiskNearlyFull func() bool
 	Logger           *slog.Logger
@@ -128,8 +130,10 @@ func (l *Log) Reopen(directory string) error {
 	l.writeMutex.Lock()
 	defer l.writeMutex.Unlock()
 
-	if err := diskio.CreateDirectory(l.options.FS, directory); err != nil {
-		return fmt.Errorf("create raft log directory: %w", err)
+	if !l.options.IsReadOnly {
+		if err := diskio.CreateDirectory(l.options.FS, directory); err != nil {
+			return fmt.Errorf("create raft log directory: %w", err)
+		}
 	}
 	recovered, state, err := recoverDirectory(&l.options, directory)
 	if err != nil {
@@ -229,6 +233,15 @@ func (l *Log) GetTerm(index uint64) (uint64, error) {
 		return 0, raft.ErrUnavailable
 	}
 	return l.catalog.getTerm(index), nil
+}
+
+// VerifyHasEntry returns ErrCorrupt unless the log has the entry id, or continues after it.
+func (l *Log) VerifyHasEntry(id EntryID) error {
+	if term, err := l.GetTerm(id.Index); err != nil || term != id.Term {
+		return fmt.Errorf("%w: it lacks entry %+v, and has the entries from %d to %d, which end in %s",
+			ErrCorrupt, id, l.GetFirstIndex(), l.GetLastIndex(), formatSegmentName(l.GetSegmentID(math.MaxUint64)))
+	}
+	return nil
 }
 
 // GetFirstCachedIndex returns the lowest index that ReadEntries serves from

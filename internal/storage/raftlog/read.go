@@ -162,9 +162,6 @@ func (l *Log) readBytes(buffer []byte, position Position, readFile func(io.Reade
 	}
 	defer l.files.ReleaseFile(file)
 	if err := readFile(file, s); err != nil {
-		if errors.Is(err, io.EOF) {
-			return fmt.Errorf("%w: %s ends before the %d bytes at %s", ErrCorrupt, s.path, len(buffer), position)
-		}
 		return s.wrapReadError(err)
 	}
 	l.metrics.diskReadBytes.Add(float64(len(buffer)))

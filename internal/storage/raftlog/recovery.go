@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"slices"
 	"strings"
 
@@ -19,9 +20,9 @@ const (
 )
 
 // recoverDirectory reads the link of every segment and all of the last
-// segment. What it returns is durable, even if the previous process did not sync it.
+// segment. Unless IsReadOnly, what it returns is durable, even if the previous process did not sync it.
 func recoverDirectory(options *Options, directory string) (catalog, State, error) {
-	ids, err := listSegments(options.FS, directory)
+	ids, err := listSegments(options, directory)
 	if err != nil {
 		return catalog{}, State{}, err
 	}
@@ -39,20 +40,26 @@ func recoverDirectory(options *Options, directory string) (catalog, State, error
 		}
 		recovered.extendLastSegment(complete)
 	}
+	if options.IsReadOnly {
+		return recovered, state, nil
+	}
 	return recovered, state, diskio.SyncDirectory(options.FS, directory)
 }
 
 // listSegments returns the IDs in ascending order, and removes the files that never became segments.
-func listSegments(fs vfs.FS, directory string) ([]SegmentID, error) {
+func listSegments(options *Options, directory string) ([]SegmentID, error) {
+	fs := options.FS
 	names, err := fs.List(directory)
-	if err != nil {
+	if options.IsReadOnly && errors.Is(err, os.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
 		return nil, err
 	}
 	var ids []SegmentID
 	for _, name := range names {
 		if id, isSegment := parseSegmentName(name); isSegment {
 			ids = append(ids, id)
-		} else if strings.HasSuffix(name, temporarySuffix) {
+		} else if strings.HasSuffix(name, temporarySuffix) && !options.IsReadOnly {
 			if err := fs.Remove(fs.PathJoin(directory, name)); err != nil {
 				return nil, err
 			}
@@ -159,7 +166,7 @@ func readLink(fs vfs.FS, s *segment) (link, error) {
 // recoverLastSegment returns the complete batches of s and the last State. The
 // bytes after them are a torn write unless there is evidence that they were durable.
 func recoverLastSegment(options *Options, s *segment) (summary, State, error) {
-	file, err := options.FS.OpenReadWrite(s.path, vfs.WriteCategoryUnspecified)
+	file, err := openLastSegment(options, s.path)
 	if err != nil {
 		return summary{}, State{}, err
 	}
@@ -183,6 +190,9 @@ func recoverLastSegment(options *Options, s *segment) (summary, State, error) {
 	if syncedSizeBytes > complete.sizeBytes {
 		return summary{}, State{}, fmt.Errorf("%w, but the first %d bytes were synced", scanErr, syncedSizeBytes)
 	}
+	if options.IsReadOnly {
+		return complete, state, nil
+	}
 	diskio.ReleaseSpaceAfter(file, complete.sizeBytes)
 	if err := diskio.RewriteRange(file, syncedSizeBytes, complete.sizeBytes); err != nil {
 		return summary{}, State{}, err
@@ -192,6 +202,13 @@ func recoverLastSegment(options *Options, s *segment) (summary, State, error) {
 		return recoverLastSegment(options, s)
 	}
 	return complete, state, nil
+}
+
+func openLastSegment(options *Options, path string) (vfs.File, error) {
+	if options.IsReadOnly {
+		return options.FS.Open(path)
+	}
+	return options.FS.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 }
 
 // scanBatches reads until the first error, which it always returns, and

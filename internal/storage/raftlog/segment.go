@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"slices"
 	"sort"
@@ -81,9 +82,9 @@ type segment struct {
 	startBytes int64
 }
 
-// wrapReadError classifies a missing file, and an invalid record in the durable part of s, as corruption.
+// wrapReadError classifies a missing or truncated file, and an invalid record in the durable part of s, as corruption.
 func (s *segment) wrapReadError(err error) error {
-	if errors.Is(err, errInvalidRecord) || errors.Is(err, fs.ErrNotExist) {
+	if errors.Is(err, errInvalidRecord) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF) {
 		return fmt.Errorf("%w: %s: %w", ErrCorrupt, s.path, err)
 	}
 	return fmt.Errorf("read %s: %w", s.path, err)

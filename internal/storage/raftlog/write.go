@@ -144,6 +144,9 @@ func (l *Log) checkWritable() error {
 	if l.isClosed {
 		return ErrClosed
 	}
+	if l.options.IsReadOnly {
+		return errors.New("raft log is read-only")
+	}
 	return l.writer.err
 }
 

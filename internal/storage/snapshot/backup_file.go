@@ -23,6 +23,9 @@ var (
 	ErrUnknownFormat = errors.New("the file is neither a Levee backup nor an etcd snapshot")
 )
 
+// statusIndexBytes lets GetStatus open the index of a member with a large memory budget. It allocates no cache of that size.
+const statusIndexBytes = 4 << 30
+
 // Format names the program that wrote a backup file.
 type Format string
 
@@ -198,7 +201,10 @@ func readLeveeStatus(file *backupFile, status *Status) error {
 		return err
 	}
 	reader.VerifyFile = newIncomingVerifier(fs, "")
-	return reader.Verify()
+	if err := reader.Verify(); err != nil {
+		return err
+	}
+	return verifyBackupContents(file.ctx, fs, "", manifest, statusIndexBytes, file.reportProgress)
 }
 
 // readEtcdStatus counts keys without remembering them. A finished compaction

@@ -70,6 +70,15 @@ func requireRefusedByEveryReader(t *testing.T, outgoing *outgoingSnapshot) {
 	requireBackupIsRefused(t, stream.Bytes())
 }
 
+func restoreBackup(t *testing.T, backupPath string, fs vfs.FS) error {
+	peerURLs := []string{"http://localhost:2380"}
+	_, err := Restore(t.Context(), RestoreOptions{
+		SnapshotPath: backupPath, FS: fs, DataDirectory: testDataDirectory, IndexBytes: 4 << 20,
+		Member: consensus.RestoreOptions{Name: "a", InitialCluster: map[string][]string{"a": peerURLs}, AdvertisePeerURLs: peerURLs},
+	})
+	return err
+}
+
 func requireBackupIsRefused(t *testing.T, encodedArchive []byte) {
 	body := make([]byte, getBackupSizeBytes(int64(len(encodedArchive)))-sha256.Size)
 	copy(body, encodedArchive)
@@ -78,12 +87,7 @@ func requireBackupIsRefused(t *testing.T, encodedArchive []byte) {
 
 	_, err := GetStatus(t.Context(), backupPath, nil)
 	require.ErrorIs(t, err, ErrDamaged, "GetStatus")
-	peerURLs := []string{"http://localhost:2380"}
-	_, err = Restore(t.Context(), RestoreOptions{
-		SnapshotPath: backupPath, FS: vfs.NewMem(), DataDirectory: testDataDirectory, IndexBytes: 4 << 20,
-		Member: consensus.RestoreOptions{Name: "a", InitialCluster: map[string][]string{"a": peerURLs}, AdvertisePeerURLs: peerURLs},
-	})
-	require.ErrorIs(t, err, ErrDamaged, "Restore")
+	require.ErrorIs(t, restoreBackup(t, backupPath, vfs.NewMem()), ErrDamaged, "Restore")
 	_, err = Export(t.Context(), ExportOptions{BackupPath: backupPath, OutputPath: backupPath + ".etcd", IndexBytes: 4 << 20, BufferBytes: 8 << 20})
 	require.ErrorIs(t, err, ErrDamaged, "Export")
 }
@@ -123,7 +127,7 @@ func TestSenderVerifiesTheBytesThatItSends(t *testing.T) {
 	t.Parallel()
 	fs := &divergentFS{FS: vfs.NewMem()}
 	outgoing := openMember(t, fs).linkHistory(t)
-	for _, pattern := range []string{"log/*.log", "store/values/*.run", "store/index/*.sst"} {
+	for _, pattern := range []string{"log/*.log", "store/values/*.run", "store/index/*.sst", "store/values/MANIFEST", "store/index/MANIFEST-*"} {
 		linkPath := outgoing.findLink(t, pattern)
 		contents := readFile(t, fs, linkPath)
 		contents[20] ^= 1

@@ -42,11 +42,13 @@ type Options struct {
 }
 
 // Manager implements consensus.Snapshots and takes backups. Each transfer uses
-// one buffer of 1 MiB, and at most 8 MiB of page cache.
+// 1.5 MiB of buffers, and at most 8 MiB of page cache.
 type Manager struct {
 	options Options
 	// generationMutex keeps an installation from separating a checkpoint from its log.
 	generationMutex sync.RWMutex
+	// inspectionMutex admits one verifyState, because each holds a copy of the index's table metadata.
+	inspectionMutex sync.Mutex
 	backupSlots     *semaphore.Weighted
 
 	receivedBytes, sentBytes, corruptFiles prometheus.Counter
@@ -94,6 +96,8 @@ type outgoingSnapshot struct {
 	manager  *Manager
 	links    datadir.Generation
 	manifest archive.Manifest
+	// fileHashes is the result of hashSmallFiles, by name.
+	fileHashes map[string]uint64
 }
 
 // Create returns a snapshot that includes every entry applied before the call.
@@ -116,7 +120,10 @@ func (m *Manager) linkFiles(ctx context.Context) (*outgoingSnapshot, error) {
 		return nil, err
 	}
 	snapshot := &outgoingSnapshot{manager: m, links: links}
-	if snapshot.manifest, err = m.linkFilesInto(ctx, links); err != nil {
+	if snapshot.manifest, err = m.linkFilesInto(ctx, links); err == nil {
+		err = errors.Join(snapshot.hashSmallFiles(), m.verifyState(links.Path, &snapshot.manifest))
+	}
+	if err != nil {
 		return nil, errors.Join(m.classifySourceError(err), snapshot.Close())
 	}
 	return snapshot, nil
@@ -169,11 +176,6 @@ func (s *outgoingSnapshot) Send(ctx context.Context, writer io.Writer) error {
 	m.options.Logger.Info("sending a snapshot", "index", s.manifest.AppliedIndex, "revision", s.manifest.Revision, "size_bytes", source.GetSizeBytes())
 	writer = m.options.Scheduler.NewWriter(ctx, admission.Replication, writer)
 	return m.classifySourceError(source.Write(io.MultiWriter(writer, newByteCounter(m.sentBytes)), m.newStepRunner(ctx, admission.Replication)))
-}
-
-// verifyFile keeps damage at rest from spreading to another member or a backup.
-func (s *outgoingSnapshot) verifyFile(file archive.File, content io.Reader) error {
-	return verifyFile(s.manager.options.Directory.GetFS(), s.links.Path, file, content)
 }
 
 // classifySourceError marks an error that a damaged file of this member has caused. It replaces

@@ -32,14 +32,17 @@ func checkFreeSpace(directory *datadir.Directory, manifest *archive.Manifest) er
 	return nil
 }
 
-// extractArchive reads one archive into staged, and cuts its log after the applied entry.
-func extractArchive(directory *datadir.Directory, staged datadir.Generation, reader *archive.Reader, runStep archive.StepRunner) error {
+// extractArchive reads one archive into staged, verifies it, and cuts its log after the applied entry.
+func extractArchive(directory *datadir.Directory, staged datadir.Generation, reader *archive.Reader, runStep archive.StepRunner, verifyState func() error) error {
 	if err := checkFreeSpace(directory, reader.Manifest); err != nil {
 		return err
 	}
 	reader.VerifyFile = newIncomingVerifier(directory.GetFS(), staged.Path)
 	if err := reader.Extract(directory.GetFS(), staged.Path, runStep); err != nil {
 		return err
+	}
+	if err := verifyState(); err != nil {
+		return markArchiveDamage(err)
 	}
 	return truncateStagedLog(directory, staged, getAppliedEntry(reader.Manifest), raftlog.State{})
 }
@@ -78,7 +81,8 @@ func (m *Manager) Receive(ctx context.Context, stream io.Reader) (consensus.Stag
 		return nil, err
 	}
 	staged := &stagedSnapshot{manager: m, generation: generation, manifest: manifest}
-	if err := extractArchive(m.options.Directory, generation, reader, m.newStepRunner(ctx, admission.Replication)); err != nil {
+	verifyState := func() error { return m.verifyState(generation.Path, manifest) }
+	if err := extractArchive(m.options.Directory, generation, reader, m.newStepRunner(ctx, admission.Replication), verifyState); err != nil {
 		return nil, errors.Join(fmt.Errorf("receive the snapshot at index %d: %w", manifest.AppliedIndex, err), staged.Discard())
 	}
 	return staged, nil

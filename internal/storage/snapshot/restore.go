@@ -132,7 +132,10 @@ func (r *restorer) extractFile(file *backupFile) (digest []byte, err error) {
 		if err != nil {
 			return nil, err
 		}
-		if err := extractArchive(r.directory, r.staged, reader, func(step func() error) error { return step() }); err != nil {
+		verifyState := func() error {
+			return verifyBackupContents(file.ctx, r.options.FS, r.staged.Path, reader.Manifest, r.options.IndexBytes, file.reportProgress)
+		}
+		if err := extractArchive(r.directory, r.staged, reader, func(step func() error) error { return step() }, verifyState); err != nil {
 			return nil, err
 		}
 	}

@@ -58,7 +58,6 @@ func encodeEntry(transactions [][]Operation) ([]byte, error) {
 			start := len(data)
 			data = mvcc.EncodeValue(data, operation.Value)
 			reference := mvcc.ValueReference{Position: raftlog.Position(start), EncodedSizeBytes: len(data) - start, SizeBytes: len(operation.Value)}
-			reference.Checksum = mvcc.GetEncodedValueChecksum(data[start:])
 			logged[index] = append(logged[index], loggedOperation{Operation: operation, Reference: reference})
 		}
 	}
@@ -82,6 +81,7 @@ func ApplyEntry(writer *mvcc.Writer, entry raftlog.StoredEntry) error {
 	writer.StartPrefetch(keys)
 	for _, operations := range transactions {
 		for _, operation := range operations {
+			operation.Reference.Checksum = mvcc.GetEncodedValueChecksum(entry.Data[operation.Reference.Position:])
 			operation.Reference.Position += entry.DataPosition
 			if err := applyOperation(writer, &operation); err != nil {
 				return fmt.Errorf("apply entry %d: %w", entry.GetIndex(), err)

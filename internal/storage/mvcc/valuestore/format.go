@@ -153,6 +153,8 @@ func (n node) getChild(index int) blockHandle {
 	return blockHandle{Offset: int64(binary.LittleEndian.Uint64(entry)), SizeBytes: binary.LittleEndian.Uint32(entry[8:])}
 }
 
+func (n node) getID(index int) VersionID { return VersionID(n.getEntry(index)[12:]) }
+
 // findChildByKey returns the last entry at or before key, or -1 if there is none.
 func (n node) findChildByKey(key *RecordKey) int {
 	return sort.Search(n.getEntryCount(), func(index int) bool {

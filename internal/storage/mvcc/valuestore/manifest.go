@@ -153,7 +153,8 @@ func readManifest(fileSystem vfs.FS, directory string) (m manifest, err error) {
 		m.runs = decoder.readPartitionedRuns()
 	}
 	if decoder.err != nil {
-		return manifest{}, fmt.Errorf("decode %s, whose checksum is valid: %w", path, decoder.err)
+		// The checksum does not cover the version.
+		return manifest{}, fmt.Errorf("%w: decode %s as version %d: %w", ErrCorrupt, path, version, decoder.err)
 	}
 	m.progress = bytes.Clone(decoder.data)
 	return m, nil

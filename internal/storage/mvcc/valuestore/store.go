@@ -43,6 +43,8 @@ type Options struct {
 	// MayPartition is false while release 0.1.0 must be able to read the store. Each run is then one file.
 	// It must not change from true to false.
 	MayPartition func() bool
+	// IsReadOnly makes Open change no file. A missing Directory is then an empty store. The caller neither appends nor merges.
+	IsReadOnly bool
 }
 
 // Store is safe for concurrent use, except that calls of Append must not overlap, and neither must
@@ -71,14 +73,7 @@ type Store struct {
 // Open opens or creates the store, and deletes files that a crash left behind.
 func Open(options Options) (*Store, error) {
 	fileSystem, directory := options.FS, options.Directory
-	if err := diskio.CreateDirectory(fileSystem, directory); err != nil {
-		return nil, err
-	}
-	// An earlier process may have stopped between the rename of the manifest and its sync.
-	if err := diskio.SyncDirectory(fileSystem, directory); err != nil {
-		return nil, err
-	}
-	fileNames, err := fileSystem.List(directory)
+	fileNames, err := prepareDirectory(options)
 	if err != nil {
 		return nil, err
 	}
@@ -87,7 +82,9 @@ func Open(options Options) (*Store, error) {
 		if slices.ContainsFunc(fileNames, func(name string) bool { return strings.HasSuffix(name, runFileSuffix) }) {
 			return nil, fmt.Errorf("%w: %w", ErrCorrupt, err)
 		}
-		fileNames, err = nil, writeManifest(fileSystem, directory, m)
+		if fileNames, err = nil, nil; !options.IsReadOnly {
+			err = writeManifest(fileSystem, directory, m)
+		}
 	}
 	if err != nil {
 		return nil, err
@@ -115,6 +112,9 @@ func (s *Store) recoverFiles(fileNames []string) error {
 		}
 		isNeeded[file.getFileName()] = true
 		s.lastFileNumber.Store(max(s.lastFileNumber.Load(), file.Number))
+	}
+	if err := verifyFirstRecords(s.layout.runs, &VersionID{}); err != nil || s.options.IsReadOnly {
+		return err
 	}
 	for _, name := range slices.DeleteFunc(fileNames, func(name string) bool { return isNeeded[name] }) {
 		if err := s.options.FS.Remove(s.getPath(name)); err != nil {

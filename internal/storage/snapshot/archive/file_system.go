@@ -11,13 +11,13 @@ import (
 // NewFS returns a file system for reading the files of an archive without extracting them. Paths are the names
 // in manifest, which a Reader of the same archive has returned. It does not check the archive's checksums.
 func NewFS(archive io.ReaderAt, manifest *Manifest) (vfs.FS, error) {
-	fs := archiveFS{FS: vfs.NewMem(), contents: map[string]fileContent{}}
+	fs := archiveFS{FS: vfs.NewMem(), files: map[string]fileContent{}}
 	offset := manifest.headerSizeBytes
 	for _, listed := range manifest.Files {
 		if err := createEmptyFile(fs.FS, listed.Name); err != nil {
 			return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
 		}
-		fs.contents[listed.Name] = fileContent{archive: archive, startOffset: offset, sizeBytes: listed.SizeBytes}
+		fs.files[listed.Name] = fileContent{archive: archive, startOffset: offset, sizeBytes: listed.SizeBytes}
 		offset += listed.getArchivedSizeBytes()
 	}
 	return fs, nil
@@ -34,18 +34,32 @@ func createEmptyFile(fs vfs.FS, path string) error {
 	return file.Close()
 }
 
-// archiveFS keeps the directories and an empty file for each name in memory.
+// NewSourceFS returns fs in which the files of manifest, which are below directory, end at their listed sizes.
+func NewSourceFS(fs vfs.FS, directory string, manifest *Manifest) vfs.FS {
+	limited := archiveFS{FS: fs, files: map[string]fileContent{}}
+	for _, listed := range manifest.Files {
+		limited.files[fs.PathJoin(directory, listed.Name)] = fileContent{sizeBytes: listed.SizeBytes}
+	}
+	return limited
+}
+
+// archiveFS replaces the sizes of files, and the contents of those that have an archive.
 type archiveFS struct {
 	vfs.FS
-	contents map[string]fileContent
+	files map[string]fileContent
 }
 
 func (f archiveFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
 	file, err := f.FS.Open(path, options...)
-	if content, isArchived := f.contents[path]; isArchived && err == nil {
-		return archivedFile{File: file, content: io.NewSectionReader(content, 0, content.sizeBytes)}, nil
+	content, isListed := f.files[path]
+	if err != nil || !isListed {
+		return file, err
 	}
-	return file, err
+	var source io.ReaderAt = file
+	if content.archive != nil {
+		source = content
+	}
+	return archivedFile{File: file, content: io.NewSectionReader(source, 0, content.sizeBytes)}, nil
 }
 
 func (f archiveFS) Stat(path string) (vfs.FileInfo, error) {
