@@ -188,7 +188,7 @@ func (m *Member) startConsensus(applier *apply.Applier) (err error) {
 		options.PeerListeners = append(options.PeerListeners, listener)
 	}
 	if m.node, err = consensus.Start(options); err != nil {
-		if isCorruption(err) {
+		if mayBeCorruption(err) {
 			m.fail(err)
 		}
 		return fmt.Errorf("start consensus: %w", err)
