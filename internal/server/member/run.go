@@ -34,6 +34,9 @@ func Run(ctx context.Context, settings *config.Config, logger *slog.Logger) erro
 	if err := budget.CheckCgroupLimit(int64(settings.MemoryBudgetBytes)); err != nil {
 		return err
 	}
+	if err := budget.CheckDataDirectory(settings.DataDirectory, int64(settings.MemoryBudgetBytes)); err != nil {
+		return err
+	}
 	if !settings.EnablePprof {
 		disableHeapProfile()
 	}

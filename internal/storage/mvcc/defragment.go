@@ -119,6 +119,10 @@ func (e *engine) purgeNextEvents(from Sequence) (next Sequence, err error) {
 			batch.deleteKeyRow(event.Version.Key, event.superseded)
 			e.reclamation.removedBytes += getVersionSizeBytes(&event.Previous)
 		}
+		// The row of a deletion has no older version left to hide.
+		if event.IsDelete {
+			batch.deleteKeyRow(event.Version.Key, event.Version.Sequence)
+		}
 		if event.releasedInlineRow.Revision != 0 {
 			batch.deleteSequenceRow(inlineRowTag, event.releasedInlineRow)
 		}

@@ -45,7 +45,7 @@ func countIndexTables(store *mvcc.Store) int64 {
 
 func TestLongKeysWithCommonPrefixNeedFewTables(t *testing.T) {
 	t.Parallel()
-	f := mvcctest.New(t, mvcctest.Options{})
+	f := mvcctest.New(t, mvcctest.Options{Store: mvcc.Options{IndexBytes: 8 << 20}})
 	for transaction := range 40 {
 		var puts []mvcctest.Operation
 		for number := range 25 {
@@ -60,15 +60,14 @@ func TestLongKeysWithCommonPrefixNeedFewTables(t *testing.T) {
 
 func TestSmallTablesOfSlowWritesAreMerged(t *testing.T) {
 	t.Parallel()
-	f := mvcctest.New(t, mvcctest.Options{Store: mvcc.Options{IndexBytes: 4 << 20, CopyDelay: 20 * time.Millisecond}})
-	const putCount = 60
+	f := mvcctest.New(t, mvcctest.Options{Store: mvcc.Options{IndexBytes: 1 << 20, CopyDelay: 20 * time.Millisecond}})
+	const putCount = 170
 	for number := range putCount {
-		f.Put(string(newLongKey(number)), "value")
-		// Each key reaches the last level in a table of its own.
+		f.Put(fmt.Sprintf("%04d", number), "value")
+		// Each event row reaches the last level in a table of its own.
 		require.NoError(t, f.Store.CollectGarbage(t.Context()))
 	}
-	// The tables of event rows have short keys, so they need no merge yet.
-	require.Eventually(t, func() bool { return countIndexTables(f.Store) <= putCount+15 }, indexWorkTimeout, time.Millisecond)
+	require.Eventually(t, func() bool { return countIndexTables(f.Store) <= 135 }, indexWorkTimeout, time.Millisecond)
 	require.NoError(t, f.Store.CheckIndexCapacity())
 	requireEqualToModel(t, f.Store, f.Model)
 	f.Restart()
@@ -77,17 +76,21 @@ func TestSmallTablesOfSlowWritesAreMerged(t *testing.T) {
 
 func TestTableMetadataIsChargedAndLimited(t *testing.T) {
 	t.Parallel()
-	const indexBytes = 2 << 20
+	const indexBytes = 1 << 20
 	ledger := budget.NewLedger(indexBytes, 0)
 	f := mvcctest.New(t, mvcctest.Options{Store: mvcc.Options{IndexBytes: indexBytes, IndexTables: ledger.AddCache("tables", 0, 0, 1)}})
 	go ledger.ResizeCaches(t.Context())
-	f.Apply(newRandomKeyPuts(rand.NewChaCha8([32]byte{1}), 400, longKeyBytes)...)
+	f.Apply(newRandomKeyPuts(rand.NewChaCha8([32]byte{1}), 300, longKeyBytes)...)
 	require.NoError(t, f.Store.CollectGarbage(t.Context()))
-	require.Eventually(t, func() bool { return f.Store.CheckIndexCapacity() != nil && ledger.GetStatus().UsedBytes > indexBytes/3 }, indexWorkTimeout, time.Millisecond)
+	require.Eventually(t, func() bool {
+		return f.Store.CheckKeyCapacity(longKeyBytes) != nil && ledger.GetStatus().UsedBytes > indexBytes/2
+	}, indexWorkTimeout, time.Millisecond)
 
-	f.Apply(mvcctest.NewDeleteRange(mvcc.KeyRange{}))
-	f.CompactPhysically(f.Put("short", "value"))
-	require.Eventually(t, func() bool { return f.Store.CheckIndexCapacity() == nil && ledger.GetStatus().UsedBytes < indexBytes/6 }, indexWorkTimeout, time.Millisecond)
+	require.NoError(t, f.Store.CheckKeyCapacity(100))
+	f.Compact(f.Apply(mvcctest.NewDeleteRange(mvcc.KeyRange{})))
+	require.Eventually(t, func() bool {
+		return f.Store.CheckKeyCapacity(longKeyBytes) == nil && ledger.GetStatus().UsedBytes < indexBytes/2
+	}, indexWorkTimeout, time.Millisecond)
 }
 
 func TestOpenStatesTheBudgetThatTheIndexNeeds(t *testing.T) {

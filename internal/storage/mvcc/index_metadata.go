@@ -17,6 +17,10 @@ const (
 	// or to read that of a checkpoint. The ledger is charged for chargedBoundsCopyCount copies.
 	// For a moment, while a buffer grows, there can be peakBoundsCopyCount.
 	chargedBoundsCopyCount, peakBoundsCopyCount = 2, 4
+	// A key of up to maxShortKeyBytes at most doubles the charge for a table.
+	maxShortKeyBytes = tableOverheadBytes / (2 * chargedBoundsCopyCount)
+	// hardLimitFactor leaves room for deleting all keys, which doubles the rows until a compaction.
+	hardLimitFactor = 2
 	// maxOpeningMemoryFactor times Options.IndexBytes are available to open the index, because the caches are empty then.
 	maxOpeningMemoryFactor = 3
 )
@@ -38,13 +42,24 @@ func getMetadataBytes(levels ...[]pebble.SSTableInfo) (sizeBytes int64) {
 	return sizeBytes
 }
 
-// CheckIndexCapacity returns ErrIndexTooLarge while the index must not grow. Deleting keys and
-// compacting ends that. It takes no lock.
-func (s *Store) CheckIndexCapacity() error { return s.engine.Load().checkIndexCapacity() }
+// CheckKeyCapacity returns ErrIndexTooLarge while no key of keyBytes may be put. Deleting long keys
+// and compacting ends that. It takes no lock.
+func (s *Store) CheckKeyCapacity(keyBytes int) error {
+	if keyBytes <= maxShortKeyBytes {
+		return nil
+	}
+	return s.engine.Load().checkTableMetadata(1)
+}
 
-func (e *engine) checkIndexCapacity() error {
+// CheckIndexCapacity returns ErrIndexTooLarge while the index must not grow at all. It takes no lock.
+func (s *Store) CheckIndexCapacity() error {
+	return s.engine.Load().checkTableMetadata(hardLimitFactor)
+}
+
+// checkTableMetadata compares the metadata that no merge can free with limitFactor times its limit.
+func (e *engine) checkTableMetadata(limitFactor int64) error {
 	usage := e.tables.usage.Load()
-	if metadataBytes := usage.metadataBytes - usage.mergeableBytes; metadataBytes > e.limits.tableMetadataBytes {
+	if metadataBytes := usage.metadataBytes - usage.mergeableBytes; metadataBytes > limitFactor*e.limits.tableMetadataBytes {
 		return newIndexTooLargeError(metadataBytes * tableMetadataDivisor)
 	}
 	return nil

@@ -101,7 +101,7 @@ func (e *engine) measureTables() (*tableUsage, error) {
 	}
 	usage.shouldDelayFlush = isLevel0TooLarge && indexMetrics.Levels[0].FillFactor >= 1 && indexMetrics.Compact.NumInProgress > 0
 	e.tables.usage.Store(usage)
-	if err := e.checkIndexCapacity(); err != nil {
+	if err := e.checkTableMetadata(1); err != nil {
 		e.tables.capacityWarning.Do(func() { e.options.Logger.Error("the index is full; delete long keys and compact", "error", err) })
 	}
 	return usage, nil

@@ -22,7 +22,8 @@ func (e *engine) startMaintenance() {
 	e.startLoop("copy values", e.copySignal, e.newCopyTask())
 	e.startLoop("merge values", e.mergeSignal, e.mergeDueRuns)
 	e.startLoop("reclaim versions", e.reclamationSignal, func(ctx context.Context) error {
-		if e.options.Disk.IsNearlyFull() {
+		// Without further Puts, Pebble would never compact the reclaimed rows.
+		if e.options.Disk.IsNearlyFull() || e.checkTableMetadata(1) != nil {
 			return e.freeDiskSpace(ctx)
 		}
 		_, err := e.reclaimVersions(ctx, reclamationIdleRatio)

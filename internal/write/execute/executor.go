@@ -45,7 +45,7 @@ type Options struct {
 	// Scheduler runs the compares of read-only Txns.
 	Scheduler *admission.Scheduler
 	// MaxKeyBytes limits the key of a Put. The index keeps the first and the last key of each of its
-	// files in memory, outside every pool, so keys must stay far smaller than a file.
+	// files in memory, so keys must stay far smaller than a file.
 	MaxKeyBytes int
 	// Space is nil if nothing limits the data.
 	Space SpaceLimit
@@ -101,6 +101,9 @@ func (e *Executor) ExecuteTxn(ctx context.Context, client budget.ClientID, reque
 	case summary.HasPut:
 		if err := e.admitGrowth(ctx, int64(len(command))); err != nil {
 			return nil, err
+		}
+		if err := e.store.CheckKeyCapacity(summary.LargestPutKeyBytes); err != nil {
+			return nil, fmt.Errorf("%w: %w", budget.ErrExhausted, err)
 		}
 		if err := e.store.WaitForWriteCapacity(ctx); err != nil {
 			return nil, err
