@@ -20,7 +20,7 @@ import (
 const devTimeout = time.Minute
 
 func newDevCommand() *cobra.Command {
-	var options localcluster.Options
+	options := localcluster.Options{KeepsPorts: true}
 	budgetBytes := config.ByteSize(budget.DefaultBytes)
 	command := &cobra.Command{
 		Use:   "dev [-- SERVE_FLAGS]",
@@ -48,7 +48,7 @@ func newDevCommand() *cobra.Command {
 	command.Flags().IntVar(&options.MemberCount, "members", 5, "Number of members")
 	command.Flags().Var(&budgetBytes, "memory-budget", "Memory budget and cgroup limit of each member")
 	command.Flags().StringVar(&options.DataDirectory, "data-dir", "", "Directory that keeps the members' data and logs (default: a temporary one in $TMPDIR or /var/tmp, removed at exit)")
-	command.Flags().IntVar(&options.FirstClientPort, "port", 2379, "Client port of the first member; the members use consecutive ports from it, and 0 picks free ones")
+	command.Flags().IntVar(&options.FirstClientPort, "port", 2379, "Client port of the first member; the members use consecutive ports from it, and 0 picks free ones, or those of the last run in --data-dir")
 	return command
 }
 

@@ -65,7 +65,7 @@ func (n *Node) checkOwnership(identity protocol.Identity) error {
 	}
 	owner, isMember := identity.Known.GetMember(identity.NodeID)
 	if isMember && len(identity.Known.Members) > 1 && !identity.ShouldForceCluster(n.config) &&
-		owner.Name != n.options.Name && !owner.HasAnyPeerURL(n.options.AdvertisePeerURLs) {
+		owner.Name != n.options.Name && !owner.HasAnyPeerURL(addPeerURLAliases(n.ctx, n.options.Name, n.options.AdvertisePeerURLs, identity.Known)) {
 		return fmt.Errorf("the data directory belongs to member %s of cluster %x, not to %q with the peer URLs %q: "+
 			"keep it, and use the right --data-dir, or a new one to rejoin",
 			identity.Known.DescribeMember(owner.ID), identity.Known.ClusterID, n.options.Name, n.options.AdvertisePeerURLs)
@@ -79,8 +79,21 @@ func MarkIdentityLost(store IdentityStore) error {
 	return store.WriteIdentity(protocol.Identity{}.Encode())
 }
 
+// ErrObsoleteIdentity means that a member without data had the ID of a removed member. Its next start asks the peers for a current one.
+var ErrObsoleteIdentity = errors.New("the member has no data, and its ID was removed from the cluster")
+
+// discardObsoleteIdentity runs after the workers have ended.
+func (n *Node) discardObsoleteIdentity() {
+	if !errors.Is(context.Cause(n.ctx), ErrObsoleteIdentity) {
+		return
+	}
+	if err := n.options.Identity.WriteIdentity(protocol.Identity{RemovedID: n.core.GetID()}.Encode()); err != nil {
+		n.options.Logger.Error("discarding the removed ID failed", "error", err)
+	}
+}
+
 // startBootstrap checks the flags, and asks the peers for an identity in the background.
-func (n *Node) startBootstrap(mayFoundCluster bool) error {
+func (n *Node) startBootstrap(mayFoundCluster bool, removedID NodeID) error {
 	if lastIndex := n.options.Log.GetLastIndex(); lastIndex != 0 {
 		return fmt.Errorf("%w, and the log has %d entries", ErrIdentityLost, lastIndex)
 	}
@@ -89,7 +102,8 @@ func (n *Node) startBootstrap(mayFoundCluster bool) error {
 		return err
 	}
 	bootstrap := protocol.Bootstrap{
-		Initial: initial, PeerURLs: n.options.AdvertisePeerURLs, IsNew: mayFoundCluster, HasForceFlag: n.options.ForceNewCluster,
+		Initial: initial, PeerURLs: addPeerURLAliases(n.ctx, n.options.Name, n.options.AdvertisePeerURLs, initial),
+		RemovedID: removedID, IsNew: mayFoundCluster, HasForceFlag: n.options.ForceNewCluster,
 		Token: n.options.InitialClusterToken, FormerVoters: n.recorder.record.OtherVoters, LocationMistake: n.recorder.findLocationMistake(),
 		EvidencePaths: n.recorder.paths,
 	}
@@ -163,6 +177,7 @@ func (n *Node) runBootstrap(bootstrap protocol.Bootstrap, selfID NodeID) error {
 			startQueries(caller)
 		case answer := <-answers:
 			descriptions[answer.id] = answer.description
+			bootstrap.PeerURLs = addPeerURLAliases(ctx, n.options.Name, bootstrap.PeerURLs, answer.description.Known)
 			if answer.err != nil {
 				lastQueryErr = answer.err
 				delete(descriptions, answer.id)

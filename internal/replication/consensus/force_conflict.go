@@ -23,12 +23,12 @@ func (n *Node) cancelConflictingForce(identity *protocol.Identity) error {
 // findForceConflict queries the stored members, those that dial this one, and those that
 // their answers list, for up to an election timeout. conflict is empty if none objects.
 func (n *Node) findForceConflict(identity protocol.Identity) (id NodeID, conflict string) {
+	// A copy of the data directory at another peer URL may be forced beside its cluster.
+	_, wasListed := n.findOwnMember(identity.Known)
 	ctx, cancel := context.WithTimeout(n.ctx, n.options.ElectionTimeout)
 	defer cancel()
 	answers, startQueries := n.newPeerQueries(ctx, identity.NodeID)
 	startQueries(identity.Known.Members...)
-	// A copy of the data directory at another peer URL may be forced beside its cluster.
-	_, wasListed := identity.Known.GetMemberByPeerURL(n.options.AdvertisePeerURLs)
 	isVerified := map[NodeID]bool{}
 	for {
 		select {
@@ -39,7 +39,7 @@ func (n *Node) findForceConflict(identity protocol.Identity) (id NodeID, conflic
 		case answer := <-answers:
 			known := answer.description.Known
 			isVerified[answer.id] = answer.description.IsVerified
-			switch _, isListed := known.GetMemberByPeerURL(n.options.AdvertisePeerURLs); {
+			switch _, isListed := n.findOwnMember(known); {
 			case isListed && (answer.description.IsLeader || answer.description.HasLeader):
 				return answer.id, fmt.Sprintf("knows a leader of cluster %x, which lists this member", known.ClusterID)
 			case isListed && hasVerifiedMajority(known, isVerified):

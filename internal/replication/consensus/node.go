@@ -131,10 +131,13 @@ func Start(options Options) (_ *Node, err error) {
 			return nil, err
 		}
 	}
-	if identity != nil && identity.NodeID != 0 {
+	switch {
+	case identity == nil:
+		err = n.startBootstrap(options.InitialClusterState == ClusterStateNew, 0)
+	case identity.NodeID == 0:
+		err = n.startBootstrap(false, identity.RemovedID)
+	default:
 		err = n.startCore(*identity)
-	} else {
-		err = n.startBootstrap(identity == nil && options.InitialClusterState == ClusterStateNew)
 	}
 	if err != nil {
 		return nil, err
@@ -314,6 +317,7 @@ func (n *Node) shutDown() {
 			n.options.Logger.Error("recording the second cluster failed", "error", err)
 		}
 	}
+	n.discardObsoleteIdentity()
 	if err := n.closeWitness(); err != nil {
 		n.options.Logger.Warn("closing the witness failed", "error", err)
 	}

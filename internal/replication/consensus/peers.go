@@ -97,6 +97,9 @@ func (h *peerHandler) HandleRefusal(id uint64, refusal *peer.Refusal) {
 	defer n.unlock()
 	switch refusal.Code {
 	case peer.RefusalRemoved:
+		if n.core.GetStatus().LastIndex == 0 {
+			n.cancel(ErrObsoleteIdentity)
+		}
 		n.core.HandleRemoval()
 	case peer.RefusalReplaced:
 		n.core.HandleReplacement(NodeID(id), refusal.ClusterID)

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"context"
 	"fmt"
 
 	"github.com/cespare/xxhash/v2"
@@ -76,7 +77,7 @@ func newInitialState(name string, peerURLs []string, initialCluster map[string][
 	if peerURLs, err = membership.NormalizePeerURLs(peerURLs); err != nil {
 		return state, Member{}, fmt.Errorf("--initial-advertise-peer-urls: %w", err)
 	}
-	self, isListed := state.GetMemberByPeerURL(peerURLs)
+	self, isListed := state.GetMemberByPeerURL(addPeerURLAliases(context.Background(), name, peerURLs, state))
 	if !isListed || self.Name != name {
 		return state, Member{}, fmt.Errorf("--initial-cluster must list the member %q with its advertised peer URLs %q", name, peerURLs)
 	}

@@ -1,10 +1,14 @@
 package localcluster
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"os"
+	"path/filepath"
+	"strconv"
 )
 
 // Probed ports lie below the default ephemeral ranges of Linux and macOS, and
@@ -44,11 +48,50 @@ func ReserveFreePorts() (ports *PortPair, err error) {
 	return nil, fmt.Errorf("no free port in %d probes: %w", maxPortProbeCount, err)
 }
 
-func (c *Cluster) reserveMemberPorts(memberIndex int) (*PortPair, error) {
-	if c.options.FirstClientPort != 0 {
-		return reservePorts(c.options.FirstClientPort + 2*memberIndex)
+// getPortPath returns the file that records a member's client port, or "". A sole member dials nobody, so it works on any port.
+func (c *Cluster) getPortPath(memberIndex int) string {
+	if !c.options.KeepsPorts || c.options.MemberCount == 1 {
+		return ""
 	}
-	return ReserveFreePorts()
+	return filepath.Join(c.options.DataDirectory, fmt.Sprintf("member%d.port", memberIndex))
+}
+
+// readRecordedPort returns zero if there is none.
+func (c *Cluster) readRecordedPort(memberIndex int) (int, error) {
+	content, err := os.ReadFile(c.getPortPath(memberIndex))
+	if errors.Is(err, os.ErrNotExist) {
+		return 0, nil
+	} else if err != nil {
+		return 0, err
+	}
+	return strconv.Atoi(string(content))
+}
+
+// recordPorts runs once all members have their ports, so a start that fails on a busy port can be repeated with others.
+func (c *Cluster) recordPorts() (err error) {
+	for memberIndex, ports := range c.portReservations {
+		if path := c.getPortPath(memberIndex); path != "" {
+			err = errors.Join(err, os.WriteFile(path, []byte(strconv.Itoa(ports.ClientPort)), 0o600))
+		}
+	}
+	return err
+}
+
+func (c *Cluster) reserveMemberPorts(memberIndex int) (*PortPair, error) {
+	requestedPort := c.options.FirstClientPort
+	if requestedPort != 0 {
+		requestedPort += 2 * memberIndex
+	}
+	switch recordedPort, err := c.readRecordedPort(memberIndex); {
+	case err != nil:
+		return nil, fmt.Errorf("read the port in %q: %w", c.getPortPath(memberIndex), err)
+	case recordedPort == 0 && requestedPort == 0:
+		return ReserveFreePorts()
+	case recordedPort != 0 && requestedPort != 0 && recordedPort != requestedPort:
+		return nil, fmt.Errorf("the cluster in %q needs its former port %d instead of %d: use --port 0, or another --data-dir", c.options.DataDirectory, recordedPort, requestedPort)
+	default:
+		return reservePorts(cmp.Or(recordedPort, requestedPort))
+	}
 }
 
 func reservePorts(clientPort int) (*PortPair, error) {

@@ -32,6 +32,8 @@ type Identity struct {
 	HadForceFlag bool `json:"hadForceFlag,omitempty"`
 	// RivalClusterID is non-zero after a SecondClusterError.
 	RivalClusterID uint64 `json:"rivalClusterID,omitempty"`
+	// RemovedID is the ID that this member had adopted, and lost before it had any data. NodeID is then zero.
+	RemovedID NodeID `json:"removedID,omitempty"`
 }
 
 // ReadIdentity returns the stored identity, or nil if there is none.
@@ -80,6 +82,8 @@ type Bootstrap struct {
 	// Initial is the configuration given by this member's flags.
 	Initial  membership.State
 	PeerURLs []string
+	// RemovedID is Identity.RemovedID.
+	RemovedID NodeID
 	// Token is --initial-cluster-token.
 	Token string
 	// IsNew is true if the flags allow founding a cluster.
@@ -149,7 +153,8 @@ func (b Bootstrap) ChooseIdentity(descriptions map[NodeID]Description, isFinal b
 		_, isListed := b.Initial.GetMember(id)
 		// Any founder may become the first leader.
 		initial.NeedsRevisionBump = initial.NeedsRevisionBump || (isListed && description.Known.NeedsRevisionBump)
-		if b.isOwnCluster(self, id, description.Known) && (description.Known.Index > newest.Known.Index || (description.Known.Index == newest.Known.Index && description.IsLeader)) {
+		_, isObsolete := description.Known.GetMember(b.RemovedID)
+		if !isObsolete && b.isOwnCluster(self, id, description.Known) && (description.Known.Index > newest.Known.Index || (description.Known.Index == newest.Known.Index && description.IsLeader)) {
 			newest = description
 		}
 	}
@@ -162,7 +167,10 @@ func (b Bootstrap) ChooseIdentity(descriptions map[NodeID]Description, isFinal b
 		}
 	}
 	obstacle := b.findFoundingObstacle()
+	_, isMember := newest.Known.GetMemberByPeerURL(b.PeerURLs)
 	switch {
+	case b.RemovedID != 0 && newest.IsLeader && !isMember:
+		return nil, "", fmt.Errorf("%w: ID %s", ErrMemberRemoved, b.RemovedID)
 	case b.IsNew && !membership.MatchesToken(newest.Known.TokenHash, b.Token):
 		return nil, fmt.Sprintf("the running cluster %x was founded with another --initial-cluster-token than %q: correct the flags, "+
 			"use --initial-cluster-state=existing to join that cluster, or stop its members to found a new one", newest.Known.ClusterID, b.Token), nil
