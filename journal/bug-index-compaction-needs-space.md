@@ -12,4 +12,4 @@ The recovery remembers what it has completed, so a step that failed or that a ba
 
 **Cost.** On a nearly full disk, each compaction rewrites the tables that have changed, and a large one can do so several times.
 
-**Tests.** `TestDefragmentOfALargeIndexRaisesNoAlarm`, `TestDocumentedRecoveryFreesAnyFullDisk`.
+**Tests.** `TestIndexIsCompactedWithinTheWorkingSpace`, `TestDocumentedRecoveryFreesAnyFullDisk`.

@@ -248,19 +248,3 @@ func TestUncopiedValuesLeaveTheReserveForRecovery(t *testing.T) {
 	require.NoError(t, w.deleteKeys(0, len(w.valueSeeds)/10))
 	w.requireRecovery()
 }
-
-func TestDefragmentOfALargeIndexRaisesNoAlarm(t *testing.T) {
-	const diskSizeBytes, keySizeBytes = 512 << 20, 2000
-	c := startCluster(t, 1, diskSizeBytes)
-	w := c.startWorkload(workloadShape{keySizeBytes: keySizeBytes}, rand.New(rand.NewPCG(1, 0)))
-	for 2*keySizeBytes*len(w.valueSeeds) < diskSizeBytes*36/100 {
-		require.NoError(t, w.writeBatch())
-	}
-	// Scattered updates make the compaction rewrite every table.
-	for index := 0; index < len(w.valueSeeds); index += 100 {
-		require.NoError(t, w.commitOperations(clientv3.OpPut(w.getKey(index), "")))
-	}
-	_, err := w.writer.Defragment(c.newContext(), c.getLeader().ClientURL)
-	require.NoError(t, err)
-	w.writer.requireLastingWrites()
-}

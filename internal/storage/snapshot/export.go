@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -196,6 +197,10 @@ func (e *exporter) readBatches(ctx context.Context, addRow rowFunc, fillBatch fu
 		if err := fillBatch(&batch, previous); err != nil || len(batch.events) == 0 {
 			return err
 		}
+		previous = new(batch.events[len(batch.events)-1].Version)
+		if err := e.dropCompactedPuts(&batch); err != nil {
+			return err
+		}
 		keyValues, err := e.encodeEvents(batch.events)
 		if err != nil {
 			return err
@@ -206,9 +211,23 @@ func (e *exporter) readBatches(ctx context.Context, addRow rowFunc, fillBatch fu
 			}
 		}
 		e.result.VersionCount += int64(len(batch.events))
-		previous = &batch.events[len(batch.events)-1].Version
 	}
 	return ctx.Err()
+}
+
+// dropCompactedPuts removes the Puts that were superseded within the compaction revision, as etcd's
+// compaction does. A defragmentation has deleted their values.
+func (e *exporter) dropCompactedPuts(batch *exportBatch) (err error) {
+	_, compacted := e.store.GetRevisions()
+	batch.events = slices.DeleteFunc(batch.events, func(event mvcc.Event) bool {
+		if event.IsDelete || event.Version.Sequence.Revision != compacted {
+			return false
+		}
+		last, isLive, readError := e.store.GetVersion(event.Version.Key, mvcc.AtRevision(compacted))
+		err = errors.Join(err, readError)
+		return !isLive || last.Sequence != event.Version.Sequence
+	})
+	return err
 }
 
 // encodeEvents returns the mvccpb.KeyValue of each event.

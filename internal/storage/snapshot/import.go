@@ -3,6 +3,7 @@ package snapshot
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"go.etcd.io/raft/v3/raftpb"
 	"golang.org/x/sync/errgroup"
@@ -24,6 +25,12 @@ const (
 	importBatchEventCount = 4096
 	queuedBatchCount      = 4
 	importTerm            = 1
+)
+
+// An import holds one leaf of the database, and about ten values. Each may have this fraction of the memory budget.
+const (
+	leafBudgetDivisor  = 8
+	valueBudgetDivisor = 32
 )
 
 // importBatch is the events whose encoded values form one log entry.
@@ -65,7 +72,8 @@ func (b *importBatch) isFull() bool {
 // importEtcd writes the history and the leases of an etcd snapshot through the
 // ordinary write path. One goroutine reads and compresses, and another writes.
 func (r *restorer) importEtcd(ctx context.Context) (err error) {
-	database, err := etcdfile.Open(r.options.SnapshotPath)
+	budgetBytes := max(budget.GetTotalBytesForIndex(r.options.IndexBytes), budget.MinimumBytes)
+	database, err := etcdfile.OpenWithLimit(r.options.SnapshotPath, budgetBytes/leafBudgetDivisor)
 	if err != nil {
 		return err
 	}
@@ -73,14 +81,14 @@ func (r *restorer) importEtcd(ctx context.Context) (err error) {
 	if database.IsAuthEnabled {
 		return ErrAuthEnabled
 	}
-	i := &importer{log: r.log, store: r.store, writer: r.store.BeginWrite()}
+	i := &importer{log: r.log, store: r.store, disk: newRestoreDisk(r.options.FS, r.staged.Path), writer: r.store.BeginWrite()}
 	defer func() { i.writer.Abort() }()
 
 	batches := make(chan *importBatch, queuedBatchCount)
 	group, groupContext := errgroup.WithContext(ctx)
 	group.Go(func() error {
 		defer close(batches)
-		return readBatches(groupContext, database, batches)
+		return readBatches(groupContext, database, budgetBytes/valueBudgetDivisor, batches)
 	})
 	group.Go(func() error {
 		for batch := range batches {
@@ -97,7 +105,7 @@ func (r *restorer) importEtcd(ctx context.Context) (err error) {
 	return i.finishImport(ctx, database)
 }
 
-func readBatches(ctx context.Context, database *etcdfile.File, batches chan<- *importBatch) error {
+func readBatches(ctx context.Context, database *etcdfile.File, maxValueBytes int64, batches chan<- *importBatch) error {
 	batch := &importBatch{}
 	sendBatch := func() error {
 		select {
@@ -109,6 +117,10 @@ func readBatches(ctx context.Context, database *etcdfile.File, batches chan<- *i
 		}
 	}
 	err := database.VisitEvents(func(event etcdfile.Event) error {
+		if sizeBytes := int64(len(event.KeyValue.Value)); sizeBytes > maxValueBytes {
+			return fmt.Errorf("%w: the value of key %.200q has %d bytes, and needs a budget of %d",
+				etcdfile.ErrValuesTooLarge, event.KeyValue.Key, sizeBytes, sizeBytes*valueBudgetDivisor)
+		}
 		if batch.addEvent(event); batch.isFull() {
 			return sendBatch()
 		}
@@ -123,9 +135,12 @@ func readBatches(ctx context.Context, database *etcdfile.File, batches chan<- *i
 type importer struct {
 	log   *raftlog.Log
 	store *mvcc.Store
+	disk  mvcc.Disk
 	// writer stays open between batches, because one revision can span many.
 	writer       *mvcc.Writer
 	lastRevision mvcc.Revision
+	// flushedLogBytes is the log that the last flush has left, because it has the only copy of superseded values.
+	flushedLogBytes int64
 }
 
 func (i *importer) writeBatch(ctx context.Context, batch *importBatch) error {
@@ -174,6 +189,11 @@ func (i *importer) commitRevision(ctx context.Context) error {
 	err := i.store.WaitForWriteCapacity(ctx)
 	for errors.Is(err, budget.ErrExhausted) {
 		err = i.store.WaitForWriteCapacity(ctx)
+	}
+	// A value is on the disk twice from its copy until its segment is deleted.
+	if logBytes := i.log.GetSizeBytes(); err == nil && logBytes-i.flushedLogBytes > i.disk.GetWorkingSpaceBytes() {
+		err = errors.Join(i.store.Flush(ctx), i.deleteCopiedSegments())
+		i.flushedLogBytes = i.log.GetSizeBytes()
 	}
 	if err := errors.Join(err, i.deleteCopiedSegments()); err != nil {
 		return err

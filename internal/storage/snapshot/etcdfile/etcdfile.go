@@ -38,6 +38,8 @@ const (
 var (
 	// ErrDamaged reports a file that is not a consistent etcd database.
 	ErrDamaged = errors.New("etcd database is damaged")
+	// ErrValuesTooLarge reports an intact file that needs more memory to be read.
+	ErrValuesTooLarge = errors.New("the etcd database has values that need a larger --memory-budget")
 	// ErrInUse reports the database of a running etcd.
 	ErrInUse = errors.New("etcd database is in use: stop that etcd, or use `etcdctl snapshot save`")
 )
@@ -75,7 +77,10 @@ type Event struct {
 }
 
 // Open opens the database at path, and holds a shared lock on it until Close.
-func Open(path string) (*File, error) {
+func Open(path string) (*File, error) { return OpenWithLimit(path, maxNodeSizeBytes) }
+
+// OpenWithLimit is Open for a File that returns ErrValuesTooLarge instead of reading a node above maxBufferBytes.
+func OpenWithLimit(path string, maxBufferBytes int64) (*File, error) {
 	database, err := bbolt.Open(path, 0, &bbolt.Options{ReadOnly: true, Timeout: lockTimeout})
 	if errors.Is(err, bbolterrors.ErrTimeout) {
 		return nil, ErrInUse
@@ -86,7 +91,7 @@ func Open(path string) (*File, error) {
 	if err != nil {
 		return nil, errors.Join(err, database.Close())
 	}
-	f := &File{database: database, pages: pageFile{file: file, pageSizeBytes: uint64(database.Info().PageSize)}}
+	f := &File{database: database, pages: pageFile{file: file, pageSizeBytes: uint64(database.Info().PageSize), maxBufferBytes: uint64(maxBufferBytes)}}
 	if err := database.View(f.readMetadata); err != nil {
 		return nil, errors.Join(err, f.Close())
 	}

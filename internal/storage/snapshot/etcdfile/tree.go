@@ -39,6 +39,8 @@ var (
 type pageFile struct {
 	file                     vfs.File
 	pageSizeBytes, pageCount uint64
+	// maxBufferBytes is the caller's limit on the size of a node.
+	maxBufferBytes uint64
 }
 
 // bucket is the root of one B+tree. The zero value is an empty bucket.
@@ -103,6 +105,9 @@ func (w *treeWalk) walkPage(id uint64, depth int) error {
 	sizeBytes := (1 + overflowCount) * w.pageSizeBytes
 	if byteOrder.Uint64(node) != id || id+overflowCount >= w.pageCount || sizeBytes > maxNodeSizeBytes {
 		return fmt.Errorf("%w: page %d has ID %d and %d overflow pages", ErrDamaged, id, byteOrder.Uint64(node), overflowCount)
+	}
+	if sizeBytes > w.maxBufferBytes {
+		return fmt.Errorf("%w: page %d has %d bytes, and the limit is %d", ErrValuesTooLarge, id, sizeBytes, w.maxBufferBytes)
 	}
 	if overflowCount > 0 {
 		node = slices.Grow(node, int(sizeBytes-w.pageSizeBytes))[:sizeBytes]
