@@ -14,11 +14,12 @@ const (
 
 // ReportDiskSpace records the state of this member's disk, and must be called periodically. If this member
 // leads, and commits depend on a voter's reserve, it returns that voter. Otherwise it returns zero.
-func (n *Node) ReportDiskSpace(space DiskSpace) (voterUsingReserve NodeID) {
+func (n *Node) ReportDiskSpace(space DiskSpace, freeBytes int64) (voterUsingReserve NodeID) {
 	if !n.lockCore() {
 		return 0
 	}
 	defer n.unlock()
+	n.core.SetFreeDiskBytes(freeBytes)
 	n.core.SetDiskSpace(space)
 	return n.core.FindVoterUsingReserve()
 }

@@ -26,7 +26,7 @@ const (
 // Node is the part of consensus.Node that a Monitor uses.
 type Node interface {
 	GetHeader() (clusterID uint64, id consensus.NodeID, term uint64)
-	ReportDiskSpace(consensus.DiskSpace) (voterUsingReserve consensus.NodeID)
+	ReportDiskSpace(space consensus.DiskSpace, freeBytes int64) (voterUsingReserve consensus.NodeID)
 	DeleteUnneededSegments() error
 	WaitLinearizable(context.Context) error
 }
@@ -147,7 +147,7 @@ func (m *Monitor) runDiskChecks(ctx context.Context, alarmSignal wait.Signal) {
 			_ = m.options.Node.DeleteUnneededSegments() // The node stops itself after an error.
 		}
 		space, freeBytes := m.options.Disk.measureSpace()
-		voter := m.options.Node.ReportDiskSpace(space)
+		voter := m.options.Node.ReportDiskSpace(space, freeBytes)
 		m.voterUsingReserve.Store(uint64(voter))
 		m.diskSpace.Store(uint32(space))
 		if voter != 0 {

@@ -77,10 +77,10 @@ func TestRequiredWriteWaitsForSpaceUntilTheMemberStops(t *testing.T) {
 // laggingNode has appliedBytes of data until WaitLinearizable, and committedBytes afterwards.
 type laggingNode struct{ appliedBytes, committedBytes int64 }
 
-func (n *laggingNode) GetHeader() (uint64, consensus.NodeID, uint64)        { return 1, testMemberID, 1 }
-func (n *laggingNode) ReportDiskSpace(consensus.DiskSpace) consensus.NodeID { return 0 }
-func (n *laggingNode) DeleteUnneededSegments() error                        { return nil }
-func (n *laggingNode) measureDataBytes(context.Context) (int64, error)      { return n.appliedBytes, nil }
+func (n *laggingNode) GetHeader() (uint64, consensus.NodeID, uint64)               { return 1, testMemberID, 1 }
+func (n *laggingNode) ReportDiskSpace(consensus.DiskSpace, int64) consensus.NodeID { return 0 }
+func (n *laggingNode) DeleteUnneededSegments() error                               { return nil }
+func (n *laggingNode) measureDataBytes(context.Context) (int64, error)             { return n.appliedBytes, nil }
 
 func (n *laggingNode) WaitLinearizable(context.Context) error {
 	n.appliedBytes = n.committedBytes

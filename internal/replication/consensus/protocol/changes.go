@@ -223,7 +223,7 @@ func (c *Core) sendStatus() {
 	}
 	status := followerStatus{Term: c.term, AppliedIndex: c.applied.Index, IsVerified: c.recovery.isVerified, IsRelayed: c.relay.source != 0, DiskSpace: c.diskSpace}
 	status.MaxFormat, status.Epoch = c.MaxFormat, c.recovery.epoch
-	status.QuorumRoundTripTicks = c.getQuorumRoundTripTicks()
+	status.QuorumRoundTripTicks, status.ReserveBytes = c.getQuorumRoundTripTicks(), c.getReportedReserveBytes()
 	attributes := membership.Member{Name: c.Name, ClientURLs: c.ClientURLs}
 	if self, _ := c.known.GetMember(c.id); c.recovery.isVerified && !isPublished(self, attributes) {
 		status.Attributes = &attributes
@@ -239,7 +239,7 @@ func (c *Core) handleFollowerStatus(from NodeID, status followerStatus) {
 	process.isVerified = process.isVerified || status.IsVerified
 	process.appliedIndex = max(process.appliedIndex, status.AppliedIndex)
 	process.maxFormat = version.ResolveFormat(status.MaxFormat)
-	c.leading.getFollower(from).diskSpace = diskSpaceReport{space: status.DiskSpace, receivedAt: c.now}
+	c.leading.getFollower(from).diskSpace = diskSpaceReport{space: status.DiskSpace, receivedAt: c.now, reserveBytes: status.ReserveBytes}
 	process.quorumRoundTripTicks = status.QuorumRoundTripTicks
 	c.assignRelay(from, status)
 	if status.Attributes != nil {

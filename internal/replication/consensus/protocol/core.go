@@ -48,15 +48,16 @@ type Core struct {
 
 	learnerAppends learnerAppends
 
-	writes    writeState
-	election  electionState
-	recovery  recoveryState
-	proposals proposalState
-	reads     readState
-	changes   []*ChangeCall
-	retention retentionState
-	relay     relayState
-	diskSpace DiskSpace
+	writes        writeState
+	election      electionState
+	recovery      recoveryState
+	proposals     proposalState
+	reads         readState
+	changes       []*ChangeCall
+	retention     retentionState
+	relay         relayState
+	diskSpace     DiskSpace
+	freeDiskBytes int64
 	// relayFetches holds the learners' requests that wait for a new committed entry.
 	relayFetches map[NodeID]relayFetch
 	// leading is non-nil exactly while role is StateLeader. It lives for one term.

@@ -1,8 +1,13 @@
 package protocol
 
+import "levee.example/levee/internal/replication/consensus/membership"
+
 // silentVoterElectionTimeouts is how long a silent voter counts as having disk space. It covers a
 // restart, so that restarting one voter while another has a full disk does not stop the writes.
 const silentVoterElectionTimeouts = 30
+
+// That grace ends early once another voter has used this fraction of its reserve, so that deletes can still commit.
+const silentVoterReserveDivisor = 4
 
 // DiskSpace says whether a member can store more entries. The values are part of the peer format.
 type DiskSpace uint8
@@ -18,8 +23,11 @@ const (
 
 // diskSpaceReport is the last DiskSpace that a member has reported to this leader.
 type diskSpaceReport struct {
-	space      DiskSpace
-	receivedAt int64
+	space        DiskSpace
+	receivedAt   int64
+	reserveBytes int64
+	// baselineReserveBytes is the highest result of getSmallestReserveBytes since receivedAt.
+	baselineReserveBytes int64
 }
 
 // SetDiskSpace records the state of this member's disk.
@@ -28,6 +36,26 @@ func (c *Core) SetDiskSpace(space DiskSpace) {
 		c.diskSpace = space
 		c.sendStatus()
 	}
+}
+
+// SetFreeDiskBytes records the free space of this member's disk.
+func (c *Core) SetFreeDiskBytes(freeBytes int64) { c.freeDiskBytes = freeBytes }
+
+func (c *Core) getReportedReserveBytes() int64 {
+	if c.diskSpace != DiskSpaceLow || !c.usesEpochs() {
+		return 0
+	}
+	return c.freeDiskBytes
+}
+
+// getSmallestReserveBytes returns the least free space of the voters that report it, or zero.
+func (c *Core) getSmallestReserveBytes(voters []NodeID) (smallestBytes int64) {
+	for _, id := range voters {
+		if reserveBytes := c.leading.getFollower(id).diskSpace.reserveBytes; reserveBytes > 0 && (smallestBytes == 0 || reserveBytes < smallestBytes) {
+			smallestBytes = reserveBytes
+		}
+	}
+	return smallestBytes
 }
 
 func (c *Core) isDiskExhausted() bool { return c.diskSpace == DiskSpaceExhausted }
@@ -39,10 +67,14 @@ func (c *Core) FindVoterUsingReserve() (voter NodeID) {
 		return 0
 	}
 	voters := c.cluster.GetVoterIDs()
+	reserveBytes := c.getSmallestReserveBytes(voters)
 	var availableCount, lowCount int
 	for _, id := range voters {
-		switch report := c.leading.getFollower(id).diskSpace; {
-		case c.now >= max(report.receivedAt, c.leading.electedAt)+silentVoterElectionTimeouts*c.ElectionTicks:
+		report := &c.leading.getFollower(id).diskSpace
+		report.baselineReserveBytes = max(report.baselineReserveBytes, reserveBytes)
+		switch silentTicks := c.now - max(report.receivedAt, c.leading.electedAt); {
+		case silentTicks >= silentVoterElectionTimeouts*c.ElectionTicks:
+		case silentTicks >= c.ElectionTicks && report.baselineReserveBytes-reserveBytes > report.baselineReserveBytes/silentVoterReserveDivisor:
 		case report.space == DiskSpaceAvailable:
 			availableCount++
 		case report.space == DiskSpaceLow || id == c.id:
@@ -53,6 +85,27 @@ func (c *Core) FindVoterUsingReserve() (voter NodeID) {
 		return 0
 	}
 	return voter
+}
+
+// isBarrierBlockedByFullDisks reports whether this member leads, and a voter awaits a barrier that too few others can store.
+// The voters with full disks answer heartbeats, so the leader stays, and must itself start the unanimous election.
+func (c *Core) isBarrierBlockedByFullDisks() bool {
+	if c.leading == nil || !c.usesEpochs() {
+		return false
+	}
+	var fullCount, waitingCount, storingCount int
+	for _, member := range c.cluster.Members {
+		switch follower := c.leading.getFollower(member.ID); {
+		case !member.IsVoter():
+		case follower.process.barrierIndex != 0 && !follower.process.isAdmitted:
+			waitingCount++
+		case follower.diskSpace.space == DiskSpaceExhausted && member.ID != c.id:
+			fullCount++
+		default:
+			storingCount++
+		}
+	}
+	return fullCount > 0 && waitingCount > 0 && !membership.IsMajority(storingCount, fullCount+waitingCount+storingCount)
 }
 
 // handOverIfDiskIsFull transfers leadership to the most current voter that has more disk space.

@@ -70,6 +70,8 @@ type followerStatus struct {
 	// MaxFormat is the highest cluster format version that the sender supports.
 	MaxFormat version.Format `json:",omitempty"`
 	DiskSpace DiskSpace      `json:",omitempty"`
+	// ReserveBytes is the sender's free space while it has DiskSpaceLow.
+	ReserveBytes int64 `json:",omitempty"`
 	// QuorumRoundTripTicks is the sender's round-trip time to a majority, or zero if it is unknown.
 	QuorumRoundTripTicks int64 `json:",omitempty"`
 	// Attributes is set while the cluster state lacks the sender's name or client URLs.
@@ -140,7 +142,8 @@ type pollResponse struct {
 	IsVerified, IsDamaged, IsLeader bool
 	LastEntry, Committed            raftlog.EntryID
 	// IsTrusted is true if the sender is undamaged, has --trust-disk, and has waited for all voters.
-	IsTrusted bool `json:",omitempty"`
+	IsTrusted       bool `json:",omitempty"`
+	IsDiskExhausted bool `json:",omitempty"`
 }
 
 // CallRequest is a remote procedure call to the leader. The Host handles it, not the Core.

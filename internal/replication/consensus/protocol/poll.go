@@ -16,7 +16,7 @@ import (
 // maxTermJump limits the random number of terms that a Recovering sole voter skips.
 const maxTermJump = 1 << 20
 
-// poll collects the state of every voter when there is no leader.
+// poll collects the state of every voter when there is no leader, or when full disks block the leader's barrier.
 type poll struct {
 	nonce        uint64
 	startedAt    int64
@@ -59,12 +59,12 @@ func (c *Core) tickPoll() {
 	if c.leader != 0 {
 		recovery.lastLeaderAt = c.now
 	}
-	if c.leader != 0 || !c.canCampaign() {
+	if (c.leader != 0 && !c.isBarrierBlockedByFullDisks()) || !c.canCampaign() {
 		recovery.poll = nil
 		return
 	}
 	if current := recovery.poll; current != nil && c.now >= current.startedAt+c.ElectionTicks {
-		if current.hasTrustedMajority() {
+		if c.leading == nil && current.hasTrustedMajority() {
 			c.concludePoll(current)
 		} else {
 			c.endPoll(c.describeSilentVoters(current))
@@ -99,7 +99,7 @@ func (c *Core) endPoll(outcome string) {
 func (c *Core) newPollResponse(nonce uint64) pollResponse {
 	return pollResponse{
 		Nonce: nonce, Term: c.term, LastEntry: c.lastEntry, Committed: c.getCommittedEntry(),
-		IsVerified: c.recovery.isVerified, IsDamaged: c.isDamaged(), IsLeader: c.leading != nil,
+		IsVerified: c.recovery.isVerified, IsDamaged: c.isDamaged(), IsLeader: c.leading != nil, IsDiskExhausted: c.isDiskExhausted() && c.usesEpochs(),
 		IsTrusted: c.TrustDisk && !c.isDamaged() && c.known.GetFinalClusterID() != 0 && c.now >= c.recovery.lastLeaderAt+c.TrustDiskTicks,
 	}
 }
@@ -154,7 +154,7 @@ func (c *Core) concludePoll(current *poll) {
 	if len(current.responses) < len(current.voters) {
 		c.Logger.Warn("--trust-disk continues without the silent voters", "present_voters", fmt.Sprint(sortedKeys(current.responses)))
 	}
-	c.Logger.Info("starting a unanimous election because verified voters are not a majority", "term", highestTerm+2)
+	c.Logger.Info("starting a unanimous election because verified voters with disk space are not a majority", "term", highestTerm+2)
 	c.recovery.campaign = &unanimousCampaign{term: highestTerm + 2, incarnations: current.incarnations, grants: map[NodeID]*raftpb.Message{}}
 	c.campaignAbove(highestTerm)
 	c.recoverAfterUnanimousVote()
@@ -163,13 +163,19 @@ func (c *Core) concludePoll(current *poll) {
 
 // findPollObstacle returns why this member must not start a unanimous election, or "" if it must.
 func (c *Core) findPollObstacle(complete *poll) string {
-	var verifiedCount int
+	var verifiedCount, storingCount int
 	var damaged []NodeID
-	newest := complete.findNewestLog()
+	newest, isLeading := complete.findNewestLog(), c.leading != nil
+	if isLeading && !isOlder(c.lastEntry, complete.responses[newest].LastEntry) {
+		newest = c.id
+	}
 	for _, id := range sortedKeys(complete.responses) {
 		response := complete.responses[id]
-		if response.IsLeader {
+		if response.IsLeader && (!isLeading || id != c.id) {
 			return "waiting for the leader " + c.known.DescribeMember(id)
+		}
+		if !response.IsDiskExhausted || id == c.id {
+			storingCount++
 		}
 		if response.IsVerified {
 			verifiedCount++
@@ -181,7 +187,9 @@ func (c *Core) findPollObstacle(complete *poll) string {
 	}
 	isLogObsolete := c.lacksCommittedEntry() || (len(complete.voters) == 1 && c.recovery.isFormerSoleVoter)
 	switch {
-	case membership.IsMajority(verifiedCount, len(complete.voters)):
+	case isLeading && !membership.IsMajority(storingCount, len(complete.voters)):
+		return "waiting for a majority of the voters to have disk space"
+	case !isLeading && membership.IsMajority(verifiedCount, len(complete.voters)):
 		return "waiting for the verified voters to elect a leader"
 	case newest == c.id && isLogObsolete && c.enforcesRule(ruleWaitForCallers):
 		return "the data directory is old, because another member has committed entries that it lacks; waiting for a leader. Start the other members. " +
