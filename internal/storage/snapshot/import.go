@@ -81,7 +81,7 @@ func (r *restorer) importEtcd(ctx context.Context) (err error) {
 	if database.IsAuthEnabled {
 		return ErrAuthEnabled
 	}
-	i := &importer{log: r.log, store: r.store, disk: newRestoreDisk(r.options.FS, r.staged.Path), writer: r.store.BeginWrite()}
+	i := &importer{log: r.log, store: r.store, disk: r.disk, writer: r.store.BeginWrite()}
 	defer func() { i.writer.Abort() }()
 
 	batches := make(chan *importBatch, queuedBatchCount)

@@ -120,6 +120,7 @@ type restorer struct {
 	// log and store are open during editStore.
 	log   *raftlog.Log
 	store *mvcc.Store
+	disk  mvcc.Disk
 
 	identity []byte
 	result   RestoreResult
@@ -171,7 +172,8 @@ func (r *restorer) restoreFile(ctx context.Context, file *backupFile) error {
 func (r *restorer) editStore(ctx context.Context, edit func(context.Context) error) (err error) {
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
-	if r.log, err = raftlog.Open(raftlog.Options{FS: r.options.FS, Directory: r.staged.LogPath}); err != nil {
+	r.disk = newRestoreDisk(r.options.FS, r.staged.Path)
+	if r.log, err = raftlog.Open(raftlog.Options{FS: r.options.FS, Directory: r.staged.LogPath, SegmentSizeBytes: r.disk.GetMaxStepBytes()}); err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, r.log.Close()) }()
@@ -181,7 +183,7 @@ func (r *restorer) editStore(ctx context.Context, edit func(context.Context) err
 		return false
 	})
 	r.store, err = mvcc.Open(mvcc.Options{
-		FS: fs, Directory: r.staged.StorePath, Log: r.log,
+		FS: fs, Directory: r.staged.StorePath, Log: r.log, Disk: r.disk,
 		IndexBytes: r.options.IndexBytes, ValueStoreBytes: r.options.ValueStoreBytes, OnFatalError: fail,
 	})
 	if err != nil {
