@@ -21,6 +21,7 @@ const (
 	indexDirectoryName = "index"
 	valueDirectoryName = "values"
 
+	level0CompactionDepth = 14
 	// level0StallDepth overlapping files stall apply. Back-pressure is complete well before.
 	level0StallDepth = 64
 	// maxIdleSublevelCount is the number of level 0 sublevels at which flattenIndex intervenes.
@@ -43,7 +44,7 @@ func (e *engine) newIndexOptions() *pebble.Options {
 		Cache:                       e.store.indexCache.blocks,
 		MemTableSize:                uint64(memtableBytes),
 		MemTableStopWritesThreshold: 3,
-		L0CompactionThreshold:       14,
+		L0CompactionThreshold:       level0CompactionDepth,
 		L0StopWritesThreshold:       level0StallDepth,
 		LBaseMaxBytes:               2 * memtableBytes,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, 2 },

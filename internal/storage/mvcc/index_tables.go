@@ -99,7 +99,9 @@ func (e *engine) measureTables() (*tableUsage, error) {
 		}
 		usage.iteratorBytes[kind] += level0Bytes + filterBytes
 	}
-	usage.shouldDelayFlush = isLevel0TooLarge && indexMetrics.Levels[0].FillFactor >= 1 && indexMetrics.Compact.NumInProgress > 0
+	// The fill factor omits the tables that are being compacted.
+	isLevel0Deep := indexMetrics.Levels[0].FillFactor >= 1 || indexMetrics.Levels[0].Sublevels >= level0CompactionDepth
+	usage.shouldDelayFlush = isLevel0TooLarge && isLevel0Deep && indexMetrics.Compact.NumInProgress > 0
 	e.tables.usage.Store(usage)
 	if err := e.checkTableMetadata(1); err != nil {
 		e.tables.capacityWarning.Do(func() { e.options.Logger.Error("the index is full; delete long keys and compact", "error", err) })

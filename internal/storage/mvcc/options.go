@@ -27,7 +27,7 @@ const (
 	minIndexBytes          = 1 << 20
 	minValueStoreBytes     = 64 << 10
 	// tableMetadataDivisor divides Options.IndexBytes to give the limit of the table metadata.
-	tableMetadataDivisor = 3
+	tableMetadataDivisor = 2
 )
 
 // Disk describes the free space of the store's file system.
@@ -146,7 +146,7 @@ func deriveLimits(o *Options) limits {
 	memtableBytes := min(o.IndexBytes/10, 64<<20, max(o.Disk.GetMaxStepBytes(), minIndexBytes))
 	return limits{
 		memtableBytes:      memtableBytes,
-		tableBytes:         min(memtableBytes/2, 8<<20),
+		tableBytes:         min(memtableBytes, 8<<20),
 		tableMetadataBytes: o.IndexBytes / tableMetadataDivisor,
 		iteratorBytes:      o.IndexBytes / 6,
 		batchBytes:         int(min(memtableBytes/8, 256<<10)),
