@@ -157,6 +157,9 @@ func (i *importer) writeBatch(ctx context.Context, batch *importBatch) error {
 			}
 			i.writer.Prefetch(batch.keys[index:])
 		}
+		if err := i.store.CheckKeyCapacity(len(event.version.Key)); err != nil {
+			return err
+		}
 		event.value.Position += position
 		if err := i.writer.Import(event.version, event.value, event.isDelete); err != nil {
 			return err
