@@ -190,6 +190,7 @@ func (s *Stream) WritePiece(buffers [][]byte, reservation *budget.Reservation, r
 	err := s.ctx.Err()
 	if err == nil {
 		err = writeToTransport(s.transport, s.sendHeader, append(data, marker))
+		s.isDropped = err != nil
 	}
 	s.sendHeader = nil
 	if err != nil {

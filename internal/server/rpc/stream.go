@@ -67,12 +67,14 @@ type Stream struct {
 	finish        func(error) error
 	mapResult     func(error) error
 
-	// The next three fields belong to the sending goroutine. sendHeader precedes
+	// The next four fields belong to the sending goroutine. sendHeader precedes
 	// the next piece, and unwrittenBytes is what the current message still lacks.
 	sendHeader     []byte
 	unwrittenBytes int
 	// isInsideMessage is true while the transport has only a part of a message.
 	isInsideMessage bool
+	// isDropped means that the transport has refused a write. It cancels transportContext slightly later.
+	isDropped bool
 
 	// The fields below are protected by connection.mutex.
 	state streamState
@@ -165,7 +167,7 @@ func (s *Stream) finishHandler(err error) (hasStatus bool, _ error) {
 	if s.mapResult != nil {
 		err = s.mapResult(err)
 	}
-	if s.isInsideMessage && s.transportContext.Err() == nil {
+	if s.isInsideMessage && !s.isDropped && s.transportContext.Err() == nil {
 		s.connection.resetConnection()
 	}
 	s.connection.mutex.Lock()
