@@ -10,6 +10,9 @@ import (
 // recoverState loads the persistent state, and undoes the events that a crash left above the
 // published revision. Replaying the log repeats them.
 func (e *engine) recoverState() error {
+	if err := e.verifyTables(); err != nil {
+		return err
+	}
 	if err := verifyIndexFormat(e.index); err != nil {
 		return err
 	}
@@ -38,7 +41,7 @@ func (e *engine) recoverState() error {
 	e.stateFloor.Store(int64(e.reclamation.stateFloor))
 	e.firstNeededSegment = e.options.Log.GetSegmentID(0)
 	e.refreshStatistics()
-	if err := e.verifyReferences(); err != nil || e.options.isReadOnly {
+	if err := e.verifyLoggedValues(); err != nil || e.options.isReadOnly {
 		return err
 	}
 

@@ -12,9 +12,8 @@ import (
 	"levee.example/levee/internal/storage/raftlog"
 )
 
-// verifyReferences returns ErrCorrupt unless every table and every value of the recovered index has its file.
-// The manifests have already accounted for the names and sizes of the tables and the runs.
-func (e *engine) verifyReferences() error {
+// verifyTables returns ErrCorrupt unless each table is the one that the manifest describes. Pebble checks only names and sizes.
+func (e *engine) verifyTables() error {
 	levels, err := e.index.SSTables()
 	if err != nil {
 		return err
@@ -26,7 +25,7 @@ func (e *engine) verifyReferences() error {
 			}
 		}
 	}
-	return e.verifyLoggedValues()
+	return nil
 }
 
 // verifyTableBounds compares the first and the last row of a table with the manifest. The checksums do
