@@ -60,7 +60,7 @@ func (c *testCluster) startWithRemovedID() *testMember {
 	m.disk.identity = protocol.Identity{NodeID: removed.ID, Known: founder.view.Load().known}.Encode()
 	require.NoError(c.t, founder.RemoveMember(c.newContext(), removed.ID))
 	require.NoError(c.t, c.tryLaunch(m, joinExistingCluster))
-	c.waitUntil("the member is refused", func() bool { return m.GetError() != nil })
+	c.waitUntil("the member is refused", func() bool { return errors.Is(m.GetError(), ErrObsoleteIdentity) })
 	c.killMembers(m)
 	return m
 }

@@ -63,6 +63,8 @@ func runMembers(ctx context.Context, settings *config.Config, logger *slog.Logge
 			case <-ctx.Done():
 				return nil
 			}
+		case errors.Is(err, consensus.ErrObsoleteIdentity) && ctx.Err() == nil:
+			logger.Warn("restarting to ask the other members for a current ID", "error", err)
 		case errors.Is(err, consensus.ErrMemberRemoved):
 			logger.Warn("this member was removed from the cluster, and exits")
 			return nil

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
 )
 
 func TestLiveness(t *testing.T) {
@@ -14,6 +15,7 @@ func TestLiveness(t *testing.T) {
 		{"slow disks elect in one term", 3, ruleNone, transferWithSlowDisks},
 		{"leader's disk stalls while a voter catches up", 3, ruleNone, stallLeaderDiskDuringCatchUp},
 		{"learners occupy the snapshot transfers", 3, ruleNone, occupySnapshotTransfers},
+		{"learner restarts empty", 3, ruleNone, wipeLearner},
 	} {
 		t.Run(sc.name, func(t *testing.T) {
 			t.Parallel()
@@ -100,4 +102,26 @@ func occupySnapshotTransfers(s *simulation, m []*machine) {
 	})
 	s.check(m[0].getCore().getPeer(learners[0].id).isSendingSnapshot || m[0].getCore().getPeer(learners[1].id).isSendingSnapshot, "both transfers were canceled")
 	m[0].kill()
+}
+
+// wipeLearner also delivers heartbeats for the former process, whose commit index is beyond the empty log.
+func wipeLearner(s *simulation, m []*machine) {
+	s.check(m[0].changeMembership(newAddChange(0, true)) == nil, "adding a learner failed")
+	learner := s.machines[3]
+	learner.start()
+	s.requireNoElection(func() {
+		for range 3 {
+			learner.commitWrites(20, 10)
+			s.routeIf(routeHold, func(_, to *machine, message Message) bool {
+				return to == learner && hasRaftType(message, raftpb.MsgHeartbeat)
+			})
+			s.runFor(electionTime / 2)
+			s.router = deliverAll
+			learner.wipeDirectory()
+			learner.start()
+			s.waitUntil("the learner is admitted", func() bool { return learner.getCore() != nil && !learner.getCore().needsAdmission() })
+			s.releaseHeld()
+		}
+		learner.commitWrites(1, 10)
+	})
 }

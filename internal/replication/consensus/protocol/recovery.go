@@ -62,7 +62,8 @@ func (c *Core) acceptsRaftMessage(from NodeID, message raftMessage) bool {
 		return true
 	case raft.IsResponseMsg(messageType) && !c.isCurrentEpoch(from, message.Epoch):
 		return false
-	case !raft.IsResponseMsg(messageType) && !c.observeOwnEpoch(message.Epoch):
+	case !raft.IsResponseMsg(messageType) && !c.observeOwnEpoch(message.Epoch),
+		messageType == raftpb.MsgHeartbeat && message.GetTerm() == c.recovery.epoch.Term && message.Epoch != c.recovery.epoch:
 		// The commit index of a heartbeat is valid only for the log of the process that it was meant for.
 		return false
 	}
@@ -124,7 +125,9 @@ func (c *Core) handleAdmissionRequest(from NodeID, request admissionRequest) {
 	case progress.Match != 0 && c.enforcesRule(ruleMatchCheck) &&
 		(request.LastEntry.Index < progress.Match || !containsEntry(c.log, request.LastEntry)):
 		// The library never lowers Match within a term, and the member no longer has what it acknowledged.
-		if c.canCampaign() {
+		if !c.cluster.IsVoter(from) && c.usesEpochs() {
+			c.resetLearnerProgress(from)
+		} else if c.canCampaign() {
 			c.Logger.Warn("starting an election because a member lost acknowledged entries",
 				"member", from, "acknowledged_index", progress.Match, "last_index", request.LastEntry.Index)
 			c.campaignAbove(c.term)
@@ -135,6 +138,14 @@ func (c *Core) handleAdmissionRequest(from NodeID, request admissionRequest) {
 		c.drainReady()
 		*process = followerProcess{barrierIndex: c.lastEntry.Index, hasEpoch: c.usesEpochs()}
 	}
+}
+
+// resetLearnerProgress makes the library forget what a member that counts toward no quorum has acknowledged.
+func (c *Core) resetLearnerProgress(id NodeID) {
+	for _, changeType := range []raftpb.ConfChangeType{raftpb.ConfChangeRemoveNode, raftpb.ConfChangeAddLearnerNode} {
+		c.raft.ApplyConfChange(&raftpb.ConfChange{Type: &changeType, NodeId: new(uint64(id))})
+	}
+	c.drainReady()
 }
 
 // proposeBarrier returns false during a leadership transfer.
