@@ -268,7 +268,7 @@ func (n *Node) publishView() {
 	leader, term := n.core.GetLeadership()
 	known := n.core.GetKnownCluster()
 	hasNewLeadership := leader != previous.leader || term != previous.term
-	hasNewMembers := previous.id == 0 || known.Index != previous.known.Index
+	hasNewMembers := previous.id == 0 || known.Index != previous.known.Index || known.Format != previous.known.Format
 	if hasNewLeadership || hasNewMembers {
 		next := &view{id: n.core.GetID(), leader: leader, term: term, known: known, leadershipChanged: previous.leadershipChanged}
 		if hasNewLeadership {

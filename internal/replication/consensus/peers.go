@@ -117,8 +117,11 @@ func (h *peerHandler) SetIncarnation(id, incarnation uint64) {
 	}
 }
 
-func (h *peerHandler) HandleConnected(id uint64, _ peer.Lane) {
+func (h *peerHandler) HandleConnected(id uint64, lane peer.Lane) {
 	if n := (*Node)(h); n.lockCore() {
+		if lane == peer.LaneReplication {
+			n.core.SetReplicationConnected(NodeID(id), true)
+		}
 		n.duplicateReason = ""
 		n.core.HandleConnected(NodeID(id))
 		n.unlock()
@@ -126,10 +129,12 @@ func (h *peerHandler) HandleConnected(id uint64, _ peer.Lane) {
 }
 
 func (h *peerHandler) HandleDisconnected(id uint64, lane peer.Lane) {
-	if n := (*Node)(h); lane == peer.LaneControl && n.lockCore() {
-		n.core.HandleDisconnected(NodeID(id))
-		if cancel := n.transfers.outgoing[NodeID(id)]; cancel != nil {
-			cancel()
+	if n := (*Node)(h); n.lockCore() {
+		if lane == peer.LaneReplication {
+			n.core.SetReplicationConnected(NodeID(id), false)
+		} else {
+			n.core.HandleDisconnected(NodeID(id))
+			(*coreHost)(n).CancelSnapshot(NodeID(id))
 		}
 		n.unlock()
 	}

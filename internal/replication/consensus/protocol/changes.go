@@ -224,6 +224,9 @@ func (c *Core) sendStatus() {
 	status := followerStatus{Term: c.term, AppliedIndex: c.applied.Index, IsVerified: c.recovery.isVerified, IsRelayed: c.relay.source != 0, DiskSpace: c.diskSpace}
 	status.MaxFormat, status.Epoch = c.MaxFormat, c.recovery.epoch
 	status.QuorumRoundTripTicks, status.ReserveBytes = c.getQuorumRoundTripTicks(), c.getReportedReserveBytes()
+	if leader := c.peers[c.leader]; leader != nil && c.known.GetFormat() >= version.Format3 {
+		status.HasReplicationFailed = leader.replication.hasFailed
+	}
 	attributes := membership.Member{Name: c.Name, ClientURLs: c.ClientURLs}
 	if self, _ := c.known.GetMember(c.id); c.recovery.isVerified && !isPublished(self, attributes) {
 		status.Attributes = &attributes
@@ -240,7 +243,7 @@ func (c *Core) handleFollowerStatus(from NodeID, status followerStatus) {
 	process.appliedIndex = max(process.appliedIndex, status.AppliedIndex)
 	process.maxFormat = version.ResolveFormat(status.MaxFormat)
 	c.leading.getFollower(from).diskSpace = diskSpaceReport{space: status.DiskSpace, receivedAt: c.now, reserveBytes: status.ReserveBytes}
-	process.quorumRoundTripTicks = status.QuorumRoundTripTicks
+	process.quorumRoundTripTicks, process.hasReplicationFailed = status.QuorumRoundTripTicks, status.HasReplicationFailed
 	c.assignRelay(from, status)
 	if status.Attributes != nil {
 		c.queueOwnChange(membership.ChangePublish, membership.Member{ID: from, Name: status.Attributes.Name, ClientURLs: status.Attributes.ClientURLs})
@@ -276,7 +279,7 @@ func (c *Core) reconfigureRaft(next membership.State) {
 
 func (c *Core) setCluster(cluster membership.State) {
 	c.cluster = cluster
-	if cluster.Index <= c.known.Index {
+	if !supersedesKnown(cluster, c.known) {
 		return
 	}
 	c.known = cluster

@@ -47,6 +47,8 @@ type Core struct {
 	startCommit raftlog.EntryID
 
 	learnerAppends learnerAppends
+	// replicationProgress is that of the last heartbeat interval.
+	replicationProgress replicationProgress
 
 	writes        writeState
 	election      electionState
@@ -77,6 +79,7 @@ type peerState struct {
 	roundTripTicks int64
 	// isSendingSnapshot is true between Host.StartSnapshot and FinishSnapshot.
 	isSendingSnapshot bool
+	replication       replicationConnection
 }
 
 // NewCore returns the Core for an opened disk.
@@ -157,6 +160,7 @@ func (c *Core) Tick() {
 		c.tickElection()
 	}
 	if c.now%TicksPerHeartbeat == 0 {
+		c.checkCommitStall()
 		c.sendStatus()
 		c.requestAdmission()
 	}
@@ -347,7 +351,8 @@ func (c *Core) handleLeaderChange() {
 func (c *Core) handleRaftMessage(from NodeID, message raftMessage) {
 	*message.From = uint64(from)
 	messageType := message.GetType()
-	isHeartbeat := messageType == raftpb.MsgHeartbeat || messageType == raftpb.MsgHeartbeatResp
+	// The library answers a heartbeat of an earlier term through the disk's queue.
+	isHeartbeat := (messageType == raftpb.MsgHeartbeat && message.GetTerm() >= c.term) || messageType == raftpb.MsgHeartbeatResp
 	// While the disk is behind, messages that add to its queue are dropped. The leader resends entries.
 	isOverLimit := c.leading == nil && !isHeartbeat && c.writes.unwrittenBytes > c.Limits.UnwrittenBytes
 	if isOverLimit || (messageType == raftpb.MsgApp && c.isDiskExhausted()) || !c.acceptsRaftMessage(from, message) {

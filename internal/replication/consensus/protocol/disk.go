@@ -136,7 +136,7 @@ func (d *Disk) loadAppliedState() (err error) {
 }
 
 func (d *Disk) updateIdentity() error {
-	if d.cluster.Index <= d.identity.Known.Index {
+	if !supersedesKnown(d.cluster, d.identity.Known) {
 		return nil
 	}
 	d.identity.Known, d.identity.RivalClusterID = d.cluster, cmp.Or(d.identity.RivalClusterID, d.cluster.RivalClusterID)

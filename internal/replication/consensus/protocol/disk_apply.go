@@ -64,6 +64,9 @@ func (d *Disk) Apply(throughIndex uint64) (ApplyResult, error) {
 	}
 	last := stored[len(stored)-1]
 	d.applied = raftlog.EntryID{Index: last.GetIndex(), Term: last.GetTerm()}
+	if len(result.changes) == 0 {
+		return result, nil
+	}
 	return result, d.updateIdentity()
 }
 

@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"fmt"
+	"reflect"
 	"slices"
 
 	"levee.example/levee/internal/base/version"
@@ -73,4 +74,11 @@ func (c *Core) proposeUpgrade() (isDue bool) {
 		c.Logger.Info("raising the cluster format version, because every member supports it", "format_version", common)
 	}
 	return isDue
+}
+
+// supersedesKnown reports whether an applied cluster state replaces the known one. The state of one entry
+// can differ, because an older release stores a state that it has adopted without the fields that it does not know.
+func supersedesKnown(applied, known membership.State) bool {
+	isSameEntry := applied.Index != 0 && applied.Index == known.Index && applied.Term == known.Term
+	return applied.Index > known.Index || (isSameEntry && !reflect.DeepEqual(applied, known))
 }

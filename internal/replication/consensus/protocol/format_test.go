@@ -54,3 +54,20 @@ func TestFormatIsRaisedOnlyWhenEveryMemberSupportsIt(t *testing.T) {
 		require.NoError(t, err)
 	}
 }
+
+// An older release stores a state that it has adopted without the fields that it does not know.
+func TestAppliedStateCompletesAnAdoptedOne(t *testing.T) {
+	_, err := simulate(*firstSeed, 3, ruleNone, func(s *simulation) {
+		m := s.machines
+		applyToAll(func(m *machine) { m.maxFormat = version.Format2 }, m...)
+		s.startWithLeader(m[0])
+		adopted := m[0].getCore().known
+		adopted.Format = 0
+		m[2].replaceDirectory(directoryImage{identity: Identity{NodeID: m[2].id, Known: adopted}.Encode()})
+		s.healAndVerify()
+		identity, err := ReadIdentity(m[2])
+		s.check(err == nil && identity.Known.GetFormat() == version.Format2, "the stored identity is %+v: %v", identity, err)
+		s.check(m[2].getCore().known.GetFormat() == version.Format2, "the member reports format version %d", m[2].getCore().known.GetFormat())
+	})
+	require.NoError(t, err)
+}

@@ -23,6 +23,8 @@ type handOverState struct {
 	applyOvertakenAt int64
 	// slowTicks counts the consecutive ticks with slow links and a faster successor. It is negative during a backoff.
 	slowTicks int64
+	// commitStallTicks counts the consecutive ticks in which failed connections have kept entries from committing.
+	commitStallTicks int64
 }
 
 // handOverIfStalled transfers leadership if this member's apply is stuck and another member is ahead.

@@ -67,8 +67,9 @@ type followerProcess struct {
 	activeUntil  int64
 	isVerified   bool
 	appliedIndex uint64
-	// quorumRoundTripTicks is that of the last status.
+	// quorumRoundTripTicks and hasReplicationFailed are those of the last status.
 	quorumRoundTripTicks int64
+	hasReplicationFailed bool
 	// maxFormat is zero until the process has sent a status.
 	maxFormat version.Format
 	// barrierIndex is the entry that this process must apply to become Verified, or zero.
@@ -159,6 +160,9 @@ func (c *Core) advanceLeader() {
 
 // filterLeaderMessage reports whether an append or heartbeat must be sent now.
 func (c *Core) filterLeaderMessage(message *raftpb.Message) bool {
+	if c.isSteppingDown() {
+		return false
+	}
 	to := NodeID(message.GetTo())
 	if message.GetType() == raftpb.MsgHeartbeat {
 		// Outside a tick, heartbeats confirm reads, for which learners do not count.

@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -16,6 +17,12 @@ func TestLiveness(t *testing.T) {
 		{"leader's disk stalls while a voter catches up", 3, ruleNone, stallLeaderDiskDuringCatchUp},
 		{"learners occupy the snapshot transfers", 3, ruleNone, occupySnapshotTransfers},
 		{"learner restarts empty", 3, ruleNone, wipeLearner},
+		{"large messages from the leader of three are lost", 3, ruleNone, loseLargeMessages(true)},
+		{"large messages from the leader of five are lost", 5, ruleNone, loseLargeMessages(true)},
+		{"large messages to the leader are lost", 3, ruleNone, loseLargeMessages(false)},
+		{"large messages are lost, and the others are no majority", 3, ruleNone, loseLargeMessagesToLastFollower},
+		{"all disks stall after a reconnection", 3, ruleNone, stallDisksAfterReconnection},
+		{"stalled disk meets heartbeats of an earlier term", 3, ruleNone, stallDiskInLaterTerm},
 	} {
 		t.Run(sc.name, func(t *testing.T) {
 			t.Parallel()
@@ -124,4 +131,67 @@ func wipeLearner(s *simulation, m []*machine) {
 		}
 		learner.commitWrites(1, 10)
 	})
+}
+
+// dropLargeMessages closes and opens the connection after each lost message, as the transport does.
+func (s *simulation) dropLargeMessages(matches func(from, to *machine) bool) {
+	s.routeIf(routeDrop, func(from, to *machine, message Message) bool {
+		if message == nil || !IsReplication(message) || !matches(from, to) ||
+			!slices.ContainsFunc(s.encoder.Encode(message), func(piece Piece) bool { return len(piece.Data) >= largeRequestBytes }) {
+			return false
+		}
+		from.getCore().SetReplicationConnected(to.id, false)
+		from.getCore().SetReplicationConnected(to.id, true)
+		return true
+	})
+}
+
+const largeRequestBytes = 300
+
+func loseLargeMessages(isOutgoing bool) func(*simulation, []*machine) {
+	return func(s *simulation, m []*machine) {
+		s.dropLargeMessages(func(from, to *machine) bool { return (isOutgoing && from == m[0]) || (!isOutgoing && to == m[0]) })
+		startTime := s.now
+		// The failure of one connection can be the follower's fault.
+		m[2].propose(largeRequestBytes)
+		m[1].commitWrites(1, largeRequestBytes)
+		s.check(s.now < startTime+(commitStallElectionTimeouts+6)*electionTime, "the write has taken %d election timeouts", (s.now-startTime)/electionTime)
+		s.requireNoElection(func() {
+			for range 20 {
+				m[1].commitWrites(1, largeRequestBytes)
+				m[0].propose(largeRequestBytes)
+				s.runFor(electionTime)
+			}
+		})
+	}
+}
+
+// loseLargeMessagesToLastFollower keeps the leader, because a new one could not serve reads either.
+func loseLargeMessagesToLastFollower(s *simulation, m []*machine) {
+	m[2].kill()
+	s.dropLargeMessages(func(from, _ *machine) bool { return from == m[0] })
+	m[0].propose(largeRequestBytes)
+	s.requireNoElection(func() { s.runFor(20 * electionTime) })
+	read := m[1].startRead()
+	s.waitUntil("the read has succeeded", func() bool { return read.isDone && read.batch.Err == nil })
+}
+
+func stallDisksAfterReconnection(s *simulation, m []*machine) {
+	s.requireNoElection(func() {
+		s.dropLargeMessages(func(from, _ *machine) bool { return from == m[0] })
+		m[0].propose(largeRequestBytes)
+		s.runFor(electionTime)
+		s.router = deliverAll
+		s.runFor(electionTime)
+		applyToAll(func(stalled *machine) { stalled.isDiskStalled = true }, m...)
+		s.runWithRequests(20*electionTime, m...)
+		s.healAndVerify()
+	})
+}
+
+func stallDiskInLaterTerm(s *simulation, m []*machine) {
+	m[2].isDiskStalled = true
+	m[2].getCore().campaignAbove(0)
+	s.runFor(100 * electionTime)
+	s.check(m[2].getCore().writes.unwrittenBytes < 2*s.limits.UnwrittenBytes, "%d bytes wait for the disk", m[2].getCore().writes.unwrittenBytes)
 }

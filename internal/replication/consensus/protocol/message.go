@@ -74,6 +74,8 @@ type followerStatus struct {
 	ReserveBytes int64 `json:",omitempty"`
 	// QuorumRoundTripTicks is the sender's round-trip time to a majority, or zero if it is unknown.
 	QuorumRoundTripTicks int64 `json:",omitempty"`
+	// HasReplicationFailed is replicationConnection.hasFailed for the leader, from Format3.
+	HasReplicationFailed bool `json:",omitempty"`
 	// Attributes is set while the cluster state lacks the sender's name or client URLs.
 	Attributes *membership.Member `json:",omitempty"`
 }
