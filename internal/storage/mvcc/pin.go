@@ -3,6 +3,7 @@ package mvcc
 import (
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -19,6 +20,8 @@ type Pin struct {
 }
 
 type pinSet struct {
+	// drainCount counts the calls of DrainPins that have not ended.
+	drainCount atomic.Int64
 	// mutex is a leaf in the lock order.
 	mutex sync.Mutex
 	pins  map[*Pin]struct{}

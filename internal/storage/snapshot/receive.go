@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/dustin/go-humanize"
 
@@ -57,14 +58,19 @@ func truncateStagedLog(directory *datadir.Directory, staged datadir.Generation, 
 	return errors.Join(log.TruncateAfter(last, state), log.Close())
 }
 
+// maxDrainDuration limits the time for which responses delay an installation. The sender waits for two minutes.
+const maxDrainDuration = time.Minute
+
 type stagedSnapshot struct {
 	manager    *Manager
 	generation datadir.Generation
 	manifest   *archive.Manifest
+	// endDrain ends the effect of Store.DrainPins.
+	endDrain func()
 }
 
 // Receive stages the stream of OutgoingSnapshot.Send, and reads no byte after
-// it. The member keeps running on its own state meanwhile.
+// it. The member keeps running on its own state meanwhile, and completes the responses that are pinned to it.
 func (m *Manager) Receive(ctx context.Context, stream io.Reader) (consensus.StagedSnapshot, error) {
 	reader, err := archive.NewReader(io.TeeReader(stream, newByteCounter(m.receivedBytes)))
 	if err != nil {
@@ -80,11 +86,14 @@ func (m *Manager) Receive(ctx context.Context, stream io.Reader) (consensus.Stag
 	if err != nil {
 		return nil, err
 	}
-	staged := &stagedSnapshot{manager: m, generation: generation, manifest: manifest}
+	staged := &stagedSnapshot{manager: m, generation: generation, manifest: manifest, endDrain: func() {}}
 	verifyState := func() error { return m.verifyState(generation.Path, manifest) }
 	if err := extractArchive(m.options.Directory, generation, reader, m.newStepRunner(ctx, admission.Replication), verifyState); err != nil {
 		return nil, errors.Join(fmt.Errorf("receive the snapshot at index %d: %w", manifest.AppliedIndex, err), staged.Discard())
 	}
+	ctx, cancel := context.WithTimeout(ctx, maxDrainDuration)
+	defer cancel()
+	staged.endDrain = m.options.Store.DrainPins(ctx)
 	return staged, nil
 }
 
@@ -92,11 +101,15 @@ func (s *stagedSnapshot) GetMetadata() (raftlog.EntryID, []byte) {
 	return getAppliedEntry(s.manifest), s.manifest.ClusterState
 }
 
-func (s *stagedSnapshot) Discard() error { return s.manager.options.Directory.Discard(s.generation) }
+func (s *stagedSnapshot) Discard() error {
+	s.endDrain()
+	return s.manager.options.Directory.Discard(s.generation)
+}
 
 // Install switches to the snapshot with one rename. After an error the Store
 // may be closed, and the next start finds either the old state or the new one.
 func (s *stagedSnapshot) Install(state raftlog.State) error {
+	defer s.endDrain()
 	options := &s.manager.options
 	if err := s.activateGeneration(state); err != nil {
 		return fmt.Errorf("install the snapshot at index %d: %w", s.manifest.AppliedIndex, err)

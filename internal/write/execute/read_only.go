@@ -27,6 +27,9 @@ const (
 
 // executeReadOnlyTxn evaluates a command without writes at the store's current revision.
 func (e *Executor) executeReadOnlyTxn(ctx context.Context, client budget.ClientID, command []byte, isSerializable bool) (*apply.TxnResult, error) {
+	if err := e.store.WaitWhileDraining(ctx); err != nil {
+		return nil, err
+	}
 	if !isSerializable {
 		if err := e.node.WaitLinearizable(ctx); err != nil {
 			return nil, err
