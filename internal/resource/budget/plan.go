@@ -67,6 +67,8 @@ type Plan struct {
 	// RangeSort is apart from ListSend, so that a sort never holds memory of the pool that it waits for.
 	// It also holds the scratch memory of list compression.
 	RangeSort *Pool
+	// WriteBuffers holds the write buffers of connections, where they would take the sockets past SocketBytes.
+	WriteBuffers *Pool
 
 	IndexCache, ScanCache, WatchCache *Cache
 	// IndexTables is the metadata of the index's tables. It cannot be evicted, so it comes out of the shared memory.
@@ -170,6 +172,7 @@ func NewPlan(totalBytes, maxMessageBytes int64) (*Plan, error) {
 	p.ListSend = addPool("list_send", Transient, 0.25, maxMessageBytes+512<<10)
 	// An event may have a value and its previous value.
 	p.WatchSend = addPool("watch_send", Transient, 0.25, 2*maxMessageBytes+128<<10)
+	p.WriteBuffers = p.AddPool("write_buffers", Transient, 0, 0)
 	p.RangeSort = addPool("range_sort", Transient, 0.1, 1<<20)
 	p.Reads.Responses, p.Writes.Responses, p.Watches.Responses, p.Control.Responses = p.ListSend, p.ListSend, p.WatchSend, p.Control.Messages
 	return p, nil

@@ -45,21 +45,23 @@ func selectLongestStalled(holders []stalledHolder, neededBytes int64) (selected 
 
 // closeStalledConnections closes the connections that stall with memory that others need, or for drainTimeout.
 func (s *Server) closeStalledConnections(usages []connectionUsage) {
-	var socketBytes int64
+	var socketBytes, writeBufferBytes int64
 	var socketHolders, poolHolders []stalledHolder
 	for _, usage := range usages {
 		if usage.drainDuration >= drainTimeout {
 			s.closeHolders("drain_timeout", stalledHolder{usage.connection, usage.drainDuration, usage.socketBytes})
 			continue
 		}
-		socketBytes += usage.socketBytes
+		socketBytes, writeBufferBytes = socketBytes+usage.socketBytes, writeBufferBytes+usage.writeBufferBytes
 		socketHolders = append(socketHolders, stalledHolder{usage.connection, usage.socketStallDuration, usage.socketBytes})
 		if usage.stallDuration >= s.options.StallTimeout {
 			poolHolders = append(poolHolders, stalledHolder{connection: usage.connection, stallDuration: usage.stallDuration})
 		}
 	}
 	s.metrics.socketBytes.Set(float64(socketBytes))
-	s.closeHolders("sockets", selectLongestStalled(socketHolders, socketBytes-s.options.Plan.SocketBytes)...)
+	excessBytes := max(socketBytes-s.options.Plan.SocketBytes, 0)
+	s.reserveWriteBuffers(min(excessBytes, writeBufferBytes))
+	s.closeHolders("sockets", selectLongestStalled(socketHolders, excessBytes-s.writeBuffers.reservedBytes)...)
 	for _, pool := range s.options.Plan.GetPools() {
 		if len(poolHolders) == 0 || pool.IsResident() || !pool.IsContended() {
 			continue
@@ -74,6 +76,15 @@ func (s *Server) closeStalledConnections(usages []connectionUsage) {
 		}
 		s.closeHolders(status.Name, selectLongestStalled(poolHolders, status.UsedBytes/reclaimDivisor)...)
 	}
+}
+
+// reserveWriteBuffers charges the ledger for sizeBytes, or for about as much as it grants.
+func (s *Server) reserveWriteBuffers(sizeBytes int64) {
+	buffers := &s.writeBuffers
+	for stepBytes := sizeBytes; buffers.reservedBytes < sizeBytes && stepBytes > 0; stepBytes /= 2 {
+		buffers.tryResize(min(buffers.reservedBytes+stepBytes, sizeBytes))
+	}
+	buffers.tryResize(min(buffers.reservedBytes, sizeBytes))
 }
 
 func (s *Server) closeHolders(limitName string, holders ...stalledHolder) {

@@ -124,9 +124,11 @@ func (c *connection) Write(buffer []byte) (int, error) {
 
 // limitUnsentBytes limits the data that the kernel holds for a client that does not read. Its default is 4 MiB.
 func (c *connection) limitUnsentBytes(sizeBytes int64) (err error) {
-	if c.unsentLimitBytes.Swap(sizeBytes) == sizeBytes {
+	previousBytes := c.unsentLimitBytes.Swap(sizeBytes)
+	if previousBytes == sizeBytes {
 		return nil
 	}
+	c.server.batchGrowthBytes.Add(sizeBytes - max(previousBytes, minBatchBytes))
 	level, option := unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT
 	if _, isUnix := c.socket.(*net.UnixConn); isUnix {
 		level, option = unix.SOL_SOCKET, unix.SO_SNDBUF

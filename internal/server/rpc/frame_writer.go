@@ -13,6 +13,9 @@ const (
 	transportBufferBytes = 4 << 10
 	// minBatchBytes is also the limit of unsent kernel data with which a connection starts.
 	minBatchBytes = 8 << 10
+	// All batches together exceed minBatchBytes by at most 1/batchGrowthDivisor of Plan.SocketBytes. The rest is for
+	// stalled connections of the minimum size: the kernel takes up to one packet of 64 KiB beyond its limit.
+	batchGrowthDivisor = 4
 )
 
 // batchPools holds *[]byte, indexed by the binary logarithm of their capacity.
@@ -92,7 +95,8 @@ func (w *frameWriter) writeBatched(data []byte, isInsideFrame bool) error {
 }
 
 // startBatch returns the size of the next batch, a power of two, and gives the kernel the same limit.
-// The connections that send in batches share Plan.SocketBytes equally.
+// The connections that send in batches share Plan.SocketBytes equally. One that stalls keeps its size
+// while the shares of the others shrink, so the sum of the sizes has a limit too.
 func (c *connection) startBatch() int64 {
 	// The batch, its encrypted copy, and the previous batch in the kernel.
 	const copyCount = 3
@@ -101,6 +105,7 @@ func (c *connection) startBatch() int64 {
 		server.batchingCount.Add(1)
 	}
 	shareBytes := plan.SocketBytes / (copyCount * max(server.batchingCount.Load(), 1))
+	shareBytes = min(shareBytes, max(c.unsentLimitBytes.Load(), minBatchBytes)+plan.SocketBytes/batchGrowthDivisor-server.batchGrowthBytes.Load())
 	sizeBytes := int64(1) << (bits.Len64(uint64(min(max(shareBytes, minBatchBytes), int64(plan.SocketBufferBytes)))) - 1)
 	// This fails only on a closed socket, and then the write fails too.
 	_ = c.limitUnsentBytes(sizeBytes)

@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -11,6 +12,8 @@ import (
 const (
 	// maxPauseDelay limits the time by which pauses delay any frame of a connection.
 	maxPauseDelay = time.Second
+	// maxRenewalPauseDelay replaces it for a connection with a renewal stream. clientv3 can send the renewal of a lease of 2 s after 1.2 s.
+	maxRenewalPauseDelay = 100 * time.Millisecond
 	// pauseCheckInterval is how often a paused reader measures its socket and the pool.
 	pauseCheckInterval = 10 * time.Millisecond
 	// socketOverheadFactor is the kernel's memory per byte in a receive queue.
@@ -81,7 +84,7 @@ func (r *frameReader) waitForStream() {
 		delay, unreadBytes := state.arrivals.measureBacklog(time.Now(), frameOffset, func() int64 {
 			return bufferedBytes + getQueuedBytes(r.rawSocket, queryReceiveQueue)
 		})
-		if delay >= maxPauseDelay || r.server.ctx.Err() != nil || r.mayHideRenewals(unreadBytes) {
+		if delay >= r.getMaxPauseDelay() || r.server.ctx.Err() != nil || r.mayHideRenewals(unreadBytes) {
 			return
 		}
 		input, isReserved := state.method.Pools.PausedInput.TryReserve(r.clientID, r.getReadBufferBytes()+socketOverheadFactor*unreadBytes)
@@ -109,6 +112,15 @@ func (r *frameReader) waitForOnlyStream(method *servedMethod) {
 		r.pause.method = method
 		r.waitForStream()
 	}
+}
+
+func (c *connection) getMaxPauseDelay() time.Duration {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if slices.ContainsFunc(c.usedPrepayments, func(method *servedMethod) bool { return method.Pools == c.server.options.Plan.Renewals }) {
+		return maxRenewalPauseDelay
+	}
+	return maxPauseDelay
 }
 
 // mayHideRenewals reports whether a lease renewal or a watch request may be waiting in the client's

@@ -117,6 +117,10 @@ type Server struct {
 	batchingCount    atomic.Int64
 	// runningConnectionCount counts the connections with a call in pauseRunning.
 	runningConnectionCount atomic.Int64
+	// batchGrowthBytes is the sum of the connections' unsentLimitBytes, less minBatchBytes each.
+	batchGrowthBytes atomic.Int64
+	// writeBuffers is from Plan.WriteBuffers, and belongs to the sweeper.
+	writeBuffers charge
 	// receiveGrowthBytes is the sum of the receive buffers, less their minimum sizes.
 	receiveGrowthBytes atomic.Int64
 	// These make the next sweep close idle connections, and shrink idle receive buffers.

@@ -15,8 +15,8 @@ type sweepState struct {
 // connectionUsage is the input of the closing policies for one connection.
 type connectionUsage struct {
 	connection *connection
-	// socketBytes is the data that one side has not read, in kernel and write buffers.
-	socketBytes int64
+	// socketBytes is the data that one side has not read, in kernel and write buffers. writeBufferBytes of it are on the heap.
+	socketBytes, writeBufferBytes int64
 	// socketStallDuration is the time for which the socket's peer has accepted none of it.
 	socketStallDuration time.Duration
 	// stallDuration is the longest stall of a stream, and drainDuration that of one that is ending.
@@ -41,6 +41,8 @@ func (c *connection) requestSweep() {
 func (s *Server) sweepConnections() {
 	ticker := time.NewTicker(sweepInterval)
 	defer ticker.Stop()
+	s.writeBuffers.reservation = s.options.Plan.WriteBuffers.NewReservation(0)
+	defer s.writeBuffers.reservation.Release()
 	for {
 		select {
 		case <-ticker.C:
@@ -96,14 +98,15 @@ func (c *connection) sampleSocket() (sample connectionSample, usage connectionUs
 	sample.hasUnreadInput = unreadBytes > 0
 	sample.isReaderBehind = sample.hasUnreadInput && c.sweepState.readFrameCount == previous.readFrameCount
 
-	usage = connectionUsage{connection: c, socketBytes: unsentBytes + unreadBytes + sample.batchBytes, socketStallDuration: c.socketStallDuration}
+	usage = connectionUsage{connection: c, socketBytes: unsentBytes + unreadBytes, writeBufferBytes: sample.batchBytes, socketStallDuration: c.socketStallDuration}
 	if !c.isReading.Load() {
 		usage.socketBytes += c.getReadBufferBytes()
 	}
 	// TLS also holds the encrypted copy of the batch.
 	if c.Conn != c.socket {
-		usage.socketBytes += sample.batchBytes
+		usage.writeBufferBytes += sample.batchBytes
 	}
+	usage.socketBytes += usage.writeBufferBytes
 	return sample, usage
 }
 

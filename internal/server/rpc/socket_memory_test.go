@@ -1,0 +1,81 @@
+package rpc
+
+import (
+	"math"
+	"net"
+	"testing"
+
+	"github.com/prometheus/client_golang/prometheus/testutil"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"levee.example/levee/internal/resource/budget"
+)
+
+// newStalledClient opens a call with unlimited windows, so that the socket is what blocks its response.
+func (f fixture) newStalledClient(t *testing.T) *rawClient {
+	connection := f.dialTCP(t)
+	require.NoError(t, connection.(*net.TCPConn).SetReadBuffer(64<<10))
+	client := newUnreadClient(t, connection)
+	require.NoError(t, client.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize, Val: math.MaxInt32}))
+	require.NoError(t, client.WriteWindowUpdate(0, math.MaxInt32-defaultWindowBytes))
+	client.openStream()
+	return client
+}
+
+func TestStalledClientsAboveTheSocketLimitGetTheirStatus(t *testing.T) {
+	piece := make([]byte, 16<<10)
+	server := startServer(t, func(stream *Stream) error {
+		stream.OnStall(sweepInterval, stream.Interrupt)
+		for stream.WaitWritable(stream.Context()) == nil && writeValue(stream, piece, 1, nil) == nil {
+			continue
+		}
+		return status.Error(codes.ResourceExhausted, "evicted")
+	})
+	// The last group exceeds the limit by less than the size of the write buffers.
+	const groupSize = 8
+	var clients []*rawClient
+	for metrics := server.server.metrics; testutil.ToFloat64(metrics.socketBytes) <= float64(server.plan.SocketBytes); {
+		require.Zero(t, testutil.ToFloat64(metrics.closedConnections))
+		for range groupSize {
+			clients = append(clients, server.newStalledClient(t))
+		}
+		waitUntil(t, func() bool {
+			return server.countFinishedStreams() == len(clients) || testutil.ToFloat64(metrics.closedConnections) > 0
+		})
+	}
+	for _, client := range clients {
+		_, trailers := client.readCall()
+		require.Contains(t, trailers, hpack.HeaderField{Name: "grpc-message", Value: "evicted"})
+	}
+}
+
+func (f fixture) countFinishedStreams() (count int) {
+	for _, connection := range f.server.getConnections() {
+		connection.mutex.Lock()
+		for _, stream := range connection.streams {
+			if stream.state == streamFinished {
+				count++
+			}
+		}
+		connection.mutex.Unlock()
+	}
+	return count
+}
+
+// A connection that stalls keeps the size of its last batch.
+func TestBatchesOfSuccessiveConnectionsShareOneLimit(t *testing.T) {
+	const connectionCount = 1000
+	plan, err := budget.NewPlan(budget.DefaultBytes, maxMessageBytes)
+	require.NoError(t, err)
+	rawSocket, err := startServer(t, echoMessage).dialTCP(t).(*net.TCPConn).SyscallConn()
+	require.NoError(t, err)
+	server, totalBytes := &Server{options: Options{Plan: plan}}, int64(0)
+	for range connectionCount {
+		totalBytes += (&connection{server: server, rawSocket: rawSocket}).startBatch()
+	}
+	require.LessOrEqual(t, totalBytes, plan.SocketBytes/4+connectionCount*minBatchBytes)
+}
