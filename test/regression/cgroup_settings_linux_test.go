@@ -2,6 +2,7 @@ package regression
 
 import (
 	"context"
+	"crypto/rand"
 	"os"
 	"os/exec"
 	"syscall"
@@ -45,8 +46,7 @@ func TestDataDirectoryInTheCgroupsMemoryIsRefused(t *testing.T) {
 	if os.Geteuid() != 0 {
 		t.Skip("creating a cgroup needs root")
 	}
-	directory, err := os.MkdirTemp("/dev/shm", "levee-test-")
-	require.NoError(t, err)
+	directory := "/dev/shm/levee-test-" + rand.Text()
 	defer func() { require.NoError(t, os.RemoveAll(directory)) }()
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -23,9 +24,20 @@ func TestUnequalRequestLimitsBlockNoWrite(t *testing.T) {
 	require.ErrorIs(t, err, ErrRequestTooLarge)
 	c.proposeRequests(small, 1, 10)
 
-	// The new process has not met the small member, which must still get past the entry when it returns.
+	// The new process has not met the small member.
 	c.killMembers(small, large)
 	launchLarge()
+	_, err = large.Propose(c.newContext(), request)
+	require.ErrorIs(t, err, ErrRequestTooLarge)
+
+	// A member that returns with less memory than it has published must still get past the entry.
+	require.NoError(t, c.tryLaunch(small, func(o *Options) { o.MemoryBytes = 64 << 20 }))
+	require.Eventually(t, func() bool {
+		large.mutex.Lock()
+		defer large.mutex.Unlock()
+		return large.checkPeerLimitsLocked(len(request)) == nil
+	}, time.Minute, 10*time.Millisecond)
+	c.killMembers(small)
 	_, err = large.Propose(c.newContext(), request)
 	require.NoError(t, err)
 	c.killMembers(large)

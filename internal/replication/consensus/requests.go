@@ -99,7 +99,7 @@ func (n *Node) checkPeerLimitsLocked(sizeBytes int) error {
 		return nil
 	}
 	for _, member := range n.core.GetKnownCluster().Members {
-		if limitBytes, isKnown := n.peerProposalLimits[member.ID]; isKnown && sizeBytes > limitBytes {
+		if limitBytes := n.getProposalLimitLocked(member); sizeBytes > limitBytes {
 			n.options.Logger.Warn("refusing a request that is too large for the --memory-budget and --max-request-bytes of another member",
 				"member", member.ID, "request_bytes", sizeBytes, "limit_bytes", limitBytes)
 			return fmt.Errorf("%w: %d bytes exceed the limit of %d on member %s", ErrRequestTooLarge, sizeBytes, limitBytes, member.ID)

@@ -153,6 +153,7 @@ func (m *Member) startConsensus(applier *apply.Applier) (err error) {
 		MaxPeerHandshakeCount:  min(m.plan.Descriptors.PeerHandshakeCount, int(m.plan.TotalBytes/budgetBytesPerPeerHandshake)),
 		OnPeerTLSError:         m.newHandshakeReporter("peer"),
 		MaxRequestBytes:        int(settings.MaxRequestBytes),
+		MaxLeaseCount:          m.plan.LeaseBytes / lease.TimerSizeBytes,
 		MaxLearnerCount:        settings.MaxLearnerCount,
 		LogRetentionLimitBytes: int64(settings.LogRetentionLimitBytes),
 		GetFreeDiskBytes:       func() (int64, error) { return m.storage.disk.GetSpareBytes(), nil },
@@ -228,7 +229,7 @@ func (m *Member) startServices(applier *apply.Applier, timers *lease.Timers) (*a
 
 	m.startDivergenceCheck(leaderCalls.getServiceNode(hashReportService))
 	leases := lease.Start(lease.Options{
-		Node: leaderCalls.getServiceNode(leaseService), Proposer: executor, Timers: timers, MemoryBytes: plan.LeaseBytes,
+		Node: leaderCalls.getServiceNode(leaseService), Proposer: executor, Timers: timers, MemoryBytes: plan.LeaseBytes, GetMaxClusterCount: m.node.GetMaxLeaseCount,
 		ElectionTimeout: settings.GetElectionTimeout(), Logger: m.logger, Registerer: m.registry,
 	})
 	m.onStop(leases.Stop)

@@ -67,7 +67,7 @@ type Proposer interface {
 // maxFirstLeaseID leaves more positive IDs than a process can grant.
 const maxFirstLeaseID = math.MaxInt64 - 1<<48
 
-// Options configures a Manager. Only Logger and Registerer are optional.
+// Options configures a Manager. Only GetMaxClusterCount, Logger and Registerer are optional.
 type Options struct {
 	Node     Node
 	Proposer Proposer
@@ -75,6 +75,8 @@ type Options struct {
 	Timers *Timers
 	// MemoryBytes limits the number of leases, at TimerSizeBytes each.
 	MemoryBytes int64
+	// GetMaxClusterCount returns the number of leases for which all other members have memory.
+	GetMaxClusterCount func() int64
 	// ElectionTimeout determines the minimum TTL and the timeouts, as in etcd.
 	ElectionTimeout time.Duration
 	Logger          *slog.Logger
@@ -150,8 +152,12 @@ func (m *Manager) Grant(ctx context.Context, id mvcc.LeaseID, ttlSeconds int64) 
 	// Grants in progress on other members can exceed the limit by their number.
 	pendingCount := m.pendingGrantCount.Add(1)
 	defer m.pendingGrantCount.Add(-1)
-	if maxCount := m.options.MemoryBytes / TimerSizeBytes; int64(m.options.Timers.GetCount())+pendingCount > maxCount {
-		return GrantResult{}, fmt.Errorf("%w: the memory budget allows %d; revoke leases or raise --memory-budget", ErrTooManyLeases, maxCount)
+	maxCount := m.options.MemoryBytes / TimerSizeBytes
+	if m.options.GetMaxClusterCount != nil {
+		maxCount = min(maxCount, m.options.GetMaxClusterCount())
+	}
+	if int64(m.options.Timers.GetCount())+pendingCount > maxCount {
+		return GrantResult{}, fmt.Errorf("%w: the memory budget allows %d; revoke leases or raise --memory-budget on all members", ErrTooManyLeases, maxCount)
 	}
 	if id == mvcc.NoLease {
 		id = mvcc.LeaseID(m.lastLeaseID.Add(1))

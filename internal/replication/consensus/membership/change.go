@@ -28,7 +28,7 @@ const (
 	ChangeUpdate ChangeKind = "update"
 	// ChangePromote makes the learner or joining member Change.Member.ID a voter.
 	ChangePromote ChangeKind = "promote"
-	// ChangePublish sets the name and client URLs of Change.Member.ID.
+	// ChangePublish sets the name, client URLs and capacity of Change.Member.ID.
 	ChangePublish ChangeKind = "publish"
 	// ChangeUpgrade raises the cluster format version to Change.Format.
 	ChangeUpgrade ChangeKind = "upgrade"
@@ -114,6 +114,9 @@ func (s State) Apply(change Change) (State, error) {
 		member.IsLearner, member.IsJoining = false, false
 	case ChangePublish:
 		member.Name, member.ClientURLs, member.HasStarted = change.Member.Name, change.Member.ClientURLs, true
+		if s.GetFormat() >= version.Format3 {
+			member.Capacity = change.Member.Capacity
+		}
 	default:
 		return s, fmt.Errorf("unknown membership change kind %q", change.Kind)
 	}

@@ -31,6 +31,8 @@ type Member struct {
 	IsJoining bool `json:"isJoining,omitempty"`
 	// HasStarted is true once the member has published its name and client URLs.
 	HasStarted bool `json:"hasStarted,omitempty"`
+	// Capacity is published with them, from version.Format3 on.
+	Capacity Capacity `json:"capacity,omitzero"`
 	// Epoch is zero until a ChangeAdmit names the member.
 	Epoch Epoch `json:"epoch,omitzero"`
 }
@@ -39,6 +41,12 @@ type Member struct {
 type Epoch struct {
 	Index uint64 `json:"index"`
 	Term  uint64 `json:"term"`
+}
+
+// Capacity is what a member has memory for. The other members keep to it also while the member is down.
+type Capacity struct {
+	MaxProposalBytes int   `json:"maxProposalBytes,omitempty"`
+	MaxLeaseCount    int64 `json:"maxLeaseCount,omitempty"`
 }
 
 // IsVoter reports whether the member counts toward the quorum.

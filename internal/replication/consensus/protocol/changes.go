@@ -189,7 +189,7 @@ func (c *Core) checkChange(change membership.Change) error {
 	switch {
 	case change.Kind == membership.ChangeAdd && change.Member.IsLearner && c.cluster.GetLearnerCount() >= c.MaxLearnerCount:
 		return fmt.Errorf("%w: --max-learners is %d", membership.ErrTooManyLearners, c.MaxLearnerCount)
-	case change.Kind == membership.ChangePublish && isPublished(member, change.Member):
+	case change.Kind == membership.ChangePublish && isPublished(c.cluster, member, change.Member):
 		return fmt.Errorf("member %s has already published these attributes", member.ID)
 	case change.Kind == membership.ChangePromote && change.RequestID != 0 && !member.IsLearner:
 		return fmt.Errorf("%w: ID %s", membership.ErrMemberNotLearner, member.ID)
@@ -213,8 +213,9 @@ func (c *Core) promoteJoiningMembers() {
 	}
 }
 
-func isPublished(member, attributes membership.Member) bool {
-	return member.HasStarted && member.Name == attributes.Name && slices.Equal(member.ClientURLs, attributes.ClientURLs)
+func isPublished(cluster membership.State, member, attributes membership.Member) bool {
+	return member.HasStarted && member.Name == attributes.Name && slices.Equal(member.ClientURLs, attributes.ClientURLs) &&
+		(cluster.GetFormat() < version.Format3 || member.Capacity == attributes.Capacity)
 }
 
 func (c *Core) sendStatus() {
@@ -227,8 +228,8 @@ func (c *Core) sendStatus() {
 	if leader := c.peers[c.leader]; leader != nil && c.known.GetFormat() >= version.Format3 {
 		status.HasReplicationFailed = leader.replication.hasFailed
 	}
-	attributes := membership.Member{Name: c.Name, ClientURLs: c.ClientURLs}
-	if self, _ := c.known.GetMember(c.id); c.recovery.isVerified && !isPublished(self, attributes) {
+	attributes := membership.Member{Name: c.Name, ClientURLs: c.ClientURLs, Capacity: c.Capacity}
+	if self, _ := c.known.GetMember(c.id); c.recovery.isVerified && !isPublished(c.known, self, attributes) {
 		status.Attributes = &attributes
 	}
 	c.sendToLeader(status)
@@ -246,7 +247,7 @@ func (c *Core) handleFollowerStatus(from NodeID, status followerStatus) {
 	process.quorumRoundTripTicks, process.hasReplicationFailed = status.QuorumRoundTripTicks, status.HasReplicationFailed
 	c.assignRelay(from, status)
 	if status.Attributes != nil {
-		c.queueOwnChange(membership.ChangePublish, membership.Member{ID: from, Name: status.Attributes.Name, ClientURLs: status.Attributes.ClientURLs})
+		c.queueOwnChange(membership.ChangePublish, membership.Member{ID: from, Name: status.Attributes.Name, ClientURLs: status.Attributes.ClientURLs, Capacity: status.Attributes.Capacity})
 	}
 }
 

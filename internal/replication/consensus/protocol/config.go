@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 
 	"levee.example/levee/internal/base/version"
+	"levee.example/levee/internal/replication/consensus/membership"
 	"levee.example/levee/internal/storage/raftlog"
 )
 
@@ -13,9 +14,10 @@ const TicksPerHeartbeat = 4
 
 // Config holds the settings of one process start.
 type Config struct {
-	// Name and ClientURLs are published to the cluster.
+	// Name, ClientURLs and Capacity are published to the cluster.
 	Name       string
 	ClientURLs []string
+	Capacity   membership.Capacity
 	// Incarnation is random and non-zero. It distinguishes this process start from all others.
 	Incarnation uint64
 	// ElectionTicks is the election timeout, and RequestTicks the timeout of a client request.
