@@ -43,10 +43,10 @@ func NewRestoredCluster(options RestoreOptions) (clusterState, identity []byte, 
 	return state.Encode(), protocol.Identity{NodeID: self.ID, Known: state, IsRestored: true}.Encode(), nil
 }
 
-// IsNewlyRestored reports whether a restore has written the identity in store, and no member has started with it.
+// IsNewlyRestored reports whether a restore has written the identity in store, or MarkIdentityLost has, and no member has used it.
 func IsNewlyRestored(store IdentityStore) (bool, error) {
 	identity, err := protocol.ReadIdentity(store)
-	return identity != nil && identity.IsRestored, err
+	return identity != nil && (identity.IsRestored || identity.NodeID == 0), err
 }
 
 // checkRestoredMembership refuses the first start after a restore if --initial-cluster names another member that the

@@ -84,6 +84,10 @@ func Restore(ctx context.Context, options RestoreOptions) (_ RestoreResult, err 
 	if err := checkUnused(directory); err != nil {
 		return RestoreResult{}, fmt.Errorf("%s: %w", options.DataDirectory, err)
 	}
+	// A member that starts after a failed restore must not found an empty cluster.
+	if err := consensus.MarkIdentityLost(directory); err != nil {
+		return RestoreResult{}, err
+	}
 	staged, err := directory.CreateStagingGeneration()
 	if err != nil {
 		return RestoreResult{}, err

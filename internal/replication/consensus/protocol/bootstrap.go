@@ -181,7 +181,7 @@ func (b Bootstrap) ChooseIdentity(descriptions map[NodeID]Description, isFinal b
 		return nil, "waiting for the leader's member list", nil
 	case !b.IsNew:
 		return nil, "waiting for a member of an existing cluster to answer at the URLs of --initial-cluster; " +
-			"founding a cluster needs an empty data directory and --initial-cluster-state=new", nil
+			"founding a cluster needs a data directory that no member or unfinished restore has used, and --initial-cluster-state=new", nil
 	case b.LocationMistake != "" && isFinal && len(silent) == 0:
 		return nil, "", errors.New(obstacle)
 	case obstacle != "":
