@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"levee.example/levee/internal/replication/consensus/protocol"
 )
 
 func TestForceNewClusterHasNoEffectUnderALeaderThatJoinedLater(t *testing.T) {
@@ -33,11 +35,29 @@ func TestLearnerFromBeforeARestoreDoesNotStopTheForcedMember(t *testing.T) {
 	c.startMembers(survivor)
 	c.killMembers(survivor)
 	require.NoError(t, c.tryLaunch(survivor, setForceFlag))
-	logSizeBytes := len(learner.output.String())
-	c.launchMembers(learner)
-	c.waitUntil("the learner has connected", func() bool {
-		return survivor.GetError() != nil || strings.Contains(learner.output.String()[logSizeBytes:], "cluster ID mismatch")
+	c.requireRefusedWithoutEffect(learner, survivor)
+}
+
+func (c *testCluster) requireRefusedWithoutEffect(former, survivor *testMember) {
+	logSizeBytes := len(former.output.String())
+	c.launchMembers(former)
+	c.waitUntil("the former member has connected", func() bool {
+		return survivor.GetError() != nil || strings.Contains(former.output.String()[logSizeBytes:], "cluster ID mismatch")
 	})
-	require.NoError(t, survivor.GetError())
+	require.NoError(c.t, survivor.GetError())
 	c.proposeRequests(survivor, 1, 10)
+}
+
+// Release 0.1.0 did not store which cluster a forced one replaces.
+func TestFormerMemberDoesNotStopASurvivorWithoutReplacedClusterIDs(t *testing.T) {
+	t.Parallel()
+	c := startForcedCluster(t)
+	survivor, former := c.members[0], c.members[1]
+	c.killMembers(survivor)
+	identity, err := protocol.ReadIdentity(survivor.disk)
+	require.NoError(t, err)
+	identity.Known.ReplacedClusterIDs = nil
+	survivor.disk.identity, survivor.disk.state.ClusterState = identity.Encode(), identity.Known.Encode()
+	c.startMembers(survivor)
+	c.requireRefusedWithoutEffect(former, survivor)
 }

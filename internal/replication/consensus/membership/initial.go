@@ -66,6 +66,19 @@ func newFounderID(token string, peerURLs []string) NodeID {
 // IsFounder reports whether the member is an initial one under token, and still has its initial peer URLs.
 func (m Member) IsFounder(token string) bool { return m.ID == newFounderID(token, m.PeerURLs) }
 
+// LacksFounders reports whether an initial member under token is missing although none was removed.
+// That is the only sign of a cluster that release 0.1.0 has forced, because it stored no ReplacedClusterIDs.
+func (s State) LacksFounders(token string) bool {
+	peerURLsByName := map[string][]string{}
+	for _, member := range s.Members {
+		if member.IsFounder(token) {
+			peerURLsByName[member.Name] = member.PeerURLs
+		}
+	}
+	initial, err := NewInitialState(peerURLsByName, token)
+	return len(s.RemovedIDs) == 0 && (err != nil || initial.BootstrapID != s.BootstrapID)
+}
+
 // HashNameAndPeerURLs identifies a member across clusters.
 func (m Member) HashNameAndPeerURLs() uint64 {
 	return xxhash.Sum64String(fmt.Sprintf("%q %q", m.Name, m.PeerURLs))

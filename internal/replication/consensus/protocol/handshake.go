@@ -132,7 +132,8 @@ func (c *Core) hasElectedItself() bool {
 // and that the operator has not replaced with this one through a restore or --force-new-cluster.
 func (c *Core) isRivalCluster(peer Credentials) bool {
 	own := newCredentials(c.id, c.known)
-	return peer.ClusterID != 0 && peer.ClusterID != own.ClusterID && !c.known.HasReplaced(peer.ClusterID) &&
+	isReplaced := c.known.HasReplaced(peer.ClusterID) || (len(c.known.ReplacedClusterIDs) == 0 && c.known.LacksFounders(c.ClusterToken))
+	return peer.ClusterID != 0 && peer.ClusterID != own.ClusterID && !isReplaced &&
 		c.known.RestoreID == 0 && (peer.BootstrapID == own.BootstrapID || peer.History.OriginID == own.BootstrapID)
 }
 

@@ -26,7 +26,8 @@ func (c *Core) isSecondClusterOf(peer Credentials) bool {
 		return len(peer.History.VoterHashes) > 1 && slices.Contains(peer.History.MemberIDs, c.id)
 	}
 	// A restore, --force-new-cluster and another token show that the operator has replaced the older cluster.
-	isDeliberate := c.known.RestoreID != 0 || len(c.known.ReplacedClusterIDs) > 0 || !membership.MatchesToken(peer.History.TokenHash, c.ClusterToken)
+	isDeliberate := c.known.RestoreID != 0 || len(c.known.ReplacedClusterIDs) > 0 || c.known.LacksFounders(c.ClusterToken) ||
+		!membership.MatchesToken(peer.History.TokenHash, c.ClusterToken)
 	return !isDeliberate && self.IsFounder(c.ClusterToken) && slices.Contains(peer.History.VoterHashes, self.HashNameAndPeerURLs())
 }
 
