@@ -5,6 +5,7 @@
 - **Cause.** Pebble's checksums cover neither a table's number nor a block's offset. Slow writes produce many tables of one block and one size.
 - **Fix.** Opening a store compares the first and the last row of each table with the manifest. While it is open, it remembers a hash of the first 4 KiB of each table, and checks every read of them.
 - **Rejected.** Masking each table with its number would cover every block. Release 0.2.0 would then take an upgraded directory for corrupt and set it aside, instead of refusing it.
+- **Failed attempt.** The first version required every listed table to exist. Pebble compacts as soon as it is open, so one restore in a load test failed on a deleted table.
 - **Limit.** A stale disk block in the middle of a table is accepted if it holds a whole data block of another table with the same offset and the same compressed size. No test has produced that.
 - **Cost.** About 200 bytes of memory for each table, and one more read of 4 KiB when its first block is not cached.
-- **Tests.** `TestStaleTableUnderAnOpenStoreIsCorruption`, `TestIntactFileInPlaceOfAnotherIsCorruption`.
+- **Tests.** `TestStaleTableUnderAnOpenStoreIsCorruption`, `TestIntactFileInPlaceOfAnotherIsCorruption`, `TestVerificationSkipsATableThatACompactionHasDeleted`.

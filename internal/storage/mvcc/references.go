@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -33,7 +34,9 @@ func (e *engine) verifyTables() error {
 func (e *engine) verifyTableBounds(expected *pebble.SSTableInfo) (err error) {
 	path := e.options.FS.PathJoin(e.indexPath, fmt.Sprintf("%s.sst", expected.BackingSSTNum))
 	table, err := openTable(e.indexFS, path)
-	if err != nil {
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil // Pebble has found the file, so a compaction has deleted it since.
+	} else if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, table.Close()) }()
