@@ -24,7 +24,11 @@ or compaction succeeded, also after a restart. The expiry of a lease with many k
 The events of the compaction revision survive the compaction, and under the alarm no Put can raise the revision. For keys without values, deleting a tenth then takes more than it frees.
 So those rows count toward the space that is kept for deletions.
 
-**Cost.** The alarm comes earlier, most of all with many long leased keys. The estimate assumes that rows do not compress, so a delete can be refused that would have fitted. While space is short, each
-deletion makes a linearizable read, and a large one two calls to the leader. Each member calls the leader five times a second. Before format 3, a member goes by its own disk, and each start counts the live keys.
+My first version still stopped a member that had been down during such a recovery: it replayed all deletes at once, before any compaction had freed space. Apply now publishes each compaction
+at once, and once deletions have taken much of the reserve, the next one waits until that space is free. Waiting inside the deletion's walk, and only below the margin, failed the test. That is late, and
+the open iterator keeps the old tables.
 
-**Tests.** `TestDeletionThatDoesNotFitIsRefused`, `TestLeaseOfAllKeysIsRevokedOnAFullDisk`, `TestDeletionsOfAllMembersShareTheCapacityOfAMajority`, `TestDocumentedRecoveryFreesAnyFullDisk`.
+**Cost.** The alarm comes earlier, most of all with many long leased keys. The estimate assumes that rows do not compress, so a delete can be refused that would have fitted. While space is short, each
+deletion makes a linearizable read, and a large one two calls to the leader. Apply, and so reads, can wait for a compaction between two large deletions. Each member calls the leader five times a second. Before format 3, a member goes by its own disk, and each start counts the live keys.
+
+**Tests.** `TestDeletionThatDoesNotFitIsRefused`, `TestLeaseOfAllKeysIsRevokedOnAFullDisk`, `TestDeletionsOfAllMembersShareTheCapacityOfAMajority`, `TestReturningMemberReplaysARecoveryWithinItsDisk`, `TestDocumentedRecoveryFreesAnyFullDisk`.

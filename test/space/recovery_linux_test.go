@@ -248,3 +248,21 @@ func TestUncopiedValuesLeaveTheReserveForRecovery(t *testing.T) {
 	require.NoError(t, w.deleteKeys(0, len(w.valueSeeds)/10))
 	w.requireRecovery()
 }
+
+func TestReturningMemberReplaysARecoveryWithinItsDisk(t *testing.T) {
+	const stepCount = 10
+	w := fillDisksWithKeys(t, 3, workloadShape{isCompacted: true})
+	w.requireData()
+	stopped := w.getFollower(1)
+	w.writer = w.openClient(w.getFollower(2))
+	require.NoError(t, stopped.Stop(w.newContext()))
+	for step := range stepCount - 1 {
+		w.waitUntil("both members have freed the previous deletion", func() bool {
+			return w.deleteKeys(step*len(w.valueSeeds)/stepCount, (step+1)*len(w.valueSeeds)/stepCount) == nil
+		})
+		w.writer.compactPhysically()
+	}
+	require.NoError(t, stopped.Start())
+	require.NoError(t, stopped.WaitUntilReady(w.newContext()))
+	w.requireData()
+}

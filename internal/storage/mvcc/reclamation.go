@@ -171,15 +171,17 @@ func (e *engine) reclaimNextEvents(floor Revision) (isDone bool, err error) {
 // WaitForReclamation returns once physical compaction for the compaction revision revision is complete
 // and durable, and on a nearly full disk once its space is free. It runs the work without the usual delays, but waits for pins.
 func (s *Store) WaitForReclamation(ctx context.Context, revision Revision) error {
-	return s.runTask(ctx, func(ctx context.Context, e *engine) error {
-		if err := e.completeReclamation(ctx, revision); err != nil || !e.options.Disk.IsNearlyFull() {
-			return err
-		}
-		if err := e.freeDiskSpace(ctx); err != nil {
-			return err
-		}
-		return e.mergeDueRuns(ctx)
-	})
+	return s.runTask(ctx, func(ctx context.Context, e *engine) error { return e.reclaimAndFree(ctx, revision) })
+}
+
+func (e *engine) reclaimAndFree(ctx context.Context, revision Revision) error {
+	if err := e.completeReclamation(ctx, revision); err != nil || !e.options.Disk.IsNearlyFull() {
+		return err
+	}
+	if err := e.freeDiskSpace(ctx); err != nil {
+		return err
+	}
+	return e.mergeDueRuns(ctx)
 }
 
 func (e *engine) completeReclamation(ctx context.Context, revision Revision) error {

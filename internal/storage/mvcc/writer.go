@@ -47,6 +47,7 @@ type Writer struct {
 	prefetch prefetchState
 	// emptyRange has no live key, or is nil. It is the range of the last large DeleteRange.
 	emptyRange *KeyRange
+	spaceCheck spaceCheck
 }
 
 // BeginWrite returns the store's Writer, after waiting for the Commit of the preceding one.

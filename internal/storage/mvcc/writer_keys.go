@@ -77,6 +77,7 @@ func (w *Writer) putVersion(version Version, value ValueReference, latest *keySt
 
 func (w *Writer) deleteVersion(key []byte, latest *keyState) error {
 	event := storedEvent{Event: Event{Version: Version{Key: key, Sequence: w.getNextSequence()}, IsDelete: true}}
+	w.spaceCheck.deletedBytes += GetDeletionSizeBytes(key, latest.version.Lease)
 	if err := w.addEvent(&event, latest); err != nil {
 		return err
 	}
@@ -93,6 +94,9 @@ func (w *Writer) deleteKey(key []byte) (count int64, err error) {
 
 // DeleteRange deletes the live keys in r, in key order, and returns their number.
 func (w *Writer) DeleteRange(r KeyRange) (count int64, err error) {
+	if err := w.freeCompactedSpace(); err != nil {
+		return 0, err
+	}
 	if r.IsSingleKey() {
 		return w.deleteKey(r.Start)
 	}
@@ -119,7 +123,7 @@ func (w *Writer) DeleteRange(r KeyRange) (count int64, err error) {
 
 // DeleteLeaseKeys deletes the keys that are attached to lease, in key order, and returns their number.
 func (w *Writer) DeleteLeaseKeys(lease LeaseID) (count int64, err error) {
-	for startKey := appendLeaseRowKey(nil, lease, nil); startKey != nil && w.flushBatch() == nil; {
+	for startKey := appendLeaseRowKey(nil, lease, nil); startKey != nil && w.flushBatch() == nil && w.freeCompactedSpace() == nil; {
 		rowCount, currentStart := 0, startKey
 		startKey = nil
 		err := visitRows(w.engine.index, currentStart, leaseRowHeaderSizeBytes, func(key, _ []byte) bool {

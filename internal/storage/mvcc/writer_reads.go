@@ -75,7 +75,7 @@ func (w *Writer) walkRange(r KeyRange, visit func(*Version) bool) (keyCount int,
 		return 0, w.err
 	}
 	points := []Sequence{w.GetSequence()}
-	for w.flushBatch() == nil {
+	for w.flushBatch() == nil && w.freeCompactedSpace() == nil {
 		keyBudget := maxKeysPerIterator
 		r.Start, err = w.engine.walkVersions(r, points, &keyBudget, func(v *Version, _ int) bool { return visit(v) })
 		keyCount += maxKeysPerIterator - keyBudget

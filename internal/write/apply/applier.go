@@ -1,8 +1,10 @@
 package apply
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -93,8 +95,8 @@ func (a *Applier) GetAppliedState() (applied raftlog.EntryID, clusterState []byt
 // GetFirstNeededSegment returns the oldest log segment that the store needs.
 func (a *Applier) GetFirstNeededSegment() raftlog.SegmentID { return a.store.GetFirstNeededSegment() }
 
-// Apply executes entries and publishes their effects together. After an error
-// the store is unusable, and the process must end.
+// Apply executes entries. It publishes their effects at the end, and after each compaction, whose space the
+// later ones may need. After an error the store is unusable, and the process must end.
 func (a *Applier) Apply(entries []consensus.CommittedEntry) error {
 	if len(entries) == 0 {
 		return nil
@@ -104,6 +106,24 @@ func (a *Applier) Apply(entries []consensus.CommittedEntry) error {
 			return err
 		}
 	}
+	for len(entries) > 0 {
+		entryCount := cmp.Or(slices.IndexFunc(entries, hasCompaction)+1, len(entries))
+		if err := a.applyAndCommit(entries[:entryCount]); err != nil {
+			return err
+		}
+		entries = entries[entryCount:]
+	}
+	return nil
+}
+
+func hasCompaction(entry consensus.CommittedEntry) bool {
+	return slices.ContainsFunc(entry.Requests, func(request consensus.Request) bool {
+		kind, _, _ := openCommand(request.Data) // applyRequest reports the error.
+		return kind == commandCompact
+	})
+}
+
+func (a *Applier) applyAndCommit(entries []consensus.CommittedEntry) error {
 	writer := a.store.BeginWrite()
 	clusterState, err := a.applyEntries(writer, entries)
 	if err != nil {

@@ -1,0 +1,44 @@
+package mvcc
+
+import (
+	"context"
+
+	"levee.example/levee/internal/base/diskio"
+)
+
+// Deletions may take this fraction of the working space before they wait for a compaction.
+const pendingDeletionDivisor = 4
+
+// spaceCheck tracks how far the Writer's deletions are ahead of physical compaction.
+type spaceCheck struct {
+	// deletedBytes is the sum of GetDeletionSizeBytes since the Writer saw purgedRevision.
+	deletedBytes   int64
+	purgedRevision Revision
+	// checkedRevision is the compaction revision at which the Writer last measured the disk.
+	checkedRevision Revision
+}
+
+// freeCompactedSpace completes the published compaction if deletions have taken much of the disk's reserve. A member
+// that is behind applies, without a pause, deletions that the others admitted only after freeing their predecessors.
+// The caller must not have an open iterator, which would keep the replaced tables.
+func (w *Writer) freeCompactedSpace() error {
+	if w.err != nil {
+		return w.err
+	}
+	e, check := w.engine, &w.spaceCheck
+	disk, compacted := e.options.Disk, e.published.Load().compactedRevision
+	if compacted <= check.checkedRevision {
+		return nil
+	}
+	check.checkedRevision = compacted
+	if disk.IsUsingReserve() && check.deletedBytes > disk.GetWorkingSpaceBytes()/pendingDeletionDivisor {
+		w.closeFinder()
+		if err := e.runTask(context.Background(), func(ctx context.Context) error { return e.reclaimAndFree(ctx, compacted) }); !diskio.IsDiskFull(err) {
+			_ = w.recordError(err)
+		}
+	}
+	if purged := e.durable.Load().reclamation.purgedRevision; purged != check.purgedRevision || !disk.IsNearlyFull() {
+		check.deletedBytes, check.purgedRevision = 0, purged
+	}
+	return w.err
+}
