@@ -1,6 +1,7 @@
 package space
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"flag"
@@ -14,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc/codes"
 )
 
 var (
@@ -50,7 +52,8 @@ type workload struct {
 	random *rand.Rand
 	lease  clientv3.LeaseID
 	// valueSeeds has an element for each key that was created. It is zero after the key's deletion.
-	valueSeeds []uint64
+	valueSeeds          []uint64
+	unknownOutcomeCount int
 }
 
 func (c *cluster) startWorkload(shape workloadShape, random *rand.Rand) *workload {
@@ -84,10 +87,14 @@ func (w *workload) getLease(index int) clientv3.LeaseID {
 	return w.lease
 }
 
-// commitOperations repeats a Txn that is refused as retryable.
+// commitOperations repeats a Txn that is refused as retryable, or whose outcome is unknown.
 func (w *workload) commitOperations(operations ...clientv3.Op) (err error) {
 	w.waitUntil("the Txn is admitted", func() bool {
 		_, err = w.writer.Txn(w.newContext()).Then(operations...).Commit()
+		if etcdError, isKnown := errors.AsType[rpctypes.EtcdError](err); isKnown && etcdError.Code() == codes.Unavailable {
+			w.unknownOutcomeCount++
+			return false
+		}
 		return !errors.Is(err, rpctypes.ErrTooManyRequests)
 	})
 	return err
@@ -109,12 +116,21 @@ func (w *workload) writeBatch() error {
 			operations = append(operations, clientv3.OpPut(w.getKey(index), generateBytes(seeds[len(seeds)-1], w.valueSizeBytes), lease))
 		}
 	}
-	if err := w.commitOperations(operations...); err != nil {
+	earlierUnknownCount := w.unknownOutcomeCount
+	err := w.commitOperations(operations...)
+	// An earlier attempt can have been applied before the alarm.
+	if err != nil && (w.unknownOutcomeCount == earlierUnknownCount || !w.isApplied(operations[0])) {
 		return err
 	}
 	replacedCount := copy(w.valueSeeds[firstIndex:], seeds)
 	w.valueSeeds = append(w.valueSeeds, seeds[replacedCount:]...)
-	return nil
+	return err
+}
+
+func (w *workload) isApplied(put clientv3.Op) bool {
+	response, err := w.writer.Get(w.newContext(), string(put.KeyBytes()))
+	require.NoError(w.t, err)
+	return len(response.Kvs) == 1 && bytes.Equal(response.Kvs[0].Value, put.ValueBytes())
 }
 
 func (w *workload) writeUntilAlarm() {
@@ -135,11 +151,8 @@ func (w *workload) fillDisks() {
 }
 
 // deleteKeys deletes the keys from firstIndex to before endIndex.
-func (w *workload) deleteKeys(firstIndex, endIndex int) (err error) {
-	w.waitUntil("the deletion has a known outcome", func() bool {
-		err = w.commitOperations(clientv3.OpDelete(formatKey(firstIndex), clientv3.WithRange(formatKey(endIndex))))
-		return !errors.Is(err, rpctypes.ErrTimeout)
-	})
+func (w *workload) deleteKeys(firstIndex, endIndex int) error {
+	err := w.commitOperations(clientv3.OpDelete(formatKey(firstIndex), clientv3.WithRange(formatKey(endIndex))))
 	if err == nil {
 		clear(w.valueSeeds[firstIndex:endIndex])
 	}
@@ -254,7 +267,7 @@ func TestReturningMemberReplaysARecoveryWithinItsDisk(t *testing.T) {
 	w := fillDisksWithKeys(t, 3, workloadShape{isCompacted: true})
 	w.requireData()
 	stopped := w.getFollower(1)
-	w.writer = w.openClient(w.getFollower(2))
+	w.writer = w.openClient(w.GetMembers()[(stopped.Index+1)%3])
 	require.NoError(t, stopped.Stop(w.newContext()))
 	for step := range stepCount - 1 {
 		w.waitUntil("both members have freed the previous deletion", func() bool {

@@ -14,8 +14,11 @@ type spaceCheck struct {
 	// deletedBytes is the sum of GetDeletionSizeBytes since the Writer saw purgedRevision.
 	deletedBytes   int64
 	purgedRevision Revision
-	// checkedRevision is the compaction revision at which the Writer last measured the disk.
+	// The disk is measured again after checkedRevision, or once deletedBytes reaches nextCheckBytes.
 	checkedRevision Revision
+	nextCheckBytes  int64
+	// attemptedRevision is the last compaction revision that the Writer has waited for.
+	attemptedRevision Revision
 }
 
 // freeCompactedSpace completes the published compaction if deletions have taken much of the disk's reserve. A member
@@ -27,11 +30,12 @@ func (w *Writer) freeCompactedSpace() error {
 	}
 	e, check := w.engine, &w.spaceCheck
 	disk, compacted := e.options.Disk, e.published.Load().compactedRevision
-	if compacted <= check.checkedRevision {
+	if compacted <= check.attemptedRevision || compacted == check.checkedRevision && check.deletedBytes < check.nextCheckBytes {
 		return nil
 	}
 	check.checkedRevision = compacted
 	if disk.IsUsingReserve() && check.deletedBytes > disk.GetWorkingSpaceBytes()/pendingDeletionDivisor {
+		check.attemptedRevision = compacted
 		w.closeFinder()
 		if err := e.runTask(context.Background(), func(ctx context.Context) error { return e.reclaimAndFree(ctx, compacted) }); !diskio.IsDiskFull(err) {
 			_ = w.recordError(err)
@@ -40,5 +44,6 @@ func (w *Writer) freeCompactedSpace() error {
 	if purged := e.durable.Load().reclamation.purgedRevision; purged != check.purgedRevision || !disk.IsNearlyFull() {
 		check.deletedBytes, check.purgedRevision = 0, purged
 	}
+	check.nextCheckBytes = check.deletedBytes + disk.GetMaxStepBytes()
 	return w.err
 }
