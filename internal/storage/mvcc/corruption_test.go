@@ -90,14 +90,15 @@ func TestDamageIsReportedAsCorruption(t *testing.T) {
 	}
 }
 
+// TestDamagedVersionFieldIsCorruption has the same files beside an index of a supported version.
 func TestUnknownFormatVersionIsRefused(t *testing.T) {
-	fs := vfs.NewMem()
-	f := newSmallSegmentFixture(t, mvcc.Options{FS: fs})
-	f.Put("key", "value")
-	f.Flush()
-	mvcc.SetIndexFormatVersion(t, f.Store, "4")
-	require.NoError(t, f.Store.Close())
 	for _, pattern := range []string{"values/MANIFEST", "values/*.run"} {
+		fs := vfs.NewMem()
+		f := newSmallSegmentFixture(t, mvcc.Options{FS: fs})
+		f.Put("key", "value")
+		f.Flush()
+		mvcc.SetIndexFormatVersion(t, f.Store, "4")
+		require.NoError(t, f.Store.Close())
 		damageFiles(t, fs, path.Join(mvcctest.StoreDirectory, pattern), func(contents []byte) []byte {
 			contents[4] = 3
 			return contents

@@ -42,6 +42,7 @@ func (s *Store) VerifyValues(ctx context.Context, reportProgress func(readBytes 
 		if last != nil {
 			from = last.Sequence
 		}
-		return s.VisitEvents(from.GetSuccessor(), current, func(event *Event) bool { return visit(&event.Version) })
+		// A shared value was read for the preceding version of its key.
+		return s.VisitEvents(from.GetSuccessor(), current, func(event *Event) bool { return event.Version.hasSharedValue() || visit(&event.Version) })
 	})
 }

@@ -96,7 +96,8 @@ func (f *runFile) verifySizeAndHeader() error {
 		if _, err := file.ReadAt(header, 0); err != nil {
 			return err
 		}
-		return verifyRunHeader(header)
+		_, err = decodeFileHeader(header, runMagic, runFileVersion)
+		return err
 	})
 	if err != nil {
 		return f.wrapError(0, err)

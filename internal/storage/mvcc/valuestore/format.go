@@ -12,7 +12,7 @@ import (
 // ErrCorrupt means that a file of the value store is missing, truncated or fails its checksum.
 var ErrCorrupt = errors.New("value store is corrupt")
 
-// ErrUnknownVersion means that the manifest is of a newer release, or that its version field, which no checksum covers, is damaged.
+// ErrUnknownVersion means that a file is of a newer release, or that its version field, which no checksum covers, is damaged.
 var ErrUnknownVersion = errors.New("unknown value store format version")
 
 const (
@@ -127,7 +127,7 @@ func decodeFileHeader(data []byte, magic string, maxVersion uint32) (version uin
 	return version, nil
 }
 
-// verifyRunHeader takes an unknown version for damage, because a new version of the runs raises that of the manifest.
+// verifyRunHeader takes an unknown version for damage. It is for a file whose archive has a supported format.
 func verifyRunHeader(data []byte) error {
 	_, err := decodeFileHeader(data, runMagic, runFileVersion)
 	if errors.Is(err, ErrUnknownVersion) {
