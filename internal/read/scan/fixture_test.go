@@ -56,7 +56,7 @@ type busyScheduler struct{ Scheduler }
 func (busyScheduler) GetWorkerCount() int { return 0 }
 
 func (p busyScheduler) RunStep(ctx context.Context, class admission.Class, client budget.ClientID, step func() error) error {
-	if class == admission.PointRead {
+	if class == admission.PointRead || class == admission.ShortRangeRead {
 		return p.Scheduler.RunStep(ctx, class, admission.NoClient, step)
 	}
 	<-ctx.Done()

@@ -31,7 +31,7 @@ func (s *Scanner) SendRangeStream(stream Stream, request *pb.RangeRequest, newHe
 func (r *Response) answerRange(request *pb.RangeRequest, newHeader HeaderFunction, isStreamed bool) error {
 	defer r.Close()
 	q := newRangeQuery(request)
-	r.startKey = q.keyRange.Start
+	r.startKey, r.hasRange = q.keyRange.Start, !q.keyRange.IsSingleKey()
 	for {
 		currentRevision, _ := r.scanner.store.GetRevisions()
 		point, queuePriority := mvcc.AtRevision(currentRevision), priorityNewList

@@ -34,6 +34,8 @@ type reader struct {
 	// listedRevision is zero for a pinned response. isRunning reports membership in activeLists.running.
 	listedRevision mvcc.Revision
 	isRunning      bool
+	// hasRange is true once the response has a query of more than one key.
+	hasRange bool
 	// rowCount is the work so far, including keys that were not live. The current step ends at rowLimit.
 	rowCount, rowLimit int
 	state              stateAccount
@@ -66,7 +68,7 @@ func (r *reader) runStep(step func(*versionBatch) (bool, error)) (isDone bool, e
 	}
 	if r.rowCount < shortReadRowCount {
 		r.rowLimit = shortReadRowCount
-		err = r.scanner.scheduler.RunStep(r.ctx, admission.PointRead, r.client, runWithBatch)
+		err = r.scanner.scheduler.RunStep(r.ctx, admission.GetShortReadClass(r.hasRange), r.client, runWithBatch)
 	} else if err = r.ctx.Err(); err == nil {
 		r.reportProgress()
 		r.rowLimit = r.rowCount + stepRowCount

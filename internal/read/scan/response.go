@@ -151,6 +151,7 @@ func (r *Response) AppendPointReads(appendFields func() error) error {
 // measureWhole measures a selection that becomes part of the one message.
 func (r *Response) measureWhole(q query, point mvcc.Sequence) (*selection, error) {
 	r.reportProgress()
+	r.hasRange = r.hasRange || !q.keyRange.IsSingleKey()
 	selected, err := r.measureSelection(q, point, maxMessageSizeBytes-r.insertedBytes)
 	if selected == nil && err == nil {
 		return nil, newResponseTooLargeError()

@@ -127,7 +127,7 @@ func (m *simulatedMember) ReadValues(versions []mvcc.Version, consume func(int, 
 func (m *simulatedMember) GetWorkerCount() int { return cap(m.workers) }
 
 func (m *simulatedMember) RunStep(_ context.Context, class admission.Class, _ budget.ClientID, step func() error) error {
-	if class != admission.PointRead {
+	if class != admission.PointRead && class != admission.ShortRangeRead {
 		m.workers <- struct{}{}
 		defer func() { <-m.workers }()
 	}

@@ -59,6 +59,8 @@ type Node struct {
 	callSlots   chan struct{}
 	proposals   sync.Pool
 
+	// nextRead is non-nil while a linearizable read waits for mutex.
+	nextRead atomic.Pointer[sharedRead]
 	// clientMutex is held by the one client request that waits for mutex.
 	clientMutex sync.Mutex
 	// mutex protects the Core and the fields below. It is released with unlock.

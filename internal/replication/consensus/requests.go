@@ -120,14 +120,6 @@ func (n *Node) abandonProposal(proposal *protocol.Proposal) error {
 	}
 }
 
-func (n *Node) requestRead(ctx context.Context) (*protocol.ReadBatch, error) {
-	if err := n.lockServingCore(ctx); err != nil {
-		return nil, err
-	}
-	defer n.unlock()
-	return n.core.RequestRead(), nil
-}
-
 func waitUntilClosed(ctx context.Context, channel <-chan struct{}) error {
 	select {
 	case <-channel:

@@ -19,9 +19,9 @@ const (
 type Scheduler struct {
 	machine     machine
 	workerCount int
-	// pointReadWorkers holds one element for each running point read.
-	pointReadWorkers  chan struct{}
-	linkProbeRequests chan struct{}
+	// A ShortRangeRead holds one of rangeReadWorkers while it waits for, and holds, one of pointReadWorkers.
+	pointReadWorkers, rangeReadWorkers workerSlots
+	linkProbeRequests                  chan struct{}
 
 	// mutex protects the fields below, and the flows.
 	mutex   sync.Mutex
@@ -42,9 +42,11 @@ type Scheduler struct {
 func NewScheduler(workerCount int) *Scheduler { return newScheduler(workerCount, &realMachine{}) }
 
 func newScheduler(workerCount int, machine machine) *Scheduler {
+	pointReadWorkerCount := budget.GetPointReadWorkerCount(workerCount)
 	s := &Scheduler{
 		machine: machine, workerCount: workerCount,
-		pointReadWorkers: make(chan struct{}, budget.GetPointReadWorkerCount(workerCount)), linkProbeRequests: make(chan struct{}),
+		pointReadWorkers: make(workerSlots, pointReadWorkerCount), rangeReadWorkers: make(workerSlots, pointReadWorkerCount*2/3),
+		linkProbeRequests: make(chan struct{}),
 	}
 	for resource := range s.buckets {
 		s.buckets[resource] = bucket{controller: newController(delayTargets[resource], 0), startTime: time.Now()}
@@ -70,7 +72,10 @@ func (s *Scheduler) GetWorkerCount() int { return s.workerCount }
 // the disk bytes of that goroutine. A step is short, does not call the Scheduler, and never waits for a client.
 func (s *Scheduler) RunStep(ctx context.Context, class Class, client budget.ClientID, step func() error) (err error) {
 	if class == PointRead {
-		return s.runPointRead(ctx, step)
+		return s.pointReadWorkers.runStep(ctx, step)
+	}
+	if class == ShortRangeRead {
+		return s.rangeReadWorkers.runStep(ctx, func() error { return s.pointReadWorkers.runStep(ctx, step) })
 	}
 	running := s.stepFlows[class]
 	chargedCost, err := s.waitForGrant(ctx, running, client, 1)
@@ -94,18 +99,21 @@ func (s *Scheduler) RunStep(ctx context.Context, class Class, client budget.Clie
 	return err
 }
 
-func (s *Scheduler) runPointRead(ctx context.Context, step func() error) error {
+// workerSlots holds one element for each running step.
+type workerSlots chan struct{}
+
+func (w workerSlots) runStep(ctx context.Context, step func() error) error {
 	select {
-	case s.pointReadWorkers <- struct{}{}:
+	case w <- struct{}{}:
 	default:
 		// ctx.Done allocates, so it is called only for a wait.
 		select {
-		case s.pointReadWorkers <- struct{}{}:
+		case w <- struct{}{}:
 		case <-ctx.Done():
 			return ctx.Err()
 		}
 	}
-	defer func() { <-s.pointReadWorkers }()
+	defer func() { <-w }()
 	return step()
 }
 

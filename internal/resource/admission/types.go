@@ -27,6 +27,8 @@ const (
 	Maintenance
 	// PointRead is not bulk work, and waits for no tokens. Its workers only bound the working memory of short reads.
 	PointRead
+	// ShortRangeRead is a PointRead of a key range, which can take a thousand times longer. It leaves a third of the workers to single keys.
+	ShortRangeRead
 	classCount = PointRead
 )
 
@@ -66,3 +68,11 @@ const (
 // delayTargets holds the queueing delay that bulk work may add to each resource. A write crosses
 // some twenty goroutines, waits for two to four rounds of the log, and passes outgoing queues about ten times.
 var delayTargets = [resourceCount]time.Duration{CPU: 400 * time.Microsecond, Disk: 20 * time.Millisecond, Link: 5 * time.Millisecond}
+
+// GetShortReadClass returns the class of a read that is not bulk work.
+func GetShortReadClass(hasRange bool) Class {
+	if hasRange {
+		return ShortRangeRead
+	}
+	return PointRead
+}

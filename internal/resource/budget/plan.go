@@ -79,6 +79,8 @@ type Plan struct {
 type RequestPools struct {
 	// Streams holds running calls, and the bytes that they have received and not read.
 	Streams *Pool
+	// SmallCallStreams, if not nil, replaces a full Streams for a client whose recent calls were small.
+	SmallCallStreams *Pool
 	// IdleStreams, if not nil, holds what a streaming call keeps between its requests.
 	IdleStreams *Pool
 	// Responses holds the bytes that the transport has not yet sent.
@@ -160,6 +162,8 @@ func NewPlan(totalBytes, maxMessageBytes int64) (*Plan, error) {
 	p.ProbeConnections = addPool("probe_connections", ResidentConnection, 0.1, 512<<10)
 	p.Reads = addRequestPools("read", Transient)
 	p.Writes = addRequestPools("write", Transient)
+	p.Reads.SmallCallStreams = addPool("small_call_streams", Transient, 0.05, 128<<10)
+	p.Writes.SmallCallStreams = p.Reads.SmallCallStreams
 	p.Writes.PausedInput = addPool("paused_input", Transient, 0.2, 0)
 	p.Watches = addRequestPools("watch_request", Transient)
 	p.Watches.IdleStreams = addPool("watch_streams", Resident, 0.1, 0)

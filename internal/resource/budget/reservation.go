@@ -15,6 +15,9 @@ func (p *Pool) NewReservation(client ClientID) *Reservation {
 	return &Reservation{pool: p, client: client}
 }
 
+// GetPool returns the reservation's pool.
+func (r *Reservation) GetPool() *Pool { return r.pool }
+
 // TryGrow adds addedBytes if the client may have them, ahead of the pool's waiters.
 func (r *Reservation) TryGrow(addedBytes int64) bool {
 	r.pool.ledger.mutex.Lock()

@@ -86,6 +86,13 @@ func (c *Call) RecordResponse(sizeBytes, unsentBytes int64) {
 	c.total.SentBytes, c.unsentBytes = c.total.SentBytes+sizeBytes, unsentBytes
 }
 
+// GetMessageBytes returns the size of the requests and responses so far.
+func (c *Call) GetMessageBytes() int64 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.total.ReceivedBytes + c.total.SentBytes
+}
+
 // takeSample returns a copy of the state, and the traffic since the previous takeSample.
 func (c *Call) takeSample() (callState, Traffic) {
 	c.mutex.Lock()

@@ -81,6 +81,8 @@ type connection struct {
 	// isUsed is set when a call succeeds. activeTime is the running time at which the last stream ended.
 	isUsed     bool
 	activeTime time.Duration
+	// smallCallCount is at most minSmallCallCount.
+	smallCallCount int
 	// largeFrameTime is the running time of the latest DATA frame of at least largeFrameBytes, or zero.
 	largeFrameTime time.Duration
 	// streams holds the admitted streams by their HTTP/2 ID, until their frames have left the transport.

@@ -153,7 +153,10 @@ func (c *connection) shouldPause() bool {
 	if int64(state.callCounts[pauseRunning])*sizeBytes > inputReserveBytes {
 		extraBytes = inputReserveBytes
 	}
-	if c.reserveOrPreemptLocked(pool, &next, func() bool { return c.isClosed || next.tryResize(sizeBytes+extraBytes) }) {
+	tryReserveLocked := func() bool {
+		return c.isClosed || next.tryResize(sizeBytes+extraBytes) || c.tryReserveSmallCallLocked(state.method, &next, sizeBytes+extraBytes)
+	}
+	if c.reserveOrPreemptLocked(pool, &next, tryReserveLocked) {
 		next.tryResize(sizeBytes)
 		if state.nextStream.Store(next.reservation); c.isClosed {
 			state.releaseNextStream()

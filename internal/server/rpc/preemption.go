@@ -55,6 +55,10 @@ func (c *connection) reserveOrPreemptLocked(pool *budget.Pool, target *charge, t
 	if tryReserveLocked() {
 		return true
 	}
+	if target.reservation.GetPool() != pool {
+		// It is from RequestPools.SmallCallStreams.
+		return false
+	}
 	c.mutex.Unlock()
 	defer c.mutex.Lock()
 	return c.preemptUntil(pool, target, tryReserveLocked)
@@ -202,7 +206,7 @@ func (s *Server) rankCandidates(pool *budget.Pool) (candidates []preemptionCandi
 		connection.mutex.Lock()
 		for _, stream := range connection.streams {
 			switch {
-			case stream.method.Pools.Streams != pool || stream.memory.reservedBytes == 0:
+			case stream.memory.reservation.GetPool() != pool || stream.memory.reservedBytes == 0:
 			case stream.isRefusableLocked() || stream.flow.stallDuration >= preemptionStallTimeout:
 				streams = append(streams, stream)
 			default:

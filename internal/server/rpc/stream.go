@@ -176,6 +176,7 @@ func (s *Stream) finishHandler(err error) (hasStatus bool, _ error) {
 	}
 	s.state, s.input.waitStartTime = streamFinished, 0
 	s.connection.isUsed = s.connection.isUsed || err == nil
+	s.recordCallSizeLocked(err)
 	s.releaseIfDrainedLocked()
 	s.connection.mutex.Unlock()
 	s.connection.requestSweep()

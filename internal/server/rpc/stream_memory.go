@@ -83,9 +83,13 @@ func (s *Stream) openStream() error {
 			return err
 		}
 	}
-	if !connection.reserveOrPreemptLocked(pool, &s.memory.charge, s.updateChargeLocked) || connection.isClosed {
+	sizeBytes := s.memory.fixedBytes + s.method.getRunningBytes()
+	tryReserveLocked := func() bool {
+		return s.updateChargeLocked() || connection.tryReserveSmallCallLocked(s.method, &s.memory.charge, sizeBytes)
+	}
+	if !connection.reserveOrPreemptLocked(pool, &s.memory.charge, tryReserveLocked) || connection.isClosed {
 		s.releaseMemoryLocked()
-		return pool.Refuse(s.memory.fixedBytes + s.method.getRunningBytes())
+		return pool.Refuse(sizeBytes)
 	}
 	connection.streams[s.id] = s
 	return nil

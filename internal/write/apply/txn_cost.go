@@ -11,6 +11,9 @@ type UnboundedRead struct {
 	readsValues bool
 }
 
+// IsRange reports whether the read can have more than one key.
+func (r UnboundedRead) IsRange() bool { return !r.keyRange.IsSingleKey() }
+
 // EstimateCostBytes returns the cost of reads, up to MaxEstimatedCostBytes, at the current revision
 // of store. It reads at most that much of the index, and no value. Deleted keys count until they are
 // compacted, so the result differs between members and must not affect apply.

@@ -39,7 +39,7 @@ func (e *Executor) admitRangeDeletion(ctx context.Context, client budget.ClientI
 		}
 		for _, remaining := range mergeRanges(ranges) {
 			for remaining.Start != nil && err == nil {
-				err = e.scheduler.RunStep(ctx, admission.PointRead, client, func() (err error) {
+				err = e.scheduler.RunStep(ctx, admission.GetShortReadClass(!remaining.IsSingleKey()), client, func() (err error) {
 					revision, _ := e.store.GetRevisions()
 					_, remaining.Start, err = e.store.VisitVersionsInStep(remaining, mvcc.AtRevision(revision), measuredKeysPerStep, func(version *mvcc.Version) bool {
 						sizeBytes += mvcc.GetDeletionSizeBytes(version.Key, version.Lease)

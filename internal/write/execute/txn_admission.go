@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -66,7 +67,7 @@ func (e *Executor) estimateCostBytes(ctx context.Context, client budget.ClientID
 		return 0, nil
 	}
 	var costBytes int64
-	err := e.scheduler.RunStep(ctx, admission.PointRead, client, func() (err error) {
+	err := e.scheduler.RunStep(ctx, admission.GetShortReadClass(slices.ContainsFunc(reads, apply.UnboundedRead.IsRange)), client, func() (err error) {
 		costBytes, err = apply.EstimateCostBytes(e.store, reads)
 		return err
 	})

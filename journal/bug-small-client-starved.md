@@ -1,0 +1,30 @@
+# Floods starved a client that only puts and gets single keys
+
+- **Found by** [random overload](random-overload.md), whose established client must be served every 10 s.
+- **Symptom.** Its writes were refused, and its reads timed out, for up to 20 s.
+
+| Cause | Fix | Cost | Test |
+|---|---|---|---|
+| Calls that cannot be preempted filled `read_streams` or `write_streams`: slow readers, and applied `Txn`s with long responses. Freed memory went to the clients that retry at once | A connection whose last 16 calls were small continues in `small_call_streams`, without a pause or a preemption | 0.09% of the budget, and at least 256 KiB | `TestFullPoolAdmitsOnlyClientsWithSmallCalls` |
+| Each linearizable read took the consensus mutex. Up to 1,196 waited, and on saturated CPUs each hand-off passes through the scheduler's queue | One read takes it for all that arrive meanwhile | Two allocations for each such group | `TestOnlyOneReadWaitsForTheMutex` |
+| A Get queued for a point-read worker behind the first steps of thousands of ranges | Ranges leave a third of those workers to single keys and to live watches | Short ranges have 2 workers for each bulk worker instead of 3 | `TestSingleKeyWaitsForNoShortRange` |
+
+The service gaps are from single rounds on 8 cores that the member shared with its clients and with other work. It got about two, and the load differed between runs.
+
+| Seed, round, budget | Before, s | After, s |
+|---|---|---|
+| 31, 5, 512 MiB | 14.4, 8.2, 13.8, 10.0 | 3.6, 2.9 |
+| 7437443167994077726, 23, 2 GiB | 14.2, with the last two fixes | 0.6, 1.4 |
+| 1183856211032823812, 15, 128 MiB | 4.7, with the last two fixes | 0.2 |
+| 18262243651182422655, 20, 512 MiB | 8.9 | 1.9 |
+
+## Failed attempts
+
+- The ledger's mutex was [the suspect](connection-floods.md#still-open) for seed 31, and 896 goroutines did wait for it. With a mutex that has no starvation mode and the last two fixes, they waited in allocations
+  instead, and the gaps were 11.5, 10.0 and 3.0 s. A log of the client's calls showed that its timeouts were refusals, which clientv3 had retried. That mutex was dropped.
+- The new pool was first tried only after the pause and the preemption had failed. Each of those stops the connection's reader, so round 23 still had gaps of 8.5 and 10.0 s.
+
+## Still open
+
+One large `DeleteRange`, range compare or lease revoke delays all later writes for as long as it is applied: `TestLargeDeletionDoesNotDelayOtherWrites` is expected to fail. Later entries depend on its result,
+so the only remedy is to store a range deletion as one record and expand it in the background. Every reader, the watch history, the state hash and recovery would need that overlay. It was not built.
