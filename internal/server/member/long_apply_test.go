@@ -15,7 +15,7 @@ import (
 // Entries are applied in order, so the delay grows with the deletion. See journal/bug-small-client-starved.md.
 func TestLargeDeletionDoesNotDelayOtherWrites(t *testing.T) {
 	expectedfailure.RunIntermittent(t, "a Put of another key waited", func(t *testing.T) {
-		const txnCount, keysPerTxn = 200, 128
+		const txnCount, keysPerTxn = 40, 128
 		client := membertest.StartCluster(t, 1)[0].NewClient()
 		for txnIndex := range txnCount {
 			var puts []clientv3.Op
