@@ -196,6 +196,8 @@ func TestCrashDuringDefragmentKeepsStateOfCompactionRevision(t *testing.T) {
 	for range 30 {
 		f.ApplyBatch(w.generateBatch()...)
 	}
+	// Otherwise the hold for the overwritten value below could keep the previous values readable in the log.
+	require.NoError(t, f.Store.Flush(t.Context()))
 	compacted := f.Apply(mvcctest.NewDeleteRange(mvcc.KeyRange{Start: []byte{0}}), mvcctest.NewPut([]byte("kept"), generateRandomBytes(5000)))
 	f.Put("kept", "overwritten")
 	f.Compact(compacted)
