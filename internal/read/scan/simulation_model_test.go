@@ -171,6 +171,8 @@ func (*simulatedClient) SelectEncoding() compress.Encoding { return compress.Ide
 func (*simulatedClient) BeginMessage(int)                  {}
 func (c *simulatedClient) IsWritable() bool                { return time.Until(c.pieceEndTimes[0]) <= 0 }
 
+func (c *simulatedClient) NeedsPadding() bool { return true }
+
 func (c *simulatedClient) waitForWindow() { time.Sleep(time.Until(c.pieceEndTimes[0])) }
 
 func (c *simulatedClient) WaitWritable(context.Context) error {
