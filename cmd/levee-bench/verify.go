@@ -119,6 +119,7 @@ func (f *verifyFlags) completeOptions(command *cobra.Command, serverCommand []st
 	}
 	options.Cluster.MemoryBudgetBytes, options.Progress = int64(budgetBytes), command.ErrOrStderr()
 	options.RequiredCounters, options.RequiresEveryFault = verify.GetRequiredCounters(*options), true
+	options.ProbesWatches = !options.Cluster.IsEtcd
 	return nil
 }
 

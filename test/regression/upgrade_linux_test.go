@@ -78,6 +78,7 @@ func TestRollingUpgradeFromReleaseUnderLoad(t *testing.T) {
 func testRollingUpgradeFromReleaseUnderLoad(t *testing.T, releasedBinaryName string) {
 	s := startUpgradeScenario(t, releasedBinaryName, 1)
 	voters, learner := s.GetVoters(), s.GetLearners()[0]
+	s.AllowEarlierRelease()
 	workload := verify.StartWorkload(t.Context(), s.Session, 1)
 	waitForWrites := func() {
 		require.NoError(t, s.WaitUntilReady(s.newContext()))

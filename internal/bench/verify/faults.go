@@ -135,6 +135,8 @@ type injection struct {
 	// isAlone is set if nothing else can take the majority away.
 	isAlone bool
 	fault   history.Fault
+	// watchProbes were opened before the fault.
+	watchProbes []*watchProbe
 }
 
 func (i *injection) orderMembers() {
@@ -179,5 +181,6 @@ func (i *injection) holdFault(hasMajority bool) error {
 			return errors.Join(errors.New("a connected majority acknowledged no write"), err)
 		}
 	}
+	checkWatchProbes(i.ctx, i.watchProbes)
 	return nil
 }

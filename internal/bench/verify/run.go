@@ -42,6 +42,8 @@ type Options struct {
 	RequiredCounters []check.Counter
 	// RequiresEveryFault makes the run continue until each kind of fault has occurred.
 	RequiresEveryFault bool
+	// ProbesWatches makes each fault last until a watch that requires a leader has advanced or ended on each member.
+	ProbesWatches bool
 	// RoundDuration is the time under load between two checks.
 	RoundDuration   time.Duration
 	RecoveryTimeout time.Duration
@@ -278,10 +280,17 @@ func (r *runner) injectStep(parent context.Context, workload *Workload, step []f
 	if err != nil {
 		return err
 	}
+	var probes []*watchProbe
+	if r.options.ProbesWatches {
+		var closeProbes func()
+		probes, closeProbes = openWatchProbes(ctx, r.session, r.testbed.GetMembers())
+		defer closeProbes()
+	}
 	var faults errgroup.Group
 	for _, kind := range step {
 		current := r.beginFault(ctx, kind, leader)
 		current.workload, current.isAlone = workload, len(step) == 1 && len(r.testbed.GetCorruptMembers()) == 0
+		current.watchProbes = probes
 		faults.Go(func() error { return r.endFault(current, kind.inject(current)) })
 	}
 	if err := faults.Wait(); err != nil {

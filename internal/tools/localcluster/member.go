@@ -40,6 +40,8 @@ type Member struct {
 	// isRemoved is set when the member leaves the cluster or the cluster is
 	// closed. Start fails from then on.
 	isRemoved atomic.Bool
+	// pausedProcessID is the process that Pause has stopped, or zero after Resume.
+	pausedProcessID atomic.Int64
 
 	// mutex protects the fields below.
 	mutex sync.Mutex
@@ -170,10 +172,22 @@ func (m *Member) Kill() error {
 }
 
 // Pause suspends the process with SIGSTOP.
-func (m *Member) Pause() error { return m.sendSignal(syscall.SIGSTOP) }
+func (m *Member) Pause() error {
+	m.pausedProcessID.Store(int64(m.GetProcessID()))
+	return m.sendSignal(syscall.SIGSTOP)
+}
+
+// IsPaused reports whether the member's process is between Pause and Resume.
+func (m *Member) IsPaused() bool {
+	processID := m.GetProcessID()
+	return processID != 0 && int64(processID) == m.pausedProcessID.Load()
+}
 
 // Resume continues a paused process.
-func (m *Member) Resume() error { return m.sendSignal(syscall.SIGCONT) }
+func (m *Member) Resume() error {
+	m.pausedProcessID.Store(0)
+	return m.sendSignal(syscall.SIGCONT)
+}
 
 func (m *Member) sendSignal(signal syscall.Signal) error {
 	current := m.getProcess()

@@ -88,10 +88,10 @@ func newValidHistory() *history.History {
 				Watches: []history.Watch{{Keys: allKeys, ReturnsPrevious: true}},
 				Responses: []history.WatchResponse{
 					{WatchID: 1, HeaderRevision: 1, IsCreated: true},
-					{WatchID: 1, Events: []history.Event{{KeyValue: register2}}},
-					{WatchID: 1, Events: []history.Event{{KeyValue: lease3}, {KeyValue: object3}}},
+					{WatchID: 1, HeaderRevision: 2, ReceiveTime: 2 * time.Second, Events: []history.Event{{KeyValue: register2}}},
+					{WatchID: 1, HeaderRevision: 3, ReceiveTime: 4 * time.Second, Events: []history.Event{{KeyValue: lease3}, {KeyValue: object3}}},
 					{WatchID: history.BroadcastWatchID, HeaderRevision: 3, ReceiveTime: 5 * time.Second},
-					{WatchID: 1, Events: []history.Event{{KeyValue: register4, Previous: register2}}},
+					{WatchID: 1, HeaderRevision: 4, ReceiveTime: 8 * time.Second, Events: []history.Event{{KeyValue: register4, Previous: register2}}},
 				},
 			},
 			{
@@ -203,6 +203,8 @@ func TestEditedHistoryFails(t *testing.T) {
 		{"split revision", check.WatchDelivery, "splits revision 3", func(h *history.History) { (*getResponses(h))[2].Events = (*getResponses(h))[2].Events[:1] }},
 		{"early progress", check.WatchDelivery, "precedes the event", func(h *history.History) { (*getResponses(h))[3].HeaderRevision = 4 }},
 		{"decreasing progress", check.WatchDelivery, "is below", func(h *history.History) { (*getResponses(h))[3].HeaderRevision = 2 }},
+		{"header ahead of its events", check.WatchDelivery, "covers the undelivered", func(h *history.History) { (*getResponses(h))[1].HeaderRevision = 3 }},
+		{"header behind its events", check.WatchDelivery, "below the last event", func(h *history.History) { (*getResponses(h))[1].HeaderRevision = 1 }},
 		{"missing prev_kv", check.WatchDelivery, "expected event", func(h *history.History) { (*getResponses(h))[4].Events[0].Previous = history.KeyValue{} }},
 		{"gap in the reference", check.WatchDelivery, "after revision 2", func(h *history.History) { h.Revisions = slices.Delete(h.Revisions, 1, 2) }},
 		{"last delivered revision too high", check.WatchEviction, "was not delivered", func(h *history.History) { h.WatchStreams[0].Error.Message = "last_delivered_revision=5" }},

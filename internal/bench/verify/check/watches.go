@@ -63,8 +63,8 @@ type streamChecker struct {
 	stream *history.WatchStream
 	// cursors is indexed by watch ID - 1, and grows with each created response.
 	cursors []*watchCursor
-	// fragmentWatchID is the watch whose last response was a fragment, or 0.
-	fragmentWatchID int64
+	// fragmentWatchID is the watch whose last response was a fragment, or 0. fragmentRevision is that response's header revision.
+	fragmentWatchID, fragmentRevision int64
 }
 
 func newViolation(promise Promise, format string, arguments ...any) *Violation {
@@ -114,6 +114,9 @@ func (s *streamChecker) getActiveCursors() (active []*watchCursor) {
 func (s *streamChecker) checkResponse(response *history.WatchResponse) *Violation {
 	if s.fragmentWatchID != 0 && (response.WatchID != s.fragmentWatchID || len(response.Events) == 0) {
 		return newViolation(WatchDelivery, "it interrupts the fragments of watch %d", s.fragmentWatchID)
+	}
+	if s.fragmentWatchID != 0 && response.HeaderRevision != s.fragmentRevision {
+		return newViolation(WatchDelivery, "header revision %d differs from the previous fragment's %d", response.HeaderRevision, s.fragmentRevision)
 	}
 	s.fragmentWatchID = 0
 	if response.IsCreated {
@@ -179,9 +182,14 @@ func (s *streamChecker) checkEvents(response *history.WatchResponse, cursor *wat
 		s.result.Counts[WatchEvents]++
 	}
 	if response.IsFragment && cursor.AllowsFragments {
-		s.fragmentWatchID = response.WatchID
+		s.fragmentWatchID, s.fragmentRevision = response.WatchID, response.HeaderRevision
 	} else if skipped := cursor.findSkippedEvent(cursor.lastEventRevision); skipped != nil {
 		return newViolation(WatchDelivery, "it splits revision %d before the event %+v", cursor.lastEventRevision, *skipped)
+	} else if skipped := cursor.findSkippedEvent(response.HeaderRevision); skipped != nil && !s.options.IsEtcd && !s.options.HasEarlierRelease {
+		return newViolation(WatchDelivery, "%+v: header revision %d covers the undelivered event %+v", cursor.Watch, response.HeaderRevision, *skipped)
+	}
+	if response.HeaderRevision < cursor.lastEventRevision {
+		return newViolation(WatchDelivery, "header revision %d is below the last event's revision %d", response.HeaderRevision, cursor.lastEventRevision)
 	}
 	return nil
 }
