@@ -9,4 +9,4 @@
   normal priority changed nothing (1.6 s). A limit on concurrent HTTP/2 streams would keep the calls in the client, but would also block its new renewal and watch
   streams; it was not built.
 - **Cost.** Under overload, the writes of such a connection are refused sooner.
-- **Test.** `TestWaitingWritesDelayRenewalsOnlyBriefly`. `TestRenewalsOvertakeThirtyThousandPutsOfTheirConnection` shows the open part.
+- **Test.** `TestWaitingWritesDelayRenewalsOnlyBriefly`. `TestRenewalOvertakesTheQueuedPutsOfItsConnection` shows the open part.

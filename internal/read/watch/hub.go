@@ -128,6 +128,8 @@ type Hub struct {
 	recentRevision atomic.Int64
 	// liveRevision was published liveIntervalCount monitor intervals ago.
 	liveRevision atomic.Int64
+	// isMemberBehind is the result of ObserveMemberLag.
+	isMemberBehind atomic.Bool
 
 	// mutex protects the fields below.
 	mutex   sync.Mutex

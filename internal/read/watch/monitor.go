@@ -13,6 +13,8 @@ const (
 	pinIntervalCount = 20
 	// A watcher that was current stays live while it is at most this many intervals behind: 20 s by default.
 	liveIntervalCount = 80
+	// A member counts as behind from 1/memberLagDivisor of the lag timeout on.
+	memberLagDivisor = 8
 )
 
 // monitor is the state of the goroutine that samples the streams. It evicts those
@@ -65,7 +67,7 @@ func (m *monitor) checkStreams() {
 	for _, s := range m.sampledStreams {
 		oldestRevision := s.getOldestRevision(0)
 		// A backlog that began after the previous check does not count, which spares the transport of a current stream.
-		if oldestRevision == 0 || oldestRevision > m.recentRevisions[liveIntervalCount-2] {
+		if oldestRevision == 0 || oldestRevision > m.recentRevisions[liveIntervalCount-2] || m.isMemberBehind.Load() {
 			s.lag = nil
 		} else {
 			m.checkLag(s, lagSample{oldestRevision: oldestRevision, publishedRevision: published})
@@ -77,6 +79,12 @@ func (m *monitor) checkStreams() {
 		}
 	}
 	m.movePin(pinRevision)
+}
+
+// ObserveMemberLag records how far the member is behind its leader. While it catches up, it publishes
+// revisions faster than they are written, so a stream that does not gain on it is not evicted.
+func (h *Hub) ObserveMemberLag(lag time.Duration) {
+	h.isMemberBehind.Store(lag >= h.options.LagTimeout/memberLagDivisor)
 }
 
 func (m *monitor) checkLag(s *Stream, sample lagSample) {

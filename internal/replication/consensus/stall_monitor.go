@@ -27,6 +27,8 @@ type stallDetector struct {
 	// probeDelay is how long the current probe has waited, and applyDelay how long apply has run without working.
 	probeDelay, applyDelay time.Duration
 	applyWorkCount         uint64
+	// probeAge is like probeDelay, but includes the time in which apply works.
+	probeAge time.Duration
 }
 
 // addSample counts samples, not elapsed time, so a pause of the process is no stall.
@@ -36,17 +38,21 @@ func (d *stallDetector) addSample(sample progressSample) (isStalled bool) {
 	}
 	switch isApplyWorking := sample.isApplying && d.applyDelay < d.timeout; {
 	case sample.isProbeApplied:
-		d.isStalled, d.probeDelay = d.probeDelay >= d.timeout, 0
-	case sample.hasLeader && !isApplyWorking:
-		d.probeDelay += d.sampleInterval
+		d.isStalled, d.probeDelay, d.probeAge = d.probeDelay >= d.timeout, 0, 0
+	case !sample.hasLeader:
+	case isApplyWorking:
+		d.probeAge += d.sampleInterval
+	default:
+		d.probeDelay, d.probeAge = d.probeDelay+d.sampleInterval, d.probeAge+d.sampleInterval
 		d.isStalled = d.isStalled || d.probeDelay >= d.timeout
 	}
 	return d.isStalled
 }
 
 // MonitorStalls reports after each sample, until ctx ends, whether the member has a leader but has made no
-// progress for the request timeout. getApplyWorkCount returns a number that rises while the StateMachine works, and must not block.
-func (n *Node) MonitorStalls(ctx context.Context, getApplyWorkCount func() uint64, report func(isStalled bool)) {
+// progress for the request timeout. lag is how long the member has been trying to reach a commit index of the leader.
+// getApplyWorkCount returns a number that rises while the StateMachine works, and must not block.
+func (n *Node) MonitorStalls(ctx context.Context, getApplyWorkCount func() uint64, report func(isStalled bool, lag time.Duration)) {
 	detector := stallDetector{timeout: n.options.RequestTimeout, sampleInterval: n.options.ElectionTimeout / 2}
 	var probe *protocol.ReadBatch
 	for wait.SleepFor(ctx, detector.sampleInterval) == nil {
@@ -57,7 +63,8 @@ func (n *Node) MonitorStalls(ctx context.Context, getApplyWorkCount func() uint6
 			probe, sample.isProbeApplied = n.advanceProbeLocked(probe)
 			n.unlock()
 		}
-		report(detector.addSample(sample))
+		isStalled := detector.addSample(sample)
+		report(isStalled, detector.probeAge)
 	}
 }
 

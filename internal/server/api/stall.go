@@ -78,7 +78,8 @@ func (s *stallState) recordRefusal(client budget.ClientID, now time.Time) time.D
 
 // monitorStalls ends the watches of a stalled member, so that their clients resume on another one.
 func (s *Server) monitorStalls() {
-	s.Node.MonitorStalls(s.stopping, s.Store.GetWriterStepCount, func(isStalled bool) {
+	s.Node.MonitorStalls(s.stopping, s.Store.GetWriterStepCount, func(isStalled bool, lag time.Duration) {
+		s.WatchHub.ObserveMemberLag(lag)
 		switch hasChanged := s.stall.recordSample(isStalled, time.Now()); {
 		case hasChanged && isStalled:
 			s.Logger.Warn("ending and refusing watches, because the member does not receive or apply the leader's writes; check its disk and its peer links")

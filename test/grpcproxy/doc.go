@@ -1,0 +1,2 @@
+// Package grpcproxy tests members behind etcd's grpc-proxy.
+package grpcproxy

@@ -1,0 +1,121 @@
+package grpcproxy
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"io"
+	"net/http"
+	"os/exec"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.uber.org/zap"
+
+	"levee.example/levee/internal/server/member/membertest"
+	"levee.example/levee/internal/tools/expectedfailure"
+	"levee.example/levee/internal/tools/localcluster"
+)
+
+const testTimeout = time.Minute
+
+// startProxy returns the proxy's process, and a client of it.
+func startProxy(t *testing.T, members []*membertest.Member) (*exec.Cmd, *clientv3.Client) {
+	ports, err := localcluster.ReserveFreePorts()
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, ports.Close()) })
+	var endpoints []string
+	for _, member := range members {
+		endpoints = append(endpoints, member.ClientURL)
+	}
+	address := fmt.Sprint("127.0.0.1:", ports.ClientPort)
+	proxy := exec.CommandContext(t.Context(), "etcd", "grpc-proxy", "start",
+		"--endpoints", strings.Join(endpoints, ","), "--listen-addr", address, "--advertise-client-url", address, "--data-dir", t.TempDir())
+	require.NoError(t, proxy.Start(), "`make test` builds etcd and puts it on PATH")
+	t.Cleanup(func() { _ = proxy.Wait() })
+	client, err := clientv3.New(clientv3.Config{Endpoints: []string{address}, Logger: zap.NewNop()})
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = client.Close() })
+	return proxy, client
+}
+
+// waitForMetric waits until the values of a metric on members add up to expectedSum, and returns them.
+func waitForMetric(t *testing.T, members []*membertest.Member, name string, expectedSum int) []int {
+	values := make([]int, len(members))
+	for deadline := time.Now().Add(testTimeout); ; time.Sleep(20 * time.Millisecond) {
+		sum := 0
+		for index, member := range members {
+			response, err := http.Get(member.ClientURL + "/metrics")
+			require.NoError(t, err)
+			body, err := io.ReadAll(response.Body)
+			require.NoError(t, err)
+			require.NoError(t, response.Body.Close())
+			_, sample, _ := strings.Cut(string(body), "\n"+name+" ")
+			_, _ = fmt.Sscan(sample, &values[index]) // A missing sample counts as zero.
+			sum += values[index]
+		}
+		if sum == expectedSum {
+			return values
+		}
+		require.True(t, time.Now().Before(deadline), "%s is %v, expected a sum of %d", name, values, expectedSum)
+	}
+}
+
+// checkWatchAcrossEviction stops the proxy until its stream is evicted. With several members, that stream is not on the one with the proxy's own watches.
+func checkWatchAcrossEviction(t *testing.T, memberCount int, eventTimeout time.Duration) {
+	const eventCount, ownWatchCount = 24, 2
+	members := membertest.StartCluster(t, memberCount, "--watch-stall-timeout=1s")
+	proxy, client := startProxy(t, members)
+	var responses clientv3.WatchChan
+	for deadline := time.Now().Add(testTimeout); ; {
+		waitForMetric(t, members, "levee_watch_watchers", ownWatchCount)
+		ctx, cancel := context.WithCancel(t.Context())
+		t.Cleanup(cancel)
+		if responses = client.Watch(ctx, "key"); slices.Max(waitForMetric(t, members, "levee_watch_watchers", ownWatchCount+1)) == ownWatchCount || memberCount == 1 {
+			break
+		}
+		cancel()
+		// The proxy uses its endpoints in turn, and makes two calls for a watch.
+		_, err := client.Get(t.Context(), "key")
+		require.NoError(t, err)
+		require.True(t, time.Now().Before(deadline), "the proxy uses only one member")
+	}
+
+	require.NoError(t, proxy.Process.Signal(syscall.SIGSTOP))
+	writer, value := members[0].NewClient(), make([]byte, 64<<10)
+	for range eventCount {
+		_, _ = rand.Read(value) // It never fails.
+		_, err := writer.Put(t.Context(), "key", string(value))
+		require.NoError(t, err)
+	}
+	waitForMetric(t, members, `levee_watch_evictions_total{reason="stalled"}`, 1)
+	require.NoError(t, proxy.Process.Signal(syscall.SIGCONT))
+
+	for version := int64(0); version < eventCount; {
+		select {
+		case response := <-responses:
+			require.NotEmpty(t, response.Events, "the watch ended with %v", response.Err())
+			for _, event := range response.Events {
+				version++
+				require.Equal(t, version, event.Kv.Version)
+			}
+		case <-time.After(eventTimeout):
+			require.FailNow(t, "the watch is silent after the eviction")
+		}
+	}
+}
+
+func TestProxyWithOneEndpointResumesAfterAnEviction(t *testing.T) {
+	t.Parallel()
+	checkWatchAcrossEviction(t, 1, testTimeout)
+}
+
+func TestProxyWithSeveralEndpointsResumesAfterAnEviction(t *testing.T) {
+	t.Parallel()
+	expectedfailure.Run(t, "the watch is silent after the eviction", func(t *testing.T) { checkWatchAcrossEviction(t, 2, 5*time.Second) })
+}
