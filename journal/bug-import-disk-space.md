@@ -6,9 +6,11 @@
 
 **Cause.** The import's store knew nothing of the disk. The copier's backlog was in the log and in the value store at once, and merges held second copies of large files.
 
-**Fix.** Segments, copy windows and merges are sized from the free space, and the import waits for the copier when the log has grown by a quarter of that space.
+**Fix.** Segments, copy windows and merges are sized from the free space, and the import waits for the copier when the log has a quarter of that space.
 
-**What remains.** The finished directory is itself larger than the snapshot if the data is mostly keys, which Levee stores three times, or history, which keeps the log. The manual had ignored that, and now gives both figures.
+That first fix was incomplete, as the disk tester showed: one overwritten key made the copier skip a version, which kept the whole log, because an import never compacts. An import now copies every version.
+
+**What remains.** The finished directory is itself larger than the snapshot if the data is mostly keys, which Levee stores three times. The manual had ignored that, and now gives both figures.
 
 **Cost.** An import onto a tight disk is slower.
 

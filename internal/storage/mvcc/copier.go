@@ -98,12 +98,13 @@ type copyWindow struct {
 	// progress is the state after the window.
 	progress copyProgress
 	// hold gets its revision while the window is planned, and its segment while values are loaded.
-	hold segmentHold
+	hold                   segmentHold
+	copiesSupersededValues bool
 }
 
 func (w *copyWindow) addEvent(event *storedEvent) {
 	w.progress.through = event.Version.Sequence
-	if len(w.versions) > 0 && event.superseded.Revision >= w.versions[0].revision && !event.Version.hasSharedValue() {
+	if !w.copiesSupersededValues && len(w.versions) > 0 && event.superseded.Revision >= w.versions[0].revision && !event.Version.hasSharedValue() {
 		index, isFound := slices.BinarySearchFunc(w.versions, event.superseded, func(v windowVersion, target Sequence) int {
 			return Sequence{Revision: v.revision, SubRevision: v.subRevision}.Compare(target)
 		})
@@ -191,7 +192,7 @@ func (e *engine) isCopierPaused() bool {
 }
 
 func (e *engine) copyNextWindow(copied *copyProgress, lastEvent Sequence, runStep valuestore.StepRunner) error {
-	window := &copyWindow{progress: *copied}
+	window := &copyWindow{progress: *copied, copiesSupersededValues: e.options.CopiesSupersededValues}
 	if err := e.planWindow(window, lastEvent, runStep); err != nil {
 		return err
 	}

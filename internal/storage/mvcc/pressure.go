@@ -36,6 +36,8 @@ type engineStatistics struct {
 	sublevelCount                    int
 	// mergeableRunCount is the run count, or 0 if no merge fits on the disk. Delaying writes would then never end.
 	mergeableRunCount int64
+	// While isCopierPaused, delaying writes would not shrink the copier's backlog.
+	isCopierPaused bool
 	// Pebble compacts level 0 from a level0Percent of 100 on.
 	level0Percent int64
 	// isIndexBusy means that a compaction is running or due.
@@ -53,6 +55,7 @@ func (e *engine) refreshStatistics() {
 		indexCacheMisses:  indexMetrics.BlockCache.Misses,
 		sublevelCount:     int(indexMetrics.Levels[0].Sublevels),
 		values:            e.values.GetUsage(),
+		isCopierPaused:    e.isCopierPaused(),
 		level0Percent:     int64(100 * indexMetrics.Levels[0].FillFactor),
 		isIndexBusy:       indexMetrics.Compact.NumInProgress > 0 || indexMetrics.Levels[0].Score > 0,
 	}
@@ -88,9 +91,12 @@ func computePressure(value, start, end int64) float64 {
 }
 
 func (e *engine) getValuePressure() float64 {
-	backlogBytes := e.getPressureBacklogBytes()
-	return max(computePressure(e.getCopyBacklogBytes(), backlogBytes, 2*backlogBytes),
-		computePressure(e.statistics.Load().mergeableRunCount, minPressureRunCount, 2*minPressureRunCount))
+	statistics, backlogBytes := e.statistics.Load(), e.getPressureBacklogBytes()
+	runPressure := computePressure(statistics.mergeableRunCount, minPressureRunCount, 2*minPressureRunCount)
+	if statistics.isCopierPaused {
+		return runPressure
+	}
+	return max(computePressure(e.getCopyBacklogBytes(), backlogBytes, 2*backlogBytes), runPressure)
 }
 
 func (e *engine) getPressure() float64 {

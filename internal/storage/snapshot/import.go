@@ -139,8 +139,6 @@ type importer struct {
 	// writer stays open between batches, because one revision can span many.
 	writer       *mvcc.Writer
 	lastRevision mvcc.Revision
-	// flushedLogBytes is the log that the last flush has left, because it has the only copy of superseded values.
-	flushedLogBytes int64
 }
 
 func (i *importer) writeBatch(ctx context.Context, batch *importBatch) error {
@@ -194,9 +192,8 @@ func (i *importer) commitRevision(ctx context.Context) error {
 		err = i.store.WaitForWriteCapacity(ctx)
 	}
 	// A value is on the disk twice from its copy until its segment is deleted.
-	if logBytes := i.log.GetSizeBytes(); err == nil && logBytes-i.flushedLogBytes > i.disk.GetWorkingSpaceBytes() {
-		err = errors.Join(i.store.Flush(ctx), i.deleteCopiedSegments())
-		i.flushedLogBytes = i.log.GetSizeBytes()
+	if err == nil && i.log.GetSizeBytes() > i.disk.GetWorkingSpaceBytes() {
+		err = i.store.Flush(ctx)
 	}
 	if err := errors.Join(err, i.deleteCopiedSegments()); err != nil {
 		return err

@@ -187,7 +187,7 @@ func (r *restorer) editStore(ctx context.Context, edit func(context.Context) err
 		return false
 	})
 	r.store, err = mvcc.Open(mvcc.Options{
-		FS: fs, Directory: r.staged.StorePath, Log: r.log, Disk: r.disk,
+		FS: fs, Directory: r.staged.StorePath, Log: r.log, Disk: r.disk, CopiesSupersededValues: true,
 		IndexBytes: r.options.IndexBytes, ValueStoreBytes: r.options.ValueStoreBytes, OnFatalError: fail,
 	})
 	if err != nil {
