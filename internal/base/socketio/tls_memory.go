@@ -63,13 +63,23 @@ func (c *TLSConn) ReleaseMemory(reader *PooledReader) {
 	*memory.peerCertificates, *memory.verifiedChains = nil, nil
 	*memory.handshakeInput = *bytes.NewBuffer(append([]byte(nil), memory.handshakeInput.Bytes()...))
 	c.memory, c.pooledReader = memory, reader
-	c.socket.checkInput = c.checkHandshakeInput
+	c.socket.checkInput = c.memory.checkHandshakeInput
+}
+
+// NewPostHandshakeCheck returns a function that the socket of a server's connection calls after each read that follows the handshake.
+// It returns nil unless CanReleaseTLSMemory.
+func NewPostHandshakeCheck(connection *tls.Conn) func(sizeBytes int) error {
+	memory, isFound := findTLSMemory(connection)
+	if !isFound {
+		return nil
+	}
+	return memory.checkHandshakeInput
 }
 
 // checkHandshakeInput limits a handshake message that follows the handshake. crypto/tls would buffer 256 KiB of it.
-func (c *TLSConn) checkHandshakeInput(int) error {
+func (m *tlsMemory) checkHandshakeInput(int) error {
 	const keyUpdateBytes = 5
-	if sizeBytes := c.memory.handshakeInput.Len(); sizeBytes > keyUpdateBytes {
+	if sizeBytes := m.handshakeInput.Len(); sizeBytes > keyUpdateBytes {
 		return fmt.Errorf("tls: received %d bytes of a handshake message after the handshake", sizeBytes)
 	}
 	return nil

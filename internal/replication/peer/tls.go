@@ -32,20 +32,21 @@ func (l *meteredListener) Accept() (net.Conn, error) {
 	}
 	l.lastClientID++
 	reservation := l.pool.NewReservation(l.lastClientID)
-	return &meteredSocket{Conn: socket, reservation: reservation, meter: &socketio.HandshakeMeter{TryGrow: reservation.TryGrow}}, nil
+	meter := &socketio.HandshakeMeter{TryGrow: reservation.TryGrow}
+	return &meteredSocket{Conn: socket, reservation: reservation, checkInput: meter.RecordInput}, nil
 }
 
 type meteredSocket struct {
 	net.Conn
 	reservation *budget.Reservation
-	// meter is nil after the handshake.
-	meter *socketio.HandshakeMeter
+	// checkInput, if not nil, can fail a read after its bytes have arrived.
+	checkInput func(sizeBytes int) error
 }
 
 func (s *meteredSocket) Read(buffer []byte) (int, error) {
 	count, err := s.Conn.Read(buffer)
-	if s.meter != nil && err == nil {
-		err = s.meter.RecordInput(count)
+	if s.checkInput != nil && err == nil {
+		err = s.checkInput(count)
 	}
 	return count, err
 }
@@ -55,7 +56,7 @@ func (t *Transport) acceptTLS(connection *tls.Conn) error {
 	err := connection.HandshakeContext(t.ctx)
 	if socket, isMetered := connection.NetConn().(*meteredSocket); isMetered {
 		socket.reservation.Release()
-		socket.meter = nil
+		socket.checkInput = socketio.NewPostHandshakeCheck(connection)
 	}
 	if err != nil && t.options.OnTLSError != nil {
 		t.options.OnTLSError(connection.RemoteAddr(), err)
