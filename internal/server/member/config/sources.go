@@ -115,6 +115,9 @@ func applySetting(flags *pflag.FlagSet, name string, node *yaml.Node) error {
 	if flag != nil {
 		flagType = flag.Value.Type()
 	}
+	if flagType == "list" && hasOnlyEmptyItems(node) {
+		return errors.New("every item of the list is empty: give a value, or write []")
+	}
 	text, err := formatSetting(node, flagType == "string" || flagType == "list")
 	if err != nil || text == "" {
 		return err
@@ -132,6 +135,13 @@ func applySetting(flags *pflag.FlagSet, name string, node *yaml.Node) error {
 		text += "ns"
 	}
 	return flags.Set(flag.Name, text)
+}
+
+// hasOnlyEmptyItems recognizes the result of a template with an unset variable. As an empty list, it would lift a restriction.
+func hasOnlyEmptyItems(node *yaml.Node) bool {
+	var items []*string
+	return node.Decode(&items) == nil && len(items) > 0 &&
+		!slices.ContainsFunc(items, func(item *string) bool { return item != nil && strings.TrimSpace(*item) != "" })
 }
 
 // formatSetting returns a YAML value as it would be written in a flag. With keepsSpelling, 01 and no stay text.

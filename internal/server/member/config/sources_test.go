@@ -42,3 +42,19 @@ func TestListItemInFileKeepsItsComma(t *testing.T) {
 	require.Equal(t, []string{"admin, production", "other"}, config.ClientTLS.AllowedCNs)
 	require.Equal(t, []string{"admin, production", "other"}, config.PeerTLS.AllowedCNs)
 }
+
+func TestListWithOnlyEmptyItemsIsRefused(t *testing.T) {
+	for _, section := range []string{"client-transport-security", "peer-transport-security"} {
+		for _, key := range []string{"allowed-cn", "allowed-hostname"} {
+			parseList := func(list string) error {
+				_, err := Parse("--config-file", writeFile(t, section+":\n  "+key+": "+list))
+				return err
+			}
+			for _, list := range []string{"[null]", `[""]`, `[" ", ~]`, "\n  -\n"} {
+				require.ErrorContains(t, parseList(list), "every item of the list is empty", "%s %s: %s", section, key, list)
+			}
+			require.NoError(t, parseList("[]"))
+			require.NoError(t, parseList(""), "etcd's sample file has the key without a value")
+		}
+	}
+}
