@@ -29,6 +29,7 @@ type receiveBuffer struct {
 	intervalTime  time.Duration
 	intervalBytes int64
 	hasGrown      atomic.Bool
+	loss          inputLoss
 
 	// The fields below are protected by connection.mutex. sizeBytes is zero if the kernel is in control.
 	sizeBytes int64
@@ -74,7 +75,7 @@ func (c *connection) getReadBufferBytes() int64 {
 	return socketio.SmallBufferBytes
 }
 
-// recordInput grows a buffer that may be limiting its client.
+// recordInput reports a backlog to the sweeper, and grows a buffer that may be limiting its client.
 func (c *connection) recordInput(sizeBytes int) {
 	const stepBytes = minReceiveBufferBytes / 2
 	buffer, server := &c.receiveBuffer, c.server
@@ -82,7 +83,13 @@ func (c *connection) recordInput(sizeBytes int) {
 		buffer.intervalTime, buffer.intervalBytes = now, 0
 	}
 	previousBytes := buffer.intervalBytes
-	if buffer.intervalBytes += int64(sizeBytes); buffer.intervalBytes/stepBytes == previousBytes/stepBytes {
+	buffer.intervalBytes += int64(sizeBytes)
+	if buffer.intervalBytes/minBacklogBytes != previousBytes/minBacklogBytes {
+		readTime := time.Now()
+		buffer.loss.backlogReadTime.Store(&readTime)
+		c.requestSweep()
+	}
+	if buffer.intervalBytes/stepBytes == previousBytes/stepBytes {
 		return
 	}
 	c.mutex.Lock()

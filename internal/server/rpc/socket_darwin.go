@@ -21,3 +21,5 @@ func unlockBuffers(int) error { return unix.ENOPROTOOPT }
 func limitReceiveWindow(int, int) error { return unix.ENOPROTOOPT }
 
 func queryPathSample(int) (pathSample, error) { return pathSample{}, unix.ENOPROTOOPT }
+
+func queryInputSample(int) (inputSample, error) { return inputSample{}, unix.ENOPROTOOPT }

@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -33,4 +34,18 @@ func queryPathSample(descriptor int) (pathSample, error) {
 		return pathSample{}, err
 	}
 	return pathSample{transmitDuration: time.Duration(info.Busy_time-info.Rwnd_limited) * time.Microsecond, deliveryBytesPerSecond: float64(info.Delivery_rate)}, nil
+}
+
+func queryInputSample(descriptor int) (inputSample, error) {
+	var counters [unix.SK_MEMINFO_VARS]uint32
+	sizeBytes := uint32(unsafe.Sizeof(counters))
+	if _, _, errorNumber := unix.Syscall6(unix.SYS_GETSOCKOPT, uintptr(descriptor), unix.SOL_SOCKET, unix.SO_MEMINFO,
+		uintptr(unsafe.Pointer(&counters)), uintptr(unsafe.Pointer(&sizeBytes)), 0); errorNumber != 0 {
+		return inputSample{}, errorNumber
+	}
+	info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
+	if err != nil {
+		return inputSample{}, err
+	}
+	return inputSample{idleDuration: time.Duration(info.Last_data_recv) * time.Millisecond, dropCount: counters[unix.SK_MEMINFO_DROPS]}, nil
 }

@@ -61,7 +61,9 @@ type connectionSample struct {
 	// hasUnreadInput means that a window update may be waiting for the member, and
 	// isReaderBehind that the member has also read nothing in the interval.
 	hasUnreadInput, isReaderBehind bool
-	window                         windowSample
+	// hasLostInput means that a window update may be waiting for the client's retransmission.
+	hasLostInput bool
+	window       windowSample
 	// hasCompetingMethods means that calls of different methods have bytes on offer.
 	hasCompetingMethods bool
 }
@@ -96,7 +98,7 @@ func (f *streamFlow) addSample(hasBytesOnOffer bool, window windowSample, connec
 		f.stallDuration += sweepInterval
 	case !window.isStalled() && !connection.window.isStalled():
 		f.stallDuration = 0
-	case isDataAccepted && !connection.isReaderBehind:
+	case isDataAccepted && !connection.isReaderBehind && !connection.hasLostInput:
 		f.stallDuration += sweepInterval
 	}
 	isBlocked := connection.isSocketFull || (window.isExhausted || connection.window.isExhausted) && !connection.hasUnreadInput

@@ -97,6 +97,7 @@ func (c *connection) sampleSocket() (sample connectionSample, usage connectionUs
 	c.sweepState = sweepState{sample.writtenBytes, sample.acceptedBytes, c.readFrameCount.Load()}
 	sample.hasUnreadInput = unreadBytes > 0
 	sample.isReaderBehind = sample.hasUnreadInput && c.sweepState.readFrameCount == previous.readFrameCount
+	sample.hasLostInput = c.checkInputLoss(sample.hasUnreadInput)
 
 	usage = connectionUsage{connection: c, socketBytes: unsentBytes + unreadBytes, writeBufferBytes: sample.batchBytes, socketStallDuration: c.socketStallDuration}
 	if !c.isReading.Load() {
