@@ -33,3 +33,9 @@ func (s State) trimRemovedIDs() State {
 	}
 	return s
 }
+
+// MayHaveHadMember reports whether id is a member, was removed, or may be among the removals that the state has forgotten.
+func (s State) MayHaveHadMember(id NodeID) bool {
+	_, isMember := s.GetMember(id)
+	return isMember || s.IsRemoved(id) || (s.GetFormat() >= version.Format3 && len(s.RemovedIDs) >= maxRemovedIDCount)
+}

@@ -101,7 +101,7 @@ func (c *Core) AuthorizePeer(peer Credentials) error {
 		c.getPeer(peer.NodeID).committed = newest
 	}
 	// A peer without a History shows only by its ID that this member's configuration is obsolete.
-	isUnknown := len(peer.History.MemberIDs) == 0 && !c.isPastOrPresentMember(peer.NodeID)
+	isUnknown := len(peer.History.MemberIDs) == 0 && !c.known.MayHaveHadMember(peer.NodeID)
 	switch {
 	case !isSoleVoter && conflict != "" && c.isSecondClusterOf(peer):
 		return c.stopSecondCluster(peer)
@@ -165,11 +165,6 @@ func (c *Core) lacksCommittedEntry() bool {
 	return isOlder(c.lastEntry, c.RecordedEntry)
 }
 
-func (c *Core) isPastOrPresentMember(id NodeID) bool {
-	_, isMember := c.known.GetMember(id)
-	return isMember || c.known.IsRemoved(id)
-}
-
 // findHistoryConflict returns why no log contains both this member's committed entries and the peer's, or "".
 func (c *Core) findHistoryConflict(peer History) string {
 	if !c.enforcesRule(ruleHistoryCheck) {
@@ -188,7 +183,7 @@ func (c *Core) findHistoryConflict(peer History) string {
 		return fmt.Sprintf("its entry %d changes the membership", index)
 	}
 	for _, id := range peer.MemberIDs {
-		if peer.Configuration.Index <= c.known.Index && !c.isPastOrPresentMember(id) {
+		if peer.Configuration.Index <= c.known.Index && !c.known.MayHaveHadMember(id) {
 			return fmt.Sprintf("it lists member %s, which this cluster has never had", id)
 		}
 	}
