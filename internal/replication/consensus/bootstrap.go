@@ -104,15 +104,19 @@ func (n *Node) startBootstrap(mayFoundCluster bool, removedID NodeID) error {
 	bootstrap := protocol.Bootstrap{
 		Initial: initial, PeerURLs: addPeerURLAliases(n.ctx, n.options.Name, n.options.AdvertisePeerURLs, initial),
 		RemovedID: removedID, IsNew: mayFoundCluster, HasForceFlag: n.options.ForceNewCluster,
-		Token: n.options.InitialClusterToken, FormerVoters: n.recorder.record.OtherVoters, LocationMistake: n.recorder.findLocationMistake(),
-		EvidencePaths: n.recorder.paths,
+		Token: n.options.InitialClusterToken, FormerVoters: n.recorder.record.OtherVoters, EvidencePaths: n.recorder.paths,
 	}
 	if bootstrap.LeftoverWitness, err = n.storage.Witness.Read(); err != nil {
 		return err
 	}
 	if bootstrap.LeftoverWitness != nil {
-		bootstrap.EvidencePaths = append([]string{filepath.Join(n.options.WitnessDirectory, n.witnessName)}, n.recorder.paths...)
+		witnessPath := filepath.Join(n.options.WitnessDirectory, n.witnessName)
+		bootstrap.EvidencePaths = append([]string{witnessPath}, n.recorder.paths...)
+		if err := n.recorder.importLocationFile(witnessPath); err != nil {
+			return err
+		}
 	}
+	bootstrap.LocationMistake = n.recorder.findLocationMistake()
 	n.config.HasWaitedForCallers = true
 	// A member that may not found a cluster does not vouch for the founders' configuration either.
 	if bootstrap.MayFoundCluster() {

@@ -12,7 +12,7 @@ import (
 	"reflect"
 	"slices"
 	"strings"
-	"syscall"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
@@ -26,8 +26,12 @@ const clusterRecordVersion = 1
 
 // clusterRecord is what a member remembers of its cluster when its data directory is empty, old or not the right one.
 type clusterRecord struct {
-	Version   int    `json:"version"`
+	Version int `json:"version"`
+	// Sequence rises with each change, and so identifies the newer of two copies.
+	Sequence  uint64 `json:"sequence"`
 	ClusterID uint64 `json:"clusterID"`
+	// RestoreNonce is that of the restored data directory with which this member has entered the cluster, or zero.
+	RestoreNonce uint64 `json:"restoreNonce,omitempty"`
 	// OtherVoters has only IDs, names and peer URLs. VotersEntry is a committed entry at which they were the voters.
 	OtherVoters []Member        `json:"otherVoters,omitempty"`
 	VotersEntry raftlog.EntryID `json:"votersEntry"`
@@ -40,9 +44,16 @@ type clusterRecorder struct {
 	// paths has a copy beside the witness, which outlives a container, and one in the state directory, which outlives a reboot.
 	paths    []string
 	location dataLocation
+	logger   *slog.Logger
+
+	// mutex protects the fields below once the Node's workers run.
+	mutex sync.Mutex
 	// record is zero if none was found or written.
 	record clusterRecord
-	logger *slog.Logger
+	// encoded is what each copy must hold.
+	encoded []byte
+	// hasStaleCopy is true while the last write to one of paths has failed.
+	hasStaleCopy bool
 }
 
 func openClusterRecorder(options Options, fileName string) (_ *clusterRecorder, err error) {
@@ -69,7 +80,9 @@ func openClusterRecorder(options Options, fileName string) (_ *clusterRecorder, 
 		if json.Unmarshal(encoded, &record) != nil || record.Version != clusterRecordVersion {
 			return nil, fmt.Errorf("%q is not a cluster record of format version %d: check that --data-dir has this member's current data, and delete that file", path, clusterRecordVersion)
 		}
-		r.record = record
+		if record.Sequence >= r.record.Sequence {
+			r.record = record
+		}
 	}
 	return r, nil
 }
@@ -101,12 +114,20 @@ func (r *clusterRecorder) WriteIdentity(encoded []byte) error {
 }
 
 // recordIdentity writes the copies that differ. An identity from an old data directory does not replace newer voters.
-func (r *clusterRecorder) recordIdentity(identity protocol.Identity) error {
-	known := identity.Known
-	if known.ClusterID == 0 {
+func (r *clusterRecorder) recordIdentity(identity protocol.Identity) (err error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	known, previous := identity.Known, r.record
+	if known.ClusterID == 0 || r.isObsoleteRestoredCopy(identity) {
 		return nil
 	}
-	next := clusterRecord{Version: clusterRecordVersion, ClusterID: known.ClusterID, VotersEntry: raftlog.EntryID{Index: known.Index, Term: known.Term}}
+	next := clusterRecord{
+		Version: clusterRecordVersion, Sequence: previous.Sequence, ClusterID: known.ClusterID, RestoreNonce: identity.RestoreNonce,
+		VotersEntry: raftlog.EntryID{Index: known.Index, Term: known.Term},
+	}
+	if next.ClusterID == previous.ClusterID {
+		next.RestoreNonce = cmp.Or(previous.RestoreNonce, next.RestoreNonce)
+	}
 	for _, member := range known.Members {
 		if member.ID != identity.NodeID && member.IsVoter() {
 			next.OtherVoters = append(next.OtherVoters, Member{ID: member.ID, Name: member.Name, PeerURLs: member.PeerURLs})
@@ -120,19 +141,44 @@ func (r *clusterRecorder) recordIdentity(identity protocol.Identity) error {
 		r.forgetVotersEntry()
 	}
 	r.record.Location = r.location
-	encoded, _ := json.Marshal(r.record) // It has only strings and integers.
+	if !reflect.DeepEqual(r.record, previous) {
+		r.record.Sequence++
+	}
+	if r.encoded, err = json.Marshal(r.record); err == nil {
+		r.writeCopiesLocked()
+	}
+	return err
+}
+
+// retryFailedWrites brings the copies up to date, if a write has failed.
+func (r *clusterRecorder) retryFailedWrites() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.hasStaleCopy {
+		r.writeCopiesLocked()
+	}
+}
+
+// writeCopiesLocked only logs a failure. All members write at the same entry, so a fatal error could stop them all at once.
+func (r *clusterRecorder) writeCopiesLocked() {
+	var writeErr error
 	for _, path := range r.paths {
-		if stored, err := os.ReadFile(path); err == nil && bytes.Equal(stored, encoded) {
-			continue
-		}
-		if err := diskio.ReplaceFile(vfs.Default, path, encoded); errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
-			// A member with a full disk must start, because the others may need its vote.
-			r.logger.Error("the cluster record stays out of date until the next start or membership change", "error", err)
-		} else if err != nil {
-			return fmt.Errorf("write the cluster record: %w", err)
+		if stored, err := os.ReadFile(path); err != nil || !bytes.Equal(stored, r.encoded) {
+			writeErr = errors.Join(writeErr, diskio.CreateDirectory(vfs.Default, filepath.Dir(path)), diskio.ReplaceFile(vfs.Default, path, r.encoded))
 		}
 	}
-	return nil
+	if writeErr != nil && !r.hasStaleCopy {
+		r.logger.Error("writing the cluster record failed, and is repeated until it succeeds", "error", writeErr)
+	} else if writeErr == nil && r.hasStaleCopy {
+		r.logger.Info("the cluster record is current again")
+	}
+	r.hasStaleCopy = writeErr != nil
+}
+
+// isObsoleteRestoredCopy reports whether identity is a copy of the restored directory that became the recorded cluster, and lacks one of its voters.
+func (r *clusterRecorder) isObsoleteRestoredCopy(identity protocol.Identity) bool {
+	return identity.RestoreNonce != 0 && identity.RestoreNonce == r.record.RestoreNonce && identity.Known.GetFinalClusterID() == 0 &&
+		slices.ContainsFunc(r.record.OtherVoters, func(voter Member) bool { return !identity.Known.IsVoter(voter.ID) })
 }
 
 // forgetVotersEntry lets the next identity replace the record. The entry may be that of a second cluster with the same ID.
@@ -142,7 +188,8 @@ func (r *clusterRecorder) forgetVotersEntry() { r.record.VotersEntry = raftlog.E
 func (r *clusterRecorder) checkIdentity(identity protocol.Identity, isForcing bool) error {
 	known := identity.Known
 	servesAlone := isForcing || slices.Equal(known.GetVoterIDs(), []NodeID{identity.NodeID})
-	if !servesAlone || len(r.record.OtherVoters) == 0 || identity.IsRestored || known.ClusterID == r.record.ClusterID || known.HasReplaced(r.record.ClusterID) {
+	if !servesAlone || len(r.record.OtherVoters) == 0 || identity.IsRestored || r.isObsoleteRestoredCopy(identity) ||
+		known.ClusterID == r.record.ClusterID || known.HasReplaced(r.record.ClusterID) {
 		return nil
 	}
 	return fmt.Errorf("%w: the data directory belongs to cluster %x, but this member last ran in cluster %x with the voters %s: "+
@@ -152,7 +199,7 @@ func (r *clusterRecorder) checkIdentity(identity protocol.Identity, isForcing bo
 
 // getVotersEntry returns an entry that every current log of the identity's cluster has, or zero.
 func (r *clusterRecorder) getVotersEntry(identity protocol.Identity) raftlog.EntryID {
-	if identity.Known.GetFinalClusterID() != r.record.ClusterID {
+	if identity.Known.GetFinalClusterID() != r.record.ClusterID && !r.isObsoleteRestoredCopy(identity) {
 		return raftlog.EntryID{}
 	}
 	return r.record.VotersEntry

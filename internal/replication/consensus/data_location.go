@@ -2,8 +2,11 @@ package consensus
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
+	"strings"
 
 	"golang.org/x/sys/unix"
 
@@ -30,10 +33,23 @@ func getDataLocation(dataDirectory string) (dataLocation, error) {
 	return dataLocation{Path: path, Device: fmt.Sprint(status.Dev)}, nil
 }
 
+// importLocationFile reads, if there is no record, the file that release 0.2.0 kept beside the witness at witnessPath.
+// That file names no cluster, so it shows only a change of the device.
+func (r *clusterRecorder) importLocationFile(witnessPath string) error {
+	encoded, err := os.ReadFile(witnessPath + ".location")
+	if r.record.ClusterID != 0 || errors.Is(err, os.ErrNotExist) {
+		return nil
+	}
+	if device, path, _ := strings.Cut(string(encoded), " "); path == r.location.Path {
+		r.record.Location = dataLocation{Path: path, Device: device}
+	}
+	return err
+}
+
 // findLocationMistake returns the evidence that this member's data is not in its empty data directory, with the remedy, or "".
 func (r *clusterRecorder) findLocationMistake() string {
 	last := r.record.Location
-	if r.record.ClusterID == 0 || last == r.location {
+	if last.Path == "" || last == r.location {
 		return ""
 	}
 	if last.Path == r.location.Path {

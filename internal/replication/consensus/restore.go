@@ -3,6 +3,7 @@ package consensus
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -40,7 +41,7 @@ func NewRestoredCluster(options RestoreOptions) (clusterState, identity []byte, 
 	state.Format, state.NeedsRevisionBump = version.MaxFormat, !options.KeepsRevisions
 	state.RestoreID = xxhash.Sum64(append(state.Encode(), options.Seed...)) | 1
 	state.ClusterID = state.RestoreID
-	return state.Encode(), protocol.Identity{NodeID: self.ID, Known: state, IsRestored: true}.Encode(), nil
+	return state.Encode(), protocol.Identity{NodeID: self.ID, Known: state, IsRestored: true, RestoreNonce: rand.Uint64() | 1}.Encode(), nil
 }
 
 // IsNewlyRestored reports whether a restore has written the identity in store, or MarkIdentityLost has, and no member has used it.

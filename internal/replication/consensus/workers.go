@@ -156,7 +156,7 @@ func (n *Node) runTicker() {
 	}
 }
 
-// runRetention deletes the log that nobody needs, and reports lasting waits and lags.
+// runRetention deletes the log that nobody needs, repeats failed writes of the cluster record, and reports lasting waits and lags.
 func (n *Node) runRetention() {
 	ticker := time.NewTicker(retentionHeartbeats * n.options.HeartbeatInterval)
 	defer ticker.Stop()
@@ -170,6 +170,7 @@ func (n *Node) runRetention() {
 		if err := n.DeleteUnneededSegments(); err != nil {
 			return
 		}
+		n.recorder.retryFailedWrites()
 		status := n.GetStatus()
 		if waits.isDue(status.WaitingReason != "", 2*n.options.ElectionTimeout) {
 			n.options.Logger.Warn("the member is waiting", "reason", status.WaitingReason)

@@ -25,6 +25,8 @@ type Identity struct {
 	Known membership.State `json:"known"`
 	// IsRestored is true from a restore until the first start, which ignores any leftover witness.
 	IsRestored bool `json:"isRestored,omitempty"`
+	// RestoreNonce is random for each restored data directory. It tells a copy of that directory from another restore of the same backup.
+	RestoreNonce uint64 `json:"restoreNonce,omitempty"`
 	// HasLostLog is true once the member has started with a cluster ID and an empty log.
 	// The member is then damaged for as long as its log has no token.
 	HasLostLog bool `json:"hasLostLog,omitempty"`
