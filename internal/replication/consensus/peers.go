@@ -26,13 +26,13 @@ func (h *peerHandler) GetCredentials() peer.Credentials {
 	history, _ := json.Marshal(own.History) // It has only integers.
 	return peer.Credentials{
 		NodeID: uint64(own.NodeID), ClusterID: own.ClusterID, BootstrapID: own.BootstrapID, History: history,
-		HasLeader: h.view.Load().leader != 0, MaxFormat: h.config.MaxFormat, MaxProposalBytes: h.options.getMaxPeerProposalBytes(),
+		HasLeader: own.HasLeader, MaxFormat: h.config.MaxFormat, MaxProposalBytes: h.options.getMaxPeerProposalBytes(),
 	}
 }
 
 // convertCredentials omits the History.
 func convertCredentials(credentials peer.Credentials) protocol.Credentials {
-	return protocol.Credentials{NodeID: NodeID(credentials.NodeID), ClusterID: credentials.ClusterID, BootstrapID: credentials.BootstrapID}
+	return protocol.Credentials{NodeID: NodeID(credentials.NodeID), ClusterID: credentials.ClusterID, BootstrapID: credentials.BootstrapID, HasLeader: credentials.HasLeader}
 }
 
 func (h *peerHandler) Authorize(credentials peer.Credentials, urls []string) *peer.Refusal {

@@ -115,7 +115,7 @@ func (s State) Apply(change Change) (State, error) {
 	case ChangePublish:
 		member.Name, member.ClientURLs, member.HasStarted = change.Member.Name, change.Member.ClientURLs, true
 		if s.GetFormat() >= version.Format3 {
-			member.Capacity = change.Member.Capacity
+			member.Capacity, member.TokenHash = change.Member.Capacity, change.Member.TokenHash
 		}
 	default:
 		return s, fmt.Errorf("unknown membership change kind %q", change.Kind)

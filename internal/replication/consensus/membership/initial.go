@@ -87,9 +87,10 @@ func (m Member) HashNameAndPeerURLs() uint64 {
 // HashToken returns State.TokenHash for token.
 func HashToken(token string) uint64 { return xxhash.Sum64String(token) | 1 }
 
-// MatchesToken reports whether tokenHash is that of token, or unknown.
-func MatchesToken(tokenHash uint64, token string) bool {
-	return tokenHash == 0 || tokenHash == HashToken(token)
+// AcceptsToken reports whether token may be the cluster's, or is the one that the member at peerURLs last ran with.
+func (s State) AcceptsToken(token string, peerURLs []string) bool {
+	member, _ := s.GetMemberByPeerURL(peerURLs)
+	return s.TokenHash == 0 || s.TokenHash == HashToken(token) || member.TokenHash == HashToken(token)
 }
 
 // NewNodeID maps 64 random bits to an ID that is neither zero nor reserved by the Raft library.

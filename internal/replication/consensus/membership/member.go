@@ -33,6 +33,8 @@ type Member struct {
 	HasStarted bool `json:"hasStarted,omitempty"`
 	// Capacity is published with them, from version.Format3 on.
 	Capacity Capacity `json:"capacity,omitzero"`
+	// TokenHash is published like Capacity. It identifies the member's own --initial-cluster-token, which can differ from the cluster's.
+	TokenHash uint64 `json:"tokenHash,omitempty"`
 	// Epoch is zero until a ChangeAdmit names the member.
 	Epoch Epoch `json:"epoch,omitzero"`
 }

@@ -173,7 +173,7 @@ func (b Bootstrap) ChooseIdentity(descriptions map[NodeID]Description, isFinal b
 	switch {
 	case b.RemovedID != 0 && newest.IsLeader && !isMember:
 		return nil, "", fmt.Errorf("%w: ID %s", ErrMemberRemoved, b.RemovedID)
-	case b.IsNew && !membership.MatchesToken(newest.Known.TokenHash, b.Token):
+	case b.IsNew && !newest.Known.AcceptsToken(b.Token, b.PeerURLs):
 		return nil, fmt.Sprintf("the running cluster %x was founded with another --initial-cluster-token than %q: correct the flags, "+
 			"use --initial-cluster-state=existing to join that cluster, or stop its members to found a new one", newest.Known.ClusterID, b.Token), nil
 	case newest.Known.ClusterID != 0 && (newest.IsLeader || isFinal || len(silent) == 0):

@@ -215,7 +215,7 @@ func (c *Core) promoteJoiningMembers() {
 
 func isPublished(cluster membership.State, member, attributes membership.Member) bool {
 	return member.HasStarted && member.Name == attributes.Name && slices.Equal(member.ClientURLs, attributes.ClientURLs) &&
-		(cluster.GetFormat() < version.Format3 || member.Capacity == attributes.Capacity)
+		(cluster.GetFormat() < version.Format3 || (member.Capacity == attributes.Capacity && member.TokenHash == attributes.TokenHash))
 }
 
 func (c *Core) sendStatus() {
@@ -228,7 +228,7 @@ func (c *Core) sendStatus() {
 	if leader := c.peers[c.leader]; leader != nil && c.known.GetFormat() >= version.Format3 {
 		status.HasReplicationFailed = leader.replication.hasFailed
 	}
-	attributes := membership.Member{Name: c.Name, ClientURLs: c.ClientURLs, Capacity: c.Capacity}
+	attributes := membership.Member{Name: c.Name, ClientURLs: c.ClientURLs, Capacity: c.Capacity, TokenHash: membership.HashToken(c.ClusterToken)}
 	if self, _ := c.known.GetMember(c.id); c.recovery.isVerified && !isPublished(c.known, self, attributes) {
 		status.Attributes = &attributes
 	}
@@ -247,7 +247,9 @@ func (c *Core) handleFollowerStatus(from NodeID, status followerStatus) {
 	process.quorumRoundTripTicks, process.hasReplicationFailed = status.QuorumRoundTripTicks, status.HasReplicationFailed
 	c.assignRelay(from, status)
 	if status.Attributes != nil {
-		c.queueOwnChange(membership.ChangePublish, membership.Member{ID: from, Name: status.Attributes.Name, ClientURLs: status.Attributes.ClientURLs, Capacity: status.Attributes.Capacity})
+		c.queueOwnChange(membership.ChangePublish, membership.Member{
+			ID: from, Name: status.Attributes.Name, ClientURLs: status.Attributes.ClientURLs, Capacity: status.Attributes.Capacity, TokenHash: status.Attributes.TokenHash,
+		})
 	}
 }
 

@@ -15,6 +15,7 @@ import (
 type Credentials struct {
 	NodeID                 NodeID
 	ClusterID, BootstrapID uint64
+	HasLeader              bool
 	// History is zero if the peer is of release 0.1.0.
 	History History
 }
@@ -29,11 +30,28 @@ type History struct {
 	Configuration raftlog.EntryID
 	MemberIDs     []NodeID
 	// The remaining fields are zero before release 0.3.0. TokenHash and BranchTime are those of that cluster state.
-	TokenHash  uint64 `json:",omitempty"`
-	BranchTime int64  `json:",omitempty"`
-	// VoterHashes holds Member.HashNameAndPeerURLs of each voter.
-	VoterHashes []uint64 `json:",omitempty"`
-	IsVoter     bool     `json:",omitempty"`
+	TokenHash  uint64         `json:",omitempty"`
+	BranchTime int64          `json:",omitempty"`
+	Voters     []VoterSummary `json:",omitempty"`
+}
+
+// VoterSummary identifies a voter to the members of another cluster.
+type VoterSummary struct {
+	ID                             NodeID
+	NameAndPeerURLsHash, TokenHash uint64
+}
+
+func (h History) hasVoter(id NodeID) bool {
+	return slices.ContainsFunc(h.Voters, func(voter VoterSummary) bool { return voter.ID == id })
+}
+
+// findVoter returns the voter with the name and peer URLs of member, or zero.
+func (h History) findVoter(member membership.Member) VoterSummary {
+	hash := member.HashNameAndPeerURLs()
+	if index := slices.IndexFunc(h.Voters, func(voter VoterSummary) bool { return voter.NameAndPeerURLsHash == hash }); index >= 0 {
+		return h.Voters[index]
+	}
+	return VoterSummary{}
 }
 
 func (h History) getNewestEntry() raftlog.EntryID {
@@ -53,11 +71,11 @@ func newCredentials(id NodeID, known membership.State) Credentials {
 func (c *Core) GetCredentials() Credentials {
 	own := newCredentials(c.id, c.known)
 	own.History = History{OriginID: c.known.BootstrapID, Applied: c.getHistoryEnd(), Configuration: c.getCommittedEntry()}
-	own.History.TokenHash, own.History.BranchTime, own.History.IsVoter = c.known.TokenHash, c.known.BranchTime, c.known.IsVoter(c.id)
+	own.History.TokenHash, own.History.BranchTime, own.HasLeader = c.known.TokenHash, c.known.BranchTime, c.leader != 0
 	for _, member := range c.known.Members {
 		own.History.MemberIDs = append(own.History.MemberIDs, member.ID)
 		if member.IsVoter() {
-			own.History.VoterHashes = append(own.History.VoterHashes, member.HashNameAndPeerURLs())
+			own.History.Voters = append(own.History.Voters, VoterSummary{ID: member.ID, NameAndPeerURLsHash: member.HashNameAndPeerURLs(), TokenHash: member.TokenHash})
 		}
 	}
 	return own
@@ -86,7 +104,7 @@ func (c *Core) CheckClusterID(peer Credentials) error {
 func (c *Core) AuthorizePeer(peer Credentials) error {
 	isSoleVoter := c.isSoleVoter() && c.enforcesRule(ruleSecondCluster)
 	err := c.CheckClusterID(peer)
-	if (isSoleVoter && c.isRivalCluster(peer) && (err != nil || c.hasElectedItself())) || (err != nil && c.isSecondClusterOf(peer)) {
+	if (isSoleVoter && c.isRivalCluster(peer) && (err != nil || c.hasElectedItself())) || (err != nil && c.confirmSecondCluster(peer)) {
 		return c.stopSecondCluster(peer)
 	}
 	if err != nil {
@@ -103,7 +121,7 @@ func (c *Core) AuthorizePeer(peer Credentials) error {
 	// A peer without a History shows only by its ID that this member's configuration is obsolete.
 	isUnknown := len(peer.History.MemberIDs) == 0 && !c.known.MayHaveHadMember(peer.NodeID)
 	switch {
-	case !isSoleVoter && conflict != "" && c.isSecondClusterOf(peer):
+	case !isSoleVoter && conflict != "" && c.confirmSecondCluster(peer):
 		return c.stopSecondCluster(peer)
 	case !isSoleVoter || (conflict == "" && !isUnknown && !isOlder(c.lastEntry, newest)):
 	case !c.hasElectedItself():

@@ -13,22 +13,62 @@ import (
 // secondClusterStopTicks lets the leader tell the others that the entry has committed.
 const secondClusterStopTicks = 2 * TicksPerHeartbeat
 
+// rivalCallElectionTimeouts is how long a handshake shows that its dialer runs. A running member dials every other heartbeat.
+const rivalCallElectionTimeouts = 5
+
+type rivalCall struct {
+	nodeID     NodeID
+	clusterID  uint64
+	receivedAt int64
+}
+
+// confirmSecondCluster records the handshake of peer, and reports whether this cluster is a second one beside a running majority of
+// the peer's. A minority may be left over from an abandoned cluster, and must not stop its successor.
+func (c *Core) confirmSecondCluster(peer Credentials) bool {
+	if !c.isSecondClusterOf(peer) {
+		return false
+	}
+	calls := slices.DeleteFunc(c.recovery.rivalCalls, func(call rivalCall) bool {
+		return call.nodeID == peer.NodeID || c.now-call.receivedAt > rivalCallElectionTimeouts*c.ElectionTicks
+	})
+	if !c.isOwnVoterWithFormerData(peer) && len(calls) < membership.MaxMemberCount {
+		calls = append(calls, rivalCall{nodeID: peer.NodeID, clusterID: peer.ClusterID, receivedAt: c.now})
+	}
+	c.recovery.rivalCalls = calls
+	var callerCount int
+	for _, call := range calls {
+		if call.clusterID == peer.ClusterID {
+			callerCount++
+		}
+	}
+	return peer.HasLeader || membership.IsMajority(callerCount, len(peer.History.Voters))
+}
+
+// isOwnVoterWithFormerData reports whether peer, which belongs to another cluster, has the name and peer URLs of a voter of this one.
+func (c *Core) isOwnVoterWithFormerData(peer Credentials) bool {
+	return slices.ContainsFunc(c.known.Members, func(member membership.Member) bool {
+		return member.IsVoter() && peer.History.findVoter(member).ID == peer.NodeID
+	})
+}
+
 // isSecondClusterOf reports whether peer, which has another cluster ID or another history, votes in an older cluster that this member votes in too.
 func (c *Core) isSecondClusterOf(peer Credentials) bool {
 	self, _ := c.known.GetMember(c.id)
 	switch {
 	case !c.enforcesRule(ruleSecondCluster) || peer.ClusterID == 0 || c.known.GetFormat() < version.Format3:
 		return false
-	case !peer.History.IsVoter || peer.History.BranchTime >= c.known.BranchTime:
+	case !peer.History.hasVoter(peer.NodeID) || peer.History.BranchTime >= c.known.BranchTime:
 		return false
 	case peer.ClusterID == c.known.ClusterID:
 		// A sole voter stops itself.
-		return len(peer.History.VoterHashes) > 1 && slices.Contains(peer.History.MemberIDs, c.id)
+		return len(peer.History.Voters) > 1 && slices.Contains(peer.History.MemberIDs, c.id)
 	}
 	// A restore, --force-new-cluster and another token show that the operator has replaced the older cluster.
-	isDeliberate := c.known.RestoreID != 0 || len(c.known.ReplacedClusterIDs) > 0 || c.known.LacksFounders(c.ClusterToken) ||
-		!membership.MatchesToken(peer.History.TokenHash, c.ClusterToken)
-	return !isDeliberate && self.IsFounder(c.ClusterToken) && slices.Contains(peer.History.VoterHashes, self.HashNameAndPeerURLs())
+	// The ID of a founder is derived from its token.
+	expected, tokenHash := peer.History.findVoter(self), membership.HashToken(c.ClusterToken)
+	hasSameToken := expected.ID == c.id || expected.TokenHash == tokenHash || peer.History.TokenHash == tokenHash
+	isDeliberate := c.known.RestoreID != 0 || len(c.known.ReplacedClusterIDs) > 0 || c.known.LacksFounders(c.ClusterToken) || !hasSameToken
+	return !isDeliberate && self.IsFounder(c.ClusterToken) && expected.ID != 0
 }
 
 // requestSecondClusterStop runs at each handshake of the older cluster, which repeats a request that has failed.
