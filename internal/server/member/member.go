@@ -197,9 +197,9 @@ func (m *Member) startConsensus(applier *apply.Applier) (err error) {
 	m.stopSteps = append(m.stopSteps, func() error {
 		ctx, cancel := context.WithTimeout(context.Background(), stopTimeout)
 		defer cancel()
-		err := m.node.Stop(ctx)
+		_ = m.node.Stop(ctx) // Its only error is the end of ctx, which limits the hand-over. A slow fsync is no failure.
 		<-m.node.Done()
-		return err
+		return nil
 	})
 	m.startRevocationCheck(settings.PeerTLS, loadTrust, m.node.CloseUntrustedConnections)
 	m.startTask(func(ctx context.Context) {
