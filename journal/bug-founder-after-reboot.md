@@ -17,7 +17,7 @@ A member whose log lacks that entry starts no unanimous election. A sole voter's
 - The first version never lowered the recorded entry. A second cluster from an old disk has the same ID and a far higher term, so a founder that rejoined from one would never have started a unanimous election again. Adopting an identity, and the stop of a second cluster, now discard the entry.
 - The record does not raise the revision of a new cluster. A cluster of one whose directory was deleted on purpose starts as before.
 
-**Cost.** A new cluster of several members starts one election timeout later. Founding a cluster again with fewer members needs the record deleted. While its file system is full, the record is not updated.
+**Cost.** A new cluster of several members starts one election timeout later. Founding a cluster again with fewer members needs the record deleted. That holds with `--force-new-cluster` too, because a flag left in a unit file would otherwise found the second cluster.
 
 **Tests.** `TestRebootedFounderWaitsForItsGrownCluster`, `TestFoundersWaitForVotersThatTheirFlagsLack`, `TestSeveralFoundersWaitForCallers` and `TestSoleVoterDiskOfAnEarlierClusterIsRefused` in `consensus`.
 The `grown-cluster` fault of `levee-bench verify` now cuts the founder off and leaves its flags alone. It reports lost writes on release 0.2.0.

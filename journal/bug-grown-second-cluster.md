@@ -11,6 +11,6 @@
 "The cluster that is called stops" is not enough: once the founder has rejoined the real cluster, a leftover member of the second calls it too. So the cluster state has the time of its founding, or of a sole voter's last unverified self-election, and only the younger cluster stops.
 Both times normally come from the founder's clock. Only a voter's call counts, so a forgotten learner stops nothing. With another cluster ID, the called member must be an initial member with the caller's token, name and peer URLs, so a mistyped `member add` does not stop an unrelated cluster.
 
-**Cost.** Format 3: a change and two fields. A deliberate new cluster with the names, URLs and token of an abandoned one stops when a voter of that one returns. A member that misses the commit keeps running without a quorum.
+**Cost.** Format 3: a change and two fields. A deliberate new cluster with the names, URLs and token of an abandoned one stops when [a majority](bug-abandoned-voter-stops-cluster.md) of that one returns. A member that misses the commit keeps running without a quorum.
 
 **Test.** `TestGrownSecondClusterStopsAndTheFirstServes` in `consensus`.

@@ -9,11 +9,14 @@ A fault is excluded only if the running members have the same flags, disks and m
 | `a` and `b` acknowledge a write. `b` returns to a memory snapshot from before it, and reaches only `c`. | `b` was paused, and `a` was cut off before that write. |
 | The founder's machine is reinstalled, and starts while its peers are down. | A new machine starts its first cluster. |
 | The founder's whole machine goes back to before the cluster grew. | A sole voter reboots at that time. |
+| A second cluster has grown, or has other founding flags than the first. Only a minority of the first calls it. | The first cluster was abandoned, and one forgotten member starts. |
+| A founder gets another name or peer URL and loses its data before the same start, while its peers are down. | Another member starts its first cluster with the same state directory. |
 | A majority of the former members starts after a restore or a forced recovery, and does not reach the new cluster. | They restart, and there was no recovery. |
 
-Two remarks limit this.
+Three remarks limit this.
 
 - In the second row, `a` could tell the runs apart if it knew that the second barrier had committed, because that needed the first copy's acknowledgement. It need not know that. If the originals have not rebooted, they are noticed as a damaged majority.
+- A record could also be found by the path of the data directory instead of the name and peer URLs. But the pods of one node can share a state directory and all have the same path, so one cluster would keep another from being founded.
 - Former members that do reach a restored cluster see only that one address belongs to another cluster. That equals one member with a wrong data directory or a trial restore, which must not stop a healthy majority. A forced member can name the cluster that it replaces because it has first looked for a leader.
 
 Only another input separates such runs: `--initial-cluster-state existing` for the reinstalled founder, and stopping the former members for a recovery.
