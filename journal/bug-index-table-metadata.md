@@ -22,8 +22,8 @@ and the Go memory limit was not yet set then. Nothing charged that memory or lim
 |---|---|
 | Blocks have 16 KiB, so a common prefix is stored once for about 200 rows | `TestLongKeysWithCommonPrefixNeedFewTables` |
 | A background loop merges adjacent small tables. Pebble has no call for that. The loop writes a `RangeKeyUnset` over them, which changes no row, and compacts it | `TestSmallTablesOfSlowWritesAreMerged` |
-| The ledger is charged for the metadata. Above 9% of the budget the member refuses keys of over 256 bytes, and frees compacted rows at once | `TestTableMetadataIsChargedAndLimited`, `TestFullIndexRefusesOnlyLongKeys` |
-| At twice that it raises `NOSPACE`, because a member with a larger budget may accept the Puts | `TestFullIndexRaisesTheAlarm` |
+| The ledger is charged for the metadata. Above 6% of the budget the member refuses keys of over 256 bytes, and frees compacted rows at once | `TestTableMetadataIsChargedAndLimited`, `TestFullIndexRefusesOnlyLongKeys` |
+| At four times that it raises `NOSPACE`, which also stops short keys | `TestFullIndexRaisesTheAlarm`, `TestDeletingAllKeysOfAFullIndexStaysBelowTheHardLimit` |
 | An import stops at the same limit | `TestImportRefusesKeysThatExceedTheBudget` |
 | The Go memory limit is set before the store opens. An index that cannot open in the budget gives an error with the budget that it needs | `TestOpenStatesTheBudgetThatTheIndexNeeds` |
 | `--max-key-bytes` may be at most 1/1024 of the budget. Three keys of 1.4 MB took 98% of 128 MiB before the first refusal | `TestKeyLimitMustFitTheBudget` |
@@ -33,9 +33,10 @@ Rejected: hashing long keys loses their order. Point tombstones in place of the 
 **Failed attempt:** the first version raised `NOSPACE` at 6%, with tables of half the size. Deleting 12,783 leased keys of 7.7 kB then raised it in random overload, because a deletion doubles the rows
 until the next compaction, and the alarm stayed. The second version stayed full after all keys were deleted and compacted: the rows of the compaction revision's deletions
 needed a later revision to be reclaimed. The purge now deletes them too.
+The third had limits of 9% and 18%. A reviewer deleted all keys of a full index, and reached 24%: the rows double, but the tables nearly triple.
 
 ## Cost
 
 - A lookup that misses the cache reads 16 KiB instead of 8.
-- 128 MiB holds about 30,000 leased keys of 8,000 random bytes. Before, it was killed at 123,000.
+- 128 MiB holds about 20,000 leased keys of 8,000 random bytes. Before, it was killed at 123,000.
 - No format changed: earlier releases read these tables.

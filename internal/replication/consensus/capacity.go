@@ -1,9 +1,6 @@
 package consensus
 
-import (
-	"cmp"
-	"math"
-)
+import "cmp"
 
 // assumedProposalBytes is the limit of a member that has not stated one. It is below that of the smallest memory budget.
 const assumedProposalBytes = 5 << 20
@@ -18,13 +15,13 @@ func (n *Node) getProposalLimitLocked(member Member) int {
 	return cmp.Or(min(handshakeBytes, publishedBytes), handshakeBytes, publishedBytes, assumedProposalBytes)
 }
 
-// GetMaxLeaseCount returns the lowest Options.MaxLeaseCount that another member has published, or math.MaxInt64.
-func (n *Node) GetMaxLeaseCount() int64 {
-	view, maxCount := n.view.Load(), int64(math.MaxInt64)
-	for _, member := range view.known.Members {
-		if count := member.Capacity.MaxLeaseCount; count > 0 && member.ID != view.id {
-			maxCount = min(maxCount, count)
+// GetSmallestBudgetBytes returns the lowest Options.BudgetBytes of this member and of the others that have published theirs.
+func (n *Node) GetSmallestBudgetBytes() int64 {
+	view, smallestBytes := n.view.Load(), n.options.BudgetBytes
+	for index := range view.known.Members {
+		if member := &view.known.Members[index]; member.Capacity.BudgetBytes > 0 && member.ID != view.id {
+			smallestBytes = min(smallestBytes, member.Capacity.BudgetBytes)
 		}
 	}
-	return maxCount
+	return smallestBytes
 }

@@ -157,7 +157,7 @@ func newNode(options Options) *Node {
 	random, tickInterval := rand.New(rand.NewChaCha8(seed)), options.getTickInterval()
 	config := &protocol.Config{
 		Name: options.Name, ClientURLs: options.AdvertiseClientURLs, Incarnation: random.Uint64() | 1,
-		Capacity:      membership.Capacity{MaxProposalBytes: options.getMaxPeerProposalBytes(), MaxLeaseCount: options.MaxLeaseCount},
+		Capacity:      membership.Capacity{MaxProposalBytes: options.getMaxPeerProposalBytes(), BudgetBytes: options.BudgetBytes},
 		ElectionTicks: int64(options.ElectionTimeout / tickInterval), RequestTicks: int64(options.RequestTimeout / tickInterval),
 		Limits: protocol.NewLimits(int(options.MemoryBytes)), Retention: protocol.NewRetentionPolicy(options.LogRetentionLimitBytes),
 		MaxFormat: version.MaxFormat, GetRevisionFloor: func() int64 { return max(time.Now().UnixMicro(), 1) },

@@ -69,8 +69,8 @@ type Options struct {
 	MemoryBytes int64
 	// MaxRequestBytes is the clients' limit. Propose accepts twice as much, for the overhead of encoding.
 	MaxRequestBytes int
-	// MaxLeaseCount is published for Node.GetMaxLeaseCount. Zero is unlimited.
-	MaxLeaseCount int64
+	// BudgetBytes is the whole memory budget. It is only published, for Node.GetSmallestBudgetBytes.
+	BudgetBytes int64
 	// MaxLearnerCount limits the learners. It defaults to the limit on all members.
 	MaxLearnerCount int
 	// LogRetentionLimitBytes limits the log that is kept only for a slow member.

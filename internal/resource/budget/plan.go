@@ -16,6 +16,8 @@ const (
 	RequestExpansionFactor = 3
 	// SmallMessageBytes is the largest reservation from RequestPools.Messages.
 	SmallMessageBytes = 128 << 10
+	// BytesPerKeyByte is the budget that each byte of the largest key needs, for the copies that the index makes before it can refuse more.
+	BytesPerKeyByte = 1024
 
 	// processPercent is the share of the budget for the Go runtime and the C allocator together.
 	// It shrinks if the kernel's memory would take the sum past totalPercent.
@@ -98,6 +100,12 @@ type RequestPools struct {
 // The rest is for allocator overhead, compactions, table metadata and the caches of the index's writer.
 func GetIndexCacheBytes(indexBytes int64) int64 { return indexBytes * 68 / 100 }
 
+// GetIndexBytes returns the Plan.IndexBytes of a budget.
+func GetIndexBytes(totalBytes int64) int64 { return totalBytes * indexPercent / 100 }
+
+// GetLeaseBytes returns the Plan.LeaseBytes of a budget.
+func GetLeaseBytes(totalBytes int64) int64 { return totalBytes / 100 }
+
 // GetTotalBytesForIndex returns the budget whose Plan.IndexBytes is indexBytes.
 func GetTotalBytesForIndex(indexBytes int64) int64 { return indexBytes * 100 / indexPercent }
 
@@ -119,11 +127,11 @@ func NewPlan(totalBytes, maxMessageBytes int64) (*Plan, error) {
 	p := &Plan{
 		TotalBytes:             totalBytes,
 		Descriptors:            descriptors,
-		IndexBytes:             getShare(indexPercent),
+		IndexBytes:             GetIndexBytes(totalBytes),
 		ValueStoreBytes:        getShare(6),
 		LogCacheBytes:          getShare(2),
 		RaftBytes:              getShare(4),
-		LeaseBytes:             getShare(1),
+		LeaseBytes:             GetLeaseBytes(totalBytes),
 		WorkerCount:            int(max(minimumThreadCount, totalBytes/bytesPerThread)),
 		WorkerBytes:            min(max(totalBytes>>11, 128<<10), 512<<10),
 		MaxDecodedRequestBytes: max(getShare(2), largestRequestBytes),

@@ -13,9 +13,10 @@ import (
 	"levee.example/levee/internal/write/lease"
 )
 
-func TestSmallestMemberLimitsTheLeases(t *testing.T) {
+func TestSmallestMemberLimitsLeasesAndKeys(t *testing.T) {
 	t.Parallel()
 	large, small := membertest.New(t, "large"), membertest.New(t, "small")
+	large.Arguments = append(large.Arguments, "--max-key-bytes", "256KiB")
 	small.Arguments = append(small.Arguments, "--memory-budget", "128MiB")
 	membertest.StartMembers([]*membertest.Member{large, small})
 	client := large.NewClient()
@@ -32,4 +33,7 @@ func TestSmallestMemberLimitsTheLeases(t *testing.T) {
 		})
 	}
 	require.ErrorContains(t, grantors.Wait(), fmt.Sprintf("allows %d;", maxLeaseCount))
+
+	_, err := client.Put(t.Context(), strings.Repeat("k", 200<<10), "")
+	require.ErrorContains(t, err, "the smallest --memory-budget of a member allows 131072")
 }

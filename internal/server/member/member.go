@@ -153,7 +153,7 @@ func (m *Member) startConsensus(applier *apply.Applier) (err error) {
 		MaxPeerHandshakeCount:  min(m.plan.Descriptors.PeerHandshakeCount, int(m.plan.TotalBytes/budgetBytesPerPeerHandshake)),
 		OnPeerTLSError:         m.newHandshakeReporter("peer"),
 		MaxRequestBytes:        int(settings.MaxRequestBytes),
-		MaxLeaseCount:          m.plan.LeaseBytes / lease.TimerSizeBytes,
+		BudgetBytes:            m.plan.TotalBytes,
 		MaxLearnerCount:        settings.MaxLearnerCount,
 		LogRetentionLimitBytes: int64(settings.LogRetentionLimitBytes),
 		GetFreeDiskBytes:       func() (int64, error) { return m.storage.disk.GetSpareBytes(), nil },
@@ -224,13 +224,15 @@ func (m *Member) startServices(applier *apply.Applier, timers *lease.Timers) (*a
 	executor := execute.NewExecutor(execute.Options{
 		Node: m.node, Applier: applier, Store: store, Scheduler: m.scheduler, MaxKeyBytes: int(settings.MaxKeyBytes),
 		Space: spaceMonitor, Deletions: deletions, Logger: m.logger,
+		GetSmallestBudgetBytes: m.node.GetSmallestBudgetBytes,
 	})
 	m.startTask(func(ctx context.Context) { spaceMonitor.Run(ctx, executor.RaiseSpaceAlarm) })
 
 	m.startDivergenceCheck(leaderCalls.getServiceNode(hashReportService))
 	leases := lease.Start(lease.Options{
-		Node: leaderCalls.getServiceNode(leaseService), Proposer: executor, Timers: timers, MemoryBytes: plan.LeaseBytes, GetMaxClusterCount: m.node.GetMaxLeaseCount,
-		ElectionTimeout: settings.GetElectionTimeout(), Logger: m.logger, Registerer: m.registry,
+		Node: leaderCalls.getServiceNode(leaseService), Proposer: executor, Timers: timers, MemoryBytes: plan.LeaseBytes,
+		GetMaxClusterCount: func() int64 { return budget.GetLeaseBytes(m.node.GetSmallestBudgetBytes()) / lease.TimerSizeBytes },
+		ElectionTimeout:    settings.GetElectionTimeout(), Logger: m.logger, Registerer: m.registry,
 	})
 	m.onStop(leases.Stop)
 

@@ -1,11 +1,20 @@
 package mvcc
 
 import (
+	"testing"
+
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/stretchr/testify/require"
 )
 
 // GetIndexMetrics returns Pebble's own figures.
 func GetIndexMetrics(s *Store) *pebble.Metrics { return s.engine.Load().index.Metrics() }
+
+// MeasureTables makes the checks of the index's capacity current.
+func MeasureTables(t *testing.T, s *Store) {
+	_, err := s.engine.Load().measureTables()
+	require.NoError(t, err)
+}
 
 // IsFlushDelayed reports whether the last measurement stalls flushes.
 func IsFlushDelayed(s *Store) bool { return s.engine.Load().tables.usage.Load().shouldDelayFlush }

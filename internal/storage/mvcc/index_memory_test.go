@@ -30,9 +30,9 @@ func newLongKey(number int) []byte {
 	return fmt.Appendf(bytes.Repeat([]byte("p"), longKeyBytes-8), "%08d", number)
 }
 
-func newRandomKeyPuts(random *rand.ChaCha8, putCount, keyBytes int) (puts []mvcctest.Operation) {
+func newRandomKeyPuts(random *rand.ChaCha8, putCount int) (puts []mvcctest.Operation) {
 	for range putCount {
-		key := make([]byte, keyBytes)
+		key := make([]byte, longKeyBytes)
 		_, _ = random.Read(key)
 		puts = append(puts, mvcctest.NewPut(key, nil))
 	}
@@ -80,7 +80,7 @@ func TestTableMetadataIsChargedAndLimited(t *testing.T) {
 	ledger := budget.NewLedger(indexBytes, 0)
 	f := mvcctest.New(t, mvcctest.Options{Store: mvcc.Options{IndexBytes: indexBytes, IndexTables: ledger.AddCache("tables", 0, 0, 1)}})
 	go ledger.ResizeCaches(t.Context())
-	f.Apply(newRandomKeyPuts(rand.NewChaCha8([32]byte{1}), 300, longKeyBytes)...)
+	f.Apply(newRandomKeyPuts(rand.NewChaCha8([32]byte{1}), 300)...)
 	require.NoError(t, f.Store.CollectGarbage(t.Context()))
 	require.Eventually(t, func() bool {
 		return f.Store.CheckKeyCapacity(longKeyBytes) != nil && ledger.GetStatus().UsedBytes > indexBytes/2
@@ -125,7 +125,7 @@ func TestReadsWaitForTheMemoryOfTheirIterators(t *testing.T) {
 	t.Parallel()
 	const indexBytes, readerCount = 2 << 20, 64
 	f := mvcctest.New(t, mvcctest.Options{Store: mvcc.Options{IndexBytes: indexBytes}})
-	revision := f.Apply(newRandomKeyPuts(rand.NewChaCha8([32]byte{2}), 20, longKeyBytes)...)
+	revision := f.Apply(newRandomKeyPuts(rand.NewChaCha8([32]byte{2}), 20)...)
 	f.Flush()
 	var openCount atomic.Int64
 	var readers sync.WaitGroup
@@ -170,7 +170,7 @@ func TestLongKeysStallWritesBeforeLevel0IsDeep(t *testing.T) {
 	writer.Go(func() {
 		defer isComplete.Store(true)
 		// These fill about 35 memtables, and Pebble itself stalls at 64.
-		f.Apply(newRandomKeyPuts(rand.NewChaCha8([32]byte{3}), 400, longKeyBytes)...)
+		f.Apply(newRandomKeyPuts(rand.NewChaCha8([32]byte{3}), 400)...)
 	})
 	assert.Eventually(t, func() bool {
 		return isComplete.Load() || mvcc.IsFlushDelayed(f.Store) && mvcc.GetIndexMetrics(f.Store).MemTable.Count >= 3

@@ -19,8 +19,9 @@ const (
 	chargedBoundsCopyCount, peakBoundsCopyCount = 2, 4
 	// A key of up to maxShortKeyBytes at most doubles the charge for a table.
 	maxShortKeyBytes = tableOverheadBytes / (2 * chargedBoundsCopyCount)
-	// hardLimitFactor leaves room for deleting all keys, which doubles the rows until a compaction.
-	hardLimitFactor = 2
+	// hardLimitFactor leaves room for deleting all keys. That doubles the rows until a compaction, and
+	// about triples the tables, because those of flushes are not full.
+	hardLimitFactor = 4
 	// maxOpeningMemoryFactor times Options.IndexBytes are available to open the index, because the caches are empty then.
 	maxOpeningMemoryFactor = 3
 )
@@ -49,6 +50,19 @@ func (s *Store) CheckKeyCapacity(keyBytes int) error {
 		return nil
 	}
 	return s.engine.Load().checkTableMetadata(1)
+}
+
+// CheckReplicaKeyCapacity estimates CheckKeyCapacity for a store with the same rows and a lower Options.IndexBytes.
+func (s *Store) CheckReplicaKeyCapacity(keyBytes int, indexBytes int64) error {
+	if keyBytes <= maxShortKeyBytes || indexBytes >= s.options.IndexBytes {
+		return nil
+	}
+	replicaLimits := deriveLimits(&Options{IndexBytes: indexBytes, Disk: s.options.Disk})
+	// A table has from half of the target size on.
+	if s.engine.Load().tables.usage.Load().weightedMetadata/float64(replicaLimits.tableBytes/2) > float64(replicaLimits.tableMetadataBytes) {
+		return fmt.Errorf("%w of another member", ErrIndexTooLarge)
+	}
+	return nil
 }
 
 // CheckIndexCapacity returns ErrIndexTooLarge while the index must not grow at all. It takes no lock.

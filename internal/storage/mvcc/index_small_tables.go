@@ -30,7 +30,7 @@ func (u *tableUsage) findSmallTableGroups(levels [][]pebble.SSTableInfo, smallBy
 			kind, tableCount := getTableKind(tables[0].Smallest.UserKey), 0
 			for groupBytes := int64(0); tableCount < len(tables) && groupBytes < maxGroupBytes; tableCount++ {
 				table := &tables[tableCount]
-				if getTableKind(table.Smallest.UserKey) != kind || u.sizes[table.FileNum].contentBytes >= smallBytes {
+				if getTableKind(table.Smallest.UserKey) != kind || u.sizes[table.FileNum].mergedBytes >= smallBytes {
 					break
 				}
 				groupBytes += int64(table.Size)

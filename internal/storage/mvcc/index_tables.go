@@ -44,6 +44,8 @@ type tableSizes struct {
 	filterBytes int64
 	// contentBytes is the size that Pebble compares with the target file size.
 	contentBytes int64
+	// mergedBytes is the least that a rewrite of the table can have of contentBytes.
+	mergedBytes int64
 }
 
 // tableUsage describes the memory that one set of index tables causes. It is immutable.
@@ -51,6 +53,9 @@ type tableUsage struct {
 	sizes map[pebble.TableNum]tableSizes
 	// metadataBytes is the sum of getMetadataBytes.
 	metadataBytes int64
+	// weightedMetadata is the sum of each table's metadata bytes times its contentBytes. Dividing it by
+	// a table size gives the metadataBytes of the same rows in tables of that size.
+	weightedMetadata float64
 	// mergeableBytes is the part of metadataBytes that belongs to smallTableGroups.
 	mergeableBytes   int64
 	smallTableGroups [][]pebble.SSTableInfo
@@ -85,6 +90,11 @@ func (e *engine) measureTables() (*tableUsage, error) {
 	usage := &tableUsage{metadataBytes: getMetadataBytes(levels...), obsoleteMemtableBytes: int64(indexMetrics.MemTable.ZombieSize)}
 	if usage.sizes, err = e.readNewTableSizes(levels, e.tables.usage.Load()); err != nil {
 		return nil, err
+	}
+	for _, tables := range levels {
+		for index := range tables {
+			usage.weightedMetadata += float64(getMetadataBytes(tables[index:index+1]) * usage.sizes[tables[index].FileNum].contentBytes)
+		}
 	}
 	usage.smallTableGroups = usage.findSmallTableGroups(levels, e.limits.tableBytes/smallTableDivisor, e.options.Disk.GetMaxStepBytes())
 	usage.mergeableBytes = getMetadataBytes(usage.smallTableGroups...)
@@ -142,9 +152,9 @@ func (e *engine) readNewTableSizes(levels [][]pebble.SSTableInfo, previous *tabl
 			if err != nil && !errors.Is(err, fs.ErrNotExist) {
 				return nil, err
 			}
-			if previous == nil {
+			if sizes.mergedBytes = sizes.contentBytes; previous == nil {
 				// Another release may have written the table with smaller blocks, and so with a far larger index.
-				sizes.contentBytes = int64(table.Size)
+				sizes.mergedBytes = int64(table.Size)
 			}
 			sizesByTable[table.FileNum] = sizes
 		}

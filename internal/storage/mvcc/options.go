@@ -27,7 +27,7 @@ const (
 	minIndexBytes          = 1 << 20
 	minValueStoreBytes     = 64 << 10
 	// tableMetadataDivisor divides Options.IndexBytes to give the limit of the table metadata.
-	tableMetadataDivisor = 2
+	tableMetadataDivisor = 3
 )
 
 // Disk describes the free space of the store's file system.

@@ -20,7 +20,7 @@ func TestImportRefusesKeysThatExceedTheBudget(t *testing.T) {
 	database, err := bbolt.Open(options.SnapshotPath, 0o600, &bbolt.Options{NoSync: true})
 	require.NoError(t, err)
 	require.NoError(t, database.Update(func(transaction *bbolt.Tx) error {
-		encoded, err := proto.Marshal(&mvccpb.KeyValue{Key: bytes.Repeat([]byte("k"), 300<<10), CreateRevision: 2, ModRevision: 2, Version: 1})
+		encoded, err := proto.Marshal(&mvccpb.KeyValue{Key: bytes.Repeat([]byte("k"), 400<<10), CreateRevision: 2, ModRevision: 2, Version: 1})
 		require.NoError(t, err)
 		return transaction.Bucket([]byte("key")).Put(etcdfile.EncodeEventKey(mvcc.Sequence{Revision: 2}, false), encoded)
 	}))

@@ -47,6 +47,8 @@ type Options struct {
 	// MaxKeyBytes limits the key of a Put. The index keeps the first and the last key of each of its
 	// files in memory, so keys must stay far smaller than a file.
 	MaxKeyBytes int
+	// GetSmallestBudgetBytes returns the lowest memory budget of any member. If it is nil, only Store limits the keys.
+	GetSmallestBudgetBytes func() int64
 	// Space is nil if nothing limits the data.
 	Space SpaceLimit
 	// Deletions is nil if nothing limits the tombstones.
@@ -63,9 +65,10 @@ type Executor struct {
 	deletions DeletionLimit
 	logger    *slog.Logger
 
-	maxKeyBytes       int
-	scheduler         *admission.Scheduler
-	largeCompareSlots *semaphore.Weighted
+	getSmallestBudgetBytes func() int64
+	maxKeyBytes            int
+	scheduler              *admission.Scheduler
+	largeCompareSlots      *semaphore.Weighted
 	// These two hold the estimated cost of the unapplied Txns; see proposeTxn.
 	unappliedCost, largeTxnSlot *semaphore.Weighted
 }
@@ -81,11 +84,12 @@ func NewExecutor(options Options) *Executor {
 		deletions: cmp.Or[DeletionLimit](options.Deletions, noDeletionLimit{}),
 		logger:    options.Logger,
 
-		maxKeyBytes:       cmp.Or(options.MaxKeyBytes, DefaultMaxKeyBytes),
-		scheduler:         cmp.Or(options.Scheduler, admission.NewScheduler(1)),
-		largeCompareSlots: semaphore.NewWeighted(largeCompareSlotCount),
-		largeTxnSlot:      semaphore.NewWeighted(apply.MaxEstimatedCostBytes),
-		unappliedCost:     semaphore.NewWeighted(maxUnappliedCostBytes),
+		getSmallestBudgetBytes: options.GetSmallestBudgetBytes,
+		maxKeyBytes:            cmp.Or(options.MaxKeyBytes, DefaultMaxKeyBytes),
+		scheduler:              cmp.Or(options.Scheduler, admission.NewScheduler(1)),
+		largeCompareSlots:      semaphore.NewWeighted(largeCompareSlotCount),
+		largeTxnSlot:           semaphore.NewWeighted(apply.MaxEstimatedCostBytes),
+		unappliedCost:          semaphore.NewWeighted(maxUnappliedCostBytes),
 	}
 }
 
@@ -102,8 +106,8 @@ func (e *Executor) ExecuteTxn(ctx context.Context, client budget.ClientID, reque
 		if err := e.admitGrowth(ctx, int64(len(command))); err != nil {
 			return nil, err
 		}
-		if err := e.store.CheckKeyCapacity(summary.LargestPutKeyBytes); err != nil {
-			return nil, fmt.Errorf("%w: %w", budget.ErrExhausted, err)
+		if err := e.admitKey(summary.LargestPutKeyBytes); err != nil {
+			return nil, err
 		}
 		if err := e.store.WaitForWriteCapacity(ctx); err != nil {
 			return nil, err

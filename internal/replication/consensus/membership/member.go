@@ -48,7 +48,7 @@ type Epoch struct {
 // Capacity is what a member has memory for. The other members keep to it also while the member is down.
 type Capacity struct {
 	MaxProposalBytes int   `json:"maxProposalBytes,omitempty"`
-	MaxLeaseCount    int64 `json:"maxLeaseCount,omitempty"`
+	BudgetBytes      int64 `json:"budgetBytes,omitempty"`
 }
 
 // IsVoter reports whether the member counts toward the quorum.

@@ -148,14 +148,11 @@ func (c *Config) validateLimits() (errs []error) {
 	}
 	if _, err := c.NewPlan(); err != nil {
 		errs = append(errs, fmt.Errorf("--memory-budget: %w", err))
-	} else if neededBytes := int64(min(c.MaxKeyBytes, c.MaxRequestBytes)) * budgetBytesPerKeyByte; neededBytes > int64(c.MemoryBudgetBytes) {
+	} else if neededBytes := int64(min(c.MaxKeyBytes, c.MaxRequestBytes)) * budget.BytesPerKeyByte; neededBytes > int64(c.MemoryBudgetBytes) {
 		errs = append(errs, fmt.Errorf("--max-key-bytes=%d needs a --memory-budget of at least %d bytes", int64(c.MaxKeyBytes), neededBytes))
 	}
 	return errs
 }
-
-// budgetBytesPerKeyByte leaves room for the copies of the largest keys that the index makes before it can refuse more.
-const budgetBytesPerKeyByte = 1024
 
 // NewPlan divides the memory budget.
 func (c *Config) NewPlan() (*budget.Plan, error) {
