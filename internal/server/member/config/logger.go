@@ -25,9 +25,17 @@ func (c *Config) NewLogger() (*slog.Logger, error) {
 			writers = append(writers, file)
 		}
 	}
+	var logger *slog.Logger
+	for index, writer := range writers {
+		writers[index] = &logQueue{output: writer, reportDropped: func(lineCount int) {
+			logger.Error("dropped log lines while their output was blocked", "output", c.LogOutputs[index], "line_count", lineCount)
+		}}
+	}
 	options := &slog.HandlerOptions{Level: slog.Level(c.LogLevel)}
 	if c.LogFormat == "console" {
-		return slog.New(slog.NewTextHandler(io.MultiWriter(writers...), options)), nil
+		logger = slog.New(slog.NewTextHandler(io.MultiWriter(writers...), options))
+	} else {
+		logger = slog.New(slog.NewJSONHandler(io.MultiWriter(writers...), options))
 	}
-	return slog.New(slog.NewJSONHandler(io.MultiWriter(writers...), options)), nil
+	return logger, nil
 }
