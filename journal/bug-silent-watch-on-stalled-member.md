@@ -12,3 +12,6 @@
 - **Cost.** Two read index requests per member and election timeout. A stalled member, such as one that waits for a snapshot, no longer serves the history that it
   has to watches.
 - **Test.** `TestMemberWithAHungDiskEndsItsWatchesUntilItHasCaughtUp`, `TestStallDetectorSeparatesWaitingFromWorking` and `TestWriterStepCountRisesWithinOneWrite`.
+- **Open.** A client that opens a new stream several times a second also keeps returning, because its balancer sends a part of them here. After 3 election timeouts those
+  get `no leader`, as they would from a member that is cut off. Neither the requests nor their timing tell the two kinds of client apart reliably. Restarting
+  the period after each `no leader` would leave a client with one endpoint and many streams silent for minutes. `TestSuccessiveWatchStreamsAllLeaveAStalledMember` shows it.

@@ -17,6 +17,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"levee.example/levee/internal/server/member/membertest"
+	"levee.example/levee/internal/tools/expectedfailure"
 )
 
 // openRawWatch returns a stream that does not resume by itself, and the error in place of its first response.
@@ -36,13 +37,11 @@ func requireResumableError(t *testing.T, err error) {
 	require.NotErrorIs(t, err, rpctypes.ErrGRPCNoLeader)
 }
 
-func TestMemberWithAHungDiskEndsItsWatchesUntilItHasCaughtUp(t *testing.T) {
-	t.Parallel()
-	// The syncs of the first member block while the gate is locked.
+// startClusterWithSyncGate returns three members. The syncs of the first one block from blockSyncs until resume.
+func startClusterWithSyncGate(t *testing.T) (members []*membertest.Member, blockSyncs func() (resume func())) {
 	var syncGate sync.RWMutex
-	members := []*membertest.Member{membertest.New(t, "hung"), membertest.New(t, "m1"), membertest.New(t, "m2")}
-	hung := members[0]
-	hung.LogFileSystem = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+	members = []*membertest.Member{membertest.New(t, "hung"), membertest.New(t, "m1"), membertest.New(t, "m2")}
+	members[0].LogFileSystem = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		if operation.Kind == errorfs.OpFileSync || operation.Kind == errorfs.OpFileSyncData {
 			syncGate.RLock()
 			defer syncGate.RUnlock()
@@ -50,6 +49,16 @@ func TestMemberWithAHungDiskEndsItsWatchesUntilItHasCaughtUp(t *testing.T) {
 		return nil
 	}))
 	membertest.StartMembers(members)
+	return members, func() func() {
+		syncGate.Lock()
+		return sync.OnceFunc(syncGate.Unlock)
+	}
+}
+
+func TestMemberWithAHungDiskEndsItsWatchesUntilItHasCaughtUp(t *testing.T) {
+	t.Parallel()
+	members, blockSyncs := startClusterWithSyncGate(t)
+	hung := members[0]
 	ctx := newWatchContext(t)
 	raw, err := openRawWatch(ctx, t, hung)
 	require.NoError(t, err)
@@ -63,8 +72,7 @@ func TestMemberWithAHungDiskEndsItsWatchesUntilItHasCaughtUp(t *testing.T) {
 	}()
 	movingClient.SetEndpoints(hung.ClientURL, members[1].ClientURL)
 
-	syncGate.Lock()
-	resume := sync.OnceFunc(syncGate.Unlock)
+	resume := blockSyncs()
 	defer resume()
 	revision := putWatchedKeys(t, members[1].NewClient(), 1, 1)
 	_, err = raw.Recv()
@@ -79,6 +87,27 @@ func TestMemberWithAHungDiskEndsItsWatchesUntilItHasCaughtUp(t *testing.T) {
 		require.NoError(t, ctx.Err())
 		_, err = openRawWatch(ctx, t, hung)
 	}
+}
+
+func TestSuccessiveWatchStreamsAllLeaveAStalledMember(t *testing.T) {
+	t.Parallel()
+	expectedfailure.RunIntermittent(t, "the watch did not move to a healthy endpoint", func(t *testing.T) {
+		members, blockSyncs := startClusterWithSyncGate(t)
+		ctx, client := clientv3.WithRequireLeader(newWatchContext(t)), members[0].NewClient()
+		client.SetEndpoints(members[0].ClientURL, members[1].ClientURL)
+		raw, err := openRawWatch(ctx, t, members[0])
+		require.NoError(t, err)
+		defer blockSyncs()()
+		revision := putWatchedKeys(t, members[1].NewClient(), 1, 1)
+		_, err = raw.Recv()
+		require.Error(t, err)
+		for range 20 {
+			watcher := clientv3.NewWatcher(client)
+			response := <-watcher.Watch(ctx, "key/", clientv3.WithPrefix(), clientv3.WithRev(revision))
+			require.NoError(t, response.Err(), "the watch did not move to a healthy endpoint")
+			_ = watcher.Close() // It may return the cancellation of its stream.
+		}
+	})
 }
 
 func TestRebootedMemberWithoutLeaderRefusesStreamsWithAResumableError(t *testing.T) {
