@@ -112,6 +112,8 @@ func (d *testDisk) GetFirstNeededSegment() raftlog.SegmentID {
 
 func (d *testDisk) EstimateSizeBytes() int64 { return 1 << 10 }
 
+func (d *testDisk) DrainReads(context.Context) func() { return func() {} }
+
 func (d *testDisk) Create(context.Context) (OutgoingSnapshot, error) {
 	return &testSnapshot{disk: d, state: d.getState()}, nil
 }

@@ -151,6 +151,7 @@ func (n *Node) receiveSnapshot(ctx context.Context, from NodeID, incarnation uin
 	if err != nil {
 		return err
 	}
+	defer n.drainReads(ctx)()
 	if err := n.installSnapshot(from, incarnation, term, staged); err != nil {
 		return err
 	}

@@ -68,6 +68,8 @@ type Snapshots interface {
 	Create(ctx context.Context) (OutgoingSnapshot, error)
 	// Receive stages the stream written by OutgoingSnapshot.Send.
 	Receive(ctx context.Context, reader io.Reader) (StagedSnapshot, error)
+	// DrainReads waits until ctx ends for the reads that an installation would fail, and delays new ones until endDrain is called.
+	DrainReads(ctx context.Context) (endDrain func())
 }
 
 // OutgoingSnapshot is a consistent copy of the state machine at one entry.

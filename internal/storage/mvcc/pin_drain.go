@@ -4,7 +4,6 @@ import (
 	"context"
 	"maps"
 	"slices"
-	"sync"
 	"time"
 
 	"levee.example/levee/internal/base/wait"
@@ -23,7 +22,7 @@ func (s *Store) DrainPins(ctx context.Context) (endDrain func()) {
 	for remaining = set.dropEnded(remaining); len(remaining) > 0 && wait.SleepFor(ctx, drainPollInterval) == nil; {
 		remaining = set.dropEnded(remaining)
 	}
-	return sync.OnceFunc(func() { set.drainCount.Add(-1) })
+	return func() { set.drainCount.Add(-1) }
 }
 
 func (s *pinSet) dropEnded(pins []*Pin) []*Pin {

@@ -25,7 +25,9 @@ func TestInstallationWaitsForPinnedReads(t *testing.T) {
 	go func() {
 		staged, err := receiver.manager.Receive(t.Context(), bytes.NewReader(encoded))
 		if err == nil {
+			endDrain := receiver.manager.DrainReads(t.Context())
 			err = staged.Install(raftlog.State{Term: 1})
+			endDrain()
 		}
 		result <- err
 	}()

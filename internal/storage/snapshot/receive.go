@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"time"
 
 	"github.com/dustin/go-humanize"
 
@@ -58,19 +57,14 @@ func truncateStagedLog(directory *datadir.Directory, staged datadir.Generation, 
 	return errors.Join(log.TruncateAfter(last, state), log.Close())
 }
 
-// maxDrainDuration limits the time for which responses delay an installation. The sender waits for two minutes.
-const maxDrainDuration = time.Minute
-
 type stagedSnapshot struct {
 	manager    *Manager
 	generation datadir.Generation
 	manifest   *archive.Manifest
-	// endDrain ends the effect of Store.DrainPins.
-	endDrain func()
 }
 
 // Receive stages the stream of OutgoingSnapshot.Send, and reads no byte after
-// it. The member keeps running on its own state meanwhile, and completes the responses that are pinned to it.
+// it. The member keeps running on its own state meanwhile.
 func (m *Manager) Receive(ctx context.Context, stream io.Reader) (consensus.StagedSnapshot, error) {
 	reader, err := archive.NewReader(io.TeeReader(stream, newByteCounter(m.receivedBytes)))
 	if err != nil {
@@ -86,30 +80,28 @@ func (m *Manager) Receive(ctx context.Context, stream io.Reader) (consensus.Stag
 	if err != nil {
 		return nil, err
 	}
-	staged := &stagedSnapshot{manager: m, generation: generation, manifest: manifest, endDrain: func() {}}
+	staged := &stagedSnapshot{manager: m, generation: generation, manifest: manifest}
 	verifyState := func() error { return m.verifyState(generation.Path, manifest) }
 	if err := extractArchive(m.options.Directory, generation, reader, m.newStepRunner(ctx, admission.Replication), verifyState); err != nil {
 		return nil, errors.Join(fmt.Errorf("receive the snapshot at index %d: %w", manifest.AppliedIndex, err), staged.Discard())
 	}
-	ctx, cancel := context.WithTimeout(ctx, maxDrainDuration)
-	defer cancel()
-	staged.endDrain = m.options.Store.DrainPins(ctx)
 	return staged, nil
+}
+
+// DrainReads implements consensus.Snapshots.
+func (m *Manager) DrainReads(ctx context.Context) (endDrain func()) {
+	return m.options.Store.DrainPins(ctx)
 }
 
 func (s *stagedSnapshot) GetMetadata() (raftlog.EntryID, []byte) {
 	return getAppliedEntry(s.manifest), s.manifest.ClusterState
 }
 
-func (s *stagedSnapshot) Discard() error {
-	s.endDrain()
-	return s.manager.options.Directory.Discard(s.generation)
-}
+func (s *stagedSnapshot) Discard() error { return s.manager.options.Directory.Discard(s.generation) }
 
 // Install switches to the snapshot with one rename. After an error the Store
 // may be closed, and the next start finds either the old state or the new one.
 func (s *stagedSnapshot) Install(state raftlog.State) error {
-	defer s.endDrain()
 	options := &s.manager.options
 	if err := s.activateGeneration(state); err != nil {
 		return fmt.Errorf("install the snapshot at index %d: %w", s.manifest.AppliedIndex, err)
