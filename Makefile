@@ -36,8 +36,12 @@ lint: bin/golangci-lint
 
 CLUSTER_PACKAGES = $(shell go list ./test/... ./internal/bench/verify ./internal/bench/overload ./internal/bench/storm ./internal/bench/compare)
 
+SIMULATION_PACKAGES = $(shell go list ./internal/read/... ./internal/resource/... ./internal/storage/mvcc/... ./internal/storage/raftlog ./internal/write/apply/... ./internal/replication/consensus/protocol)
+
+# The simulations occupy every core. The other packages run members with real timeouts, so they follow.
 unit-test:
-	go test $(TEST_FLAGS) -timeout 20m $(filter-out $(CLUSTER_PACKAGES),$(shell go list ./...))
+	go test $(TEST_FLAGS) -timeout 20m $(SIMULATION_PACKAGES)
+	go test $(TEST_FLAGS) -timeout 20m -p 8 $(filter-out $(CLUSTER_PACKAGES) $(SIMULATION_PACKAGES),$(shell go list ./...))
 
 # Each of these packages runs many member processes, so they take turns.
 cluster-test: bin/etcd bin/etcdctl bin/etcdutl bin/levee-0.1.0 bin/levee-0.2.0
