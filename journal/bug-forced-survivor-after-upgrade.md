@@ -13,3 +13,4 @@ That does not cover a forced cluster whose survivor was the only initial member.
 **Cost.** A second cluster whose founder has since changed its name, peer URLs or token is refused, but not stopped.
 
 **Test.** `TestFormerMemberDoesNotStopASurvivorWithoutReplacedClusterIDs` in `consensus`.
+`TestFormerMemberDoesNotStopASoleFounderWithoutReplacedClusterIDs` is the expected failure of the remaining case.

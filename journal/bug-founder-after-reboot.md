@@ -21,3 +21,4 @@ A member whose log lacks that entry starts no unanimous election. A sole voter's
 
 **Tests.** `TestRebootedFounderWaitsForItsGrownCluster`, `TestFoundersWaitForVotersThatTheirFlagsLack`, `TestSeveralFoundersWaitForCallers` and `TestSoleVoterDiskOfAnEarlierClusterIsRefused` in `consensus`.
 The `grown-cluster` fault of `levee-bench verify` now cuts the founder off and leaves its flags alone. It reports lost writes on release 0.2.0.
+`TestRebootedFounderWithoutAStateDirectoryWaitsForItsGrownCluster` is an expected failure: it has an unusable default directory.

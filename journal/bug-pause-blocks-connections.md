@@ -20,6 +20,7 @@ The client's retransmission timeout doubles during the pause, and no window upda
 
 **Fix.** After the reader has taken 2 KiB in one sweep interval, the sweeper asks the kernel for the socket's drops and the age of its newest data. Input counts as lost if that data was unread for 1 s, and no data has followed a drop.
 A missing window then counts as no stall. After 3 s the member closes the connection, and the client reconnects and resumes its watches.
+With 84 clients that sent values of 1 to 300 bytes, 18 connections were blocked for over 15 s before the fix, and none with it (one run each).
 
 **Cost.** Calls in progress on such a connection fail with `Unavailable`. The kernel also counts duplicates and probes as drops, so a client that sent 2 KiB during a pause, and nothing for 3 s after it, may have to reconnect needlessly.
 A connection with that much input takes two more system calls in a sweep. A loss is not detected if the whole backlog lies inside one frame whose header was read before the pause, or inside one TLS record.

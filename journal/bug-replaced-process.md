@@ -35,7 +35,7 @@ Admissions before format 3 revoke nobody.
 ## Tests
 
 In `consensus/protocol`, `replacement_scenario_test.go` has ten scenarios with two processes of one member. `TestReplacementScenariosNeedEpochs` and `TestEachOmittedRuleIsCaught` show that all but the truncation fail without the rule.
-`TestRandomReplacements` adds such processes to the random schedules. Without epochs, 73 of 200 schedules failed. With them, 1,500 had no violation of safety or liveness. Seed 311 exceeded the simulation's bound on a stalled disk's queue by 1%, before any admission.
+`TestRandomReplacements` adds such processes to the random schedules. Without epochs, 73 of 200 schedules failed. With them, 1,500 had no violation of safety or liveness. Seed 311 exceeded the simulation's bound on a stalled disk's queue by 1%, because of [old heartbeats](bug-old-heartbeats-queue.md).
 The `replace-process` fault of `levee-bench verify` reports violations on release 0.2.0 with seed 1.
 
 Two older scenarios changed. "Unanimous vote request reaches a later process" relied on a voter that stayed Verified after its vote; it now delays both requests. Epochs also drop a dead process's late acknowledgement, so a late admission request now shows that the incarnation check is needed.

@@ -38,6 +38,7 @@ write, reserving nothing for tiny requests and growing the stack in one step cha
 
 The fields are found by name and type. If a Go version changes them, a test fails, and the member leaves them alone and charges 32 KiB more.
 The table for decoding headers is 1 KiB instead of 4, because deadlines fill it. That was not measured alone. A client that ignores the setting can still fill 4 KiB, which only the monitor sees.
+That adds 6.3 kB of heap to a connection, as the expected failure `TestHeaderTableAboveTheAdvertisedSizeIsCharged` measures. grpc-go does not expose its decoder, so enforcing the setting needs a second HPACK parser in the frame reader, which was not built.
 
 ## Clients of a failed member
 

@@ -48,16 +48,20 @@ func (c *testCluster) requireRefusedWithoutEffect(former, survivor *testMember) 
 	c.proposeRequests(survivor, 1, 10)
 }
 
-// Release 0.1.0 did not store which cluster a forced one replaces.
+// restartWithoutReplacedClusterIDs imitates release 0.1.0, which did not store which cluster a forced one replaces.
+func (c *testCluster) restartWithoutReplacedClusterIDs(survivor *testMember) {
+	c.killMembers(survivor)
+	identity, err := protocol.ReadIdentity(survivor.disk)
+	require.NoError(c.t, err)
+	identity.Known.ReplacedClusterIDs = nil
+	survivor.disk.identity, survivor.disk.state.ClusterState = identity.Encode(), identity.Known.Encode()
+	c.startMembers(survivor)
+}
+
 func TestFormerMemberDoesNotStopASurvivorWithoutReplacedClusterIDs(t *testing.T) {
 	t.Parallel()
 	c := startForcedCluster(t)
 	survivor, former := c.members[0], c.members[1]
-	c.killMembers(survivor)
-	identity, err := protocol.ReadIdentity(survivor.disk)
-	require.NoError(t, err)
-	identity.Known.ReplacedClusterIDs = nil
-	survivor.disk.identity, survivor.disk.state.ClusterState = identity.Encode(), identity.Known.Encode()
-	c.startMembers(survivor)
+	c.restartWithoutReplacedClusterIDs(survivor)
 	c.requireRefusedWithoutEffect(former, survivor)
 }

@@ -3,6 +3,7 @@ package rpc
 import (
 	"math"
 	"net"
+	"slices"
 	"testing"
 
 	"github.com/prometheus/client_golang/prometheus/testutil"
@@ -13,6 +14,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"levee.example/levee/internal/resource/budget"
+	"levee.example/levee/internal/tools/expectedfailure"
 )
 
 // newStalledClient opens a call with unlimited windows, so that the socket is what blocks its response.
@@ -78,4 +80,17 @@ func TestBatchesOfSuccessiveConnectionsShareOneLimit(t *testing.T) {
 		totalBytes += (&connection{server: server, rawSocket: rawSocket}).startBatch()
 	}
 	require.LessOrEqual(t, totalBytes, plan.SocketBytes/4+connectionCount*minBatchBytes)
+}
+
+func TestUnreadInputAboveTheSocketLimitIsCharged(t *testing.T) {
+	const failure = "the unread input is not charged"
+	expectedfailure.Run(t, failure, func(t *testing.T) {
+		plan, err := budget.NewPlan(budget.MinimumBytes, maxMessageBytes)
+		require.NoError(t, err)
+		server := &Server{options: Options{Plan: plan}, metrics: newServerMetrics(nil, false)}
+		server.writeBuffers.reservation = plan.WriteBuffers.NewReservation(0)
+		connectionCount := 2 * plan.SocketBytes / minReceiveBufferBytes
+		server.closeStalledConnections(slices.Repeat([]connectionUsage{{socketBytes: minReceiveBufferBytes}}, int(connectionCount)))
+		require.Equal(t, connectionCount*minReceiveBufferBytes-plan.SocketBytes, plan.WriteBuffers.GetUsedBytes(), failure)
+	})
 }

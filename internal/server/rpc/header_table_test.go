@@ -1,0 +1,63 @@
+package rpc
+
+import (
+	"bytes"
+	"runtime"
+	"slices"
+	"strconv"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
+
+	"levee.example/levee/internal/tools/expectedfailure"
+)
+
+// fillHeaderTable opens a call that sets the size of the server's HPACK table, and fills it with short fields.
+func (c *rawClient) fillHeaderTable(sizeBytes uint32) {
+	const fieldOverheadBytes = 32
+	var block bytes.Buffer
+	encoder := hpack.NewEncoder(&block)
+	encoder.SetMaxDynamicTableSize(sizeBytes)
+	fields := []string{":method", "POST", ":scheme", "http", ":authority", "test", ":path", methodName, "content-type", "application/grpc"}
+	for index := range int(sizeBytes / fieldOverheadBytes) {
+		fields = append(fields, strconv.Itoa(index), "")
+	}
+	for field := range slices.Chunk(fields, 2) {
+		require.NoError(c.t, encoder.WriteField(hpack.HeaderField{Name: field[0], Value: field[1]}))
+	}
+	require.NoError(c.t, c.WriteHeaders(http2.HeadersFrameParam{StreamID: c.nextStreamID, BlockFragment: block.Bytes(), EndHeaders: true}))
+	c.nextStreamID += 2
+}
+
+func TestHeaderTableAboveTheAdvertisedSizeIsCharged(t *testing.T) {
+	const connectionCount, defaultTableBytes, noiseBytes = 200, 4 << 10, 1 << 10
+	const failure = "bytes of each connection are not charged"
+	expectedfailure.Run(t, failure, func(t *testing.T) {
+		calls := make(chan struct{})
+		server := startServer(t, func(*Stream) error {
+			calls <- struct{}{}
+			return nil
+		})
+		var clients []*rawClient
+		for range connectionCount {
+			clients = append(clients, server.dialRaw(t))
+		}
+		measureUnchargedBytes := func(tableBytes uint32) int64 {
+			for _, client := range clients {
+				client.fillHeaderTable(tableBytes)
+				<-calls
+			}
+			// The second collection empties the pools of buffers.
+			runtime.GC()
+			runtime.GC()
+			var statistics runtime.MemStats
+			runtime.ReadMemStats(&statistics)
+			return (int64(statistics.HeapAlloc) - server.plan.Connections.GetUsedBytes()) / connectionCount
+		}
+		initialBytes := measureUnchargedBytes(headerTableBytes)
+		addedBytes := measureUnchargedBytes(defaultTableBytes) - initialBytes
+		require.LessOrEqual(t, addedBytes, int64(noiseBytes), "%d %s", addedBytes, failure)
+	})
+}
