@@ -28,6 +28,8 @@ type writer struct {
 	syncedSizeBytes int64
 	// isOverwriting is true if file had contents before it became a segment.
 	isOverwriting bool
+	// allocatedSizeBytes is the offset up to which file is known to have disk blocks.
+	allocatedSizeBytes int64
 	// syncCount counts the syncs of file.
 	syncCount int64
 	// spare becomes a later segment. It is nil unless shouldPreallocate held.
@@ -58,7 +60,7 @@ func (l *Log) Append(entries []*raftpb.Entry, state State) error {
 	if err != nil {
 		return err
 	}
-	if l.writer.file == nil || previous.Index < last.lastIndex || last.sizeBytes >= l.options.SegmentSizeBytes {
+	if l.writer.file == nil || previous.Index < last.lastIndex || l.isSegmentFull(last, len(entries)) {
 		return l.recordError(l.startSegment(previous, entries, state))
 	}
 	extended, err := l.writeBatch(l.writer.file, last, nil, entries, state)
@@ -66,7 +68,7 @@ func (l *Log) Append(entries []*raftpb.Entry, state State) error {
 		return l.recordError(err)
 	}
 	l.publishBatch(nil, extended, state)
-	return nil
+	return l.recordError(l.allocateStateReserve(l.writer.file, extended.sizeBytes))
 }
 
 // planAppendLocked returns the entries that must be written and the entry that precedes them.
@@ -204,8 +206,11 @@ func (l *Log) startSegment(previous EntryID, entries []*raftpb.Entry, state Stat
 	if err != nil {
 		return err
 	}
-	l.writer.syncedSizeBytes = 0
+	l.writer.syncedSizeBytes, l.writer.allocatedSizeBytes = 0, 0
 	contents, err := l.writeBatch(file, next, header, entries, state)
+	if err == nil {
+		err = l.allocateStateReserve(file, contents.sizeBytes)
+	}
 	if err == nil {
 		err = file.SyncData()
 	}
