@@ -28,3 +28,7 @@ The service gaps are from single rounds on 8 cores that the member shared with i
 
 One large `DeleteRange`, range compare or lease revoke delays all later writes for as long as it is applied: `TestLargeDeletionDoesNotDelayOtherWrites` is expected to fail. Later entries depend on its result,
 so the only remedy is to store a range deletion as one record and expand it in the background. Every reader, the watch history, the state hash and recovery would need that overlay. It was not built.
+Of rounds 0 to 13 of seed 7437443167994077726, rounds 7 and 8 still had gaps of 12.1 and 14.4 s. Both delete ranges, and the client's writes timed out instead of being refused.
+
+Health checks can still time out on saturated CPUs: 5 of 526 in one run of `all-loads` with three members and 150,000 objects, at a load average of 174 on 32 cores. No other cause was looked for.
+`TestHealthChecksAnswerUnderAllLoads` may fail for that reason.

@@ -59,6 +59,8 @@ With all changes, rounds 0 to 22 of seed 30 passed in one run: at most 84% of th
 
 ## Still open
 
+[A later diagnosis](bug-small-client-starved.md) found another cause of these gaps, and fixed it.
+
 Seed 31, round 5, in 512 MiB has gaps of 9.4 to 12.5 s, and had 8.7 s on the same VM before. Its reads time out while hundreds of refused readers wait for the ledger's mutex,
 which a refusal takes at least four times. And the minimum receive buffers are not on the ledger: 3,000 full ones take 9% of 512 MiB, where sockets should take 5%.
 
