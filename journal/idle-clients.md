@@ -57,4 +57,4 @@ Threads need no limit of their own. Sockets take none, and disk reads run under 
 
 The small fleet test failed in one of three full test runs: four Puts were refused just after their connection had opened, in 128 MiB with 9 MiB reserved. By reading, a burst above a connection's share
 cannot wait in its socket if its HEADERS frames precede all of its DATA frames, so it is refused. Scaling the test's calls in flight with the budget made it pass, and was reverted, because that only hid the fault.
-Raising the floor of `write_streams` from 0.5 to 1.9 MiB did not help: the test failed again, so the diagnosis is unconfirmed. Its small size is skipped, with its load unchanged, until the server is fixed.
+Raising the floor of `write_streams` from 0.5 to 1.9 MiB did not help: the test failed again, so the diagnosis is unconfirmed. Its small size was skipped until [the real cause](bug-parallel-bursts-refused.md) was fixed.
