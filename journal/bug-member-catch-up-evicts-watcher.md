@@ -5,5 +5,6 @@
 - **Cause.** The backlog was measured against the revision of the member, which rose at the rate of its replay.
 - **Fix.** The periods of the lag rule restart while the member is over an eighth of the lag timeout behind its leader. The [probe for
   stalls](bug-silent-watch-on-stalled-member.md) measures that.
+- **Rejected.** The first version ended the lag as soon as a probe was applied. The writes made during that probe were still to be replayed, and the watcher was evicted then.
 - **Cost.** A slow watcher on such a member is evicted later.
-- **Test.** `TestNoStreamIsLaggingWhileTheMemberCatchesUp`.
+- **Test.** `TestNoStreamIsLaggingWhileTheMemberCatchesUp` and `TestLagEndsOnlyWithAFastProbe`.

@@ -29,6 +29,8 @@ type stallDetector struct {
 	applyWorkCount         uint64
 	// probeAge is like probeDelay, but includes the time in which apply works.
 	probeAge time.Duration
+	// previousProbeAge is the final probeAge of the previous probe, during which the leader committed more.
+	previousProbeAge time.Duration
 }
 
 // addSample counts samples, not elapsed time, so a pause of the process is no stall.
@@ -38,7 +40,8 @@ func (d *stallDetector) addSample(sample progressSample) (isStalled bool) {
 	}
 	switch isApplyWorking := sample.isApplying && d.applyDelay < d.timeout; {
 	case sample.isProbeApplied:
-		d.isStalled, d.probeDelay, d.probeAge = d.probeDelay >= d.timeout, 0, 0
+		d.isStalled, d.probeDelay = d.probeDelay >= d.timeout, 0
+		d.previousProbeAge, d.probeAge = d.probeAge, 0
 	case !sample.hasLeader:
 	case isApplyWorking:
 		d.probeAge += d.sampleInterval
@@ -49,8 +52,10 @@ func (d *stallDetector) addSample(sample progressSample) (isStalled bool) {
 	return d.isStalled
 }
 
+func (d *stallDetector) getLag() time.Duration { return max(d.probeAge, d.previousProbeAge) }
+
 // MonitorStalls reports after each sample, until ctx ends, whether the member has a leader but has made no
-// progress for the request timeout. lag is how long the member has been trying to reach a commit index of the leader.
+// progress for the request timeout. lag is how long the member takes to reach a commit index of the leader.
 // getApplyWorkCount returns a number that rises while the StateMachine works, and must not block.
 func (n *Node) MonitorStalls(ctx context.Context, getApplyWorkCount func() uint64, report func(isStalled bool, lag time.Duration)) {
 	detector := stallDetector{timeout: n.options.RequestTimeout, sampleInterval: n.options.ElectionTimeout / 2}
@@ -64,7 +69,7 @@ func (n *Node) MonitorStalls(ctx context.Context, getApplyWorkCount func() uint6
 			n.unlock()
 		}
 		isStalled := detector.addSample(sample)
-		report(isStalled, detector.probeAge)
+		report(isStalled, detector.getLag())
 	}
 }
 
