@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
 )
 
 func TestBackupThatWaitsForSpaceDoesNotBlockTheStop(t *testing.T) {
@@ -30,4 +31,28 @@ func TestBackupThatWaitsForSpaceDoesNotBlockTheStop(t *testing.T) {
 	})
 	require.NoError(t, member.Stop(c.newContext()))
 	require.NotContains(t, member.ReadLogTail(), "abandoning")
+}
+
+func TestSlowBackupBlocksNoDeletionOnAFullDisk(t *testing.T) {
+	const stepCount = 16
+	w := fillDisksWithKeys(t, 1, workloadShape{isCompacted: true})
+	member := w.getLeader()
+	backup, err := w.openClient(member).SnapshotWithVersion(w.newContext())
+	require.NoError(t, err)
+	defer func() { _ = backup.Snapshot.Close() }()
+	for step := range stepCount - 1 {
+		first, end := formatKey(step*len(w.valueSeeds)/stepCount), formatKey((step+1)*len(w.valueSeeds)/stepCount)
+		response, err := w.writer.Delete(w.newContext(), first, clientv3.WithRange(end))
+		if err != nil {
+			require.ErrorContains(t, err, "database space exceeded")
+			break
+		}
+		_, err = w.writer.Compact(w.newContext(), response.Header.Revision)
+		require.NoError(t, err)
+	}
+	_, err = w.writer.Get(w.newContext(), "probe")
+	require.NoError(t, err)
+	directories, err := filepath.Glob(filepath.Join(member.DataDirectory, "temporary-*"))
+	require.NoError(t, err)
+	require.NotEmpty(t, directories, "the calls have waited for the end of the backup")
 }

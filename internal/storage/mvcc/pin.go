@@ -82,6 +82,12 @@ func (s *pinSet) limitTargetLocked(target Revision, now time.Time) Revision {
 	return target
 }
 
+func (s *pinSet) hasPinBelow(revision Revision) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.limitTargetLocked(revision-1, time.Now()) < revision-1
+}
+
 // raiseFloor raises the floor of e as far towards target as the pins permit, and returns it.
 func (s *pinSet) raiseFloor(e *engine, target Revision, now time.Time) Revision {
 	s.mutex.Lock()

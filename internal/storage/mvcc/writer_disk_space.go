@@ -2,12 +2,19 @@ package mvcc
 
 import (
 	"context"
+	"errors"
+	"sync"
+	"time"
 
 	"levee.example/levee/internal/base/diskio"
+	"levee.example/levee/internal/base/wait"
 )
 
 // Deletions may take this fraction of the working space before they wait for a compaction.
 const pendingDeletionDivisor = 4
+
+// blockedReclamationTimeout limits the time for which the Writer waits for readers.
+const blockedReclamationTimeout = time.Second
 
 // spaceCheck tracks how far the Writer's deletions are ahead of physical compaction.
 type spaceCheck struct {
@@ -37,7 +44,7 @@ func (w *Writer) freeCompactedSpace() error {
 	if disk.IsUsingReserve() && check.deletedBytes > disk.GetWorkingSpaceBytes()/pendingDeletionDivisor {
 		check.attemptedRevision = compacted
 		w.closeFinder()
-		if err := e.runTask(context.Background(), func(ctx context.Context) error { return e.reclaimAndFree(ctx, compacted) }); !diskio.IsDiskFull(err) {
+		if err := e.runTask(context.Background(), func(ctx context.Context) error { return e.reclaimUnlessBlocked(ctx, compacted) }); !diskio.IsDiskFull(err) {
 			_ = w.recordError(err)
 		}
 	}
@@ -46,4 +53,26 @@ func (w *Writer) freeCompactedSpace() error {
 	}
 	check.nextCheckBytes = check.deletedBytes + disk.GetMaxStepBytes()
 	return w.err
+}
+
+// reclaimUnlessBlocked is reclaimAndFree, but gives up without an error if a pin or a checkpoint keeps the space in use.
+// Their readers, such as a backup, can take any time.
+func (e *engine) reclaimUnlessBlocked(ctx context.Context, revision Revision) error {
+	unblocked, cancel := context.WithCancel(ctx)
+	var monitor sync.WaitGroup
+	monitor.Go(func() {
+		defer cancel()
+		for unblockedTime := time.Now(); time.Since(unblockedTime) < blockedReclamationTimeout && wait.SleepFor(unblocked, pinPollInterval) == nil; {
+			if !e.store.pins.hasPinBelow(revision) && !e.values.AreMergesPaused(e.getMergeConditions()) {
+				unblockedTime = time.Now()
+			}
+		}
+	})
+	err := e.reclaimAndFree(unblocked, revision)
+	cancel()
+	monitor.Wait()
+	if errors.Is(err, context.Canceled) {
+		return ctx.Err()
+	}
+	return err
 }
