@@ -88,6 +88,9 @@ type engine struct {
 	taskContext context.Context
 	cancelTasks context.CancelFunc
 	tasks       sync.WaitGroup
+
+	// hasRefusedReplicaKey is set by CheckReplicaKeyCapacity, and makes the next reclamation rewrite the tables.
+	hasRefusedReplicaKey atomic.Bool
 }
 
 // publishedState is the result of the last Writer.Commit.

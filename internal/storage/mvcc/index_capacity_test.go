@@ -3,6 +3,7 @@ package mvcc_test
 import (
 	"math/rand/v2"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -47,4 +48,13 @@ func TestDeletingAllKeysOfAFullIndexStaysBelowTheHardLimit(t *testing.T) {
 			require.NoError(t, f.Store.CheckIndexCapacity())
 		}
 	}
+}
+
+func TestLargerStoreAcceptsKeysAgainAfterACompaction(t *testing.T) {
+	t.Parallel()
+	f := mvcctest.New(t, mvcctest.Options{})
+	checkCapacity := func() error { return f.Store.CheckReplicaKeyCapacity(longKeyBytes, smallIndexBytes) }
+	putKeysUntilRefused(t, checkCapacity, f)
+	f.Compact(f.Apply(mvcctest.NewDeleteRange(mvcc.KeyRange{})))
+	require.Eventually(t, func() bool { return checkCapacity() == nil }, indexWorkTimeout, time.Millisecond)
 }

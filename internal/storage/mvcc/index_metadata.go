@@ -60,6 +60,7 @@ func (s *Store) CheckReplicaKeyCapacity(keyBytes int, indexBytes int64) error {
 	replicaLimits := deriveLimits(&Options{IndexBytes: indexBytes, Disk: s.options.Disk})
 	// A table has from half of the target size on.
 	if s.engine.Load().tables.usage.Load().weightedMetadata/float64(replicaLimits.tableBytes/2) > float64(replicaLimits.tableMetadataBytes) {
+		s.engine.Load().hasRefusedReplicaKey.Store(true)
 		return fmt.Errorf("%w of another member", ErrIndexTooLarge)
 	}
 	return nil

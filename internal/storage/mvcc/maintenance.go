@@ -23,7 +23,7 @@ func (e *engine) startMaintenance() {
 	e.startLoop("merge values", e.mergeSignal, e.mergeDueRuns)
 	e.startLoop("reclaim versions", e.reclamationSignal, func(ctx context.Context) error {
 		// Without further Puts, Pebble would never compact the reclaimed rows.
-		if e.options.Disk.IsNearlyFull() || e.checkTableMetadata(1) != nil {
+		if e.hasRefusedReplicaKey.Swap(false) || e.options.Disk.IsNearlyFull() || e.checkTableMetadata(1) != nil {
 			return e.freeDiskSpace(ctx)
 		}
 		_, err := e.reclaimVersions(ctx, reclamationIdleRatio)
