@@ -9,6 +9,7 @@ import (
 
 	"levee.example/levee/internal/storage/mvcc"
 	"levee.example/levee/internal/storage/mvcc/mvcctest"
+	"levee.example/levee/internal/tools/expectedfailure"
 )
 
 const smallIndexBytes = 1 << 20
@@ -57,4 +58,19 @@ func TestLargerStoreAcceptsKeysAgainAfterACompaction(t *testing.T) {
 	putKeysUntilRefused(t, checkCapacity, f)
 	f.Compact(f.Apply(mvcctest.NewDeleteRange(mvcc.KeyRange{})))
 	require.Eventually(t, func() bool { return checkCapacity() == nil }, indexWorkTimeout, time.Millisecond)
+}
+
+func TestCompactingAFullIndexOfLargestKeysStaysBelowTheHardLimit(t *testing.T) {
+	t.Parallel()
+	expectedfailure.RunIntermittent(t, mvcc.ErrIndexTooLarge.Error(), func(t *testing.T) {
+		f := mvcctest.New(t, mvcctest.Options{Store: mvcc.Options{IndexBytes: smallIndexBytes}})
+		putKeysUntilRefused(t, func() error { return f.Store.CheckKeyCapacity(longKeyBytes) }, f)
+		f.Compact(f.Apply(mvcctest.NewDeleteRange(mvcc.KeyRange{})))
+		var capacityError error
+		require.Eventually(t, func() bool {
+			capacityError = f.Store.CheckIndexCapacity()
+			return capacityError != nil || f.Store.CheckKeyCapacity(longKeyBytes) == nil
+		}, indexWorkTimeout, time.Millisecond)
+		require.NoError(t, capacityError)
+	})
 }
