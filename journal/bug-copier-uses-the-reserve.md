@@ -8,7 +8,7 @@
 A compaction did not help either: reclamation started only after the whole backlog was copied.
 
 **Fix.** While a member uses its reserve, the copier takes one small window at a time, and only once the log of the previous one is deleted. After a compaction, copying and reclamation
-alternate, so each window's hold ends before the next window. A reviewer noticed that the paused backlog would still have throttled writes, so it no longer counts for that.
+alternate, so each window's hold ends before the next window. A tester noticed that the paused backlog would still have throttled writes, so it no longer counts for that.
 
 I rejected counting the backlog as used space: most backlogs free their log, so bursts would raise the alarm needlessly. Skipping compacted versions would not help after deleting only a tenth.
 

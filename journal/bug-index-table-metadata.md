@@ -33,7 +33,7 @@ Rejected: hashing long keys loses their order. Point tombstones in place of the 
 **Failed attempt:** the first version raised `NOSPACE` at 6%, with tables of half the size. Deleting 12,783 leased keys of 7.7 kB then raised it in random overload, because a deletion doubles the rows
 until the next compaction, and the alarm stayed. The second version stayed full after all keys were deleted and compacted: the rows of the compaction revision's deletions
 needed a later revision to be reclaimed. The purge now deletes them too.
-The third had limits of 9% and 18%. A reviewer deleted all keys of a full index, and reached 24%: the rows double, but the tables nearly triple.
+The third had limits of 9% and 18%. A tester deleted all keys of a full index, and reached 24%: the rows double, but the tables nearly triple.
 
 ## Cost
 

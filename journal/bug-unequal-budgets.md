@@ -9,7 +9,7 @@
 **Fix:** from format 3 on, each member publishes its request limit and its budget in the cluster state. A request must fit every member, and one that has stated no limit is assumed to have the smallest budget.
 Grants stop at the limit of the lowest published budget. Assuming the smallest budget there too would refuse the grants of a large cluster whenever a member has been added and not started.
 
-The first fix published only the limits of requests and leases. A reviewer then killed a paused small member with 41 keys of 1.5 MB, because it could raise `NOSPACE` only after applying them.
+The first fix published only the limits of requests and leases. A tester then killed a paused small member with 41 keys of 1.5 MB, because it could raise `NOSPACE` only after applying them.
 Now the size of a key must fit the smallest budget too, and the receiving member estimates the smallest member's [table metadata](bug-index-table-metadata.md) from its own tables.
 
 **Cost:** one log entry when a member's limits change. Requests above 5 MiB are refused while an added member has not started.
