@@ -33,6 +33,7 @@ func newServeCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		defer settings.FlushLogs()
 		for _, notice := range notices {
 			logger.Warn(notice)
 		}

@@ -72,6 +72,9 @@ type Config struct {
 
 	// LogFileSystem has no flag. It is nil unless a test injects faults into the log's files.
 	LogFileSystem vfs.FS
+
+	// logQueues holds the queue of each output that NewLogger has opened.
+	logQueues []*logQueue
 }
 
 // messageOverheadBytes is how far a message may exceed --max-request-bytes and

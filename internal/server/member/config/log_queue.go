@@ -9,6 +9,8 @@ import (
 const (
 	// maxLogWait is how long a line waits for an idle output. A working output thus has every line before the process can exit.
 	maxLogWait = 250 * time.Millisecond
+	// logFlushTimeout is how long a blocked output delays the exit.
+	logFlushTimeout = 5 * time.Second
 	// maxQueuedLogBytes limits the lines that wait for a blocked output.
 	maxQueuedLogBytes = 256 << 10
 )
@@ -24,20 +26,14 @@ type logQueue struct {
 	queued       []byte
 	isWriting    bool
 	droppedCount int
+	// writerDone is closed when the latest call of writeQueuedLines has returned. It is nil before the first line.
+	writerDone chan struct{}
 }
 
 // Write takes one line. It ignores the output's errors, as slog.Logger does.
 func (q *logQueue) Write(line []byte) (int, error) {
 	if wasIdle := q.addLine(line); wasIdle {
-		done := make(chan struct{})
-		go func() {
-			defer close(done)
-			q.writeQueuedLines()
-		}()
-		select {
-		case <-done:
-		case <-time.After(maxLogWait):
-		}
+		q.waitUntilIdle(maxLogWait)
 	}
 	return len(line), nil
 }
@@ -50,8 +46,28 @@ func (q *logQueue) addLine(line []byte) (wasIdle bool) {
 	} else {
 		q.droppedCount++
 	}
-	wasIdle, q.isWriting = !q.isWriting, true
+	if wasIdle, q.isWriting = !q.isWriting, true; wasIdle {
+		done := make(chan struct{})
+		q.writerDone = done
+		go func() {
+			defer close(done)
+			q.writeQueuedLines()
+		}()
+	}
 	return wasIdle
+}
+
+func (q *logQueue) waitUntilIdle(timeout time.Duration) {
+	q.mutex.Lock()
+	done := q.writerDone
+	q.mutex.Unlock()
+	if done == nil {
+		return
+	}
+	select {
+	case <-done:
+	case <-time.After(timeout):
+	}
 }
 
 func (q *logQueue) writeQueuedLines() {

@@ -5,6 +5,7 @@ import (
 	"io"
 	"log/slog"
 	"os"
+	"time"
 )
 
 // NewLogger returns the logger that the --log-* flags describe. Its files stay
@@ -27,9 +28,10 @@ func (c *Config) NewLogger() (*slog.Logger, error) {
 	}
 	var logger *slog.Logger
 	for index, writer := range writers {
-		writers[index] = &logQueue{output: writer, reportDropped: func(lineCount int) {
+		queue := &logQueue{output: writer, reportDropped: func(lineCount int) {
 			logger.Error("dropped log lines while their output was blocked", "output", c.LogOutputs[index], "line_count", lineCount)
 		}}
+		writers[index], c.logQueues = queue, append(c.logQueues, queue)
 	}
 	options := &slog.HandlerOptions{Level: slog.Level(c.LogLevel)}
 	if c.LogFormat == "console" {
@@ -38,4 +40,12 @@ func (c *Config) NewLogger() (*slog.Logger, error) {
 		logger = slog.New(slog.NewJSONHandler(io.MultiWriter(writers...), options))
 	}
 	return logger, nil
+}
+
+// FlushLogs waits for up to logFlushTimeout until the outputs have all queued lines. Call it before the process exits.
+func (c *Config) FlushLogs() {
+	deadline := time.Now().Add(logFlushTimeout)
+	for _, queue := range c.logQueues {
+		queue.waitUntilIdle(time.Until(deadline))
+	}
 }
