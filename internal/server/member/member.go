@@ -65,6 +65,9 @@ func Start(settings *config.Config, logger *slog.Logger) (*Member, error) {
 	if err = errors.Join(err, settings.CheckTLSFiles()); err != nil {
 		return nil, err
 	}
+	if err := settings.RestrictSharedAuthority(); err != nil {
+		return nil, err
+	}
 	m := &Member{settings: settings, logger: logger, registry: prometheus.NewRegistry(), plan: plan, scheduler: admission.NewScheduler(plan.WorkerCount)}
 	m.failure, m.fail = context.WithCancelCause(context.Background())
 	logger.Info("starting", "version", version.Levee, "name", settings.Name, "data_directory", settings.DataDirectory, "memory_budget_bytes", plan.TotalBytes)

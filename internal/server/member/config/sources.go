@@ -82,7 +82,7 @@ func applyFile(flags *pflag.FlagSet, path string) error {
 		case errors.Is(err, io.EOF) && settings == nil:
 			return errors.New("the file has no settings")
 		case errors.Is(err, io.EOF):
-			return applySettings(flags, "", settings)
+			return applySettings(flags, fileValues{}, "", settings)
 		case err != nil:
 			return err
 		case len(document) > 0 && settings != nil:
@@ -93,23 +93,31 @@ func applyFile(flags *pflag.FlagSet, path string) error {
 	}
 }
 
-func applySettings(flags *pflag.FlagSet, prefix string, settings map[string]yaml.Node) error {
+// fileValues holds the value that a file has given to each flag. A flag can have several keys, such as one inside a section and one outside.
+type fileValues map[*pflag.Flag]fileValue
+
+type fileValue struct {
+	text       string
+	lineNumber int
+}
+
+func applySettings(flags *pflag.FlagSet, values fileValues, prefix string, settings map[string]yaml.Node) error {
 	var errs []error
 	for _, key := range slices.Sorted(maps.Keys(settings)) {
-		if err := applySetting(flags, prefix+key, new(settings[key])); err != nil {
+		if err := applySetting(flags, values, prefix+key, new(settings[key])); err != nil {
 			errs = append(errs, fmt.Errorf("line %d: key %q: %w", settings[key].Line, key, err))
 		}
 	}
 	return errors.Join(errs...)
 }
 
-func applySetting(flags *pflag.FlagSet, name string, node *yaml.Node) error {
+func applySetting(flags *pflag.FlagSet, values fileValues, name string, node *yaml.Node) error {
 	if prefix, isSection := sectionPrefixes[name]; isSection {
 		var section map[string]yaml.Node
 		if err := node.Decode(&section); err != nil {
 			return err
 		}
-		return applySettings(flags, prefix, section)
+		return applySettings(flags, values, prefix, section)
 	}
 	flag, flagType := flags.Lookup(cmp.Or(nestedKeyFlags[name], name)), "string"
 	if flag != nil {
@@ -124,6 +132,10 @@ func applySetting(flags *pflag.FlagSet, name string, node *yaml.Node) error {
 	} else if flag == nil {
 		return fmt.Errorf("unknown key %q", name)
 	}
+	if other, isSet := values[flag]; isSet && other.text != text {
+		return fmt.Errorf("the value %q conflicts with %q in line %d, which also sets --%s: remove one", text, other.text, other.lineNumber, flag.Name)
+	}
+	values[flag] = fileValue{text, node.Line}
 	// An item of a YAML list can contain a comma, as a common name does.
 	var items StringList
 	if list, isList := flag.Value.(*StringList); isList && node.Decode(&items) == nil {

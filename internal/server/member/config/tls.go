@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"net/url"
 	"slices"
 	"sync"
 
@@ -15,8 +16,7 @@ import (
 	"levee.example/levee/internal/replication/peer"
 )
 
-// resolveTLS copies the shared TLS settings to both sides, and checks that no client listener is less
-// protected than the flags suggest. A peer listener may be, because that is a step of enabling TLS by rolling restarts.
+// resolveTLS copies the shared TLS settings to both sides, and checks that no listener is less protected than the flags suggest.
 func (c *Config) resolveTLS() (errs []error) {
 	cipherSuites, err := tlsutil.GetCipherSuites(c.CipherSuites)
 	if err != nil {
@@ -39,12 +39,23 @@ func (c *Config) resolveTLS() (errs []error) {
 	for _, problem := range describePlaintextURLs("", &c.ClientTLS, slices.Concat(c.ListenClientURLs, c.ListenClientHTTPURLs)) {
 		errs = append(errs, errors.New(problem))
 	}
+	if !c.isEnablingPeerTLS() {
+		for _, problem := range describePlaintextURLs("peer-", &c.PeerTLS, c.ListenPeerURLs) {
+			errs = append(errs, errors.New(problem+"; while enabling TLS by rolling restarts, listen on both and advertise the plaintext URL"))
+		}
+	}
 	if c.PeerAutoTLS && c.PeerTLS.Empty() && c.PeerTLS.TrustedCAFile != "" {
 		errs = append(errs, errors.New("--peer-trusted-ca-file would reject the certificates of --peer-auto-tls: give --peer-cert-file and --peer-key-file"))
 	}
 	return slices.Concat(errs,
 		validateListeners("", &c.ClientTLS, c.ClientAutoTLS, slices.Concat(c.ListenClientURLs, c.ListenClientHTTPURLs, c.ListenMetricsURLs)),
 		validateListeners("peer-", &c.PeerTLS, c.PeerAutoTLS, c.ListenPeerURLs))
+}
+
+// isEnablingPeerTLS reports whether the member listens for peers with TLS, while they still dial its plaintext URL.
+func (c *Config) isEnablingPeerTLS() bool {
+	return slices.ContainsFunc(c.ListenPeerURLs, func(address url.URL) bool { return peer.UsesTLS(&address) }) &&
+		slices.ContainsFunc(c.AdvertisePeerURLs, func(address url.URL) bool { return !peer.UsesTLS(&address) })
 }
 
 // describePlaintextURLs returns a message for each of urls on which the certificate that info requires cannot be checked.
@@ -62,7 +73,7 @@ func validateListeners(flagPrefix string, info *transport.TLSInfo, hasAutoTLS bo
 	if info.ClientCertAuth && info.TrustedCAFile == "" {
 		errs = append(errs, fmt.Errorf("--%[1]sclient-cert-auth needs --%[1]strusted-ca-file", flagPrefix))
 	}
-	if info.TrustedCAFile == "" && (len(info.AllowedCNs) > 0 || len(info.AllowedHostnames) > 0 || info.CRLFile != "") {
+	if info.TrustedCAFile == "" && (hasAllowedNames(*info) || info.CRLFile != "") {
 		errs = append(errs, fmt.Errorf("allowed certificate names and revocation lists need --%strusted-ca-file", flagPrefix))
 	}
 	for _, url := range urls {
