@@ -4,8 +4,7 @@
 - **Symptom.** In a test, a table of one disk block held the bytes of an earlier table of the same size, as a lost write to a reused block leaves it. A list then lacked keys, without an error.
 - **Cause.** Pebble's checksums cover neither a table's number nor a block's offset. Slow writes produce many tables of one block and one size.
 - **Fix.** Opening a store compares the first and the last row of each table with the manifest. While it is open, it remembers a hash of the first 4 KiB of each table, and checks every read of them.
-- **Rejected.** Masking each table with its number would cover every block. Release 0.2.0 would then take an upgraded directory for corrupt and set it aside, instead of refusing it.
 - **Failed attempt.** The first version required every listed table to exist. Pebble compacts as soon as it is open, so one restore in a load test failed on a deleted table.
-- **Limit.** A stale disk block in the middle of a table is accepted if it holds a whole data block of another table with the same offset and the same compressed size. No test has produced that.
+- **Limit.** This covers only the ends of a table. [Masks](bug-stale-table-extent.md) cover the rest from format version 3 on.
 - **Cost.** About 200 bytes of memory for each table, and one more read of 4 KiB when its first block is not cached.
 - **Tests.** `TestStaleTableUnderAnOpenStoreIsCorruption`, `TestIntactFileInPlaceOfAnotherIsCorruption`, `TestVerificationSkipsATableThatACompactionHasDeleted`.

@@ -7,6 +7,7 @@ import (
 	"hash/crc32"
 	"io"
 	"path"
+	"slices"
 	"sync/atomic"
 	"testing"
 
@@ -24,6 +25,7 @@ import (
 func damageFiles(t *testing.T, fs vfs.FS, pattern string, damage func([]byte) []byte) {
 	names, err := fs.List(path.Dir(pattern))
 	require.NoError(t, err)
+	slices.Sort(names)
 	matchCount := 0
 	for _, name := range names {
 		filePath := path.Join(path.Dir(pattern), name)
@@ -100,11 +102,11 @@ func TestUnknownFormatVersionIsRefused(t *testing.T) {
 		mvcc.SetIndexFormatVersion(t, f.Store, "4")
 		require.NoError(t, f.Store.Close())
 		damageFiles(t, fs, path.Join(mvcctest.StoreDirectory, pattern), func(contents []byte) []byte {
-			contents[4] = 3
+			contents[4] = 4
 			return contents
 		})
 		_, err := mvcc.Open(mvcc.Options{FS: fs, Directory: mvcctest.StoreDirectory, Log: f.Log})
-		require.ErrorContains(t, err, "format version 3", pattern)
+		require.ErrorContains(t, err, "format version 4", pattern)
 		require.NotErrorIs(t, err, mvcc.ErrCorrupt, pattern)
 	}
 }

@@ -36,7 +36,7 @@ const (
 func (e *engine) newIndexOptions() *pebble.Options {
 	options, memtableBytes := e.options, e.limits.memtableBytes
 	indexOptions := &pebble.Options{
-		FS:       diskio.WithOrderedMarkers(options.FS),
+		FS:       &tableMaskFS{FS: diskio.WithOrderedMarkers(options.FS), shouldMask: e.values.IsIndexMasked},
 		Comparer: newComparer(),
 		// The Raft log is the write-ahead log.
 		DisableWAL:                  true,

@@ -181,7 +181,7 @@ func readTableSizes(fileSystem vfs.FS, path string) (tableSizes, error) {
 
 // openTable opens a table without the block cache.
 func openTable(fileSystem vfs.FS, path string) (*sstable.Reader, error) {
-	file, err := fileSystem.Open(path)
+	file, err := (&tableMaskFS{FS: fileSystem}).Open(path)
 	if err != nil {
 		return nil, err
 	}

@@ -26,6 +26,7 @@ func (e *engine) openValueStore(directory string) (*valuestore.Store, error) {
 		FileSizeBytes:    e.options.Disk.GetMaxStepBytes() / 2,
 		// A snapshot or a crash can expose the durable state to a build that supports only its format.
 		MayPartition: func() bool { return e.durable.Load().format >= version.Format2 },
+		MayMaskIndex: func() bool { return e.durable.Load().format >= version.Format3 },
 	})
 }
 

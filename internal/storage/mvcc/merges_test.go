@@ -23,7 +23,7 @@ func putLargeValues(f *mvcctest.Fixture) {
 func TestValuesArePartitionedOnlyAfterTheFormatUpgrade(t *testing.T) {
 	fs := vfs.NewMem()
 	f := newSmallSegmentFixture(t, mvcc.Options{FS: fs, Disk: &testDisk{maxStepBytes: 256 << 10}})
-	for _, expectedVersion := range []byte{1, 2} {
+	for _, expectedVersion := range []byte{1, 3} {
 		putLargeValues(f)
 		require.NoError(t, f.Store.Defragment(t.Context()))
 		manifest, err := fs.Open(path.Join(mvcctest.StoreDirectory, "values/MANIFEST"))

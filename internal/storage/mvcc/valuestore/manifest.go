@@ -19,12 +19,15 @@ const (
 	// In singleFileVersion, each run is one file. It is written whenever it can describe the runs.
 	singleFileVersion  = 1
 	partitionedVersion = 2
+	// maskedIndexVersion has the layout of partitionedVersion; see Store.IsIndexMasked.
+	maskedIndexVersion = 3
 )
 
 // manifest lists the runs, oldest first, together with the caller's progress.
 type manifest struct {
-	runs     []*run
-	progress []byte
+	runs          []*run
+	progress      []byte
+	isIndexMasked bool
 }
 
 // singleFileRun is a run in singleFileVersion.
@@ -127,6 +130,14 @@ func appendPartitionedRuns(buffer []byte, runs []*run) []byte {
 	return buffer
 }
 
+// getManifestChecksum covers version from maskedIndexVersion on.
+func getManifestChecksum(version uint32, body []byte) uint32 {
+	if version < maskedIndexVersion {
+		return crc32.Checksum(body, castagnoliTable)
+	}
+	return crc32.Update(version, castagnoliTable, body)
+}
+
 // readManifest returns files that the caller must pass to Store.attachFile.
 func readManifest(fileSystem vfs.FS, directory string) (m manifest, err error) {
 	path := fileSystem.PathJoin(directory, manifestFileName)
@@ -138,12 +149,12 @@ func readManifest(fileSystem vfs.FS, directory string) (m manifest, err error) {
 	if err := errors.Join(err, file.Close()); err != nil {
 		return m, err
 	}
-	version, err := decodeFileHeader(data, manifestMagic, partitionedVersion)
+	version, err := decodeFileHeader(data, manifestMagic, maskedIndexVersion)
 	if err != nil {
 		return m, fmt.Errorf("read %s: %w", path, err)
 	}
 	data = data[fileHeaderSizeBytes:]
-	if len(data) < 8 || binary.LittleEndian.Uint32(data) != crc32.Checksum(data[4:], castagnoliTable) {
+	if len(data) < 8 || binary.LittleEndian.Uint32(data) != getManifestChecksum(version, data[4:]) {
 		return m, fmt.Errorf("%w: checksum mismatch in %s", ErrCorrupt, path)
 	}
 	decoder := manifestDecoder{data: data[4:]}
@@ -153,21 +164,23 @@ func readManifest(fileSystem vfs.FS, directory string) (m manifest, err error) {
 		m.runs = decoder.readPartitionedRuns()
 	}
 	if decoder.err != nil {
-		// The checksum does not cover the version.
+		// The checksum does not tell singleFileVersion from partitionedVersion.
 		return manifest{}, fmt.Errorf("%w: decode %s as version %d: %w", ErrCorrupt, path, version, decoder.err)
 	}
-	m.progress = bytes.Clone(decoder.data)
+	m.progress, m.isIndexMasked = bytes.Clone(decoder.data), version == maskedIndexVersion
 	return m, nil
 }
 
 // writeManifest replaces the manifest atomically. It first makes the names of new files durable.
 func writeManifest(fileSystem vfs.FS, directory string, m manifest) error {
 	version, appendRuns := uint32(singleFileVersion), appendSingleFileRuns
-	if slices.ContainsFunc(m.runs, func(r *run) bool { return len(r.files) != 1 || r.isMerging() }) {
+	if m.isIndexMasked {
+		version, appendRuns = maskedIndexVersion, appendPartitionedRuns
+	} else if slices.ContainsFunc(m.runs, func(r *run) bool { return len(r.files) != 1 || r.isMerging() }) {
 		version, appendRuns = partitionedVersion, appendPartitionedRuns
 	}
 	body := append(appendRuns(nil, m.runs), m.progress...)
-	data := binary.LittleEndian.AppendUint32(appendFileHeader(nil, manifestMagic, version), crc32.Checksum(body, castagnoliTable))
+	data := binary.LittleEndian.AppendUint32(appendFileHeader(nil, manifestMagic, version), getManifestChecksum(version, body))
 	if err := diskio.SyncDirectory(fileSystem, directory); err != nil {
 		return err
 	}

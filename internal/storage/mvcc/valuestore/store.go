@@ -43,6 +43,8 @@ type Options struct {
 	// MayPartition is false while release 0.1.0 must be able to read the store. Each run is then one file.
 	// It must not change from true to false.
 	MayPartition func() bool
+	// MayMaskIndex makes the next manifest one that release 0.2.0 refuses; see IsIndexMasked.
+	MayMaskIndex func() bool
 	// IsReadOnly makes Open change no file. A missing Directory is then an empty store. The caller neither appends nor merges.
 	IsReadOnly bool
 }
@@ -58,6 +60,7 @@ type Store struct {
 
 	lastFileNumber atomic.Uint64
 	writtenBytes   atomic.Int64
+	isIndexMasked  atomic.Bool
 
 	// The lock order is manifestMutex, layoutMutex.
 	// manifestMutex is held while the manifest changes, and protects the two fields below it.
@@ -95,6 +98,7 @@ func Open(options Options) (*Store, error) {
 		files:           diskio.NewFileCache(fileSystem, options.MaxOpenFileCount, vfs.RandomReadsOption),
 		bufferSizeBytes: int(diskio.AlignUp(min(options.MemoryBytes/3/bufferCount+1, stepSizeBytes))),
 	}
+	s.isIndexMasked.Store(m.isIndexMasked)
 	if err := s.recoverFiles(fileNames); err != nil {
 		s.Close()
 		return nil, err
@@ -145,6 +149,10 @@ func (s *Store) GetProgress() []byte {
 	defer s.manifestMutex.Unlock()
 	return s.progress
 }
+
+// IsIndexMasked reports whether the durable manifest makes release 0.2.0 refuse the store. That release
+// would take a masked table of the index for corruption, and set the data aside.
+func (s *Store) IsIndexMasked() bool { return s.isIndexMasked.Load() }
 
 // GetUsage describes the current files.
 func (s *Store) GetUsage() Usage { return measureRuns(s.getRuns()...) }
@@ -236,10 +244,12 @@ func (s *Store) replaceRunsLocked(start, end int, replacement *run, progress []b
 	if len(keptFiles) > 0 {
 		runs = slices.Insert(runs, start, replacement)
 	}
-	if err := writeManifest(s.options.FS, s.options.Directory, manifest{runs: runs, progress: progress}); err != nil {
+	next := manifest{runs: runs, progress: progress, isIndexMasked: s.options.MayMaskIndex()}
+	if err := writeManifest(s.options.FS, s.options.Directory, next); err != nil {
 		// Either manifest may be on disk now, so the files of both stay until the next Open.
 		return err
 	}
+	s.isIndexMasked.Store(next.isIndexMasked)
 	s.layoutMutex.Lock()
 	s.layout, s.progress = &layout{runs: runs}, progress
 	s.layoutMutex.Unlock()
@@ -275,7 +285,7 @@ func (s *Store) CreateCheckpoint(directory string, whileUnchanged func() error) 
 			return err
 		}
 	}
-	if err := writeManifest(fileSystem, directory, manifest{runs: s.layout.runs, progress: s.progress}); err != nil {
+	if err := writeManifest(fileSystem, directory, manifest{runs: s.layout.runs, progress: s.progress, isIndexMasked: s.IsIndexMasked()}); err != nil {
 		return err
 	}
 	return whileUnchanged()

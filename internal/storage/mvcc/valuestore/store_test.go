@@ -79,7 +79,7 @@ func (s *testStore) openFiles(fileSystem vfs.FS) {
 	var err error
 	s.Store, err = Open(Options{
 		FS: fileSystem, Directory: testDirectory, MemoryBytes: 256 << 10, MaxOpenFileCount: 4,
-		FileSizeBytes: testFileSizeBytes, MayPartition: func() bool { return s.mayPartition },
+		FileSizeBytes: testFileSizeBytes, MayPartition: func() bool { return s.mayPartition }, MayMaskIndex: func() bool { return false },
 	})
 	require.NoError(s.t, err)
 }

@@ -1,0 +1,100 @@
+package mvcc
+
+import (
+	"encoding/binary"
+	"errors"
+	"math/bits"
+	"strings"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// tableMagic ends every table that Pebble writes.
+const tableMagic = "\xf0\x9f\xaa\xb3\xf0\x9f\xaa\xb3"
+
+// tableMaskFS stores each table XORed with a hash of its name. Pebble's checksums do not cover a table's
+// number, so after a lost write it would accept a deleted table's blocks that have the same offsets and sizes.
+type tableMaskFS struct {
+	vfs.FS
+	// shouldMask decides about a new table. It can be nil if none is created.
+	shouldMask func() bool
+}
+
+func (f *tableMaskFS) newMaskedFile(file vfs.File, path string) *maskedFile {
+	// A mask that is not 0 changes tableMagic.
+	return &maskedFile{File: file, mask: xxhash.Sum64String(f.PathBase(path)) | 1}
+}
+
+func (f *tableMaskFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := f.FS.Create(path, category)
+	if err != nil || !strings.HasSuffix(path, ".sst") || !f.shouldMask() {
+		return file, err
+	}
+	return f.newMaskedFile(file, path), nil
+}
+
+func (f *tableMaskFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := f.FS.Open(path, options...)
+	if err != nil || !strings.HasSuffix(path, ".sst") {
+		return file, err
+	}
+	switch isUnmasked, err := hasTableMagic(file); {
+	case err != nil:
+		return nil, errors.Join(err, file.Close())
+	case isUnmasked:
+		return file, nil
+	}
+	return f.newMaskedFile(file, path), nil
+}
+
+func (f *tableMaskFS) Unwrap() vfs.FS { return f.FS }
+
+func hasTableMagic(file vfs.File) (bool, error) {
+	end := make([]byte, len(tableMagic))
+	info, err := file.Stat()
+	if err != nil || info.Size() < int64(len(end)) {
+		return false, err
+	}
+	_, err = file.ReadAt(end, info.Size()-int64(len(end)))
+	return string(end) == tableMagic, err
+}
+
+// maskedFile is a table that is either written in order or read.
+type maskedFile struct {
+	vfs.File
+	mask uint64
+	// offset is the position of the next Read or Write.
+	offset int64
+}
+
+// applyMask masks or unmasks data, which is at offset in the file.
+func (f *maskedFile) applyMask(data []byte, offset int64) {
+	mask := bits.RotateLeft64(f.mask, -8*int(offset%8))
+	for ; len(data) >= 8; data = data[8:] {
+		binary.LittleEndian.PutUint64(data, binary.LittleEndian.Uint64(data)^mask)
+	}
+	for index := range data {
+		data[index] ^= byte(mask >> (8 * index))
+	}
+}
+
+// Write changes data, as vfs.File permits.
+func (f *maskedFile) Write(data []byte) (int, error) {
+	f.applyMask(data, f.offset)
+	count, err := f.File.Write(data)
+	f.offset += int64(count)
+	return count, err
+}
+
+func (f *maskedFile) Read(buffer []byte) (int, error) {
+	count, err := f.ReadAt(buffer, f.offset)
+	f.offset += int64(count)
+	return count, err
+}
+
+func (f *maskedFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	count, err := f.File.ReadAt(buffer, offset)
+	f.applyMask(buffer[:count], offset)
+	return count, err
+}
