@@ -81,7 +81,7 @@ func (r *randomRun) logProgress(format string, arguments ...any) {
 // runRandomCase starts rounds until options.Duration has passed, or the cluster cannot continue.
 func runRandomCase(ctx context.Context, options Options) (_ *RandomResult, err error) {
 	seed, budgetBytes := options.Traffic.Seed, options.Cluster.MemoryLimitBytes
-	if options.Cluster.UsesTLS = seed%2 == 1; options.Cluster.DataDirectory != "" {
+	if options.Cluster.UsesTLS = load.UsesTLS(seed); options.Cluster.DataDirectory != "" {
 		options.Cluster.DataDirectory += "/random"
 	}
 	startContext, cancel := context.WithTimeout(ctx, options.DrainTimeout)
@@ -96,7 +96,7 @@ func runRandomCase(ctx context.Context, options Options) (_ *RandomResult, err e
 	total := roundResult{counters: map[string]int64{}}
 	result := &RandomResult{Seed: seed, MemberCount: options.Cluster.MemberCount, UsesTLS: options.Cluster.UsesTLS, FirstRoundIndex: options.FirstRoundIndex, Counters: total.counters}
 	failedRounds := map[string][]string{}
-	for index, canContinue := options.FirstRoundIndex, true; canContinue; index++ {
+	for index, canContinue := options.FirstRoundIndex, true; canContinue; index = load.GetNextRoundIndex(index) {
 		round := run.runRound(ctx, index)
 		run.logProgress("round %d: %d%% of the budget, %d MiB unaccounted, service gap %.1f s; %s", index,
 			100*round.memory.peak.TotalBytes/budgetBytes, round.memory.unaccountedBytes>>20, round.serviceGap.Seconds(), formatCounts(round.counters))
@@ -141,6 +141,8 @@ func (r *randomRun) runClients(ctx context.Context, index int, result *roundResu
 		Count: wellBehavedKeyCount, RoundIndex: index, BudgetBytes: r.options.Cluster.MemoryLimitBytes, HealthEndpoints: r.cluster.GetEndpoints(), DrainTimeout: r.options.DrainTimeout,
 		Config: clients.Config{Traffic: r.options.Traffic, Endpoints: r.cluster.GetEndpoints(), Certificate: r.cluster.GetCertificate(), Epoch: r.startTime},
 	}
+	members := r.cluster.GetMembers()
+	specification.PeerURL = members[index%len(members)].ListenPeerURL
 	round := load.DrawRandomRound(r.options.Traffic.Seed, index, specification.BudgetBytes)
 	duration := min(round.Duration, r.options.Duration)
 	r.logProgress("round %d for %s: %v", index, duration, round)

@@ -56,12 +56,16 @@ type clientGroup struct {
 	timeout, interval time.Duration
 	// usesOneMember sends all connections to the same member.
 	usesOneMember bool
+	// chainBytes is the size of the certificate chain of untrustedHandshake, whose end is delayed by interval.
+	chainBytes int
 
 	// The calls share optionCount sequences of options, which derive from callSeed.
 	callSeed               uint64
 	optionCount, callCount int
 	kinds                  []func(callGenerator) *randomCall
 	calls                  []*randomCall
+	// drawsEachCall makes the clients send new calls in place of those in calls.
+	drawsEachCall bool
 }
 
 func (g *clientGroup) drawCall(d *dataSet, index int) *randomCall {
@@ -78,12 +82,16 @@ type RandomRound struct {
 	groups []*clientGroup
 	// compactionInterval is zero if nothing is compacted while the clients run.
 	compactionInterval time.Duration
+	// focusName is empty unless the round is focused.
+	focusName string
+	// writableFactor multiplies the limit of the written bytes.
+	writableFactor int64
 }
 
 // DrawRandomRound returns the same round for the same arguments.
 func DrawRandomRound(seed uint64, roundIndex int, budgetBytes int64) RandomRound {
 	random := newGenerator(seed, uint64(roundIndex))
-	round := RandomRound{Duration: time.Duration(4+random.IntN(9)) * time.Second, data: drawDataSet(random, roundIndex, budgetBytes)}
+	round := RandomRound{Duration: time.Duration(4+random.IntN(9)) * time.Second, data: drawDataSet(random, roundIndex, budgetBytes), writableFactor: 1}
 	if random.drawOneIn(10) {
 		// This passes the default stall timeouts.
 		round.Duration = 40 * time.Second
@@ -91,18 +99,12 @@ func DrawRandomRound(seed uint64, roundIndex int, budgetBytes int64) RandomRound
 	if random.drawOneIn(4) {
 		round.compactionInterval = time.Duration(50+random.drawSize(5000)) * time.Millisecond
 	}
-	rowSizeBytes := round.data.mutable.getRowSizeBytes()
-	for _, t := range round.data.tables {
-		rowSizeBytes = max(rowSizeBytes, t.getRowSizeBytes())
-	}
 	budgetMiB, groupCount := int(budgetBytes>>20), 1+random.IntN(5)
 	for range groupCount {
-		group := &clientGroup{
-			speed: speeds[random.IntN(len(speeds))], usesOneMember: !random.drawOneIn(3),
-			readBytes: 100 * random.drawSize(20_000), timeout: time.Duration(random.drawSize(2000)) * time.Millisecond,
-			callSeed: random.Uint64(), optionCount: max(1, 1+random.IntN(2*maxOptionCount)-maxOptionCount), callCount: random.drawSize(2000), kinds: callKinds,
-		}
-		maxClientCount := min(3000+4*budgetMiB, 16*maxGroupBytes/rowSizeBytes)
+		group := &clientGroup{speed: speeds[random.IntN(len(speeds))], usesOneMember: !random.drawOneIn(3), kinds: callKinds}
+		group.drawSlowness(random)
+		group.callSeed, group.optionCount, group.callCount = random.Uint64(), max(1, 1+random.IntN(2*maxOptionCount)-maxOptionCount), random.drawSize(2000)
+		maxClientCount := min(3000+4*budgetMiB, round.data.getMaxClientCount())
 		group.clientCount = max(random.drawSize(maxClientCount), random.drawSize(maxClientCount))
 		group.connectionCount = random.drawSize(min(group.clientCount, maxConnectionCount/groupCount))
 		group.windowBytes = 1000 * random.drawSize(min(4000, 16*maxGroupBytes/1000/group.clientCount))
@@ -123,12 +125,27 @@ func DrawRandomRound(seed uint64, roundIndex int, budgetBytes int64) RandomRound
 		speed: fastClient, clientCount: 4, connectionCount: 4, windowBytes: windowBytes, interval: 50 * time.Millisecond,
 		callSeed: random.Uint64(), optionCount: 100, callCount: 100, kinds: []func(callGenerator) *randomCall{callGenerator.drawList},
 	})
+	if roundIndex >= focusedRoundOffset {
+		focusGenerator{&round, random, int(budgetBytes)}.addFocus(seed, roundIndex)
+	}
 	return round
+}
+
+// getMaxClientCount limits the memory of a group whose clients each buffer one row.
+func (d *dataSet) getMaxClientCount() int {
+	rowSizeBytes := d.mutable.getRowSizeBytes()
+	for _, t := range d.tables {
+		rowSizeBytes = max(rowSizeBytes, t.getRowSizeBytes())
+	}
+	return 16 * maxGroupBytes / rowSizeBytes
 }
 
 // String has a line for each table, group of clients and sequence of options. Revisions are placeholders.
 func (r RandomRound) String() string {
 	lines := []string{fmt.Sprintf("compaction interval %s; mutable: %v", r.compactionInterval, r.data.mutable)}
+	if r.focusName != "" {
+		lines[0] = fmt.Sprintf("focus on %s; %s", r.focusName, lines[0])
+	}
 	for _, t := range r.data.tables {
 		lines = append(lines, fmt.Sprintf("loaded: %v", t))
 	}
@@ -173,7 +190,7 @@ type roundRun struct {
 
 func (r *runner) runRandomRound() {
 	run := &roundRun{runner: r, RandomRound: DrawRandomRound(r.Config.Traffic.Seed, r.RoundIndex, r.BudgetBytes)}
-	run.writableBytes.Store(min(2*r.BudgetBytes, math.MaxInt32/2))
+	run.writableBytes.Store(run.writableFactor * min(2*r.BudgetBytes, math.MaxInt32/2))
 	r.replaceData(run.data)
 	for _, group := range run.groups {
 		for sizeBytes := 0; len(group.calls) < group.callCount && sizeBytes < maxGroupBytes; {

@@ -116,12 +116,19 @@ func (d *dataSet) newRangeVerifier(expected expectedRange) (parser *listParser, 
 	}
 }
 
+func (g callGenerator) drawListMethod() listMethod {
+	return []listMethod{rangeMethod, rangeMethod, streamMethod}[g.options.IntN(3)]
+}
+
 func (g callGenerator) drawList() *randomCall {
-	method, expected := []listMethod{rangeMethod, rangeMethod, streamMethod}[g.options.IntN(3)], g.drawRange()
+	return g.newListCall(g.drawListMethod(), g.drawRange())
+}
+
+func (d *dataSet) newListCall(method listMethod, expected expectedRange) *randomCall {
 	call := newRandomCall(method.name, expected.request, "response is too large")
 	call.description = expected.String()
 	call.verifyResponse = func(reader *messageReader) (func() error, error) {
-		parser, verifyCompletion := g.newRangeVerifier(expected)
+		parser, verifyCompletion := d.newRangeVerifier(expected)
 		return verifyCompletion, parser.parseMessages(reader, method)
 	}
 	return call

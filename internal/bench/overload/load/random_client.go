@@ -83,24 +83,42 @@ func (r *roundRun) runConnection(group *clientGroup, index int) {
 	if group.usesOneMember {
 		endpoint = r.getEndpoint(r.RoundIndex)
 	}
+	if group.speed == untrustedHandshake && index%8 == 0 {
+		endpoint = r.PeerURL
+	}
 	if group.speed == fastClient {
 		ctx = r.draining
 	}
 	r.repeatConnectionUntil(ctx, endpoint, retryInterval, func(connection net.Conn) {
+		if group.speed == untrustedHandshake {
+			r.presentUntrustedChain(group, connection)
+			return
+		}
+		isBlocked := slices.Contains(blockedSpeeds, group.speed)
+		if isBlocked {
+			_ = connection.(*net.TCPConn).SetReadBuffer(4 << 10) // A larger buffer only fills later.
+		}
 		if r.tlsConfig != nil {
-			config := r.tlsConfig.Clone()
-			config.ServerName, config.NextProtos = connection.RemoteAddr().(*net.TCPAddr).IP.String(), []string{http2.NextProtoTLS}
-			secured := tls.Client(connection, config)
+			secured := tls.Client(connection, r.newTLSConfig(connection))
 			if connection = secured; secured.HandshakeContext(r.active) != nil {
 				return
 			}
 		}
-		if group.speed == unreadSocket {
+		switch {
+		case isBlocked:
+			r.sendBehindBlockedSocket(group, connection)
+		case group.speed == unreadSocket:
 			r.sendWithoutReading(group, connection)
-		} else {
+		default:
 			r.runClients(ctx, group, connection, (group.clientCount+index)/group.connectionCount)
 		}
 	})
+}
+
+func (r *roundRun) newTLSConfig(connection net.Conn) *tls.Config {
+	config := r.tlsConfig.Clone()
+	config.ServerName, config.NextProtos = connection.RemoteAddr().(*net.TCPAddr).IP.String(), []string{http2.NextProtoTLS}
+	return config
 }
 
 func (r *roundRun) runClients(ctx context.Context, group *clientGroup, connection net.Conn, clientCount int) {
@@ -146,10 +164,22 @@ func (r *roundRun) chooseCall(group *clientGroup) *randomCall {
 		_ = wait.SleepFor(r.active, retryInterval) // The caller checks the context.
 		return nil
 	}
+	if group.drawsEachCall {
+		return group.drawCall(r.data, rand.Int())
+	}
 	return call
 }
 
-// sendWithoutReading sends as much of each call as a stream's initial window allows.
+// writeCall buffers as much of call as a stream's initial window allows. The buffered writer keeps its first error.
+func writeCall(framer *http2.Framer, streamID uint32, call *randomCall) (sentBytes int) {
+	_ = framer.WriteHeaders(http2.HeadersFrameParam{StreamID: streamID, BlockFragment: encodeCallHeaders(call.method), EndHeaders: true})
+	for frame := range slices.Chunk(call.body[:min(len(call.body), unreadStreamBytes)], maxFrameBytes) {
+		sentBytes += len(frame)
+		_ = framer.WriteData(streamID, sentBytes == len(call.body) && !call.isEndless, frame)
+	}
+	return sentBytes
+}
+
 func (r *roundRun) sendWithoutReading(group *clientGroup, connection net.Conn) {
 	writer := bufio.NewWriter(connection)
 	framer := startHTTP2(writer, uint32(group.windowBytes))
@@ -160,13 +190,7 @@ func (r *roundRun) sendWithoutReading(group *clientGroup, connection net.Conn) {
 		if call == nil {
 			continue
 		}
-		_ = framer.WriteHeaders(http2.HeadersFrameParam{StreamID: streamID, BlockFragment: encodeCallHeaders(call.method), EndHeaders: true})
-		sentBytes := 0
-		for frame := range slices.Chunk(call.body[:min(len(call.body), unreadStreamBytes)], maxFrameBytes) {
-			sentBytes += len(frame)
-			_ = framer.WriteData(streamID, sentBytes == len(call.body) && !call.isEndless, frame)
-		}
-		if call.isWrite && sentBytes == len(call.body) {
+		if sentBytes := writeCall(framer, streamID, call); call.isWrite && sentBytes == len(call.body) {
 			r.writableBytes.Add(-int64(sentBytes))
 		}
 		r.addCount("unread", 1)

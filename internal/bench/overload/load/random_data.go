@@ -120,13 +120,17 @@ func drawDataSet(random generator, roundIndex int, budgetBytes int64) *dataSet {
 				t = other
 			}
 		}
-		d.tables = append(d.tables, t)
-		for index := range t.keyCount {
-			d.rows = append(d.rows, t.getRow(index))
-		}
+		d.addTable(t)
 	}
 	d.mutable = drawTable(random, prefix+"mutable/", int(budgetBytes)/4)
 	return d
+}
+
+func (d *dataSet) addTable(t *table) {
+	d.tables = append(d.tables, t)
+	for index := range t.keyCount {
+		d.rows = append(d.rows, t.getRow(index))
+	}
 }
 
 func (d *dataSet) formatKey(r row) []byte {

@@ -2,6 +2,7 @@ package load
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"sync"
 
@@ -123,10 +124,13 @@ func (d *dataSet) verifyEvent(event *mvccpb.Event, expected expectedWatch, posit
 	if isReplacement := event.Type == mvccpb.Event_DELETE || event.Kv.GetVersion() > 1; (event.PrevKv != nil) != (isReplacement && expected.request.PrevKv) {
 		return newWrongAnswer("the event for key %.60q at revision %d has prev_kv=%t in a watch of %s", event.Kv.GetKey(), revision, event.PrevKv != nil, expected.description)
 	}
-	for _, keyValue := range []*mvccpb.KeyValue{event.Kv, event.PrevKv} {
-		if bytes.HasPrefix(keyValue.GetKey(), []byte(d.mutable.prefix)) && !bytes.Equal(keyValue.Value, d.getValue(keyValue.Key, len(keyValue.Value))) {
-			return newWrongAnswer("key %.60q at revision %d has a value that nobody wrote", keyValue.Key, keyValue.ModRevision)
-		}
+	return cmp.Or(d.verifyMutableValue(event.Kv), d.verifyMutableValue(event.PrevKv))
+}
+
+// verifyMutableValue accepts nil, and the keys of other tables.
+func (d *dataSet) verifyMutableValue(keyValue *mvccpb.KeyValue) error {
+	if bytes.HasPrefix(keyValue.GetKey(), []byte(d.mutable.prefix)) && !bytes.Equal(keyValue.Value, d.getValue(keyValue.Key, len(keyValue.Value))) {
+		return newWrongAnswer("key %.60q at revision %d has a value that nobody wrote", keyValue.Key, keyValue.ModRevision)
 	}
 	return nil
 }
