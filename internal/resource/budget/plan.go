@@ -2,6 +2,7 @@ package budget
 
 import (
 	"fmt"
+	"sync/atomic"
 
 	"github.com/dustin/go-humanize"
 )
@@ -39,6 +40,8 @@ type Plan struct {
 	TotalBytes int64
 	// fixedBytes is the sum of the constant sizes.
 	fixedBytes int64
+	// socketQueueBytes is the argument of SetSocketQueueBytes.
+	socketQueueBytes atomic.Int64
 
 	// IndexBytes includes the maximum of IndexCache.
 	IndexBytes      int64
@@ -69,7 +72,7 @@ type Plan struct {
 	// RangeSort is apart from ListSend, so that a sort never holds memory of the pool that it waits for.
 	// It also holds the scratch memory of list compression.
 	RangeSort *Pool
-	// WriteBuffers holds the write buffers of connections, where they would take the sockets past SocketBytes.
+	// WriteBuffers holds the input and the output of sockets that exceed SocketBytes.
 	WriteBuffers *Pool
 
 	IndexCache, ScanCache, WatchCache *Cache

@@ -31,12 +31,17 @@ func (p *Plan) isCgroupShared(usage memoryUsage, cgroupLimitBytes int64) bool {
 	return hasRoomForOthers(cgroupLimitBytes, p.TotalBytes) || usage.cgroup.AnonymousBytes > usage.anonymousBytes+p.TotalBytes/20
 }
 
+// SetSocketQueueBytes reports the data in the kernel's queues of the client sockets. The monitor
+// needs it if the cgroup is shared or does not count sockets, which is the default of version 1.
+func (p *Plan) SetSocketQueueBytes(sizeBytes int64) { p.socketQueueBytes.Store(sizeBytes) }
+
 // getKernelBytes returns the sockets, dirty pages and other memory that the kernel holds for the member.
 func (p *Plan) getKernelBytes(usage memoryUsage) int64 {
+	queueBytes := p.socketQueueBytes.Load()
 	if usage.isCgroupShared {
-		return 0
+		return queueBytes
 	}
-	return usage.cgroup.GetNonReclaimableBytes() - usage.cgroup.AnonymousBytes
+	return usage.cgroup.GetNonReclaimableBytes() - usage.cgroup.AnonymousBytes + max(queueBytes-usage.cgroup.SocketBytes, 0)
 }
 
 // getForeignBytes returns the resident memory outside the Go runtime, which is mostly Pebble's.

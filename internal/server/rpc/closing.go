@@ -45,7 +45,7 @@ func selectLongestStalled(holders []stalledHolder, neededBytes int64) (selected 
 
 // closeStalledConnections closes the connections that stall with memory that others need, or for drainTimeout.
 func (s *Server) closeStalledConnections(usages []connectionUsage) {
-	var socketBytes, writeBufferBytes int64
+	var socketBytes, writeBufferBytes, queueBytes int64
 	var socketHolders, poolHolders []stalledHolder
 	for _, usage := range usages {
 		if usage.drainDuration >= drainTimeout {
@@ -53,15 +53,18 @@ func (s *Server) closeStalledConnections(usages []connectionUsage) {
 			continue
 		}
 		socketBytes, writeBufferBytes = socketBytes+usage.socketBytes, writeBufferBytes+usage.writeBufferBytes
+		queueBytes += usage.queueBytes
 		socketHolders = append(socketHolders, stalledHolder{usage.connection, usage.socketStallDuration, usage.socketBytes})
 		if usage.stallDuration >= s.options.StallTimeout {
 			poolHolders = append(poolHolders, stalledHolder{connection: usage.connection, stallDuration: usage.stallDuration})
 		}
 	}
 	s.metrics.socketBytes.Set(float64(socketBytes))
+	s.options.Plan.SetSocketQueueBytes(queueBytes)
 	excessBytes := max(socketBytes-s.options.Plan.SocketBytes, 0)
-	s.reserveWriteBuffers(min(excessBytes, writeBufferBytes))
-	s.closeHolders("sockets", selectLongestStalled(socketHolders, excessBytes-s.writeBuffers.reservedBytes)...)
+	s.reserveWriteBuffers(excessBytes)
+	// All of the excess displaces caches and calls, but only its part on the heap keeps a stalled connection open.
+	s.closeHolders("sockets", selectLongestStalled(socketHolders, excessBytes-min(s.writeBuffers.reservedBytes, writeBufferBytes))...)
 	for _, pool := range s.options.Plan.GetPools() {
 		if len(poolHolders) == 0 || pool.IsResident() || !pool.IsContended() {
 			continue

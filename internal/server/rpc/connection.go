@@ -70,8 +70,9 @@ type connection struct {
 	isBatching       atomic.Bool
 	isSweepRequested atomic.Bool
 	path             networkPath
-	// The next three fields belong to the sweeper.
+	// The next four fields belong to the sweeper.
 	sweptSocketBytes    int64
+	sweptQueueBytes     int64
 	sweepState          sweepState
 	socketStallDuration time.Duration
 
@@ -90,6 +91,8 @@ type connection struct {
 	streams        map[uint32]*Stream
 	refusedStreams map[uint32]struct{}
 	controlQueue   controlQueue
+	// chargedHeaders is what reservation covers.
+	chargedHeaders headerUsage
 	// usedPrepayments holds the methods whose prepaid stream is open.
 	usedPrepayments          []*servedMethod
 	window                   sendWindow

@@ -43,11 +43,12 @@ type frameReader struct {
 	paddedStreamID    uint32
 	uselessFrameCount int
 	discardedBytes    int
+	headerTable       headerTable
 }
 
 func newFrameReader(connection *connection) *frameReader {
 	r := &frameReader{connection: connection, output: frameWriter{connection: connection}, payloadBytes: len(http2.ClientPreface)}
-	connection.reader = r
+	connection.reader, r.headerTable.limitBytes = r, defaultHeaderTableBytes
 	if connection.Conn == connection.socket {
 		r.socketReader = socketio.NewPooledReader(connection.rawSocket, connection.getReadBufferBytes)
 	}
@@ -94,15 +95,20 @@ func (r *frameReader) Read(destination []byte) (int, error) {
 
 func (r *frameReader) Write(data []byte) (int, error) { return r.output.Write(data) }
 
-// readPayload relies on grpc-go to ask for the whole payload of a control frame at once.
+// readPayload relies on grpc-go to ask for the whole payload of any frame but DATA at once.
 func (r *frameReader) readPayload(destination []byte) (int, error) {
-	if frameType := r.header.getType(); frameType != http2.FrameWindowUpdate && frameType != http2.FrameSettings {
+	if r.header.getType() == http2.FrameData {
 		return r.readBuffered(destination)
 	}
 	if err := r.readFull(destination); err != nil {
 		return 0, err
 	}
-	r.recordFlowControl(&r.header, destination)
+	if err := r.chargeHeaders(r.headerTable.addFrame(&r.header, destination)); err != nil {
+		return 0, err
+	}
+	if frameType := r.header.getType(); frameType == http2.FrameWindowUpdate || frameType == http2.FrameSettings {
+		r.recordFlowControl(&r.header, destination)
+	}
 	return len(destination), nil
 }
 
@@ -165,6 +171,9 @@ func (r *frameReader) readHeader() error {
 	r.readOffset += frameHeaderBytes
 	r.unreadHeader, r.payloadBytes = header[:], header.getPayloadBytes()
 	r.recordInput(frameHeaderBytes + r.payloadBytes)
+	if err := r.chargeHeaders(getBufferUsage(header)); err != nil {
+		return err
+	}
 	switch frameType, streamID := header.getType(), header.getStreamID(); {
 	case frameType == http2.FrameHeaders:
 		r.lastHeaders, r.hasLastStreamRecord = *header, false

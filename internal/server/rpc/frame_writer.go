@@ -34,6 +34,8 @@ type frameWriter struct {
 	heldHeader frameHeader
 	// batch is nil unless the last Write ended inside a frame, so that another must follow.
 	batch *[]byte
+	// blockBytes is the size of the latest header block, and maxBlockBytes that of the largest.
+	blockBytes, maxBlockBytes int32
 }
 
 func (w *frameWriter) Write(data []byte) (int, error) {
@@ -51,6 +53,9 @@ func (w *frameWriter) writeFrames(data []byte) error {
 		w.heldHeader = w.header
 		held := w.heldHeader[:w.headerBytes]
 		recordedBytes, endsWithBarrier := w.recordFrames(data)
+		if err := w.connection.chargeHeaders(headerUsage{sentBlockBytes: w.maxBlockBytes}); err != nil {
+			return err
+		}
 		outputBytes := len(held) + recordedBytes - w.headerBytes
 		if endsWithBarrier {
 			outputBytes -= frameHeaderBytes
@@ -138,10 +143,20 @@ func (w *frameWriter) recordFrames(data []byte) (recordedBytes int, endsWithBarr
 				return sizeBytes - len(data), true
 			}
 			w.connection.recordSentFrameLocked(&w.header)
+			w.recordBlockSize()
 		}
 	}
 	w.payloadBytes -= len(data)
 	return sizeBytes, false
+}
+
+func (w *frameWriter) recordBlockSize() {
+	if w.header.getType() == http2.FrameHeaders {
+		w.blockBytes = int32(w.payloadBytes)
+	} else if w.header.getType() == http2.FrameContinuation {
+		w.blockBytes += int32(w.payloadBytes)
+	}
+	w.maxBlockBytes = max(w.maxBlockBytes, w.blockBytes)
 }
 
 func (c *connection) recordSentFrameLocked(header *frameHeader) {

@@ -10,8 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
-
-	"levee.example/levee/internal/tools/expectedfailure"
 )
 
 // fillHeaderTable opens a call that sets the size of the server's HPACK table, and fills it with short fields.
@@ -34,30 +32,28 @@ func (c *rawClient) fillHeaderTable(sizeBytes uint32) {
 func TestHeaderTableAboveTheAdvertisedSizeIsCharged(t *testing.T) {
 	const connectionCount, defaultTableBytes, noiseBytes = 200, 4 << 10, 1 << 10
 	const failure = "bytes of each connection are not charged"
-	expectedfailure.Run(t, failure, func(t *testing.T) {
-		calls := make(chan struct{})
-		server := startServer(t, func(*Stream) error {
-			calls <- struct{}{}
-			return nil
-		})
-		var clients []*rawClient
-		for range connectionCount {
-			clients = append(clients, server.dialRaw(t))
-		}
-		measureUnchargedBytes := func(tableBytes uint32) int64 {
-			for _, client := range clients {
-				client.fillHeaderTable(tableBytes)
-				<-calls
-			}
-			// The second collection empties the pools of buffers.
-			runtime.GC()
-			runtime.GC()
-			var statistics runtime.MemStats
-			runtime.ReadMemStats(&statistics)
-			return (int64(statistics.HeapAlloc) - server.plan.Connections.GetUsedBytes()) / connectionCount
-		}
-		initialBytes := measureUnchargedBytes(headerTableBytes)
-		addedBytes := measureUnchargedBytes(defaultTableBytes) - initialBytes
-		require.LessOrEqual(t, addedBytes, int64(noiseBytes), "%d %s", addedBytes, failure)
+	calls := make(chan struct{})
+	server := startServer(t, func(*Stream) error {
+		calls <- struct{}{}
+		return nil
 	})
+	var clients []*rawClient
+	for range connectionCount {
+		clients = append(clients, server.dialRaw(t))
+	}
+	measureUnchargedBytes := func(tableBytes uint32) int64 {
+		for _, client := range clients {
+			client.fillHeaderTable(tableBytes)
+			<-calls
+		}
+		// The second collection empties the pools of buffers.
+		runtime.GC()
+		runtime.GC()
+		var statistics runtime.MemStats
+		runtime.ReadMemStats(&statistics)
+		return (int64(statistics.HeapAlloc) - server.plan.Connections.GetUsedBytes()) / connectionCount
+	}
+	initialBytes := measureUnchargedBytes(headerTableBytes)
+	addedBytes := measureUnchargedBytes(defaultTableBytes) - initialBytes
+	require.LessOrEqual(t, addedBytes, int64(noiseBytes), "%d %s", addedBytes, failure)
 }

@@ -14,7 +14,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	"levee.example/levee/internal/resource/budget"
-	"levee.example/levee/internal/tools/expectedfailure"
 )
 
 // newStalledClient opens a call with unlimited windows, so that the socket is what blocks its response.
@@ -84,13 +83,11 @@ func TestBatchesOfSuccessiveConnectionsShareOneLimit(t *testing.T) {
 
 func TestUnreadInputAboveTheSocketLimitIsCharged(t *testing.T) {
 	const failure = "the unread input is not charged"
-	expectedfailure.Run(t, failure, func(t *testing.T) {
-		plan, err := budget.NewPlan(budget.MinimumBytes, maxMessageBytes)
-		require.NoError(t, err)
-		server := &Server{options: Options{Plan: plan}, metrics: newServerMetrics(nil, false)}
-		server.writeBuffers.reservation = plan.WriteBuffers.NewReservation(0)
-		connectionCount := 2 * plan.SocketBytes / minReceiveBufferBytes
-		server.closeStalledConnections(slices.Repeat([]connectionUsage{{socketBytes: minReceiveBufferBytes}}, int(connectionCount)))
-		require.Equal(t, connectionCount*minReceiveBufferBytes-plan.SocketBytes, plan.WriteBuffers.GetUsedBytes(), failure)
-	})
+	plan, err := budget.NewPlan(budget.MinimumBytes, maxMessageBytes)
+	require.NoError(t, err)
+	server := &Server{options: Options{Plan: plan}, metrics: newServerMetrics(nil, false)}
+	server.writeBuffers.reservation = plan.WriteBuffers.NewReservation(0)
+	connectionCount := 2 * plan.SocketBytes / minReceiveBufferBytes
+	server.closeStalledConnections(slices.Repeat([]connectionUsage{{socketBytes: minReceiveBufferBytes}}, int(connectionCount)))
+	require.Equal(t, connectionCount*minReceiveBufferBytes-plan.SocketBytes, plan.WriteBuffers.GetUsedBytes(), failure)
 }

@@ -17,6 +17,8 @@ type connectionUsage struct {
 	connection *connection
 	// socketBytes is the data that one side has not read, in kernel and write buffers. writeBufferBytes of it are on the heap.
 	socketBytes, writeBufferBytes int64
+	// queueBytes is the part of socketBytes that is in the kernel.
+	queueBytes int64
 	// socketStallDuration is the time for which the socket's peer has accepted none of it.
 	socketStallDuration time.Duration
 	// stallDuration is the longest stall of a stream, and drainDuration that of one that is ending.
@@ -100,6 +102,7 @@ func (c *connection) sampleSocket() (sample connectionSample, usage connectionUs
 	sample.hasLostInput = c.checkInputLoss(sample.hasUnreadInput)
 
 	usage = connectionUsage{connection: c, socketBytes: unsentBytes + unreadBytes, writeBufferBytes: sample.batchBytes, socketStallDuration: c.socketStallDuration}
+	usage.queueBytes = usage.socketBytes
 	if !c.isReading.Load() {
 		usage.socketBytes += c.getReadBufferBytes()
 	}
@@ -116,7 +119,7 @@ func (c *connection) sweepConnection() connectionUsage {
 	// The holder may be waiting for the ledger among thousands of goroutines, and such waits add up to seconds.
 	if !c.mutex.TryLock() {
 		c.requestSweep()
-		return connectionUsage{connection: c, socketBytes: c.sweptSocketBytes}
+		return connectionUsage{connection: c, socketBytes: c.sweptSocketBytes, queueBytes: c.sweptQueueBytes}
 	}
 	isClosed := c.isClosed
 	c.mutex.Unlock()
@@ -126,7 +129,7 @@ func (c *connection) sweepConnection() connectionUsage {
 	}
 	wasWriting := c.isWriting.Load()
 	sample, usage := c.sampleSocket()
-	c.sweptSocketBytes = usage.socketBytes
+	c.sweptSocketBytes, c.sweptQueueBytes = usage.socketBytes, usage.queueBytes
 	// A client that withholds the rest of a HEADERS frame must not keep its reservation.
 	c.pause.releaseNextStream()
 	reports, isBusy := c.sweepStreams(sample, &usage)
