@@ -13,7 +13,7 @@ A member whose log lacks that entry starts no unanimous election. A sole voter's
 - The member waits where it used to exit, so it rejoins without a service manager.
 - The record is written when a change is applied, before the next entry. Until then the founder commits alone, and losing its disk is the loss of a majority.
 - Learners are not recorded: adding and removing thousands of them would sync a second disk each time.
-- A copy lies beside the witness, because a container's home directory is lost with it, and the unit of 0.2.0 has none. For those deployments an unusable default is logged and not fatal; refusing to start would have stopped their upgrade.
+- A copy lies beside the witness, because a container's home directory is lost with it, and the unit of 0.2.0 has none. For those deployments an [unusable default](bug-unusable-state-directory.md) is not fatal; refusing to start would have stopped their upgrade.
 - The first version never lowered the recorded entry. A second cluster from an old disk has the same ID and a far higher term, so a founder that rejoined from one would never have started a unanimous election again. Adopting an identity, and the stop of a second cluster, now discard the entry.
 - The record does not raise the revision of a new cluster. A cluster of one whose directory was deleted on purpose starts as before.
 
@@ -21,4 +21,3 @@ A member whose log lacks that entry starts no unanimous election. A sole voter's
 
 **Tests.** `TestRebootedFounderWaitsForItsGrownCluster`, `TestFoundersWaitForVotersThatTheirFlagsLack`, `TestSeveralFoundersWaitForCallers` and `TestSoleVoterDiskOfAnEarlierClusterIsRefused` in `consensus`.
 The `grown-cluster` fault of `levee-bench verify` now cuts the founder off and leaves its flags alone. It reports lost writes on release 0.2.0.
-`TestRebootedFounderWithoutAStateDirectoryWaitsForItsGrownCluster` is an expected failure: it has an unusable default directory.

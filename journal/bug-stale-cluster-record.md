@@ -9,6 +9,6 @@
 **Fix.** A failed write is repeated every 5 heartbeat intervals. A sequence number identifies the newer copy.
 Holding apply back until the write succeeds was rejected: full home directories would stop a healthy cluster.
 
-**Cost.** One field. A machine that reboots before any write has succeeded still has the old record.
+**Cost.** One field. A machine that reboots before any write has succeeded still has the old record, with a [marker](bug-unusable-state-directory.md).
 
 **Tests.** `TestFailedRecordWriteIsRepeated` in `consensus`.

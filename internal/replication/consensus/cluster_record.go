@@ -15,7 +15,6 @@ import (
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"golang.org/x/sys/unix"
 
 	"levee.example/levee/internal/base/diskio"
 	"levee.example/levee/internal/replication/consensus/protocol"
@@ -45,6 +44,10 @@ type clusterRecorder struct {
 	paths    []string
 	location dataLocation
 	logger   *slog.Logger
+	// staleMarkerPath names an empty file, which fits on a full disk. It exists while the state directory's copy may lack a voter.
+	staleMarkerPath string
+	// defect is protocol.Config.RecordDefect.
+	defect string
 
 	// mutex protects the fields below once the Node's workers run.
 	mutex sync.Mutex
@@ -61,13 +64,13 @@ func openClusterRecorder(options Options, fileName string) (_ *clusterRecorder, 
 	if r.location, err = getDataLocation(options.DataDirectory); err != nil {
 		return nil, err
 	}
-	switch directory, err := createStateDirectory(options.StateDirectory); {
-	case err == nil:
-		r.paths = append(r.paths, filepath.Join(directory, fileName))
-	case options.StateDirectory != "":
+	if err := r.openStateDirectory(options.StateDirectory, fileName); err != nil && options.StateDirectory != "" {
 		return nil, fmt.Errorf("--state-directory: %w", err)
-	default:
-		r.logger.Error("the default --state-directory is unusable, so after a reboot this member cannot tell a lost data directory from a first start; set the flag", "error", err)
+	} else if err != nil {
+		r.defect = fmt.Sprintf("the default --state-directory is unusable (%v): set that flag to a directory that outlives a reboot, outside the data's volume", err)
+	}
+	if r.defect != "" {
+		r.logger.Error("this member founds no cluster, and adds no voter while it is the only one, because it has no reliable cluster record", "reason", r.defect)
 	}
 	for _, path := range r.paths {
 		encoded, err := os.ReadFile(path)
@@ -87,22 +90,21 @@ func openClusterRecorder(options Options, fileName string) (_ *clusterRecorder, 
 	return r, nil
 }
 
-func createStateDirectory(directory string) (string, error) {
-	if directory == "" {
-		stateHome := os.Getenv("XDG_STATE_HOME")
-		home, err := os.UserHomeDir()
-		if stateHome == "" && err != nil {
-			return "", err
-		}
-		directory = filepath.Join(cmp.Or(stateHome, filepath.Join(home, ".local", "state")), "levee")
+func (r *clusterRecorder) openStateDirectory(configuredDirectory, fileName string) error {
+	directory, err := createStateDirectory(configuredDirectory)
+	if err != nil {
+		return err
 	}
-	if err := diskio.CreateDirectory(vfs.Default, directory); err != nil {
-		return "", err
+	r.paths, r.staleMarkerPath = append(r.paths, filepath.Join(directory, fileName)), filepath.Join(directory, fileName+".stale")
+	if _, err := os.Stat(r.staleMarkerPath); err == nil {
+		r.defect = fmt.Sprintf("a write to --state-directory failed while this member had other voters: delete %q", r.staleMarkerPath)
+	} else if !errors.Is(err, os.ErrNotExist) {
+		return err
 	}
-	if err := unix.Access(directory, unix.W_OK); err != nil {
-		return "", fmt.Errorf("%q is not writable: %w", directory, err)
+	if configuredDirectory != "" {
+		return nil
 	}
-	return directory, nil
+	return checkStateDirectoryLifetime(directory, r.location.Path)
 }
 
 func (r *clusterRecorder) WriteIdentity(encoded []byte) error {
@@ -161,11 +163,10 @@ func (r *clusterRecorder) retryFailedWrites() {
 
 // writeCopiesLocked only logs a failure. All members write at the same entry, so a fatal error could stop them all at once.
 func (r *clusterRecorder) writeCopiesLocked() {
-	var writeErr error
-	for _, path := range r.paths {
-		if stored, err := os.ReadFile(path); err != nil || !bytes.Equal(stored, r.encoded) {
-			writeErr = errors.Join(writeErr, diskio.CreateDirectory(vfs.Default, filepath.Dir(path)), diskio.ReplaceFile(vfs.Default, path, r.encoded))
-		}
+	writeErr := r.writeCopyLocked(r.paths[0])
+	for _, path := range r.paths[1:] {
+		err := r.writeCopyLocked(path)
+		writeErr = errors.Join(writeErr, err, r.updateStaleMarkerLocked(err == nil))
 	}
 	if writeErr != nil && !r.hasStaleCopy {
 		r.logger.Error("writing the cluster record failed, and is repeated until it succeeds", "error", writeErr)
@@ -173,6 +174,24 @@ func (r *clusterRecorder) writeCopiesLocked() {
 		r.logger.Info("the cluster record is current again")
 	}
 	r.hasStaleCopy = writeErr != nil
+}
+
+func (r *clusterRecorder) writeCopyLocked(path string) error {
+	if stored, err := os.ReadFile(path); err == nil && bytes.Equal(stored, r.encoded) {
+		return nil
+	}
+	return errors.Join(diskio.CreateDirectory(vfs.Default, filepath.Dir(path)), diskio.ReplaceFile(vfs.Default, path, r.encoded))
+}
+
+// updateStaleMarkerLocked keeps the marker of an earlier process until the record has other voters, because the data directory may be old.
+func (r *clusterRecorder) updateStaleMarkerLocked(isWritten bool) error {
+	switch hasOtherVoters := len(r.record.OtherVoters) > 0; {
+	case isWritten && (hasOtherVoters || r.defect == ""):
+		return os.RemoveAll(r.staleMarkerPath)
+	case !isWritten && hasOtherVoters:
+		return errors.Join(os.WriteFile(r.staleMarkerPath, nil, 0o600), diskio.SyncDirectory(vfs.Default, filepath.Dir(r.staleMarkerPath)))
+	}
+	return nil
 }
 
 // isObsoleteRestoredCopy reports whether identity is a copy of the restored directory that became the recorded cluster, and lacks one of its voters.

@@ -121,7 +121,7 @@ func Start(options Options) (_ *Node, err error) {
 	if n.recorder, err = openClusterRecorder(options, n.formatFileName("cluster")); err != nil {
 		return nil, err
 	}
-	n.storage.Identity = n.recorder
+	n.storage.Identity, n.config.RecordDefect = n.recorder, n.recorder.defect
 	identity, err := protocol.ReadIdentity(options.Identity)
 	if err != nil {
 		return nil, err

@@ -36,6 +36,8 @@ type Identity struct {
 	RivalClusterID uint64 `json:"rivalClusterID,omitempty"`
 	// RemovedID is the ID that this member had adopted, and lost before it had any data. NodeID is then zero.
 	RemovedID NodeID `json:"removedID,omitempty"`
+	// IsGrowthRefused is true if every start since a Verified one has had a Config.RecordDefect. A sole voter has then added no other.
+	IsGrowthRefused bool `json:"isGrowthRefused,omitempty"`
 }
 
 // ReadIdentity returns the stored identity, or nil if there is none.
@@ -100,6 +102,8 @@ type Bootstrap struct {
 	LocationMistake string
 	// EvidencePaths are the files that the previous three fields come from.
 	EvidencePaths []string
+	// RecordDefect is Config.RecordDefect.
+	RecordDefect string
 }
 
 // GetInitialState returns the configuration that this member shows to the other founders.
@@ -122,10 +126,19 @@ func (b Bootstrap) findFoundingObstacle() string {
 	if evidence == "" && hasUnlistedVoter {
 		evidence = fmt.Sprintf("this member last ran in a cluster of %d voters, and --initial-cluster does not list them all: start the others, so that it rejoins them", voterCount)
 	}
-	if evidence == "" {
-		return ""
+	switch {
+	case evidence != "":
+		return fmt.Sprintf("the data directory is empty, but %s. To found an empty cluster instead, delete %q and start this member again", evidence, b.EvidencePaths)
+	case b.RecordDefect != "":
+		return describeRecordDefect("a first start from a lost data directory", b.RecordDefect)
 	}
-	return fmt.Sprintf("the data directory is empty, but %s. To found an empty cluster instead, delete %q and start this member again", evidence, b.EvidencePaths)
+	return ""
+}
+
+// describeRecordDefect returns the waiting reason of a member that would need its cluster record to resolve ambiguity.
+func describeRecordDefect(ambiguity, defect string) string {
+	return fmt.Sprintf("without a reliable cluster record, this member cannot tell %s. If its cluster has other voters, start them, so that it rejoins them. "+
+		"Only if it has none, correct this and start it again: %s", ambiguity, defect)
 }
 
 // MayFoundCluster reports whether the flags allow founding a cluster, and nothing shows that it would be a mistake.

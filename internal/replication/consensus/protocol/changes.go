@@ -186,7 +186,10 @@ func (c *Core) checkChange(change membership.Change) error {
 		return err
 	}
 	member, _ := c.cluster.GetMember(change.Member.ID)
+	addsVoter := change.Kind == membership.ChangePromote || (change.Kind == membership.ChangeAdd && !change.Member.IsLearner)
 	switch {
+	case addsVoter && c.RecordDefect != "" && c.isSoleVoter():
+		return fmt.Errorf("the only voter %q adds no other without a reliable cluster record. Correct this and restart it: %s", c.Name, c.RecordDefect)
 	case change.Kind == membership.ChangeAdd && change.Member.IsLearner && c.cluster.GetLearnerCount() >= c.MaxLearnerCount:
 		return fmt.Errorf("%w: --max-learners is %d", membership.ErrTooManyLearners, c.MaxLearnerCount)
 	case change.Kind == membership.ChangePublish && isPublished(c.cluster, member, change.Member):

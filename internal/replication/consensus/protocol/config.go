@@ -32,6 +32,8 @@ type Config struct {
 	ClusterToken string
 	// RecordedEntry is a committed entry that a record outside the data directory names, or zero.
 	RecordedEntry raftlog.EntryID
+	// RecordDefect says why that record may lack voters after a reboot, with the remedy, or is empty. See journal/bug-unusable-state-directory.md.
+	RecordDefect string
 	// TrustDisk lets an undamaged member count toward a majority once it has waited for all voters for TrustDiskTicks.
 	// A majority can then resume after every machine has rebooted. It is off by default because an old disk
 	// then loses acknowledged writes; use it when a voter will not return. See journal/disk-recovery.md.

@@ -97,7 +97,7 @@ func NewCore(config *Config, disk *Disk, host Host) (*Core, error) {
 	if err != nil {
 		return nil, err
 	}
-	c.recovery = recoveryState{isVerified: disk.isVerified, hasLostData: record != nil && !record.IsValid}
+	c.recovery = recoveryState{isVerified: disk.isVerified, hasLostData: record != nil && !record.IsValid, isGrowthRefused: disk.identity.IsGrowthRefused}
 	if disk.identity.HasLostLog && disk.state.Token == [16]byte{} && c.enforcesRule(ruleLostLog) {
 		c.recovery.hasLostData = true
 	}

@@ -217,10 +217,11 @@ func OpenDisk(config *Config, storage Storage, identity Identity) (*Disk, error)
 // recordStart stores what later starts must know about this one.
 func (d *Disk) recordStart(config *Config) error {
 	hasLostLog := d.identity.HasLostLog || (d.Log.GetLastIndex() == 0 && d.identity.Known.ClusterID != 0)
-	if d.identity.HadForceFlag == config.ForceNewCluster && d.identity.HasLostLog == hasLostLog {
+	isGrowthRefused := config.RecordDefect != "" && (d.identity.IsGrowthRefused || d.isVerified)
+	if d.identity.HadForceFlag == config.ForceNewCluster && d.identity.HasLostLog == hasLostLog && d.identity.IsGrowthRefused == isGrowthRefused {
 		return nil
 	}
-	d.identity.HadForceFlag, d.identity.HasLostLog = config.ForceNewCluster, hasLostLog
+	d.identity.HadForceFlag, d.identity.HasLostLog, d.identity.IsGrowthRefused = config.ForceNewCluster, hasLostLog, isGrowthRefused
 	return writeIdentity(d.Identity, d.identity)
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"levee.example/levee/internal/base/version"
 	"levee.example/levee/internal/replication/consensus/membership"
 	"levee.example/levee/internal/storage/raftlog"
 )
@@ -202,10 +203,17 @@ func (c *Core) findPollObstacle(complete *poll) string {
 	case newest != c.id:
 		return fmt.Sprintf("waiting for %s, which has the newest log, to start an election", c.known.DescribeMember(newest))
 	case !c.enforcesRule(ruleWaitForCallers):
+	case len(complete.voters) == 1 && c.mayHaveUnrecordedVoters():
+		return describeRecordDefect("its data directory from a copy that was taken before its cluster grew", c.RecordDefect)
 	case len(complete.voters) == 1 && c.now < c.ElectionTicks && !c.HasWaitedForCallers:
 		return waitingForCallers
 	}
 	return ""
+}
+
+// mayHaveUnrecordedVoters is true before Format3 despite isGrowthRefused, because an older release may have run on this directory since.
+func (c *Core) mayHaveUnrecordedVoters() bool {
+	return c.RecordDefect != "" && (!c.recovery.isGrowthRefused || c.known.GetFormat() < version.Format3)
 }
 
 func (c *Core) describeSilentVoters(incomplete *poll) string {

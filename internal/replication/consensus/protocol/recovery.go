@@ -18,6 +18,8 @@ type recoveryState struct {
 	hasLostData bool
 	// isFormerSoleVoter is true once a peer has shown that the configuration in which this member votes alone is obsolete.
 	isFormerSoleVoter bool
+	// isGrowthRefused is Identity.IsGrowthRefused.
+	isGrowthRefused bool
 	// stoppingTicks counts the ticks since a membership.ChangeStop was applied.
 	stoppingTicks int64
 	// rivalCalls holds the recent handshakes of voters whose cluster is older than this one, and expects this member.
