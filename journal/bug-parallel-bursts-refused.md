@@ -5,5 +5,5 @@
 - **Cause.** A connection took the memory of another's newest writes, whose requests were arriving, before it considered a pause. A connection's first call could not pause. Nor could a reader whose admitted calls all still lacked their DATA frames.
 - **Fix.** A write cannot be preempted in its first second. A connection's only call waits like the later ones. A reader also pauses while another connection has running writes, since those free memory without it. The skipped test runs again with its load unchanged.
 - **Other attempts.** The first two changes alone left about 30 refusals in 15 rounds. A trace showed that all came from the third cause.
-- **Cost.** A client that withholds writes keeps their memory for 1 s instead of 0.5 s. **Still open:** when no admitted write has its request, as in one burst whose HEADERS frames all precede its DATA frames, the excess is refused at once. So is a burst of large values, or one behind a full receive buffer on a connection with a watch. 30,000 Puts on 100 connections still had refusals in 2 GiB.
-- **Test.** `TestWriteIsNotPreemptedBeforeTheMaximumDelay`, `TestFirstWriteOfAConnectionWaitsBeforeItsRefusal`, `TestReaderWithOnlyOpenCallsWaitsForThoseOfAnotherConnection`. `TestBurstWhoseHeadersPrecedeItsDataWaits` is expected to fail.
+- **Cost.** A client that withholds writes keeps their memory for 1 s instead of 0.5 s. [Other bursts](bug-burst-cannot-wait.md) were still refused.
+- **Test.** `TestWriteIsNotPreemptedBeforeTheMaximumDelay`, `TestFirstWriteOfAConnectionWaitsBeforeItsRefusal`, `TestReaderWithOnlyOpenCallsWaitsForThoseOfAnotherConnection`.

@@ -5,7 +5,9 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/binary"
+	"errors"
 	"fmt"
+	"os"
 	"reflect"
 	"strings"
 	"sync"
@@ -120,7 +122,7 @@ func (c *TLSConn) Read(buffer []byte) (int, error) {
 		c.preparePartialRecord()
 	}
 	count, err := c.Conn.Read(buffer)
-	if err != nil {
+	if err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
 		// crypto/tls repeats the error without reading.
 		c.pooledReader = nil
 	}

@@ -72,6 +72,8 @@ type Plan struct {
 	// RangeSort is apart from ListSend, so that a sort never holds memory of the pool that it waits for.
 	// It also holds the scratch memory of list compression.
 	RangeSort *Pool
+	// NestedMessages takes over a request whose nested operations exceed its reservation, and do not fit in that reservation's pool.
+	NestedMessages *Pool
 	// WriteBuffers holds the input and the output of sockets that exceed SocketBytes.
 	WriteBuffers *Pool
 
@@ -188,6 +190,7 @@ func NewPlan(totalBytes, maxMessageBytes int64) (*Plan, error) {
 	// An event may have a value and its previous value.
 	p.WatchSend = addPool("watch_send", Transient, 0.25, 2*maxMessageBytes+128<<10)
 	p.WriteBuffers = p.AddPool("write_buffers", Transient, 0, 0)
+	p.NestedMessages = p.AddPool("nested_messages", Transient, 0, 0)
 	p.RangeSort = addPool("range_sort", Transient, 0.1, 1<<20)
 	p.Reads.Responses, p.Writes.Responses, p.Watches.Responses, p.Control.Responses = p.ListSend, p.ListSend, p.WatchSend, p.Control.Messages
 	return p, nil

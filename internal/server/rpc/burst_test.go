@@ -8,9 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/protobuf/types/known/wrapperspb"
-
-	"levee.example/levee/internal/resource/budget"
-	"levee.example/levee/internal/tools/expectedfailure"
 )
 
 func TestFirstWriteOfAConnectionWaitsBeforeItsRefusal(t *testing.T) {
@@ -44,20 +41,19 @@ func TestWriteIsNotPreemptedBeforeTheMaximumDelay(t *testing.T) {
 
 func TestBurstWhoseHeadersPrecedeItsDataWaits(t *testing.T) {
 	t.Parallel()
-	expectedfailure.Run(t, "calls of the burst were refused", func(t *testing.T) {
-		server := startServerOfKind(t, Unary, nil, echoMessage)
-		client, pool := server.dialRaw(t), server.plan.Writes.Streams
-		var streamIDs []uint32
-		for range pool.GetLimitBytes() / callBytes {
-			streamIDs = append(streamIDs, client.openStream())
-		}
-		waitUntil(t, func() bool { return pool.GetUsedBytes() > 0 })
-		for _, streamID := range streamIDs {
-			require.NoError(t, client.WriteData(streamID, true, make([]byte, messageHeaderBytes)))
-		}
-		waitUntil(t, func() bool { return pool.GetUsedBytes() == 0 })
-		require.Zero(t, pool.GetStatus().RefusalCount, "calls of the burst were refused")
-	})
+	server := startServerOfKind(t, Unary, nil, echoMessage)
+	server.server.pauseTimeout = testTimeout
+	client, pool := server.dialRaw(t), server.plan.Writes.Streams
+	var streamIDs []uint32
+	for range pool.GetLimitBytes() / callBytes {
+		streamIDs = append(streamIDs, client.openStream())
+	}
+	waitUntil(t, func() bool { return pool.GetUsedBytes() > 0 })
+	for _, streamID := range streamIDs {
+		require.NoError(t, client.WriteData(streamID, true, make([]byte, messageHeaderBytes)))
+	}
+	waitUntil(t, func() bool { return pool.GetUsedBytes() == 0 })
+	require.Zero(t, pool.GetStatus().RefusalCount, "calls of the burst were refused")
 }
 
 func TestReaderWithOnlyOpenCallsWaitsForThoseOfAnotherConnection(t *testing.T) {
@@ -71,8 +67,6 @@ func TestReaderWithOnlyOpenCallsWaitsForThoseOfAnotherConnection(t *testing.T) {
 
 func TestLargeNestedTxnWaitsForTheMemoryOfItsOperations(t *testing.T) {
 	t.Parallel()
-	expectedfailure.Run(t, budget.ErrExhausted.Error(), func(t *testing.T) {
-		nested := &pb.RequestOp{Request: &pb.RequestOp_RequestTxn{RequestTxn: &pb.TxnRequest{Success: newPuts(100)}}}
-		requireTxnWaits(t, &pb.TxnRequest{Success: slices.Repeat([]*pb.RequestOp{nested}, 16)}, 256<<10)
-	})
+	nested := &pb.RequestOp{Request: &pb.RequestOp_RequestTxn{RequestTxn: &pb.TxnRequest{Success: newPuts(100)}}}
+	requireTxnWaits(t, &pb.TxnRequest{Success: slices.Repeat([]*pb.RequestOp{nested}, 16)}, 256<<10)
 }

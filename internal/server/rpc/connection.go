@@ -154,6 +154,7 @@ func (c *connection) Close() error {
 	c.mutex.Lock()
 	c.isClosed = true
 	c.resizeReceiveBufferLocked(minReceiveBufferBytes)
+	c.pause.deferred.memory.reservation.Release()
 	var pieces []*piece
 	for _, stream := range c.streams {
 		c.closeStreamLocked(stream.id)

@@ -35,7 +35,7 @@ type frameReader struct {
 	// isBarrier means that the current frame is not the client's. nextBarrier covers the frames since the last such frame.
 	isBarrier   bool
 	nextBarrier barrier
-	// readOffset is the number of bytes that were read.
+	// readOffset is the number of bytes that were read from the socket.
 	readOffset int64
 	// payloadBytes precede the next header.
 	payloadBytes int
@@ -55,7 +55,17 @@ func newFrameReader(connection *connection) *frameReader {
 	return r
 }
 
-func (r *frameReader) readBuffered(destination []byte) (_ int, err error) {
+func (r *frameReader) readBuffered(destination []byte) (int, error) {
+	if replayed := &r.pause.deferred.replayed.frames; len(*replayed) > 0 {
+		count, _ := replayed.Read(destination) // Its only error is the end of the frames.
+		return count, nil
+	}
+	count, err := r.readSocket(destination)
+	r.readOffset += int64(count)
+	return count, err
+}
+
+func (r *frameReader) readSocket(destination []byte) (_ int, err error) {
 	if r.socketReader == nil || len(r.prefix) > 0 {
 		return r.connection.Read(destination)
 	}
@@ -84,7 +94,6 @@ func (r *frameReader) Read(destination []byte) (int, error) {
 	}
 	count, err := r.readPayload(destination[:min(len(destination), r.payloadBytes)])
 	r.payloadBytes -= count
-	r.readOffset += int64(count)
 	if r.paddedStreamID != 0 && count > 0 {
 		// The first byte is the length of the padding, and neither is data.
 		r.removePadding(r.paddedStreamID, 1+int64(destination[0]))
@@ -163,22 +172,16 @@ func (r *frameReader) readHeader() error {
 		return nil
 	}
 	header := &r.header
-	if err := r.readFull(header[:]); err != nil {
+	if err := r.selectFrame(); err != nil {
 		return err
 	}
-	r.readFrameCount.Add(1)
-	r.requestSweep()
-	r.readOffset += frameHeaderBytes
 	r.unreadHeader, r.payloadBytes = header[:], header.getPayloadBytes()
-	r.recordInput(frameHeaderBytes + r.payloadBytes)
 	if err := r.chargeHeaders(getBufferUsage(header)); err != nil {
 		return err
 	}
 	switch frameType, streamID := header.getType(), header.getStreamID(); {
 	case frameType == http2.FrameHeaders:
 		r.lastHeaders, r.hasLastStreamRecord = *header, false
-		r.waitForWriter(r.hasTooManyRefusalsLocked)
-		r.waitForStream()
 	case frameType == http2.FrameRSTStream:
 		r.recordReset(streamID)
 	case frameType == http2.FrameSettings && !header.hasFlag(http2.FlagSettingsAck):

@@ -27,7 +27,7 @@ type pauseRole uint8
 
 const (
 	pauseUncounted pauseRole = iota
-	// pauseOpen is a call whose request has not begun to arrive, and pauseRunning one whose request has.
+	// pauseOpen is a call whose request has not arrived completely, and pauseRunning one whose request has.
 	pauseOpen
 	pauseRunning
 	pauseRoleCount
@@ -59,12 +59,19 @@ func (l *arrivalLog) measureBacklog(now time.Time, readOffset int64, getUnreadBy
 // pauseState lets calls wait in their socket while their stream pool is full. There
 // a call costs only its encoding, and a refused one would be sent again at once.
 type pauseState struct {
-	// The next two fields belong to the reader. method is of the class whose calls
+	// The next six fields belong to the reader. method is of the class whose calls
 	// wait, or nil unless the connection's last call or an open one belongs to it.
 	method   *servedMethod
 	arrivals arrivalLog
+	// isBlockingInput means that shouldPause has found no memory for the next call, and admitted calls that need later frames.
+	isBlockingInput bool
+	// The receive buffer has been too full to show renewals from hidingStartTime to hidingEndTime.
+	hidingStartTime, hidingEndTime time.Time
+	deferred                       deferredInput
 	// nextStream, if not nil, holds the charge of a call of method, for the stream of the current HEADERS frame.
 	nextStream atomic.Pointer[budget.Reservation]
+	// sweptNextStream is the sweeper's previous view of nextStream.
+	sweptNextStream *budget.Reservation
 
 	// The fields below are protected by connection.mutex.
 	callCounts [pauseRoleCount]int
@@ -76,27 +83,81 @@ type pauseState struct {
 
 // waitForStream runs before a HEADERS frame is decoded, because grpc-go holds the
 // transport's mutex once the method is known. It returns when the connection's next
-// call would be admitted, or must be refused.
-func (r *frameReader) waitForStream() {
-	state := &r.pause
-	for state.method != nil && r.shouldPause() {
-		frameOffset, bufferedBytes := r.getInputPosition()
-		delay, unreadBytes := state.arrivals.measureBacklog(time.Now(), frameOffset, func() int64 {
-			return bufferedBytes + getQueuedBytes(r.rawSocket, queryReceiveQueue)
-		})
-		if delay >= r.getMaxPauseDelay() || r.server.ctx.Err() != nil || r.mayHideRenewals(unreadBytes) {
-			return
+// call would be admitted, or must be refused, or may wait only while the reader reads ahead.
+func (r *frameReader) waitForStream() (shouldReadAhead bool) {
+	for r.pause.method != nil {
+		canPause := r.shouldPause()
+		if r.pause.isBlockingInput {
+			_, mayWait := r.measureUnreadInput()
+			return mayWait
 		}
-		input, isReserved := state.method.Pools.PausedInput.TryReserve(r.clientID, r.getReadBufferBytes()+socketOverheadFactor*unreadBytes)
-		if !isReserved {
-			return
+		if !canPause || !r.tryPause(r.pause.method) {
+			break
 		}
-		select {
-		case <-r.readerWakeup:
-		case <-time.After(pauseCheckInterval):
-		}
-		input.Release()
 	}
+	return false
+}
+
+// tryPause waits for up to pauseCheckInterval, unless the input may not wait any longer, or has no memory.
+func (r *frameReader) tryPause(method *servedMethod) bool {
+	unreadBytes, mayWait := r.measureUnreadInput()
+	if !mayWait {
+		return false
+	}
+	input, isReserved := r.tryReserveSocketInput(method, unreadBytes)
+	if !isReserved {
+		return false
+	}
+	defer input.Release()
+	select {
+	case <-r.readerWakeup:
+	case <-time.After(pauseCheckInterval):
+	}
+	return true
+}
+
+func (r *frameReader) tryReserveSocketInput(method *servedMethod, unreadBytes int64) (*budget.Reservation, bool) {
+	return method.Pools.PausedInput.TryReserve(r.clientID, r.getReadBufferBytes()+socketOverheadFactor*unreadBytes)
+}
+
+func (r *frameReader) measureSocketBacklog() (delay time.Duration, unreadBytes int64) {
+	frameOffset, bufferedBytes := r.getInputPosition()
+	return r.pause.arrivals.measureBacklog(time.Now(), frameOffset, func() int64 {
+		return bufferedBytes + getQueuedBytes(r.rawSocket, queryReceiveQueue)
+	})
+}
+
+// measureUnreadInput also reports whether the oldest input may wait longer. That may be deferred, in the socket or still in the client.
+func (r *frameReader) measureUnreadInput() (unreadBytes int64, mayWait bool) {
+	state, now := &r.pause, time.Now()
+	delay, unreadBytes := r.measureSocketBacklog()
+	if deferred := &state.deferred; deferred.replayed.sizeBytes > 0 {
+		delay = now.Sub(deferred.replayed.arrivalTime)
+	} else if len(deferred.calls) > 0 {
+		delay = now.Sub(deferred.calls[0].arrivalTime)
+	}
+	if r.mayHideRenewals(unreadBytes) {
+		// A shorter gap does not show that the client has emptied its queue.
+		if now.Sub(state.hidingEndTime) > maxPauseDelay {
+			state.hidingStartTime = now
+		}
+		state.hidingEndTime, delay = now, max(delay, now.Sub(state.hidingStartTime))
+	}
+	return unreadBytes, delay < r.getMaxPauseDelay() && r.server.ctx.Err() == nil
+}
+
+// tryPauseForDataLocked lets a DATA frame of s, for which the pool has no room, wait like a HEADERS frame. It
+// releases connection.mutex meanwhile, and reports false if no call can end before further frames are read.
+func (s *Stream) tryPauseForDataLocked() bool {
+	c := s.connection
+	counts := c.pause.callCounts
+	canHelp := counts[pauseRunning] > 0 || counts[pauseOpen] == 1 && c.server.runningConnectionCount.Load() > 0
+	if s.input.pauseRole != pauseOpen || s.input.refusal != nil || c.isClosed || c.pause.needsWindow || !canHelp {
+		return false
+	}
+	c.mutex.Unlock()
+	defer c.mutex.Lock()
+	return c.reader.tryPause(s.method)
 }
 
 // waitForOnlyStream is waitForStream for a call whose class the reader could not predict, such as the
@@ -120,11 +181,11 @@ func (c *connection) getMaxPauseDelay() time.Duration {
 	if slices.ContainsFunc(c.usedPrepayments, func(method *servedMethod) bool { return method.Pools == c.server.options.Plan.Renewals }) {
 		return maxRenewalPauseDelay
 	}
-	return maxPauseDelay
+	return c.server.pauseTimeout
 }
 
 // mayHideRenewals reports whether a lease renewal or a watch request may be waiting in the client's
-// socket, behind a receive buffer that is nearly full. The member cannot measure that delay.
+// socket, behind a receive buffer that is nearly full. Its delay is at most the time for which that has been so.
 func (c *connection) mayHideRenewals(unreadBytes int64) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -150,12 +211,13 @@ func (c *connection) shouldPause() bool {
 	defer c.mutex.Unlock()
 	// Only a connection with many calls can be near its share, so the others save the second call of the ledger.
 	var extraBytes int64
-	if int64(state.callCounts[pauseRunning])*sizeBytes > inputReserveBytes {
+	if int64(state.callCounts[pauseOpen]+state.callCounts[pauseRunning])*sizeBytes > inputReserveBytes {
 		extraBytes = inputReserveBytes
 	}
 	tryReserveLocked := func() bool {
 		return c.isClosed || next.tryResize(sizeBytes+extraBytes) || c.tryReserveSmallCallLocked(state.method, &next, sizeBytes+extraBytes)
 	}
+	state.isBlockingInput = false
 	if c.reserveOrPreemptLocked(pool, &next, tryReserveLocked) {
 		next.tryResize(sizeBytes)
 		if state.nextStream.Store(next.reservation); c.isClosed {
@@ -164,12 +226,24 @@ func (c *connection) shouldPause() bool {
 		return false
 	}
 	next.reservation.Release()
+	state.isBlockingInput = state.callCounts[pauseOpen] > 0 || state.largeReceiveCount > 0 || state.needsWindow
 	hasRunningCalls := state.callCounts[pauseRunning] > 0 || c.server.runningConnectionCount.Load() > 0
 	return state.largeReceiveCount == 0 && !state.needsWindow && (hasRunningCalls || state.callCounts[pauseOpen] == 0)
 }
 
 // releaseNextStream returns the reservation of a HEADERS frame that has opened no call of the class.
 func (s *pauseState) releaseNextStream() { s.nextStream.Swap(nil).Release() }
+
+// releaseStaleNextStream runs in each sweep, and reports whether the connection needs the next one
+// too. A client that withholds the rest of a HEADERS frame must not keep its reservation.
+func (s *pauseState) releaseStaleNextStream() (isReserved bool) {
+	next := s.nextStream.Load()
+	if next == s.sweptNextStream && s.nextStream.CompareAndSwap(next, nil) {
+		next.Release()
+	}
+	s.sweptNextStream = next
+	return next != nil
+}
 
 // canPause reports whether calls of the method wait in their socket.
 func (m *Method) canPause() bool { return m.Kind == Unary && m.Pools.PausedInput != nil }
@@ -189,6 +263,13 @@ func (s *Stream) takeNextStreamLocked() {
 		state.method = nil
 	}
 	s.memory.reservation = s.method.Pools.Streams.NewReservation(s.connection.clientID)
+}
+
+// markRunningLocked records that the call can end without further input.
+func (s *Stream) markRunningLocked() {
+	if s.input.pauseRole == pauseOpen {
+		s.setPauseRoleLocked(pauseRunning)
+	}
 }
 
 func (s *Stream) setPauseRoleLocked(role pauseRole) {

@@ -75,16 +75,22 @@ func (c *connection) admitData(header *frameHeader) bool {
 	}
 	s.input.hasUnreadEnd = header.isLastOfSender()
 	if sizeBytes > 0 {
-		s.setPauseRoleLocked(pauseRunning)
 		s.input.arrivalTime = c.server.getRunningTime()
 		if sizeBytes >= largeFrameBytes {
 			c.largeFrameTime = s.input.arrivalTime
 		}
 		s.input.unreadBytes += int64(sizeBytes)
 		s.input.bufferBytes += computeFrameCostBytes(sizeBytes)
-		if pool := s.method.Pools.Streams; !c.reserveOrPreemptLocked(pool, &s.memory.charge, s.updateChargeLocked) {
-			s.refuseInputLocked(pool.Refuse(computeFrameCostBytes(sizeBytes)))
+		for pool := s.method.Pools.Streams; !c.reserveOrPreemptLocked(pool, &s.memory.charge, s.updateChargeLocked); {
+			// The last running call can end during the attempt to preempt.
+			if !s.tryPauseForDataLocked() && !s.updateChargeLocked() {
+				s.refuseInputLocked(pool.Refuse(computeFrameCostBytes(sizeBytes)))
+				break
+			}
 		}
+	}
+	if header.isLastOfSender() || s.input.refusal != nil {
+		s.markRunningLocked()
 	}
 	return s.input.refusal == nil
 }
@@ -157,6 +163,7 @@ func (s *Stream) endReceive(sizeBytes int64, err error) error {
 	if err = cmp.Or(input.refusal, err); err == nil {
 		input.bufferBytes -= input.bufferBytes * sizeBytes / max(input.unreadBytes, sizeBytes)
 		input.unreadBytes, input.prepaidBytes, input.hasRequest = input.unreadBytes-sizeBytes, 0, true
+		s.markRunningLocked()
 		s.updateChargeLocked()
 	}
 	return err
@@ -241,9 +248,10 @@ func (s *Stream) readMessage(sizeBytes int64, message proto.Message) (reservatio
 	case allowanceBytes > structureBytes:
 		reservation.Shrink(requiredBytes)
 	case reservation != nil:
-		// Waiting while holding a part of the pool could deadlock.
 		if structureBytes > allowanceBytes && !reservation.TryGrow(structureBytes-allowanceBytes) {
-			return reservation, s.getRequestPool(requiredBytes).Refuse(structureBytes)
+			if reservation, err = s.moveToNestedMessages(reservation, requiredBytes); err != nil {
+				return nil, err
+			}
 		}
 	case requiredBytes > coveredRequestBytes:
 		if reservation, err = s.reserveRequest(requiredBytes); err != nil {
@@ -254,6 +262,18 @@ func (s *Stream) readMessage(sizeBytes int64, message proto.Message) (reservatio
 		return reservation, status.Errorf(codes.Internal, "grpc: error unmarshalling request: %v", err)
 	}
 	return reservation, nil
+}
+
+// moveToNestedMessages replaces held, which cannot grow to requiredBytes. Requests that waited for
+// more of the pool of which they hold a part could deadlock.
+func (s *Stream) moveToNestedMessages(held *budget.Reservation, requiredBytes int64) (*budget.Reservation, error) {
+	defer held.Release()
+	pool := s.connection.server.options.Plan.NestedMessages
+	if requiredBytes > pool.GetStatus().LimitBytes {
+		return nil, pool.Refuse(requiredBytes)
+	}
+	s.setWaiting(false, requiredBytes)
+	return pool.Reserve(s.ctx, s.GetClientID(), requiredBytes)
 }
 
 func (s *Stream) getRequestPool(requiredBytes int64) *budget.Pool {

@@ -131,6 +131,9 @@ type Server struct {
 	// Probes have their own semaphore for TLS handshakes, so that they do not wait for reconnecting clients.
 	grpcHandshakeSlots, httpHandshakeSlots chan struct{}
 
+	// pauseTimeout is maxPauseDelay, except in tests that must not depend on the machine's speed.
+	pauseTimeout time.Duration
+
 	// linkSlowUntil is the running time until which every stream has a slow path.
 	linkSlowUntil atomic.Int64
 
@@ -154,6 +157,7 @@ type servedMethod struct {
 func NewServer(options Options, methods []Method) *Server {
 	server := &Server{
 		options:          options,
+		pauseTimeout:     maxPauseDelay,
 		grpcListener:     newHandoffListener(),
 		httpListener:     newHandoffListener(),
 		metrics:          newServerMetrics(options.Registerer, options.RecordsLatency),

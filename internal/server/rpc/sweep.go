@@ -127,11 +127,10 @@ func (c *connection) sweepConnection() connectionUsage {
 		c.stopBatching()
 		return connectionUsage{}
 	}
-	wasWriting := c.isWriting.Load()
+	wasWriting, previousFrameCount := c.isWriting.Load(), c.sweepState.readFrameCount
 	sample, usage := c.sampleSocket()
 	c.sweptSocketBytes, c.sweptQueueBytes = usage.socketBytes, usage.queueBytes
-	// A client that withholds the rest of a HEADERS frame must not keep its reservation.
-	c.pause.releaseNextStream()
+	hasNextStream, hasDeferredCalls := c.pause.releaseStaleNextStream(), c.checkDeferredCalls(c.sweepState.readFrameCount != previousFrameCount)
 	reports, isBusy := c.sweepStreams(sample, &usage)
 	for _, report := range reports {
 		report()
@@ -139,7 +138,7 @@ func (c *connection) sweepConnection() connectionUsage {
 	if usage.socketBytes == 0 && c.queuedBytes.Load() == 0 {
 		c.stopBatching()
 	}
-	if isBusy || wasWriting || usage.socketBytes > 0 || c.isBatching.Load() {
+	if isBusy || hasNextStream || hasDeferredCalls || wasWriting || usage.socketBytes > 0 || c.isBatching.Load() {
 		c.requestSweep()
 	}
 	return usage
