@@ -9,7 +9,6 @@ import (
 
 	"levee.example/levee/internal/storage/mvcc"
 	"levee.example/levee/internal/storage/mvcc/mvcctest"
-	"levee.example/levee/internal/tools/expectedfailure"
 )
 
 const smallIndexBytes = 1 << 20
@@ -62,15 +61,13 @@ func TestLargerStoreAcceptsKeysAgainAfterACompaction(t *testing.T) {
 
 func TestCompactingAFullIndexOfLargestKeysStaysBelowTheHardLimit(t *testing.T) {
 	t.Parallel()
-	expectedfailure.RunIntermittent(t, mvcc.ErrIndexTooLarge.Error(), func(t *testing.T) {
-		f := mvcctest.New(t, mvcctest.Options{Store: mvcc.Options{IndexBytes: smallIndexBytes}})
-		putKeysUntilRefused(t, func() error { return f.Store.CheckKeyCapacity(longKeyBytes) }, f)
-		f.Compact(f.Apply(mvcctest.NewDeleteRange(mvcc.KeyRange{})))
-		var capacityError error
-		require.Eventually(t, func() bool {
-			capacityError = f.Store.CheckIndexCapacity()
-			return capacityError != nil || f.Store.CheckKeyCapacity(longKeyBytes) == nil
-		}, indexWorkTimeout, time.Millisecond)
-		require.NoError(t, capacityError)
-	})
+	f := mvcctest.New(t, mvcctest.Options{Store: mvcc.Options{IndexBytes: smallIndexBytes}})
+	putKeysUntilRefused(t, func() error { return f.Store.CheckKeyCapacity(longKeyBytes) }, f)
+	f.Compact(f.Apply(mvcctest.NewDeleteRange(mvcc.KeyRange{})))
+	var capacityError error
+	require.Eventually(t, func() bool {
+		capacityError = f.Store.CheckIndexCapacity()
+		return capacityError != nil || f.Store.CheckKeyCapacity(longKeyBytes) == nil
+	}, indexWorkTimeout, time.Millisecond)
+	require.NoError(t, capacityError)
 }

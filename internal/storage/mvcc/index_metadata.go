@@ -80,6 +80,13 @@ func (e *engine) checkTableMetadata(limitFactor int64) error {
 	return nil
 }
 
+// hasFullIndexGrown reports whether the index is full, and the tables of reclaimedRowBytes add a quarter of the metadata's limit.
+// It estimates them, because a measurement would miss the rows that are not flushed yet.
+func (e *engine) hasFullIndexGrown() bool {
+	usage, addedTableCount := e.tables.usage.Load(), e.reclaimedRowBytes.Load()/(e.limits.tableBytes/2)
+	return e.checkTableMetadata(1) != nil && addedTableCount*usage.metadataBytes > int64(len(usage.sizes))*e.limits.tableMetadataBytes/4
+}
+
 // checkOpeningMemory returns ErrIndexTooLarge if pebble.Open, which writes a new manifest, could exceed the budget.
 func (e *engine) checkOpeningMemory() error {
 	description, err := pebble.Peek(e.indexPath, e.options.FS)

@@ -59,13 +59,13 @@ func (e *engine) reclaimVersions(ctx context.Context, idleRatio time.Duration) (
 }
 
 // compactReclaimedRows runs between the steps of physical compaction. The deletion of a row takes as much
-// space as the row's key until Pebble compacts both, so on a nearly full disk only few may accumulate.
+// space as the row's key until Pebble compacts both, so on a nearly full disk or in a full index only few may accumulate.
 func (e *engine) compactReclaimedRows(ctx context.Context) error {
 	disk := e.options.Disk
-	if !disk.IsNearlyFull() {
+	if !disk.IsNearlyFull() && e.checkTableMetadata(1) == nil {
 		e.reclaimedRowBytes.Store(0)
 	}
-	for e.reclaimedRowBytes.Load() > disk.GetWorkingSpaceBytes()/2 {
+	for e.reclaimedRowBytes.Load() > disk.GetWorkingSpaceBytes()/2 || e.hasFullIndexGrown() {
 		if !e.values.AreMergesPaused(e.getMergeConditions()) {
 			return e.compactIndex(ctx)
 		}
