@@ -1,6 +1,7 @@
 package snapshot
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -137,8 +138,9 @@ type importer struct {
 	store *mvcc.Store
 	disk  mvcc.Disk
 	// writer stays open between batches, because one revision can span many.
-	writer       *mvcc.Writer
-	lastRevision mvcc.Revision
+	writer          *mvcc.Writer
+	lastRevision    mvcc.Revision
+	longestKeyBytes int
 }
 
 func (i *importer) writeBatch(ctx context.Context, batch *importBatch) error {
@@ -158,6 +160,7 @@ func (i *importer) writeBatch(ctx context.Context, batch *importBatch) error {
 		if err := i.store.CheckKeyCapacity(len(event.version.Key)); err != nil {
 			return err
 		}
+		i.longestKeyBytes = max(i.longestKeyBytes, len(event.version.Key))
 		event.value.Position += position
 		if err := i.writer.Import(event.version, event.value, event.isDelete); err != nil {
 			return err
@@ -236,5 +239,5 @@ func (i *importer) finishImport(ctx context.Context, database *etcdfile.File) er
 	if err := i.store.Flush(ctx); err != nil {
 		return err
 	}
-	return errors.Join(i.store.CheckIndexCapacity(), i.deleteCopiedSegments())
+	return errors.Join(cmp.Or(i.store.CheckKeyCapacity(i.longestKeyBytes), i.store.CheckIndexCapacity()), i.deleteCopiedSegments())
 }

@@ -16,11 +16,17 @@ import (
 
 func TestImportRefusesKeysThatExceedTheBudget(t *testing.T) {
 	t.Parallel()
+	for _, keyBytes := range []int{128 << 10, 300 << 10} {
+		requireImportOnlyInLargerIndex(t, keyBytes)
+	}
+}
+
+func requireImportOnlyInLargerIndex(t *testing.T, keyBytes int) {
 	options := newRestoreOptions(t, removeHash(readTestData(t, "etcd-empty.db")))
 	database, err := bbolt.Open(options.SnapshotPath, 0o600, &bbolt.Options{NoSync: true})
 	require.NoError(t, err)
 	require.NoError(t, database.Update(func(transaction *bbolt.Tx) error {
-		encoded, err := proto.Marshal(&mvccpb.KeyValue{Key: bytes.Repeat([]byte("k"), 400<<10), CreateRevision: 2, ModRevision: 2, Version: 1})
+		encoded, err := proto.Marshal(&mvccpb.KeyValue{Key: bytes.Repeat([]byte("k"), keyBytes), CreateRevision: 2, ModRevision: 2, Version: 1})
 		require.NoError(t, err)
 		return transaction.Bucket([]byte("key")).Put(etcdfile.EncodeEventKey(mvcc.Sequence{Revision: 2}, false), encoded)
 	}))
