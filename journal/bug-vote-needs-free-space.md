@@ -8,7 +8,7 @@
 
 **Fix.** The log keeps 128 to 256 KiB allocated after its end, with `fallocate` and without changing the size of the file. A batch without entries uses that space instead of starting a segment.
 
-An entry that is being written when the last byte goes, and does not fit there, still waits, and the votes wait behind it. A copy-on-write file system may need space in any case.
+An entry that does not fit there has [its own reserve](bug-vote-waits-behind-an-entry.md). A copy-on-write file system may need space in any case.
 
 **Cost.** One `fallocate` for each 128 KiB of a segment that grows. A recycled segment needs it only near its end. The effect on latency was not measured.
 

@@ -1,7 +1,6 @@
 package space
 
 import (
-	"bytes"
 	"encoding/binary"
 	"errors"
 	"flag"
@@ -15,7 +14,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
-	"google.golang.org/grpc/codes"
 )
 
 var (
@@ -52,8 +50,7 @@ type workload struct {
 	random *rand.Rand
 	lease  clientv3.LeaseID
 	// valueSeeds has an element for each key that was created. It is zero after the key's deletion.
-	valueSeeds          []uint64
-	unknownOutcomeCount int
+	valueSeeds []uint64
 }
 
 func (c *cluster) startWorkload(shape workloadShape, random *rand.Rand) *workload {
@@ -87,14 +84,10 @@ func (w *workload) getLease(index int) clientv3.LeaseID {
 	return w.lease
 }
 
-// commitOperations repeats a Txn that is refused as retryable, or whose outcome is unknown.
+// commitOperations repeats a Txn that is refused as retryable.
 func (w *workload) commitOperations(operations ...clientv3.Op) (err error) {
 	w.waitUntil("the Txn is admitted", func() bool {
 		_, err = w.writer.Txn(w.newContext()).Then(operations...).Commit()
-		if etcdError, isKnown := errors.AsType[rpctypes.EtcdError](err); isKnown && etcdError.Code() == codes.Unavailable {
-			w.unknownOutcomeCount++
-			return false
-		}
 		return !errors.Is(err, rpctypes.ErrTooManyRequests)
 	})
 	return err
@@ -116,21 +109,12 @@ func (w *workload) writeBatch() error {
 			operations = append(operations, clientv3.OpPut(w.getKey(index), generateBytes(seeds[len(seeds)-1], w.valueSizeBytes), lease))
 		}
 	}
-	earlierUnknownCount := w.unknownOutcomeCount
-	err := w.commitOperations(operations...)
-	// An earlier attempt can have been applied before the alarm.
-	if err != nil && (w.unknownOutcomeCount == earlierUnknownCount || !w.isApplied(operations[0])) {
+	if err := w.commitOperations(operations...); err != nil {
 		return err
 	}
 	replacedCount := copy(w.valueSeeds[firstIndex:], seeds)
 	w.valueSeeds = append(w.valueSeeds, seeds[replacedCount:]...)
-	return err
-}
-
-func (w *workload) isApplied(put clientv3.Op) bool {
-	response, err := w.writer.Get(w.newContext(), string(put.KeyBytes()))
-	require.NoError(w.t, err)
-	return len(response.Kvs) == 1 && bytes.Equal(response.Kvs[0].Value, put.ValueBytes())
+	return nil
 }
 
 func (w *workload) writeUntilAlarm() {

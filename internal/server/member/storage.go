@@ -78,7 +78,7 @@ func (m *Member) openGeneration(generation datadir.Generation) (err error) {
 	}
 	disk := m.storage.disk
 	m.storage.log, err = raftlog.Open(raftlog.Options{
-		FS: disk.WrapFS(cmp.Or(m.settings.LogFileSystem, vfs.Default)), Directory: generation.LogPath, IsDiskNearlyFull: disk.IsNearlyFull,
+		FS: disk.WrapLogFS(cmp.Or(m.settings.LogFileSystem, vfs.Default)), Directory: generation.LogPath, IsDiskNearlyFull: disk.IsNearlyFull,
 		SegmentSizeBytes: cmp.Or(int64(m.settings.LogSegmentBytes), min(raftlog.DefaultSegmentSizeBytes, disk.GetMaxStepBytes())),
 		CacheSizeBytes:   m.plan.LogCacheBytes, MaxOpenFileCount: m.plan.Descriptors.LogFileCount, Logger: m.logger, Registerer: m.registry,
 	})

@@ -33,6 +33,11 @@ type DeletionSizes struct {
 	RetainedBytes int64
 }
 
+// AddKey adds a live key.
+func (s *DeletionSizes) AddKey(key []byte, lease LeaseID) {
+	s.addLiveKeys(&Version{Key: key, Lease: lease}, 1)
+}
+
 func (s *DeletionSizes) addLiveKeys(version *Version, count int64) {
 	if sizeBytes := count * GetDeletionSizeBytes(version.Key, version.Lease); version.Lease == NoLease {
 		s.UnleasedBytes += sizeBytes

@@ -36,9 +36,11 @@ type Options struct {
 	OnInstalled func() error
 	// CheckSendable returns an error while the Store must not be sent to another member. It may be nil.
 	CheckSendable func() error
-	Scheduler     *admission.Scheduler
-	Logger        *slog.Logger
-	Registerer    prometheus.Registerer
+	// GetReleasableBytes returns the allocated disk space that becomes free while a snapshot is written. It may be nil.
+	GetReleasableBytes func() int64
+	Scheduler          *admission.Scheduler
+	Logger             *slog.Logger
+	Registerer         prometheus.Registerer
 }
 
 // Manager implements consensus.Snapshots and takes backups. Each transfer uses
@@ -60,6 +62,9 @@ var _ consensus.Snapshots = (*Manager)(nil)
 func NewManager(options Options) *Manager {
 	options.Scheduler = cmp.Or(options.Scheduler, admission.NewScheduler(1))
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	if options.GetReleasableBytes == nil {
+		options.GetReleasableBytes = func() int64 { return 0 }
+	}
 	factory := promauto.With(options.Registerer)
 	return &Manager{
 		options:     options,

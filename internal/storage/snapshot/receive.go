@@ -20,21 +20,21 @@ import (
 var ErrNoSpace = errors.New("not enough disk space for the snapshot")
 
 // checkFreeSpace requires a tenth more than the files, for the writes that follow an installation.
-func checkFreeSpace(directory *datadir.Directory, manifest *archive.Manifest) error {
+func checkFreeSpace(directory *datadir.Directory, manifest *archive.Manifest, releasableBytes int64) error {
 	freeBytes, err := directory.GetFreeBytes()
 	if err != nil {
 		return err
 	}
 	sizeBytes := manifest.GetContentSizeBytes()
-	if requiredBytes := sizeBytes + sizeBytes/10; freeBytes < requiredBytes {
-		return fmt.Errorf("%w: it needs %s, and %s is free", ErrNoSpace, humanize.IBytes(uint64(requiredBytes)), humanize.IBytes(uint64(freeBytes)))
+	if requiredBytes := sizeBytes + sizeBytes/10; freeBytes < requiredBytes-releasableBytes {
+		return fmt.Errorf("%w: it needs %s, and %s is free", ErrNoSpace, humanize.IBytes(uint64(requiredBytes)), humanize.IBytes(uint64(freeBytes+releasableBytes)))
 	}
 	return nil
 }
 
 // extractArchive reads one archive into staged, verifies it, and cuts its log after the applied entry.
-func extractArchive(directory *datadir.Directory, staged datadir.Generation, reader *archive.Reader, runStep archive.StepRunner, verifyState func() error) error {
-	if err := checkFreeSpace(directory, reader.Manifest); err != nil {
+func extractArchive(directory *datadir.Directory, staged datadir.Generation, reader *archive.Reader, releasableBytes int64, runStep archive.StepRunner, verifyState func() error) error {
+	if err := checkFreeSpace(directory, reader.Manifest, releasableBytes); err != nil {
 		return err
 	}
 	reader.VerifyFile = newIncomingVerifier(directory.GetFS(), staged.Path)
@@ -82,7 +82,7 @@ func (m *Manager) Receive(ctx context.Context, stream io.Reader) (consensus.Stag
 	}
 	staged := &stagedSnapshot{manager: m, generation: generation, manifest: manifest}
 	verifyState := func() error { return m.verifyState(generation.Path, manifest) }
-	if err := extractArchive(m.options.Directory, generation, reader, m.newStepRunner(ctx, admission.Replication), verifyState); err != nil {
+	if err := extractArchive(m.options.Directory, generation, reader, m.options.GetReleasableBytes(), m.newStepRunner(ctx, admission.Replication), verifyState); err != nil {
 		return nil, errors.Join(fmt.Errorf("receive the snapshot at index %d: %w", manifest.AppliedIndex, err), staged.Discard())
 	}
 	return staged, nil

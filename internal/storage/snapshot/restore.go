@@ -140,7 +140,7 @@ func (r *restorer) extractFile(file *backupFile) (digest []byte, err error) {
 		verifyState := func() error {
 			return verifyBackupContents(file.ctx, r.options.FS, r.staged.Path, reader.Manifest, r.options.IndexBytes, file.reportProgress)
 		}
-		if err := extractArchive(r.directory, r.staged, reader, func(step func() error) error { return step() }, verifyState); err != nil {
+		if err := extractArchive(r.directory, r.staged, reader, 0, func(step func() error) error { return step() }, verifyState); err != nil {
 			return nil, err
 		}
 	}

@@ -36,10 +36,25 @@ type reservation struct {
 	deadline  time.Time
 }
 
-// capacityReport is the result of Disk.getDeletionCapacityBytes on one member.
+// deletionCapacity is the space that tombstones may take on one member. The fields are part of the peer format.
+type deletionCapacity struct {
+	// SharedBytes are for any key, and LeasedBytes only for those with a lease.
+	SharedBytes, LeasedBytes int64
+	IsDiskExhausted          bool
+}
+
+// deletionRequest describes the tombstones of one command.
+type deletionRequest struct {
+	// leasedBytes of sizeBytes belong to keys with a lease.
+	sizeBytes, leasedBytes int64
+	// Up to maxMajorityOnlyBytes, the deletion need not fit on a minority.
+	maxMajorityOnlyBytes int64
+}
+
+// capacityReport is the result of Disk.getDeletionCapacity on one member.
 type capacityReport struct {
-	capacityBytes int64
-	receivedAt    time.Time
+	capacity   deletionCapacity
+	receivedAt time.Time
 	// The measurement does not include the deletions of unappliedBytes, whose entries end at unappliedIndex.
 	unappliedBytes int64
 	unappliedIndex uint64
@@ -49,19 +64,19 @@ func newDeletionLedger() *deletionLedger {
 	return &deletionLedger{reports: map[consensus.NodeID]*capacityReport{}, reservations: map[reservationID]reservation{}}
 }
 
-// addReport records that member had capacityBytes after it had applied appliedIndex.
-func (l *deletionLedger) addReport(member consensus.NodeID, appliedIndex uint64, capacityBytes int64) {
+// addReport records that member had capacity after it had applied appliedIndex.
+func (l *deletionLedger) addReport(member consensus.NodeID, appliedIndex uint64, capacity deletionCapacity) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	report := &capacityReport{capacityBytes: capacityBytes, receivedAt: time.Now()}
+	report := &capacityReport{capacity: capacity, receivedAt: time.Now()}
 	if previous := l.reports[member]; previous != nil && previous.unappliedIndex > appliedIndex {
 		report.unappliedBytes, report.unappliedIndex = previous.unappliedBytes, previous.unappliedIndex
 	}
 	l.reports[member] = report
 }
 
-// reserveBytes adds the reservation id if sizeBytes is positive, and at most the returned UnreservedBytes.
-func (l *deletionLedger) reserveBytes(id reservationID, sizeBytes int64, members []consensus.Member, leader consensus.Status) capacityResponse {
+// reserveBytes adds the reservation id if request.sizeBytes is positive, and at most the returned UnreservedBytes.
+func (l *deletionLedger) reserveBytes(id reservationID, request deletionRequest, members []consensus.Member, leader consensus.Status) capacityResponse {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	now := time.Now()
@@ -76,9 +91,13 @@ func (l *deletionLedger) reserveBytes(id reservationID, sizeBytes int64, members
 			reservedBytes += other.sizeBytes
 		}
 	}
+	getCapacityBytes := func(r *capacityReport) int64 {
+		return r.capacity.SharedBytes + min(r.capacity.LeasedBytes, request.leasedBytes)
+	}
+	getUnreservedBytes := func(r *capacityReport) int64 { return getCapacityBytes(r) - r.unappliedBytes - reservedBytes }
 	response := capacityResponse{
-		CapacityBytes:   l.getMajorityBytesLocked(members, func(r *capacityReport) int64 { return r.capacityBytes }),
-		UnreservedBytes: l.getMajorityBytesLocked(members, func(r *capacityReport) int64 { return r.capacityBytes - r.unappliedBytes }) - reservedBytes,
+		CapacityBytes:   l.getLimitBytesLocked(members, request.maxMajorityOnlyBytes, getCapacityBytes),
+		UnreservedBytes: l.getLimitBytesLocked(members, request.maxMajorityOnlyBytes, getUnreservedBytes),
 	}
 	if l.term != leader.Term {
 		l.term, l.termStartTime = leader.Term, now
@@ -88,10 +107,21 @@ func (l *deletionLedger) reserveBytes(id reservationID, sizeBytes int64, members
 	if isReportMissing && now.Sub(l.termStartTime) < firstReportTimeout {
 		response.CapacityBytes = math.MaxInt64
 	}
-	if 0 < sizeBytes && sizeBytes <= response.UnreservedBytes {
-		l.reservations[id] = reservation{sizeBytes: sizeBytes, deadline: now.Add(reservationTimeout)}
+	if 0 < request.sizeBytes && request.sizeBytes <= response.UnreservedBytes {
+		l.reservations[id] = reservation{sizeBytes: request.sizeBytes, deadline: now.Add(reservationTimeout)}
 	}
 	return response
+}
+
+// getLimitBytesLocked is getMajorityBytesLocked, but exceeds maxMajorityOnlyBytes only as far as on each member that accepts entries.
+func (l *deletionLedger) getLimitBytesLocked(members []consensus.Member, maxMajorityOnlyBytes int64, getBytes func(*capacityReport) int64) int64 {
+	limitBytes := l.getMajorityBytesLocked(members, getBytes)
+	for _, member := range members {
+		if report := l.reports[member.ID]; report != nil && !report.capacity.IsDiskExhausted {
+			limitBytes = min(limitBytes, max(getBytes(report), maxMajorityOnlyBytes))
+		}
+	}
+	return limitBytes
 }
 
 // getMajorityBytesLocked returns what a majority of the voters has at least, or all that report if they are fewer.

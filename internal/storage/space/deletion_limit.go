@@ -45,7 +45,8 @@ type DeletionStore interface {
 }
 
 // DeletionLimit admits a deletion only if a majority of the voters has the disk space to apply it, and to compact
-// afterwards. Members report their capacity to the leader, which keeps the reservations. It is safe for concurrent use.
+// afterwards. A large one must also fit on each member that accepts entries.
+// Members report their capacity to the leader, which keeps the reservations. It is safe for concurrent use.
 type DeletionLimit struct {
 	node   DeletionNode
 	store  DeletionStore
@@ -69,12 +70,13 @@ type capacityCall struct {
 	FormatVersion uint8
 	Member        consensus.NodeID
 	AppliedIndex  uint64
-	CapacityBytes int64
+	Capacity      deletionCapacity
 	Reservation   reservationID
-	SizeBytes     int64
+	// LeasedBytes of SizeBytes belong to keys with a lease.
+	SizeBytes, LeasedBytes int64
 }
 
-// capacityResponse describes a majority of the voters before the requested reservation. The fields are part of the peer format.
+// capacityResponse has the limits of the requested deletion, before its reservation. The fields are part of the peer format.
 type capacityResponse struct {
 	CapacityBytes, UnreservedBytes int64
 	// IsUnlimited means that the deletion of all keys would fit.
@@ -95,6 +97,9 @@ func (l *DeletionLimit) Run(ctx context.Context) {
 	defer measurements.Wait()
 	measurements.Go(func() {
 		for interval := time.Duration(0); wait.SleepFor(ctx, interval) == nil; interval = checkInterval {
+			if l.store.GetFormat() >= version.Format3 {
+				l.disk.enableSecondaryReserves()
+			}
 			if sizes, err := l.store.MeasureDeletionSizes(ctx); err == nil {
 				l.sizes.Store(&sizes)
 				l.disk.setDeletionSizes(sizes)
@@ -109,20 +114,21 @@ func (l *DeletionLimit) Run(ctx context.Context) {
 	}
 }
 
-// AdmitDeletion calls measureBytes for the deletion's mvcc.GetDeletionSizeBytes, unless any deletion fits.
+// AdmitDeletion calls measureSizes for the keys of the deletion, unless any deletion fits.
 // After a nil error, the caller proposes the command, and calls release once the proposal has ended.
-func (l *DeletionLimit) AdmitDeletion(ctx context.Context, measureBytes func() (int64, error)) (release func(), err error) {
+func (l *DeletionLimit) AdmitDeletion(ctx context.Context, measureSizes func() (mvcc.DeletionSizes, error)) (release func(), err error) {
 	if l.isUnlimited.Load() {
 		return func() {}, nil
 	}
-	sizeBytes, err := measureBytes()
+	sizes, err := measureSizes()
+	sizeBytes := sizes.LeasedBytes + sizes.UnleasedBytes
 	if err != nil || sizeBytes == 0 || l.balanceBytes.Add(-sizeBytes) >= 0 {
 		return func() {}, err
 	}
 	id := reservationID(rand.Uint64() | 1)
 	for deadline := time.Now().Add(capacityWaitTimeout); time.Now().Before(deadline); {
 		// Nothing is proposed yet, so a call that fails, as when the leader changes, is repeated.
-		response, err := l.sendCall(ctx, id, sizeBytes)
+		response, err := l.sendCall(ctx, id, sizeBytes, sizes.LeasedBytes)
 		switch {
 		case errors.Is(err, consensus.ErrNoLeader) || errors.Is(err, consensus.ErrStopped):
 			return nil, err
@@ -134,7 +140,7 @@ func (l *DeletionLimit) AdmitDeletion(ctx context.Context, measureBytes func() (
 		case l.takeAllowance(sizeBytes):
 			return func() {}, nil
 		default:
-			return nil, fmt.Errorf("%w: the deletion needs up to %d bytes, and %d are available", mvcc.ErrDeletionTooLarge, sizeBytes, max(response.CapacityBytes, 0))
+			return nil, fmt.Errorf("%w: the deletion needs up to %d bytes, and %d are available", mvcc.ErrDeletionTooLarge, sizeBytes, response.CapacityBytes)
 		}
 		if err := wait.SleepFor(ctx, checkInterval); err != nil {
 			return nil, err
@@ -160,14 +166,14 @@ func (l *DeletionLimit) takeAllowance(sizeBytes int64) bool {
 func (l *DeletionLimit) sendReport(ctx context.Context, ended reservationID) (capacityResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, capacityReportTimeout)
 	defer cancel()
-	return l.sendCall(ctx, ended, 0)
+	return l.sendCall(ctx, ended, 0, 0)
 }
 
-func (l *DeletionLimit) sendCall(ctx context.Context, id reservationID, sizeBytes int64) (response capacityResponse, _ error) {
+func (l *DeletionLimit) sendCall(ctx context.Context, id reservationID, sizeBytes, leasedBytes int64) (response capacityResponse, _ error) {
 	status := l.node.GetStatus()
 	call := capacityCall{
 		FormatVersion: capacityCallFormatVersion, Member: status.ID, AppliedIndex: status.AppliedIndex,
-		CapacityBytes: l.disk.getDeletionCapacityBytes(), Reservation: id, SizeBytes: sizeBytes,
+		Capacity: l.disk.getDeletionCapacity(), Reservation: id, SizeBytes: sizeBytes, LeasedBytes: leasedBytes,
 	}
 	// The leader may be of an older release, so this member's disk stands for all.
 	if l.store.GetFormat() < version.Format3 {
@@ -196,11 +202,16 @@ func (l *DeletionLimit) executeCall(call capacityCall, members []consensus.Membe
 	status := l.node.GetStatus()
 	// A repeated request replaces its reservation.
 	l.ledger.endReservation(call.Reservation, status.LastIndex)
-	l.ledger.addReport(call.Member, call.AppliedIndex, call.CapacityBytes)
-	l.ledger.addReport(status.ID, status.AppliedIndex, l.disk.getDeletionCapacityBytes())
-	response := l.ledger.reserveBytes(call.Reservation, call.SizeBytes, members, status)
-	// The margin covers the keys that are created until the next report.
+	l.ledger.addReport(call.Member, call.AppliedIndex, call.Capacity)
+	l.ledger.addReport(status.ID, status.AppliedIndex, l.disk.getDeletionCapacity())
+	// One nearly full disk must prevent neither an expiry nor a step of the documented recovery.
+	request := deletionRequest{sizeBytes: call.SizeBytes, leasedBytes: call.LeasedBytes, maxMajorityOnlyBytes: call.LeasedBytes + l.disk.marginBytes/exhaustedMarginDivisor}
 	sizes := l.sizes.Load()
+	if sizes != nil {
+		request.maxMajorityOnlyBytes += sizes.UnleasedBytes / deletableKeyDivisor
+	}
+	response := l.ledger.reserveBytes(call.Reservation, request, members, status)
+	// The margin covers the keys that are created until the next report.
 	response.IsUnlimited = sizes != nil && response.UnreservedBytes >= sizes.LeasedBytes+sizes.UnleasedBytes+l.disk.marginBytes
 	return response
 }

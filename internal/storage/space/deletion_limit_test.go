@@ -20,7 +20,7 @@ type deletionCluster struct {
 	members                 []consensus.Member
 	limits                  []*DeletionLimit
 	format                  version.Format
-	liveBytes               int64
+	liveBytes, leasedBytes  int64
 	compacted               mvcc.Revision
 	appliedIndex, lastIndex atomic.Uint64
 }
@@ -30,7 +30,7 @@ func (c *deletionCluster) GetFormat() version.Format { return c.format }
 func (c *deletionCluster) GetRevisions() (current, compacted mvcc.Revision) { return 100, c.compacted }
 
 func (c *deletionCluster) MeasureDeletionSizes(context.Context) (mvcc.DeletionSizes, error) {
-	return mvcc.DeletionSizes{UnleasedBytes: c.liveBytes}, nil
+	return mvcc.DeletionSizes{UnleasedBytes: c.liveBytes, LeasedBytes: c.leasedBytes}, nil
 }
 
 type deletionMember struct {
@@ -67,7 +67,7 @@ func (c *deletionCluster) startMembers(t *testing.T, capacitiesMebibytes ...int)
 }
 
 func (c *deletionCluster) admitDeletion(t *testing.T, memberIndex int, sizeBytes int64) (release func(), err error) {
-	return c.limits[memberIndex].AdmitDeletion(t.Context(), func() (int64, error) { return sizeBytes, nil })
+	return c.limits[memberIndex].AdmitDeletion(t.Context(), func() (mvcc.DeletionSizes, error) { return mvcc.DeletionSizes{UnleasedBytes: sizeBytes}, nil })
 }
 
 func TestDeletionsOfAllMembersShareTheCapacityOfAMajority(t *testing.T) {
@@ -110,8 +110,9 @@ func TestSmallDeletionsContinueWithoutCapacityAfterEachCompaction(t *testing.T) 
 
 func TestDeletionIsNotMeasuredIfAllKeysFit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c := (&deletionCluster{format: version.Format3, liveBytes: 100 << 20}).startMembers(t, 200, 200, 0)
-		_, err := c.limits[1].AdmitDeletion(t.Context(), func() (int64, error) { return 0, context.Canceled })
+		// The third member accepts no entries.
+		c := (&deletionCluster{format: version.Format3, liveBytes: 100 << 20}).startMembers(t, 200, 200, -60)
+		_, err := c.limits[1].AdmitDeletion(t.Context(), func() (mvcc.DeletionSizes, error) { return mvcc.DeletionSizes{}, context.Canceled })
 		require.NoError(t, err)
 	})
 }

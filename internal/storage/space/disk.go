@@ -25,6 +25,8 @@ const (
 	reserveDivisor  = 3
 	marginDivisor   = 16
 	maxReserveBytes = 256 << 20
+	// A member that accepts entries has at least this fraction of the margin free.
+	exhaustedMarginDivisor = 8
 	// The deletion of this fraction of the keys without a lease always fits.
 	deletableKeyDivisor = 8
 	// minStartBytes covers the files that opening the log and the store creates.
@@ -49,14 +51,19 @@ type Disk struct {
 
 	// mutex serializes measurements and protects the fields below. The reserve file exists exactly while
 	// space is consensus.DiskSpaceAvailable.
-	mutex     sync.Mutex
-	space     consensus.DiskSpace
+	mutex sync.Mutex
+	space consensus.DiskSpace
+	// freeBytes includes deletionReserve.
 	freeBytes int64
 	// deletionBytes of freeBytes are kept for the tombstones of the live keys, in addition to the reserve.
-	deletionBytes int64
+	// leasedBytes of those are for the keys that have a lease.
+	deletionBytes, leasedBytes int64
 	// allocatedBytes is the space that deleting the reserve file frees.
 	allocatedBytes int64
 	quota          quotaProbe
+
+	hasSecondaryReserves        bool
+	deletionReserve, logReserve reserveFiles
 }
 
 // OpenDisk must precede all other writes to directory, which the caller has locked. It returns
@@ -65,7 +72,9 @@ func OpenDisk(fs vfs.FS, directory string, logger *slog.Logger) (*Disk, error) {
 	d := &Disk{fs: fs, directory: directory, logger: logger, warning: rate.Sometimes{Interval: warningInterval}}
 	// The existing reserve can have another size, or can have lost its blocks in a copy of the directory.
 	d.quota = quotaProbe{fs: fs, path: fs.PathJoin(directory, quotaProbeName)}
-	if err := errors.Join(d.deleteReserve(), fs.RemoveAll(d.quota.path)); err != nil {
+	d.deletionReserve = reserveFiles{fs: fs, directory: fs.PathJoin(directory, deletionReserveName)}
+	d.logReserve = reserveFiles{fs: fs, directory: fs.PathJoin(directory, logReserveName)}
+	if err := errors.Join(d.deleteReserve(), fs.RemoveAll(d.quota.path), fs.RemoveAll(d.deletionReserve.directory)); err != nil {
 		return nil, err
 	}
 	usage, err := fs.GetDiskUsage(directory)
@@ -75,8 +84,12 @@ func OpenDisk(fs vfs.FS, directory string, logger *slog.Logger) (*Disk, error) {
 	if usage.AvailBytes < minStartBytes {
 		return nil, fmt.Errorf("a start needs %d free bytes in %s, and %d are free: %w", minStartBytes, directory, usage.AvailBytes, syscall.ENOSPC)
 	}
+	if err := fs.RemoveAll(d.logReserve.directory); err != nil {
+		return nil, err
+	}
 	d.reserveBytes = int64(min(usage.TotalBytes/reserveDivisor, maxReserveBytes))
 	d.marginBytes = diskio.AlignUp(int64(min(usage.TotalBytes/marginDivisor, maxReserveBytes)))
+	d.deletionReserve.fileBytes, d.logReserve.fileBytes = d.marginBytes/deletionReserveFileDivisor, d.marginBytes/logReserveFileDivisor
 	if usage.AvailBytes >= uint64(d.reserveBytes+d.marginBytes) {
 		if err = d.createReserve(); !errors.Is(err, syscall.EDQUOT) {
 			return d, err
@@ -94,7 +107,7 @@ func (d *Disk) getNextSpaceLocked() consensus.DiskSpace {
 		return consensus.DiskSpaceLow
 	case d.space == consensus.DiskSpaceAvailable || d.freeBytes-d.deletionBytes >= d.reserveBytes+d.marginBytes+d.marginBytes/4:
 		return consensus.DiskSpaceAvailable
-	case d.freeBytes < d.marginBytes/8 || d.space == consensus.DiskSpaceExhausted && d.freeBytes < d.marginBytes/4:
+	case d.freeBytes < d.marginBytes/exhaustedMarginDivisor || d.space == consensus.DiskSpaceExhausted && d.freeBytes < d.marginBytes/4:
 		return consensus.DiskSpaceExhausted
 	default:
 		return consensus.DiskSpaceLow
@@ -119,6 +132,14 @@ func (d *Disk) refreshLocked() error {
 	if err := d.readFreeBytesLocked(); err != nil {
 		return err
 	}
+	// The reserve file is released before the deletion reserve, and allocated after the excess of that is released.
+	if d.space == consensus.DiskSpaceAvailable {
+		return errors.Join(d.updateSpaceLocked(), d.resizeSecondaryReservesLocked())
+	}
+	return errors.Join(d.resizeSecondaryReservesLocked(), d.updateSpaceLocked())
+}
+
+func (d *Disk) updateSpaceLocked() error {
 	next := d.getNextSpaceLocked()
 	if next == d.space {
 		return nil
@@ -129,7 +150,7 @@ func (d *Disk) refreshLocked() error {
 func (d *Disk) readFreeBytesLocked() error {
 	freeBytes, err := diskio.GetFreeBytes(d.fs, d.directory)
 	if err == nil {
-		d.freeBytes = min(freeBytes, d.quota.measureBytes(d.deletionBytes+d.reserveBytes+2*d.marginBytes, d.marginBytes/8))
+		d.freeBytes = min(freeBytes, d.quota.measureBytes(d.deletionBytes+d.reserveBytes+2*d.marginBytes, d.marginBytes/8)) + d.deletionReserve.getSizeBytes()
 	}
 	return err
 }
@@ -158,19 +179,12 @@ func (d *Disk) changeSpaceLocked(next consensus.DiskSpace) error {
 func (d *Disk) getReservePath() string { return d.fs.PathJoin(d.directory, reserveName) }
 
 func (d *Disk) createReserve() error {
-	file, err := d.fs.Create(d.getReservePath(), vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
 	// Without fallocate the file stays empty, and only the free space threshold protects the disk.
-	d.allocatedBytes = d.reserveBytes
-	if err = file.Preallocate(0, d.reserveBytes); errors.Is(err, errors.ErrUnsupported) {
-		d.allocatedBytes, err = 0, nil
+	isAllocated, err := createAllocatedFile(d.fs, d.getReservePath(), d.reserveBytes)
+	if isAllocated {
+		d.allocatedBytes = d.reserveBytes
 	}
-	if err := errors.Join(err, file.Close()); err != nil {
-		return errors.Join(fmt.Errorf("allocate %d bytes for %s: %w", d.reserveBytes, d.getReservePath(), err), d.deleteReserve())
-	}
-	return nil
+	return err
 }
 
 func (d *Disk) deleteReserve() error {
@@ -183,14 +197,22 @@ func (d *Disk) deleteReserve() error {
 
 // WrapFS returns fs with writes that delete the reserve and wait, instead of failing with ENOSPC. Another
 // program can fill the disk between two measurements, and neither the log nor Pebble survives that error.
-func (d *Disk) WrapFS(fs vfs.FS) vfs.FS {
+func (d *Disk) WrapFS(fs vfs.FS) vfs.FS { return d.wrapFS(fs, false) }
+
+// WrapLogFS is WrapFS for the Raft log, whose writes use the log reserve before they wait.
+func (d *Disk) WrapLogFS(fs vfs.FS) vfs.FS { return d.wrapFS(fs, true) }
+
+func (d *Disk) wrapFS(fs vfs.FS, usesLogReserve bool) vfs.FS {
 	return diskio.WithSpaceWaiter(fs, func(cause error, isOptional bool) bool {
 		d.quota.recordFailure(cause)
-		d.measureSpace()
+		hadDeletionReserve := d.GetDeletionReserveBytes() > 0
+		if space, _ := d.measureSpace(); space == consensus.DiskSpaceExhausted && usesLogReserve && !isOptional && d.releaseLogReserveFile() {
+			return true
+		}
 		d.warning.Do(func() { d.logger.Warn("a write waits for disk space", "directory", d.directory) })
 		// An optional write is delayed too, because Pebble repeats a failed flush at once.
 		time.Sleep(writeRetryInterval)
-		return !isOptional && !d.isStopping.Load()
+		return (!isOptional || hadDeletionReserve) && !d.isStopping.Load()
 	})
 }
 
@@ -224,16 +246,22 @@ func (d *Disk) IsUsingReserve() bool {
 func (d *Disk) setDeletionSizes(sizes mvcc.DeletionSizes) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
+	d.leasedBytes = sizes.LeasedBytes
 	d.deletionBytes = sizes.LeasedBytes + max(sizes.UnleasedBytes/deletableKeyDivisor-sizes.RetainedBytes, 0)
 }
 
-// getDeletionCapacityBytes returns the space that tombstones may take, which can be negative. It leaves
-// the margin for the rows that are not flushed yet, and for the compaction that follows.
-func (d *Disk) getDeletionCapacityBytes() int64 {
+// getDeletionCapacity leaves the margin for the rows that are not flushed yet, and for the compaction that follows.
+// The leased keys need only the second half of it, because their sum is known in advance.
+func (d *Disk) getDeletionCapacity() deletionCapacity {
 	d.measureSpace()
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	return d.freeBytes + d.allocatedBytes - d.marginBytes
+	capacity := deletionCapacity{SharedBytes: d.freeBytes + d.allocatedBytes - d.marginBytes, IsDiskExhausted: d.space == consensus.DiskSpaceExhausted}
+	if d.leasedBytes <= capacity.SharedBytes+d.marginBytes/2 {
+		capacity.SharedBytes, capacity.LeasedBytes = capacity.SharedBytes-d.leasedBytes, d.leasedBytes
+	}
+	capacity.SharedBytes = max(capacity.SharedBytes, 0)
+	return capacity
 }
 
 // GetWorkingSpaceBytes returns the size of a new file that will replace existing ones.

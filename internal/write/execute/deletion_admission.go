@@ -18,12 +18,12 @@ const measuredKeysPerStep = 1024
 
 // DeletionLimit decides whether the cluster has room for the tombstones of a command. See space.DeletionLimit.
 type DeletionLimit interface {
-	AdmitDeletion(ctx context.Context, measureBytes func() (int64, error)) (release func(), err error)
+	AdmitDeletion(ctx context.Context, measureSizes func() (mvcc.DeletionSizes, error)) (release func(), err error)
 }
 
 type noDeletionLimit struct{}
 
-func (noDeletionLimit) AdmitDeletion(context.Context, func() (int64, error)) (func(), error) {
+func (noDeletionLimit) AdmitDeletion(context.Context, func() (mvcc.DeletionSizes, error)) (func(), error) {
 	return func() {}, nil
 }
 
@@ -32,24 +32,24 @@ func (e *Executor) admitRangeDeletion(ctx context.Context, client budget.ClientI
 	if len(ranges) == 0 {
 		return func() {}, nil
 	}
-	return e.deletions.AdmitDeletion(ctx, func() (sizeBytes int64, err error) {
+	return e.deletions.AdmitDeletion(ctx, func() (sizes mvcc.DeletionSizes, err error) {
 		// A member that is behind would miss keys.
 		if err := e.node.WaitLinearizable(ctx); err != nil {
-			return 0, convertMeasurementError(err)
+			return sizes, convertMeasurementError(err)
 		}
 		for _, remaining := range mergeRanges(ranges) {
 			for remaining.Start != nil && err == nil {
 				err = e.scheduler.RunStep(ctx, admission.GetShortReadClass(!remaining.IsSingleKey()), client, func() (err error) {
 					revision, _ := e.store.GetRevisions()
 					_, remaining.Start, err = e.store.VisitVersionsInStep(remaining, mvcc.AtRevision(revision), measuredKeysPerStep, func(version *mvcc.Version) bool {
-						sizeBytes += mvcc.GetDeletionSizeBytes(version.Key, version.Lease)
+						sizes.AddKey(version.Key, version.Lease)
 						return true
 					})
 					return err
 				})
 			}
 		}
-		return sizeBytes, convertMeasurementError(err)
+		return sizes, convertMeasurementError(err)
 	})
 }
 
@@ -68,7 +68,7 @@ func mergeRanges(ranges []mvcc.KeyRange) (merged []mvcc.KeyRange) {
 
 // admitLeaseDeletion admits the deletion of the keys of grants.
 func (e *Executor) admitLeaseDeletion(ctx context.Context, grants []lease.Grant) (release func(), err error) {
-	return e.deletions.AdmitDeletion(ctx, func() (sizeBytes int64, err error) {
+	return e.deletions.AdmitDeletion(ctx, func() (sizes mvcc.DeletionSizes, err error) {
 		err = e.node.WaitLinearizable(ctx)
 		for _, grant := range grants {
 			for nextKey := []byte{}; nextKey != nil && err == nil; {
@@ -76,7 +76,7 @@ func (e *Executor) admitLeaseDeletion(ctx context.Context, grants []lease.Grant)
 					fromKey, keyCount := nextKey, 0
 					nextKey = nil
 					return e.store.VisitLeaseKeys(grant.ID, fromKey, func(key []byte) bool {
-						sizeBytes += mvcc.GetDeletionSizeBytes(key, grant.ID)
+						sizes.AddKey(key, grant.ID)
 						if keyCount++; keyCount == measuredKeysPerStep {
 							nextKey = mvcc.GetSuccessorKey(key)
 						}
@@ -85,7 +85,7 @@ func (e *Executor) admitLeaseDeletion(ctx context.Context, grants []lease.Grant)
 				})
 			}
 		}
-		return sizeBytes, convertMeasurementError(err)
+		return sizes, convertMeasurementError(err)
 	})
 }
 
