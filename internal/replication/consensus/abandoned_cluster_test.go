@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -45,7 +46,9 @@ func TestFounderKeepsItsTokenAfterARestoreWithAnother(t *testing.T) {
 			// The new client URL shows that the founder has published its attributes.
 			require.NoError(t, c.tryLaunch(founder, setToken, func(o *Options) { o.AdvertiseClientURLs = []string{"http://new.invalid:1"} }))
 			for _, m := range others {
-				c.waitUntil("the attributes are published", func() bool { return getMember(m, founder.GetStatus().ID).ClientURLs[0] == "http://new.invalid:1" })
+				c.waitUntil("the attributes are published", func() bool {
+					return slices.Equal(getMember(m, founder.GetStatus().ID).ClientURLs, []string{"http://new.invalid:1"})
+				})
 			}
 			c.killMembers(c.members...)
 			if areOthersRebooted {

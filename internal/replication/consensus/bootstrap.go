@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"levee.example/levee/internal/base/wait"
@@ -104,14 +105,15 @@ func (n *Node) startBootstrap(mayFoundCluster bool, removedID NodeID) error {
 	bootstrap := protocol.Bootstrap{
 		Initial: initial, PeerURLs: addPeerURLAliases(n.ctx, n.options.Name, n.options.AdvertisePeerURLs, initial),
 		RemovedID: removedID, IsNew: mayFoundCluster, HasForceFlag: n.options.ForceNewCluster,
-		Token: n.options.InitialClusterToken, FormerVoters: n.recorder.record.OtherVoters, EvidencePaths: n.recorder.paths,
+		Token: n.options.InitialClusterToken, FormerVoters: n.recorder.getFormerVoters(len(initial.Members)),
+		EvidencePaths: slices.Concat(n.recorder.paths, n.recorder.formerPaths),
 	}
 	if bootstrap.LeftoverWitness, err = n.storage.Witness.Read(); err != nil {
 		return err
 	}
 	if bootstrap.LeftoverWitness != nil {
 		witnessPath := filepath.Join(n.options.WitnessDirectory, n.witnessName)
-		bootstrap.EvidencePaths = append([]string{witnessPath}, n.recorder.paths...)
+		bootstrap.EvidencePaths = append([]string{witnessPath}, bootstrap.EvidencePaths...)
 		if err := n.recorder.importLocationFile(witnessPath); err != nil {
 			return err
 		}

@@ -17,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"levee.example/levee/internal/base/diskio"
+	"levee.example/levee/internal/replication/consensus/membership"
 	"levee.example/levee/internal/replication/consensus/protocol"
 	"levee.example/levee/internal/storage/raftlog"
 )
@@ -35,6 +36,8 @@ type clusterRecord struct {
 	OtherVoters []Member        `json:"otherVoters,omitempty"`
 	VotersEntry raftlog.EntryID `json:"votersEntry"`
 	Location    dataLocation    `json:"location"`
+	// Owner has the name and the peer URLs of the member that wrote the record.
+	Owner Member `json:"owner"`
 }
 
 // clusterRecorder is an IdentityStore that keeps the clusterRecord current.
@@ -42,8 +45,12 @@ type clusterRecorder struct {
 	IdentityStore
 	// paths has a copy beside the witness, which outlives a container, and one in the state directory, which outlives a reboot.
 	paths    []string
+	owner    Member
 	location dataLocation
 	logger   *slog.Logger
+	// formerPaths are this member's records under other names or peer URLs. isInherited is true if one of them was the newest at the start.
+	formerPaths []string
+	isInherited bool
 	// staleMarkerPath names an empty file, which fits on a full disk. It exists while the state directory's copy may lack a voter.
 	staleMarkerPath string
 	// defect is protocol.Config.RecordDefect.
@@ -53,6 +60,8 @@ type clusterRecorder struct {
 	mutex sync.Mutex
 	// record is zero if none was found or written.
 	record clusterRecord
+	// unconfirmed is the cluster state with which the data directory has started, if its cluster is not the recorded one.
+	unconfirmed membership.State
 	// encoded is what each copy must hold.
 	encoded []byte
 	// hasStaleCopy is true while the last write to one of paths has failed.
@@ -61,6 +70,7 @@ type clusterRecorder struct {
 
 func openClusterRecorder(options Options, fileName string) (_ *clusterRecorder, err error) {
 	r := &clusterRecorder{IdentityStore: options.Identity, paths: []string{filepath.Join(options.WitnessDirectory, fileName)}, logger: options.Logger}
+	r.owner = Member{Name: options.Name, PeerURLs: options.AdvertisePeerURLs}
 	if r.location, err = getDataLocation(options.DataDirectory); err != nil {
 		return nil, err
 	}
@@ -72,22 +82,7 @@ func openClusterRecorder(options Options, fileName string) (_ *clusterRecorder, 
 	if r.defect != "" {
 		r.logger.Error("this member founds no cluster, and adds no voter while it is the only one, because it has no reliable cluster record", "reason", r.defect)
 	}
-	for _, path := range r.paths {
-		encoded, err := os.ReadFile(path)
-		if errors.Is(err, os.ErrNotExist) {
-			continue
-		} else if err != nil {
-			return nil, err
-		}
-		var record clusterRecord
-		if json.Unmarshal(encoded, &record) != nil || record.Version != clusterRecordVersion {
-			return nil, fmt.Errorf("%q is not a cluster record of format version %d: check that --data-dir has this member's current data, and delete that file", path, clusterRecordVersion)
-		}
-		if record.Sequence >= r.record.Sequence {
-			r.record = record
-		}
-	}
-	return r, nil
+	return r, r.loadRecord()
 }
 
 func (r *clusterRecorder) openStateDirectory(configuredDirectory, fileName string) error {
@@ -115,12 +110,22 @@ func (r *clusterRecorder) WriteIdentity(encoded []byte) error {
 	return r.recordIdentity(identity)
 }
 
+// recordStart keeps the record of another cluster until the directory's cluster state advances, as when this member is admitted.
+// The directory may be a mistake, after which the right one must start.
+func (r *clusterRecorder) recordStart(identity protocol.Identity) error {
+	if r.record.ClusterID != 0 && r.record.ClusterID != identity.Known.ClusterID && identity.Known.GetFinalClusterID() != 0 {
+		r.unconfirmed = identity.Known
+	}
+	return r.recordIdentity(identity)
+}
+
 // recordIdentity writes the copies that differ. An identity from an old data directory does not replace newer voters.
 func (r *clusterRecorder) recordIdentity(identity protocol.Identity) (err error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	known, previous := identity.Known, r.record
-	if known.ClusterID == 0 || r.isObsoleteRestoredCopy(identity) {
+	isUnconfirmed := known.ClusterID == r.unconfirmed.ClusterID && known.Index <= r.unconfirmed.Index
+	if known.ClusterID == 0 || isUnconfirmed || r.isObsoleteRestoredCopy(identity) {
 		return nil
 	}
 	next := clusterRecord{
@@ -142,7 +147,7 @@ func (r *clusterRecorder) recordIdentity(identity protocol.Identity) (err error)
 	if identity.RivalClusterID != 0 {
 		r.forgetVotersEntry()
 	}
-	r.record.Location = r.location
+	r.record.Location, r.record.Owner = r.location, r.owner
 	if !reflect.DeepEqual(r.record, previous) {
 		r.record.Sequence++
 	}
@@ -213,7 +218,7 @@ func (r *clusterRecorder) checkIdentity(identity protocol.Identity, isForcing bo
 	}
 	return fmt.Errorf("%w: the data directory belongs to cluster %x, but this member last ran in cluster %x with the voters %s: "+
 		"use the right --data-dir, or a new one to rejoin them. To serve this data instead, stop those voters and delete %q",
-		ErrClusterMismatch, known.ClusterID, r.record.ClusterID, describeVoters(r.record.OtherVoters), r.paths)
+		ErrClusterMismatch, known.ClusterID, r.record.ClusterID, describeVoters(r.record.OtherVoters), slices.Concat(r.paths, r.formerPaths))
 }
 
 // getVotersEntry returns an entry that every current log of the identity's cluster has, or zero.

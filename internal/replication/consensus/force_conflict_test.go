@@ -53,7 +53,7 @@ func (c *testCluster) restartWithoutReplacedClusterIDs(survivor *testMember) {
 	c.killMembers(survivor)
 	identity, err := protocol.ReadIdentity(survivor.disk)
 	require.NoError(c.t, err)
-	identity.Known.ReplacedClusterIDs = nil
+	identity.Known.ReplacedClusterIDs, identity.Known.FoundingTime = nil, 0
 	survivor.disk.identity, survivor.disk.state.ClusterState = identity.Encode(), identity.Known.Encode()
 	c.startMembers(survivor)
 }
@@ -64,4 +64,20 @@ func TestFormerMemberDoesNotStopASurvivorWithoutReplacedClusterIDs(t *testing.T)
 	survivor, former := c.members[0], c.members[1]
 	c.restartWithoutReplacedClusterIDs(survivor)
 	c.requireRefusedWithoutEffect(former, survivor)
+}
+
+func TestFormerMemberDoesNotStopASoleFounderWithoutReplacedClusterIDs(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t).startFounders(1)
+	c.addVoters(2)
+	survivor, former := c.members[0], c.members[1]
+	c.killMembers(c.members...)
+	require.NoError(t, c.tryLaunch(survivor, setForceFlag))
+	c.proposeRequests(survivor, 1, 10)
+	c.restartWithoutReplacedClusterIDs(survivor)
+	c.requireRefusedWithoutEffect(former, survivor)
+
+	// The survivor's state equals that of a second cluster, which must not serve beside a majority of the first.
+	c.launchMembers(c.members[2])
+	c.requireStoppedAsSecondCluster(survivor)
 }

@@ -202,7 +202,7 @@ func (n *Node) startCore(identity protocol.Identity) error {
 	if err := n.claimWitness(identity.NodeID); err != nil {
 		return fmt.Errorf("--witness-directory: %w", err)
 	}
-	if err := n.recorder.recordIdentity(identity); err != nil {
+	if err := n.recorder.recordStart(identity); err != nil {
 		return err
 	}
 	disk, err := protocol.OpenDisk(n.config, n.storage, identity)

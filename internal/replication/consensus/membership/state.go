@@ -24,6 +24,8 @@ type State struct {
 	ReplacedClusterIDs []uint64 `json:"replacedClusterIDs,omitempty"`
 	// TokenHash identifies the --initial-cluster-token. It is zero if that is unknown.
 	TokenHash uint64 `json:"tokenHash,omitempty"`
+	// FoundingTime is the first BranchTime. It is zero if the cluster was founded or restored before Format3.
+	FoundingTime int64 `json:"foundingTime,omitempty"`
 	// BranchTime is when the cluster was founded, or a sole voter last elected itself from an unverified disk.
 	// It is in microseconds since 1970, and zero before Format3.
 	BranchTime int64 `json:"branchTime,omitempty"`

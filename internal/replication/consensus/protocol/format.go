@@ -48,6 +48,7 @@ func (c *Core) proposeInitialization() {
 	}
 	if change.State.GetFormat() >= version.Format3 {
 		change.State.TokenHash, change.State.BranchTime = c.getProvenTokenHash(), c.GetUnixMicroseconds()
+		change.State.FoundingTime = change.State.BranchTime
 	}
 	c.appendChange(change)
 }

@@ -33,6 +33,8 @@ type History struct {
 	TokenHash  uint64         `json:",omitempty"`
 	BranchTime int64          `json:",omitempty"`
 	Voters     []VoterSummary `json:",omitempty"`
+	// IsStarting is true during the first rivalCallElectionTimeouts of the process.
+	IsStarting bool `json:",omitempty"`
 }
 
 // VoterSummary identifies a voter to the members of another cluster.
@@ -72,6 +74,7 @@ func (c *Core) GetCredentials() Credentials {
 	own := newCredentials(c.id, c.known)
 	own.History = History{OriginID: c.known.BootstrapID, Applied: c.getHistoryEnd(), Configuration: c.getCommittedEntry()}
 	own.History.TokenHash, own.History.BranchTime, own.HasLeader = c.known.TokenHash, c.known.BranchTime, c.leader != 0
+	own.History.IsStarting = c.now < rivalCallElectionTimeouts*c.ElectionTicks
 	for _, member := range c.known.Members {
 		own.History.MemberIDs = append(own.History.MemberIDs, member.ID)
 		if member.IsVoter() {
@@ -104,10 +107,11 @@ func (c *Core) CheckClusterID(peer Credentials) error {
 func (c *Core) AuthorizePeer(peer Credentials) error {
 	isSoleVoter := c.isSoleVoter() && c.enforcesRule(ruleSecondCluster)
 	err := c.CheckClusterID(peer)
-	if (isSoleVoter && c.isRivalCluster(peer) && (err != nil || c.hasElectedItself())) || (err != nil && c.confirmSecondCluster(peer)) {
+	if (isSoleVoter && c.confirmRivalCluster(peer) && (err != nil || c.hasElectedItself())) || (err != nil && c.confirmSecondCluster(peer)) {
 		return c.stopSecondCluster(peer)
 	}
 	if err != nil {
+		c.observePredecessor(peer)
 		return err
 	}
 	if c.known.IsRemoved(peer.NodeID) {

@@ -122,7 +122,9 @@ func (c *Core) learnCommittedEntry(committed raftlog.EntryID) {
 func (c *Core) handlePollRequest(from NodeID, request pollRequest) {
 	c.observeOwnEpoch(request.Epoch)
 	c.learnCommittedEntry(request.Committed)
-	c.host.Send(from, c.newPollResponse(request.Nonce))
+	if !c.isBlockedByPredecessor() {
+		c.host.Send(from, c.newPollResponse(request.Nonce))
+	}
 }
 
 func (c *Core) handlePollResponse(from NodeID, incarnation uint64, response pollResponse) {
@@ -200,12 +202,14 @@ func (c *Core) findPollObstacle(complete *poll) string {
 			"start them with their current data if it exists. Otherwise restart %s, which has the newest log of the voters, "+
 			"with --force-new-cluster and add the others again, or restore a backup",
 			c.describeMembers(damaged), c.known.DescribeMember(newest))
+	case c.isBlockedByPredecessor():
+		return waitingForPredecessor
 	case newest != c.id:
 		return fmt.Sprintf("waiting for %s, which has the newest log, to start an election", c.known.DescribeMember(newest))
 	case !c.enforcesRule(ruleWaitForCallers):
 	case len(complete.voters) == 1 && c.mayHaveUnrecordedVoters():
 		return describeRecordDefect("its data directory from a copy that was taken before its cluster grew", c.RecordDefect)
-	case len(complete.voters) == 1 && c.now < c.ElectionTicks && !c.HasWaitedForCallers:
+	case (len(complete.voters) == 1 || c.isNewlyRestored()) && c.now < c.ElectionTicks && !c.HasWaitedForCallers:
 		return waitingForCallers
 	}
 	return ""

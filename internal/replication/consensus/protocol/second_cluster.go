@@ -25,8 +25,20 @@ type rivalCall struct {
 // confirmSecondCluster records the handshake of peer, and reports whether this cluster is a second one beside a running majority of
 // the peer's. A minority may be left over from an abandoned cluster, and must not stop its successor.
 func (c *Core) confirmSecondCluster(peer Credentials) bool {
-	if !c.isSecondClusterOf(peer) {
-		return false
+	return c.isSecondClusterOf(peer) && c.confirmRunningMajority(peer)
+}
+
+// confirmRivalCluster reports whether this sole voter must stop for peer. A cluster without a FoundingTime
+// may be one that release 0.1.0 has forced, which left no trace of that. A minority of the replaced cluster must not stop it.
+func (c *Core) confirmRivalCluster(peer Credentials) bool {
+	mayBeForced := c.known.GetFinalClusterID() != 0 && c.known.FoundingTime == 0
+	return c.isRivalCluster(peer) && (!mayBeForced || c.confirmRunningMajority(peer))
+}
+
+// confirmRunningMajority records the handshake of peer, and reports whether its cluster has a leader or a majority of recent callers.
+func (c *Core) confirmRunningMajority(peer Credentials) bool {
+	if !peer.History.hasVoter(peer.NodeID) {
+		return peer.HasLeader
 	}
 	calls := slices.DeleteFunc(c.recovery.rivalCalls, func(call rivalCall) bool {
 		return call.nodeID == peer.NodeID || c.now-call.receivedAt > rivalCallElectionTimeouts*c.ElectionTicks

@@ -1,0 +1,77 @@
+package consensus
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+)
+
+const clusterRecordPattern = "cluster-????????????????"
+
+// readClusterRecord returns the zero record if path does not exist.
+func readClusterRecord(path string) (record clusterRecord, _ error) {
+	encoded, err := os.ReadFile(path)
+	if errors.Is(err, os.ErrNotExist) {
+		return record, nil
+	} else if err != nil {
+		return record, err
+	}
+	if json.Unmarshal(encoded, &record) != nil || record.Version != clusterRecordVersion {
+		return record, fmt.Errorf("%q is not a cluster record of format version %d: check that --data-dir has this member's current data, and delete that file", path, clusterRecordVersion)
+	}
+	return record, nil
+}
+
+// loadRecord reads the newest record of this member, which may have had another name or other peer URLs then.
+func (r *clusterRecorder) loadRecord() error {
+	for _, path := range r.paths {
+		record, err := readClusterRecord(path)
+		if err != nil {
+			return err
+		}
+		if record.Version != 0 && record.Sequence >= r.record.Sequence {
+			r.record = record
+		}
+	}
+	ownClusterID := r.record.ClusterID
+	for _, path := range r.paths {
+		if err := r.loadFormerRecords(filepath.Dir(path), ownClusterID); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// loadFormerRecords considers the records in directory that have this member's data path, and its name or one of its peer URLs.
+// The path alone would also match other containers. If ownClusterID is not zero, only that cluster's records count.
+func (r *clusterRecorder) loadFormerRecords(directory string, ownClusterID uint64) error {
+	entries, err := os.ReadDir(directory)
+	for _, entry := range entries {
+		path := filepath.Join(directory, entry.Name())
+		if isRecord, _ := filepath.Match(clusterRecordPattern, entry.Name()); !isRecord || slices.Contains(r.paths, path) {
+			continue
+		}
+		// The unreadable record of another member must not stop this one.
+		record, err := readClusterRecord(path)
+		if err != nil || record.Location.Path != r.location.Path || (record.Owner.Name != r.owner.Name && !record.Owner.HasAnyPeerURL(r.owner.PeerURLs)) {
+			continue
+		}
+		r.formerPaths = append(r.formerPaths, path)
+		if record.Sequence > r.record.Sequence && (ownClusterID == 0 || record.ClusterID == ownClusterID) {
+			r.record, r.isInherited = record, true
+		}
+	}
+	return err
+}
+
+// getFormerVoters returns the recorded voters that a new cluster of initialMemberCount members must list.
+// After a change of this member's name or peer URLs, theirs may have changed too, so only their number counts.
+func (r *clusterRecorder) getFormerVoters(initialMemberCount int) []Member {
+	if r.isInherited && len(r.record.OtherVoters) < initialMemberCount {
+		return nil
+	}
+	return r.record.OtherVoters
+}

@@ -1,0 +1,55 @@
+package consensus
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// restoreAsOnlyMembers restores a cluster that consists of members.
+func (c *testCluster) restoreAsOnlyMembers(members ...*testMember) {
+	c.initial = map[string][]string{}
+	for _, m := range members {
+		c.initial[m.name] = []string{m.url}
+	}
+	c.restoreDisks(members...)
+}
+
+func TestFormerMajorityStopsWhenItReachesTheRestoredCluster(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t).startFounders(3)
+	restored, former := c.members[0], c.members[1:]
+	c.killMembers(c.members...)
+	c.dropPendingConnections(restored)
+	c.restoreAsOnlyMembers(restored)
+	c.startMembers(restored)
+	c.launchMembers(former...)
+	c.requireStoppedAsSecondCluster(former...)
+	c.requireConverged(50)
+}
+
+func TestRestoredMinorityDoesNotServeBesideItsRunningCluster(t *testing.T) {
+	t.Parallel()
+	for _, restoredCount := range []int{1, 2} {
+		t.Run(fmt.Sprint("restoredCount=", restoredCount), func(t *testing.T) {
+			t.Parallel()
+			c := newTestCluster(t).startFounders(2*restoredCount + 1)
+			restored, healthy := c.members[:restoredCount], c.members[restoredCount:]
+			c.killMembers(c.members...)
+			c.configure = func(o *Options) { o.ElectionTimeout = 5 * DefaultElectionTimeout }
+			c.startMembers(healthy...)
+			c.proposeRequests(healthy[0], 3, 10)
+			c.restoreAsOnlyMembers(restored...)
+			c.launchMembers(restored...)
+			c.waitUntil("a restored member serves or has met the leader", func() bool {
+				status := restored[0].GetStatus()
+				return status.IsServing || restored[0].GetError() != nil || strings.Contains(status.WaitingReason, "still has a leader")
+			})
+			require.False(t, restored[0].GetStatus().IsServing)
+			c.killMembers(restored...)
+			c.requireConverged(3)
+		})
+	}
+}
