@@ -63,7 +63,8 @@ func NewPrefixRequest(prefix string) Request {
 	return Request{Key: prefix, RangeEnd: clientv3.GetPrefixRangeEnd(prefix)}
 }
 
-// List passes one linearizable list to view, in key order, and commits it. It retries until ctx ends.
+// List passes one linearizable list to view, in key order, and commits it. It retries transient errors until
+// ctx ends. Others, such as ErrInvalidResponse, end the call.
 func (c *Client) List(ctx context.Context, request Request, view View) error {
 	return c.runSession(ctx, request, view, (*session).listAllKeys)
 }
