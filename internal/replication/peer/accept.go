@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"levee.example/levee/internal/base/socketio"
+	"levee.example/levee/internal/resource/budget"
 )
 
 const (
@@ -168,7 +169,10 @@ func (t *Transport) receiveMessages(r *remote, greeting hello, connection net.Co
 	reader := bufio.NewReaderSize(activity, readBufferBytes)
 	var messages [][]byte
 	for {
-		payload, isEcho, err := readFrame(reader, t.options.MaxMessageBytes)
+		payload, isEcho, err := readFrame(reader, t.options.MaxMessageBytes, t.options.DataLimit)
+		if errors.Is(err, budget.ErrDataTooLarge) {
+			t.sizeRefusalLog.Do(func() { t.options.Logger.Error("cannot receive the log", "member", formatID(r.id), "error", err) })
+		}
 		if err != nil {
 			return err
 		}
@@ -194,7 +198,7 @@ func (t *Transport) receiveMessages(r *remote, greeting hello, connection net.Co
 	}
 }
 
-func readFrame(reader *bufio.Reader, maxSizeBytes int) (payload []byte, isEcho bool, err error) {
+func readFrame(reader *bufio.Reader, maxSizeBytes int, limit budget.DataLimit) (payload []byte, isEcho bool, err error) {
 	encoded, err := reader.Peek(frameHeaderSizeBytes)
 	if err != nil {
 		return nil, false, err
@@ -203,6 +207,9 @@ func readFrame(reader *bufio.Reader, maxSizeBytes int) (payload []byte, isEcho b
 	sizeBytes, isEcho := int(header&^echoFlag), header&echoFlag != 0
 	if sizeBytes > maxSizeBytes || (isEcho && sizeBytes != echoSizeBytes) {
 		return nil, false, fmt.Errorf("frame header %#x is invalid or exceeds the limit of %d bytes", header, maxSizeBytes)
+	}
+	if err := limit.CheckEntrySize(sizeBytes); err != nil {
+		return nil, false, err
 	}
 	if _, err := reader.Discard(frameHeaderSizeBytes); err != nil {
 		return nil, false, err

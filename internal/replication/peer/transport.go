@@ -19,8 +19,10 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
 
 	"levee.example/levee/internal/base/version"
+	"levee.example/levee/internal/resource/budget"
 )
 
 // Lane selects one of a peer's connections. Messages are ordered only within a lane.
@@ -98,6 +100,8 @@ type Options struct {
 	RetryInterval time.Duration
 	// MaxMessageBytes limits a received message.
 	MaxMessageBytes int
+	// DataLimit refuses the messages for which this member has no memory.
+	DataLimit budget.DataLimit
 	// MaxQueuedBytes limits the send queue of one connection, apart from its largest message. Exceeding it closes the connection.
 	MaxQueuedBytes int
 	Handler        Handler
@@ -109,6 +113,9 @@ type Options struct {
 
 // Transport is safe for concurrent use.
 type Transport struct {
+	// sizeRefusalLog limits the log lines about Options.DataLimit, because the leader repeats its message.
+	sizeRefusalLog rate.Sometimes
+
 	options Options
 	metrics *metrics
 	ctx     context.Context
@@ -132,7 +139,7 @@ const (
 func New(options Options) *Transport {
 	t := &Transport{
 		options: options, metrics: newMetrics(options.Registerer),
-		remotes: map[uint64]*remote{},
+		remotes: map[uint64]*remote{}, sizeRefusalLog: rate.Sometimes{Interval: time.Minute},
 	}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	return t

@@ -271,7 +271,7 @@ func FuzzReadConnection(f *testing.F) {
 		}
 		for {
 			isComplete := hasCompleteFrame(reader)
-			payload, isEcho, err := readFrame(reader, limitBytes)
+			payload, isEcho, err := readFrame(reader, limitBytes, 0)
 			if err != nil {
 				require.False(t, isComplete && errors.Is(err, io.ErrUnexpectedEOF), "a complete frame is truncated")
 				return

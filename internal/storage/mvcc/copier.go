@@ -283,7 +283,9 @@ func (e *engine) loadWindow(window *copyWindow, batch *valuestore.Batch, runStep
 
 func (e *engine) addLoggedValues(reader *valueReader, versions []Version, batch *valuestore.Batch) error {
 	for ; len(versions) > 0; versions = versions[len(reader.group):] {
-		reader.selectGroup(versions)
+		if err := reader.selectGroup(versions, e.options.DataLimit); err != nil {
+			return err
+		}
 		if err := reader.loadFromLog(e.options.Log); err != nil {
 			return err
 		}

@@ -21,7 +21,7 @@ const (
 
 func (e *engine) openValueStore(directory string) (*valuestore.Store, error) {
 	return valuestore.Open(valuestore.Options{
-		FS: e.options.FS, Directory: directory, MemoryBytes: e.limits.runBytes, IsReadOnly: e.options.isReadOnly,
+		FS: e.options.FS, Directory: directory, MemoryBytes: e.limits.runBytes, IsReadOnly: e.options.isReadOnly, DataLimit: e.options.DataLimit,
 		MaxOpenFileCount: cmp.Or(min(e.options.MaxIndexFileCount, maxOpenValueFileCount), maxOpenValueFileCount),
 		FileSizeBytes:    e.options.Disk.GetMaxStepBytes() / 2,
 		// A snapshot or a crash can expose the durable state to a build that supports only its format.

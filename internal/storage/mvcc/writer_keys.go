@@ -63,6 +63,9 @@ func (w *Writer) putVersion(version Version, value ValueReference, latest *keySt
 	if value.SizeBytes > 0 && value.Position == 0 {
 		return w.recordError(fmt.Errorf("put key %q: the value of %d bytes has no log position", version.Key, value.SizeBytes))
 	}
+	if err := w.engine.options.DataLimit.CheckKeySize(len(version.Key)); err != nil {
+		return w.recordError(err)
+	}
 	w.hashChange(changeValue, nil, uint64(value.Checksum))
 	version.ValueSizeBytes = value.SizeBytes
 	version.address = valueAddress{position: value.Position, encodedSizeBytes: uint32(value.EncodedSizeBytes), generation: w.engine.generation}

@@ -197,7 +197,7 @@ func decodeLink(payload []byte) (link, error) {
 }
 
 // recordReader reads consecutive records. Each readHeader is followed by
-// readPayload or skipPayload.
+// a method that consumes the payload.
 type recordReader struct {
 	reader *bufio.Reader
 	salt   salt
@@ -229,13 +229,9 @@ func (r *recordReader) readHeader() (recordKind, error) {
 	return kind, nil
 }
 
-// readPayload returns the verified payload, in buffer if that has the capacity.
-func (r *recordReader) readPayload(buffer []byte) ([]byte, error) {
-	sizeBytes := r.getPayloadSizeBytes()
-	if cap(buffer) < sizeBytes {
-		buffer = make([]byte, sizeBytes)
-	}
-	payload := buffer[:sizeBytes]
+// readPayload returns the verified payload.
+func (r *recordReader) readPayload() ([]byte, error) {
+	payload := make([]byte, r.getPayloadSizeBytes())
 	if _, err := io.ReadFull(r.reader, payload); err != nil {
 		return nil, r.classifyError(err)
 	}
@@ -245,23 +241,37 @@ func (r *recordReader) readPayload(buffer []byte) ([]byte, error) {
 	return payload, nil
 }
 
-// verifyRecordsBefore verifies the records that start before endOffset. It needs no memory
-// for a payload, whose damaged size could be as large as the segment.
+// readPayloadPrefix verifies the whole payload, and returns as much of it as fits in buffer.
+func (r *recordReader) readPayloadPrefix(buffer []byte) ([]byte, error) {
+	prefix, err := r.reader.Peek(min(len(buffer), r.getPayloadSizeBytes()))
+	if err != nil {
+		return nil, r.classifyError(err)
+	}
+	prefix = buffer[:copy(buffer, prefix)]
+	return prefix, r.verifyPayload()
+}
+
+// verifyPayload needs no memory for the payload, whose damaged size could be as large as the segment.
+func (r *recordReader) verifyPayload() error {
+	checksum := r.salt.computeChecksum(r.offset, r.header[4:], nil)
+	for remainingBytes := r.getPayloadSizeBytes(); remainingBytes > 0; {
+		part, err := r.reader.Peek(min(remainingBytes, cmp.Or(r.reader.Buffered(), r.reader.Size())))
+		if err != nil {
+			return r.classifyError(err)
+		}
+		checksum, remainingBytes = crc32.Update(checksum, castagnoli, part), remainingBytes-len(part)
+		_, _ = r.reader.Discard(len(part)) // The bytes are buffered.
+	}
+	return r.finishRecord(checksum)
+}
+
+// verifyRecordsBefore verifies the records that start before endOffset.
 func (r *recordReader) verifyRecordsBefore(endOffset int64) error {
 	for r.offset < endOffset {
 		if _, err := r.readHeader(); err != nil {
 			return err
 		}
-		checksum := r.salt.computeChecksum(r.offset, r.header[4:], nil)
-		for remainingBytes := r.getPayloadSizeBytes(); remainingBytes > 0; {
-			part, err := r.reader.Peek(min(remainingBytes, cmp.Or(r.reader.Buffered(), r.reader.Size())))
-			if err != nil {
-				return r.classifyError(err)
-			}
-			checksum, remainingBytes = crc32.Update(checksum, castagnoli, part), remainingBytes-len(part)
-			_, _ = r.reader.Discard(len(part)) // The bytes are buffered.
-		}
-		if err := r.finishRecord(checksum); err != nil {
+		if err := r.verifyPayload(); err != nil {
 			return err
 		}
 	}

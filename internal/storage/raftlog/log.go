@@ -38,6 +38,8 @@ type Options struct {
 	CacheSizeBytes int64
 	// MaxOpenFileCount limits the segment files that stay open between reads.
 	MaxOpenFileCount int
+	// CheckEntrySize returns the error of ReadEntries for an entry that is too large to load. The default allows all.
+	CheckEntrySize func(sizeBytes int) error
 	// IsReadOnly makes Open change no file, and every append fail. A missing Directory is then an empty log.
 	IsReadOnly bool
 	// IsDiskNearlyFull stops the use of space for future segments. The default returns false.
@@ -51,6 +53,9 @@ func (o *Options) applyDefaults() {
 	o.SegmentSizeBytes = cmp.Or(o.SegmentSizeBytes, DefaultSegmentSizeBytes)
 	o.CacheSizeBytes = cmp.Or(o.CacheSizeBytes, defaultCacheSizeBytes)
 	o.MaxOpenFileCount = cmp.Or(o.MaxOpenFileCount, defaultMaxOpenFileCount)
+	if o.CheckEntrySize == nil {
+		o.CheckEntrySize = func(int) error { return nil }
+	}
 	if o.IsDiskNearlyFull == nil {
 		o.IsDiskNearlyFull = func() bool { return false }
 	}

@@ -113,7 +113,14 @@ func (l *Log) readSegmentEntries(s *segment, contents *summary, low, high, maxSi
 		if !limit.admitEntry(reader.getPayloadSizeBytes() - entryPrefixSizeBytes) {
 			break
 		}
-		payload, err := reader.readPayload(nil)
+		if sizeErr := l.options.CheckEntrySize(reader.getPayloadSizeBytes()); sizeErr != nil {
+			// The size may be damaged.
+			if err := reader.verifyPayload(); err != nil {
+				return nil, s.wrapReadError(err)
+			}
+			return nil, sizeErr
+		}
+		payload, err := reader.readPayload()
 		if err != nil {
 			return nil, s.wrapReadError(err)
 		}

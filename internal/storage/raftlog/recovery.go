@@ -154,7 +154,7 @@ func readLink(fs vfs.FS, s *segment) (link, error) {
 	if kind != recordLink {
 		return link{}, fmt.Errorf("%w: first record has kind %d", errInvalidRecord, kind)
 	}
-	payload, err := reader.readPayload(nil)
+	payload, err := reader.readPayload()
 	if err != nil {
 		return link{}, err
 	}
@@ -216,11 +216,12 @@ func openLastSegment(options *Options, path string) (vfs.File, error) {
 func scanBatches(reader *recordReader, previousIndex uint64, segmentSizeBytes int64) (complete summary, state State, err error) {
 	var pending summary
 	var payload []byte
+	buffer := make([]byte, max(statePayloadSizeBytes, entryPrefixSizeBytes))
 	for {
 		offset := reader.offset
 		kind, err := reader.readHeader()
 		if err == nil {
-			payload, err = reader.readPayload(payload)
+			payload, err = reader.readPayloadPrefix(buffer)
 		}
 		if err != nil {
 			return complete, state, err

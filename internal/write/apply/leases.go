@@ -26,6 +26,9 @@ func (a *Applier) applyGrantLease(writer *mvcc.Writer, fields decoder) (any, err
 	if _, exists, err := lease.ReadRecord(writer, record.ID); err != nil || exists {
 		return rpctypes.ErrGRPCLeaseExist, err
 	}
+	if err := a.leaseTimers.CheckSize(a.leaseTimers.GetSizeBytes() + lease.TimerSizeBytes); err != nil {
+		return nil, err
+	}
 	lease.WriteRecord(writer, record)
 	a.leaseTimers.Add(record)
 	a.evaluator.counts.LeaseGrants.Add(1)

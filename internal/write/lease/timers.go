@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"cmp"
 	"container/heap"
 	"maps"
 	"slices"
@@ -39,6 +40,8 @@ type timer struct {
 // equal to the store's on every member. Deadlines and removal states mean
 // something only on the leader of term, because only it receives renewals.
 type Timers struct {
+	// CheckSize returns an error if the member has no memory for timers of sizeBytes. It may be replaced before the first use.
+	CheckSize func(sizeBytes int64) error
 	// origin carries a monotonic clock reading, so changes of the wall clock have no effect.
 	origin            time.Time
 	graceMilliseconds int64
@@ -53,7 +56,7 @@ type Timers struct {
 // NewTimers returns an empty set of timers. In a new term each lease gets its
 // full TTL plus termGrace, the time that a client needs to reach the new leader.
 func NewTimers(termGrace time.Duration) *Timers {
-	return &Timers{origin: time.Now(), graceMilliseconds: termGrace.Milliseconds(), byID: map[mvcc.LeaseID]*timer{}}
+	return &Timers{CheckSize: func(int64) error { return nil }, origin: time.Now(), graceMilliseconds: termGrace.Milliseconds(), byID: map[mvcc.LeaseID]*timer{}}
 }
 
 // getNowMilliseconds rounds down. Deadlines are compared strictly, so none passes early.
@@ -68,8 +71,19 @@ func (t *Timers) Load(store *mvcc.Store, term uint64) error {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.term, t.byID, t.byDeadline = term, map[mvcc.LeaseID]*timer{}, nil
-	return VisitRecords(store, t.addLocked)
+	var sizeBytes int64
+	var sizeErr error
+	err := VisitRecords(store, func(record Record) {
+		sizeBytes += TimerSizeBytes
+		if sizeErr = t.CheckSize(sizeBytes); sizeErr == nil {
+			t.addLocked(record)
+		}
+	})
+	return cmp.Or(err, sizeErr)
 }
+
+// GetSizeBytes returns an upper bound of the timers' memory.
+func (t *Timers) GetSizeBytes() int64 { return int64(t.GetCount()) * TimerSizeBytes }
 
 // StartTerm restarts every timer. The applier calls it before the first entry
 // of term: no removal decided in an earlier term can take effect after that.

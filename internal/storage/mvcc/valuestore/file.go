@@ -164,8 +164,15 @@ func (f *runFile) readAhead(start, end int64) {
 	}
 }
 
+func (f *runFile) checkBlockSize(sizeBytes uint32) error {
+	return f.store.options.DataLimit.CheckValueSize(int(sizeBytes))
+}
+
 // readBlock returns the verified payload of one block, in a new buffer.
 func (f *runFile) readBlock(handle blockHandle) ([]byte, error) {
+	if err := f.checkBlockSize(handle.SizeBytes); err != nil {
+		return nil, err
+	}
 	block := make([]byte, handle.SizeBytes)
 	if err := f.readThroughCache(block, handle.Offset, readBuffered); err != nil {
 		return nil, f.wrapError(handle.Offset, err)

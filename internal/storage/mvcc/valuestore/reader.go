@@ -130,6 +130,10 @@ func (r *Reader) readPending(keys []RecordKey, found func(int, []byte)) error {
 		return nil
 	}
 	source, start, end := r.pending[0].file, r.pending[0].block.Offset, r.pending[len(r.pending)-1].block.getEndOffset()
+	// A large block is alone in its extent.
+	if err := source.checkBlockSize(r.pending[0].block.SizeBytes); err != nil {
+		return err
+	}
 	mode := readBuffered
 	switch {
 	case r.isScan && end-start < minDirectScanSizeBytes:

@@ -1,6 +1,9 @@
 package valuestore
 
-import "io"
+import (
+	"cmp"
+	"io"
+)
 
 // runScanner reads the records of consecutive files in order.
 type runScanner struct {
@@ -85,6 +88,10 @@ func (s *runScanner) fillExtent(sizeBytes int64) (err error) {
 	remainingBytes := file.Root.getEndOffset() - s.offset
 	if sizeBytes > remainingBytes {
 		return file.wrapError(s.offset, io.EOF)
+	}
+	if err := file.checkBlockSize(uint32(sizeBytes)); err != nil {
+		// No checksum has covered the size yet.
+		return cmp.Or(file.verifyBlocks(), err)
 	}
 	s.extent, err = file.readExtent(s.offset, s.offset+min(max(sizeBytes, s.readSizeBytes), remainingBytes), readDirect, &s.buffer)
 	return err

@@ -20,6 +20,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"levee.example/levee/internal/base/diskio"
+	"levee.example/levee/internal/resource/budget"
 )
 
 // stepSizeBytes is the input of one paced step.
@@ -36,6 +37,8 @@ type Options struct {
 	// MemoryBytes covers the cache and the buffers of one Append and one merge, but no Batch or Reader.
 	// A merge of large records can hold as much again, plus two records.
 	MemoryBytes int64
+	// DataLimit makes each read or merge of a larger block fail.
+	DataLimit budget.DataLimit
 	// MaxOpenFileCount limits the files that stay open between reads.
 	MaxOpenFileCount int
 	// FileSizeBytes is the size after which a file ends, if MayPartition.

@@ -1,0 +1,53 @@
+package budget
+
+import (
+	"errors"
+	"fmt"
+)
+
+// ErrDataTooLarge means that data is intact, but that the member needs a larger budget to hold it.
+var ErrDataTooLarge = errors.New("existing data does not fit in the memory budget")
+
+// DataLimit is a budget in bytes, as the limit of data that a member with a larger budget has accepted. Its
+// checks allow several times what a member accepts from clients. The zero value allows everything.
+type DataLimit int64
+
+const (
+	// entryDivisor leaves room for a batch beside the largest request that a member lets the others propose, which is Plan.RaftBytes.
+	entryDivisor = 22
+	// bytesPerRequestByte is above the budget that NewPlan requires for each byte of the largest request.
+	bytesPerRequestByte = 64
+)
+
+// CheckEntrySize applies to a log entry, and to a message that holds one.
+func (l DataLimit) CheckEntrySize(sizeBytes int) error {
+	return l.checkSize("a log entry", int64(sizeBytes), int64(l)/entryDivisor, bytesPerRequestByte)
+}
+
+// CheckValueSize applies to the stored form of a value, and to a block that holds one.
+func (l DataLimit) CheckValueSize(sizeBytes int) error {
+	return l.checkSize("a value", int64(sizeBytes), int64(l)/entryDivisor, bytesPerRequestByte)
+}
+
+// CheckKeySize applies to a key that is put.
+func (l DataLimit) CheckKeySize(sizeBytes int) error {
+	return l.checkSize("a key", int64(sizeBytes), 2*int64(l)/BytesPerKeyByte, BytesPerKeyByte)
+}
+
+// CheckLeaseTimers applies to the timers of all leases.
+func (l DataLimit) CheckLeaseTimers(sizeBytes int64) error {
+	return l.checkSize("lease timers", sizeBytes, 20*GetLeaseBytes(int64(l)), 100)
+}
+
+// CheckIndexTables applies to the charge of Plan.IndexTables.
+func (l DataLimit) CheckIndexTables(sizeBytes int64) error {
+	return l.checkSize("index table metadata", sizeBytes, int64(l)*32/100, 17)
+}
+
+// checkSize recommends budgetFactor times sizeBytes, with which a member would accept the data from clients.
+func (l DataLimit) checkSize(description string, sizeBytes, maxBytes, budgetFactor int64) error {
+	if l == 0 || sizeBytes <= maxBytes {
+		return nil
+	}
+	return fmt.Errorf("%w: %s of %d bytes: raise --memory-budget to %dMiB", ErrDataTooLarge, description, sizeBytes, sizeBytes*budgetFactor>>20+1)
+}
