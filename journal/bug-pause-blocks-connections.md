@@ -23,6 +23,6 @@ A missing window then counts as no stall. After 3 s the member closes the connec
 With 84 clients that sent values of 1 to 300 bytes, 18 connections were blocked for over 15 s before the fix, and none with it (one run each).
 
 **Cost.** Calls in progress on such a connection fail with `Unavailable`. The kernel also counts duplicates and probes as drops, so a client that sent 2 KiB during a pause, and nothing for 3 s after it, may have to reconnect needlessly.
-A connection with that much input takes two more system calls in a sweep. A loss is not detected if the whole backlog lies inside one frame whose header was read before the pause, or inside one TLS record.
+A connection with that much input takes two more system calls in a sweep. The rule had [two mistakes](bug-input-loss-misjudged.md).
 
 **Tests.** `TestSilenceAfterABacklogIsAStallOnlyWithoutDroppedInput` and `TestOnlyADropAfterAnOldBacklogIsALoss` in `server/rpc`.

@@ -23,6 +23,8 @@ type recordSocket struct {
 	readStartOffset, readEndOffset int64
 	// checkInput, if not nil, can fail a read after its bytes have arrived.
 	checkInput func(sizeBytes int) error
+	// observeRead may be nil.
+	observeRead func(sizeBytes int)
 
 	// mutex keeps the records in order: a TLS read or Close can also write one.
 	mutex sync.Mutex
@@ -41,6 +43,9 @@ func (s *recordSocket) Read(buffer []byte) (int, error) {
 
 func (s *recordSocket) recordRead(sizeBytes int) {
 	s.readStartOffset, s.readEndOffset = s.readEndOffset, s.readEndOffset+int64(sizeBytes)
+	if s.observeRead != nil {
+		s.observeRead(sizeBytes)
+	}
 }
 
 func (s *recordSocket) Write(record []byte) (int, error) {
@@ -96,6 +101,9 @@ func (c *TLSConn) RunMeteredHandshake(ctx context.Context, meter *HandshakeMeter
 	defer func() { c.socket.checkInput = nil }()
 	return c.HandshakeContext(ctx)
 }
+
+// ObserveSocketReads calls observe after each later read of the socket. Only the reading goroutine may call it.
+func (c *TLSConn) ObserveSocketReads(observe func(sizeBytes int)) { c.socket.observeRead = observe }
 
 // GetLastSocketRead returns the interval of the encrypted input that the last read of the socket
 // took. Every record that is buffered ends in it. Only the reading goroutine may call it.

@@ -51,6 +51,8 @@ func newFrameReader(connection *connection) *frameReader {
 	connection.reader, r.headerTable.limitBytes = r, defaultHeaderTableBytes
 	if connection.Conn == connection.socket {
 		r.socketReader = socketio.NewPooledReader(connection.rawSocket, connection.getReadBufferBytes)
+	} else if secure, isTLS := connection.Conn.(*socketio.TLSConn); isTLS {
+		secure.ObserveSocketReads(connection.recordSocketRead)
 	}
 	return r
 }
@@ -75,6 +77,7 @@ func (r *frameReader) readSocket(destination []byte) (_ int, err error) {
 		r.isReading.Store(true)
 		r.unread, err = r.socketReader.ReadNext()
 		r.isReading.Store(false)
+		r.recordSocketRead(len(r.unread))
 	}
 	count := copy(destination, r.unread)
 	r.unread = r.unread[count:]

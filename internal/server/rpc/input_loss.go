@@ -43,17 +43,34 @@ func (l *inputLoss) addSample(sample inputSample, readAge time.Duration) bool {
 	return sample.dropCount != l.recoveredDropCount && sample.idleDuration >= readAge+minBacklogAge
 }
 
+// recordSocketRead finds a backlog that completes no frame header, such as a part of one TLS record.
+func (c *connection) recordSocketRead(sizeBytes int) {
+	if sizeBytes >= minBacklogBytes {
+		c.recordBacklog()
+	}
+}
+
+func (c *connection) recordBacklog() {
+	c.receiveBuffer.loss.backlogReadTime.Store(new(time.Now()))
+	c.requestSweep()
+}
+
 // checkInputLoss reports whether the connection waits for a retransmission, and closes it after retransmissionWaitTimeout.
-// It makes no system call for a connection with little input.
+// It makes no system call for a connection with little input whose reader waits for more.
 func (c *connection) checkInputLoss(hasUnreadInput bool) (isLost bool) {
 	loss := &c.receiveBuffer.loss
 	readTime := loss.backlogReadTime.Load()
-	if readTime == nil {
+	if readTime == nil && c.isReading.Load() {
 		return false
 	}
 	_ = c.rawSocket.Control(func(descriptor uintptr) {
 		sample, err := queryInputSample(int(descriptor))
-		isLost = err == nil && loss.addSample(sample, time.Since(*readTime))
+		if err == nil && readTime == nil {
+			// The reader may be in a pause, after which earlier drops would look like a loss.
+			loss.addSample(sample, 0)
+		} else if err == nil {
+			isLost = loss.addSample(sample, time.Since(*readTime))
+		}
 	})
 	if !isLost {
 		loss.backlogReadTime.CompareAndSwap(readTime, nil)

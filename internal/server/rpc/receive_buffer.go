@@ -85,9 +85,7 @@ func (c *connection) recordInput(sizeBytes int) {
 	previousBytes := buffer.intervalBytes
 	buffer.intervalBytes += int64(sizeBytes)
 	if buffer.intervalBytes/minBacklogBytes != previousBytes/minBacklogBytes {
-		readTime := time.Now()
-		buffer.loss.backlogReadTime.Store(&readTime)
-		c.requestSweep()
+		c.recordBacklog()
 	}
 	if buffer.intervalBytes/stepBytes == previousBytes/stepBytes {
 		return
