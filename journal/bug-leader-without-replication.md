@@ -8,5 +8,5 @@
 - **Rejected.** Stepping down whenever the commit index stands still. It also does that when all disks stall, during a snapshot that the quorum needs, and while a large entry crosses a slow link. An election
   then cancels the work, and ends the reads too: a new leader serves none before its first commit. None of those cases closes a connection.
 - **Cost.** Writes resume after the connection's timeout, the three election timeouts and an election. If every link loses large packets, each stalled write causes an election.
-  A leader that still commits stays, even if one follower's large requests do not reach it.
+  [Another rule](bug-follower-requests-lost.md) covers a leader that still commits.
 - **Test.** `TestLiveness`: the cases of lost large messages; `TestLeaderWhoseEntriesAreLostStepsDown`.

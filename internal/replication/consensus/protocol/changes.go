@@ -229,7 +229,7 @@ func (c *Core) sendStatus() {
 	status.MaxFormat, status.Epoch = c.MaxFormat, c.recovery.epoch
 	status.QuorumRoundTripTicks, status.ReserveBytes = c.getQuorumRoundTripTicks(), c.getReportedReserveBytes()
 	if leader := c.peers[c.leader]; leader != nil && c.known.GetFormat() >= version.Format3 {
-		status.HasReplicationFailed = leader.replication.hasFailed
+		status.HasReplicationFailed, status.HasLostRequests = leader.replication.hasFailed, c.hasLostRequests()
 	}
 	attributes := membership.Member{Name: c.Name, ClientURLs: c.ClientURLs, Capacity: c.Capacity, TokenHash: membership.HashToken(c.ClusterToken)}
 	if self, _ := c.known.GetMember(c.id); c.recovery.isVerified && !isPublished(c.known, self, attributes) {
@@ -249,6 +249,9 @@ func (c *Core) handleFollowerStatus(from NodeID, status followerStatus) {
 	c.leading.getFollower(from).diskSpace = diskSpaceReport{space: status.DiskSpace, receivedAt: c.now, reserveBytes: status.ReserveBytes}
 	process.quorumRoundTripTicks, process.hasReplicationFailed = status.QuorumRoundTripTicks, status.HasReplicationFailed
 	c.assignRelay(from, status)
+	if status.HasLostRequests {
+		c.handOverAfterLostRequests(from)
+	}
 	if status.Attributes != nil {
 		c.queueOwnChange(membership.ChangePublish, membership.Member{
 			ID: from, Name: status.Attributes.Name, ClientURLs: status.Attributes.ClientURLs, Capacity: status.Attributes.Capacity, TokenHash: status.Attributes.TokenHash,

@@ -24,6 +24,9 @@ func (c *Core) SetReplicationConnected(id NodeID, isConnected bool) {
 	if peer := c.peers[id]; peer != nil {
 		peer.replication = replicationConnection{isDown: !isConnected, hasFailed: peer.replication.hasFailed || !isConnected}
 	}
+	if !isConnected {
+		c.handleReplicationFailure(id)
+	}
 }
 
 // checkCommitStall runs on every member, once per heartbeat interval.

@@ -76,6 +76,8 @@ type followerStatus struct {
 	QuorumRoundTripTicks int64 `json:",omitempty"`
 	// HasReplicationFailed is replicationConnection.hasFailed for the leader, from Format3.
 	HasReplicationFailed bool `json:",omitempty"`
+	// HasLostRequests asks for another leader, from Format3. See lossReport.
+	HasLostRequests bool `json:",omitempty"`
 	// Attributes is set while the cluster state lacks the sender's name or client URLs.
 	Attributes *membership.Member `json:",omitempty"`
 }

@@ -30,6 +30,8 @@ type sentBatch struct {
 	sequence, term uint64
 	proposals      []*Proposal
 	encoded        []byte
+	// wasInterrupted means that the connection to the leader has failed since the batch was sent.
+	wasInterrupted bool
 }
 
 // proposalState holds this member's own requests.
@@ -46,7 +48,8 @@ type proposalState struct {
 	// hasJustAcknowledged is true in the Flush that follows a write of entries.
 	hasJustAcknowledged bool
 	// isRefused pauses sending until the next tick, after the leader's queue was full.
-	isRefused bool
+	isRefused  bool
+	lossReport lossReport
 }
 
 // Propose queues proposal. It is appended to the log at most once.
@@ -239,8 +242,13 @@ func (c *Core) tickProposals() {
 			extendDeadlines(batch.proposals)
 		}
 	}
+	c.tickLossReport()
 	c.failBatches(ErrTimeout, func(batch *sentBatch) bool {
-		return !slices.ContainsFunc(batch.proposals, func(proposal *Proposal) bool { return proposal.deadline > c.now })
+		hasTimedOut := !slices.ContainsFunc(batch.proposals, func(proposal *Proposal) bool { return proposal.deadline > c.now })
+		if hasTimedOut {
+			c.probeWithLostBatch(batch)
+		}
+		return hasTimedOut
 	})
 	c.failUnsent(c.getUnsentError(), func(proposal *Proposal) bool { return proposal.isAbandoned || proposal.deadline <= c.now })
 }
