@@ -50,6 +50,7 @@ include client values; the random salt keeps a value from imitating a mark.
 
 The batches of the very last sync have no later mark. Writing one after every sync would add a write per sync and still not be durable.
 The witness already detects a disk that lost its last sync, so only `Close` writes one.
+After a reboot the member is unverified, which protects the lost batch too (`TestHolderWithADamagedLastBatchCannotFormMajority`). A rebooted sole voter cannot tell such damage from a torn write.
 
 ## The cost of a sync
 

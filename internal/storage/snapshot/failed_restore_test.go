@@ -1,6 +1,7 @@
 package snapshot_test
 
 import (
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -15,16 +16,25 @@ import (
 
 func TestMemberFoundsNoClusterAfterAFailedRestore(t *testing.T) {
 	t.Parallel()
-	m := membertest.New(t, "a")
-	// The second attempt must accept what the first has left.
-	for range 2 {
-		_, err := snapshot.Restore(t.Context(), snapshot.RestoreOptions{
-			FS: vfs.Default, DataDirectory: m.DataDirectory, SnapshotPath: writeTemporaryFile(t, readTestData(t, "etcd-auth.db")),
-			Member: consensus.RestoreOptions{Name: m.Name, AdvertisePeerURLs: []string{m.PeerURL}, InitialCluster: map[string][]string{m.Name: {m.PeerURL}}},
+	contents := readTestData(t, "etcd-auth.db")
+	for expectedError, options := range map[string]snapshot.RestoreOptions{
+		"authentication": {SnapshotPath: writeTemporaryFile(t, contents)},
+		"truncated":      {SnapshotPath: writeTemporaryFile(t, contents[:len(contents)-100])},
+		"no such file":   {SnapshotPath: filepath.Join(t.TempDir(), "missing.db")},
+	} {
+		t.Run(expectedError, func(t *testing.T) {
+			t.Parallel()
+			m := membertest.New(t, "a")
+			options.FS, options.DataDirectory = vfs.Default, m.DataDirectory
+			options.Member = consensus.RestoreOptions{Name: m.Name, AdvertisePeerURLs: []string{m.PeerURL}, InitialCluster: map[string][]string{m.Name: {m.PeerURL}}}
+			// The second attempt must accept what the first has left.
+			for range 2 {
+				_, err := snapshot.Restore(t.Context(), options)
+				require.ErrorContains(t, err, expectedError)
+			}
+			readLog := m.CaptureLog()
+			m.Start()
+			require.Eventually(t, func() bool { return strings.Contains(readLog(), "unfinished restore") }, time.Minute, 10*time.Millisecond)
 		})
-		require.ErrorContains(t, err, "authentication")
 	}
-	readLog := m.CaptureLog()
-	m.Start()
-	require.Eventually(t, func() bool { return strings.Contains(readLog(), "unfinished restore") }, time.Minute, 10*time.Millisecond)
 }

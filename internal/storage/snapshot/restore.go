@@ -68,14 +68,6 @@ func Restore(ctx context.Context, options RestoreOptions) (_ RestoreResult, err 
 	if err := options.validate(); err != nil {
 		return RestoreResult{}, err
 	}
-	file, err := openBackupFile(ctx, options.SnapshotPath, options.ReportProgress)
-	if err != nil {
-		return RestoreResult{}, err
-	}
-	defer file.close()
-	if err := file.checkHasHash(); err != nil && !options.SkipHashCheck {
-		return RestoreResult{}, err
-	}
 	directory, err := datadir.Open(options.FS, options.DataDirectory)
 	if err != nil {
 		return RestoreResult{}, err
@@ -86,6 +78,14 @@ func Restore(ctx context.Context, options RestoreOptions) (_ RestoreResult, err 
 	}
 	// A member that starts after a failed restore must not found an empty cluster.
 	if err := consensus.MarkIdentityLost(directory); err != nil {
+		return RestoreResult{}, err
+	}
+	file, err := openBackupFile(ctx, options.SnapshotPath, options.ReportProgress)
+	if err != nil {
+		return RestoreResult{}, err
+	}
+	defer file.close()
+	if err := file.checkHasHash(); err != nil && !options.SkipHashCheck {
 		return RestoreResult{}, err
 	}
 	staged, err := directory.CreateStagingGeneration()
