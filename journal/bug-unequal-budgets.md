@@ -14,6 +14,6 @@ Now the size of a key must fit the smallest budget too, and the receiving member
 
 **Cost:** one log entry when a member's limits change. Requests above 5 MiB are refused while an added member has not started.
 
-**Not fixed:** a member that joins or restarts with a smaller budget than the existing entries and leases need still takes them.
+A member that joins or restarts with too small a budget needed [a further fix](bug-budget-below-existing-data.md).
 
 **Tests:** `TestUnequalRequestLimitsBlockNoWrite`, `TestSmallestMemberLimitsLeasesAndKeys` and `TestLargerStoreRefusesKeysBeforeAReplicaIsFull`.

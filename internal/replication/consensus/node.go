@@ -21,6 +21,7 @@ import (
 	"levee.example/levee/internal/replication/consensus/membership"
 	"levee.example/levee/internal/replication/consensus/protocol"
 	"levee.example/levee/internal/replication/peer"
+	"levee.example/levee/internal/resource/budget"
 )
 
 // Node is one member's consensus module. It is safe for concurrent use.
@@ -186,8 +187,9 @@ func newNode(options Options) *Node {
 		Listeners: options.PeerListeners, OnTLSError: options.OnPeerTLSError, GetClientTLS: options.GetPeerClientTLS,
 		AdvertiseURLs: options.AdvertisePeerURLs, Incarnation: config.Incarnation, MaxHandshakeCount: options.MaxPeerHandshakeCount,
 		Timeout: max(3*options.ElectionTimeout, 2*time.Second), RetryInterval: 2 * options.HeartbeatInterval,
-		// The limit is equal on all members, because a follower that refused an entry would never get past it.
+		// A follower never gets past an entry that it refuses, so it refuses only those for which it has no memory.
 		MaxMessageBytes: maxProposalBytes + peerMessageMarginBytes,
+		DataLimit:       budget.DataLimit(options.BudgetBytes),
 		MaxQueuedBytes:  2 * (config.Limits.WindowBytes + config.Limits.InFlightBytes + options.getMaxProposalBytes()),
 		Handler:         (*peerHandler)(n), LinkObserver: options.Scheduler, Logger: options.Logger, Registerer: options.Registerer,
 	})

@@ -69,7 +69,7 @@ type Options struct {
 	MemoryBytes int64
 	// MaxRequestBytes is the clients' limit. Propose accepts twice as much, for the overhead of encoding.
 	MaxRequestBytes int
-	// BudgetBytes is the whole memory budget. It is only published, for Node.GetSmallestBudgetBytes.
+	// BudgetBytes is the whole memory budget. It limits a received entry, and is published for Node.GetSmallestBudgetBytes.
 	BudgetBytes int64
 	// MaxLearnerCount limits the learners. It defaults to the limit on all members.
 	MaxLearnerCount int

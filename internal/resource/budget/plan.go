@@ -80,6 +80,8 @@ type Plan struct {
 	IndexCache, ScanCache, WatchCache *Cache
 	// IndexTables is the metadata of the index's tables. It cannot be evicted, so it comes out of the shared memory.
 	IndexTables *Cache
+	// ExcessLeases is like IndexTables, for the timers above LeaseBytes, whose leases were granted under a larger budget.
+	ExcessLeases *Cache
 }
 
 // RequestPools holds the memory of one class of RPC.
@@ -154,6 +156,7 @@ func NewPlan(totalBytes, maxMessageBytes int64) (*Plan, error) {
 	// Pebble takes its memtables, up to 5.4% of the budget, out of its cache.
 	p.IndexCache = addCache("index", getShare(6.5), GetIndexCacheBytes(p.IndexBytes), 1)
 	p.IndexTables = addCache("index_tables", 0, 0, 1)
+	p.ExcessLeases = addCache("excess_leases", 0, 0, 1)
 	p.ScanCache = addCache("scan", getShare(2), getShare(24), 2)
 	p.WatchCache = addCache("watch", getShare(2), getShare(8), 1)
 

@@ -118,6 +118,8 @@ func (m *Member) startParts() error {
 		return err
 	}
 	timers := lease.NewTimers(m.settings.GetElectionTimeout())
+	timers.CheckSize = budget.DataLimit(m.plan.TotalBytes).CheckLeaseTimers
+	m.onStop(m.plan.ExcessLeases.Attach(func(int64) int64 { return max(timers.GetSizeBytes()-m.plan.LeaseBytes, 0) }))
 	m.hashChecker = divergence.NewChecker(m.logger, m.registry)
 	if err := m.hashChecker.LoadState(divergenceStorage{m.storage.directory, m.storage.store}); err != nil {
 		return err

@@ -15,6 +15,7 @@ import (
 	"levee.example/levee/internal/replication/consensus"
 	"levee.example/levee/internal/replication/consensus/membership"
 	"levee.example/levee/internal/replication/consensus/protocol"
+	"levee.example/levee/internal/resource/budget"
 	"levee.example/levee/internal/server/api"
 	"levee.example/levee/internal/storage/datadir"
 	"levee.example/levee/internal/storage/integrity"
@@ -79,6 +80,7 @@ func (m *Member) openGeneration(generation datadir.Generation) (err error) {
 	disk := m.storage.disk
 	m.storage.log, err = raftlog.Open(raftlog.Options{
 		FS: disk.WrapLogFS(cmp.Or(m.settings.LogFileSystem, vfs.Default)), Directory: generation.LogPath, IsDiskNearlyFull: disk.IsNearlyFull,
+		CheckEntrySize:   budget.DataLimit(m.plan.TotalBytes).CheckEntrySize,
 		SegmentSizeBytes: cmp.Or(int64(m.settings.LogSegmentBytes), min(raftlog.DefaultSegmentSizeBytes, disk.GetMaxStepBytes())),
 		CacheSizeBytes:   m.plan.LogCacheBytes, MaxOpenFileCount: m.plan.Descriptors.LogFileCount, Logger: m.logger, Registerer: m.registry,
 	})
@@ -88,7 +90,7 @@ func (m *Member) openGeneration(generation datadir.Generation) (err error) {
 	m.stopSteps = append(m.stopSteps, m.storage.log.Close)
 	m.storage.store, err = mvcc.Open(mvcc.Options{
 		IndexBytes: m.plan.IndexBytes, IndexCache: m.plan.IndexCache, ValueStoreBytes: m.plan.ValueStoreBytes, CopyDelay: m.settings.ValueCopyDelay,
-		MaxIndexFileCount: m.plan.Descriptors.IndexFileCount, IndexTables: m.plan.IndexTables,
+		MaxIndexFileCount: m.plan.Descriptors.IndexFileCount, IndexTables: m.plan.IndexTables, DataLimit: budget.DataLimit(m.plan.TotalBytes),
 		FS: disk.WrapFS(vfs.Default), Directory: generation.StorePath, Log: m.storage.log, Disk: disk,
 		Scheduler: m.scheduler, OnFatalError: m.fail, OnReadError: m.startReadErrorMonitor(), Logger: m.logger, Registerer: m.registry,
 	})
