@@ -3,7 +3,6 @@ package space
 import (
 	"context"
 	"errors"
-	"fmt"
 	"math/rand/v2"
 	"path/filepath"
 	"strings"
@@ -68,7 +67,7 @@ func TestMemberWithASmallerDiskReturnsAfterTheRecovery(t *testing.T) {
 	smallMember := w.getFollower(1)
 	for _, member := range w.GetMembers() {
 		if member != smallMember {
-			require.NoError(t, syscall.Mount("tmpfs", member.DataDirectory, "tmpfs", syscall.MS_REMOUNT, fmt.Sprint("size=", largeDiskBytes)))
+			w.resizeDisk(member, largeDiskBytes)
 			w.writer = w.openClient(member)
 		}
 	}

@@ -60,6 +60,7 @@ type Core struct {
 	relay         relayState
 	diskSpace     DiskSpace
 	freeDiskBytes int64
+	reserveUse    reserveUse
 	// relayFetches holds the learners' requests that wait for a new committed entry.
 	relayFetches map[NodeID]relayFetch
 	// leading is non-nil exactly while role is StateLeader. It lives for one term.
@@ -355,7 +356,7 @@ func (c *Core) handleRaftMessage(from NodeID, message raftMessage) {
 	isHeartbeat := (messageType == raftpb.MsgHeartbeat && message.GetTerm() >= c.term) || messageType == raftpb.MsgHeartbeatResp
 	// While the disk is behind, messages that add to its queue are dropped. The leader resends entries.
 	isOverLimit := c.leading == nil && !isHeartbeat && c.writes.unwrittenBytes > c.Limits.UnwrittenBytes
-	if isOverLimit || (messageType == raftpb.MsgApp && c.isDiskExhausted()) || !c.acceptsRaftMessage(from, message) {
+	if isOverLimit || (messageType == raftpb.MsgApp && !c.admitAppend(message.Entries)) || !c.acceptsRaftMessage(from, message) {
 		return
 	}
 	switch messageType {

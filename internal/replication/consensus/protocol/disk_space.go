@@ -1,6 +1,10 @@
 package protocol
 
-import "levee.example/levee/internal/replication/consensus/membership"
+import (
+	"go.etcd.io/raft/v3/raftpb"
+
+	"levee.example/levee/internal/replication/consensus/membership"
+)
 
 // silentVoterElectionTimeouts is how long a silent voter counts as having disk space. It covers a
 // restart, so that restarting one voter while another has a full disk does not stop the writes.
@@ -59,6 +63,26 @@ func (c *Core) getSmallestReserveBytes(voters []NodeID) (smallestBytes int64) {
 }
 
 func (c *Core) isDiskExhausted() bool { return c.diskSpace == DiskSpaceExhausted }
+
+// reserveUse is what a member with DiskSpaceLow may still accept before the tick endsAt.
+type reserveUse struct{ remainingBytes, endsAt int64 }
+
+// admitAppend reports whether this follower has space for entries, which the leader otherwise resends. In each election timeout it
+// takes only a part of its reserve, because the leader needs that long to notice that another voter is silent.
+func (c *Core) admitAppend(entries []*raftpb.Entry) bool {
+	reserveBytes, use := c.getReportedReserveBytes(), &c.reserveUse
+	if reserveBytes == 0 {
+		return !c.isDiskExhausted()
+	}
+	if c.now >= use.endsAt {
+		*use = reserveUse{remainingBytes: reserveBytes / silentVoterReserveDivisor, endsAt: c.now + c.ElectionTicks}
+	}
+	if use.remainingBytes < 0 {
+		return false
+	}
+	use.remainingBytes -= int64(measureEntries(entries))
+	return true
+}
 
 // FindVoterUsingReserve returns a voter whose reserve the commits consume, because no majority has
 // DiskSpaceAvailable. It returns zero if there is none, if nothing can commit, or if this member does not lead.

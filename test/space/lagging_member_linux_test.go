@@ -1,0 +1,92 @@
+package space
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"levee.example/levee/internal/tools/expectedfailure"
+	"levee.example/levee/internal/tools/localcluster"
+)
+
+func (c *cluster) resizeDisk(member *localcluster.Member, sizeBytes int) {
+	require.NoError(c.t, syscall.Mount("tmpfs", member.DataDirectory, "tmpfs", syscall.MS_REMOUNT, fmt.Sprint("size=", sizeBytes)))
+}
+
+// startMemberWhoseSnapshotDoesNotFit returns a member whose disk could hold either its old data or the snapshot.
+func startMemberWhoseSnapshotDoesNotFit(t *testing.T) (*workload, *localcluster.Member) {
+	c := startCluster(t, 3, 128<<20, "--log-retention-limit=1MiB", "--value-copy-delay=200ms")
+	w := c.startWorkload(workloadShape{keySizeBytes: 30, valueSizeBytes: valueSizeBytes}, rand.New(rand.NewPCG(1, 0)))
+	writeKeys := func(keyCount int) {
+		for len(w.valueSeeds) < keyCount {
+			require.NoError(t, w.writeBatch())
+		}
+	}
+	lagging := c.getFollower(2)
+	for _, member := range c.GetMembers() {
+		c.resizeDisk(member, 512<<20)
+	}
+	writeKeys(450)
+	w.requireData()
+	_, err := w.writer.Defragment(c.newContext(), lagging.ClientURL)
+	require.NoError(t, err)
+	require.NoError(t, lagging.Stop(c.newContext()))
+	c.resizeDisk(lagging, 128<<20)
+	writeKeys(520)
+	c.waitUntil("the log is deleted", func() bool { return strings.Contains(c.getLeader().ReadLogTail(), "it will need a snapshot") })
+	require.NoError(t, lagging.Start())
+	return w, lagging
+}
+
+func hasRefusedSnapshot(member *localcluster.Member) bool {
+	return strings.Contains(member.ReadLogTail(), "not enough disk space for the snapshot")
+}
+
+func TestSnapshotThatDoesNotFitIsInstalledOnceThereIsSpace(t *testing.T) {
+	w, lagging := startMemberWhoseSnapshotDoesNotFit(t)
+	w.waitUntil("the snapshot is refused", func() bool { return hasRefusedSnapshot(lagging) })
+	require.DirExists(t, filepath.Join(lagging.DataDirectory, "generation-1"))
+	w.writer.requireLastingWrites()
+	w.resizeDisk(lagging, 256<<20)
+	require.NoError(t, lagging.WaitUntilReady(w.newContext()))
+	w.requireData()
+}
+
+func TestMemberReturnsIfTheSnapshotFitsInPlaceOfItsData(t *testing.T) {
+	t.Parallel()
+	expectedfailure.Run(t, "the member stays behind", func(t *testing.T) {
+		w, lagging := startMemberWhoseSnapshotDoesNotFit(t)
+		w.waitUntil("the snapshot is installed", func() bool {
+			require.False(t, hasRefusedSnapshot(lagging), "the member stays behind")
+			return strings.Contains(lagging.ReadLogTail(), "installed a snapshot")
+		})
+		w.requireData()
+	})
+}
+
+func TestMemberThatPutsHaveFilledReturnsAfterTheRecovery(t *testing.T) {
+	t.Parallel()
+	expectedfailure.Run(t, "the exhausted member serves no linearizable read", func(t *testing.T) {
+		const keyCount, readTimeout = 330, 5 * time.Second
+		c := startCluster(t, 3, 256<<20)
+		writer, full := c.openClient(c.getLeader()), c.getFollower(1)
+		c.fillDiskAndReserve(full, 16<<20)
+		writer.requirePuts(keyCount)
+		c.waitUntil("the disk is exhausted", func() bool { return strings.Contains(full.ReadLogTail(), "accepts no entries") })
+		_, err := writer.Delete(c.newContext(), "/key/", clientv3.WithPrefix())
+		require.NoError(t, err)
+		writer.compactPhysically()
+
+		ctx, cancel := context.WithTimeout(t.Context(), readTimeout)
+		defer cancel()
+		require.True(t, c.openClient(full).hasKeyCount(ctx, 0), "the exhausted member serves no linearizable read")
+	})
+}
