@@ -8,9 +8,10 @@
 
 **Fix.** A forced state keeps the hash of the initial members, but drops the others without listing them as removed. So a cluster that has removed nobody, and whose remaining founders do not have that hash, counts as forced.
 
-That does not cover a forced cluster whose survivor was the only initial member. Its cluster state equals that of the same founder after it lost its disk, which must stop. It keeps its data, and `--force-new-cluster` starts it again.
+That does not cover a forced cluster whose survivor was the only initial member. Its cluster state equals that of the same founder after it lost its disk, which must stop.
+A cluster that is founded at format 3 now stores its founding time, so only a sole voter without one is in doubt. It stops only for a caller that has a leader or completes a majority. A minority serves nobody, so refusing it is enough.
+A running former majority does stop the survivor, because two clusters would serve and nothing shows which is meant. It keeps its data, and `--force-new-cluster` starts it again and stops the others.
 
-**Cost.** A second cluster whose founder has since changed its name, peer URLs or token is refused, but not stopped.
+**Cost.** A second cluster whose founder has since changed its name, peer URLs or token is refused, but not stopped. One that an older release has founded is not stopped by a minority.
 
-**Test.** `TestFormerMemberDoesNotStopASurvivorWithoutReplacedClusterIDs` in `consensus`.
-`TestFormerMemberDoesNotStopASoleFounderWithoutReplacedClusterIDs` is the expected failure of the remaining case.
+**Tests.** `TestFormerMemberDoesNotStopASurvivorWithoutReplacedClusterIDs` and `TestFormerMemberDoesNotStopASoleFounderWithoutReplacedClusterIDs` in `consensus`.

@@ -10,15 +10,18 @@ A fault is excluded only if the running members have the same flags, disks and m
 | The founder's machine is reinstalled, and starts while its peers are down. | A new machine starts its first cluster. |
 | The founder's whole machine goes back to before the cluster grew. | A sole voter reboots at that time. |
 | A second cluster has grown, or has other founding flags than the first. Only a minority of the first calls it. | The first cluster was abandoned, and one forgotten member starts. |
-| A founder gets another name or peer URL and loses its data before the same start, while its peers are down. | Another member starts its first cluster with the same state directory. |
+| A founder changes two of its name, its peer URLs and its data path, and loses its data before the same start, while its peers are down. | Another member starts its first cluster with the same state directory. |
 | A majority of the former members starts after a restore or a forced recovery, and does not reach the new cluster. | They restart, and there was no recovery. |
+| That majority has run with a leader for a while when it first reaches a restored cluster. | For the majority: one member was restored by mistake while it was cut off. For the restored cluster: the run itself, in which the operator has chosen it. |
+| The founder's state directory is read-only from before the growth until a reboot that loses the data. | The cluster never grew, and the directory was deleted on purpose. |
 
 Three remarks limit this.
 
 - In the second row, `a` could tell the runs apart if it knew that the second barrier had committed, because that needed the first copy's acknowledgement. It need not know that. If the originals have not rebooted, they are noticed as a damaged majority.
-- A record could also be found by the path of the data directory instead of the name and peer URLs. But the pods of one node can share a state directory and all have the same path, so one cluster would keep another from being founded.
-- Former members that do reach a restored cluster see only that one address belongs to another cluster. That equals one member with a wrong data directory or a trial restore, which must not stop a healthy majority. A forced member can name the cluster that it replaces because it has first looked for a leader.
+- A record could also be found by the path of the data directory alone. But the pods of one node can share a state directory and all have the same path, so one cluster would keep another from being founded.
+- Without a usable state directory, several founders that all return with copies from before the growth equal a cluster that lost power then. A [sole founder waits](bug-unusable-state-directory.md).
 
 Only another input separates such runs: `--initial-cluster-state existing` for the reinstalled founder, and stopping the former members for a recovery.
 
-The model used to exclude three cases that are not of this kind: a [founder that keeps its home directory](bug-founder-after-reboot.md), [unmounted volumes](bug-empty-store-in-place-of-data.md), and an [original directory whose copy has run](bug-replaced-process.md).
+The model used to exclude cases that are not of this kind: a [founder that keeps its home directory](bug-founder-after-reboot.md), [unmounted volumes](bug-empty-store-in-place-of-data.md), an [original directory whose copy has run](bug-replaced-process.md),
+a [full state directory](bug-unusable-state-directory.md), a [changed peer URL](bug-record-of-a-former-url.md), and a [former majority that reaches a restored cluster at its start](bug-former-majority-after-restore.md).
