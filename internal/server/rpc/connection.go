@@ -153,6 +153,7 @@ func (c *connection) Close() error {
 	err := c.Conn.Close()
 	c.mutex.Lock()
 	c.isClosed = true
+	c.controlQueue.extension.Release()
 	c.resizeReceiveBufferLocked(minReceiveBufferBytes)
 	c.pause.deferred.memory.reservation.Release()
 	var pieces []*piece

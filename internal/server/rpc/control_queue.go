@@ -1,6 +1,12 @@
 package rpc
 
-import "golang.org/x/net/http2"
+import (
+	"time"
+
+	"golang.org/x/net/http2"
+
+	"levee.example/levee/internal/resource/budget"
+)
 
 // grpc-go's reader passes work to its writer in a queue, which grows by megabytes while the writer is blocked or slow.
 // To learn how far the writer is, frameReader inserts a barrier into the input: an empty SETTINGS frame, whose
@@ -12,6 +18,11 @@ const (
 	// The reader waits at maxControlQueueBytes, which a connection's charge covers.
 	barrierIntervalBytes = 2 << 10
 	maxControlQueueBytes = 6 << 10
+	// Some clients do not read while their own write is blocked, so a reader that waits for the writer deadlocks. It first
+	// borrows controlQueueExtensionBytes, which hold the items of a whole connection window of requests.
+	controlQueueExtensionBytes = 42 << 10
+	// blockedReaderTimeout ends a connection whose reader waits for a writer that sends nothing.
+	blockedReaderTimeout = 30 * time.Second
 )
 
 var (
@@ -31,6 +42,8 @@ type controlQueue struct {
 	// barriers has each unacknowledged SETTINGS frame, oldest first. sizeBytes is their sum.
 	barriers  []barrier
 	sizeBytes int32
+	// extension is nil, or controlQueueExtensionBytes of Plan.WriteBuffers until the queue is empty.
+	extension *budget.Reservation
 }
 
 // estimateControlBytes returns the memory that the current frame has added to the queue, apart from that of a known stream.
@@ -76,6 +89,8 @@ func (c *connection) recordAcknowledgementLocked() (isBarrier bool) {
 	passed := queue.barriers[0]
 	if queue.barriers = queue.barriers[1:]; len(queue.barriers) == 0 {
 		queue.barriers = nil // An empty slice would keep its buffer alive.
+		queue.extension.Release()
+		queue.extension = nil
 	}
 	queue.sizeBytes -= passed.sizeBytes
 	c.closeStreamLocked(passed.resetStreamID)
@@ -100,15 +115,35 @@ func (r *frameReader) recordReset(streamID uint32) {
 func (c *connection) waitForWriter(isBehindLocked func() bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for isBehindLocked() && !c.isClosed {
+	writtenBytes, progressTime := c.socketWriter.GetWrittenBytes(), c.server.getRunningTime()
+	for !c.isClosed && isBehindLocked() {
 		c.mutex.Unlock()
-		<-c.readerWakeup
+		select {
+		case <-c.readerWakeup:
+		case <-time.After(time.Second):
+		}
+		if currentBytes := c.socketWriter.GetWrittenBytes(); currentBytes != writtenBytes {
+			writtenBytes, progressTime = currentBytes, c.server.getRunningTime()
+		} else if stallDuration := c.server.getRunningTime() - progressTime; stallDuration >= blockedReaderTimeout {
+			// A client that has stopped sending is not deadlocked, and may still read why its streams have ended.
+			if unreadBytes := getQueuedBytes(c.rawSocket, queryReceiveQueue); unreadBytes > 0 {
+				c.server.closeHolders("blocked_reader", stalledHolder{c, stallDuration, unreadBytes})
+			}
+		}
 		c.mutex.Lock()
 	}
 }
 
+// isControlQueueFullLocked tries to extend the queue. The connection must be open.
 func (c *connection) isControlQueueFullLocked() bool {
-	return c.controlQueue.sizeBytes >= maxControlQueueBytes
+	queue := &c.controlQueue
+	if queue.sizeBytes < maxControlQueueBytes {
+		return false
+	}
+	if queue.extension == nil {
+		queue.extension, _ = c.server.options.Plan.WriteBuffers.TryReserve(c.clientID, controlQueueExtensionBytes) // A refusal gives nil.
+	}
+	return queue.extension == nil || queue.sizeBytes >= maxControlQueueBytes+controlQueueExtensionBytes
 }
 
 func (c *connection) hasTooManyRefusalsLocked() bool {
