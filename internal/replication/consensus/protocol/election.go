@@ -28,12 +28,19 @@ func (c *Core) getElectionTimeoutTicks() int64 {
 	return c.ElectionTicks << min(max(c.election.leaderlessTermCount-1, 0), maxElectionBackoffExponent)
 }
 
-func (c *Core) resetElectionTimeout() { c.election.deadline = c.now + c.getElectionTimeoutTicks() }
+// resetElectionTimeout adds a random part for a candidate. Two candidates that have split a vote would otherwise split the next one.
+func (c *Core) resetElectionTimeout() {
+	timeoutTicks := c.getElectionTimeoutTicks()
+	if c.election.deadline = c.now + timeoutTicks; c.role == raft.StateCandidate {
+		c.election.deadline += c.Random.Int64N(timeoutTicks)
+	}
+}
 
 // extendElection runs when a vote has become durable. The election still needs another member's write, which may take as long.
 func (c *Core) extendElection(writeTicks int64) {
 	if c.leader == 0 {
-		c.election.deadline = c.now + c.getElectionTimeoutTicks() + min(writeTicks, c.ElectionTicks<<maxElectionBackoffExponent)
+		c.resetElectionTimeout()
+		c.election.deadline += min(writeTicks, c.ElectionTicks<<maxElectionBackoffExponent)
 	}
 }
 

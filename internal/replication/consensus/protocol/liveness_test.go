@@ -14,6 +14,7 @@ func TestLiveness(t *testing.T) {
 		{"five disks are equally slow", 5, ruleNone, slowAllDisks},
 		{"shared storage stalls after the followers have written", 3, ruleNone, stallSharedStorage},
 		{"slow disks elect in one term", 3, ruleNone, transferWithSlowDisks},
+		{"split vote on slow links", 3, ruleNone, splitVote},
 		{"leader's disk stalls while a voter catches up", 3, ruleNone, stallLeaderDiskDuringCatchUp},
 		{"learners occupy the snapshot transfers", 3, ruleNone, occupySnapshotTransfers},
 		{"learner restarts empty", 3, ruleNone, wipeLearner},
@@ -67,6 +68,18 @@ func transferWithSlowDisks(s *simulation, m []*machine) {
 	m[0].getCore().startTransfer(m[1].id)
 	s.waitUntil("a later term has a leader", func() bool { return s.findLeader() != nil && s.findLeader().getCore().term > term })
 	s.check(m[1].getCore().term == term+1, "the election has taken %d terms", m[1].getCore().term-term)
+}
+
+// splitVote makes both survivors campaign at the same time.
+func splitVote(s *simulation, m []*machine) {
+	m[0].kill()
+	term := m[1].getCore().term
+	for _, survivor := range m[1:] {
+		survivor.linkDelay = electionTime / 20
+		survivor.getCore().stepTimeoutNow(term)
+	}
+	s.waitUntil("a survivor leads", func() bool { return s.findLeader() != nil })
+	s.check(m[1].getCore().term <= term+5, "the election has taken %d terms", m[1].getCore().term-term)
 }
 
 // truncateLogAfterKilling makes each of machines need a snapshot.
