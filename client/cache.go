@@ -93,8 +93,8 @@ func (c *Cache) Apply(event *mvccpb.Event) error {
 	return nil
 }
 
-// finishList distinguishes the Commit of a list from that of a ResumePosition, which can have the same position.
-func (c *Cache) finishList() { c.isListComplete = true }
+// setListComplete distinguishes the Commit of a list from that of a ResumePosition, which can have the same position.
+func (c *Cache) setListComplete(isComplete bool) { c.isListComplete = isComplete }
 
 // Commit implements View.
 func (c *Cache) Commit(position Position) error {
@@ -124,7 +124,7 @@ func (c *Cache) Commit(position Position) error {
 	close(c.committed)
 	c.position, c.committed = position, make(chan struct{})
 	c.mutex.Unlock()
-	c.pending, c.isListing, c.isListComplete = map[string]*mvccpb.KeyValue{}, false, false
+	c.pending, c.isListing = map[string]*mvccpb.KeyValue{}, false
 	for _, changed := range changes {
 		c.onChange(changed.previous, changed.current)
 	}

@@ -27,7 +27,7 @@ type list struct {
 }
 
 // listFinisher is a Cache, or a View that embeds one.
-type listFinisher interface{ finishList() }
+type listFinisher interface{ setListComplete(bool) }
 
 func (s *session) newList(minModRevision int64, visit func(*mvccpb.KeyValue) error) *list {
 	return &list{session: s, minModRevision: minModRevision, visit: visit, nextKey: []byte(s.request.Key), balancer: balancer{client: s.client, probedKey: s.request.Key}}
@@ -49,7 +49,9 @@ func (s *session) listAllKeys(ctx context.Context) error {
 		}
 		if err == nil {
 			if finisher, isFinisher := s.view.(listFinisher); isFinisher {
-				finisher.finishList()
+				finisher.setListComplete(true)
+				// A View that embeds the Cache can fail before it calls the Cache's Commit.
+				defer finisher.setListComplete(false)
 			}
 			return s.commitPosition(l.position)
 		} else if !requiresFullList(err) {

@@ -55,6 +55,25 @@ func TestReusedCacheHasOnlyItsLastCompleteList(t *testing.T) {
 	}
 }
 
+type failingCommitView struct{ *Cache }
+
+func (failingCommitView) Commit(Position) error { return errViewStopped }
+
+func TestResumedMirrorPublishesNoListWhoseCommitFailed(t *testing.T) {
+	t.Parallel()
+	c, cache, request := newTestClient(t, getEndpoints(membertest.StartCluster(t, 1))), NewCache(nil), NewPrefixRequest("/")
+	applyOperations(t, c, clientv3.OpPut("/1", ""))
+	require.NoError(t, c.List(t.Context(), request, cache))
+	applyOperations(t, c, clientv3.OpPut("/2", ""))
+	require.ErrorIs(t, c.List(t.Context(), request, failingCommitView{cache}), errViewStopped)
+
+	_, request.ResumePosition = cache.GetSnapshot()
+	require.ErrorIs(t, c.Mirror(t.Context(), request, stoppingView{cache}), errViewStopped)
+	_, position := cache.GetSnapshot()
+	require.Equal(t, request.ResumePosition, position)
+	require.Equal(t, []string{"/1"}, getCachedKeys(cache))
+}
+
 func TestEmptyEndpointListIsIgnored(t *testing.T) {
 	t.Parallel()
 	endpoints := getEndpoints(membertest.StartCluster(t, 1))
