@@ -78,7 +78,10 @@ func TestBareMajorityResumesAfterProcessRestart(t *testing.T) {
 
 func TestLeadershipMovesOnRequestAndOnStop(t *testing.T) {
 	t.Parallel()
-	c := newTestCluster(t).startFounders(3)
+	c := newTestCluster(t)
+	// Only a hand-over can then change the leader, and it need not be fast.
+	c.configure = func(o *Options) { o.ElectionTimeout = testTimeout }
+	c.startFounders(3)
 	_, followers := c.getRoles()
 	stop := c.startWriters(100, followers[1])
 	require.ErrorIs(t, followers[1].MoveLeader(c.newContext(), 42), ErrBadTransferee)
