@@ -5,6 +5,9 @@ import "levee.example/levee/internal/storage/mvcc"
 // MaxEstimatedCostBytes is about 1,500 short keys, in the unit of maxCompareCostBytes.
 const MaxEstimatedCostBytes = 256 << 10
 
+// rangeOverheadBytes is the cost of a range apart from its bounds and keys: apply flushes its batch, and seeks in every level of the index.
+const rangeOverheadBytes = 1 << 10
+
 // UnboundedRead is a compare or a DeleteRange whose cost in apply depends on the stored data, and not on the size of the request.
 type UnboundedRead struct {
 	keyRange    mvcc.KeyRange
@@ -21,6 +24,11 @@ func EstimateCostBytes(store *mvcc.Store, reads []UnboundedRead) (int64, error) 
 	revision, _ := store.GetRevisions()
 	remainingBytes := MaxEstimatedCostBytes
 	for _, read := range reads {
+		if read.IsRange() {
+			if remainingBytes -= rangeOverheadBytes + len(read.keyRange.Start) + len(read.keyRange.End); remainingBytes < 0 {
+				return MaxEstimatedCostBytes, nil
+			}
+		}
 		maxKeyCount := remainingBytes/versionOverheadBytes + 1
 		keyCount, _, err := store.VisitVersionsInStep(read.keyRange, mvcc.AtRevision(revision), maxKeyCount, func(version *mvcc.Version) bool {
 			remainingBytes -= len(version.Key)

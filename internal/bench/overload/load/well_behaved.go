@@ -140,7 +140,7 @@ func (r *runner) checkLiveness(ctx context.Context, endpoint string) error {
 	}
 	response, err := (&http.Transport{DisableKeepAlives: true, TLSClientConfig: r.tlsConfig}).RoundTrip(request)
 	if err != nil {
-		return err
+		return fmt.Errorf("/livez: %w", err)
 	}
 	defer func() { _ = response.Body.Close() }()
 	body, err := io.ReadAll(response.Body)
