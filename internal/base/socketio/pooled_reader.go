@@ -21,6 +21,9 @@ var (
 	largeBuffers  = sync.Pool{New: func() any { return new(make([]byte, maxSmallTransferBytes, LargeBufferBytes)) }}
 )
 
+// GetTLSBufferBytes returns the size to which a TLS record can grow a PooledReader's buffer of sizeBytes.
+func GetTLSBufferBytes(sizeBytes int64) int64 { return max(sizeBytes, mediumBufferBytes) }
+
 // PooledReader reads from a socket, for one goroutine at a time, and holds no buffer while it waits.
 type PooledReader struct {
 	socket syscall.RawConn

@@ -22,7 +22,7 @@ const (
 	// borrows controlQueueExtensionBytes, which hold the items of a whole connection window of requests.
 	controlQueueExtensionBytes = 42 << 10
 	// blockedReaderTimeout ends a connection whose reader waits for a writer that sends nothing.
-	blockedReaderTimeout = 30 * time.Second
+	blockedReaderTimeout = 10 * time.Second
 )
 
 var (

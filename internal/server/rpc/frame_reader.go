@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	// maxPendingRefusalCount limits a connection's refused streams, which no pool covers.
+	// maxPendingRefusalCount limits a connection's refused streams, which count as socket memory.
 	maxPendingRefusalCount = 4
 	// uselessFramesPerRefusal DATA frames that are discarded, or too short for a message header, cost as much as a refusal.
 	uselessFramesPerRefusal = 32

@@ -2,6 +2,8 @@ package rpc
 
 import (
 	"time"
+
+	"levee.example/levee/internal/base/socketio"
 )
 
 const sweepInterval = 250 * time.Millisecond
@@ -103,7 +105,9 @@ func (c *connection) sampleSocket() (sample connectionSample, usage connectionUs
 
 	usage = connectionUsage{connection: c, socketBytes: unsentBytes + unreadBytes, writeBufferBytes: sample.batchBytes, socketStallDuration: c.socketStallDuration}
 	usage.queueBytes = usage.socketBytes
-	if !c.isReading.Load() {
+	if isReading := c.isReading.Load(); !isReading && c.Conn != c.socket {
+		usage.socketBytes += socketio.GetTLSBufferBytes(c.getReadBufferBytes())
+	} else if !isReading {
 		usage.socketBytes += c.getReadBufferBytes()
 	}
 	// TLS also holds the encrypted copy of the batch.
@@ -121,7 +125,8 @@ func (c *connection) sweepConnection() connectionUsage {
 		c.requestSweep()
 		return connectionUsage{connection: c, socketBytes: c.sweptSocketBytes, queueBytes: c.sweptQueueBytes}
 	}
-	isClosed := c.isClosed
+	// grpc-go keeps a refused stream until its refusal is written.
+	isClosed, refusalBytes := c.isClosed, int64(len(c.refusedStreams))*streamBytes
 	c.mutex.Unlock()
 	if isClosed {
 		c.stopBatching()
@@ -129,6 +134,7 @@ func (c *connection) sweepConnection() connectionUsage {
 	}
 	wasWriting, previousFrameCount := c.isWriting.Load(), c.sweepState.readFrameCount
 	sample, usage := c.sampleSocket()
+	usage.socketBytes, usage.writeBufferBytes = usage.socketBytes+refusalBytes, usage.writeBufferBytes+refusalBytes
 	c.sweptSocketBytes, c.sweptQueueBytes = usage.socketBytes, usage.queueBytes
 	hasNextStream, hasDeferredCalls := c.pause.releaseStaleNextStream(), c.checkDeferredCalls(c.sweepState.readFrameCount != previousFrameCount)
 	reports, isBusy := c.sweepStreams(sample, &usage)

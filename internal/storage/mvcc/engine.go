@@ -32,6 +32,8 @@ type engine struct {
 	tables    tableTracker
 	// iteratorMemory holds limits.iteratorBytes; see admitIterator.
 	iteratorMemory *semaphore.Weighted
+	// valueReadMemory has limits.valueReadBytes.
+	valueReadMemory *semaphore.Weighted
 
 	index     *pebble.DB
 	values    *valuestore.Store
@@ -115,6 +117,7 @@ func openEngine(store *Store, directory string, generation uint32) (_ *engine, e
 		}
 	}()
 	e.indexPath, e.iteratorMemory = options.FS.PathJoin(directory, indexDirectoryName), semaphore.NewWeighted(e.limits.iteratorBytes)
+	e.valueReadMemory = semaphore.NewWeighted(e.limits.valueReadBytes)
 	if e.values, err = e.openValues(options.FS.PathJoin(directory, valueDirectoryName)); err != nil {
 		return nil, err
 	}

@@ -28,7 +28,8 @@ const (
 	maxIdleSublevelCount = 24
 	// A table's index has up to one whole row key for each data block, and its top level one for
 	// each index block. So both kinds of block must be well above the default limit of a key.
-	dataBlockSizeBytes  = 16 << 10
+	// A data block holds two such keys.
+	dataBlockSizeBytes  = 16<<10 + 512
 	indexBlockSizeBytes = 64 << 10
 )
 
@@ -66,11 +67,14 @@ func (e *engine) newIndexOptions() *pebble.Options {
 		indexOptions.TargetFileSizes[level] = e.limits.tableBytes
 	}
 	indexOptions.Levels[0] = pebble.LevelOptions{
-		BlockSize:      dataBlockSizeBytes,
-		IndexBlockSize: indexBlockSizeBytes,
-		FilterPolicy:   bloom.FilterPolicy(10),
-		Compression:    func() *sstable.CompressionProfile { return sstable.MinLZCompression },
+		BlockSize:          dataBlockSizeBytes,
+		BlockSizeThreshold: minBlockPercent,
+		IndexBlockSize:     indexBlockSizeBytes,
+		FilterPolicy:       bloom.FilterPolicy(10),
+		Compression:        func() *sstable.CompressionProfile { return sstable.MinLZCompression },
 	}
+	schema := newKeySchema()
+	indexOptions.KeySchema, indexOptions.KeySchemas = schema.Name, sstable.MakeKeySchemas(schema)
 	indexOptions.Experimental.ReadSamplingMultiplier = -1
 	indexOptions.Experimental.TombstoneDenseCompactionThreshold = -1
 	indexOptions.Experimental.FileCacheShards = 4

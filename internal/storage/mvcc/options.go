@@ -133,6 +133,8 @@ type limits struct {
 	tableMetadataBytes int64
 	// iteratorBytes limits the blocks that the admitted iterators pin.
 	iteratorBytes int64
+	// valueReadBytes limits the buffers of the admitted reads of values.
+	valueReadBytes int64
 	// batchBytes is the size at which the Writer hands its batch to Pebble.
 	batchBytes int
 	// latestCacheBytes limits the Writer's cache of the latest version of recently used keys.
@@ -154,6 +156,7 @@ func deriveLimits(o *Options) limits {
 		tableBytes:         min(memtableBytes, 8<<20),
 		tableMetadataBytes: o.IndexBytes / tableMetadataDivisor,
 		iteratorBytes:      o.IndexBytes / 6,
+		valueReadBytes:     o.ValueStoreBytes * 2 / 3,
 		batchBytes:         int(min(memtableBytes/8, 256<<10)),
 		readCacheBytes:     o.IndexBytes / 50,
 		latestCacheBytes:   o.IndexBytes * 15 / 100,

@@ -51,13 +51,16 @@ type valueReader struct {
 
 // ReadValues calls consume with the value of each of versions, in order. Versions in key order or in
 // revision order are read with few, sequential reads. It returns ErrCompacted if a value has been
-// reclaimed, possibly after some calls.
+// reclaimed, possibly after some calls. Reads of large values wait for each other, so consume must not block.
 func (s *Store) ReadValues(versions []Version, consume func(index int, value []byte)) (err error) {
 	e, err := s.acquireEngine()
 	if err != nil {
 		return err
 	}
 	defer s.releaseEngine(&err)
+	if chargedBytes := e.admitValueRead(versions); chargedBytes > 0 {
+		defer e.valueReadMemory.Release(chargedBytes)
+	}
 	return s.readValuesFrom(e, versions, consume)
 }
 
