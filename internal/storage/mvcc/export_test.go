@@ -72,6 +72,16 @@ func DeleteDataSizeRow(t *testing.T, s *Store) {
 // GetRunCount returns the number of runs of the value store.
 func GetRunCount(s *Store) int { return s.engine.Load().statistics.Load().values.RunCount }
 
+// PauseMerges blocks the merges of the value store until resume is called.
+func PauseMerges(t *testing.T, s *Store) (resume func()) {
+	slot := s.engine.Load().mergeSlot
+	require.NoError(t, slot.Acquire(t.Context(), 1))
+	return func() { slot.Release(1) }
+}
+
+// GetWrittenValueBytes returns what the copier and the merges have written.
+func GetWrittenValueBytes(s *Store) int64 { return s.engine.Load().values.GetWrittenBytes() }
+
 // CompleteMaintenance returns once physical compaction and the merges that it makes due are complete.
 func CompleteMaintenance(t testing.TB, s *Store) {
 	_, compacted := s.GetRevisions()

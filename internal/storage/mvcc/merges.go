@@ -3,6 +3,7 @@ package mvcc
 import (
 	"cmp"
 	"context"
+	"time"
 
 	"levee.example/levee/internal/base/version"
 	"levee.example/levee/internal/storage/mvcc/valuestore"
@@ -17,6 +18,8 @@ const (
 	fullDiskEstimateFraction = 1.0 / 256
 	// earlyEstimateFraction applies while physical compaction continues, because a merge would copy what it is about to remove.
 	earlyEstimateFraction = 1.0 / 2
+	// While merges are due, estimates take at most one part in estimateIntervalFactor of the time. On a saturated disk their small reads are slow.
+	estimateIntervalFactor = 8
 )
 
 func (e *engine) openValueStore(directory string) (*valuestore.Store, error) {
@@ -46,10 +49,16 @@ func (e *engine) mergeDueRuns(ctx context.Context) error {
 	}
 	defer e.mergeSlot.Release(1)
 	options := e.newMergeOptions(e.newStepRunner(ctx))
-	if e.isEstimateDue() {
-		if err := e.estimateGarbage(options); err != nil {
-			return err
+	var nextEstimateTime time.Time
+	// Under overload some merge is always due, and it would keep the garbage that no estimate has shown.
+	options.UpdateEstimate = func() error {
+		startTime := time.Now()
+		if startTime.Before(nextEstimateTime) || !e.isEstimateDue() {
+			return nil
 		}
+		err := e.estimateGarbage(options)
+		nextEstimateTime = startTime.Add(estimateIntervalFactor * time.Since(startTime))
+		return err
 	}
 	return e.values.MergeDueRuns(options)
 }

@@ -15,12 +15,14 @@ const (
 
 var errFilesAreLinked = errors.New("the disk is nearly full, and a snapshot or backup in progress holds the space that a merge would free")
 
-// MergeOptions connects merges to their caller. All fields are required.
+// MergeOptions connects merges to their caller. All fields but UpdateEstimate are required.
 type MergeOptions struct {
 	Checker LivenessChecker
 	RunStep StepRunner
 	// GetConditions is called before each file that a merge writes.
 	GetConditions func() Conditions
+	// UpdateEstimate is called before MergeDueRuns chooses each file, and may call EstimateGarbage.
+	UpdateEstimate func() error
 }
 
 // merger runs the merges of one call.
@@ -32,6 +34,11 @@ type merger struct {
 // MergeDueRuns merges runs and rewrites files until no such work is due.
 func (s *Store) MergeDueRuns(options MergeOptions) error {
 	for {
+		if options.UpdateEstimate != nil {
+			if err := options.UpdateEstimate(); err != nil {
+				return err
+			}
+		}
 		next, isDue := chooseTask(s.getRuns(), options.GetConditions(), s.options.MayPartition())
 		if !isDue {
 			return nil
