@@ -79,6 +79,7 @@ type followerProcess struct {
 	isAdmitted bool
 	// isRelayed is true while the process fetches its entries from a follower.
 	isRelayed bool
+	relayLag  relayLag
 }
 
 func (l *leaderState) getFollower(id NodeID) *followerState {

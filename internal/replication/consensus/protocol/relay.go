@@ -37,6 +37,27 @@ type relaySources struct {
 	minimumIndex, nextMinimumIndex uint64
 }
 
+// relayLag is the leader's last check of a learner's progress.
+type relayLag struct {
+	nextCheckAt      int64
+	commit, lagCount uint64
+	// rotationCount is the number of times that the learner was given the next follower.
+	rotationCount int
+}
+
+// checkRelayLag gives the next follower to a learner that is relayBackoffElectionTimeouts
+// behind and not gaining. A follower that keeps up can still be too slow to feed others.
+func (c *Core) checkRelayLag(previous relayLag, appliedIndex uint64) relayLag {
+	if c.now < previous.nextCheckAt {
+		return previous
+	}
+	next := relayLag{c.now + relayBackoffElectionTimeouts*c.ElectionTicks, c.commit, c.commit - min(appliedIndex, c.commit), previous.rotationCount}
+	if appliedIndex < previous.commit && next.lagCount >= previous.lagCount {
+		next.rotationCount++
+	}
+	return next
+}
+
 // chooseRelaySources runs on the leader, once per heartbeat interval.
 func (c *Core) chooseRelaySources() {
 	sources := &c.leading.relaySources
@@ -56,14 +77,15 @@ func (c *Core) chooseRelaySources() {
 
 // assignRelay answers a member's status on the leader.
 func (c *Core) assignRelay(id NodeID, status followerStatus) {
-	c.leading.getFollower(id).process.isRelayed = status.IsRelayed
+	process := &c.leading.getFollower(id).process
+	process.isRelayed, process.relayLag = status.IsRelayed, c.checkRelayLag(process.relayLag, status.AppliedIndex)
 	assignment := relayAssignment{Term: c.term, Commit: c.commit}
 	// A learner that needs a snapshot gets it from the leader.
 	if sources := c.leading.relaySources.ids; len(sources) > 0 && status.IsVerified && status.AppliedIndex+1 >= c.getFirstReplicableIndex() {
 		var learnerCount int
 		for _, member := range c.cluster.Members {
 			if member.IsLearner && member.ID == id {
-				assignment.Source = sources[learnerCount%len(sources)]
+				assignment.Source = sources[(learnerCount+process.relayLag.rotationCount)%len(sources)]
 			} else if member.IsLearner {
 				learnerCount++
 			}

@@ -104,6 +104,17 @@ func TestRelay(t *testing.T) {
 			c.requireService()
 			c.check(c.directEntryCount == 0 && c.statistics.readAheads > readAheadCount, "%d direct entries, and %+v", c.directEntryCount, c.statistics)
 		},
+		"learner that does not gain gets another follower": func(c *relayCluster) {
+			laggingSource, currentSource := c.getSource(c.learners[0]), c.getSource(c.learners[1])
+			c.learners[0].isDiskStalled = true
+			for startTime := c.now; c.learners[0].getCore().relay.source != currentSource.id; c.runFor(electionTime) {
+				c.check(c.now < startTime+3*relayBackoffElectionTimeouts*electionTime, "the learner still uses %s", laggingSource.name)
+				c.leader.commitWrites(1, 100)
+			}
+			c.check(c.getSource(c.learners[1]) == currentSource, "a current learner has changed its follower")
+			c.learners[0].isDiskStalled = false
+			c.requireRelayedService()
+		},
 		"learner loses its disk": func(c *relayCluster) {
 			c.learners[0].wipeDirectory()
 			c.learners[0].start()
