@@ -206,6 +206,11 @@ func (n *Node) changeMembership(ctx context.Context, kind membership.ChangeKind,
 	if err := waitUntilClosed(ctx, call.Done); err != nil {
 		return Member{}, err
 	}
+	if call.Err == nil && (kind == membership.ChangePromote || kind == membership.ChangeRemove && member.ID != n.view.Load().id) {
+		// Voters that do not know of the commit cannot elect a leader by the new majority. The heartbeats
+		// that confirm a read tell them. The change has succeeded even if that fails.
+		_ = n.WaitLinearizable(ctx)
+	}
 	// The goroutine that has completed the call publishes the new member list before it unlocks.
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
