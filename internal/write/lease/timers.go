@@ -45,12 +45,15 @@ type Timers struct {
 	// origin carries a monotonic clock reading, so changes of the wall clock have no effect.
 	origin            time.Time
 	graceMilliseconds int64
+	isSuspended       func() bool
 
 	mutex sync.Mutex
 	// term is the term of the last applied entry.
 	term       uint64
 	byID       map[mvcc.LeaseID]*timer
 	byDeadline timerHeap
+	// wasSuspended is the last result of isSuspended.
+	wasSuspended bool
 }
 
 // NewTimers returns an empty set of timers. In a new term each lease gets its
@@ -146,6 +149,9 @@ func (t *Timers) getTerm() uint64 {
 func (t *Timers) markExpired(term uint64, maxCount int, retryInterval time.Duration) []Grant {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	if t.updateSuspensionLocked() {
+		return nil
+	}
 	var expired []Grant
 	nowMilliseconds := t.getNowMilliseconds()
 	for t.term == term && len(expired) < maxCount && len(t.byDeadline) != 0 && t.byDeadline[0].deadlineMilliseconds < nowMilliseconds {
