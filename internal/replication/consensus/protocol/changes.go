@@ -29,6 +29,7 @@ type ChangeCall struct {
 type queuedChange struct {
 	from   NodeID
 	change membership.Change
+	probe  changeProbe
 }
 
 // RequestChange asks the leader to check and propose change.
@@ -101,9 +102,9 @@ func (c *Core) handleChangeRequest(from NodeID, request changeRequest) {
 	switch {
 	case request.Term != c.term:
 	case len(c.leading.changeQueue) >= maxQueuedChangeCount:
-		c.refuseChange(queuedChange{from, request.Change}, ErrOverloaded)
+		c.refuseChange(queuedChange{from: from, change: request.Change}, ErrOverloaded)
 	default:
-		c.leading.changeQueue = append(c.leading.changeQueue, queuedChange{from, request.Change})
+		c.leading.changeQueue = append(c.leading.changeQueue, queuedChange{from: from, change: request.Change})
 	}
 }
 
@@ -113,7 +114,7 @@ func (c *Core) queueOwnChange(kind membership.ChangeKind, member membership.Memb
 		return queued.change.Kind == kind && queued.change.Member.ID == member.ID
 	})
 	if !isQueued {
-		c.leading.changeQueue = append(c.leading.changeQueue, queuedChange{c.id, membership.Change{Kind: kind, Member: member}})
+		c.leading.changeQueue = append(c.leading.changeQueue, queuedChange{from: c.id, change: membership.Change{Kind: kind, Member: member}})
 	}
 }
 
@@ -145,6 +146,12 @@ func (c *Core) proposeChange() {
 		dependsOnActivity := errors.Is(err, membership.ErrUnhealthy) || errors.Is(err, membership.ErrLearnerNotReady)
 		if dependsOnActivity && queued.change.RequestID != 0 && c.now < leading.electedAt+c.ElectionTicks {
 			return
+		}
+		if err == nil {
+			var isPending bool
+			if isPending, err = c.probeDisks(&leading.changeQueue[0]); isPending {
+				return
+			}
 		}
 		if err == nil && queued.change.Kind == membership.ChangeRemove && queued.change.Member.ID == c.id {
 			// The requester repeats the change to the successor, so the cluster is never without a leader.
