@@ -113,7 +113,7 @@ func (r *clusterRecorder) WriteIdentity(encoded []byte) error {
 // recordStart keeps the record of another cluster until the directory's cluster state advances, as when this member is admitted.
 // The directory may be a mistake, after which the right one must start.
 func (r *clusterRecorder) recordStart(identity protocol.Identity) error {
-	if r.record.ClusterID != 0 && r.record.ClusterID != identity.Known.ClusterID && identity.Known.GetFinalClusterID() != 0 {
+	if r.record.ClusterID != 0 && r.record.ClusterID != identity.Known.ClusterID && !r.isInherited {
 		r.unconfirmed = identity.Known
 	}
 	return r.recordIdentity(identity)
@@ -212,7 +212,9 @@ func (r *clusterRecorder) forgetVotersEntry() { r.record.VotersEntry = raftlog.E
 func (r *clusterRecorder) checkIdentity(identity protocol.Identity, isForcing bool) error {
 	known := identity.Known
 	servesAlone := isForcing || slices.Equal(known.GetVoterIDs(), []NodeID{identity.NodeID})
-	if !servesAlone || len(r.record.OtherVoters) == 0 || identity.IsRestored || r.isObsoleteRestoredCopy(identity) ||
+	isNewlyRestored := known.RestoreID != 0 && known.GetFinalClusterID() == 0
+	// An inherited record may be that of another container.
+	if !servesAlone || len(r.record.OtherVoters) == 0 || isNewlyRestored || r.isInherited ||
 		known.ClusterID == r.record.ClusterID || known.HasReplaced(r.record.ClusterID) {
 		return nil
 	}

@@ -7,6 +7,9 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
+
+	"levee.example/levee/internal/replication/consensus/witness"
 )
 
 const clusterRecordPattern = "cluster-????????????????"
@@ -59,12 +62,24 @@ func (r *clusterRecorder) loadFormerRecords(directory string, ownClusterID uint6
 		if err != nil || record.Location.Path != r.location.Path || (record.Owner.Name != r.owner.Name && !record.Owner.HasAnyPeerURL(r.owner.PeerURLs)) {
 			continue
 		}
+		if (ownClusterID != 0 && record.ClusterID != ownClusterID) || r.isOwnerRunning(entry.Name()) {
+			continue
+		}
 		r.formerPaths = append(r.formerPaths, path)
-		if record.Sequence > r.record.Sequence && (ownClusterID == 0 || record.ClusterID == ownClusterID) {
+		if record.Sequence > r.record.Sequence {
 			r.record, r.isInherited = record, true
 		}
 	}
 	return err
+}
+
+// isOwnerRunning reports whether another process holds the witness that belongs to the record named fileName.
+func (r *clusterRecorder) isOwnerRunning(fileName string) bool {
+	file, err := witness.Open(filepath.Join(filepath.Dir(r.paths[0]), strings.Replace(fileName, "cluster", "witness", 1)))
+	if err == nil {
+		_ = file.Close() // Nothing was written.
+	}
+	return errors.Is(err, witness.ErrLocked)
 }
 
 // getFormerVoters returns the recorded voters that a new cluster of initialMemberCount members must list.

@@ -10,7 +10,12 @@ import (
 
 // cancelConflictingForce uses up --force-new-cluster without effect if the forced cluster would serve beside another.
 func (n *Node) cancelConflictingForce(identity *protocol.Identity) error {
-	id, conflict := n.findForceConflict(*identity)
+	// A copy of the data directory at another peer URL may be forced beside its cluster.
+	_, wasListed := n.findOwnMember(identity.Known)
+	if !wasListed {
+		n.config.ForcedPeerURLs = n.options.AdvertisePeerURLs
+	}
+	id, conflict := n.findForceConflict(*identity, wasListed)
 	if conflict == "" {
 		return nil
 	}
@@ -22,9 +27,7 @@ func (n *Node) cancelConflictingForce(identity *protocol.Identity) error {
 
 // findForceConflict queries the stored members, those that dial this one, and those that
 // their answers list, for up to an election timeout. conflict is empty if none objects.
-func (n *Node) findForceConflict(identity protocol.Identity) (id NodeID, conflict string) {
-	// A copy of the data directory at another peer URL may be forced beside its cluster.
-	_, wasListed := n.findOwnMember(identity.Known)
+func (n *Node) findForceConflict(identity protocol.Identity, wasListed bool) (id NodeID, conflict string) {
 	ctx, cancel := context.WithTimeout(n.ctx, n.options.ElectionTimeout)
 	defer cancel()
 	answers, startQueries := n.newPeerQueries(ctx, identity.NodeID)

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"fmt"
+	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -79,4 +80,40 @@ func TestMistakenStartInAnotherClustersDirectoryKeepsTheRecord(t *testing.T) {
 			c.requireConverged(50)
 		})
 	}
+}
+
+func TestRestoredDirectoryReplacesTheRecordOnlyOnceItsClusterIsFounded(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t).startFounders(3)
+	m := c.members[0]
+	c.killMembers(c.members...)
+	c.dropPendingConnections(m)
+	c.restoreAsOnlyMembers(m)
+	restoredDisk := m.disk
+	require.NoError(t, c.tryLaunch(m, func(o *Options) { o.ElectionTimeout = testTimeout }))
+	c.killMembers(m)
+	c.wipeDisk(m)
+	c.launchMembers(m)
+	c.requireWaiting(m, "cluster of 3 voters")
+	c.killMembers(m)
+	m.disk = restoredDisk
+	c.startMembers(m)
+}
+
+func TestContainersWithOneNameAndDataPathKeepSeparateRecords(t *testing.T) {
+	t.Parallel()
+	first, second := newTestCluster(t).startFounders(2), newTestCluster(t)
+	m := second.newMember()
+	m.witnesses = first.members[0].witnesses
+	second.startMembers(m)
+
+	// As at the upgrade from a release without records.
+	paths := m.recorder.paths
+	first.killMembers(first.members...)
+	second.killMembers(m)
+	for _, path := range paths {
+		require.NoError(t, os.Remove(path))
+	}
+	second.startMembers(m)
+	require.Equal(t, 1, countRecordedVoters(paths[1]))
 }

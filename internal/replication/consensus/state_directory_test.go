@@ -60,6 +60,9 @@ func TestSoleVoterWithoutAStateDirectorySurvivesRebootsAndAddsNoVoter(t *testing
 	c.killMembers(voter)
 	c.configure = func(*Options) {}
 	c.startMembers(voter)
+	// The learner has reconnected, and can forward the addition.
+	c.proposeRequests(learner, 1, 10)
+	c.requireConverged(1)
 	oldDisk := c.copyDisk(voter)
 	c.addVoters(1)
 	c.rebootMachines(c.members...)

@@ -79,6 +79,10 @@ func (t *Transport) dialRemote(ctx context.Context, r *remote, purpose purpose) 
 	failures := []error{fmt.Errorf("connect to member %x", r.id)}
 	for _, rawURL := range t.getURLs(r) {
 		connection, answer, err := t.dialURL(ctx, rawURL, hello{Purpose: purpose, TargetID: r.id})
+		if refusal, isRefusal := errors.AsType[*Refusal](err); isRefusal && refusal.Code == RefusalReplaced && !t.isListedURL(r, rawURL) {
+			// A copy of the member has once advertised this URL. Its cluster does not replace the original.
+			refusal.Code = RefusalOtherCluster
+		}
 		if err != nil {
 			failures = append(failures, err)
 			continue
@@ -97,6 +101,12 @@ func (t *Transport) dialRemote(ctx context.Context, r *remote, purpose purpose) 
 		return connection, nil
 	}
 	return nil, errors.Join(failures...)
+}
+
+func (t *Transport) isListedURL(r *remote, rawURL string) bool {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	return slices.Contains(r.urls, rawURL)
 }
 
 // Query returns the result of Handler.Describe on the member at one of urls. The caller needs no identity.

@@ -149,8 +149,42 @@ func (b Bootstrap) isOwnCluster(self membership.Member, id NodeID, known members
 	// A founder does not join another cluster merely because that cluster calls its address.
 	// The name identifies it after a restore or a change of its peer URLs, which change the BootstrapID.
 	_, isListed := b.Initial.GetMember(id)
-	expected, _ := known.GetMemberByPeerURL(b.PeerURLs)
-	return known.ClusterID != 0 && (!b.IsNew || isListed || known.BootstrapID == b.Initial.BootstrapID || expected.Name == self.Name)
+	return known.ClusterID != 0 && (!b.IsNew || isListed || known.BootstrapID == b.Initial.BootstrapID || b.findExpectedMember(self, known).Name == self.Name)
+}
+
+// findExpectedMember returns the member for which the cluster known dials this process, or zero.
+// Peers also dial a URL that the member has only advertised to them.
+func (b Bootstrap) findExpectedMember(self membership.Member, known membership.State) membership.Member {
+	expected, isListed := known.GetMemberByPeerURL(b.PeerURLs)
+	if index := slices.IndexFunc(known.Members, func(member membership.Member) bool { return member.Name == self.Name }); index >= 0 && !isListed {
+		return known.Members[index]
+	}
+	return expected
+}
+
+// chooseDescription returns the newest description of this member's cluster, or zero. A cluster that lists this member precedes any other.
+func (b Bootstrap) chooseDescription(self membership.Member, descriptions map[NodeID]Description) (chosen Description) {
+	newestByClusterID := map[uint64]Description{}
+	for _, id := range sortedKeys(descriptions) {
+		description := descriptions[id]
+		_, isObsolete := description.Known.GetMember(b.RemovedID)
+		if !isObsolete && b.isOwnCluster(self, id, description.Known) && description.isNewerThan(newestByClusterID[description.Known.ClusterID]) {
+			newestByClusterID[description.Known.ClusterID] = description
+		}
+	}
+	for _, clusterID := range sortedKeys(newestByClusterID) {
+		candidate := newestByClusterID[clusterID]
+		_, isInChosen := chosen.Known.GetMemberByPeerURL(b.PeerURLs)
+		_, isInCandidate := candidate.Known.GetMemberByPeerURL(b.PeerURLs)
+		if (isInCandidate && !isInChosen) || (isInCandidate == isInChosen && candidate.isNewerThan(chosen)) {
+			chosen = candidate
+		}
+	}
+	return chosen
+}
+
+func (d Description) isNewerThan(other Description) bool {
+	return d.Known.Index > other.Known.Index || (d.Known.Index == other.Known.Index && d.IsLeader)
 }
 
 // ChooseIdentity returns the identity, or else the reason to wait. descriptions
@@ -161,17 +195,12 @@ func (b Bootstrap) ChooseIdentity(descriptions map[NodeID]Description, isFinal b
 	if !isListed {
 		return nil, "", fmt.Errorf("--initial-cluster lists none of the advertised peer URLs %q", b.PeerURLs)
 	}
-	var newest Description
-	initial := b.GetInitialState()
+	newest, initial := b.chooseDescription(self, descriptions), b.GetInitialState()
 	for _, id := range sortedKeys(descriptions) {
 		description := descriptions[id]
 		_, isListed := b.Initial.GetMember(id)
 		// Any founder may become the first leader.
 		initial.NeedsRevisionBump = initial.NeedsRevisionBump || (isListed && description.Known.NeedsRevisionBump)
-		_, isObsolete := description.Known.GetMember(b.RemovedID)
-		if !isObsolete && b.isOwnCluster(self, id, description.Known) && (description.Known.Index > newest.Known.Index || (description.Known.Index == newest.Known.Index && description.IsLeader)) {
-			newest = description
-		}
 	}
 	var silent, different []string
 	for _, member := range b.Initial.Members {
@@ -190,7 +219,7 @@ func (b Bootstrap) ChooseIdentity(descriptions map[NodeID]Description, isFinal b
 		return nil, fmt.Sprintf("the running cluster %x was founded with another --initial-cluster-token than %q: correct the flags, "+
 			"use --initial-cluster-state=existing to join that cluster, or stop its members to found a new one", newest.Known.ClusterID, b.Token), nil
 	case newest.Known.ClusterID != 0 && (newest.IsLeader || isFinal || len(silent) == 0):
-		identity, waitingReason = b.adoptCluster(newest.Known)
+		identity, waitingReason = b.adoptCluster(self, newest.Known)
 		return identity, waitingReason, nil
 	case newest.Known.ClusterID != 0:
 		return nil, "waiting for the leader's member list", nil
@@ -212,9 +241,13 @@ func (b Bootstrap) ChooseIdentity(descriptions map[NodeID]Description, isFinal b
 	return &Identity{NodeID: self.ID, Known: initial, HadForceFlag: b.HasForceFlag}, "", nil
 }
 
-func (b Bootstrap) adoptCluster(known membership.State) (identity *Identity, waitingReason string) {
-	member, isListed := known.GetMemberByPeerURL(b.PeerURLs)
-	if !isListed {
+func (b Bootstrap) adoptCluster(self membership.Member, known membership.State) (identity *Identity, waitingReason string) {
+	member := b.findExpectedMember(self, known)
+	if member.ID != 0 && !member.HasAnyPeerURL(b.PeerURLs) {
+		return nil, fmt.Sprintf("cluster %x lists %s, but not the peer URLs %q: if that is this member, run `etcdctl member update %s`, and otherwise `etcdctl member add`",
+			known.ClusterID, known.DescribeMember(member.ID), b.PeerURLs, member.ID)
+	}
+	if member.ID == 0 {
 		return nil, fmt.Sprintf("cluster %x has no member with the peer URLs %q: add it with `etcdctl member add`", known.ClusterID, b.PeerURLs)
 	}
 	return &Identity{NodeID: member.ID, Known: known, HadForceFlag: b.HasForceFlag}, ""

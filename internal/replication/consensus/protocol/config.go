@@ -42,6 +42,8 @@ type Config struct {
 	// ForceNewCluster makes this member the only member of a new cluster that keeps its data.
 	// It is ignored if the previous start had it too.
 	ForceNewCluster bool
+	// ForcedPeerURLs, if not nil, replaces the peer URLs of this member in that cluster. The stored ones may be those of a running original.
+	ForcedPeerURLs []string
 	// MaxFormat is the highest cluster format version that this member supports.
 	MaxFormat version.Format
 	// GetRevisionFloor returns a revision above all that an earlier cluster may have assigned. A restored

@@ -276,6 +276,9 @@ func (d *Disk) forceNewCluster(config *Config, work *AppendWork) error {
 	}
 	d.identity.RivalClusterID, d.hasForcedCluster = 0, true
 	self.IsLearner, self.IsJoining, self.Epoch = false, false, membership.Epoch{}
+	if config.ForcedPeerURLs != nil {
+		self.PeerURLs = config.ForcedPeerURLs
+	}
 	forced := membership.State{
 		ClusterID: config.Random.Uint64() | 1, BootstrapID: known.BootstrapID, BaseIndex: min(known.BaseIndex, d.Log.GetLastIndex()),
 		Index: d.Log.GetLastIndex() + 1, Term: d.state.Term + 1, Members: []membership.Member{self}, Format: config.MaxFormat,

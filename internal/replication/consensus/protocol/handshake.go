@@ -204,6 +204,10 @@ func (c *Core) findHistoryConflict(peer History) string {
 	if index := peer.Configuration.Index; index > c.known.Index && index <= c.applied.Index && c.writes.snapshot == nil {
 		return fmt.Sprintf("its entry %d changes the membership", index)
 	}
+	// Within one history, BranchTime never falls.
+	if peer.Configuration.Index <= c.cluster.Index && peer.BranchTime > c.cluster.BranchTime {
+		return "a sole voter has elected itself in it, and not in this member's"
+	}
 	for _, id := range peer.MemberIDs {
 		if peer.Configuration.Index <= c.known.Index && !c.known.MayHaveHadMember(id) {
 			return fmt.Sprintf("it lists member %s, which this cluster has never had", id)
