@@ -7,3 +7,5 @@
   lists no member at its peer URLs. Adopting only a leader's list was rejected: a cluster without a leader may need this member to elect one.
 - **Cost.** The identity has the new field `removedID`.
 - **Test.** `TestEmptyMemberReplacesARemovedID`.
+
+The field `removedID` needs no format version. Release 0.2.0 ignores it, and rejoins as after a lost identity; that was checked with its binary.

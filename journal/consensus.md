@@ -84,3 +84,8 @@ Each mechanism was removed by itself. Three alternating runs of 1 s, in µs per 
   the in-flight list but not the queue, so without a quorum the queue grew. The simulation's bound check found it.
 - When a removal made the leader the sole voter, its read round never ended: the library re-evaluates one only on a heartbeat response.
 - A new leader refused membership changes as unhealthy before it had heard from anyone. It now waits up to an election timeout.
+
+## Why sharing a read request is linearizable
+
+A read joins a shared request only by loading its pointer. The owner clears that pointer under the mutex, and only then asks the core for the open batch, whose read index is requested later still.
+So in every order, each read that has joined began before that request. A read that finds the pointer cleared starts the next one.

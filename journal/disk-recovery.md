@@ -59,7 +59,7 @@ and the first item below. The simulation models the handshake and does not run t
 - **A wiped founder of a grown cluster replays a log in which it is the sole voter.** Cut off at that moment, it would elect itself.
   The identity now holds the newest known configuration, and a member does not campaign before it has applied that.
 - **The voter with the newest log may not know that its promotion has committed**, and then nobody campaigns. Polls carry the newest known
-  membership entry, which raises the receiver's commit index. This was found by reasoning, and has no scenario of its own.
+  membership entry, which raises the receiver's commit index. This was found by reasoning. `TestVoterWithTheNewestLogLearnsOfItsPromotionWithoutALeader` fails without it.
 - **A removed member may be the only one that knows of its removal.** It therefore runs until a peer refuses it.
 - **A wiped founder's `--initial-cluster` may list only replaced members.** The simulation hid this, because its healing step corrected the
   flags like a helpful operator. `levee-bench verify` found it. An empty member now also asks whoever dials it, and simulated flags never change.

@@ -25,6 +25,7 @@ func TestFormerMajorityStopsWhenItReachesTheRestoredCluster(t *testing.T) {
 	c.dropPendingConnections(restored)
 	c.restoreAsOnlyMembers(restored)
 	c.startMembers(restored)
+	c.configure = func(o *Options) { o.ElectionTimeout = 5 * DefaultElectionTimeout }
 	c.launchMembers(former...)
 	c.requireStoppedAsSecondCluster(former...)
 	c.requireConverged(50)
