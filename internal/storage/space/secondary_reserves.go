@@ -16,7 +16,7 @@ const (
 	logReserveName      = "reserve.log"
 
 	deletionReserveFileDivisor = 16
-	// maxHeadroomDivisor limits what the deletion reserve has for the keys that are not measured yet.
+	// maxHeadroomDivisor limits what the deletion reserve has for the leased keys that are not measured yet.
 	maxHeadroomDivisor    = 2
 	logReserveDivisor     = 8
 	logReserveFileDivisor = 64
@@ -41,7 +41,7 @@ func (d *Disk) resizeSecondaryReservesLocked() error {
 	allocatableBytes := d.freeBytes - d.marginBytes/minUnallocatedDivisor
 	missingLogBytes := max(min(d.marginBytes/logReserveDivisor-previousLogBytes, allocatableBytes), 0)
 	allocatableBytes -= missingLogBytes
-	targetBytes := d.deletionBytes + min(d.deletionBytes, d.marginBytes/maxHeadroomDivisor) + deletions.fileBytes - 1
+	targetBytes := d.deletionBytes + min(d.leasedBytes, d.marginBytes/maxHeadroomDivisor) + deletions.fileBytes - 1
 	err := errors.Join(
 		// One excess file stays, so that a size near a multiple of fileBytes causes no repeated allocation.
 		deletions.releaseFiles(min(targetBytes+deletions.fileBytes, allocatableBytes)),
