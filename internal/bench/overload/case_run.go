@@ -181,7 +181,25 @@ func (r *caseRun) holdOverload(ctx context.Context, processes []load.Process) (e
 			err = errors.Join(err, waitErr)
 		}
 	}
+	if r.FillsDisk && !r.SlowsDisks && !r.PausesMajority {
+		err = errors.Join(err, r.waitForFullDisk(ctx))
+	}
 	return errors.Join(err, ctx.Err())
+}
+
+// waitForFullDisk extends the case on a slow machine, and fails unless the cluster then refuses writes.
+func (r *caseRun) waitForFullDisk(ctx context.Context) error {
+	client, err := r.stage.Config.DialAllMembers()
+	if err != nil {
+		return err
+	}
+	defer func() { _ = client.Close() }()
+	return retryUntilTimeout(ctx, r.options.DrainTimeout, func(ctx context.Context) error {
+		if _, err := client.Put(ctx, load.KeyRoot, ""); !errors.Is(err, rpctypes.ErrNoSpace) {
+			return errors.Join(errors.New("a Put beside the filler is not refused for lack of space"), err)
+		}
+		return nil
+	})
 }
 
 // freeDiskSpace takes an operator's steps, until the cluster accepts writes for a whole second.

@@ -2,11 +2,13 @@ package load
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
 	"net/http"
 	"strconv"
+	"strings"
 	"sync"
 	"time"
 
@@ -129,8 +131,14 @@ func (r *runner) runHealthCheck(check func(context.Context) error) {
 	if err := check(ctx); err != nil {
 		r.addCount(HealthFailureCounter, 1)
 		r.problems.AddError("health check", err)
+		// Unlike a timeout, a refusal is no effect of a slow machine.
+		if errors.Is(err, errNotLive) || strings.Contains(err.Error(), "levee: overloaded") {
+			r.addFailure("a health check was refused: %v", err)
+		}
 	}
 }
+
+var errNotLive = errors.New("/livez failed")
 
 // checkLiveness uses a new connection, as the kubelet does.
 func (r *runner) checkLiveness(ctx context.Context, endpoint string) error {
@@ -145,7 +153,7 @@ func (r *runner) checkLiveness(ctx context.Context, endpoint string) error {
 	defer func() { _ = response.Body.Close() }()
 	body, err := io.ReadAll(response.Body)
 	if err == nil && response.StatusCode != http.StatusOK {
-		err = fmt.Errorf("/livez answered %s: %q", response.Status, body)
+		err = fmt.Errorf("%w with %s: %q", errNotLive, response.Status, body)
 	}
 	return err
 }
