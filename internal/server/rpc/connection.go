@@ -34,6 +34,8 @@ type connection struct {
 	reservation  *budget.Reservation
 	// client is nil before the first call.
 	client atomic.Pointer[activity.Client]
+	// proxyMarkCount counts the calls of Stream.MarkProxy.
+	proxyMarkCount atomic.Int64
 	// isOnReserve means that reservation is from Plan.ProbeConnections.
 	isOnReserve bool
 	// offersHTTP1 is set by a TLS handshake whose client supports "http/1.1".
@@ -91,6 +93,7 @@ type connection struct {
 	streams        map[uint32]*Stream
 	refusedStreams map[uint32]struct{}
 	controlQueue   controlQueue
+	streamLimit    streamLimit
 	// chargedHeaders is what reservation covers.
 	chargedHeaders headerUsage
 	// usedPrepayments holds the methods whose prepaid stream is open.

@@ -67,7 +67,11 @@ func (w *frameWriter) writeFrames(data []byte) error {
 		if err := w.writeBatched(data[:outputBytes-len(held)], recordedBytes < len(data) || w.headerBytes > 0 || w.payloadBytes > 0); err != nil {
 			return err
 		}
-		data = data[recordedBytes:]
+		if data = data[recordedBytes:]; endsWithBarrier {
+			if err := w.writeBatched(w.connection.takeStreamLimitFrame(), len(data) > 0); err != nil {
+				return err
+			}
+		}
 	}
 	return nil
 }

@@ -178,10 +178,14 @@ func (r *frameReader) waitForOnlyStream(method *servedMethod) {
 func (c *connection) getMaxPauseDelay() time.Duration {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if slices.ContainsFunc(c.usedPrepayments, func(method *servedMethod) bool { return method.Pools == c.server.options.Plan.Renewals }) {
+	if c.hasRenewalStreamLocked() {
 		return maxRenewalPauseDelay
 	}
 	return c.server.pauseTimeout
+}
+
+func (c *connection) hasRenewalStreamLocked() bool {
+	return slices.ContainsFunc(c.usedPrepayments, func(method *servedMethod) bool { return method.Pools == c.server.options.Plan.Renewals })
 }
 
 // mayHideRenewals reports whether a lease renewal or a watch request may be waiting in the client's

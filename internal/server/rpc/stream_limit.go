@@ -1,0 +1,57 @@
+package rpc
+
+import (
+	"cmp"
+	"encoding/binary"
+	"math"
+
+	"golang.org/x/net/http2"
+)
+
+// A client's transport sends a lease renewal after all calls that it has queued. So while a connection has a renewal stream,
+// the member keeps its SETTINGS_MAX_CONCURRENT_STREAMS a little above the admitted streams. Further calls wait in the client,
+// outside that queue. Only calls that the member has yet to admit can reach the limit, and the member does not enforce it.
+const (
+	// streamHeadroomCount is the limit's distance from the admitted streams. The limit rises when half of that is left.
+	streamHeadroomCount  = 1024
+	unlimitedStreamCount = math.MaxInt32
+)
+
+// streamLimit is a connection's SETTINGS_MAX_CONCURRENT_STREAMS, under connection.mutex.
+type streamLimit struct {
+	// streamCount is zero for no limit.
+	streamCount uint32
+	isUnsent    bool
+}
+
+// updateStreamLimit follows the admission or refusal of a stream. It never lowers
+// a limit, because each later increase would wake all calls that wait in the client.
+func (r *frameReader) updateStreamLimit() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	limit, admittedCount := &r.streamLimit, uint32(len(r.streams))
+	switch hasRenewalStream := r.hasRenewalStreamLocked(); {
+	case hasRenewalStream && limit.streamCount < admittedCount+streamHeadroomCount/2:
+		limit.streamCount = admittedCount + streamHeadroomCount
+	case !hasRenewalStream && limit.streamCount != 0:
+		limit.streamCount = 0
+	default:
+		return
+	}
+	// The acknowledgement of a barrier gives frameWriter a frame boundary at which to send the limit.
+	limit.isUnsent, r.nextBarrier.sizeBytes = true, max(r.nextBarrier.sizeBytes, barrierIntervalBytes)
+}
+
+// takeStreamLimitFrame returns the SETTINGS frame of a limit that has changed, or nil.
+func (c *connection) takeStreamLimitFrame() []byte {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if !c.streamLimit.isUnsent {
+		return nil
+	}
+	c.streamLimit.isUnsent = false
+	const settingBytes = 6
+	header := frameHeader{2: settingBytes, 3: byte(http2.FrameSettings)}
+	frame := binary.BigEndian.AppendUint16(header[:], uint16(http2.SettingMaxConcurrentStreams))
+	return binary.BigEndian.AppendUint32(frame, cmp.Or(c.streamLimit.streamCount, unlimitedStreamCount))
+}

@@ -1,0 +1,73 @@
+package rpc
+
+import (
+	"bytes"
+	"context"
+	"log/slog"
+	"net"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/net/http2"
+
+	"levee.example/levee/internal/resource/budget"
+)
+
+// startRenewalServer treats the first stream of a connection as its renewal stream.
+func startRenewalServer(t *testing.T) fixture {
+	plan, err := budget.NewPlan(1<<30, maxMessageBytes)
+	require.NoError(t, err)
+	plan.Renewals.Streams, plan.Renewals.IdleStreams = budget.NewPool("streams", 1<<30), budget.NewPool("idle_streams", 1<<30)
+	server := NewServer(Options{Plan: plan, MaxMessageBytes: maxMessageBytes, Logger: slog.New(slog.DiscardHandler), StallTimeout: testTimeout},
+		[]Method{{FullName: methodName, Kind: Bidirectional, Pools: plan.Renewals, IsPrepaid: true, Handle: waitForEnd}})
+	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	require.NoError(t, err)
+	server.Serve(listener, Endpoint{ServesGRPC: true})
+	t.Cleanup(func() { server.Stop(t.Context()) })
+	return fixture{plan, listener.Addr().String(), server}
+}
+
+func TestUnreadCallsAreLimitedWhileARenewalStreamIsOpen(t *testing.T) {
+	server := startRenewalServer(t)
+	socket := server.dialTCP(t)
+	require.NoError(t, socket.SetDeadline(time.Now().Add(testTimeout)))
+	client := newUnreadClient(t, socket)
+	readStreamLimit := func() int {
+		for {
+			frame, err := client.ReadFrame()
+			require.NoError(t, err)
+			if settings, isSettings := frame.(*http2.SettingsFrame); isSettings {
+				if streamCount, hasLimit := settings.Value(http2.SettingMaxConcurrentStreams); hasLimit {
+					return int(streamCount)
+				}
+			}
+		}
+	}
+	client.openStream()
+	require.Equal(t, 1+streamHeadroomCount, readStreamLimit())
+	const furtherCount = streamHeadroomCount/2 + 1
+	for range furtherCount {
+		client.openStream()
+	}
+	require.Equal(t, 1+furtherCount+streamHeadroomCount, readStreamLimit())
+}
+
+func TestStreamLimitEndsWithTheRenewalStream(t *testing.T) {
+	reader := &frameReader{connection: &connection{streamLimit: streamLimit{streamCount: streamHeadroomCount}}}
+	reader.updateStreamLimit()
+	var expected bytes.Buffer
+	require.NoError(t, http2.NewFramer(&expected, nil).WriteSettings(http2.Setting{ID: http2.SettingMaxConcurrentStreams, Val: unlimitedStreamCount}))
+	require.Equal(t, expected.Bytes(), reader.takeStreamLimitFrame())
+	reader.updateStreamLimit()
+	require.Nil(t, reader.takeStreamLimitFrame())
+}
+
+func TestOpenStreamsDoNotExhaustTheStreamLimit(t *testing.T) {
+	client := startRenewalServer(t).dial(t)
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	defer cancel()
+	for range 3 * streamHeadroomCount {
+		openStream(ctx, t, client)
+	}
+}
