@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"levee.example/levee/internal/base/wait"
 	"levee.example/levee/internal/replication/consensus"
 	"levee.example/levee/internal/storage/mvcc"
 )
@@ -97,16 +98,19 @@ func (m *Manager) answerBeforeApply(ctx context.Context, term uint64, queries []
 }
 
 func (m *Manager) runExpiry(ctx context.Context) {
-	ticker := time.NewTicker(expiryCheckInterval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ticker.C:
-			m.removeExpiredLeases(ctx)
-		case <-ctx.Done():
-			return
-		}
+	for m.waitForExpiryCheck(ctx) == nil {
+		m.removeExpiredLeases(ctx)
 	}
+}
+
+// waitForExpiryCheck sleeps for expiryCheckInterval. If that ends late, the member was paused or starved, and renewals
+// that were sent in time may be unread. It then sleeps for as long as it was late, up to an election timeout.
+func (m *Manager) waitForExpiryCheck(ctx context.Context) error {
+	dueTime := time.Now().Add(expiryCheckInterval)
+	if err := wait.SleepFor(ctx, expiryCheckInterval); err != nil {
+		return err
+	}
+	return wait.SleepFor(ctx, min(time.Since(dueTime), m.options.ElectionTimeout))
 }
 
 func (m *Manager) removeExpiredLeases(ctx context.Context) {
