@@ -53,8 +53,7 @@ type Request struct {
 	ResumePosition Position
 	// IncludesPreviousValues sets PrevKv in the events of the watch.
 	IncludesPreviousValues bool
-	// ProgressInterval is how often an idle range commits the current revision. The default is 5 s. Servers
-	// report no progress before the cluster's first write after the start of the watch; the last commit is current until then.
+	// ProgressInterval is how often an idle range commits the current revision. The default is 5 s.
 	ProgressInterval time.Duration
 }
 

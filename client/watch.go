@@ -25,6 +25,9 @@ const oversizedRevisionText = "needs a watch with fragment=true"
 // watchState is the state of one watch stream.
 type watchState struct {
 	hasNewEvents atomic.Bool
+	// hasAdvanced means that the stream has committed a revision at or after its start revision.
+	hasAdvanced atomic.Bool
+	isCreated   atomic.Bool
 	// eventCount counts the stream's events since the last commit. lastRevision is that of its last event.
 	eventCount   int
 	lastRevision int64
@@ -49,7 +52,7 @@ func (s *session) watchRange(ctx context.Context, connection *grpc.ClientConn) e
 		return err
 	}
 	var state watchState
-	sender.Go(func() { requestProgress(ctx, stream, s.request.ProgressInterval, &state.hasNewEvents) })
+	sender.Go(func() { requestProgress(ctx, stream, s.request.ProgressInterval, &state) })
 	for {
 		var message rawMessage
 		if err := stream.RecvMsg(&message); errors.Is(err, io.EOF) {
@@ -65,15 +68,20 @@ func (s *session) watchRange(ctx context.Context, connection *grpc.ClientConn) e
 }
 
 // requestProgress keeps the position of an idle range ahead of compaction.
-func requestProgress(ctx context.Context, stream pb.Watch_WatchClient, interval time.Duration, hasNewEvents *atomic.Bool) {
+func requestProgress(ctx context.Context, stream pb.Watch_WatchClient, interval time.Duration, state *watchState) {
 	request := &pb.WatchRequest{RequestUnion: &pb.WatchRequest_ProgressRequest{ProgressRequest: &pb.WatchProgressRequest{}}}
+	// Servers drop a progress request until they reach the watch's start revision. The refusal of an empty range has their revision too.
+	probe := &pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{Key: []byte{1}, RangeEnd: []byte{1}}}}
 	for ticks := time.Tick(interval); ; {
 		select {
 		case <-ticks:
 		case <-ctx.Done():
 			return
 		}
-		if !hasNewEvents.Swap(false) && stream.Send(request) != nil {
+		if !state.hasNewEvents.Swap(false) && stream.Send(request) != nil {
+			return
+		}
+		if state.isCreated.Load() && !state.hasAdvanced.Load() && stream.Send(probe) != nil {
 			return
 		}
 	}
@@ -102,9 +110,15 @@ func (s *session) applyWatchResponse(message *rawMessage, state *watchState) err
 	if err := position.checkClusterID(cmp.Or(response.Header.GetClusterId(), position.ClusterID)); err != nil {
 		return err
 	}
+	wasCreated := state.isCreated.Swap(true)
 	switch {
 	case response.CompactRevision != 0:
 		return rpctypes.ErrGRPCCompacted
+	case response.Canceled && response.Created && wasCreated:
+		// This answers a probe of requestProgress. It may precede events, so it can only confirm the position.
+		if response.Header.GetRevision() != s.position.Revision || s.uncommittedEventCount > 0 {
+			return nil
+		}
 	case response.Canceled:
 		return fmt.Errorf("the server canceled the watch: %s", response.CancelReason)
 	case response.Fragment || state.eventCount < s.uncommittedEventCount:
@@ -114,6 +128,9 @@ func (s *session) applyWatchResponse(message *rawMessage, state *watchState) err
 		state.eventCount, s.backoff = 0, 0
 	case !response.Created:
 		position.Revision, s.backoff = max(position.Revision, response.Header.GetRevision()), 0
+	}
+	if position != s.position {
+		state.hasAdvanced.Store(true)
 	}
 	return s.commitPosition(position)
 }
