@@ -8,28 +8,25 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"levee.example/levee/internal/server/member/membertest"
-	"levee.example/levee/internal/tools/expectedfailure"
 )
 
-// The proxy adds prev_kv to every watch, and the member counts the previous value as compacted.
+// The proxy adds prev_kv to every watch, with which another client's watch is cancelled.
 func TestProxyDeliversTheCompactionRevision(t *testing.T) {
 	t.Parallel()
-	expectedfailure.Run(t, "the watch from the compaction revision was cancelled", func(t *testing.T) {
-		members := membertest.StartCluster(t, 1)
-		_, client := startProxy(t, members)
-		ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
-		defer cancel()
-		writer := members[0].NewClient()
-		_, err := writer.Put(ctx, "key", "first")
-		require.NoError(t, err)
-		put, err := writer.Put(ctx, "key", "second")
-		require.NoError(t, err)
-		_, err = writer.Compact(ctx, put.Header.Revision, clientv3.WithCompactPhysical())
-		require.NoError(t, err)
+	members := membertest.StartCluster(t, 1)
+	_, client := startRecognizedProxy(t, members)
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	defer cancel()
+	writer := members[0].NewClient()
+	_, err := writer.Put(ctx, "key", "first")
+	require.NoError(t, err)
+	put, err := writer.Put(ctx, "key", "second")
+	require.NoError(t, err)
+	_, err = writer.Compact(ctx, put.Header.Revision, clientv3.WithCompactPhysical())
+	require.NoError(t, err)
 
-		response := <-client.Watch(ctx, "key", clientv3.WithRev(put.Header.Revision))
-		require.Zero(t, response.CompactRevision, "the watch from the compaction revision was cancelled")
-		require.Len(t, response.Events, 1)
-		require.Equal(t, "second", string(response.Events[0].Kv.Value))
-	})
+	response := <-client.Watch(ctx, "key", clientv3.WithRev(put.Header.Revision))
+	require.Zero(t, response.CompactRevision, "the watch from the compaction revision was cancelled")
+	require.Len(t, response.Events, 1)
+	require.Equal(t, "second", string(response.Events[0].Kv.Value))
 }

@@ -101,6 +101,7 @@ func (s *Stream) prepareCreate(request *pb.WatchCreateRequest) (*command, error)
 	if request.StartRevision < 0 {
 		return &command{kind: commandRefuse, refusalReason: rpctypes.ErrCompacted.Error()}, nil
 	}
+	s.detectProxy(request)
 	key := request.Key
 	if len(key) == 0 {
 		key = []byte{0}
@@ -112,9 +113,9 @@ func (s *Stream) prepareCreate(request *pb.WatchCreateRequest) (*command, error)
 
 	costBytes := int64(watcherOverheadBytes + len(keyRange.Start) + len(keyRange.End))
 	reservation, err := s.hub.options.WatcherPool.Reserve(s.transport.Context(), s.transport.GetClientID(), costBytes)
-	// Clients retry a failed stream by themselves, but that would restart its other watches.
+	// Clients retry a failed stream by themselves, but that would restart its other watches. grpc-proxy drops a refusal, so it needs the retry.
 	// A watcher larger than the pool is refused at once, and a retry cannot succeed.
-	if errors.Is(err, budget.ErrExhausted) && (s.reservedWatcherCount.Load() > 0 || costBytes > s.hub.options.WatcherPool.GetLimitBytes()) {
+	if errors.Is(err, budget.ErrExhausted) && (s.reservedWatcherCount.Load() > 0 && !s.transport.IsProxy() || costBytes > s.hub.options.WatcherPool.GetLimitBytes()) {
 		return &command{kind: commandRefuse, refusalReason: rpctypes.ErrTooManyRequests.Error()}, nil
 	}
 	if err != nil {
@@ -218,8 +219,10 @@ func (s *Stream) createWatcher(w *watcher, keyRange mvcc.KeyRange) *pb.WatchResp
 	// one continues for as long as its events exist.
 	w.isCompacted = w.startRevision != 0 && w.startRevision < compacted
 	// etcd sends an event of the compaction revision without its previous value.
-	// Kubernetes' storage suite requires the watch to fail.
-	w.filter.CompactedRevision = compacted
+	// Kubernetes' storage suite requires the watch to fail. grpc-proxy sets prev_kv whether or not its client did.
+	if !s.transport.IsProxy() {
+		w.filter.CompactedRevision = compacted
+	}
 	return &pb.WatchResponse{Header: &pb.ResponseHeader{Revision: int64(current)}, WatchId: w.id, Created: true}
 }
 

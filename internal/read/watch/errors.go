@@ -62,7 +62,7 @@ func (s *Stream) newEvictionError() *EvictionError {
 		return cmp.Or(cmp.Compare(a.LastDeliveredRevision, b.LastDeliveredRevision), cmp.Compare(a.WatchID, b.WatchID))
 	})
 	eviction := &EvictionError{reason: *s.evictionReason.Load(), LastDeliveredRevision: published}
-	eviction.NeedsRetry = eviction.reason != reasonOversizedRevision && s.hub.isProxy(s.transport.GetClientID())
+	eviction.NeedsRetry = eviction.reason != reasonOversizedRevision && s.transport.IsProxy()
 	if len(positions) > 0 {
 		eviction.LastDeliveredRevision = positions[0].LastDeliveredRevision
 		eviction.Positions = slices.Clone(positions[:min(len(positions), maxReportedWatchCount)])

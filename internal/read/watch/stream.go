@@ -21,6 +21,8 @@ type Transport interface {
 	GetClientID() budget.ClientID
 	Receive(message proto.Message) (*budget.Reservation, error)
 	Interrupt()
+	MarkProxy() (markCount int64)
+	IsProxy() bool
 
 	IsWritable() bool
 	NotifyWritable(notify func())
@@ -66,6 +68,8 @@ type Stream struct {
 	reservedWatcherCount atomic.Int64
 	evictionReason       atomic.Pointer[evictionReason]
 
+	// HandleRequest owns hasProxyTimer.
+	hasProxyTimer bool
 	// The dispatcher owns coalescing.
 	coalescing coalescingState
 	// The monitor owns lag, which is nil while the stream has no backlog.

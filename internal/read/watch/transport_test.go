@@ -49,6 +49,7 @@ var lastClientID atomic.Uint64
 // piece is released when the client reads it, so a client that does not call
 // receive is stalled.
 type testStream struct {
+	proxyMark
 	t            testing.TB
 	sendPool     *budget.Pool
 	clientID     budget.ClientID
