@@ -57,3 +57,14 @@ func TestRefusedWatchOfAProxyFailsItsStream(t *testing.T) {
 		require.ErrorIs(t, err, budget.ErrExhausted)
 	})
 }
+
+func TestForwardedLeaderWatchDoesNotEndItsStream(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		s := openTestStream(t, newSingleWatcherHub(t))
+		s.createWatch(&pb.WatchCreateRequest{Key: []byte(proxyLeaderKey), StartRevision: proxyLeaderStartRevision, PrevKv: true})
+		time.Sleep(2 * proxyStreamLifetime)
+		s.sendCancel(0)
+		require.True(t, s.requireResponse().Canceled)
+	})
+}
