@@ -176,7 +176,7 @@ func (m *Member) startConsensus(applier *apply.Applier) (err error) {
 		Logger:                 m.logger,
 		Registerer:             m.registry,
 	}
-	loadTrust := config.NewTrustLoader(settings.PeerTLS, m.plan.TotalBytes)
+	loadTrust := settings.NewPeerTrustLoader()
 	serverTLS, err := config.NewPeerServerTLS(settings.PeerTLS, loadTrust)
 	if err != nil {
 		return err

@@ -73,6 +73,8 @@ type Config struct {
 	// LogFileSystem has no flag. It is nil unless a test injects faults into the log's files.
 	LogFileSystem vfs.FS
 
+	// peersInheritLists means that RestrictSharedAuthority has set PeerTLS.CRLFile.
+	peersInheritLists bool
 	// logQueues holds the queue of each output that NewLogger has opened.
 	logQueues []*logQueue
 }

@@ -1,7 +1,6 @@
 package config
 
 import (
-	"cmp"
 	"errors"
 	"slices"
 
@@ -25,7 +24,9 @@ func (c *Config) RestrictSharedAuthority() error {
 		return errors.New("--trusted-ca-file and --peer-trusted-ca-file share an authority, so the peer port would accept " +
 			"the clients whose names are not allowed: set --peer-cert-allowed-cn or --peer-cert-allowed-hostname")
 	}
-	c.PeerTLS.CRLFile = cmp.Or(c.PeerTLS.CRLFile, c.ClientTLS.CRLFile)
+	if c.PeerTLS.CRLFile == "" {
+		c.PeerTLS.CRLFile, c.peersInheritLists = c.ClientTLS.CRLFile, true
+	}
 	return nil
 }
 

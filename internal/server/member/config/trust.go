@@ -33,6 +33,8 @@ type revocationList struct {
 	issuer socketio.NameHash
 	// isVerified means that a trusted authority has signed the list.
 	isVerified bool
+	// isInherited means that the list was given for the other side, which may have further authorities.
+	isInherited bool
 	// serialNumbers is sorted.
 	serialNumbers []string
 }
@@ -40,7 +42,7 @@ type revocationList struct {
 // findRevoked returns the index of a revoked certificate, or -1. As in etcd, a list of an unknown issuer applies to the peer's own certificate.
 func (l *revocationList) findRevoked(certificates []socketio.CertificateID) int {
 	isIssued := func(id socketio.CertificateID) bool { return id.Issuer == l.issuer }
-	isUnknown := !l.isVerified && !slices.ContainsFunc(certificates, isIssued)
+	isUnknown := !l.isVerified && !l.isInherited && !slices.ContainsFunc(certificates, isIssued)
 	return slices.IndexFunc(certificates, func(id socketio.CertificateID) bool {
 		_, isListed := slices.BinarySearch(l.serialNumbers, id.SerialNumber)
 		return isListed && (isIssued(id) || isUnknown && id == certificates[0])
@@ -66,6 +68,15 @@ type TrustLoader func() (*Trust, error)
 
 // NewTrustLoader returns the TrustLoader of info's files.
 func NewTrustLoader(info transport.TLSInfo, budgetBytes int64) TrustLoader {
+	return newTrustLoader(info, budgetBytes, false)
+}
+
+// NewPeerTrustLoader returns the TrustLoader of PeerTLS. Call it after RestrictSharedAuthority.
+func (c *Config) NewPeerTrustLoader() TrustLoader {
+	return newTrustLoader(c.PeerTLS, int64(c.MemoryBudgetBytes), c.peersInheritLists)
+}
+
+func newTrustLoader(info transport.TLSInfo, budgetBytes int64, inheritsLists bool) TrustLoader {
 	var (
 		mutex  sync.Mutex
 		loaded *Trust
@@ -85,7 +96,7 @@ func NewTrustLoader(info transport.TLSInfo, budgetBytes int64) TrustLoader {
 			}
 		}
 		if loaded == nil || !bytes.Equal(current.encodedAuthorities, loaded.encodedAuthorities) || current.listsHash != loaded.listsHash {
-			if err := current.parseFiles(info); err != nil {
+			if err := current.parseFiles(info, inheritsLists); err != nil {
 				return nil, err
 			}
 			loaded = &current
@@ -107,7 +118,7 @@ func hashRevocationLists(path string, budgetBytes int64) (uint64, error) {
 	return digest.Sum64(), errors.Join(err, file.Close())
 }
 
-func (t *Trust) parseFiles(info transport.TLSInfo) error {
+func (t *Trust) parseFiles(info transport.TLSInfo, inheritsLists bool) error {
 	authorities, err := parseAuthorities(t.encodedAuthorities)
 	if err != nil && info.TrustedCAFile != "" {
 		return fmt.Errorf("load %s: %w", info.TrustedCAFile, err)
@@ -123,9 +134,12 @@ func (t *Trust) parseFiles(info transport.TLSInfo) error {
 		t.authorityKeys = append(t.authorityKeys, socketio.HashKey(authority))
 	}
 	for _, parsed := range lists {
-		list := revocationList{issuer: sha256.Sum256(parsed.RawIssuer)}
+		list := revocationList{issuer: sha256.Sum256(parsed.RawIssuer), isInherited: inheritsLists}
 		if index := slices.IndexFunc(authorities, func(authority *x509.Certificate) bool { return parsed.CheckSignatureFrom(authority) == nil }); index >= 0 {
 			list.issuer, list.isVerified = sha256.Sum256(authorities[index].RawSubject), true
+		} else if inheritsLists && slices.ContainsFunc(authorities, func(authority *x509.Certificate) bool { return bytes.Equal(authority.RawSubject, parsed.RawIssuer) }) {
+			// Another authority with the same name has signed it.
+			continue
 		}
 		for _, entry := range parsed.RevokedCertificateEntries {
 			list.serialNumbers = append(list.serialNumbers, entry.SerialNumber.Text(16))
