@@ -29,3 +29,4 @@ All 2,697 linearizable reads during the run succeeded, and the members' hashes a
 | `ENOSPC` from the `fsync` of Pebble's manifest ends the process | That is the safe reaction: a repeated `fsync` can succeed without the data. The next start waits for space |
 | A start that waits for space does not answer `/livez` | It has opened no data and only repeats the start each second, so a restart by a probe loses nothing |
 | A follower that catches up on a smaller disk fills it | It does, as any exhausted member. See `TestMemberThatPutsHaveFilledReturnsAfterTheRecovery`, and [the rejected designs](bug-deletion-fills-smaller-disk.md) |
+| The tombstones of a tenth exceed the reserve on a larger disk | Not any more: 1,342,100 keys of 1 kB filled 5 GiB, and the documented steps ended the alarm |
