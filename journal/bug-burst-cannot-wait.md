@@ -6,7 +6,7 @@
 | Cause | Fix | Test |
 |---|---|---|
 | A call could wait only in its socket, where it also stops the requests of the admitted calls | While those need input, the reader keeps the undecoded frames of later calls in `paused_input`, and replays them in order | `TestBurstWhoseHeadersPrecedeItsDataWaits`, `TestInterleavedRequestsOfABurstArriveIntact` |
-| The DATA frame of an admitted write above 5 KiB needed free memory at once | It waits in the socket while a call with a complete request runs | `TestDataFrameWaitsForTheMemoryOfARunningCall` |
+| The DATA frame of an admitted write above 5 KiB needed free memory at once | It waits in the socket while a call with a complete request runs, unless a large message may hold memory meanwhile | `TestDataFrameWaitsForTheMemoryOfARunningCall` |
 | A connection with a watch never paused behind a full receive buffer, because the delay of the client's own queue cannot be measured | The time since the buffer filled bounds that delay, so all pauses in that time share one limit | `TestFullReceiveBufferLimitsTheSumOfThePauses` |
 | A sweep could release the reservation for which a reader had just waited, before its call took it (from reading) | Only the second sweep that sees it does so | `TestOnlyTheSecondSweepReleasesTheNextStream` |
 

@@ -9,4 +9,5 @@
   if those voters are a majority together with any that wait for the leader's disk to catch up. An election's timeout starts when the member's own vote is durable, and grows by the duration of that write.
 - **Not built.** Reporting each member's last fsync duration, or using the acknowledgement of the stalled entries. Both predate the stall, so they would cause a hand-over whenever shared storage stops.
 - **Cost.** One empty entry for each write that exceeds an election timeout. The leader of two voters no longer hands over for a slow log; its disk is needed for each commit anyway.
+- **False hand-overs.** Three runs of `all-loads` on a saturated machine with one shared disk logged none.
 - **Test.** `TestLiveness`: the cases of slow and stalled disks.

@@ -64,3 +64,4 @@ its full rate. With the small retention limit the peaks were about the same, so 
 - Replay is one goroutine. Net of the live load it gains 69,000 writes/s, so a pause over about 14 minutes takes more than 3 minutes, where
   a snapshot takes 23 s. The retention rule weighs bytes, not time.
 - With three members on 8 cores, the joins took 29 to 50 s. When the sender was killed, 5,285 writes were refused with `too many requests`.
+  One later run at `--scale 0.15` refused none. The full scale was not repeated, so the cause is unknown.

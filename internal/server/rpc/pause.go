@@ -152,7 +152,7 @@ func (s *Stream) tryPauseForDataLocked() bool {
 	c := s.connection
 	counts := c.pause.callCounts
 	canHelp := counts[pauseRunning] > 0 || counts[pauseOpen] == 1 && c.server.runningConnectionCount.Load() > 0
-	if s.input.pauseRole != pauseOpen || s.input.refusal != nil || c.isClosed || c.pause.needsWindow || !canHelp {
+	if s.input.pauseRole != pauseOpen || s.input.refusal != nil || c.isClosed || c.pause.needsWindow || c.pause.largeReceiveCount > 0 || !canHelp {
 		return false
 	}
 	c.mutex.Unlock()
