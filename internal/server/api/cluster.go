@@ -15,7 +15,7 @@ func (s *Server) getClusterMethods() []rpc.Method {
 		newUnaryMethod(s, pb.Cluster_MemberRemove_FullMethodName, controlClass, s.removeMember),
 		newUnaryMethod(s, pb.Cluster_MemberUpdate_FullMethodName, controlClass, s.updateMember),
 		newUnaryMethod(s, pb.Cluster_MemberPromote_FullMethodName, controlClass, s.promoteMember),
-		newUnaryMethod(s, pb.Cluster_MemberList_FullMethodName, controlClass, s.listMembers),
+		newReportMethod(s, pb.Cluster_MemberList_FullMethodName, s.listMembers),
 	}
 }
 

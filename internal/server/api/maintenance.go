@@ -23,7 +23,7 @@ type DiskUsage struct {
 
 func (s *Server) getMaintenanceMethods() []rpc.Method {
 	return []rpc.Method{
-		newUnaryMethod(s, pb.Maintenance_Status_FullMethodName, controlClass, s.getStatus),
+		newReportMethod(s, pb.Maintenance_Status_FullMethodName, s.getStatus),
 		newUnaryMethod(s, pb.Maintenance_MoveLeader_FullMethodName, controlClass, s.moveLeader),
 		newUnaryMethod(s, pb.Maintenance_Defragment_FullMethodName, readClass, s.defragmentStore),
 		newUnaryMethod(s, pb.Maintenance_HashKV_FullMethodName, readClass, s.hashKeyValues),

@@ -13,7 +13,7 @@ import (
 )
 
 func (s *Server) getAlarmMethods() []rpc.Method {
-	return []rpc.Method{newUnaryMethod(s, pb.Maintenance_Alarm_FullMethodName, controlClass, s.handleAlarm)}
+	return []rpc.Method{newReportMethod(s, pb.Maintenance_Alarm_FullMethodName, s.handleAlarm)}
 }
 
 func (s *Server) handleAlarm(ctx context.Context, request *pb.AlarmRequest) (*pb.AlarmResponse, error) {

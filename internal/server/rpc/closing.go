@@ -10,6 +10,8 @@ const (
 	// drainTimeout is how long the unsent bytes of an ending stream are kept, so
 	// that a client that resumes reading learns why the stream ended.
 	drainTimeout = 10 * time.Minute
+	// Less output than minStalledOutputBytes blocks no writer, and may only await a delayed acknowledgement.
+	minStalledOutputBytes = minBatchBytes / 2
 	// reclaimDivisor makes one sweep reclaim about 1/reclaimDivisor of an exhausted pool.
 	reclaimDivisor = 4
 	// While new connections are refused, one without streams may be closed after
@@ -54,7 +56,9 @@ func (s *Server) closeStalledConnections(usages []connectionUsage) {
 		}
 		socketBytes, writeBufferBytes = socketBytes+usage.socketBytes, writeBufferBytes+usage.writeBufferBytes
 		queueBytes += usage.queueBytes
-		socketHolders = append(socketHolders, stalledHolder{usage.connection, usage.socketStallDuration, usage.socketBytes})
+		if usage.unsentBytes >= minStalledOutputBytes {
+			socketHolders = append(socketHolders, stalledHolder{usage.connection, usage.socketStallDuration, usage.socketBytes})
+		}
 		if usage.stallDuration >= s.options.StallTimeout {
 			poolHolders = append(poolHolders, stalledHolder{connection: usage.connection, stallDuration: usage.stallDuration})
 		}

@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"net"
 	"time"
 
 	"golang.org/x/net/http2"
@@ -112,7 +113,8 @@ func (r *frameReader) recordReset(streamID uint32) {
 }
 
 // waitForWriter stops reading from a client that does not read, for as long as isBehindLocked.
-func (c *connection) waitForWriter(isBehindLocked func() bool) {
+// It fails on a closed connection, where nothing would limit the calls that are still in the reader's buffer.
+func (c *connection) waitForWriter(isBehindLocked func() bool) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	writtenBytes, progressTime := c.socketWriter.GetWrittenBytes(), c.server.getRunningTime()
@@ -132,6 +134,10 @@ func (c *connection) waitForWriter(isBehindLocked func() bool) {
 		}
 		c.mutex.Lock()
 	}
+	if c.isClosed {
+		return net.ErrClosed
+	}
+	return nil
 }
 
 // isControlQueueFullLocked tries to extend the queue. The connection must be open.

@@ -61,7 +61,9 @@ func (r *frameReader) selectFrame() error {
 				return err
 			}
 		}
-		r.waitForWriter(r.hasTooManyRefusalsLocked)
+		if err := r.waitForWriter(r.hasTooManyRefusalsLocked); err != nil {
+			return err
+		}
 		if r.waitForStream() {
 			switch outcome, err := r.readAhead(); {
 			case err != nil || outcome == frameOvertakes:

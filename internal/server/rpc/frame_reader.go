@@ -169,7 +169,9 @@ func (r *frameReader) shouldYield() bool {
 func (r *frameReader) readHeader() error {
 	if r.isBarrier {
 		r.isBarrier = false
-		r.waitForWriter(r.isControlQueueFullLocked)
+		if err := r.waitForWriter(r.isControlQueueFullLocked); err != nil {
+			return err
+		}
 	} else if r.finishFrame(); r.insertBarrier() {
 		r.isBarrier = true
 		return nil

@@ -1,26 +1,54 @@
 package rpc
 
 import (
+	"io"
 	"net"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/net/http2"
 
 	"levee.example/levee/internal/base/socketio"
 )
 
-func TestRefusalsAndRecordBufferOfAWaitingReaderCountAsSocketMemory(t *testing.T) {
-	const recordBytes = 16 << 10
-	server := startServer(t, echoMessage)
-	socket := server.dialTCP(t)
+func (f fixture) newDetachedConnection(t *testing.T) *connection {
+	socket := f.dialTCP(t)
 	rawSocket, err := socket.(*net.TCPConn).SyscallConn()
 	require.NoError(t, err)
 	// Conn differs from socket, as with TLS. No sweeper runs for this Server.
-	waiting := &connection{
-		Conn: detachedWriter{socket}, server: &Server{options: server.server.options}, socket: socket, rawSocket: rawSocket, socketWriter: socketio.NewWriter(rawSocket),
+	return &connection{
+		Conn: detachedWriter{socket}, server: &Server{options: f.server.options, metrics: newServerMetrics(nil, false)},
+		socket: socket, rawSocket: rawSocket, socketWriter: socketio.NewWriter(rawSocket),
 	}
+}
+
+func TestRefusalsAndRecordBufferOfAWaitingReaderCountAsSocketMemory(t *testing.T) {
+	const recordBytes = 16 << 10
+	server := startServer(t, echoMessage)
+	waiting := server.newDetachedConnection(t)
 	for streamID := range uint32(maxPendingRefusalCount) {
 		waiting.addRefusedStreamLocked(streamID)
 	}
 	require.GreaterOrEqual(t, waiting.sweepConnection().socketBytes, int64(recordBytes+maxPendingRefusalCount*streamBytes))
+}
+
+func TestClosedConnectionStartsNoBufferedCall(t *testing.T) {
+	server := startServer(t, echoMessage)
+	closed := server.newDetachedConnection(t)
+	header := frameHeader{3: byte(http2.FrameHeaders), 4: byte(http2.FlagHeadersEndHeaders), 8: 1}
+	closed.prefix, closed.isClosed = append([]byte(http2.ClientPreface), header[:]...), true
+	_, err := io.ReadFull(newFrameReader(closed), make([]byte, len(closed.prefix)))
+	require.ErrorIs(t, err, net.ErrClosed)
+}
+
+func TestLateAcknowledgementOfASmallResponseClosesNoConnection(t *testing.T) {
+	server := startServer(t, echoMessage)
+	healthy := server.newDetachedConnection(t)
+	sweeper := healthy.server
+	sweeper.writeBuffers.reservation = server.plan.WriteBuffers.NewReservation(0)
+	defer sweeper.writeBuffers.reservation.Release()
+	sweeper.closeStalledConnections([]connectionUsage{
+		{socketBytes: 2 * server.plan.SocketBytes}, {connection: healthy, socketBytes: 39, unsentBytes: 39, socketStallDuration: sweepInterval},
+	})
+	require.False(t, healthy.isClosed)
 }

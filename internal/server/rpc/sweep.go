@@ -19,8 +19,8 @@ type connectionUsage struct {
 	connection *connection
 	// socketBytes is the data that one side has not read, in kernel and write buffers. writeBufferBytes of it are on the heap.
 	socketBytes, writeBufferBytes int64
-	// queueBytes is the part of socketBytes that is in the kernel.
-	queueBytes int64
+	// queueBytes is the part of socketBytes that is in the kernel, and unsentBytes the output in that.
+	queueBytes, unsentBytes int64
 	// socketStallDuration is the time for which the socket's peer has accepted none of it.
 	socketStallDuration time.Duration
 	// stallDuration is the longest stall of a stream, and drainDuration that of one that is ending.
@@ -104,7 +104,7 @@ func (c *connection) sampleSocket() (sample connectionSample, usage connectionUs
 	sample.hasLostInput = c.checkInputLoss(sample.hasUnreadInput)
 
 	usage = connectionUsage{connection: c, socketBytes: unsentBytes + unreadBytes, writeBufferBytes: sample.batchBytes, socketStallDuration: c.socketStallDuration}
-	usage.queueBytes = usage.socketBytes
+	usage.queueBytes, usage.unsentBytes = usage.socketBytes, unsentBytes
 	if isReading := c.isReading.Load(); !isReading && c.Conn != c.socket {
 		usage.socketBytes += socketio.GetTLSBufferBytes(c.getReadBufferBytes())
 	} else if !isReading {
