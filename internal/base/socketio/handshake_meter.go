@@ -5,8 +5,8 @@ import "fmt"
 const (
 	// coveredHandshakeBytes of input, enough for a chain of three large certificates, are part of a connection's fixed cost.
 	coveredHandshakeBytes = 8 << 10
-	// handshakeExpansionFactor covers crypto/tls's two doubling buffers, its copy of a message, and the parsed certificates.
-	handshakeExpansionFactor = 8
+	// handshakeExpansionFactor covers crypto/tls's two doubling buffers, its copy of a message, and the parsed certificates, which take ten times the size of small ones.
+	handshakeExpansionFactor = 16
 )
 
 // HandshakeMeter charges the input of a TLS handshake. crypto/tls buffers up to 256 KiB of a client before it authenticates it.

@@ -11,7 +11,7 @@ import (
 )
 
 // handshakePoolBytes limits the memory of a listener's unusually large TLS handshakes.
-const handshakePoolBytes = 2 << 20
+const handshakePoolBytes = 4 << 20
 
 // NewTLSListener is tls.NewListener with a limit on the memory of the handshakes.
 func NewTLSListener(listener net.Listener, config *tls.Config) net.Listener {

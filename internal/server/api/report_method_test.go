@@ -21,7 +21,7 @@ import (
 
 func TestLargeStatusResponseDoesNotWaitForMemory(t *testing.T) {
 	t.Parallel()
-	const alarmCount, callCount = 1024, 100
+	const alarmCount, callCount = 1024, 500
 	m := membertest.StartCluster(t, 1, "--memory-budget=128MiB")[0]
 	maintenance := pb.NewMaintenanceClient(m.NewClient().ActiveConnection())
 	var activations errgroup.Group

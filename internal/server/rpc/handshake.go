@@ -92,15 +92,28 @@ func (c *connection) admitGRPC(ctx context.Context) error {
 	return ctx.Err()
 }
 
+// largeHandshakeDivisor divides the budget to give the limit of Server.largeHandshakes. Their memory becomes
+// garbage within milliseconds, so during one garbage collection they allocate several times that limit.
+const largeHandshakeDivisor = 16
+
+func (s *Server) newHandshakeMeter(clientID budget.ClientID) (meter *socketio.HandshakeMeter, releaseInput func()) {
+	share, input := s.largeHandshakes.NewReservation(clientID), s.options.Plan.Connections.NewReservation(clientID)
+	tryGrow := func(addedBytes int64) bool { return share.TryGrow(addedBytes) && input.TryGrow(addedBytes) }
+	return &socketio.HandshakeMeter{TryGrow: tryGrow}, func() {
+		share.Release()
+		input.Release()
+	}
+}
+
 // dispatchConnection reads the first bytes, and passes the connection to the gRPC or HTTP server.
 func (s *Server) dispatchConnection(connection *connection) error {
 	ctx, cancel := context.WithTimeout(s.ctx, handshakeTimeout)
 	defer cancel()
 	defer context.AfterFunc(ctx, connection.resetConnection)()
 	if secure, isTLS := connection.Conn.(*socketio.TLSConn); isTLS {
-		input := s.options.Plan.Connections.NewReservation(connection.clientID)
-		err := secure.RunMeteredHandshake(context.WithValue(ctx, connectionKey{}, connection), &socketio.HandshakeMeter{TryGrow: input.TryGrow})
-		input.Release()
+		meter, releaseInput := s.newHandshakeMeter(connection.clientID)
+		err := secure.RunMeteredHandshake(context.WithValue(ctx, connectionKey{}, connection), meter)
+		releaseInput()
 		if connection.releaseHandshakeSlot(); err != nil {
 			if s.options.OnTLSError != nil {
 				s.options.OnTLSError(connection.RemoteAddr(), err)

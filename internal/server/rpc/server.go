@@ -130,6 +130,8 @@ type Server struct {
 	handshakes, refusedReaders yieldQueue
 	// Probes have their own semaphore for TLS handshakes, so that they do not wait for reconnecting clients.
 	grpcHandshakeSlots, httpHandshakeSlots chan struct{}
+	// largeHandshakes limits what TLS handshakes add to Plan.Connections.
+	largeHandshakes *budget.Pool
 
 	// pauseTimeout is maxPauseDelay, except in tests that must not depend on the machine's speed.
 	pauseTimeout time.Duration
@@ -171,6 +173,7 @@ func NewServer(options Options, methods []Method) *Server {
 	server.ctx, server.cancel = context.WithCancel(context.Background())
 	server.handshakes, server.refusedReaders = newYieldQueue(), newYieldQueue()
 	server.grpcHandshakeSlots, server.httpHandshakeSlots = make(chan struct{}, handshakeSlotCount), make(chan struct{}, handshakeSlotCount)
+	server.largeHandshakes = budget.NewPool("large_handshakes", options.Plan.TotalBytes/largeHandshakeDivisor)
 	server.grpcServer = grpc.NewServer(
 		grpc.InTapHandle(server.admitStream),
 		// This only admits calls with gzip requests, which Receive inflates.
