@@ -53,7 +53,7 @@ func TestLargeStatusResponseDoesNotWaitForMemory(t *testing.T) {
 	framer.ReadMetaHeaders = hpack.NewDecoder(4096, nil)
 	require.NoError(t, framer.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize}))
 	var block bytes.Buffer
-	for field := range slices.Chunk([]string{":method", "POST", ":scheme", "http", ":path", pb.Maintenance_Status_FullMethodName, "content-type", "application/grpc"}, 2) {
+	for field := range slices.Chunk([]string{":method", "POST", ":scheme", "http", ":authority", "test", ":path", pb.Maintenance_Status_FullMethodName, "content-type", "application/grpc"}, 2) {
 		require.NoError(t, hpack.NewEncoder(&block).WriteField(hpack.HeaderField{Name: field[0], Value: field[1], Sensitive: true}))
 	}
 	for index := range uint32(callCount) {

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/net/http2"
 	"google.golang.org/grpc/metadata"
@@ -36,7 +37,10 @@ func TestHoldingClientsDoNotExcludeANewOne(t *testing.T) {
 					}
 				}
 			}
-			waitUntil(t, func() bool { return pool.GetStatus().RefusalCount > 0 })
+			// If the clients connect slowly, each one replaces a stalled connection of the full pool, and none is refused.
+			waitUntil(t, func() bool {
+				return pool.GetStatus().RefusalCount > 0 || testutil.ToFloat64(server.server.metrics.closedConnections) > 0
+			})
 			startTime := server.server.getRunningTime()
 			waitUntil(t, func() bool { return server.server.getRunningTime()-startTime > 4*preemptionStallTimeout })
 			rest, _ := pool.TryReserve(0, pool.GetAvailableBytes())
