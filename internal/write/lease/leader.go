@@ -12,6 +12,8 @@ import (
 
 const (
 	expiryCheckInterval = 200 * time.Millisecond
+	// minPauseDuration is the shortest delay of the member that postpones a check.
+	minPauseDuration = 20 * time.Millisecond
 	// expiryRetryInterval is the delay before a failed removal is proposed again.
 	expiryRetryInterval = time.Second
 	// maxExpiryBatchCount limits how long one command of expiries occupies apply.
@@ -103,14 +105,17 @@ func (m *Manager) runExpiry(ctx context.Context) {
 	}
 }
 
-// waitForExpiryCheck sleeps for expiryCheckInterval. If that ends late, the member was paused or starved, and renewals
-// that were sent in time may be unread. It then sleeps for as long as it was late, up to an election timeout.
+// waitForExpiryCheck sleeps for expiryCheckInterval. If a sleep ends late, the member was paused or starved, and renewals
+// that were sent in time may be unread. It then sleeps for as long as it was late, up to an election timeout in all.
 func (m *Manager) waitForExpiryCheck(ctx context.Context) error {
-	dueTime := time.Now().Add(expiryCheckInterval)
-	if err := wait.SleepFor(ctx, expiryCheckInterval); err != nil {
-		return err
+	for delay, remainingDelay := expiryCheckInterval, m.options.ElectionTimeout; delay >= minPauseDuration; remainingDelay -= delay {
+		dueTime := time.Now().Add(delay)
+		if err := wait.SleepFor(ctx, delay); err != nil {
+			return err
+		}
+		delay = min(time.Since(dueTime), remainingDelay)
 	}
-	return wait.SleepFor(ctx, min(time.Since(dueTime), m.options.ElectionTimeout))
+	return nil
 }
 
 func (m *Manager) removeExpiredLeases(ctx context.Context) {
