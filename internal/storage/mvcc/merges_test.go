@@ -34,6 +34,9 @@ func TestValuesArePartitionedOnlyAfterTheFormatUpgrade(t *testing.T) {
 		_, err = manifest.ReadAt(header, 0)
 		require.NoError(t, err)
 		require.Equal(t, append([]byte("LVVM"), expectedVersion), header)
+		fileNames, err := fs.List(path.Join(mvcctest.StoreDirectory, "values"))
+		require.NoError(t, err)
+		require.Equal(t, expectedVersion > 1, len(fileNames) > 2, "the manifest and the files of the one run: %q", fileNames)
 		f.UpgradeFormat()
 	}
 	requireEqualToModel(t, f.Store, f.Model)
