@@ -13,5 +13,5 @@
 - **Rejected.** Deferring the calls of every class, with handlers that start only with their request: it rewrites preemption, whose behavior in floods is measured. A limit on concurrent HTTP/2 streams would also block new watches.
 - **Cost.** A read can wait behind a deferred write for as long as behind a paused one. A client that stops inside a frame is closed after `--list-stall-timeout` if others need `paused_input`.
 - **Still open.** grpc-go sends one frame of each request in turn, so a burst of values above 16 KiB delivers up to 64 KiB of every request before the first is complete. What exceeds the connection's share can neither wait in the socket nor be kept:
-  29 to 35 of 100 Puts of 100 kB are refused at once in 128 MiB. Charging the excess to `paused_input` would, by calculation, only raise the limit by half. A smaller stream window would raise it further,
+  29 to 46 of 100 Puts of 100 kB are refused at once in 128 MiB. Charging the excess to `paused_input` would, by calculation, only raise the limit by half. A smaller stream window would raise it further,
   but add a round trip to every larger write. `TestBurstOfLargeValuesWaits` is expected to fail.
