@@ -4,7 +4,7 @@
 - **Symptom.** With 8,000 or 30,000 Puts in flight on a connection, its leases of 2 s expired in 3 of 5 runs.
 - **Cause.** There are two. While the pool of calls was full, the member stopped reading the connection for up to 1 s, and clientv3 sends a renewal up to 1.2 s
   after the last. And a renewal follows all calls that the client's transport has already queued.
-- **Fix.** A connection with a renewal stream pauses for at most 0.1 s. It also gets a limit of concurrent HTTP/2 streams, which stays at least 512 above its admitted
+- **Fix.** A connection with a renewal stream pauses for at most 0.1 s. If its client is grpc-go, it also gets a limit of concurrent HTTP/2 streams, which stays at least 512 above its admitted
   streams. The other calls wait outside the transport's queue. With 30,000 writers for 10 s, at a load average of about 160 on 32 cores, in four alternating runs each:
 
   | | Slowest renewal | On an idle connection of the same process | Leases lost of 50 | Puts acknowledged |
@@ -12,6 +12,8 @@
   | No limit | 3.4 to 9.9 s | 0.3 to 0.5 s | 50 | 10,000 to 23,000 |
   | Limit | 0.8 to 1.5 s | 0.3 to 1.0 s | 0 to 22 | 74,000 to 92,000 |
 
+  Four later runs with the limit, at a load average of 90 to 130, lost no lease.
+- **Failed attempt.** At first every client got the limit. A tester showed that eetcd 0.6.0 then fails the calls above it.
 - **Rejected.** Reading a flood of refused calls at normal priority changed nothing. A fixed limit would let slow calls and watches block new streams.
   Extending a lease while its connection has a backlog: clientv3 stops renewing after one TTL without a response, so the lease would only expire later.
   Responding before the request arrives would acknowledge a renewal that has not happened.

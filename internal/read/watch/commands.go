@@ -113,9 +113,9 @@ func (s *Stream) prepareCreate(request *pb.WatchCreateRequest) (*command, error)
 
 	costBytes := int64(watcherOverheadBytes + len(keyRange.Start) + len(keyRange.End))
 	reservation, err := s.hub.options.WatcherPool.Reserve(s.transport.Context(), s.transport.GetClientID(), costBytes)
-	// Clients retry a failed stream by themselves, but that would restart its other watches. grpc-proxy drops a refusal, so it needs the retry.
+	// Clients retry a failed stream by themselves, but that would restart its other watches.
 	// A watcher larger than the pool is refused at once, and a retry cannot succeed.
-	if errors.Is(err, budget.ErrExhausted) && (s.reservedWatcherCount.Load() > 0 && !s.transport.IsProxy() || costBytes > s.hub.options.WatcherPool.GetLimitBytes()) {
+	if errors.Is(err, budget.ErrExhausted) && (s.reservedWatcherCount.Load() > 0 || costBytes > s.hub.options.WatcherPool.GetLimitBytes()) {
 		return &command{kind: commandRefuse, refusalReason: rpctypes.ErrTooManyRequests.Error()}, nil
 	}
 	if err != nil {

@@ -211,7 +211,9 @@ func (s *Stream) WritePiece(buffers [][]byte, reservation *budget.Reservation, r
 
 // NeedsPadding reports whether the client is grpc-go, which replaces the status after a truncated message with Internal.
 // No other client may get a padded message, because some libraries return it as a success without reading the status.
-func (s *Stream) NeedsPadding() bool {
+func (s *Stream) NeedsPadding() bool { return s.isClientGRPCGo() }
+
+func (s *Stream) isClientGRPCGo() bool {
 	return slices.ContainsFunc(s.GetMetadata("user-agent"), func(agent string) bool { return strings.Contains(agent, "grpc-go/") })
 }
 

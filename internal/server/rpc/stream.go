@@ -122,7 +122,7 @@ func (s *Server) admitStream(ctx context.Context, info *tap.Info) (context.Conte
 	if stream.openError = stream.openStream(); stream.openError != nil {
 		connection.refuseStream()
 	}
-	connection.reader.updateStreamLimit()
+	connection.reader.updateStreamLimit(stream)
 	connection.requestSweep()
 	return context.WithValue(stream.ctx, streamKey{}, stream), nil
 }

@@ -24,16 +24,17 @@ type streamLimit struct {
 	isUnsent    bool
 }
 
-// updateStreamLimit follows the admission or refusal of a stream. It never lowers
+// updateStreamLimit follows the admission or refusal of stream. It never lowers
 // a limit, because each later increase would wake all calls that wait in the client.
-func (r *frameReader) updateStreamLimit() {
+func (r *frameReader) updateStreamLimit(stream *Stream) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	limit, admittedCount := &r.streamLimit, uint32(len(r.streams))
-	switch hasRenewalStream := r.hasRenewalStreamLocked(); {
-	case hasRenewalStream && limit.streamCount < admittedCount+streamHeadroomCount/2:
+	// Some other libraries, such as Erlang's gun, fail a call at the limit instead of delaying it.
+	switch needsLimit := r.hasRenewalStreamLocked() && stream.isClientGRPCGo(); {
+	case needsLimit && limit.streamCount < admittedCount+streamHeadroomCount/2:
 		limit.streamCount = admittedCount + streamHeadroomCount
-	case !hasRenewalStream && limit.streamCount != 0:
+	case !needsLimit && limit.streamCount != 0:
 		limit.streamCount = 0
 	default:
 		return

@@ -44,22 +44,25 @@ func TestUnreadCallsAreLimitedWhileARenewalStreamIsOpen(t *testing.T) {
 			}
 		}
 	}
-	client.openStream()
+	client.openStream("user-agent", "grpc-go/1")
 	require.Equal(t, 1+streamHeadroomCount, readStreamLimit())
 	const furtherCount = streamHeadroomCount/2 + 1
 	for range furtherCount {
-		client.openStream()
+		client.openStream("user-agent", "grpc-go/1")
 	}
 	require.Equal(t, 1+furtherCount+streamHeadroomCount, readStreamLimit())
+	client.openStream("user-agent", "gun")
+	require.Equal(t, unlimitedStreamCount, readStreamLimit())
 }
 
 func TestStreamLimitEndsWithTheRenewalStream(t *testing.T) {
+	stream := &Stream{metadata: map[string][]string{"user-agent": {"grpc-go/1"}}}
 	reader := &frameReader{connection: &connection{streamLimit: streamLimit{streamCount: streamHeadroomCount}}}
-	reader.updateStreamLimit()
+	reader.updateStreamLimit(stream)
 	var expected bytes.Buffer
 	require.NoError(t, http2.NewFramer(&expected, nil).WriteSettings(http2.Setting{ID: http2.SettingMaxConcurrentStreams, Val: unlimitedStreamCount}))
 	require.Equal(t, expected.Bytes(), reader.takeStreamLimitFrame())
-	reader.updateStreamLimit()
+	reader.updateStreamLimit(stream)
 	require.Nil(t, reader.takeStreamLimitFrame())
 }
 
