@@ -6,19 +6,16 @@
 
 **Cause.** A restored cluster did not know which cluster it replaces. Stopping every caller was rejected earlier, because a mistaken restore of one member must not stop a healthy majority.
 
-**Fix.** The order of events separates the two cases. A caller belongs to the predecessor if its cluster is older, and has a voter with the restored member's name and peer URLs.
+**Fix, for a predecessor that still runs.** Restored members wait one election timeout for callers. They found no cluster while one calls that has a leader, and a voter with their name and peer URLs. They exit as members with a foreign directory do.
+The name comes from the flags, because a restore without `--name` stores the default.
 
-- Restored members wait one election timeout for callers. They found no cluster while a predecessor with a leader calls, and exit as members with a foreign directory do.
-- Once the restored cluster has a leader, it refuses the predecessor's starting voters as `replaced`, which stops them as after `--force-new-cluster`.
-- It does not once it has seen a process of the predecessor that has a leader and has run for 5 election timeouts. That cluster may have been cut off from a mistaken restore; see [the fault model](fault-model.md).
-  The first version spared every caller with a leader. But two voters that start together can elect one before their first dial is answered.
-  The second spared it only while it kept a leader. The tester of the split-brain fixes then ended a healthy majority with an outage of 8 s, and passed the first check with a restore that lacked `--name`.
-  The exemption now lasts as long as the restored member's process, and the name comes from its flags.
+**Failed attempt, for one that starts later.** The restored cluster refused an older cluster's voters as `replaced`, which stopped them as after `--force-new-cluster` (commit 3cc7828). It spared a cluster that had a leader.
+The tester of the split-brain fixes restored one member by mistake while the others were paused for 2 s. Their next outage ended them for good, and only the old backup served.
+Sparing them for the life of the restored process (commit 6b96547) only moved that to its restart. The rule was taken out, because it harmed the cluster with the newest data.
 
-Taking the replaced cluster's ID from the backup or the cluster record was rejected. The backup may be of an earlier cluster, and a new machine has no record.
+So this part is open. What is left to try: the restored cluster stores that it has seen its predecessor run, and former voters only withhold their votes while it answers, instead of exiting.
 
-**Cost.** A restored cluster of several members starts one election timeout later. Former voters that start beside a trial restore under a voter's name and URL need `--force-new-cluster`.
-The cluster state has a founding time, and the handshake one more flag. Members of release 0.2.0 do not list their voters, and are only refused.
+**Cost.** A restored cluster of several members starts one election timeout later. Members of release 0.2.0 do not list their voters, and so do not hold it back.
 
-**Tests.** `TestFormerMajorityStopsWhenItReachesTheRestoredCluster` and `TestRestoredMinorityDoesNotServeBesideItsRunningCluster` in `consensus`;
-`TestRestoredClusterStopsNoPredecessorThatHasRunBesideIt` and `TestRestoredMemberRecognizesItsPredecessorBeforeItPublishesItsName` in `protocol`.
+**Tests.** `TestRestoredMinorityDoesNotServeBesideItsRunningCluster` in `consensus`, and `TestRestoredMemberRecognizesItsPredecessorBeforeItPublishesItsName` in `protocol`.
+`TestFormerMajorityStopsWhenItReachesTheRestoredCluster` is the expected failure.

@@ -24,4 +24,5 @@ Three remarks limit this.
 Only another input separates such runs: `--initial-cluster-state existing` for the reinstalled founder, and stopping the former members for a recovery.
 
 The model used to exclude cases that are not of this kind: a [founder that keeps its home directory](bug-founder-after-reboot.md), [unmounted volumes](bug-empty-store-in-place-of-data.md), an [original directory whose copy has run](bug-replaced-process.md),
-a [full state directory](bug-unusable-state-directory.md), a [changed peer URL](bug-record-of-a-former-url.md), and a [former majority that reaches a restored cluster at its start](bug-former-majority-after-restore.md).
+a [full state directory](bug-unusable-state-directory.md) and a [changed peer URL](bug-record-of-a-former-url.md).
+A [former majority that reaches a restored cluster at its start](bug-former-majority-after-restore.md) is not of this kind either, and is an open bug.

@@ -60,7 +60,7 @@ func (h *peerHandler) Authorize(credentials peer.Credentials, urls []string) *pe
 		return nil
 	case errors.Is(err, ErrMemberRemoved):
 		return &peer.Refusal{Code: peer.RefusalRemoved, Reason: err.Error()}
-	case n.core.HasReplacedCluster(presented):
+	case known.HasReplaced(presented.ClusterID):
 		return &peer.Refusal{Code: peer.RefusalReplaced, Reason: err.Error(), ClusterID: known.ClusterID}
 	default:
 		n.handleForeignPeerLocked(credentials)

@@ -33,8 +33,6 @@ type History struct {
 	TokenHash  uint64         `json:",omitempty"`
 	BranchTime int64          `json:",omitempty"`
 	Voters     []VoterSummary `json:",omitempty"`
-	// IsStarting is true during the first rivalCallElectionTimeouts of the process.
-	IsStarting bool `json:",omitempty"`
 }
 
 // VoterSummary identifies a voter to the members of another cluster.
@@ -74,7 +72,6 @@ func (c *Core) GetCredentials() Credentials {
 	own := newCredentials(c.id, c.known)
 	own.History = History{OriginID: c.known.BootstrapID, Applied: c.getHistoryEnd(), Configuration: c.getCommittedEntry()}
 	own.History.TokenHash, own.History.BranchTime, own.HasLeader = c.known.TokenHash, c.known.BranchTime, c.leader != 0
-	own.History.IsStarting = c.now < rivalCallElectionTimeouts*c.ElectionTicks
 	for _, member := range c.known.Members {
 		own.History.MemberIDs = append(own.History.MemberIDs, member.ID)
 		if member.IsVoter() {
