@@ -15,15 +15,18 @@
 **Cause.** Every limit applied where a request enters the cluster. Only the opening of the index looked at what already exists.
 
 **Fix.** `budget.DataLimit` is checked before each allocation whose size the data decides: a peer's message, a log entry, a value, a block of the value store, a key and a lease timer.
-The table metadata is checked after each flush. The error states the budget that the data needs, and nothing is deleted. Lease timers above their fixed share are charged to the ledger.
+The table metadata is checked at each Put of a long key. The error states the budget that the data needs, and nothing is deleted. Lease timers above their fixed share are charged to the ledger.
 The recovery of the log verifies entries without loading them. A size that no checksum has covered yet is verified first, so that damage is still reported as corruption.
 
-**Failed attempts.** A limit of 1/16 of the budget let 40 readers of 8 MiB values reach 161 MiB; values of 5 MiB reach 89. Limiting a value's decoded size would stop a member
-at a compressible value that the cluster admits by its compressed size. With table metadata of up to 36% of the budget, keys of 250 kB reached 111 MiB before the exit.
+**Failed attempts.** Limiting a value's decoded size everywhere would stop a member at a compressible value that the cluster admits by its compressed size.
+With table metadata of up to 36% of the budget, keys of 250 kB reached 111 MiB before the exit, so the limit is 32%.
+The first version allowed values of 1/22 of the budget, and checked the metadata after each flush. The reviewer of the storage changes showed that it stopped members which release 0.2.0 had run:
+at an imported value of 6.5 MB, and at the deletion of long keys. Now only a Put fails, background work takes values of 1/12, and reads 1/16. With 1/12, 40 readers reached 127 MiB.
 
 Rejected: storing the largest size ever written needs a format change, and would forbid a lower budget even after that value is deleted.
 
 **Cost.** Such a member exits, or stays behind, where it might have survived with few clients. A stored value is only noticed when something needs it, so the exit can come long after the start.
+That includes a deleted value that no merge has removed yet, so `Defragment` must precede a lower budget.
 
 **Tests.** `TestSmallMemberRefusesTheLogOfALargeOne`, `TestSmallMemberDoesNotLoadAStoredValueOfALargeOne`, `TestLeasesAboveTheDataLimitAreNeitherAppliedNorLoaded`,
 `TestStoreFailsWhenAppliedKeysExceedTheDataLimit`, `TestEntryAboveTheDataLimitIsVerifiedButNotLoaded` and `TestBlocksAboveTheDataLimitAreNotLoaded`.

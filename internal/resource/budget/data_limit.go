@@ -13,8 +13,10 @@ var ErrDataTooLarge = errors.New("existing data does not fit in the memory budge
 type DataLimit int64
 
 const (
-	// entryDivisor leaves room for a batch beside the largest request that a member lets the others propose, which is Plan.RaftBytes.
-	entryDivisor = 22
+	// entryDivisor lets the smallest budget hold a value of 10 MiB, which etcd recommends as the highest request limit.
+	entryDivisor = 12
+	// readDivisor is higher, because a read for a client makes further copies.
+	readDivisor = 16
 	// bytesPerRequestByte is above the budget that NewPlan requires for each byte of the largest request.
 	bytesPerRequestByte = 64
 )
@@ -27,6 +29,11 @@ func (l DataLimit) CheckEntrySize(sizeBytes int) error {
 // CheckValueSize applies to the stored form of a value, and to a block that holds one.
 func (l DataLimit) CheckValueSize(sizeBytes int) error {
 	return l.checkSize("a value", int64(sizeBytes), int64(l)/entryDivisor, bytesPerRequestByte)
+}
+
+// CheckReadSize applies to a value that is read for a client.
+func (l DataLimit) CheckReadSize(sizeBytes int) error {
+	return l.checkSize("a value", int64(sizeBytes), int64(l)/readDivisor, bytesPerRequestByte)
 }
 
 // CheckKeySize applies to a key that is put.

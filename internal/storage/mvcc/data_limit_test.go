@@ -1,11 +1,11 @@
 package mvcc_test
 
 import (
-	"context"
+	"errors"
 	"math/rand/v2"
 	"testing"
-	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"levee.example/levee/internal/resource/budget"
@@ -15,15 +15,36 @@ import (
 
 func TestStoreFailsWhenAppliedKeysExceedTheDataLimit(t *testing.T) {
 	t.Parallel()
-	failure, fail := context.WithCancelCause(t.Context())
-	defer fail(nil)
-	f := mvcctest.New(t, mvcctest.Options{Store: mvcc.Options{
-		IndexBytes: smallIndexBytes, DataLimit: budget.DataLimit(budget.GetTotalBytesForIndex(smallIndexBytes)), OnFatalError: fail,
-	}})
+	f := mvcctest.New(t, mvcctest.Options{Store: mvcc.Options{IndexBytes: smallIndexBytes, DataLimit: budget.DataLimit(budget.GetTotalBytesForIndex(smallIndexBytes))}})
 	random := rand.NewChaCha8([32]byte{5})
-	for batchCount := 0; batchCount < 100 && failure.Err() == nil; batchCount++ {
-		f.Apply(newRandomKeyPuts(random, 24)...)
+	var err error
+	for batchCount := 0; err == nil; batchCount++ {
+		require.Less(t, batchCount, 100, "no key was refused")
+		mvcc.MeasureTables(t, f.Store)
+		writer := f.Store.BeginWrite()
+		for _, put := range newRandomKeyPuts(random, 24) {
+			_, _, putErr := writer.Put(put.Key, mvcc.ValueReference{}, mvcc.NoLease)
+			err = errors.Join(err, putErr)
+		}
+		if writer.EndRevision(); err != nil {
+			writer.Abort()
+		} else {
+			require.NoError(t, writer.Commit(mvcc.AppliedState{}))
+		}
 	}
-	require.Eventually(t, func() bool { return failure.Err() != nil }, indexWorkTimeout, time.Millisecond)
-	require.ErrorIs(t, context.Cause(failure), budget.ErrDataTooLarge)
+	require.ErrorIs(t, err, budget.ErrDataTooLarge)
+}
+
+func TestKeysOfAnIndexAboveTheDataLimitCanBeDeleted(t *testing.T) {
+	t.Parallel()
+	options := mvcctest.Options{Store: mvcc.Options{FS: vfs.NewMem(), IndexBytes: smallIndexBytes}}
+	f := mvcctest.New(t, options)
+	f.Apply(newRandomKeyPuts(rand.NewChaCha8([32]byte{5}), 24)...)
+	f.Flush()
+	f.Close()
+
+	options.Store.DataLimit = longKeyBytes
+	f = mvcctest.New(t, options)
+	f.CompactPhysically(f.Apply(mvcctest.NewDeleteRange(mvcc.KeyRange{})))
+	require.NoError(t, f.Store.CollectGarbage(t.Context()))
 }

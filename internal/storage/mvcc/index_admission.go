@@ -43,10 +43,6 @@ func (e *engine) releaseIterator(charge iteratorCharge) { e.iteratorMemory.Relea
 // memtables, it admits no further ones until the open ones have closed.
 func (e *engine) updateIteratorAdmission(ctx context.Context) error {
 	usage, err := e.measureTables()
-	if err == nil {
-		// A member that catches up applies the keys that others have accepted.
-		err = e.options.DataLimit.CheckIndexTables(usage.metadataBytes - usage.mergeableBytes)
-	}
 	if err != nil || usage.obsoleteMemtableBytes <= maxObsoleteMemtableCount*e.limits.memtableBytes {
 		return err
 	}

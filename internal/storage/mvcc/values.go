@@ -58,6 +58,11 @@ func (s *Store) ReadValues(versions []Version, consume func(index int, value []b
 		return err
 	}
 	defer s.releaseEngine(&err)
+	for index := range versions {
+		if err := e.options.DataLimit.CheckReadSize(versions[index].ValueSizeBytes); err != nil {
+			return describeValueError(&versions[index], err)
+		}
+	}
 	if chargedBytes := e.admitValueRead(versions); chargedBytes > 0 {
 		defer e.valueReadMemory.Release(chargedBytes)
 	}

@@ -63,7 +63,7 @@ func (w *Writer) putVersion(version Version, value ValueReference, latest *keySt
 	if value.SizeBytes > 0 && value.Position == 0 {
 		return w.recordError(fmt.Errorf("put key %q: the value of %d bytes has no log position", version.Key, value.SizeBytes))
 	}
-	if err := w.engine.options.DataLimit.CheckKeySize(len(version.Key)); err != nil {
+	if err := w.engine.checkAppliedKey(len(version.Key)); err != nil {
 		return w.recordError(err)
 	}
 	w.hashChange(changeValue, nil, uint64(value.Checksum))
