@@ -67,6 +67,6 @@ which a refusal takes at least four times. And the minimum receive buffers are n
 Goroutines that wait for a mutex leave threads idle, so I made each yielding reader also lock the ledger while it held its slot. That gave gaps of 12.8, 12.8 and 7.3 s, and was dropped.
 One of those runs reached 87% of the budget. The other runs of that round stayed at or below 82%.
 
-I also let `write_buffers` pay for the unread input above 5%. It changed nothing in that round, in which the accounted memory peaks at about 260 MiB either way: 73.5 and 76.8% of the budget, against 73.2 and 76.1%. So it was dropped, and
-`TestUnreadInputAboveTheSocketLimitIsCharged` is an expected failure. Charging the minimum buffer to every connection would lower the number of clients by over a quarter.
+I also let `write_buffers` pay for the unread input above 5%. It changed nothing in that round, in which the accounted memory peaks at about 260 MiB either way: 73.5 and 76.8% of the budget, against 73.2 and 76.1%. So it was dropped, until
+[a later fix](bug-uncounted-sockets.md). Charging the minimum buffer to every connection would lower the number of clients by over a quarter.
 Ten runs of that round on 8 shared cores, with and without such changes, had 25 to 49 MiB in sockets, and at most 77% of the budget. Three had a gap of 10 s, and two had 71 and 86 MiB unaccounted.

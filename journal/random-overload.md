@@ -73,3 +73,22 @@ One member on an 8-core VM. None had an OOM kill or a wrong answer.
 The first run's excesses began only after 19 minutes. The live member then had 8 MiB of heap profile records, which the runtime never frees, and 10 to 13 MiB of free slots in its spans.
 6c93261 disables that profile without `--enable-pprof`. The same 65 rounds had 10 excesses before and one after, but the second process was also younger, so the gain is not isolated.
 The monitor counts free slots as room for garbage, although only objects of the same size can use them. That is the next suspect. Counting them as live would withhold memory after every collection.
+
+## Focused rounds
+
+Testers then killed members with seven loads that hours of random rounds had not drawn, because each needs a data set, a call and a speed together.
+Adding them to the lists of calls and speeds would have changed the rounds of every recorded seed. So they are further rounds with indexes of their own, and a test fixes the earlier ones.
+
+These runs had one member each, on 20 cores with a load average of 60 to 220. None had an exit or a wrong answer. Most had service gaps, of up to 34 s, or failed health checks.
+
+| Build | Budget | Seed | Minutes | Rounds above 85% (peak) |
+|---|---|---|---|---|
+| Before the fixes below, without focused rounds | 128 MiB | 2870389713620498087 | 53 | 2 (97%) |
+| | 128 MiB | 5674745873452192445 | 53 | 3 (87%) |
+| | 128 MiB | 17623101175924431679 | 53 | 1 (87%) |
+| | 512 MiB | 18262243651182422655 | 53 | 0 (80%), with up to 109 MiB unaccounted |
+| The same, with focused rounds | 128 and 512 MiB | 9001 and 9003 | 27 | 0 (82%) |
+| With [bounded block and value buffers](bug-allocation-bursts.md) | 128 MiB | The first three, from rounds 66, 68 and 60 | 30, 30 and 16 | 0 (80%) |
+| | 2 GiB | 9005 | 16 | 1 (96%), by [TLS handshakes](bug-tls-handshake-memory.md) |
+| With that fix, and [that for closed connections](bug-refusal-memory.md) | 128 and 512 MiB | 9009 and 9007 | 6 | 0 (78%) |
+| | 2 GiB | 9005, round 1000013 three times | 2 | 0 (65%) |
