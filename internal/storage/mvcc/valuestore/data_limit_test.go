@@ -10,9 +10,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"levee.example/levee/internal/resource/budget"
+	"levee.example/levee/internal/tools/expectedfailure"
 )
 
-// smallDataLimit allows blocks of 16 KiB.
+// smallDataLimit allows blocks of 21 KiB.
 const smallDataLimit = 256 << 10
 
 func TestBlocksAboveTheDataLimitAreNotLoaded(t *testing.T) {
@@ -49,4 +50,15 @@ func TestDamagedBlockSizeAboveTheDataLimitIsCorruption(t *testing.T) {
 	require.NoError(t, file.Close())
 	s.options.DataLimit = smallDataLimit
 	require.ErrorIs(t, s.MergeAllRuns(mergeOptions), ErrCorrupt)
+}
+
+func TestMergeDropsGarbageAboveTheDataLimit(t *testing.T) {
+	expectedfailure.Run(t, budget.ErrDataTooLarge.Error(), func(t *testing.T) {
+		s := openTestStore(t, vfs.NewMem())
+		s.appendRun(10, 100<<10, nil)
+		s.appendRun(10, 100, nil)
+		mergeOptions := s.prepareMerge(func(key *RecordKey) bool { return getVersionNumber(key) > 10 })
+		s.options.DataLimit = smallDataLimit
+		require.NoError(t, s.MergeAllRuns(mergeOptions))
+	})
 }
