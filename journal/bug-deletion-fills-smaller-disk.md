@@ -17,6 +17,6 @@ Smaller deletions and leased keys still need only a majority, like Puts: otherwi
 
 The first version of the test expected the delete of all keys to succeed, which only the rejected designs permit.
 
-**Cost.** While one member is short of space, a large delete is refused, and every deletion makes a linearizable read to be measured.
+**Cost.** While one member is short of space, a large delete is refused, and the delete of a range makes a linearizable read to be measured. The first version measured single keys and leases too.
 
 **Tests.** `TestMemberWithASmallerDiskReturnsAfterTheRecovery`, `TestOnlyALargeDeletionMustFitOnAMinority`.

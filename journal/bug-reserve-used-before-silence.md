@@ -7,6 +7,7 @@
 **Cause.** A voter counts as silent only after one election timeout, and nothing limited the writes of that time.
 
 **Fix.** A follower that uses its reserve accepts a quarter of its free space in each election timeout, and drops further entries, which the leader resends.
+A learner that a follower feeds has no such limit, because no commit needs it.
 Noticing the silence sooner was rejected: every short pause would then raise an alarm that stays.
 
 **Cost.** Such a follower takes at most 64 MiB/s at 256 MiB free, and lags under faster writes. If commits need it, they wait up to one election timeout.

@@ -1,6 +1,7 @@
 package space
 
 import (
+	"context"
 	"testing"
 	"testing/synctest"
 
@@ -11,7 +12,7 @@ import (
 )
 
 func (c *deletionCluster) checkDeletion(t *testing.T, sizes mvcc.DeletionSizes) error {
-	release, err := c.limits[0].AdmitDeletion(t.Context(), func() (mvcc.DeletionSizes, error) { return sizes, nil })
+	release, err := c.limits[0].AdmitDeletion(t.Context(), true, func() (mvcc.DeletionSizes, error) { return sizes, nil })
 	if err == nil {
 		release()
 	}
@@ -25,6 +26,17 @@ func TestOnlyALargeDeletionMustFitOnAMinority(t *testing.T) {
 		require.NoError(t, c.checkDeletion(t, mvcc.DeletionSizes{UnleasedBytes: 10 << 20}))
 		require.NoError(t, c.checkDeletion(t, mvcc.DeletionSizes{LeasedBytes: 50 << 20}))
 	})
+}
+
+func TestRangeIsMeasuredOnlyIfAMinorityCanLimitIt(t *testing.T) {
+	// At -60, the third member accepts no entries.
+	for capacityMebibytes, expected := range map[int]error{200: nil, 0: context.Canceled, -60: nil} {
+		synctest.Test(t, func(t *testing.T) {
+			c := (&deletionCluster{format: version.Format3, liveBytes: 100 << 20}).startMembers(t, 200, 200, capacityMebibytes)
+			_, err := c.limits[1].AdmitDeletion(t.Context(), true, func() (mvcc.DeletionSizes, error) { return mvcc.DeletionSizes{}, context.Canceled })
+			require.Equal(t, expected, err, "capacityMebibytes=%d", capacityMebibytes)
+		})
+	}
 }
 
 func TestOtherDeletionsLeaveTheSpaceOfLeasedKeys(t *testing.T) {

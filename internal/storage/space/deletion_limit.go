@@ -54,9 +54,9 @@ type DeletionLimit struct {
 	ledger *deletionLedger
 	// sizes is nil until the first measurement.
 	sizes atomic.Pointer[mvcc.DeletionSizes]
-	// isUnlimited and balanceBytes derive from the response to the last report.
-	isUnlimited  atomic.Bool
-	balanceBytes atomic.Int64
+	// isUnlimited, areRangesUnlimited and balanceBytes derive from the response to the last report.
+	isUnlimited, areRangesUnlimited atomic.Bool
+	balanceBytes                    atomic.Int64
 
 	// allowanceMutex protects the fields below. allowanceBytes remain while the compaction revision is allowanceRevision.
 	allowanceMutex    sync.Mutex
@@ -79,8 +79,8 @@ type capacityCall struct {
 // capacityResponse has the limits of the requested deletion, before its reservation. The fields are part of the peer format.
 type capacityResponse struct {
 	CapacityBytes, UnreservedBytes int64
-	// IsUnlimited means that the deletion of all keys would fit.
-	IsUnlimited bool
+	// IsUnlimited means that the deletion of all keys would fit on a majority, and AreRangesUnlimited that it would on each member that accepts entries.
+	IsUnlimited, AreRangesUnlimited bool
 }
 
 // NewDeletionLimit returns a DeletionLimit. The caller calls Run for as long as it is in use.
@@ -109,15 +109,17 @@ func (l *DeletionLimit) Run(ctx context.Context) {
 	for interval := time.Duration(0); wait.SleepFor(ctx, interval) == nil; interval = capacityReportInterval {
 		if response, err := l.sendReport(ctx, 0); err == nil {
 			l.isUnlimited.Store(response.IsUnlimited)
+			l.areRangesUnlimited.Store(response.AreRangesUnlimited)
 			l.balanceBytes.Store(response.UnreservedBytes / balanceDivisor)
 		}
 	}
 }
 
 // AdmitDeletion calls measureSizes for the keys of the deletion, unless any deletion fits.
+// hasRange is false for single keys and for leases, which a minority never limits.
 // After a nil error, the caller proposes the command, and calls release once the proposal has ended.
-func (l *DeletionLimit) AdmitDeletion(ctx context.Context, measureSizes func() (mvcc.DeletionSizes, error)) (release func(), err error) {
-	if l.isUnlimited.Load() {
+func (l *DeletionLimit) AdmitDeletion(ctx context.Context, hasRange bool, measureSizes func() (mvcc.DeletionSizes, error)) (release func(), err error) {
+	if l.isUnlimited.Load() && (!hasRange || l.areRangesUnlimited.Load()) {
 		return func() {}, nil
 	}
 	sizes, err := measureSizes()
@@ -211,7 +213,11 @@ func (l *DeletionLimit) executeCall(call capacityCall, members []consensus.Membe
 		request.maxMajorityOnlyBytes += sizes.UnleasedBytes / deletableKeyDivisor
 	}
 	response := l.ledger.reserveBytes(call.Reservation, request, members, status)
-	// The margin covers the keys that are created until the next report.
-	response.IsUnlimited = sizes != nil && response.UnreservedBytes >= sizes.LeasedBytes+sizes.UnleasedBytes+l.disk.marginBytes
+	if sizes != nil {
+		// The margin covers the keys that are created until the next report.
+		allKeysBytes := sizes.LeasedBytes + sizes.UnleasedBytes + l.disk.marginBytes
+		majority := l.ledger.reserveBytes(0, deletionRequest{maxMajorityOnlyBytes: allKeysBytes}, members, status)
+		response.IsUnlimited, response.AreRangesUnlimited = majority.UnreservedBytes >= allKeysBytes, response.UnreservedBytes >= allKeysBytes
+	}
 	return response
 }

@@ -67,7 +67,7 @@ func (c *deletionCluster) startMembers(t *testing.T, capacitiesMebibytes ...int)
 }
 
 func (c *deletionCluster) admitDeletion(t *testing.T, memberIndex int, sizeBytes int64) (release func(), err error) {
-	return c.limits[memberIndex].AdmitDeletion(t.Context(), func() (mvcc.DeletionSizes, error) { return mvcc.DeletionSizes{UnleasedBytes: sizeBytes}, nil })
+	return c.limits[memberIndex].AdmitDeletion(t.Context(), true, func() (mvcc.DeletionSizes, error) { return mvcc.DeletionSizes{UnleasedBytes: sizeBytes}, nil })
 }
 
 func TestDeletionsOfAllMembersShareTheCapacityOfAMajority(t *testing.T) {
@@ -110,9 +110,8 @@ func TestSmallDeletionsContinueWithoutCapacityAfterEachCompaction(t *testing.T) 
 
 func TestDeletionIsNotMeasuredIfAllKeysFit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		// The third member accepts no entries.
-		c := (&deletionCluster{format: version.Format3, liveBytes: 100 << 20}).startMembers(t, 200, 200, -60)
-		_, err := c.limits[1].AdmitDeletion(t.Context(), func() (mvcc.DeletionSizes, error) { return mvcc.DeletionSizes{}, context.Canceled })
+		c := (&deletionCluster{format: version.Format3, liveBytes: 100 << 20}).startMembers(t, 200, 200, 0)
+		_, err := c.limits[1].AdmitDeletion(t.Context(), false, func() (mvcc.DeletionSizes, error) { return mvcc.DeletionSizes{}, context.Canceled })
 		require.NoError(t, err)
 	})
 }

@@ -18,12 +18,12 @@ const measuredKeysPerStep = 1024
 
 // DeletionLimit decides whether the cluster has room for the tombstones of a command. See space.DeletionLimit.
 type DeletionLimit interface {
-	AdmitDeletion(ctx context.Context, measureSizes func() (mvcc.DeletionSizes, error)) (release func(), err error)
+	AdmitDeletion(ctx context.Context, hasRange bool, measureSizes func() (mvcc.DeletionSizes, error)) (release func(), err error)
 }
 
 type noDeletionLimit struct{}
 
-func (noDeletionLimit) AdmitDeletion(context.Context, func() (mvcc.DeletionSizes, error)) (func(), error) {
+func (noDeletionLimit) AdmitDeletion(context.Context, bool, func() (mvcc.DeletionSizes, error)) (func(), error) {
 	return func() {}, nil
 }
 
@@ -32,7 +32,8 @@ func (e *Executor) admitRangeDeletion(ctx context.Context, client budget.ClientI
 	if len(ranges) == 0 {
 		return func() {}, nil
 	}
-	return e.deletions.AdmitDeletion(ctx, func() (sizes mvcc.DeletionSizes, err error) {
+	hasRange := slices.ContainsFunc(ranges, func(r mvcc.KeyRange) bool { return !r.IsSingleKey() })
+	return e.deletions.AdmitDeletion(ctx, hasRange, func() (sizes mvcc.DeletionSizes, err error) {
 		// A member that is behind would miss keys.
 		if err := e.node.WaitLinearizable(ctx); err != nil {
 			return sizes, convertMeasurementError(err)
@@ -68,7 +69,7 @@ func mergeRanges(ranges []mvcc.KeyRange) (merged []mvcc.KeyRange) {
 
 // admitLeaseDeletion admits the deletion of the keys of grants.
 func (e *Executor) admitLeaseDeletion(ctx context.Context, grants []lease.Grant) (release func(), err error) {
-	return e.deletions.AdmitDeletion(ctx, func() (sizes mvcc.DeletionSizes, err error) {
+	return e.deletions.AdmitDeletion(ctx, false, func() (sizes mvcc.DeletionSizes, err error) {
 		err = e.node.WaitLinearizable(ctx)
 		for _, grant := range grants {
 			for nextKey := []byte{}; nextKey != nil && err == nil; {
