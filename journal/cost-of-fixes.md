@@ -12,3 +12,18 @@ The storm's time is its offered writes divided by 15,000 a second, because only 
 | Peak memory, % of 2 GiB | 76, 76, 76 | 75, 74, 74 |
 
 Only the median write, which is about 3 ms slower, and the peak memory differ by more than the spread of the runs.
+
+## Later fixes
+
+The same method, with 4b7c485 and 18253b0, and the times from the reports. Every run was valid.
+
+| | 4b7c485 | 18253b0 |
+|---|---|---|
+| Storm, s | 65.3, 66.9, 58.3 | 65.9, 61.0, 60.0 |
+| Write p99, ms | 125, 125, 109 | 140, 131, 116 |
+| Write p50, ms | 35.3, 35.3, 29.2 | 33.5, 32.4, 31.1 |
+| Watch lag p99, ms | 150, 140, 131 | 151, 138, 130 |
+| Peak memory, % of 2 GiB | 76, 77, 77 | 74, 74, 74 |
+| Loading 2 million objects, s | 47.8, 47.0, 44.5 | 49.9, 49.3, 51.6 |
+
+In every pair, the write p99 is 6 to 15 ms higher and the load takes 2 to 7 s longer. Neither was profiled.
