@@ -92,3 +92,7 @@ These runs had one member each, on 20 cores with a load average of 60 to 220. No
 | | 2 GiB | 9005 | 16 | 1 (96%), by [TLS handshakes](bug-tls-handshake-memory.md) |
 | With that fix, and [that for closed connections](bug-refusal-memory.md) | 128 and 512 MiB | 9009 and 9007 | 6 | 0 (78%) |
 | | 2 GiB | 9005, round 1000013 three times | 2 | 0 (65%) |
+| With all fixes, at a load average of about 50 | 128 MiB | 2870389713620498087, from round 136 | 9 | 0 (76%) |
+| | 2 GiB | 9011, from round 1000013 | 9 | 0 (75%) |
+
+The last run had service gaps of 22 to 56 s in six successive rounds. Four of them began by deleting the previous round's long keys, up to a gigabyte or more, which [blocks apply](apply-stalls.md). No earlier build ran that seed.
