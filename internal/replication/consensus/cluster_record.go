@@ -51,6 +51,8 @@ type clusterRecorder struct {
 	// formerPaths are this member's records under other names or peer URLs. isInherited is true if one of them was the newest at the start.
 	formerPaths []string
 	isInherited bool
+	// mayBeForeign is true if that record may be another container's, because it is not in the state directory or has other peer URLs.
+	mayBeForeign bool
 	// staleMarkerPath names an empty file, which fits on a full disk. It exists while the state directory's copy may lack a voter.
 	staleMarkerPath string
 	// defect is protocol.Config.RecordDefect.
@@ -113,7 +115,7 @@ func (r *clusterRecorder) WriteIdentity(encoded []byte) error {
 // recordStart keeps the record of another cluster until the directory's cluster state advances, as when this member is admitted.
 // The directory may be a mistake, after which the right one must start.
 func (r *clusterRecorder) recordStart(identity protocol.Identity) error {
-	if r.record.ClusterID != 0 && r.record.ClusterID != identity.Known.ClusterID && !r.isInherited {
+	if r.record.ClusterID != 0 && r.record.ClusterID != identity.Known.ClusterID && !r.mayBeForeign {
 		r.unconfirmed = identity.Known
 	}
 	return r.recordIdentity(identity)
@@ -213,8 +215,7 @@ func (r *clusterRecorder) checkIdentity(identity protocol.Identity, isForcing bo
 	known := identity.Known
 	servesAlone := isForcing || slices.Equal(known.GetVoterIDs(), []NodeID{identity.NodeID})
 	isNewlyRestored := known.RestoreID != 0 && known.GetFinalClusterID() == 0
-	// An inherited record may be that of another container.
-	if !servesAlone || len(r.record.OtherVoters) == 0 || isNewlyRestored || r.isInherited ||
+	if !servesAlone || len(r.record.OtherVoters) == 0 || isNewlyRestored || r.mayBeForeign ||
 		known.ClusterID == r.record.ClusterID || known.HasReplaced(r.record.ClusterID) {
 		return nil
 	}

@@ -67,7 +67,10 @@ func (r *clusterRecorder) loadFormerRecords(directory string, ownClusterID uint6
 		}
 		r.formerPaths = append(r.formerPaths, path)
 		if record.Sequence > r.record.Sequence {
-			r.record, r.isInherited = record, true
+			r.record, r.isInherited, r.mayBeForeign = record, true, true
+		}
+		if directory != filepath.Dir(r.paths[0]) && record.ClusterID == r.record.ClusterID && record.Owner.HasAnyPeerURL(r.owner.PeerURLs) {
+			r.mayBeForeign = false
 		}
 	}
 	return err

@@ -117,3 +117,15 @@ func TestContainersWithOneNameAndDataPathKeepSeparateRecords(t *testing.T) {
 	second.startMembers(m)
 	require.Equal(t, 1, countRecordedVoters(paths[1]))
 }
+
+func TestRenamedMemberRefusesTheDiskOfAnEarlierCluster(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t).startFounders(1)
+	founder := c.members[0]
+	oldDisk := c.copyDisk(founder)
+	c.restoreDisks(founder, c.newMember())
+	c.startMembers(c.members...)
+	c.rebootMachines(c.members...)
+	founder.disk = oldDisk
+	require.ErrorContains(t, c.tryLaunch(founder, func(o *Options) { o.Name = "renamed" }, listOnlySelf), "this member last ran in cluster")
+}

@@ -40,3 +40,11 @@ func TestPlaintextPeerURLIsAcceptedOnlyWhileTLSIsBeingEnabled(t *testing.T) {
 	require.ErrorContains(t, parseURLs("http://a:1", "http://a:1"), "http://a:1 would serve without the certificate")
 	require.ErrorContains(t, parseURLs("http://a:1,https://a:2", "https://a:2"), "http://a:1 would serve without the certificate")
 }
+
+func TestForcedClusterNeedsAPeerURLThatOthersCanDial(t *testing.T) {
+	arguments := []string{"--force-new-cluster", "--listen-peer-urls=http://0.0.0.0:1"}
+	_, err := Parse(arguments...)
+	require.ErrorContains(t, err, "set --initial-advertise-peer-urls")
+	_, err = Parse(append(arguments, "--initial-advertise-peer-urls=http://a:1")...)
+	require.NoError(t, err)
+}

@@ -38,3 +38,24 @@ func TestInheritedListAppliesOnlyToItsIssuer(t *testing.T) {
 		}
 	}
 }
+
+// openssl signs a list with an authority whose key usage lacks cRLSign.
+func TestInheritedListOfAnAuthorityWithoutCRLSignApplies(t *testing.T) {
+	root := createCertificate(t, "root", 1, nil)
+	leaf, template := createCertificate(t, "leaf", 2, root), *root.Certificate
+	template.KeyUsage = x509.KeyUsageCertSign
+	authority, err := x509.CreateCertificate(rand.Reader, &template, &template, root.PublicKey, root.key)
+	require.NoError(t, err)
+	list, err := x509.CreateRevocationList(rand.Reader, &x509.RevocationList{
+		Number: big.NewInt(1), RevokedCertificateEntries: []x509.RevocationListEntry{{SerialNumber: leaf.SerialNumber, RevocationTime: time.Now()}},
+	}, root.Certificate, root.key)
+	require.NoError(t, err)
+	settings := &Config{MemoryBudgetBytes: 128 << 20}
+	settings.PeerTLS.TrustedCAFile = writeFile(t, string(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: authority})))
+	settings.ClientTLS.TrustedCAFile, settings.ClientTLS.CRLFile = settings.PeerTLS.TrustedCAFile, writeFile(t, string(list))
+	require.NoError(t, settings.RestrictSharedAuthority())
+	trust, err := settings.NewPeerTrustLoader()()
+	require.NoError(t, err)
+	chain := socketio.NewPeerChain(tls.ConnectionState{VerifiedChains: [][]*x509.Certificate{{leaf.Certificate, root.Certificate}}})
+	require.ErrorContains(t, trust.CheckChain(chain), "revoked")
+}

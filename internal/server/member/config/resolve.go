@@ -174,7 +174,8 @@ func (c *Config) validateURLs() (errs []error) {
 		errs = append(errs, errors.New("--listen-client-urls and --listen-peer-urls must each have a URL"))
 	}
 	for _, url := range c.AdvertisePeerURLs {
-		if net.ParseIP(url.Hostname()).IsUnspecified() && len(c.InitialCluster) > 1 {
+		// --force-new-cluster takes a member at an unlisted URL for a copy, and ignores the leader of its cluster.
+		if net.ParseIP(url.Hostname()).IsUnspecified() && (len(c.InitialCluster) > 1 || c.ForceNewCluster) {
 			errs = append(errs, fmt.Errorf("other members cannot dial %s: set --initial-advertise-peer-urls to this machine's address", &url))
 		}
 	}

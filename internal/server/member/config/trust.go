@@ -135,7 +135,11 @@ func (t *Trust) parseFiles(info transport.TLSInfo, inheritsLists bool) error {
 	}
 	for _, parsed := range lists {
 		list := revocationList{issuer: sha256.Sum256(parsed.RawIssuer), isInherited: inheritsLists}
-		if index := slices.IndexFunc(authorities, func(authority *x509.Certificate) bool { return parsed.CheckSignatureFrom(authority) == nil }); index >= 0 {
+		// CheckSignatureFrom would also fail for an authority whose key usage lacks cRLSign.
+		hasSigned := func(authority *x509.Certificate) bool {
+			return authority.CheckSignature(parsed.SignatureAlgorithm, parsed.RawTBSRevocationList, parsed.Signature) == nil
+		}
+		if index := slices.IndexFunc(authorities, hasSigned); index >= 0 {
 			list.issuer, list.isVerified = sha256.Sum256(authorities[index].RawSubject), true
 		} else if inheritsLists && slices.ContainsFunc(authorities, func(authority *x509.Certificate) bool { return bytes.Equal(authority.RawSubject, parsed.RawIssuer) }) {
 			// Another authority with the same name has signed it.
