@@ -30,3 +30,6 @@ That includes a deleted value that no merge has removed yet, so `Defragment` mus
 
 **Tests.** `TestSmallMemberRefusesTheLogOfALargeOne`, `TestSmallMemberDoesNotLoadAStoredValueOfALargeOne`, `TestLeasesAboveTheDataLimitAreNeitherAppliedNorLoaded`,
 `TestStoreFailsWhenAppliedKeysExceedTheDataLimit`, `TestEntryAboveTheDataLimitIsVerifiedButNotLoaded` and `TestBlocksAboveTheDataLimitAreNotLoaded`.
+
+**Open.** Deleting the long keys of an index that is far above its limit can double its metadata. A restart before the next compaction then needs a larger budget, which the member states
+(`TestOversizedIndexOpensAfterTheDeletionOfItsKeys`). A higher limit at the start was not tried, because it risks a kill at every start. `TestMergeDropsGarbageAboveTheDataLimit` shows the deleted value that stops a merge.
