@@ -39,8 +39,9 @@ CLUSTER_PACKAGES = $(shell go list ./test/... ./internal/bench/verify ./internal
 SIMULATION_PACKAGES = $(shell go list ./internal/read/... ./internal/resource/... ./internal/storage/mvcc/... ./internal/storage/raftlog ./internal/write/apply/... ./internal/replication/consensus/protocol)
 
 # The simulations occupy every core. The other packages run members with real timeouts, so they follow.
+# With more threads, the race detector's changes of the memory map stall a whole test process.
 unit-test:
-	go test $(TEST_FLAGS) -timeout 20m $(SIMULATION_PACKAGES)
+	GOMAXPROCS=8 go test $(TEST_FLAGS) -timeout 20m $(SIMULATION_PACKAGES)
 	go test $(TEST_FLAGS) -timeout 20m -p 8 $(filter-out $(CLUSTER_PACKAGES) $(SIMULATION_PACKAGES),$(shell go list ./...))
 
 # Each of these packages runs many member processes, so they take turns.
