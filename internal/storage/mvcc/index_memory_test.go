@@ -104,6 +104,8 @@ func TestOpenStatesTheBudgetThatTheIndexNeeds(t *testing.T) {
 		require.NoError(t, err)
 		require.NoError(t, writer.Commit(mvcc.AppliedState{}))
 	}
+	// The flush in Close has a timeout, which these keys can exceed on a slow machine.
+	f.Flush()
 	require.NoError(t, f.Store.Close())
 
 	options := mvcc.Options{FS: fs, Directory: mvcctest.StoreDirectory, Log: f.Log, IndexBytes: 1 << 20}
