@@ -18,6 +18,9 @@ RACE_FLAG = $(if $(filter 1,$(shell go env CGO_ENABLED)),-race)
 TEST_FLAGS = $(RACE_FLAG) -tags invariants
 
 export PATH := $(CURDIR)/bin:$(PATH)
+# By default the race detector remaps the shadow memory of each allocation above 32 KiB. That interrupts
+# every thread of the process, and multiplies its page faults. Both are slow in a virtual machine.
+export GORACE := clear_shadow_mmap_threshold=1073741824
 
 .PHONY: build storm test lint unit-test cluster-test kubernetes-test kube-apiserver-test format-fixtures dist clean
 
