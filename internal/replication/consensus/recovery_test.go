@@ -365,7 +365,7 @@ func (c *testCluster) stallDisk(m *testMember) (resume func()) {
 func TestStalledFollowerDiskBoundsItsQueueAndStopsNoWrite(t *testing.T) {
 	t.Parallel()
 	c := newTestCluster(t)
-	c.newFileSystem = c.newRealFileSystem
+	c.newFileSystem = c.newUnsyncedFileSystem
 	c.startFounders(3)
 	leader, followers := c.getRoles()
 	slow := followers[0]

@@ -10,7 +10,7 @@ import (
 func TestUnequalRequestLimitsBlockNoWrite(t *testing.T) {
 	t.Parallel()
 	c := newTestCluster(t)
-	c.newFileSystem = c.newRealFileSystem
+	c.newFileSystem = c.newUnsyncedFileSystem
 	c.configure = func(o *Options) { o.ElectionTimeout = DefaultElectionTimeout }
 	large, medium, small := c.newMember(), c.newMember(), c.newMember()
 	launchLarge := func() {

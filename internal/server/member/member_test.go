@@ -143,7 +143,9 @@ func TestAuthIsUnimplemented(t *testing.T) {
 
 func TestLearnerServesAndIsPromoted(t *testing.T) {
 	t.Parallel()
-	founder := membertest.StartCluster(t, 1)[0]
+	// No election by timeout may replace the leader, or stand in for the hand-over.
+	const electionTimeoutFlag = "--election-timeout=5000"
+	founder := membertest.StartCluster(t, 1, electionTimeoutFlag)[0]
 	client := founder.NewClient()
 	putValue(t, founder, "key", "before")
 
@@ -155,7 +157,7 @@ func TestLearnerServesAndIsPromoted(t *testing.T) {
 	_, err = client.MemberPromote(t.Context(), added.Member.ID)
 	require.ErrorIs(t, err, rpctypes.ErrMemberLearnerNotReady)
 
-	learner.Arguments = append(learner.Arguments, "--initial-cluster-state=existing",
+	learner.Arguments = append(learner.Arguments, electionTimeoutFlag, "--initial-cluster-state=existing",
 		"--initial-cluster="+founder.Name+"="+founder.PeerURL+",learner="+learner.PeerURL)
 	learner.Start()
 	learner.WaitUntilReady()
