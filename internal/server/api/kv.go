@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -170,6 +171,9 @@ func containsWrite(request *pb.TxnRequest) bool {
 func convertAppliedError(err error) error {
 	if errors.Is(err, mvcc.ErrCompacted) || errors.Is(err, budget.ErrExhausted) {
 		return rpctypes.ErrGRPCTimeout
+	}
+	if err != nil && !errors.Is(err, scan.ErrResponseTooLarge) {
+		return fmt.Errorf("levee: the request was applied, but its response failed: %w", err)
 	}
 	return convertSizeError(err, "the request was applied, but its ")
 }
