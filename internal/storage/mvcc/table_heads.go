@@ -40,7 +40,12 @@ func (f *tableHeadFS) Open(path string, options ...vfs.OpenOption) (vfs.File, er
 	if err != nil || !f.isTable(path) {
 		return file, err
 	}
-	return tableHeadReader{File: file, fs: f, path: path}, nil
+	reader := tableHeadReader{File: file, fs: f, path: path}
+	// This verifies the salt that tableMaskFS has read from the end of the file.
+	if _, err := reader.ReadAt(make([]byte, 1), 0); err != nil && !errors.Is(err, io.EOF) {
+		return nil, errors.Join(err, file.Close())
+	}
+	return reader, nil
 }
 
 func (f *tableHeadFS) Remove(path string) error {

@@ -3,7 +3,9 @@ package mvcc
 import (
 	"encoding/binary"
 	"errors"
+	"math"
 	"math/bits"
+	"math/rand/v2"
 	"strings"
 
 	"github.com/cespare/xxhash/v2"
@@ -13,17 +15,18 @@ import (
 // tableMagic ends every table that Pebble writes.
 const tableMagic = "\xf0\x9f\xaa\xb3\xf0\x9f\xaa\xb3"
 
-// tableMaskFS stores each table XORed with a hash of its name. Pebble's checksums do not cover a table's
+// tableMaskFS stores each table XORed with a hash of its name and a random salt. Pebble's checksums do not cover a table's
 // number, so after a lost write it would accept a deleted table's blocks that have the same offsets and sizes.
+// The salt is needed because names repeat after a snapshot, a restore or a crash.
 type tableMaskFS struct {
 	vfs.FS
 	// shouldMask decides about a new table. It can be nil if none is created.
 	shouldMask func() bool
 }
 
-func (f *tableMaskFS) newMaskedFile(file vfs.File, path string) *maskedFile {
+func (f *tableMaskFS) newMaskedFile(file vfs.File, path string, salt uint32) *maskedFile {
 	// A mask that is not 0 changes tableMagic.
-	return &maskedFile{File: file, mask: xxhash.Sum64String(f.PathBase(path)) | 1}
+	return &maskedFile{File: file, mask: uint64(salt)<<32 | uint64(uint32(xxhash.Sum64String(f.PathBase(path)))) | 1}
 }
 
 func (f *tableMaskFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
@@ -31,7 +34,7 @@ func (f *tableMaskFS) Create(path string, category vfs.DiskWriteCategory) (vfs.F
 	if err != nil || !strings.HasSuffix(path, ".sst") || !f.shouldMask() {
 		return file, err
 	}
-	return f.newMaskedFile(file, path), nil
+	return f.newMaskedFile(file, path, rand.Uint32()), nil
 }
 
 func (f *tableMaskFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
@@ -39,25 +42,27 @@ func (f *tableMaskFS) Open(path string, options ...vfs.OpenOption) (vfs.File, er
 	if err != nil || !strings.HasSuffix(path, ".sst") {
 		return file, err
 	}
-	switch isUnmasked, err := hasTableMagic(file); {
+	mask, err := readTableMask(file)
+	switch {
 	case err != nil:
 		return nil, errors.Join(err, file.Close())
-	case isUnmasked:
+	case mask == 0:
 		return file, nil
 	}
-	return f.newMaskedFile(file, path), nil
+	return f.newMaskedFile(file, path, uint32(mask>>32)), nil
 }
 
 func (f *tableMaskFS) Unwrap() vfs.FS { return f.FS }
 
-func hasTableMagic(file vfs.File) (bool, error) {
+// readTableMask returns the mask that turns the last bytes of file into tableMagic. It is not 0 for a shorter file.
+func readTableMask(file vfs.File) (uint64, error) {
 	end := make([]byte, len(tableMagic))
 	info, err := file.Stat()
 	if err != nil || info.Size() < int64(len(end)) {
-		return false, err
+		return math.MaxUint64, err
 	}
 	_, err = file.ReadAt(end, info.Size()-int64(len(end)))
-	return string(end) == tableMagic, err
+	return bits.RotateLeft64(binary.LittleEndian.Uint64(end)^binary.LittleEndian.Uint64([]byte(tableMagic)), 8*int(info.Size()%8)), err
 }
 
 // maskedFile is a table that is either written in order or read.

@@ -17,8 +17,16 @@ func needsVerifiedLogRead(v Version) bool { return v.hasLoggedValue() && v.addre
 
 // verifyLoggedValue returns ErrCorrupt unless encoded is intact and has the checksum of address, if that has one.
 func verifyLoggedValue(encoded []byte, address *valueAddress) error {
+	if err := verifyRowChecksum(encoded, address); err != nil {
+		return err
+	}
+	return verifyEncodedValue(encoded)
+}
+
+// verifyRowChecksum returns ErrCorrupt if address has a checksum, and encoded starts with another one.
+func verifyRowChecksum(encoded []byte, address *valueAddress) error {
 	if stored := GetEncodedValueChecksum(encoded); address.checksum != 0 && stored != address.checksum {
 		return fmt.Errorf("%w: value has checksum %08x, but its index row has %08x", ErrCorrupt, stored, address.checksum)
 	}
-	return verifyEncodedValue(encoded)
+	return nil
 }

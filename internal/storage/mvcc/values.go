@@ -185,6 +185,9 @@ func (r *valueReader) loadGroup(e *engine, isKeyOrdered bool) error {
 				err = fmt.Errorf("%w: the value is neither in the log at %s nor in the value store", ErrCorrupt, version.address.position)
 			}
 			return describeValueError(version, err)
+		} else if err := verifyRowChecksum(r.encoded[index], &version.address); err != nil {
+			// A stale block of a run can hold the record that an earlier cluster had for this key and sequence.
+			return describeValueError(version, err)
 		}
 	}
 	return nil
