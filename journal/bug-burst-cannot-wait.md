@@ -12,6 +12,30 @@
 
 - **Rejected.** Deferring the calls of every class, with handlers that start only with their request: it rewrites preemption, whose behavior in floods is measured. A limit on concurrent HTTP/2 streams would also block new watches.
 - **Cost.** A read can wait behind a deferred write for as long as behind a paused one. A client that stops inside a frame is closed after `--list-stall-timeout` if others need `paused_input`.
-- **Still open.** grpc-go sends one frame of each request in turn, so a burst of values above 16 KiB delivers up to 64 KiB of every request before the first is complete. What exceeds the connection's share can neither wait in the socket nor be kept:
-  29 to 46 of 100 Puts of 100 kB are refused at once in 128 MiB. Charging the excess to `paused_input` would, by calculation, only raise the limit by half. A smaller stream window would raise it further,
-  but add a round trip to every larger write. `TestBurstOfLargeValuesWaits` is expected to fail.
+- **A narrowed test.** The fix gave `TestBurstWhoseHeadersPrecedeItsDataWaits` a pause of 30 s, so that a slow machine passes, but then nothing showed that 1 s suffices.
+  `TestBurstWhoseHeadersPrecedeItsDataNeedsOnlyTheDefaultPause` is the original case. It repeats only a burst that took longer than the pause. Setting that pause was also a data race in the tests.
+
+## Values above 16 KiB
+
+grpc-go sends one frame of each request in turn, so such a burst delivers up to 64 KiB of every request before the first is complete. What exceeded the connection's share could neither wait in the socket nor be kept.
+Only flow control can leave it in the client.
+
+The table has the Puts that an idle member of 128 MiB refused within 0.9 s, in two bursts of clientv3 each, on a saturated machine.
+
+| Version | 100 of 100 kB | 1,000 of 100 kB | 400 of 30 kB | 1,000 of 10 kB |
+|---|---|---|---|---|
+| Before | 37, 35 | 244, 0 | 36, 50 | 0, 0 |
+| Every stream starts with a window of 4 KiB | 0, 0 | 297, 0 | 0, 0 | 364, 394 |
+| With 16 KiB | 0, 0 | Failed from 300 Puts on | 191, 197 | 0, 0 |
+| The window falls to 1 KiB at a burst | 0, 0 | 0, 0 | 50, 42 | 0, 0 |
+| **And the connection's window is 2 MiB instead of 4** | 0, 0 | 0, 0 | 0, 0 | Not run |
+
+- **Failed attempts.** A fixed small window splits requests that had been complete after one frame or two, and could wait in the socket in any number. A lowered setting alone comes too late on loopback, where the client writes a whole connection window before it reads.
+  With a window that stayed at 2 MiB, deferred frames could take all of it, which stopped the admitted calls until the pause ended. So it returns to 4 MiB behind the lowered setting.
+- **Fix.** When the windows of a connection's incomplete writes exceed 1/64 of the budget, the member lowers `SETTINGS_INITIAL_WINDOW_SIZE`. A write gets the rest of its window once its body has memory, and waits for that in `large_messages`.
+  Other streams, such as those of renewals, get it as soon as they have used half of the lowered window. Frames that were already on their way are charged to `paused_input` if the reader cannot pause.
+- **Rejected.** `REFUSED_STREAM` makes grpc-go repeat a call, but only once, and other libraries report an error.
+- **Cost.** For the rest of that connection's life, a request above the lowered window and below 64 KiB takes one more round trip. In 2 GiB that takes 512 incomplete writes at once, and the window is 16 KiB.
+  Raising the setting again would give open streams more than grpc-go accepts. Below 256 MiB, a connection starts with a smaller window.
+- **Limit.** The first KiB of each waiting call still takes memory. In 128 MiB, 13 and 0 of 1,000 Puts of 30 kB, and 651 and 635 of 2,000 Puts of 17 kB, were refused without their wait.
+- **Tests.** `TestBurstOfLargeValuesWaits`, `TestBurstLargerThanItsMemoryWaitsInTheClient`, and the others in `request_window_test.go`.

@@ -94,6 +94,7 @@ type connection struct {
 	refusedStreams map[uint32]struct{}
 	controlQueue   controlQueue
 	streamLimit    streamLimit
+	requestWindows requestWindows
 	// chargedHeaders is what reservation covers.
 	chargedHeaders headerUsage
 	// usedPrepayments holds the methods whose prepaid stream is open.

@@ -94,6 +94,7 @@ func (r *frameReader) readNextHeader() error {
 			r.readFrameCount.Add(1)
 			r.requestSweep()
 			r.recordInput(frameHeaderBytes + deferred.nextHeader.getPayloadBytes())
+			r.lowerWindowsInBurst(&deferred.nextHeader)
 		} else if err != nil {
 			return err
 		}

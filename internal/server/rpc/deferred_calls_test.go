@@ -21,7 +21,6 @@ import (
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"levee.example/levee/internal/resource/budget"
-	"levee.example/levee/internal/tools/expectedfailure"
 )
 
 // encodeRequest returns a message whose value repeats the low byte of streamID.
@@ -83,7 +82,7 @@ func TestInterleavedRequestsOfABurstArriveIntact(t *testing.T) {
 	roots.AddCert(certificateSource.Certificate())
 	for _, tlsConfig := range []*tls.Config{nil, {Certificates: certificateSource.TLS.Certificates}} {
 		server, intactCount := startSmallPoolServer(t, tlsConfig, 4)
-		server.server.pauseTimeout = testTimeout
+		server.setPauseTimeout(testTimeout)
 		connection := server.dialTCP(t)
 		if tlsConfig != nil {
 			connection = tls.Client(connection, &tls.Config{RootCAs: roots, ServerName: "127.0.0.1"})
@@ -110,7 +109,7 @@ func TestDataFrameWaitsForTheMemoryOfARunningCall(t *testing.T) {
 func TestBurstOfValuesAboveTheCoveredInputWaits(t *testing.T) {
 	const callCount = 16
 	server, intactCount := startSmallPoolServer(t, nil, callCount/2)
-	server.server.pauseTimeout = testTimeout
+	server.setPauseTimeout(testTimeout)
 	sendBurst(t, server.dialTCP(t), callCount, 2*coveredInputBytes, maxFramePayloadBytes)
 	requireNoRefusal(t, server, intactCount, callCount)
 }
@@ -163,13 +162,11 @@ func TestOnlyTheSecondSweepReleasesTheNextStream(t *testing.T) {
 // Each request may send a whole window before any is complete. See journal/bug-burst-cannot-wait.md.
 func TestBurstOfLargeValuesWaits(t *testing.T) {
 	t.Parallel()
-	expectedfailure.Run(t, "calls of the burst were refused", func(t *testing.T) {
-		const callCount = 20
-		server, intactCount := startSmallPoolServer(t, nil, callCount)
-		server.server.pauseTimeout = testTimeout
-		sendBurst(t, server.dialTCP(t), callCount, 40<<10, maxFramePayloadBytes)
-		requireNoRefusal(t, server, intactCount, callCount)
-	})
+	const callCount = 20
+	server, intactCount := startSmallPoolServer(t, nil, callCount)
+	server.setPauseTimeout(testTimeout)
+	sendBurst(t, server.dialTCP(t), callCount, 40<<10, maxFramePayloadBytes)
+	requireNoRefusal(t, server, intactCount, callCount)
 }
 
 func TestFullReceiveBufferLimitsTheSumOfThePauses(t *testing.T) {

@@ -23,3 +23,16 @@ func (h *frameHeader) isLastOfSender() bool {
 }
 
 func decodeUint31(encoded []byte) uint32 { return binary.BigEndian.Uint32(encoded) &^ (1 << 31) }
+
+func encodeSettingsFrame(id http2.SettingID, value uint32) []byte {
+	const settingBytes = 6
+	header := frameHeader{2: settingBytes, 3: byte(http2.FrameSettings)}
+	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint16(header[:], uint16(id)), value)
+}
+
+func appendWindowUpdateFrame(frames []byte, streamID uint32, addedBytes int32) []byte {
+	const incrementBytes = 4
+	header := frameHeader{2: incrementBytes, 3: byte(http2.FrameWindowUpdate)}
+	header.setStreamID(streamID)
+	return binary.BigEndian.AppendUint32(append(frames, header[:]...), uint32(addedBytes))
+}

@@ -3,6 +3,7 @@ package rpc
 import (
 	"math/bits"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/net/http2"
 )
@@ -23,10 +24,13 @@ type batchPools [bits.UintSize]sync.Pool
 
 // frameWriter is the write side of a gRPC connection. It reads the headers of the
 // frames that leave grpc-go's queues, and joins the parts of a large write.
-//
-// Only the transport's writer goroutine uses it.
 type frameWriter struct {
 	connection *connection
+	// hasWindowUpdates is true if connection.requestWindows has unsent frames.
+	hasWindowUpdates atomic.Bool
+
+	// mutex protects the fields below and the socket's output. It precedes connection.mutex.
+	mutex sync.Mutex
 	// header has headerBytes of the next frame's header, which follows after payloadBytes.
 	header                    frameHeader
 	headerBytes, payloadBytes int
@@ -39,12 +43,29 @@ type frameWriter struct {
 }
 
 func (w *frameWriter) Write(data []byte) (int, error) {
-	if err := w.writeFrames(data); err != nil {
+	if err := w.writeWithWindows(data); err != nil {
 		// grpc-go leaves that to its reader, which may be waiting for this writer.
 		w.connection.resetConnection()
 		return 0, err
 	}
+	w.flushWindowUpdates()
 	return len(data), nil
+}
+
+// writeWithWindows adds the pending window updates at the first frame boundary in data.
+func (w *frameWriter) writeWithWindows(data []byte) error {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if frameEnd := w.payloadBytes; frameEnd < len(data) && w.hasWindowUpdates.Load() {
+		if err := w.writeFrames(data[:frameEnd]); err != nil {
+			return err
+		}
+		if err := w.writeWindowUpdates(true); err != nil {
+			return err
+		}
+		data = data[frameEnd:]
+	}
+	return w.writeFrames(data)
 }
 
 // writeFrames omits the acknowledgements of barriers. An incomplete header may be one, so it stays in w.header.

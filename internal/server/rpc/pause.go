@@ -147,13 +147,17 @@ func (r *frameReader) measureUnreadInput() (unreadBytes int64, mayWait bool) {
 }
 
 // tryPauseForDataLocked lets a DATA frame of s, for which the pool has no room, wait like a HEADERS frame. It
-// releases connection.mutex meanwhile, and reports false if no call can end before further frames are read.
+// releases connection.mutex meanwhile. If no call can end before further frames are read, the frame
+// waits in RequestPools.PausedInput instead. It reports false if the frame cannot wait.
 func (s *Stream) tryPauseForDataLocked() bool {
 	c := s.connection
 	counts := c.pause.callCounts
 	canHelp := counts[pauseRunning] > 0 || counts[pauseOpen] == 1 && c.server.runningConnectionCount.Load() > 0
-	if s.input.pauseRole != pauseOpen || s.input.refusal != nil || c.isClosed || c.pause.needsWindow || c.pause.largeReceiveCount > 0 || !canHelp {
+	if s.input.pauseRole != pauseOpen || s.input.refusal != nil || c.isClosed {
 		return false
+	}
+	if c.pause.needsWindow || c.pause.largeReceiveCount > 0 || !canHelp {
+		return s.tryChargePausedInputLocked()
 	}
 	c.mutex.Unlock()
 	defer c.mutex.Lock()

@@ -39,6 +39,9 @@ type streamInput struct {
 	unreadBytes, bufferBytes int64
 	// prepaidBytes of bufferBytes are covered by the reservation of the message being read.
 	prepaidBytes int64
+	// expectedBufferBytes is what bufferBytes will be when the message being read has arrived, if that is charged in advance.
+	expectedBufferBytes int64
+	window              requestWindow
 	// waitStartTime is the running time since which the member waits for a request, or zero.
 	waitStartTime time.Duration
 	// arrivalTime is the running time of the latest DATA frame.
@@ -88,6 +91,7 @@ func (c *connection) admitData(header *frameHeader) bool {
 				break
 			}
 		}
+		s.extendWindowLocked(sizeBytes)
 	}
 	if header.isLastOfSender() || s.input.refusal != nil {
 		s.markRunningLocked()
@@ -139,13 +143,15 @@ func (s *Stream) enforceReceiveTimeoutLocked() {
 	}
 }
 
-// setWaiting starts or stops the receive timeout.
+// setWaiting starts or stops the receive timeout. The client may send the whole message once that has started.
 func (s *Stream) setWaiting(isWaiting bool, prepaidBytes int64) {
 	s.connection.mutex.Lock()
 	defer s.connection.mutex.Unlock()
 	s.input.waitStartTime, s.input.prepaidBytes = 0, prepaidBytes
 	if isWaiting {
 		s.startReceiveTimeoutLocked()
+		s.input.window.hasMemory = true
+		s.extendWindowLocked(0)
 	}
 	s.updateChargeLocked()
 }
@@ -163,6 +169,7 @@ func (s *Stream) endReceive(sizeBytes int64, err error) error {
 	if err = cmp.Or(input.refusal, err); err == nil {
 		input.bufferBytes -= input.bufferBytes * sizeBytes / max(input.unreadBytes, sizeBytes)
 		input.unreadBytes, input.prepaidBytes, input.hasRequest = input.unreadBytes-sizeBytes, 0, true
+		input.expectedBufferBytes = 0
 		s.markRunningLocked()
 		s.updateChargeLocked()
 	}
@@ -196,13 +203,13 @@ func (s *Stream) Receive(message proto.Message) (*budget.Reservation, error) {
 }
 
 // readMessage reserves a large message before it reads the body. A small one
-// arrives in the stream's window in any case, so it is read first, and a client
-// that withholds it holds no memory that others wait for. The reservation may
-// accompany an error.
+// is read first, so a client that withholds it holds no memory that others wait
+// for. It counts as large if its stream has no memory for the body. The reservation
+// may accompany an error.
 func (s *Stream) readMessage(sizeBytes int64, message proto.Message) (reservation *budget.Reservation, err error) {
 	isCompressed, requiredBytes := s.receiveHeader[0] == compressedFlag, sizeBytes*budget.RequestExpansionFactor
 	var prepaidBytes, allowanceBytes int64
-	if requiredBytes > budget.SmallMessageBytes {
+	if requiredBytes > budget.SmallMessageBytes || !s.tryReserveBody(sizeBytes) {
 		s.connection.addLargeReceives(1)
 		defer s.connection.addLargeReceives(-1)
 		s.setWaiting(false, 0)

@@ -183,7 +183,7 @@ func NewServer(options Options, methods []Method) *Server {
 		grpc.WriteBufferSize(transportBufferBytes),
 		grpc.HeaderTableSize(headerTableBytes),
 		grpc.StaticStreamWindowSize(streamWindowBytes),
-		grpc.StaticConnWindowSize(connectionWindowBytes),
+		grpc.StaticConnWindowSize(server.getInitialConnectionWindowBytes()),
 		grpc.MaxHeaderListSize(maxHeaderBytes),
 		grpc.ConnectionTimeout(handshakeTimeout),
 		grpc.WaitForHandlers(true),

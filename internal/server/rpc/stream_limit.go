@@ -2,7 +2,6 @@ package rpc
 
 import (
 	"cmp"
-	"encoding/binary"
 	"math"
 
 	"golang.org/x/net/http2"
@@ -51,8 +50,5 @@ func (c *connection) takeStreamLimitFrame() []byte {
 		return nil
 	}
 	c.streamLimit.isUnsent = false
-	const settingBytes = 6
-	header := frameHeader{2: settingBytes, 3: byte(http2.FrameSettings)}
-	frame := binary.BigEndian.AppendUint16(header[:], uint16(http2.SettingMaxConcurrentStreams))
-	return binary.BigEndian.AppendUint32(frame, cmp.Or(c.streamLimit.streamCount, unlimitedStreamCount))
+	return encodeSettingsFrame(http2.SettingMaxConcurrentStreams, cmp.Or(c.streamLimit.streamCount, unlimitedStreamCount))
 }

@@ -46,6 +46,8 @@ type streamMemory struct {
 	// charge is from RequestPools.Streams: fixedBytes, the running handler and the unread input.
 	charge
 	fixedBytes int64
+	// pausedInput is from RequestPools.PausedInput, and holds the unread input for which charge had no room.
+	pausedInput charge
 	// idleReservation replaces fixedBytes for a stream that can become idle. It is from RequestPools.IdleStreams.
 	idleReservation *budget.Reservation
 	// isPrepaid means that the connection's reservation covers streamBytes.
@@ -124,9 +126,25 @@ func (s *Stream) updateChargeLocked() bool {
 	memory := &s.memory
 	sizeBytes := memory.fixedBytes + roundInputBytes(s.input.bufferBytes-coveredIdleInputBytes)
 	if s.state != streamIdle {
-		sizeBytes = memory.fixedBytes + s.method.getRunningBytes() + roundInputBytes(s.input.bufferBytes-s.input.prepaidBytes-coveredInputBytes)
+		inputBytes := s.getUncoveredInputBytesLocked()
+		memory.pausedInput.tryResize(min(memory.pausedInput.reservedBytes, inputBytes))
+		sizeBytes = memory.fixedBytes + s.method.getRunningBytes() + inputBytes - memory.pausedInput.reservedBytes
 	}
 	return memory.tryResize(sizeBytes)
+}
+
+func (s *Stream) getUncoveredInputBytesLocked() int64 {
+	return roundInputBytes(max(s.input.bufferBytes, s.input.expectedBufferBytes) - s.input.prepaidBytes - coveredInputBytes)
+}
+
+// tryChargePausedInputLocked follows a failure of updateChargeLocked for a call that can pause, and makes the next one succeed.
+func (s *Stream) tryChargePausedInputLocked() bool {
+	memory := &s.memory
+	if memory.pausedInput.reservation == nil {
+		memory.pausedInput.reservation = s.method.Pools.PausedInput.NewReservation(s.connection.clientID)
+	}
+	missingBytes := memory.fixedBytes + s.method.getRunningBytes() + s.getUncoveredInputBytesLocked() - memory.reservedBytes
+	return memory.pausedInput.tryResize(max(0, missingBytes))
 }
 
 // releaseMemoryLocked may be called repeatedly.
@@ -134,6 +152,7 @@ func (s *Stream) releaseMemoryLocked() {
 	memory := &s.memory
 	memory.reservation.Release()
 	memory.idleReservation.Release()
+	memory.pausedInput.tryResize(0)
 	if memory.isPrepaid {
 		s.connection.usedPrepayments = slices.DeleteFunc(s.connection.usedPrepayments, func(method *servedMethod) bool { return method == s.method })
 	}
