@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -21,7 +22,7 @@ func runProgram(t *testing.T, name string, arguments ...string) {
 }
 
 // startEtcd starts etcd at the addresses of a new member, from the snapshot at path unless that is empty.
-func startEtcd(t *testing.T, path string) *membertest.Member {
+func startEtcd(t *testing.T, path string, restoreFlags ...string) *membertest.Member {
 	for _, name := range []string{"etcd", "etcdutl"} {
 		if _, err := exec.LookPath(name); err != nil {
 			t.Skipf("%s is not in PATH; `make cluster-test` builds it", name)
@@ -31,7 +32,7 @@ func startEtcd(t *testing.T, path string) *membertest.Member {
 	flags := []string{"--data-dir", m.DataDirectory, "--initial-cluster", "default=" + m.PeerURL, "--initial-advertise-peer-urls", m.PeerURL}
 	if path != "" {
 		runProgram(t, "etcdutl", "snapshot", "status", path)
-		runProgram(t, "etcdutl", append([]string{"snapshot", "restore", path}, flags...)...)
+		runProgram(t, "etcdutl", slices.Concat([]string{"snapshot", "restore", path}, flags, restoreFlags)...)
 	}
 	process := exec.CommandContext(t.Context(), "etcd", append(flags, "--log-level=error",
 		"--listen-peer-urls", m.PeerURL, "--listen-client-urls", m.ClientURL, "--advertise-client-urls", m.ClientURL)...)
@@ -42,13 +43,13 @@ func startEtcd(t *testing.T, path string) *membertest.Member {
 	return m
 }
 
-func exportToEtcd(t *testing.T, binary string, source *membertest.Member) *membertest.Member {
+func exportToEtcd(t *testing.T, binary string, source *membertest.Member, restoreFlags ...string) *membertest.Member {
 	path := filepath.Join(t.TempDir(), "etcd.db")
 	runProgram(t, binary, "snapshot", "export", source.SaveBackup(), path, "--memory-budget=128MiB")
 	files, err := filepath.Glob(path + "*")
 	require.NoError(t, err)
 	require.Equal(t, []string{path}, files, "temporary files are removed")
-	return startEtcd(t, path)
+	return startEtcd(t, path, restoreFlags...)
 }
 
 // writeRandomKeys grants a lease, and returns the revision of its last write, which puts one key and deletes another.
@@ -153,4 +154,26 @@ func TestExportKeepsARevisionThatHasNoEvent(t *testing.T) {
 	levee.Stop()
 	membertest.StartMembers([]*membertest.Member{levee}, "--force-new-cluster")
 	requireEqualExport()
+}
+
+func TestEtcdBumpsAnExportedRevisionThatHasNoEvent(t *testing.T) {
+	t.Parallel()
+	const revisionBump = 1000
+	binary, levee, imported := membertest.BuildBinary(t), membertest.StartCluster(t, 1)[0], membertest.New(t, "a")
+	_, err := levee.NewClient().Put(t.Context(), "key", "value")
+	require.NoError(t, err)
+	levee.Stop()
+	membertest.StartMembers([]*membertest.Member{levee}, "--force-new-cluster")
+	original, err := levee.NewClient().Get(t.Context(), "key")
+	require.NoError(t, err)
+
+	etcd := exportToEtcd(t, binary, levee, fmt.Sprint("--bump-revision=", revisionBump), "--mark-compacted")
+	runProgram(t, binary, "snapshot", "restore", etcd.SaveBackup(), "--keep-revisions", "--name=a", "--data-dir", imported.DataDirectory, "--initial-advertise-peer-urls", imported.PeerURL)
+	membertest.StartMembers([]*membertest.Member{imported})
+	for _, member := range []*membertest.Member{etcd, imported} {
+		response, err := member.NewClient().Get(t.Context(), "", clientv3.WithFromKey())
+		require.NoError(t, err)
+		require.Equal(t, original.Header.Revision+revisionBump, response.Header.Revision)
+		require.Len(t, response.Kvs, 1)
+	}
 }

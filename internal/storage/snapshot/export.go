@@ -140,6 +140,9 @@ func (e *exporter) writeDatabase(ctx context.Context, path string) (err error) {
 	if err := e.readHistory(ctx, compacted, database.AddEvent); err != nil {
 		return err
 	}
+	if err := e.addRevisionRow(database.AddEvent); err != nil {
+		return err
+	}
 	var writeErr error
 	err = lease.VisitRecords(e.store, func(record lease.Record) {
 		if e.result.LeaseCount++; writeErr == nil {
@@ -175,6 +178,20 @@ func (e *exporter) readHistory(ctx context.Context, compacted mvcc.Revision, add
 		e.options.ReportProgress.reportProgress("writing history", int64(from.Revision-compacted), int64(e.result.Revision-compacted))
 		return e.store.VisitEvents(from, e.result.Revision, func(event *mvcc.Event) bool { return batch.addEvent(&event.Version, event.IsDelete) })
 	})
+}
+
+// addRevisionRow adds an empty row if the current revision has no event, as `etcdutl snapshot restore --bump-revision`
+// does. That command adds its bump to the revision of the last row, and ignores the compaction revision.
+func (e *exporter) addRevisionRow(addRow rowFunc) error {
+	current, hasEvent := mvcc.Sequence{Revision: e.result.Revision}, false
+	err := e.store.VisitEvents(current, current.Revision, func(*mvcc.Event) bool {
+		hasEvent = true
+		return false
+	})
+	if err != nil || hasEvent || current.Revision == 1 {
+		return err
+	}
+	return addRow(etcdfile.EncodeEventKey(current, false), []byte{})
 }
 
 // exportBatch is the events whose values are read together.
