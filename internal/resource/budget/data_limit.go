@@ -15,8 +15,11 @@ type DataLimit int64
 const (
 	// entryDivisor lets the smallest budget hold a value of 10 MiB, which etcd recommends as the highest request limit.
 	entryDivisor = 12
-	// readDivisor is higher, because a read for a client makes further copies.
-	readDivisor = 16
+	// A read may have readPercent of the budget less readOffsetBytes. That is just above the largest
+	// reservation of Plan.ListSend and Plan.WatchSend, so it refuses no value that could be sent.
+	readPercent, readOffsetBytes = 16, 6 << 20
+	// oversizedDivisor is below the budget that NewPlan requires for each byte of the largest request.
+	oversizedDivisor = 48
 	// bytesPerRequestByte is above the budget that NewPlan requires for each byte of the largest request.
 	bytesPerRequestByte = 64
 )
@@ -26,14 +29,19 @@ func (l DataLimit) CheckEntrySize(sizeBytes int) error {
 	return l.checkSize("a log entry", int64(sizeBytes), int64(l)/entryDivisor, bytesPerRequestByte)
 }
 
-// CheckValueSize applies to the stored form of a value, and to a block that holds one.
+// CheckValueSize applies to a value or a block that background work loads, and copies several times.
 func (l DataLimit) CheckValueSize(sizeBytes int) error {
 	return l.checkSize("a value", int64(sizeBytes), int64(l)/entryDivisor, bytesPerRequestByte)
 }
 
-// CheckReadSize applies to a value that is read for a client.
+// IsOversized reports whether only a member with a larger budget accepts a request of sizeBytes.
+func (l DataLimit) IsOversized(sizeBytes int) bool {
+	return l != 0 && int64(sizeBytes) > int64(l)/oversizedDivisor
+}
+
+// CheckReadSize applies to a value that is read for a client, and to a block that holds one.
 func (l DataLimit) CheckReadSize(sizeBytes int) error {
-	return l.checkSize("a value", int64(sizeBytes), int64(l)/readDivisor, bytesPerRequestByte)
+	return l.checkSize("a value", int64(sizeBytes), max(int64(l)*readPercent/100-readOffsetBytes, int64(l)/entryDivisor), bytesPerRequestByte)
 }
 
 // CheckKeySize applies to a key that is put.

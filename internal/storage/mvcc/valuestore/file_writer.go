@@ -43,11 +43,17 @@ func (w *fileWriter) isFull() bool {
 }
 
 func (w *fileWriter) addRecord(r *record) {
-	if w.firstKey == nil {
-		w.firstKey = new(r.cloneKey())
-	}
 	if len(w.block) >= targetBlockSizeBytes || len(r.value) >= targetBlockSizeBytes {
 		w.finishRecordBlock()
+	}
+	w.addKey(&r.RecordKey)
+	w.block = appendRecord(w.block, r)
+}
+
+// addKey precedes the record with the key r.
+func (w *fileWriter) addKey(r *RecordKey) {
+	if w.firstKey == nil {
+		w.firstKey = new(r.cloneKey())
 	}
 	if len(w.block) == blockHeaderSizeBytes {
 		// The shortest prefix that sorts after the preceding key, or else the whole key.
@@ -57,7 +63,6 @@ func (w *fileWriter) addRecord(r *record) {
 		}
 		w.separator = RecordKey{Key: append(w.separator.Key[:0], r.Key[:min(commonSize+1, len(r.Key))]...), ID: r.ID}
 	}
-	w.block = appendRecord(w.block, r)
 	w.lastKey = append(w.lastKey[:0], r.Key...)
 }
 

@@ -77,14 +77,19 @@ func appendRecord(buffer []byte, r *record) []byte {
 // decodeRecord fills r from the start of data, which it aliases, and returns the remaining bytes.
 // data must come from a block with a verified checksum.
 func decodeRecord(data []byte, r *record) []byte {
-	keySize, count := binary.Uvarint(data)
-	data = data[count:]
-	valueSize, count := binary.Uvarint(data)
-	data = data[count:]
-	r.ID, data = VersionID(data), data[versionIDSizeBytes:]
+	keySize, valueSize, data := decodeRecordHeader(data, &r.ID)
 	r.Key, data = data[:keySize], data[keySize:]
 	r.value = data[:valueSize]
 	return data[valueSize:]
+}
+
+// decodeRecordHeader is the part of decodeRecord that precedes the key.
+func decodeRecordHeader(data []byte, id *VersionID) (keySize, valueSize int, remaining []byte) {
+	encodedKeySize, count := binary.Uvarint(data)
+	data = data[count:]
+	encodedValueSize, count := binary.Uvarint(data)
+	*id = VersionID(data[count:])
+	return int(encodedKeySize), int(encodedValueSize), data[count+versionIDSizeBytes:]
 }
 
 // blockHandle is the byte interval of a block in its file, header included.
@@ -105,12 +110,14 @@ func sealBlock(block []byte, kind byte) {
 // getBlockSize returns the unverified size in a block header.
 func getBlockSize(header []byte) uint32 { return binary.LittleEndian.Uint32(header[4:]) }
 
+func getBlockKind(header []byte) byte { return header[8] }
+
 // verifyBlock checks the checksum of block and returns its kind and payload.
 func verifyBlock(block []byte) (kind byte, payload []byte, err error) {
 	if len(block) < blockHeaderSizeBytes || binary.LittleEndian.Uint32(block) != crc32.Checksum(block[4:], castagnoliTable) {
 		return 0, nil, fmt.Errorf("%w: checksum mismatch in a block of %d bytes", ErrCorrupt, len(block))
 	}
-	return block[8], block[blockHeaderSizeBytes:], nil
+	return getBlockKind(block), block[blockHeaderSizeBytes:], nil
 }
 
 func appendFileHeader(buffer []byte, magic string, version uint32) []byte {

@@ -61,6 +61,14 @@ func (f *runFile) sampleBlocks(checker LivenessChecker) (err error) {
 }
 
 func (f *runFile) measureGarbageFraction(block blockHandle, checker LivenessChecker) (float64, error) {
+	if key, err := f.readOversizedKey(block); err != nil {
+		return 0, err
+	} else if key != nil {
+		if isLive, err := checker.IsLive(key); err != nil || isLive {
+			return 0, err
+		}
+		return 1, nil
+	}
 	records, err := f.readBlock(block)
 	if err != nil {
 		return 0, err

@@ -187,16 +187,20 @@ func (c *recordCopier) copyNextRecords(writer *fileWriter) (hasMore bool, err er
 		if err := c.scanners[0].restoreBuffer(); err != nil {
 			return false, err
 		}
-		current := &c.scanners[0].current
-		sizeBytes, isKept := len(current.Key)+len(current.value), true
+		current, oversizedBlock := &c.scanners[0].current, c.scanners[0].oversizedBlock
+		sizeBytes, isKept := max(len(current.Key)+len(current.value), int(oversizedBlock.SizeBytes)), true
 		inputBytes += sizeBytes
 		if fraction := c.scanners[0].files[0].getGarbageFraction(); c.mayKeepGarbage && fraction < maxKeptGarbageFraction {
 			c.keptGarbageBytes += fraction * float64(sizeBytes)
 		} else if isKept, err = c.checker.IsLive(&current.RecordKey); err != nil {
 			return false, err
 		}
-		if isKept {
+		if isKept && oversizedBlock.SizeBytes == 0 {
 			writer.addRecord(current)
+		} else if isKept {
+			if err := writer.copyOversizedBlock(&current.RecordKey, c.scanners[0].files[0], oversizedBlock); err != nil {
+				return false, err
+			}
 		}
 		if err := c.advanceFirstScanner(); err != nil {
 			return false, err

@@ -25,7 +25,8 @@ type lookup struct {
 }
 
 // Read calls found for each of keys that store holds, in no particular order. value is valid
-// only during the call. Keys in record order are read with few, sequential reads. isScan
+// only during the call, or until the next Read if there is one key.
+// Keys in record order are read with few, sequential reads. isScan
 // announces that the following keys will be read soon. Keys in another order are requested
 // all at once after the first read that waits for the disk.
 func (r *Reader) Read(store *Store, keys []RecordKey, isScan bool, found func(keyIndex int, value []byte)) error {
@@ -131,7 +132,14 @@ func (r *Reader) readPending(keys []RecordKey, found func(int, []byte)) error {
 	}
 	source, start, end := r.pending[0].file, r.pending[0].block.Offset, r.pending[len(r.pending)-1].block.getEndOffset()
 	// A large block is alone in its extent.
-	if err := source.checkBlockSize(r.pending[0].block.SizeBytes); err != nil {
+	if key, err := source.readOversizedKey(r.pending[0].block); err != nil {
+		return err
+	} else if key != nil && !slices.ContainsFunc(r.pending, func(l lookup) bool { return key.compareKey(&keys[l.keyIndex]) == 0 }) {
+		// The keys are absent, and the block only precedes them.
+		r.pending = r.pending[:0]
+		return nil
+	}
+	if err := source.store.options.DataLimit.CheckReadSize(int(r.pending[0].block.SizeBytes)); err != nil {
 		return err
 	}
 	mode := readBuffered

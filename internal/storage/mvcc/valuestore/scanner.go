@@ -1,9 +1,6 @@
 package valuestore
 
-import (
-	"cmp"
-	"io"
-)
+import "io"
 
 // runScanner reads the records of consecutive files in order.
 type runScanner struct {
@@ -11,6 +8,8 @@ type runScanner struct {
 	files []*runFile
 	// current is valid until the next call of advanceRecord.
 	current record
+	// oversizedBlock is zero, or the block of current, which then has no value.
+	oversizedBlock blockHandle
 	// records is the rest of the current block, and extent the buffered bytes from offset on.
 	records, extent, buffer []byte
 	offset, readSizeBytes   int64
@@ -53,6 +52,7 @@ func (s *runScanner) restoreBuffer() error {
 func (s *runScanner) isExhausted() bool { return len(s.files) == 0 }
 
 func (s *runScanner) advanceRecord() error {
+	s.oversizedBlock = blockHandle{}
 	for len(s.records) == 0 {
 		if s.offset == s.files[0].Root.getEndOffset() {
 			if s.files, s.offset = s.files[1:], fileHeaderSizeBytes; s.isExhausted() {
@@ -63,6 +63,13 @@ func (s *runScanner) advanceRecord() error {
 			return err
 		}
 		sizeBytes := int64(getBlockSize(s.extent))
+		block := blockHandle{Offset: s.offset, SizeBytes: uint32(sizeBytes)}
+		if key, err := s.files[0].readOversizedKey(block); err != nil {
+			return err
+		} else if key != nil {
+			s.current, s.oversizedBlock, s.extent, s.offset = record{RecordKey: *key}, block, nil, block.getEndOffset()
+			return nil
+		}
 		if err := s.fillExtent(sizeBytes); err != nil {
 			return err
 		}
@@ -89,9 +96,9 @@ func (s *runScanner) fillExtent(sizeBytes int64) (err error) {
 	if sizeBytes > remainingBytes {
 		return file.wrapError(s.offset, io.EOF)
 	}
+	// readOversizedKey has verified the size of a block that fails this check.
 	if err := file.checkBlockSize(uint32(sizeBytes)); err != nil {
-		// No checksum has covered the size yet.
-		return cmp.Or(file.verifyBlocks(), err)
+		return err
 	}
 	s.extent, err = file.readExtent(s.offset, s.offset+min(max(sizeBytes, s.readSizeBytes), remainingBytes), readDirect, &s.buffer)
 	return err

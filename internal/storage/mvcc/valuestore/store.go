@@ -37,7 +37,7 @@ type Options struct {
 	// MemoryBytes covers the cache and the buffers of one Append and one merge, but no Batch or Reader.
 	// A merge of large records can hold as much again, plus two records.
 	MemoryBytes int64
-	// DataLimit makes each read or merge of a larger block fail.
+	// DataLimit makes each read of a larger block fail. Merges copy an oversized block in pieces.
 	DataLimit budget.DataLimit
 	// MaxOpenFileCount limits the files that stay open between reads.
 	MaxOpenFileCount int

@@ -7,8 +7,6 @@ import (
 	"io"
 	"strings"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"levee.example/levee/internal/base/diskio"
 )
 
@@ -50,13 +48,4 @@ func VerifyFile(path string, content io.Reader, sizeBytes int64) error {
 		remainingBytes -= blockSizeBytes
 	}
 	return nil
-}
-
-func (f *runFile) verifyBlocks() error {
-	return f.useBufferedFile(func(file vfs.File) error {
-		if err := VerifyFile(f.getFileName(), io.NewSectionReader(file, 0, f.getSizeBytes()), f.getSizeBytes()); err != nil {
-			return f.wrapError(0, err)
-		}
-		return nil
-	})
 }

@@ -1,0 +1,74 @@
+package valuestore
+
+import (
+	"encoding/binary"
+	"fmt"
+	"hash/crc32"
+)
+
+// A block is oversized if budget.DataLimit says so. Merges and estimates read it in pieces, and keep only its key.
+// That suffices because a value of targetBlockSizeBytes or more is the only record of its block.
+
+const oversizedPieceBytes = 256 << 10
+
+// streamBlock passes the bytes of a block, header included, to consume. They are verified only when it returns nil.
+func (f *runFile) streamBlock(block blockHandle, consume func(piece []byte)) error {
+	var buffer []byte
+	var storedChecksum, checksum uint32
+	for offset := block.Offset; offset < block.getEndOffset(); offset += oversizedPieceBytes {
+		piece, err := f.readExtent(offset, min(offset+oversizedPieceBytes, block.getEndOffset()), readDirect, &buffer)
+		if err != nil {
+			return err
+		}
+		if consume(piece); offset == block.Offset {
+			storedChecksum, piece = binary.LittleEndian.Uint32(piece), piece[crc32.Size:]
+		}
+		checksum = crc32.Update(checksum, castagnoliTable, piece)
+	}
+	if checksum != storedChecksum {
+		return f.wrapError(block.Offset, fmt.Errorf("%w: checksum mismatch in a block of %d bytes", ErrCorrupt, block.SizeBytes))
+	}
+	return nil
+}
+
+// readBlockPrefix verifies a block, and returns its first sizeBytes.
+func (f *runFile) readBlockPrefix(block blockHandle, sizeBytes int) (prefix []byte, err error) {
+	err = f.streamBlock(block, func(piece []byte) { prefix = append(prefix, piece[:min(len(piece), sizeBytes-len(prefix))]...) })
+	return prefix, err
+}
+
+// readOversizedKey returns the verified key of a block that is oversized because of its value, and nil for any other block.
+func (f *runFile) readOversizedKey(block blockHandle) (*RecordKey, error) {
+	if !f.store.options.DataLimit.IsOversized(int(block.SizeBytes)) {
+		return nil, nil
+	}
+	prefix, err := f.readBlockPrefix(block, targetBlockSizeBytes)
+	if err != nil || getBlockKind(prefix) != blockKindRecords {
+		return nil, err
+	}
+	key := &RecordKey{}
+	keySize, valueSize, remaining := decodeRecordHeader(prefix[blockHeaderSizeBytes:], &key.ID)
+	if err := f.checkBlockSize(uint32(keySize)); err != nil || valueSize < targetBlockSizeBytes {
+		return nil, err
+	}
+	keyOffset := len(prefix) - len(remaining)
+	if keySize > len(remaining) {
+		if prefix, err = f.readBlockPrefix(block, keyOffset+keySize); err != nil {
+			return nil, err
+		}
+	}
+	key.Key = prefix[keyOffset:][:keySize]
+	return key, nil
+}
+
+// copyOversizedBlock is addRecord for the record with key in a block of source.
+func (w *fileWriter) copyOversizedBlock(key *RecordKey, source *runFile, block blockHandle) error {
+	w.finishRecordBlock()
+	w.addKey(key)
+	copied := blockHandle{Offset: w.offset, SizeBytes: block.SizeBytes}
+	if err := source.streamBlock(block, w.writeBytes); err != nil {
+		return err
+	}
+	w.addChild(0, w.separator, copied)
+	return nil
+}
