@@ -12,6 +12,9 @@ import (
 // errTooManyVersions means that the versions of one key at several read points exceed a block.
 var errTooManyVersions = errors.New("versions of one key exceed the block size")
 
+// errValueNotCacheable means that a block would hold a value above Scanner.maxCachedValueBytes.
+var errValueNotCacheable = errors.New("a value exceeds the size limit of the cache")
+
 // A blockBuilder creates a block in two steps: planBlock reads the index, and
 // fillBlock the values. It is scratch space that is reused between blocks.
 type blockBuilder struct {
@@ -27,13 +30,13 @@ type blockBuilder struct {
 
 // planBlock returns a block without pages that starts at keyRange.Start, and ends
 // at keyRange.End or at the first key that does not fit in sizeBytes.
-func (b *blockBuilder) planBlock(store Store, keyRange mvcc.KeyRange, points []mvcc.Sequence, sizeBytes, pageSizeBytes int) (*block, error) {
+func (b *blockBuilder) planBlock(scanner *Scanner, keyRange mvcc.KeyRange, points []mvcc.Sequence, sizeBytes, pageSizeBytes int) (*block, error) {
 	b.versions = b.versions[:0]
 	planned := &block{keyRange: keyRange, points: points, entries: b.entries[:0], keys: b.keys[:0], pageSizeBytes: pageSizeBytes}
 	planned.encodings[compress.Identity] = true
 	var dataBytes, keyStartBytes int
 	var planErr error
-	err := store.VisitVersionsAtPoints(keyRange, points, func(version *mvcc.Version, lastPointIndex int) bool {
+	err := scanner.store.VisitVersionsAtPoints(keyRange, points, func(version *mvcc.Version, lastPointIndex int) bool {
 		entryCount, pairBytes := len(planned.entries), getPairSizeBytes(version, 0)
 		if entryCount > 0 && bytes.Equal(version.Key, planned.getKey(entryCount-1)) {
 			if dataBytes-keyStartBytes > sizeBytes {
@@ -42,6 +45,10 @@ func (b *blockBuilder) planBlock(store Store, keyRange mvcc.KeyRange, points []m
 			}
 		} else if keyStartBytes = dataBytes; entryCount > 0 && dataBytes+pairBytes > sizeBytes || entryCount >= maxBlockEntryCount {
 			planned.keyRange.End = bytes.Clone(version.Key)
+			return false
+		}
+		if version.ValueSizeBytes > scanner.maxCachedValueBytes {
+			planErr = errValueNotCacheable
 			return false
 		}
 		dataBytes += pairBytes

@@ -37,7 +37,7 @@ func (c *cache) runLoad(target *slot, class admission.Class, client budget.Clien
 	err := c.scanner.scheduler.RunStep(c.loadContext, class, client, func() (err error) {
 		startTime := time.Now()
 		loaded, err = c.loadBlock(target, true)
-		if errors.Is(err, errTooManyVersions) || errors.Is(err, mvcc.ErrCompacted) {
+		if errors.Is(err, errTooManyVersions) || errors.Is(err, errValueNotCacheable) || errors.Is(err, mvcc.ErrCompacted) {
 			// The cause may be the point of another cursor.
 			loaded, err = c.loadBlock(target, false)
 		}
@@ -101,7 +101,7 @@ func (c *cache) loadBlock(target *slot, isShared bool) (*block, error) {
 	}
 	c.mutex.Unlock()
 
-	planned, err := builder.planBlock(c.scanner.store, keyRange, points, sizeBytes, c.pageSizeBytes)
+	planned, err := builder.planBlock(c.scanner, keyRange, points, sizeBytes, c.pageSizeBytes)
 	if err != nil {
 		return nil, err
 	}

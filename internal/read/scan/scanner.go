@@ -104,6 +104,8 @@ type Scanner struct {
 	chunkSizeBytes      int
 	longListBytes       int64
 	statePool, sortPool *budget.Pool
+	// maxCachedValueBytes is above the largest request. A load does not wait for memory, so larger values bypass the cache.
+	maxCachedValueBytes int
 
 	buffers bufferPool
 	// batches holds the *versionBatch of each worker.
@@ -138,6 +140,7 @@ func New(options Options) *Scanner {
 	s.longLists = &listSemaphore{metrics: s.metrics, freeSlotCount: listCount}
 	s.shortLists = &listSemaphore{metrics: s.metrics, freeSlotCount: (listCount + 1) / 2}
 	s.cache = newCache(s, blockSizeBytes, chunkSizeBytes/pagesPerChunk)
+	s.maxCachedValueBytes = int(options.Cache.GetFloorBytes())
 	s.detachCache = options.Cache.Attach(s.resizeCaches)
 	return s
 }

@@ -1,6 +1,7 @@
 package scan
 
 import (
+	"errors"
 	"time"
 
 	"levee.example/levee/internal/read/compress"
@@ -198,6 +199,7 @@ func (r *Response) readPieces(selected *selection, getEncoding func() compress.E
 	if selected.isMeasured {
 		unreadBytes = selected.sizeBytes
 	}
+	var pairCount, encodedBytes int64
 	for isLast := false; !isLast; {
 		if err := r.waitForClient(source); err != nil {
 			return err
@@ -207,9 +209,18 @@ func (r *Response) readPieces(selected *selection, getEncoding func() compress.E
 		}
 		r.markRunning()
 		var output *piece
-		if output, isLast, err = r.readPiece(source, getEncoding()); err != nil {
+		if output, isLast, err = r.readPiece(source, getEncoding()); errors.Is(err, errValueNotCacheable) {
+			// An encoder reserves the memory of a value before it reads it.
+			source.closeSource(false)
+			remaining := r.newCandidateSource(selected)
+			remaining.skippedCount = pairCount
+			source = &encoder{reader: &r.reader, selection: selected, source: remaining, pairCount: pairCount, encodedBytes: encodedBytes}
+			generation = noGeneration
+			continue
+		} else if err != nil {
 			return err
 		}
+		pairCount, encodedBytes = pairCount+output.pairCount, encodedBytes+int64(output.sizeBytes)
 		unreadBytes, expectedBytes = unreadBytes-int64(output.sizeBytes), int64(output.wireBytes)
 		r.sentBytes += expectedBytes
 		if err := r.checkCompaction(selected.point); err != nil {

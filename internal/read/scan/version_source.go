@@ -41,6 +41,8 @@ type candidateSource struct {
 	filter         revisionFilter
 	walk           walk
 	remainingCount int64
+	// skippedCount versions precede the first one that is yielded.
+	skippedCount int64
 }
 
 func (r *reader) newCandidateSource(s *selection) *candidateSource {
@@ -53,7 +55,9 @@ func (s *candidateSource) visitNext(_ *versionBatch, accept func(*mvcc.Version) 
 		if !s.filter.matchesVersion(version) {
 			return true
 		}
-		if !accept(version) {
+		if s.skippedCount > 0 {
+			s.skippedCount--
+		} else if !accept(version) {
 			s.walk.resumeAt(version.Key)
 			isRefused, keyBytes = true, len(version.Key)
 			return false

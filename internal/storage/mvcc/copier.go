@@ -283,7 +283,7 @@ func (e *engine) loadWindow(window *copyWindow, batch *valuestore.Batch, runStep
 
 func (e *engine) addLoggedValues(reader *valueReader, versions []Version, batch *valuestore.Batch) error {
 	for ; len(versions) > 0; versions = versions[len(reader.group):] {
-		if err := reader.selectGroup(versions, e.options.DataLimit); err != nil {
+		if err := reader.selectGroup(versions, e.options.DataLimit.CheckValueSize); err != nil {
 			return err
 		}
 		if err := reader.loadFromLog(e.options.Log); err != nil {

@@ -11,3 +11,11 @@ func (e *engine) checkAppliedKey(keyBytes int) error {
 	usage, limit := e.tables.usage.Load(), e.options.DataLimit
 	return cmp.Or(limit.CheckKeySize(keyBytes), limit.CheckIndexTables(usage.metadataBytes-usage.mergeableBytes))
 }
+
+// CheckValueSize returns budget.ErrDataTooLarge if the value of version cannot be read.
+func (s *Store) CheckValueSize(version *Version) error {
+	if err := s.options.DataLimit.CheckReadSize(version.ValueSizeBytes); err != nil {
+		return describeValueError(version, err)
+	}
+	return nil
+}

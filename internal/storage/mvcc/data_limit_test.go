@@ -1,6 +1,7 @@
 package mvcc_test
 
 import (
+	"bytes"
 	"errors"
 	"math/rand/v2"
 	"testing"
@@ -20,19 +21,40 @@ func TestStoreFailsWhenAppliedKeysExceedTheDataLimit(t *testing.T) {
 	var err error
 	for batchCount := 0; err == nil; batchCount++ {
 		require.Less(t, batchCount, 100, "no key was refused")
-		mvcc.MeasureTables(t, f.Store)
+		previousRevision, _ := f.Store.GetRevisions()
 		writer := f.Store.BeginWrite()
 		for _, put := range newRandomKeyPuts(random, 24) {
 			_, _, putErr := writer.Put(put.Key, mvcc.ValueReference{}, mvcc.NoLease)
 			err = errors.Join(err, putErr)
 		}
 		if writer.EndRevision(); err != nil {
-			writer.Abort()
+			require.ErrorIs(t, writer.Commit(mvcc.AppliedState{}), budget.ErrDataTooLarge)
+			revision, _ := f.Store.GetRevisions()
+			require.Equal(t, previousRevision, revision)
 		} else {
 			require.NoError(t, writer.Commit(mvcc.AppliedState{}))
 		}
 	}
 	require.ErrorIs(t, err, budget.ErrDataTooLarge)
+}
+
+func TestValueThatTheSmallestBudgetCanSendIsReadable(t *testing.T) {
+	t.Parallel()
+	options := mvcctest.Options{Store: mvcc.Options{FS: vfs.NewMem()}}
+	f := mvcctest.New(t, options)
+	expected := bytes.Repeat([]byte("value"), 2_300_000)
+	revision := f.Apply(mvcctest.NewPut([]byte("key"), expected))
+	f.Flush()
+	f.Close()
+
+	options.Store.DataLimit = budget.MinimumBytes
+	f = mvcctest.New(t, options)
+	require.NoError(t, f.Store.Defragment(t.Context()))
+	version, _, err := f.Store.GetVersion([]byte("key"), mvcc.AtRevision(revision))
+	require.NoError(t, err)
+	actual, err := f.Store.ReadValue(&version)
+	require.NoError(t, err)
+	require.True(t, bytes.Equal(expected, actual))
 }
 
 func TestKeysOfAnIndexAboveTheDataLimitCanBeDeleted(t *testing.T) {

@@ -93,8 +93,10 @@ func (h *hasher) hashVersions(ctx context.Context, collect func() error, continu
 				return err
 			}
 			return h.store.ReadValues(h.versions, func(index int, value []byte) {
-				h.buffer = h.versions[index].AppendKeyValue(h.buffer[:0], value, 0)
-				h.buffer = binary.LittleEndian.AppendUint32(h.buffer, uint32(len(h.buffer)))
+				version := &h.versions[index]
+				h.buffer = version.AppendKeyValuePrefix(h.buffer[:0], 0)
+				h.checksum = crc32.Update(crc32.Update(h.checksum, castagnoliTable, h.buffer), castagnoliTable, value)
+				h.buffer = binary.LittleEndian.AppendUint32(version.AppendKeyValueSuffix(h.buffer[:0], 0), uint32(version.GetEncodedSizeBytes(0)))
 				h.checksum = crc32.Update(h.checksum, castagnoliTable, h.buffer)
 			})
 		})

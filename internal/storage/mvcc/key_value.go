@@ -41,13 +41,26 @@ func (v *Version) GetEncodedSizeBytes(omit Omissions) int {
 // AppendKeyValue appends v as an mvccpb.KeyValue message, without an enclosing tag or length. The
 // bytes equal those of proto.Marshal. value must have ValueSizeBytes bytes unless it is omitted.
 func (v *Version) AppendKeyValue(buffer, value []byte, omit Omissions) []byte {
+	if buffer = v.AppendKeyValuePrefix(buffer, omit); omit&OmitValue == 0 {
+		buffer = append(buffer, value...)
+	}
+	return v.AppendKeyValueSuffix(buffer, omit)
+}
+
+// AppendKeyValuePrefix appends the bytes of AppendKeyValue that precede the value.
+func (v *Version) AppendKeyValuePrefix(buffer []byte, omit Omissions) []byte {
 	buffer = appendBytesField(buffer, keyField, v.Key)
 	buffer = wire.AppendVarintField(buffer, createRevisionField, v.CreateRevision)
 	buffer = wire.AppendVarintField(buffer, modRevisionField, v.Sequence.Revision)
 	buffer = wire.AppendVarintField(buffer, versionField, v.VersionNumber)
-	if omit&OmitValue == 0 {
-		buffer = appendBytesField(buffer, valueField, value)
+	if omit&OmitValue == 0 && v.ValueSizeBytes > 0 {
+		buffer = wire.AppendFieldPrefix(buffer, valueField, v.ValueSizeBytes)
 	}
+	return buffer
+}
+
+// AppendKeyValueSuffix appends the bytes of AppendKeyValue that follow the value.
+func (v *Version) AppendKeyValueSuffix(buffer []byte, omit Omissions) []byte {
 	if omit&OmitLease == 0 {
 		buffer = wire.AppendVarintField(buffer, leaseField, v.Lease)
 	}

@@ -9,7 +9,6 @@ import (
 	"slices"
 
 	"levee.example/levee/internal/base/diskio"
-	"levee.example/levee/internal/resource/budget"
 	"levee.example/levee/internal/storage/mvcc/valuestore"
 	"levee.example/levee/internal/storage/raftlog"
 )
@@ -36,7 +35,7 @@ type valueReader struct {
 	// encoded[i] is the value of group[i], or nil until it is loaded.
 	group   []Version
 	encoded [][]byte
-	// arena holds the bytes of encoded.
+	// arena holds the bytes of encoded, if the group has several versions.
 	arena []byte
 	// usedCount is the size of the largest group, whose keys must be dropped before pooling.
 	usedCount int
@@ -59,8 +58,8 @@ func (s *Store) ReadValues(versions []Version, consume func(index int, value []b
 	}
 	defer s.releaseEngine(&err)
 	for index := range versions {
-		if err := e.options.DataLimit.CheckReadSize(versions[index].ValueSizeBytes); err != nil {
-			return describeValueError(&versions[index], err)
+		if err := s.CheckValueSize(&versions[index]); err != nil {
+			return err
 		}
 	}
 	if chargedBytes := e.admitValueRead(versions); chargedBytes > 0 {
@@ -100,7 +99,7 @@ func (s *Store) readValuesFrom(e *engine, versions []Version, consume func(int, 
 	defer s.releaseValueReader(r)
 	isKeyOrdered := len(versions) > 1 && slices.IsSortedFunc(versions, func(a, b Version) int { return bytes.Compare(a.Key, b.Key) })
 	for start := 0; start < len(versions); start += len(r.group) {
-		if err := r.selectGroup(versions[start:], e.options.DataLimit); err != nil {
+		if err := r.selectGroup(versions[start:], e.options.DataLimit.CheckReadSize); err != nil {
 			return err
 		}
 		if err := r.loadGroup(e, isKeyOrdered); err != nil {
@@ -135,14 +134,14 @@ func describeValueError(version *Version, err error) error {
 }
 
 // selectGroup makes a non-empty prefix of versions the group.
-func (r *valueReader) selectGroup(versions []Version, limit budget.DataLimit) error {
+func (r *valueReader) selectGroup(versions []Version, checkSize func(encodedBytes int) error) error {
 	count, sizeBytes := 0, 0
 	for ; count < min(len(versions), maxGroupVersionCount); count++ {
 		nextSizeBytes := sizeBytes + int(versions[count].address.encodedSizeBytes)
 		if count > 0 && nextSizeBytes > maxGroupSizeBytes {
 			break
 		}
-		if err := limit.CheckValueSize(int(versions[count].address.encodedSizeBytes)); err != nil {
+		if err := checkSize(int(versions[count].address.encodedSizeBytes)); err != nil {
 			return describeValueError(&versions[count], err)
 		}
 		sizeBytes = nextSizeBytes
@@ -151,11 +150,18 @@ func (r *valueReader) selectGroup(versions []Version, limit budget.DataLimit) er
 	r.usedCount = max(r.usedCount, count)
 	r.encoded = slices.Grow(r.encoded[:0], count)[:count]
 	clear(r.encoded)
-	r.arena = slices.Grow(r.arena[:0], sizeBytes)
+	if count > 1 {
+		r.arena = slices.Grow(r.arena[:0], sizeBytes)
+	}
 	return nil
 }
 
 func (r *valueReader) setEncoded(index int, encoded []byte) {
+	if len(r.group) == 1 {
+		// No further read reuses the buffer of encoded before the next group.
+		r.encoded[index] = encoded
+		return
+	}
 	r.arena = append(r.arena, encoded...)
 	r.encoded[index] = r.arena[len(r.arena)-len(encoded):]
 }

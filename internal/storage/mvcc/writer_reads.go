@@ -1,7 +1,5 @@
 package mvcc
 
-import "bytes"
-
 // getLatest returns the cached state of key, which the caller may modify until it next calls
 // getLatest or StartPrefetch.
 func (w *Writer) getLatest(key []byte) (*keyState, error) {
@@ -91,6 +89,6 @@ func (w *Writer) ReadValue(version *Version) (value []byte, err error) {
 	if w.err != nil || version.hasInlineValue() && w.flushBatch() != nil {
 		return nil, w.err
 	}
-	err = w.store.readValuesFrom(w.engine, []Version{*version}, func(_ int, read []byte) { value = bytes.Clone(read) })
+	err = w.store.readValuesFrom(w.engine, []Version{*version}, func(_ int, read []byte) { value = retainLastValue(read) })
 	return value, w.recordError(err)
 }

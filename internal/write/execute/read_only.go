@@ -134,8 +134,9 @@ func (v *revisionView) ReadValue(version *mvcc.Version) (value []byte, err error
 	if version.ValueSizeBytes > maxSmallValueBytes {
 		class = admission.List
 	}
-	err = v.runStep(class, func() error {
-		return v.store.ReadValues([]mvcc.Version{*version}, func(_ int, read []byte) { value = bytes.Clone(read) })
+	err = v.runStep(class, func() (err error) {
+		value, err = v.store.ReadValue(version)
+		return err
 	})
 	return value, err
 }

@@ -22,7 +22,7 @@ const (
 const (
 	// maxReadVersionCount bounds the working memory of an encoder.
 	maxReadVersionCount = 512
-	// maxRetainedBufferBytes keeps an encoder from retaining the buffer of a very large value.
+	// maxRetainedBufferBytes keeps an encoder from retaining the buffer of a very large key.
 	maxRetainedBufferBytes = 64 << 10
 )
 
@@ -100,6 +100,13 @@ func (e *encoder) encodeSelectedParts(r *Reader, b *block, isOnDisk bool) error 
 			e.buffer = nil
 		}
 	}()
+	if r.isOversized(b) {
+		if err := e.checkValueSizes(r.store, b); err != nil {
+			return err
+		}
+		// This evicts the previous oversized block, whose pages are then reused.
+		r.cache.updateBlock(b, func() {})
+	}
 	r.cache.updateBlock(b, func() {
 		for index := range e.selected.getIndexes() {
 			b.allocatePartLocked(index)
@@ -115,6 +122,26 @@ func (e *encoder) encodeSelectedParts(r *Reader, b *block, isOnDisk bool) error 
 		e.indexes = append(e.indexes, index)
 	}
 	return e.encodeGroup(r, b, isOnDisk)
+}
+
+// checkValueSizes returns the error that the read of a selected part would return, before that part has pages.
+func (e *encoder) checkValueSizes(store Store, b *block) error {
+	b.mutex.RLock()
+	defer b.mutex.RUnlock()
+	for index := range e.selected.getIndexes() {
+		if err := store.CheckValueSize(getPartVersion(&b.events[index/partsPerEvent], index%partsPerEvent)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// copyToPages returns the offset after data.
+func copyToPages(pages [][]byte, offsetBytes int, data []byte) int {
+	for copiedBytes := 0; copiedBytes < len(data); {
+		copiedBytes += copy(getPageSuffix(pages, offsetBytes+copiedBytes), data[copiedBytes:])
+	}
+	return offsetBytes + len(data)
 }
 
 // encodeGroup encodes the parts at indexes. It holds no lock during the reads.
@@ -146,21 +173,13 @@ func (e *encoder) encodeGroup(r *Reader, b *block, isOnDisk bool) error {
 func (e *encoder) readParts(store Store, events []mvcc.Event, pages [][]byte, start, end int) error {
 	err := store.ReadValues(e.versions[start:end], func(i int, value []byte) {
 		index, p, version := e.indexes[start+i], &e.parts[start+i], &e.versions[start+i]
-		destination := getPageSuffix(pages, int(p.offsetBytes))
-		isContiguous, buffer := len(destination) >= int(p.sizeBytes), e.buffer
-		if isContiguous {
-			buffer = destination
-		}
-		buffer = appendPartPrefix(buffer[:0], &events[index/partsPerEvent], index%partsPerEvent, version.GetEncodedSizeBytes(0))
-		buffer = version.AppendKeyValue(buffer, value, 0)
+		e.buffer = appendPartPrefix(e.buffer[:0], &events[index/partsPerEvent], index%partsPerEvent, version.GetEncodedSizeBytes(0))
+		e.buffer = version.AppendKeyValuePrefix(e.buffer, 0)
+		offsetBytes := copyToPages(pages, copyToPages(pages, int(p.offsetBytes), e.buffer), value)
+		e.buffer = version.AppendKeyValueSuffix(e.buffer[:0], 0)
+		sizeBytes := copyToPages(pages, offsetBytes, e.buffer) - int(p.offsetBytes)
 		if invariants.Enabled {
-			invariants.Assert(len(buffer) == int(p.sizeBytes), "the part of version %s has %d bytes, expected %d", version.Sequence, len(buffer), p.sizeBytes)
-		}
-		if !isContiguous {
-			e.buffer = buffer
-			for copiedBytes := 0; copiedBytes < len(buffer); {
-				copiedBytes += copy(getPageSuffix(pages, int(p.offsetBytes)+copiedBytes), buffer[copiedBytes:])
-			}
+			invariants.Assert(sizeBytes == int(p.sizeBytes), "the part of version %s has %d bytes, expected %d", version.Sequence, sizeBytes, p.sizeBytes)
 		}
 		p.state = partEncoded
 	})

@@ -62,6 +62,10 @@ func getLoads(entries []queueEntry) []*Load {
 
 // serveBlock encodes the events of b that the loads of entries select, and unpins b.
 func (w *worker) serveBlock(b *block) {
+	if w.reader.isOversized(b) {
+		w.reader.oversizedMutex.Lock()
+		defer w.reader.oversizedMutex.Unlock()
+	}
 	var done []*Load
 	err := w.encodeParts(b, func() []*Load {
 		done = getLoads(w.entries[:advanceEntries(b, w.entries)])
@@ -100,7 +104,9 @@ func (w *worker) readAhead(b *block, loads []*Load) {
 		return
 	}
 	defer next.unpin()
-	_ = w.encodeParts(next, func() []*Load { return loads })
+	if !w.reader.isOversized(next) {
+		_ = w.encodeParts(next, func() []*Load { return loads })
+	}
 }
 
 // takeEntries waits for a load. It returns the next block to serve, pinned, and takes the

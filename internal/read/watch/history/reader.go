@@ -5,7 +5,7 @@
 // wait. After a miss, the caller starts a Load, and reads again when it is done.
 // One load serves every caller that waits for the same block.
 //
-// Lock order: loader.selectionMutex, block.loadMutex, queue.mutex, cache.mutex, block.mutex.
+// Lock order: loader.selectionMutex or Reader.oversizedMutex, block.loadMutex, queue.mutex, cache.mutex, block.mutex.
 package history
 
 import (
@@ -26,6 +26,7 @@ type Store interface {
 	VisitEvents(from mvcc.Sequence, through mvcc.Revision, visit func(*mvcc.Event) bool) error
 	ReadValues(versions []mvcc.Version, consume func(i int, value []byte)) error
 	PrefetchValues(versions []mvcc.Version) error
+	CheckValueSize(version *mvcc.Version) error
 }
 
 // Scheduler is the part of *admission.Scheduler that a Reader uses.
@@ -60,6 +61,11 @@ type Reader struct {
 	generationCounters         [densityCount]generationCounter
 	loadedEvents, loadedValues prometheus.Counter
 
+	// A block above oversizedBytes has values that only a larger budget accepts. Pinned blocks exceed the cache's
+	// limit, so a loader holds oversizedMutex while it pins such a block with its values, and never reads one ahead.
+	oversizedBytes int
+	oversizedMutex sync.Mutex
+
 	// tail is the newest block, which is pinned. Its events from tailIndex on are those of the last ExtendTail.
 	tail        *block
 	tailIndex   int
@@ -75,8 +81,9 @@ func NewReader(options Options, firstRevision mvcc.Revision) *Reader {
 	factory, floorBytes := promauto.With(options.Registerer), options.Cache.GetFloorBytes()
 	r := &Reader{
 		store: options.Store, blockLimitBytes: int(min(floorBytes/minimumBlockCount, maxBlockBytes)),
-		loadedEvents: factory.NewCounter(prometheus.CounterOpts{Name: "levee_watch_loaded_events_total", Help: "Events read from the index for watchers that are behind the cache."}),
-		loadedValues: factory.NewCounter(prometheus.CounterOpts{Name: "levee_watch_loaded_values_total", Help: "Values read from the store and encoded."}),
+		oversizedBytes: int(partsPerEvent * floorBytes),
+		loadedEvents:   factory.NewCounter(prometheus.CounterOpts{Name: "levee_watch_loaded_events_total", Help: "Events read from the index for watchers that are behind the cache."}),
+		loadedValues:   factory.NewCounter(prometheus.CounterOpts{Name: "levee_watch_loaded_values_total", Help: "Values read from the store and encoded."}),
 	}
 	r.RestartTail(mvcc.Sequence{Revision: firstRevision})
 	r.detachCache = options.Cache.Attach(r.cache.setLimit)
@@ -98,6 +105,12 @@ func (r *Reader) Close() {
 	r.cancel()
 	r.workers.Wait()
 	r.detachCache()
+}
+
+func (r *Reader) isOversized(b *block) bool {
+	b.mutex.RLock()
+	defer b.mutex.RUnlock()
+	return b.fullSizeBytes > r.oversizedBytes
 }
 
 // GetTailEnd returns the sequence after the newest event that was read. Every Query must end before it.

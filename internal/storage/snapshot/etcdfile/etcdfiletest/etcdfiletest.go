@@ -22,7 +22,7 @@ func CreateDatabase(t testing.TB, putCount, valueSizeBytes int) string {
 	random, value := rand.NewChaCha8([32]byte{}), make([]byte, valueSizeBytes)
 	for index := range putCount {
 		sequence := mvcc.Sequence{Revision: mvcc.Revision(2 + index)}
-		version := mvcc.Version{Key: fmt.Appendf(nil, "/key/%08d", index), Sequence: sequence, CreateRevision: sequence.Revision, VersionNumber: 1}
+		version := mvcc.Version{ValueSizeBytes: len(value), Key: fmt.Appendf(nil, "/key/%08d", index), Sequence: sequence, CreateRevision: sequence.Revision, VersionNumber: 1}
 		if index == 1 {
 			version.Key, version.CreateRevision, version.VersionNumber = []byte("/key/00000000"), 2, 2
 		}

@@ -1,0 +1,24 @@
+# Values that release 0.2.0 served could no longer be read
+
+**Found by** comparing both builds on the same data directory, with the same flags.
+
+**Symptom.** Release 0.2.0 returned a value of 9.5 MB in 128 MiB, of 30 MB in 256 MiB and of 50 MB in 512 MiB. Such values come from an import or from a larger budget.
+The [limit of 1/16](bug-budget-below-existing-data.md) refused all three. Below that limit, concurrent lists of 8 MB values had timed out in 128 MiB.
+
+**Cause.** The limit was so low because a read made several copies that no pool covered:
+
+| Path | Before | Now |
+|---|---|---|
+| The store | A read buffer and its copy | A single value stays in the read buffer |
+| Lists | Each worker loaded a block ahead, without waiting for memory. The cache evicted it while its list waited for `list_send` | At a value above the cache's floor, the list continues without the cache, and reserves its piece before it reads |
+| Watches | Each loader pinned a block, one read ahead, and the encoder made a further copy. Pages were allocated before the size was checked | One such block at a time, no read-ahead and no copy. The size is checked first |
+| Compares, `HashKV` | A further copy | None |
+
+**Fix.** With those changes, the limit is just above what the send pools can hold, which also limited release 0.2.0. Those pools are now smaller by 0.1% of the budget or less.
+
+Single runs in a cgroup, on a saturated machine, with five values and eight clients of each kind (gets, lists, watches and compares) at once: the peak of anonymous memory was 76 of 128 MiB with 9.5 MB, and 173 of 256 MiB with 33 MB.
+
+**Cost.** A list shares no blocks after such a value. Values within the member's own request limit take the same paths as before.
+
+**Tests.** `TestValueThatTheSmallestBudgetCanSendIsReadable`, `TestReadLimitAllowsEveryValueThatCanBeSent`, `TestValuesAboveTheCacheSizeBypassTheCache`,
+`TestEventsAboveTheCacheSizeAreLoadedOneAtATime` and `TestEventAboveTheDataLimitGetsNoPages`.
