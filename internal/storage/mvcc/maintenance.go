@@ -84,6 +84,11 @@ func (e *engine) newCopyTask() func(context.Context) error {
 	}
 }
 
+// FlushIndex makes everything durable that was committed before the call. Close does not guarantee that.
+func (s *Store) FlushIndex(ctx context.Context) error {
+	return s.runTask(ctx, func(ctx context.Context, e *engine) error { return e.flushIndex(ctx) })
+}
+
 // Flush makes everything durable that was committed before the call, and copies its values to the
 // value store. Afterwards GetFirstNeededSegment is as high as the retained history permits.
 func (s *Store) Flush(ctx context.Context) error {

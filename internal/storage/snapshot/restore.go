@@ -158,7 +158,11 @@ func (r *restorer) restoreFile(ctx context.Context, file *backupFile) error {
 				return err
 			}
 		}
-		return r.initializeCluster(digest)
+		if err := r.initializeCluster(digest); err != nil {
+			return err
+		}
+		// No log entry could repeat these changes.
+		return r.store.FlushIndex(ctx)
 	})
 	if err != nil {
 		return err
@@ -171,8 +175,7 @@ func (r *restorer) restoreFile(ctx context.Context, file *backupFile) error {
 	return err
 }
 
-// editStore runs edit with the staged log and store open, and makes its changes
-// durable. A failure of the store's background work cancels edit.
+// editStore runs edit with the staged log and store open. A failure of the store's background work cancels edit.
 func (r *restorer) editStore(ctx context.Context, edit func(context.Context) error) (err error) {
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
