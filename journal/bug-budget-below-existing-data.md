@@ -26,10 +26,8 @@ at an imported value of 6.5 MB, and at the deletion of long keys. Now only a Put
 Rejected: storing the largest size ever written needs a format change, and would forbid a lower budget even after that value is deleted.
 
 **Cost.** Such a member exits, or stays behind, where it might have survived with few clients. A stored value is only noticed when something needs it, so the exit can come long after the start.
-That includes a deleted value that no merge has removed yet, so `Defragment` must precede a lower budget.
 
 **Tests.** `TestSmallMemberRefusesTheLogOfALargeOne`, `TestSmallMemberDoesNotLoadAStoredValueOfALargeOne`, `TestLeasesAboveTheDataLimitAreNeitherAppliedNorLoaded`,
 `TestStoreFailsWhenAppliedKeysExceedTheDataLimit`, `TestEntryAboveTheDataLimitIsVerifiedButNotLoaded` and `TestBlocksAboveTheDataLimitAreNotLoaded`.
 
-**Open.** Deleting the long keys of an index that is far above its limit can double its metadata. A restart before the next compaction then needs a larger budget, which the member states
-(`TestOversizedIndexOpensAfterTheDeletionOfItsKeys`). A higher limit at the start was not tried, because it risks a kill at every start. `TestMergeDropsGarbageAboveTheDataLimit` shows the deleted value that stops a merge.
+Later changes narrowed these limits: [merges](bug-merge-of-oversized-value.md), [reads](bug-large-values-unreadable.md) and [the opening of the index](bug-oversized-index-does-not-reopen.md).

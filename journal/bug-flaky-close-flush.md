@@ -1,8 +1,9 @@
-# A test of large keys depended on the machine's speed
+# A slow flush made a clean stop fail
 
-- **Found by** a full test run on a contended virtual machine.
-- **Symptom.** `TestOpenStatesTheBudgetThatTheIndexNeeds` failed in its setup with `context deadline exceeded`.
-- **Cause.** It left three keys of 1 MiB to the flush in `Close`, which has 30 s. With the race detector and 13 to 33% steal, that flush took longer.
-- **Fix.** The test flushes without a timeout before it closes the store.
+- **Found by** two full test runs on contended virtual machines.
+- **Symptom.** `TestOpenStatesTheBudgetThatTheIndexNeeds` failed with `context deadline exceeded`.
+- **Cause.** The flush in `Close` has 30 s. With keys of 1 MiB and the race detector it took longer, and `Close` returned the timeout, although that flush only saves a replay of the log.
+- **Failed attempt.** The test flushed before its first `Close`. Its last `Close` then failed in the same way.
+- **Fix.** `Close` logs the timeout and succeeds. Only [the restore](bug-restore-not-flushed.md) relied on that flush, and now has its own.
 - **Cost.** None.
-- **Test.** The same test, with the same assertions.
+- **Test.** `TestCloseSucceedsIfItsFlushTimesOut`.

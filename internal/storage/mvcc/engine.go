@@ -39,7 +39,8 @@ type engine struct {
 	values    *valuestore.Store
 	readCache *readCache
 	// flushes coalesces the calls of flushIndex. Each flush replaces the memtable, and blocks the Writer meanwhile.
-	flushes *wait.Coalescer
+	flushes           *wait.Coalescer
+	closeFlushTimeout time.Duration
 
 	// These three hold immutable values that only move forward. durable trails published, and copied trails durable.
 	published atomic.Pointer[publishedState]
@@ -106,10 +107,11 @@ func openEngine(store *Store, directory string, generation uint32) (_ *engine, e
 	options := &store.options
 	e := &engine{
 		store: store, options: options, limits: deriveLimits(options), generation: generation, mergeSlot: semaphore.NewWeighted(1),
-		flushes:         wait.NewCoalescer(),
-		spaceRecoveries: wait.NewCoalescer(),
-		diskFullWarning: rate.Sometimes{Interval: diskFullRetryInterval},
-		copySignal:      wait.NewSignal(), reclamationSignal: wait.NewSignal(), mergeSignal: wait.NewSignal(),
+		flushes:           wait.NewCoalescer(),
+		closeFlushTimeout: closeFlushTimeout,
+		spaceRecoveries:   wait.NewCoalescer(),
+		diskFullWarning:   rate.Sometimes{Interval: diskFullRetryInterval},
+		copySignal:        wait.NewSignal(), reclamationSignal: wait.NewSignal(), mergeSignal: wait.NewSignal(),
 	}
 	defer func() {
 		if err != nil {
@@ -126,9 +128,9 @@ func openEngine(store *Store, directory string, generation uint32) (_ *engine, e
 		e.values.Close()
 		return nil, err
 	}
-	if e.index, err = e.openIndex(); err != nil {
+	if err := e.openSizedIndex(); err != nil {
 		e.values.Close()
-		return nil, classifyOpenError(err)
+		return nil, err
 	}
 	if _, err = e.measureTables(); err == nil {
 		err = e.recoverState()
@@ -227,7 +229,11 @@ func (e *engine) close(shouldFlush bool) error {
 		return e.index.Close()
 	}
 	// A flush never completes on a full or failed disk. The log replays what it would have saved.
-	ctx, cancel := context.WithTimeout(context.Background(), closeFlushTimeout)
+	ctx, cancel := context.WithTimeout(context.Background(), e.closeFlushTimeout)
 	defer cancel()
-	return errors.Join(e.flushIndex(ctx), e.index.Close())
+	if err := e.flushIndex(ctx); !errors.Is(err, context.DeadlineExceeded) {
+		return errors.Join(err, e.index.Close())
+	}
+	e.options.Logger.Warn("the last flush of the index timed out; the next start replays the log", "timeout", e.closeFlushTimeout)
+	return e.index.Close()
 }

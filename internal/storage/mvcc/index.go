@@ -69,7 +69,7 @@ func (e *engine) newIndexOptions() *pebble.Options {
 	indexOptions.Levels[0] = pebble.LevelOptions{
 		BlockSize:          dataBlockSizeBytes,
 		BlockSizeThreshold: minBlockPercent,
-		IndexBlockSize:     indexBlockSizeBytes,
+		IndexBlockSize:     e.limits.indexBlockBytes,
 		FilterPolicy:       bloom.FilterPolicy(10),
 		Compression:        func() *sstable.CompressionProfile { return sstable.MinLZCompression },
 	}

@@ -2,6 +2,7 @@ package mvcc
 
 import (
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/require"
@@ -14,6 +15,11 @@ func GetIndexMetrics(s *Store) *pebble.Metrics { return s.engine.Load().index.Me
 func MeasureTables(t *testing.T, s *Store) {
 	_, err := s.engine.Load().measureTables()
 	require.NoError(t, err)
+}
+
+// SetCloseFlushTimeout applies to the next Close.
+func SetCloseFlushTimeout(s *Store, timeout time.Duration) {
+	s.engine.Load().closeFlushTimeout = timeout
 }
 
 // IsFlushDelayed reports whether the last measurement stalls flushes.

@@ -104,7 +104,6 @@ func TestOpenStatesTheBudgetThatTheIndexNeeds(t *testing.T) {
 		require.NoError(t, err)
 		require.NoError(t, writer.Commit(mvcc.AppliedState{}))
 	}
-	// The flush in Close has a timeout, which these keys can exceed on a slow machine.
 	f.Flush()
 	require.NoError(t, f.Store.Close())
 

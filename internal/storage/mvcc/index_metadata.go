@@ -23,7 +23,7 @@ const (
 	// about triples the tables, because those of flushes are not full.
 	hardLimitFactor = 4
 	// maxOpeningMemoryFactor times Options.IndexBytes are available to open the index, because the caches are empty then.
-	maxOpeningMemoryFactor = 3
+	maxOpeningMemoryFactor = 4
 )
 
 // ErrIndexTooLarge means that the index is intact, but that the metadata of its tables needs a larger memory budget.
@@ -74,7 +74,12 @@ func (s *Store) CheckIndexCapacity() error {
 // checkTableMetadata compares the metadata that no merge can free with limitFactor times its limit.
 func (e *engine) checkTableMetadata(limitFactor int64) error {
 	usage := e.tables.usage.Load()
-	if metadataBytes := usage.metadataBytes - usage.mergeableBytes; metadataBytes > limitFactor*e.limits.tableMetadataBytes {
+	metadataBytes := usage.metadataBytes - usage.mergeableBytes
+	if limitFactor < hardLimitFactor && e.limits.hasEnlargedTables() {
+		// Enlarged tables admit no further keys, because other members may have regular ones.
+		metadataBytes = max(metadataBytes, e.estimateRegularMetadataBytes(usage))
+	}
+	if metadataBytes > limitFactor*e.limits.tableMetadataBytes {
 		return newIndexTooLargeError(metadataBytes * tableMetadataDivisor)
 	}
 	return nil
@@ -100,8 +105,8 @@ func (e *engine) checkOpeningMemory() error {
 		return classifyOpenError(err)
 	}
 	peakBytes, availableBytes := peakBoundsCopyCount*manifest.Size(), max(maxOpeningMemoryFactor*e.options.IndexBytes, budget.MinimumBytes/8)
-	// The manifest also has the keys of deleted tables. Reading it takes about its own size.
-	if peakBytes > availableBytes && manifest.Size() <= availableBytes {
+	// The manifest also has the keys of deleted tables. Reading it takes a little more than its own size.
+	if peakBytes > availableBytes && manifest.Size() <= availableBytes*3/4 {
 		index, err := e.openReadOnlyIndex(e.indexPath)
 		if err != nil {
 			return classifyOpenError(err)

@@ -8,24 +8,21 @@ import (
 
 	"levee.example/levee/internal/storage/mvcc"
 	"levee.example/levee/internal/storage/mvcc/mvcctest"
-	"levee.example/levee/internal/tools/expectedfailure"
 )
 
 func TestOversizedIndexOpensAfterTheDeletionOfItsKeys(t *testing.T) {
 	t.Parallel()
-	expectedfailure.RunIntermittent(t, mvcc.ErrIndexTooLarge.Error(), func(t *testing.T) {
-		const keyCount, keyBytes = 12, 130_000
-		f := mvcctest.New(t, mvcctest.Options{Store: mvcc.Options{IndexBytes: smallIndexBytes}})
-		random, key := rand.NewChaCha8([32]byte{6}), make([]byte, keyBytes)
-		for range keyCount {
-			_, _ = random.Read(key) // It cannot fail.
-			f.Put(string(key), "")
-		}
-		require.NoError(t, f.Store.CollectGarbage(t.Context()))
-		f.Restart()
-		t.Log("the index opens before the deletion")
-		f.Apply(mvcctest.NewDeleteRange(mvcc.KeyRange{}))
-		f.Flush()
-		f.Restart()
-	})
+	const keyCount, keyBytes = 12, 130_000
+	f := mvcctest.New(t, mvcctest.Options{Store: mvcc.Options{IndexBytes: smallIndexBytes}})
+	random, key := rand.NewChaCha8([32]byte{6}), make([]byte, keyBytes)
+	for range keyCount {
+		_, _ = random.Read(key) // It cannot fail.
+		f.Put(string(key), "")
+	}
+	require.NoError(t, f.Store.CollectGarbage(t.Context()))
+	f.Restart()
+	t.Log("the index opens before the deletion")
+	f.Apply(mvcctest.NewDeleteRange(mvcc.KeyRange{}))
+	f.Flush()
+	f.Restart()
 }

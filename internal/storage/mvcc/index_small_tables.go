@@ -48,9 +48,19 @@ func (u *tableUsage) findSmallTableGroups(levels [][]pebble.SSTableInfo, smallBy
 // together have much. Pebble rewrites only tables that overlap, so slow writes of ascending keys
 // would leave a few tables for each flush for ever.
 func (e *engine) mergeSmallTables(ctx context.Context) error {
-	usage, err := e.measureTables()
+	duration, err := e.mergeSmallTableGroup(ctx)
 	if err != nil {
 		return err
+	}
+	// Pebble's own compactions get at least half of the time.
+	return wait.SleepFor(ctx, duration)
+}
+
+// mergeSmallTableGroup is mergeSmallTables without the pause. It returns the duration of the compaction.
+func (e *engine) mergeSmallTableGroup(ctx context.Context) (time.Duration, error) {
+	usage, err := e.measureTables()
+	if err != nil {
+		return 0, err
 	}
 	var largest []pebble.SSTableInfo
 	tableCount := 0
@@ -60,23 +70,20 @@ func (e *engine) mergeSmallTables(ctx context.Context) error {
 		}
 	}
 	if tableCount <= maxMergeableTableCount && usage.mergeableBytes <= e.limits.tableMetadataBytes/4 {
-		return nil
+		return 0, nil
 	}
 	firstKey := largest[0].Smallest.UserKey
 	lastKey := slices.MaxFunc(largest, func(a, b pebble.SSTableInfo) int { return compareRowKeys(a.Largest.UserKey, b.Largest.UserKey) }).Largest.UserKey
 	// The bounds of a range key have no suffixes.
 	start, end := firstKey[:getPrefixSize(firstKey)], append(slices.Clone(lastKey[:getPrefixSize(lastKey)]), prefixTerminator)
 	if sizeBytes, err := e.index.EstimateDiskUsage(start, end); err != nil || int64(sizeBytes) > e.options.Disk.GetWorkingSpaceBytes()/2 {
-		return err
+		return 0, err
 	}
 	// The index has no range keys, so this changes no row. It overlaps all the tables, and the last level drops it.
 	if err := e.index.RangeKeyUnset(start, end, nil, pebble.NoSync); err != nil {
-		return err
+		return 0, err
 	}
 	startTime := time.Now()
-	if err := e.index.Compact(ctx, start, end, false); err != nil {
-		return err
-	}
-	// Pebble's own compactions get at least half of the time.
-	return wait.SleepFor(ctx, time.Since(startTime))
+	err = e.index.Compact(ctx, start, end, false)
+	return time.Since(startTime), err
 }

@@ -56,6 +56,8 @@ type tableUsage struct {
 	// weightedMetadata is the sum of each table's metadata bytes times its contentBytes. Dividing it by
 	// a table size gives the metadataBytes of the same rows in tables of that size.
 	weightedMetadata float64
+	// longestKeyBytes is the size of the longest row key that ends a table.
+	longestKeyBytes int64
 	// mergeableBytes is the part of metadataBytes that belongs to smallTableGroups.
 	mergeableBytes   int64
 	smallTableGroups [][]pebble.SSTableInfo
@@ -94,9 +96,10 @@ func (e *engine) measureTables() (*tableUsage, error) {
 	for _, tables := range levels {
 		for index := range tables {
 			usage.weightedMetadata += float64(getMetadataBytes(tables[index:index+1]) * usage.sizes[tables[index].FileNum].contentBytes)
+			usage.longestKeyBytes = max(usage.longestKeyBytes, int64(len(tables[index].Largest.UserKey)))
 		}
 	}
-	usage.smallTableGroups = usage.findSmallTableGroups(levels, e.limits.tableBytes/smallTableDivisor, e.options.Disk.GetMaxStepBytes())
+	usage.smallTableGroups = usage.findSmallTableGroups(levels, e.limits.smallTableBytes, e.options.Disk.GetMaxStepBytes())
 	usage.mergeableBytes = getMetadataBytes(usage.smallTableGroups...)
 	isLevel0TooLarge := getMetadataBytes(levels[0]) > e.limits.tableMetadataBytes/4
 	for kind := range tableKindCount {

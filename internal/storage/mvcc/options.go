@@ -127,8 +127,11 @@ func (o *Options) validate() error {
 // limits holds the sizes that derive from Options.
 type limits struct {
 	memtableBytes int64
-	// tableBytes is the target size of an index table.
-	tableBytes int64
+	// tableBytes is the target size of an index table. It is regularTableBytes, unless enlargeTables has raised it.
+	tableBytes, regularTableBytes int64
+	// Adjacent tables below smallTableBytes are merged.
+	smallTableBytes int64
+	indexBlockBytes int
 	// Above tableMetadataBytes, CheckIndexCapacity fails.
 	tableMetadataBytes int64
 	// iteratorBytes limits the blocks that the admitted iterators pin.
@@ -151,9 +154,13 @@ type limits struct {
 func deriveLimits(o *Options) limits {
 	// A flush is a step too: no measurement of the disk includes the rows that await it.
 	memtableBytes := min(o.IndexBytes/10, 64<<20, max(o.Disk.GetMaxStepBytes(), minIndexBytes))
+	tableBytes := min(memtableBytes, 8<<20)
 	return limits{
 		memtableBytes:      memtableBytes,
-		tableBytes:         min(memtableBytes, 8<<20),
+		tableBytes:         tableBytes,
+		regularTableBytes:  tableBytes,
+		smallTableBytes:    tableBytes / smallTableDivisor,
+		indexBlockBytes:    indexBlockSizeBytes,
 		tableMetadataBytes: o.IndexBytes / tableMetadataDivisor,
 		iteratorBytes:      o.IndexBytes / 6,
 		valueReadBytes:     o.ValueStoreBytes * 2 / 3,

@@ -205,6 +205,9 @@ func (w *Writer) flushBatch() error {
 	}
 	w.endEventRow()
 	w.closeFinder()
+	if err := w.limitTableMetadata(); err != nil {
+		return err
+	}
 	return w.recordError(w.batch.commitChanges())
 }
 
