@@ -15,7 +15,7 @@ Smaller deletions and leased keys still need only a majority, like Puts: otherwi
 | It waits before the deletion for a snapshot | That fits beside the old data only if most keys were deleted |
 | It applies the deletion and a later compaction as one step, without tombstones | The undo after a crash, the copier and the data size all read the events |
 
-The first version of the test expected the delete of all keys to succeed, which only the rejected designs permit.
+The first version of the test expected the delete of all keys to succeed, which only the rejected designs permit. It remains as the expected failure `TestDeletionOfAllKeysSucceedsBesideASmallerDisk`.
 
 **Cost.** While one member is short of space, a large delete is refused, and the delete of a range makes a linearizable read to be measured. The first version measured single keys and leases too.
 

@@ -144,14 +144,26 @@ func checkRecognizedProxyResumes(t *testing.T, memberCount int) {
 	checkWatchAcrossEviction(t, members, proxy, client, testTimeout)
 }
 
+// checkNewProxyResumes does not wait until the members have recognized the proxy.
+func checkNewProxyResumes(t *testing.T, memberCount int, eventTimeout time.Duration) {
+	members := membertest.StartCluster(t, memberCount, stallTimeoutArgument)
+	proxy, client := startProxy(t, members)
+	checkWatchAcrossEviction(t, members, proxy, client, eventTimeout)
+}
+
 func TestProxyWithOneEndpointResumesAfterAnEviction(t *testing.T) {
 	t.Parallel()
-	checkRecognizedProxyResumes(t, 1)
+	checkNewProxyResumes(t, 1, testTimeout)
 }
 
 func TestProxyWithSeveralEndpointsResumesAfterAnEviction(t *testing.T) {
 	t.Parallel()
 	checkRecognizedProxyResumes(t, 2)
+}
+
+func TestNewProxyWithSeveralEndpointsResumesAfterAnEviction(t *testing.T) {
+	t.Parallel()
+	expectedfailure.RunIntermittent(t, "the watch is silent after the eviction", func(t *testing.T) { checkNewProxyResumes(t, 2, 5*time.Second) })
 }
 
 func TestProxyWithANamespaceIsRecognized(t *testing.T) {

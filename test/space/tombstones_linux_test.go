@@ -8,11 +8,13 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"levee.example/levee/internal/tools/expectedfailure"
 	"levee.example/levee/internal/tools/localcluster"
 )
 
@@ -34,6 +36,21 @@ func (c *cluster) getDeletionReserveBytes(member *localcluster.Member) (sizeByte
 }
 
 func TestLeaseExpiresOnADiskThatAnotherProgramFilled(t *testing.T) {
+	requireExpiryOnAFilledDisk(t, func(w *workload, member *localcluster.Member) {
+		w.waitUntil("the member has measured the keys", func() bool { return w.getDeletionReserveBytes(member) >= 10<<20 })
+	})
+}
+
+// The case fails if the reserve is taken before the member has measured the keys.
+func TestLeaseExpiresOnADiskThatIsFilledRightAfterItsPuts(t *testing.T) {
+	t.Parallel()
+	expectedfailure.RunIntermittent(t, "the expired lease keeps its keys", func(t *testing.T) {
+		requireExpiryOnAFilledDisk(t, func(*workload, *localcluster.Member) {})
+	})
+}
+
+// startMemberWithRenewedLease returns a sole member whose keys all have one lease, and 6 MB of tombstones.
+func startMemberWithRenewedLease(t *testing.T) (_ *workload, _ *localcluster.Member, stopRenewals func()) {
 	const ttlSeconds, keyCount = 4, 512
 	w := startCluster(t, 1, 128<<20).startWorkload(workloadShape{keySizeBytes: 4000, leasedKeyInterval: 1}, rand.New(rand.NewPCG(1, 0)))
 	member := w.getLeader()
@@ -41,7 +58,7 @@ func TestLeaseExpiresOnADiskThatAnotherProgramFilled(t *testing.T) {
 	require.NoError(t, err)
 	w.lease = lease.ID
 	renewalContext, stopRenewals := context.WithCancel(t.Context())
-	defer stopRenewals()
+	t.Cleanup(stopRenewals)
 	_, err = w.writer.KeepAlive(renewalContext, lease.ID)
 	for err == nil && len(w.valueSeeds) < keyCount {
 		err = w.writeBatch()
@@ -50,7 +67,12 @@ func TestLeaseExpiresOnADiskThatAnotherProgramFilled(t *testing.T) {
 		t.Skip("the lease expired before its keys were written")
 	}
 	require.NoError(t, err)
-	w.waitUntil("the member has measured the keys", func() bool { return w.getDeletionReserveBytes(member) >= 10<<20 })
+	return w, member, stopRenewals
+}
+
+func requireExpiryOnAFilledDisk(t *testing.T, runBeforeFilling func(*workload, *localcluster.Member)) {
+	w, member, stopRenewals := startMemberWithRenewedLease(t)
+	runBeforeFilling(w, member)
 	w.fillDiskAndReserve(member, 6<<20)
 	stopRenewals()
 
@@ -60,8 +82,8 @@ func TestLeaseExpiresOnADiskThatAnotherProgramFilled(t *testing.T) {
 	})
 }
 
-// The tombstones of all keys fit on a majority, and exceed the free space of the third member.
-func TestMemberWithASmallerDiskReturnsAfterTheRecovery(t *testing.T) {
+// startMemberWithASmallerDisk writes keys whose tombstones fit on a majority, and exceed the free space of the member of reader.
+func startMemberWithASmallerDisk(t *testing.T) (_ *workload, reader client) {
 	const smallDiskBytes, largeDiskBytes, keyCount = 64 << 20, 512 << 20, 5000
 	w := startCluster(t, 3, smallDiskBytes).startWorkload(workloadShape{keySizeBytes: 4000}, rand.New(rand.NewPCG(1, 0)))
 	smallMember := w.getFollower(1)
@@ -74,9 +96,33 @@ func TestMemberWithASmallerDiskReturnsAfterTheRecovery(t *testing.T) {
 	for len(w.valueSeeds) < keyCount {
 		require.NoError(t, w.writeBatch())
 	}
-	reader := w.openClient(smallMember)
+	reader = w.openClient(smallMember)
 	w.waitUntil("the member has applied the Puts", func() bool { return reader.hasKeyCount(w.newContext(), len(w.valueSeeds)) })
+	return w, reader
+}
 
+// The deletion is refused, or it fills the smaller disk if that member's last report precedes the Puts.
+func TestDeletionOfAllKeysSucceedsBesideASmallerDisk(t *testing.T) {
+	t.Parallel()
+	expectedfailure.RunIntermittent(t, "delete fewer keys at a time|the member with the smaller disk serves no linearizable read", func(t *testing.T) {
+		const readTimeout = 5 * time.Second
+		w, reader := startMemberWithASmallerDisk(t)
+		require.NoError(t, w.deleteKeys(0, len(w.valueSeeds)))
+		require.NoError(t, w.commitOperations(clientv3.OpPut("probe", "value")))
+		w.writer.compactPhysically()
+		w.writer.disarmAlarms()
+
+		ctx, cancel := context.WithTimeout(t.Context(), readTimeout)
+		defer cancel()
+		w.waitUntil("the member has applied the deletion", func() bool {
+			require.NoError(t, ctx.Err(), "the member with the smaller disk serves no linearizable read")
+			return reader.hasKeyCount(ctx, 0)
+		})
+	})
+}
+
+func TestMemberWithASmallerDiskReturnsAfterTheRecovery(t *testing.T) {
+	w, reader := startMemberWithASmallerDisk(t)
 	// The limit derives from the member's periodic report. A deletion in the branch that is not taken is admitted in the same way.
 	w.waitUntil("the deletion of all keys is refused", func() bool {
 		_, err := w.writer.Txn(w.newContext()).Else(clientv3.OpDelete("/key/", clientv3.WithPrefix())).Commit()
