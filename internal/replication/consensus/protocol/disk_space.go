@@ -92,13 +92,21 @@ func (c *Core) FindVoterUsingReserve() (voter NodeID) {
 	}
 	voters := c.cluster.GetVoterIDs()
 	reserveBytes := c.getSmallestReserveBytes(voters)
+	hasUsedReserve := func(baselineBytes int64) bool {
+		return baselineBytes-reserveBytes > baselineBytes/silentVoterReserveDivisor
+	}
 	var availableCount, lowCount int
 	for _, id := range voters {
 		report := &c.leading.getFollower(id).diskSpace
 		report.baselineReserveBytes = max(report.baselineReserveBytes, reserveBytes)
+		catchUp := &c.leading.getFollower(id).catchUp
+		if catchUp.baselineReserveBytes = max(catchUp.baselineReserveBytes, reserveBytes); !c.isBlockedBySnapshot(id) {
+			catchUp.baselineReserveBytes = 0
+		}
 		switch silentTicks := c.now - max(report.receivedAt, c.leading.electedAt); {
 		case silentTicks >= silentVoterElectionTimeouts*c.ElectionTicks:
-		case silentTicks >= c.ElectionTicks && report.baselineReserveBytes-reserveBytes > report.baselineReserveBytes/silentVoterReserveDivisor:
+		case silentTicks >= c.ElectionTicks && hasUsedReserve(report.baselineReserveBytes):
+		case hasUsedReserve(catchUp.baselineReserveBytes):
 		case report.space == DiskSpaceAvailable:
 			availableCount++
 		case report.space == DiskSpaceLow || id == c.id:
