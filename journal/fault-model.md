@@ -12,7 +12,8 @@ A fault is excluded only if the running members have the same flags, disks and m
 | A second cluster has grown, or has other founding flags than the first. Only a minority of the first calls it. | The first cluster was abandoned, and one forgotten member starts. |
 | A founder changes two of its name, its peer URLs and its data path, and loses its data before the same start, while its peers are down. | Another member starts its first cluster with the same state directory. |
 | A majority of the former members starts after a restore or a forced recovery, and does not reach the new cluster. | They restart, and there was no recovery. |
-| That majority has run with a leader for a while when it first reaches a restored cluster. | For the majority: one member was restored by mistake while it was cut off. For the restored cluster: the run itself, in which the operator has chosen it. |
+| The new cluster answers that majority only after the timeout of its probe, or the majority's clock stood still during its pause. | One voter hangs or is cut off. The majority must serve within a bounded time. |
+| That majority was suspended, and restarts while the restored cluster is down. | The restore was a mistake, and the operator has undone it with that restart. |
 | The founder's state directory is read-only from before the growth until a reboot that loses the data. | The cluster never grew, and the directory was deleted on purpose. |
 
 Three remarks limit this.
@@ -24,5 +25,4 @@ Three remarks limit this.
 Only another input separates such runs: `--initial-cluster-state existing` for the reinstalled founder, and stopping the former members for a recovery.
 
 The model used to exclude cases that are not of this kind: a [founder that keeps its home directory](bug-founder-after-reboot.md), [unmounted volumes](bug-empty-store-in-place-of-data.md), an [original directory whose copy has run](bug-replaced-process.md),
-a [full state directory](bug-unusable-state-directory.md) and a [changed peer URL](bug-record-of-a-former-url.md).
-A [former majority that reaches a restored cluster at its start](bug-former-majority-after-restore.md) is not of this kind either, and is an open bug.
+a [full state directory](bug-unusable-state-directory.md), a [changed peer URL](bug-record-of-a-former-url.md) and a [former majority that reaches a restored cluster](bug-former-majority-after-restore.md).

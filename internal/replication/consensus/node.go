@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"levee.example/levee/internal/base/version"
+	"levee.example/levee/internal/base/wait"
 	"levee.example/levee/internal/replication/consensus/membership"
 	"levee.example/levee/internal/replication/consensus/protocol"
 	"levee.example/levee/internal/replication/peer"
@@ -59,6 +60,8 @@ type Node struct {
 	callHandler atomic.Pointer[LeaderCallHandler]
 	callSlots   chan struct{}
 	proposals   sync.Pool
+	suspension  suspensionView
+	voterProbe  voterProbe
 
 	// nextRead is non-nil while a linearizable read waits for mutex.
 	nextRead atomic.Pointer[sharedRead]
@@ -182,11 +185,12 @@ func newNode(options Options) *Node {
 	n.ctx, n.cancel = context.WithCancelCause(context.Background())
 	n.proposals.New = func() any { return &protocol.Proposal{Signal: make(chan struct{}, 1)} }
 	n.view.Store(&view{leadershipChanged: make(chan struct{})})
+	n.suspension.starts = wait.NewSignal()
 	n.metrics = newMetrics(n)
 	n.transport = peer.New(peer.Options{
 		Listeners: options.PeerListeners, OnTLSError: options.OnPeerTLSError, GetClientTLS: options.GetPeerClientTLS,
 		AdvertiseURLs: options.AdvertisePeerURLs, Incarnation: config.Incarnation, MaxHandshakeCount: options.MaxPeerHandshakeCount,
-		Timeout: max(3*options.ElectionTimeout, 2*time.Second), RetryInterval: 2 * options.HeartbeatInterval,
+		Timeout: max(3*options.ElectionTimeout, 2*time.Second), RetryInterval: options.getDialInterval(),
 		// A follower never gets past an entry that it refuses, so it refuses only those for which it has no memory.
 		MaxMessageBytes: maxProposalBytes + peerMessageMarginBytes,
 		DataLimit:       budget.DataLimit(options.BudgetBytes),
@@ -212,6 +216,7 @@ func (n *Node) startCore(identity protocol.Identity) error {
 		return err
 	}
 	n.config.RecordedEntry = n.recorder.getVotersEntry(identity)
+	n.config.HasRecordOfOtherCluster = n.recorder.unconfirmed.GetFinalClusterID() != 0
 	core, err := protocol.NewCore(n.config, disk, (*coreHost)(n))
 	if err != nil {
 		return err
@@ -269,6 +274,7 @@ func (n *Node) unlock() {
 }
 
 func (n *Node) publishView() {
+	n.suspension.publishReason(n.core.GetSuspensionReason())
 	previous := n.view.Load()
 	leader, term := n.core.GetLeadership()
 	known := n.core.GetKnownCluster()

@@ -161,6 +161,8 @@ func (o *Options) getTickInterval() time.Duration {
 	return o.HeartbeatInterval / protocol.TicksPerHeartbeat
 }
 
+func (o *Options) getDialInterval() time.Duration { return 2 * o.HeartbeatInterval }
+
 func (o *Options) getMaxProposalBytes() int { return min(2*o.MaxRequestBytes, maxProposalBytes) }
 
 // getMaxPeerProposalBytes returns the largest request that a member with a higher MaxRequestBytes may propose.

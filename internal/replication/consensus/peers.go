@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"time"
 
 	"levee.example/levee/internal/replication/consensus/protocol"
@@ -51,6 +52,10 @@ func (h *peerHandler) Authorize(credentials peer.Credentials, urls []string) *pe
 	}
 	defer n.unlock()
 	known := n.core.GetKnownCluster()
+	// The member list is not used, because a restore may have stored the default name and peer URL.
+	if credentials.Target.HasName(n.options.Name) || slices.ContainsFunc(n.options.AdvertisePeerURLs, credentials.Target.HasURL) {
+		presented.TargetID = NodeID(credentials.Target.ID)
+	}
 	switch err := n.core.AuthorizePeer(presented); {
 	case err == nil:
 		if err := protocol.CheckPeerFormat(known, credentials.MaxFormat); err != nil {
@@ -62,6 +67,10 @@ func (h *peerHandler) Authorize(credentials peer.Credentials, urls []string) *pe
 		return &peer.Refusal{Code: peer.RefusalRemoved, Reason: err.Error()}
 	case known.HasReplaced(presented.ClusterID):
 		return &peer.Refusal{Code: peer.RefusalReplaced, Reason: err.Error(), ClusterID: known.ClusterID}
+	case n.core.GetPrecedence(presented) == protocol.PrecedenceRestored:
+		return &peer.Refusal{Code: peer.RefusalRestored, Reason: err.Error()}
+	case n.core.GetPrecedence(presented) == protocol.PrecedencePredecessor:
+		return &peer.Refusal{Code: peer.RefusalRestoreSuspended, Reason: err.Error()}
 	default:
 		n.handleForeignPeerLocked(credentials)
 		return &peer.Refusal{Code: peer.RefusalOtherCluster, Reason: err.Error()}
@@ -76,6 +85,11 @@ func (n *Node) handleForeignPeerLocked(foreign peer.Credentials) {
 		n.cancel(fmt.Errorf("%w: the data directory belongs to cluster %x, but member %x of the running cluster %x expects one of its own at this address; "+
 			"keep the directory, and use the right --data-dir, or a new one to join that cluster", ErrClusterMismatch, status.ClusterID, foreign.NodeID, foreign.ClusterID))
 	}
+}
+
+func (h *peerHandler) GetMemberName(id uint64) string {
+	member, _ := h.view.Load().known.GetMember(NodeID(id))
+	return member.Name
 }
 
 func (h *peerHandler) Describe() []byte {
@@ -103,6 +117,8 @@ func (h *peerHandler) HandleRefusal(id uint64, refusal *peer.Refusal) {
 		n.core.HandleRemoval()
 	case peer.RefusalReplaced:
 		n.core.HandleReplacement(NodeID(id), refusal.ClusterID)
+	case peer.RefusalRestored, peer.RefusalRestoreSuspended:
+		n.core.SetVoterRestored(NodeID(id), refusal.Code == peer.RefusalRestored)
 	case peer.RefusalDuplicate:
 		n.duplicateReason = refusal.Reason
 	default: // The transport dials again.
@@ -157,6 +173,7 @@ func (h *peerHandler) HandleMessages(sender peer.Credentials, incarnation uint64
 		messages = append(messages, message)
 	}
 	n := (*Node)(h)
+	<-n.probeVotersAfterPause()
 	if !n.lockCore() {
 		return nil
 	}

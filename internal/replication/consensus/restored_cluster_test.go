@@ -6,8 +6,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"levee.example/levee/internal/tools/expectedfailure"
 )
 
 // restoreAsOnlyMembers restores a cluster that consists of members.
@@ -21,19 +19,17 @@ func (c *testCluster) restoreAsOnlyMembers(members ...*testMember) {
 
 func TestFormerMajorityStopsWhenItReachesTheRestoredCluster(t *testing.T) {
 	t.Parallel()
-	expectedfailure.Run(t, "both clusters serve", func(t *testing.T) {
-		c := newTestCluster(t).startFounders(3)
-		restored, former := c.members[0], c.members[1:]
-		c.killMembers(c.members...)
-		c.dropPendingConnections(restored)
-		c.restoreAsOnlyMembers(restored)
-		c.startMembers(restored)
-		c.launchMembers(former...)
-		c.waitUntil("a former voter has reached the restored member", func() bool {
-			return former[0].GetError() != nil || strings.Contains(former[0].output.String(), "cluster ID mismatch")
-		})
-		require.Error(t, former[0].WaitLinearizable(c.newContext()), "both clusters serve")
+	c := newTestCluster(t).startFounders(3)
+	restored, former := c.members[0], c.members[1:]
+	c.killMembers(c.members...)
+	c.dropPendingConnections(restored)
+	c.restoreAsOnlyMembers(restored)
+	c.startMembers(restored)
+	c.launchMembers(former...)
+	c.waitUntil("a former voter has reached the restored member", func() bool {
+		return former[0].GetError() != nil || strings.Contains(former[0].output.String(), "cluster ID mismatch")
 	})
+	require.Error(t, former[0].WaitLinearizable(c.newContext()), "both clusters serve")
 }
 
 func TestRestoredMinorityDoesNotServeBesideItsRunningCluster(t *testing.T) {

@@ -62,7 +62,7 @@ func (n *Node) MonitorStalls(ctx context.Context, getApplyWorkCount func() uint6
 	var probe *protocol.ReadBatch
 	for wait.SleepFor(ctx, detector.sampleInterval) == nil {
 		var sample progressSample
-		if n.WaitServing(ctx) == nil && n.lockCore() {
+		if n.WaitServing(ctx) == nil && n.CheckServable() == nil && n.lockCore() {
 			leader, _ := n.core.GetLeadership()
 			sample = progressSample{hasLeader: leader != 0, isApplying: n.core.IsApplying(), applyWorkCount: getApplyWorkCount()}
 			probe, sample.isProbeApplied = n.advanceProbeLocked(probe)

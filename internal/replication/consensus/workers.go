@@ -148,6 +148,7 @@ func (n *Node) runTicker() {
 	for n.lockCore() {
 		n.core.Tick()
 		n.unlock()
+		n.probeVotersAfterPause()
 		select {
 		case <-n.ctx.Done():
 			return

@@ -119,6 +119,7 @@ func (t *Transport) serveConnection(connection net.Conn, releaseSlot func()) err
 
 // admitPeer authorizes the dialer and registers its connection.
 func (t *Transport) admitPeer(connection net.Conn, greeting hello) (r *remote, unregister func(), refusal *Refusal) {
+	greeting.Credentials.Target = Target{ID: greeting.TargetID, urlHash: greeting.TargetURLHash, nameHash: greeting.TargetNameHash}
 	if refusal := t.options.Handler.Authorize(greeting.Credentials, greeting.URLs); refusal != nil {
 		return nil, nil, refusal
 	}

@@ -11,6 +11,8 @@ import (
 	"net/url"
 	"slices"
 	"time"
+
+	"github.com/cespare/xxhash/v2"
 )
 
 const (
@@ -20,6 +22,15 @@ const (
 	// streamIdleTimeout covers the pauses in which either end of a stream flushes or verifies files.
 	streamIdleTimeout = 2 * time.Minute
 )
+
+// Target is the member that a dialer expects, and the URL that it has dialed.
+type Target struct{ ID, urlHash, nameHash uint64 }
+
+// HasName reports whether the expected member has that name.
+func (t Target) HasName(name string) bool { return xxhash.Sum64String(name) == t.nameHash }
+
+// HasURL reports whether rawURL was dialed.
+func (t Target) HasURL(rawURL string) bool { return xxhash.Sum64String(rawURL) == t.urlHash }
 
 // dialURL connects to rawURL, sends greeting and returns the answer. The connection closes when ctx ends.
 func (t *Transport) dialURL(ctx context.Context, rawURL string, greeting hello) (_ *dialedConnection, answer welcome, err error) {
@@ -45,6 +56,7 @@ func (t *Transport) dialURL(ctx context.Context, rawURL string, greeting hello) 
 	}
 	dialed := &dialedConnection{Conn: connection, stop: context.AfterFunc(ctx, func() { closeConnection(connection) })}
 	greeting.Credentials, greeting.Incarnation = t.options.Handler.GetCredentials(), t.options.Incarnation
+	greeting.TargetURLHash, greeting.TargetNameHash = xxhash.Sum64String(rawURL), xxhash.Sum64String(t.options.Handler.GetMemberName(greeting.TargetID))
 	greeting.URLs = slices.DeleteFunc(slices.Clone(t.options.AdvertiseURLs), func(url string) bool { return !t.options.Handler.MayAdvertise(url) })
 	if err = errors.Join(connection.SetDeadline(time.Now().Add(t.options.Timeout)), writeHandshake(connection, greeting)); err == nil {
 		err = readHandshake(connection, &answer)
@@ -79,7 +91,8 @@ func (t *Transport) dialRemote(ctx context.Context, r *remote, purpose purpose) 
 	failures := []error{fmt.Errorf("connect to member %x", r.id)}
 	for _, rawURL := range t.getURLs(r) {
 		connection, answer, err := t.dialURL(ctx, rawURL, hello{Purpose: purpose, TargetID: r.id})
-		if refusal, isRefusal := errors.AsType[*Refusal](err); isRefusal && refusal.Code == RefusalReplaced && !t.isListedURL(r, rawURL) {
+		refusal, isRefusal := errors.AsType[*Refusal](err)
+		if isRefusal && (refusal.Code == RefusalReplaced || refusal.Code == RefusalRestored) && !t.isListedURL(r, rawURL) {
 			// A copy of the member has once advertised this URL. Its cluster does not replace the original.
 			refusal.Code = RefusalOtherCluster
 		}
@@ -119,6 +132,20 @@ func (t *Transport) Query(ctx context.Context, urls []string) (description []byt
 		err = errors.Join(err, dialErr)
 	}
 	return nil, err
+}
+
+// ProbePeer makes one handshake with member id, and passes a refusal to Handler.HandleRefusal. Any other failure is left to the regular dials.
+func (t *Transport) ProbePeer(ctx context.Context, id uint64) {
+	r := t.getRemote(id)
+	if r == nil {
+		return
+	}
+	connection, err := t.dialRemote(ctx, r, purposeMessages)
+	if refusal, isRefusal := errors.AsType[*Refusal](err); isRefusal {
+		t.options.Handler.HandleRefusal(id, refusal)
+	} else if err == nil {
+		_ = connection.Close() // It returns no error.
+	}
 }
 
 // OpenStream returns a connection of its own to Handler.HandleStream on member id. It closes when ctx ends.

@@ -46,6 +46,8 @@ type Credentials struct {
 	MaxProposalBytes int `json:",omitempty"`
 	// History is opaque to the transport.
 	History json.RawMessage `json:",omitempty"`
+	// Target is set only in a dialer's credentials, by the acceptor's transport.
+	Target Target `json:"-"`
 }
 
 // Handler is called from the transport's goroutines. Its methods may call the Transport.
@@ -55,6 +57,8 @@ type Handler interface {
 	Authorize(peer Credentials, urls []string) *Refusal
 	// MayAdvertise reports whether peers may dial this member at one of Options.AdvertiseURLs.
 	MayAdvertise(url string) bool
+	// GetMemberName returns the name of member id, or "".
+	GetMemberName(id uint64) string
 	// Describe returns the answer to Transport.Query.
 	Describe() []byte
 	// HandleRefusal reports that member id has refused a connection.

@@ -59,7 +59,7 @@ func (s *Server) getStatus(context.Context, *pb.StatusRequest) (*pb.StatusRespon
 	if status.WaitingReason != "" {
 		response.Errors = append(response.Errors, status.WaitingReason)
 	}
-	if err := s.CheckServable(); err != nil {
+	if err := s.CheckServable(); err != nil && err.Error() != status.WaitingReason {
 		response.Errors = append(response.Errors, err.Error())
 	}
 	for _, alarm := range s.Executor.GetAlarms() {

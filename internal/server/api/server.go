@@ -44,7 +44,7 @@ type Options struct {
 
 	GetDiskUsage func() DiskUsage
 
-	// CheckServable returns an error while the members dispute their data.
+	// CheckServable returns an error while the members dispute their data, or another cluster serves in place of theirs.
 	CheckServable func() error
 
 	WatchHub *watch.Hub
@@ -88,7 +88,7 @@ func NewServer(options Options) *Server {
 	server.goroutines.Go(server.monitorStalls)
 	server.goroutines.Go(func() {
 		defer close(server.started)
-		for server.Node.WaitLinearizable(firstPresence) != nil && firstPresence.Err() == nil {
+		for server.Node.WaitLinearizable(firstPresence) != nil && firstPresence.Err() == nil && server.CheckServable() == nil {
 			time.Sleep(catchUpRetryInterval)
 		}
 	})

@@ -1,6 +1,7 @@
 package member
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -29,11 +30,18 @@ type divergenceStorage struct {
 	*mvcc.Store
 }
 
-// closeConnectionsAtDisputes ends the calls in progress, such as watches, when a dispute begins. It runs until ctx ends.
+// checkServable returns an error while the voters dispute the data, or another cluster serves in place of this one.
+func (m *Member) checkServable() error {
+	return cmp.Or(m.hashChecker.CheckServable(), m.node.CheckServable())
+}
+
+// closeConnectionsAtDisputes ends the calls in progress, such as watches, when checkServable begins to fail. It runs until ctx ends.
 func (m *Member) closeConnectionsAtDisputes(ctx context.Context, server *rpc.Server) {
 	for {
 		select {
 		case <-m.hashChecker.GetSuspensions():
+			server.CloseConnectionsWithCalls()
+		case <-m.node.GetSuspensions():
 			server.CloseConnectionsWithCalls()
 		case <-ctx.Done():
 			return

@@ -121,7 +121,7 @@ func (m *Member) startParts() error {
 	timers.CheckSize = budget.DataLimit(m.plan.TotalBytes).CheckLeaseTimers
 	m.onStop(m.plan.ExcessLeases.Attach(func(int64) int64 { return max(timers.GetSizeBytes()-m.plan.LeaseBytes, 0) }))
 	m.hashChecker = divergence.NewChecker(m.logger, m.registry)
-	timers.SuspendExpiryWhile(func() bool { return m.hashChecker.CheckServable() != nil })
+	timers.SuspendExpiryWhile(func() bool { return m.checkServable() != nil })
 	if err := m.hashChecker.LoadState(divergenceStorage{m.storage.directory, m.storage.store}); err != nil {
 		return err
 	}
@@ -268,7 +268,7 @@ func (m *Member) startServices(applier *apply.Applier, timers *lease.Timers) (*a
 		Store:                store,
 		Plan:                 plan,
 		Scanner:              scanner,
-		CheckServable:        m.hashChecker.CheckServable,
+		CheckServable:        m.checkServable,
 		WatchHub:             hub,
 		Executor:             executor,
 		Leases:               leases,

@@ -195,6 +195,8 @@ func (c *Core) checkChange(change membership.Change) error {
 	member, _ := c.cluster.GetMember(change.Member.ID)
 	addsVoter := change.Kind == membership.ChangePromote || (change.Kind == membership.ChangeAdd && !change.Member.IsLearner)
 	switch {
+	case change.Kind == membership.ChangeStop && c.isStopOfModifiedRestore(change.RivalClusterID):
+		return fmt.Errorf("the restored cluster has writes, and does not stop for cluster %x", change.RivalClusterID)
 	case addsVoter && c.RecordDefect != "" && c.isSoleVoter():
 		return fmt.Errorf("the only voter %q adds no other without a reliable cluster record. Correct this and restart it: %s", c.Name, c.RecordDefect)
 	case change.Kind == membership.ChangeAdd && change.Member.IsLearner && c.cluster.GetLearnerCount() >= c.MaxLearnerCount:
@@ -237,6 +239,7 @@ func (c *Core) sendStatus() {
 	status.QuorumRoundTripTicks, status.ReserveBytes = c.getQuorumRoundTripTicks(), c.getReportedReserveBytes()
 	if leader := c.peers[c.leader]; leader != nil && c.known.GetFormat() >= version.Format3 {
 		status.HasReplicationFailed, status.HasLostRequests = leader.replication.hasFailed, c.hasLostRequests()
+		status.Suspension = c.getSuspensionCause()
 	}
 	attributes := membership.Member{Name: c.Name, ClientURLs: c.ClientURLs, Capacity: c.Capacity, TokenHash: membership.HashToken(c.ClusterToken)}
 	if self, _ := c.known.GetMember(c.id); c.recovery.isVerified && !isPublished(c.known, self, attributes) {
@@ -255,6 +258,10 @@ func (c *Core) handleFollowerStatus(from NodeID, status followerStatus) {
 	process.maxFormat = version.ResolveFormat(status.MaxFormat)
 	c.leading.getFollower(from).diskSpace = diskSpaceReport{space: status.DiskSpace, receivedAt: c.now, reserveBytes: status.ReserveBytes}
 	process.quorumRoundTripTicks, process.hasReplicationFailed = status.QuorumRoundTripTicks, status.HasReplicationFailed
+	if process.suspensionCause = status.Suspension; c.describeSuspension(status.Suspension) != "" {
+		process.suspendedUntil = c.now + rivalCallElectionTimeouts*c.ElectionTicks
+		c.updateSuspension()
+	}
 	c.assignRelay(from, status)
 	if status.HasLostRequests {
 		c.handOverAfterLostRequests(from)

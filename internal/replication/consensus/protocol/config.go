@@ -32,6 +32,8 @@ type Config struct {
 	ClusterToken string
 	// RecordedEntry is a committed entry that a record outside the data directory names, or zero.
 	RecordedEntry raftlog.EntryID
+	// HasRecordOfOtherCluster is true if that record shows that the member last ran in another cluster than its data directory's.
+	HasRecordOfOtherCluster bool
 	// RecordDefect says why that record may lack voters after a reboot, with the remedy, or is empty. See journal/bug-unusable-state-directory.md.
 	RecordDefect string
 	// TrustDisk lets an undamaged member count toward a majority once it has waited for all voters for TrustDiskTicks.

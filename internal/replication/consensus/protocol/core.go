@@ -6,6 +6,8 @@
 package protocol
 
 import (
+	"slices"
+
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -53,6 +55,8 @@ type Core struct {
 	writes        writeState
 	election      electionState
 	recovery      recoveryState
+	restore       restoreState
+	suspension    suspensionState
 	proposals     proposalState
 	reads         readState
 	changes       []*ChangeCall
@@ -109,6 +113,7 @@ func NewCore(config *Config, disk *Disk, host Host) (*Core, error) {
 		return nil, err
 	}
 	c.adoptKnownEpochs()
+	c.restore.isUnmodified = disk.isUnmodifiedRestore()
 	if disk.hasForcedCluster {
 		// If the directory is an old copy, the cluster of an earlier forced recovery may be running.
 		c.resetElectionTimeout()
@@ -172,6 +177,7 @@ func (c *Core) Tick() {
 	c.learnerAppends.expireAppends(c.now)
 	c.expireChanges()
 	c.tickSecondClusterStop()
+	c.updateSuspension()
 }
 
 // SetPeerIncarnation records the process that a round trip has confirmed behind a node ID.
@@ -188,6 +194,7 @@ func (c *Core) SetPeerIncarnation(id NodeID, incarnation uint64) {
 
 // HandleConnected reports that messages to id may have been lost, and can be sent again.
 func (c *Core) HandleConnected(id NodeID) {
+	c.SetVoterRestored(id, false)
 	if c.leading != nil {
 		c.raft.ReportUnreachable(uint64(id))
 	} else if id == c.leader {
@@ -248,6 +255,7 @@ func (c *Core) Flush() {
 	if c.err != nil {
 		return
 	}
+	c.failSuspendedRequests()
 	c.advanceRecovery()
 	c.advanceElection()
 	c.sendChanges()
@@ -311,11 +319,12 @@ func (c *Core) mirrorState(ready *raft.Ready) {
 	}
 	if metadata := ready.Snapshot.GetMetadata(); metadata.GetIndex() != 0 {
 		c.lastEntry = raftlog.EntryID{Index: metadata.GetIndex(), Term: metadata.GetTerm()}
-		c.unappliedChanges = nil
+		c.unappliedChanges, c.restore.isUnmodified = nil, false
 	}
 	if count := len(ready.Entries); count > 0 {
 		c.lastEntry = raftlog.EntryID{Index: ready.Entries[count-1].GetIndex(), Term: ready.Entries[count-1].GetTerm()}
 		c.trackUnappliedChanges(ready.Entries)
+		c.restore.isUnmodified = c.restore.isUnmodified && !slices.ContainsFunc(ready.Entries, hasRequests)
 	}
 	if c.leader != 0 {
 		c.election.leaderlessTermCount = 0

@@ -2,9 +2,11 @@ package protocol
 
 import "go.etcd.io/raft/v3/raftpb"
 
+func hasRequests(entry *raftpb.Entry) bool { return len(entry.Data) > 0 && !isChangeEntry(entry) }
+
 // VisitRequests passes the Data of each Proposal in entry to visit.
 func VisitRequests(entry *raftpb.Entry, visit func(data []byte)) error {
-	if isChangeEntry(entry) || len(entry.Data) == 0 {
+	if !hasRequests(entry) {
 		return nil
 	}
 	if err := checkEntryVersion(entry.Data); err != nil {

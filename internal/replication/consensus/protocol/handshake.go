@@ -15,7 +15,10 @@ import (
 type Credentials struct {
 	NodeID                 NodeID
 	ClusterID, BootstrapID uint64
-	HasLeader              bool
+	// HasLeader is false while the member is suspended.
+	HasLeader bool
+	// TargetID is the member that a dialer expects, if the accepting process has its name or the dialed URL. Otherwise it is zero.
+	TargetID NodeID
 	// History is zero if the peer is of release 0.1.0.
 	History History
 }
@@ -33,6 +36,8 @@ type History struct {
 	TokenHash  uint64         `json:",omitempty"`
 	BranchTime int64          `json:",omitempty"`
 	Voters     []VoterSummary `json:",omitempty"`
+	// CanVote is true for a Verified voter that is not suspended.
+	CanVote bool `json:",omitempty"`
 }
 
 // VoterSummary identifies a voter to the members of another cluster.
@@ -71,7 +76,10 @@ func newCredentials(id NodeID, known membership.State) Credentials {
 func (c *Core) GetCredentials() Credentials {
 	own := newCredentials(c.id, c.known)
 	own.History = History{OriginID: c.known.BootstrapID, Applied: c.getHistoryEnd(), Configuration: c.getCommittedEntry()}
-	own.History.TokenHash, own.History.BranchTime, own.HasLeader = c.known.TokenHash, c.known.BranchTime, c.leader != 0
+	own.History.TokenHash, own.History.BranchTime = c.known.TokenHash, c.known.BranchTime
+	if c.suspension.reason == "" {
+		own.HasLeader, own.History.CanVote = c.leader != 0, c.recovery.isVerified && c.known.IsVoter(c.id)
+	}
 	for _, member := range c.known.Members {
 		own.History.MemberIDs = append(own.History.MemberIDs, member.ID)
 		if member.IsVoter() {
@@ -218,7 +226,7 @@ func (c *Core) findHistoryConflict(peer History) string {
 type SecondClusterError struct{ RivalClusterID uint64 }
 
 func (e *SecondClusterError) Error() string {
-	return fmt.Sprintf("other members continue as cluster %x without this member, after --force-new-cluster or because its cluster began with an empty or old data directory; "+
+	return fmt.Sprintf("other members continue as cluster %x without this member, after --force-new-cluster or because its cluster began with an empty, old or restored data directory; "+
 		"its data is left in place. Each of the two clusters may have writes that the other lacks, so keep every data directory. "+
 		"To continue with this member's data, stop both clusters and start its cluster's member with the newest log with --force-new-cluster. "+
 		"To continue with the other data, start this member with a new --data-dir",

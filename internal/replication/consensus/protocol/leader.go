@@ -70,6 +70,9 @@ type followerProcess struct {
 	// quorumRoundTripTicks and hasReplicationFailed are those of the last status.
 	quorumRoundTripTicks int64
 	hasReplicationFailed bool
+	// suspensionCause is that of the last status, and counts until the tick suspendedUntil.
+	suspensionCause suspensionCause
+	suspendedUntil  int64
 	// maxFormat is zero until the process has sent a status.
 	maxFormat version.Format
 	// barrierIndex is the entry that this process must apply to become Verified, or zero.

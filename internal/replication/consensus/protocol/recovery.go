@@ -24,8 +24,6 @@ type recoveryState struct {
 	stoppingTicks int64
 	// rivalCalls holds the recent handshakes of voters whose cluster is older than this one, and expects this member.
 	rivalCalls []rivalCall
-	// predecessorLeadsUntil is the tick until which the cluster from before a restore counts as having a leader.
-	predecessorLeadsUntil int64
 	// lastLeaderAt is the last tick at which a leader was known.
 	lastLeaderAt int64
 	// barrier is non-nil once this incarnation is admitted.

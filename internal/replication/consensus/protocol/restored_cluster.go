@@ -1,25 +1,120 @@
 package protocol
 
-// The cluster from before a restore may still run, and dials the restored members that have its voters' URLs.
-// They then found no cluster. See journal/bug-former-majority-after-restore.md.
+import "slices"
 
-const waitingForPredecessor = "the data directory was restored, but the cluster that lists this member still has a leader: " +
-	"stop all its members to start the restored cluster, or start this member with a new --data-dir to rejoin them"
+// The predecessor of a restored cluster may still run, or start again, and dials the restored members that have its voters' URLs.
+// They decide which of the two clusters is suspended. See journal/bug-former-majority-after-restore.md.
+
+const waitingForPredecessor = "the data directory was restored, but the cluster that lists this member still has a leader or a majority: " +
+	"stop all its members to start the restored cluster, or keep the directory and start this member with a new --data-dir to rejoin them"
+
+// Precedence is a restored member's answer to the handshake of another cluster.
+type Precedence int
+
+const (
+	// PrecedenceUnknown leaves the peer as it is.
+	PrecedenceUnknown Precedence = iota
+	// PrecedenceRestored suspends the peer.
+	PrecedenceRestored
+	// PrecedencePredecessor ends the peer's suspension, because this member is suspended.
+	PrecedencePredecessor
+)
+
+// restoreState is used only in a cluster that has a RestoreID.
+type restoreState struct {
+	// isUnmodified is true while the log has every entry since the restore, and none holds a request.
+	isUnmodified bool
+	// The predecessor counts as serving from the tick predecessorServesFrom until predecessorServesUntil.
+	predecessorServesFrom, predecessorServesUntil int64
+	// oldReleaseServesUntil replaces them for a predecessor of a release before 0.3.0, which cannot be suspended.
+	oldReleaseServesUntil int64
+}
+
+// isUnmodifiedRestore returns the initial restoreState.isUnmodified. An entry that was deleted or is unreadable may have held a request.
+func (d *Disk) isUnmodifiedRestore() bool {
+	known := d.identity.Known
+	if known.RestoreID == 0 || len(known.ReplacedClusterIDs) > 0 {
+		return false
+	}
+	for index := known.BaseIndex + 1; index <= d.Log.GetLastIndex(); index++ {
+		if entries, err := readEntries(d.Log, index, index+1, d.applyLimitBytes); err != nil || slices.ContainsFunc(entries, hasRequests) {
+			return false
+		}
+	}
+	return true
+}
 
 func (c *Core) isNewlyRestored() bool {
 	return c.known.RestoreID != 0 && c.known.GetFinalClusterID() == 0
 }
 
-// observePredecessor takes the handshake of a peer that belongs to another cluster.
-func (c *Core) observePredecessor(peer Credentials) {
+// isPredecessor reports whether peer belongs to a cluster from before this one's restore, and expects a voter in place of this member.
+func (c *Core) isPredecessor(peer Credentials) bool {
+	if c.known.RestoreID == 0 || peer.ClusterID == 0 || peer.ClusterID == c.known.ClusterID || c.known.HasReplaced(peer.ClusterID) ||
+		(!c.isNewlyRestored() && peer.History.BranchTime >= c.known.FoundingTime) {
+		return false
+	}
+	if len(peer.History.Voters) == 0 {
+		// An earlier release lists only IDs. That of a founder is derived from its token and peer URLs.
+		return slices.Contains(peer.History.MemberIDs, c.id)
+	}
 	self, _ := c.known.GetMember(c.id)
 	// A restore may have stored the default name.
 	self.Name = c.Name
-	if peer.HasLeader && peer.History.findVoter(self).ID != 0 {
-		c.recovery.predecessorLeadsUntil = c.now + rivalCallElectionTimeouts*c.ElectionTicks
+	return peer.History.findVoter(self).ID != 0 || peer.History.hasVoter(peer.TargetID)
+}
+
+// observePredecessor takes the handshake of a peer that belongs to another cluster.
+func (c *Core) observePredecessor(peer Credentials) {
+	if !c.isPredecessor(peer) {
+		return
+	}
+	restore, deadline := &c.restore, c.now+rivalCallElectionTimeouts*c.ElectionTicks
+	wasServing := c.now < restore.predecessorServesUntil
+	// Otherwise the answer suspends the peer, so it completes no majority.
+	isCounted := c.isNewlyRestored() || (restore.isUnmodified && (wasServing || peer.HasLeader))
+	hasMajority := isCounted && peer.History.CanVote && c.confirmCallerMajority(peer)
+	switch {
+	case peer.HasLeader && len(peer.History.Voters) == 0:
+		restore.oldReleaseServesUntil = deadline
+	case !isCounted || (!peer.HasLeader && !hasMajority):
+	case !wasServing:
+		restore.predecessorServesFrom, restore.predecessorServesUntil = c.now, deadline
+	default:
+		restore.predecessorServesUntil = deadline
+		// The stop outlasts a restart. Its delay lets every suspended member of the predecessor dial once more.
+		if hasMajority && !c.isNewlyRestored() && c.recovery.isVerified && c.now >= restore.predecessorServesFrom+c.ElectionTicks {
+			c.requestSecondClusterStop(peer.ClusterID)
+		}
+	}
+	c.updateSuspension()
+}
+
+// isBlockedByPredecessor reports whether this member must neither found the restored cluster nor serve it.
+func (c *Core) isBlockedByPredecessor() bool {
+	return c.yieldsToPredecessor() || c.now < c.restore.oldReleaseServesUntil
+}
+
+func (c *Core) yieldsToPredecessor() bool {
+	return (c.restore.isUnmodified || c.isNewlyRestored()) && c.now < c.restore.predecessorServesUntil
+}
+
+// GetPrecedence returns the answer to a peer that AuthorizePeer has refused.
+func (c *Core) GetPrecedence(peer Credentials) Precedence {
+	switch {
+	case !c.isPredecessor(peer) || c.isNewlyRestored():
+		return PrecedenceUnknown
+	case !c.recovery.isVerified && (c.yieldsToPredecessor() || c.HasRecordOfOtherCluster):
+		// The directory may be a copy that lacks the requests, or that of an abandoned restore.
+		return PrecedenceUnknown
+	case c.yieldsToPredecessor():
+		return PrecedencePredecessor
+	default:
+		return PrecedenceRestored
 	}
 }
 
-func (c *Core) isBlockedByPredecessor() bool {
-	return c.isNewlyRestored() && c.now < c.recovery.predecessorLeadsUntil
+// isStopOfModifiedRestore reports whether a ChangeStop for rivalClusterID comes from a member that has not received the cluster's first request.
+func (c *Core) isStopOfModifiedRestore(rivalClusterID uint64) bool {
+	return c.known.RestoreID != 0 && rivalClusterID != c.known.ClusterID && !c.restore.isUnmodified
 }

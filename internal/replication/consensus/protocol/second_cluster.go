@@ -37,8 +37,13 @@ func (c *Core) confirmRivalCluster(peer Credentials) bool {
 
 // confirmRunningMajority records the handshake of peer, and reports whether its cluster has a leader or a majority of recent callers.
 func (c *Core) confirmRunningMajority(peer Credentials) bool {
+	return c.confirmCallerMajority(peer) || peer.HasLeader
+}
+
+// confirmCallerMajority records the handshake of peer, and reports whether a majority of its cluster's voters has called recently.
+func (c *Core) confirmCallerMajority(peer Credentials) bool {
 	if !peer.History.hasVoter(peer.NodeID) {
-		return peer.HasLeader
+		return false
 	}
 	calls := slices.DeleteFunc(c.recovery.rivalCalls, func(call rivalCall) bool {
 		return call.nodeID == peer.NodeID || c.now-call.receivedAt > rivalCallElectionTimeouts*c.ElectionTicks
@@ -53,7 +58,7 @@ func (c *Core) confirmRunningMajority(peer Credentials) bool {
 			callerCount++
 		}
 	}
-	return peer.HasLeader || membership.IsMajority(callerCount, len(peer.History.Voters))
+	return membership.IsMajority(callerCount, len(peer.History.Voters))
 }
 
 // isOwnVoterWithFormerData reports whether peer, which belongs to another cluster, has the name and peer URLs of a voter of this one.

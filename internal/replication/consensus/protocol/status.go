@@ -66,6 +66,8 @@ func (c *Core) findWaitingReason() string {
 	switch {
 	case c.known.IsRemoved(c.id):
 		return "this member was removed from the cluster: add it again, and start it with a new --data-dir"
+	case c.suspension.reason != "":
+		return c.suspension.reason
 	case c.leader != 0 && c.IsServing():
 		return ""
 	case c.leader != 0:

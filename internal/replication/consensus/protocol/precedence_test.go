@@ -1,0 +1,73 @@
+package protocol
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"levee.example/levee/internal/replication/consensus/membership"
+)
+
+// newRestoredCore returns the Verified sole voter a of a restored cluster without writes. Its FoundingTime is 2.
+func newRestoredCore(t *testing.T) *Core {
+	c := newHandshakeCores(t, "a", "", 2)['a']
+	c.Name, c.Logger, c.Random = "a", slog.New(slog.DiscardHandler), rand.New(rand.NewPCG(1, 1))
+	c.known.RestoreID, c.known.FoundingTime, c.recovery.isVerified, c.restore.isUnmodified = 9, 2, true, true
+	return c
+}
+
+func TestPrecedenceBetweenARestoredClusterAndItsPredecessor(t *testing.T) {
+	resetFounding := func(c *Core, _ *Credentials) { c.known.ClusterID = c.known.RestoreID }
+	for name, test := range map[string]struct {
+		callers              string
+		hasLeader            bool
+		configure            func(restored *Core, caller *Credentials)
+		expected             Precedence
+		isBlocked, isStopped bool
+	}{
+		"starting majority":        {callers: "bcbc", expected: PrecedenceRestored},
+		"one caller with a leader": {callers: "bbb", hasLeader: true, expected: PrecedencePredecessor, isBlocked: true},
+		"serving majority":         {callers: "bc", hasLeader: true, expected: PrecedencePredecessor, isBlocked: true, isStopped: true},
+		"serving majority after a write": {callers: "bc", hasLeader: true, expected: PrecedenceRestored,
+			configure: func(c *Core, _ *Credentials) { c.restore.isUnmodified = false }},
+		"unverified directory without writes": {callers: "bc", hasLeader: true, isBlocked: true,
+			configure: func(c *Core, _ *Credentials) { c.recovery.isVerified = false }},
+		"directory of an abandoned restore": {callers: "b",
+			configure: func(c *Core, _ *Credentials) { c.recovery.isVerified, c.HasRecordOfOtherCluster = false, true }},
+		"later cluster": {callers: "bc", hasLeader: true,
+			configure: func(_ *Core, caller *Credentials) { caller.History.BranchTime = 3 }},
+		"another name at the voter's URL": {callers: "b", expected: PrecedenceRestored,
+			configure: func(c *Core, caller *Credentials) { c.Name, caller.TargetID = "other", c.id }},
+		"another name and URL": {callers: "b",
+			configure: func(c *Core, _ *Credentials) { c.Name = "other" }},
+		"release 0.2.0": {callers: "bc", hasLeader: true, expected: PrecedenceRestored, isBlocked: true,
+			configure: func(c *Core, caller *Credentials) { c.restore.isUnmodified, caller.History.Voters = false, nil }},
+		"starting majority before the founding": {callers: "bcbc", isBlocked: true, configure: resetFounding},
+		"minority before the founding":          {callers: "bb", configure: resetFounding},
+	} {
+		restored, former := newRestoredCore(t), newHandshakeCores(t, "abc", "", 1)
+		for _, callerName := range test.callers {
+			former[callerName].recovery.isVerified = true
+			caller := former[callerName].GetCredentials()
+			if caller.HasLeader = test.hasLeader; test.configure != nil {
+				test.configure(restored, &caller)
+			}
+			restored.now += restored.ElectionTicks
+			restored.observePredecessor(caller)
+			require.Equal(t, test.expected, restored.GetPrecedence(caller), name)
+		}
+		require.Equal(t, test.isBlocked, restored.isBlockedByPredecessor(), name)
+		require.Equal(t, test.isStopped, len(restored.changes) > 0, name)
+		restored.now += rivalCallElectionTimeouts * restored.ElectionTicks
+		require.False(t, restored.isBlockedByPredecessor(), name)
+	}
+}
+
+func TestLeaderRefusesToStopARestoredClusterWithWrites(t *testing.T) {
+	leader, stop := newRestoredCore(t), membership.Change{Kind: membership.ChangeStop, RivalClusterID: 1}
+	require.NoError(t, leader.checkChange(stop))
+	leader.restore.isUnmodified = false
+	require.ErrorContains(t, leader.checkChange(stop), "has writes")
+}

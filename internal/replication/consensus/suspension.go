@@ -1,0 +1,37 @@
+package consensus
+
+import (
+	"errors"
+	"sync/atomic"
+
+	"levee.example/levee/internal/base/wait"
+)
+
+// suspensionView publishes protocol.Core.GetSuspensionReason.
+type suspensionView struct {
+	// reason is nil unless the member is suspended.
+	reason atomic.Pointer[string]
+	starts wait.Signal
+}
+
+// publishReason requires the Node's mutex.
+func (v *suspensionView) publishReason(reason string) {
+	switch previous := v.reason.Load(); {
+	case reason == "" && previous != nil:
+		v.reason.Store(nil)
+	case reason != "" && (previous == nil || *previous != reason):
+		v.reason.Store(new(reason))
+		v.starts.Notify()
+	}
+}
+
+// CheckServable returns an error while another cluster serves in place of this one, after a restore. It takes no lock.
+func (n *Node) CheckServable() error {
+	if reason := n.suspension.reason.Load(); reason != nil {
+		return errors.New(*reason)
+	}
+	return nil
+}
+
+// GetSuspensions returns a channel that has a value after CheckServable has begun to fail.
+func (n *Node) GetSuspensions() <-chan struct{} { return n.suspension.starts }
