@@ -23,6 +23,11 @@ func (c *cluster) resizeDisk(member *localcluster.Member, sizeBytes int) {
 
 // startMemberWhoseSnapshotDoesNotFit returns a member whose disk could hold either its old data or the snapshot.
 func startMemberWhoseSnapshotDoesNotFit(t *testing.T) (*workload, *localcluster.Member) {
+	return startMemberThatNeedsASnapshot(t, 900)
+}
+
+// startMemberThatNeedsASnapshot returns a member that has a disk of 128 MiB, and 450 of the keyCount values.
+func startMemberThatNeedsASnapshot(t *testing.T, keyCount int) (*workload, *localcluster.Member) {
 	c := startCluster(t, 3, 128<<20, "--log-retention-limit=1MiB", "--value-copy-delay=200ms")
 	w := c.startWorkload(workloadShape{keySizeBytes: 30, valueSizeBytes: valueSizeBytes}, rand.New(rand.NewPCG(1, 0)))
 	writeKeys := func(keyCount int) {
@@ -40,8 +45,11 @@ func startMemberWhoseSnapshotDoesNotFit(t *testing.T) (*workload, *localcluster.
 	require.NoError(t, err)
 	require.NoError(t, lagging.Stop(c.newContext()))
 	c.resizeDisk(lagging, 128<<20)
-	writeKeys(520)
+	writeKeys(keyCount)
 	c.waitUntil("the log is deleted", func() bool { return strings.Contains(c.getLeader().ReadLogTail(), "it will need a snapshot") })
+	// During a merge, a snapshot has some values twice.
+	_, err = w.writer.Defragment(c.newContext(), c.getLeader().ClientURL)
+	require.NoError(t, err)
 	require.NoError(t, lagging.Start())
 	return w, lagging
 }
@@ -60,16 +68,14 @@ func TestSnapshotThatDoesNotFitIsInstalledOnceThereIsSpace(t *testing.T) {
 	w.requireData()
 }
 
+// The snapshot fits beside the old data only in the space of the reserve.
 func TestMemberReturnsIfTheSnapshotFitsInPlaceOfItsData(t *testing.T) {
-	t.Parallel()
-	expectedfailure.Run(t, "the member stays behind", func(t *testing.T) {
-		w, lagging := startMemberWhoseSnapshotDoesNotFit(t)
-		w.waitUntil("the snapshot is installed", func() bool {
-			require.False(t, hasRefusedSnapshot(lagging), "the member stays behind")
-			return strings.Contains(lagging.ReadLogTail(), "installed a snapshot")
-		})
-		w.requireData()
+	w, lagging := startMemberThatNeedsASnapshot(t, 520)
+	w.waitUntil("the snapshot is installed", func() bool {
+		require.False(t, hasRefusedSnapshot(lagging), "the member stays behind")
+		return strings.Contains(lagging.ReadLogTail(), "installed a snapshot")
 	})
+	w.requireData()
 }
 
 func TestMemberThatPutsHaveFilledReturnsAfterTheRecovery(t *testing.T) {
@@ -89,4 +95,18 @@ func TestMemberThatPutsHaveFilledReturnsAfterTheRecovery(t *testing.T) {
 		defer cancel()
 		require.True(t, c.openClient(full).hasKeyCount(ctx, 0), "the exhausted member serves no linearizable read")
 	})
+}
+
+// The lagging voter reports available space, but stores no entries.
+func TestWritesBesideAVoterThatRefusesItsSnapshotLeaveSpaceForDeletes(t *testing.T) {
+	w, lagging := startMemberWhoseSnapshotDoesNotFit(t)
+	w.waitUntil("the snapshot is refused", func() bool { return hasRefusedSnapshot(lagging) })
+	full := w.getFollower(1)
+	if full == lagging {
+		full = w.getFollower(2)
+	}
+	w.writer = w.openClient(w.getLeader())
+	w.fillDiskAndReserve(full, 16<<20)
+	w.writeUntilAlarm()
+	require.NoError(t, w.deleteKeys(0, 1))
 }

@@ -241,6 +241,16 @@ func (d *Disk) IsUsingReserve() bool {
 	return space != consensus.DiskSpaceAvailable
 }
 
+// GetUsableReserveBytes returns the part of the reserve file that writes can take without exhausting the disk.
+func (d *Disk) GetUsableReserveBytes() int64 {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return max(d.allocatedBytes-d.marginBytes/exhaustedMarginDivisor, 0)
+}
+
+// UpdateReserves releases or allocates the reserves now, for a writer that can fill the margin between two periodic measurements.
+func (d *Disk) UpdateReserves() { d.measureSpace() }
+
 // setDeletionSizes keeps room for the expiry of all leases, and for deleting a part of the other keys. The deletions of
 // the compaction revision count toward that part, because no compaction frees their rows before the next write.
 func (d *Disk) setDeletionSizes(sizes mvcc.DeletionSizes) {
