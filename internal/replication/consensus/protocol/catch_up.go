@@ -40,6 +40,7 @@ type catchUpState struct {
 	baselineReserveBytes int64
 	// unreadableIndex is an entry that the follower needs and this member's disk cannot return, or zero.
 	unreadableIndex uint64
+	largeEntry      largeEntrySends
 }
 
 // getFirstReplicableIndex returns the first entry that can be sent without a snapshot.
@@ -76,7 +77,8 @@ func (c *Core) planCatchUp() {
 	var lagging []NodeID
 	c.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 		state := &c.leading.getFollower(NodeID(id)).catchUp
-		isLagging := NodeID(id) != c.id && c.isResponsive(NodeID(id)) && !c.isRelayed(NodeID(id)) && progress.Next < firstCachedIndex
+		isLagging := NodeID(id) != c.id && c.isResponsive(NodeID(id)) && !c.isRelayed(NodeID(id)) &&
+			(progress.Next < firstCachedIndex || c.refusesLargeEntry(NodeID(id), progress))
 		if isLagging {
 			lagging = append(lagging, NodeID(id))
 		}
@@ -99,6 +101,8 @@ func (c *Core) planCatchUp() {
 			c.startSnapshot(id, progress, fmt.Sprintf("it needs entry %d, and the log starts at %d", progress.Next, firstIndex))
 		case progress.Next == c.leading.getFollower(id).catchUp.unreadableIndex:
 			c.startSnapshot(id, progress, fmt.Sprintf("it needs entry %d, which cannot be read", progress.Next))
+		case c.refusesLargeEntry(id, progress):
+			c.startSnapshot(id, progress, fmt.Sprintf("it does not accept the large entry %d", c.leading.getFollower(id).catchUp.largeEntry.index))
 		case progress.Next == 1 && c.Retention.prefersSnapshotForEmptyMember(c.log.GetSizeBytes()):
 			c.startSnapshot(id, progress, fmt.Sprintf("its log is empty, and copying files is faster than replaying %d bytes", c.log.GetSizeBytes()))
 		case progress.MsgAppFlowPaused:

@@ -85,6 +85,7 @@ func (c *Core) admitEntries(id NodeID, firstIndex uint64) bool {
 
 // recordSentEntries requires at least one entry.
 func (c *Core) recordSentEntries(id NodeID, entries []*raftpb.Entry) {
+	c.countLargeEntrySend(id, entries)
 	if !c.isLearner(id) {
 		return
 	}
