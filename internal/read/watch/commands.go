@@ -63,6 +63,10 @@ func (s *Stream) HandleRequest() error {
 	if command == nil {
 		return err
 	}
+	return s.queueCommand(command)
+}
+
+func (s *Stream) queueCommand(command *command) error {
 	defer s.wakeSender()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -76,17 +80,25 @@ func (s *Stream) HandleRequest() error {
 	return s.err
 }
 
-// receiveCommand returns nil for a request of an unknown kind, which etcd also ignores.
+// receiveCommand returns nil for a request of an unknown kind, which etcd also ignores, and for one that it passes to startProxyCreate.
 func (s *Stream) receiveCommand() (*command, error) {
 	var request pb.WatchRequest
 	reservation, err := s.transport.Receive(&request)
 	if err != nil {
 		return nil, err
 	}
+	if create := request.GetCreateRequest(); create != nil {
+		// Clients match the responses to their create requests by order.
+		s.proxyCreate.Wait()
+		if s.needsProxyCreate(create) {
+			s.startProxyCreate(create, reservation)
+			return nil, nil
+		}
+	}
 	defer reservation.Release()
 	switch {
 	case request.GetCreateRequest() != nil:
-		return s.prepareCreate(request.GetCreateRequest())
+		return s.prepareCreate(request.GetCreateRequest(), s.hub.options.WatcherPool.Reserve)
 	case request.GetCancelRequest() != nil:
 		return &command{kind: commandCancel, watchID: request.GetCancelRequest().WatchId}, nil
 	case request.GetProgressRequest() != nil:
@@ -95,9 +107,12 @@ func (s *Stream) receiveCommand() (*command, error) {
 	return nil, nil
 }
 
+// reserveFunction is Reserve or ReserveWithoutTimeout of Options.WatcherPool.
+type reserveFunction func(ctx context.Context, client budget.ClientID, sizeBytes int64) (*budget.Reservation, error)
+
 // prepareCreate waits for the watcher's memory, while the sender continues to
 // serve the running watchers.
-func (s *Stream) prepareCreate(request *pb.WatchCreateRequest) (*command, error) {
+func (s *Stream) prepareCreate(request *pb.WatchCreateRequest, reserveBytes reserveFunction) (*command, error) {
 	if request.StartRevision < 0 {
 		return &command{kind: commandRefuse, refusalReason: rpctypes.ErrCompacted.Error()}, nil
 	}
@@ -112,7 +127,7 @@ func (s *Stream) prepareCreate(request *pb.WatchCreateRequest) (*command, error)
 	}
 
 	costBytes := int64(watcherOverheadBytes + len(keyRange.Start) + len(keyRange.End))
-	reservation, err := s.hub.options.WatcherPool.Reserve(s.transport.Context(), s.transport.GetClientID(), costBytes)
+	reservation, err := reserveBytes(s.transport.Context(), s.transport.GetClientID(), costBytes)
 	// Clients retry a failed stream by themselves, but that would restart its other watches.
 	// A watcher larger than the pool is refused at once, and a retry cannot succeed.
 	if errors.Is(err, budget.ErrExhausted) && (s.reservedWatcherCount.Load() > 0 || costBytes > s.hub.options.WatcherPool.GetLimitBytes()) {

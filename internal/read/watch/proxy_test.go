@@ -11,7 +11,6 @@ import (
 
 	"levee.example/levee/internal/resource/admission"
 	"levee.example/levee/internal/resource/budget"
-	"levee.example/levee/internal/tools/expectedfailure"
 )
 
 // proxyMark is the proxy state of a testStream's connection.
@@ -49,14 +48,47 @@ func TestLeaderWatchOfAProxyMarksItsConnectionAndEnds(t *testing.T) {
 
 func TestWatchOfAProxyIsNotRefusedWithAResponse(t *testing.T) {
 	t.Parallel()
-	expectedfailure.Run(t, "grpc-proxy drops this refusal", func(t *testing.T) {
-		synctest.Test(t, func(t *testing.T) {
-			s, request := openTestStream(t, newSingleWatcherHub(t)), &pb.WatchCreateRequest{Key: []byte("a")}
-			s.MarkProxy()
-			s.createWatch(request)
-			s.sendCreate(request)
-			require.False(t, s.requireResponse().Canceled, "grpc-proxy drops this refusal")
-		})
+	synctest.Test(t, func(t *testing.T) {
+		s := openProxyStreamWithWaitingWatch(t)
+		s.sendCancel(0)
+		require.True(t, s.requireResponse().Canceled)
+		response := s.requireResponse()
+		require.False(t, response.Canceled, "grpc-proxy drops this refusal")
+		require.True(t, response.Created)
+	})
+}
+
+// openProxyStreamWithWaitingWatch returns a stream whose watch 0 runs, and whose next one has waited far beyond the pool's timeout.
+func openProxyStreamWithWaitingWatch(t *testing.T) *testStream {
+	s, request := openTestStream(t, newSingleWatcherHub(t)), &pb.WatchCreateRequest{Key: []byte("a")}
+	s.MarkProxy()
+	s.createWatch(request)
+	s.sendCreate(request)
+	time.Sleep(10 * budget.QueueTimeout)
+	require.Zero(t, s.getQueuedPieceCount(), "grpc-proxy drops this refusal")
+	return s
+}
+
+func TestLaterCreateRequestDoesNotOvertakeTheWaitingWatchOfAProxy(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		s := openProxyStreamWithWaitingWatch(t)
+		s.sendCreate(&pb.WatchCreateRequest{StartRevision: -1})
+		synctest.Wait()
+		require.Zero(t, s.getQueuedPieceCount())
+	})
+}
+
+func TestWaitingWatchOfAProxyEndsWithItsStream(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		s := openProxyStreamWithWaitingWatch(t)
+		hub := s.server.hub
+		hub.AbortStreams(errConnectionClosed)
+		_, err := s.receive()
+		require.ErrorIs(t, err, ErrAborted)
+		require.Zero(t, hub.options.WatcherPool.GetUsedBytes())
+		require.False(t, hub.options.WatcherPool.HasWaiters())
 	})
 }
 

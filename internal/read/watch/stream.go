@@ -68,7 +68,9 @@ type Stream struct {
 	reservedWatcherCount atomic.Int64
 	evictionReason       atomic.Pointer[evictionReason]
 
-	// HandleRequest owns hasProxyTimer.
+	// proxyCreate counts the goroutine of startProxyCreate.
+	proxyCreate sync.WaitGroup
+	// prepareCreate owns hasProxyTimer.
 	hasProxyTimer bool
 	// The dispatcher owns coalescing.
 	coalescing coalescingState
@@ -93,6 +95,7 @@ func (h *Hub) OpenStream(transport Transport, getIdentity func() Identity) (*Str
 // Queued responses stay charged until the transport has sent or dropped them.
 func (s *Stream) Finish(requestErr error) error {
 	s.fail(requestErr)
+	s.proxyCreate.Wait()
 	s.mutex.Lock()
 	for !s.isEnded {
 		s.changed.Wait()
