@@ -3,10 +3,12 @@ package api
 import (
 	"context"
 	"errors"
+	"hash/maphash"
 	"maps"
 	"sync"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -31,14 +33,22 @@ type stallState struct {
 	// progress ends when the member stalls. It is replaced when the stall ends.
 	progress    context.Context
 	endProgress context.CancelFunc
-	// refusals has the connections whose watch streams were refused within maxRefusalGap.
-	refusals map[budget.ClientID]refusalPeriod
+	// refusals has the watches whose streams were refused within maxRefusalGap.
+	refusals map[refusedWatch]refusalPeriod
+	hashSeed maphash.Seed
+}
+
+// refusedWatch identifies the first watch of a stream. clientv3 starts each retry of a refused stream with the same one.
+type refusedWatch struct {
+	client                budget.ClientID
+	keyHash, rangeEndHash uint64
+	startRevision         int64
 }
 
 type refusalPeriod struct{ firstTime, lastTime time.Time }
 
 func newStallState() *stallState {
-	s := &stallState{refusals: map[budget.ClientID]refusalPeriod{}}
+	s := &stallState{refusals: map[refusedWatch]refusalPeriod{}, hashSeed: maphash.MakeSeed()}
 	s.progress, s.endProgress = context.WithCancel(context.Background())
 	return s
 }
@@ -52,7 +62,7 @@ func (s *stallState) getProgress() context.Context {
 func (s *stallState) recordSample(isStalled bool, now time.Time) (hasChanged bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	maps.DeleteFunc(s.refusals, func(_ budget.ClientID, period refusalPeriod) bool { return now.Sub(period.lastTime) > maxRefusalGap })
+	maps.DeleteFunc(s.refusals, func(_ refusedWatch, period refusalPeriod) bool { return now.Sub(period.lastTime) > maxRefusalGap })
 	switch wasStalled := s.progress.Err() != nil; {
 	case isStalled == wasStalled:
 		return false
@@ -64,15 +74,29 @@ func (s *stallState) recordSample(isStalled bool, now time.Time) (hasChanged boo
 	return true
 }
 
-// recordRefusal returns for how long client has been refused without a gap.
-func (s *stallState) recordRefusal(client budget.ClientID, now time.Time) time.Duration {
+// identifyWatch consumes the first request of a stream that will be refused. A connection's streams without a create request count as one watch.
+func (s *stallState) identifyWatch(stream *rpc.Stream) refusedWatch {
+	var request pb.WatchRequest
+	if stream.HasInput() {
+		reservation, _ := stream.Receive(&request) // The stream is refused in any case.
+		defer reservation.Release()
+	}
+	create := request.GetCreateRequest()
+	return refusedWatch{
+		client: stream.GetClientID(), startRevision: create.GetStartRevision(),
+		keyHash: maphash.Bytes(s.hashSeed, create.GetKey()), rangeEndHash: maphash.Bytes(s.hashSeed, create.GetRangeEnd()),
+	}
+}
+
+// recordRefusal returns for how long watch has been refused without a gap.
+func (s *stallState) recordRefusal(watch refusedWatch, now time.Time) time.Duration {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	period := s.refusals[client]
+	period := s.refusals[watch]
 	if now.Sub(period.lastTime) > maxRefusalGap {
 		period.firstTime = now
 	}
-	s.refusals[client] = refusalPeriod{firstTime: period.firstTime, lastTime: now}
+	s.refusals[watch] = refusalPeriod{firstTime: period.firstTime, lastTime: now}
 	return now.Sub(period.firstTime)
 }
 
@@ -94,7 +118,7 @@ func (s *Server) monitorStalls() {
 }
 
 // admitStream replaces WaitServing for a stream of watches or renewals. Its refusals are Unavailable, after which clientv3 tries the
-// next member. ErrGRPCNoLeader ends clientv3's watches for good, so it is only for a client that requires a leader and keeps returning.
+// next member. ErrGRPCNoLeader ends clientv3's watches for good, so it is only for a watch that requires a leader and keeps returning.
 func (s *Server) admitStream(stream *rpc.Stream, class methodClass, requiresLeader bool) error {
 	ctx, cancel := context.WithTimeout(stream.Context(), streamRefusalDelay)
 	defer cancel()
@@ -108,7 +132,7 @@ func (s *Server) admitStream(stream *rpc.Stream, class methodClass, requiresLead
 	default:
 		return nil
 	}
-	if class == watchClass && requiresLeader && s.stall.recordRefusal(stream.GetClientID(), time.Now()) >= leaderlessTimeoutCount*s.ElectionTimeout {
+	if class == watchClass && requiresLeader && s.stall.recordRefusal(s.stall.identifyWatch(stream), time.Now()) >= leaderlessTimeoutCount*s.ElectionTimeout {
 		return rpctypes.ErrGRPCNoLeader
 	}
 	return status.Errorf(codes.Unavailable, "levee: %v", cause)

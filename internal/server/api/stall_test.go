@@ -2,6 +2,7 @@ package api_test
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"slices"
 	"sync"
@@ -89,24 +90,34 @@ func TestMemberWithAHungDiskEndsItsWatchesUntilItHasCaughtUp(t *testing.T) {
 	}
 }
 
+// checkSuccessiveWatchStreams opens one stream after another, with a stalled and a healthy endpoint.
+func checkSuccessiveWatchStreams(t *testing.T, getRangeEnd func(index int) string) {
+	members, blockSyncs := startClusterWithSyncGate(t)
+	ctx, client := clientv3.WithRequireLeader(newWatchContext(t)), members[0].NewClient()
+	client.SetEndpoints(members[0].ClientURL, members[1].ClientURL)
+	raw, err := openRawWatch(ctx, t, members[0])
+	require.NoError(t, err)
+	defer blockSyncs()()
+	revision := putWatchedKeys(t, members[1].NewClient(), 1, 1)
+	_, err = raw.Recv()
+	require.Error(t, err)
+	for index := range 20 {
+		watcher := clientv3.NewWatcher(client)
+		response := <-watcher.Watch(ctx, "key/", clientv3.WithRange(getRangeEnd(index)), clientv3.WithRev(revision))
+		require.NoError(t, response.Err(), "the watch did not move to a healthy endpoint")
+		_ = watcher.Close() // It may return the cancellation of its stream.
+	}
+}
+
+func TestSuccessiveStreamsOfDifferentWatchesAllLeaveAStalledMember(t *testing.T) {
+	t.Parallel()
+	checkSuccessiveWatchStreams(t, func(index int) string { return fmt.Sprint("key", index) })
+}
+
 func TestSuccessiveWatchStreamsAllLeaveAStalledMember(t *testing.T) {
 	t.Parallel()
 	expectedfailure.RunIntermittent(t, "the watch did not move to a healthy endpoint", func(t *testing.T) {
-		members, blockSyncs := startClusterWithSyncGate(t)
-		ctx, client := clientv3.WithRequireLeader(newWatchContext(t)), members[0].NewClient()
-		client.SetEndpoints(members[0].ClientURL, members[1].ClientURL)
-		raw, err := openRawWatch(ctx, t, members[0])
-		require.NoError(t, err)
-		defer blockSyncs()()
-		revision := putWatchedKeys(t, members[1].NewClient(), 1, 1)
-		_, err = raw.Recv()
-		require.Error(t, err)
-		for range 20 {
-			watcher := clientv3.NewWatcher(client)
-			response := <-watcher.Watch(ctx, "key/", clientv3.WithPrefix(), clientv3.WithRev(revision))
-			require.NoError(t, response.Err(), "the watch did not move to a healthy endpoint")
-			_ = watcher.Close() // It may return the cancellation of its stream.
-		}
+		checkSuccessiveWatchStreams(t, func(int) string { return clientv3.GetPrefixRangeEnd("key/") })
 	})
 }
 
