@@ -238,7 +238,7 @@ func (s *Stream) createWatcher(w *watcher, keyRange mvcc.KeyRange) *pb.WatchResp
 	if !s.transport.IsProxy() {
 		w.filter.CompactedRevision = compacted
 	}
-	return &pb.WatchResponse{Header: &pb.ResponseHeader{Revision: int64(current)}, WatchId: w.id, Created: true}
+	return &pb.WatchResponse{Header: &pb.ResponseHeader{Revision: int64(s.getCreatedRevision(w, current))}, WatchId: w.id, Created: true}
 }
 
 func (s *Stream) cancelCompacted(w *watcher) (waitReason, error) {

@@ -47,6 +47,8 @@ type Stream struct {
 	transport   Transport
 	getIdentity func() Identity
 	encoding    compress.Encoding
+	// resumesAtCreatedHeader means that the client takes the header of a created response as the position of its watch.
+	resumesAtCreatedHeader bool
 	sender
 
 	// mutex protects the fields below, and the watchers' cursors.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"strconv"
+	"strings"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -33,6 +34,7 @@ func (s *Server) handleWatch(stream *rpc.Stream) error {
 	if err != nil {
 		return convertWatchError(err)
 	}
+	watchStream.SetUserAgent(strings.Join(stream.GetMetadata("user-agent"), " "))
 	return stream.ServeRequests(watchStream.HandleRequest, func(err error) error { return convertWatchError(watchStream.Finish(err)) })
 }
 

@@ -1,0 +1,22 @@
+package watch
+
+import (
+	"strings"
+
+	"levee.example/levee/internal/storage/mvcc"
+)
+
+// SetUserAgent must precede HandleRequest.
+func (s *Stream) SetUserAgent(userAgent string) {
+	// These are the gRPC libraries of npm's etcd3 and of jetcd.
+	s.resumesAtCreatedHeader = strings.Contains(userAgent, "grpc-node") || strings.Contains(userAgent, "grpc-java")
+}
+
+// getCreatedRevision returns the header revision of the response that creates w. etcd's is the current one, so a library
+// that resumes there skips the whole backlog if the stream ends before the first event, as it can in an eviction.
+func (s *Stream) getCreatedRevision(w *watcher, current mvcc.Revision) mvcc.Revision {
+	if s.resumesAtCreatedHeader && w.startRevision != 0 {
+		return w.startRevision - 1
+	}
+	return current
+}
