@@ -1,15 +1,12 @@
 package rpc
 
 import (
-	"errors"
 	"io"
 	"net"
 	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	"levee.example/levee/internal/base/socketio"
 	"levee.example/levee/internal/base/wait"
@@ -66,8 +63,9 @@ type connection struct {
 	queuedBytes, batchBytes atomic.Int64
 	// callDurations has, for each pool of streams, the longest time.Duration of the ended calls. Each later call halves it.
 	callDurations []atomic.Int64
-	// unsentLimitBytes is the socket's TCP_NOTSENT_LOWAT.
+	// unsentLimitBytes is the socket's TCP_NOTSENT_LOWAT, without outputExtension.
 	unsentLimitBytes atomic.Int64
+	outputExtension  outputExtension
 	// isBatching is true while Server.batchingCount includes the connection.
 	isBatching       atomic.Bool
 	isSweepRequested atomic.Bool
@@ -132,20 +130,15 @@ func (c *connection) Write(buffer []byte) (int, error) {
 }
 
 // limitUnsentBytes limits the data that the kernel holds for a client that does not read. Its default is 4 MiB.
-func (c *connection) limitUnsentBytes(sizeBytes int64) (err error) {
+func (c *connection) limitUnsentBytes(sizeBytes int64) error {
 	previousBytes := c.unsentLimitBytes.Swap(sizeBytes)
 	if previousBytes == sizeBytes {
 		return nil
 	}
 	c.server.batchGrowthBytes.Add(sizeBytes - max(previousBytes, minBatchBytes))
-	level, option := unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT
-	if _, isUnix := c.socket.(*net.UnixConn); isUnix {
-		level, option = unix.SOL_SOCKET, unix.SO_SNDBUF
-	}
-	controlErr := c.rawSocket.Control(func(descriptor uintptr) {
-		err = unix.SetsockoptInt(int(descriptor), level, option, int(sizeBytes))
-	})
-	return errors.Join(controlErr, err)
+	c.outputExtension.mutex.Lock()
+	defer c.outputExtension.mutex.Unlock()
+	return c.applyUnsentLimit()
 }
 
 // Close releases everything that the connection holds. grpc-go frees no queued
@@ -158,6 +151,7 @@ func (c *connection) Close() error {
 	c.mutex.Lock()
 	c.isClosed = true
 	c.controlQueue.extension.Release()
+	c.endOutputExtension(true)
 	c.resizeReceiveBufferLocked(minReceiveBufferBytes)
 	c.pause.deferred.memory.reservation.Release()
 	var pieces []*piece

@@ -119,6 +119,9 @@ func (c *connection) waitForWriter(isBehindLocked func() bool) error {
 	defer c.mutex.Unlock()
 	writtenBytes, progressTime := c.socketWriter.GetWrittenBytes(), c.server.getRunningTime()
 	for !c.isClosed && isBehindLocked() {
+		if len(c.refusedStreams) > 0 && c.socketWriter.IsWaiting() && c.server.getRunningTime()-progressTime >= outputExtensionDelay {
+			c.tryExtendOutputLocked()
+		}
 		c.mutex.Unlock()
 		select {
 		case <-c.readerWakeup:

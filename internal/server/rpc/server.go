@@ -119,6 +119,8 @@ type Server struct {
 	runningConnectionCount atomic.Int64
 	// batchGrowthBytes is the sum of the connections' unsentLimitBytes, less minBatchBytes each.
 	batchGrowthBytes atomic.Int64
+	// outputExtensionBytes is the sum of the connections' outputExtension.
+	outputExtensionBytes atomic.Int64
 	// writeBuffers is from Plan.WriteBuffers, and belongs to the sweeper.
 	writeBuffers charge
 	// receiveGrowthBytes is the sum of the receive buffers, less their minimum sizes.

@@ -141,6 +141,9 @@ func (c *connection) sweepConnection() connectionUsage {
 	for _, report := range reports {
 		report()
 	}
+	if !sample.isSocketStalled {
+		c.endOutputExtension(usage.unsentBytes < minStalledOutputBytes)
+	}
 	if usage.socketBytes == 0 && c.queuedBytes.Load() == 0 {
 		c.stopBatching()
 	}
