@@ -6,6 +6,5 @@
 - **Fix.** Before it waits, the reader borrows 42 KiB from `write_buffers`, which cover the queue items of a whole window and about 400 control frames.
   If it must wait nevertheless, because that pool is empty or refusals are unread, the connection is closed once it has had unread input and no output for 10 s.
 - **Rejected.** Not counting DATA frames inside the window leaves the same deadlock for the client's window updates, and puts those items on no ledger.
-- **Cost.** A burst whose refusals fill such a client's socket, as 20,000 Puts of npm's `etcd3` do, ends with the loss of its connection instead of a refusal for each call. Earlier releases hung there.
-  grpc-go keeps 5 KiB for each unwritten refusal, so the member cannot read on.
+- **Cost.** A burst whose refusals [fill such a client's socket](bug-burst-loses-connection.md) ends with the loss of its connection. Earlier releases hung there.
 - **Tests.** `TestWholeConnectionWindowIsReadBehindABlockedWriter` and `TestConnectionThatIsBlockedInBothDirectionsIsClosed`.

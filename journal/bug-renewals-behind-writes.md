@@ -20,3 +20,16 @@
 - **Cost.** Under overload, the writes of such a connection are refused sooner. A new stream, such as that of `KeepAliveOnce`, waits in the client among the calls, in no fixed order.
 - **Test.** `TestWaitingWritesDelayRenewalsOnlyBriefly`, `TestUnreadCallsAreLimitedWhileARenewalStreamIsOpen` and `TestOpenStreamsDoNotExhaustTheStreamLimit`.
 - **Open.** On a saturated machine the remaining delay can still exceed the 0.8 s that a lease of 2 s leaves. `TestRenewalOvertakesTheQueuedPutsOfItsConnection` shows it.
+  Further attempts had the same load, on 12 cores at a load average of about 220, in three alternating runs each:
+
+  | | Slowest renewal | On an idle connection of the same process | Runs that lost leases |
+  |---|---|---|---|
+  | Unchanged | 0.7 to 1.4 s | 0.4 to 1.2 s | 0 |
+  | A limit 128 above the admitted streams | 0.7 to 0.8 s | 0.5 to 1.0 s | 0 |
+  | A fixed limit of 512 | 0.5 to 0.9 s | 0.4 to 1.2 s | 0 |
+  | No pause, and 256 unwritten refusals | 0.9 to 1.5 s | 0.5 to 1.4 s | 1 |
+  | Control: the Puts on a third connection | 0.6 to 1.1 s | 0.6 to 1.1 s | 0 |
+
+  The control is the best that any order of a connection's input could give, and it exceeds 0.8 s too: the client's process has 30,000 goroutines and too little CPU time. Lower limits gain
+  less than the runs vary, and would make reads and new watches wait in the client behind slow writes, so none was kept.
+  In two further pairs of runs, Levee lost 49 and 50 leases with renewals of 1.8 s, and etcd 3.7.4 lost all 50 with 3.6 and 9.4 s.

@@ -7,11 +7,9 @@
   request timeout it is stalled, and ends and refuses all watches with `Unavailable`. The count excludes time without a leader, pauses of the process, and time in
   which apply works. A counter of the steps of the store's writer tells a long command from a hung one.
 - **Rejected.** Ending the streams with `no leader`: clientv3 takes that as final, so kube-apiserver would list everything again although four members are healthy.
-  Only `Unavailable`: a `hasleader` client with one endpoint would retry silently. So a connection gets `no leader` after it has kept returning for 3 election
+  Only `Unavailable`: a `hasleader` client with one endpoint would retry silently. So a watch gets `no leader` after it has kept returning for 3 election
   timeouts. Comparing the applied index with the leader's: one large delete can take many seconds longer on one healthy member than on another.
 - **Cost.** Two read index requests per member and election timeout. A stalled member, such as one that waits for a snapshot, no longer serves the history that it
   has to watches.
 - **Test.** `TestMemberWithAHungDiskEndsItsWatchesUntilItHasCaughtUp`, `TestStallDetectorSeparatesWaitingFromWorking` and `TestWriterStepCountRisesWithinOneWrite`.
-- **Open.** A client that opens a new stream several times a second also keeps returning, because its balancer sends a part of them here. After 3 election timeouts those
-  get `no leader`, as they would from a member that is cut off. Neither the requests nor their timing tell the two kinds of client apart reliably. Restarting
-  the period after each `no leader` would leave a client with one endpoint and many streams silent for minutes. `TestSuccessiveWatchStreamsAllLeaveAStalledMember` shows it.
+- **Follow-up.** [Clients with healthy endpoints got `no leader`](bug-no-leader-despite-healthy-endpoints.md).

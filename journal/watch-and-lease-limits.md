@@ -12,6 +12,7 @@ Each behavior below was compared with the promises in [guarantees.md](../docs/gu
 | Idle watchers are cancelled as compacted after their member is killed | clientv3 resumes at its last event, and the error is explicit, as on etcd. Progress responses that nobody asked for would reach callers that expect an event in each response |
 | Automatic compaction ends a list after a wait of 5 minutes | The list gets the compacted error. An unlimited wait would let overlapping lists fill the disk |
 | Clients behind one load balancer are refused when their member fails and the others are full | The refusal is retryable, and admitting them would exceed the budget. Their leases last one TTL after the last acknowledged renewal |
+| A write is applied, but fails with `response is too large` or `request timed out` | Only four errors promise that nothing was applied, and `convertAppliedError` gives none of them. The first says that the write was applied (`TestWriteWithAnOversizedResponseIsAppliedOnceAndReportsThat`), and etcd has the same limit of 2 GiB. Refusing it beforehand would make every member read the results during apply. Success without the results would be a wrong answer |
 | A stalled list loses its whole connection when others need its memory | Its unsent bytes are in the transport and the socket, and a status would queue behind them. Every call of the connection gets `Unavailable` |
 
 ## Checks that were once loosened

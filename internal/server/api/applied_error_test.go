@@ -1,36 +1,26 @@
 package api_test
 
 import (
-	"strings"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
-	"go.uber.org/zap"
 
 	"levee.example/levee/internal/server/member/membertest"
 )
 
-func TestWriteWhosePreviousValueCannotBeReadReportsThatItWasApplied(t *testing.T) {
+func TestWriteWithAnOversizedResponseIsAppliedOnceAndReportsThat(t *testing.T) {
 	t.Parallel()
-	// This is between 1/16 and 1/12 of the smaller budget.
-	const valueSizeBytes = 9 << 20
-	member := membertest.StartCluster(t, 1, "--memory-budget=2GiB", "--max-request-bytes=10MiB")[0]
-	writer, err := clientv3.New(clientv3.Config{Endpoints: []string{member.ClientURL}, MaxCallSendMsgSize: 2 * valueSizeBytes, Logger: zap.NewNop()})
+	const rangeCount = 1100
+	m := membertest.StartCluster(t, 1, "--max-txn-ops", "2000")[0]
+	ctx, client := newWatchContext(t), m.NewClient()
+	putWatchedKeys(t, client, 4, 500_000)
+	ranges := slices.Repeat([]clientv3.Op{clientv3.OpGet("key/", clientv3.WithPrefix())}, rangeCount)
+	_, err := client.Txn(ctx).Then(append(ranges, clientv3.OpPut("written", ""))...).Commit()
+	require.ErrorContains(t, err, "the request was applied, but its response is too large")
+	response, err := client.Get(ctx, "written")
 	require.NoError(t, err)
-	_, err = writer.Put(t.Context(), "key", strings.Repeat("v", valueSizeBytes))
-	require.NoError(t, err)
-	require.NoError(t, writer.Close())
-	member.Stop()
-	member.Arguments = append(member.Arguments, "--memory-budget=128MiB", "--max-request-bytes=1MiB")
-	member.Start()
-	member.WaitUntilReady()
-
-	client := member.NewClient()
-	_, deleteError := client.Delete(t.Context(), "key", clientv3.WithPrevKV())
-	response, err := client.Get(t.Context(), "key")
-	require.NoError(t, err)
-	require.Empty(t, response.Kvs)
-	require.ErrorContains(t, deleteError, "levee: the request was applied, but")
-	require.ErrorContains(t, deleteError, "raise --memory-budget")
+	require.Len(t, response.Kvs, 1)
+	require.EqualValues(t, 1, response.Kvs[0].Version)
 }
