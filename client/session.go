@@ -164,12 +164,18 @@ func (s *session) backOff(ctx context.Context, cause error) {
 // isRetryable reports whether the same request may succeed later, or on another member.
 func isRetryable(err error) bool {
 	result, isStatus := status.FromError(err)
-	switch result.Code() {
+	code := result.Code()
+	// grpc-proxy forwards etcd's errors with the code Unknown.
+	etcdError, isEtcdError := errors.AsType[rpctypes.EtcdError](rpctypes.Error(err))
+	if isEtcdError {
+		code = etcdError.Code()
+	}
+	switch code {
 	case codes.InvalidArgument, codes.OutOfRange, codes.PermissionDenied, codes.Unauthenticated, codes.Unimplemented:
 		return false
 	case codes.ResourceExhausted:
 		// An oversized message has the code of a refusal and of an eviction.
-		return errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests) || strings.Contains(result.Message(), "last_delivered_revision=")
+		return errors.Is(etcdError, rpctypes.ErrTooManyRequests) || strings.Contains(result.Message(), "last_delivered_revision=")
 	default:
 		return isStatus
 	}

@@ -48,6 +48,8 @@ func (s *session) watchRange(ctx context.Context, connection *grpc.ClientConn) e
 	if err := stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{
 		Key: []byte(s.request.Key), RangeEnd: []byte(s.request.RangeEnd), StartRevision: s.position.Revision + 1,
 		PrevKv: s.request.IncludesPreviousValues, Fragment: s.acceptsFragments,
+		// grpc-proxy drops progress requests, but forwards these notifications.
+		ProgressNotify: true,
 	}}}); err != nil && !errors.Is(err, io.EOF) {
 		return err
 	}
@@ -120,7 +122,7 @@ func (s *session) applyWatchResponse(message *rawMessage, state *watchState) err
 			return nil
 		}
 	case response.Canceled:
-		return fmt.Errorf("the server canceled the watch: %s", response.CancelReason)
+		return newCancellationError(response.CancelReason)
 	case response.Fragment || state.eventCount < s.uncommittedEventCount:
 		return nil
 	case position != s.position:
@@ -133,4 +135,12 @@ func (s *session) applyWatchResponse(message *rawMessage, state *watchState) err
 		state.hasAdvanced.Store(true)
 	}
 	return s.commitPosition(position)
+}
+
+// newCancellationError returns a status for isRetryable. reason is an error's message, or the text of a whole status.
+func newCancellationError(reason string) error {
+	if _, message, isStatusText := strings.Cut(reason, " desc = "); isStatusText {
+		reason = message
+	}
+	return status.Error(codes.Unknown, cmp.Or(reason, "the server canceled the watch"))
 }

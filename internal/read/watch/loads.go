@@ -67,7 +67,7 @@ func (s *Stream) takeDoneLoads() {
 			w.advanceCursor(load.From)
 			w.isCompacted = true
 		case load.Err != nil:
-			s.fail(fmt.Errorf("read events from %s: %w", load.From, load.Err))
+			s.fail(s.convertReadError(fmt.Errorf("read events from %s: %w", load.From, load.Err)))
 		case s.large != nil && s.large.watcher == w:
 			s.large.position = load.From
 		default:
