@@ -71,6 +71,8 @@ type Executor struct {
 	largeCompareSlots      *semaphore.Weighted
 	// These two hold the estimated cost of the unapplied Txns; see proposeTxn.
 	unappliedCost, largeTxnSlot *semaphore.Weighted
+	// rangeTxnSlots has maxUnappliedRangeTxnCount slots.
+	rangeTxnSlots *semaphore.Weighted
 }
 
 // NewExecutor returns an Executor.
@@ -89,6 +91,7 @@ func NewExecutor(options Options) *Executor {
 		scheduler:              cmp.Or(options.Scheduler, admission.NewScheduler(1)),
 		largeCompareSlots:      semaphore.NewWeighted(largeCompareSlotCount),
 		largeTxnSlot:           semaphore.NewWeighted(apply.MaxEstimatedCostBytes),
+		rangeTxnSlots:          semaphore.NewWeighted(maxUnappliedRangeTxnCount),
 		unappliedCost:          semaphore.NewWeighted(maxUnappliedCostBytes),
 	}
 }

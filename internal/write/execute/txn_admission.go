@@ -17,10 +17,12 @@ import (
 
 // The costs are in the unit of apply.EstimateCostBytes.
 const (
-	// maxExemptCostBytes is about 25 keys. Such a Txn costs as much as a few Puts, and never waits.
+	// maxExemptCostBytes is about 25 keys. Such a Txn costs as much as a few Puts, and takes none of maxUnappliedCostBytes.
 	maxExemptCostBytes = 4 << 10
 	// maxUnappliedCostBytes limits the total cost of this member's unapplied Txns, without the one large Txn.
 	maxUnappliedCostBytes = 64 * apply.MaxEstimatedCostBytes
+	// maxUnappliedRangeTxnCount limits the Txns with ranges whose estimate is low, because that lacks the keys of the unapplied Puts.
+	maxUnappliedRangeTxnCount = maxUnappliedCostBytes / apply.MaxEstimatedCostBytes
 	// txnQueueTimeout is how long a Txn waits for earlier ones before it is refused.
 	txnQueueTimeout = 5 * time.Second
 )
@@ -33,6 +35,13 @@ func (e *Executor) proposeTxn(ctx context.Context, client budget.ClientID, comma
 		return nil, err
 	}
 	admitAndPropose := func(proposalContext context.Context) (*apply.TxnResult, error) {
+		if costBytes < apply.MaxEstimatedCostBytes/2 && slices.ContainsFunc(summary.UnboundedReads, apply.UnboundedRead.IsRange) {
+			if err := acquireApplyCapacity(ctx, e.rangeTxnSlots, 1); err != nil {
+				return nil, err
+			}
+			defer e.rangeTxnSlots.Release(1)
+			proposalContext = context.WithoutCancel(proposalContext)
+		}
 		release, err := e.admitRangeDeletion(ctx, client, summary.DeletedRanges)
 		if err != nil {
 			return nil, err
