@@ -112,8 +112,11 @@ func (s *Server) admitConnection(socket net.Conn, endpoint *Endpoint) {
 		reservation = s.reserveConnection(clientID, sizeBytes)
 	}
 	isOnReserve := reservation == nil
-	if isOnReserve && !isGRPCGreeting(peekInput(rawSocket)) {
-		reservation = s.reserveProbeConnection(clientID, sizeBytes)
+	var greeting string
+	if isOnReserve {
+		if greeting = peekInput(rawSocket); !isGRPCGreeting(greeting) {
+			reservation = s.reserveProbeConnection(clientID, sizeBytes, greeting != "")
+		}
 	}
 	if reservation == nil {
 		_ = socket.Close()
@@ -126,6 +129,9 @@ func (s *Server) admitConnection(socket net.Conn, endpoint *Endpoint) {
 		callDurations: s.newCallDurations(),
 	}
 	connection.writer = connection.socketWriter
+	if greeting != "" {
+		connection.markProbe()
+	}
 	if usesTLS {
 		connection.Conn = socketio.NewTLSServer(socket, recordWriter{connection}, endpoint.TLSConfig, s.options.Plan.SocketBufferBytes)
 		connection.writer = connection.Conn
@@ -209,29 +215,4 @@ func peekInput(rawSocket syscall.RawConn) (prefix string) {
 		}
 	})
 	return prefix
-}
-
-// reserveProbeConnection makes room by closing an old connection on the reserve,
-// preferably one without a request. A probe needs its connection only briefly.
-func (s *Server) reserveProbeConnection(clientID budget.ClientID, sizeBytes int64) *budget.Reservation {
-	plan := s.options.Plan
-	for {
-		s.mutex.Lock()
-		connectionCount := len(s.probeConnections)
-		candidates := slices.Clone(s.probeConnections[:(connectionCount+1)/2])
-		s.mutex.Unlock()
-		if connectionCount < plan.Descriptors.ProbeConnectionCount {
-			if reservation, isReserved := plan.ProbeConnections.TryReserve(clientID, sizeBytes); isReserved {
-				return reservation
-			}
-		}
-		if connectionCount == 0 {
-			return nil
-		}
-		s.options.Logger.Debug("closing a connection on the reserve", "error", plan.ProbeConnections.Refuse(sizeBytes))
-		silentIndex := slices.IndexFunc(candidates, func(c *connection) bool {
-			return c.isReading.Load() && !c.hasHTTPRequest.Load() && getQueuedBytes(c.rawSocket, queryReceiveQueue) == 0
-		})
-		candidates[max(0, silentIndex)].resetConnection()
-	}
 }

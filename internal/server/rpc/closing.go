@@ -133,7 +133,7 @@ func (s *Server) closeIdleConnections() {
 	for _, connection := range s.getConnections() {
 		candidate := idleConnection{connection: connection}
 		connection.mutex.Lock()
-		if len(connection.streams) == 0 && !connection.isOnReserve && !connection.hasHTTPRequest.Load() {
+		if len(connection.streams) == 0 && !connection.isOnReserve && !connection.hasHTTPRequest.Load() && !connection.isProbe() {
 			candidate.idleDuration, candidate.isUsed = s.getRunningTime()-connection.activeTime, connection.isUsed
 		}
 		connection.mutex.Unlock()

@@ -58,6 +58,8 @@ type connection struct {
 	isReading, isWriting atomic.Bool
 	// hasHTTPRequest is true while an HTTP handler runs.
 	hasHTTPRequest atomic.Bool
+	// probeDeadline is the running time until which the connection counts as a probe, or zero.
+	probeDeadline  atomic.Int64
 	readFrameCount atomic.Uint64
 	// queuedBytes is the sum over the streams. batchBytes is the capacity of the batch that is being written.
 	queuedBytes, batchBytes atomic.Int64

@@ -35,6 +35,8 @@ func addHandshakeAdmission(config *tls.Config) *tls.Config {
 				return nil, err
 			}
 			slots = connection.server.grpcHandshakeSlots
+		} else {
+			connection.markProbe()
 		}
 		select {
 		case slots <- struct{}{}:
@@ -131,6 +133,7 @@ func (s *Server) dispatchConnection(connection *connection) error {
 		return err
 	}
 	if string(prefix) != http2Prefix || connection.Conn != connection.socket && connection.isHTTPClient() {
+		connection.markProbe()
 		return s.httpListener.handOff(connection)
 	}
 	if err := connection.admitGRPC(ctx); err != nil {

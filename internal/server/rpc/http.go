@@ -35,6 +35,9 @@ func newHTTPServer(logger *slog.Logger) *http.Server {
 		},
 		Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 			client := request.Context().Value(httpClientKey{}).(*httpClient)
+			if !client.lastRequestTime.IsZero() {
+				client.connection.probeDeadline.Store(0)
+			}
 			if time.Since(client.lastRequestTime) < minHTTPRequestInterval {
 				queue.yieldProcessor(request.Context())
 			}

@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"context"
 	"slices"
 
 	"levee.example/levee/internal/resource/budget"
@@ -63,7 +64,7 @@ func (m *Method) getRunningBytes() int64 {
 	return handlerBytes + smallStackBytes
 }
 
-// openStream charges the stream and adds it to its connection. It does not wait,
+// openStream charges the stream and adds it to its connection. Only a health check waits,
 // because a waiting stream costs as much as an open one.
 func (s *Stream) openStream() error {
 	var metadataBytes int64
@@ -89,12 +90,32 @@ func (s *Stream) openStream() error {
 	tryReserveLocked := func() bool {
 		return s.updateChargeLocked() || connection.tryReserveSmallCallLocked(s.method, &s.memory.charge, sizeBytes)
 	}
-	if !connection.reserveOrPreemptLocked(pool, &s.memory.charge, tryReserveLocked) || connection.isClosed {
+	isReserved := connection.reserveOrPreemptLocked(pool, &s.memory.charge, tryReserveLocked) || s.waitForHealthCheckLocked(sizeBytes)
+	if !isReserved || connection.isClosed {
 		s.releaseMemoryLocked()
 		return pool.Refuse(sizeBytes)
 	}
 	connection.streams[s.id] = s
 	return nil
+}
+
+// waitForHealthCheckLocked queues a health check that is its connection's only stream. Otherwise a flood of checks
+// would take all memory that is freed. It stops the connection's reader, and releases connection.mutex meanwhile.
+func (s *Stream) waitForHealthCheckLocked(sizeBytes int64) (isReserved bool) {
+	c, pool := s.connection, s.method.Pools.Streams
+	if pool != c.server.options.Plan.Health.Streams || s.method.Kind != Unary || len(c.streams) > 0 || c.isClosed {
+		return false
+	}
+	// The pool serves the clients that hold nothing first.
+	s.memory.tryResize(0)
+	c.mutex.Unlock()
+	ctx, cancel := context.WithTimeout(c.server.ctx, c.server.pauseTimeout)
+	reservation, err := pool.ReserveWithoutTimeout(ctx, c.clientID, sizeBytes)
+	cancel()
+	if c.mutex.Lock(); err == nil {
+		s.memory.charge = charge{reservation: reservation, reservedBytes: sizeBytes}
+	}
+	return err == nil
 }
 
 func (s *Stream) reserveIdleMemoryLocked() error {
