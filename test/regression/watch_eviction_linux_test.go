@@ -85,6 +85,14 @@ func (eventDiscardingCodec) Marshal(message any) (mem.BufferSlice, error) {
 
 // The member has two threads and no AES instructions, which limits the fan-out. The clients discard responses at once, and have large windows.
 func TestCPULimitedMemberEvictsNoWatcher(t *testing.T) {
+	requireNoEvictionByCPULimitedMember(t, 16*mebibyte)
+}
+
+func TestCPULimitedMemberEvictsNoWatcherWithASmallWindow(t *testing.T) {
+	requireNoEvictionByCPULimitedMember(t, 64<<10)
+}
+
+func requireNoEvictionByCPULimitedMember(t *testing.T, windowBytes int32) {
 	const connectionCount, streamsPerConnection = 20, 20
 	f := startCluster(t, localcluster.Options{
 		MemberCount: 1, UsesTLS: true, ExtraEnvironment: []string{"GOMAXPROCS=2", "GODEBUG=cpu.aes=off"},
@@ -96,7 +104,7 @@ func TestCPULimitedMemberEvictsNoWatcher(t *testing.T) {
 	defer cancel()
 	var readers sync.WaitGroup
 	for range connectionCount {
-		client := pb.NewWatchClient(f.newConnection(f.address, grpc.WithStaticStreamWindowSize(16*mebibyte), grpc.WithStaticConnWindowSize(256*mebibyte)))
+		client := pb.NewWatchClient(f.newConnection(f.address, grpc.WithStaticStreamWindowSize(windowBytes), grpc.WithStaticConnWindowSize(256*mebibyte)))
 		for range streamsPerConnection {
 			stream, err := client.Watch(ctx, grpc.ForceCodecV2(eventDiscardingCodec{}))
 			require.NoError(t, err)

@@ -26,6 +26,7 @@ const (
 	budgetMetric   = "levee_memory_budget_bytes"
 	waitersMetric  = "levee_pool_waiters"
 	refusalsMetric = "levee_pool_refusals_total"
+	closureMetric  = "levee_stalled_connections_closed_total"
 	evictionMetric = "levee_watch_evictions_total"
 	connectionPool = "connections"
 )

@@ -70,6 +70,8 @@ type CaseResult struct {
 	// peak is the result of definition.PeakLoad.
 	peak                         LoadResult
 	electionCount, evictionCount int64
+	// closureCount is the number of connections that were closed because their clients did not read. Their streams get no status.
+	closureCount int64
 	// waiterCount is the highest number of reservations that waited on the leader.
 	waiterCount int64
 	recoveryErr error
@@ -78,6 +80,7 @@ type CaseResult struct {
 func (r *CaseResult) compareMetrics(before, after metrics) {
 	r.electionCount = int64(after.getTotal(termMetric) - before.getTotal(termMetric))
 	r.evictionCount = int64(after.getTotal(evictionMetric) - before.getTotal(evictionMetric))
+	r.closureCount = int64(after.getTotal(closureMetric) - before.getTotal(closureMetric))
 	r.RefusalCounts = map[string]int64{}
 	for pool, count := range after[refusalsMetric] {
 		if count > before[refusalsMetric][pool] {
@@ -149,8 +152,9 @@ func (r *CaseResult) evaluateConditions(phases map[string]storm.Phase, budgetByt
 			"%.0f%%: %.0f of %.0f writes/s%s", 100*rate/peakRate, rate, peakRate, offered))
 	}
 	if evictedCount, resumedCount := r.sumCounter(load.EvictedCounter), r.sumCounter(load.ResumedCounter); r.definition.EvictsAll {
-		add(newCondition("evicted watchers learn their revision and resume", evictedCount > 0 && evictedCount >= r.evictionCount && resumedCount == evictedCount,
-			"%d watchers, %d evictions, %d learned, %d resumed", r.Loads[1].Count, r.evictionCount, evictedCount, resumedCount))
+		learnedCount := evictedCount + r.sumCounter(load.FinalEvictionCounter)
+		add(newCondition("evicted watchers learn their revision and resume", evictedCount > 0 && learnedCount >= r.evictionCount && resumedCount == evictedCount && r.closureCount == 0,
+			"%d watchers, %d evictions, %d learned, %d resumed, %d disconnected", r.Loads[1].Count, r.evictionCount, learnedCount, resumedCount, r.closureCount))
 	}
 	if r.definition.ReachesLimit {
 		// A full lease table is no refusal of a pool, and a watch that waits is refused only after 30 s.

@@ -78,9 +78,17 @@ func TestIdleStreamIsSmallAndHasNoGoroutine(t *testing.T) {
 
 // The client stalls in the middle of one message that is far larger than the Hub's memory.
 func TestLargeRevisionTakesBoundedMemory(t *testing.T) {
+	// Read-ahead needs both a pause of one MonitorInterval and room for the revision.
+	t.Run("pool smaller than the revision", func(t *testing.T) {
+		requireBoundedRevisionMemory(t, Options{SendPool: budget.NewPool("send", 12<<20)})
+	})
+	t.Run("pauses shorter than the interval", func(t *testing.T) { requireBoundedRevisionMemory(t, Options{MonitorInterval: time.Hour}) })
+}
+
+func requireBoundedRevisionMemory(t *testing.T, options Options) {
 	const keyCount, valueBytes = 8000, 2000
-	// The revision is larger than the send pool, so a pause of the client starts no read-ahead.
-	f := newFixture(t, Options{Cache: budget.NewFixedCache(256 << 10), SendPool: budget.NewPool("send", 12<<20)})
+	options.Cache = budget.NewFixedCache(256 << 10)
+	f := newFixture(t, options)
 	f.putKeys("key/", keyCount, valueBytes)
 	request := newPrefixRequest("key/", 0)
 	request.PrevKv = true

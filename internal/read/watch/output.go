@@ -1,6 +1,7 @@
 package watch
 
 import (
+	"math"
 	"math/bits"
 	"sync"
 	"sync/atomic"
@@ -75,11 +76,11 @@ func (p *piecePool) allocatePiece(sizeBytes int, reservation *budget.Reservation
 	return allocated
 }
 
-// computeBatchLimitBytes returns the size of the next batch. It shrinks with the cube of the send pool's
+// computeBatchLimitBytes returns the size of the next batch. It shrinks with the fifth power of the send pool's
 // free fraction: a few busy streams get large batches, and each further stalled stream takes less.
 func computeBatchLimitBytes(usedBytes, availableBytes int64) int {
 	freeFraction := float64(availableBytes) / float64(max(usedBytes+availableBytes, 1))
-	shareBytes := max(int64(float64(availableBytes/batchShareDivisor)*freeFraction*freeFraction), minimumBatchBytes)
+	shareBytes := max(int64(float64(availableBytes/batchShareDivisor)*math.Pow(freeFraction, 4)), minimumBatchBytes)
 	// A power of two wastes none of its buffer.
 	return 1 << min(bits.Len64(uint64(shareBytes))-1, maxBufferShift)
 }

@@ -70,13 +70,21 @@ func TestCompactionWhileStreamIsBlocked(t *testing.T) {
 
 func TestCompactionAtNewestRevisionSparesCurrentWatcher(t *testing.T) {
 	t.Parallel()
+	// A watcher counts as current for pinIntervalCount intervals. Only a machine that takes longer for a round gets longer intervals.
+	for interval := DefaultMonitorInterval; !checkCurrentWatcherIsSpared(t, interval); interval *= 2 {
+		require.Less(t, interval, 2*time.Second, "the watcher was canceled with every interval")
+	}
+}
+
+// checkCurrentWatcherIsSpared returns false if the watcher was canceled when it was no longer current.
+func checkCurrentWatcherIsSpared(t *testing.T, monitorInterval time.Duration) bool {
 	// Nothing is cached, so every event and previous value comes from the store.
-	// A watcher counts as current for 20 monitor intervals, which must outlast these reads on a loaded machine.
-	f := newFixture(t, Options{Cache: budget.NewFixedCache(1), MonitorInterval: 2 * time.Second})
+	f := newFixture(t, Options{Cache: budget.NewFixedCache(1), MonitorInterval: monitorInterval})
 	request := newPrefixRequest("key/", 0)
 	request.PrevKv = true
 	c := f.startWatch(request)
 	for range 3 {
+		startTime := time.Now()
 		for range 3 {
 			f.putKeys("key/", 20, 2000)
 		}
@@ -87,8 +95,12 @@ func TestCompactionAtNewestRevisionSparesCurrentWatcher(t *testing.T) {
 		}()
 		require.NoError(t, c.receiveAll())
 		<-reclaimed
+		if len(c.compacted) > 0 {
+			require.Greater(t, time.Since(startTime), (pinIntervalCount-1)*monitorInterval, "a current watcher was canceled")
+			return false
+		}
 	}
-	require.Empty(t, c.compacted)
+	return true
 }
 
 // https://github.com/etcd-io/etcd/issues/15220

@@ -159,8 +159,25 @@ func (w *watcher) receiveRaw(ctx context.Context, connection *grpc.ClientConn, a
 			afterCreated()
 		}
 		if err := w.addEvents(response.Events); err != nil {
+			w.cancelWatch(stream, response.WatchId)
 			return err
 		}
+	}
+}
+
+// FinalEvictionCounter counts the evictions that watchers learned of when they needed no further event.
+const FinalEvictionCounter = "evicted at the end"
+
+// cancelWatch reads until the member confirms it. On a saturated machine, the status of another eviction may come first.
+func (w *watcher) cancelWatch(stream pb.Watch_WatchClient, watchID int64) {
+	// Recv returns the error of a failed Send.
+	_ = stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CancelRequest{CancelRequest: &pb.WatchCancelRequest{WatchId: watchID}}})
+	response, err := stream.Recv()
+	for err == nil && !response.Canceled {
+		response, err = stream.Recv()
+	}
+	if _, isEviction := verifyhistory.ParseLastDeliveredRevision(fmt.Sprint(err)); isEviction {
+		w.addCount(FinalEvictionCounter, 1)
 	}
 }
 
