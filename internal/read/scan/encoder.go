@@ -1,6 +1,7 @@
 package scan
 
 import (
+	"cmp"
 	"slices"
 
 	"levee.example/levee/internal/read/compress"
@@ -23,10 +24,15 @@ type encoder struct {
 func (e *encoder) appendPairs(output *[]byte, batch *versionBatch) (isComplete bool, err error) {
 	sizeBytes, freeBytes := 0, cap(*output)-len(*output)
 	e.nextPairBytes = 0
+	var sizeError error
 	isDone, err := e.source.visitNext(batch, func(version *mvcc.Version) bool {
 		pairBytes := getPairSizeBytes(version, e.selection.omit)
 		if sizeBytes+pairBytes > freeBytes {
 			e.nextPairBytes = pairBytes
+			if e.selection.omit&mvcc.OmitValue == 0 {
+				// The reservation for such a value would fail as retryable.
+				sizeError = e.reader.scanner.store.CheckValueSize(version)
+			}
 		}
 		if e.nextPairBytes > 0 || batch.isFull() {
 			return false
@@ -35,7 +41,7 @@ func (e *encoder) appendPairs(output *[]byte, batch *versionBatch) (isComplete b
 		batch.addVersion(version)
 		return true
 	})
-	if err == nil && sizeBytes > 0 {
+	if err = cmp.Or(err, sizeError); err == nil && sizeBytes > 0 {
 		*output, err = e.appendVersions(*output, batch.versions, sizeBytes)
 		e.pairCount, e.encodedBytes = e.pairCount+int64(len(batch.versions)), e.encodedBytes+int64(sizeBytes)
 		e.reader.scanner.metrics.privateBytes.Add(float64(sizeBytes))

@@ -46,6 +46,7 @@ type Store interface {
 	VisitVersionsDescendingInStep(keyRange mvcc.KeyRange, at mvcc.Sequence, maxKeyCount int, visit func(*mvcc.Version) bool) (keyCount int, nextEnd []byte, err error)
 	VisitVersionsAtPoints(keyRange mvcc.KeyRange, points []mvcc.Sequence, visit func(version *mvcc.Version, lastPointIndex int) bool) error
 	VisitEvents(from mvcc.Sequence, through mvcc.Revision, visit func(*mvcc.Event) bool) error
+	CheckValueSize(version *mvcc.Version) error
 	ReadValues(versions []mvcc.Version, consume func(index int, value []byte)) error
 }
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"levee.example/levee/internal/read/compress"
+	"levee.example/levee/internal/storage/mvcc"
 )
 
 const (
@@ -132,6 +133,9 @@ func (r *Response) sendSmallResponse(sizeBytes int) error {
 	}
 	output := piece{stream: r.stream, capacityBytes: getBufferSize(sizeBytes)}
 	if !output.tryReserve() {
+		if err := r.checkValueSizes(); err != nil {
+			return err
+		}
 		r.dropVersions()
 		if err := output.reserveMemory(); err != nil {
 			return err
@@ -146,6 +150,20 @@ func (r *Response) sendSmallResponse(sizeBytes int) error {
 	}
 	r.beginMessage(sizeBytes)
 	return r.stream.WritePiece([][]byte{message}, output.reservation, encoded.releaseFromTransport)
+}
+
+// checkValueSizes refuses a retained version whose reservation would always fail as retryable.
+func (r *Response) checkValueSizes() error {
+	for _, inserted := range r.insertions {
+		for index := range inserted.selection.versions {
+			if selected := inserted.selection; selected.omit&mvcc.OmitValue == 0 {
+				if err := r.scanner.store.CheckValueSize(&selected.versions[index]); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	return nil
 }
 
 // appendMessage appends the whole response. It does not wait for the workers that lists use.
