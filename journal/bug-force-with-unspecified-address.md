@@ -4,5 +4,5 @@
 - **Symptom.** Without its `--initial-` flags, the member advertised 0.0.0.0. `--force-new-cluster` then took effect beside a running leader, lost a write and stopped the healthy voters. After a real loss, nobody could join the forced cluster.
 - **Cause.** A member whose advertised URL the list lacks is taken for a copy, which may be forced beside its original.
 - **Fix.** The flag is refused with an unspecified advertised host.
-- **Cost.** Such a member needs `--initial-advertise-peer-urls` for a forced recovery. By reading, a member that its peers reach through a translated address still looks like a copy if it advertises another one.
+- **Cost.** Such a member needs `--initial-advertise-peer-urls` for a forced recovery. A [translated address](bug-force-behind-address-translation.md) needed another fix.
 - **Test.** `TestForcedClusterNeedsAPeerURLThatOthersCanDial`.

@@ -180,7 +180,7 @@ func (n *Node) runBootstrap(bootstrap protocol.Bootstrap, selfID NodeID) error {
 			return nil
 		case <-time.After(n.options.ElectionTimeout):
 		case caller := <-n.callers:
-			startQueries(caller)
+			startQueries(caller.Member)
 		case answer := <-answers:
 			descriptions[answer.id] = answer.description
 			bootstrap.PeerURLs = addPeerURLAliases(ctx, n.options.Name, bootstrap.PeerURLs, answer.description.Known)

@@ -3,9 +3,11 @@ package consensus
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"levee.example/levee/internal/replication/consensus/membership"
 	"levee.example/levee/internal/replication/consensus/protocol"
+	"levee.example/levee/internal/replication/peer"
 )
 
 // cancelConflictingForce uses up --force-new-cluster without effect if the forced cluster would serve beside another.
@@ -32,17 +34,22 @@ func (n *Node) findForceConflict(identity protocol.Identity, wasListed bool) (id
 	defer cancel()
 	answers, startQueries := n.newPeerQueries(ctx, identity.NodeID)
 	startQueries(identity.Known.Members...)
-	isVerified := map[NodeID]bool{}
+	isVerified, targets := map[NodeID]bool{}, map[peer.Target]bool{}
 	for {
 		select {
 		case <-ctx.Done():
 			return 0, ""
 		case caller := <-n.callers:
-			startQueries(caller)
+			targets[caller.target] = true
+			if isListedTarget(identity.Known, targets) {
+				wasListed, n.config.ForcedPeerURLs = true, nil
+			}
+			startQueries(caller.Member)
 		case answer := <-answers:
 			known := answer.description.Known
 			isVerified[answer.id] = answer.description.IsVerified
-			switch _, isListed := n.findOwnMember(known); {
+			_, isListed := n.findOwnMember(known)
+			switch isListed = isListed || isListedTarget(known, targets); {
 			case isListed && (answer.description.IsLeader || answer.description.HasLeader):
 				return answer.id, fmt.Sprintf("knows a leader of cluster %x, which lists this member", known.ClusterID)
 			case isListed && hasVerifiedMajority(known, isVerified):
@@ -56,6 +63,16 @@ func (n *Node) findForceConflict(identity protocol.Identity, wasListed bool) (id
 			}
 		}
 	}
+}
+
+// isListedTarget reports whether a peer has reached this process at a URL that cluster lists. Behind address translation, the process may advertise another one.
+func isListedTarget(cluster membership.State, targets map[peer.Target]bool) bool {
+	for target := range targets {
+		if member, _ := cluster.GetMember(NodeID(target.ID)); slices.ContainsFunc(member.PeerURLs, target.HasURL) {
+			return true
+		}
+	}
+	return false
 }
 
 func hasVerifiedMajority(cluster membership.State, isVerified map[NodeID]bool) bool {

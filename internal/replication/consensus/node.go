@@ -54,7 +54,7 @@ type Node struct {
 	generationMutex sync.Mutex
 
 	// callers reports the members that dial this one while it has no identity.
-	callers chan Member
+	callers chan callingMember
 
 	view        atomic.Pointer[view]
 	callHandler atomic.Pointer[LeaderCallHandler]
@@ -177,7 +177,7 @@ func newNode(options Options) *Node {
 		storage: protocol.Storage{Log: options.Log, StateMachine: options.StateMachine, Identity: options.Identity},
 		serving: make(chan struct{}), done: make(chan struct{}), closeWitness: func() error { return nil },
 		appendWork: make(chan *protocol.AppendWork, 1), applyWork: make(chan uint64, 1),
-		callers:   make(chan Member, membership.MaxMemberCount),
+		callers:   make(chan callingMember, membership.MaxMemberCount),
 		callSlots: make(chan struct{}, maxConcurrentCallCount),
 		calls:     callState{lastID: config.Incarnation, pending: map[uint64]chan protocol.CallResponse{}},
 		transfers: transferState{outgoing: map[NodeID]context.CancelFunc{}},

@@ -36,6 +36,12 @@ func convertCredentials(credentials peer.Credentials) protocol.Credentials {
 	return protocol.Credentials{NodeID: NodeID(credentials.NodeID), ClusterID: credentials.ClusterID, BootstrapID: credentials.BootstrapID, HasLeader: credentials.HasLeader}
 }
 
+// callingMember is a member that has dialed this process in place of target.
+type callingMember struct {
+	Member
+	target peer.Target
+}
+
 func (h *peerHandler) Authorize(credentials peer.Credentials, urls []string) *peer.Refusal {
 	n, presented := (*Node)(h), convertCredentials(credentials)
 	if len(credentials.History) > 0 {
@@ -45,7 +51,7 @@ func (h *peerHandler) Authorize(credentials peer.Credentials, urls []string) *pe
 	}
 	if !n.lockCore() {
 		select {
-		case n.callers <- Member{ID: presented.NodeID, PeerURLs: urls}:
+		case n.callers <- callingMember{Member: Member{ID: presented.NodeID, PeerURLs: urls}, target: credentials.Target}:
 		default: // The caller dials again.
 		}
 		return &peer.Refusal{Code: peer.RefusalUnavailable, Reason: "the member has not joined a cluster yet, or is stopping"}
