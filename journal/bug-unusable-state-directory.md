@@ -18,6 +18,12 @@ No copy of a directory with that note is from before a growth, unless the flag w
 - Falling back to another directory was rejected. That unit leaves only the data's volume writable.
 - Refusing every unanimous election was rejected. An upgraded cluster of five would not return from a power loss, and with several voters the record matters only if all of them have old copies.
 
+Two later suspicions are no further bugs:
+
+- A join that was pending when the record became unreliable stays without a vote. That is the refused growth, which the voter logs at its start. The join completes once the record is repaired (`TestPendingJoinCompletesOnceTheSoleVoterHasAReliableRecord`).
+- Under `docker run --init` or a shell, the member is not process 1, and trusts the container's file system. It sees the same as in a development or system container, whose files last and in which it must serve.
+  Replacing that container loses the state directory, which the [fault model](fault-model.md) covers as a reinstalled machine.
+
 **Cost.** A first start, and the restore of a single member, need the flag under 0.2.0's unit and in a container with a data volume. So does the second voter. A sole voter whose upgrade coincides with a reboot waits for the flag. The identity has one more field, which older releases ignore.
 
 **Tests.** In `consensus`: `TestRebootedFounderWithoutAStateDirectoryWaitsForItsGrownCluster`, `TestSoleVoterWithoutAStateDirectorySurvivesRebootsAndAddsNoVoter`, `TestRebootedFounderWaitsAfterAFailedRecordWrite` and

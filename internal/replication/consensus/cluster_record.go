@@ -92,10 +92,8 @@ func (r *clusterRecorder) openStateDirectory(configuredDirectory, fileName strin
 	if err != nil {
 		return err
 	}
-	r.paths, r.staleMarkerPath = append(r.paths, filepath.Join(directory, fileName)), filepath.Join(directory, fileName+".stale")
-	if _, err := os.Stat(r.staleMarkerPath); err == nil {
-		r.defect = fmt.Sprintf("a write to --state-directory failed while this member had other voters: delete %q", r.staleMarkerPath)
-	} else if !errors.Is(err, os.ErrNotExist) {
+	r.paths, r.staleMarkerPath = append(r.paths, filepath.Join(directory, fileName)), filepath.Join(directory, fileName+staleMarkerSuffix)
+	if err := r.readStaleMarker(filepath.Join(directory, fileName)); err != nil {
 		return err
 	}
 	if configuredDirectory != "" {

@@ -9,10 +9,14 @@ import (
 	"slices"
 	"strings"
 
+	"levee.example/levee/internal/replication/consensus/protocol"
 	"levee.example/levee/internal/replication/consensus/witness"
 )
 
-const clusterRecordPattern = "cluster-????????????????"
+const (
+	clusterRecordPattern = "cluster-????????????????"
+	staleMarkerSuffix    = ".stale"
+)
 
 // readClusterRecord returns the zero record if path does not exist.
 func readClusterRecord(path string) (record clusterRecord, _ error) {
@@ -39,9 +43,26 @@ func (r *clusterRecorder) loadRecord() error {
 			r.record = record
 		}
 	}
-	ownClusterID := r.record.ClusterID
+	identity, err := protocol.ReadIdentity(r.IdentityStore)
+	if err != nil {
+		return err
+	}
+	own := r.record
+	// A record of another cluster than the own one may be another container's. But this member may
+	// also have entered that cluster under another name or peer URL, and have changed them back.
+	isRelevant := func(record clusterRecord) bool {
+		switch {
+		case own.ClusterID == 0 || record.ClusterID == own.ClusterID:
+			return true
+		case identity == nil:
+			return len(record.OtherVoters) > len(own.OtherVoters)
+		default:
+			// Sequence numbers are comparable only between the records of one data path.
+			return record.ClusterID == identity.Known.ClusterID && record.Location.Path == own.Location.Path
+		}
+	}
 	for _, path := range r.paths {
-		if err := r.loadFormerRecords(filepath.Dir(path), ownClusterID); err != nil {
+		if err := r.loadFormerRecords(filepath.Dir(path), isRelevant); err != nil {
 			return err
 		}
 	}
@@ -49,8 +70,8 @@ func (r *clusterRecorder) loadRecord() error {
 }
 
 // loadFormerRecords considers the records in directory that have this member's data path, and its name or one of its peer URLs.
-// The path alone would also match other containers. If ownClusterID is not zero, only that cluster's records count.
-func (r *clusterRecorder) loadFormerRecords(directory string, ownClusterID uint64) error {
+// The path alone would also match other containers.
+func (r *clusterRecorder) loadFormerRecords(directory string, isRelevant func(clusterRecord) bool) error {
 	entries, err := os.ReadDir(directory)
 	for _, entry := range entries {
 		path := filepath.Join(directory, entry.Name())
@@ -62,8 +83,11 @@ func (r *clusterRecorder) loadFormerRecords(directory string, ownClusterID uint6
 		if err != nil || record.Location.Path != r.location.Path || (record.Owner.Name != r.owner.Name && !record.Owner.HasAnyPeerURL(r.owner.PeerURLs)) {
 			continue
 		}
-		if (ownClusterID != 0 && record.ClusterID != ownClusterID) || r.isOwnerRunning(entry.Name()) {
+		if !isRelevant(record) || r.isOwnerRunning(entry.Name()) {
 			continue
+		}
+		if err := r.readStaleMarker(path); err != nil {
+			return err
 		}
 		r.formerPaths = append(r.formerPaths, path)
 		if record.Sequence > r.record.Sequence {
@@ -76,13 +100,20 @@ func (r *clusterRecorder) loadFormerRecords(directory string, ownClusterID uint6
 	return err
 }
 
+// readStaleMarker sets defect if the record at recordPath has a marker.
+func (r *clusterRecorder) readStaleMarker(recordPath string) error {
+	_, err := os.Stat(recordPath + staleMarkerSuffix)
+	if err == nil {
+		r.defect = fmt.Sprintf("a write to --state-directory failed while this member had other voters: delete %q", recordPath+staleMarkerSuffix)
+	} else if errors.Is(err, os.ErrNotExist) {
+		return nil
+	}
+	return err
+}
+
 // isOwnerRunning reports whether another process holds the witness that belongs to the record named fileName.
 func (r *clusterRecorder) isOwnerRunning(fileName string) bool {
-	file, err := witness.Open(filepath.Join(filepath.Dir(r.paths[0]), strings.Replace(fileName, "cluster", "witness", 1)))
-	if err == nil {
-		_ = file.Close() // Nothing was written.
-	}
-	return errors.Is(err, witness.ErrLocked)
+	return witness.IsLocked(filepath.Join(filepath.Dir(r.paths[0]), strings.Replace(fileName, "cluster", "witness", 1)))
 }
 
 // getFormerVoters returns the recorded voters that a new cluster of initialMemberCount members must list.

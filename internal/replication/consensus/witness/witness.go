@@ -68,6 +68,17 @@ func Open(path string) (*File, error) {
 	return witness, nil
 }
 
+// IsLocked reports whether a File is open at path. It takes a shared lock, so concurrent calls do not see each other.
+func IsLocked(path string) bool {
+	file, err := os.Open(path)
+	if err != nil {
+		return false
+	}
+	err = unix.Flock(int(file.Fd()), unix.LOCK_SH|unix.LOCK_NB)
+	_ = file.Close() // Nothing was written.
+	return errors.Is(err, unix.EWOULDBLOCK)
+}
+
 // Read returns the record, or nil if none was written since the machine booted.
 func (f *File) Read() (*Record, error) {
 	var stored page
