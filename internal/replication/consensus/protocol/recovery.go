@@ -127,8 +127,9 @@ func (c *Core) handleAdmissionRequest(from NodeID, request admissionRequest) {
 		}
 	case process.barrierIndex != 0 || (request.Term < c.term && c.usesEpochs()):
 	case progress.Match != 0 && c.enforcesRule(ruleMatchCheck) &&
-		(request.LastEntry.Index < progress.Match || !containsEntry(c.log, request.LastEntry)):
+		(request.LastEntry.Index < progress.Match || (request.LastEntry.Term != c.term && !containsEntry(c.log, request.LastEntry))):
 		// The library never lowers Match within a term, and the member no longer has what it acknowledged.
+		// An entry of this term is the leader's own, even if it has deleted that part of its log.
 		if !c.cluster.IsVoter(from) && c.usesEpochs() {
 			c.resetLearnerProgress(from)
 		} else if c.canCampaign() {
