@@ -239,7 +239,7 @@ func (c *Core) sendStatus() {
 	status.QuorumRoundTripTicks, status.ReserveBytes = c.getQuorumRoundTripTicks(), c.getReportedReserveBytes()
 	if leader := c.peers[c.leader]; leader != nil && c.known.GetFormat() >= version.Format3 {
 		status.HasReplicationFailed, status.HasLostRequests = leader.replication.hasFailed, c.hasLostRequests()
-		status.Suspension = c.getSuspensionCause()
+		status.Suspension, status.ConnectedVoterIDs = c.getSuspensionCause(), c.getConnectedVoterIDs()
 	}
 	attributes := membership.Member{Name: c.Name, ClientURLs: c.ClientURLs, Capacity: c.Capacity, TokenHash: membership.HashToken(c.ClusterToken)}
 	if self, _ := c.known.GetMember(c.id); c.recovery.isVerified && !isPublished(c.known, self, attributes) {
@@ -258,6 +258,7 @@ func (c *Core) handleFollowerStatus(from NodeID, status followerStatus) {
 	process.maxFormat = version.ResolveFormat(status.MaxFormat)
 	c.leading.getFollower(from).diskSpace = diskSpaceReport{space: status.DiskSpace, receivedAt: c.now, reserveBytes: status.ReserveBytes}
 	process.quorumRoundTripTicks, process.hasReplicationFailed = status.QuorumRoundTripTicks, status.HasReplicationFailed
+	process.connectedVoterIDs = status.ConnectedVoterIDs
 	if process.suspensionCause = status.Suspension; c.describeSuspension(status.Suspension) != "" {
 		process.suspendedUntil = c.now + rivalCallElectionTimeouts*c.ElectionTicks
 		c.updateSuspension()

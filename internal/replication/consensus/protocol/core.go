@@ -80,8 +80,8 @@ type peerState struct {
 	incarnation uint64
 	// committed is the newest entry of the History in the peer's last handshake.
 	committed raftlog.EntryID
-	// roundTripTicks is zero until the current connections have been measured.
-	roundTripTicks int64
+	// roundTripTicks is zero until the current connections have been measured. roundTripUpdatedAt is the tick at which it was set.
+	roundTripTicks, roundTripUpdatedAt int64
 	// isSendingSnapshot is true between Host.StartSnapshot and FinishSnapshot.
 	isSendingSnapshot bool
 	replication       replicationConnection

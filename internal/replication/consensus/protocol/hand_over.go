@@ -25,6 +25,8 @@ type handOverState struct {
 	slowTicks int64
 	// commitStallTicks counts the consecutive ticks in which failed connections have kept entries from committing.
 	commitStallTicks int64
+	// partitionTicks counts the consecutive ticks without a commit in which a follower has reached a majority that may store entries.
+	partitionTicks int64
 }
 
 // handOverIfStalled transfers leadership if this member's apply is stuck and another member is ahead.
@@ -50,7 +52,7 @@ func (c *Core) handOverIfStalled() {
 // SetPeerRoundTrip records the latest round-trip time to member id, rounded up to a positive number of ticks.
 func (c *Core) SetPeerRoundTrip(id NodeID, roundTripTicks int64) {
 	if peer := c.peers[id]; peer != nil {
-		peer.roundTripTicks = roundTripTicks
+		peer.roundTripTicks, peer.roundTripUpdatedAt = roundTripTicks, c.now
 	}
 }
 

@@ -67,7 +67,8 @@ type followerProcess struct {
 	activeUntil  int64
 	isVerified   bool
 	appliedIndex uint64
-	// quorumRoundTripTicks and hasReplicationFailed are those of the last status.
+	// connectedVoterIDs, quorumRoundTripTicks and hasReplicationFailed are those of the last status.
+	connectedVoterIDs    []NodeID
 	quorumRoundTripTicks int64
 	hasReplicationFailed bool
 	// suspensionCause is that of the last status, and counts until the tick suspendedUntil.
@@ -148,6 +149,7 @@ func (c *Core) tickLeader() {
 		c.promoteJoiningMembers()
 		c.chooseRelaySources()
 		c.handOverIfStalled()
+		c.handOverIfPartlyPartitioned()
 		c.handOverIfDiskIsFull()
 	}
 }

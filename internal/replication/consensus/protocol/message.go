@@ -78,6 +78,8 @@ type followerStatus struct {
 	HasReplicationFailed bool `json:",omitempty"`
 	// HasLostRequests asks for another leader, from Format3. See lossReport.
 	HasLostRequests bool `json:",omitempty"`
+	// ConnectedVoterIDs lists the voters that the sender reaches, from Format3.
+	ConnectedVoterIDs []NodeID `json:",omitempty"`
 	// Suspension makes the leader refuse requests, from Format3.
 	Suspension suspensionCause `json:",omitzero"`
 	// Attributes is set while the cluster state lacks the sender's name or client URLs.
