@@ -21,6 +21,7 @@ Sparing them for the life of the restored process (commit 6b96547) only moved th
 - Otherwise it suspends the caller. The follower's status carries that to its leader, because a majority may not reach the restored member itself.
 - The suspension has no timeout. With one, each restart of the restored member would let the former members acknowledge writes. It is not stored either, so a restart undoes a mistake without a file to delete.
 - Dropping all Raft messages instead was rejected. A member that has missed a removal may find a trial restore at the removed voter's URL, and must still learn of that removal.
+- An empty member that both clusters list prefers the one that is not suspended. Otherwise a restored member that lost its disk could join the former ones, and so end their suspension.
 - After a start or a pause, peer messages wait for a handshake with every voter. Without that, a resumed leader committed a queued write before its next dial was answered. This covers `--force-new-cluster` too.
 
 **What no rule can prevent.** Until the first handshake, each cluster has the input of a run in which it must serve ([fault model](fault-model.md)). Both may then have acknowledged writes, and the operator chooses.

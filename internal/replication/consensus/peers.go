@@ -102,6 +102,7 @@ func (h *peerHandler) Describe() []byte {
 	current := h.view.Load()
 	description := protocol.Description{Known: current.known, IsLeader: current.id != 0 && current.leader == current.id, IsForcing: h.isForcing}
 	description.HasLeader, description.IsVerified = current.leader != 0, (*Node)(h).GetStatus().IsVerified
+	description.IsSuspended = (*Node)(h).CheckServable() != nil
 	if current.id == 0 {
 		description.Known = h.initial
 	}

@@ -79,6 +79,8 @@ type Description struct {
 	IsVerified bool `json:",omitempty"`
 	// IsForcing is true if the process has started with a --force-new-cluster that the previous start did not have.
 	IsForcing bool `json:",omitempty"`
+	// IsSuspended is true while another cluster serves in place of the member's.
+	IsSuspended bool `json:",omitempty"`
 }
 
 // Bootstrap holds the inputs with which a member without an identity chooses one.
@@ -162,11 +164,15 @@ func (b Bootstrap) findExpectedMember(self membership.Member, known membership.S
 	return expected
 }
 
-// chooseDescription returns the newest description of this member's cluster, or zero. A cluster that lists this member precedes any other.
+// chooseDescription returns the newest description of this member's cluster, or zero. A cluster that lists this member precedes any other,
+// and then one without a suspended member does. IsSuspended of the result covers all members that have answered.
 func (b Bootstrap) chooseDescription(self membership.Member, descriptions map[NodeID]Description) (chosen Description) {
-	newestByClusterID := map[uint64]Description{}
+	newestByClusterID, isSuspended := map[uint64]Description{}, map[uint64]bool{}
 	for _, id := range sortedKeys(descriptions) {
 		description := descriptions[id]
+		if description.IsSuspended {
+			isSuspended[description.Known.ClusterID] = true
+		}
 		_, isObsolete := description.Known.GetMember(b.RemovedID)
 		if !isObsolete && b.isOwnCluster(self, id, description.Known) && description.isNewerThan(newestByClusterID[description.Known.ClusterID]) {
 			newestByClusterID[description.Known.ClusterID] = description
@@ -176,7 +182,11 @@ func (b Bootstrap) chooseDescription(self membership.Member, descriptions map[No
 		candidate := newestByClusterID[clusterID]
 		_, isInChosen := chosen.Known.GetMemberByPeerURL(b.PeerURLs)
 		_, isInCandidate := candidate.Known.GetMemberByPeerURL(b.PeerURLs)
-		if (isInCandidate && !isInChosen) || (isInCandidate == isInChosen && candidate.isNewerThan(chosen)) {
+		isPreferred := candidate.isNewerThan(chosen)
+		if candidate.IsSuspended = isSuspended[clusterID]; chosen.Known.ClusterID != 0 && candidate.IsSuspended != chosen.IsSuspended {
+			isPreferred = chosen.IsSuspended
+		}
+		if (isInCandidate && !isInChosen) || (isInCandidate == isInChosen && isPreferred) {
 			chosen = candidate
 		}
 	}
@@ -218,6 +228,8 @@ func (b Bootstrap) ChooseIdentity(descriptions map[NodeID]Description, isFinal b
 	case b.IsNew && !newest.Known.AcceptsToken(b.Token, b.PeerURLs):
 		return nil, fmt.Sprintf("the running cluster %x was founded with another --initial-cluster-token than %q: correct the flags, "+
 			"use --initial-cluster-state=existing to join that cluster, or stop its members to found a new one", newest.Known.ClusterID, b.Token), nil
+	case newest.IsSuspended && !isFinal:
+		return nil, waitingForCallers, nil
 	case newest.Known.ClusterID != 0 && (newest.IsLeader || isFinal || len(silent) == 0):
 		identity, waitingReason = b.adoptCluster(self, newest.Known)
 		return identity, waitingReason, nil

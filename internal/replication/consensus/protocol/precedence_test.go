@@ -71,3 +71,23 @@ func TestLeaderRefusesToStopARestoredClusterWithWrites(t *testing.T) {
 	leader.restore.isUnmodified = false
 	require.ErrorContains(t, leader.checkChange(stop), "has writes")
 }
+
+func TestEmptyMemberPrefersTheRestoredClusterToItsSuspendedPredecessor(t *testing.T) {
+	restored, former := newHandshakeCores(t, "axy", "", 2)['x'], newHandshakeCores(t, "abc", "", 1)['b']
+	self, _ := restored.known.GetMemberByPeerURL([]string{"http://a.invalid:1"})
+	bootstrap := Bootstrap{Initial: restored.known, PeerURLs: self.PeerURLs}
+	restored.known.Index, former.known.Index = 1, 2
+	descriptions := map[NodeID]Description{former.id: {Known: former.known, IsLeader: true, IsSuspended: true}}
+	chooseClusterID := func(isFinal bool) uint64 {
+		identity, _, err := bootstrap.ChooseIdentity(descriptions, isFinal)
+		require.NoError(t, err)
+		if identity == nil {
+			return 0
+		}
+		return identity.Known.ClusterID
+	}
+	require.Zero(t, chooseClusterID(false))
+	require.Equal(t, former.known.ClusterID, chooseClusterID(true))
+	descriptions[restored.id] = Description{Known: restored.known}
+	require.Equal(t, restored.known.ClusterID, chooseClusterID(true))
+}
