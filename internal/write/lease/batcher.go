@@ -2,6 +2,7 @@ package lease
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"levee.example/levee/internal/replication/consensus"
@@ -10,60 +11,83 @@ import (
 // MaxRenewalCount is the largest number of leases in one call of Manager.Renew.
 const MaxRenewalCount = 256
 
-// batcher merges the queries of concurrent callers into one leader call at a time.
+// batcher merges the queries of concurrent callers into one leader call at a time. After repeatInterval
+// without a response, the next call starts and repeats the queries. The first response counts, because
+// the earlier call may be slow instead of lost.
 type batcher struct {
-	node          Node
-	waitsForApply bool
-	callTimeout   time.Duration
+	node                        Node
+	waitsForApply               bool
+	repeatInterval, callTimeout time.Duration
 	// submissions is unbuffered: waiting callers are its queue, and they are charged for their own memory.
 	submissions chan *submission
 }
 
 type submission struct {
 	queries []query
-	// answers and err are set before done is closed.
+	// results buffers the result of the first call that ends.
+	results chan callResult
+}
+
+type callResult struct {
 	answers []answer
 	err     error
-	done    chan struct{}
 }
 
-func newBatcher(node Node, waitsForApply bool, callTimeout time.Duration) *batcher {
-	return &batcher{node: node, waitsForApply: waitsForApply, callTimeout: callTimeout, submissions: make(chan *submission)}
+func newBatcher(node Node, waitsForApply bool, repeatInterval, callTimeout time.Duration) *batcher {
+	return &batcher{node: node, waitsForApply: waitsForApply, repeatInterval: repeatInterval, callTimeout: callTimeout, submissions: make(chan *submission)}
 }
 
-// submitQueries sends at most MaxRenewalCount queries in a call that starts after
-// submitQueries does. It may retain queries after ctx ends.
+// submitQueries sends at most MaxRenewalCount queries in calls that start after
+// submitQueries does. It may retain queries after it returns.
 func (b *batcher) submitQueries(ctx context.Context, stopped <-chan struct{}, queries []query) ([]answer, error) {
-	submitted := &submission{queries: queries, done: make(chan struct{})}
-	select {
-	case b.submissions <- submitted:
-	case <-stopped:
-		return nil, consensus.ErrStopped
-	case <-ctx.Done():
-		return nil, context.Cause(ctx)
-	}
-	select {
-	case <-submitted.done:
-		return submitted.answers, submitted.err
-	case <-ctx.Done():
-		return nil, context.Cause(ctx)
+	submitted := &submission{queries: queries, results: make(chan callResult, 1)}
+	submissions := b.submissions
+	var repeatTimer <-chan time.Time
+	for {
+		select {
+		case submissions <- submitted:
+			submissions, repeatTimer = nil, time.After(b.repeatInterval)
+		case <-repeatTimer:
+			submissions = b.submissions
+		case result := <-submitted.results:
+			return result.answers, result.err
+		case <-stopped:
+			return nil, consensus.ErrStopped
+		case <-ctx.Done():
+			return nil, context.Cause(ctx)
+		}
 	}
 }
 
 func (b *batcher) sendBatches(ctx context.Context) {
+	var calls sync.WaitGroup
+	defer calls.Wait()
 	for {
 		select {
 		case first := <-b.submissions:
 			batch, queries := b.collectBatch(first)
-			answers, err := b.callLeader(ctx, queries)
-			for _, submitted := range batch {
-				if submitted.err = err; err == nil {
-					submitted.answers, answers = answers[:len(submitted.queries)], answers[len(submitted.queries):]
-				}
-				close(submitted.done)
-			}
+			waitContext, endWait := context.WithTimeout(ctx, b.repeatInterval)
+			calls.Go(func() {
+				defer endWait()
+				b.sendBatch(ctx, batch, queries)
+			})
+			<-waitContext.Done()
 		case <-ctx.Done():
 			return
+		}
+	}
+}
+
+func (b *batcher) sendBatch(ctx context.Context, batch []*submission, queries []query) {
+	answers, err := b.callLeader(ctx, queries)
+	for _, submitted := range batch {
+		result := callResult{err: err}
+		if err == nil {
+			result.answers, answers = answers[:len(submitted.queries)], answers[len(submitted.queries):]
+		}
+		select {
+		case submitted.results <- result:
+		default:
 		}
 	}
 }

@@ -117,8 +117,8 @@ func Start(options Options) *Manager {
 		minTTLSeconds:  int64(math.Ceil(1.5 * options.ElectionTimeout.Seconds())),
 		requestTimeout: requestTimeout,
 		renewalTimeout: 3 * callTimeout,
-		immediateCalls: newBatcher(options.Node, false, callTimeout),
-		appliedCalls:   newBatcher(options.Node, true, 2*callTimeout),
+		immediateCalls: newBatcher(options.Node, false, callTimeout, 3*callTimeout),
+		appliedCalls:   newBatcher(options.Node, true, requestTimeout, 2*callTimeout), // These end before a repetition.
 		renewedTotal:   metrics.NewCounter(prometheus.CounterOpts{Name: "levee_lease_renewed_total", Help: "Lease renewals acknowledged by this member."}),
 		expiredTotal:   metrics.NewCounter(prometheus.CounterOpts{Name: "levee_lease_expired_total", Help: "Leases that this member expired as the leader."}),
 		stopped:        ctx.Done(),
