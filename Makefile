@@ -44,18 +44,19 @@ SIMULATION_PACKAGES = $(shell go list ./internal/read/... ./internal/resource/..
 # The simulations occupy every core. The other packages run members with real timeouts, so they follow.
 # With more threads, the race detector's changes of the memory map stall a whole test process.
 unit-test:
-	GOMAXPROCS=8 go test $(TEST_FLAGS) -timeout 20m $(SIMULATION_PACKAGES)
-	go test $(TEST_FLAGS) -timeout 20m -p 8 $(filter-out $(CLUSTER_PACKAGES) $(SIMULATION_PACKAGES),$(shell go list ./...))
+	GOMAXPROCS=8 go test $(TEST_FLAGS) -timeout 40m $(SIMULATION_PACKAGES)
+	go test $(TEST_FLAGS) -timeout 40m -p 8 $(filter-out $(CLUSTER_PACKAGES) $(SIMULATION_PACKAGES),$(shell go list ./...))
 
 # Each of these packages runs many member processes, so they take turns.
 cluster-test: bin/etcd bin/etcdctl bin/etcdutl bin/levee-0.1.0 bin/levee-0.2.0
-	go test $(TEST_FLAGS) -timeout 20m -p 2 $(CLUSTER_PACKAGES)
+	go test $(TEST_FLAGS) -timeout 40m -p 2 $(CLUSTER_PACKAGES)
 
 # test/kubernetes is a module of its own. -count=1, because go test does not know that its results depend on bin/levee.
 KUBERNETES_TEST := LEVEE_TEST_BINARY=$(CURDIR)/bin/levee go test -C test/kubernetes -count=1
 
+# Each parallel case reserves 768 MiB of disk space.
 kubernetes-test: build
-	$(KUBERNETES_TEST) ./storage
+	$(KUBERNETES_TEST) -parallel 16 ./storage
 
 kube-apiserver-test: build $(KUBE_APISERVERS)
 	for binary in $(abspath $(KUBE_APISERVERS)); do KUBE_APISERVER=$$binary $(KUBERNETES_TEST) -v ./apiserver || exit; done

@@ -251,11 +251,14 @@ func (s *scenario) writePastRetention(members ...*localcluster.Member) {
 	const writtenMetric, sizeMetric = "levee_log_written_bytes_total", "levee_log_size_bytes"
 	// The margin covers what was in flight to the stopped member.
 	const marginBytes = 8 << 20
+	// The limit is a count, because the duration depends on the disk.
+	const maxWriteCount = 4000
 	for _, member := range members {
 		initialBytes := s.readMetric(member, writtenMetric)
-		s.waitUntil(member.Name+" deletes log segments", func() bool {
+		for writeCount, hasDeleted := 0, false; !hasDeleted; writeCount++ {
+			require.Less(s.t, writeCount, maxWriteCount, "%s deletes no log segments", member.Name)
 			s.writeActions(member, record.NewPut(s.GetKey("retention/%d", s.GetNewestRevision()), 256<<10))
-			return s.readMetric(member, sizeMetric)+marginBytes < s.readMetric(member, writtenMetric)-initialBytes
-		})
+			hasDeleted = s.readMetric(member, sizeMetric)+marginBytes < s.readMetric(member, writtenMetric)-initialBytes
+		}
 	}
 }
