@@ -108,7 +108,7 @@ func (s *session) applyWatchResponse(message *rawMessage, state *watchState) err
 	if err != nil {
 		return err
 	}
-	// The first response of a stream has no events, so none of another cluster reaches the view. grpc-proxy can omit its cluster ID.
+	// Events of another cluster reach the view only through grpc-proxy, and are never committed. The proxy can omit its cluster ID.
 	if err := position.checkClusterID(cmp.Or(response.Header.GetClusterId(), position.ClusterID)); err != nil {
 		return err
 	}
@@ -139,8 +139,10 @@ func (s *session) applyWatchResponse(message *rawMessage, state *watchState) err
 
 // newCancellationError returns a status for isRetryable. reason is an error's message, or the text of a whole status.
 func newCancellationError(reason string) error {
-	if _, message, isStatusText := strings.Cut(reason, " desc = "); isStatusText {
-		reason = message
+	for code := codes.Canceled; code <= codes.Unauthenticated; code++ {
+		if message, hasCode := strings.CutPrefix(reason, status.Error(code, "").Error()); hasCode {
+			return status.Error(code, message)
+		}
 	}
 	return status.Error(codes.Unknown, cmp.Or(reason, "the server canceled the watch"))
 }

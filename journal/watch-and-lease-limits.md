@@ -13,6 +13,7 @@ Each behavior below was compared with the promises in [guarantees.md](../docs/gu
 | Automatic compaction ends a list after a wait of 5 minutes | The list gets the compacted error. An unlimited wait would let overlapping lists fill the disk |
 | Clients behind one load balancer are refused when their member fails and the others are full | The refusal is retryable, and admitting them would exceed the budget. Their leases last one TTL after the last acknowledged renewal |
 | A write is applied, but fails with `response is too large` or `request timed out` | Only four errors promise that nothing was applied, and `convertAppliedError` gives none of them. The first says that the write was applied (`TestWriteWithAnOversizedResponseIsAppliedOnceAndReportsThat`), and etcd has the same limit of 2 GiB. Refusing it beforehand would make every member read the results during apply. Success without the results would be a wrong answer |
+| After a restore behind grpc-proxy, `Mirror` passes one response of the new cluster to `View.Apply` | It then sees the cluster ID, and calls `Reset` before any `Commit` |
 | A stalled list loses its whole connection when others need its memory | Its unsent bytes are in the transport and the socket, and a status would queue behind them. Every call of the connection gets `Unavailable` |
 
 ## Checks that were once loosened

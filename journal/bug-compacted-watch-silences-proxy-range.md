@@ -1,0 +1,10 @@
+# Behind grpc-proxy, a compacted watch silences the other watches of its range
+
+- **Found by** the clients tester.
+- **Symptom.** One client watched a busy key from a compacted revision. Another client's watch of that key then got no events and no error.
+- **Cause.** The proxy keeps an ended watch until its client cancels it, and takes the cancellation's header revision of 0 as its position. It moves the watches of a range to one that is further behind, so they join the ended one.
+  etcd sends the same header. With a client that sends no cancel request, as npm `etcd3`, the other watch got 1 of 5 events from both Levee and etcd.
+- **Failed attempt.** A header revision above all real ones. The other watch then got 5 of 5 events. But the proxy moved the cancelled watch to the running one, and its next event ended the `etcd3` process with an uncaught exception.
+  Any lower revision, once the running watch has reached it, gives the original bug.
+- **Rejected.** Delaying the cancellation by 100 ms, as etcd does. That makes the silence rarer on a busy key only because the other watches then join in time to be cancelled as compacted, falsely.
+- **Open.** Only the proxy can fix it. `TestCompactedWatchDoesNotSilenceItsRangeBehindAProxy` shows it.
