@@ -11,46 +11,53 @@ import (
 // MaxRenewalCount is the largest number of leases in one call of Manager.Renew.
 const MaxRenewalCount = 256
 
-// batcher merges the queries of concurrent callers into one leader call at a time. After repeatInterval
-// without a response, the next call starts and repeats the queries. The first response counts, because
-// the earlier call may be slow instead of lost.
+// callTiming has the timeouts of a batcher's leader calls. With equal fields, one call runs at a time.
+type callTiming struct {
+	// A call delays the next one for at most overlapDelay, so at most timeout/overlapDelay calls run at a time.
+	overlapDelay, timeout time.Duration
+	// After each repeatInterval, unanswered queries also join a further call, because the first may be lost.
+	repeatInterval time.Duration
+}
+
+// batcher merges the queries of concurrent callers into few leader calls.
 type batcher struct {
-	node                        Node
-	waitsForApply               bool
-	repeatInterval, callTimeout time.Duration
+	node          Node
+	waitsForApply bool
+	timing        callTiming
 	// submissions is unbuffered: waiting callers are its queue, and they are charged for their own memory.
 	submissions chan *submission
 }
 
+// submission may be in several calls. The first one that ends sets its result.
 type submission struct {
 	queries []query
-	// results buffers the result of the first call that ends.
-	results chan callResult
+	// answers and err are set, in resultOnce, before done is closed.
+	answers    []answer
+	err        error
+	resultOnce sync.Once
+	done       chan struct{}
 }
 
-type callResult struct {
-	answers []answer
-	err     error
-}
-
-func newBatcher(node Node, waitsForApply bool, repeatInterval, callTimeout time.Duration) *batcher {
-	return &batcher{node: node, waitsForApply: waitsForApply, repeatInterval: repeatInterval, callTimeout: callTimeout, submissions: make(chan *submission)}
+func newBatcher(node Node, waitsForApply bool, timing callTiming) *batcher {
+	return &batcher{node: node, waitsForApply: waitsForApply, timing: timing, submissions: make(chan *submission)}
 }
 
 // submitQueries sends at most MaxRenewalCount queries in calls that start after
 // submitQueries does. It may retain queries after it returns.
 func (b *batcher) submitQueries(ctx context.Context, stopped <-chan struct{}, queries []query) ([]answer, error) {
-	submitted := &submission{queries: queries, results: make(chan callResult, 1)}
-	submissions := b.submissions
+	submitted := &submission{queries: queries, done: make(chan struct{})}
+	// After a send, submissions is nil until repeatTimer fires.
 	var repeatTimer <-chan time.Time
-	for {
+	for submissions := b.submissions; ; {
 		select {
 		case submissions <- submitted:
-			submissions, repeatTimer = nil, time.After(b.repeatInterval)
+			if submissions = nil; b.timing.repeatInterval < b.timing.timeout {
+				repeatTimer = time.After(b.timing.repeatInterval)
+			}
 		case <-repeatTimer:
 			submissions = b.submissions
-		case result := <-submitted.results:
-			return result.answers, result.err
+		case <-submitted.done:
+			return submitted.answers, submitted.err
 		case <-stopped:
 			return nil, consensus.ErrStopped
 		case <-ctx.Done():
@@ -66,12 +73,12 @@ func (b *batcher) sendBatches(ctx context.Context) {
 		select {
 		case first := <-b.submissions:
 			batch, queries := b.collectBatch(first)
-			waitContext, endWait := context.WithTimeout(ctx, b.repeatInterval)
+			delay, endDelay := context.WithTimeout(ctx, b.timing.overlapDelay)
 			calls.Go(func() {
-				defer endWait()
+				defer endDelay()
 				b.sendBatch(ctx, batch, queries)
 			})
-			<-waitContext.Done()
+			<-delay.Done()
 		case <-ctx.Done():
 			return
 		}
@@ -81,14 +88,14 @@ func (b *batcher) sendBatches(ctx context.Context) {
 func (b *batcher) sendBatch(ctx context.Context, batch []*submission, queries []query) {
 	answers, err := b.callLeader(ctx, queries)
 	for _, submitted := range batch {
-		result := callResult{err: err}
+		var ownAnswers []answer
 		if err == nil {
-			result.answers, answers = answers[:len(submitted.queries)], answers[len(submitted.queries):]
+			ownAnswers, answers = answers[:len(submitted.queries)], answers[len(submitted.queries):]
 		}
-		select {
-		case submitted.results <- result:
-		default:
-		}
+		submitted.resultOnce.Do(func() {
+			submitted.answers, submitted.err = ownAnswers, err
+			close(submitted.done)
+		})
 	}
 }
 
@@ -107,7 +114,7 @@ func (b *batcher) collectBatch(next *submission) (batch []*submission, queries [
 }
 
 func (b *batcher) callLeader(ctx context.Context, queries []query) ([]answer, error) {
-	ctx, cancel := context.WithTimeout(ctx, b.callTimeout)
+	ctx, cancel := context.WithTimeout(ctx, b.timing.timeout)
 	defer cancel()
 	response, err := b.node.CallLeader(ctx, encodeCall(queries, b.waitsForApply))
 	if err != nil {

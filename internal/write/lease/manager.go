@@ -111,14 +111,17 @@ func Start(options Options) *Manager {
 	requestTimeout := 5*time.Second + 2*options.ElectionTimeout
 	// A call that was lost is repeated after callTimeout, which is below the minimum TTL.
 	callTimeout := max(options.ElectionTimeout, 750*time.Millisecond)
+	// A slow call stays open meanwhile. It takes up to three round trips, and a leader stays while one is below the election timeout.
+	immediateTiming := callTiming{overlapDelay: callTimeout / 4, repeatInterval: callTimeout, timeout: 3 * callTimeout}
+	appliedTiming := callTiming{overlapDelay: 2 * callTimeout, repeatInterval: 2 * callTimeout, timeout: 2 * callTimeout}
 	metrics := promauto.With(options.Registerer)
 	m := &Manager{
 		options:        options,
 		minTTLSeconds:  int64(math.Ceil(1.5 * options.ElectionTimeout.Seconds())),
 		requestTimeout: requestTimeout,
-		renewalTimeout: 3 * callTimeout,
-		immediateCalls: newBatcher(options.Node, false, callTimeout, 3*callTimeout),
-		appliedCalls:   newBatcher(options.Node, true, requestTimeout, 2*callTimeout), // These end before a repetition.
+		renewalTimeout: immediateTiming.timeout,
+		immediateCalls: newBatcher(options.Node, false, immediateTiming),
+		appliedCalls:   newBatcher(options.Node, true, appliedTiming),
 		renewedTotal:   metrics.NewCounter(prometheus.CounterOpts{Name: "levee_lease_renewed_total", Help: "Lease renewals acknowledged by this member."}),
 		expiredTotal:   metrics.NewCounter(prometheus.CounterOpts{Name: "levee_lease_expired_total", Help: "Leases that this member expired as the leader."}),
 		stopped:        ctx.Done(),

@@ -7,69 +7,50 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"levee.example/levee/internal/storage/mvcc"
+	"levee.example/levee/internal/base/wait"
 )
 
-// delayedNode delays the response to each leader call by the result of getDelay.
-type delayedNode struct {
-	*fakeMember
-	getDelay func() time.Duration
-}
-
-func (delayedNode) HandleLeaderCalls(func(context.Context, []byte) ([]byte, error)) {}
-
-func (n delayedNode) CallLeader(ctx context.Context, request []byte) ([]byte, error) {
-	response, err := n.fakeMember.CallLeader(ctx, request)
-	select {
-	case <-time.After(n.getDelay()):
-		return response, err
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	}
-}
-
-func startDelayedFollower(t *testing.T, leader *fakeMember, getDelay func() time.Duration) *Manager {
-	follower := Start(Options{Node: delayedNode{leader, getDelay}, Proposer: leader, Timers: NewTimers(electionTimeout), ElectionTimeout: electionTimeout})
-	t.Cleanup(follower.Stop)
-	return follower
-}
-
-func TestResponsesAfterAnElectionTimeoutAreAccepted(t *testing.T) {
-	testWithFakeMember(t, func(t *testing.T, leader *fakeMember) {
-		follower := startDelayedFollower(t, leader, func() time.Duration { return electionTimeout * 18 / 10 })
-		var clients sync.WaitGroup
-		for id := mvcc.LeaseID(1); id <= 10; id++ {
-			ttlSeconds := 100 + int64(id)
-			leader.grantLease(t, id, ttlSeconds)
-			clients.Go(func() {
-				renewals, _, err := follower.Renew(t.Context(), []mvcc.LeaseID{id}, false)
-				assert.NoError(t, err)
-				assert.Equal(t, []Renewal{{ID: id, TTLSeconds: ttlSeconds}}, renewals)
-				_, grantedSeconds, err := follower.GetTimeToLive(t.Context(), id)
-				assert.NoError(t, err)
-				assert.Equal(t, ttlSeconds, grantedSeconds)
-				_, err = follower.Revoke(t.Context(), id)
-				assert.NoError(t, err)
-			})
-			time.Sleep(electionTimeout / 3)
+func TestRenewalsSucceedOverASlowLinkToTheLeader(t *testing.T) {
+	testWithFakeMember(t, func(t *testing.T, m *fakeMember) {
+		// A call takes up to three round trips, and a leader stays while one is below the election timeout.
+		const callDuration = 3 * electionTimeout * 9 / 10
+		m.grantLease(t, 1, 10)
+		var runningCount, maxRunningCount int
+		m.handler = func(ctx context.Context, request []byte) ([]byte, error) {
+			m.runLocked(func() { runningCount++; maxRunningCount = max(maxRunningCount, runningCount) })
+			defer m.runLocked(func() { runningCount-- })
+			if err := wait.SleepFor(ctx, callDuration); err != nil {
+				return nil, err
+			}
+			return m.handleCall(ctx, request)
 		}
-		clients.Wait()
+		var renewals sync.WaitGroup
+		for range 100 {
+			renewals.Go(func() { m.assertRenewal(t, 1, 10) })
+			time.Sleep(70 * time.Millisecond)
+		}
+		renewals.Wait()
+		_, _, err := m.GetTimeToLive(t.Context(), 1)
+		require.NoError(t, err)
+		m.runLocked(func() { require.LessOrEqual(t, maxRunningCount, 12) })
 	})
 }
 
-func TestLostCallIsRepeatedBeforeTheMinimumTTL(t *testing.T) {
-	testWithFakeMember(t, func(t *testing.T, leader *fakeMember) {
-		var nextDelay atomic.Int64
-		nextDelay.Store(int64(time.Hour))
-		follower := startDelayedFollower(t, leader, func() time.Duration { return time.Duration(nextDelay.Swap(0)) })
-		leader.grantLease(t, 1, 2)
+func TestLostCallIsRepeatedAfterAnElectionTimeout(t *testing.T) {
+	testWithFakeMember(t, func(t *testing.T, m *fakeMember) {
+		m.grantLease(t, 1, 2)
+		var hasLostCall atomic.Bool
+		m.handler = func(ctx context.Context, request []byte) ([]byte, error) {
+			if !hasLostCall.Swap(true) {
+				<-ctx.Done()
+				return nil, ctx.Err()
+			}
+			return m.handleCall(ctx, request)
+		}
 		startTime := time.Now()
-		renewals, _, err := follower.Renew(t.Context(), []mvcc.LeaseID{1}, false)
-		require.NoError(t, err)
-		require.Equal(t, []Renewal{{ID: 1, TTLSeconds: 2}}, renewals)
-		require.Less(t, time.Since(startTime), electionTimeout*3/2)
+		m.assertRenewal(t, 1, 2)
+		require.LessOrEqual(t, time.Since(startTime), electionTimeout+queryRetryInterval+roundTripTime)
 	})
 }
