@@ -14,11 +14,14 @@ The [limit of 1/16](bug-budget-below-existing-data.md) refused all three. Below 
 | Watches | Each loader pinned a block, one read ahead, and the encoder made a further copy. Pages were allocated before the size was checked | One such block at a time, no read-ahead and no copy. The size is checked first |
 | Compares, `HashKV` | A further copy | None |
 
-**Fix.** With those changes, the limit is just above what the send pools can hold, which also limited release 0.2.0. Those pools are now smaller by 0.1% of the budget or less.
+**Fix.** With those changes, the limit is just above what `list_send` can hold, which also limited the ranges of release 0.2.0. That pool is now smaller by 0.1% of the budget or less.
+A watch of that release had no limit but the OOM kill.
+
+**Failed attempt.** The first version refused a value between the pool's size and the limit as retryable, so clientv3 repeated the call until its timeout. It now gets the error that states the budget.
 
 Single runs in a cgroup, on a saturated machine, with five values and eight clients of each kind (gets, lists, watches and compares) at once: the peak of anonymous memory was 76 of 128 MiB with 9.5 MB, and 173 of 256 MiB with 33 MB.
 
 **Cost.** A list shares no blocks after such a value. Values within the member's own request limit take the same paths as before.
 
 **Tests.** `TestValueThatTheSmallestBudgetCanSendIsReadable`, `TestReadLimitAllowsEveryValueThatCanBeSent`, `TestValuesAboveTheCacheSizeBypassTheCache`,
-`TestEventsAboveTheCacheSizeAreLoadedOneAtATime` and `TestEventAboveTheDataLimitGetsNoPages`.
+`TestValueAboveTheSendPoolStatesTheBudgetThatItNeeds`, `TestListChecksTheDataLimitBeforeItReservesMemory`, `TestEventsAboveTheCacheSizeAreLoadedOneAtATime` and `TestEventAboveTheDataLimitGetsNoPages`.

@@ -18,6 +18,7 @@ Since such an index now shrinks by itself, one of up to 36% may open.
 | Before: 200 keys with a common prefix | 36 and 56 MB | 113 MiB | Fails |
 | After: 330 random keys | 37 and 15 MB | 92 MiB | Serves |
 | After: 195 keys with a common prefix, SIGKILL | 7 and 11 MB | 96 MiB | Serves |
+| After: 50,000 random keys of 8,000 bytes | 20 and 13 MB | 78 MiB | Serves |
 
 **Failed attempt.** Four times the target size merged nothing when one key exceeded that target. The size now also depends on the longest key.
 Rejected: refusing the deletion, because a lease expires without a client; only a higher limit at the start, because 67 MB need the whole budget to open.

@@ -10,6 +10,8 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"levee.example/levee/internal/read/compress"
+	"levee.example/levee/internal/resource/budget"
+	"levee.example/levee/internal/storage/mvcc"
 	"levee.example/levee/internal/storage/mvcc/mvcctest"
 )
 
@@ -38,4 +40,23 @@ func TestValuesAboveTheCacheSizeBypassTheCache(t *testing.T) {
 			}
 		}
 	}
+}
+
+// limitedStore refuses values above 21 KiB.
+type limitedStore struct{ Store }
+
+func (limitedStore) CheckValueSize(version *mvcc.Version) error {
+	return budget.DataLimit(256 << 10).CheckReadSize(version.ValueSizeBytes)
+}
+
+func TestListChecksTheDataLimitBeforeItReservesMemory(t *testing.T) {
+	f := newFixture(t, fixtureOptions{CacheSizeBytes: 64 << 10, ResponsePoolBytes: 128 << 10, ChunkSizeBytes: 4 << 10})
+	f.scanner.store = limitedStore{f.scanner.store}
+	f.Apply(mvcctest.NewPut(formatKey(0), nil), mvcctest.NewPut(formatKey(1), make([]byte, 256<<10)))
+	request := &pb.RangeRequest{Key: formatKey(0), RangeEnd: formatKey(2)}
+	_, err := f.readAndVerify(f.newStream(), request, true)
+	require.ErrorIs(t, err, budget.ErrDataTooLarge)
+	request.KeysOnly = true
+	_, err = f.readAndVerify(f.newStream(), request, true)
+	require.NoError(t, err)
 }

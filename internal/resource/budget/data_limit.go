@@ -59,10 +59,22 @@ func (l DataLimit) CheckIndexTables(sizeBytes int64) error {
 	return l.checkSize("index table metadata", sizeBytes, int64(l)*32/100, 17)
 }
 
-// checkSize recommends budgetFactor times sizeBytes, with which a member would accept the data from clients.
+// CheckResponseSize returns ErrDataTooLarge for a part of a response that p can never hold, so that no client retries it.
+func (p *Pool) CheckResponseSize(sizeBytes int64) error {
+	if sizeBytes <= p.GetLimitBytes() {
+		return nil
+	}
+	return newDataTooLargeError("a response", sizeBytes, bytesPerRequestByte)
+}
+
 func (l DataLimit) checkSize(description string, sizeBytes, maxBytes, budgetFactor int64) error {
 	if l == 0 || sizeBytes <= maxBytes {
 		return nil
 	}
+	return newDataTooLargeError(description, sizeBytes, budgetFactor)
+}
+
+// newDataTooLargeError recommends budgetFactor times sizeBytes, with which a member would accept the data from clients.
+func newDataTooLargeError(description string, sizeBytes, budgetFactor int64) error {
 	return fmt.Errorf("%w: %s of %d bytes: raise --memory-budget to %dMiB", ErrDataTooLarge, description, sizeBytes, sizeBytes*budgetFactor>>20+1)
 }

@@ -130,6 +130,9 @@ func (s *Stream) ReservePiece(sizeBytes int64) (*budget.Reservation, error) {
 	if queuedBytes == 0 && sizeBytes <= maxUnreservedBytes {
 		return nil, nil
 	}
+	if err := s.method.Pools.Responses.CheckResponseSize(sizeBytes); err != nil {
+		return nil, err
+	}
 	if queuedBytes > maxQueuedBytes {
 		if err := s.WaitWritable(s.ctx); err != nil {
 			return nil, err
