@@ -6,8 +6,8 @@
 
 **Cause.** A restored cluster did not know which cluster it replaces. Stopping every caller was rejected earlier, because a mistaken restore of one member must not stop a healthy majority.
 
-**Fix, for a predecessor that still runs.** Restored members wait one election timeout for callers. They found no cluster while one calls that has a leader, and dials a voter with their name or peer URL. They exit as members with a foreign directory do.
-Both come from the flags, because a restore without them stores the defaults. The first version needed the stored name and URL to match. The tester of the split-brain fixes got past it with the default name, and the tester of the operator's tools with the default URL.
+**Fix, for a predecessor that still runs.** Restored members wait one election timeout for callers. They found no cluster while one calls that has a leader, and dials a voter with two of their name, peer URL and token. They exit as members with a foreign directory do.
+These come from the flags, because a restore without them stores the defaults. The first version needed the stored name and URL to match. The tester of the split-brain fixes got past it with the default name, and the tester of the operator's tools with the default URL.
 Matching every caller was rejected: a stale DNS record of an unrelated cluster can lead to a restored member.
 
 **Failed attempt, for one that starts later.** The restored cluster refused an older cluster's voters as `replaced`, which stopped them as after `--force-new-cluster` (commit 3cc7828). It spared a cluster that had a leader.
@@ -24,8 +24,14 @@ Sparing them for the life of the restored process (commit 6b96547) only moved th
 - An empty member that both clusters list prefers the one that is not suspended. Otherwise a restored member that lost its disk could join the former ones, and so end their suspension.
 - After a start or a pause, peer messages wait for a handshake with every voter. Without that, a resumed leader committed a queued write before its next dial was answered. This covers `--force-new-cluster` too.
 
+**Defects of that fix,** which its tester found.
+
+- The URL alone identified the predecessor. A mistyped `member update` then suspended a healthy cluster, which refused the correction. It now takes the name or the token too, and `MemberUpdate` is served.
+- One machine with an image from an abandoned restore suspended the running cluster. A member that is unverified and cannot serve now leaves a caller with a leader alone.
+- Callers of release 0.1.0 were not recognized, because they send no member list.
+
 **What no rule can prevent.** Until the first handshake, each cluster has the input of a run in which it must serve ([fault model](fault-model.md)). Both may then have acknowledged writes, and the operator chooses.
-A cluster that 0.2.0 restored has no founding time, so it cannot tell its predecessor from its successor. Members of that release list only IDs, and obey no suspension. So the restored cluster yields to them, if one of those IDs is its own.
+A cluster that 0.2.0 restored has no founding time, so it cannot tell its predecessor from its successor. Members of earlier releases name only the ID that they dial, and obey no suspension. So the restored cluster yields to them, if that ID is its own.
 
 **Cost.** A restored cluster of several members starts one election timeout later. A mistaken restore that gets a write while the majority is cut off suspends that majority until the operator acts.
 A start, or a pause above 0.8 s, costs one more handshake per voter, and up to 0.5 s if one of them hangs. The handshake has three more fields and two more refusals, and the status one more field.

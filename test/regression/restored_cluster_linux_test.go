@@ -35,6 +35,8 @@ func TestFormerMembersThatResumeAfterARestoreRefuseTheirClients(t *testing.T) {
 	_, err = watch.Recv()
 	require.NoError(t, err)
 
+	replaced, err := restored.GetStatus(ctx)
+	require.NoError(t, err)
 	for _, member := range former {
 		require.NoError(t, member.Pause())
 	}
@@ -62,6 +64,11 @@ func TestFormerMembersThatResumeAfterARestoreRefuseTheirClients(t *testing.T) {
 	}
 	_, err = readKey()
 	require.ErrorContains(t, err, reason)
+	require.Eventually(t, func() bool {
+		update := &pb.MemberUpdateRequest{ID: replaced.Header.MemberId, PeerURLs: []string{restored.AdvertisePeerURL}}
+		_, err := pb.NewClusterClient(connection).MemberUpdate(ctx, update)
+		return err == nil
+	}, time.Minute, 10*time.Millisecond, "a suspended member refuses MemberUpdate")
 	runLevee("snapshot", "save", backupPath, "--allow-stale", "--endpoints", former[0].ClientURL)
 	f.putKeys("restored/", 1, 1, 1)
 

@@ -59,9 +59,8 @@ func (h *peerHandler) Authorize(credentials peer.Credentials, urls []string) *pe
 	defer n.unlock()
 	known := n.core.GetKnownCluster()
 	// The member list is not used, because a restore may have stored the default name and peer URL.
-	if credentials.Target.HasName(n.options.Name) || slices.ContainsFunc(n.options.AdvertisePeerURLs, credentials.Target.HasURL) {
-		presented.TargetID = NodeID(credentials.Target.ID)
-	}
+	presented.HasTargetURL = slices.ContainsFunc(n.options.AdvertisePeerURLs, credentials.Target.HasURL)
+	presented.TargetID, presented.HasTargetName = NodeID(credentials.Target.ID), credentials.Target.HasName(n.options.Name)
 	switch err := n.core.AuthorizePeer(presented); {
 	case err == nil:
 		if err := protocol.CheckPeerFormat(known, credentials.MaxFormat); err != nil {

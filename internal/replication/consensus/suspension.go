@@ -1,11 +1,15 @@
 package consensus
 
 import (
-	"errors"
 	"sync/atomic"
 
 	"levee.example/levee/internal/base/wait"
 )
+
+// SuspensionError is the error of Node.CheckServable. It is the member's WaitingReason.
+type SuspensionError string
+
+func (e SuspensionError) Error() string { return string(e) }
 
 // suspensionView publishes protocol.Core.GetSuspensionReason.
 type suspensionView struct {
@@ -28,7 +32,7 @@ func (v *suspensionView) publishReason(reason string) {
 // CheckServable returns an error while another cluster serves in place of this one, after a restore. It takes no lock.
 func (n *Node) CheckServable() error {
 	if reason := n.suspension.reason.Load(); reason != nil {
-		return errors.New(*reason)
+		return SuspensionError(*reason)
 	}
 	return nil
 }

@@ -1,12 +1,14 @@
 package api
 
 import (
+	"errors"
 	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"levee.example/levee/internal/replication/consensus"
 	"levee.example/levee/internal/server/rpc"
 )
 
@@ -14,6 +16,9 @@ import (
 func (s *Server) refuseDuringDispute(fullName string, stream *rpc.Stream) error {
 	switch err := s.CheckServable(); {
 	case err == nil || fullName == pb.Maintenance_Status_FullMethodName:
+		return nil
+	case fullName == pb.Cluster_MemberUpdate_FullMethodName && errors.As(err, new(consensus.SuspensionError)):
+		// A wrong peer URL can be the cause of the suspension.
 		return nil
 	case fullName != pb.Maintenance_Snapshot_FullMethodName:
 		return status.Errorf(codes.Unavailable, "levee: %v", err)

@@ -17,8 +17,9 @@ type Credentials struct {
 	ClusterID, BootstrapID uint64
 	// HasLeader is false while the member is suspended.
 	HasLeader bool
-	// TargetID is the member that a dialer expects, if the accepting process has its name or the dialed URL. Otherwise it is zero.
-	TargetID NodeID
+	// TargetID is the member that a dialer expects. The two flags report whether the accepting process has its name, and the dialed URL.
+	TargetID                    NodeID
+	HasTargetName, HasTargetURL bool
 	// History is zero if the peer is of release 0.1.0.
 	History History
 }

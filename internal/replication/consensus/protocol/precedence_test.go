@@ -20,6 +20,9 @@ func newRestoredCore(t *testing.T) *Core {
 
 func TestPrecedenceBetweenARestoredClusterAndItsPredecessor(t *testing.T) {
 	resetFounding := func(c *Core, _ *Credentials) { c.known.ClusterID = c.known.RestoreID }
+	rebootBesideStoppedVoter := func(c *Core, _ *Credentials) {
+		c.known.Members, c.recovery.isVerified, c.restore.isUnmodified = newHandshakeCores(t, "ax", "", 2)['a'].known.Members, false, false
+	}
 	for name, test := range map[string]struct {
 		callers              string
 		hasLeader            bool
@@ -39,7 +42,15 @@ func TestPrecedenceBetweenARestoredClusterAndItsPredecessor(t *testing.T) {
 		"later cluster": {callers: "bc", hasLeader: true,
 			configure: func(_ *Core, caller *Credentials) { caller.History.BranchTime = 3 }},
 		"another name at the voter's URL": {callers: "b", expected: PrecedenceRestored,
-			configure: func(c *Core, caller *Credentials) { c.Name, caller.TargetID = "other", c.id }},
+			configure: func(c *Core, caller *Credentials) { c.Name, caller.HasTargetURL = "other", true }},
+		"another name and token at the voter's URL": {callers: "bc", hasLeader: true,
+			configure: func(c *Core, caller *Credentials) {
+				c.Name, c.ClusterToken, caller.HasTargetURL = "other", "other", true
+			}},
+		"image of one of several restored machines": {callers: "bc", hasLeader: true, configure: rebootBesideStoppedVoter},
+		"rebooted member and a starting majority":   {callers: "bc", expected: PrecedenceRestored, configure: rebootBesideStoppedVoter},
+		"release 0.1.0": {callers: "bc", hasLeader: true, expected: PrecedenceRestored, isBlocked: true,
+			configure: func(_ *Core, caller *Credentials) { caller.History = History{} }},
 		"another name and URL": {callers: "b",
 			configure: func(c *Core, _ *Credentials) { c.Name = "other" }},
 		"release 0.2.0": {callers: "bc", hasLeader: true, expected: PrecedenceRestored, isBlocked: true,
@@ -51,7 +62,10 @@ func TestPrecedenceBetweenARestoredClusterAndItsPredecessor(t *testing.T) {
 		for _, callerName := range test.callers {
 			former[callerName].recovery.isVerified = true
 			caller := former[callerName].GetCredentials()
-			if caller.HasLeader = test.hasLeader; test.configure != nil {
+			for i := range caller.History.Voters {
+				caller.History.Voters[i].TokenHash = membership.HashToken("")
+			}
+			if caller.TargetID, caller.HasLeader = restored.id, test.hasLeader; test.configure != nil {
 				test.configure(restored, &caller)
 			}
 			restored.now += restored.ElectionTicks

@@ -1,6 +1,10 @@
 package protocol
 
-import "slices"
+import (
+	"slices"
+
+	"levee.example/levee/internal/replication/consensus/membership"
+)
 
 // The predecessor of a restored cluster may still run, or start again, and dials the restored members that have its voters' URLs.
 // They decide which of the two clusters is suspended. See journal/bug-former-majority-after-restore.md.
@@ -55,13 +59,24 @@ func (c *Core) isPredecessor(peer Credentials) bool {
 		return false
 	}
 	if len(peer.History.Voters) == 0 {
-		// An earlier release lists only IDs. That of a founder is derived from its token and peer URLs.
-		return slices.Contains(peer.History.MemberIDs, c.id)
+		// An earlier release names only the ID of its target. That of a founder is derived from its token and peer URLs.
+		return peer.TargetID == c.id
 	}
 	self, _ := c.known.GetMember(c.id)
 	// A restore may have stored the default name.
 	self.Name = c.Name
-	return peer.History.findVoter(self).ID != 0 || peer.History.hasVoter(peer.TargetID)
+	return peer.History.findVoter(self).ID != 0 || c.isDialedAsVoter(peer)
+}
+
+// isDialedAsVoter reports whether this process has two of the name, the URL and the token of the voter that peer has dialed.
+// One alone may come from a mistyped URL or a stale DNS record of an unrelated cluster.
+func (c *Core) isDialedAsVoter(peer Credentials) bool {
+	tokenHash := membership.HashToken(c.ClusterToken)
+	return slices.ContainsFunc(peer.History.Voters, func(voter VoterSummary) bool {
+		// A voter's token is unknown before Format3.
+		mayHaveToken := voter.TokenHash == 0 || voter.TokenHash == tokenHash || peer.History.TokenHash == tokenHash
+		return voter.ID == peer.TargetID && ((peer.HasTargetName && peer.HasTargetURL) || (mayHaveToken && (peer.HasTargetName || peer.HasTargetURL)))
+	})
 }
 
 // observePredecessor takes the handshake of a peer that belongs to another cluster.
@@ -106,6 +121,9 @@ func (c *Core) GetPrecedence(peer Credentials) Precedence {
 		return PrecedenceUnknown
 	case !c.recovery.isVerified && (c.yieldsToPredecessor() || c.HasRecordOfOtherCluster):
 		// The directory may be a copy that lacks the requests, or that of an abandoned restore.
+		return PrecedenceUnknown
+	case !c.recovery.isVerified && c.leader == 0 && !c.isSoleVoter() && peer.HasLeader:
+		// An image of the whole machine may date from an abandoned restore. This member cannot serve alone.
 		return PrecedenceUnknown
 	case c.yieldsToPredecessor():
 		return PrecedencePredecessor
