@@ -89,7 +89,7 @@ func TestSmallMemberDoesNotLoadAStoredValueOfALargeOne(t *testing.T) {
 	s.putValue("key", value)
 	require.NoError(t, s.KillMembers(member))
 	s.startWithSmallBudget(member)
-	// The first to need the value is the replay of the log, the copier, or this compare.
+	// The first to need the value is the replay of the log, or this compare.
 	client := s.dialMember(member)
 	stop := s.startLoops(1, func(ctx context.Context, _ int) {
 		_, _ = client.Txn(ctx).If(clientv3.Compare(clientv3.Value("key"), ">", "")).Then(clientv3.OpPut("other", "")).Commit()

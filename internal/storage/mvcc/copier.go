@@ -282,8 +282,9 @@ func (e *engine) loadWindow(window *copyWindow, batch *valuestore.Batch, runStep
 }
 
 func (e *engine) addLoggedValues(reader *valueReader, versions []Version, batch *valuestore.Batch) error {
+	versions = slices.DeleteFunc(versions, func(version Version) bool { return e.addIfOversized(&version, batch) })
 	for ; len(versions) > 0; versions = versions[len(reader.group):] {
-		if err := reader.selectGroup(versions, e.options.DataLimit.CheckValueSize); err != nil {
+		if err := reader.selectGroup(versions, e.options.DataLimit); err != nil {
 			return err
 		}
 		if err := reader.loadFromLog(e.options.Log); err != nil {

@@ -64,7 +64,7 @@ type Options struct {
 	IndexTables *budget.Cache
 	// ValueStoreBytes limits the memory of the value store and the copier, all on the Go heap.
 	ValueStoreBytes int64
-	// DataLimit makes a read of a larger value fail. The Writer and background work fail at any data above it.
+	// DataLimit makes a read of a larger value fail. The Writer fails at any data above it.
 	DataLimit budget.DataLimit
 	// Disk limits the temporary use of disk space. The default has no limit.
 	Disk Disk

@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"levee.example/levee/internal/base/diskio"
+	"levee.example/levee/internal/resource/budget"
 	"levee.example/levee/internal/storage/mvcc/valuestore"
 	"levee.example/levee/internal/storage/raftlog"
 )
@@ -99,7 +100,7 @@ func (s *Store) readValuesFrom(e *engine, versions []Version, consume func(int, 
 	defer s.releaseValueReader(r)
 	isKeyOrdered := len(versions) > 1 && slices.IsSortedFunc(versions, func(a, b Version) int { return bytes.Compare(a.Key, b.Key) })
 	for start := 0; start < len(versions); start += len(r.group) {
-		if err := r.selectGroup(versions[start:], e.options.DataLimit.CheckReadSize); err != nil {
+		if err := r.selectGroup(versions[start:], e.options.DataLimit); err != nil {
 			return err
 		}
 		if err := r.loadGroup(e, isKeyOrdered); err != nil {
@@ -134,14 +135,14 @@ func describeValueError(version *Version, err error) error {
 }
 
 // selectGroup makes a non-empty prefix of versions the group.
-func (r *valueReader) selectGroup(versions []Version, checkSize func(encodedBytes int) error) error {
+func (r *valueReader) selectGroup(versions []Version, limit budget.DataLimit) error {
 	count, sizeBytes := 0, 0
 	for ; count < min(len(versions), maxGroupVersionCount); count++ {
 		nextSizeBytes := sizeBytes + int(versions[count].address.encodedSizeBytes)
 		if count > 0 && nextSizeBytes > maxGroupSizeBytes {
 			break
 		}
-		if err := checkSize(int(versions[count].address.encodedSizeBytes)); err != nil {
+		if err := limit.CheckReadSize(int(versions[count].address.encodedSizeBytes)); err != nil {
 			return describeValueError(&versions[count], err)
 		}
 		sizeBytes = nextSizeBytes

@@ -15,11 +15,23 @@ type Batch struct {
 	records []record
 	// chunk is the free part of the newest allocation for keys and values.
 	chunk []byte
+	// streamedValues replace the empty values of their records.
+	streamedValues map[VersionID]streamedValue
 }
 
 // Add copies key and value into b.
 func (b *Batch) Add(key RecordKey, value []byte) {
 	b.records = append(b.records, record{RecordKey: RecordKey{Key: b.copyBytes(key.Key), ID: key.ID}, value: b.copyBytes(value)})
+}
+
+// AddStreamed is Add for a value of sizeBytes that is too large to load. Append calls
+// streamPieces several times, and each call must pass the whole value to consume or fail.
+func (b *Batch) AddStreamed(key RecordKey, sizeBytes int, streamPieces func(consume func(piece []byte)) error) {
+	b.Add(key, nil)
+	if b.streamedValues == nil {
+		b.streamedValues = map[VersionID]streamedValue{}
+	}
+	b.streamedValues[key.ID] = streamedValue{sizeBytes, streamPieces}
 }
 
 func (b *Batch) copyBytes(data []byte) []byte {

@@ -69,9 +69,14 @@ type record struct {
 }
 
 func appendRecord(buffer []byte, r *record) []byte {
-	buffer = binary.AppendUvarint(buffer, uint64(len(r.Key)))
-	buffer = binary.AppendUvarint(buffer, uint64(len(r.value)))
-	return append(append(append(buffer, r.ID[:]...), r.Key...), r.value...)
+	return append(appendRecordPrefix(buffer, &r.RecordKey, len(r.value)), r.value...)
+}
+
+// appendRecordPrefix appends the bytes of a record that precede its value.
+func appendRecordPrefix(buffer []byte, key *RecordKey, valueSizeBytes int) []byte {
+	buffer = binary.AppendUvarint(buffer, uint64(len(key.Key)))
+	buffer = binary.AppendUvarint(buffer, uint64(valueSizeBytes))
+	return append(append(buffer, key.ID[:]...), key.Key...)
 }
 
 // decodeRecord fills r from the start of data, which it aliases, and returns the remaining bytes.
@@ -102,9 +107,14 @@ func (h blockHandle) getEndOffset() int64 { return h.Offset + int64(h.SizeBytes)
 
 // sealBlock fills in the header that precedes the payload in block.
 func sealBlock(block []byte, kind byte) {
-	binary.LittleEndian.PutUint32(block[4:], uint32(len(block)))
-	block[8] = kind
-	binary.LittleEndian.PutUint32(block, crc32.Checksum(block[4:], castagnoliTable))
+	binary.LittleEndian.PutUint32(block, startBlock(block, uint32(len(block)), kind))
+}
+
+// startBlock fills in the header at the start of prefix, except for the checksum. It returns the checksum so far.
+func startBlock(prefix []byte, sizeBytes uint32, kind byte) uint32 {
+	binary.LittleEndian.PutUint32(prefix[4:], sizeBytes)
+	prefix[8] = kind
+	return crc32.Checksum(prefix[4:], castagnoliTable)
 }
 
 // getBlockSize returns the unverified size in a block header.

@@ -72,3 +72,29 @@ func (w *fileWriter) copyOversizedBlock(key *RecordKey, source *runFile, block b
 	w.addChild(0, w.separator, copied)
 	return nil
 }
+
+// streamedValue is the value of a record that is too large to load.
+type streamedValue struct {
+	sizeBytes int
+	// streamPieces passes the whole value to consume at each call.
+	streamPieces func(consume func(piece []byte)) error
+}
+
+// addStreamedRecord is addRecord for value. It reads the value twice, because the checksum of a block precedes it.
+func (w *fileWriter) addStreamedRecord(key *RecordKey, value streamedValue) error {
+	w.finishRecordBlock()
+	w.addKey(key)
+	prefix := appendRecordPrefix(make([]byte, blockHeaderSizeBytes), key, value.sizeBytes)
+	block := blockHandle{Offset: w.offset, SizeBytes: uint32(len(prefix) + value.sizeBytes)}
+	checksum := startBlock(prefix, block.SizeBytes, blockKindRecords)
+	if err := value.streamPieces(func(piece []byte) { checksum = crc32.Update(checksum, castagnoliTable, piece) }); err != nil {
+		return err
+	}
+	binary.LittleEndian.PutUint32(prefix, checksum)
+	w.writeBytes(prefix)
+	if err := value.streamPieces(w.writeBytes); err != nil {
+		return err
+	}
+	w.addChild(0, w.separator, block)
+	return nil
+}

@@ -186,7 +186,11 @@ func (s *Store) Append(batch *Batch, lastID VersionID, progress []byte, runStep 
 	for len(remaining) > 0 {
 		written, err := s.writeFile(s.options.MayPartition(), runStep, func(writer *fileWriter) (bool, error) {
 			for endOffset := writer.offset + stepSizeBytes; len(remaining) > 0 && writer.offset < endOffset && !writer.isFull(); remaining = remaining[1:] {
-				writer.addRecord(&remaining[0])
+				if value, isStreamed := batch.streamedValues[remaining[0].ID]; !isStreamed {
+					writer.addRecord(&remaining[0])
+				} else if err := writer.addStreamedRecord(&remaining[0].RecordKey, value); err != nil {
+					return false, err
+				}
 			}
 			return len(remaining) > 0, nil
 		})
