@@ -12,6 +12,8 @@ import (
 const (
 	// minSparseStepCount steps over reclaimed rows add about 8 ms to a walk.
 	minSparseStepCount = 64 << 10
+	// A step over a longer key counts once for each keyBytesPerStep.
+	keyBytesPerStep = 256
 	// maxStepsPerCall is what a call of an iterator takes internally without reclaimed rows.
 	maxStepsPerCall = 4
 )
@@ -30,7 +32,9 @@ func countExcessSteps(iterator *pebble.Iterator) int {
 // reportIfSparse requests a compaction of the rows that iterator has walked, if they were sparse. It
 // replaces an earlier request, which the next walk of that range repeats.
 func (e *engine) reportIfSparse(iterator *pebble.Iterator, lowerBound, upperBound []byte) {
-	if countExcessSteps(iterator) < minSparseStepCount {
+	rows := iterator.Stats().InternalStats
+	stepWeight := max(1, int(rows.KeyBytes/max(rows.PointCount, 1)/keyBytesPerStep))
+	if countExcessSteps(iterator)*stepWeight < minSparseStepCount {
 		return
 	}
 	if iterator.Valid() {

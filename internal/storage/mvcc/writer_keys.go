@@ -105,6 +105,7 @@ func (w *Writer) DeleteRange(r KeyRange) (count int64, err error) {
 	}
 	// The keys bypass the cache, which they would only evict, so their rows must reach the index.
 	var latest keyState
+	earlierSparseRange := w.engine.sparseRange.Load()
 	keyCount, err := w.walkRange(r, func(version *Version) bool {
 		if count++; count < w.latest.getMaxRemovalCount() {
 			w.latest.removeState(version.Key)
@@ -117,8 +118,8 @@ func (w *Writer) DeleteRange(r KeyRange) (count int64, err error) {
 	if err != nil {
 		return 0, err
 	}
-	// A client repeats a DeleteRange that timed out. Walking the deleted keys could time out again, indefinitely.
-	if keyCount >= minEmptyRangeKeyCount {
+	// A client repeats a DeleteRange that timed out. Walking the deleted keys or the reclaimed rows could time out again, indefinitely.
+	if keyCount >= minEmptyRangeKeyCount || w.engine.sparseRange.Load() != earlierSparseRange {
 		w.emptyRange = &KeyRange{Start: bytes.Clone(r.Start), End: bytes.Clone(r.End)}
 	}
 	return count, w.flushBatch()
