@@ -31,11 +31,13 @@ The table has the Puts that an idle member of 128 MiB refused within 0.9 s, in t
 | **And the connection's window is 2 MiB instead of 4** | 0, 0 | 0, 0 | 0, 0 | Not run |
 
 - **Failed attempts.** A fixed small window splits requests that had been complete after one frame or two, and could wait in the socket in any number. A lowered setting alone comes too late on loopback, where the client writes a whole connection window before it reads.
-  With a window that stayed at 2 MiB, deferred frames could take all of it, which stopped the admitted calls until the pause ended. So it returns to 4 MiB behind the lowered setting.
-- **Fix.** When the windows of a connection's incomplete writes exceed 1/64 of the budget, the member lowers `SETTINGS_INITIAL_WINDOW_SIZE`. A write gets the rest of its window once its body has memory, and waits for that in `large_messages`.
+  With a window that stayed at 2 MiB, deferred frames could take all of it, which stopped the admitted calls until the pause ended. So it rises to 4 MiB before they do.
+  At first a stream got the whole difference to 64 KiB, so the setting could never rise again. The tester of this fix showed that later bursts of 2,500 Puts of 3 kB on that connection were then refused.
+- **Fix.** When the windows of a connection's incomplete writes exceed 1/64 of the budget, the member lowers `SETTINGS_INITIAL_WINDOW_SIZE`. A write gets 16 KiB more once its body has memory, for which it may wait in `large_messages`. grpc-go then grants the rest as the handler reads.
   Other streams, such as those of renewals, get it as soon as they have used half of the lowered window. Frames that were already on their way are charged to `paused_input` if the reader cannot pause.
+  After the burst the setting is 48 KiB, so that no stream has more than the 64 KiB that grpc-go accepts.
 - **Rejected.** `REFUSED_STREAM` makes grpc-go repeat a call, but only once, and other libraries report an error.
-- **Cost.** For the rest of that connection's life, a request above the lowered window and below 64 KiB takes one more round trip. In 2 GiB that takes 512 incomplete writes at once, and the window is 16 KiB.
-  Raising the setting again would give open streams more than grpc-go accepts. Below 256 MiB, a connection starts with a smaller window.
+- **Cost.** During a burst, a request between the lowered window and 64 KiB takes up to four more round trips. In 2 GiB a burst is 512 incomplete writes at once, and the window is 16 KiB.
+  Afterwards, that connection's requests of 48 to 64 KiB take one more. Below 256 MiB, a connection starts with a smaller window.
 - **Limit.** The first KiB of each waiting call still takes memory. In 128 MiB, 13 and 0 of 1,000 Puts of 30 kB, and 651 and 635 of 2,000 Puts of 17 kB, were refused without their wait.
 - **Tests.** `TestBurstOfLargeValuesWaits`, `TestBurstLargerThanItsMemoryWaitsInTheClient`, and the others in `request_window_test.go`.

@@ -185,7 +185,10 @@ func (c *connection) tryChargeDeferredBytes(addedBytes int64) bool {
 	if memory.reservation == nil {
 		memory.reservation = c.pause.method.Pools.PausedInput.NewReservation(c.clientID)
 	}
-	return !c.isClosed && memory.tryResize(memory.reservedBytes+addedBytes)
+	isCharged := !c.isClosed && memory.tryResize(memory.reservedBytes+addedBytes)
+	c.extendConnectionWindowLocked()
+	c.restoreWindowsAfterBurstLocked()
+	return isCharged
 }
 
 // checkDeferredCalls runs in each sweep, and reports whether the connection needs the next one too. A client

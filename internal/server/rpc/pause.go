@@ -288,6 +288,7 @@ func (s *Stream) setPauseRoleLocked(role pauseRole) {
 	previousCount := counts[pauseRunning]
 	counts[s.input.pauseRole]--
 	counts[role]++
+	s.connection.restoreWindowsAfterBurstLocked()
 	if difference := min(counts[pauseRunning], 1) - min(previousCount, 1); difference != 0 {
 		s.connection.server.runningConnectionCount.Add(int64(difference))
 	}

@@ -1,25 +1,33 @@
 package rpc
 
-import "golang.org/x/net/http2"
+import (
+	"cmp"
+
+	"golang.org/x/net/http2"
+)
 
 // A client sends one frame of each request in turn, so a burst delivers the window of every request before any is complete.
 // At such a burst the member lowers the connection's SETTINGS_INITIAL_WINDOW_SIZE, and the rest of each write waits in the client
-// until it has memory. grpc-go still assumes streamWindowBytes, so frameWriter grants the difference to each stream that needs
-// it. The setting never rises again, because that would add the difference a second time. See journal/bug-burst-cannot-wait.md.
+// until it has memory. grpc-go does not know of that, so frameWriter extends the window of each stream that may continue. See journal/bug-burst-cannot-wait.md.
 const (
 	// A burst is a set of incomplete writes whose windows exceed 1/burstWindowsDivisor of the budget.
 	burstWindowsDivisor = 64
 	// The lowered window is 1/loweredWindowDivisor of the budget, and at most one frame: 1 KiB in 128 MiB.
 	loweredWindowDivisor = 128 << 10
+	// windowExtensionBytes is how much a handler must read before grpc-go sends its own WINDOW_UPDATE frame.
+	windowExtensionBytes = streamWindowBytes / 4
+	// restoredWindowBytes follows a burst. An extension cannot be taken back, and grpc-go resets a stream that exceeds streamWindowBytes.
+	restoredWindowBytes = streamWindowBytes - windowExtensionBytes
 )
 
 // requestWindows is the flow control of a connection's requests, under connection.mutex.
 type requestWindows struct {
-	// loweredBytes is zero while streams start with streamWindowBytes.
-	loweredBytes int32
-	// isSettingUnsent and extendedStreamIDs are the frames that frameWriter has yet to send.
-	isSettingUnsent   bool
-	extendedStreamIDs []uint32
+	// loweredBytes is zero outside a burst.
+	loweredBytes         int32
+	isConnectionExtended bool
+	// The fields below are the frames that frameWriter has yet to send.
+	isSettingUnsent, isConnectionExtensionUnsent bool
+	extendedStreamIDs                            []uint32
 }
 
 // requestWindow is a stream's part of requestWindows.
@@ -31,8 +39,7 @@ type requestWindow struct {
 	isExtended bool
 }
 
-// getInitialConnectionWindowBytes limits what a client sends before it sees the lowered setting. The window
-// then rises to connectionWindowBytes, because deferred frames keep their part of it from the admitted calls.
+// getInitialConnectionWindowBytes limits what a client sends before it sees the lowered setting.
 func (s *Server) getInitialConnectionWindowBytes() int32 {
 	return int32(min(connectionWindowBytes, s.options.Plan.TotalBytes/burstWindowsDivisor))
 }
@@ -44,18 +51,41 @@ func (r *frameReader) lowerWindowsInBurst(header *frameHeader) {
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	totalBytes, incompleteCount := r.server.options.Plan.TotalBytes, int64(r.pause.callCounts[pauseOpen]+len(r.pause.deferred.calls))
-	if r.requestWindows.loweredBytes != 0 || incompleteCount*streamWindowBytes <= totalBytes/burstWindowsDivisor {
+	if r.requestWindows.loweredBytes != 0 || !r.server.isBurst(r.pause.callCounts[pauseOpen]+len(r.pause.deferred.calls)) {
 		return
 	}
-	r.requestWindows = requestWindows{loweredBytes: int32(min(totalBytes/loweredWindowDivisor, maxFramePayloadBytes)), isSettingUnsent: true}
+	totalBytes := r.server.options.Plan.TotalBytes
+	r.requestWindows.loweredBytes, r.requestWindows.isSettingUnsent = int32(min(totalBytes/loweredWindowDivisor, maxFramePayloadBytes)), true
 	for _, stream := range r.streams {
 		stream.extendWindowLocked(0)
 	}
 	r.requestWindowFramesLocked()
 }
 
-// extendWindowLocked records addedBytes of input. It restores streamWindowBytes if the client may need them, and the input need not wait.
+// restoreWindowsAfterBurstLocked follows each change of the incomplete writes. A lowered window splits small requests, which could otherwise wait in the socket.
+func (c *connection) restoreWindowsAfterBurstLocked() {
+	const hysteresisFactor = 4
+	if windows := &c.requestWindows; windows.loweredBytes != 0 && c.pause.deferred.memory.reservedBytes == 0 && !c.server.isBurst(hysteresisFactor*c.pause.callCounts[pauseOpen]) {
+		windows.loweredBytes, windows.isSettingUnsent = 0, true
+		c.requestWindowFramesLocked()
+	}
+}
+
+func (s *Server) isBurst(incompleteWriteCount int) bool {
+	return int64(incompleteWriteCount)*streamWindowBytes > s.options.Plan.TotalBytes/burstWindowsDivisor
+}
+
+// extendConnectionWindowLocked raises the window to connectionWindowBytes before deferred frames
+// leave none of it to the admitted calls. grpc-go can be withholding a quarter.
+func (c *connection) extendConnectionWindowLocked() {
+	windows, initialBytes := &c.requestWindows, int64(c.server.getInitialConnectionWindowBytes())
+	if !windows.isConnectionExtended && initialBytes < connectionWindowBytes && c.pause.deferred.memory.reservedBytes >= initialBytes*3/4 {
+		windows.isConnectionExtended, windows.isConnectionExtensionUnsent = true, true
+		c.requestWindowFramesLocked()
+	}
+}
+
+// extendWindowLocked records addedBytes of input. It grants windowExtensionBytes once, if the client may need them, and the input need not wait.
 func (s *Stream) extendWindowLocked(addedBytes int) {
 	windows, window := &s.connection.requestWindows, &s.input.window
 	window.receivedBytes = min(window.receivedBytes+int32(addedBytes), streamWindowBytes)
@@ -122,17 +152,17 @@ func (w *frameWriter) writeWindowUpdates(hasMoreData bool) error {
 	c.mutex.Lock()
 	windows := &c.requestWindows
 	if windows.isSettingUnsent {
-		frames = encodeSettingsFrame(http2.SettingInitialWindowSize, uint32(windows.loweredBytes))
-		if addedBytes := connectionWindowBytes - c.server.getInitialConnectionWindowBytes(); addedBytes > 0 {
-			frames = appendWindowUpdateFrame(frames, 0, addedBytes)
-		}
+		frames = encodeSettingsFrame(http2.SettingInitialWindowSize, uint32(cmp.Or(windows.loweredBytes, restoredWindowBytes)))
+	}
+	if windows.isConnectionExtensionUnsent {
+		frames = appendWindowUpdateFrame(frames, 0, connectionWindowBytes-c.server.getInitialConnectionWindowBytes())
 	}
 	for _, streamID := range windows.extendedStreamIDs {
 		if stream := c.streams[streamID]; stream != nil && !stream.isClosed && !stream.isReset {
-			frames = appendWindowUpdateFrame(frames, streamID, streamWindowBytes-windows.loweredBytes)
+			frames = appendWindowUpdateFrame(frames, streamID, windowExtensionBytes)
 		}
 	}
-	windows.isSettingUnsent, windows.extendedStreamIDs = false, nil
+	windows.isSettingUnsent, windows.isConnectionExtensionUnsent, windows.extendedStreamIDs = false, false, nil
 	c.mutex.Unlock()
 	return w.writeBatched(frames, hasMoreData)
 }

@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"bytes"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"strconv"
@@ -32,25 +33,32 @@ func TestBurstLargerThanItsMemoryWaitsInTheClient(t *testing.T) {
 				})
 			}
 			require.NoError(t, calls.Wait())
+			accepted := server.server.getConnections()[0]
+			waitUntil(t, func() bool {
+				accepted.mutex.Lock()
+				defer accepted.mutex.Unlock()
+				return accepted.requestWindows.loweredBytes == 0
+			})
 		})
 	}
 }
 
-// lowerWindows makes the server's only connection see a burst.
-func lowerWindows(t *testing.T, server fixture) (loweredBytes int) {
+// lowerWindows makes the server's only connection see a burst, until endBurst is called.
+func lowerWindows(t *testing.T, server fixture) (loweredBytes int, endBurst func()) {
 	const incompleteCount = 1000
 	accepted := server.server.getConnections()[0]
 	addOpenCalls := func(count int) int {
 		accepted.mutex.Lock()
 		defer accepted.mutex.Unlock()
 		accepted.pause.callCounts[pauseOpen] += count
+		accepted.restoreWindowsAfterBurstLocked()
 		return int(accepted.requestWindows.loweredBytes)
 	}
 	addOpenCalls(incompleteCount)
 	accepted.reader.lowerWindowsInBurst(&frameHeader{1: maxFramePayloadBytes >> 8})
-	loweredBytes = addOpenCalls(-incompleteCount)
+	loweredBytes = addOpenCalls(0)
 	require.Positive(t, loweredBytes)
-	return loweredBytes
+	return loweredBytes, func() { require.Zero(t, addOpenCalls(-incompleteCount)) }
 }
 
 func TestRequestsOfEverySizePassALoweredWindow(t *testing.T) {
@@ -63,11 +71,17 @@ func TestRequestsOfEverySizePassALoweredWindow(t *testing.T) {
 			require.Len(t, response.Value, sizeBytes)
 		}
 		requireEcho(0)
-		for _, boundaryBytes := range []int{lowerWindows(t, server), maxFramePayloadBytes, 50 << 10, streamWindowBytes, 4 * streamWindowBytes} {
-			for sizeBytes := boundaryBytes - 12; sizeBytes <= boundaryBytes; sizeBytes++ {
-				requireEcho(sizeBytes)
+		loweredBytes, endBurst := lowerWindows(t, server)
+		requireEverySize := func() {
+			for _, boundaryBytes := range []int{loweredBytes, maxFramePayloadBytes, loweredBytes + windowExtensionBytes, restoredWindowBytes, streamWindowBytes, 4 * streamWindowBytes} {
+				for sizeBytes := boundaryBytes - 12; sizeBytes <= boundaryBytes; sizeBytes++ {
+					requireEcho(sizeBytes)
+				}
 			}
 		}
+		requireEverySize()
+		endBurst()
+		requireEverySize()
 	}
 }
 
@@ -96,6 +110,27 @@ func TestOpenStreamsContinueAfterTheWindowIsLowered(t *testing.T) {
 			exchange(sizeBytes)
 		}
 	}
+}
+
+func TestExtendedStreamMayFillItsWindowAfterABurst(t *testing.T) {
+	resumed := make(chan struct{})
+	server := startServer(t, func(stream *Stream) error {
+		err := errors.Join(echoMessage(stream), echoMessage(stream))
+		select {
+		case <-resumed:
+		case <-stream.Context().Done():
+		}
+		return errors.Join(err, echoMessage(stream))
+	})
+	stream := openStream(t.Context(), t, server.dial(t))
+	require.NoError(t, errors.Join(stream.SendMsg(wrapperspb.Bytes(nil)), stream.RecvMsg(&wrapperspb.BytesValue{})))
+	loweredBytes, endBurst := lowerWindows(t, server)
+	require.NoError(t, errors.Join(stream.SendMsg(wrapperspb.Bytes(make([]byte, loweredBytes))), stream.RecvMsg(&wrapperspb.BytesValue{})))
+	endBurst()
+	require.NoError(t, stream.SendMsg(wrapperspb.Bytes(make([]byte, 4*streamWindowBytes))))
+	waitUntil(t, func() bool { return server.plan.Writes.Streams.GetUsedBytes() > callBytes+restoredWindowBytes })
+	close(resumed)
+	require.NoError(t, stream.RecvMsg(&wrapperspb.BytesValue{}))
 }
 
 func TestWindowUpdatesAreInsertedOnlyBetweenFramesAndHeaderBlocks(t *testing.T) {
