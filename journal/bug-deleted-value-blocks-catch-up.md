@@ -9,9 +9,10 @@
 **Fix.** After it has sent an applied entry of over 8 MiB three times without an acknowledgement, the leader sends a snapshot.
 Comparing the entry with the member's published budget was rejected: a new or empty member publishes its budget only after it has caught up.
 
-**Regression.** The reviewer of this fix left the value live. The snapshot then had it only in its log, and the receiver's copier refused it, and so stopped the member at every start.
+**Regressions.** The reviewers of this fix left the value live. The snapshot then had it only in its log, and the receiver's copier refused it, and so stopped the member at every start.
 The copier now moves such a value in pieces, as [merges](bug-merge-of-oversized-value.md) do.
+The leader also never sent the entry again, so a member without space for a snapshot stayed behind even after its budget was raised. Each snapshot's end now resets the count.
 
 **Cost.** A link that breaks three times during one such entry also causes a snapshot. No protocol changed.
 
-**Tests.** `TestSmallMemberCatchesUpPastADeletedLargeValue`, `TestCopierCopiesValuesAboveTheDataLimit` and `TestCopierVerifiesValuesAboveTheDataLimit`.
+**Tests.** `TestSmallMemberCatchesUpPastADeletedLargeValue`, `TestLargeEntryIsSentAgainAfterItsSnapshotFails`, `TestCopierCopiesValuesAboveTheDataLimit` and `TestCopierVerifiesValuesAboveTheDataLimit`.

@@ -204,6 +204,8 @@ func (c *Core) FinishSnapshot(to NodeID, isSuccess bool) {
 		return
 	}
 	state := &c.leading.getFollower(to).catchUp
+	// The member may accept the entry by now, and have no space for a snapshot.
+	state.largeEntry = largeEntrySends{}
 	state.nextSnapshotAt = c.now + c.ElectionTicks<<min(state.snapshotFailureCount, maxSnapshotBackoffExponent)
 	if state.snapshotFailureCount++; isSuccess {
 		state.snapshotFailureCount = 0

@@ -12,8 +12,9 @@ import (
 // budget only after it has caught up.
 const (
 	// Every memory budget accepts an entry of largeEntryBytes.
-	largeEntryBytes        = 8 << 20
-	maxLargeEntrySendCount = 3
+	largeEntryBytes = 8 << 20
+	// maxLargeEntrySendCount includes the send that shows the failure of its predecessor.
+	maxLargeEntrySendCount = 4
 )
 
 // largeEntrySends counts the appends with the first large entry that a follower lacks.
