@@ -6,7 +6,7 @@
 
 **Cause.** A restored cluster did not know which cluster it replaces. Stopping every caller was rejected earlier, because a mistaken restore of one member must not stop a healthy majority.
 
-**Fix, for a predecessor that still runs.** Restored members wait one election timeout for callers. They found no cluster while one calls that has a leader, and dials a voter with two of their name, peer URL and token. They exit as members with a foreign directory do.
+**Fix, for a predecessor that still runs.** Restored members wait one election timeout for callers. They found no cluster while one calls that has a leader, and dials a voter with their peer URL, or their name and token. They exit as members with a foreign directory do.
 These come from the flags, because a restore without them stores the defaults. The first version needed the stored name and URL to match. The tester of the split-brain fixes got past it with the default name, and the tester of the operator's tools with the default URL.
 Matching every caller was rejected: a stale DNS record of an unrelated cluster can lead to a restored member.
 
@@ -26,8 +26,10 @@ Sparing them for the life of the restored process (commit 6b96547) only moved th
 
 **Defects of that fix,** which its tester found.
 
-- The URL alone identified the predecessor. A mistyped `member update` then suspended a healthy cluster, which refused the correction. It now takes the name or the token too, and `MemberUpdate` is served.
+- A mistyped `member update` named an unrelated restored cluster. That stopped for good, or suspended the healthy one, which refused the correction. The stop now needs the voter's name, and `MemberUpdate` is served.
+  The first attempt ignored a match of the URL alone. A restore with a new name and token then served beside its predecessor.
 - One machine with an image from an abandoned restore suspended the running cluster. A member that is unverified and cannot serve now leaves a caller with a leader alone.
+  It still suspends one without, until it gets its current directory: that input equals a former majority's start while the other restored members are down.
 - Callers of release 0.1.0 were not recognized, because they send no member list.
 
 **What no rule can prevent.** Until the first handshake, each cluster has the input of a run in which it must serve ([fault model](fault-model.md)). Both may then have acknowledged writes, and the operator chooses.

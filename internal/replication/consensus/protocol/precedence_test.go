@@ -43,7 +43,9 @@ func TestPrecedenceBetweenARestoredClusterAndItsPredecessor(t *testing.T) {
 			configure: func(_ *Core, caller *Credentials) { caller.History.BranchTime = 3 }},
 		"another name at the voter's URL": {callers: "b", expected: PrecedenceRestored,
 			configure: func(c *Core, caller *Credentials) { c.Name, caller.HasTargetURL = "other", true }},
-		"another name and token at the voter's URL": {callers: "bc", hasLeader: true,
+		"the voter's name with another URL and token": {callers: "bc", hasLeader: true,
+			configure: func(c *Core, _ *Credentials) { c.known.Members[0].PeerURLs, c.ClusterToken = nil, "other" }},
+		"another name and token at the voter's URL": {callers: "bc", hasLeader: true, expected: PrecedencePredecessor, isBlocked: true,
 			configure: func(c *Core, caller *Credentials) {
 				c.Name, c.ClusterToken, caller.HasTargetURL = "other", "other", true
 			}},
@@ -68,6 +70,7 @@ func TestPrecedenceBetweenARestoredClusterAndItsPredecessor(t *testing.T) {
 			if caller.TargetID, caller.HasLeader = restored.id, test.hasLeader; test.configure != nil {
 				test.configure(restored, &caller)
 			}
+			caller.HasTargetName = restored.Name == "a"
 			restored.now += restored.ElectionTicks
 			restored.observePredecessor(caller)
 			require.Equal(t, test.expected, restored.GetPrecedence(caller), name)

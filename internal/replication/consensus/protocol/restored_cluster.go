@@ -68,14 +68,14 @@ func (c *Core) isPredecessor(peer Credentials) bool {
 	return peer.History.findVoter(self).ID != 0 || c.isDialedAsVoter(peer)
 }
 
-// isDialedAsVoter reports whether this process has two of the name, the URL and the token of the voter that peer has dialed.
-// One alone may come from a mistyped URL or a stale DNS record of an unrelated cluster.
+// isDialedAsVoter reports whether this process has the URL, or the name and the token, of the voter that peer has dialed.
+// The name alone may come from a stale DNS record of an unrelated cluster.
 func (c *Core) isDialedAsVoter(peer Credentials) bool {
 	tokenHash := membership.HashToken(c.ClusterToken)
 	return slices.ContainsFunc(peer.History.Voters, func(voter VoterSummary) bool {
 		// A voter's token is unknown before Format3.
 		mayHaveToken := voter.TokenHash == 0 || voter.TokenHash == tokenHash || peer.History.TokenHash == tokenHash
-		return voter.ID == peer.TargetID && ((peer.HasTargetName && peer.HasTargetURL) || (mayHaveToken && (peer.HasTargetName || peer.HasTargetURL)))
+		return voter.ID == peer.TargetID && (peer.HasTargetURL || (peer.HasTargetName && mayHaveToken))
 	})
 }
 
@@ -98,7 +98,8 @@ func (c *Core) observePredecessor(peer Credentials) {
 	default:
 		restore.predecessorServesUntil = deadline
 		// The stop outlasts a restart. Its delay lets every suspended member of the predecessor dial once more.
-		if hasMajority && !c.isNewlyRestored() && c.recovery.isVerified && c.now >= restore.predecessorServesFrom+c.ElectionTicks {
+		// Without the name, the dialed URL may be a mistyped one.
+		if hasMajority && peer.HasTargetName && !c.isNewlyRestored() && c.recovery.isVerified && c.now >= restore.predecessorServesFrom+c.ElectionTicks {
 			c.requestSecondClusterStop(peer.ClusterID)
 		}
 	}
