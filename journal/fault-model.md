@@ -23,6 +23,8 @@ Three remarks limit this.
 - A record could also be found by the path of the data directory alone. But the pods of one node can share a state directory and all have the same path, so one cluster would keep another from being founded.
 - Without a usable state directory, several founders that all return with copies from before the growth equal a cluster that lost power then. A [sole founder waits](bug-unusable-state-directory.md).
 
+One run must wait for the same reason. A machine that returns to an abandoned restore while the real cluster starts equals a restored member whose former majority starts.
+
 Only another input separates such runs: `--initial-cluster-state existing` for the reinstalled founder, and stopping the former members for a recovery.
 
 The model used to exclude cases that are not of this kind: a [founder that keeps its home directory](bug-founder-after-reboot.md), [unmounted volumes](bug-empty-store-in-place-of-data.md), an [original directory whose copy has run](bug-replaced-process.md),
