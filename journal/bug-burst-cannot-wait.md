@@ -8,6 +8,7 @@
 | A call could wait only in its socket, where it also stops the requests of the admitted calls | While those need input, the reader keeps the undecoded frames of later calls in `paused_input`, and replays them in order | `TestBurstWhoseHeadersPrecedeItsDataWaits`, `TestInterleavedRequestsOfABurstArriveIntact` |
 | The DATA frame of an admitted write above 5 KiB needed free memory at once | It waits in the socket while a call with a complete request runs, unless a large message may hold memory meanwhile | `TestDataFrameWaitsForTheMemoryOfARunningCall` |
 | A connection with a watch never paused behind a full receive buffer, because the delay of the client's own queue cannot be measured | The time since the buffer filled bounds that delay, so all pauses in that time share one limit | `TestFullReceiveBufferLimitsTheSumOfThePauses` |
+| Deferred calls filled the connection's share of `paused_input`, which then shrank and left no room for a pause | They leave a margin of an eighth. Of 10,000 Puts, 2 to 145 had been refused in each of nine runs; then 41 in one of ten, which was not diagnosed | `TestReaderCanPauseAfterItsDeferredCallsHaveFilledAShrinkingShare` |
 | A sweep could release the reservation for which a reader had just waited, before its call took it (from reading) | Only the second sweep that sees it does so | `TestOnlyTheSecondSweepReleasesTheNextStream` |
 
 - **Rejected.** Deferring the calls of every class, with handlers that start only with their request: it rewrites preemption, whose behavior in floods is measured. A limit on concurrent HTTP/2 streams would also block new watches.

@@ -20,6 +20,8 @@ const (
 	maxFramePayloadBytes = 16 << 10
 	// deferredFrameBytes is the memory of a frame's slice and of its deferredCall.
 	deferredFrameBytes = 160
+	// Deferred calls leave room for further socket input of 1/pauseMarginDivisor of their size.
+	pauseMarginDivisor = 16
 )
 
 // deferredCall is a call that grpc-go has not seen.
@@ -31,7 +33,7 @@ type deferredCall struct {
 	sizeBytes int64
 }
 
-// deferredInput belongs to the reader, apart from memory and stallDuration, which connection.mutex protects.
+// deferredInput belongs to the reader, apart from memory and stallDuration, which connection.mutex protects. Only the reader resizes memory.
 type deferredInput struct {
 	// The stream IDs of calls ascend. HEADERS frames keep their order, because each changes the table that decodes the next.
 	calls []deferredCall
@@ -144,9 +146,9 @@ func (r *frameReader) readAhead() (readAheadOutcome, error) {
 // deferFrame moves the socket's next frame to the deferred call with callIndex, which may be a new one.
 func (r *frameReader) deferFrame(callIndex int) (readAheadOutcome, error) {
 	deferred := &r.pause.deferred
-	// The charge must leave room for a pause. The allocator rounds a size up by less than a quarter.
+	// The charge must leave room for a pause, also after other pools have grown. The allocator rounds a size up by less than a quarter.
 	delay, unreadBytes := r.measureSocketBacklog()
-	socketInput, canPause := r.tryReserveSocketInput(r.pause.method, unreadBytes)
+	socketInput, canPause := r.tryReserveSocketInput(r.pause.method, unreadBytes+deferred.memory.reservedBytes/pauseMarginDivisor)
 	frameBytes := frameHeaderBytes + deferred.nextHeader.getPayloadBytes()
 	sizeBytes := int64(deferredFrameBytes + frameBytes + frameBytes/4)
 	isCharged := canPause && r.tryChargeDeferredBytes(sizeBytes)
