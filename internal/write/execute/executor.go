@@ -71,8 +71,7 @@ type Executor struct {
 	largeCompareSlots      *semaphore.Weighted
 	// These two hold the estimated cost of the unapplied Txns; see proposeTxn.
 	unappliedCost, largeTxnSlot *semaphore.Weighted
-	// rangeTxnSlots has maxUnappliedRangeTxnCount slots.
-	rangeTxnSlots *semaphore.Weighted
+	rangeTxns                   *rangeTxnLimit
 }
 
 // NewExecutor returns an Executor.
@@ -91,7 +90,7 @@ func NewExecutor(options Options) *Executor {
 		scheduler:              cmp.Or(options.Scheduler, admission.NewScheduler(1)),
 		largeCompareSlots:      semaphore.NewWeighted(largeCompareSlotCount),
 		largeTxnSlot:           semaphore.NewWeighted(apply.MaxEstimatedCostBytes),
-		rangeTxnSlots:          semaphore.NewWeighted(maxUnappliedRangeTxnCount),
+		rangeTxns:              newRangeTxnLimit(),
 		unappliedCost:          semaphore.NewWeighted(maxUnappliedCostBytes),
 	}
 }

@@ -21,11 +21,11 @@ const (
 	maxExemptCostBytes = 4 << 10
 	// maxUnappliedCostBytes limits the total cost of this member's unapplied Txns, without the one large Txn.
 	maxUnappliedCostBytes = 64 * apply.MaxEstimatedCostBytes
-	// maxUnappliedRangeTxnCount limits the Txns with ranges whose estimate is low, because that lacks the keys of the unapplied Puts.
-	maxUnappliedRangeTxnCount = maxUnappliedCostBytes / apply.MaxEstimatedCostBytes
 	// txnQueueTimeout is how long a Txn waits for earlier ones before it is refused.
 	txnQueueTimeout = 5 * time.Second
 )
+
+var errTxnQueueTimeout = fmt.Errorf("%w: waited %s for other Txns that compare or delete ranges", budget.ErrExhausted, txnQueueTimeout)
 
 // proposeTxn limits the work that this member queues for apply. Consensus limits only the
 // bytes of unapplied commands, and a short command can take seconds to apply.
@@ -36,10 +36,11 @@ func (e *Executor) proposeTxn(ctx context.Context, client budget.ClientID, comma
 	}
 	admitAndPropose := func(proposalContext context.Context) (*apply.TxnResult, error) {
 		if costBytes < apply.MaxEstimatedCostBytes/2 && slices.ContainsFunc(summary.UnboundedReads, apply.UnboundedRead.IsRange) {
-			if err := acquireApplyCapacity(ctx, e.rangeTxnSlots, 1); err != nil {
+			release, err := e.rangeTxns.admitTxn(ctx)
+			if err != nil {
 				return nil, err
 			}
-			defer e.rangeTxnSlots.Release(1)
+			defer release()
 			proposalContext = context.WithoutCancel(proposalContext)
 		}
 		release, err := e.admitRangeDeletion(ctx, client, summary.DeletedRanges)
@@ -93,5 +94,5 @@ func acquireApplyCapacity(ctx context.Context, capacity *semaphore.Weighted, cos
 	if err := capacity.Acquire(queueContext, costBytes); err == nil || ctx.Err() != nil {
 		return err
 	}
-	return fmt.Errorf("%w: waited %s for other Txns that compare or delete ranges", budget.ErrExhausted, txnQueueTimeout)
+	return errTxnQueueTimeout
 }
