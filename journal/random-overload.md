@@ -96,3 +96,22 @@ These runs had one member each, on 20 cores with a load average of 60 to 220. No
 | | 2 GiB | 9011, from round 1000013 | 9 | 0 (75%) |
 
 The last run had service gaps of 22 to 56 s in six successive rounds. Four of them began by deleting the previous round's long keys, up to a gigabyte or more, which [blocks apply](apply-stalls.md). No earlier build ran that seed.
+
+## Seven runs of one hour
+
+The [manual](../docs/guarantees.md#random-overload) has their results, at d5fe126: at most 82.9% of the budget. Their limits:
+
+- Seven runs shared 10 cores, on a machine with a load average of up to 350. They completed 56 to 96 rounds, about half as many as earlier runs.
+- An unrelated test filled the disk in minute 39. Every member raised `NOSPACE` and kept running. The alarms were disarmed seven and a half minutes later, and the runs continued. Three of them report that error as not retryable.
+- The unaccounted memory nearly reached its limit: 67 MiB in 512 MiB (seed 31085502, round 5), and 186 of 220 MiB in 2 GiB. Those rounds have no load in common.
+  A collection counts what is allocated while it runs as live, which could explain that on starved cores. No profile was taken.
+
+These runs continued some seeds in new processes, on 12 shared cores. None had an exit, a wrong answer, a hang or a failed health check. Two were stopped early for their disk space.
+
+| Commit | Budget | Seed, first round | Minutes, rounds | Peak | Longest gap |
+|---|---|---|---|---|---|
+| 4ae27f0 | 128 MiB | 2870389713620498087, 125 | 28, 56 | 84.2% | 14 s |
+| 4ae27f0 | 512 MiB | 18262243651182422655, 34 | 13, 24 | 78.3% | 17 s |
+| 4ae27f0 | 2 GiB | 31085503, 22 | 13, 23 | 76.7% | 17 s |
+
+The 84.2% were in round 138, which once reached 97%. As the first round of a process it reached 71 to 73% in four runs, so the preceding rounds matter.
