@@ -36,6 +36,10 @@ func (m *Manager) CreateBackup(ctx context.Context) (*Backup, error) {
 		return nil, err
 	}
 	snapshot, err := m.linkFilesAndCountKeys(ctx)
+	// The pin expires if the member is paused or its disk stalls.
+	for errors.Is(err, mvcc.ErrCompacted) && ctx.Err() == nil {
+		snapshot, err = m.linkFilesAndCountKeys(ctx)
+	}
 	if err != nil {
 		m.backupSlots.Release(1)
 		return nil, err

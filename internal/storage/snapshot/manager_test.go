@@ -12,6 +12,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -34,12 +35,14 @@ type testMember struct {
 	manager   *Manager
 }
 
-func openMember(t *testing.T, fs vfs.FS) *testMember {
+func openMember(t *testing.T, fs vfs.FS) *testMember { return openMemberWithPinTimeout(t, fs, 0) }
+
+func openMemberWithPinTimeout(t *testing.T, fs vfs.FS, pinTimeout time.Duration) *testMember {
 	directory, err := datadir.Open(fs, testDataDirectory)
 	require.NoError(t, err)
 	generation := directory.GetGeneration()
 	fixture := mvcctest.New(t, mvcctest.Options{
-		Store: mvcc.Options{FS: fs, Directory: generation.StorePath, IndexBytes: 4 << 20},
+		Store: mvcc.Options{FS: fs, Directory: generation.StorePath, IndexBytes: 4 << 20, PinTimeout: pinTimeout},
 		Log:   raftlog.Options{Directory: generation.LogPath, SegmentSizeBytes: 8 << 10},
 	})
 	return &testMember{Fixture: fixture, directory: directory, manager: NewManager(Options{Directory: directory, Log: fixture.Log, Store: fixture.Store})}
