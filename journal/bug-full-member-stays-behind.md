@@ -15,7 +15,7 @@ That adds at most 224 MiB. It matters on small volumes, and hardly at the refere
 
 **Cost.** The receiver is in the state Low during the end of such a transfer. Each MiB of any snapshot costs a `statfs`.
 
-**Test.** `TestMemberReturnsIfTheSnapshotFitsInPlaceOfItsData`. `TestSnapshotThatDoesNotFitIsInstalledOnceThereIsSpace` needed a larger snapshot to keep its case.
+**Test.** `TestMemberReturnsIfTheSnapshotFitsInTheReserve`. `TestSnapshotThatDoesNotFitIsInstalledOnceThereIsSpace` needed a larger snapshot to keep its case.
 
 ## Failed attempt: a snapshot for an exhausted member
 
@@ -38,4 +38,4 @@ A snapshot has the previous values of the compaction revision, and the active lo
 | Learn the compaction revision outside the log, and drop only history | That loses nothing, but frees no key that was deleted later, and compacting needs working space that this member has used up. Not tried |
 
 So when neither the missing entries nor a snapshot fit, every order of steps that replaces whole files has a moment at which the member has no complete state. An operator can accept that risk, after a backup, by emptying the data directory.
-The member does not. `TestMemberThatPutsHaveFilledReturnsAfterTheRecovery` stays an expected failure.
+The member does not. `TestMemberThatPutsHaveFilledReturnsAfterTheRecovery` and `TestMemberReturnsIfTheSnapshotFitsInPlaceOfItsData` stay expected failures.

@@ -68,11 +68,19 @@ func TestSnapshotThatDoesNotFitIsInstalledOnceThereIsSpace(t *testing.T) {
 	w.requireData()
 }
 
-// The snapshot fits beside the old data only in the space of the reserve.
+func TestMemberReturnsIfTheSnapshotFitsInTheReserve(t *testing.T) {
+	requireSnapshotInstallation(startMemberThatNeedsASnapshot(t, 520))
+}
+
 func TestMemberReturnsIfTheSnapshotFitsInPlaceOfItsData(t *testing.T) {
-	w, lagging := startMemberThatNeedsASnapshot(t, 520)
+	expectedfailure.Run(t, "the member stays behind", func(t *testing.T) {
+		requireSnapshotInstallation(startMemberWhoseSnapshotDoesNotFit(t))
+	})
+}
+
+func requireSnapshotInstallation(w *workload, lagging *localcluster.Member) {
 	w.waitUntil("the snapshot is installed", func() bool {
-		require.False(t, hasRefusedSnapshot(lagging), "the member stays behind")
+		require.False(w.t, hasRefusedSnapshot(lagging), "the member stays behind")
 		return strings.Contains(lagging.ReadLogTail(), "installed a snapshot")
 	})
 	w.requireData()
