@@ -49,6 +49,11 @@ func (l DataLimit) CheckKeySize(sizeBytes int) error {
 	return l.checkSize("a key", int64(sizeBytes), 2*int64(l)/BytesPerKeyByte, BytesPerKeyByte)
 }
 
+// CheckRewrittenKeySize applies to the longest key of an index whose tables must be rewritten, which copies it dozens of times.
+func (l DataLimit) CheckRewrittenKeySize(sizeBytes int64) error {
+	return l.checkSize("a key", sizeBytes, 4*int64(l)/BytesPerKeyByte, BytesPerKeyByte)
+}
+
 // CheckLeaseTimers applies to the timers of all leases.
 func (l DataLimit) CheckLeaseTimers(sizeBytes int64) error {
 	return l.checkSize("lease timers", sizeBytes, 20*GetLeaseBytes(int64(l)), 100)

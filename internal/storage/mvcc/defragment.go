@@ -107,7 +107,7 @@ func (e *engine) purgeRevision(ctx context.Context, revision Revision) error {
 func (e *engine) purgeNextEvents(from Sequence) (next Sequence, err error) {
 	e.reclamationMutex.Lock()
 	defer e.reclamationMutex.Unlock()
-	batch := newIndexBatch(e.index)
+	batch := newIndexBatch(e)
 	defer batch.close()
 	next = Sequence{Revision: from.Revision + 1}
 	err = e.walkEvents(from, AtRevision(from.Revision), nil, func(event *storedEvent) bool {

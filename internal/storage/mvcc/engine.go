@@ -119,6 +119,7 @@ func openEngine(store *Store, directory string, generation uint32) (_ *engine, e
 		}
 	}()
 	e.indexPath, e.iteratorMemory = options.FS.PathJoin(directory, indexDirectoryName), semaphore.NewWeighted(e.limits.iteratorBytes)
+	e.taskContext, e.cancelTasks = context.WithCancel(context.Background())
 	e.valueReadMemory = semaphore.NewWeighted(e.limits.valueReadBytes)
 	if e.values, err = e.openValues(options.FS.PathJoin(directory, valueDirectoryName)); err != nil {
 		return nil, err
@@ -140,7 +141,6 @@ func openEngine(store *Store, directory string, generation uint32) (_ *engine, e
 		return nil, errors.Join(err, e.index.Close())
 	}
 	e.readCache = newReadCache(e.limits.readCacheBytes, e.published.Load().revision)
-	e.taskContext, e.cancelTasks = context.WithCancel(context.Background())
 	return e, nil
 }
 

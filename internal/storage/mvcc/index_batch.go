@@ -8,12 +8,13 @@ import (
 
 // indexBatch collects changes that reach the index atomically. commit reports their errors.
 type indexBatch struct {
+	engine           *engine
 	batch            *pebble.Batch
 	rowKey, rowValue []byte
 	err              error
 }
 
-func newIndexBatch(index *pebble.DB) *indexBatch { return &indexBatch{batch: index.NewBatch()} }
+func newIndexBatch(e *engine) *indexBatch { return &indexBatch{engine: e, batch: e.index.NewBatch()} }
 
 func (b *indexBatch) recordError(err error) {
 	if err != nil {
@@ -70,7 +71,9 @@ func (b *indexBatch) detachKey(lease LeaseID, key []byte) {
 // commitChanges makes the changes visible, but not durable, and empties b.
 func (b *indexBatch) commitChanges() error {
 	if b.err == nil && !b.isEmpty() {
-		b.err = b.batch.Commit(pebble.NoSync)
+		if b.err = b.engine.limitTableMetadata(); b.err == nil {
+			b.err = b.batch.Commit(pebble.NoSync)
+		}
 		b.batch.Reset()
 	}
 	return b.err

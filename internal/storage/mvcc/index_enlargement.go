@@ -16,8 +16,8 @@ const (
 	tableEnlargementFactor = 4
 	// indexBlockKeyCount keys in each index block keep the top level of a table's index small, which every iterator pins.
 	indexBlockKeyCount = 8
-	// Above writerMergeFactor times the limit of the metadata, the Writer merges tables before it adds more.
-	writerMergeFactor = 2
+	// Above batchMergeFactor times the limit of the metadata, tables are merged before each batch.
+	batchMergeFactor = 2
 )
 
 func (l *limits) hasEnlargedTables() bool { return l.tableBytes > l.regularTableBytes }
@@ -39,6 +39,9 @@ func (e *engine) openSizedIndex() (err error) {
 	if err := errors.Join(err, e.index.Close()); err != nil {
 		return err
 	}
+	if err := e.options.DataLimit.CheckRewrittenKeySize(usage.longestKeyBytes); err != nil {
+		return err
+	}
 	e.enlargeTables(usage)
 	// Both hold the keys of all tables.
 	e.index = nil
@@ -58,18 +61,13 @@ func (e *engine) enlargeTables(usage *tableUsage) {
 	l.indexBlockBytes = max(l.indexBlockBytes, int(min(indexBlockKeyCount*usage.longestKeyBytes, l.regularTableBytes/2)))
 }
 
-// limitTableMetadata keeps the Writer from adding small tables to an oversized index faster than they are merged.
-func (w *Writer) limitTableMetadata() error {
-	e := w.engine
-	if !e.limits.hasEnlargedTables() || e.tables.usage.Load().metadataBytes <= writerMergeFactor*e.limits.tableMetadataBytes {
+// limitTableMetadata precedes each batch, so that nothing adds small tables to an oversized index faster than they are merged.
+func (e *engine) limitTableMetadata() error {
+	if !e.limits.hasEnlargedTables() || e.tables.usage.Load().metadataBytes <= batchMergeFactor*e.limits.tableMetadataBytes {
 		return nil
 	}
-	err := e.runTask(context.Background(), func(ctx context.Context) error {
-		_, err := e.mergeSmallTableGroup(ctx)
-		return err
-	})
-	if diskio.IsDiskFull(err) || errors.Is(err, errTasksStopped) {
-		return nil
+	if _, err := e.mergeSmallTableGroup(e.taskContext); !diskio.IsDiskFull(err) && !errors.Is(err, context.Canceled) {
+		return classifyError(err)
 	}
-	return w.recordError(err)
+	return nil
 }

@@ -22,6 +22,9 @@ func SetCloseFlushTimeout(s *Store, timeout time.Duration) {
 	s.engine.Load().closeFlushTimeout = timeout
 }
 
+// GetTableMetadataBytes returns the charge of the last measurement.
+func GetTableMetadataBytes(s *Store) int64 { return s.engine.Load().tables.usage.Load().metadataBytes }
+
 // IsFlushDelayed reports whether the last measurement stalls flushes.
 func IsFlushDelayed(s *Store) bool { return s.engine.Load().tables.usage.Load().shouldDelayFlush }
 

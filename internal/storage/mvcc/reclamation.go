@@ -111,7 +111,7 @@ func (e *engine) reclaimNextEvents(floor Revision) (isDone bool, err error) {
 		return true, nil
 	}
 	state.floor = max(state.floor, floor)
-	batch, lastBatch := newIndexBatch(e.index), newIndexBatch(e.index)
+	batch, lastBatch := newIndexBatch(e), newIndexBatch(e)
 	defer batch.close()
 	defer lastBatch.close()
 	batch.setRow([]byte(reclamationRowKey), state.appendRowValue(nil))

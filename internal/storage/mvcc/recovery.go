@@ -64,7 +64,7 @@ func (e *engine) undoLastEventRows(lowerBound, upperBound []byte) (remainingBoun
 		return nil, err
 	}
 	defer closeIterator(iterator, &err)
-	batch := newIndexBatch(e.index)
+	batch := newIndexBatch(e)
 	defer batch.close()
 	var events []storedEvent
 	for isValid := iterator.Last(); isValid && remainingBound == nil; {

@@ -71,7 +71,7 @@ func (w *Writer) attachEngine(e *engine) {
 	}
 	*w = Writer{store: w.store, engine: e, err: ErrClosed, records: map[string][]byte{}}
 	if e != nil {
-		w.err, w.batch, w.latest = nil, newIndexBatch(e.index), newLatestCache(e.limits.latestCacheBytes, e.generation)
+		w.err, w.batch, w.latest = nil, newIndexBatch(e), newLatestCache(e.limits.latestCacheBytes, e.generation)
 	}
 }
 
@@ -205,9 +205,6 @@ func (w *Writer) flushBatch() error {
 	}
 	w.endEventRow()
 	w.closeFinder()
-	if err := w.limitTableMetadata(); err != nil {
-		return err
-	}
 	return w.recordError(w.batch.commitChanges())
 }
 
