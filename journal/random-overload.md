@@ -113,5 +113,7 @@ These runs continued some seeds in new processes, on 12 shared cores. None had a
 | 4ae27f0 | 128 MiB | 2870389713620498087, 125 | 28, 56 | 84.2% | 14 s |
 | 4ae27f0 | 512 MiB | 18262243651182422655, 34 | 13, 24 | 78.3% | 17 s |
 | 4ae27f0 | 2 GiB | 31085503, 22 | 13, 23 | 76.7% | 17 s |
+| 4fd9765, at a load average of about 50 | 128 MiB | 17623101175924431679, 61 | 15, 41 | 80.0% | 5 s |
+| The same | 128 MiB | 5674745873452192445, 140 | 15, 32 | 80.7% | 9 s |
 
 The 84.2% were in round 138, which once reached 97%. As the first round of a process it reached 71 to 73% in four runs, so the preceding rounds matter.
