@@ -45,3 +45,26 @@ These are single runs on 20 shared cores, at load averages of 100 to 180.
 
 The overload tests ignore the conditions that a slow machine can miss. They now require the parts that do not depend on speed: no health check is refused, and a full disk ends in refused writes.
 `TestManyHoldingClientsDoNotExcludeAnActiveOne`, which the shared ledger had removed, is back.
+
+## A third attempt
+
+Seven runs of one hour at commit d5fe126 shared 10 cores with their clients, and one disk with other work. An fsync there took 0.2 to 0.5 s at times. 73 of their 555 rounds had a gap above 10 s, the longest 125 s, and 7 had failed health checks.
+That leaves out the rounds in which the other work had filled the disk. To exclude the disk, I repeated rounds with the data in a tmpfs and a raised cgroup limit, so these runs say nothing about memory. The member got 1 to 2 cores.
+
+| Seed, rounds, budget | Gaps, s | Finding |
+|---|---|---|
+| 31, 5, 512 MiB | 1.2, 4.7 | |
+| 14210341285640365491, 14, 2 GiB | 7.2, 6.8 | Apply compares ranges |
+| 71, 9, 2 GiB | Up to 20, then 5.3 to 5.9 | [Small deletions had no limit](bug-stale-estimate-floods-apply.md) |
+| 18262243651182422655, 20, 512 MiB | 0.7, 2.7 | |
+| The same, 13 | 0.6, 1.1 | |
+| The same, 0 to 10, after the fixes | At most 6.0 | |
+| 7437443167994077726, 0 to 7, 2 GiB | 16, 30 and 14 in rounds 5 to 7 | In 5 and 6, apply was deleting the keys of the previous round. 7 was not examined |
+| The same, 2 | 10.4 while I took goroutine profiles; 3.2 and 3.3 without | 12,000 goroutines on 0.8 cores, and apply was not behind. One `/livez` timed out in two of the runs |
+| The same, 8 to 15, after the fixes | At most 8.7 | |
+| 31085503, 1000007, 2 GiB | 22, 18 | One deletion of 300,000 keys, a third of them of 5 KB |
+| The same, 8 and 9 | 12 and 22, then 7.5 and 6.8 | [A deletion was repeated](bug-deletion-repeats-over-reclaimed-keys.md) |
+| Nine other rounds that had failed, each alone | At most 3.3 | Their gaps needed the slow disk, less CPU or earlier rounds. In three, the client's reads had timed out and its writes had not, which is not explained |
+
+The failed health checks had three causes: [resets and a full listen queue](bug-flood-resets-new-probe.md), and [a flood of checks](bug-health-flood-refuses-checks.md).
+I also wrote a test of round 2 above with a quota of 0.2 cores. Its gaps were 0.7 s in 128 MiB and 3.4 s in 1 GiB, so it showed nothing, and was dropped.
