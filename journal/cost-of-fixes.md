@@ -27,3 +27,16 @@ The same method, with 4b7c485 and 18253b0, and the times from the reports. Every
 | Loading 2 million objects, s | 47.8, 47.0, 44.5 | 49.9, 49.3, 51.6 |
 
 In every pair, the write p99 is 6 to 15 ms higher and the load takes 2 to 7 s longer. Neither was profiled.
+
+## With the leader killed
+
+`levee-bench storm --fault kill-leader`, in three alternating pairs. Every run was valid. The host was contended in the first pair, with 6.4 and 1.7 stolen cores.
+
+| | 4b7c485 | 2cae6ac |
+|---|---|---|
+| Whole run, s | 217, 140, 150 | 173, 158, 150 |
+| Longest write gap, s | 0.21, 0.31, 0.27 | 0.18, 0.26, 0.25 |
+| Watch lag p99, ms | 250, 150, 196 | 213, 184, 182 |
+| Peak memory, % of 2 GiB | 76, 77, 76 | 73, 74, 74 |
+
+`production-leader-kill` has no result: three runs of d5fe126 and two of 4b7c485 ended because the machine's disk was almost full, and one of 4b7c485 had not ended after 560 s.

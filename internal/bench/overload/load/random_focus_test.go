@@ -2,6 +2,7 @@ package load
 
 import (
 	"hash/crc32"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -11,9 +12,10 @@ import (
 func TestRecordedSeedKeepsItsRounds(t *testing.T) {
 	var descriptions []byte
 	for index := range 8 {
-		descriptions = append(descriptions, DrawRandomRound(31, index, 128<<20).String()...)
+		// Protobuf's text format adds spaces that depend on a hash of the binary.
+		descriptions = append(descriptions, strings.ReplaceAll(DrawRandomRound(31, index, 128<<20).String(), " ", "")...)
 	}
-	require.EqualValues(t, 3466953281, crc32.ChecksumIEEE(descriptions))
+	require.EqualValues(t, 0x6e004158, crc32.ChecksumIEEE(descriptions))
 }
 
 func TestRoundsCoverEveryIndexAndEveryFocus(t *testing.T) {
