@@ -21,6 +21,9 @@ A watch of that release had no limit but the OOM kill.
 
 Single runs in a cgroup, on a saturated machine, with five values and eight clients of each kind (gets, lists, watches and compares) at once: the peak of anonymous memory was 76 of 128 MiB with 9.5 MB, and 173 of 256 MiB with 33 MB.
 
+**Still slow.** Watches of different such values displace each other's blocks, and each load advances them by only a few pieces. Of ten watchers of five previous values, all had their event within 25 s with 9.5 MB in 128 MiB.
+With 30 MB in 256 MiB, only two had it after 100 s and 760 loads, at a peak of 162 MiB. Release 0.2.0 served two, and was OOM-killed.
+
 **Cost.** A list shares no blocks after such a value. Values within the member's own request limit take the same paths as before.
 
 **Tests.** `TestValueThatTheSmallestBudgetCanSendIsReadable`, `TestReadLimitAllowsEveryValueThatCanBeSent`, `TestValuesAboveTheCacheSizeBypassTheCache`,
