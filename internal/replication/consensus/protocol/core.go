@@ -82,6 +82,8 @@ type peerState struct {
 	committed raftlog.EntryID
 	// roundTripTicks is zero until the current connections have been measured. roundTripUpdatedAt is the tick at which it was set.
 	roundTripTicks, roundTripUpdatedAt int64
+	// isDialed is true between HandleConnected and HandleDisconnected.
+	isDialed bool
 	// isSendingSnapshot is true between Host.StartSnapshot and FinishSnapshot.
 	isSendingSnapshot bool
 	replication       replicationConnection
@@ -195,6 +197,7 @@ func (c *Core) SetPeerIncarnation(id NodeID, incarnation uint64) {
 // HandleConnected reports that messages to id may have been lost, and can be sent again.
 func (c *Core) HandleConnected(id NodeID) {
 	c.SetVoterRestored(id, false)
+	c.setPeerDialed(id, true)
 	if c.leading != nil {
 		c.raft.ReportUnreachable(uint64(id))
 	} else if id == c.leader {
@@ -207,6 +210,7 @@ func (c *Core) HandleConnected(id NodeID) {
 // HandleDisconnected reports that the connection to id has failed.
 func (c *Core) HandleDisconnected(id NodeID) {
 	c.SetPeerRoundTrip(id, 0)
+	c.setPeerDialed(id, false)
 	if c.leading != nil {
 		c.leading.getFollower(id).process.activeUntil = c.now
 	} else if id == c.leader {

@@ -12,9 +12,15 @@ import (
 // roundTripElectionTimeouts is how long a round trip shows that a peer runs. It is below commitStallElectionTimeouts, so a stopped peer causes no hand-over.
 const roundTripElectionTimeouts = 2
 
-// getConnectedVoterIDs returns the other voters with a recent round trip to this member.
+func (c *Core) setPeerDialed(id NodeID, isDialed bool) {
+	if peer := c.peers[id]; peer != nil {
+		peer.isDialed = isDialed
+	}
+}
+
+// getConnectedVoterIDs returns the other voters that are connected in both directions. A round trip shows only that the peer's own dial has succeeded.
 func (c *Core) getConnectedVoterIDs() []NodeID {
-	return slices.DeleteFunc(c.cluster.GetVoterIDs(), func(id NodeID) bool { return !c.isConnected(id) })
+	return slices.DeleteFunc(c.cluster.GetVoterIDs(), func(id NodeID) bool { return !c.isConnected(id) || !c.peers[id].isDialed })
 }
 
 func (c *Core) isConnected(id NodeID) bool {

@@ -36,12 +36,25 @@ func stallLeaderDiskBesideAnIsolatedVoter(s *simulation, m []*machine) {
 	s.check(m[0].isLeader(), "the leader has handed over to a voter that cannot be elected")
 }
 
+// The last voter accepts no connection. Those that it has dialed still carry its messages, and the acceptors' pings.
+func stallLeaderDiskBesideAVoterThatOnlyDials(s *simulation, m []*machine) {
+	s.routeIf(routeDrop, func(_, to *machine, message Message) bool { return to == m[2] && message != nil })
+	for _, dialer := range m[:2] {
+		dialer.getCore().HandleDisconnected(m[2].id)
+	}
+	s.runFor(3 * electionTime)
+	m[0].isDiskStalled = true
+	s.runWithRequests(3*commitStallElectionTimeouts*electionTime, m[1])
+	s.check(m[0].isLeader(), "the leader has handed over to a voter that cannot be elected")
+}
+
 func TestConnectedMajorityServesBesideAHungDiskAndCutLinks(t *testing.T) {
 	t.Parallel()
 	for _, sc := range []scenario{
 		{"leader's disk hangs", 3, ruleNone, stallDiskBesideCutLinks(0)},
 		{"follower's disk hangs", 5, ruleNone, stallDiskBesideCutLinks(2)},
 		{"no follower reaches a majority", 3, ruleNone, stallLeaderDiskBesideAnIsolatedVoter},
+		{"the third voter accepts no connection", 3, ruleNone, stallLeaderDiskBesideAVoterThatOnlyDials},
 	} {
 		for seed := range uint64(3) {
 			require.NoError(t, sc.simulate(*firstSeed+seed, ruleNone), sc.name)
