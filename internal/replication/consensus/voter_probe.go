@@ -9,6 +9,9 @@ import (
 // maxProbeHeartbeatCount keeps a long election timeout from prolonging the wait for a voter that does not answer.
 const maxProbeHeartbeatCount = 5
 
+// hungVoterPauseDivisor limits the wait for a voter that already hangs to a fraction of the pause. See journal/bug-probe-beside-a-hung-voter.md.
+const hungVoterPauseDivisor = 10
+
 // voterProbe is a handshake with every voter after a start or a pause, during which a restore or a forced recovery may have
 // replaced this cluster. Peer messages wait for it, so no quorum forms before the member has seen the refusal of the new cluster.
 type voterProbe struct {
@@ -26,26 +29,36 @@ func (n *Node) probeVotersAfterPause() <-chan struct{} {
 	defer probe.mutex.Unlock()
 	now := time.Now()
 	// After a shorter gap, the regular dials reach a new cluster during its wait of one election timeout.
-	if now.Sub(probe.lastRunningTime) > n.options.ElectionTimeout-n.options.getDialInterval() {
+	if pauseDuration := now.Sub(probe.lastRunningTime); pauseDuration > n.options.ElectionTimeout-n.options.getDialInterval() {
 		done := make(chan struct{})
 		probe.done = done
 		n.workers.Go(func() {
 			defer close(done)
-			n.probeVoters()
+			n.probeVoters(pauseDuration)
 		})
 	}
 	probe.lastRunningTime = now
 	return probe.done
 }
 
-func (n *Node) probeVoters() {
-	ctx, cancel := context.WithTimeout(n.ctx, min(n.options.ElectionTimeout/2, maxProbeHeartbeatCount*n.options.HeartbeatInterval))
-	defer cancel()
+func (n *Node) getProbeTimeout(id NodeID, pauseDuration time.Duration) time.Duration {
+	timeout := min(n.options.ElectionTimeout/2, maxProbeHeartbeatCount*n.options.HeartbeatInterval)
+	if n.transport.IsPeerHung(uint64(id)) {
+		return min(timeout, pauseDuration/hungVoterPauseDivisor)
+	}
+	return timeout
+}
+
+func (n *Node) probeVoters(pauseDuration time.Duration) {
 	current := n.view.Load()
 	var handshakes sync.WaitGroup
 	for _, id := range current.known.GetVoterIDs() {
 		if id != current.id {
-			handshakes.Go(func() { n.transport.ProbePeer(ctx, uint64(id)) })
+			handshakes.Go(func() {
+				ctx, cancel := context.WithTimeout(n.ctx, n.getProbeTimeout(id, pauseDuration))
+				defer cancel()
+				n.transport.ProbePeer(ctx, uint64(id))
+			})
 		}
 	}
 	handshakes.Wait()

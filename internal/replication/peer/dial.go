@@ -9,6 +9,7 @@ import (
 	"io"
 	"net"
 	"net/url"
+	"os"
 	"slices"
 	"time"
 
@@ -148,6 +149,12 @@ func (t *Transport) ProbePeer(ctx context.Context, id uint64) {
 	}
 }
 
+// IsPeerHung reports whether the last regular dial or connection to member id has failed for lack of any answer.
+func (t *Transport) IsPeerHung(id uint64) bool {
+	r := t.getRemote(id)
+	return r != nil && r.isHung.Load()
+}
+
 // OpenStream returns a connection of its own to Handler.HandleStream on member id. It closes when ctx ends.
 func (t *Transport) OpenStream(ctx context.Context, id uint64) (net.Conn, error) {
 	r := t.getRemote(id)
@@ -193,10 +200,14 @@ func (t *Transport) keepConnected(r *remote, lane Lane) {
 	// A refusal names the cause, so an earlier network error does not suppress it.
 	hasLoggedNetworkError := false
 	for {
+		dialTime := time.Now()
 		connection, err := t.dialRemote(r.ctx, r, purposeMessages)
+		// The kernel may report an unreachable host shortly before the timeout.
+		r.isHung.Store(err != nil && time.Since(dialTime) > t.options.Timeout/2)
 		if err == nil {
 			startTime := time.Now()
 			err = t.serveLink(r, lane, connection)
+			r.isHung.Store(errors.Is(err, os.ErrDeadlineExceeded))
 			if time.Since(startTime) > t.options.RetryInterval {
 				retryInterval = minRetryInterval
 			}

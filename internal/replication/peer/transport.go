@@ -16,6 +16,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -238,6 +239,8 @@ type remote struct {
 	cancel context.CancelFunc
 	// urls come from the member list, and advertisedURLs from the peer's last handshake.
 	urls, advertisedURLs []string
+	// isHung is the result of IsPeerHung.
+	isHung atomic.Bool
 
 	// mutex protects the fields below. It is held during Handler.SetIncarnation.
 	mutex sync.Mutex
