@@ -29,11 +29,11 @@ Sparing them for the life of the restored process (commit 6b96547) only moved th
 - A mistyped `member update` named an unrelated restored cluster. That stopped for good, or suspended the healthy one, which refused the correction. The stop now needs the voter's name, and `MemberUpdate` is served.
   The first attempt ignored a match of the URL alone. A restore with a new name and token then served beside its predecessor.
 - One machine with an image from an abandoned restore suspended the running cluster. A member that is unverified and cannot serve now leaves a caller with a leader alone.
-  It still suspends one without, until it gets its current directory: that input equals a former majority's start while the other restored members are down.
+  A caller without one needed [a further rule](bug-image-of-an-abandoned-restore.md).
 - Callers of release 0.1.0 were not recognized, because they send no member list.
 
 **What no rule can prevent.** Until the first handshake, each cluster has the input of a run in which it must serve ([fault model](fault-model.md)). Both may then have acknowledged writes, and the operator chooses.
-A cluster that 0.2.0 restored has no founding time, so it cannot tell its predecessor from its successor. Members of earlier releases name only the ID that they dial, and obey no suspension. So the restored cluster yields to them, if that ID is its own.
+Members of earlier releases obey no suspension, so the restored cluster yields to them, [if it recognizes them](bug-unrecognized-predecessor.md).
 
 **Cost.** A restored cluster of several members starts one election timeout later. A mistaken restore that gets a write while the majority is cut off suspends that majority until the operator acts.
 A start, or a pause above 0.8 s, costs one more handshake per voter, and up to 0.5 s if one of them hangs. The handshake has three more fields and two more refusals, and the status one more field.

@@ -13,7 +13,7 @@ A fault is excluded only if the running members have the same flags, disks and m
 | A founder changes two of its name, its peer URLs and its data path, and loses its data before the same start, while its peers are down. | Another member starts its first cluster with the same state directory. |
 | A majority of the former members starts after a restore or a forced recovery, and does not reach the new cluster. | They restart, and there was no recovery. |
 | The new cluster answers that majority only after the timeout of its probe, or the majority's clock stood still during its pause. | One voter hangs or is cut off. The majority must serve within a bounded time. |
-| That majority has a leader, and reaches only a rebooted member of the restored cluster, which has none. | The restore was abandoned, and one machine returns to an image of that time. |
+| That majority has a leader or runs in place of restored voters, and reaches only a rebooted member of the restored cluster that has no leader. | The restore was abandoned, and one machine returns to an image of that time. |
 | That majority was suspended, and restarts while the restored cluster is down. | The restore was a mistake, and the operator has undone it with that restart. |
 | The founder's state directory is read-only from before the growth until a reboot that loses the data. | The cluster never grew, and the directory was deleted on purpose. |
 
@@ -22,8 +22,6 @@ Three remarks limit this.
 - In the second row, `a` could tell the runs apart if it knew that the second barrier had committed, because that needed the first copy's acknowledgement. It need not know that. If the originals have not rebooted, they are noticed as a damaged majority.
 - A record could also be found by the path of the data directory alone. But the pods of one node can share a state directory and all have the same path, so one cluster would keep another from being founded.
 - Without a usable state directory, several founders that all return with copies from before the growth equal a cluster that lost power then. A [sole founder waits](bug-unusable-state-directory.md).
-
-One run must wait for the same reason. A machine that returns to an abandoned restore while the real cluster starts equals a restored member whose former majority starts.
 
 Only another input separates such runs: `--initial-cluster-state existing` for the reinstalled founder, and stopping the former members for a recovery.
 

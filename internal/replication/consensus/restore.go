@@ -28,6 +28,8 @@ type RestoreOptions struct {
 	Applied raftlog.EntryID
 	// Seed identifies the restored content. Members with different seeds refuse each other.
 	Seed []byte
+	// SourceClusterState is the cluster state in the backup. It is empty for an etcd snapshot.
+	SourceClusterState []byte
 }
 
 // NewRestoredCluster returns the cluster state for the restored store and the identity for its data directory.
@@ -37,6 +39,11 @@ func NewRestoredCluster(options RestoreOptions) (clusterState, identity []byte, 
 	if err != nil {
 		return nil, nil, err
 	}
+	source, err := membership.DecodeState(options.SourceClusterState)
+	if err != nil {
+		return nil, nil, fmt.Errorf("read the backup's cluster ID: %w", err)
+	}
+	state.SourceClusterID = source.GetFinalClusterID()
 	state.BaseIndex, state.Index, state.Term = options.Applied.Index, options.Applied.Index, options.Applied.Term
 	state.Format, state.NeedsRevisionBump = version.MaxFormat, !options.KeepsRevisions
 	state.RestoreID = xxhash.Sum64(append(state.Encode(), options.Seed...)) | 1

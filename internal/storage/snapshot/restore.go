@@ -32,7 +32,7 @@ type RestoreOptions struct {
 	SnapshotPath  string
 	FS            vfs.FS
 	DataDirectory string
-	// Member's Applied and Seed are set by Restore.
+	// Member's Applied, Seed and SourceClusterState are set by Restore.
 	Member consensus.RestoreOptions
 	// SkipHashCheck accepts a missing or wrong final SHA-256. A Levee backup's own checksums are always verified.
 	SkipHashCheck bool
@@ -207,6 +207,7 @@ func (r *restorer) initializeCluster(digest []byte) error {
 	member := r.options.Member
 	member.Applied = raftlog.EntryID{Index: r.log.GetLastIndex() + 1, Term: r.store.GetAppliedState().Term + 1}
 	member.Seed = fmt.Appendf(nil, "%x+%d", digest, r.options.RevisionBump)
+	member.SourceClusterState = r.store.GetAppliedState().ClusterState
 	clusterState, identity, err := consensus.NewRestoredCluster(member)
 	if err != nil {
 		return err

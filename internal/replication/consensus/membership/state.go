@@ -17,6 +17,8 @@ type State struct {
 	// RestoreID is a hash of the backup that the cluster was restored from and of its configuration, or zero.
 	// It cannot remain the cluster ID, because two restores of one backup go on to write different entries.
 	RestoreID uint64 `json:"restoreID,omitempty"`
+	// SourceClusterID is the cluster that wrote that backup. It is zero for an etcd snapshot, and for a restore before Format3.
+	SourceClusterID uint64 `json:"sourceClusterID,omitempty"`
 	// BaseIndex is the last entry of the backup that the cluster was restored from, or zero.
 	// Entries up to it belong to another cluster. They may hold values, but are never replicated.
 	BaseIndex uint64 `json:"baseIndex,omitempty"`

@@ -37,6 +37,8 @@ type History struct {
 	TokenHash  uint64         `json:",omitempty"`
 	BranchTime int64          `json:",omitempty"`
 	Voters     []VoterSummary `json:",omitempty"`
+	// SourceClusterID is that of the cluster state.
+	SourceClusterID uint64 `json:",omitempty"`
 	// CanVote is true for a Verified voter that is not suspended.
 	CanVote bool `json:",omitempty"`
 }
@@ -77,7 +79,7 @@ func newCredentials(id NodeID, known membership.State) Credentials {
 func (c *Core) GetCredentials() Credentials {
 	own := newCredentials(c.id, c.known)
 	own.History = History{OriginID: c.known.BootstrapID, Applied: c.getHistoryEnd(), Configuration: c.getCommittedEntry()}
-	own.History.TokenHash, own.History.BranchTime = c.known.TokenHash, c.known.BranchTime
+	own.History.TokenHash, own.History.BranchTime, own.History.SourceClusterID = c.known.TokenHash, c.known.BranchTime, c.known.SourceClusterID
 	if c.suspension.reason == "" {
 		own.HasLeader, own.History.CanVote = c.leader != 0, c.recovery.isVerified && c.known.IsVoter(c.id)
 	}

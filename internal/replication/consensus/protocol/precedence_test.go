@@ -20,6 +20,7 @@ func newRestoredCore(t *testing.T) *Core {
 
 func TestPrecedenceBetweenARestoredClusterAndItsPredecessor(t *testing.T) {
 	resetFounding := func(c *Core, _ *Credentials) { c.known.ClusterID = c.known.RestoreID }
+	clearTimes := func(c *Core, caller *Credentials) { c.known.FoundingTime, caller.History.BranchTime = 0, 0 }
 	rebootBesideStoppedVoter := func(c *Core, _ *Credentials) {
 		c.known.Members, c.recovery.isVerified, c.restore.isUnmodified = newHandshakeCores(t, "ax", "", 2)['a'].known.Members, false, false
 	}
@@ -41,6 +42,27 @@ func TestPrecedenceBetweenARestoredClusterAndItsPredecessor(t *testing.T) {
 			configure: func(c *Core, _ *Credentials) { c.recovery.isVerified, c.HasRecordOfOtherCluster = false, true }},
 		"later cluster": {callers: "bc", hasLeader: true,
 			configure: func(_ *Core, caller *Credentials) { caller.History.BranchTime = 3 }},
+		"source of the backup with a later clock": {callers: "b", expected: PrecedenceRestored,
+			configure: func(c *Core, caller *Credentials) {
+				c.known.SourceClusterID, caller.History.BranchTime = caller.ClusterID, 3
+			}},
+		"restore of this cluster with an earlier clock": {callers: "bc", hasLeader: true,
+			configure: func(c *Core, caller *Credentials) { caller.History.SourceClusterID = c.known.ClusterID }},
+		"unknown order and a leader":  {callers: "bcbc", hasLeader: true, isBlocked: true, configure: clearTimes},
+		"unknown order and no leader": {callers: "bcbc", configure: clearTimes},
+		"later cluster beside a restore of release 0.2.0": {callers: "bc", hasLeader: true,
+			configure: func(c *Core, _ *Credentials) { c.known.FoundingTime = 0 }},
+		"source of release 0.2.0 dials another ID": {callers: "bc", hasLeader: true, expected: PrecedenceRestored, isBlocked: true,
+			configure: func(c *Core, caller *Credentials) {
+				c.known.SourceClusterID, caller.History.Voters, caller.TargetID = caller.ClusterID, nil, c.id+1
+			}},
+		"unrelated cluster of release 0.2.0 dials another ID": {callers: "bc", hasLeader: true,
+			configure: func(c *Core, caller *Credentials) { caller.History.Voters, caller.TargetID = nil, c.id+1 }},
+		"rebooted member with a leader, and its voter's former process": {callers: "b", expected: PrecedenceRestored,
+			configure: func(c *Core, _ *Credentials) {
+				leader := newHandshakeCores(t, "abx", "", 2)['x']
+				c.known.Members, c.recovery.isVerified, c.leader = leader.known.Members, false, leader.id
+			}},
 		"another name at the voter's URL": {callers: "b", expected: PrecedenceRestored,
 			configure: func(c *Core, caller *Credentials) { c.Name, caller.HasTargetURL = "other", true }},
 		"the voter's name with another URL and token": {callers: "bc", hasLeader: true,

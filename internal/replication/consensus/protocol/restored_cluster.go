@@ -30,7 +30,7 @@ type restoreState struct {
 	isUnmodified bool
 	// The predecessor counts as serving from the tick predecessorServesFrom until predecessorServesUntil.
 	predecessorServesFrom, predecessorServesUntil int64
-	// oldReleaseServesUntil replaces them for a predecessor of a release before 0.3.0, which cannot be suspended.
+	// oldReleaseServesUntil replaces them for a predecessor of a release before 0.3.0, which cannot be suspended, and for one of unknown order.
 	oldReleaseServesUntil int64
 }
 
@@ -53,19 +53,32 @@ func (c *Core) isNewlyRestored() bool {
 }
 
 // isPredecessor reports whether peer belongs to a cluster from before this one's restore, and expects a voter in place of this member.
+// It includes a cluster for which hasUnknownOrder is true.
 func (c *Core) isPredecessor(peer Credentials) bool {
-	if c.known.RestoreID == 0 || peer.ClusterID == 0 || peer.ClusterID == c.known.ClusterID || c.known.HasReplaced(peer.ClusterID) ||
-		(!c.isNewlyRestored() && peer.History.BranchTime >= c.known.FoundingTime) {
+	if c.known.RestoreID == 0 || peer.ClusterID == 0 || peer.ClusterID == c.known.ClusterID || c.known.HasReplaced(peer.ClusterID) || c.isLaterCluster(peer) {
 		return false
 	}
 	if len(peer.History.Voters) == 0 {
 		// An earlier release names only the ID of its target. That of a founder is derived from its token and peer URLs.
-		return peer.TargetID == c.id
+		return peer.TargetID == c.id || peer.ClusterID == c.known.SourceClusterID
 	}
 	self, _ := c.known.GetMember(c.id)
 	// A restore may have stored the default name.
 	self.Name = c.Name
 	return peer.History.findVoter(self).ID != 0 || c.isDialedAsVoter(peer)
+}
+
+// isLaterCluster reports whether the cluster of peer began after this one. The source of a backup overrides the clocks.
+func (c *Core) isLaterCluster(peer Credentials) bool {
+	if c.isNewlyRestored() || peer.ClusterID == c.known.SourceClusterID || c.hasUnknownOrder(peer) {
+		return false
+	}
+	return peer.History.SourceClusterID == c.known.ClusterID || peer.History.BranchTime >= c.known.FoundingTime
+}
+
+// hasUnknownOrder reports whether this cluster and that of peer both began before Format3, so that either may have replaced the other.
+func (c *Core) hasUnknownOrder(peer Credentials) bool {
+	return !c.isNewlyRestored() && c.known.FoundingTime == 0 && peer.History.BranchTime == 0
 }
 
 // isDialedAsVoter reports whether this process has the URL, or the name and the token, of the voter that peer has dialed.
@@ -90,7 +103,7 @@ func (c *Core) observePredecessor(peer Credentials) {
 	isCounted := c.isNewlyRestored() || (restore.isUnmodified && (wasServing || peer.HasLeader))
 	hasMajority := isCounted && peer.History.CanVote && c.confirmCallerMajority(peer)
 	switch {
-	case peer.HasLeader && len(peer.History.Voters) == 0:
+	case peer.HasLeader && (len(peer.History.Voters) == 0 || c.hasUnknownOrder(peer)):
 		restore.oldReleaseServesUntil = deadline
 	case !isCounted || (!peer.HasLeader && !hasMajority):
 	case !wasServing:
@@ -118,13 +131,14 @@ func (c *Core) yieldsToPredecessor() bool {
 // GetPrecedence returns the answer to a peer that AuthorizePeer has refused.
 func (c *Core) GetPrecedence(peer Credentials) Precedence {
 	switch {
-	case !c.isPredecessor(peer) || c.isNewlyRestored():
+	case !c.isPredecessor(peer) || c.isNewlyRestored() || c.hasUnknownOrder(peer):
 		return PrecedenceUnknown
 	case !c.recovery.isVerified && (c.yieldsToPredecessor() || c.HasRecordOfOtherCluster):
 		// The directory may be a copy that lacks the requests, or that of an abandoned restore.
 		return PrecedenceUnknown
-	case !c.recovery.isVerified && c.leader == 0 && !c.isSoleVoter() && peer.HasLeader:
-		// An image of the whole machine may date from an abandoned restore. This member cannot serve alone.
+	case !c.recovery.isVerified && c.leader == 0 && !c.isSoleVoter() && (peer.HasLeader || c.isOwnVoterWithFormerData(peer)):
+		// An image of the whole machine may date from an abandoned restore. This member cannot serve alone,
+		// and the peer's cluster serves, or runs in place of a voter that this member waits for.
 		return PrecedenceUnknown
 	case c.yieldsToPredecessor():
 		return PrecedencePredecessor

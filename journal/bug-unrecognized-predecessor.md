@@ -1,0 +1,24 @@
+# A restored cluster did not recognize its predecessor
+
+**Found by** a reading of the [suspension after a restore](bug-former-majority-after-restore.md). The last two cases were then shown with processes of release 0.2.0.
+
+**Symptom.** Both clusters answered linearizable reads, although the former members dialed the restored one.
+
+| Cause | Fix |
+|---|---|
+| The clocks gave the order of the clusters. The restoring machine's was behind the former cluster's founding. | The restore stores the cluster ID that the backup has. That cluster is the older one, whatever the clocks say. |
+| A caller of an earlier release names only the ID that it dials. A restored member has another after a change of the token, or if the voter was no founder. | Any such caller from the backup's cluster counts. |
+| An earlier release had restored the cluster, and stored no time. | It yields to a caller with a leader whose cluster has no time either. |
+
+In the last case, either cluster may be the leftover: the restore has overwritten the backup's cluster ID. Suspending the caller would let one forgotten directory stop its successor until a restart.
+Yielding ends by itself when the caller stops.
+
+**Cost.** One field in the cluster state of format 3, and one in the handshake. In the last two cases it is the former cluster that serves, as a member of an earlier release always does, and the restored one waits until the operator stops it.
+
+**Open.** Both clusters still serve if the backup is from etcd or a third cluster, and the clock was behind too. The handshake then equals that of a later cluster which dials a forgotten member, and must serve.
+The restored machine's cluster record could tell them apart, if it has survived.
+
+**What this release cannot fix.** A caller of an earlier release that dials another ID, and whose cluster did not write the backup, sends no name, URL or token of its target.
+It equals an unrelated cluster with a stale DNS record, beside which the restored one must serve.
+
+**Tests.** `TestRestoreStoresTheClusterIDOfItsBackup` and `TestPrecedenceBetweenARestoredClusterAndItsPredecessor`. `TestRestoreOfAnotherClustersBackupWithAnEarlierClockSuspendsOneCluster` is expected to fail.
