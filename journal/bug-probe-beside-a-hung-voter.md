@@ -7,4 +7,6 @@
 - **Fix.** For a voter whose regular connection or dial has timed out, they wait at most a tenth of the pause. A restored member needs an election timeout to start, so a short pause seldom hides one.
 - **Not built.** No wait at all for such a voter. A machine that has hung is the likeliest one to be restored.
 - **Cost.** If that voter is restored during a pause below 5 s, it has less than 0.5 s to answer before the former members serve. The first 3 s of a hang still cost the full wait.
-- **Test.** `TestHungVoterProlongsAShortPauseByATenth`.
+- **A second defect.** Two members that started together beside a hung voter received each other's pre-votes at the end of that wait, and split the vote in 23 of 24 runs.
+  On a saturated machine, `TestRestoredClusterWithoutWritesStopsForAServingMajority` then timed out. A member now starts no pre-vote during the wait.
+- **Tests.** `TestHungVoterProlongsAShortPauseByATenth` and `TestMembersCampaignOnlyAfterTheirProbes`.

@@ -146,9 +146,14 @@ func (n *Node) runTicker() {
 	ticker := time.NewTicker(n.options.getTickInterval())
 	defer ticker.Stop()
 	for n.lockCore() {
+		select {
+		case <-n.probeVotersAfterPause():
+			n.core.SetProbing(false)
+		default:
+			n.core.SetProbing(true)
+		}
 		n.core.Tick()
 		n.unlock()
-		n.probeVotersAfterPause()
 		select {
 		case <-n.ctx.Done():
 			return

@@ -20,7 +20,12 @@ type electionState struct {
 	// transferTerm is the term in which the leader has asked this member to take over, until transferDeadline.
 	transferTerm     uint64
 	transferDeadline int64
+	isProbing        bool
 }
+
+// SetProbing reports whether the Host holds peer messages back for its handshakes with the voters. The member starts
+// no pre-vote meanwhile: two members would receive each other's at the same time, and split the vote.
+func (c *Core) SetProbing(isProbing bool) { c.election.isProbing = isProbing }
 
 // getElectionTimeoutTicks doubles with each failed election. An election needs the candidate's
 // fsync and then a voter's, so with a constant timeout slow disks would never elect a leader.
@@ -65,7 +70,7 @@ func (c *Core) tickElection() {
 	default:
 		c.scheduleCampaign()
 		// A pre-vote waits for the disk, so a stalled disk would accumulate them.
-		if c.recovery.isVerified && c.canCampaign() && c.writes.running == nil {
+		if c.recovery.isVerified && c.canCampaign() && c.writes.running == nil && (!c.election.isProbing || c.isSoleVoter()) {
 			c.startCampaign(c.raft.Campaign)
 		}
 	}
