@@ -34,6 +34,8 @@ const (
 type keepAliveStream struct {
 	server *Server
 	stream *rpc.Stream
+	// firstID is the lease of the first request. It belongs to renewBatch.
+	firstID mvcc.LeaseID
 	// worker runs answerDeferredRequests, which owns workerErr.
 	worker    sync.WaitGroup
 	workerErr error
@@ -82,6 +84,10 @@ func (k *keepAliveStream) renewBatch() error {
 	}
 	if len(ids) == 0 {
 		return receiveErr
+	}
+	k.firstID = cmp.Or(k.firstID, ids[0])
+	if slices.ContainsFunc(ids, func(id mvcc.LeaseID) bool { return id != k.firstID }) {
+		k.stream.DisableConnectionFlowControl()
 	}
 	undecidedIDs, err := k.renewLeases(ids, false)
 	if len(undecidedIDs) > 0 && err == nil {

@@ -55,8 +55,10 @@ func setReceiveBuffer(descriptor int, sizeBytes int64, isTuned bool) error {
 // resizeReceiveBufferLocked also works on a closed connection, whose growth it returns.
 func (c *connection) resizeReceiveBufferLocked(sizeBytes int64) {
 	var err error
+	// Only the connection's window limits the content of a tuned buffer.
+	isTuned := sizeBytes == maxReceiveBufferBytes && !c.requestWindows.isConnectionUnlimited
 	_ = c.rawSocket.Control(func(descriptor uintptr) {
-		err = setReceiveBuffer(int(descriptor), sizeBytes, sizeBytes == maxReceiveBufferBytes)
+		err = setReceiveBuffer(int(descriptor), sizeBytes, isTuned)
 	})
 	if err == nil {
 		c.server.receiveGrowthBytes.Add(sizeBytes - max(c.receiveBuffer.sizeBytes, minReceiveBufferBytes))

@@ -25,9 +25,12 @@ type requestWindows struct {
 	// loweredBytes is zero outside a burst.
 	loweredBytes         int32
 	isConnectionExtended bool
+	// isConnectionUnlimited is set by Stream.DisableConnectionFlowControl.
+	isConnectionUnlimited bool
 	// The fields below are the frames that frameWriter has yet to send.
-	isSettingUnsent, isConnectionExtensionUnsent bool
-	extendedStreamIDs                            []uint32
+	isSettingUnsent          bool
+	connectionIncrementBytes int32
+	extendedStreamIDs        []uint32
 }
 
 // requestWindow is a stream's part of requestWindows.
@@ -80,7 +83,8 @@ func (s *Server) isBurst(incompleteWriteCount int) bool {
 func (c *connection) extendConnectionWindowLocked() {
 	windows, initialBytes := &c.requestWindows, int64(c.server.getInitialConnectionWindowBytes())
 	if !windows.isConnectionExtended && initialBytes < connectionWindowBytes && c.pause.deferred.memory.reservedBytes >= initialBytes*3/4 {
-		windows.isConnectionExtended, windows.isConnectionExtensionUnsent = true, true
+		windows.isConnectionExtended = true
+		windows.connectionIncrementBytes += connectionWindowBytes - int32(initialBytes)
 		c.requestWindowFramesLocked()
 	}
 }
@@ -154,15 +158,15 @@ func (w *frameWriter) writeWindowUpdates(hasMoreData bool) error {
 	if windows.isSettingUnsent {
 		frames = encodeSettingsFrame(http2.SettingInitialWindowSize, uint32(cmp.Or(windows.loweredBytes, restoredWindowBytes)))
 	}
-	if windows.isConnectionExtensionUnsent {
-		frames = appendWindowUpdateFrame(frames, 0, connectionWindowBytes-c.server.getInitialConnectionWindowBytes())
+	if windows.connectionIncrementBytes > 0 {
+		frames = appendWindowUpdateFrame(frames, 0, windows.connectionIncrementBytes)
 	}
 	for _, streamID := range windows.extendedStreamIDs {
 		if stream := c.streams[streamID]; stream != nil && !stream.isClosed && !stream.isReset {
 			frames = appendWindowUpdateFrame(frames, streamID, windowExtensionBytes)
 		}
 	}
-	windows.isSettingUnsent, windows.isConnectionExtensionUnsent, windows.extendedStreamIDs = false, false, nil
+	windows.isSettingUnsent, windows.connectionIncrementBytes, windows.extendedStreamIDs = false, 0, nil
 	c.mutex.Unlock()
 	return w.writeBatched(frames, hasMoreData)
 }
