@@ -40,3 +40,15 @@ In every pair, the write p99 is 6 to 15 ms higher and the load takes 2 to 7 s lo
 | Peak memory, % of 2 GiB | 76, 77, 76 | 73, 74, 74 |
 
 `production-leader-kill` has no result: three runs of d5fe126 and two of 4b7c485 ended because the machine's disk was almost full, and one of 4b7c485 had not ended after 560 s.
+
+## With mutual TLS
+
+`levee-bench storm --tls`, in three alternating pairs. Every run was valid, with no failed write.
+
+| | 4b7c485 | 5cee23a |
+|---|---|---|
+| Storm, s | 86.8, 79.3, 82.7 | 83.1, 81.7, 85.8 |
+| Write p99, ms | 144, 145, 141 | 140, 151, 152 |
+| Watch lag p99, ms | 159, 153, 157 | 161, 167, 169 |
+| Peak memory, % of 2 GiB | 76, 76, 76 | 74, 74, 74 |
+| Loading 2 million objects, s | 50.2, 49.7, 48.0 | 49.1, 51.3, 54.6 |
