@@ -4,7 +4,7 @@
 - **Symptom.** Three members were restored and had a write. The operator went back to the former directories. Later, one machine returned to an image from the time of the restore while another voter restarted.
   The majority was suspended, and stayed so after that member had stopped.
 - **Cause.** A rebooted restored member without a quorum spared only callers with a leader. A starting voter has none, and its suspension passes to its leader.
-- **Fix.** It also spares a caller with the name and peer URLs of one of its own voters. That voter runs the other cluster's data, so the member waits for it in vain. It then exits as any member with a foreign directory does.
+- **Fix.** It also spares a caller with the name and peer URLs of one of its own voters. That voter runs the other cluster's data, so the member waits for it in vain.
   A restored member that is verified or has a leader still suspends such a caller.
 - **Not built.** Sparing every caller, or ending the suspension when the member stops. A former majority at other addresses would then serve old data whenever the restored machines reboot.
 - **Cost.** If restored voters are started with their former directories by mistake and form a majority, a rebooted restored member without a leader no longer suspends them.

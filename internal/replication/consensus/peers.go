@@ -77,7 +77,9 @@ func (h *peerHandler) Authorize(credentials peer.Credentials, urls []string) *pe
 	case n.core.GetPrecedence(presented) == protocol.PrecedencePredecessor:
 		return &peer.Refusal{Code: peer.RefusalRestoreSuspended, Reason: err.Error()}
 	default:
-		n.handleForeignPeerLocked(credentials)
+		if !n.core.MaySuspendPeer(presented) {
+			n.handleForeignPeerLocked(credentials)
+		}
 		return &peer.Refusal{Code: peer.RefusalOtherCluster, Reason: err.Error()}
 	}
 }

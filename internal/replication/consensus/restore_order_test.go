@@ -75,7 +75,9 @@ func requireMajorityServesBesideAbandonedRestore(t *testing.T, getOtherMembers f
 	c.waitForClusterMismatch(founders[1], outputOffset)
 	require.NoError(t, founders[1].CheckServable(), "a member without a quorum has suspended a voter")
 	c.startMembers(founders[2])
-	c.waitUntil("the reverted member stops", func() bool { return reverted.GetError() != nil })
+	node := reverted.Node
+	require.NoError(t, founders[1].WaitLinearizable(c.newContext()))
+	require.Never(t, func() bool { return node.GetError() != nil }, 2*time.Second, 10*time.Millisecond, "the member has not waited for its voters")
 	c.killMembers(reverted)
 	c.requireConverged(3)
 }

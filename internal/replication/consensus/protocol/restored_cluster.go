@@ -10,7 +10,7 @@ import (
 // They decide which of the two clusters is suspended. See journal/bug-former-majority-after-restore.md.
 
 const waitingForPredecessor = "the data directory was restored, but the cluster that lists this member still has a leader or a majority: " +
-	"stop all its members to start the restored cluster, or keep the directory and start this member with a new --data-dir to rejoin them"
+	"stop all its members and restart this one to start the restored cluster, or keep the directory and start this member with a new --data-dir to rejoin them"
 
 // Precedence is a restored member's answer to the handshake of another cluster.
 type Precedence int
@@ -30,6 +30,8 @@ type restoreState struct {
 	isUnmodified bool
 	// The predecessor counts as serving from the tick predecessorServesFrom until predecessorServesUntil.
 	predecessorServesFrom, predecessorServesUntil int64
+	// isPredecessorConfirmed extends that period until the process ends.
+	isPredecessorConfirmed bool
 	// oldReleaseServesUntil replaces them for a predecessor of a release before 0.3.0, which cannot be suspended, and for one of unknown order.
 	oldReleaseServesUntil int64
 }
@@ -84,11 +86,15 @@ func (c *Core) hasUnknownOrder(peer Credentials) bool {
 // isDialedAsVoter reports whether this process has the URL, or the name and the token, of the voter that peer has dialed.
 // The name alone may come from a stale DNS record of an unrelated cluster.
 func (c *Core) isDialedAsVoter(peer Credentials) bool {
+	return peer.History.hasVoter(peer.TargetID) && (peer.HasTargetURL || (peer.HasTargetName && c.mayHaveTargetToken(peer)))
+}
+
+func (c *Core) mayHaveTargetToken(peer Credentials) bool {
 	tokenHash := membership.HashToken(c.ClusterToken)
 	return slices.ContainsFunc(peer.History.Voters, func(voter VoterSummary) bool {
 		// A voter's token is unknown before Format3.
 		mayHaveToken := voter.TokenHash == 0 || voter.TokenHash == tokenHash || peer.History.TokenHash == tokenHash
-		return voter.ID == peer.TargetID && (peer.HasTargetURL || (peer.HasTargetName && mayHaveToken))
+		return voter.ID == peer.TargetID && mayHaveToken
 	})
 }
 
@@ -112,8 +118,12 @@ func (c *Core) observePredecessor(peer Credentials) {
 		restore.predecessorServesUntil = deadline
 		// The stop outlasts a restart. Its delay lets every suspended member of the predecessor dial once more.
 		// Without the name, the dialed URL may be a mistyped one.
-		if hasMajority && peer.HasTargetName && !c.isNewlyRestored() && c.recovery.isVerified && c.now >= restore.predecessorServesFrom+c.ElectionTicks {
-			c.requestSecondClusterStop(peer.ClusterID)
+		if hasMajority && !c.isNewlyRestored() && c.recovery.isVerified && c.now >= restore.predecessorServesFrom+c.ElectionTicks {
+			if peer.HasTargetName {
+				c.requestSecondClusterStop(peer.ClusterID)
+			} else if c.mayHaveTargetToken(peer) {
+				restore.isPredecessorConfirmed = true
+			}
 		}
 	}
 	c.updateSuspension()
@@ -125,7 +135,7 @@ func (c *Core) isBlockedByPredecessor() bool {
 }
 
 func (c *Core) yieldsToPredecessor() bool {
-	return (c.restore.isUnmodified || c.isNewlyRestored()) && c.now < c.restore.predecessorServesUntil
+	return (c.restore.isUnmodified || c.isNewlyRestored()) && (c.now < c.restore.predecessorServesUntil || c.restore.isPredecessorConfirmed)
 }
 
 // GetPrecedence returns the answer to a peer that AuthorizePeer has refused.
@@ -145,6 +155,11 @@ func (c *Core) GetPrecedence(peer Credentials) Precedence {
 	default:
 		return PrecedenceRestored
 	}
+}
+
+// MaySuspendPeer reports whether this member suspends peer once it has a leader. It must not exit, because peer may dial no other restored member.
+func (c *Core) MaySuspendPeer(peer Credentials) bool {
+	return c.isPredecessor(peer) && !c.isNewlyRestored() && !c.hasUnknownOrder(peer) && !c.yieldsToPredecessor() && !c.HasRecordOfOtherCluster
 }
 
 // isStopOfModifiedRestore reports whether a ChangeStop for rivalClusterID comes from a member that has not received the cluster's first request.
