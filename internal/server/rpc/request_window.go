@@ -23,7 +23,9 @@ const (
 // requestWindows is the flow control of a connection's requests, under connection.mutex.
 type requestWindows struct {
 	// loweredBytes is zero outside a burst.
-	loweredBytes         int32
+	loweredBytes int32
+	// lowestBytes keeps loweredBytes after the burst, as do the open streams of a client that applies a setting only to new ones.
+	lowestBytes          int32
 	isConnectionExtended bool
 	// isConnectionUnlimited is set by Stream.DisableConnectionFlowControl.
 	isConnectionUnlimited bool
@@ -59,6 +61,7 @@ func (r *frameReader) lowerWindowsInBurst(header *frameHeader) {
 	}
 	totalBytes := r.server.options.Plan.TotalBytes
 	r.requestWindows.loweredBytes, r.requestWindows.isSettingUnsent = int32(min(totalBytes/loweredWindowDivisor, maxFramePayloadBytes)), true
+	r.requestWindows.lowestBytes = r.requestWindows.loweredBytes
 	for _, stream := range r.streams {
 		stream.extendWindowLocked(0)
 	}
@@ -93,7 +96,7 @@ func (c *connection) extendConnectionWindowLocked() {
 func (s *Stream) extendWindowLocked(addedBytes int) {
 	windows, window := &s.connection.requestWindows, &s.input.window
 	window.receivedBytes = min(window.receivedBytes+int32(addedBytes), streamWindowBytes)
-	needsWindow := windows.loweredBytes != 0 && 2*window.receivedBytes >= windows.loweredBytes && !window.isExtended && !s.input.hasUnreadEnd
+	needsWindow := windows.lowestBytes != 0 && 2*window.receivedBytes >= windows.lowestBytes && !window.isExtended && !s.input.hasUnreadEnd
 	if needsWindow && s.input.refusal == nil && (window.hasMemory || !s.method.canPause()) {
 		window.isExtended, windows.extendedStreamIDs = true, append(windows.extendedStreamIDs, s.id)
 		s.connection.requestWindowFramesLocked()

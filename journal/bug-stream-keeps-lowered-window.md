@@ -1,0 +1,8 @@
+# A stream that opened during a burst stopped after its first KiB
+
+- **Found by** the tester of the lowered request window ([the fix](bug-burst-cannot-wait.md) that caused it).
+- **Symptom.** In 128 MiB, about half of 20 leases whose eetcd renewal streams opened during 100 Puts of 100 kB expired 68 renewals later. In 8 of 22 bursts of 400 Puts, the last Puts hung for 10 s and failed.
+- **Cause.** gun 1.3.3 applies `SETTINGS_INITIAL_WINDOW_SIZE` only to new streams, so these kept 1 KiB. The member extended windows only during the burst, and grpc-go sends its first update after 16 KiB.
+- **Fix.** On a connection whose window has ever been lowered, each stream gets its one extension also after the burst. With the restored setting, that is still within grpc-go's 64 KiB.
+- **Cost.** One more WINDOW_UPDATE frame for each of that connection's streams that has sent half of the lowered window and is not half-closed.
+- **Test.** `TestStreamThatKeepsItsLoweredWindowIsExtendedAfterTheBurst`.
