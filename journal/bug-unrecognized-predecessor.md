@@ -14,7 +14,7 @@ In the last case, either cluster may be the leftover: the restore has overwritte
 Yielding ends by itself when the caller stops.
 
 **Cost.** One field in the cluster state of format 3, and one in the handshake. In the last two cases it is the former cluster that serves, as a member of an earlier release always does, and the restored one waits until the operator stops it.
-Such a caller does not say whether its target votes, so a learner's mistyped URL suspends a restore of that cluster's backup until it is corrected.
+Such a caller does not say whether its target votes, so a learner's mistyped URL suspends a restore of that cluster's backup until it is corrected. The roles in the backup cannot replace that: a voter that was added or promoted since would be missed, and both clusters would serve.
 
 **Open.** Both clusters still serve if the backup is from etcd or a third cluster, and the clock was behind too. The handshake then equals that of a later cluster which dials a forgotten member, and must serve.
 The restored machine's cluster record could tell them apart, if it has survived.
