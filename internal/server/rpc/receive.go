@@ -191,6 +191,9 @@ func (s *Stream) Receive(message proto.Message) (*budget.Reservation, error) {
 	if limitBytes := int64(server.options.MaxMessageBytes); sizeBytes > limitBytes {
 		return nil, status.Errorf(codes.ResourceExhausted, "grpc: received message larger than max (%d vs. %d)", sizeBytes, limitBytes)
 	}
+	if s.recordRequestSize(sizeBytes) {
+		defer s.connection.endLargeWrite()
+	}
 	reservation, err := s.readMessage(sizeBytes, message)
 	if err = s.endReceive(messageHeaderBytes+sizeBytes, err); err != nil {
 		reservation.Release()

@@ -25,7 +25,12 @@ type requestWindows struct {
 	// loweredBytes is zero outside a burst.
 	loweredBytes int32
 	// lowestBytes keeps loweredBytes after the burst, as do the open streams of a client that applies a setting only to new ones.
-	lowestBytes          int32
+	lowestBytes int32
+	// A large write exceeds one frame. largeWriteCount counts those that their handlers are receiving.
+	largeWriteCount   int32
+	lastLargeStreamID uint32
+	// smallWriteCount counts the writes after lastLargeStreamID, under the lowered window.
+	smallWriteCount      int32
 	isConnectionExtended bool
 	// isConnectionUnlimited is set by Stream.DisableConnectionFlowControl.
 	isConnectionUnlimited bool
@@ -56,6 +61,7 @@ func (r *frameReader) lowerWindowsInBurst(header *frameHeader) {
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	r.requestWindows.recordLargeStream(header.getStreamID())
 	if r.requestWindows.loweredBytes != 0 || !r.server.isBurst(r.pause.callCounts[pauseOpen]+len(r.pause.deferred.calls)) {
 		return
 	}
@@ -71,10 +77,44 @@ func (r *frameReader) lowerWindowsInBurst(header *frameHeader) {
 // restoreWindowsAfterBurstLocked follows each change of the incomplete writes. A lowered window splits small requests, which could otherwise wait in the socket.
 func (c *connection) restoreWindowsAfterBurstLocked() {
 	const hysteresisFactor = 4
-	if windows := &c.requestWindows; windows.loweredBytes != 0 && c.pause.deferred.memory.reservedBytes == 0 && !c.server.isBurst(hysteresisFactor*c.pause.callCounts[pauseOpen]) {
+	windows := &c.requestWindows
+	if windows.loweredBytes == 0 {
+		return
+	}
+	hasFewWrites := c.pause.deferred.memory.reservedBytes == 0 && !c.server.isBurst(hysteresisFactor*c.pause.callCounts[pauseOpen])
+	// The lowered window itself keeps steady small writes incomplete.
+	hasOnlySmallWrites := c.server.isBurst(int(windows.smallWriteCount)/hysteresisFactor) && windows.largeWriteCount == 0
+	if hasFewWrites || hasOnlySmallWrites {
 		windows.loweredBytes, windows.isSettingUnsent = 0, true
 		c.requestWindowFramesLocked()
 	}
+}
+
+func (w *requestWindows) recordLargeStream(streamID uint32) {
+	w.lastLargeStreamID, w.smallWriteCount = max(w.lastLargeStreamID, streamID), 0
+}
+
+// recordRequestSize precedes the body of a message. After the body of a large write, the caller must call endLargeWrite.
+func (s *Stream) recordRequestSize(sizeBytes int64) (isLargeWrite bool) {
+	if !s.method.canPause() {
+		return false
+	}
+	s.connection.mutex.Lock()
+	defer s.connection.mutex.Unlock()
+	windows := &s.connection.requestWindows
+	if isLargeWrite = messageHeaderBytes+sizeBytes > maxFramePayloadBytes; isLargeWrite {
+		windows.largeWriteCount++
+		windows.recordLargeStream(s.id)
+	} else if windows.loweredBytes != 0 && s.id > windows.lastLargeStreamID {
+		windows.smallWriteCount++
+	}
+	return isLargeWrite
+}
+
+func (c *connection) endLargeWrite() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.requestWindows.largeWriteCount--
 }
 
 func (s *Server) isBurst(incompleteWriteCount int) bool {

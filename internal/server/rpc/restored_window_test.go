@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/net/http2"
+	"google.golang.org/protobuf/types/known/wrapperspb"
 )
 
 // Erlang's gun 1.3 applies SETTINGS_INITIAL_WINDOW_SIZE only to new streams.
@@ -42,5 +43,29 @@ func TestStreamThatKeepsItsLoweredWindowIsExtendedAfterTheBurst(t *testing.T) {
 			update, isUpdate := frame.(*http2.WindowUpdateFrame)
 			return isUpdate && update.StreamID == streamID && update.Increment == windowExtensionBytes
 		})
+	}
+}
+
+// The open calls that lowerWindows adds represent steady writes that the lowered window splits.
+func TestConsecutiveSmallWritesRestoreTheWindowWhileOthersAreIncomplete(t *testing.T) {
+	server := startServerOfKind(t, Unary, nil, echoMessage)
+	client := server.dial(t)
+	sendWrites := func(writeCount int64, sizeBytes int) (loweredBytes int32) {
+		for range writeCount {
+			require.NoError(t, client.Invoke(t.Context(), methodName, wrapperspb.Bytes(make([]byte, sizeBytes)), &wrapperspb.BytesValue{}))
+		}
+		accepted := server.server.getConnections()[0]
+		accepted.mutex.Lock()
+		defer accepted.mutex.Unlock()
+		return accepted.requestWindows.loweredBytes
+	}
+	sendWrites(1, 0)
+	burstWriteCount := server.plan.TotalBytes / burstWindowsDivisor / streamWindowBytes
+	for range 2 {
+		lowerWindows(t, server)
+		require.Positive(t, sendWrites(3*burstWriteCount, 3000))
+		require.Positive(t, sendWrites(1, maxFramePayloadBytes))
+		require.Positive(t, sendWrites(3*burstWriteCount, 3000), "a large write must restart the count")
+		require.Zero(t, sendWrites(2*burstWriteCount, 3000))
 	}
 }
