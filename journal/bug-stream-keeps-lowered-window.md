@@ -6,3 +6,6 @@
 - **Fix.** On a connection whose window has ever been lowered, each stream gets its one extension also after the burst. With the restored setting, that is still within grpc-go's 64 KiB.
 - **Cost.** One more WINDOW_UPDATE frame for each of that connection's streams that has sent half of the lowered window and is not half-closed.
 - **Test.** `TestStreamThatKeepsItsLoweredWindowIsExtendedAfterTheBurst`.
+- **Open.** Of 400 eetcd Puts of 30 kB, up to 142 are still refused by `write_streams` without their wait; without the lowering, up to 11. Probably the streams that were open before it send their whole requests.
+  `TestBurstWaitsIfOpenStreamsIgnoreTheLoweredWindow` shows the symptom with a worse client; requests in the order of their streams did not.
+  In one of 36 bursts, gun closed its connection with `RST_STREAM frames MUST be 4 bytes wide`. Its parser reports that for an incompletely received frame too; no trace confirmed this cause.
