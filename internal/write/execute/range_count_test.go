@@ -2,6 +2,7 @@ package execute_test
 
 import (
 	"math"
+	"sync"
 	"testing"
 	"time"
 
@@ -18,7 +19,8 @@ func TestUnappliedDeletionsOfEmptyRangesAreLimited(t *testing.T) {
 	deletion := applytest.NewTxn(applytest.NewDelete("empty/", "empty0"))
 	node, results := startBlockedTxns(t, applytest.NewMember(t), deletion, 0), make(chan error, maxCallCount)
 	node.blockedCount = math.MaxInt64
-	defer node.resumeProposals(t)
+	resumeProposals := sync.OnceFunc(func() { node.resumeProposals(t) })
+	defer resumeProposals()
 	for range maxCallCount {
 		node.calls.Go(func() error {
 			results <- node.executeTxn(t.Context(), deletion)
@@ -29,6 +31,10 @@ func TestUnappliedDeletionsOfEmptyRangesAreLimited(t *testing.T) {
 			time.Sleep(10 * time.Millisecond) // Limits the rate of calls.
 		case err := <-results:
 			require.ErrorIs(t, err, budget.ErrExhausted)
+			node.blockedCount = 0
+			require.NoError(t, node.executeTxn(t.Context(), applytest.NewTxn(applytest.NewDelete("single", ""))), "a Txn without a range does not wait")
+			resumeProposals()
+			require.NoError(t, node.executeTxn(t.Context(), deletion))
 			return
 		}
 	}
