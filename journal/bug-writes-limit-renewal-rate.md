@@ -11,12 +11,15 @@
   | etcd 3.7.4 | 31 to 53% | 1 to 6 | All |
   | With the fix | 0 | 1 | All |
 
-- **Fix.** Once a grpc-go client renews a second lease on a stream, the member adds 1 GiB to the connection's window. The client's writer then blocks in its socket, and the backlog stays in its FIFO queue.
+- **Fix.** Once a grpc-go client renews 16 leases on a stream within 4 s, the member adds 1 GiB to the connection's window. The client's writer then blocks in its socket, and the backlog stays in its FIFO queue.
   The window had also limited the content of a receive buffer that the kernel tunes, up to 32 MiB. So that connection's buffer stays at 1 MiB at most. A renewal stream that opened during the load kept its leases too.
 - **Rejected.** A large window for every connection: the small one limits [a burst of large values](bug-burst-cannot-wait.md), and the input of clients that do not read while they write.
   A single lease needs only one turn, so it gains nothing. A lower limit of concurrent streams only shortens the turns, and delays reads and new watches.
 - **Failed attempt.** The first test counted the Puts that real writers completed during 1,000 renewals. It passed without the fix in most runs, because the client was not always faster than the member.
   The present one withholds the member's frames from the client, and checks the order of the client's output.
+- **Regression, found by the transport tester.** A blocked writer handles a call's cancellation only after its data, so timed-out Puts queue without limit. Overloading 100 Mbit/s for 6 s expired two leases of 10 s,
+  and blocked the connection for 10 s more. The first version took effect at the second lease. Now only a connection that needs the rate has the unlimited window, and for it the bug is open:
+  `TestRenewalOfManyLeasesOvertakesCanceledPuts`. The fix stays, because the old bug needed no overload.
 - **Cost,** only for such a connection, until it closes. Three alternating runs each, at a load average above 100:
 
   | | Before | With the fix |

@@ -34,8 +34,8 @@ const (
 type keepAliveStream struct {
 	server *Server
 	stream *rpc.Stream
-	// firstID is the lease of the first request. It belongs to renewBatch.
-	firstID mvcc.LeaseID
+	// rateDetector belongs to renewBatch.
+	rateDetector renewalRateDetector
 	// worker runs answerDeferredRequests, which owns workerErr.
 	worker    sync.WaitGroup
 	workerErr error
@@ -85,8 +85,7 @@ func (k *keepAliveStream) renewBatch() error {
 	if len(ids) == 0 {
 		return receiveErr
 	}
-	k.firstID = cmp.Or(k.firstID, ids[0])
-	if slices.ContainsFunc(ids, func(id mvcc.LeaseID) bool { return id != k.firstID }) {
+	if k.rateDetector.addRenewals(ids, time.Now()) {
 		k.stream.DisableConnectionFlowControl()
 	}
 	undecidedIDs, err := k.renewLeases(ids, false)

@@ -15,6 +15,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"levee.example/levee/internal/server/member/membertest"
+	"levee.example/levee/internal/tools/expectedfailure"
 )
 
 // recordingSocket keeps a copy of its output, and delivers no input while inputMutex is held.
@@ -38,63 +39,132 @@ func (s *recordingSocket) Write(data []byte) (int, error) {
 	return s.Conn.Write(data)
 }
 
+const (
+	// recordedLeaseID has an encoding that no other output contains.
+	recordedLeaseID    = 0x2233445566778899
+	recordedValueBytes = 12_000
+	manyLeaseCount     = 100
+)
+
+// recordedClient is a connection with a renewal stream.
+type recordedClient struct {
+	t          *testing.T
+	socket     *recordingSocket
+	connection *grpc.ClientConn
+	renewals   pb.Lease_LeaseKeepAliveClient
+}
+
+// startRecordedClient starts a member, and renews leaseCount leases once.
+func startRecordedClient(ctx context.Context, t *testing.T, leaseCount int64) *recordedClient {
+	address := strings.TrimPrefix(membertest.StartCluster(t, 1)[0].ClientURL, "http://")
+	tcpSocket, err := net.Dial("tcp", address)
+	require.NoError(t, err)
+	c := &recordedClient{t: t, socket: &recordingSocket{Conn: tcpSocket}}
+	c.connection, err = grpc.NewClient(address, grpc.WithTransportCredentials(insecure.NewCredentials()),
+		grpc.WithContextDialer(func(context.Context, string) (net.Conn, error) { return c.socket, nil }))
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, c.connection.Close()) })
+	leases := pb.NewLeaseClient(c.connection)
+	for offset := range leaseCount {
+		_, err := leases.LeaseGrant(ctx, &pb.LeaseGrantRequest{ID: recordedLeaseID + offset, TTL: 3600})
+		require.NoError(t, err)
+	}
+	c.renewals, err = leases.LeaseKeepAlive(ctx)
+	require.NoError(t, err)
+	for offset := range leaseCount {
+		require.NoError(t, c.renewals.Send(&pb.LeaseKeepAliveRequest{ID: recordedLeaseID + offset}))
+	}
+	c.requireRenewals(leaseCount)
+	return c
+}
+
+func (c *recordedClient) requireRenewals(count int64) {
+	for range count {
+		response, err := c.renewals.Recv()
+		require.NoError(c.t, err)
+		require.Positive(c.t, response.TTL)
+	}
+}
+
+func (c *recordedClient) submitRenewal() (encodedRequest []byte) {
+	request := &pb.LeaseKeepAliveRequest{ID: recordedLeaseID}
+	require.NoError(c.t, c.renewals.Send(request))
+	encodedRequest, err := proto.Marshal(request)
+	require.NoError(c.t, err)
+	return encodedRequest
+}
+
+func (c *recordedClient) submitPut(ctx context.Context, key []byte) grpc.ClientStream {
+	call, err := c.connection.NewStream(ctx, &grpc.StreamDesc{}, pb.KV_Put_FullMethodName)
+	require.NoError(c.t, err)
+	require.NoError(c.t, call.SendMsg(&pb.PutRequest{Key: key, Value: make([]byte, recordedValueBytes)}))
+	return call
+}
+
+// runWithoutInput withholds WINDOW_UPDATE frames during action, as if the member had yet to read a backlog.
+func (c *recordedClient) runWithoutInput(action func()) {
+	c.socket.inputMutex.Lock()
+	defer c.socket.inputMutex.Unlock()
+	action()
+}
+
+func (c *recordedClient) getOutputBetween(start, end []byte) []byte {
+	c.socket.outputMutex.Lock()
+	defer c.socket.outputMutex.Unlock()
+	_, output, _ := bytes.Cut(c.socket.output, start)
+	output, _, _ = bytes.Cut(output, end)
+	return output
+}
+
 // If later Puts overtake all renewals but one, steady writers limit the connection to a few renewals per second.
 func TestLaterPutsDoNotOvertakeRenewalsBehindABacklog(t *testing.T) {
 	t.Parallel()
 	// The backlog exceeds a connection window of 4 MiB.
-	const backlogPutCount, valueBytes, renewalCount = 400, 12_000, 100
-	const firstID, secondID = 0x1122334455667788, 0x2233445566778899
-	m := membertest.StartCluster(t, 1)[0]
-	ctx, address := newWatchContext(t), strings.TrimPrefix(m.ClientURL, "http://")
-	tcpSocket, err := net.Dial("tcp", address)
-	require.NoError(t, err)
-	socket := &recordingSocket{Conn: tcpSocket}
-	connection, err := grpc.NewClient(address, grpc.WithTransportCredentials(insecure.NewCredentials()),
-		grpc.WithContextDialer(func(context.Context, string) (net.Conn, error) { return socket, nil }))
-	require.NoError(t, err)
-	defer func() { require.NoError(t, connection.Close()) }()
-	leases := pb.NewLeaseClient(connection)
-	renewals, err := leases.LeaseKeepAlive(ctx)
-	require.NoError(t, err)
-	requireRenewal := func() {
-		response, err := renewals.Recv()
-		require.NoError(t, err)
-		require.Positive(t, response.TTL)
-	}
-	for _, id := range []int64{firstID, secondID} {
-		_, err := leases.LeaseGrant(ctx, &pb.LeaseGrantRequest{ID: id, TTL: 3600})
-		require.NoError(t, err)
-		require.NoError(t, renewals.Send(&pb.LeaseKeepAliveRequest{ID: id}))
-		requireRenewal()
-	}
-
-	submitPut := func(key []byte) {
-		call, err := connection.NewStream(ctx, &grpc.StreamDesc{}, pb.KV_Put_FullMethodName)
-		require.NoError(t, err)
-		require.NoError(t, call.SendMsg(&pb.PutRequest{Key: key, Value: make([]byte, valueBytes)}))
-	}
-	renewal, backlogKey, laterKey := &pb.LeaseKeepAliveRequest{ID: secondID}, []byte("backlog key"), []byte("later key")
-	func() {
-		// The client gets no WINDOW_UPDATE frame, as if the member had yet to read the backlog.
-		socket.inputMutex.Lock()
-		defer socket.inputMutex.Unlock()
+	const backlogPutCount, renewalCount = 400, 100
+	ctx := newWatchContext(t)
+	c := startRecordedClient(ctx, t, manyLeaseCount)
+	backlogKey, laterKey := []byte("backlog key"), []byte("later key")
+	var encodedRenewal []byte
+	c.runWithoutInput(func() {
 		for range backlogPutCount {
-			submitPut(backlogKey)
+			c.submitPut(ctx, backlogKey)
 		}
 		for range renewalCount {
-			require.NoError(t, renewals.Send(renewal))
+			encodedRenewal = c.submitRenewal()
 		}
-		submitPut(laterKey)
-	}()
-	for range renewalCount {
-		requireRenewal()
-	}
+		c.submitPut(ctx, laterKey)
+	})
+	c.requireRenewals(renewalCount)
+	require.Equal(t, renewalCount, bytes.Count(c.getOutputBetween(backlogKey, laterKey), encodedRenewal), "renewals that were sent before the later Put")
+}
 
-	encodedRenewal, err := proto.Marshal(renewal)
-	require.NoError(t, err)
-	socket.outputMutex.Lock()
-	defer socket.outputMutex.Unlock()
-	_, output, _ := bytes.Cut(socket.output, backlogKey)
-	output, _, _ = bytes.Cut(output, laterKey)
-	require.Equal(t, renewalCount, bytes.Count(output, encodedRenewal), "renewals that were sent before the later Put")
+func requireRenewalOvertakesCanceledPuts(t *testing.T, leaseCount int64) {
+	// The Puts are three times a connection window of 4 MiB.
+	const putCount = 3 * 4 << 20 / recordedValueBytes
+	ctx := newWatchContext(t)
+	c, key := startRecordedClient(ctx, t, leaseCount), []byte("canceled key")
+	var encodedRenewal []byte
+	c.runWithoutInput(func() {
+		for range putCount {
+			callContext, cancel := context.WithCancel(ctx)
+			call := c.submitPut(callContext, key)
+			cancel()
+			require.Error(t, call.RecvMsg(&pb.PutResponse{}))
+		}
+		encodedRenewal = c.submitRenewal()
+	})
+	c.requireRenewals(1)
+	require.Less(t, bytes.Count(c.getOutputBetween(key, encodedRenewal), key), putCount/2, "the renewal waited for canceled Puts")
+}
+
+func TestRenewalOfFewLeasesOvertakesCanceledPuts(t *testing.T) {
+	t.Parallel()
+	requireRenewalOvertakesCanceledPuts(t, 10)
+}
+
+func TestRenewalOfManyLeasesOvertakesCanceledPuts(t *testing.T) {
+	t.Parallel()
+	expectedfailure.RunIntermittent(t, "the renewal waited for canceled Puts", func(t *testing.T) {
+		requireRenewalOvertakesCanceledPuts(t, manyLeaseCount)
+	})
 }
