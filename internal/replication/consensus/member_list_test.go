@@ -13,7 +13,7 @@ func TestGetMembersWaitsForThePublicationOfAChange(t *testing.T) {
 	n.view.Store(&view{})
 	n.mutex.Lock()
 	go func() { members <- n.GetMembers() }()
-	require.Never(t, func() bool { return len(members) > 0 }, 100*time.Millisecond, time.Millisecond)
+	requireNever(t, func() bool { return len(members) > 0 }, 100*time.Millisecond, time.Millisecond)
 	changed := new(view)
 	changed.known.Members = []Member{{ID: 1}}
 	n.view.Store(changed)

@@ -77,7 +77,7 @@ func requireMajorityServesBesideAbandonedRestore(t *testing.T, getOtherMembers f
 	c.startMembers(founders[2])
 	node := reverted.Node
 	require.NoError(t, founders[1].WaitLinearizable(c.newContext()))
-	require.Never(t, func() bool { return node.GetError() != nil }, 2*time.Second, 10*time.Millisecond, "the member has not waited for its voters")
+	requireNever(t, func() bool { return node.GetError() != nil }, 2*time.Second, 10*time.Millisecond, "the member has not waited for its voters")
 	c.killMembers(reverted)
 	c.requireConverged(3)
 }

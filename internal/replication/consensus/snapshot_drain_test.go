@@ -5,8 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/require"
-
 	"levee.example/levee/internal/base/wait"
 )
 
@@ -38,7 +36,7 @@ func TestReadsDelayAnInstallationOnlyWhileTheOthersCanCommit(t *testing.T) {
 
 	c.launchMembers(lagging)
 	c.waitUntil("the snapshot has arrived", func() bool { return len(drainStarted) > 0 })
-	require.Never(t, func() bool { return lagging.disk.getInstallCount() > 0 }, lagging.options.ElectionTimeout, time.Millisecond)
+	requireNever(t, func() bool { return lagging.disk.getInstallCount() > 0 }, lagging.options.ElectionTimeout, time.Millisecond)
 
 	leader, followers = c.getRoles()
 	for _, follower := range followers {

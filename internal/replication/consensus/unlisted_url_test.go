@@ -38,7 +38,7 @@ func TestCopyThatIsForcedAtAnotherPeerURLStopsNoOriginalMember(t *testing.T) {
 	c.killMembers(copied)
 	require.NoError(t, c.tryLaunch(copied, setForceFlag))
 	c.waitUntilServing(copied)
-	require.Never(t, func() bool { return voter.GetError() != nil || c.members[1].GetError() != nil }, DefaultElectionTimeout, DefaultHeartbeatInterval)
+	requireNever(t, func() bool { return voter.GetError() != nil || c.members[1].GetError() != nil }, DefaultElectionTimeout, DefaultHeartbeatInterval)
 	// A member that joins the copy must not dial the original.
 	require.Equal(t, []string{copied.url}, copied.GetMembers()[0].PeerURLs)
 }
