@@ -19,7 +19,7 @@ does not report, it never existed: after the first `EDQUOT`, no delete above the
 | Deleting a lease's keys in steps | A revoke is one revision, and the steps would need compactions that nobody has asked for |
 | Reading the quota with `quotactl` | It does not cover NFS, and allocation makes it unnecessary |
 
-No fix exists for a program that keeps taking whatever is released: tombstones need space.
+No fix exists for a program that keeps taking whatever is released: tombstones need space. One that fills the disk [before the allocation](bug-deletion-space-allocated-late.md) still causes the bug.
 
 **Cost.** `df` shows up to 160 MiB more in use than the space for deletions. The capacity call has three more fields. Without `fallocate`, the space is still only counted.
 

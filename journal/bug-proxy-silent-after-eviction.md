@@ -16,4 +16,4 @@
   `TestLeaderWatchOfAProxyMarksItsConnectionAndEnds` and `TestForwardedLeaderWatchDoesNotEndItsStream`.
 - **Open.** A connection that a running proxy with several endpoints opens is unrecognized until the stream reaches it, typically for 0.6 s per endpoint. The bug remains if the proxy's watches move there and it
   then stalls, both within that time. Until the visit, the connection carries only requests that any clientv3 program can send, and such a program must get the error.
-  `TestProxyResumesAfterAnEvictionOnANewConnection` shows it now and then.
+  `TestProxyResumesAfterAnEvictionOnANewConnection` shows it now and then, and `TestNewProxyWithSeveralEndpointsResumesAfterAnEviction` has the case of a proxy that has just started. Both are expected to fail.

@@ -26,20 +26,12 @@ The service gaps are from single rounds on 8 cores that the member shared with i
 
 ## Still open
 
-One large `DeleteRange`, range compare or lease revoke delays all later writes for as long as it is applied: `TestLargeDeletionDoesNotDelayOtherWrites` is expected to fail. Later entries depend on its result,
-so the only remedy is to store a range deletion as one record and expand it in the background. Every reader, the watch history, the state hash and recovery would need that overlay. It was not built.
-Of rounds 0 to 13 of seed 7437443167994077726, rounds 7 and 8 still had gaps of 12.1 and 14.4 s. Both delete ranges, and the client's writes timed out instead of being refused.
-
-Health checks can still time out on saturated CPUs: 5 of 526 in one run of `all-loads` with three members and 150,000 objects, at a load average of 174 on 32 cores.
-`TestHealthChecksAnswerUnderAllLoads` shows that with a CPU quota of 0.2 cores for each member. One thread for each member was not enough.
+[One large deletion delays all later writes](bug-large-deletion-delays-writes.md), and [health checks can time out](bug-health-checks-time-out.md).
 
 ## A second attempt
 
 These are single runs on 20 shared cores, at load averages of 100 to 180.
 
-- **Health checks.** In two runs of `all-loads`, all 15 failures were `/livez` on a new connection. The listen queue stayed at its limit of 4,096, and the acceptors waited for the ledger's mutex behind the calls of the flood.
-  I gave connections priority on that mutex, by queueing calls at a second one. The queue stayed full, and `/livez` failed 3 times, but 7 gRPC checks and the established client's keepalives now timed out. That was dropped.
-  A probe on `--listen-metrics-urls` has its own listen queue.
 - **Seed 31, round 5** had gaps of 6.6 and 2.4 s. In a profile of the second run, the member got 1.1 cores, with 23% in TLS handshakes. Apply was idle.
 - **Seed 7437443167994077726**, started at round 7 and at round 8, had gaps of 1.3 and 1.9 s. Those runs lack the data of the earlier rounds. Reading round 7's calls revealed [a hole in the admission of Txns](bug-empty-ranges-flood-apply.md).
 
@@ -66,5 +58,5 @@ That leaves out the rounds in which the other work had filled the disk. To exclu
 | The same, 8 and 9 | 12 and 22, then 7.5 and 6.8 | [A deletion was repeated](bug-deletion-repeats-over-reclaimed-keys.md) |
 | Nine other rounds that had failed, each alone | At most 3.3 | Their gaps needed the slow disk, less CPU or earlier rounds. In three, the client's reads had timed out and its writes had not, which is not explained |
 
-The failed health checks had three causes: [resets and a full listen queue](bug-flood-resets-new-probe.md), and [a flood of checks](bug-health-flood-refuses-checks.md).
+The failed health checks had three causes: [resets](bug-flood-resets-new-probe.md), [a full listen queue](bug-health-checks-time-out.md) and [a flood of checks](bug-health-flood-refuses-checks.md).
 I also wrote a test of round 2 above with a quota of 0.2 cores. Its gaps were 0.7 s in 128 MiB and 3.4 s in 1 GiB, so it showed nothing, and was dropped.

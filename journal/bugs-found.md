@@ -74,7 +74,7 @@ restore, a second process, a disk that is slow for long, or a snapshot from a co
 |---|---|---|---|
 | A member serves other data than its peers, for good | Two restores of one backup had one cluster ID, and wrote different entries at equal indexes and terms. A directory of the first passed for an old disk of the second. | Every cluster's first leader draws a random ID. The hash of the backup only lets the restored members meet. | `TestDirectoryOfAnEarlierRestoreIsRefused` |
 | An old disk is Verified, so it can outvote an acknowledged write | The witness is named after the name and peer URLs. After a change of either, the former witness stayed, and matched the copy taken before the change. | A file named after the node ID says which witness is current. Naming the witness itself so was rejected: an empty member has no node ID to find its voter count by. | `TestRollbackOfDirectoryAndFlagsIsNotVerified` |
-| A write is applied twice | A second process with a member's node ID reset the leader's last sequence number. The first reconnected and resent its batches. | The leader keeps the number per incarnation, for the term. | Scenario "second process of a member connects...", `TestCloneOfARunningMemberDuplicatesNoWrite` |
+| A write is applied twice | A second process with a member's node ID reset the leader's last sequence number. The first reconnected and resent its batches. | The leader keeps the number per incarnation, for the term. | Scenario "second process of a member connects...", `TestSecondProcessOfARunningMemberIsRefused` |
 | One corrupt member becomes two | A snapshot copied damaged files under fresh checksums. | The sender verifies the files as it streams them, and hands over. Setting its data aside instead could leave a damaged majority, if the receiver is empty. | `TestDamageAtRestIsNotSent` |
 | No leader is ever elected: 95 terms in 100 election timeouts | An election needs two consecutive fsyncs, and the candidate waited for exactly one election timeout. Fsyncs of 0.6 timeouts were enough. | The timeout doubles with each term that has no leader, up to 8 times. | Scenarios "election with slow disks", ordinary and unanimous |
 | A watch ends silently | After a compaction between two fragments, the cancellation of a blocked stream went into the read-ahead queue, which nothing flushed. | Responses without events are never read ahead. | `TestCompactionBetweenFragmentsReachesABlockedClient` |

@@ -37,8 +37,8 @@ write, reserving nothing for tiny requests and growing the stack in one step cha
 | **Clear those fields by reflection** | Chosen. The reader puts a pooled buffer in their place only while it has input |
 
 The fields are found by name and type. If a Go version changes them, a test fails, and the member leaves them alone and charges 32 KiB more.
-The table for decoding headers is 1 KiB instead of 4, because deadlines fill it. That was not measured alone. A client that ignores the setting can still fill 4 KiB, which only the monitor sees.
-That adds 6.3 kB of heap to a connection, as the expected failure `TestHeaderTableAboveTheAdvertisedSizeIsCharged` measures. grpc-go does not expose its decoder, so enforcing the setting needs a second HPACK parser in the frame reader, which was not built.
+The table for decoding headers is 1 KiB instead of 4, because deadlines fill it. That was not measured alone. A client that ignores the setting can still fill 4 KiB.
+That adds 6.3 kB of heap to a connection, which [a later fix](bug-header-buffers.md) charges. grpc-go does not expose its decoder, so enforcing the setting needs a second HPACK parser in the frame reader, which was not built.
 
 ## Clients of a failed member
 
@@ -53,7 +53,7 @@ now share the reserve for probes, where a new connection closes an old one.
 
 Threads need no limit of their own. Sockets take none, and disk reads run under the scheduler's workers. The exception was the TLS handshake, which reads three files: eight at a time now compute their answer.
 
-## Open: a burst on one new connection
+## A burst on one new connection
 
 The small fleet test failed in one of three full test runs: four Puts were refused just after their connection had opened, in 128 MiB with 9 MiB reserved. By reading, a burst above a connection's share
 cannot wait in its socket if its HEADERS frames precede all of its DATA frames, so it is refused. Scaling the test's calls in flight with the budget made it pass, and was reverted, because that only hid the fault.

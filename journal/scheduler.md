@@ -60,11 +60,7 @@ A wrong guess for the rest: separate limits on the running loads of short and lo
 
 ## Open: the CPU controller over a longer run
 
-In the simulation of 4 cores with local clients, the p95 delay from 4 to 16 s is 2.4 to 4.6 times the target, and fails its test in about one run of 80.
-A longer run was meant to average that out. Instead, from 16 to 64 s the CPUs are full in at least 5% of the intervals (22 times the target, in 79 of 81 runs), at a utilization of 86 to 88%.
-Without block loads the same run stays at 2.3. So the likely cause is that local clients make a send cost twice its tokens: one token rate is then a different load for each mix of sends and loads.
-Forbidding the fast increase right after a cut did not repair it (3.9 to 22), nor did accelerating only below the target (19 to 22).
-The scenario's test now runs for longer and bounds only the utilization, so **its p95 is an unmet target**. The next idea is to learn the cost of a send from the delay.
+In the simulation of 4 cores with local clients, [the p95 delay misses its target](bug-lists-exceed-cpu-delay-target.md).
 
 ## On real members
 

@@ -16,7 +16,7 @@ average of up to 45. CPU time per GB repeats within about 20% there; elapsed tim
 
 A value carries a checksum of its contents, so a damaged value is reported with its key. The digest covers that checksum and
 the write ID, so an intact value under the wrong key or revision changes the sum. The price is that a wrong sum does not name
-the key. Decoding and verifying ran at 9.1 GB/s on one core (`BenchmarkListDecoder`, during a full-scale run) with CRC-32, which was 11% of the
+the key. Decoding and verifying ran at 9.1 GB/s on one core (in a benchmark of that decoder, during a full-scale run) with CRC-32, which was 11% of the
 controllers' profile and 4% of the machine in a full storm. On log-normal 3 kB values in the cache, CRC-32 ran at 18 GB/s, CRC-32C at 14,
 XXH64 at 13 to 15 and XXH3 at 44, so the checksum is now XXH3. The figures below were measured with CRC-32.
 
