@@ -12,5 +12,7 @@ on a sole member of 2 GiB, which gave a backup of 480 MB. Both releases then ran
 | `snapshot restore` | 0.9 to 1.2 | 3.8 to 5.9 | The same, with the second pass from the disk |
 | Import of the same keys from etcd | 8.4 to 8.8 | 11.3 to 12.0 | The copier [verifies whole log records](bug-stale-log-block.md) |
 
+Small values cost more. On a backup of 300,000 keys with values of 20 bytes (39 MB), `snapshot status` took 0.06 to 0.07 CPU seconds with 0.2.0, and 0.61 to 0.62 at commit 404b89b, in three alternating pairs.
+
 A snapshot's receiver was not timed by itself. It computes one more CRC over the stream, reads the tables again, and inspects the result as a start does.
 The figures for 0.3.0 include its other changes.
