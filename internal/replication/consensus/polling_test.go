@@ -5,12 +5,11 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"levee.example/levee/internal/base/wait/waittest"
 )
 
-// requireNever is require.Never without goroutines, whose last call of condition can outlast it and race with killMembers.
 func requireNever(t testing.TB, condition func() bool, duration, interval time.Duration, message ...any) {
 	t.Helper()
-	for deadline := time.Now().Add(duration); time.Now().Before(deadline); time.Sleep(interval) {
-		require.False(t, condition(), message...)
-	}
+	require.False(t, waittest.PollCondition(condition, duration, interval), message...)
 }

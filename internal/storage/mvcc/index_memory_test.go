@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"levee.example/levee/internal/base/wait/waittest"
 	"levee.example/levee/internal/resource/budget"
 	"levee.example/levee/internal/storage/mvcc"
 	"levee.example/levee/internal/storage/mvcc/mvcctest"
@@ -176,7 +177,7 @@ func TestLongKeysStallWritesBeforeLevel0IsDeep(t *testing.T) {
 	assert.Eventually(t, func() bool {
 		return isComplete.Load() || mvcc.IsFlushDelayed(f.Store) && mvcc.GetIndexMetrics(f.Store).MemTable.Count >= 3
 	}, indexWorkTimeout, time.Millisecond)
-	assert.Never(t, isComplete.Load, time.Second, 10*time.Millisecond)
+	assert.False(t, waittest.PollCondition(isComplete.Load, time.Second, 10*time.Millisecond))
 	assert.Less(t, int(mvcc.GetIndexMetrics(f.Store).Levels[0].Sublevels), 20)
 	close(fs.resumed)
 	writer.Wait()

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"levee.example/levee/internal/base/wait/waittest"
 	"levee.example/levee/internal/storage/raftlog"
 )
 
@@ -37,7 +38,7 @@ func TestInstallationWaitsForPinnedReads(t *testing.T) {
 		pin.Renew()
 		return len(result) > 0 || receiver.Store.WaitWhileDraining(canceled) != nil
 	}, time.Minute, time.Millisecond)
-	require.Never(t, func() bool { return len(result) > 0 }, 300*time.Millisecond, time.Millisecond)
+	require.False(t, waittest.PollCondition(func() bool { return len(result) > 0 }, 300*time.Millisecond, time.Millisecond))
 	require.Equal(t, expected, readKeyValues(t, receiver.Store, revision))
 
 	pin.Release()
