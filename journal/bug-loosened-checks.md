@@ -25,3 +25,9 @@ A reset could be injected in both directions. But only `REFUSED_STREAM` makes cl
 
 The overload cases compare the members' evictions with those that clients saw. On a saturated machine, 18 of 1,258 were missing: a watcher that has resumed can be evicted again, and left after a few events without reading that status.
 It now cancels its watch, and reads until the confirmation or the status.
+At first it only counted that status. It now records the events before it, so a revision that is too low or too high is a violation, as for any other eviction (`TestRevisionOfAFinalEvictionIsChecked`).
+
+## A limit that was no longer exact
+
+When the limit of 64 range Txns came to apply [only during a backlog](bug-stale-estimate-floods-apply.md), `TestUnappliedDeletionsOfEmptyRangesAreLimited` accepted a refusal of any of 3,000, and no longer canceled them.
+It now waits for the backlog, and requires that exactly 64 are proposed and keep their slots when canceled. `TestRangeTxnsAreLimitedOnlyDuringABacklog` requires the backlog after 1 s of a fake clock.

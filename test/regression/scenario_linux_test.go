@@ -251,14 +251,17 @@ func (s *scenario) writePastRetention(members ...*localcluster.Member) {
 	const writtenMetric, sizeMetric = "levee_log_written_bytes_total", "levee_log_size_bytes"
 	// The margin covers what was in flight to the stopped member.
 	const marginBytes = 8 << 20
-	// The limit is a count, because the duration depends on the disk.
-	const maxWriteCount = 4000
+	// These writes compress to 25 MiB of log: over the testbed's retention limit of 16 MiB plus four segments.
+	// Segments are deleted in the background, so the test then waits without writing.
+	const maxWriteCount = 192
 	for _, member := range members {
 		initialBytes := s.readMetric(member, writtenMetric)
-		for writeCount, hasDeleted := 0, false; !hasDeleted; writeCount++ {
-			require.Less(s.t, writeCount, maxWriteCount, "%s deletes no log segments", member.Name)
-			s.writeActions(member, record.NewPut(s.GetKey("retention/%d", s.GetNewestRevision()), 256<<10))
-			hasDeleted = s.readMetric(member, sizeMetric)+marginBytes < s.readMetric(member, writtenMetric)-initialBytes
+		hasDeleted := func() bool {
+			return s.readMetric(member, sizeMetric)+marginBytes < s.readMetric(member, writtenMetric)-initialBytes
 		}
+		for writeCount := 0; writeCount < maxWriteCount && !hasDeleted(); writeCount++ {
+			s.writeActions(member, record.NewPut(s.GetKey("retention/%d", s.GetNewestRevision()), 256<<10))
+		}
+		s.waitUntil(member.Name+" deletes log segments", hasDeleted)
 	}
 }

@@ -1,8 +1,7 @@
 package execute_test
 
 import (
-	"math"
-	"sync"
+	"context"
 	"testing"
 	"time"
 
@@ -15,28 +14,25 @@ import (
 // Unapplied Puts can fill a range that was empty when its cost was estimated.
 func TestUnappliedDeletionsOfEmptyRangesAreLimited(t *testing.T) {
 	t.Parallel()
-	const maxCallCount = 3000
+	const slotCount = 64
 	deletion := applytest.NewTxn(applytest.NewDelete("empty/", "empty0"))
-	node, results := startBlockedTxns(t, applytest.NewMember(t), deletion, 0), make(chan error, maxCallCount)
-	node.blockedCount = math.MaxInt64
-	resumeProposals := sync.OnceFunc(func() { node.resumeProposals(t) })
-	defer resumeProposals()
-	for range maxCallCount {
-		node.calls.Go(func() error {
-			results <- node.executeTxn(t.Context(), deletion)
-			return nil
-		})
+	node := startBlockedTxns(t, applytest.NewMember(t), deletion, 1)
+	require.Eventually(t, node.executor.HasRangeTxnBacklog, time.Minute, 10*time.Millisecond)
+
+	node.blockedCount += slotCount
+	ctx, cancel := context.WithCancel(t.Context())
+	for index := range slotCount {
+		node.calls.Go(func() error { return node.executeTxn(ctx, deletion) })
 		select {
 		case <-node.blocked:
-			time.Sleep(10 * time.Millisecond) // Limits the rate of calls.
-		case err := <-results:
-			require.ErrorIs(t, err, budget.ErrExhausted)
-			node.blockedCount = 0
-			require.NoError(t, node.executeTxn(t.Context(), applytest.NewTxn(applytest.NewDelete("single", ""))), "a Txn without a range does not wait")
-			resumeProposals()
-			require.NoError(t, node.executeTxn(t.Context(), deletion))
-			return
+		case <-time.After(time.Minute):
+			require.FailNow(t, "a deletion was not proposed", "index %d", index)
 		}
 	}
-	require.Fail(t, "every deletion was proposed, although none was applied")
+	cancel() // A canceled Txn keeps its slot until it is applied.
+	node.requireQueued(t, deletion)
+	require.ErrorIs(t, node.executeTxn(t.Context(), deletion), budget.ErrExhausted)
+	require.NoError(t, node.executeTxn(t.Context(), applytest.NewTxn(applytest.NewDelete("single", ""))), "a Txn without a range does not wait")
+	node.resumeProposals(t)
+	require.NoError(t, node.executeTxn(t.Context(), deletion))
 }

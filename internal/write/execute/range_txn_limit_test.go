@@ -26,7 +26,8 @@ func TestRangeTxnsAreLimitedOnlyDuringABacklog(t *testing.T) {
 		}
 		for range 2 {
 			releaseOverdue := admitTxns(10 * backlogSlotCount)
-			time.Sleep(2 * overdueTxnAge)
+			time.Sleep(time.Second)
+			synctest.Wait()
 			releaseSlots := admitTxns(backlogSlotCount)
 			startTime := time.Now()
 			time.AfterFunc(overdueTxnAge/2, releaseOverdue)

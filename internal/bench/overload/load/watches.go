@@ -93,9 +93,7 @@ func (w *watcher) followRange(receive func(context.Context) error) {
 			w.backOff(ctx, err)
 			continue
 		}
-		if revision < w.record.ThroughRevision {
-			w.addViolation(fmt.Errorf("an eviction names revision %d, but revision %d was delivered", revision, w.record.ThroughRevision))
-		}
+		w.checkEvictionRevision(revision)
 		w.addCount(EvictedCounter, 1)
 		w.isEvicted, w.resumedCount = true, 0
 	}
@@ -159,7 +157,7 @@ func (w *watcher) receiveRaw(ctx context.Context, connection *grpc.ClientConn, a
 			afterCreated()
 		}
 		if err := w.addEvents(response.Events); err != nil {
-			w.cancelWatch(stream, response.WatchId)
+			w.cancelWatch(stream, response)
 			return err
 		}
 	}
@@ -169,15 +167,37 @@ func (w *watcher) receiveRaw(ctx context.Context, connection *grpc.ClientConn, a
 const FinalEvictionCounter = "evicted at the end"
 
 // cancelWatch reads until the member confirms it. On a saturated machine, the status of another eviction may come first.
-func (w *watcher) cancelWatch(stream pb.Watch_WatchClient, watchID int64) {
+// The record gets every event before that status, beginning with the rest of lastResponse, so a revision that is too high shows as a gap.
+func (w *watcher) cancelWatch(stream pb.Watch_WatchClient, lastResponse *pb.WatchResponse) {
 	// Recv returns the error of a failed Send.
-	_ = stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CancelRequest{CancelRequest: &pb.WatchCancelRequest{WatchId: watchID}}})
-	response, err := stream.Recv()
-	for err == nil && !response.Canceled {
-		response, err = stream.Recv()
+	_ = stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CancelRequest{CancelRequest: &pb.WatchCancelRequest{WatchId: lastResponse.WatchId}}})
+	events := lastResponse.Events
+	for len(events) > 0 && events[0].GetKv().GetModRevision() <= w.record.ThroughRevision {
+		events = events[1:]
 	}
-	if _, isEviction := verifyhistory.ParseLastDeliveredRevision(fmt.Sprint(err)); isEviction {
-		w.addCount(FinalEvictionCounter, 1)
+	for {
+		for _, event := range events {
+			if _, err := w.record.AddEvent(event); err != nil {
+				w.addViolation(err)
+				return
+			}
+		}
+		response, err := stream.Recv()
+		if revision, isEviction := verifyhistory.ParseLastDeliveredRevision(fmt.Sprint(err)); isEviction {
+			w.checkEvictionRevision(revision)
+			w.record.AddProgress(revision)
+			w.addCount(FinalEvictionCounter, 1)
+		}
+		if err != nil || response.Canceled {
+			return
+		}
+		events = response.Events
+	}
+}
+
+func (w *watcher) checkEvictionRevision(revision int64) {
+	if revision < w.record.ThroughRevision {
+		w.addViolation(fmt.Errorf("an eviction names revision %d, but revision %d was delivered", revision, w.record.ThroughRevision))
 	}
 }
 
