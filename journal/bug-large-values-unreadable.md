@@ -23,6 +23,9 @@ Single runs in a cgroup, on a saturated machine, with five values and eight clie
 
 **Still slow.** Watches of different such values displace each other's blocks, and each load advances them by only a few pieces. Of ten watchers of five previous values, all had their event within 25 s with 9.5 MB in 128 MiB.
 With 30 MB in 256 MiB, only two had it after 100 s and 760 loads, at a peak of 162 MiB. Release 0.2.0 served two, and was OOM-killed.
+In a later run, one such watcher took under a second, and ten took 89 s and about 1,470 loads of values.
+The loader unpins a block as soon as its streams wait for their clients, and the next load evicts it. Keeping the pin until the message is sent would let one stalled client block every load.
+A fix needs reads of a part of a value, and was not built. `TestWatchesOfDifferentOversizedValuesLoadEachOnce` is expected to fail, with about one load for each piece.
 
 **Cost.** A list shares no blocks after such a value. Values within the member's own request limit take the same paths as before.
 
