@@ -208,6 +208,9 @@ func (n *Node) startCore(identity protocol.Identity) error {
 	if err := n.claimWitness(identity.NodeID); err != nil {
 		return fmt.Errorf("--witness-directory: %w", err)
 	}
+	if identity.IsRestored {
+		identity.PreviousClusterID = n.recorder.record.ClusterID
+	}
 	if err := n.recorder.recordStart(identity); err != nil {
 		return err
 	}

@@ -28,23 +28,36 @@ func (c *testCluster) waitForClusterMismatch(m *testMember, outputOffset int) {
 	c.waitUntil(m.name+" is refused", func() bool { return strings.Contains(m.output.String()[outputOffset:], "cluster ID mismatch") })
 }
 
+// requireSuspensionDespiteEarlierClock restores a backup without a source on one of three founders, with a clock that is an hour behind.
+func requireSuspensionDespiteEarlierClock(t *testing.T, hasClusterRecord bool) {
+	c := newTestCluster(t).startFounders(3)
+	restored, former := c.members[0], c.members[1:]
+	c.killMembers(c.members...)
+	if !hasClusterRecord {
+		c.reinstallMachines(restored)
+	}
+	c.startRestoredMembers(restored)
+	c.proposeRequests(restored, 1, 10)
+	c.killMembers(restored)
+	c.editClusterState(restored, func(state *membership.State) {
+		state.FoundingTime -= time.Hour.Microseconds()
+		state.BranchTime = state.FoundingTime
+	})
+	c.startMembers(c.members...)
+	c.waitForClusterMismatch(former[0], 0)
+	require.False(t, restored.WaitLinearizable(c.newContext()) == nil && former[0].WaitLinearizable(c.newContext()) == nil, "both clusters serve")
+	c.requireSuspended(former...)
+	c.proposeRequests(restored, 1, 10)
+}
+
 func TestRestoreOfAnotherClustersBackupWithAnEarlierClockSuspendsOneCluster(t *testing.T) {
 	t.Parallel()
-	expectedfailure.Run(t, "both clusters serve", func(t *testing.T) {
-		c := newTestCluster(t).startFounders(3)
-		restored, former := c.members[0], c.members[1:]
-		c.killMembers(c.members...)
-		c.startRestoredMembers(restored)
-		c.proposeRequests(restored, 1, 10)
-		c.killMembers(restored)
-		c.editClusterState(restored, func(state *membership.State) {
-			state.FoundingTime -= time.Hour.Microseconds()
-			state.BranchTime = state.FoundingTime
-		})
-		c.startMembers(c.members...)
-		c.waitForClusterMismatch(former[0], 0)
-		require.False(t, restored.WaitLinearizable(c.newContext()) == nil && former[0].WaitLinearizable(c.newContext()) == nil, "both clusters serve")
-	})
+	requireSuspensionDespiteEarlierClock(t, true)
+}
+
+func TestRestoreWithAnEarlierClockAndNoClusterRecordSuspendsOneCluster(t *testing.T) {
+	t.Parallel()
+	expectedfailure.Run(t, "both clusters serve", func(t *testing.T) { requireSuspensionDespiteEarlierClock(t, false) })
 }
 
 // requireMajorityServesBesideAbandonedRestore restores the first of three founders together with the result of getOtherMembers.

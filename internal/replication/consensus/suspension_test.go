@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"levee.example/levee/internal/replication/consensus/membership"
 )
 
 // pauseMembers blocks the ticks, handshakes and messages of members. At resume, their last tick is an election timeout old.
@@ -128,6 +130,39 @@ func TestRestoredClusterWithoutWritesStopsForAServingMajority(t *testing.T) {
 			}
 			c.launchMembers(restored...)
 			c.requireStoppedAsSecondCluster(restored...)
+			c.requireConverged(3)
+			require.NotContains(t, healthy[0].output.String(), "refusing all clients")
+		})
+	}
+}
+
+func TestRenamedRestoreWithoutWritesStopsForARelatedMajority(t *testing.T) {
+	t.Parallel()
+	for _, hasOwnBackup := range []bool{false, true} {
+		t.Run(fmt.Sprint("hasOwnBackup=", hasOwnBackup), func(t *testing.T) {
+			t.Parallel()
+			c := newTestCluster(t).startFounders(3)
+			restored, healthy := c.members[0], c.members[1:]
+			clusterID := restored.GetStatus().ClusterID
+			c.killMembers(c.members...)
+			if hasOwnBackup {
+				c.reinstallMachines(restored)
+			}
+			renameMember := func(o *Options) { o.Name, o.InitialClusterToken = "other", "other" }
+			c.configure = renameMember
+			c.startRestoredMembers(restored)
+			c.killMembers(restored)
+			if hasOwnBackup {
+				c.editClusterState(restored, func(state *membership.State) { state.SourceClusterID = clusterID })
+			}
+			c.configure = func(o *Options) { o.ElectionTimeout = 10 * DefaultElectionTimeout }
+			c.startMembers(healthy...)
+			c.proposeRequests(healthy[0], 3, 10)
+			c.requireConverged(3)
+			c.configure = renameMember
+			c.dropPendingConnections(restored)
+			c.launchMembers(restored)
+			c.requireStoppedAsSecondCluster(restored)
 			c.requireConverged(3)
 			require.NotContains(t, healthy[0].output.String(), "refusing all clients")
 		})

@@ -27,6 +27,8 @@ type Identity struct {
 	IsRestored bool `json:"isRestored,omitempty"`
 	// RestoreNonce is random for each restored data directory. It tells a copy of that directory from another restore of the same backup.
 	RestoreNonce uint64 `json:"restoreNonce,omitempty"`
+	// PreviousClusterID is the cluster in the member's cluster record at the first start of a restored data directory, or zero.
+	PreviousClusterID uint64 `json:"previousClusterID,omitempty"`
 	// HasLostLog is true once the member has started with a cluster ID and an empty log.
 	// The member is then damaged for as long as its log has no token.
 	HasLostLog bool `json:"hasLostLog,omitempty"`

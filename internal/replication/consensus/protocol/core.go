@@ -115,7 +115,7 @@ func NewCore(config *Config, disk *Disk, host Host) (*Core, error) {
 		return nil, err
 	}
 	c.adoptKnownEpochs()
-	c.restore.isUnmodified = disk.isUnmodifiedRestore()
+	c.restore = restoreState{isUnmodified: disk.isUnmodifiedRestore(), previousClusterID: disk.identity.PreviousClusterID}
 	if disk.hasForcedCluster {
 		// If the directory is an old copy, the cluster of an earlier forced recovery may be running.
 		c.resetElectionTimeout()

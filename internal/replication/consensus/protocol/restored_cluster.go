@@ -28,6 +28,8 @@ const (
 type restoreState struct {
 	// isUnmodified is true while the log has every entry since the restore, and none holds a request.
 	isUnmodified bool
+	// previousClusterID is Identity.PreviousClusterID.
+	previousClusterID uint64
 	// The predecessor counts as serving from the tick predecessorServesFrom until predecessorServesUntil.
 	predecessorServesFrom, predecessorServesUntil int64
 	// isPredecessorConfirmed extends that period until the process ends.
@@ -70,12 +72,20 @@ func (c *Core) isPredecessor(peer Credentials) bool {
 	return peer.History.findVoter(self).ID != 0 || c.isDialedAsVoter(peer)
 }
 
-// isLaterCluster reports whether the cluster of peer began after this one. The source of a backup overrides the clocks.
+// isLaterCluster reports whether the cluster of peer began after this one. The source of a backup and the cluster record override the clocks.
 func (c *Core) isLaterCluster(peer Credentials) bool {
 	if c.isNewlyRestored() || peer.ClusterID == c.known.SourceClusterID || c.hasUnknownOrder(peer) {
 		return false
 	}
-	return peer.History.SourceClusterID == c.known.ClusterID || peer.History.BranchTime >= c.known.FoundingTime
+	return peer.History.SourceClusterID == c.known.ClusterID ||
+		(peer.ClusterID != c.restore.previousClusterID && peer.History.BranchTime >= c.known.FoundingTime)
+}
+
+// isRelatedCluster reports whether the cluster of the predecessor peer wrote this one's backup,
+// was restored from a backup of the same cluster, or had this member until the restore.
+func (c *Core) isRelatedCluster(peer Credentials) bool {
+	sourceID := c.known.SourceClusterID
+	return peer.ClusterID == sourceID || (sourceID != 0 && peer.History.SourceClusterID == sourceID) || peer.ClusterID == c.restore.previousClusterID
 }
 
 // hasUnknownOrder reports whether this cluster and that of peer both began before Format3, so that either may have replaced the other.
@@ -117,11 +127,13 @@ func (c *Core) observePredecessor(peer Credentials) {
 	default:
 		restore.predecessorServesUntil = deadline
 		// The stop outlasts a restart. Its delay lets every suspended member of the predecessor dial once more.
-		// Without the name, the dialed URL may be a mistyped one.
+		// An unrelated cluster that dials another name may have a mistyped or obsolete URL.
 		if hasMajority && !c.isNewlyRestored() && c.recovery.isVerified && c.now >= restore.predecessorServesFrom+c.ElectionTicks {
-			if peer.HasTargetName {
+			isRelated := c.isRelatedCluster(peer)
+			if peer.HasTargetName || isRelated {
 				c.requestSecondClusterStop(peer.ClusterID)
-			} else if c.mayHaveTargetToken(peer) {
+			}
+			if !peer.HasTargetName && (isRelated || c.mayHaveTargetToken(peer)) {
 				restore.isPredecessorConfirmed = true
 			}
 		}
