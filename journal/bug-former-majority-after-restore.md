@@ -26,13 +26,13 @@ Sparing them for the life of the restored process (commit 6b96547) only moved th
 
 **Defects of that fix,** which its tester found.
 
-- A mistyped `member update` named an unrelated restored cluster. That stopped for good, or suspended the healthy one, which refused the correction. The stop now needs the voter's name, and `MemberUpdate` is served.
+- A mistyped `member update` named an unrelated restored cluster. That stopped for good, or suspended the healthy one, which refused the correction. The stop now needs the voter's name or a [related cluster](bug-renamed-restore.md), and `MemberUpdate` is served.
   The first attempt ignored a match of the URL alone. A restore with a new name and token then served beside its predecessor.
 - One machine with an image from an abandoned restore suspended the running cluster. A member that is unverified and cannot serve now leaves a caller with a leader alone.
   A caller without one needed [a further rule](bug-image-of-an-abandoned-restore.md).
   That member then exited as one with a foreign directory, although it could be the only link between the clusters. It now waits for its voters (`TestImageOfAnAbandonedRestoreSuspendsNoStartingVoter`).
 - A renamed restore that had yielded served its backup during the majority's next outage. With the voter's token, it now yields until its restart (`TestRenamedRestoreKeepsYielding`).
-  With another token, or after that restart, this is open: it equals the unrelated cluster after the URL's correction.
+  Another token and that restart needed [a further rule](bug-renamed-restore.md).
 - Callers of release 0.1.0 were not recognized, because they send no member list.
 
 **What no rule can prevent.** Until the first handshake, each cluster has the input of a run in which it must serve ([fault model](fault-model.md)). Both may then have acknowledged writes, and the operator chooses.

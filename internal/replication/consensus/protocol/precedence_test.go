@@ -48,6 +48,14 @@ func TestPrecedenceBetweenARestoredClusterAndItsPredecessor(t *testing.T) {
 			}},
 		"restore of this cluster with an earlier clock": {callers: "bc", hasLeader: true,
 			configure: func(c *Core, caller *Credentials) { caller.History.SourceClusterID = c.known.ClusterID }},
+		"recorded cluster with a later clock": {callers: "b", expected: PrecedenceRestored,
+			configure: func(c *Core, caller *Credentials) {
+				c.restore.previousClusterID, caller.History.BranchTime = caller.ClusterID, 3
+			}},
+		"recorded cluster that is a restore of this one": {callers: "bc", hasLeader: true,
+			configure: func(c *Core, caller *Credentials) {
+				c.restore.previousClusterID, caller.History.SourceClusterID = caller.ClusterID, c.known.ClusterID
+			}},
 		"unknown order and a leader":  {callers: "bcbc", hasLeader: true, isBlocked: true, configure: clearTimes},
 		"unknown order and no leader": {callers: "bcbc", configure: clearTimes},
 		"later cluster beside a restore of release 0.2.0": {callers: "bc", hasLeader: true,
