@@ -128,6 +128,12 @@ func (d *Disk) measureSpace() (space consensus.DiskSpace, freeBytes int64) {
 	return d.space, d.freeBytes
 }
 
+// getUsableBytes returns the part of freeBytes that entries can take without exhausting the disk.
+// It is at least 1, because zero means to the leader that no reserve is in use.
+func (d *Disk) getUsableBytes(freeBytes int64) int64 {
+	return max(freeBytes-d.marginBytes/exhaustedMarginDivisor, 1)
+}
+
 func (d *Disk) refreshLocked() error {
 	if err := d.readFreeBytesLocked(); err != nil {
 		return err

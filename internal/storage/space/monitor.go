@@ -29,6 +29,7 @@ type Node interface {
 	ReportDiskSpace(space consensus.DiskSpace, freeBytes int64) (voterUsingReserve consensus.NodeID)
 	DeleteUnneededSegments() error
 	WaitLinearizable(context.Context) error
+	ConfirmLeadership(ctx context.Context, term uint64) error
 }
 
 // Options configures a Monitor. Only QuotaBytes, CheckIndexCapacity and Registerer may be zero.
@@ -66,8 +67,8 @@ func NewMonitor(options Options) *Monitor {
 // ReserveBytes admits a command that adds sizeBytes. If the cluster has no room for it, the result is
 // the member that the NOSPACE alarm must name.
 func (m *Monitor) ReserveBytes(ctx context.Context, sizeBytes int64) (fullMember consensus.NodeID, err error) {
-	if voter := m.voterUsingReserve.Load(); voter != 0 {
-		return consensus.NodeID(voter), nil
+	if voter, err := m.confirmVoterUsingReserve(ctx); voter != 0 || err != nil {
+		return voter, err
 	}
 	// The other members would commit the command, but this one could not answer.
 	if consensus.DiskSpace(m.diskSpace.Load()) == consensus.DiskSpaceExhausted {
@@ -77,6 +78,19 @@ func (m *Monitor) ReserveBytes(ctx context.Context, sizeBytes int64) (fullMember
 		return 0, nil
 	}
 	return m.checkQuota(ctx, sizeBytes)
+}
+
+// confirmVoterUsingReserve returns a non-zero voterUsingReserve only after a quorum has confirmed that this member leads.
+// A leader that is being partitioned counts healthy voters as silent, and its successor would commit its alarm.
+func (m *Monitor) confirmVoterUsingReserve(ctx context.Context) (consensus.NodeID, error) {
+	if m.voterUsingReserve.Load() == 0 {
+		return 0, nil
+	}
+	_, _, term := m.options.Node.GetHeader()
+	if m.options.Node.ConfirmLeadership(ctx, term) != nil {
+		return 0, fmt.Errorf("%w: this member reaches no majority with disk space in term %d", budget.ErrExhausted, term)
+	}
+	return consensus.NodeID(m.voterUsingReserve.Load()), nil
 }
 
 func (m *Monitor) isIndexFull() bool {
@@ -129,9 +143,9 @@ func (m *Monitor) Run(ctx context.Context, raiseAlarm func(ctx context.Context, 
 		case <-ctx.Done():
 			return
 		}
-		fullMember := consensus.NodeID(m.voterUsingReserve.Load())
+		// The next check repeats a failed one.
+		fullMember, _ := m.confirmVoterUsingReserve(ctx)
 		if fullMember == 0 {
-			// The next check repeats a failed one.
 			fullMember, _ = m.checkQuota(ctx, 0)
 		}
 		if fullMember != 0 {
@@ -147,7 +161,7 @@ func (m *Monitor) runDiskChecks(ctx context.Context, alarmSignal wait.Signal) {
 			_ = m.options.Node.DeleteUnneededSegments() // The node stops itself after an error.
 		}
 		space, freeBytes := m.options.Disk.measureSpace()
-		voter := m.options.Node.ReportDiskSpace(space, freeBytes)
+		voter := m.options.Node.ReportDiskSpace(space, m.options.Disk.getUsableBytes(freeBytes))
 		m.voterUsingReserve.Store(uint64(voter))
 		m.diskSpace.Store(uint32(space))
 		if voter != 0 {

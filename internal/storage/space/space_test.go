@@ -80,6 +80,7 @@ type laggingNode struct{ appliedBytes, committedBytes int64 }
 func (n *laggingNode) GetHeader() (uint64, consensus.NodeID, uint64)               { return 1, testMemberID, 1 }
 func (n *laggingNode) ReportDiskSpace(consensus.DiskSpace, int64) consensus.NodeID { return 0 }
 func (n *laggingNode) DeleteUnneededSegments() error                               { return nil }
+func (n *laggingNode) ConfirmLeadership(context.Context, uint64) error             { return nil }
 func (n *laggingNode) measureDataBytes(context.Context) (int64, error)             { return n.appliedBytes, nil }
 
 func (n *laggingNode) WaitLinearizable(context.Context) error {

@@ -42,7 +42,7 @@ func (c *Core) SetDiskSpace(space DiskSpace) {
 	}
 }
 
-// SetFreeDiskBytes records the free space of this member's disk.
+// SetFreeDiskBytes records the space that this member can use before it has DiskSpaceExhausted.
 func (c *Core) SetFreeDiskBytes(freeBytes int64) { c.freeDiskBytes = freeBytes }
 
 func (c *Core) getReportedReserveBytes() int64 {

@@ -70,7 +70,7 @@ type followerStatus struct {
 	// MaxFormat is the highest cluster format version that the sender supports.
 	MaxFormat version.Format `json:",omitempty"`
 	DiskSpace DiskSpace      `json:",omitempty"`
-	// ReserveBytes is the sender's free space while it has DiskSpaceLow.
+	// ReserveBytes is the sender's usable free space while it has DiskSpaceLow.
 	ReserveBytes int64 `json:",omitempty"`
 	// QuorumRoundTripTicks is the sender's round-trip time to a majority, or zero if it is unknown.
 	QuorumRoundTripTicks int64 `json:",omitempty"`
