@@ -4,5 +4,6 @@
 - **Symptom.** Under `NOSPACE`, with a backup that was read at 1 MiB/s, the fifth of the advised deletes timed out. No linearizable read succeeded until the backup ended.
 - **Cause.** Apply had been made to finish a compaction between large deletions, so that a returning member does not fill its disk. That wait had no limit, and a backup keeps the space in use.
 - **Fix.** Apply gives up once a pin or a checkpoint has blocked the reclamation for 1 s. Deletions that do not fit are still refused when they are proposed.
-- **Cost.** Up to 1 s of apply for each compaction in that state. A member that replays a recovery while it sends a backup can still fill its disk.
+- **Cost.** Up to 1 s of apply for each compaction in that state.
+- **Still open.** A member that replays a recovery while it sends a backup can fill its disk: `TestMemberReplaysARecoveryWithinItsDiskDuringABackup` is expected to fail.
 - **Test.** `TestSlowBackupBlocksNoDeletionOnAFullDisk`.
