@@ -6,7 +6,7 @@ import "levee.example/levee/internal/replication/consensus/membership"
 // Slow disks and slow links stop the commit index too, but only a loss closes the connections that carry entries.
 // See journal/bug-leader-without-replication.md.
 
-// commitStallElectionTimeouts is how long the commit index may stand still after those connections have failed.
+// commitStallElectionTimeouts is how long the commit index may stand still after those connections have failed, or the log has stalled.
 const commitStallElectionTimeouts = 3
 
 // replicationConnection is the state of the connection on which this member sends a peer the messages of IsReplication.
@@ -47,12 +47,21 @@ func (c *Core) checkCommitStall() {
 	}
 	switch {
 	case c.leading == nil || c.isSteppingDown():
-	case hasProgressed || c.hasReplicatingQuorum() || !c.hasQuorumOfOthers(c.acceptsEntries):
+	case hasProgressed:
 		c.leading.handOver.commitStallTicks = 0
+	case !c.hasReplicatingQuorum() && (c.hasQuorumOfOthers(c.acceptsEntries) || c.chooseSuccessorAcrossPartition(c.acceptsEntries) != 0):
+		c.countCommitStall("handing leadership over because nothing commits, and the connections for entries fail; check the MTU")
+	case c.isLogStalledInPartialPartition():
+		c.countCommitStall("handing leadership over because the disk is stalled, and a follower reaches voters that this member does not")
 	default:
-		if c.leading.handOver.commitStallTicks += TicksPerHeartbeat; c.isSteppingDown() {
-			c.Logger.Warn("handing leadership over because nothing commits, and the connections for entries fail; check the MTU", "commit_index", c.commit)
-		}
+		c.leading.handOver.commitStallTicks = 0
+	}
+}
+
+// countCommitStall adds a heartbeat interval to commitStallTicks, and logs warning if the leader then steps down.
+func (c *Core) countCommitStall(warning string) {
+	if c.leading.handOver.commitStallTicks += TicksPerHeartbeat; c.isSteppingDown() {
+		c.Logger.Warn(warning, "commit_index", c.commit)
 	}
 }
 

@@ -23,7 +23,7 @@ type handOverState struct {
 	applyOvertakenAt int64
 	// slowTicks counts the consecutive ticks with slow links and a faster successor. It is negative during a backoff.
 	slowTicks int64
-	// commitStallTicks counts the consecutive ticks in which failed connections have kept entries from committing.
+	// commitStallTicks counts the consecutive ticks in which failed connections or a stalled log have kept entries from committing.
 	commitStallTicks int64
 	// partitionTicks counts the consecutive ticks without a commit in which a follower has reached a majority that may store entries.
 	partitionTicks int64

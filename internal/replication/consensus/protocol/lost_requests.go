@@ -69,7 +69,10 @@ func (c *Core) handOverAfterLostRequests(reporter NodeID) {
 		progress, _ := c.getProgress(id)
 		return c.acceptsEntries(id) && (id == reporter || progress.Next >= c.getFirstReplicableCachedIndex())
 	}
-	if successor == 0 || !c.cluster.IsVoter(reporter) || !c.hasQuorumOfOthers(isCurrent) || c.raft.BasicStatus().LeadTransferee != 0 {
+	if !c.hasQuorumOfOthers(isCurrent) {
+		successor = c.chooseSuccessorAcrossPartition(isCurrent)
+	}
+	if successor == 0 || !c.cluster.IsVoter(reporter) || c.raft.BasicStatus().LeadTransferee != 0 {
 		return
 	}
 	c.Logger.Warn("handing leadership over because a voter's writes do not arrive; check the MTU", "member", reporter, "successor", successor)

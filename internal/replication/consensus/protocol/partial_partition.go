@@ -12,6 +12,9 @@ import (
 // roundTripElectionTimeouts is how long a round trip shows that a peer runs. It is below commitStallElectionTimeouts, so a stopped peer causes no hand-over.
 const roundTripElectionTimeouts = 2
 
+// partitionedLogStallElectionTimeouts precedes commitStallElectionTimeouts, so handOverIfPartlyPartitioned can try a transfer first.
+const partitionedLogStallElectionTimeouts = 2
+
 func (c *Core) setPeerDialed(id NodeID, isDialed bool) {
 	if peer := c.peers[id]; peer != nil {
 		peer.isDialed = isDialed
@@ -61,4 +64,42 @@ func (c *Core) reachesStoringQuorum(follower *followerState) bool {
 	}
 	// A voter with less disk space would hand leadership back.
 	return membership.IsMajority(voterCount, len(c.cluster.GetVoterIDs())) && follower.diskSpace.space <= c.diskSpace
+}
+
+// chooseSuccessorAcrossPartition returns a matching follower that is a majority without this member, or zero.
+// That majority consists of the follower's peers that match too, or to which this member has no connection.
+func (c *Core) chooseSuccessorAcrossPartition(matches func(NodeID) bool) NodeID {
+	voters, connectedIDs := c.cluster.GetVoterIDs(), c.getConnectedVoterIDs()
+	isEligible := func(id NodeID) bool { return id != c.id && c.isVerifiedAndResponsive(id) && matches(id) }
+	return c.chooseSuccessorAmong(func(follower *followerState) bool {
+		voterCount := 1
+		for _, id := range voters {
+			if follower == c.leading.getFollower(id) && !isEligible(id) {
+				return false
+			}
+			isUnreachable := !c.isResponsive(id) && !slices.Contains(connectedIDs, id)
+			if slices.Contains(follower.process.connectedVoterIDs, id) && (isUnreachable || isEligible(id)) {
+				voterCount++
+			}
+		}
+		// A voter with less disk space would hand leadership back.
+		return membership.IsMajority(voterCount, len(voters)) && follower.diskSpace.space <= c.diskSpace
+	})
+}
+
+// isLogStalledInPartialPartition reports whether this member's log is stalled, and a majority without it needs an unreachable voter.
+// A transfer is impossible if the followers cannot catch up without this member's disk. See journal/bug-hung-leader-with-lagging-follower.md.
+func (c *Core) isLogStalledInPartialPartition() bool {
+	isStalled := c.writes.running != nil &&
+		c.now-c.writes.appendStartedAt >= max(partitionedLogStallElectionTimeouts*c.ElectionTicks, 2*c.writes.lastAppendTicks)
+	// The other disks may be as slow. Requiring a commit in this term keeps the successor from stepping down in turn.
+	if !isStalled || c.commit < c.leading.firstIndex || c.commit == c.lastEntry.Index {
+		return false
+	}
+	mayStoreEntries := func(id NodeID) bool {
+		progress, _ := c.getProgress(id)
+		return c.acceptsEntries(id) && (c.hasStoredUncommittedEntry(id) || progress.Next < c.getFirstReplicableCachedIndex())
+	}
+	// handOverIfLogIsStalled measures the disks of a majority that this member reaches.
+	return !c.hasQuorumOfOthers(mayStoreEntries) && c.chooseSuccessorAcrossPartition(mayStoreEntries) != 0
 }

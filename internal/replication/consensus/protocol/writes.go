@@ -23,6 +23,8 @@ type writeState struct {
 	applicableIndex                 uint64
 	isApplying                      bool
 	appendStartedAt, applyStartedAt int64
+	// lastAppendTicks is the duration of the last finished Disk.Append call.
+	lastAppendTicks int64
 	// applyThroughIndex is the last entry that the running apply step may reach.
 	applyThroughIndex uint64
 	// snapshot is non-nil from its offer until it is installed.
@@ -91,6 +93,9 @@ func (c *Core) startAppend() bool {
 // FinishAppend reports that Disk.Append has returned without error.
 func (c *Core) FinishAppend() {
 	work := c.writes.running
+	if work.mustSync {
+		c.writes.lastAppendTicks = c.now - c.writes.appendStartedAt
+	}
 	c.writes.running = nil
 	c.writes.unwrittenBytes -= work.sizeBytes
 	if work.snapshot != nil {
