@@ -16,7 +16,11 @@
   | `canceled` with a `compact_revision` | `ErrCompacted`, which is false and names no revision | Continue |
   | `created` and `canceled` with a reason | The error, but only while that watch is being created or resumed | Continue |
 
+  A mock server confirmed the last three rows. It sent a running watch 1,024 sequences of one or two responses with a reason: the combinations of `created`, `canceled`, `fragment`, `compact_revision` and its own or the invalid watch ID.
+  The caller never got another error than `ErrCompacted`. `Barrier.Wait` returns nil when its channel closes, so it survives only the rows in which the slow watch gets no revision.
+  A fix must therefore change clientv3, refuse the watch when it resumes, or drop the promise.
 - **Failed attempt.** `Unavailable` for a stream that has a watch without a backlog. The resolver then continued, but the slow watch's caller never got its error.
 - **Rejected.** `Unavailable`, and then a refusal of the slow watch when it resumes. Round robin takes it to another member, and a create request identifies no watch. Even with a replicated record of evictions,
   that member would also refuse other callers of the same range and revision. Marking the watch through its start revision takes a false progress response, which clientv3 passes to the caller.
+  Sparing a stream that has a watch without a backlog: one idle watch would exempt a slow client from its error.
 - **Test.** `TestEndpointWatchContinuesAfterAnEviction` and `TestBarrierHoldsWhileASlowWatchGetsItsRevision`, which are expected to fail.
