@@ -23,12 +23,14 @@ type recordingSocket struct {
 	net.Conn
 	inputMutex, outputMutex sync.Mutex
 	output                  []byte
+	inputBytes              int
 }
 
 func (s *recordingSocket) Read(destination []byte) (int, error) {
 	count, err := s.Conn.Read(destination)
 	s.inputMutex.Lock()
 	defer s.inputMutex.Unlock()
+	s.inputBytes += count
 	return count, err
 }
 
@@ -55,13 +57,13 @@ type recordedClient struct {
 }
 
 // startRecordedClient starts a member, and renews leaseCount leases once.
-func startRecordedClient(ctx context.Context, t *testing.T, leaseCount int64) *recordedClient {
+func startRecordedClient(ctx context.Context, t *testing.T, leaseCount int64, options ...grpc.DialOption) *recordedClient {
 	address := strings.TrimPrefix(membertest.StartCluster(t, 1)[0].ClientURL, "http://")
 	tcpSocket, err := net.Dial("tcp", address)
 	require.NoError(t, err)
 	c := &recordedClient{t: t, socket: &recordingSocket{Conn: tcpSocket}}
-	c.connection, err = grpc.NewClient(address, grpc.WithTransportCredentials(insecure.NewCredentials()),
-		grpc.WithContextDialer(func(context.Context, string) (net.Conn, error) { return c.socket, nil }))
+	c.connection, err = grpc.NewClient(address, append(options, grpc.WithTransportCredentials(insecure.NewCredentials()),
+		grpc.WithContextDialer(func(context.Context, string) (net.Conn, error) { return c.socket, nil }))...)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, c.connection.Close()) })
 	leases := pb.NewLeaseClient(c.connection)
@@ -99,6 +101,18 @@ func (c *recordedClient) submitPut(ctx context.Context, key []byte) grpc.ClientS
 	require.NoError(c.t, err)
 	require.NoError(c.t, call.SendMsg(&pb.PutRequest{Key: key, Value: make([]byte, recordedValueBytes)}))
 	return call
+}
+
+func (c *recordedClient) submitCanceledPuts(ctx context.Context, key []byte, putCount int) (failedCount int) {
+	for range putCount {
+		callContext, cancel := context.WithCancel(ctx)
+		call := c.submitPut(callContext, key)
+		cancel()
+		if call.RecvMsg(&pb.PutResponse{}) != nil {
+			failedCount++
+		}
+	}
+	return failedCount
 }
 
 // runWithoutInput withholds WINDOW_UPDATE frames during action, as if the member had yet to read a backlog.
@@ -145,12 +159,7 @@ func requireRenewalOvertakesCanceledPuts(t *testing.T, leaseCount int64) {
 	c, key := startRecordedClient(ctx, t, leaseCount), []byte("canceled key")
 	var encodedRenewal []byte
 	c.runWithoutInput(func() {
-		for range putCount {
-			callContext, cancel := context.WithCancel(ctx)
-			call := c.submitPut(callContext, key)
-			cancel()
-			require.Error(t, call.RecvMsg(&pb.PutResponse{}))
-		}
+		require.Equal(t, putCount, c.submitCanceledPuts(ctx, key, putCount))
 		encodedRenewal = c.submitRenewal()
 	})
 	c.requireRenewals(1)
@@ -162,9 +171,56 @@ func TestRenewalOfFewLeasesOvertakesCanceledPuts(t *testing.T) {
 	requireRenewalOvertakesCanceledPuts(t, 10)
 }
 
+func TestCanceledPutsSendLittleOnceTheMemberHasSeenCancellations(t *testing.T) {
+	t.Parallel()
+	const putCount = 1000
+	ctx := newWatchContext(t)
+	c, key := startRecordedClient(ctx, t, manyLeaseCount), []byte("later key")
+	c.runWithoutInput(func() { c.submitCanceledPuts(ctx, []byte("first key"), 200) })
+	// The response follows the member's reaction to the first cancellations.
+	encodedRenewal := c.submitRenewal()
+	c.requireRenewals(1)
+	c.runWithoutInput(func() {
+		require.Equal(t, putCount, c.submitCanceledPuts(ctx, key, putCount))
+		c.submitRenewal()
+	})
+	c.requireRenewals(1)
+	sentBytes := len(c.getOutputBetween(key, encodedRenewal))
+	require.Positive(t, sentBytes)
+	require.Less(t, sentBytes, putCount*recordedValueBytes/8, "bytes of canceled Puts before the renewal")
+}
+
+// All Puts are canceled before the client learns of the member's reaction to the first.
 func TestRenewalOfManyLeasesOvertakesCanceledPuts(t *testing.T) {
 	t.Parallel()
 	expectedfailure.RunIntermittent(t, "the renewal waited for canceled Puts", func(t *testing.T) {
 		requireRenewalOvertakesCanceledPuts(t, manyLeaseCount)
+	})
+}
+
+// grpc-go sends one frame of each stream in turn, and a turn of the renewal stream carries one batch.
+func TestRenewalResponsesOvertakeTheReadsOfTheirConnection(t *testing.T) {
+	t.Parallel()
+	expectedfailure.RunIntermittent(t, "the renewals waited for several turns of the reads", func(t *testing.T) {
+		const readCount, renewalCount, frameBytes = 30, 3000, 16 << 10
+		ctx, key := newWatchContext(t), []byte("key")
+		// The small connection window stands for a slow link.
+		c := startRecordedClient(ctx, t, 1, grpc.WithStaticConnWindowSize(64<<10), grpc.WithStaticStreamWindowSize(1<<20))
+		_, err := pb.NewKVClient(c.connection).Put(ctx, &pb.PutRequest{Key: key, Value: make([]byte, 300_000)})
+		require.NoError(t, err)
+		c.runWithoutInput(func() {
+			for range readCount {
+				call, err := c.connection.NewStream(ctx, &grpc.StreamDesc{}, pb.KV_Range_FullMethodName)
+				require.NoError(t, err)
+				require.NoError(t, call.SendMsg(&pb.RangeRequest{Key: key}))
+			}
+			for range renewalCount {
+				c.submitRenewal()
+			}
+		})
+		c.requireRenewals(renewalCount)
+		c.runWithoutInput(func() {
+			require.Less(t, c.socket.inputBytes, 3*readCount*frameBytes, "the renewals waited for several turns of the reads")
+		})
 	})
 }

@@ -34,6 +34,7 @@ type requestWindows struct {
 	isConnectionExtended bool
 	// isConnectionUnlimited is set by Stream.DisableConnectionFlowControl.
 	isConnectionUnlimited bool
+	cancellations         cancellationDetector
 	// The fields below are the frames that frameWriter has yet to send.
 	isSettingUnsent          bool
 	connectionIncrementBytes int32
@@ -65,20 +66,24 @@ func (r *frameReader) lowerWindowsInBurst(header *frameHeader) {
 	if r.requestWindows.loweredBytes != 0 || !r.server.isBurst(r.pause.callCounts[pauseOpen]+len(r.pause.deferred.calls)) {
 		return
 	}
-	totalBytes := r.server.options.Plan.TotalBytes
-	r.requestWindows.loweredBytes, r.requestWindows.isSettingUnsent = int32(min(totalBytes/loweredWindowDivisor, maxFramePayloadBytes)), true
-	r.requestWindows.lowestBytes = r.requestWindows.loweredBytes
-	for _, stream := range r.streams {
+	r.lowerWindowsLocked(maxFramePayloadBytes)
+}
+
+func (c *connection) lowerWindowsLocked(maxBytes int64) {
+	windows := &c.requestWindows
+	windows.loweredBytes, windows.isSettingUnsent = int32(min(c.server.options.Plan.TotalBytes/loweredWindowDivisor, maxBytes)), true
+	windows.lowestBytes = min(cmp.Or(windows.lowestBytes, streamWindowBytes), windows.loweredBytes)
+	for _, stream := range c.streams {
 		stream.extendWindowLocked(0)
 	}
-	r.requestWindowFramesLocked()
+	c.requestWindowFramesLocked()
 }
 
 // restoreWindowsAfterBurstLocked follows each change of the incomplete writes. A lowered window splits small requests, which could otherwise wait in the socket.
 func (c *connection) restoreWindowsAfterBurstLocked() {
 	const hysteresisFactor = 4
 	windows := &c.requestWindows
-	if windows.loweredBytes == 0 {
+	if windows.loweredBytes == 0 || windows.cancellations.isRateHigh {
 		return
 	}
 	hasFewWrites := c.pause.deferred.memory.reservedBytes == 0 && !c.server.isBurst(hysteresisFactor*c.pause.callCounts[pauseOpen])

@@ -46,6 +46,29 @@ func TestStreamThatKeepsItsLoweredWindowIsExtendedAfterTheBurst(t *testing.T) {
 	}
 }
 
+// A stream that gun 1.3 opened before the burst keeps its whole window, and gets the extension too.
+func TestStreamThatIgnoresTheLoweredWindowIsChargedAndThenReset(t *testing.T) {
+	server := startServer(t, waitForEnd)
+	client := server.dialUnread(t)
+	streamID, pool := client.openStream(), server.plan.Writes.Streams
+	waitUntil(t, func() bool { return pool.GetUsedBytes() == callBytes })
+	lowerWindows(t, server)
+	for range streamWindowBytes / maxFramePayloadBytes {
+		require.NoError(t, client.WriteData(streamID, false, make([]byte, maxFramePayloadBytes)))
+	}
+	waitUntil(t, func() bool { return pool.GetUsedBytes() > callBytes+streamWindowBytes-coveredInputBytes })
+	require.NoError(t, client.WriteData(streamID, false, []byte{0}))
+	for {
+		frame, err := client.ReadFrame()
+		require.NoError(t, err)
+		if reset, isReset := frame.(*http2.RSTStreamFrame); isReset {
+			require.Equal(t, http2.ErrCodeFlowControl, reset.ErrCode)
+			break
+		}
+	}
+	waitUntil(t, func() bool { return pool.GetUsedBytes() == 0 })
+}
+
 // The open calls that lowerWindows adds represent steady writes that the lowered window splits.
 func TestConsecutiveSmallWritesRestoreTheWindowWhileOthersAreIncomplete(t *testing.T) {
 	server := startServerOfKind(t, Unary, nil, echoMessage)
