@@ -18,7 +18,7 @@
 - **Failed attempt.** The first test counted the Puts that real writers completed during 1,000 renewals. It passed without the fix in most runs, because the client was not always faster than the member.
   The present one withholds the member's frames from the client, and checks the order of the client's output.
 - **Regression, found by the transport tester.** A blocked writer handles a call's cancellation only after its data, so timed-out Puts queue without limit. Overloading 100 Mbit/s for 6 s expired two leases of 10 s,
-  and blocked the connection for 10 s more. The first version took effect at the second lease. Now only a connection that needs the rate has the unlimited window,
+  and blocked the connection for 10 s more. The first version took effect at the second lease. Now only a connection that [needs the rate](bug-backlog-hides-renewal-rate.md) has the unlimited window,
   and [its canceled writes get a low stream window](bug-canceled-writes-delay-renewals.md). The fix stays, because the old bug needed no overload.
 - **Cost,** only for such a connection, until it closes. Three alternating runs each, at a load average above 100:
 

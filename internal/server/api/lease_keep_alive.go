@@ -85,7 +85,7 @@ func (k *keepAliveStream) renewBatch() error {
 	if len(ids) == 0 {
 		return receiveErr
 	}
-	if k.rateDetector.addRenewals(ids, time.Now()) {
+	if k.rateDetector.addRenewals(ids, time.Now()) || k.rateDetector.hasSeveralLeases && k.stream.HasWriteBacklog() {
 		k.stream.DisableConnectionFlowControl()
 	}
 	undecidedIDs, err := k.renewLeases(ids, false)

@@ -133,10 +133,31 @@ func (c *recordedClient) getOutputBetween(start, end []byte) []byte {
 // If later Puts overtake all renewals but one, steady writers limit the connection to a few renewals per second.
 func TestLaterPutsDoNotOvertakeRenewalsBehindABacklog(t *testing.T) {
 	t.Parallel()
+	ctx := newWatchContext(t)
+	requireNoPutOvertakesRenewals(ctx, t, startRecordedClient(ctx, t, manyLeaseCount))
+}
+
+func TestLaterPutsDoNotOvertakeTheRenewalsOfTwoLeasesOnceWritesAreIncomplete(t *testing.T) {
+	t.Parallel()
+	ctx := newWatchContext(t)
+	c := startRecordedClient(ctx, t, 2)
+	var calls []grpc.ClientStream
+	for range 130 {
+		call, err := c.connection.NewStream(ctx, &grpc.StreamDesc{}, pb.KV_Put_FullMethodName)
+		require.NoError(t, err)
+		calls = append(calls, call)
+	}
+	c.submitRenewal()
+	c.requireRenewals(1)
+	for _, call := range calls {
+		require.NoError(t, call.SendMsg(&pb.PutRequest{Key: []byte("incomplete")}))
+	}
+	requireNoPutOvertakesRenewals(ctx, t, c)
+}
+
+func requireNoPutOvertakesRenewals(ctx context.Context, t *testing.T, c *recordedClient) {
 	// The backlog exceeds a connection window of 4 MiB.
 	const backlogPutCount, renewalCount = 400, 100
-	ctx := newWatchContext(t)
-	c := startRecordedClient(ctx, t, manyLeaseCount)
 	backlogKey, laterKey := []byte("backlog key"), []byte("later key")
 	var encodedRenewal []byte
 	c.runWithoutInput(func() {

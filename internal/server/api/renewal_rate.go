@@ -1,14 +1,15 @@
 package api
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"levee.example/levee/internal/storage/mvcc"
 )
 
-// A stream that renews fewer than highRateLeaseCount leases in renewalRateInterval needs less than
-// the ten messages per second that it gets beside thousands of writes.
+// A stream that renews highRateLeaseCount leases in renewalRateInterval gets the unlimited window before any backlog of writes.
+// Behind a backlog, too few renewals arrive to show their rate, so a second lease suffices there.
 const (
 	highRateLeaseCount  = 16
 	renewalRateInterval = 4 * time.Second
@@ -18,6 +19,9 @@ const (
 type renewalRateDetector struct {
 	intervalStart time.Time
 	leaseIDs      []mvcc.LeaseID
+	// The next two fields cover all intervals.
+	firstID          mvcc.LeaseID
+	hasSeveralLeases bool
 }
 
 func (d *renewalRateDetector) addRenewals(ids []mvcc.LeaseID, now time.Time) (isRateHigh bool) {
@@ -25,6 +29,8 @@ func (d *renewalRateDetector) addRenewals(ids []mvcc.LeaseID, now time.Time) (is
 		d.intervalStart, d.leaseIDs = now, d.leaseIDs[:0]
 	}
 	for _, id := range ids {
+		d.firstID = cmp.Or(d.firstID, id)
+		d.hasSeveralLeases = d.hasSeveralLeases || id != d.firstID
 		if len(d.leaseIDs) < highRateLeaseCount && !slices.Contains(d.leaseIDs, id) {
 			d.leaseIDs = append(d.leaseIDs, id)
 		}

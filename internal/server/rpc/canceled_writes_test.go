@@ -87,11 +87,8 @@ func TestRenewalRestoresTheWindowAfterTheCancellationsExpire(t *testing.T) {
 
 func TestIncompleteWritesDoNotRaiseTheStreamLimitAfterManyCancellations(t *testing.T) {
 	const incompleteCount = 700
-	server := startRenewalServer(t).server
 	for wasRateHigh, expectedCount := range map[bool]uint32{false: 1 + incompleteCount + streamHeadroomCount, true: 1 + streamHeadroomCount} {
-		reader := &frameReader{connection: &connection{
-			server: server, streams: map[uint32]*Stream{}, usedPrepayments: []*servedMethod{server.methodsByName[methodName]},
-		}}
+		reader := &frameReader{connection: &connection{streams: map[uint32]*Stream{}, renewalStreamCount: 1}}
 		for streamID := range uint32(1 + incompleteCount) {
 			reader.streams[streamID] = &Stream{}
 		}

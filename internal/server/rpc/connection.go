@@ -99,6 +99,7 @@ type connection struct {
 	chargedHeaders headerUsage
 	// usedPrepayments holds the methods whose prepaid stream is open.
 	usedPrepayments          []*servedMethod
+	renewalStreamCount       int
 	window                   sendWindow
 	initialStreamWindowBytes int64
 }

@@ -1,7 +1,6 @@
 package rpc
 
 import (
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -189,7 +188,7 @@ func (c *connection) getMaxPauseDelay() time.Duration {
 }
 
 func (c *connection) hasRenewalStreamLocked() bool {
-	return slices.ContainsFunc(c.usedPrepayments, func(method *servedMethod) bool { return method.Pools == c.server.options.Plan.Renewals })
+	return c.renewalStreamCount > 0
 }
 
 // mayHideRenewals reports whether a lease renewal or a watch request may be waiting in the client's
@@ -197,7 +196,7 @@ func (c *connection) hasRenewalStreamLocked() bool {
 func (c *connection) mayHideRenewals(unreadBytes int64) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return len(c.usedPrepayments) > 0 && c.receiveBuffer.sizeBytes > 0 && 2*socketOverheadFactor*unreadBytes >= c.receiveBuffer.sizeBytes
+	return (len(c.usedPrepayments) > 0 || c.hasRenewalStreamLocked()) && c.receiveBuffer.sizeBytes > 0 && 2*socketOverheadFactor*unreadBytes >= c.receiveBuffer.sizeBytes
 }
 
 // getInputPosition returns where the current frame's header ends in the socket's input, and how much

@@ -27,6 +27,9 @@ func TestWaitingWritesDelayRenewalsOnlyBriefly(t *testing.T) {
 				server: server, rawSocket: rawSocket, usedPrepayments: []*servedMethod{{Method: Method{Pools: pools}}},
 				pause: pauseState{method: server.methodsByName[methodName]}, callDurations: make([]atomic.Int64, 1),
 			}}, time.Now()
+			if pools == plan.Renewals {
+				reader.renewalStreamCount = 1
+			}
 			reader.waitForStream()
 			require.Equal(t, expectedDelay, time.Since(startTime))
 		}

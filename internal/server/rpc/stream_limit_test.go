@@ -74,3 +74,20 @@ func TestOpenStreamsDoNotExhaustTheStreamLimit(t *testing.T) {
 		openStream(ctx, t, client)
 	}
 }
+
+func TestRenewalStreamCountsAfterThePrepaidOneHasEnded(t *testing.T) {
+	server := startRenewalServer(t)
+	client := server.dialUnread(t)
+	firstID, secondID := client.openStream(), client.openStream()
+	client.readWindowSettings()
+	accepted := server.server.getConnections()[0]
+	require.NoError(t, client.WriteRSTStream(firstID, http2.ErrCodeCancel))
+	waitUntil(t, func() bool {
+		accepted.mutex.Lock()
+		defer accepted.mutex.Unlock()
+		return len(accepted.usedPrepayments) == 0
+	})
+	require.Equal(t, maxRenewalPauseDelay, accepted.getMaxPauseDelay())
+	require.NoError(t, client.WriteRSTStream(secondID, http2.ErrCodeCancel))
+	waitUntil(t, func() bool { return accepted.getMaxPauseDelay() == maxPauseDelay })
+}

@@ -53,6 +53,8 @@ type streamMemory struct {
 	idleReservation *budget.Reservation
 	// isPrepaid means that the connection's reservation covers streamBytes.
 	isPrepaid bool
+	// isRenewalStream means that connection.renewalStreamCount includes the stream.
+	isRenewalStream bool
 	// isPreempted means that the memory went to another client, and that the stream is ending as a refused one.
 	isPreempted bool
 }
@@ -133,6 +135,9 @@ func (s *Stream) reserveIdleMemoryLocked() error {
 	if memory.fixedBytes, memory.isPrepaid = 0, isPrepaid; isPrepaid {
 		connection.usedPrepayments = append(connection.usedPrepayments, s.method)
 	}
+	if memory.isRenewalStream = s.method.Pools == connection.server.options.Plan.Renewals; memory.isRenewalStream {
+		connection.renewalStreamCount++
+	}
 	return nil
 }
 
@@ -176,6 +181,10 @@ func (s *Stream) releaseMemoryLocked() {
 	memory.pausedInput.tryResize(0)
 	if memory.isPrepaid {
 		s.connection.usedPrepayments = slices.DeleteFunc(s.connection.usedPrepayments, func(method *servedMethod) bool { return method == s.method })
+	}
+	if memory.isRenewalStream {
+		memory.isRenewalStream = false
+		s.connection.renewalStreamCount--
 	}
 	memory.reservedBytes, memory.isPrepaid, memory.isReleased = 0, false, true
 	s.setPauseRoleLocked(pauseUncounted)

@@ -28,3 +28,12 @@ func (s *Stream) DisableConnectionFlowControl() {
 	}
 	c.requestWindowFramesLocked()
 }
+
+// HasWriteBacklog reports whether many writes of the connection have yet to send their data, as after its window is exhausted.
+func (s *Stream) HasWriteBacklog() bool {
+	const backlogWriteCount = 128
+	c := s.connection
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.pause.callCounts[pauseOpen] >= backlogWriteCount
+}
