@@ -37,8 +37,8 @@ func prepareDirectory(options Options) ([]string, error) {
 	return fileNames, err
 }
 
-// verifyFirstRecords returns ErrCorrupt unless each file starts with a record of its run's interval. The checksums
-// do not cover a file's number, so a small file can hold the intact bytes of a deleted one after a lost write.
+// verifyFirstRecords returns ErrCorrupt unless each file starts with a record of its run's interval. A small file
+// without a salt can hold the intact bytes of a deleted one after a lost write.
 func verifyFirstRecords(runs []*run, previousID *VersionID) error {
 	for _, current := range runs {
 		for _, file := range current.files {

@@ -28,14 +28,20 @@ const (
 
 // fileDescriptor locates the tree of a file.
 type fileDescriptor struct {
+	// Number is the file's salt, followed by serialNumberBits of its serial number.
 	Number uint64
 	// Root is the last block of the file.
 	Root   blockHandle
 	Height uint32
 }
 
-func (d *fileDescriptor) getFileName() string { return fmt.Sprintf("%012d%s", d.Number, runFileSuffix) }
-func (d *fileDescriptor) getSizeBytes() int64 { return diskio.AlignUp(d.Root.getEndOffset()) }
+func (d *fileDescriptor) getFileName() string {
+	return fmt.Sprintf("%012d%s%s", d.getSerialNumber(), d.getSalt().formatNameSuffix(), runFileSuffix)
+}
+
+func (d *fileDescriptor) getSerialNumber() uint64 { return d.Number & (1<<serialNumberBits - 1) }
+func (d *fileDescriptor) getSalt() fileSalt       { return fileSalt(d.Number >> serialNumberBits) }
+func (d *fileDescriptor) getSizeBytes() int64     { return diskio.AlignUp(d.Root.getEndOffset()) }
 
 // runFile is an immutable file with the records of one key range of a run.
 type runFile struct {
@@ -177,7 +183,7 @@ func (f *runFile) readBlock(handle blockHandle) ([]byte, error) {
 	if err := f.readThroughCache(block, handle.Offset, readBuffered); err != nil {
 		return nil, f.wrapError(handle.Offset, err)
 	}
-	_, payload, err := verifyBlock(block)
+	_, payload, err := verifyBlock(block, f.getSalt().getChecksumMask(handle.Offset))
 	if err != nil {
 		return nil, f.wrapError(handle.Offset, err)
 	}

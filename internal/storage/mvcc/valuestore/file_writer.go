@@ -9,6 +9,7 @@ import (
 // fileWriter writes records, which must arrive in order, and the tree that locates them.
 type fileWriter struct {
 	file diskio.DirectFile
+	salt fileSalt
 	// err is the first write error. Later writes are skipped.
 	err error
 	// buffer is aligned, and holds the last bytes before offset, which are not yet written.
@@ -31,8 +32,8 @@ type nodeBuilder struct {
 	firstKey RecordKey
 }
 
-func newFileWriter(file diskio.DirectFile, bufferSizeBytes int) *fileWriter {
-	w := &fileWriter{file: file, buffer: diskio.AllocateAligned(bufferSizeBytes)[:0], block: make([]byte, blockHeaderSizeBytes)}
+func newFileWriter(file diskio.DirectFile, salt fileSalt, bufferSizeBytes int) *fileWriter {
+	w := &fileWriter{file: file, salt: salt, buffer: diskio.AllocateAligned(bufferSizeBytes)[:0], block: make([]byte, blockHeaderSizeBytes)}
 	w.writeBytes(appendFileHeader(nil, runMagic, runFileVersion))
 	return w
 }
@@ -102,7 +103,7 @@ func (w *fileWriter) writeNode(builder *nodeBuilder) blockHandle {
 }
 
 func (w *fileWriter) writeBlock(block []byte, kind byte) blockHandle {
-	sealBlock(block, kind)
+	sealBlock(block, kind, w.salt.getChecksumMask(w.offset))
 	handle := blockHandle{Offset: w.offset, SizeBytes: uint32(len(block))}
 	w.writeBytes(block)
 	return handle

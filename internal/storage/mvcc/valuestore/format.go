@@ -106,8 +106,8 @@ type blockHandle struct {
 func (h blockHandle) getEndOffset() int64 { return h.Offset + int64(h.SizeBytes) }
 
 // sealBlock fills in the header that precedes the payload in block.
-func sealBlock(block []byte, kind byte) {
-	binary.LittleEndian.PutUint32(block, startBlock(block, uint32(len(block)), kind))
+func sealBlock(block []byte, kind byte, checksumMask uint32) {
+	binary.LittleEndian.PutUint32(block, startBlock(block, uint32(len(block)), kind)^checksumMask)
 }
 
 // startBlock fills in the header at the start of prefix, except for the checksum. It returns the checksum so far.
@@ -123,8 +123,8 @@ func getBlockSize(header []byte) uint32 { return binary.LittleEndian.Uint32(head
 func getBlockKind(header []byte) byte { return header[8] }
 
 // verifyBlock checks the checksum of block and returns its kind and payload.
-func verifyBlock(block []byte) (kind byte, payload []byte, err error) {
-	if len(block) < blockHeaderSizeBytes || binary.LittleEndian.Uint32(block) != crc32.Checksum(block[4:], castagnoliTable) {
+func verifyBlock(block []byte, checksumMask uint32) (kind byte, payload []byte, err error) {
+	if len(block) < blockHeaderSizeBytes || binary.LittleEndian.Uint32(block)^checksumMask != crc32.Checksum(block[4:], castagnoliTable) {
 		return 0, nil, fmt.Errorf("%w: checksum mismatch in a block of %d bytes", ErrCorrupt, len(block))
 	}
 	return getBlockKind(block), block[blockHeaderSizeBytes:], nil

@@ -42,7 +42,7 @@ func (f *runFile) sampleBlocks(checker LivenessChecker) (err error) {
 	var blockFraction, fractionSum float64
 	for sampleIndex := range garbageSampleCount {
 		// Equal distances could miss the deletion of every nth key.
-		_, jitter := math.Modf(float64(f.Number+uint64(sampleIndex*sampleIndex)) * math.Phi)
+		_, jitter := math.Modf(float64(f.getSerialNumber()+uint64(sampleIndex*sampleIndex)) * math.Phi)
 		offset := int64(float64(f.Root.Offset) * (float64(sampleIndex) + jitter) / garbageSampleCount)
 		leaf, err := f.findNode(leafLevel, func(n node) int { return n.findChildByOffset(offset) })
 		if err != nil {

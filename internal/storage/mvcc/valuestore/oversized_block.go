@@ -25,7 +25,7 @@ func (f *runFile) streamBlock(block blockHandle, consume func(piece []byte)) err
 		}
 		checksum = crc32.Update(checksum, castagnoliTable, piece)
 	}
-	if checksum != storedChecksum {
+	if checksum != storedChecksum^f.getSalt().getChecksumMask(block.Offset) {
 		return f.wrapError(block.Offset, fmt.Errorf("%w: checksum mismatch in a block of %d bytes", ErrCorrupt, block.SizeBytes))
 	}
 	return nil
@@ -66,7 +66,15 @@ func (w *fileWriter) copyOversizedBlock(key *RecordKey, source *runFile, block b
 	w.finishRecordBlock()
 	w.addKey(key)
 	copied := blockHandle{Offset: w.offset, SizeBytes: block.SizeBytes}
-	if err := source.streamBlock(block, w.writeBytes); err != nil {
+	maskChange := source.getSalt().getChecksumMask(block.Offset) ^ w.salt.getChecksumMask(copied.Offset)
+	err := source.streamBlock(block, func(piece []byte) {
+		if w.offset == copied.Offset {
+			w.writeBytes(binary.LittleEndian.AppendUint32(nil, binary.LittleEndian.Uint32(piece)^maskChange))
+			piece = piece[crc32.Size:]
+		}
+		w.writeBytes(piece)
+	})
+	if err != nil {
 		return err
 	}
 	w.addChild(0, w.separator, copied)
@@ -90,7 +98,7 @@ func (w *fileWriter) addStreamedRecord(key *RecordKey, value streamedValue) erro
 	if err := value.streamPieces(func(piece []byte) { checksum = crc32.Update(checksum, castagnoliTable, piece) }); err != nil {
 		return err
 	}
-	binary.LittleEndian.PutUint32(prefix, checksum)
+	binary.LittleEndian.PutUint32(prefix, checksum^w.salt.getChecksumMask(block.Offset))
 	w.writeBytes(prefix)
 	if err := value.streamPieces(w.writeBytes); err != nil {
 		return err

@@ -160,7 +160,7 @@ func (r *Reader) readPending(keys []RecordKey, found func(int, []byte)) error {
 	for _, pending := range r.pending {
 		if pending.block != block {
 			block = pending.block
-			if _, records, err = verifyBlock(extent[block.Offset-start:][:block.SizeBytes]); err != nil {
+			if _, records, err = verifyBlock(extent[block.Offset-start:][:block.SizeBytes], source.getSalt().getChecksumMask(block.Offset)); err != nil {
 				return source.wrapError(block.Offset, err)
 			}
 			remaining = records

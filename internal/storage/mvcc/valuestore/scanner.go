@@ -73,7 +73,7 @@ func (s *runScanner) advanceRecord() error {
 		if err := s.fillExtent(sizeBytes); err != nil {
 			return err
 		}
-		kind, payload, err := verifyBlock(s.extent[:sizeBytes])
+		kind, payload, err := verifyBlock(s.extent[:sizeBytes], s.files[0].getSalt().getChecksumMask(s.offset))
 		if err != nil {
 			return s.files[0].wrapError(s.offset, err)
 		}

@@ -47,6 +47,7 @@ type Options struct {
 	// It must not change from true to false.
 	MayPartition func() bool
 	// MayMaskIndex makes the next manifest one that release 0.2.0 refuses; see IsIndexMasked.
+	// New files then have a salt. It must not change from true to false.
 	MayMaskIndex func() bool
 	// IsReadOnly makes Open change no file. A missing Directory is then an empty store. The caller neither appends nor merges.
 	IsReadOnly bool
@@ -118,7 +119,7 @@ func (s *Store) recoverFiles(fileNames []string) error {
 			return err
 		}
 		isNeeded[file.getFileName()] = true
-		s.lastFileNumber.Store(max(s.lastFileNumber.Load(), file.Number))
+		s.lastFileNumber.Store(max(s.lastFileNumber.Load(), file.getSerialNumber()))
 	}
 	if err := verifyFirstRecords(s.layout.runs, &VersionID{}); err != nil || s.options.IsReadOnly {
 		return err
@@ -208,12 +209,15 @@ func (s *Store) Append(batch *Batch, lastID VersionID, progress []byte, runStep 
 // It returns the new file, or none if there were no records.
 func (s *Store) writeFile(hasSizeLimit bool, runStep StepRunner, addRecords func(*fileWriter) (hasMore bool, err error)) ([]*runFile, error) {
 	descriptor := fileDescriptor{Number: s.lastFileNumber.Add(1)}
+	if s.options.MayMaskIndex() {
+		descriptor.Number |= uint64(generateFileSalt()) << serialNumberBits
+	}
 	path := s.getPath(descriptor.getFileName())
 	file, err := s.options.FS.Create(path, diskio.WriteCategoryOptional)
 	if err != nil {
 		return nil, err
 	}
-	writer := newFileWriter(diskio.NewDirectFile(file), s.bufferSizeBytes)
+	writer := newFileWriter(diskio.NewDirectFile(file), descriptor.getSalt(), s.bufferSizeBytes)
 	if writer.limitBytes = math.MaxInt64; hasSizeLimit {
 		writer.limitBytes = s.options.FileSizeBytes
 	}

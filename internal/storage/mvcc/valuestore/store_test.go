@@ -65,6 +65,7 @@ type testStore struct {
 	random       *rand.Rand
 	records      []record
 	mayPartition bool
+	usesSalts    bool
 	conditions   Conditions
 	runStep      StepRunner
 }
@@ -79,7 +80,7 @@ func (s *testStore) openFiles(fileSystem vfs.FS) {
 	var err error
 	s.Store, err = Open(Options{
 		FS: fileSystem, Directory: testDirectory, MemoryBytes: 256 << 10, MaxOpenFileCount: 4,
-		FileSizeBytes: testFileSizeBytes, MayPartition: func() bool { return s.mayPartition }, MayMaskIndex: func() bool { return false },
+		FileSizeBytes: testFileSizeBytes, MayPartition: func() bool { return s.mayPartition }, MayMaskIndex: func() bool { return s.usesSalts },
 	})
 	require.NoError(s.t, err)
 }

@@ -18,6 +18,10 @@ func VerifyFile(path string, content io.Reader, sizeBytes int64) error {
 	if sizeBytes == 0 || sizeBytes%diskio.AlignmentBytes != 0 {
 		return fmt.Errorf("%w: file has %d bytes, expected a positive multiple of %d", ErrCorrupt, sizeBytes, diskio.AlignmentBytes)
 	}
+	salt, err := parseFileSalt(path)
+	if err != nil {
+		return err
+	}
 	buffer := make([]byte, 4*targetBlockSizeBytes)
 	if _, err := io.ReadFull(content, buffer[:fileHeaderSizeBytes]); err != nil {
 		return err
@@ -42,8 +46,8 @@ func VerifyFile(path string, content io.Reader, sizeBytes int64) error {
 		if _, err := io.CopyBuffer(checksum, payload, buffer); err != nil {
 			return err
 		}
-		if payload.N != 0 || checksum.Sum32() != binary.LittleEndian.Uint32(header[:]) {
-			return fmt.Errorf("%w: checksum mismatch in the block at offset %d", ErrCorrupt, sizeBytes-remainingBytes)
+		if offset := sizeBytes - remainingBytes; payload.N != 0 || checksum.Sum32() != binary.LittleEndian.Uint32(header[:])^salt.getChecksumMask(offset) {
+			return fmt.Errorf("%w: checksum mismatch in the block at offset %d", ErrCorrupt, offset)
 		}
 		remainingBytes -= blockSizeBytes
 	}
