@@ -7,7 +7,9 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"os/signal"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -29,9 +31,19 @@ func newSnapshotCommand() *cobra.Command {
 		Example: `  levee snapshot save backup.db
   levee snapshot status backup.db
   levee snapshot restore backup.db --data-dir default.levee`,
+		PersistentPreRun: cancelOnHangup,
 	}
 	command.AddCommand(newSnapshotSaveCommand(), newSnapshotStatusCommand(), newSnapshotRestoreCommand(), newSnapshotExportCommand())
 	return command
+}
+
+// cancelOnHangup lets command delete its temporary files when its terminal closes. Under nohup, it continues.
+func cancelOnHangup(command *cobra.Command, _ []string) {
+	if !signal.Ignored(syscall.SIGHUP) {
+		ctx, stop := signal.NotifyContext(command.Context(), syscall.SIGHUP)
+		context.AfterFunc(command.Context(), stop)
+		command.SetContext(ctx)
+	}
 }
 
 // newProgressPrinter prints one line each progressInterval, so a quick command prints none.
