@@ -126,7 +126,12 @@ func applySetting(flags *pflag.FlagSet, values fileValues, name string, node *ya
 	if flagType == "list" && hasOnlyEmptyItems(node) {
 		return errors.New("every item of the list is empty: give a value, or write []")
 	}
-	text, err := formatSetting(node, flagType == "string" || flagType == "list")
+	// etcd's file has a mapping for some of these, such as cors.
+	if flag != nil && node.ShortTag() == "!!map" && slices.Contains(strings.Fields(ignoredFlags), flag.Name) {
+		return flags.Set(flag.Name, "")
+	}
+	// A template can write a retention of 1000000 revisions as 1e+06.
+	text, err := formatSetting(node, flagType == "list" || flagType == "string" && name != "auto-compaction-retention")
 	if err != nil || text == "" {
 		return err
 	} else if flag == nil {
