@@ -16,10 +16,10 @@ import (
 	"levee.example/levee/internal/storage/mvcc"
 	"levee.example/levee/internal/storage/mvcc/mvcctest"
 	"levee.example/levee/internal/storage/raftlog"
+	"levee.example/levee/internal/tools/expectedfailure"
 )
 
-// writeGeneration returns a store that has flushed puts, and its directory. The same sizes give files with the same names and layout.
-func writeGeneration(t *testing.T, puts ...mvcctest.Operation) (*mvcctest.Fixture, string) {
+func openGeneration(t *testing.T) (*mvcctest.Fixture, string) {
 	directory := t.TempDir()
 	f := mvcctest.New(t, mvcctest.Options{
 		Store: mvcc.Options{
@@ -27,6 +27,12 @@ func writeGeneration(t *testing.T, puts ...mvcctest.Operation) (*mvcctest.Fixtur
 		},
 		Log: raftlog.Options{Directory: t.TempDir()},
 	})
+	return f, directory
+}
+
+// writeGeneration returns a store that has flushed puts, and its directory. The same sizes give files with the same layout.
+func writeGeneration(t *testing.T, puts ...mvcctest.Operation) (*mvcctest.Fixture, string) {
+	f, directory := openGeneration(t)
 	f.UpgradeFormat()
 	f.Put("first", "value")
 	f.Flush()
@@ -35,15 +41,17 @@ func writeGeneration(t *testing.T, puts ...mvcctest.Operation) (*mvcctest.Fixtur
 	return f, directory
 }
 
-// copyExtents gives the files below directory that match pattern the bytes [start, end) of the files with their names below earlierDirectory.
+// copyExtents gives the files below directory that match pattern the bytes [start, end) of the corresponding files below earlierDirectory.
 func copyExtents(t *testing.T, earlierDirectory, directory, pattern string, start, end int) {
 	paths, err := filepath.Glob(filepath.Join(directory, pattern))
 	require.NoError(t, err)
-	for _, path := range paths {
+	earlierPaths, err := filepath.Glob(filepath.Join(earlierDirectory, pattern))
+	require.NoError(t, err)
+	for index, path := range paths {
 		contents, err := os.ReadFile(path)
 		require.NoError(t, err)
 		if len(contents) >= end {
-			earlier, err := os.ReadFile(earlierDirectory + path[len(directory):])
+			earlier, err := os.ReadFile(earlierPaths[index])
 			require.NoError(t, err)
 			copy(contents[start:end], earlier[start:])
 			require.NoError(t, os.WriteFile(path, contents, 0))
@@ -85,10 +93,44 @@ func TestRunOfAnEarlierClusterIsCorruption(t *testing.T) {
 	t.Parallel()
 	_, earlierDirectory := writeGeneration(t, mvcctest.NewPut([]byte("key"), []byte("earlier")))
 	f, directory := writeGeneration(t, mvcctest.NewPut([]byte("key"), []byte("current")))
-	f.Close()
+	require.NoError(t, f.Store.Close())
 	copyExtents(t, earlierDirectory, directory, "values/*.run", 0, 4096)
-	f.Restart()
-	require.ErrorIs(t, compareRange(f.Store, f.Model, mvcc.KeyRange{}, mvcc.AtRevision(f.Model.GetRevision())), mvcc.ErrCorrupt)
+	_, err := mvcc.OpenReadOnly(vfs.Default, directory, f.Log, 256<<20)
+	require.ErrorIs(t, err, mvcc.ErrCorrupt)
+}
+
+// requireWholeStaleTableIsCorruption gives the last table of a store the bytes of an earlier store's. prepare can upgrade the format.
+func requireWholeStaleTableIsCorruption(t *testing.T, prepare func(*mvcctest.Fixture)) {
+	writeTable := func(key string) string {
+		f, directory := openGeneration(t)
+		prepare(f)
+		f.Flush()
+		f.Put(key, "value")
+		f.Flush()
+		f.Put(key, "")
+		f.Flush()
+		f.Close()
+		paths, err := filepath.Glob(filepath.Join(directory, "index/*.sst"))
+		require.NoError(t, err)
+		require.NotEmpty(t, paths)
+		return paths[len(paths)-1]
+	}
+	contents, err := os.ReadFile(writeTable("old"))
+	require.NoError(t, err)
+	path := writeTable("new")
+	require.NoError(t, mvcc.VerifyCheckpointFile(vfs.Default, path, nil, 0))
+	require.NoError(t, os.WriteFile(path, contents, 0))
+	require.ErrorIs(t, mvcc.VerifyCheckpointFile(vfs.Default, path, nil, 0), mvcc.ErrCorrupt, "the stale table was accepted")
+}
+
+// A whole table has its own salt, so only its name tells it from that of an earlier store.
+func TestWholeTableOfAnEarlierClusterIsCorruption(t *testing.T) {
+	t.Parallel()
+	requireWholeStaleTableIsCorruption(t, (*mvcctest.Fixture).UpgradeFormat)
+}
+
+func TestWholeStaleTableOfAnEarlierFormatIsCorruption(t *testing.T) {
+	expectedfailure.Run(t, "the stale table was accepted", func(t *testing.T) { requireWholeStaleTableIsCorruption(t, func(*mvcctest.Fixture) {}) })
 }
 
 // Half of the last 8 bytes determine the salt, so damage there leaves Pebble's magic number intact.

@@ -4,10 +4,12 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"levee.example/levee/internal/base/diskio"
 	"levee.example/levee/internal/resource/budget"
 	"levee.example/levee/internal/storage/mvcc/valuestore"
 	"levee.example/levee/internal/storage/raftlog"
@@ -66,6 +68,22 @@ func (e *engine) openIndex() (*pebble.DB, error) {
 		default:
 			return nil, err
 		}
+	} else if err := e.advanceIndexFileNumber(); err != nil {
+		return nil, err
 	}
 	return pebble.Open(e.indexPath, indexOptions)
+}
+
+// advanceIndexFileNumber makes new tables start at the current time in microseconds, so that they do not repeat the names, and thus the
+// masks, of an earlier store's tables. pebble.Open continues after the highest number in the directory, and deletes temporary files.
+func (e *engine) advanceIndexFileNumber() error {
+	fileSystem := e.options.FS
+	if err := diskio.CreateDirectory(fileSystem, e.indexPath); err != nil {
+		return err
+	}
+	file, err := fileSystem.Create(fileSystem.PathJoin(e.indexPath, fmt.Sprintf("temporary.%d.dbtmp", max(time.Now().UnixMicro(), 0))), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	return file.Close()
 }

@@ -17,7 +17,7 @@ const tableMagic = "\xf0\x9f\xaa\xb3\xf0\x9f\xaa\xb3"
 
 // tableMaskFS stores each table XORed with a hash of its name and a random salt. Pebble's checksums do not cover a table's
 // number, so after a lost write it would accept a deleted table's blocks that have the same offsets and sizes.
-// The salt is needed because names repeat after a snapshot, a restore or a crash.
+// The salt is needed because names can repeat if a clock has gone back; see advanceIndexFileNumber.
 type tableMaskFS struct {
 	vfs.FS
 	// shouldMask decides about a new table. It can be nil if none is created.
