@@ -76,7 +76,8 @@ func TestForceNewClusterTakesEffectOnce(t *testing.T) {
 				require.NoError(t, errors.Join(err, run.Close()))
 			}
 		}
-		s.readRange(survivor, history.ReadRequest{Keys: s.GetPrefixRange("bulk/")})
+		// The block cache would answer a longer list without the run, if the first read preceded the run's installation.
+		s.readRange(survivor, history.ReadRequest{Keys: s.GetPrefixRange("bulk/"), Limit: 2})
 		return len(findPaths("corrupt-*")) > 0
 	})
 	s.UpdateHistory(func(h *history.History) {
