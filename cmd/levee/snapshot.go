@@ -129,7 +129,7 @@ func newSnapshotRestoreCommand() *cobra.Command {
 	flags.StringVar(&options.Member.InitialClusterToken, "initial-cluster-token", "etcd-cluster", "Token that the members share")
 	flags.BoolVar(&options.SkipHashCheck, "skip-hash-check", false, "Accept a file without a valid final SHA-256, such as etcd's member/snap/db")
 	flags.BoolVar(&options.Member.KeepsRevisions, "keep-revisions", false, "Keep the file's revision and history. Safe only if nothing was written after the snapshot")
-	flags.Int64Var(&options.RevisionBump, "bump-revision", 0, "Add this to the file's revision, as etcdutl does; needs --mark-compacted")
+	flags.Int64Var(&options.RevisionBump, "bump-revision", 0, "Add this to the file's revision, unless that is a Unix time and --keep-revisions is absent; needs --mark-compacted")
 	flags.BoolVar(&options.MarkCompacted, "mark-compacted", false, "Compact at the bumped revision, so that watchers list again; needs --bump-revision")
 	memoryBudget := addMemoryBudgetFlag(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {

@@ -23,6 +23,9 @@ import (
 // editStopTimeout ends the wait for a canceled edit. On a full disk, a write to the index can block, and Pebble cannot cancel it.
 const editStopTimeout = 10 * time.Second
 
+// minClockRevision is the Unix time in microseconds of September 2001. Only a recovery raises a revision that far.
+const minClockRevision mvcc.Revision = 1e15
+
 // ErrDirectoryNotEmpty reports a restore into the data directory of a member.
 var ErrDirectoryNotEmpty = errors.New("the data directory already has a member's data; remove it, or choose another --data-dir")
 
@@ -36,7 +39,7 @@ type RestoreOptions struct {
 	Member consensus.RestoreOptions
 	// SkipHashCheck accepts a missing or wrong final SHA-256. A Levee backup's own checksums are always verified.
 	SkipHashCheck bool
-	// RevisionBump is added to the revision. It requires MarkCompacted, which compacts at the result.
+	// RevisionBump is added to the revision, as getRevisionBump describes. It requires MarkCompacted, which compacts at the result.
 	RevisionBump  int64
 	MarkCompacted bool
 	// IndexBytes and ValueStoreBytes are as in mvcc.Options.
@@ -59,6 +62,15 @@ func (o *RestoreOptions) validate() error {
 	}
 	_, _, err := consensus.NewRestoredCluster(o.Member)
 	return err
+}
+
+// getRevisionBump omits RevisionBump if the file's revision is from a clock and the first leader will raise it again.
+// The sum could be ahead of the clock, and the next recovery would then reuse revisions.
+func (o *RestoreOptions) getRevisionBump(fileRevision mvcc.Revision) mvcc.Revision {
+	if fileRevision >= minClockRevision && !o.Member.KeepsRevisions {
+		return 0
+	}
+	return mvcc.Revision(o.RevisionBump)
 }
 
 // Restore creates a member's data directory from a backup file. The members that
@@ -206,7 +218,9 @@ func (r *restorer) editStore(ctx context.Context, edit func(context.Context) err
 func (r *restorer) initializeCluster(digest []byte) error {
 	member := r.options.Member
 	member.Applied = raftlog.EntryID{Index: r.log.GetLastIndex() + 1, Term: r.store.GetAppliedState().Term + 1}
-	member.Seed = fmt.Appendf(nil, "%x+%d", digest, r.options.RevisionBump)
+	fileRevision, _ := r.store.GetRevisions()
+	revisionBump := r.options.getRevisionBump(fileRevision)
+	member.Seed = fmt.Appendf(nil, "%x+%d", digest, revisionBump)
 	member.SourceClusterState = r.store.GetAppliedState().ClusterState
 	clusterState, identity, err := consensus.NewRestoredCluster(member)
 	if err != nil {
@@ -220,9 +234,8 @@ func (r *restorer) initializeCluster(digest []byte) error {
 	if err := apply.ClearAlarms(r.store, writer); err != nil {
 		return err
 	}
-	if r.options.MarkCompacted {
-		current, _ := writer.GetRevisions()
-		bumped := current + mvcc.Revision(r.options.RevisionBump)
+	if revisionBump > 0 {
+		bumped := fileRevision + revisionBump
 		if err := writer.SetRevisions(bumped, bumped); err != nil {
 			return err
 		}

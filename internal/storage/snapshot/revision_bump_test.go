@@ -60,6 +60,22 @@ func TestRestoreReusesNoRevision(t *testing.T) {
 	}
 }
 
+func TestRepeatedRestoreWithBumpFlagsReusesNoRevision(t *testing.T) {
+	t.Parallel()
+	const revisionBump = 1_000_000_000_000
+	options := snapshot.RestoreOptions{SnapshotPath: writeTemporaryFile(t, readTestData(t, "etcd-empty.db")), RevisionBump: revisionBump, MarkCompacted: true}
+	source := membertest.StartRestoredCluster(t, 1, options)[0]
+	options.SnapshotPath = source.SaveBackup()
+	backupRevision := getAllKeys(t, source.NewClient(), 0).Header.Revision
+	lastSeen := putKeys(t, source, "lost/", 5)
+	for range 2 {
+		lastSeen = requireNoRevisionReuse(t, membertest.StartRestoredCluster(t, 1, options), lastSeen, 0)
+	}
+	options.Member = plannedMigration
+	exact := membertest.StartRestoredCluster(t, 1, options)[0]
+	require.Equal(t, backupRevision+revisionBump, getAllKeys(t, exact.NewClient(), 0).Header.Revision)
+}
+
 func TestRestoreOfRevisionAboveClockReusesNoRevision(t *testing.T) {
 	t.Parallel()
 	path := writeTemporaryFile(t, readTestData(t, "etcd-empty.db"))
