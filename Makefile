@@ -70,7 +70,7 @@ dist:
 	version=$$(go run ./cmd/levee version | cut -d' ' -f2) && for platform in $(DIST_PLATFORMS); do \
 		name=levee-$$version-$$platform && mkdir -p dist/$$name && \
 		CGO_ENABLED=$(DIST_CGO_ENABLED) GOOS=$${platform%-*} GOARCH=$${platform#*-} go build -trimpath -o dist/$$name/ ./cmd/... && \
-		cp -R README.md CHANGELOG.md LICENSE deploy docs dist/$$name/ && \
+		cp -R README.md CHANGELOG.md LICENSE deploy docs journal dist/$$name/ && \
 		tar -czf dist/$$name.tar.gz -C dist $$name && rm -r dist/$$name || exit; \
 	done
 	cd dist && $(if $(shell command -v sha256sum),sha256sum,shasum -a 256) *.tar.gz > SHA256SUMS
