@@ -37,11 +37,12 @@ func newSnapshotCommand() *cobra.Command {
 	return command
 }
 
-// cancelOnHangup lets command delete its temporary files when its terminal closes. Under nohup, it continues.
+// cancelOnHangup lets command delete its temporary files when its terminal closes. Under nohup, or if only its output closes, it continues.
 func cancelOnHangup(command *cobra.Command, _ []string) {
+	signal.Ignore(syscall.SIGPIPE)
 	if !signal.Ignored(syscall.SIGHUP) {
-		ctx, stop := signal.NotifyContext(command.Context(), syscall.SIGHUP)
-		context.AfterFunc(command.Context(), stop)
+		// The handler stays until the exit, because systemd can send SIGHUP right after SIGTERM.
+		ctx, _ := signal.NotifyContext(command.Context(), syscall.SIGHUP)
 		command.SetContext(ctx)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"os"
+	"os/exec"
 	"os/signal"
 	"path/filepath"
 	"syscall"
@@ -12,6 +13,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
+
+	"levee.example/levee/internal/tools/localcluster/binarytest"
 )
 
 // It is not parallel, because the signal reaches every snapshot command of the process.
@@ -39,4 +42,19 @@ func TestHangupDuringASaveLeavesNoFile(t *testing.T) {
 	entries, err := os.ReadDir(directory)
 	require.NoError(t, err)
 	require.Empty(t, entries)
+}
+
+// SIGPIPE would end the command at its first progress line, before it has deleted its temporary files.
+func TestClosedOutputDoesNotKillASnapshotCommand(t *testing.T) {
+	t.Parallel()
+	path, err := binarytest.BuildUnlessProvided(t.Context(), t.TempDir())
+	require.NoError(t, err)
+	reader, writer, err := os.Pipe()
+	require.NoError(t, err)
+	require.NoError(t, reader.Close())
+	command := exec.CommandContext(t.Context(), path, "snapshot", "status", filepath.Join(t.TempDir(), "missing.db"))
+	command.Stderr = writer
+	err = command.Run()
+	require.NoError(t, writer.Close())
+	require.EqualError(t, err, "exit status 1")
 }
