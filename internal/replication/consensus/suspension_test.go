@@ -169,6 +169,50 @@ func TestRenamedRestoreWithoutWritesStopsForARelatedMajority(t *testing.T) {
 	}
 }
 
+func TestMemberThatIsPausedWhileTheRestoreStopsResumesWithoutSuspension(t *testing.T) {
+	t.Parallel()
+	for _, restoredName := range []string{"m0", "other"} {
+		t.Run("restoredName="+restoredName, func(t *testing.T) {
+			t.Parallel()
+			c := newTestCluster(t).startFounders(5)
+			restored, paused, healthy := c.members[0], c.members[1], c.members[2:]
+			c.killMembers(c.members...)
+			setRestoredName := func(o *Options) { o.Name = restoredName }
+			c.configure = setRestoredName
+			c.startRestoredMembers(restored)
+			c.configure = func(o *Options) { o.ElectionTimeout = 10 * DefaultElectionTimeout }
+			c.launchMembers(paused)
+			c.requireSuspended(paused)
+			resume := c.pauseMembers(paused)
+			// The healthy members elect a leader before they reach a new process of the restored one.
+			c.killMembers(restored)
+			c.startMembers(healthy...)
+			c.proposeRequests(healthy[0], 3, 10)
+			c.configure = setRestoredName
+			c.dropPendingConnections(restored)
+			c.launchMembers(restored)
+			c.waitUntil("the stop is applied", func() bool { return restored.view.Load().known.RivalClusterID != 0 })
+			getUptimeTicks := func() int64 {
+				restored.mutex.Lock()
+				defer restored.mutex.Unlock()
+				return restored.core.GetUptimeTicks()
+			}
+			deadlineTick := getUptimeTicks() + restored.config.ElectionTicks
+			c.waitUntil("the restored member exits or an election timeout passes", func() bool {
+				return restored.GetError() != nil || getUptimeTicks() > deadlineTick
+			})
+			require.Error(t, restored.WaitLinearizable(c.newContext()))
+
+			resume()
+			c.requireStoppedAsSecondCluster(restored)
+			require.NoError(t, paused.CheckServable(), "the suspension outlasts the restore")
+			// The member's first status may still have reported the suspension to its leader.
+			c.waitUntil("the resumed member serves", func() bool { return paused.WaitLinearizable(c.newContext()) == nil })
+			c.requireConverged(3)
+		})
+	}
+}
+
 func TestRestoredMemberRecognizesItsPredecessorByItsNameOrItsPeerURL(t *testing.T) {
 	t.Parallel()
 	const otherURL = "http://other.invalid:1"

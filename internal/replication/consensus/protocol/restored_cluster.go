@@ -36,6 +36,9 @@ type restoreState struct {
 	isPredecessorConfirmed bool
 	// oldReleaseServesUntil replaces them for a predecessor of a release before 0.3.0, which cannot be suspended, and for one of unknown order.
 	oldReleaseServesUntil int64
+	// servingCallerIDs has the predecessor's members that have called with a leader since this member began to yield.
+	// pendingCallerIDs has its other members, which this process or an earlier one may have suspended.
+	servingCallerIDs, pendingCallerIDs []NodeID
 }
 
 // isUnmodifiedRestore returns the initial restoreState.isUnmodified. An entry that was deleted or is unreadable may have held a request.
@@ -138,7 +141,36 @@ func (c *Core) observePredecessor(peer Credentials) {
 			}
 		}
 	}
+	c.updatePendingCallers(peer)
 	c.updateSuspension()
+}
+
+// updatePendingCallers takes the handshake of the predecessor peer. It omits the members whose peer URLs this cluster has taken.
+func (c *Core) updatePendingCallers(peer Credentials) {
+	if !c.yieldsToPredecessor() {
+		c.restore.servingCallerIDs, c.restore.pendingCallerIDs = nil, nil
+		return
+	}
+	if !peer.HasLeader {
+		return
+	}
+	var servingIDs, pendingIDs []NodeID
+	for _, id := range peer.History.MemberIDs {
+		isRestored := slices.ContainsFunc(c.known.Members, func(member membership.Member) bool { return peer.History.findVoter(member).ID == id })
+		if id == peer.NodeID || slices.Contains(c.restore.servingCallerIDs, id) {
+			servingIDs = append(servingIDs, id)
+		} else if id != peer.TargetID && !isRestored {
+			pendingIDs = append(pendingIDs, id)
+		}
+	}
+	c.restore.servingCallerIDs, c.restore.pendingCallerIDs = servingIDs, pendingIDs
+}
+
+// isExitDelayed reports whether this member outlives the ChangeStop for its predecessor, because only
+// its answer ends the suspension of a pending caller. The stop is already stored, and the member is suspended.
+func (c *Core) isExitDelayed() bool {
+	isStoppedForPredecessor := c.known.RivalClusterID != 0 && c.known.RivalClusterID != c.known.ClusterID
+	return isStoppedForPredecessor && c.restore.isUnmodified && len(c.restore.pendingCallerIDs) > 0
 }
 
 // isBlockedByPredecessor reports whether this member must neither found the restored cluster nor serve it.
@@ -147,7 +179,7 @@ func (c *Core) isBlockedByPredecessor() bool {
 }
 
 func (c *Core) yieldsToPredecessor() bool {
-	return (c.restore.isUnmodified || c.isNewlyRestored()) && (c.now < c.restore.predecessorServesUntil || c.restore.isPredecessorConfirmed)
+	return (c.restore.isUnmodified || c.isNewlyRestored()) && (c.now < c.restore.predecessorServesUntil || c.restore.isPredecessorConfirmed || c.isExitDelayed())
 }
 
 // GetPrecedence returns the answer to a peer that AuthorizePeer has refused.

@@ -100,7 +100,7 @@ func (c *Core) tickSecondClusterStop() {
 	if c.known.RivalClusterID == 0 {
 		return
 	}
-	if c.recovery.stoppingTicks++; c.recovery.stoppingTicks > secondClusterStopTicks {
+	if c.recovery.stoppingTicks++; c.recovery.stoppingTicks > secondClusterStopTicks && !c.isExitDelayed() {
 		c.setFatalError(&SecondClusterError{RivalClusterID: c.known.RivalClusterID})
 	}
 }

@@ -54,6 +54,11 @@ func (c *Core) updateSuspension() {
 }
 
 func (c *Core) findSuspensionReason() string {
+	if c.isExitDelayed() {
+		return fmt.Sprintf("the data directory was restored, but cluster %x continues without it. This member exits once the members %v of that cluster, "+
+			"which it may have suspended, have called with a leader. To rejoin that cluster, stop this member, keep the directory, and start it with a new --data-dir",
+			c.known.RivalClusterID, c.restore.pendingCallerIDs)
+	}
 	reason := c.describeSuspension(c.getSuspensionCause())
 	if c.leading == nil {
 		return reason
