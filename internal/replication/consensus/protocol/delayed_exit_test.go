@@ -47,15 +47,17 @@ func TestStoppedRestoreYieldsUntilEveryFormerMemberHasCalledWithALeader(t *testi
 
 func TestStoppedRestoreExitsWithoutTheCallOfAFormerMember(t *testing.T) {
 	for name, configure := range map[string]func(*Core){
-		"that member is restored too": func(c *Core) { c.known.Members = newHandshakeCores(t, "ae", "", 2)['a'].known.Members },
-		"write after the stop":        func(c *Core) { c.restore.isUnmodified = false },
-		"stop for another branch":     func(c *Core) { c.known.RivalClusterID = c.known.ClusterID },
+		"that member is restored too": func(c *Core) {
+			c.known.Members = newHandshakeCores(t, "ae", "", 2)['a'].known.Members
+			observeCalls(t, c, "d", true)
+		},
+		"write after the stop":    func(c *Core) { c.restore.isUnmodified = false },
+		"stop for another branch": func(c *Core) { c.known.RivalClusterID = c.known.ClusterID },
 	} {
 		restored := newRestoredCore(t)
-		observeCalls(t, restored, "bc", true)
+		observeCalls(t, restored, "bcd", true)
 		restored.known.RivalClusterID = 1
 		configure(restored)
-		observeCalls(t, restored, "d", true)
 		require.True(t, tickPastStop(restored), name)
 	}
 }
