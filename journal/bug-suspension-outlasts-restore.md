@@ -2,7 +2,7 @@
 
 - **Found by** the tester of the [renamed restore's fix](bug-renamed-restore.md).
 - **Symptom.** One of five voters was restored alone. A former member reached it, was suspended, and was paused. The restore yielded to the others and exited. The resumed member then suspended its leader, until it was stopped. No data was lost.
-- **Cause.** `restoredVoters` has no timeout, and a restore that yielded answered for only about one election timeout before it exited. That fix had extended the exit to renamed restores.
+- **Cause.** `restoredVoters` has no timeout, and a restore that yielded answered for only about one election timeout before it exited. The renamed restore's fix had extended the exit to renamed restores.
 - **Fix.** The stop is committed and stored as before, but the process exits only once every other former member has called it with a leader, which a suspended member does not present.
   Until then it refuses its clients and answers `restore-suspended`. It waits for all members, because an earlier process may have suspended any of them.
 - **Why it is safe.** No rule for ending a suspension has changed. The answer comes only from a member without requests whose cluster has stopped for good.
