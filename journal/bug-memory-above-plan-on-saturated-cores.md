@@ -3,7 +3,10 @@
 - **Found by** the [runs of one hour](../docs/guarantees.md#random-overload) at b6697a1, with about one core for each member and its clients.
 - **Symptom.** 85.3% of the budget in round 1000133 of seed 5674745873452192445 and in round 1000059 of 18262243651182422655. Live memory exceeded the ledger by more than its limit in
   rounds 20 and 1000033 of that seed, 17 and 21 of 41085502, and 1000037 of 41085503. No member exited or exceeded its budget.
-- **Open.** The cause is not diagnosed, and no test shows it. The runs below met both conditions, so either the later commits or the smaller share of CPU matter.
+- **Cause of the excess over the ledger.** In the one round that repeated it, [an error of measurement](bug-unaccounted-memory-across-scrape-gap.md).
+- **Replays.** With up to four members and their clients on two cores, round 1000133 reached 58% alone, and 73% and 74% after round 133. Round 1000059 reached 77% alone, and twice 78% after round 59.
+  In 512 MiB, marking took up to 2.7 s, and the heap grew by up to 42 MiB during one collection. That is a possible cause of the peaks.
+- **Open.** The cause of the 85.3% is not diagnosed, and no test shows it: a replay takes up to 100 s of saturated cores, and none of the six exceeded 85%. The runs below met both conditions, so either the later commits or the smaller share of CPU matter.
 
 ## The runs at d5fe126
 

@@ -45,6 +45,7 @@ type accountingSample struct {
 
 // findUnaccountedBytes returns the largest excess of live over accounted memory. Live memory
 // dates from the last collection, so it is compared with the highest accounted memory since shortly before that.
+// An overloaded member may answer no scrape in that interval, so the comparison includes the last earlier sample.
 func findUnaccountedBytes(samples []accountingSample) (unaccountedBytes int64) {
 	for _, sample := range samples {
 		startTime, endTime := sample.collectionTime.Add(-accountingWindow), sample.time.Add(accountingWindow)
@@ -52,7 +53,8 @@ func findUnaccountedBytes(samples []accountingSample) (unaccountedBytes int64) {
 			continue
 		}
 		var accountedBytes int64
-		for _, other := range samples[slices.IndexFunc(samples, func(other accountingSample) bool { return !other.time.Before(startTime) }):] {
+		firstIndex := slices.IndexFunc(samples, func(other accountingSample) bool { return !other.time.Before(startTime) })
+		for _, other := range samples[max(firstIndex-1, 0):] {
 			if other.time.Before(endTime) {
 				accountedBytes = max(accountedBytes, other.accountedBytes)
 			}
