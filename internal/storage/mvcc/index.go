@@ -37,7 +37,7 @@ const (
 func (e *engine) newIndexOptions() *pebble.Options {
 	options, memtableBytes := e.options, e.limits.memtableBytes
 	indexOptions := &pebble.Options{
-		FS:       &tableMaskFS{FS: diskio.WithOrderedMarkers(options.FS), shouldMask: e.values.IsIndexMasked},
+		FS:       &tableMaskFS{FS: diskio.WithOrderedMarkers(options.FS), shouldMask: e.prepareTableMask},
 		Comparer: newComparer(),
 		// The Raft log is the write-ahead log.
 		DisableWAL:                  true,

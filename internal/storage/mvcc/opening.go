@@ -41,7 +41,7 @@ func (e *engine) openValues(directory string) (*valuestore.Store, error) {
 		return nil, err
 	}
 	values, err := e.openValueStore(directory)
-	// A release writes a new version of the manifest only once the index is durably at its format.
+	// A later release writes a new version of the manifest only once the index is durably at its format.
 	if errors.Is(err, valuestore.ErrUnknownVersion) && e.hasSupportedIndex() {
 		return nil, fmt.Errorf("%w: %w", ErrCorrupt, err)
 	}

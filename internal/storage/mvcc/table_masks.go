@@ -10,6 +10,8 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"levee.example/levee/internal/base/version"
 )
 
 // tableMagic ends every table that Pebble writes.
@@ -21,7 +23,17 @@ const tableMagic = "\xf0\x9f\xaa\xb3\xf0\x9f\xaa\xb3"
 type tableMaskFS struct {
 	vfs.FS
 	// shouldMask decides about a new table. It can be nil if none is created.
-	shouldMask func() bool
+	shouldMask func() (bool, error)
+}
+
+// prepareTableMask reports whether to mask a new table. From version.Format3 on, it first makes release 0.2.0 refuse the store.
+// It does not wait until that format is durable, because the flush that makes it so has all the first writes of a new cluster.
+func (e *engine) prepareTableMask() (shouldMask bool, err error) {
+	// published is nil while the engine opens.
+	if published := e.published.Load(); !e.values.IsIndexMasked() && published != nil && published.format >= version.Format3 {
+		err = e.values.MarkIndexMasked()
+	}
+	return e.values.IsIndexMasked(), err
 }
 
 func (f *tableMaskFS) newMaskedFile(file vfs.File, path string, salt uint32) *maskedFile {
@@ -30,8 +42,15 @@ func (f *tableMaskFS) newMaskedFile(file vfs.File, path string, salt uint32) *ma
 }
 
 func (f *tableMaskFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if !strings.HasSuffix(path, ".sst") {
+		return f.FS.Create(path, category)
+	}
+	shouldMask, err := f.shouldMask()
+	if err != nil {
+		return nil, err
+	}
 	file, err := f.FS.Create(path, category)
-	if err != nil || !strings.HasSuffix(path, ".sst") || !f.shouldMask() {
+	if err != nil || !shouldMask {
 		return file, err
 	}
 	return f.newMaskedFile(file, path, rand.Uint32()), nil

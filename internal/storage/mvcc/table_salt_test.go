@@ -13,7 +13,7 @@ import (
 func TestTableThatEndsWithTheSaltOfAnEarlierOneIsNotOpened(t *testing.T) {
 	t.Parallel()
 	memory := vfs.NewMem()
-	fs := &tableHeadFS{FS: &tableMaskFS{FS: memory, shouldMask: func() bool { return true }}, directory: "current"}
+	fs := &tableHeadFS{FS: &tableMaskFS{FS: memory, shouldMask: func() (bool, error) { return true, nil }}, directory: "current"}
 	for _, directory := range []string{"earlier", "current"} {
 		require.NoError(t, fs.MkdirAll(directory, 0o700))
 		file, err := fs.Create(directory+"/000001.sst", vfs.WriteCategoryUnspecified)

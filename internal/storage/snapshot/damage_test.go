@@ -79,12 +79,16 @@ func restoreBackup(t *testing.T, backupPath string, fs vfs.FS) error {
 	return err
 }
 
-func requireBackupIsRefused(t *testing.T, encodedArchive []byte) {
+func writeBackupFile(t *testing.T, encodedArchive []byte) string {
 	body := make([]byte, getBackupSizeBytes(int64(len(encodedArchive)))-sha256.Size)
 	copy(body, encodedArchive)
 	digest, backupPath := sha256.Sum256(body), filepath.Join(t.TempDir(), "backup.db")
 	require.NoError(t, os.WriteFile(backupPath, append(body, digest[:]...), 0o600))
+	return backupPath
+}
 
+func requireBackupIsRefused(t *testing.T, encodedArchive []byte) {
+	backupPath := writeBackupFile(t, encodedArchive)
 	_, err := GetStatus(t.Context(), backupPath, nil)
 	require.ErrorIs(t, err, ErrDamaged, "GetStatus")
 	require.ErrorIs(t, restoreBackup(t, backupPath, vfs.NewMem()), ErrDamaged, "Restore")

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"levee.example/levee/internal/base/diskio"
+	"levee.example/levee/internal/base/version"
 	"levee.example/levee/internal/base/wait"
 	"levee.example/levee/internal/replication/consensus"
 	"levee.example/levee/internal/storage/datadir"
@@ -165,6 +166,9 @@ func (r *restorer) restoreFile(ctx context.Context, file *backupFile) error {
 		return err
 	}
 	err = r.editStore(ctx, func(ctx context.Context) error {
+		if err := r.upgradeFormat(); err != nil {
+			return err
+		}
 		if file.format == FormatEtcd {
 			if err := r.importEtcd(ctx); err != nil {
 				return err
@@ -210,6 +214,16 @@ func (r *restorer) editStore(ctx context.Context, edit func(context.Context) err
 	}
 	err = wait.RunOrAbandon(ctx, editStopTimeout, func() error { return errors.Join(edit(ctx), r.store.Close()) })
 	return cmp.Or(context.Cause(ctx), err)
+}
+
+// upgradeFormat gives the store the format of the restored cluster, so that all new rows have checksums, value files salts, and tables masks.
+func (r *restorer) upgradeFormat() error {
+	writer := r.store.BeginWrite()
+	defer writer.Abort()
+	if err := writer.UpgradeFormat(version.MaxFormat); err != nil {
+		return err
+	}
+	return writer.Commit(r.store.GetAppliedState())
 }
 
 // initializeCluster replaces the membership, as if by one more entry that no log

@@ -79,3 +79,16 @@ func TestMergeCombinesFilesWithAndWithoutSalts(t *testing.T) {
 		require.NoError(t, s.verifyContents(file))
 	}
 }
+
+// After a crash, the index can have masked tables and an earlier durable format, so that MayMaskIndex is false.
+func TestManifestStaysMarkedAsMasked(t *testing.T) {
+	s := openTestStore(t, vfs.NewMem())
+	s.appendRun(10, 100, nil)
+	require.NoError(t, s.MarkIndexMasked())
+	for range 2 {
+		s.reopenFiles()
+		require.True(t, s.IsIndexMasked())
+		requireRecords(t, s.Store, s.records, isAlwaysLive)
+		s.appendRun(10, 100, nil)
+	}
+}

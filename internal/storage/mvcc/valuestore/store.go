@@ -158,6 +158,17 @@ func (s *Store) GetProgress() []byte {
 // would take a masked table of the index for corruption, and set the data aside.
 func (s *Store) IsIndexMasked() bool { return s.isIndexMasked.Load() }
 
+// MarkIndexMasked makes IsIndexMasked true, without waiting for MayMaskIndex and the next Append.
+func (s *Store) MarkIndexMasked() error {
+	s.manifestMutex.Lock()
+	defer s.manifestMutex.Unlock()
+	if err := writeManifest(s.options.FS, s.options.Directory, manifest{runs: s.layout.runs, progress: s.progress, isIndexMasked: true}); err != nil {
+		return err
+	}
+	s.isIndexMasked.Store(true)
+	return nil
+}
+
 // GetUsage describes the current files.
 func (s *Store) GetUsage() Usage { return measureRuns(s.getRuns()...) }
 
@@ -255,7 +266,7 @@ func (s *Store) replaceRunsLocked(start, end int, replacement *run, progress []b
 	if len(keptFiles) > 0 {
 		runs = slices.Insert(runs, start, replacement)
 	}
-	next := manifest{runs: runs, progress: progress, isIndexMasked: s.options.MayMaskIndex()}
+	next := manifest{runs: runs, progress: progress, isIndexMasked: s.IsIndexMasked() || s.options.MayMaskIndex()}
 	if err := writeManifest(s.options.FS, s.options.Directory, next); err != nil {
 		// Either manifest may be on disk now, so the files of both stay until the next Open.
 		return err
