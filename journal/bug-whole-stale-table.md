@@ -9,4 +9,3 @@
   Nothing that those releases stored tells a stale table with the same size and bounds from the real one.
 - **Cost.** One empty file and one directory sync for each start or installed snapshot. Table names have 16 digits.
 - **Tests.** `TestWholeTableOfAnEarlierClusterIsCorruption`. `TestWholeStaleTableOfAnEarlierFormatIsCorruption` is expected to fail.
-- **Gap.** The first test also passed once without the fix. The evidence for it is the original case, whose tables no longer share a name.

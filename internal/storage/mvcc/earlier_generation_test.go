@@ -99,21 +99,19 @@ func TestRunOfAnEarlierClusterIsCorruption(t *testing.T) {
 	require.ErrorIs(t, err, mvcc.ErrCorrupt)
 }
 
-// requireWholeStaleTableIsCorruption gives the last table of a store the bytes of an earlier store's. prepare can upgrade the format.
+// requireWholeStaleTableIsCorruption gives the first table of a store the bytes of an earlier store's. prepare can upgrade the format.
+// The numbers of later tables depend on background work, so their names can differ by chance.
 func requireWholeStaleTableIsCorruption(t *testing.T, prepare func(*mvcctest.Fixture)) {
 	writeTable := func(key string) string {
 		f, directory := openGeneration(t)
 		prepare(f)
-		f.Flush()
 		f.Put(key, "value")
-		f.Flush()
-		f.Put(key, "")
 		f.Flush()
 		f.Close()
 		paths, err := filepath.Glob(filepath.Join(directory, "index/*.sst"))
 		require.NoError(t, err)
 		require.NotEmpty(t, paths)
-		return paths[len(paths)-1]
+		return paths[0]
 	}
 	contents, err := os.ReadFile(writeTable("old"))
 	require.NoError(t, err)
