@@ -7,6 +7,6 @@
   Snapshots and merges check only the blocks, and a merge would have dropped the stale record as garbage and written fresh checksums.
 - **Fix.** From format version 3, each CRC is XORed with the block's offset plus a random salt of its file. The salt is part of the file's number, so the manifest has it, and of its name, so the check of a streamed file has it.
 - **Rejected.** A salt in the file's header: a wholly stale file brings its own. Reading every value at the receiver: that reads a snapshot twice, and does not protect a merge.
-- **Limit.** A file from before format version 3 has no salt until a merge rewrites it.
+- **Limit.** A file from before format version 3 has no salt until it is [rewritten](bug-files-of-earlier-formats.md).
 - **Cost.** An addition and an XOR for each block.
 - **Tests.** `TestIntactBlockOfAnotherLocationIsCorruption`, `TestMergeCombinesFilesWithAndWithoutSalts`.

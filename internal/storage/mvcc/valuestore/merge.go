@@ -39,7 +39,12 @@ func (s *Store) MergeDueRuns(options MergeOptions) error {
 				return err
 			}
 		}
-		next, isDue := chooseTask(s.getRuns(), options.GetConditions(), s.options.MayPartition())
+		conditions := options.GetConditions()
+		next, isDue := chooseTask(s.getRuns(), conditions, s.options.MayPartition())
+		if !isDue {
+			next, isDue = chooseUnsaltedFile(s.getRuns(), conditions)
+			isDue = isDue && s.CanUpgradeFiles(conditions)
+		}
 		if !isDue {
 			return nil
 		}
@@ -60,6 +65,12 @@ func (s *Store) CanReduceRunCount(conditions Conditions) bool {
 // AreMergesPaused reports whether the hard links of a checkpoint would keep the space of rewritten files on a nearly full disk.
 func (s *Store) AreMergesPaused(conditions Conditions) bool {
 	return conditions.IsDiskNearlyFull && s.hasCheckpoint()
+}
+
+// CanUpgradeFiles reports whether to rewrite files from before format version 3 now. That frees no space,
+// so it waits while the disk is nearly full, and while the hard links of a checkpoint would keep the old files.
+func (s *Store) CanUpgradeFiles(conditions Conditions) bool {
+	return s.options.MayMaskIndex() && !conditions.IsDiskNearlyFull && !s.hasCheckpoint()
 }
 
 // MergeAllRuns rewrites the existing runs without garbage, as few runs as the working space permits.

@@ -157,3 +157,19 @@ func chooseOversizedRun(runs []*run, conditions Conditions) (_ task, isDue bool)
 	})
 	return task{start: index, end: index + 1, mayKeepGarbage: true}, index >= 0
 }
+
+// chooseUnsaltedFile returns the first file without a salt in a run whose rewrite fits.
+func chooseUnsaltedFile(runs []*run, conditions Conditions) (_ task, isDue bool) {
+	for index, current := range runs {
+		fileIndex := slices.IndexFunc(current.files, func(file *runFile) bool { return file.getSalt() == 0 })
+		if fileIndex < 0 || current.isMerging() || !conditions.hasSpaceFor(runs[index:index+1]) {
+			continue
+		}
+		chosen := task{start: index, end: index + 1, mayKeepGarbage: true}
+		if file := current.files[fileIndex]; !file.isOversized {
+			chosen.file = file
+		}
+		return chosen, true
+	}
+	return task{}, false
+}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -91,4 +92,28 @@ func TestManifestStaysMarkedAsMasked(t *testing.T) {
 		requireRecords(t, s.Store, s.records, isAlwaysLive)
 		s.appendRun(10, 100, nil)
 	}
+}
+
+func TestUnsaltedFilesAreRewrittenOnlyWithSpareSpace(t *testing.T) {
+	fileSystem := vfs.NewMem()
+	s := openTestStore(t, fileSystem)
+	s.appendRun(2000, 200, nil)
+	fileCount := s.GetUsage().FileCount
+	mergeAndCountUnsaltedFiles := func() int {
+		require.NoError(t, s.MergeDueRuns(s.prepareMerge(isAlwaysLive)))
+		return len(slices.DeleteFunc(listFiles(s.getRuns()...), func(file *runFile) bool { return file.getSalt() != 0 }))
+	}
+	require.Equal(t, fileCount, mergeAndCountUnsaltedFiles(), "before the upgrade")
+	s.usesSalts, s.conditions.IsDiskNearlyFull = true, true
+	require.Equal(t, fileCount, mergeAndCountUnsaltedFiles(), "on a nearly full disk")
+	s.conditions = Conditions{WorkingSpaceBytes: 1}
+	require.Equal(t, fileCount, mergeAndCountUnsaltedFiles(), "without working space")
+
+	s.limitWorkingSpace(2 * testFileSizeBytes)
+	require.NoError(t, s.CreateCheckpoint("/checkpoint", func() error { return nil }))
+	require.Equal(t, fileCount, mergeAndCountUnsaltedFiles(), "with a checkpoint")
+	require.NoError(t, fileSystem.RemoveAll("/checkpoint"))
+	require.Zero(t, mergeAndCountUnsaltedFiles())
+	s.reopenFiles()
+	requireRecords(t, s.Store, s.records, isAlwaysLive)
 }
