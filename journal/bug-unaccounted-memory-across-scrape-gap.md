@@ -5,7 +5,7 @@
 - **Cause.** The benchmark, in the replay that was traced. Live memory dates from the last collection, and was compared with the ledger's samples from 2 s before that collection's end.
   The member answered no scrape for 6.8 s, in which the clients left. The 271 MiB that were live under load were thus compared with the 152 MiB accounted afterwards. A trace inside the member showed about 260 MiB accounted when that collection began.
   The heap profiles of other replays held mostly watch streams and their buffers, which are on the ledger.
-- **Fix.** The comparison includes the last sample before that interval. Eight further replays reported at most 49 MiB, against a limit of 67 MiB.
-- **Cost.** The interval begins one sample earlier: 250 ms, unless scrapes are late. Memory that outlasts its reservation still shows at the next collection.
+- **Fix.** If no sample lies between the interval's start and the collection, the comparison includes the last earlier one. Eight further replays, with a first version that always included it, reported at most 49 MiB, against a limit of 67 MiB.
+- **Cost.** After such a gap, the interval begins one sample earlier. Memory that outlasts its reservation still shows at the next collection.
 - **Limit.** Rounds 20 of that seed, and 17 and 21 of 41085502, showed no excess in one replay each, so their cause is not confirmed. The round in 2 GiB was not replayed.
 - **Test.** `TestMemoryReleasedBetweenTwoSamplesIsNotUnaccounted`.

@@ -45,7 +45,7 @@ type accountingSample struct {
 
 // findUnaccountedBytes returns the largest excess of live over accounted memory. Live memory
 // dates from the last collection, so it is compared with the highest accounted memory since shortly before that.
-// An overloaded member may answer no scrape in that interval, so the comparison includes the last earlier sample.
+// If an overloaded member answered no scrape shortly before that collection, the comparison includes the last earlier sample.
 func findUnaccountedBytes(samples []accountingSample) (unaccountedBytes int64) {
 	for _, sample := range samples {
 		startTime, endTime := sample.collectionTime.Add(-accountingWindow), sample.time.Add(accountingWindow)
@@ -54,7 +54,10 @@ func findUnaccountedBytes(samples []accountingSample) (unaccountedBytes int64) {
 		}
 		var accountedBytes int64
 		firstIndex := slices.IndexFunc(samples, func(other accountingSample) bool { return !other.time.Before(startTime) })
-		for _, other := range samples[max(firstIndex-1, 0):] {
+		if firstIndex > 0 && samples[firstIndex].time.After(sample.collectionTime) {
+			firstIndex--
+		}
+		for _, other := range samples[firstIndex:] {
 			if other.time.Before(endTime) {
 				accountedBytes = max(accountedBytes, other.accountedBytes)
 			}
