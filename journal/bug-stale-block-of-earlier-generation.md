@@ -10,4 +10,4 @@
 - **Rejected.** One salt for each store, in the manifest: a snapshot copies it, so the receiver's next tables would repeat the names and masks of its former ones.
 - **Limit.** Rows from before format version 3 have no checksum, and their tables no mask.
 - **Cost.** A read of 4 KiB when a table is opened, and a comparison of 4 bytes for each value.
-- **Tests.** `TestTableExtentOfAnEarlierGenerationIsCorruption`, `TestRunOfAnEarlierClusterIsCorruption`, `TestTableThatEndsWithTheSaltOfAnEarlierOneIsNotOpened`, `TestDamagedTableSaltIsCorruption`.
+- **Tests.** `TestTableExtentOfAnEarlierGenerationIsCorruption`, `TestRunOfAnEarlierClusterIsCorruption`, `TestValueStoreOfAnEarlierClusterIsCorruption`, `TestTableThatEndsWithTheSaltOfAnEarlierOneIsNotOpened`, `TestDamagedTableSaltIsCorruption`.

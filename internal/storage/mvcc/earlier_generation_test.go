@@ -99,6 +99,21 @@ func TestRunOfAnEarlierClusterIsCorruption(t *testing.T) {
 	require.ErrorIs(t, err, mvcc.ErrCorrupt)
 }
 
+// The earlier manifest has the salts of its runs, so only the checksum in the index row tells the values apart.
+func TestValueStoreOfAnEarlierClusterIsCorruption(t *testing.T) {
+	t.Parallel()
+	earlier, earlierDirectory := writeGeneration(t, mvcctest.NewPut([]byte("key"), []byte("earlier")))
+	f, directory := writeGeneration(t, mvcctest.NewPut([]byte("key"), []byte("current")))
+	earlier.Close()
+	f.Close()
+	require.NoError(t, os.RemoveAll(filepath.Join(directory, "values")))
+	require.NoError(t, os.CopyFS(filepath.Join(directory, "values"), os.DirFS(filepath.Join(earlierDirectory, "values"))))
+	f.Restart()
+	err := compareRange(f.Store, f.Model, mvcc.KeyRange{}, mvcc.AtRevision(f.Model.GetRevision()))
+	require.ErrorIs(t, err, mvcc.ErrCorrupt)
+	require.ErrorContains(t, err, "its index row has")
+}
+
 // requireWholeStaleTableIsCorruption gives the first table of a store the bytes of an earlier store's. prepare can upgrade the format.
 // The numbers of later tables depend on background work, so their names can differ by chance.
 func requireWholeStaleTableIsCorruption(t *testing.T, prepare func(*mvcctest.Fixture)) {
