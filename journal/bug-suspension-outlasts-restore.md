@@ -5,6 +5,8 @@
 - **Cause.** `restoredVoters` has no timeout, and a restore that yielded answered for only about one election timeout before it exited. The renamed restore's fix had extended the exit to renamed restores.
 - **Fix.** The stop is committed and stored as before, but the process exits only once every other former member has called it with a leader, which a suspended member does not present.
   Until then it refuses its clients and answers `restore-suspended`. It waits for all members, because an earlier process may have suspended any of them.
+- **Found by the tester of this fix.** An empty member joined the stopped cluster through a member that had not exited, and the healthy cluster stayed suspended. Such a member now counts as silent (`TestEmptyMemberTreatsAMemberOfAStoppedClusterAsSilent`).
+  A call from 0.1.0, which lists no members, ended the wait for all (`TestCallerWithoutAMemberListEndsOnlyItsOwnPendingCall`).
 - **Why it is safe.** No rule for ending a suspension has changed. The answer comes only from a member without requests whose cluster has stopped for good.
 - **Not built.** A leader that tells its members which restore has yielded. A restore can yield, serve again and accept a write, so an old report could end a necessary suspension.
   Waiting only for the callers that this process has suspended misses a restart of the restore.

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -207,6 +208,9 @@ func (b Bootstrap) ChooseIdentity(descriptions map[NodeID]Description, isFinal b
 	if !isListed {
 		return nil, "", fmt.Errorf("--initial-cluster lists none of the advertised peer URLs %q", b.PeerURLs)
 	}
+	// A member of a stopped cluster can delay its exit. It counts as one that has exited.
+	descriptions = maps.Clone(descriptions)
+	maps.DeleteFunc(descriptions, func(_ NodeID, description Description) bool { return description.Known.RivalClusterID != 0 })
 	newest, initial := b.chooseDescription(self, descriptions), b.GetInitialState()
 	for _, id := range sortedKeys(descriptions) {
 		description := descriptions[id]

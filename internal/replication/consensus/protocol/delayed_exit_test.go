@@ -61,3 +61,26 @@ func TestStoppedRestoreExitsWithoutTheCallOfAFormerMember(t *testing.T) {
 		require.True(t, tickPastStop(restored), name)
 	}
 }
+
+func TestCallerWithoutAMemberListEndsOnlyItsOwnPendingCall(t *testing.T) {
+	restored, former := newRestoredCore(t), newHandshakeCores(t, "abcde", "", 1)
+	caller := observeCalls(t, restored, "bcd", true)
+	restored.known.RivalClusterID = 1
+	caller.History = Credentials{}.History
+	restored.observePredecessor(caller)
+	require.False(t, tickPastStop(restored))
+	caller.NodeID = former['e'].id
+	restored.observePredecessor(caller)
+	require.True(t, tickPastStop(restored))
+}
+
+func TestEmptyMemberTreatsAMemberOfAStoppedClusterAsSilent(t *testing.T) {
+	cores := newHandshakeCores(t, "ab", "", 2)
+	stopped := cores['b'].known
+	stopped.Index, stopped.RivalClusterID = 100, 1
+	bootstrap := Bootstrap{Initial: cores['a'].known, PeerURLs: []string{"http://a.invalid:1"}, IsNew: true}
+	identity, reason, err := bootstrap.ChooseIdentity(map[NodeID]Description{cores['b'].id: {Known: stopped, IsLeader: true}}, true)
+	require.NoError(t, err)
+	require.Nil(t, identity)
+	require.Contains(t, reason, "every member of --initial-cluster must start")
+}

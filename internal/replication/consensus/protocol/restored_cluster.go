@@ -154,8 +154,13 @@ func (c *Core) updatePendingCallers(peer Credentials) {
 	if !peer.HasLeader {
 		return
 	}
+	memberIDs := peer.History.MemberIDs
+	if len(memberIDs) == 0 {
+		// Release 0.1.0 presents none.
+		memberIDs = slices.Concat(c.restore.servingCallerIDs, c.restore.pendingCallerIDs)
+	}
 	var servingIDs, pendingIDs []NodeID
-	for _, id := range peer.History.MemberIDs {
+	for _, id := range memberIDs {
 		isRestored := slices.ContainsFunc(c.known.Members, func(member membership.Member) bool { return peer.History.findVoter(member).ID == id })
 		if id == peer.NodeID || slices.Contains(c.restore.servingCallerIDs, id) {
 			servingIDs = append(servingIDs, id)
