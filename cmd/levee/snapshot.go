@@ -130,7 +130,7 @@ func newSnapshotRestoreCommand() *cobra.Command {
 	flags.StringVar(&options.Member.InitialClusterToken, "initial-cluster-token", "etcd-cluster", "Token that the members share")
 	flags.BoolVar(&options.SkipHashCheck, "skip-hash-check", false, "Accept a file without a valid final SHA-256, such as etcd's member/snap/db")
 	flags.BoolVar(&options.Member.KeepsRevisions, "keep-revisions", false, "Keep the file's revision and history. Safe only if nothing was written after the snapshot")
-	flags.Int64Var(&options.RevisionBump, "bump-revision", 0, "Add this to the file's revision, unless that is a Unix time and --keep-revisions is absent; needs --mark-compacted")
+	flags.Int64Var(&options.RevisionBump, "bump-revision", 0, "Add this to the file's revision, unless that is a past Unix time and --keep-revisions is absent; needs --mark-compacted")
 	flags.BoolVar(&options.MarkCompacted, "mark-compacted", false, "Compact at the bumped revision, so that watchers list again; needs --bump-revision")
 	memoryBudget := addMemoryBudgetFlag(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
@@ -154,6 +154,8 @@ func newSnapshotRestoreCommand() *cobra.Command {
 		revisionNote := "It first raises the revision to the Unix time in microseconds and compacts there, so watchers list again."
 		if options.Member.KeepsRevisions {
 			revisionNote = "It continues from that revision (--keep-revisions)."
+		} else if result.IsBumpOmitted {
+			revisionNote += " That replaces --bump-revision. If clients have seen revisions ahead of the clock, restore again with --keep-revisions and a bump above them."
 		}
 		_, err = fmt.Fprintf(command.OutOrStdout(), "Restored the %s snapshot at revision %d into %s. The cluster serves once `levee serve` runs for each of its members (%d).\n%s\n",
 			result.Format, result.Revision, options.DataDirectory, len(options.Member.InitialCluster), revisionNote)

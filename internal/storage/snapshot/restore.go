@@ -52,6 +52,8 @@ type RestoreOptions struct {
 type RestoreResult struct {
 	Format                      Format
 	Revision, CompactedRevision mvcc.Revision
+	// IsBumpOmitted means that Revision lacks RestoreOptions.RevisionBump.
+	IsBumpOmitted bool
 }
 
 func (o *RestoreOptions) validate() error {
@@ -65,10 +67,10 @@ func (o *RestoreOptions) validate() error {
 	return err
 }
 
-// getRevisionBump omits RevisionBump if the file's revision is from a clock and the first leader will raise it again.
+// getRevisionBump omits RevisionBump if the file's revision is from a clock and the first leader will raise it to the clock again.
 // The sum could be ahead of the clock, and the next recovery would then reuse revisions.
 func (o *RestoreOptions) getRevisionBump(fileRevision mvcc.Revision) mvcc.Revision {
-	if fileRevision >= minClockRevision && !o.Member.KeepsRevisions {
+	if fileRevision >= minClockRevision && int64(fileRevision) < time.Now().UnixMicro() && !o.Member.KeepsRevisions {
 		return 0
 	}
 	return mvcc.Revision(o.RevisionBump)
@@ -254,7 +256,7 @@ func (r *restorer) initializeCluster(digest []byte) error {
 			return err
 		}
 	}
-	r.identity = identity
+	r.identity, r.result.IsBumpOmitted = identity, int64(revisionBump) != r.options.RevisionBump
 	r.result.Revision, r.result.CompactedRevision = writer.GetRevisions()
 	return writer.Commit(mvcc.AppliedState{Index: member.Applied.Index, Term: member.Applied.Term, ClusterState: clusterState})
 }

@@ -82,7 +82,9 @@ func TestRestoreOfRevisionAboveClockReusesNoRevision(t *testing.T) {
 	source := membertest.StartRestoredCluster(t, 1, snapshot.RestoreOptions{SnapshotPath: path, RevisionBump: 1 << 60, MarkCompacted: true})[0]
 	path = source.SaveBackup()
 	lastSeen := putKeys(t, source, "lost/", 50)
-	requireNoRevisionReuse(t, membertest.StartRestoredCluster(t, 1, snapshot.RestoreOptions{SnapshotPath: path}), lastSeen, 0)
+	lastSeen = requireNoRevisionReuse(t, membertest.StartRestoredCluster(t, 1, snapshot.RestoreOptions{SnapshotPath: path}), lastSeen, 0)
+	// The clock cannot separate two restores of this file, so the operator's bump must.
+	requireNoRevisionReuse(t, membertest.StartRestoredCluster(t, 1, snapshot.RestoreOptions{SnapshotPath: path, RevisionBump: 1000, MarkCompacted: true}), lastSeen, 0)
 }
 
 func TestForcedClusterReusesNoRevision(t *testing.T) {
