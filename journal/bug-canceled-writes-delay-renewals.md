@@ -21,6 +21,7 @@
   A window of 49 KiB for the renewal stream, in place of 17 KiB: 116 of 2,000 and 3,896 of 5,000 leases still expired.
 - **Rejected.** A low window before any cancellation: it adds a round trip to every write, and [has caused refusals](bug-steady-writes-keep-window-low.md).
 - **Cost.** While the window is low, a request above 1 KiB takes a further round trip. With 3,000 writers of 6 kB and a timeout of 1 s, the number of successful Puts varied tenfold between runs, with and without the fix.
+- **Regressions.** [Timeouts](bug-own-timeouts-keep-window-low.md) and [incomplete writes](bug-window-stays-low-after-cancellations.md) kept the window low. [HAProxy can hang](bug-haproxy-hangs-after-lowered-window.md).
 - **Tests.** `TestCanceledPutsSendLittleOnceTheMemberHasSeenCancellations`, `TestWindowOfAnUnlimitedConnectionIsLoweredWhileItCancelsManyWrites`,
   `TestRenewalRestoresTheWindowAfterTheCancellationsExpire` and `TestIncompleteWritesDoNotRaiseTheStreamLimitAfterManyCancellations`.
 - **Open.** The last three rows, and writes below 1 KiB, which the window does not shorten. The member also cannot remove what the client has queued before it sees the low window:

@@ -140,6 +140,11 @@ func TestLaterPutsDoNotOvertakeRenewalsBehindABacklog(t *testing.T) {
 func TestLaterPutsDoNotOvertakeTheRenewalsOfTwoLeasesOnceWritesAreIncomplete(t *testing.T) {
 	t.Parallel()
 	ctx := newWatchContext(t)
+	requireNoPutOvertakesRenewals(ctx, t, startClientAfterWriteBacklog(ctx, t))
+}
+
+// startClientAfterWriteBacklog returns a client with two leases that has renewed one while 130 Puts were incomplete.
+func startClientAfterWriteBacklog(ctx context.Context, t *testing.T) *recordedClient {
 	c := startRecordedClient(ctx, t, 2)
 	var calls []grpc.ClientStream
 	for range 130 {
@@ -152,7 +157,7 @@ func TestLaterPutsDoNotOvertakeTheRenewalsOfTwoLeasesOnceWritesAreIncomplete(t *
 	for _, call := range calls {
 		require.NoError(t, call.SendMsg(&pb.PutRequest{Key: []byte("incomplete")}))
 	}
-	requireNoPutOvertakesRenewals(ctx, t, c)
+	return c
 }
 
 func requireNoPutOvertakesRenewals(ctx context.Context, t *testing.T, c *recordedClient) {
@@ -173,11 +178,10 @@ func requireNoPutOvertakesRenewals(ctx context.Context, t *testing.T, c *recorde
 	require.Equal(t, renewalCount, bytes.Count(c.getOutputBetween(backlogKey, laterKey), encodedRenewal), "renewals that were sent before the later Put")
 }
 
-func requireRenewalOvertakesCanceledPuts(t *testing.T, leaseCount int64) {
+func requireRenewalOvertakesCanceledPuts(ctx context.Context, t *testing.T, c *recordedClient) {
 	// The Puts are three times a connection window of 4 MiB.
 	const putCount = 3 * 4 << 20 / recordedValueBytes
-	ctx := newWatchContext(t)
-	c, key := startRecordedClient(ctx, t, leaseCount), []byte("canceled key")
+	key := []byte("canceled key")
 	var encodedRenewal []byte
 	c.runWithoutInput(func() {
 		require.Equal(t, putCount, c.submitCanceledPuts(ctx, key, putCount))
@@ -189,7 +193,16 @@ func requireRenewalOvertakesCanceledPuts(t *testing.T, leaseCount int64) {
 
 func TestRenewalOfFewLeasesOvertakesCanceledPuts(t *testing.T) {
 	t.Parallel()
-	requireRenewalOvertakesCanceledPuts(t, 10)
+	ctx := newWatchContext(t)
+	requireRenewalOvertakesCanceledPuts(ctx, t, startRecordedClient(ctx, t, 10))
+}
+
+func TestRenewalOfFewLeasesOvertakesCanceledPutsAfterAnEarlierBacklog(t *testing.T) {
+	t.Parallel()
+	expectedfailure.RunIntermittent(t, "the renewal waited for canceled Puts", func(t *testing.T) {
+		ctx := newWatchContext(t)
+		requireRenewalOvertakesCanceledPuts(ctx, t, startClientAfterWriteBacklog(ctx, t))
+	})
 }
 
 func TestCanceledPutsSendLittleOnceTheMemberHasSeenCancellations(t *testing.T) {
@@ -215,7 +228,8 @@ func TestCanceledPutsSendLittleOnceTheMemberHasSeenCancellations(t *testing.T) {
 func TestRenewalOfManyLeasesOvertakesCanceledPuts(t *testing.T) {
 	t.Parallel()
 	expectedfailure.RunIntermittent(t, "the renewal waited for canceled Puts", func(t *testing.T) {
-		requireRenewalOvertakesCanceledPuts(t, manyLeaseCount)
+		ctx := newWatchContext(t)
+		requireRenewalOvertakesCanceledPuts(ctx, t, startRecordedClient(ctx, t, manyLeaseCount))
 	})
 }
 
