@@ -49,7 +49,7 @@ func (c *Core) checkCommitStall() {
 	case c.leading == nil || c.isSteppingDown():
 	case hasProgressed:
 		c.leading.handOver.commitStallTicks = 0
-	case !c.hasReplicatingQuorum() && (c.hasQuorumOfOthers(c.acceptsEntries) || c.chooseSuccessorAcrossPartition(c.acceptsEntries) != 0):
+	case !c.hasReplicatingQuorum() && (c.hasQuorumOfOthers(c.acceptsEntries) || c.chooseSuccessorAcrossPartition(c.acceptsEntries, DiskSpaceLow) != 0):
 		c.countCommitStall("handing leadership over because nothing commits, and the connections for entries fail; check the MTU")
 	case c.isLogStalledInPartialPartition():
 		c.countCommitStall("handing leadership over because the disk is stalled, and a follower reaches voters that this member does not")
@@ -75,13 +75,16 @@ func (c *Core) acceptsEntries(id NodeID) bool {
 	return c.leading.getFollower(id).diskSpace.space != DiskSpaceExhausted
 }
 
-// hasReplicatingQuorum counts a voter that receives a snapshot, which shows no progress until it ends.
+// hasReplicationFailed covers both directions. It is false for a voter that receives a snapshot, which shows no progress until it ends.
+func (c *Core) hasReplicationFailed(id NodeID) bool {
+	peer := c.peers[id]
+	return peer != nil && !peer.isSendingSnapshot && (peer.replication.hasFailed || c.leading.getFollower(id).process.hasReplicationFailed)
+}
+
 func (c *Core) hasReplicatingQuorum() bool {
 	voters, replicatingCount := c.cluster.GetVoterIDs(), 0
 	for _, id := range voters {
-		peer := c.peers[id]
-		hasFailed := peer != nil && !peer.isSendingSnapshot && (peer.replication.hasFailed || c.leading.getFollower(id).process.hasReplicationFailed)
-		if id == c.id || (c.isResponsive(id) && !hasFailed) {
+		if id == c.id || (c.isResponsive(id) && !c.hasReplicationFailed(id)) {
 			replicatingCount++
 		}
 	}

@@ -51,6 +51,9 @@ type Core struct {
 	learnerAppends learnerAppends
 	// replicationProgress is that of the last heartbeat interval.
 	replicationProgress replicationProgress
+	lossBackoff         lossBackoff
+	// previousLeader is the last other member that this one has followed, or zero.
+	previousLeader NodeID
 
 	writes        writeState
 	election      electionState
@@ -320,6 +323,9 @@ func (c *Core) mirrorState(ready *raft.Ready) {
 	}
 	if ready.SoftState != nil {
 		c.role, c.leader = ready.RaftState, NodeID(ready.Lead)
+		if c.leader != 0 && c.leader != c.id {
+			c.previousLeader = c.leader
+		}
 	}
 	if metadata := ready.Snapshot.GetMetadata(); metadata.GetIndex() != 0 {
 		c.lastEntry = raftlog.EntryID{Index: metadata.GetIndex(), Term: metadata.GetTerm()}

@@ -1,6 +1,8 @@
 package protocol
 
 import (
+	"slices"
+
 	"go.etcd.io/raft/v3/raftpb"
 
 	"levee.example/levee/internal/replication/consensus/membership"
@@ -12,6 +14,16 @@ const silentVoterElectionTimeouts = 30
 
 // That grace ends early once another voter has used this fraction of its reserve, so that deletes can still commit.
 const silentVoterReserveDivisor = 4
+
+// A voter that is not silent stops counting once it has stored nothing for stalledVoterElectionTimeouts, and another voter has used
+// 1/stalledVoterReserveDivisor of its reserve meanwhile. After a longer time, admitAppend would leave too little for the alarm.
+const (
+	stalledVoterElectionTimeouts = 3
+	stalledVoterReserveDivisor   = 2
+)
+
+// handBackElectionTimeouts is how long a new leader with DiskSpaceLow waits for a successor other than Core.previousLeader.
+const handBackElectionTimeouts = 30
 
 // DiskSpace says whether a member can store more entries. The values are part of the peer format.
 type DiskSpace uint8
@@ -84,6 +96,27 @@ func (c *Core) admitAppend(entries []*raftpb.Entry) bool {
 	return true
 }
 
+// matchStall is the period in which a follower's match index has stayed at matchIndex, below the commit index.
+type matchStall struct {
+	matchIndex uint64
+	startedAt  int64
+	// baselineReserveBytes is the highest result of getSmallestReserveBytes since startedAt.
+	baselineReserveBytes int64
+}
+
+// updateMatchStall exempts the leader, which hands over if its log is stalled, and the receiver of a snapshot, unless the previous one has failed.
+func (c *Core) updateMatchStall(id NodeID, reserveBytes int64) matchStall {
+	follower := c.leading.getFollower(id)
+	progress, _ := c.getProgress(id)
+	isExempt := id == c.id || (c.getPeer(id).isSendingSnapshot && follower.catchUp.snapshotFailureCount == 0)
+	stall := &follower.matchStall
+	if isExempt || stall.startedAt == 0 || progress.Match != stall.matchIndex || progress.Match >= c.commit {
+		*stall = matchStall{matchIndex: progress.Match, startedAt: c.now}
+	}
+	stall.baselineReserveBytes = max(stall.baselineReserveBytes, reserveBytes)
+	return *stall
+}
+
 // FindVoterUsingReserve returns a voter whose reserve the commits consume, because no majority has
 // DiskSpaceAvailable. It returns zero if there is none, if nothing can commit, or if this member does not lead.
 func (c *Core) FindVoterUsingReserve() (voter NodeID) {
@@ -92,8 +125,8 @@ func (c *Core) FindVoterUsingReserve() (voter NodeID) {
 	}
 	voters := c.cluster.GetVoterIDs()
 	reserveBytes := c.getSmallestReserveBytes(voters)
-	hasUsedReserve := func(baselineBytes int64) bool {
-		return baselineBytes-reserveBytes > baselineBytes/silentVoterReserveDivisor
+	hasUsedReserve := func(baselineBytes, divisor int64) bool {
+		return baselineBytes-reserveBytes > baselineBytes/divisor
 	}
 	var availableCount, lowCount int
 	for _, id := range voters {
@@ -103,10 +136,12 @@ func (c *Core) FindVoterUsingReserve() (voter NodeID) {
 		if catchUp.baselineReserveBytes = max(catchUp.baselineReserveBytes, reserveBytes); !c.isBlockedBySnapshot(id) {
 			catchUp.baselineReserveBytes = 0
 		}
+		stall := c.updateMatchStall(id, reserveBytes)
 		switch silentTicks := c.now - max(report.receivedAt, c.leading.electedAt); {
 		case silentTicks >= silentVoterElectionTimeouts*c.ElectionTicks:
-		case silentTicks >= c.ElectionTicks && hasUsedReserve(report.baselineReserveBytes):
-		case hasUsedReserve(catchUp.baselineReserveBytes):
+		case silentTicks >= c.ElectionTicks && hasUsedReserve(report.baselineReserveBytes, silentVoterReserveDivisor):
+		case hasUsedReserve(catchUp.baselineReserveBytes, silentVoterReserveDivisor):
+		case c.now-stall.startedAt >= stalledVoterElectionTimeouts*c.ElectionTicks && hasUsedReserve(stall.baselineReserveBytes, stalledVoterReserveDivisor):
 		case report.space == DiskSpaceAvailable:
 			availableCount++
 		case report.space == DiskSpaceLow || id == c.id:
@@ -147,11 +182,21 @@ func (c *Core) handOverIfDiskIsFull() {
 	}
 	successor := c.chooseSuccessorAmong(func(follower *followerState) bool {
 		// A voter that has applied nothing in this term may have just handed over because its apply is stalled.
-		return follower.diskSpace.space < c.diskSpace && follower.process.appliedIndex >= c.leading.firstIndex
+		return follower.diskSpace.space < c.diskSpace && follower.process.appliedIndex >= c.leading.firstIndex && !c.delaysHandBack(follower)
 	})
 	// A transfer to a voter that is behind would block proposals until it has caught up.
 	if progress, isMember := c.getProgress(successor); isMember && progress.Match >= c.commit {
 		c.Logger.Warn("handing leadership over because the disk is nearly full", "successor", successor)
 		c.startTransfer(successor)
 	}
+}
+
+// delaysHandBack reports whether follower is the previous leader, which may have left because nothing committed,
+// and another voter with more disk space than this member may still catch up.
+func (c *Core) delaysHandBack(follower *followerState) bool {
+	isRecent := c.now-c.leading.electedAt < handBackElectionTimeouts*c.ElectionTicks
+	return isRecent && c.diskSpace == DiskSpaceLow && follower == c.leading.followers[c.previousLeader] &&
+		slices.ContainsFunc(c.getConnectedVoterIDs(), func(id NodeID) bool {
+			return id != c.previousLeader && c.leading.getFollower(id).diskSpace.space < c.diskSpace
+		})
 }

@@ -60,6 +60,7 @@ type followerState struct {
 	needsHeartbeat bool
 	catchUp        catchUpState
 	diskSpace      diskSpaceReport
+	matchStall     matchStall
 }
 
 // followerProcess is reset when the member's incarnation changes.

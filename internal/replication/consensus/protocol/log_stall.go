@@ -33,7 +33,7 @@ func (c *Core) handOverIfLogIsStalled() {
 	}
 }
 
-// hasQuorumStoredProbe also counts the voters that cannot catch up without the leader's disk, but not those alone.
+// hasQuorumStoredProbe also counts the voters that cannot catch up without the leader's disk or whose replication has failed, but not those alone.
 func (c *Core) hasQuorumStoredProbe() bool {
 	var isStored bool
 	return c.hasQuorumOfOthers(func(id NodeID) bool {
@@ -42,7 +42,7 @@ func (c *Core) hasQuorumStoredProbe() bool {
 			isStored = true
 			return true
 		}
-		return progress.Next < c.getFirstReplicableCachedIndex()
+		return progress.Next < c.getFirstReplicableCachedIndex() || c.hasReplicationFailed(id)
 	}) && isStored
 }
 

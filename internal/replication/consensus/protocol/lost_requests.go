@@ -50,9 +50,13 @@ func (c *Core) probeWithLostBatch(batch *sentBatch) {
 
 func (c *Core) tickLossReport() {
 	if report := &c.proposals.lossReport; c.now == report.probeEndsAt && c.hasLostRequests() {
-		report.backoffTicks = max(2*report.backoffTicks, minLossBackoffElectionTimeouts*c.ElectionTicks)
+		report.backoffTicks = c.getNextLossBackoffTicks(report.backoffTicks)
 		report.nextProbeAt = c.now + report.backoffTicks
 	}
+}
+
+func (c *Core) getNextLossBackoffTicks(previousTicks int64) int64 {
+	return max(2*previousTicks, minLossBackoffElectionTimeouts*c.ElectionTicks)
 }
 
 func (c *Core) hasLostRequests() bool {
@@ -70,7 +74,7 @@ func (c *Core) handOverAfterLostRequests(reporter NodeID) {
 		return c.acceptsEntries(id) && (id == reporter || progress.Next >= c.getFirstReplicableCachedIndex())
 	}
 	if !c.hasQuorumOfOthers(isCurrent) {
-		successor = c.chooseSuccessorAcrossPartition(isCurrent)
+		successor = c.chooseSuccessorAcrossPartition(isCurrent, c.diskSpace)
 	}
 	if successor == 0 || !c.cluster.IsVoter(reporter) || c.raft.BasicStatus().LeadTransferee != 0 {
 		return

@@ -15,6 +15,12 @@ const roundTripElectionTimeouts = 2
 // partitionedLogStallElectionTimeouts precedes commitStallElectionTimeouts, so handOverIfPartlyPartitioned can try a transfer first.
 const partitionedLogStallElectionTimeouts = 2
 
+// hungLogElectionTimeouts replaces that time for a successor with DiskSpaceLow, whose own hand-overs to slow disks cause repeated elections.
+const hungLogElectionTimeouts = 10
+
+// lossBackoff follows a hand-over that has relied on isCutOffByLoss. It outlasts the term, since those voters may lose every leader's entries.
+type lossBackoff struct{ durationTicks, endsAt int64 }
+
 func (c *Core) setPeerDialed(id NodeID, isDialed bool) {
 	if peer := c.peers[id]; peer != nil {
 		peer.isDialed = isDialed
@@ -42,6 +48,10 @@ func (c *Core) handOverIfPartlyPartitioned() {
 		state.partitionTicks = 0
 	} else if state.partitionTicks >= commitStallElectionTimeouts*c.ElectionTicks {
 		state.partitionTicks = 0
+		if slices.ContainsFunc(c.cluster.GetVoterIDs(), c.isCutOffByLoss) {
+			durationTicks := c.getNextLossBackoffTicks(c.lossBackoff.durationTicks)
+			c.lossBackoff = lossBackoff{durationTicks: durationTicks, endsAt: c.now + durationTicks}
+		}
 		c.Logger.Warn("handing leadership over because nothing commits, and the successor reaches voters that this member does not", "successor", successor)
 		c.startTransfer(successor)
 	}
@@ -52,13 +62,20 @@ func (c *Core) hasStoredUncommittedEntry(id NodeID) bool {
 	return progress.Match > c.commit
 }
 
+// isCutOffByLoss reports whether voter id answers heartbeats, but lacks an entry of this member's log because its replication has failed.
+// It is false while this member's own write is pending, which handOverIfLogIsStalled compares with the other disks.
+func (c *Core) isCutOffByLoss(id NodeID) bool {
+	return c.now >= c.lossBackoff.endsAt && c.hasStoredUncommittedEntry(c.id) && !c.hasStoredUncommittedEntry(id) &&
+		c.isVerifiedAndResponsive(id) && c.acceptsEntries(id) && c.hasReplicationFailed(id)
+}
+
 // reachesStoringQuorum reports whether follower is a majority together with those of its peers that store entries or are cut off from the leader.
 func (c *Core) reachesStoringQuorum(follower *followerState) bool {
 	voterCount := 1
 	for _, id := range follower.process.connectedVoterIDs {
 		// A Recovering voter is connected, but answers no heartbeat.
 		isCutOff := !c.isResponsive(id) && (c.leading.getFollower(id).process.isVerified || !c.isConnected(id))
-		if c.cluster.IsVoter(id) && (isCutOff || c.hasStoredUncommittedEntry(id)) {
+		if c.cluster.IsVoter(id) && (isCutOff || c.isCutOffByLoss(id) || c.hasStoredUncommittedEntry(id)) {
 			voterCount++
 		}
 	}
@@ -68,7 +85,8 @@ func (c *Core) reachesStoringQuorum(follower *followerState) bool {
 
 // chooseSuccessorAcrossPartition returns a matching follower that is a majority without this member, or zero.
 // That majority consists of the follower's peers that match too, or to which this member has no connection.
-func (c *Core) chooseSuccessorAcrossPartition(matches func(NodeID) bool) NodeID {
+// The follower has at least worstSpace. One with DiskSpaceLow hands over again; see delaysHandBack.
+func (c *Core) chooseSuccessorAcrossPartition(matches func(NodeID) bool, worstSpace DiskSpace) NodeID {
 	voters, connectedIDs := c.cluster.GetVoterIDs(), c.getConnectedVoterIDs()
 	isEligible := func(id NodeID) bool { return id != c.id && c.isVerifiedAndResponsive(id) && matches(id) }
 	return c.chooseSuccessorAmong(func(follower *followerState) bool {
@@ -82,8 +100,7 @@ func (c *Core) chooseSuccessorAcrossPartition(matches func(NodeID) bool) NodeID 
 				voterCount++
 			}
 		}
-		// A voter with less disk space would hand leadership back.
-		return membership.IsMajority(voterCount, len(voters)) && follower.diskSpace.space <= c.diskSpace
+		return membership.IsMajority(voterCount, len(voters)) && follower.diskSpace.space <= worstSpace
 	})
 }
 
@@ -100,6 +117,10 @@ func (c *Core) isLogStalledInPartialPartition() bool {
 		progress, _ := c.getProgress(id)
 		return c.acceptsEntries(id) && (c.hasStoredUncommittedEntry(id) || progress.Next < c.getFirstReplicableCachedIndex())
 	}
+	worstSpace := c.diskSpace
+	if c.now-c.writes.appendStartedAt >= hungLogElectionTimeouts*c.ElectionTicks {
+		worstSpace = DiskSpaceLow
+	}
 	// handOverIfLogIsStalled measures the disks of a majority that this member reaches.
-	return !c.hasQuorumOfOthers(mayStoreEntries) && c.chooseSuccessorAcrossPartition(mayStoreEntries) != 0
+	return !c.hasQuorumOfOthers(mayStoreEntries) && c.chooseSuccessorAcrossPartition(mayStoreEntries, worstSpace) != 0
 }
