@@ -1,9 +1,8 @@
 package mvcc_test
 
 import (
-	"bytes"
-	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -17,32 +16,24 @@ import (
 	"levee.example/levee/internal/storage/raftlog"
 )
 
-// listUnprotectedFiles returns the value files without a salt and the tables without a mask.
-func listUnprotectedFiles(t *testing.T, directory string) (unprotected []string) {
-	const tableMagic = "\xf0\x9f\xaa\xb3\xf0\x9f\xaa\xb3"
-	paths, err := filepath.Glob(filepath.Join(directory, "*", "*"))
+func listUnsaltedFiles(t *testing.T, directory string) []string {
+	paths, err := filepath.Glob(filepath.Join(directory, "values", "*.run"))
 	require.NoError(t, err)
-	for _, path := range paths {
-		contents, _ := os.ReadFile(path) // Background work can have deleted the file.
-		if filepath.Ext(path) == ".run" && !strings.Contains(filepath.Base(path), "-") || filepath.Ext(path) == ".sst" && bytes.HasSuffix(contents, []byte(tableMagic)) {
-			unprotected = append(unprotected, path)
-		}
-	}
-	return unprotected
+	return slices.DeleteFunc(paths, func(path string) bool { return strings.Contains(filepath.Base(path), "-") })
 }
 
-func TestFilesOfAnEarlierFormatAreRewrittenAfterTheUpgrade(t *testing.T) {
+func TestValueFilesOfAnEarlierFormatAreRewrittenAfterTheUpgrade(t *testing.T) {
 	t.Parallel()
 	directory, disk := t.TempDir(), &testDisk{maxStepBytes: 256 << 10}
 	f := mvcctest.New(t, mvcctest.Options{
 		Store: mvcc.Options{FS: vfs.Default, Directory: directory, Disk: disk, CopyDelay: 40 * time.Millisecond}, Log: raftlog.Options{Directory: t.TempDir()},
 	})
-	// The tables reach the last level, and the run is oversized. A small run and tables of level 0 follow.
+	// The first run is oversized, and the second is small.
 	putLargeValues(f)
 	require.NoError(t, f.Store.Defragment(t.Context()))
 	f.Put("last", "value")
 	f.Flush()
-	require.NotEmpty(t, listUnprotectedFiles(t, directory))
+	require.NotEmpty(t, listUnsaltedFiles(t, directory))
 
 	// This postpones the rewrite until after a restart.
 	disk.isNearlyFull.Store(true)
@@ -51,7 +42,7 @@ func TestFilesOfAnEarlierFormatAreRewrittenAfterTheUpgrade(t *testing.T) {
 	f.Restart()
 	disk.isNearlyFull.Store(false)
 	require.EventuallyWithT(t, func(collect *assert.CollectT) {
-		assert.Empty(collect, listUnprotectedFiles(t, directory))
+		assert.Empty(collect, listUnsaltedFiles(t, directory))
 	}, time.Minute, 10*time.Millisecond)
 	f.Restart()
 	requireEqualToModel(t, f.Store, f.Model)

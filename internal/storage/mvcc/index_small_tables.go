@@ -72,13 +72,8 @@ func (e *engine) mergeSmallTableGroup(ctx context.Context) (time.Duration, error
 	if tableCount <= maxMergeableTableCount && usage.mergeableBytes <= e.limits.tableMetadataBytes/4 {
 		return 0, nil
 	}
-	return e.rewriteTables(ctx, largest)
-}
-
-// rewriteTables compacts tables, which are in key order, and returns the duration of that. It returns 0 if they do not fit in the working space.
-func (e *engine) rewriteTables(ctx context.Context, tables []pebble.SSTableInfo) (time.Duration, error) {
-	firstKey := tables[0].Smallest.UserKey
-	lastKey := slices.MaxFunc(tables, func(a, b pebble.SSTableInfo) int { return compareRowKeys(a.Largest.UserKey, b.Largest.UserKey) }).Largest.UserKey
+	firstKey := largest[0].Smallest.UserKey
+	lastKey := slices.MaxFunc(largest, func(a, b pebble.SSTableInfo) int { return compareRowKeys(a.Largest.UserKey, b.Largest.UserKey) }).Largest.UserKey
 	// The bounds of a range key have no suffixes.
 	start, end := firstKey[:getPrefixSize(firstKey)], append(slices.Clone(lastKey[:getPrefixSize(lastKey)]), prefixTerminator)
 	if sizeBytes, err := e.index.EstimateDiskUsage(start, end); err != nil || int64(sizeBytes) > e.options.Disk.GetWorkingSpaceBytes()/2 {
@@ -89,6 +84,6 @@ func (e *engine) rewriteTables(ctx context.Context, tables []pebble.SSTableInfo)
 		return 0, err
 	}
 	startTime := time.Now()
-	err := e.index.Compact(ctx, start, end, false)
+	err = e.index.Compact(ctx, start, end, false)
 	return time.Since(startTime), err
 }

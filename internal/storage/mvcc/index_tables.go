@@ -46,8 +46,6 @@ type tableSizes struct {
 	contentBytes int64
 	// mergedBytes is the least that a rewrite of the table can have of contentBytes.
 	mergedBytes int64
-	// lacksMask marks a table from before version.Format3.
-	lacksMask bool
 }
 
 // tableUsage describes the memory that one set of index tables causes. It is immutable.
@@ -168,10 +166,6 @@ func (e *engine) readNewTableSizes(levels [][]pebble.SSTableInfo, previous *tabl
 }
 
 func readTableSizes(fileSystem vfs.FS, path string) (tableSizes, error) {
-	isMasked, err := isTableMasked(fileSystem, path)
-	if err != nil {
-		return tableSizes{}, err
-	}
 	table, err := openTable(fileSystem, path)
 	if err != nil {
 		return tableSizes{}, err
@@ -185,7 +179,6 @@ func readTableSizes(fileSystem vfs.FS, path string) (tableSizes, error) {
 		pinnedBytes:  int64(properties.TopLevelIndexSize + indexBlockBytes + dataBlockBytes),
 		filterBytes:  int64(properties.FilterSize),
 		contentBytes: int64(properties.DataSize + properties.IndexSize),
-		lacksMask:    !isMasked,
 	}, errors.Join(classifyError(err), table.Close())
 }
 

@@ -32,7 +32,6 @@ func (e *engine) startMaintenance() {
 	e.startLoop("flatten index", nil, e.flattenIndex)
 	e.startLoop("measure index tables", e.tables.changed, e.updateIteratorAdmission)
 	e.startLoop("merge small index tables", nil, e.mergeSmallTables)
-	e.startLoop("mask index tables", nil, e.rewriteUnmaskedTable)
 	e.startLoop("compact sparse range", nil, e.compactSparseRange)
 	e.startLoop("read index state", nil, func(context.Context) error {
 		e.refreshStatistics()

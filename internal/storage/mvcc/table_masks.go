@@ -73,15 +73,6 @@ func (f *tableMaskFS) Open(path string, options ...vfs.OpenOption) (vfs.File, er
 
 func (f *tableMaskFS) Unwrap() vfs.FS { return f.FS }
 
-func isTableMasked(fileSystem vfs.FS, path string) (bool, error) {
-	file, err := fileSystem.Open(path)
-	if err != nil {
-		return false, err
-	}
-	mask, err := readTableMask(file)
-	return mask != 0, errors.Join(err, file.Close())
-}
-
 // readTableMask returns the mask that turns the last bytes of file into tableMagic. It is not 0 for a shorter file.
 func readTableMask(file vfs.File) (uint64, error) {
 	end := make([]byte, len(tableMagic))

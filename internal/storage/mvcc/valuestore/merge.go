@@ -43,7 +43,7 @@ func (s *Store) MergeDueRuns(options MergeOptions) error {
 		next, isDue := chooseTask(s.getRuns(), conditions, s.options.MayPartition())
 		if !isDue {
 			next, isDue = chooseUnsaltedFile(s.getRuns(), conditions)
-			isDue = isDue && s.CanUpgradeFiles(conditions)
+			isDue = isDue && s.canUpgradeFiles(conditions)
 		}
 		if !isDue {
 			return nil
@@ -67,9 +67,9 @@ func (s *Store) AreMergesPaused(conditions Conditions) bool {
 	return conditions.IsDiskNearlyFull && s.hasCheckpoint()
 }
 
-// CanUpgradeFiles reports whether to rewrite files from before format version 3 now. That frees no space,
+// canUpgradeFiles reports whether to rewrite files from before format version 3 now. That frees no space,
 // so it waits while the disk is nearly full, and while the hard links of a checkpoint would keep the old files.
-func (s *Store) CanUpgradeFiles(conditions Conditions) bool {
+func (s *Store) canUpgradeFiles(conditions Conditions) bool {
 	return s.options.MayMaskIndex() && !conditions.IsDiskNearlyFull && !s.hasCheckpoint()
 }
 
