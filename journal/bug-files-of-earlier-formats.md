@@ -7,6 +7,7 @@
   and pauses on a nearly full disk or beside a checkpoint. The files themselves show what remains, so a restart continues.
 - **Failed attempt.** Commit ff21090 also compacted one table without a mask each second. Its tester found two regressions, so that part is removed, and such tables stay unprotected until a compaction reaches them.
   Under 100 small Puts/s, those compactions took far more than the working space, and raised `NOSPACE` with 140 MiB free. With keys of 1.2 MB in 128 MiB, a crash during one left the index too large to open.
+  The likely cause of the first is that the flushed range key shares a table with recent rows, which widens the compaction. The merge of small tables uses the same method, and has not been tested for this.
 - **Rejected.** Leaving it to `Defragment`: Pebble's manual compaction keeps a table that nothing overlaps.
 - **Limit.** A file is unprotected until its rewrite, which copies any stale bytes that it has by then. Nothing that those releases stored can detect them.
 - **Cost.** Each member writes its values once more. The measurements here include the rewrite of tables. With 300,000 values of 1,200 bytes, three members on four cores and one disk finished 17 s after the upgrade, of which 10 s awaited the next flush.

@@ -62,7 +62,10 @@ func (b *importBatch) addEvent(event etcdfile.Event) {
 			VersionNumber: keyValue.Version, Lease: mvcc.LeaseID(keyValue.Lease),
 		},
 		isDelete: event.IsDelete,
-		value:    mvcc.ValueReference{Position: raftlog.Position(offset), EncodedSizeBytes: len(b.values) - offset, SizeBytes: len(keyValue.Value)},
+		value: mvcc.ValueReference{
+			Position: raftlog.Position(offset), EncodedSizeBytes: len(b.values) - offset, SizeBytes: len(keyValue.Value),
+			Checksum: mvcc.GetEncodedValueChecksum(b.values[offset:]),
+		},
 	})
 }
 
