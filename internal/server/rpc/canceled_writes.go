@@ -20,27 +20,9 @@ const (
 // cancellationDetector is a leaky bucket of a connection's reset streams.
 type cancellationDetector struct {
 	// resetTime is the running time of the latest reset.
-	resetTime time.Duration
-	// lastResumedStreamID is the highest stream that has sent more data after exactly canceledWriteWindowBytes.
-	lastResumedStreamID uint32
-	score               int16
-	// wasRateHigh outlasts isRateHigh until few writes are incomplete. Until then, their number is an effect of the lowered window.
+	resetTime               time.Duration
+	score                   int16
 	isRateHigh, wasRateHigh bool
-}
-
-// recordResumedWriteLocked precedes the accounting of each DATA frame that has a payload.
-func (s *Stream) recordResumedWriteLocked() {
-	if detector := &s.connection.requestWindows.cancellations; s.input.window.receivedBytes == canceledWriteWindowBytes {
-		detector.lastResumedStreamID = max(detector.lastResumedStreamID, s.id)
-	}
-}
-
-// recordCanceledWriteLocked ignores a write that the client canceled after its window's extension: the further round trip may have
-// caused that timeout, which must not keep the window low. The reset of a write that was canceled earlier precedes all later resumptions.
-func (c *connection) recordCanceledWriteLocked(streamID uint32) {
-	if streamID > c.requestWindows.cancellations.lastResumedStreamID {
-		c.addCancellationScoreLocked(resetScore)
-	}
 }
 
 func (c *connection) expireCancellationsLocked() {
@@ -69,6 +51,6 @@ func (c *connection) addCancellationScoreLocked(addedScore int16) {
 		c.lowerWindowsLocked(canceledWriteWindowBytes)
 	} else if detector.isRateHigh && detector.score == 0 {
 		detector.isRateHigh = false
-		c.restoreWindowsLocked()
+		c.restoreWindowsAfterBurstLocked()
 	}
 }

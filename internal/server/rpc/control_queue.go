@@ -109,7 +109,7 @@ func (r *frameReader) recordReset(streamID uint32) {
 	}
 	// A call that was canceled in the client's queue may have ended here before its reset arrives.
 	if stream == nil || stream.method.canPause() {
-		r.recordCanceledWriteLocked(streamID)
+		r.addCancellationScoreLocked(resetScore)
 	}
 	if _, isRefused := r.refusedStreams[streamID]; isRefused || stream != nil {
 		r.nextBarrier.resetStreamID = streamID

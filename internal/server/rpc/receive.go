@@ -79,7 +79,6 @@ func (c *connection) admitData(header *frameHeader) bool {
 	}
 	s.input.hasUnreadEnd = header.isLastOfSender()
 	if sizeBytes > 0 {
-		s.recordResumedWriteLocked()
 		s.input.arrivalTime = c.server.getRunningTime()
 		if sizeBytes >= largeFrameBytes {
 			c.largeFrameTime = s.input.arrivalTime

@@ -63,7 +63,7 @@ func (r *frameReader) lowerWindowsInBurst(header *frameHeader) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.requestWindows.recordLargeStream(header.getStreamID())
-	if r.requestWindows.loweredBytes != 0 || r.requestWindows.cancellations.wasRateHigh || !r.server.isBurst(r.pause.callCounts[pauseOpen]+len(r.pause.deferred.calls)) {
+	if r.requestWindows.loweredBytes != 0 || !r.server.isBurst(r.pause.callCounts[pauseOpen]+len(r.pause.deferred.calls)) {
 		return
 	}
 	r.lowerWindowsLocked(maxFramePayloadBytes)
@@ -83,25 +83,16 @@ func (c *connection) lowerWindowsLocked(maxBytes int64) {
 func (c *connection) restoreWindowsAfterBurstLocked() {
 	const hysteresisFactor = 4
 	windows := &c.requestWindows
-	if windows.loweredBytes == 0 && !windows.cancellations.wasRateHigh || windows.cancellations.isRateHigh {
+	if windows.loweredBytes == 0 || windows.cancellations.isRateHigh {
 		return
 	}
 	hasFewWrites := c.pause.deferred.memory.reservedBytes == 0 && !c.server.isBurst(hysteresisFactor*c.pause.callCounts[pauseOpen])
-	if windows.cancellations.wasRateHigh {
-		// The window has already been restored.
-		windows.cancellations.wasRateHigh = !hasFewWrites
-		return
-	}
 	// The lowered window itself keeps steady small writes incomplete.
 	hasOnlySmallWrites := c.server.isBurst(int(windows.smallWriteCount)/hysteresisFactor) && windows.largeWriteCount == 0
 	if hasFewWrites || hasOnlySmallWrites {
-		c.restoreWindowsLocked()
+		windows.loweredBytes, windows.isSettingUnsent = 0, true
+		c.requestWindowFramesLocked()
 	}
-}
-
-func (c *connection) restoreWindowsLocked() {
-	c.requestWindows.loweredBytes, c.requestWindows.isSettingUnsent = 0, true
-	c.requestWindowFramesLocked()
 }
 
 func (w *requestWindows) recordLargeStream(streamID uint32) {
