@@ -74,7 +74,7 @@ func (s *scenario) restoreBackup() error {
 		founders = s.members[1:2]
 	}
 	s.describeStep(fmt.Sprintf("restore revision %d on", backup.Revision), founders...)
-	return s.recoverCluster(founders, backup.Revision, func() error { return s.testbed.RestoreBackup(s.ctx, s.getBackupPath(), founders...) })
+	return s.recoverCluster(founders, backup.Revision, false, func() error { return s.testbed.RestoreBackup(s.ctx, s.getBackupPath(), founders...) })
 }
 
 // forceNewCluster keeps only the disk of one member, which stopped before the
@@ -96,7 +96,7 @@ func (s *scenario) forceNewCluster() error {
 	}
 	s.describeStep("force a new cluster from the disk at that kill")
 	arguments := append(slices.Clone(survivor.ExtraArguments), forceFlag)
-	return s.recoverCluster([]*localcluster.Member{survivor}, read.GetHeaderRevision(), func() error {
+	return s.recoverCluster([]*localcluster.Member{survivor}, read.GetHeaderRevision(), true, func() error {
 		survivor.ExtraArguments = arguments
 		return errors.Join(s.testbed.RestoreDisk(survivor), testbed.ClearWitness(survivor))
 	})
@@ -113,14 +113,14 @@ func (s *scenario) stopCluster(founders []*localcluster.Member) error {
 }
 
 // recoverCluster founds a cluster from the data that prepare installs, which must include lowestRevision.
-func (s *scenario) recoverCluster(founders []*localcluster.Member, lowestRevision int64, prepare func() error) error {
+func (s *scenario) recoverCluster(founders []*localcluster.Member, lowestRevision int64, isForced bool, prepare func() error) error {
 	return runSteps(
 		func() error { return s.stopCluster(founders) },
 		prepare,
 		func() error {
 			// The clients are already retrying, so they get the cluster's very first answers.
 			group, ctx := errgroup.WithContext(s.ctx)
-			group.Go(func() error { return s.recordRecovery(ctx, founders[0], lowestRevision) })
+			group.Go(func() error { return s.recordRecovery(ctx, founders[0], lowestRevision, isForced) })
 			group.Go(func() error { return s.testbed.StartNewCluster(ctx, founders...) })
 			return group.Wait()
 		},
@@ -134,7 +134,7 @@ func (s *scenario) recoverCluster(founders []*localcluster.Member, lowestRevisio
 	)
 }
 
-func (s *scenario) recordRecovery(ctx context.Context, member *localcluster.Member, lowestRevision int64) error {
+func (s *scenario) recordRecovery(ctx context.Context, member *localcluster.Member, lowestRevision int64, isForced bool) error {
 	session := s.getSession()
 	// These calls do not belong to the old cluster, so they have a recorder of their own.
 	client, err := record.NewRecorder(session.GetKeyPrefix()).Connect(member.ClientURL)
@@ -150,7 +150,7 @@ func (s *scenario) recordRecovery(ctx context.Context, member *localcluster.Memb
 	}
 	keys, seenRevisions := session.GetPrefixRange(""), []int64{lowestRevision, session.GetNewestRevision()}
 	recovery := &history.Recovery{
-		LowestRevision: lowestRevision, ResumedWatches: make([]history.WatchStream, len(seenRevisions)), RepeatedReads: make([]history.Read, len(seenRevisions)),
+		LowestRevision: lowestRevision, IsForced: isForced, ResumedWatches: make([]history.WatchStream, len(seenRevisions)), RepeatedReads: make([]history.Read, len(seenRevisions)),
 	}
 	retryCall(func(ctx context.Context) *history.Error {
 		recovery.FirstRead = client.ReadRange(ctx, history.ReadRequest{Keys: keys, IsSerializable: true})

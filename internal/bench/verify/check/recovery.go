@@ -65,5 +65,43 @@ func (c *checker) findRecoveredRevision(recovery *history.Recovery) (revision in
 			return revision, true
 		}
 	}
+	for revision = recovery.LowestRevision; recovery.IsForced && c.model.hasRevision(revision); revision++ {
+		if c.isExplainedByPendingWrites(recovered, revision) {
+			return revision, true
+		}
+	}
 	return 0, false
+}
+
+// isExplainedByPendingWrites reports whether recovered, which has no leased keys, differs from revision only by the writes that were pending then.
+func (c *checker) isExplainedByPendingWrites(recovered []history.KeyValue, revision int64) bool {
+	pending, recoveredKeys := c.findPendingActions(revision), map[string]bool{}
+	for _, keyValue := range recovered {
+		recoveredKeys[keyValue.Key] = true
+		isWrite := func(action history.Action) bool {
+			return action.Kind == history.ActionPut && action.Keys.Start == keyValue.Key && action.ValueHash == keyValue.ValueHash
+		}
+		if keyValue != c.model.readKey(keyValue.Key, revision) && (keyValue.ModRevision <= revision || !slices.ContainsFunc(pending, isWrite)) {
+			return false
+		}
+	}
+	return !slices.ContainsFunc(c.model.readRange(history.NewPrefixRange(c.history.KeyPrefix), revision), func(expected history.KeyValue) bool {
+		return expected.Lease == 0 && !recoveredKeys[expected.Key] && !slices.ContainsFunc(pending, func(action history.Action) bool {
+			return (action.Kind == history.ActionDelete || action.Lease != 0) && action.Keys.Contains(expected.Key)
+		})
+	})
+}
+
+// findPendingActions returns the actions of the writes that can follow revision in a log whose end the cluster has replaced.
+// Such a write began before the cluster's next revision, and was neither refused nor acknowledged up to revision.
+func (c *checker) findPendingActions(revision int64) (actions []history.Action) {
+	nextIndex := slices.IndexFunc(c.history.Revisions, func(next history.Revision) bool { return next.Number > revision })
+	for index := range c.history.Writes {
+		write := &c.history.Writes[index]
+		isIncomplete := isOutcomeUnknown(write) || write.Error == nil && write.HeaderRevision > revision
+		if isIncomplete && (nextIndex < 0 || write.StartTime < c.history.Revisions[nextIndex].ReceiveTime) {
+			actions = slices.Concat(actions, write.Then, write.Else)
+		}
+	}
+	return actions
 }

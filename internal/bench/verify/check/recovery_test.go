@@ -55,3 +55,22 @@ func TestEditedRecoveryFails(t *testing.T) {
 		})
 	}
 }
+
+// The Put of the value 40 was pending at revision 3, and that of 50 began later.
+func TestForcedRecoveryMayIncludeOnlyPendingWrites(t *testing.T) {
+	newHistory := func(isForced bool, valueHash uint64) *history.History {
+		recorded := newRecoveredHistory()
+		register := &recorded.Recovery.FirstRead.KeyValues[2]
+		recorded.Recovery.IsForced, register.ValueHash, register.ModRevision, register.Version = isForced, valueHash, 5, 2
+		return recorded
+	}
+	require.Empty(t, check.CheckHistory(newHistory(true, 40), check.Options{}).Violations)
+	lostKey, oldData := newHistory(true, 40), newRecoveredHistory()
+	lostKey.Recovery.FirstRead.KeyValues = slices.Delete(lostKey.Recovery.FirstRead.KeyValues, 1, 2)
+	oldData.Recovery.IsForced, oldData.Recovery.LowestRevision = true, 4
+	for name, recorded := range map[string]*history.History{
+		"restore": newHistory(false, 40), "later write": newHistory(true, 50), "unknown value": newHistory(true, 1), "lost key": lostKey, "data that is too old": oldData,
+	} {
+		t.Run(name, func(t *testing.T) { requireViolation(t, recorded, check.Durability, "not those of any revision") })
+	}
+}

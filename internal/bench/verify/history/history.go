@@ -268,6 +268,8 @@ type Backup struct {
 type Recovery struct {
 	// LowestRevision is a revision that the data must include.
 	LowestRevision int64
+	// IsForced means that the cluster has committed its survivor's whole log, whose end the old cluster may have replaced.
+	IsForced bool `json:",omitempty"`
 	// FirstRead is a successful read of all keys.
 	FirstRead Read
 	// ResumedWatches and RepeatedReads name revisions that clients saw before the recovery.
