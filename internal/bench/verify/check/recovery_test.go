@@ -66,7 +66,7 @@ func TestForcedRecoveryMayIncludeOnlyPendingWrites(t *testing.T) {
 	}
 	require.Empty(t, check.CheckHistory(newHistory(true, 40), check.Options{}).Violations)
 	lostKey, oldData := newHistory(true, 40), newRecoveredHistory()
-	lostKey.Recovery.FirstRead.KeyValues = slices.Delete(lostKey.Recovery.FirstRead.KeyValues, 1, 2)
+	lostKey.Recovery.FirstRead.KeyValues = lostKey.Recovery.FirstRead.KeyValues[:2]
 	oldData.Recovery.IsForced, oldData.Recovery.LowestRevision = true, 4
 	for name, recorded := range map[string]*history.History{
 		"restore": newHistory(false, 40), "later write": newHistory(true, 50), "unknown value": newHistory(true, 1), "lost key": lostKey, "data that is too old": oldData,
