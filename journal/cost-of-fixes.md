@@ -28,6 +28,21 @@ The same method, with 4b7c485 and 18253b0, and the times from the reports. Every
 
 In every pair, the write p99 is 6 to 15 ms higher and the load takes 2 to 7 s longer. Neither was profiled.
 
+## All fixes
+
+The same method, with 4b7c485 and 8391c95. Every run was valid, with no failed write. The host stole 0 to 0.8 cores from the former's storms, and 0.3 to 1.2 from the latter's.
+
+| | 4b7c485 | 8391c95 |
+|---|---|---|
+| Storm, s | 68.4, 59.3, 61.1 | 69.2, 66.0, 68.3 |
+| Write p99, ms | 156, 111, 120 | 141, 131, 129 |
+| Write p50, ms | 35.6, 30.6, 31.6 | 34.6, 33.3, 34.3 |
+| Watch lag p99, ms | 175, 121, 134 | 160, 140, 144 |
+| Peak memory, % of 2 GiB | 76, 77, 76 | 74, 74, 74 |
+| Loading 2 million objects, s | 57.6, 52.3, 52.3 | 63.6, 63.6, 64.7 |
+
+In every pair, the storm takes 1 to 7 s longer, and the load 6 to 12 s. Neither was profiled.
+
 ## With the leader killed
 
 `levee-bench storm --fault kill-leader`, in three alternating pairs. Every run was valid. The host was contended in the first pair, with 6.4 and 1.7 stolen cores.
