@@ -93,12 +93,13 @@ func (c *checker) isExplainedByPendingWrites(recovered []history.KeyValue, revis
 }
 
 // findPendingActions returns the actions of the writes that can follow revision in a log whose end the cluster has replaced.
-// Such a write began before the cluster's next revision, and was neither refused nor acknowledged up to revision.
+// Such a write began before the cluster's next revision, and has no acknowledged change up to revision.
+// A member proposes a replaced write again, so the cluster can later have refused it, or failed its conditions.
 func (c *checker) findPendingActions(revision int64) (actions []history.Action) {
 	nextIndex := slices.IndexFunc(c.history.Revisions, func(next history.Revision) bool { return next.Number > revision })
 	for index := range c.history.Writes {
 		write := &c.history.Writes[index]
-		isIncomplete := isOutcomeUnknown(write) || write.Error == nil && write.HeaderRevision > revision
+		isIncomplete := write.Error != nil || write.HeaderRevision > revision || write.HeaderRevision == revision && !claimsRevision(write)
 		if isIncomplete && (nextIndex < 0 || write.StartTime < c.history.Revisions[nextIndex].ReceiveTime) {
 			actions = slices.Concat(actions, write.Then, write.Else)
 		}
