@@ -30,7 +30,7 @@ linters:
               desc: Levee does not depend on etcd's server module
         leaves:
           list-mode: lax
-          files: ["**/internal/read/compress/**", "**/internal/base/invariants/**", "**/internal/base/stack/**", "**/internal/base/wait/**", "**/internal/base/wire/**", "**/internal/base/version/**", "**/internal/base/cgroupstat/**", "**/internal/tools/exposition/**", "**/internal/base/socketio/**", "**/internal/base/diskio/**", "!$test"]
+          files: ["**/internal/base/compress/**", "**/internal/base/invariants/**", "**/internal/base/stack/**", "**/internal/base/wait/**", "**/internal/base/wire/**", "**/internal/base/version/**", "**/internal/base/cgroupstat/**", "**/internal/tools/exposition/**", "**/internal/base/socketio/**", "**/internal/base/diskio/**", "!$test"]
           deny: &levee
             - pkg: levee.example/levee
               desc: see the import order in docs/architecture.md
@@ -69,7 +69,7 @@ linters:
             - levee.example/levee/internal/server/activity
             - levee.example/levee/internal/resource/admission
             - levee.example/levee/internal/resource/budget
-            - levee.example/levee/internal/read/compress
+            - levee.example/levee/internal/base/compress
             - levee.example/levee/internal/base/invariants
             - levee.example/levee/internal/base/socketio
             - levee.example/levee/internal/base/stack
@@ -122,7 +122,7 @@ linters:
           allow:
             - levee.example/levee/internal/resource/admission
             - levee.example/levee/internal/resource/budget
-            - levee.example/levee/internal/read/compress
+            - levee.example/levee/internal/base/compress
             - levee.example/levee/internal/base/invariants
             - levee.example/levee/internal/storage/mvcc
             - levee.example/levee/internal/read/scan
@@ -140,7 +140,7 @@ linters:
             - levee.example/levee/internal/storage/mvcc
         space:
           list-mode: lax
-          files: ["**/internal/storage/space/**", "!$test"]
+          files: ["**/internal/replication/space/**", "!$test"]
           deny: *levee
           allow:
             - levee.example/levee/internal/base/version
@@ -201,7 +201,7 @@ linters:
             - levee.example/levee/internal/storage/mvcc
         snapshot:
           list-mode: lax
-          files: ["**/internal/storage/snapshot/**", "!$test"]
+          files: ["**/internal/transfer/snapshot/**", "!$test"]
           deny: *levee
           allow:
             - levee.example/levee/internal/base/wait
@@ -215,7 +215,7 @@ linters:
             - levee.example/levee/internal/write/lease
             - levee.example/levee/internal/storage/mvcc
             - levee.example/levee/internal/storage/raftlog
-            - levee.example/levee/internal/storage/snapshot
+            - levee.example/levee/internal/transfer/snapshot
             - levee.example/levee/internal/base/version
         api:
           list-mode: lax
@@ -226,14 +226,14 @@ linters:
             - levee.example/levee/internal/write/apply
             - levee.example/levee/internal/resource/admission
             - levee.example/levee/internal/resource/budget
-            - levee.example/levee/internal/read/compress
+            - levee.example/levee/internal/base/compress
             - levee.example/levee/internal/replication/consensus
             - levee.example/levee/internal/write/execute
             - levee.example/levee/internal/write/lease
             - levee.example/levee/internal/storage/mvcc
             - levee.example/levee/internal/server/rpc
             - levee.example/levee/internal/read/scan
-            - levee.example/levee/internal/storage/snapshot
+            - levee.example/levee/internal/transfer/snapshot
             - levee.example/levee/internal/base/stack
             - levee.example/levee/internal/base/version
             - levee.example/levee/internal/base/wait

@@ -20,7 +20,7 @@ import (
 	"google.golang.org/grpc"
 
 	"levee.example/levee/internal/server/member/membertest"
-	"levee.example/levee/internal/storage/snapshot"
+	"levee.example/levee/internal/transfer/snapshot"
 )
 
 var modelSeed = flag.Uint64("model-seed", 1, "seed of the model test's writes and faults")

@@ -18,7 +18,7 @@ import (
 
 	"levee.example/levee/internal/resource/budget"
 	"levee.example/levee/internal/server/member/config"
-	"levee.example/levee/internal/storage/snapshot"
+	"levee.example/levee/internal/transfer/snapshot"
 )
 
 const progressInterval = 2 * time.Second

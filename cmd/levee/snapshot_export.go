@@ -6,7 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"levee.example/levee/internal/resource/budget"
-	"levee.example/levee/internal/storage/snapshot"
+	"levee.example/levee/internal/transfer/snapshot"
 )
 
 func newSnapshotExportCommand() *cobra.Command {

@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"levee.example/levee/internal/server/member/membertest"
-	"levee.example/levee/internal/storage/snapshot"
+	"levee.example/levee/internal/transfer/snapshot"
 )
 
 func TestExportRefusesBadInputAndKeepsAnExistingOutput(t *testing.T) {

@@ -18,7 +18,7 @@ import (
 
 	"levee.example/levee/internal/base/diskio"
 	"levee.example/levee/internal/server/api"
-	"levee.example/levee/internal/storage/snapshot"
+	"levee.example/levee/internal/transfer/snapshot"
 )
 
 // keepaliveInterval makes a backup fail whose member has stopped responding.

@@ -10,7 +10,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"levee.example/levee/internal/server/member/membertest"
-	"levee.example/levee/internal/storage/snapshot"
+	"levee.example/levee/internal/transfer/snapshot"
 )
 
 func TestOverlappingSavesShareNoTemporaryFile(t *testing.T) {

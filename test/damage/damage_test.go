@@ -25,8 +25,8 @@ import (
 	"levee.example/levee/internal/replication/consensus"
 	"levee.example/levee/internal/server/member/membertest"
 	"levee.example/levee/internal/storage/integrity/damagetest"
-	"levee.example/levee/internal/storage/snapshot"
 	"levee.example/levee/internal/tools/localcluster"
+	"levee.example/levee/internal/transfer/snapshot"
 )
 
 var seedCount = flag.Int("seeds", 1, "number of seeds; 8 consecutive ones apply each kind of damage to each kind of file, running and stopped")

@@ -17,7 +17,7 @@ import (
 	"levee.example/levee/internal/base/version"
 	"levee.example/levee/internal/replication/consensus"
 	"levee.example/levee/internal/server/member/membertest"
-	"levee.example/levee/internal/storage/snapshot"
+	"levee.example/levee/internal/transfer/snapshot"
 )
 
 const (

@@ -10,7 +10,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"levee.example/levee/internal/bench/verify/verifytest"
-	"levee.example/levee/internal/storage/snapshot/etcdfile/etcdfiletest"
+	"levee.example/levee/internal/transfer/snapshot/etcdfile/etcdfiletest"
 )
 
 func runSnapshotCommand(t *testing.T, arguments ...string) (output string, err error) {

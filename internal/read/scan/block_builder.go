@@ -5,7 +5,7 @@ import (
 	"errors"
 	"slices"
 
-	"levee.example/levee/internal/read/compress"
+	"levee.example/levee/internal/base/compress"
 	"levee.example/levee/internal/storage/mvcc"
 )
 

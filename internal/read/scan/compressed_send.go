@@ -3,7 +3,7 @@ package scan
 import (
 	"errors"
 
-	"levee.example/levee/internal/read/compress"
+	"levee.example/levee/internal/base/compress"
 )
 
 const (

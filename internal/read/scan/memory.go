@@ -5,7 +5,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"levee.example/levee/internal/read/compress"
+	"levee.example/levee/internal/base/compress"
 	"levee.example/levee/internal/resource/budget"
 )
 

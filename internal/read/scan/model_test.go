@@ -12,7 +12,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"golang.org/x/sync/errgroup"
 
-	"levee.example/levee/internal/read/compress"
+	"levee.example/levee/internal/base/compress"
 	"levee.example/levee/internal/resource/admission"
 	"levee.example/levee/internal/storage/mvcc"
 )

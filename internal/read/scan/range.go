@@ -6,8 +6,8 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"levee.example/levee/internal/base/compress"
 	"levee.example/levee/internal/base/wire"
-	"levee.example/levee/internal/read/compress"
 	"levee.example/levee/internal/storage/mvcc"
 )
 

@@ -10,8 +10,8 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"levee.example/levee/internal/base/compress"
 	"levee.example/levee/internal/base/wire"
-	"levee.example/levee/internal/read/compress"
 	"levee.example/levee/internal/storage/mvcc"
 )
 

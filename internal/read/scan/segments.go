@@ -5,7 +5,7 @@ import (
 	"slices"
 	"sort"
 
-	"levee.example/levee/internal/read/compress"
+	"levee.example/levee/internal/base/compress"
 	"levee.example/levee/internal/resource/admission"
 	"levee.example/levee/internal/storage/mvcc"
 )

@@ -4,7 +4,7 @@ import (
 	"errors"
 	"time"
 
-	"levee.example/levee/internal/read/compress"
+	"levee.example/levee/internal/base/compress"
 	"levee.example/levee/internal/storage/mvcc"
 )
 

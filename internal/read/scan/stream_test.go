@@ -11,7 +11,7 @@ import (
 	"sync"
 
 	"levee.example/levee/client/compression/masked"
-	"levee.example/levee/internal/read/compress"
+	"levee.example/levee/internal/base/compress"
 	"levee.example/levee/internal/resource/budget"
 )
 

@@ -1,6 +1,6 @@
 package watch
 
-import "levee.example/levee/internal/read/compress"
+import "levee.example/levee/internal/base/compress"
 
 // minCompressedBatchBytes is the size below which a batch repeats too little of itself.
 const minCompressedBatchBytes = 2 << 10

@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"levee.example/levee/internal/read/compress"
+	"levee.example/levee/internal/base/compress"
 )
 
 func TestBatchesAreCompressedOnlyOnASlowPath(t *testing.T) {

@@ -18,8 +18,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"levee.example/levee/client/compression/masked"
+	"levee.example/levee/internal/base/compress"
 	"levee.example/levee/internal/base/wait"
-	"levee.example/levee/internal/read/compress"
 	"levee.example/levee/internal/resource/budget"
 )
 

@@ -20,8 +20,8 @@ import (
 	"levee.example/levee/internal/storage/datadir"
 	"levee.example/levee/internal/storage/mvcc"
 	"levee.example/levee/internal/storage/raftlog"
-	"levee.example/levee/internal/storage/snapshot"
 	"levee.example/levee/internal/tools/exposition"
+	"levee.example/levee/internal/transfer/snapshot"
 )
 
 const timeout = time.Minute

@@ -19,7 +19,7 @@ import (
 	"levee.example/levee/internal/resource/budget"
 	"levee.example/levee/internal/server/rpc"
 	"levee.example/levee/internal/storage/mvcc"
-	"levee.example/levee/internal/storage/snapshot"
+	"levee.example/levee/internal/transfer/snapshot"
 	"levee.example/levee/internal/write/execute"
 	"levee.example/levee/internal/write/lease"
 )

@@ -20,7 +20,7 @@ import (
 	"levee.example/levee/internal/server/member/config"
 	"levee.example/levee/internal/server/member/membertest"
 	"levee.example/levee/internal/storage/integrity/damagetest"
-	"levee.example/levee/internal/storage/snapshot"
+	"levee.example/levee/internal/transfer/snapshot"
 )
 
 func tryStart(t *testing.T, m *membertest.Member) (*member.Member, error) {

@@ -15,13 +15,13 @@ import (
 	"levee.example/levee/internal/replication/consensus"
 	"levee.example/levee/internal/replication/consensus/membership"
 	"levee.example/levee/internal/replication/consensus/protocol"
+	"levee.example/levee/internal/replication/space"
 	"levee.example/levee/internal/resource/budget"
 	"levee.example/levee/internal/server/api"
 	"levee.example/levee/internal/storage/datadir"
 	"levee.example/levee/internal/storage/integrity"
 	"levee.example/levee/internal/storage/mvcc"
 	"levee.example/levee/internal/storage/raftlog"
-	"levee.example/levee/internal/storage/space"
 )
 
 // errQuarantined means that corrupt data was set aside. The next start recovers it from the other members.

@@ -17,8 +17,8 @@ import (
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"levee.example/levee/client/compression"
+	"levee.example/levee/internal/base/compress"
 	"levee.example/levee/internal/base/wire"
-	"levee.example/levee/internal/read/compress"
 	"levee.example/levee/internal/resource/budget"
 )
 

@@ -11,7 +11,7 @@ import (
 	etcdsnapshot "go.etcd.io/etcd/client/v3/snapshot"
 	"go.uber.org/zap"
 
-	"levee.example/levee/internal/storage/snapshot"
+	"levee.example/levee/internal/transfer/snapshot"
 )
 
 // SaveBackup uses the code of `etcdctl snapshot save`, and returns the file's path.

@@ -23,7 +23,7 @@ import (
 	"levee.example/levee/internal/replication/consensus"
 	"levee.example/levee/internal/storage/integrity"
 	"levee.example/levee/internal/storage/mvcc/mvcctest"
-	"levee.example/levee/internal/storage/snapshot/archive"
+	"levee.example/levee/internal/transfer/snapshot/archive"
 )
 
 func readFile(t *testing.T, fs vfs.FS, filePath string) []byte {

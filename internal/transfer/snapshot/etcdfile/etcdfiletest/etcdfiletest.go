@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"levee.example/levee/internal/storage/mvcc"
-	"levee.example/levee/internal/storage/snapshot/etcdfile"
+	"levee.example/levee/internal/transfer/snapshot/etcdfile"
 )
 
 // CreateDatabase returns the path of a database with incompressible values, one in each revision.

@@ -10,8 +10,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"levee.example/levee/internal/storage/mvcc"
-	"levee.example/levee/internal/storage/snapshot"
-	"levee.example/levee/internal/storage/snapshot/etcdfile"
+	"levee.example/levee/internal/transfer/snapshot"
+	"levee.example/levee/internal/transfer/snapshot/etcdfile"
 )
 
 func TestImportRefusesKeysThatExceedTheBudget(t *testing.T) {

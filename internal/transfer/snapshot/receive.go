@@ -13,7 +13,7 @@ import (
 	"levee.example/levee/internal/resource/admission"
 	"levee.example/levee/internal/storage/datadir"
 	"levee.example/levee/internal/storage/raftlog"
-	"levee.example/levee/internal/storage/snapshot/archive"
+	"levee.example/levee/internal/transfer/snapshot/archive"
 )
 
 // ErrNoSpace reports a snapshot that does not fit on the disk.

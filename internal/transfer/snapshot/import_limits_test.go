@@ -9,9 +9,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
-	"levee.example/levee/internal/storage/snapshot"
-	"levee.example/levee/internal/storage/snapshot/etcdfile"
-	"levee.example/levee/internal/storage/snapshot/etcdfile/etcdfiletest"
+	"levee.example/levee/internal/transfer/snapshot"
+	"levee.example/levee/internal/transfer/snapshot/etcdfile"
+	"levee.example/levee/internal/transfer/snapshot/etcdfile/etcdfiletest"
 )
 
 func newImportOptions(t *testing.T, keyCount, valueSizeBytes int) snapshot.RestoreOptions {

@@ -7,7 +7,7 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
 	"levee.example/levee/internal/storage/mvcc"
-	"levee.example/levee/internal/storage/snapshot/etcdfile"
+	"levee.example/levee/internal/transfer/snapshot/etcdfile"
 )
 
 func TestImportedRowHasTheChecksumOfItsValue(t *testing.T) {

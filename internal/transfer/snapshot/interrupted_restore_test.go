@@ -10,7 +10,7 @@ import (
 
 	"levee.example/levee/internal/replication/consensus/protocol"
 	"levee.example/levee/internal/storage/datadir"
-	"levee.example/levee/internal/storage/snapshot"
+	"levee.example/levee/internal/transfer/snapshot"
 )
 
 var errInterrupted = errors.New("interrupted")

@@ -18,7 +18,7 @@ import (
 	"levee.example/levee/internal/base/diskio"
 	"levee.example/levee/internal/storage/datadir"
 	"levee.example/levee/internal/storage/mvcc"
-	"levee.example/levee/internal/storage/snapshot/etcdfile"
+	"levee.example/levee/internal/transfer/snapshot/etcdfile"
 	"levee.example/levee/internal/write/lease"
 )
 

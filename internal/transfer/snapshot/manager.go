@@ -23,7 +23,7 @@ import (
 	"levee.example/levee/internal/storage/integrity"
 	"levee.example/levee/internal/storage/mvcc"
 	"levee.example/levee/internal/storage/raftlog"
-	"levee.example/levee/internal/storage/snapshot/archive"
+	"levee.example/levee/internal/transfer/snapshot/archive"
 )
 
 // Options configures a Manager. Directory, Log and Store are required.

@@ -7,7 +7,7 @@ import (
 
 	"levee.example/levee/internal/replication/consensus/membership"
 	"levee.example/levee/internal/server/member/membertest"
-	"levee.example/levee/internal/storage/snapshot"
+	"levee.example/levee/internal/transfer/snapshot"
 )
 
 func TestRestoreStoresTheClusterIDOfItsBackup(t *testing.T) {

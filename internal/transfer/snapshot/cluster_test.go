@@ -26,7 +26,7 @@ import (
 	"levee.example/levee/internal/server/member"
 	"levee.example/levee/internal/server/member/config"
 	"levee.example/levee/internal/server/member/membertest"
-	"levee.example/levee/internal/storage/snapshot"
+	"levee.example/levee/internal/transfer/snapshot"
 )
 
 var plannedMigration = consensus.RestoreOptions{KeepsRevisions: true}

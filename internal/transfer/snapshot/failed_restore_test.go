@@ -11,7 +11,7 @@ import (
 
 	"levee.example/levee/internal/replication/consensus"
 	"levee.example/levee/internal/server/member/membertest"
-	"levee.example/levee/internal/storage/snapshot"
+	"levee.example/levee/internal/transfer/snapshot"
 )
 
 func TestMemberFoundsNoClusterAfterAFailedRestore(t *testing.T) {

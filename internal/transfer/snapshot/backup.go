@@ -8,7 +8,7 @@ import (
 
 	"levee.example/levee/internal/resource/admission"
 	"levee.example/levee/internal/storage/mvcc"
-	"levee.example/levee/internal/storage/snapshot/archive"
+	"levee.example/levee/internal/transfer/snapshot/archive"
 )
 
 const (

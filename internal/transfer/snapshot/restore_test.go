@@ -23,8 +23,8 @@ import (
 	"levee.example/levee/internal/storage/mvcc"
 	"levee.example/levee/internal/storage/mvcc/mvcctest"
 	"levee.example/levee/internal/storage/raftlog"
-	"levee.example/levee/internal/storage/snapshot"
-	"levee.example/levee/internal/storage/snapshot/etcdfile"
+	"levee.example/levee/internal/transfer/snapshot"
+	"levee.example/levee/internal/transfer/snapshot/etcdfile"
 )
 
 // newRestoreOptions restores into memory. The peer URL is never dialed.

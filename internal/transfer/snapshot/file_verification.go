@@ -13,7 +13,7 @@ import (
 	"levee.example/levee/internal/storage/integrity"
 	"levee.example/levee/internal/storage/mvcc"
 	"levee.example/levee/internal/storage/raftlog"
-	"levee.example/levee/internal/storage/snapshot/archive"
+	"levee.example/levee/internal/transfer/snapshot/archive"
 )
 
 // windowSizeBytes is the unit in which a streamedFile is hashed and read again.

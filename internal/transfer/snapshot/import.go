@@ -12,7 +12,7 @@ import (
 	"levee.example/levee/internal/resource/budget"
 	"levee.example/levee/internal/storage/mvcc"
 	"levee.example/levee/internal/storage/raftlog"
-	"levee.example/levee/internal/storage/snapshot/etcdfile"
+	"levee.example/levee/internal/transfer/snapshot/etcdfile"
 	"levee.example/levee/internal/write/lease"
 )
 

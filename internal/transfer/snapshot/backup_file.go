@@ -12,8 +12,8 @@ import (
 	"os"
 
 	"levee.example/levee/internal/storage/mvcc"
-	"levee.example/levee/internal/storage/snapshot/archive"
-	"levee.example/levee/internal/storage/snapshot/etcdfile"
+	"levee.example/levee/internal/transfer/snapshot/archive"
+	"levee.example/levee/internal/transfer/snapshot/etcdfile"
 )
 
 var (

@@ -9,7 +9,7 @@ import (
 	"levee.example/levee/internal/storage/datadir"
 	"levee.example/levee/internal/storage/integrity"
 	"levee.example/levee/internal/storage/mvcc"
-	"levee.example/levee/internal/storage/snapshot"
+	"levee.example/levee/internal/transfer/snapshot"
 )
 
 // nearlyFullFS accepts every write, but reports less free space than a memtable has.

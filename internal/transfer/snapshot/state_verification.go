@@ -8,7 +8,7 @@ import (
 
 	"levee.example/levee/internal/storage/integrity"
 	"levee.example/levee/internal/storage/mvcc"
-	"levee.example/levee/internal/storage/snapshot/archive"
+	"levee.example/levee/internal/transfer/snapshot/archive"
 )
 
 // verifyState checks that the files of manifest, which are below directory, are a complete generation with the manifest's state.

@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"levee.example/levee/internal/storage/mvcc"
-	"levee.example/levee/internal/storage/snapshot"
+	"levee.example/levee/internal/transfer/snapshot"
 )
 
 // After a lost write, a file of an import can have the bytes of a deleted trial import.

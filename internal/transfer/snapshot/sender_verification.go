@@ -9,7 +9,7 @@ import (
 
 	"levee.example/levee/internal/base/diskio"
 	"levee.example/levee/internal/storage/mvcc"
-	"levee.example/levee/internal/storage/snapshot/archive"
+	"levee.example/levee/internal/transfer/snapshot/archive"
 )
 
 // maxHashedFileSizeBytes is the size up to which one lost write can leave another intact file in place of a file.
