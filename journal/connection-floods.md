@@ -59,7 +59,7 @@ With all changes, rounds 0 to 22 of seed 30 passed in one run: at most 84% of th
 
 ## Still open
 
-[A later diagnosis](bug-small-client-starved.md) found another cause of these gaps, and fixed it.
+[A later diagnosis](bugs/small-client-starved.md) found another cause of these gaps, and fixed it.
 
 Seed 31, round 5, in 512 MiB has gaps of 9.4 to 12.5 s, and had 8.7 s on the same VM before. Its reads time out while hundreds of refused readers wait for the ledger's mutex,
 which a refusal takes at least four times. And the minimum receive buffers are not on the ledger: 3,000 full ones take 9% of 512 MiB, where sockets should take 5%.
@@ -68,5 +68,5 @@ Goroutines that wait for a mutex leave threads idle, so I made each yielding rea
 One of those runs reached 87% of the budget. The other runs of that round stayed at or below 82%.
 
 I also let `write_buffers` pay for the unread input above 5%. It changed nothing in that round, in which the accounted memory peaks at about 260 MiB either way: 73.5 and 76.8% of the budget, against 73.2 and 76.1%. So it was dropped, until
-[a later fix](bug-uncounted-sockets.md). Charging the minimum buffer to every connection would lower the number of clients by over a quarter.
+[a later fix](bugs/uncounted-sockets.md). Charging the minimum buffer to every connection would lower the number of clients by over a quarter.
 Ten runs of that round on 8 shared cores, with and without such changes, had 25 to 49 MiB in sockets, and at most 77% of the budget. Three had a gap of 10 s, and two had 71 and 86 MiB unaccounted.

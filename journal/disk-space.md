@@ -28,7 +28,7 @@ replicates until its reserve is almost gone, and only reports its state. That ne
 
 A silent voter is the hard case. Counted as full, it lets a rolling restart beside one full disk raise an alarm that only an operator clears. Counted as having
 room, it lets the one full voter use up its reserve, and then not even a delete commits. It counts as having room for 30 election timeouts: at 9 MB/s that is
-270 MB of the 480 MiB between the two thresholds. Faster writes [end that grace early](bug-silent-voter-uses-up-a-reserve.md).
+270 MB of the 480 MiB between the two thresholds. Faster writes [end that grace early](bugs/silent-voter-uses-up-a-reserve.md).
 
 The alarm still needs `alarm disarm`, as in etcd.
 

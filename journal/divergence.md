@@ -39,7 +39,7 @@ Two cases shaped the rest:
 
 - A member that always lags would never be checked if each new result replaced the last. It keeps one result until it has applied that index.
 - A snapshot copies the hash. With one diverged leader, one healthy voter and one empty voter, the snapshot would make it two against one, and the healthy member would be told to replace its
-  data. So the leader sends none while the voters are tied. A transfer that starts before the first comparison of the tie could still do this until [a later fix](bug-snapshot-outvotes-healthy-voter.md).
+  data. So the leader sends none while the voters are tied. A transfer that starts before the first comparison of the tie could still do this until [a later fix](bugs/snapshot-outvotes-healthy-voter.md).
 
 ## What a diverged member does
 

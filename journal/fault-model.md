@@ -21,9 +21,9 @@ Three remarks limit this.
 
 - In the second row, `a` could tell the runs apart if it knew that the second barrier had committed, because that needed the first copy's acknowledgement. It need not know that. If the originals have not rebooted, they are noticed as a damaged majority.
 - A record could also be found by the path of the data directory alone. But the pods of one node can share a state directory and all have the same path, so one cluster would keep another from being founded.
-- Without a usable state directory, several founders that all return with copies from before the growth equal a cluster that lost power then. A [sole founder waits](bug-unusable-state-directory.md).
+- Without a usable state directory, several founders that all return with copies from before the growth equal a cluster that lost power then. A [sole founder waits](bugs/unusable-state-directory.md).
 
 Only another input separates such runs: `--initial-cluster-state existing` for the reinstalled founder, and stopping the former members for a recovery.
 
-The model used to exclude cases that are not of this kind: a [founder that keeps its home directory](bug-founder-after-reboot.md), [unmounted volumes](bug-empty-store-in-place-of-data.md), an [original directory whose copy has run](bug-replaced-process.md),
-a [full state directory](bug-unusable-state-directory.md), a [changed peer URL](bug-record-of-a-former-url.md) and a [former majority that reaches a restored cluster](bug-former-majority-after-restore.md).
+The model used to exclude cases that are not of this kind: a [founder that keeps its home directory](bugs/founder-after-reboot.md), [unmounted volumes](bugs/empty-store-in-place-of-data.md), an [original directory whose copy has run](bugs/replaced-process.md),
+a [full state directory](bugs/unusable-state-directory.md), a [changed peer URL](bugs/record-of-a-former-url.md) and a [former majority that reaches a restored cluster](bugs/former-majority-after-restore.md).

@@ -38,7 +38,7 @@ write, reserving nothing for tiny requests and growing the stack in one step cha
 
 The fields are found by name and type. If a Go version changes them, a test fails, and the member leaves them alone and charges 32 KiB more.
 The table for decoding headers is 1 KiB instead of 4, because deadlines fill it. That was not measured alone. A client that ignores the setting can still fill 4 KiB.
-That adds 6.3 kB of heap to a connection, which [a later fix](bug-header-buffers.md) charges. grpc-go does not expose its decoder, so enforcing the setting needs a second HPACK parser in the frame reader, which was not built.
+That adds 6.3 kB of heap to a connection, which [a later fix](bugs/header-buffers.md) charges. grpc-go does not expose its decoder, so enforcing the setting needs a second HPACK parser in the frame reader, which was not built.
 
 ## Clients of a failed member
 
@@ -57,4 +57,4 @@ Threads need no limit of their own. Sockets take none, and disk reads run under 
 
 The small fleet test failed in one of three full test runs: four Puts were refused just after their connection had opened, in 128 MiB with 9 MiB reserved. By reading, a burst above a connection's share
 cannot wait in its socket if its HEADERS frames precede all of its DATA frames, so it is refused. Scaling the test's calls in flight with the budget made it pass, and was reverted, because that only hid the fault.
-Raising the floor of `write_streams` from 0.5 to 1.9 MiB did not help: the test failed again, so the diagnosis is unconfirmed. Its small size was skipped until [the real cause](bug-parallel-bursts-refused.md) was fixed.
+Raising the floor of `write_streams` from 0.5 to 1.9 MiB did not help: the test failed again, so the diagnosis is unconfirmed. Its small size was skipped until [the real cause](bugs/parallel-bursts-refused.md) was fixed.

@@ -23,7 +23,7 @@ These were compared by reasoning, and only the last was built.
 
 A revoke first asks the leader to mark the lease, and learns its term. The command names that term and has no effect in an entry
 of another term. Expiry works the same way. So within a term an unmarked timer proves that the lease exists, whatever apply's
-backlog. A marked or unknown lease takes a [slower path](bug-renewal-waits-for-other-lease.md), which delays no other
+backlog. A marked or unknown lease takes a [slower path](bugs/renewal-waits-for-other-lease.md), which delays no other
 lease. The price is one more round trip per revoke. It also leaves one command for revoke and expiry.
 
 Details that the argument needs:

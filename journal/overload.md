@@ -176,4 +176,4 @@ deterministic cost limit instead. It is checked between compares, so one range o
 
 The test of stalled watch streams was lowered from 2,000 stalled streams to 1,500. That hid a real limit: by calculation about 1,650 emptied `watch_send`, and 2,290 were
 admitted. The share now falls with the cube of the free fraction, and the test covers 2,300. Past what the pool holds, the monitor closes stalled connections, and their clients get no status.
-[A later fix](bug-loosened-checks.md#stalled-watchers-emptied-their-pool) changed the share again.
+[A later fix](bugs/loosened-checks.md#stalled-watchers-emptied-their-pool) changed the share again.

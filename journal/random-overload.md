@@ -88,9 +88,9 @@ These runs had one member each, on 20 cores with a load average of 60 to 220. No
 | | 128 MiB | 17623101175924431679 | 53 | 1 (87%) |
 | | 512 MiB | 18262243651182422655 | 53 | 0 (80%), with up to 109 MiB unaccounted |
 | The same, with focused rounds | 128 and 512 MiB | 9001 and 9003 | 27 | 0 (82%) |
-| With [bounded block and value buffers](bug-allocation-bursts.md) | 128 MiB | The first three, from rounds 66, 68 and 60 | 30, 30 and 16 | 0 (80%) |
-| | 2 GiB | 9005 | 16 | 1 (96%), by [TLS handshakes](bug-tls-handshake-memory.md) |
-| With that fix, and [that for closed connections](bug-refusal-memory.md) | 128 and 512 MiB | 9009 and 9007 | 6 | 0 (78%) |
+| With [bounded block and value buffers](bugs/allocation-bursts.md) | 128 MiB | The first three, from rounds 66, 68 and 60 | 30, 30 and 16 | 0 (80%) |
+| | 2 GiB | 9005 | 16 | 1 (96%), by [TLS handshakes](bugs/tls-handshake-memory.md) |
+| With that fix, and [that for closed connections](bugs/refusal-memory.md) | 128 and 512 MiB | 9009 and 9007 | 6 | 0 (78%) |
 | | 2 GiB | 9005, round 1000013 three times | 2 | 0 (65%) |
 | With all fixes, at a load average of about 50 | 128 MiB | 2870389713620498087, from round 136 | 9 | 0 (76%) |
 | | 2 GiB | 9011, from round 1000013 | 9 | 0 (75%) |

@@ -60,7 +60,7 @@ A wrong guess for the rest: separate limits on the running loads of short and lo
 
 ## Open: the CPU controller over a longer run
 
-In the simulation of 4 cores with local clients, [the p95 delay misses its target](bug-lists-exceed-cpu-delay-target.md).
+In the simulation of 4 cores with local clients, [the p95 delay misses its target](bugs/lists-exceed-cpu-delay-target.md).
 
 ## On real members
 

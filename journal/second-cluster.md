@@ -71,7 +71,7 @@ The stop is recorded in the identity. Otherwise each restart would be Verified, 
 One wrong guess: the newest committed entry that any peer had presented was first kept as one maximum. A late handshake from an earlier restore of the same backup then blocked the election for good.
 It is now kept per peer, and replaced at each handshake.
 
-That left two faults, which were fixed later: [a founder after a reboot](bug-founder-after-reboot.md), and [a second cluster that has grown](bug-grown-second-cluster.md).
+That left two faults, which were fixed later: [a founder after a reboot](bugs/founder-after-reboot.md), and [a second cluster that has grown](bugs/grown-second-cluster.md).
 
 ## Two processes of one member
 

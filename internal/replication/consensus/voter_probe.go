@@ -9,7 +9,7 @@ import (
 // maxProbeHeartbeatCount keeps a long election timeout from prolonging the wait for a voter that does not answer.
 const maxProbeHeartbeatCount = 5
 
-// hungVoterPauseDivisor limits the wait for a voter that already hangs to a fraction of the pause. See journal/bug-probe-beside-a-hung-voter.md.
+// hungVoterPauseDivisor limits the wait for a voter that already hangs to a fraction of the pause. See journal/bugs/probe-beside-a-hung-voter.md.
 const hungVoterPauseDivisor = 10
 
 // voterProbe is a handshake with every voter after a start or a pause, during which a restore or a forced recovery may have

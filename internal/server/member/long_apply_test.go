@@ -12,7 +12,7 @@ import (
 	"levee.example/levee/internal/tools/expectedfailure"
 )
 
-// Entries are applied in order, so the delay grows with the deletion. See journal/bug-large-deletion-delays-writes.md.
+// Entries are applied in order, so the delay grows with the deletion. See journal/bugs/large-deletion-delays-writes.md.
 func TestLargeDeletionDoesNotDelayOtherWrites(t *testing.T) {
 	expectedfailure.RunIntermittent(t, "a Put of another key waited", func(t *testing.T) {
 		const txnCount, keysPerTxn = 40, 128

@@ -4,7 +4,7 @@ import "time"
 
 // After Stream.DisableConnectionFlowControl, grpc-go's writer handles each cancellation only after the call's data, so timed-out writes
 // would queue without limit before the renewals. While such a client cancels many writes, the member lowers its stream window. The extension
-// of a window passes the same queue, so a write that is canceled before it sends no more. See journal/bug-canceled-writes-delay-renewals.md.
+// of a window passes the same queue, so a write that is canceled before it sends no more. See journal/bugs/canceled-writes-delay-renewals.md.
 const (
 	canceledWriteWindowBytes = 1 << 10
 	// Each reset adds resetScore and each new stream subtracts 1, so the score rises if over a quarter of the calls are canceled.

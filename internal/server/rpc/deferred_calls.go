@@ -14,7 +14,7 @@ import (
 
 // A call cannot wait in its socket if the requests of admitted calls are behind it, as in a burst whose HEADERS
 // frames precede its DATA frames. The reader then defers the call: it keeps its undecoded frames, reads
-// on, and replays them once the call is admitted or must be refused. See journal/bug-burst-cannot-wait.md.
+// on, and replays them once the call is admitted or must be refused. See journal/bugs/burst-cannot-wait.md.
 const (
 	// maxFramePayloadBytes is HTTP/2's default limit. grpc-go closes the connection at a larger frame.
 	maxFramePayloadBytes = 16 << 10

@@ -159,7 +159,7 @@ func TestOnlyTheSecondSweepReleasesTheNextStream(t *testing.T) {
 	require.Zero(t, pool.GetUsedBytes())
 }
 
-// Each request may send a whole window before any is complete. See journal/bug-burst-cannot-wait.md.
+// Each request may send a whole window before any is complete. See journal/bugs/burst-cannot-wait.md.
 func TestBurstOfLargeValuesWaits(t *testing.T) {
 	t.Parallel()
 	const callCount = 20

@@ -8,7 +8,7 @@ import (
 
 // A client sends one frame of each request in turn, so a burst delivers the window of every request before any is complete.
 // At such a burst the member lowers the connection's SETTINGS_INITIAL_WINDOW_SIZE, and the rest of each write waits in the client
-// until it has memory. grpc-go does not know of that, so frameWriter extends the window of each stream that may continue. See journal/bug-burst-cannot-wait.md.
+// until it has memory. grpc-go does not know of that, so frameWriter extends the window of each stream that may continue. See journal/bugs/burst-cannot-wait.md.
 const (
 	// A burst is a set of incomplete writes whose windows exceed 1/burstWindowsDivisor of the budget.
 	burstWindowsDivisor = 64

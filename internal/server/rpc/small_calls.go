@@ -1,7 +1,7 @@
 package rpc
 
 // Calls whose responses have begun, and writes that are applied, cannot be preempted. They can fill
-// a pool for as long as their clients read slowly. See journal/bug-small-client-starved.md.
+// a pool for as long as their clients read slowly. See journal/bugs/small-client-starved.md.
 
 // A connection may use RequestPools.SmallCallStreams once minSmallCallCount of its
 // calls have succeeded since the last one whose messages exceeded maxSmallCallBytes.

@@ -10,7 +10,7 @@ import (
 	"levee.example/levee/internal/tools/expectedfailure"
 )
 
-// The member frees a stalled response by closing its connection. See journal/bug-loosened-checks.md.
+// The member frees a stalled response by closing its connection. See journal/bugs/loosened-checks.md.
 func TestStalledListEndsAloneWhenOthersNeedItsMemory(t *testing.T) {
 	t.Parallel()
 	expectedfailure.Run(t, "another stream of the connection ended too", func(t *testing.T) {

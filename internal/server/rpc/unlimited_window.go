@@ -8,7 +8,7 @@ const unlimitedWindowBytes = 1 << 30
 // While the connection's window is exhausted, grpc-go's writer collects all streams that have data, and then sends one
 // message of each in turn. If only its socket blocks it, it sends them in the order of their submission.
 // So the window becomes unlimited, and a fixed receive buffer limits the unread input instead. HTTP/2 cannot
-// undo that, and the client sees a lowered stream window later. See journal/bug-writes-limit-renewal-rate.md.
+// undo that, and the client sees a lowered stream window later. See journal/bugs/writes-limit-renewal-rate.md.
 func (s *Stream) DisableConnectionFlowControl() {
 	// Other libraries may not read while they write, and controlQueueExtensionBytes covers only connectionWindowBytes.
 	if !s.isClientGRPCGo() {

@@ -73,7 +73,7 @@ type Options struct {
 	// It also bounds the log that a restart replays.
 	CopyDelay time.Duration
 	// CopiesSupersededValues makes the copier skip no version, so that history never keeps the log. An import needs that, because
-	// it never compacts. A member leaves it off, since most versions of a hot key are compacted soon (journal/bug-import-disk-space.md).
+	// it never compacts. A member leaves it off, since most versions of a hot key are compacted soon (journal/bugs/import-disk-space.md).
 	CopiesSupersededValues bool
 	// MaxIndexFileCount limits the index files that stay open, and separately those of the value store. Zero means the defaults.
 	MaxIndexFileCount int

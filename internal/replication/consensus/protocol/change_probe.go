@@ -7,7 +7,7 @@ import (
 )
 
 // A member whose disk hangs or is full still answers heartbeats. So the members
-// on which the next quorum depends must first store an empty entry. See journal/bug-removal-beside-hung-disk.md.
+// on which the next quorum depends must first store an empty entry. See journal/bugs/removal-beside-hung-disk.md.
 
 // changeProbeElectionTimeouts limits the wait for them.
 const changeProbeElectionTimeouts = 3

@@ -4,7 +4,7 @@ import "levee.example/levee/internal/replication/consensus/membership"
 
 // Heartbeats have their own connections, so they can keep a leader whose entries reach nobody, as with a wrong MTU.
 // Slow disks and slow links stop the commit index too, but only a loss closes the connections that carry entries.
-// See journal/bug-leader-without-replication.md.
+// See journal/bugs/leader-without-replication.md.
 
 // commitStallElectionTimeouts is how long the commit index may stand still after those connections have failed, or the log has stalled.
 const commitStallElectionTimeouts = 3

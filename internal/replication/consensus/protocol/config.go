@@ -34,7 +34,7 @@ type Config struct {
 	RecordedEntry raftlog.EntryID
 	// HasRecordOfOtherCluster is true if that record shows that the member last ran in another cluster than its data directory's.
 	HasRecordOfOtherCluster bool
-	// RecordDefect says why that record may lack voters after a reboot, with the remedy, or is empty. See journal/bug-unusable-state-directory.md.
+	// RecordDefect says why that record may lack voters after a reboot, with the remedy, or is empty. See journal/bugs/unusable-state-directory.md.
 	RecordDefect string
 	// TrustDisk lets an undamaged member count toward a majority once it has waited for all voters for TrustDiskTicks.
 	// A majority can then resume after every machine has rebooted. It is off by default because an old disk

@@ -15,7 +15,7 @@ import (
 
 // Several processes can have one member's ID, as when a machine is replaced while it still runs. The epoch of a process is
 // the barrier at which it was admitted, and only a process with the member's latest barrier counts toward a quorum.
-// "Latest" refers to the log, because a voter may store a barrier without learning that it has committed. See journal/bug-replaced-process.md.
+// "Latest" refers to the log, because a voter may store a barrier without learning that it has committed. See journal/bugs/replaced-process.md.
 
 // unappliedChange is a change in the log that is newer than the known cluster state.
 type unappliedChange struct {

@@ -3,7 +3,7 @@ package protocol
 import "levee.example/levee/internal/base/version"
 
 // A leader can commit while one follower's batches never reach it. If such a batch reaches the other voters, the fault is not the
-// follower's, and it asks for another leader: ever more rarely, since each restarts the leases. See journal/bug-follower-requests-lost.md.
+// follower's, and it asks for another leader: ever more rarely, since each restarts the leases. See journal/bugs/follower-requests-lost.md.
 
 // These durations are in election timeouts.
 const (

@@ -62,7 +62,7 @@ func handBackBesideStalledVoter(s *simulation, m []*machine) {
 	m[1].setDiskSpace(DiskSpaceAvailable)
 }
 
-// See the open case in journal/bug-nearly-full-successor.md.
+// See the open case in journal/bugs/nearly-full-successor.md.
 func TestNearlyFullSuccessorBesideAHungFollower(t *testing.T) {
 	expectedfailure.Run(t, "no write has succeeded", func(t *testing.T) {
 		sc := scenario{founderCount: 5, run: func(s *simulation, m []*machine) {

@@ -7,7 +7,7 @@ import (
 )
 
 // A voter with a hung disk still answers heartbeats. So a leader that needs it for a majority keeps its
-// leadership, although a follower may reach enough other voters. See journal/bug-hung-disk-beside-a-cut-link.md.
+// leadership, although a follower may reach enough other voters. See journal/bugs/hung-disk-beside-a-cut-link.md.
 
 // roundTripElectionTimeouts is how long a round trip shows that a peer runs. It is below commitStallElectionTimeouts, so a stopped peer causes no hand-over.
 const roundTripElectionTimeouts = 2
@@ -105,7 +105,7 @@ func (c *Core) chooseSuccessorAcrossPartition(matches func(NodeID) bool, worstSp
 }
 
 // isLogStalledInPartialPartition reports whether this member's log is stalled, and a majority without it needs an unreachable voter.
-// A transfer is impossible if the followers cannot catch up without this member's disk. See journal/bug-hung-leader-with-lagging-follower.md.
+// A transfer is impossible if the followers cannot catch up without this member's disk. See journal/bugs/hung-leader-with-lagging-follower.md.
 func (c *Core) isLogStalledInPartialPartition() bool {
 	isStalled := c.writes.running != nil &&
 		c.now-c.writes.appendStartedAt >= max(partitionedLogStallElectionTimeouts*c.ElectionTicks, 2*c.writes.lastAppendTicks)

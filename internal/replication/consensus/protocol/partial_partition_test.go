@@ -171,7 +171,7 @@ func slowAllDisksDuringSnapshot(s *simulation, m []*machine) {
 	applyToAll((*machine).kill, m[0], m[2])
 }
 
-// See the open case in journal/bug-hung-leader-with-lagging-follower.md.
+// See the open case in journal/bugs/hung-leader-with-lagging-follower.md.
 func TestNewLeaderWithStalledLogInPartialPartition(t *testing.T) {
 	expectedfailure.Run(t, "the leader without a commit in its term blocks all writes", func(t *testing.T) {
 		sc := scenario{founderCount: 3, run: func(s *simulation, m []*machine) {

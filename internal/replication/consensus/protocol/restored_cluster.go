@@ -7,7 +7,7 @@ import (
 )
 
 // The predecessor of a restored cluster may still run, or start again, and dials the restored members that have its voters' URLs.
-// They decide which of the two clusters is suspended. See journal/bug-former-majority-after-restore.md.
+// They decide which of the two clusters is suspended. See journal/bugs/former-majority-after-restore.md.
 
 const waitingForPredecessor = "the data directory was restored, but the cluster that lists this member still has a leader or a majority: " +
 	"stop all its members and restart this one to start the restored cluster, or keep the directory and start this member with a new --data-dir to rejoin them"

@@ -8,7 +8,7 @@ import (
 )
 
 // Founders that have lost their whole machines can start a second cluster, and it can grow. The real cluster dials only the
-// founders, whose exit might leave a quorum. So they commit an entry that stops every member. See journal/bug-grown-second-cluster.md.
+// founders, whose exit might leave a quorum. So they commit an entry that stops every member. See journal/bugs/grown-second-cluster.md.
 
 // secondClusterStopTicks lets the leader tell the others that the entry has committed.
 const secondClusterStopTicks = 2 * TicksPerHeartbeat

@@ -1,0 +1,95 @@
+# Journal
+
+Each entry records one design decision: the problem, the options with their measurements, what failed, and the choice.
+Entries describe the code at the time of the decision. [docs/](../docs) describes the current product.
+[bugs/](bugs) has one report for each bug, named after its symptom.
+
+## Storage
+
+- [Storage layout](storage-layout.md)
+- [The Raft log](raft-log.md)
+- [Partitioning the value store](partitioned-values.md)
+- [Log retention, catch-up and snapshots](retention.md)
+- [Snapshots, backups and the etcd import](snapshots.md)
+- [What the verification of files costs](verification-cost.md)
+- [Quota, full disks and restarts](disk-space.md)
+- [Checks of the recovery from a full disk](full-disk-checks.md)
+- [Changing formats in a running cluster](format-upgrades.md)
+- [Export to etcd](etcd-export.md)
+
+## Replication and recovery
+
+- [Consensus: a deterministic core, few wakeups, and batches that follow the load](consensus.md)
+- [Catch-up at full scale](catch-up.md)
+- [Feeding learners through followers](learner-relay.md)
+- [One member's limits must not stop the others](slow-leader.md)
+- [Recovering from old, empty and corrupt disks](disk-recovery.md)
+- [Keeping recovery from starting a second cluster](second-cluster.md)
+- [Revisions after a recovery, and stale backups](revision-bump.md)
+- [Detecting a diverged member](divergence.md)
+- [What the fault model excludes](fault-model.md)
+
+## Writes and leases
+
+- [The write path: from two cores per member towards one](write-path.md)
+- [Commands and apply](apply.md)
+- [Stalls of apply under random overload](apply-stalls.md)
+- [Leases](leases.md)
+- [Operation speed: a yardstick against etcd, and its worst rows](operation-speed.md)
+
+## Lists
+
+- [Sharing among thousands of lists, and on slow disks](list-sharing.md)
+- [Making lists converge](list-convergence.md)
+- [List scheduling](list-scheduling.md)
+- [Descending lists, sorts and long keys](list-orders.md)
+- [Compressed blocks in the list cache](list-compression.md)
+- [The encodings of compressed responses](compression.md)
+- [The working memory of reads](read-memory.md)
+
+## Watches
+
+- [Watches: a sender that never blocks, and one history reader](watch-history.md)
+- [Watch fan-out](watch-fan-out.md)
+- [Watches at scale: catch-up, large batches and 100,000 watchers](watch-scale.md)
+- [Which limits of watches and leases are bugs](watch-and-lease-limits.md)
+
+## Memory and scheduling
+
+- [One memory ledger](memory-ledger.md)
+- [Checking cgroup v2 without a machine that has it](cgroups.md)
+- [One scheduler for bulk work](scheduler.md)
+- [Pacing: keeping writes alive while lists take the CPUs](pacing.md)
+- [Overload: what the reservations missed](overload.md)
+- [Overload that nobody chose](random-overload.md)
+- [Finding the client that causes the load](load-attribution.md)
+
+## Transport and clients
+
+- [Transport: grpc-go, driven at the level of bytes](transport.md)
+- [One response writer and one stall rule](stall-rule.md)
+- [Floods from more connections than calls that fit](connection-floods.md)
+- [Idle clients](idle-clients.md)
+- [A client that survives failures](client.md)
+- [Running Kubernetes on Levee](kubernetes.md)
+- [Three behaviors of etcd](etcd-behaviors.md)
+
+## Measurement and checking
+
+- [Baseline](baseline.md)
+- [The storm's roofline, and the way to it](roofline.md)
+- [The storm benchmark](storm-benchmark.md)
+- [The storm set](storm-set.md)
+- [Growth on one machine](growth.md)
+- [Separate machines: the network is the limit](separate-machines.md)
+- [What the fixes of 0.3.0 cost in the storm](cost-of-fixes.md)
+- [Checking the promises from outside](fault-checking.md)
+- [Bugs found](bugs-found.md)
+- [Suspected bugs that are limits](accepted-limits.md)
+- [Processes that got SIGKILL on a shared machine](unexplained-kills.md)
+
+## Background
+
+- [Prior art: bounded-memory reads, watches and Raft logs](prior-art.md)
+- [What the code assumes of its libraries](library-assumptions.md)
+- [Packaging and the status command](packaging.md)
