@@ -52,6 +52,7 @@ func TestWriteFixtures(t *testing.T) {
 	if !*writesFixtures {
 		t.Skip("run `make format-fixtures`")
 	}
+	require.NotContains(t, releasedArchiveHashes, version.Levee, "the fixtures of a released version must not be regenerated")
 	ctx, directory := t.Context(), t.TempDir()
 	cluster, err := localcluster.Start(ctx, localcluster.Options{
 		Command: []string{membertest.BuildBinary(t), "serve"}, MemberCount: 1, DataDirectory: directory,

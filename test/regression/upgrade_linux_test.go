@@ -1,6 +1,7 @@
 package regression
 
 import (
+	"fmt"
 	"os/exec"
 	"path/filepath"
 	"slices"
@@ -23,7 +24,7 @@ const (
 )
 
 // releasedFormats has the cluster format version of each earlier release, by the name of its binary.
-var releasedFormats = map[string]version.Format{"levee-0.1.0": version.Format1, "levee-0.2.0": version.Format2}
+var releasedFormats = map[string]version.Format{"levee-0.1.0": version.Format1, "levee-0.2.0": version.Format2, "levee-0.3.0": version.Format3}
 
 // upgradeScenario is a cluster that the released binary has founded.
 type upgradeScenario struct {
@@ -153,7 +154,7 @@ func testReleasedBinaryIsRefusedAfterUpgrade(t *testing.T, releasedBinaryName st
 		member.ExtraEnvironment = nil
 		require.NoError(t, member.Start())
 		s.waitUntil("the released binary exits", func() bool { return !member.IsRunning() })
-		require.Regexp(t, `has format version "?3`, member.GetExitError())
+		require.Regexp(t, fmt.Sprintf(`has format version "?[3-%d]`, version.MaxFormat), member.GetExitError())
 		member.ExtraEnvironment = environment
 	}
 	// Without the third member, the two serve only if they have kept their data and their witnesses.

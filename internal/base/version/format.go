@@ -12,8 +12,10 @@ const (
 	Format2 Format = 2
 	// Format3 is the format of release 0.3.0.
 	Format3 Format = 3
+	// Format4 is the format of release 0.4.0.
+	Format4 Format = 4
 	// MaxFormat is the highest format that this build supports. It supports every lower one.
-	MaxFormat = Format3
+	MaxFormat = Format4
 )
 
 // ResolveFormat returns Format1 for the zero value, because release 0.1.0 omits every Format field.

@@ -99,14 +99,14 @@ func TestUnknownFormatVersionIsRefused(t *testing.T) {
 		f := newSmallSegmentFixture(t, mvcc.Options{FS: fs})
 		f.Put("key", "value")
 		f.Flush()
-		mvcc.SetIndexFormatVersion(t, f.Store, "4")
+		mvcc.SetIndexFormatVersion(t, f.Store, "99")
 		require.NoError(t, f.Store.Close())
 		damageFiles(t, fs, path.Join(mvcctest.StoreDirectory, pattern), func(contents []byte) []byte {
-			contents[4] = 4
+			contents[4] = 99
 			return contents
 		})
 		_, err := mvcc.Open(mvcc.Options{FS: fs, Directory: mvcctest.StoreDirectory, Log: f.Log})
-		require.ErrorContains(t, err, "format version 4", pattern)
+		require.ErrorContains(t, err, "format version 99", pattern)
 		require.NotErrorIs(t, err, mvcc.ErrCorrupt, pattern)
 	}
 }
@@ -115,10 +115,10 @@ func TestUnknownIndexVersionIsRefused(t *testing.T) {
 	fs := vfs.NewMem()
 	f := newSmallSegmentFixture(t, mvcc.Options{FS: fs})
 	f.Put("key", "value")
-	mvcc.SetIndexFormatVersion(t, f.Store, "4")
+	mvcc.SetIndexFormatVersion(t, f.Store, "99")
 	require.NoError(t, f.Store.Close())
 	_, err := mvcc.Open(mvcc.Options{FS: fs, Directory: mvcctest.StoreDirectory, Log: f.Log})
-	require.ErrorContains(t, err, `format version "4"`)
+	require.ErrorContains(t, err, `format version "99"`)
 	require.NotErrorIs(t, err, mvcc.ErrCorrupt)
 }
 

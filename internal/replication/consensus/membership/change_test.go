@@ -39,8 +39,8 @@ func TestApplyLeavesTheOldStateUnchanged(t *testing.T) {
 	decoded, err := DecodeState(encoded)
 	require.NoError(t, err)
 	require.Equal(t, decoded, state)
-	_, err = DecodeState([]byte(`{"version":4}`))
-	require.ErrorContains(t, err, "format version 4")
+	_, err = DecodeState([]byte(`{"version":99}`))
+	require.ErrorContains(t, err, "format version 99")
 }
 
 func TestCheckQuorumIsKept(t *testing.T) {

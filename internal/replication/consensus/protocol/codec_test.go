@@ -73,14 +73,14 @@ func TestDecodersRefuseLocalMessagesAndUnknownVersions(t *testing.T) {
 		require.ErrorIs(t, err, errMalformed, messageType)
 	}
 	entry := raftlog.StoredEntry{Entry: &raftpb.Entry{Data: []byte{byte(version.MaxFormat + 1)}}}
-	require.ErrorContains(t, new(Disk).decodeEntry(entry, &ApplyResult{}), "format version 4")
+	require.ErrorContains(t, new(Disk).decodeEntry(entry, &ApplyResult{}), fmt.Sprintf("format version %d", version.MaxFormat+1))
 	disk := &simulatedDisk{directoryImage: directoryImage{identity: []byte(`{"version":2}`)}}
 	_, err := ReadIdentity(disk)
 	require.ErrorContains(t, err, "format version 2")
 	change, err := proto.Marshal(&raftpb.ConfChangeV2{Context: []byte{byte(version.MaxFormat + 1)}})
 	require.NoError(t, err)
 	_, err = decodeChange(&raftpb.Entry{Type: raftpb.EntryConfChangeV2.Enum(), Data: change})
-	require.ErrorContains(t, err, "format version 4")
+	require.ErrorContains(t, err, fmt.Sprintf("format version %d", version.MaxFormat+1))
 }
 
 func TestRemoteErrorKeepsItsClass(t *testing.T) {
