@@ -21,10 +21,9 @@ const (
 	formatVersionMetric = "levee_cluster_format_version"
 	// revisionsPerUpgradeStep is the number of writes that each mix of binaries must commit.
 	revisionsPerUpgradeStep = 300
+	// previousBinaryName is the release from which a rolling upgrade starts. It has version.MinPeerFormat.
+	previousBinaryName = "levee-0.3.0"
 )
-
-// releasedFormats has the cluster format version of each earlier release, by the name of its binary.
-var releasedFormats = map[string]version.Format{"levee-0.1.0": version.Format1, "levee-0.2.0": version.Format2, "levee-0.3.0": version.Format3}
 
 // upgradeScenario is a cluster that the released binary has founded.
 type upgradeScenario struct {
@@ -32,10 +31,10 @@ type upgradeScenario struct {
 	releasedBinary, currentBinary string
 }
 
-// runForEachRelease runs test once for the binary of each earlier release.
-func runForEachRelease(t *testing.T, test func(t *testing.T, releasedBinaryName string)) {
+// runForEachEarlierRelease runs test once for the binary of each release before previousBinaryName.
+func runForEachEarlierRelease(t *testing.T, test func(t *testing.T, releasedBinaryName string)) {
 	t.Parallel()
-	for name := range releasedFormats {
+	for _, name := range []string{"levee-0.1.0", "levee-0.2.0"} {
 		t.Run(name, func(t *testing.T) { test(t, name) })
 	}
 }
@@ -73,13 +72,8 @@ func (s *upgradeScenario) waitForUpgrade() {
 }
 
 func TestRollingUpgradeFromReleaseUnderLoad(t *testing.T) {
-	runForEachRelease(t, testRollingUpgradeFromReleaseUnderLoad)
-}
-
-func testRollingUpgradeFromReleaseUnderLoad(t *testing.T, releasedBinaryName string) {
-	s := startUpgradeScenario(t, releasedBinaryName, 1)
+	s := startUpgradeScenario(t, previousBinaryName, 1)
 	voters, learner := s.GetVoters(), s.GetLearners()[0]
-	s.AllowEarlierRelease()
 	workload := verify.StartWorkload(t.Context(), s.Session, 1)
 	waitForWrites := func() {
 		require.NoError(t, s.WaitUntilReady(s.newContext()))
@@ -102,7 +96,7 @@ func testRollingUpgradeFromReleaseUnderLoad(t *testing.T, releasedBinaryName str
 		require.NoError(t, s.MoveLeader(s.newContext(), step.leader))
 		waitForWrites()
 	}
-	require.EqualValues(t, releasedFormats[releasedBinaryName], s.readMetric(voters[0], formatVersionMetric), "the learner still runs the released binary")
+	require.EqualValues(t, version.MinPeerFormat, s.readMetric(voters[0], formatVersionMetric), "the learner still runs the released binary")
 
 	s.replaceBinary(learner, s.currentBinary)
 	waitForWrites()
@@ -115,11 +109,7 @@ func testRollingUpgradeFromReleaseUnderLoad(t *testing.T, releasedBinaryName str
 }
 
 func TestSnapshotsCrossReleasesDuringUpgrade(t *testing.T) {
-	runForEachRelease(t, testSnapshotsCrossReleasesDuringUpgrade)
-}
-
-func testSnapshotsCrossReleasesDuringUpgrade(t *testing.T, releasedBinaryName string) {
-	s := startUpgradeScenario(t, releasedBinaryName, 0)
+	s := startUpgradeScenario(t, previousBinaryName, 0)
 	upgraded, released := s.GetMembers()[0], s.GetMembers()[1]
 	s.replaceBinary(upgraded, s.currentBinary)
 	revision := s.putKey(upgraded, "key")
@@ -134,11 +124,7 @@ func testSnapshotsCrossReleasesDuringUpgrade(t *testing.T, releasedBinaryName st
 }
 
 func TestReleasedBinaryIsRefusedAfterUpgrade(t *testing.T) {
-	runForEachRelease(t, testReleasedBinaryIsRefusedAfterUpgrade)
-}
-
-func testReleasedBinaryIsRefusedAfterUpgrade(t *testing.T, releasedBinaryName string) {
-	s := startUpgradeScenario(t, releasedBinaryName, 0)
+	s := startUpgradeScenario(t, previousBinaryName, 0)
 	members := s.GetMembers()
 	for _, member := range members {
 		s.replaceBinary(member, s.currentBinary)
@@ -169,4 +155,33 @@ func testReleasedBinaryIsRefusedAfterUpgrade(t *testing.T, releasedBinaryName st
 	s.replaceBinary(joiner, s.currentBinary)
 	s.waitForUpgrade()
 	s.requireKeyEverywhere(revision)
+}
+
+func TestEarlierReleaseIsUpgradedOnlyWithAllMembersStopped(t *testing.T) {
+	runForEachEarlierRelease(t, func(t *testing.T, releasedBinaryName string) {
+		s := startUpgradeScenario(t, releasedBinaryName, 0)
+		members := s.GetMembers()
+		revision := s.putKey(members[0], "key")
+
+		s.replaceBinary(members[0], s.currentBinary)
+		s.waitUntil("the upgraded member names the upgrade steps", func() bool {
+			response, err := members[0].GetStatus(s.newContext())
+			return err == nil && strings.Contains(strings.Join(response.Errors, ""), "A rolling upgrade starts from release 0.3.0")
+		})
+		s.putKey(members[1], "during")
+		s.replaceBinary(members[0], s.releasedBinary)
+		require.NoError(t, s.WaitUntilReady(s.newContext()))
+		s.requireKeyEverywhere(revision)
+
+		require.NoError(t, s.KillMembers(members...))
+		for _, member := range members {
+			member.ExtraEnvironment = []string{"MEMBER_BINARY=" + s.currentBinary}
+		}
+		require.NoError(t, s.StartMembers(members[:2]...))
+		s.putKey(members[0], "after")
+		require.NoError(t, s.StartMembers(members[2]))
+		require.NoError(t, s.WaitUntilReady(s.newContext()))
+		s.waitForUpgrade()
+		s.requireKeyEverywhere(revision)
+	})
 }

@@ -16,6 +16,8 @@ const (
 	Format4 Format = 4
 	// MaxFormat is the highest format that this build supports. It supports every lower one.
 	MaxFormat = Format4
+	// MinPeerFormat is the lowest MaxFormat of a member to which this build connects.
+	MinPeerFormat = Format3
 )
 
 // ResolveFormat returns Format1 for the zero value, because release 0.1.0 omits every Format field.

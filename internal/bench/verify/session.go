@@ -177,9 +177,6 @@ func (s *Session) ReadFinalState(ctx context.Context) {
 	}
 }
 
-// AllowEarlierRelease sets check.Options.HasEarlierRelease.
-func (s *Session) AllowEarlierRelease() { s.options.Check.HasEarlierRelease = true }
-
 // CheckRound follows ReadFinalState. It checks the round and starts the next one.
 func (s *Session) CheckRound() (*history.History, check.Result) {
 	s.Observer.Stop()

@@ -118,7 +118,7 @@ func (n *Node) startBootstrap(mayFoundCluster bool, removedID NodeID) error {
 			return err
 		}
 	}
-	bootstrap.LocationMistake, bootstrap.RecordDefect = n.recorder.findLocationMistake(), n.recorder.defect
+	bootstrap.DataDirectoryMismatch, bootstrap.RecordDefect = n.recorder.findDataDirectoryMismatch(), n.recorder.defect
 	n.config.HasWaitedForCallers = true
 	// A member that may not found a cluster does not vouch for the founders' configuration either.
 	if bootstrap.MayFoundCluster() {

@@ -46,8 +46,8 @@ func (r *clusterRecorder) importLocationFile(witnessPath string) error {
 	return err
 }
 
-// findLocationMistake returns the evidence that this member's data is not in its empty data directory, with the remedy, or "".
-func (r *clusterRecorder) findLocationMistake() string {
+// findDataDirectoryMismatch returns the evidence that this member's data is not in its empty data directory, with the remedy, or "".
+func (r *clusterRecorder) findDataDirectoryMismatch() string {
 	last := r.record.Location
 	if last.Path == "" || last == r.location {
 		return ""

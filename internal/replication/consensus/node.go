@@ -90,8 +90,8 @@ type Node struct {
 	hasMetOwnCluster bool
 	// peerProposalLimits holds the MaxProposalBytes of each peer's last handshake.
 	peerProposalLimits map[NodeID]int
-	// duplicateReason is set from a peer's refusal of this process as a duplicate until a peer accepts it.
-	duplicateReason string
+	// refusalReason describes the last handshake that failed with RefusalDuplicate or RefusalOldFormat. A new connection clears it.
+	refusalReason string
 }
 
 // view is the immutable part of the state that is read without the mutex.
@@ -404,8 +404,8 @@ func (n *Node) GetStatus() Status {
 		return Status{WaitingReason: n.bootstrapReason}
 	}
 	status := n.core.GetStatus()
-	if status.Leader == 0 && n.duplicateReason != "" {
-		status.WaitingReason = n.duplicateReason
+	if status.Leader == 0 && n.refusalReason != "" {
+		status.WaitingReason = n.refusalReason
 	}
 	return status
 }

@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -44,6 +43,9 @@ type callingMember struct {
 
 func (h *peerHandler) Authorize(credentials peer.Credentials, urls []string) *peer.Refusal {
 	n, presented := (*Node)(h), convertCredentials(credentials)
+	if presented.NodeID == 0 {
+		return &peer.Refusal{Code: peer.RefusalOldFormat, Reason: "the peer has presented no credentials: upgrade its levee binary to release 0.3.0 or later"}
+	}
 	if len(credentials.History) > 0 {
 		if err := json.Unmarshal(credentials.History, &presented.History); err != nil {
 			return &peer.Refusal{Code: peer.RefusalUnavailable, Reason: "decode the history in the credentials: " + err.Error()}
@@ -64,9 +66,10 @@ func (h *peerHandler) Authorize(credentials peer.Credentials, urls []string) *pe
 	switch err := n.core.AuthorizePeer(presented); {
 	case err == nil:
 		if err := protocol.CheckPeerFormat(known, credentials.MaxFormat); err != nil {
+			n.refusalReason = fmt.Sprintf("refused the member %s: %v", known.DescribeMember(presented.NodeID), err)
 			return &peer.Refusal{Code: peer.RefusalOldFormat, Reason: err.Error()}
 		}
-		n.peerProposalLimits[presented.NodeID] = cmp.Or(credentials.MaxProposalBytes, peerMessageMarginBytes)
+		n.peerProposalLimits[presented.NodeID] = credentials.MaxProposalBytes
 		return nil
 	case errors.Is(err, ErrMemberRemoved):
 		return &peer.Refusal{Code: peer.RefusalRemoved, Reason: err.Error()}
@@ -128,7 +131,7 @@ func (h *peerHandler) HandleRefusal(id uint64, refusal *peer.Refusal) {
 	case peer.RefusalRestored, peer.RefusalRestoreSuspended:
 		n.core.SetVoterRestored(NodeID(id), refusal.Code == peer.RefusalRestored)
 	case peer.RefusalDuplicate:
-		n.duplicateReason = refusal.Reason
+		n.refusalReason = refusal.Reason
 	default: // The transport dials again.
 	}
 }
@@ -146,7 +149,7 @@ func (h *peerHandler) HandleConnected(id uint64, lane peer.Lane) {
 		if lane == peer.LaneReplication {
 			n.core.SetReplicationConnected(NodeID(id), true)
 		}
-		n.duplicateReason = ""
+		n.refusalReason = ""
 		n.core.HandleConnected(NodeID(id))
 		n.unlock()
 	}

@@ -93,7 +93,7 @@ func (t *Transport) serveConnection(connection net.Conn, releaseSlot func()) err
 	defer context.AfterFunc(r.ctx, func() { closeConnection(connection) })()
 
 	nonce := rand.Uint64()
-	if err := writeHandshake(connection, welcome{Incarnation: t.options.Incarnation, Nonce: nonce, Credentials: new(handler.GetCredentials())}); err != nil {
+	if err := writeHandshake(connection, welcome{Incarnation: t.options.Incarnation, Nonce: nonce, Credentials: handler.GetCredentials()}); err != nil {
 		return err
 	}
 	var echo confirmation

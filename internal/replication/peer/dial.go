@@ -101,12 +101,10 @@ func (t *Transport) dialRemote(ctx context.Context, r *remote, purpose purpose) 
 			failures = append(failures, err)
 			continue
 		}
-		if answer.Credentials != nil {
-			// The error is not a *Refusal, which would be taken for the peer's verdict on this member.
-			if refusal := t.options.Handler.Authorize(*answer.Credentials, []string{rawURL}); refusal != nil {
-				failures = append(failures, errors.New(refusal.Reason), connection.Close())
-				continue
-			}
+		// The error is not a *Refusal, which would be taken for the peer's verdict on this member.
+		if refusal := t.options.Handler.Authorize(answer.Credentials, []string{rawURL}); refusal != nil {
+			failures = append(failures, errors.New(refusal.Reason), connection.Close())
+			continue
 		}
 		connection.unregister = r.registerConnection(connection.Conn, answer.Incarnation, true)
 		if err := errors.Join(writeHandshake(connection, confirmation{answer.Nonce}), connection.SetDeadline(time.Time{})); err != nil {

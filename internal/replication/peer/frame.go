@@ -47,8 +47,7 @@ type welcome struct {
 	Refusal            *Refusal `json:",omitempty"`
 	Description        []byte   `json:",omitempty"`
 	Incarnation, Nonce uint64
-	// Credentials is nil if the acceptor is of release 0.1.0.
-	Credentials *Credentials `json:",omitempty"`
+	Credentials        Credentials `json:",omitzero"`
 }
 
 type confirmation struct{ Nonce uint64 }

@@ -43,7 +43,7 @@ type Credentials struct {
 	HasLeader                      bool
 	// MaxFormat is the highest cluster format version that the member supports.
 	MaxFormat version.Format
-	// MaxProposalBytes is the largest request of another member that fits into this member's memory. Release 0.1.0 omits it.
+	// MaxProposalBytes is the largest request of another member that fits into this member's memory.
 	MaxProposalBytes int `json:",omitempty"`
 	// History is opaque to the transport.
 	History json.RawMessage `json:",omitempty"`

@@ -47,8 +47,6 @@ type Options struct {
 	// compaction, returns errors of any code, names no last delivered revision, and
 	// after a snapshot cancels an idle watch as compacted despite its later progress.
 	IsEtcd bool
-	// HasEarlierRelease accepts what Levee did before 0.3.0, as etcd does: the header of a watch response can be ahead of its events.
-	HasEarlierRelease bool
 }
 
 // Result is the outcome of CheckHistory.

@@ -185,7 +185,7 @@ func (s *streamChecker) checkEvents(response *history.WatchResponse, cursor *wat
 		s.fragmentWatchID, s.fragmentRevision = response.WatchID, response.HeaderRevision
 	} else if skipped := cursor.findSkippedEvent(cursor.lastEventRevision); skipped != nil {
 		return newViolation(WatchDelivery, "it splits revision %d before the event %+v", cursor.lastEventRevision, *skipped)
-	} else if skipped := cursor.findSkippedEvent(response.HeaderRevision); skipped != nil && !s.options.IsEtcd && !s.options.HasEarlierRelease {
+	} else if skipped := cursor.findSkippedEvent(response.HeaderRevision); skipped != nil && !s.options.IsEtcd {
 		return newViolation(WatchDelivery, "%+v: header revision %d covers the undelivered event %+v", cursor.Watch, response.HeaderRevision, *skipped)
 	}
 	if response.HeaderRevision < cursor.lastEventRevision {

@@ -103,8 +103,8 @@ type Bootstrap struct {
 	LeftoverWitness *witness.Record
 	// FormerVoters are the other voters of the cluster in which this member last ran.
 	FormerVoters []membership.Member
-	// LocationMistake says why the member's data must be elsewhere, or is empty.
-	LocationMistake string
+	// DataDirectoryMismatch says why the member's data must be elsewhere, or is empty.
+	DataDirectoryMismatch string
 	// EvidencePaths are the files that the previous three fields come from.
 	EvidencePaths []string
 	// RecordDefect is Config.RecordDefect.
@@ -127,7 +127,7 @@ func (b Bootstrap) findFoundingObstacle() string {
 		_, isListed := b.Initial.GetMemberByPeerURL(voter.PeerURLs)
 		return !isListed
 	})
-	evidence := b.LocationMistake
+	evidence := b.DataDirectoryMismatch
 	if evidence == "" && hasUnlistedVoter {
 		evidence = fmt.Sprintf("this member last ran in a cluster of %d voters, and --initial-cluster does not list them all: start the others, so that it rejoins them", voterCount)
 	}
@@ -244,7 +244,7 @@ func (b Bootstrap) ChooseIdentity(descriptions map[NodeID]Description, isFinal b
 	case !b.IsNew:
 		return nil, "waiting for a member of an existing cluster to answer at the URLs of --initial-cluster; " +
 			"founding a cluster needs a data directory that no member or unfinished restore has used, and --initial-cluster-state=new", nil
-	case b.LocationMistake != "" && isFinal && len(silent) == 0:
+	case b.DataDirectoryMismatch != "" && isFinal && len(silent) == 0:
 		return nil, "", errors.New(obstacle)
 	case obstacle != "":
 		return nil, obstacle, nil

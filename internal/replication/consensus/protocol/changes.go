@@ -237,7 +237,7 @@ func (c *Core) sendStatus() {
 	status := followerStatus{Term: c.term, AppliedIndex: c.applied.Index, IsVerified: c.recovery.isVerified, IsRelayed: c.relay.source != 0, DiskSpace: c.diskSpace}
 	status.MaxFormat, status.Epoch = c.MaxFormat, c.recovery.epoch
 	status.QuorumRoundTripTicks, status.ReserveBytes = c.getQuorumRoundTripTicks(), c.getReportedReserveBytes()
-	if leader := c.peers[c.leader]; leader != nil && c.known.GetFormat() >= version.Format3 {
+	if leader := c.peers[c.leader]; leader != nil {
 		status.HasReplicationFailed, status.HasLostRequests = leader.replication.hasFailed, c.hasLostRequests()
 		status.Suspension, status.ConnectedVoterIDs = c.getSuspensionCause(), c.getConnectedVoterIDs()
 	}
@@ -255,7 +255,7 @@ func (c *Core) handleFollowerStatus(from NodeID, status followerStatus) {
 	process := &c.leading.getFollower(from).process
 	process.isVerified = process.isVerified || status.IsVerified
 	process.appliedIndex = max(process.appliedIndex, status.AppliedIndex)
-	process.maxFormat = version.ResolveFormat(status.MaxFormat)
+	process.maxFormat = status.MaxFormat
 	c.leading.getFollower(from).diskSpace = diskSpaceReport{space: status.DiskSpace, receivedAt: c.now, reserveBytes: status.ReserveBytes}
 	process.quorumRoundTripTicks, process.hasReplicationFailed = status.QuorumRoundTripTicks, status.HasReplicationFailed
 	process.connectedVoterIDs = status.ConnectedVoterIDs

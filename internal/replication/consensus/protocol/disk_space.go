@@ -58,7 +58,7 @@ func (c *Core) SetDiskSpace(space DiskSpace) {
 func (c *Core) SetFreeDiskBytes(freeBytes int64) { c.freeDiskBytes = freeBytes }
 
 func (c *Core) getReportedReserveBytes() int64 {
-	if c.diskSpace != DiskSpaceLow || !c.usesEpochs() {
+	if c.diskSpace != DiskSpaceLow {
 		return 0
 	}
 	return c.freeDiskBytes
@@ -157,7 +157,7 @@ func (c *Core) FindVoterUsingReserve() (voter NodeID) {
 // isBarrierBlockedByFullDisks reports whether this member leads, and a voter awaits a barrier that too few others can store.
 // The voters with full disks answer heartbeats, so the leader stays, and must itself start the unanimous election.
 func (c *Core) isBarrierBlockedByFullDisks() bool {
-	if c.leading == nil || !c.usesEpochs() {
+	if c.leading == nil {
 		return false
 	}
 	var fullCount, waitingCount, storingCount int

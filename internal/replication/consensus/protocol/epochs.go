@@ -8,7 +8,6 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"levee.example/levee/internal/base/version"
 	"levee.example/levee/internal/replication/consensus/membership"
 	"levee.example/levee/internal/storage/raftlog"
 )
@@ -73,10 +72,10 @@ func (c *Core) getEpoch(id NodeID) raftlog.EntryID {
 	return epoch
 }
 
-// usesEpochs reports whether the cluster has an ID and Format3 once this member's whole log is applied.
-func (c *Core) usesEpochs() bool {
-	return (c.known.GetFinalClusterID() != 0 && c.known.GetFormat() >= version.Format3) ||
-		slices.ContainsFunc(c.unappliedChanges, func(unapplied unappliedChange) bool { return unapplied.change.GetRequiredFormat() >= version.Format3 })
+// isInitializedInLog reports whether the cluster has its final ID once this member's whole log is applied.
+// A cluster's first change is membership.ChangeInitialize, which would overwrite the epochs of an earlier barrier.
+func (c *Core) isInitializedInLog() bool {
+	return c.known.GetFinalClusterID() != 0 || len(c.unappliedChanges) > 0
 }
 
 // sendWithEpoch sends a request with the receiver's epoch, and a response with that of this process.

@@ -9,9 +9,14 @@ import (
 	"levee.example/levee/internal/replication/consensus/membership"
 )
 
-// CheckPeerFormat returns an error if a peer that supports at most peerMaxFormat cannot read the log of the cluster known.
+// CheckPeerFormat returns an error if this member of the cluster known must refuse a peer that supports at most peerMaxFormat.
 func CheckPeerFormat(known membership.State, peerMaxFormat version.Format) error {
-	if supported := version.ResolveFormat(peerMaxFormat); supported < known.GetFormat() {
+	switch supported := version.ResolveFormat(peerMaxFormat); {
+	case supported < version.MinPeerFormat:
+		return fmt.Errorf("a member of release %s cannot connect to one that supports only format version %d: upgrade its levee binary. "+
+			"A rolling upgrade starts from release 0.3.0. From an earlier release, upgrade every member to 0.3.0 first, or stop all members and start them with %[1]s",
+			version.Levee, supported)
+	case supported < known.GetFormat():
 		return fmt.Errorf("the cluster uses format version %d, and the connecting member supports at most version %d: upgrade its levee binary",
 			known.GetFormat(), supported)
 	}
@@ -40,15 +45,11 @@ func (c *Core) proposeInitialization() {
 	}
 	change := membership.Change{Kind: membership.ChangeInitialize, State: c.cluster}
 	change.State.ClusterID, change.State.NeedsRevisionBump = c.Random.Uint64()|1, false
-	if common > c.cluster.GetFormat() {
-		change.State.Format = common
-	}
-	if c.cluster.NeedsRevisionBump && change.State.GetFormat() >= version.Format2 {
+	change.State.Format = max(c.cluster.GetFormat(), common, version.MinPeerFormat)
+	change.State.TokenHash, change.State.BranchTime = c.getProvenTokenHash(), c.GetUnixMicroseconds()
+	change.State.FoundingTime = change.State.BranchTime
+	if c.cluster.NeedsRevisionBump {
 		change.RevisionFloor = c.GetRevisionFloor()
-	}
-	if change.State.GetFormat() >= version.Format3 {
-		change.State.TokenHash, change.State.BranchTime = c.getProvenTokenHash(), c.GetUnixMicroseconds()
-		change.State.FoundingTime = change.State.BranchTime
 	}
 	c.appendChange(change)
 }
@@ -66,11 +67,9 @@ func (c *Core) proposeUpgrade() (isDue bool) {
 	if c.cluster.GetFormat() >= c.MaxFormat {
 		return false
 	}
-	common := c.getCommonFormat()
-	change := membership.Change{Kind: membership.ChangeUpgrade, Format: common}
-	if common >= version.Format3 {
-		change.TokenHash = c.getProvenTokenHash()
-	}
+	// A member that is down can return only with a release that supports MinPeerFormat.
+	common := max(c.getCommonFormat(), version.MinPeerFormat)
+	change := membership.Change{Kind: membership.ChangeUpgrade, Format: common, TokenHash: c.getProvenTokenHash()}
 	if isDue = common > c.cluster.GetFormat(); isDue && c.appendChange(change) {
 		c.Logger.Info("raising the cluster format version, because every member supports it", "format_version", common)
 	}

@@ -79,7 +79,7 @@ type followerProcess struct {
 	maxFormat version.Format
 	// barrierIndex is the entry that this process must apply to become Verified, or zero.
 	barrierIndex uint64
-	// hasEpoch is false if that barrier precedes Format3.
+	// hasEpoch is false in the election that founds the cluster.
 	hasEpoch   bool
 	isAdmitted bool
 	// isRelayed is true while the process fetches its entries from a follower.

@@ -1,7 +1,5 @@
 package protocol
 
-import "levee.example/levee/internal/base/version"
-
 // A leader can commit while one follower's batches never reach it. If such a batch reaches the other voters, the fault is not the
 // follower's, and it asks for another leader: ever more rarely, since each restarts the leases. See journal/bugs/follower-requests-lost.md.
 
@@ -34,7 +32,7 @@ func (c *Core) handleReplicationFailure(id NodeID) {
 // probeWithLostBatch runs when batch times out.
 func (c *Core) probeWithLostBatch(batch *sentBatch) {
 	report := &c.proposals.lossReport
-	if !batch.wasInterrupted || batch.term != c.term || c.now < report.nextProbeAt || c.known.GetFormat() < version.Format3 {
+	if !batch.wasInterrupted || batch.term != c.term || c.now < report.nextProbeAt {
 		return
 	}
 	report.probeEndsAt = c.now + max(c.RequestTicks, lossProbeElectionTimeouts*c.ElectionTicks)

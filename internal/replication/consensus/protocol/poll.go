@@ -100,7 +100,7 @@ func (c *Core) endPoll(outcome string) {
 func (c *Core) newPollResponse(nonce uint64) pollResponse {
 	return pollResponse{
 		Nonce: nonce, Term: c.term, LastEntry: c.lastEntry, Committed: c.getCommittedEntry(),
-		IsVerified: c.recovery.isVerified, IsDamaged: c.isDamaged(), IsLeader: c.leading != nil, IsDiskExhausted: c.isDiskExhausted() && c.usesEpochs(),
+		IsVerified: c.recovery.isVerified, IsDamaged: c.isDamaged(), IsLeader: c.leading != nil, IsDiskExhausted: c.isDiskExhausted(),
 		IsTrusted: c.TrustDisk && !c.isDamaged() && c.known.GetFinalClusterID() != 0 && c.now >= c.recovery.lastLeaderAt+c.TrustDiskTicks,
 	}
 }
@@ -290,12 +290,12 @@ func (c *Core) stepVoteResponse(response *raftpb.Message) {
 func (c *Core) admitPolledMembers(campaign *unanimousCampaign) {
 	ids, barrierIndex := sortedKeys(campaign.incarnations), c.lastEntry.Index
 	// The caller drains the library's output.
-	if c.usesEpochs() && c.proposeBarrier(ids) {
+	if c.isInitializedInLog() && c.proposeBarrier(ids) {
 		barrierIndex++
 	}
 	for _, id := range ids {
 		if id == c.id || campaign.incarnations[id] == c.getPeer(id).incarnation || !c.enforcesRule(rulePolledIncarnation) {
-			c.leading.getFollower(id).process = followerProcess{barrierIndex: barrierIndex, hasEpoch: c.usesEpochs(), isAdmitted: true}
+			c.leading.getFollower(id).process = followerProcess{barrierIndex: barrierIndex, hasEpoch: c.isInitializedInLog(), isAdmitted: true}
 			c.sendAdmission(id)
 		}
 	}

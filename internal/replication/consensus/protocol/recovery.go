@@ -28,7 +28,7 @@ type recoveryState struct {
 	lastLeaderAt int64
 	// barrier is non-nil once this incarnation is admitted.
 	barrier *raftlog.EntryID
-	// epoch is the barrier of this process or of the directory that it has started with Verified. It is zero for a barrier before Format3.
+	// epoch is the barrier of this process or of the directory that it has started with Verified. It is zero for a founder, and for a directory from before Format3.
 	epoch raftlog.EntryID
 	// minimumBarrier makes the member ignore admissions at older barriers.
 	minimumBarrier raftlog.EntryID
@@ -125,12 +125,12 @@ func (c *Core) handleAdmissionRequest(from NodeID, request admissionRequest) {
 		if c.canCampaign() {
 			c.campaignAbove(request.Term)
 		}
-	case process.barrierIndex != 0 || (request.Term < c.term && c.usesEpochs()):
+	case process.barrierIndex != 0 || request.Term < c.term:
 	case progress.Match != 0 && c.enforcesRule(ruleMatchCheck) &&
 		(request.LastEntry.Index < progress.Match || (request.LastEntry.Term != c.term && !containsEntry(c.log, request.LastEntry))):
 		// The library never lowers Match within a term, and the member no longer has what it acknowledged.
 		// An entry of this term is the leader's own, even if it has deleted that part of its log.
-		if !c.cluster.IsVoter(from) && c.usesEpochs() {
+		if !c.cluster.IsVoter(from) {
 			c.resetLearnerProgress(from)
 		} else if c.canCampaign() {
 			c.Logger.Warn("starting an election because a member lost acknowledged entries",
@@ -141,7 +141,7 @@ func (c *Core) handleAdmissionRequest(from NodeID, request admissionRequest) {
 		process.barrierIndex = c.leading.firstIndex
 	case c.proposeBarrier([]NodeID{from}):
 		c.drainReady()
-		*process = followerProcess{barrierIndex: c.lastEntry.Index, hasEpoch: c.usesEpochs()}
+		*process = followerProcess{barrierIndex: c.lastEntry.Index, hasEpoch: true}
 	}
 }
 
@@ -155,14 +155,11 @@ func (c *Core) resetLearnerProgress(id NodeID) {
 
 // proposeBarrier returns false during a leadership transfer.
 func (c *Core) proposeBarrier(ids []NodeID) bool {
-	var data []byte
-	if c.usesEpochs() {
-		var branchTime int64
-		if slices.Equal(ids, []NodeID{c.id}) {
-			branchTime = c.GetUnixMicroseconds()
-		}
-		data = encodeBarrier(ids, branchTime)
+	var branchTime int64
+	if slices.Equal(ids, []NodeID{c.id}) {
+		branchTime = c.GetUnixMicroseconds()
 	}
+	data := encodeBarrier(ids, branchTime)
 	if c.raft.Propose(data) != nil {
 		return false
 	}
