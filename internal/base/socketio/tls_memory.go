@@ -13,8 +13,8 @@ import (
 	"sync"
 )
 
-// maxCommonNameBytes is the limit of RFC 5280.
-const maxCommonNameBytes = 64
+// maxCommonNameBytes is four times the limit of RFC 5280. A longer name is dropped, because its prefix could name another user.
+const maxCommonNameBytes = 256
 
 // tlsMemory points to the unexported fields in which a tls.Conn keeps, for its whole life, the largest
 // record that it has received and its peer's certificates. That is over half of its heap, and
@@ -54,9 +54,8 @@ var CanReleaseTLSMemory = sync.OnceValue(func() bool {
 // a buffer. The reading goroutine calls it after the handshake, before any other uses the connection.
 func (c *TLSConn) ReleaseMemory(reader *PooledReader) {
 	c.peerChain.Store(NewPeerChain(c.ConnectionState()))
-	if certificates := c.ConnectionState().PeerCertificates; len(certificates) > 0 {
-		name := certificates[0].Subject.CommonName
-		c.peerName = strings.Clone(name[:min(len(name), maxCommonNameBytes)])
+	if chains := c.ConnectionState().VerifiedChains; len(chains) > 0 && len(chains[0][0].Subject.CommonName) <= maxCommonNameBytes {
+		c.peerName = strings.Clone(chains[0][0].Subject.CommonName)
 	}
 	memory, isFound := findTLSMemory(c.Conn)
 	if !isFound {
@@ -90,7 +89,7 @@ func (m *tlsMemory) checkHandshakeInput(int) error {
 // GetPeerChain returns nil before ReleaseMemory. Any goroutine may call it.
 func (c *TLSConn) GetPeerChain() *PeerChain { return c.peerChain.Load() }
 
-// GetPeerName returns the common name of the certificate that ReleaseMemory has dropped.
+// GetPeerName returns the common name of the verified certificate that ReleaseMemory has dropped.
 func (c *TLSConn) GetPeerName() string { return c.peerName }
 
 // preparePartialRecord provides the capacity for the rest of the next record. crypto/tls would double rawInput up to 40 KiB.

@@ -6,11 +6,10 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"levee.example/levee/internal/replication/consensus"
-	"levee.example/levee/internal/server/rpc"
 )
 
-func (s *Server) getClusterMethods() []rpc.Method {
-	return []rpc.Method{
+func (s *Server) getClusterMethods() []Method {
+	return []Method{
 		newUnaryMethod(s, pb.Cluster_MemberAdd_FullMethodName, controlClass, s.addMember),
 		newUnaryMethod(s, pb.Cluster_MemberRemove_FullMethodName, controlClass, s.removeMember),
 		newUnaryMethod(s, pb.Cluster_MemberUpdate_FullMethodName, controlClass, s.updateMember),

@@ -9,11 +9,10 @@ import (
 	"google.golang.org/grpc/status"
 
 	"levee.example/levee/internal/replication/consensus"
-	"levee.example/levee/internal/server/rpc"
 )
 
 // refuseDuringDispute fails every call but Status and a stale backup while this member's data may be wrong.
-func (s *Server) refuseDuringDispute(fullName string, stream *rpc.Stream) error {
+func (s *Server) refuseDuringDispute(fullName string, stream Stream) error {
 	switch err := s.CheckServable(); {
 	case err == nil || fullName == pb.Maintenance_Status_FullMethodName:
 		return nil

@@ -12,8 +12,8 @@ import (
 
 // getHealthMethods returns gRPC's health service. Like every method, these are
 // answered only while the member serves, so the answer is always SERVING.
-func (s *Server) getHealthMethods() []rpc.Method {
-	return []rpc.Method{
+func (s *Server) getHealthMethods() []Method {
+	return []Method{
 		newUnaryMethod(s, healthpb.Health_Check_FullMethodName, healthClass, checkHealth),
 		s.newMethod(healthpb.Health_Watch_FullMethodName, rpc.ServerStreaming, watchClass, watchHealth),
 	}
@@ -26,7 +26,7 @@ func checkHealth(_ context.Context, request *healthpb.HealthCheckRequest) (*heal
 	return &healthpb.HealthCheckResponse{Status: healthpb.HealthCheckResponse_SERVING}, nil
 }
 
-func watchHealth(stream *rpc.Stream) error {
+func watchHealth(stream Stream) error {
 	var request healthpb.HealthCheckRequest
 	reservation, err := stream.Receive(&request)
 	if err != nil {

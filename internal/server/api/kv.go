@@ -20,8 +20,8 @@ import (
 )
 
 // getKVMethods returns etcd's KV service.
-func (s *Server) getKVMethods() []rpc.Method {
-	return []rpc.Method{
+func (s *Server) getKVMethods() []Method {
+	return []Method{
 		newRequestMethod(s, pb.KV_Range_FullMethodName, rpc.Unary, readClass, s.handleRange),
 		newRequestMethod(s, pb.KV_RangeStream_FullMethodName, rpc.ServerStreaming, readClass, s.handleRangeStream),
 		newWriteMethod(s, pb.KV_Put_FullMethodName, s.executePut),
@@ -31,14 +31,14 @@ func (s *Server) getKVMethods() []rpc.Method {
 	}
 }
 
-func (s *Server) handleRange(stream *rpc.Stream, request *pb.RangeRequest) error {
+func (s *Server) handleRange(stream Stream, request *pb.RangeRequest) error {
 	if err := s.prepareRange(stream.Context(), request); err != nil {
 		return err
 	}
 	return convertSizeError(s.Scanner.SendRange(stream, request, s.newHeader), "")
 }
 
-func (s *Server) handleRangeStream(stream *rpc.Stream, request *pb.RangeRequest) error {
+func (s *Server) handleRangeStream(stream Stream, request *pb.RangeRequest) error {
 	if err := s.prepareRange(stream.Context(), request); err != nil {
 		return err
 	}
@@ -58,7 +58,7 @@ func (s *Server) prepareRange(ctx context.Context, request *pb.RangeRequest) err
 
 // A txnCall is a Put, a DeleteRange or a Txn. result and response are nil until it is executed.
 type txnCall struct {
-	stream     *rpc.Stream
+	stream     Stream
 	isReadOnly bool
 	result     *apply.TxnResult
 	response   *scan.Response
@@ -66,8 +66,8 @@ type txnCall struct {
 
 // newWriteMethod describes a method whose response is built by execute. The request is
 // freed before that response is sent, so a client that does not read holds none of its values.
-func newWriteMethod[Request any, Pointer messagePointer[Request]](s *Server, fullName string, execute func(*txnCall, Pointer) error) rpc.Method {
-	return s.newMethod(fullName, rpc.Unary, writeClass, func(stream *rpc.Stream) error {
+func newWriteMethod[Request any, Pointer messagePointer[Request]](s *Server, fullName string, execute func(*txnCall, Pointer) error) Method {
+	return s.newMethod(fullName, rpc.Unary, writeClass, func(stream Stream) error {
 		request, call := Pointer(new(Request)), &txnCall{stream: stream}
 		reservation, err := stream.Receive(request)
 		if err != nil {

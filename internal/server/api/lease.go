@@ -9,8 +9,8 @@ import (
 	"levee.example/levee/internal/storage/mvcc"
 )
 
-func (s *Server) getLeaseMethods() []rpc.Method {
-	return []rpc.Method{
+func (s *Server) getLeaseMethods() []Method {
+	return []Method{
 		newUnaryMethod(s, pb.Lease_LeaseGrant_FullMethodName, writeClass, s.grantLease),
 		newUnaryMethod(s, pb.Lease_LeaseRevoke_FullMethodName, writeClass, s.revokeLease),
 		s.newMethod(pb.Lease_LeaseKeepAlive_FullMethodName, rpc.Bidirectional, renewalClass, s.serveKeepAlives),

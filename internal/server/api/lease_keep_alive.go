@@ -13,7 +13,6 @@ import (
 
 	"levee.example/levee/internal/base/wait"
 	"levee.example/levee/internal/resource/budget"
-	"levee.example/levee/internal/server/rpc"
 	"levee.example/levee/internal/storage/mvcc"
 	"levee.example/levee/internal/write/lease"
 )
@@ -33,7 +32,7 @@ const (
 // request whose lease is being granted or removed is deferred until the leader has applied that.
 type keepAliveStream struct {
 	server *Server
-	stream *rpc.Stream
+	stream Stream
 	// rateDetector belongs to renewBatch.
 	rateDetector renewalRateDetector
 	// worker runs answerDeferredRequests, which owns workerErr.
@@ -49,7 +48,7 @@ type keepAliveStream struct {
 	reservation *budget.Reservation
 }
 
-func (s *Server) serveKeepAlives(stream *rpc.Stream) error {
+func (s *Server) serveKeepAlives(stream Stream) error {
 	k := &keepAliveStream{server: s, stream: stream}
 	return stream.ServeRequests(k.renewBatch, k.finishCall)
 }
@@ -95,7 +94,7 @@ func (k *keepAliveStream) renewBatch() error {
 	return cmp.Or(err, receiveErr)
 }
 
-func receiveKeepAlive(stream *rpc.Stream) (mvcc.LeaseID, error) {
+func receiveKeepAlive(stream Stream) (mvcc.LeaseID, error) {
 	var request pb.LeaseKeepAliveRequest
 	reservation, err := stream.Receive(&request)
 	reservation.Release()

@@ -34,7 +34,7 @@ const (
 
 // beginSplitMessage sends head as the start of a message. The caller then writes
 // tailSizeBytes of further fields.
-func beginSplitMessage(stream *rpc.Stream, head proto.Message, tailSizeBytes int) error {
+func beginSplitMessage(stream Stream, head proto.Message, tailSizeBytes int) error {
 	encoded, err := proto.Marshal(head)
 	if err != nil {
 		return err
@@ -48,7 +48,7 @@ func beginSplitMessage(stream *rpc.Stream, head proto.Message, tailSizeBytes int
 }
 
 // writeReservedPiece takes over reservation, which pays for piece until it is sent.
-func writeReservedPiece(stream *rpc.Stream, piece []byte, reservation *budget.Reservation) error {
+func writeReservedPiece(stream Stream, piece []byte, reservation *budget.Reservation) error {
 	reservation.Shrink(int64(cap(piece)))
 	if len(piece) == 0 {
 		reservation.Release()
@@ -57,7 +57,7 @@ func writeReservedPiece(stream *rpc.Stream, piece []byte, reservation *budget.Re
 	return stream.WritePiece([][]byte{piece}, reservation, nil)
 }
 
-func sendWithReservedTail(stream *rpc.Stream, head proto.Message, tail []byte, reservation *budget.Reservation) error {
+func sendWithReservedTail(stream Stream, head proto.Message, tail []byte, reservation *budget.Reservation) error {
 	if err := beginSplitMessage(stream, head, len(tail)); err != nil {
 		reservation.Release()
 		return err
@@ -65,7 +65,7 @@ func sendWithReservedTail(stream *rpc.Stream, head proto.Message, tail []byte, r
 	return writeReservedPiece(stream, tail, reservation)
 }
 
-func (s *Server) sendLeaseList(stream *rpc.Stream, _ *pb.LeaseLeasesRequest) error {
+func (s *Server) sendLeaseList(stream Stream, _ *pb.LeaseLeasesRequest) error {
 	if err := s.Node.WaitLinearizable(stream.Context()); err != nil {
 		return err
 	}
@@ -94,7 +94,7 @@ func (s *Server) getTimeToLive(ctx context.Context, id mvcc.LeaseID) (*pb.LeaseT
 }
 
 // sendTimeToLive reads the keys before the TTL, so that a concurrent revoke cannot yield a live lease without its keys.
-func (s *Server) sendTimeToLive(stream *rpc.Stream, request *pb.LeaseTimeToLiveRequest) error {
+func (s *Server) sendTimeToLive(stream Stream, request *pb.LeaseTimeToLiveRequest) error {
 	id := mvcc.LeaseID(request.ID)
 	var keys []byte
 	var reservation *budget.Reservation
@@ -126,7 +126,7 @@ func appendLeaseKey(encoded, key []byte) []byte {
 }
 
 // readLeaseKeys returns the encoded keys of a lease from its attachment rows, and the reservation that pays for them.
-func (s *Server) readLeaseKeys(stream *rpc.Stream, id mvcc.LeaseID) (encoded []byte, reservation *budget.Reservation, err error) {
+func (s *Server) readLeaseKeys(stream Stream, id mvcc.LeaseID) (encoded []byte, reservation *budget.Reservation, err error) {
 	if err := s.Node.WaitLinearizable(stream.Context()); err != nil {
 		return nil, nil, err
 	}
@@ -160,7 +160,7 @@ func (s *Server) readLeaseKeys(stream *rpc.Stream, id mvcc.LeaseID) (encoded []b
 
 // checkLeaseKeysWereAtomic returns errLeaseKeysNeedSearch if attachment rows that
 // were read after startRevision may have shown only part of a revision's events.
-func (s *Server) checkLeaseKeysWereAtomic(stream *rpc.Stream, id mvcc.LeaseID, startRevision mvcc.Revision) error {
+func (s *Server) checkLeaseKeysWereAtomic(stream Stream, id mvcc.LeaseID, startRevision mvcc.Revision) error {
 	ctx := stream.Context()
 	// The revision that was being applied is committed, so this waits for it.
 	if err := s.Node.WaitLinearizable(ctx); err != nil {
@@ -190,7 +190,7 @@ func (s *Server) checkLeaseKeysWereAtomic(stream *rpc.Stream, id mvcc.LeaseID, s
 // sendTimeToLiveInPieces needs two passes that agree, because a message starts
 // with its length. Attachment rows have no history, so both passes search the
 // whole index at one pinned revision.
-func (s *Server) sendTimeToLiveInPieces(stream *rpc.Stream, id mvcc.LeaseID) error {
+func (s *Server) sendTimeToLiveInPieces(stream Stream, id mvcc.LeaseID) error {
 	revision, _ := s.Store.GetRevisions()
 	pin, err := s.Store.AcquirePin(revision)
 	if err != nil {
@@ -222,7 +222,7 @@ func (s *Server) sendTimeToLiveInPieces(stream *rpc.Stream, id mvcc.LeaseID) err
 
 // searchLeaseKeys passes the encoded keys that were attached to a lease at
 // revision to consume, in pieces. consume takes over each piece's reservation.
-func (s *Server) searchLeaseKeys(stream *rpc.Stream, id mvcc.LeaseID, revision mvcc.Revision, pin *mvcc.Pin,
+func (s *Server) searchLeaseKeys(stream Stream, id mvcc.LeaseID, revision mvcc.Revision, pin *mvcc.Pin,
 	consume func(piece []byte, reservation *budget.Reservation) error,
 ) error {
 	ctx := stream.Context()

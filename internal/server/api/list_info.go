@@ -6,7 +6,6 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"levee.example/levee/internal/read/scan"
-	"levee.example/levee/internal/server/rpc"
 	"levee.example/levee/internal/storage/mvcc"
 )
 
@@ -15,7 +14,7 @@ const listInfoKey = "levee-list-info"
 
 // getListHeaderFunction returns a function that also puts the header into the response's metadata, if the
 // client requested that. A list that chooses its revision again before its first byte adds a second value.
-func (s *Server) getListHeaderFunction(stream *rpc.Stream) scan.HeaderFunction {
+func (s *Server) getListHeaderFunction(stream Stream) scan.HeaderFunction {
 	if len(stream.GetMetadata(listInfoKey)) == 0 {
 		return s.newHeader
 	}

@@ -21,8 +21,8 @@ type DiskUsage struct {
 	QuotaBytes int64
 }
 
-func (s *Server) getMaintenanceMethods() []rpc.Method {
-	return []rpc.Method{
+func (s *Server) getMaintenanceMethods() []Method {
+	return []Method{
 		newReportMethod(s, pb.Maintenance_Status_FullMethodName, s.getStatus),
 		newUnaryMethod(s, pb.Maintenance_MoveLeader_FullMethodName, controlClass, s.moveLeader),
 		newUnaryMethod(s, pb.Maintenance_Defragment_FullMethodName, readClass, s.defragmentStore),

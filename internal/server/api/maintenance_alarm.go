@@ -8,12 +8,11 @@ import (
 	"google.golang.org/grpc/status"
 
 	"levee.example/levee/internal/replication/consensus"
-	"levee.example/levee/internal/server/rpc"
 	"levee.example/levee/internal/write/apply"
 )
 
-func (s *Server) getAlarmMethods() []rpc.Method {
-	return []rpc.Method{newReportMethod(s, pb.Maintenance_Alarm_FullMethodName, s.handleAlarm)}
+func (s *Server) getAlarmMethods() []Method {
+	return []Method{newReportMethod(s, pb.Maintenance_Alarm_FullMethodName, s.handleAlarm)}
 }
 
 func (s *Server) handleAlarm(ctx context.Context, request *pb.AlarmRequest) (*pb.AlarmResponse, error) {

@@ -14,7 +14,6 @@ import (
 	"levee.example/levee/internal/base/version"
 	"levee.example/levee/internal/base/wait"
 	"levee.example/levee/internal/replication/consensus"
-	"levee.example/levee/internal/server/rpc"
 )
 
 const (
@@ -30,7 +29,7 @@ const (
 
 // waitForBackupState returns nil once the store has every acknowledged write. If the client accepts a stale
 // backup, the entries that this member knows to be committed suffice.
-func (s *Server) waitForBackupState(stream *rpc.Stream) error {
+func (s *Server) waitForBackupState(stream Stream) error {
 	ctx := stream.Context()
 	// The errors are FailedPrecondition, because clientv3 retries this call forever after Unavailable.
 	if !slices.Contains(stream.GetMetadata(AllowStaleBackupKey), "true") {
@@ -68,7 +67,7 @@ func (s *Server) waitUntilCurrent(ctx context.Context) error {
 }
 
 // sendBackup implements Maintenance.Snapshot.
-func (s *Server) sendBackup(stream *rpc.Stream, _ *pb.SnapshotRequest) error {
+func (s *Server) sendBackup(stream Stream, _ *pb.SnapshotRequest) error {
 	defer prometheus.NewTimer(s.metrics.backupSeconds).ObserveDuration()
 	if err := s.waitForBackupState(stream); err != nil {
 		return err
@@ -94,7 +93,7 @@ func (s *Server) describeBackupError(err error) error {
 
 // backupWriter sends what it is given as the blobs of SnapshotResponse messages.
 type backupWriter struct {
-	stream   *rpc.Stream
+	stream   Stream
 	response *pb.SnapshotResponse
 }
 

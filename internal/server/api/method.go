@@ -38,10 +38,47 @@ func (s *Server) getPools(class methodClass) budget.RequestPools {
 	}[class]
 }
 
+// Method is one RPC.
+type Method struct {
+	// Method describes it to the gRPC server.
+	rpc.Method
+	// Serve handles one call of any transport. MapError converts its result to a status.
+	Serve func(Stream) error
+}
+
 // newMethod adds what all methods share: handle runs only while the member may
 // answer clients, and its error is converted to etcd's.
-func (s *Server) newMethod(fullName string, kind rpc.MethodKind, class methodClass, handle func(*rpc.Stream) error) rpc.Method {
-	return rpc.Method{
+func (s *Server) newMethod(fullName string, kind rpc.MethodKind, class methodClass, handle func(Stream) error) Method {
+	serve := func(stream Stream) error {
+		if class == readClass {
+			stack.GrowTo16KiB()
+		} else {
+			stack.GrowTo8KiB()
+		}
+		if err := s.refuseDuringDispute(fullName, stream); err != nil {
+			return err
+		}
+		requiresLeader := slices.Contains(stream.GetMetadata(rpctypes.MetadataRequireLeaderKey), rpctypes.MetadataHasLeader)
+		if requiresLeader {
+			if err := s.waitForLeader(stream.Context()); err != nil {
+				return err
+			}
+		}
+		if kind == rpc.Bidirectional {
+			if err := s.admitStream(stream, class, requiresLeader); err != nil {
+				return err
+			}
+		} else if !isAnsweredWhileWaiting(fullName) {
+			if err := s.Node.WaitServing(stream.Context()); err != nil {
+				return err
+			}
+		}
+		if kind != rpc.Unary {
+			s.limitLifetime(stream, requiresLeader)
+		}
+		return handle(stream)
+	}
+	return Method{Serve: serve, Method: rpc.Method{
 		FullName:      fullName,
 		Kind:          kind,
 		Pools:         s.getPools(class),
@@ -51,36 +88,8 @@ func (s *Server) newMethod(fullName string, kind rpc.MethodKind, class methodCla
 		IsPrepaid:  kind == rpc.Bidirectional,
 		MapError:   func(err error) error { return convertError(err, class) },
 		GetOutcome: func(err error) activity.Outcome { return classifyOutcome(fullName, kind, err) },
-		Handle: func(stream *rpc.Stream) error {
-			if class == readClass {
-				stack.GrowTo16KiB()
-			} else {
-				stack.GrowTo8KiB()
-			}
-			if err := s.refuseDuringDispute(fullName, stream); err != nil {
-				return err
-			}
-			requiresLeader := slices.Contains(stream.GetMetadata(rpctypes.MetadataRequireLeaderKey), rpctypes.MetadataHasLeader)
-			if requiresLeader {
-				if err := s.waitForLeader(stream.Context()); err != nil {
-					return err
-				}
-			}
-			if kind == rpc.Bidirectional {
-				if err := s.admitStream(stream, class, requiresLeader); err != nil {
-					return err
-				}
-			} else if !isAnsweredWhileWaiting(fullName) {
-				if err := s.Node.WaitServing(stream.Context()); err != nil {
-					return err
-				}
-			}
-			if kind != rpc.Unary {
-				s.limitLifetime(stream, requiresLeader)
-			}
-			return handle(stream)
-		},
-	}
+		Handle:     func(stream *rpc.Stream) error { return serve(stream) },
+	}}
 }
 
 // messagePointer constrains a type parameter to the pointer to a protobuf message.
@@ -92,9 +101,9 @@ type messagePointer[Message any] interface {
 // newRequestMethod describes a method that receives one request and writes its
 // own responses. The request stays reserved until handle returns.
 func newRequestMethod[Request any, Pointer messagePointer[Request]](
-	s *Server, fullName string, kind rpc.MethodKind, class methodClass, handle func(*rpc.Stream, Pointer) error,
-) rpc.Method {
-	return s.newMethod(fullName, kind, class, func(stream *rpc.Stream) error {
+	s *Server, fullName string, kind rpc.MethodKind, class methodClass, handle func(Stream, Pointer) error,
+) Method {
+	return s.newMethod(fullName, kind, class, func(stream Stream) error {
 		request := Pointer(new(Request))
 		reservation, err := stream.Receive(request)
 		if err != nil {
@@ -108,8 +117,8 @@ func newRequestMethod[Request any, Pointer messagePointer[Request]](
 // newUnaryMethod describes a method with one request and one small response.
 func newUnaryMethod[Request any, Pointer messagePointer[Request], Response proto.Message](
 	s *Server, fullName string, class methodClass, handle func(context.Context, Pointer) (Response, error),
-) rpc.Method {
-	return s.newMethod(fullName, rpc.Unary, class, func(stream *rpc.Stream) error {
+) Method {
+	return s.newMethod(fullName, rpc.Unary, class, func(stream Stream) error {
 		request := Pointer(new(Request))
 		reservation, err := stream.Receive(request)
 		if err != nil {
@@ -127,7 +136,7 @@ func newUnaryMethod[Request any, Pointer messagePointer[Request], Response proto
 // limitLifetime interrupts the stream when the member stops, or when the
 // client requires a leader and there is none. A watch would otherwise hang on a
 // member that is cut off.
-func (s *Server) limitLifetime(stream *rpc.Stream, requiresLeader bool) {
+func (s *Server) limitLifetime(stream Stream, requiresLeader bool) {
 	lifetime := s.stopping
 	if requiresLeader {
 		lifetime = *s.leaderPresence.Load()

@@ -15,8 +15,8 @@ const maxWaitingReportBytes = 4 << 10
 // call has had no effect. Such a response is refused instead of waiting for its memory, which it would hold meanwhile.
 func newReportMethod[Request any, Pointer messagePointer[Request], Response proto.Message](
 	s *Server, fullName string, handle func(context.Context, Pointer) (Response, error),
-) rpc.Method {
-	return newRequestMethod(s, fullName, rpc.Unary, controlClass, func(stream *rpc.Stream, request Pointer) error {
+) Method {
+	return newRequestMethod(s, fullName, rpc.Unary, controlClass, func(stream Stream, request Pointer) error {
 		response, err := handle(stream.Context(), request)
 		if err != nil {
 			return err

@@ -109,7 +109,7 @@ func (s *Server) Stop() {
 }
 
 // GetMethods returns every RPC. Any other method is answered with Unimplemented.
-func (s *Server) GetMethods() []rpc.Method {
+func (s *Server) GetMethods() []Method {
 	return slices.Concat(
 		s.getClusterMethods(),
 		s.getMaintenanceMethods(),
@@ -119,6 +119,14 @@ func (s *Server) GetMethods() []rpc.Method {
 		s.getLeaseMethods(),
 		s.getAlarmMethods(),
 	)
+}
+
+// GetGRPCMethods returns GetMethods for rpc.NewServer.
+func (s *Server) GetGRPCMethods() (methods []rpc.Method) {
+	for _, method := range s.GetMethods() {
+		methods = append(methods, method.Method)
+	}
+	return methods
 }
 
 // newHeader returns the outer header of a response.

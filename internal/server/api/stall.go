@@ -15,7 +15,6 @@ import (
 
 	"levee.example/levee/internal/base/wait"
 	"levee.example/levee/internal/resource/budget"
-	"levee.example/levee/internal/server/rpc"
 )
 
 const (
@@ -75,7 +74,7 @@ func (s *stallState) recordSample(isStalled bool, now time.Time) (hasChanged boo
 }
 
 // identifyWatch consumes the first request of a stream that will be refused. A connection's streams without a create request count as one watch.
-func (s *stallState) identifyWatch(stream *rpc.Stream) refusedWatch {
+func (s *stallState) identifyWatch(stream Stream) refusedWatch {
 	var request pb.WatchRequest
 	if stream.HasInput() {
 		reservation, _ := stream.Receive(&request) // The stream is refused in any case.
@@ -119,7 +118,7 @@ func (s *Server) monitorStalls() {
 
 // admitStream replaces WaitServing for a stream of watches or renewals. Its refusals are Unavailable, after which clientv3 tries the
 // next member. ErrGRPCNoLeader ends clientv3's watches for good, so it is only for a watch that requires a leader and keeps returning.
-func (s *Server) admitStream(stream *rpc.Stream, class methodClass, requiresLeader bool) error {
+func (s *Server) admitStream(stream Stream, class methodClass, requiresLeader bool) error {
 	ctx, cancel := context.WithTimeout(stream.Context(), streamRefusalDelay)
 	defer cancel()
 	var cause error

@@ -76,7 +76,7 @@ func (s *Server) buildReport(ctx context.Context, query activity.Query, transpor
 		VisitClients: transport.VisitClients,
 		VisitWatchLags: func(visit func(*activity.Client, []byte, []byte, int64)) {
 			s.WatchHub.VisitLags(func(stream watch.Transport, keys mvcc.KeyRange, lagRevisions int64) {
-				visit(stream.(*rpc.Stream).GetClient(), keys.Start, keys.End, lagRevisions)
+				visit(stream.(Stream).GetClient(), keys.Start, keys.End, lagRevisions)
 			})
 		},
 	})

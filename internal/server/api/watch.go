@@ -22,11 +22,11 @@ const (
 	evictionInfoReason = "WATCH_EVICTED"
 )
 
-func (s *Server) getWatchMethods() []rpc.Method {
-	return []rpc.Method{s.newMethod(pb.Watch_Watch_FullMethodName, rpc.Bidirectional, watchClass, s.handleWatch)}
+func (s *Server) getWatchMethods() []Method {
+	return []Method{s.newMethod(pb.Watch_Watch_FullMethodName, rpc.Bidirectional, watchClass, s.handleWatch)}
 }
 
-func (s *Server) handleWatch(stream *rpc.Stream) error {
+func (s *Server) handleWatch(stream Stream) error {
 	watchStream, err := s.WatchHub.OpenStream(stream, func() watch.Identity {
 		clusterID, memberID, term := s.Node.GetHeader()
 		return watch.Identity{ClusterID: clusterID, MemberID: uint64(memberID), Term: term}

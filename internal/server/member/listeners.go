@@ -104,7 +104,7 @@ func (m *Member) startListeners(services *api.Server) error {
 		OnTLSError: m.newHandshakeReporter("client"), SlowThreshold: settings.SlowRequestThreshold,
 		MaxTxnOperationCount: settings.MaxTxnOperationCount, RecordsLatency: settings.MetricsLevel == "extensive", Logger: m.logger, Registerer: m.registry,
 		IsLinkLimiting: func() bool { return m.scheduler.IsLimiting(admission.Link) },
-	}, services.GetMethods())
+	}, services.GetGRPCMethods())
 	m.onStop(func() {
 		services.Stop()
 		ctx, cancel := context.WithTimeout(context.Background(), stopTimeout)

@@ -3,7 +3,6 @@ package rpc
 import (
 	"strings"
 
-	"levee.example/levee/internal/base/socketio"
 	"levee.example/levee/internal/server/activity"
 )
 
@@ -11,11 +10,7 @@ import (
 func (s *Stream) startCall() {
 	c := s.connection
 	if c.client.Load() == nil {
-		var certificateName string
-		if secure, isTLS := c.Conn.(*socketio.TLSConn); isTLS {
-			certificateName = secure.GetPeerName()
-		}
-		c.client.Store(activity.NewClient(c.RemoteAddr(), certificateName, strings.Join(s.metadata["user-agent"], " ")))
+		c.client.Store(activity.NewClient(c.RemoteAddr(), c.getCertificateName(), strings.Join(s.metadata["user-agent"], " ")))
 	}
 	s.method.metrics.started.Inc()
 	s.call.Start(c.client.Load(), s.method.FullName)
