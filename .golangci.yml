@@ -99,6 +99,13 @@ linters:
             - levee.example/levee/internal/storage/mvcc
             - levee.example/levee/internal/storage/raftlog
             - levee.example/levee/internal/base/wait
+        identity:
+          list-mode: lax
+          files: ["**/internal/replication/identity/**", "!$test"]
+          deny: *levee
+          allow:
+            - levee.example/levee/internal/base/version
+            - levee.example/levee/internal/replication/consensus/membership
         consensus:
           list-mode: lax
           files: ["**/internal/replication/consensus/**", "!$test"]
@@ -108,6 +115,7 @@ linters:
             - levee.example/levee/internal/resource/budget
             - levee.example/levee/internal/replication/consensus
             - levee.example/levee/internal/base/invariants
+            - levee.example/levee/internal/replication/identity
             - levee.example/levee/internal/replication/peer
             - levee.example/levee/internal/base/socketio
             - levee.example/levee/internal/base/diskio

@@ -101,8 +101,8 @@ func newSnapshotRestoreCommand() *cobra.Command {
 		Use:   "restore FILE",
 		Short: "Create the data directory of a new cluster's member from a Levee backup or an etcd snapshot",
 		Long: "Create the data directory of a new cluster's member from a Levee backup or an etcd snapshot.\n\n" +
-			"Run it once for each member, with the same file, --initial-cluster, --initial-cluster-token and\n" +
-			"revision flags. Then start all of the members.\n\n" +
+			"Run it once for each member, with the same file, --initial-cluster, --initial-cluster-token,\n" +
+			"--replaces-cluster-id and revision flags. Then start all of the members.\n\n" +
 			"The new cluster raises its revision to the Unix time in microseconds and compacts there, so that no revision\n" +
 			"is used twice and every watcher lists again. A planned migration avoids that with --keep-revisions.",
 		Example: `  # One member
@@ -128,6 +128,7 @@ func newSnapshotRestoreCommand() *cobra.Command {
 	flags.Var(&peerURLs, "initial-advertise-peer-urls", "Peer URLs of this member")
 	flags.Var(&initialCluster, "initial-cluster", "NAME=PEER_URL of every member (default: this member alone)")
 	flags.StringVar(&options.Member.InitialClusterToken, "initial-cluster-token", "etcd-cluster", "Token that the members share")
+	flags.Var((*config.ClusterID)(&options.Member.ReplacesClusterID), "replaces-cluster-id", "Cluster whose remaining members the new one suspends (default: the cluster that wrote the backup)")
 	flags.BoolVar(&options.SkipHashCheck, "skip-hash-check", false, "Accept a file without a valid final SHA-256, such as etcd's member/snap/db")
 	flags.BoolVar(&options.Member.KeepsRevisions, "keep-revisions", false, "Keep the file's revision and history. Safe only if nothing was written after the snapshot")
 	flags.Int64Var(&options.RevisionBump, "bump-revision", 0, "Add this to the file's revision, unless that is a past Unix time and --keep-revisions is absent; needs --mark-compacted")
@@ -159,6 +160,9 @@ func newSnapshotRestoreCommand() *cobra.Command {
 		}
 		_, err = fmt.Fprintf(command.OutOrStdout(), "Restored the %s snapshot at revision %d into %s. The cluster serves once `levee serve` runs for each of its members (%d).\n%s\n",
 			result.Format, result.Revision, options.DataDirectory, len(options.Member.InitialCluster), revisionNote)
+		if err == nil && len(result.PredecessorIDs) > 0 {
+			_, err = fmt.Fprintf(command.OutOrStdout(), "It replaces cluster %x: stop that cluster's members first.\n", result.PredecessorIDs[0])
+		}
 		return err
 	}
 	return command

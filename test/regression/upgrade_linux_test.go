@@ -169,9 +169,6 @@ func TestEarlierReleaseIsUpgradedOnlyWithAllMembersStopped(t *testing.T) {
 			return err == nil && strings.Contains(strings.Join(response.Errors, ""), "A rolling upgrade starts from release 0.3.0")
 		})
 		s.putKey(members[1], "during")
-		s.replaceBinary(members[0], s.releasedBinary)
-		require.NoError(t, s.WaitUntilReady(s.newContext()))
-		s.requireKeyEverywhere(revision)
 
 		require.NoError(t, s.KillMembers(members...))
 		for _, member := range members {

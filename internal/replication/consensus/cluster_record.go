@@ -212,8 +212,7 @@ func (r *clusterRecorder) forgetVotersEntry() { r.record.VotersEntry = raftlog.E
 func (r *clusterRecorder) checkIdentity(identity protocol.Identity, isForcing bool) error {
 	known := identity.Known
 	servesAlone := isForcing || slices.Equal(known.GetVoterIDs(), []NodeID{identity.NodeID})
-	isNewlyRestored := known.RestoreID != 0 && known.GetFinalClusterID() == 0
-	if !servesAlone || len(r.record.OtherVoters) == 0 || isNewlyRestored || r.mayBeForeign ||
+	if !servesAlone || len(r.record.OtherVoters) == 0 || known.IsNewlyRestored() || r.mayBeForeign ||
 		known.ClusterID == r.record.ClusterID || known.HasReplaced(r.record.ClusterID) {
 		return nil
 	}

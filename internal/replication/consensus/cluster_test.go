@@ -237,6 +237,8 @@ type testCluster struct {
 	t       testing.TB
 	members []*testMember
 	initial map[string][]string
+	// replacesClusterID is RestoreOptions.ReplacesClusterID of every restore.
+	replacesClusterID uint64
 	// configure adjusts the options of every start.
 	configure  func(*Options)
 	scheme     string

@@ -43,7 +43,9 @@ type Node struct {
 	closeWitness  func() error
 	// witnessName is the name of the witness file, or empty if the witness is held in memory.
 	witnessName string
-	recorder    *clusterRecorder
+	// recorder writes the identity through suspensionStore.
+	recorder        *clusterRecorder
+	suspensionStore suspensionStore
 	// isForcing is protocol.Description.IsForcing. It is set before the transport serves.
 	isForcing bool
 
@@ -125,6 +127,7 @@ func Start(options Options) (_ *Node, err error) {
 	if n.recorder, err = openClusterRecorder(options, n.formatFileName("cluster")); err != nil {
 		return nil, err
 	}
+	n.suspensionStore.IdentityStore, n.recorder.IdentityStore = options.Identity, &n.suspensionStore
 	n.storage.Identity, n.config.RecordDefect = n.recorder, n.recorder.defect
 	identity, err := protocol.ReadIdentity(options.Identity)
 	if err != nil {
@@ -167,7 +170,7 @@ func newNode(options Options) *Node {
 		MaxFormat: version.MaxFormat, GetRevisionFloor: func() int64 { return max(time.Now().UnixMicro(), 1) },
 		MaxLearnerCount: options.MaxLearnerCount, ClusterToken: options.InitialClusterToken, GetUnixMicroseconds: func() int64 { return time.Now().UnixMicro() },
 		TrustDisk: options.TrustDisk, ForceNewCluster: options.ForceNewCluster, Random: random, Logger: options.Logger,
-		TrustDiskTicks: int64(options.TrustDiskTimeout / tickInterval),
+		TrustDiskTicks: int64(options.TrustDiskTimeout / tickInterval), ReplacesClusterID: options.ReplacesClusterID,
 	}
 	if options.Snapshots == nil {
 		config.Retention = protocol.NewUnlimitedRetentionPolicy()
@@ -208,9 +211,7 @@ func (n *Node) startCore(identity protocol.Identity) error {
 	if err := n.claimWitness(identity.NodeID); err != nil {
 		return fmt.Errorf("--witness-directory: %w", err)
 	}
-	if identity.IsRestored {
-		identity.PreviousClusterID = n.recorder.record.ClusterID
-	}
+	n.suspensionStore.record = identity.Suspension
 	if err := n.recorder.recordStart(identity); err != nil {
 		return err
 	}
@@ -326,6 +327,7 @@ func (n *Node) shutDown() {
 	n.unlock()
 	n.transport.Close()
 	n.workers.Wait()
+	n.storeSuspension()
 	if cause, isSecondCluster := errors.AsType[*protocol.SecondClusterError](context.Cause(n.ctx)); isSecondCluster && n.disk != nil {
 		if err := n.disk.RecordSecondCluster(cause); err != nil {
 			n.options.Logger.Error("recording the second cluster failed", "error", err)

@@ -6,10 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"slices"
 	"time"
 
+	"levee.example/levee/internal/base/version"
 	"levee.example/levee/internal/replication/consensus/protocol"
+	"levee.example/levee/internal/replication/identity"
 	"levee.example/levee/internal/replication/peer"
 )
 
@@ -32,7 +33,10 @@ func (h *peerHandler) GetCredentials() peer.Credentials {
 
 // convertCredentials omits the History.
 func convertCredentials(credentials peer.Credentials) protocol.Credentials {
-	return protocol.Credentials{NodeID: NodeID(credentials.NodeID), ClusterID: credentials.ClusterID, BootstrapID: credentials.BootstrapID, HasLeader: credentials.HasLeader}
+	return protocol.Credentials{
+		NodeID: NodeID(credentials.NodeID), ClusterID: credentials.ClusterID, BootstrapID: credentials.BootstrapID,
+		HasLeader: credentials.HasLeader, MaxFormat: credentials.MaxFormat,
+	}
 }
 
 // callingMember is a member that has dialed this process in place of target.
@@ -51,6 +55,15 @@ func (h *peerHandler) Authorize(credentials peer.Credentials, urls []string) *pe
 			return &peer.Refusal{Code: peer.RefusalUnavailable, Reason: "decode the history in the credentials: " + err.Error()}
 		}
 	}
+	refusal := n.authorizePeer(credentials, presented, urls)
+	if refusal != nil {
+		n.storeSuspension()
+	}
+	return refusal
+}
+
+func (n *Node) authorizePeer(credentials peer.Credentials, presented protocol.Credentials, urls []string) *peer.Refusal {
+	dialsVoter := n.isDialedAsVoter(presented, NodeID(credentials.Target.ID), urls)
 	if !n.lockCore() {
 		select {
 		case n.callers <- callingMember{Member: Member{ID: presented.NodeID, PeerURLs: urls}, target: credentials.Target}:
@@ -59,11 +72,8 @@ func (h *peerHandler) Authorize(credentials peer.Credentials, urls []string) *pe
 		return &peer.Refusal{Code: peer.RefusalUnavailable, Reason: "the member has not joined a cluster yet, or is stopping"}
 	}
 	defer n.unlock()
-	known := n.core.GetKnownCluster()
-	// The member list is not used, because a restore may have stored the default name and peer URL.
-	presented.HasTargetURL = slices.ContainsFunc(n.options.AdvertisePeerURLs, credentials.Target.HasURL)
-	presented.TargetID, presented.HasTargetName = NodeID(credentials.Target.ID), credentials.Target.HasName(n.options.Name)
-	switch err := n.core.AuthorizePeer(presented); {
+	known, err := n.core.GetKnownCluster(), n.core.AuthorizePeer(presented)
+	switch {
 	case err == nil:
 		if err := protocol.CheckPeerFormat(known, credentials.MaxFormat); err != nil {
 			n.refusalReason = fmt.Sprintf("refused the member %s: %v", known.DescribeMember(presented.NodeID), err)
@@ -75,16 +85,29 @@ func (h *peerHandler) Authorize(credentials peer.Credentials, urls []string) *pe
 		return &peer.Refusal{Code: peer.RefusalRemoved, Reason: err.Error()}
 	case known.HasReplaced(presented.ClusterID):
 		return &peer.Refusal{Code: peer.RefusalReplaced, Reason: err.Error(), ClusterID: known.ClusterID}
-	case n.core.GetPrecedence(presented) == protocol.PrecedenceRestored:
-		return &peer.Refusal{Code: peer.RefusalRestored, Reason: err.Error()}
-	case n.core.GetPrecedence(presented) == protocol.PrecedencePredecessor:
-		return &peer.Refusal{Code: peer.RefusalRestoreSuspended, Reason: err.Error()}
-	default:
-		if !n.core.MaySuspendPeer(presented) {
-			n.handleForeignPeerLocked(credentials)
-		}
-		return &peer.Refusal{Code: peer.RefusalOtherCluster, Reason: err.Error()}
 	}
+	switch n.core.ArbitrateCaller(presented, dialsVoter) {
+	case identity.VerdictSuspendCaller:
+		return &peer.Refusal{Code: peer.RefusalRestored, Reason: err.Error(), ClusterID: known.ClusterID}
+	case identity.VerdictUnrelated:
+		n.handleForeignPeerLocked(credentials)
+	case identity.VerdictCallerContinues: // The member does not exit, because the caller may dial no other member of this cluster.
+	}
+	return &peer.Refusal{Code: peer.RefusalOtherCluster, Reason: err.Error()}
+}
+
+// isDialedAsVoter reports whether targetID votes in the cluster of caller. The handshake of a release before 0.3.0 lists
+// no voters, so a restored member queries such a caller at callerURLs, and assumes a voter if that fails.
+func (n *Node) isDialedAsVoter(caller protocol.Credentials, targetID NodeID, callerURLs []string) bool {
+	known := n.view.Load().known
+	if caller.MaxFormat >= version.MinPeerFormat || targetID == 0 || !caller.HasLeader || known.RestoreID == 0 || caller.ClusterID == known.ClusterID {
+		return caller.History.HasVoter(targetID)
+	}
+	ctx, cancel := context.WithTimeout(n.ctx, n.options.ElectionTimeout)
+	defer cancel()
+	var description protocol.Description
+	encoded, err := n.transport.Query(ctx, callerURLs)
+	return err != nil || json.Unmarshal(encoded, &description) != nil || description.Known.ClusterID != caller.ClusterID || description.Known.IsVoter(targetID)
 }
 
 // handleForeignPeerLocked stops a member whose data directory evidently comes from another cluster:
@@ -95,11 +118,6 @@ func (n *Node) handleForeignPeerLocked(foreign peer.Credentials) {
 		n.cancel(fmt.Errorf("%w: the data directory belongs to cluster %x, but member %x of the running cluster %x expects one of its own at this address; "+
 			"keep the directory, and use the right --data-dir, or a new one to join that cluster", ErrClusterMismatch, status.ClusterID, foreign.NodeID, foreign.ClusterID))
 	}
-}
-
-func (h *peerHandler) GetMemberName(id uint64) string {
-	member, _ := h.view.Load().known.GetMember(NodeID(id))
-	return member.Name
 }
 
 func (h *peerHandler) Describe() []byte {
@@ -119,6 +137,7 @@ func (h *peerHandler) HandleRefusal(id uint64, refusal *peer.Refusal) {
 	if !n.lockCore() {
 		return
 	}
+	defer n.storeSuspension()
 	defer n.unlock()
 	switch refusal.Code {
 	case peer.RefusalRemoved:
@@ -128,8 +147,8 @@ func (h *peerHandler) HandleRefusal(id uint64, refusal *peer.Refusal) {
 		n.core.HandleRemoval()
 	case peer.RefusalReplaced:
 		n.core.HandleReplacement(NodeID(id), refusal.ClusterID)
-	case peer.RefusalRestored, peer.RefusalRestoreSuspended:
-		n.core.SetVoterRestored(NodeID(id), refusal.Code == peer.RefusalRestored)
+	case peer.RefusalRestored:
+		n.core.HandleRestoredVoter(NodeID(id), refusal.ClusterID)
 	case peer.RefusalDuplicate:
 		n.refusalReason = refusal.Reason
 	default: // The transport dials again.

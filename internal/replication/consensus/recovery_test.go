@@ -204,9 +204,10 @@ func (c *testCluster) restoreDisks(members ...*testMember) {
 		applied := raftlog.EntryID{Index: 100, Term: 7}
 		clusterState, identity, err := NewRestoredCluster(RestoreOptions{
 			Name: m.name, InitialCluster: c.initial, AdvertisePeerURLs: []string{m.url}, Applied: applied, Seed: []byte("backup"),
+			ReplacesClusterID: c.replacesClusterID,
 		})
 		require.NoError(c.t, err)
-		m.disk.state, m.disk.identity = counterState{Applied: applied, ClusterState: clusterState, Count: 50}, identity
+		m.disk.state, m.disk.identity = counterState{Applied: applied, ClusterState: clusterState, Count: restoredRequestCount}, identity
 		log, err := raftlog.Open(raftlog.Options{FS: m.disk.fileSystem, Directory: m.disk.logDirectory})
 		require.NoError(c.t, err)
 		require.NoError(c.t, fillLog(log, applied, raftlog.State{Term: applied.Term, Commit: applied.Index}))

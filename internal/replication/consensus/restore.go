@@ -23,6 +23,8 @@ type RestoreOptions struct {
 	// KeepsRevisions omits the revision bump that the first leader otherwise commits, so watchers can resume. It is off by default
 	// because the revisions of writes after the backup are then reused. Use it for a planned migration. See journal/revision-bump.md.
 	KeepsRevisions bool
+	// ReplacesClusterID is the cluster whose members the restored one suspends. Zero selects the cluster that wrote the backup.
+	ReplacesClusterID uint64
 	// Applied is the entry that the restored store has applied and the restored log ends with.
 	// Its index and term are not zero.
 	Applied raftlog.EntryID
@@ -44,6 +46,9 @@ func NewRestoredCluster(options RestoreOptions) (clusterState, identity []byte, 
 		return nil, nil, fmt.Errorf("read the backup's cluster ID: %w", err)
 	}
 	state.SourceClusterID = source.GetFinalClusterID()
+	if options.ReplacesClusterID != 0 && options.ReplacesClusterID != state.SourceClusterID {
+		state.PredecessorIDs = []uint64{options.ReplacesClusterID}
+	}
 	state.BaseIndex, state.Index, state.Term = options.Applied.Index, options.Applied.Index, options.Applied.Term
 	state.Format, state.NeedsRevisionBump = version.MaxFormat, !options.KeepsRevisions
 	state.RestoreID = xxhash.Sum64(append(state.Encode(), options.Seed...)) | 1

@@ -19,7 +19,7 @@ func (c *testCluster) restoreAsOnlyMembers(members ...*testMember) {
 
 func TestFormerMajorityStopsWhenItReachesTheRestoredCluster(t *testing.T) {
 	t.Parallel()
-	c := newTestCluster(t).startFounders(3)
+	c := startPredecessor(t, 3)
 	restored, former := c.members[0], c.members[1:]
 	c.killMembers(c.members...)
 	c.dropPendingConnections(restored)
@@ -37,7 +37,7 @@ func TestRestoredMinorityDoesNotServeBesideItsRunningCluster(t *testing.T) {
 	for _, restoredCount := range []int{1, 2} {
 		t.Run(fmt.Sprint("restoredCount=", restoredCount), func(t *testing.T) {
 			t.Parallel()
-			c := newTestCluster(t).startFounders(2*restoredCount + 1)
+			c := startPredecessor(t, 2*restoredCount+1)
 			restored, healthy := c.members[:restoredCount], c.members[restoredCount:]
 			c.killMembers(c.members...)
 			c.configure = func(o *Options) { o.ElectionTimeout = 5 * DefaultElectionTimeout }
@@ -47,11 +47,17 @@ func TestRestoredMinorityDoesNotServeBesideItsRunningCluster(t *testing.T) {
 			c.launchMembers(restored...)
 			c.waitUntil("a restored member serves or has met the leader", func() bool {
 				status := restored[0].GetStatus()
-				return status.IsServing || restored[0].GetError() != nil || strings.Contains(status.WaitingReason, "still has a leader")
+				return status.IsServing || restored[0].GetError() != nil || strings.Contains(status.WaitingReason, conflictReason)
 			})
 			require.False(t, restored[0].GetStatus().IsServing)
-			c.killMembers(restored...)
-			c.requireConverged(3)
+			for _, m := range healthy {
+				require.NoError(t, m.WaitLinearizable(c.newContext()))
+				require.EqualValues(t, 3, m.disk.getState().Count)
+			}
+
+			c.killMembers(healthy...)
+			c.restartInPlaceOf(c.replacesClusterID, restored...)
+			c.requireConverged(restoredRequestCount)
 		})
 	}
 }

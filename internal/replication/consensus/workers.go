@@ -177,6 +177,7 @@ func (n *Node) runRetention() {
 			return
 		}
 		n.recorder.retryFailedWrites()
+		n.storeSuspension()
 		status := n.GetStatus()
 		if waits.isDue(status.WaitingReason != "", 2*n.options.ElectionTimeout) {
 			n.options.Logger.Warn("the member is waiting", "reason", status.WaitingReason)

@@ -77,15 +77,15 @@ func (t *Transport) serveConnection(connection net.Conn, releaseSlot func()) err
 			return err
 		}
 	}
-	var greeting hello
-	if err := readHandshake(io.LimitReader(connection, maxHelloBytes), &greeting); err != nil {
+	var request hello
+	if err := readHandshake(io.LimitReader(connection, maxHelloBytes), &request); err != nil {
 		// The answer tells a member with another protocol version which one is spoken here.
 		return errors.Join(err, writeHandshake(connection, welcome{Refusal: &Refusal{Code: RefusalUnavailable, Reason: err.Error()}}))
 	}
-	if greeting.Purpose == purposeQuery {
+	if request.Purpose == purposeQuery {
 		return writeHandshake(connection, welcome{Description: handler.Describe()})
 	}
-	r, unregister, refusal := t.admitPeer(connection, greeting)
+	r, unregister, refusal := t.admitPeer(connection, request)
 	if refusal != nil {
 		return errors.Join(refusal, writeHandshake(connection, welcome{Refusal: refusal}))
 	}
@@ -107,25 +107,25 @@ func (t *Transport) serveConnection(connection net.Conn, releaseSlot func()) err
 		return err
 	}
 	releaseSlot()
-	if greeting.Purpose == purposeStream {
-		handler.HandleStream(r.ctx, r.id, greeting.Incarnation, &stream{Conn: connection, metrics: r.metrics})
+	if request.Purpose == purposeStream {
+		handler.HandleStream(r.ctx, r.id, request.Incarnation, &stream{Conn: connection, metrics: r.metrics})
 		return nil
 	}
 	for _, link := range r.links {
 		link.redial.Notify()
 	}
-	return t.receiveMessages(r, greeting, connection)
+	return t.receiveMessages(r, request, connection)
 }
 
 // admitPeer authorizes the dialer and registers its connection.
-func (t *Transport) admitPeer(connection net.Conn, greeting hello) (r *remote, unregister func(), refusal *Refusal) {
-	greeting.Credentials.Target = Target{ID: greeting.TargetID, urlHash: greeting.TargetURLHash, nameHash: greeting.TargetNameHash}
-	if refusal := t.options.Handler.Authorize(greeting.Credentials, greeting.URLs); refusal != nil {
+func (t *Transport) admitPeer(connection net.Conn, request hello) (r *remote, unregister func(), refusal *Refusal) {
+	request.Credentials.Target = Target{ID: request.TargetID, urlHash: request.TargetURLHash}
+	if refusal := t.options.Handler.Authorize(request.Credentials, request.URLs); refusal != nil {
 		return nil, nil, refusal
 	}
-	id, dialerID := t.options.Handler.GetCredentials().NodeID, greeting.Credentials.NodeID
-	if greeting.TargetID != id || dialerID == id {
-		return nil, nil, &Refusal{Code: RefusalUnavailable, Reason: fmt.Sprintf("member %x dialed member %x and reached member %x", dialerID, greeting.TargetID, id)}
+	id, dialerID := t.options.Handler.GetCredentials().NodeID, request.Credentials.NodeID
+	if request.TargetID != id || dialerID == id {
+		return nil, nil, &Refusal{Code: RefusalUnavailable, Reason: fmt.Sprintf("member %x dialed member %x and reached member %x", dialerID, request.TargetID, id)}
 	}
 	t.mutex.Lock()
 	r = t.addRemoteLocked(dialerID)
@@ -133,12 +133,12 @@ func (t *Transport) admitPeer(connection net.Conn, greeting hello) (r *remote, u
 	if r == nil {
 		return nil, nil, &Refusal{Code: RefusalUnavailable, Reason: "the member is stopping or has too many peers"}
 	}
-	if unregister = r.registerConnection(connection, greeting.Incarnation, false); unregister == nil {
+	if unregister = r.registerConnection(connection, request.Incarnation, false); unregister == nil {
 		return nil, nil, &Refusal{Code: RefusalDuplicate, Reason: fmt.Sprintf("another process of member %x is connected to member %x: stop one of the two processes", dialerID, id)}
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	r.advertisedURLs = greeting.URLs
+	r.advertisedURLs = request.URLs
 	return r, unregister, nil
 }
 
@@ -158,7 +158,7 @@ func (a *activityReader) Read(buffer []byte) (int, error) {
 }
 
 // receiveMessages passes the handler all the messages that each read has completed.
-func (t *Transport) receiveMessages(r *remote, greeting hello, connection net.Conn) error {
+func (t *Transport) receiveMessages(r *remote, request hello, connection net.Conn) error {
 	activity, done, startTime := &activityReader{connection: connection, source: socketio.NewReader(connection), metrics: r.metrics}, make(chan struct{}), time.Now()
 	defer close(done)
 	var probeRequests <-chan struct{}
@@ -189,7 +189,7 @@ func (t *Transport) receiveMessages(r *remote, greeting hello, connection net.Co
 			messages = append(messages, payload)
 		}
 		if len(messages) > 0 && !hasCompleteFrame(reader) {
-			if err := t.options.Handler.HandleMessages(greeting.Credentials, greeting.Incarnation, messages); err != nil {
+			if err := t.options.Handler.HandleMessages(request.Credentials, request.Incarnation, messages); err != nil {
 				t.options.Logger.Warn("closing a peer connection", "member", formatID(r.id), "error", err)
 				return err
 			}

@@ -25,16 +25,13 @@ const (
 )
 
 // Target is the member that a dialer expects, and the URL that it has dialed.
-type Target struct{ ID, urlHash, nameHash uint64 }
-
-// HasName reports whether the expected member has that name.
-func (t Target) HasName(name string) bool { return xxhash.Sum64String(name) == t.nameHash }
+type Target struct{ ID, urlHash uint64 }
 
 // HasURL reports whether rawURL was dialed.
 func (t Target) HasURL(rawURL string) bool { return xxhash.Sum64String(rawURL) == t.urlHash }
 
-// dialURL connects to rawURL, sends greeting and returns the answer. The connection closes when ctx ends.
-func (t *Transport) dialURL(ctx context.Context, rawURL string, greeting hello) (_ *dialedConnection, answer welcome, err error) {
+// dialURL connects to rawURL, sends request and returns the answer. The connection closes when ctx ends.
+func (t *Transport) dialURL(ctx context.Context, rawURL string, request hello) (_ *dialedConnection, answer welcome, err error) {
 	parsed, err := url.Parse(rawURL)
 	if err != nil {
 		return nil, answer, err
@@ -56,10 +53,10 @@ func (t *Transport) dialURL(ctx context.Context, rawURL string, greeting hello) 
 		return nil, answer, err
 	}
 	dialed := &dialedConnection{Conn: connection, stop: context.AfterFunc(ctx, func() { closeConnection(connection) })}
-	greeting.Credentials, greeting.Incarnation = t.options.Handler.GetCredentials(), t.options.Incarnation
-	greeting.TargetURLHash, greeting.TargetNameHash = xxhash.Sum64String(rawURL), xxhash.Sum64String(t.options.Handler.GetMemberName(greeting.TargetID))
-	greeting.URLs = slices.DeleteFunc(slices.Clone(t.options.AdvertiseURLs), func(url string) bool { return !t.options.Handler.MayAdvertise(url) })
-	if err = errors.Join(connection.SetDeadline(time.Now().Add(t.options.Timeout)), writeHandshake(connection, greeting)); err == nil {
+	request.Credentials, request.Incarnation = t.options.Handler.GetCredentials(), t.options.Incarnation
+	request.TargetURLHash = xxhash.Sum64String(rawURL)
+	request.URLs = slices.DeleteFunc(slices.Clone(t.options.AdvertiseURLs), func(url string) bool { return !t.options.Handler.MayAdvertise(url) })
+	if err = errors.Join(connection.SetDeadline(time.Now().Add(t.options.Timeout)), writeHandshake(connection, request)); err == nil {
 		err = readHandshake(connection, &answer)
 	}
 	if err == nil && answer.Refusal != nil {

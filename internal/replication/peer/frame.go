@@ -38,8 +38,8 @@ type hello struct {
 	URLs        []string
 	// TargetID is the member that the dialer expects at this address.
 	TargetID uint64
-	// TargetURLHash and TargetNameHash identify the dialed URL and that member's name. They are zero before release 0.3.0.
-	TargetURLHash, TargetNameHash uint64 `json:",omitempty"`
+	// TargetURLHash identifies the dialed URL.
+	TargetURLHash uint64 `json:",omitempty"`
 }
 
 // welcome answers hello. The dialer then returns Nonce in a confirmation.
@@ -68,8 +68,6 @@ const (
 	RefusalReplaced RefusalCode = "replaced"
 	// RefusalRestored means that the receiver's cluster was restored from a backup, and serves in place of the dialer's.
 	RefusalRestored RefusalCode = "restored"
-	// RefusalRestoreSuspended revokes RefusalRestored: the receiver does not serve, because the dialer's cluster does.
-	RefusalRestoreSuspended RefusalCode = "restore-suspended"
 	// RefusalOldFormat means that the dialer does not support the cluster format version.
 	RefusalOldFormat RefusalCode = "old-format"
 )
@@ -78,7 +76,7 @@ const (
 type Refusal struct {
 	Code   RefusalCode
 	Reason string
-	// ClusterID is that of the receiver. Only RefusalReplaced sets it.
+	// ClusterID is that of the receiver. Only RefusalReplaced and RefusalRestored set it.
 	ClusterID uint64 `json:",omitempty"`
 }
 

@@ -58,8 +58,6 @@ type Handler interface {
 	Authorize(peer Credentials, urls []string) *Refusal
 	// MayAdvertise reports whether peers may dial this member at one of Options.AdvertiseURLs.
 	MayAdvertise(url string) bool
-	// GetMemberName returns the name of member id, or "".
-	GetMemberName(id uint64) string
 	// Describe returns the answer to Transport.Query.
 	Describe() []byte
 	// HandleRefusal reports that member id has refused a connection.

@@ -92,8 +92,6 @@ func (*testPeer) HandleRoundTrip(uint64, time.Duration) {}
 
 func (*testPeer) MayAdvertise(string) bool { return true }
 
-func (*testPeer) GetMemberName(uint64) string { return "" }
-
 const removedID = 13
 
 func (p *testPeer) Authorize(peer Credentials, _ []string) *Refusal {

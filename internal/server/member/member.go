@@ -168,6 +168,7 @@ func (m *Member) startConsensus(applier *apply.Applier) (err error) {
 		DataDirectory:          settings.DataDirectory,
 		TrustDisk:              settings.TrustDisk,
 		ForceNewCluster:        settings.ForceNewCluster,
+		ReplacesClusterID:      uint64(settings.ReplacesClusterID),
 		Identity:               m.storage.directory,
 		Log:                    m.storage.log,
 		StateMachine:           applier,

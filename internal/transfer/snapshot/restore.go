@@ -14,6 +14,7 @@ import (
 	"levee.example/levee/internal/base/version"
 	"levee.example/levee/internal/base/wait"
 	"levee.example/levee/internal/replication/consensus"
+	"levee.example/levee/internal/replication/consensus/membership"
 	"levee.example/levee/internal/storage/datadir"
 	"levee.example/levee/internal/storage/mvcc"
 	"levee.example/levee/internal/storage/raftlog"
@@ -54,6 +55,8 @@ type RestoreResult struct {
 	Revision, CompactedRevision mvcc.Revision
 	// IsBumpOmitted means that Revision lacks RestoreOptions.RevisionBump.
 	IsBumpOmitted bool
+	// PredecessorIDs has the cluster that the restored one replaces. It is empty for an etcd snapshot without Member.ReplacesClusterID.
+	PredecessorIDs []uint64
 }
 
 func (o *RestoreOptions) validate() error {
@@ -242,6 +245,11 @@ func (r *restorer) initializeCluster(digest []byte) error {
 	if err != nil {
 		return err
 	}
+	cluster, err := membership.DecodeState(clusterState)
+	if err != nil {
+		return err
+	}
+	r.result.PredecessorIDs = cluster.GetPredecessorIDs()
 	if err := r.log.SkipTo(member.Applied, raftlog.State{Term: member.Applied.Term, Commit: member.Applied.Index}); err != nil {
 		return err
 	}

@@ -15,8 +15,9 @@ func TestRestoreStoresTheClusterIDOfItsBackup(t *testing.T) {
 	source, options := membertest.StartCluster(t, 1)[0], newRestoreOptions(t, nil)
 	expectedID := putKeys(t, source, "key/", 1).ClusterId
 	options.SnapshotPath = source.SaveBackup()
-	_, err := snapshot.Restore(t.Context(), options)
+	result, err := snapshot.Restore(t.Context(), options)
 	require.NoError(t, err)
+	require.Equal(t, []uint64{expectedID}, result.PredecessorIDs)
 	restored, _ := openRestoredStore(t, options.FS)
 	state, err := membership.DecodeState(restored.Store.GetAppliedState().ClusterState)
 	require.NoError(t, err)

@@ -36,6 +36,10 @@ const (
 	ChangeAdmit ChangeKind = "admit"
 	// ChangeStop stops every member, because the cluster is a second one beside Change.RivalClusterID.
 	ChangeStop ChangeKind = "stop"
+	// ChangeSuspend suspends a restored cluster, because Change.OtherClusterID serves beside it. It requires version.Format4.
+	ChangeSuspend ChangeKind = "suspend"
+	// ChangeReplace makes Change.OtherClusterID a predecessor of a restored cluster, and ends the suspension for it. It requires version.Format4.
+	ChangeReplace ChangeKind = "replace"
 )
 
 var errAlreadyInitialized = errors.New("the cluster already has an ID")
@@ -55,6 +59,8 @@ type Change struct {
 	TokenHash      uint64 `json:"tokenHash,omitempty"`
 	BranchTime     int64  `json:"branchTime,omitempty"`
 	RivalClusterID uint64 `json:"rivalClusterID,omitempty"`
+	// OtherClusterID is the subject of a ChangeSuspend or a ChangeReplace.
+	OtherClusterID uint64 `json:"otherClusterID,omitempty"`
 	// Epoch is the entry that holds the change. It is set when that entry is decoded.
 	Epoch Epoch `json:"-"`
 }
@@ -81,6 +87,13 @@ func (s State) Apply(change Change) (State, error) {
 	if change.Kind == ChangeStop {
 		s.RivalClusterID = change.RivalClusterID
 		return s, nil
+	}
+	if change.Kind == ChangeSuspend {
+		s.ConflictingClusterID = cmp.Or(s.ConflictingClusterID, change.OtherClusterID)
+		return s, nil
+	}
+	if change.Kind == ChangeReplace {
+		return s.addPredecessor(change.OtherClusterID), nil
 	}
 	if change.Kind == ChangeAdmit {
 		s.BranchTime = max(s.BranchTime, change.BranchTime)
@@ -121,6 +134,16 @@ func (s State) Apply(change Change) (State, error) {
 		return s, fmt.Errorf("unknown membership change kind %q", change.Kind)
 	}
 	return next, nil
+}
+
+func (s State) addPredecessor(clusterID uint64) State {
+	if ids := s.GetPredecessorIDs(); !slices.Contains(ids, clusterID) {
+		s.PredecessorIDs = append(slices.Clip(ids), clusterID)
+	}
+	if s.ConflictingClusterID == clusterID {
+		s.ConflictingClusterID = 0
+	}
+	return s
 }
 
 func (s State) setEpochs(ids []NodeID, epoch Epoch) State {

@@ -19,6 +19,10 @@ type State struct {
 	RestoreID uint64 `json:"restoreID,omitempty"`
 	// SourceClusterID is the cluster that wrote that backup. It is zero for an etcd snapshot, and for a restore before Format3.
 	SourceClusterID uint64 `json:"sourceClusterID,omitempty"`
+	// PredecessorIDs is empty unless --replaces-cluster-id was used. Read it with GetPredecessorIDs.
+	PredecessorIDs []uint64 `json:"predecessorIDs,omitempty"`
+	// ConflictingClusterID suspends every member. It is non-zero from a ChangeSuspend until a ChangeReplace names it.
+	ConflictingClusterID uint64 `json:"conflictingClusterID,omitempty"`
 	// BaseIndex is the last entry of the backup that the cluster was restored from, or zero.
 	// Entries up to it belong to another cluster. They may hold values, but are never replicated.
 	BaseIndex uint64 `json:"baseIndex,omitempty"`
@@ -83,6 +87,17 @@ func (s State) GetFinalClusterID() uint64 {
 		return 0
 	}
 	return s.ClusterID
+}
+
+// IsNewlyRestored reports whether the cluster was restored, and has not applied its first leader's ChangeInitialize.
+func (s State) IsNewlyRestored() bool { return s.RestoreID != 0 && s.GetFinalClusterID() == 0 }
+
+// GetPredecessorIDs returns the clusters that this restored cluster replaces.
+func (s State) GetPredecessorIDs() []uint64 {
+	if len(s.PredecessorIDs) == 0 && s.SourceClusterID != 0 {
+		return []uint64{s.SourceClusterID}
+	}
+	return s.PredecessorIDs
 }
 
 // HasReplaced reports whether --force-new-cluster has made this cluster the successor of clusterID.

@@ -10,6 +10,7 @@ import (
 
 	"levee.example/levee/internal/replication/consensus/membership"
 	"levee.example/levee/internal/replication/consensus/witness"
+	"levee.example/levee/internal/replication/identity"
 )
 
 const identityVersion = 1
@@ -28,8 +29,8 @@ type Identity struct {
 	IsRestored bool `json:"isRestored,omitempty"`
 	// RestoreNonce is random for each restored data directory. It tells a copy of that directory from another restore of the same backup.
 	RestoreNonce uint64 `json:"restoreNonce,omitempty"`
-	// PreviousClusterID is the cluster in the member's cluster record at the first start of a restored data directory, or zero.
-	PreviousClusterID uint64 `json:"previousClusterID,omitempty"`
+	// Suspension is Core.GetSuspensionRecord. The Host keeps it current.
+	Suspension identity.Record `json:"suspension,omitzero"`
 	// HasLostLog is true once the member has started with a cluster ID and an empty log.
 	// The member is then damaged for as long as its log has no token.
 	HasLostLog bool `json:"hasLostLog,omitempty"`
@@ -208,7 +209,7 @@ func (b Bootstrap) ChooseIdentity(descriptions map[NodeID]Description, isFinal b
 	if !isListed {
 		return nil, "", fmt.Errorf("--initial-cluster lists none of the advertised peer URLs %q", b.PeerURLs)
 	}
-	// A member of a stopped cluster can delay its exit. It counts as one that has exited.
+	// A member that has applied a ChangeStop counts as one that has exited.
 	descriptions = maps.Clone(descriptions)
 	maps.DeleteFunc(descriptions, func(_ NodeID, description Description) bool { return description.Known.RivalClusterID != 0 })
 	newest, initial := b.chooseDescription(self, descriptions), b.GetInitialState()

@@ -19,3 +19,34 @@ func TestEmptyMemberIgnoresAnotherClusterAtAnInitialMembersURL(t *testing.T) {
 		require.Equal(t, own['a'].id, identity.NodeID)
 	}
 }
+
+func TestEmptyMemberPrefersTheRestoredClusterToItsSuspendedPredecessor(t *testing.T) {
+	restored, former := newHandshakeCores(t, "axy", "", 2)['x'], newHandshakeCores(t, "abc", "", 1)['b']
+	self, _ := restored.known.GetMemberByPeerURL([]string{"http://a.invalid:1"})
+	bootstrap := Bootstrap{Initial: restored.known, PeerURLs: self.PeerURLs}
+	restored.known.Index, former.known.Index = 1, 2
+	descriptions := map[NodeID]Description{former.id: {Known: former.known, IsLeader: true, IsSuspended: true}}
+	chooseClusterID := func(isFinal bool) uint64 {
+		identity, _, err := bootstrap.ChooseIdentity(descriptions, isFinal)
+		require.NoError(t, err)
+		if identity == nil {
+			return 0
+		}
+		return identity.Known.ClusterID
+	}
+	require.Zero(t, chooseClusterID(false))
+	require.Equal(t, former.known.ClusterID, chooseClusterID(true))
+	descriptions[restored.id] = Description{Known: restored.known}
+	require.Equal(t, restored.known.ClusterID, chooseClusterID(true))
+}
+
+func TestEmptyMemberTreatsAMemberOfAStoppedClusterAsSilent(t *testing.T) {
+	cores := newHandshakeCores(t, "ab", "", 2)
+	stopped := cores['b'].known
+	stopped.Index, stopped.RivalClusterID = 100, 1
+	bootstrap := Bootstrap{Initial: cores['a'].known, PeerURLs: []string{"http://a.invalid:1"}, IsNew: true}
+	identity, reason, err := bootstrap.ChooseIdentity(map[NodeID]Description{cores['b'].id: {Known: stopped, IsLeader: true}}, true)
+	require.NoError(t, err)
+	require.Nil(t, identity)
+	require.Contains(t, reason, "every member of --initial-cluster must start")
+}

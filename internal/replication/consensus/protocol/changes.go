@@ -195,8 +195,9 @@ func (c *Core) checkChange(change membership.Change) error {
 	member, _ := c.cluster.GetMember(change.Member.ID)
 	addsVoter := change.Kind == membership.ChangePromote || (change.Kind == membership.ChangeAdd && !change.Member.IsLearner)
 	switch {
-	case change.Kind == membership.ChangeStop && c.isStopOfModifiedRestore(change.RivalClusterID):
-		return fmt.Errorf("the restored cluster has writes, and does not stop for cluster %x", change.RivalClusterID)
+	case change.Kind == membership.ChangeStop && c.cluster.RestoreID != 0 && change.RivalClusterID != c.cluster.ClusterID:
+		// A member of release 0.3.0 requests this while it has received none of the cluster's writes.
+		return fmt.Errorf("the restored cluster may have writes, and does not stop for cluster %x", change.RivalClusterID)
 	case addsVoter && c.RecordDefect != "" && c.isSoleVoter():
 		return fmt.Errorf("the only voter %q adds no other without a reliable cluster record. Correct this and restart it: %s", c.Name, c.RecordDefect)
 	case change.Kind == membership.ChangeAdd && change.Member.IsLearner && c.cluster.GetLearnerCount() >= c.MaxLearnerCount:
@@ -239,7 +240,7 @@ func (c *Core) sendStatus() {
 	status.QuorumRoundTripTicks, status.ReserveBytes = c.getQuorumRoundTripTicks(), c.getReportedReserveBytes()
 	if leader := c.peers[c.leader]; leader != nil {
 		status.HasReplicationFailed, status.HasLostRequests = leader.replication.hasFailed, c.hasLostRequests()
-		status.Suspension, status.ConnectedVoterIDs = c.getSuspensionCause(), c.getConnectedVoterIDs()
+		status.Suspension, status.ConnectedVoterIDs = c.suspension.arbiter.GetReport(), c.getConnectedVoterIDs()
 	}
 	attributes := membership.Member{Name: c.Name, ClientURLs: c.ClientURLs, Capacity: c.Capacity, TokenHash: membership.HashToken(c.ClusterToken)}
 	if self, _ := c.known.GetMember(c.id); c.recovery.isVerified && !isPublished(c.known, self, attributes) {
@@ -259,10 +260,8 @@ func (c *Core) handleFollowerStatus(from NodeID, status followerStatus) {
 	c.leading.getFollower(from).diskSpace = diskSpaceReport{space: status.DiskSpace, receivedAt: c.now, reserveBytes: status.ReserveBytes}
 	process.quorumRoundTripTicks, process.hasReplicationFailed = status.QuorumRoundTripTicks, status.HasReplicationFailed
 	process.connectedVoterIDs = status.ConnectedVoterIDs
-	if process.suspensionCause = status.Suspension; c.describeSuspension(status.Suspension) != "" {
-		process.suspendedUntil = c.now + rivalCallElectionTimeouts*c.ElectionTicks
-		c.updateSuspension()
-	}
+	c.suspension.arbiter.SetReport(from, status.Suspension, c.now)
+	c.updateSuspension()
 	c.assignRelay(from, status)
 	if status.HasLostRequests {
 		c.handOverAfterLostRequests(from)
@@ -308,6 +307,7 @@ func (c *Core) setCluster(cluster membership.State) {
 	}
 	c.known = cluster
 	c.adoptKnownEpochs()
+	c.updateSuspension()
 	c.Logger.Info("membership changed", "index", cluster.Index, "member_count", len(cluster.Members), "voters", fmt.Sprint(cluster.GetVoterIDs()))
 	// The write stores the commit index, and updates the cluster ID and the voter count in the witness.
 	c.getPendingAppend().mustSync = true

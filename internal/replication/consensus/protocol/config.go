@@ -46,6 +46,8 @@ type Config struct {
 	ForceNewCluster bool
 	// ForcedPeerURLs, if not nil, replaces the peer URLs of this member in that cluster. The stored ones may be those of a running original.
 	ForcedPeerURLs []string
+	// ReplacesClusterID, if not zero, ends a suspension that names this cluster. A restored cluster replaces it from then on.
+	ReplacesClusterID uint64
 	// MaxFormat is the highest cluster format version that this member supports.
 	MaxFormat version.Format
 	// GetRevisionFloor returns a revision above all that an earlier cluster may have assigned. A restored

@@ -6,8 +6,6 @@
 package protocol
 
 import (
-	"slices"
-
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -58,7 +56,7 @@ type Core struct {
 	writes        writeState
 	election      electionState
 	recovery      recoveryState
-	restore       restoreState
+	secondCluster secondClusterState
 	suspension    suspensionState
 	proposals     proposalState
 	reads         readState
@@ -118,7 +116,8 @@ func NewCore(config *Config, disk *Disk, host Host) (*Core, error) {
 		return nil, err
 	}
 	c.adoptKnownEpochs()
-	c.restore = restoreState{isUnmodified: disk.isUnmodifiedRestore(), previousClusterID: disk.identity.PreviousClusterID}
+	c.suspension, c.secondCluster = newSuspensionState(config, disk.identity.Suspension), newSecondClusterState(config)
+	c.updateSuspension()
 	if disk.hasForcedCluster {
 		// If the directory is an old copy, the cluster of an earlier forced recovery may be running.
 		c.resetElectionTimeout()
@@ -182,7 +181,7 @@ func (c *Core) Tick() {
 	c.learnerAppends.expireAppends(c.now)
 	c.expireChanges()
 	c.tickSecondClusterStop()
-	c.updateSuspension()
+	c.tickSuspension()
 }
 
 // SetPeerIncarnation records the process that a round trip has confirmed behind a node ID.
@@ -199,7 +198,7 @@ func (c *Core) SetPeerIncarnation(id NodeID, incarnation uint64) {
 
 // HandleConnected reports that messages to id may have been lost, and can be sent again.
 func (c *Core) HandleConnected(id NodeID) {
-	c.SetVoterRestored(id, false)
+	c.suspension.arbiter.RemoveRestoredVoter(id)
 	c.setPeerDialed(id, true)
 	if c.leading != nil {
 		c.raft.ReportUnreachable(uint64(id))
@@ -329,12 +328,11 @@ func (c *Core) mirrorState(ready *raft.Ready) {
 	}
 	if metadata := ready.Snapshot.GetMetadata(); metadata.GetIndex() != 0 {
 		c.lastEntry = raftlog.EntryID{Index: metadata.GetIndex(), Term: metadata.GetTerm()}
-		c.unappliedChanges, c.restore.isUnmodified = nil, false
+		c.unappliedChanges = nil
 	}
 	if count := len(ready.Entries); count > 0 {
 		c.lastEntry = raftlog.EntryID{Index: ready.Entries[count-1].GetIndex(), Term: ready.Entries[count-1].GetTerm()}
 		c.trackUnappliedChanges(ready.Entries)
-		c.restore.isUnmodified = c.restore.isUnmodified && !slices.ContainsFunc(ready.Entries, hasRequests)
 	}
 	if c.leader != 0 {
 		c.election.leaderlessTermCount = 0

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"levee.example/levee/internal/base/version"
 	"levee.example/levee/internal/replication/consensus/membership"
 	"levee.example/levee/internal/storage/raftlog"
 )
@@ -17,11 +18,8 @@ type Credentials struct {
 	ClusterID, BootstrapID uint64
 	// HasLeader is false while the member is suspended.
 	HasLeader bool
-	// TargetID is the member that a dialer expects. The two flags report whether the accepting process has its name, and the dialed URL.
-	TargetID                    NodeID
-	HasTargetName, HasTargetURL bool
-	// History is zero if the peer is of release 0.1.0.
-	History History
+	MaxFormat version.Format
+	History   History
 }
 
 // History summarizes what a member knows to be committed.
@@ -33,12 +31,10 @@ type History struct {
 	// Configuration is the entry of the newest known cluster state, which lists MemberIDs.
 	Configuration raftlog.EntryID
 	MemberIDs     []NodeID
-	// The remaining fields are zero before release 0.3.0. TokenHash and BranchTime are those of that cluster state.
+	// TokenHash and BranchTime are those of that cluster state.
 	TokenHash  uint64         `json:",omitempty"`
 	BranchTime int64          `json:",omitempty"`
 	Voters     []VoterSummary `json:",omitempty"`
-	// SourceClusterID is that of the cluster state.
-	SourceClusterID uint64 `json:",omitempty"`
 	// CanVote is true for a Verified voter that is not suspended.
 	CanVote bool `json:",omitempty"`
 }
@@ -49,7 +45,8 @@ type VoterSummary struct {
 	NameAndPeerURLsHash, TokenHash uint64
 }
 
-func (h History) hasVoter(id NodeID) bool {
+// HasVoter reports whether Voters lists id.
+func (h History) HasVoter(id NodeID) bool {
 	return slices.ContainsFunc(h.Voters, func(voter VoterSummary) bool { return voter.ID == id })
 }
 
@@ -79,7 +76,7 @@ func newCredentials(id NodeID, known membership.State) Credentials {
 func (c *Core) GetCredentials() Credentials {
 	own := newCredentials(c.id, c.known)
 	own.History = History{OriginID: c.known.BootstrapID, Applied: c.getHistoryEnd(), Configuration: c.getCommittedEntry()}
-	own.History.TokenHash, own.History.BranchTime, own.History.SourceClusterID = c.known.TokenHash, c.known.BranchTime, c.known.SourceClusterID
+	own.History.TokenHash, own.History.BranchTime = c.known.TokenHash, c.known.BranchTime
 	if c.suspension.reason == "" {
 		own.HasLeader, own.History.CanVote = c.leader != 0, c.recovery.isVerified && c.known.IsVoter(c.id)
 	}
@@ -119,7 +116,6 @@ func (c *Core) AuthorizePeer(peer Credentials) error {
 		return c.stopSecondCluster(peer)
 	}
 	if err != nil {
-		c.observePredecessor(peer)
 		return err
 	}
 	if c.known.IsRemoved(peer.NodeID) {

@@ -38,7 +38,8 @@ func newHandshakeCores(t *testing.T, names, token string, clusterID uint64) map[
 	state.ClusterID, state.BranchTime, state.Format = clusterID, int64(clusterID), version.Format3
 	cores := map[rune]*Core{}
 	for _, member := range state.Members {
-		cores[rune(member.Name[0])] = &Core{Config: &Config{ClusterToken: token, ElectionTicks: 1}, id: member.ID, known: state}
+		config := &Config{ClusterToken: token, ElectionTicks: 1}
+		cores[rune(member.Name[0])] = &Core{Config: config, id: member.ID, known: state, secondCluster: newSecondClusterState(config)}
 	}
 	return cores
 }
@@ -52,7 +53,7 @@ func TestOnlyARunningMajorityWithTheSameTokenConfirmsASecondCluster(t *testing.T
 		"one voter with a leader":        {callers: "d", hasLeader: true, isConfirmed: true},
 		"majority":                       {callers: "cde", isConfirmed: true},
 		"minority":                       {callers: "dede"},
-		"majority at different times":    {callers: "cde", intervalTicks: rivalCallElectionTimeouts},
+		"majority at different times":    {callers: "cde", intervalTicks: handshakeLifetimeElectionTimeouts},
 		"own voter completes a majority": {callers: "bde"},
 		"another token without a hash":   {callers: "cde", token: "other", hasLeader: true},
 	} {

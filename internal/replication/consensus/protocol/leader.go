@@ -72,9 +72,6 @@ type followerProcess struct {
 	connectedVoterIDs    []NodeID
 	quorumRoundTripTicks int64
 	hasReplicationFailed bool
-	// suspensionCause is that of the last status, and counts until the tick suspendedUntil.
-	suspensionCause suspensionCause
-	suspendedUntil  int64
 	// maxFormat is zero until the process has sent a status.
 	maxFormat version.Format
 	// barrierIndex is the entry that this process must apply to become Verified, or zero.

@@ -7,6 +7,7 @@ import (
 
 	"levee.example/levee/internal/base/version"
 	"levee.example/levee/internal/replication/consensus/membership"
+	"levee.example/levee/internal/replication/identity"
 	"levee.example/levee/internal/storage/raftlog"
 )
 
@@ -80,8 +81,8 @@ type followerStatus struct {
 	HasLostRequests bool `json:",omitempty"`
 	// ConnectedVoterIDs lists the voters that the sender reaches, from Format3.
 	ConnectedVoterIDs []NodeID `json:",omitempty"`
-	// Suspension makes the leader refuse requests, from Format3.
-	Suspension suspensionCause `json:",omitzero"`
+	// Suspension makes the leader refuse requests.
+	Suspension identity.Report `json:",omitzero"`
 	// Attributes is set while the cluster state lacks the sender's name or client URLs.
 	Attributes *membership.Member `json:",omitempty"`
 }
@@ -134,7 +135,7 @@ type admissionRequest struct {
 type admission struct {
 	Incarnation uint64
 	Barrier     raftlog.EntryID
-	// Epoch equals Barrier, or is zero before Format3.
+	// Epoch equals Barrier, or is zero in the election that founds the cluster.
 	Epoch raftlog.EntryID `json:",omitzero"`
 }
 

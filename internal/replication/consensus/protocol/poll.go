@@ -122,7 +122,7 @@ func (c *Core) learnCommittedEntry(committed raftlog.EntryID) {
 func (c *Core) handlePollRequest(from NodeID, request pollRequest) {
 	c.observeOwnEpoch(request.Epoch)
 	c.learnCommittedEntry(request.Committed)
-	if !c.isBlockedByPredecessor() {
+	if !c.hasUnreplicatedConflict() {
 		c.host.Send(from, c.newPollResponse(request.Nonce))
 	}
 }
@@ -202,14 +202,14 @@ func (c *Core) findPollObstacle(complete *poll) string {
 			"start them with their current data if it exists. Otherwise restart %s, which has the newest log of the voters, "+
 			"with --force-new-cluster and add the others again, or restore a backup",
 			c.describeMembers(damaged), c.known.DescribeMember(newest))
-	case c.isBlockedByPredecessor():
-		return waitingForPredecessor
+	case c.hasUnreplicatedConflict():
+		return c.suspension.reason
 	case newest != c.id:
 		return fmt.Sprintf("waiting for %s, which has the newest log, to start an election", c.known.DescribeMember(newest))
 	case !c.enforcesRule(ruleWaitForCallers):
 	case len(complete.voters) == 1 && c.mayHaveUnrecordedVoters():
 		return describeRecordDefect("its data directory from a copy that was taken before its cluster grew", c.RecordDefect)
-	case (len(complete.voters) == 1 || c.isNewlyRestored()) && c.now < c.ElectionTicks && !c.HasWaitedForCallers:
+	case (len(complete.voters) == 1 || c.known.IsNewlyRestored()) && c.now < c.ElectionTicks && !c.HasWaitedForCallers:
 		return waitingForCallers
 	}
 	return ""

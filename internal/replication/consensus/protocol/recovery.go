@@ -20,10 +20,6 @@ type recoveryState struct {
 	isFormerSoleVoter bool
 	// isGrowthRefused is Identity.IsGrowthRefused.
 	isGrowthRefused bool
-	// stoppingTicks counts the ticks since a membership.ChangeStop was applied.
-	stoppingTicks int64
-	// rivalCalls holds the recent handshakes of voters whose cluster is older than this one, and expects this member.
-	rivalCalls []rivalCall
 	// lastLeaderAt is the last tick at which a leader was known.
 	lastLeaderAt int64
 	// barrier is non-nil once this incarnation is admitted.

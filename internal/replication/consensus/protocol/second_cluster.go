@@ -5,6 +5,7 @@ import (
 
 	"levee.example/levee/internal/base/version"
 	"levee.example/levee/internal/replication/consensus/membership"
+	"levee.example/levee/internal/replication/identity"
 )
 
 // Founders that have lost their whole machines can start a second cluster, and it can grow. The real cluster dials only the
@@ -13,13 +14,15 @@ import (
 // secondClusterStopTicks lets the leader tell the others that the entry has committed.
 const secondClusterStopTicks = 2 * TicksPerHeartbeat
 
-// rivalCallElectionTimeouts is how long a handshake shows that its dialer runs. A running member dials every other heartbeat.
-const rivalCallElectionTimeouts = 5
+type secondClusterState struct {
+	// callers has the voters whose cluster is older than this one, and expects this member.
+	callers identity.CallerTracker
+	// stoppingTicks counts the ticks since a membership.ChangeStop was applied.
+	stoppingTicks int64
+}
 
-type rivalCall struct {
-	nodeID     NodeID
-	clusterID  uint64
-	receivedAt int64
+func newSecondClusterState(config *Config) secondClusterState {
+	return secondClusterState{callers: identity.NewCallerTracker(handshakeLifetimeElectionTimeouts * config.ElectionTicks)}
 }
 
 // confirmSecondCluster records the handshake of peer, and reports whether this cluster is a second one beside a running majority of
@@ -37,28 +40,10 @@ func (c *Core) confirmRivalCluster(peer Credentials) bool {
 
 // confirmRunningMajority records the handshake of peer, and reports whether its cluster has a leader or a majority of recent callers.
 func (c *Core) confirmRunningMajority(peer Credentials) bool {
-	return c.confirmCallerMajority(peer) || peer.HasLeader
-}
-
-// confirmCallerMajority records the handshake of peer, and reports whether a majority of its cluster's voters has called recently.
-func (c *Core) confirmCallerMajority(peer Credentials) bool {
-	if !peer.History.hasVoter(peer.NodeID) {
-		return false
-	}
-	calls := slices.DeleteFunc(c.recovery.rivalCalls, func(call rivalCall) bool {
-		return call.nodeID == peer.NodeID || c.now-call.receivedAt > rivalCallElectionTimeouts*c.ElectionTicks
-	})
-	if !c.isOwnVoterWithFormerData(peer) && len(calls) < membership.MaxMemberCount {
-		calls = append(calls, rivalCall{nodeID: peer.NodeID, clusterID: peer.ClusterID, receivedAt: c.now})
-	}
-	c.recovery.rivalCalls = calls
-	var callerCount int
-	for _, call := range calls {
-		if call.clusterID == peer.ClusterID {
-			callerCount++
-		}
-	}
-	return membership.IsMajority(callerCount, len(peer.History.Voters))
+	return c.secondCluster.callers.ConfirmServingCluster(identity.Caller{
+		NodeID: peer.NodeID, ClusterID: peer.ClusterID, HasLeader: peer.HasLeader,
+		CanVote: peer.History.HasVoter(peer.NodeID) && !c.isOwnVoterWithFormerData(peer), VoterCount: len(peer.History.Voters),
+	}, c.now)
 }
 
 // isOwnVoterWithFormerData reports whether peer, which belongs to another cluster, has the name and peer URLs of a voter of this one.
@@ -74,7 +59,7 @@ func (c *Core) isSecondClusterOf(peer Credentials) bool {
 	switch {
 	case !c.enforcesRule(ruleSecondCluster) || peer.ClusterID == 0 || c.known.GetFormat() < version.Format3:
 		return false
-	case !peer.History.hasVoter(peer.NodeID) || peer.History.BranchTime >= c.known.BranchTime:
+	case !peer.History.HasVoter(peer.NodeID) || peer.History.BranchTime >= c.known.BranchTime:
 		return false
 	case peer.ClusterID == c.known.ClusterID:
 		// A sole voter stops itself.
@@ -100,7 +85,7 @@ func (c *Core) tickSecondClusterStop() {
 	if c.known.RivalClusterID == 0 {
 		return
 	}
-	if c.recovery.stoppingTicks++; c.recovery.stoppingTicks > secondClusterStopTicks && !c.isExitDelayed() {
+	if c.secondCluster.stoppingTicks++; c.secondCluster.stoppingTicks > secondClusterStopTicks {
 		c.setFatalError(&SecondClusterError{RivalClusterID: c.known.RivalClusterID})
 	}
 }

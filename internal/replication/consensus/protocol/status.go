@@ -74,8 +74,6 @@ func (c *Core) findWaitingReason() string {
 		return fmt.Sprintf("catching up with the leader %s: applied index %d", c.known.DescribeMember(c.leader), c.applied.Index)
 	case c.applied.Index < c.startCommit.Index:
 		return fmt.Sprintf("replaying the log: applied index %d of %d", c.applied.Index, c.startCommit.Index)
-	case c.isBlockedByPredecessor():
-		return waitingForPredecessor
 	case c.recovery.pollOutcome != "" && c.canCampaign():
 		return c.recovery.pollOutcome
 	case c.isDamaged() && c.known.ClusterID != 0:

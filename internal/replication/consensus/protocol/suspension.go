@@ -2,92 +2,85 @@ package protocol
 
 import (
 	"fmt"
-	"slices"
 
-	"levee.example/levee/internal/replication/consensus/membership"
+	"levee.example/levee/internal/base/version"
+	"levee.example/levee/internal/replication/identity"
 )
 
-// A member is suspended while another cluster serves in place of its own; restored_cluster.go decides which. It keeps
-// replicating and voting, and fails every request. A leader also adopts the suspension that a member reports in its status.
+// handshakeLifetimeElectionTimeouts is how long a handshake or a status shows that its sender runs. A running member dials every other heartbeat.
+const handshakeLifetimeElectionTimeouts = 5
 
-// suspensionCause is what a member has learned from handshakes with the other cluster.
-type suspensionCause struct {
-	// RestoredVoters has the IDs and peer URLs of the voters at which a restored cluster has answered with PrecedenceRestored.
-	RestoredVoters         []membership.Member `json:",omitempty"`
-	IsBlockedByPredecessor bool                `json:",omitempty"`
-}
-
+// suspensionState connects the Core to the identity.Arbiter, which decides whether another cluster serves in place of this one.
 type suspensionState struct {
-	// restoredVoters has no timeout, so a restart or a pause of the restored cluster does not end the suspension.
-	restoredVoters []membership.Member
+	arbiter identity.Arbiter
+	// change is the outstanding request for the result of arbiter.GetDueChange, or nil.
+	change *ChangeCall
 	// reason is empty unless the member is suspended.
 	reason string
+}
+
+func newSuspensionState(config *Config, stored identity.Record) suspensionState {
+	return suspensionState{arbiter: identity.NewArbiter(stored, config.ReplacesClusterID, handshakeLifetimeElectionTimeouts*config.ElectionTicks)}
 }
 
 // GetSuspensionReason returns why the member must answer no client, with the remedy, or "".
 func (c *Core) GetSuspensionReason() string { return c.suspension.reason }
 
-// SetVoterRestored records whether the process at a listed peer URL of member id has answered with PrecedenceRestored.
-func (c *Core) SetVoterRestored(id NodeID, isRestored bool) {
-	voters := slices.DeleteFunc(slices.Clone(c.suspension.restoredVoters), func(voter membership.Member) bool { return voter.ID == id })
-	if member, isListed := c.known.GetMember(id); isRestored && isListed {
-		voters = append(voters, membership.Member{ID: id, PeerURLs: member.PeerURLs})
+// GetSuspensionRecord returns the current value of Identity.Suspension, which the Host stores.
+func (c *Core) GetSuspensionRecord() identity.Record { return c.suspension.arbiter.GetRecord() }
+
+// ArbitrateCaller takes the handshake of a dialer that AuthorizePeer has refused. dialsVoter is true if it expects one of its voters.
+func (c *Core) ArbitrateCaller(peer Credentials, dialsVoter bool) identity.Verdict {
+	if c.CheckClusterID(peer) == nil {
+		return identity.VerdictUnrelated
 	}
-	c.suspension.restoredVoters = voters
+	// A Recovering member that cannot serve yet, or has since run in another cluster, may have the directory of an abandoned restore.
+	isDirectoryCurrent := c.recovery.isVerified || c.leader != 0 || (c.isSoleVoter() && !c.HasRecordOfOtherCluster)
+	verdict := c.suspension.arbiter.ObserveCaller(c.known, isDirectoryCurrent, identity.Caller{
+		NodeID: peer.NodeID, ClusterID: peer.ClusterID, HasLeader: peer.HasLeader, CanVote: peer.History.CanVote,
+		VoterCount: len(peer.History.Voters), DialsVoter: dialsVoter, CanBeSuspended: peer.MaxFormat >= version.MinPeerFormat,
+	}, c.now)
+	c.updateSuspension()
+	return verdict
+}
+
+// HandleRestoredVoter reports that the restored cluster clusterID has answered with identity.VerdictSuspendCaller at a listed peer URL of member id.
+func (c *Core) HandleRestoredVoter(id NodeID, clusterID uint64) {
+	c.suspension.arbiter.AddRestoredVoter(c.known, id, clusterID)
 	c.updateSuspension()
 }
 
-func (c *Core) getSuspensionCause() suspensionCause {
-	return suspensionCause{RestoredVoters: c.suspension.restoredVoters, IsBlockedByPredecessor: c.recovery.isVerified && c.isBlockedByPredecessor()}
+// hasUnreplicatedConflict reports whether only this member knows that its cluster is suspended.
+// It then takes part in no unanimous election, whose winner could serve before it has this member's status.
+func (c *Core) hasUnreplicatedConflict() bool { return c.suspension.arbiter.GetReport().HasConflict }
+
+func (c *Core) tickSuspension() {
+	c.updateSuspension()
+	suspension := &c.suspension
+	if call := suspension.change; call != nil {
+		select {
+		case <-call.Done:
+			if suspension.change = nil; call.Err == nil {
+				suspension.arbiter.CompleteChange(call.change)
+			}
+		default:
+		}
+	} else if change, isDue := suspension.arbiter.GetDueChange(c.known); isDue {
+		suspension.change = c.RequestChange(change)
+	}
 }
 
-// updateSuspension runs in every tick, and after every change of a suspensionCause.
+// updateSuspension runs in every tick, and after every input of the arbiter.
 func (c *Core) updateSuspension() {
 	previous := c.suspension.reason
-	switch c.suspension.reason = c.findSuspensionReason(); {
+	c.suspension.arbiter.DeleteObsoleteCauses(c.known, c.now)
+	switch c.suspension.reason = c.suspension.arbiter.FindSuspensionReason(c.known, c.leading != nil); {
 	case previous == "" && c.suspension.reason != "":
 		c.Logger.Error("refusing all clients", "reason", c.suspension.reason)
 		c.sendStatus()
 	case previous != "" && c.suspension.reason == "":
-		c.Logger.Info("accepting clients again, because no other cluster has precedence")
+		c.Logger.Info("accepting clients again, because the suspension has ended")
 	}
-}
-
-func (c *Core) findSuspensionReason() string {
-	if c.isExitDelayed() {
-		return fmt.Sprintf("the data directory was restored, but cluster %x continues without it. This member exits once the members %v of that cluster, "+
-			"which it may have suspended, have called with a leader. To rejoin that cluster, stop this member, keep the directory, and start it with a new --data-dir",
-			c.known.RivalClusterID, c.restore.pendingCallerIDs)
-	}
-	reason := c.describeSuspension(c.getSuspensionCause())
-	if c.leading == nil {
-		return reason
-	}
-	for _, member := range c.cluster.Members {
-		if process := &c.leading.getFollower(member.ID).process; reason == "" && c.now < process.suspendedUntil {
-			reason = c.describeSuspension(process.suspensionCause)
-		}
-	}
-	return reason
-}
-
-// describeSuspension ignores a voter that was removed or has moved, which a member with an old member list may still dial.
-func (c *Core) describeSuspension(cause suspensionCause) string {
-	if cause.IsBlockedByPredecessor {
-		return waitingForPredecessor
-	}
-	for _, member := range c.known.Members {
-		isRestored := slices.ContainsFunc(cause.RestoredVoters, func(voter membership.Member) bool {
-			return voter.ID == member.ID && slices.Equal(voter.PeerURLs, member.PeerURLs)
-		})
-		if isRestored && member.IsVoter() {
-			return fmt.Sprintf("a cluster that was restored from a backup has answered in place of the voter %s. "+
-				"Each of the two clusters may have writes that the other lacks, so keep every data directory. "+
-				"To continue with the restored data, stop this cluster's members. To continue with this member's data, stop the restored members, "+
-				"and then start that voter with a new --data-dir or restart this cluster's members", c.known.DescribeMember(member.ID))
-		}
-	}
-	return ""
 }
 
 // failSuspendedRequests runs at the start of Flush, so a suspended member sends no request and acknowledges none.

@@ -13,7 +13,7 @@ func TestOneFollowerThatReachesARestoredVoterSuspendsEveryLeader(t *testing.T) {
 		restoredID := m[4].getCore().id
 		m[4].kill()
 		s.runFor(electionTime)
-		m[1].getCore().SetVoterRestored(restoredID, true)
+		m[1].getCore().HandleRestoredVoter(restoredID, 1)
 		s.requireReason(m[0], "in place of the voter")
 		s.requireNoAnswers(m[:4]...)
 		_, err := m[0].getCore().TransferLeadership(m[2].getCore().id)
@@ -30,7 +30,7 @@ func TestRestoreAtTheURLOfARemovedVoterSuspendsNoLeader(t *testing.T) {
 		require.NoError(t, m[0].changeMembership(membership.Change{Kind: membership.ChangeRemove, Member: membership.Member{ID: removedID}}))
 		m[1].start()
 		stale := m[1].getCore()
-		stale.SetVoterRestored(removedID, true)
+		stale.HandleRestoredVoter(removedID, 1)
 		require.NotEmpty(t, stale.GetSuspensionReason())
 		s.waitUntil("the member learns of the removal", func() bool {
 			require.Empty(t, m[0].getCore().GetSuspensionReason())
@@ -38,4 +38,11 @@ func TestRestoreAtTheURLOfARemovedVoterSuspendsNoLeader(t *testing.T) {
 		})
 		m[1].commitWrites(1, 10)
 	}}.simulate(1, ruleNone))
+}
+
+func TestLeaderRefusesToStopARestoredClusterForAnother(t *testing.T) {
+	leader, stop := newHandshakeCores(t, "a", "", 2)['a'], membership.Change{Kind: membership.ChangeStop, RivalClusterID: 1}
+	require.NoError(t, leader.checkChange(stop))
+	leader.cluster.RestoreID = 9
+	require.ErrorContains(t, leader.checkChange(stop), "may have writes")
 }

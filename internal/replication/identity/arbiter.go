@@ -1,0 +1,152 @@
+// Package identity decides which of two clusters serves when a member of one dials a restored member of the other.
+// It compares only cluster IDs that the operator or the backup has given, and has no goroutines, clock or I/O.
+//
+// A restored member suspends the callers of its predecessor. If any cluster serves and is not suspended in that
+// way, the restored cluster suspends itself. A suspended member replicates and votes, and fails every request.
+// See journal/explicit-replacement.md.
+package identity
+
+import (
+	"slices"
+
+	"levee.example/levee/internal/base/version"
+	"levee.example/levee/internal/replication/consensus/membership"
+)
+
+// Record is the part of an Arbiter's state that the member stores in its data directory. Its slice is immutable.
+type Record struct {
+	// ConflictingClusterID is a serving cluster that has dialed this restored member as a voter.
+	// It is reset once membership.State.ConflictingClusterID has the same value.
+	ConflictingClusterID uint64          `json:",omitempty"`
+	RestoredVoters       []RestoredVoter `json:",omitempty"`
+}
+
+// RestoredVoter is a voter of this member's cluster at whose PeerURLs the restored cluster ClusterID has answered with VerdictSuspendCaller.
+type RestoredVoter struct {
+	ID       membership.NodeID `json:"id"`
+	PeerURLs []string          `json:"peerURLs"`
+	// ClusterID is zero in an answer of release 0.3.0.
+	ClusterID uint64 `json:"clusterID,omitempty"`
+}
+
+// isListedIn is false if the voter was removed or has moved. A member with an old member list may still dial its PeerURLs.
+func (v RestoredVoter) isListedIn(cluster membership.State) bool {
+	member, isMember := cluster.GetMember(v.ID)
+	return isMember && member.IsVoter() && slices.Equal(member.PeerURLs, v.PeerURLs)
+}
+
+// Verdict is the result of a handshake with a member of another cluster.
+type Verdict int
+
+const (
+	// VerdictUnrelated means that this cluster was not restored, or that the caller expects no voter at this address.
+	VerdictUnrelated Verdict = iota
+	// VerdictSuspendCaller means that the answer must suspend the caller.
+	VerdictSuspendCaller
+	// VerdictCallerContinues means that this cluster is suspended if the caller's serves, now or at a later handshake.
+	VerdictCallerContinues
+)
+
+// Arbiter owns the causes of one member's suspension. Each cluster parameter is the
+// newest state that the member knows, and each now is in ticks. It is not safe for concurrent use.
+type Arbiter struct {
+	record  Record
+	callers CallerTracker
+	// reports has the unexpired Report of each member that has sent this leader a cause.
+	reports []receivedReport
+	// replacesClusterID is --replaces-cluster-id of this process. isReplacementDue is true until its ChangeReplace is applied.
+	replacesClusterID uint64
+	isReplacementDue  bool
+}
+
+// NewArbiter continues from stored, without the causes that name replacesClusterID.
+// A handshake or a Report counts for lifetimeTicks.
+func NewArbiter(stored Record, replacesClusterID uint64, lifetimeTicks int64) Arbiter {
+	if stored.ConflictingClusterID == replacesClusterID {
+		stored.ConflictingClusterID = 0
+	}
+	a := Arbiter{record: stored, callers: NewCallerTracker(lifetimeTicks), replacesClusterID: replacesClusterID, isReplacementDue: replacesClusterID != 0}
+	// No flag can name an unknown cluster ID, so such a cause ends with the process.
+	a.deleteRestoredVoters(func(voter RestoredVoter) bool { return voter.ClusterID == replacesClusterID || voter.ClusterID == 0 })
+	return a
+}
+
+// GetRecord returns what the next process must pass to NewArbiter.
+func (a *Arbiter) GetRecord() Record { return a.record }
+
+// ObserveCaller takes the handshake of a member of another cluster. isDirectoryCurrent
+// is false while this member's data directory may be a leftover of an abandoned restore.
+func (a *Arbiter) ObserveCaller(cluster membership.State, isDirectoryCurrent bool, caller Caller, now int64) Verdict {
+	if cluster.RestoreID == 0 || caller.ClusterID == 0 || !caller.DialsVoter || cluster.HasReplaced(caller.ClusterID) {
+		return VerdictUnrelated
+	}
+	// A restore that has not served yet has no write to lose, so it does not interrupt a serving predecessor.
+	hasServed := cluster.GetFinalClusterID() != 0
+	if a.replacesCluster(cluster, caller.ClusterID) && hasServed && isDirectoryCurrent && caller.CanBeSuspended {
+		return VerdictSuspendCaller
+	}
+	if a.callers.ConfirmServingCluster(caller, now) && a.record.ConflictingClusterID == 0 {
+		a.record.ConflictingClusterID = caller.ClusterID
+	}
+	return VerdictCallerContinues
+}
+
+// replacesCluster is false for a predecessor that this cluster is suspended for, until the operator names it again.
+func (a *Arbiter) replacesCluster(cluster membership.State, clusterID uint64) bool {
+	isConflicting := clusterID == a.record.ConflictingClusterID || clusterID == cluster.ConflictingClusterID
+	return (a.isReplacementDue && clusterID == a.replacesClusterID && clusterID != a.record.ConflictingClusterID) ||
+		(!isConflicting && slices.Contains(cluster.GetPredecessorIDs(), clusterID))
+}
+
+// AddRestoredVoter records that the cluster restoredClusterID has answered with VerdictSuspendCaller at a listed peer URL of member id.
+func (a *Arbiter) AddRestoredVoter(cluster membership.State, id membership.NodeID, restoredClusterID uint64) {
+	member, _ := cluster.GetMember(id)
+	added, voters := RestoredVoter{ID: id, PeerURLs: member.PeerURLs, ClusterID: restoredClusterID}, slices.Clone(a.record.RestoredVoters)
+	// The order is kept, so that a repeated answer leaves the Record equal and causes no write.
+	if index := slices.IndexFunc(voters, func(voter RestoredVoter) bool { return voter.ID == id }); index >= 0 {
+		voters[index] = added
+	} else {
+		voters = append(voters, added)
+	}
+	a.record.RestoredVoters = voters
+}
+
+// RemoveRestoredVoter records that member id has connected as a member of this cluster.
+func (a *Arbiter) RemoveRestoredVoter(id membership.NodeID) {
+	a.deleteRestoredVoters(func(voter RestoredVoter) bool { return voter.ID == id })
+}
+
+func (a *Arbiter) deleteRestoredVoters(isDeleted func(RestoredVoter) bool) {
+	if a.record.RestoredVoters = slices.DeleteFunc(slices.Clone(a.record.RestoredVoters), isDeleted); len(a.record.RestoredVoters) == 0 {
+		a.record.RestoredVoters = nil
+	}
+}
+
+// DeleteObsoleteCauses drops the causes that cluster has made redundant or void, and the expired reports.
+func (a *Arbiter) DeleteObsoleteCauses(cluster membership.State, now int64) {
+	// A due ChangeReplace may be about to reset cluster.ConflictingClusterID.
+	if a.record.ConflictingClusterID == cluster.ConflictingClusterID && !a.isReplacementDue {
+		a.record.ConflictingClusterID = 0
+	}
+	a.deleteRestoredVoters(func(voter RestoredVoter) bool { return !voter.isListedIn(cluster) })
+	a.reports = slices.DeleteFunc(a.reports, func(report receivedReport) bool { return now-report.receivedAt > a.callers.lifetimeTicks })
+}
+
+// GetDueChange returns the change that extends a decision of this member to its whole cluster.
+func (a *Arbiter) GetDueChange(cluster membership.State) (_ membership.Change, isDue bool) {
+	switch {
+	case cluster.RestoreID == 0 || cluster.GetFinalClusterID() == 0 || cluster.GetFormat() < version.Format4:
+	case a.isReplacementDue:
+		return membership.Change{Kind: membership.ChangeReplace, Format: version.Format4, OtherClusterID: a.replacesClusterID}, true
+	case a.record.ConflictingClusterID != 0 && cluster.ConflictingClusterID == 0:
+		return membership.Change{Kind: membership.ChangeSuspend, Format: version.Format4, OtherClusterID: a.record.ConflictingClusterID}, true
+	}
+	return membership.Change{}, false
+}
+
+// CompleteChange records that a result of GetDueChange was applied.
+func (a *Arbiter) CompleteChange(change membership.Change) {
+	if change.Kind == membership.ChangeReplace {
+		a.isReplacementDue = false
+	}
+}

@@ -1,0 +1,123 @@
+package identity
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"levee.example/levee/internal/base/version"
+	"levee.example/levee/internal/replication/consensus/membership"
+)
+
+const (
+	ownID, sourceID, otherID, restoreID = 0xa, 0xb, 0xc, 0xd
+	lifetimeTicks                       = 10
+)
+
+func newRestoredCluster() membership.State {
+	return membership.State{
+		ClusterID: ownID, RestoreID: restoreID, SourceClusterID: sourceID, Format: version.Format4,
+		Members: []membership.Member{{ID: 1, PeerURLs: []string{"http://a.invalid:1"}}, {ID: 2, PeerURLs: []string{"http://b.invalid:1"}}},
+	}
+}
+
+func newServingCaller(clusterID uint64) Caller {
+	return Caller{NodeID: 7, ClusterID: clusterID, HasLeader: true, CanVote: true, VoterCount: 3, DialsVoter: true, CanBeSuspended: true}
+}
+
+func applyDueChange(t *testing.T, arbiter *Arbiter, cluster membership.State) membership.State {
+	change, isDue := arbiter.GetDueChange(cluster)
+	require.True(t, isDue)
+	cluster, err := cluster.Apply(change)
+	require.NoError(t, err)
+	arbiter.CompleteChange(change)
+	arbiter.DeleteObsoleteCauses(cluster, 0)
+	return cluster
+}
+
+func TestServingCallerLeavesExactlyOneClusterServing(t *testing.T) {
+	type input struct {
+		cluster            membership.State
+		caller             Caller
+		isDirectoryCurrent bool
+	}
+	for name, test := range map[string]struct {
+		configure func(*input)
+		expected  Verdict
+	}{
+		"source of the backup":          {func(*input) {}, VerdictSuspendCaller},
+		"cluster of the flag":           {func(i *input) { i.cluster.PredecessorIDs, i.caller.ClusterID = []uint64{otherID}, otherID }, VerdictSuspendCaller},
+		"source despite the flag":       {func(i *input) { i.cluster.PredecessorIDs = []uint64{otherID} }, VerdictCallerContinues},
+		"third cluster":                 {func(i *input) { i.caller.ClusterID = otherID }, VerdictCallerContinues},
+		"restore of an etcd snapshot":   {func(i *input) { i.cluster.SourceClusterID = 0 }, VerdictCallerContinues},
+		"source before the founding":    {func(i *input) { i.cluster.ClusterID = restoreID }, VerdictCallerContinues},
+		"source of an earlier release":  {func(i *input) { i.caller.CanBeSuspended = false }, VerdictCallerContinues},
+		"possibly abandoned restore":    {func(i *input) { i.isDirectoryCurrent = false }, VerdictCallerContinues},
+		"call for a learner":            {func(i *input) { i.caller.DialsVoter = false }, VerdictUnrelated},
+		"caller without a cluster ID":   {func(i *input) { i.caller.ClusterID = 0 }, VerdictUnrelated},
+		"cluster that was not restored": {func(i *input) { i.cluster.RestoreID = 0 }, VerdictUnrelated},
+	} {
+		arbiter, in := NewArbiter(Record{}, 0, lifetimeTicks), input{newRestoredCluster(), newServingCaller(sourceID), true}
+		test.configure(&in)
+		require.Equal(t, test.expected, arbiter.ObserveCaller(in.cluster, in.isDirectoryCurrent, in.caller, 0), name)
+		restarted := NewArbiter(arbiter.GetRecord(), 0, lifetimeTicks)
+		restarted.DeleteObsoleteCauses(in.cluster, 100*lifetimeTicks)
+		require.Equal(t, test.expected == VerdictCallerContinues, restarted.FindSuspensionReason(in.cluster, false) != "", name)
+	}
+}
+
+func TestCallersWithoutALeaderServeOnlyAsAMajority(t *testing.T) {
+	for name, test := range map[string]struct {
+		second        Caller
+		intervalTicks int64
+		isServing     bool
+	}{
+		"majority":                {second: Caller{NodeID: 8, ClusterID: otherID, CanVote: true, VoterCount: 3}, intervalTicks: lifetimeTicks, isServing: true},
+		"expired handshake":       {second: Caller{NodeID: 8, ClusterID: otherID, CanVote: true, VoterCount: 3}, intervalTicks: lifetimeTicks + 1},
+		"same caller":             {second: Caller{NodeID: 7, ClusterID: otherID, CanVote: true, VoterCount: 3}},
+		"caller that cannot vote": {second: Caller{NodeID: 8, ClusterID: otherID, VoterCount: 3}},
+		"another cluster":         {second: Caller{NodeID: 8, ClusterID: sourceID, CanVote: true, VoterCount: 3}},
+	} {
+		tracker := NewCallerTracker(lifetimeTicks)
+		require.False(t, tracker.ConfirmServingCluster(Caller{NodeID: 7, ClusterID: otherID, CanVote: true, VoterCount: 3}, 0))
+		require.Equal(t, test.isServing, tracker.ConfirmServingCluster(test.second, test.intervalTicks), name)
+	}
+}
+
+func TestConflictWithThePredecessorLastsUntilTheFlagNamesIt(t *testing.T) {
+	arbiter, cluster, caller := NewArbiter(Record{}, 0, lifetimeTicks), newRestoredCluster(), newServingCaller(sourceID)
+	arbiter.ObserveCaller(cluster, false, caller, 0)
+	cluster = applyDueChange(t, &arbiter, cluster)
+	require.Zero(t, arbiter.GetRecord())
+	require.Contains(t, arbiter.FindSuspensionReason(cluster, false), "--replaces-cluster-id=b")
+	require.Equal(t, VerdictCallerContinues, arbiter.ObserveCaller(cluster, true, caller, 0), "both clusters are suspended")
+
+	arbiter = NewArbiter(arbiter.GetRecord(), sourceID, lifetimeTicks)
+	require.Equal(t, VerdictSuspendCaller, arbiter.ObserveCaller(cluster, true, caller, 0))
+	cluster = applyDueChange(t, &arbiter, cluster)
+	require.Empty(t, arbiter.FindSuspensionReason(cluster, false))
+	_, isDue := arbiter.GetDueChange(cluster)
+	require.False(t, isDue)
+}
+
+func TestFlagEndsNoConflictWithARunningClusterThatCannotBeSuspended(t *testing.T) {
+	arbiter, cluster, caller := NewArbiter(Record{}, otherID, lifetimeTicks), newRestoredCluster(), newServingCaller(otherID)
+	cluster.ConflictingClusterID, caller.CanBeSuspended = otherID, false
+	arbiter.ObserveCaller(cluster, true, caller, 0)
+	arbiter.DeleteObsoleteCauses(cluster, 0)
+	cluster = applyDueChange(t, &arbiter, cluster)
+	require.NotEmpty(t, arbiter.FindSuspensionReason(cluster, false))
+	require.EqualValues(t, otherID, applyDueChange(t, &arbiter, cluster).ConflictingClusterID)
+}
+
+func TestConflictBeforeFormat4ReachesTheLeaderOnlyAsAReport(t *testing.T) {
+	follower, leader, cluster := NewArbiter(Record{}, 0, lifetimeTicks), NewArbiter(Record{}, 0, lifetimeTicks), newRestoredCluster()
+	cluster.Format = version.Format3
+	follower.ObserveCaller(cluster, true, newServingCaller(otherID), 0)
+	_, isDue := follower.GetDueChange(cluster)
+	require.False(t, isDue)
+	leader.SetReport(2, follower.GetReport(), 0)
+	require.NotEmpty(t, leader.FindSuspensionReason(cluster, true))
+	leader.SetReport(2, Report{}, 0)
+	require.Empty(t, leader.FindSuspensionReason(cluster, true))
+}
