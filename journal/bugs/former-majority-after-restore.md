@@ -43,3 +43,5 @@ A start, or a pause above 0.8 s, costs one more handshake per voter, and up to 0
 
 **Tests.** In `consensus`: `TestFormerMajorityStopsWhenItReachesTheRestoredCluster`, `TestRestoredMinorityDoesNotServeBesideItsRunningCluster` and those of `suspension_test.go`.
 In `protocol`: those of `precedence_test.go` and `suspension_test.go`. With processes: `TestFormerMembersThatResumeAfterARestoreRefuseTheirClients`.
+
+**Superseded.** [Explicit replacement](../explicit-replacement.md) has replaced these rules and their tests.

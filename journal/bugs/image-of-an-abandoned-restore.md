@@ -11,3 +11,5 @@
 - **Open.** The image still suspends a starting member that was no voter of the restored cluster, and every caller if it votes alone. The handshake equals that of a former majority which must not serve.
   A fix needs the real cluster to store which restore its voter has left. Starting that voter with its current or an empty directory ends the suspension.
 - **Tests.** `TestImageOfAnAbandonedRestoreSuspendsNoStartingVoter`. `TestImageOfAnAbandonedRestoreWithOtherMembersSuspendsNoStartingVoter` is expected to fail.
+
+**Superseded.** [Explicit replacement](../explicit-replacement.md) has replaced these rules and their tests.

@@ -14,3 +14,5 @@
   A cluster from before a forced recovery counts as a third one, because the handshake does not list replaced clusters.
 - **What no rule can prevent.** A restore that has waited for the former members since its first start founds its cluster in their next outage. That equals a deliberate restore whose operator stops them late.
 - **Tests.** `TestRenamedRestoreWithoutWritesStopsForARelatedMajority` and `TestRenamedRestoreRequestsAStopForARelatedCluster`. `TestRenamedRestoreWithAnotherTokenKeepsYielding` has the open case, and is expected to fail.
+
+**Superseded.** [Explicit replacement](../explicit-replacement.md) has replaced these rules and their tests.

@@ -14,3 +14,5 @@
   The resumed member's first status can still suspend its leader, until its next one.
 - **Limit.** If the restored process is killed before the member resumes, the suspension stays, as for any restore that is down. Starting that voter with a new data directory ends it.
 - **Tests.** `TestMemberThatIsPausedWhileTheRestoreStopsResumesWithoutSuspension`, `TestStoppedRestoreYieldsUntilEveryFormerMemberHasCalledWithALeader` and `TestStoppedRestoreExitsWithoutTheCallOfAFormerMember`.
+
+**Superseded.** [Explicit replacement](../explicit-replacement.md) has replaced these rules and their tests.

@@ -27,3 +27,5 @@ It equals an unrelated cluster with a stale DNS record, beside which the restore
 **Tests.** `TestRestoreStoresTheClusterIDOfItsBackup`, `TestPrecedenceBetweenARestoredClusterAndItsPredecessor` and `TestRestoreOfAnotherClustersBackupWithAnEarlierClockSuspendsOneCluster`.
 `TestRestoreWithAnEarlierClockAndNoClusterRecordSuspendsOneCluster` is expected to fail.
 `TestRestoreWithAnotherTokenRecognizesAnEarlierRelease` and `TestEarlierReleasesCallForALearnerSuspendsNoRestore` show the two open cases with callers of an earlier release, and are expected to fail.
+
+**Superseded.** [Explicit replacement](../explicit-replacement.md) has replaced these rules and their tests.

@@ -87,15 +87,9 @@ func TestEarlierReleasesCallForALearnerSuspendsNoRestore(t *testing.T) {
 		s := startUpgradeScenario(t, releasedBinaryName, 1)
 		restored, former := s.GetLearners()[0], s.GetVoters()
 		s.restoreAlone(restored)
-		require.NoError(t, s.KillMembers(restored))
 		require.NoError(t, s.StartMembers(former...))
 		s.putKey(former[0], "former")
-		require.NoError(t, s.StartMembers(restored))
-		// A new process logs its first refusal after several election timeouts, when it has a leader.
-		require.NoError(t, s.KillMembers(former[0]))
-		require.NoError(t, restored.WaitUntilReady(s.newContext()))
-		require.NoError(t, s.StartMembers(former[0]))
-		s.putKey(former[0], "former")
+		// A process logs its first refusal after three election timeouts of dialing.
 		s.waitUntil("a former voter is refused", func() bool { return strings.Contains(former[0].ReadLogTail(), "cluster ID mismatch") })
 		output, err := s.runLevee("status", "--endpoints", restored.ClientURL)
 		require.NoError(t, err, output)

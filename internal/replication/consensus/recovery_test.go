@@ -199,7 +199,11 @@ func TestFoundersWaitForEachOther(t *testing.T) {
 // restoreDisks stops the members, and gives each a restored copy of one backup of 50 requests.
 func (c *testCluster) restoreDisks(members ...*testMember) {
 	c.killMembers(members...)
+	// A real listener closes with its process, so a restored member never gets the handshake of a process that was killed earlier.
+	var drops sync.WaitGroup
+	defer drops.Wait()
 	for _, m := range members {
+		drops.Go(func() { c.dropPendingConnections(m) })
 		c.wipeDisk(m)
 		applied := raftlog.EntryID{Index: 100, Term: 7}
 		clusterState, identity, err := NewRestoredCluster(RestoreOptions{
@@ -246,11 +250,11 @@ func TestDirectoryOfAnEarlierRestoreIsRefused(t *testing.T) {
 	c.killMembers(subject)
 	subject.disk = earlierDisk
 	c.launchMembers(subject)
-	c.waitUntil("the member stops or serves", func() bool { return subject.GetError() != nil || subject.GetStatus().IsServing })
-	if subject.GetError() == nil {
-		c.requireConverged(60)
-	}
-	require.ErrorIs(t, subject.GetError(), ErrClusterMismatch)
+	c.requireConflict(c.members[1].GetStatus().ClusterID, subject)
+	c.requireWaiting(subject, conflictReason)
+	c.killMembers(subject)
+	require.EqualValues(t, restoredRequestCount+3, earlierDisk.getState().Count)
+	c.requireConverged(restoredRequestCount + 10)
 }
 
 func TestRestoredMembersRefuseTheOldClusterAndAdoptAnEmptyMember(t *testing.T) {

@@ -22,7 +22,6 @@ func TestFormerMajorityStopsWhenItReachesTheRestoredCluster(t *testing.T) {
 	c := startPredecessor(t, 3)
 	restored, former := c.members[0], c.members[1:]
 	c.killMembers(c.members...)
-	c.dropPendingConnections(restored)
 	c.restoreAsOnlyMembers(restored)
 	c.startMembers(restored)
 	c.launchMembers(former...)

@@ -76,9 +76,6 @@ func (c *testCluster) waitForStoredSuspension(members ...*testMember) {
 
 // startRestoredMembers starts a restored cluster that consists of members, which no earlier dial reaches.
 func (c *testCluster) startRestoredMembers(members ...*testMember) {
-	for _, m := range members {
-		c.dropPendingConnections(m)
-	}
 	formerInitial := c.initial
 	c.restoreAsOnlyMembers(members...)
 	c.startMembers(members...)
@@ -174,7 +171,6 @@ func TestRestoredMemberRecognizesItsPredecessorWithAnyNameAndPeerURL(t *testing.
 			c := startPredecessor(t, 3)
 			restored, former := c.members[0], c.members[1:]
 			c.killMembers(c.members...)
-			c.dropPendingConnections(restored)
 			listedURL := restored.url
 			restored.url = otherURL
 			c.restoreAsOnlyMembers(restored)
