@@ -100,7 +100,7 @@ func (n *Node) authorizePeer(credentials peer.Credentials, presented protocol.Cr
 // no voters, so a restored member queries such a caller at callerURLs, and assumes a voter if that fails.
 func (n *Node) isDialedAsVoter(caller protocol.Credentials, targetID NodeID, callerURLs []string) bool {
 	known := n.view.Load().known
-	if caller.MaxFormat >= version.MinPeerFormat || targetID == 0 || !caller.HasLeader || known.RestoreID == 0 || caller.ClusterID == known.ClusterID {
+	if caller.MaxFormat >= version.MinPeerFormat || targetID == 0 || known.RestoreID == 0 || caller.ClusterID == known.ClusterID {
 		return caller.History.HasVoter(targetID)
 	}
 	ctx, cancel := context.WithTimeout(n.ctx, n.options.ElectionTimeout)

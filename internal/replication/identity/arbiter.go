@@ -50,8 +50,11 @@ const (
 // Arbiter owns the causes of one member's suspension. Each cluster parameter is the
 // newest state that the member knows, and each now is in ticks. It is not safe for concurrent use.
 type Arbiter struct {
-	record  Record
-	callers CallerTracker
+	record Record
+	// retractableUntil is the tick until which record.ConflictingClusterID can be retracted, or zero.
+	// A member still presents HasLeader for up to an election timeout after its last voter has stopped.
+	retractableUntil int64
+	callers          CallerTracker
 	// reports has the unexpired Report of each member that has sent this leader a cause.
 	reports []receivedReport
 	// replacesClusterID is --replaces-cluster-id of this process. isReplacementDue is true until its ChangeReplace is applied.
@@ -85,10 +88,23 @@ func (a *Arbiter) ObserveCaller(cluster membership.State, isDirectoryCurrent boo
 	if a.replacesCluster(cluster, caller.ClusterID) && hasServed && isDirectoryCurrent && caller.CanBeSuspended {
 		return VerdictSuspendCaller
 	}
-	if a.callers.ConfirmServingCluster(caller, now) && a.record.ConflictingClusterID == 0 {
-		a.record.ConflictingClusterID = caller.ClusterID
-	}
+	a.updateConflict(caller, now)
 	return VerdictCallerContinues
+}
+
+// updateConflict sets record.ConflictingClusterID if the cluster of caller serves. It retracts
+// a recent conflict that no majority has confirmed, once every caller with HasLeader has called without it.
+func (a *Arbiter) updateConflict(caller Caller, now int64) {
+	if a.callers.ConfirmServingCluster(caller, now) && a.record.ConflictingClusterID == 0 {
+		a.record.ConflictingClusterID, a.retractableUntil = caller.ClusterID, now+a.callers.lifetimeTicks
+	}
+	switch {
+	case a.retractableUntil == 0 || a.record.ConflictingClusterID != caller.ClusterID:
+	case a.callers.hasMajority(caller):
+		a.retractableUntil = 0
+	case !a.callers.hasLeader(caller.ClusterID):
+		a.record.ConflictingClusterID, a.retractableUntil = 0, 0
+	}
 }
 
 // replacesCluster is false for a predecessor that this cluster is suspended for, until the operator names it again.
@@ -124,6 +140,9 @@ func (a *Arbiter) deleteRestoredVoters(isDeleted func(RestoredVoter) bool) {
 
 // DeleteObsoleteCauses drops the causes that cluster has made redundant or void, and the expired reports.
 func (a *Arbiter) DeleteObsoleteCauses(cluster membership.State, now int64) {
+	if now >= a.retractableUntil {
+		a.retractableUntil = 0
+	}
 	// A due ChangeReplace may be about to reset cluster.ConflictingClusterID.
 	if a.record.ConflictingClusterID == cluster.ConflictingClusterID && !a.isReplacementDue {
 		a.record.ConflictingClusterID = 0
@@ -138,7 +157,7 @@ func (a *Arbiter) GetDueChange(cluster membership.State) (_ membership.Change, i
 	case cluster.RestoreID == 0 || cluster.GetFinalClusterID() == 0 || cluster.GetFormat() < version.Format4:
 	case a.isReplacementDue:
 		return membership.Change{Kind: membership.ChangeReplace, Format: version.Format4, OtherClusterID: a.replacesClusterID}, true
-	case a.record.ConflictingClusterID != 0 && cluster.ConflictingClusterID == 0:
+	case a.record.ConflictingClusterID != 0 && a.retractableUntil == 0 && cluster.ConflictingClusterID == 0:
 		return membership.Change{Kind: membership.ChangeSuspend, Format: version.Format4, OtherClusterID: a.record.ConflictingClusterID}, true
 	}
 	return membership.Change{}, false

@@ -26,6 +26,7 @@ func newServingCaller(clusterID uint64) Caller {
 }
 
 func applyDueChange(t *testing.T, arbiter *Arbiter, cluster membership.State) membership.State {
+	arbiter.DeleteObsoleteCauses(cluster, lifetimeTicks)
 	change, isDue := arbiter.GetDueChange(cluster)
 	require.True(t, isDue)
 	cluster, err := cluster.Apply(change)
@@ -114,10 +115,38 @@ func TestConflictBeforeFormat4ReachesTheLeaderOnlyAsAReport(t *testing.T) {
 	follower, leader, cluster := NewArbiter(Record{}, 0, lifetimeTicks), NewArbiter(Record{}, 0, lifetimeTicks), newRestoredCluster()
 	cluster.Format = version.Format3
 	follower.ObserveCaller(cluster, true, newServingCaller(otherID), 0)
+	follower.DeleteObsoleteCauses(cluster, lifetimeTicks)
 	_, isDue := follower.GetDueChange(cluster)
 	require.False(t, isDue)
 	leader.SetReport(2, follower.GetReport(), 0)
 	require.NotEmpty(t, leader.FindSuspensionReason(cluster, true))
 	leader.SetReport(2, Report{}, 0)
 	require.Empty(t, leader.FindSuspensionReason(cluster, true))
+}
+
+func TestOnlyARecentConflictWithoutAMajorityIsRetracted(t *testing.T) {
+	for name, test := range map[string]struct {
+		areVoters      bool
+		retractingIDs  []membership.NodeID
+		retractionTick int64
+		isSuspended    bool
+	}{
+		"learners of a stopped cluster": {retractingIDs: []membership.NodeID{7, 8}, retractionTick: lifetimeTicks - 1},
+		"one learner keeps its leader":  {retractingIDs: []membership.NodeID{7}, isSuspended: true},
+		"later outage":                  {retractingIDs: []membership.NodeID{7, 8}, retractionTick: lifetimeTicks, isSuspended: true},
+		"majority":                      {areVoters: true, retractingIDs: []membership.NodeID{7, 8}, isSuspended: true},
+	} {
+		arbiter, cluster, caller := NewArbiter(Record{}, 0, lifetimeTicks), newRestoredCluster(), newServingCaller(otherID)
+		caller.CanVote = test.areVoters
+		for _, caller.NodeID = range []membership.NodeID{7, 8} {
+			arbiter.ObserveCaller(cluster, true, caller, 0)
+			require.NotEmpty(t, arbiter.FindSuspensionReason(cluster, false), name)
+		}
+		arbiter.DeleteObsoleteCauses(cluster, test.retractionTick)
+		caller.HasLeader, caller.CanVote = false, false
+		for _, caller.NodeID = range test.retractingIDs {
+			arbiter.ObserveCaller(cluster, true, caller, test.retractionTick)
+		}
+		require.Equal(t, test.isSuspended, arbiter.FindSuspensionReason(cluster, false) != "", name)
+	}
 }

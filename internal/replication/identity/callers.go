@@ -21,15 +21,14 @@ type Caller struct {
 }
 
 type conflictingClusterHandshake struct {
-	nodeID     membership.NodeID
-	clusterID  uint64
+	Caller
 	receivedAt int64
 }
 
 // CallerTracker tells a cluster that serves from a minority that is left over from an abandoned one.
 type CallerTracker struct {
 	lifetimeTicks int64
-	// handshakes has the last handshake of each caller with CanVote, and at most membership.MaxMemberCount elements.
+	// handshakes has the last handshake of each caller with CanVote or HasLeader, and at most membership.MaxMemberCount elements.
 	handshakes []conflictingClusterHandshake
 }
 
@@ -42,16 +41,28 @@ func NewCallerTracker(lifetimeTicks int64) CallerTracker {
 // whether the caller has a leader, or a majority of its cluster's voters has called and could elect one.
 func (t *CallerTracker) ConfirmServingCluster(caller Caller, now int64) bool {
 	t.handshakes = slices.DeleteFunc(t.handshakes, func(handshake conflictingClusterHandshake) bool {
-		return handshake.nodeID == caller.NodeID || now-handshake.receivedAt > t.lifetimeTicks
+		return handshake.NodeID == caller.NodeID || now-handshake.receivedAt > t.lifetimeTicks
 	})
-	if caller.CanVote && len(t.handshakes) < membership.MaxMemberCount {
-		t.handshakes = append(t.handshakes, conflictingClusterHandshake{nodeID: caller.NodeID, clusterID: caller.ClusterID, receivedAt: now})
+	if (caller.CanVote || caller.HasLeader) && len(t.handshakes) < membership.MaxMemberCount {
+		t.handshakes = append(t.handshakes, conflictingClusterHandshake{Caller: caller, receivedAt: now})
 	}
-	var callerCount int
+	return caller.HasLeader || (caller.CanVote && t.hasMajority(caller))
+}
+
+// hasMajority reports whether the recorded handshakes include a majority of the voters of the cluster of caller.
+func (t *CallerTracker) hasMajority(caller Caller) bool {
+	var voterCount int
 	for _, handshake := range t.handshakes {
-		if handshake.clusterID == caller.ClusterID {
-			callerCount++
+		if handshake.ClusterID == caller.ClusterID && handshake.CanVote {
+			voterCount++
 		}
 	}
-	return caller.HasLeader || (caller.CanVote && membership.IsMajority(callerCount, caller.VoterCount))
+	return caller.VoterCount > 0 && membership.IsMajority(voterCount, caller.VoterCount)
+}
+
+// hasLeader reports whether the last handshake of any member of the cluster clusterID had HasLeader.
+func (t *CallerTracker) hasLeader(clusterID uint64) bool {
+	return slices.ContainsFunc(t.handshakes, func(handshake conflictingClusterHandshake) bool {
+		return handshake.ClusterID == clusterID && handshake.HasLeader
+	})
 }
