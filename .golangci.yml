@@ -75,6 +75,15 @@ linters:
             - levee.example/levee/internal/base/stack
             - levee.example/levee/internal/base/version
             - levee.example/levee/internal/base/wait
+        index:
+          list-mode: lax
+          files: ["**/internal/storage/index/**", "!$test"]
+          deny: *levee
+          allow:
+            - levee.example/levee/internal/base/diskio
+            - levee.example/levee/internal/base/wait
+            - levee.example/levee/internal/resource/budget
+            - levee.example/levee/internal/storage/index
         mvcc:
           list-mode: lax
           files: ["**/internal/storage/mvcc/**", "!$test"]
@@ -84,16 +93,29 @@ linters:
             - levee.example/levee/internal/resource/budget
             - levee.example/levee/internal/base/diskio
             - levee.example/levee/internal/base/invariants
+            - levee.example/levee/internal/storage/index
             - levee.example/levee/internal/storage/mvcc
             - levee.example/levee/internal/storage/raftlog
             - levee.example/levee/internal/base/version
             - levee.example/levee/internal/base/wait
             - levee.example/levee/internal/base/wire
+        migrate:
+          list-mode: lax
+          files: ["**/internal/storage/migrate/**", "!$test"]
+          deny: *levee
+          allow:
+            - levee.example/levee/internal/base/diskio
+            - levee.example/levee/internal/base/version
+            - levee.example/levee/internal/storage/datadir
+            - levee.example/levee/internal/storage/index/tablemask
+            - levee.example/levee/internal/storage/mvcc
+            - levee.example/levee/internal/storage/raftlog
         integrity:
           list-mode: lax
           files: ["**/internal/storage/integrity/**", "!$test"]
           deny: *levee
           allow:
+            - levee.example/levee/internal/storage/migrate
             - levee.example/levee/internal/storage/datadir
             - levee.example/levee/internal/base/diskio
             - levee.example/levee/internal/storage/mvcc
@@ -163,6 +185,7 @@ linters:
           files: ["**/internal/replication/divergence/**", "!$test"]
           deny: *levee
           allow:
+            - levee.example/levee/internal/storage/datadir
             - levee.example/levee/internal/replication/consensus
             - levee.example/levee/internal/storage/mvcc
             - levee.example/levee/internal/base/wait
@@ -212,6 +235,7 @@ linters:
           files: ["**/internal/transfer/snapshot/**", "!$test"]
           deny: *levee
           allow:
+            - levee.example/levee/internal/storage/migrate
             - levee.example/levee/internal/base/wait
             - levee.example/levee/internal/write/apply
             - levee.example/levee/internal/resource/admission

@@ -169,6 +169,17 @@ func TestEarlierReleaseIsUpgradedOnlyWithAllMembersStopped(t *testing.T) {
 			return err == nil && strings.Contains(strings.Join(response.Errors, ""), "A rolling upgrade starts from release 0.3.0")
 		})
 		s.putKey(members[1], "during")
+		// The start has migrated the files. The earlier release refuses them, and the next step of the upgrade reads them.
+		require.NoError(t, s.StopMembers(s.newContext(), members[0]))
+		members[0].ExtraEnvironment = nil
+		require.NoError(t, members[0].Start())
+		s.waitUntil("the released binary exits", func() bool { return !members[0].IsRunning() })
+		require.ErrorContains(t, members[0].GetExitError(), "format version 3")
+		members[0].ExtraEnvironment = []string{"MEMBER_BINARY=" + filepath.Join(filepath.Dir(s.releasedBinary), previousBinaryName)}
+		require.NoError(t, s.StartMembers(members[0]))
+		require.NoError(t, s.WaitUntilReady(s.newContext()))
+		require.Empty(t, s.findFiles(members[0], "corrupt-*"))
+		s.requireKeyEverywhere(revision)
 
 		require.NoError(t, s.KillMembers(members...))
 		for _, member := range members {

@@ -3,11 +3,14 @@
 // The leader names an applied index. Every member reports its mvcc.StateHash at that index, and the
 // leader publishes the hash on which a majority of the voters agrees. Each member, the leader included,
 // compares that with its own. Nothing is written to the log. docs/formats/commands.md specifies the calls.
+//
+// The state hash covers changes, and not stored rows. So a member with data of an earlier release, whose files
+// lacked the checks against stale blocks, also has its stored contents compared once, through the same calls.
 package divergence
 
 import (
+	"cmp"
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -19,7 +22,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/time/rate"
 
-	"levee.example/levee/internal/base/version"
 	"levee.example/levee/internal/base/wait"
 	"levee.example/levee/internal/replication/consensus"
 	"levee.example/levee/internal/storage/mvcc"
@@ -51,7 +53,8 @@ type Checker struct {
 	// isSuspended changes only under mutex.
 	isSuspended atomic.Bool
 	suspensions wait.Signal
-	// The next two fields belong to CompareHashes.
+	// The next three fields belong to CompareHashes.
+	content            contentChecker
 	isMarkedDisputed   bool
 	lastConfirmedIndex uint64
 
@@ -67,8 +70,11 @@ type Checker struct {
 	isDisputed bool
 	// disputedIndex is the lowest index whose confirmation ends a suspension.
 	disputedIndex uint64
-	// round is used while this member leads.
-	round round
+	// round and contentRound are used while this member leads.
+	round        round
+	contentRound contentRound
+	// firstDelayTime is when CheckSendable first delayed a snapshot for the comparison of contents.
+	firstDelayTime time.Time
 }
 
 // NewChecker returns a Checker. registerer may be nil.
@@ -76,6 +82,9 @@ func NewChecker(logger *slog.Logger, registerer prometheus.Registerer) *Checker 
 	factory := promauto.With(registerer)
 	return &Checker{
 		logger: logger, suspensions: wait.NewSignal(),
+		content: contentChecker{logger: logger, uncompared: factory.NewGauge(prometheus.GaugeOpts{
+			Name: "levee_migrated_data_uncompared", Help: "1 until a majority of the voters has confirmed the data that this member has from an earlier release.",
+		})},
 		confirmedIndex: factory.NewGauge(prometheus.GaugeOpts{
 			Name: "levee_state_hash_confirmed_index", Help: "Last applied index at which this member's state hash equaled that of a majority of the voters.",
 		}),
@@ -90,16 +99,6 @@ func (c *Checker) RecordHash(index uint64, hash mvcc.StateHash) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.history.addSample(sample{Index: index, Hash: hash})
-}
-
-// CheckUndisputed returns ErrDisputed or nil. A disputed state must not be sent as a snapshot.
-func (c *Checker) CheckUndisputed() error {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.isDisputed || c.isSuspended.Load() {
-		return ErrDisputed
-	}
-	return nil
 }
 
 func (c *Checker) setDisputedLocked(isDisputed bool) {
@@ -117,15 +116,16 @@ func (c *Checker) CompareHashes(ctx context.Context, node Node) error {
 		if err != nil {
 			return nil, err
 		}
-		return binary.Append(nil, binary.BigEndian, c.countReport(received, node.GetMembers(), time.Now()))
+		return encodeResponse(c.countReport(received, node.GetMembers(), time.Now()), c.storage.GetFormat())
 	})
+	defer c.content.stopTask()
 	var divergence error
 	warnings := rate.Sometimes{Interval: roundTimeout}
 	for divergence == nil && wait.SleepFor(ctx, reportInterval) == nil {
-		// The call fails without a leader, and if the leader runs release 0.1.0. The next interval repeats it.
+		// The call fails without a leader. The next interval repeats it.
 		if received, err := c.sendReport(ctx, node); err == nil {
-			divergence = c.handleResponse(received)
-			if err := c.storeState(); err != nil {
+			divergence = cmp.Or(c.handleResponse(received), c.content.handleResponse(ctx, received.Content))
+			if err := errors.Join(c.storeState(), c.content.storeResult()); err != nil {
 				warnings.Do(func() { c.logger.Warn("cannot store the result of the comparison of state hashes", "error", err) })
 			}
 		}
@@ -142,17 +142,18 @@ func (c *Checker) sendReport(ctx context.Context, node Node) (received response,
 	if err != nil {
 		return received, err
 	}
-	encoded, err := binary.Append(nil, binary.BigEndian, report{Version: reportFormatVersion, Member: self, Sample: own, IsCopy: isCopy})
-	if err == nil {
-		if c.storage.GetFormat() < version.Format3 {
-			encoded = encoded[:len(encoded)-1]
-		}
-		encoded, err = node.CallLeader(ctx, encoded)
+	content, err := c.content.createReport()
+	if err != nil {
+		return received, err
 	}
-	if err == nil {
-		_, err = binary.Decode(encoded, binary.BigEndian, &received)
+	encoded, err := encodeReport(report{Version: reportFormatVersion, Member: self, Sample: own, IsCopy: isCopy, Content: content}, c.storage.GetFormat())
+	if err != nil {
+		return received, err
 	}
-	return received, err
+	if encoded, err = node.CallLeader(ctx, encoded); err != nil {
+		return received, err
+	}
+	return decodeResponse(encoded)
 }
 
 func (c *Checker) handleResponse(received response) error {

@@ -50,7 +50,10 @@ type fakeMember struct {
 	lagStepCount uint64
 }
 
-type fakeStorage struct{ isDisputed, isCopy bool }
+type fakeStorage struct {
+	fakeContents
+	isDisputed, isCopy bool
+}
 
 func (*fakeStorage) GetFormat() version.Format           { return version.MaxFormat }
 func (s *fakeStorage) IsMarkedDisputed() (bool, error)   { return s.isDisputed, nil }
@@ -123,7 +126,7 @@ func simulateCluster(t *testing.T, members []fakeMember) (divergedIndexes []int,
 			divergedIndexes = append(divergedIndexes, index)
 		}
 	}
-	return divergedIndexes, checkers[len(checkers)-1].CheckUndisputed() != nil
+	return divergedIndexes, checkers[len(checkers)-1].CheckSendable() != nil
 }
 
 func TestOnlyMemberThatMajorityContradictsStops(t *testing.T) {

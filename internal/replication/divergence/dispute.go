@@ -18,6 +18,7 @@ type Storage interface {
 	// IsUnconfirmedCopy is true from the installation of a snapshot until ConfirmCopy with at least its index.
 	IsUnconfirmedCopy() (bool, error)
 	ConfirmCopy(index uint64) error
+	contentStorage
 }
 
 // LoadState must precede CompareHashes. It continues the dispute of an earlier process.
@@ -25,7 +26,7 @@ func (c *Checker) LoadState(storage Storage) error {
 	isMarked, err := storage.IsMarkedDisputed()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.storage, c.isMarkedDisputed = storage, isMarked
+	c.storage, c.content.storage, c.isMarkedDisputed = storage, storage, isMarked
 	c.isSuspended.Store(isMarked)
 	c.setDisputedLocked(false)
 	return err

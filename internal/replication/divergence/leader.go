@@ -6,9 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"levee.example/levee/internal/base/version"
 	"levee.example/levee/internal/replication/consensus"
-	"levee.example/levee/internal/replication/consensus/membership"
-	"levee.example/levee/internal/storage/mvcc"
 )
 
 const (
@@ -24,10 +23,24 @@ type report struct {
 	Sample  sample
 	// IsCopy means that the state came from a snapshot, and that no majority has confirmed it since. It is omitted before version.Format3.
 	IsCopy bool
+	// Content is omitted before version.Format4.
+	Content contentReport
+}
+
+// encodeReport omits the fields that format lacks.
+func encodeReport(own report, format version.Format) ([]byte, error) {
+	encoded, err := binary.Append(nil, binary.BigEndian, own)
+	switch {
+	case err != nil || format >= version.Format4:
+		return encoded, err
+	case format == version.Format3:
+		return encoded[:len(encoded)-binary.Size(own.Content)], nil
+	}
+	return encoded[:len(encoded)-binary.Size(own.Content)-binary.Size(own.IsCopy)], nil
 }
 
 func decodeReport(encoded []byte) (decoded report, _ error) {
-	if _, err := binary.Decode(append(slices.Clip(encoded), 0), binary.BigEndian, &decoded); err != nil || decoded.Version != reportFormatVersion {
+	if _, err := binary.Decode(slices.Concat(encoded, make([]byte, binary.Size(decoded.IsCopy)+binary.Size(decoded.Content))), binary.BigEndian, &decoded); err != nil || decoded.Version != reportFormatVersion {
 		return decoded, fmt.Errorf("hash report that starts with %.1x and has %d bytes is not in format version %d", encoded, len(encoded), reportFormatVersion)
 	}
 	return decoded, nil
@@ -38,14 +51,28 @@ type response struct {
 	RequestedIndex uint64
 	Agreed         sample
 	IsDisputed     bool
+	// Content is omitted before version.Format4.
+	Content contentResponse
+}
+
+func encodeResponse(answer response, format version.Format) ([]byte, error) {
+	encoded, err := binary.Append(nil, binary.BigEndian, answer)
+	if err != nil || format >= version.Format4 {
+		return encoded, err
+	}
+	return encoded[:len(encoded)-binary.Size(answer.Content)], nil
+}
+
+func decodeResponse(encoded []byte) (decoded response, err error) {
+	_, err = binary.Decode(slices.Concat(encoded, make([]byte, binary.Size(decoded.Content))), binary.BigEndian, &decoded)
+	return decoded, err
 }
 
 // round collects the hashes at one index. The index is committed, so a round stays valid across terms.
 type round struct {
 	index    uint64
 	deadline time.Time
-	hashes   map[consensus.NodeID]mvcc.StateHash
-	isCopy   map[consensus.NodeID]bool
+	votes    votes
 	// lastAgreed is the result of an earlier round.
 	lastAgreed sample
 }
@@ -56,13 +83,13 @@ func (c *Checker) countReport(received report, members []consensus.Member, now t
 	defer c.mutex.Unlock()
 	if now.After(c.round.deadline) {
 		if c.isDisputed {
-			c.logger.Error("no client is served, and no snapshot is sent", "error", ErrDisputed, "index", c.round.index, "hashes", fmt.Sprint(c.round.hashes))
+			c.logger.Error("no client is served, and no snapshot is sent", "error", ErrDisputed, "index", c.round.index, "hashes", fmt.Sprint(c.round.votes))
 		}
 		c.startRoundLocked(c.round.lastAgreed, now)
 	}
 	if received.Sample != (sample{}) && received.Sample.Index == c.round.index {
-		c.round.hashes[received.Member], c.round.isCopy[received.Member] = received.Sample.Hash, received.IsCopy
-		if isMajority, isContradicted := c.round.countVotes(received.Sample.Hash, members); isMajority {
+		c.round.votes[received.Member] = vote{hash: uint64(received.Sample.Hash), isCopy: received.IsCopy}
+		if isMajority, isContradicted := c.round.votes.countVotes(uint64(received.Sample.Hash), members); isMajority {
 			c.setDisputedLocked(false)
 			c.startRoundLocked(received.Sample, now)
 		} else if isContradicted {
@@ -70,33 +97,13 @@ func (c *Checker) countReport(received report, members []consensus.Member, now t
 			c.setDisputedLocked(true)
 		}
 	}
-	return response{RequestedIndex: c.round.index, Agreed: c.round.lastAgreed, IsDisputed: c.isDisputed}
+	content, isContentDisputed := c.countContentReportLocked(received, members, now)
+	return response{RequestedIndex: c.round.index, Agreed: c.round.lastAgreed, IsDisputed: c.isDisputed || isContentDisputed, Content: content}
 }
 
 func (c *Checker) startRoundLocked(lastAgreed sample, now time.Time) {
-	c.round = round{index: c.history.lastIndex, deadline: now.Add(roundTimeout), hashes: map[consensus.NodeID]mvcc.StateHash{}, isCopy: map[consensus.NodeID]bool{}, lastAgreed: lastAgreed}
+	c.round = round{index: c.history.lastIndex, deadline: now.Add(roundTimeout), votes: votes{}, lastAgreed: lastAgreed}
 	if c.history.findSample(c.round.index) == (sample{}) {
 		c.round.deadline = time.Time{} // Hashing has not started, so the next report starts another round.
 	}
-}
-
-// countVotes reports whether a majority of the voters has reported hash, and whether some have and others have reported a different one.
-// A copy has the errors of its source, so copies add no vote to an original's. They suffice only if all voters agree.
-func (r *round) countVotes(hash mvcc.StateHash, members []consensus.Member) (isMajority, isContradicted bool) {
-	var voterCount, equalCount, copyCount, differentCount int
-	for _, member := range members {
-		if !member.IsVoter() {
-			continue
-		}
-		voterCount++
-		if reported, hasReported := r.hashes[member.ID]; reported == hash {
-			equalCount++
-			if r.isCopy[member.ID] {
-				copyCount++
-			}
-		} else if hasReported {
-			differentCount++
-		}
-	}
-	return equalCount == voterCount || membership.IsMajority(equalCount-copyCount, voterCount), equalCount > 0 && differentCount > 0
 }

@@ -22,6 +22,8 @@ var errRestoreInterrupted = errors.New("the restore into the data directory was 
 // the remains of a crash, which would make reparable damage permanent.
 func (m *Member) inspectGeneration(generation datadir.Generation) error {
 	err := integrity.InspectGeneration(vfs.Default, generation.Path, m.plan.IndexBytes, func(store *mvcc.Store) (err error) {
+		m.storage.storedFormat = store.GetFormat()
+		m.storage.storedRevision, _ = store.GetRevisions()
 		m.storage.storedCluster, err = membership.DecodeState(store.GetAppliedState().ClusterState)
 		return err
 	})

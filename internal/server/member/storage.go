@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"levee.example/levee/internal/base/version"
 	"levee.example/levee/internal/replication/consensus"
 	"levee.example/levee/internal/replication/consensus/membership"
 	"levee.example/levee/internal/replication/consensus/protocol"
@@ -35,6 +36,9 @@ type storage struct {
 	store     *mvcc.Store
 	// storedCluster is the cluster state that inspectGeneration has read, or empty.
 	storedCluster membership.State
+	// storedFormat and storedRevision come from inspectGeneration too.
+	storedFormat   version.Format
+	storedRevision mvcc.Revision
 }
 
 func (s *storage) getSizeBytes() int64 { return s.log.GetSizeBytes() + s.store.GetSizeBytes() }
@@ -75,6 +79,9 @@ func (m *Member) openStorage() error {
 
 func (m *Member) openGeneration(generation datadir.Generation) (err error) {
 	if err := m.inspectGeneration(generation); err != nil {
+		return err
+	}
+	if err := m.migrateGeneration(generation); err != nil {
 		return err
 	}
 	disk := m.storage.disk

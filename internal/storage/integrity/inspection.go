@@ -7,20 +7,21 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"levee.example/levee/internal/storage/datadir"
+	"levee.example/levee/internal/storage/migrate"
 	"levee.example/levee/internal/storage/mvcc"
 	"levee.example/levee/internal/storage/raftlog"
 )
 
 // InspectGeneration establishes that the log and the store below directory belong together and have every
 // file that they refer to. It then calls inspect with the store. It changes no file, and reads little of most.
-// indexBytes is as in mvcc.Options.
+// The store can be of any release. indexBytes is as in mvcc.Options.
 func InspectGeneration(fs vfs.FS, directory string, indexBytes int64, inspect func(*mvcc.Store) error) (err error) {
 	log, err := raftlog.Open(raftlog.Options{FS: fs, Directory: fs.PathJoin(directory, datadir.LogName), IsReadOnly: true})
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, log.Close()) }()
-	store, err := mvcc.OpenReadOnly(fs, fs.PathJoin(directory, datadir.StoreName), log, indexBytes)
+	store, err := migrate.OpenReadOnly(fs, fs.PathJoin(directory, datadir.StoreName), log, indexBytes)
 	if err != nil {
 		return err
 	}

@@ -5,11 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"strings"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"levee.example/levee/internal/storage/index/tablemask"
 	"levee.example/levee/internal/storage/mvcc/valuestore"
 	"levee.example/levee/internal/storage/raftlog"
 )
@@ -71,8 +71,8 @@ func (e *engine) holdSegments() *Checkpoint {
 // writeCheckpoint links the flushed files of the index while the value store is unchanged. The pair
 // is then what a crash at that moment would have left.
 func (e *engine) writeCheckpoint(directory string, checkpoint *Checkpoint) error {
-	indexPath, flushedIndex := e.options.FS.PathJoin(directory, indexDirectoryName), e.durable.Load().appliedIndex
-	err := e.values.CreateCheckpoint(e.options.FS.PathJoin(directory, valueDirectoryName), func() error { return e.index.Checkpoint(indexPath) })
+	indexPath, flushedIndex := e.options.FS.PathJoin(directory, IndexDirectoryName), e.durable.Load().appliedIndex
+	err := e.values.CreateCheckpoint(e.options.FS.PathJoin(directory, ValueDirectoryName), func() error { return e.index.Checkpoint(indexPath) })
 	if err != nil {
 		return err
 	}
@@ -97,10 +97,10 @@ func (e *engine) writeCheckpoint(directory string, checkpoint *Checkpoint) error
 // VerifyCheckpointFile returns ErrCorrupt if the table or run at path fails its checksums. It reads a
 // run from the sizeBytes of content, and a table from fs, because its blocks are found through its index.
 func VerifyCheckpointFile(fs vfs.FS, path string, content io.Reader, sizeBytes int64) error {
-	if !strings.HasSuffix(path, ".sst") {
+	if !tablemask.IsTable(path) {
 		return classifyError(valuestore.VerifyFile(path, content, sizeBytes))
 	}
-	table, err := openTable(fs, path)
+	table, err := openTable(tablemask.WrapFS(fs), path)
 	if err != nil {
 		return err
 	}

@@ -16,7 +16,6 @@ import (
 	"levee.example/levee/internal/storage/mvcc"
 	"levee.example/levee/internal/storage/mvcc/mvcctest"
 	"levee.example/levee/internal/storage/raftlog"
-	"levee.example/levee/internal/tools/expectedfailure"
 )
 
 func openGeneration(t *testing.T) (*mvcctest.Fixture, string) {
@@ -143,7 +142,8 @@ func TestWholeTableOfAnEarlierClusterIsCorruption(t *testing.T) {
 }
 
 func TestWholeStaleTableOfAnEarlierFormatIsCorruption(t *testing.T) {
-	expectedfailure.Run(t, "the stale table was accepted", func(t *testing.T) { requireWholeStaleTableIsCorruption(t, func(*mvcctest.Fixture) {}) })
+	t.Parallel()
+	requireWholeStaleTableIsCorruption(t, func(*mvcctest.Fixture) {})
 }
 
 // Half of the last 8 bytes determine the salt, so damage there leaves Pebble's magic number intact.

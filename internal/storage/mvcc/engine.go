@@ -118,10 +118,10 @@ func openEngine(store *Store, directory string, generation uint32) (_ *engine, e
 			err = fmt.Errorf("open store in %s: %w", directory, classifyError(err))
 		}
 	}()
-	e.indexPath, e.iteratorMemory = options.FS.PathJoin(directory, indexDirectoryName), semaphore.NewWeighted(e.limits.iteratorBytes)
+	e.indexPath, e.iteratorMemory = options.FS.PathJoin(directory, IndexDirectoryName), semaphore.NewWeighted(e.limits.iteratorBytes)
 	e.taskContext, e.cancelTasks = context.WithCancel(context.Background())
 	e.valueReadMemory = semaphore.NewWeighted(e.limits.valueReadBytes)
-	if e.values, err = e.openValues(options.FS.PathJoin(directory, valueDirectoryName)); err != nil {
+	if e.values, err = e.openValues(options.FS.PathJoin(directory, ValueDirectoryName)); err != nil {
 		return nil, err
 	}
 	e.tables = tableTracker{changed: wait.NewSignal(), capacityWarning: rate.Sometimes{Interval: time.Minute}}

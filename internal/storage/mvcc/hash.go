@@ -26,12 +26,10 @@ type HashResult struct {
 // Before version.Format2 it must equal the hash of release 0.1.0, which covers the state at the
 // compaction revision and the later events through revision.
 func (s *Store) ComputeHash(ctx context.Context, revision Revision) (HashResult, error) {
-	select {
-	case s.hashSlot <- struct{}{}:
-		defer func() { <-s.hashSlot }()
-	case <-ctx.Done():
-		return HashResult{}, ctx.Err()
+	if err := s.hashSlot.Acquire(ctx, 1); err != nil {
+		return HashResult{}, err
 	}
+	defer s.hashSlot.Release(1)
 	current, compacted := s.GetRevisions()
 	switch {
 	case revision <= 0:
@@ -52,18 +50,41 @@ func (s *Store) ComputeHash(ctx context.Context, revision Revision) (HashResult,
 	defer pin.Release()
 
 	h := &hasher{store: s, pin: pin}
-	var keyRange KeyRange
-	err = h.hashVersions(ctx, func() error {
-		return s.VisitVersions(keyRange, base, h.addVersion)
-	}, func(last *Version) { keyRange.Start = GetSuccessorKey(last.Key) })
-	if err != nil {
+	if err := h.hashState(ctx, base); err != nil {
 		return HashResult{}, err
 	}
-	from := base.GetSuccessor()
-	err = h.hashVersions(ctx, func() error {
-		return s.VisitEvents(from, revision, func(event *Event) bool { return h.addVersion(&event.Version) })
-	}, func(last *Version) { from = last.Sequence.GetSuccessor() })
+	err = h.hashEvents(ctx, base, revision)
 	return HashResult{Hash: h.checksum, Revision: revision, CompactedRevision: compacted}, err
+}
+
+// ComputeHistoryHash returns a CRC-32C of the keys at baseRevision, the later events through revision, and the keys at revision,
+// all with their values. It returns ErrCompacted if baseRevision is below the compaction revision.
+func (s *Store) ComputeHistoryHash(ctx context.Context, baseRevision, revision Revision) (uint32, error) {
+	if err := s.hashSlot.Acquire(ctx, 1); err != nil {
+		return 0, err
+	}
+	defer s.hashSlot.Release(1)
+	pin, err := s.AcquirePin(baseRevision + 1)
+	if err != nil {
+		return 0, err
+	}
+	defer pin.Release()
+	switch current, compacted := s.GetRevisions(); {
+	case revision > current:
+		return 0, fmt.Errorf("%w: revision %d > current revision %d", ErrFutureRevision, revision, current)
+	case baseRevision < compacted:
+		return 0, fmt.Errorf("%w: baseRevision %d < compaction revision %d", ErrCompacted, baseRevision, compacted)
+	}
+	h := &hasher{store: s, pin: pin}
+	if err := h.hashState(ctx, AtRevision(baseRevision)); err != nil || baseRevision == revision {
+		return h.checksum, err
+	}
+	if err := h.hashEvents(ctx, AtRevision(baseRevision), revision); err != nil {
+		return 0, err
+	}
+	pin.Advance(revision + 1)
+	err = h.hashState(ctx, AtRevision(revision))
+	return h.checksum, err
 }
 
 type hasher struct {
@@ -105,4 +126,20 @@ func (h *hasher) hashVersions(ctx context.Context, collect func() error, continu
 		}
 		continueAfter(&h.versions[len(h.versions)-1])
 	}
+}
+
+// hashState hashes the keys that are live at sequence.
+func (h *hasher) hashState(ctx context.Context, sequence Sequence) error {
+	var keyRange KeyRange
+	return h.hashVersions(ctx, func() error {
+		return h.store.VisitVersions(keyRange, sequence, h.addVersion)
+	}, func(last *Version) { keyRange.Start = GetSuccessorKey(last.Key) })
+}
+
+// hashEvents hashes the events after base, through lastRevision.
+func (h *hasher) hashEvents(ctx context.Context, base Sequence, lastRevision Revision) error {
+	from := base.GetSuccessor()
+	return h.hashVersions(ctx, func() error {
+		return h.store.VisitEvents(from, lastRevision, func(event *Event) bool { return h.addVersion(&event.Version) })
+	}, func(last *Version) { from = last.Sequence.GetSuccessor() })
 }

@@ -13,14 +13,18 @@ import (
 
 	"levee.example/levee/internal/base/diskio"
 	"levee.example/levee/internal/base/version"
+	"levee.example/levee/internal/storage/index/tablemask"
 	"levee.example/levee/internal/storage/mvcc/valuestore"
 	"levee.example/levee/internal/storage/raftlog"
 )
 
+// The subdirectories of a store.
 const (
-	indexDirectoryName = "index"
-	valueDirectoryName = "values"
+	IndexDirectoryName = "index"
+	ValueDirectoryName = "values"
+)
 
+const (
 	level0CompactionDepth = 14
 	// level0StallDepth overlapping files stall apply. Back-pressure is complete well before.
 	level0StallDepth = 64
@@ -37,7 +41,7 @@ const (
 func (e *engine) newIndexOptions() *pebble.Options {
 	options, memtableBytes := e.options, e.limits.memtableBytes
 	indexOptions := &pebble.Options{
-		FS:       &tableMaskFS{FS: diskio.WithOrderedMarkers(options.FS), shouldMask: e.prepareTableMask},
+		FS:       tablemask.WrapFS(diskio.WithOrderedMarkers(options.FS)),
 		Comparer: newComparer(),
 		// The Raft log is the write-ahead log.
 		DisableWAL:                  true,

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"levee.example/levee/internal/base/wait"
+	"levee.example/levee/internal/storage/index/tablemask"
 )
 
 // tableKind is a span of row keys whose rows have tables of their own; see getSpanPolicy.
@@ -166,7 +167,7 @@ func (e *engine) readNewTableSizes(levels [][]pebble.SSTableInfo, previous *tabl
 }
 
 func readTableSizes(fileSystem vfs.FS, path string) (tableSizes, error) {
-	table, err := openTable(fileSystem, path)
+	table, err := openTable(tablemask.WrapFS(fileSystem), path)
 	if err != nil {
 		return tableSizes{}, err
 	}
@@ -182,9 +183,9 @@ func readTableSizes(fileSystem vfs.FS, path string) (tableSizes, error) {
 	}, errors.Join(classifyError(err), table.Close())
 }
 
-// openTable opens a table without the block cache.
+// openTable opens a table without the block cache. fileSystem must remove its mask.
 func openTable(fileSystem vfs.FS, path string) (*sstable.Reader, error) {
-	file, err := (&tableMaskFS{FS: fileSystem}).Open(path)
+	file, err := fileSystem.Open(path)
 	if err != nil {
 		return nil, err
 	}

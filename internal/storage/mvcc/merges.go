@@ -5,7 +5,6 @@ import (
 	"context"
 	"time"
 
-	"levee.example/levee/internal/base/version"
 	"levee.example/levee/internal/storage/mvcc/valuestore"
 )
 
@@ -27,9 +26,6 @@ func (e *engine) openValueStore(directory string) (*valuestore.Store, error) {
 		FS: e.options.FS, Directory: directory, MemoryBytes: e.limits.runBytes, IsReadOnly: e.options.isReadOnly, DataLimit: e.options.DataLimit,
 		MaxOpenFileCount: cmp.Or(min(e.options.MaxIndexFileCount, maxOpenValueFileCount), maxOpenValueFileCount),
 		FileSizeBytes:    e.options.Disk.GetMaxStepBytes() / 2,
-		// A snapshot or a crash can expose the durable state to a build that supports only its format.
-		MayPartition: func() bool { return e.durable.Load().format >= version.Format2 },
-		MayMaskIndex: func() bool { return e.durable.Load().format >= version.Format3 },
 	})
 }
 

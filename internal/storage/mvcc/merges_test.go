@@ -22,26 +22,6 @@ func putLargeValues(f *mvcctest.Fixture) {
 	f.Flush()
 }
 
-func TestValuesArePartitionedOnlyAfterTheFormatUpgrade(t *testing.T) {
-	fs := vfs.NewMem()
-	f := newSmallSegmentFixture(t, mvcc.Options{FS: fs, Disk: &testDisk{maxStepBytes: 256 << 10}})
-	for _, expectedVersion := range []byte{1, 3} {
-		putLargeValues(f)
-		require.NoError(t, f.Store.Defragment(t.Context()))
-		manifest, err := fs.Open(path.Join(mvcctest.StoreDirectory, "values/MANIFEST"))
-		require.NoError(t, err)
-		header := make([]byte, 5)
-		_, err = manifest.ReadAt(header, 0)
-		require.NoError(t, err)
-		require.Equal(t, append([]byte("LVVM"), expectedVersion), header)
-		fileNames, err := fs.List(path.Join(mvcctest.StoreDirectory, "values"))
-		require.NoError(t, err)
-		require.Equal(t, expectedVersion > 1, len(fileNames) > 2, "the manifest and the files of the one run: %q", fileNames)
-		f.UpgradeFormat()
-	}
-	requireEqualToModel(t, f.Store, f.Model)
-}
-
 func TestNearlyFullDiskIsFreedWithoutARequest(t *testing.T) {
 	disk := &testDisk{maxStepBytes: 256 << 10}
 	f := newSmallSegmentFixture(t, mvcc.Options{Disk: disk})

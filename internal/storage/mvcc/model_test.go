@@ -244,22 +244,24 @@ func requireEqualToModel(t *testing.T, store *mvcc.Store, model *mvcctest.Model)
 	}
 }
 
-// checkRandomRead accepts ErrCompacted only if the read's revision is logically compacted.
+// checkRandomRead accepts ErrCompacted only if the read's events or state are logically compacted.
 func checkRandomRead(f *mvcctest.Fixture, w *workload) error {
 	revision := w.chooseRevision(f.Store)
 	current, _ := f.Store.GetRevisions()
 	point := mvcc.Sequence{Revision: revision, SubRevision: w.random.Uint32N(4)}
+	// A point inside a revision shows versions of the preceding state, which a full index lets the store purge.
+	oldestRevision := revision - 1
 	var err error
 	switch w.random.IntN(4) {
 	case 0:
-		err = compareEvents(f.Store, f.Model, revision, min(current, revision+20))
+		oldestRevision, err = revision, compareEvents(f.Store, f.Model, revision, min(current, revision+20))
 	case 1:
 		points := []mvcc.Sequence{point, mvcc.AtRevision(revision), mvcc.AtRevision((revision + current) / 2), mvcc.AtRevision(current)}
 		err = comparePoints(f.Store, f.Model, w.chooseRange(), slices.Compact(points))
 	default:
 		err = compareRange(f.Store, f.Model, w.chooseRange(), point)
 	}
-	if _, compacted := f.Store.GetRevisions(); errors.Is(err, mvcc.ErrCompacted) && revision < compacted {
+	if _, compacted := f.Store.GetRevisions(); errors.Is(err, mvcc.ErrCompacted) && oldestRevision < compacted {
 		return nil
 	}
 	return err

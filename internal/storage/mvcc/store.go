@@ -23,6 +23,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"levee.example/levee/internal/base/wait"
 )
 
@@ -54,8 +56,8 @@ type Store struct {
 	isClosed    bool
 
 	pins pinSet
-	// hashSlot admits one ComputeHash at a time, because each keeps its buffers between steps.
-	hashSlot         chan struct{}
+	// hashSlot admits one ComputeHash or ComputeHistoryHash at a time, because each keeps its buffers between steps.
+	hashSlot         *semaphore.Weighted
 	defragmentations *wait.Coalescer
 	// valueReaders holds *valueReader.
 	valueReaders sync.Pool
@@ -73,7 +75,7 @@ func Open(options Options) (*Store, error) {
 	if err := options.validate(); err != nil {
 		return nil, err
 	}
-	s := &Store{options: options, closed: make(chan struct{}), hashSlot: make(chan struct{}, 1), defragmentations: wait.NewCoalescer()}
+	s := &Store{options: options, closed: make(chan struct{}), hashSlot: semaphore.NewWeighted(1), defragmentations: wait.NewCoalescer()}
 	s.writer.store = s
 	s.pins.pins = map[*Pin]struct{}{}
 	s.valueReaders.New = func() any { return new(valueReader) }

@@ -41,7 +41,7 @@ func (f *tableHeadFS) Open(path string, options ...vfs.OpenOption) (vfs.File, er
 		return file, err
 	}
 	reader := tableHeadReader{File: file, fs: f, path: path}
-	// This verifies the salt that tableMaskFS has read from the end of the file.
+	// This verifies the salt that package tablemask has read from the end of the file.
 	if _, err := reader.ReadAt(make([]byte, 1), 0); err != nil && !errors.Is(err, io.EOF) {
 		return nil, errors.Join(err, file.Close())
 	}

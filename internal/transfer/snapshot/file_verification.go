@@ -11,6 +11,7 @@ import (
 	"levee.example/levee/internal/base/diskio"
 	"levee.example/levee/internal/storage/datadir"
 	"levee.example/levee/internal/storage/integrity"
+	"levee.example/levee/internal/storage/migrate"
 	"levee.example/levee/internal/storage/mvcc"
 	"levee.example/levee/internal/storage/raftlog"
 	"levee.example/levee/internal/transfer/snapshot/archive"
@@ -19,19 +20,22 @@ import (
 // windowSizeBytes is the unit in which a streamedFile is hashed and read again.
 const windowSizeBytes = 256 << 10
 
+// storeFileVerifier is mvcc.VerifyCheckpointFile or migrate.VerifyCheckpointFile.
+type storeFileVerifier func(fs vfs.FS, path string, content io.Reader, sizeBytes int64) error
+
 // verifyFile checks content, the bytes of file that enter or leave an archive, against the file's own checksums.
 // Those of the archive would hide damage at rest. Once content is read, the file must be complete below directory.
-func verifyFile(fs vfs.FS, directory string, file archive.File, content io.Reader) error {
+func verifyFile(fs vfs.FS, directory string, file archive.File, content io.Reader, verifyStoreFile storeFileVerifier) error {
 	if path.Dir(file.Name) == datadir.LogName {
 		return raftlog.VerifySegment(content, file.SizeBytes)
 	}
-	return mvcc.VerifyCheckpointFile(streamedFileFS{FS: fs, content: content, sizeBytes: file.SizeBytes}, fs.PathJoin(directory, file.Name), content, file.SizeBytes)
+	return verifyStoreFile(streamedFileFS{FS: fs, content: content, sizeBytes: file.SizeBytes}, fs.PathJoin(directory, file.Name), content, file.SizeBytes)
 }
 
-// newIncomingVerifier returns verifyFile for the reader of an archive.
+// newIncomingVerifier returns verifyFile for the reader of an archive, which any release can have written.
 func newIncomingVerifier(fs vfs.FS, directory string) archive.FileVerifier {
 	return func(file archive.File, content io.Reader) error {
-		return markArchiveDamage(verifyFile(fs, directory, file, content))
+		return markArchiveDamage(verifyFile(fs, directory, file, content, migrate.VerifyCheckpointFile))
 	}
 }
 

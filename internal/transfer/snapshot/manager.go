@@ -21,6 +21,7 @@ import (
 	"levee.example/levee/internal/resource/admission"
 	"levee.example/levee/internal/storage/datadir"
 	"levee.example/levee/internal/storage/integrity"
+	"levee.example/levee/internal/storage/migrate"
 	"levee.example/levee/internal/storage/mvcc"
 	"levee.example/levee/internal/storage/raftlog"
 	"levee.example/levee/internal/transfer/snapshot/archive"
@@ -147,6 +148,9 @@ func (m *Manager) linkFilesInto(ctx context.Context, links datadir.Generation) (
 	applied := checkpoint.AppliedState
 	segments, err := m.options.Log.Export(links.LogPath, checkpoint.FirstNeededSegment, applied.Index)
 	if err := errors.Join(err, checkpoint.Close()); err != nil {
+		return archive.Manifest{}, err
+	}
+	if err := migrate.LinkRecords(m.options.Directory.GetFS(), m.options.Directory.GetGeneration(), links); err != nil {
 		return archive.Manifest{}, err
 	}
 	files, err := archive.ListFiles(m.options.Directory.GetFS(), links.Path, datadir.StoreName)

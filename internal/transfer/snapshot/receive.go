@@ -12,6 +12,8 @@ import (
 	"levee.example/levee/internal/replication/consensus"
 	"levee.example/levee/internal/resource/admission"
 	"levee.example/levee/internal/storage/datadir"
+	"levee.example/levee/internal/storage/migrate"
+	"levee.example/levee/internal/storage/mvcc"
 	"levee.example/levee/internal/storage/raftlog"
 	"levee.example/levee/internal/transfer/snapshot/archive"
 )
@@ -43,7 +45,7 @@ func checkFreeSpace(directory *datadir.Directory, manifest *archive.Manifest, re
 	return nil
 }
 
-// extractArchive reads one archive into staged, verifies it, and cuts its log after the applied entry.
+// extractArchive reads one archive into staged, verifies and migrates it, and cuts its log after the applied entry.
 func extractArchive(directory *datadir.Directory, staged datadir.Generation, reader *archive.Reader, releasableBytes int64, runStep archive.StepRunner, verifyState func() error) error {
 	if err := checkFreeSpace(directory, reader.Manifest, releasableBytes); err != nil {
 		return err
@@ -53,6 +55,11 @@ func extractArchive(directory *datadir.Directory, staged datadir.Generation, rea
 		return err
 	}
 	if err := verifyState(); err != nil {
+		return markArchiveDamage(err)
+	}
+	if _, err := migrate.MigrateStore(migrate.Options{
+		FS: directory.GetFS(), Generation: staged, Format: reader.Manifest.Format, Revision: mvcc.Revision(reader.Manifest.Revision), RunStep: runStep,
+	}); err != nil {
 		return markArchiveDamage(err)
 	}
 	return truncateStagedLog(directory, staged, getAppliedEntry(reader.Manifest), raftlog.State{})
@@ -144,6 +151,9 @@ func (s *stagedSnapshot) activateGeneration(state raftlog.State) error {
 		if err := options.Directory.MarkUnconfirmedCopy(s.generation, s.manifest.AppliedIndex); err != nil {
 			return err
 		}
+	}
+	if err := options.Directory.MarkUncomparedCopy(s.generation); err != nil {
+		return err
 	}
 	s.manager.generationMutex.Lock()
 	defer s.manager.generationMutex.Unlock()

@@ -45,7 +45,7 @@ func (s *outgoingSnapshot) verifyFile(file archive.File, content io.Reader) erro
 	if isHashed {
 		content = io.TeeReader(content, hash)
 	}
-	if err := verifyFile(s.manager.options.Directory.GetFS(), s.links.Path, file, content); err != nil || !isHashed {
+	if err := verifyFile(s.manager.options.Directory.GetFS(), s.links.Path, file, content, mvcc.VerifyCheckpointFile); err != nil || !isHashed {
 		return err
 	}
 	if _, err := io.Copy(io.Discard, content); err != nil || hash.Sum64() == expectedHash {

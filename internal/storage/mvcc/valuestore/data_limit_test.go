@@ -75,7 +75,7 @@ func TestEstimateFindsGarbageAboveTheDataLimit(t *testing.T) {
 
 func TestDamagedBlockSizeAboveTheDataLimitIsCorruption(t *testing.T) {
 	s := openTestStore(t, vfs.NewMem())
-	s.mayPartition = false
+	s.setPartitioning(false)
 	s.appendRun(1000, 100, nil)
 	names, err := s.options.FS.List(testDirectory)
 	require.NoError(t, err)

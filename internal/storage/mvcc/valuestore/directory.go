@@ -12,7 +12,7 @@ import (
 
 // VerifyExists returns ErrCorrupt if directory has no store.
 func VerifyExists(fileSystem vfs.FS, directory string) error {
-	_, err := fileSystem.Stat(fileSystem.PathJoin(directory, manifestFileName))
+	_, err := fileSystem.Stat(fileSystem.PathJoin(directory, ManifestFileName))
 	if errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("%w: %w", ErrCorrupt, err)
 	}
@@ -54,6 +54,22 @@ func verifyFirstRecords(runs []*run, previousID *VersionID) error {
 			return err
 		}
 		previousID = &current.lastID
+	}
+	return nil
+}
+
+// removeUnlistedFiles deletes those of fileNames that are neither the manifest nor a file of runs.
+func removeUnlistedFiles(fileSystem vfs.FS, directory string, fileNames []string, runs []*run) error {
+	isListed := map[string]bool{ManifestFileName: true}
+	for _, file := range listFiles(runs...) {
+		isListed[file.getFileName()] = true
+	}
+	for _, name := range fileNames {
+		if !isListed[name] {
+			if err := fileSystem.Remove(fileSystem.PathJoin(directory, name)); err != nil {
+				return err
+			}
+		}
 	}
 	return nil
 }

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
-	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -15,27 +14,16 @@ import (
 )
 
 const (
-	manifestFileName = "MANIFEST"
-	// In singleFileVersion, each run is one file. It is written whenever it can describe the runs.
-	singleFileVersion  = 1
-	partitionedVersion = 2
-	// maskedIndexVersion has the layout of partitionedVersion; see Store.IsIndexMasked.
-	maskedIndexVersion = 3
+	// ManifestFileName is the file that lists all others.
+	ManifestFileName = "MANIFEST"
+	// Package migrate converts the versions below manifestVersion.
+	manifestVersion = 3
 )
 
 // manifest lists the runs, oldest first, together with the caller's progress.
 type manifest struct {
-	runs          []*run
-	progress      []byte
-	isIndexMasked bool
-}
-
-// singleFileRun is a run in singleFileVersion.
-type singleFileRun struct {
-	Number uint64
-	LastID VersionID
-	Root   blockHandle
-	Height uint32
+	runs     []*run
+	progress []byte
 }
 
 // manifestDecoder leaves its targets unchanged after an error.
@@ -69,17 +57,7 @@ func (d *manifestDecoder) readKey() RecordKey {
 	return key
 }
 
-func (d *manifestDecoder) readSingleFileRuns() (runs []*run) {
-	for range d.readCount() {
-		var stored singleFileRun
-		d.readField(&stored)
-		file := &runFile{fileDescriptor: fileDescriptor{Number: stored.Number, Root: stored.Root, Height: stored.Height}, firstKey: newLowestKey()}
-		runs = append(runs, &run{lastID: stored.LastID, files: []*runFile{file}})
-	}
-	return runs
-}
-
-func (d *manifestDecoder) readPartitionedRuns() (runs []*run) {
+func (d *manifestDecoder) readRuns() (runs []*run) {
 	for range d.readCount() {
 		decoded := new(run)
 		d.readField(&decoded.lastID)
@@ -88,7 +66,7 @@ func (d *manifestDecoder) readPartitionedRuns() (runs []*run) {
 			d.readField(&file.fileDescriptor)
 			decoded.files = append(decoded.files, file)
 		}
-		if decoded.inputs = d.readPartitionedRuns(); decoded.isMerging() {
+		if decoded.inputs = d.readRuns(); decoded.isMerging() {
 			decoded.resumeKey = d.readKey()
 		}
 		runs = append(runs, decoded)
@@ -107,40 +85,23 @@ func appendKey(buffer []byte, key *RecordKey) []byte {
 	return appendFields(buffer, uint32(len(key.Key)), key.Key, key.ID[:])
 }
 
-func appendSingleFileRuns(buffer []byte, runs []*run) []byte {
-	buffer = appendFields(buffer, uint32(len(runs)))
-	for _, current := range runs {
-		file := current.files[0]
-		buffer = appendFields(buffer, singleFileRun{Number: file.Number, LastID: current.lastID, Root: file.Root, Height: file.Height})
-	}
-	return buffer
-}
-
-func appendPartitionedRuns(buffer []byte, runs []*run) []byte {
+func appendRuns(buffer []byte, runs []*run) []byte {
 	buffer = appendFields(buffer, uint32(len(runs)))
 	for _, current := range runs {
 		buffer = appendFields(buffer, current.lastID[:], uint32(len(current.files)))
 		for _, file := range current.files {
 			buffer = appendFields(appendKey(buffer, &file.firstKey), &file.fileDescriptor)
 		}
-		if buffer = appendPartitionedRuns(buffer, current.inputs); current.isMerging() {
+		if buffer = appendRuns(buffer, current.inputs); current.isMerging() {
 			buffer = appendKey(buffer, &current.resumeKey)
 		}
 	}
 	return buffer
 }
 
-// getManifestChecksum covers version from maskedIndexVersion on.
-func getManifestChecksum(version uint32, body []byte) uint32 {
-	if version < maskedIndexVersion {
-		return crc32.Checksum(body, castagnoliTable)
-	}
-	return crc32.Update(version, castagnoliTable, body)
-}
-
 // readManifest returns files that the caller must pass to Store.attachFile.
 func readManifest(fileSystem vfs.FS, directory string) (m manifest, err error) {
-	path := fileSystem.PathJoin(directory, manifestFileName)
+	path := fileSystem.PathJoin(directory, ManifestFileName)
 	file, err := fileSystem.Open(path)
 	if err != nil {
 		return m, err
@@ -149,40 +110,35 @@ func readManifest(fileSystem vfs.FS, directory string) (m manifest, err error) {
 	if err := errors.Join(err, file.Close()); err != nil {
 		return m, err
 	}
-	version, err := decodeFileHeader(data, manifestMagic, maskedIndexVersion)
+	version, err := decodeFileHeader(data, manifestMagic, manifestVersion)
 	if err != nil {
 		return m, fmt.Errorf("read %s: %w", path, err)
 	}
 	data = data[fileHeaderSizeBytes:]
-	if len(data) < 8 || binary.LittleEndian.Uint32(data) != getManifestChecksum(version, data[4:]) {
+	if version != manifestVersion || len(data) < 8 || binary.LittleEndian.Uint32(data) != getManifestChecksum(data[4:]) {
 		return m, fmt.Errorf("%w: checksum mismatch in %s", ErrCorrupt, path)
 	}
 	decoder := manifestDecoder{data: data[4:]}
-	if version == singleFileVersion {
-		m.runs = decoder.readSingleFileRuns()
-	} else {
-		m.runs = decoder.readPartitionedRuns()
+	if m.runs = decoder.readRuns(); decoder.err != nil {
+		return manifest{}, fmt.Errorf("%w: decode %s: %w", ErrCorrupt, path, decoder.err)
 	}
-	if decoder.err != nil {
-		// The checksum does not tell singleFileVersion from partitionedVersion.
-		return manifest{}, fmt.Errorf("%w: decode %s as version %d: %w", ErrCorrupt, path, version, decoder.err)
-	}
-	m.progress, m.isIndexMasked = bytes.Clone(decoder.data), version == maskedIndexVersion
+	m.progress = bytes.Clone(decoder.data)
 	return m, nil
+}
+
+func getManifestChecksum(body []byte) uint32 {
+	return crc32.Update(manifestVersion, castagnoliTable, body)
+}
+
+// AddManifestHeader returns the manifest file for body, which is the encoded runs and the progress.
+func AddManifestHeader(body []byte) []byte {
+	return append(binary.LittleEndian.AppendUint32(appendFileHeader(nil, manifestMagic, manifestVersion), getManifestChecksum(body)), body...)
 }
 
 // writeManifest replaces the manifest atomically. It first makes the names of new files durable.
 func writeManifest(fileSystem vfs.FS, directory string, m manifest) error {
-	version, appendRuns := uint32(singleFileVersion), appendSingleFileRuns
-	if m.isIndexMasked {
-		version, appendRuns = maskedIndexVersion, appendPartitionedRuns
-	} else if slices.ContainsFunc(m.runs, func(r *run) bool { return len(r.files) != 1 || r.isMerging() }) {
-		version, appendRuns = partitionedVersion, appendPartitionedRuns
-	}
-	body := append(appendRuns(nil, m.runs), m.progress...)
-	data := binary.LittleEndian.AppendUint32(appendFileHeader(nil, manifestMagic, version), getManifestChecksum(version, body))
 	if err := diskio.SyncDirectory(fileSystem, directory); err != nil {
 		return err
 	}
-	return diskio.ReplaceFile(fileSystem, fileSystem.PathJoin(directory, manifestFileName), append(data, body...))
+	return diskio.ReplaceFile(fileSystem, fileSystem.PathJoin(directory, ManifestFileName), AddManifestHeader(append(appendRuns(nil, m.runs), m.progress...)))
 }

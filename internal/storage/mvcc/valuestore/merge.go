@@ -39,12 +39,7 @@ func (s *Store) MergeDueRuns(options MergeOptions) error {
 				return err
 			}
 		}
-		conditions := options.GetConditions()
-		next, isDue := chooseTask(s.getRuns(), conditions, s.options.MayPartition())
-		if !isDue {
-			next, isDue = chooseUnsaltedFile(s.getRuns(), conditions)
-			isDue = isDue && s.canUpgradeFiles(conditions)
-		}
+		next, isDue := chooseTask(s.getRuns(), options.GetConditions())
 		if !isDue {
 			return nil
 		}
@@ -65,12 +60,6 @@ func (s *Store) CanReduceRunCount(conditions Conditions) bool {
 // AreMergesPaused reports whether the hard links of a checkpoint would keep the space of rewritten files on a nearly full disk.
 func (s *Store) AreMergesPaused(conditions Conditions) bool {
 	return conditions.IsDiskNearlyFull && s.hasCheckpoint()
-}
-
-// canUpgradeFiles reports whether to rewrite files from before format version 3 now. That frees no space,
-// so it waits while the disk is nearly full, and while the hard links of a checkpoint would keep the old files.
-func (s *Store) canUpgradeFiles(conditions Conditions) bool {
-	return s.options.MayMaskIndex() && !conditions.IsDiskNearlyFull && !s.hasCheckpoint()
 }
 
 // MergeAllRuns rewrites the existing runs without garbage, as few runs as the working space permits.
@@ -127,7 +116,7 @@ func (m merger) writeNextFile(t task) (output *run, err error) {
 	case runs[0].isMerging():
 		output, err = m.extendRun(runs[0], true, t.mayKeepGarbage)
 	default:
-		output, err = m.extendRun(newMergingRun(runs...), m.options.MayPartition(), t.mayKeepGarbage)
+		output, err = m.extendRun(newMergingRun(runs...), true, t.mayKeepGarbage)
 	}
 	if err != nil {
 		return nil, err

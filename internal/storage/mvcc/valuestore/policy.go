@@ -68,7 +68,7 @@ func (c Conditions) hasSpaceFor(runs []*run) bool {
 }
 
 // chooseTask returns the most urgent work on runs.
-func chooseTask(runs []*run, conditions Conditions, mayPartition bool) (_ task, isDue bool) {
+func chooseTask(runs []*run, conditions Conditions) (_ task, isDue bool) {
 	urgentFraction := cheapRewriteFraction
 	if conditions.IsDiskNearlyFull {
 		urgentFraction = fullDiskRewriteFraction
@@ -82,8 +82,8 @@ func chooseTask(runs []*run, conditions Conditions, mayPartition bool) (_ task, 
 	if chosen, isDue := chooseRunCountTask(runs, 0, conditions); isDue {
 		return chosen, true
 	}
-	if chosen, isDue := chooseFileRewrite(runs, rewriteFraction, conditions); isDue || !mayPartition {
-		return chosen, isDue
+	if chosen, isDue := chooseFileRewrite(runs, rewriteFraction, conditions); isDue {
+		return chosen, true
 	}
 	return chooseOversizedRun(runs, conditions)
 }
@@ -156,20 +156,4 @@ func chooseOversizedRun(runs []*run, conditions Conditions) (_ task, isDue bool)
 		return len(r.files) == 1 && r.files[0].isOversized && r.files[0].getLiveBytes() > conditions.WorkingSpaceBytes/4 && conditions.hasSpaceFor([]*run{r})
 	})
 	return task{start: index, end: index + 1, mayKeepGarbage: true}, index >= 0
-}
-
-// chooseUnsaltedFile returns the first file without a salt in a run whose rewrite fits.
-func chooseUnsaltedFile(runs []*run, conditions Conditions) (_ task, isDue bool) {
-	for index, current := range runs {
-		fileIndex := slices.IndexFunc(current.files, func(file *runFile) bool { return file.getSalt() == 0 })
-		if fileIndex < 0 || current.isMerging() || !conditions.hasSpaceFor(runs[index:index+1]) {
-			continue
-		}
-		chosen := task{start: index, end: index + 1, mayKeepGarbage: true}
-		if file := current.files[fileIndex]; !file.isOversized {
-			chosen.file = file
-		}
-		return chosen, true
-	}
-	return task{}, false
 }

@@ -38,7 +38,8 @@ func runRandomMerges(t *testing.T, random *rand.Rand) {
 		return nil
 	})
 	s, isGarbage := openTestStore(t, errorfs.Wrap(memory, injector)), map[VersionID]bool{}
-	s.random, s.mayPartition = random, false
+	s.random = random
+	s.setPartitioning(false)
 	isLive := func(key *RecordKey) bool { return !isGarbage[key.ID] }
 	for range 80 {
 		for range random.IntN(4) {
@@ -52,7 +53,7 @@ func runRandomMerges(t *testing.T, random *rand.Rand) {
 				isGarbage[appended.ID] = isGarbage[appended.ID] || random.Float64() < fraction
 			}
 		}
-		s.mayPartition = s.mayPartition || random.IntN(15) == 0
+		s.setPartitioning(s.fileSizeBytes == testFileSizeBytes || random.IntN(15) == 0)
 		s.conditions = Conditions{
 			WorkingSpaceBytes: []int64{math.MaxInt64, random.Int64N(1 << 20)}[random.IntN(2)],
 			IsDiskNearlyFull:  random.IntN(4) == 0, IsBulkLoading: random.IntN(2) == 0,

@@ -18,7 +18,10 @@ const (
 // would be valid in a new one after a lost write. It is 0 in files from before format version 3.
 type fileSalt uint32
 
-func generateFileSalt() fileSalt { return 1 + rand.N[fileSalt](1<<saltBits-1) }
+// addRandomSalt returns the fileDescriptor.Number of a new file.
+func addRandomSalt(serialNumber uint64) uint64 {
+	return serialNumber | (1+rand.Uint64N(1<<saltBits-1))<<serialNumberBits
+}
 
 // getChecksumMask returns the value with which the checksum of the block at offset is XORed.
 func (s fileSalt) getChecksumMask(offset int64) uint32 {

@@ -4,11 +4,12 @@ import (
 	"bytes"
 	"errors"
 	"io"
-	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+
+	"levee.example/levee/internal/base/diskio"
 )
 
 func (s *testStore) readContents(file *runFile) []byte {
@@ -21,6 +22,17 @@ func (s *testStore) readContents(file *runFile) []byte {
 
 func (s *testStore) verifyContents(file *runFile) error {
 	return VerifyFile(file.path, bytes.NewReader(s.readContents(file)), file.getSizeBytes())
+}
+
+// removeSalts replaces each file with one as release 0.2.0 wrote it. reopenFiles must follow.
+func (s *testStore) removeSalts() {
+	for _, file := range listFiles(s.getRuns()...) {
+		var unsalted bytes.Buffer
+		require.NoError(s.t, copyBlocks(&unsalted, 0, bytes.NewReader(s.readContents(file)), file.getSalt(), file.getSizeBytes()))
+		file.Number = file.getSerialNumber()
+		require.NoError(s.t, diskio.ReplaceFile(s.options.FS, s.getPath(file.getFileName()), unsalted.Bytes()))
+	}
+	require.NoError(s.t, writeManifest(s.options.FS, testDirectory, manifest{runs: s.getRuns(), progress: s.GetProgress()}))
 }
 
 // appendUniformRun adds a file of two record blocks. All such files have the same layout.
@@ -39,7 +51,6 @@ func TestIntactBlockOfAnotherLocationIsCorruption(t *testing.T) {
 	for _, origin := range []string{"another file", "another offset"} {
 		t.Run(origin, func(t *testing.T) {
 			s := openTestStore(t, vfs.NewMem())
-			s.usesSalts = true
 			earlier, _ := s.appendUniformRun(1)
 			damaged, keys := s.appendUniformRun(3)
 			require.NoError(t, s.verifyContents(damaged))
@@ -65,9 +76,12 @@ func TestIntactBlockOfAnotherLocationIsCorruption(t *testing.T) {
 
 func TestMergeCombinesFilesWithAndWithoutSalts(t *testing.T) {
 	s := openTestStore(t, vfs.NewMem())
-	for _, s.usesSalts = range []bool{false, true, true} {
+	for _, usesSalts := range []bool{false, true, true} {
 		s.appendRun(4, 1<<20, nil)
 		s.appendRun(500, 100, nil)
+		if !usesSalts {
+			s.removeSalts()
+		}
 		s.reopenFiles()
 	}
 	// The merge copies the oversized blocks without computing their checksums.
@@ -81,39 +95,15 @@ func TestMergeCombinesFilesWithAndWithoutSalts(t *testing.T) {
 	}
 }
 
-// After a crash, the index can have masked tables and an earlier durable format, so that MayMaskIndex is false.
-func TestManifestStaysMarkedAsMasked(t *testing.T) {
+func TestIntactUnsaltedFileInPlaceOfAnotherIsCorruption(t *testing.T) {
 	s := openTestStore(t, vfs.NewMem())
-	s.appendRun(10, 100, nil)
-	require.NoError(t, s.MarkIndexMasked())
-	for range 2 {
-		s.reopenFiles()
-		require.True(t, s.IsIndexMasked())
-		requireRecords(t, s.Store, s.records, isAlwaysLive)
-		s.appendRun(10, 100, nil)
-	}
-}
-
-func TestUnsaltedFilesAreRewrittenOnlyWithSpareSpace(t *testing.T) {
-	fileSystem := vfs.NewMem()
-	s := openTestStore(t, fileSystem)
-	s.appendRun(2000, 200, nil)
-	fileCount := s.GetUsage().FileCount
-	mergeAndCountUnsaltedFiles := func() int {
-		require.NoError(t, s.MergeDueRuns(s.prepareMerge(isAlwaysLive)))
-		return len(slices.DeleteFunc(listFiles(s.getRuns()...), func(file *runFile) bool { return file.getSalt() != 0 }))
-	}
-	require.Equal(t, fileCount, mergeAndCountUnsaltedFiles(), "before the upgrade")
-	s.usesSalts, s.conditions.IsDiskNearlyFull = true, true
-	require.Equal(t, fileCount, mergeAndCountUnsaltedFiles(), "on a nearly full disk")
-	s.conditions = Conditions{WorkingSpaceBytes: 1}
-	require.Equal(t, fileCount, mergeAndCountUnsaltedFiles(), "without working space")
-
-	s.limitWorkingSpace(2 * testFileSizeBytes)
-	require.NoError(t, s.CreateCheckpoint("/checkpoint", func() error { return nil }))
-	require.Equal(t, fileCount, mergeAndCountUnsaltedFiles(), "with a checkpoint")
-	require.NoError(t, fileSystem.RemoveAll("/checkpoint"))
-	require.Zero(t, mergeAndCountUnsaltedFiles())
+	s.appendUniformRun(1)
+	s.appendUniformRun(3)
+	s.removeSalts()
 	s.reopenFiles()
-	requireRecords(t, s.Store, s.records, isAlwaysLive)
+	files := listFiles(s.getRuns()...)
+	require.NoError(t, diskio.ReplaceFile(s.options.FS, files[1].path, s.readContents(files[0])))
+	_, err := Open(s.options)
+	require.ErrorIs(t, err, ErrCorrupt)
+	require.ErrorContains(t, err, "of another run")
 }

@@ -41,14 +41,8 @@ type Options struct {
 	DataLimit budget.DataLimit
 	// MaxOpenFileCount limits the files that stay open between reads.
 	MaxOpenFileCount int
-	// FileSizeBytes is the size after which a file ends, if MayPartition.
+	// FileSizeBytes is the size after which a file ends.
 	FileSizeBytes int64
-	// MayPartition is false while release 0.1.0 must be able to read the store. Each run is then one file.
-	// It must not change from true to false.
-	MayPartition func() bool
-	// MayMaskIndex makes the next manifest one that release 0.2.0 refuses; see IsIndexMasked.
-	// New files then have a salt. It must not change from true to false.
-	MayMaskIndex func() bool
 	// IsReadOnly makes Open change no file. A missing Directory is then an empty store. The caller neither appends nor merges.
 	IsReadOnly bool
 }
@@ -64,7 +58,6 @@ type Store struct {
 
 	lastFileNumber atomic.Uint64
 	writtenBytes   atomic.Int64
-	isIndexMasked  atomic.Bool
 
 	// The lock order is manifestMutex, layoutMutex.
 	// manifestMutex is held while the manifest changes, and protects the two fields below it.
@@ -102,7 +95,6 @@ func Open(options Options) (*Store, error) {
 		files:           diskio.NewFileCache(fileSystem, options.MaxOpenFileCount, vfs.RandomReadsOption),
 		bufferSizeBytes: int(diskio.AlignUp(min(options.MemoryBytes/3/bufferCount+1, stepSizeBytes))),
 	}
-	s.isIndexMasked.Store(m.isIndexMasked)
 	if err := s.recoverFiles(fileNames); err != nil {
 		s.Close()
 		return nil, err
@@ -112,24 +104,17 @@ func Open(options Options) (*Store, error) {
 
 // recoverFiles verifies the files of the manifest, and deletes the others of fileNames.
 func (s *Store) recoverFiles(fileNames []string) error {
-	isNeeded := map[string]bool{manifestFileName: true}
 	for _, file := range listFiles(s.layout.runs...) {
 		s.attachFile(file, false)
 		if err := file.verifySizeAndHeader(); err != nil {
 			return err
 		}
-		isNeeded[file.getFileName()] = true
 		s.lastFileNumber.Store(max(s.lastFileNumber.Load(), file.getSerialNumber()))
 	}
 	if err := verifyFirstRecords(s.layout.runs, &VersionID{}); err != nil || s.options.IsReadOnly {
 		return err
 	}
-	for _, name := range slices.DeleteFunc(fileNames, func(name string) bool { return isNeeded[name] }) {
-		if err := s.options.FS.Remove(s.getPath(name)); err != nil {
-			return err
-		}
-	}
-	return nil
+	return removeUnlistedFiles(s.options.FS, s.options.Directory, fileNames, s.layout.runs)
 }
 
 func (s *Store) getPath(name string) string { return s.options.FS.PathJoin(s.options.Directory, name) }
@@ -152,21 +137,6 @@ func (s *Store) GetProgress() []byte {
 	s.manifestMutex.Lock()
 	defer s.manifestMutex.Unlock()
 	return s.progress
-}
-
-// IsIndexMasked reports whether the durable manifest makes release 0.2.0 refuse the store. That release
-// would take a masked table of the index for corruption, and set the data aside.
-func (s *Store) IsIndexMasked() bool { return s.isIndexMasked.Load() }
-
-// MarkIndexMasked makes IsIndexMasked true, without waiting for MayMaskIndex and the next Append.
-func (s *Store) MarkIndexMasked() error {
-	s.manifestMutex.Lock()
-	defer s.manifestMutex.Unlock()
-	if err := writeManifest(s.options.FS, s.options.Directory, manifest{runs: s.layout.runs, progress: s.progress, isIndexMasked: true}); err != nil {
-		return err
-	}
-	s.isIndexMasked.Store(true)
-	return nil
 }
 
 // GetUsage describes the current files.
@@ -196,7 +166,7 @@ func (s *Store) Append(batch *Batch, lastID VersionID, progress []byte, runStep 
 	added, remaining := &run{lastID: lastID}, batch.records
 	slices.SortFunc(remaining, func(a, b record) int { return a.compareKey(&b.RecordKey) })
 	for len(remaining) > 0 {
-		written, err := s.writeFile(s.options.MayPartition(), runStep, func(writer *fileWriter) (bool, error) {
+		written, err := s.writeFile(true, runStep, func(writer *fileWriter) (bool, error) {
 			for endOffset := writer.offset + stepSizeBytes; len(remaining) > 0 && writer.offset < endOffset && !writer.isFull(); remaining = remaining[1:] {
 				if value, isStreamed := batch.streamedValues[remaining[0].ID]; !isStreamed {
 					writer.addRecord(&remaining[0])
@@ -219,10 +189,7 @@ func (s *Store) Append(batch *Batch, lastID VersionID, progress []byte, runStep 
 // writeFile calls addRecords in paced steps while it reports more records and the file is not full.
 // It returns the new file, or none if there were no records.
 func (s *Store) writeFile(hasSizeLimit bool, runStep StepRunner, addRecords func(*fileWriter) (hasMore bool, err error)) ([]*runFile, error) {
-	descriptor := fileDescriptor{Number: s.lastFileNumber.Add(1)}
-	if s.options.MayMaskIndex() {
-		descriptor.Number |= uint64(generateFileSalt()) << serialNumberBits
-	}
+	descriptor := fileDescriptor{Number: addRandomSalt(s.lastFileNumber.Add(1))}
 	path := s.getPath(descriptor.getFileName())
 	file, err := s.options.FS.Create(path, diskio.WriteCategoryOptional)
 	if err != nil {
@@ -266,12 +233,10 @@ func (s *Store) replaceRunsLocked(start, end int, replacement *run, progress []b
 	if len(keptFiles) > 0 {
 		runs = slices.Insert(runs, start, replacement)
 	}
-	next := manifest{runs: runs, progress: progress, isIndexMasked: s.IsIndexMasked() || s.options.MayMaskIndex()}
-	if err := writeManifest(s.options.FS, s.options.Directory, next); err != nil {
+	if err := writeManifest(s.options.FS, s.options.Directory, manifest{runs: runs, progress: progress}); err != nil {
 		// Either manifest may be on disk now, so the files of both stay until the next Open.
 		return err
 	}
-	s.isIndexMasked.Store(next.isIndexMasked)
 	s.layoutMutex.Lock()
 	s.layout, s.progress = &layout{runs: runs}, progress
 	s.layoutMutex.Unlock()
@@ -307,7 +272,7 @@ func (s *Store) CreateCheckpoint(directory string, whileUnchanged func() error) 
 			return err
 		}
 	}
-	if err := writeManifest(fileSystem, directory, manifest{runs: s.layout.runs, progress: s.progress, isIndexMasked: s.IsIndexMasked()}); err != nil {
+	if err := writeManifest(fileSystem, directory, manifest{runs: s.layout.runs, progress: s.progress}); err != nil {
 		return err
 	}
 	return whileUnchanged()

@@ -3,7 +3,6 @@ package valuestore
 import (
 	"bytes"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -61,17 +60,16 @@ const (
 // testStore remembers the records that it appends. The progress of each Append is their number.
 type testStore struct {
 	*Store
-	t            *testing.T
-	random       *rand.Rand
-	records      []record
-	mayPartition bool
-	usesSalts    bool
-	conditions   Conditions
-	runStep      StepRunner
+	t             *testing.T
+	random        *rand.Rand
+	records       []record
+	fileSizeBytes int64
+	conditions    Conditions
+	runStep       StepRunner
 }
 
 func openTestStore(t *testing.T, fileSystem vfs.FS) *testStore {
-	s := &testStore{t: t, random: rand.New(rand.NewPCG(1, 1)), mayPartition: true, conditions: Conditions{WorkingSpaceBytes: math.MaxInt64}, runStep: runStepDirectly}
+	s := &testStore{t: t, random: rand.New(rand.NewPCG(1, 1)), fileSizeBytes: testFileSizeBytes, conditions: Conditions{WorkingSpaceBytes: math.MaxInt64}, runStep: runStepDirectly}
 	s.openFiles(fileSystem)
 	return s
 }
@@ -80,7 +78,7 @@ func (s *testStore) openFiles(fileSystem vfs.FS) {
 	var err error
 	s.Store, err = Open(Options{
 		FS: fileSystem, Directory: testDirectory, MemoryBytes: 256 << 10, MaxOpenFileCount: 4,
-		FileSizeBytes: testFileSizeBytes, MayPartition: func() bool { return s.mayPartition }, MayMaskIndex: func() bool { return s.usesSalts },
+		FileSizeBytes: s.fileSizeBytes,
 	})
 	require.NoError(s.t, err)
 }
@@ -88,6 +86,14 @@ func (s *testStore) openFiles(fileSystem vfs.FS) {
 func (s *testStore) reopenFiles() {
 	s.Close()
 	s.openFiles(s.options.FS)
+}
+
+// setPartitioning with false makes each new run one file, as release 0.1.0 wrote it.
+func (s *testStore) setPartitioning(isEnabled bool) {
+	if s.fileSizeBytes = math.MaxInt64; isEnabled {
+		s.fileSizeBytes = testFileSizeBytes
+	}
+	s.options.FileSizeBytes = s.fileSizeBytes
 }
 
 // appendRun uses 500 keys that start with keyPrefix.
@@ -136,22 +142,13 @@ func (s *testStore) limitWorkingSpace(sizeBytes int64) {
 	}
 }
 
-func (s *testStore) readManifestVersion() byte {
-	file, err := s.options.FS.Open(s.getPath(manifestFileName))
-	require.NoError(s.t, err)
-	var version [1]byte
-	_, err = file.ReadAt(version[:], int64(len(manifestMagic)))
-	require.NoError(s.t, errors.Join(err, file.Close()))
-	return version[0]
-}
-
 func TestRecordsSurviveMergesAndReopening(t *testing.T) {
 	t.Parallel()
 	// A long common prefix leaves few entries in a node, and so makes a tall tree in a large file.
 	for _, prefixSizeBytes := range []int{0, 1500} {
 		for _, mayPartition := range []bool{false, true} {
 			s := openTestStore(t, vfs.NewMem())
-			s.mayPartition = mayPartition
+			s.setPartitioning(mayPartition)
 			for runIndex := range maxMergeWidth + 3 {
 				s.appendRun(200, 1<<runIndex, make([]byte, prefixSizeBytes))
 			}
@@ -171,7 +168,7 @@ func TestRecordsSurviveMergesAndReopening(t *testing.T) {
 			require.NoError(t, s.MergeDueRuns(s.prepareMerge(func(*RecordKey) bool { return false })))
 			names, err := s.options.FS.List(testDirectory)
 			require.NoError(t, err)
-			require.Equal(t, []string{manifestFileName}, names)
+			require.Equal(t, []string{ManifestFileName}, names)
 		}
 	}
 }
@@ -194,7 +191,7 @@ func TestCrashAtEveryOperationKeepsLiveRecords(t *testing.T) {
 	s.conditions.IsBulkLoading = true
 	for runIndex := range 2 * dueRunCount {
 		// The first merge writes a run as release 0.1.0 does, and the later ones partition it.
-		s.mayPartition = runIndex >= dueRunCount
+		s.setPartitioning(runIndex >= dueRunCount)
 		s.appendRun(12, 6000, nil)
 		appendedCount = len(s.records)
 		require.NoError(t, s.MergeDueRuns(s.prepareMerge(func(key *RecordKey) bool {
@@ -239,7 +236,7 @@ func TestMergeNeedsSpaceForOneFileOfEachInput(t *testing.T) {
 func TestMergeHoldsFewLargeRecords(t *testing.T) {
 	const maxValueBytes = 1 << 20
 	s := openTestStore(t, vfs.NewMem())
-	s.mayPartition = false
+	s.setPartitioning(false)
 	for range maxMergeWidth {
 		s.appendRun(4, maxValueBytes, nil)
 	}
@@ -257,7 +254,8 @@ func TestMergeHoldsFewLargeRecords(t *testing.T) {
 	}
 	require.NoError(t, s.MergeAllRuns(options))
 
-	s.records, s.mayPartition = nil, true
+	s.records = nil
+	s.setPartitioning(true)
 	for range 4 {
 		s.appendRun(8, maxValueBytes/4, nil)
 	}
@@ -309,19 +307,17 @@ func TestMergeKeepsAndCountsLittleGarbageWithoutCheckingIt(t *testing.T) {
 
 func TestSingleFileRunIsPartitionedBeforeTheDiskFills(t *testing.T) {
 	s := openTestStore(t, vfs.NewMem())
-	s.mayPartition = false
-	s.conditions.IsBulkLoading = true
-	for range dueRunCount {
-		s.appendRun(100, 2000, nil)
-	}
+	s.setPartitioning(false)
+	s.appendRun(1000, 2000, nil)
+	s.setPartitioning(true)
+	s.reopenFiles()
 	for _, step := range []struct {
-		mayPartition    bool
-		spaceFactor     int64
-		expectedVersion byte
-	}{{false, 2, singleFileVersion}, {true, 10, singleFileVersion}, {true, 0, singleFileVersion}, {true, 2, partitionedVersion}} {
-		s.mayPartition, s.conditions.WorkingSpaceBytes = step.mayPartition, step.spaceFactor*s.GetUsage().SizeBytes
+		spaceFactor       int64
+		expectsPartitions bool
+	}{{10, false}, {0, false}, {2, true}} {
+		s.conditions.WorkingSpaceBytes = step.spaceFactor * s.GetUsage().SizeBytes
 		require.NoError(t, s.MergeDueRuns(s.prepareMerge(isAlwaysLive)))
-		require.Equal(t, step.expectedVersion, s.readManifestVersion(), "%+v", step)
+		require.Equal(t, step.expectsPartitions, s.GetUsage().FileCount > 1, "%+v", step)
 		require.Equal(t, 1, s.GetUsage().RunCount)
 		s.reopenFiles()
 		requireRecords(t, s.Store, s.records, isAlwaysLive)
@@ -337,7 +333,7 @@ func TestMergePolicyBoundsRunCountAndRewrites(t *testing.T) {
 	var rewrittenBytes int64
 	for range appendCount {
 		runs = append(runs, newRun(appendBytes))
-		if next, isDue := chooseTask(runs, Conditions{WorkingSpaceBytes: math.MaxInt64}, true); isDue {
+		if next, isDue := chooseTask(runs, Conditions{WorkingSpaceBytes: math.MaxInt64}); isDue {
 			sizeBytes := measureRuns(runs[next.start:next.end]...).SizeBytes
 			runs, rewrittenBytes = slices.Replace(runs, next.start, next.end, newRun(sizeBytes)), rewrittenBytes+sizeBytes
 		}
