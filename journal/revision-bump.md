@@ -26,6 +26,26 @@ that time starts from the same revision. So the step of 2³² applies only if th
 
 The cost is a longer varint: a revision takes 8 bytes in responses and index rows, where one below 268 million takes 4.
 
+## Planned migrations
+
+`--keep-revisions` omitted the bump, on the assumption that nothing is written once the writers have stopped. That was wrong: their leases expire. With 20 expiries
+between etcd's snapshot and its stop, a resumed watcher got 10 of 30 Puts and no error. The export had the same defect.
+
+| Option | Result |
+|---|---|
+| Document a restore without the flag | Whoever follows the earlier steps still loses events, and every watcher lists again |
+| Skip to the clock, and keep the history | No revision is reused, but a watcher that saw an expiry never learns that the key exists again |
+| The same, and record the skipped interval | Chosen. A read or a resumed watch inside the interval ends as compacted; all other clients continue |
+
+The interval is crossed by the first write, not at the start, so an operator can still compare the revision and the contents of both clusters.
+The cost is one slice check for each Txn, each Range at a given revision and each new watch.
+
+etcd cannot record such an interval. An export therefore compacts at the clock, unless the backup has a `CORRUPT` alarm, under which no later revision can arise, and the operator asks to keep the history.
+
+`--bump-revision` was the only way to put a revision ahead of the clock, after which the clock no longer separates two restores. Deciding in the restore command whether to add it made members disagree.
+Now no restore reads a clock or changes the revision. It stores the flags, and the first leader's entry applies them: the count is added only where the clock is useless, to a revision that is already ahead.
+Two restores of such a file with the same count still start at the same revision.
+
 ## A member left over from an earlier restore
 
 Two of three members were restored again from the same file, and the third was not. The third had the newest log, won the unanimous election, and the cluster continued from whatever it

@@ -104,7 +104,7 @@ func newSnapshotRestoreCommand() *cobra.Command {
 			"Run it once for each member, with the same file, --initial-cluster, --initial-cluster-token,\n" +
 			"--replaces-cluster-id and revision flags. Then start all of the members.\n\n" +
 			"The new cluster raises its revision to the Unix time in microseconds and compacts there, so that no revision\n" +
-			"is used twice and every watcher lists again. A planned migration avoids that with --keep-revisions.",
+			"is used twice and every watcher lists again. With --keep-revisions, only those do that have seen a later revision.",
 		Example: `  # One member
   levee snapshot restore backup.db --data-dir default.levee
 
@@ -113,7 +113,7 @@ func newSnapshotRestoreCommand() *cobra.Command {
     --initial-advertise-peer-urls http://192.0.2.1:2380 \
     --initial-cluster a=http://192.0.2.1:2380,b=http://192.0.2.2:2380,c=http://192.0.2.3:2380
 
-  # A planned migration: nothing was written after the snapshot, so watchers can resume
+  # A planned migration, after which watchers resume
   levee snapshot restore etcd.db --data-dir default.levee --keep-revisions`,
 		Args: cobra.ExactArgs(1),
 	}
@@ -130,8 +130,8 @@ func newSnapshotRestoreCommand() *cobra.Command {
 	flags.StringVar(&options.Member.InitialClusterToken, "initial-cluster-token", "etcd-cluster", "Token that the members share")
 	flags.Var((*config.ClusterID)(&options.Member.ReplacesClusterID), "replaces-cluster-id", "Cluster whose remaining members the new one suspends (default: the cluster that wrote the backup)")
 	flags.BoolVar(&options.SkipHashCheck, "skip-hash-check", false, "Accept a file without a valid final SHA-256, such as etcd's member/snap/db")
-	flags.BoolVar(&options.Member.KeepsRevisions, "keep-revisions", false, "Keep the file's revision and history. Safe only if nothing was written after the snapshot")
-	flags.Int64Var(&options.RevisionBump, "bump-revision", 0, "Add this to the file's revision, unless that is a past Unix time and --keep-revisions is absent; needs --mark-compacted")
+	flags.BoolVar(&options.Member.KeepsRevisions, "keep-revisions", false, "Keep the file's history, so that watchers resume unless they have seen a later revision")
+	flags.Int64Var(&options.RevisionBump, "bump-revision", 0, "Further revisions to skip if the file's revision is ahead of the Unix time in microseconds; needs --mark-compacted")
 	flags.BoolVar(&options.MarkCompacted, "mark-compacted", false, "Compact at the bumped revision, so that watchers list again; needs --bump-revision")
 	memoryBudget := addMemoryBudgetFlag(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
@@ -153,10 +153,8 @@ func newSnapshotRestoreCommand() *cobra.Command {
 			return fmt.Errorf("restore %s: %w", options.SnapshotPath, err)
 		}
 		revisionNote := "It first raises the revision to the Unix time in microseconds and compacts there, so watchers list again."
-		if options.Member.KeepsRevisions {
-			revisionNote = "It continues from that revision (--keep-revisions)."
-		} else if result.IsBumpOmitted {
-			revisionNote += " That replaces --bump-revision. If clients have seen revisions ahead of the clock, restore again with --keep-revisions and a bump above them."
+		if options.Member.KeepsRevisions && !options.MarkCompacted {
+			revisionNote = "It keeps the history, and its first write raises the revision to the Unix time in microseconds."
 		}
 		_, err = fmt.Fprintf(command.OutOrStdout(), "Restored the %s snapshot at revision %d into %s. The cluster serves once `levee serve` runs for each of its members (%d).\n%s\n",
 			result.Format, result.Revision, options.DataDirectory, len(options.Member.InitialCluster), revisionNote)

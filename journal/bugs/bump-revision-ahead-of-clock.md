@@ -8,4 +8,5 @@
 - **Rejected.** Comparing the sum with the clock: members restore at different times, and would disagree. Adding the bump to the leader's clock: a later recovery without the flag would go back. Refusing the flag: etcd's documented command would fail during an incident.
 - **Cost.** Such a cluster can start below the file's revision plus N. If an earlier cluster was ahead of the clock, as after `--keep-revisions` with a bump or after this bug, and the file is not, a larger bump now needs `--keep-revisions` too.
   If the clock passes the file's revision between the restores of two members, they refuse each other until the first is restored again.
+- **Replaced.** Both costs were bugs. The [first leader now decides](../revision-bump.md#planned-migrations), and no flag puts a revision ahead of the clock.
 - **Tests.** `TestRepeatedRestoreWithBumpFlagsReusesNoRevision`, `TestRestoreOfRevisionAboveClockReusesNoRevision`.

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/protobuf/proto"
@@ -43,12 +44,22 @@ func startEtcd(t *testing.T, path string, restoreFlags ...string) *membertest.Me
 	return m
 }
 
-func exportToEtcd(t *testing.T, binary string, source *membertest.Member, restoreFlags ...string) *membertest.Member {
+// exportBackup returns the path of the etcd snapshot.
+func exportBackup(t *testing.T, binary, backupPath string, flags ...string) string {
 	path := filepath.Join(t.TempDir(), "etcd.db")
-	runProgram(t, binary, "snapshot", "export", source.SaveBackup(), path, "--memory-budget=128MiB")
+	runProgram(t, binary, append([]string{"snapshot", "export", backupPath, path, "--memory-budget=128MiB"}, flags...)...)
 	files, err := filepath.Glob(path + "*")
 	require.NoError(t, err)
 	require.Equal(t, []string{path}, files, "temporary files are removed")
+	return path
+}
+
+// exportToEtcd fences source during its backup.
+func exportToEtcd(t *testing.T, binary string, source *membertest.Member, restoreFlags ...string) *membertest.Member {
+	runProgram(t, binary, "migrate", "fence", "--endpoints", source.ClientURL)
+	path := exportBackup(t, binary, source.SaveBackup(), "--keep-revisions")
+	_, err := source.NewClient().AlarmDisarm(t.Context(), &clientv3.AlarmMember{})
+	require.NoError(t, err)
 	return startEtcd(t, path, restoreFlags...)
 }
 
@@ -176,4 +187,26 @@ func TestEtcdBumpsAnExportedRevisionThatHasNoEvent(t *testing.T) {
 		require.Equal(t, original.Header.Revision+revisionBump, response.Header.Revision)
 		require.Len(t, response.Kvs, 1)
 	}
+}
+
+func TestExportOfUnfencedBackupReusesNoRevision(t *testing.T) {
+	t.Parallel()
+	binary, levee := membertest.BuildBinary(t), membertest.StartCluster(t, 1)[0]
+	client := levee.NewClient()
+	expected, err := client.Get(t.Context(), "/", clientv3.WithPrefix(), clientv3.WithRev(writeRandomKeys(t, client, 1)))
+	require.NoError(t, err)
+	backupPath := levee.SaveBackup()
+	lost, err := client.Delete(t.Context(), "/last")
+	require.NoError(t, err)
+	output, err := exec.CommandContext(t.Context(), binary, "snapshot", "export", backupPath, backupPath+".etcd", "--keep-revisions").CombinedOutput()
+	require.Error(t, err)
+	require.Contains(t, string(output), "levee migrate fence")
+
+	restored := startEtcd(t, exportBackup(t, binary, backupPath)).NewClient()
+	actual, err := restored.Get(t.Context(), "/", clientv3.WithPrefix())
+	require.NoError(t, err)
+	require.Greater(t, actual.Header.Revision, lost.Header.Revision)
+	require.True(t, proto.Equal(&pb.RangeResponse{Kvs: expected.Kvs}, &pb.RangeResponse{Kvs: actual.Kvs}))
+	resumed := <-restored.Watch(t.Context(), "/", clientv3.WithPrefix(), clientv3.WithRev(lost.Header.Revision+1))
+	require.ErrorIs(t, resumed.Err(), rpctypes.ErrCompacted)
 }

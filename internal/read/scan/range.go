@@ -30,6 +30,11 @@ func (s *Scanner) SendRangeStream(stream Stream, request *pb.RangeRequest, newHe
 
 func (r *Response) answerRange(request *pb.RangeRequest, newHeader HeaderFunction, isStreamed bool) error {
 	defer r.Close()
+	if request.Revision > 0 {
+		if gap, isSkipped := r.scanner.store.GetRevisionGaps().Find(mvcc.Revision(request.Revision)); isSkipped {
+			return fmt.Errorf("%w: read revision %d is in the gap between %d and %d", mvcc.ErrCompacted, request.Revision, gap.After, gap.End)
+		}
+	}
 	q := newRangeQuery(request)
 	r.startKey, r.hasRange = q.keyRange.Start, !q.keyRange.IsSingleKey()
 	for {

@@ -111,6 +111,8 @@ type revisionsOnlyStore struct {
 	revisions Store
 }
 
+func (revisionsOnlyStore) GetRevisionGaps() mvcc.RevisionGaps { return nil }
+
 func (s revisionsOnlyStore) GetRevisions() (current, compacted mvcc.Revision) {
 	return s.revisions.GetRevisions()
 }

@@ -40,6 +40,7 @@ const (
 // Store is the part of mvcc.Store that a Scanner reads.
 type Store interface {
 	GetRevisions() (current, compacted mvcc.Revision)
+	GetRevisionGaps() mvcc.RevisionGaps
 	AcquirePin(revision mvcc.Revision) (*mvcc.Pin, error)
 	GetVersion(key []byte, at mvcc.Sequence) (mvcc.Version, bool, error)
 	VisitVersionsInStep(keyRange mvcc.KeyRange, at mvcc.Sequence, maxKeyCount int, visit func(*mvcc.Version) bool) (keyCount int, nextKey []byte, err error)

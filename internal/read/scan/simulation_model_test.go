@@ -84,6 +84,8 @@ func decodeKey(key []byte) int {
 
 func (m *simulatedMember) AcquirePin(mvcc.Revision) (*mvcc.Pin, error) { return nil, nil }
 
+func (m *simulatedMember) GetRevisionGaps() mvcc.RevisionGaps { return nil }
+
 func (m *simulatedMember) GetRevisions() (current, compacted mvcc.Revision) {
 	return 2 + mvcc.Revision(time.Since(m.startTime).Milliseconds()), 0
 }

@@ -232,13 +232,19 @@ func (s *Stream) createWatcher(w *watcher, keyRange mvcc.KeyRange) *pb.WatchResp
 	s.addProgressWatcher(w, current)
 	// Only a new watcher is held to the logical compaction revision. A running
 	// one continues for as long as its events exist.
-	w.isCompacted = w.startRevision != 0 && w.startRevision < compacted
+	w.isCompacted = w.startRevision != 0 && w.startRevision < max(compacted, s.getGapEnd(w))
 	// etcd sends an event of the compaction revision without its previous value.
 	// Kubernetes' storage suite requires the watch to fail. grpc-proxy sets prev_kv whether or not its client did.
 	if !s.transport.IsProxy() {
 		w.filter.CompactedRevision = compacted
 	}
 	return &pb.WatchResponse{Header: &pb.ResponseHeader{Revision: int64(s.getCreatedRevision(w, current))}, WatchId: w.id, Created: true}
+}
+
+// getGapEnd returns the end of the revision gap in which w resumes, or zero. Such a client has seen changes that this store lacks.
+func (s *Stream) getGapEnd(w *watcher) mvcc.Revision {
+	gap, _ := s.hub.options.Store.GetRevisionGaps().Find(w.startRevision - 1)
+	return gap.End
 }
 
 func (s *Stream) cancelCompacted(w *watcher) (waitReason, error) {
@@ -249,7 +255,7 @@ func (s *Stream) cancelCompacted(w *watcher) (waitReason, error) {
 	// The previous values of the compaction revision's own events can count as
 	// compacted. The response always names a revision at which the watch can restart.
 	_, compacted := s.hub.options.Store.GetRevisions()
-	compacted = max(compacted, w.getQuery(compacted).From.Revision+1)
+	compacted = max(compacted, w.getQuery(compacted).From.Revision+1, s.getGapEnd(w))
 	s.hub.metrics.compactedWatchers.Inc()
 	s.removeWatcher(w)
 	// Like etcd's, this response has no revision in its header.

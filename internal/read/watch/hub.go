@@ -31,6 +31,7 @@ import (
 type Store interface {
 	history.Store
 	GetRevisions() (current, compacted mvcc.Revision)
+	GetRevisionGaps() mvcc.RevisionGaps
 	WaitForRevision(ctx context.Context, revision mvcc.Revision) error
 	AcquirePin(revision mvcc.Revision) (*mvcc.Pin, error)
 }
@@ -219,6 +220,10 @@ func (h *Hub) addWatcher(w *watcher, keyRange mvcc.KeyRange) (current, compacted
 	current, compacted = h.options.Store.GetRevisions()
 	w.next = mvcc.Sequence{Revision: cmp.Or(w.startRevision, current+1)}
 	w.deliveredRevision = w.next.Revision - 1
+	if w.startRevision < w.stream.getGapEnd(w) {
+		// Only a watcher with a backlog gets its cancellation.
+		w.next.Revision = min(w.next.Revision, current)
+	}
 	h.index.add(w, keyRange)
 	w.wasCurrent = !w.extendCursor(w.next, mvcc.AtRevision(current))
 	h.metrics.watchers.Inc()

@@ -188,6 +188,8 @@ func TestCloseEndsStreams(t *testing.T) {
 // emptyStore has no goroutines or files, so it can run on a fake clock.
 type emptyStore struct{ Store }
 
+func (emptyStore) GetRevisionGaps() mvcc.RevisionGaps { return nil }
+
 func (emptyStore) GetRevisions() (current, compacted mvcc.Revision) { return 1, -1 }
 func (emptyStore) AcquirePin(mvcc.Revision) (*mvcc.Pin, error)      { return nil, nil }
 func (emptyStore) WaitForRevision(ctx context.Context, _ mvcc.Revision) error {

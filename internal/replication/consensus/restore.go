@@ -20,8 +20,8 @@ type RestoreOptions struct {
 	InitialCluster      map[string][]string
 	InitialClusterToken string
 	AdvertisePeerURLs   []string
-	// KeepsRevisions omits the revision bump that the first leader otherwise commits, so watchers can resume. It is off by default
-	// because the revisions of writes after the backup are then reused. Use it for a planned migration. See journal/revision-bump.md.
+	// KeepsRevisions keeps the history, so that a watcher that has seen nothing after the backup resumes. It is off by default,
+	// because after lost writes, every client should list again. Use it for a planned migration. See journal/revision-bump.md.
 	KeepsRevisions bool
 	// ReplacesClusterID is the cluster whose members the restored one suspends. Zero selects the cluster that wrote the backup.
 	ReplacesClusterID uint64
@@ -50,7 +50,7 @@ func NewRestoredCluster(options RestoreOptions) (clusterState, identity []byte, 
 		state.PredecessorIDs = []uint64{options.ReplacesClusterID}
 	}
 	state.BaseIndex, state.Index, state.Term = options.Applied.Index, options.Applied.Index, options.Applied.Term
-	state.Format, state.NeedsRevisionBump = version.MaxFormat, !options.KeepsRevisions
+	state.Format, state.NeedsRevisionBump = version.MaxFormat, true
 	state.RestoreID = xxhash.Sum64(append(state.Encode(), options.Seed...)) | 1
 	state.ClusterID = state.RestoreID
 	return state.Encode(), protocol.Identity{NodeID: self.ID, Known: state, IsRestored: true, RestoreNonce: rand.Uint64() | 1}.Encode(), nil

@@ -202,6 +202,8 @@ type indexState struct {
 	format version.Format
 	// stateHash is zero before version.Format2.
 	stateHash StateHash
+	// revisionGaps mirrors a record of TableRevisions, and is not in the state row. It may be nil.
+	revisionGaps *RevisionGaps
 }
 
 func newIndexState() indexState {

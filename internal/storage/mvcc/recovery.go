@@ -34,6 +34,9 @@ func (e *engine) recoverState() error {
 	if firstIndex := e.options.Log.GetFirstIndex(); durable.appliedIndex+1 < firstIndex {
 		return fmt.Errorf("%w: the index has applied entry %d, but the log starts at entry %d", ErrCorrupt, durable.appliedIndex, firstIndex)
 	}
+	if durable.revisionGaps, err = e.readRevisionGaps(); err != nil {
+		return err
+	}
 	e.published.Store(&publishedState{indexState: durable.indexState, clusterState: clusterState})
 	e.copied.Store(copied)
 	e.reclamation = durable.reclamation

@@ -64,6 +64,7 @@ func requireEqualJSON(t *testing.T, expected, actual any, description ...any) {
 func TestImportedClusterAnswersLikeEtcd(t *testing.T) {
 	t.Parallel()
 	const compactedRevision, lastRevision = 11, 19
+	startTime := time.Now()
 	members := membertest.StartRestoredCluster(t, 3, snapshot.RestoreOptions{SnapshotPath: writeTemporaryFile(t, readTestData(t, "etcd.db")), Member: plannedMigration})
 	client := members[2].NewClient()
 	for i, line := range strings.Fields(string(readTestData(t, "etcd-ranges.json"))) {
@@ -95,9 +96,10 @@ func TestImportedClusterAnswersLikeEtcd(t *testing.T) {
 	}
 	require.Equal(t, map[int64]string{3600: "[old/leased txn/a]", 7200: "[]"}, keysByTTL)
 
+	require.EqualValues(t, lastRevision, getAllKeys(t, client, 0).Header.Revision)
 	put, err := client.Put(t.Context(), "old/overwritten", "fourth", clientv3.WithPrevKV())
 	require.NoError(t, err)
-	require.Equal(t, int64(lastRevision+1), put.Header.Revision)
+	require.Greater(t, put.Header.Revision, startTime.UnixMicro())
 	require.Equal(t, "third", string(put.PrevKv.Value))
 }
 
@@ -153,6 +155,8 @@ func TestMemberJoinsRestoredClusterWithBumpedRevision(t *testing.T) {
 	founder := membertest.StartRestoredCluster(t, 1, snapshot.RestoreOptions{SnapshotPath: source.SaveBackup(), RevisionBump: revisionBump, MarkCompacted: true, Member: plannedMigration})[0]
 	client := founder.NewClient()
 	require.ErrorIs(t, new(<-client.Watch(t.Context(), "key", clientv3.WithRev(3))).Err(), rpctypes.ErrCompacted)
+	bumped := getAllKeys(t, client, 0).Header.Revision
+	require.Greater(t, bumped, int64(2+revisionBump))
 
 	joiner := membertest.New(t, "joiner")
 	_, err = client.MemberAddAsLearner(t.Context(), []string{joiner.PeerURL})
@@ -163,7 +167,7 @@ func TestMemberJoinsRestoredClusterWithBumpedRevision(t *testing.T) {
 	joiner.WaitUntilReady()
 	put, err := client.Put(t.Context(), "later", "value")
 	require.NoError(t, err)
-	require.Equal(t, int64(2+revisionBump+1), put.Header.Revision)
+	require.Equal(t, bumped+1, put.Header.Revision)
 	actual := getAllKeys(t, joiner.NewClient(), 0)
 	require.Len(t, actual.Kvs, 2)
 	requireEqualJSON(t, getAllKeys(t, client, 0).Kvs, actual.Kvs)

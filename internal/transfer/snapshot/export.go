@@ -1,6 +1,7 @@
 package snapshot
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -10,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -19,6 +21,7 @@ import (
 	"levee.example/levee/internal/storage/datadir"
 	"levee.example/levee/internal/storage/mvcc"
 	"levee.example/levee/internal/transfer/snapshot/etcdfile"
+	"levee.example/levee/internal/write/apply"
 	"levee.example/levee/internal/write/lease"
 )
 
@@ -29,10 +32,17 @@ const (
 	maxTransactionBytes  = 32 << 20
 )
 
+// ErrNotFenced reports an export that would let etcd reuse revisions.
+var ErrNotFenced = errors.New("--keep-revisions needs a backup that was taken after `levee migrate fence`, " +
+	"because etcd would reuse the revisions of any later write or lease expiry")
+
 // ExportOptions describes the conversion of a Levee backup to an etcd snapshot.
 type ExportOptions struct {
 	// The directory of OutputPath also holds the temporary files.
 	BackupPath, OutputPath string
+	// KeepsRevisions keeps the revision and the history, so that watchers resume. It is off by default, because it needs
+	// the backup of a fenced cluster. Use it for a planned migration. See journal/revision-bump.md.
+	KeepsRevisions bool
 	// IndexBytes and ValueStoreBytes are as in mvcc.Options. BufferBytes is the memory for sorting and writing.
 	IndexBytes, ValueStoreBytes, BufferBytes int64
 	ReportProgress                           ProgressFunc
@@ -44,8 +54,8 @@ type ExportResult struct {
 	VersionCount, LeaseCount int64
 }
 
-// Export writes a file for `etcdutl snapshot restore` with the keys, the uncompacted history and the
-// leases of a backup. The file appears atomically, at the end.
+// Export writes a file for `etcdutl snapshot restore` with the keys and the leases of a backup.
+// The file appears atomically, at the end.
 func Export(ctx context.Context, options ExportOptions) (_ ExportResult, err error) {
 	if _, err := os.Lstat(options.OutputPath); err == nil {
 		return ExportResult{}, fmt.Errorf("%s: %w", options.OutputPath, fs.ErrExist)
@@ -118,7 +128,26 @@ func (e *exporter) readBackup(ctx context.Context, file *backupFile, read func(c
 	})
 }
 
+// preventRevisionReuse raises the extracted store's revision to the clock and compacts there, or checks that the backup is fenced.
+func (e *exporter) preventRevisionReuse() error {
+	if e.options.KeepsRevisions {
+		if isFenced, err := apply.IsFenced(e.store); err != nil || !isFenced {
+			return cmp.Or(err, ErrNotFenced)
+		}
+		return nil
+	}
+	writer := e.store.BeginWrite()
+	defer writer.Abort()
+	if err := new(apply.RevisionBump).ApplyTo(writer, mvcc.Revision(time.Now().UnixMicro())); err != nil {
+		return err
+	}
+	return writer.Commit(e.store.GetAppliedState())
+}
+
 func (e *exporter) writeDatabase(ctx context.Context, path string) (err error) {
+	if err := e.preventRevisionReuse(); err != nil {
+		return err
+	}
 	current, compacted := e.store.GetRevisions()
 	e.result.Revision, compacted = current, max(compacted, 0)
 	database, err := etcdfile.Create(path, compacted, min(e.options.BufferBytes/8, maxTransactionBytes))

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -25,8 +24,8 @@ import (
 // editStopTimeout ends the wait for a canceled edit. On a full disk, a write to the index can block, and Pebble cannot cancel it.
 const editStopTimeout = 10 * time.Second
 
-// minClockRevision is the Unix time in microseconds of September 2001. Only a recovery raises a revision that far.
-const minClockRevision mvcc.Revision = 1e15
+// maxRevisionBump is far below the Unix time in microseconds, so the clock passes the sum of any bump and a revision that etcd has counted to.
+const maxRevisionBump int64 = 1e15
 
 // ErrDirectoryNotEmpty reports a restore into the data directory of a member.
 var ErrDirectoryNotEmpty = errors.New("the data directory already has a member's data; remove it, or choose another --data-dir")
@@ -41,7 +40,7 @@ type RestoreOptions struct {
 	Member consensus.RestoreOptions
 	// SkipHashCheck accepts a missing or wrong final SHA-256. A Levee backup's own checksums are always verified.
 	SkipHashCheck bool
-	// RevisionBump is added to the revision, as getRevisionBump describes. It requires MarkCompacted, which compacts at the result.
+	// RevisionBump is apply.RevisionBump.ExtraCount. It requires MarkCompacted, which overrides Member.KeepsRevisions.
 	RevisionBump  int64
 	MarkCompacted bool
 	// IndexBytes and ValueStoreBytes are as in mvcc.Options.
@@ -53,30 +52,19 @@ type RestoreOptions struct {
 type RestoreResult struct {
 	Format                      Format
 	Revision, CompactedRevision mvcc.Revision
-	// IsBumpOmitted means that Revision lacks RestoreOptions.RevisionBump.
-	IsBumpOmitted bool
 	// PredecessorIDs has the cluster that the restored one replaces. It is empty for an etcd snapshot without Member.ReplacesClusterID.
 	PredecessorIDs []uint64
 }
 
 func (o *RestoreOptions) validate() error {
-	if o.RevisionBump < 0 || o.RevisionBump > math.MaxInt64/2 {
-		return fmt.Errorf("--bump-revision (%d) must be between 0 and %d", o.RevisionBump, int64(math.MaxInt64/2))
+	if o.RevisionBump < 0 || o.RevisionBump > maxRevisionBump {
+		return fmt.Errorf("--bump-revision (%d) must be between 0 and %d", o.RevisionBump, maxRevisionBump)
 	}
 	if (o.RevisionBump > 0) != o.MarkCompacted {
 		return errors.New("--bump-revision and --mark-compacted must be used together, because the skipped revisions have no events")
 	}
 	_, _, err := consensus.NewRestoredCluster(o.Member)
 	return err
-}
-
-// getRevisionBump omits RevisionBump if the file's revision is from a clock and the first leader will raise it to the clock again.
-// The sum could be ahead of the clock, and the next recovery would then reuse revisions.
-func (o *RestoreOptions) getRevisionBump(fileRevision mvcc.Revision) mvcc.Revision {
-	if fileRevision >= minClockRevision && int64(fileRevision) < time.Now().UnixMicro() && !o.Member.KeepsRevisions {
-		return 0
-	}
-	return mvcc.Revision(o.RevisionBump)
 }
 
 // Restore creates a member's data directory from a backup file. The members that
@@ -237,9 +225,8 @@ func (r *restorer) upgradeFormat() error {
 func (r *restorer) initializeCluster(digest []byte) error {
 	member := r.options.Member
 	member.Applied = raftlog.EntryID{Index: r.log.GetLastIndex() + 1, Term: r.store.GetAppliedState().Term + 1}
-	fileRevision, _ := r.store.GetRevisions()
-	revisionBump := r.options.getRevisionBump(fileRevision)
-	member.Seed = fmt.Appendf(nil, "%x+%d", digest, revisionBump)
+	bump := apply.RevisionBump{KeepsHistory: member.KeepsRevisions && !r.options.MarkCompacted, ExtraCount: mvcc.Revision(r.options.RevisionBump)}
+	member.Seed = fmt.Appendf(nil, "%x+%d,%t", digest, bump.ExtraCount, bump.KeepsHistory)
 	member.SourceClusterState = r.store.GetAppliedState().ClusterState
 	clusterState, identity, err := consensus.NewRestoredCluster(member)
 	if err != nil {
@@ -258,13 +245,10 @@ func (r *restorer) initializeCluster(digest []byte) error {
 	if err := apply.ClearAlarms(r.store, writer); err != nil {
 		return err
 	}
-	if revisionBump > 0 {
-		bumped := fileRevision + revisionBump
-		if err := writer.SetRevisions(bumped, bumped); err != nil {
-			return err
-		}
+	if err := bump.Schedule(writer); err != nil {
+		return err
 	}
-	r.identity, r.result.IsBumpOmitted = identity, int64(revisionBump) != r.options.RevisionBump
+	r.identity = identity
 	r.result.Revision, r.result.CompactedRevision = writer.GetRevisions()
 	return writer.Commit(mvcc.AppliedState{Index: member.Applied.Index, Term: member.Applied.Term, ClusterState: clusterState})
 }

@@ -3,6 +3,7 @@ package snapshot_test
 import (
 	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -13,7 +14,9 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"levee.example/levee/internal/server/member/membertest"
+	"levee.example/levee/internal/storage/mvcc"
 	"levee.example/levee/internal/transfer/snapshot"
+	"levee.example/levee/internal/transfer/snapshot/etcdfile"
 )
 
 // putKeys returns the header of the last Put.
@@ -66,21 +69,81 @@ func TestRepeatedRestoreWithBumpFlagsReusesNoRevision(t *testing.T) {
 	options := snapshot.RestoreOptions{SnapshotPath: writeTemporaryFile(t, readTestData(t, "etcd-empty.db")), RevisionBump: revisionBump, MarkCompacted: true}
 	source := membertest.StartRestoredCluster(t, 1, options)[0]
 	options.SnapshotPath = source.SaveBackup()
-	backupRevision := getAllKeys(t, source.NewClient(), 0).Header.Revision
 	lastSeen := putKeys(t, source, "lost/", 5)
-	for range 2 {
+	for _, keepsRevisions := range []bool{false, true, false} {
+		options.Member.KeepsRevisions = keepsRevisions
 		lastSeen = requireNoRevisionReuse(t, membertest.StartRestoredCluster(t, 1, options), lastSeen, 0)
 	}
-	options.Member = plannedMigration
-	exact := membertest.StartRestoredCluster(t, 1, options)[0]
-	require.Equal(t, backupRevision+revisionBump, getAllKeys(t, exact.NewClient(), 0).Header.Revision)
+}
+
+// newEmptySnapshotOptions restores an etcd database that has no keys and is compacted at revision.
+func newEmptySnapshotOptions(t *testing.T, revision mvcc.Revision) snapshot.RestoreOptions {
+	path := filepath.Join(t.TempDir(), "db")
+	database, err := etcdfile.Create(path, revision, 1<<20)
+	require.NoError(t, err)
+	require.NoError(t, database.Close())
+	return snapshot.RestoreOptions{SnapshotPath: path, SkipHashCheck: true}
+}
+
+func TestMembersAgreeIfTheClockPassesTheRevisionBetweenTheirRestores(t *testing.T) {
+	t.Parallel()
+	members, revisionTime := []*membertest.Member{membertest.New(t, "a"), membertest.New(t, "b")}, time.Now().Add(time.Second)
+	options := newEmptySnapshotOptions(t, mvcc.Revision(revisionTime.UnixMicro()))
+	options.RevisionBump, options.MarkCompacted = 1000, true
+	for _, m := range members {
+		m.RestoreBackup(members, options)
+		time.Sleep(time.Until(revisionTime))
+	}
+	membertest.StartMembers(members)
+	requireNoRevisionReuse(t, members, &pb.ResponseHeader{Revision: revisionTime.UnixMicro()}, 0)
+}
+
+func TestKeptHistoryResumesOnlyClientsThatSawNoLostRevision(t *testing.T) {
+	t.Parallel()
+	source := membertest.StartCluster(t, 1)[0]
+	kept := putKeys(t, source, "kept/", 3).Revision
+	options := snapshot.RestoreOptions{SnapshotPath: source.SaveBackup(), Member: plannedMigration}
+	lost := putKeys(t, source, "lost/", 1).Revision
+	for range 2 {
+		m := membertest.StartRestoredCluster(t, 1, options)[0]
+		requireLostRevisionRefused := func() {
+			client := m.NewClient()
+			resumed := <-client.Watch(t.Context(), "", clientv3.WithPrefix(), clientv3.WithRev(lost+1))
+			require.Greater(t, resumed.CompactRevision, lost+1)
+			read := clientv3.OpGet("kept/0", clientv3.WithRev(lost))
+			for _, operation := range []clientv3.Op{read, clientv3.OpTxn(nil, []clientv3.Op{read}, nil), clientv3.OpTxn(nil, []clientv3.Op{read, clientv3.OpPut("key", "")}, nil)} {
+				_, err := client.Do(t.Context(), operation)
+				require.ErrorIs(t, err, rpctypes.ErrCompacted)
+			}
+			require.EqualValues(t, 2, getAllKeys(t, client, kept-1).Count)
+		}
+		requireLostRevisionRefused()
+		live := m.NewClient().Watch(t.Context(), "", clientv3.WithPrefix(), clientv3.WithRev(kept+1))
+		written := putKeys(t, m, "new/", 1).Revision
+		require.Greater(t, written, lost)
+		require.Equal(t, written, (<-live).Events[0].Kv.ModRevision)
+
+		m.Stop()
+		m.Start()
+		m.WaitUntilReady()
+		requireLostRevisionRefused()
+		var revisions []int64
+		for history := m.NewClient().Watch(t.Context(), "", clientv3.WithPrefix(), clientv3.WithRev(kept)); len(revisions) < 2; {
+			response := <-history
+			require.NoError(t, response.Err())
+			for _, event := range response.Events {
+				revisions = append(revisions, event.Kv.ModRevision)
+			}
+		}
+		require.Equal(t, []int64{kept, written}, revisions)
+		lost = written
+	}
 }
 
 func TestRestoreOfRevisionAboveClockReusesNoRevision(t *testing.T) {
 	t.Parallel()
-	path := writeTemporaryFile(t, readTestData(t, "etcd-empty.db"))
-	source := membertest.StartRestoredCluster(t, 1, snapshot.RestoreOptions{SnapshotPath: path, RevisionBump: 1 << 60, MarkCompacted: true})[0]
-	path = source.SaveBackup()
+	source := membertest.StartRestoredCluster(t, 1, newEmptySnapshotOptions(t, 1<<60))[0]
+	path := source.SaveBackup()
 	lastSeen := putKeys(t, source, "lost/", 50)
 	lastSeen = requireNoRevisionReuse(t, membertest.StartRestoredCluster(t, 1, snapshot.RestoreOptions{SnapshotPath: path}), lastSeen, 0)
 	// The clock cannot separate two restores of this file, so the operator's bump must.

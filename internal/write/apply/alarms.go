@@ -126,3 +126,9 @@ func ClearAlarms(store *mvcc.Store, writer *mvcc.Writer) error {
 	}
 	return err
 }
+
+// IsFenced reports whether a CORRUPT alarm in store rejects every write and lease expiry.
+func IsFenced(store *mvcc.Store) (bool, error) {
+	alarms, err := readAlarms(store)
+	return alarms.isCorrupt, err
+}

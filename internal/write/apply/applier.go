@@ -237,6 +237,9 @@ func (a *Applier) applyTxn(writer *mvcc.Writer, fields decoder, request *consens
 	if err := e.planRootTransaction(&t); err != nil || e.rejection != nil {
 		return e.rejection, err
 	}
+	if err := writer.CrossRevisionGap(); err != nil {
+		return nil, err
+	}
 	var result *TxnResult
 	if request.IsLocal {
 		result = new(TxnResult)

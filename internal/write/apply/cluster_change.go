@@ -1,22 +1,64 @@
 package apply
 
 import (
+	"encoding/binary"
+	"fmt"
+
 	"levee.example/levee/internal/replication/consensus"
 	"levee.example/levee/internal/storage/mvcc"
 )
 
-// fallbackRevisionBump is added to a revision that is not below the entry's RevisionFloor, as when the
+// fallbackRevisionBump is added to a revision that is not below the clock, as when the
 // leader's clock is behind. It covers three days of 15,000 writes/s, and is part of the format.
 const fallbackRevisionBump = 1 << 32
+
+const revisionBumpKey = "bump"
+
+// RevisionBump describes how a new cluster skips the revisions that its predecessor may have assigned. See journal/revision-bump.md.
+type RevisionBump struct {
+	// KeepsHistory records the skipped revisions as an mvcc.RevisionGap, instead of compacting at their end.
+	KeepsHistory bool
+	// ExtraCount is the number of further revisions to skip if the revision is not below the clock.
+	ExtraCount mvcc.Revision
+}
+
+// Schedule stores b for the next membership change that has a RevisionFloor.
+func (b RevisionBump) Schedule(writer *mvcc.Writer) error {
+	encoded, err := binary.Append(nil, binary.BigEndian, b)
+	writer.SetRecord(mvcc.TableRevisions, []byte(revisionBumpKey), encoded)
+	return err
+}
+
+// ApplyTo skips to clock, which is the Unix time in microseconds.
+func (b RevisionBump) ApplyTo(writer *mvcc.Writer, clock mvcc.Revision) error {
+	current, _ := writer.GetRevisions()
+	// The predecessor's next write has crossed such a gap.
+	if gap, isUncrossed := writer.GetRevisionGaps().Find(current + 1); isUncrossed {
+		current = gap.End
+	}
+	target := clock
+	if current >= clock {
+		target = current + fallbackRevisionBump + b.ExtraCount
+	}
+	if b.KeepsHistory {
+		return writer.AddRevisionGap(target)
+	}
+	return writer.SetRevisions(target, target)
+}
 
 // applyClusterChange performs the effects that a membership change has on the store.
 func applyClusterChange(writer *mvcc.Writer, entry consensus.CommittedEntry) error {
 	if err := writer.UpgradeFormat(entry.Format); err != nil || entry.RevisionFloor <= 0 {
 		return err
 	}
-	bumped := mvcc.Revision(entry.RevisionFloor)
-	if current, _ := writer.GetRevisions(); bumped <= current {
-		bumped = current + fallbackRevisionBump
+	var bump RevisionBump
+	encoded, isScheduled, err := writer.GetRecord(mvcc.TableRevisions, []byte(revisionBumpKey))
+	if isScheduled {
+		_, err = binary.Decode(encoded, binary.BigEndian, &bump)
+		writer.DeleteRecord(mvcc.TableRevisions, []byte(revisionBumpKey))
 	}
-	return writer.SetRevisions(bumped, bumped)
+	if err != nil {
+		return fmt.Errorf("read the scheduled revision bump: %w", err)
+	}
+	return bump.ApplyTo(writer, mvcc.Revision(entry.RevisionFloor))
 }

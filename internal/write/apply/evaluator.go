@@ -14,6 +14,7 @@ import (
 // View is the state that a transaction reads: an mvcc.Writer in the log, and the store at one revision outside it.
 type View interface {
 	GetRevisions() (current, compacted mvcc.Revision)
+	GetRevisionGaps() mvcc.RevisionGaps
 	GetSequence() mvcc.Sequence
 	GetVersion(key []byte) (mvcc.Version, bool, error)
 	VisitVersions(keyRange mvcc.KeyRange, visit func(*mvcc.Version) bool) error
@@ -106,8 +107,11 @@ func (e *evaluator) planTransaction(t *transaction) error {
 // one only while it is not below the compaction revision, which starts at -1.
 func (e *evaluator) planRange(revision mvcc.Revision) {
 	current, compacted := e.state.GetRevisions()
+	_, isSkipped := e.state.GetRevisionGaps().Find(revision)
 	switch {
 	case revision == 0:
+	case isSkipped:
+		e.rejection = rpctypes.ErrGRPCCompacted
 	case revision > current:
 		e.rejection = rpctypes.ErrGRPCFutureRev
 	case revision < compacted:

@@ -65,6 +65,9 @@ func (a *Applier) applyRemoveLeases(writer *mvcc.Writer, fields decoder) (any, e
 		if !exists || record.Grant != grant {
 			continue
 		}
+		if err := writer.CrossRevisionGap(); err != nil {
+			return nil, err
+		}
 		if _, err := writer.DeleteLeaseKeys(grant.ID); err != nil {
 			return nil, err
 		}

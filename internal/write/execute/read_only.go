@@ -87,6 +87,8 @@ func (v *revisionView) GetRevisions() (current, compacted mvcc.Revision) {
 	return v.current, v.compacted
 }
 
+func (v *revisionView) GetRevisionGaps() mvcc.RevisionGaps { return v.store.GetRevisionGaps() }
+
 func (v *revisionView) GetSequence() mvcc.Sequence { return mvcc.AtRevision(v.current) }
 
 func (v *revisionView) runStep(class admission.Class, step func() error) error {
