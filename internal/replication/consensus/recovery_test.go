@@ -250,8 +250,8 @@ func TestDirectoryOfAnEarlierRestoreIsRefused(t *testing.T) {
 	c.killMembers(subject)
 	subject.disk = earlierDisk
 	c.launchMembers(subject)
-	c.requireConflict(c.members[1].GetStatus().ClusterID, subject)
 	c.requireWaiting(subject, conflictReason)
+	require.Error(t, subject.CheckServable())
 	c.killMembers(subject)
 	require.EqualValues(t, restoredRequestCount+3, earlierDisk.getState().Count)
 	c.requireConverged(restoredRequestCount + 10)

@@ -55,6 +55,7 @@ func TestRestoredMinorityDoesNotServeBesideItsRunningCluster(t *testing.T) {
 			}
 
 			c.killMembers(healthy...)
+			c.configure = func(*Options) {}
 			c.restartInPlaceOf(c.replacesClusterID, restored...)
 			c.requireConverged(restoredRequestCount)
 		})

@@ -14,7 +14,8 @@ const handshakeLifetimeElectionTimeouts = 5
 type suspensionState struct {
 	arbiter identity.Arbiter
 	// change is the outstanding request for the result of arbiter.GetDueChange, or nil.
-	change *ChangeCall
+	change            *ChangeCall
+	changeRequestedAt int64
 	// reason is empty unless the member is suspended.
 	reason string
 }
@@ -64,9 +65,13 @@ func (c *Core) tickSuspension() {
 				suspension.arbiter.CompleteChange(call.change)
 			}
 		default:
+			// A failed connection drops the request. Both kinds of change are idempotent, so the next tick repeats it.
+			if c.now >= suspension.changeRequestedAt+c.ElectionTicks {
+				c.completeChange(call.change.RequestID, ErrTimeout)
+			}
 		}
 	} else if change, isDue := suspension.arbiter.GetDueChange(c.known); isDue {
-		suspension.change = c.RequestChange(change)
+		suspension.change, suspension.changeRequestedAt = c.RequestChange(change), c.now
 	}
 }
 
