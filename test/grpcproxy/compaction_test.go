@@ -8,28 +8,13 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"levee.example/levee/internal/server/member/membertest"
-	"levee.example/levee/internal/tools/expectedfailure"
 )
 
 // The proxy adds prev_kv to every watch, with which another client's watch is cancelled.
 func TestProxyDeliversTheCompactionRevision(t *testing.T) {
 	t.Parallel()
 	members := membertest.StartCluster(t, 1)
-	_, client := startRecognizedProxy(t, members)
-	checkWatchFromCompactionRevision(t, members, client)
-}
-
-// The case fails if the watch reaches the member before the proxy's leader watch.
-func TestNewProxyDeliversTheCompactionRevision(t *testing.T) {
-	t.Parallel()
-	expectedfailure.RunIntermittent(t, "the watch from the compaction revision was cancelled", func(t *testing.T) {
-		members := membertest.StartCluster(t, 1)
-		_, client := startProxy(t, members)
-		checkWatchFromCompactionRevision(t, members, client)
-	})
-}
-
-func checkWatchFromCompactionRevision(t *testing.T, members []*membertest.Member, client *clientv3.Client) {
+	_, client := startProxy(t, members)
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	defer cancel()
 	writer := members[0].NewClient()

@@ -19,7 +19,7 @@ var pagedRequest = client.Request{Key: "a", RangeEnd: "c", PageSize: 1}
 // startProxiedClient returns a client of a proxy, and one of its member, which has the keys "a" and "b".
 func startProxiedClient(t *testing.T) (proxied *client.Client, writer *clientv3.Client) {
 	members := membertest.StartCluster(t, 1, "--watch-progress-notify-interval=200ms")
-	_, proxyClient := startRecognizedProxy(t, members)
+	_, proxyClient := startProxy(t, members)
 	proxied, err := client.New(client.Config{Config: clientv3.Config{Endpoints: proxyClient.Endpoints(), Logger: zap.NewNop()}})
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = proxied.Close() })

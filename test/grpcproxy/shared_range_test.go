@@ -18,7 +18,7 @@ func TestCompactedWatchDoesNotSilenceItsRangeBehindAProxy(t *testing.T) {
 	t.Parallel()
 	expectedfailure.Run(t, "the second watch of the range is silent", func(t *testing.T) {
 		members := membertest.StartCluster(t, 1)
-		_, client := startRecognizedProxy(t, members)
+		_, client := startProxy(t, members)
 		ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 		defer cancel()
 		writer := members[0].NewClient()

@@ -151,9 +151,9 @@ func TestListsOnTheSameConnectionEvictNoWatcher(t *testing.T) {
 	}
 }
 
-// The watcher never stops reading, but its link carries a third of its events.
-func TestWatcherOnASlowLinkIsEvictedWithItsLastRevision(t *testing.T) {
-	f := startMember(t, 512, chooseSize("--watch-lag-timeout=2s", "--watch-lag-timeout=1m"))
+// The watcher never stops reading, but its link carries a third of its events. It continues until its next event is compacted.
+func TestWatcherOnASlowLinkIsCanceledWithItsLastRevision(t *testing.T) {
+	f := startMember(t, 128, "--auto-compaction-mode=periodic", "--auto-compaction-retention=1s")
 	ctx, cancel := context.WithTimeout(t.Context(), chooseSize(2*time.Minute, 5*time.Minute))
 	defer cancel()
 	stream, err := pb.NewWatchClient(f.newConnection(f.startProxy(300_000).address)).Watch(ctx)
@@ -163,14 +163,15 @@ func TestWatcherOnASlowLinkIsEvictedWithItsLastRevision(t *testing.T) {
 	}}))
 	f.putWatchedKeys(ctx, 100, 20, newRandomValue(9000))
 	receivedRevision := int64(1)
-	for err == nil {
-		var response *pb.WatchResponse
+	var response *pb.WatchResponse
+	for !response.GetCanceled() {
 		response, err = stream.Recv()
-		for _, event := range response.GetEvents() {
+		require.NoError(t, err)
+		for _, event := range response.Events {
 			receivedRevision++
 			require.Equal(t, receivedRevision, event.Kv.ModRevision)
 		}
 	}
-	require.ErrorContains(t, err, fmt.Sprintf("it reads more slowly than events occur; last_delivered_revision=%d;", receivedRevision))
-	require.EqualValues(t, 1, f.getMetric(watchEvictionsMetric, "lagging"))
+	require.Greater(t, response.CompactRevision, receivedRevision+1)
+	require.Regexp(t, fmt.Sprintf("last_delivered_revision=%d$", receivedRevision), response.CancelReason)
 }

@@ -52,13 +52,12 @@ func TestCompactionWhileStreamIsBlocked(t *testing.T) {
 	t.Parallel()
 	for name, isEvicted := range map[string]bool{"compacted": false, "evicted": true} {
 		t.Run(name, func(t *testing.T) {
-			var arguments []string
-			if !isEvicted {
-				arguments = []string{noEvictionFlag, noLagTimeoutFlag}
-			}
-			s := startScenario(t, 3, arguments...)
+			s := startScenario(t, 3)
 			member := s.GetMembers()[0]
 			watches := slices.Repeat([]history.Watch{{Keys: s.GetPrefixRange(""), StartRevision: s.Observer.GetRevision() + 1}}, 800)
+			if isEvicted {
+				watches = watches[:1]
+			}
 			stream := s.openWatches(member, watches...)
 			for !stream.HasReached(0) {
 				_, isOpen := stream.ReceiveResponse()
@@ -66,9 +65,7 @@ func TestCompactionWhileStreamIsBlocked(t *testing.T) {
 			}
 			// This is more than the member's cache of events holds.
 			s.writeBulk(member, bulkLoad{writeCount: 2000, keyCount: 10, valueSizeBytes: 8 << 10})
-			if isEvicted {
-				s.waitUntil("the stream is evicted", func() bool { return s.readMetric(member, "levee_watch_evictions_total") > 0 })
-			}
+			s.waitUntil("the stream is stalled", func() bool { return s.readMetric(member, "levee_watch_stalls_total") > 0 })
 			s.compactRevision(member, s.GetNewestRevision())
 			s.receiveUntil(stream, s.putKey(member, "last"))
 			if counts := s.RequirePromises(); isEvicted {

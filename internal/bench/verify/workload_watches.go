@@ -71,6 +71,10 @@ func (a *actor) drawWatchBehavior() watchBehavior {
 // drawWatches returns watches of which the first covers all keys or all objects.
 func (a *actor) drawWatches() []history.Watch {
 	watches := make([]history.Watch, []int{1, 1, 3, 20}[a.random.IntN(4)])
+	// Only a stream with a single watch is evicted, and a run requires evictions.
+	if a.index%watcherCount == 0 {
+		watches = watches[:1]
+	}
 	for i := range watches {
 		watch := &watches[i]
 		switch {

@@ -116,7 +116,6 @@ func (s *Stream) prepareCreate(request *pb.WatchCreateRequest, reserveBytes rese
 	if request.StartRevision < 0 {
 		return &command{kind: commandRefuse, refusalReason: rpctypes.ErrCompacted.Error()}, nil
 	}
-	s.detectProxy(request)
 	key := request.Key
 	if len(key) == 0 {
 		key = []byte{0}
@@ -136,10 +135,16 @@ func (s *Stream) prepareCreate(request *pb.WatchCreateRequest, reserveBytes rese
 	if err != nil {
 		return nil, err
 	}
-	s.reservedWatcherCount.Add(1)
+	isProxy := s.isProxyRequest(request)
+	if isProxy {
+		s.hasProxyWatcher.Store(true)
+	}
+	if s.reservedWatcherCount.Add(1) > 1 || isProxy {
+		s.isShared.Store(true)
+	}
 	return &command{kind: commandCreate, keyRange: cloneKeyRange(keyRange), watcher: &watcher{
 		stream: s, reservation: reservation, id: request.WatchId, startRevision: mvcc.Revision(request.StartRevision),
-		acceptsFragments: request.Fragment, notifiesProgress: request.ProgressNotify,
+		acceptsFragments: request.Fragment, notifiesProgress: request.ProgressNotify, isProxy: isProxy,
 		filter: history.Filter{
 			OmitsPuts:        slices.Contains(request.Filters, pb.WatchCreateRequest_NOPUT),
 			OmitsDeletes:     slices.Contains(request.Filters, pb.WatchCreateRequest_NODELETE),
@@ -235,8 +240,10 @@ func (s *Stream) createWatcher(w *watcher, keyRange mvcc.KeyRange) *pb.WatchResp
 	w.isCompacted = w.startRevision != 0 && w.startRevision < max(compacted, s.getGapEnd(w))
 	// etcd sends an event of the compaction revision without its previous value.
 	// Kubernetes' storage suite requires the watch to fail. grpc-proxy sets prev_kv whether or not its client did.
-	if !s.transport.IsProxy() {
+	if !w.isProxy {
 		w.filter.CompactedRevision = compacted
+	} else if w.isCompacted {
+		s.delayCancellation(w)
 	}
 	return &pb.WatchResponse{Header: &pb.ResponseHeader{Revision: int64(s.getCreatedRevision(w, current))}, WatchId: w.id, Created: true}
 }

@@ -8,6 +8,7 @@ import (
 
 // SetUserAgent must precede HandleRequest.
 func (s *Stream) SetUserAgent(userAgent string) {
+	s.isGoClient = strings.Contains(userAgent, "grpc-go")
 	// These are the gRPC libraries of npm's etcd3 and of jetcd.
 	s.resumesAtCreatedHeader = strings.Contains(userAgent, "grpc-node") || strings.Contains(userAgent, "grpc-java")
 }

@@ -85,6 +85,9 @@ func (s *Stream) deliverBatch(w *watcher, batch *history.Batch) (waitReason, err
 	switch {
 	case w.isRemoved || query.IsEmpty():
 		return waitNone, nil
+	case w.isCompacted && w.isCancellationDelayed.Load():
+		s.round.hasBacklog = true
+		return waitNone, nil
 	case w.isCompacted:
 		return s.cancelCompacted(w)
 	}

@@ -33,8 +33,6 @@ type EvictionError struct {
 	LastDeliveredRevision mvcc.Revision
 	// Positions holds up to 100 watches, those with the lowest revisions, in ascending order.
 	Positions []WatchPosition
-	// NeedsRetry means that the client is known to be etcd's grpc-proxy, and that the same watches can resume.
-	NeedsRetry bool
 }
 
 func (e *EvictionError) Error() string {
@@ -62,7 +60,6 @@ func (s *Stream) newEvictionError() *EvictionError {
 		return cmp.Or(cmp.Compare(a.LastDeliveredRevision, b.LastDeliveredRevision), cmp.Compare(a.WatchID, b.WatchID))
 	})
 	eviction := &EvictionError{reason: *s.evictionReason.Load(), LastDeliveredRevision: published}
-	eviction.NeedsRetry = eviction.reason != reasonOversizedRevision && s.transport.IsProxy()
 	if len(positions) > 0 {
 		eviction.LastDeliveredRevision = positions[0].LastDeliveredRevision
 		eviction.Positions = slices.Clone(positions[:min(len(positions), maxReportedWatchCount)])

@@ -70,11 +70,11 @@ type Options struct {
 	Scheduler   Scheduler
 
 	ProgressNotifyInterval time.Duration
-	// StallTimeout is how long a stream with pending responses may accept nothing.
+	// StallTimeout is how long a stream that is not shared may accept nothing.
 	StallTimeout time.Duration
-	// LagTimeout is how far a stream may stay behind without gaining.
+	// LagTimeout is how long the delivery of one large revision renews its pin.
 	LagTimeout time.Duration
-	// MonitorInterval is the period of the eviction checks.
+	// MonitorInterval is the period at which the monitor samples the streams.
 	MonitorInterval time.Duration
 	// BatchSizeBytes limits the events of one write to the transport.
 	BatchSizeBytes int
@@ -129,8 +129,6 @@ type Hub struct {
 	recentRevision atomic.Int64
 	// liveRevision was published liveIntervalCount monitor intervals ago.
 	liveRevision atomic.Int64
-	// isMemberBehind is the result of ObserveMemberLag.
-	isMemberBehind atomic.Bool
 
 	// mutex protects the fields below.
 	mutex   sync.Mutex

@@ -25,6 +25,10 @@ const (
 type largeRevision struct {
 	watcher *watcher
 	pin     *mvcc.Pin
+	// renewalDeadline is the time after which pin is no longer renewed.
+	renewalDeadline time.Time
+	// isFragmented means that Options.FragmentSizeBytes limits each message.
+	isFragmented bool
 	// query covers the current message and all later ones. position is where stateMeasuring or stateWriting continues.
 	query    history.Query
 	position mvcc.Sequence
@@ -59,7 +63,9 @@ func (s *Stream) beginLargeRevision(w *watcher, query history.Query) {
 	if query.Last.Revision > query.From.Revision {
 		query.Last = mvcc.AtRevision(query.From.Revision)
 	}
-	s.large, s.state = &largeRevision{watcher: w, pin: pin, query: query, position: query.From}, stateMeasuring
+	s.state, s.large = stateMeasuring, &largeRevision{
+		watcher: w, pin: pin, renewalDeadline: time.Now().Add(s.hub.options.LagTimeout), isFragmented: w.acceptsFragments, query: query, position: query.From,
+	}
 }
 
 func (l *largeRevision) getQueryThrough(last mvcc.Sequence) history.Query {
@@ -79,7 +85,7 @@ func (s *Stream) measureMessage() waitReason {
 		return waitNone
 	}
 	limitBytes := maxMessageBytes
-	if w.acceptsFragments {
+	if l.isFragmented {
 		limitBytes = s.hub.options.FragmentSizeBytes
 	}
 	limitBytes -= maxPrefixBytes + l.remainingBytes
@@ -99,7 +105,10 @@ func (s *Stream) measureMessage() waitReason {
 		s.startLoad(w, l.getQueryThrough(l.query.Last), true)
 	case result.Stop == history.StopAtCompacted:
 		w.isCompacted = true
-	case isFragment && !w.acceptsFragments:
+	case isFragment && !l.isFragmented && s.isGoClient && s.isShared.Load():
+		// An eviction would end the other watches. clientv3 reassembles fragments whether or not it requested them.
+		l.isFragmented, l.position, l.eventCount, l.sizeBytes, l.remainingBytes = true, l.query.From, 0, 0, 0
+	case isFragment && !l.isFragmented:
 		s.evict(reasonOversizedRevision)
 	default:
 		l.messageEnd, l.position = l.position, l.query.From
@@ -214,7 +223,7 @@ func (s *Stream) writeReadAheadPiece() error {
 func (s *Stream) writeLargePiece(p *piece) error {
 	s.large.stopReadAheadTimer()
 	// A client that reads a revision very slowly must not delay reclamation without limit.
-	if s.evictionReason.Load() == nil {
+	if time.Now().Before(s.large.renewalDeadline) {
 		s.large.pin.Renew()
 	}
 	return s.writePiece(p)

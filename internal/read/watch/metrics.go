@@ -8,7 +8,7 @@ import (
 type metrics struct {
 	streams, watchers                    prometheus.Gauge
 	sentEvents, sentResponses, sentBytes prometheus.Counter
-	compactedWatchers                    prometheus.Counter
+	compactedWatchers, stalls            prometheus.Counter
 	evictions                            *prometheus.CounterVec
 }
 
@@ -27,11 +27,12 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		sentResponses:     newCounter("levee_watch_sent_responses_total", "Watch responses sent."),
 		sentBytes:         newCounter("levee_watch_sent_bytes_total", "Bytes of watch responses sent."),
 		compactedWatchers: newCounter("levee_watch_compacted_watchers_total", "Watches cancelled because their next revision was compacted."),
+		stalls:            newCounter("levee_watch_stalls_total", "Watch streams that accepted nothing for the stall timeout, evicted or not."),
 		evictions: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "levee_watch_evictions_total", Help: "Watch streams evicted, by reason.",
 		}, []string{"reason"}),
 	}
-	for _, reason := range []evictionReason{reasonStalled, reasonLagging, reasonOversizedRevision} {
+	for _, reason := range []evictionReason{reasonStalled, reasonOversizedRevision} {
 		m.evictions.WithLabelValues(string(reason))
 	}
 	return m

@@ -1,7 +1,6 @@
 package watch
 
 import (
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -13,12 +12,6 @@ import (
 	"levee.example/levee/internal/resource/budget"
 )
 
-// proxyMark is the proxy state of a testStream's connection.
-type proxyMark struct{ markCount atomic.Int64 }
-
-func (m *proxyMark) MarkProxy() int64 { return m.markCount.Add(1) }
-func (m *proxyMark) IsProxy() bool    { return m.markCount.Load() > 0 }
-
 // newSingleWatcherHub has memory for one watcher.
 func newSingleWatcherHub(t *testing.T) *Hub {
 	hub, err := NewHub(Options{
@@ -28,22 +21,6 @@ func newSingleWatcherHub(t *testing.T) *Hub {
 	require.NoError(t, err)
 	t.Cleanup(hub.Close)
 	return hub
-}
-
-func TestLeaderWatchOfAProxyMarksItsConnectionAndEnds(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		hub := newSingleWatcherHub(t)
-		for markCount, expectedLifetime := range map[int64]time.Duration{0: initialProxyStreamLifetime, initialProxyMarkCount: proxyStreamLifetime} {
-			s, startTime := openTestStream(t, hub), time.Now()
-			s.markCount.Store(markCount)
-			s.createWatch(&pb.WatchCreateRequest{Key: []byte("tenant__lostleader"), StartRevision: proxyLeaderStartRevision})
-			_, err := s.receive()
-			require.ErrorIs(t, err, ErrAborted)
-			require.Equal(t, expectedLifetime, time.Since(startTime))
-			require.Equal(t, markCount+1, s.markCount.Load())
-		}
-	})
 }
 
 func TestWatchOfAProxyIsNotRefusedWithAResponse(t *testing.T) {
@@ -60,8 +37,7 @@ func TestWatchOfAProxyIsNotRefusedWithAResponse(t *testing.T) {
 
 // openProxyStreamWithWaitingWatch returns a stream whose watch 0 runs, and whose next one has waited far beyond the pool's timeout.
 func openProxyStreamWithWaitingWatch(t *testing.T) *testStream {
-	s, request := openTestStream(t, newSingleWatcherHub(t)), &pb.WatchCreateRequest{Key: []byte("a")}
-	s.MarkProxy()
+	s, request := openTestStream(t, newSingleWatcherHub(t)), &pb.WatchCreateRequest{Key: []byte("a"), PrevKv: true, ProgressNotify: true}
 	s.createWatch(request)
 	s.sendCreate(request)
 	time.Sleep(10 * budget.QueueTimeout)
@@ -92,13 +68,15 @@ func TestWaitingWatchOfAProxyEndsWithItsStream(t *testing.T) {
 	})
 }
 
-func TestForwardedLeaderWatchDoesNotEndItsStream(t *testing.T) {
+func TestCompactedProxyWatchIsCanceledAfterTheDelayAndBeforeProgress(t *testing.T) {
 	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		s := openTestStream(t, newSingleWatcherHub(t))
-		s.createWatch(&pb.WatchCreateRequest{Key: []byte(proxyLeaderKey), StartRevision: proxyLeaderStartRevision, PrevKv: true})
-		time.Sleep(2 * proxyStreamLifetime)
-		s.sendCancel(0)
-		require.True(t, s.requireResponse().Canceled)
-	})
+	f := newFixture(t, Options{})
+	f.putKeys("key/", 3, 10)
+	f.CompactPhysically(f.Put("other", "1"))
+	s, request, startTime := f.openStream(), newPrefixRequest("key/", 1), time.Now()
+	request.PrevKv, request.ProgressNotify = true, true
+	s.createWatch(request)
+	s.requests <- &pb.WatchRequest{RequestUnion: &pb.WatchRequest_ProgressRequest{ProgressRequest: &pb.WatchProgressRequest{}}}
+	require.Positive(t, s.requireResponse().CompactRevision)
+	require.GreaterOrEqual(t, time.Since(startTime), proxyCancellationDelay)
 }

@@ -31,10 +31,7 @@ func TestReadErrorLetsOnlyAProxyResume(t *testing.T) {
 	t.Cleanup(hub.Close)
 	for _, isProxy := range []bool{false, true} {
 		s := openTestStream(t, hub)
-		if isProxy {
-			s.MarkProxy()
-		}
-		s.createWatch(&pb.WatchCreateRequest{Key: []byte("key000000"), StartRevision: 1})
+		s.createWatch(&pb.WatchCreateRequest{Key: []byte("key000000"), StartRevision: 1, PrevKv: isProxy, ProgressNotify: isProxy})
 		_, err := s.receive()
 		require.ErrorIs(t, err, syscall.EIO)
 		require.Equal(t, isProxy, errors.Is(err, ErrAborted))

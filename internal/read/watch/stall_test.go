@@ -20,8 +20,7 @@ func TestStalledStreamIsEvictedWithExactRevision(t *testing.T) {
 	for _, valueBytes := range []int{100, 5000} {
 		t.Run(fmt.Sprint("valueBytes=", valueBytes), func(t *testing.T) {
 			f := newFixture(t, Options{BatchSizeBytes: 1 << 10, MonitorInterval: time.Millisecond})
-			c := f.startWatch(newPrefixRequest("idle/", 0))
-			c.createWatch(newPrefixRequest("key/", 0))
+			c := f.startWatch(newPrefixRequest("key/", 0))
 			f.putKeys("key/", 400, valueBytes)
 			waitUntil(t, func() bool { return c.stream.getQueuedPieceCount() > 1 && c.stream.isSenderBlocked() })
 			c.stream.reportStall()
@@ -33,7 +32,7 @@ func TestStalledStreamIsEvictedWithExactRevision(t *testing.T) {
 				lastEventRevision = response.Events[len(response.Events)-1].Kv.ModRevision
 			}
 			eviction := c.receiveEviction()
-			require.Equal(t, WatchPosition{WatchID: 1, LastDeliveredRevision: mvcc.Revision(lastEventRevision)}, eviction.Positions[0])
+			require.Equal(t, WatchPosition{WatchID: 0, LastDeliveredRevision: mvcc.Revision(lastEventRevision)}, eviction.Positions[0])
 			require.ErrorContains(t, eviction, fmt.Sprintf("last_delivered_revision=%d;", lastEventRevision))
 		})
 	}
@@ -140,20 +139,28 @@ func TestStalledStreamsDoNotStarveOthers(t *testing.T) {
 	}
 }
 
-// The client reads continuously, so it never stalls, but ten times more slowly than the writes.
-func TestLaggingStreamIsEvictedWithExactRevision(t *testing.T) {
+func TestStalledSharedStreamLosesOnlyItsCompactedWatch(t *testing.T) {
 	t.Parallel()
-	f := newFixture(t, Options{BatchSizeBytes: 100, LagTimeout: 50 * time.Millisecond, MonitorInterval: time.Millisecond})
-	c := f.startWatch(newPrefixRequest("key/", 0))
-	var err error
-	for deadline := time.Now().Add(testTimeout); err == nil && f.getEvictionCount(reasonLagging) == 0; {
-		require.True(t, time.Now().Before(deadline), "no eviction within %s", testTimeout)
-		f.putKeys("key/", 10, 50)
-		time.Sleep(2 * time.Millisecond) // Limits the rate of reads.
-		err = c.receiveOne()
+	for _, compactedCount := range []int{0, 1} {
+		t.Run(fmt.Sprint("compactedCount=", compactedCount), func(t *testing.T) {
+			f := newFixture(t, Options{Cache: budget.NewFixedCache(64 << 10), BatchSizeBytes: 8 << 10, MonitorInterval: time.Millisecond})
+			c := f.startWatch(newPrefixRequest("idle/", 0))
+			c.createWatch(newPrefixRequest("key/", 0))
+			f.putKeys("key/", 400, 2000)
+			waitUntil(t, func() bool { return c.stream.getQueuedPieceCount() > 1 && c.stream.isSenderBlocked() })
+			c.stream.reportStall()
+			usedBytes := f.hub.options.SendPool.GetUsedBytes()
+			f.putKeys("key/", 400, 2000)
+			f.waitForPublication()
+			if compactedCount > 0 {
+				f.CompactPhysically(f.Put("other", "1"))
+			}
+			require.Equal(t, usedBytes, f.hub.options.SendPool.GetUsedBytes(), "the backlog must hold no memory")
+
+			f.putKeys("idle/", 1, 10)
+			require.NoError(t, c.receiveAll())
+			require.Len(t, c.compacted, compactedCount)
+			require.Contains(t, c.watches, int64(0))
+		})
 	}
-	if err != nil {
-		require.ErrorAs(t, err, new(*EvictionError))
-	}
-	require.Equal(t, reasonLagging, c.receiveEviction().reason)
 }

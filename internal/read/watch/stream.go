@@ -21,8 +21,6 @@ type Transport interface {
 	GetClientID() budget.ClientID
 	Receive(message proto.Message) (*budget.Reservation, error)
 	Interrupt()
-	MarkProxy() (markCount int64)
-	IsProxy() bool
 
 	IsWritable() bool
 	NotifyWritable(notify func())
@@ -36,7 +34,6 @@ type Transport interface {
 	BeginCompressedMessage(sizeBytes int)
 
 	OnStall(timeout time.Duration, notify func())
-	GetFlowDurations() (observed, clientLimited time.Duration)
 }
 
 // Stream is one Watch RPC. HandleRequest turns its requests into commands. Its sender writes
@@ -49,6 +46,8 @@ type Stream struct {
 	encoding    compress.Encoding
 	// resumesAtCreatedHeader means that the client takes the header of a created response as the position of its watch.
 	resumesAtCreatedHeader bool
+	// isGoClient means that the user agent is grpc-go, as for clientv3 and grpc-proxy.
+	isGoClient bool
 	sender
 
 	// mutex protects the fields below, and the watchers' cursors.
@@ -69,15 +68,13 @@ type Stream struct {
 	// reservedWatcherCount counts the watchers, including those of queued commands.
 	reservedWatcherCount atomic.Int64
 	evictionReason       atomic.Pointer[evictionReason]
+	// isShared means that the stream has had two watchers at once, or a proxy watcher. hasProxyWatcher means the latter.
+	isShared, hasProxyWatcher atomic.Bool
 
 	// proxyCreate counts the goroutine of startProxyCreate.
 	proxyCreate sync.WaitGroup
-	// prepareCreate owns hasProxyTimer.
-	hasProxyTimer bool
 	// The dispatcher owns coalescing.
 	coalescing coalescingState
-	// The monitor owns lag, which is nil while the stream has no backlog.
-	lag *lagHistory
 }
 
 // OpenStream starts to serve a Watch RPC, or returns ErrClosed. The caller calls HandleRequest
@@ -88,7 +85,7 @@ func (h *Hub) OpenStream(transport Transport, getIdentity func() Identity) (*Str
 	if err := h.addStream(s); err != nil {
 		return nil, err
 	}
-	transport.OnStall(h.options.StallTimeout, func() { s.evict(reasonStalled) })
+	transport.OnStall(h.options.StallTimeout, s.handleStall)
 	return s, nil
 }
 
@@ -134,14 +131,6 @@ func (s *Stream) getError() error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.err
-}
-
-// evict makes the sender end the stream before its next revision.
-func (s *Stream) evict(reason evictionReason) {
-	if s.getError() == nil && s.evictionReason.CompareAndSwap(nil, &reason) {
-		s.hub.metrics.evictions.WithLabelValues(string(reason)).Inc()
-		s.wakeSender()
-	}
 }
 
 func (s *Stream) removeWatcher(w *watcher) {

@@ -49,7 +49,6 @@ var lastClientID atomic.Uint64
 // piece is released when the client reads it, so a client that does not call
 // receive is stalled.
 type testStream struct {
-	proxyMark
 	t            testing.TB
 	sendPool     *budget.Pool
 	clientID     budget.ClientID
@@ -73,18 +72,16 @@ type testStream struct {
 	isCompressed bool
 	pieces       []queuedPiece
 	// queuedBytes includes an overhead for each piece, so that small responses soon fill the queue.
-	queuedBytes                             int
-	notifyWritable                          func()
-	sampleTime                              time.Time
-	observedDuration, clientLimitedDuration time.Duration
-	isClosed                                bool
+	queuedBytes    int
+	notifyWritable func()
+	isClosed       bool
 }
 
 // newTestStream returns a stream whose requests nobody handles.
 func newTestStream(t testing.TB, hub *Hub) *testStream {
 	s := &testStream{
 		t: t, sendPool: hub.options.SendPool, clientID: budget.ClientID(lastClientID.Add(1)),
-		requests: make(chan *pb.WatchRequest), changed: wait.NewSignal(), done: make(chan struct{}), sampleTime: time.Now(),
+		requests: make(chan *pb.WatchRequest), changed: wait.NewSignal(), done: make(chan struct{}),
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	return s
@@ -103,6 +100,7 @@ func (s *testStream) startServing(hub *Hub) *testStream {
 		if s.server == nil {
 			return
 		}
+		s.server.SetUserAgent("grpc-go/1.0")
 		for s.result == nil {
 			s.result = s.server.HandleRequest()
 		}
@@ -123,17 +121,6 @@ func (s *testStream) HasSlowPath() bool                 { return s.hasSlowPath }
 
 func (s *testStream) BeginCompressedMessage(sizeBytes int) {
 	s.messageBytes, s.isCompressed = sizeBytes, true
-}
-
-func (s *testStream) GetFlowDurations() (observed, clientLimited time.Duration) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	elapsed := time.Since(s.sampleTime)
-	s.sampleTime, s.observedDuration = s.sampleTime.Add(elapsed), s.observedDuration+elapsed
-	if s.queuedBytes > 0 {
-		s.clientLimitedDuration += elapsed
-	}
-	return s.observedDuration, s.clientLimitedDuration
 }
 
 func (s *testStream) IsWritable() bool {

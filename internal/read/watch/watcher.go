@@ -1,6 +1,8 @@
 package watch
 
 import (
+	"sync/atomic"
+
 	"levee.example/levee/internal/base/invariants"
 	"levee.example/levee/internal/read/watch/history"
 	"levee.example/levee/internal/resource/budget"
@@ -46,6 +48,10 @@ type watcher struct {
 	wasCurrent bool
 	// isCompacted means that the watcher's next response is its cancellation.
 	isCompacted bool
+	// isCancellationDelayed is cleared by the timer of delayCancellation.
+	isCancellationDelayed atomic.Bool
+	// isProxy is the result of isProxyRequest.
+	isProxy bool
 
 	acceptsFragments, notifiesProgress    bool
 	hasEventsSinceProgressTick, isRemoved bool

@@ -27,10 +27,6 @@ type stallDetector struct {
 	// probeDelay is how long the current probe has waited, and applyDelay how long apply has run without working.
 	probeDelay, applyDelay time.Duration
 	applyWorkCount         uint64
-	// probeAge is like probeDelay, but includes the time in which apply works.
-	probeAge time.Duration
-	// previousProbeAge is the final probeAge of the previous probe, during which the leader committed more.
-	previousProbeAge time.Duration
 }
 
 // addSample counts samples, not elapsed time, so a pause of the process is no stall.
@@ -41,23 +37,17 @@ func (d *stallDetector) addSample(sample progressSample) (isStalled bool) {
 	switch isApplyWorking := sample.isApplying && d.applyDelay < d.timeout; {
 	case sample.isProbeApplied:
 		d.isStalled, d.probeDelay = d.probeDelay >= d.timeout, 0
-		d.previousProbeAge, d.probeAge = d.probeAge, 0
-	case !sample.hasLeader:
-	case isApplyWorking:
-		d.probeAge += d.sampleInterval
-	default:
-		d.probeDelay, d.probeAge = d.probeDelay+d.sampleInterval, d.probeAge+d.sampleInterval
+	case sample.hasLeader && !isApplyWorking:
+		d.probeDelay += d.sampleInterval
 		d.isStalled = d.isStalled || d.probeDelay >= d.timeout
 	}
 	return d.isStalled
 }
 
-func (d *stallDetector) getLag() time.Duration { return max(d.probeAge, d.previousProbeAge) }
-
 // MonitorStalls reports after each sample, until ctx ends, whether the member has a leader but has made no
-// progress for the request timeout. lag is how long the member takes to reach a commit index of the leader.
+// progress for the request timeout.
 // getApplyWorkCount returns a number that rises while the StateMachine works, and must not block.
-func (n *Node) MonitorStalls(ctx context.Context, getApplyWorkCount func() uint64, report func(isStalled bool, lag time.Duration)) {
+func (n *Node) MonitorStalls(ctx context.Context, getApplyWorkCount func() uint64, report func(isStalled bool)) {
 	detector := stallDetector{timeout: n.options.RequestTimeout, sampleInterval: n.options.ElectionTimeout / 2}
 	var probe *protocol.ReadBatch
 	for wait.SleepFor(ctx, detector.sampleInterval) == nil {
@@ -69,7 +59,7 @@ func (n *Node) MonitorStalls(ctx context.Context, getApplyWorkCount func() uint6
 			n.unlock()
 		}
 		isStalled := detector.addSample(sample)
-		report(isStalled, detector.getLag())
+		report(isStalled)
 	}
 }
 

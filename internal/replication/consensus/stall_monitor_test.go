@@ -35,13 +35,3 @@ func TestStallDetectorSeparatesWaitingFromWorking(t *testing.T) {
 		require.Equal(t, testCase.expected, string(actual), name)
 	}
 }
-
-func TestLagEndsOnlyWithAFastProbe(t *testing.T) {
-	detector := stallDetector{timeout: time.Minute, sampleInterval: time.Second}
-	var lags []time.Duration
-	for _, isProbeApplied := range []bool{false, false, true, true} {
-		detector.addSample(progressSample{hasLeader: true, isApplying: true, isProbeApplied: isProbeApplied})
-		lags = append(lags, detector.getLag())
-	}
-	require.Equal(t, []time.Duration{time.Second, 2 * time.Second, 2 * time.Second, 0}, lags)
-}

@@ -101,8 +101,7 @@ func (s *stallState) recordRefusal(watch refusedWatch, now time.Time) time.Durat
 
 // monitorStalls ends the watches of a stalled member, so that their clients resume on another one.
 func (s *Server) monitorStalls() {
-	s.Node.MonitorStalls(s.stopping, s.Store.GetWriterStepCount, func(isStalled bool, lag time.Duration) {
-		s.WatchHub.ObserveMemberLag(lag)
+	s.Node.MonitorStalls(s.stopping, s.Store.GetWriterStepCount, func(isStalled bool) {
 		switch hasChanged := s.stall.recordSample(isStalled, time.Now()); {
 		case hasChanged && isStalled:
 			s.Logger.Warn("ending and refusing watches, because the member does not receive or apply the leader's writes; check its disk and its peer links")

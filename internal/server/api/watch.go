@@ -52,18 +52,13 @@ func convertWatchError(err error) error {
 }
 
 // newEvictionStatus uses ResourceExhausted: clientv3 passes that status to its
-// caller, whereas it drops a cancel_reason and silently retries Unavailable. grpc-proxy
-// needs that retry: it ignores the error, and keeps its clients on the ended watches.
+// caller, whereas it drops a cancel_reason and silently retries Unavailable.
 func newEvictionStatus(eviction *watch.EvictionError) error {
 	info := &errdetails.ErrorInfo{Domain: evictionInfoDomain, Reason: evictionInfoReason, Metadata: map[string]string{}}
 	for _, position := range eviction.Positions {
 		info.Metadata[strconv.FormatInt(position.WatchID, 10)] = strconv.FormatInt(int64(position.LastDeliveredRevision), 10)
 	}
-	code := codes.ResourceExhausted
-	if eviction.NeedsRetry {
-		code = codes.Unavailable
-	}
-	detailed, err := status.Newf(code, "levee: %v", eviction).WithDetails(info)
+	detailed, err := status.Newf(codes.ResourceExhausted, "levee: %v", eviction).WithDetails(info)
 	if err != nil {
 		return fmt.Errorf("%w: add status details: %w", eviction, err)
 	}

@@ -31,8 +31,6 @@ type connection struct {
 	reservation  *budget.Reservation
 	// client is nil before the first call.
 	client atomic.Pointer[activity.Client]
-	// proxyMarkCount counts the calls of Stream.MarkProxy.
-	proxyMarkCount atomic.Int64
 	// isOnReserve means that reservation is from Plan.ProbeConnections.
 	isOnReserve bool
 	// offersHTTP1 is set by a TLS handshake whose client supports "http/1.1".

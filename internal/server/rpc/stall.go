@@ -57,24 +57,19 @@ type connectionSample struct {
 	batchBytes int64
 	// isSocketStalled means that the peer accepted nothing of the data that the previous sweep found.
 	isSocketStalled bool
-	isSocketFull    bool
-	// hasUnreadInput means that a window update may be waiting for the member, and
-	// isReaderBehind that the member has also read nothing in the interval.
-	hasUnreadInput, isReaderBehind bool
+	// isReaderBehind means that a window update may be waiting for the member, which has read nothing in the interval.
+	isReaderBehind bool
 	// hasLostInput means that a window update may be waiting for the client's retransmission.
 	hasLostInput bool
 	window       windowSample
-	// hasCompetingMethods means that calls of different methods have bytes on offer.
-	hasCompetingMethods bool
 }
 
 // streamFlow is the stall rule's state for one stream, under connection.mutex.
 type streamFlow struct {
 	window sendWindow
 	// endOffset is an upper bound of the socket offset at which the stream's sent data ends.
-	endOffset             int64
-	stallDuration         time.Duration
-	clientLimitedDuration time.Duration
+	endOffset     int64
+	stallDuration time.Duration
 	// reportStall, if not nil, runs when stallDuration reaches stallTimeout, which sets isStallReported.
 	reportStall     func()
 	stallTimeout    time.Duration
@@ -101,10 +96,6 @@ func (f *streamFlow) addSample(hasBytesOnOffer bool, window windowSample, connec
 	case isDataAccepted && !connection.isReaderBehind && !connection.hasLostInput:
 		f.stallDuration += sweepInterval
 	}
-	isBlocked := connection.isSocketFull || (window.isExhausted || connection.window.isExhausted) && !connection.hasUnreadInput
-	if isBlocked && !connection.hasCompetingMethods {
-		f.clientLimitedDuration += sweepInterval
-	}
 }
 
 // OnStall makes the sweeper call report, once, when the stream has been stalled for timeout. report must not block.
@@ -112,13 +103,4 @@ func (s *Stream) OnStall(timeout time.Duration, report func()) {
 	s.connection.mutex.Lock()
 	defer s.connection.mutex.Unlock()
 	s.flow.stallTimeout, s.flow.reportStall = timeout, report
-}
-
-// GetFlowDurations returns two clocks. The first advances while the member runs. The second
-// advances only while the client's window or socket also holds back bytes of this stream, and no
-// call of another method competes for the connection.
-func (s *Stream) GetFlowDurations() (observed, clientLimited time.Duration) {
-	s.connection.mutex.Lock()
-	defer s.connection.mutex.Unlock()
-	return s.connection.server.getRunningTime(), s.flow.clientLimitedDuration
 }

@@ -21,28 +21,25 @@ func TestStallRule(t *testing.T) {
 		window            windowSample
 		connection        connectionSample
 		// The stream has been stalled for 2 sweeps, and its data ends at offset 100.
-		expectedStallCount, expectedLimitedCount time.Duration
+		expectedStallCount time.Duration
 	}{
-		"nothing on offer":      {hasNothingOnOffer: true, connection: connectionSample{isSocketStalled: true, isSocketFull: true}},
+		"nothing on offer":      {hasNothingOnOffer: true, connection: connectionSample{isSocketStalled: true}},
 		"member short of CPU":   {},
-		"behind other streams":  {connection: connectionSample{isSocketFull: true}, expectedLimitedCount: 1},
-		"behind other methods":  {connection: connectionSample{isSocketFull: true, hasCompetingMethods: true}},
-		"socket is not read":    {connection: connectionSample{isSocketStalled: true, isSocketFull: true}, expectedStallCount: 3, expectedLimitedCount: 1},
-		"stream is not read":    {window: closed, expectedStallCount: 3, expectedLimitedCount: 1},
-		"no connection window":  {connection: connectionSample{window: closed}, expectedStallCount: 3, expectedLimitedCount: 1},
-		"stream is read slowly": {window: windowSample{isExhausted: true, hasProgress: true}, expectedLimitedCount: 1},
+		"socket is not read":    {connection: connectionSample{isSocketStalled: true}, expectedStallCount: 3},
+		"stream is not read":    {window: closed, expectedStallCount: 3},
+		"no connection window":  {connection: connectionSample{window: closed}, expectedStallCount: 3},
+		"stream is read slowly": {window: windowSample{isExhausted: true, hasProgress: true}},
 		"own data is in the socket": {
-			window: closed, connection: connectionSample{writtenBytes: 200, acceptedBytes: 99}, expectedStallCount: 2, expectedLimitedCount: 1,
+			window: closed, connection: connectionSample{writtenBytes: 200, acceptedBytes: 99}, expectedStallCount: 2,
 		},
 		"later data is in the socket": {
-			window: closed, connection: connectionSample{writtenBytes: 200, acceptedBytes: 100}, expectedStallCount: 3, expectedLimitedCount: 1,
+			window: closed, connection: connectionSample{writtenBytes: 200, acceptedBytes: 100}, expectedStallCount: 3,
 		},
-		"window update may be unread": {window: closed, connection: connectionSample{hasUnreadInput: true, isReaderBehind: true}, expectedStallCount: 2},
+		"window update may be unread": {window: closed, connection: connectionSample{isReaderBehind: true}, expectedStallCount: 2},
 	} {
 		flow := streamFlow{stallDuration: 2 * sweepInterval, endOffset: 100}
 		flow.addSample(!test.hasNothingOnOffer, test.window, test.connection)
 		require.Equal(t, test.expectedStallCount*sweepInterval, flow.stallDuration, name)
-		require.Equal(t, test.expectedLimitedCount*sweepInterval, flow.clientLimitedDuration, name)
 	}
 }
 
@@ -77,19 +74,20 @@ func TestOnlyTheUnreadStreamOfAConnectionStalls(t *testing.T) {
 
 func TestUnreadSocketStallsAStreamThatHasWindow(t *testing.T) {
 	t.Parallel()
-	limitedDurations := make(chan time.Duration, 1)
+	stalled := make(chan struct{})
 	server := startServer(t, func(stream *Stream) error {
-		stream.OnStall(time.Second, stream.Interrupt)
-		err := sendUntilError(stream, 200<<10)
-		_, clientLimited := stream.GetFlowDurations()
-		limitedDurations <- clientLimited
-		return err
+		stream.OnStall(time.Second, func() { close(stalled) })
+		return sendUntilError(stream, 200<<10)
 	})
 	client := newUnreadClient(t, server.dialTCP(t))
 	require.NoError(t, client.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize, Val: 1 << 30}))
 	require.NoError(t, client.WriteWindowUpdate(0, 1<<30))
 	client.openStream()
-	require.Positive(t, <-limitedDurations)
+	select {
+	case <-stalled:
+	case <-time.After(time.Minute):
+		require.FailNow(t, "no stall was reported within 1 minute")
+	}
 }
 
 func TestStalledConnectionIsClosedOnlyWhenOthersNeedItsMemory(t *testing.T) {

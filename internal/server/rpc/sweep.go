@@ -91,7 +91,6 @@ func (c *connection) sampleSocket() (sample connectionSample, usage connectionUs
 	sample.acceptedBytes = sample.writtenBytes - unsentBytes
 	c.observePath(sample.acceptedBytes-previous.acceptedBytes, unsentBytes)
 	sample.isSocketStalled = previous.writtenBytes > previous.acceptedBytes && sample.acceptedBytes == previous.acceptedBytes
-	sample.isSocketFull = c.socketWriter.IsWaiting() && unsentBytes >= c.unsentLimitBytes.Load()/2
 	if c.socketStallDuration += sweepInterval; !sample.isSocketStalled {
 		c.socketStallDuration = 0
 	}
@@ -99,9 +98,8 @@ func (c *connection) sampleSocket() (sample connectionSample, usage connectionUs
 		unreadBytes = getQueuedBytes(c.rawSocket, queryReceiveQueue)
 	}
 	c.sweepState = sweepState{sample.writtenBytes, sample.acceptedBytes, c.readFrameCount.Load()}
-	sample.hasUnreadInput = unreadBytes > 0
-	sample.isReaderBehind = sample.hasUnreadInput && c.sweepState.readFrameCount == previous.readFrameCount
-	sample.hasLostInput = c.checkInputLoss(sample.hasUnreadInput)
+	sample.isReaderBehind = unreadBytes > 0 && c.sweepState.readFrameCount == previous.readFrameCount
+	sample.hasLostInput = c.checkInputLoss(unreadBytes > 0)
 
 	usage = connectionUsage{connection: c, socketBytes: unsentBytes + unreadBytes, writeBufferBytes: sample.batchBytes, socketStallDuration: c.socketStallDuration}
 	usage.queueBytes, usage.unsentBytes = usage.socketBytes, unsentBytes
@@ -159,7 +157,6 @@ func (c *connection) sweepStreams(sample connectionSample, usage *connectionUsag
 	defer c.mutex.Unlock()
 	c.pause.needsWindow = false
 	sample.window = c.window.takeSample(defaultWindowBytes)
-	sample.hasCompetingMethods = c.queuedBytes.Load() > 0 && c.hasCompetingMethodsLocked()
 	for _, stream := range c.streams {
 		flow, isFinished := &stream.flow, stream.state == streamFinished
 		// The trailers of a finished stream are on offer.
@@ -183,18 +180,4 @@ func (c *connection) sweepStreams(sample connectionSample, usage *connectionUsag
 			stream.state == streamAdmitted || stream.state == streamIdle && stream.hasInputLocked()
 	}
 	return reports, isBusy || !c.isReading.Load()
-}
-
-func (c *connection) hasCompetingMethodsLocked() bool {
-	var method *servedMethod
-	for _, stream := range c.streams {
-		if stream.queuedBytes == 0 {
-			continue
-		}
-		if method != nil && method != stream.method {
-			return true
-		}
-		method = stream.method
-	}
-	return false
 }

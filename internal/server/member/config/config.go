@@ -133,8 +133,8 @@ func (c *Config) bindLeveeFlags(flags *pflag.FlagSet) {
 	flags.Var(&c.LogRetentionLimitBytes, "log-retention-limit", "Most log that is kept only for a slow member before it gets a snapshot (default: derived from the data size)")
 	flags.Var(&c.LogSegmentBytes, "log-segment-size", "Size of one log file (default 64MiB, or 1/64 of a disk below 4GiB)")
 	flags.Var(&c.MaxKeyBytes, "max-key-bytes", "Largest key that can be put; at most 1/1024 of the memory budget")
-	flags.DurationVar(&c.WatchStallTimeout, "watch-stall-timeout", 30*time.Second, "Evict a watch stream that accepts nothing for this long")
-	flags.DurationVar(&c.WatchLagTimeout, "watch-lag-timeout", time.Minute, "Evict a watch stream that stays this far behind without gaining")
+	flags.DurationVar(&c.WatchStallTimeout, "watch-stall-timeout", 30*time.Second, "Evict a stream with a single watch that accepts nothing for this long")
+	flags.DurationVar(&c.WatchLagTimeout, "watch-lag-timeout", time.Minute, "Stop delaying reclamation for a watcher that takes this long to read one revision")
 	flags.DurationVar(&c.ListStallTimeout, "list-stall-timeout", 5*time.Second, "Close a connection that leaves a response unread for this long while others need its memory")
 	flags.DurationVar(&c.ValueCopyDelay, "value-copy-delay", 10*time.Second, "Age at which a value moves from the log to the key-ordered store")
 }

@@ -18,14 +18,17 @@ import (
 	"go.uber.org/zap"
 
 	"levee.example/levee/internal/server/member/membertest"
-	"levee.example/levee/internal/tools/expectedfailure"
 	"levee.example/levee/internal/tools/localcluster"
 )
 
-const testTimeout = time.Minute
+const (
+	testTimeout = time.Minute
+	// ownWatchCount is the number of watches by which the proxy detects a lost leader.
+	ownWatchCount = 2
+)
 
 // startProxy returns the proxy's process, and a client of it.
-func startProxy(t *testing.T, members []*membertest.Member, arguments ...string) (*exec.Cmd, *clientv3.Client) {
+func startProxy(t *testing.T, members []*membertest.Member) (*exec.Cmd, *clientv3.Client) {
 	ports, err := localcluster.ReserveFreePorts()
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, ports.Close()) })
@@ -36,7 +39,6 @@ func startProxy(t *testing.T, members []*membertest.Member, arguments ...string)
 	address := fmt.Sprint("127.0.0.1:", ports.ClientPort)
 	proxy := exec.CommandContext(t.Context(), "etcd", "grpc-proxy", "start",
 		"--endpoints", strings.Join(endpoints, ","), "--listen-addr", address, "--advertise-client-url", address, "--data-dir", t.TempDir())
-	proxy.Args = append(proxy.Args, arguments...)
 	require.NoError(t, proxy.Start(), "`make test` builds etcd and puts it on PATH")
 	t.Cleanup(func() { _ = proxy.Wait() })
 	client, err := clientv3.New(clientv3.Config{Endpoints: []string{address}, Logger: zap.NewNop()})
@@ -54,24 +56,6 @@ func getMetric(t *testing.T, member *membertest.Member, name string) (value int)
 	_, sample, _ := strings.Cut(string(body), "\n"+name+" ")
 	_, _ = fmt.Sscan(sample, &value) // A missing sample counts as zero.
 	return value
-}
-
-const movedStreamsMetric = `grpc_server_handled_total{grpc_code="Unavailable",grpc_method="Watch",grpc_service="etcdserverpb.Watch",grpc_type="bidi_stream"}`
-
-// waitForLeaderWatchMoves waits until each member has ended streamCount streams of the proxy's leader watches.
-func waitForLeaderWatchMoves(t *testing.T, members []*membertest.Member, streamCount int) {
-	for _, member := range members {
-		for deadline := time.Now().Add(testTimeout); getMetric(t, member, movedStreamsMetric) < streamCount; time.Sleep(20 * time.Millisecond) {
-			require.True(t, time.Now().Before(deadline), "%s has not recognized the proxy", member.ClientURL)
-		}
-	}
-}
-
-// startRecognizedProxy is startProxy, but returns once every member has recognized the proxy.
-func startRecognizedProxy(t *testing.T, members []*membertest.Member) (*exec.Cmd, *clientv3.Client) {
-	proxy, client := startProxy(t, members)
-	waitForLeaderWatchMoves(t, members, 1)
-	return proxy, client
 }
 
 // waitForMetric waits until the values of a metric on members add up to expectedSum, and returns them.
@@ -92,7 +76,6 @@ func waitForMetric(t *testing.T, members []*membertest.Member, name string, expe
 
 // openSeparateWatch returns a watch through the proxy. With several members, it is not on the one with the proxy's own watches.
 func openSeparateWatch(t *testing.T, members []*membertest.Member, client *clientv3.Client) clientv3.WatchChan {
-	const ownWatchCount = 2
 	for deadline := time.Now().Add(testTimeout); ; {
 		waitForMetric(t, members, "levee_watch_watchers", ownWatchCount)
 		ctx, cancel := context.WithCancel(t.Context())
@@ -108,8 +91,8 @@ func openSeparateWatch(t *testing.T, members []*membertest.Member, client *clien
 	}
 }
 
-// checkWatchAcrossEviction stops the proxy until its stream is evicted.
-func checkWatchAcrossEviction(t *testing.T, members []*membertest.Member, proxy *exec.Cmd, client *clientv3.Client, eventTimeout time.Duration) {
+// checkWatchAcrossStall stops the proxy for the stall timeout.
+func checkWatchAcrossStall(t *testing.T, members []*membertest.Member, proxy *exec.Cmd, client *clientv3.Client) {
 	const eventCount = 24
 	responses := openSeparateWatch(t, members, client)
 	require.NoError(t, proxy.Process.Signal(syscall.SIGSTOP))
@@ -119,7 +102,7 @@ func checkWatchAcrossEviction(t *testing.T, members []*membertest.Member, proxy 
 		_, err := writer.Put(t.Context(), "key", string(value))
 		require.NoError(t, err)
 	}
-	waitForMetric(t, members, `levee_watch_evictions_total{reason="stalled"}`, 1)
+	waitForMetric(t, members, "levee_watch_stalls_total", 1)
 	require.NoError(t, proxy.Process.Signal(syscall.SIGCONT))
 
 	for version := int64(0); version < eventCount; {
@@ -130,59 +113,32 @@ func checkWatchAcrossEviction(t *testing.T, members []*membertest.Member, proxy 
 				version++
 				require.Equal(t, version, event.Kv.Version)
 			}
-		case <-time.After(eventTimeout):
-			require.FailNow(t, "the watch is silent after the eviction")
+		case <-time.After(testTimeout):
+			require.FailNow(t, "the watch is silent after the stall")
 		}
 	}
 }
 
 const stallTimeoutArgument = "--watch-stall-timeout=1s"
 
-func checkRecognizedProxyResumes(t *testing.T, memberCount int) {
-	members := membertest.StartCluster(t, memberCount, stallTimeoutArgument)
-	proxy, client := startRecognizedProxy(t, members)
-	checkWatchAcrossEviction(t, members, proxy, client, testTimeout)
+func TestProxyContinuesAfterAStall(t *testing.T) {
+	t.Parallel()
+	for _, memberCount := range []int{1, 2} {
+		t.Run(fmt.Sprint("memberCount=", memberCount), func(t *testing.T) {
+			t.Parallel()
+			members := membertest.StartCluster(t, memberCount, stallTimeoutArgument)
+			proxy, client := startProxy(t, members)
+			checkWatchAcrossStall(t, members, proxy, client)
+		})
+	}
 }
 
-// checkNewProxyResumes does not wait until the members have recognized the proxy.
-func checkNewProxyResumes(t *testing.T, memberCount int, eventTimeout time.Duration) {
-	members := membertest.StartCluster(t, memberCount, stallTimeoutArgument)
+func TestProxyContinuesAfterAStallOnANewConnection(t *testing.T) {
+	t.Parallel()
+	members := membertest.StartCluster(t, 3, stallTimeoutArgument)[:2]
+	members[1].Stop()
 	proxy, client := startProxy(t, members)
-	checkWatchAcrossEviction(t, members, proxy, client, eventTimeout)
-}
-
-func TestProxyWithOneEndpointResumesAfterAnEviction(t *testing.T) {
-	t.Parallel()
-	checkNewProxyResumes(t, 1, testTimeout)
-}
-
-func TestProxyWithSeveralEndpointsResumesAfterAnEviction(t *testing.T) {
-	t.Parallel()
-	checkRecognizedProxyResumes(t, 2)
-}
-
-func TestNewProxyWithSeveralEndpointsResumesAfterAnEviction(t *testing.T) {
-	t.Parallel()
-	expectedfailure.RunIntermittent(t, "the watch is silent after the eviction", func(t *testing.T) { checkNewProxyResumes(t, 2, 5*time.Second) })
-}
-
-func TestProxyWithANamespaceIsRecognized(t *testing.T) {
-	t.Parallel()
-	members := membertest.StartCluster(t, 1)
-	startProxy(t, members, "--namespace=tenant")
-	waitForLeaderWatchMoves(t, members, 1)
-}
-
-func TestProxyResumesAfterAnEvictionOnANewConnection(t *testing.T) {
-	t.Parallel()
-	expectedfailure.RunIntermittent(t, "the watch is silent after the eviction", func(t *testing.T) {
-		// A member ends this many streams of a connection at once, and later ones only after 20 s.
-		const initialStreamCount = 16
-		members := membertest.StartCluster(t, 3, stallTimeoutArgument)[:2]
-		members[1].Stop()
-		proxy, client := startProxy(t, members)
-		waitForLeaderWatchMoves(t, members[:1], initialStreamCount)
-		members[1].Start()
-		checkWatchAcrossEviction(t, members, proxy, client, 5*time.Second)
-	})
+	waitForMetric(t, members[:1], "levee_watch_watchers", ownWatchCount)
+	members[1].Start()
+	checkWatchAcrossStall(t, members, proxy, client)
 }
