@@ -42,7 +42,7 @@ linters:
             - levee.example/levee/client
         foundation:
           list-mode: lax
-          files: ["**/internal/resource/budget/**", "**/internal/storage/datadir/**", "**/internal/storage/raftlog/**", "!$test"]
+          files: ["**/internal/resource/budget/**", "**/internal/storage/datadir/**", "**/internal/storage/raftlog/**", "**/internal/storage/reserve/**", "!$test"]
           deny: *levee
           allow:
             - levee.example/levee/internal/base/cgroupstat
@@ -173,6 +173,7 @@ linters:
           files: ["**/internal/replication/space/**", "!$test"]
           deny: *levee
           allow:
+            - levee.example/levee/internal/storage/reserve
             - levee.example/levee/internal/base/version
             - levee.example/levee/internal/storage/mvcc
             - levee.example/levee/internal/resource/admission
@@ -254,6 +255,7 @@ linters:
           files: ["**/internal/server/api/**", "!$test"]
           deny: *levee
           allow:
+            - levee.example/levee/internal/base/diskio
             - levee.example/levee/internal/server/activity
             - levee.example/levee/internal/write/apply
             - levee.example/levee/internal/resource/admission

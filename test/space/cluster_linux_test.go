@@ -2,11 +2,11 @@ package space
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"levee.example/levee/internal/bench/verify/verifytest"
+	"levee.example/levee/internal/storage/reserve"
 	"levee.example/levee/internal/tools/localcluster"
 )
 
@@ -78,7 +79,7 @@ func (c *cluster) fillDisk(member *localcluster.Member) {
 }
 
 func (c *cluster) extendFiller(member *localcluster.Member, sizeBytes int) {
-	filler, err := os.OpenFile(filepath.Join(member.DataDirectory, "filler"), os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
+	filler, err := os.OpenFile(getFillerPath(member), os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
 	require.NoError(c.t, err)
 	block := make([]byte, 1<<20)
 	for remainingBytes := sizeBytes; remainingBytes > 0; remainingBytes -= len(block) {
@@ -89,15 +90,29 @@ func (c *cluster) extendFiller(member *localcluster.Member, sizeBytes int) {
 	require.NoError(c.t, filler.Close())
 }
 
-// fillDiskAndReserve also takes the space that the member frees, except for freeBytes.
+// fillDiskAndReserve leaves the member only freeBytes, as if it had written all other space of its disk and its reserve.
 func (c *cluster) fillDiskAndReserve(member *localcluster.Member, freeBytes int) {
-	c.fillDisk(member)
-	c.waitUntil("the reserve is deleted", func() bool { return strings.Contains(member.ReadLogTail(), "writes to its reserve") })
-	c.extendFiller(member, c.getFreeBytes(member)-freeBytes)
+	c.waitUntil("the member has no space", func() bool {
+		c.fillDisk(member)
+		// The member would allocate the space of deleted files again, so they are moved.
+		err := os.Rename(filepath.Join(member.DataDirectory, reserve.DirectoryName), fmt.Sprint(getFillerPath(member), time.Now().UnixNano()))
+		return errors.Is(err, os.ErrNotExist) && c.getFreeBytes(member) == 0
+	})
+	filler, err := os.Stat(getFillerPath(member))
+	require.NoError(c.t, err)
+	require.NoError(c.t, os.Truncate(getFillerPath(member), filler.Size()-int64(freeBytes)))
+}
+
+func getFillerPath(member *localcluster.Member) string {
+	return filepath.Join(member.DataDirectory, "filler")
 }
 
 func (c *cluster) deleteFiller(member *localcluster.Member) {
-	require.NoError(c.t, os.Remove(filepath.Join(member.DataDirectory, "filler")))
+	paths, err := filepath.Glob(getFillerPath(member) + "*")
+	require.NoError(c.t, err)
+	for _, path := range paths {
+		require.NoError(c.t, os.RemoveAll(path))
+	}
 }
 
 func (c *cluster) newContext() context.Context { return verifytest.NewContext(c.t) }

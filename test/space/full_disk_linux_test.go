@@ -92,7 +92,7 @@ func TestStartOnFullDisk(t *testing.T) {
 	require.NoError(t, member.Start())
 	require.NoError(t, member.WaitUntilReady(c.newContext()))
 	c.openClient(member).requireKeyCount(10)
-	c.fillDisk(member)
+	c.fillDiskAndReserve(member, 0)
 	require.NoError(t, member.Stop(c.newContext()))
 	require.NotContains(t, member.ReadLogTail(), "goroutine")
 	c.fillDisk(member)
@@ -144,6 +144,24 @@ func TestDeletingATenthAndCompactingFreesAFullDisk(t *testing.T) {
 			writer.disarmAlarms()
 			writer.requirePuts(keyCount / 30)
 			writer.requireLastingWrites()
+		})
+	}
+}
+
+func TestDefragmentThatDoesNotFitReportsTheFullDisk(t *testing.T) {
+	t.Parallel()
+	for name, freeBytes := range map[string]int{"no space for the index": 0, "no space for the values": 1 << 20} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, 1, 128<<20, "--value-copy-delay=1h")
+			member := c.getLeader()
+			writer := c.openClient(member)
+			writer.requirePuts(30)
+			c.fillDiskAndReserve(member, freeBytes)
+			_, err := writer.Defragment(c.newContext(), member.ClientURL)
+			require.ErrorIs(t, err, rpctypes.ErrNoSpace)
+			c.requireReturn(member, 30)
+			_, err = writer.Defragment(c.newContext(), member.ClientURL)
+			require.NoError(t, err)
 		})
 	}
 }

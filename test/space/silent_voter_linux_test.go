@@ -13,7 +13,6 @@ func TestFastWritesBesideASilentVoterLeaveSpaceForDeletes(t *testing.T) {
 	c := startCluster(t, 3, 128<<20)
 	writer, silent, full := c.openClient(c.getLeader()), c.getFollower(1), c.getFollower(2)
 	writer.requirePuts(10)
-	c.waitUntil("the member has format 3", func() bool { return c.getDeletionReserveBytes(full) > 0 })
 	c.fillDiskAndReserve(full, freeBytes)
 	require.NoError(t, silent.Stop(c.newContext()))
 

@@ -2,84 +2,20 @@ package space
 
 import (
 	"context"
-	"errors"
 	"math/rand/v2"
-	"path/filepath"
 	"strings"
-	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"levee.example/levee/internal/tools/expectedfailure"
-	"levee.example/levee/internal/tools/localcluster"
 )
 
 func (c client) hasKeyCount(ctx context.Context, expected int) bool {
 	response, err := c.Get(ctx, "/key/", clientv3.WithPrefix(), clientv3.WithCountOnly())
 	return err == nil && response.Count == int64(expected)
-}
-
-func (c *cluster) getDeletionReserveBytes(member *localcluster.Member) (sizeBytes int64) {
-	paths, err := filepath.Glob(filepath.Join(member.DataDirectory, "reserve.deletions", "*"))
-	require.NoError(c.t, err)
-	for _, path := range paths {
-		var status syscall.Stat_t
-		if syscall.Stat(path, &status) == nil {
-			sizeBytes += status.Blocks * 512
-		}
-	}
-	return sizeBytes
-}
-
-func TestLeaseExpiresOnADiskThatAnotherProgramFilled(t *testing.T) {
-	requireExpiryOnAFilledDisk(t, func(w *workload, member *localcluster.Member) {
-		w.waitUntil("the member has measured the keys", func() bool { return w.getDeletionReserveBytes(member) >= 10<<20 })
-	})
-}
-
-// The case fails if the reserve is taken before the member has measured the keys.
-func TestLeaseExpiresOnADiskThatIsFilledRightAfterItsPuts(t *testing.T) {
-	t.Parallel()
-	expectedfailure.RunIntermittent(t, "the expired lease keeps its keys", func(t *testing.T) {
-		requireExpiryOnAFilledDisk(t, func(*workload, *localcluster.Member) {})
-	})
-}
-
-// startMemberWithRenewedLease returns a sole member whose keys all have one lease, and 6 MB of tombstones.
-func startMemberWithRenewedLease(t *testing.T) (_ *workload, _ *localcluster.Member, stopRenewals func()) {
-	const ttlSeconds, keyCount = 4, 512
-	w := startCluster(t, 1, 128<<20).startWorkload(workloadShape{keySizeBytes: 4000, leasedKeyInterval: 1}, rand.New(rand.NewPCG(1, 0)))
-	member := w.getLeader()
-	lease, err := w.writer.Grant(w.newContext(), ttlSeconds)
-	require.NoError(t, err)
-	w.lease = lease.ID
-	renewalContext, stopRenewals := context.WithCancel(t.Context())
-	t.Cleanup(stopRenewals)
-	_, err = w.writer.KeepAlive(renewalContext, lease.ID)
-	for err == nil && len(w.valueSeeds) < keyCount {
-		err = w.writeBatch()
-	}
-	if errors.Is(err, rpctypes.ErrLeaseNotFound) {
-		t.Skip("the lease expired before its keys were written")
-	}
-	require.NoError(t, err)
-	return w, member, stopRenewals
-}
-
-func requireExpiryOnAFilledDisk(t *testing.T, runBeforeFilling func(*workload, *localcluster.Member)) {
-	w, member, stopRenewals := startMemberWithRenewedLease(t)
-	runBeforeFilling(w, member)
-	w.fillDiskAndReserve(member, 6<<20)
-	stopRenewals()
-
-	w.waitUntil("the keys of the lease are deleted", func() bool {
-		require.False(t, strings.Contains(member.ReadLogTail(), "delete fewer keys at a time"), "the expired lease keeps its keys")
-		return w.writer.hasKeyCount(w.newContext(), 0)
-	})
 }
 
 // startMemberWithASmallerDisk writes keys whose tombstones fit on a majority, and exceed the free space of the member of reader.

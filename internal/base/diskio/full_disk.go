@@ -2,6 +2,7 @@ package diskio
 
 import (
 	"errors"
+	"os"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -16,7 +17,7 @@ func IsDiskFull(err error) bool {
 const WriteCategoryOptional vfs.DiskWriteCategory = "optional"
 
 // SpaceWaiter is called after an operation has failed on a full disk. It may block, and reports whether to repeat
-// the operation. isOptional is true for WriteCategoryOptional and for Pebble's tables.
+// the operation. isOptional is true for WriteCategoryOptional, Pebble's tables, directories and hard links.
 type SpaceWaiter func(cause error, isOptional bool) (shouldRetry bool)
 
 // WithSpaceWaiter returns fs with operations that call waitForSpace on a full disk, which then acts like a slow one.
@@ -58,6 +59,14 @@ func (f waitingFS) OpenReadWrite(path string, category vfs.DiskWriteCategory, op
 
 func (f waitingFS) Rename(oldPath, newPath string) error {
 	return f.waiter.retryOperation(false, func() error { return f.FS.Rename(oldPath, newPath) })
+}
+
+func (f waitingFS) Link(oldPath, newPath string) error {
+	return f.waiter.retryOperation(true, func() error { return f.FS.Link(oldPath, newPath) })
+}
+
+func (f waitingFS) MkdirAll(directory string, mode os.FileMode) error {
+	return f.waiter.retryOperation(true, func() error { return f.FS.MkdirAll(directory, mode) })
 }
 
 func (f waitingFS) Unwrap() vfs.FS { return f.FS }

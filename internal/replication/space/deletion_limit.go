@@ -97,13 +97,13 @@ func (l *DeletionLimit) Run(ctx context.Context) {
 	defer measurements.Wait()
 	measurements.Go(func() {
 		for interval := time.Duration(0); wait.SleepFor(ctx, interval) == nil; interval = checkInterval {
-			if l.store.GetFormat() >= version.Format3 {
-				l.disk.enableSecondaryReserves()
-			}
-			if sizes, err := l.store.MeasureDeletionSizes(ctx); err == nil {
-				l.sizes.Store(&sizes)
-				l.disk.setDeletionSizes(sizes)
-			}
+			l.disk.measureDeletionSizes(func() (mvcc.DeletionSizes, error) {
+				sizes, err := l.store.MeasureDeletionSizes(ctx)
+				if err == nil {
+					l.sizes.Store(&sizes)
+				}
+				return sizes, err
+			})
 		}
 	})
 	for interval := time.Duration(0); wait.SleepFor(ctx, interval) == nil; interval = capacityReportInterval {
@@ -156,7 +156,7 @@ func (l *DeletionLimit) takeAllowance(sizeBytes int64) bool {
 	l.allowanceMutex.Lock()
 	defer l.allowanceMutex.Unlock()
 	if current, compacted := l.store.GetRevisions(); compacted != l.allowanceRevision || compacted == current {
-		l.allowanceBytes, l.allowanceRevision = l.disk.marginBytes/allowanceDivisor, compacted
+		l.allowanceBytes, l.allowanceRevision = l.disk.limits.marginBytes/allowanceDivisor, compacted
 	}
 	if sizeBytes > l.allowanceBytes {
 		return false
@@ -207,7 +207,7 @@ func (l *DeletionLimit) executeCall(call capacityCall, members []consensus.Membe
 	l.ledger.addReport(call.Member, call.AppliedIndex, call.Capacity)
 	l.ledger.addReport(status.ID, status.AppliedIndex, l.disk.getDeletionCapacity())
 	// One nearly full disk must prevent neither an expiry nor a step of the documented recovery.
-	request := deletionRequest{sizeBytes: call.SizeBytes, leasedBytes: call.LeasedBytes, maxMajorityOnlyBytes: call.LeasedBytes + l.disk.marginBytes/exhaustedMarginDivisor}
+	request := deletionRequest{sizeBytes: call.SizeBytes, leasedBytes: call.LeasedBytes, maxMajorityOnlyBytes: call.LeasedBytes + l.disk.limits.logBytes}
 	sizes := l.sizes.Load()
 	if sizes != nil {
 		request.maxMajorityOnlyBytes += sizes.UnleasedBytes / deletableKeyDivisor
@@ -215,7 +215,7 @@ func (l *DeletionLimit) executeCall(call capacityCall, members []consensus.Membe
 	response := l.ledger.reserveBytes(call.Reservation, request, members, status)
 	if sizes != nil {
 		// The margin covers the keys that are created until the next report.
-		allKeysBytes := sizes.LeasedBytes + sizes.UnleasedBytes + l.disk.marginBytes
+		allKeysBytes := sizes.LeasedBytes + sizes.UnleasedBytes + l.disk.limits.marginBytes
 		majority := l.ledger.reserveBytes(0, deletionRequest{maxMajorityOnlyBytes: allKeysBytes}, members, status)
 		response.IsUnlimited, response.AreRangesUnlimited = majority.UnreservedBytes >= allKeysBytes, response.UnreservedBytes >= allKeysBytes
 	}

@@ -54,7 +54,7 @@ func (c *deletionCluster) startMembers(t *testing.T, capacitiesMebibytes ...int)
 	for index, capacityMebibytes := range capacitiesMebibytes {
 		disk, fs := openTestDisk(t)
 		fs.freeMebibytes = 0
-		disk.measureSpace()
+		disk.measureUsage()
 		fs.freeMebibytes = uint64(marginMebibytes + capacityMebibytes)
 		member := deletionMember{c, consensus.NodeID(index + 1)}
 		c.members, c.limits = append(c.members, consensus.Member{ID: member.id}), append(c.limits, NewDeletionLimit(member, c, disk))

@@ -160,14 +160,15 @@ func (m *Monitor) runDiskChecks(ctx context.Context, alarmSignal wait.Signal) {
 		if m.options.Disk.IsNearlyFull() {
 			_ = m.options.Node.DeleteUnneededSegments() // The node stops itself after an error.
 		}
-		space, freeBytes := m.options.Disk.measureSpace()
-		voter := m.options.Node.ReportDiskSpace(space, m.options.Disk.getUsableBytes(freeBytes))
+		usage := m.options.Disk.measureUsage()
+		// Zero would mean to the leader that no reserve is in use.
+		voter := m.options.Node.ReportDiskSpace(usage.space, max(usage.usableBytes-m.options.Disk.limits.exhaustedBytes, 1))
 		m.voterUsingReserve.Store(uint64(voter))
-		m.diskSpace.Store(uint32(space))
+		m.diskSpace.Store(uint32(usage.space))
 		if voter != 0 {
 			alarmSignal.Notify()
 		}
-		if interval = checkInterval; freeBytes < nearlyFullBytes {
+		if interval = checkInterval; usage.growthBytes < nearlyFullBytes {
 			interval = nearlyFullCheckInterval
 		}
 	}

@@ -35,7 +35,7 @@ func runMonitorForOneSecond(t *testing.T, monitor *Monitor) (alarmedMember conse
 }
 
 func TestReportedReserveExcludesTheExhaustionThreshold(t *testing.T) {
-	for freeMebibytes, expectedBytes := range map[uint64]int64{10: 2 << 20, 8: 1} {
+	for freeMebibytes, expectedBytes := range map[uint64]int64{26: 2 << 20, 24: 1} {
 		synctest.Test(t, func(t *testing.T) {
 			disk, fs := openTestDisk(t)
 			fs.freeMebibytes = freeMebibytes

@@ -19,7 +19,7 @@ import (
 
 const testMemberID consensus.NodeID = 7
 
-// fixedUsageFS has a reserve of 256 MiB and a margin of 64 MiB.
+// fixedUsageFS allocates nothing. Its Disk has a base reserve of 256 MiB and a margin of 64 MiB.
 type fixedUsageFS struct {
 	vfs.FS
 	freeMebibytes uint64
@@ -36,18 +36,15 @@ func openTestDisk(t *testing.T) (*Disk, *fixedUsageFS) {
 	return disk, fs
 }
 
-func TestReserveFollowsFreeSpace(t *testing.T) {
+func TestStateFollowsUsableSpace(t *testing.T) {
 	const available, low, exhausted = consensus.DiskSpaceAvailable, consensus.DiskSpaceLow, consensus.DiskSpaceExhausted
 	disk, fs := openTestDisk(t)
 	for _, step := range []struct {
 		freeMebibytes uint64
 		expected      consensus.DiskSpace
-	}{{64, available}, {63, low}, {335, low}, {336, available}, {80, available}, {0, low}, {8, low}, {7, exhausted}, {15, exhausted}, {16, low}} {
+	}{{320, available}, {319, low}, {335, low}, {336, available}, {24, low}, {23, exhausted}, {31, exhausted}, {32, low}} {
 		fs.freeMebibytes = step.freeMebibytes
-		space, _ := disk.measureSpace()
-		require.Equal(t, step.expected, space, "freeMebibytes=%d", step.freeMebibytes)
-		_, err := fs.Stat("/reserve")
-		require.Equal(t, space == available, err == nil)
+		require.Equal(t, step.expected, disk.measureUsage().space, "freeMebibytes=%d", step.freeMebibytes)
 	}
 }
 

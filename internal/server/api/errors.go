@@ -8,6 +8,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"levee.example/levee/internal/base/diskio"
 	"levee.example/levee/internal/replication/consensus"
 	"levee.example/levee/internal/resource/budget"
 	"levee.example/levee/internal/storage/mvcc"
@@ -61,6 +62,9 @@ func convertError(err error, class methodClass) error {
 	}
 	if errors.Is(err, lease.ErrTooManyLeases) || errors.Is(err, apply.ErrTooManyAlarms) || errors.Is(err, mvcc.ErrDeletionTooLarge) {
 		return status.Errorf(codes.ResourceExhausted, "levee: %v", err)
+	}
+	if diskio.IsDiskFull(err) {
+		return rpctypes.ErrGRPCNoSpace
 	}
 	if errors.Is(err, execute.ErrKeyTooLarge) || errors.Is(err, apply.ErrComparesTooExpensive) {
 		return status.Errorf(codes.InvalidArgument, "levee: %v", err)

@@ -132,7 +132,7 @@ func (m *Member) startParts() error {
 	m.registerOperationMetrics(applier.GetOperationCounts())
 	m.snapshots = snapshot.NewManager(snapshot.Options{
 		Directory: m.storage.directory, Log: m.storage.log, Store: m.storage.store, OnInstalled: applier.Reload, CheckSendable: m.hashChecker.CheckSendable,
-		GetReleasableBytes: m.storage.disk.GetDeletionReserveBytes, DiskReserve: m.storage.disk, Scheduler: m.scheduler, Logger: m.logger, Registerer: m.registry,
+		GetReleasableBytes: m.storage.disk.GetReleasableBytes, Scheduler: m.scheduler, Logger: m.logger, Registerer: m.registry,
 	})
 	if err := m.startConsensus(applier); err != nil {
 		return err

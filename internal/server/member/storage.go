@@ -56,6 +56,7 @@ func (m *Member) openStorage() error {
 	if err != nil {
 		return errors.Join(err, directory.Close())
 	}
+	directory.WrapFS(disk.WrapDirectoryFS)
 	m.storage = &storage{directory: directory, disk: disk}
 	m.stopSteps = append(m.stopSteps, directory.Close, m.quarantineIfCorrupt)
 	if err := m.refuseDivergedDirectory(); err != nil {
@@ -98,7 +99,7 @@ func (m *Member) openGeneration(generation datadir.Generation) (err error) {
 	m.storage.store, err = mvcc.Open(mvcc.Options{
 		IndexBytes: m.plan.IndexBytes, IndexCache: m.plan.IndexCache, ValueStoreBytes: m.plan.ValueStoreBytes, CopyDelay: m.settings.ValueCopyDelay,
 		MaxIndexFileCount: m.plan.Descriptors.IndexFileCount, IndexTables: m.plan.IndexTables, DataLimit: budget.DataLimit(m.plan.TotalBytes),
-		FS: disk.WrapFS(vfs.Default), Directory: generation.StorePath, Log: m.storage.log, Disk: disk,
+		FS: disk.WrapFS(vfs.Default), Directory: generation.StorePath, Log: m.storage.log, Disk: disk, Reserve: disk,
 		Scheduler: m.scheduler, OnFatalError: m.fail, OnReadError: m.startReadErrorMonitor(), Logger: m.logger, Registerer: m.registry,
 	})
 	if err != nil {

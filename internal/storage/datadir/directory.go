@@ -141,6 +141,9 @@ func (d *Directory) Close() error { return d.lock.Close() }
 // GetFS returns the file system that the directory's paths refer to.
 func (d *Directory) GetFS() vfs.FS { return d.fs }
 
+// WrapFS replaces the file system by the result of wrap. It must precede any concurrent use.
+func (d *Directory) WrapFS(wrap func(vfs.FS) vfs.FS) { d.fs = wrap(d.fs) }
+
 // GetFreeBytes returns the free space of the directory's file system, or
 // math.MaxInt64 if it has no fixed size.
 func (d *Directory) GetFreeBytes() (int64, error) { return diskio.GetFreeBytes(d.fs, d.path) }

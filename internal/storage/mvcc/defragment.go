@@ -2,6 +2,7 @@ package mvcc
 
 import (
 	"context"
+	"syscall"
 	"time"
 
 	"levee.example/levee/internal/base/wait"
@@ -17,9 +18,25 @@ func (s *Store) CollectGarbage(ctx context.Context) error { return s.collectGarb
 // Defragment is CollectGarbage that also removes what the events of the compaction revision
 // superseded, unless a Pin protects it. Otherwise etcd's recovery from a full disk (delete, compact
 // at the current revision, defragment) would free nothing. Those events stay, and ReadValues
-// returns ErrCompacted for their Previous versions. Concurrent calls share a run.
+// returns ErrCompacted for their Previous versions. Concurrent calls share a run. It fails on a full disk.
 func (s *Store) Defragment(ctx context.Context) error {
-	return s.defragmentations.RunTask(ctx, func() error { return s.collectGarbage(ctx, true) })
+	// Pebble repeats a flush that does not fit, so that error never reaches a caller.
+	earlierFailureCount := s.options.Reserve.GetFailedWriteCount()
+	checkWrites := func() error {
+		if s.options.Reserve.GetFailedWriteCount() > earlierFailureCount {
+			return syscall.ENOSPC
+		}
+		return nil
+	}
+	return wait.RunWhile(ctx, flushPollInterval, checkWrites, func(ctx context.Context) error {
+		return s.defragmentations.RunTask(ctx, func() error {
+			// The copier holds copyMutex while it waits for a flush, and ctx cannot end a wait for that mutex.
+			if err := s.FlushIndex(ctx); err != nil {
+				return err
+			}
+			return s.collectGarbage(ctx, true)
+		})
+	})
 }
 
 func (s *Store) collectGarbage(ctx context.Context, shouldPurge bool) error {

@@ -68,6 +68,8 @@ type Options struct {
 	DataLimit budget.DataLimit
 	// Disk limits the temporary use of disk space. The default has no limit.
 	Disk Disk
+	// Reserve is the member's preallocated disk space. The default has none.
+	Reserve DiskReserve
 	// CopyDelay is the interval at which the index is flushed and new values are copied from the log
 	// to the value store. A version that is superseded within the same interval is never copied.
 	// It also bounds the log that a restart replays.
@@ -93,6 +95,7 @@ type Options struct {
 
 func (o *Options) applyDefaults() {
 	o.FS = cmp.Or(o.FS, vfs.Default)
+	o.Reserve = cmp.Or[DiskReserve](o.Reserve, noDiskReserve{})
 	o.IndexBytes = cmp.Or(o.IndexBytes, defaultIndexBytes)
 	o.IndexCache = cmp.Or(o.IndexCache, budget.NewFixedCache(budget.GetIndexCacheBytes(o.IndexBytes)))
 	o.IndexTables = cmp.Or(o.IndexTables, budget.NewFixedCache(0))

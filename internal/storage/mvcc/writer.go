@@ -176,6 +176,7 @@ func (w *Writer) addEvent(event *storedEvent, latest *keyState) error {
 		}
 		if version.Lease != NoLease {
 			w.batch.attachKey(version.Lease, version.Key)
+			w.spaceCheck.attachedBytes += GetDeletionSizeBytes(version.Key, version.Lease)
 		}
 	}
 	w.eventRow = appendEvent(w.eventRow, event)
@@ -250,6 +251,7 @@ func (w *Writer) Commit(applied AppliedState) error {
 		return err
 	}
 	w.engine.published.Store(published)
+	w.reserveTombstones()
 	if published.revision != previous.revision {
 		w.store.notifyRevisionWaiters()
 	}

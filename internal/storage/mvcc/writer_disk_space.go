@@ -3,7 +3,6 @@ package mvcc
 import (
 	"context"
 	"errors"
-	"sync"
 	"time"
 
 	"levee.example/levee/internal/base/diskio"
@@ -16,6 +15,8 @@ const pendingDeletionDivisor = 4
 // blockedReclamationTimeout limits the time for which the Writer waits for readers.
 const blockedReclamationTimeout = time.Second
 
+var errReclamationBlocked = errors.New("a pin or a checkpoint blocks physical compaction")
+
 // spaceCheck tracks how far the Writer's deletions are ahead of physical compaction.
 type spaceCheck struct {
 	// deletedBytes is the sum of GetDeletionSizeBytes since the Writer saw purgedRevision.
@@ -26,6 +27,15 @@ type spaceCheck struct {
 	nextCheckBytes  int64
 	// attemptedRevision is the last compaction revision that the Writer has waited for.
 	attemptedRevision Revision
+	// attachedBytes is the sum of GetDeletionSizeBytes over the keys that the open write has attached to leases.
+	attachedBytes int64
+}
+
+func (w *Writer) reserveTombstones() {
+	if check := &w.spaceCheck; check.attachedBytes > 0 {
+		w.engine.options.Reserve.ReserveTombstones(check.attachedBytes)
+		check.attachedBytes = 0
+	}
 }
 
 // freeCompactedSpace completes the published compaction if deletions have taken much of the disk's reserve. A member
@@ -58,21 +68,18 @@ func (w *Writer) freeCompactedSpace() error {
 // reclaimUnlessBlocked is reclaimAndFree, but gives up without an error if a pin or a checkpoint keeps the space in use.
 // Their readers, such as a backup, can take any time.
 func (e *engine) reclaimUnlessBlocked(ctx context.Context, revision Revision) error {
-	unblocked, cancel := context.WithCancel(ctx)
-	var monitor sync.WaitGroup
-	monitor.Go(func() {
-		defer cancel()
-		for unblockedTime := time.Now(); time.Since(unblockedTime) < blockedReclamationTimeout && wait.SleepFor(unblocked, pinPollInterval) == nil; {
-			if !e.store.pins.hasPinBelow(revision) && !e.values.AreMergesPaused(e.getMergeConditions()) {
-				unblockedTime = time.Now()
-			}
+	unblockedTime := time.Now()
+	checkUnblocked := func() error {
+		if !e.store.pins.hasPinBelow(revision) && !e.values.AreMergesPaused(e.getMergeConditions()) {
+			unblockedTime = time.Now()
+		} else if time.Since(unblockedTime) >= blockedReclamationTimeout {
+			return errReclamationBlocked
 		}
-	})
-	err := e.reclaimAndFree(unblocked, revision)
-	cancel()
-	monitor.Wait()
-	if errors.Is(err, context.Canceled) {
-		return ctx.Err()
+		return nil
+	}
+	err := wait.RunWhile(ctx, pinPollInterval, checkUnblocked, func(ctx context.Context) error { return e.reclaimAndFree(ctx, revision) })
+	if errors.Is(err, errReclamationBlocked) {
+		return nil
 	}
 	return err
 }

@@ -39,11 +39,9 @@ type Options struct {
 	CheckSendable func() error
 	// GetReleasableBytes returns the allocated disk space that becomes free while a snapshot is written. It may be nil.
 	GetReleasableBytes func() int64
-	// DiskReserve may be nil.
-	DiskReserve DiskReserve
-	Scheduler   *admission.Scheduler
-	Logger      *slog.Logger
-	Registerer  prometheus.Registerer
+	Scheduler          *admission.Scheduler
+	Logger             *slog.Logger
+	Registerer         prometheus.Registerer
 }
 
 // Manager implements consensus.Snapshots and takes backups. Each transfer uses
@@ -68,7 +66,6 @@ func NewManager(options Options) *Manager {
 	if options.GetReleasableBytes == nil {
 		options.GetReleasableBytes = func() int64 { return 0 }
 	}
-	options.DiskReserve = cmp.Or[DiskReserve](options.DiskReserve, noDiskReserve{})
 	factory := promauto.With(options.Registerer)
 	return &Manager{
 		options:     options,

@@ -21,17 +21,6 @@ import (
 // ErrNoSpace reports a snapshot that does not fit on the disk.
 var ErrNoSpace = errors.New("not enough disk space for the snapshot")
 
-// DiskReserve is the part of space.Disk that lets an incoming snapshot use the space of the reserve file.
-type DiskReserve interface {
-	GetUsableReserveBytes() int64
-	UpdateReserves()
-}
-
-type noDiskReserve struct{}
-
-func (noDiskReserve) GetUsableReserveBytes() int64 { return 0 }
-func (noDiskReserve) UpdateReserves()              {}
-
 // checkFreeSpace requires a tenth more than the files, for the writes that follow an installation.
 func checkFreeSpace(directory *datadir.Directory, manifest *archive.Manifest, releasableBytes int64) error {
 	freeBytes, err := directory.GetFreeBytes()
@@ -100,14 +89,7 @@ func (m *Manager) Receive(ctx context.Context, stream io.Reader) (consensus.Stag
 	}
 	staged := &stagedSnapshot{manager: m, generation: generation, manifest: manifest}
 	verifyState := func() error { return m.verifyState(generation.Path, manifest) }
-	// The snapshot takes only as much of the reserve as the removal of the old data frees afterwards.
-	oldDataBytes := m.options.Store.GetSizeBytes() + m.options.Log.GetSizeBytes()
-	releasableBytes := m.options.GetReleasableBytes() + min(m.options.DiskReserve.GetUsableReserveBytes(), oldDataBytes)
-	runScheduledStep := m.newStepRunner(ctx, admission.Replication)
-	runStep := func(step func() error) error {
-		m.options.DiskReserve.UpdateReserves()
-		return runScheduledStep(step)
-	}
+	releasableBytes, runStep := m.options.GetReleasableBytes(), m.newStepRunner(ctx, admission.Replication)
 	if err := extractArchive(m.options.Directory, generation, reader, releasableBytes, runStep, verifyState); err != nil {
 		return nil, errors.Join(fmt.Errorf("receive the snapshot at index %d: %w", manifest.AppliedIndex, err), staged.Discard())
 	}

@@ -1,0 +1,46 @@
+package space
+
+import (
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"levee.example/levee/internal/base/diskio"
+)
+
+// writeRetryInterval separates the attempts of a write for which the reserve has no space either.
+const writeRetryInterval = 50 * time.Millisecond
+
+// WrapFS returns fs with writes that take space from the reserve and then wait, instead of failing with ENOSPC.
+// Neither the log nor Pebble survives that error.
+func (d *Disk) WrapFS(fs vfs.FS) vfs.FS {
+	return diskio.WithSpaceWaiter(fs, func(cause error, isOptional bool) bool {
+		return d.reserve.ReleaseForWrite(cause, d.limits.logBytes) || d.waitForSpace(isOptional)
+	})
+}
+
+// WrapLogFS is WrapFS for the Raft log, whose required writes can take all of the reserve.
+func (d *Disk) WrapLogFS(fs vfs.FS) vfs.FS {
+	return diskio.WithSpaceWaiter(fs, func(cause error, isOptional bool) bool {
+		return !isOptional && d.reserve.ReleaseForWrite(cause, 0) || d.waitForSpace(isOptional)
+	})
+}
+
+// WrapDirectoryFS is WrapFS for the identity and for snapshots, whose writes fail instead of waiting.
+func (d *Disk) WrapDirectoryFS(fs vfs.FS) vfs.FS {
+	return diskio.WithSpaceWaiter(fs, func(cause error, _ bool) bool { return d.reserve.ReleaseForWrite(cause, d.limits.logBytes) })
+}
+
+func (d *Disk) waitForSpace(isOptional bool) (shouldRetry bool) {
+	d.failedWriteCount.Add(1)
+	d.warning.Do(func() { d.logger.Warn("a write waits for disk space", "directory", d.directory) })
+	// An optional write is delayed too, because Pebble repeats a failed flush at once.
+	time.Sleep(writeRetryInterval)
+	return !isOptional && !d.isStopping.Load()
+}
+
+// GetFailedWriteCount implements mvcc.DiskReserve.
+func (d *Disk) GetFailedWriteCount() uint64 { return d.failedWriteCount.Load() }
+
+// StopWaiting makes the writes of WrapFS fail on a full disk, so that the member can stop.
+func (d *Disk) StopWaiting() { d.isStopping.Store(true) }
