@@ -1,0 +1,41 @@
+# A restore is told which cluster it replaces
+
+**Problem.** When a member of another cluster dials a restored member, only one of the two clusters may serve. Release 0.3.0 chose from founding clocks, names, URLs, tokens,
+the cluster record and whether the restored log had a write. Five tests of it were expected to fail: in three, a backup or two clusters served, and in two, a healthy cluster was suspended.
+Each earlier fix had added an input ([the first of them](bugs/former-majority-after-restore.md)).
+
+**Decision.** `replication/identity` compares cluster IDs only. A restore suspends the cluster that wrote its backup, or that `--replaces-cluster-id` names.
+If any cluster serves and is not suspended in that way, the restored cluster suspends itself. Both suspensions are stored, and `levee serve --replaces-cluster-id` ends either.
+
+| Question | Chosen | Rejected, by reasoning |
+|---|---|---|
+| The named cluster serves at the restore's first start | The restore suspends itself | Suspending the named cluster: an operator who restores one member to repair it would stop a healthy majority, and serve the backup. Waiting with a timeout: the backup serves at that majority's next outage |
+| A rebooted restored member has no leader yet | It suspends no caller, because it may be an image of an abandoned restore | Letting both continue until it has a leader: both then serve until the next dial |
+| Where a conflict is stored | In the identity at once, then in the log | Only locally: the other restored members resume when the dialed one dies. Only in the log: there is none before the founding |
+| The remedy | A flag of `levee serve` | A second restore, which copies all data to change one ID |
+| Which dials count | Every dial for a voter | Only those of an advertised URL: behind address translation, or with the default URL, two clusters serve |
+| A caller before 0.3.0, which lists no voters | One query for its member list | Counting every call, so that a learner's URL suspends the restore |
+
+**What failed.**
+
+- The `suspend` and `replace` requests were sent once per request timeout. With 48 test processes on one core, a failed connection dropped one in 2 of 45 runs. They are now repeated after an election timeout; 48 of 48 runs passed with 12 processes on two cores.
+- Two tests suspended their restored cluster, because their listeners outlive a member and had queued the handshakes of killed ones. The former rules had hidden that with a timeout.
+- One run with a learner left over from before a restore never served, and its logs were lost. The first guess was the learner's stale leader, which it presents for up to an election timeout.
+  So a conflict that no majority has confirmed is retracted if its callers return without a leader within 5 election timeouts. The guess was not confirmed: 163 further runs without the retraction passed.
+  The one other failure, in 114 runs with it, had logs: an unrelated cluster on the same machine listed the member's port.
+
+**Cost.**
+
+- That failure is the price of the rule. An unrelated serving cluster that dials a reused address suspends a restored cluster until its operator acts, however old the restore is. Separate peer certificate authorities prevent it.
+- A mistaken restore of a cluster's own backup, founded while that cluster is down or paused, suspends it. Before, a restore without writes stopped instead.
+- The server has about 240 more lines: the inference is gone, and storage, two changes and the flags are new.
+- Requests run no new code. Times for an etcd snapshot of one key, restored on one of three former members, in three alternating runs on four shared cores:
+
+| | 0.3.0 | 0.4.0 |
+|---|---|---|
+| `levee snapshot restore` | 118, 97, 66 ms | 140, 87, 91 ms |
+| From the start to `/readyz` | 1,074, 1,072, 1,084 ms | 1,091, 1,069, 1,087 ms |
+| From the start of the former members to the first suspension | 58, 56, 57 ms | 80, 52, 62 ms |
+
+**What remains.** An image of a restore's only voter equals a reboot of it, so it suspends the cluster that it names. A former member's suspension is not in the log, because it ends when the voter connects.
+A former majority that never reaches the restore therefore resumes after the only member that did has stopped.
