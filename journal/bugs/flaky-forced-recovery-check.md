@@ -4,6 +4,9 @@
 - **Symptom.** `TestSpaceAndRecoveryFaults/forced-recovery` reported that the recovered keys were those of no revision.
 - **Cause.** The survivor had led when it was killed. Its log ended with a write whose client got no answer, and which the next leader replaced. `--force-new-cluster` commits the whole log,
   as it must: the survivor cannot know which of those entries were acknowledged. That write's value was the only one that the old cluster never had.
-- **Fix.** After a forced recovery, the keys may differ from a revision by the writes that were pending at it. Restores are checked as before. The saved history now passes, and fails without any one of nine sampled keys that have no lease.
-- **Limit.** The checker does not evaluate the conditions or the order of those writes, and counts every earlier failed write as pending. So such a delete hides the loss of a key in its range.
-- **Test.** `TestForcedRecoveryMayIncludeOnlyPendingWrites`.
+- **First fix, too loose.** Each key could differ from a revision by any action of a pending write, and every earlier failed write counted as pending. So one failed delete hid the loss of any key in its range.
+- **Fix.** The checker searches for the log's tail. It executes pending writes on its model, each at most once, with their conditions, and the result must equal the recovered keys in every field, revisions included.
+  A write is no longer pending once it was applied, or refused before the revision's own write began. Keys with a lease, which were ignored, are compared too, unless all keys of that lease are gone.
+- **Cost.** The search is exponential in the writes that leave no trace. A recovered `mod_revision` fixes the position of its write, and commuting orders are visited once. After 100,000 states the check fails.
+- **Limit.** A delete that timed out and was never applied can explain the absence of exactly the keys that it would remove. No client can tell that from a delayed request, and the check of an ordinary history accepts the same.
+- **Tests.** `TestForcedRecoveryMayIncludeOnlyPendingWrites`, `TestOnlyAPossibleDeleteExplainsAMissingKey`, `TestAppliedDeleteDoesNotExplainALaterLoss`.

@@ -93,6 +93,16 @@ func (m *model) appendRevision(events []history.Event) {
 	m.revision++
 }
 
+// removeLastRevision undoes appendRevision(events).
+func (m *model) removeLastRevision(events []history.Event) {
+	for _, event := range events {
+		key := event.KeyValue.Key
+		m.versions[key], m.eventsByKey[key] = m.versions[key][:len(m.versions[key])-1], m.eventsByKey[key][:len(m.eventsByKey[key])-1]
+	}
+	m.events = m.events[:len(m.events)-len(events)]
+	m.revision--
+}
+
 // outcome is what a transaction must return and change.
 type outcome struct {
 	isSucceeded bool

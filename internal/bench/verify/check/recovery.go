@@ -51,58 +51,23 @@ func (c *checker) checkRecovery(recovery *history.Recovery) {
 	}
 }
 
-// findRecoveredRevision returns the first revision that has the recovered keys. It ignores
-// the keys of leases, which may have expired between the recovery and the first read.
+// findRecoveredRevision returns the first revision that has the recovered keys. After a forced
+// recovery, the uncommitted tail of the survivor's log may follow that revision.
 func (c *checker) findRecoveredRevision(recovery *history.Recovery) (revision int64, isFound bool) {
-	hasLease := func(keyValue history.KeyValue) bool { return keyValue.Lease != 0 }
-	recovered := slices.DeleteFunc(slices.Clone(recovery.FirstRead.KeyValues), hasLease)
+	recovered := newRecoveredState(history.NewPrefixRange(c.history.KeyPrefix), recovery.FirstRead.KeyValues)
 	var lastPutRevision int64
-	for _, keyValue := range recovered {
+	for _, keyValue := range recovered.keyValues {
 		lastPutRevision = max(lastPutRevision, keyValue.ModRevision)
 	}
 	for revision = max(recovery.LowestRevision, lastPutRevision); c.model.hasRevision(revision); revision++ {
-		if slices.Equal(recovered, slices.DeleteFunc(c.model.readRange(history.NewPrefixRange(c.history.KeyPrefix), revision), hasLease)) {
+		if recovered.matchesKeyValues(c.model.readRange(recovered.allKeys, revision)) {
 			return revision, true
 		}
 	}
 	for revision = recovery.LowestRevision; recovery.IsForced && c.model.hasRevision(revision); revision++ {
-		if c.isExplainedByPendingWrites(recovered, revision) {
+		if c.isExplainedByLogTail(recovered, revision) {
 			return revision, true
 		}
 	}
 	return 0, false
-}
-
-// isExplainedByPendingWrites reports whether recovered, which has no leased keys, differs from revision only by the writes that were pending then.
-func (c *checker) isExplainedByPendingWrites(recovered []history.KeyValue, revision int64) bool {
-	pending, recoveredKeys := c.findPendingActions(revision), map[string]bool{}
-	for _, keyValue := range recovered {
-		recoveredKeys[keyValue.Key] = true
-		isWrite := func(action history.Action) bool {
-			return action.Kind == history.ActionPut && action.Keys.Start == keyValue.Key && action.ValueHash == keyValue.ValueHash
-		}
-		if keyValue != c.model.readKey(keyValue.Key, revision) && (keyValue.ModRevision <= revision || !slices.ContainsFunc(pending, isWrite)) {
-			return false
-		}
-	}
-	return !slices.ContainsFunc(c.model.readRange(history.NewPrefixRange(c.history.KeyPrefix), revision), func(expected history.KeyValue) bool {
-		return expected.Lease == 0 && !recoveredKeys[expected.Key] && !slices.ContainsFunc(pending, func(action history.Action) bool {
-			return (action.Kind == history.ActionDelete || action.Lease != 0) && action.Keys.Contains(expected.Key)
-		})
-	})
-}
-
-// findPendingActions returns the actions of the writes that can follow revision in a log whose end the cluster has replaced.
-// Such a write began before the cluster's next revision, and has no acknowledged change up to revision.
-// A member proposes a replaced write again, so the cluster can later have refused it, or failed its conditions.
-func (c *checker) findPendingActions(revision int64) (actions []history.Action) {
-	nextIndex := slices.IndexFunc(c.history.Revisions, func(next history.Revision) bool { return next.Number > revision })
-	for index := range c.history.Writes {
-		write := &c.history.Writes[index]
-		isIncomplete := write.Error != nil || write.HeaderRevision > revision || write.HeaderRevision == revision && !claimsRevision(write)
-		if isIncomplete && (nextIndex < 0 || write.StartTime < c.history.Revisions[nextIndex].ReceiveTime) {
-			actions = slices.Concat(actions, write.Then, write.Else)
-		}
-	}
-	return actions
 }
