@@ -17,3 +17,23 @@ commands. That is some 50 times slower than the host, so it checks behavior and 
 **Found by accident.** In the first boot the disk did not mount, so the data went to a tmpfs, and all three members were OOM-killed within seconds
 with 8 MB of anonymous memory each: the preallocated log and reserve files were charged to their cgroups. Several distributions keep `/tmp` in
 memory, so `levee dev` and `levee-bench` would have failed there in the same way. They now default to `/var/tmp`.
+
+## Reading the cgroup without a library
+
+**Problem.** Three pieces of code located the cgroup: `automemlimit` for the hard limit, `containerd/cgroups` for the figures, and a loop of ours for `memory.high`.
+They disagreed. The limit came from any ancestor, and the figures from the member's own cgroup. Under version 2 that cgroup may lack the memory controller,
+and the library then returned zeros without an error, so dirty pages and sockets went unmonitored. The limit was also read only once.
+
+| Option | Result |
+|---|---|
+| Keep both libraries, and walk the ancestors to find the holder | A fourth lookup. Neither library says which cgroup holds the limit. The server keeps linking eBPF and D-Bus |
+| Locate the cgroup with `procfs`, and read its files | Chosen. One walk gives both limits and their holder. Ten modules leave `go.mod`. `levee dev` writes its few files directly too |
+
+**A lowered limit.** The monitor rereads the limits every 200 ms, and computes its targets from the part of the budget that they permit. One member of 1 GiB
+had its limit lowered to 400 MiB after its start (`levee-bench storm --members=1 --scale=0.1 --prefixes=1 --controllers=40 --memory-limit=1GiB`, one run each).
+Release 0.3.0 reached 398 MiB and was OOM-killed. With the change, the peak was 255 MiB and the storm took 3.8 s.
+
+**Cost.** One or two small reads for each ancestor, five times a second.
+
+**Not done.** Pool floors and fixed queues keep the sizes of the original budget, so a limit below their sum can still kill the member. A changed CPU quota is not followed.
+The version 2 reader was tested on mock directories, and the version 2 writer of `localcluster` was not run again under QEMU.

@@ -11,8 +11,11 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sync/errgroup"
 
 	"levee.example/levee/internal/base/cgroupstat"
+	"levee.example/levee/internal/base/wait/waittest"
 	"levee.example/levee/internal/bench/verify/verifytest"
 	"levee.example/levee/internal/resource/budget"
 	"levee.example/levee/internal/tools/localcluster"
@@ -25,22 +28,26 @@ func TestCgroupV1ContainerIsMonitored(t *testing.T) {
 		require.EqualValues(t, 512*mebibyte, budget.GetDefaultBytes())
 		require.NoError(t, budget.CheckCgroupLimit(512*mebibyte+1))
 		require.ErrorContains(t, budget.CheckCgroupLimit(513*mebibyte), "exceeds the cgroup's memory limit of 512 MiB")
-		_, err := cgroupstat.OpenOwn()
+		own, err := cgroupstat.FindOwn("memory")
 		require.NoError(t, err)
+		memory, err := own.ReadMemory()
+		require.NoError(t, err)
+		require.EqualValues(t, 4096, memory.DirtyBytes)
 		return
 	}
 	for name, path := range map[string]string{"private namespace": "/", "host namespace": "/docker/0123"} {
 		t.Run(name, func(t *testing.T) {
 			root := t.TempDir()
 			for name, content := range map[string]string{
-				"proc/self/cgroup":                           "4:memory:" + path + "\n",
-				"proc/self/mountinfo":                        "30 25 0:26 " + path + " /sys/fs/cgroup/memory ro,nosuid master:9 - cgroup cgroup rw,memory\n",
-				"proc/self/uid_map":                          "0 0 4294967295\n",
+				"proc/1/cgroup":                              "4:memory:" + path + "\n",
+				"proc/1/mountinfo":                           "30 25 0:26 " + path + " /sys/fs/cgroup/memory ro,nosuid master:9 - cgroup cgroup rw,memory\n",
+				"sys/fs/cgroup/memory/memory.stat":           "total_dirty 4096\n",
 				"sys/fs/cgroup/memory/memory.limit_in_bytes": "536870912\n",
 			} {
 				require.NoError(t, os.MkdirAll(filepath.Dir(filepath.Join(root, name)), 0o700))
 				require.NoError(t, os.WriteFile(filepath.Join(root, name), []byte(content), 0o600))
 			}
+			require.NoError(t, os.Symlink("1", filepath.Join(root, "proc", "self")))
 			command := exec.Command(os.Args[0], "-test.run=^TestCgroupV1ContainerIsMonitored$")
 			command.Env = append(os.Environ(), "LEVEE_TEST_MOCK_ROOT="+root)
 			command.SysProcAttr = &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWUSER, UidMappings: []syscall.SysProcIDMap{{HostID: os.Getuid(), Size: 1}}}
@@ -52,9 +59,7 @@ func TestCgroupV1ContainerIsMonitored(t *testing.T) {
 
 func TestBudgetAboveCgroupLimitIsRefused(t *testing.T) {
 	t.Parallel()
-	if os.Geteuid() != 0 {
-		t.Skip("creating a cgroup needs root")
-	}
+	skipWithoutRoot(t)
 	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
 	defer cancel()
 	cluster, err := localcluster.Start(ctx, localcluster.Options{
@@ -65,6 +70,34 @@ func TestBudgetAboveCgroupLimitIsRefused(t *testing.T) {
 		require.NoError(t, cluster.Close())
 	}
 	require.ErrorContains(t, err, "exceeds the cgroup's memory limit of 256 MiB")
+}
+
+func TestMemberFollowsALoweredCgroupLimit(t *testing.T) {
+	skipWithoutRoot(t)
+	const loweredLimitBytes = 400 * mebibyte
+	f := startMember(t, 1024)
+	require.NoError(t, f.SetMemoryLimit(loweredLimitBytes))
+	hasLoweredHeap := func() bool { return f.getMetric("levee_memory_runtime_limit_bytes") < loweredLimitBytes }
+	require.True(t, waittest.PollCondition(hasLoweredHeap, time.Minute, 20*time.Millisecond), "the Go memory limit exceeds loweredLimitBytes")
+	f.putKeys("/k/", 4_000, 30_000, 20)
+	client := f.newClient(f.address)
+	var lists errgroup.Group
+	for range 3 {
+		lists.Go(func() error {
+			_, err := client.Get(verifytest.NewContext(t), "/k/", clientv3.WithPrefix())
+			return err
+		})
+	}
+	require.NoError(t, lists.Wait())
+	usage, err := f.GetUsage()
+	require.NoError(t, err)
+	require.Zero(t, usage.OOMKillCount)
+}
+
+func skipWithoutRoot(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("creating a cgroup needs root")
+	}
 }
 
 // A small process in the member's cgroup, which has no limit near the budget, leaves twice the budget in dirty pages.

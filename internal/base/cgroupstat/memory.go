@@ -1,5 +1,8 @@
-// Package cgroupstat reads the memory figures of a cgroup, in version 1 or 2.
 package cgroupstat
+
+import (
+	"errors"
+)
 
 // Memory is the memory of a cgroup that the kernel cannot free at once.
 type Memory struct {
@@ -19,5 +22,40 @@ func (m Memory) GetNonReclaimableBytes() int64 {
 	return m.AnonymousBytes + m.KernelBytes + m.SocketBytes + m.DirtyBytes + m.SharedMemoryBytes
 }
 
-// Reader returns a cgroup's current memory, and how many of its processes the OOM killer has ended.
-type Reader func() (memory Memory, oomKillCount int64, err error)
+// ReadMemory includes the descendants of c. It fails if c lacks the memory controller.
+func (c Cgroup) ReadMemory() (Memory, error) {
+	stat, err := c.readCounters("memory.stat")
+	if err != nil {
+		return Memory{}, err
+	}
+	if c.IsUnified {
+		usageBytes, err := c.readInteger("memory.current", 0)
+		return Memory{
+			AnonymousBytes: stat["anon"],
+			// The rows for kernel memory vary with the kernel's release, so it is the remainder of usageBytes.
+			KernelBytes:       max(stat["kernel_stack"]+stat["slab_unreclaimable"], usageBytes-stat["anon"]-stat["file"]-stat["sock"]-stat["slab_reclaimable"]),
+			SocketBytes:       stat["sock"],
+			DirtyBytes:        stat["file_dirty"] + stat["file_writeback"],
+			SharedMemoryBytes: stat["shmem"],
+		}, err
+	}
+	kernelBytes, kernelErr := c.readInteger("memory.kmem.usage_in_bytes", 0)
+	socketBytes, socketErr := c.readInteger("memory.kmem.tcp.usage_in_bytes", 0)
+	return Memory{
+		AnonymousBytes:    stat["total_rss"],
+		KernelBytes:       kernelBytes,
+		SocketBytes:       socketBytes,
+		DirtyBytes:        stat["total_dirty"] + stat["total_writeback"],
+		SharedMemoryBytes: stat["total_shmem"],
+	}, errors.Join(kernelErr, socketErr)
+}
+
+// ReadOOMKillCount returns how many processes of c the OOM killer has ended.
+func (c Cgroup) ReadOOMKillCount() (int64, error) {
+	fileName := "memory.oom_control"
+	if c.IsUnified {
+		fileName = "memory.events"
+	}
+	counters, err := c.readCounters(fileName)
+	return counters["oom_kill"], err
+}

@@ -2,10 +2,8 @@ package budget
 
 import (
 	"fmt"
-	"math"
 	"os"
 
-	"github.com/KimMachineGun/automemlimit/memlimit"
 	"github.com/dustin/go-humanize"
 
 	"levee.example/levee/internal/base/cgroupstat"
@@ -14,30 +12,54 @@ import (
 // GetDefaultBytes returns the lower of the hard and the throttling limit of the process's cgroup, or
 // DefaultBytes if it has none.
 func GetDefaultBytes() int64 {
-	if limitBytes := min(getCgroupLimitBytes(), cgroupstat.ReadThrottlingLimitBytes()); limitBytes != noCgroupLimit {
+	if limitBytes := readOwnLimits().GetLowestBytes(); limitBytes != cgroupstat.NoLimit {
 		return limitBytes
 	}
 	return DefaultBytes
 }
 
-const noCgroupLimit = math.MaxInt64
+func getAbsentLimits() cgroupstat.Limits {
+	return cgroupstat.Limits{HardBytes: cgroupstat.NoLimit, ThrottlingBytes: cgroupstat.NoLimit}
+}
 
-func getCgroupLimitBytes() int64 {
-	limitBytes, err := memlimit.FromCgroup()
-	if err != nil {
-		return noCgroupLimit
+// readOwnLimits returns no limit for a process without a readable cgroup.
+func readOwnLimits() cgroupstat.Limits {
+	if own, err := cgroupstat.FindOwn("memory"); err == nil {
+		if limits, err := own.ReadLimits(); err == nil {
+			return limits
+		}
 	}
-	return int64(limitBytes)
+	return getAbsentLimits()
+}
+
+// exceedsHardLimit allows for the kernel's rounding of a limit down to whole pages.
+func exceedsHardLimit(totalBytes int64, limits cgroupstat.Limits) bool {
+	return totalBytes-int64(os.Getpagesize()) >= limits.HardBytes
+}
+
+func exceedsThrottlingLimit(totalBytes int64, limits cgroupstat.Limits) bool {
+	return totalBytes/100*maxUsedPercent > limits.ThrottlingBytes
+}
+
+// getDeficitBytes returns the part of the budget totalBytes that limits do not permit.
+func getDeficitBytes(totalBytes int64, limits cgroupstat.Limits) (deficitBytes int64) {
+	if exceedsHardLimit(totalBytes, limits) {
+		deficitBytes = totalBytes - limits.HardBytes
+	}
+	if exceedsThrottlingLimit(totalBytes, limits) {
+		deficitBytes = max(deficitBytes, totalBytes-limits.ThrottlingBytes/maxUsedPercent*100)
+	}
+	return deficitBytes
 }
 
 // CheckCgroupLimit returns an error if the kernel would kill or throttle a process that stays within totalBytes.
 func CheckCgroupLimit(totalBytes int64) error {
-	// The kernel rounds a limit down to whole pages.
-	if limitBytes := getCgroupLimitBytes(); totalBytes-int64(os.Getpagesize()) >= limitBytes {
+	limits := readOwnLimits()
+	if limitBytes := limits.HardBytes; exceedsHardLimit(totalBytes, limits) {
 		return fmt.Errorf("memory budget %s (%d bytes) exceeds the cgroup's memory limit of %s (%d bytes): lower or omit --memory-budget, or raise the limit",
 			humanize.IBytes(uint64(totalBytes)), totalBytes, humanize.IBytes(uint64(limitBytes)), limitBytes)
 	}
-	if limitBytes := cgroupstat.ReadThrottlingLimitBytes(); totalBytes/100*maxUsedPercent > limitBytes {
+	if limitBytes := limits.ThrottlingBytes; exceedsThrottlingLimit(totalBytes, limits) {
 		return fmt.Errorf("%d%% of the memory budget %s exceed the cgroup's memory.high of %s, above which the kernel stalls the process: lower or omit --memory-budget, or raise memory.high",
 			maxUsedPercent, humanize.IBytes(uint64(totalBytes)), humanize.IBytes(uint64(limitBytes)))
 	}
@@ -51,7 +73,7 @@ func hasRoomForOthers(cgroupLimitBytes, totalBytes int64) bool {
 
 // CheckDataDirectory returns an error if files in directory, which need not exist, would take the memory that the cgroup has for totalBytes.
 func CheckDataDirectory(directory string, totalBytes int64) error {
-	limitBytes := getCgroupLimitBytes()
+	limitBytes := readOwnLimits().HardBytes
 	if hasRoomForOthers(limitBytes, totalBytes) || !cgroupstat.IsMemoryBacked(directory) {
 		return nil
 	}

@@ -13,8 +13,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/prometheus/procfs"
 	"golang.org/x/time/rate"
-
-	"levee.example/levee/internal/base/cgroupstat"
 )
 
 const (
@@ -51,18 +49,15 @@ func (p *Plan) Enforce(ctx context.Context, logger *slog.Logger, registerer prom
 		threadCount := max(minimumThreadCount, min(p.TotalBytes/baseBytesPerThread, baseThreadCount), p.TotalBytes/bytesPerThread)
 		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), int(threadCount)))
 	}
-	readCgroup, err := cgroupstat.OpenOwn()
-	if err != nil {
-		logger.Info("cannot read the cgroup, so only the process's own memory is monitored", "error", err)
-		readCgroup = nil
-	}
-	cgroupLimitBytes := getCgroupLimitBytes()
+	cgroup := newCgroupMonitor(logger, p.TotalBytes)
 	trim := rate.Sometimes{Interval: trimInterval}
 	recordMetrics := registerMonitorMetrics(registerer)
 	var state pressureState
 	for collectionTime := time.Now(); ; {
-		usage, previous := measureMemory(readCgroup), state
-		usage.isCgroupShared = p.isCgroupShared(usage, cgroupLimitBytes)
+		usage, previous := measureProcess(), state
+		cgroupMemory, limits := cgroup.measureCgroup()
+		usage.cgroup, usage.deficitBytes = cgroupMemory, getDeficitBytes(p.TotalBytes, limits)
+		usage.isCgroupShared = p.isCgroupShared(usage, limits.HardBytes)
 		state = p.computePressure(previous, usage, p.GetStatus())
 		recordMetrics(usage, state)
 		debug.SetMemoryLimit(p.getCollectionLimitBytes(state, usage))
@@ -93,12 +88,12 @@ func (p *Plan) Enforce(ctx context.Context, logger *slog.Logger, registerer prom
 }
 
 func (p *Plan) getMonitorInterval(usage memoryUsage) time.Duration {
-	marginBytes := p.TotalBytes*maxUsedPercent/100 - usage.anonymousBytes - p.getKernelBytes(usage)
+	marginBytes := p.getUsableBytes(usage)*maxUsedPercent/100 - usage.anonymousBytes - p.getKernelBytes(usage)
 	return min(max(time.Duration(float64(marginBytes)/burstBytesPerSecond*float64(time.Second)), minMonitorInterval), monitorInterval)
 }
 
-// measureMemory accepts a nil readCgroup.
-func measureMemory(readCgroup cgroupstat.Reader) memoryUsage {
+// measureProcess leaves the cgroup's fields zero.
+func measureProcess() memoryUsage {
 	samples := []metrics.Sample{
 		{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"}, {Name: "/memory/classes/heap/free:bytes"},
 		{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/unused:bytes"}, {Name: "/gc/heap/live:bytes"}, {Name: "/gc/cycles/total:gc-cycles"},
@@ -114,11 +109,6 @@ func measureMemory(readCgroup cgroupstat.Reader) memoryUsage {
 	if process, err := procfs.Self(); err == nil {
 		if status, err := process.NewStatus(); err == nil {
 			usage.anonymousBytes = int64(status.RssAnon)
-		}
-	}
-	if readCgroup != nil {
-		if memory, _, err := readCgroup(); err == nil {
-			usage.cgroup = memory
 		}
 	}
 	return usage

@@ -68,7 +68,7 @@ func TestOnlyACgroupOfTheMemberAloneCounts(t *testing.T) {
 	usage := memoryUsage{anonymousBytes: 450 * mebibyte, cgroup: cgroupstat.Memory{AnonymousBytes: 455 * mebibyte}}
 	require.False(t, plan.isCgroupShared(usage, 1100*mebibyte))
 	require.True(t, plan.isCgroupShared(usage, 8000*mebibyte))
-	require.True(t, plan.isCgroupShared(usage, noCgroupLimit))
+	require.True(t, plan.isCgroupShared(usage, cgroupstat.NoLimit))
 	usage.cgroup.AnonymousBytes *= 2
 	require.True(t, plan.isCgroupShared(usage, 1100*mebibyte))
 }

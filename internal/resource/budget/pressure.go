@@ -23,7 +23,12 @@ type memoryUsage struct {
 	cgroup cgroupstat.Memory
 	// isCgroupShared means that the cgroup's figures include the memory of other processes.
 	isCgroupShared bool
+	// deficitBytes is the part of the budget that a cgroup limit, lowered after the start, no longer permits.
+	deficitBytes int64
 }
+
+// getUsableBytes returns the part of the budget that the cgroup's current limits permit.
+func (p *Plan) getUsableBytes(usage memoryUsage) int64 { return p.TotalBytes - usage.deficitBytes }
 
 // isCgroupShared reports whether the cgroup has other large processes, or room for them. Its dirty
 // pages and slabs may then be theirs, and the kernel has no reason to keep them within the budget.
@@ -73,19 +78,19 @@ func (p *Plan) getCollectionLimitBytes(state pressureState, usage memoryUsage) i
 
 // computePressure is the monitor's policy.
 func (p *Plan) computePressure(previous pressureState, usage memoryUsage, ledger LedgerStatus) pressureState {
-	state, kernelBytes := previous, p.getKernelBytes(usage)
+	state, kernelBytes, usableBytes := previous, p.getKernelBytes(usage), p.getUsableBytes(usage)
 	// The Go runtime gets what the C allocator's planned or actual size leaves, whichever is larger.
 	foreignBytes := usage.getForeignBytes()
 	if !isPebbleOnGoHeap {
 		foreignBytes = max(foreignBytes, p.IndexCache.getStatus().limitBytes+p.getAllocatorOverheadBytes())
 	}
-	processBytes := min(p.TotalBytes*processPercent/100, min(p.TotalBytes*totalPercent/100, p.TotalBytes*maxUsedPercent/100-p.getBurstMarginBytes())-kernelBytes)
-	state.runtimeLimitBytes = max(processBytes-foreignBytes, p.TotalBytes/3)
+	processBytes := min(usableBytes*processPercent/100, min(usableBytes*totalPercent/100, usableBytes*maxUsedPercent/100-p.getBurstMarginBytes())-kernelBytes)
+	state.runtimeLimitBytes = max(processBytes-foreignBytes, usableBytes/3)
 
 	// A change shows only after the next collections, so each one corrects half of the error.
 	if usage.collectionCount != previous.collectionCount {
-		excessBytes := max(usage.liveBytes+p.TotalBytes*minGarbagePercent/100-state.runtimeLimitBytes,
-			usage.anonymousBytes+kernelBytes-p.TotalBytes*maxUsedPercent/100)
+		excessBytes := max(usage.liveBytes+usableBytes*minGarbagePercent/100-state.runtimeLimitBytes,
+			usage.anonymousBytes+kernelBytes-usableBytes*maxUsedPercent/100)
 		if excessBytes > 0 {
 			// Withholding memory that nobody uses releases nothing.
 			state.withheldBytes = max(state.withheldBytes, ledger.UnusedSharedBytes)

@@ -29,6 +29,7 @@ type memoryCgroup interface {
 	processCgroup
 	// readMemoryUsage overwrites the memory fields and OOMKillCount.
 	readMemoryUsage(*Usage) error
+	setMemoryLimit(limitBytes int64) error
 	openDiskCgroup() (diskCgroup, error)
 	// openCPUCgroup limits the member to quotaMicroseconds of CPU time in each cpuPeriodMicroseconds.
 	openCPUCgroup(quotaMicroseconds int64) (processCgroup, error)

@@ -2,12 +2,7 @@ package localcluster
 
 import (
 	"errors"
-	"fmt"
-	"os"
 	"path/filepath"
-
-	"github.com/containerd/cgroups/v3/cgroup1"
-	"github.com/opencontainers/runtime-spec/specs-go"
 
 	"levee.example/levee/internal/base/cgroupstat"
 )
@@ -16,67 +11,67 @@ import (
 // a cgroup that has a socket limit, and is too large to ever apply.
 const unlimitedSocketBytes = int64(1) << 50
 
-// cgroupV1 is a cgroup in the hierarchy of one controller.
-type cgroupV1 struct {
-	// name is the path relative to the cgroup of this process.
-	name       string
-	controller cgroup1.Name
-	cgroup     cgroup1.Cgroup
-}
+// parentV1 is a cluster's cgroup in the memory hierarchy.
+type parentV1 struct{ cgroupDirectory }
 
-func createCgroupV1(name string, controller cgroup1.Name, resources *specs.LinuxResources) (*cgroupV1, error) {
-	cgroup, err := cgroup1.New(cgroup1.NestedPath(name), resources, cgroupstat.WithController(controller))
+func openParentV1(own cgroupDirectory, name string) (cgroupParent, error) {
+	directory, err := own.createSubdirectory(name)
 	if err != nil {
 		return nil, err
 	}
-	if len(cgroup.Subsystems()) == 0 {
-		return nil, fmt.Errorf("the %s controller is not mounted", controller)
-	}
-	return &cgroupV1{name: name, controller: controller, cgroup: cgroup}, nil
+	return parentV1{directory}, nil
 }
 
-func openParentV1(name string) (cgroupParent, error) {
-	parent, err := createCgroupV1(name, cgroup1.Memory, &specs.LinuxResources{})
+func (p parentV1) createChild(name string, memoryLimitBytes int64) (memoryCgroup, error) {
+	directory, err := p.createSubdirectory(name)
 	if err != nil {
 		return nil, err
 	}
-	return parent, nil
-}
-
-func (c *cgroupV1) createChild(name string, memoryLimitBytes int64) (memoryCgroup, error) {
-	child, err := createCgroupV1(filepath.Join(c.name, name), cgroup1.Memory, &specs.LinuxResources{Memory: &specs.LinuxMemory{
-		Limit:      &memoryLimitBytes,
-		KernelTCP:  new(unlimitedSocketBytes),
-		Swappiness: new(uint64(0)),
-	}})
-	if err != nil {
-		return nil, err
+	child := &cgroupV1{cgroupDirectory: directory, qualifiedName: filepath.Base(p.Directory) + "-" + name}
+	if err := errors.Join(
+		child.setMemoryLimit(memoryLimitBytes),
+		child.writeFile("memory.kmem.tcp.limit_in_bytes", "%d", unlimitedSocketBytes),
+		child.writeFile("memory.swappiness", "0"),
+	); err != nil {
+		return nil, errors.Join(err, child.remove())
 	}
 	return child, nil
 }
 
-func (c *cgroupV1) addProcess(processID int) error { return c.cgroup.AddProc(uint64(processID)) }
+// cgroupV1 is a member's cgroup in the hierarchy of one controller.
+type cgroupV1 struct {
+	cgroupDirectory
+	// qualifiedName names the member's cgroups in the hierarchies that have no parentV1.
+	qualifiedName string
+}
 
-func (c *cgroupV1) readMemoryUsage(usage *Usage) (err error) {
-	usage.Memory, usage.OOMKillCount, err = cgroupstat.NewReaderV1(c.cgroup)()
-	return err
+func (c *cgroupV1) setMemoryLimit(limitBytes int64) error {
+	return c.writeFile("memory.limit_in_bytes", "%d", limitBytes)
 }
 
 // createInHierarchy creates the member's cgroup in the hierarchy of another controller.
-func (c *cgroupV1) createInHierarchy(controller cgroup1.Name, resources *specs.LinuxResources) (*cgroupV1, error) {
-	return createCgroupV1(filepath.Dir(c.name)+"-"+filepath.Base(c.name), controller, resources)
+func (c *cgroupV1) createInHierarchy(controller string) (*cgroupV1, error) {
+	own, err := cgroupstat.FindOwn(controller)
+	if err != nil {
+		return nil, err
+	}
+	directory, err := cgroupDirectory{own}.createSubdirectory(c.qualifiedName)
+	return &cgroupV1{cgroupDirectory: directory, qualifiedName: c.qualifiedName}, err
 }
 
 func (c *cgroupV1) openCPUCgroup(quotaMicroseconds int64) (processCgroup, error) {
-	cpu, err := c.createInHierarchy(cgroup1.Cpu, &specs.LinuxResources{CPU: &specs.LinuxCPU{Quota: &quotaMicroseconds, Period: new(uint64(cpuPeriodMicroseconds))}})
+	cpu, err := c.createInHierarchy("cpu")
 	if err != nil {
 		return nil, err
+	}
+	if err := errors.Join(cpu.writeFile("cpu.cfs_period_us", "%d", cpuPeriodMicroseconds), cpu.writeFile("cpu.cfs_quota_us", "%d", quotaMicroseconds)); err != nil {
+		return nil, errors.Join(err, cpu.remove())
 	}
 	return cpu, nil
 }
 
 func (c *cgroupV1) openDiskCgroup() (diskCgroup, error) {
-	disk, err := c.createInHierarchy(cgroup1.Blkio, &specs.LinuxResources{})
+	disk, err := c.createInHierarchy("blkio")
 	if err != nil {
 		return nil, err
 	}
@@ -88,18 +83,10 @@ func (c *cgroupV1) setDiskLimit(path string, limit DiskLimit) error {
 	if err != nil {
 		return err
 	}
-	newLimits := func(rate uint64) []specs.LinuxThrottleDevice {
-		return []specs.LinuxThrottleDevice{{LinuxBlockIODevice: specs.LinuxBlockIODevice{Major: major, Minor: minor}, Rate: rate}}
+	setRate := func(name string, rate uint64) error {
+		return c.writeFile("blkio.throttle."+name+"_device", "%d:%d %d", major, minor, rate)
 	}
-	return c.cgroup.Update(&specs.LinuxResources{BlockIO: &specs.LinuxBlockIO{
-		ThrottleReadBpsDevice: newLimits(limit.ReadBytesPerSecond), ThrottleWriteBpsDevice: newLimits(limit.WriteBytesPerSecond),
-		ThrottleReadIOPSDevice: newLimits(limit.OperationsPerSecond), ThrottleWriteIOPSDevice: newLimits(limit.OperationsPerSecond),
-	}})
-}
-
-func (c *cgroupV1) remove() error {
-	if err := c.cgroup.Delete(); err != nil && !errors.Is(err, cgroup1.ErrCgroupDeleted) && !errors.Is(err, os.ErrNotExist) {
-		return fmt.Errorf("remove %s cgroup %q: %w", c.controller, c.name, err)
-	}
-	return nil
+	return errors.Join(
+		setRate("read_bps", limit.ReadBytesPerSecond), setRate("write_bps", limit.WriteBytesPerSecond),
+		setRate("read_iops", limit.OperationsPerSecond), setRate("write_iops", limit.OperationsPerSecond))
 }

@@ -223,6 +223,16 @@ func (m *Member) SetDiskLimit(limit DiskLimit) (err error) {
 	return m.diskCgroup.setDiskLimit(m.cluster.options.DataDirectory, limit)
 }
 
+// SetMemoryLimit changes the hard limit of the member's cgroup, whether the member runs or not.
+func (m *Member) SetMemoryLimit(limitBytes int64) error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.cgroup == nil {
+		return fmt.Errorf("set the memory limit of %s: the member has no cgroup", m.Name)
+	}
+	return m.cgroup.setMemoryLimit(limitBytes)
+}
+
 // close kills the process and removes the member's cgroups.
 func (m *Member) close() error {
 	m.isRemoved.Store(true)

@@ -5,20 +5,12 @@ import (
 	"os"
 	"syscall"
 
-	"github.com/containerd/cgroups/v3"
 	"golang.org/x/sys/unix"
 )
 
 // newProcessAttributes makes the kernel kill a member if this process dies without calling Close.
 func newProcessAttributes() *syscall.SysProcAttr {
 	return &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
-}
-
-func openCgroupParent(name string) (cgroupParent, error) {
-	if cgroups.Mode() == cgroups.Unified {
-		return openParentV2(name)
-	}
-	return openParentV1(name)
 }
 
 // getDiskDevice returns the numbers of the whole disk that holds path, because
