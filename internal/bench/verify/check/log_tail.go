@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"hash/maphash"
 	"maps"
 	"slices"
@@ -9,8 +10,8 @@ import (
 	"levee.example/levee/internal/bench/verify/history"
 )
 
-// maxTailStateCount limits the search from one revision. A search that reaches it explains nothing, so the check fails.
-const maxTailStateCount = 100_000
+// maxTailStateCount limits the searches from all revisions together. If they reach it, the check fails.
+const maxTailStateCount = 20_000
 
 // findPendingWrites returns the writes that can follow revision in a log whose tail the cluster has replaced.
 // Such a write began before the cluster's next revision, and had no outcome up to revision. A member proposes a
@@ -55,17 +56,34 @@ type tailSearch struct {
 	seed          maphash.Seed
 }
 
-// isExplainedByLogTail reports whether recovered results from revision and a sequence of the writes that were pending then.
-func (c *checker) isExplainedByLogTail(recovered *recoveredState, revision int64) bool {
-	if slices.ContainsFunc(recovered.keyValues, func(keyValue history.KeyValue) bool {
-		return keyValue.ModRevision <= revision && keyValue != c.model.readKey(keyValue.Key, revision)
-	}) {
-		return false
+// findLogTailStart returns the last revision from lowestRevision on that a sequence of pending writes turns into recovered.
+func (c *checker) findLogTailStart(recovered *recoveredState, lowestRevision int64) (revision int64, isFound bool) {
+	revision = c.model.revision
+	for _, keyValue := range recovered.keyValues {
+		if keyValue != c.model.readKey(keyValue.Key, keyValue.ModRevision) {
+			revision = min(revision, keyValue.ModRevision-1)
+		}
 	}
-	search := tailSearch{
+	visitedStates := map[uint64]bool{}
+	for ; revision >= lowestRevision && c.model.hasRevision(revision) && len(visitedStates) < maxTailStateCount; revision-- {
+		isReplaced := func(keyValue history.KeyValue) bool {
+			return keyValue.ModRevision <= revision && keyValue != c.model.readKey(keyValue.Key, revision)
+		}
+		if slices.ContainsFunc(recovered.keyValues, isReplaced) {
+			continue
+		}
+		if search := c.newTailSearch(recovered, revision, visitedStates); search.extendSequence(maphash.Comparable(search.seed, revision)) {
+			return revision, true
+		}
+	}
+	return 0, false
+}
+
+func (c *checker) newTailSearch(recovered *recoveredState, revision int64, visitedStates map[uint64]bool) *tailSearch {
+	search := &tailSearch{
 		recovered: recovered, pending: c.findPendingWrites(revision),
 		branch: newModel(&history.History{InitialRevision: revision, InitialState: c.model.readRange(recovered.allKeys, revision)}),
-		isUsed: map[*history.Write]bool{}, visitedStates: map[uint64]bool{}, seed: maphash.MakeSeed(),
+		isUsed: map[*history.Write]bool{}, visitedStates: visitedStates, seed: maphash.MakeSeed(),
 	}
 	for _, write := range search.pending {
 		for _, action := range slices.Concat(write.Then, write.Else) {
@@ -74,7 +92,7 @@ func (c *checker) isExplainedByLogTail(recovered *recoveredState, revision int64
 	}
 	slices.Sort(search.branch.keys)
 	search.branch.keys = slices.Compact(search.branch.keys)
-	return search.extendSequence(0)
+	return search
 }
 
 // extendSequence reports whether the current sequence, or an extension of it, gives the recovered keys.
@@ -88,15 +106,37 @@ func (s *tailSearch) extendSequence(stateHash uint64) bool {
 	if s.recovered.matchesKeyValues(current) {
 		return true
 	}
+	return slices.ContainsFunc(s.findSteps(current), func(step tailStep) bool { return s.tryStep(step, stateHash) })
+}
+
+// tailStep is a possible next revision of the tail.
+type tailStep struct {
+	// write is nil for the removal of a lease.
+	write            *history.Write
+	events           []history.Event
+	deadlineRevision int64
+}
+
+// findSteps returns the steps that can follow the keys current, with the earliest deadlineRevision first.
+// In that order, the search rarely has to backtrack.
+func (s *tailSearch) findSteps(current []history.KeyValue) (steps []tailStep) {
+	addStep := func(write *history.Write, events []history.Event) {
+		if len(events) == 0 || !s.recovered.permitsEvents(events) {
+			return
+		}
+		step := tailStep{write: write, events: events, deadlineRevision: optionalStepDeadline}
+		for _, event := range events {
+			if s.recovered.requiresRemoval(event.KeyValue) && !s.canRemoveKey(event.KeyValue.Key) {
+				return
+			}
+			step.deadlineRevision = min(step.deadlineRevision, s.recovered.getDeadlineRevision(event))
+		}
+		steps = append(steps, step)
+	}
 	for _, write := range s.pending {
-		if s.isUsed[write] {
-			continue
+		if !s.isUsed[write] {
+			addStep(write, s.branch.executeTransaction(write.Transaction, s.branch.revision).events)
 		}
-		s.isUsed[write] = true
-		if s.tryRevision(s.branch.executeTransaction(write.Transaction, s.branch.revision).events, stateHash^maphash.Comparable(s.seed, write)) {
-			return true
-		}
-		s.isUsed[write] = false
 	}
 	removals := map[int64][]history.Event{}
 	for _, keyValue := range current {
@@ -104,15 +144,18 @@ func (s *tailSearch) extendSequence(stateHash uint64) bool {
 			removals[keyValue.Lease] = append(removals[keyValue.Lease], newDeleteEvent(keyValue.Key, s.branch.revision+1))
 		}
 	}
-	return slices.ContainsFunc(slices.Sorted(maps.Keys(removals)), func(lease int64) bool { return s.tryRevision(removals[lease], stateHash) })
+	writeStepCount := len(steps)
+	for _, lease := range slices.Sorted(maps.Keys(removals)) {
+		addStep(nil, removals[lease])
+	}
+	// The removals stay last, because a lease can also have ended after the tail.
+	slices.SortStableFunc(steps[:writeStepCount], func(a, b tailStep) int { return cmp.Compare(a.deadlineRevision, b.deadlineRevision) })
+	return steps
 }
 
-// tryRevision extends the sequence by events, and restores branch if that fails.
-func (s *tailSearch) tryRevision(events []history.Event, stateHash uint64) bool {
-	if len(events) == 0 || !s.recovered.permitsEvents(events) || slices.ContainsFunc(events, s.isUnremovablePut) {
-		return false
-	}
-	for _, event := range events {
+// tryStep searches from the current sequence followed by step.
+func (s *tailSearch) tryStep(step tailStep, stateHash uint64) bool {
+	for _, event := range step.events {
 		if previous := s.branch.readKey(event.KeyValue.Key, s.branch.revision); previous.Version != 0 {
 			stateHash ^= maphash.Comparable(s.seed, previous)
 		}
@@ -120,19 +163,19 @@ func (s *tailSearch) tryRevision(events []history.Event, stateHash uint64) bool 
 			stateHash ^= maphash.Comparable(s.seed, event.KeyValue)
 		}
 	}
-	s.branch.appendRevision(events)
-	defer s.branch.removeLastRevision(events)
-	return s.extendSequence(stateHash ^ maphash.Comparable(s.seed, s.branch.revision))
+	s.isUsed[step.write] = true
+	defer delete(s.isUsed, step.write)
+	s.branch.appendRevision(step.events)
+	defer s.branch.removeLastRevision(step.events)
+	return s.extendSequence(stateHash ^ maphash.Comparable(s.seed, step.write) ^ maphash.Comparable(s.seed, s.branch.revision))
 }
 
-// isUnremovablePut reports whether event writes a version that was not recovered, and that no unused write or lease can replace.
-func (s *tailSearch) isUnremovablePut(event history.Event) bool {
-	written := event.KeyValue
-	changesKey := func(action history.Action) bool {
-		return action.Kind != history.ActionGet && action.Keys.Contains(written.Key)
+// canRemoveKey reports whether an unused write deletes key, or attaches it to a lease.
+func (s *tailSearch) canRemoveKey(key string) bool {
+	removesKey := func(action history.Action) bool {
+		return (action.Kind == history.ActionDelete || action.Lease != 0) && action.Keys.Contains(key)
 	}
-	return !event.IsDelete && written != s.recovered.byKey[written.Key] && !s.recovered.hasEndedLease(written) &&
-		!slices.ContainsFunc(s.pending, func(write *history.Write) bool {
-			return !s.isUsed[write] && (slices.ContainsFunc(write.Then, changesKey) || slices.ContainsFunc(write.Else, changesKey))
-		})
+	return slices.ContainsFunc(s.pending, func(write *history.Write) bool {
+		return (slices.ContainsFunc(write.Then, removesKey) || slices.ContainsFunc(write.Else, removesKey)) && !s.isUsed[write]
+	})
 }

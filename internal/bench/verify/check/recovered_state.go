@@ -1,9 +1,17 @@
 package check
 
 import (
+	"math"
 	"slices"
 
 	"levee.example/levee/internal/bench/verify/history"
+)
+
+const (
+	// tailEndDeadline is the deadline of a change that must occur somewhere in the tail.
+	tailEndDeadline = math.MaxInt64 - 1
+	// optionalStepDeadline is the deadline of a change that no recovered key needs.
+	optionalStepDeadline = math.MaxInt64
 )
 
 // recoveredState indexes the first read after a recovery.
@@ -35,16 +43,41 @@ func (s *recoveredState) matchesKeyValues(expected []history.KeyValue) bool {
 	return slices.Equal(s.keyValues, slices.DeleteFunc(slices.Clone(expected), s.hasEndedLease))
 }
 
-// permitsEvents reports whether the events of one revision write every recovered version of that revision, and replace no earlier one.
+// permitsEvents reports whether the events of one revision write every recovered version of that revision, and contradict no other.
 func (s *recoveredState) permitsEvents(events []history.Event) bool {
 	revision, matchCount := events[0].KeyValue.ModRevision, 0
 	for _, event := range events {
 		recovered, isRecovered := s.byKey[event.KeyValue.Key]
 		if recovered == event.KeyValue {
 			matchCount++
-		} else if isRecovered && recovered.ModRevision <= revision {
+		} else if isRecovered && !canPrecedeVersion(event.KeyValue, recovered) {
 			return false
 		}
 	}
 	return matchCount == s.countByRevision[revision]
+}
+
+// canPrecedeVersion reports whether a key can have the version or deletion earlier before the version later.
+func canPrecedeVersion(earlier, later history.KeyValue) bool {
+	return earlier.ModRevision < later.ModRevision && earlier.ValueHash != later.ValueHash &&
+		(earlier.ModRevision < later.CreateRevision || earlier.CreateRevision == later.CreateRevision && earlier.Version < later.Version)
+}
+
+// requiresRemoval reports whether written is a version whose key a later revision must delete.
+func (s *recoveredState) requiresRemoval(written history.KeyValue) bool {
+	return written.Version != 0 && !s.hasEndedLease(written) && written.CreateRevision != s.byKey[written.Key].CreateRevision
+}
+
+// getDeadlineRevision returns the revision by which the key needs a change like event, which permitsEvents has accepted.
+func (s *recoveredState) getDeadlineRevision(event history.Event) int64 {
+	recovered, isRecovered := s.byKey[event.KeyValue.Key]
+	switch {
+	case event.IsDelete && !isRecovered:
+		return tailEndDeadline
+	case event.IsDelete || event.KeyValue.ModRevision == recovered.CreateRevision:
+		return recovered.CreateRevision
+	case event.KeyValue.CreateRevision == recovered.CreateRevision:
+		return recovered.ModRevision
+	}
+	return optionalStepDeadline
 }

@@ -64,10 +64,8 @@ func (c *checker) findRecoveredRevision(recovery *history.Recovery) (revision in
 			return revision, true
 		}
 	}
-	for revision = recovery.LowestRevision; recovery.IsForced && c.model.hasRevision(revision); revision++ {
-		if c.isExplainedByLogTail(recovered, revision) {
-			return revision, true
-		}
+	if recovery.IsForced {
+		return c.findLogTailStart(recovered, recovery.LowestRevision)
 	}
 	return 0, false
 }
