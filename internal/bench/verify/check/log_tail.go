@@ -66,10 +66,7 @@ func (c *checker) findLogTailStart(recovered *recoveredState, lowestRevision int
 	}
 	visitedStates := map[uint64]bool{}
 	for ; revision >= lowestRevision && c.model.hasRevision(revision) && len(visitedStates) < maxTailStateCount; revision-- {
-		isReplaced := func(keyValue history.KeyValue) bool {
-			return keyValue.ModRevision <= revision && keyValue != c.model.readKey(keyValue.Key, revision)
-		}
-		if slices.ContainsFunc(recovered.keyValues, isReplaced) {
+		if !recovered.hasCurrentVersions(c.model, revision) {
 			continue
 		}
 		if search := c.newTailSearch(recovered, revision, visitedStates); search.extendSequence(maphash.Comparable(search.seed, revision)) {

@@ -43,6 +43,13 @@ func (s *recoveredState) matchesKeyValues(expected []history.KeyValue) bool {
 	return slices.Equal(s.keyValues, slices.DeleteFunc(slices.Clone(expected), s.hasEndedLease))
 }
 
+// hasCurrentVersions reports whether each recovered version up to revision is current at that revision of reference.
+func (s *recoveredState) hasCurrentVersions(reference *model, revision int64) bool {
+	return !slices.ContainsFunc(s.keyValues, func(keyValue history.KeyValue) bool {
+		return keyValue.ModRevision <= revision && keyValue != reference.readKey(keyValue.Key, revision)
+	})
+}
+
 // permitsEvents reports whether the events of one revision write every recovered version of that revision, and contradict no other.
 func (s *recoveredState) permitsEvents(events []history.Event) bool {
 	revision, matchCount := events[0].KeyValue.ModRevision, 0

@@ -59,7 +59,8 @@ func (c *checker) findRecoveredRevision(recovery *history.Recovery) (revision in
 	for _, keyValue := range recovered.keyValues {
 		lastPutRevision = max(lastPutRevision, keyValue.ModRevision)
 	}
-	for revision = max(recovery.LowestRevision, lastPutRevision); c.model.hasRevision(revision); revision++ {
+	// A replaced version never returns, so the loop ends at the first revision that lacks one.
+	for revision = max(recovery.LowestRevision, lastPutRevision); c.model.hasRevision(revision) && recovered.hasCurrentVersions(c.model, revision); revision++ {
 		if recovered.matchesKeyValues(c.model.readRange(recovered.allKeys, revision)) {
 			return revision, true
 		}
