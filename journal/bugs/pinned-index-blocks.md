@@ -15,8 +15,8 @@ Lookups had no bounds, so they also opened the tables of other kinds of rows.
 - Larger data and index blocks make the indexes [far smaller](index-table-metadata.md). That alone does not help if small groups of keys share long prefixes.
 - After each flush and compaction, the store computes from the tables' properties what one iterator can pin. Reads wait for that much of 3% of the budget, and the Writer starts
   only the parallel lookups that fit. While more than two flushed memtables are kept, new reads wait for the open ones. `TestReadsWaitForTheMemoryOfTheirIterators` shows the wait.
-- The iterators of the Writer, of background work and of compactions cannot wait: they nest, or they are Pebble's. Instead, flushes wait while level 0 would pin more than half of that
-  limit and a compaction is running, which stalls all writers of the index. `TestLongKeysStallWritesBeforeLevel0IsDeep` shows it.
+- The iterators of the Writer, of background work and of compactions cannot wait: they nest, or they are Pebble's. Instead, all writes to the index [wait](../index-package.md) while level 0 would pin more than half of that
+  limit and a compaction is running. `TestLongKeysStallWritesBeforeLevel0IsDeep` shows it.
 - Lookups are bounded to the key rows, and inline values have tables of their own.
 
 A fixed limit on parallel lookups had been tried before, and still reached 92%: the cost of one lookup varies a hundredfold.

@@ -9,13 +9,11 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"levee.example/levee/internal/storage/index"
 	"levee.example/levee/internal/storage/index/tablemask"
 	"levee.example/levee/internal/storage/mvcc/valuestore"
 	"levee.example/levee/internal/storage/raftlog"
 )
-
-// checkpointCacheBytes is the block cache for reading the state of a checkpoint.
-const checkpointCacheBytes = 1 << 20
 
 // Checkpoint describes a directory that Open accepts, together with the log from FirstNeededSegment
 // through the entry AppliedState.Index.
@@ -40,7 +38,7 @@ func (s *Store) CreateCheckpoint(ctx context.Context, directory string) (*Checkp
 		}
 		checkpoint = e.holdSegments()
 		if err := e.writeCheckpoint(directory, checkpoint); err != nil {
-			writeError = errors.Join(classifyOpenError(err), checkpoint.Close())
+			writeError = errors.Join(index.ClassifyOpenError(err), checkpoint.Close())
 		}
 		return nil
 	})
@@ -79,19 +77,19 @@ func (e *engine) writeCheckpoint(directory string, checkpoint *Checkpoint) error
 	// An open index has its own copy of the table metadata, and the ledger is charged for one.
 	e.checkpointReadMutex.Lock()
 	defer e.checkpointReadMutex.Unlock()
-	index, err := e.openReadOnlyIndex(indexPath)
+	db, err := index.OpenUnverified(e.newIndexOptions(directory))
 	if err != nil {
 		return err
 	}
-	state, stateError := readDurableState(index)
+	state, stateError := readDurableState(db)
 	// Pebble takes the damaged end of a manifest for a torn write.
 	if stateError == nil && state.appliedIndex < flushedIndex {
 		stateError = fmt.Errorf("the manifest of the index ends at entry %d, expected at least %d", state.appliedIndex, flushedIndex)
 	}
-	clusterState, clusterError := readRow(index, []byte(clusterRowKey))
+	clusterState, clusterError := readRow(db, []byte(clusterRowKey))
 	checkpoint.AppliedState = AppliedState{Index: state.appliedIndex, Term: state.appliedTerm, ClusterState: clusterState}
 	checkpoint.Revision, checkpoint.CompactedRevision = state.revision, state.compactedRevision
-	return errors.Join(stateError, clusterError, index.Close())
+	return errors.Join(stateError, clusterError, db.Close())
 }
 
 // VerifyCheckpointFile returns ErrCorrupt if the table or run at path fails its checksums. It reads a
@@ -100,9 +98,5 @@ func VerifyCheckpointFile(fs vfs.FS, path string, content io.Reader, sizeBytes i
 	if !tablemask.IsTable(path) {
 		return classifyError(valuestore.VerifyFile(path, content, sizeBytes))
 	}
-	table, err := openTable(tablemask.WrapFS(fs), path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(classifyError(table.ValidateBlockChecksums()), table.Close())
+	return index.VerifyTable(fs, path)
 }

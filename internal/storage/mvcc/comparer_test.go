@@ -6,6 +6,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/require"
+
+	"levee.example/levee/internal/storage/index"
 )
 
 // User keys are not escaped, so these contain the terminator, the size of a suffix, and each other.
@@ -20,7 +22,7 @@ func TestComparerMeetsPebblesContract(t *testing.T) {
 			rowKeys, suffixes = append(rowKeys, rowKey), append(suffixes, rowKey[len(prefix):])
 		}
 	}
-	comparer := newComparer().EnsureDefaults()
+	comparer := index.NewComparer().EnsureDefaults()
 	require.NoError(t, pebble.CheckComparer(comparer, prefixes, suffixes))
 
 	for index, low := range rowKeys {

@@ -11,6 +11,9 @@ import (
 // purgePinTimeout is how long Defragment waits for readers that are about to pass the compaction revision.
 const purgePinTimeout = time.Second
 
+// failedWritePollInterval is how often Defragment checks for writes that have failed on a full disk.
+const failedWritePollInterval = 10 * time.Millisecond
+
 // CollectGarbage returns the space of all compacted versions to the file system now, which background
 // work would do only once about a third of a run is garbage. Reads and writes continue meanwhile.
 func (s *Store) CollectGarbage(ctx context.Context) error { return s.collectGarbage(ctx, false) }
@@ -28,7 +31,7 @@ func (s *Store) Defragment(ctx context.Context) error {
 		}
 		return nil
 	}
-	return wait.RunWhile(ctx, flushPollInterval, checkWrites, func(ctx context.Context) error {
+	return wait.RunWhile(ctx, failedWritePollInterval, checkWrites, func(ctx context.Context) error {
 		return s.defragmentations.RunTask(ctx, func() error {
 			// The copier holds copyMutex while it waits for a flush, and ctx cannot end a wait for that mutex.
 			if err := s.FlushIndex(ctx); err != nil {

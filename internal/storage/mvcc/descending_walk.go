@@ -20,7 +20,7 @@ func (s *Store) VisitVersionsDescendingInStep(r KeyRange, at Sequence, maxKeyCou
 	if r.IsEmpty() {
 		return 0, nil, checkRetained(at, e.getStateFloor())
 	}
-	defer e.releaseIterator(e.admitIterator(keyTables))
+	defer e.index.ReleaseIterator(e.index.AdmitIterator(keyTables))
 	bounds := getKeyRowBounds(r)
 	iterator, err := e.index.NewIter(&bounds)
 	if err != nil {

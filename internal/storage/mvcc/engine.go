@@ -8,13 +8,13 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"levee.example/levee/internal/base/wait"
 	"levee.example/levee/internal/resource/admission"
+	"levee.example/levee/internal/storage/index"
 	"levee.example/levee/internal/storage/mvcc/valuestore"
 	"levee.example/levee/internal/storage/raftlog"
 )
@@ -27,15 +27,10 @@ type engine struct {
 	limits     limits
 	generation uint32
 
-	indexPath string
-	indexFS   *tableHeadFS
-	tables    tableTracker
-	// iteratorMemory holds limits.iteratorBytes; see admitIterator.
-	iteratorMemory *semaphore.Weighted
 	// valueReadMemory has limits.valueReadBytes.
 	valueReadMemory *semaphore.Weighted
 
-	index     *pebble.DB
+	index     *index.Index
 	values    *valuestore.Store
 	readCache *readCache
 	// flushes coalesces the calls of flushIndex. Each flush replaces the memtable, and blocks the Writer meanwhile.
@@ -118,25 +113,16 @@ func openEngine(store *Store, directory string, generation uint32) (_ *engine, e
 			err = fmt.Errorf("open store in %s: %w", directory, classifyError(err))
 		}
 	}()
-	e.indexPath, e.iteratorMemory = options.FS.PathJoin(directory, IndexDirectoryName), semaphore.NewWeighted(e.limits.iteratorBytes)
 	e.taskContext, e.cancelTasks = context.WithCancel(context.Background())
 	e.valueReadMemory = semaphore.NewWeighted(e.limits.valueReadBytes)
-	if e.values, err = e.openValues(options.FS.PathJoin(directory, ValueDirectoryName)); err != nil {
+	if e.values, err = e.openValues(directory); err != nil {
 		return nil, err
 	}
-	e.tables = tableTracker{changed: wait.NewSignal(), capacityWarning: rate.Sometimes{Interval: time.Minute}}
-	if err := e.checkOpeningMemory(); err != nil {
+	if e.index, err = index.Open(e.newIndexOptions(directory)); err != nil {
 		e.values.Close()
 		return nil, err
 	}
-	if err := e.openSizedIndex(); err != nil {
-		e.values.Close()
-		return nil, err
-	}
-	if _, err = e.measureTables(); err == nil {
-		err = e.recoverState()
-	}
-	if err != nil {
+	if err := e.recoverState(); err != nil {
 		e.values.Close()
 		return nil, errors.Join(err, e.index.Close())
 	}
@@ -200,7 +186,7 @@ func (e *engine) flushIndex(ctx context.Context) error {
 		select {
 		case <-flushed:
 			timer.ObserveDuration()
-			if _, err := e.measureTables(); err != nil {
+			if err := e.index.MeasureTables(); err != nil {
 				return err
 			}
 			return e.refreshDurableState()

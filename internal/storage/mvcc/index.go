@@ -4,19 +4,26 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/bloom"
-	"github.com/cockroachdb/pebble/v2/sstable"
 
 	"levee.example/levee/internal/base/diskio"
 	"levee.example/levee/internal/base/version"
-	"levee.example/levee/internal/storage/index/tablemask"
+	"levee.example/levee/internal/storage/index"
 	"levee.example/levee/internal/storage/mvcc/valuestore"
 	"levee.example/levee/internal/storage/raftlog"
 )
+
+// The rows of each span have tables of their own. Event rows are written in order, so their tables can then
+// move between levels without being rewritten. Inline values are the last span, so no other iterator loads one.
+const (
+	eventTables index.Span = iota
+	keyTables
+	otherTables
+)
+
+// maxIdleSublevelCount is the number of level 0 sublevels at which flattenIndex intervenes.
+const maxIdleSublevelCount = 24
 
 // The subdirectories of a store.
 const (
@@ -24,81 +31,21 @@ const (
 	ValueDirectoryName = "values"
 )
 
-const (
-	level0CompactionDepth = 14
-	// level0StallDepth overlapping files stall apply. Back-pressure is complete well before.
-	level0StallDepth = 64
-	// maxIdleSublevelCount is the number of level 0 sublevels at which flattenIndex intervenes.
-	maxIdleSublevelCount = 24
-	// A table's index has up to one whole row key for each data block, and its top level one for
-	// each index block. So both kinds of block must be well above the default limit of a key.
-	// A data block holds two such keys.
-	dataBlockSizeBytes  = 16<<10 + 512
-	indexBlockSizeBytes = 64 << 10
-)
-
-// newIndexOptions returns Pebble's configuration. journal/storage-layout.md has the measurements behind it.
-func (e *engine) newIndexOptions() *pebble.Options {
-	options, memtableBytes := e.options, e.limits.memtableBytes
-	indexOptions := &pebble.Options{
-		FS:       tablemask.WrapFS(diskio.WithOrderedMarkers(options.FS)),
-		Comparer: newComparer(),
-		// The Raft log is the write-ahead log.
-		DisableWAL:                  true,
-		FormatMajorVersion:          pebble.FormatValueSeparation,
-		Cache:                       e.store.indexCache.blocks,
-		MemTableSize:                uint64(memtableBytes),
-		MemTableStopWritesThreshold: 3,
-		L0CompactionThreshold:       level0CompactionDepth,
-		L0StopWritesThreshold:       level0StallDepth,
-		LBaseMaxBytes:               2 * memtableBytes,
-		CompactionConcurrencyRange:  func() (int, int) { return 1, 2 },
-		MaxOpenFiles:                options.MaxIndexFileCount,
-		MaxManifestFileSize:         4 << 20,
-		Logger:                      pebbleLogger{options},
-		EventListener: &pebble.EventListener{
-			BackgroundError: func(err error) { e.reportBackgroundError("index flush or compaction", err) },
-			// The read that met the corruption returns it too.
-			DataCorruption: func(info pebble.DataCorruptionInfo) {
-				options.Logger.Error("index file is corrupt", "path", info.Path, "error", info.Details)
-			},
-			TableCreated:  e.delayFlush,
-			FlushEnd:      func(pebble.FlushInfo) { e.tables.changed.Notify() },
-			CompactionEnd: func(pebble.CompactionInfo) { e.tables.changed.Notify() },
-		},
+// newIndexOptions describes the index of the store or checkpoint in directory.
+func (e *engine) newIndexOptions(directory string) index.Options {
+	options := e.options
+	return index.Options{
+		FS: options.FS, Directory: options.FS.PathJoin(directory, IndexDirectoryName), IsReadOnly: options.isReadOnly,
+		MemoryBytes: options.IndexBytes, Cache: e.store.indexCache, DataLimit: options.DataLimit, Disk: options.Disk, MaxOpenFileCount: options.MaxIndexFileCount,
+		SpanEndTags:       index.SpanEndTags{eventTables: eventRowTag, keyTables: keyRowTag, otherTables: inlineRowTag - 1},
+		OnBackgroundError: func(err error) { e.reportBackgroundError("index flush or compaction", err) },
+		OnFatalError:      options.OnFatalError, Logger: options.Logger,
 	}
-	for level := range indexOptions.TargetFileSizes {
-		indexOptions.TargetFileSizes[level] = e.limits.tableBytes
-	}
-	indexOptions.Levels[0] = pebble.LevelOptions{
-		BlockSize:          dataBlockSizeBytes,
-		BlockSizeThreshold: minBlockPercent,
-		IndexBlockSize:     e.limits.indexBlockBytes,
-		FilterPolicy:       bloom.FilterPolicy(10),
-		Compression:        func() *sstable.CompressionProfile { return sstable.MinLZCompression },
-	}
-	schema := newKeySchema()
-	indexOptions.KeySchema, indexOptions.KeySchemas = schema.Name, sstable.MakeKeySchemas(schema)
-	indexOptions.Experimental.ReadSamplingMultiplier = -1
-	indexOptions.Experimental.TombstoneDenseCompactionThreshold = -1
-	indexOptions.Experimental.FileCacheShards = 4
-	indexOptions.Experimental.SpanPolicyFunc = getSpanPolicy
-	return indexOptions
-}
-
-// getSpanPolicy keeps each tableKind in separate files. Event rows are written in order, so their files
-// can then move between levels without being rewritten. No iterator over other rows loads an inline value.
-func getSpanPolicy(startKey []byte) (_ pebble.SpanPolicy, endKey []byte, _ error) {
-	policy := pebble.SpanPolicy{DisableValueSeparationBySuffix: true}
-	if kind := getTableKind(startKey); kind != inlineTables {
-		return policy, getUpperBound(lastTags[kind]), nil
-	}
-	return policy, nil, nil
 }
 
 func (e *engine) compactIndex(ctx context.Context) error {
 	e.reclaimedRowBytes.Store(0)
-	return e.compactIndexRange(ctx, []byte{prefixTerminator}, getUpperBound(inlineRowTag))
+	return e.index.CompactRange(ctx, []byte{prefixTerminator}, getUpperBound(inlineRowTag))
 }
 
 // flattenIndex compacts a level 0 that Pebble ignores. Pebble counts the files that overlap at one
@@ -112,23 +59,6 @@ func (e *engine) flattenIndex(ctx context.Context) error {
 	return e.compactIndex(ctx)
 }
 
-type pebbleLogger struct{ options *Options }
-
-func (l pebbleLogger) Infof(format string, arguments ...any) {
-	l.options.Logger.Debug("pebble: " + fmt.Sprintf(format, arguments...))
-}
-
-func (l pebbleLogger) Errorf(format string, arguments ...any) {
-	l.options.Logger.Error("pebble: " + fmt.Sprintf(format, arguments...))
-}
-
-// Fatalf must not return.
-func (l pebbleLogger) Fatalf(format string, arguments ...any) {
-	err := fmt.Errorf("pebble: "+format, arguments...)
-	l.options.OnFatalError(err)
-	panic(err)
-}
-
 // reportBackgroundError ends the process, unless the work can be retried once there is disk space.
 func (e *engine) reportBackgroundError(work string, err error) {
 	if diskio.IsDiskFull(err) {
@@ -140,21 +70,10 @@ func (e *engine) reportBackgroundError(work string, err error) {
 
 // classifyError marks the corruption errors of the lower layers with ErrCorrupt.
 func classifyError(err error) error {
-	if err != nil && !errors.Is(err, ErrCorrupt) &&
-		(pebble.IsCorruptionError(err) || errors.Is(err, valuestore.ErrCorrupt) || errors.Is(err, raftlog.ErrCorrupt)) {
+	if err != nil && !errors.Is(err, ErrCorrupt) && (errors.Is(err, valuestore.ErrCorrupt) || errors.Is(err, raftlog.ErrCorrupt)) {
 		return fmt.Errorf("%w: %w", ErrCorrupt, err)
 	}
-	return err
-}
-
-// classifyOpenError marks as ErrCorrupt every failure of pebble.Open that is not the operating
-// system's. Pebble reports most damaged or missing files without marking them. The value store's
-// manifest has already ruled out an unknown format.
-func classifyOpenError(err error) error {
-	if _, isSystemError := errors.AsType[syscall.Errno](err); isSystemError && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	return fmt.Errorf("%w: %w", ErrCorrupt, err)
+	return index.ClassifyError(err)
 }
 
 // closeIterator closes iterator, and stores the iterator's error in *err. That error takes
@@ -166,8 +85,8 @@ func closeIterator(iterator *pebble.Iterator, err *error) {
 }
 
 // readRow returns a copy of a row's value, or nil if the row does not exist.
-func readRow(index *pebble.DB, rowKey []byte) ([]byte, error) {
-	value, closer, err := index.Get(rowKey)
+func readRow(db pebble.Reader, rowKey []byte) ([]byte, error) {
+	value, closer, err := db.Get(rowKey)
 	if errors.Is(err, pebble.ErrNotFound) {
 		return nil, nil
 	} else if err != nil {
@@ -178,8 +97,8 @@ func readRow(index *pebble.DB, rowKey []byte) ([]byte, error) {
 
 // visitRows calls visit for each row from startKey on whose key starts with the first headerSize
 // bytes of startKey. name is the rest of the row key, without the terminator.
-func visitRows(index *pebble.DB, startKey []byte, headerSize int, visit func(name, value []byte) bool) (err error) {
-	iterator, err := index.NewIter(&pebble.IterOptions{LowerBound: startKey, UpperBound: getUpperBound(startKey[:headerSize]...)})
+func visitRows(db pebble.Reader, startKey []byte, headerSize int, visit func(name, value []byte) bool) (err error) {
+	iterator, err := db.NewIter(&pebble.IterOptions{LowerBound: startKey, UpperBound: getUpperBound(startKey[:headerSize]...)})
 	if err != nil {
 		return err
 	}
@@ -198,8 +117,8 @@ type durableState struct {
 	reclamation reclamationState
 }
 
-func readDurableState(index *pebble.DB) (state durableState, err error) {
-	iterator, err := index.NewIter(&pebble.IterOptions{LowerBound: getUpperBound(metaRowTag - 1), UpperBound: getUpperBound(metaRowTag), OnlyReadGuaranteedDurable: true})
+func readDurableState(db pebble.Reader) (state durableState, err error) {
+	iterator, err := db.NewIter(&pebble.IterOptions{LowerBound: getUpperBound(metaRowTag - 1), UpperBound: getUpperBound(metaRowTag), OnlyReadGuaranteedDurable: true})
 	if err != nil {
 		return state, err
 	}
@@ -219,13 +138,13 @@ func readDurableState(index *pebble.DB) (state durableState, err error) {
 
 // verifyIndexFormat refuses an unknown format. The format row of a new index becomes durable
 // together with its first other rows.
-func verifyIndexFormat(index *pebble.DB) error {
-	stored, err := readRow(index, []byte(formatRowKey))
+func verifyIndexFormat(db *pebble.DB) error {
+	stored, err := readRow(db, []byte(formatRowKey))
 	switch {
 	case err != nil:
 		return err
 	case stored == nil:
-		if err := index.Set([]byte(formatRowKey), encodeFormatRow(version.Format1), pebble.NoSync); !errors.Is(err, pebble.ErrReadOnly) {
+		if err := db.Set([]byte(formatRowKey), encodeFormatRow(version.Format1), pebble.NoSync); !errors.Is(err, pebble.ErrReadOnly) {
 			return err
 		}
 	case !decodeFormatRow(stored).IsSupported():

@@ -71,9 +71,7 @@ func (b *indexBatch) detachKey(lease LeaseID, key []byte) {
 // commitChanges makes the changes visible, but not durable, and empties b.
 func (b *indexBatch) commitChanges() error {
 	if b.err == nil && !b.isEmpty() {
-		if b.err = b.engine.limitTableMetadata(); b.err == nil {
-			b.err = b.batch.Commit(pebble.NoSync)
-		}
+		b.err = b.engine.index.CommitBatch(b.engine.taskContext, b.batch)
 		b.batch.Reset()
 	}
 	return b.err

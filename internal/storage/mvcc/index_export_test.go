@@ -13,8 +13,7 @@ func GetIndexMetrics(s *Store) *pebble.Metrics { return s.engine.Load().index.Me
 
 // MeasureTables makes the checks of the index's capacity current.
 func MeasureTables(t *testing.T, s *Store) {
-	_, err := s.engine.Load().measureTables()
-	require.NoError(t, err)
+	require.NoError(t, s.engine.Load().index.MeasureTables())
 }
 
 // SetCloseFlushTimeout applies to the next Close.
@@ -23,17 +22,17 @@ func SetCloseFlushTimeout(s *Store, timeout time.Duration) {
 }
 
 // GetTableMetadataBytes returns the charge of the last measurement.
-func GetTableMetadataBytes(s *Store) int64 { return s.engine.Load().tables.usage.Load().metadataBytes }
+func GetTableMetadataBytes(s *Store) int64 { return s.engine.Load().index.GetMetadataUsage().SizeBytes }
 
-// IsFlushDelayed reports whether the last measurement stalls flushes.
-func IsFlushDelayed(s *Store) bool { return s.engine.Load().tables.usage.Load().shouldDelayFlush }
+// AreWritesStalled reports whether the last measurement stalls writes.
+func AreWritesStalled(s *Store) bool { return s.engine.Load().index.AreWritesStalled() }
 
 // CanAdmitIterator reports whether a read of keys could start without waiting.
 func CanAdmitIterator(s *Store) bool {
 	e := s.engine.Load()
-	charge, isAdmitted := e.tryAdmitIterator(keyTables)
+	charge, isAdmitted := e.index.TryAdmitIterator(keyTables)
 	if isAdmitted {
-		e.releaseIterator(charge)
+		e.index.ReleaseIterator(charge)
 	}
 	return isAdmitted
 }

@@ -4,14 +4,11 @@ import (
 	"bytes"
 	"encoding/binary"
 
-	"github.com/cockroachdb/pebble/v2"
-
+	"levee.example/levee/internal/storage/index"
 	"levee.example/levee/internal/storage/mvcc/valuestore"
 )
 
-// A row key starts with the tag of its kind. Its prefix ends with prefixTerminator. Only key rows
-// have a suffix, whose last byte is its size. The last byte of any row key therefore gives the size
-// of the suffix, and user keys need no escaping.
+// A row key starts with the tag of its kind. Only key rows have a suffix; see index.PrefixTerminator.
 const (
 	eventRowTag  = 'e' // The sequence of the row's last event.
 	keyRowTag    = 'k' // The user key, then the inverted sequence as suffix.
@@ -20,7 +17,7 @@ const (
 	recordRowTag = 'r' // The table and the record key.
 	inlineRowTag = 'v' // The sequence of a version whose value is inline.
 
-	prefixTerminator  = 0
+	prefixTerminator  = index.PrefixTerminator
 	sequenceSizeBytes = 12
 	suffixSizeBytes   = sequenceSizeBytes + 1
 )
@@ -91,53 +88,4 @@ func getUpperBound(header ...byte) []byte {
 	bound := append(bytes.Clone(header), prefixTerminator)
 	bound[len(header)-1]++
 	return bound
-}
-
-func getPrefixSize(rowKey []byte) int {
-	if len(rowKey) == 0 {
-		return 0
-	}
-	return len(rowKey) - int(rowKey[len(rowKey)-1])
-}
-
-func compareRowKeys(a, b []byte) int {
-	aSize, bSize := getPrefixSize(a), getPrefixSize(b)
-	if aSize == bSize {
-		return bytes.Compare(a, b)
-	}
-	// Prefixes of different sizes are not equal.
-	return bytes.Compare(a[:aSize], b[:bSize])
-}
-
-// appendSeparator appends a short row key in [a, b).
-func appendSeparator(buffer, a, b []byte) []byte {
-	aPrefix, bPrefix := a[:getPrefixSize(a)], b[:getPrefixSize(b)]
-	shortened := append(pebble.DefaultComparer.Separator(buffer, aPrefix, bPrefix), prefixTerminator)
-	if separator := shortened[len(buffer):]; len(separator) < len(a) &&
-		bytes.Compare(aPrefix, separator) < 0 && bytes.Compare(separator, bPrefix) < 0 {
-		return shortened
-	}
-	return append(buffer, a...)
-}
-
-func newComparer() *pebble.Comparer {
-	return &pebble.Comparer{
-		Name:                 "levee.index.v1",
-		Split:                getPrefixSize,
-		Compare:              compareRowKeys,
-		Equal:                bytes.Equal,
-		ComparePointSuffixes: bytes.Compare,
-		CompareRangeSuffixes: bytes.Compare,
-		AbbreviatedKey: func(rowKey []byte) uint64 {
-			return pebble.DefaultComparer.AbbreviatedKey(rowKey[:getPrefixSize(rowKey)])
-		},
-		Separator: appendSeparator,
-		Successor: func(buffer, rowKey []byte) []byte {
-			if len(rowKey) == 0 {
-				return append(buffer, prefixTerminator)
-			}
-			return append(buffer, rowKey...)
-		},
-		ImmediateSuccessor: func(buffer, prefix []byte) []byte { return append(append(buffer, prefix...), prefixTerminator) },
-	}
 }

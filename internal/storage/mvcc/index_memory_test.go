@@ -2,6 +2,7 @@ package mvcc_test
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"regexp"
@@ -175,9 +176,12 @@ func TestLongKeysStallWritesBeforeLevel0IsDeep(t *testing.T) {
 		f.Apply(newRandomKeyPuts(rand.NewChaCha8([32]byte{3}), 400)...)
 	})
 	assert.Eventually(t, func() bool {
-		return isComplete.Load() || mvcc.IsFlushDelayed(f.Store) && mvcc.GetIndexMetrics(f.Store).MemTable.Count >= 3
+		return isComplete.Load() || mvcc.AreWritesStalled(f.Store)
 	}, indexWorkTimeout, time.Millisecond)
 	assert.False(t, waittest.PollCondition(isComplete.Load, time.Second, 10*time.Millisecond))
+	flushContext, cancelFlush := context.WithTimeout(t.Context(), indexWorkTimeout)
+	defer cancelFlush()
+	assert.NoError(t, f.Store.FlushIndex(flushContext), "the stall must not block a flush")
 	assert.Less(t, int(mvcc.GetIndexMetrics(f.Store).Levels[0].Sublevels), 20)
 	close(fs.resumed)
 	writer.Wait()

@@ -64,7 +64,7 @@ func checkRetained(at Sequence, floor Revision) error {
 }
 
 func (e *engine) findKey(key []byte, at Sequence) (state keyState, err error) {
-	defer e.releaseIterator(e.admitIterator(keyTables))
+	defer e.index.ReleaseIterator(e.index.AdmitIterator(keyTables))
 	finder, err := e.newKeyFinder()
 	if err != nil {
 		return state, err

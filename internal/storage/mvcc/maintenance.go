@@ -23,15 +23,15 @@ func (e *engine) startMaintenance() {
 	e.startLoop("merge values", e.mergeSignal, e.mergeDueRuns)
 	e.startLoop("reclaim versions", e.reclamationSignal, func(ctx context.Context) error {
 		// Without further Puts, Pebble would never compact the reclaimed rows.
-		if e.hasRefusedReplicaKey.Swap(false) || e.options.Disk.IsNearlyFull() || e.checkTableMetadata(1) != nil {
+		if e.hasRefusedReplicaKey.Swap(false) || e.options.Disk.IsNearlyFull() || e.index.CheckKeyCapacity() != nil {
 			return e.freeDiskSpace(ctx)
 		}
 		_, err := e.reclaimVersions(ctx, reclamationIdleRatio)
 		return err
 	})
 	e.startLoop("flatten index", nil, e.flattenIndex)
-	e.startLoop("measure index tables", e.tables.changed, e.updateIteratorAdmission)
-	e.startLoop("merge small index tables", nil, e.mergeSmallTables)
+	e.startLoop("measure index tables", e.index.GetTableChanges(), e.index.UpdateIteratorAdmission)
+	e.startLoop("merge small index tables", nil, e.index.MergeSmallTables)
 	e.startLoop("compact sparse range", nil, e.compactSparseRange)
 	e.startLoop("read index state", nil, func(context.Context) error {
 		e.refreshStatistics()

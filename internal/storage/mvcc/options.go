@@ -13,6 +13,7 @@ import (
 
 	"levee.example/levee/internal/resource/admission"
 	"levee.example/levee/internal/resource/budget"
+	"levee.example/levee/internal/storage/index"
 	"levee.example/levee/internal/storage/raftlog"
 )
 
@@ -24,18 +25,12 @@ const (
 	defaultValueStoreBytes = 32 << 20
 	defaultPinTimeout      = 30 * time.Second
 	defaultMaxStepBytes    = 64 << 20
-	minIndexBytes          = 1 << 20
 	minValueStoreBytes     = 64 << 10
-	// tableMetadataDivisor divides Options.IndexBytes to give the limit of the table metadata.
-	tableMetadataDivisor = 3
 )
 
 // Disk describes the free space of the store's file system.
 type Disk interface {
-	// GetMaxStepBytes is constant, and at most GetWorkingSpaceBytes while the disk accepts writes.
-	GetMaxStepBytes() int64
-	// GetWorkingSpaceBytes returns the space that a merge or a copy window may take before it frees any.
-	GetWorkingSpaceBytes() int64
+	index.Disk
 	// IsNearlyFull reports whether all garbage is worth collecting.
 	IsNearlyFull() bool
 	// IsUsingReserve reports whether the remaining space is needed for deleting and compacting. It implies IsNearlyFull.
@@ -115,8 +110,8 @@ func (o *Options) validate() error {
 	if o.Directory == "" || o.Log == nil {
 		violations = append(violations, errors.New("options Directory and Log are required"))
 	}
-	if o.IndexBytes < minIndexBytes {
-		violations = append(violations, fmt.Errorf("IndexBytes (%d) must be >= %d", o.IndexBytes, minIndexBytes))
+	if o.IndexBytes < index.MinMemoryBytes {
+		violations = append(violations, fmt.Errorf("IndexBytes (%d) must be >= %d", o.IndexBytes, index.MinMemoryBytes))
 	}
 	if o.ValueStoreBytes < minValueStoreBytes {
 		violations = append(violations, fmt.Errorf("ValueStoreBytes (%d) must be >= %d", o.ValueStoreBytes, minValueStoreBytes))
@@ -130,15 +125,6 @@ func (o *Options) validate() error {
 // limits holds the sizes that derive from Options.
 type limits struct {
 	memtableBytes int64
-	// tableBytes is the target size of an index table. It is regularTableBytes, unless enlargeTables has raised it.
-	tableBytes, regularTableBytes int64
-	// Adjacent tables below smallTableBytes are merged.
-	smallTableBytes int64
-	indexBlockBytes int
-	// Above tableMetadataBytes, CheckIndexCapacity fails.
-	tableMetadataBytes int64
-	// iteratorBytes limits the blocks that the admitted iterators pin.
-	iteratorBytes int64
 	// valueReadBytes limits the buffers of the admitted reads of values.
 	valueReadBytes int64
 	// batchBytes is the size at which the Writer hands its batch to Pebble.
@@ -155,23 +141,15 @@ type limits struct {
 }
 
 func deriveLimits(o *Options) limits {
-	// A flush is a step too: no measurement of the disk includes the rows that await it.
-	memtableBytes := min(o.IndexBytes/10, 64<<20, max(o.Disk.GetMaxStepBytes(), minIndexBytes))
-	tableBytes := min(memtableBytes, 8<<20)
+	memtableBytes := index.GetMemtableBytes(o.IndexBytes, o.Disk)
 	return limits{
-		memtableBytes:      memtableBytes,
-		tableBytes:         tableBytes,
-		regularTableBytes:  tableBytes,
-		smallTableBytes:    tableBytes / smallTableDivisor,
-		indexBlockBytes:    indexBlockSizeBytes,
-		tableMetadataBytes: o.IndexBytes / tableMetadataDivisor,
-		iteratorBytes:      o.IndexBytes / 6,
-		valueReadBytes:     o.ValueStoreBytes * 2 / 3,
-		batchBytes:         int(min(memtableBytes/8, 256<<10)),
-		readCacheBytes:     o.IndexBytes / 50,
-		latestCacheBytes:   o.IndexBytes * 15 / 100,
-		runBytes:           o.ValueStoreBytes * 36 / 100,
-		copyBatchBytes:     o.ValueStoreBytes * 50 / 100,
-		copyVersionCount:   int(o.ValueStoreBytes * 8 / 100 / (2 * windowVersionSizeBytes)),
+		memtableBytes:    memtableBytes,
+		valueReadBytes:   o.ValueStoreBytes * 2 / 3,
+		batchBytes:       int(min(memtableBytes/8, 256<<10)),
+		readCacheBytes:   o.IndexBytes / 50,
+		latestCacheBytes: o.IndexBytes * 15 / 100,
+		runBytes:         o.ValueStoreBytes * 36 / 100,
+		copyBatchBytes:   o.ValueStoreBytes * 50 / 100,
+		copyVersionCount: int(o.ValueStoreBytes * 8 / 100 / (2 * windowVersionSizeBytes)),
 	}
 }

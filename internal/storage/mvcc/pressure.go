@@ -100,8 +100,9 @@ func (e *engine) getValuePressure() float64 {
 }
 
 func (e *engine) getPressure() float64 {
+	metadata := e.index.GetMetadataUsage()
 	return max(e.getValuePressure(), computePressure(e.statistics.Load().level0Percent, minPressureLevel0Percent, 2*minPressureLevel0Percent),
-		computePressure(e.tables.usage.Load().mergeableBytes, e.limits.tableMetadataBytes/2, e.limits.tableMetadataBytes))
+		computePressure(metadata.MergeableBytes, metadata.LimitBytes/2, metadata.LimitBytes))
 }
 
 // WaitForWriteCapacity delays a write before it is proposed while background work is behind. The

@@ -1,6 +1,8 @@
 package mvcc
 
-import "fmt"
+import (
+	"fmt"
+)
 
 // acquireEngineAt is acquireEngine for a read at revision.
 func (s *Store) acquireEngineAt(revision Revision) (*engine, error) {
@@ -65,7 +67,7 @@ func (s *Store) walkVersions(r KeyRange, points []Sequence, keyBudget *int, visi
 		return nil, err
 	}
 	defer s.releaseEngine(&err)
-	defer e.releaseIterator(e.admitIterator(keyTables))
+	defer e.index.ReleaseIterator(e.index.AdmitIterator(keyTables))
 	return e.walkVersions(r, points, keyBudget, visit)
 }
 
@@ -77,7 +79,7 @@ func (s *Store) VisitEvents(from Sequence, through Revision, visit func(*Event) 
 		return err
 	}
 	defer s.releaseEngine(&err)
-	defer e.releaseIterator(e.admitIterator(eventTables))
+	defer e.index.ReleaseIterator(e.index.AdmitIterator(eventTables))
 	return e.walkRetainedEvents(from, AtRevision(through), visit)
 }
 
@@ -110,6 +112,6 @@ func (s *Store) visitRows(startKey []byte, headerSize int, visit func(name, valu
 		return err
 	}
 	defer s.releaseEngine(&err)
-	defer e.releaseIterator(e.admitIterator(otherTables))
+	defer e.index.ReleaseIterator(e.index.AdmitIterator(otherTables))
 	return visitRows(e.index, startKey, headerSize, visit)
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"levee.example/levee/internal/base/wait"
+	"levee.example/levee/internal/storage/index"
 	"levee.example/levee/internal/storage/mvcc/valuestore"
 )
 
@@ -62,10 +63,10 @@ func (e *engine) reclaimVersions(ctx context.Context, idleRatio time.Duration) (
 // space as the row's key until Pebble compacts both, so on a nearly full disk or in a full index only few may accumulate.
 func (e *engine) compactReclaimedRows(ctx context.Context) error {
 	disk := e.options.Disk
-	if !disk.IsNearlyFull() && e.checkTableMetadata(1) == nil {
+	if !disk.IsNearlyFull() && e.index.CheckKeyCapacity() == nil {
 		e.reclaimedRowBytes.Store(0)
 	}
-	for e.reclaimedRowBytes.Load() > disk.GetWorkingSpaceBytes()/2 || e.hasFullIndexGrown() {
+	for e.reclaimedRowBytes.Load() > disk.GetWorkingSpaceBytes()/2 || e.index.HasFullIndexGrown(e.reclaimedRowBytes.Load()) {
 		if !e.values.AreMergesPaused(e.getMergeConditions()) {
 			return e.compactIndex(ctx)
 		}
@@ -93,7 +94,7 @@ func (l *rowKeyList) getSortedRowKeys() [][]byte {
 	for index, end := range l.endOffsets {
 		rowKeys[index], start = l.data[start:end], end
 	}
-	slices.SortFunc(rowKeys, compareRowKeys)
+	slices.SortFunc(rowKeys, index.CompareRowKeys)
 	return rowKeys
 }
 

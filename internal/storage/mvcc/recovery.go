@@ -10,10 +10,7 @@ import (
 // recoverState loads the persistent state, and undoes the events that a crash left above the
 // published revision. Replaying the log repeats them.
 func (e *engine) recoverState() error {
-	if err := e.verifyTables(); err != nil {
-		return err
-	}
-	if err := verifyIndexFormat(e.index); err != nil {
+	if err := verifyIndexFormat(e.index.DB); err != nil {
 		return err
 	}
 	if err := e.refreshDurableState(); err != nil {

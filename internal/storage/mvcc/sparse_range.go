@@ -50,7 +50,7 @@ func (e *engine) compactSparseRange(ctx context.Context) error {
 	if requested == nil {
 		return nil
 	}
-	if err := e.compactIndexRange(ctx, requested.start, requested.end); err != nil {
+	if err := e.index.CompactRange(ctx, requested.start, requested.end); err != nil {
 		return err
 	}
 	e.sparseRange.Store(nil)

@@ -26,6 +26,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"levee.example/levee/internal/base/wait"
+	"levee.example/levee/internal/storage/index"
 )
 
 const closeFlushTimeout = 30 * time.Second
@@ -39,7 +40,7 @@ type Store struct {
 	options Options
 	metrics *metrics
 	// indexCache outlives the engines.
-	indexCache *indexCache
+	indexCache *index.Cache
 	// detachTables ends the reports to Options.IndexTables.
 	detachTables func()
 
@@ -79,14 +80,14 @@ func Open(options Options) (*Store, error) {
 	s.writer.store = s
 	s.pins.pins = map[*Pin]struct{}{}
 	s.valueReaders.New = func() any { return new(valueReader) }
-	s.indexCache = newIndexCache(options.IndexCache)
+	s.indexCache = index.NewCache(options.IndexCache)
 	e, err := openEngine(s, options.Directory, 1)
 	if err != nil {
-		s.indexCache.close()
+		s.indexCache.Close()
 		return nil, err
 	}
 	s.engine.Store(e)
-	s.detachTables = options.IndexTables.Attach(func(int64) int64 { return s.engine.Load().tables.usage.Load().metadataBytes })
+	s.detachTables = options.IndexTables.Attach(func(int64) int64 { return s.engine.Load().index.GetMetadataUsage().SizeBytes })
 	s.metrics = newMetrics(s)
 	s.startEngine(e)
 	return s, nil
@@ -136,7 +137,7 @@ func (s *Store) restartEngine(swap func() (string, error)) error {
 	}
 	s.isClosed = true
 	s.detachTables()
-	s.indexCache.close()
+	s.indexCache.Close()
 	close(s.closed)
 	return err
 }

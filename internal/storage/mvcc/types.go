@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 
+	"levee.example/levee/internal/storage/index"
 	"levee.example/levee/internal/storage/raftlog"
 )
 
@@ -16,7 +17,7 @@ var (
 	// ErrFutureRevision means that the requested revision is above the current revision.
 	ErrFutureRevision = errors.New("revision is in the future")
 	// ErrCorrupt means that stored data failed a checksum or contradicts other stored data.
-	ErrCorrupt = errors.New("store is corrupt")
+	ErrCorrupt = index.ErrCorrupt
 	// ErrUndecodable means that stored data has a valid checksum and invalid contents. That is a software
 	// defect, and the other members probably hold the same bytes, so it is no reason to discard any data.
 	ErrUndecodable = errors.New("stored data has a valid checksum but cannot be decoded")

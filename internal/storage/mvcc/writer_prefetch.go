@@ -73,12 +73,12 @@ func (w *Writer) StartPrefetch(keys [][]byte) {
 	p.claimSize = max(1, len(p.keys)/(workerCount*prefetchClaimsPerWorker))
 	// The Writer itself is the last worker, in finishPrefetch.
 	for range workerCount - 1 {
-		charge, isAdmitted := w.engine.tryAdmitIterator(keyTables)
+		charge, isAdmitted := w.engine.index.TryAdmitIterator(keyTables)
 		if !isAdmitted {
 			break
 		}
 		p.workers.Go(func() (err error) {
-			defer w.engine.releaseIterator(charge)
+			defer w.engine.index.ReleaseIterator(charge)
 			finder, err := w.engine.newKeyFinder()
 			if err != nil {
 				return err

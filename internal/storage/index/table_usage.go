@@ -1,4 +1,4 @@
-package mvcc
+package index
 
 import (
 	"context"
@@ -10,32 +10,12 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/time/rate"
 
 	"levee.example/levee/internal/base/wait"
 	"levee.example/levee/internal/storage/index/tablemask"
 )
-
-// tableKind is a span of row keys whose rows have tables of their own; see getSpanPolicy.
-type tableKind int
-
-const (
-	eventTables tableKind = iota
-	keyTables
-	otherTables
-	inlineTables
-	tableKindCount
-)
-
-// lastTags holds the highest tag of each tableKind but the last.
-var lastTags = [inlineTables]byte{eventRowTag, keyRowTag, inlineRowTag - 1}
-
-func getTableKind(rowKey []byte) tableKind {
-	index, _ := slices.BinarySearch(lastTags[:], rowKey[0])
-	return tableKind(index)
-}
 
 // tableSizes is what the memory accounting uses of a table's properties.
 type tableSizes struct {
@@ -51,6 +31,7 @@ type tableSizes struct {
 
 // tableUsage describes the memory that one set of index tables causes. It is immutable.
 type tableUsage struct {
+	spans SpanEndTags
 	sizes map[pebble.TableNum]tableSizes
 	// metadataBytes is the sum of getMetadataBytes.
 	metadataBytes int64
@@ -62,10 +43,12 @@ type tableUsage struct {
 	// mergeableBytes is the part of metadataBytes that belongs to smallTableGroups.
 	mergeableBytes   int64
 	smallTableGroups [][]pebble.SSTableInfo
-	// iteratorBytes is the most that an iterator holds whose bounds are within one kind.
-	iteratorBytes [tableKindCount]int64
-	// shouldDelayFlush means that level 0 needs too much memory, and that a compaction will reduce it.
-	shouldDelayFlush bool
+	// iteratorBytes is the most that an iterator holds whose bounds are within one span.
+	iteratorBytes []int64
+	// isLevel0TooLarge means that level 0 needs too much memory, and shouldStallWrites that a running compaction will reduce it.
+	isLevel0TooLarge, shouldStallWrites bool
+	// changeCount is that of the tableTracker at the start of the measurement.
+	changeCount uint64
 	// obsoleteMemtableBytes have been flushed, and are kept by iterators or for reuse.
 	obsoleteMemtableBytes int64
 }
@@ -76,22 +59,43 @@ type tableTracker struct {
 	mutex sync.Mutex
 	usage atomic.Pointer[tableUsage]
 	// changed wakes the loop that updates usage.
-	changed         wait.Signal
+	changed wait.Signal
+	// changeCount counts the flushes and compactions that have ended.
+	changeCount     atomic.Uint64
 	capacityWarning rate.Sometimes
 }
 
-// measureTables updates and returns the tableUsage.
-func (e *engine) measureTables() (*tableUsage, error) {
-	e.tables.mutex.Lock()
-	defer e.tables.mutex.Unlock()
+// recordChange runs in Pebble's event listener, so it must neither block nor call the database.
+func (t *tableTracker) recordChange() {
+	t.changeCount.Add(1)
+	t.changed.Notify()
+}
+
+// GetTableChanges returns the signal that follows each flush and compaction.
+func (x *Index) GetTableChanges() wait.Signal { return x.tables.changed }
+
+// MeasureTables makes the results of the methods that take no lock current.
+func (x *Index) MeasureTables() error {
+	_, err := x.updateTableUsage()
+	return err
+}
+
+// updateTableUsage updates and returns the tableUsage.
+func (x *Index) updateTableUsage() (*tableUsage, error) {
+	x.tables.mutex.Lock()
+	defer x.tables.mutex.Unlock()
+	changeCount := x.tables.changeCount.Load()
 	// Metrics takes Pebble's mutex, so the change that caused this call is visible afterwards.
-	indexMetrics := e.index.Metrics()
-	levels, err := e.index.SSTables()
+	indexMetrics := x.Metrics()
+	levels, err := x.SSTables()
 	if err != nil {
 		return nil, err
 	}
-	usage := &tableUsage{metadataBytes: getMetadataBytes(levels...), obsoleteMemtableBytes: int64(indexMetrics.MemTable.ZombieSize)}
-	if usage.sizes, err = e.readNewTableSizes(levels, e.tables.usage.Load()); err != nil {
+	usage := &tableUsage{
+		changeCount: changeCount, metadataBytes: getMetadataBytes(levels...), obsoleteMemtableBytes: int64(indexMetrics.MemTable.ZombieSize),
+		spans: x.options.SpanEndTags, iteratorBytes: make([]int64, len(x.options.SpanEndTags)+1),
+	}
+	if usage.sizes, err = x.readNewTableSizes(levels, x.tables.usage.Load()); err != nil {
 		return nil, err
 	}
 	for _, tables := range levels {
@@ -100,34 +104,35 @@ func (e *engine) measureTables() (*tableUsage, error) {
 			usage.longestKeyBytes = max(usage.longestKeyBytes, int64(len(tables[index].Largest.UserKey)))
 		}
 	}
-	usage.smallTableGroups = usage.findSmallTableGroups(levels, e.limits.smallTableBytes, e.options.Disk.GetMaxStepBytes())
+	usage.smallTableGroups = usage.findSmallTableGroups(levels, x.limits.smallTableBytes, x.options.Disk.GetMaxStepBytes())
 	usage.mergeableBytes = getMetadataBytes(usage.smallTableGroups...)
-	isLevel0TooLarge := getMetadataBytes(levels[0]) > e.limits.tableMetadataBytes/4
-	for kind := range tableKindCount {
-		level0Bytes, filterBytes := usage.getPinnedBytes(levels[0], kind, int(indexMetrics.Levels[0].Sublevels))
-		isLevel0TooLarge = isLevel0TooLarge || level0Bytes > e.limits.iteratorBytes/2
+	isLevel0TooLarge := getMetadataBytes(levels[0]) > x.limits.tableMetadataBytes/4
+	for span := range Span(len(usage.iteratorBytes)) {
+		level0Bytes, filterBytes := usage.getPinnedBytes(levels[0], span, int(indexMetrics.Levels[0].Sublevels))
+		isLevel0TooLarge = isLevel0TooLarge || level0Bytes > x.limits.iteratorBytes/2
 		for _, tables := range levels[1:] {
-			levelBytes, levelFilterBytes := usage.getPinnedBytes(tables, kind, 1)
-			usage.iteratorBytes[kind] += levelBytes
+			levelBytes, levelFilterBytes := usage.getPinnedBytes(tables, span, 1)
+			usage.iteratorBytes[span] += levelBytes
 			filterBytes = max(filterBytes, levelFilterBytes)
 		}
-		usage.iteratorBytes[kind] += level0Bytes + filterBytes
+		usage.iteratorBytes[span] += level0Bytes + filterBytes
 	}
 	// The fill factor omits the tables that are being compacted.
 	isLevel0Deep := indexMetrics.Levels[0].FillFactor >= 1 || indexMetrics.Levels[0].Sublevels >= level0CompactionDepth
-	usage.shouldDelayFlush = isLevel0TooLarge && isLevel0Deep && indexMetrics.Compact.NumInProgress > 0
-	e.tables.usage.Store(usage)
-	if err := e.checkTableMetadata(1); err != nil {
-		e.tables.capacityWarning.Do(func() { e.options.Logger.Error("the index is full; delete long keys and compact", "error", err) })
+	usage.isLevel0TooLarge = isLevel0TooLarge
+	usage.shouldStallWrites = isLevel0TooLarge && isLevel0Deep && indexMetrics.Compact.NumInProgress > 0
+	x.tables.usage.Store(usage)
+	if err := x.checkTableMetadata(1); err != nil {
+		x.tables.capacityWarning.Do(func() { x.options.Logger.Error("the index is full; delete long keys and compact", "error", err) })
 	}
 	return usage, nil
 }
 
-// getPinnedBytes returns the most that an iterator holds in openCount of the tables of kind, and their largest filter.
-func (u *tableUsage) getPinnedBytes(tables []pebble.SSTableInfo, kind tableKind, openCount int) (pinnedBytes, filterBytes int64) {
+// getPinnedBytes returns the most that an iterator holds in openCount of the tables of span, and their largest filter.
+func (u *tableUsage) getPinnedBytes(tables []pebble.SSTableInfo, span Span, openCount int) (pinnedBytes, filterBytes int64) {
 	var candidates []int64
 	for index := range tables {
-		if table := &tables[index]; getTableKind(table.Smallest.UserKey) == kind {
+		if table := &tables[index]; u.spans.getSpan(table.Smallest.UserKey) == span {
 			sizes := u.sizes[table.FileNum]
 			candidates, filterBytes = append(candidates, sizes.pinnedBytes), max(filterBytes, sizes.filterBytes)
 		}
@@ -139,8 +144,8 @@ func (u *tableUsage) getPinnedBytes(tables []pebble.SSTableInfo, kind tableKind,
 	return pinnedBytes, filterBytes
 }
 
-// readNewTableSizes returns the sizes of all tables, and reads those that previous lacks. previous is nil while the engine opens.
-func (e *engine) readNewTableSizes(levels [][]pebble.SSTableInfo, previous *tableUsage) (map[pebble.TableNum]tableSizes, error) {
+// readNewTableSizes returns the sizes of all tables, and reads those that previous lacks. previous is nil during Open.
+func (x *Index) readNewTableSizes(levels [][]pebble.SSTableInfo, previous *tableUsage) (map[pebble.TableNum]tableSizes, error) {
 	sizesByTable := map[pebble.TableNum]tableSizes{}
 	for _, tables := range levels {
 		for index := range tables {
@@ -151,7 +156,7 @@ func (e *engine) readNewTableSizes(levels [][]pebble.SSTableInfo, previous *tabl
 					continue
 				}
 			}
-			sizes, err := readTableSizes(e.options.FS, e.options.FS.PathJoin(e.indexPath, fmt.Sprintf("%s.sst", table.BackingSSTNum)))
+			sizes, err := readTableSizes(x.options.FS, x.options.FS.PathJoin(x.options.Directory, fmt.Sprintf("%s.sst", table.BackingSSTNum)))
 			// A compaction may have deleted the table meanwhile.
 			if err != nil && !errors.Is(err, fs.ErrNotExist) {
 				return nil, err
@@ -180,24 +185,5 @@ func readTableSizes(fileSystem vfs.FS, path string) (tableSizes, error) {
 		pinnedBytes:  int64(properties.TopLevelIndexSize + indexBlockBytes + dataBlockBytes),
 		filterBytes:  int64(properties.FilterSize),
 		contentBytes: int64(properties.DataSize + properties.IndexSize),
-	}, errors.Join(classifyError(err), table.Close())
-}
-
-// openTable opens a table without the block cache. fileSystem must remove its mask.
-func openTable(fileSystem vfs.FS, path string) (*sstable.Reader, error) {
-	file, err := fileSystem.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	readable, err := sstable.NewSimpleReadable(file)
-	if err != nil {
-		return nil, errors.Join(err, file.Close())
-	}
-	options := &pebble.Options{Comparer: newComparer(), FS: fileSystem}
-	options.EnsureDefaults()
-	table, err := sstable.NewReader(context.Background(), readable, options.MakeReaderOptions())
-	if err != nil {
-		return nil, errors.Join(classifyOpenError(err), readable.Close())
-	}
-	return table, nil
+	}, errors.Join(ClassifyError(err), table.Close())
 }

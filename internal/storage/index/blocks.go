@@ -1,4 +1,4 @@
-package mvcc
+package index
 
 import (
 	"github.com/cockroachdb/pebble/v2/sstable/colblk"
@@ -16,7 +16,7 @@ const (
 
 // newKeySchema returns Pebble's default schema with a keyLimitWriter. It encodes the same bytes.
 func newKeySchema() *colblk.KeySchema {
-	schema := colblk.DefaultKeySchema(newComparer(), keyBundleSize)
+	schema := colblk.DefaultKeySchema(NewComparer(), keyBundleSize)
 	newDefaultWriter := schema.NewKeyWriter
 	schema.NewKeyWriter = func() colblk.KeyWriter { return &keyLimitWriter{KeyWriter: newDefaultWriter()} }
 	return &schema

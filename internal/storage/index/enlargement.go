@@ -1,4 +1,4 @@
-package mvcc
+package index
 
 import (
 	"context"
@@ -23,51 +23,51 @@ const (
 func (l *limits) hasEnlargedTables() bool { return l.tableBytes > l.regularTableBytes }
 
 // estimateRegularMetadataBytes returns the metadata that the rows of usage would have in tables that are not enlarged.
-func (e *engine) estimateRegularMetadataBytes(usage *tableUsage) int64 {
-	return int64(usage.weightedMetadata / float64(e.limits.regularTableBytes))
+func (x *Index) estimateRegularMetadataBytes(usage *tableUsage) int64 {
+	return int64(usage.weightedMetadata / float64(x.limits.regularTableBytes))
 }
 
-// openSizedIndex sets e.index. It opens an oversized index twice, because Pebble's options are constant.
-func (e *engine) openSizedIndex() (err error) {
-	if e.index, err = e.openIndex(); err != nil {
-		return classifyOpenError(err)
+// openSizedDB sets x. It opens an oversized index twice, because Pebble's options are constant.
+func (x *Index) openSizedDB() (err error) {
+	if x.DB, err = x.openDB(); err != nil {
+		return ClassifyOpenError(err)
 	}
-	usage, err := e.measureTables()
-	if err == nil && (e.options.isReadOnly || max(usage.metadataBytes, e.estimateRegularMetadataBytes(usage)) <= e.limits.tableMetadataBytes*3/2) {
+	usage, err := x.updateTableUsage()
+	if err == nil && (x.options.IsReadOnly || max(usage.metadataBytes, x.estimateRegularMetadataBytes(usage)) <= x.limits.tableMetadataBytes*3/2) {
 		return nil
 	}
-	if err := errors.Join(err, e.index.Close()); err != nil {
+	if err := errors.Join(err, x.Close()); err != nil {
 		return err
 	}
-	if err := e.options.DataLimit.CheckRewrittenKeySize(usage.longestKeyBytes); err != nil {
+	if err := x.options.DataLimit.CheckRewrittenKeySize(usage.longestKeyBytes); err != nil {
 		return err
 	}
-	e.enlargeTables(usage)
+	x.enlargeTables(usage)
 	// Both hold the keys of all tables.
-	e.index = nil
-	e.tables.usage.Store(nil)
-	if e.index, err = e.openIndex(); err != nil {
-		return classifyOpenError(err)
+	x.DB = nil
+	x.tables.usage.Store(nil)
+	if x.DB, err = x.openDB(); err != nil {
+		return ClassifyOpenError(err)
 	}
 	return nil
 }
 
-func (e *engine) enlargeTables(usage *tableUsage) {
-	l := &e.limits
+func (x *Index) enlargeTables(usage *tableUsage) {
+	l := &x.limits
 	// The smallest table has a key in a data block and in its index. The disk space of a compaction grows with the size of its tables.
-	l.tableBytes = max(min(tableEnlargementFactor*max(l.tableBytes, 2*usage.longestKeyBytes), e.options.Disk.GetMaxStepBytes()), l.tableBytes)
+	l.tableBytes = max(min(tableEnlargementFactor*max(l.tableBytes, 2*usage.longestKeyBytes), x.options.Disk.GetMaxStepBytes()), l.tableBytes)
 	// This includes the tables of the regular size, but none that Pebble ends early.
 	l.smallTableBytes = l.tableBytes * 3 / 8
 	l.indexBlockBytes = max(l.indexBlockBytes, int(min(indexBlockKeyCount*usage.longestKeyBytes, l.regularTableBytes/2)))
 }
 
 // limitTableMetadata precedes each batch, so that nothing adds small tables to an oversized index faster than they are merged.
-func (e *engine) limitTableMetadata() error {
-	if !e.limits.hasEnlargedTables() || e.tables.usage.Load().metadataBytes <= batchMergeFactor*e.limits.tableMetadataBytes {
+func (x *Index) limitTableMetadata(ctx context.Context) error {
+	if !x.limits.hasEnlargedTables() || x.tables.usage.Load().metadataBytes <= batchMergeFactor*x.limits.tableMetadataBytes {
 		return nil
 	}
-	if _, err := e.mergeSmallTableGroup(e.taskContext); !diskio.IsDiskFull(err) && !errors.Is(err, context.Canceled) {
-		return classifyError(err)
+	if _, err := x.mergeSmallTableGroup(ctx); !diskio.IsDiskFull(err) && !errors.Is(err, context.Canceled) {
+		return ClassifyError(err)
 	}
 	return nil
 }

@@ -1,4 +1,4 @@
-package mvcc
+package index
 
 import (
 	"context"
@@ -19,18 +19,18 @@ const (
 	maxMergeableTableCount = 1000
 )
 
-// findSmallTableGroups returns the sequences of small tables of one kind that are adjacent in a level.
+// findSmallTableGroups returns the sequences of small tables of one span that are adjacent in a level.
 // A sequence ends once its files have maxGroupBytes.
 func (u *tableUsage) findSmallTableGroups(levels [][]pebble.SSTableInfo, smallBytes, maxGroupBytes int64) (groups [][]pebble.SSTableInfo) {
 	for level, tables := range levels {
 		if level == 0 {
-			tables = slices.SortedFunc(slices.Values(tables), func(a, b pebble.SSTableInfo) int { return compareRowKeys(a.Smallest.UserKey, b.Smallest.UserKey) })
+			tables = slices.SortedFunc(slices.Values(tables), func(a, b pebble.SSTableInfo) int { return CompareRowKeys(a.Smallest.UserKey, b.Smallest.UserKey) })
 		}
 		for len(tables) > 0 {
-			kind, tableCount := getTableKind(tables[0].Smallest.UserKey), 0
+			span, tableCount := u.spans.getSpan(tables[0].Smallest.UserKey), 0
 			for groupBytes := int64(0); tableCount < len(tables) && groupBytes < maxGroupBytes; tableCount++ {
 				table := &tables[tableCount]
-				if getTableKind(table.Smallest.UserKey) != kind || u.sizes[table.FileNum].mergedBytes >= smallBytes {
+				if u.spans.getSpan(table.Smallest.UserKey) != span || u.sizes[table.FileNum].mergedBytes >= smallBytes {
 					break
 				}
 				groupBytes += int64(table.Size)
@@ -44,11 +44,11 @@ func (u *tableUsage) findSmallTableGroups(levels [][]pebble.SSTableInfo, smallBy
 	return groups
 }
 
-// mergeSmallTables merges the group of small tables that has the most metadata, once all groups
+// MergeSmallTables merges the group of small tables that has the most metadata, once all groups
 // together have much. Pebble rewrites only tables that overlap, so slow writes of ascending keys
 // would leave a few tables for each flush for ever.
-func (e *engine) mergeSmallTables(ctx context.Context) error {
-	duration, err := e.mergeSmallTableGroup(ctx)
+func (x *Index) MergeSmallTables(ctx context.Context) error {
+	duration, err := x.mergeSmallTableGroup(ctx)
 	if err != nil {
 		return err
 	}
@@ -56,9 +56,9 @@ func (e *engine) mergeSmallTables(ctx context.Context) error {
 	return wait.SleepFor(ctx, duration)
 }
 
-// mergeSmallTableGroup is mergeSmallTables without the pause. It returns the duration of the compaction.
-func (e *engine) mergeSmallTableGroup(ctx context.Context) (time.Duration, error) {
-	usage, err := e.measureTables()
+// mergeSmallTableGroup is MergeSmallTables without the pause. It returns the duration of the compaction.
+func (x *Index) mergeSmallTableGroup(ctx context.Context) (time.Duration, error) {
+	usage, err := x.updateTableUsage()
 	if err != nil {
 		return 0, err
 	}
@@ -69,21 +69,21 @@ func (e *engine) mergeSmallTableGroup(ctx context.Context) (time.Duration, error
 			largest = group
 		}
 	}
-	if tableCount <= maxMergeableTableCount && usage.mergeableBytes <= e.limits.tableMetadataBytes/4 {
+	if tableCount <= maxMergeableTableCount && usage.mergeableBytes <= x.limits.tableMetadataBytes/4 {
 		return 0, nil
 	}
 	firstKey := largest[0].Smallest.UserKey
-	lastKey := slices.MaxFunc(largest, func(a, b pebble.SSTableInfo) int { return compareRowKeys(a.Largest.UserKey, b.Largest.UserKey) }).Largest.UserKey
+	lastKey := slices.MaxFunc(largest, func(a, b pebble.SSTableInfo) int { return CompareRowKeys(a.Largest.UserKey, b.Largest.UserKey) }).Largest.UserKey
 	// The bounds of a range key have no suffixes.
-	start, end := firstKey[:getPrefixSize(firstKey)], append(slices.Clone(lastKey[:getPrefixSize(lastKey)]), prefixTerminator)
-	if sizeBytes, err := e.index.EstimateDiskUsage(start, end); err != nil || int64(sizeBytes) > e.options.Disk.GetWorkingSpaceBytes()/2 {
+	start, end := firstKey[:getPrefixSize(firstKey)], append(slices.Clone(lastKey[:getPrefixSize(lastKey)]), PrefixTerminator)
+	if sizeBytes, err := x.EstimateDiskUsage(start, end); err != nil || int64(sizeBytes) > x.options.Disk.GetWorkingSpaceBytes()/2 {
 		return 0, err
 	}
 	// The index has no range keys, so this changes no row. It overlaps all the tables, and the last level drops it.
-	if err := e.index.RangeKeyUnset(start, end, nil, pebble.NoSync); err != nil {
+	if err := x.RangeKeyUnset(start, end, nil, pebble.NoSync); err != nil {
 		return 0, err
 	}
 	startTime := time.Now()
-	err = e.index.Compact(ctx, start, end, false)
+	err = x.Compact(ctx, start, end, false)
 	return time.Since(startTime), err
 }
