@@ -111,6 +111,8 @@ func TestRollingUpgradeFromReleaseUnderLoad(t *testing.T) {
 func TestSnapshotsCrossReleasesDuringUpgrade(t *testing.T) {
 	s := startUpgradeScenario(t, previousBinaryName, 0)
 	upgraded, released := s.GetMembers()[0], s.GetMembers()[1]
+	// A store that has never had a key needs no comparison.
+	s.putKey(upgraded, "earlier")
 	s.replaceBinary(upgraded, s.currentBinary)
 	revision := s.putKey(upgraded, "key")
 	for _, transfer := range []struct{ sender, receiver *localcluster.Member }{{upgraded, released}, {released, upgraded}} {
@@ -119,7 +121,9 @@ func TestSnapshotsCrossReleasesDuringUpgrade(t *testing.T) {
 		s.writePastRetention(transfer.sender)
 		s.restartMembers(transfer.receiver)
 		require.Positive(t, s.readMetric(transfer.receiver, "levee_snapshots_installed_total"))
+		require.NotEmpty(t, s.findFiles(transfer.receiver, "generation-*/store/uncompared"))
 	}
+	require.NotEmpty(t, s.findFiles(upgraded, "generation-*/uncompared-copy"), "a copy must have no vote in the comparison of contents")
 	s.requireKeyEverywhere(revision)
 }
 
