@@ -22,3 +22,5 @@ Rolling upgrades of three processes under load, with that data on disks of 1,500
 | 205 to 300 MiB free | 0.2.0, 0.1.0 | No alarm and no failed put. Files that did not fit waited for space |
 | 150 MiB free, which is nearly full | 0.2.0 | No file was rewritten until there was space |
 | Disk filled during the rewrite | 0.2.0 | It continued once there was space |
+
+Release 0.4.0 [migrates the earlier files](../store-migration.md), and rejects unmasked tables.

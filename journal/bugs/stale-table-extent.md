@@ -8,3 +8,5 @@
 - **Limit.** A table of an earlier generation with the same number had the same mask, until [tables got a salt](stale-block-of-earlier-generation.md).
 - **Cost.** One XOR pass over each block that is written or read from the disk, and a read of 8 bytes when a table is opened. Pebble's own tools cannot read the tables. Earlier tables stay unmasked until a compaction rewrites them; [forcing that failed](files-of-earlier-formats.md).
 - **Test.** `TestStaleExtentInTheMiddleOfATableIsCorruption`, `TestReleasedBinaryIsRefusedAfterUpgrade`.
+
+Release 0.4.0 [migrates the earlier files](../store-migration.md), and rejects unmasked tables.

@@ -9,3 +9,5 @@
   Nothing that those releases stored tells a stale table with the same size and bounds from the real one.
 - **Cost.** One empty file and one directory sync for each start or installed snapshot. Table names have 16 digits.
 - **Tests.** `TestWholeTableOfAnEarlierClusterIsCorruption`. `TestWholeStaleTableOfAnEarlierFormatIsCorruption` is expected to fail.
+
+Release 0.4.0 [migrates the earlier files](../store-migration.md), and rejects unmasked tables.
