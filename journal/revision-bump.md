@@ -41,6 +41,7 @@ The interval is crossed by the first write, not at the start, so an operator can
 The cost is one slice check for each Txn, each Range at a given revision and each new watch.
 
 etcd cannot record such an interval. An export therefore compacts at the clock, unless the backup has a `CORRUPT` alarm, under which no later revision can arise, and the operator asks to keep the history.
+Even then it compacts at the end of the last interval. At first it did not: after an import, no write and an export, etcd reused the skipped revisions, and a resumed watcher got 2 of 5 Puts.
 
 `--bump-revision` was the only way to put a revision ahead of the clock, after which the clock no longer separates two restores. Deciding in the restore command whether to add it made members disagree.
 Now no restore reads a clock or changes the revision. It stores the flags, and the first leader's entry applies them: the count is added only where the clock is useless, to a revision that is already ahead.

@@ -134,7 +134,7 @@ func (e *exporter) preventRevisionReuse() error {
 		if isFenced, err := apply.IsFenced(e.store); err != nil || !isFenced {
 			return cmp.Or(err, ErrNotFenced)
 		}
-		return nil
+		return e.compactRevisionGaps()
 	}
 	writer := e.store.BeginWrite()
 	defer writer.Abort()
