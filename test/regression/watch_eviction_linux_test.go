@@ -97,7 +97,7 @@ func requireNoEvictionByCPULimitedMember(t *testing.T, windowBytes int32) {
 	f := startCluster(t, localcluster.Options{
 		MemberCount: 1, UsesTLS: true, ExtraEnvironment: []string{"GOMAXPROCS=2", "GODEBUG=cpu.aes=off"},
 		ExtraArguments: []string{
-			"--tls-max-version=TLS1.2", "--cipher-suites=TLS_ECDHE_ECDSA_WITH_AES_256_GCM_SHA384", chooseSize("--watch-lag-timeout=3s", "--watch-lag-timeout=1m"),
+			"--tls-max-version=TLS1.2", "--cipher-suites=TLS_ECDHE_ECDSA_WITH_AES_256_GCM_SHA384", chooseSize("--watch-stall-timeout=6s", "--watch-stall-timeout=30s"),
 		},
 	}, 2048)
 	ctx, cancel := context.WithTimeout(t.Context(), chooseSize(12*time.Second, 200*time.Second))
@@ -125,7 +125,7 @@ func requireNoEvictionByCPULimitedMember(t *testing.T, windowBytes int32) {
 
 // A watch needs 6% of a link. Fifty lists use the same connection.
 func TestListsOnTheSameConnectionEvictNoWatcher(t *testing.T) {
-	f := startMember(t, 2048, chooseSize("--watch-lag-timeout=2s", "--watch-lag-timeout=10s"))
+	f := startMember(t, 2048, chooseSize("--watch-stall-timeout=5s", "--watch-stall-timeout=10s"))
 	f.putKeys("/list/", chooseSize(2000, 10_000), 3000, 100)
 	client := f.newClient(f.startProxy(chooseSize[rate.Limit](10_000_000, 50_000_000)).address)
 	ctx, cancel := context.WithCancel(t.Context())
