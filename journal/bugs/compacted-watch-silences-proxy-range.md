@@ -8,3 +8,4 @@
   Any lower revision, once the running watch has reached it, gives the original bug.
 - **Rejected.** Delaying the cancellation by 100 ms, as etcd does. That makes the silence rarer on a busy key only because the other watches then join in time to be cancelled as compacted, falsely.
 - **Open.** Only the proxy can fix it. `TestCompactedWatchDoesNotSilenceItsRangeBehindAProxy` shows it.
+- **Later.** A delayed cancellation removed Levee's part. [watch-eviction.md](../watch-eviction.md) has the counts.

@@ -8,3 +8,4 @@
 - **Rejected.** The first version ended the lag as soon as a probe was applied. The writes made during that probe were still to be replayed, and the watcher was evicted then.
 - **Cost.** A slow watcher on such a member is evicted later.
 - **Test.** `TestNoStreamIsLaggingWhileTheMemberCatchesUp` and `TestLagEndsOnlyWithAFastProbe`.
+- **Later.** The lag rule, this exception and its tests were deleted with [the later eviction rule](../watch-eviction.md).

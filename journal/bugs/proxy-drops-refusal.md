@@ -9,4 +9,4 @@
 - **Rejected.** A cancellation with `compact_revision`, the only error that the proxy forwards: it is false, and makes clients list again on a full member.
 - **Cost.** clientv3 creates one watch at a time, so the proxy's later watches wait too. A watch with over 32 KiB of keys therefore keeps its timeout, and the proxy drops its refusal.
 - **Test.** `TestWatchOfAProxyIsNotRefusedWithAResponse`, `TestLaterCreateRequestDoesNotOvertakeTheWaitingWatchOfAProxy` and `TestWaitingWatchOfAProxyEndsWithItsStream`.
-- **Open.** That watch stays silent. `TestRefusedWatchWithLargeKeysIsNotSilentBehindAProxy` is expected to fail. Lifting the limit of 32 KiB would let one large watch block all later ones of the proxy.
+- **Later.** The limit of 32 KiB left a larger watch silent, and was removed. Such a watch now delays the later ones of the proxy until it fits. `TestWatchWithLargeKeysWaitsForMemoryBehindAProxy`.

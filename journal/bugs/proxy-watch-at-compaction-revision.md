@@ -7,4 +7,4 @@
 - **Rejected.** Omitting the value after `Defragment`: a client of the proxy may have asked for it.
 - **Cost.** None.
 - **Test.** `TestProxyDeliversTheCompactionRevision`.
-- **Open.** A watch that reaches the member before the proxy's watch of `__lostleader` is still cancelled. `TestNewProxyDeliversTheCompactionRevision` is expected to fail now and then.
+- **Later.** A watch that preceded the proxy's watch of `__lostleader` was still cancelled, until [the later eviction rule](../watch-eviction.md) identified the proxy by each request.
