@@ -37,12 +37,14 @@ type Config struct {
 	DisablesCompression bool
 }
 
-// Client is a clientv3.Client with List and Mirror. It is safe for concurrent use.
+// Client is a clientv3.Client with List and Mirror, which renews leases on separate connections. It is safe for concurrent use.
 type Client struct {
 	*clientv3.Client
 	config Config
 	// dialer opens the connections. Its endpoints never change, because clientv3's Dial reads them without a lock.
 	dialer *clientv3.Client
+	// renewer carries only renewal streams.
+	renewer *clientv3.Client
 
 	// mutex protects the fields below.
 	mutex sync.Mutex
@@ -67,21 +69,26 @@ func New(config Config) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	// With these settings, the dialer's own connection stays idle.
+	// With these settings, a client's own connection stays idle until its first call.
 	dialerConfig := config.Config
 	dialerConfig.AutoSyncInterval, dialerConfig.DialTimeout, dialerConfig.RejectOldCluster, dialerConfig.Logger = 0, 0, false, base.GetLogger()
 	dialer, err := clientv3.New(dialerConfig)
 	if err != nil {
 		return nil, errors.Join(err, base.Close())
 	}
-	c := &Client{Client: base, config: config, dialer: dialer, connections: map[string]*grpc.ClientConn{}}
+	renewer, err := clientv3.New(dialerConfig)
+	if err != nil {
+		return nil, errors.Join(err, base.Close(), dialer.Close())
+	}
+	routeRenewals(base, renewer, config.DialTimeout)
+	c := &Client{Client: base, config: config, dialer: dialer, renewer: renewer, connections: map[string]*grpc.ClientConn{}}
 	c.replaceEndpoints(config.Endpoints)
 	return c, nil
 }
 
 // Close ends all calls, and closes the connections.
 func (c *Client) Close() error {
-	err := errors.Join(c.Client.Close(), c.dialer.Close())
+	err := errors.Join(c.Client.Close(), c.dialer.Close(), c.renewer.Close())
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for _, connection := range c.connections {
