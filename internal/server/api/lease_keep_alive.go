@@ -31,10 +31,9 @@ const (
 // keepAliveStream serves one LeaseKeepAlive call. It answers in request order, except that a
 // request whose lease is being granted or removed is deferred until the leader has applied that.
 type keepAliveStream struct {
-	server *Server
-	stream Stream
-	// rateDetector belongs to renewBatch.
-	rateDetector renewalRateDetector
+	server   *Server
+	stream   Stream
+	renewals *lease.Stream
 	// worker runs answerDeferredRequests, which owns workerErr.
 	worker    sync.WaitGroup
 	workerErr error
@@ -49,7 +48,7 @@ type keepAliveStream struct {
 }
 
 func (s *Server) serveKeepAlives(stream Stream) error {
-	k := &keepAliveStream{server: s, stream: stream}
+	k := &keepAliveStream{server: s, stream: stream, renewals: s.Leases.OpenStream(stream.HasPendingInput)}
 	return stream.ServeRequests(k.renewBatch, k.finishCall)
 }
 
@@ -61,6 +60,7 @@ func (k *keepAliveStream) finishCall(err error) error {
 		k.stream.Interrupt()
 	}
 	k.worker.Wait()
+	k.renewals.Close()
 	k.reservation.Release()
 	return cmp.Or(k.workerErr, err)
 }
@@ -84,9 +84,6 @@ func (k *keepAliveStream) renewBatch() error {
 	if len(ids) == 0 {
 		return receiveErr
 	}
-	if k.rateDetector.addRenewals(ids, time.Now()) || k.rateDetector.hasSeveralLeases && k.stream.HasWriteBacklog() {
-		k.stream.DisableConnectionFlowControl()
-	}
 	undecidedIDs, err := k.renewLeases(ids, false)
 	if len(undecidedIDs) > 0 && err == nil {
 		err = k.deferRequests(undecidedIDs)
@@ -105,7 +102,7 @@ func receiveKeepAlive(stream Stream) (mvcc.LeaseID, error) {
 func (k *keepAliveStream) renewLeases(ids []mvcc.LeaseID, waitsForApply bool) (undecidedIDs []mvcc.LeaseID, err error) {
 	// The revision is read first, so that no response shows a lease alive at a revision that deleted its keys.
 	response := &pb.LeaseKeepAliveResponse{Header: k.server.newCurrentHeader()}
-	renewals, undecidedIDs, err := k.server.Leases.Renew(k.stream.Context(), ids, waitsForApply)
+	renewals, undecidedIDs, err := k.renewals.Renew(k.stream.Context(), ids, waitsForApply)
 	if len(renewals) == 0 {
 		return undecidedIDs, err
 	}

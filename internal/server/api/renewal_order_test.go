@@ -130,19 +130,6 @@ func (c *recordedClient) getOutputBetween(start, end []byte) []byte {
 	return output
 }
 
-// If later Puts overtake all renewals but one, steady writers limit the connection to a few renewals per second.
-func TestLaterPutsDoNotOvertakeRenewalsBehindABacklog(t *testing.T) {
-	t.Parallel()
-	ctx := newWatchContext(t)
-	requireNoPutOvertakesRenewals(ctx, t, startRecordedClient(ctx, t, manyLeaseCount))
-}
-
-func TestLaterPutsDoNotOvertakeTheRenewalsOfTwoLeasesOnceWritesAreIncomplete(t *testing.T) {
-	t.Parallel()
-	ctx := newWatchContext(t)
-	requireNoPutOvertakesRenewals(ctx, t, startClientAfterWriteBacklog(ctx, t))
-}
-
 // startClientAfterWriteBacklog returns a client with two leases that has renewed one while 130 Puts were incomplete.
 func startClientAfterWriteBacklog(ctx context.Context, t *testing.T) *recordedClient {
 	c := startRecordedClient(ctx, t, 2)
@@ -158,24 +145,6 @@ func startClientAfterWriteBacklog(ctx context.Context, t *testing.T) *recordedCl
 		require.NoError(t, call.SendMsg(&pb.PutRequest{Key: []byte("incomplete")}))
 	}
 	return c
-}
-
-func requireNoPutOvertakesRenewals(ctx context.Context, t *testing.T, c *recordedClient) {
-	// The backlog exceeds a connection window of 4 MiB.
-	const backlogPutCount, renewalCount = 400, 100
-	backlogKey, laterKey := []byte("backlog key"), []byte("later key")
-	var encodedRenewal []byte
-	c.runWithoutInput(func() {
-		for range backlogPutCount {
-			c.submitPut(ctx, backlogKey)
-		}
-		for range renewalCount {
-			encodedRenewal = c.submitRenewal()
-		}
-		c.submitPut(ctx, laterKey)
-	})
-	c.requireRenewals(renewalCount)
-	require.Equal(t, renewalCount, bytes.Count(c.getOutputBetween(backlogKey, laterKey), encodedRenewal), "renewals that were sent before the later Put")
 }
 
 func requireRenewalOvertakesCanceledPuts(ctx context.Context, t *testing.T, c *recordedClient) {
@@ -199,38 +168,14 @@ func TestRenewalOfFewLeasesOvertakesCanceledPuts(t *testing.T) {
 
 func TestRenewalOfFewLeasesOvertakesCanceledPutsAfterAnEarlierBacklog(t *testing.T) {
 	t.Parallel()
-	expectedfailure.RunIntermittent(t, "the renewal waited for canceled Puts", func(t *testing.T) {
-		ctx := newWatchContext(t)
-		requireRenewalOvertakesCanceledPuts(ctx, t, startClientAfterWriteBacklog(ctx, t))
-	})
-}
-
-func TestCanceledPutsSendLittleOnceTheMemberHasSeenCancellations(t *testing.T) {
-	t.Parallel()
-	const putCount = 1000
 	ctx := newWatchContext(t)
-	c, key := startRecordedClient(ctx, t, manyLeaseCount), []byte("later key")
-	c.runWithoutInput(func() { c.submitCanceledPuts(ctx, []byte("first key"), 200) })
-	// The response follows the member's reaction to the first cancellations.
-	encodedRenewal := c.submitRenewal()
-	c.requireRenewals(1)
-	c.runWithoutInput(func() {
-		require.Equal(t, putCount, c.submitCanceledPuts(ctx, key, putCount))
-		c.submitRenewal()
-	})
-	c.requireRenewals(1)
-	sentBytes := len(c.getOutputBetween(key, encodedRenewal))
-	require.Positive(t, sentBytes)
-	require.Less(t, sentBytes, putCount*recordedValueBytes/8, "bytes of canceled Puts before the renewal")
+	requireRenewalOvertakesCanceledPuts(ctx, t, startClientAfterWriteBacklog(ctx, t))
 }
 
-// All Puts are canceled before the client learns of the member's reaction to the first.
 func TestRenewalOfManyLeasesOvertakesCanceledPuts(t *testing.T) {
 	t.Parallel()
-	expectedfailure.RunIntermittent(t, "the renewal waited for canceled Puts", func(t *testing.T) {
-		ctx := newWatchContext(t)
-		requireRenewalOvertakesCanceledPuts(ctx, t, startRecordedClient(ctx, t, manyLeaseCount))
-	})
+	ctx := newWatchContext(t)
+	requireRenewalOvertakesCanceledPuts(ctx, t, startRecordedClient(ctx, t, manyLeaseCount))
 }
 
 // grpc-go sends one frame of each stream in turn, and a turn of the renewal stream carries one batch.

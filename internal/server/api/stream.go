@@ -58,6 +58,5 @@ type longLivedStream interface {
 type renewalStream interface {
 	SendAll(messageCount int, getMessage func(index int) proto.Message) error
 	WaitQueuedAtMost(ctx context.Context, limitBytes int64) error
-	HasWriteBacklog() bool
-	DisableConnectionFlowControl()
+	HasPendingInput() bool
 }

@@ -107,10 +107,6 @@ func (r *frameReader) recordReset(streamID uint32) {
 	if stream != nil {
 		stream.isReset = true
 	}
-	// A call that was canceled in the client's queue may have ended here before its reset arrives.
-	if stream == nil || stream.method.canPause() {
-		r.addCancellationScoreLocked(resetScore)
-	}
 	if _, isRefused := r.refusedStreams[streamID]; isRefused || stream != nil {
 		r.nextBarrier.resetStreamID = streamID
 	}

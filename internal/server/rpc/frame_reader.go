@@ -1,6 +1,8 @@
 package rpc
 
 import (
+	"time"
+
 	"golang.org/x/net/http2"
 
 	"levee.example/levee/internal/base/socketio"
@@ -44,6 +46,9 @@ type frameReader struct {
 	uselessFrameCount int
 	discardedBytes    int
 	headerTable       headerTable
+	// The next two fields belong to extendWindowIfBehind.
+	backlogSampleTime time.Duration
+	fullSampleCount   int
 }
 
 func newFrameReader(connection *connection) *frameReader {

@@ -196,7 +196,7 @@ func (c *connection) hasRenewalStreamLocked() bool {
 func (c *connection) mayHideRenewals(unreadBytes int64) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return (len(c.usedPrepayments) > 0 || c.hasRenewalStreamLocked()) && c.receiveBuffer.sizeBytes > 0 && 2*socketOverheadFactor*unreadBytes >= c.receiveBuffer.sizeBytes
+	return (len(c.usedPrepayments) > 0 || c.hasRenewalStreamLocked()) && c.receiveBuffer.sizeBytes > 0 && c.isReceiveBufferFullLocked(unreadBytes)
 }
 
 // getInputPosition returns where the current frame's header ends in the socket's input, and how much

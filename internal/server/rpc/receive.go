@@ -71,7 +71,6 @@ func computeFrameCostBytes(sizeBytes int) int64 {
 func (c *connection) admitData(header *frameHeader) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.expireCancellationsLocked()
 	s, sizeBytes := c.streams[header.getStreamID()], header.getPayloadBytes()
 	if s == nil || s.input.refusal != nil || s.state == streamFinished {
 		// An empty frame may half-close the stream, which spares the client a reset.

@@ -32,9 +32,7 @@ type requestWindows struct {
 	// smallWriteCount counts the writes after lastLargeStreamID, under the lowered window.
 	smallWriteCount      int32
 	isConnectionExtended bool
-	// isConnectionUnlimited is set by Stream.DisableConnectionFlowControl.
-	isConnectionUnlimited bool
-	cancellations         cancellationDetector
+	hasBacklogWindow     bool
 	// The fields below are the frames that frameWriter has yet to send.
 	isSettingUnsent          bool
 	connectionIncrementBytes int32
@@ -83,7 +81,7 @@ func (c *connection) lowerWindowsLocked(maxBytes int64) {
 func (c *connection) restoreWindowsAfterBurstLocked() {
 	const hysteresisFactor = 4
 	windows := &c.requestWindows
-	if windows.loweredBytes == 0 || windows.cancellations.isRateHigh {
+	if windows.loweredBytes == 0 {
 		return
 	}
 	hasFewWrites := c.pause.deferred.memory.reservedBytes == 0 && !c.server.isBurst(hysteresisFactor*c.pause.callCounts[pauseOpen])

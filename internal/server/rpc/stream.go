@@ -123,7 +123,7 @@ func (s *Server) admitStream(ctx context.Context, info *tap.Info) (context.Conte
 		connection.refuseStream()
 	}
 	connection.reader.updateStreamLimit(stream)
-	connection.recordOpenedStream()
+	connection.reader.extendWindowIfBehind(stream)
 	connection.requestSweep()
 	return context.WithValue(stream.ctx, streamKey{}, stream), nil
 }

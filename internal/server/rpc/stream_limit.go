@@ -29,10 +29,6 @@ func (r *frameReader) updateStreamLimit(stream *Stream) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	limit, admittedCount := &r.streamLimit, uint32(len(r.streams))
-	// The window for canceled writes admits calls whose data is still in the client's queue.
-	if r.requestWindows.cancellations.wasRateHigh {
-		admittedCount -= min(admittedCount, uint32(r.pause.callCounts[pauseOpen]))
-	}
 	// Some other libraries, such as Erlang's gun, fail a call at the limit instead of delaying it.
 	switch needsLimit := r.hasRenewalStreamLocked() && stream.isClientGRPCGo(); {
 	case needsLimit && limit.streamCount < admittedCount+streamHeadroomCount/2:

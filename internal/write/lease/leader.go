@@ -69,8 +69,8 @@ func (m *Manager) answerBeforeApply(ctx context.Context, term uint64, queries []
 	if err := timers.answerQueries(term, queries, answers, func(mvcc.LeaseID) bool { return false }); err != nil {
 		return err
 	}
-	// A revoke needs no confirmation, because its command names the term.
-	if !slices.ContainsFunc(queries, func(q query) bool { return q.kind != queryPrepareRevoke }) {
+	// A revoke needs no confirmation, because its command names the term. The answer to a delay report promises nothing.
+	if !slices.ContainsFunc(queries, func(q query) bool { return q.kind == queryRenew || q.kind == queryTimeToLive }) {
 		return nil
 	}
 	if err := m.options.Node.ConfirmLeadership(ctx, term); err != nil {

@@ -26,6 +26,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
+	"levee.example/levee/internal/base/version"
 	"levee.example/levee/internal/replication/consensus"
 	"levee.example/levee/internal/storage/mvcc"
 )
@@ -77,6 +78,8 @@ type Options struct {
 	MemoryBytes int64
 	// GetMaxClusterCount returns the number of leases for which all other members have memory.
 	GetMaxClusterCount func() int64
+	// GetFormat returns the cluster format version.
+	GetFormat func() version.Format
 	// ElectionTimeout determines the minimum TTL and the timeouts, as in etcd.
 	ElectionTimeout time.Duration
 	Logger          *slog.Logger
@@ -97,7 +100,9 @@ type Manager struct {
 	// are neighbors in the index, which makes their lookups and insertions cheap.
 	lastLeaseID atomic.Int64
 
-	renewedTotal, expiredTotal prometheus.Counter
+	openStreams streamSet
+
+	renewedTotal, expiredTotal, delayedSecondsTotal prometheus.Counter
 
 	stopped    <-chan struct{}
 	cancel     context.CancelFunc
@@ -124,8 +129,12 @@ func Start(options Options) *Manager {
 		appliedCalls:   newBatcher(options.Node, true, appliedTiming),
 		renewedTotal:   metrics.NewCounter(prometheus.CounterOpts{Name: "levee_lease_renewed_total", Help: "Lease renewals acknowledged by this member."}),
 		expiredTotal:   metrics.NewCounter(prometheus.CounterOpts{Name: "levee_lease_expired_total", Help: "Leases that this member expired as the leader."}),
-		stopped:        ctx.Done(),
-		cancel:         cancel,
+		delayedSecondsTotal: metrics.NewCounter(prometheus.CounterOpts{
+			Name: "levee_lease_stream_delayed_seconds_total", Help: "Time for which this member delayed the input of renewal streams, summed over the streams.",
+		}),
+		openStreams: streamSet{streams: map[*Stream]struct{}{}},
+		stopped:     ctx.Done(),
+		cancel:      cancel,
 	}
 	m.lastLeaseID.Store(rand.Int64N(maxFirstLeaseID))
 	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "levee_leases", Help: "Leases that exist."},
@@ -134,6 +143,7 @@ func Start(options Options) *Manager {
 	m.goroutines.Go(func() { m.immediateCalls.sendBatches(ctx) })
 	m.goroutines.Go(func() { m.appliedCalls.sendBatches(ctx) })
 	m.goroutines.Go(func() { m.runExpiry(ctx) })
+	m.goroutines.Go(func() { m.reportDelayedStreams(ctx) })
 	return m
 }
 
@@ -197,9 +207,13 @@ type Renewal struct {
 // The caller repeats undecidedIDs, whose leases are being granted or removed. With waitsForApply,
 // Renew waits for a limited time for the leader to apply that, if it can decide no other lease.
 func (m *Manager) Renew(ctx context.Context, ids []mvcc.LeaseID, waitsForApply bool) (renewals []Renewal, undecidedIDs []mvcc.LeaseID, err error) {
+	return m.renewLeases(ctx, query{kind: queryRenew}, ids, waitsForApply)
+}
+
+func (m *Manager) renewLeases(ctx context.Context, template query, ids []mvcc.LeaseID, waitsForApply bool) (renewals []Renewal, undecidedIDs []mvcc.LeaseID, err error) {
 	answers := make([]answer, len(ids))
 	err = m.repeatCall(ctx, m.renewalTimeout, func(ctx context.Context) (bool, error) {
-		_, err := m.resolveUncertainAnswers(ctx, m.immediateCalls, queryRenew, ids, answers)
+		_, err := m.resolveUncertainAnswers(ctx, m.immediateCalls, template, ids, answers)
 		return err == nil, err
 	})
 	if err != nil {
@@ -207,7 +221,7 @@ func (m *Manager) Renew(ctx context.Context, ids []mvcc.LeaseID, waitsForApply b
 	}
 	if waitsForApply && !slices.ContainsFunc(answers, func(a answer) bool { return a.status != statusUncertain }) {
 		// After a failure the answers are still uncertain.
-		_, _ = m.resolveUncertainAnswers(ctx, m.appliedCalls, queryRenew, ids, answers)
+		_, _ = m.resolveUncertainAnswers(ctx, m.appliedCalls, template, ids, answers)
 	}
 	renewals = make([]Renewal, 0, len(ids))
 	for index, answer := range answers {
@@ -239,10 +253,10 @@ func (m *Manager) ListIDs() []mvcc.LeaseID { return m.options.Timers.listIDs() }
 func (m *Manager) queryLease(ctx context.Context, kind queryKind, id mvcc.LeaseID) (answer, error) {
 	ids, answers := []mvcc.LeaseID{id}, make([]answer, 1)
 	err := m.repeatCall(ctx, m.requestTimeout, func(ctx context.Context) (bool, error) {
-		if isComplete, err := m.resolveUncertainAnswers(ctx, m.immediateCalls, kind, ids, answers); isComplete || err != nil {
+		if isComplete, err := m.resolveUncertainAnswers(ctx, m.immediateCalls, query{kind: kind}, ids, answers); isComplete || err != nil {
 			return isComplete, err
 		}
-		return m.resolveUncertainAnswers(ctx, m.appliedCalls, kind, ids, answers)
+		return m.resolveUncertainAnswers(ctx, m.appliedCalls, query{kind: kind}, ids, answers)
 	})
 	if answers[0].status == statusNotFound {
 		return answer{}, rpctypes.ErrGRPCLeaseNotFound
@@ -271,12 +285,13 @@ func (m *Manager) repeatCall(ctx context.Context, timeout time.Duration, callLea
 	}
 }
 
-// resolveUncertainAnswers queries each ids[i] whose answers[i] is uncertain, and reports whether none remains.
-func (m *Manager) resolveUncertainAnswers(ctx context.Context, calls *batcher, kind queryKind, ids []mvcc.LeaseID, answers []answer) (bool, error) {
+// resolveUncertainAnswers sends template for each ids[i] whose answers[i] is uncertain, and reports whether none remains.
+func (m *Manager) resolveUncertainAnswers(ctx context.Context, calls *batcher, template query, ids []mvcc.LeaseID, answers []answer) (bool, error) {
 	queries := make([]query, 0, len(ids))
 	for index, id := range ids {
 		if answers[index].status == statusUncertain {
-			queries = append(queries, query{kind: kind, id: id})
+			template.id = id
+			queries = append(queries, template)
 		}
 	}
 	received, err := calls.submitQueries(ctx, m.stopped, queries)

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
+	"levee.example/levee/internal/base/version"
 	"levee.example/levee/internal/replication/consensus"
 	"levee.example/levee/internal/storage/mvcc"
 )
@@ -32,6 +33,7 @@ type fakeMember struct {
 	mutex                     sync.Mutex
 	believedTerm, clusterTerm uint64
 	logIndex                  uint64
+	format                    version.Format
 	leases                    map[mvcc.LeaseID]Grant
 	callCount                 int
 	// unappliedCounts has the number of commands of each lease that wait for apply.
@@ -44,9 +46,10 @@ type fakeMember struct {
 
 func startFakeMember(t *testing.T) *fakeMember {
 	m := &fakeMember{timers: NewTimers(electionTimeout), leases: map[mvcc.LeaseID]Grant{}, unappliedCounts: map[mvcc.LeaseID]int{}, applyResumed: make(chan struct{})}
+	m.format = version.MaxFormat
 	close(m.applyResumed)
 	m.startTerm(1)
-	m.Manager = Start(Options{Node: m, Proposer: m, Timers: m.timers, MemoryBytes: maxLeaseCount * TimerSizeBytes, ElectionTimeout: electionTimeout})
+	m.Manager = Start(Options{Node: m, Proposer: m, Timers: m.timers, GetFormat: m.getFormat, MemoryBytes: maxLeaseCount * TimerSizeBytes, ElectionTimeout: electionTimeout})
 	t.Cleanup(m.Stop)
 	return m
 }
@@ -55,6 +58,11 @@ func (m *fakeMember) runLocked(action func()) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	action()
+}
+
+func (m *fakeMember) getFormat() (format version.Format) {
+	m.runLocked(func() { format = m.format })
+	return format
 }
 
 func (m *fakeMember) startTerm(term uint64) {

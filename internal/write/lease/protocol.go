@@ -3,6 +3,7 @@ package lease
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"levee.example/levee/internal/storage/mvcc"
 )
@@ -10,8 +11,11 @@ import (
 // The calls from a member to the leader are specified in docs/formats/commands.md.
 const (
 	callFormatVersion = 1
-	querySizeBytes    = 1 + 8
-	answerSizeBytes   = 1 + 4*8
+	// A call in streamCallFormatVersion needs version.Format4, and adds streamIDSizeBytes to each query.
+	streamCallFormatVersion = 2
+	streamIDSizeBytes       = 4
+	querySizeBytes          = 1 + 8
+	answerSizeBytes         = 1 + 4*8
 	// maxCallQueryCount keeps a call and its response under 100 KiB.
 	maxCallQueryCount = 2048
 )
@@ -22,11 +26,14 @@ const (
 	queryRenew         queryKind = 1
 	queryTimeToLive    queryKind = 2
 	queryPrepareRevoke queryKind = 3
+	// queryReportDelay names a stream whose input its member delays, and no lease.
+	queryReportDelay queryKind = 4
 )
 
 type query struct {
-	kind queryKind
-	id   mvcc.LeaseID
+	kind     queryKind
+	streamID streamID
+	id       mvcc.LeaseID
 }
 
 type answerStatus byte
@@ -46,25 +53,38 @@ type answer struct {
 }
 
 func encodeCall(queries []query, waitsForApply bool) []byte {
-	data := append(make([]byte, 0, 2+len(queries)*querySizeBytes), callFormatVersion, 0)
+	data := append(make([]byte, 0, 2+len(queries)*(querySizeBytes+streamIDSizeBytes)), callFormatVersion, 0)
+	if slices.ContainsFunc(queries, func(q query) bool { return q.streamID != noStream }) {
+		data[0] = streamCallFormatVersion
+	}
 	if waitsForApply {
 		data[1] = 1
 	}
 	for _, query := range queries {
 		data = binary.BigEndian.AppendUint64(append(data, byte(query.kind)), uint64(query.id))
+		if data[0] == streamCallFormatVersion {
+			data = binary.BigEndian.AppendUint32(data, uint32(query.streamID))
+		}
 	}
 	return data
 }
 
 func decodeCall(data []byte) (queries []query, waitsForApply bool, err error) {
-	if len(data) < 2 || data[0] != callFormatVersion || data[1] > 1 || (len(data)-2)%querySizeBytes != 0 {
-		return nil, false, fmt.Errorf("lease call that starts with %.2x and has %d bytes is not in format version %d", data, len(data), callFormatVersion)
+	formatVersion, sizeBytes, maxKind := byte(callFormatVersion), querySizeBytes, queryPrepareRevoke
+	if len(data) > 0 && data[0] == streamCallFormatVersion {
+		formatVersion, sizeBytes, maxKind = streamCallFormatVersion, querySizeBytes+streamIDSizeBytes, queryReportDelay
 	}
-	queries = make([]query, (len(data)-2)/querySizeBytes)
+	if len(data) < 2 || data[0] != formatVersion || data[1] > 1 || (len(data)-2)%sizeBytes != 0 {
+		return nil, false, fmt.Errorf("lease call that starts with %.2x and has %d bytes is not in format version %d", data, len(data), formatVersion)
+	}
+	queries = make([]query, (len(data)-2)/sizeBytes)
 	for index := range queries {
-		encoded := data[2+index*querySizeBytes:]
+		encoded := data[2+index*sizeBytes:]
 		queries[index] = query{kind: queryKind(encoded[0]), id: mvcc.LeaseID(binary.BigEndian.Uint64(encoded[1:]))}
-		if kind := queries[index].kind; kind < queryRenew || kind > queryPrepareRevoke {
+		if formatVersion == streamCallFormatVersion {
+			queries[index].streamID = streamID(binary.BigEndian.Uint32(encoded[querySizeBytes:]))
+		}
+		if kind := queries[index].kind; kind < queryRenew || kind > maxKind {
 			return nil, false, fmt.Errorf("lease call has unknown query kind %d", kind)
 		}
 	}

@@ -13,7 +13,7 @@ import (
 )
 
 // TimerSizeBytes is an upper bound for the memory of one lease in Timers: its
-// timer, its map slot and its heap slot, including spare capacity.
+// timer, its map slot, its heap slot and a delay report, including spare capacity.
 const TimerSizeBytes = 128
 
 // removalState tells whether a removal of the lease may be in the log of the current term.
@@ -33,7 +33,11 @@ type timer struct {
 	// deadlineMilliseconds is relative to Timers.origin. The largest TTL almost overflows a time.Duration.
 	deadlineMilliseconds int64
 	heapIndex            int32
-	removal              removalState
+	// streamID is that of the latest renewal.
+	streamID streamID
+	// postponedMilliseconds of the deadline are beyond the TTL.
+	postponedMilliseconds uint16
+	removal               removalState
 }
 
 // Timers holds the deadline of every lease. The applier keeps its set of leases
@@ -52,6 +56,7 @@ type Timers struct {
 	term       uint64
 	byID       map[mvcc.LeaseID]*timer
 	byDeadline timerHeap
+	delays     delayReports
 	// wasSuspended is the last result of isSuspended.
 	wasSuspended bool
 }
@@ -66,7 +71,7 @@ func NewTimers(termGrace time.Duration) *Timers {
 func (t *Timers) getNowMilliseconds() int64 { return time.Since(t.origin).Milliseconds() }
 
 func (t *timer) restartCountdown(nowMilliseconds int64) {
-	t.deadlineMilliseconds = nowMilliseconds + t.TTLSeconds*1000
+	t.deadlineMilliseconds, t.postponedMilliseconds = nowMilliseconds+t.TTLSeconds*1000, 0
 }
 
 // Load replaces all timers with the leases in store, whose last applied entry has the given term.
@@ -93,7 +98,7 @@ func (t *Timers) GetSizeBytes() int64 { return int64(t.GetCount()) * TimerSizeBy
 func (t *Timers) StartTerm(term uint64) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.term = term
+	t.term, t.delays = term, nil
 	startMilliseconds := t.getNowMilliseconds() + t.graceMilliseconds
 	for _, timer := range t.byDeadline {
 		timer.restartCountdown(startMilliseconds)
@@ -154,12 +159,15 @@ func (t *Timers) markExpired(term uint64, maxCount int, retryInterval time.Durat
 	}
 	var expired []Grant
 	nowMilliseconds := t.getNowMilliseconds()
+	t.removeOldDelaysLocked(nowMilliseconds)
 	for t.term == term && len(expired) < maxCount && len(t.byDeadline) != 0 && t.byDeadline[0].deadlineMilliseconds < nowMilliseconds {
 		first := t.byDeadline[0]
-		first.removal = expiring
-		first.deadlineMilliseconds = nowMilliseconds + retryInterval.Milliseconds()
+		if !t.tryPostponeLocked(first, nowMilliseconds) {
+			first.removal = expiring
+			first.deadlineMilliseconds = nowMilliseconds + retryInterval.Milliseconds()
+			expired = append(expired, first.Grant)
+		}
 		heap.Fix(&t.byDeadline, 0)
-		expired = append(expired, first.Grant)
 	}
 	return expired
 }
@@ -176,6 +184,9 @@ func (t *Timers) answerQueries(term uint64, queries []query, answers []answer, i
 	for index, query := range queries {
 		switch {
 		case answers[index].status != statusUncertain:
+		case query.kind == queryReportDelay:
+			t.recordDelayLocked(query.streamID, nowMilliseconds)
+			answers[index] = answer{status: statusNotFound}
 		case t.term == term:
 			answers[index] = t.answerQueryLocked(query, isUpToDate(query.id), nowMilliseconds)
 		case isUpToDate(query.id):
@@ -209,6 +220,7 @@ func (t *Timers) answerQueryLocked(query query, isUpToDate bool, nowMilliseconds
 		// "Not found" could be wrong too: the removal has no effect if the term ends first.
 		return answer{status: statusUncertain}
 	case query.kind == queryRenew:
+		timer.streamID = query.streamID
 		timer.restartCountdown(nowMilliseconds)
 		heap.Fix(&t.byDeadline, int(timer.heapIndex))
 	case query.kind == queryPrepareRevoke:
