@@ -237,7 +237,8 @@ func (m *Member) startServices(applier *apply.Applier, timers *lease.Timers) (*a
 
 	m.startDivergenceCheck(leaderCalls.getServiceNode(hashReportService))
 	leases := lease.Start(lease.Options{
-		Node: leaderCalls.getServiceNode(leaseService), Proposer: executor, Timers: timers, MemoryBytes: plan.LeaseBytes, GetFormat: store.GetFormat,
+		Node: leaderCalls.getServiceNode(leaseService), Proposer: executor, Timers: timers, MemoryBytes: plan.LeaseBytes,
+		CanIdentifyStreams: func() bool { return store.GetFormat() >= version.Format4 },
 		GetMaxClusterCount: func() int64 { return budget.GetLeaseBytes(m.node.GetSmallestBudgetBytes()) / lease.TimerSizeBytes },
 		ElectionTimeout:    settings.GetElectionTimeout(), Logger: m.logger, Registerer: m.registry,
 	})

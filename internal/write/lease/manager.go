@@ -26,7 +26,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
-	"levee.example/levee/internal/base/version"
 	"levee.example/levee/internal/replication/consensus"
 	"levee.example/levee/internal/storage/mvcc"
 )
@@ -78,8 +77,8 @@ type Options struct {
 	MemoryBytes int64
 	// GetMaxClusterCount returns the number of leases for which all other members have memory.
 	GetMaxClusterCount func() int64
-	// GetFormat returns the cluster format version.
-	GetFormat func() version.Format
+	// CanIdentifyStreams reports whether the cluster has reached version.Format4, so that every leader decodes stream IDs.
+	CanIdentifyStreams func() bool
 	// ElectionTimeout determines the minimum TTL and the timeouts, as in etcd.
 	ElectionTimeout time.Duration
 	Logger          *slog.Logger

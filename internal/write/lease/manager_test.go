@@ -49,7 +49,7 @@ func startFakeMember(t *testing.T) *fakeMember {
 	m.format = version.MaxFormat
 	close(m.applyResumed)
 	m.startTerm(1)
-	m.Manager = Start(Options{Node: m, Proposer: m, Timers: m.timers, GetFormat: m.getFormat, MemoryBytes: maxLeaseCount * TimerSizeBytes, ElectionTimeout: electionTimeout})
+	m.Manager = Start(Options{Node: m, Proposer: m, Timers: m.timers, CanIdentifyStreams: m.hasFormat4, MemoryBytes: maxLeaseCount * TimerSizeBytes, ElectionTimeout: electionTimeout})
 	t.Cleanup(m.Stop)
 	return m
 }
@@ -60,9 +60,9 @@ func (m *fakeMember) runLocked(action func()) {
 	action()
 }
 
-func (m *fakeMember) getFormat() (format version.Format) {
-	m.runLocked(func() { format = m.format })
-	return format
+func (m *fakeMember) hasFormat4() (hasFormat bool) {
+	m.runLocked(func() { hasFormat = m.format >= version.Format4 })
+	return hasFormat
 }
 
 func (m *fakeMember) startTerm(term uint64) {
@@ -360,8 +360,9 @@ func TestTimerSizeBoundsMemory(t *testing.T) {
 
 func FuzzLeaderCall(f *testing.F) {
 	f.Add(encodeCall([]query{{kind: queryRenew, id: -7}, {kind: queryPrepareRevoke, id: 1}}, true))
+	f.Add(encodeCall([]query{{kind: queryRenew, id: 1}, {kind: queryReportDelay, streamID: 9}}, false))
 	f.Add(encodeAnswers([]answer{{status: statusFound, term: 1, grantLogIndex: 2, ttlSeconds: 3, remainingSeconds: 4}}))
-	f.Add([]byte{callFormatVersion + 1, 0})
+	f.Add([]byte{streamCallFormatVersion + 1, 0})
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if queries, waitsForApply, err := decodeCall(data); err == nil {
 			require.Equal(t, data, encodeCall(queries, waitsForApply))
@@ -373,8 +374,8 @@ func FuzzLeaderCall(f *testing.F) {
 }
 
 func TestUnknownFormatVersionsAreRefused(t *testing.T) {
-	_, _, err := decodeCall([]byte{callFormatVersion + 1, 0})
-	require.ErrorContains(t, err, "lease call that starts with 0200 and has 2 bytes is not in format version 1")
+	_, _, err := decodeCall([]byte{streamCallFormatVersion + 1, 0})
+	require.ErrorContains(t, err, "lease call that starts with 0300 and has 2 bytes is not in format version 1")
 	value := make([]byte, recordSizeBytes)
 	value[0] = recordFormatVersion + 1
 	_, err = decodeRecord(encodeRecordKey(1), value)

@@ -52,9 +52,13 @@ type answer struct {
 	ttlSeconds, remainingSeconds int64
 }
 
+func hasStreamID(queries []query) bool {
+	return slices.ContainsFunc(queries, func(q query) bool { return q.streamID != noStream })
+}
+
 func encodeCall(queries []query, waitsForApply bool) []byte {
 	data := append(make([]byte, 0, 2+len(queries)*(querySizeBytes+streamIDSizeBytes)), callFormatVersion, 0)
-	if slices.ContainsFunc(queries, func(q query) bool { return q.streamID != noStream }) {
+	if hasStreamID(queries) {
 		data[0] = streamCallFormatVersion
 	}
 	if waitsForApply {
@@ -87,6 +91,9 @@ func decodeCall(data []byte) (queries []query, waitsForApply bool, err error) {
 		if kind := queries[index].kind; kind < queryRenew || kind > maxKind {
 			return nil, false, fmt.Errorf("lease call has unknown query kind %d", kind)
 		}
+	}
+	if formatVersion == streamCallFormatVersion && !hasStreamID(queries) {
+		return nil, false, fmt.Errorf("lease call in format version %d has no stream ID", formatVersion)
 	}
 	return queries, data[1] == 1, nil
 }

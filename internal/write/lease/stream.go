@@ -8,7 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"levee.example/levee/internal/base/version"
 	"levee.example/levee/internal/base/wait"
 	"levee.example/levee/internal/storage/mvcc"
 )
@@ -61,13 +60,11 @@ func (s *Stream) Close() {
 // Renew is Manager.Renew, and assigns the leases to s.
 func (s *Stream) Renew(ctx context.Context, ids []mvcc.LeaseID, waitsForApply bool) (renewals []Renewal, undecidedIDs []mvcc.LeaseID, err error) {
 	template := query{kind: queryRenew}
-	if s.manager.canIdentifyStreams() {
+	if s.manager.options.CanIdentifyStreams() {
 		template.streamID = s.id
 	}
 	return s.manager.renewLeases(ctx, template, ids, waitsForApply)
 }
-
-func (m *Manager) canIdentifyStreams() bool { return m.options.GetFormat() >= version.Format4 }
 
 // sampleInput returns a report for each delayed stream.
 func (s *streamSet) sampleInput() (reports []query) {
@@ -90,7 +87,7 @@ func (m *Manager) reportDelayedStreams(ctx context.Context) {
 	defer calls.Wait()
 	for wait.SleepFor(ctx, inputSampleInterval) == nil {
 		reports := m.openStreams.sampleInput()
-		if len(reports) == 0 || !m.canIdentifyStreams() {
+		if len(reports) == 0 || !m.options.CanIdentifyStreams() {
 			continue
 		}
 		m.delayedSecondsTotal.Add(float64(len(reports)) * inputSampleInterval.Seconds())
