@@ -8,3 +8,4 @@
 - **Cost.** Such a connection has those costs, and the open part of [the canceled writes](canceled-writes-delay-renewals.md). Under overload with a timeout of 1 s, 2, 3 and 12 leases all survived.
   With 5 s, one of two expired, with and without the fix.
 - **Test.** `TestLaterPutsDoNotOvertakeTheRenewalsOfTwoLeasesOnceWritesAreIncomplete`.
+- **Later.** Release 0.4.0 [replaced these window rules and their tests](../lease-renewal-delays.md).

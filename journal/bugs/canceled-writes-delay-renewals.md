@@ -26,3 +26,4 @@
   `TestRenewalRestoresTheWindowAfterTheCancellationsExpire` and `TestIncompleteWritesDoNotRaiseTheStreamLimitAfterManyCancellations`.
 - **Open.** The last three rows, and writes below 1 KiB, which the window does not shorten. The member also cannot remove what the client has queued before it sees the low window:
   `TestRenewalOfManyLeasesOvertakesCanceledPuts`, which is expected to fail.
+- **Later.** Release 0.4.0 [replaced these window rules and their tests](../lease-renewal-delays.md).

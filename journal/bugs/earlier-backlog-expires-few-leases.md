@@ -5,3 +5,4 @@
 - **Cause.** `HasWriteBacklog` gives the connection the unlimited window. [Seconds of Puts then queue before the renewals](canceled-writes-delay-renewals.md), before the member sees the first reset.
 - **Open.** No fix was built. HTTP/2 cannot take back a connection's window. Without that window, later writes overtake the renewals, which needs no timeouts.
 - **Test.** `TestRenewalOfFewLeasesOvertakesCanceledPutsAfterAnEarlierBacklog`, which is expected to fail.
+- **Later.** Release 0.4.0 [replaced these window rules and their tests](../lease-renewal-delays.md).

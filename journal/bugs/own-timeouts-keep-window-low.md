@@ -10,3 +10,4 @@
   Ignoring the resets of ended streams: they are the first sign of an overload. They include reads, which cannot be told apart there; those keep the window low only while the client cancels them.
 - **Open.** It needs a timeout below two round trips. The low window stays, because without it an overloaded link expires all leases.
 - **Test.** `TestWritesCanceledAfterTheirExtensionDoNotKeepTheWindowLow`, which is expected to fail.
+- **Later.** Release 0.4.0 [replaced these window rules and their tests](../lease-renewal-delays.md).

@@ -8,3 +8,4 @@
 - **Open.** It has shown in budgets up to 512 MiB. A new connection starts with the full window.
 - **Test.** `TestIncompleteWritesDoNotKeepTheWindowLowAfterTheCancellationsEnd`, which is expected to fail.
 - **Suspicion, from reading.** Such a mix of sizes can also keep the window low after a real burst, whose conditions are unchanged.
+- **Later.** Release 0.4.0 [replaced these window rules and their tests](../lease-renewal-delays.md).

@@ -34,3 +34,4 @@
 - **Limit.** The requests of a watch stream take the same turns on a connection without several leases. That delays the creation of watches, but loses nothing.
   [The delay of a single renewal](renewals-behind-writes.md) has another cause: the empty Puts of its test do not fill the window.
 - **Tests.** `TestLaterPutsDoNotOvertakeRenewalsBehindABacklog`, `TestUnlimitedWindowIsGrantedOnceAndOnlyToGRPCGo` and `TestKernelDoesNotTuneTheReceiveBufferOfAnUnlimitedWindow`.
+- **Later.** Release 0.4.0 [replaced these window rules and their tests](../lease-renewal-delays.md).

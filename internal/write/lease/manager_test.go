@@ -351,6 +351,7 @@ func TestTimerSizeBoundsMemory(t *testing.T) {
 	initialBytes, timers := measureHeapBytes(), NewTimers(0)
 	for count := int64(1); count <= 200_000; count++ {
 		timers.Add(Record{Grant: Grant{ID: mvcc.LeaseID(count)}, TTLSeconds: 10})
+		timers.recordDelayLocked(streamID(count), 0)
 		if count%20_000 == 0 {
 			require.LessOrEqual(t, measureHeapBytes()-initialBytes, count*TimerSizeBytes)
 		}
