@@ -49,3 +49,6 @@ The three servers ran at the same time on four cores.
 
 The delay was [rejected earlier](bugs/compacted-watch-silences-proxy-range.md), because the established watch then gets a false compaction error, as with etcd.
 That costs its client a list, whereas silence leaves it with stale data for good.
+
+Further runs on the same loaded cores each ended at the first silent watch, or after 500 trials. etcd had one in 16 of 17 runs (3570 trials),
+and Levee with the delay in 0 of 10 (5000 trials).
