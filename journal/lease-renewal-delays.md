@@ -25,7 +25,7 @@ A larger window is needed where the member is the bottleneck, and harmful where 
 samples, 250 ms apart. The counts of leases, incomplete writes and cancellations are deleted.
 
 **Wrong guess.** etcd's largest window, 16 MiB, seemed enough after one run. With the new trigger it lost 458, 0 and 208 leases in `steady-15kB`. The client handles a WINDOW_UPDATE frame only
-after its queued calls, so the window must hold those too. 64 MiB lost none in three runs.
+after its queued calls, so the window must hold those too. 64 MiB lost none in seven runs.
 
 Runs that lost a lease, of ten, and the leases lost in those:
 
@@ -40,7 +40,7 @@ Runs that lost a lease, of ten, and the leases lost in those:
 | `haproxy` | 1 (2,000) | 0 | Not run |
 
 **Cost.** `timeouts-100kB` lost no lease in 0.3.0, and now loses as many as etcd. The other two overloads are also worse than in 0.3.0. In them, over 90% of the client's Puts fail in either release, whereas the deleted rule
-broke healthy connections. `steady-puts` completed 205,000 Puts against 225,000 in 0.3.0, and `steady-15kB` 135,000 to 162,000 against 163,000. Those runs did not alternate, and the machine was shared.
+broke healthy connections. In four alternating runs, `steady-puts` lost no lease and completed 201,000 to 226,000 Puts, against 180,000 to 239,000 in 0.3.0.
 
 **Kept.** The [lowered window for bursts](bugs/burst-cannot-wait.md): without it, `TestBurstLargerThanItsMemoryWaitsInTheClient` failed in 3 of 3 runs. It does not cause the failure of
 `TestBurstWaitsIfOpenStreamsIgnoreTheLoweredWindow`, which had 168 to 170 refusals in five runs with it and five without.
