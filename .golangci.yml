@@ -128,6 +128,12 @@ linters:
           allow:
             - levee.example/levee/internal/base/version
             - levee.example/levee/internal/replication/consensus/membership
+        leadership:
+          list-mode: lax
+          files: ["**/internal/replication/leadership/**", "!$test"]
+          deny: *levee
+          allow:
+            - levee.example/levee/internal/replication/consensus/membership
         consensus:
           list-mode: lax
           files: ["**/internal/replication/consensus/**", "!$test"]
@@ -138,6 +144,7 @@ linters:
             - levee.example/levee/internal/replication/consensus
             - levee.example/levee/internal/base/invariants
             - levee.example/levee/internal/replication/identity
+            - levee.example/levee/internal/replication/leadership
             - levee.example/levee/internal/replication/peer
             - levee.example/levee/internal/base/socketio
             - levee.example/levee/internal/base/diskio

@@ -10,6 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+const jumboFrameBytes = 9000
+
 // lossyWriter discards everything from the first large write on, as TCP delivers nothing after a packet that is always lost.
 type lossyWriter struct {
 	io.Writer
@@ -18,7 +20,7 @@ type lossyWriter struct {
 }
 
 func (w *lossyWriter) Write(data []byte) (int, error) {
-	if w.hasLost = w.hasLost || (w.isLossy.Load() && len(data) > 20_000); w.hasLost {
+	if w.hasLost = w.hasLost || (w.isLossy.Load() && len(data) > jumboFrameBytes); w.hasLost {
 		return len(data), nil
 	}
 	return w.Writer.Write(data)

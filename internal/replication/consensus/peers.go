@@ -164,10 +164,7 @@ func (h *peerHandler) SetIncarnation(id, incarnation uint64) {
 }
 
 func (h *peerHandler) HandleConnected(id uint64, lane peer.Lane) {
-	if n := (*Node)(h); n.lockCore() {
-		if lane == peer.LaneReplication {
-			n.core.SetReplicationConnected(NodeID(id), true)
-		}
+	if n := (*Node)(h); lane != peer.LaneProbe && n.lockCore() {
 		n.refusalReason = ""
 		n.core.HandleConnected(NodeID(id))
 		n.unlock()
@@ -175,21 +172,17 @@ func (h *peerHandler) HandleConnected(id uint64, lane peer.Lane) {
 }
 
 func (h *peerHandler) HandleDisconnected(id uint64, lane peer.Lane) {
-	if n := (*Node)(h); n.lockCore() {
-		if lane == peer.LaneReplication {
-			n.core.SetReplicationConnected(NodeID(id), false)
-		} else {
-			n.core.HandleDisconnected(NodeID(id))
-			(*coreHost)(n).CancelSnapshot(NodeID(id))
-		}
+	if n := (*Node)(h); lane == peer.LaneControl && n.lockCore() {
+		n.core.HandleDisconnected(NodeID(id))
+		(*coreHost)(n).CancelSnapshot(NodeID(id))
 		n.unlock()
 	}
 }
 
-func (h *peerHandler) HandleRoundTrip(id uint64, roundTrip time.Duration) {
+func (h *peerHandler) HandleRoundTrip(id uint64, _ time.Duration) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	h.core.SetPeerRoundTrip(NodeID(id), int64(roundTrip/h.options.getTickInterval())+1)
+	h.core.HandleRoundTrip(NodeID(id))
 }
 
 func (h *peerHandler) HandleMessages(sender peer.Credentials, incarnation uint64, encoded [][]byte) error {

@@ -69,6 +69,8 @@ func (n *Node) sendMessage(to NodeID, message protocol.Message) bool {
 	lane := peer.LaneControl
 	if protocol.IsReplication(message) {
 		lane = peer.LaneReplication
+	} else if protocol.IsHealthProbe(message) {
+		lane = peer.LaneProbe
 	}
 	link := n.transport.GetLink(uint64(to), lane)
 	if link == nil || !link.Enqueue(n.encoder.Encode(message)) {
@@ -143,9 +145,13 @@ func (n *Node) readAhead(work protocol.ReadAheadWork) {
 
 // runTicker counts ticks, not elapsed time, so a paused process does not see its timeouts expire all at once.
 func (n *Node) runTicker() {
-	ticker := time.NewTicker(n.options.getTickInterval())
+	interval, lastTickTime := n.options.getTickInterval(), time.Now()
+	ticker := time.NewTicker(interval)
 	defer ticker.Stop()
 	for n.lockCore() {
+		tickTime := time.Now()
+		n.core.SkipTicks(max(int64(tickTime.Sub(lastTickTime)/interval)-1, 0))
+		lastTickTime = tickTime
 		select {
 		case <-n.probeVotersAfterPause():
 			n.core.SetProbing(false)

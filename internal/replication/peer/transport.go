@@ -34,6 +34,8 @@ const (
 	LaneControl Lane = iota
 	// LaneReplication carries entries and proposals.
 	LaneReplication
+	// LaneProbe carries the probes that test whether large messages arrive. A lost one blocks only this lane.
+	LaneProbe
 	laneCount
 )
 

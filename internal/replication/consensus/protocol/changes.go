@@ -237,10 +237,9 @@ func (c *Core) sendStatus() {
 	}
 	status := followerStatus{Term: c.term, AppliedIndex: c.applied.Index, IsVerified: c.recovery.isVerified, IsRelayed: c.relay.source != 0, DiskSpace: c.diskSpace}
 	status.MaxFormat, status.Epoch = c.MaxFormat, c.recovery.epoch
-	status.QuorumRoundTripTicks, status.ReserveBytes = c.getQuorumRoundTripTicks(), c.getReportedReserveBytes()
-	if leader := c.peers[c.leader]; leader != nil {
-		status.HasReplicationFailed, status.HasLostRequests = leader.replication.hasFailed, c.hasLostRequests()
-		status.Suspension, status.ConnectedVoterIDs = c.suspension.arbiter.GetReport(), c.getConnectedVoterIDs()
+	status.ReserveBytes = c.getReportedReserveBytes()
+	if c.leading == nil {
+		status.Suspension = c.suspension.arbiter.GetReport()
 	}
 	attributes := membership.Member{Name: c.Name, ClientURLs: c.ClientURLs, Capacity: c.Capacity, TokenHash: membership.HashToken(c.ClusterToken)}
 	if self, _ := c.known.GetMember(c.id); c.recovery.isVerified && !isPublished(c.known, self, attributes) {
@@ -258,14 +257,9 @@ func (c *Core) handleFollowerStatus(from NodeID, status followerStatus) {
 	process.appliedIndex = max(process.appliedIndex, status.AppliedIndex)
 	process.maxFormat = status.MaxFormat
 	c.leading.getFollower(from).diskSpace = diskSpaceReport{space: status.DiskSpace, receivedAt: c.now, reserveBytes: status.ReserveBytes}
-	process.quorumRoundTripTicks, process.hasReplicationFailed = status.QuorumRoundTripTicks, status.HasReplicationFailed
-	process.connectedVoterIDs = status.ConnectedVoterIDs
 	c.suspension.arbiter.SetReport(from, status.Suspension, c.now)
 	c.updateSuspension()
 	c.assignRelay(from, status)
-	if status.HasLostRequests {
-		c.handOverAfterLostRequests(from)
-	}
 	if status.Attributes != nil {
 		c.queueOwnChange(membership.ChangePublish, membership.Member{
 			ID: from, Name: status.Attributes.Name, ClientURLs: status.Attributes.ClientURLs, Capacity: status.Attributes.Capacity, TokenHash: status.Attributes.TokenHash,
@@ -313,5 +307,6 @@ func (c *Core) setCluster(cluster membership.State) {
 	c.getPendingAppend().mustSync = true
 	for _, id := range cluster.RemovedIDs {
 		delete(c.peers, id)
+		c.health.monitor.RemovePeer(id)
 	}
 }

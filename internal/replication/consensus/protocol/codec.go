@@ -7,6 +7,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"levee.example/levee/internal/replication/leadership"
 	"levee.example/levee/internal/storage/raftlog"
 )
 
@@ -42,6 +43,9 @@ func (e *Encoder) Encode(message Message) []Piece {
 	case forward:
 		e.appendUint64s(message.Term)
 		e.appendPayload(message.Batch)
+	case healthProbe:
+		e.appendUint64s(uint64(message.SentAt))
+		e.buffer = append(e.buffer, make([]byte, leadership.ProbeSizeBytes)...)
 	case readRequest:
 		e.appendUint64s(message.ID)
 	case readResponse:
@@ -110,6 +114,11 @@ func DecodeMessage(data []byte) (Message, error) {
 		message = decodeJSON[relayAssignment](&reader)
 	case kindForward:
 		message = forward{Term: reader.readUint64(), Batch: reader.readRemainder()}
+	case kindHealthProbe:
+		message = healthProbe{SentAt: int64(reader.readUint64())}
+		reader.readRemainder()
+	case kindHealthReport:
+		message = decodeJSON[healthReport](&reader)
 	case kindReadRequest:
 		message = readRequest{ID: reader.readUint64()}
 	case kindReadResponse:

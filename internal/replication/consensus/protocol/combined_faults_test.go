@@ -8,6 +8,14 @@ import (
 	"levee.example/levee/internal/tools/expectedfailure"
 )
 
+// runScenario requires that run passes with several seeds.
+func runScenario(t *testing.T, founderCount int, run func(*simulation, []*machine)) {
+	t.Helper()
+	for seed := range uint64(scenarioSeedCount) {
+		require.NoError(t, scenario{founderCount: founderCount, run: run}.simulate(*firstSeed+seed, ruleNone))
+	}
+}
+
 // runOpenBugScenario requires that run violates a check whose message matches failurePattern.
 func runOpenBugScenario(t *testing.T, failurePattern string, founderCount int, run func(*simulation, []*machine)) {
 	t.Helper()
@@ -65,9 +73,8 @@ func TestReserveUseByConcurrentWritersBesideAHungFollower(t *testing.T) {
 	})
 }
 
-// delaysHandBack applies only while a third voter has more disk space than the new leader.
 func TestNearlyFullFollowersOfALeaderWhoseEntriesAreLost(t *testing.T) {
-	runOpenBugScenario(t, "leadership returns repeatedly to the voter whose entries are lost", 3, func(s *simulation, m []*machine) {
+	runScenario(t, 3, func(s *simulation, m []*machine) {
 		applyToAll(func(low *machine) { low.setDiskSpace(DiskSpaceLow) }, m[1:]...)
 		s.dropLargeMessages(func(from, _ *machine) bool { return from == m[0] })
 		electionCount := s.statistics.elections
@@ -81,9 +88,8 @@ func TestNearlyFullFollowersOfALeaderWhoseEntriesAreLost(t *testing.T) {
 	})
 }
 
-// hasQuorumStoredProbe counts only the voter behind the lossy link, and isLogStalledInPartialPartition only the one behind the cut link.
 func TestHungLeaderBesideACutLinkALossyLinkAndAHungFollower(t *testing.T) {
-	runOpenBugScenario(t, "the leader with a hung disk blocks all writes", 5, func(s *simulation, m []*machine) {
+	runScenario(t, 5, func(s *simulation, m []*machine) {
 		s.dropLargeMessages(func(from, to *machine) bool { return from == m[0] && to == m[3] })
 		s.cutLinks(m[0], m[4])
 		s.requireNoElection(func() { m[1].commitWrites(1, largeRequestBytes) })
@@ -98,9 +104,8 @@ func TestHungLeaderBesideACutLinkALossyLinkAndAHungFollower(t *testing.T) {
 	})
 }
 
-// handOverIfLogIsStalled ignores the successor's disk space, and the successor hands back after handBackElectionTimeouts.
 func TestSlowLeaderAndNearlyFullFollowerBesideALossyLink(t *testing.T) {
-	runOpenBugScenario(t, "the slow voter and the nearly full voter exchange leadership", 3, func(s *simulation, m []*machine) {
+	runScenario(t, 3, func(s *simulation, m []*machine) {
 		m[1].setDiskSpace(DiskSpaceLow)
 		s.dropLargeMessages(func(_, to *machine) bool { return to == m[2] })
 		m[0].commitWrites(1, largeRequestBytes)

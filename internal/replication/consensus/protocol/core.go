@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"levee.example/levee/internal/replication/consensus/membership"
+	"levee.example/levee/internal/replication/leadership"
 	"levee.example/levee/internal/storage/raftlog"
 )
 
@@ -47,11 +48,7 @@ type Core struct {
 	startCommit raftlog.EntryID
 
 	learnerAppends learnerAppends
-	// replicationProgress is that of the last heartbeat interval.
-	replicationProgress replicationProgress
-	lossBackoff         lossBackoff
-	// previousLeader is the last other member that this one has followed, or zero.
-	previousLeader NodeID
+	health         healthState
 
 	writes        writeState
 	election      electionState
@@ -81,13 +78,10 @@ type peerState struct {
 	incarnation uint64
 	// committed is the newest entry of the History in the peer's last handshake.
 	committed raftlog.EntryID
-	// roundTripTicks is zero until the current connections have been measured. roundTripUpdatedAt is the tick at which it was set.
-	roundTripTicks, roundTripUpdatedAt int64
-	// isDialed is true between HandleConnected and HandleDisconnected.
-	isDialed bool
+	// isConnected is true from HandleRoundTrip until HandleDisconnected.
+	isConnected bool
 	// isSendingSnapshot is true between Host.StartSnapshot and FinishSnapshot.
 	isSendingSnapshot bool
-	replication       replicationConnection
 }
 
 // NewCore returns the Core for an opened disk.
@@ -122,6 +116,7 @@ func NewCore(config *Config, disk *Disk, host Host) (*Core, error) {
 		// If the directory is an old copy, the cluster of an earlier forced recovery may be running.
 		c.resetElectionTimeout()
 	}
+	c.health.monitor = leadership.NewMonitor(c.id, config.ElectionTicks, config.Random, (*monitorHost)(c))
 	c.reads.nextID = config.Incarnation
 	c.retention.holds = map[NodeID]retentionHold{}
 	c.storage = &raftStorage{core: c}
@@ -164,13 +159,13 @@ func (c *Core) getPeer(id NodeID) *peerState {
 func (c *Core) Tick() {
 	c.now++
 	c.lastAcknowledgement = raftlog.EntryID{}
+	c.tickHealth()
 	if c.leading != nil {
 		c.tickLeader()
 	} else {
 		c.tickElection()
 	}
 	if c.now%TicksPerHeartbeat == 0 {
-		c.checkCommitStall()
 		c.sendStatus()
 		c.requestAdmission()
 	}
@@ -191,6 +186,7 @@ func (c *Core) SetPeerIncarnation(id NodeID, incarnation uint64) {
 		return
 	}
 	peer.incarnation = incarnation
+	c.health.monitor.RemovePeer(id)
 	if c.leading != nil {
 		c.leading.getFollower(id).process = followerProcess{}
 	}
@@ -199,7 +195,6 @@ func (c *Core) SetPeerIncarnation(id NodeID, incarnation uint64) {
 // HandleConnected reports that messages to id may have been lost, and can be sent again.
 func (c *Core) HandleConnected(id NodeID) {
 	c.suspension.arbiter.RemoveRestoredVoter(id)
-	c.setPeerDialed(id, true)
 	if c.leading != nil {
 		c.raft.ReportUnreachable(uint64(id))
 	} else if id == c.leader {
@@ -209,10 +204,18 @@ func (c *Core) HandleConnected(id NodeID) {
 	c.requestAdmission()
 }
 
+// HandleRoundTrip reports that member id has answered a ping.
+func (c *Core) HandleRoundTrip(id NodeID) { c.setPeerConnected(id, true) }
+
+func (c *Core) setPeerConnected(id NodeID, isConnected bool) {
+	if peer := c.peers[id]; peer != nil {
+		peer.isConnected = isConnected
+	}
+}
+
 // HandleDisconnected reports that the connection to id has failed.
 func (c *Core) HandleDisconnected(id NodeID) {
-	c.SetPeerRoundTrip(id, 0)
-	c.setPeerDialed(id, false)
+	c.setPeerConnected(id, false)
 	if c.leading != nil {
 		c.leading.getFollower(id).process.activeUntil = c.now
 	} else if id == c.leader {
@@ -228,6 +231,10 @@ func (c *Core) Step(from NodeID, incarnation uint64, message Message) {
 	switch message := message.(type) {
 	case raftMessage:
 		c.handleRaftMessage(from, message)
+	case healthProbe:
+		c.health.monitor.HandleProbe(from, leadership.Probe(message))
+	case healthReport:
+		c.health.monitor.HandleReport(from, leadership.Report(message))
 	case forwardRefusal:
 		c.handleForwardRefusal(message)
 	case readResponse:
@@ -322,9 +329,6 @@ func (c *Core) mirrorState(ready *raft.Ready) {
 	}
 	if ready.SoftState != nil {
 		c.role, c.leader = ready.RaftState, NodeID(ready.Lead)
-		if c.leader != 0 && c.leader != c.id {
-			c.previousLeader = c.leader
-		}
 	}
 	if metadata := ready.Snapshot.GetMetadata(); metadata.GetIndex() != 0 {
 		c.lastEntry = raftlog.EntryID{Index: metadata.GetIndex(), Term: metadata.GetTerm()}
@@ -349,6 +353,7 @@ func (c *Core) mirrorState(ready *raft.Ready) {
 
 func (c *Core) handleLeaderChange() {
 	c.leading, c.relay = nil, relayState{}
+	c.health.sampledIndex, c.health.lastHeartbeatAt = 0, c.now
 	if c.leader == 0 {
 		return
 	}
@@ -379,6 +384,9 @@ func (c *Core) handleRaftMessage(from NodeID, message raftMessage) {
 	switch messageType {
 	case raftpb.MsgTimeoutNow:
 		c.election.transferTerm, c.election.transferDeadline = message.GetTerm(), c.now+c.ElectionTicks
+		if string(message.Context) == operatorTransferContext {
+			c.election.operatorTerm = message.GetTerm() + 1
+		}
 	case raftpb.MsgAppResp:
 		if !message.GetReject() {
 			c.learnerAppends.acknowledgeEntries(from, message.GetIndex())
@@ -396,6 +404,9 @@ func (c *Core) handleRaftMessage(from NodeID, message raftMessage) {
 	}
 	if from == c.leader {
 		c.resetElectionTimeout()
+		if messageType == raftpb.MsgHeartbeat {
+			c.health.lastHeartbeatAt = c.now
+		}
 	} else if c.leading != nil {
 		c.leading.getFollower(from).process.activeUntil = c.now + c.ElectionTicks
 	}
@@ -422,6 +433,10 @@ func (c *Core) sendRaftMessage(message *raftpb.Message) {
 				c.relay.acknowledgement = message
 				return
 			}
+		}
+	case raftpb.MsgTimeoutNow:
+		if c.leading != nil && to == c.leading.operatorTransferee {
+			message.Context = []byte(operatorTransferContext)
 		}
 	case raftpb.MsgVote:
 		if campaign := c.recovery.campaign; campaign != nil && campaign.term == message.GetTerm() {

@@ -1,8 +1,6 @@
 package protocol
 
 import (
-	"slices"
-
 	"go.etcd.io/raft/v3/raftpb"
 
 	"levee.example/levee/internal/replication/consensus/membership"
@@ -21,9 +19,6 @@ const (
 	stalledVoterElectionTimeouts = 3
 	stalledVoterReserveDivisor   = 2
 )
-
-// handBackElectionTimeouts is how long a new leader with DiskSpaceLow waits for a successor other than Core.previousLeader.
-const handBackElectionTimeouts = 30
 
 // DiskSpace says whether a member can store more entries. The values are part of the peer format.
 type DiskSpace uint8
@@ -173,30 +168,4 @@ func (c *Core) isBarrierBlockedByFullDisks() bool {
 		}
 	}
 	return fullCount > 0 && waitingCount > 0 && !membership.IsMajority(storingCount, fullCount+waitingCount+storingCount)
-}
-
-// handOverIfDiskIsFull transfers leadership to the most current voter that has more disk space.
-func (c *Core) handOverIfDiskIsFull() {
-	if c.diskSpace == DiskSpaceAvailable || c.raft.BasicStatus().LeadTransferee != 0 {
-		return
-	}
-	successor := c.chooseSuccessorAmong(func(follower *followerState) bool {
-		// A voter that has applied nothing in this term may have just handed over because its apply is stalled.
-		return follower.diskSpace.space < c.diskSpace && follower.process.appliedIndex >= c.leading.firstIndex && !c.delaysHandBack(follower)
-	})
-	// A transfer to a voter that is behind would block proposals until it has caught up.
-	if progress, isMember := c.getProgress(successor); isMember && progress.Match >= c.commit {
-		c.Logger.Warn("handing leadership over because the disk is nearly full", "successor", successor)
-		c.startTransfer(successor)
-	}
-}
-
-// delaysHandBack reports whether follower is the previous leader, which may have left because nothing committed,
-// and another voter with more disk space than this member may still catch up.
-func (c *Core) delaysHandBack(follower *followerState) bool {
-	isRecent := c.now-c.leading.electedAt < handBackElectionTimeouts*c.ElectionTicks
-	return isRecent && c.diskSpace == DiskSpaceLow && follower == c.leading.followers[c.previousLeader] &&
-		slices.ContainsFunc(c.getConnectedVoterIDs(), func(id NodeID) bool {
-			return id != c.previousLeader && c.leading.getFollower(id).diskSpace.space < c.diskSpace
-		})
 }

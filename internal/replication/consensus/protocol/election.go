@@ -20,7 +20,11 @@ type electionState struct {
 	// transferTerm is the term in which the leader has asked this member to take over, until transferDeadline.
 	transferTerm     uint64
 	transferDeadline int64
-	isProbing        bool
+	// operatorTerm is the term for which an operator has asked this member to campaign, or zero.
+	operatorTerm uint64
+	// noCampaignUntil is the first tick at which this member campaigns again after it has stepped down.
+	noCampaignUntil int64
+	isProbing       bool
 }
 
 // SetProbing reports whether the Host holds peer messages back for its handshakes with the voters. The member starts
@@ -70,7 +74,7 @@ func (c *Core) tickElection() {
 	default:
 		c.scheduleCampaign()
 		// A pre-vote waits for the disk, so a stalled disk would accumulate them.
-		if c.recovery.isVerified && c.canCampaign() && c.writes.running == nil && (!c.election.isProbing || c.isSoleVoter()) {
+		if c.recovery.isVerified && c.canCampaign() && c.now >= c.election.noCampaignUntil && c.writes.running == nil && (!c.election.isProbing || c.isSoleVoter()) {
 			c.startCampaign(c.raft.Campaign)
 		}
 	}

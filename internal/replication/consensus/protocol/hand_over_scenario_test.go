@@ -19,7 +19,7 @@ func (s *simulation) requireNoElection(run func()) {
 
 func stallLeaderApply(s *simulation, m []*machine) {
 	m[0].applyTime = 20 * electionTime
-	s.runWithRequests((applyStallElectionTimeouts+2)*electionTime, m[1])
+	s.runWithRequests(7*electionTime, m[1])
 	s.check(s.findLeader() != nil && s.findLeader() != m[0], "the stalled member still leads")
 }
 
@@ -59,7 +59,7 @@ func slowMinorityLinks(s *simulation, m []*machine) {
 func failSlowTransfer(s *simulation, m []*machine) {
 	s.routeIf(routeDrop, func(_, _ *machine, message Message) bool { return hasRaftType(message, raftpb.MsgTimeoutNow) })
 	s.delayLinks(electionTime, m[0])
-	s.runFor((slowLinkElectionTimeouts + slowTransferElectionTimeouts + 1) * electionTime)
+	s.runFor(14 * electionTime)
 	for range 10 {
 		proposal := m[0].propose(10)
 		s.check(s.runUntil(3*electionTime, func() bool { return proposal.Result != nil }), "the transfer still blocks writes")

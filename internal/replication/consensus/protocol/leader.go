@@ -1,13 +1,12 @@
 package protocol
 
 import (
-	"fmt"
-
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
 	"levee.example/levee/internal/base/version"
+	"levee.example/levee/internal/replication/leadership"
 )
 
 // leaderState is discarded when the term or the role changes.
@@ -36,7 +35,9 @@ type leaderState struct {
 
 	reads        leaderReadState
 	relaySources relaySources
-	handOver     handOverState
+	selector     *leadership.Selector
+	// operatorTransferee is the member that an operator has asked to lead, or zero.
+	operatorTransferee NodeID
 
 	changeQueue []queuedChange
 	// changeIndex is the last membership change that may be unapplied.
@@ -68,10 +69,6 @@ type followerProcess struct {
 	activeUntil  int64
 	isVerified   bool
 	appliedIndex uint64
-	// connectedVoterIDs, quorumRoundTripTicks and hasReplicationFailed are those of the last status.
-	connectedVoterIDs    []NodeID
-	quorumRoundTripTicks int64
-	hasReplicationFailed bool
 	// maxFormat is zero until the process has sent a status.
 	maxFormat version.Format
 	// barrierIndex is the entry that this process must apply to become Verified, or zero.
@@ -97,6 +94,7 @@ func (c *Core) becomeLeader() {
 	c.leading = &leaderState{
 		firstIndex: c.lastEntry.Index, changeIndex: c.lastEntry.Index, electedAt: c.now, lastProposedAt: c.now,
 		followers: map[NodeID]*followerState{}, lastSequences: map[uint64]uint64{},
+		selector: leadership.NewSelector(c.health.monitor, c.election.operatorTerm == c.term),
 	}
 	if campaign := c.recovery.campaign; campaign != nil && campaign.term == c.term {
 		c.admitPolledMembers(campaign)
@@ -141,14 +139,10 @@ func (c *Core) tickLeader() {
 	if c.leading == nil {
 		return
 	}
-	c.handOverIfLinksAreSlow()
-	c.handOverIfLogIsStalled()
+	c.tickSelector()
 	if c.now%TicksPerHeartbeat == 0 {
 		c.promoteJoiningMembers()
 		c.chooseRelaySources()
-		c.handOverIfStalled()
-		c.handOverIfPartlyPartitioned()
-		c.handOverIfDiskIsFull()
 	}
 }
 
@@ -164,7 +158,7 @@ func (c *Core) advanceLeader() {
 
 // filterLeaderMessage reports whether an append or heartbeat must be sent now.
 func (c *Core) filterLeaderMessage(message *raftpb.Message) bool {
-	if c.isSteppingDown() {
+	if c.leading.selector.IsSteppingDown() {
 		return false
 	}
 	to := NodeID(message.GetTo())
@@ -226,43 +220,4 @@ func (c *Core) isResponsive(id NodeID) bool {
 
 func (c *Core) isVerifiedAndResponsive(id NodeID) bool {
 	return c.isResponsive(id) && c.leading.getFollower(id).process.isVerified
-}
-
-// TransferLeadership starts to hand over to transferee, or to the most current voter if it is zero.
-// It returns the chosen member. The library cancels the transfer after an election timeout.
-func (c *Core) TransferLeadership(transferee NodeID) (NodeID, error) {
-	if c.leading == nil {
-		return 0, ErrNotLeader
-	}
-	if transferee == 0 {
-		transferee = c.chooseSuccessor()
-	}
-	if !c.cluster.IsVoter(transferee) || !c.isVerifiedAndResponsive(transferee) {
-		return 0, fmt.Errorf("%w: ID %s", ErrBadTransferee, transferee)
-	}
-	c.startTransfer(transferee)
-	return transferee, nil
-}
-
-func (c *Core) startTransfer(successor NodeID) {
-	c.raft.TransferLeader(uint64(successor))
-	c.drainReady()
-}
-
-// chooseSuccessor returns the other verified, responsive voter that has applied the most, or zero.
-func (c *Core) chooseSuccessor() NodeID {
-	return c.chooseSuccessorAmong(func(*followerState) bool { return true })
-}
-
-func (c *Core) chooseSuccessorAmong(isEligible func(*followerState) bool) (successor NodeID) {
-	var highestIndex uint64
-	for _, id := range c.cluster.GetVoterIDs() {
-		progress, _ := c.getProgress(id)
-		// The sum prefers a member that has both stored and applied the most.
-		index := progress.Match + c.leading.getFollower(id).process.appliedIndex
-		if id != c.id && c.isVerifiedAndResponsive(id) && isEligible(c.leading.getFollower(id)) && index > highestIndex {
-			successor, highestIndex = id, index
-		}
-	}
-	return successor
 }

@@ -146,16 +146,11 @@ func wipeLearner(s *simulation, m []*machine) {
 	})
 }
 
-// dropLargeMessages closes and opens the connection after each lost message, as the transport does.
+// dropLargeMessages simulates a wrong MTU.
 func (s *simulation) dropLargeMessages(matches func(from, to *machine) bool) {
 	s.routeIf(routeDrop, func(from, to *machine, message Message) bool {
-		if message == nil || !IsReplication(message) || !matches(from, to) ||
-			!slices.ContainsFunc(s.encoder.Encode(message), func(piece Piece) bool { return len(piece.Data) >= largeRequestBytes }) {
-			return false
-		}
-		from.getCore().SetReplicationConnected(to.id, false)
-		from.getCore().SetReplicationConnected(to.id, true)
-		return true
+		return (IsReplication(message) || IsHealthProbe(message)) && matches(from, to) &&
+			slices.ContainsFunc(s.encoder.Encode(message), func(piece Piece) bool { return len(piece.Data) >= largeRequestBytes })
 	})
 }
 
@@ -168,7 +163,7 @@ func loseLargeMessages(isOutgoing bool) func(*simulation, []*machine) {
 		// The failure of one connection can be the follower's fault.
 		m[2].propose(largeRequestBytes)
 		m[1].commitWrites(1, largeRequestBytes)
-		s.check(s.now < startTime+(commitStallElectionTimeouts+6)*electionTime, "the write has taken %d election timeouts", (s.now-startTime)/electionTime)
+		s.check(s.now < startTime+9*electionTime, "the write has taken %d election timeouts", (s.now-startTime)/electionTime)
 		s.requireNoElection(func() {
 			for range 20 {
 				m[1].commitWrites(1, largeRequestBytes)

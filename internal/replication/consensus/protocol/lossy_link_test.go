@@ -34,7 +34,6 @@ func loseEntriesBesideDiskFault(faultyIndex int, injectFault func(*machine)) fun
 		s.dropLargeMessages(func(from, to *machine) bool { return from == m[0] && slices.Contains(m[len(m)/2+1:], to) })
 		s.requireNoElection(func() {
 			healthy.commitWrites(1, largeRequestBytes)
-			// More writes would leave the other voters behind the log's cache, which hasQuorumStoredProbe counts too.
 			s.runFor(10 * electionTime)
 		})
 		injectFault(m[faultyIndex])
@@ -46,7 +45,7 @@ func loseEntriesBesideDiskFault(faultyIndex int, injectFault func(*machine)) fun
 	}
 }
 
-// The follower's disk is less than twice as fast, and its first write ends more than commitStallElectionTimeouts before the leader's.
+// The follower's disk is less than twice as fast, and its first write ends 4 election timeouts before the leader's.
 func loseEntriesBesideSlowDisks(s *simulation, m []*machine) {
 	s.dropLargeMessages(func(_, to *machine) bool { return to == m[2] })
 	m[0].commitWrites(1, largeRequestBytes)

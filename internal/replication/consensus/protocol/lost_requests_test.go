@@ -38,7 +38,7 @@ func loseRequestsAtFollower(s *simulation, m []*machine) {
 }
 
 func (s *simulation) proposeLargeRequests(m *machine) {
-	for range 3 * minLossBackoffElectionTimeouts {
+	for range 180 {
 		m.propose(largeRequestBytes)
 		s.runFor(electionTime)
 	}

@@ -4,8 +4,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"levee.example/levee/internal/tools/expectedfailure"
 )
 
 func TestNearlyFullSuccessorInPartialPartition(t *testing.T) {
@@ -62,13 +60,9 @@ func handBackBesideStalledVoter(s *simulation, m []*machine) {
 	m[1].setDiskSpace(DiskSpaceAvailable)
 }
 
-// See the open case in journal/bugs/nearly-full-successor.md.
 func TestNearlyFullSuccessorBesideAHungFollower(t *testing.T) {
-	expectedfailure.Run(t, "no write has succeeded", func(t *testing.T) {
-		sc := scenario{founderCount: 5, run: func(s *simulation, m []*machine) {
-			m[1].setDiskSpace(DiskSpaceLow)
-			stallDiskBesideCutLinks(2)(s, m)
-		}}
-		require.NoError(t, sc.simulate(*firstSeed, ruleNone))
+	runScenario(t, 5, func(s *simulation, m []*machine) {
+		m[1].setDiskSpace(DiskSpaceLow)
+		stallDiskBesideCutLinks(2)(s, m)
 	})
 }

@@ -8,6 +8,7 @@ import (
 	"levee.example/levee/internal/base/version"
 	"levee.example/levee/internal/replication/consensus/membership"
 	"levee.example/levee/internal/replication/identity"
+	"levee.example/levee/internal/replication/leadership"
 	"levee.example/levee/internal/storage/raftlog"
 )
 
@@ -36,6 +37,8 @@ const (
 	kindRelayFetch
 	kindRelayedAppend
 	kindRaftWithEpoch
+	kindHealthProbe
+	kindHealthReport
 )
 
 // raftMessage carries a message of the Raft library.
@@ -73,14 +76,6 @@ type followerStatus struct {
 	DiskSpace DiskSpace      `json:",omitempty"`
 	// ReserveBytes is the sender's usable free space while it has DiskSpaceLow.
 	ReserveBytes int64 `json:",omitempty"`
-	// QuorumRoundTripTicks is the sender's round-trip time to a majority, or zero if it is unknown.
-	QuorumRoundTripTicks int64 `json:",omitempty"`
-	// HasReplicationFailed is replicationConnection.hasFailed for the leader, from Format3.
-	HasReplicationFailed bool `json:",omitempty"`
-	// HasLostRequests asks for another leader, from Format3. See lossReport.
-	HasLostRequests bool `json:",omitempty"`
-	// ConnectedVoterIDs lists the voters that the sender reaches, from Format3.
-	ConnectedVoterIDs []NodeID `json:",omitempty"`
 	// Suspension makes the leader refuse requests.
 	Suspension identity.Report `json:",omitzero"`
 	// Attributes is set while the cluster state lacks the sender's name or client URLs.
@@ -155,6 +150,12 @@ type pollResponse struct {
 	IsDiskExhausted bool `json:",omitempty"`
 }
 
+// healthProbe and healthReport are sent between voters, from Format4.
+type (
+	healthProbe  leadership.Probe
+	healthReport leadership.Report
+)
+
 // CallRequest is a remote procedure call to the leader. The Host handles it, not the Core.
 type CallRequest struct {
 	ID      uint64
@@ -192,6 +193,14 @@ func (CallResponse) getKind() messageKind     { return kindCallResponse }
 func (relayAssignment) getKind() messageKind  { return kindRelayAssignment }
 func (relayFetch) getKind() messageKind       { return kindRelayFetch }
 func (relayedAppend) getKind() messageKind    { return kindRelayedAppend }
+func (healthProbe) getKind() messageKind      { return kindHealthProbe }
+func (healthReport) getKind() messageKind     { return kindHealthReport }
+
+// IsHealthProbe reports whether message needs a connection that no other kind of message uses. See leadership.Host.
+func IsHealthProbe(message Message) bool {
+	_, isProbe := message.(healthProbe)
+	return isProbe
+}
 
 // IsReplication reports whether message belongs to the bulk traffic that
 // heartbeats and votes must not queue behind. Acknowledgements of appends

@@ -5,8 +5,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"levee.example/levee/internal/tools/expectedfailure"
 )
 
 // cutLinks drops the messages between m and each of peers, and reports the failed connections.
@@ -26,7 +24,7 @@ func stallDiskBesideCutLinks(stalledIndex int) func(*simulation, []*machine) {
 		s.cutLinks(m[0], m[len(m)/2+1:]...)
 		m[stalledIndex].isDiskStalled = true
 		writeCount := s.statistics.writes
-		s.runWithRequests(3*commitStallElectionTimeouts*electionTime, m[1])
+		s.runWithRequests(9*electionTime, m[1])
 		s.check(s.statistics.writes > writeCount, "no write has succeeded")
 	}
 }
@@ -34,7 +32,7 @@ func stallDiskBesideCutLinks(stalledIndex int) func(*simulation, []*machine) {
 func stallLeaderDiskBesideAnIsolatedVoter(s *simulation, m []*machine) {
 	s.cutLinks(m[2], m[0], m[1])
 	m[0].isDiskStalled = true
-	s.runWithRequests(3*commitStallElectionTimeouts*electionTime, m[1])
+	s.runWithRequests(9*electionTime, m[1])
 	s.check(m[0].isLeader(), "the leader has handed over to a voter that cannot be elected")
 }
 
@@ -46,7 +44,7 @@ func stallLeaderDiskBesideAVoterThatOnlyDials(s *simulation, m []*machine) {
 	}
 	s.runFor(3 * electionTime)
 	m[0].isDiskStalled = true
-	s.runWithRequests(3*commitStallElectionTimeouts*electionTime, m[1])
+	s.runWithRequests(9*electionTime, m[1])
 	s.check(m[0].isLeader(), "the leader has handed over to a voter that cannot be elected")
 }
 
@@ -171,20 +169,16 @@ func slowAllDisksDuringSnapshot(s *simulation, m []*machine) {
 	applyToAll((*machine).kill, m[0], m[2])
 }
 
-// See the open case in journal/bugs/hung-leader-with-lagging-follower.md.
 func TestNewLeaderWithStalledLogInPartialPartition(t *testing.T) {
-	expectedfailure.Run(t, "the leader without a commit in its term blocks all writes", func(t *testing.T) {
-		sc := scenario{founderCount: 3, run: func(s *simulation, m []*machine) {
-			s.startSnapshotInPartialPartition(m, 0)
-			m[2].process.stalledSnapshotReceivers = []NodeID{m[1].id}
-			m[0].kill()
-			s.waitUntil("the successor sends a snapshot", func() bool { return m[2].getCore().getPeer(m[1].id).isSendingSnapshot })
-			m[0].start()
-			m[2].isDiskStalled = true
-			writeCount := s.statistics.writes
-			s.runWithRequests(60*electionTime, m...)
-			s.check(s.statistics.writes > writeCount, "the leader without a commit in its term blocks all writes")
-		}}
-		require.NoError(t, sc.simulate(*firstSeed, ruleNone))
+	runScenario(t, 3, func(s *simulation, m []*machine) {
+		s.startSnapshotInPartialPartition(m, 0)
+		m[2].process.stalledSnapshotReceivers = []NodeID{m[1].id}
+		m[0].kill()
+		s.waitUntil("the successor sends a snapshot", func() bool { return m[2].getCore().getPeer(m[1].id).isSendingSnapshot })
+		m[0].start()
+		m[2].isDiskStalled = true
+		writeCount := s.statistics.writes
+		s.runWithRequests(60*electionTime, m...)
+		s.check(s.statistics.writes > writeCount, "the leader without a commit in its term blocks all writes")
 	})
 }

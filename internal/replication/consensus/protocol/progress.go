@@ -12,7 +12,7 @@ func (c *Core) GetReadIndex(batch *ReadBatch) uint64 { return batch.index }
 func (c *Core) IsNeededForQuorum() bool {
 	voters, connectedCount := c.known.GetVoterIDs(), 0
 	for _, id := range voters {
-		if peer := c.peers[id]; id != c.id && peer != nil && peer.roundTripTicks > 0 {
+		if peer := c.peers[id]; id != c.id && peer != nil && peer.isConnected {
 			connectedCount++
 		}
 	}

@@ -30,8 +30,7 @@ type sentBatch struct {
 	sequence, term uint64
 	proposals      []*Proposal
 	encoded        []byte
-	// wasInterrupted means that the connection to the leader has failed since the batch was sent.
-	wasInterrupted bool
+	sentAt         int64
 }
 
 // proposalState holds this member's own requests.
@@ -48,8 +47,7 @@ type proposalState struct {
 	// hasJustAcknowledged is true in the Flush that follows a write of entries.
 	hasJustAcknowledged bool
 	// isRefused pauses sending until the next tick, after the leader's queue was full.
-	isRefused  bool
-	lossReport lossReport
+	isRefused bool
 }
 
 // Propose queues proposal. It is appended to the log at most once.
@@ -145,7 +143,7 @@ func (c *Core) takeBatch() *sentBatch {
 	}
 	state.lastSequence++
 	return &sentBatch{
-		sequence: state.lastSequence, term: c.term, proposals: proposals,
+		sequence: state.lastSequence, term: c.term, proposals: proposals, sentAt: c.now,
 		encoded: appendBatch(make([]byte, 0, batchHeaderSizeBytes+sizeBytes), c.Incarnation, state.lastSequence, proposals),
 	}
 }
@@ -242,13 +240,8 @@ func (c *Core) tickProposals() {
 			extendDeadlines(batch.proposals)
 		}
 	}
-	c.tickLossReport()
 	c.failBatches(ErrTimeout, func(batch *sentBatch) bool {
-		hasTimedOut := !slices.ContainsFunc(batch.proposals, func(proposal *Proposal) bool { return proposal.deadline > c.now })
-		if hasTimedOut {
-			c.probeWithLostBatch(batch)
-		}
-		return hasTimedOut
+		return !slices.ContainsFunc(batch.proposals, func(proposal *Proposal) bool { return proposal.deadline > c.now })
 	})
 	c.failUnsent(c.getUnsentError(), func(proposal *Proposal) bool { return proposal.isAbandoned || proposal.deadline <= c.now })
 }

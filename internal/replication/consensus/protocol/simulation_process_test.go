@@ -7,11 +7,12 @@ import (
 
 // process is the Host of one Core.
 type process struct {
-	machine    *machine
-	simulation *simulation
-	config     *Config
-	core       *Core
-	disk       *Disk
+	machine      *machine
+	simulation   *simulation
+	config       *Config
+	core         *Core
+	disk         *Disk
+	lastTickTime int64
 	// confirmed holds the incarnations that a handshake has confirmed.
 	confirmed map[NodeID]uint64
 	reads     []*clientRead
@@ -160,10 +161,14 @@ func (p *process) tick() {
 			if peer := m.resolvePeer(member.ID); peer.id != m.id && peer.resolvePeer(m.id) == m && peer.getCore() != nil && s.isReachable(m, peer) {
 				p.connect(peer.process)
 				roundTrip := 2 * (m.linkDelay + peer.linkDelay)
-				p.schedule(roundTrip, func() { p.core.SetPeerRoundTrip(peer.id, roundTrip/tickTime+1) })
+				p.schedule(roundTrip, func() { p.core.HandleRoundTrip(peer.id) })
 			}
 		}
 	}
+	if p.lastTickTime != 0 {
+		p.core.SkipTicks(max((s.now-p.lastTickTime)/tickTime-1, 0))
+	}
+	p.lastTickTime = s.now
 	p.core.Tick()
 	if s.isChosen(s.getFlushPercent()) {
 		m.flushedStore = m.store

@@ -68,6 +68,8 @@ type simulation struct {
 	initial   membership.State
 	limits    Limits
 	retention RetentionPolicy
+	// electionTicks is the election timeout of the processes that start from now on.
+	electionTicks int64
 
 	// router returns the route of each message. A nil message stands for a handshake, a query or a snapshot.
 	router func(from, to *machine, message Message) route
@@ -108,7 +110,7 @@ func simulate(seed uint64, founderCount int, omittedRule safetyRule, scenario fu
 			BatchBytes: 400, UnsentBytes: 8000, InFlightBytes: 1000, LeaderQueueBytes: 600,
 			UnappliedBytes: 2000, UnwrittenBytes: 20000, WindowBytes: 1600, ApplyBytes: 600,
 		},
-		retention: NewUnlimitedRetentionPolicy(),
+		retention: NewUnlimitedRetentionPolicy(), electionTicks: electionTicks,
 	}
 	defer func() {
 		if value := recover(); value != nil {
@@ -232,7 +234,7 @@ type machine struct {
 	process *process
 	// trustsDisk, forcesNewCluster and joinsExisting are the flags of the next start.
 	trustsDisk, forcesNewCluster, joinsExisting bool
-	isPaused, isDiskStalled                     bool
+	isPaused, isThrottled, isDiskStalled        bool
 	// syncTime is added to each write of the log.
 	syncTime int64
 	// applyTime is added to each apply step. linkDelay is added to each message from or to the machine.
@@ -282,7 +284,7 @@ func (m *machine) start() {
 		return
 	}
 	p := &process{machine: m, simulation: s, confirmed: map[NodeID]uint64{}, config: &Config{
-		Name: m.name, Incarnation: s.random.Uint64() | 1, ElectionTicks: electionTicks, RequestTicks: 7 * electionTicks,
+		Name: m.name, Incarnation: s.random.Uint64() | 1, ElectionTicks: s.electionTicks, RequestTicks: 7 * s.electionTicks,
 		MaxFormat: cmp.Or(m.maxFormat, version.MaxFormat), GetRevisionFloor: func() int64 { return 1 },
 		GetUnixMicroseconds: func() int64 { return s.now },
 		Limits:              s.limits, Retention: s.retention, MaxLearnerCount: 2, TrustDisk: m.trustsDisk, ForceNewCluster: m.forcesNewCluster,
@@ -376,7 +378,7 @@ func (s *simulation) healAndVerify() {
 	s.releaseHeld()
 	for _, m := range s.machines {
 		m.isPaused, m.isDiskStalled, m.syncTime, m.crashCountdown = false, false, 0, 0
-		m.applyTime, m.linkDelay = 0, 0
+		m.applyTime, m.linkDelay, m.isThrottled = 0, 0, false
 	}
 	isMember := func(m *machine) bool { return !s.cluster.IsRemoved(m.id) && !m.isRemoved }
 	var nextStartTime int64

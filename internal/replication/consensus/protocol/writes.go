@@ -20,13 +20,9 @@ type writeState struct {
 	// unwrittenBytes is the size of pending and running.
 	unwrittenBytes int
 	// applicableIndex is the last entry that is committed and durable on this member.
-	applicableIndex                 uint64
-	isApplying                      bool
-	appendStartedAt, applyStartedAt int64
-	// lastAppendTicks is the duration of the last finished Disk.Append call.
-	lastAppendTicks int64
-	// applyThroughIndex is the last entry that the running apply step may reach.
-	applyThroughIndex uint64
+	applicableIndex uint64
+	isApplying      bool
+	appendStartedAt int64
 	// snapshot is non-nil from its offer until it is installed.
 	snapshot *incomingSnapshot
 }
@@ -86,6 +82,7 @@ func (c *Core) startAppend() bool {
 	}
 	work.term, work.vote, work.commit = c.term, c.vote, c.commit
 	work.clusterID, work.voterCount = c.known.GetFinalClusterID(), len(c.known.GetVoterIDs())
+	c.health.monitor.StartSync()
 	c.host.StartAppend(work)
 	return false
 }
@@ -94,7 +91,7 @@ func (c *Core) startAppend() bool {
 func (c *Core) FinishAppend() {
 	work := c.writes.running
 	if work.mustSync {
-		c.writes.lastAppendTicks = c.now - c.writes.appendStartedAt
+		c.health.monitor.FinishSync()
 	}
 	c.writes.running = nil
 	c.writes.unwrittenBytes -= work.sizeBytes
@@ -140,7 +137,8 @@ func isSuperseded(response *raftpb.Message, later []*raftpb.Message) bool {
 
 func (c *Core) startApply() {
 	if !c.writes.isApplying && c.writes.snapshot == nil && c.writes.applicableIndex > c.applied.Index {
-		c.writes.isApplying, c.writes.applyStartedAt, c.writes.applyThroughIndex = true, c.now, c.writes.applicableIndex
+		c.writes.isApplying = true
+		c.health.monitor.StartApply()
 		c.host.StartApply(c.writes.applicableIndex)
 	}
 }
@@ -148,6 +146,7 @@ func (c *Core) startApply() {
 // FinishApply reports that Disk.Apply has returned without error.
 func (c *Core) FinishApply(result ApplyResult) {
 	c.writes.isApplying = false
+	c.health.monitor.FinishApply()
 	last := result.entries[len(result.entries)-1]
 	c.applied = raftlog.EntryID{Index: last.GetIndex(), Term: last.GetTerm()}
 	for _, change := range result.changes {

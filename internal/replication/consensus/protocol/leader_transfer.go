@@ -1,0 +1,79 @@
+package protocol
+
+import (
+	"fmt"
+
+	"levee.example/levee/internal/replication/leadership"
+)
+
+// operatorTransferContext is the context of a MsgTimeoutNow whose receiver an operator has chosen. Earlier releases ignore it.
+const operatorTransferContext = "operator"
+
+// stepDownElectionTimeouts is how long a leader that steps down starts no election, which its longer log could win.
+const stepDownElectionTimeouts = 4
+
+// TransferLeadership starts a transfer to transferee, which an operator has chosen, or to the most current voter if it is zero.
+// It returns the chosen member. The library cancels the transfer after an election timeout.
+func (c *Core) TransferLeadership(transferee NodeID) (NodeID, error) {
+	if c.leading == nil {
+		return 0, ErrNotLeader
+	}
+	if c.leading.operatorTransferee = transferee; transferee == 0 {
+		transferee = c.chooseMostCurrentVoter()
+	}
+	if !c.cluster.IsVoter(transferee) || !c.isVerifiedAndResponsive(transferee) {
+		return 0, fmt.Errorf("%w: ID %s", ErrBadTransferee, transferee)
+	}
+	c.startTransfer(transferee)
+	return transferee, nil
+}
+
+func (c *Core) startTransfer(successor NodeID) {
+	c.raft.TransferLeader(uint64(successor))
+	c.drainReady()
+}
+
+// chooseMostCurrentVoter returns the other verified, responsive voter that has stored and applied the most, or zero.
+func (c *Core) chooseMostCurrentVoter() (voter NodeID) {
+	var highestSum uint64
+	for _, follower := range c.listPossibleSuccessors() {
+		progress, _ := c.getProgress(follower.ID)
+		if sum := progress.Match + c.leading.getFollower(follower.ID).process.appliedIndex; sum > highestSum {
+			voter, highestSum = follower.ID, sum
+		}
+	}
+	return voter
+}
+
+func (c *Core) listPossibleSuccessors() (followers []leadership.Follower) {
+	for _, id := range c.cluster.GetVoterIDs() {
+		if id != c.id && c.isVerifiedAndResponsive(id) {
+			progress, _ := c.getProgress(id)
+			followers = append(followers, leadership.Follower{
+				ID: id, IsCurrent: progress.Match >= c.commit, HasMoreDiskSpace: c.leading.getFollower(id).diskSpace.space < c.diskSpace,
+			})
+		}
+	}
+	return followers
+}
+
+// tickSelector runs after each tick of the library. That cancels a transfer after an election timeout,
+// which can be less than a round trip, so the transfer is renewed before another entry can be appended.
+func (c *Core) tickSelector() {
+	action, transfer := c.leading.selector.Tick(c.listPossibleSuccessors())
+	switch action {
+	case leadership.ActionNone:
+	case leadership.ActionStartTransfer:
+		c.Logger.Warn("transferring leadership", "reason", transfer.Reason, "successor", transfer.Successor,
+			"commit_delay_ticks", transfer.LeaderTicks, "successor_commit_delay_ticks", transfer.SuccessorTicks)
+		fallthrough
+	case leadership.ActionContinueTransfer:
+		if c.raft.BasicStatus().LeadTransferee == 0 {
+			c.leading.operatorTransferee = 0
+			c.startTransfer(transfer.Successor)
+		}
+	case leadership.ActionStepDown:
+		c.Logger.Warn("stepping down, because commits are stalled and the transfer has failed", "successor", transfer.Successor)
+		c.election.noCampaignUntil = c.now + stepDownElectionTimeouts*c.ElectionTicks
+	}
+}
