@@ -162,6 +162,11 @@ func (o *Options) getTickInterval() time.Duration {
 	return o.HeartbeatInterval / protocol.TicksPerHeartbeat
 }
 
+// getMinLeaderSilence is at least 250 ms whatever the flags are, because a CPU quota or one TCP retransmission causes shorter gaps.
+func (o *Options) getMinLeaderSilence() time.Duration {
+	return max(o.ElectionTimeout/4, 5*o.HeartbeatInterval/2, 250*time.Millisecond)
+}
+
 func (o *Options) getDialInterval() time.Duration { return 2 * o.HeartbeatInterval }
 
 func (o *Options) getMaxProposalBytes() int { return min(2*o.MaxRequestBytes, maxProposalBytes) }

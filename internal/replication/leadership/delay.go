@@ -34,20 +34,35 @@ func getQuorumDelay(delays []Delay) Delay {
 	return Delay{MinTicks: minTicks[len(delays)/2], MaxTicks: maxTicks[len(delays)/2]}
 }
 
-// expiringMaximum is the largest of the values that have not expired. It forgets a value when a larger one is added.
-type expiringMaximum struct{ ticks, expiresAt int64 }
+// expiringMaximum is the largest value that has not expired, of the two that it keeps.
+type expiringMaximum struct {
+	// runnerUp is the largest value that was added after largest.
+	largest, runnerUp expiringValue
+}
+
+type expiringValue struct{ ticks, expiresAt int64 }
+
+func (v expiringValue) getTicks(now int64) int64 {
+	if now >= v.expiresAt {
+		return 0
+	}
+	return v.ticks
+}
 
 func (m *expiringMaximum) addValue(now, ticks, lifetimeTicks int64) {
-	if ticks >= m.getTicks(now) {
-		*m = expiringMaximum{ticks: ticks, expiresAt: now + lifetimeTicks}
+	if now >= m.largest.expiresAt {
+		*m = expiringMaximum{largest: m.runnerUp}
+	}
+	switch value := (expiringValue{ticks: ticks, expiresAt: now + lifetimeTicks}); {
+	case ticks >= m.getTicks(now):
+		*m = expiringMaximum{largest: value}
+	case ticks >= m.runnerUp.getTicks(now):
+		m.runnerUp = value
 	}
 }
 
 func (m *expiringMaximum) getTicks(now int64) int64 {
-	if now >= m.expiresAt {
-		return 0
-	}
-	return m.ticks
+	return max(m.largest.getTicks(now), m.runnerUp.getTicks(now))
 }
 
 // delayMeter measures a repeated operation, of which at most one runs at a time.

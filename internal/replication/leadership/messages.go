@@ -29,6 +29,8 @@ type Report struct {
 	IsMeasuring bool  `json:",omitempty"`
 	RoundTrip   Delay `json:",omitzero"`
 	Score       Score `json:",omitzero"`
+	// SilentTerm is the sender's term if it finds the leader silent, and otherwise zero.
+	SilentTerm uint64 `json:",omitempty"`
 	// BackoffLevel is positive if the sender has just started a transfer.
 	BackoffLevel int `json:",omitempty"`
 }

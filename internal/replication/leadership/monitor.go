@@ -17,6 +17,7 @@ type MemberState struct {
 	// VoterIDs is empty if this member must not send probes or reports. Otherwise it includes this member.
 	VoterIDs  []NodeID
 	LeaderID  NodeID
+	Term      uint64
 	LastEntry LogPosition
 	// IsVerified is false while the member neither votes nor counts toward a commit.
 	IsVerified, CanCampaign    bool
@@ -33,12 +34,21 @@ type Host interface {
 	RequestSync()
 }
 
+// Config holds the settings of a Monitor.
+type Config struct {
+	ID NodeID
+	// HeartbeatTicks is the heartbeat interval, and ElectionTicks the election timeout, which must be at least 20.
+	HeartbeatTicks, ElectionTicks int64
+	// MinSilenceTicks is the shortest silence after which a majority replaces its leader.
+	MinSilenceTicks int64
+	Random          *rand.Rand
+}
+
 // Monitor measures one member. It lives as long as the process.
 type Monitor struct {
 	timing
-	id     NodeID
+	config Config
 	host   Host
-	random *rand.Rand
 
 	now, nextProbeAt int64
 	// requestingUntil follows this member's own delays, and measuringUntil those of any voter.
@@ -46,6 +56,7 @@ type Monitor struct {
 	sync, apply                     delayMeter
 	links                           map[NodeID]*link
 	backoff                         backoff
+	silence                         silence
 }
 
 // link is what a Monitor knows of another voter.
@@ -53,14 +64,13 @@ type link struct {
 	// roundTrip runs from the oldest probe that is unanswered.
 	roundTrip   delayMeter
 	lastProbeAt int64
-	// report is valid before the tick reportExpiresAt.
-	report          Report
-	reportExpiresAt int64
+	report      Report
+	reportedAt  int64
 }
 
-// NewMonitor returns the Monitor of member id. electionTicks must be at least 20.
-func NewMonitor(id NodeID, electionTicks int64, random *rand.Rand, host Host) *Monitor {
-	return &Monitor{timing: newTiming(electionTicks), id: id, host: host, random: random, links: map[NodeID]*link{}}
+// NewMonitor returns a Monitor that has measured nothing.
+func NewMonitor(config Config, host Host) *Monitor {
+	return &Monitor{timing: newTiming(config.ElectionTicks), config: config, host: host, links: map[NodeID]*link{}}
 }
 
 // StartSync reports that a synchronous write of the log has started. Only the whole ticks of its duration count.
@@ -103,7 +113,7 @@ func (m *Monitor) getLink(id NodeID) *link {
 
 // getReport returns the zero Report if the last one of member id has expired.
 func (m *Monitor) getReport(id NodeID) Report {
-	if peer := m.getLink(id); m.now < peer.reportExpiresAt {
+	if peer := m.getLink(id); m.now < peer.reportedAt+m.electionTicks {
 		return peer.report
 	}
 	return Report{}
@@ -112,7 +122,10 @@ func (m *Monitor) getReport(id NodeID) Report {
 func (m *Monitor) isMeasuring() bool { return m.now < m.measuringUntil }
 
 // SkipTicks reports that the process has not run for tickCount ticks. A long pause counts only in part, because the answers to it are still unread.
-func (m *Monitor) SkipTicks(tickCount int64) { m.now += min(tickCount, m.overdueTicks) }
+func (m *Monitor) SkipTicks(tickCount int64) {
+	m.now += min(tickCount, m.overdueTicks)
+	m.recordLateness(tickCount)
+}
 
 // Tick advances time. A cluster without delays sends nothing and writes nothing.
 func (m *Monitor) Tick() {
@@ -120,15 +133,17 @@ func (m *Monitor) Tick() {
 		return
 	}
 	// The random part keeps the probes out of phase with a member that is throttled periodically.
-	m.nextProbeAt = m.now + m.probeIntervalTicks/2 + m.random.Int64N(m.probeIntervalTicks)
+	m.nextProbeAt = m.now + m.probeIntervalTicks/2 + m.config.Random.Int64N(m.probeIntervalTicks)
 	state := m.host.GetMemberState()
 	if len(state.VoterIDs) == 0 {
 		return
 	}
-	m.probeDisk(state)
+	if !m.IsLeaderSilent() {
+		m.probeDisk(state)
+	}
 	m.broadcastReport(state, m.newReport(state))
 	for _, id := range state.VoterIDs {
-		if id != m.id {
+		if id != m.config.ID {
 			m.probeLink(id)
 		}
 	}
@@ -147,6 +162,7 @@ func (m *Monitor) probeLink(id NodeID) {
 }
 
 // probeDisk writes only if the log is idle. An exhausted disk keeps its space for votes.
+// No probe runs for a voter whose leader is silent, because the write would delay the election.
 func (m *Monitor) probeDisk(state MemberState) {
 	if len(state.VoterIDs) > 1 && !state.IsDiskExhausted && !m.sync.isRunning && m.now >= m.sync.finishedAt+m.probeIntervalTicks/2 {
 		m.host.RequestSync()
@@ -156,7 +172,9 @@ func (m *Monitor) probeDisk(state MemberState) {
 // HandleProbe answers a probe of member from.
 func (m *Monitor) HandleProbe(from NodeID, probe Probe) {
 	if state := m.host.GetMemberState(); len(state.VoterIDs) > 0 {
-		m.probeDisk(state)
+		if m.getReport(from).SilentTerm == 0 {
+			m.probeDisk(state)
+		}
 		report := m.newReport(state)
 		report.ProbeSentAt = probe.SentAt
 		m.sendReport(from, report)
@@ -166,7 +184,7 @@ func (m *Monitor) HandleProbe(from NodeID, probe Probe) {
 // HandleReport records a report of member from.
 func (m *Monitor) HandleReport(from NodeID, report Report) {
 	peer := m.getLink(from)
-	peer.report, peer.reportExpiresAt = report, m.now+m.electionTicks
+	peer.report, peer.reportedAt = report, m.now
 	if report.RequestsMeasurement {
 		m.measuringUntil = max(m.measuringUntil, m.now+m.electionTicks)
 	}
@@ -190,6 +208,9 @@ func (m *Monitor) newReport(state MemberState) Report {
 	if report.IsMeasuring {
 		report.Score = m.computeScore(state)
 	}
+	if m.IsLeaderSilent() {
+		report.SilentTerm = state.Term
+	}
 	return report
 }
 
@@ -202,7 +223,7 @@ func (m *Monitor) sendReport(to NodeID, report Report) {
 
 func (m *Monitor) broadcastReport(state MemberState, report Report) {
 	for _, id := range state.VoterIDs {
-		if id != m.id {
+		if id != m.config.ID {
 			m.sendReport(id, report)
 		}
 	}
@@ -217,24 +238,22 @@ func (m *Monitor) computeScore(state MemberState) Score {
 	score := Score{IsDiskLow: state.IsDiskLow, IsDiskExhausted: state.IsDiskExhausted}
 	delays, voteCount := make([]Delay, len(state.VoterIDs)), 1
 	for i, id := range state.VoterIDs {
-		if id == m.id {
+		if id == m.config.ID {
 			continue
 		}
 		roundTrip, report := m.getRoundTrip(id), m.getReport(id)
 		if !roundTrip.isBounded() {
 			score.FailedOutboundCount++
 		}
-		if report.RoundTrip.isBounded() {
-			// A process counts no ticks while it does not run, so only the peer's measurement includes this member's pauses.
-			roundTrip = getLongerDelay(roundTrip, report.RoundTrip)
-		} else {
+		if !report.RoundTrip.isBounded() {
 			score.FailedInboundCount++
 		}
 		canSendEntries := id != state.LeaderID && report.RoundTrip.isBounded()
 		if report.CanVote && (canSendEntries || compareLogPositions(report.LastEntry, state.LastEntry) <= 0) {
 			voteCount++
 		}
-		delays[i] = addDelays(roundTrip, report.Store)
+		// The peer's probes test the direction of its requests. They also meet this member's pauses, during which it sends no probe.
+		delays[i] = addDelays(getLongerDelay(roundTrip, report.RoundTrip), report.Store)
 	}
 	score.Commit = getLongerDelay(getQuorumDelay(delays), m.getLocalDelay(state))
 	score.HasElectableMajority = membership.IsMajority(voteCount, len(state.VoterIDs))
@@ -243,7 +262,7 @@ func (m *Monitor) computeScore(state MemberState) Score {
 
 func (m *Monitor) getLocalDelay(state MemberState) Delay {
 	applyTicks := m.apply.getRunningTicks(m.now)
-	if state.LeaderID != m.id {
+	if state.LeaderID != m.config.ID {
 		if !state.IsVerified || !state.CanCampaign {
 			return newUnboundedDelay()
 		}

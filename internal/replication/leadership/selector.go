@@ -39,10 +39,10 @@ type Selector struct {
 	lastTickAt int64
 	// advantageTicks holds for how long each voter has been better than the leader, up to timing.confirmationTicks.
 	advantageTicks map[NodeID]int64
-	// transfer is the zero value unless it runs, which it does until the tick transferDeadline.
-	transfer         Transfer
-	transferDeadline int64
-	isSteppingDown   bool
+	// transfer is the zero value unless it runs.
+	transfer          Transfer
+	transferStartedAt int64
+	isSteppingDown    bool
 	// accepted is nil unless an operator has chosen this leader. It is the leader's worst score before the tick acceptingUntil.
 	accepted       *Score
 	acceptingUntil int64
@@ -85,11 +85,7 @@ func (s *Selector) Tick(followers []Follower) (Action, Transfer) {
 	if s.transfer = s.chooseTransfer(state, followers, elapsedTicks); s.transfer.Successor == 0 {
 		return ActionNone, Transfer{}
 	}
-	// A transfer needs several round trips. It cannot succeed if the leader's entries do not reach the successor.
-	s.transferDeadline = m.now + m.probeIntervalTicks
-	if roundTrip := m.getRoundTrip(s.transfer.Successor); roundTrip.isBounded() {
-		s.transferDeadline = m.now + min(m.overdueTicks+4*(roundTrip.MaxTicks+s.transfer.SuccessorTicks), m.maxTransferTicks)
-	}
+	s.transferStartedAt = m.now
 	m.backoff = backoff{level: min(m.backoff.getLevel(m.now, m.electionTicks)+1, maxBackoffLevel), lastTransferAt: m.now}
 	report := m.newReport(state)
 	report.BackoffLevel = m.backoff.level
@@ -104,7 +100,7 @@ func (s *Selector) advanceTransfer(state MemberState) Action {
 	}
 	m.backoff.lastTransferAt = m.now
 	switch {
-	case m.now < s.transferDeadline:
+	case m.now < s.transferStartedAt+s.getTransferTimeoutTicks():
 		return ActionContinueTransfer
 	case s.transfer.Reason == ReasonStalled && s.findAdvantage(m.computeScore(state), s.transfer.Successor) == ReasonStalled:
 		s.isSteppingDown = true
@@ -114,6 +110,16 @@ func (s *Selector) advanceTransfer(state MemberState) Action {
 		clear(s.advantageTicks)
 		return ActionNone
 	}
+}
+
+// getTransferTimeoutTicks covers several round trips. It is short if the leader's entries do not reach the successor.
+func (s *Selector) getTransferTimeoutTicks() int64 {
+	m := s.monitor
+	roundTrip := m.getRoundTrip(s.transfer.Successor)
+	if !roundTrip.isBounded() {
+		return m.probeIntervalTicks
+	}
+	return min(m.overdueTicks+4*(roundTrip.MaxTicks+s.transfer.SuccessorTicks), m.maxTransferTicks)
 }
 
 // chooseTransfer updates advantageTicks, and returns the zero Transfer if none is due.

@@ -22,8 +22,10 @@ type Config struct {
 	Incarnation uint64
 	// ElectionTicks is the election timeout, and RequestTicks the timeout of a client request.
 	ElectionTicks, RequestTicks int64
-	Limits                      Limits
-	Retention                   RetentionPolicy
+	// MinSilenceTicks is leadership.Config.MinSilenceTicks.
+	MinSilenceTicks int64
+	Limits          Limits
+	Retention       RetentionPolicy
 	// MaxLearnerCount limits the learners that this member accepts as leader.
 	MaxLearnerCount int
 	// HasWaitedForCallers is true if this process has chosen its identity, which includes a sole voter's wait for its former peers.

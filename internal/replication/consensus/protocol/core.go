@@ -116,7 +116,7 @@ func NewCore(config *Config, disk *Disk, host Host) (*Core, error) {
 		// If the directory is an old copy, the cluster of an earlier forced recovery may be running.
 		c.resetElectionTimeout()
 	}
-	c.health.monitor = leadership.NewMonitor(c.id, config.ElectionTicks, config.Random, (*monitorHost)(c))
+	c.health.monitor = c.newMonitor()
 	c.reads.nextID = config.Incarnation
 	c.retention.holds = map[NodeID]retentionHold{}
 	c.storage = &raftStorage{core: c}
@@ -235,6 +235,7 @@ func (c *Core) Step(from NodeID, incarnation uint64, message Message) {
 		c.health.monitor.HandleProbe(from, leadership.Probe(message))
 	case healthReport:
 		c.health.monitor.HandleReport(from, leadership.Report(message))
+		c.replaceSilentLeader()
 	case forwardRefusal:
 		c.handleForwardRefusal(message)
 	case readResponse:
@@ -357,6 +358,7 @@ func (c *Core) handleLeaderChange() {
 	if c.leader == 0 {
 		return
 	}
+	c.health.monitor.ResetSilence()
 	c.Logger.Info("leader is known", "leader", c.leader, "term", c.term)
 	c.recovery.poll, c.recovery.pollOutcome = nil, ""
 	if c.role == raft.StateLeader {
@@ -392,6 +394,8 @@ func (c *Core) handleRaftMessage(from NodeID, message raftMessage) {
 			c.learnerAppends.acknowledgeEntries(from, message.GetIndex())
 		}
 		c.stepRaft(message.Message)
+	case raftpb.MsgPreVote:
+		c.stepPreVoteRequest(message.Message)
 	case raftpb.MsgVoteResp:
 		c.stepVoteResponse(message.Message)
 	case raftpb.MsgVote:
@@ -404,6 +408,7 @@ func (c *Core) handleRaftMessage(from NodeID, message raftMessage) {
 	}
 	if from == c.leader {
 		c.resetElectionTimeout()
+		c.health.monitor.ObserveLeaderMessage()
 		if messageType == raftpb.MsgHeartbeat {
 			c.health.lastHeartbeatAt = c.now
 		}

@@ -5,6 +5,8 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"levee.example/levee/internal/replication/leadership"
 )
 
 // maxElectionBackoffExponent limits the duration of one election to 8 election timeouts.
@@ -22,6 +24,8 @@ type electionState struct {
 	transferDeadline int64
 	// operatorTerm is the term for which an operator has asked this member to campaign, or zero.
 	operatorTerm uint64
+	// earlyUntil is an election timeout after a majority has found the leader silent. Until then, a failed election is repeated sooner.
+	earlyUntil int64
 	// noCampaignUntil is the first tick at which this member campaigns again after it has stepped down.
 	noCampaignUntil int64
 	isProbing       bool
@@ -40,6 +44,11 @@ func (c *Core) getElectionTimeoutTicks() int64 {
 // resetElectionTimeout adds a random part for a candidate. Two candidates that have split a vote would otherwise split the next one.
 func (c *Core) resetElectionTimeout() {
 	timeoutTicks := c.getElectionTimeoutTicks()
+	if c.leader != 0 {
+		c.election.earlyUntil = 0
+	} else if c.now < c.election.earlyUntil {
+		timeoutTicks = min(timeoutTicks, c.MinSilenceTicks)
+	}
 	if c.election.deadline = c.now + timeoutTicks; c.role == raft.StateCandidate {
 		c.election.deadline += c.Random.Int64N(timeoutTicks)
 	}
@@ -66,18 +75,58 @@ func (c *Core) forgetLeader() {
 }
 
 func (c *Core) tickElection() {
+	if c.election.isProbing {
+		c.health.monitor.ResetSilence()
+	}
+	c.health.monitor.TickSilence()
 	switch {
 	case c.now < c.election.deadline:
+		c.replaceSilentLeader()
 	case c.leader != 0:
 		c.Logger.Warn("the leader has been silent for an election timeout", "leader", c.leader, "term", c.term)
 		c.forgetLeader()
 	default:
 		c.scheduleCampaign()
-		// A pre-vote waits for the disk, so a stalled disk would accumulate them.
-		if c.recovery.isVerified && c.canCampaign() && c.now >= c.election.noCampaignUntil && c.writes.running == nil && (!c.election.isProbing || c.isSoleVoter()) {
-			c.startCampaign(c.raft.Campaign)
-		}
+		c.startPreVote()
 	}
+}
+
+func (c *Core) startPreVote() {
+	// A pre-vote waits for the disk, so a stalled disk would accumulate them.
+	if c.recovery.isVerified && c.canCampaign() && c.now >= c.election.noCampaignUntil && c.writes.running == nil && (!c.election.isProbing || c.isSoleVoter()) {
+		c.startCampaign(c.raft.Campaign)
+	}
+}
+
+// replaceSilentLeader starts an election before the election timeout, if a majority finds the leader silent.
+func (c *Core) replaceSilentLeader() {
+	if c.leader == 0 {
+		return
+	}
+	verdict := c.health.monitor.JudgeLeader()
+	if verdict == leadership.VerdictKeepLeader {
+		return
+	}
+	c.Logger.Warn("a majority of the voters finds the leader silent", "leader", c.leader, "term", c.term)
+	c.forgetLeaderForCandidate()
+	if verdict == leadership.VerdictCampaign {
+		c.startPreVote()
+	}
+}
+
+// forgetLeaderForCandidate leaves a known candidate a heartbeat interval in which this member does not compete with it.
+func (c *Core) forgetLeaderForCandidate() {
+	c.forgetLeader()
+	c.election.deadline += TicksPerHeartbeat
+	c.election.earlyUntil = c.now + c.ElectionTicks
+}
+
+// stepPreVoteRequest does not wait for the reports of a majority, because the request can overtake them.
+func (c *Core) stepPreVoteRequest(request *raftpb.Message) {
+	if c.leader != 0 && request.GetTerm() > c.term && c.health.monitor.IsLeaderSilent() {
+		c.forgetLeaderForCandidate()
+	}
+	c.stepRaft(request)
 }
 
 // canCampaign requires a configuration that is not known to be obsolete, and

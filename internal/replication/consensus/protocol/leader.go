@@ -132,10 +132,7 @@ func (c *Core) tickLeader() {
 	for _, follower := range leading.followers {
 		follower.lastAppend = [2]uint64{}
 	}
-	leading.isTicking = true
-	c.raft.Tick()
-	c.drainReady()
-	leading.isTicking = false
+	c.tickRaft()
 	if c.leading == nil {
 		return
 	}
@@ -144,6 +141,15 @@ func (c *Core) tickLeader() {
 		c.promoteJoiningMembers()
 		c.chooseRelaySources()
 	}
+}
+
+// tickRaft runs only on the leader, and may end its leadership.
+func (c *Core) tickRaft() {
+	leading := c.leading
+	leading.isTicking = true
+	c.raft.Tick()
+	c.drainReady()
+	leading.isTicking = false
 }
 
 func (c *Core) advanceLeader() {

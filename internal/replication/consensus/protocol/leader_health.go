@@ -15,6 +15,11 @@ type healthState struct {
 	lastHeartbeatAt int64
 }
 
+func (c *Core) newMonitor() *leadership.Monitor {
+	config := leadership.Config{ID: c.id, HeartbeatTicks: TicksPerHeartbeat, ElectionTicks: c.ElectionTicks, MinSilenceTicks: c.MinSilenceTicks, Random: c.Random}
+	return leadership.NewMonitor(config, (*monitorHost)(c))
+}
+
 // tickHealth passes the delays that clients could notice to the monitor.
 func (c *Core) tickHealth() {
 	health := &c.health
@@ -33,8 +38,14 @@ func (c *Core) tickHealth() {
 	health.monitor.Tick()
 }
 
-// SkipTicks reports that the process was paused or starved for tickCount ticks before the next Tick call. No timeout of the Core counts them.
-func (c *Core) SkipTicks(tickCount int64) { c.health.monitor.SkipTicks(tickCount) }
+// SkipTicks reports that the process was paused or starved for tickCount ticks before the next Tick call. No request times out because of them.
+func (c *Core) SkipTicks(tickCount int64) {
+	c.health.monitor.SkipTicks(tickCount)
+	// A leader that rarely runs must still notice that no majority answers. The limit leaves it several ticks to read the answers.
+	for i := int64(0); i < min(tickCount, c.ElectionTicks/4) && c.leading != nil; i++ {
+		c.tickRaft()
+	}
+}
 
 // monitorHost is the Core as its leadership.Monitor sees it.
 type monitorHost Core
@@ -46,7 +57,7 @@ func (h *monitorHost) GetMemberState() leadership.MemberState {
 		return leadership.MemberState{}
 	}
 	return leadership.MemberState{
-		VoterIDs: c.cluster.GetVoterIDs(), LeaderID: c.leader, IsVerified: c.recovery.isVerified, CanCampaign: c.canCampaign(),
+		VoterIDs: c.cluster.GetVoterIDs(), LeaderID: c.leader, Term: c.term, IsVerified: c.recovery.isVerified, CanCampaign: c.canCampaign(),
 		IsDiskLow: c.diskSpace != DiskSpaceAvailable, IsDiskExhausted: c.isDiskExhausted(), LastEntry: leadership.LogPosition(c.lastEntry),
 	}
 }

@@ -18,10 +18,11 @@ import (
 
 // Simulated time is counted in hundredths of a tick.
 const (
-	tickTime      = 100
-	electionTicks = 5 * TicksPerHeartbeat
-	electionTime  = electionTicks * tickTime
-	trustDiskTime = 60 * electionTime
+	tickTime        = 100
+	electionTicks   = 5 * TicksPerHeartbeat
+	electionTime    = electionTicks * tickTime
+	minSilenceTicks = 5 * TicksPerHeartbeat / 2
+	trustDiskTime   = 60 * electionTime
 )
 
 type event struct {
@@ -285,7 +286,8 @@ func (m *machine) start() {
 	}
 	p := &process{machine: m, simulation: s, confirmed: map[NodeID]uint64{}, config: &Config{
 		Name: m.name, Incarnation: s.random.Uint64() | 1, ElectionTicks: s.electionTicks, RequestTicks: 7 * s.electionTicks,
-		MaxFormat: cmp.Or(m.maxFormat, version.MaxFormat), GetRevisionFloor: func() int64 { return 1 },
+		MinSilenceTicks: minSilenceTicks,
+		MaxFormat:       cmp.Or(m.maxFormat, version.MaxFormat), GetRevisionFloor: func() int64 { return 1 },
 		GetUnixMicroseconds: func() int64 { return s.now },
 		Limits:              s.limits, Retention: s.retention, MaxLearnerCount: 2, TrustDisk: m.trustsDisk, ForceNewCluster: m.forcesNewCluster,
 		TrustDiskTicks: trustDiskTime / tickTime, Random: s.random, Logger: s.newLogger(m.name), omittedRule: s.omittedRule,
