@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 
 	"levee.example/levee/internal/storage/index"
 	"levee.example/levee/internal/storage/raftlog"
@@ -121,6 +122,19 @@ func (r KeyRange) IsSingleKey() bool {
 // IsEmpty reports whether r contains no key.
 func (r KeyRange) IsEmpty() bool { return r.End != nil && bytes.Compare(r.Start, r.End) >= 0 }
 
+// MergeRanges sorts ranges, and returns their union as disjoint ranges.
+func MergeRanges(ranges []KeyRange) (merged []KeyRange) {
+	slices.SortFunc(ranges, func(a, b KeyRange) int { return bytes.Compare(a.Start, b.Start) })
+	for _, next := range ranges {
+		if last := len(merged) - 1; last < 0 || !merged[last].Contains(next.Start) {
+			merged = append(merged, next)
+		} else if CompareEnds(next.End, merged[last].End) > 0 {
+			merged[last].End = next.End
+		}
+	}
+	return merged
+}
+
 // Version is the immutable result of one Put, without its value. A copy stays usable for
 // Store.ReadValues as long as its Key does; Key is its only reference.
 type Version struct {
@@ -170,6 +184,10 @@ type Table byte
 const (
 	TableLeases Table = 1
 	TableAlarms Table = 2
+
+	TableAuthSettings Table = 3
+	TableUsers        Table = 4
+	TableRoles        Table = 5
 )
 
 // ValueReference locates the result of EncodeValue in a committed log entry.

@@ -1,7 +1,6 @@
 package execute
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -38,7 +37,7 @@ func (e *Executor) admitRangeDeletion(ctx context.Context, client budget.ClientI
 		if err := e.node.WaitLinearizable(ctx); err != nil {
 			return sizes, convertMeasurementError(err)
 		}
-		for _, remaining := range mergeRanges(ranges) {
+		for _, remaining := range mvcc.MergeRanges(ranges) {
 			for remaining.Start != nil && err == nil {
 				err = e.scheduler.RunStep(ctx, admission.GetShortReadClass(!remaining.IsSingleKey()), client, func() (err error) {
 					revision, _ := e.store.GetRevisions()
@@ -52,19 +51,6 @@ func (e *Executor) admitRangeDeletion(ctx context.Context, client budget.ClientI
 		}
 		return sizes, convertMeasurementError(err)
 	})
-}
-
-// mergeRanges sorts ranges, and returns their union as disjoint ranges.
-func mergeRanges(ranges []mvcc.KeyRange) (merged []mvcc.KeyRange) {
-	slices.SortFunc(ranges, func(a, b mvcc.KeyRange) int { return bytes.Compare(a.Start, b.Start) })
-	for _, next := range ranges {
-		if last := len(merged) - 1; last < 0 || !merged[last].Contains(next.Start) {
-			merged = append(merged, next)
-		} else if mvcc.CompareEnds(next.End, merged[last].End) > 0 {
-			merged[last].End = next.End
-		}
-	}
-	return merged
 }
 
 // admitLeaseDeletion admits the deletion of the keys of grants.

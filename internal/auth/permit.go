@@ -1,0 +1,47 @@
+package auth
+
+import (
+	"context"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+)
+
+// ErrPermitRevoked means that a request had no effect, and must be authorized again.
+var ErrPermitRevoked = rpctypes.ErrGRPCAuthOldRevision
+
+// Permit records that a request was authorized. It stays valid until its user loses a
+// permission. The zero value is for a request that arrived while Auth was disabled.
+type Permit struct {
+	// Name is the caller's Identity.Name.
+	Name string
+	// Revision is that of the State that authorized the request.
+	Revision uint64
+}
+
+// IssuePermit returns the Permit for requests that p has authorized.
+func (p Principal) IssuePermit() Permit { return Permit{Name: p.name, Revision: p.state.revision} }
+
+// IsRevoked reports whether s may deny a request for which permit was issued.
+func (s *State) IsRevoked(permit Permit) bool {
+	if !s.isEnabled || permit.Revision == s.revision {
+		return false
+	}
+	found := s.users.get(permit.Name)
+	return found == nil || permit.Revision < max(found.revocationRevision, s.disabledRevision)
+}
+
+type permitKey struct{}
+
+// AttachPermit returns a context whose commands take effect only while permit is valid.
+func AttachPermit(ctx context.Context, permit Permit) context.Context {
+	if permit == (Permit{}) {
+		return ctx
+	}
+	return context.WithValue(ctx, permitKey{}, permit)
+}
+
+// GetPermit returns the argument of AttachPermit, or the zero Permit.
+func GetPermit(ctx context.Context) Permit {
+	permit, _ := ctx.Value(permitKey{}).(Permit)
+	return permit
+}
