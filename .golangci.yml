@@ -110,6 +110,14 @@ linters:
             - levee.example/levee/internal/storage/index/tablemask
             - levee.example/levee/internal/storage/mvcc
             - levee.example/levee/internal/storage/raftlog
+        auth:
+          list-mode: lax
+          files: ["**/internal/auth/**", "!$test"]
+          deny: *levee
+          allow:
+            - levee.example/levee/internal/auth
+            - levee.example/levee/internal/resource/budget
+            - levee.example/levee/internal/storage/mvcc
         integrity:
           list-mode: lax
           files: ["**/internal/storage/integrity/**", "!$test"]
@@ -209,6 +217,8 @@ linters:
             - errors
             - fmt
             - go.etcd.io/etcd/api/v3
+            - google.golang.org/protobuf/proto
+            - levee.example/levee/internal/auth$
             - levee.example/levee/internal/replication/consensus
             - levee.example/levee/internal/base/invariants
             - levee.example/levee/internal/write/lease
@@ -218,12 +228,14 @@ linters:
             - math$
             - slices
             - sort
-            - sync/atomic
+            - sync
         execute:
           list-mode: lax
           files: ["**/internal/write/execute/**", "!$test"]
           deny: *levee
           allow:
+            - levee.example/levee/internal/base/version
+            - levee.example/levee/internal/auth
             - levee.example/levee/internal/write/apply
             - levee.example/levee/internal/resource/admission
             - levee.example/levee/internal/resource/budget
@@ -243,6 +255,7 @@ linters:
           files: ["**/internal/transfer/snapshot/**", "!$test"]
           deny: *levee
           allow:
+            - levee.example/levee/internal/auth
             - levee.example/levee/internal/storage/migrate
             - levee.example/levee/internal/base/wait
             - levee.example/levee/internal/write/apply
@@ -263,6 +276,7 @@ linters:
           deny: *levee
           allow:
             - levee.example/levee/internal/base/diskio
+            - levee.example/levee/internal/auth
             - levee.example/levee/internal/server/activity
             - levee.example/levee/internal/write/apply
             - levee.example/levee/internal/resource/admission

@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -45,6 +46,8 @@ type Client struct {
 	dialer *clientv3.Client
 	// renewer carries only renewal streams.
 	renewer *clientv3.Client
+	// token is nil if the next call must authenticate, and empty while Auth is disabled.
+	token atomic.Pointer[string]
 
 	// mutex protects the fields below.
 	mutex sync.Mutex
@@ -72,7 +75,10 @@ func New(config Config) (*Client, error) {
 	// With these settings, a client's own connection stays idle until its first call.
 	dialerConfig := config.Config
 	dialerConfig.AutoSyncInterval, dialerConfig.DialTimeout, dialerConfig.RejectOldCluster, dialerConfig.Logger = 0, 0, false, base.GetLogger()
-	dialer, err := clientv3.New(dialerConfig)
+	// callWithToken authenticates the calls on the dialer's connections.
+	anonymousConfig := dialerConfig
+	anonymousConfig.Username, anonymousConfig.Password = "", ""
+	dialer, err := clientv3.New(anonymousConfig)
 	if err != nil {
 		return nil, errors.Join(err, base.Close())
 	}

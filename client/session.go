@@ -119,7 +119,7 @@ func (c *Client) callMember(ctx context.Context, endpoint string, call attempt) 
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	err = call(ctx, connection)
+	err = c.callWithToken(ctx, connection, call)
 	// gRPC keeps only the text of a decompressor's error.
 	if status.Code(err) == codes.Internal && strings.Contains(err.Error(), errMalformedCompression.Error()) {
 		return fmt.Errorf("%w: %s", ErrInvalidResponse, err.Error())

@@ -17,6 +17,7 @@ import (
 
 // connectionFlags holds etcdctl's flags for the members to connect to.
 type connectionFlags struct {
+	credentialFlags
 	endpoints string
 	files     transport.TLSInfo
 }
@@ -27,6 +28,7 @@ func addConnectionFlags(command *cobra.Command) *connectionFlags {
 	flags.StringVar(&c.files.TrustedCAFile, "cacert", "", "Authorities that sign the members' certificates (default: $ETCDCTL_CACERT)")
 	flags.StringVar(&c.files.CertFile, "cert", "", "Client certificate (default: $ETCDCTL_CERT)")
 	flags.StringVar(&c.files.KeyFile, "key", "", "Key of --cert (default: $ETCDCTL_KEY)")
+	c.bindFlags(flags)
 	return c
 }
 
@@ -47,7 +49,9 @@ func (c *connectionFlags) resolveEndpoints() (urls []string, tlsConfig *tls.Conf
 // newHTTPClient is resolveEndpoints for the members' HTTP paths.
 func (c *connectionFlags) newHTTPClient(timeout time.Duration) (urls []string, client *http.Client, err error) {
 	urls, tlsConfig, err := c.resolveEndpoints()
-	return urls, &http.Client{Timeout: timeout, Transport: &http.Transport{TLSClientConfig: tlsConfig, DisableKeepAlives: true}}, err
+	authorization, credentialsErr := c.getAuthorization()
+	sender := authorizingTransport{&http.Transport{TLSClientConfig: tlsConfig, DisableKeepAlives: true}, authorization}
+	return urls, &http.Client{Timeout: timeout, Transport: sender}, cmp.Or(err, credentialsErr)
 }
 
 // parseEndpoints accepts HOST:PORT without a scheme, as etcdctl does.

@@ -81,18 +81,15 @@ func printSnapshotStatus(output io.Writer, status snapshot.Status, format output
 	if format == formatJSON {
 		return json.NewEncoder(output).Encode(status)
 	}
-	keyCount, hashNote, warning := fmt.Sprint(status.KeyCount), "verified", ""
+	keyCount, hashNote := fmt.Sprint(status.KeyCount), "verified"
 	if status.KeyCount < 0 {
 		keyCount = "unknown: the snapshot was taken during a compaction"
 	}
 	if !status.IsHashVerified {
 		hashNote = "not verified: the file stores none"
 	}
-	if status.IsAuthEnabled {
-		warning = fmt.Sprintf("Cannot be restored: %v\n", snapshot.ErrAuthEnabled)
-	}
-	_, err := fmt.Fprintf(output, "Format:              %s\nRevision:            %d\nCompaction revision: %d\nKeys:                %s\nSize:                %s\nSHA-256:             %s (%s)\n%s",
-		status.Format, status.Revision, status.CompactedRevision, keyCount, humanize.Bytes(uint64(status.SizeBytes)), status.SHA256, hashNote, warning)
+	_, err := fmt.Fprintf(output, "Format:              %s\nRevision:            %d\nCompaction revision: %d\nKeys:                %s\nSize:                %s\nSHA-256:             %s (%s)\n",
+		status.Format, status.Revision, status.CompactedRevision, keyCount, humanize.Bytes(uint64(status.SizeBytes)), status.SHA256, hashNote)
 	return err
 }
 

@@ -49,7 +49,14 @@ func newSnapshotSaveCommand() *cobra.Command {
 		if len(urls) != 1 {
 			return fmt.Errorf("--endpoints names %d members, expected exactly one", len(urls))
 		}
+		authorization, err := connection.getAuthorization()
+		if err != nil {
+			return err
+		}
 		ctx := command.Context()
+		if authorization != "" {
+			ctx = metadata.AppendToOutgoingContext(ctx, "authorization", authorization)
+		}
 		if *allowsStale {
 			ctx = metadata.AppendToOutgoingContext(ctx, api.AllowStaleBackupKey, "true")
 		}

@@ -18,16 +18,19 @@ type Permit struct {
 	Revision uint64
 }
 
-// IssuePermit returns the Permit for requests that p has authorized.
-func (p Principal) IssuePermit() Permit { return Permit{Name: p.name, Revision: p.state.revision} }
+// RedeemPermit returns the user of a permit that is still valid. Auth must be enabled.
+func (s *State) RedeemPermit(permit Permit) (_ Principal, isValid bool) {
+	found := s.users.get(permit.Name)
+	return Principal{state: s, user: found}, permit.Revision >= s.revision || found != nil && permit.Revision >= max(found.revocationRevision, s.disabledRevision)
+}
 
 // IsRevoked reports whether s may deny a request for which permit was issued.
 func (s *State) IsRevoked(permit Permit) bool {
-	if !s.isEnabled || permit.Revision == s.revision {
+	if !s.isEnabled || permit.Revision >= s.revision {
 		return false
 	}
-	found := s.users.get(permit.Name)
-	return found == nil || permit.Revision < max(found.revocationRevision, s.disabledRevision)
+	_, isValid := s.RedeemPermit(permit)
+	return !isValid
 }
 
 type permitKey struct{}

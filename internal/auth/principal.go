@@ -21,7 +21,6 @@ type Identity struct {
 // Principal is an Identity with its permissions in one State.
 type Principal struct {
 	state *State
-	name  string
 	// user is nil for a certificate whose name is not that of a user.
 	user *user
 }
@@ -35,7 +34,7 @@ func (s *State) GetPrincipal(identity Identity) (Principal, error) {
 	if identity.Revision != 0 && (found == nil || identity.Revision < max(found.passwordRevision, s.disabledRevision)) {
 		return Principal{}, rpctypes.ErrGRPCInvalidAuthToken
 	}
-	return Principal{state: s, name: identity.Name, user: found}, nil
+	return Principal{state: s, user: found}, nil
 }
 
 // IsRoot reports whether p may do everything.
@@ -47,7 +46,8 @@ func (p Principal) Authorize(request any) error {
 	if p.IsRoot() {
 		return nil
 	}
-	isAllowed, denial := false, rpctypes.ErrGRPCPermissionDenied
+	var isAllowed bool
+	denial := rpctypes.ErrGRPCPermissionDenied
 	switch typed := request.(type) {
 	case *pb.RangeRequest:
 		isAllowed = p.mayAccess(Read, typed.Key, typed.RangeEnd)
@@ -74,7 +74,7 @@ func (p Principal) mayCallWithoutRoot(request any) bool {
 	case *pb.AlarmRequest:
 		return typed.Action == pb.AlarmRequest_GET
 	case *pb.AuthUserGetRequest:
-		return typed.Name == p.name
+		return p.user != nil && typed.Name == string(p.user.record.Name)
 	case *pb.AuthRoleGetRequest:
 		return p.user.hasRole(typed.Role)
 	}

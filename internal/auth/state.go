@@ -5,6 +5,7 @@
 package auth
 
 import (
+	"math"
 	"slices"
 
 	"go.etcd.io/etcd/api/v3/authpb"
@@ -64,6 +65,9 @@ func (u *user) hasRole(name string) bool {
 
 // NewState returns the state of a new cluster.
 func NewState() *State { return &State{revision: 1} }
+
+// NewDenyingState returns a state in which no permit is valid, and no user exists.
+func NewDenyingState() *State { return &State{isEnabled: true, revision: math.MaxUint64} }
 
 // IsEnabled reports whether callers must authenticate.
 func (s *State) IsEnabled() bool { return s.isEnabled }

@@ -20,6 +20,8 @@ type generator struct {
 	current, compacted int64
 	observed           []*mvccpb.KeyValue
 	shortLeaseCount    int64
+	// avoidsInvertedRanges is for Auth: whether etcd permits a range that ends below its key depends on the shape of a search tree.
+	avoidsInvertedRanges bool
 }
 
 func pick[T any](g *generator, choices ...T) T { return choices[g.random.IntN(len(choices))] }
@@ -41,7 +43,11 @@ func (g *generator) generateRangeEnd(key []byte, singleKeyPercent float64) []byt
 	if g.drawChance(singleKeyPercent) {
 		return nil
 	}
-	return pick(g, []byte{0}, g.generateKey(), g.generateKey(), append(bytes.Clone(key), 0), append(bytes.Clone(key), 0xff), key)
+	rangeEnd := pick(g, []byte{0}, g.generateKey(), g.generateKey(), append(bytes.Clone(key), 0), append(bytes.Clone(key), 0xff), key)
+	if g.avoidsInvertedRanges && len(rangeEnd) > 0 && string(rangeEnd) != "\x00" && bytes.Compare(rangeEnd, key) < 0 {
+		return key
+	}
+	return rangeEnd
 }
 
 func (g *generator) generateValue() []byte {

@@ -121,6 +121,9 @@ func (s *Stream) prepareCreate(request *pb.WatchCreateRequest, reserveBytes rese
 		key = []byte{0}
 	}
 	keyRange := mvcc.NewKeyRange(key, request.RangeEnd)
+	if refusal, err := s.authorizeCreate(keyRange); refusal != nil || err != nil {
+		return refusal, err
+	}
 	if keyRange.IsEmpty() {
 		return &command{kind: commandRefuse, refusalReason: reasonEmptyRange}, nil
 	}

@@ -43,6 +43,7 @@ type Stream struct {
 	hub         *Hub
 	transport   Transport
 	getIdentity func() Identity
+	authorize   Authorizer
 	encoding    compress.Encoding
 	// resumesAtCreatedHeader means that the client takes the header of a created response as the position of its watch.
 	resumesAtCreatedHeader bool

@@ -82,6 +82,8 @@ type Plan struct {
 	IndexTables *Cache
 	// ExcessLeases is like IndexTables, for the timers above LeaseBytes, whose leases were granted under a larger budget.
 	ExcessLeases *Cache
+	// Auth is like IndexTables, for users, roles and verified credentials.
+	Auth *Cache
 }
 
 // RequestPools holds the memory of one class of RPC.
@@ -112,6 +114,12 @@ func GetIndexBytes(totalBytes int64) int64 { return totalBytes * indexPercent / 
 
 // GetLeaseBytes returns the Plan.LeaseBytes of a budget.
 func GetLeaseBytes(totalBytes int64) int64 { return totalBytes / 100 }
+
+// GetAuthStateBytes returns the part of Plan.Auth that users and roles may take in a budget.
+func GetAuthStateBytes(totalBytes int64) int64 { return totalBytes / 100 }
+
+// GetCredentialCacheBytes returns the part of Plan.Auth that verified credentials may take in a budget.
+func GetCredentialCacheBytes(totalBytes int64) int64 { return totalBytes / 200 }
 
 // GetTotalBytesForIndex returns the budget whose Plan.IndexBytes is indexBytes.
 func GetTotalBytesForIndex(indexBytes int64) int64 { return indexBytes * 100 / indexPercent }
@@ -157,6 +165,7 @@ func NewPlan(totalBytes, maxMessageBytes int64) (*Plan, error) {
 	p.IndexCache = addCache("index", getShare(6.5), GetIndexCacheBytes(p.IndexBytes), 1)
 	p.IndexTables = addCache("index_tables", 0, 0, 1)
 	p.ExcessLeases = addCache("excess_leases", 0, 0, 1)
+	p.Auth = addCache("auth", 0, 0, 1)
 	p.ScanCache = addCache("scan", getShare(2), getShare(24), 2)
 	p.WatchCache = addCache("watch", getShare(2), getShare(8), 1)
 

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	"levee.example/levee/internal/auth"
 	"levee.example/levee/internal/base/stack"
 	"levee.example/levee/internal/read/scan"
 	"levee.example/levee/internal/resource/budget"
@@ -91,15 +92,27 @@ func newWriteMethod[Request any, Pointer messagePointer[Request]](s *Server, ful
 	})
 }
 
-// startResponse executes request, and appends the header of its response.
+// startResponse authorizes and executes request, and appends the header of its response.
 func (s *Server) startResponse(call *txnCall, request *pb.TxnRequest) error {
-	result, err := s.Executor.ExecuteTxn(call.stream.Context(), call.stream.GetClientID(), request)
-	if err != nil {
-		return err
-	}
-	call.result, call.response = result, s.Scanner.NewResponse(call.stream, result.Renew)
-	call.response.AppendHeader(s.newHeader(result.Revision))
-	return nil
+	return s.runAuthorized(call.stream, request, func(ctx context.Context) error {
+		result, err := s.Executor.ExecuteTxn(ctx, call.stream.GetClientID(), request)
+		if err != nil {
+			return err
+		}
+		// Apply has checked the permit of a write, at the revision that its response shows.
+		if call.isReadOnly {
+			guarded := s.newGuardedStream(call.stream)
+			guarded.addPermit(auth.GetPermit(ctx))
+			if err := guarded.checkPermit(); err != nil {
+				result.Release()
+				return err
+			}
+			call.stream = guarded
+		}
+		call.result, call.response = result, s.Scanner.NewResponse(call.stream, result.Renew)
+		call.response.AppendHeader(s.newHeader(result.Revision))
+		return nil
+	})
 }
 
 func (s *Server) executePut(call *txnCall, request *pb.PutRequest) error {

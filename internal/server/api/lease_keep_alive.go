@@ -33,6 +33,7 @@ const (
 type keepAliveStream struct {
 	server   *Server
 	stream   Stream
+	session  session
 	renewals *lease.Stream
 	// worker runs answerDeferredRequests, which owns workerErr.
 	worker    sync.WaitGroup
@@ -48,7 +49,7 @@ type keepAliveStream struct {
 }
 
 func (s *Server) serveKeepAlives(stream Stream) error {
-	k := &keepAliveStream{server: s, stream: stream, renewals: s.Leases.OpenStream(stream.HasPendingInput)}
+	k := &keepAliveStream{server: s, stream: stream, session: session{server: s, caller: stream}, renewals: s.Leases.OpenStream(stream.HasPendingInput)}
 	return stream.ServeRequests(k.renewBatch, k.finishCall)
 }
 
@@ -84,11 +85,15 @@ func (k *keepAliveStream) renewBatch() error {
 	if len(ids) == 0 {
 		return receiveErr
 	}
+	ids, denial := k.session.authorizeRenewals(ids)
+	if len(ids) == 0 {
+		return denial
+	}
 	undecidedIDs, err := k.renewLeases(ids, false)
 	if len(undecidedIDs) > 0 && err == nil {
 		err = k.deferRequests(undecidedIDs)
 	}
-	return cmp.Or(err, receiveErr)
+	return cmp.Or(err, denial, receiveErr)
 }
 
 func receiveKeepAlive(stream Stream) (mvcc.LeaseID, error) {

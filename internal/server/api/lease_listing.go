@@ -25,6 +25,7 @@ const (
 	leaseStatusIDField  protowire.Number = 1
 	// maxLeaseStatusBytes is the largest encoding of one element of a lease list.
 	maxLeaseStatusBytes = 13
+	leaseIDBytes        = 8
 
 	// leaseKeyPieceBytes is the size above which a lease's keys are sent in several pieces.
 	leaseKeyPieceBytes = 256 << 10
@@ -69,8 +70,7 @@ func (s *Server) sendLeaseList(stream Stream, _ *pb.LeaseLeasesRequest) error {
 	if err := s.Node.WaitLinearizable(stream.Context()); err != nil {
 		return err
 	}
-	const idSizeBytes = 8
-	reservation, err := stream.ReservePiece(int64(s.Leases.GetCount()) * (idSizeBytes + maxLeaseStatusBytes))
+	reservation, err := stream.ReservePiece(int64(s.Leases.GetCount()) * (leaseIDBytes + maxLeaseStatusBytes))
 	if err != nil {
 		return err
 	}
@@ -149,6 +149,9 @@ func (s *Server) readLeaseKeys(stream Stream, id mvcc.LeaseID) (encoded []byte, 
 	}
 	if err == nil {
 		err = s.checkLeaseKeysWereAtomic(stream, id, revision)
+	}
+	if err == nil {
+		err = s.authorizeLeaseKeys(stream, encoded)
 	}
 	if err != nil {
 		reservation.Release()
@@ -235,7 +238,7 @@ func (s *Server) searchLeaseKeys(stream Stream, id mvcc.LeaseID, revision mvcc.R
 		var piece []byte
 		remaining, visitedCount := mvcc.KeyRange{Start: nextKey}, 0
 		nextKey = nil
-		if err := s.Scheduler.RunStep(ctx, admission.List, stream.GetClientID(), func() error {
+		err = s.Scheduler.RunStep(ctx, admission.List, stream.GetClientID(), func() error {
 			return s.Store.VisitVersions(remaining, mvcc.AtRevision(revision), func(version *mvcc.Version) bool {
 				if visitedCount++; visitedCount > leaseKeyStepCount || len(piece) >= leaseKeyPieceBytes {
 					nextKey = slices.Clone(version.Key)
@@ -246,7 +249,11 @@ func (s *Server) searchLeaseKeys(stream Stream, id mvcc.LeaseID, revision mvcc.R
 				}
 				return true
 			})
-		}); err != nil {
+		})
+		if err == nil {
+			err = s.authorizeLeaseKeys(stream, piece)
+		}
+		if err != nil {
 			reservation.Release()
 			return err
 		}

@@ -47,7 +47,7 @@ type Method struct {
 }
 
 // newMethod adds what all methods share: handle runs only while the member may
-// answer clients, and its error is converted to etcd's.
+// answer clients, and its error is converted to etcd's. Unlike with the other constructors, handle must authorize its caller.
 func (s *Server) newMethod(fullName string, kind rpc.MethodKind, class methodClass, handle func(Stream) error) Method {
 	serve := func(stream Stream) error {
 		if class == readClass {
@@ -110,6 +110,9 @@ func newRequestMethod[Request any, Pointer messagePointer[Request]](
 			return err
 		}
 		defer reservation.Release()
+		if stream, err = s.guardRequest(stream, request); err != nil {
+			return err
+		}
 		return handle(stream, request)
 	})
 }
@@ -124,7 +127,11 @@ func newUnaryMethod[Request any, Pointer messagePointer[Request], Response proto
 		if err != nil {
 			return err
 		}
-		response, err := handle(stream.Context(), request)
+		var response Response
+		err = s.runAuthorized(stream, request, func(ctx context.Context) (err error) {
+			response, err = handle(ctx, request)
+			return err
+		})
 		reservation.Release()
 		if err != nil {
 			return err

@@ -25,7 +25,7 @@ type check struct {
 }
 
 // RegisterProbes adds /livez, /readyz, /health and /version to mux.
-func (s *Server) RegisterProbes(mux *http.ServeMux) {
+func (s *Server) RegisterProbes(mux interface{ Handle(string, http.Handler) }) {
 	serializableRead := check{"serializable_read", s.checkSerializableRead}
 	for path, checks := range map[string][]check{
 		"/livez": {serializableRead},
@@ -39,10 +39,10 @@ func (s *Server) RegisterProbes(mux *http.ServeMux) {
 			mux.Handle("GET "+path+"/"+check.name, newProbeHandler(checks[index:index+1]))
 		}
 	}
-	mux.HandleFunc("GET /health", s.serveHealth)
-	mux.HandleFunc("GET /version", func(writer http.ResponseWriter, _ *http.Request) {
+	mux.Handle("GET /health", http.HandlerFunc(s.serveHealth))
+	mux.Handle("GET /version", http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
 		writeJSON(writer, http.StatusOK, map[string]string{"etcdserver": version.EtcdServer, "etcdcluster": version.EtcdCluster, "storage": version.EtcdCluster})
-	})
+	}))
 }
 
 func newProbeHandler(checks []check) http.HandlerFunc {

@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"levee.example/levee/internal/auth/authenticate"
 	"levee.example/levee/internal/read/scan"
 	"levee.example/levee/internal/read/watch"
 	"levee.example/levee/internal/replication/consensus"
@@ -31,6 +32,8 @@ const catchUpRetryInterval = 10 * time.Millisecond
 type Options struct {
 	Node  *consensus.Node
 	Store *mvcc.Store
+
+	Authenticator *authenticate.Authenticator
 
 	Snapshots *snapshot.Manager
 
@@ -86,6 +89,7 @@ func NewServer(options Options) *Server {
 	firstPresence := *server.leaderPresence.Load()
 	server.goroutines.Go(func() { server.monitorLeader(endPresence) })
 	server.goroutines.Go(server.monitorStalls)
+	server.goroutines.Go(server.endRevokedWatches)
 	server.goroutines.Go(func() {
 		defer close(server.started)
 		for server.Node.WaitLinearizable(firstPresence) != nil && firstPresence.Err() == nil && server.CheckServable() == nil {
@@ -118,6 +122,7 @@ func (s *Server) GetMethods() []Method {
 		s.getWatchMethods(),
 		s.getLeaseMethods(),
 		s.getAlarmMethods(),
+		s.getAuthMethods(),
 	)
 }
 

@@ -15,6 +15,8 @@ import (
 type Caller interface {
 	// Context ends when the caller cancels, its connection closes, or the call is interrupted.
 	Context() context.Context
+	// GetClientID identifies the connection in the memory ledger.
+	GetClientID() budget.ClientID
 	// GetMetadata returns the request's values for a lower-case key.
 	GetMetadata(key string) []string
 	// GetCertificateName returns the common name of the caller's verified certificate, or "".
@@ -24,8 +26,6 @@ type Caller interface {
 // MessageStream exchanges whole messages with a caller. Most methods need nothing else.
 type MessageStream interface {
 	Caller
-	// GetClientID identifies the connection in the memory ledger.
-	GetClientID() budget.ClientID
 	// Receive reserves memory for the next request and decodes it. It returns io.EOF after the last one.
 	Receive(message proto.Message) (*budget.Reservation, error)
 	// Send reserves memory for one response and writes it.

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"levee.example/levee/internal/auth"
 	"levee.example/levee/internal/read/watch"
 	"levee.example/levee/internal/server/rpc"
 )
@@ -27,7 +28,8 @@ func (s *Server) getWatchMethods() []Method {
 }
 
 func (s *Server) handleWatch(stream Stream) error {
-	watchStream, err := s.WatchHub.OpenStream(stream, func() watch.Identity {
+	guarded := s.newGuardedStream(stream)
+	watchStream, err := s.WatchHub.OpenStream(guarded, func() watch.Identity {
 		clusterID, memberID, term := s.Node.GetHeader()
 		return watch.Identity{ClusterID: clusterID, MemberID: uint64(memberID), Term: term}
 	})
@@ -35,6 +37,7 @@ func (s *Server) handleWatch(stream Stream) error {
 		return convertWatchError(err)
 	}
 	watchStream.SetUserAgent(strings.Join(stream.GetMetadata("user-agent"), " "))
+	watchStream.SetAuthorizer(guarded.authorizeWatch)
 	return stream.ServeRequests(watchStream.HandleRequest, func(err error) error { return convertWatchError(watchStream.Finish(err)) })
 }
 
@@ -45,6 +48,8 @@ func convertWatchError(err error) error {
 		return errors.Join(newEvictionStatus(eviction), eviction) // The client gets the status, and classifyOutcome the cause.
 	case errors.Is(err, watch.ErrClosed):
 		return rpctypes.ErrGRPCStopped
+	case errors.Is(err, auth.ErrPermitRevoked):
+		return status.Errorf(codes.Unavailable, "levee: %v", errWatchPermitRevoked)
 	case errors.Is(err, watch.ErrAborted):
 		return status.Errorf(codes.Unavailable, "levee: %v", err)
 	}

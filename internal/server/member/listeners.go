@@ -79,14 +79,14 @@ func (m *Member) serveURLs(server *rpc.Server, urls config.URLList, template rpc
 
 // newHTTPHandler serves the metrics and the probes, and optionally profiles.
 func (m *Member) newHTTPHandler(services *api.Server, servesProfiles bool) http.Handler {
-	mux := http.NewServeMux()
+	mux := m.newRouter()
 	services.RegisterProbes(mux)
 	mux.Handle("GET /metrics", promhttp.InstrumentMetricHandler(m.registry,
 		promhttp.HandlerFor(prometheus.GathererFunc(m.gatherMetrics), promhttp.HandlerOpts{MaxRequestsInFlight: maxScrapeCount})))
 	if servesProfiles {
-		mux.HandleFunc("/debug/pprof/", pprof.Index)
-		mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
-		mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
+		mux.Handle("/debug/pprof/", services.RequireRoot(pprof.Index))
+		mux.Handle("/debug/pprof/profile", services.RequireRoot(pprof.Profile))
+		mux.Handle("/debug/pprof/trace", services.RequireRoot(pprof.Trace))
 	}
 	return mux
 }
@@ -104,7 +104,7 @@ func (m *Member) startListeners(services *api.Server) error {
 		OnTLSError: m.newHandshakeReporter("client"), SlowThreshold: settings.SlowRequestThreshold,
 		MaxTxnOperationCount: settings.MaxTxnOperationCount, RecordsLatency: settings.MetricsLevel == "extensive", Logger: m.logger, Registerer: m.registry,
 		IsLinkLimiting: func() bool { return m.scheduler.IsLimiting(admission.Link) },
-	}, services.GetGRPCMethods())
+	}, m.recordMethods(services.GetGRPCMethods()))
 	m.onStop(func() {
 		services.Stop()
 		ctx, cancel := context.WithTimeout(context.Background(), stopTimeout)
@@ -115,8 +115,8 @@ func (m *Member) startListeners(services *api.Server) error {
 	m.startTask(func(ctx context.Context) { m.closeConnectionsAtDisputes(ctx, server) })
 	httpHandler := m.newHTTPHandler(services, settings.EnablePprof)
 	// Reports contain keys, so they are served only where reads are.
-	clientHandler := http.NewServeMux()
-	clientHandler.Handle("POST "+activity.Path, services.NewTopHandler(server))
+	clientHandler := m.newRouter()
+	clientHandler.Handle("POST "+activity.Path, services.RequireRoot(services.NewTopHandler(server)))
 	if len(settings.ListenClientHTTPURLs) == 0 {
 		clientHandler.Handle("/", httpHandler)
 	}

@@ -51,6 +51,7 @@ type Member struct {
 	snapshots   *snapshot.Manager
 	hashChecker *divergence.Checker
 	node        *consensus.Node
+	routes      Routes
 	// failure ends, with its cause, at the first error that the member cannot survive.
 	failure context.Context
 	fail    context.CancelCauseFunc
@@ -269,6 +270,7 @@ func (m *Member) startServices(applier *apply.Applier, timers *lease.Timers) (*a
 		Node:                 m.node,
 		Store:                store,
 		Plan:                 plan,
+		Authenticator:        m.startAuthenticator(applier),
 		Scanner:              scanner,
 		CheckServable:        m.checkServable,
 		WatchHub:             hub,

@@ -11,12 +11,9 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
-	"google.golang.org/grpc/codes"
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
-	"google.golang.org/grpc/status"
 
 	"levee.example/levee/internal/server/member"
 	"levee.example/levee/internal/server/member/config"
@@ -132,13 +129,6 @@ func TestMetricsHaveTheNamesOfTheStandardAlerts(t *testing.T) {
 		etcd_server_version go_goroutines levee_pool_limit_bytes levee_pool_used_bytes levee_pool_waiters levee_pool_refusals_total`) {
 		assert.True(t, strings.Contains(body, "\n"+name+" ") || strings.Contains(body, "\n"+name+"{"), "metric %s is missing", name)
 	}
-}
-
-func TestAuthIsUnimplemented(t *testing.T) {
-	t.Parallel()
-	client := membertest.StartCluster(t, 1)[0].NewClient()
-	_, err := pb.NewAuthClient(client.ActiveConnection()).AuthEnable(t.Context(), &pb.AuthEnableRequest{})
-	require.Equal(t, codes.Unimplemented, status.Code(err))
 }
 
 func TestLearnerServesAndIsPromoted(t *testing.T) {

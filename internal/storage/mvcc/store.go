@@ -114,6 +114,9 @@ func (s *Store) Replace(swap func() (newDirectory string, err error)) error {
 	return s.restartEngine(swap)
 }
 
+// GetGeneration returns a number that Replace changes before any of the new data can be read. It takes no lock.
+func (s *Store) GetGeneration() uint32 { return s.engine.Load().generation }
+
 func (s *Store) restartEngine(swap func() (string, error)) error {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()

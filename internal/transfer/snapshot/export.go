@@ -17,6 +17,7 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"google.golang.org/protobuf/proto"
 
+	"levee.example/levee/internal/auth"
 	"levee.example/levee/internal/base/diskio"
 	"levee.example/levee/internal/storage/datadir"
 	"levee.example/levee/internal/storage/mvcc"
@@ -54,7 +55,7 @@ type ExportResult struct {
 	VersionCount, LeaseCount int64
 }
 
-// Export writes a file for `etcdutl snapshot restore` with the keys and the leases of a backup.
+// Export writes a file for `etcdutl snapshot restore` with the keys, leases, users and roles of a backup.
 // The file appears atomically, at the end.
 func Export(ctx context.Context, options ExportOptions) (_ ExportResult, err error) {
 	if _, err := os.Lstat(options.OutputPath); err == nil {
@@ -172,7 +173,11 @@ func (e *exporter) writeDatabase(ctx context.Context, path string) (err error) {
 	if err := e.addRevisionRow(database.AddEvent); err != nil {
 		return err
 	}
-	var writeErr error
+	authState, err := auth.LoadState(e.store)
+	if err != nil {
+		return err
+	}
+	writeErr := database.AddAuth(authState.Dump())
 	err = lease.VisitRecords(e.store, func(record lease.Record) {
 		if e.result.LeaseCount++; writeErr == nil {
 			writeErr = database.AddLease(etcdfile.Lease{ID: record.ID, TTLSeconds: record.TTLSeconds})

@@ -18,9 +18,9 @@ func TestMemberFoundsNoClusterAfterAFailedRestore(t *testing.T) {
 	t.Parallel()
 	contents := readTestData(t, "etcd-auth.db")
 	for expectedError, options := range map[string]snapshot.RestoreOptions{
-		"authentication": {SnapshotPath: writeTemporaryFile(t, contents)},
-		"truncated":      {SnapshotPath: writeTemporaryFile(t, contents[:len(contents)-100])},
-		"no such file":   {SnapshotPath: filepath.Join(t.TempDir(), "missing.db")},
+		"database is damaged": {SnapshotPath: writeTemporaryFile(t, contents[:32<<10]), SkipHashCheck: true},
+		"truncated":           {SnapshotPath: writeTemporaryFile(t, contents[:len(contents)-100])},
+		"no such file":        {SnapshotPath: filepath.Join(t.TempDir(), "missing.db")},
 	} {
 		t.Run(expectedError, func(t *testing.T) {
 			t.Parallel()

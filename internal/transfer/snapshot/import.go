@@ -9,16 +9,13 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"golang.org/x/sync/errgroup"
 
+	"levee.example/levee/internal/auth"
 	"levee.example/levee/internal/resource/budget"
 	"levee.example/levee/internal/storage/mvcc"
 	"levee.example/levee/internal/storage/raftlog"
 	"levee.example/levee/internal/transfer/snapshot/etcdfile"
 	"levee.example/levee/internal/write/lease"
 )
-
-// ErrAuthEnabled reports an etcd snapshot whose access rules Levee would not enforce.
-var ErrAuthEnabled = errors.New("the etcd snapshot has authentication enabled, which Levee does not implement; " +
-	"run `etcdctl auth disable`, save another snapshot, and restrict access with client certificates")
 
 // The batch limits decide the restored log's last index, so they do not depend on the memory budget.
 const (
@@ -82,9 +79,6 @@ func (r *restorer) importEtcd(ctx context.Context) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, database.Close()) }()
-	if database.IsAuthEnabled {
-		return ErrAuthEnabled
-	}
 	i := &importer{log: r.log, store: r.store, disk: r.disk, writer: r.store.BeginWrite()}
 	defer func() { i.writer.Abort() }()
 
@@ -216,7 +210,7 @@ func (i *importer) deleteCopiedSegments() error {
 	return i.log.DeleteSegmentsBefore(i.store.GetFirstNeededSegment())
 }
 
-// finishImport stores the leases and the revisions, and moves the remaining values out of the log.
+// finishImport stores the leases, the users, the roles and the revisions, and moves the remaining values out of the log.
 func (i *importer) finishImport(ctx context.Context, database *etcdfile.File) error {
 	leaseCount := 0
 	err := database.VisitLeases(func(imported etcdfile.Lease) error {
@@ -229,6 +223,11 @@ func (i *importer) finishImport(ctx context.Context, database *etcdfile.File) er
 	if err != nil {
 		return err
 	}
+	authDump, err := database.ReadAuth()
+	if err != nil {
+		return err
+	}
+	auth.WriteDump(i.writer, authDump)
 	_, compacted := i.writer.GetRevisions()
 	if database.CompactedRevision > 0 {
 		compacted = database.CompactedRevision

@@ -93,7 +93,6 @@ func TestUnusableFileIsRefusedWithItsCause(t *testing.T) {
 	}{
 		"empty":                    {nil, false, snapshot.ErrUnknownFormat, "neither"},
 		"text":                     {[]byte("hello\n"), false, snapshot.ErrUnknownFormat, `"hello\n"`},
-		"etcd with auth":           {readTestData(t, "etcd-auth.db"), false, snapshot.ErrAuthEnabled, "auth disable"},
 		"etcd flipped":             {flipBit(etcd, len(etcd)/2), false, snapshot.ErrDamaged, "SHA-256"},
 		"etcd without hash":        {removeHash(etcd), false, snapshot.ErrDamaged, "--skip-hash-check"},
 		"etcd truncated unchecked": {etcd[:32<<10], true, etcdfile.ErrDamaged, "truncated"},

@@ -37,6 +37,7 @@ type Applier struct {
 	recordHash  func(index uint64, hash mvcc.StateHash)
 	// alarms mirrors mvcc.TableAlarms. The set is immutable; only the apply goroutine replaces it.
 	alarms atomic.Pointer[alarmSet]
+	auth   authMirror
 
 	// The remaining fields belong to the apply goroutine.
 
@@ -45,6 +46,8 @@ type Applier struct {
 	applied   raftlog.EntryID
 	evaluator evaluator
 	collector keyCollector
+	// leaseWriters is indexed by the lease ID, modulo its length.
+	leaseWriters [leaseWriterCount]leaseWriter
 }
 
 // CommandResult is the outcome of a command other than a Txn.
@@ -64,12 +67,13 @@ func NewApplier(options Options) (*Applier, error) {
 		store:       options.Store,
 		leaseTimers: options.LeaseTimers,
 		recordHash:  options.RecordHash,
+		auth:        authMirror{store: options.Store, changes: make(chan struct{}, 1)},
 		collector:   keyCollector{keys: make([][]byte, 0, maxPrefetchKeyCount)},
 	}
 	return a, a.Reload()
 }
 
-// Reload rebuilds the alarms and lease timers from the store. It must be called
+// Reload rebuilds the alarms, users, roles and lease timers from the store. It must be called
 // after the store is replaced, and never concurrently with Apply.
 func (a *Applier) Reload() error {
 	applied, _ := a.GetAppliedState()
@@ -80,6 +84,10 @@ func (a *Applier) Reload() error {
 	if err := a.leaseTimers.Load(a.store, applied.Term); err != nil {
 		return fmt.Errorf("load leases: %w", err)
 	}
+	if _, err := a.auth.loadState(); err != nil {
+		return err
+	}
+	clear(a.leaseWriters[:])
 	a.alarms.Store(&alarms)
 	a.applied = applied
 	a.recordHash(applied.Index, a.store.GetStateHash())
@@ -208,8 +216,11 @@ func (a *Applier) applyRequest(writer *mvcc.Writer, request *consensus.Request) 
 	if err != nil {
 		return nil, err
 	}
-	if kind != commandActivateAlarm && kind != commandDeactivateAlarm && a.alarms.Load().isCorrupt {
+	if a.alarms.Load().isCorrupt && !slices.Contains([]commandKind{commandActivateAlarm, commandDeactivateAlarm, commandChangeAuth, commandAddTokenKey}, kind) {
 		return rpctypes.ErrGRPCCorrupt, nil
+	}
+	if rejection, err := a.checkPermit(writer, kind, fields); rejection != nil || err != nil {
+		return rejection, err
 	}
 	switch kind {
 	case commandTxn:
@@ -222,6 +233,10 @@ func (a *Applier) applyRequest(writer *mvcc.Writer, request *consensus.Request) 
 		return a.applyRemoveLeases(writer, fields)
 	case commandActivateAlarm, commandDeactivateAlarm:
 		return a.applyAlarm(writer, fields, kind == commandActivateAlarm)
+	case commandChangeAuth:
+		return a.applyAuthChange(writer, fields)
+	case commandAddTokenKey:
+		return a.applyTokenKey(writer, fields)
 	default:
 		return nil, fmt.Errorf("%w: unknown kind %d", ErrMalformedCommand, kind)
 	}

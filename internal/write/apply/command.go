@@ -19,6 +19,10 @@ const (
 	commandRemoveLeases    commandKind = 4
 	commandActivateAlarm   commandKind = 5
 	commandDeactivateAlarm commandKind = 6
+	// commandWithPermit precedes the kind of another command.
+	commandWithPermit  commandKind = 7
+	commandChangeAuth  commandKind = 8
+	commandAddTokenKey commandKind = 9
 )
 
 // operationKind is the low bits of an operation's first byte. The values are part of the format.
@@ -56,6 +60,7 @@ func openCommand(data []byte) (commandKind, decoder, error) {
 	if version := fields.readByte(); version != commandFormatVersion {
 		return 0, decoder{}, fmt.Errorf("%w: format version %d, but this build supports only version %d", ErrMalformedCommand, version, commandFormatVersion)
 	}
+	fields.readPermit()
 	return commandKind(fields.readByte()), fields, nil
 }
 

@@ -14,6 +14,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"golang.org/x/sync/semaphore"
 
+	"levee.example/levee/internal/auth"
 	"levee.example/levee/internal/replication/consensus"
 	"levee.example/levee/internal/resource/admission"
 	"levee.example/levee/internal/resource/budget"
@@ -130,9 +131,9 @@ func (e *Executor) Compact(ctx context.Context, revision mvcc.Revision, isPhysic
 	return result.Revision, err
 }
 
-// proposeCommand commits command, and returns its result or its rejection.
+// proposeCommand commits command with the permit of ctx, and returns its result or its rejection.
 func proposeCommand[Result any](ctx context.Context, node Node, command []byte) (Result, error) {
-	return convertResult[Result](node.Propose(ctx, command))
+	return convertResult[Result](node.Propose(ctx, apply.AddPermit(command, auth.GetPermit(ctx))))
 }
 
 func convertResult[Result any](applied any, err error) (result Result, _ error) {

@@ -7,6 +7,7 @@ import (
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
+	"levee.example/levee/internal/auth"
 	"levee.example/levee/internal/storage/mvcc"
 	"levee.example/levee/internal/write/apply"
 	"levee.example/levee/internal/write/lease"
@@ -42,7 +43,7 @@ func (e *Executor) RemoveLeases(ctx context.Context, term uint64, grants []lease
 	}
 	defer release()
 	// clientv3 repeats a revoke after a timeout, and would report that the lease was not found.
-	result, err := convertResult[apply.CommandResult](e.node.ProposeAndAwaitApply(ctx, apply.EncodeRemoveLeasesCommand(term, grants)))
+	result, err := convertResult[apply.CommandResult](e.node.ProposeAndAwaitApply(ctx, apply.AddPermit(apply.EncodeRemoveLeasesCommand(term, grants), auth.GetPermit(ctx))))
 	return result.Revision, result.AffectedCount, err
 }
 

@@ -53,6 +53,8 @@ type Config struct {
 	CipherSuites                 StringList
 	TLSMinVersion, TLSMaxVersion string
 
+	Auth Auth
+
 	LogLevel     LogLevel
 	LogFormat    string
 	LogOutputs   StringList
@@ -116,6 +118,7 @@ func Bind(flags *pflag.FlagSet) *Config {
 	c.bindMemberFlags(flags)
 	c.bindLimitFlags(flags)
 	c.bindTLSFlags(flags)
+	c.Auth.bindFlags(flags)
 	c.bindMonitoringFlags(flags)
 	bindInapplicableFlags(flags)
 	return c

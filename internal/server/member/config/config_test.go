@@ -66,7 +66,7 @@ func TestInvalidSettingsNameTheirCause(t *testing.T) {
 		"--listen-client-urls=localhost:2379":      "must start with http",
 		"--initial-cluster=http://a:1":             "NAME=PEER_URL",
 		"--wal-dir=/wal":                           "stays in --data-dir",
-		"--auth-token=jwt":                         "Auth service is not available",
+		"--auth-token=jwt":                         "--auth-token: sign-method",
 		"--peer-auto-tls --peer-trusted-ca-file=c": "--peer-cert-file",
 		"--election-timeout=100":                   "at least 5 times",
 		"--initial-cluster-state=old":              "must be one of",

@@ -13,7 +13,7 @@ import (
 const ignoredFlags = `snapshot-count snapshot-catchup-entries max-snapshots max-wals
 	backend-bbolt-freelist-type backend-batch-interval backend-batch-limit bootstrap-defrag-threshold-megabytes
 	max-concurrent-streams raft-read-timeout raft-write-timeout feature-gates v2-deprecation
-	client-cert-file client-key-file cors host-whitelist bcrypt-cost auth-token-ttl
+	client-cert-file client-key-file cors host-whitelist
 	logger log-rotation-config-json warning-apply-duration
 	distributed-tracing-address distributed-tracing-service-name distributed-tracing-instance-id distributed-tracing-sampling-rate
 	corrupt-check-time compact-hash-check-time compaction-batch-limit compaction-sleep-interval downgrade-check-time
@@ -40,7 +40,6 @@ var refusedFlags = []refusedFlag{
 	{"discovery-srv", "", discoveryReason},
 	{"discovery-token", "", discoveryReason},
 	{"discovery-endpoints", "", discoveryReason},
-	{"auth-token", "simple", "the Auth service is not available; restrict access with --client-cert-auth"},
 	{"enable-log-rotation", "false", "log files are not rotated; log to stderr or use logrotate with copytruncate"},
 	{"enable-v2", "false", "the v2 API is not available"},
 	{"proxy", "off", "the v2 proxy is not available"},

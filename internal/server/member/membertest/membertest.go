@@ -137,11 +137,14 @@ func (m *Member) WaitUntilReady() {
 	require.Eventually(m.t, func() bool {
 		ctx, cancel := context.WithTimeout(m.t.Context(), 5*time.Second)
 		defer cancel()
-		_, err := client.Get(ctx, "ready")
+		_, err := client.AuthStatus(ctx)
 		return err == nil
 	}, readyTimeout, 10*time.Millisecond, "member %s does not serve", m.Name)
 	require.NoError(m.t, client.Close())
 }
+
+// GetRoutes returns what clients can call on the running member.
+func (m *Member) GetRoutes() member.Routes { return m.running.GetRoutes() }
 
 // NewClient returns a client of this member alone. It is closed when the test ends.
 func (m *Member) NewClient() *clientv3.Client {

@@ -57,9 +57,9 @@ type File struct {
 	IsCompactionFinished bool
 	IsAuthEnabled        bool
 
-	database     *bbolt.DB
-	pages        pageFile
-	keys, leases bucket
+	database                         *bbolt.DB
+	pages                            pageFile
+	keys, leases, auth, users, roles bucket
 }
 
 // Lease is a lease as it was granted.
@@ -112,8 +112,8 @@ func (f *File) readMetadata(transaction *bbolt.Tx) error {
 	}
 	f.pages.pageCount = sizeBytes / f.pages.pageSizeBytes
 	root := bucket{rootPageID: uint64(transaction.Cursor().Bucket().Root())}
-	var meta, auth bucket
-	for name, target := range map[string]*bucket{"key": &f.keys, "lease": &f.leases, "meta": &meta, "auth": &auth} {
+	var meta bucket
+	for name, target := range map[string]*bucket{"key": &f.keys, "lease": &f.leases, "meta": &meta, "auth": &f.auth, "authUsers": &f.users, "authRoles": &f.roles} {
 		value, err := f.pages.getValue(root, name)
 		if err == nil {
 			*target, err = decodeBucket(value)
@@ -122,7 +122,7 @@ func (f *File) readMetadata(transaction *bbolt.Tx) error {
 			return fmt.Errorf("find bucket %q: %w", name, err)
 		}
 	}
-	authEnabled, err := f.pages.getValue(auth, "authEnabled")
+	authEnabled, err := f.pages.getValue(f.auth, "authEnabled")
 	f.IsAuthEnabled = bytes.Equal(authEnabled, []byte{1})
 	return errors.Join(err, f.readRevisions(meta))
 }

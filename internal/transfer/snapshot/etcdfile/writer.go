@@ -20,7 +20,7 @@ const (
 
 var bucketNames = []string{"key", "meta", "lease", "alarm", "cluster", "members", "members_removed", "auth", "authUsers", "authRoles"}
 
-// Writer creates a database without members or users.
+// Writer creates a database without members.
 type Writer struct {
 	database    *bbolt.DB
 	transaction *bbolt.Tx

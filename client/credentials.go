@@ -1,0 +1,45 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+)
+
+// callWithToken runs call with a token, if the client has a password. It asks the same member for
+// a new one, whereas clientv3 would ask any of its first endpoints, and wait for one that is paused or gone.
+func (c *Client) callWithToken(ctx context.Context, connection *grpc.ClientConn, call attempt) (err error) {
+	if c.config.Username == "" || c.config.Password == "" {
+		return call(ctx, connection)
+	}
+	token := c.token.Load()
+	if token == nil {
+		response, err := pb.NewAuthClient(connection).Authenticate(ctx, &pb.AuthenticateRequest{Name: c.config.Username, Password: c.config.Password})
+		if err != nil && !errors.Is(rpctypes.Error(err), rpctypes.ErrAuthNotEnabled) {
+			return err
+		}
+		token = new(response.GetToken())
+		c.token.Store(token)
+	}
+	if *token != "" {
+		ctx = metadata.AppendToOutgoingContext(ctx, rpctypes.TokenFieldNameGRPC, *token)
+	}
+	if err = call(ctx, connection); needsNewToken(err) {
+		c.token.CompareAndSwap(token, nil)
+		return status.Errorf(codes.Unavailable, "authenticating again: %v", err)
+	}
+	return err
+}
+
+func needsNewToken(err error) bool {
+	return slices.ContainsFunc([]error{rpctypes.ErrUserEmpty, rpctypes.ErrInvalidAuthToken, rpctypes.ErrAuthOldRevision}, func(cause error) bool {
+		return errors.Is(rpctypes.Error(err), cause)
+	})
+}

@@ -1,0 +1,72 @@
+package authenticate
+
+import (
+	"crypto/sha256"
+	"sync"
+	"time"
+)
+
+// cacheEntryBytes is the memory of an entry in a map that has just grown, without what its value refers to.
+const cacheEntryBytes = 208
+
+type digest = [sha256.Size]byte
+
+type cacheEntry[Value any] struct {
+	value      Value
+	sizeBytes  int64
+	expiryTime time.Time
+}
+
+// cache remembers verified credentials. When recent has half of the memory, it
+// replaces older, which drops the entries that nobody has used since the last replacement.
+type cache[Value any] struct {
+	maxBytes int64
+
+	mutex                   sync.Mutex
+	recent, older           map[digest]cacheEntry[Value]
+	recentBytes, olderBytes int64
+}
+
+func newCache[Value any](maxBytes int64) *cache[Value] {
+	return &cache[Value]{maxBytes: maxBytes, recent: map[digest]cacheEntry[Value]{}}
+}
+
+// get returns an entry that has not expired, and keeps it valid for at least idleLifetime.
+func (c *cache[Value]) get(key digest, idleLifetime time.Duration) (value Value, exists bool) {
+	now := time.Now()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	entry, isRecent := c.recent[key]
+	if !isRecent {
+		entry = c.older[key]
+	}
+	if !now.Before(entry.expiryTime) {
+		return value, false
+	}
+	if extendedTime := now.Add(idleLifetime); extendedTime.After(entry.expiryTime) {
+		entry.expiryTime = extendedTime
+	}
+	c.putLocked(key, entry)
+	return entry.value, true
+}
+
+func (c *cache[Value]) put(key digest, value Value, referencedBytes int, expiryTime time.Time) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.putLocked(key, cacheEntry[Value]{value: value, sizeBytes: int64(cacheEntryBytes + referencedBytes), expiryTime: expiryTime})
+}
+
+func (c *cache[Value]) putLocked(key digest, entry cacheEntry[Value]) {
+	c.recentBytes += entry.sizeBytes - c.recent[key].sizeBytes
+	c.recent[key] = entry
+	if c.recentBytes >= c.maxBytes/2 {
+		c.older, c.olderBytes = c.recent, c.recentBytes
+		c.recent, c.recentBytes = map[digest]cacheEntry[Value]{}, 0
+	}
+}
+
+func (c *cache[Value]) getSizeBytes() int64 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.recentBytes + c.olderBytes
+}

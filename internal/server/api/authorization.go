@@ -1,0 +1,114 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"sync"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	healthpb "google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/status"
+
+	"levee.example/levee/internal/auth"
+)
+
+// isPublic reports whether request needs no credentials.
+func isPublic(request any) bool {
+	switch request.(type) {
+	case *pb.AuthenticateRequest, *pb.AuthStatusRequest, *healthpb.HealthCheckRequest:
+		return true
+	}
+	return false
+}
+
+// session authorizes the requests of one call. It checks the caller's credentials once, so a stream outlives its token.
+type session struct {
+	server *Server
+	caller Caller
+
+	// mutex protects identity, which is zero until Auth is enabled and the caller is known.
+	mutex    sync.Mutex
+	identity auth.Identity
+}
+
+// authorize returns the zero Permit while Auth is disabled. A member that is behind may not know
+// a new user, permission or token, so it catches up before it denies a request.
+func (s *session) authorize(decide func(auth.Principal) error) (auth.Permit, error) {
+	state := s.server.Executor.GetAuthState()
+	permit, denial := s.authorizeIn(state, decide)
+	if _, isDenial := status.FromError(denial); denial == nil || !isDenial {
+		return permit, denial
+	}
+	if err := s.server.Node.WaitLinearizable(s.caller.Context()); err != nil {
+		return permit, err
+	}
+	if current := s.server.Executor.GetAuthState(); current != state || errors.Is(denial, rpctypes.ErrGRPCPermissionDenied) {
+		return s.authorizeIn(current, decide)
+	}
+	return permit, denial
+}
+
+func (s *session) authorizeIn(state *auth.State, decide func(auth.Principal) error) (auth.Permit, error) {
+	if !state.IsEnabled() {
+		return auth.Permit{}, nil
+	}
+	identity, err := s.identifyCaller(state)
+	if err != nil {
+		return auth.Permit{}, err
+	}
+	principal, err := state.GetPrincipal(identity)
+	if err == nil {
+		err = decide(principal)
+	}
+	if err != nil {
+		return auth.Permit{}, err
+	}
+	return auth.Permit{Name: identity.Name, Revision: state.GetRevision()}, nil
+}
+
+func (s *session) identifyCaller(state *auth.State) (_ auth.Identity, err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.identity == (auth.Identity{}) {
+		s.identity, err = s.server.Authenticator.Identify(state, s.caller)
+	}
+	return s.identity, err
+}
+
+// authorizeRequest is authorize with auth.Principal.Authorize, and with a check of the keys that request reaches through leases.
+func (s *session) authorizeRequest(request any) (auth.Permit, error) {
+	if isPublic(request) {
+		return auth.Permit{}, nil
+	}
+	decide := func(principal auth.Principal) error { return s.decideRequest(principal, request) }
+	switch request.(type) {
+	case *pb.StatusRequest, *pb.SnapshotRequest, *http.Request:
+		// Operators use these without a quorum, and need to know why they are denied.
+		return s.authorizeIn(s.server.Executor.GetAuthState(), decide)
+	}
+	return s.authorize(decide)
+}
+
+func (s *session) decideRequest(principal auth.Principal, request any) error {
+	if err := principal.Authorize(request); err != nil || principal.IsRoot() {
+		return err
+	}
+	return s.decideLeaseRequest(principal, request)
+}
+
+// runAuthorized authorizes request, and calls run with a context that has the permit. It repeats
+// both if the permit is revoked before a command of run is applied.
+func (s *Server) runAuthorized(caller Caller, request any, run func(context.Context) error) error {
+	session := session{server: s, caller: caller}
+	for {
+		permit, err := session.authorizeRequest(request)
+		if err != nil {
+			return err
+		}
+		if err := run(auth.AttachPermit(caller.Context(), permit)); !errors.Is(err, auth.ErrPermitRevoked) {
+			return err
+		}
+	}
+}

@@ -1,0 +1,122 @@
+package api
+
+import (
+	"context"
+	"sync"
+
+	"google.golang.org/protobuf/proto"
+
+	"levee.example/levee/internal/auth"
+	"levee.example/levee/internal/resource/budget"
+)
+
+// guardedStream sends nothing more once the permit of its call is revoked. It checks at the start of
+// each message, whose revision is fixed by then, and whenever a list is about to read its next piece.
+type guardedStream struct {
+	Stream
+	session session
+	// request is authorized again after a revocation, which may concern other keys. If it is nil, every revocation ends the call.
+	request any
+	// messageErr means that the current message is not sent. It belongs to the sending goroutine.
+	messageErr error
+
+	// mutex protects the fields below.
+	mutex     sync.Mutex
+	hasPermit bool
+	permit    auth.Permit
+}
+
+func (s *Server) newGuardedStream(stream Stream) *guardedStream {
+	return &guardedStream{Stream: stream, session: session{server: s, caller: stream}}
+}
+
+// guardRequest authorizes request, and returns the stream for its responses.
+func (s *Server) guardRequest(stream Stream, request any) (Stream, error) {
+	if isPublic(request) {
+		return stream, nil
+	}
+	guarded := s.newGuardedStream(stream)
+	guarded.request = request
+	return guarded, guarded.authorizeRequest(request)
+}
+
+func (g *guardedStream) authorizeRequest(request any) error {
+	permit, err := g.session.authorizeRequest(request)
+	if err == nil {
+		g.addPermit(permit)
+	}
+	return err
+}
+
+// addPermit keeps only the first permit, because none of the later ones is revoked before it.
+func (g *guardedStream) addPermit(permit auth.Permit) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if !g.hasPermit {
+		g.hasPermit, g.permit = true, permit
+	}
+}
+
+// checkPermit is safe for concurrent use. It does not block if g.request is nil.
+func (g *guardedStream) checkPermit() error {
+	state := g.session.server.Executor.GetAuthState()
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if !g.hasPermit || !state.IsRevoked(g.permit) {
+		return nil
+	}
+	if g.request == nil {
+		return auth.ErrPermitRevoked
+	}
+	permit, err := g.session.authorizeIn(state, func(principal auth.Principal) error { return g.session.decideRequest(principal, g.request) })
+	if err == nil {
+		g.permit = permit
+	}
+	return err
+}
+
+func (g *guardedStream) Send(message proto.Message) error {
+	if err := g.checkPermit(); err != nil {
+		return err
+	}
+	return g.Stream.Send(message)
+}
+
+func (g *guardedStream) BeginMessage(sizeBytes int) {
+	if g.messageErr = g.checkPermit(); g.messageErr == nil {
+		g.Stream.BeginMessage(sizeBytes)
+	}
+}
+
+func (g *guardedStream) BeginCompressedMessage(sizeBytes int) {
+	if g.messageErr = g.checkPermit(); g.messageErr == nil {
+		g.Stream.BeginCompressedMessage(sizeBytes)
+	}
+}
+
+func (g *guardedStream) WritePiece(buffers [][]byte, reservation *budget.Reservation, recycle func(isReusable bool)) error {
+	if g.messageErr == nil {
+		return g.Stream.WritePiece(buffers, reservation, recycle)
+	}
+	if reservation.Release(); recycle != nil {
+		recycle(true)
+	}
+	return g.messageErr
+}
+
+func (g *guardedStream) WritePadding(sizeBytes int64) error {
+	if g.messageErr != nil {
+		return g.messageErr
+	}
+	return g.Stream.WritePadding(sizeBytes)
+}
+
+// IsWritable is false after a revocation, so that a list calls WaitWritable.
+func (g *guardedStream) IsWritable() bool { return g.checkPermit() == nil && g.Stream.IsWritable() }
+
+func (g *guardedStream) WaitWritable(ctx context.Context) error {
+	if err := g.Stream.WaitWritable(ctx); err != nil {
+		return err
+	}
+	return g.checkPermit()
+}

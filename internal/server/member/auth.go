@@ -1,0 +1,25 @@
+package member
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+
+	"levee.example/levee/internal/auth/authenticate"
+	"levee.example/levee/internal/resource/budget"
+	"levee.example/levee/internal/write/apply"
+)
+
+// startAuthenticator also charges the users, roles and tokens to the ledger.
+func (m *Member) startAuthenticator(applier *apply.Applier) *authenticate.Authenticator {
+	authenticator := authenticate.NewAuthenticator(authenticate.Options{
+		Tokens: m.settings.Auth.Tokens, BcryptCost: m.settings.Auth.BcryptCost, AcceptsCertificates: m.settings.ClientTLS.ClientCertAuth,
+		CacheBytes: budget.GetCredentialCacheBytes(m.plan.TotalBytes), Registerer: m.registry,
+		GetClusterID: func() uint64 {
+			clusterID, _, _ := m.node.GetHeader()
+			return clusterID
+		},
+	})
+	m.onStop(m.plan.Auth.Attach(func(int64) int64 { return applier.GetAuthState().GetSizeBytes() + authenticator.GetSizeBytes() }))
+	m.registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "etcd_debugging_auth_revision", Help: "The number of changes to users and roles, plus one."},
+		func() float64 { return float64(applier.GetAuthState().GetRevision()) }))
+	return authenticator
+}

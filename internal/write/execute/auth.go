@@ -1,0 +1,54 @@
+package execute
+
+import (
+	"context"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"levee.example/levee/internal/auth"
+	"levee.example/levee/internal/base/version"
+	"levee.example/levee/internal/resource/budget"
+	"levee.example/levee/internal/storage/mvcc"
+	"levee.example/levee/internal/write/apply"
+)
+
+var errAuthNeedsUpgrade = status.Error(codes.FailedPrecondition, "levee: users and roles need release 0.4.0 or later on every member")
+
+// GetAuthState returns the users and roles that this member has applied.
+func (e *Executor) GetAuthState() *auth.State { return e.applier.GetAuthState() }
+
+// GetAuthChanges is apply.Applier.GetAuthChanges.
+func (e *Executor) GetAuthChanges() <-chan struct{} { return e.applier.GetAuthChanges() }
+
+// ChangeAuth commits change, and returns the store's revision.
+func (e *Executor) ChangeAuth(ctx context.Context, change *auth.Change) (mvcc.Revision, error) {
+	if err := e.node.WaitLinearizable(ctx); err != nil {
+		return 0, err
+	}
+	if e.store.GetFormat() < version.Format4 {
+		return 0, errAuthNeedsUpgrade
+	}
+	budgetBytes := int64(budget.MinimumBytes)
+	if e.getSmallestBudgetBytes != nil {
+		budgetBytes = e.getSmallestBudgetBytes()
+	}
+	command, err := apply.EncodeAuthChangeCommand(change, budget.GetAuthStateBytes(budgetBytes))
+	if err != nil {
+		return 0, err
+	}
+	result, err := proposeCommand[apply.CommandResult](ctx, e.node, command)
+	return result.Revision, err
+}
+
+// AddTokenKey makes the simple tokens that key verifies valid on all members. Auth must have been enabled.
+func (e *Executor) AddTokenKey(ctx context.Context, key auth.TokenKey) error {
+	if e.GetAuthState().HasTokenKey(key) {
+		return nil
+	}
+	if e.store.GetFormat() < version.Format4 {
+		return errAuthNeedsUpgrade
+	}
+	_, err := proposeCommand[apply.CommandResult](ctx, e.node, apply.EncodeTokenKeyCommand(key))
+	return err
+}
