@@ -3,7 +3,9 @@ package rpc
 import (
 	"bytes"
 	"io"
+	"net"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -37,6 +39,28 @@ func waitForInputSample(t *testing.T, c *connection, condition func(inputSample)
 	})
 }
 
+func getTCPInfo(t *testing.T, socket net.Conn) (info *unix.TCPInfo) {
+	rawSocket, err := socket.(syscall.Conn).SyscallConn()
+	require.NoError(t, err)
+	require.NoError(t, rawSocket.Control(func(descriptor uintptr) {
+		info, err = unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
+	}))
+	require.NoError(t, err)
+	return info
+}
+
+// stopAndWaitSocket keeps at most one small write unacknowledged. With two, Linux sends a tail loss
+// probe before the receiver's delayed acknowledgement, and the receiver counts that duplicate as a drop.
+type stopAndWaitSocket struct {
+	*net.TCPConn
+	t *testing.T
+}
+
+func (s stopAndWaitSocket) Write(data []byte) (int, error) {
+	waitUntil(s.t, func() bool { return getTCPInfo(s.t, s).Unacked == 0 })
+	return s.TCPConn.Write(data)
+}
+
 func TestSilenceAfterABacklogIsAStallOnlyWithoutDroppedInput(t *testing.T) {
 	const ignoredFrameType = http2.FrameType(0xf0)
 	for name, dropsInput := range map[string]bool{"dropped input": true, "silent client": false} {
@@ -54,18 +78,19 @@ func TestSilenceAfterABacklogIsAStallOnlyWithoutDroppedInput(t *testing.T) {
 				}
 				return err
 			})
-			socket := server.dialTCP(t)
+			socket := stopAndWaitSocket{server.dialTCP(t).(*net.TCPConn), t}
 			go func() { _, _ = io.Copy(io.Discard, socket) }()
 			client := newUnreadClient(t, socket)
 			streamID := client.openStream()
 			serverConnection := <-connections
-			// The backlog is one segment. The kernel may repeat the last of several, and count that as a drop.
+			// The backlog is one segment.
 			var backlog bytes.Buffer
 			framer := http2.NewFramer(&backlog, nil)
 			require.NoError(t, framer.WriteWindowUpdate(0, 1))
 			require.NoError(t, framer.WriteRawFrame(ignoredFrameType, 0, 0, make([]byte, minBacklogBytes)))
 			require.NoError(t, framer.WriteData(streamID, false, make([]byte, messageHeaderBytes)))
 
+			var retransmissionCount uint32
 			// The mutex stops the sweeper, and the reader at its next window update.
 			func() {
 				serverConnection.mutex.Lock()
@@ -73,6 +98,7 @@ func TestSilenceAfterABacklogIsAStallOnlyWithoutDroppedInput(t *testing.T) {
 				_, err := backlog.WriteTo(socket)
 				require.NoError(t, err)
 				waitForInputSample(t, serverConnection, func(sample inputSample) bool { return sample.idleDuration > minBacklogAge+sweepInterval })
+				retransmissionCount = getTCPInfo(t, socket).Total_retrans
 				if dropsInput {
 					dropDataSegments(t, serverConnection)
 					require.NoError(t, client.WriteRawFrame(ignoredFrameType, 0, 0, make([]byte, 100)))
@@ -81,7 +107,7 @@ func TestSilenceAfterABacklogIsAStallOnlyWithoutDroppedInput(t *testing.T) {
 			}()
 
 			waitUntil(t, func() bool { return isStallReported.Load() || len(server.server.getConnections()) == 0 })
-			require.Equal(t, !dropsInput, isStallReported.Load())
+			require.Equal(t, !dropsInput, isStallReported.Load(), "the client retransmitted %d segments before the filter", retransmissionCount)
 		})
 	}
 }
