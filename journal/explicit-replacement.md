@@ -37,5 +37,18 @@ If any cluster serves and is not suspended in that way, the restored cluster sus
 | From the start to `/readyz` | 1,074, 1,072, 1,084 ms | 1,091, 1,069, 1,087 ms |
 | From the start of the former members to the first suspension | 58, 56, 57 ms | 80, 52, 62 ms |
 
-**What remains.** An image of a restore's only voter equals a reboot of it, so it suspends the cluster that it names. A former member's suspension is not in the log, because it ends when the voter connects.
-A former majority that never reaches the restore therefore resumes after the only member that did has stopped.
+**A former member's suspension is in the log too.** At first only the member that had reached the restore stored it, so the others resumed when that member stopped.
+It now marks the voter in the cluster state. The mark is reset when the voter returns. A member requests one such change for each election timeout, because setting and resetting can alternate while a name resolves to both processes.
+In the first version, a mark that was applied after the restart with `--replaces-cluster-id`, or by the returned voter, interrupted the clients again. A member now ignores a mark that it knows to be obsolete.
+
+**What remains.** Each case has a test that is expected to fail.
+
+| Case | Why it stays |
+|---|---|
+| An image of a restore's only voter suspends the cluster that it names | It equals a reboot of that voter |
+| A cluster that the restore does not suspend elects a leader between two dials, so both serve until the next one | Its voters that cannot reach the restore are invisible. Suspending for a single caller would let any leftover member stop a restore |
+| An unrelated cluster suspends a restore | Its handshake equals that of a former cluster that the operator has not named, or has mistyped |
+
+Three ways to recognize an unrelated cluster were rejected by reasoning, because each lets two clusters serve.
+An age limit fails for former machines that return later. Exempting the members that were added after the restore fails when one restored member grows onto the former machines.
+Comparing the restore's age with the time since the caller last reached its voter fails for a suspended virtual machine, whose monotonic clock stops.

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"levee.example/levee/internal/tools/expectedfailure"
 )
 
 const (
@@ -134,4 +136,27 @@ func TestImageOfAnAbandonedRestoreSuspendsNoStartingVoter(t *testing.T) {
 func TestImageOfAnAbandonedRestoreWithOtherMembersSuspendsNoStartingVoter(t *testing.T) {
 	t.Parallel()
 	requireMajorityServesBesideAbandonedRestore(t, func(c *testCluster) []*testMember { return []*testMember{c.newMember(), c.newMember()} })
+}
+
+func TestImageOfTheOnlyVoterOfAnAbandonedRestoreSuspendsNoStartingVoter(t *testing.T) {
+	t.Parallel()
+	expectedfailure.Run(t, "has suspended a voter", func(t *testing.T) {
+		requireMajorityServesBesideAbandonedRestore(t, func(*testCluster) []*testMember { return nil })
+	})
+}
+
+func TestUnrelatedClusterThatDialsAReusedAddressSuspendsNoRestore(t *testing.T) {
+	t.Parallel()
+	expectedfailure.Run(t, "an unrelated cluster has suspended the restore", func(t *testing.T) {
+		c := newTestCluster(t).startFounders(3)
+		restored, unrelated := c.members[0], c.members[1:]
+		c.replacesClusterID = restored.GetStatus().ClusterID + 2
+		c.killMembers(c.members...)
+		c.reinstallMachines(restored)
+		c.startRestoredMembers(restored)
+		outputOffset := len(unrelated[0].output.String())
+		c.startMembers(unrelated...)
+		c.waitForClusterMismatch(unrelated[0], outputOffset)
+		requireNever(t, func() bool { return restored.CheckServable() != nil }, testTimeout, 10*time.Millisecond, "an unrelated cluster has suspended the restore")
+	})
 }

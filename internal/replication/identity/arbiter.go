@@ -7,6 +7,7 @@
 package identity
 
 import (
+	"maps"
 	"slices"
 
 	"levee.example/levee/internal/base/version"
@@ -19,20 +20,6 @@ type Record struct {
 	// It is reset once membership.State.ConflictingClusterID has the same value.
 	ConflictingClusterID uint64          `json:",omitempty"`
 	RestoredVoters       []RestoredVoter `json:",omitempty"`
-}
-
-// RestoredVoter is a voter of this member's cluster at whose PeerURLs the restored cluster ClusterID has answered with VerdictSuspendCaller.
-type RestoredVoter struct {
-	ID       membership.NodeID `json:"id"`
-	PeerURLs []string          `json:"peerURLs"`
-	// ClusterID is zero in an answer of release 0.3.0.
-	ClusterID uint64 `json:"clusterID,omitempty"`
-}
-
-// isListedIn is false if the voter was removed or has moved. A member with an old member list may still dial its PeerURLs.
-func (v RestoredVoter) isListedIn(cluster membership.State) bool {
-	member, isMember := cluster.GetMember(v.ID)
-	return isMember && member.IsVoter() && slices.Equal(member.PeerURLs, v.PeerURLs)
 }
 
 // Verdict is the result of a handshake with a member of another cluster.
@@ -50,6 +37,7 @@ const (
 // Arbiter owns the causes of one member's suspension. Each cluster parameter is the
 // newest state that the member knows, and each now is in ticks. It is not safe for concurrent use.
 type Arbiter struct {
+	ownID  membership.NodeID
 	record Record
 	// retractableUntil is the tick until which record.ConflictingClusterID can be retracted, or zero.
 	// A member still presents HasLeader for up to an election timeout after its last voter has stopped.
@@ -57,6 +45,8 @@ type Arbiter struct {
 	callers          CallerTracker
 	// reports has the unexpired Report of each member that has sent this leader a cause.
 	reports []receivedReport
+	// returnedAt has the tick at which each voter of record.RestoredVoters has connected, for lifetimeTicks.
+	returnedAt map[membership.NodeID]int64
 	// replacesClusterID is --replaces-cluster-id of this process. isReplacementDue is true until its ChangeReplace is applied.
 	replacesClusterID uint64
 	isReplacementDue  bool
@@ -64,11 +54,12 @@ type Arbiter struct {
 
 // NewArbiter continues from stored, without the causes that name replacesClusterID.
 // A handshake or a Report counts for lifetimeTicks.
-func NewArbiter(stored Record, replacesClusterID uint64, lifetimeTicks int64) Arbiter {
+func NewArbiter(ownID membership.NodeID, stored Record, replacesClusterID uint64, lifetimeTicks int64) Arbiter {
 	if stored.ConflictingClusterID == replacesClusterID {
 		stored.ConflictingClusterID = 0
 	}
-	a := Arbiter{record: stored, callers: NewCallerTracker(lifetimeTicks), replacesClusterID: replacesClusterID, isReplacementDue: replacesClusterID != 0}
+	a := Arbiter{ownID: ownID, record: stored, callers: NewCallerTracker(lifetimeTicks), replacesClusterID: replacesClusterID, isReplacementDue: replacesClusterID != 0}
+	a.returnedAt = map[membership.NodeID]int64{}
 	// No flag can name an unknown cluster ID, so such a cause ends with the process.
 	a.deleteRestoredVoters(func(voter RestoredVoter) bool { return voter.ClusterID == replacesClusterID || voter.ClusterID == 0 })
 	return a
@@ -114,30 +105,6 @@ func (a *Arbiter) replacesCluster(cluster membership.State, clusterID uint64) bo
 		(!isConflicting && slices.Contains(cluster.GetPredecessorIDs(), clusterID))
 }
 
-// AddRestoredVoter records that the cluster restoredClusterID has answered with VerdictSuspendCaller at a listed peer URL of member id.
-func (a *Arbiter) AddRestoredVoter(cluster membership.State, id membership.NodeID, restoredClusterID uint64) {
-	member, _ := cluster.GetMember(id)
-	added, voters := RestoredVoter{ID: id, PeerURLs: member.PeerURLs, ClusterID: restoredClusterID}, slices.Clone(a.record.RestoredVoters)
-	// The order is kept, so that a repeated answer leaves the Record equal and causes no write.
-	if index := slices.IndexFunc(voters, func(voter RestoredVoter) bool { return voter.ID == id }); index >= 0 {
-		voters[index] = added
-	} else {
-		voters = append(voters, added)
-	}
-	a.record.RestoredVoters = voters
-}
-
-// RemoveRestoredVoter records that member id has connected as a member of this cluster.
-func (a *Arbiter) RemoveRestoredVoter(id membership.NodeID) {
-	a.deleteRestoredVoters(func(voter RestoredVoter) bool { return voter.ID == id })
-}
-
-func (a *Arbiter) deleteRestoredVoters(isDeleted func(RestoredVoter) bool) {
-	if a.record.RestoredVoters = slices.DeleteFunc(slices.Clone(a.record.RestoredVoters), isDeleted); len(a.record.RestoredVoters) == 0 {
-		a.record.RestoredVoters = nil
-	}
-}
-
 // DeleteObsoleteCauses drops the causes that cluster has made redundant or void, and the expired reports.
 func (a *Arbiter) DeleteObsoleteCauses(cluster membership.State, now int64) {
 	if now >= a.retractableUntil {
@@ -148,17 +115,28 @@ func (a *Arbiter) DeleteObsoleteCauses(cluster membership.State, now int64) {
 		a.record.ConflictingClusterID = 0
 	}
 	a.deleteRestoredVoters(func(voter RestoredVoter) bool { return !voter.isListedIn(cluster) })
+	maps.DeleteFunc(a.returnedAt, func(_ membership.NodeID, returnedAt int64) bool { return now-returnedAt > a.callers.lifetimeTicks })
 	a.reports = slices.DeleteFunc(a.reports, func(report receivedReport) bool { return now-report.receivedAt > a.callers.lifetimeTicks })
 }
 
 // GetDueChange returns the change that extends a decision of this member to its whole cluster.
 func (a *Arbiter) GetDueChange(cluster membership.State) (_ membership.Change, isDue bool) {
+	obsoleteIndex := slices.IndexFunc(cluster.Members, a.hasObsoleteMark)
+	unmarkedIndex := slices.IndexFunc(a.record.RestoredVoters, func(voter RestoredVoter) bool {
+		member, _ := cluster.GetMember(voter.ID)
+		return voter.ClusterID != 0 && member.RestoredClusterID == 0
+	})
 	switch {
-	case cluster.RestoreID == 0 || cluster.GetFinalClusterID() == 0 || cluster.GetFormat() < version.Format4:
+	case cluster.GetFinalClusterID() == 0 || cluster.GetFormat() < version.Format4:
 	case a.isReplacementDue:
 		return membership.Change{Kind: membership.ChangeReplace, Format: version.Format4, OtherClusterID: a.replacesClusterID}, true
 	case a.record.ConflictingClusterID != 0 && a.retractableUntil == 0 && cluster.ConflictingClusterID == 0:
 		return membership.Change{Kind: membership.ChangeSuspend, Format: version.Format4, OtherClusterID: a.record.ConflictingClusterID}, true
+	case unmarkedIndex >= 0:
+		return a.record.RestoredVoters[unmarkedIndex].newChange(), true
+	case obsoleteIndex >= 0:
+		member := cluster.Members[obsoleteIndex]
+		return RestoredVoter{ID: member.ID, PeerURLs: member.PeerURLs}.newChange(), true
 	}
 	return membership.Change{}, false
 }

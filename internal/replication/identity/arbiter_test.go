@@ -11,6 +11,7 @@ import (
 
 const (
 	ownID, sourceID, otherID, restoreID = 0xa, 0xb, 0xc, 0xd
+	ownNodeID                           = 1
 	lifetimeTicks                       = 10
 )
 
@@ -58,10 +59,10 @@ func TestServingCallerLeavesExactlyOneClusterServing(t *testing.T) {
 		"caller without a cluster ID":   {func(i *input) { i.caller.ClusterID = 0 }, VerdictUnrelated},
 		"cluster that was not restored": {func(i *input) { i.cluster.RestoreID = 0 }, VerdictUnrelated},
 	} {
-		arbiter, in := NewArbiter(Record{}, 0, lifetimeTicks), input{newRestoredCluster(), newServingCaller(sourceID), true}
+		arbiter, in := NewArbiter(ownNodeID, Record{}, 0, lifetimeTicks), input{newRestoredCluster(), newServingCaller(sourceID), true}
 		test.configure(&in)
 		require.Equal(t, test.expected, arbiter.ObserveCaller(in.cluster, in.isDirectoryCurrent, in.caller, 0), name)
-		restarted := NewArbiter(arbiter.GetRecord(), 0, lifetimeTicks)
+		restarted := NewArbiter(ownNodeID, arbiter.GetRecord(), 0, lifetimeTicks)
 		restarted.DeleteObsoleteCauses(in.cluster, 100*lifetimeTicks)
 		require.Equal(t, test.expected == VerdictCallerContinues, restarted.FindSuspensionReason(in.cluster, false) != "", name)
 	}
@@ -86,14 +87,14 @@ func TestCallersWithoutALeaderServeOnlyAsAMajority(t *testing.T) {
 }
 
 func TestConflictWithThePredecessorLastsUntilTheFlagNamesIt(t *testing.T) {
-	arbiter, cluster, caller := NewArbiter(Record{}, 0, lifetimeTicks), newRestoredCluster(), newServingCaller(sourceID)
+	arbiter, cluster, caller := NewArbiter(ownNodeID, Record{}, 0, lifetimeTicks), newRestoredCluster(), newServingCaller(sourceID)
 	arbiter.ObserveCaller(cluster, false, caller, 0)
 	cluster = applyDueChange(t, &arbiter, cluster)
 	require.Zero(t, arbiter.GetRecord())
 	require.Contains(t, arbiter.FindSuspensionReason(cluster, false), "--replaces-cluster-id=b")
 	require.Equal(t, VerdictCallerContinues, arbiter.ObserveCaller(cluster, true, caller, 0), "both clusters are suspended")
 
-	arbiter = NewArbiter(arbiter.GetRecord(), sourceID, lifetimeTicks)
+	arbiter = NewArbiter(ownNodeID, arbiter.GetRecord(), sourceID, lifetimeTicks)
 	require.Equal(t, VerdictSuspendCaller, arbiter.ObserveCaller(cluster, true, caller, 0))
 	cluster = applyDueChange(t, &arbiter, cluster)
 	require.Empty(t, arbiter.FindSuspensionReason(cluster, false))
@@ -102,7 +103,7 @@ func TestConflictWithThePredecessorLastsUntilTheFlagNamesIt(t *testing.T) {
 }
 
 func TestFlagEndsNoConflictWithARunningClusterThatCannotBeSuspended(t *testing.T) {
-	arbiter, cluster, caller := NewArbiter(Record{}, otherID, lifetimeTicks), newRestoredCluster(), newServingCaller(otherID)
+	arbiter, cluster, caller := NewArbiter(ownNodeID, Record{}, otherID, lifetimeTicks), newRestoredCluster(), newServingCaller(otherID)
 	cluster.ConflictingClusterID, caller.CanBeSuspended = otherID, false
 	arbiter.ObserveCaller(cluster, true, caller, 0)
 	arbiter.DeleteObsoleteCauses(cluster, 0)
@@ -112,7 +113,7 @@ func TestFlagEndsNoConflictWithARunningClusterThatCannotBeSuspended(t *testing.T
 }
 
 func TestConflictBeforeFormat4ReachesTheLeaderOnlyAsAReport(t *testing.T) {
-	follower, leader, cluster := NewArbiter(Record{}, 0, lifetimeTicks), NewArbiter(Record{}, 0, lifetimeTicks), newRestoredCluster()
+	follower, leader, cluster := NewArbiter(ownNodeID, Record{}, 0, lifetimeTicks), NewArbiter(ownNodeID, Record{}, 0, lifetimeTicks), newRestoredCluster()
 	cluster.Format = version.Format3
 	follower.ObserveCaller(cluster, true, newServingCaller(otherID), 0)
 	follower.DeleteObsoleteCauses(cluster, lifetimeTicks)
@@ -136,7 +137,7 @@ func TestOnlyARecentConflictWithoutAMajorityIsRetracted(t *testing.T) {
 		"later outage":                  {retractingIDs: []membership.NodeID{7, 8}, retractionTick: lifetimeTicks, isSuspended: true},
 		"majority":                      {areVoters: true, retractingIDs: []membership.NodeID{7, 8}, isSuspended: true},
 	} {
-		arbiter, cluster, caller := NewArbiter(Record{}, 0, lifetimeTicks), newRestoredCluster(), newServingCaller(otherID)
+		arbiter, cluster, caller := NewArbiter(ownNodeID, Record{}, 0, lifetimeTicks), newRestoredCluster(), newServingCaller(otherID)
 		caller.CanVote = test.areVoters
 		for _, caller.NodeID = range []membership.NodeID{7, 8} {
 			arbiter.ObserveCaller(cluster, true, caller, 0)
@@ -149,4 +150,22 @@ func TestOnlyARecentConflictWithoutAMajorityIsRetracted(t *testing.T) {
 		}
 		require.Equal(t, test.isSuspended, arbiter.FindSuspensionReason(cluster, false) != "", name)
 	}
+}
+
+func TestMarkedVoterSuspendsEveryMemberUntilItMoves(t *testing.T) {
+	dialer, other, cluster := NewArbiter(ownNodeID, Record{}, 0, lifetimeTicks), NewArbiter(ownNodeID, Record{}, 0, lifetimeTicks), newRestoredCluster()
+	dialer.AddRestoredVoter(cluster, 2, otherID)
+	delayedChange, _ := dialer.GetDueChange(cluster)
+	cluster = applyDueChange(t, &dialer, cluster)
+	_, isDue := dialer.GetDueChange(cluster)
+	require.False(t, isDue)
+	for _, peerURL := range []string{"http://b.invalid:1", "http://moved.invalid:1"} {
+		require.Contains(t, other.FindSuspensionReason(cluster, false), "--replaces-cluster-id=c")
+		var err error
+		cluster, err = cluster.Apply(membership.Change{Kind: membership.ChangeUpdate, Member: membership.Member{ID: 2, PeerURLs: []string{peerURL}}})
+		require.NoError(t, err)
+	}
+	require.Empty(t, other.FindSuspensionReason(cluster, false))
+	_, err := cluster.Apply(delayedChange)
+	require.ErrorContains(t, err, "moved.invalid")
 }

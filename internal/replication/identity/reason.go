@@ -16,7 +16,7 @@ func (a *Arbiter) FindSuspensionReason(cluster membership.State, isLeader bool) 
 			"To continue with the restored data, stop the members of cluster %[1]x or correct its member list, and then restart every restored member with --replaces-cluster-id=%[1]x. "+
 			"To continue with cluster %[1]x, stop the restored members, and start those that it lists with a new --data-dir", conflictingID)
 	}
-	if reason := describeRestoredVoters(cluster, a.record.RestoredVoters); reason != "" || !isLeader {
+	if reason := describeRestoredVoters(cluster, append(a.listMarkedVoters(cluster), a.record.RestoredVoters...)); reason != "" || !isLeader {
 		return reason
 	}
 	for _, report := range a.reports {

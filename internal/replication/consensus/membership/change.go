@@ -40,6 +40,8 @@ const (
 	ChangeSuspend ChangeKind = "suspend"
 	// ChangeReplace makes Change.OtherClusterID a predecessor of a restored cluster, and ends the suspension for it. It requires version.Format4.
 	ChangeReplace ChangeKind = "replace"
+	// ChangeMarkRestored sets or resets RestoredClusterID of Change.Member.ID, if that member still has Change.Member.PeerURLs. It requires version.Format4.
+	ChangeMarkRestored ChangeKind = "mark-restored"
 )
 
 var errAlreadyInitialized = errors.New("the cluster already has an ID")
@@ -93,7 +95,7 @@ func (s State) Apply(change Change) (State, error) {
 		return s, nil
 	}
 	if change.Kind == ChangeReplace {
-		return s.addPredecessor(change.OtherClusterID), nil
+		return s.replaceCluster(change.OtherClusterID), nil
 	}
 	if change.Kind == ChangeAdmit {
 		s.BranchTime = max(s.BranchTime, change.BranchTime)
@@ -119,7 +121,14 @@ func (s State) Apply(change Change) (State, error) {
 		if err := s.checkPeerURLsAreFree(change.Member); err != nil {
 			return s, err
 		}
-		member.PeerURLs = change.Member.PeerURLs
+		if !slices.Equal(member.PeerURLs, change.Member.PeerURLs) {
+			member.PeerURLs, member.RestoredClusterID = change.Member.PeerURLs, 0
+		}
+	case ChangeMarkRestored:
+		if !slices.Equal(member.PeerURLs, change.Member.PeerURLs) {
+			return s, fmt.Errorf("member %s has the peer URLs %q, expected %q", id, member.PeerURLs, change.Member.PeerURLs)
+		}
+		member.RestoredClusterID = change.Member.RestoredClusterID
 	case ChangePromote:
 		if member.IsVoter() {
 			return s, fmt.Errorf("%w: ID %s", ErrMemberNotLearner, id)
@@ -136,12 +145,18 @@ func (s State) Apply(change Change) (State, error) {
 	return next, nil
 }
 
-func (s State) addPredecessor(clusterID uint64) State {
-	if ids := s.GetPredecessorIDs(); !slices.Contains(ids, clusterID) {
+func (s State) replaceCluster(clusterID uint64) State {
+	if ids := s.GetPredecessorIDs(); s.RestoreID != 0 && !slices.Contains(ids, clusterID) {
 		s.PredecessorIDs = append(slices.Clip(ids), clusterID)
 	}
 	if s.ConflictingClusterID == clusterID {
 		s.ConflictingClusterID = 0
+	}
+	s.Members = slices.Clone(s.Members)
+	for i, member := range s.Members {
+		if member.RestoredClusterID == clusterID {
+			s.Members[i].RestoredClusterID = 0
+		}
 	}
 	return s
 }

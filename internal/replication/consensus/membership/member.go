@@ -37,6 +37,8 @@ type Member struct {
 	TokenHash uint64 `json:"tokenHash,omitempty"`
 	// Epoch is zero until a ChangeAdmit names the member.
 	Epoch Epoch `json:"epoch,omitzero"`
+	// RestoredClusterID, if not zero, is a restored cluster that has answered at PeerURLs in place of this voter. It suspends every member.
+	RestoredClusterID uint64 `json:"restoredClusterID,omitempty"`
 }
 
 // Epoch identifies the entry of a member's last ChangeAdmit. No process that was admitted earlier counts toward a quorum.

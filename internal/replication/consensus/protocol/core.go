@@ -110,7 +110,7 @@ func NewCore(config *Config, disk *Disk, host Host) (*Core, error) {
 		return nil, err
 	}
 	c.adoptKnownEpochs()
-	c.suspension, c.secondCluster = newSuspensionState(config, disk.identity.Suspension), newSecondClusterState(config)
+	c.suspension, c.secondCluster = newSuspensionState(config, disk.identity), newSecondClusterState(config)
 	c.updateSuspension()
 	if disk.hasForcedCluster {
 		// If the directory is an old copy, the cluster of an earlier forced recovery may be running.
@@ -194,7 +194,7 @@ func (c *Core) SetPeerIncarnation(id NodeID, incarnation uint64) {
 
 // HandleConnected reports that messages to id may have been lost, and can be sent again.
 func (c *Core) HandleConnected(id NodeID) {
-	c.suspension.arbiter.RemoveRestoredVoter(id)
+	c.suspension.arbiter.RemoveRestoredVoter(id, c.now)
 	if c.leading != nil {
 		c.raft.ReportUnreachable(uint64(id))
 	} else if id == c.leader {

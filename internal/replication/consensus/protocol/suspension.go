@@ -14,14 +14,15 @@ const handshakeLifetimeElectionTimeouts = 5
 type suspensionState struct {
 	arbiter identity.Arbiter
 	// change is the outstanding request for the result of arbiter.GetDueChange, or nil.
-	change            *ChangeCall
-	changeRequestedAt int64
+	change *ChangeCall
+	// nextChangeAt limits the rate of requests, because a voter resets its mark while another member may keep setting it.
+	nextChangeAt int64
 	// reason is empty unless the member is suspended.
 	reason string
 }
 
-func newSuspensionState(config *Config, stored identity.Record) suspensionState {
-	return suspensionState{arbiter: identity.NewArbiter(stored, config.ReplacesClusterID, handshakeLifetimeElectionTimeouts*config.ElectionTicks)}
+func newSuspensionState(config *Config, stored Identity) suspensionState {
+	return suspensionState{arbiter: identity.NewArbiter(stored.NodeID, stored.Suspension, config.ReplacesClusterID, handshakeLifetimeElectionTimeouts*config.ElectionTicks)}
 }
 
 // GetSuspensionReason returns why the member must answer no client, with the remedy, or "".
@@ -65,13 +66,13 @@ func (c *Core) tickSuspension() {
 				suspension.arbiter.CompleteChange(call.change)
 			}
 		default:
-			// A failed connection drops the request. Both kinds of change are idempotent, so the next tick repeats it.
-			if c.now >= suspension.changeRequestedAt+c.ElectionTicks {
+			// A failed connection drops the request. These changes are idempotent, so the next tick repeats it.
+			if c.now >= suspension.nextChangeAt {
 				c.completeChange(call.change.RequestID, ErrTimeout)
 			}
 		}
-	} else if change, isDue := suspension.arbiter.GetDueChange(c.known); isDue {
-		suspension.change, suspension.changeRequestedAt = c.RequestChange(change), c.now
+	} else if change, isDue := suspension.arbiter.GetDueChange(c.known); isDue && c.now >= suspension.nextChangeAt {
+		suspension.change, suspension.nextChangeAt = c.RequestChange(change), c.now+c.ElectionTicks
 	}
 }
 
