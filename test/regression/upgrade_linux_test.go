@@ -108,6 +108,15 @@ func TestRollingUpgradeFromReleaseUnderLoad(t *testing.T) {
 	require.Empty(t, quarantined, "one binary has taken the files of the other for corrupt")
 }
 
+func (s *upgradeScenario) transferSnapshot(sender, receiver *localcluster.Member) {
+	s.t.Helper()
+	require.NoError(s.t, s.MoveLeader(s.newContext(), sender))
+	require.NoError(s.t, s.KillMembers(receiver))
+	s.writePastRetention(sender)
+	s.restartMembers(receiver)
+	require.Positive(s.t, s.readMetric(receiver, "levee_snapshots_installed_total"))
+}
+
 func TestSnapshotsCrossReleasesDuringUpgrade(t *testing.T) {
 	s := startUpgradeScenario(t, previousBinaryName, 0)
 	upgraded, released := s.GetMembers()[0], s.GetMembers()[1]
@@ -116,11 +125,7 @@ func TestSnapshotsCrossReleasesDuringUpgrade(t *testing.T) {
 	s.replaceBinary(upgraded, s.currentBinary)
 	revision := s.putKey(upgraded, "key")
 	for _, transfer := range []struct{ sender, receiver *localcluster.Member }{{upgraded, released}, {released, upgraded}} {
-		require.NoError(t, s.MoveLeader(s.newContext(), transfer.sender))
-		require.NoError(t, s.KillMembers(transfer.receiver))
-		s.writePastRetention(transfer.sender)
-		s.restartMembers(transfer.receiver)
-		require.Positive(t, s.readMetric(transfer.receiver, "levee_snapshots_installed_total"))
+		s.transferSnapshot(transfer.sender, transfer.receiver)
 		require.NotEmpty(t, s.findFiles(transfer.receiver, "generation-*/store/uncompared"))
 	}
 	require.NotEmpty(t, s.findFiles(upgraded, "generation-*/uncompared-copy"), "a copy must have no vote in the comparison of contents")

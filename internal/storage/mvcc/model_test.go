@@ -262,6 +262,10 @@ func checkRandomRead(f *mvcctest.Fixture, w *workload) error {
 		err = compareRange(f.Store, f.Model, w.chooseRange(), point)
 	}
 	if _, compacted := f.Store.GetRevisions(); errors.Is(err, mvcc.ErrCompacted) && oldestRevision < compacted {
+		// The state at the end of the compaction revision must remain.
+		err = compareRange(f.Store, f.Model, mvcc.KeyRange{}, mvcc.AtRevision(revision))
+	}
+	if _, compacted := f.Store.GetRevisions(); errors.Is(err, mvcc.ErrCompacted) && revision < compacted {
 		return nil
 	}
 	return err
