@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
@@ -54,7 +55,7 @@ func (c *connectionFlags) newHTTPClient(timeout time.Duration) (urls []string, c
 	return urls, &http.Client{Timeout: timeout, Transport: sender}, cmp.Or(err, credentialsErr)
 }
 
-// parseEndpoints accepts HOST:PORT without a scheme, as etcdctl does.
+// parseEndpoints accepts HOST:PORT without a scheme, as etcdctl does, and keeps the order.
 func parseEndpoints(text string, usesTLS bool) ([]string, error) {
 	scheme := "http://"
 	if usesTLS {
@@ -67,11 +68,17 @@ func parseEndpoints(text string, usesTLS bool) ([]string, error) {
 	if err := items.Set(text); err != nil {
 		return nil, err
 	}
-	for index, item := range items {
+	var endpoints []string
+	for _, item := range items {
 		if !strings.Contains(item, "://") {
-			items[index] = scheme + item
+			item = scheme + item
+		}
+		if err := urls.Set(item); err != nil {
+			return nil, err
+		}
+		if endpoint := urls.String(); !slices.Contains(endpoints, endpoint) {
+			endpoints = append(endpoints, endpoint)
 		}
 	}
-	err := urls.Set(items.String())
-	return urls.GetStrings(), err
+	return endpoints, nil
 }

@@ -1,9 +1,11 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"time"
@@ -30,8 +32,10 @@ func newSnapshotSaveCommand() *cobra.Command {
 		Short: "Take a backup from one member, and verify it",
 		Long: "Take a backup from one member, and verify it.\n\n" +
 			"The backup has every write that was acknowledged before the command started. The command fails if the\n" +
-			"member cannot confirm that with a majority, unless --allow-stale is given.",
-		Example: `  levee snapshot save backup.db --endpoints http://192.0.2.1:2379
+			"member cannot confirm that with a majority, unless --allow-stale is given.\n\n" +
+			"The endpoints are tried in order, until one gives a valid backup. If FILE is -, the backup is verified in $TMPDIR,\n" +
+			"and then written to standard output.",
+		Example: `  levee snapshot save backup.db --endpoints http://192.0.2.1:2379,http://192.0.2.2:2379
 
   # The majority is lost, or the member waits after a reboot
   levee snapshot save backup.db --endpoints http://192.0.2.1:2379 --allow-stale`,
@@ -45,9 +49,6 @@ func newSnapshotSaveCommand() *cobra.Command {
 		urls, tlsConfig, err := connection.resolveEndpoints()
 		if err != nil {
 			return err
-		}
-		if len(urls) != 1 {
-			return fmt.Errorf("--endpoints names %d members, expected exactly one", len(urls))
 		}
 		authorization, err := connection.getAuthorization()
 		if err != nil {
@@ -64,13 +65,55 @@ func newSnapshotSaveCommand() *cobra.Command {
 			Endpoints: urls, TLS: tlsConfig, DialKeepAliveTime: keepaliveInterval, DialKeepAliveTimeout: keepaliveInterval,
 			DialOptions: []grpc.DialOption{grpc.WithChainStreamInterceptor(disableWaitForReady)},
 		}
-		status, err := saveVerifiedBackup(ctx, client, arguments[0], newProgressPrinter(command.ErrOrStderr()))
+		if arguments[0] == "-" {
+			return writeBackupToOutput(ctx, client, command, *format)
+		}
+		status, err := saveFirstValidBackup(ctx, client, arguments[0], command.ErrOrStderr())
 		if err != nil {
-			return fmt.Errorf("save a backup of %s to %s: %w", urls[0], arguments[0], err)
+			return err
 		}
 		return printSnapshotStatus(command.OutOrStdout(), status, *format)
 	}
 	return command
+}
+
+// saveFirstValidBackup tries each of client.Endpoints, and prints the progress and the failures to log.
+func saveFirstValidBackup(ctx context.Context, client clientv3.Config, path string, log io.Writer) (status snapshot.Status, err error) {
+	for _, url := range client.Endpoints {
+		if err != nil {
+			_, _ = fmt.Fprintf(log, "Trying the next endpoint after an error: %v\n", err)
+		}
+		client.Endpoints = []string{url}
+		if status, err = saveVerifiedBackup(ctx, client, path, newProgressPrinter(log)); err == nil {
+			break
+		}
+		if err = fmt.Errorf("save a backup of %s to %s: %w", url, path, err); ctx.Err() != nil {
+			break
+		}
+	}
+	return status, err
+}
+
+// writeBackupToOutput writes nothing to command's output before the backup is verified.
+func writeBackupToOutput(ctx context.Context, client clientv3.Config, command *cobra.Command, format outputFormat) error {
+	directory, err := os.MkdirTemp("", "levee-backup-")
+	if err != nil {
+		return err
+	}
+	path := filepath.Join(directory, "backup.db")
+	status, err := saveFirstValidBackup(ctx, client, path, command.ErrOrStderr())
+	if err != nil {
+		return errors.Join(err, os.RemoveAll(directory))
+	}
+	file, err := os.Open(path)
+	// A reader that blocks makes the operator kill the command.
+	if err = errors.Join(err, os.RemoveAll(directory)); err == nil {
+		_, err = io.Copy(command.OutOrStdout(), file)
+	}
+	if err := cmp.Or(err, file.Close()); err != nil {
+		return fmt.Errorf("write the backup to standard output: %w", err)
+	}
+	return printSnapshotStatus(command.ErrOrStderr(), status, format)
 }
 
 // disableWaitForReady makes a failed connection an error that names the cause. clientv3 would wait forever.

@@ -3,6 +3,7 @@ package main
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"testing"
 
@@ -33,4 +34,23 @@ func TestOverlappingSavesShareNoTemporaryFile(t *testing.T) {
 	entries, err := os.ReadDir(directory)
 	require.NoError(t, err)
 	require.Len(t, entries, 1)
+}
+
+func TestSaveTriesEachEndpointAndWritesToStandardOutput(t *testing.T) {
+	t.Parallel()
+	stopped, source := membertest.New(t, "stopped"), membertest.StartCluster(t, 1)[0]
+	output, err := os.Create(filepath.Join(t.TempDir(), "output"))
+	require.NoError(t, err)
+	var log strings.Builder
+	command := newRootCommand()
+	command.SetOut(output)
+	command.SetErr(&log)
+	command.SetArgs([]string{"snapshot", "save", "-", "--endpoints", stopped.ClientURL + "," + source.ClientURL})
+	require.NoError(t, command.ExecuteContext(t.Context()))
+	require.NoError(t, output.Close())
+
+	status, err := snapshot.GetStatus(t.Context(), output.Name(), nil)
+	require.NoError(t, err)
+	require.True(t, status.IsHashVerified)
+	require.Regexp(t, "(?s)connection refused.*"+status.SHA256, log.String())
 }

@@ -84,9 +84,9 @@ func TestSnapshotSaveFailsWithoutData(t *testing.T) {
 	empty.Start()
 	path := filepath.Join(t.TempDir(), "backup.db")
 	for expectedText, flags := range map[string][]string{
-		"has no data":          {"--endpoints", empty.ClientURL, "--allow-stale"},
-		"connection refused":   {"--endpoints", stopped.ClientURL},
-		"expected exactly one": {"--endpoints", empty.ClientURL + "," + stopped.ClientURL},
+		"has no data":        {"--endpoints", empty.ClientURL, "--allow-stale"},
+		"connection refused": {"--endpoints", stopped.ClientURL},
+		stopped.ClientURL:    {"--endpoints", empty.ClientURL + "," + stopped.ClientURL},
 	} {
 		_, err := runCommand(t, append([]string{"snapshot", "save", path}, flags...)...)
 		require.ErrorContains(t, err, expectedText)
