@@ -211,6 +211,7 @@ linters:
           list-mode: strict
           files: ["**/internal/write/apply/*.go", "!$test"]
           allow:
+            - levee.example/levee/internal/transfer/changes
             - bytes
             - cmp
             - encoding/binary
@@ -235,6 +236,7 @@ linters:
           deny: *levee
           allow:
             - levee.example/levee/internal/base/version
+            - levee.example/levee/internal/transfer/changes
             - levee.example/levee/internal/auth
             - levee.example/levee/internal/write/apply
             - levee.example/levee/internal/resource/admission
@@ -250,6 +252,22 @@ linters:
             - levee.example/levee/internal/replication/consensus
             - levee.example/levee/internal/write/execute
             - levee.example/levee/internal/storage/mvcc
+        changes:
+          list-mode: lax
+          files: ["**/internal/transfer/changes/**", "!$test"]
+          deny: *levee
+          allow:
+            - levee.example/levee/internal/auth$
+            - levee.example/levee/internal/storage/mvcc
+        follow:
+          list-mode: lax
+          files: ["**/internal/transfer/follow/**", "!$test"]
+          deny: *levee
+          allow:
+            - levee.example/levee/internal/base/wait
+            - levee.example/levee/internal/resource/budget
+            - levee.example/levee/internal/storage/mvcc
+            - levee.example/levee/internal/transfer
         snapshot:
           list-mode: lax
           files: ["**/internal/transfer/snapshot/**", "!$test"]
@@ -276,6 +294,7 @@ linters:
           deny: *levee
           allow:
             - levee.example/levee/internal/base/diskio
+            - levee.example/levee/internal/transfer/changes
             - levee.example/levee/internal/auth
             - levee.example/levee/internal/server/activity
             - levee.example/levee/internal/write/apply

@@ -88,7 +88,7 @@ func rejectUnknownSubcommands(parent *cobra.Command) {
 		switch {
 		case command.Name() == "help":
 			command.Args = validateHelpTopic
-		case command.HasSubCommands():
+		case command.HasSubCommands() && !command.Runnable():
 			command.Args = cobra.NoArgs
 			command.RunE = func(command *cobra.Command, _ []string) error { return command.Help() }
 			rejectUnknownSubcommands(command)

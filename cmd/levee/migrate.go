@@ -1,13 +1,132 @@
 package main
 
-import "github.com/spf13/cobra"
+import (
+	"context"
+	"fmt"
+	"io"
+	"os/exec"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"levee.example/levee/internal/storage/mvcc"
+	"levee.example/levee/internal/transfer/follow"
+)
 
 func newMigrateCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:     "migrate",
-		Short:   "Move a cluster's data to another cluster",
-		Example: "  levee migrate fence",
+		Use:   "migrate",
+		Short: "Make a new Levee cluster follow a live etcd or Levee cluster",
+		Long: "Make a new Levee cluster, the target, follow a live etcd or Levee cluster, the source.\n\n" +
+			"The target gets the source's keys, revisions, history, leases, users and roles, and refuses clients until\n" +
+			"`levee migrate cutover`. This command runs until then. If it is stopped, run it again.",
+		Example: `  levee migrate --source-endpoints etcd-1:2379,etcd-2:2379 --endpoints levee-1:2379,levee-2:2379`,
+		Args:    cobra.NoArgs,
+
+		PersistentPreRun: cancelOnHangup,
 	}
-	command.AddCommand(newMigrateFenceCommand())
+	flags := addMigrationFlags(command)
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		if command.Flags().NFlag() == 0 {
+			return command.Help()
+		}
+		revision, err := runMigration(command, flags, func(options follow.Options) (mvcc.Revision, error) { return follow.Follow(command.Context(), options) })
+		if err == nil {
+			_, err = fmt.Fprintf(command.OutOrStdout(), "The target serves, with the source's data up to revision %d.\n", revision)
+		}
+		return err
+	}
+	command.AddCommand(newMigrateCutoverCommand(), newMigratePromoteCommand(), newMigrateFenceCommand())
+	return command
+}
+
+func newMigrateCutoverCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "cutover",
+		Short: "Fence the source, and make the target serve in its place",
+		Long: "Compare the clusters, fence the source, copy its last changes, and make the target serve.\n\n" +
+			"If a step fails, the source serves again. A fenced source still answers reads and renews leases,\n" +
+			"so stop it at once, best with --stop-source-command.",
+		Example: `  levee migrate cutover --source-endpoints etcd-1:2379,etcd-2:2379 --endpoints levee-1:2379,levee-2:2379 \
+    --stop-source-command ./stop-etcd.sh`,
+		Args: cobra.NoArgs,
+	}
+	flags := addMigrationFlags(command)
+	fenceTimeout := command.Flags().Duration("fence-timeout", 5*time.Second, "Time after which a cutover that has not copied and compared the last changes removes its fence and fails")
+	stopCommand := command.Flags().String("stop-source-command", "", "Shell command that disconnects the clients from the fenced source. It must succeed before the target serves")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		if *fenceTimeout < time.Second {
+			return fmt.Errorf("--fence-timeout (%s) must be at least 1s", *fenceTimeout)
+		}
+		result, err := runMigration(command, flags, func(options follow.Options) (follow.CutoverResult, error) {
+			return follow.CutOver(command.Context(), follow.CutoverOptions{Options: options, FenceTimeout: *fenceTimeout, StopSource: newSourceStopper(command, *stopCommand)})
+		})
+		if err != nil {
+			return err
+		}
+		note := "An earlier cutover has succeeded."
+		if result.WritePause > 0 {
+			note = fmt.Sprintf("Writes paused for %s.", result.WritePause.Round(time.Millisecond))
+		}
+		if *stopCommand == "" {
+			note += " Stop the source now: it still answers reads and renews leases."
+		}
+		_, err = fmt.Fprintf(command.OutOrStdout(), "The target serves, with the source's data up to revision %d. %s\n", result.Revision, note)
+		return err
+	}
+	return command
+}
+
+func newSourceStopper(command *cobra.Command, script string) func(context.Context) error {
+	if script == "" {
+		return nil
+	}
+	return func(ctx context.Context) error {
+		shell := exec.CommandContext(ctx, "sh", "-c", script)
+		shell.Stdout, shell.Stderr = command.ErrOrStderr(), command.ErrOrStderr()
+		if err := shell.Run(); err != nil {
+			return fmt.Errorf("--stop-source-command: %w", err)
+		}
+		return nil
+	}
+}
+
+func newMigratePromoteCommand() *cobra.Command {
+	return addSingleClusterAction(&cobra.Command{
+		Use:   "promote",
+		Short: "Make a following cluster serve after its source is lost",
+		Long: "Make a following cluster serve after its source is lost. Writes that it has not copied are lost.\n\n" +
+			"The source is not fenced, so keep it from starting again. If it runs, use `levee migrate cutover`.",
+		Example: "  levee migrate promote --endpoints levee-1:2379,levee-2:2379",
+	}, follow.ForcePromotion, "The cluster serves, with the source's data up to revision %d. It skips the revisions that the source may have used after that.\n")
+}
+
+func newMigrateFenceCommand() *cobra.Command {
+	return addSingleClusterAction(&cobra.Command{
+		Use:   "fence",
+		Short: "Make a cluster reject every write and expire no lease, before its last backup",
+		Long: "Make a cluster reject every write and expire no lease, before its last backup.\n\n" +
+			"The fence is a CORRUPT alarm. `etcdctl alarm disarm` removes it.",
+		Example: `  levee migrate fence
+  levee snapshot save backup.db
+  levee snapshot export backup.db etcd.db --keep-revisions`,
+	}, follow.FenceCluster, "The cluster is fenced at revision %d.\n")
+}
+
+// addSingleClusterAction makes command run action on --endpoints, and print the resulting revision with resultFormat.
+func addSingleClusterAction(command *cobra.Command, action func(context.Context, follow.Cluster, io.Writer) (mvcc.Revision, error), resultFormat string) *cobra.Command {
+	connection := addConnectionFlags(command)
+	command.Args = cobra.NoArgs
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		cluster, err := connection.resolveCluster()
+		if err != nil {
+			return err
+		}
+		revision, err := action(command.Context(), cluster, command.ErrOrStderr())
+		if err == nil {
+			_, err = fmt.Fprintf(command.OutOrStdout(), resultFormat, revision)
+		}
+		return err
+	}
 	return command
 }

@@ -28,10 +28,14 @@ func (s *State) Dump() Dump {
 
 // WriteDump adds dump, whose names are distinct, to a store without users and roles. It writes nothing for the dump of a new cluster.
 func WriteDump(writer RecordWriter, dump Dump) {
-	if dump.IsEmpty() {
-		return
+	if !dump.IsEmpty() {
+		NewState().Replace(dump).WriteChanges(writer, NewState())
 	}
-	state := &State{isEnabled: dump.IsEnabled, revision: max(dump.Revision, 1)}
+}
+
+// Replace returns the state that has the content of dump, whose names are distinct, and the token keys of s.
+func (s *State) Replace(dump Dump) *State {
+	state := &State{isEnabled: dump.IsEnabled, revision: max(dump.Revision, 1), tokenKeys: s.tokenKeys}
 	var users []*user
 	for _, record := range dump.Users {
 		imported := user{record: record, passwordRevision: state.revision, revocationRevision: state.revision}
@@ -42,7 +46,7 @@ func WriteDump(writer RecordWriter, dump Dump) {
 		roles = append(roles, newRole(record.Name, record.KeyPermission))
 	}
 	state.users, state.roles = newTable(users), newTable(roles)
-	state.WriteChanges(writer, NewState())
+	return state
 }
 
 // IsEmpty reports whether Auth is disabled, and there is no user and no role.

@@ -22,13 +22,17 @@ func runProgram(t *testing.T, name string, arguments ...string) {
 	require.NoError(t, err, "%s", output)
 }
 
-// startEtcd starts etcd at the addresses of a new member, from the snapshot at path unless that is empty.
-func startEtcd(t *testing.T, path string, restoreFlags ...string) *membertest.Member {
+func requireEtcd(t *testing.T) {
 	for _, name := range []string{"etcd", "etcdutl"} {
 		if _, err := exec.LookPath(name); err != nil {
 			t.Skipf("%s is not in PATH; `make cluster-test` builds it", name)
 		}
 	}
+}
+
+// startEtcd starts etcd at the addresses of a new member, from the snapshot at path unless that is empty.
+func startEtcd(t *testing.T, path string, restoreFlags ...string) *membertest.Member {
+	requireEtcd(t)
 	m := membertest.New(t, "etcd")
 	flags := []string{"--data-dir", m.DataDirectory, "--initial-cluster", "default=" + m.PeerURL, "--initial-advertise-peer-urls", m.PeerURL}
 	if path != "" {

@@ -23,6 +23,7 @@ var etcdErrors = []struct{ cause, etcdError error }{
 	{mvcc.ErrCompacted, rpctypes.ErrGRPCCompacted},
 	{mvcc.ErrFutureRevision, rpctypes.ErrGRPCFutureRev},
 	{mvcc.ErrCorrupt, rpctypes.ErrGRPCCorrupt},
+	{apply.ErrFollowing, errFollowing},
 
 	{consensus.ErrNoLeader, rpctypes.ErrGRPCNoLeader},
 	{consensus.ErrRequestTooLarge, rpctypes.ErrGRPCRequestTooLarge},

@@ -33,14 +33,14 @@ func (s *Server) getKVMethods() []Method {
 }
 
 func (s *Server) handleRange(stream Stream, request *pb.RangeRequest) error {
-	if err := s.prepareRange(stream.Context(), request); err != nil {
+	if err := s.prepareRange(stream, request); err != nil {
 		return err
 	}
 	return convertSizeError(s.Scanner.SendRange(stream, request, s.newHeader), "")
 }
 
 func (s *Server) handleRangeStream(stream Stream, request *pb.RangeRequest) error {
-	if err := s.prepareRange(stream.Context(), request); err != nil {
+	if err := s.prepareRange(stream, request); err != nil {
 		return err
 	}
 	s.rangeStreamCount.Add(1)
@@ -49,12 +49,17 @@ func (s *Server) handleRangeStream(stream Stream, request *pb.RangeRequest) erro
 }
 
 // prepareRange validates request, and waits until the store is current enough for it.
-func (s *Server) prepareRange(ctx context.Context, request *pb.RangeRequest) error {
+func (s *Server) prepareRange(caller Caller, request *pb.RangeRequest) error {
 	s.metrics.ranges.Inc()
-	if err := apply.ValidateRange(request); err != nil || request.Serializable {
+	if err := apply.ValidateRange(request); err != nil {
 		return err
 	}
-	return s.Node.WaitLinearizable(ctx)
+	if !request.Serializable {
+		if err := s.Node.WaitLinearizable(caller.Context()); err != nil {
+			return err
+		}
+	}
+	return s.refuseRangeWhileFollowing(caller, request)
 }
 
 // A txnCall is a Put, a DeleteRange or a Txn. result and response are nil until it is executed.

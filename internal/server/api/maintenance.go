@@ -62,6 +62,9 @@ func (s *Server) getStatus(context.Context, *pb.StatusRequest) (*pb.StatusRespon
 	if err := s.CheckServable(); err != nil && err.Error() != status.WaitingReason {
 		response.Errors = append(response.Errors, err.Error())
 	}
+	if err := s.checkNotFollowing(); err != nil {
+		response.Errors = append(response.Errors, err.Error())
+	}
 	for _, alarm := range s.Executor.GetAlarms() {
 		response.Errors = append(response.Errors, (&pb.AlarmMember{MemberID: uint64(alarm.Member), Alarm: alarm.Type}).String())
 	}

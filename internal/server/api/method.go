@@ -73,6 +73,9 @@ func (s *Server) newMethod(fullName string, kind rpc.MethodKind, class methodCla
 				return err
 			}
 		}
+		if err := s.refuseWhileFollowing(fullName, stream); err != nil {
+			return err
+		}
 		if kind != rpc.Unary {
 			s.limitLifetime(stream, requiresLeader)
 		}

@@ -116,7 +116,7 @@ func (s *Server) checkSerializableRead(context.Context) error {
 }
 
 func (s *Server) checkLinearizableRead(ctx context.Context) error {
-	if err := s.CheckServable(); err != nil {
+	if err := errors.Join(s.CheckServable(), s.checkNotFollowing()); err != nil {
 		return err
 	}
 	if reason := s.Node.GetStatus().WaitingReason; reason != "" {

@@ -122,6 +122,7 @@ func (s *Server) GetMethods() []Method {
 		s.getWatchMethods(),
 		s.getLeaseMethods(),
 		s.getAlarmMethods(),
+		s.getFollowMethods(),
 		s.getAuthMethods(),
 	)
 }

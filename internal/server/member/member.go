@@ -122,7 +122,6 @@ func (m *Member) startParts() error {
 	timers.CheckSize = budget.DataLimit(m.plan.TotalBytes).CheckLeaseTimers
 	m.onStop(m.plan.ExcessLeases.Attach(func(int64) int64 { return max(timers.GetSizeBytes()-m.plan.LeaseBytes, 0) }))
 	m.hashChecker = divergence.NewChecker(m.logger, m.registry)
-	timers.SuspendExpiryWhile(func() bool { return m.checkServable() != nil })
 	if err := m.hashChecker.LoadState(divergenceStorage{m.storage.directory, m.storage.store}); err != nil {
 		return err
 	}
@@ -130,6 +129,7 @@ func (m *Member) startParts() error {
 	if err != nil {
 		return err
 	}
+	timers.SuspendExpiryWhile(func() bool { return m.checkServable() != nil || applier.GetFollowStatus().Phase.IsFollowing() })
 	m.registerOperationMetrics(applier.GetOperationCounts())
 	m.snapshots = snapshot.NewManager(snapshot.Options{
 		Directory: m.storage.directory, Log: m.storage.log, Store: m.storage.store, OnInstalled: applier.Reload, CheckSendable: m.hashChecker.CheckSendable,

@@ -44,6 +44,8 @@ type ExportOptions struct {
 	// KeepsRevisions keeps the revision and the history, so that watchers resume. It is off by default, because it needs
 	// the backup of a fenced cluster. Use it for a planned migration. See journal/revision-bump.md.
 	KeepsRevisions bool
+	// IsFollowed keeps them without a fence, because the caller copies the later revisions too.
+	IsFollowed bool
 	// IndexBytes and ValueStoreBytes are as in mvcc.Options. BufferBytes is the memory for sorting and writing.
 	IndexBytes, ValueStoreBytes, BufferBytes int64
 	ReportProgress                           ProgressFunc
@@ -131,6 +133,9 @@ func (e *exporter) readBackup(ctx context.Context, file *backupFile, read func(c
 
 // preventRevisionReuse raises the extracted store's revision to the clock and compacts there, or checks that the backup is fenced.
 func (e *exporter) preventRevisionReuse() error {
+	if e.options.IsFollowed {
+		return nil
+	}
 	if e.options.KeepsRevisions {
 		if isFenced, err := apply.IsFenced(e.store); err != nil || !isFenced {
 			return cmp.Or(err, ErrNotFenced)

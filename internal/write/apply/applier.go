@@ -12,6 +12,7 @@ import (
 	"levee.example/levee/internal/replication/consensus"
 	"levee.example/levee/internal/storage/mvcc"
 	"levee.example/levee/internal/storage/raftlog"
+	"levee.example/levee/internal/transfer/changes"
 	"levee.example/levee/internal/write/lease"
 )
 
@@ -38,6 +39,8 @@ type Applier struct {
 	// alarms mirrors mvcc.TableAlarms. The set is immutable; only the apply goroutine replaces it.
 	alarms atomic.Pointer[alarmSet]
 	auth   authMirror
+	// publishedFollowStatus is followStatus at the last commit.
+	publishedFollowStatus atomic.Pointer[changes.Status]
 
 	// The remaining fields belong to the apply goroutine.
 
@@ -46,6 +49,8 @@ type Applier struct {
 	applied   raftlog.EntryID
 	evaluator evaluator
 	collector keyCollector
+	// followStatus mirrors a record of tableFollow.
+	followStatus changes.Status
 	// leaseWriters is indexed by the lease ID, modulo its length.
 	leaseWriters [leaseWriterCount]leaseWriter
 }
@@ -88,6 +93,9 @@ func (a *Applier) Reload() error {
 		return err
 	}
 	clear(a.leaseWriters[:])
+	if err := a.loadFollowStatus(); err != nil {
+		return err
+	}
 	a.alarms.Store(&alarms)
 	a.applied = applied
 	a.recordHash(applied.Index, a.store.GetStateHash())
@@ -138,6 +146,7 @@ func (a *Applier) applyAndCommit(entries []consensus.CommittedEntry) error {
 		writer.Abort()
 		return err
 	}
+	defer a.publishFollowStatus()
 	return writer.Commit(mvcc.AppliedState{Index: a.applied.Index, Term: a.applied.Term, ClusterState: clusterState})
 }
 
@@ -175,7 +184,7 @@ func (a *Applier) applyEntries(writer *mvcc.Writer, entries []consensus.Committe
 		}
 		if entry.ClusterState != nil {
 			clusterState = entry.ClusterState
-			if err := applyClusterChange(writer, entry); err != nil {
+			if err := a.applyClusterChange(writer, entry); err != nil {
 				return nil, fmt.Errorf("apply entry %d: %w", entry.Index, err)
 			}
 		}
@@ -222,7 +231,12 @@ func (a *Applier) applyRequest(writer *mvcc.Writer, request *consensus.Request) 
 	if rejection, err := a.checkPermit(writer, kind, fields); rejection != nil || err != nil {
 		return rejection, err
 	}
+	if a.isRefusedWhileFollowing(kind) {
+		return ErrFollowing, nil
+	}
 	switch kind {
+	case commandFollow:
+		return a.applyFollow(writer, fields, request)
 	case commandTxn:
 		return a.applyTxn(writer, fields, request)
 	case commandCompact:

@@ -47,7 +47,7 @@ func (b RevisionBump) ApplyTo(writer *mvcc.Writer, clock mvcc.Revision) error {
 }
 
 // applyClusterChange performs the effects that a membership change has on the store.
-func applyClusterChange(writer *mvcc.Writer, entry consensus.CommittedEntry) error {
+func (a *Applier) applyClusterChange(writer *mvcc.Writer, entry consensus.CommittedEntry) error {
 	if err := writer.UpgradeFormat(entry.Format); err != nil || entry.RevisionFloor <= 0 {
 		return err
 	}
@@ -56,9 +56,14 @@ func applyClusterChange(writer *mvcc.Writer, entry consensus.CommittedEntry) err
 	if isScheduled {
 		_, err = binary.Decode(encoded, binary.BigEndian, &bump)
 		writer.DeleteRecord(mvcc.TableRevisions, []byte(revisionBumpKey))
+		a.clearFollowStatus(writer)
 	}
 	if err != nil {
 		return fmt.Errorf("read the scheduled revision bump: %w", err)
+	}
+	if a.followStatus.Phase.IsFollowing() {
+		// The source assigns the revisions.
+		return nil
 	}
 	return bump.ApplyTo(writer, mvcc.Revision(entry.RevisionFloor))
 }

@@ -26,13 +26,20 @@ func (a *Applier) applyGrantLease(writer *mvcc.Writer, fields decoder) (any, err
 	if _, exists, err := lease.ReadRecord(writer, record.ID); err != nil || exists {
 		return rpctypes.ErrGRPCLeaseExist, err
 	}
-	if err := a.leaseTimers.CheckSize(a.leaseTimers.GetSizeBytes() + lease.TimerSizeBytes); err != nil {
+	if err := a.addLease(writer, record); err != nil {
 		return nil, err
+	}
+	a.evaluator.counts.LeaseGrants.Add(1)
+	return newCommandResult(writer, 0), nil
+}
+
+func (a *Applier) addLease(writer *mvcc.Writer, record lease.Record) error {
+	if err := a.leaseTimers.CheckSize(a.leaseTimers.GetSizeBytes() + lease.TimerSizeBytes); err != nil {
+		return err
 	}
 	lease.WriteRecord(writer, record)
 	a.leaseTimers.Add(record)
-	a.evaluator.counts.LeaseGrants.Add(1)
-	return newCommandResult(writer, 0), nil
+	return nil
 }
 
 // EncodeRemoveLeasesCommand returns the command that removes grants if it is appended in term.

@@ -100,25 +100,30 @@ func NewExecutor(options Options) *Executor {
 // writes bypasses the log. The caller must release the result.
 func (e *Executor) ExecuteTxn(ctx context.Context, client budget.ClientID, request *pb.TxnRequest) (*apply.TxnResult, error) {
 	summary := apply.SummarizeTxn(request)
-	if summary.LargestPutKeyBytes > e.maxKeyBytes {
-		return nil, fmt.Errorf("%w: it has %d bytes, and --max-key-bytes is %d", ErrKeyTooLarge, summary.LargestPutKeyBytes, e.maxKeyBytes)
-	}
 	command := apply.EncodeTxnCommand(request, summary)
 	switch {
 	case summary.HasPut:
-		if err := e.admitGrowth(ctx, int64(len(command))); err != nil {
-			return nil, err
-		}
-		if err := e.admitKey(summary.LargestPutKeyBytes); err != nil {
-			return nil, err
-		}
-		if err := e.store.WaitForWriteCapacity(ctx); err != nil {
+		if err := e.admitPuts(ctx, summary.LargestPutKeyBytes, len(command)); err != nil {
 			return nil, err
 		}
 	case !summary.HasDelete:
 		return e.executeReadOnlyTxn(ctx, client, command, apply.IsSerializable(request))
 	}
 	return e.proposeTxn(ctx, client, command, &summary)
+}
+
+// admitPuts refuses or delays a command of sizeBytes that has Puts.
+func (e *Executor) admitPuts(ctx context.Context, largestKeyBytes, sizeBytes int) error {
+	if largestKeyBytes > e.maxKeyBytes {
+		return fmt.Errorf("%w: it has %d bytes, and --max-key-bytes is %d", ErrKeyTooLarge, largestKeyBytes, e.maxKeyBytes)
+	}
+	if err := e.admitGrowth(ctx, int64(sizeBytes)); err != nil {
+		return err
+	}
+	if err := e.admitKey(largestKeyBytes); err != nil {
+		return err
+	}
+	return e.store.WaitForWriteCapacity(ctx)
 }
 
 // Compact discards the history before revision, and returns the store's

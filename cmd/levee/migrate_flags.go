@@ -1,0 +1,75 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+
+	"github.com/spf13/cobra"
+	"go.etcd.io/etcd/client/pkg/v3/transport"
+
+	"levee.example/levee/internal/resource/budget"
+	"levee.example/levee/internal/server/member/config"
+	"levee.example/levee/internal/transfer/follow"
+)
+
+// migrationFlags holds the flags of a command that connects to a source and a target.
+type migrationFlags struct {
+	target                      *connectionFlags
+	sourceEndpoints, sourceUser string
+	sourceFiles                 transport.TLSInfo
+	workDirectory               string
+	memoryBudget                *config.ByteSize
+}
+
+func addMigrationFlags(command *cobra.Command) *migrationFlags {
+	m, flags := &migrationFlags{target: addConnectionFlags(command), memoryBudget: addMemoryBudgetFlag(command)}, command.Flags()
+	flags.StringVar(&m.sourceEndpoints, "source-endpoints", "", "Client URLs of the etcd or Levee cluster to copy. --endpoints names the new Levee cluster")
+	flags.StringVar(&m.sourceFiles.TrustedCAFile, "source-cacert", "", "As --cacert, for the source")
+	flags.StringVar(&m.sourceFiles.CertFile, "source-cert", "", "As --cert, for the source")
+	flags.StringVar(&m.sourceFiles.KeyFile, "source-key", "", "As --key, for the source")
+	flags.StringVar(&m.sourceUser, "source-user", "", "NAME:PASSWORD of a user with the root role; also the default of --user (default: $LEVEE_SOURCE_USER, or --user)")
+	flags.StringVar(&m.workDirectory, "work-dir", ".", "Directory for the source's snapshot, and for the changes that arrive while it is loaded")
+	return m
+}
+
+func (c *connectionFlags) resolveCluster() (cluster follow.Cluster, err error) {
+	if cluster.Endpoints, cluster.TLS, err = c.resolveEndpoints(); err == nil {
+		cluster.User, cluster.Password, err = c.resolveCredentials()
+	}
+	return cluster, err
+}
+
+func (m *migrationFlags) resolveSource() (source follow.Cluster, err error) {
+	if m.sourceEndpoints == "" {
+		return source, errors.New("--source-endpoints is required")
+	}
+	if source.TLS, err = m.sourceFiles.ClientConfig(); err != nil {
+		return source, fmt.Errorf("load --source-cacert, --source-cert and --source-key: %w", err)
+	}
+	if source.Endpoints, err = parseEndpoints(m.sourceEndpoints, m.sourceFiles.TrustedCAFile != "" || !m.sourceFiles.Empty()); err != nil {
+		return source, fmt.Errorf("--source-endpoints: %w", err)
+	}
+	source.User, source.Password, _ = strings.Cut(cmp.Or(m.sourceUser, os.Getenv("LEVEE_SOURCE_USER")), ":")
+	return source, nil
+}
+
+// runMigration calls run within the memory budget.
+func runMigration[Result any](command *cobra.Command, flags *migrationFlags, run func(follow.Options) (Result, error)) (result Result, _ error) {
+	source, sourceErr := flags.resolveSource()
+	target, targetErr := flags.target.resolveCluster()
+	if err := errors.Join(sourceErr, targetErr); err != nil {
+		return result, err
+	}
+	// The target gets the source's users.
+	if target.User == "" {
+		target.User, target.Password = source.User, source.Password
+	} else if source.User == "" {
+		source.User, source.Password = target.User, target.Password
+	}
+	return runWithinBudget(command.Context(), *flags.memoryBudget, func(plan *budget.Plan) (Result, error) {
+		return run(follow.Options{Source: source, Target: target, WorkDirectory: flags.workDirectory, Plan: plan, Output: command.ErrOrStderr()})
+	})
+}

@@ -1,0 +1,99 @@
+package changes
+
+import (
+	"context"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+
+	"levee.example/levee/internal/storage/mvcc"
+)
+
+const (
+	// A batch exceeds these limits only if it is one revision.
+	maxBatchBytes       = 1 << 20
+	maxBatchChangeCount = 4096
+	// stagedKeyListBytes is the size from which consecutive deletions in one revision are staged.
+	stagedKeyListBytes = 16 << 10
+)
+
+// Batcher divides a stream into batches of whole revisions. Its memory does not depend on the number of keys that a revision deletes,
+// apart from about 20 bytes for each stagedKeyListBytes.
+type Batcher struct {
+	// SendBatch receives each batch in order. It must not keep the batch.
+	SendBatch func(context.Context, Batch) error
+
+	batch       Batch
+	changeCount int
+	// The events of openRevision are openEvents, followed by deletions of openDeletedKeys.
+	openRevision    mvcc.Revision
+	openEvents      Batch
+	openEventCount  int
+	openDeletedKeys KeyList
+}
+
+// AddChange adds a change that is no event. It takes effect before the open revision.
+func (b *Batcher) AddChange(ctx context.Context, change Change) error {
+	return b.addEncoded(ctx, Batch(nil).Append(change), 1)
+}
+
+// AddEvent adds an event at keyValue.ModRevision, and ends any earlier revision.
+func (b *Batcher) AddEvent(ctx context.Context, keyValue *mvccpb.KeyValue, isDelete bool) error {
+	if revision := mvcc.Revision(keyValue.ModRevision); revision != b.openRevision {
+		if err := b.EndRevision(ctx); err != nil {
+			return err
+		}
+		b.openRevision = revision
+	}
+	if !isDelete {
+		b.encodeDeletedKeys()
+		b.addOpenEvent(Change{
+			Kind: Put, Key: keyValue.Key, Value: keyValue.Value,
+			CreateRevision: mvcc.Revision(keyValue.CreateRevision), Version: keyValue.Version, Lease: mvcc.LeaseID(keyValue.Lease),
+		})
+		return nil
+	}
+	if b.openDeletedKeys = b.openDeletedKeys.Append(keyValue.Key); len(b.openDeletedKeys) < stagedKeyListBytes {
+		return nil
+	}
+	staged := Change{Kind: StageKeys, Key: b.openDeletedKeys}
+	b.openDeletedKeys = b.openDeletedKeys[:0]
+	b.addOpenEvent(Change{Kind: DeleteStagedKeys})
+	return b.AddChange(ctx, staged)
+}
+
+func (b *Batcher) addOpenEvent(change Change) {
+	change.Revision = b.openRevision
+	b.openEvents, b.openEventCount = b.openEvents.Append(change), b.openEventCount+1
+}
+
+func (b *Batcher) encodeDeletedKeys() {
+	for key := range b.openDeletedKeys.GetKeys() {
+		b.addOpenEvent(Change{Kind: Delete, Key: key})
+	}
+	b.openDeletedKeys = b.openDeletedKeys[:0]
+}
+
+// EndRevision declares that the open revision, if any, has no further events.
+func (b *Batcher) EndRevision(ctx context.Context) error {
+	b.encodeDeletedKeys()
+	events, eventCount := b.openEvents, b.openEventCount
+	b.openEvents, b.openEventCount = b.openEvents[:0], 0
+	return b.addEncoded(ctx, events, eventCount)
+}
+
+func (b *Batcher) addEncoded(ctx context.Context, encoded Batch, changeCount int) (err error) {
+	if len(b.batch)+len(encoded) > maxBatchBytes || b.changeCount+changeCount > maxBatchChangeCount {
+		err = b.Flush(ctx)
+	}
+	b.batch, b.changeCount = append(b.batch, encoded...), b.changeCount+changeCount
+	return err
+}
+
+// Flush sends all changes except the events of the open revision.
+func (b *Batcher) Flush(ctx context.Context) error {
+	batch := b.batch
+	if b.batch, b.changeCount = b.batch[:0], 0; len(batch) == 0 {
+		return nil
+	}
+	return b.SendBatch(ctx, batch)
+}

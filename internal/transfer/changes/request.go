@@ -1,0 +1,153 @@
+package changes
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"levee.example/levee/internal/storage/mvcc"
+)
+
+const (
+	// FullMethodName is the RPC that takes a Request and returns a Status, each in a google.protobuf.BytesValue.
+	FullMethodName = "/levee.Follow/Execute"
+	// MetadataKey marks the reads of `levee migrate`, which a following cluster answers.
+	MetadataKey = "levee-follow"
+)
+
+// Action selects the effect of a Request.
+type Action byte
+
+// The values are part of the format.
+const (
+	// GetStatus has no effect.
+	GetStatus Action = 0
+	// StartSession makes an empty cluster follow SourceClusterID, or ends the session of a following one. It starts the next session for OwnerID.
+	StartSession Action = 1
+	// RenewSession shows that the session's owner is running.
+	RenewSession Action = 2
+	// AppendBatch applies Batch, if BatchIndex is the number of batches that the session has applied.
+	AppendBatch Action = 3
+	// Promote makes the cluster serve clients, with revisions from ClockRevision on.
+	Promote Action = 4
+)
+
+// Header is the fields of a Request that have a fixed size.
+type Header struct {
+	Action Action
+	// A request has no effect unless Session is the cluster's current session.
+	Session                  uint32
+	SourceClusterID, OwnerID uint64
+	BatchIndex               uint64
+	// ClockRevision is the Unix time in microseconds. The member that proposes the request sets it.
+	ClockRevision mvcc.Revision
+}
+
+// Request is one step of a cluster that follows another. Repeating a request has no further effect on the data.
+type Request struct {
+	Header
+	Batch Batch
+}
+
+// AppendTo appends the encoding of r to buffer.
+func (r Request) AppendTo(buffer []byte) []byte {
+	return append(appendFixed(buffer, r.Header), r.Batch...)
+}
+
+// DecodeRequest is the inverse of Request.AppendTo. The result's Batch is a suffix of encoded.
+func DecodeRequest(encoded []byte) (request Request, _ error) {
+	sizeBytes, err := binary.Decode(encoded, binary.BigEndian, &request.Header)
+	if err != nil || request.Action > Promote {
+		return Request{}, fmt.Errorf("%w: the request has %d bytes and action %d", ErrMalformed, len(encoded), request.Action)
+	}
+	request.Batch = encoded[sizeBytes:]
+	return request, nil
+}
+
+// Phase is a cluster's relation to its source.
+type Phase byte
+
+// The values are part of the format.
+const (
+	// Independent is a cluster that has never followed another.
+	Independent Phase = 0
+	// Loading is a cluster that has only a part of the source's snapshot.
+	Loading Phase = 1
+	// Streaming is a cluster that equals the source at its own current revision.
+	Streaming Phase = 2
+	// Promoted is a cluster that serves in place of the source.
+	Promoted Phase = 3
+)
+
+// IsFollowing reports whether only the source may change the data.
+func (p Phase) IsFollowing() bool { return p == Loading || p == Streaming }
+
+// Status is the replicated state of a cluster that follows or has followed another.
+type Status struct {
+	Phase                    Phase
+	Session                  uint32
+	SourceClusterID, OwnerID uint64
+	// BatchCount and RenewalCount count the requests of Session.
+	BatchCount, RenewalCount uint64
+	// Revision is the last one that the cluster has copied. FirstCompleteRevision is the highest of any BeginSnapshot.
+	Revision, FirstCompleteRevision mvcc.Revision
+	// The queued KeyLists have the indexes in [StagedStart, StagedEnd).
+	StagedStart, StagedEnd uint64
+}
+
+// Encode returns the stored and transmitted form of s.
+func (s Status) Encode() []byte { return appendFixed(nil, s) }
+
+// DecodeStatus is the inverse of Status.Encode.
+func DecodeStatus(encoded []byte) (status Status, _ error) {
+	if _, err := binary.Decode(encoded, binary.BigEndian, &status); err != nil {
+		return Status{}, fmt.Errorf("decode a follow status of %d bytes: %w", len(encoded), err)
+	}
+	return status, nil
+}
+
+// Advance returns the status after batch, or an error if its changes are not in a possible order.
+func (s Status) Advance(batch Batch) (Status, error) {
+	isRevisionOpen := false
+	err := batch.Visit(func(change Change, _ int) error {
+		previous := s
+		if !s.addChange(change, isRevisionOpen) {
+			return fmt.Errorf("%w: a change of kind %d at revision %d cannot follow %+v", ErrMalformed, change.Kind, change.Revision, previous)
+		}
+		isRevisionOpen = change.IsEvent()
+		return nil
+	})
+	s.BatchCount++
+	return s, err
+}
+
+func (s *Status) addChange(change Change, isRevisionOpen bool) (isValid bool) {
+	switch change.Kind {
+	case Put, Delete, DeleteStagedKeys:
+		if change.Kind == DeleteStagedKeys {
+			s.StagedStart++
+		}
+		isValid = s.StagedStart <= s.StagedEnd && (change.Revision > s.Revision || change.Revision == s.Revision && isRevisionOpen)
+	case SkipRevisions:
+		isValid = change.Revision > s.Revision
+	case EndSnapshot:
+		s.Phase, isValid = Streaming, change.Revision >= max(s.Revision, s.FirstCompleteRevision)
+	case BeginSnapshot:
+		s.Phase, s.FirstCompleteRevision = Loading, max(s.FirstCompleteRevision, change.Revision)
+		return true
+	case StageKeys:
+		s.StagedEnd++
+		return true
+	default:
+		return change.Revision <= s.Revision
+	}
+	s.Revision = change.Revision
+	return isValid
+}
+
+func appendFixed(buffer []byte, fields any) []byte {
+	buffer, err := binary.Append(buffer, binary.BigEndian, fields)
+	if err != nil {
+		panic(err) // Every field has a fixed size.
+	}
+	return buffer
+}

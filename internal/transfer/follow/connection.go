@@ -1,0 +1,169 @@
+package follow
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"math"
+	"sync/atomic"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.uber.org/zap"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+
+	"levee.example/levee/internal/base/wait"
+	"levee.example/levee/internal/transfer/changes"
+)
+
+const (
+	callTimeout       = 10 * time.Second
+	keepaliveInterval = 10 * time.Second
+	retryInterval     = 50 * time.Millisecond
+	// The fixed windows bound the memory of unread responses: streamWindowBytes for each of maxWatchCount streams.
+	streamWindowBytes     = 1 << 20
+	connectionWindowBytes = 16 << 20
+)
+
+// Cluster describes how to reach the client API of a cluster.
+type Cluster struct {
+	Endpoints []string
+	TLS       *tls.Config
+	// User is empty if the cluster has no authentication, or the certificate names the user.
+	User, Password string
+}
+
+// connection sends all calls to one member, and moves to the next when one fails. It is safe for concurrent use.
+type connection struct {
+	Cluster
+	// role is "source" or "target".
+	role     string
+	reporter *reporter
+	clients  []*clientv3.Client
+	// memberIndex, modulo len(clients), is the member in use.
+	memberIndex atomic.Uint64
+	token       atomic.Pointer[string]
+}
+
+const sourceRole, targetRole = "source", "target"
+
+func openConnection(role string, cluster Cluster, reporter *reporter) (*connection, error) {
+	c := &connection{Cluster: cluster, role: role, reporter: reporter}
+	c.token.Store(new(""))
+	reconnection := grpc.ConnectParams{Backoff: backoff.DefaultConfig, MinConnectTimeout: callTimeout}
+	reconnection.Backoff.BaseDelay, reconnection.Backoff.MaxDelay = retryInterval, time.Second
+	for _, endpoint := range cluster.Endpoints {
+		client, err := clientv3.New(clientv3.Config{
+			Endpoints: []string{endpoint}, TLS: cluster.TLS, Logger: zap.NewNop(), MaxUnaryRetries: 1,
+			DialKeepAliveTime: keepaliveInterval, DialKeepAliveTimeout: keepaliveInterval,
+			DialOptions: []grpc.DialOption{
+				grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(math.MaxInt32)), grpc.WithConnectParams(reconnection),
+				grpc.WithStaticStreamWindowSize(streamWindowBytes), grpc.WithStaticConnWindowSize(connectionWindowBytes),
+			},
+		})
+		if err != nil {
+			c.close()
+			return nil, fmt.Errorf("connect to the %s at %s: %w", role, endpoint, err)
+		}
+		c.clients = append(c.clients, client)
+	}
+	return c, nil
+}
+
+func (c *connection) close() {
+	for _, client := range c.clients {
+		_ = client.Close() // It returns only the cancellation of its own context.
+	}
+}
+
+// attemptFunc makes calls to one member. It may be repeated on another.
+type attemptFunc func(ctx context.Context, member *grpc.ClientConn) error
+
+// retry repeats attempt until it succeeds or fails permanently, or ctx ends.
+func (c *connection) retry(ctx context.Context, attempt attemptFunc) error {
+	ctx = clientv3.WithRequireLeader(ctx)
+	if c.role == targetRole {
+		ctx = metadata.AppendToOutgoingContext(ctx, changes.MetadataKey, "true")
+	}
+	var lastFailure error
+	for needsToken := false; ctx.Err() == nil; {
+		index, hadToken := c.memberIndex.Load(), *c.token.Load() != ""
+		client := c.clients[index%uint64(len(c.clients))]
+		err := c.runAttempt(ctx, client.ActiveConnection(), needsToken, attempt)
+		if _, isStatus := status.FromError(err); err == nil || !isStatus && ctx.Err() == nil {
+			return err
+		} else if ctx.Err() != nil {
+			break
+		}
+		lastFailure = &callError{description: fmt.Sprintf("the %s at %s", c.role, client.Endpoints()[0]), status: status.Convert(err)}
+		// With Auth enabled, a call without a token gets the errors of the certificate's user.
+		if needsToken = c.User != "" && (!hadToken && !needsToken && !isTransient(err) || isTokenError(err)); !needsToken {
+			if !isTransient(err) {
+				return lastFailure
+			}
+			c.memberIndex.CompareAndSwap(index, index+1)
+			c.reporter.reportRetry(lastFailure)
+		}
+		_ = wait.SleepFor(ctx, retryInterval) // The loop's condition checks ctx.
+	}
+	return errors.Join(context.Cause(ctx), lastFailure)
+}
+
+func (c *connection) runAttempt(ctx context.Context, member *grpc.ClientConn, needsToken bool, attempt attemptFunc) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	if needsToken {
+		ctx, cancel := context.WithTimeout(ctx, callTimeout)
+		defer cancel()
+		response, err := pb.NewAuthClient(member).Authenticate(ctx, &pb.AuthenticateRequest{Name: c.User, Password: c.Password})
+		if err != nil && !errors.Is(err, rpctypes.ErrGRPCAuthNotEnabled) {
+			return err
+		}
+		c.token.Store(new(response.GetToken()))
+	}
+	if token := c.token.Load(); *token != "" {
+		ctx = metadata.AppendToOutgoingContext(ctx, rpctypes.TokenFieldNameGRPC, *token)
+	}
+	return attempt(ctx, member)
+}
+
+// callUnary is retry for an attempt that has a result, and takes at most callTimeout.
+func callUnary[Result any](ctx context.Context, c *connection, attempt func(context.Context, *grpc.ClientConn) (Result, error)) (result Result, err error) {
+	err = c.retry(ctx, func(ctx context.Context, member *grpc.ClientConn) (err error) {
+		ctx, cancel := context.WithTimeout(ctx, callTimeout)
+		defer cancel()
+		result, err = attempt(ctx, member)
+		return err
+	})
+	return result, err
+}
+
+// callError is the result of a failed retry. It is no gRPC status, so an enclosing retry on the other cluster does not repeat it.
+type callError struct {
+	description string
+	status      *status.Status
+}
+
+func (e *callError) Error() string { return e.description + ": " + e.status.Message() }
+
+func (e *callError) Is(target error) bool { return errors.Is(e.status.Err(), target) }
+
+func isTokenError(err error) bool {
+	return errors.Is(err, rpctypes.ErrGRPCUserEmpty) || errors.Is(err, rpctypes.ErrGRPCInvalidAuthToken) || errors.Is(err, rpctypes.ErrGRPCAuthOldRevision)
+}
+
+func isTransient(err error) bool {
+	switch status.Code(err) {
+	case codes.Unavailable, codes.DeadlineExceeded, codes.Canceled, codes.Internal, codes.Unknown:
+		return true
+	default:
+		return errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests) || errors.Is(err, rpctypes.ErrGRPCNotSupportedForLearner)
+	}
+}

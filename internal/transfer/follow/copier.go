@@ -1,0 +1,247 @@
+package follow
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+
+	"levee.example/levee/internal/storage/mvcc"
+	"levee.example/levee/internal/transfer/changes"
+)
+
+const (
+	// refreshInterval is the least time between two reads of the source's state that has no events.
+	refreshInterval = time.Second
+	// refreshTimeDivisor limits those reads to this fraction of the time.
+	refreshTimeDivisor = 10
+	// sourceProbeTimeout leaves time to try another member after one that does not answer.
+	sourceProbeTimeout = callTimeout + time.Second
+	// pollInterval is the longest wait before the condition of copyUntil is checked again.
+	pollInterval = 20 * time.Millisecond
+	// maxEtcdBacklogRevisionCount is the lag above which a snapshot replaces a watch, because etcd reads a watch's whole backlog into memory.
+	maxEtcdBacklogRevisionCount = 200_000
+)
+
+// copier sends the source's changes to the target during one session. It belongs to one goroutine.
+type copier struct {
+	*migration
+	session session
+	fence   fence
+	batcher changes.Batcher
+	leases  *leaseCopier
+	// start sets directory and feed.
+	directory string
+	feed      *feed
+	// status is the target's answer to the last batch.
+	status changes.Status
+	// lastRevision is the highest that batcher has received, and isRevisionOpen means that it may have further events.
+	lastRevision   mvcc.Revision
+	isRevisionOpen bool
+	// The target got the revisions up to snapshotRevision without the feed.
+	snapshotRevision mvcc.Revision
+	// compactedRevision is at most the target's compaction revision, or 1.
+	compactedRevision mvcc.Revision
+	nextRefreshTime   time.Time
+}
+
+func newCopier(m *migration, status changes.Status) *copier {
+	c := &copier{migration: m, session: session{target: m.target, number: status.Session}, status: status, lastRevision: status.Revision, compactedRevision: 1}
+	c.fence = newFence(m.source, m.targetClusterID, status.Session)
+	c.batcher.SendBatch = c.sendBatch
+	c.leases = &leaseCopier{source: m.source, batcher: &c.batcher, leases: map[mvcc.LeaseID]copiedLease{}}
+	return c
+}
+
+func (c *copier) sendBatch(ctx context.Context, batch changes.Batch) error {
+	status, err := c.session.executeRequest(ctx, changes.Request{Header: changes.Header{Action: changes.AppendBatch, BatchIndex: c.status.BatchCount}, Batch: batch})
+	if err != nil {
+		return fmt.Errorf("copy %d bytes of changes after revision %d: %w", len(batch), c.status.Revision, err)
+	} else if status.BatchCount != c.status.BatchCount+1 {
+		return fmt.Errorf("%w: it has applied %d batches, expected %d", errSessionReplaced, status.BatchCount, c.status.BatchCount+1)
+	}
+	c.status = status
+	return nil
+}
+
+// start starts the feed, and loads a snapshot unless the source's history continues the target's.
+func (c *copier) start(ctx context.Context) (err error) {
+	if c.directory, err = c.createSessionDirectory(c.session.number); err != nil {
+		return fmt.Errorf("--work-dir: %w", err)
+	}
+	if err := c.fence.removeAbandoned(ctx); err != nil {
+		return err
+	}
+	sourceRevision, err := c.source.readRevision(ctx)
+	if err != nil {
+		return err
+	} else if sourceRevision < c.lastRevision {
+		return fmt.Errorf("the source has gone back to revision %d, and the target has %d: start again with a new target", sourceRevision, c.lastRevision)
+	}
+	compacted, err := c.source.readCompactedRevision(ctx, c.lastRevision)
+	if err != nil {
+		return err
+	}
+	if err := c.leases.loadTargetLeases(ctx, c.target); err != nil {
+		return err
+	}
+	if compacted > 0 && c.status.Phase == changes.Streaming {
+		c.reporter.reportStepf("the source has compacted up to revision %d, and the target has only %d: starting again with a snapshot", compacted, c.lastRevision)
+	}
+	if compacted > 0 || c.status.Phase == changes.Loading || !c.source.isLevee && sourceRevision-c.lastRevision > maxEtcdBacklogRevisionCount {
+		c.feed = startFeed(ctx, c.source, sourceRevision+1, c.directory, c.plan.TotalBytes)
+		if err := c.readSnapshot(ctx, c.loadSnapshot); err != nil {
+			return err
+		}
+	} else {
+		c.feed = startFeed(ctx, c.source, c.lastRevision+1, c.directory, c.plan.TotalBytes)
+	}
+	c.snapshotRevision = c.lastRevision
+	c.reporter.reportStepf("following the source from revision %d", c.lastRevision)
+	return nil
+}
+
+func (c *copier) stop() {
+	if c.feed != nil {
+		c.feed.stop()
+	}
+	if err := os.RemoveAll(c.directory); err != nil {
+		c.reporter.reportStepf("cannot delete temporary files: %v", err)
+	}
+}
+
+// skipThrough ends the open revision, and records that the source has no events after it up to revision.
+func (c *copier) skipThrough(ctx context.Context, revision mvcc.Revision) error {
+	c.isRevisionOpen = false
+	if err := c.batcher.EndRevision(ctx); err != nil || revision <= c.lastRevision {
+		return err
+	}
+	c.lastRevision = revision
+	return c.batcher.AddChange(ctx, changes.Change{Kind: changes.SkipRevisions, Revision: revision})
+}
+
+func (c *copier) addEvent(ctx context.Context, keyValue *mvccpb.KeyValue, isDelete bool) error {
+	c.lastRevision, c.isRevisionOpen = mvcc.Revision(keyValue.ModRevision), true
+	return c.batcher.AddEvent(ctx, keyValue, isDelete)
+}
+
+// endWatchedRevisions is skipThrough for the feed, in which every revision of etcd has an event.
+func (c *copier) endWatchedRevisions(ctx context.Context, revision mvcc.Revision) error {
+	if revision > c.lastRevision && !c.source.isLevee {
+		return fmt.Errorf("the source's watch has omitted revisions %d to %d", c.lastRevision+1, revision)
+	}
+	return c.skipThrough(ctx, revision)
+}
+
+func (c *copier) addResponse(ctx context.Context, response *pb.WatchResponse) error {
+	for _, event := range response.Events {
+		revision := mvcc.Revision(event.Kv.ModRevision)
+		if revision <= c.snapshotRevision {
+			continue
+		}
+		if revision != c.lastRevision {
+			if err := c.endWatchedRevisions(ctx, revision-1); err != nil {
+				return err
+			}
+		}
+		if err := c.leases.addKey(ctx, event.Kv); err != nil {
+			return err
+		}
+		if err := c.addEvent(ctx, event.Kv, event.Type == mvccpb.Event_DELETE); err != nil {
+			return err
+		}
+	}
+	if response.Fragment {
+		return nil
+	}
+	return c.endWatchedRevisions(ctx, mvcc.Revision(response.Header.Revision))
+}
+
+// copyUntil sends the feed's events to the target until isDone.
+func (c *copier) copyUntil(ctx context.Context, isDone func() bool) error {
+	ticker := time.NewTicker(pollInterval)
+	defer ticker.Stop()
+	for !isDone() {
+		response, err := c.feed.readResponse()
+		if err == nil && response != nil {
+			err = c.addResponse(ctx, response)
+		} else if err == nil {
+			err = c.flushAndWait(ctx, ticker.C)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return c.batcher.Flush(ctx)
+}
+
+func (c *copier) flushAndWait(ctx context.Context, timeout <-chan time.Time) error {
+	if err := c.batcher.Flush(ctx); err != nil {
+		return err
+	}
+	select {
+	case <-c.feed.changed:
+	case <-timeout:
+	}
+	return context.Cause(ctx)
+}
+
+func (c *copier) hasRevision(revision mvcc.Revision) bool {
+	return c.lastRevision > revision || c.lastRevision == revision && !c.isRevisionOpen
+}
+
+// copyAndRefreshUntil is copyUntil with a periodic refresh.
+func (c *copier) copyAndRefreshUntil(ctx context.Context, isDone func() bool) error {
+	for {
+		if err := c.copyUntil(ctx, func() bool { return isDone() || time.Now().After(c.nextRefreshTime) }); err != nil || isDone() {
+			return err
+		}
+		if c.isSourceUnresponsive(ctx) {
+			// A refresh would wait for the source, and keep the spooled events from a forced promotion.
+			c.nextRefreshTime = time.Now().Add(sourceProbeTimeout)
+		} else if err := c.refresh(ctx); err != nil {
+			return err
+		}
+	}
+}
+
+func (c *copier) isSourceUnresponsive(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, sourceProbeTimeout)
+	defer cancel()
+	_, err := c.source.readRevision(ctx)
+	return errors.Is(err, context.DeadlineExceeded)
+}
+
+// refresh copies the state that has no events, and reports the lag.
+func (c *copier) refresh(ctx context.Context) error {
+	if err := c.copyAuthIfChanged(ctx); err != nil {
+		return err
+	}
+	if err := c.fence.removeAbandoned(ctx); err != nil {
+		return err
+	}
+	if err := c.copyCompaction(ctx); err != nil {
+		return err
+	}
+	startTime := time.Now()
+	sourceRevision, err := c.leases.copyLeases(ctx, c.status.Revision)
+	if err != nil {
+		return err
+	}
+	c.nextRefreshTime = time.Now().Add(min(max(refreshInterval, refreshTimeDivisor*time.Since(startTime)), provisionalTTLSeconds*time.Second/2))
+	c.reporter.reportProgressf("at revision %d, lag %d revisions, %d leases", c.status.Revision, sourceRevision-c.status.Revision, len(c.leases.leases))
+	return c.batcher.Flush(ctx)
+}
+
+func (c *copier) copyCompaction(ctx context.Context) error {
+	compacted, err := c.source.readCompactedRevision(ctx, c.compactedRevision)
+	if compacted = min(compacted, c.status.Revision); err != nil || compacted <= c.compactedRevision {
+		return err
+	}
+	c.compactedRevision = compacted
+	return c.batcher.AddChange(ctx, changes.Change{Kind: changes.Compact, Revision: compacted})
+}

@@ -1,0 +1,90 @@
+package follow
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc"
+
+	"levee.example/levee/internal/storage/mvcc"
+)
+
+// fence is a CORRUPT alarm in the source, under which it rejects every write, deletion, compaction, lease grant and lease expiry.
+// The alarm's member ID has the high half of the target's cluster ID, and the number of the session that may promote the target.
+// A session removes only its own fence and those of earlier sessions, so a delayed removal cannot affect a later cutover.
+type fence struct {
+	source   *source
+	memberID uint64
+}
+
+func newFence(source *source, targetClusterID uint64, session uint32) fence {
+	return fence{source: source, memberID: targetClusterID&^math.MaxUint32 | uint64(session)}
+}
+
+func (c *connection) sendAlarmRequest(ctx context.Context, action pb.AlarmRequest_AlarmAction, memberID uint64) (*pb.AlarmResponse, error) {
+	return callUnary(ctx, c, func(ctx context.Context, member *grpc.ClientConn) (*pb.AlarmResponse, error) {
+		return pb.NewMaintenanceClient(member).Alarm(ctx, &pb.AlarmRequest{Action: action, MemberID: memberID, Alarm: pb.AlarmType_CORRUPT})
+	})
+}
+
+func (f fence) activate(ctx context.Context) error {
+	_, err := f.source.sendAlarmRequest(ctx, pb.AlarmRequest_ACTIVATE, f.memberID)
+	return err
+}
+
+func (f fence) remove(ctx context.Context) error {
+	_, err := f.source.sendAlarmRequest(ctx, pb.AlarmRequest_DEACTIVATE, f.memberID)
+	return err
+}
+
+// removeAbandoned removes the fences of earlier sessions, which can no longer promote the target.
+func (f fence) removeAbandoned(ctx context.Context) error {
+	response, err := f.source.sendAlarmRequest(ctx, pb.AlarmRequest_GET, 0)
+	for _, alarm := range response.GetAlarms() {
+		if err == nil && alarm.MemberID>>32 == f.memberID>>32 && alarm.MemberID < f.memberID {
+			f.source.reporter.reportStepf("removing the fence that an interrupted cutover has left in the source")
+			err = fence{source: f.source, memberID: alarm.MemberID}.remove(ctx)
+		}
+	}
+	return err
+}
+
+// verify checks that the source rejects deletions, and that f is the only cause. etcd 3.5 stops enforcing the alarm when a NOSPACE alarm changes.
+func (f fence) verify(ctx context.Context) error {
+	response, err := f.source.sendAlarmRequest(ctx, pb.AlarmRequest_GET, 0)
+	if err != nil {
+		return err
+	}
+	for _, alarm := range response.Alarms {
+		if alarm.MemberID != f.memberID {
+			return fmt.Errorf("the source has a CORRUPT alarm for member %x: it is damaged, or another cluster serves in its place", alarm.MemberID)
+		}
+	}
+	_, err = callUnary(ctx, f.source.connection, func(ctx context.Context, member *grpc.ClientConn) (*pb.DeleteRangeResponse, error) {
+		return pb.NewKVClient(member).DeleteRange(ctx, &pb.DeleteRangeRequest{Key: []byte{1}, RangeEnd: []byte{1}})
+	})
+	if err == nil {
+		return errors.New("the fenced source has accepted the deletion of an empty range: an alarm was raised or disarmed meanwhile")
+	} else if !errors.Is(err, rpctypes.ErrGRPCCorrupt) {
+		return err
+	}
+	return nil
+}
+
+// FenceCluster raises a fence that belongs to no session, and returns the cluster's last revision.
+func FenceCluster(ctx context.Context, cluster Cluster, output io.Writer) (mvcc.Revision, error) {
+	c, err := openConnection(sourceRole, cluster, &reporter{output: output})
+	if err != nil {
+		return 0, err
+	}
+	defer c.close()
+	ctx, cancel := context.WithTimeoutCause(ctx, connectTimeout, errConnectTimeout)
+	defer cancel()
+	response, err := c.sendAlarmRequest(ctx, pb.AlarmRequest_ACTIVATE, 0)
+	return mvcc.Revision(response.GetHeader().GetRevision()), err
+}

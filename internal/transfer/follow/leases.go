@@ -1,0 +1,127 @@
+package follow
+
+import (
+	"context"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
+
+	"levee.example/levee/internal/storage/mvcc"
+	"levee.example/levee/internal/transfer/changes"
+)
+
+const (
+	// provisionalTTLSeconds stands in for a TTL that has not been read yet. It takes effect only after a forced promotion.
+	provisionalTTLSeconds  = 60
+	concurrentTTLReadCount = 64
+)
+
+// leaseCopier keeps the target's leases equal to the source's. The source has no events for leases, so it lists them.
+type leaseCopier struct {
+	source  *source
+	batcher *changes.Batcher
+	// leases has every lease of the target, including the changes in batcher.
+	leases map[mvcc.LeaseID]copiedLease
+}
+
+type copiedLease struct {
+	// removalRevision is zero, or a revision by which the source had removed the lease and its keys.
+	removalRevision mvcc.Revision
+	isTTLCopied     bool
+	// isListed is used only during copyLeases.
+	isListed bool
+}
+
+func (l *leaseCopier) loadTargetLeases(ctx context.Context, target *connection) error {
+	listed, err := target.listLeases(ctx)
+	for _, lease := range listed {
+		l.leases[mvcc.LeaseID(lease.ID)] = copiedLease{}
+	}
+	return err
+}
+
+func (l *leaseCopier) setLease(ctx context.Context, id mvcc.LeaseID, ttlSeconds int64) error {
+	l.leases[id] = copiedLease{isTTLCopied: true}
+	return l.batcher.AddChange(ctx, changes.Change{Kind: changes.SetLease, Lease: id, TTLSeconds: ttlSeconds})
+}
+
+// addKey gives the target the lease of keyValue, so that no key is without its lease.
+func (l *leaseCopier) addKey(ctx context.Context, keyValue *mvccpb.KeyValue) (err error) {
+	id := mvcc.LeaseID(keyValue.Lease)
+	if id == mvcc.NoLease {
+		return nil
+	}
+	lease, exists := l.leases[id]
+	if !exists {
+		err = l.setLease(ctx, id, provisionalTTLSeconds)
+	}
+	// A new key can belong to a later grant of the same ID.
+	l.leases[id] = copiedLease{isTTLCopied: lease.isTTLCopied && keyValue.Version > 1}
+	return err
+}
+
+// copyLeases returns the source's revision. A removal waits until targetRevision includes the deletion of the lease's keys.
+func (l *leaseCopier) copyLeases(ctx context.Context, targetRevision mvcc.Revision) (sourceRevision mvcc.Revision, _ error) {
+	listed, err := l.source.listLeases(ctx)
+	if err == nil {
+		sourceRevision, err = l.source.readRevision(ctx)
+	}
+	if err != nil {
+		return 0, err
+	}
+	var uncopiedIDs []mvcc.LeaseID
+	for _, status := range listed {
+		id := mvcc.LeaseID(status.ID)
+		if l.leases[id] = (copiedLease{isTTLCopied: l.leases[id].isTTLCopied, isListed: true}); !l.leases[id].isTTLCopied {
+			uncopiedIDs = append(uncopiedIDs, id)
+		}
+	}
+	for id, lease := range l.leases {
+		if !lease.isListed && lease.removalRevision == 0 {
+			lease = copiedLease{removalRevision: sourceRevision}
+		}
+		lease.isListed = false
+		if l.leases[id] = lease; lease.removalRevision != 0 && lease.removalRevision <= targetRevision {
+			delete(l.leases, id)
+			if err := l.batcher.AddChange(ctx, changes.Change{Kind: changes.RemoveLease, Lease: id}); err != nil {
+				return 0, err
+			}
+		}
+	}
+	return sourceRevision, l.copyTTLs(ctx, uncopiedIDs)
+}
+
+func (l *leaseCopier) copyTTLs(ctx context.Context, ids []mvcc.LeaseID) error {
+	ttlSeconds := make([]int64, len(ids))
+	group, groupContext := errgroup.WithContext(ctx)
+	group.SetLimit(concurrentTTLReadCount)
+	for index, id := range ids {
+		group.Go(func() (err error) {
+			ttlSeconds[index], err = callUnary(groupContext, l.source.connection, func(ctx context.Context, member *grpc.ClientConn) (int64, error) {
+				response, err := pb.NewLeaseClient(member).LeaseTimeToLive(ctx, &pb.LeaseTimeToLiveRequest{ID: int64(id)})
+				return response.GetGrantedTTL(), err
+			})
+			return err
+		})
+	}
+	err := group.Wait()
+	for index, id := range ids {
+		// A lease that the source has removed since the listing has no TTL.
+		if err == nil && ttlSeconds[index] > 0 {
+			err = l.setLease(ctx, id, ttlSeconds[index])
+		}
+	}
+	return err
+}
+
+// findUncopiedLease returns a lease whose TTL the source has not confirmed.
+func (l *leaseCopier) findUncopiedLease() (_ mvcc.LeaseID, isFound bool) {
+	for id, lease := range l.leases {
+		if !lease.isTTLCopied {
+			return id, true
+		}
+	}
+	return mvcc.NoLease, false
+}

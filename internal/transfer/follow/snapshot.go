@@ -1,0 +1,168 @@
+package follow
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/dustin/go-humanize"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc"
+
+	"levee.example/levee/internal/storage/mvcc"
+	"levee.example/levee/internal/transfer/changes"
+	"levee.example/levee/internal/transfer/snapshot"
+	"levee.example/levee/internal/transfer/snapshot/etcdfile"
+)
+
+// leafBudgetDivisor is the fraction of the memory budget that one leaf of etcd's database may have.
+const leafBudgetDivisor = 8
+
+// maxDirtyBytes is the part of a download that may wait in the page cache before its write starts.
+const maxDirtyBytes = 8 << 20
+
+// readSnapshot calls read with a snapshot that has every write that the source has acknowledged before the call.
+func (c *copier) readSnapshot(ctx context.Context, read func(context.Context, *etcdfile.File) error) (err error) {
+	directory, err := os.MkdirTemp(c.directory, "snapshot-")
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, os.RemoveAll(directory)) }()
+	c.reporter.reportStepf("downloading a snapshot of the source")
+	path := filepath.Join(directory, "download")
+	err = c.source.retry(ctx, func(ctx context.Context, member *grpc.ClientConn) error { return c.downloadSnapshot(ctx, member, path) })
+	if err == nil && c.source.isLevee {
+		backupPath := path
+		path = filepath.Join(directory, "export")
+		_, err = snapshot.Export(ctx, snapshot.ExportOptions{
+			BackupPath: backupPath, OutputPath: path, IsFollowed: true, ReportProgress: c.reporter.reportFraction,
+			IndexBytes: c.plan.IndexBytes, ValueStoreBytes: c.plan.ValueStoreBytes, BufferBytes: c.plan.ScanCache.GetMaxBytes(),
+		})
+		err = errors.Join(err, os.Remove(backupPath))
+	}
+	if err != nil {
+		return fmt.Errorf("download a snapshot: %w", err)
+	}
+	file, err := etcdfile.OpenWithLimit(path, c.plan.TotalBytes/leafBudgetDivisor)
+	if err != nil {
+		return err
+	}
+	return errors.Join(read(ctx, file), file.Close())
+}
+
+func (c *copier) downloadSnapshot(ctx context.Context, member *grpc.ClientConn, path string) (err error) {
+	if _, err := c.source.readMemberRevision(ctx, member); err != nil {
+		return err
+	}
+	stream, err := pb.NewMaintenanceClient(member).Snapshot(ctx, &pb.SnapshotRequest{})
+	if err != nil {
+		return err
+	}
+	file, err := vfs.Default.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: maxDirtyBytes, NoSyncOnClose: true})
+	defer func() { err = cmp.Or(err, file.Close()) }()
+	// unhashed is the last sha256.Size bytes so far. At the end, it is the digest of the others.
+	var unhashed []byte
+	for hash, sizeBytes := sha256.New(), uint64(0); ; {
+		response, err := stream.Recv()
+		switch {
+		case errors.Is(err, io.EOF) && bytes.Equal(unhashed, hash.Sum(nil)):
+			return nil
+		case errors.Is(err, io.EOF):
+			return fmt.Errorf("%w: the %d bytes that the source sent do not end with their SHA-256", snapshot.ErrDamaged, sizeBytes)
+		case err != nil:
+			return err
+		}
+		if _, err := file.Write(response.Blob); err != nil {
+			return err
+		}
+		unhashed, sizeBytes = append(unhashed, response.Blob...), sizeBytes+uint64(len(response.Blob))
+		hashedBytes, _ := hash.Write(unhashed[:max(len(unhashed)-sha256.Size, 0)]) // It never fails.
+		unhashed = append(unhashed[:0], unhashed[hashedBytes:]...)
+		c.reporter.reportProgressf("downloaded %s", humanize.Bytes(sizeBytes))
+	}
+}
+
+// loadSnapshot sends the part of file that the target lacks.
+func (c *copier) loadSnapshot(ctx context.Context, file *etcdfile.File) error {
+	c.reporter.reportStepf("loading the snapshot of revision %d", file.Revision)
+	// The access rules must precede the data that they protect.
+	if err := c.copyAuth(ctx, file); err != nil {
+		return err
+	}
+	loadedRevision := c.lastRevision
+	if err := c.beginSnapshot(ctx, file); err != nil {
+		return err
+	}
+	var sizeBytes, reportedBytes uint64
+	err := file.VisitEvents(func(event etcdfile.Event) error {
+		revision := event.Sequence.Revision
+		if revision <= loadedRevision {
+			return nil
+		}
+		if revision != c.lastRevision && revision-1 > max(c.lastRevision, file.CompactedRevision) {
+			if err := c.skipThrough(ctx, revision-1); err != nil {
+				return err
+			}
+		}
+		if sizeBytes += uint64(len(event.KeyValue.Key) + len(event.KeyValue.Value)); sizeBytes-reportedBytes > 1<<20 {
+			reportedBytes = sizeBytes
+			c.reporter.reportProgressf("loaded %s, up to revision %d of %d", humanize.Bytes(sizeBytes), revision, file.Revision)
+		}
+		event.KeyValue.ModRevision = int64(revision)
+		return c.addEvent(ctx, event.KeyValue, event.IsDelete)
+	})
+	if err == nil {
+		err = c.endSnapshot(ctx, file)
+	}
+	return err
+}
+
+// beginSnapshot also deletes the target's keys whose deletions the source has compacted.
+func (c *copier) beginSnapshot(ctx context.Context, file *etcdfile.File) error {
+	loadedRevision := c.lastRevision
+	if loadedRevision == 1 || loadedRevision >= file.CompactedRevision {
+		return c.batcher.AddChange(ctx, changes.Change{Kind: changes.BeginSnapshot, Revision: file.CompactedRevision})
+	}
+	// The revisions of those deletions are unknown, so the history is right only from the snapshot's revision on.
+	if err := c.batcher.AddChange(ctx, changes.Change{Kind: changes.BeginSnapshot, Revision: file.Revision}); err != nil {
+		return err
+	}
+	err := c.visitRemovedKeys(ctx, loadedRevision, file.Revision, func(key []byte) error {
+		return c.addEvent(ctx, &mvccpb.KeyValue{Key: key, ModRevision: int64(loadedRevision + 1)}, true)
+	})
+	if errors.Is(err, rpctypes.ErrGRPCCompacted) {
+		return fmt.Errorf("%w: %w", errHistoryCompacted, err)
+	}
+	return err
+}
+
+func (c *copier) endSnapshot(ctx context.Context, file *etcdfile.File) error {
+	var gapEnd mvcc.Revision
+	if file.Revision > file.CompactedRevision {
+		gapEnd = file.Revision
+	}
+	if err := c.skipThrough(ctx, gapEnd); err != nil {
+		return err
+	}
+	if err := file.VisitLeases(func(lease etcdfile.Lease) error { return c.leases.setLease(ctx, lease.ID, lease.TTLSeconds) }); err != nil {
+		return err
+	}
+	c.lastRevision = file.Revision
+	if err := c.batcher.AddChange(ctx, changes.Change{Kind: changes.EndSnapshot, Revision: file.Revision}); err != nil {
+		return err
+	}
+	return c.batcher.Flush(ctx)
+}

@@ -1,0 +1,115 @@
+package follow
+
+import (
+	"context"
+	"errors"
+	"io"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"levee.example/levee/internal/storage/mvcc"
+	"levee.example/levee/internal/transfer/changes"
+)
+
+// lowestKey is the first possible key. As the end of a range, it means that the range has no end.
+var lowestKey = []byte{0}
+
+// source is the etcd or Levee cluster that is followed.
+type source struct {
+	*connection
+	clusterID uint64
+	isLevee   bool
+}
+
+func identifySource(ctx context.Context, c *connection) (*source, error) {
+	return callUnary(ctx, c, func(ctx context.Context, member *grpc.ClientConn) (*source, error) {
+		header, err := readHeader(ctx, member, 0)
+		if err != nil {
+			return nil, err
+		}
+		_, err = sendRequest(ctx, member, changes.Request{})
+		if status.Code(err) == codes.Unimplemented {
+			return &source{connection: c, clusterID: header.ClusterId}, nil
+		}
+		return &source{connection: c, clusterID: header.ClusterId, isLevee: true}, err
+	})
+}
+
+// readHeader makes a linearizable read at revision, after which member has applied every acknowledged write.
+func readHeader(ctx context.Context, member *grpc.ClientConn, revision mvcc.Revision) (*pb.ResponseHeader, error) {
+	response, err := pb.NewKVClient(member).Range(ctx, &pb.RangeRequest{Key: lowestKey, CountOnly: true, Revision: int64(revision)})
+	return response.GetHeader(), err
+}
+
+// checkHeader detects an endpoint that belongs to another cluster, as after a restore of the source.
+func (s *source) checkHeader(header *pb.ResponseHeader) error {
+	if header.GetClusterId() != s.clusterID {
+		return status.Errorf(codes.FailedPrecondition, "it belongs to cluster %x, expected %x", header.GetClusterId(), s.clusterID)
+	}
+	return nil
+}
+
+func (s *source) readMemberRevision(ctx context.Context, member *grpc.ClientConn) (mvcc.Revision, error) {
+	header, err := readHeader(ctx, member, 0)
+	if err != nil {
+		return 0, err
+	}
+	return mvcc.Revision(header.Revision), s.checkHeader(header)
+}
+
+func (s *source) readRevision(ctx context.Context) (mvcc.Revision, error) {
+	return callUnary(ctx, s.connection, s.readMemberRevision)
+}
+
+// readCompactedRevision returns the source's compaction revision if that is above floor, and otherwise zero.
+func (s *source) readCompactedRevision(ctx context.Context, floor mvcc.Revision) (mvcc.Revision, error) {
+	return callUnary(ctx, s.connection, func(ctx context.Context, member *grpc.ClientConn) (mvcc.Revision, error) {
+		if _, err := readHeader(ctx, member, floor); !errors.Is(err, rpctypes.ErrGRPCCompacted) {
+			return 0, err
+		}
+		// Only the cancellation of a watch names the revision.
+		stream, err := startWatch(ctx, member, floor)
+		for err == nil {
+			var response *pb.WatchResponse
+			if response, err = stream.Recv(); response.GetCanceled() {
+				return mvcc.Revision(response.CompactRevision), nil
+			}
+		}
+		return 0, err
+	})
+}
+
+// startWatch watches all keys from first on.
+func startWatch(ctx context.Context, member *grpc.ClientConn, first mvcc.Revision) (pb.Watch_WatchClient, error) {
+	stream, err := pb.NewWatchClient(member).Watch(ctx)
+	if err != nil {
+		return nil, err
+	}
+	request := &pb.WatchCreateRequest{Key: lowestKey, RangeEnd: lowestKey, StartRevision: int64(first), Fragment: true}
+	// After io.EOF, Recv returns the stream's status.
+	if err := stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: request}}); !errors.Is(err, io.EOF) {
+		return stream, err
+	}
+	return stream, nil
+}
+
+func (c *connection) readRange(ctx context.Context, request *pb.RangeRequest) (*pb.RangeResponse, error) {
+	return callUnary(ctx, c, func(ctx context.Context, member *grpc.ClientConn) (*pb.RangeResponse, error) {
+		return pb.NewKVClient(member).Range(ctx, request)
+	})
+}
+
+func (c *connection) listLeases(ctx context.Context) ([]*pb.LeaseStatus, error) {
+	return callUnary(ctx, c, func(ctx context.Context, member *grpc.ClientConn) ([]*pb.LeaseStatus, error) {
+		// etcd lists the leases that the member has applied.
+		if _, err := readHeader(ctx, member, 0); err != nil {
+			return nil, err
+		}
+		response, err := pb.NewLeaseClient(member).LeaseLeases(ctx, &pb.LeaseLeasesRequest{})
+		return response.GetLeases(), err
+	})
+}

@@ -1,0 +1,122 @@
+package apply
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"levee.example/levee/internal/replication/consensus"
+	"levee.example/levee/internal/storage/mvcc"
+	"levee.example/levee/internal/transfer/changes"
+)
+
+// commandFollow holds a changes.Request with a compressed batch.
+const commandFollow commandKind = 10
+
+// tableFollow holds the changes.Status under followStatusKey, and each staged changes.KeyList under its index.
+const (
+	tableFollow     mvcc.Table = 7
+	followStatusKey            = "status"
+)
+
+var (
+	// ErrFollowing rejects a client's request to a cluster that follows another.
+	ErrFollowing = errors.New("this cluster follows another one, and serves only after `levee migrate cutover`")
+	// ErrCannotFollow rejects a session whose source the cluster's data is not from.
+	ErrCannotFollow = errors.New("this cluster cannot follow the source")
+)
+
+// EncodeFollowCommand returns the command that executes request, whose batch is a result of changes.Batch.Compress. Its result is a changes.Status.
+func EncodeFollowCommand(request changes.Request) []byte {
+	return request.AppendTo(beginCommand(nil, commandFollow))
+}
+
+// GetFollowStatus returns the state of the cluster's relation to its source. It is safe for concurrent use.
+func (a *Applier) GetFollowStatus() changes.Status { return *a.publishedFollowStatus.Load() }
+
+// GetLeaseCount returns the number of leases. It is safe for concurrent use.
+func (a *Applier) GetLeaseCount() int { return a.leaseTimers.GetCount() }
+
+func (a *Applier) loadFollowStatus() error {
+	a.followStatus = changes.Status{}
+	encoded, exists, err := a.store.GetRecord(tableFollow, []byte(followStatusKey))
+	if exists {
+		a.followStatus, err = changes.DecodeStatus(encoded)
+	}
+	a.publishFollowStatus()
+	return err
+}
+
+// publishFollowStatus must follow the commit, so that a reader finds the data that the status describes.
+func (a *Applier) publishFollowStatus() {
+	if published := a.publishedFollowStatus.Load(); published == nil || *published != a.followStatus {
+		a.publishedFollowStatus.Store(new(a.followStatus))
+	}
+}
+
+// isRefusedWhileFollowing reports whether a command of kind would make the data differ from the source's.
+func (a *Applier) isRefusedWhileFollowing(kind commandKind) bool {
+	return a.followStatus.Phase.IsFollowing() &&
+		(kind == commandTxn || kind == commandCompact || kind == commandGrantLease || kind == commandRemoveLeases || kind == commandChangeAuth)
+}
+
+func encodeStagedKey(index uint64) []byte { return binary.BigEndian.AppendUint64(nil, index) }
+
+func (a *Applier) deleteStagedKeyLists(writer *mvcc.Writer) {
+	for s := &a.followStatus; s.StagedStart < s.StagedEnd; s.StagedStart++ {
+		writer.DeleteRecord(tableFollow, encodeStagedKey(s.StagedStart))
+	}
+}
+
+// clearFollowStatus makes a restored cluster independent of the source that its backup followed.
+func (a *Applier) clearFollowStatus(writer *mvcc.Writer) {
+	a.deleteStagedKeyLists(writer)
+	a.followStatus = changes.Status{}
+	writer.DeleteRecord(tableFollow, []byte(followStatusKey))
+}
+
+func (a *Applier) applyFollow(writer *mvcc.Writer, fields decoder, command *consensus.Request) (result any, err error) {
+	request, err := changes.DecodeRequest(fields.data[fields.offset:])
+	current := &a.followStatus
+	switch {
+	case err != nil:
+		return nil, fmt.Errorf("%w: %w", ErrMalformedCommand, err)
+	case request.Session != current.Session || current.Phase == changes.Promoted:
+		return *current, nil
+	case request.Action == changes.StartSession:
+		result = a.startFollowSession(writer, request.Header)
+	case !current.Phase.IsFollowing():
+		return *current, nil
+	case request.Action == changes.RenewSession:
+		current.RenewalCount++
+	case request.Action == changes.AppendBatch && request.BatchIndex == current.BatchCount:
+		result, err = a.applyBatch(writer, request.Batch, command.Position.Add(len(fields.data)-len(request.Batch)))
+	case request.Action == changes.Promote && current.Phase == changes.Streaming:
+		a.deleteStagedKeyLists(writer)
+		current.Phase = changes.Promoted
+		a.leaseTimers.StartTerm(a.applied.Term)
+		err = RevisionBump{KeepsHistory: true}.ApplyTo(writer, request.ClockRevision)
+	}
+	if result != nil || err != nil {
+		return result, err
+	}
+	writer.SetRecord(tableFollow, []byte(followStatusKey), current.Encode())
+	return *current, nil
+}
+
+// startFollowSession returns a rejection, or nil.
+func (a *Applier) startFollowSession(writer *mvcc.Writer, request changes.Header) error {
+	current := &a.followStatus
+	if current.Phase == changes.Independent {
+		revision, _ := writer.GetRevisions()
+		if revision > 1 || len(writer.GetRevisionGaps()) > 0 || a.GetLeaseCount() > 0 {
+			return fmt.Errorf("%w: only a new cluster can, and this one has been restored or written to (revision %d, %d leases)", ErrCannotFollow, revision, a.GetLeaseCount())
+		}
+		*current = changes.Status{Phase: changes.Loading, SourceClusterID: request.SourceClusterID, Revision: revision}
+	} else if request.SourceClusterID != current.SourceClusterID {
+		return fmt.Errorf("%w: it follows cluster %x, and the source is cluster %x", ErrCannotFollow, current.SourceClusterID, request.SourceClusterID)
+	}
+	a.deleteStagedKeyLists(writer)
+	current.Session, current.OwnerID, current.BatchCount, current.RenewalCount = current.Session+1, request.OwnerID, 0, 0
+	return nil
+}

@@ -1,0 +1,111 @@
+package apply
+
+import (
+	"errors"
+	"fmt"
+
+	"levee.example/levee/internal/storage/mvcc"
+	"levee.example/levee/internal/storage/raftlog"
+	"levee.example/levee/internal/transfer/changes"
+	"levee.example/levee/internal/write/lease"
+)
+
+// applyBatch applies all of batch, which starts at position in the log, or returns a rejection.
+func (a *Applier) applyBatch(writer *mvcc.Writer, batch changes.Batch, position raftlog.Position) (rejection, err error) {
+	next, rejection := a.followStatus.Advance(batch)
+	if rejection != nil {
+		return rejection, nil
+	}
+	if next.Phase == changes.Loading {
+		// Reads must be refused before the commit makes incomplete data visible.
+		published := a.GetFollowStatus()
+		published.Phase = changes.Loading
+		a.publishedFollowStatus.Store(&published)
+	}
+	err = batch.Visit(func(change changes.Change, valueOffset int) error {
+		if change.IsEvent() {
+			return a.applyEventChange(writer, change, position.Add(valueOffset))
+		}
+		return a.applyStateChange(writer, change)
+	})
+	writer.EndRevision()
+	a.followStatus = next
+	return nil, err
+}
+
+func (a *Applier) applyEventChange(writer *mvcc.Writer, change changes.Change, valuePosition raftlog.Position) error {
+	newVersion := func(key []byte) mvcc.Version {
+		version := mvcc.Version{Key: key, Sequence: writer.GetSequence().GetSuccessor()}
+		if version.Sequence.Revision != change.Revision {
+			version.Sequence = mvcc.Sequence{Revision: change.Revision}
+		}
+		return version
+	}
+	switch change.Kind {
+	case changes.Put:
+		version := newVersion(change.Key)
+		version.CreateRevision, version.VersionNumber, version.Lease = change.CreateRevision, change.Version, change.Lease
+		return writer.Import(version, mvcc.ValueReference{
+			Position: valuePosition, EncodedSizeBytes: len(change.Value), SizeBytes: int(change.ValueSizeBytes), Checksum: mvcc.GetEncodedValueChecksum(change.Value),
+		}, false)
+	case changes.Delete:
+		return writer.Import(newVersion(change.Key), mvcc.ValueReference{}, true)
+	default:
+		stagedKey := encodeStagedKey(a.followStatus.StagedStart)
+		keys, exists, err := writer.GetRecord(tableFollow, stagedKey)
+		if !exists {
+			return errors.Join(fmt.Errorf("staged key list %d is unreadable", a.followStatus.StagedStart), err)
+		}
+		writer.DeleteRecord(tableFollow, stagedKey)
+		a.followStatus.StagedStart++
+		for key := range changes.KeyList(keys).GetKeys() {
+			if err := writer.Import(newVersion(key), mvcc.ValueReference{}, true); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+}
+
+func (a *Applier) applyStateChange(writer *mvcc.Writer, change changes.Change) error {
+	writer.EndRevision()
+	current, compacted := writer.GetRevisions()
+	switch status := &a.followStatus; change.Kind {
+	case changes.StageKeys:
+		writer.SetRecord(tableFollow, encodeStagedKey(status.StagedEnd), change.Key)
+		status.StagedEnd++
+		return nil
+	case changes.SkipRevisions:
+		return errors.Join(writer.AddRevisionGap(change.Revision), writer.CrossRevisionGap())
+	case changes.Compact:
+		return writer.SetRevisions(current, max(compacted, change.Revision))
+	case changes.BeginSnapshot:
+		status.FirstCompleteRevision = max(status.FirstCompleteRevision, change.Revision)
+		return nil
+	case changes.EndSnapshot:
+		if status.FirstCompleteRevision > 0 {
+			compacted = max(compacted, status.FirstCompleteRevision)
+		}
+		return writer.SetRevisions(change.Revision, compacted)
+	case changes.SetAuth:
+		dump, err := change.DecodeAuth()
+		if err == nil {
+			a.storeAuthState(writer, a.GetAuthState().Replace(dump))
+		}
+		return err
+	default:
+		return a.applyLeaseChange(writer, change)
+	}
+}
+
+func (a *Applier) applyLeaseChange(writer *mvcc.Writer, change changes.Change) error {
+	_, exists, err := lease.ReadRecord(writer, change.Lease)
+	if exists {
+		lease.DeleteRecord(writer, change.Lease)
+		a.leaseTimers.Remove(change.Lease)
+	}
+	if err != nil || change.Kind != changes.SetLease {
+		return err
+	}
+	return a.addLease(writer, lease.Record{Grant: lease.Grant{ID: change.Lease}, TTLSeconds: change.TTLSeconds})
+}

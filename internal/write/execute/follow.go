@@ -1,0 +1,58 @@
+package execute
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"levee.example/levee/internal/base/version"
+	"levee.example/levee/internal/resource/budget"
+	"levee.example/levee/internal/storage/mvcc"
+	"levee.example/levee/internal/transfer/changes"
+	"levee.example/levee/internal/write/apply"
+	"levee.example/levee/internal/write/lease"
+)
+
+// GetFollowStatus returns the cluster's relation to its source, as this member has applied it.
+func (e *Executor) GetFollowStatus() changes.Status { return e.applier.GetFollowStatus() }
+
+// ExecuteFollowRequest returns the status after request.
+func (e *Executor) ExecuteFollowRequest(ctx context.Context, request changes.Request) (changes.Status, error) {
+	if request.Action == changes.GetStatus {
+		err := e.node.WaitLinearizable(ctx)
+		return e.GetFollowStatus(), err
+	}
+	if format := e.store.GetFormat(); format < version.Format4 {
+		return changes.Status{}, status.Errorf(codes.FailedPrecondition, "levee: the cluster has format version %d, and needs %d to follow another", format, version.Format4)
+	}
+	compressed, summary, err := request.Batch.Compress()
+	if err == nil {
+		err = e.admitBatch(ctx, summary, len(compressed))
+	}
+	if err != nil {
+		return changes.Status{}, err
+	}
+	request.Batch, request.ClockRevision = compressed, mvcc.Revision(time.Now().UnixMicro())
+	return proposeCommand[changes.Status](ctx, e.node, apply.EncodeFollowCommand(request))
+}
+
+func (e *Executor) admitBatch(ctx context.Context, summary changes.Summary, sizeBytes int) error {
+	budgetBytes := int64(budget.MinimumBytes)
+	if e.getSmallestBudgetBytes != nil {
+		budgetBytes = e.getSmallestBudgetBytes()
+	}
+	leaseCount, maxLeaseCount := e.applier.GetLeaseCount()+summary.SetLeaseCount, budget.GetLeaseBytes(budgetBytes)/lease.TimerSizeBytes
+	if summary.SetLeaseCount > 0 && int64(leaseCount) > maxLeaseCount {
+		return fmt.Errorf("%w: the smallest --memory-budget of a member allows %d, and the source needs up to %d", lease.ErrTooManyLeases, maxLeaseCount, leaseCount)
+	}
+	if maxBytes := budget.GetAuthStateBytes(budgetBytes); summary.AuthSizeBytes > maxBytes {
+		return status.Errorf(codes.ResourceExhausted, "levee: the source's users and roles need %d bytes, and the smallest --memory-budget of a member allows %d", summary.AuthSizeBytes, maxBytes)
+	}
+	if summary.LargestPutKeyBytes == 0 {
+		return nil
+	}
+	return e.admitPuts(ctx, summary.LargestPutKeyBytes, sizeBytes)
+}

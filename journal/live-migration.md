@@ -1,0 +1,71 @@
+# Following a live cluster
+
+## Problem
+
+Moving from etcd stopped every writer for the whole copy: 25 s at 0.8 GB, which expired their sessions. Nothing fenced the source, so a writer that was left running lost 473
+acknowledged writes. A standby and continuous backup need the same thing: a snapshot, then ordered changes with the source's revisions.
+
+## Where the copy runs
+
+Decided by reasoning; only the last was built.
+
+| Option | Result |
+|---|---|
+| Restore a snapshot on each member, then stream | Starting again after a compaction needs an operator on every member |
+| The target's leader pulls | Every member needs the source's credentials and disk space for a snapshot, and an election repeats the download |
+| A command loads pages of a Range | They are in key order, and the store takes events in revision order. No history, and no password hashes |
+| A command sends the snapshot's rows and then the watch's events as one stream | Chosen. etcd's file is in revision order already. Members get one command, which passes the usual admission |
+
+The target stores all progress. A request names its session and its index in the session, so a repeated or delayed one has no effect.
+
+A store cannot be emptied by a log entry, so a second snapshot does not start from nothing. The command deletes the keys that the source no longer has, sends the rows
+above the target's revision, and compacts at the snapshot's revision. The same steps resume an interrupted load.
+
+One revision can delete millions of keys, and must stay atomic. Its keys are staged in records by several entries, and one small entry deletes them.
+
+## What each fence blocks
+
+Tried with `etcdctl` against one member of etcd 3.5.21, 3.6.5 and 3.7.4, after raising each alarm through the Alarm call. The three agreed, except in the last row.
+
+| | `NOSPACE` | `CORRUPT` |
+|---|---|---|
+| Put, lease grant | refused | refused |
+| Delete, Txn that deletes, lease revoke, compaction | accepted | refused |
+| Lease expiry | creates a revision | none |
+| Linearizable read, lease renewal, role change, snapshot | accepted | accepted |
+| `/readyz`, `/livez` | pass, pass | fails, passes |
+| Put after SIGKILL and a restart | refused | refused |
+| Delete after `NOSPACE` is raised too, Put after it is cleared | | **accepted by 3.5**, refused by 3.6 and 3.7 |
+
+So the fence is `CORRUPT`, which Levee enforces in the same way. The cutover tests it with a deletion of an empty range, and compares the auth revision under it.
+Wrong guess: the alarm would also block reads, because etcd's applier for it rejects Range. Reads bypass that applier. Removing the quorum or the clients' permissions would
+block them, but a killed command could not undo either, so neither was tried. The operator supplies the command that stops the source.
+
+The alarm's member ID holds the session's number. A command removes only fences of sessions that can no longer promote, so a delayed removal cannot open the source under a later cutover.
+
+## Catching up with etcd
+
+etcd sends a lagging watcher 1,000 revisions every 100 ms, and reads the whole backlog each time. The command therefore starts its watch before the snapshot,
+and writes the events to files, so that neither the load nor a slow target makes the watcher lag. A backlog that arises anyway is divided among up to 128 watches, which etcd serves from one read.
+
+A backlog of 100,000 revisions of 200 bytes on an idle etcd 3.7.4 took 18.5, 16.8 and 18.3 s with one watch, and 2.9, 2.7 and 2.8 s with many, in alternating runs that each include a wait of 1 s.
+One watch thus gained about 6,000 revisions per second, less than that etcd accepted.
+
+## The write pause
+
+All processes shared four cores of a loaded machine. The method is in [the manual](../docs/migration.md#time-and-memory).
+
+| Change | Setting | Before | After |
+|---|---|---|---|
+| Fence once the lag has stopped shrinking, not as soon as it is below 1 s | 3 + 3 members, 300 writers; 100,000 keys before, 30,000 after | 2.5 s | 0.25 s |
+| Count the target's keys once before the fence. Its first count of 2 million took up to 2.1 s, and the next 13 ms | 1 + 1 members, 500 writers | 1.2 s | 0.45 s |
+| Turn off clientv3's own retries, which sent an invalid token 100 times | After a change of users | 2.7 s | 0.07 s |
+
+etcd's count of 2 million keys, 0.37 s, is most of what remains. Comparing all keys took 17 s, so that happens before the fence. The later revisions are covered by the count, and by the
+check that each revision of etcd has arrived.
+
+## Clients that know both clusters
+
+clientv3 repeats a write on another endpoint only after `Unavailable` with one of two exact messages. A following cluster uses one of them, which is safe because it has proposed nothing.
+The cost is a misleading text for a person who writes to the target by hand; reads and `levee status` name the cause. kube-apiserver 1.34.3 with both clusters in `--etcd-servers`
+moved without a restart: 1 of 154 creations failed, and its client's watch delivered every update.
