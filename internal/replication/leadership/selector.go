@@ -119,6 +119,10 @@ func (s *Selector) getTransferTimeoutTicks() int64 {
 	if !roundTrip.isBounded() {
 		return m.probeIntervalTicks
 	}
+	if s.transfer.Reason == ReasonStalled && m.getReport(s.transfer.Successor).Score.HasElectableMajority {
+		// Stepping down is faster than a transfer over slow links.
+		roundTrip = Delay{}
+	}
 	return min(m.overdueTicks+4*(roundTrip.MaxTicks+s.transfer.SuccessorTicks), m.maxTransferTicks)
 }
 

@@ -19,7 +19,7 @@ func runWithDefaultTimeouts(t *testing.T, founderCount int, configure func(*mach
 	t.Parallel()
 	for seed := range uint64(scenarioSeedCount) {
 		if _, err := simulate(*firstSeed+seed, founderCount, ruleNone, func(s *simulation) {
-			s.electionTicks = defaultElectionTicks
+			s.electionTicks, s.keepsConnections = defaultElectionTicks, true
 			applyToAll(configure, s.machines...)
 			s.startWithLeader(s.machines[0])
 			run(s, s.machines)

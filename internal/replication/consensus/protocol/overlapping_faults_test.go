@@ -39,7 +39,7 @@ type faultSchedule struct {
 }
 
 func (f *faultSchedule) runSchedule() {
-	f.electionTicks = defaultElectionTicks
+	f.electionTicks, f.keepsConnections = defaultElectionTicks, true
 	// With the small limits of the other schedules, a backlog of a few writes would take seconds to drain.
 	f.limits, f.retention = NewLimits(1<<20), NewUnlimitedRetentionPolicy()
 	f.startWithLeader(f.machines[0])

@@ -193,6 +193,10 @@ func (s *simulation) isReachable(a, b *machine) bool {
 
 // connect models the handshakes in both directions.
 func (p *process) connect(peer *process) {
+	isConnected := p.confirmed[peer.core.id] == peer.config.Incarnation && peer.confirmed[p.core.id] == p.config.Incarnation
+	if isConnected && p.simulation.keepsConnections {
+		return
+	}
 	for _, pair := range [][2]*process{{p, peer}, {peer, p}} {
 		dialer, acceptor := pair[0], pair[1]
 		err := acceptor.core.AuthorizePeer(dialer.core.GetCredentials())

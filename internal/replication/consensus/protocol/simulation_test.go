@@ -75,6 +75,8 @@ type simulation struct {
 	// router returns the route of each message. A nil message stands for a handshake, a query or a snapshot.
 	router func(from, to *machine, message Message) route
 	held   []func()
+	// keepsConnections omits the repeated handshakes of connected processes, which take 40% of the time.
+	keepsConnections bool
 	// faultPercent is the probability of each of loss, duplication and a long delay.
 	faultPercent int
 	encoder      Encoder
