@@ -18,6 +18,7 @@ upgrade, read the named places again: the rows marked * rest on behavior that is
 | A second unapplied membership change silently becomes an empty entry | `stepLeader`, `MsgProp` | True, and `proposeChange` waits for `changeIndex` |
 | A follower that is never ticked refuses votes until `MsgForgetLeader` | `Step`, `inLease`; `stepFollower` | Holds with `ReadOnlySafe` |
 | Acknowledgements and vote responses wait for the append; `MsgVote` does not | `send` | True, and `drainReady` holds `MsgVote` back |
+| * `ApplyConfChange` may remove and add a learner without a log entry, which resets its progress | `applyConfChange`, `switchToConfig` | Holds. It changes only the tracker, and a learner counts toward no quorum |
 | A learner may step a follower's committed entries as its leader's `MsgApp` | `handleAppendEntries` | Holds. It checks only the log, and acknowledges the message's last index, or its own commit index. The leader of that term has both |
 
 ## github.com/cockroachdb/pebble/v2 v2.1.7

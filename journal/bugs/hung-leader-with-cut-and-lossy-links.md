@@ -3,5 +3,6 @@
 - **Found by** the tester of the fixes for lost entries beside disk faults.
 - **Symptom.** Of five voters, three were healthy and connected, but none of 67 writes succeeded in 70 s.
 - **Cause.** The rule for a stalled log counts the voter behind the lossy link, and those for cut links the other one. None counts both.
-- **Open.** No fix was attempted.
-- **Test.** `TestHungLeaderBesideACutLinkALossyLinkAndAHungFollower`, which is expected to fail.
+- **Open in 0.3.0.** No fix was attempted.
+- **Test.** `TestHungLeaderBesideACutLinkALossyLinkAndAHungFollower`.
+- **Closed** by [the health score](../leadership-score.md), which replaced these rules. The tests pass.

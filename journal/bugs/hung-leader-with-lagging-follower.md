@@ -10,5 +10,6 @@
   A successor that waits for the same snapshot has not, so it stays.
 - **Failed attempt.** The previous write's duration first included the updates of the commit index, which need no fsync. Equally slow disks then caused an election in the simulation.
 - **Cost.** The tester's case now writes after 9 s. If all disks stall suddenly in that state, one election follows, and reads stop until the next commit.
-- **Open.** A leader whose disk hangs in that state before its first commit still stays. It cannot distinguish that from the successor's case above.
+- **Open in 0.3.0.** A leader whose disk hangs in that state before its first commit still stays. It cannot distinguish that from the successor's case above.
 - **Test.** `TestLeaderInPartialPartition`: the cases with a snapshot. `TestNewLeaderWithStalledLogInPartialPartition` is an expected failure.
+- **Closed** by [the health score](../leadership-score.md), which replaced these rules. The tests pass.

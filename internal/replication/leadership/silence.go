@@ -27,7 +27,7 @@ const (
 	VerdictKeepLeader Verdict = iota
 	// VerdictVote means that a majority does, and that another member of it campaigns first.
 	VerdictVote
-	// VerdictCampaign means that this member has the newest log of that majority. The lowest ID wins a tie.
+	// VerdictCampaign means that this member has the newest log of those that could commit. The lowest ID wins a tie.
 	VerdictCampaign
 )
 
@@ -79,13 +79,16 @@ func (m *Monitor) JudgeLeader() Verdict {
 			agreeingCount++
 		}
 		// A voter that requests a measurement is probably about to agree. Without it, two majorities would choose different candidates.
-		mayCampaign := peer.report.CanVote && peer.report.RequestsMeasurement
+		mayCampaign := peer.report.RequestsMeasurement && peer.report.Score.Commit.isBounded()
 		if order := compareLogPositions(peer.report.LastEntry, state.LastEntry); mayCampaign && (order > 0 || (order == 0 && id < m.config.ID)) {
 			verdict = VerdictVote
 		}
 	}
 	if len(state.VoterIDs) == 0 || !membership.IsMajority(agreeingCount, len(state.VoterIDs)) {
 		return VerdictKeepLeader
+	}
+	if m.isMeasuring() && !m.computeScore(state).Commit.isBounded() {
+		return VerdictVote
 	}
 	return verdict
 }

@@ -62,6 +62,7 @@ func (f *faultSchedule) runSchedule() {
 		}
 	}
 	f.healAndVerify()
+	f.check(f.resumeTime <= resumeTimeout, "writes have resumed %d ms after %q, expected at most 3 s", f.resumeTime/millisecondTime, f.descriptions)
 }
 
 func (f *faultSchedule) startWorkload() {
@@ -168,7 +169,7 @@ func (f *faultSchedule) listHealthyMembers() (members []*machine) {
 
 func (f *faultSchedule) checkProgress() {
 	faultTime := f.now
-	f.check(f.writeThroughHealthyMembers(resumeTimeout), "no write has succeeded within 3 s of %q", f.descriptions)
+	f.check(f.writeThroughHealthyMembers(normalLatencyTimeout), "no write has succeeded within 10 s of %q", f.descriptions)
 	f.resumeTime = f.now - faultTime
 	f.runFor(faultTime + normalLatencyTimeout - f.now)
 	const sampleCount = 8
