@@ -35,10 +35,15 @@ func routeRenewals(base, renewer *clientv3.Client, dialTimeout time.Duration) {
 
 // LeaseKeepAlive waits for a connection itself, because gRPC would wait for the present endpoints forever.
 func (r *renewalRouter) LeaseKeepAlive(ctx context.Context, options ...grpc.CallOption) (pb.Lease_LeaseKeepAliveClient, error) {
+	options = append(slices.Clip(options), grpc.WaitForReady(false))
 	for {
 		state := r.connectToCurrentEndpoints()
+		// A full member refuses new connections, but has reserved a renewal stream for each existing one.
+		if state == connectivity.TransientFailure && r.base.ActiveConnection().GetState() == connectivity.Ready {
+			return r.LeaseClient.LeaseKeepAlive(ctx, options...)
+		}
 		if state == connectivity.Ready || state == connectivity.Shutdown || ctx.Err() != nil {
-			return clientv3.RetryLeaseClient(r.renewer).LeaseKeepAlive(ctx, append(slices.Clip(options), grpc.WaitForReady(false))...)
+			return clientv3.RetryLeaseClient(r.renewer).LeaseKeepAlive(ctx, options...)
 		}
 		waitContext, cancel := context.WithTimeout(ctx, endpointCheckInterval)
 		r.renewer.ActiveConnection().WaitForStateChange(waitContext, state)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -60,6 +61,27 @@ func TestWaitingRenewalStreamAdoptsNewEndpoints(t *testing.T) {
 		connection.WaitForStateChange(ctx, connectivity.Connecting)
 		c.Client.SetEndpoints(member.ClientURL) // As AutoSyncInterval does.
 	}()
+	_, err = c.KeepAliveOnce(ctx, granted.ID)
+	require.NoError(t, err)
+}
+
+// A member without memory for another connection closes new ones, and still admits a renewal stream on each existing one.
+func TestRenewalsSucceedWhileNewConnectionsAreRefused(t *testing.T) {
+	t.Parallel()
+	var dialCount atomic.Int64
+	dialer := grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
+		if dialCount.Add(1) > 1 {
+			return nil, syscall.ECONNRESET
+		}
+		return new(net.Dialer).DialContext(ctx, "tcp", address)
+	})
+	c, err := New(Config{Config: clientv3.Config{Endpoints: getEndpoints(membertest.StartCluster(t, 1)), Logger: zap.NewNop(), DialOptions: []grpc.DialOption{dialer}}})
+	require.NoError(t, err)
+	defer func() { require.NoError(t, c.Close()) }()
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	defer cancel()
+	granted, err := c.Grant(ctx, longTTLSeconds)
+	require.NoError(t, err)
 	_, err = c.KeepAliveOnce(ctx, granted.ID)
 	require.NoError(t, err)
 }
