@@ -22,6 +22,12 @@ import (
 
 const watchEvictionsMetric = "levee_watch_evictions_total"
 
+// requireNoStalledWatchStream also fails for a false stall of a stream that is exempt from eviction.
+func (f *fixture) requireNoStalledWatchStream() {
+	require.Zero(f.t, f.getMetric(watchEvictionsMetric))
+	require.Zero(f.t, f.getMetric("levee_watch_stalls_total"))
+}
+
 // putWatchedKeys writes keyCount keys under "/k/" concurrently, until ctx ends.
 func (f *fixture) putWatchedKeys(ctx context.Context, putsPerSecond rate.Limit, keyCount int, value string) {
 	client, limiter := f.newClient(f.address), rate.NewLimiter(putsPerSecond, keyCount)
@@ -63,7 +69,7 @@ func TestMemberPauseEvictsNoWatcher(t *testing.T) {
 		time.Sleep(250 * time.Millisecond)
 	}
 	watchers.Wait()
-	require.Zero(t, f.getMetric(watchEvictionsMetric))
+	f.requireNoStalledWatchStream()
 }
 
 // eventDiscardingCodec decodes only responses that are too small to have an event, so that the client is faster than the member.
@@ -120,7 +126,7 @@ func requireNoEvictionByCPULimitedMember(t *testing.T, windowBytes int32) {
 	}
 	f.putWatchedKeys(ctx, chooseSize[rate.Limit](80, 40), chooseSize(20, 200), strings.Repeat("v", 30_000))
 	readers.Wait()
-	require.Zero(t, f.getMetric(watchEvictionsMetric))
+	f.requireNoStalledWatchStream()
 }
 
 // A watch needs 6% of a link. Fifty lists use the same connection.
@@ -149,6 +155,7 @@ func TestListsOnTheSameConnectionEvictNoWatcher(t *testing.T) {
 			require.NoError(t, response.Err())
 		}
 	}
+	f.requireNoStalledWatchStream()
 }
 
 // The watcher never stops reading, but its link carries a third of its events. It continues until its next event is compacted.

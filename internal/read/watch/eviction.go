@@ -16,10 +16,11 @@ func (r evictionReason) getDescription() string {
 }
 
 // handleStall runs when the client has accepted nothing for Options.StallTimeout. An eviction is a status of the whole stream, so a
-// shared stream is not evicted. Its sender encodes nothing while it is blocked, and each watcher continues from its cursor or is compacted.
+// shared stream is not evicted, and neither is one that another stream of its connection may have blocked.
+// Its sender encodes nothing while it is blocked, and each watcher continues from its cursor or is compacted.
 func (s *Stream) handleStall() {
 	s.hub.metrics.stalls.Inc()
-	if !s.isShared.Load() {
+	if !s.isShared.Load() && !s.transport.IsBlockedWithOthers() {
 		s.evict(reasonStalled)
 	}
 }

@@ -34,6 +34,7 @@ type Transport interface {
 	BeginCompressedMessage(sizeBytes int)
 
 	OnStall(timeout time.Duration, notify func())
+	IsBlockedWithOthers() bool
 }
 
 // Stream is one Watch RPC. HandleRequest turns its requests into commands. Its sender writes

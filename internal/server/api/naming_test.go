@@ -48,3 +48,28 @@ func TestEndpointWatchContinuesAfterAStall(t *testing.T) {
 	require.NoError(t, manager.AddEndpoint(ctx, "service/first", endpoints.Endpoint{Addr: "first"}))
 	require.Len(t, <-updates, 1, "the stall closed the channel of endpoint updates")
 }
+
+// clientv3 opens one stream for each set of metadata, and a paused client's streams share the connection's window.
+func TestEndpointWatchContinuesAfterAnotherStreamStallsItsConnection(t *testing.T) {
+	t.Parallel()
+	f, ctx := startStallFixture(t), newWatchContext(t)
+	manager, err := endpoints.NewManager(f.pausedClient, "service")
+	require.NoError(t, err)
+	updates, err := manager.NewWatchChannel(ctx)
+	require.NoError(t, err)
+	<-f.pausedClient.Watch(clientv3.WithRequireLeader(ctx), "key/", clientv3.WithPrefix(), clientv3.WithCreatedNotify())
+	waitForWatchMetric(t, f.member, "levee_watch_watchers 2")
+	writer, err := endpoints.NewManager(f.client, "service")
+	require.NoError(t, err)
+	func() {
+		f.gate.Lock()
+		defer f.gate.Unlock()
+		putWatchedKeys(t, f.client, 20, 30_000)
+		waitForWatchMetric(t, f.member, "levee_watch_stalls_total 1")
+		require.NoError(t, writer.AddEndpoint(ctx, "service/first", endpoints.Endpoint{Addr: "first"}))
+		waitForWatchMetric(t, f.member, "levee_watch_stalls_total 2")
+	}()
+	require.Len(t, <-updates, 1, "the update during the stall is missing")
+	require.NoError(t, writer.AddEndpoint(ctx, "service/second", endpoints.Endpoint{Addr: "second"}))
+	require.Len(t, <-updates, 1, "the stall closed the channel of endpoint updates")
+}

@@ -21,8 +21,12 @@ type sendWindow struct {
 
 type windowSample struct{ isExhausted, hasProgress bool }
 
+func (w *sendWindow) isExhausted(initialBytes int64) bool {
+	return w.sentBytes >= initialBytes+w.grantedBytes
+}
+
 func (w *sendWindow) takeSample(initialBytes int64) windowSample {
-	sample := windowSample{isExhausted: w.sentBytes >= initialBytes+w.grantedBytes, hasProgress: w.sentBytes != w.sweptBytes}
+	sample := windowSample{isExhausted: w.isExhausted(initialBytes), hasProgress: w.sentBytes != w.sweptBytes}
 	w.sweptBytes = w.sentBytes
 	return sample
 }
@@ -103,4 +107,13 @@ func (s *Stream) OnStall(timeout time.Duration, report func()) {
 	s.connection.mutex.Lock()
 	defer s.connection.mutex.Unlock()
 	s.flow.stallTimeout, s.flow.reportStall = timeout, report
+}
+
+// IsBlockedWithOthers reports whether s has window left, and another stream of its connection has unsent bytes too.
+// The unread data of that stream may then be what fills the connection's window or socket.
+func (s *Stream) IsBlockedWithOthers() bool {
+	c := s.connection
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return !s.flow.window.isExhausted(c.initialStreamWindowBytes) && c.queuedBytes.Load() > s.queuedBytes
 }
