@@ -61,8 +61,11 @@ func TestOversizedRevisionDoesNotSilenceAProxy(t *testing.T) {
 	deletions := client.Watch(t.Context(), "large/", clientv3.WithPrefix())
 	responses := client.Watch(t.Context(), "key")
 
-	_, err := writer.Delete(t.Context(), "large/", clientv3.WithPrefix())
+	deleted, err := writer.Delete(t.Context(), "large/", clientv3.WithPrefix())
 	require.NoError(t, err)
+	// A stream that is not shared is evicted instead.
+	writer.Watch(t.Context(), "large/", clientv3.WithPrefix(), clientv3.WithPrevKV(), clientv3.WithRev(deleted.Header.Revision))
+	waitForMetric(t, members, `levee_watch_evictions_total{reason="oversized_revision"}`, 1)
 	requirePutEvent(t, members[0], responses)
 	require.Len(t, (<-deletions).Events, valueCount)
 }

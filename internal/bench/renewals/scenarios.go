@@ -41,7 +41,8 @@ var scenarios = map[string]scenario{
 		return errors.Join(newSteadyPuts(250, 60_000, 6*time.Second)(ctx, w), newOverloadingPuts(700, 60_000, 3*time.Second)(ctx, w))
 	}},
 	"large-reads": {5000, 10, startSlowLink, applyLargeReads},
-	"haproxy":     {2000, 10, startHAProxy, applyPutsWithMemberPause},
+	"haproxy":     {2000, 10, startHAProxy, newPutsWithMemberPause(3000)},
+	"haproxy-7kB": {4000, 10, startHAProxy, newPutsWithMemberPause(7000)},
 }
 
 // workload makes the calls that share a connection with the renewals.
@@ -109,9 +110,11 @@ func applyLargeReads(ctx context.Context, w *workload) error {
 	return nil
 }
 
-func applyPutsWithMemberPause(ctx context.Context, w *workload) error {
-	var writers sync.WaitGroup
-	defer writers.Wait()
-	writers.Go(func() { w.repeatOperation(ctx, newPut(3000), 90, 500*time.Millisecond, loadDuration) })
-	return errors.Join(wait.SleepFor(ctx, time.Second), w.member.Pause(), wait.SleepFor(ctx, 3*time.Second), w.member.Resume())
+func newPutsWithMemberPause(valueBytes int) loadFunction {
+	return func(ctx context.Context, w *workload) error {
+		var writers sync.WaitGroup
+		defer writers.Wait()
+		writers.Go(func() { w.repeatOperation(ctx, newPut(valueBytes), 90, 500*time.Millisecond, loadDuration) })
+		return errors.Join(wait.SleepFor(ctx, time.Second), w.member.Pause(), wait.SleepFor(ctx, 3*time.Second), w.member.Resume())
+	}
 }

@@ -164,3 +164,23 @@ func TestStalledSharedStreamLosesOnlyItsCompactedWatch(t *testing.T) {
 		})
 	}
 }
+
+// Only an oversized revision evicts a shared stream.
+func TestEvictionOfASharedStreamNamesItsLowestPositions(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, Options{BatchSizeBytes: 1 << 10, MonitorInterval: time.Millisecond})
+	c := f.startWatch(newPrefixRequest("idle/", 0))
+	for range maxReportedWatchCount {
+		c.createWatch(newPrefixRequest("idle/", 0))
+	}
+	c.createWatch(newPrefixRequest("key/", 0))
+	f.putKeys("key/", 400, 5000)
+	waitUntil(t, func() bool { return c.stream.getQueuedPieceCount() > 1 && c.stream.isSenderBlocked() })
+	f.waitForPublication()
+	c.stream.server.evict(reasonOversizedRevision)
+
+	eviction := c.receiveEviction()
+	require.Len(t, eviction.Positions, maxReportedWatchCount)
+	require.Equal(t, WatchPosition{WatchID: maxReportedWatchCount + 1, LastDeliveredRevision: eviction.LastDeliveredRevision}, eviction.Positions[0])
+	require.Equal(t, WatchPosition{WatchID: 0, LastDeliveredRevision: f.hub.getPublishedRevision()}, eviction.Positions[1])
+}

@@ -172,6 +172,28 @@ func TestRenewalOfFewLeasesOvertakesCanceledPutsAfterAnEarlierBacklog(t *testing
 	requireRenewalOvertakesCanceledPuts(ctx, t, startClientAfterWriteBacklog(ctx, t))
 }
 
+// A whole connection window of canceled Puts can precede a renewal. See journal/request-windows.md.
+func TestCanceledPutsSendLittleOnceTheMemberHasSeenCancellations(t *testing.T) {
+	t.Parallel()
+	expectedfailure.Run(t, "bytes of canceled Puts before the renewal", func(t *testing.T) {
+		const putCount = 1000
+		ctx := newWatchContext(t)
+		c, key := startRecordedClient(ctx, t, manyLeaseCount), []byte("later key")
+		c.runWithoutInput(func() { c.submitCanceledPuts(ctx, []byte("first key"), 200) })
+		// The response follows the member's reaction to the first cancellations.
+		encodedRenewal := c.submitRenewal()
+		c.requireRenewals(1)
+		c.runWithoutInput(func() {
+			require.Equal(t, putCount, c.submitCanceledPuts(ctx, key, putCount))
+			c.submitRenewal()
+		})
+		c.requireRenewals(1)
+		sentBytes := len(c.getOutputBetween(key, encodedRenewal))
+		require.Positive(t, sentBytes)
+		require.Less(t, sentBytes, putCount*recordedValueBytes/8, "bytes of canceled Puts before the renewal")
+	})
+}
+
 func TestRenewalOfManyLeasesOvertakesCanceledPuts(t *testing.T) {
 	t.Parallel()
 	ctx := newWatchContext(t)

@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"bytes"
 	"context"
 	"net"
 	"sync"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/net/http2"
 	"golang.org/x/sys/unix"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
@@ -149,4 +151,33 @@ func TestLaterWritesDoNotOvertakeRenewalsBehindABacklog(t *testing.T) {
 	waitUntil(t, func() bool { _, laterBytes := getInput(1 + backlogWriteCount); return laterBytes > 0 })
 	_, renewalBytes := getInput(0)
 	require.EqualValues(t, renewalCount*messageHeaderBytes, renewalBytes, "bytes of renewals that arrived before the later write")
+}
+
+func TestCallsBeforeUnreadInputGetTheBacklogWindow(t *testing.T) {
+	t.Parallel()
+	server := startRenewalServer(t)
+	socket := server.dialTCP(t)
+	client := newRawClient(t, socket)
+	waitUntil(t, func() bool { return len(server.server.getConnections()) == 1 })
+	accepted := server.server.getConnections()[0]
+	// The receive buffer cannot grow, and counts as full with any unread input.
+	server.server.receiveGrowthBytes.Add(server.plan.SocketBytes)
+	accepted.mutex.Lock()
+	accepted.receiveBuffer.sizeBytes = 1
+	accepted.mutex.Unlock()
+
+	var input bytes.Buffer
+	client.Framer = http2.NewFramer(&input, nil)
+	for deadline, isGranted := time.Now().Add(testTimeout), false; !isGranted; {
+		require.True(t, time.Now().Before(deadline), "no backlog window within %s", testTimeout)
+		client.openStream("user-agent", "grpc-go/1")
+		require.NoError(t, client.WriteRawFrame(ignoredFrameType, 0, 0, make([]byte, accepted.getReadBufferBytes())))
+		_, err := input.WriteTo(socket)
+		require.NoError(t, err)
+		writeTime := server.server.getRunningTime()
+		waitUntil(t, func() bool { return server.server.getRunningTime() > writeTime })
+		accepted.mutex.Lock()
+		isGranted = accepted.requestWindows.hasBacklogWindow
+		accepted.mutex.Unlock()
+	}
 }

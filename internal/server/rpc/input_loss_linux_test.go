@@ -14,6 +14,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+const ignoredFrameType = http2.FrameType(0xf0)
+
 // dropDataSegments makes the socket accept only acknowledgements, so its client seems to have a long retransmission timeout.
 func dropDataSegments(t *testing.T, c *connection) {
 	const maxTCPHeaderBytes = 60
@@ -62,7 +64,6 @@ func (s stopAndWaitSocket) Write(data []byte) (int, error) {
 }
 
 func TestSilenceAfterABacklogIsAStallOnlyWithoutDroppedInput(t *testing.T) {
-	const ignoredFrameType = http2.FrameType(0xf0)
 	for name, dropsInput := range map[string]bool{"dropped input": true, "silent client": false} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
