@@ -110,11 +110,11 @@ func (s *testStream) startServing(hub *Hub) *testStream {
 	return s
 }
 
-func (s *testStream) Context() context.Context               { return s.ctx }
-func (s *testStream) GetClientID() budget.ClientID           { return s.clientID }
-func (s *testStream) Interrupt()                             { s.cancel() }
-func (s *testStream) BeginMessage(sizeBytes int)             { s.messageBytes = sizeBytes }
-func (s *testStream) IsBlockedWithOthers() bool { return false }
+func (s *testStream) Context() context.Context     { return s.ctx }
+func (s *testStream) GetClientID() budget.ClientID { return s.clientID }
+func (s *testStream) Interrupt()                   { s.cancel() }
+func (s *testStream) BeginMessage(sizeBytes int)   { s.messageBytes = sizeBytes }
+func (s *testStream) IsBlockedWithOthers() bool    { return false }
 
 func (s *testStream) OnStall(_ time.Duration, notify func()) { s.reportStall = notify }
 
