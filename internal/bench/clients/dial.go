@@ -30,7 +30,12 @@ func NewWindowOptions(streamWindowBytes int) []grpc.DialOption {
 // DialAllMembers returns a client that sends consecutive requests to different
 // members, which is clientv3's default.
 func (c Config) DialAllMembers(options ...grpc.DialOption) (*clientv3.Client, error) {
-	return c.dialMembers(clientv3.Config{DialKeepAliveTime: keepAliveInterval, DialKeepAliveTimeout: keepAliveInterval, DialOptions: options})
+	return c.DialAsUser("", "", options...)
+}
+
+// DialAsUser is DialAllMembers with a password, unless name is empty.
+func (c Config) DialAsUser(name, password string, options ...grpc.DialOption) (*clientv3.Client, error) {
+	return c.dialMembers(clientv3.Config{Username: name, Password: password, DialKeepAliveTime: keepAliveInterval, DialKeepAliveTimeout: keepAliveInterval, DialOptions: options})
 }
 
 func (c Config) dialMembers(clientConfig clientv3.Config) (*clientv3.Client, error) {
