@@ -100,7 +100,6 @@ func getOperationRows() []operationRow {
 		newIndependentRow("watch-create", "watches", measureWatchCreations).addLimit(),
 		newIndependentRow("lease-renew-once", "requests", measureUnaryRenewals).addLimit(),
 		newIndependentRow("lease-renew", "requests", measureStreamedRenewals).addLimit(),
-		newIndependentRow("lease-renew-auth", "requests", measureStreamedRenewals).addAuth(),
 		newIndependentRow("authenticate", "requests", measureAuthentications).addAuth(),
 		newIndependentRow("lease-revoke", "requests", measureRevocations),
 		newIndependentRow("lease-expiry", "leases", measureExpiry),
