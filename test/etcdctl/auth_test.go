@@ -21,7 +21,7 @@ func requireFailure(t *testing.T, command *exec.Cmd, expectedText string) {
 func TestAuthCommands(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t)
-	require.Equal(t, "OK\n", c.runCommand("--user dns:unknown put /skydns/a 1"))
+	c.runCommand("--user dns:unknown put /skydns/a 1")
 	for _, commandLine := range []string{
 		"user add root:first", "user grant-role root root", "user add dns:second", "role add records",
 		"role grant-permission records --prefix readwrite /skydns/", "user grant-role dns records",

@@ -102,7 +102,7 @@ func (a *Authenticator) checkToken(state *auth.State, encoded string) (auth.Iden
 		if identity, expiryTime, err = scheme.verifyToken(encoded, state, a.options.GetClusterID()); err != nil {
 			return auth.Identity{}, rpctypes.ErrGRPCInvalidAuthToken
 		}
-		a.tokens.put(digest, identity, len(identity.Name), expiryTime)
+		a.tokens.put(digest, identity, len(identity.Name), extendExpiry(expiryTime, time.Now(), scheme.getIdleLifetime()))
 	}
 	return identity, nil
 }

@@ -43,11 +43,17 @@ func (c *cache[Value]) get(key digest, idleLifetime time.Duration) (value Value,
 	if !now.Before(entry.expiryTime) {
 		return value, false
 	}
-	if extendedTime := now.Add(idleLifetime); extendedTime.After(entry.expiryTime) {
-		entry.expiryTime = extendedTime
-	}
+	entry.expiryTime = extendExpiry(entry.expiryTime, now, idleLifetime)
 	c.putLocked(key, entry)
 	return entry.value, true
+}
+
+// extendExpiry returns the expiry time of a credential after its use at useTime.
+func extendExpiry(expiryTime, useTime time.Time, idleLifetime time.Duration) time.Time {
+	if extendedTime := useTime.Add(idleLifetime); extendedTime.After(expiryTime) {
+		return extendedTime
+	}
+	return expiryTime
 }
 
 func (c *cache[Value]) put(key digest, value Value, referencedBytes int, expiryTime time.Time) {
