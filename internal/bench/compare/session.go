@@ -257,6 +257,7 @@ func downloadFile(ctx context.Context, url, path string) error {
 	if err != nil {
 		return err
 	}
+	request.SetBasicAuth(rootUser, userPassword) // Only the rows with Auth need it.
 	response, err := http.DefaultClient.Do(request)
 	if err != nil {
 		return err
