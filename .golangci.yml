@@ -147,6 +147,7 @@ linters:
           files: ["**/internal/replication/consensus/**", "!$test"]
           deny: *levee
           allow:
+            - levee.example/levee/internal/replication/capacity
             - levee.example/levee/internal/resource/admission
             - levee.example/levee/internal/resource/budget
             - levee.example/levee/internal/replication/consensus
@@ -160,6 +161,12 @@ linters:
             - levee.example/levee/internal/storage/raftlog
             - levee.example/levee/internal/base/version
             - levee.example/levee/internal/base/wait
+        capacity:
+          list-mode: lax
+          files: ["**/internal/replication/capacity/**", "!$test"]
+          deny: *levee
+          allow:
+            - levee.example/levee/internal/replication/consensus/membership
         readers:
           list-mode: lax
           files: ["**/internal/read/scan/**", "**/internal/read/watch/**", "!$test"]
@@ -188,6 +195,7 @@ linters:
           files: ["**/internal/replication/space/**", "!$test"]
           deny: *levee
           allow:
+            - levee.example/levee/internal/replication/capacity
             - levee.example/levee/internal/storage/reserve
             - levee.example/levee/internal/base/version
             - levee.example/levee/internal/storage/mvcc
@@ -238,6 +246,7 @@ linters:
             - levee.example/levee/internal/base/version
             - levee.example/levee/internal/transfer/changes
             - levee.example/levee/internal/auth
+            - levee.example/levee/internal/replication/capacity
             - levee.example/levee/internal/write/apply
             - levee.example/levee/internal/resource/admission
             - levee.example/levee/internal/resource/budget

@@ -2,9 +2,11 @@ package consensus
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
+	"levee.example/levee/internal/replication/capacity"
 	"levee.example/levee/internal/replication/consensus/membership"
 	"levee.example/levee/internal/replication/consensus/protocol"
 )
@@ -48,17 +50,22 @@ func (n *Node) lockServingCore(ctx context.Context) error {
 // After ErrNoLeader, ErrOverloaded and ErrRequestTooLarge it is not committed and never will be.
 // After any other error it may be. If ctx has ended, the error also wraps ctx.Err().
 func (n *Node) Propose(ctx context.Context, data []byte) (result any, err error) {
-	return n.proposeData(ctx, data, false)
+	return n.ProposeWithOptions(ctx, data, ProposalOptions{})
 }
 
-// ProposeAndAwaitApply is Propose, except that the request timeout excludes the time in which this member applies entries.
-func (n *Node) ProposeAndAwaitApply(ctx context.Context, data []byte) (result any, err error) {
-	return n.proposeData(ctx, data, true)
+// ProposalOptions describes a request beyond its data.
+type ProposalOptions struct {
+	// Charge is the most disk space that the request can take. If a majority lacks it, the error is a *capacity.Refusal.
+	Charge capacity.Amounts
+	// AwaitsApply excludes the time in which this member applies entries from the request timeout.
+	AwaitsApply bool
 }
 
-func (n *Node) proposeData(ctx context.Context, data []byte, awaitsApply bool) (result any, err error) {
+// ProposeWithOptions is Propose with options.
+func (n *Node) ProposeWithOptions(ctx context.Context, data []byte, options ProposalOptions) (result any, err error) {
 	defer func() {
-		if err != nil {
+		// The caller repeats most requests that lack disk credit.
+		if _, isRefusal := errors.AsType[*capacity.Refusal](err); err != nil && !isRefusal {
 			n.metrics.proposalsFailed.Inc()
 		}
 	}()
@@ -73,7 +80,7 @@ func (n *Node) proposeData(ctx context.Context, data []byte, awaitsApply bool) (
 		return nil, err
 	}
 	proposal := n.proposals.Get().(*protocol.Proposal)
-	proposal.Data, proposal.AwaitsApply = data, awaitsApply
+	proposal.Data, proposal.AwaitsApply, proposal.Charge = data, options.AwaitsApply, options.Charge
 	n.entryPacer.recordRequest(time.Now())
 	err = n.core.Propose(proposal)
 	n.unlock()

@@ -1,6 +1,7 @@
 package space
 
 import (
+	"context"
 	"log/slog"
 	"syscall"
 	"testing"
@@ -90,7 +91,7 @@ func (f allocatingFile) WriteAt(data []byte, _ int64) (int, error) {
 }
 
 func (d *Disk) setDeletionSizes(sizes mvcc.DeletionSizes) {
-	d.measureDeletionSizes(func() (mvcc.DeletionSizes, error) { return sizes, nil })
+	d.measureDeletionSizes(context.Background(), &laggingNode{sizes: sizes})
 }
 
 // openAllocatingDisk returns a Disk whose writes fail once they have waited for a minute.

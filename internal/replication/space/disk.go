@@ -2,6 +2,7 @@
 package space
 
 import (
+	"context"
 	"fmt"
 	"log/slog"
 	"sync"
@@ -43,13 +44,16 @@ type Disk struct {
 	mutex sync.Mutex
 	space consensus.DiskSpace
 	sizes mvcc.DeletionSizes
+	// deletedBytes is by how much sizes has fallen since the compaction revision became compactedRevision.
+	deletedBytes      int64
+	compactedRevision mvcc.Revision
 }
 
 // diskUsage is one measurement of a Disk.
 type diskUsage struct {
-	space       consensus.DiskSpace
-	sizes       mvcc.DeletionSizes
-	usableBytes int64
+	space                     consensus.DiskSpace
+	sizes                     mvcc.DeletionSizes
+	usableBytes, deletedBytes int64
 	// growthBytes is the part of usableBytes above the reserve's target and the margin. It can be negative.
 	growthBytes int64
 }
@@ -86,7 +90,7 @@ func (d *Disk) measureUsage() diskUsage {
 	if err != nil && !diskio.IsDiskFull(err) {
 		d.warning.Do(func() { d.logger.Warn("could not maintain the disk reserve", "error", err) })
 	}
-	usage := diskUsage{sizes: d.sizes, usableBytes: usableBytes, growthBytes: usableBytes - targetBytes - d.limits.marginBytes}
+	usage := diskUsage{sizes: d.sizes, deletedBytes: d.deletedBytes, usableBytes: usableBytes, growthBytes: usableBytes - targetBytes - d.limits.marginBytes}
 	if usage.space = d.limits.getNextSpace(d.space, usage); usage.space != d.space {
 		d.space = usage.space
 		d.logChange(usage)
@@ -106,14 +110,19 @@ func (d *Disk) logChange(usage diskUsage) {
 }
 
 // measureDeletionSizes sizes the reserve for the expiry of all leases, and for deleting a part of the other keys.
-func (d *Disk) measureDeletionSizes(measureSizes func() (mvcc.DeletionSizes, error)) {
+func (d *Disk) measureDeletionSizes(ctx context.Context, store Store) {
 	includedBytes := d.unmeasuredBytes.Load()
-	sizes, err := measureSizes()
+	_, compacted := store.GetRevisions()
+	sizes, err := store.MeasureDeletionSizes(ctx)
 	if err != nil {
 		return // The next call repeats the measurement.
 	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
+	d.deletedBytes += max(d.sizes.LeasedBytes+d.sizes.UnleasedBytes-sizes.LeasedBytes-sizes.UnleasedBytes, 0)
+	if compacted != d.compactedRevision {
+		d.deletedBytes, d.compactedRevision = 0, compacted
+	}
 	d.sizes = sizes
 	d.unmeasuredBytes.Add(-includedBytes)
 }
@@ -152,16 +161,4 @@ func (d *Disk) GetWorkingSpaceBytes() int64 {
 		return max(usage.growthBytes-d.limits.marginBytes, d.limits.stepBytes)
 	}
 	return max(usage.usableBytes-d.limits.logBytes, 0) * 3 / 4
-}
-
-// getDeletionCapacity leaves the margin for the rows that are not flushed yet, and for the compaction that follows.
-// The leased keys need only the second half of it, because their sum is known in advance.
-func (d *Disk) getDeletionCapacity() deletionCapacity {
-	usage := d.measureUsage()
-	capacity := deletionCapacity{SharedBytes: usage.usableBytes - d.limits.marginBytes, IsDiskExhausted: usage.space == consensus.DiskSpaceExhausted}
-	if leasedBytes := usage.sizes.LeasedBytes; leasedBytes <= usage.usableBytes-d.limits.resumeBytes {
-		capacity.SharedBytes, capacity.LeasedBytes = capacity.SharedBytes-leasedBytes, leasedBytes
-	}
-	capacity.SharedBytes = max(capacity.SharedBytes, 0)
-	return capacity
 }

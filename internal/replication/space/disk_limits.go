@@ -18,6 +18,8 @@ type diskLimits struct {
 	logBytes int64
 	// The member stops accepting entries below exhaustedBytes of usable space, where no step fits, and resumes at resumeBytes.
 	exhaustedBytes, resumeBytes int64
+	// allowanceBytes of tombstones are admitted between two compactions even without space, so that small steps can free any disk.
+	allowanceBytes int64
 }
 
 func deriveDiskLimits(fileSystemBytes uint64) diskLimits {
@@ -26,7 +28,7 @@ func deriveDiskLimits(fileSystemBytes uint64) diskLimits {
 	return diskLimits{
 		baseReserveBytes: int64(min(fileSystemBytes/3, 256<<20)), reserveFileBytes: scaleSize(4),
 		stepBytes: scaleSize(64), marginBytes: scaleSize(256),
-		logBytes: scaleSize(32), exhaustedBytes: scaleSize(96), resumeBytes: scaleSize(128),
+		logBytes: scaleSize(32), exhaustedBytes: scaleSize(96), resumeBytes: scaleSize(128), allowanceBytes: scaleSize(4),
 	}
 }
 

@@ -12,8 +12,10 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"levee.example/levee/internal/base/wait"
+	"levee.example/levee/internal/replication/capacity"
 	"levee.example/levee/internal/replication/consensus"
 	"levee.example/levee/internal/resource/budget"
+	"levee.example/levee/internal/storage/mvcc"
 )
 
 const (
@@ -26,20 +28,27 @@ const (
 // Node is the part of consensus.Node that a Monitor uses.
 type Node interface {
 	GetHeader() (clusterID uint64, id consensus.NodeID, term uint64)
-	ReportDiskSpace(space consensus.DiskSpace, freeBytes int64) (voterUsingReserve consensus.NodeID)
+	ReportDiskSpace(space consensus.DiskSpace, credit capacity.Credit) (voterUsingReserve consensus.NodeID)
 	DeleteUnneededSegments() error
 	WaitLinearizable(context.Context) error
 	ConfirmLeadership(ctx context.Context, term uint64) error
 }
 
+// Store is the part of mvcc.Store that a Monitor uses.
+type Store interface {
+	GetAppliedState() mvcc.AppliedState
+	GetRevisions() (current, compacted mvcc.Revision)
+	MeasureDataSizeBytes(context.Context) (int64, error)
+	MeasureDeletionSizes(context.Context) (mvcc.DeletionSizes, error)
+}
+
 // Options configures a Monitor. Only QuotaBytes, CheckIndexCapacity and Registerer may be zero.
 type Options struct {
-	Node Node
-	Disk *Disk
-	// QuotaBytes limits MeasureDataBytes if it is positive.
+	Node  Node
+	Disk  *Disk
+	Store Store
+	// QuotaBytes limits Store.MeasureDataSizeBytes if it is positive.
 	QuotaBytes int64
-	// MeasureDataBytes returns the size of the uncompacted versions, as of the last applied entry.
-	MeasureDataBytes func(context.Context) (int64, error)
 	// CheckIndexCapacity fails while this member has no memory for a larger index.
 	CheckIndexCapacity func() error
 	Registerer         prometheus.Registerer
@@ -116,7 +125,7 @@ func (m *Monitor) checkQuota(ctx context.Context, sizeBytes int64) (fullMember c
 func (m *Monitor) resetQuotaBalance(ctx context.Context, sizeBytes int64) (isWithinQuota bool, err error) {
 	balanceBytes := int64(math.MaxInt64)
 	if m.options.QuotaBytes > 0 {
-		dataBytes, err := m.options.MeasureDataBytes(ctx)
+		dataBytes, err := m.options.Store.MeasureDataSizeBytes(ctx)
 		if err != nil {
 			return false, err
 		}
@@ -134,6 +143,12 @@ func (m *Monitor) Run(ctx context.Context, raiseAlarm func(ctx context.Context, 
 	var diskChecks sync.WaitGroup
 	defer diskChecks.Wait()
 	diskChecks.Go(func() { m.runDiskChecks(ctx, alarmSignal) })
+	// This measurement takes seconds after a large write.
+	diskChecks.Go(func() {
+		for interval := time.Duration(0); wait.SleepFor(ctx, interval) == nil; interval = checkInterval {
+			m.options.Disk.measureDeletionSizes(ctx, m.options.Store)
+		}
+	})
 	ticker := time.NewTicker(checkInterval)
 	defer ticker.Stop()
 	for {
@@ -160,9 +175,9 @@ func (m *Monitor) runDiskChecks(ctx context.Context, alarmSignal wait.Signal) {
 		if m.options.Disk.IsNearlyFull() {
 			_ = m.options.Node.DeleteUnneededSegments() // The node stops itself after an error.
 		}
+		appliedIndex := m.options.Store.GetAppliedState().Index
 		usage := m.options.Disk.measureUsage()
-		// Zero would mean to the leader that no reserve is in use.
-		voter := m.options.Node.ReportDiskSpace(usage.space, max(usage.usableBytes-m.options.Disk.limits.exhaustedBytes, 1))
+		voter := m.options.Node.ReportDiskSpace(usage.space, m.options.Disk.limits.getCredit(usage, appliedIndex))
 		m.voterUsingReserve.Store(uint64(voter))
 		m.diskSpace.Store(uint32(usage.space))
 		if voter != 0 {

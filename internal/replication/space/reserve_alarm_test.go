@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"levee.example/levee/internal/replication/capacity"
 	"levee.example/levee/internal/replication/consensus"
 	"levee.example/levee/internal/resource/budget"
 )
@@ -20,8 +21,8 @@ type lowSpaceLeader struct {
 	reportedBytes     int64
 }
 
-func (n *lowSpaceLeader) ReportDiskSpace(space consensus.DiskSpace, freeBytes int64) consensus.NodeID {
-	n.reportedSpace, n.reportedBytes = space, freeBytes
+func (n *lowSpaceLeader) ReportDiskSpace(space consensus.DiskSpace, credit capacity.Credit) consensus.NodeID {
+	n.reportedSpace, n.reportedBytes = space, credit.ReserveBytes
 	return testMemberID
 }
 
@@ -40,7 +41,7 @@ func TestReportedReserveExcludesTheExhaustionThreshold(t *testing.T) {
 			disk, fs := openTestDisk(t)
 			fs.freeMebibytes = freeMebibytes
 			node := &lowSpaceLeader{}
-			runMonitorForOneSecond(t, NewMonitor(Options{Node: node, Disk: disk}))
+			runMonitorForOneSecond(t, NewMonitor(Options{Node: node, Disk: disk, Store: node}))
 			require.Equal(t, consensus.DiskSpaceLow, node.reportedSpace)
 			require.Equal(t, expectedBytes, node.reportedBytes)
 		})
@@ -51,7 +52,7 @@ func TestOnlyAConfirmedLeaderRaisesTheDiskAlarm(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		disk, _ := openTestDisk(t)
 		node := &lowSpaceLeader{confirmationError: consensus.ErrLeaderChanged}
-		monitor := NewMonitor(Options{Node: node, Disk: disk})
+		monitor := NewMonitor(Options{Node: node, Disk: disk, Store: node})
 		require.Zero(t, runMonitorForOneSecond(t, monitor))
 		fullMember, err := monitor.ReserveBytes(t.Context(), 1)
 		require.ErrorIs(t, err, budget.ErrExhausted)

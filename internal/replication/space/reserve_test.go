@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"levee.example/levee/internal/base/diskio"
+	"levee.example/levee/internal/replication/capacity"
 	"levee.example/levee/internal/replication/consensus"
 	"levee.example/levee/internal/storage/mvcc"
 	"levee.example/levee/internal/storage/raftlog"
@@ -46,10 +47,10 @@ func TestDeletionsFitAfterAnotherProgramHasFilledTheDisk(t *testing.T) {
 			fs.fillDisk()
 			require.Equal(t, consensus.DiskSpaceLow, disk.measureUsage().space)
 		}
-		capacity := disk.getDeletionCapacity()
-		require.Equal(t, sizes.LeasedBytes, capacity.LeasedBytes)
-		require.Greater(t, capacity.SharedBytes, sizes.UnleasedBytes/10)
-		require.Greater(t, flushUntilFull(t, disk, fs), capacity.LeasedBytes+capacity.SharedBytes)
+		credit := disk.measureCredit()
+		require.Greater(t, credit[capacity.UnleasedDeletion], sizes.UnleasedBytes/10)
+		require.Greater(t, credit[capacity.LeasedDeletion], sizes.LeasedBytes+credit[capacity.UnleasedDeletion])
+		require.Greater(t, flushUntilFull(t, disk, fs), credit[capacity.LeasedDeletion])
 		require.Equal(t, consensus.DiskSpaceExhausted, disk.measureUsage().space)
 		fs.limitBytes += 2 << 30
 		require.Equal(t, consensus.DiskSpaceAvailable, disk.measureUsage().space)

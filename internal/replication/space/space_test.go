@@ -14,7 +14,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"levee.example/levee/internal/base/diskio"
+	"levee.example/levee/internal/replication/capacity"
 	"levee.example/levee/internal/replication/consensus"
+	"levee.example/levee/internal/storage/mvcc"
 )
 
 const testMemberID consensus.NodeID = 7
@@ -71,14 +73,28 @@ func TestRequiredWriteWaitsForSpaceUntilTheMemberStops(t *testing.T) {
 	})
 }
 
-// laggingNode has appliedBytes of data until WaitLinearizable, and committedBytes afterwards.
-type laggingNode struct{ appliedBytes, committedBytes int64 }
+// laggingNode is also its Store. It has appliedBytes of data until WaitLinearizable, and committedBytes afterwards.
+type laggingNode struct {
+	appliedBytes, committedBytes int64
+	sizes                        mvcc.DeletionSizes
+	compacted                    mvcc.Revision
+}
 
-func (n *laggingNode) GetHeader() (uint64, consensus.NodeID, uint64)               { return 1, testMemberID, 1 }
-func (n *laggingNode) ReportDiskSpace(consensus.DiskSpace, int64) consensus.NodeID { return 0 }
-func (n *laggingNode) DeleteUnneededSegments() error                               { return nil }
-func (n *laggingNode) ConfirmLeadership(context.Context, uint64) error             { return nil }
-func (n *laggingNode) measureDataBytes(context.Context) (int64, error)             { return n.appliedBytes, nil }
+func (n *laggingNode) GetHeader() (uint64, consensus.NodeID, uint64) { return 1, testMemberID, 1 }
+func (n *laggingNode) ReportDiskSpace(consensus.DiskSpace, capacity.Credit) consensus.NodeID {
+	return 0
+}
+func (n *laggingNode) DeleteUnneededSegments() error                    { return nil }
+func (n *laggingNode) ConfirmLeadership(context.Context, uint64) error  { return nil }
+func (n *laggingNode) GetAppliedState() mvcc.AppliedState               { return mvcc.AppliedState{} }
+func (n *laggingNode) GetRevisions() (current, compacted mvcc.Revision) { return 100, n.compacted }
+func (n *laggingNode) MeasureDeletionSizes(context.Context) (mvcc.DeletionSizes, error) {
+	return n.sizes, nil
+}
+
+func (n *laggingNode) MeasureDataSizeBytes(context.Context) (int64, error) {
+	return n.appliedBytes, nil
+}
 
 func (n *laggingNode) WaitLinearizable(context.Context) error {
 	n.appliedBytes = n.committedBytes
@@ -90,7 +106,7 @@ func TestOnlyCurrentDataRaisesTheQuotaAlarm(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			disk, _ := openTestDisk(t)
 			node := &laggingNode{appliedBytes: 300, committedBytes: committedBytes}
-			monitor := NewMonitor(Options{Node: node, Disk: disk, QuotaBytes: 200, MeasureDataBytes: node.measureDataBytes})
+			monitor := NewMonitor(Options{Node: node, Disk: disk, QuotaBytes: 200, Store: node})
 			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 			defer cancel()
 			var actual consensus.NodeID

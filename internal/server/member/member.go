@@ -223,15 +223,14 @@ func (m *Member) startConsensus(applier *apply.Applier) (err error) {
 func (m *Member) startServices(applier *apply.Applier, timers *lease.Timers) (*api.Server, error) {
 	settings, plan, store := m.settings, m.plan, m.storage.store
 	spaceMonitor := space.NewMonitor(space.Options{
-		Node: m.node, Disk: m.storage.disk, QuotaBytes: int64(settings.QuotaBytes), MeasureDataBytes: store.MeasureDataSizeBytes, Registerer: m.registry,
+		Node: m.node, Disk: m.storage.disk, QuotaBytes: int64(settings.QuotaBytes), Store: store, Registerer: m.registry,
 		CheckIndexCapacity: store.CheckIndexCapacity,
 	})
 	leaderCalls := newLeaderCallRouter(m.node)
-	deletions := space.NewDeletionLimit(leaderCalls.getServiceNode(capacityService), store, m.storage.disk)
-	m.startTask(deletions.Run)
+	leaderCalls.getServiceNode(capacityService).HandleLeaderCalls(m.storage.disk.HandleCapacityCall)
 	executor := execute.NewExecutor(execute.Options{
 		Node: m.node, Applier: applier, Store: store, Scheduler: m.scheduler, MaxKeyBytes: int(settings.MaxKeyBytes),
-		Space: spaceMonitor, Deletions: deletions, Logger: m.logger,
+		Space: spaceMonitor, Logger: m.logger,
 		GetSmallestBudgetBytes: m.node.GetSmallestBudgetBytes,
 	})
 	m.startTask(func(ctx context.Context) { spaceMonitor.Run(ctx, executor.RaiseSpaceAlarm) })

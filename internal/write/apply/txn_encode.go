@@ -19,6 +19,8 @@ type TxnSummary struct {
 	LargestPutKeyBytes int
 	UnboundedReads     []UnboundedRead
 	DeletedRanges      []mvcc.KeyRange
+	// PutIndexBytes bounds the index rows of the Puts, and those of their later deletion.
+	PutIndexBytes int64
 	// maxEncodedSizeBytes is an upper bound for the size of the command.
 	maxEncodedSizeBytes int
 }
@@ -45,6 +47,7 @@ func (s *TxnSummary) addTxn(request *pb.TxnRequest) {
 			switch typed := operation.Request.(type) {
 			case *pb.RequestOp_RequestPut:
 				s.HasPut, s.LargestPutKeyBytes = true, max(s.LargestPutKeyBytes, len(typed.RequestPut.Key))
+				s.PutIndexBytes += 2 * mvcc.GetDeletionSizeBytes(typed.RequestPut.Key, mvcc.LeaseID(typed.RequestPut.Lease))
 				s.maxEncodedSizeBytes += len(typed.RequestPut.Key) + mvcc.GetMaxEncodedValueSizeBytes(len(typed.RequestPut.Value))
 			case *pb.RequestOp_RequestDeleteRange:
 				s.HasDelete = true

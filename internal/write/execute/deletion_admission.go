@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
 	"levee.example/levee/internal/resource/admission"
 	"levee.example/levee/internal/resource/budget"
@@ -15,65 +14,46 @@ import (
 // measuredKeysPerStep keeps one step of a measurement as short as a point read.
 const measuredKeysPerStep = 1024
 
-// DeletionLimit decides whether the cluster has room for the tombstones of a command. See space.DeletionLimit.
-type DeletionLimit interface {
-	AdmitDeletion(ctx context.Context, hasRange bool, measureSizes func() (mvcc.DeletionSizes, error)) (release func(), err error)
-}
-
-type noDeletionLimit struct{}
-
-func (noDeletionLimit) AdmitDeletion(context.Context, bool, func() (mvcc.DeletionSizes, error)) (func(), error) {
-	return func() {}, nil
-}
-
-// admitRangeDeletion admits the deletion of the keys in ranges, which it sorts.
-func (e *Executor) admitRangeDeletion(ctx context.Context, client budget.ClientID, ranges []mvcc.KeyRange) (release func(), err error) {
-	if len(ranges) == 0 {
-		return func() {}, nil
+// measureRangeDeletion measures the keys in ranges, which it sorts.
+func (e *Executor) measureRangeDeletion(ctx context.Context, client budget.ClientID, ranges []mvcc.KeyRange) (sizes mvcc.DeletionSizes, err error) {
+	// A member that is behind would miss keys.
+	if err := e.node.WaitLinearizable(ctx); err != nil {
+		return sizes, convertMeasurementError(err)
 	}
-	hasRange := slices.ContainsFunc(ranges, func(r mvcc.KeyRange) bool { return !r.IsSingleKey() })
-	return e.deletions.AdmitDeletion(ctx, hasRange, func() (sizes mvcc.DeletionSizes, err error) {
-		// A member that is behind would miss keys.
-		if err := e.node.WaitLinearizable(ctx); err != nil {
-			return sizes, convertMeasurementError(err)
-		}
-		for _, remaining := range mvcc.MergeRanges(ranges) {
-			for remaining.Start != nil && err == nil {
-				err = e.scheduler.RunStep(ctx, admission.GetShortReadClass(!remaining.IsSingleKey()), client, func() (err error) {
-					revision, _ := e.store.GetRevisions()
-					_, remaining.Start, err = e.store.VisitVersionsInStep(remaining, mvcc.AtRevision(revision), measuredKeysPerStep, func(version *mvcc.Version) bool {
-						sizes.AddKey(version.Key, version.Lease)
-						return true
-					})
-					return err
+	for _, remaining := range mvcc.MergeRanges(ranges) {
+		for remaining.Start != nil && err == nil {
+			err = e.scheduler.RunStep(ctx, admission.GetShortReadClass(!remaining.IsSingleKey()), client, func() (err error) {
+				revision, _ := e.store.GetRevisions()
+				_, remaining.Start, err = e.store.VisitVersionsInStep(remaining, mvcc.AtRevision(revision), measuredKeysPerStep, func(version *mvcc.Version) bool {
+					sizes.AddKey(version.Key, version.Lease)
+					return true
 				})
-			}
+				return err
+			})
 		}
-		return sizes, convertMeasurementError(err)
-	})
+	}
+	return sizes, convertMeasurementError(err)
 }
 
-// admitLeaseDeletion admits the deletion of the keys of grants.
-func (e *Executor) admitLeaseDeletion(ctx context.Context, grants []lease.Grant) (release func(), err error) {
-	return e.deletions.AdmitDeletion(ctx, false, func() (sizes mvcc.DeletionSizes, err error) {
-		err = e.node.WaitLinearizable(ctx)
-		for _, grant := range grants {
-			for nextKey := []byte{}; nextKey != nil && err == nil; {
-				err = e.scheduler.RunStep(ctx, admission.PointRead, admission.NoClient, func() error {
-					fromKey, keyCount := nextKey, 0
-					nextKey = nil
-					return e.store.VisitLeaseKeys(grant.ID, fromKey, func(key []byte) bool {
-						sizes.AddKey(key, grant.ID)
-						if keyCount++; keyCount == measuredKeysPerStep {
-							nextKey = mvcc.GetSuccessorKey(key)
-						}
-						return nextKey == nil
-					})
+// measureLeaseDeletion measures the keys of grants.
+func (e *Executor) measureLeaseDeletion(ctx context.Context, grants []lease.Grant) (sizes mvcc.DeletionSizes, err error) {
+	err = e.node.WaitLinearizable(ctx)
+	for _, grant := range grants {
+		for nextKey := []byte{}; nextKey != nil && err == nil; {
+			err = e.scheduler.RunStep(ctx, admission.PointRead, admission.NoClient, func() error {
+				fromKey, keyCount := nextKey, 0
+				nextKey = nil
+				return e.store.VisitLeaseKeys(grant.ID, fromKey, func(key []byte) bool {
+					sizes.AddKey(key, grant.ID)
+					if keyCount++; keyCount == measuredKeysPerStep {
+						nextKey = mvcc.GetSuccessorKey(key)
+					}
+					return nextKey == nil
 				})
-			}
+			})
 		}
-		return sizes, convertMeasurementError(err)
-	})
+	}
+	return sizes, convertMeasurementError(err)
 }
 
 // convertMeasurementError turns an interrupted measurement into a retryable refusal, because nothing was proposed.

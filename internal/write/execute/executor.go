@@ -24,8 +24,7 @@ import (
 
 // Node is the part of consensus.Node that the Executor uses.
 type Node interface {
-	Propose(ctx context.Context, data []byte) (result any, err error)
-	ProposeAndAwaitApply(ctx context.Context, data []byte) (result any, err error)
+	ProposeWithOptions(ctx context.Context, data []byte, options consensus.ProposalOptions) (result any, err error)
 	VisitUnappliedRequests(ctx context.Context, term uint64, visit func(data []byte)) error
 	WaitLinearizable(ctx context.Context) error
 	GetHeader() (clusterID uint64, id consensus.NodeID, term uint64)
@@ -51,20 +50,17 @@ type Options struct {
 	// GetSmallestBudgetBytes returns the lowest memory budget of any member. If it is nil, only Store limits the keys.
 	GetSmallestBudgetBytes func() int64
 	// Space is nil if nothing limits the data.
-	Space SpaceLimit
-	// Deletions is nil if nothing limits the tombstones.
-	Deletions DeletionLimit
-	Logger    *slog.Logger
+	Space  SpaceLimit
+	Logger *slog.Logger
 }
 
 // Executor runs the requests that this member receives. It is safe for concurrent use.
 type Executor struct {
-	node      Node
-	applier   *apply.Applier
-	store     *mvcc.Store
-	space     SpaceLimit
-	deletions DeletionLimit
-	logger    *slog.Logger
+	node    Node
+	applier *apply.Applier
+	store   *mvcc.Store
+	space   SpaceLimit
+	logger  *slog.Logger
 
 	getSmallestBudgetBytes func() int64
 	maxKeyBytes            int
@@ -79,12 +75,11 @@ type Executor struct {
 func NewExecutor(options Options) *Executor {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	return &Executor{
-		node:      options.Node,
-		applier:   options.Applier,
-		store:     options.Store,
-		space:     options.Space,
-		deletions: cmp.Or[DeletionLimit](options.Deletions, noDeletionLimit{}),
-		logger:    options.Logger,
+		node:    options.Node,
+		applier: options.Applier,
+		store:   options.Store,
+		space:   options.Space,
+		logger:  options.Logger,
 
 		getSmallestBudgetBytes: options.GetSmallestBudgetBytes,
 		maxKeyBytes:            cmp.Or(options.MaxKeyBytes, DefaultMaxKeyBytes),
@@ -138,7 +133,11 @@ func (e *Executor) Compact(ctx context.Context, revision mvcc.Revision, isPhysic
 
 // proposeCommand commits command with the permit of ctx, and returns its result or its rejection.
 func proposeCommand[Result any](ctx context.Context, node Node, command []byte) (Result, error) {
-	return convertResult[Result](node.Propose(ctx, apply.AddPermit(command, auth.GetPermit(ctx))))
+	return proposeWithOptions[Result](ctx, node, command, consensus.ProposalOptions{})
+}
+
+func proposeWithOptions[Result any](ctx context.Context, node Node, command []byte, options consensus.ProposalOptions) (Result, error) {
+	return convertResult[Result](node.ProposeWithOptions(ctx, apply.AddPermit(command, auth.GetPermit(ctx)), options))
 }
 
 func convertResult[Result any](applied any, err error) (result Result, _ error) {

@@ -7,7 +7,8 @@ import (
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
-	"levee.example/levee/internal/auth"
+	"levee.example/levee/internal/replication/capacity"
+	"levee.example/levee/internal/replication/consensus"
 	"levee.example/levee/internal/storage/mvcc"
 	"levee.example/levee/internal/write/apply"
 	"levee.example/levee/internal/write/lease"
@@ -32,18 +33,20 @@ func (e *Executor) GrantLease(ctx context.Context, id mvcc.LeaseID, ttlSeconds i
 // revision of its own. It fails with lease.ErrStaleTerm unless the command is
 // appended to the log in term.
 func (e *Executor) RemoveLeases(ctx context.Context, term uint64, grants []lease.Grant) (revision mvcc.Revision, removedCount int, err error) {
-	release, err := e.admitLeaseDeletion(ctx, grants)
+	var result apply.CommandResult
+	command := apply.EncodeRemoveLeasesCommand(term, grants)
+	measureDeletion := func() (mvcc.DeletionSizes, error) { return e.measureLeaseDeletion(ctx, grants) }
+	err = e.chargeAndPropose(ctx, capacity.Amounts{capacity.UnmeasuredDeletion: int64(len(command))}, measureDeletion, func(charge capacity.Amounts) (err error) {
+		// clientv3 repeats a revoke after a timeout, and would report that the lease was not found.
+		result, err = proposeWithOptions[apply.CommandResult](ctx, e.node, command, consensus.ProposalOptions{Charge: charge, AwaitsApply: true})
+		return err
+	})
 	if errors.Is(err, mvcc.ErrDeletionTooLarge) && len(grants) > 1 {
 		// A lease that does not fit must not keep the others from expiring.
 		_, firstCount, firstError := e.RemoveLeases(ctx, term, grants[:len(grants)/2])
 		revision, removedCount, err = e.RemoveLeases(ctx, term, grants[len(grants)/2:])
 		return revision, firstCount + removedCount, cmp.Or(firstError, err)
-	} else if err != nil {
-		return 0, 0, err
 	}
-	defer release()
-	// clientv3 repeats a revoke after a timeout, and would report that the lease was not found.
-	result, err := convertResult[apply.CommandResult](e.node.ProposeAndAwaitApply(ctx, apply.AddPermit(apply.EncodeRemoveLeasesCommand(term, grants), auth.GetPermit(ctx))))
 	return result.Revision, result.AffectedCount, err
 }
 

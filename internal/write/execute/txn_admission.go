@@ -9,6 +9,8 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"levee.example/levee/internal/replication/capacity"
+	"levee.example/levee/internal/replication/consensus"
 	"levee.example/levee/internal/resource/admission"
 	"levee.example/levee/internal/resource/budget"
 	"levee.example/levee/internal/storage/mvcc"
@@ -43,12 +45,13 @@ func (e *Executor) proposeTxn(ctx context.Context, client budget.ClientID, comma
 			defer release()
 			proposalContext = context.WithoutCancel(proposalContext)
 		}
-		release, err := e.admitRangeDeletion(ctx, client, summary.DeletedRanges)
-		if err != nil {
-			return nil, err
-		}
-		defer release()
-		return proposeCommand[*apply.TxnResult](proposalContext, e.node, command)
+		var result *apply.TxnResult
+		measureDeletion := func() (mvcc.DeletionSizes, error) { return e.measureRangeDeletion(ctx, client, summary.DeletedRanges) }
+		err := e.chargeAndPropose(ctx, getTxnCharge(command, summary), measureDeletion, func(charge capacity.Amounts) (err error) {
+			result, err = proposeWithOptions[*apply.TxnResult](proposalContext, e.node, command, consensus.ProposalOptions{Charge: charge})
+			return err
+		})
+		return result, err
 	}
 	if costBytes <= maxExemptCostBytes {
 		return admitAndPropose(ctx)
@@ -70,6 +73,16 @@ func (e *Executor) proposeTxn(ctx context.Context, client budget.ClientID, comma
 	}
 	// Cancellation does not remove a command from the log, so it must not release the capacity.
 	return admitAndPropose(context.WithoutCancel(ctx))
+}
+
+func getTxnCharge(command []byte, summary *apply.TxnSummary) (charge capacity.Amounts) {
+	if summary.HasPut {
+		charge[capacity.Put] = int64(len(command)) + summary.PutIndexBytes
+	}
+	if summary.HasDelete {
+		charge[capacity.UnmeasuredDeletion] = int64(len(command))
+	}
+	return charge
 }
 
 func (e *Executor) estimateCostBytes(ctx context.Context, client budget.ClientID, reads []apply.UnboundedRead) (int64, error) {

@@ -12,6 +12,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"golang.org/x/sync/errgroup"
 
+	"levee.example/levee/internal/replication/consensus"
 	"levee.example/levee/internal/resource/budget"
 	"levee.example/levee/internal/write/apply"
 	"levee.example/levee/internal/write/apply/applytest"
@@ -28,7 +29,7 @@ type blockingNode struct {
 	calls            errgroup.Group
 }
 
-func (n *blockingNode) Propose(ctx context.Context, command []byte) (any, error) {
+func (n *blockingNode) ProposeWithOptions(ctx context.Context, command []byte, _ consensus.ProposalOptions) (any, error) {
 	if n.proposalCount.Add(1) <= n.blockedCount {
 		n.blocked <- struct{}{}
 		select {

@@ -36,8 +36,6 @@ type catchUpState struct {
 	// nextSnapshotAt delays a snapshot while the previous one is installed, or after a failure.
 	nextSnapshotAt       int64
 	snapshotFailureCount int
-	// baselineReserveBytes is the highest result of getSmallestReserveBytes while isBlockedBySnapshot is true.
-	baselineReserveBytes int64
 	// unreadableIndex is an entry that the follower needs and this member's disk cannot return, or zero.
 	unreadableIndex uint64
 	largeEntry      largeEntrySends
@@ -182,15 +180,6 @@ func (c *Core) startSnapshot(id NodeID, progress tracker.Progress, reason string
 	c.getPeer(id).isSendingSnapshot = true
 	c.retention.holds[id] = retentionHold{ID: id, FirstIndex: c.applied.Index + 1, FollowsSnapshot: true}
 	c.host.StartSnapshot(id, c.term)
-}
-
-// isBlockedBySnapshot reports whether the member needs a snapshot, and the last one has failed, as when it does not fit.
-func (c *Core) isBlockedBySnapshot(id NodeID) bool {
-	if c.leading.getFollower(id).catchUp.snapshotFailureCount == 0 {
-		return false
-	}
-	progress, _ := c.getProgress(id)
-	return progress.Next < c.getFirstReplicableIndex()
 }
 
 func (c *Core) listSnapshotReceivers() []NodeID {

@@ -237,7 +237,7 @@ func (c *Core) sendStatus() {
 	}
 	status := followerStatus{Term: c.term, AppliedIndex: c.applied.Index, IsVerified: c.recovery.isVerified, IsRelayed: c.relay.source != 0, DiskSpace: c.diskSpace}
 	status.MaxFormat, status.Epoch = c.MaxFormat, c.recovery.epoch
-	status.ReserveBytes = c.getReportedReserveBytes()
+	status.Credit = c.diskCredit
 	if c.leading == nil {
 		status.Suspension = c.suspension.arbiter.GetReport()
 	}
@@ -256,7 +256,7 @@ func (c *Core) handleFollowerStatus(from NodeID, status followerStatus) {
 	process.isVerified = process.isVerified || status.IsVerified
 	process.appliedIndex = max(process.appliedIndex, status.AppliedIndex)
 	process.maxFormat = status.MaxFormat
-	c.leading.getFollower(from).diskSpace = diskSpaceReport{space: status.DiskSpace, receivedAt: c.now, reserveBytes: status.ReserveBytes}
+	c.recordDiskReport(from, status)
 	c.suspension.arbiter.SetReport(from, status.Suspension, c.now)
 	c.updateSuspension()
 	c.assignRelay(from, status)

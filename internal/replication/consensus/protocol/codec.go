@@ -42,6 +42,11 @@ func (e *Encoder) Encode(message Message) []Piece {
 		e.appendUint64s(message.AfterIndex, message.MaxSizeBytes)
 	case forward:
 		e.appendUint64s(message.Term)
+		if message.getKind() == kindChargedForward {
+			for _, sizeBytes := range message.Charge {
+				e.appendUint64s(uint64(sizeBytes))
+			}
+		}
 		e.appendPayload(message.Batch)
 	case healthProbe:
 		e.appendUint64s(uint64(message.SentAt))
@@ -119,6 +124,13 @@ func DecodeMessage(data []byte) (Message, error) {
 		reader.readRemainder()
 	case kindHealthReport:
 		message = decodeJSON[healthReport](&reader)
+	case kindChargedForward:
+		charged := forward{Term: reader.readUint64()}
+		for class := range charged.Charge {
+			charged.Charge[class] = int64(reader.readUint64())
+		}
+		charged.Batch = reader.readRemainder()
+		message = charged
 	case kindReadRequest:
 		message = readRequest{ID: reader.readUint64()}
 	case kindReadResponse:

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"levee.example/levee/internal/base/version"
+	"levee.example/levee/internal/replication/capacity"
 	"levee.example/levee/internal/replication/consensus/membership"
 	"levee.example/levee/internal/storage/raftlog"
 )
@@ -40,7 +41,8 @@ func newSampleAppend() raftMessage {
 func listSampleMessages() []Message {
 	entry := raftlog.EntryID{Index: 1 << 63, Term: 2}
 	return []Message{
-		forward{Term: 1, Batch: newSampleBatch()}, forwardRefusal{1, 2}, readRequest{1}, readResponse{1, 2},
+		forward{Term: 1, Batch: newSampleBatch()}, forwardRefusal{1, 2, &capacity.Limits{FullVoter: 3}},
+		forward{Term: 1, Batch: newSampleBatch(), Charge: capacity.Amounts{1, 2, 3, 4}}, readRequest{1}, readResponse{1, 2},
 		followerStatus{Term: 1, AppliedIndex: 2, IsVerified: true, Attributes: &membership.Member{Name: "name"}},
 		retentionNotice{Term: 1, Holds: []retentionHold{{ID: 1, FirstIndex: 2, FollowsSnapshot: true}}},
 		changeRequest{Term: 1, Change: newAddChange(1, true)}, changeRefusal{RequestID: 1, Error: *NewRemoteError(ErrTimeout)},

@@ -4,8 +4,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"levee.example/levee/internal/tools/expectedfailure"
 )
 
 // runScenario requires that run passes with several seeds.
@@ -14,63 +12,6 @@ func runScenario(t *testing.T, founderCount int, run func(*simulation, []*machin
 	for seed := range uint64(scenarioSeedCount) {
 		require.NoError(t, scenario{founderCount: founderCount, run: run}.simulate(*firstSeed+seed, ruleNone))
 	}
-}
-
-// runOpenBugScenario requires that run violates a check whose message matches failurePattern.
-func runOpenBugScenario(t *testing.T, failurePattern string, founderCount int, run func(*simulation, []*machine)) {
-	t.Helper()
-	expectedfailure.Run(t, failurePattern, func(t *testing.T) {
-		require.NoError(t, scenario{founderCount: founderCount, run: run}.simulate(*firstSeed, ruleNone))
-	})
-}
-
-// updateMatchStall exempts the receiver of a first snapshot even if the transfer makes no progress.
-func TestReserveUseBesideAStalledSnapshot(t *testing.T) {
-	runOpenBugScenario(t, "a stalled snapshot lets the writes use up the reserve", 3, func(s *simulation, m []*machine) {
-		s.restartWithRetentionLimit(entriesPerSegment * entrySizeBytes)
-		s.truncateLogAfterKilling(m[2])
-		m[0].process.stalledSnapshotReceivers = []NodeID{m[2].id}
-		m[2].start()
-		s.waitUntil("the snapshot has started", func() bool { return m[0].getCore().getPeer(m[2].id).isSendingSnapshot })
-		m[2].isDiskStalled = true
-		isAlarmRaised := false
-		for reserveBytes := int64(100_000); reserveBytes > 0 && !isAlarmRaised; reserveBytes -= 5000 {
-			m[0].commitWrites(1, 10)
-			isAlarmRaised = s.raisesAlarmWithin(2*electionTime, reserveBytes)
-		}
-		s.check(isAlarmRaised, "a stalled snapshot lets the writes use up the reserve")
-		m[0].kill()
-	})
-}
-
-// The alarm's entry follows the writes that are already in the leader's log, and those exceed the remaining reserve.
-func TestReserveUseByConcurrentWritersBesideAHungFollower(t *testing.T) {
-	runOpenBugScenario(t, "the reserve is exhausted before the alarm commits", 3, func(s *simulation, m []*machine) {
-		const reserveBytes = 24 * largeRequestBytes
-		leader, low := m[0], m[1]
-		storedCount := len(low.log.entries)
-		low.getCore().SetFreeDiskBytes(reserveBytes)
-		low.setDiskSpace(DiskSpaceLow)
-		s.runFor(electionTime)
-		m[2].isDiskStalled = true
-		writes := make([]*Proposal, 8)
-		var alarm *Proposal
-		s.waitUntil("the alarm has committed", func() bool {
-			freeBytes := int64(reserveBytes - measureEntries(low.log.entries[storedCount:]))
-			s.check(freeBytes > 0, "the reserve is exhausted before the alarm commits")
-			low.getCore().SetFreeDiskBytes(freeBytes)
-			if alarm == nil && leader.getCore().FindVoterUsingReserve() == low.id {
-				alarm = leader.propose(10)
-			}
-			for i, write := range writes {
-				if alarm == nil && (write == nil || isClosed(write.Signal)) {
-					writes[i] = leader.propose(largeRequestBytes)
-				}
-			}
-			return alarm != nil && alarm.Result != nil
-		})
-		low.setDiskSpace(DiskSpaceAvailable)
-	})
 }
 
 func TestNearlyFullFollowersOfALeaderWhoseEntriesAreLost(t *testing.T) {

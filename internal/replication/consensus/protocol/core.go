@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"levee.example/levee/internal/replication/capacity"
 	"levee.example/levee/internal/replication/consensus/membership"
 	"levee.example/levee/internal/replication/leadership"
 	"levee.example/levee/internal/storage/raftlog"
@@ -61,8 +62,7 @@ type Core struct {
 	retention     retentionState
 	relay         relayState
 	diskSpace     DiskSpace
-	freeDiskBytes int64
-	reserveUse    reserveUse
+	diskCredit    capacity.Credit
 	// relayFetches holds the learners' requests that wait for a new committed entry.
 	relayFetches map[NodeID]relayFetch
 	// leading is non-nil exactly while role is StateLeader. It lives for one term.
@@ -380,7 +380,7 @@ func (c *Core) handleRaftMessage(from NodeID, message raftMessage) {
 	isHeartbeat := (messageType == raftpb.MsgHeartbeat && message.GetTerm() >= c.term) || messageType == raftpb.MsgHeartbeatResp
 	// While the disk is behind, messages that add to its queue are dropped. The leader resends entries.
 	isOverLimit := c.leading == nil && !isHeartbeat && c.writes.unwrittenBytes > c.Limits.UnwrittenBytes
-	if isOverLimit || (messageType == raftpb.MsgApp && !c.admitAppend(message.Entries)) || !c.acceptsRaftMessage(from, message) {
+	if isOverLimit || (messageType == raftpb.MsgApp && c.isDiskExhausted()) || !c.acceptsRaftMessage(from, message) {
 		return
 	}
 	switch messageType {

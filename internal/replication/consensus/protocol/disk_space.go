@@ -1,45 +1,25 @@
 package protocol
 
 import (
-	"go.etcd.io/raft/v3/raftpb"
+	"slices"
 
+	"levee.example/levee/internal/base/version"
+	"levee.example/levee/internal/replication/capacity"
 	"levee.example/levee/internal/replication/consensus/membership"
 )
 
-// silentVoterElectionTimeouts is how long a silent voter counts as having disk space. It covers a
-// restart, so that restarting one voter while another has a full disk does not stop the writes.
-const silentVoterElectionTimeouts = 30
+// DiskSpace says whether a member can store more entries.
+type DiskSpace = capacity.DiskSpace
 
-// That grace ends early once another voter has used this fraction of its reserve, so that deletes can still commit.
-const silentVoterReserveDivisor = 4
-
-// A voter that is not silent stops counting once it has stored nothing for stalledVoterElectionTimeouts, and another voter has used
-// 1/stalledVoterReserveDivisor of its reserve meanwhile. After a longer time, admitAppend would leave too little for the alarm.
+// The values of DiskSpace, in order of decreasing free space.
 const (
-	stalledVoterElectionTimeouts = 3
-	stalledVoterReserveDivisor   = 2
-)
-
-// DiskSpace says whether a member can store more entries. The values are part of the peer format.
-type DiskSpace uint8
-
-const (
-	// DiskSpaceAvailable is also assumed of a member that reports nothing.
-	DiskSpaceAvailable DiskSpace = iota
-	// DiskSpaceLow means that the member stores entries in its reserve. It leads only if no voter has more space.
-	DiskSpaceLow
-	// DiskSpaceExhausted means that the member, unless it leads, also accepts no entries or snapshots. It still votes.
-	DiskSpaceExhausted
+	DiskSpaceAvailable = capacity.DiskSpaceAvailable
+	DiskSpaceLow       = capacity.DiskSpaceLow
+	DiskSpaceExhausted = capacity.DiskSpaceExhausted
 )
 
 // diskSpaceReport is the last DiskSpace that a member has reported to this leader.
-type diskSpaceReport struct {
-	space        DiskSpace
-	receivedAt   int64
-	reserveBytes int64
-	// baselineReserveBytes is the highest result of getSmallestReserveBytes since receivedAt.
-	baselineReserveBytes int64
-}
+type diskSpaceReport struct{ space DiskSpace }
 
 // SetDiskSpace records the state of this member's disk.
 func (c *Core) SetDiskSpace(space DiskSpace) {
@@ -49,104 +29,72 @@ func (c *Core) SetDiskSpace(space DiskSpace) {
 	}
 }
 
-// SetFreeDiskBytes records the space that this member can use before it has DiskSpaceExhausted.
-func (c *Core) SetFreeDiskBytes(freeBytes int64) { c.freeDiskBytes = freeBytes }
-
-func (c *Core) getReportedReserveBytes() int64 {
-	if c.diskSpace != DiskSpaceLow {
-		return 0
-	}
-	return c.freeDiskBytes
-}
-
-// getSmallestReserveBytes returns the least free space of the voters that report it, or zero.
-func (c *Core) getSmallestReserveBytes(voters []NodeID) (smallestBytes int64) {
-	for _, id := range voters {
-		if reserveBytes := c.leading.getFollower(id).diskSpace.reserveBytes; reserveBytes > 0 && (smallestBytes == 0 || reserveBytes < smallestBytes) {
-			smallestBytes = reserveBytes
-		}
-	}
-	return smallestBytes
-}
+// SetDiskCredit records the credit that the next status reports.
+func (c *Core) SetDiskCredit(credit capacity.Credit) { c.diskCredit = credit }
 
 func (c *Core) isDiskExhausted() bool { return c.diskSpace == DiskSpaceExhausted }
 
-// reserveUse is what a member with DiskSpaceLow may still accept before the tick endsAt.
-type reserveUse struct{ remainingBytes, endsAt int64 }
-
-// admitAppend reports whether this follower has space for entries, which the leader otherwise resends. In each election timeout it
-// takes only a part of its reserve, because the leader needs that long to notice that another voter is silent.
-func (c *Core) admitAppend(entries []*raftpb.Entry) bool {
-	reserveBytes, use := c.getReportedReserveBytes(), &c.reserveUse
-	if reserveBytes == 0 {
-		return !c.isDiskExhausted()
-	}
-	if c.now >= use.endsAt {
-		*use = reserveUse{remainingBytes: reserveBytes / silentVoterReserveDivisor, endsAt: c.now + c.ElectionTicks}
-	}
-	if use.remainingBytes < 0 {
-		return false
-	}
-	use.remainingBytes -= int64(measureEntries(entries))
-	return true
+func (c *Core) recordDiskReport(from NodeID, status followerStatus) {
+	c.leading.getFollower(from).diskSpace.space = status.DiskSpace
+	progress, _ := c.getProgress(from)
+	c.leading.credits.AddReport(from, capacity.Report{Space: status.DiskSpace, Credit: status.Credit, MatchIndex: progress.Match, IsBehind: progress.Match < c.commit}, c.now)
 }
 
-// matchStall is the period in which a follower's match index has stayed at matchIndex, below the commit index.
-type matchStall struct {
-	matchIndex uint64
-	startedAt  int64
-	// baselineReserveBytes is the highest result of getSmallestReserveBytes since startedAt.
-	baselineReserveBytes int64
-}
-
-// updateMatchStall exempts the leader, which hands over if its log is stalled, and the receiver of a snapshot, unless the previous one has failed.
-func (c *Core) updateMatchStall(id NodeID, reserveBytes int64) matchStall {
-	follower := c.leading.getFollower(id)
-	progress, _ := c.getProgress(id)
-	isExempt := id == c.id || (c.getPeer(id).isSendingSnapshot && follower.catchUp.snapshotFailureCount == 0)
-	stall := &follower.matchStall
-	if isExempt || stall.startedAt == 0 || progress.Match != stall.matchIndex || progress.Match >= c.commit {
-		*stall = matchStall{matchIndex: progress.Match, startedAt: c.now}
-	}
-	stall.baselineReserveBytes = max(stall.baselineReserveBytes, reserveBytes)
-	return *stall
-}
-
-// FindVoterUsingReserve returns a voter whose reserve the commits consume, because no majority has
-// DiskSpaceAvailable. It returns zero if there is none, if nothing can commit, or if this member does not lead.
-func (c *Core) FindVoterUsingReserve() (voter NodeID) {
+// FindVoterUsingReserve is that of capacity.Ledger. It returns zero if this member does not lead.
+func (c *Core) FindVoterUsingReserve() NodeID {
 	if c.leading == nil {
 		return 0
 	}
-	voters := c.cluster.GetVoterIDs()
-	reserveBytes := c.getSmallestReserveBytes(voters)
-	hasUsedReserve := func(baselineBytes, divisor int64) bool {
-		return baselineBytes-reserveBytes > baselineBytes/divisor
+	return c.leading.credits.FindVoterUsingReserve(c.cluster.GetVoterIDs(), c.now)
+}
+
+// findExceededLimits runs on the leader. It returns nil if a majority has the credit for charge.
+func (c *Core) findExceededLimits(charge capacity.Amounts) *capacity.Limits {
+	if limits := c.leading.credits.GetLimits(c.cluster.GetVoterIDs(), c.now); limits.DeductCharge(charge) != nil {
+		return new(limits)
 	}
-	var availableCount, lowCount int
-	for _, id := range voters {
-		report := &c.leading.getFollower(id).diskSpace
-		report.baselineReserveBytes = max(report.baselineReserveBytes, reserveBytes)
-		catchUp := &c.leading.getFollower(id).catchUp
-		if catchUp.baselineReserveBytes = max(catchUp.baselineReserveBytes, reserveBytes); !c.isBlockedBySnapshot(id) {
-			catchUp.baselineReserveBytes = 0
+	return nil
+}
+
+// failUnaffordableProposals removes the proposals that exceed limits from a batch that the leader has refused.
+func (c *Core) failUnaffordableProposals(sequence uint64, limits capacity.Limits) {
+	for _, batch := range c.proposals.inFlight {
+		if batch.sequence != sequence {
+			continue
 		}
-		stall := c.updateMatchStall(id, reserveBytes)
-		switch silentTicks := c.now - max(report.receivedAt, c.leading.electedAt); {
-		case silentTicks >= silentVoterElectionTimeouts*c.ElectionTicks:
-		case silentTicks >= c.ElectionTicks && hasUsedReserve(report.baselineReserveBytes, silentVoterReserveDivisor):
-		case hasUsedReserve(catchUp.baselineReserveBytes, silentVoterReserveDivisor):
-		case c.now-stall.startedAt >= stalledVoterElectionTimeouts*c.ElectionTicks && hasUsedReserve(stall.baselineReserveBytes, stalledVoterReserveDivisor):
-		case report.space == DiskSpaceAvailable:
-			availableCount++
-		case report.space == DiskSpaceLow || id == c.id:
-			lowCount, voter = lowCount+1, id
+		batch.proposals = slices.DeleteFunc(batch.proposals, func(proposal *Proposal) bool {
+			err := limits.DeductCharge(proposal.Charge)
+			if err != nil {
+				c.completeProposal(proposal, nil, err)
+			}
+			return err != nil
+		})
+	}
+}
+
+// isChargedByLeader is false while the leader may be of release 0.3.0.
+func (c *Core) isChargedByLeader() bool {
+	return c.leading != nil || c.known.GetFormat() >= version.Format4
+}
+
+// checkOwnCredit lets this member's disk stand for all, for the deletions that no leader charges.
+func (c *Core) checkOwnCredit(charge capacity.Amounts) error {
+	if c.isChargedByLeader() || c.diskCredit.CreditBytes == nil {
+		return nil
+	}
+	charge[capacity.Put] = 0
+	limits := capacity.Limits{AvailableBytes: *c.diskCredit.CreditBytes, MaxBytes: *c.diskCredit.CreditBytes}
+	return limits.DeductCharge(charge)
+}
+
+func (c *Core) newForward(batch *sentBatch) forward {
+	message := forward{Term: batch.term, Batch: batch.encoded}
+	if c.isChargedByLeader() {
+		for _, proposal := range batch.proposals {
+			message.Charge.AddAmounts(proposal.Charge)
 		}
 	}
-	if quorumSize := len(voters)/2 + 1; availableCount >= quorumSize || availableCount+lowCount < quorumSize {
-		return 0
-	}
-	return voter
+	return message
 }
 
 // isBarrierBlockedByFullDisks reports whether this member leads, and a voter awaits a barrier that too few others can store.

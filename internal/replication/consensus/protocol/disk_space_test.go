@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"levee.example/levee/internal/replication/capacity"
 )
 
 func (m *machine) setDiskSpace(space DiskSpace) {
@@ -54,7 +56,7 @@ func stopVoterBesideFullDisk(s *simulation, m []*machine) {
 	m[1].setDiskSpace(DiskSpaceLow)
 	m[2].kill()
 	usesReserve := func() bool { return m[0].getCore().FindVoterUsingReserve() == m[1].id }
-	s.check(!s.runUntil((silentVoterElectionTimeouts-1)*electionTime, usesReserve), "a restart counts as a lack of space")
+	s.check(!s.runUntil((capacity.ReportElectionTimeouts-1)*electionTime, usesReserve), "a restart counts as a lack of space")
 	s.check(s.runUntil(2*electionTime, usesReserve), "a stopped voter counts as having space")
 }
 

@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"levee.example/levee/internal/replication/capacity"
 )
 
 func TestFaultBesideAFullDisk(t *testing.T) {
@@ -51,14 +53,11 @@ func rebootBesideFullDiskAndDeadVoter(s *simulation, m []*machine) {
 }
 
 func useReserveBesideSilentVoter(s *simulation, m []*machine) {
-	usesReserve := func() bool { return m[0].getCore().FindVoterUsingReserve() == m[1].id }
-	m[1].setDiskSpace(DiskSpaceLow)
-	for _, freeBytes := range []int64{2000, 1000} {
-		m[1].getCore().SetFreeDiskBytes(freeBytes)
-		s.check(!s.runUntil(3*electionTime, usesReserve), "a responding voter counts as a lack of space")
+	for _, reserveBytes := range []int64{2000, 1000} {
+		s.check(!s.raisesAlarmWithin(3*electionTime, reserveBytes), "a responding voter counts as a lack of space")
 	}
 	m[2].kill()
-	s.check(!s.runUntil(3*electionTime, usesReserve), "a restart counts as a lack of space")
-	m[1].getCore().SetFreeDiskBytes(700)
-	s.check(s.runUntil(electionTime, usesReserve), "a silent voter lets the writes use up the reserve")
+	s.check(!s.raisesAlarmWithin(3*electionTime, 1000), "a restart counts as a lack of space")
+	s.check(s.raisesAlarmWithin(electionTime, 490), "a silent voter lets the writes use up the reserve")
+	s.check(m[0].proposeCharged(capacity.Put, 1).Err != nil, "a Put is appended after half of the reserve is used")
 }

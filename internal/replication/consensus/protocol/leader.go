@@ -6,6 +6,7 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"levee.example/levee/internal/base/version"
+	"levee.example/levee/internal/replication/capacity"
 	"levee.example/levee/internal/replication/leadership"
 )
 
@@ -21,6 +22,7 @@ type leaderState struct {
 	// It outlives followerProcess, because a process resends its batches after a second process of its member has displaced it.
 	lastSequences map[uint64]uint64
 
+	credits     *capacity.Ledger
 	queue       [][]byte
 	queueBytes  int
 	entryBuffer []byte
@@ -61,7 +63,6 @@ type followerState struct {
 	needsHeartbeat bool
 	catchUp        catchUpState
 	diskSpace      diskSpaceReport
-	matchStall     matchStall
 }
 
 // followerProcess is reset when the member's incarnation changes.
@@ -93,7 +94,7 @@ func (l *leaderState) getFollower(id NodeID) *followerState {
 func (c *Core) becomeLeader() {
 	c.leading = &leaderState{
 		firstIndex: c.lastEntry.Index, changeIndex: c.lastEntry.Index, electedAt: c.now, lastProposedAt: c.now,
-		followers: map[NodeID]*followerState{}, lastSequences: map[uint64]uint64{},
+		followers: map[NodeID]*followerState{}, lastSequences: map[uint64]uint64{}, credits: capacity.NewLedger(c.id, c.now, c.ElectionTicks),
 		selector: leadership.NewSelector(c.health.monitor, c.election.operatorTerm == c.term),
 	}
 	if campaign := c.recovery.campaign; campaign != nil && campaign.term == c.term {

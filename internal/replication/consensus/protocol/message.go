@@ -6,6 +6,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"levee.example/levee/internal/base/version"
+	"levee.example/levee/internal/replication/capacity"
 	"levee.example/levee/internal/replication/consensus/membership"
 	"levee.example/levee/internal/replication/identity"
 	"levee.example/levee/internal/replication/leadership"
@@ -41,6 +42,9 @@ const (
 	kindHealthReport
 )
 
+// kindChargedForward is a forward with a Charge, from Format4.
+const kindChargedForward messageKind = 30
+
 // raftMessage carries a message of the Raft library.
 type raftMessage struct {
 	*raftpb.Message
@@ -54,10 +58,16 @@ type raftMessage struct {
 type forward struct {
 	Term  uint64
 	Batch []byte
+	// Charge is the sum of Proposal.Charge over the batch.
+	Charge capacity.Amounts
 }
 
 // forwardRefusal says that the leader has dropped a batch and will never accept its sequence number.
-type forwardRefusal struct{ Incarnation, Sequence uint64 }
+type forwardRefusal struct {
+	Incarnation, Sequence uint64
+	// Limits is set if the Charge of the batch exceeds them. Otherwise the leader's queue is full.
+	Limits *capacity.Limits `json:",omitempty"`
+}
 
 // readRequest asks the leader for a read index. ID is unique across process starts.
 type readRequest struct{ ID uint64 }
@@ -74,8 +84,7 @@ type followerStatus struct {
 	// MaxFormat is the highest cluster format version that the sender supports.
 	MaxFormat version.Format `json:",omitempty"`
 	DiskSpace DiskSpace      `json:",omitempty"`
-	// ReserveBytes is the sender's usable free space while it has DiskSpaceLow.
-	ReserveBytes int64 `json:",omitempty"`
+	capacity.Credit
 	// Suspension makes the leader refuse requests.
 	Suspension identity.Report `json:",omitzero"`
 	// Attributes is set while the cluster state lacks the sender's name or client URLs.
@@ -176,7 +185,13 @@ func (m raftMessage) getKind() messageKind {
 	return kindRaftWithEpoch
 }
 
-func (forward) getKind() messageKind          { return kindForward }
+func (m forward) getKind() messageKind {
+	if m.Charge != (capacity.Amounts{}) {
+		return kindChargedForward
+	}
+	return kindForward
+}
+
 func (forwardRefusal) getKind() messageKind   { return kindForwardRefusal }
 func (readRequest) getKind() messageKind      { return kindReadRequest }
 func (readResponse) getKind() messageKind     { return kindReadResponse }

@@ -3,6 +3,8 @@ package protocol
 import (
 	"fmt"
 	"slices"
+
+	"levee.example/levee/internal/replication/capacity"
 )
 
 // Proposal is one client request. The Core owns it from Propose until Host.CompleteProposal.
@@ -11,6 +13,8 @@ type Proposal struct {
 	Data []byte
 	// AwaitsApply excludes the ticks in which the member applies entries from the request timeout.
 	AwaitsApply bool
+	// Charge is the most disk space that the request can take. If a majority lacks it, Err is a *capacity.Refusal.
+	Charge capacity.Amounts
 	// Result and Err are set at completion.
 	Result any
 	Err    error
@@ -55,6 +59,9 @@ func (c *Core) Propose(proposal *Proposal) error {
 	state := &c.proposals
 	if len(state.unsent) > 0 && state.unsentBytes+proposal.getSizeBytes() > c.Limits.UnsentBytes {
 		return fmt.Errorf("%w: %d bytes wait to be proposed", ErrOverloaded, state.unsentBytes)
+	}
+	if err := c.checkOwnCredit(proposal.Charge); err != nil {
+		return err
 	}
 	proposal.deadline, proposal.isSent, proposal.isAbandoned = c.now+c.RequestTicks, false, false
 	state.unsent = append(state.unsent, proposal)
@@ -116,7 +123,7 @@ func (c *Core) sendBatches() {
 			state.inFlight = append(state.inFlight, batch)
 			state.inFlightBytes += len(batch.encoded)
 			state.canForward = false
-			c.sendToLeader(forward{Term: batch.term, Batch: batch.encoded})
+			c.sendToLeader(c.newForward(batch))
 		}
 	}
 }
@@ -152,7 +159,7 @@ func (c *Core) takeBatch() *sentBatch {
 func (c *Core) resendBatches() {
 	for _, batch := range c.proposals.inFlight {
 		if batch.term == c.term {
-			c.host.Send(c.leader, forward{Term: batch.term, Batch: batch.encoded})
+			c.host.Send(c.leader, c.newForward(batch))
 		}
 	}
 }
@@ -215,7 +222,11 @@ func (c *Core) requeueBatchesOfEndedTerms() {
 
 func (c *Core) handleForwardRefusal(refusal forwardRefusal) {
 	if refusal.Incarnation == c.Incarnation {
-		c.proposals.isRefused = true
+		if refusal.Limits == nil {
+			c.proposals.isRefused = true
+		} else {
+			c.failUnaffordableProposals(refusal.Sequence, *refusal.Limits)
+		}
 		c.requeueBatches(func(batch *sentBatch) bool { return batch.sequence == refusal.Sequence })
 	}
 }
@@ -281,14 +292,15 @@ func (c *Core) handleForward(from NodeID, message forward) {
 		return
 	}
 	leading.lastSequences[header.Incarnation] = header.Sequence
-	if leading.queueBytes >= c.Limits.LeaderQueueBytes {
-		if refusal := (forwardRefusal{Incarnation: header.Incarnation, Sequence: header.Sequence}); from == c.id {
+	if limits := c.findExceededLimits(message.Charge); limits != nil || leading.queueBytes >= c.Limits.LeaderQueueBytes {
+		if refusal := (forwardRefusal{Incarnation: header.Incarnation, Sequence: header.Sequence, Limits: limits}); from == c.id {
 			c.handleForwardRefusal(refusal)
 		} else {
 			c.host.Send(from, refusal)
 		}
 		return
 	}
+	leading.credits.ChargeBatch(message.Charge, len(message.Batch))
 	leading.queue = append(leading.queue, message.Batch)
 	leading.queueBytes += len(message.Batch)
 }
@@ -330,5 +342,6 @@ func (c *Core) proposeEntries() {
 		leading.unappliedBytes += len(data)
 		leading.lastProposedAt, leading.isEntryDelayed = c.now, c.host.StartEntryDelay()
 		c.drainReady()
+		leading.credits.RecordAppend(c.lastEntry.Index, count)
 	}
 }

@@ -3,6 +3,8 @@ package protocol
 import (
 	"errors"
 	"slices"
+
+	"levee.example/levee/internal/replication/capacity"
 )
 
 // process is the Host of one Core.
@@ -333,7 +335,7 @@ func (p *process) CompleteProposal(proposal *Proposal) {
 		s.check(proposal.Result == index, "request %.10q has the result %v, expected %d", proposal.Data, proposal.Result, index)
 		s.observedIndex = max(s.observedIndex, index)
 		s.statistics.writes++
-	case errors.Is(proposal.Err, ErrNoLeader) || errors.Is(proposal.Err, ErrOverloaded):
+	case errors.Is(proposal.Err, ErrNoLeader) || errors.Is(proposal.Err, ErrOverloaded) || errors.As(proposal.Err, new(*capacity.Refusal)):
 		s.check(!isApplied, "request %.10q was refused with %v, and is applied at index %d", proposal.Data, proposal.Err, index)
 		s.indexByRequest[string(proposal.Data)] = 0
 	}

@@ -1,9 +1,13 @@
 package protocol
 
 import (
+	"errors"
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"levee.example/levee/internal/replication/capacity"
 )
 
 func TestReserveUseBesideAVoterThatStoresNothing(t *testing.T) {
@@ -14,7 +18,9 @@ func TestReserveUseBesideAVoterThatStoresNothing(t *testing.T) {
 		})},
 		{"its disk is slow", 3, ruleNone, useReserveBesideSlowVoter},
 		{"it has every entry", 3, ruleNone, useReserveInIdleCluster},
-		{"it receives a snapshot", 3, ruleNone, useReserveDuringSnapshot},
+		{"its snapshot stalls", 3, ruleNone, useReserveDuringSnapshot},
+		{"its disk hangs under concurrent writers", 3, ruleNone, useReserveConcurrently},
+		{"a batch is partly refused", 3, ruleNone, refusePartOfABatch},
 	} {
 		t.Run(sc.name, func(t *testing.T) {
 			t.Parallel()
@@ -25,11 +31,37 @@ func TestReserveUseBesideAVoterThatStoresNothing(t *testing.T) {
 	}
 }
 
-// raisesAlarmWithin sets the reserve of the second machine, and reports whether the first one finds it in use within duration.
+// proposeCharged requires a member that serves.
+func (m *machine) proposeCharged(class capacity.Class, sizeBytes int64) *Proposal {
+	proposal := m.queueCharged(class, sizeBytes)
+	m.process.flush()
+	return proposal
+}
+
+func (m *machine) queueCharged(class capacity.Class, sizeBytes int64) *Proposal {
+	m.simulation.requestCount++
+	proposal := &Proposal{Data: fmt.Append(nil, m.simulation.requestCount), Signal: make(chan struct{})}
+	proposal.Charge[class] = sizeBytes
+	proposal.Err = m.getCore().Propose(proposal)
+	return proposal
+}
+
+func (m *machine) setReserveBytes(reserveBytes int64) {
+	m.getCore().SetDiskCredit(capacity.Credit{CreditIndex: m.store.applied.Index, CreditBytes: &capacity.Amounts{}, ReserveBytes: reserveBytes})
+	m.setDiskSpace(DiskSpaceLow)
+}
+
+// raisesAlarmWithin reports whether the first machine finds the reserve of the second one in use within duration.
+// A Put takes that reserve down to reserveBytes, unless it is refused.
 func (s *simulation) raisesAlarmWithin(duration, reserveBytes int64) bool {
 	leader, low := s.machines[0], s.machines[1]
-	low.getCore().SetFreeDiskBytes(reserveBytes)
-	low.setDiskSpace(DiskSpaceLow)
+	if previousBytes := low.getCore().diskCredit.ReserveBytes; previousBytes > reserveBytes {
+		put := low.proposeCharged(capacity.Put, previousBytes-reserveBytes)
+		if s.waitUntil("the Put has ended", func() bool { return isClosed(put.Signal) }); put.Err != nil {
+			reserveBytes = previousBytes
+		}
+	}
+	low.setReserveBytes(reserveBytes)
 	return s.runUntil(duration, func() bool { return leader.getCore().FindVoterUsingReserve() == low.id })
 }
 
@@ -68,6 +100,50 @@ func useReserveDuringSnapshot(s *simulation, m []*machine) {
 	m[0].process.stalledSnapshotReceivers = []NodeID{m[2].id}
 	m[2].start()
 	s.waitUntil("the snapshot has started", func() bool { return m[0].getCore().getPeer(m[2].id).isSendingSnapshot })
-	s.checkNoAlarmWhileReserveShrinks(func() { m[0].propose(10) })
+	for reserveBytes := int64(100_000); reserveBytes > 50_000; reserveBytes -= 5000 {
+		s.check(!s.raisesAlarmWithin(2*electionTime, reserveBytes), "the alarm is raised at %d bytes, before half of the reserve is used", reserveBytes)
+	}
+	s.check(s.raisesAlarmWithin(electionTime, 45_000), "a stalled snapshot lets the writes use up the reserve")
 	m[0].kill()
+}
+
+// The alarm's entry follows the Puts that are already in the leader's log.
+func useReserveConcurrently(s *simulation, m []*machine) {
+	const putBytes, reserveBytes = 1000, 24_000
+	leader, low := m[0], m[1]
+	low.setReserveBytes(reserveBytes)
+	s.runFor(electionTime)
+	m[2].isDiskStalled = true
+	puts, remainingBytes := make([]*Proposal, 8), int64(reserveBytes)
+	var alarm *Proposal
+	s.waitUntil("the alarm has committed", func() bool {
+		if alarm == nil && leader.getCore().FindVoterUsingReserve() == low.id {
+			alarm = leader.propose(10)
+		}
+		for i, put := range puts {
+			if put != nil && put.Result != nil {
+				remainingBytes -= putBytes
+			}
+			if put == nil || isClosed(put.Signal) {
+				puts[i] = m[i%2].queueCharged(capacity.Put, putBytes)
+			}
+		}
+		s.check(remainingBytes >= reserveBytes/4, "%d bytes of the reserve remain before the alarm commits", remainingBytes)
+		low.setReserveBytes(remainingBytes)
+		return alarm != nil && alarm.Result != nil
+	})
+	low.setDiskSpace(DiskSpaceAvailable)
+}
+
+func refusePartOfABatch(s *simulation, m []*machine) {
+	for _, voter := range m {
+		voter.getCore().SetDiskCredit(capacity.Credit{CreditIndex: voter.store.applied.Index, CreditBytes: &capacity.Amounts{capacity.LeasedDeletion: 100_000}})
+	}
+	s.runFor(electionTime)
+	for _, proposer := range m[:2] {
+		large, small := proposer.queueCharged(capacity.LeasedDeletion, 100_001), proposer.proposeCharged(capacity.LeasedDeletion, 1000)
+		s.waitUntil("the small deletion has committed", func() bool { return small.Result != nil })
+		refusal, isRefusal := errors.AsType[*capacity.Refusal](large.Err)
+		s.check(isRefusal && !refusal.IsTemporary(), "the large deletion has the error %v", large.Err)
+	}
 }

@@ -80,7 +80,7 @@ func (m *Member) AppendEntry(isLocal bool, commands ...[]byte) consensus.Committ
 	return committed
 }
 
-// Propose implements execute.Node.
+// Propose appends and applies command.
 func (m *Member) Propose(_ context.Context, command []byte) (any, error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -90,8 +90,8 @@ func (m *Member) Propose(_ context.Context, command []byte) (any, error) {
 	return entry.Requests[0].Result, err
 }
 
-// ProposeAndAwaitApply implements execute.Node.
-func (m *Member) ProposeAndAwaitApply(ctx context.Context, command []byte) (any, error) {
+// ProposeWithOptions implements execute.Node.
+func (m *Member) ProposeWithOptions(ctx context.Context, command []byte, _ consensus.ProposalOptions) (any, error) {
 	return m.Propose(ctx, command)
 }
 
