@@ -1,6 +1,7 @@
 package space
 
 import (
+	"io"
 	"path/filepath"
 	"sync"
 	"testing"
@@ -54,5 +55,8 @@ func TestSlowBackupBlocksNoDeletionOnAFullDisk(t *testing.T) {
 	require.NoError(t, err)
 	directories, err := filepath.Glob(filepath.Join(member.DataDirectory, "temporary-*"))
 	require.NoError(t, err)
-	require.NotEmpty(t, directories, "the calls have waited for the end of the backup")
+	if len(directories) == 0 {
+		_, err = io.Copy(io.Discard, backup.Snapshot)
+		require.ErrorContains(t, err, "this member needs its disk space", "the calls have waited for the end of the backup")
+	}
 }

@@ -157,10 +157,12 @@ func TestDefragmentThatDoesNotFitReportsTheFullDisk(t *testing.T) {
 			writer := c.openClient(member)
 			writer.requirePuts(30)
 			c.fillDiskAndReserve(member, freeBytes)
-			_, err := writer.Defragment(c.newContext(), member.ClientURL)
-			require.ErrorIs(t, err, rpctypes.ErrNoSpace)
+			for range 8 {
+				_, err := writer.Defragment(c.newContext(), member.ClientURL)
+				require.ErrorIs(t, err, rpctypes.ErrNoSpace)
+			}
 			c.requireReturn(member, 30)
-			_, err = writer.Defragment(c.newContext(), member.ClientURL)
+			_, err := writer.Defragment(c.newContext(), member.ClientURL)
 			require.NoError(t, err)
 		})
 	}

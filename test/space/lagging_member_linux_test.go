@@ -1,19 +1,16 @@
 package space
 
 import (
-	"context"
 	"fmt"
 	"math/rand/v2"
 	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"levee.example/levee/internal/tools/expectedfailure"
 	"levee.example/levee/internal/tools/localcluster"
 )
 
@@ -21,9 +18,9 @@ func (c *cluster) resizeDisk(member *localcluster.Member, sizeBytes int) {
 	require.NoError(c.t, syscall.Mount("tmpfs", member.DataDirectory, "tmpfs", syscall.MS_REMOUNT, fmt.Sprint("size=", sizeBytes)))
 }
 
-// startMemberWhoseSnapshotDoesNotFit returns a member whose disk could hold either its old data or the snapshot.
+// startMemberWhoseSnapshotDoesNotFit returns a member whose disk is smaller than the snapshot.
 func startMemberWhoseSnapshotDoesNotFit(t *testing.T) (*workload, *localcluster.Member) {
-	return startMemberThatNeedsASnapshot(t, 900)
+	return startMemberThatNeedsASnapshot(t, 1300)
 }
 
 // startMemberThatNeedsASnapshot returns a member that has a disk of 128 MiB, and 450 of the keyCount values.
@@ -69,40 +66,31 @@ func TestSnapshotThatDoesNotFitIsInstalledOnceThereIsSpace(t *testing.T) {
 }
 
 func TestMemberReturnsIfTheSnapshotFitsInTheReserve(t *testing.T) {
-	requireSnapshotInstallation(startMemberThatNeedsASnapshot(t, 520))
-}
-
-func TestMemberReturnsIfTheSnapshotFitsInPlaceOfItsData(t *testing.T) {
-	expectedfailure.Run(t, "the member stays behind", func(t *testing.T) {
-		requireSnapshotInstallation(startMemberWhoseSnapshotDoesNotFit(t))
-	})
-}
-
-func requireSnapshotInstallation(w *workload, lagging *localcluster.Member) {
+	w, lagging := startMemberThatNeedsASnapshot(t, 520)
 	w.waitUntil("the snapshot is installed", func() bool {
-		require.False(w.t, hasRefusedSnapshot(lagging), "the member stays behind")
+		require.False(t, hasRefusedSnapshot(lagging), "the member stays behind")
 		return strings.Contains(lagging.ReadLogTail(), "installed a snapshot")
 	})
 	w.requireData()
 }
 
-func TestMemberThatPutsHaveFilledReturnsAfterTheRecovery(t *testing.T) {
-	t.Parallel()
-	expectedfailure.Run(t, "the exhausted member serves no linearizable read", func(t *testing.T) {
-		const keyCount, readTimeout = 330, 5 * time.Second
-		c := startCluster(t, 3, 256<<20)
-		writer, full := c.openClient(c.getLeader()), c.getFollower(1)
-		c.fillDiskAndReserve(full, 16<<20)
-		writer.requirePuts(keyCount)
-		c.waitUntil("the disk is exhausted", func() bool { return strings.Contains(full.ReadLogTail(), "accepts no entries") })
-		_, err := writer.Delete(c.newContext(), "/key/", clientv3.WithPrefix())
-		require.NoError(t, err)
-		writer.compactPhysically()
+func TestMemberReturnsIfTheSnapshotFitsInPlaceOfItsData(t *testing.T) {
+	w, lagging := startMemberThatNeedsASnapshot(t, 900)
+	w.waitForKeyCount(w.openClient(lagging), len(w.valueSeeds))
+	w.requireData()
+}
 
-		ctx, cancel := context.WithTimeout(t.Context(), readTimeout)
-		defer cancel()
-		require.True(t, c.openClient(full).hasKeyCount(ctx, 0), "the exhausted member serves no linearizable read")
-	})
+func TestMemberThatPutsHaveFilledReturnsAfterTheRecovery(t *testing.T) {
+	const keyCount = 330
+	c := startCluster(t, 3, 256<<20)
+	writer, full := c.openClient(c.getLeader()), c.getFollower(1)
+	c.fillDiskAndReserve(full, 16<<20)
+	writer.requirePuts(keyCount)
+	c.waitUntil("the disk is exhausted", func() bool { return strings.Contains(full.ReadLogTail(), "accepts no entries") })
+	_, err := writer.Delete(c.newContext(), "/key/", clientv3.WithPrefix())
+	require.NoError(t, err)
+	writer.compactPhysically()
+	c.waitForKeyCount(c.openClient(full), 0)
 }
 
 // The lagging voter reports available space, but stores no entries.

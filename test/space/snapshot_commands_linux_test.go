@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"levee.example/levee/internal/bench/verify/verifytest"
@@ -61,7 +62,10 @@ func TestExportOmitsAPurgedPutOfTheCompactionRevision(t *testing.T) {
 		return err != nil
 	})
 
-	output, err := runSnapshotCommand(t, "export", c.saveBackup(), filepath.Join(t.TempDir(), "etcd.db"))
+	// Only the export of a fenced cluster has the history.
+	_, err = pb.NewMaintenanceClient(writer.ActiveConnection()).Alarm(c.newContext(), &pb.AlarmRequest{Action: pb.AlarmRequest_ACTIVATE, Alarm: pb.AlarmType_CORRUPT})
+	require.NoError(t, err)
+	output, err := runSnapshotCommand(t, "export", c.saveBackup(), filepath.Join(t.TempDir(), "etcd.db"), "--keep-revisions")
 	require.NoError(t, err, output)
 	require.Contains(t, output, "versions of keys: 102,")
 }

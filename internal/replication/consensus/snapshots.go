@@ -147,7 +147,7 @@ func (n *Node) receiveSnapshot(ctx context.Context, from NodeID, incarnation uin
 	if _, err := stream.Write([]byte{snapshotReady}); err != nil {
 		return err
 	}
-	staged, err := n.options.Snapshots.Receive(ctx, stream)
+	staged, err := n.stageSnapshot(ctx, stream)
 	if err != nil {
 		return err
 	}

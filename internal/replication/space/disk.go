@@ -37,6 +37,7 @@ type Disk struct {
 	warning          rate.Sometimes
 	isStopping       atomic.Bool
 	failedWriteCount atomic.Uint64
+	abortBackups     atomic.Pointer[func() bool]
 	// unmeasuredBytes are the tombstones of the leased keys that sizes may lack.
 	unmeasuredBytes atomic.Int64
 
@@ -133,6 +134,15 @@ func (d *Disk) ReserveTombstones(sizeBytes int64) {
 	if totalBytes := d.unmeasuredBytes.Add(sizeBytes); totalBytes%d.limits.stepBytes < sizeBytes {
 		d.measureUsage()
 	}
+}
+
+// SetBackupAborter sets the function that ends the running backups, and reports whether there were any.
+func (d *Disk) SetBackupAborter(abortBackups func() bool) { d.abortBackups.Store(&abortBackups) }
+
+// AbortBackups implements mvcc.DiskReserve.
+func (d *Disk) AbortBackups() (hasAborted bool) {
+	abortBackups := d.abortBackups.Load()
+	return abortBackups != nil && (*abortBackups)()
 }
 
 // GetMaxStepBytes returns the most space that one step of the storage may take, such as a log segment or a merge.

@@ -20,13 +20,15 @@ type diskLimits struct {
 	exhaustedBytes, resumeBytes int64
 	// allowanceBytes of tombstones are admitted between two compactions even without space, so that small steps can free any disk.
 	allowanceBytes int64
+	// Below backupBytes of usable space, a write that needs the reserve aborts the running backups.
+	backupBytes int64
 }
 
 func deriveDiskLimits(fileSystemBytes uint64) diskLimits {
 	scaledMebibyte := int64(min(fileSystemBytes, fullScaleBytes) / (fullScaleBytes >> 20))
 	scaleSize := func(mebibyteCount int64) int64 { return diskio.AlignUp(max(mebibyteCount*scaledMebibyte, 1)) }
 	return diskLimits{
-		baseReserveBytes: int64(min(fileSystemBytes/3, 256<<20)), reserveFileBytes: scaleSize(4),
+		baseReserveBytes: int64(min(fileSystemBytes/3, 256<<20)), backupBytes: int64(min(fileSystemBytes/4, 192<<20)), reserveFileBytes: scaleSize(4),
 		stepBytes: scaleSize(64), marginBytes: scaleSize(256),
 		logBytes: scaleSize(32), exhaustedBytes: scaleSize(96), resumeBytes: scaleSize(128), allowanceBytes: scaleSize(4),
 	}

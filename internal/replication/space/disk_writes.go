@@ -15,7 +15,12 @@ const writeRetryInterval = 50 * time.Millisecond
 // Neither the log nor Pebble survives that error.
 func (d *Disk) WrapFS(fs vfs.FS) vfs.FS {
 	return diskio.WithSpaceWaiter(fs, func(cause error, isOptional bool) bool {
-		return d.reserve.ReleaseForWrite(cause, d.limits.logBytes) || d.waitForSpace(isOptional)
+		// The hard links of a backup keep the inputs of each compaction, so even Pebble's own could use up the reserve.
+		if d.measureUsage().usableBytes < d.limits.backupBytes && d.AbortBackups() {
+			time.Sleep(writeRetryInterval)
+			return true
+		}
+		return d.releaseForStore(cause, isOptional) || d.waitForSpace(isOptional)
 	})
 }
 
@@ -28,7 +33,15 @@ func (d *Disk) WrapLogFS(fs vfs.FS) vfs.FS {
 
 // WrapDirectoryFS is WrapFS for the identity and for snapshots, whose writes fail instead of waiting.
 func (d *Disk) WrapDirectoryFS(fs vfs.FS) vfs.FS {
-	return diskio.WithSpaceWaiter(fs, func(cause error, _ bool) bool { return d.reserve.ReleaseForWrite(cause, d.limits.logBytes) })
+	return diskio.WithSpaceWaiter(fs, func(cause error, _ bool) bool { return d.releaseForStore(cause, false) })
+}
+
+// releaseForStore leaves the log's part of the reserve until the member stops. Closing the store and discarding the data then need it.
+func (d *Disk) releaseForStore(cause error, isOptional bool) (isReleased bool) {
+	if d.IsStopping() && !isOptional {
+		return d.reserve.ReleaseForWrite(cause, 0)
+	}
+	return d.reserve.ReleaseForWrite(cause, d.limits.logBytes)
 }
 
 func (d *Disk) waitForSpace(isOptional bool) (shouldRetry bool) {
@@ -44,3 +57,6 @@ func (d *Disk) GetFailedWriteCount() uint64 { return d.failedWriteCount.Load() }
 
 // StopWaiting makes the writes of WrapFS fail on a full disk, so that the member can stop.
 func (d *Disk) StopWaiting() { d.isStopping.Store(true) }
+
+// IsStopping reports whether StopWaiting was called.
+func (d *Disk) IsStopping() bool { return d.isStopping.Load() }

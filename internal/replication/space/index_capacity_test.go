@@ -16,7 +16,7 @@ func TestFullIndexRaisesTheAlarm(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		disk, _ := openTestDisk(t)
 		var capacityError error
-		monitor := NewMonitor(Options{Node: &laggingNode{}, Disk: disk, Store: &laggingNode{}, CheckIndexCapacity: func() error { return capacityError }})
+		monitor := NewMonitor(Options{Node: &laggingNode{}, Disk: disk, GetStoredBytes: getNoStoredBytes, Store: &laggingNode{}, CheckIndexCapacity: func() error { return capacityError }})
 		requireFullMember := func(expected consensus.NodeID) {
 			fullMember, err := monitor.ReserveBytes(t.Context(), 1)
 			require.NoError(t, err)

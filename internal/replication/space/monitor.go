@@ -28,7 +28,8 @@ const (
 // Node is the part of consensus.Node that a Monitor uses.
 type Node interface {
 	GetHeader() (clusterID uint64, id consensus.NodeID, term uint64)
-	ReportDiskSpace(space consensus.DiskSpace, credit capacity.Credit) (voterUsingReserve consensus.NodeID)
+	ReportDiskSpace(space consensus.DiskSpace, credit capacity.Credit, replacementBytes int64) (voterUsingReserve consensus.NodeID)
+	GetNeededSnapshotBytes() int64
 	DeleteUnneededSegments() error
 	WaitLinearizable(context.Context) error
 	ConfirmLeadership(ctx context.Context, term uint64) error
@@ -38,6 +39,7 @@ type Node interface {
 type Store interface {
 	GetAppliedState() mvcc.AppliedState
 	GetRevisions() (current, compacted mvcc.Revision)
+	Defragment(context.Context) error
 	MeasureDataSizeBytes(context.Context) (int64, error)
 	MeasureDeletionSizes(context.Context) (mvcc.DeletionSizes, error)
 }
@@ -47,6 +49,8 @@ type Options struct {
 	Node  Node
 	Disk  *Disk
 	Store Store
+	// GetStoredBytes returns the disk space of the log and of Store.
+	GetStoredBytes func() int64
 	// QuotaBytes limits Store.MeasureDataSizeBytes if it is positive.
 	QuotaBytes int64
 	// CheckIndexCapacity fails while this member has no memory for a larger index.
@@ -143,6 +147,7 @@ func (m *Monitor) Run(ctx context.Context, raiseAlarm func(ctx context.Context, 
 	var diskChecks sync.WaitGroup
 	defer diskChecks.Wait()
 	diskChecks.Go(func() { m.runDiskChecks(ctx, alarmSignal) })
+	diskChecks.Go(func() { m.runSnapshotShrinking(ctx) })
 	// This measurement takes seconds after a large write.
 	diskChecks.Go(func() {
 		for interval := time.Duration(0); wait.SleepFor(ctx, interval) == nil; interval = checkInterval {
@@ -176,8 +181,8 @@ func (m *Monitor) runDiskChecks(ctx context.Context, alarmSignal wait.Signal) {
 			_ = m.options.Node.DeleteUnneededSegments() // The node stops itself after an error.
 		}
 		appliedIndex := m.options.Store.GetAppliedState().Index
-		usage := m.options.Disk.measureUsage()
-		voter := m.options.Node.ReportDiskSpace(usage.space, m.options.Disk.limits.getCredit(usage, appliedIndex))
+		usage, limits := m.options.Disk.measureUsage(), m.options.Disk.limits
+		voter := m.options.Node.ReportDiskSpace(usage.space, limits.getCredit(usage, appliedIndex), limits.getReplacementBytes(usage, m.options.GetStoredBytes()))
 		m.voterUsingReserve.Store(uint64(voter))
 		m.diskSpace.Store(uint32(usage.space))
 		if voter != 0 {

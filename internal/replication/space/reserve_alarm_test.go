@@ -21,7 +21,7 @@ type lowSpaceLeader struct {
 	reportedBytes     int64
 }
 
-func (n *lowSpaceLeader) ReportDiskSpace(space consensus.DiskSpace, credit capacity.Credit) consensus.NodeID {
+func (n *lowSpaceLeader) ReportDiskSpace(space consensus.DiskSpace, credit capacity.Credit, _ int64) consensus.NodeID {
 	n.reportedSpace, n.reportedBytes = space, credit.ReserveBytes
 	return testMemberID
 }
@@ -41,7 +41,7 @@ func TestReportedReserveExcludesTheExhaustionThreshold(t *testing.T) {
 			disk, fs := openTestDisk(t)
 			fs.freeMebibytes = freeMebibytes
 			node := &lowSpaceLeader{}
-			runMonitorForOneSecond(t, NewMonitor(Options{Node: node, Disk: disk, Store: node}))
+			runMonitorForOneSecond(t, NewMonitor(Options{Node: node, Disk: disk, GetStoredBytes: getNoStoredBytes, Store: node}))
 			require.Equal(t, consensus.DiskSpaceLow, node.reportedSpace)
 			require.Equal(t, expectedBytes, node.reportedBytes)
 		})
@@ -52,7 +52,7 @@ func TestOnlyAConfirmedLeaderRaisesTheDiskAlarm(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		disk, _ := openTestDisk(t)
 		node := &lowSpaceLeader{confirmationError: consensus.ErrLeaderChanged}
-		monitor := NewMonitor(Options{Node: node, Disk: disk, Store: node})
+		monitor := NewMonitor(Options{Node: node, Disk: disk, GetStoredBytes: getNoStoredBytes, Store: node})
 		require.Zero(t, runMonitorForOneSecond(t, monitor))
 		fullMember, err := monitor.ReserveBytes(t.Context(), 1)
 		require.ErrorIs(t, err, budget.ErrExhausted)

@@ -81,11 +81,13 @@ type laggingNode struct {
 }
 
 func (n *laggingNode) GetHeader() (uint64, consensus.NodeID, uint64) { return 1, testMemberID, 1 }
-func (n *laggingNode) ReportDiskSpace(consensus.DiskSpace, capacity.Credit) consensus.NodeID {
+func (n *laggingNode) ReportDiskSpace(consensus.DiskSpace, capacity.Credit, int64) consensus.NodeID {
 	return 0
 }
 func (n *laggingNode) DeleteUnneededSegments() error                    { return nil }
 func (n *laggingNode) ConfirmLeadership(context.Context, uint64) error  { return nil }
+func (n *laggingNode) GetNeededSnapshotBytes() int64                    { return 0 }
+func (n *laggingNode) Defragment(context.Context) error                 { return nil }
 func (n *laggingNode) GetAppliedState() mvcc.AppliedState               { return mvcc.AppliedState{} }
 func (n *laggingNode) GetRevisions() (current, compacted mvcc.Revision) { return 100, n.compacted }
 func (n *laggingNode) MeasureDeletionSizes(context.Context) (mvcc.DeletionSizes, error) {
@@ -106,7 +108,7 @@ func TestOnlyCurrentDataRaisesTheQuotaAlarm(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			disk, _ := openTestDisk(t)
 			node := &laggingNode{appliedBytes: 300, committedBytes: committedBytes}
-			monitor := NewMonitor(Options{Node: node, Disk: disk, QuotaBytes: 200, Store: node})
+			monitor := NewMonitor(Options{Node: node, Disk: disk, GetStoredBytes: getNoStoredBytes, QuotaBytes: 200, Store: node})
 			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 			defer cancel()
 			var actual consensus.NodeID
@@ -119,3 +121,5 @@ func TestOnlyCurrentDataRaisesTheQuotaAlarm(t *testing.T) {
 		})
 	}
 }
+
+func getNoStoredBytes() int64 { return 0 }

@@ -77,10 +77,14 @@ func (s *Server) sendBackup(stream Stream, _ *pb.SnapshotRequest) error {
 		return s.describeBackupError(err)
 	}
 	stream.OnStall(backupStallTimeout, stream.Interrupt)
+	defer context.AfterFunc(backup.Aborted, stream.Interrupt)()
 	writer := &backupWriter{stream: stream, response: &pb.SnapshotResponse{
 		Header: s.newHeader(backup.Revision), RemainingBytes: uint64(backup.SizeBytes), Version: version.EtcdCluster,
 	}}
-	return s.describeBackupError(errors.Join(backup.Write(stream.Context(), writer), backup.Close()))
+	if err = errors.Join(backup.Write(stream.Context(), writer), backup.Close()); err != nil && backup.Aborted.Err() != nil {
+		return status.Error(codes.ResourceExhausted, "levee: the backup was aborted because this member needs its disk space; repeat it, or take it from another member")
+	}
+	return s.describeBackupError(err)
 }
 
 func (s *Server) describeBackupError(err error) error {

@@ -135,6 +135,7 @@ func (m *Member) startParts() error {
 		Directory: m.storage.directory, Log: m.storage.log, Store: m.storage.store, OnInstalled: applier.Reload, CheckSendable: m.hashChecker.CheckSendable,
 		GetReleasableBytes: m.storage.disk.GetReleasableBytes, Scheduler: m.scheduler, Logger: m.logger, Registerer: m.registry,
 	})
+	m.storage.disk.SetBackupAborter(m.snapshots.AbortBackups)
 	if err := m.startConsensus(applier); err != nil {
 		return err
 	}
@@ -212,7 +213,10 @@ func (m *Member) startConsensus(applier *apply.Applier) (err error) {
 	m.startRevocationCheck(settings.PeerTLS, loadTrust, m.node.CloseUntrustedConnections)
 	m.startTask(func(ctx context.Context) {
 		select {
-		case <-m.node.Done():
+		case <-m.node.Stopping():
+			// The node is done only once its writes have ended.
+			m.storage.disk.StopWaiting()
+			<-m.node.Done()
 			m.fail(m.node.GetError())
 		case <-ctx.Done():
 		}
@@ -224,7 +228,7 @@ func (m *Member) startServices(applier *apply.Applier, timers *lease.Timers) (*a
 	settings, plan, store := m.settings, m.plan, m.storage.store
 	spaceMonitor := space.NewMonitor(space.Options{
 		Node: m.node, Disk: m.storage.disk, QuotaBytes: int64(settings.QuotaBytes), Store: store, Registerer: m.registry,
-		CheckIndexCapacity: store.CheckIndexCapacity,
+		CheckIndexCapacity: store.CheckIndexCapacity, GetStoredBytes: m.storage.getSizeBytes,
 	})
 	leaderCalls := newLeaderCallRouter(m.node)
 	leaderCalls.getServiceNode(capacityService).HandleLeaderCalls(m.storage.disk.HandleCapacityCall)

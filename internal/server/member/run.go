@@ -54,7 +54,7 @@ func runMembers(ctx context.Context, settings *config.Config, logger *slog.Logge
 			err = member.serveUntilStopped(ctx)
 		}
 		switch {
-		case errors.Is(err, errQuarantined) && ctx.Err() == nil:
+		case (errors.Is(err, errQuarantined) || errors.Is(err, errDataDiscarded)) && ctx.Err() == nil:
 			logger.Warn("restarting to recover the data from the other members", "error", err)
 		case diskio.IsDiskFull(err):
 			diskFullWarning.Do(func() { logger.Warn("the disk is full; the member starts once it has free space", "error", err) })

@@ -58,7 +58,7 @@ func (m *Member) openStorage() error {
 	}
 	directory.WrapFS(disk.WrapDirectoryFS)
 	m.storage = &storage{directory: directory, disk: disk}
-	m.stopSteps = append(m.stopSteps, directory.Close, m.quarantineIfCorrupt)
+	m.stopSteps = append(m.stopSteps, directory.Close, m.quarantineIfCorrupt, m.discardDataIfReplaced)
 	if err := m.refuseDivergedDirectory(); err != nil {
 		return err
 	}

@@ -136,11 +136,12 @@ func (e *engine) getCopyBacklogBytes() int64 {
 // copyValues flushes the index, and copies the values of its events. Unless isComplete, it leaves a
 // remainder after the first window that would make a small run. It also ends early while isCopierPaused.
 func (e *engine) copyValues(ctx context.Context, isComplete bool) error {
-	e.copyMutex.Lock()
-	defer e.copyMutex.Unlock()
+	// A flush can wait for disk space indefinitely, and ctx cannot end a wait for copyMutex.
 	if err := e.flushIndex(ctx); err != nil {
 		return err
 	}
+	e.copyMutex.Lock()
+	defer e.copyMutex.Unlock()
 	for durable, isRequired := e.durable.Load(), true; ; isRequired = isComplete {
 		copied := e.copied.Load()
 		if copied.through.Compare(durable.lastEvent) >= 0 || !isRequired && durable.loggedBytes-copied.loggedBytes < e.limits.copyBatchBytes {

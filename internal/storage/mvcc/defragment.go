@@ -32,13 +32,7 @@ func (s *Store) Defragment(ctx context.Context) error {
 		return nil
 	}
 	return wait.RunWhile(ctx, failedWritePollInterval, checkWrites, func(ctx context.Context) error {
-		return s.defragmentations.RunTask(ctx, func() error {
-			// The copier holds copyMutex while it waits for a flush, and ctx cannot end a wait for that mutex.
-			if err := s.FlushIndex(ctx); err != nil {
-				return err
-			}
-			return s.collectGarbage(ctx, true)
-		})
+		return s.defragmentations.RunTask(ctx, func() error { return s.collectGarbage(ctx, true) })
 	})
 }
 

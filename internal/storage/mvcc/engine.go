@@ -34,7 +34,9 @@ type engine struct {
 	values    *valuestore.Store
 	readCache *readCache
 	// flushes coalesces the calls of flushIndex. Each flush replaces the memtable, and blocks the Writer meanwhile.
-	flushes           *wait.Coalescer
+	flushes *wait.Coalescer
+	// lastFlushDone is protected by flushes.
+	lastFlushDone     <-chan struct{}
 	closeFlushTimeout time.Duration
 
 	// These three hold immutable values that only move forward. durable trails published, and copied trails durable.
@@ -178,11 +180,20 @@ func (e *engine) newStepRunner(ctx context.Context) valuestore.StepRunner {
 // flushIndex makes everything durable that was written to the index before the call.
 func (e *engine) flushIndex(ctx context.Context) error {
 	return e.flushes.RunTask(ctx, func() error {
+		// Each call queues a memtable, and a few of those block the Writer while no flush fits on the disk.
+		if e.lastFlushDone != nil {
+			select {
+			case <-e.lastFlushDone:
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		}
 		timer := prometheus.NewTimer(e.store.metrics.flushSeconds)
 		flushed, err := e.index.AsyncFlush()
 		if err != nil {
 			return err
 		}
+		e.lastFlushDone = flushed
 		select {
 		case <-flushed:
 			timer.ObserveDuration()

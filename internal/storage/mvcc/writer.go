@@ -206,6 +206,9 @@ func (w *Writer) flushBatch() error {
 	}
 	w.endEventRow()
 	w.closeFinder()
+	if err := w.limitUnflushedRows(w.batch.getSizeBytes()); err != nil {
+		return w.recordError(err)
+	}
 	return w.recordError(w.batch.commitChanges())
 }
 

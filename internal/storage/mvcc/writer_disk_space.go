@@ -3,6 +3,8 @@ package mvcc
 import (
 	"context"
 	"errors"
+	"fmt"
+	"syscall"
 	"time"
 
 	"levee.example/levee/internal/base/diskio"
@@ -15,7 +17,13 @@ const pendingDeletionDivisor = 4
 // blockedReclamationTimeout limits the time for which the Writer waits for readers.
 const blockedReclamationTimeout = time.Second
 
-var errReclamationBlocked = errors.New("a pin or a checkpoint blocks physical compaction")
+// stallMemtableCount full memtables make Pebble block its writers.
+const stallMemtableCount = 3
+
+var (
+	errReclamationBlocked  = errors.New("a pin or a checkpoint blocks physical compaction")
+	errStoppedWithoutSpace = fmt.Errorf("the member has stopped while the Writer waited for disk space: %w", syscall.ENOSPC)
+)
 
 // spaceCheck tracks how far the Writer's deletions are ahead of physical compaction.
 type spaceCheck struct {
@@ -29,6 +37,8 @@ type spaceCheck struct {
 	attemptedRevision Revision
 	// attachedBytes is the sum of GetDeletionSizeBytes over the keys that the open write has attached to leases.
 	attachedBytes int64
+	// uncheckedRowBytes is the size of the batches since limitUnflushedRows has measured the disk.
+	uncheckedRowBytes int64
 }
 
 func (w *Writer) reserveTombstones() {
@@ -36,6 +46,26 @@ func (w *Writer) reserveTombstones() {
 		w.engine.options.Reserve.ReserveTombstones(check.attachedBytes)
 		check.attachedBytes = 0
 	}
+}
+
+// limitUnflushedRows keeps the Writer out of Pebble's write stall, which nothing can cancel while no flush fits on the disk.
+func (w *Writer) limitUnflushedRows(batchBytes int) error {
+	e, check := w.engine, &w.spaceCheck
+	if check.uncheckedRowBytes += int64(batchBytes); check.uncheckedRowBytes < e.limits.memtableBytes/2 {
+		return nil
+	}
+	check.uncheckedRowBytes = 0
+	if disk := e.options.Disk; !disk.IsUsingReserve() || disk.GetWorkingSpaceBytes() > stallMemtableCount*e.limits.memtableBytes {
+		return nil
+	}
+	return wait.RunWhile(context.Background(), pinPollInterval, e.checkRunning, e.flushIndex)
+}
+
+func (e *engine) checkRunning() error {
+	if e.options.Reserve.IsStopping() {
+		return errStoppedWithoutSpace
+	}
+	return nil
 }
 
 // freeCompactedSpace completes the published compaction if deletions have taken much of the disk's reserve. A member
@@ -54,6 +84,7 @@ func (w *Writer) freeCompactedSpace() error {
 	if disk.IsUsingReserve() && check.deletedBytes > disk.GetWorkingSpaceBytes()/pendingDeletionDivisor {
 		check.attemptedRevision = compacted
 		w.closeFinder()
+		e.options.Reserve.AbortBackups()
 		if err := e.runTask(context.Background(), func(ctx context.Context) error { return e.reclaimUnlessBlocked(ctx, compacted) }); !diskio.IsDiskFull(err) {
 			_ = w.recordError(err)
 		}
@@ -66,7 +97,7 @@ func (w *Writer) freeCompactedSpace() error {
 }
 
 // reclaimUnlessBlocked is reclaimAndFree, but gives up without an error if a pin or a checkpoint keeps the space in use.
-// Their readers, such as a backup, can take any time.
+// Their readers, such as the receiver of a snapshot, can take any time.
 func (e *engine) reclaimUnlessBlocked(ctx context.Context, revision Revision) error {
 	unblockedTime := time.Now()
 	checkUnblocked := func() error {
@@ -75,7 +106,7 @@ func (e *engine) reclaimUnlessBlocked(ctx context.Context, revision Revision) er
 		} else if time.Since(unblockedTime) >= blockedReclamationTimeout {
 			return errReclamationBlocked
 		}
-		return nil
+		return e.checkRunning()
 	}
 	err := wait.RunWhile(ctx, pinPollInterval, checkUnblocked, func(ctx context.Context) error { return e.reclaimAndFree(ctx, revision) })
 	if errors.Is(err, errReclamationBlocked) {

@@ -25,6 +25,8 @@ type Backup struct {
 	Revision mvcc.Revision
 	// SizeBytes is the number of bytes that Write writes.
 	SizeBytes int64
+	// Aborted ends at Manager.AbortBackups. The caller must then close the Backup promptly.
+	Aborted context.Context
 
 	snapshot *outgoingSnapshot
 	source   *archive.Source
@@ -48,9 +50,24 @@ func (m *Manager) CreateBackup(ctx context.Context) (*Backup, error) {
 	if backup.source, err = snapshot.newSource(); err != nil {
 		return nil, errors.Join(err, backup.Close())
 	}
+	var abort context.CancelFunc
+	backup.Aborted, abort = context.WithCancel(context.Background())
+	m.backupAborts.Store(backup, abort)
 	backup.SizeBytes = getBackupSizeBytes(backup.source.GetSizeBytes())
 	m.options.Logger.Info("sending a backup", "revision", backup.Revision, "key_count", snapshot.manifest.KeyCount, "size_bytes", backup.SizeBytes)
 	return backup, nil
+}
+
+// AbortBackups asks the owners of all backups to release their disk space, and reports whether there are any.
+func (m *Manager) AbortBackups() (hasAborted bool) {
+	for backup, abort := range m.backupAborts.Range {
+		if backup.(*Backup).Aborted.Err() == nil {
+			m.options.Logger.Warn("aborting a backup, because it keeps disk space that this member needs")
+		}
+		abort.(context.CancelFunc)()
+		hasAborted = true
+	}
+	return hasAborted
 }
 
 func getBackupSizeBytes(archiveSizeBytes int64) int64 {
@@ -111,5 +128,6 @@ func (b *Backup) Write(ctx context.Context, writer io.Writer) error {
 // Close releases the backup's disk space. Call it once.
 func (b *Backup) Close() error {
 	defer b.snapshot.manager.backupSlots.Release(1)
+	defer b.snapshot.manager.backupAborts.Delete(b)
 	return b.snapshot.Close()
 }

@@ -53,6 +53,8 @@ type Manager struct {
 	// inspectionMutex admits one verifyState, because each holds a copy of the index's table metadata.
 	inspectionMutex sync.Mutex
 	backupSlots     *semaphore.Weighted
+	// backupAborts maps each open *Backup to the context.CancelFunc of its Aborted.
+	backupAborts sync.Map
 
 	receivedBytes, sentBytes, corruptFiles prometheus.Counter
 }

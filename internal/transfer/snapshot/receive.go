@@ -19,7 +19,7 @@ import (
 )
 
 // ErrNoSpace reports a snapshot that does not fit on the disk.
-var ErrNoSpace = errors.New("not enough disk space for the snapshot")
+var ErrNoSpace = consensus.ErrNoSnapshotSpace
 
 // checkFreeSpace requires a tenth more than the files, for the writes that follow an installation.
 func checkFreeSpace(directory *datadir.Directory, manifest *archive.Manifest, releasableBytes int64) error {

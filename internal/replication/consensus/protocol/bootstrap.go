@@ -11,6 +11,7 @@ import (
 	"levee.example/levee/internal/replication/consensus/membership"
 	"levee.example/levee/internal/replication/consensus/witness"
 	"levee.example/levee/internal/replication/identity"
+	"levee.example/levee/internal/storage/raftlog"
 )
 
 const identityVersion = 1
@@ -34,6 +35,8 @@ type Identity struct {
 	// HasLostLog is true once the member has started with a cluster ID and an empty log.
 	// The member is then damaged for as long as its log has no token.
 	HasLostLog bool `json:"hasLostLog,omitempty"`
+	// DiscardedThrough is set before the member discards its data for a snapshot. Its log ended at or before that entry.
+	DiscardedThrough raftlog.EntryID `json:"discardedThrough,omitzero"`
 	// HadForceFlag is true if the last start had --force-new-cluster. The next start then ignores that flag.
 	HadForceFlag bool `json:"hadForceFlag,omitempty"`
 	// RivalClusterID is non-zero after a SecondClusterError.

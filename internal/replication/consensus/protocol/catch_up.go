@@ -77,7 +77,7 @@ func (c *Core) planCatchUp() {
 		state := &c.leading.getFollower(NodeID(id)).catchUp
 		isLagging := NodeID(id) != c.id && c.isResponsive(NodeID(id)) && !c.isRelayed(NodeID(id)) &&
 			(progress.Next < firstCachedIndex || c.refusesLargeEntry(NodeID(id), progress))
-		if isLagging {
+		if isLagging || c.isResponsive(NodeID(id)) && c.leading.getFollower(NodeID(id)).process.hasDiscardedData {
 			lagging = append(lagging, NodeID(id))
 		}
 		if len(state.entries) > 0 && (!isLagging || state.entries[0].GetIndex() != progress.Next) {
@@ -95,6 +95,8 @@ func (c *Core) planCatchUp() {
 		progress, _ := c.getProgress(id)
 		switch {
 		case c.getPeer(id).isSendingSnapshot:
+		case c.leading.getFollower(id).process.hasDiscardedData:
+			c.startSnapshot(id, progress, "it has discarded its data to make room")
 		case progress.Next < firstIndex:
 			c.startSnapshot(id, progress, fmt.Sprintf("it needs entry %d, and the log starts at %d", progress.Next, firstIndex))
 		case progress.Next == c.leading.getFollower(id).catchUp.unreadableIndex:

@@ -235,7 +235,8 @@ func (c *Core) sendStatus() {
 	if c.leader == 0 {
 		return
 	}
-	status := followerStatus{Term: c.term, AppliedIndex: c.applied.Index, IsVerified: c.recovery.isVerified, IsRelayed: c.relay.source != 0, DiskSpace: c.diskSpace}
+	status := followerStatus{Term: c.term, AppliedIndex: c.applied.Index, IsVerified: c.recovery.isVerified, IsRelayed: c.relay.source != 0, DiskSpace: c.getReportedDiskSpace()}
+	status.ReplacementBytes, status.HasDiscardedData = c.getRequestedReplacementBytes(), c.hasDiscardedData()
 	status.MaxFormat, status.Epoch = c.MaxFormat, c.recovery.epoch
 	status.Credit = c.diskCredit
 	if c.leading == nil {

@@ -63,6 +63,7 @@ type Core struct {
 	relay         relayState
 	diskSpace     DiskSpace
 	diskCredit    capacity.Credit
+	replacement   replacementState
 	// relayFetches holds the learners' requests that wait for a new committed entry.
 	relayFetches map[NodeID]relayFetch
 	// leading is non-nil exactly while role is StateLeader. It lives for one term.
@@ -117,6 +118,7 @@ func NewCore(config *Config, disk *Disk, host Host) (*Core, error) {
 		c.resetElectionTimeout()
 	}
 	c.health.monitor = c.newMonitor()
+	c.replacement.discardedThrough = disk.identity.DiscardedThrough
 	c.reads.nextID = config.Incarnation
 	c.retention.holds = map[NodeID]retentionHold{}
 	c.storage = &raftStorage{core: c}
@@ -173,6 +175,7 @@ func (c *Core) Tick() {
 	c.tickProposals()
 	c.tickReads()
 	c.tickRelay()
+	c.tickReplacement()
 	c.learnerAppends.expireAppends(c.now)
 	c.expireChanges()
 	c.tickSecondClusterStop()
@@ -380,7 +383,7 @@ func (c *Core) handleRaftMessage(from NodeID, message raftMessage) {
 	isHeartbeat := (messageType == raftpb.MsgHeartbeat && message.GetTerm() >= c.term) || messageType == raftpb.MsgHeartbeatResp
 	// While the disk is behind, messages that add to its queue are dropped. The leader resends entries.
 	isOverLimit := c.leading == nil && !isHeartbeat && c.writes.unwrittenBytes > c.Limits.UnwrittenBytes
-	if isOverLimit || (messageType == raftpb.MsgApp && c.isDiskExhausted()) || !c.acceptsRaftMessage(from, message) {
+	if isOverLimit || (messageType == raftpb.MsgApp && c.refusesEntries()) || !c.acceptsRaftMessage(from, message) || !c.filterWithoutData(message.Message) {
 		return
 	}
 	switch messageType {

@@ -35,7 +35,8 @@ func (c *Core) SetDiskCredit(credit capacity.Credit) { c.diskCredit = credit }
 func (c *Core) isDiskExhausted() bool { return c.diskSpace == DiskSpaceExhausted }
 
 func (c *Core) recordDiskReport(from NodeID, status followerStatus) {
-	c.leading.getFollower(from).diskSpace.space = status.DiskSpace
+	follower := c.leading.getFollower(from)
+	follower.diskSpace.space, follower.process.replacementBytes, follower.process.hasDiscardedData = status.DiskSpace, status.ReplacementBytes, status.HasDiscardedData
 	progress, _ := c.getProgress(from)
 	c.leading.credits.AddReport(from, capacity.Report{Space: status.DiskSpace, Credit: status.Credit, MatchIndex: progress.Match, IsBehind: progress.Match < c.commit}, c.now)
 }

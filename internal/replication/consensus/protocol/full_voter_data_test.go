@@ -6,7 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// This is why a member does not delete its data to make room for a snapshot. See journal/bugs/full-member-stays-behind.md.
+// This is why a member that discards its data for a snapshot keeps its vote. See TestDataReplacement.
 func TestSurvivingMajorityNeedsTheDataOfAFullVoter(t *testing.T) {
 	t.Parallel()
 	for _, sc := range []scenario{

@@ -70,6 +70,9 @@ type followerProcess struct {
 	activeUntil  int64
 	isVerified   bool
 	appliedIndex uint64
+	// replacementBytes and hasDiscardedData are those of the last status.
+	replacementBytes int64
+	hasDiscardedData bool
 	// maxFormat is zero until the process has sent a status.
 	maxFormat version.Format
 	// barrierIndex is the entry that this process must apply to become Verified, or zero.

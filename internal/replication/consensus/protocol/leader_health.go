@@ -58,7 +58,7 @@ func (h *monitorHost) GetMemberState() leadership.MemberState {
 	}
 	return leadership.MemberState{
 		VoterIDs: c.cluster.GetVoterIDs(), LeaderID: c.leader, Term: c.term, IsVerified: c.recovery.isVerified, CanCampaign: c.canCampaign(),
-		IsDiskLow: c.diskSpace != DiskSpaceAvailable, IsDiskExhausted: c.isDiskExhausted(), LastEntry: leadership.LogPosition(c.lastEntry),
+		IsDiskLow: c.getReportedDiskSpace() != DiskSpaceAvailable, IsDiskExhausted: c.refusesEntries(), LastEntry: leadership.LogPosition(c.lastEntry),
 	}
 }
 

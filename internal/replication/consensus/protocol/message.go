@@ -85,6 +85,9 @@ type followerStatus struct {
 	MaxFormat version.Format `json:",omitempty"`
 	DiskSpace DiskSpace      `json:",omitempty"`
 	capacity.Credit
+	// ReplacementBytes asks for a replacementOffer of at most that size, and HasDiscardedData for the snapshot. Both are from Format4.
+	ReplacementBytes int64 `json:",omitempty"`
+	HasDiscardedData bool  `json:",omitempty"`
 	// Suspension makes the leader refuse requests.
 	Suspension identity.Report `json:",omitzero"`
 	// Attributes is set while the cluster state lacks the sender's name or client URLs.
@@ -93,8 +96,9 @@ type followerStatus struct {
 
 // retentionNotice distributes the first entry that each member needs.
 type retentionNotice struct {
-	Term  uint64
-	Holds []retentionHold
+	Term        uint64
+	Holds       []retentionHold
+	Replacement *replacementOffer `json:",omitempty"`
 }
 
 type retentionHold struct {

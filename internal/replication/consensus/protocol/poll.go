@@ -100,7 +100,7 @@ func (c *Core) endPoll(outcome string) {
 func (c *Core) newPollResponse(nonce uint64) pollResponse {
 	return pollResponse{
 		Nonce: nonce, Term: c.term, LastEntry: c.lastEntry, Committed: c.getCommittedEntry(),
-		IsVerified: c.recovery.isVerified, IsDamaged: c.isDamaged(), IsLeader: c.leading != nil, IsDiskExhausted: c.isDiskExhausted(),
+		IsVerified: c.recovery.isVerified, IsDamaged: c.isDamaged(), IsLeader: c.leading != nil, IsDiskExhausted: c.refusesEntries(),
 		IsTrusted: c.TrustDisk && !c.isDamaged() && c.known.GetFinalClusterID() != 0 && c.now >= c.recovery.lastLeaderAt+c.TrustDiskTicks,
 	}
 }

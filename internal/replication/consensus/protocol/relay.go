@@ -135,7 +135,7 @@ func (c *Core) tickRelay() {
 // sendRelayFetch keeps one request outstanding, unless the learner's disk is behind.
 func (c *Core) sendRelayFetch() {
 	relay := &c.relay
-	if relay.source != 0 && relay.fetch == nil && c.writes.unwrittenBytes < c.Limits.WindowBytes && c.writes.snapshot == nil && !c.isDiskExhausted() {
+	if relay.source != 0 && relay.fetch == nil && c.writes.unwrittenBytes < c.Limits.WindowBytes && c.writes.snapshot == nil && !c.refusesEntries() {
 		relay.fetch = &relayFetch{AfterIndex: c.commit, MaxSizeBytes: uint64(c.Limits.WindowBytes)}
 		relay.deadline = c.now + c.ElectionTicks
 		c.host.Send(relay.source, *relay.fetch)

@@ -61,6 +61,8 @@ type retentionState struct {
 	holds map[NodeID]retentionHold
 	// lags is the result of the last PlanRetention call.
 	lags []MemberLag
+	// neededSnapshotBytes is the result of GetNeededSnapshotBytes.
+	neededSnapshotBytes int64
 }
 
 // MemberLag describes the log that one member needs.
@@ -80,8 +82,8 @@ func (c *Core) PlanRetention(usage DiskUsage) raftlog.SegmentID {
 	// The applied entry stays, because a start checks it against the store.
 	localSegment := min(usage.FirstNeededSegment, c.log.GetSegmentID(c.applied.Index))
 	totalBytes := c.log.GetSegmentsSizeBytes(0, localSegment)
-	if c.leading != nil {
-		c.updateHolds(localSegment)
+	if c.retention.neededSnapshotBytes = 0; c.leading != nil {
+		c.updateHolds(localSegment, usage.SnapshotSizeBytes)
 	}
 	keptSegment := localSegment
 	previousLags := c.retention.lags
@@ -114,7 +116,7 @@ func (c *Core) PlanRetention(usage DiskUsage) raftlog.SegmentID {
 	return keptSegment
 }
 
-func (c *Core) updateHolds(localSegment raftlog.SegmentID) {
+func (c *Core) updateHolds(localSegment raftlog.SegmentID, snapshotBytes int64) {
 	notice := retentionNotice{Term: c.term}
 	for _, member := range c.cluster.Members {
 		hold, isKnown := c.retention.holds[member.ID]
@@ -139,6 +141,7 @@ func (c *Core) updateHolds(localSegment raftlog.SegmentID) {
 	}
 	for _, member := range c.cluster.Members {
 		if member.ID != c.id {
+			notice.Replacement = c.planReplacement(member.ID, snapshotBytes)
 			c.host.Send(member.ID, notice)
 		}
 	}
@@ -148,6 +151,7 @@ func (c *Core) handleRetentionNotice(from NodeID, notice retentionNotice) {
 	if from != c.leader || notice.Term != c.term {
 		return
 	}
+	c.handleReplacementOffer(notice.Replacement)
 	clear(c.retention.holds)
 	for _, hold := range notice.Holds {
 		c.retention.holds[hold.ID] = hold

@@ -58,6 +58,9 @@ func (p *process) flush() {
 		m.kill()
 		return
 	}
+	if p.discardData() {
+		return
+	}
 	s.check(c.err == nil, "%s has failed: %v", m.name, c.err)
 	m.hasLostData = m.hasLostData && !c.recovery.isVerified
 	if c.leading != nil && !m.runsSecondCluster {

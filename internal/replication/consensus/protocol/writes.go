@@ -181,7 +181,7 @@ func (c *Core) OfferSnapshot(from NodeID, incarnation, term uint64, staged Stage
 	if err != nil {
 		return false, err
 	}
-	if !c.AcceptsSnapshot(from, incarnation, term) || last.Term > term {
+	if !c.AcceptsSnapshot(from, incarnation, term) || last.Term > term || c.hasDiscardedData() && isOlder(last, c.replacement.discardedThrough) {
 		return false, fmt.Errorf("the snapshot of member %s from term %d is obsolete", from, term)
 	}
 	snapshot := &incomingSnapshot{staged: staged, last: last, cluster: cluster}
