@@ -29,6 +29,6 @@ All 2,697 linearizable reads during the run succeeded, and the members' hashes a
 | `ENOSPC` from the `fsync` of Pebble's manifest ends the process | That is the safe reaction: a repeated `fsync` can succeed without the data. The next start waits for space |
 | A start that waits for space does not answer `/livez` | It has opened no data and only repeats the start each second, so a restart by a probe loses nothing |
 | A follower that catches up on a smaller disk fills it | It does, as any exhausted member. See [the attempts to free it](bugs/full-member-stays-behind.md) |
-| A program that takes all released space keeps a large lease from expiring | The expiry is a write, and no majority has space for it. Applying it anyway would block apply behind a flush, and so all linearizable reads. The keys stay readable, and go once there is space: `TestExpiryWaitsWhileAnotherProgramTakesAllReleasedSpace` |
+| A program that takes all released space keeps a large lease from expiring | The expiry is a write, and no majority has space for it. Applying it anyway would block apply behind a flush, and so all linearizable reads. The keys stay readable, and go once there is space: `TestExpiryWaitsOnAFullDiskWithoutTheReserve` |
 | Removing one of three voters beside a nearly full one raises `NOSPACE` | Each commit of the two then uses that voter's reserve, and without the alarm not even a delete would commit later. Refusing the removal would forbid the replacement of a failing machine. Deletes continue, and space and a disarm end the alarm: `TestRemovalBesideANearlyFullVoterRaisesARecoverableAlarm` |
 | The tombstones of a tenth exceed the reserve on a larger disk | Not any more: 1,342,100 keys of 1 kB filled 5 GiB, and the documented steps ended the alarm |

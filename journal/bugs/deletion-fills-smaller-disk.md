@@ -15,8 +15,8 @@ Smaller deletions and leased keys still need only a majority, like Puts: otherwi
 | It waits before the deletion for a snapshot | That fits beside the old data only if most keys were deleted |
 | It applies the deletion and a later compaction as one step, without tombstones | The undo after a crash, the copier and the data size all read the events |
 
-The first version of the test expected the delete of all keys to succeed, which only the rejected designs permit. It remains as the expected failure `TestDeletionOfAllKeysSucceedsBesideASmallerDisk`.
+The first version of the test expected the delete of all keys to succeed, which only the rejected designs permit.
 
 **Cost.** While one member is short of space, a large delete is refused, and the delete of a range makes a linearizable read to be measured. The first version measured single keys and leases too.
 
-**Tests.** `TestMemberWithASmallerDiskReturnsAfterTheRecovery`, `TestOnlyALargeDeletionMustFitOnAMinority`.
+**Replaced.** The member now [takes a snapshot in place of its data](../data-replacement.md), and this rule is gone.

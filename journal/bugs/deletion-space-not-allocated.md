@@ -23,4 +23,4 @@ No fix exists for a program that keeps taking whatever is released: tombstones n
 
 **Cost.** `df` shows up to 160 MiB more in use than the space for deletions. The capacity call has three more fields. Without `fallocate`, the space is still only counted.
 
-**Tests.** `TestLeaseExpiresOnADiskThatAnotherProgramFilled`, `TestOtherDeletionsLeaveTheSpaceOfLeasedKeys`, `TestDeletionsFitAfterTheFirstWriteThatExceedsAUserQuota`, `TestSnapshotTakesTheSpaceOfTheDeletionReserve`.
+**Tests.** `TestLeaseExpiresOnADiskThatIsFilledRightAfterItsPuts`, `TestOtherDeletionsLeaveTheSpaceOfLeasedKeys`, `TestDeletionsFitAfterAnotherProgramHasFilledTheDisk`, `TestSnapshotTakesTheSpaceOfTheDeletionReserve`.

@@ -31,4 +31,4 @@ the open iterator keeps the old tables.
 **Cost.** The alarm comes earlier, most of all with many long leased keys. The estimate assumes that rows do not compress, so a delete can be refused that would have fitted. While space is short, each
 deletion makes a linearizable read, and a large one two calls to the leader. Apply, and so reads, can wait for a compaction between two large deletions. Each member calls the leader five times a second. Before format 3, a member goes by its own disk, and each start counts the live keys.
 
-**Tests.** `TestDeletionThatDoesNotFitIsRefused`, `TestLeaseOfAllKeysIsRevokedOnAFullDisk`, `TestDeletionsOfAllMembersShareTheCapacityOfAMajority`, `TestReturningMemberReplaysARecoveryWithinItsDisk`, `TestDocumentedRecoveryFreesAnyFullDisk`.
+**Tests.** `TestDeletionThatDoesNotFitIsRefused`, `TestLeaseOfAllKeysIsRevokedOnAFullDisk`, `TestDeletionsOfAllMembersShareTheCreditOfAMajority`, `TestReturningMemberReplaysARecoveryWithinItsDisk`, `TestDocumentedRecoveryFreesAnyFullDisk`.

@@ -38,4 +38,4 @@ A snapshot has the previous values of the compaction revision, and the active lo
 | Learn the compaction revision outside the log, and drop only history | That loses nothing, but frees no key that was deleted later, and compacting needs working space that this member has used up. Not tried |
 
 So when neither the missing entries nor a snapshot fit, every order of steps that replaces whole files has a moment at which the member has no complete state. An operator can accept that risk, after a backup, by emptying the data directory.
-The member does not. `TestMemberThatPutsHaveFilledReturnsAfterTheRecovery` and `TestMemberReturnsIfTheSnapshotFitsInPlaceOfItsData` stay expected failures.
+A later design [lets the member do so without that risk](../data-replacement.md).

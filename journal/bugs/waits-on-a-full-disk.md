@@ -15,4 +15,4 @@
 
 **Cost.** A member that exits by the timeout has status 1, and replays its log at the next start.
 
-**Tests.** `TestBackupThatWaitsForSpaceDoesNotBlockTheStop`, `TestTaskIsAbandonedOnlyAfterItsContextAndTheTimeout`, `TestImportFailsIfItsIndexFindsNoSpace`, `TestUserQuotaActsAsAFullDisk`.
+**Tests.** `TestBackupThatWaitsForSpaceDoesNotBlockTheStop`, `TestTaskIsAbandonedOnlyAfterItsContextAndTheTimeout`, `TestImportFailsIfItsIndexFindsNoSpace`, `TestDeletionsFitAfterAnotherProgramHasFilledTheDisk`.
