@@ -246,6 +246,7 @@ linters:
             - levee.example/levee/internal/base/version
             - levee.example/levee/internal/transfer/changes
             - levee.example/levee/internal/auth
+            - levee.example/levee/internal/base/wait
             - levee.example/levee/internal/replication/capacity
             - levee.example/levee/internal/write/apply
             - levee.example/levee/internal/resource/admission

@@ -38,7 +38,7 @@ func (n *blockingNode) ProposeWithOptions(ctx context.Context, command []byte, _
 			return nil, ctx.Err()
 		}
 	}
-	return n.Member.Propose(ctx, command)
+	return n.Propose(ctx, command)
 }
 
 func (n *blockingNode) executeTxn(ctx context.Context, request *pb.TxnRequest) error {

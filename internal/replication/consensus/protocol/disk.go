@@ -216,7 +216,9 @@ func OpenDisk(config *Config, storage Storage, identity Identity) (*Disk, error)
 
 // recordStart stores what later starts must know about this one.
 func (d *Disk) recordStart(config *Config) error {
-	hasLostLog := d.identity.HasLostLog || (d.Log.GetLastIndex() == 0 && d.identity.Known.ClusterID != 0)
+	// A discarded log keeps its term, unlike one that was set aside as corrupt.
+	isDiscarded := d.identity.DiscardedThrough.Index != 0 && d.state.Term != 0
+	hasLostLog := d.identity.HasLostLog || (d.Log.GetLastIndex() == 0 && d.identity.Known.ClusterID != 0 && !isDiscarded)
 	isGrowthRefused := config.RecordDefect != "" && (d.identity.IsGrowthRefused || d.isVerified)
 	if d.identity.HadForceFlag == config.ForceNewCluster && d.identity.HasLostLog == hasLostLog && d.identity.IsGrowthRefused == isGrowthRefused {
 		return nil

@@ -159,8 +159,9 @@ type pollResponse struct {
 	IsVerified, IsDamaged, IsLeader bool
 	LastEntry, Committed            raftlog.EntryID
 	// IsTrusted is true if the sender is undamaged, has --trust-disk, and has waited for all voters.
-	IsTrusted       bool `json:",omitempty"`
-	IsDiskExhausted bool `json:",omitempty"`
+	IsTrusted        bool `json:",omitempty"`
+	IsDiskExhausted  bool `json:",omitempty"`
+	HasDiscardedData bool `json:",omitempty"`
 }
 
 // healthProbe and healthReport are sent between voters, from Format4.

@@ -99,7 +99,7 @@ func (c *Core) endPoll(outcome string) {
 
 func (c *Core) newPollResponse(nonce uint64) pollResponse {
 	return pollResponse{
-		Nonce: nonce, Term: c.term, LastEntry: c.lastEntry, Committed: c.getCommittedEntry(),
+		Nonce: nonce, Term: c.term, LastEntry: c.lastEntry, Committed: c.getCommittedEntry(), HasDiscardedData: c.hasDiscardedData(),
 		IsVerified: c.recovery.isVerified, IsDamaged: c.isDamaged(), IsLeader: c.leading != nil, IsDiskExhausted: c.refusesEntries(),
 		IsTrusted: c.TrustDisk && !c.isDamaged() && c.known.GetFinalClusterID() != 0 && c.now >= c.recovery.lastLeaderAt+c.TrustDiskTicks,
 	}
@@ -184,7 +184,7 @@ func (c *Core) findPollObstacle(complete *poll) string {
 			verifiedCount++
 		}
 		// A member whose log ends at BaseIndex was restored again, or has received no entry of this cluster.
-		if response.IsDamaged || (c.known.GetFinalClusterID() != 0 && c.known.BaseIndex != 0 && response.LastEntry.Index <= c.known.BaseIndex) {
+		if response.IsDamaged || (c.known.GetFinalClusterID() != 0 && c.known.BaseIndex != 0 && response.LastEntry.Index <= c.known.BaseIndex && !response.HasDiscardedData) {
 			damaged = append(damaged, id)
 		}
 	}

@@ -42,7 +42,7 @@ type recoveryState struct {
 // isDamaged reports whether the member is known to have lost data. A founder
 // that has not received its first entry has an empty log too, but no cluster ID.
 func (c *Core) isDamaged() bool {
-	return !c.recovery.isVerified && (c.recovery.hasLostData || (c.lastEntry.Index == 0 && c.known.ClusterID != 0))
+	return !c.recovery.isVerified && (c.recovery.hasLostData || (c.lastEntry.Index == 0 && c.known.ClusterID != 0 && !c.hasDiscardedData()))
 }
 
 // followsTerm reports whether the member may take entries from the leader of term.
