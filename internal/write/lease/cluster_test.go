@@ -72,6 +72,11 @@ func TestKeepAliveStreamAnswersInOrder(t *testing.T) {
 		_, err := pb.NewLeaseClient(members[0].NewClient().ActiveConnection()).LeaseGrant(t.Context(), &pb.LeaseGrantRequest{ID: id, TTL: id * longTTLSeconds})
 		require.NoError(t, err)
 	}
+	// A follower can acknowledge a grant before the leader has applied it, and later requests overtake the renewal of such a lease.
+	for _, member := range members {
+		_, err := member.NewClient().Get(t.Context(), "key")
+		require.NoError(t, err)
+	}
 	for _, member := range members {
 		stream, err := pb.NewLeaseClient(member.NewClient().ActiveConnection()).LeaseKeepAlive(t.Context())
 		require.NoError(t, err)
