@@ -23,7 +23,7 @@ export PATH := $(CURDIR)/bin:$(PATH)
 # every thread of the process, and multiplies its page faults. Both are slow in a virtual machine.
 export GORACE := clear_shadow_mmap_threshold=1073741824
 
-.PHONY: build storm test lint unit-test cluster-test kubernetes-test kube-apiserver-test format-fixtures dist clean
+.PHONY: build storm test quick-test lint unit-test cluster-test kubernetes-test kube-apiserver-test format-fixtures dist clean
 
 build:
 	go build -o bin/ ./cmd/...
@@ -32,6 +32,9 @@ storm: build
 	bin/levee-bench storm $(STORM_FLAGS)
 
 test: lint unit-test cluster-test kubernetes-test
+
+quick-test:
+	go test -tags invariants ./internal/base/... ./internal/resource/... ./internal/storage/... ./internal/replication/consensus/protocol ./internal/read/... ./internal/write/apply/... ./internal/auth/...
 
 lint: bin/golangci-lint
 	go vet ./...

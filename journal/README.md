@@ -16,6 +16,9 @@ Entries describe the code at the time of the decision. [docs/](../docs) describe
 - [Checks of the recovery from a full disk](full-disk-checks.md)
 - [Changing formats in a running cluster](format-upgrades.md)
 - [Export to etcd](etcd-export.md)
+- [Migrating the files of formats 1 and 2](store-migration.md)
+- [Pebble's management as a package, and where writes stall](index-package.md)
+- [One reserve and one disk credit](disk-credit.md)
 
 ## Replication and recovery
 
@@ -28,6 +31,12 @@ Entries describe the code at the time of the decision. [docs/](../docs) describe
 - [Revisions after a recovery, and stale backups](revision-bump.md)
 - [Detecting a diverged member](divergence.md)
 - [What the fault model excludes](fault-model.md)
+- [A full member replaces its data by a snapshot](data-replacement.md)
+- [A restore is told which cluster it replaces](explicit-replacement.md)
+- [Peers must support format 3](minimum-peer-format.md)
+- [One health score replaces eight transfer rules](leadership-score.md)
+- [A silent leader is replaced after 250 ms](fast-failover.md)
+- [Following a live cluster](live-migration.md)
 
 ## Writes and leases
 
@@ -36,6 +45,7 @@ Entries describe the code at the time of the decision. [docs/](../docs) describe
 - [Stalls of apply under random overload](apply-stalls.md)
 - [Leases](leases.md)
 - [Operation speed: a yardstick against etcd, and its worst rows](operation-speed.md)
+- [Renewals on a loaded connection](lease-renewal-delays.md)
 
 ## Lists
 
@@ -53,6 +63,7 @@ Entries describe the code at the time of the decision. [docs/](../docs) describe
 - [Watch fan-out](watch-fan-out.md)
 - [Watches at scale: catch-up, large batches and 100,000 watchers](watch-scale.md)
 - [Which limits of watches and leases are bugs](watch-and-lease-limits.md)
+- [Which watch streams are evicted](watch-eviction.md)
 
 ## Memory and scheduling
 
@@ -73,6 +84,7 @@ Entries describe the code at the time of the decision. [docs/](../docs) describe
 - [A client that survives failures](client.md)
 - [Running Kubernetes on Levee](kubernetes.md)
 - [Three behaviors of etcd](etcd-behaviors.md)
+- [Which request windows keep renewals timely](request-windows.md)
 
 ## Measurement and checking
 
