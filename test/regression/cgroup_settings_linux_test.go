@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"syscall"
 	"testing"
 	"testing/fstest"
@@ -28,12 +29,13 @@ func TestMemoryHighLimitsTheBudget(t *testing.T) {
 	}
 	root := t.TempDir()
 	require.NoError(t, os.CopyFS(root, fstest.MapFS{
-		"proc/self/cgroup":                      {Data: []byte("0::/slice/levee\n")},
-		"proc/self/mountinfo":                   {Data: []byte("30 25 0:26 / /sys/fs/cgroup rw - cgroup2 cgroup2 rw\n")},
+		"proc/1/cgroup":                         {Data: []byte("0::/slice/levee\n")},
+		"proc/1/mountinfo":                      {Data: []byte("30 25 0:26 / /sys/fs/cgroup rw - cgroup2 cgroup2 rw\n")},
 		"sys/fs/cgroup/slice/memory.high":       {Data: []byte("536870912\n")},
 		"sys/fs/cgroup/slice/levee/memory.high": {Data: []byte("max\n")},
 		"sys/fs/cgroup/slice/levee/memory.max":  {Data: []byte("max\n")},
 	}))
+	require.NoError(t, os.Symlink("1", filepath.Join(root, "proc", "self")))
 	command := exec.Command(os.Args[0], "-test.run=^TestMemoryHighLimitsTheBudget$")
 	command.Env = append(os.Environ(), "LEVEE_TEST_MOCK_ROOT="+root)
 	command.SysProcAttr = &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWUSER, UidMappings: []syscall.SysProcIDMap{{HostID: os.Getuid(), Size: 1}}}
@@ -43,9 +45,7 @@ func TestMemoryHighLimitsTheBudget(t *testing.T) {
 
 func TestDataDirectoryInTheCgroupsMemoryIsRefused(t *testing.T) {
 	t.Parallel()
-	if os.Geteuid() != 0 {
-		t.Skip("creating a cgroup needs root")
-	}
+	skipWithoutRoot(t)
 	directory := "/dev/shm/levee-test-" + rand.Text()
 	defer func() { require.NoError(t, os.RemoveAll(directory)) }()
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
