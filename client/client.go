@@ -82,6 +82,10 @@ func New(config Config) (*Client, error) {
 	if err != nil {
 		return nil, errors.Join(err, base.Close())
 	}
+	if config.Username != "" {
+		// clientv3.New then connects to authenticate, and only DialTimeout limits that.
+		dialerConfig.DialTimeout = config.DialTimeout
+	}
 	renewer, err := clientv3.New(dialerConfig)
 	if err != nil {
 		return nil, errors.Join(err, base.Close(), dialer.Close())

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -65,9 +66,8 @@ func TestWaitingRenewalStreamAdoptsNewEndpoints(t *testing.T) {
 	require.NoError(t, err)
 }
 
-// A member without memory for another connection closes new ones, and still admits a renewal stream on each existing one.
-func TestRenewalsSucceedWhileNewConnectionsAreRefused(t *testing.T) {
-	t.Parallel()
+// newSingleConnectionConfig starts a member, and fails every connection after the first.
+func newSingleConnectionConfig(t *testing.T) Config {
 	var dialCount atomic.Int64
 	dialer := grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
 		if dialCount.Add(1) > 1 {
@@ -75,7 +75,24 @@ func TestRenewalsSucceedWhileNewConnectionsAreRefused(t *testing.T) {
 		}
 		return new(net.Dialer).DialContext(ctx, "tcp", address)
 	})
-	c, err := New(Config{Config: clientv3.Config{Endpoints: getEndpoints(membertest.StartCluster(t, 1)), Logger: zap.NewNop(), DialOptions: []grpc.DialOption{dialer}}})
+	return Config{Config: clientv3.Config{Endpoints: getEndpoints(membertest.StartCluster(t, 1)), Logger: zap.NewNop(), DialOptions: []grpc.DialOption{dialer}}}
+}
+
+func TestDialTimeoutLimitsTheAuthenticationOfTheRenewalConnection(t *testing.T) {
+	t.Parallel()
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	defer cancel()
+	config := newSingleConnectionConfig(t)
+	config.Context, config.DialTimeout, config.Username, config.Password = ctx, time.Second, "user", "password"
+	_, err := New(config)
+	require.Error(t, err)
+	require.NoError(t, ctx.Err(), "New waited beyond DialTimeout")
+}
+
+// A member without memory for another connection closes new ones, and still admits a renewal stream on each existing one.
+func TestRenewalsSucceedWhileNewConnectionsAreRefused(t *testing.T) {
+	t.Parallel()
+	c, err := New(newSingleConnectionConfig(t))
 	require.NoError(t, err)
 	defer func() { require.NoError(t, c.Close()) }()
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
