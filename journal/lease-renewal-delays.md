@@ -70,4 +70,4 @@ consecutive answers of yes. The leader expires no lease of a stream that was rep
   | etcd, which starts at 64 KiB and follows the bandwidth-delay product | 0 of 12 |
 
   Wrong guesses: the limit of concurrent streams (2 of 16 hangs with a limit of a million, 1 of 16 with the usual one), and joined renewal responses (3 of 3 with separate ones).
-  A fixed 256 KiB would limit every connection to 25 MB/s at a round trip of 10 ms, and `steady-puts` needs the extension. The window has to follow the measured bandwidth-delay product.
+  A fixed 256 KiB would limit every connection to 25 MB/s at a round trip of 10 ms, and `steady-puts` needs the extension. [Growing windows](request-windows.md) made the hang rarer.
