@@ -37,3 +37,6 @@ Release 0.3.0 reached 398 MiB and was OOM-killed. With the change, the peak was 
 
 **Not done.** Pool floors and fixed queues keep the sizes of the original budget, so a limit below their sum can still kill the member. A changed CPU quota is not followed.
 The version 2 reader was tested on mock directories, and the version 2 writer of `localcluster` was not run again under QEMU.
+
+**A mistake.** `procfs` also parsed the mount table at first. It rejects the whole table if one mount has a space in its options, and reads only its first MiB.
+The member then ignored its limit, and took the default budget. `moby/sys/mountinfo` now parses it, and `TestCgroupV1ContainerIsMonitored` has such a table.

@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -35,12 +36,14 @@ func TestCgroupV1ContainerIsMonitored(t *testing.T) {
 		require.EqualValues(t, 4096, memory.DirtyBytes)
 		return
 	}
+	// The unrelated mounts exceed 1 MiB, and the last has an unescaped space, as under WSL.
+	otherMounts := strings.Repeat("20 1 0:20 / /mnt/volume rw,relatime - tmpfs tmpfs rw\n", 25_000) + "21 1 0:21 / /mnt/c rw - 9p drvfs rw,aname=drvfs;path=C:\\Program Files\n"
 	for name, path := range map[string]string{"private namespace": "/", "host namespace": "/docker/0123"} {
 		t.Run(name, func(t *testing.T) {
 			root := t.TempDir()
 			for name, content := range map[string]string{
 				"proc/1/cgroup":                              "4:memory:" + path + "\n",
-				"proc/1/mountinfo":                           "30 25 0:26 " + path + " /sys/fs/cgroup/memory ro,nosuid master:9 - cgroup cgroup rw,memory\n",
+				"proc/1/mountinfo":                           otherMounts + "30 25 0:26 " + path + " /sys/fs/cgroup/memory ro,nosuid master:9 - cgroup cgroup rw,memory\n",
 				"sys/fs/cgroup/memory/memory.stat":           "total_dirty 4096\n",
 				"sys/fs/cgroup/memory/memory.limit_in_bytes": "536870912\n",
 			} {

@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/moby/sys/mountinfo"
 	"github.com/prometheus/procfs"
 )
 
@@ -33,14 +34,15 @@ func FindOwn(controller string) (Cgroup, error) {
 	if err != nil {
 		return Cgroup{}, err
 	}
-	mounts, err := process.MountInfo()
+	// procfs fails if any mount has a space in its options, and reads only the first MiB of the table.
+	mounts, err := mountinfo.GetMounts(mountinfo.FSTypeFilter("cgroup", "cgroup2"))
 	if err != nil {
 		return Cgroup{}, err
 	}
 	return findCgroup(controller, memberships, mounts)
 }
 
-func findCgroup(controller string, memberships []procfs.Cgroup, mounts []*procfs.MountInfo) (Cgroup, error) {
+func findCgroup(controller string, memberships []procfs.Cgroup, mounts []*mountinfo.Info) (Cgroup, error) {
 	index := slices.IndexFunc(memberships, func(membership procfs.Cgroup) bool { return slices.Contains(membership.Controllers, controller) })
 	isUnified := index < 0
 	if isUnified {
@@ -50,17 +52,17 @@ func findCgroup(controller string, memberships []procfs.Cgroup, mounts []*procfs
 		return Cgroup{}, fmt.Errorf("the process is in no cgroup with the %s controller", controller)
 	}
 	// The mount with the shortest Root shows the most ancestors.
-	for _, mount := range slices.SortedStableFunc(slices.Values(mounts), func(a, b *procfs.MountInfo) int { return len(a.Root) - len(b.Root) }) {
-		_, hasController := mount.SuperOptions[controller]
+	for _, mount := range slices.SortedStableFunc(slices.Values(mounts), func(a, b *mountinfo.Info) int { return len(a.Root) - len(b.Root) }) {
+		hasController := slices.Contains(strings.Split(mount.VFSOptions, ","), controller)
 		isHierarchy := isUnified && mount.FSType == "cgroup2" || !isUnified && mount.FSType == "cgroup" && hasController
 		relativePath, err := filepath.Rel(mount.Root, memberships[index].Path)
 		if !isHierarchy || err != nil || !filepath.IsLocal(relativePath) {
 			continue
 		}
 		// A later mount can hide this one.
-		directory := filepath.Join(mount.MountPoint, relativePath)
+		directory := filepath.Join(mount.Mountpoint, relativePath)
 		if _, err := os.Stat(directory); err == nil {
-			return Cgroup{Directory: directory, IsUnified: isUnified, mountPoint: filepath.Clean(mount.MountPoint)}, nil
+			return Cgroup{Directory: directory, IsUnified: isUnified, mountPoint: filepath.Clean(mount.Mountpoint)}, nil
 		}
 	}
 	return Cgroup{}, fmt.Errorf("cgroup %q of the %s controller is not mounted", memberships[index].Path, controller)

@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/moby/sys/mountinfo"
 	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
 )
@@ -77,18 +78,18 @@ func TestMalformedFilesAreErrors(t *testing.T) {
 func TestCgroupIsFoundBelowTheRootOfItsMount(t *testing.T) {
 	directory := t.TempDir()
 	writeFiles(t, directory, map[string]string{"unified/slice/cgroup.procs": "1", "memory/child/cgroup.procs": "1"})
-	mounts := []*procfs.MountInfo{
-		{FSType: "cgroup2", Root: "/", MountPoint: filepath.Join(directory, "unified")},
-		{FSType: "cgroup", Root: "/docker/0123", MountPoint: filepath.Join(directory, "memory"), SuperOptions: map[string]string{"memory": ""}},
+	mounts := []*mountinfo.Info{
+		{FSType: "cgroup2", Root: "/", Mountpoint: filepath.Join(directory, "unified")},
+		{FSType: "cgroup", Root: "/docker/0123", Mountpoint: filepath.Join(directory, "memory"), VFSOptions: "rw,memory"},
 	}
 	memberships := []procfs.Cgroup{{Path: "/slice"}, {HierarchyID: 4, Controllers: []string{"memory"}, Path: "/docker/0123/child"}}
 	cgroup, err := findCgroup("memory", memberships, mounts)
 	require.NoError(t, err)
-	require.Equal(t, Cgroup{Directory: filepath.Join(directory, "memory", "child"), mountPoint: mounts[1].MountPoint}, cgroup)
+	require.Equal(t, Cgroup{Directory: filepath.Join(directory, "memory", "child"), mountPoint: mounts[1].Mountpoint}, cgroup)
 
 	cgroup, err = findCgroup("memory", memberships[:1], mounts)
 	require.NoError(t, err)
-	require.Equal(t, Cgroup{Directory: filepath.Join(directory, "unified", "slice"), IsUnified: true, mountPoint: mounts[0].MountPoint}, cgroup)
+	require.Equal(t, Cgroup{Directory: filepath.Join(directory, "unified", "slice"), IsUnified: true, mountPoint: mounts[0].Mountpoint}, cgroup)
 
 	memberships[1].Path = "/docker"
 	_, err = findCgroup("memory", memberships, mounts)
