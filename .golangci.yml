@@ -55,6 +55,16 @@ linters:
           deny: *levee
           allow:
             - levee.example/levee/internal/base/wait
+        http2:
+          list-mode: lax
+          files: ["**/internal/server/http2/**", "!$test"]
+          deny: *levee
+          allow:
+            - levee.example/levee/internal/server/http2
+            - levee.example/levee/internal/resource/budget
+            - levee.example/levee/internal/base/compress
+            - levee.example/levee/internal/base/socketio
+            - levee.example/levee/internal/base/wait
         admission:
           list-mode: lax
           files: ["**/internal/resource/admission/**", "!$test"]

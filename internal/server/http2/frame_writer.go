@@ -1,0 +1,186 @@
+package http2
+
+import (
+	"runtime"
+	"time"
+
+	"golang.org/x/net/http2"
+)
+
+const (
+	// minBatchBytes is the limit of a write, and of the socket's unsent data, with which a connection starts.
+	minBatchBytes = 16 << 10
+	// An urgent frame waits for one write and the unsent data. So the limit doubles
+	// after a full write within fastWriteDuration, and halves after any above slowWriteDuration.
+	fastWriteDuration = 2 * time.Millisecond
+	slowWriteDuration = 20 * time.Millisecond
+	// batchMemoryFactor covers the unsent data in the kernel, and the TLS records of one write.
+	batchMemoryFactor = 2
+)
+
+// frameWriter is the output of a connection, under the connection's mutex.
+type frameWriter struct {
+	connection *Connection
+	scheduler  scheduler
+	// windowBytes is the client's credit for the connection.
+	windowBytes, initialStreamWindowBytes int64
+	// isRunning is true while a goroutine is in writeBatches.
+	isRunning bool
+	// batch is nil unless a write is in progress. batchNumber counts the batches.
+	batch           *batch
+	batchNumber     uint64
+	batchLimitBytes int
+	// sentDataBytes is the sum of all DATA payloads.
+	sentDataBytes int64
+}
+
+func (w *frameWriter) hasFramesLocked() bool {
+	c := w.connection
+	return c.shutdown.phase <= phaseFlushing && (len(c.control.frames) > 0 || w.scheduler.selectStream(w.windowBytes > 0) != nil)
+}
+
+func (w *frameWriter) hasWorkLocked() bool {
+	return w.hasFramesLocked() || w.connection.shutdown.phase == phaseFlushing
+}
+
+// writeBatches is the writing goroutine. It ends when nothing can be sent.
+func (w *frameWriter) writeBatches() {
+	c := w.connection
+	c.mutex.Lock()
+	if c.streams.getCount() > 1 {
+		// Runnable handlers of other streams can then add their responses to the first write.
+		c.unlock()
+		runtime.Gosched()
+		c.mutex.Lock()
+	}
+	for w.hasFramesLocked() {
+		w.writeBatchLocked()
+	}
+	if c.shutdown.phase == phaseFlushing {
+		c.shutdown.enterPhase(phaseHalfClosed)
+		w.runUnlocked(c.socket.closeOutput)
+	}
+	w.isRunning = false
+	c.writerProgress.Broadcast()
+	c.unlock()
+}
+
+// runUnlocked releases the mutex during an operation on the socket, whose error ends the connection.
+func (w *frameWriter) runUnlocked(operation func() error) {
+	c := w.connection
+	c.monitor.requestSampleLocked()
+	c.unlock()
+	err := operation()
+	if c.mutex.Lock(); err != nil {
+		c.failLocked(err)
+	}
+}
+
+// writeBatchLocked releases the mutex during the write.
+func (w *frameWriter) writeBatchLocked() {
+	c, batch := w.connection, acquireBatch()
+	defer releaseBatch(batch)
+	w.batch = batch
+	w.batchNumber++
+	w.fillBatchLocked()
+	startTime := time.Now()
+	w.runUnlocked(func() error { return c.socket.writeVector(batch.vector) })
+	w.batch = nil
+	w.setBatchLimitLocked(computeBatchLimit(w.batchLimitBytes, batch.sizeBytes, time.Since(startTime)))
+
+	c.unlock()
+	for item := batch.completedItems; item != nil; item = item.next {
+		item.releaseBuffers()
+	}
+	c.mutex.Lock()
+	for item := batch.completedItems; item != nil; item = item.next {
+		item.stream.output.itemCount--
+		item.stream.releaseIfUnusedLocked()
+	}
+}
+
+func (w *frameWriter) fillBatchLocked() {
+	c := w.connection
+	if frames := c.control.takeFrames(); len(frames) > 0 {
+		w.batch.addBuffer(frames)
+		c.writerProgress.Broadcast()
+	}
+	for w.batch.sizeBytes < w.batchLimitBytes && w.batch.hasCapacity() {
+		stream := w.scheduler.selectStream(w.windowBytes > 0)
+		if stream == nil {
+			return
+		}
+		if stream.output.first.isHeaders {
+			w.addHeadersLocked(stream)
+		} else {
+			w.addDataLocked(stream)
+		}
+		w.scheduler.updateStream(stream)
+		c.floodLimit.recordResponseFrame()
+	}
+}
+
+func (w *frameWriter) addHeadersLocked(stream *Stream) {
+	item := stream.output.popItem()
+	w.batch.addHeaders(item, item.endsStream && !stream.input.hasEnded)
+	w.batch.addCompletedItem(item)
+	if item.endsStream {
+		stream.closeLocked(ErrStreamFinished)
+	}
+}
+
+func (w *frameWriter) addDataLocked(stream *Stream) {
+	item := stream.output.first
+	item.batchNumber = w.batchNumber
+	sizeBytes := int64(w.batch.addData(item, int(min(maxFrameBytes, w.windowBytes, stream.output.windowBytes))))
+	if len(item.buffers) == 0 {
+		w.batch.addCompletedItem(stream.output.popItem())
+	}
+	w.windowBytes -= sizeBytes
+	w.sentDataBytes += sizeBytes
+	w.scheduler.recordData(stream, int(sizeBytes))
+	stream.output.windowBytes -= sizeBytes
+	stream.stall.hasProgress = true
+	stream.reduceQueuedLocked(sizeBytes)
+}
+
+func computeBatchLimit(limitBytes, writtenBytes int, writeDuration time.Duration) int {
+	switch {
+	case writeDuration > slowWriteDuration:
+		return max(limitBytes/2, minBatchBytes)
+	case writeDuration < fastWriteDuration && writtenBytes >= limitBytes:
+		return 2 * limitBytes
+	}
+	return limitBytes
+}
+
+// setBatchLimitLocked does nothing if there is no memory for a larger limit.
+func (w *frameWriter) setBatchLimitLocked(limitBytes int) {
+	c := w.connection
+	limitBytes = min(limitBytes, c.options.MaxBatchBytes)
+	if limitBytes != w.batchLimitBytes && c.memory.trySetPart(batchPart, batchMemoryFactor*(limitBytes-minBatchBytes)) {
+		w.batchLimitBytes = limitBytes
+		c.socket.limitUnsentBytes(limitBytes)
+	}
+}
+
+func (w *frameWriter) addConnectionCreditLocked(incrementBytes int64) error {
+	if w.windowBytes += incrementBytes; w.windowBytes > maxWindowBytes {
+		return newConnectionError(http2.ErrCodeFlowControl, "the connection's window of %d bytes exceeds %d", w.windowBytes, maxWindowBytes)
+	}
+	return nil
+}
+
+func (w *frameWriter) addStreamCreditLocked(stream *Stream, incrementBytes int64) {
+	if stream.output.windowBytes += incrementBytes; stream.output.windowBytes > maxWindowBytes {
+		stream.resetLocked(http2.ErrCodeFlowControl)
+	}
+	w.scheduler.updateStream(stream)
+}
+
+func (w *frameWriter) setInitialStreamWindowLocked(windowBytes int64) {
+	for _, stream := range w.connection.streams.byID {
+		w.addStreamCreditLocked(stream, windowBytes-w.initialStreamWindowBytes)
+	}
+	w.initialStreamWindowBytes = windowBytes
+}

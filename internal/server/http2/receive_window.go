@@ -1,0 +1,60 @@
+package http2
+
+import "time"
+
+// maxMeasuredWindowBytes is the largest window that measurements can cause. It equals etcd's.
+const maxMeasuredWindowBytes = 16 << 20
+
+var measurementPing = [8]byte{'w', 'i', 'n', 'd', 'o', 'w'}
+
+// receiveWindow is the flow control of a connection's input. It bounds no heap, so it is replenished on receipt, and no stream
+// blocks another. It does bound what a proxy queues for a paused server, so it follows the bandwidth-delay product.
+type receiveWindow struct {
+	sizeBytes int
+	// consumedBytes have arrived since the last update.
+	consumedBytes int
+	// pingTime is when the unanswered measurementPing was queued, or zero. sampleBytes have arrived since.
+	pingTime    time.Time
+	sampleBytes int
+	// growthBytesPerSecond is the rate of the sample that last grew the window.
+	growthBytesPerSecond float64
+}
+
+// recordData returns the increment of a WINDOW_UPDATE frame that is due, or zero.
+func (w *receiveWindow) recordData(sizeBytes int) (incrementBytes int) {
+	w.sampleBytes += sizeBytes
+	if w.consumedBytes += sizeBytes; w.consumedBytes >= w.sizeBytes/4 {
+		incrementBytes, w.consumedBytes = w.consumedBytes, 0
+	}
+	return incrementBytes
+}
+
+// tryStartSample reports whether the caller must send measurementPing.
+func (w *receiveWindow) tryStartSample(now time.Time) bool {
+	if !w.pingTime.IsZero() || w.sizeBytes >= maxMeasuredWindowBytes {
+		return false
+	}
+	w.pingTime, w.sampleBytes = now, 0
+	return true
+}
+
+// finishSample doubles a window of which one round trip used half. If the rate has not risen since
+// the last growth, the data was waiting in a queue, which a larger window would only lengthen.
+func (w *receiveWindow) finishSample(now time.Time) (incrementBytes int) {
+	const minRateGain = 1.2
+	if w.pingTime.IsZero() {
+		return 0
+	}
+	bytesPerSecond := float64(w.sampleBytes) / max(now.Sub(w.pingTime), time.Microsecond).Seconds()
+	if w.pingTime = (time.Time{}); w.sampleBytes < w.sizeBytes/2 || bytesPerSecond < minRateGain*w.growthBytesPerSecond {
+		return 0
+	}
+	w.growthBytesPerSecond = bytesPerSecond
+	return w.growTo(min(2*w.sizeBytes, maxMeasuredWindowBytes))
+}
+
+func (w *receiveWindow) growTo(sizeBytes int) (incrementBytes int) {
+	incrementBytes = max(0, sizeBytes-w.sizeBytes)
+	w.sizeBytes += incrementBytes
+	return incrementBytes
+}

@@ -1,0 +1,158 @@
+package http2
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"sync/atomic"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+
+	"levee.example/levee/internal/base/socketio"
+)
+
+// NetworkConnection is a *net.TCPConn or a *net.UnixConn.
+type NetworkConnection interface {
+	net.Conn
+	syscall.Conn
+	CloseWrite() error
+}
+
+// Socket is the byte stream of one Connection. It holds no buffer while it waits for input.
+type Socket struct {
+	network   NetworkConnection
+	rawSocket syscall.RawConn
+	// tls and recordWriter are nil for plaintext.
+	tls          *socketio.TLSConn
+	recordWriter *socketio.Writer
+
+	// reader and unread belong to the reading goroutine.
+	reader *socketio.PooledReader
+	unread []byte
+	// isReading is true while the reading goroutine has no buffered input.
+	isReading, usesLargeBuffer atomic.Bool
+
+	// The next three fields belong to the writing goroutine. writeCallback is bound once, so that a write does not allocate.
+	writeCallback func(descriptor uintptr) (isDone bool)
+	unwritten     [][]byte
+	writeError    error
+	writtenBytes  atomic.Int64
+}
+
+// NewSocket wraps network. consumedInput is the plaintext that protocol detection has already read.
+func NewSocket(network NetworkConnection, consumedInput []byte) (*Socket, error) {
+	rawSocket, err := network.SyscallConn()
+	if err != nil {
+		return nil, fmt.Errorf("get the descriptor of the connection from %s: %w", network.RemoteAddr(), err)
+	}
+	s := &Socket{network: network, rawSocket: rawSocket, unread: consumedInput}
+	s.writeCallback = s.writeAvailable
+	s.reader = socketio.NewPooledReader(rawSocket, func() int64 {
+		if s.isReading.Store(true); s.usesLargeBuffer.Load() {
+			return socketio.LargeBufferBytes
+		}
+		return socketio.SmallBufferBytes
+	})
+	return s, nil
+}
+
+// UseTLS must precede Serve. connection has completed its handshake, and writes its records through recordWriter.
+// UseTLS calls its ReleaseMemory.
+func (s *Socket) UseTLS(connection *socketio.TLSConn, recordWriter *socketio.Writer) {
+	s.tls, s.recordWriter = connection, recordWriter
+	connection.ReleaseMemory(s.reader)
+}
+
+// Read is for the connection's reading goroutine.
+func (s *Socket) Read(buffer []byte) (count int, err error) {
+	if len(s.unread) == 0 {
+		defer s.isReading.Store(false)
+		// An empty slice would keep its pooled buffer alive.
+		if s.unread = nil; s.tls != nil {
+			return s.tls.Read(buffer)
+		}
+		if s.unread, err = s.reader.ReadNext(); err != nil {
+			return 0, err
+		}
+	}
+	count = copy(buffer, s.unread)
+	s.unread = s.unread[count:]
+	return count, nil
+}
+
+// writeVector blocks until the kernel has all of buffers, whose outer slice it may change.
+func (s *Socket) writeVector(buffers [][]byte) error {
+	if s.tls != nil {
+		return s.tls.WriteVector(buffers)
+	}
+	s.unwritten = buffers
+	err := s.rawSocket.Write(s.writeCallback)
+	s.unwritten = nil
+	return cmp.Or(err, os.NewSyscallError("writev", s.writeError))
+}
+
+func (s *Socket) writeAvailable(descriptor uintptr) (isDone bool) {
+	for len(s.unwritten) > 0 {
+		var count int
+		if count, s.writeError = socketio.WriteVector(descriptor, s.unwritten); s.writeError != nil {
+			return !errors.Is(s.writeError, syscall.EAGAIN)
+		}
+		s.writtenBytes.Add(int64(count))
+		s.unwritten = skipBytes(s.unwritten, count)
+	}
+	return true
+}
+
+// skipBytes removes the first sizeBytes from buffers, in place.
+func skipBytes(buffers [][]byte, sizeBytes int) [][]byte {
+	for len(buffers) > 0 && sizeBytes >= len(buffers[0]) {
+		sizeBytes, buffers = sizeBytes-len(buffers[0]), buffers[1:]
+	}
+	if sizeBytes > 0 {
+		buffers[0] = buffers[0][sizeBytes:]
+	}
+	return buffers
+}
+
+// limitUnsentBytes has no effect on a Unix socket, whose send buffer is small and constant.
+func (s *Socket) limitUnsentBytes(sizeBytes int) {
+	_ = s.rawSocket.Control(func(descriptor uintptr) {
+		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, sizeBytes)
+	})
+}
+
+// outputOffsets says that the kernel has taken writtenBytes, of which the peer has acknowledged acknowledgedBytes.
+type outputOffsets struct{ writtenBytes, acknowledgedBytes int64 }
+
+func (s *Socket) queryOutputOffsets() outputOffsets {
+	writtenBytes, queuedBytes := s.writtenBytes.Load(), 0
+	if s.tls != nil {
+		writtenBytes = s.recordWriter.GetWrittenBytes()
+	}
+	// A closed socket has no queue.
+	_ = s.rawSocket.Control(func(descriptor uintptr) { queuedBytes, _ = queryUnacknowledgedBytes(int(descriptor)) })
+	return outputOffsets{writtenBytes, writtenBytes - int64(queuedBytes)}
+}
+
+// closeOutput sends the end of the stream after the written bytes.
+func (s *Socket) closeOutput() error {
+	if s.tls != nil {
+		if err := s.tls.CloseWrite(); err != nil {
+			return err
+		}
+	}
+	return s.network.CloseWrite()
+}
+
+// closeNetwork discards unacknowledged output, which the kernel would keep for a client that does not read.
+func (s *Socket) closeNetwork() {
+	if socket, isTCP := s.network.(*net.TCPConn); isTCP {
+		if offsets := s.queryOutputOffsets(); offsets.acknowledgedBytes < offsets.writtenBytes {
+			_ = socket.SetLinger(0)
+		}
+	}
+	_ = s.network.Close()
+}

@@ -1,0 +1,7 @@
+package http2
+
+import "golang.org/x/sys/unix"
+
+func queryUnacknowledgedBytes(descriptor int) (int, error) {
+	return unix.GetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_NWRITE)
+}

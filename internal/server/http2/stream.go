@@ -1,0 +1,119 @@
+package http2
+
+import (
+	"golang.org/x/net/http2"
+)
+
+// Stream is one request and its response. One goroutine may read while another writes, and any may call the other methods.
+type Stream struct {
+	connection *Connection
+	id         uint32
+	request    Request
+	// fixedBytes is the stream's memory apart from its input.
+	fixedBytes int
+	// isAnswered belongs to the Handler, whose Accept or Refuse sets it.
+	isAnswered bool
+
+	// The connection's mutex protects the fields below. memory is nil before Accept and after the release.
+	memory        Memory
+	reservedBytes int
+	onAbort       func()
+	// closeError is nil while the stream is in the connection's table.
+	closeError error
+	isFinished bool
+	input      streamInput
+	output     streamOutput
+	links      schedulerLinks
+	stall      stallClock
+}
+
+// GetRequest returns the stream's header list.
+func (s *Stream) GetRequest() *Request { return &s.request }
+
+// Accept reserves the stream and its window in memory, or reports false. Only the Handler may call it.
+//
+// After a success the owner must call Finish, even if the stream is aborted: the memory stays reserved until then,
+// so a client cannot start unlimited work by resetting streams. onAbort, if not nil, runs at a reset or the connection's end before Finish.
+func (s *Stream) Accept(memory Memory, onAbort func()) bool {
+	s.connection.mutex.Lock()
+	defer s.connection.unlock()
+	if s.memory = memory; s.closeError != nil || !s.tryReserveLocked(s.input.getMemoryBytes()) {
+		s.memory = nil
+		return false
+	}
+	s.isAnswered, s.onAbort = true, onAbort
+	return true
+}
+
+// Refuse answers with a complete response of one header block, and keeps no state. Only the Handler may call it, in place of Accept.
+func (s *Stream) Refuse(response HeaderBlock) {
+	c := s.connection
+	c.mutex.Lock()
+	defer c.unlock()
+	if s.isAnswered = true; s.closeError != nil {
+		return
+	}
+	c.control.addFinalHeaders(s.id, response)
+	if !s.input.hasEnded {
+		c.control.addReset(s.id, http2.ErrCodeNo)
+	}
+	c.floodLimit.recordResponseFrame()
+	s.closeLocked(ErrStreamFinished)
+}
+
+// Finish ends the response with trailers, after the queued output. The stream's memory is released when they have been written or dropped.
+func (s *Stream) Finish(trailers HeaderBlock) {
+	s.connection.mutex.Lock()
+	defer s.connection.unlock()
+	// An aborted stream needs no trailers.
+	_ = s.enqueueLocked(&outputItem{headers: trailers, isHeaders: true, endsStream: true})
+	s.isFinished, s.onAbort = true, nil
+	s.stopInputLocked(ErrStreamFinished)
+	s.releaseIfUnusedLocked()
+}
+
+// Reset drops the stream's input and output, and sends RST_STREAM. It does nothing to a closed stream.
+func (s *Stream) Reset(code http2.ErrCode) {
+	s.connection.mutex.Lock()
+	defer s.connection.unlock()
+	s.resetLocked(code)
+}
+
+func (s *Stream) resetLocked(code http2.ErrCode) {
+	if s.closeError == nil {
+		s.connection.control.addReset(s.id, code)
+		s.abortLocked(ErrStreamReset)
+	}
+}
+
+func (s *Stream) abortLocked(cause error) {
+	// The owner learns of the abort before its other callbacks run.
+	s.connection.deferCallbackLocked(s.onAbort)
+	s.closeLocked(cause)
+	s.stopInputLocked(cause)
+	s.dropOutputLocked()
+	s.releaseIfUnusedLocked()
+}
+
+func (s *Stream) closeLocked(cause error) {
+	s.closeError, s.onAbort = cause, nil
+	s.connection.streams.removeStream(s)
+}
+
+// tryReserveLocked makes the reservation cover inputBytes. It never shrinks, which spares a short call two updates of the ledger.
+func (s *Stream) tryReserveLocked(inputBytes int) bool {
+	if sizeBytes := s.fixedBytes + inputBytes; sizeBytes > s.reservedBytes {
+		if !s.memory.TryResize(int64(sizeBytes)) {
+			return false
+		}
+		s.reservedBytes = sizeBytes
+	}
+	return true
+}
+
+func (s *Stream) releaseIfUnusedLocked() {
+	if s.isFinished && s.output.itemCount == 0 && s.memory != nil {
+		s.memory.TryResize(0)
+		s.memory = nil
+	}
+}

@@ -1,0 +1,131 @@
+package http2
+
+import (
+	"context"
+	"io"
+
+	"golang.org/x/net/http2"
+
+	"levee.example/levee/internal/base/wait"
+)
+
+// ReadFull fills destination, and grants the client credit for it. So the caller must have reserved destination.
+// At the end of the input it returns io.EOF, or io.ErrUnexpectedEOF after some bytes. If ctx ends, the input stops for good.
+func (s *Stream) ReadFull(ctx context.Context, destination []byte) error {
+	c, input := s.connection, &s.input
+	c.mutex.Lock()
+	defer c.unlock()
+	input.destination = destination
+	if input.buffer = input.fillDestination(input.buffer); len(input.buffer) == 0 {
+		input.buffer = nil
+	}
+	c.control.addWindowUpdate(s.id, input.grantCredit())
+	for len(input.destination) > 0 && !input.hasEnded && input.stopError == nil {
+		if err := s.waitForSignalLocked(ctx, &input.readable); err != nil {
+			s.stopInputLocked(err)
+		}
+	}
+	missingBytes := len(input.destination)
+	if input.destination = nil; input.stopError != nil || missingBytes == 0 {
+		return input.stopError
+	}
+	if input.isEndRead = true; missingBytes < len(destination) {
+		return io.ErrUnexpectedEOF
+	}
+	return io.EOF
+}
+
+// waitForSignalLocked releases the mutex while it waits. It creates the signal, which most streams never need.
+func (s *Stream) waitForSignalLocked(ctx context.Context, signal *wait.Signal) error {
+	if *signal == nil {
+		*signal = wait.NewSignal()
+	}
+	s.connection.unlock()
+	defer s.connection.mutex.Lock()
+	select {
+	case <-*signal:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// TryGrowWindow reserves and grants a window of sizeBytes, for a stream of many small requests.
+func (s *Stream) TryGrowWindow(sizeBytes int) bool {
+	s.connection.mutex.Lock()
+	defer s.connection.unlock()
+	if s.input.stopError != nil || !s.tryReserveLocked(sizeBytes) {
+		return false
+	}
+	s.input.windowBytes = max(s.input.windowBytes, sizeBytes)
+	s.connection.control.addWindowUpdate(s.id, s.input.grantCredit())
+	return true
+}
+
+// IsReadable reports whether the stream has unread data, an unread end or an error.
+func (s *Stream) IsReadable() bool {
+	s.connection.mutex.Lock()
+	defer s.connection.unlock()
+	return s.input.isReadable()
+}
+
+// NotifyReadable calls notify once, as soon as IsReadable. It lets a stream wait without a goroutine, and replaces an earlier notify.
+func (s *Stream) NotifyReadable(notify func()) {
+	s.connection.mutex.Lock()
+	defer s.connection.unlock()
+	s.input.onReadable = notify
+	s.wakeReaderLocked()
+}
+
+// HasPendingInput reports whether data of the stream may be waiting for the server, in its buffer or behind other input. It does not block.
+func (s *Stream) HasPendingInput() bool {
+	if !s.connection.socket.isReading.Load() || !s.connection.mutex.TryLock() {
+		return true
+	}
+	defer s.connection.unlock()
+	return len(s.input.buffer) > 0
+}
+
+// StopInput fails the current and all later reads with cause, and discards the input. The response is unaffected.
+func (s *Stream) StopInput(cause error) {
+	s.connection.mutex.Lock()
+	defer s.connection.unlock()
+	s.stopInputLocked(cause)
+}
+
+func (s *Stream) stopInputLocked(cause error) {
+	if s.input.stopError == nil {
+		s.input.stopError, s.input.buffer = cause, nil
+		s.wakeReaderLocked()
+	}
+}
+
+func (s *Stream) wakeReaderLocked() {
+	input := &s.input
+	if input.readable != nil && (len(input.destination) == 0 || input.isReadable()) {
+		input.readable.Notify()
+	}
+	if input.isReadable() {
+		s.connection.deferCallbackLocked(input.onReadable)
+		input.onReadable = nil
+	}
+}
+
+func (s *Stream) receiveDataLocked(data []byte, paddingBytes int, endsStream bool) {
+	input := &s.input
+	if code := input.consumeCredit(len(data), paddingBytes, endsStream); code != http2.ErrCodeNo {
+		s.resetLocked(code)
+	}
+	if input.stopError != nil {
+		return
+	}
+	data = input.fillDestination(data)
+	// Only a stream with toleranceBytes can exceed its window.
+	if len(input.buffer)+len(data) > input.windowBytes && !s.tryReserveLocked(input.windowBytes+input.toleranceBytes) {
+		s.resetLocked(http2.ErrCodeEnhanceYourCalm)
+		return
+	}
+	input.bufferData(data, s.reservedBytes-s.fixedBytes)
+	s.connection.control.addWindowUpdate(s.id, input.grantCredit())
+	s.wakeReaderLocked()
+}
