@@ -40,6 +40,7 @@ Tried with `etcdctl` against one member of etcd 3.5.21, 3.6.5 and 3.7.4, after r
 So the fence is `CORRUPT`, which Levee enforces in the same way. The cutover tests it with a deletion of an empty range, and compares the auth revision under it.
 Wrong guess: the alarm would also block reads, because etcd's applier for it rejects Range. Reads bypass that applier. Removing the quorum or the clients' permissions would
 block them, but a killed command could not undo either, so neither was tried. The operator supplies the command that stops the source.
+A Levee source needs none: it recognizes the alarm by its member ID, closes its clients' connections, and refuses their reads and renewals.
 
 The alarm's member ID holds the session's number. A command removes only fences of sessions that can no longer promote, so a delayed removal cannot open the source under a later cutover.
 
@@ -49,7 +50,7 @@ etcd sends a lagging watcher 1,000 revisions every 100 ms, and reads the whole b
 and writes the events to files, so that neither the load nor a slow target makes the watcher lag. A backlog that arises anyway is divided among up to 128 watches, which etcd serves from one read.
 
 A backlog of 100,000 revisions of 200 bytes on an idle etcd 3.7.4 took 18.5, 16.8 and 18.3 s with one watch, and 2.9, 2.7 and 2.8 s with many, in alternating runs that each include a wait of 1 s.
-One watch thus gained about 6,000 revisions per second, less than that etcd accepted.
+One watch thus gained about 6,000 revisions per second, fewer than the 7,000 writes per second that the same etcd accepted.
 
 ## The write pause
 
@@ -69,3 +70,7 @@ check that each revision of etcd has arrived.
 clientv3 repeats a write on another endpoint only after `Unavailable` with one of two exact messages. A following cluster uses one of them, which is safe because it has proposed nothing.
 The cost is a misleading text for a person who writes to the target by hand; reads and `levee status` name the cause. kube-apiserver 1.34.3 with both clusters in `--etcd-servers`
 moved without a restart: 1 of 154 creations failed, and its client's watch delivered every update.
+
+## Cost
+
+Each call and each applied command checks two flags. `BenchmarkApplyCompareAndSwap/local=false` took 2.99, 4.77 and 2.68 µs before, and 3.35, 3.04 and 2.94 µs after, in alternating runs; the noise exceeds any difference.

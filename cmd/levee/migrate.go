@@ -45,7 +45,7 @@ func newMigrateCutoverCommand() *cobra.Command {
 		Use:   "cutover",
 		Short: "Fence the source, and make the target serve in its place",
 		Long: "Compare the clusters, fence the source, copy its last changes, and make the target serve.\n\n" +
-			"If a step fails, the source serves again. A fenced source still answers reads and renews leases,\n" +
+			"If a step fails, the source serves again. A fenced etcd still answers reads and renews leases,\n" +
 			"so stop it at once, best with --stop-source-command.",
 		Example: `  levee migrate cutover --source-endpoints etcd-1:2379,etcd-2:2379 --endpoints levee-1:2379,levee-2:2379 \
     --stop-source-command ./stop-etcd.sh`,
@@ -68,8 +68,8 @@ func newMigrateCutoverCommand() *cobra.Command {
 		if result.WritePause > 0 {
 			note = fmt.Sprintf("Writes paused for %s.", result.WritePause.Round(time.Millisecond))
 		}
-		if *stopCommand == "" {
-			note += " Stop the source now: it still answers reads and renews leases."
+		if !result.IsSourceClosed {
+			note += " Stop the source now: a fenced etcd still answers reads and renews leases."
 		}
 		_, err = fmt.Fprintf(command.OutOrStdout(), "The target serves, with the source's data up to revision %d. %s\n", result.Revision, note)
 		return err

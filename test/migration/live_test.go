@@ -104,7 +104,17 @@ func TestLiveMigrationSurvivesKillsAtEachStep(t *testing.T) {
 func TestCutoverUnderLoad(t *testing.T) {
 	t.Parallel()
 	binary := membertest.BuildBinary(t)
-	source := startProcessCluster(t, "etcd", *memberCount, "--quota-backend-bytes=20000000000")
+	t.Run("etcd", func(t *testing.T) {
+		source := startProcessCluster(t, "etcd", *memberCount, "--quota-backend-bytes=20000000000")
+		measureCutover(t, binary, source, "--stop-source-command", source.getKillCommand())
+	})
+	// A fenced Levee cluster disconnects its clients by itself.
+	t.Run("levee", func(t *testing.T) {
+		measureCutover(t, binary, startProcessCluster(t, binary, *memberCount, "--memory-budget=2GiB", "--log-segment-size=64MiB"))
+	})
+}
+
+func measureCutover(t *testing.T, binary string, source *processCluster, cutoverFlags ...string) {
 	target := startProcessCluster(t, binary, *memberCount, "--memory-budget=2GiB", "--log-segment-size=64MiB")
 	putKeys(t, source.members[0].NewClient(), "/static/", *keyCount, 100, *valueSizeBytes)
 	commands, startTime := newMigrator(t, binary, source.endpoints, target.endpoints, "--memory-budget=512MiB"), time.Now()
@@ -116,7 +126,7 @@ func TestCutoverUnderLoad(t *testing.T) {
 
 	clients.takeLongestWritePause()
 	startTime, startCount := time.Now(), clients.getWriteCount()
-	cutover := commands.startCommand("cutover", "--stop-source-command", source.getKillCommand())
+	cutover := commands.startCommand(append([]string{"cutover"}, cutoverFlags...)...)
 	require.NoError(t, cutover.waitForExit())
 	t.Logf("measured: the cutover took %s at %.0f writes/s", time.Since(startTime), float64(clients.getWriteCount()-startCount)/time.Since(startTime).Seconds())
 	clients.waitForWrites(20 * *writerCount)

@@ -23,7 +23,8 @@ var etcdErrors = []struct{ cause, etcdError error }{
 	{mvcc.ErrCompacted, rpctypes.ErrGRPCCompacted},
 	{mvcc.ErrFutureRevision, rpctypes.ErrGRPCFutureRev},
 	{mvcc.ErrCorrupt, rpctypes.ErrGRPCCorrupt},
-	{apply.ErrFollowing, errFollowing},
+	{apply.ErrFollowing, status.Errorf(codes.Unavailable, "levee: %v", apply.ErrFollowing)},
+	{apply.ErrFenced, status.Errorf(codes.Unavailable, "levee: %v", apply.ErrFenced)},
 
 	{consensus.ErrNoLeader, rpctypes.ErrGRPCNoLeader},
 	{consensus.ErrRequestTooLarge, rpctypes.ErrGRPCRequestTooLarge},

@@ -15,11 +15,9 @@ import (
 	"levee.example/levee/internal/write/apply"
 )
 
-var errFollowing = status.Errorf(codes.Unavailable, "levee: %v", apply.ErrFollowing)
-
-// errWriteWhileFollowing has the only kind of message after which clientv3 repeats a write on its next endpoint.
+// errWriteRefused has the only kind of message after which clientv3 repeats a write on its next endpoint.
 // A client can therefore list the endpoints of both clusters. The write has not been proposed.
-var errWriteWhileFollowing = status.Error(codes.Unavailable, "there is no connection available")
+var errWriteRefused = status.Error(codes.Unavailable, "there is no connection available")
 
 func (s *Server) getFollowMethods() []Method {
 	return []Method{newUnaryMethod(s, changes.FullMethodName, writeClass, s.handleFollowRequest)}
@@ -39,33 +37,33 @@ func (s *Server) handleFollowRequest(ctx context.Context, encoded *wrapperspb.By
 	return wrapperspb.Bytes(result.Encode()), err
 }
 
-// refuseWhileFollowing fails the calls that only the source may answer. refuseRangeWhileFollowing decides on a Range.
-func (s *Server) refuseWhileFollowing(fullName string, caller Caller) error {
-	phase := s.Executor.GetFollowStatus().Phase
-	if !phase.IsFollowing() || len(caller.GetMetadata(changes.MetadataKey)) > 0 {
+// refuseUnlessPrimary fails the calls that only another cluster may answer. refuseRangeUnlessPrimary decides on a Range.
+func (s *Server) refuseUnlessPrimary(fullName string, caller Caller) error {
+	refusal := s.Executor.CheckPrimary()
+	if refusal == nil || len(caller.GetMetadata(changes.MetadataKey)) > 0 {
 		return nil
 	}
 	switch fullName {
 	case pb.KV_Put_FullMethodName, pb.KV_DeleteRange_FullMethodName, pb.KV_Txn_FullMethodName, pb.KV_Compact_FullMethodName:
-		return errWriteWhileFollowing
+		return errWriteRefused
 	case pb.Maintenance_Snapshot_FullMethodName:
-		if phase == changes.Loading {
+		if s.Executor.GetFollowStatus().Phase == changes.Loading {
 			return status.Error(codes.FailedPrecondition, "levee: this cluster has only a part of its source's snapshot")
 		}
 	}
 	if fullName == pb.Watch_Watch_FullMethodName || strings.HasPrefix(fullName, "/"+pb.Lease_ServiceDesc.ServiceName+"/") {
-		return errFollowing
+		return refusal
 	}
 	return nil
 }
 
-// refuseRangeWhileFollowing allows only a serializable read of complete data.
-func (s *Server) refuseRangeWhileFollowing(caller Caller, request *pb.RangeRequest) error {
-	phase := s.Executor.GetFollowStatus().Phase
-	if !phase.IsFollowing() || phase == changes.Streaming && request.Serializable || len(caller.GetMetadata(changes.MetadataKey)) > 0 {
+// refuseRangeUnlessPrimary allows only a serializable read of complete data.
+func (s *Server) refuseRangeUnlessPrimary(caller Caller, request *pb.RangeRequest) error {
+	refusal := s.Executor.CheckPrimary()
+	if refusal == nil || request.Serializable && s.Executor.GetFollowStatus().Phase != changes.Loading || len(caller.GetMetadata(changes.MetadataKey)) > 0 {
 		return nil
 	}
-	return errFollowing
+	return refusal
 }
 
 func (s *Server) checkNotFollowing() error {

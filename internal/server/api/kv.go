@@ -59,7 +59,7 @@ func (s *Server) prepareRange(caller Caller, request *pb.RangeRequest) error {
 			return err
 		}
 	}
-	return s.refuseRangeWhileFollowing(caller, request)
+	return s.refuseRangeUnlessPrimary(caller, request)
 }
 
 // A txnCall is a Put, a DeleteRange or a Txn. result and response are nil until it is executed.

@@ -73,7 +73,7 @@ func (s *Server) newMethod(fullName string, kind rpc.MethodKind, class methodCla
 				return err
 			}
 		}
-		if err := s.refuseWhileFollowing(fullName, stream); err != nil {
+		if err := s.refuseUnlessPrimary(fullName, stream); err != nil {
 			return err
 		}
 		if kind != rpc.Unary {

@@ -35,13 +35,16 @@ func (m *Member) checkServable() error {
 	return cmp.Or(m.hashChecker.CheckServable(), m.node.CheckServable())
 }
 
-// closeConnectionsAtDisputes ends the calls in progress, such as watches, when checkServable begins to fail. It runs until ctx ends.
+// closeConnectionsAtDisputes ends the calls in progress, such as watches, when checkServable begins to fail
+// or a cutover fences the cluster. It runs until ctx ends.
 func (m *Member) closeConnectionsAtDisputes(ctx context.Context, server *rpc.Server) {
 	for {
 		select {
 		case <-m.hashChecker.GetSuspensions():
 			server.CloseConnectionsWithCalls()
 		case <-m.node.GetSuspensions():
+			server.CloseConnectionsWithCalls()
+		case <-m.cutoverFences:
 			server.CloseConnectionsWithCalls()
 		case <-ctx.Done():
 			return

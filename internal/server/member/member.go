@@ -57,6 +57,8 @@ type Member struct {
 	fail    context.CancelCauseFunc
 	// stopSteps run in reverse order.
 	stopSteps []func() error
+
+	cutoverFences <-chan struct{}
 }
 
 // Start opens the data directory and the listeners. It does not wait for the
@@ -129,7 +131,8 @@ func (m *Member) startParts() error {
 	if err != nil {
 		return err
 	}
-	timers.SuspendExpiryWhile(func() bool { return m.checkServable() != nil || applier.GetFollowStatus().Phase.IsFollowing() })
+	timers.SuspendExpiryWhile(func() bool { return m.checkServable() != nil || applier.CheckPrimary() != nil })
+	m.cutoverFences = applier.GetCutoverFences()
 	m.registerOperationMetrics(applier.GetOperationCounts())
 	m.snapshots = snapshot.NewManager(snapshot.Options{
 		Directory: m.storage.directory, Log: m.storage.log, Store: m.storage.store, OnInstalled: applier.Reload, CheckSendable: m.hashChecker.CheckSendable,

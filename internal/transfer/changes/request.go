@@ -10,7 +10,7 @@ import (
 const (
 	// FullMethodName is the RPC that takes a Request and returns a Status, each in a google.protobuf.BytesValue.
 	FullMethodName = "/levee.Follow/Execute"
-	// MetadataKey marks the reads of `levee migrate`, which a following cluster answers.
+	// MetadataKey marks the reads of `levee migrate`, which a following or fenced cluster answers.
 	MetadataKey = "levee-follow"
 )
 

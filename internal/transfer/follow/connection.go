@@ -88,10 +88,7 @@ type attemptFunc func(ctx context.Context, member *grpc.ClientConn) error
 
 // retry repeats attempt until it succeeds or fails permanently, or ctx ends.
 func (c *connection) retry(ctx context.Context, attempt attemptFunc) error {
-	ctx = clientv3.WithRequireLeader(ctx)
-	if c.role == targetRole {
-		ctx = metadata.AppendToOutgoingContext(ctx, changes.MetadataKey, "true")
-	}
+	ctx = metadata.AppendToOutgoingContext(clientv3.WithRequireLeader(ctx), changes.MetadataKey, "true")
 	var lastFailure error
 	for needsToken := false; ctx.Err() == nil; {
 		index, hadToken := c.memberIndex.Load(), *c.token.Load() != ""

@@ -51,7 +51,7 @@ type copier struct {
 
 func newCopier(m *migration, status changes.Status) *copier {
 	c := &copier{migration: m, session: session{target: m.target, number: status.Session}, status: status, lastRevision: status.Revision, compactedRevision: 1}
-	c.fence = newFence(m.source, m.targetClusterID, status.Session)
+	c.fence = fence{source: m.source, id: changes.NewFenceID(m.targetClusterID, status.Session)}
 	c.batcher.SendBatch = c.sendBatch
 	c.leases = &leaseCopier{source: m.source, batcher: &c.batcher, leases: map[mvcc.LeaseID]copiedLease{}}
 	return c

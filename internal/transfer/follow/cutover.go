@@ -38,6 +38,8 @@ type CutoverResult struct {
 	Revision mvcc.Revision
 	// WritePause is the time for which neither cluster accepted writes. It is zero if an earlier command has promoted the target.
 	WritePause time.Duration
+	// IsSourceClosed means that the source is known to answer no linearizable read and no renewal.
+	IsSourceClosed bool
 }
 
 // CutOver fences the source and promotes the target, once the two are equal. After a failure the source serves
@@ -60,7 +62,7 @@ func CutOver(ctx context.Context, options CutoverOptions) (result CutoverResult,
 			}
 			startTime := time.Now()
 			err := c.switchClusters(ctx, options)
-			result = CutoverResult{Revision: c.status.Revision, WritePause: time.Since(startTime)}
+			result = CutoverResult{Revision: c.status.Revision, WritePause: time.Since(startTime), IsSourceClosed: m.source.isLevee || options.StopSource != nil}
 			return err
 		})
 	})

@@ -5,40 +5,35 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
 
 	"levee.example/levee/internal/storage/mvcc"
+	"levee.example/levee/internal/transfer/changes"
 )
 
 // fence is a CORRUPT alarm in the source, under which it rejects every write, deletion, compaction, lease grant and lease expiry.
-// The alarm's member ID has the high half of the target's cluster ID, and the number of the session that may promote the target.
 // A session removes only its own fence and those of earlier sessions, so a delayed removal cannot affect a later cutover.
 type fence struct {
-	source   *source
-	memberID uint64
+	source *source
+	id     changes.FenceID
 }
 
-func newFence(source *source, targetClusterID uint64, session uint32) fence {
-	return fence{source: source, memberID: targetClusterID&^math.MaxUint32 | uint64(session)}
-}
-
-func (c *connection) sendAlarmRequest(ctx context.Context, action pb.AlarmRequest_AlarmAction, memberID uint64) (*pb.AlarmResponse, error) {
+func (c *connection) sendAlarmRequest(ctx context.Context, action pb.AlarmRequest_AlarmAction, id changes.FenceID) (*pb.AlarmResponse, error) {
 	return callUnary(ctx, c, func(ctx context.Context, member *grpc.ClientConn) (*pb.AlarmResponse, error) {
-		return pb.NewMaintenanceClient(member).Alarm(ctx, &pb.AlarmRequest{Action: action, MemberID: memberID, Alarm: pb.AlarmType_CORRUPT})
+		return pb.NewMaintenanceClient(member).Alarm(ctx, &pb.AlarmRequest{Action: action, MemberID: uint64(id), Alarm: pb.AlarmType_CORRUPT})
 	})
 }
 
 func (f fence) activate(ctx context.Context) error {
-	_, err := f.source.sendAlarmRequest(ctx, pb.AlarmRequest_ACTIVATE, f.memberID)
+	_, err := f.source.sendAlarmRequest(ctx, pb.AlarmRequest_ACTIVATE, f.id)
 	return err
 }
 
 func (f fence) remove(ctx context.Context) error {
-	_, err := f.source.sendAlarmRequest(ctx, pb.AlarmRequest_DEACTIVATE, f.memberID)
+	_, err := f.source.sendAlarmRequest(ctx, pb.AlarmRequest_DEACTIVATE, f.id)
 	return err
 }
 
@@ -46,9 +41,9 @@ func (f fence) remove(ctx context.Context) error {
 func (f fence) removeAbandoned(ctx context.Context) error {
 	response, err := f.source.sendAlarmRequest(ctx, pb.AlarmRequest_GET, 0)
 	for _, alarm := range response.GetAlarms() {
-		if err == nil && alarm.MemberID>>32 == f.memberID>>32 && alarm.MemberID < f.memberID {
+		if err == nil && changes.FenceID(alarm.MemberID).Precedes(f.id) {
 			f.source.reporter.reportStepf("removing the fence that an interrupted cutover has left in the source")
-			err = fence{source: f.source, memberID: alarm.MemberID}.remove(ctx)
+			err = fence{source: f.source, id: changes.FenceID(alarm.MemberID)}.remove(ctx)
 		}
 	}
 	return err
@@ -61,7 +56,7 @@ func (f fence) verify(ctx context.Context) error {
 		return err
 	}
 	for _, alarm := range response.Alarms {
-		if alarm.MemberID != f.memberID {
+		if alarm.MemberID != uint64(f.id) {
 			return fmt.Errorf("the source has a CORRUPT alarm for member %x: it is damaged, or another cluster serves in its place", alarm.MemberID)
 		}
 	}

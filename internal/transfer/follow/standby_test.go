@@ -11,6 +11,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.uber.org/zap"
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
@@ -69,6 +70,18 @@ func sendRequest(t *testing.T, client *clientv3.Client, request changes.Request)
 	return changes.DecodeStatus(response.Value)
 }
 
+func requireClientsRefused(t *testing.T, m *membertest.Member, expectedText string) {
+	client, err := clientv3.New(clientv3.Config{Endpoints: []string{m.ClientURL}, Logger: zap.NewNop(), MaxUnaryRetries: 1})
+	require.NoError(t, err)
+	_, err = client.Get(t.Context(), "first")
+	require.ErrorContains(t, err, expectedText)
+	_, err = client.Grant(t.Context(), 10)
+	require.ErrorContains(t, err, expectedText)
+	_, err = client.Delete(t.Context(), "first")
+	require.ErrorContains(t, err, "there is no connection available")
+	require.NoError(t, client.Close())
+}
+
 func TestPlannedSwitchKeepsHistoryGapsAndLeases(t *testing.T) {
 	t.Parallel()
 	original := membertest.StartCluster(t, 1)[0]
@@ -89,11 +102,17 @@ func TestPlannedSwitchKeepsHistoryGapsAndLeases(t *testing.T) {
 		grant, err := client.Grant(t.Context(), 1000)
 		require.NoError(t, err)
 		last := putKey(t, client, fmt.Sprint("leased", index), clientv3.WithLease(grant.ID))
+		watch, err := pb.NewWatchClient(client.ActiveConnection()).Watch(t.Context())
+		require.NoError(t, err)
+		require.NoError(t, watch.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{Key: []byte("key")}}}))
+		_, err = watch.Recv()
+		require.NoError(t, err)
 		result, err := follow.CutOver(t.Context(), options)
 		require.NoError(t, err)
 		require.EqualValues(t, last, result.Revision)
-		_, err = client.Delete(t.Context(), "first")
-		require.ErrorIs(t, err, rpctypes.ErrCorrupt)
+		_, err = watch.Recv()
+		require.Equal(t, codes.Unavailable, status.Code(err))
+		requireClientsRefused(t, source, "has fenced")
 
 		source, client = target, target.NewClient()
 		history, err := client.Get(t.Context(), "", clientv3.WithPrefix(), clientv3.WithRev(beforeGap))
@@ -134,10 +153,9 @@ func TestForcedPromotionNamesItsRevisionAndReusesNone(t *testing.T) {
 
 	client = target.NewClient()
 	waitForRevision(copied)
-	kv, marked := pb.NewKVClient(client.ActiveConnection()), metadata.AppendToOutgoingContext(t.Context(), changes.MetadataKey, "true")
-	_, err = kv.Range(t.Context(), &pb.RangeRequest{Key: []byte("first")})
-	require.ErrorContains(t, err, "follows another")
-	_, err = kv.Put(marked, &pb.PutRequest{Key: []byte("first")})
+	requireClientsRefused(t, target, "follows another")
+	marked := metadata.AppendToOutgoingContext(t.Context(), changes.MetadataKey, "true")
+	_, err = pb.NewKVClient(client.ActiveConnection()).Put(marked, &pb.PutRequest{Key: []byte("first")})
 	require.ErrorContains(t, err, "follows another")
 	// The backup of a standby founds an ordinary cluster.
 	putKey(t, membertest.StartRestoredCluster(t, 1, snapshot.RestoreOptions{SnapshotPath: target.SaveBackup()})[0].NewClient(), "key")

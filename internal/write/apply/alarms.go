@@ -11,6 +11,7 @@ import (
 
 	"levee.example/levee/internal/replication/consensus"
 	"levee.example/levee/internal/storage/mvcc"
+	"levee.example/levee/internal/transfer/changes"
 )
 
 const (
@@ -42,6 +43,8 @@ func (a Alarm) encodeKey() []byte {
 type alarmSet struct {
 	sorted                  []Alarm
 	isOutOfSpace, isCorrupt bool
+	// hasCutoverFence means that another cluster may serve in place of this one.
+	hasCutoverFence bool
 }
 
 // newAlarmSet takes ownership of alarms.
@@ -51,6 +54,7 @@ func newAlarmSet(alarms []Alarm) alarmSet {
 	for _, alarm := range alarms {
 		set.isOutOfSpace = set.isOutOfSpace || alarm.Type == pb.AlarmType_NOSPACE
 		set.isCorrupt = set.isCorrupt || alarm.Type == pb.AlarmType_CORRUPT
+		set.hasCutoverFence = set.hasCutoverFence || alarm.Type == pb.AlarmType_CORRUPT && changes.FenceID(alarm.Member).IsValid()
 	}
 	return set
 }
@@ -73,6 +77,18 @@ func readAlarms(store *mvcc.Store) (alarmSet, error) {
 	})
 	return newAlarmSet(alarms), errors.Join(err, decodeErr)
 }
+
+func (a *Applier) publishAlarms(alarms alarmSet) {
+	if previous := a.alarms.Swap(&alarms); alarms.hasCutoverFence && previous != nil && !previous.hasCutoverFence {
+		select {
+		case a.cutoverFences <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// GetCutoverFences returns a channel, for one receiver, that has a value whenever a cutover has fenced the cluster.
+func (a *Applier) GetCutoverFences() <-chan struct{} { return a.cutoverFences }
 
 // GetAlarms returns the active alarms, ordered by type and member. The caller must not modify the slice. It is safe for concurrent use.
 func (a *Applier) GetAlarms() []Alarm { return a.alarms.Load().sorted }
@@ -113,7 +129,7 @@ func (a *Applier) applyAlarm(writer *mvcc.Writer, fields decoder, activates bool
 		alarms = append(alarms, alarm)
 		writer.SetRecord(mvcc.TableAlarms, alarm.encodeKey(), []byte{alarmRecordFormatVersion})
 	}
-	a.alarms.Store(new(newAlarmSet(alarms)))
+	a.publishAlarms(newAlarmSet(alarms))
 	return newCommandResult(writer, 1), nil
 }
 

@@ -41,6 +41,7 @@ type Applier struct {
 	auth   authMirror
 	// publishedFollowStatus is followStatus at the last commit.
 	publishedFollowStatus atomic.Pointer[changes.Status]
+	cutoverFences         chan struct{}
 
 	// The remaining fields belong to the apply goroutine.
 
@@ -75,6 +76,7 @@ func NewApplier(options Options) (*Applier, error) {
 		auth:        authMirror{store: options.Store, changes: make(chan struct{}, 1)},
 		collector:   keyCollector{keys: make([][]byte, 0, maxPrefetchKeyCount)},
 	}
+	a.cutoverFences = make(chan struct{}, 1)
 	return a, a.Reload()
 }
 
@@ -96,7 +98,7 @@ func (a *Applier) Reload() error {
 	if err := a.loadFollowStatus(); err != nil {
 		return err
 	}
-	a.alarms.Store(&alarms)
+	a.publishAlarms(alarms)
 	a.applied = applied
 	a.recordHash(applied.Index, a.store.GetStateHash())
 	return nil

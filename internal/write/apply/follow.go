@@ -22,6 +22,8 @@ const (
 var (
 	// ErrFollowing rejects a client's request to a cluster that follows another.
 	ErrFollowing = errors.New("this cluster follows another one, and serves only after `levee migrate cutover`")
+	// ErrFenced rejects a client's request to the source of a cutover.
+	ErrFenced = errors.New("`levee migrate cutover` has fenced this cluster, and another one may serve in its place")
 	// ErrCannotFollow rejects a session whose source the cluster's data is not from.
 	ErrCannotFollow = errors.New("this cluster cannot follow the source")
 )
@@ -33,6 +35,16 @@ func EncodeFollowCommand(request changes.Request) []byte {
 
 // GetFollowStatus returns the state of the cluster's relation to its source. It is safe for concurrent use.
 func (a *Applier) GetFollowStatus() changes.Status { return *a.publishedFollowStatus.Load() }
+
+// CheckPrimary returns ErrFollowing or ErrFenced if another cluster may have later writes. It is safe for concurrent use.
+func (a *Applier) CheckPrimary() error {
+	if a.publishedFollowStatus.Load().Phase.IsFollowing() {
+		return ErrFollowing
+	} else if a.alarms.Load().hasCutoverFence {
+		return ErrFenced
+	}
+	return nil
+}
 
 // GetLeaseCount returns the number of leases. It is safe for concurrent use.
 func (a *Applier) GetLeaseCount() int { return a.leaseTimers.GetCount() }

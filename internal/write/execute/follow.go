@@ -19,6 +19,9 @@ import (
 // GetFollowStatus returns the cluster's relation to its source, as this member has applied it.
 func (e *Executor) GetFollowStatus() changes.Status { return e.applier.GetFollowStatus() }
 
+// CheckPrimary is apply.Applier.CheckPrimary.
+func (e *Executor) CheckPrimary() error { return e.applier.CheckPrimary() }
+
 // ExecuteFollowRequest returns the status after request.
 func (e *Executor) ExecuteFollowRequest(ctx context.Context, request changes.Request) (changes.Status, error) {
 	if request.Action == changes.GetStatus {

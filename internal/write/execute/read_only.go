@@ -34,6 +34,9 @@ func (e *Executor) executeReadOnlyTxn(ctx context.Context, client budget.ClientI
 		if err := e.node.WaitLinearizable(ctx); err != nil {
 			return nil, err
 		}
+		if err := e.applier.CheckPrimary(); err != nil {
+			return nil, err
+		}
 	}
 	for {
 		// ErrCompacted means that a compaction overtook the attempt, which is then repeated at a later revision.
