@@ -107,6 +107,9 @@ func (b Batch) Visit(visit func(change Change, valueOffset int) error) error {
 // Summary is what a member must admit before it proposes a batch.
 type Summary struct {
 	LargestPutKeyBytes, SetLeaseCount int
+	// PutIndexBytes bounds the index rows of the Puts, and those of their later deletion.
+	PutIndexBytes int64
+	HasDelete     bool
 	// AuthSizeBytes is the memory of the users and roles that the batch sets.
 	AuthSizeBytes int64
 }
@@ -123,6 +126,9 @@ func (b Batch) Compress() (compressed Batch, summary Summary, err error) {
 			encoded = mvcc.EncodeValue(encoded[:0], change.Value)
 			change.Value, change.ValueSizeBytes = encoded, int64(len(change.Value))
 			summary.LargestPutKeyBytes = max(summary.LargestPutKeyBytes, len(change.Key))
+			summary.PutIndexBytes += 2 * mvcc.GetDeletionSizeBytes(change.Key, change.Lease)
+		case change.IsEvent() || change.Kind == StageKeys:
+			summary.HasDelete = true
 		case change.Kind == SetLease:
 			summary.SetLeaseCount++
 		case change.Kind == SetAuth:

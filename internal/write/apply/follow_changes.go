@@ -109,3 +109,34 @@ func (a *Applier) applyLeaseChange(writer *mvcc.Writer, change changes.Change) e
 	}
 	return a.addLease(writer, lease.Record{Grant: lease.Grant{ID: change.Lease}, TTLSeconds: change.TTLSeconds})
 }
+
+// MeasureBatchDeletion bounds the disk space of the keys that batch stages or deletes, as if each had a lease.
+func MeasureBatchDeletion(store *mvcc.Store, batch changes.Batch) (sizes mvcc.DeletionSizes, err error) {
+	const anyLease mvcc.LeaseID = 1
+	addKeys := func(keys changes.KeyList) {
+		for key := range keys.GetKeys() {
+			sizes.UnleasedBytes += mvcc.GetDeletionSizeBytes(key, anyLease)
+		}
+	}
+	deletesStagedKeys := false
+	err = batch.Visit(func(change changes.Change, _ int) error {
+		switch change.Kind {
+		case changes.Delete:
+			addKeys(changes.KeyList(nil).Append(change.Key))
+		case changes.StageKeys:
+			addKeys(change.Key)
+		default:
+			deletesStagedKeys = deletesStagedKeys || change.Kind == changes.DeleteStagedKeys
+		}
+		return nil
+	})
+	if err == nil && deletesStagedKeys {
+		err = store.VisitRecords(tableFollow, func(key, value []byte) bool {
+			if string(key) != followStatusKey {
+				addKeys(value)
+			}
+			return true
+		})
+	}
+	return sizes, err
+}

@@ -9,6 +9,8 @@ import (
 	"google.golang.org/grpc/status"
 
 	"levee.example/levee/internal/base/version"
+	"levee.example/levee/internal/replication/capacity"
+	"levee.example/levee/internal/replication/consensus"
 	"levee.example/levee/internal/resource/budget"
 	"levee.example/levee/internal/storage/mvcc"
 	"levee.example/levee/internal/transfer/changes"
@@ -39,7 +41,24 @@ func (e *Executor) ExecuteFollowRequest(ctx context.Context, request changes.Req
 		return changes.Status{}, err
 	}
 	request.Batch, request.ClockRevision = compressed, mvcc.Revision(time.Now().UnixMicro())
-	return proposeCommand[changes.Status](ctx, e.node, apply.EncodeFollowCommand(request))
+	return e.proposeFollowRequest(ctx, request, summary)
+}
+
+func (e *Executor) proposeFollowRequest(ctx context.Context, request changes.Request, summary changes.Summary) (result changes.Status, err error) {
+	command := apply.EncodeFollowCommand(request)
+	charge := getTxnCharge(command, &apply.TxnSummary{HasPut: summary.PutIndexBytes > 0, PutIndexBytes: summary.PutIndexBytes, HasDelete: summary.HasDelete})
+	measureDeletion := func() (mvcc.DeletionSizes, error) {
+		// A member that is behind would miss staged keys.
+		if err := e.node.WaitLinearizable(ctx); err != nil {
+			return mvcc.DeletionSizes{}, err
+		}
+		return apply.MeasureBatchDeletion(e.store, request.Batch)
+	}
+	err = e.chargeAndPropose(ctx, charge, measureDeletion, func(charge capacity.Amounts) (err error) {
+		result, err = proposeWithOptions[changes.Status](ctx, e.node, command, consensus.ProposalOptions{Charge: charge})
+		return err
+	})
+	return result, err
 }
 
 func (e *Executor) admitBatch(ctx context.Context, summary changes.Summary, sizeBytes int) error {
