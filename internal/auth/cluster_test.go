@@ -97,9 +97,9 @@ func (c *cluster) newClient(member *membertest.Member, user string) *clientv3.Cl
 }
 
 // dialMember returns a connection that neither retries nor authenticates, and has fixed windows.
-func (c *cluster) dialMember(member *membertest.Member) *grpc.ClientConn {
-	connection, err := grpc.NewClient(strings.TrimPrefix(member.ClientURL, "http://"), grpc.WithTransportCredentials(insecure.NewCredentials()),
-		grpc.WithStaticStreamWindowSize(64<<10), grpc.WithDefaultCallOptions(grpc.WaitForReady(true), grpc.MaxCallRecvMsgSize(1<<30)))
+func (c *cluster) dialMember(member *membertest.Member, options ...grpc.DialOption) *grpc.ClientConn {
+	connection, err := grpc.NewClient(strings.TrimPrefix(member.ClientURL, "http://"), append(options, grpc.WithTransportCredentials(insecure.NewCredentials()),
+		grpc.WithStaticStreamWindowSize(64<<10), grpc.WithDefaultCallOptions(grpc.WaitForReady(true), grpc.MaxCallRecvMsgSize(1<<30)))...)
 	require.NoError(c.t, err)
 	c.t.Cleanup(func() { _ = connection.Close() })
 	return connection

@@ -2,6 +2,7 @@ package api
 
 import (
 	"errors"
+	"fmt"
 
 	"google.golang.org/grpc/status"
 
@@ -21,7 +22,7 @@ func (g *guardedStream) authorizeWatch(keys mvcc.KeyRange) (refusalReason string
 	case isDenial:
 		return denial.String(), nil
 	}
-	return "", errors.Join(watch.ErrAborted, err)
+	return "", fmt.Errorf("%w: %w", watch.ErrAborted, err)
 }
 
 // endRevokedWatches ends the streams that have no event to send, and so would not notice a revocation.

@@ -238,6 +238,7 @@ func (a *Applier) applyRequest(writer *mvcc.Writer, request *consensus.Request) 
 	}
 	switch kind {
 	case commandFollow:
+		clear(a.leaseWriters[:]) // The command can attach any key to any lease.
 		return a.applyFollow(writer, fields, request)
 	case commandTxn:
 		return a.applyTxn(writer, fields, request)

@@ -102,7 +102,7 @@ func (c leaseCheck) checkTransaction(t *transaction) (err error) {
 	return err
 }
 
-// checkLease precedes every attachment while Auth is enabled. It replaces the record of any other user, who may not be able to write the new key.
+// checkLease precedes every attachment by a Txn while Auth is enabled. It replaces the record of any other user, who may not be able to write the new key.
 func (c leaseCheck) checkLease(id mvcc.LeaseID) error {
 	recorded, expected := &c.writers[uint64(id)%leaseWriterCount], leaseWriter{lease: id, principal: c.principal}
 	if *recorded != expected {
