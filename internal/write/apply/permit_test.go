@@ -74,7 +74,7 @@ func TestAuthStateOfAReplacedStoreIsVisibleBeforeReload(t *testing.T) {
 	m := newMemberWithAuth(t)
 	checkpoint, err := m.Store.CreateCheckpoint(t.Context(), "enabled")
 	require.NoError(t, err)
-	checkpoint.Close()
+	require.NoError(t, checkpoint.Close())
 	changeAuth(t, m, &auth.Change{AuthDisable: &pb.AuthDisableRequest{}})
 	require.False(t, m.GetAuthState().IsEnabled())
 	require.NoError(t, m.Store.Replace(func() (string, error) { return "enabled", nil }))
