@@ -127,6 +127,16 @@ func (g *generator) generateAdministrativeCall() authCall {
 	)
 }
 
+// generateTxnWithKey avoids the one Txn that etcd answers without credentials.
+func (g *generator) generateTxnWithKey() *pb.TxnRequest {
+	request := g.generateTxn()
+	hasKey := func(operation *pb.RequestOp) bool { return operation.GetRequestTxn() == nil }
+	if len(request.Compare) == 0 && !slices.ContainsFunc(slices.Concat(request.Success, request.Failure), hasKey) {
+		request.Compare = []*pb.Compare{{Key: []byte("absent")}}
+	}
+	return request
+}
+
 func (g *generator) generateDataCall() authCall {
 	lease, key := pick(g, getLeaseIDs()...), g.generateKey()
 	listing := &pb.RangeRequest{Key: []byte(cmp.Or(string(key), "a")), RangeEnd: g.generateRangeEnd(key, 40)}
@@ -138,7 +148,7 @@ func (g *generator) generateDataCall() authCall {
 		authCall{method: pick(g, pb.KV_Range_FullMethodName, pb.KV_RangeStream_FullMethodName), request: listing, emptyResponse: &pb.RangeResponse{}},
 		authCall{method: pb.KV_Put_FullMethodName, request: put, emptyResponse: &pb.PutResponse{}},
 		authCall{method: pb.KV_Put_FullMethodName, request: &pb.PutRequest{Key: key, Lease: lease}, emptyResponse: &pb.PutResponse{}},
-		authCall{method: pb.KV_Txn_FullMethodName, request: g.generateTxn(), emptyResponse: &pb.TxnResponse{}},
+		authCall{method: pb.KV_Txn_FullMethodName, request: g.generateTxnWithKey(), emptyResponse: &pb.TxnResponse{}},
 		authCall{method: pb.KV_Txn_FullMethodName, request: &pb.TxnRequest{Success: []*pb.RequestOp{nested}}, emptyResponse: &pb.TxnResponse{}},
 		authCall{method: pb.Watch_Watch_FullMethodName, request: newWatchCreate(&pb.WatchCreateRequest{Key: key, RangeEnd: listing.RangeEnd}), emptyResponse: &pb.WatchResponse{}, usesNewStream: true},
 		authCall{method: pb.Lease_LeaseGrant_FullMethodName, request: &pb.LeaseGrantRequest{ID: lease, TTL: 3600}, emptyResponse: &pb.LeaseGrantResponse{}},
