@@ -43,8 +43,8 @@ type Endpoint struct {
 	AcceptsPlaintext bool
 	// HTTPHandler serves the connections that are not gRPC.
 	HTTPHandler http.Handler
-	// Without ServesGRPC, all connections are on the reserve for probes.
-	ServesGRPC bool
+	// ServesHTTPCalls means that HTTPHandler uses StartHTTPCall. Without it or ServesGRPC, all connections are on the reserve for probes.
+	ServesGRPC, ServesHTTPCalls bool
 }
 
 // Listener is a *net.TCPListener or a *net.UnixListener.
@@ -108,7 +108,7 @@ func (s *Server) admitConnection(socket net.Conn, endpoint *Endpoint) {
 		}
 	}
 	var reservation *budget.Reservation
-	if endpoint.ServesGRPC {
+	if endpoint.ServesGRPC || endpoint.ServesHTTPCalls {
 		reservation = s.reserveConnection(clientID, sizeBytes)
 	}
 	isOnReserve := reservation == nil

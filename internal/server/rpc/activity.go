@@ -6,24 +6,23 @@ import (
 	"levee.example/levee/internal/server/activity"
 )
 
-// startCall runs on the connection's reader goroutine. The first call supplies the connection's user agent.
-func (s *Stream) startCall() {
-	c := s.connection
+// startCall records the start of a call. The first call supplies the connection's user agent.
+func (c *connection) startCall(call *activity.Call, method *servedMethod, userAgents []string) {
 	if c.client.Load() == nil {
-		c.client.Store(activity.NewClient(c.RemoteAddr(), c.getCertificateName(), strings.Join(s.metadata["user-agent"], " ")))
+		c.client.Store(activity.NewClient(c.RemoteAddr(), c.getCertificateName(), strings.Join(userAgents, " ")))
 	}
-	s.method.metrics.started.Inc()
-	s.call.Start(c.client.Load(), s.method.FullName)
+	method.metrics.started.Inc()
+	call.Start(c.client.Load(), method.FullName)
 }
 
 // endCall records the end of a call, and returns its status.
-func (s *Stream) endCall(err error) error {
-	method, outcome := s.method, activity.Closed
+func (c *connection) endCall(call *activity.Call, method *servedMethod, err error) error {
+	outcome := activity.Closed
 	if method.GetOutcome != nil {
 		outcome = method.GetOutcome(err)
 	}
 	// The log gets the cause, which etcd's fixed messages omit.
-	duration := s.connection.server.monitor.EndCall(&s.call, outcome, err)
+	duration := c.server.monitor.EndCall(call, outcome, err)
 	if err != nil && method.MapError != nil {
 		err = method.MapError(err)
 	}
@@ -49,6 +48,9 @@ func (s *Server) VisitClients(visit func(client *activity.Client, heldBytes int6
 		c.mutex.Lock()
 		for _, stream := range c.streams {
 			calls = append(calls, &stream.call)
+		}
+		if c.httpCall != nil {
+			calls = append(calls, &c.httpCall.call)
 		}
 		c.mutex.Unlock()
 		visit(client, s.options.Plan.GetClientBytes(c.clientID), calls)

@@ -90,6 +90,8 @@ type connection struct {
 	// refusedStreams holds the IDs of the others for as long.
 	streams        map[uint32]*Stream
 	refusedStreams map[uint32]struct{}
+	// httpCall is the running call of an HTTP connection, or nil.
+	httpCall       *HTTPCall
 	controlQueue   controlQueue
 	streamLimit    streamLimit
 	requestWindows requestWindows
@@ -151,6 +153,9 @@ func (c *connection) Close() error {
 	err := c.Conn.Close()
 	c.mutex.Lock()
 	c.isClosed = true
+	if c.httpCall != nil {
+		c.httpCall.cancel()
+	}
 	c.controlQueue.extension.Release()
 	c.endOutputExtension(true)
 	c.resizeReceiveBufferLocked(minReceiveBufferBytes)

@@ -19,8 +19,8 @@ const (
 	listElementBytes = 32
 	// nestingLevelBytes is the stack that each level takes in the recursive functions.
 	nestingLevelBytes = 1 << 10
-	// maxNestingDepth is four times what Txns nested to etcd's default limit need.
-	maxNestingDepth = 1024
+	// MaxNestingDepth is four times what Txns nested to etcd's default limit need.
+	MaxNestingDepth = 1024
 	// coveredStructureBytes, enough for a typical Txn, are part of a stream's fixed cost.
 	coveredStructureBytes = 6 << 10
 	// excessiveBytes exceeds every pool.
@@ -31,12 +31,9 @@ const (
 // Two bytes encode an empty message, whose decoded form is a hundred times larger.
 // It counts up to the first malformed field, where decoding also stops.
 func estimateStructureBytes(encoded []byte, descriptor protoreflect.MessageDescriptor) int64 {
-	var estimate structureEstimate
+	var estimate RequestStructure
 	estimate.addMessage(encoded, descriptor, 0)
-	if estimate.depth > maxNestingDepth {
-		return excessiveBytes
-	}
-	return max(0, estimate.sizeBytes+int64(estimate.depth)*nestingLevelBytes-coveredStructureBytes)
+	return estimate.GetSizeBytes()
 }
 
 // getStructureAllowanceBytes returns what a large Txn reserves for its structure together with
@@ -52,21 +49,30 @@ func (s *Stream) getStructureAllowanceBytes(message proto.Message, dataBytes int
 	return max(0, min(operationCount*messagesPerOperation*nestedMessageBytes, options.Plan.MaxDecodedRequestBytes-dataBytes-inflaterBytes))
 }
 
-type structureEstimate struct {
-	sizeBytes int64
-	depth     int
+// RequestStructure counts the parts of a request whose decoded form is larger than their encoding.
+type RequestStructure struct {
+	MessageCount, ListElementCount int64
+	Depth                          int
 }
 
-func (e *structureEstimate) addMessage(encoded []byte, descriptor protoreflect.MessageDescriptor, depth int) {
-	e.depth = max(e.depth, depth)
-	for len(encoded) > 0 && e.depth <= maxNestingDepth {
+// GetSizeBytes returns the memory that decoding needs beyond the data and a call's fixed charge.
+func (e *RequestStructure) GetSizeBytes() int64 {
+	if e.Depth > MaxNestingDepth {
+		return excessiveBytes
+	}
+	return max(0, e.MessageCount*nestedMessageBytes+e.ListElementCount*listElementBytes+int64(e.Depth)*nestingLevelBytes-coveredStructureBytes)
+}
+
+func (e *RequestStructure) addMessage(encoded []byte, descriptor protoreflect.MessageDescriptor, depth int) {
+	e.Depth = max(e.Depth, depth)
+	for len(encoded) > 0 && e.Depth <= MaxNestingDepth {
 		number, wireType, tagLength := protowire.ConsumeTag(encoded)
 		if tagLength < 0 {
 			return
 		}
 		if wireType == protowire.StartGroupType {
 			// Skipping a group is recursive, and no etcd client sends one.
-			e.depth = maxNestingDepth + 1
+			e.Depth = MaxNestingDepth + 1
 			return
 		}
 		valueLength := protowire.ConsumeFieldValue(number, wireType, encoded[tagLength:])
@@ -79,12 +85,12 @@ func (e *structureEstimate) addMessage(encoded []byte, descriptor protoreflect.M
 		case field == nil:
 		case field.Message() != nil && wireType == protowire.BytesType:
 			content, _ := protowire.ConsumeBytes(value)
-			e.sizeBytes += nestedMessageBytes
+			e.MessageCount++
 			e.addMessage(content, field.Message(), depth+1)
 		case field.IsPacked():
-			e.sizeBytes += int64(valueLength) * listElementBytes
+			e.ListElementCount += int64(valueLength)
 		case field.IsList():
-			e.sizeBytes += listElementBytes
+			e.ListElementCount++
 		}
 	}
 }

@@ -11,6 +11,9 @@ import (
 // minHTTPRequestInterval is the time between two requests of a connection below which the second one yields.
 const minHTTPRequestInterval = 100 * time.Millisecond
 
+// HTTP2BodyBufferBytes limits the unread body of an HTTP/2 request. A client may send that much before it has the server's SETTINGS.
+const HTTP2BodyBufferBytes = defaultWindowBytes
+
 // httpClient is the state of an HTTP connection, whose requests are sequential.
 type httpClient struct {
 	connection      *connection
@@ -29,7 +32,7 @@ func newHTTPServer(logger *slog.Logger) *http.Server {
 	protocols.SetUnencryptedHTTP2(true)
 	return &http.Server{
 		Protocols: &protocols,
-		HTTP2:     &http.HTTP2Config{MaxConcurrentStreams: 1, MaxReadFrameSize: 16 << 10, MaxReceiveBufferPerStream: maxHeaderBytes, WriteByteTimeout: handshakeTimeout},
+		HTTP2:     &http.HTTP2Config{MaxConcurrentStreams: 1, MaxReadFrameSize: 16 << 10, MaxReceiveBufferPerStream: HTTP2BodyBufferBytes, WriteByteTimeout: handshakeTimeout},
 		ConnContext: func(ctx context.Context, accepted net.Conn) context.Context {
 			return context.WithValue(ctx, httpClientKey{}, &httpClient{connection: accepted.(*connection)})
 		},
@@ -37,6 +40,9 @@ func newHTTPServer(logger *slog.Logger) *http.Server {
 			client := request.Context().Value(httpClientKey{}).(*httpClient)
 			if !client.lastRequestTime.IsZero() {
 				client.connection.probeDeadline.Store(0)
+			}
+			if request.ProtoMajor == 2 && request.Method != http.MethodPost {
+				_ = request.Body.Close() // No reservation covers the body of a probe.
 			}
 			if time.Since(client.lastRequestTime) < minHTTPRequestInterval {
 				queue.yieldProcessor(request.Context())

@@ -211,7 +211,7 @@ func TestDecodedStructureIsReserved(t *testing.T) {
 	require.Equal(t, codes.InvalidArgument, status.Code(call(&pb.TxnRequest{Success: slices.Repeat([]*pb.RequestOp{{}}, 400_000)})))
 
 	nested := &pb.TxnRequest{}
-	for depth := 1; depth <= maxNestingDepth; depth++ {
+	for depth := 1; depth <= MaxNestingDepth; depth++ {
 		if nested = (&pb.TxnRequest{Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestTxn{RequestTxn: nested}}}}); depth == 128 {
 			require.NoError(t, call(nested))
 		}

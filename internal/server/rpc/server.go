@@ -107,6 +107,8 @@ type Server struct {
 	ctx        context.Context
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
+	// httpCallMutex is read-locked by each HTTPCall. Stop locks it, and never unlocks it.
+	httpCallMutex sync.RWMutex
 
 	methodsByName map[string]*servedMethod
 	// prepaidBytes is the part of a connection's charge for Method.IsPrepaid.
@@ -128,8 +130,8 @@ type Server struct {
 	// These make the next sweep close idle connections, and shrink idle receive buffers.
 	hasRefusedConnection, hasRefusedGrowth atomic.Bool
 	refusalLog                             rate.Sometimes
-	// handshakes delays new gRPC connections, and refusedReaders those whose streams are refused.
-	handshakes, refusedReaders yieldQueue
+	// handshakes delays new gRPC connections, refusedReaders those whose streams are refused, and httpWriters large HTTP responses.
+	handshakes, refusedReaders, httpWriters yieldQueue
 	// Probes have their own semaphore for TLS handshakes, so that they do not wait for reconnecting clients.
 	grpcHandshakeSlots, httpHandshakeSlots chan struct{}
 	// largeHandshakes limits what TLS handshakes add to Plan.Connections.
@@ -173,7 +175,7 @@ func NewServer(options Options, methods []Method) *Server {
 		preemptionQueues: map[*budget.Pool]*preemptionQueue{},
 	}
 	server.ctx, server.cancel = context.WithCancel(context.Background())
-	server.handshakes, server.refusedReaders = newYieldQueue(), newYieldQueue()
+	server.handshakes, server.refusedReaders, server.httpWriters = newYieldQueue(), newYieldQueue(), newYieldQueue()
 	server.grpcHandshakeSlots, server.httpHandshakeSlots = make(chan struct{}, handshakeSlotCount), make(chan struct{}, handshakeSlotCount)
 	server.largeHandshakes = budget.NewPool("large_handshakes", options.Plan.TotalBytes/largeHandshakeDivisor)
 	server.grpcServer = grpc.NewServer(
@@ -218,9 +220,11 @@ func NewServer(options Options, methods []Method) *Server {
 // that are in progress have until ctx ends to finish.
 func (s *Server) Stop(ctx context.Context) {
 	s.cancel()
-	_ = s.httpServer.Close()
 	defer context.AfterFunc(ctx, s.closeConnections)()
+	var httpStop sync.WaitGroup
+	httpStop.Go(func() { s.stopHTTP(ctx) })
 	s.grpcServer.GracefulStop()
+	httpStop.Wait()
 	s.closeConnections()
 	s.goroutines.Wait()
 }
@@ -245,7 +249,7 @@ func (s *Server) closeConnections() {
 func (s *Server) CloseConnectionsWithCalls() {
 	for _, connection := range s.getConnections() {
 		connection.mutex.Lock()
-		hasCalls := len(connection.streams) > 0
+		hasCalls := len(connection.streams) > 0 || connection.httpCall != nil
 		connection.mutex.Unlock()
 		if hasCalls {
 			connection.resetConnection()

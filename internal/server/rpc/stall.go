@@ -102,6 +102,14 @@ func (f *streamFlow) addSample(hasBytesOnOffer bool, window windowSample, connec
 	}
 }
 
+// appendDueReport appends reportStall to reports when stallDuration first reaches stallTimeout.
+func (f *streamFlow) appendDueReport(reports []func()) []func() {
+	if f.reportStall != nil && f.stallDuration >= f.stallTimeout {
+		reports, f.reportStall, f.isStallReported = append(reports, f.reportStall), nil, true
+	}
+	return reports
+}
+
 // OnStall makes the sweeper call report, once, when the stream has been stalled for timeout. report must not block.
 func (s *Stream) OnStall(timeout time.Duration, report func()) {
 	s.connection.mutex.Lock()

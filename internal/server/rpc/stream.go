@@ -116,7 +116,7 @@ func (s *Server) admitStream(ctx context.Context, info *tap.Info) (context.Conte
 		connection: connection, method: method, id: connection.lastHeaders.getStreamID(), transportContext: ctx,
 		metadata: info.Header, openTime: s.getRunningTime(),
 	}
-	stream.startCall()
+	stream.connection.startCall(&stream.call, stream.method, stream.metadata["user-agent"])
 	stream.ctx, stream.cancel = context.WithCancel(ctx)
 	stream.input.hasUnreadEnd = connection.lastHeaders.isLastOfSender()
 	if stream.openError = stream.openStream(); stream.openError != nil {
@@ -132,7 +132,7 @@ func (s *Server) admitStream(ctx context.Context, info *tap.Info) (context.Conte
 func handleStream(_ any, grpcStream grpc.ServerStream) error {
 	stream := grpcStream.Context().Value(streamKey{}).(*Stream)
 	if stream.openError != nil || !stream.startHandler(grpc.ServerTransportStreamFromContext(grpcStream.Context())) {
-		return stream.endCall(cmp.Or(stream.openError, context.Canceled))
+		return stream.connection.endCall(&stream.call, stream.method, cmp.Or(stream.openError, context.Canceled))
 	}
 	err := stream.method.Handle(stream)
 	if stream.handleRequest != nil {
@@ -182,7 +182,7 @@ func (s *Stream) finishHandler(err error) (hasStatus bool, _ error) {
 	s.releaseIfDrainedLocked()
 	s.connection.mutex.Unlock()
 	s.connection.requestSweep()
-	return !s.isInsideMessage, s.endCall(err)
+	return !s.isInsideMessage, s.connection.endCall(&s.call, s.method, err)
 }
 
 // closeStreamLocked records that the transport has nothing more to write for a stream.

@@ -166,9 +166,7 @@ func (c *connection) sweepStreams(sample connectionSample, usage *connectionUsag
 		window.isExhausted = window.isExhausted && !stream.isReset
 		flow.addSample(hasBytesOnOffer, window, sample)
 		c.pause.needsWindow = c.pause.needsWindow || stream.queuedBytes > 0 && (window.isExhausted || sample.window.isExhausted)
-		if flow.reportStall != nil && flow.stallDuration >= flow.stallTimeout {
-			reports, flow.reportStall, flow.isStallReported = append(reports, flow.reportStall), nil, true
-		}
+		reports = flow.appendDueReport(reports)
 		usage.stallDuration = max(usage.stallDuration, flow.stallDuration)
 		if isFinished || flow.isStallReported {
 			usage.drainDuration = max(usage.drainDuration, flow.stallDuration)
@@ -178,6 +176,11 @@ func (c *connection) sweepStreams(sample connectionSample, usage *connectionUsag
 		stream.resumeIfReadyLocked()
 		isBusy = isBusy || hasBytesOnOffer || stream.input.waitStartTime != 0 ||
 			stream.state == streamAdmitted || stream.state == streamIdle && stream.hasInputLocked()
+	}
+	if call := c.httpCall; call != nil {
+		isBusy = call.sampleStallLocked(sample)
+		reports = call.flow.appendDueReport(reports)
+		usage.stallDuration, usage.drainDuration = call.flow.stallDuration, call.flow.stallDuration
 	}
 	return reports, isBusy || !c.isReading.Load()
 }
