@@ -333,6 +333,17 @@ linters:
             - levee.example/levee/internal/base/wait
             - levee.example/levee/internal/read/watch
             - levee.example/levee/internal/base/wire
+        gateway:
+          list-mode: lax
+          files: ["**/internal/server/gateway/**", "!$test"]
+          deny: *levee
+          allow:
+            - levee.example/levee/internal/base/compress
+            - levee.example/levee/internal/base/stack
+            - levee.example/levee/internal/base/wait
+            - levee.example/levee/internal/resource/budget
+            - levee.example/levee/internal/server/api
+            - levee.example/levee/internal/server/rpc
         member:
           files: ["**/internal/server/member/**", "!**/membertest/**", "!$test"]
           deny:

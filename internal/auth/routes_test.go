@@ -96,10 +96,12 @@ func TestEveryHTTPRouteIsGuardedOrListedAsPublic(t *testing.T) {
 		return response.StatusCode
 	}
 	patterns := c.members[0].GetRoutes().HTTPPatterns
-	require.Subset(t, patterns, publicPatterns)
+	require.Subset(t, patterns, append([]string{"POST /v3/kv/range", "POST /v3beta/watch"}, publicPatterns...))
 	for _, pattern := range patterns {
 		switch {
-		case pattern == "/":
+		case isGatewayPattern(pattern):
+			c.requireGuardedGatewayRoute(strings.TrimPrefix(pattern, "POST "))
+		case pattern == "/" || pattern == "/v3/" || pattern == "/v3beta/":
 			require.Equal(t, http.StatusNotFound, getStatusCode(pattern, "", ""))
 		case slices.Contains(publicPatterns, pattern):
 			require.Equal(t, http.StatusOK, getStatusCode(pattern, "", ""), pattern)

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"net/http"
 	"net/http/pprof"
 	"net/url"
 	"os"
@@ -22,6 +21,7 @@ import (
 	"levee.example/levee/internal/resource/admission"
 	"levee.example/levee/internal/server/activity"
 	"levee.example/levee/internal/server/api"
+	"levee.example/levee/internal/server/gateway"
 	"levee.example/levee/internal/server/member/config"
 	"levee.example/levee/internal/server/rpc"
 )
@@ -78,7 +78,7 @@ func (m *Member) serveURLs(server *rpc.Server, urls config.URLList, template rpc
 }
 
 // newHTTPHandler serves the metrics and the probes, and optionally profiles.
-func (m *Member) newHTTPHandler(services *api.Server, servesProfiles bool) http.Handler {
+func (m *Member) newHTTPHandler(services *api.Server, servesProfiles bool) router {
 	mux := m.newRouter()
 	services.RegisterProbes(mux)
 	mux.Handle("GET /metrics", promhttp.InstrumentMetricHandler(m.registry,
@@ -114,6 +114,10 @@ func (m *Member) startListeners(services *api.Server) error {
 	m.startRevocationCheck(settings.ClientTLS, loadTrust, server.CloseUntrustedConnections)
 	m.startTask(func(ctx context.Context) { m.closeConnectionsAtDisputes(ctx, server) })
 	httpHandler := m.newHTTPHandler(services, settings.EnablePprof)
+	if settings.Gateway.IsEnabled {
+		gateway.RegisterRoutes(httpHandler, services.GetMethods(), gateway.Options{Plan: m.plan, MaxMessageBytes: settings.GetMaxMessageBytes()})
+	}
+	access := gateway.AccessPolicy{AllowedOrigins: settings.Gateway.AllowedOrigins, AllowedHosts: settings.Gateway.AllowedHosts}
 	// Reports contain keys, so they are served only where reads are.
 	clientHandler := m.newRouter()
 	clientHandler.Handle("POST "+activity.Path, services.RequireRoot(services.NewTopHandler(server)))
@@ -125,8 +129,8 @@ func (m *Member) startListeners(services *api.Server) error {
 		endpoint rpc.Endpoint
 	}{
 		{settings.ListenMetricsURLs, rpc.Endpoint{HTTPHandler: m.newHTTPHandler(services, false)}},
-		{settings.ListenClientHTTPURLs, rpc.Endpoint{HTTPHandler: httpHandler}},
-		{settings.ListenClientURLs, rpc.Endpoint{HTTPHandler: clientHandler, ServesGRPC: true}},
+		{settings.ListenClientHTTPURLs, rpc.Endpoint{HTTPHandler: access.WrapHandler(httpHandler), ServesHTTPCalls: settings.Gateway.IsEnabled}},
+		{settings.ListenClientURLs, rpc.Endpoint{HTTPHandler: access.WrapHandler(clientHandler), ServesGRPC: true}},
 	} {
 		if err := m.serveURLs(server, group.urls, group.endpoint, clientTLS); err != nil {
 			return err

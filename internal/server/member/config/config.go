@@ -53,7 +53,8 @@ type Config struct {
 	CipherSuites                 StringList
 	TLSMinVersion, TLSMaxVersion string
 
-	Auth Auth
+	Auth    Auth
+	Gateway Gateway
 
 	LogLevel     LogLevel
 	LogFormat    string
@@ -119,6 +120,7 @@ func Bind(flags *pflag.FlagSet) *Config {
 	c.bindLimitFlags(flags)
 	c.bindTLSFlags(flags)
 	c.Auth.bindFlags(flags)
+	c.Gateway.bindFlags(flags)
 	c.bindMonitoringFlags(flags)
 	bindInapplicableFlags(flags)
 	return c

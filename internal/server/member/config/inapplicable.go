@@ -13,7 +13,7 @@ import (
 const ignoredFlags = `snapshot-count snapshot-catchup-entries max-snapshots max-wals
 	backend-bbolt-freelist-type backend-batch-interval backend-batch-limit bootstrap-defrag-threshold-megabytes
 	max-concurrent-streams raft-read-timeout raft-write-timeout feature-gates v2-deprecation
-	client-cert-file client-key-file cors host-whitelist
+	client-cert-file client-key-file
 	logger log-rotation-config-json warning-apply-duration
 	distributed-tracing-address distributed-tracing-service-name distributed-tracing-instance-id distributed-tracing-sampling-rate
 	corrupt-check-time compact-hash-check-time compaction-batch-limit compaction-sleep-interval downgrade-check-time
@@ -23,7 +23,7 @@ const ignoredFlags = `snapshot-count snapshot-catchup-entries max-snapshots max-
 
 // ignoredSwitches are the ignored flags that take no value.
 const ignoredSwitches = `initial-election-tick-advance memory-mlock socket-reuse-port socket-reuse-address
-	enable-grpc-gateway strict-reconfig-check pre-vote enable-distributed-tracing unsafe-no-fsync
+	strict-reconfig-check pre-vote enable-distributed-tracing unsafe-no-fsync
 	initial-corrupt-check compact-hash-check-enabled enable-lease-checkpoint enable-lease-checkpoint-persist
 	txn-mode-write-with-shared-buffer stop-grpc-service-on-defrag skip-client-san-verification
 	discovery-insecure-transport discovery-insecure-skip-tls-verify`

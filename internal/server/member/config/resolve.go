@@ -43,7 +43,7 @@ func (c *Config) Resolve(flags *pflag.FlagSet, environment []string) (notices []
 	errs = append(errs, c.checkDefaultDirectory())
 	c.applyDefaults()
 	c.AutoCompaction, err = autocompaction.ParseRetention(c.AutoCompactionMode, c.AutoCompactionRetention)
-	errs = append(errs, err, c.Auth.resolve())
+	errs = append(errs, err, c.Auth.resolve(), c.Gateway.resolve())
 	errs = slices.Concat(errs, c.validateChoices(), c.validateLimits(), c.validateURLs(), c.resolveTLS())
 	return slices.Concat(notices, flagNotices, describePlaintextURLs("peer-", &c.PeerTLS, c.ListenPeerURLs)), errors.Join(errs...)
 }

@@ -126,7 +126,12 @@ func applySetting(flags *pflag.FlagSet, values fileValues, name string, node *ya
 	if flagType == "list" && hasOnlyEmptyItems(node) {
 		return errors.New("every item of the list is empty: give a value, or write []")
 	}
-	// etcd's file has a mapping for some of these, such as cors.
+	// A file that was serialized from etcd's configuration has these sets as mappings.
+	var set map[string]struct{}
+	if (name == "cors" || name == "host-whitelist") && node.ShortTag() == "!!map" && node.Decode(&set) == nil {
+		return flags.Set(name, strings.Join(slices.Sorted(maps.Keys(set)), ","))
+	}
+	// etcd's file has a mapping for some of these, such as feature-gates.
 	if flag != nil && node.ShortTag() == "!!map" && slices.Contains(strings.Fields(ignoredFlags), flag.Name) {
 		return flags.Set(flag.Name, "")
 	}

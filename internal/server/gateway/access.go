@@ -1,0 +1,48 @@
+package gateway
+
+import (
+	"fmt"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+
+	"levee.example/levee/internal/server/rpc"
+)
+
+// AccessPolicy is etcd's protection against requests from web pages. A list that is empty or contains "*" allows everything.
+type AccessPolicy struct {
+	// AllowedOrigins get the headers of cross-origin resource sharing (CORS).
+	AllowedOrigins []string
+	// AllowedHosts restricts the Host header of requests without TLS, which prevents DNS rebinding.
+	AllowedHosts []string
+}
+
+func isAllowed(allowedNames []string, name string) bool {
+	return len(allowedNames) == 0 || slices.ContainsFunc(allowedNames, func(allowed string) bool { return allowed == "*" || strings.EqualFold(allowed, name) })
+}
+
+// WrapHandler applies p to the requests of an rpc.Endpoint, and answers preflight requests.
+func (p AccessPolicy) WrapHandler(handler http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if host := (&url.URL{Host: request.Host}).Hostname(); !rpc.UsesTLS(request) && !isAllowed(p.AllowedHosts, host) {
+			http.Error(writer, fmt.Sprintf("levee: the host %q is not in --host-whitelist; add it, or use TLS", host), http.StatusMisdirectedRequest)
+			return
+		}
+		p.addCORSHeaders(writer.Header(), request.Header.Get("Origin"))
+		if request.Method != http.MethodOptions {
+			handler.ServeHTTP(writer, request)
+		}
+	})
+}
+
+func (p AccessPolicy) addCORSHeaders(header http.Header, origin string) {
+	if isAllowed(p.AllowedOrigins, "*") {
+		origin = "*"
+	} else if !isAllowed(p.AllowedOrigins, origin) {
+		return
+	}
+	header.Set("Access-Control-Allow-Origin", origin)
+	header.Set("Access-Control-Allow-Methods", "POST, GET, OPTIONS, PUT, DELETE")
+	header.Set("Access-Control-Allow-Headers", "accept, content-type, authorization")
+}
