@@ -333,12 +333,23 @@ linters:
             - levee.example/levee/internal/base/wait
             - levee.example/levee/internal/read/watch
             - levee.example/levee/internal/base/wire
+        election:
+          list-mode: lax
+          files: ["**/internal/server/election/**", "!$test"]
+          deny: *levee
+          allow:
+            - levee.example/levee/internal/server/activity
+            - levee.example/levee/internal/server/election/v3
+            - levee.example/levee/internal/base/wait
+            - levee.example/levee/internal/resource/budget
+            - levee.example/levee/internal/server/api
+            - levee.example/levee/internal/server/rpc
         gateway:
           list-mode: lax
           files: ["**/internal/server/gateway/**", "!$test"]
           deny: *levee
           allow:
-            - levee.example/levee/internal/base/compress
+            - levee.example/levee/internal/server/election/v3
             - levee.example/levee/internal/base/stack
             - levee.example/levee/internal/base/wait
             - levee.example/levee/internal/resource/budget

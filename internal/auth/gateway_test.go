@@ -15,7 +15,7 @@ import (
 
 // gatewayRequest is valid for every method, because unknown fields are ignored. Its key is /secret.
 const gatewayRequest = `{"key": "L3NlY3JldA==", "compare": [{"key": "L3NlY3JldA=="}], "create_request": {"key": "L3NlY3JldA=="},
-	"name": "root", "password": "` + testPassword + `"}`
+	"leader": {"key": "L3NlY3JldA=="}, "name": "root", "password": "` + testPassword + `"}`
 
 var (
 	publicGatewayPaths      = []string{"auth/authenticate", "auth/status"}

@@ -16,6 +16,9 @@ import (
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/emptypb"
+
+	"levee.example/levee/internal/server/election/v3electionpb"
+	"levee.example/levee/internal/server/election/v3lockpb"
 )
 
 var (
@@ -41,6 +44,10 @@ func callMethod(ctx context.Context, connection *grpc.ClientConn, method string)
 		pb.KV_DeleteRange_FullMethodName: &pb.DeleteRangeRequest{Key: key},
 		pb.KV_Txn_FullMethodName:         &pb.TxnRequest{Compare: []*pb.Compare{{Key: key}}},
 		pb.Watch_Watch_FullMethodName:    &pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{Key: key}}},
+
+		v3lockpb.Lock_Unlock_FullMethodName:           &v3lockpb.UnlockRequest{Key: key},
+		v3electionpb.Election_Proclaim_FullMethodName: &v3electionpb.ProclaimRequest{Leader: &v3electionpb.LeaderKey{Key: key}},
+		v3electionpb.Election_Resign_FullMethodName:   &v3electionpb.ResignRequest{Leader: &v3electionpb.LeaderKey{Key: key}},
 
 		pb.Auth_Authenticate_FullMethodName: &pb.AuthenticateRequest{Name: "alice", Password: testPassword},
 	}[method], &emptypb.Empty{})

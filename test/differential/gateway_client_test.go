@@ -10,29 +10,38 @@ import (
 	"sync"
 
 	"github.com/stretchr/testify/assert"
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/genproto/googleapis/api/annotations"
 	statuspb "google.golang.org/genproto/googleapis/rpc/status"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+	"google.golang.org/protobuf/reflect/protoregistry"
+
+	// These register their services for getGatewayPaths.
+	_ "levee.example/levee/internal/server/election/v3electionpb"
+	_ "levee.example/levee/internal/server/election/v3lockpb"
 )
 
 // getGatewayPaths returns the HTTP paths of each method that has any.
 func getGatewayPaths() map[string][]string {
-	paths, services := map[string][]string{}, (&pb.RangeRequest{}).ProtoReflect().Descriptor().ParentFile().Services()
-	for serviceIndex := range services.Len() {
-		for index := range services.Get(serviceIndex).Methods().Len() {
-			method := services.Get(serviceIndex).Methods().Get(index)
-			name := fmt.Sprintf("/%s/%s", method.Parent().FullName(), method.Name())
-			if rule := proto.GetExtension(method.Options(), annotations.E_Http).(*annotations.HttpRule); rule != nil {
-				for _, binding := range append([]*annotations.HttpRule{rule}, rule.AdditionalBindings...) {
-					paths[name] = append(paths[name], binding.GetPost())
+	paths := map[string][]string{}
+	protoregistry.GlobalFiles.RangeFiles(func(file protoreflect.FileDescriptor) bool {
+		services := file.Services()
+		for serviceIndex := range services.Len() {
+			for index := range services.Get(serviceIndex).Methods().Len() {
+				method := services.Get(serviceIndex).Methods().Get(index)
+				name := fmt.Sprintf("/%s/%s", method.Parent().FullName(), method.Name())
+				if rule := proto.GetExtension(method.Options(), annotations.E_Http).(*annotations.HttpRule); rule != nil {
+					for _, binding := range append([]*annotations.HttpRule{rule}, rule.AdditionalBindings...) {
+						paths[name] = append(paths[name], binding.GetPost())
+					}
 				}
 			}
 		}
-	}
+		return true
+	})
 	return paths
 }
 

@@ -29,7 +29,7 @@ func TestGatewayGivesSameResponsesAsEtcd(t *testing.T) {
 	}
 }
 
-// gatewayScript has a path and a body in each line. The keys YQ==, Yg== and eg== are a, b and z.
+// gatewayScript has a path and a body in each line. The keys YQ==, Yg== and eg== are a, b and z, and bC83 and ZS83 are l/7 and e/7.
 const gatewayScript = `lease/grant {"ID": 7, "TTL": "3600"}
 lease/grant {"ID": 7, "TTL": 3600}
 kv/put {"key": "YQ==", "value": "_-8", "lease": "7"}
@@ -48,6 +48,20 @@ kv/lease/timetolive {"ID": 8}
 lease/leases
 kv/lease/leases {}
 kv/deleterange {"key": "Yg==", "prev_kv": true}
+lock/lock {"name": "bA==", "lease": 7}
+lock/unlock {"key": "bC83"}
+lock/lock {"name": "bA==", "lease": 8}
+lock/unlock {}
+election/leader {"name": "ZQ=="}
+election/campaign {"name": "ZQ==", "lease": 7, "value": "MQ=="}
+election/proclaim {"leader": {"name": "ZQ==", "key": "ZS83", "rev": LEADER_REVISION, "lease": 7}, "value": "Mg=="}
+election/proclaim {"leader": {"name": "ZQ==", "key": "ZS83", "rev": 1, "lease": 7}}
+election/proclaim {}
+election/leader {"name": "ZQ=="}
+election/observe {"name": "ZQ=="}
+election/resign {"leader": {"name": "ZQ==", "key": "ZS83", "rev": 1, "lease": 7}}
+election/resign {"leader": {"name": "ZQ==", "key": "ZS83", "rev": LEADER_REVISION, "lease": 7}}
+election/resign {}
 lease/revoke {"ID": 7}
 kv/lease/revoke {"ID": 7}
 kv/put {"key": "YQ==", "value": "MQ=="}
@@ -108,7 +122,7 @@ type httpResult struct {
 }
 
 // gatewayServer is a server with the token that its calls carry.
-type gatewayServer struct{ address, peerURL, token, issuedToken string }
+type gatewayServer struct{ address, peerURL, token, issuedToken, leaderRevision string }
 
 func (s *gatewayServer) sendCall(t *testing.T, call httpCall) httpResult {
 	ctx, cancel := context.WithTimeout(t.Context(), callTimeout)
@@ -116,7 +130,8 @@ func (s *gatewayServer) sendCall(t *testing.T, call httpCall) httpResult {
 	if s.token != "" {
 		call.header = map[string]string{"Authorization": s.token}
 	}
-	response, err := sendHTTPRequest(ctx, cmp.Or(call.method, http.MethodPost), s.address+call.path, call.header, strings.NewReader(strings.ReplaceAll(call.body, "PEER_URL", s.peerURL)))
+	body := strings.NewReplacer("PEER_URL", s.peerURL, "LEADER_REVISION", cmp.Or(s.leaderRevision, "1")).Replace(call.body)
+	response, err := sendHTTPRequest(ctx, cmp.Or(call.method, http.MethodPost), s.address+call.path, call.header, strings.NewReader(body))
 	require.NoError(t, err, call.path)
 	defer func() { _ = response.Body.Close() }()
 	result := httpResult{StatusCode: response.StatusCode, Header: map[string]string{}}
@@ -128,6 +143,9 @@ func (s *gatewayServer) sendCall(t *testing.T, call httpCall) httpResult {
 	if result.Header["Content-Type"] == "application/json" {
 		require.NoError(t, json.Unmarshal(line, &result.Body), "%s", line)
 		s.issuedToken, _ = result.Body["token"].(string)
+		if leader, isCampaign := result.Body["leader"].(map[string]any); isCampaign {
+			s.leaderRevision = leader["rev"].(string)
+		}
 		normalizeJSON(result.Body)
 		removeAddedFields(call.path, result.Body)
 	}
@@ -178,6 +196,15 @@ func startGatewayComparison(t *testing.T, arguments ...string) *gatewayCompariso
 
 func (c *gatewayComparison) compareCall(call httpCall) (statusCode int) {
 	expected, actual := c.etcd.sendCall(c.t, call), c.levee.sendCall(c.t, call)
+	if (strings.HasPrefix(call.path, "/v3/lock/") || strings.HasPrefix(call.path, "/v3/election/")) && expected.StatusCode == http.StatusInternalServerError {
+		// These services of etcd replace every code by Unknown.
+		assert.Equal(c.t, expected.Body["message"], actual.Body["message"], "%v with token %q", call, c.etcd.token)
+		return expected.StatusCode
+	} else if call.path == "/v3/election/observe" && expected.Body == nil {
+		// etcd ends a denied Observe without an error.
+		assert.Regexp(c.t, "user name is empty|invalid auth token|permission denied", actual.Body["error"])
+		return expected.StatusCode
+	}
 	assert.Equal(c.t, expected, actual, "%.200s with token %q", fmt.Sprint(call), c.etcd.token)
 	return expected.StatusCode
 }

@@ -18,7 +18,6 @@ import (
 	"levee.example/levee/internal/replication/consensus"
 	"levee.example/levee/internal/resource/admission"
 	"levee.example/levee/internal/resource/budget"
-	"levee.example/levee/internal/server/rpc"
 	"levee.example/levee/internal/storage/mvcc"
 	"levee.example/levee/internal/transfer/snapshot"
 	"levee.example/levee/internal/write/execute"
@@ -125,14 +124,6 @@ func (s *Server) GetMethods() []Method {
 		s.getFollowMethods(),
 		s.getAuthMethods(),
 	)
-}
-
-// GetGRPCMethods returns GetMethods for rpc.NewServer.
-func (s *Server) GetGRPCMethods() (methods []rpc.Method) {
-	for _, method := range s.GetMethods() {
-		methods = append(methods, method.Method)
-	}
-	return methods
 }
 
 // newHeader returns the outer header of a response.

@@ -17,6 +17,8 @@ import (
 
 	"levee.example/levee/internal/resource/budget"
 	"levee.example/levee/internal/server/api"
+	"levee.example/levee/internal/server/election/v3electionpb"
+	"levee.example/levee/internal/server/election/v3lockpb"
 )
 
 // Options holds the limits of the gateway.
@@ -35,10 +37,7 @@ type route struct {
 
 // RegisterRoutes adds to mux the paths that etcd's service definitions declare.
 func RegisterRoutes(mux interface{ Handle(string, http.Handler) }, methods []api.Method, options Options) {
-	methodsByName := map[string]api.Method{}
-	for _, method := range methods {
-		methodsByName[method.FullName] = method
-	}
+	methodsByName := api.IndexMethods(methods)
 	prefixes, paths := []string{"/v3/", "/v3beta/"}, map[string]bool{}
 	for _, descriptor := range listMethodDescriptors() {
 		handler := newErrorHandler(status.Errorf(codes.Unimplemented, "unknown method %s for service %s", descriptor.Name(), descriptor.Parent().FullName()))
@@ -67,12 +66,14 @@ func RegisterRoutes(mux interface{ Handle(string, http.Handler) }, methods []api
 
 // listMethodDescriptors returns etcd's methods that have an HTTP path.
 func listMethodDescriptors() (descriptors []protoreflect.MethodDescriptor) {
-	services := (&pb.RangeRequest{}).ProtoReflect().Descriptor().ParentFile().Services()
-	for serviceIndex := range services.Len() {
-		methods := services.Get(serviceIndex).Methods()
-		for index := range methods.Len() {
-			if method := methods.Get(index); proto.HasExtension(method.Options(), annotations.E_Http) {
-				descriptors = append(descriptors, method)
+	for _, message := range []proto.Message{&pb.RangeRequest{}, &v3lockpb.LockRequest{}, &v3electionpb.LeaderRequest{}} {
+		services := message.ProtoReflect().Descriptor().ParentFile().Services()
+		for serviceIndex := range services.Len() {
+			methods := services.Get(serviceIndex).Methods()
+			for index := range methods.Len() {
+				if method := methods.Get(index); proto.HasExtension(method.Options(), annotations.E_Http) {
+					descriptors = append(descriptors, method)
+				}
 			}
 		}
 	}

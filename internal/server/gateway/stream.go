@@ -2,15 +2,14 @@ package gateway
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net/http"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
 
-	"levee.example/levee/internal/base/compress"
 	"levee.example/levee/internal/resource/budget"
+	"levee.example/levee/internal/server/api"
 	"levee.example/levee/internal/server/rpc"
 )
 
@@ -19,6 +18,7 @@ const maxUnreservedBytes = 1 << 10
 
 // stream is the api.Stream of one HTTP request. rpc.Stream documents the methods.
 type stream struct {
+	api.PlainStream
 	*rpc.HTTPCall
 	*requestReader
 	*pieceQueue
@@ -45,15 +45,6 @@ func (s *stream) GetMetadata(key string) []string {
 
 // GetCertificateName names no user, as in etcd: a browser or an HTTP proxy presents its certificate for the requests of others.
 func (s *stream) GetCertificateName() string { return "" }
-
-// AddResponseMetadata has no effect. Only RangeStream has response metadata, and it has no HTTP path.
-func (s *stream) AddResponseMetadata(_, _ string) {}
-
-// IsBlockedWithOthers is false, because a connection has one HTTP call at a time.
-func (s *stream) IsBlockedWithOthers() bool { return false }
-
-// MarkReadOnly has no effect, because no HTTP call is preempted.
-func (s *stream) MarkReadOnly() {}
 
 func (s *stream) InterruptAfter(lifetime context.Context, getError func() error) {
 	s.cancelInterruption, s.getInterruptionError = context.AfterFunc(lifetime, s.cancel), getError
@@ -153,15 +144,4 @@ func (s *stream) WaitQueuedAtMost(ctx context.Context, limitBytes int64) error {
 		}
 	}
 	return nil
-}
-
-// TruncateMessage has nothing to do, because the writer fails on a message that is incomplete when the handler returns.
-func (s *stream) TruncateMessage()         {}
-func (s *stream) NeedsPadding() bool       { return false }
-func (s *stream) WritePadding(int64) error { return errors.ErrUnsupported }
-
-func (s *stream) SelectEncoding() compress.Encoding { return compress.Identity }
-func (s *stream) HasSlowPath() bool                 { return false }
-func (s *stream) BeginCompressedMessage(sizeBytes int) {
-	panic(fmt.Sprintf("gateway: compressed message of %d bytes begun with the encoding Identity", sizeBytes))
 }

@@ -21,6 +21,7 @@ import (
 	"levee.example/levee/internal/resource/admission"
 	"levee.example/levee/internal/server/activity"
 	"levee.example/levee/internal/server/api"
+	"levee.example/levee/internal/server/election"
 	"levee.example/levee/internal/server/gateway"
 	"levee.example/levee/internal/server/member/config"
 	"levee.example/levee/internal/server/rpc"
@@ -98,13 +99,15 @@ func (m *Member) startListeners(services *api.Server) error {
 	if err != nil {
 		return err
 	}
+	methods := services.GetMethods()
+	methods = append(methods, election.NewService(methods).GetMethods()...)
 	server := rpc.NewServer(rpc.Options{
 		Plan: m.plan, MaxMessageBytes: settings.GetMaxMessageBytes(), StallTimeout: settings.ListStallTimeout, GRPCReady: services.Started(),
 		KeepaliveMinTime: settings.KeepaliveMinTime, KeepaliveInterval: settings.KeepaliveInterval, KeepaliveTimeout: settings.KeepaliveTimeout,
 		OnTLSError: m.newHandshakeReporter("client"), SlowThreshold: settings.SlowRequestThreshold,
 		MaxTxnOperationCount: settings.MaxTxnOperationCount, RecordsLatency: settings.MetricsLevel == "extensive", Logger: m.logger, Registerer: m.registry,
 		IsLinkLimiting: func() bool { return m.scheduler.IsLimiting(admission.Link) },
-	}, m.recordMethods(services.GetGRPCMethods()))
+	}, m.recordMethods(api.GetGRPCMethods(methods)))
 	m.onStop(func() {
 		services.Stop()
 		ctx, cancel := context.WithTimeout(context.Background(), stopTimeout)
@@ -115,7 +118,7 @@ func (m *Member) startListeners(services *api.Server) error {
 	m.startTask(func(ctx context.Context) { m.closeConnectionsAtDisputes(ctx, server) })
 	httpHandler := m.newHTTPHandler(services, settings.EnablePprof)
 	if settings.Gateway.IsEnabled {
-		gateway.RegisterRoutes(httpHandler, services.GetMethods(), gateway.Options{Plan: m.plan, MaxMessageBytes: settings.GetMaxMessageBytes()})
+		gateway.RegisterRoutes(httpHandler, methods, gateway.Options{Plan: m.plan, MaxMessageBytes: settings.GetMaxMessageBytes()})
 	}
 	access := gateway.AccessPolicy{AllowedOrigins: settings.Gateway.AllowedOrigins, AllowedHosts: settings.Gateway.AllowedHosts}
 	// Reports contain keys, so they are served only where reads are.

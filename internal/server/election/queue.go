@@ -1,0 +1,82 @@
+package election
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+
+	"levee.example/levee/internal/server/election/v3electionpb"
+)
+
+// detachedWriteTimeout limits a write that continues after its caller has left.
+const detachedWriteTimeout = 10 * time.Second
+
+// acquireName puts the key NAME/LEASE, and waits until it is the oldest of NAME/*. It returns errKeyDeleted if the key is gone by then.
+func (c call) acquireName(name, value []byte, leaseID int64, errKeyDeleted error) (*v3electionpb.LeaderKey, *pb.ResponseHeader, error) {
+	leaseID, err := c.resolveLease(leaseID)
+	if err != nil {
+		return nil, nil, err
+	}
+	key := fmt.Appendf(nil, "%s/%x", name, leaseID)
+	oldest := newQueueRange(name, pb.RangeRequest_ASCEND)
+	oldest.KeysOnly = true
+	// A repeated call writes the key too. That keeps its position, and stops a failed earlier call from deleting it.
+	response, err := c.executeDetachedTxn(&pb.TxnRequest{Success: []*pb.RequestOp{
+		newPutOperation(key, value, leaseID), newRangeOperation(&pb.RangeRequest{Key: key, KeysOnly: true}), newRangeOperation(oldest),
+	}})
+	if err != nil {
+		return nil, nil, err
+	}
+	entry := &v3electionpb.LeaderKey{Name: name, Key: key, Lease: leaseID, Rev: getFirstKeyValue(response.Responses[1]).GetCreateRevision()}
+	header := response.Header
+	if getFirstKeyValue(response.Responses[2]).GetCreateRevision() != entry.Rev {
+		header, err = c.waitForOlderKeys(entry, errKeyDeleted)
+	} else if entry.Rev == header.Revision {
+		err = c.ctx.Err()
+	}
+	if err != nil {
+		isUnchanged := &pb.Compare{Key: key, Target: pb.Compare_MOD, TargetUnion: &pb.Compare_ModRevision{ModRevision: response.Header.Revision}}
+		// If this fails too, the key stays until its lease ends.
+		_, _ = c.executeDetachedTxn(newDeletion(key, []*pb.Compare{isUnchanged}))
+	}
+	return entry, header, err
+}
+
+// executeDetachedTxn learns the result even if the caller cancels, so that a cancellation leaves no key behind.
+func (c call) executeDetachedTxn(request *pb.TxnRequest) (*pb.TxnResponse, error) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(c.ctx), detachedWriteTimeout)
+	defer cancel()
+	return call{service: c.service, stream: c.stream, ctx: ctx}.executeTxn(request)
+}
+
+func getFirstKeyValue(result *pb.ResponseOp) *mvccpb.KeyValue {
+	if keyValues := result.GetResponseRange().GetKvs(); len(keyValues) > 0 {
+		return keyValues[0]
+	}
+	return nil
+}
+
+// waitForOlderKeys watches only the predecessor of entry, so a release wakes one call.
+func (c call) waitForOlderKeys(entry *v3electionpb.LeaderKey, errKeyDeleted error) (*pb.ResponseHeader, error) {
+	newestOlder := newQueueRange(entry.Name, pb.RangeRequest_DESCEND)
+	newestOlder.KeysOnly, newestOlder.MaxCreateRevision = true, entry.Rev-1
+	for {
+		response, err := c.executeTxn(&pb.TxnRequest{Compare: newCreateRevisionCompare(entry.Key, entry.Rev), Success: []*pb.RequestOp{newRangeOperation(newestOlder)}})
+		if err != nil {
+			return nil, err
+		} else if !response.Succeeded {
+			return nil, errKeyDeleted
+		}
+		predecessor := getFirstKeyValue(response.Responses[0])
+		if predecessor == nil {
+			return response.Header, nil
+		}
+		deletions := &pb.WatchCreateRequest{Key: predecessor.Key, StartRevision: response.Header.Revision + 1, Filters: []pb.WatchCreateRequest_FilterType{pb.WatchCreateRequest_NOPUT}}
+		if err := c.watchEvents(deletions, func(*pb.ResponseHeader, *mvccpb.Event) error { return errEndWatch }); err != nil {
+			return nil, err
+		}
+	}
+}
