@@ -47,7 +47,7 @@ func (s authServer) invokeAs(ctx context.Context, user string, call authCall) pr
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	response := proto.Clone(call.emptyResponse)
-	stream, err := s.connection.NewStream(ctx, &grpc.StreamDesc{ClientStreams: call.method != pb.Maintenance_Snapshot_FullMethodName, ServerStreams: true}, call.method)
+	stream, err := s.connection.NewStream(ctx, &grpc.StreamDesc{ClientStreams: call.method == pb.Watch_Watch_FullMethodName || call.method == pb.Lease_LeaseKeepAlive_FullMethodName, ServerStreams: true}, call.method)
 	if err == nil {
 		_ = stream.SendMsg(call.request) // RecvMsg returns the status.
 		err = stream.RecvMsg(response)

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"io"
 	"net/http"
-	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -74,18 +73,13 @@ func (b *requestBody) Read(buffer []byte) (int, error) {
 	switch {
 	case err == nil || errors.Is(err, io.EOF):
 		return count, err
-	case b.wasInterrupted():
-		return count, b.ctx.Err()
-	case errors.Is(err, os.ErrDeadlineExceeded):
+	case !b.deadline.IsZero() && time.Until(b.deadline) <= 0:
+		// net/http has also canceled b.ctx.
 		return count, status.Errorf(codes.Unavailable, "levee: the request body did not arrive in %s", receiveTimeout)
+	case b.ctx.Err() != nil:
+		return count, b.ctx.Err()
 	}
 	return count, status.Errorf(codes.InvalidArgument, "levee: read the request body: %v", err)
-}
-
-func (b *requestBody) wasInterrupted() bool {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	return b.isInterrupted
 }
 
 // isConnectionReusable reports whether another request can follow, however the call ends.
