@@ -111,7 +111,8 @@ func (s *Server) newHandshakeMeter(clientID budget.ClientID) (meter *socketio.Ha
 func (s *Server) dispatchConnection(connection *connection) error {
 	ctx, cancel := context.WithTimeout(s.ctx, handshakeTimeout)
 	defer cancel()
-	defer context.AfterFunc(ctx, connection.resetConnection)()
+	cancelReset := context.AfterFunc(ctx, connection.resetConnection)
+	defer cancelReset()
 	if secure, isTLS := connection.Conn.(*socketio.TLSConn); isTLS {
 		meter, releaseInput := s.newHandshakeMeter(connection.clientID)
 		err := secure.RunMeteredHandshake(context.WithValue(ctx, connectionKey{}, connection), meter)
@@ -134,6 +135,7 @@ func (s *Server) dispatchConnection(connection *connection) error {
 	}
 	if string(prefix) != http2Prefix || connection.Conn != connection.socket && connection.isHTTPClient() {
 		connection.markProbe()
+		cancelReset() // A call can begin before handOff returns, and Stop must let it finish.
 		return s.httpListener.handOff(connection)
 	}
 	if err := connection.admitGRPC(ctx); err != nil {
