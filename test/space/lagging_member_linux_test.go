@@ -76,7 +76,13 @@ func TestMemberReturnsIfTheSnapshotFitsInTheReserve(t *testing.T) {
 
 func TestMemberReturnsIfTheSnapshotFitsInPlaceOfItsData(t *testing.T) {
 	w, lagging := startMemberThatNeedsASnapshot(t, 900)
+	leader := w.getLeader()
+	w.waitUntil("the member has discarded its data", func() bool { return strings.Contains(lagging.ReadLogTail(), "the data was discarded") })
+	// The next leader needs the vote of the member without data.
+	require.NoError(t, leader.Kill())
 	w.waitForKeyCount(w.openClient(lagging), len(w.valueSeeds))
+	require.NoError(t, leader.Start())
+	require.NoError(t, leader.WaitUntilReady(w.newContext()))
 	w.requireData()
 }
 

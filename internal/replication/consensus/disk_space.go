@@ -69,6 +69,3 @@ func (n *Node) PrepareDataReplacement() (mayDiscard bool, err error) {
 	}
 	return isReplaced && err == nil, err
 }
-
-// Stopping is closed when the Node starts to stop, which precedes Done.
-func (n *Node) Stopping() <-chan struct{} { return n.ctx.Done() }

@@ -368,6 +368,9 @@ func (n *Node) Stop(ctx context.Context) error {
 	}
 }
 
+// Stopping is closed when the Node starts to stop, which precedes Done.
+func (n *Node) Stopping() <-chan struct{} { return n.ctx.Done() }
+
 // Done is closed once the Node has stopped, after Stop or by itself.
 func (n *Node) Done() <-chan struct{} { return n.done }
 
