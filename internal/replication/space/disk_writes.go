@@ -20,7 +20,9 @@ func (d *Disk) WrapFS(fs vfs.FS) vfs.FS {
 			time.Sleep(writeRetryInterval)
 			return true
 		}
-		return d.releaseForStore(cause, isOptional) || d.waitForSpace(isOptional)
+		// A write that was waiting at the stop has not tried the log's part of the reserve yet.
+		wasRunning := !d.IsStopping()
+		return d.releaseForStore(cause, isOptional) || d.waitForSpace(isOptional) || wasRunning && !isOptional
 	})
 }
 

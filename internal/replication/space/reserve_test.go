@@ -102,3 +102,13 @@ func TestVoteFollowsAnEntryThatFindsNoSpace(t *testing.T) {
 		require.NoError(t, log.Close())
 	})
 }
+
+// Pebble panics if a write of its manifest fails.
+func TestWriteThatWaitsAtTheStopTakesTheRestOfTheReserve(t *testing.T) {
+	runForEachLimit(t, mvcc.DeletionSizes{}, func(t *testing.T, disk *Disk, fs *allocatingFS) {
+		flushUntilFull(t, disk, fs)
+		fs.fillDisk()
+		require.NoError(t, diskio.ReplaceFile(disk.WrapFS(fs), "/manifest", []byte("content")))
+		require.True(t, disk.IsStopping())
+	})
+}
