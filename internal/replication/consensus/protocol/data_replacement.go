@@ -75,15 +75,16 @@ func (c *Core) tickReplacement() {
 	if state.exhaustedIndex != c.applied.Index {
 		state.exhaustedIndex, state.exhaustedTicks, state.refusalCount = c.applied.Index, 0, 0
 	}
-	if state.exhaustedTicks++; !c.isDiskExhausted() {
-		state.exhaustedTicks = 0
+	// The ticks need not be consecutive, because each failed index compaction frees its output for a moment.
+	if c.isDiskExhausted() {
+		state.exhaustedTicks++
 	}
 }
 
 // getRequestedReplacementBytes returns maxSnapshotBytes if this member cannot catch up with its data, and otherwise zero.
 func (c *Core) getRequestedReplacementBytes() int64 {
 	state := &c.replacement
-	isBlocked := state.exhaustedTicks >= replacementElectionTimeouts*c.ElectionTicks || state.refusalCount >= replacementRefusalCount
+	isBlocked := c.isDiskExhausted() && state.exhaustedTicks >= replacementElectionTimeouts*c.ElectionTicks || state.refusalCount >= replacementRefusalCount
 	if !isBlocked || state.isReceiving || c.writes.snapshot != nil || c.leading != nil || c.hasDiscardedData() || c.known.GetFormat() < version.Format4 {
 		return 0
 	}
