@@ -1,0 +1,11 @@
+# The Lock and Election services
+
+jetcd needs both. They call the KV, Lease and Watch handlers through an in-process `api.Stream` with the caller's credentials, so Auth, admission and every refusal apply without a second implementation.
+
+- etcd's generated types are in its server module, on which Levee does not depend. Two small `.proto` files declare the wire format, and a differential test checks it against etcd.
+- A waiting call takes resident memory. In the pool for writes, waiting calls could keep out the Unlock that ends their wait.
+- A failed call deletes its key. If the client has repeated the call, that would remove a lock that it holds. So a repetition writes the key again, and the deletion compares its `mod_revision`.
+- One Txn checks both that the key still exists and that none is older, so a Campaign whose lease has ended never succeeds.
+- A late watcher of a deleted predecessor can be compacted. The call then reads the queue again.
+
+Uncontended pairs of Lock and Unlock per second through the gateway, with the method of [json-gateway.md](json-gateway.md): Levee 250, 350 and 588; etcd 186, 486 and 436. Both need two synchronous writes. gRPC and contended locks were not timed.
