@@ -185,6 +185,9 @@ type gatewayComparison struct {
 
 func startGatewayComparison(t *testing.T, arguments ...string) *gatewayComparison {
 	binaries := prepareBinaries(t)
+	if len(arguments) == 0 {
+		arguments = []string{"--cors=*"}
+	}
 	startGateway := func(binary, argument string) gatewayServer {
 		connection := startServer(t, binary, serverOptions{memberCount: 1, arguments: append([]string{argument}, arguments...)}).connection
 		list, err := pb.NewClusterClient(connection).MemberList(t.Context(), &pb.MemberListRequest{})
@@ -239,6 +242,19 @@ func TestEveryGatewayRouteMatchesEtcd(t *testing.T) {
 	}
 }
 
+func TestGatewayRefusesWebPagesByDefault(t *testing.T) {
+	t.Parallel()
+	connection := startServer(t, prepareBinaries(t).levee, serverOptions{memberCount: 1, arguments: []string{"--witness-directory=" + t.TempDir()}}).connection
+	server := gatewayServer{address: connection.Target()}
+	call := httpCall{path: "/v3/kv/put", body: `{"key": "YQ=="}`, header: map[string]string{"Origin": "http://other.example"}}
+	require.Equal(t, http.StatusForbidden, server.sendCall(t, call).StatusCode)
+	response, err := pb.NewKVClient(connection).Range(t.Context(), &pb.RangeRequest{Key: []byte("a")})
+	require.NoError(t, err)
+	require.Zero(t, response.Count)
+	call.header = nil
+	require.Equal(t, http.StatusOK, server.sendCall(t, call).StatusCode)
+}
+
 func TestGatewayRejectsSameRequestsAsEtcd(t *testing.T) {
 	t.Parallel()
 	c := startGatewayComparison(t, "--cors=http://allowed.example:8080", "--host-whitelist=127.0.0.1,allowed.example")
@@ -250,7 +266,7 @@ func TestGatewayRejectsSameRequestsAsEtcd(t *testing.T) {
 		{path: path, method: http.MethodGet},
 		{path: path, method: http.MethodOptions, header: map[string]string{"Origin": "http://allowed.example:8080"}},
 		{path: path, body: request, header: map[string]string{"Origin": "http://allowed.example:8080"}},
-		{path: path, body: request, header: map[string]string{"Origin": "http://other.example"}},
+		{path: path, method: http.MethodOptions, header: map[string]string{"Origin": "http://other.example"}},
 		{path: path, body: request, header: map[string]string{"Host": "allowed.example:2379"}},
 		{path: path, body: request, header: map[string]string{"Host": "other.example"}},
 		{path: "/health", method: http.MethodGet, header: map[string]string{"Host": "other.example"}},

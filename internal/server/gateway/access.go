@@ -10,26 +10,32 @@ import (
 	"levee.example/levee/internal/server/rpc"
 )
 
-// AccessPolicy is etcd's protection against requests from web pages. A list that is empty or contains "*" allows everything.
+// AccessPolicy is the protection against requests from web pages. A list that contains "*" allows everything.
 type AccessPolicy struct {
-	// AllowedOrigins get the headers of cross-origin resource sharing (CORS).
+	// AllowedOrigins may send POST requests, and get the headers of cross-origin resource sharing (CORS).
 	AllowedOrigins []string
-	// AllowedHosts restricts the Host header of requests without TLS, which prevents DNS rebinding.
+	// AllowedHosts restricts the Host header of requests without TLS, which prevents DNS rebinding. An empty list allows all.
 	AllowedHosts []string
 }
 
 func isAllowed(allowedNames []string, name string) bool {
-	return len(allowedNames) == 0 || slices.ContainsFunc(allowedNames, func(allowed string) bool { return allowed == "*" || strings.EqualFold(allowed, name) })
+	return slices.ContainsFunc(allowedNames, func(allowed string) bool { return allowed == "*" || strings.EqualFold(allowed, name) })
 }
 
 // WrapHandler applies p to the requests of an rpc.Endpoint, and answers preflight requests.
 func (p AccessPolicy) WrapHandler(handler http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if host := (&url.URL{Host: request.Host}).Hostname(); !rpc.UsesTLS(request) && !isAllowed(p.AllowedHosts, host) {
+		if host := (&url.URL{Host: request.Host}).Hostname(); !rpc.UsesTLS(request) && len(p.AllowedHosts) > 0 && !isAllowed(p.AllowedHosts, host) {
 			http.Error(writer, fmt.Sprintf("levee: the host %q is not in --host-whitelist; add it, or use TLS", host), http.StatusMisdirectedRequest)
 			return
 		}
-		p.addCORSHeaders(writer.Header(), request.Header.Get("Origin"))
+		// A browser sends a simple POST without a preflight request, but always with its Origin.
+		origin := request.Header.Get("Origin")
+		if request.Method == http.MethodPost && origin != "" && !isAllowed(p.AllowedOrigins, origin) {
+			http.Error(writer, fmt.Sprintf("levee: the origin %q is not in --cors", origin), http.StatusForbidden)
+			return
+		}
+		p.addCORSHeaders(writer.Header(), origin)
 		if request.Method != http.MethodOptions {
 			handler.ServeHTTP(writer, request)
 		}

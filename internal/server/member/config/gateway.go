@@ -16,9 +16,9 @@ type Gateway struct {
 }
 
 func (g *Gateway) bindFlags(flags *pflag.FlagSet) {
-	g.AllowedOrigins, g.AllowedHosts = StringList{"*"}, StringList{"*"}
+	g.AllowedHosts = StringList{"*"}
 	flags.BoolVar(&g.IsEnabled, "enable-grpc-gateway", true, "Serve the API as JSON under /v3/")
-	flags.Var(&g.AllowedOrigins, "cors", "Origins whose web pages may read HTTP responses; * or an empty list allows all")
+	flags.Var(&g.AllowedOrigins, "cors", "Origins whose web pages may call the JSON gateway and read HTTP responses; * allows all")
 	flags.Var(&g.AllowedHosts, "host-whitelist", "Host names that HTTP requests without TLS may address; * or an empty list allows all")
 }
 
