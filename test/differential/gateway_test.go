@@ -185,9 +185,6 @@ type gatewayComparison struct {
 
 func startGatewayComparison(t *testing.T, arguments ...string) *gatewayComparison {
 	binaries := prepareBinaries(t)
-	if len(arguments) == 0 {
-		arguments = []string{"--cors=*"}
-	}
 	startGateway := func(binary, argument string) gatewayServer {
 		connection := startServer(t, binary, serverOptions{memberCount: 1, arguments: append([]string{argument}, arguments...)}).connection
 		list, err := pb.NewClusterClient(connection).MemberList(t.Context(), &pb.MemberListRequest{})
@@ -228,7 +225,7 @@ func TestEveryGatewayRouteMatchesEtcd(t *testing.T) {
 			require.Contains(t, append(strings.Fields(gatewayScript), "maintenance/downgrade"), strings.TrimPrefix(path, "/v3/"))
 		}
 	}
-	c := startGatewayComparison(t, "--bcrypt-cost=4")
+	c := startGatewayComparison(t, "--cors=*", "--bcrypt-cost=4")
 	c.compareScript(gatewayScript)
 	require.Equal(t, []int{http.StatusOK}, slices.Compact(c.compareScript(gatewayAuthScript)))
 	require.Contains(t, c.compareScript(gatewayScript), http.StatusBadRequest)
