@@ -85,6 +85,10 @@ Entries describe the code at the time of the decision. [docs/](../docs) describe
 - [Running Kubernetes on Levee](kubernetes.md)
 - [Three behaviors of etcd](etcd-behaviors.md)
 - [Which request windows keep renewals timely](request-windows.md)
+- [An own HTTP/2 server](http2-server.md)
+- [Auth](auth.md)
+- [The JSON gateway](json-gateway.md)
+- [The Lock and Election services](lock-and-election.md)
 
 ## Measurement and checking
 

@@ -41,3 +41,9 @@ No row was profiled. A Range of 1.5 GB took up to 8.5 s with a budget of 256 MiB
 - net/http cancels a request when a read times out, so the timeout was sometimes reported as a cancellation. The deadline now decides.
 - Stop reset a new watch in one of six loaded runs. The reset of unfinished handshakes stayed armed until the dispatching goroutine ran again. It is now disarmed first, and 60 loaded runs passed.
 - The test of 150 stalled Ranges assumed that a new connection is always admitted. At 128 MiB they reach the limit of connections, so a new client gets 503 and must retry. The test's client now connects first; its probe does not.
+
+## Requests from web pages
+
+The first version had etcd's default, `--cors=*`, and like etcd only withheld response headers from other origins. A browser sends a plain POST without asking first,
+so any page could write, and an upgrade from a release without a gateway would have opened that silently. A POST whose `Origin` is not in `--cors` now gets status 403, and the default is empty.
+Browsers send `Origin` with every POST, also after DNS rebinding, and other clients send none. The cost is one flag for a browser-based tool that relied on etcd's default.
