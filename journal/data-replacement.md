@@ -23,7 +23,7 @@ The floor is written before the rename that drops the data, so a crash leaves ei
 
 - After all keys were deleted and compacted, the snapshot still had 38 MiB of garbage. The leader now defragments once for each compaction while that keeps a member out.
 - The stop never ended. The Writer sat in Pebble's write stall, which cannot be canceled, and the member told its writes to give up only after they had ended. On a nearly full disk the Writer now waits for each flush itself.
-- Then Pebble panicked, because the stop failed a write of its manifest. A stopping member now gives the log's part of the reserve to such writes.
+- Then Pebble panicked, because the stop failed a write of its manifest. A stopping member now gives the log's part of the reserve to such writes. My first fix missed the write that was already waiting.
 - A random schedule stopped five voters for good: two had discarded their data, a third lost its disk, and after a power failure all three counted as damaged. The floor makes a discarded log as good as one that is behind, so it no longer counts.
 
 ## Cost

@@ -39,6 +39,15 @@ My first version counted from the charges at the voter's last good report. Those
 **Cost.** 32 bytes for each forwarded batch, and 240 ns on the leader (`BenchmarkChargeBatch`). A silent voter now costs a nearly full one half of its space instead of a quarter, but that bound holds at any write rate.
 A healthy snapshot transfer is no longer exempt: it raises the alarm if the Puts meanwhile take half of the space of a voter that the commits need. Until the cluster has format 4, a member's own disk stands for all.
 
+`levee-bench compare --rows put,delete --data-sets 20000x256B --members 3 --duration 2s --scale 0.1` on 4 cores of a busy machine, three alternating runs, worst in parentheses:
+
+| Row | Before, per second | After | Server CPU for each, before and after |
+|---|---|---|---|
+| put | 21,200 (20,500) | 21,000 (20,000) | 103 and 104 µs |
+| delete | 24,700 (23,400) | 21,000 (20,800) | 88 and 86 µs |
+
+The slower deletes at equal CPU time are not explained, and need a repeat on an idle machine.
+
 ## A backup on a nearly full disk
 
 A member that replayed deletes and compactions during a backup filled its disk. I first aborted the backup only if the next deletion did not fit. One of 12 runs still failed: with 13 MiB usable, one of Pebble's
