@@ -49,13 +49,13 @@ Five members on one machine, 200 Puts/s through a follower, and the leader stopp
 | 0.3.0 | 67.7, 71.9, 62.9 | 139, 163, 122 |
 | Now | 67.6, 58.7, 69.0 | 127, 119, 136 |
 
-`TestOverlappingFaults` draws up to three faults. Seeds 1 to 80,000 ran at commit 8d932b0, and none violated safety. In 64,303 a healthy majority remained, and writes resumed in all of those, in 99% within 2.1 s.
-24 missed a target:
+`TestOverlappingFaults` draws up to three faults. Seeds 1 to 100,000 ran at commit 8d932b0, and none violated safety. In 80,433 a healthy majority remained, and writes resumed in all of those, in 99% within about 2.1 s.
+31 missed a target:
 
 | Miss | Schedules | Cause |
 |---|---|---|
-| Writes resumed after 3.0 to 4.5 s | 21 | Two or three faults. In those that were traced, the first successor was slow too, or the leader's heartbeats were still on a slow link |
-| Latency was not normal after 10 s | 3 | A throttled leader. Not traced |
+| Writes resumed after 3.0 to 5.0 s | 27 | Two or three faults. In those that were traced, the first successor was slow too, or the leader's heartbeats were still on a slow link |
+| Latency was not normal after 10 s | 4 | A throttled leader. Not traced |
 
 ## Cost and limits
 
