@@ -45,7 +45,8 @@ func (a *Amounts) AddAmounts(other Amounts) {
 	}
 }
 
-func (a Amounts) getTotalBytes() (totalBytes int64) {
+// GetTotalBytes returns the sum over all classes.
+func (a Amounts) GetTotalBytes() (totalBytes int64) {
 	for _, sizeBytes := range a {
 		totalBytes += sizeBytes
 	}

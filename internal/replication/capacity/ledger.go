@@ -84,7 +84,7 @@ func (l *Ledger) AddReport(id membership.NodeID, report Report, now int64) {
 
 // ChargeBatch charges every member for a batch that the leader has queued. It takes at least encodedBytes, in the log.
 func (l *Ledger) ChargeBatch(charge Amounts, encodedBytes int) {
-	l.chargedBytes += max(charge.getTotalBytes(), int64(encodedBytes))
+	l.chargedBytes += max(charge.GetTotalBytes(), int64(encodedBytes))
 	l.queuedSums = append(l.queuedSums, l.chargedBytes)
 }
 

@@ -80,20 +80,32 @@ func (c *Core) isChargedByLeader() bool {
 
 // checkOwnCredit lets this member's disk stand for all, for the deletions that no leader charges.
 func (c *Core) checkOwnCredit(charge capacity.Amounts) error {
-	if c.isChargedByLeader() || c.diskCredit.CreditBytes == nil {
+	charge[capacity.Put] = 0
+	if c.isChargedByLeader() || c.diskCredit.CreditBytes == nil || charge == (capacity.Amounts{}) {
 		return nil
 	}
-	charge[capacity.Put] = 0
 	limits := capacity.Limits{AvailableBytes: *c.diskCredit.CreditBytes, MaxBytes: *c.diskCredit.CreditBytes}
+	pending := sumCharges(c.proposals.unsent)
+	for _, batch := range c.proposals.inFlight {
+		pending.AddAmounts(sumCharges(batch.proposals))
+	}
+	for class := range limits.AvailableBytes {
+		limits.AvailableBytes[class] -= pending.GetTotalBytes()
+	}
 	return limits.DeductCharge(charge)
+}
+
+func sumCharges(proposals []*Proposal) (charge capacity.Amounts) {
+	for _, proposal := range proposals {
+		charge.AddAmounts(proposal.Charge)
+	}
+	return charge
 }
 
 func (c *Core) newForward(batch *sentBatch) forward {
 	message := forward{Term: batch.term, Batch: batch.encoded}
 	if c.isChargedByLeader() {
-		for _, proposal := range batch.proposals {
-			message.Charge.AddAmounts(proposal.Charge)
-		}
+		message.Charge = sumCharges(batch.proposals)
 	}
 	return message
 }
