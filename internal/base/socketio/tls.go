@@ -23,8 +23,9 @@ type recordSocket struct {
 	readStartOffset, readEndOffset int64
 	// checkInput, if not nil, can fail a read after its bytes have arrived.
 	checkInput func(sizeBytes int) error
-	// observeRead may be nil.
-	observeRead func(sizeBytes int)
+	// observeRead and observePartialRecord may be nil.
+	observeRead          func(sizeBytes int)
+	observePartialRecord func()
 
 	// mutex keeps the records in order: a TLS read or Close can also write one.
 	mutex sync.Mutex
@@ -33,6 +34,9 @@ type recordSocket struct {
 }
 
 func (s *recordSocket) Read(buffer []byte) (int, error) {
+	if s.observePartialRecord != nil {
+		s.observePartialRecord()
+	}
 	count, err := s.reader.Read(buffer)
 	s.recordRead(count)
 	if s.checkInput != nil && err == nil {
@@ -104,6 +108,10 @@ func (c *TLSConn) RunMeteredHandshake(ctx context.Context, meter *HandshakeMeter
 
 // ObserveSocketReads calls observe after each later read of the socket. Only the reading goroutine may call it.
 func (c *TLSConn) ObserveSocketReads(observe func(sizeBytes int)) { c.socket.observeRead = observe }
+
+// ObservePartialRecords calls observe before each read of the socket that bypasses the PooledReader of
+// ReleaseMemory, to complete a record. Only the reading goroutine may call it.
+func (c *TLSConn) ObservePartialRecords(observe func()) { c.socket.observePartialRecord = observe }
 
 // GetLastSocketRead returns the interval of the encrypted input that the last read of the socket
 // took. Every record that is buffered ends in it. Only the reading goroutine may call it.

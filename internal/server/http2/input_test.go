@@ -25,6 +25,7 @@ func TestStreamCreditFollowsReservedMemory(t *testing.T) {
 	require.NoError(t, client.WriteData(1, false, expected[:windowBytes]))
 	require.Empty(t, client.ExchangePing(), "unread data must cause no credit")
 	require.True(t, stream.HasPendingInput())
+	require.EqualValues(t, windowBytes, stream.GetReceivedBytes())
 
 	actual, results := make([]byte, len(expected)), make(chan error)
 	go func() { results <- stream.ReadFull(t.Context(), actual) }()
@@ -33,6 +34,8 @@ func TestStreamCreditFollowsReservedMemory(t *testing.T) {
 	require.NoError(t, http2test.ReceiveValue(t, results))
 	require.Equal(t, expected, actual)
 	http2test.WaitUntil(t, func() bool { return !stream.HasPendingInput() })
+	require.EqualValues(t, len(expected), stream.GetReceivedBytes())
+	require.Greater(t, f.ReadBytes.Load(), int64(len(expected)))
 
 	require.NoError(t, client.WriteData(1, false, make([]byte, windowBytes+1)))
 	requireReset(t, client, 1, frames.ErrCodeFlowControl)

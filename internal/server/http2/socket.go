@@ -29,9 +29,10 @@ type Socket struct {
 	tls          *socketio.TLSConn
 	recordWriter *socketio.Writer
 
-	// reader and unread belong to the reading goroutine.
-	reader *socketio.PooledReader
-	unread []byte
+	// The next three fields belong to the reading goroutine. observeRead may be nil.
+	reader      *socketio.PooledReader
+	unread      []byte
+	observeRead func(sizeBytes int)
 	// isReading is true while the reading goroutine has no buffered input.
 	isReading, usesLargeBuffer atomic.Bool
 
@@ -64,7 +65,19 @@ func NewSocket(network NetworkConnection, consumedInput []byte) (*Socket, error)
 func (s *Socket) UseTLS(connection *socketio.TLSConn, recordWriter *socketio.Writer) {
 	s.tls, s.recordWriter = connection, recordWriter
 	connection.ReleaseMemory(s.reader)
+	connection.ObservePartialRecords(func() { s.isReading.Store(true) })
 }
+
+// ObserveReads calls observe on the reading goroutine, without the connection's mutex, after each read
+// of the kernel's socket. With TLS, sizeBytes counts ciphertext. It must follow UseTLS and precede Serve.
+func (s *Socket) ObserveReads(observe func(sizeBytes int)) {
+	if s.observeRead = observe; s.tls != nil {
+		s.tls.ObserveSocketReads(observe)
+	}
+}
+
+// IsWaitingForInput reports whether the reading goroutine has handled all input that it has read, and waits for the client.
+func (s *Socket) IsWaitingForInput() bool { return s.isReading.Load() }
 
 // Read is for the connection's reading goroutine.
 func (s *Socket) Read(buffer []byte) (count int, err error) {
@@ -76,6 +89,9 @@ func (s *Socket) Read(buffer []byte) (count int, err error) {
 		}
 		if s.unread, err = s.reader.ReadNext(); err != nil {
 			return 0, err
+		}
+		if s.observeRead != nil {
+			s.observeRead(len(s.unread))
 		}
 	}
 	count = copy(buffer, s.unread)

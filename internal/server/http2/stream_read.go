@@ -79,11 +79,18 @@ func (s *Stream) NotifyReadable(notify func()) {
 
 // HasPendingInput reports whether data of the stream may be waiting for the server, in its buffer or behind other input. It does not block.
 func (s *Stream) HasPendingInput() bool {
-	if !s.connection.socket.isReading.Load() || !s.connection.mutex.TryLock() {
+	if !s.connection.socket.IsWaitingForInput() || !s.connection.mutex.TryLock() {
 		return true
 	}
 	defer s.connection.unlock()
 	return len(s.input.buffer) > 0
+}
+
+// GetReceivedBytes returns the total of the data that has arrived on the stream, read or not.
+func (s *Stream) GetReceivedBytes() int64 {
+	s.connection.mutex.Lock()
+	defer s.connection.unlock()
+	return s.input.receivedBytes
 }
 
 // StopInput fails the current and all later reads with cause, and discards the input. The response is unaffected.

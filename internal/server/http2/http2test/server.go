@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"net"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -29,6 +30,8 @@ type Server struct {
 	// Accepted receives the first connection, and Results the first result of Serve.
 	Accepted chan *http2.Connection
 	Results  chan error
+	// ReadBytes is the input of all sockets.
+	ReadBytes atomic.Int64
 }
 
 // NewServer returns a Server without a Handler. Its fields may change until it starts.
@@ -103,6 +106,7 @@ func (s *Server) openConnection(ctx context.Context, network http2.NetworkConnec
 		}
 		socket.UseTLS(connection, recordWriter)
 	}
+	socket.ObserveReads(func(sizeBytes int) { s.ReadBytes.Add(int64(sizeBytes)) })
 	return http2.NewConnection(socket, &s.Options, http2.NewPoolMemory(s.Connections, 1), s.Handler)
 }
 
