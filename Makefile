@@ -23,7 +23,7 @@ export PATH := $(CURDIR)/bin:$(PATH)
 # every thread of the process, and multiplies its page faults. Both are slow in a virtual machine.
 export GORACE := clear_shadow_mmap_threshold=1073741824
 
-.PHONY: build storm test quick-test lint unit-test cluster-test kubernetes-test kube-apiserver-test format-fixtures dist clean
+.PHONY: build storm test quick-test lint unit-test protocol-test simulation-test cluster-test kubernetes-test kube-apiserver-test format-fixtures dist clean
 
 build:
 	go build -o bin/ ./cmd/...
@@ -43,13 +43,22 @@ lint: bin/golangci-lint
 
 CLUSTER_PACKAGES = $(shell go list ./test/... ./internal/bench/verify ./internal/bench/overload ./internal/bench/storm ./internal/bench/compare)
 
-SIMULATION_PACKAGES = $(shell go list ./internal/read/... ./internal/resource/... ./internal/storage/mvcc/... ./internal/storage/raftlog ./internal/write/apply/... ./internal/replication/consensus/protocol)
+SIMULATION_PACKAGES = $(shell go list ./internal/read/... ./internal/resource/... ./internal/storage/mvcc/... ./internal/storage/raftlog ./internal/write/apply/...)
+
+# This package starts no goroutine, so the race detector would only multiply the duration of its simulations.
+PROTOCOL_PACKAGE = $(shell go list ./internal/replication/consensus/protocol)
 
 # The simulations occupy every core. The other packages run members with real timeouts, so they follow.
-# With more threads, the race detector's changes of the memory map stall a whole test process.
 unit-test:
+	$(MAKE) --no-print-directory -j 2 protocol-test simulation-test
+	go test $(TEST_FLAGS) -timeout 40m -p 8 $(filter-out $(CLUSTER_PACKAGES) $(SIMULATION_PACKAGES) $(PROTOCOL_PACKAGE),$(shell go list ./...))
+
+protocol-test:
+	GOMAXPROCS=8 go test -tags invariants -timeout 40m $(PROTOCOL_PACKAGE)
+
+# With more threads, the race detector's changes of the memory map stall a whole test process.
+simulation-test:
 	GOMAXPROCS=8 go test $(TEST_FLAGS) -timeout 40m $(SIMULATION_PACKAGES)
-	go test $(TEST_FLAGS) -timeout 40m -p 8 $(filter-out $(CLUSTER_PACKAGES) $(SIMULATION_PACKAGES),$(shell go list ./...))
 
 # Each of these packages runs many member processes, so they take turns.
 cluster-test: bin/etcd bin/etcdctl bin/etcdutl bin/levee-0.1.0 bin/levee-0.2.0 bin/levee-0.3.0
