@@ -66,7 +66,7 @@ those from plain to random:
 		if command.ArgsLenAtDash() != 0 || len(options.Baseline.Command) == 0 {
 			return errors.New("the baseline's command must follow --, as in: levee-bench compare -- etcd")
 		}
-		if options.Candidate.Command, err = resolveServerCommand(options.Candidate.Command, options.Candidate.MemoryLimitBytes); err != nil {
+		if err := setDefaultServerCommand(&options.Candidate); err != nil {
 			return err
 		}
 		options.Baseline.MemberCount = options.Candidate.MemberCount

@@ -149,7 +149,8 @@ func (f *scenarioFlags) buildOptions(command *cobra.Command, serverCommand []str
 	if entries, _ := os.ReadDir(options.Cluster.DataDirectory); len(entries) > 0 {
 		return options, fmt.Errorf("data-directory %q is not empty", options.Cluster.DataDirectory)
 	}
-	options.Cluster.Command, err = resolveServerCommand(serverCommand, options.Cluster.MemoryLimitBytes)
+	options.Cluster.Command = serverCommand
+	err = setDefaultServerCommand(&options.Cluster)
 	return options, err
 }
 
@@ -158,17 +159,14 @@ func splitLists(lists []string) []string {
 	return strings.FieldsFunc(strings.Join(lists, ","), func(character rune) bool { return character == ',' || character == ' ' })
 }
 
-// resolveServerCommand returns serverCommand or, if that is empty, Levee's command.
-func resolveServerCommand(serverCommand []string, memoryLimitBytes int64) ([]string, error) {
-	if len(serverCommand) > 0 {
-		return serverCommand, nil
+// setDefaultServerCommand gives options Levee's command, unless it has one.
+func setDefaultServerCommand(options *localcluster.Options) (err error) {
+	if len(options.Command) == 0 {
+		// The limit is also the default budget inside the cgroup, but there may be no cgroup.
+		options.MemoryLimitFlag = "--memory-budget"
+		options.Command, err = findLeveeCommand()
 	}
-	leveeCommand, err := findLeveeCommand()
-	if err == nil && memoryLimitBytes > 0 {
-		// This is also the default inside the cgroup, but there may be no cgroup.
-		leveeCommand = append(leveeCommand, fmt.Sprintf("--memory-budget=%d", memoryLimitBytes))
-	}
-	return leveeCommand, err
+	return err
 }
 
 var errInvalidRun = errors.New("the run is invalid")

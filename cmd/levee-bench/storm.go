@@ -63,7 +63,7 @@ follows "--". The default scale needs about 32 cores and 40 GB of disk.`,
 		}
 		err = flags.printResult(command, report, report.IsValid && err == nil)
 		if flags.printsJSON {
-			command.PrintErr(report.FormatSummary())
+			command.PrintErr(report.FormatDiagnoses(), report.FormatSummary())
 		}
 		return err
 	}

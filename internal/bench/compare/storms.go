@@ -74,6 +74,12 @@ func (r *serverRun) selectStorms() []storm.StormOptions {
 		}
 	}
 	storms := storm.NewStormSet(setNames, plain, r.Scale)
+	if r.cluster.MemoryLimitBytes != r.Candidate.MemoryLimitBytes {
+		// A baseline with a limit of its own, such as etcd's, keeps it in every storm.
+		for index := range storms {
+			storms[index].Cluster.MemoryLimitBytes = r.cluster.MemoryLimitBytes
+		}
+	}
 	for _, variant := range getStormVariants() {
 		if options := plain; slices.Contains(r.RowNames, variant.name) {
 			options.Name = variant.name

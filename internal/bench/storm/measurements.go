@@ -139,7 +139,8 @@ type Phase struct {
 	WriterCores     float64 `json:"writer_cores"`
 	WatcherCores    float64 `json:"watcher_cores"`
 	ControllerCores float64 `json:"controller_cores"`
-	// StealCores is what the hypervisor withheld from this machine, and OtherCores what programs outside the run used.
+	// Of the CPUs that the run may use, StealCores is what the hypervisor withheld, and OtherCores what programs outside the run used.
+	IdleCores  float64 `json:"idle_cores"`
 	StealCores float64 `json:"steal_cores"`
 	OtherCores float64 `json:"other_cores"`
 }
@@ -197,9 +198,10 @@ func (s *session) measurePhase(name string, startTime, endTime time.Duration) Ph
 	phase.WriterCores = (last.writerCPUTime - first.writerCPUTime).Seconds() / seconds
 	phase.WatcherCores = (last.watchers.CPUTime - first.watchers.CPUTime).Seconds() / seconds
 	phase.ControllerCores = last.getControllerCPUTimeSince(first).Seconds() / seconds
-	phase.StealCores = (last.hostStealSeconds - first.hostStealSeconds) / seconds
+	phase.IdleCores = (last.host.idleSeconds - first.host.idleSeconds) / seconds
+	phase.StealCores = (last.host.stealSeconds - first.host.stealSeconds) / seconds
 	if s.cluster != nil && s.joined == nil {
-		phase.OtherCores = max(0, (last.hostBusySeconds-first.hostBusySeconds-last.getClientCPUTimeSince(first).Seconds())/seconds-phase.ServerCores)
+		phase.OtherCores = max(0, (last.host.busySeconds-first.host.busySeconds-last.getClientCPUTimeSince(first).Seconds())/seconds-phase.ServerCores)
 	}
 	return phase
 }

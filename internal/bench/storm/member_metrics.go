@@ -56,17 +56,13 @@ type usageScraper struct {
 }
 
 // startUsageScraper returns a scraper that the caller must stop.
-func startUsageScraper(ctx context.Context, endpoints []string, certificate localcluster.Certificate) (*usageScraper, error) {
-	tlsConfig, err := certificate.NewClientTLS()
-	if err != nil {
-		return nil, err
-	}
-	s := &usageScraper{client: &http.Client{Transport: &http.Transport{TLSClientConfig: tlsConfig}}, usages: make([]localcluster.Usage, len(endpoints))}
+func startUsageScraper(ctx context.Context, client *http.Client, endpoints []string) *usageScraper {
+	s := &usageScraper{client: client, usages: make([]localcluster.Usage, len(endpoints))}
 	ctx, s.cancel = context.WithCancel(ctx)
 	for index, endpoint := range endpoints {
 		s.scrapers.Go(func() { s.scrapeMember(ctx, index, endpoint) })
 	}
-	return s, nil
+	return s
 }
 
 func (s *usageScraper) scrapeMember(ctx context.Context, index int, endpoint string) {
@@ -103,5 +99,4 @@ func (s *usageScraper) getUsages() []localcluster.Usage {
 func (s *usageScraper) stopScraping() {
 	s.cancel()
 	s.scrapers.Wait()
-	s.client.CloseIdleConnections()
 }

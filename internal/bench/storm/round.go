@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"levee.example/levee/internal/bench/clients"
+	"levee.example/levee/internal/tools/exposition"
 )
 
 // StormResult holds the figures of the controllers.
@@ -25,7 +26,8 @@ type StormResult struct {
 	ListWireBytes  int64 `json:"list_wire_bytes"`
 	WatchWireBytes int64 `json:"watch_wire_bytes"`
 	// RestartedListCount is the number of lists that started again from their first key.
-	RestartedListCount int `json:"restarted_lists"`
+	RestartedListCount int            `json:"restarted_lists"`
+	MemberCounters     MemberCounters `json:"member_counters,omitzero"`
 	// The remaining figures cover the time until the last list ended.
 	ListedBytes int64 `json:"listed_bytes"`
 	// ServerCPUSecondsPerGB includes the writes and watches. NetServerCPUSecondsPerGB
@@ -109,6 +111,8 @@ func (r *stormRun) runRound(ctx context.Context, startTime time.Duration) (round
 	s.logProgress("storm: %d controllers restart", controllerCount)
 	result := &StormResult{Fault: options.Fault}
 	var listsEndTime time.Duration
+	firstMetrics := make(chan []exposition.Families, 1)
+	go func() { firstMetrics <- s.scrapeMembers(ctx) }()
 	fault := startTask(ctx, func(ctx context.Context) error { return r.injector.injectFault(ctx, s, options, startTime) })
 	err := s.pollUntil(ctx, func(latest sample) bool {
 		if result.ListsSeconds == nil && latest.controllers.ListedCount == controllerCount {
@@ -131,6 +135,7 @@ func (r *stormRun) runRound(ctx context.Context, startTime time.Duration) (round
 	if err == nil {
 		err = s.pollUntilTime(ctx, endTime)
 	}
+	result.MemberCounters = computeMemberCounters(<-firstMetrics, s.scrapeMembers(ctx))
 	result.ListedCount, result.RestartedListCount = atEnd.ListedCount, atEnd.RestartedListCount
 	result.ListWireBytes, result.WatchWireBytes = atEnd.ListWireBytes, atEnd.WatchWireBytes
 	if durations := slices.Sorted(slices.Values(s.recoveryDurations)); len(durations) > controllerCount/2 {

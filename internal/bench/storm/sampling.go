@@ -51,7 +51,7 @@ func (s *session) takeSample(ctx context.Context) (sample, error) {
 	if latest.members, err = s.readMemberUsage(); err != nil {
 		return sample{}, err
 	}
-	latest.hostBusySeconds, latest.hostStealSeconds = readHostCPUSeconds()
+	latest.host = readHostCPUTimes()
 	if s.writeStartTime != 0 {
 		// The first sample at or after a time has every revision acknowledged by that time.
 		requiredRevision := s.findSample(latest.time - maxControllerLag).latestRevision
@@ -75,15 +75,25 @@ func (s *session) takeSample(ctx context.Context) (sample, error) {
 	return latest, errors.Join(err, s.checkFreeSpace())
 }
 
-// readHostCPUSeconds returns zeros on a system without /proc.
-func readHostCPUSeconds() (busySeconds, stealSeconds float64) {
+// hostCPUTimes divides the time of the CPUs on which this process may run: busy with any program, idle, or withheld by the hypervisor.
+type hostCPUTimes struct{ busySeconds, idleSeconds, stealSeconds float64 }
+
+// readHostCPUTimes returns zeros on a system without /proc.
+func readHostCPUTimes() (times hostCPUTimes) {
 	fileSystem, err := procfs.NewDefaultFS()
 	if err != nil {
-		return 0, 0
+		return times
 	}
 	stat, _ := fileSystem.Stat()
-	total := stat.CPUTotal
-	return total.User + total.Nice + total.System + total.IRQ + total.SoftIRQ, total.Steal
+	process, _ := fileSystem.Self()
+	status, _ := process.NewStatus()
+	for _, cpuIndex := range status.CpusAllowedList {
+		cpu := stat.CPU[int64(cpuIndex)]
+		times.busySeconds += cpu.User + cpu.Nice + cpu.System + cpu.IRQ + cpu.SoftIRQ
+		times.idleSeconds += cpu.Idle + cpu.Iowait
+		times.stealSeconds += cpu.Steal
+	}
+	return times
 }
 
 func (s *session) pollReaders(ctx context.Context, process *clients.ReaderPool, requiredRevision int64) (clients.ReaderUpdate, error) {

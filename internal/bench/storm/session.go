@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"slices"
 	"sync"
 	"time"
@@ -33,7 +34,8 @@ type session struct {
 	// cluster is nil if the run uses existing endpoints.
 	cluster *localcluster.Cluster
 	// scraper is nil if the run has started the cluster.
-	scraper *usageScraper
+	scraper       *usageScraper
+	metricsClient *http.Client
 	// lister makes the final lists.
 	writer, lister *clients.Process
 	// controllers is nil unless they are scheduled. joined, if not nil, runs them, and outlives the session.
@@ -80,23 +82,23 @@ type sample struct {
 	// members is indexed by localcluster.Member.Index, or like Report.Endpoints.
 	members []localcluster.Usage
 	// diskUseBytes is the size of the largest data directory. It is set every progressInterval, and otherwise zero.
-	diskUseBytes int64
-	// hostBusySeconds is the CPU time of all programs on this machine, and hostStealSeconds the time that its hypervisor withheld.
-	hostBusySeconds, hostStealSeconds float64
-	writerCPUTime                     time.Duration
-	watchers, controllers             clients.ReaderUpdate
-	acknowledgedCount                 int
-	offeredCount                      int
-	recordedWriteCount                int
-	latestRevision                    int64
+	diskUseBytes          int64
+	host                  hostCPUTimes
+	writerCPUTime         time.Duration
+	watchers, controllers clients.ReaderUpdate
+	acknowledgedCount     int
+	offeredCount          int
+	recordedWriteCount    int
+	latestRevision        int64
 }
 
 // openSession starts the cluster and the client processes. The caller must call close.
 func openSession(ctx context.Context, options Options) (_ *session, err error) {
 	epoch := time.Now().Round(0)
 	s := &session{
-		options: options,
-		clock:   clients.NewClock(epoch),
+		options:       options,
+		metricsClient: &http.Client{},
+		clock:         clients.NewClock(epoch),
 		config: clients.Config{
 			Traffic: options.Traffic, Endpoints: options.Endpoints, ControllerEndpoints: options.ControllerEndpoints, Certificate: options.Certificate,
 			Epoch: epoch, UsesStandardDecoder: options.UsesStandardDecoder,
@@ -118,8 +120,14 @@ func openSession(ctx context.Context, options Options) (_ *session, err error) {
 		}
 		s.config.Endpoints, s.config.Certificate = s.cluster.GetEndpoints(), s.cluster.GetCertificate()
 		s.logProgress("started %v in %s", s.config.Endpoints, s.cluster.GetDataDirectory())
-	} else if s.scraper, err = startUsageScraper(ctx, s.getAllEndpoints(), options.Certificate); err != nil {
+	}
+	tlsConfig, err := s.config.Certificate.NewClientTLS()
+	if err != nil {
 		return nil, err
+	}
+	s.metricsClient.Transport = &http.Transport{TLSClientConfig: tlsConfig}
+	if s.cluster == nil {
+		s.scraper = startUsageScraper(ctx, s.metricsClient, s.getAllEndpoints())
 	}
 	for _, process := range []**clients.Process{&s.writer, &s.lister} {
 		if *process, err = clients.StartProcess(options.ClientCommand); err != nil {
@@ -157,6 +165,7 @@ func (s *session) close() error {
 	if s.scraper != nil {
 		s.scraper.stopScraping()
 	}
+	s.metricsClient.CloseIdleConnections()
 	if s.cluster != nil {
 		return s.cluster.Close()
 	}

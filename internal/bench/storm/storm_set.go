@@ -39,6 +39,16 @@ func getNamedStorms() []namedStorm {
 			d.Traffic.CompressionRatio, d.Traffic.ObjectCount = 1, workload.ScaleCount(1_200_000, d.scale)
 			d.mixControllers()
 		}},
+		{"compressed-pods", func(d *definition) {
+			d.Traffic.SetDataSet(workload.DataSetPods)
+			d.Traffic.ControllersUseCompression = true
+		}},
+		{"large-objects", func(d *definition) {
+			d.Traffic.ObjectCount, d.Traffic.MeanObjectSizeBytes, d.Traffic.ObjectSizeSkew = workload.ScaleCount(400_000, d.scale), 15_000, 1.1
+		}},
+		{"small-memory", func(d *definition) { d.Cluster.MemoryLimitBytes = 512 << 20 }},
+		{"small-pages", func(d *definition) { d.Traffic.PageSize = 500 }},
+		{"large-pages", func(d *definition) { d.Traffic.PageSize = 10_000 }},
 		{"namespaces", func(d *definition) { d.useSmallRanges(3000) }},
 		{"cloud-disk", func(d *definition) {
 			d.limitDisks()
@@ -201,7 +211,7 @@ func (o StormOptions) describeParameters() []string {
 		return fmt.Sprintf(format, arguments...)
 	}
 	return slices.DeleteFunc([]string{
-		fmt.Sprintf("%s objects that compress %.1f times", traffic.DataSet, traffic.CompressionRatio),
+		fmt.Sprintf("%s objects of %d bytes that compress %.1f times", traffic.DataSet, traffic.MeanObjectSizeBytes, traffic.CompressionRatio),
 		fmt.Sprintf("%.1f MB/s of object writes", traffic.GetObjectWriteBytesPerSecond()/1e6),
 		describeIf(traffic.WarmUp >= traffic.Retention, "%s of history", traffic.Retention),
 		describeIf(o.Cluster.UsesTLS, "TLS"),

@@ -37,6 +37,7 @@ func TestStormsShareOneCluster(t *testing.T) {
 		require.Equal(t, set.Storms[0].Endpoints, report.Endpoints)
 		require.Equal(t, report.Traffic.ControllerCount, report.Storm.ListedCount)
 		require.LessOrEqual(t, *report.Storm.MedianControllerSeconds, *report.Storm.Seconds+0.001)
+		require.Positive(t, report.Storm.MemberCounters.SentEventCount)
 		// A schedule that outlived its storm would double the writes.
 		warmUp := report.GetWarmUpPhase()
 		require.InEpsilon(t, report.Traffic.WritesPerSecond, float64(warmUp.Writes.OfferedCount)/warmUp.Seconds, 0.3)
@@ -102,19 +103,22 @@ func TestBoundIsItsLargestTerm(t *testing.T) {
 	require.Equal(t, "95.0 roofline", bound.String())
 }
 
-func TestSummaryOfTheSetIsCompact(t *testing.T) {
-	set := &SetReport{}
+func TestDiagnosisAndSummaryOfAStormAreCompact(t *testing.T) {
 	latency := Latency{P99Milliseconds: 100_000}
 	phase := Phase{
 		Name: stormPhaseName, Writes: WriteSummary{OfferedCount: 1, FailedCount: 1, Latency: latency}, WatchLag: latency,
 		DiskReadBytes: 500e9, DiskWriteBytes: 500e9, PeakDiskUseBytes: 20e9, StealCores: 10, OtherCores: 10,
 	}
-	for _, name := range GetStormNames() {
-		set.Storms = append(set.Storms, &Report{
-			Name: name, Storm: &StormResult{Seconds: new(600.0), ListsSeconds: new(500.0), MedianControllerSeconds: new(400.0)},
-			Bound: Bound{Seconds: 300, Name: BoundRooflineLists}, Phases: []Phase{phase},
-		})
-	}
-	require.Less(t, len(set.FormatSummary()), 1800)
+	set := &SetReport{Storms: []*Report{{
+		Name: "plain", Bound: Bound{Seconds: 300, Name: BoundRooflineLists}, Phases: []Phase{phase},
+		InvalidReasons: slices.Repeat([]string{"storm: write p99 is 100000 ms, over 1000 ms"}, 100),
+		Storm: &StormResult{
+			Seconds: new(600.0), ListsSeconds: new(500.0), MedianControllerSeconds: new(400.0),
+			MemberCounters: MemberCounters{ListReadBytes: 1e9, ListSentBytes: 4e9},
+		},
+	}}}
+	require.Less(t, len(set.FormatDiagnoses()+set.FormatSummary()), 1800)
+	require.Contains(t, set.FormatDiagnoses(), "0.25 bytes read per listed byte")
+	require.Contains(t, set.FormatDiagnoses(), "INVALID: storm: write p99")
 	require.Regexp(t, `\nplain +600.0 +500.0 +400.0 +>=300.0 roofline-lists +2.00 .* NO\n`, set.FormatSummary())
 }

@@ -7,13 +7,22 @@ import (
 	"github.com/dustin/go-humanize"
 )
 
-// FormatTable returns each storm's report and then the summary, as text for a terminal.
+// FormatTable returns each storm's report, the diagnoses and then the summary, as text for a terminal.
 func (r *SetReport) FormatTable() string {
 	var text strings.Builder
 	for _, report := range r.Storms {
 		fmt.Fprintf(&text, "== %s\n%s\n", report.Name, report.FormatTable())
 	}
-	return text.String() + r.FormatSummary()
+	return text.String() + r.FormatDiagnoses() + r.FormatSummary()
+}
+
+// FormatDiagnoses returns the Report.FormatDiagnosis of each storm.
+func (r *SetReport) FormatDiagnoses() string {
+	var text strings.Builder
+	for _, report := range r.Storms {
+		text.WriteString(report.FormatDiagnosis())
+	}
+	return text.String()
 }
 
 // FormatSummary returns a table with one row for each storm.
@@ -53,16 +62,12 @@ func (r *Report) formatSummaryCells() []string {
 		validity = "yes"
 	}
 	warmUp, storm := r.GetWarmUpPhase(), r.GetStormPhase()
-	var memoryBytes int64
-	for _, peak := range r.MemoryPeaks {
-		memoryBytes = max(memoryBytes, peak.TotalBytes)
-	}
 	return []string{
 		r.Name, formatOptional("%.1f", r.Storm.Seconds), formatOptional("%.1f", r.Storm.ListsSeconds), formatOptional("%.1f", r.Storm.MedianControllerSeconds),
 		r.Bound.String(), formatOptional("%.2f", r.GetBoundRatio()),
 		fmt.Sprintf("%.0f", storm.Writes.Latency.P99Milliseconds), fmt.Sprintf("%.0f", storm.WatchLag.P99Milliseconds),
 		fmt.Sprintf("%.1f/%.1f", warmUp.Writes.GetFailedPercent(), storm.Writes.GetFailedPercent()),
-		fmt.Sprint(memoryBytes / humanize.MiByte),
+		fmt.Sprint(r.getPeakMemoryBytes() / humanize.MiByte),
 		fmt.Sprintf("%.1f/%.1f/%.1f", float64(storm.DiskReadBytes)/1e9, float64(storm.DiskWriteBytes)/1e9, float64(storm.PeakDiskUseBytes)/1e9),
 		fmt.Sprintf("%.1f/%.1f", storm.StealCores, storm.OtherCores), validity,
 	}

@@ -125,6 +125,9 @@ func (r *StormResult) addRows(t *table, controllerCount int) {
 		t.addRow("Server CPU for lists\t%.2f s/GB (%.2f with the writes and watches)", r.NetServerCPUSecondsPerGB, r.ServerCPUSecondsPerGB)
 	}
 	t.addRow("Controller CPU\t%.2f s/GB", r.ControllerCPUSecondsPerGB)
+	if r.MemberCounters != (MemberCounters{}) {
+		t.addRow("Members' metrics\t%s", r.MemberCounters)
+	}
 	if r.Fault != FaultNone {
 		t.addRow("Fault\t%s", r.Fault)
 	}
@@ -185,6 +188,7 @@ func (r *Report) addPhaseRows(t *table, phases []Phase) {
 	addPhaseRow("Writer, watcher, controller cores", func(p Phase) string {
 		return fmt.Sprintf("%.1f, %.1f, %.1f", p.WriterCores, p.WatcherCores, p.ControllerCores)
 	})
+	addPhaseRow("Idle cores", func(p Phase) string { return fmt.Sprintf("%.1f", p.IdleCores) })
 	addPhaseRow("Steal, other programs' cores", func(p Phase) string { return fmt.Sprintf("%.1f, %.1f", p.StealCores, p.OtherCores) })
 	if len(r.MemoryPeaks) == 0 {
 		return

@@ -68,7 +68,11 @@ func (m *Member) Start() error {
 		return fmt.Errorf("start %s: process %d is still running", m.Name, m.process.id)
 	}
 	options := &m.cluster.options
-	arguments := slices.Concat(options.Command, []string{
+	command := options.Command
+	if options.MemoryLimitFlag != "" && options.MemoryLimitBytes > 0 {
+		command = append(slices.Clip(command), fmt.Sprintf("%s=%d", options.MemoryLimitFlag, options.MemoryLimitBytes))
+	}
+	arguments := slices.Concat(command, []string{
 		"--name=" + m.Name,
 		"--data-dir=" + m.DataDirectory,
 		"--listen-client-urls=" + m.ClientURL,
