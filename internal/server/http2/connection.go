@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"io"
 	"sync"
-	"time"
 
 	"golang.org/x/net/http2"
 
@@ -123,31 +122,4 @@ func (c *Connection) ExtendReceiveWindow(sizeBytes int) {
 	c.mutex.Lock()
 	defer c.unlock()
 	c.control.addWindowUpdate(0, c.receiveWindow.growTo(min(sizeBytes, maxWindowBytes)))
-}
-
-// ConnectionStatus is the input of policies that close connections.
-type ConnectionStatus struct {
-	StreamCount        int
-	ReceiveWindowBytes int
-	// WriteBufferBytes is the heap of the write in progress. The connection's Memory covers only the part that exceeds a minimal write.
-	WriteBufferBytes int
-	// UnacknowledgedBytes is the output in the kernel at the last sample. The peer has accepted none for SocketStallDuration.
-	UnacknowledgedBytes int64
-	SocketStallDuration time.Duration
-}
-
-// GetStatus makes no system call.
-func (c *Connection) GetStatus() ConnectionStatus {
-	c.mutex.Lock()
-	defer c.unlock()
-	status := ConnectionStatus{
-		StreamCount: c.streams.getCount(), ReceiveWindowBytes: c.receiveWindow.sizeBytes,
-		UnacknowledgedBytes: c.monitor.output.getUnacknowledgedBytes(), SocketStallDuration: c.monitor.output.stallDuration,
-	}
-	if batch := c.writer.batch; batch != nil {
-		if status.WriteBufferBytes = batchMemoryBytes; c.socket.tls != nil {
-			status.WriteBufferBytes += batch.sizeBytes
-		}
-	}
-	return status
 }

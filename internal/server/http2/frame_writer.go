@@ -30,8 +30,8 @@ type frameWriter struct {
 	batch           *batch
 	batchNumber     uint64
 	batchLimitBytes int
-	// sentDataBytes is the sum of all DATA payloads.
-	sentDataBytes int64
+	// sentDataBytes is the sum of all DATA payloads, and queuedBytes that of the streams' queuedBytes.
+	sentDataBytes, queuedBytes int64
 }
 
 func (w *frameWriter) hasFramesLocked() bool {

@@ -3,6 +3,7 @@ package http2_test
 import (
 	"context"
 	"io"
+	"math"
 	"slices"
 	"testing"
 
@@ -19,12 +20,13 @@ func TestStreamCreditFollowsReservedMemory(t *testing.T) {
 	client, windowBytes := f.connectDefaultClient(), f.Options.StreamWindowBytes
 	stream := f.openStream(client, 1)
 	http2test.SkipToFrame[*frames.MetaHeadersFrame](client)
-	require.Greater(t, f.Streams.GetUsedBytes(), int64(windowBytes+http2.StreamBytes))
+	idleBytes := f.Streams.GetUsedBytes()
 
 	expected := newRandomBytes(1, 12000)
 	require.NoError(t, client.WriteData(1, false, expected[:windowBytes]))
 	require.Empty(t, client.ExchangePing(), "unread data must cause no credit")
 	require.True(t, stream.HasPendingInput())
+	require.Equal(t, idleBytes+int64(windowBytes), f.Streams.GetUsedBytes())
 	require.EqualValues(t, windowBytes, stream.GetReceivedBytes())
 
 	actual, results := make([]byte, len(expected)), make(chan error)
@@ -34,6 +36,7 @@ func TestStreamCreditFollowsReservedMemory(t *testing.T) {
 	require.NoError(t, http2test.ReceiveValue(t, results))
 	require.Equal(t, expected, actual)
 	http2test.WaitUntil(t, func() bool { return !stream.HasPendingInput() })
+	require.Equal(t, idleBytes, f.Streams.GetUsedBytes())
 	require.EqualValues(t, len(expected), stream.GetReceivedBytes())
 	require.Greater(t, f.ReadBytes.Load(), int64(len(expected)))
 
@@ -42,31 +45,54 @@ func TestStreamCreditFollowsReservedMemory(t *testing.T) {
 	require.ErrorIs(t, stream.ReadFull(t.Context(), actual), http2.ErrStreamReset)
 }
 
-func TestWindowGrowsOnlyWithMemory(t *testing.T) {
+func TestWindowGrows(t *testing.T) {
 	f := newFixture(t)
-	f.Streams = budget.NewPool("streams", 1<<20)
 	client := f.connectDefaultClient()
-	stream := f.openStream(client, 1)
-	usedBytes := f.Streams.GetUsedBytes()
-	require.False(t, stream.TryGrowWindow(2<<20))
-	require.True(t, stream.TryGrowWindow(f.Options.StreamWindowBytes+60000))
+	f.openStream(client, 1).GrowWindow(f.Options.StreamWindowBytes + 60000)
 	require.EqualValues(t, 60000, http2test.SkipToFrame[*frames.WindowUpdateFrame](client).Increment)
-	require.Equal(t, usedBytes+60000, f.Streams.GetUsedBytes())
 }
 
-func TestDataBeforeSettingsIsReservedOrReset(t *testing.T) {
-	f := newFixture(t)
-	f.Streams = budget.NewPool("streams", 200<<10)
-	client, expected := http2test.SendPreface(t, f.StartOnLoopback(t)), newRandomBytes(2, 16000)
-	for _, streamID := range []uint32{1, 3} {
-		client.OpenStream(streamID, "/")
-		require.NoError(t, client.WriteData(streamID, true, expected))
+// waitingMemory has no memory for input until the test has answered its WaitForMemory with true.
+type waitingMemory struct {
+	http2.StreamMemory
+	answers      chan bool
+	allowedCount int
+}
+
+func (m *waitingMemory) TryResize(sizeBytes int64) bool {
+	m.allowedCount--
+	return (m.allowedCount >= 0 || sizeBytes == 0) && m.StreamMemory.TryResize(sizeBytes)
+}
+
+func (m *waitingMemory) WaitForMemory() bool {
+	if !<-m.answers {
+		return false
 	}
-	requireReset(t, client, 3, frames.ErrCodeEnhanceYourCalm)
-	require.Greater(t, f.Streams.GetUsedBytes(), int64(defaultWindowBytes))
-	actual := make([]byte, len(expected))
-	require.NoError(t, http2test.ReceiveValue(t, f.streams).ReadFull(t.Context(), actual))
-	require.Equal(t, expected, actual)
+	m.allowedCount = math.MaxInt
+	return true
+}
+
+// The data exceeds the stream's window, which a client may do before it has the server's settings.
+func TestInputWaitsForMemoryOrIsDiscarded(t *testing.T) {
+	f := newFixture(t)
+	answers := make(chan bool)
+	f.Handler = func(stream *http2.Stream) {
+		stream.Accept(&waitingMemory{StreamMemory: f.NewStreamMemory(), answers: answers, allowedCount: 1}, nil)
+		f.streams <- stream
+	}
+	client, expected := http2test.SendPreface(t, f.StartOnLoopback(t)), newRandomBytes(2, 16000)
+	for index, expectedError := range []error{nil, budget.ErrExhausted} {
+		client.OpenStream(uint32(2*index+1), "/")
+		require.NoError(t, client.WriteData(uint32(2*index+1), true, expected))
+		stream, actual := http2test.ReceiveValue(t, f.streams), make([]byte, len(expected))
+		answers <- expectedError == nil
+		client.ExchangePing()
+		require.Equal(t, expectedError == nil, f.Streams.GetUsedBytes() > int64(len(expected)))
+		require.ErrorIs(t, stream.ReadFull(t.Context(), actual), expectedError)
+		require.Equal(t, expectedError == nil, slices.Equal(expected, actual))
+		stream.Finish(successHeaders)
+		http2test.SkipToFrame[*frames.MetaHeadersFrame](client)
+	}
 }
 
 func TestPaddingIsRemoved(t *testing.T) {

@@ -16,7 +16,15 @@ type Memory interface {
 	TryResize(sizeBytes int64) bool
 }
 
-// PoolMemory is a Memory in one pool.
+// StreamMemory covers a stream and its unread input. A stream's window is not reserved: input is charged when it arrives.
+type StreamMemory interface {
+	Memory
+	// WaitForMemory follows a failed TryResize for input, on the reading goroutine and without the connection's mutex. It may block. After
+	// true, TryResize is repeated. After false, the stream's input is discarded, and its reads fail with budget.ErrExhausted.
+	WaitForMemory() bool
+}
+
+// PoolMemory is a StreamMemory in one pool.
 type PoolMemory struct {
 	reservation   *budget.Reservation
 	reservedBytes int64
@@ -37,6 +45,9 @@ func (m *PoolMemory) TryResize(sizeBytes int64) bool {
 	m.reservedBytes = sizeBytes
 	return true
 }
+
+// WaitForMemory implements StreamMemory, and never waits.
+func (m *PoolMemory) WaitForMemory() bool { return false }
 
 // memoryPart is one term of a connection's reservation.
 type memoryPart int

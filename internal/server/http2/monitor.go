@@ -17,6 +17,7 @@ type monitor struct {
 	connection *Connection
 	// isSampleDue is true while the timer is set to at most sampleInterval.
 	isSampleDue atomic.Bool
+	isInputLost atomic.Bool
 
 	// The connection's mutex protects the fields below.
 	timer *time.Timer
@@ -105,7 +106,7 @@ func (m *monitor) sampleOutputLocked(now time.Time, hasInput bool) (hasOutput bo
 	m.output = outputSample{
 		outputOffsets: c.socket.queryOutputOffsets(), sentDataBytes: c.writer.sentDataBytes,
 		isWindowStalled: c.writer.windowBytes == 0 && c.writer.sentDataBytes == previous.sentDataBytes,
-		isReaderBehind:  !hasInput && c.reader.isInHandler.Load(),
+		isReaderBehind:  c.writer.queuedBytes > 0 && (m.isInputLost.Load() || !hasInput && (c.reader.isInHandler.Load() || c.socket.hasUnreadInput())),
 	}
 	if previous.getUnacknowledgedBytes() > 0 && m.output.acknowledgedBytes == previous.acknowledgedBytes {
 		m.output.stallDuration = previous.stallDuration + sampleInterval
@@ -116,7 +117,7 @@ func (m *monitor) sampleOutputLocked(now time.Time, hasInput bool) (hasOutput bo
 	for _, stream := range c.streams.byID {
 		hasQueuedData := stream.output.queuedBytes > 0
 		hasOutput = hasOutput || hasQueuedData
-		stream.stall.addSample(hasQueuedData, stream.output.windowBytes > 0, &m.output)
+		stream.stall.addSample(hasQueuedData || stream.output.itemCount > 0 && stream.isFinished && m.output.stallDuration > 0, stream.output.windowBytes > 0, &m.output)
 		c.deferCallbackLocked(stream.stall.takeDueReport())
 		if deadline := stream.stall.deadline; hasQueuedData && !deadline.IsZero() && now.After(deadline) {
 			stream.resetLocked(http2.ErrCodeCancel)

@@ -16,7 +16,7 @@ import (
 
 // Options configures connections. It must not change while one uses it.
 type Options struct {
-	// StreamWindowBytes is what a client may send on a stream before the server reads. Each open stream reserves it.
+	// StreamWindowBytes is what a client may send on a stream before the server reads. It is reserved when it arrives.
 	StreamWindowBytes int
 	// MaxStreamCount limits the open streams of a connection. With zero, only memory limits them.
 	MaxStreamCount int

@@ -32,7 +32,7 @@ func (r *frameReader) readData(header http2.FrameHeader) error {
 		}
 		data := part[max(0, dataStart-offset):max(0, min(len(part), dataEnd-offset))]
 		isLast := offset+len(part) == payloadBytes
-		r.deliverData(header.StreamID, data, len(part)-len(data), isLast && header.Flags.Has(http2.FlagDataEndStream))
+		r.deliverData(header.StreamID, data, len(part)-len(data), payloadBytes-offset, isLast && header.Flags.Has(http2.FlagDataEndStream))
 		if isLast {
 			return nil
 		}
@@ -40,8 +40,8 @@ func (r *frameReader) readData(header http2.FrameHeader) error {
 	}
 }
 
-// deliverData discards the data of a closed stream.
-func (r *frameReader) deliverData(streamID uint32, data []byte, paddingBytes int, endsStream bool) {
+// deliverData discards the data of a closed stream. frameBytes is the size of this part of the frame and all later ones.
+func (r *frameReader) deliverData(streamID uint32, data []byte, paddingBytes, frameBytes int, endsStream bool) {
 	c := r.connection
 	c.mutex.Lock()
 	defer c.unlock()
@@ -57,6 +57,7 @@ func (r *frameReader) deliverData(streamID uint32, data []byte, paddingBytes int
 		c.socket.usesLargeBuffer.Store(c.memory.trySetPart(readBufferPart, socketio.LargeBufferBytes))
 	}
 	if stream := c.streams.byID[streamID]; stream != nil {
+		stream.growBufferLocked(len(data), frameBytes)
 		stream.receiveDataLocked(data, paddingBytes, endsStream)
 	}
 }

@@ -76,8 +76,8 @@ func (s *Socket) ObserveReads(observe func(sizeBytes int)) {
 	}
 }
 
-// IsWaitingForInput reports whether the reading goroutine has handled all input that it has read, and waits for the client.
-func (s *Socket) IsWaitingForInput() bool { return s.isReading.Load() }
+// IsReading reports whether the reading goroutine has handled all input that it has read, and waits for the client.
+func (s *Socket) IsReading() bool { return s.isReading.Load() }
 
 // Read is for the connection's reading goroutine.
 func (s *Socket) Read(buffer []byte) (count int, err error) {
@@ -143,11 +143,24 @@ func (s *Socket) limitUnsentBytes(sizeBytes int) {
 // outputOffsets says that the kernel has taken writtenBytes, of which the peer has acknowledged acknowledgedBytes.
 type outputOffsets struct{ writtenBytes, acknowledgedBytes int64 }
 
-func (s *Socket) queryOutputOffsets() outputOffsets {
-	writtenBytes, queuedBytes := s.writtenBytes.Load(), 0
+// GetWrittenBytes returns the total that the kernel has taken, also of a write in progress. With TLS, it counts ciphertext.
+func (s *Socket) GetWrittenBytes() int64 {
 	if s.tls != nil {
-		writtenBytes = s.recordWriter.GetWrittenBytes()
+		return s.recordWriter.GetWrittenBytes()
 	}
+	return s.writtenBytes.Load()
+}
+
+// hasUnreadInput reports whether the kernel holds input.
+func (s *Socket) hasUnreadInput() bool {
+	unreadBytes := 0
+	// A closed socket has no queue.
+	_ = s.rawSocket.Control(func(descriptor uintptr) { unreadBytes, _ = queryUnreadBytes(int(descriptor)) })
+	return unreadBytes > 0
+}
+
+func (s *Socket) queryOutputOffsets() outputOffsets {
+	writtenBytes, queuedBytes := s.GetWrittenBytes(), 0
 	// A closed socket has no queue.
 	_ = s.rawSocket.Control(func(descriptor uintptr) { queuedBytes, _ = queryUnacknowledgedBytes(int(descriptor)) })
 	return outputOffsets{writtenBytes, writtenBytes - int64(queuedBytes)}

@@ -12,7 +12,7 @@ type outputSample struct {
 	sentDataBytes int64
 	// isWindowStalled means that the connection had no credit for the whole interval.
 	isWindowStalled bool
-	// isReaderBehind means that a window update may be waiting for the server, which has read nothing in the interval.
+	// isReaderBehind means that a window update may be waiting for a retransmission, or for the server, which has read nothing in the interval.
 	isReaderBehind bool
 }
 
@@ -79,3 +79,14 @@ func (s *Stream) SetOutputDeadline(deadline time.Time) {
 	defer s.connection.unlock()
 	s.stall.deadline = deadline
 }
+
+// IsBlockedWithOthers reports whether the stream has credit, and another stream of its connection has queued data too.
+// The unread data of that stream may then be what fills the connection's window or socket.
+func (s *Stream) IsBlockedWithOthers() bool {
+	s.connection.mutex.Lock()
+	defer s.connection.unlock()
+	return s.output.windowBytes > 0 && s.connection.writer.queuedBytes > s.output.queuedBytes
+}
+
+// SetInputLost says whether the kernel has dropped input that the client has yet to retransmit. Meanwhile, waiting for credit is no stall.
+func (c *Connection) SetInputLost(isLost bool) { c.monitor.isInputLost.Store(isLost) }

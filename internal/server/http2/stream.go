@@ -15,9 +15,8 @@ type Stream struct {
 	isAnswered bool
 
 	// The connection's mutex protects the fields below. memory is nil before Accept and after the release.
-	memory        Memory
-	reservedBytes int
-	onAbort       func()
+	memory  StreamMemory
+	onAbort func()
 	// closeError is nil while the stream is in the connection's table.
 	closeError error
 	isFinished bool
@@ -30,14 +29,17 @@ type Stream struct {
 // GetRequest returns the stream's header list.
 func (s *Stream) GetRequest() *Request { return &s.request }
 
-// Accept reserves the stream and its window in memory, or reports false. Only the Handler may call it.
+// GetID returns the stream's HTTP/2 identifier.
+func (s *Stream) GetID() uint32 { return s.id }
+
+// Accept reserves the stream in memory, or reports false, after which it may be repeated. Only the Handler may call it.
 //
 // After a success the owner must call Finish, even if the stream is aborted: the memory stays reserved until then,
 // so a client cannot start unlimited work by resetting streams. onAbort, if not nil, runs at a reset or the connection's end before Finish.
-func (s *Stream) Accept(memory Memory, onAbort func()) bool {
+func (s *Stream) Accept(memory StreamMemory, onAbort func()) bool {
 	s.connection.mutex.Lock()
 	defer s.connection.unlock()
-	if s.memory = memory; s.closeError != nil || !s.tryReserveLocked(s.input.getMemoryBytes()) {
+	if s.memory = memory; s.closeError != nil || !memory.TryResize(int64(s.fixedBytes)) {
 		s.memory = nil
 		return false
 	}
@@ -98,17 +100,6 @@ func (s *Stream) abortLocked(cause error) {
 func (s *Stream) closeLocked(cause error) {
 	s.closeError, s.onAbort = cause, nil
 	s.connection.streams.removeStream(s)
-}
-
-// tryReserveLocked makes the reservation cover inputBytes. It never shrinks, which spares a short call two updates of the ledger.
-func (s *Stream) tryReserveLocked(inputBytes int) bool {
-	if sizeBytes := s.fixedBytes + inputBytes; sizeBytes > s.reservedBytes {
-		if !s.memory.TryResize(int64(sizeBytes)) {
-			return false
-		}
-		s.reservedBytes = sizeBytes
-	}
-	return true
 }
 
 func (s *Stream) releaseIfUnusedLocked() {

@@ -8,10 +8,12 @@ import (
 
 // streamInput is the received data of a stream, and its flow control.
 //
-// Credit exists only for reserved memory: a grant leaves creditBytes <= len(destination) + windowBytes - len(buffer).
+// Credit beyond the window exists only for reserved memory: a grant leaves creditBytes <= len(destination) + windowBytes - len(buffer).
 type streamInput struct {
 	// buffer is the unread data, or nil. It is empty while destination is not.
 	buffer []byte
+	// bufferCapacityBytes is reserved, and is at least the size of buffer's array.
+	bufferCapacityBytes int
 	// destination is the unfilled part of the buffer of a waiting ReadFull.
 	destination []byte
 	windowBytes int
@@ -30,13 +32,6 @@ type streamInput struct {
 	// readable is nil until a ReadFull waits.
 	readable   wait.Signal
 	onReadable func()
-}
-
-func (i *streamInput) getMemoryBytes() int {
-	if i.hasEnded {
-		return len(i.buffer)
-	}
-	return i.windowBytes
 }
 
 func (i *streamInput) isReadable() bool {
@@ -79,10 +74,12 @@ func (i *streamInput) fillDestination(data []byte) []byte {
 	return data[count:]
 }
 
-// bufferData allocates at most limitBytes, which must suffice.
-func (i *streamInput) bufferData(data []byte, limitBytes int) {
-	if sizeBytes := len(i.buffer) + len(data); sizeBytes > cap(i.buffer) {
-		i.buffer = append(make([]byte, 0, min(sizeBytes+len(i.buffer), limitBytes)), i.buffer...)
+// getNeededCapacity returns the size of a new array for buffer, or zero if the present one holds dataBytes more.
+// frameBytes is dataBytes and the rest of their frame.
+func (i *streamInput) getNeededCapacity(dataBytes, frameBytes int) int {
+	allowedBytes := i.creditBytes + i.toleranceBytes
+	if i.stopError != nil || i.hasEnded || dataBytes > allowedBytes || len(i.buffer)+dataBytes-len(i.destination) <= cap(i.buffer) {
+		return 0
 	}
-	i.buffer = append(i.buffer, data...)
+	return len(i.buffer) + min(frameBytes+len(i.buffer), allowedBytes) - len(i.destination)
 }

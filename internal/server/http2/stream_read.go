@@ -7,6 +7,7 @@ import (
 	"golang.org/x/net/http2"
 
 	"levee.example/levee/internal/base/wait"
+	"levee.example/levee/internal/resource/budget"
 )
 
 // ReadFull fills destination, and grants the client credit for it. So the caller must have reserved destination.
@@ -17,7 +18,7 @@ func (s *Stream) ReadFull(ctx context.Context, destination []byte) error {
 	defer c.unlock()
 	input.destination = destination
 	if input.buffer = input.fillDestination(input.buffer); len(input.buffer) == 0 {
-		input.buffer = nil
+		s.dropBufferLocked()
 	}
 	c.control.addWindowUpdate(s.id, input.grantCredit())
 	for len(input.destination) > 0 && !input.hasEnded && input.stopError == nil {
@@ -50,16 +51,12 @@ func (s *Stream) waitForSignalLocked(ctx context.Context, signal *wait.Signal) e
 	}
 }
 
-// TryGrowWindow reserves and grants a window of sizeBytes, for a stream of many small requests.
-func (s *Stream) TryGrowWindow(sizeBytes int) bool {
+// GrowWindow grants a window of at least sizeBytes, for a stream of many small requests.
+func (s *Stream) GrowWindow(sizeBytes int) {
 	s.connection.mutex.Lock()
 	defer s.connection.unlock()
-	if s.input.stopError != nil || !s.tryReserveLocked(sizeBytes) {
-		return false
-	}
 	s.input.windowBytes = max(s.input.windowBytes, sizeBytes)
 	s.connection.control.addWindowUpdate(s.id, s.input.grantCredit())
-	return true
 }
 
 // IsReadable reports whether the stream has unread data, an unread end or an error.
@@ -79,7 +76,7 @@ func (s *Stream) NotifyReadable(notify func()) {
 
 // HasPendingInput reports whether data of the stream may be waiting for the server, in its buffer or behind other input. It does not block.
 func (s *Stream) HasPendingInput() bool {
-	if !s.connection.socket.IsWaitingForInput() || !s.connection.mutex.TryLock() {
+	if !s.connection.socket.IsReading() || !s.connection.mutex.TryLock() {
 		return true
 	}
 	defer s.connection.unlock()
@@ -102,7 +99,8 @@ func (s *Stream) StopInput(cause error) {
 
 func (s *Stream) stopInputLocked(cause error) {
 	if s.input.stopError == nil {
-		s.input.stopError, s.input.buffer = cause, nil
+		s.input.stopError = cause
+		s.dropBufferLocked()
 		s.wakeReaderLocked()
 	}
 }
@@ -118,6 +116,38 @@ func (s *Stream) wakeReaderLocked() {
 	}
 }
 
+// dropBufferLocked leaves the reservation of a complete request to the stream's end, which spares a short call an update of the ledger.
+func (s *Stream) dropBufferLocked() {
+	input := &s.input
+	if input.buffer = nil; input.bufferCapacityBytes > 0 && (!input.hasEnded || input.bufferCapacityBytes > StreamBytes) {
+		input.bufferCapacityBytes = 0
+		s.memory.TryResize(int64(s.fixedBytes))
+	}
+}
+
+// growBufferLocked prepares the input for dataBytes, or stops it. It releases the mutex while it waits for memory.
+func (s *Stream) growBufferLocked(dataBytes, frameBytes int) {
+	c, input := s.connection, &s.input
+	for {
+		capacityBytes, memory := input.getNeededCapacity(dataBytes, frameBytes), s.memory
+		if capacityBytes == 0 {
+			return
+		}
+		if memory.TryResize(int64(s.fixedBytes + capacityBytes)) {
+			input.buffer, input.bufferCapacityBytes = append(make([]byte, 0, capacityBytes), input.buffer...), capacityBytes
+			return
+		}
+		c.reader.isInHandler.Store(true)
+		c.unlock()
+		shouldRetry := memory.WaitForMemory()
+		c.reader.isInHandler.Store(false)
+		if c.mutex.Lock(); !shouldRetry {
+			s.stopInputLocked(budget.ErrExhausted)
+		}
+	}
+}
+
+// receiveDataLocked must follow growBufferLocked if data is not empty.
 func (s *Stream) receiveDataLocked(data []byte, paddingBytes int, endsStream bool) {
 	input := &s.input
 	if code := input.consumeCredit(len(data), paddingBytes, endsStream); code != http2.ErrCodeNo {
@@ -126,13 +156,7 @@ func (s *Stream) receiveDataLocked(data []byte, paddingBytes int, endsStream boo
 	if input.stopError != nil {
 		return
 	}
-	data = input.fillDestination(data)
-	// Only a stream with toleranceBytes can exceed its window.
-	if len(input.buffer)+len(data) > input.windowBytes && !s.tryReserveLocked(input.windowBytes+input.toleranceBytes) {
-		s.resetLocked(http2.ErrCodeEnhanceYourCalm)
-		return
-	}
-	input.bufferData(data, s.reservedBytes-s.fixedBytes)
+	input.buffer = append(input.buffer, input.fillDestination(data)...)
 	s.connection.control.addWindowUpdate(s.id, input.grantCredit())
 	s.wakeReaderLocked()
 }

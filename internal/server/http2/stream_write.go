@@ -69,6 +69,7 @@ func (o *streamOutput) pushItem(item *outputItem) {
 	o.itemCount++
 	for _, buffer := range item.buffers {
 		o.queuedBytes += int64(len(buffer))
+		item.stream.connection.writer.queuedBytes += int64(len(buffer))
 	}
 }
 
@@ -146,6 +147,7 @@ func (s *Stream) dropOutputLocked() {
 
 func (s *Stream) reduceQueuedLocked(sizeBytes int64) {
 	output := &s.output
+	s.connection.writer.queuedBytes -= sizeBytes
 	if output.queuedBytes -= sizeBytes; output.writable != nil && output.queuedBytes <= output.waitLimitBytes {
 		output.writable.Notify()
 	}

@@ -47,8 +47,8 @@ func NewCall(stream *http2.Stream) *Call {
 	return call
 }
 
-// Accept reserves the call in memory, or reports false. After a success the owner must call Finish.
-func (c *Call) Accept(memory http2.Memory) bool {
+// Accept reserves the call in memory, or reports false, after which it may be repeated. After a success the owner must call Finish.
+func (c *Call) Accept(memory http2.StreamMemory) bool {
 	if c.request.timeout > 0 {
 		deadline := time.Now().Add(c.request.timeout)
 		c.ctx, c.cancel = context.WithDeadline(context.Background(), deadline)

@@ -44,7 +44,7 @@ func NewServer() *Server {
 }
 
 // NewStreamMemory returns an account in s.Streams.
-func (s *Server) NewStreamMemory() http2.Memory { return http2.NewPoolMemory(s.Streams, 1) }
+func (s *Server) NewStreamMemory() http2.StreamMemory { return http2.NewPoolMemory(s.Streams, 1) }
 
 // StartOnLoopback serves until the end of the test, and then checks that all memory is released.
 func (s *Server) StartOnLoopback(t testing.TB) (address string) {

@@ -1,0 +1,76 @@
+package http2
+
+import (
+	"slices"
+	"time"
+)
+
+// ConnectionStatus is the input of policies that reset streams and close connections.
+type ConnectionStatus struct {
+	StreamCount        int
+	ReceiveWindowBytes int
+	// WriteBufferBytes is the heap of the write in progress. The connection's Memory covers only the part that exceeds a minimal write.
+	WriteBufferBytes int
+	// UnacknowledgedBytes is the output in the kernel at the last sample. The peer has accepted none for SocketStallDuration.
+	UnacknowledgedBytes int64
+	SocketStallDuration time.Duration
+	// HasQueuedData means that a stream has data that no write has taken, and NeedsCredit that some of it waits for a WINDOW_UPDATE frame.
+	HasQueuedData, NeedsCredit bool
+	// StalledStreams includes the finished and the reset streams whose output a stalled write holds.
+	StalledStreams []StalledStream
+}
+
+// StalledStream identifies a stream by the argument of its Accept. Its client has accepted none of its output for Duration.
+type StalledStream struct {
+	Memory   StreamMemory
+	Duration time.Duration
+}
+
+// GetStatus makes no system call.
+func (c *Connection) GetStatus() ConnectionStatus {
+	c.mutex.Lock()
+	defer c.unlock()
+	return c.getStatusLocked()
+}
+
+// TryGetStatus is GetStatus, but reports false instead of waiting for the connection's mutex.
+func (c *Connection) TryGetStatus() (ConnectionStatus, bool) {
+	if !c.mutex.TryLock() {
+		return ConnectionStatus{}, false
+	}
+	defer c.unlock()
+	return c.getStatusLocked(), true
+}
+
+func (c *Connection) getStatusLocked() ConnectionStatus {
+	status := ConnectionStatus{
+		StreamCount: c.streams.getCount(), ReceiveWindowBytes: c.receiveWindow.sizeBytes, HasQueuedData: c.writer.queuedBytes > 0,
+		UnacknowledgedBytes: c.monitor.output.getUnacknowledgedBytes(), SocketStallDuration: c.monitor.output.stallDuration,
+	}
+	if status.HasQueuedData || status.SocketStallDuration > 0 {
+		for _, stream := range c.streams.byID {
+			status.NeedsCredit = status.NeedsCredit || stream.output.queuedBytes > 0 && min(stream.output.windowBytes, c.writer.windowBytes) <= 0
+			if stream.stall.duration > 0 {
+				status.StalledStreams = append(status.StalledStreams, StalledStream{stream.memory, stream.stall.duration})
+			}
+		}
+	}
+	if batch := c.writer.batch; batch != nil {
+		if status.WriteBufferBytes = batchMemoryBytes; c.socket.tls != nil {
+			status.WriteBufferBytes += batch.sizeBytes
+		}
+		if status.SocketStallDuration > 0 {
+			status.StalledStreams = append(status.StalledStreams, listClosedStreams(batch, status.SocketStallDuration)...)
+		}
+	}
+	return status
+}
+
+func listClosedStreams(batch *batch, stallDuration time.Duration) (streams []StalledStream) {
+	for item := batch.completedItems; item != nil; item = item.next {
+		if stalled := (StalledStream{item.stream.memory, stallDuration}); item.stream.closeError != nil && !slices.Contains(streams, stalled) {
+			streams = append(streams, stalled)
+		}
+	}
+	return streams
+}
