@@ -67,9 +67,10 @@ linters:
             - levee.example/levee/internal/base/wait
         admission:
           list-mode: lax
-          files: ["**/internal/resource/admission/**", "!$test"]
+          files: ["**/internal/resource/admission/**", "**/internal/resource/fairqueue/**", "!$test"]
           deny: *levee
           allow:
+            - levee.example/levee/internal/resource/fairqueue
             - levee.example/levee/internal/resource/budget
         transport:
           list-mode: lax
@@ -78,6 +79,7 @@ linters:
           allow:
             - levee.example/levee/internal/server/activity
             - levee.example/levee/internal/resource/admission
+            - levee.example/levee/internal/resource/fairqueue
             - levee.example/levee/internal/resource/budget
             - levee.example/levee/internal/base/compress
             - levee.example/levee/internal/base/invariants
@@ -100,6 +102,7 @@ linters:
           deny: *levee
           allow:
             - levee.example/levee/internal/resource/admission
+            - levee.example/levee/internal/resource/fairqueue
             - levee.example/levee/internal/resource/budget
             - levee.example/levee/internal/base/diskio
             - levee.example/levee/internal/base/invariants
@@ -159,6 +162,7 @@ linters:
           allow:
             - levee.example/levee/internal/replication/capacity
             - levee.example/levee/internal/resource/admission
+            - levee.example/levee/internal/resource/fairqueue
             - levee.example/levee/internal/resource/budget
             - levee.example/levee/internal/replication/consensus
             - levee.example/levee/internal/base/invariants
@@ -183,6 +187,7 @@ linters:
           deny: *levee
           allow:
             - levee.example/levee/internal/resource/admission
+            - levee.example/levee/internal/resource/fairqueue
             - levee.example/levee/internal/resource/budget
             - levee.example/levee/internal/base/compress
             - levee.example/levee/internal/base/invariants
@@ -210,6 +215,7 @@ linters:
             - levee.example/levee/internal/base/version
             - levee.example/levee/internal/storage/mvcc
             - levee.example/levee/internal/resource/admission
+            - levee.example/levee/internal/resource/fairqueue
             - levee.example/levee/internal/resource/budget
             - levee.example/levee/internal/replication/consensus
             - levee.example/levee/internal/base/diskio
@@ -260,6 +266,7 @@ linters:
             - levee.example/levee/internal/replication/capacity
             - levee.example/levee/internal/write/apply
             - levee.example/levee/internal/resource/admission
+            - levee.example/levee/internal/resource/fairqueue
             - levee.example/levee/internal/resource/budget
             - levee.example/levee/internal/replication/consensus
             - levee.example/levee/internal/write/lease
@@ -298,6 +305,7 @@ linters:
             - levee.example/levee/internal/base/wait
             - levee.example/levee/internal/write/apply
             - levee.example/levee/internal/resource/admission
+            - levee.example/levee/internal/resource/fairqueue
             - levee.example/levee/internal/resource/budget
             - levee.example/levee/internal/replication/consensus
             - levee.example/levee/internal/storage/datadir
@@ -319,6 +327,7 @@ linters:
             - levee.example/levee/internal/server/activity
             - levee.example/levee/internal/write/apply
             - levee.example/levee/internal/resource/admission
+            - levee.example/levee/internal/resource/fairqueue
             - levee.example/levee/internal/resource/budget
             - levee.example/levee/internal/base/compress
             - levee.example/levee/internal/replication/consensus

@@ -1,41 +1,80 @@
 package scan
 
 import (
-	"context"
+	"sync/atomic"
 	"testing"
-	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"levee.example/levee/internal/resource/fairqueue"
 )
 
-func TestAdmissionOrder(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		slots := &listSemaphore{freeSlotCount: 1, metrics: newMetrics(nil)}
-		require.NoError(t, slots.acquireSlot(t.Context(), priorityNewList, nil))
-		results := make(chan string, 4)
-		enqueue := func(ctx context.Context, name string, priority priority) {
-			go func() {
-				if err := slots.acquireSlot(ctx, priority, nil); err != nil {
-					name += ": " + err.Error()
-				}
-				results <- name
-			}()
-			synctest.Wait()
-		}
-		ctx, cancel := context.WithCancel(t.Context())
-		enqueue(ctx, "cancelled", priorityFixedRevision)
-		enqueue(t.Context(), "first new list", priorityNewList)
-		enqueue(t.Context(), "second new list", priorityNewList)
-		enqueue(t.Context(), "fixed revision", priorityFixedRevision)
-		cancel()
-		require.Equal(t, "cancelled: context canceled", <-results)
-		for _, expected := range []string{"fixed revision", "first new list", "second new list"} {
-			synctest.Wait()
-			require.Empty(t, results)
-			slots.releaseSlot()
-			require.Equal(t, expected, <-results)
-		}
-		slots.releaseSlot()
-		require.Equal(t, 1, slots.freeSlotCount)
+// occupySlot acquires a slot as another list of normal priority would.
+func occupySlot(t *testing.T, slots listSlots) (release func()) {
+	require.NoError(t, slots[fairqueue.Normal].Acquire(t.Context(), fairqueue.Request{Cost: slotCost}))
+	return func() { slots[fairqueue.Normal].Release(slotCost) }
+}
+
+func waitForUsage(t *testing.T, slots *fairqueue.Semaphore, expectedCost int64, expectedWaiterCount int) {
+	t.Helper()
+	waitUntil(t, func() bool {
+		heldCost, waiterCount := slots.GetUsage()
+		return heldCost == expectedCost && waiterCount == expectedWaiterCount
 	})
+}
+
+func TestLaterPageTakesATurnFromAStreamAndFirstPageWaitsForItsEnd(t *testing.T) {
+	f, _ := newListFixture(t, fixtureOptions{MaxListCount: 1})
+	revision, _ := f.Store.GetRevisions()
+	firstPage, laterPage := newListRequest(), newListRequest()
+	firstPage.Limit, laterPage.Limit, laterPage.Revision = 20, 20, int64(revision)
+
+	var streamWriteCount, countAtFirstPage, countAtLaterPage atomic.Int64
+	stream, pagesQueued := f.newStream(), make(chan struct{})
+	stream.afterWrite = func(writeCount int) {
+		streamWriteCount.Store(int64(writeCount))
+		<-pagesQueued
+	}
+	waitForStream := f.startRead(stream, newListRequest(), true)
+	waitUntil(t, func() bool { return streamWriteCount.Load() > 0 })
+	startPage := func(request *pb.RangeRequest, observedCount *atomic.Int64) func() (*pb.RangeResponse, error) {
+		pageStream := f.newStream()
+		pageStream.afterWrite = func(int) { observedCount.CompareAndSwap(0, streamWriteCount.Load()) }
+		return f.startRead(pageStream, request, false)
+	}
+	waitForFirstPage, waitForLaterPage := startPage(firstPage, &countAtFirstPage), startPage(laterPage, &countAtLaterPage)
+	waitForUsage(t, f.scanner.longLists[fairqueue.Normal], slotCost, 2)
+	close(pagesQueued)
+	for _, waitForResult := range []func() (*pb.RangeResponse, error){waitForStream, waitForFirstPage, waitForLaterPage} {
+		_, err := waitForResult()
+		require.NoError(t, err)
+	}
+	require.Less(t, countAtLaterPage.Load(), streamWriteCount.Load()/4)
+	require.Equal(t, streamWriteCount.Load(), countAtFirstPage.Load())
+}
+
+func TestShortListQueuesAgainAfterAWaitForItsClient(t *testing.T) {
+	t.Parallel()
+	f, _ := newListFixture(t, fixtureOptions{MaxListCount: 1})
+	stream := f.newBlockedStream()
+	waitForResult := f.startRead(stream, &pb.RangeRequest{Key: formatKey(0), RangeEnd: formatKey(30)}, true)
+	<-stream.blocked
+	releaseSlot := occupySlot(t, f.scanner.shortLists)
+	stream.resumeReading()
+	waitForUsage(t, f.scanner.shortLists[fairqueue.Normal], slotCost, 1)
+	releaseSlot()
+	_, err := waitForResult()
+	require.NoError(t, err)
+}
+
+func TestListWaitsForNoSlotOfAnotherPriority(t *testing.T) {
+	f, _ := newListFixture(t, fixtureOptions{MaxListCount: 1})
+	defer occupySlot(t, f.scanner.longLists)()
+	for _, priority := range []fairqueue.Priority{fairqueue.Low, fairqueue.High} {
+		stream := f.newStream()
+		stream.ctx = fairqueue.AttachTenant(stream.ctx, fairqueue.Tenant{Name: "tenant", Priority: priority})
+		_, err := f.readAndVerify(stream, newListRequest(), true)
+		require.NoError(t, err)
+	}
 }

@@ -145,11 +145,11 @@ func TestCompressedPageWaitsForASlotWithoutMemory(t *testing.T) {
 	}()
 	require.Eventually(t, f.responsePool.HasWaiters, time.Minute, time.Millisecond)
 	// The page releases its slot after blockedTimeout.
-	require.NoError(t, f.scanner.longLists.acquireSlot(t.Context(), priorityNewList, nil))
+	releaseSlot := occupySlot(t, f.scanner.longLists)
 	reservation.Release()
 	require.Eventually(t, func() bool { return testutil.ToFloat64(f.scanner.metrics.queuedLists) == 1 }, time.Minute, time.Millisecond)
 	heldBytes := f.responsePool.GetUsedBytes()
-	f.scanner.longLists.releaseSlot()
+	releaseSlot()
 	require.NoError(t, <-result)
 	require.Zero(t, heldBytes)
 }

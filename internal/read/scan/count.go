@@ -7,8 +7,7 @@ import (
 	"slices"
 	"sync"
 
-	"golang.org/x/sync/semaphore"
-
+	"levee.example/levee/internal/resource/fairqueue"
 	"levee.example/levee/internal/storage/mvcc"
 )
 
@@ -43,7 +42,7 @@ func sumKeyCounts(keyCounts []int32) (total int64) {
 
 // countCache holds the most recently used tables.
 type countCache struct {
-	buildSlots *semaphore.Weighted
+	buildSlots *fairqueue.Semaphore
 
 	// mutex protects the fields below.
 	mutex                 sync.Mutex
@@ -55,7 +54,7 @@ type countCache struct {
 }
 
 func newCountCache() *countCache {
-	return &countCache{buildSlots: semaphore.NewWeighted(maxBuildCount), builds: map[string]chan struct{}{}}
+	return &countCache{buildSlots: fairqueue.NewSemaphore(maxBuildCount), builds: map[string]chan struct{}{}}
 }
 
 // setLimit evicts what exceeds limitBytes, and returns the size of the rest.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sort"
 
+	"levee.example/levee/internal/resource/fairqueue"
 	"levee.example/levee/internal/storage/mvcc"
 )
 
@@ -69,7 +70,7 @@ func (b *countTableBuilder) mergeIntervals() {
 // covers part of keyRange, the new one extends it, and only the other keys are walked.
 func (r *reader) buildCountTable(keyRange mvcc.KeyRange, revision mvcc.Revision) (*countTable, error) {
 	counts := r.scanner.counts
-	if err := counts.buildSlots.Acquire(r.ctx, 1); err != nil {
+	if err := counts.buildSlots.Acquire(r.ctx, fairqueue.Request{Client: r.client, Cost: 1}); err != nil {
 		return nil, err
 	}
 	defer counts.buildSlots.Release(1)

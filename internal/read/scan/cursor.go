@@ -8,6 +8,7 @@ import (
 
 	"levee.example/levee/internal/base/compress"
 	"levee.example/levee/internal/resource/budget"
+	"levee.example/levee/internal/resource/fairqueue"
 	"levee.example/levee/internal/storage/mvcc"
 )
 
@@ -77,6 +78,7 @@ type listPosition struct {
 	// isLong means that the loads of the list may be deferred for other lists of its generation, and theirs for it.
 	isLong     bool
 	generation int64
+	priority   fairqueue.Priority
 }
 
 func (c *cache) openCursor(ctx context.Context, client budget.ClientID, selected *selection) *cursor {
@@ -86,8 +88,8 @@ func (c *cache) openCursor(ctx context.Context, client budget.ClientID, selected
 		unsentCount: selected.candidateCount, sharerCount: 1, hasLargePages: selected.sizeBytes > c.scanner.longListBytes/2,
 		position: listPosition{
 			point: selected.point, remaining: mvcc.KeyRange{End: selected.keyRange.End},
-			generation: noGeneration,
-			isLong:     !selected.isMeasured || selected.estimateRangeBytes() > c.scanner.longListBytes,
+			generation: noGeneration, priority: fairqueue.GetTenant(ctx).Priority,
+			isLong: !selected.isMeasured || selected.estimateRangeBytes() > c.scanner.longListBytes,
 		},
 	}
 	c.mutex.Lock()

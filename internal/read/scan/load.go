@@ -2,6 +2,7 @@ package scan
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"slices"
 	"time"
@@ -32,9 +33,9 @@ type load struct {
 }
 
 // runLoad takes the turn of client, so that all loads together do not count as one client in the scheduler's queue.
-func (c *cache) runLoad(target *slot, class admission.Class, client budget.ClientID) {
+func (c *cache) runLoad(ctx context.Context, target *slot, class admission.Class, client budget.ClientID) {
 	var loaded *block
-	err := c.scanner.scheduler.RunStep(c.loadContext, class, client, func() (err error) {
+	err := c.scanner.scheduler.RunStep(ctx, class, client, func() (err error) {
 		startTime := time.Now()
 		loaded, err = c.loadBlock(target, true)
 		if errors.Is(err, errTooManyVersions) || errors.Is(err, errValueNotCacheable) || errors.Is(err, mvcc.ErrCompacted) {

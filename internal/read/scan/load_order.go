@@ -1,12 +1,15 @@
 package scan
 
 import (
+	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"levee.example/levee/internal/read/scan/sharing"
 	"levee.example/levee/internal/resource/admission"
 	"levee.example/levee/internal/resource/budget"
+	"levee.example/levee/internal/resource/fairqueue"
 )
 
 // Loads start in the order of their deadlines, which followers postpone. A load starts before its
@@ -18,6 +21,8 @@ const (
 	maxLoadDelay = 5 * time.Second
 	// minRunningLoadCount loads keep a limiting disk or CPU busy. More early ones would queue ahead of those that are due.
 	minRunningLoadCount = 2
+	// loadsPerPriority later loads may overtake one whose priority is one step lower.
+	loadsPerPriority = 1024
 )
 
 // queueLoadLocked gives target a load whose first requester is requester.
@@ -33,10 +38,11 @@ func (c *cache) countPeersLocked(target *slot, now time.Time) {
 	target.load.peerCount, target.load.countTime = c.countListsLocked(target, target.load.getGeneration()), now
 }
 
-// countListsLocked counts the lists of generation, or of anyGeneration, that have target ahead of them.
+// countListsLocked counts the lists of generation and of the priority of its load, or all for anyGeneration, that have target ahead of them.
 func (c *cache) countListsLocked(target *slot, generation int64) (listCount int) {
+	priority := target.load.getPriority()
 	for list := range c.visitPositionsLocked {
-		if (generation == anyGeneration || generation == list.generation) && !list.isUncertain && target.isAheadOf(list.remaining) {
+		if (generation == anyGeneration || generation == list.generation && priority == list.priority) && !list.isUncertain && target.isAheadOf(list.remaining) {
 			listCount++
 		}
 	}
@@ -44,6 +50,13 @@ func (c *cache) countListsLocked(target *slot, generation int64) (listCount int)
 }
 
 func (l *load) getGeneration() int64 { return l.requesters[0].position.generation }
+
+// findTopRequester returns the first requester of the highest priority.
+func (l *load) findTopRequester() *cursor {
+	return slices.MaxFunc(l.requesters, func(a, b *cursor) int { return cmp.Compare(a.position.priority, b.position.priority) })
+}
+
+func (l *load) getPriority() fairqueue.Priority { return l.findTopRequester().position.priority }
 
 func (l *load) getGroup() sharing.Group {
 	return sharing.Group{SharerCount: len(l.requesters), FollowerCount: max(l.peerCount-len(l.requesters), 0)}
@@ -79,9 +92,10 @@ func (c *cache) startLoadsLocked() {
 		c.queuedLoadCount--
 		c.runningLoadCount++
 		c.startedLoadCount++
-		requester := earliest.load.requesters[0]
+		requester := earliest.load.findTopRequester()
+		ctx := fairqueue.AttachTenant(c.loadContext, fairqueue.GetTenant(requester.ctx))
 		class, client := getListClass(requester.position.isLong), requester.client
-		c.loads.Go(func() { c.runLoad(earliest, class, client) })
+		c.loads.Go(func() { c.runLoad(ctx, earliest, class, client) })
 	}
 }
 
@@ -101,13 +115,6 @@ func (c *cache) canLoadMoreLocked() bool {
 		(c.runningLoadCount < minRunningLoadCount || !scheduler.IsLimiting(admission.CPU) && !scheduler.IsLimiting(admission.Disk))
 }
 
-// hasSpareCapacity reports whether one more list would delay no other.
-func (c *cache) hasSpareCapacity() bool {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return len(c.throttledCounts) == 0 && c.canLoadMoreLocked()
-}
-
 // findEarliestLoadLocked returns the slot of the queued load with the earliest deadline, or nil.
 // It skips the slots that a running load may absorb.
 func (c *cache) findEarliestLoadLocked() (earliest *slot, earliestDeadline int64) {
@@ -123,7 +130,8 @@ func (c *cache) findEarliestLoadLocked() (earliest *slot, earliestDeadline int64
 		if pending.getGroup().FollowerCount > 0 && now.Sub(pending.countTime) >= recountInterval {
 			c.countPeersLocked(candidate, now)
 		}
-		if deadline := pending.computeDeadline(now); earliest == nil || deadline < earliestDeadline {
+		deadline := pending.computeDeadline(now) - int64(pending.getPriority())*loadsPerPriority
+		if earliest == nil || deadline < earliestDeadline {
 			earliest, earliestDeadline = candidate, deadline
 		}
 	}

@@ -58,8 +58,8 @@ func TestYoungerThrottledListsDeferNoLoad(t *testing.T) {
 
 func TestShortListWaitsForNoLongOrBlockedList(t *testing.T) {
 	f, _ := newListFixture(t, fixtureOptions{MaxListCount: 1})
-	require.NoError(t, f.scanner.longLists.acquireSlot(t.Context(), priorityNewList, nil))
-	defer f.scanner.longLists.releaseSlot()
+	releaseSlot := occupySlot(t, f.scanner.longLists)
+	defer releaseSlot()
 	request, blockedStream := &pb.RangeRequest{Key: formatKey(0), RangeEnd: formatKey(30)}, f.newBlockedStream()
 	waitForResult := f.startRead(blockedStream, request, true)
 	<-blockedStream.blocked

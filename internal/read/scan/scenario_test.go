@@ -15,6 +15,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"levee.example/levee/internal/resource/admission"
+	"levee.example/levee/internal/resource/fairqueue"
 	"levee.example/levee/internal/storage/mvcc"
 )
 
@@ -205,15 +206,14 @@ func TestCountTableIsBuiltOnlyWithSlot(t *testing.T) {
 	request := newListRequest()
 	request.CountOnly = true
 	slots := f.scanner.counts.buildSlots
-	require.True(t, slots.TryAcquire(maxBuildCount))
+	require.NoError(t, slots.Acquire(t.Context(), fairqueue.Request{Cost: maxBuildCount}))
 	waitForResult := f.startRead(f.newStream(), request, false)
-	// TryAcquire fails, whatever the size, while there is a waiter.
-	waitUntil(t, func() bool { return !slots.TryAcquire(0) })
+	waitForUsage(t, slots, maxBuildCount, 1)
 	require.Zero(t, testutil.ToFloat64(f.scanner.metrics.countTablesBuilt))
 	slots.Release(maxBuildCount)
 	_, err := waitForResult()
 	require.NoError(t, err)
-	require.True(t, slots.TryAcquire(maxBuildCount))
+	waitForUsage(t, slots, 0, 0)
 }
 
 func TestWalkOverDeletedKeysIsBulkWork(t *testing.T) {
@@ -234,12 +234,12 @@ func TestWalkOverDeletedKeysIsBulkWork(t *testing.T) {
 
 func TestRevisionIsChosenAfterAdmission(t *testing.T) {
 	f, random := newListFixture(t, fixtureOptions{MaxListCount: 1})
-	require.NoError(t, f.scanner.longLists.acquireSlot(t.Context(), priorityNewList, nil))
+	releaseSlot := occupySlot(t, f.scanner.longLists)
 	waitForResult := f.startRead(f.newStream(), newListRequest(), true)
 	waitUntil(t, func() bool { return testutil.ToFloat64(f.scanner.metrics.queuedLists) == 1 })
 	currentRevision := f.putKeys(random, 0, 1, 10)
 	f.Compact(currentRevision)
-	f.scanner.longLists.releaseSlot()
+	releaseSlot()
 	response, err := waitForResult()
 	require.NoError(t, err)
 	require.EqualValues(t, currentRevision, response.Header.Revision)
@@ -247,8 +247,8 @@ func TestRevisionIsChosenAfterAdmission(t *testing.T) {
 
 func TestSmallReadsDoNotWaitForLists(t *testing.T) {
 	f, _ := newListFixture(t, fixtureOptions{MaxListCount: 1, Scheduler: busyScheduler{admission.NewScheduler(1)}})
-	require.NoError(t, f.scanner.longLists.acquireSlot(t.Context(), priorityNewList, nil))
-	defer f.scanner.longLists.releaseSlot()
+	releaseSlot := occupySlot(t, f.scanner.longLists)
+	defer releaseSlot()
 	for _, request := range []*pb.RangeRequest{
 		{Key: formatKey(7)},
 		{Key: formatKey(7), RangeEnd: formatKey(9), SortTarget: pb.RangeRequest_MOD},
@@ -435,29 +435,6 @@ func TestListContinuesAcrossSnapshotInstallation(t *testing.T) {
 	response, err := f.readAndVerify(stream, newListRequest(), true)
 	require.NoError(t, err)
 	require.Len(t, response.Kvs, listKeyCount)
-}
-
-func TestOnlyTheFirstPageWaitsForAdmission(t *testing.T) {
-	f, _ := newListFixture(t, fixtureOptions{MaxListCount: 1})
-	revision, _ := f.Store.GetRevisions()
-	firstPage, laterPage := newListRequest(), newListRequest()
-	firstPage.Limit, laterPage.Limit, laterPage.Revision = 20, 20, int64(revision)
-	require.NoError(t, f.scanner.longLists.acquireSlot(t.Context(), priorityNewList, nil))
-	waitForFirstPage := f.startRead(f.newStream(), firstPage, false)
-	waitUntil(t, func() bool { return testutil.ToFloat64(f.scanner.metrics.queuedLists) == 1 })
-
-	// The later page is sent without a free slot, and the slot that is freed meanwhile covers it.
-	stream := f.newStream()
-	stream.afterWrite = func(writeCount int) {
-		if writeCount == 1 {
-			f.scanner.longLists.releaseSlot()
-			require.Equal(t, 1, f.scanner.longLists.queues[priorityNewList].GetLength())
-		}
-	}
-	_, err := f.readAndVerify(stream, laterPage, false)
-	require.NoError(t, err)
-	_, err = waitForFirstPage()
-	require.NoError(t, err)
 }
 
 func TestShrunkCacheEvictsAndStillServes(t *testing.T) {

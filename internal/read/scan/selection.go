@@ -142,12 +142,12 @@ func (r *Response) measureSorted(s *selection) error {
 	if s.pairCount <= s.limit {
 		return nil
 	}
-	if !s.hasVersions && r.heldSlots == nil {
+	if !s.hasVersions && r.heldCost == 0 {
 		// Thousands of sorts that advance together would all end late.
-		defer func(wasLong bool) {
+		defer func(previous admissionState) {
 			r.releaseSlot()
-			r.isLong = wasLong
-		}(r.isLong)
+			r.admissionState = previous
+		}(r.admissionState)
 		if err := r.admitResponse(s, s.sizeBytes); err != nil {
 			return err
 		}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"levee.example/levee/internal/resource/budget"
+	"levee.example/levee/internal/resource/fairqueue"
 )
 
 const (
@@ -13,6 +14,8 @@ const (
 	readWeight           = 8
 	replicationWeight    = 32
 	minMaintenanceWeight = 1
+	// highPriorityWeight replaces readWeight for the requests of a tenant with a high priority.
+	highPriorityWeight = 64
 	// minTimerDelay lets one wakeup grant several requests.
 	minTimerDelay = time.Millisecond
 	// maxLagSeconds is the virtual time that a flow keeps while it has no request. Without
@@ -22,33 +25,33 @@ const (
 
 // waitForGrant returns once the flow's turn has come, and the request has a worker and tokens.
 func (s *Scheduler) waitForGrant(ctx context.Context, waiting *flow, client budget.ClientID, unitCount int) (chargedCost cost, err error) {
+	tenant := fairqueue.GetTenant(ctx)
 	s.mutex.Lock()
 	now := time.Now()
 	if s.canStartLocked(waiting, now) {
 		defer s.mutex.Unlock()
-		return s.startRequestLocked(waiting, unitCount, now), nil
+		return s.startRequestLocked(waiting, tenant.Priority, int64(unitCount), now), nil
 	}
-	added := waiting.addRequest(client, unitCount)
+	added := waiting.requests.PushRequest(tenant, fairqueue.Request{Client: client, Cost: int64(unitCount)}, grant{done: make(chan struct{})})
 	s.dispatchLocked(now)
 	s.mutex.Unlock()
 	select {
-	case <-added.granted:
-		return added.chargedCost, nil
+	case <-added.Value.done:
+		return added.Value.chargedCost, nil
 	case <-ctx.Done():
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if added.queue == nil {
-		return added.chargedCost, nil
+	if !waiting.requests.CancelEntry(added) {
+		return added.Value.chargedCost, nil
 	}
-	waiting.removeRequest(added)
 	return cost{}, ctx.Err()
 }
 
 // canStartLocked reports whether a worker and tokens remain for a new request after the earlier ones.
 func (s *Scheduler) canStartLocked(candidate *flow, now time.Time) bool {
 	s.dispatchLocked(now)
-	return candidate.requestCount == 0 && candidate.freeWorkerCount != 0 && s.getTokenWaitLocked(candidate, now) == 0
+	return candidate.requests.GetLength() == 0 && candidate.freeWorkerCount != 0 && s.getTokenWaitLocked(candidate, now) == 0
 }
 
 // dispatchLocked grants all requests that can start, and sets the timer for the next one.
@@ -58,7 +61,7 @@ func (s *Scheduler) dispatchLocked(now time.Time) {
 		var next *flow
 		shortestWait := time.Duration(math.MaxInt64)
 		for _, candidate := range s.flows {
-			if candidate.requestCount == 0 || candidate.freeWorkerCount == 0 {
+			if candidate.requests.GetLength() == 0 || candidate.freeWorkerCount == 0 {
 				continue
 			}
 			if tokenWait := s.getTokenWaitLocked(candidate, now); tokenWait > 0 {
@@ -73,9 +76,9 @@ func (s *Scheduler) dispatchLocked(now time.Time) {
 			}
 			return
 		}
-		granted := next.popRequest()
-		granted.chargedCost = s.startRequestLocked(next, granted.unitCount, now)
-		close(granted.granted)
+		granted := next.requests.PopEntry()
+		granted.Value.chargedCost = s.startRequestLocked(next, granted.Tenant.Priority, granted.Cost, now)
+		close(granted.Value.done)
 	}
 }
 
@@ -114,7 +117,7 @@ func (s *Scheduler) handleTimer() {
 	s.dispatchLocked(time.Now())
 }
 
-func (s *Scheduler) startRequestLocked(started *flow, unitCount int, now time.Time) (chargedCost cost) {
+func (s *Scheduler) startRequestLocked(started *flow, priority fairqueue.Priority, unitCount int64, now time.Time) (chargedCost cost) {
 	for resource, tokens := range started.expectedCost {
 		chargedCost[resource] = tokens * float64(unitCount)
 	}
@@ -126,25 +129,27 @@ func (s *Scheduler) startRequestLocked(started *flow, unitCount int, now time.Ti
 	}
 	started.virtualTime = max(started.virtualTime, s.virtualTime-maxLagSeconds)
 	s.virtualTime = max(s.virtualTime, started.virtualTime)
-	s.chargeLocked(started, chargedCost)
+	s.chargeLocked(started, priority, chargedCost)
 	return chargedCost
 }
 
 // chargeLocked advances the flow by its use of the resource that it occupies for longest.
-func (s *Scheduler) chargeLocked(charged *flow, used cost) {
+func (s *Scheduler) chargeLocked(charged *flow, priority fairqueue.Priority, used cost) {
 	var occupiedSeconds float64
 	for resource, tokens := range used {
 		occupiedSeconds = max(occupiedSeconds, s.buckets[resource].takeTokens(tokens))
 	}
-	charged.virtualTime += occupiedSeconds / s.getWeightLocked(charged.class)
+	charged.virtualTime += occupiedSeconds / s.getWeightLocked(charged.class, priority)
 }
 
-func (s *Scheduler) getWeightLocked(class Class) float64 {
-	switch class {
-	case Replication:
+func (s *Scheduler) getWeightLocked(class Class, priority fairqueue.Priority) float64 {
+	switch {
+	case class == Replication:
 		return replicationWeight
-	case Maintenance:
+	case class == Maintenance:
 		return minMaintenanceWeight * math.Pow(replicationWeight/minMaintenanceWeight, min(s.maintenanceBacklog, 1))
+	case priority == fairqueue.High:
+		return highPriorityWeight
 	default:
 		return readWeight
 	}

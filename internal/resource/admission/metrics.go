@@ -29,7 +29,7 @@ func (s *Scheduler) RegisterMetrics(registerer prometheus.Registerer) {
 	for class := range classCount {
 		for kind, waiting := range map[string]*flow{"step": s.stepFlows[class], "send": s.sendFlows[class]} {
 			addGauge("waiters", "Requests that wait for a worker or for tokens.", prometheus.Labels{"class": class.String(), "kind": kind},
-				func() float64 { return float64(waiting.requestCount) })
+				func() float64 { return float64(waiting.requests.GetLength()) })
 		}
 	}
 	addGauge("maintenance_backlog", "Backlog of the store's background work. From 1 on, that work no longer yields.", nil, func() float64 { return s.maintenanceBacklog })

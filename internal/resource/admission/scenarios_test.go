@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"levee.example/levee/internal/resource/fairqueue"
 )
 
 const gigabit = 125e6
@@ -64,6 +66,23 @@ func TestDelayThatBulkWorkDoesNotCauseIsTolerated(t *testing.T) {
 func TestSlowClientsAreNotSlowedFurther(t *testing.T) {
 	result := simulateScenario(t, scenario{coreCount: 8, linkBytesPerSecond: 10 * gigabit, diskBytesPerSecond: 100e6, clientBytesPerSecond: 2e6, listCount: 200})
 	require.Greater(t, result.sentBytesPerSecond, 0.95*200*2e6)
+}
+
+func TestHighPriorityListOvertakesAStormAndLowPriorityListProgresses(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := startMembers(t, scenario{coreCount: 2, foregroundCores: 1, listCount: 300, chunksPerLoad: 60})[0]
+		m.startLists(t)
+		time.Sleep(settlingTime)
+		measureList := func(priority fairqueue.Priority) time.Duration {
+			ctx, startTime := fairqueue.AttachTenant(t.Context(), fairqueue.Tenant{Name: "tenant", Priority: priority}), time.Now()
+			for range 60 << 20 / chunkBytes {
+				require.NoError(t, m.scheduler.WaitToSend(ctx, List, 1, chunkBytes))
+			}
+			return time.Since(startTime)
+		}
+		require.Less(t, measureList(fairqueue.High), 500*time.Millisecond)
+		require.Less(t, measureList(fairqueue.Low), 5*time.Second)
+	})
 }
 
 func TestMaintenanceYieldsToListsUntilItsBacklogGrows(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"levee.example/levee/internal/resource/budget"
+	"levee.example/levee/internal/resource/fairqueue"
 )
 
 const (
@@ -15,12 +16,12 @@ const (
 )
 
 // Scheduler admits the bulk work of one member. It is safe for concurrent use.
-// It limits nothing but the number of workers unless AdjustRates runs.
+// It limits nothing but the number of workers unless AdjustRates runs. A request waits as the tenant of its context.
 type Scheduler struct {
 	machine     machine
 	workerCount int
 	// A ShortRangeRead holds one of rangeReadWorkers while it waits for, and holds, one of pointReadWorkers.
-	pointReadWorkers, rangeReadWorkers workerSlots
+	pointReadWorkers, rangeReadWorkers *fairqueue.Semaphore
 	linkProbeRequests                  chan struct{}
 
 	// mutex protects the fields below, and the flows.
@@ -42,17 +43,17 @@ type Scheduler struct {
 func NewScheduler(workerCount int) *Scheduler { return newScheduler(workerCount, &realMachine{}) }
 
 func newScheduler(workerCount int, machine machine) *Scheduler {
-	pointReadWorkerCount := budget.GetPointReadWorkerCount(workerCount)
+	pointReadWorkerCount := int64(budget.GetPointReadWorkerCount(workerCount))
 	s := &Scheduler{
 		machine: machine, workerCount: workerCount,
-		pointReadWorkers: make(workerSlots, pointReadWorkerCount), rangeReadWorkers: make(workerSlots, pointReadWorkerCount*2/3),
+		pointReadWorkers: fairqueue.NewSemaphore(pointReadWorkerCount), rangeReadWorkers: fairqueue.NewSemaphore(pointReadWorkerCount * 2 / 3),
 		linkProbeRequests: make(chan struct{}),
 	}
 	for resource := range s.buckets {
 		s.buckets[resource] = bucket{controller: newController(delayTargets[resource], 0), startTime: time.Now()}
 	}
 	addFlow := func(class Class, freeWorkerCount int, expectedCost cost) *flow {
-		added := &flow{class: class, freeWorkerCount: freeWorkerCount, expectedCost: expectedCost, queues: map[budget.ClientID]*clientQueue{}}
+		added := &flow{class: class, freeWorkerCount: freeWorkerCount, expectedCost: expectedCost, requests: fairqueue.NewQueue[grant]()}
 		s.flows = append(s.flows, added)
 		return added
 	}
@@ -72,10 +73,10 @@ func (s *Scheduler) GetWorkerCount() int { return s.workerCount }
 // the disk bytes of that goroutine. A step is short, does not call the Scheduler, and never waits for a client.
 func (s *Scheduler) RunStep(ctx context.Context, class Class, client budget.ClientID, step func() error) (err error) {
 	if class == PointRead {
-		return s.pointReadWorkers.runStep(ctx, step)
+		return runOnWorker(ctx, s.pointReadWorkers, client, step)
 	}
 	if class == ShortRangeRead {
-		return s.rangeReadWorkers.runStep(ctx, func() error { return s.pointReadWorkers.runStep(ctx, step) })
+		return runOnWorker(ctx, s.rangeReadWorkers, client, func() error { return runOnWorker(ctx, s.pointReadWorkers, client, step) })
 	}
 	running := s.stepFlows[class]
 	chargedCost, err := s.waitForGrant(ctx, running, client, 1)
@@ -93,27 +94,17 @@ func (s *Scheduler) RunStep(ctx context.Context, class Class, client budget.Clie
 		// Work that finds its data in memory does not wait for the disk.
 		running.expectedCost[resource] = min((running.expectedCost[resource]+tokens)/2, 2*tokens)
 	}
-	s.chargeLocked(running, correction)
+	s.chargeLocked(running, fairqueue.GetTenant(ctx).Priority, correction)
 	running.freeWorkerCount++
 	s.dispatchLocked(now)
 	return err
 }
 
-// workerSlots holds one element for each running step.
-type workerSlots chan struct{}
-
-func (w workerSlots) runStep(ctx context.Context, step func() error) error {
-	select {
-	case w <- struct{}{}:
-	default:
-		// ctx.Done allocates, so it is called only for a wait.
-		select {
-		case w <- struct{}{}:
-		case <-ctx.Done():
-			return ctx.Err()
-		}
+func runOnWorker(ctx context.Context, workers *fairqueue.Semaphore, client budget.ClientID, step func() error) error {
+	if err := workers.Acquire(ctx, fairqueue.Request{Client: client, Cost: 1}); err != nil {
+		return err
 	}
-	defer func() { <-w }()
+	defer workers.Release(1)
 	return step()
 }
 
@@ -131,7 +122,7 @@ func (s *Scheduler) TrySend(class Class, sizeBytes int) bool {
 	now := time.Now()
 	canStart := s.canStartLocked(s.sendFlows[class], now)
 	if canStart {
-		s.startRequestLocked(s.sendFlows[class], sizeBytes, now)
+		s.startRequestLocked(s.sendFlows[class], fairqueue.Normal, int64(sizeBytes), now)
 	}
 	return canStart
 }

@@ -107,7 +107,7 @@ func (s *Server) runAuthorized(caller Caller, request any, run func(context.Cont
 		if err != nil {
 			return err
 		}
-		if err := run(auth.AttachPermit(caller.Context(), permit)); !errors.Is(err, auth.ErrPermitRevoked) {
+		if err := run(auth.AttachPermit(s.attachTenant(caller, permit), permit)); !errors.Is(err, auth.ErrPermitRevoked) {
 			return err
 		}
 	}

@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 
 	"google.golang.org/protobuf/proto"
 
@@ -19,6 +20,8 @@ type guardedStream struct {
 	request any
 	// messageErr means that the current message is not sent. It belongs to the sending goroutine.
 	messageErr error
+	// tenantContext is set with the first permit, if the caller has a tenant.
+	tenantContext atomic.Pointer[context.Context]
 
 	// mutex protects the fields below.
 	mutex     sync.Mutex
@@ -54,7 +57,17 @@ func (g *guardedStream) addPermit(permit auth.Permit) {
 	defer g.mutex.Unlock()
 	if !g.hasPermit {
 		g.hasPermit, g.permit = true, permit
+		if ctx := g.session.server.attachTenant(g.Stream, permit); ctx != g.Stream.Context() {
+			g.tenantContext.Store(new(ctx))
+		}
 	}
+}
+
+func (g *guardedStream) Context() context.Context {
+	if ctx := g.tenantContext.Load(); ctx != nil {
+		return *ctx
+	}
+	return g.Stream.Context()
 }
 
 // checkPermit is safe for concurrent use. It does not block if g.request is nil.

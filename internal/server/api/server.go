@@ -18,6 +18,7 @@ import (
 	"levee.example/levee/internal/replication/consensus"
 	"levee.example/levee/internal/resource/admission"
 	"levee.example/levee/internal/resource/budget"
+	"levee.example/levee/internal/resource/fairqueue"
 	"levee.example/levee/internal/storage/mvcc"
 	"levee.example/levee/internal/transfer/snapshot"
 	"levee.example/levee/internal/write/execute"
@@ -43,6 +44,8 @@ type Options struct {
 	Executor  *execute.Executor
 	Leases    *lease.Manager
 	Scheduler *admission.Scheduler
+	// Tenants gives each caller its priority and weight. If it is nil, all callers are one tenant.
+	Tenants fairqueue.Tenants
 
 	GetDiskUsage func() DiskUsage
 

@@ -12,12 +12,12 @@ import (
 	"log/slog"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"golang.org/x/sync/semaphore"
 
 	"levee.example/levee/internal/auth"
 	"levee.example/levee/internal/replication/consensus"
 	"levee.example/levee/internal/resource/admission"
 	"levee.example/levee/internal/resource/budget"
+	"levee.example/levee/internal/resource/fairqueue"
 	"levee.example/levee/internal/storage/mvcc"
 	"levee.example/levee/internal/write/apply"
 )
@@ -65,9 +65,9 @@ type Executor struct {
 	getSmallestBudgetBytes func() int64
 	maxKeyBytes            int
 	scheduler              *admission.Scheduler
-	largeCompareSlots      *semaphore.Weighted
+	largeCompareSlots      *fairqueue.Semaphore
 	// These two hold the estimated cost of the unapplied Txns; see proposeTxn.
-	unappliedCost, largeTxnSlot *semaphore.Weighted
+	unappliedCost, largeTxnSlot *fairqueue.Semaphore
 	rangeTxns                   *rangeTxnLimit
 }
 
@@ -84,10 +84,10 @@ func NewExecutor(options Options) *Executor {
 		getSmallestBudgetBytes: options.GetSmallestBudgetBytes,
 		maxKeyBytes:            cmp.Or(options.MaxKeyBytes, DefaultMaxKeyBytes),
 		scheduler:              cmp.Or(options.Scheduler, admission.NewScheduler(1)),
-		largeCompareSlots:      semaphore.NewWeighted(largeCompareSlotCount),
-		largeTxnSlot:           semaphore.NewWeighted(apply.MaxEstimatedCostBytes),
+		largeCompareSlots:      fairqueue.NewSemaphore(largeCompareSlotCount),
+		largeTxnSlot:           fairqueue.NewSemaphore(apply.MaxEstimatedCostBytes),
 		rangeTxns:              newRangeTxnLimit(),
-		unappliedCost:          semaphore.NewWeighted(maxUnappliedCostBytes),
+		unappliedCost:          fairqueue.NewSemaphore(maxUnappliedCostBytes),
 	}
 }
 

@@ -1,12 +1,19 @@
 package execute
 
+import (
+	"context"
+
+	"levee.example/levee/internal/resource/fairqueue"
+)
+
 const (
 	MaxSmallValueBytes    = maxSmallValueBytes
 	MaxUnappliedCostBytes = maxUnappliedCostBytes
 )
 
 func (e *Executor) TryAcquireAllCompareSlots() bool {
-	return e.largeCompareSlots.TryAcquire(largeCompareSlotCount)
+	heldCount, _ := e.largeCompareSlots.GetUsage()
+	return heldCount == 0 && e.largeCompareSlots.Acquire(context.Background(), fairqueue.Request{Cost: largeCompareSlotCount}) == nil
 }
 
 func (e *Executor) HasRangeTxnBacklog() bool {

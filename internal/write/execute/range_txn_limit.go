@@ -5,6 +5,8 @@ import (
 	"sync"
 	"time"
 
+	"levee.example/levee/internal/resource/budget"
+	"levee.example/levee/internal/resource/fairqueue"
 	"levee.example/levee/internal/write/apply"
 )
 
@@ -18,23 +20,22 @@ const (
 // rangeTxnLimit admits the Txns with a range and a low estimate, which lacks the keys of unapplied Puts.
 // It limits their number only during a backlog, because it would otherwise limit them for each commit.
 type rangeTxnLimit struct {
-	slots chan struct{}
+	slots *fairqueue.Semaphore
 
 	mutex        sync.Mutex
 	overdueCount int
-	// backlogEnded is closed while overdueCount is zero.
-	backlogEnded chan struct{}
+	// backlog is valid while overdueCount is positive, and ends when that returns to zero.
+	backlog    context.Context
+	endBacklog context.CancelFunc
 }
 
 func newRangeTxnLimit() *rangeTxnLimit {
-	limit := &rangeTxnLimit{slots: make(chan struct{}, backlogSlotCount), backlogEnded: make(chan struct{})}
-	close(limit.backlogEnded)
-	return limit
+	return &rangeTxnLimit{slots: fairqueue.NewSemaphore(backlogSlotCount)}
 }
 
 // admitTxn waits for up to txnQueueTimeout. The caller calls release when its Txn is applied, or has failed.
-func (l *rangeTxnLimit) admitTxn(ctx context.Context) (release func(), err error) {
-	hasSlot, err := l.waitForSlot(ctx)
+func (l *rangeTxnLimit) admitTxn(ctx context.Context, client budget.ClientID) (release func(), err error) {
+	hasSlot, err := l.waitForSlot(ctx, client)
 	if err != nil {
 		return nil, err
 	}
@@ -46,38 +47,36 @@ func (l *rangeTxnLimit) admitTxn(ctx context.Context) (release func(), err error
 			l.addOverdueTxns(-1)
 		}
 		if hasSlot {
-			<-l.slots
+			l.slots.Release(1)
 		}
 	}, nil
 }
 
 // waitForSlot returns without one if there is no backlog.
-func (l *rangeTxnLimit) waitForSlot(ctx context.Context) (hasSlot bool, err error) {
+func (l *rangeTxnLimit) waitForSlot(ctx context.Context, client budget.ClientID) (hasSlot bool, err error) {
 	l.mutex.Lock()
-	backlogEnded, hasBacklog := l.backlogEnded, l.overdueCount > 0
+	backlog, hasBacklog := l.backlog, l.overdueCount > 0
 	l.mutex.Unlock()
 	if !hasBacklog {
 		return false, nil
 	}
-	select {
-	case l.slots <- struct{}{}:
-		return true, nil
-	case <-backlogEnded:
-		return false, nil
-	case <-ctx.Done():
+	queueContext, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(backlog, cancel)()
+	err = acquireApplyCapacity(queueContext, l.slots, fairqueue.Request{Client: client, Cost: 1})
+	if err != nil && backlog.Err() != nil {
 		return false, ctx.Err()
-	case <-time.After(txnQueueTimeout):
-		return false, errTxnQueueTimeout
 	}
+	return err == nil, err
 }
 
 func (l *rangeTxnLimit) addOverdueTxns(count int) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.overdueCount == 0 {
-		l.backlogEnded = make(chan struct{})
+		l.backlog, l.endBacklog = context.WithCancel(context.Background())
 	}
 	if l.overdueCount += count; l.overdueCount == 0 {
-		close(l.backlogEnded)
+		l.endBacklog()
 	}
 }

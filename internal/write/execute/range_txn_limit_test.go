@@ -14,7 +14,7 @@ func TestRangeTxnsAreLimitedOnlyDuringABacklog(t *testing.T) {
 		admitTxns := func(count int) (releaseAll func()) {
 			var releases []func()
 			for range count {
-				release, err := limit.admitTxn(t.Context())
+				release, err := limit.admitTxn(t.Context(), 1)
 				require.NoError(t, err)
 				releases = append(releases, release)
 			}

@@ -5,10 +5,9 @@ import (
 	"context"
 	"errors"
 
-	"golang.org/x/sync/semaphore"
-
 	"levee.example/levee/internal/resource/admission"
 	"levee.example/levee/internal/resource/budget"
+	"levee.example/levee/internal/resource/fairqueue"
 	"levee.example/levee/internal/storage/mvcc"
 	"levee.example/levee/internal/write/apply"
 )
@@ -66,7 +65,7 @@ type revisionView struct {
 	store              *mvcc.Store
 	current, compacted mvcc.Revision
 	// A view takes one of slots at its first large compare, and keeps it until releaseSlot.
-	slots   *semaphore.Weighted
+	slots   *fairqueue.Semaphore
 	hasSlot bool
 }
 
@@ -75,7 +74,7 @@ func (v *revisionView) acquireSlot() error {
 	if v.hasSlot {
 		return v.ctx.Err()
 	}
-	err := v.slots.Acquire(v.ctx, 1)
+	err := v.slots.Acquire(v.ctx, fairqueue.Request{Client: v.client, Cost: 1})
 	v.hasSlot = err == nil
 	return err
 }

@@ -7,12 +7,11 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"levee.example/levee/internal/replication/capacity"
 	"levee.example/levee/internal/replication/consensus"
 	"levee.example/levee/internal/resource/admission"
 	"levee.example/levee/internal/resource/budget"
+	"levee.example/levee/internal/resource/fairqueue"
 	"levee.example/levee/internal/storage/mvcc"
 	"levee.example/levee/internal/write/apply"
 )
@@ -38,7 +37,7 @@ func (e *Executor) proposeTxn(ctx context.Context, client budget.ClientID, comma
 	}
 	admitAndPropose := func(proposalContext context.Context) (*apply.TxnResult, error) {
 		if costBytes < apply.MaxEstimatedCostBytes/2 && slices.ContainsFunc(summary.UnboundedReads, apply.UnboundedRead.IsRange) {
-			release, err := e.rangeTxns.admitTxn(ctx)
+			release, err := e.rangeTxns.admitTxn(ctx, client)
 			if err != nil {
 				return nil, err
 			}
@@ -61,7 +60,7 @@ func (e *Executor) proposeTxn(ctx context.Context, client budget.ClientID, comma
 	if isLarge {
 		capacity = e.largeTxnSlot
 	}
-	if err := acquireApplyCapacity(ctx, capacity, costBytes); err != nil {
+	if err := acquireApplyCapacity(ctx, capacity, fairqueue.Request{Client: client, Cost: costBytes}); err != nil {
 		return nil, err
 	}
 	defer capacity.Release(costBytes)
@@ -101,10 +100,10 @@ func (e *Executor) estimateCostBytes(ctx context.Context, client budget.ClientID
 	return costBytes, err
 }
 
-func acquireApplyCapacity(ctx context.Context, capacity *semaphore.Weighted, costBytes int64) error {
+func acquireApplyCapacity(ctx context.Context, capacity *fairqueue.Semaphore, request fairqueue.Request) error {
 	queueContext, cancel := context.WithTimeout(ctx, txnQueueTimeout)
 	defer cancel()
-	if err := capacity.Acquire(queueContext, costBytes); err == nil || ctx.Err() != nil {
+	if err := capacity.Acquire(queueContext, request); err == nil || ctx.Err() != nil {
 		return err
 	}
 	return errTxnQueueTimeout

@@ -1,8 +1,7 @@
 // Package sharing is the policy by which readers that move through an ordered space share what is
 // loaded for them. It has no locks, clocks or goroutines. journal/list-sharing.md has the measurements.
 //
-// Readers share a load only if they reach it at about the same time. So a reader waits for those
-// behind it, and waiting readers are admitted in the order of their positions.
+// Readers share a load only if they reach it at about the same time. So a reader waits for those behind it.
 package sharing
 
 // loadsPerFollower is the number of other loads that may overtake that of a lone reader for each of its followers.

@@ -7,39 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestQueueSweepsInCircularOrder(t *testing.T) {
-	var queue Queue[string]
-	pushReaders := func(names ...string) {
-		for _, name := range names {
-			queue.PushReader(name, []byte(name[:1]))
-		}
-	}
-	pushReaders("e", "c", "g1", "g2")
-	cancelled := queue.PushReader("cancelled", []byte("d"))
-	require.Equal(t, "c", queue.PopReader())
-	require.True(t, queue.RemoveEntry(cancelled))
-	require.False(t, queue.RemoveEntry(cancelled))
-	pushReaders("b", "f", "a", "g3")
-	for _, expected := range []string{"e", "f", "g1", "g2", "g3", "a", "b"} {
-		require.Equal(t, expected, queue.PopReader())
-	}
-	require.Zero(t, queue.GetLength())
-}
-
-func TestArrivalsAheadOfSweepStarveNoReader(t *testing.T) {
-	const initialCount = 10
-	var queue Queue[bool]
-	for range initialCount {
-		queue.PushReader(false, []byte("b"))
-	}
-	queue.PopReader()
-	queue.PushReader(true, []byte("a"))
-	for popCount := 0; !queue.PopReader(); popCount++ {
-		require.Less(t, popCount, 2*initialCount)
-		queue.PushReader(false, []byte("b"))
-	}
-}
-
 func TestGenerationsDivideListsByAge(t *testing.T) {
 	var assigned Generations
 	now := time.Now()
