@@ -30,6 +30,7 @@ type Connection struct {
 	memory         connectionMemory
 	streams        streamTable
 	receiveWindow  receiveWindow
+	pacer          inputPacer
 	control        controlQueue
 	writer         frameWriter
 	floodLimit     floodLimit

@@ -64,11 +64,12 @@ func (m *monitor) takeSample() {
 	m.progressCount = progressCount
 
 	c.floodLimit.refillAllowance()
+	c.samplePacerLocked(now)
 	hasOutput := m.sampleOutputLocked(now, hasInput)
 	isWaiting := c.shutdown.phase < phaseFlushing && m.applyInputTimeoutsLocked(now, hasInput)
 	hasBuffers := m.releaseUnusedBuffersLocked(hasInput, hasOutput)
 	c.advanceShutdownLocked()
-	if hasOutput || isWaiting || hasBuffers || c.shutdown.phase != phaseOpen {
+	if hasOutput || isWaiting || hasBuffers || c.pacer.isActive || c.shutdown.phase != phaseOpen {
 		m.requestSampleLocked()
 	} else if c.options.KeepaliveInterval > 0 {
 		m.timer.Reset(c.options.KeepaliveInterval - now.Sub(m.inputTime))

@@ -73,6 +73,8 @@ func (r *frameReader) handlePingLocked(frame *http2.PingFrame) error {
 		return c.floodLimit.admitPing(time.Now(), c.options.KeepaliveMinTime)
 	case frame.Data == measurementPing:
 		c.control.addWindowUpdate(0, c.receiveWindow.finishSample(time.Now()))
+	case frame.Data[0] == markerPingTag:
+		c.acknowledgeMarkerLocked(frame.Data)
 	case frame.Data == drainPing:
 		c.sendFinalGoAwayLocked()
 	}

@@ -56,8 +56,12 @@ func (r *frameReader) deliverData(streamID uint32, data []byte, paddingBytes, fr
 		}
 		c.socket.usesLargeBuffer.Store(c.memory.trySetPart(readBufferPart, socketio.LargeBufferBytes))
 	}
-	if stream := c.streams.byID[streamID]; stream != nil {
+	stream := c.streams.byID[streamID]
+	if stream != nil {
 		stream.growBufferLocked(len(data), frameBytes)
 		stream.receiveDataLocked(data, paddingBytes, endsStream)
+	}
+	if stream == nil || !stream.input.hasFixedWindow {
+		c.pacer.recordData(streamID, c.shutdown.lastServedID, len(data))
 	}
 }

@@ -91,12 +91,8 @@ func (r *frameReader) applyHeaders(frame *http2.HeadersFrame, list *headerList) 
 	}
 	c.shutdown.lastServedID = frame.StreamID
 	stream := &Stream{connection: c, id: frame.StreamID, request: list.Request, fixedBytes: StreamBytes + list.memoryBytes}
-	stream.input = streamInput{
-		windowBytes: c.options.StreamWindowBytes, creditBytes: c.options.StreamWindowBytes, expectedBytes: list.contentBytes, hasEnded: frame.StreamEnded(),
-	}
-	if !r.hasAcknowledgement {
-		stream.input.toleranceBytes = defaultWindowBytes - c.options.StreamWindowBytes
-	}
+	stream.input = c.newStreamInputLocked(r.hasAcknowledgement)
+	stream.input.expectedBytes, stream.input.hasEnded = list.contentBytes, frame.StreamEnded()
 	stream.output.windowBytes = c.writer.initialStreamWindowBytes
 	c.streams.addStream(stream)
 	return stream, nil

@@ -1,6 +1,9 @@
 package http2
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 // maxMeasuredWindowBytes is the largest window that measurements can cause. It equals etcd's.
 const maxMeasuredWindowBytes = 16 << 20
@@ -11,19 +14,23 @@ var measurementPing = [8]byte{'w', 'i', 'n', 'd', 'o', 'w'}
 // blocks another. It does bound what a proxy queues for a paused server, so it follows the bandwidth-delay product.
 type receiveWindow struct {
 	sizeBytes int
-	// consumedBytes have arrived since the last update.
+	// extensionBytes are added to sizeBytes during pacing.
+	extensionBytes int
+	// consumedBytes have arrived since the last update. It is negative while the client has credit from an earlier extension.
 	consumedBytes int
 	// pingTime is when the unanswered measurementPing was queued, or zero. sampleBytes have arrived since.
 	pingTime    time.Time
 	sampleBytes int
 	// growthBytesPerSecond is the rate of the sample that last grew the window.
 	growthBytesPerSecond float64
+	// minRoundTrip is zero before the first sample.
+	minRoundTrip time.Duration
 }
 
 // recordData returns the increment of a WINDOW_UPDATE frame that is due, or zero.
 func (w *receiveWindow) recordData(sizeBytes int) (incrementBytes int) {
 	w.sampleBytes += sizeBytes
-	if w.consumedBytes += sizeBytes; w.consumedBytes >= w.sizeBytes/4 {
+	if w.consumedBytes += sizeBytes; w.consumedBytes >= (w.sizeBytes+w.extensionBytes)/4 {
 		incrementBytes, w.consumedBytes = w.consumedBytes, 0
 	}
 	return incrementBytes
@@ -31,7 +38,7 @@ func (w *receiveWindow) recordData(sizeBytes int) (incrementBytes int) {
 
 // tryStartSample reports whether the caller must send measurementPing.
 func (w *receiveWindow) tryStartSample(now time.Time) bool {
-	if !w.pingTime.IsZero() || w.sizeBytes >= maxMeasuredWindowBytes {
+	if !w.pingTime.IsZero() || w.extensionBytes > 0 || w.sizeBytes >= maxMeasuredWindowBytes {
 		return false
 	}
 	w.pingTime, w.sampleBytes = now, 0
@@ -45,7 +52,9 @@ func (w *receiveWindow) finishSample(now time.Time) (incrementBytes int) {
 	if w.pingTime.IsZero() {
 		return 0
 	}
-	bytesPerSecond := float64(w.sampleBytes) / max(now.Sub(w.pingTime), time.Microsecond).Seconds()
+	roundTrip := max(now.Sub(w.pingTime), time.Microsecond)
+	w.minRoundTrip = min(cmp.Or(w.minRoundTrip, roundTrip), roundTrip)
+	bytesPerSecond := float64(w.sampleBytes) / roundTrip.Seconds()
 	if w.pingTime = (time.Time{}); w.sampleBytes < w.sizeBytes/2 || bytesPerSecond < minRateGain*w.growthBytesPerSecond {
 		return 0
 	}
@@ -57,4 +66,11 @@ func (w *receiveWindow) growTo(sizeBytes int) (incrementBytes int) {
 	incrementBytes = max(0, sizeBytes-w.sizeBytes)
 	w.sizeBytes += incrementBytes
 	return incrementBytes
+}
+
+// setExtension returns the increment of a WINDOW_UPDATE frame that is due, or zero. Credit cannot be revoked, so a reduction withholds later updates.
+func (w *receiveWindow) setExtension(sizeBytes int) (incrementBytes int) {
+	w.consumedBytes += sizeBytes - w.extensionBytes
+	w.extensionBytes = sizeBytes
+	return w.recordData(0)
 }

@@ -100,6 +100,9 @@ func (s *Stream) abortLocked(cause error) {
 func (s *Stream) closeLocked(cause error) {
 	s.closeError, s.onAbort = cause, nil
 	s.connection.streams.removeStream(s)
+	if s.input.isPrioritized {
+		s.connection.pacer.prioritizedStreamCount--
+	}
 }
 
 func (s *Stream) releaseIfUnusedLocked() {

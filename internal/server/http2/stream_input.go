@@ -1,6 +1,8 @@
 package http2
 
 import (
+	"container/list"
+
 	"golang.org/x/net/http2"
 
 	"levee.example/levee/internal/base/wait"
@@ -19,8 +21,13 @@ type streamInput struct {
 	windowBytes int
 	// creditBytes is what the client may still send. It is at least -toleranceBytes.
 	creditBytes int
-	// toleranceBytes is not zero for a stream that the client opened with the default window, before it had the server's settings.
-	toleranceBytes int
+	// creditBytes assumes initialWindowBytes, the lowest setting that the client may apply to the stream. The highest exceeds it by toleranceBytes.
+	initialWindowBytes, toleranceBytes int
+	// pacerElement is nil unless the stream is in inputPacer.waitingStreams, which it never is with hasFixedWindow.
+	pacerElement                  *list.Element
+	hasFixedWindow, isPrioritized bool
+	// isBodyAwaited means that inputPacer.awaitedBodyCount includes the stream.
+	isBodyAwaited bool
 	// expectedBytes is what remains of content-length, or negative without that field.
 	expectedBytes int64
 	// receivedBytes is the total of the stream's data, without padding.
@@ -32,6 +39,19 @@ type streamInput struct {
 	// readable is nil until a ReadFull waits.
 	readable   wait.Signal
 	onReadable func()
+}
+
+// newStreamInputLocked tolerates the default window unless the client has acknowledged the server's first settings.
+func (c *Connection) newStreamInputLocked(hasAcknowledgement bool) streamInput {
+	windowBytes := c.options.StreamWindowBytes
+	input := streamInput{windowBytes: windowBytes, initialWindowBytes: windowBytes, creditBytes: windowBytes, expectedBytes: -1}
+	if !hasAcknowledgement {
+		input.toleranceBytes = defaultWindowBytes - windowBytes
+	}
+	if c.pacer.isActive {
+		input.lowerInitialWindow(pacedWindowBytes)
+	}
+	return input
 }
 
 func (i *streamInput) isReadable() bool {
@@ -56,11 +76,24 @@ func (i *streamInput) consumeCredit(dataBytes, paddingBytes int, endsStream bool
 	return http2.ErrCodeNo
 }
 
-// grantCredit returns the increment of a WINDOW_UPDATE frame that is due, or zero.
-func (i *streamInput) grantCredit() (incrementBytes int) {
-	incrementBytes = min(len(i.destination)+i.windowBytes-len(i.buffer), maxWindowBytes-i.toleranceBytes) - i.creditBytes
-	isNeeded := len(i.destination) > max(0, i.creditBytes)
-	if i.hasEnded || i.stopError != nil || !isNeeded && incrementBytes < i.windowBytes/2 {
+func (i *streamInput) lowerInitialWindow(sizeBytes int) {
+	differenceBytes := max(0, i.initialWindowBytes-sizeBytes)
+	i.initialWindowBytes -= differenceBytes
+	i.creditBytes -= differenceBytes
+	i.toleranceBytes += differenceBytes
+}
+
+func (i *streamInput) isOpen() bool { return !i.hasEnded && i.stopError == nil }
+
+// needsCredit reports whether the client cannot fill destination.
+func (i *streamInput) needsCredit() bool {
+	return i.isOpen() && len(i.destination) > max(0, i.creditBytes)
+}
+
+// grantCredit returns the increment, up to limitBytes, of a WINDOW_UPDATE frame that is due for a window of windowBytes, or zero.
+func (i *streamInput) grantCredit(windowBytes, limitBytes int) (incrementBytes int) {
+	incrementBytes = min(min(len(i.destination)+windowBytes-len(i.buffer), maxWindowBytes-i.toleranceBytes)-i.creditBytes, limitBytes)
+	if !i.isOpen() || !i.needsCredit() && incrementBytes < windowBytes/2 {
 		return 0
 	}
 	i.creditBytes += incrementBytes

@@ -20,8 +20,13 @@ func (s *Stream) ReadFull(ctx context.Context, destination []byte) error {
 	if input.buffer = input.fillDestination(input.buffer); len(input.buffer) == 0 {
 		s.dropBufferLocked()
 	}
-	c.control.addWindowUpdate(s.id, input.grantCredit())
-	for len(input.destination) > 0 && !input.hasEnded && input.stopError == nil {
+	s.updateCreditLocked()
+	for len(input.destination) > 0 && input.isOpen() {
+		// A shorter read may be waiting for a message that the client has not begun.
+		if !input.isBodyAwaited && len(destination) > pacedWindowBytes {
+			input.isBodyAwaited = true
+			c.pacer.awaitedBodyCount++
+		}
 		if err := s.waitForSignalLocked(ctx, &input.readable); err != nil {
 			s.stopInputLocked(err)
 		}
@@ -51,12 +56,12 @@ func (s *Stream) waitForSignalLocked(ctx context.Context, signal *wait.Signal) e
 	}
 }
 
-// GrowWindow grants a window of at least sizeBytes, for a stream of many small requests.
+// GrowWindow grants a window of at least sizeBytes, for a stream of many small requests, and exempts the stream from pacing.
 func (s *Stream) GrowWindow(sizeBytes int) {
 	s.connection.mutex.Lock()
 	defer s.connection.unlock()
-	s.input.windowBytes = max(s.input.windowBytes, sizeBytes)
-	s.connection.control.addWindowUpdate(s.id, s.input.grantCredit())
+	s.input.windowBytes, s.input.hasFixedWindow = max(s.input.windowBytes, sizeBytes), true
+	s.updateCreditLocked()
 }
 
 // IsReadable reports whether the stream has unread data, an unread end or an error.
@@ -101,12 +106,17 @@ func (s *Stream) stopInputLocked(cause error) {
 	if s.input.stopError == nil {
 		s.input.stopError = cause
 		s.dropBufferLocked()
+		s.updateCreditLocked()
 		s.wakeReaderLocked()
 	}
 }
 
 func (s *Stream) wakeReaderLocked() {
 	input := &s.input
+	if input.isBodyAwaited && (len(input.destination) == 0 || !input.isOpen()) {
+		input.isBodyAwaited = false
+		s.connection.pacer.awaitedBodyCount--
+	}
 	if input.readable != nil && (len(input.destination) == 0 || input.isReadable()) {
 		input.readable.Notify()
 	}
@@ -157,6 +167,6 @@ func (s *Stream) receiveDataLocked(data []byte, paddingBytes int, endsStream boo
 		return
 	}
 	input.buffer = append(input.buffer, input.fillDestination(data)...)
-	s.connection.control.addWindowUpdate(s.id, input.grantCredit())
+	s.updateCreditLocked()
 	s.wakeReaderLocked()
 }
