@@ -11,9 +11,9 @@ import (
 func newJoinCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "join HOST:PORT",
-		Short: "Run a share of the controllers of a storm on this machine",
+		Short: "Run a share of the controllers or the watchers of a storm on this machine",
 		Long: `Join connects to a storm that was started with --listen, runs a share of its
-controllers, and exits when that run ends. It receives only the parameters of the
+controllers or watchers, and exits when that run ends. It receives only the parameters of the
 workload, and only reads from the cluster. The storm verifies every answer.
 
 The connection has no authentication or encryption, so use a trusted network.`,
@@ -21,6 +21,7 @@ The connection has no authentication or encryption, so use a trusted network.`,
 		Args:    cobra.ExactArgs(1),
 	}
 	var options clients.JoinOptions
+	command.Flags().StringVar((*string)(&options.Role), "role", string(clients.RoleControllers), "the readers that this process runs: controllers or watchers")
 	addCertificateFlags(command.Flags(), &options.Certificate)
 	command.Flags().DurationVar(&options.ConnectTimeout, "connect-timeout", 10*time.Minute, "limit on the wait for the storm to listen")
 	command.RunE = func(command *cobra.Command, arguments []string) error {

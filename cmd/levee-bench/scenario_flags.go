@@ -141,8 +141,8 @@ func (f *scenarioFlags) buildOptions(command *cobra.Command, serverCommand []str
 	}
 	options.Endpoints, options.ControllerEndpoints = splitLists(options.Endpoints), splitLists(options.ControllerEndpoints)
 	if flags.Changed("endpoints") {
-		if len(options.Endpoints) == 0 || len(serverCommand) > 0 || slices.ContainsFunc([]string{"members", "memory-limit", "data-directory", "server-flag", "tls"}, flags.Changed) {
-			return options, errors.New("--endpoints needs a URL, and excludes a server command, --members, --memory-limit, --data-directory, --server-flag and --tls")
+		if len(options.Endpoints) == 0 || len(serverCommand) > 0 || slices.ContainsFunc([]string{"members", "learners", "memory-limit", "data-directory", "server-flag", "tls"}, flags.Changed) {
+			return options, errors.New("--endpoints needs a URL, and excludes a server command, --members, --learners, --memory-limit, --data-directory, --server-flag and --tls")
 		}
 		return options, nil
 	}

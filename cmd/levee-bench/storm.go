@@ -24,6 +24,8 @@ a write p99 over 1 s or a watch lag p99 over 2 s.
 Names select storms of the set, and "all" selects every one. Flags override their
 parameters. A table of their times and bounds ends the output. The names are:
   ` + strings.Join(storm.GetStormNames(), ", ") + `
+"all" omits these, whose full scale needs separate machines:
+  ` + strings.Join(storm.GetFleetStormNames(), ", ") + `
 
 The server command is the levee binary beside this one or on PATH, unless another
 follows "--". The default scale needs about 32 cores and 40 GB of disk.`,

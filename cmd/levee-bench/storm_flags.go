@@ -27,15 +27,19 @@ type stormFlags struct {
 func addStormFlags(command *cobra.Command) *stormFlags {
 	f := &stormFlags{scenarioFlags: addScenarioFlags(command)}
 	flags, options, traffic := command.Flags(), &f.stormOptions, &f.options.Traffic
-	flags.StringVar((*string)(&f.dataSet), "data-set", string(traffic.DataSet), "content of the objects: synthetic, or Kubernetes' pods or mix")
+	flags.StringVar((*string)(&f.dataSet), "data-set", string(traffic.DataSet), "content of the objects: synthetic, Kubernetes' pods or mix, or fleet")
 	flags.BoolVar(&traffic.UsesStockWatchers, "stock-watchers", false, "each watcher is its own clientv3 client with default options, connected to every member")
 	flags.DurationVar(&traffic.WatcherLeaseTTL, "watcher-lease-ttl", 0, "TTL of a lease that each stock watcher renews; an expiry makes the run invalid")
+	flags.BoolVar(&traffic.WatchersUseProgressNotify, "watcher-progress-notify", false, "the watchers set progress_notify")
+	flags.IntVar(&traffic.LeaseCount, "leases", 0, "objects that each have a renewed lease; an expiry makes the run invalid")
+	flags.DurationVar(&traffic.LeaseTTL, "lease-ttl", traffic.LeaseTTL, "TTL of those leases, which are renewed after every third of it")
 	flags.IntVar(&traffic.ControllerCount, "controllers", traffic.ControllerCount, "controllers that restart")
 	flags.DurationVar(&traffic.ArrivalSpread, "arrival-spread", 0, "interval over which the controllers arrive, at random times")
 	flags.Float64Var(&traffic.MinRangeFraction, "min-range-fraction", traffic.MinRangeFraction, "each controller takes a random part of its prefix, at least this large")
 	flags.IntVar(&traffic.SmallRangeCount, "small-ranges", 0, "each controller instead lists this many small ranges at random keys")
 	flags.Var(sizeFlag[int]{&traffic.MinSmallRangeBytes}, "min-small-range", "smallest size of those ranges")
 	flags.Var(sizeFlag[int]{&traffic.MaxSmallRangeBytes}, "max-small-range", "largest size of those ranges")
+	flags.Var(sizeFlag[int]{&traffic.MeanSmallRangeBytes}, "mean-small-range", "mean size of those ranges; 0 for uniform sizes")
 	flags.IntVar(&traffic.PageSize, "page-size", 0, "list with Range in pages of this many keys (default: one RangeStream)")
 	flags.Float64Var(&traffic.PaginatedFraction, "paginated-fraction", traffic.PaginatedFraction, "fraction of controllers to which --page-size applies")
 	flags.Float64Var(&traffic.SlowControllerFraction, "slow-controller-fraction", 0, "fraction of controllers that read their lists slowly")
@@ -45,7 +49,9 @@ func addStormFlags(command *cobra.Command) *stormFlags {
 	flags.BoolVar(&f.options.UsesStandardDecoder, "standard-decoder", false, "controllers use clientv3 and its decoder instead of package client, which costs them more CPU")
 	flags.BoolVar(&traffic.ControllersUseCompression, "compression", false, "controllers accept compressed responses; those on clientv3 as with the import of client/compression")
 	flags.BoolVar(&traffic.UsesStockControllers, "stock-controllers", false, "controllers use clientv3's default options and decoder, and connect to every member")
+	flags.Float64Var(&traffic.PackageClientFraction, "package-client-fraction", 0, "fraction of controllers that use package client with compression, whatever the other flags say")
 	flags.IntVar(&traffic.ControllersPerProcess, "controllers-per-process", 0, "most controllers in one process; 0 for no limit")
+	flags.IntVar(&f.options.LearnerCount, "learners", 0, "learners to start, which serve the controllers")
 	flags.Float64Var(&f.options.Cluster.CPULimitCores, "member-cores", 0, "CPU quota of each member; 0 for none")
 	flags.Var(sizeFlag[int]{&options.DiskBytesPerSecond}, "disk-rate", "bytes per second that each member may read and write together after the load; 0 for no limit")
 	flags.IntVar(&options.DiskOperationsPerSecond, "disk-operations", 0, "limit on each member's reads, and on its writes, per second; 0 for none")
@@ -65,7 +71,8 @@ func addStormFlags(command *cobra.Command) *stormFlags {
 	flags.StringSliceVar(&f.options.ControllerEndpoints, "controller-endpoints", nil, "members that serve the controllers, such as read replicas (default: --endpoints)")
 	flags.DurationVar(&traffic.ReadProbeInterval, "read-probe-interval", 0, "pause between linearizable reads of the newest write from each member that serves controllers; 0 for none")
 	flags.StringVar(&f.listenAddress, "listen", "", "HOST:PORT at which \"levee-bench join\" processes connect to run the controllers")
-	flags.IntVar(&options.RemoteProcessCount, "client-processes", 1, "processes that must join at --listen")
+	flags.IntVar(&options.RemoteProcessCount, "client-processes", 1, "processes that must join at --listen to run the controllers")
+	flags.IntVar(&options.RemoteWatcherProcessCount, "watcher-processes", 0, "processes that must join there with --role watchers; with 0, this machine runs the watchers")
 	return f
 }
 
@@ -80,6 +87,9 @@ func (f *stormFlags) buildStorms(command *cobra.Command, names, serverCommand []
 	}
 	if plain.RemoteProcessCount < 1 || flags.Changed("client-processes") && f.listenAddress == "" {
 		return nil, fmt.Errorf("--client-processes (%d) must be at least 1, and needs --listen", plain.RemoteProcessCount)
+	}
+	if count := plain.RemoteWatcherProcessCount; count < 0 || count > 0 && f.listenAddress == "" {
+		return nil, fmt.Errorf("--watcher-processes (%d) must not be negative, and needs --listen", count)
 	}
 	startsCluster := len(plain.Endpoints) == 0
 	if startsCluster && plain.Certificate != (localcluster.Certificate{}) || !startsCluster && f.quotaBytes > 0 {

@@ -48,6 +48,9 @@ var registerCompression = sync.OnceFunc(func() { encoding.RegisterCompressor(mas
 
 func (g *readerGroup) newControllerConnection(controller workload.Controller) *connection {
 	c, counterOption := g.config, grpc.WithStatsHandler(&g.wireCounter)
+	if controller[0].UsesPackageClient {
+		c.Traffic.UsesStockControllers, c.UsesStandardDecoder, c.Traffic.ControllersUseCompression = false, false, true
+	}
 	if c.Traffic.UsesStockControllers {
 		return c.newStockConnection(counterOption)
 	}

@@ -27,7 +27,7 @@ func (r *reader) callClient(ctx context.Context, call func(context.Context, clie
 		PageSize: int64(r.PageSize), IncludesPreviousValues: r.UsesPreviousValues, ProgressInterval: progressInterval,
 		OnRetry: func(err error) {
 			r.watchRevision.Store(0)
-			r.group.problems.AddError(view.getOperationName(), err)
+			r.recordError(view.getOperationName(), err)
 		},
 	}
 	request.Key, request.RangeEnd = r.group.keyspace.FormatRange(r.Range)

@@ -95,7 +95,7 @@ func (r *reader) recoverFromError(ctx context.Context, operation string, client 
 	case client.Ctx().Err() != nil:
 		// Another reader closed the shared client, and recorded the cause.
 	default:
-		r.group.problems.AddError(operation, err)
+		r.recordError(operation, err)
 	}
 	if !requiresList(err) {
 		if err := r.connection.replaceClient(client); err != nil {
@@ -107,7 +107,18 @@ func (r *reader) recoverFromError(ctx context.Context, operation string, client 
 }
 
 func requiresList(err error) bool {
-	return errors.Is(rpctypes.Error(err), rpctypes.ErrCompacted) || errors.Is(err, history.ErrMissingPrevious) || errors.Is(err, errWrongAnswer)
+	return isCompactionError(err) || errors.Is(err, errWrongAnswer)
+}
+
+func isCompactionError(err error) bool {
+	return errors.Is(rpctypes.Error(err), rpctypes.ErrCompacted) || errors.Is(err, history.ErrMissingPrevious)
+}
+
+// recordError counts a failed list or watch.
+func (r *reader) recordError(operation string, err error) {
+	if r.group.problems.AddError(operation, err); operation == "list" && isCompactionError(err) {
+		r.group.compactedListCount.Add(1)
+	}
 }
 
 // watchWithRetries returns when ctx ends or the reader must list again.
@@ -131,6 +142,9 @@ func (r *reader) receiveEvents(ctx context.Context, client *clientv3.Client, wat
 	options := []clientv3.OpOption{clientv3.WithRange(rangeEnd), clientv3.WithRev(watch.ThroughRevision + 1), clientv3.WithCreatedNotify()}
 	if r.UsesPreviousValues {
 		options = append(options, clientv3.WithPrevKV())
+	}
+	if r.group.usesProgressNotify {
+		options = append(options, clientv3.WithProgressNotify())
 	}
 	for response := range client.Watch(ctx, key, options...) {
 		if err := response.Err(); err != nil {

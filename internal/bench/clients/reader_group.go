@@ -18,8 +18,10 @@ import (
 const (
 	// progressInterval is how often a stream with an idle watch requests progress.
 	progressInterval = 250 * time.Millisecond
-	// stockWatcherInterval spaces the starts of the stock watchers, whose TLS handshakes are no part of a measurement.
-	stockWatcherInterval = time.Millisecond
+	// watcherConnectInterval spaces the starts of the watchers' clients, whose TLS handshakes are no part of a measurement.
+	watcherConnectInterval = time.Millisecond
+	// watcherProgressSpacing limits the rate of the progress requests with which all watchers together drain after a run.
+	watcherProgressSpacing = 100 * time.Microsecond
 )
 
 // participant is a watcher or a controller. It has one reader for each of its ranges.
@@ -37,12 +39,15 @@ type readerGroup struct {
 	connections  []*connection
 	participants []*participant
 	// startTime is when the readers begin to arrive.
-	startTime time.Duration
+	startTime               time.Duration
+	usesProgressNotify      bool
+	progressRequestInterval time.Duration
 	// firstIndex is the index of connections[0] among the connections of all processes with this role.
 	firstIndex         int
 	listedBytes        atomic.Int64
 	relistCount        atomic.Int64
 	restartedListCount atomic.Int64
+	compactedListCount atomic.Int64
 	expiredLeaseCount  atomic.Int64
 	wireCounter        wireCounter
 	problems           ProblemLog
@@ -56,10 +61,12 @@ type readerGroup struct {
 	// lagMutex protects the contents of lagBySecond, which is nil if lag is not measured.
 	lagMutex    sync.Mutex
 	lagBySecond map[int]*hdrhistogram.Histogram
+	// clockOffset is what a joined process adds to clock to get the writer's time, in nanoseconds.
+	clockOffset atomic.Int64
 }
 
 func newReaderGroup(ctx context.Context, config Config) *readerGroup {
-	group := &readerGroup{config: config, keyspace: config.Traffic.GetKeyspace(), clock: NewClock(config.Epoch)}
+	group := &readerGroup{config: config, keyspace: config.Traffic.GetKeyspace(), clock: NewClock(config.Epoch), progressRequestInterval: progressInterval}
 	// Without a required leader, a watch on a partitioned member would wait silently.
 	group.ctx, group.cancel = context.WithCancel(clientv3.WithRequireLeader(ctx))
 	return group
@@ -87,10 +94,12 @@ func startWatchers(ctx context.Context, share ReaderShare) (*readerGroup, error)
 	config, traffic := share.Config, share.Config.Traffic
 	group := newReaderGroup(ctx, config)
 	group.lagBySecond = map[int]*hdrhistogram.Histogram{}
-	watchersPerClient, startInterval := traffic.WatchersPerStream, time.Duration(0)
+	watchersPerClient, startInterval := traffic.WatchersPerStream, watcherConnectInterval*time.Duration(share.Count)
 	if traffic.UsesStockWatchers {
-		watchersPerClient, startInterval = 1, stockWatcherInterval*time.Duration(share.Count)
+		watchersPerClient = 1
 	}
+	group.usesProgressNotify = traffic.WatchersUseProgressNotify
+	group.progressRequestInterval = max(progressInterval, time.Duration(traffic.WatcherCount/watchersPerClient)*watcherProgressSpacing)
 	var streams [][]workload.Reader
 	streams, group.firstIndex = selectShare(share, slices.Collect(slices.Chunk(traffic.GenerateWatchers(), watchersPerClient)))
 	for _, specifications := range streams {
@@ -102,7 +111,7 @@ func startWatchers(ctx context.Context, share ReaderShare) (*readerGroup, error)
 	for index, watcher := range group.getReaders() {
 		group.participants = append(group.participants, &participant{readers: []*reader{watcher}})
 		group.tasks.Go(func() {
-			if group.clock.SleepUntil(group.ctx, group.startTime+time.Duration(index)*startInterval) != nil {
+			if group.clock.SleepUntil(group.ctx, group.startTime+time.Duration(index/watchersPerClient)*startInterval) != nil {
 				return
 			}
 			if traffic.WatcherLeaseTTL > 0 {
@@ -178,7 +187,7 @@ func (g *readerGroup) startProgressRequests() {
 				continue
 			}
 			g.tasks.Go(func() {
-				for wait.SleepFor(g.ctx, progressInterval) == nil {
+				for wait.SleepFor(g.ctx, g.progressRequestInterval) == nil {
 					if connection.needsProgress() {
 						// The watches of a broken stream receive its error themselves.
 						_ = connection.getClient().RequestProgress(g.ctx)
@@ -193,6 +202,7 @@ func (g *readerGroup) getUpdate(requiredRevision int64) ReaderUpdate {
 	update := ReaderUpdate{
 		ListedBytes: g.listedBytes.Load(), RelistCount: int(g.relistCount.Load()), ExpiredLeaseCount: int(g.expiredLeaseCount.Load()), CPUTime: GetCPUTime(),
 		ListWireBytes: g.wireCounter.listBytes.Load(), WatchWireBytes: g.wireCounter.watchBytes.Load(), RestartedListCount: int(g.restartedListCount.Load()),
+		CompactedListCount: int(g.compactedListCount.Load()),
 	}
 	pollTime := g.clock.GetTime()
 	for _, participant := range g.participants {
@@ -220,6 +230,7 @@ func (g *readerGroup) getUpdate(requiredRevision int64) ReaderUpdate {
 }
 
 func (g *readerGroup) recordLag(sendTime, receiveTime time.Duration) {
+	receiveTime += time.Duration(g.clockOffset.Load())
 	g.lagMutex.Lock()
 	defer g.lagMutex.Unlock()
 	second := int(sendTime / time.Second)

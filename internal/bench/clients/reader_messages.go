@@ -47,6 +47,7 @@ type ReaderUpdate struct {
 	ListWireBytes, WatchWireBytes int64
 	// RestartedListCount is the number of lists whose received keys were discarded.
 	RestartedListCount int
+	CompactedListCount int
 	// RelistCount is the number of watches that compaction ended.
 	RelistCount       int
 	ExpiredLeaseCount int
@@ -62,6 +63,7 @@ func (u *ReaderUpdate) addUpdate(other ReaderUpdate) {
 	u.ListWireBytes += other.ListWireBytes
 	u.WatchWireBytes += other.WatchWireBytes
 	u.RestartedListCount += other.RestartedListCount
+	u.CompactedListCount += other.CompactedListCount
 	u.RelistCount += other.RelistCount
 	u.ExpiredLeaseCount += other.ExpiredLeaseCount
 	u.CPUTime += other.CPUTime

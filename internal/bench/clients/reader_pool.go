@@ -3,7 +3,6 @@ package clients
 import (
 	"context"
 	"fmt"
-	"net"
 	"net/rpc"
 	"time"
 
@@ -11,11 +10,9 @@ import (
 )
 
 const (
-	// handshakeTimeout is how long an accepted connection has to answer as a joined process.
-	handshakeTimeout = 10 * time.Second
 	// poolCallTimeout ends a run that has lost a machine. TCP would retransmit for a quarter of an hour.
 	poolCallTimeout = time.Minute
-	// maxConnectionsPerProcess keeps a process of stock watchers below common limits on file descriptors.
+	// maxConnectionsPerProcess keeps a process of watchers below common limits on file descriptors.
 	maxConnectionsPerProcess = 5000
 )
 
@@ -35,10 +32,11 @@ type poolProcess struct {
 
 // GetWatcherProcessCount returns the number of processes that the watchers need.
 func (c Config) GetWatcherProcessCount() int {
-	if !c.Traffic.UsesStockWatchers {
-		return 1
+	connectionCount := c.Traffic.WatcherCount / c.Traffic.WatchersPerStream
+	if c.Traffic.UsesStockWatchers {
+		connectionCount = c.Traffic.WatcherCount * len(c.Endpoints)
 	}
-	return 1 + (c.Traffic.WatcherCount*len(c.Endpoints)-1)/maxConnectionsPerProcess
+	return 1 + (connectionCount-1)/maxConnectionsPerProcess
 }
 
 // StartReaderPool starts processCount children with command. The caller must call Close.
@@ -51,39 +49,6 @@ func StartReaderPool(command []string, processCount int) (*ReaderPool, error) {
 			return nil, err
 		}
 		pool.processes = append(pool.processes, poolProcess{name: fmt.Sprint(index), client: child.client, close: child.Close})
-	}
-	return pool, nil
-}
-
-// AcceptControllers waits until processCount processes have joined, and closes
-// listener. The caller must call Close.
-func AcceptControllers(ctx context.Context, listener net.Listener, processCount int, logProgress func(format string, arguments ...any)) (*ReaderPool, error) {
-	defer func() { _ = listener.Close() }()
-	stop := context.AfterFunc(ctx, func() { _ = listener.Close() })
-	defer stop()
-	pool := &ReaderPool{}
-	for len(pool.processes) < processCount {
-		connection, err := listener.Accept()
-		if err != nil {
-			if ctx.Err() != nil {
-				err = context.Cause(ctx)
-			}
-			pool.Close()
-			return nil, fmt.Errorf("%d of %d client processes have joined at %s: %w", len(pool.processes), processCount, listener.Addr(), err)
-		}
-		client := rpc.NewClient(connection)
-		// The error of Close says only that the connection had ended.
-		process := poolProcess{name: "at " + connection.RemoteAddr().String(), client: client, close: func() { _ = client.Close() }}
-		handshakeCtx, cancel := context.WithTimeout(ctx, handshakeTimeout)
-		cpuCount, err := callClient[int](handshakeCtx, client, "GetCPUCount", None{})
-		cancel()
-		if err != nil {
-			logProgress("%s is not a client process: %v", connection.RemoteAddr(), err)
-			process.close()
-			continue
-		}
-		pool.processes = append(pool.processes, process)
-		logProgress("client process %d of %d has joined from %s, with %d CPUs", len(pool.processes), processCount, connection.RemoteAddr(), cpuCount)
 	}
 	return pool, nil
 }

@@ -16,7 +16,7 @@ import (
 
 // RemoteService is what a joined process offers to the coordinator of a run, in
 // the form that net/rpc requires. It takes only the parameters of the
-// controllers, which read from the cluster and never write to it.
+// controllers or the watchers, which read from the cluster and never write to it.
 type RemoteService struct {
 	options    JoinOptions
 	local      Service
@@ -27,10 +27,11 @@ type RemoteService struct {
 	clockSamples []clockSample
 }
 
-var errNotStarted = errors.New("StartControllers was not called")
+var errNotStarted = errors.New("neither StartControllers nor StartWatchers was called")
 
 // JoinOptions configures JoinRun.
 type JoinOptions struct {
+	Role Role
 	// ConnectTimeout limits the wait for the coordinator to listen.
 	ConnectTimeout time.Duration
 	// Certificate is used if the run's endpoints use TLS.
@@ -38,8 +39,11 @@ type JoinOptions struct {
 }
 
 // JoinRun connects to the coordinator at address, which may begin to listen
-// later, and runs a share of its controllers. It returns when that run ends.
+// later, and runs a share of its readers. It returns when that run ends.
 func JoinRun(ctx context.Context, address string, options JoinOptions) error {
+	if options.Role != RoleControllers && options.Role != RoleWatchers {
+		return fmt.Errorf("role (%q) must be %q or %q", options.Role, RoleControllers, RoleWatchers)
+	}
 	connection, err := dialCoordinator(ctx, address, options.ConnectTimeout)
 	if err != nil {
 		return err
@@ -73,14 +77,29 @@ func dialCoordinator(ctx context.Context, address string, timeout time.Duration)
 	}
 }
 
-// GetCPUCount returns the number of CPUs of this machine.
-func (s *RemoteService) GetCPUCount(_ None, cpuCount *int) error {
-	*cpuCount = runtime.NumCPU()
+// ProcessDescription is a joined process's answer to the coordinator's first call.
+type ProcessDescription struct {
+	Role     Role
+	CPUCount int
+}
+
+// DescribeProcess returns this process's role, and the number of CPUs of its machine.
+func (s *RemoteService) DescribeProcess(_ None, description *ProcessDescription) error {
+	*description = ProcessDescription{Role: s.options.Role, CPUCount: runtime.NumCPU()}
 	return nil
 }
 
 // StartControllers schedules a share of the controllers, and does not wait for them.
 func (s *RemoteService) StartControllers(share ReaderShare, _ *None) error {
+	return s.startShare(share, s.local.startControllerShare)
+}
+
+// StartWatchers starts a share of the long-lived watchers, and does not wait for them.
+func (s *RemoteService) StartWatchers(share ReaderShare, _ *None) error {
+	return s.startShare(share, s.local.startWatcherShare)
+}
+
+func (s *RemoteService) startShare(share ReaderShare, startReaders func(share ReaderShare, localProcessCount int) error) error {
 	if share.Index < 0 || share.Index >= share.Count || len(share.Config.Endpoints) == 0 || s.local.readers.Load() != nil && !s.isFinished.Load() {
 		return fmt.Errorf("share %d of %d with %d endpoints is invalid, or another share is running", share.Index, share.Count, len(share.Config.Endpoints))
 	}
@@ -99,23 +118,26 @@ func (s *RemoteService) StartControllers(share ReaderShare, _ *None) error {
 	s.clockSamples = nil
 	s.mutex.Unlock()
 	s.isFinished.Store(false)
-	return s.local.startControllerShare(share, 1)
+	return startReaders(share, 1)
 }
 
-// PollReaders returns the controllers' progress.
+// PollReaders returns the readers' progress.
 func (s *RemoteService) PollReaders(poll ReaderPoll, update *ReaderUpdate) error {
 	group := s.local.readers.Load()
 	if group == nil {
 		return errNotStarted
 	}
 	s.mutex.Lock()
-	s.clockSamples = append(s.clockSamples, clockSample{sendTime: poll.SendTime, receiveTime: group.clock.GetTime()})
+	receiveTime := group.clock.GetTime()
+	s.clockSamples = append(s.clockSamples, clockSample{sendTime: poll.SendTime, receiveTime: receiveTime})
+	recentSamples := s.clockSamples[max(0, len(s.clockSamples)-offsetSampleCount):]
+	group.clockOffset.Store(int64(computeEarliestCoordinatorTime(recentSamples, receiveTime) - receiveTime))
 	s.mutex.Unlock()
 	*update = group.getUpdate(poll.RequiredRevision)
 	return nil
 }
 
-// TakeReaderProblems returns the controllers' problems since its last call.
+// TakeReaderProblems returns the readers' problems since its last call.
 func (s *RemoteService) TakeReaderProblems(_ None, problems *Problems) error {
 	if s.local.readers.Load() == nil {
 		return errNotStarted
@@ -123,7 +145,15 @@ func (s *RemoteService) TakeReaderProblems(_ None, problems *Problems) error {
 	return s.local.TakeReaderProblems(None{}, problems)
 }
 
-// FinishReaders stops the controllers, and returns their records. The start
+// RequestProgress calls Service.RequestProgress.
+func (s *RemoteService) RequestProgress(_ None, _ *None) error {
+	if s.local.readers.Load() == nil {
+		return errNotStarted
+	}
+	return s.local.RequestProgress(None{}, nil)
+}
+
+// FinishReaders stops the readers, and returns their records. The start
 // times of the lists are in the coordinator's time, and never too late.
 func (s *RemoteService) FinishReaders(_ None, result *ReaderResult) error {
 	group := s.local.readers.Load()
@@ -142,6 +172,9 @@ func (s *RemoteService) FinishReaders(_ None, result *ReaderResult) error {
 
 // clockSample is a call, sent at a time of the coordinator's clock and received at a time of the local one.
 type clockSample struct{ sendTime, receiveTime time.Duration }
+
+// offsetSampleCount polls give the offset between the two clocks. The least delayed of them decides.
+const offsetSampleCount = 50
 
 // maxClockDrift bounds the relative speed of two monotonic clocks. NTP slews each by at most 500 ppm.
 const maxClockDrift = 0.001

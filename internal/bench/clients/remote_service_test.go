@@ -53,10 +53,11 @@ func TestJoinedProcessRefusesInvalidCallsAndReportsAnIncompleteRun(t *testing.T)
 	require.NoError(t, other.Close())
 	joinErrors := make(chan error, 1)
 	go func() {
-		joinErrors <- JoinRun(t.Context(), listener.Addr().String(), JoinOptions{ConnectTimeout: time.Minute})
+		joinErrors <- JoinRun(t.Context(), listener.Addr().String(), JoinOptions{Role: RoleControllers, ConnectTimeout: time.Minute})
 	}()
-	remote, err := AcceptControllers(t.Context(), listener, 1, t.Logf)
+	joined, err := AcceptProcesses(t.Context(), listener, map[Role]int{RoleControllers: 1}, t.Logf)
 	require.NoError(t, err)
+	remote := joined[RoleControllers]
 
 	_, err = remote.PollReaders(t.Context(), 1)
 	require.ErrorContains(t, err, errNotStarted.Error())
@@ -82,10 +83,10 @@ func TestPollFailsWhenAJoinedProcessFallsSilent(t *testing.T) {
 	})
 }
 
-func TestAcceptControllersEndsWithItsContext(t *testing.T) {
+func TestAcceptProcessesEndsWithItsContext(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
-	_, err := AcceptControllers(ctx, newLocalListener(t), 2, t.Logf)
+	_, err := AcceptProcesses(ctx, newLocalListener(t), map[Role]int{RoleControllers: 1, RoleWatchers: 1}, t.Logf)
 	require.ErrorIs(t, err, context.Canceled)
 	require.ErrorContains(t, err, "0 of 2 client processes")
 }

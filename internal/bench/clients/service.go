@@ -73,7 +73,7 @@ func (s *Service) OpenWriter(config Config, initialRevision *int64) error {
 	return nil
 }
 
-// LoadKeys writes every key once, and returns a revision that follows them all.
+// LoadKeys grants the leases, writes every key once, and returns a revision that follows them all.
 func (s *Service) LoadKeys(_ None, revision *int64) (err error) {
 	*revision, err = s.writer.Load().loadKeys(s.ctx)
 	return err
@@ -109,7 +109,11 @@ func (s *Service) DeleteKeys(_ None, _ *None) error { return s.writer.Load().del
 
 // StartWatchers starts a share of the long-lived watchers, and does not wait for them.
 func (s *Service) StartWatchers(share ReaderShare, _ *None) error {
-	s.tuneRuntime(share.Config, 2*share.Count+share.Config.Traffic.WritesPerSecond/writesPerThread, share.Count)
+	return s.startWatcherShare(share, share.Count)
+}
+
+func (s *Service) startWatcherShare(share ReaderShare, localProcessCount int) error {
+	s.tuneRuntime(share.Config, 2*localProcessCount+share.Config.Traffic.WritesPerSecond/writesPerThread, localProcessCount)
 	group, err := startWatchers(s.ctx, share)
 	s.readers.Store(group)
 	return err

@@ -19,6 +19,9 @@ type WriterUpdate struct {
 	Writes        []history.Write
 	OfferedWrites []OfferedWrite
 	ProbeReads    []ProbeRead
+	// Renewals holds the acknowledged lease renewals. ExpiredLeaseCount others found their lease expired.
+	Renewals          []OfferedWrite
+	ExpiredLeaseCount int
 	// Terms holds each increase of the Raft term in the responses.
 	Terms           []uint64
 	CompactionCount int
@@ -107,6 +110,12 @@ func (j *writeJournal) getLatestWrite() (keyIndex int, revision int64) {
 	j.mutex.Lock()
 	defer j.mutex.Unlock()
 	return j.latestKeyIndex, j.initialRevision + int64(len(j.isAcknowledged))
+}
+
+func (j *writeJournal) addRenewal(renewal OfferedWrite) {
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	j.update.Renewals = append(j.update.Renewals, renewal)
 }
 
 func (j *writeJournal) addProbeRead(read ProbeRead) {

@@ -43,7 +43,7 @@ func (w *WriteSender) prepareWrite(write workload.Write, key string) (clientv3.O
 	var value []byte
 	value, record.Checksum = w.values.GenerateValue(write, record.ID, w.clock.GetTime())
 	record.SizeBytes = int32(len(value))
-	return clientv3.OpPut(key, string(value)), record
+	return clientv3.OpPut(key, string(value), clientv3.WithLease(clientv3.LeaseID(w.keyspace.GetKeyLeaseID(write.KeyIndex)))), record
 }
 
 // SendWrite sends write once. A conditional write compares the key's modification

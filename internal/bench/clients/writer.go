@@ -27,16 +27,17 @@ const (
 	retryInterval = 200 * time.Millisecond
 )
 
-// writer sends all writes and compactions of a run.
+// writer sends all writes, lease requests and compactions of a run.
 type writer struct {
 	*WriteSender
 	config  Config
 	clients []*clientv3.Client
 	// requestCount selects the client of the next request.
-	requestCount    atomic.Uint64
-	journal         writeJournal
-	problems        ProblemLog
-	compactionCount atomic.Int64
+	requestCount      atomic.Uint64
+	journal           writeJournal
+	problems          ProblemLog
+	compactionCount   atomic.Int64
+	expiredLeaseCount atomic.Int64
 
 	// stopTime is zero until stopWrites.
 	stopTime atomic.Int64
@@ -81,7 +82,7 @@ func (w *writer) getNextClient() *clientv3.Client {
 func (w *writer) takeUpdate() WriterUpdate {
 	update := w.journal.takeUpdate()
 	update.Problems, update.CPUTime = w.problems.TakeProblems(), GetCPUTime()
-	update.CompactionCount = int(w.compactionCount.Swap(0))
+	update.CompactionCount, update.ExpiredLeaseCount = int(w.compactionCount.Swap(0)), int(w.expiredLeaseCount.Swap(0))
 	return update
 }
 
@@ -131,6 +132,9 @@ func (w *writer) writeBarrier(ctx context.Context) (int64, error) {
 }
 
 func (w *writer) loadKeys(ctx context.Context) (int64, error) {
+	if err := w.grantLeases(ctx); err != nil {
+		return 0, err
+	}
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.SetLimit(loadConcurrency)
 	for batch := range w.config.Traffic.GenerateLoad() {

@@ -45,14 +45,14 @@ func newModel(keyspace workload.Keyspace, changes []change) *model {
 		slices.SortFunc(keyChanges, func(a, b change) int { return cmp.Compare(a.revision, b.revision) })
 		state := fields{keyHash: xxhash.Sum64String(keyspace.FormatKey(keyIndex))}
 		for i := range keyChanges {
-			applyChange(&state, &keyChanges[i])
+			applyChange(&state, &keyChanges[i], keyspace.GetKeyLeaseID(keyIndex))
 			keyChanges[i].digest = state.computeDigest()
 		}
 	})
 	return m
 }
 
-func applyChange(state *fields, applied *change) {
+func applyChange(state *fields, applied *change, leaseID int64) {
 	if applied.write.IsDelete {
 		*state = fields{keyHash: state.keyHash, modRevision: applied.revision}
 		return
@@ -61,7 +61,7 @@ func applyChange(state *fields, applied *change) {
 		state.createRevision = applied.revision
 	}
 	state.version++
-	state.modRevision = applied.revision
+	state.modRevision, state.lease = applied.revision, leaseID
 	state.writeID, state.checksum, state.sizeBytes = applied.write.ID, applied.write.Checksum, int(applied.write.SizeBytes)
 }
 

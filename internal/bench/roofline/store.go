@@ -136,7 +136,7 @@ func (s *store) putLocked(request *pb.PutRequest) {
 		current.createRevision, current.version = previous.createRevision, previous.version+1
 	}
 	current.encoded = mustEncode(&pb.RangeResponse{Kvs: []*mvccpb.KeyValue{{
-		Key: request.Key, Value: request.Value, CreateRevision: current.createRevision, ModRevision: revision, Version: current.version,
+		Key: request.Key, Value: request.Value, CreateRevision: current.createRevision, ModRevision: revision, Version: current.version, Lease: request.Lease,
 	}}})
 	s.events = append(s.events, &event{key: key, revision: revision, current: current, previous: previous})
 }

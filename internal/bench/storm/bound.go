@@ -82,7 +82,7 @@ func (o StormOptions) newRooflineOptions() StormOptions {
 	}
 	o.Name += " on the roofline server"
 	o.Fault, o.EndsAfterLists, o.RepeatCount, o.FollowerStopDuration = FaultNone, false, 0, 0
-	o.DiskBytesPerSecond, o.DiskOperationsPerSecond = 0, 0
+	o.DiskBytesPerSecond, o.DiskOperationsPerSecond, o.LearnerCount = 0, 0, 0
 	const warmUp = 3 * time.Second
 	o.Traffic.WarmUp, o.SharedWarmUp = min(o.Traffic.WarmUp, warmUp), min(o.SharedWarmUp, warmUp)
 	return o
@@ -96,11 +96,16 @@ func (r *stormRun) computeBound() Bound {
 			valueSizes[write.KeyIndex] = write.SizeBytes
 		}
 	}
-	return r.options.computeBound(valueSizes, len(r.config.GetControllerEndpoints()))
+	wireFraction := 1.0
+	if traffic := r.options.Traffic; len(r.rounds) > 0 && (traffic.ControllersUseCompression || traffic.PackageClientFraction > 0) {
+		wireFraction = min(1, float64(r.rounds[0].result.ListWireBytes)/float64(max(1, r.rounds[0].result.ListedBytes)))
+	}
+	return r.options.computeBound(valueSizes, len(r.config.GetControllerEndpoints()), wireFraction)
 }
 
-// computeBound takes the value sizes in bytes by key index. It assumes that consecutive controllers use consecutive members.
-func (o StormOptions) computeBound(valueSizes []int32, memberCount int) (bound Bound) {
+// computeBound takes the value sizes in bytes by key index, and the fraction of the lists' bytes that remains after compression.
+// It assumes that consecutive controllers use consecutive members.
+func (o StormOptions) computeBound(valueSizes []int32, memberCount int, wireFraction float64) (bound Bound) {
 	// precedingBytes[i] is the size of the values before key index i.
 	precedingBytes := make([]float64, len(valueSizes)+1)
 	for keyIndex, sizeBytes := range valueSizes {
@@ -131,10 +136,13 @@ func (o StormOptions) computeBound(valueSizes []int32, memberCount int) (bound B
 		bound.addTerm(BoundDisk, storedBytes/spareBytesPerSecond)
 	}
 
-	// The members together send the log to each follower, and the events to the long-lived watchers.
-	spareBytesPerSecond := float64(memberCount*o.LinkBytesPerSecond) - float64(memberCount-1)*logBytesPerSecond - traffic.GetWatcherBytesPerSecond()
+	// Unless they serve only the controllers, the members together send the log to each follower, and the events to the long-lived watchers.
+	spareBytesPerSecond := float64(memberCount * o.LinkBytesPerSecond)
+	if len(o.ControllerEndpoints) == 0 && (o.LearnerCount == 0 || len(o.Endpoints) > 0) {
+		spareBytesPerSecond -= float64(memberCount-1)*logBytesPerSecond + traffic.GetWatcherBytesPerSecond()
+	}
 	if spareBytesPerSecond > 0 {
-		bound.addTerm(BoundLink, listedBytes/spareBytesPerSecond)
+		bound.addTerm(BoundLink, wireFraction*listedBytes/spareBytesPerSecond)
 	}
 	return bound
 }

@@ -37,6 +37,9 @@ func (o StormOptions) validateFault() error {
 	err := errors.Join(
 		checkChoice("fault", o.Fault, FaultNone, FaultKillLeader, FaultPauseFollower, FaultPartition, FaultExternal),
 		o.requireOwnCluster("a fault"))
+	if o.Fault == FaultPartition && o.LearnerCount > 0 {
+		err = errors.Join(err, fmt.Errorf("fault %q excludes learners (%d)", o.Fault, o.LearnerCount))
+	}
 	if o.FaultDelay < 0 || o.FaultDuration < 0 {
 		err = errors.Join(err, fmt.Errorf("fault-delay (%s) and fault-duration (%s) must not be negative", o.FaultDelay, o.FaultDuration))
 	}

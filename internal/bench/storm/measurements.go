@@ -123,6 +123,8 @@ type Phase struct {
 
 	// ReadLatency describes the read probes.
 	ReadLatency Latency `json:"read_latency,omitzero"`
+	// RenewalLatency describes the acknowledged renewals of the objects' leases, from their scheduled times.
+	RenewalLatency Latency `json:"renewal_latency,omitzero"`
 
 	// For a cluster that the run did not start, the server figures come from the members' metrics, which have none for the disk.
 	ServerCores float64   `json:"server_cores,omitempty"`
@@ -175,6 +177,10 @@ func (s *session) measurePhase(name string, startTime, endTime time.Duration) Ph
 		}
 	}
 	phase.ReadLatency = SummarizeLatency(readLatencies)
+
+	phase.RenewalLatency = summarizeWrites(slices.DeleteFunc(slices.Clone(s.renewals), func(renewal clients.OfferedWrite) bool {
+		return renewal.ScheduledTime < startTime || renewal.ScheduledTime >= endTime
+	})).Latency
 
 	samples := s.samples[s.findSampleIndex(startTime) : s.findSampleIndex(endTime)+1]
 	phase.MemoryPeaks = findMemoryPeaks(samples)

@@ -19,6 +19,8 @@ type Options struct {
 	// Cluster describes the cluster to start, unless Endpoints names an existing one.
 	Cluster   localcluster.Options
 	Endpoints []string
+	// LearnerCount learners are added to a cluster that the run starts, and serve the controllers.
+	LearnerCount int
 	// ControllerEndpoints, if not empty, are the members of that cluster that serve the controllers, such as read replicas.
 	ControllerEndpoints []string
 	// Certificate is the zero value unless that cluster uses TLS.
@@ -38,6 +40,9 @@ func (o Options) validate() error {
 	violations := []error{o.Traffic.Validate()}
 	if o.Timeout <= 0 || o.DrainTimeout <= 0 {
 		violations = append(violations, fmt.Errorf("timeout (%s) and drain-timeout (%s) must be positive", o.Timeout, o.DrainTimeout))
+	}
+	if o.LearnerCount < 0 {
+		violations = append(violations, fmt.Errorf("learners (%d) must not be negative", o.LearnerCount))
 	}
 	if len(o.ControllerEndpoints) > 0 && len(o.Endpoints) == 0 {
 		violations = append(violations, errors.New("controller-endpoints needs endpoints"))

@@ -16,10 +16,10 @@ import (
 	"levee.example/levee/internal/tools/localcluster"
 )
 
-// runJoinedStorm runs 7 controllers in 3 joined processes, against a learner. A non-nil alter sees
+// runJoinedStorm runs 7 controllers in 3 joined processes against a learner, and the watchers in 2 others. A non-nil alter sees
 // the learner's responses. Without one, the cluster uses TLS.
 func runJoinedStorm(t *testing.T, alter func(proto.Message) error) (*Report, error) {
-	options := StormOptions{Options: newTestOptions(t), Fault: FaultNone, RemoteProcessCount: 3}
+	options := StormOptions{Options: newTestOptions(t), Fault: FaultNone, RemoteProcessCount: 3, RemoteWatcherProcessCount: 2}
 	options.Cluster.MemberCount, options.Traffic.ControllerCount, options.Traffic.ReadProbeInterval = 1, 7, 10*time.Millisecond
 	options.Cluster.UsesTLS = alter == nil
 	ctx := verifytest.NewContext(t)
@@ -38,9 +38,9 @@ func runJoinedStorm(t *testing.T, alter func(proto.Message) error) (*Report, err
 	options.Listener, err = net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	var processes errgroup.Group
-	for range options.RemoteProcessCount {
+	for _, role := range []clients.Role{clients.RoleControllers, clients.RoleWatchers, clients.RoleControllers, clients.RoleWatchers, clients.RoleControllers} {
 		processes.Go(func() error {
-			return clients.JoinRun(ctx, options.Listener.Addr().String(), clients.JoinOptions{ConnectTimeout: verifytest.Timeout, Certificate: options.Certificate})
+			return clients.JoinRun(ctx, options.Listener.Addr().String(), clients.JoinOptions{Role: role, ConnectTimeout: verifytest.Timeout, Certificate: options.Certificate})
 		})
 	}
 	report, err := RunStorm(ctx, options)
@@ -54,6 +54,7 @@ func TestStormWithJoinedProcessesAndALearner(t *testing.T) {
 	require.Equal(t, 7, report.Storm.ListedCount)
 	require.Equal(t, 7+report.Traffic.GetKeyspace().GetPrefixCount()+report.RelistCount, report.Verified.ListCount)
 	require.Positive(t, report.Verified.ReadCount)
+	require.Positive(t, report.GetWarmUpPhase().WatchLag.Count)
 	require.Len(t, report.MemoryPeaks, 2)
 	for _, peak := range report.MemoryPeaks {
 		require.Positive(t, peak.TotalBytes)

@@ -43,10 +43,11 @@ type Report struct {
 	LeaderChangeCount int   `json:"leader_changes"`
 	CompactionCount   int   `json:"compactions"`
 	// RelistCount is the number of watches that compaction ended.
-	RelistCount        int `json:"relists"`
-	watcherRelistCount int
-	ExpiredLeaseCount  int            `json:"expired_leases"`
-	ErrorCounts        map[string]int `json:"errors"`
+	RelistCount           int `json:"relists"`
+	watcherRelistCount    int
+	controllerMemberCount int
+	ExpiredLeaseCount     int            `json:"expired_leases"`
+	ErrorCounts           map[string]int `json:"errors"`
 	// DatabaseSizeBytes is the largest dbSize in the members' Status after a storm. etcd compares it with its quota.
 	DatabaseSizeBytes int64 `json:"database_size_bytes,omitempty"`
 
@@ -87,9 +88,10 @@ func (s *session) newReport(phases ...Phase) *Report {
 		CPUCount:          runtime.NumCPU(),
 		Traffic:           s.options.Traffic,
 	}
+	report.controllerMemberCount = len(s.config.GetControllerEndpoints())
 	if len(s.samples) > 0 {
 		first, last := s.reportStart.watchers, s.samples[len(s.samples)-1].watchers
-		report.watcherRelistCount, report.ExpiredLeaseCount = last.RelistCount-first.RelistCount, last.ExpiredLeaseCount-first.ExpiredLeaseCount
+		report.watcherRelistCount, report.ExpiredLeaseCount = last.RelistCount-first.RelistCount, s.expiredLeaseCount+last.ExpiredLeaseCount-first.ExpiredLeaseCount
 		report.RelistCount += report.watcherRelistCount
 		report.MemoryPeaks = findMemoryPeaks(s.samples[s.findSampleIndex(s.reportStart.time):])
 	}
@@ -136,7 +138,7 @@ func (s *session) addVerification(report *Report) {
 // resetReportCounters makes the next report begin at the latest sample.
 func (s *session) resetReportCounters() {
 	s.reportStart, s.terms = s.samples[len(s.samples)-1], s.terms[max(0, len(s.terms)-1):]
-	s.relistCount, s.compactionCount, s.problems.ErrorCounts, s.failures = 0, 0, map[string]int{}, nil
+	s.relistCount, s.compactionCount, s.expiredLeaseCount, s.problems.ErrorCounts, s.failures = 0, 0, 0, map[string]int{}, nil
 }
 
 const stormPhaseName = "storm"
@@ -161,6 +163,16 @@ func (r *Report) addInvalidReason(format string, arguments ...any) {
 	r.InvalidReasons = append(r.InvalidReasons, fmt.Sprintf(format, arguments...))
 }
 
+// checkRenewalCounts applies with a fault too, because a failed renewal is sent again.
+func (r *Report) checkRenewalCounts() {
+	for _, phase := range r.Phases {
+		dueCount := r.Traffic.GetRenewalsPerSecond() * phase.Seconds
+		if count := phase.RenewalLatency.Count; float64(count+1) < (1-maxFailedWriteFraction)*dueCount {
+			r.addInvalidReason("%s: only %d of %.0f lease renewals were acknowledged", phase.Name, count, dueCount)
+		}
+	}
+}
+
 // checkUndisturbedService applies the limits of a run whose clients no fault should affect.
 func (r *Report) checkUndisturbedService() {
 	if count := r.watcherRelistCount; count > 0 {
@@ -175,6 +187,9 @@ func (r *Report) checkUndisturbedService() {
 		}
 		if p99 := phase.Writes.Latency.P99Milliseconds; p99 > maxWriteP99Milliseconds {
 			r.addInvalidReason("%s: write p99 is %.0f ms, over %d ms", phase.Name, p99, maxWriteP99Milliseconds)
+		}
+		if p99 := phase.RenewalLatency.P99Milliseconds; p99 > maxWriteP99Milliseconds {
+			r.addInvalidReason("%s: lease renewal p99 is %.0f ms, over %d ms", phase.Name, p99, maxWriteP99Milliseconds)
 		}
 		if p99 := phase.WatchLag.P99Milliseconds; p99 > maxWatchLagP99Milliseconds {
 			r.addInvalidReason("%s: watch lag p99 is %.0f ms, over %d ms", phase.Name, p99, maxWatchLagP99Milliseconds)

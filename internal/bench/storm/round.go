@@ -27,6 +27,7 @@ type StormResult struct {
 	WatchWireBytes int64 `json:"watch_wire_bytes"`
 	// RestartedListCount is the number of lists that started again from their first key.
 	RestartedListCount int            `json:"restarted_lists"`
+	CompactedListCount int            `json:"compacted_lists"`
 	MemberCounters     MemberCounters `json:"member_counters,omitzero"`
 	// The remaining figures cover the time until the last list ended.
 	ListedBytes int64 `json:"listed_bytes"`
@@ -49,10 +50,8 @@ type round struct {
 
 // startControllers schedules the controllers, and returns at startTime, when they begin to arrive.
 func (s *session) startControllers(ctx context.Context, startTime time.Duration) (err error) {
-	if s.controllers = s.joined; s.controllers == nil {
-		if s.controllers, err = clients.StartReaderPool(s.options.ClientCommand, s.config.Traffic.GetControllerProcessCount()); err != nil {
-			return err
-		}
+	if s.controllers, err = s.openReaderPool(clients.RoleControllers, s.config.Traffic.GetControllerProcessCount()); err != nil {
+		return err
 	}
 	if err := s.controllers.StartControllers(ctx, s.config, startTime); err != nil {
 		return err
@@ -70,7 +69,7 @@ func (s *session) stopControllers(ctx context.Context) error {
 
 // closeControllers ends the controllers' processes, unless they have joined.
 func (s *session) closeControllers() {
-	if s.controllers != nil && s.controllers != s.joined {
+	if s.controllers != nil && s.joined[clients.RoleControllers] == nil {
 		s.controllers.Close()
 	}
 	s.controllers = nil
@@ -136,8 +135,8 @@ func (r *stormRun) runRound(ctx context.Context, startTime time.Duration) (round
 		err = s.pollUntilTime(ctx, endTime)
 	}
 	result.MemberCounters = computeMemberCounters(<-firstMetrics, s.scrapeMembers(ctx))
-	result.ListedCount, result.RestartedListCount = atEnd.ListedCount, atEnd.RestartedListCount
-	result.ListWireBytes, result.WatchWireBytes = atEnd.ListWireBytes, atEnd.WatchWireBytes
+	result.ListedCount, result.RestartedListCount, result.CompactedListCount = atEnd.ListedCount, atEnd.RestartedListCount, atEnd.CompactedListCount
+	result.ListedBytes, result.ListWireBytes, result.WatchWireBytes = atEnd.ListedBytes, atEnd.ListWireBytes, atEnd.WatchWireBytes
 	if durations := slices.Sorted(slices.Values(s.recoveryDurations)); len(durations) > controllerCount/2 {
 		result.MedianControllerSeconds = new(durations[controllerCount/2].Seconds())
 	}

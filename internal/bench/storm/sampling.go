@@ -31,6 +31,8 @@ func (s *session) takeSample(ctx context.Context) (sample, error) {
 	for _, read := range update.ProbeReads {
 		s.run.Lists = append(s.run.Lists, read.Record)
 	}
+	s.renewals = append(s.renewals, update.Renewals...)
+	s.expiredLeaseCount += update.ExpiredLeaseCount
 	s.terms = append(s.terms, update.Terms...)
 	s.compactionCount += update.CompactionCount
 	s.addProblems(update.Problems)

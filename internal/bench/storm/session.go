@@ -38,9 +38,11 @@ type session struct {
 	metricsClient *http.Client
 	// lister makes the final lists.
 	writer, lister *clients.Process
-	// controllers is nil unless they are scheduled. joined, if not nil, runs them, and outlives the session.
-	watchers, controllers, joined *clients.ReaderPool
-	diskLimit                     diskLimit
+	// watchers is nil before the end of the load, and controllers unless they are scheduled.
+	watchers, controllers *clients.ReaderPool
+	// joined outlives the session.
+	joined    clients.JoinedProcesses
+	diskLimit diskLimit
 	// requiresFreeSpace makes takeSample call checkFreeSpace.
 	requiresFreeSpace bool
 
@@ -50,6 +52,7 @@ type session struct {
 
 	run           history.Run
 	offeredWrites []clients.OfferedWrite
+	renewals      []clients.OfferedWrite
 	probeReads    []clients.ProbeRead
 	terms         []uint64
 	samples       []sample
@@ -62,10 +65,11 @@ type session struct {
 
 	// A report covers the time since the sample reportStart. resetReportCounters clears the other
 	// fields of this group, except for the violations.
-	reportStart     sample
-	relistCount     int
-	compactionCount int
-	problems        clients.Problems
+	reportStart       sample
+	relistCount       int
+	compactionCount   int
+	expiredLeaseCount int
+	problems          clients.Problems
 	// failures are the reasons, other than the measurements, that make the run invalid.
 	failures []string
 
@@ -120,6 +124,9 @@ func openSession(ctx context.Context, options Options) (_ *session, err error) {
 		}
 		s.config.Endpoints, s.config.Certificate = s.cluster.GetEndpoints(), s.cluster.GetCertificate()
 		s.logProgress("started %v in %s", s.config.Endpoints, s.cluster.GetDataDirectory())
+		if err := s.addLearners(startCtx); err != nil {
+			return nil, err
+		}
 	}
 	tlsConfig, err := s.config.Certificate.NewClientTLS()
 	if err != nil {
@@ -134,10 +141,30 @@ func openSession(ctx context.Context, options Options) (_ *session, err error) {
 			return nil, err
 		}
 	}
-	if s.watchers, err = clients.StartReaderPool(options.ClientCommand, s.config.GetWatcherProcessCount()); err != nil {
-		return nil, err
-	}
 	return s, nil
+}
+
+// addLearners starts the learners, and makes them the controllers' members.
+func (s *session) addLearners(ctx context.Context) error {
+	for range s.options.LearnerCount {
+		learner, err := s.cluster.AddMember(ctx, true)
+		if err == nil {
+			err = learner.WaitUntilReady(ctx)
+		}
+		if err != nil {
+			return err
+		}
+		s.config.ControllerEndpoints = append(s.config.ControllerEndpoints, learner.ClientURL)
+	}
+	return nil
+}
+
+// openReaderPool returns the joined processes that have role or, if there are none, processCount new children.
+func (s *session) openReaderPool(role clients.Role, processCount int) (*clients.ReaderPool, error) {
+	if pool := s.joined[role]; pool != nil {
+		return pool, nil
+	}
+	return clients.StartReaderPool(s.options.ClientCommand, processCount)
 }
 
 // getAllEndpoints returns the members of the writers and watchers, and then those of only the controllers.
@@ -153,7 +180,7 @@ func (s *session) closeClients() {
 			process.Close()
 		}
 	}
-	if s.watchers != nil {
+	if s.watchers != nil && s.joined[clients.RoleWatchers] == nil {
 		s.watchers.Close()
 	}
 	s.closeControllers()
@@ -185,7 +212,11 @@ func (s *session) startTraffic(ctx context.Context) (warmUpEndTime time.Duration
 	if s.run.InitialRevision, err = s.writer.OpenWriter(ctx, s.config); err != nil {
 		return 0, err
 	}
-	s.logProgress("loading %d keys", s.run.Keyspace.GetKeyCount())
+	// Copying gigabytes of records to a larger slice would delay the samples.
+	const maxPreallocatedCount = 50_000_000
+	expectedWriteCount := min(s.options.Traffic.WritesPerSecond*int((s.options.Traffic.WarmUp+s.options.Timeout)/time.Second), maxPreallocatedCount)
+	s.run.Writes, s.offeredWrites = make([]history.Write, 0, s.run.Keyspace.GetKeyCount()+expectedWriteCount), make([]clients.OfferedWrite, 0, expectedWriteCount)
+	s.logProgress("loading %d keys, %d of them with leases", s.run.Keyspace.GetKeyCount(), s.run.Keyspace.LeaseCount)
 	loadStartTime := s.clock.GetTime()
 	var loadRevision int64
 	if err := s.pollDuring(ctx, func(ctx context.Context) (err error) {
@@ -197,6 +228,9 @@ func (s *session) startTraffic(ctx context.Context) (warmUpEndTime time.Duration
 	s.loadDuration = s.clock.GetTime() - loadStartTime
 
 	s.logProgress("starting %d watchers", s.options.Traffic.WatcherCount)
+	if s.watchers, err = s.openReaderPool(clients.RoleWatchers, s.config.GetWatcherProcessCount()); err != nil {
+		return 0, err
+	}
 	if err := s.watchers.StartWatchers(ctx, s.config, loadRevision); err != nil {
 		return 0, err
 	}

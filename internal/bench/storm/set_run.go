@@ -30,13 +30,14 @@ func RunSet(ctx context.Context, storms []StormOptions) (*SetReport, error) {
 		}
 	}
 	first := storms[0]
-	var joined *clients.ReaderPool
+	var joined clients.JoinedProcesses
 	if first.Listener != nil {
-		first.printProgress("waiting for %d client processes at %s", first.RemoteProcessCount, first.Listener.Addr())
+		first.printProgress("waiting for %d client processes at %s", first.RemoteProcessCount+first.RemoteWatcherProcessCount, first.Listener.Addr())
 		joinCtx, cancel := context.WithTimeout(ctx, first.Timeout)
 		defer cancel()
 		var err error
-		if joined, err = clients.AcceptControllers(joinCtx, first.Listener, first.RemoteProcessCount, first.printProgress); err != nil {
+		processCounts := map[clients.Role]int{clients.RoleControllers: first.RemoteProcessCount, clients.RoleWatchers: first.RemoteWatcherProcessCount}
+		if joined, err = clients.AcceptProcesses(joinCtx, first.Listener, processCounts, first.printProgress); err != nil {
 			return nil, err
 		}
 		defer joined.Close()
@@ -59,7 +60,7 @@ func (o StormOptions) addNameToError(err error) error {
 }
 
 // runStorms returns a report for each storm, and the errors of those that did not begin.
-func runStorms(ctx context.Context, storms []StormOptions, joined *clients.ReaderPool) (reports []*Report, allErrors error) {
+func runStorms(ctx context.Context, storms []StormOptions, joined clients.JoinedProcesses) (reports []*Report, allErrors error) {
 	reports = make([]*Report, len(storms))
 	for firstIndex, first := range storms {
 		if reports[firstIndex] != nil {
@@ -97,7 +98,7 @@ func runStorms(ctx context.Context, storms []StormOptions, joined *clients.Reade
 // canShareCluster reports whether the two storms differ only in what can change while a cluster runs.
 func (o StormOptions) canShareCluster(other StormOptions) bool {
 	needsOwnCluster := func(storm StormOptions) bool { return storm.Fault == FaultPartition || storm.FollowerStopDuration > 0 }
-	return !needsOwnCluster(o) && !needsOwnCluster(other) && reflect.DeepEqual(o.Cluster, other.Cluster) &&
+	return !needsOwnCluster(o) && !needsOwnCluster(other) && reflect.DeepEqual(o.Cluster, other.Cluster) && o.LearnerCount == other.LearnerCount &&
 		clearReplaceableFields(o.Traffic) == clearReplaceableFields(other.Traffic)
 }
 

@@ -26,8 +26,8 @@ func (o StormOptions) validateFollowerStop() error {
 	if o.FollowerStopDuration == 0 {
 		return nil
 	}
-	if o.FollowerStopDuration < 0 || o.RepeatCount > 0 || o.Fault.isInjected() {
-		return fmt.Errorf("stopped-follower (%s) must not be negative, and excludes repeats and a fault", o.FollowerStopDuration)
+	if o.FollowerStopDuration < 0 || o.RepeatCount > 0 || o.LearnerCount > 0 || o.Fault.isInjected() {
+		return fmt.Errorf("stopped-follower (%s) must not be negative, and excludes repeats, learners and a fault", o.FollowerStopDuration)
 	}
 	return o.requireOwnCluster("stopped-follower")
 }

@@ -1,7 +1,6 @@
 package storm
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -41,6 +40,10 @@ type StormOptions struct {
 	// Listener, if not nil, accepts RemoteProcessCount processes that call clients.JoinRun, which then run the controllers.
 	Listener           net.Listener
 	RemoteProcessCount int
+	// RemoteWatcherProcessCount, if not zero, further processes join there, and run the watchers.
+	RemoteWatcherProcessCount int
+	// ForbidsCompactedReaders makes the run invalid, even with a fault, if compaction ends any list or watch.
+	ForbidsCompactedReaders bool
 }
 
 func (o StormOptions) validate() error {
@@ -85,8 +88,8 @@ type stormRun struct {
 
 // runOnOneCluster runs storms in order, and verifies all answers after the last. It stops early after
 // a storm that did not end or that lost a member, and returns a report for each storm that began.
-// joined is nil unless other processes run the controllers.
-func runOnOneCluster(ctx context.Context, storms []StormOptions, joined *clients.ReaderPool) (reports []*Report, err error) {
+// joined is nil unless other processes run readers.
+func runOnOneCluster(ctx context.Context, storms []StormOptions, joined clients.JoinedProcesses) (reports []*Report, err error) {
 	first := storms[0]
 	injector := newFaultInjector(&first)
 	defer injector.close()
@@ -156,7 +159,7 @@ func (r *stormRun) warmUpNewCluster(ctx context.Context) (startTime time.Duratio
 		return 0, err
 	}
 	r.warmUpStartTime = r.writeStartTime
-	if err := cmp.Or(r.writer.RaisePriority(ctx), r.watchers.RaisePriority(ctx)); err != nil {
+	if err := r.raisePriority(ctx); err != nil {
 		r.logProgress("the writer and the watchers keep the default priority, so the controllers can delay them: %v", err)
 	}
 	if err := r.setDiskLimit(r.options.DiskBytesPerSecond, r.options.DiskOperationsPerSecond); err != nil {
@@ -166,6 +169,14 @@ func (r *stormRun) warmUpNewCluster(ctx context.Context) (startTime time.Duratio
 		return r.stopFollower(ctx, startTime)
 	}
 	return startTime, r.startControllers(ctx, startTime)
+}
+
+// raisePriority applies to the writer, and to the watchers unless they have machines of their own.
+func (r *stormRun) raisePriority(ctx context.Context) error {
+	if err := r.writer.RaisePriority(ctx); err != nil || r.joined[clients.RoleWatchers] != nil {
+		return err
+	}
+	return r.watchers.RaisePriority(ctx)
 }
 
 // warmUpSharedCluster replaces the writes and the disk limit of the previous storm,
@@ -223,6 +234,10 @@ func (r *stormRun) completeReport() *Report {
 	if r.options.Fault == FaultNone {
 		report.checkUndisturbedService()
 	}
+	if listCount := report.Storm.CompactedListCount; r.options.ForbidsCompactedReaders && listCount+report.RelistCount > 0 {
+		report.addInvalidReason("compaction ended %d lists and %d watches", listCount, report.RelistCount)
+	}
+	report.checkRenewalCounts()
 	report.IsValid = len(report.InvalidReasons) == 0
 	return report
 }

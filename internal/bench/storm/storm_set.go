@@ -61,8 +61,10 @@ func getNamedStorms() []namedStorm {
 }
 
 // GetStormNames returns the names of the storm set.
-func GetStormNames() (names []string) {
-	for _, storm := range getNamedStorms() {
+func GetStormNames() []string { return getNames(getNamedStorms()) }
+
+func getNames(storms []namedStorm) (names []string) {
+	for _, storm := range storms {
 		names = append(names, storm.name)
 	}
 	return names
@@ -71,7 +73,7 @@ func GetStormNames() (names []string) {
 // ValidateStormNames returns an error for the first name that selects no storm.
 func ValidateStormNames(names []string) error {
 	for _, name := range names {
-		if err := checkChoice("storm", name, append(GetStormNames(), AllStormsName)...); err != nil {
+		if err := checkChoice("storm", name, slices.Concat(GetStormNames(), GetFleetStormNames(), []string{AllStormsName})...); err != nil {
 			return err
 		}
 	}
@@ -83,7 +85,11 @@ func ValidateStormNames(names []string) error {
 func NewStormSet(names []string, plain StormOptions, scale float64) (storms []StormOptions) {
 	var randomCount uint64
 	for _, name := range names {
-		for _, storm := range getNamedStorms() {
+		candidates := getNamedStorms()
+		if name != AllStormsName {
+			candidates = append(candidates, getFleetStorms()...)
+		}
+		for _, storm := range candidates {
 			if name != storm.name && name != AllStormsName {
 				continue
 			}
@@ -219,8 +225,11 @@ func (o StormOptions) describeParameters() []string {
 		describeIf(traffic.WatcherLeaseTTL > 0, "leases of %s", traffic.WatcherLeaseTTL),
 		describeIf(traffic.UsesStockControllers, "stock controllers"),
 		describeIf(traffic.ControllersUseCompression, "compression"),
+		describeIf(traffic.PackageClientFraction > 0, "%.0f%% on package client with compression", 100*traffic.PackageClientFraction),
+		describeIf(traffic.LeaseCount > 0, "%d leased objects", traffic.LeaseCount),
+		describeIf(o.LearnerCount > 0 && len(o.Endpoints) == 0, "%d learners", o.LearnerCount),
 		describeIf(traffic.ArrivalSpread > 0, "arrivals over %.1f s", traffic.ArrivalSpread.Seconds()),
-		describeIf(traffic.SmallRangeCount > 0, "%d small ranges each", traffic.SmallRangeCount),
+		describeIf(traffic.SmallRangeCount > 0, "%d ranges of %d to %d MB each", traffic.SmallRangeCount, traffic.MinSmallRangeBytes/1e6, traffic.MaxSmallRangeBytes/1e6),
 		describeIf(traffic.SmallRangeCount == 0 && traffic.MinRangeFraction < 1, "ranges from %.0f%% of a prefix", 100*traffic.MinRangeFraction),
 		describeIf(traffic.SlowControllerFraction > 0, "%.0f%% slow", 100*traffic.SlowControllerFraction),
 		describeIf(traffic.PageSize > 0, "%.0f%% in pages of %d", 100*traffic.PaginatedFraction, traffic.PageSize),

@@ -90,14 +90,14 @@ func TestBoundIsItsLargestTerm(t *testing.T) {
 	traffic := &options.Traffic
 	traffic.ObjectCount, traffic.WatcherCount, traffic.WritesPerSecond, traffic.HeartbeatFraction, traffic.MeanObjectSizeBytes = 6000, 0, 1000, 0, 2500
 	valueSizes := slices.Repeat([]int32{1e6}, traffic.GetKeyspace().GetKeyCount())
-	require.Equal(t, "-", options.computeBound(valueSizes, 5).String())
+	require.Equal(t, "-", options.computeBound(valueSizes, 5, 1).String())
 
 	options.DiskBytesPerSecond = 101e6
-	require.Equal(t, ">=24.0 disk", options.computeBound(valueSizes, 5).String())
+	require.Equal(t, ">=24.0 disk", options.computeBound(valueSizes, 5, 1).String())
 	traffic.SlowControllerFraction = 0.1
-	require.Equal(t, ">=60.0 client", options.computeBound(valueSizes, 5).String())
+	require.Equal(t, ">=60.0 client", options.computeBound(valueSizes, 5, 1).String())
 	options.LinkBytesPerSecond = 1000.8e6
-	bound := options.computeBound(valueSizes, 5)
+	bound := options.computeBound(valueSizes, 5, 1)
 	require.Equal(t, ">=90.0 link", bound.String())
 	bound.addRooflineTerm(&Report{Storm: &StormResult{Seconds: new(95.0)}})
 	require.Equal(t, "95.0 roofline", bound.String())

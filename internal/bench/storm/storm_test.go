@@ -51,7 +51,7 @@ func requireCorrectRun(t *testing.T, report *Report, err error) {
 	t.Log(report.FormatTable())
 	require.Empty(t, report.WrongAnswers)
 	for _, reason := range report.InvalidReasons {
-		require.Regexp(t, "p99 is|writes failed|leader changes|compaction ended", reason)
+		require.Regexp(t, "p99 is|writes failed|leader changes|compaction ended|renewals were acknowledged", reason)
 	}
 	require.GreaterOrEqual(t, report.Verified.ListCount, report.Traffic.ControllerCount+report.Traffic.GetKeyspace().GetPrefixCount())
 	require.GreaterOrEqual(t, report.Verified.WatchCount, report.Traffic.ControllerCount+report.Traffic.WatcherCount)

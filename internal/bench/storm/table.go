@@ -56,7 +56,7 @@ func (r *Report) FormatTable() string {
 	if r.DatabaseSizeBytes > 0 {
 		t.addRow("Database size\t%s", humanize.Bytes(uint64(r.DatabaseSizeBytes)))
 	}
-	if r.Traffic.WatcherLeaseTTL > 0 {
+	if r.Traffic.WatcherLeaseTTL > 0 || r.Traffic.LeaseCount > 0 {
 		t.addRow("Expired leases\t%d", r.ExpiredLeaseCount)
 	}
 	t.addRow("Leader changes\t%d", r.LeaderChangeCount)
@@ -99,7 +99,7 @@ func (r *Report) addStormRows(t *table) {
 			roofline.Writes.Latency.P99Milliseconds, roofline.WatchLag.P99Milliseconds, roofline.Writes.GetFailedPercent())
 	}
 	if r.MemoryLimitBytes > 0 {
-		memberBytes := r.Storm.ListedBytes / int64(len(r.Endpoints))
+		memberBytes := r.Storm.ListedBytes / int64(r.controllerMemberCount)
 		t.addRow("Listed from each member\t%s, %.1f times its memory limit", humanize.Bytes(uint64(memberBytes)), float64(memberBytes)/float64(r.MemoryLimitBytes))
 	}
 	if r.CatchUp != nil {
@@ -183,6 +183,10 @@ func (r *Report) addPhaseRows(t *table, phases []Phase) {
 	addPhaseRow("Watch lag p50, p99, p99.9, max (ms)", func(p Phase) string { return p.WatchLag.formatPercentiles() })
 	if r.Traffic.ReadProbeInterval > 0 {
 		addPhaseRow("Read p50, p99, p99.9, max (ms)", func(p Phase) string { return p.ReadLatency.formatPercentiles() })
+	}
+	if r.Traffic.LeaseCount > 0 {
+		addPhaseRow("Renewals/s", func(p Phase) string { return fmt.Sprintf("%.0f", float64(p.RenewalLatency.Count)/p.Seconds) })
+		addPhaseRow("Renewal p50, p99, p99.9, max (ms)", func(p Phase) string { return p.RenewalLatency.formatPercentiles() })
 	}
 	addPhaseRow("Longest write gap (s)", func(p Phase) string { return fmt.Sprintf("%.3f", p.LongestWriteGapSeconds) })
 	addPhaseRow("Writer, watcher, controller cores", func(p Phase) string {

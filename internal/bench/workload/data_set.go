@@ -4,6 +4,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"runtime"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -22,7 +23,11 @@ const (
 	DataSetPods DataSet = "pods"
 	// DataSetMix is three Pods for each ConfigMap and each encrypted Secret.
 	DataSetMix DataSet = "mix"
+	// DataSetFleet has Pods of 15 kB as the first tenth of its objects. The others are synthetic.
+	DataSetFleet DataSet = "fleet"
 )
+
+const fleetPodSizeBytes, fleetObjectsPerPod = 15_000, 10
 
 type dataSetProperties struct {
 	meanObjectSizeBytes int
@@ -38,6 +43,7 @@ func (d DataSet) getProperties() (_ dataSetProperties, isKnown bool) {
 		DataSetSynthetic: {meanObjectSizeBytes: 3000, compressionRatio: 2.5},
 		DataSetPods:      {7000, 2.0, kubeobjects.Options{PodCount: 20_000, DeploymentCount: 3000}},
 		DataSetMix:       {5850, 1.7, kubeobjects.Options{PodCount: 20_000, DeploymentCount: 1000, ConfigMapCount: 6666, SecretCount: 6666}},
+		DataSetFleet:     {3200, 2.5, kubeobjects.Options{PodCount: 20_000, DeploymentCount: 3000, ExtraContainerCount: 3}},
 	}[d]
 	return properties, isKnown
 }
@@ -57,6 +63,24 @@ func (t *Traffic) SetDataSet(dataSet DataSet) {
 	t.DataSet = dataSet
 }
 
+// getKubernetesObjectCount requires a data set other than DataSetSynthetic.
+func (t Traffic) getKubernetesObjectCount() int {
+	if t.DataSet == DataSetFleet {
+		return t.ObjectCount / fleetObjectsPerPod
+	}
+	return t.ObjectCount
+}
+
+// getMeanSizeBytes returns the expected size of the objects in keyRange.
+func (t Traffic) getMeanSizeBytes(keyRange KeyRange) int {
+	if t.DataSet != DataSetFleet {
+		return t.MeanObjectSizeBytes
+	}
+	syntheticSizeBytes := (fleetObjectsPerPod*t.MeanObjectSizeBytes - fleetPodSizeBytes) / (fleetObjectsPerPod - 1)
+	podCount := max(0, min(keyRange.End, t.getKubernetesObjectCount())-keyRange.First)
+	return syntheticSizeBytes + (fleetPodSizeBytes-syntheticSizeBytes)*podCount/(keyRange.End-keyRange.First)
+}
+
 // ScaleCount returns count times factor, rounded and at least 1.
 func ScaleCount(count int, factor float64) int { return max(1, int(math.Round(float64(count)*factor))) }
 
@@ -64,8 +88,10 @@ func ScaleCount(count int, factor float64) int { return max(1, int(math.Round(fl
 type ValueSource struct {
 	synthetic *ValueGenerator
 	seed      uint64
-	// objects holds the loaded Kubernetes objects by key index. It is empty for DataSetSynthetic.
-	objects [][]byte
+	// objects holds the loaded Kubernetes objects by key index. The keys after them have synthetic values.
+	objects []storedObject
+	// buffers holds a *[]byte for each concurrent call of storedObject.readObject.
+	buffers sync.Pool
 }
 
 // NewValueSource generates all objects of a Kubernetes data set, and holds them in memory.
@@ -77,27 +103,31 @@ func (t Traffic) NewValueSource() *ValueSource {
 	if maxShardLength == 0 {
 		return source
 	}
-	source.objects = make([][]byte, t.ObjectCount)
+	source.objects, source.buffers.New = make([]storedObject, t.getKubernetesObjectCount()), func() any { return new([]byte) }
 	random := t.newRandom(objectStream)
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	// No shard spans two prefixes, so every prefix has the data set's proportions.
 	for prefixIndex := range t.ObjectPrefixCount {
 		keyRange := t.GetKeyspace().GetPrefixRange(prefixIndex)
-		prefixObjects := source.objects[keyRange.First:keyRange.End]
+		prefixObjects := source.objects[min(keyRange.First, len(source.objects)):min(keyRange.End, len(source.objects))]
 		shardCount := (len(prefixObjects) + maxShardLength - 1) / maxShardLength
 		for shardIndex := range shardCount {
 			objects := prefixObjects[shardIndex*len(prefixObjects)/shardCount : (shardIndex+1)*len(prefixObjects)/shardCount]
 			options := kubeobjects.Options{
-				Seed:            random.Uint64(),
-				DeploymentCount: max(1, shard.DeploymentCount*len(objects)/maxShardLength),
-				ConfigMapCount:  shard.ConfigMapCount * len(objects) / maxShardLength,
-				SecretCount:     shard.SecretCount * len(objects) / maxShardLength,
+				ExtraContainerCount: shard.ExtraContainerCount,
+				Seed:                random.Uint64(),
+				DeploymentCount:     max(1, shard.DeploymentCount*len(objects)/maxShardLength),
+				ConfigMapCount:      shard.ConfigMapCount * len(objects) / maxShardLength,
+				SecretCount:         shard.SecretCount * len(objects) / maxShardLength,
 			}
 			options.PodCount = len(objects) - options.ConfigMapCount - options.SecretCount
 			group.Go(func() error {
 				for index, object := range kubeobjects.GenerateObjects(options) {
-					objects[index] = object.Value
+					objects[index].data = object.Value
+				}
+				if t.DataSet == DataSetFleet {
+					compressObjects(objects)
 				}
 				return nil
 			})
@@ -112,7 +142,9 @@ func (s *ValueSource) GenerateValue(write Write, writeID uint64, sendTime time.D
 	if write.KeyIndex >= len(s.objects) {
 		return s.synthetic.AppendValue(nil, writeID, sendTime, write.SizeBytes)
 	}
-	body := s.objects[write.KeyIndex]
+	buffer := s.buffers.Get().(*[]byte)
+	defer s.buffers.Put(buffer)
+	body := s.objects[write.KeyIndex].readObject(buffer)
 	if !write.IsLoad {
 		body = kubeobjects.UpdateObject(rand.New(rand.NewPCG(s.seed, writeID)), body)
 	}

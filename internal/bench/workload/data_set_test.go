@@ -47,3 +47,22 @@ func TestKubernetesDataSetsHaveTheirStatedSizesAndCompressionRatios(t *testing.T
 		})
 	}
 }
+
+func TestFleetDataSetHasItsStatedSizes(t *testing.T) {
+	traffic := NewDefaultTraffic(1)
+	traffic.SetDataSet(DataSetFleet)
+	traffic.ObjectCount, traffic.ObjectPrefixCount = 5000, 10
+	source := traffic.NewValueSource()
+	values := make([][]byte, traffic.GetKeyspace().GetKeyCount())
+	for batch := range traffic.GenerateLoad() {
+		for _, write := range batch {
+			values[write.KeyIndex], _ = source.GenerateValue(write, uint64(write.KeyIndex), 0)
+		}
+	}
+	pods := values[:traffic.ObjectCount/10]
+	require.InEpsilon(t, 15_000, len(slices.Concat(pods...))/len(pods), 0.1)
+	require.InEpsilon(t, 3200, len(slices.Concat(values[:traffic.ObjectCount]...))/traffic.ObjectCount, 0.05)
+	// An update decodes the stored Pod.
+	updated, _ := source.GenerateValue(Write{KeyIndex: 11}, 1, 0)
+	require.InDelta(t, len(pods[11]), len(updated), 300)
+}

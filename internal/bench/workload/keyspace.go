@@ -29,6 +29,9 @@ type Keyspace struct {
 	ObjectCount int
 	// k.ObjectPrefixCount prefixes hold equal shares of the objects.
 	ObjectPrefixCount int
+	// Each of the last LeaseCount objects has a lease of its own. Their IDs are consecutive from FirstLeaseID.
+	LeaseCount   int
+	FirstLeaseID int64
 }
 
 // KeyRange is the half-open interval of key indexes [First, End). It is not
@@ -38,6 +41,17 @@ type KeyRange struct{ First, End int }
 // GetKeyCount returns the number of keys, heartbeat keys included.
 func (k Keyspace) GetKeyCount() int {
 	return k.ObjectCount + max(1, k.ObjectCount/objectsPerHeartbeatKey)
+}
+
+// GetLeaseID returns the ID of lease leaseIndex < k.LeaseCount.
+func (k Keyspace) GetLeaseID(leaseIndex int) int64 { return k.FirstLeaseID + int64(leaseIndex) }
+
+// GetKeyLeaseID returns the ID of the lease of key keyIndex, or zero if it has none.
+func (k Keyspace) GetKeyLeaseID(keyIndex int) int64 {
+	if leaseIndex := keyIndex - (k.ObjectCount - k.LeaseCount); leaseIndex >= 0 && leaseIndex < k.LeaseCount {
+		return k.GetLeaseID(leaseIndex)
+	}
+	return 0
 }
 
 // GetPrefixCount includes the last prefix, which holds the heartbeats.

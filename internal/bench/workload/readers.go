@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -16,6 +17,8 @@ type Reader struct {
 	ListBytesPerSecond int
 	// PageSize is the limit of each Range request. With zero, the reader lists with RangeStream.
 	PageSize int
+	// UsesPackageClient selects package client with compression, whatever the traffic's other options say.
+	UsesPackageClient bool
 }
 
 // Controller holds the readers of one client, which differ only in their ranges.
@@ -56,11 +59,12 @@ func (t Traffic) GenerateWatchers() []Reader {
 func (t Traffic) GenerateControllers() []Controller {
 	random, keyspace := t.newRandom(controllerStream), t.GetKeyspace()
 	paginationRanks := t.newRandom(paginationStream).Perm(t.ControllerCount)
+	packageClientRanks := t.newRandom(packageClientStream).Perm(t.ControllerCount)
 	controllers := make([]Controller, t.ControllerCount)
 	for i := range controllers {
 		keyRanges := make([]KeyRange, max(1, t.SmallRangeCount))
 		for rangeIndex := range keyRanges {
-			keyRanges[rangeIndex] = t.drawRange(random, keyspace.GetPrefixRange((i+rangeIndex)%t.ObjectPrefixCount))
+			keyRanges[rangeIndex] = t.drawRange(random, i, keyspace.GetPrefixRange((i+rangeIndex)%t.ObjectPrefixCount))
 		}
 		reader := Reader{UsesPreviousValues: t.ControllersUsePreviousValues, ArrivalDelay: time.Duration(random.Float64() * float64(t.ArrivalSpread))}
 		if random.Float64() < t.SlowControllerFraction {
@@ -69,6 +73,7 @@ func (t Traffic) GenerateControllers() []Controller {
 		if float64(paginationRanks[i]) < t.PaginatedFraction*float64(t.ControllerCount) {
 			reader.PageSize = t.PageSize
 		}
+		reader.UsesPackageClient = float64(packageClientRanks[i]) < t.PackageClientFraction*float64(t.ControllerCount)
 		for _, reader.Range = range keyRanges {
 			controllers[i] = append(controllers[i], reader)
 		}
@@ -77,16 +82,27 @@ func (t Traffic) GenerateControllers() []Controller {
 	return controllers
 }
 
-// drawRange returns the part of prefixRange that a controller lists.
-func (t Traffic) drawRange(random *rand.Rand, prefixRange KeyRange) KeyRange {
+// drawRange returns the part of prefixRange that controller controllerIndex lists.
+func (t Traffic) drawRange(random *rand.Rand, controllerIndex int, prefixRange KeyRange) KeyRange {
 	prefixLength := prefixRange.End - prefixRange.First
 	length := int(float64(prefixLength) * (1 - (1-t.MinRangeFraction)*random.Float64()))
 	if t.SmallRangeCount > 0 {
-		length = (t.MinSmallRangeBytes + random.IntN(t.MaxSmallRangeBytes-t.MinSmallRangeBytes+1)) / t.MeanObjectSizeBytes
+		length = t.drawSmallRangeBytes(random, controllerIndex) / t.getMeanSizeBytes(prefixRange)
 	}
 	length = min(max(1, length), prefixLength)
 	first := prefixRange.First + random.IntN(prefixLength-length+1)
 	return KeyRange{first, first + length}
+}
+
+func (t Traffic) drawSmallRangeBytes(random *rand.Rand, controllerIndex int) int {
+	spanBytes := t.MaxSmallRangeBytes - t.MinSmallRangeBytes
+	if t.MeanSmallRangeBytes == 0 {
+		return t.MinSmallRangeBytes + random.IntN(spanBytes+1)
+	}
+	// The mean of quantile^exponent is 1/(exponent+1). The quantiles are evenly spaced, so the total does not depend on the seed.
+	exponent := float64(spanBytes)/float64(t.MeanSmallRangeBytes-t.MinSmallRangeBytes) - 1
+	quantile := (float64(controllerIndex) + 0.5) / float64(t.ControllerCount)
+	return t.MinSmallRangeBytes + int(float64(spanBytes)*math.Pow(quantile, exponent))
 }
 
 // GetControllerProcessCount returns the number of processes that the controllers need.
@@ -100,7 +116,7 @@ func (t Traffic) GetControllerProcessCount() int {
 // GetWatcherBytesPerSecond returns the mean rate of the values in the events of all long-lived watchers.
 func (t Traffic) GetWatcherBytesPerSecond() (bytesPerSecond float64) {
 	for _, watcher := range t.GenerateWatchers() {
-		keyBytesPerSecond := t.GetObjectWriteBytesPerSecond() / float64(t.ObjectCount)
+		keyBytesPerSecond := t.GetObjectWriteBytesPerSecond() / float64(t.ObjectCount) * float64(t.getMeanSizeBytes(watcher.Range)) / float64(t.MeanObjectSizeBytes)
 		if watcher.Range.First >= t.ObjectCount {
 			keyBytesPerSecond = (t.GetWriteBytesPerSecond() - t.GetObjectWriteBytesPerSecond()) / float64(t.GetKeyspace().GetKeyCount()-t.ObjectCount)
 		}

@@ -18,6 +18,7 @@ const (
 	controllerStream
 	objectStream
 	paginationStream
+	packageClientStream
 )
 
 const (
@@ -51,6 +52,10 @@ type Traffic struct {
 	// ZipfExponent is 0 for uniform keys.
 	ZipfExponent float64 `json:"zipf_exponent"`
 
+	// LeaseCount objects each have a lease, which is renewed after every third of LeaseTTL.
+	LeaseCount int           `json:"leases"`
+	LeaseTTL   time.Duration `json:"lease_ttl_ns"`
+
 	// WatcherCount includes PrefixWatcherCount.
 	WatcherCount       int `json:"watchers"`
 	PrefixWatcherCount int `json:"prefix_watchers"`
@@ -58,7 +63,8 @@ type Traffic struct {
 	// UsesStockWatchers gives each watcher its own client, with clientv3's default options and a connection to every member.
 	UsesStockWatchers bool `json:"stock_watchers"`
 	// WatcherLeaseTTL, if not zero, is the TTL of a lease that each of those clients renews.
-	WatcherLeaseTTL time.Duration `json:"watcher_lease_ttl_ns"`
+	WatcherLeaseTTL           time.Duration `json:"watcher_lease_ttl_ns"`
+	WatchersUseProgressNotify bool          `json:"watcher_progress_notify"`
 
 	ControllerCount int           `json:"controllers"`
 	ArrivalSpread   time.Duration `json:"arrival_spread_ns"`
@@ -69,6 +75,8 @@ type Traffic struct {
 	SmallRangeCount    int `json:"small_ranges"`
 	MinSmallRangeBytes int `json:"min_small_range_bytes"`
 	MaxSmallRangeBytes int `json:"max_small_range_bytes"`
+	// MeanSmallRangeBytes, if not zero, skews the sizes so that this is their mean. Otherwise they are uniform.
+	MeanSmallRangeBytes int `json:"mean_small_range_bytes"`
 	// PageSize is the limit of each Range request of the PaginatedFraction of the controllers.
 	// The other controllers use RangeStream, as all do if PageSize is zero.
 	PageSize                     int     `json:"page_size"`
@@ -82,6 +90,8 @@ type Traffic struct {
 	UsesStockControllers bool `json:"stock_controllers"`
 	// ControllersUseCompression makes the controllers accept masked MinLZ.
 	ControllersUseCompression bool `json:"controller_compression"`
+	// PackageClientFraction of the controllers use package client with compression, whatever the other options say.
+	PackageClientFraction float64 `json:"package_client_fraction"`
 	// ControllersPerProcess is a maximum. With zero, there is none.
 	ControllersPerProcess int `json:"controllers_per_process"`
 
@@ -101,7 +111,7 @@ func NewDefaultTraffic(seed uint64) Traffic {
 		Seed: seed, DataSet: DataSetSynthetic,
 		ObjectCount: 2_000_000, ObjectPrefixCount: 4, MeanObjectSizeBytes: 3000, ObjectSizeSkew: 0.8, HeartbeatSizeBytes: 300, CompressionRatio: 2.5,
 		WritesPerSecond: 15_000, WriteClientCount: 12, HeartbeatFraction: 0.8, CompareFraction: 0.9, ChurnFraction: 0.05, ZipfExponent: 1.1,
-		WatcherCount: 8000, PrefixWatcherCount: 10, WatchersPerStream: 10,
+		LeaseTTL: 5 * time.Minute, WatcherCount: 8000, PrefixWatcherCount: 10, WatchersPerStream: 10,
 		ControllerCount: 300, MinRangeFraction: 1, SlowControllerBytesPerSecond: 25_000_000, ControllerWindowBytes: 1 << 20,
 		MinSmallRangeBytes: 1_000_000, MaxSmallRangeBytes: 15_000_000, PaginatedFraction: 1,
 		WarmUp: 20 * time.Second, Retention: 5 * time.Minute, CompactionInterval: 15 * time.Second,
@@ -118,7 +128,7 @@ func (t Traffic) Validate() error {
 	}
 	const maxSeconds = 24 * 60 * 60
 	if properties, isKnown := t.DataSet.getProperties(); !isKnown {
-		violations = append(violations, fmt.Errorf("data-set (%q) must be one of %q", t.DataSet, []DataSet{DataSetSynthetic, DataSetPods, DataSetMix}))
+		violations = append(violations, fmt.Errorf("data-set (%q) must be one of %q", t.DataSet, []DataSet{DataSetSynthetic, DataSetPods, DataSetMix, DataSetFleet}))
 	} else if t.DataSet != DataSetSynthetic && (t.MeanObjectSizeBytes != properties.meanObjectSizeBytes || t.CompressionRatio != properties.compressionRatio) {
 		violations = append(violations, fmt.Errorf("data-set %q excludes object-size and compression-ratio", t.DataSet))
 	}
@@ -136,6 +146,10 @@ func (t Traffic) Validate() error {
 	if t.ZipfExponent != 0 {
 		checkRange("zipf-exponent", t.ZipfExponent, 1.001, 10)
 	}
+	checkRange("leases", float64(t.LeaseCount), 0, float64(t.ObjectCount))
+	if t.LeaseCount > 0 {
+		checkRange("lease-ttl in seconds", t.LeaseTTL.Seconds(), 3, maxSeconds)
+	}
 	checkRange("watchers", float64(t.WatcherCount), 0, 10_000_000)
 	checkRange("prefix-watchers", float64(t.PrefixWatcherCount), 0, 10_000_000)
 	checkRange("watchers-per-stream", float64(t.WatchersPerStream), 1, 10_000_000)
@@ -148,6 +162,10 @@ func (t Traffic) Validate() error {
 	checkRange("controllers-per-process", float64(t.ControllersPerProcess), 0, 1_000_000)
 	checkRange("small-ranges", float64(t.SmallRangeCount), 0, 1000)
 	checkRange("min-small-range", float64(t.MinSmallRangeBytes), 1, float64(t.MaxSmallRangeBytes))
+	if t.MeanSmallRangeBytes != 0 {
+		checkRange("mean-small-range", float64(t.MeanSmallRangeBytes), float64(t.MinSmallRangeBytes+1), float64(t.MaxSmallRangeBytes))
+	}
+	checkRange("package-client-fraction", t.PackageClientFraction, 0, 1)
 	checkRange("paginated-fraction", t.PaginatedFraction, 0, 1)
 	checkRange("controllers", float64(t.ControllerCount), 0, 1_000_000)
 	checkRange("arrival-spread in seconds", t.ArrivalSpread.Seconds(), 0, maxSeconds)
@@ -167,7 +185,17 @@ func (t Traffic) Validate() error {
 
 // GetKeyspace returns the keys of the run. Their root depends on the seed.
 func (t Traffic) GetKeyspace() Keyspace {
-	return Keyspace{Root: fmt.Sprintf("/storm-%08x/", uint32(t.Seed^t.Seed>>32)), ObjectCount: t.ObjectCount, ObjectPrefixCount: t.ObjectPrefixCount}
+	runID := uint32(t.Seed ^ t.Seed>>32)
+	return Keyspace{
+		Root: fmt.Sprintf("/storm-%08x/", runID), ObjectCount: t.ObjectCount, ObjectPrefixCount: t.ObjectPrefixCount,
+		LeaseCount: t.LeaseCount, FirstLeaseID: 1 + int64(runID)*maxObjectCount,
+	}
+}
+
+// GetRenewalsPerSecond returns the rate at which the LeaseCount leases are renewed.
+func (t Traffic) GetRenewalsPerSecond() float64 {
+	const renewalsPerTTL = 3
+	return renewalsPerTTL * float64(t.LeaseCount) / max(1, t.LeaseTTL.Seconds())
 }
 
 // GetObjectWriteBytesPerSecond returns the mean rate at which the writes add object values.
@@ -197,9 +225,9 @@ func (t Traffic) newRandom(stream uint64) *rand.Rand { return rand.New(rand.NewP
 
 // drawSizeBytes returns the size of a new value for the key keyIndex.
 func (t Traffic) drawSizeBytes(random *rand.Rand, keyIndex int) int {
-	mean, skew := float64(t.MeanObjectSizeBytes), t.ObjectSizeSkew
-	if keyIndex >= t.ObjectCount {
-		mean, skew = float64(t.HeartbeatSizeBytes), 0.1
+	mean, skew := float64(t.HeartbeatSizeBytes), 0.1
+	if keyIndex < t.ObjectCount {
+		mean, skew = float64(t.getMeanSizeBytes(KeyRange{keyIndex, keyIndex + 1})), t.ObjectSizeSkew
 	}
 	size := mean * math.Exp(skew*random.NormFloat64()-skew*skew/2)
 	return int(min(max(size, MinValueSizeBytes), MaxValueSizeBytes))

@@ -28,7 +28,9 @@ type Options struct {
 	Seed uint64
 	// Every Deployment has one Pod. The other Pods are divided by Zipf's law.
 	PodCount, DeploymentCount int
-	ConfigMapCount            int
+	// ExtraContainerCount application containers are added to every Pod.
+	ExtraContainerCount int
+	ConfigMapCount      int
 	// Secrets are encrypted at rest, so their values are incompressible.
 	SecretCount int
 }
@@ -52,7 +54,7 @@ func GenerateObjects(options Options) []Object {
 
 	var objects []Object
 	for _, replicaCount := range divideByZipf(options.PodCount, options.DeploymentCount) {
-		template := g.newPodTemplate()
+		template := g.newPodTemplate(options.ExtraContainerCount)
 		for range replicaCount {
 			pod := g.newPod(template)
 			objects = append(objects, Object{"/registry/pods/" + pod.Namespace + "/" + pod.Name, encodeObject(podKind, pod)})
