@@ -12,7 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 )
 
-// Cache is a KeyedView in memory, for one Mirror at a time. Any goroutine may read it, and sees the
+// Cache is a PersistentView in memory, for one Mirror at a time. Any goroutine may read it, and sees the
 // range at one position, also during a list. Callers must not change the key-values that it returns.
 // A View that extends a Cache embeds it.
 type Cache struct {
@@ -21,10 +21,12 @@ type Cache struct {
 	pending                   map[string]*mvccpb.KeyValue
 	isListing, isListComplete bool
 
-	// mutex protects the fields below. Only Commit writes them.
+	// mutex protects the fields below. Only Mirror's goroutine writes them.
 	mutex     sync.RWMutex
 	keyValues map[string]*mvccpb.KeyValue
 	position  Position
+	// startRevision is the cluster's revision when a checkpoint was loaded, until the next full list.
+	startRevision int64
 	// committed is closed and replaced by each commit.
 	committed chan struct{}
 }
@@ -44,20 +46,42 @@ func (c *Cache) Get(key string) *mvccpb.KeyValue {
 
 // GetSnapshot returns all key-values in key order, and their position, which is zero before the first commit.
 func (c *Cache) GetSnapshot() ([]*mvccpb.KeyValue, Position) {
-	c.mutex.RLock()
-	keyValues, position := slices.Collect(maps.Values(c.keyValues)), c.position
-	c.mutex.RUnlock()
-	slices.SortFunc(keyValues, func(a, b *mvccpb.KeyValue) int { return bytes.Compare(a.Key, b.Key) })
+	keyValues, position := c.collectKeyValues()
+	slices.SortFunc(keyValues, compareKeys)
 	return keyValues, position
 }
 
-// WaitForRevision waits until the cache has reached revision. Revision 1 waits for the first list.
+func (c *Cache) collectKeyValues() ([]*mvccpb.KeyValue, Position) {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	return slices.AppendSeq(slices.Grow([]*mvccpb.KeyValue(nil), len(c.keyValues)), maps.Values(c.keyValues)), c.position
+}
+
+func compareKeys(a, b *mvccpb.KeyValue) int { return bytes.Compare(a.Key, b.Key) }
+
+// ExportKeyValues implements PersistentView.
+func (c *Cache) ExportKeyValues() iter.Seq[*mvccpb.KeyValue] {
+	keyValues, _ := c.collectKeyValues()
+	return func(yield func(*mvccpb.KeyValue) bool) {
+		slices.SortFunc(keyValues, compareKeys)
+		slices.Values(keyValues)(yield)
+	}
+}
+
+func (c *Cache) setStartRevision(revision int64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.startRevision = revision
+}
+
+// WaitForRevision waits until the cache has reached revision. Revision 1 waits for the first list, or until
+// a loaded checkpoint has caught up with the revision at which Mirror began.
 func (c *Cache) WaitForRevision(ctx context.Context, revision int64) error {
 	for {
 		c.mutex.RLock()
-		position, committed := c.position, c.committed
+		isReached, committed := c.position.Revision >= max(revision, c.startRevision), c.committed
 		c.mutex.RUnlock()
-		if position.Revision >= revision {
+		if isReached {
 			return nil
 		}
 		select {
@@ -76,7 +100,10 @@ func (c *Cache) GetKeys() iter.Seq[string] {
 }
 
 // Reset implements View.
-func (c *Cache) Reset() { c.pending, c.isListing = map[string]*mvccpb.KeyValue{}, true }
+func (c *Cache) Reset() {
+	c.pending, c.isListing = map[string]*mvccpb.KeyValue{}, true
+	c.setStartRevision(0)
+}
 
 // Apply implements View.
 func (c *Cache) Apply(event *mvccpb.Event) error {

@@ -17,12 +17,12 @@ import (
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.uber.org/zap"
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/connectivity"
 )
 
 const (
-	// defaultKeepAliveInterval is the shortest that gRPC allows. Without keepalives, a watch on a paused member is silent forever.
+	// defaultKeepAliveInterval is the shortest that gRPC allows. Without keepalives, a connection to a lost machine is never replaced.
 	defaultKeepAliveInterval = 10 * time.Second
 	discoveryTimeout         = 5 * time.Second
 )
@@ -48,6 +48,8 @@ type Client struct {
 	renewer *clientv3.Client
 	// token is nil if the next call must authenticate, and empty while Auth is disabled.
 	token atomic.Pointer[string]
+	// monitors counts the goroutines of the connections.
+	monitors sync.WaitGroup
 
 	// mutex protects the fields below.
 	mutex sync.Mutex
@@ -55,7 +57,7 @@ type Client struct {
 	endpoints     []string
 	discoveryTime time.Time
 	// connections has one connection for each endpoint that was used. It is nil after Close.
-	connections map[string]*grpc.ClientConn
+	connections map[string]*memberConnection
 }
 
 // New returns a client. It connects to a member when it first needs that member.
@@ -78,6 +80,8 @@ func New(config Config) (*Client, error) {
 	// callWithToken authenticates the calls on the dialer's connections.
 	anonymousConfig := dialerConfig
 	anonymousConfig.Username, anonymousConfig.Password = "", ""
+	// clientv3 would log each canceled health check. Request.OnRetry receives the errors that matter.
+	anonymousConfig.Logger = zap.NewNop()
 	dialer, err := clientv3.New(anonymousConfig)
 	if err != nil {
 		return nil, errors.Join(err, base.Close())
@@ -91,7 +95,7 @@ func New(config Config) (*Client, error) {
 		return nil, errors.Join(err, base.Close(), dialer.Close())
 	}
 	routeRenewals(base, renewer, config.DialTimeout)
-	c := &Client{Client: base, config: config, dialer: dialer, renewer: renewer, connections: map[string]*grpc.ClientConn{}}
+	c := &Client{Client: base, config: config, dialer: dialer, renewer: renewer, connections: map[string]*memberConnection{}}
 	c.replaceEndpoints(config.Endpoints)
 	return c, nil
 }
@@ -100,11 +104,13 @@ func New(config Config) (*Client, error) {
 func (c *Client) Close() error {
 	err := errors.Join(c.Client.Close(), c.dialer.Close(), c.renewer.Close())
 	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	for _, connection := range c.connections {
-		err = errors.Join(err, connection.Close())
-	}
+	connections := c.connections
 	c.connections = nil
+	c.mutex.Unlock()
+	for _, member := range connections {
+		err = errors.Join(err, member.connection.Close())
+	}
+	c.monitors.Wait()
 	return err
 }
 
@@ -171,14 +177,14 @@ func (c *Client) discoverEndpoints(ctx context.Context) {
 }
 
 // getNextEndpoint returns the endpoint after previous, or the first if previous is none of them.
-// It skips those that cannot be connected to, unless that leaves none.
+// It skips those that are silent or cannot be connected to, unless that leaves none.
 func (c *Client) getNextEndpoint(previous string) string {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	firstIndex := slices.Index(c.endpoints, previous) + 1
 	for offset := range c.endpoints {
 		endpoint := c.endpoints[(firstIndex+offset)%len(c.endpoints)]
-		if connection := c.connections[endpoint]; connection == nil || connection.GetState() != connectivity.TransientFailure {
+		if connection := c.connections[endpoint]; connection == nil || connection.isUsable() {
 			return endpoint
 		}
 	}
@@ -191,20 +197,4 @@ func (c *Client) getOtherEndpoint(previous, excluded string) string {
 		return endpoint
 	}
 	return c.getNextEndpoint(excluded)
-}
-
-func (c *Client) getConnection(endpoint string) (*grpc.ClientConn, error) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.connections == nil {
-		return nil, context.Canceled
-	}
-	if c.connections[endpoint] == nil {
-		connection, err := c.dialer.Dial(endpoint)
-		if err != nil {
-			return nil, fmt.Errorf("dial endpoint %q: %w", endpoint, err)
-		}
-		c.connections[endpoint] = connection
-	}
-	return c.connections[endpoint], nil
 }

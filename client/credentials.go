@@ -15,9 +15,9 @@ import (
 
 // callWithToken runs call with a token, if the client has a password. It asks the same member for
 // a new one, whereas clientv3 would ask any of its first endpoints, and wait for one that is paused or gone.
-func (c *Client) callWithToken(ctx context.Context, connection *grpc.ClientConn, call attempt) (err error) {
+func (c *Client) callWithToken(ctx context.Context, connection *grpc.ClientConn, call func(context.Context) error) (err error) {
 	if c.config.Username == "" || c.config.Password == "" {
-		return call(ctx, connection)
+		return call(ctx)
 	}
 	token := c.token.Load()
 	if token == nil {
@@ -31,7 +31,7 @@ func (c *Client) callWithToken(ctx context.Context, connection *grpc.ClientConn,
 	if *token != "" {
 		ctx = metadata.AppendToOutgoingContext(ctx, rpctypes.TokenFieldNameGRPC, *token)
 	}
-	if err = call(ctx, connection); needsNewToken(err) {
+	if err = call(ctx); needsNewToken(err) {
 		c.token.CompareAndSwap(token, nil)
 		return status.Errorf(codes.Unavailable, "authenticating again: %v", err)
 	}

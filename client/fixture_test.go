@@ -118,7 +118,9 @@ type testView struct {
 	*Cache
 	listCount, eventCount atomic.Int64
 	// afterEvent, if not nil, receives eventCount.
-	afterEvent func(int64)
+	afterEvent         func(int64)
+	checkpointPath     string
+	checkpointInterval time.Duration
 
 	mutex   sync.Mutex
 	retries []error
@@ -147,6 +149,7 @@ func (v *testView) getRetries() []error {
 func (v *testView) newRequest() Request {
 	request := NewPrefixRequest(testPrefix)
 	_, request.ResumePosition = v.GetSnapshot()
+	request.CheckpointPath, request.CheckpointInterval = v.checkpointPath, v.checkpointInterval
 	request.ProgressInterval = 10 * time.Millisecond
 	request.OnRetry = func(err error) {
 		v.mutex.Lock()

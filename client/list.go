@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,7 +10,6 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
-	"google.golang.org/grpc"
 )
 
 // A list reads the session's range at one revision, over any number of members.
@@ -23,37 +23,50 @@ type list struct {
 	// nextKey is the lowest key above those that were visited, and keyCount is their number.
 	nextKey  []byte
 	keyCount int64
-	balancer balancer
+	// historyID is zero until a member has stated it.
+	historyID uint64
 }
 
 // listFinisher is a Cache, or a View that embeds one.
 type listFinisher interface{ setListComplete(bool) }
 
 func (s *session) newList(minModRevision int64, visit func(*mvccpb.KeyValue) error) *list {
-	return &list{session: s, minModRevision: minModRevision, visit: visit, nextKey: []byte(s.request.Key), balancer: balancer{client: s.client, probedKey: s.request.Key}}
+	return &list{session: s, minModRevision: minModRevision, visit: visit, nextKey: []byte(s.request.Key)}
+}
+
+// resetView returns the function that passes a listed key-value to the view.
+func (s *session) resetView() func(*mvccpb.KeyValue) error {
+	s.isViewCommitted = false
+	s.view.Reset()
+	var event mvccpb.Event
+	return func(keyValue *mvccpb.KeyValue) error {
+		event.Kv = keyValue
+		return s.applyEvent(&event)
+	}
+}
+
+// commitList commits the key-values since resetView.
+func (s *session) commitList(position Position, historyID uint64) error {
+	if finisher, isFinisher := s.view.(listFinisher); isFinisher {
+		finisher.setListComplete(true)
+		// A View that embeds the Cache can fail before it calls the Cache's Commit.
+		defer finisher.setListComplete(false)
+	}
+	s.historyID = historyID
+	return s.commitPosition(position)
 }
 
 func (s *session) listAllKeys(ctx context.Context) error {
 	for {
-		s.view.Reset()
-		var event mvccpb.Event
-		l := s.newList(0, func(keyValue *mvccpb.KeyValue) error {
-			event.Kv = keyValue
-			return s.applyEvent(&event)
-		})
+		l := s.newList(0, s.resetView())
 		var err error
 		if s.request.PageSize > 0 {
 			err = l.receivePages(ctx)
 		} else {
-			err = s.callWithRetries(ctx, l.receiveStream)
+			err = s.callWithRetries(ctx, listCall, l.receiveStream)
 		}
 		if err == nil {
-			if finisher, isFinisher := s.view.(listFinisher); isFinisher {
-				finisher.setListComplete(true)
-				// A View that embeds the Cache can fail before it calls the Cache's Commit.
-				defer finisher.setListComplete(false)
-			}
-			return s.commitPosition(l.position)
+			return s.commitList(l.position, l.historyID)
 		} else if !requiresFullList(err) {
 			return err
 		}
@@ -90,43 +103,41 @@ func (l *list) addKeyValue(keyValue *mvccpb.KeyValue) error {
 	return l.visit(keyValue)
 }
 
-// receiveStream reads the rest of the list, unless the balancer finds a better member first.
-func (l *list) receiveStream(ctx context.Context, connection *grpc.ClientConn) error {
-	betterEndpoint, err := runUntilMoved(ctx, func(ctx context.Context) error { return l.receiveChunks(ctx, connection) },
-		func(ctx context.Context) string { return l.balancer.waitForBetterEndpoint(ctx, l.session.endpoint) })
-	switch {
-	case err == nil || !isRetryable(err):
-		return err
-	case l.keyCount > 0 && l.position == (Position{}):
-		l.session.endpoint = l.session.client.getNextEndpoint(l.session.endpoint)
-		return fmt.Errorf("%w: the server failed before it stated the list's revision: %s", ErrFullListRequired, err.Error())
-	case betterEndpoint != "":
-		return moveError{betterEndpoint}
+// adoptInfo is adoptPosition for the listInfo of a stream.
+func (l *list) adoptInfo(info *listInfo) error {
+	if l.historyID != 0 && info.historyID != 0 && l.historyID != info.historyID {
+		return cmp.Or(l.adoptPosition(info.position), fmt.Errorf("%w: the history ID changed from %x to %x", ErrFullListRequired, l.historyID, info.historyID))
 	}
-	return err
+	if l.position == (Position{}) {
+		l.historyID = info.historyID
+	}
+	return l.adoptPosition(info.position)
 }
 
-func (l *list) receiveChunks(ctx context.Context, connection *grpc.ClientConn) error {
+// receiveStream reads the rest of the list.
+func (l *list) receiveStream(ctx context.Context, call *memberCall) error {
+	if l.keyCount > 0 && l.position == (Position{}) {
+		return fmt.Errorf("%w: the server failed before it stated the list's revision", ErrFullListRequired)
+	}
 	request, previousKeyCount := l.newRequest(), l.keyCount
-	stream, info, err := l.session.client.openRangeStream(ctx, connection, request)
+	stream, info, err := l.session.client.openRangeStream(ctx, call.connection, request)
 	switch {
 	case err != nil:
 	case info != nil:
-		l.balancer.listCount.Store(int64(info.otherListCount) + 1)
-		err = l.adoptPosition(info.position)
+		call.listCount.Store(int64(info.otherListCount) + 1)
+		err = l.adoptInfo(info)
 	case l.minModRevision != 0:
 		err = errRollbackUndetectable
 	}
 	var last *pb.RangeResponse
 	for err == nil {
 		var message rawMessage
-		if err = stream.RecvMsg(&message); errors.Is(err, io.EOF) {
+		if err = call.receiveMessage(stream, &message); errors.Is(err, io.EOF) {
 			return l.checkLastChunk(request, last, l.keyCount-previousKeyCount)
 		} else if err == nil {
-			l.balancer.receivedBytes.Add(int64(message.buffers.Len()))
-			l.balancer.isViewBusy.Store(true)
+			call.isViewBusy.Store(true)
 			last, err = message.decodeChunk(l.addKeyValue)
-			l.balancer.isViewBusy.Store(false)
+			call.isViewBusy.Store(false)
 		}
 	}
 	return err
@@ -146,12 +157,20 @@ func (l *list) checkLastChunk(request *pb.RangeRequest, last *pb.RangeResponse, 
 
 func (l *list) receivePages(ctx context.Context) error {
 	s := l.session
+	if s.saver != nil {
+		// A page has no listInfo.
+		if info, err := s.authorizeRange(ctx); err == nil {
+			l.historyID = info.historyID
+		} else if !errors.Is(err, errors.ErrUnsupported) {
+			return err
+		}
+	}
 	for totalCount := int64(0); ; s.rotateEndpoint() {
 		request, previousKeyCount := l.newRequest(), l.keyCount
 		request.Limit = s.request.PageSize
 		var message rawMessage
-		if err := s.callUnary(ctx, func(ctx context.Context, connection *grpc.ClientConn) error {
-			return connection.Invoke(ctx, pb.KV_Range_FullMethodName, request, &message, s.client.getCallOptions()...)
+		if err := s.callWithRetries(ctx, unaryCall, func(ctx context.Context, call *memberCall) error {
+			return call.connection.Invoke(ctx, pb.KV_Range_FullMethodName, request, &message, s.client.getCallOptions()...)
 		}); err != nil {
 			return err
 		}
@@ -172,6 +191,15 @@ func (l *list) receivePages(ctx context.Context) error {
 		}
 		if !page.More {
 			return nil
+		}
+	}
+}
+
+// rotateEndpoint selects the next endpoint whose last unary call has not failed, if there is one.
+func (s *session) rotateEndpoint() {
+	for range len(s.hasFailed) + 1 {
+		if s.endpoint = s.client.getNextEndpoint(s.endpoint); !s.hasFailed[s.endpoint] {
+			return
 		}
 	}
 }

@@ -8,7 +8,9 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
 )
 
 // listInfoKey is the metadata with which a RangeStream requests a listInfo, and in which Levee sends it.
@@ -19,6 +21,8 @@ type listInfo struct {
 	position Position
 	// otherListCount is the number of other RangeStream calls on the member.
 	otherListCount int
+	// historyID changes if a sole voter may have started from a copy of its disk. It is zero before Levee 0.4.0.
+	historyID uint64
 }
 
 // openRangeStream waits for the response's metadata. The listInfo is nil if the server sends none.
@@ -43,8 +47,21 @@ func (c *Client) openRangeStream(ctx context.Context, connection *grpc.ClientCon
 		return stream, nil, nil
 	}
 	var info listInfo
-	if _, err := fmt.Sscanf(values[len(values)-1], "cluster_id=%d revision=%d other_lists=%d", &info.position.ClusterID, &info.position.Revision, &info.otherListCount); err != nil {
+	const requiredFieldCount = 3
+	if fieldCount, err := fmt.Sscanf(values[len(values)-1], "cluster_id=%d revision=%d other_lists=%d history_id=%d",
+		&info.position.ClusterID, &info.position.Revision, &info.otherListCount, &info.historyID); fieldCount < requiredFieldCount {
 		return nil, nil, fmt.Errorf("%w: metadata %s is %q: %w", ErrInvalidResponse, listInfoKey, values, err)
 	}
 	return stream, &info, nil
+}
+
+// fetchListInfo makes a linearizable read of key. It returns errors.ErrUnsupported if the server is not Levee.
+func (c *Client) fetchListInfo(ctx context.Context, connection *grpc.ClientConn, key string) (*listInfo, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	_, info, err := c.openRangeStream(ctx, connection, &pb.RangeRequest{Key: []byte(key), CountOnly: true})
+	if err == nil && info == nil || status.Code(err) == codes.Unimplemented {
+		return nil, errors.ErrUnsupported
+	}
+	return info, err
 }

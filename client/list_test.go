@@ -112,7 +112,6 @@ func TestListMovesOnlyForALargeGain(t *testing.T) {
 		{listCount: 1}:                          true,
 		{listCount: 1, hasLeftCandidate: true, bytesPerSecond: 100, candidateBytesPerSecond: 150}: false,
 		{listCount: 1, hasLeftCandidate: true, bytesPerSecond: 100, candidateBytesPerSecond: 300}: true,
-		{isUnresponsive: true, candidateListCount: 60}:                                            true,
 	} {
 		require.Equal(t, expected, compared.shouldMove(), "%+v", compared)
 	}

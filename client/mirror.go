@@ -48,9 +48,14 @@ type Request struct {
 
 	// The remaining fields apply only to Mirror.
 
-	// ResumePosition, if not zero, is the position at which the view is exact already, such as after
-	// it was loaded from a file. Mirror commits it again, and continues without a full list if it can.
+	// ResumePosition, if not zero, is the position at which the view is exact already, such as one
+	// in the program's own database. Mirror commits it again, and continues without a full list if it can.
 	ResumePosition Position
+	// CheckpointPath, if not empty, is a file in which Mirror saves the view, which must be a PersistentView. A later Mirror
+	// loads it, commits its position, and fetches only what has changed. Each Mirror needs its own path.
+	CheckpointPath string
+	// CheckpointInterval is how often the file is replaced, apart from when Mirror returns. The default is 1 minute.
+	CheckpointInterval time.Duration
 	// IncludesPreviousValues sets PrevKv in the events of the watch.
 	IncludesPreviousValues bool
 	// ProgressInterval is how often an idle range commits the current revision. The default is 5 s.
@@ -71,17 +76,20 @@ func (c *Client) List(ctx context.Context, request Request, view View) error {
 // Mirror lists the range, and then keeps view current. It returns when ctx ends, the client is
 // closed, view fails, or after an error that no retry can repair. The result is never nil.
 func (c *Client) Mirror(ctx context.Context, request Request, view View) error {
+	if request.CheckpointPath != "" {
+		return c.runSession(ctx, request, view, (*session).mirrorWithCheckpoints)
+	}
 	return c.runSession(ctx, request, view, (*session).mirrorRange)
 }
 
 func (s *session) mirrorRange(ctx context.Context) (err error) {
-	if s.request.ResumePosition == (Position{}) {
-		err = s.listAllKeys(ctx)
-	} else {
+	if s.request.ResumePosition != (Position{}) {
 		err = s.commitPosition(s.request.ResumePosition)
+	} else if !s.isViewCommitted {
+		err = s.listAllKeys(ctx)
 	}
 	for err == nil {
-		err = s.callWithRetries(ctx, s.watchRange)
+		err = s.callWithRetries(ctx, watchCall, s.watchRange)
 		// A resynchronization starts from the last commit, so the view must not have a part of a later revision.
 		if keyed, isKeyed := s.view.(KeyedView); isKeyed && s.uncommittedEventCount == 0 && errors.Is(err, rpctypes.ErrCompacted) {
 			s.backOff(ctx, err)

@@ -9,7 +9,6 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
-	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
@@ -37,23 +36,23 @@ type interval struct {
 // resynchronize brings view from a compacted position to the current one. It changes view only if it succeeds.
 func (s *session) resynchronize(ctx context.Context, view KeyedView) error {
 	var events []*mvccpb.Event
-	// Each key that exists now either is in the view, or has changed.
-	candidates := slices.Collect(view.GetKeys())
-	changeLimit := max(len(candidates)/maxChangedDivisor, minChangeLimit)
+	viewKeys := slices.Sorted(view.GetKeys())
+	changeLimit := max(len(viewKeys)/maxChangedDivisor, minChangeLimit)
 	changes := s.newList(s.position.Revision+1, func(keyValue *mvccpb.KeyValue) error {
 		if len(events) == changeLimit {
 			return fmt.Errorf("%w: more than %d keys have changed", ErrFullListRequired, changeLimit)
 		}
-		events, candidates = append(events, &mvccpb.Event{Kv: proto.CloneOf(keyValue)}), append(candidates, string(keyValue.Key))
+		events = append(events, &mvccpb.Event{Kv: proto.CloneOf(keyValue)})
 		return nil
 	})
-	if err := s.callWithRetries(ctx, changes.receiveStream); status.Code(err) == codes.Unimplemented {
+	changes.historyID = s.historyID
+	if err := s.callWithRetries(ctx, listCall, changes.receiveStream); status.Code(err) == codes.Unimplemented {
 		return errRollbackUndetectable
 	} else if err != nil {
 		return err
 	}
-	slices.Sort(candidates)
-	deletedKeys, err := s.findDeletedKeys(ctx, changes.position, interval{s.request.Key, s.request.RangeEnd, slices.Compact(candidates)})
+	// Each key that exists now either is in the view, or has changed.
+	deletedKeys, err := s.findDeletedKeys(ctx, changes.position, interval{s.request.Key, s.request.RangeEnd, mergeKeys(viewKeys, events)})
 	if err != nil {
 		return err
 	}
@@ -66,6 +65,18 @@ func (s *session) resynchronize(ctx context.Context, view KeyedView) error {
 		}
 	}
 	return s.commitPosition(changes.position)
+}
+
+// mergeKeys returns the union of keys and the keys of events. All three are in key order.
+func mergeKeys(keys []string, events []*mvccpb.Event) []string {
+	merged := make([]string, 0, len(keys)+len(events))
+	for _, event := range events {
+		key := string(event.Kv.Key)
+		if index, isFound := slices.BinarySearch(keys, key); !isFound {
+			merged, keys = append(append(merged, keys[:index]...), key), keys[index:]
+		}
+	}
+	return append(merged, keys...)
 }
 
 func (s *session) findDeletedKeys(ctx context.Context, position Position, whole interval) (deletedKeys []string, _ error) {
@@ -113,17 +124,20 @@ func (i interval) appendParts(parts []interval) []interval {
 	return append(parts, i)
 }
 
+func newCountOperation(key, rangeEnd string, revision int64) *pb.RequestOp {
+	request := &pb.RangeRequest{Key: []byte(key), RangeEnd: []byte(rangeEnd), Revision: revision, CountOnly: true}
+	return &pb.RequestOp{Request: &pb.RequestOp_RequestRange{RequestRange: request}}
+}
+
 // countKeys returns one RangeResponse for each interval.
 func (s *session) countKeys(ctx context.Context, position Position, intervals []interval) ([]*pb.ResponseOp, error) {
 	var request pb.TxnRequest
 	for _, counted := range intervals {
-		request.Success = append(request.Success, &pb.RequestOp{Request: &pb.RequestOp_RequestRange{RequestRange: &pb.RangeRequest{
-			Key: []byte(counted.startKey), RangeEnd: []byte(counted.endKey), Revision: position.Revision, CountOnly: true,
-		}}})
+		request.Success = append(request.Success, newCountOperation(counted.startKey, counted.endKey, position.Revision))
 	}
 	var response *pb.TxnResponse
-	if err := s.callUnary(ctx, func(ctx context.Context, connection *grpc.ClientConn) (err error) {
-		response, err = pb.NewKVClient(connection).Txn(ctx, &request)
+	if err := s.callWithRetries(ctx, unaryCall, func(ctx context.Context, call *memberCall) (err error) {
+		response, err = pb.NewKVClient(call.connection).Txn(ctx, &request)
 		return err
 	}); err != nil {
 		return nil, err

@@ -12,7 +12,6 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
-	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
@@ -21,8 +20,9 @@ import (
 )
 
 const (
-	minBackoff, maxBackoff  = 100 * time.Millisecond, 5 * time.Second
-	defaultProgressInterval = 5 * time.Second
+	minBackoff, maxBackoff    = 100 * time.Millisecond, 5 * time.Second
+	defaultProgressInterval   = 5 * time.Second
+	defaultCheckpointInterval = time.Minute
 	// lowestKey is also the range end that means no upper bound.
 	lowestKey = "\x00"
 )
@@ -53,6 +53,11 @@ type session struct {
 	acceptsFragments bool
 	// uncommittedEventCount counts the events of the watch that the view has received since the last commit.
 	uncommittedEventCount int
+	// isViewCommitted means that the view's last call was a successful Commit.
+	isViewCommitted bool
+	// saver is nil without a CheckpointPath. historyID is listInfo.historyID for the view's contents, or zero if that is unknown.
+	saver     *checkpointSaver
+	historyID uint64
 }
 
 func (c *Client) runSession(ctx context.Context, request Request, view View, run func(*session, context.Context) error) error {
@@ -67,11 +72,7 @@ func (c *Client) runSession(ctx context.Context, request Request, view View, run
 		ctx = metadata.AppendToOutgoingContext(ctx, "grpc-accept-encoding", masked.Name)
 	}
 	c.discoverEndpoints(ctx)
-	err := run(&session{client: c, request: request, view: view, endpoint: c.getNextEndpoint(""), hasFailed: map[string]bool{}}, ctx)
-	if failure, isFromView := errors.AsType[viewError](err); isFromView {
-		return failure.error
-	}
-	return err
+	return unwrapViewError(run(&session{client: c, request: request, view: view, endpoint: c.getNextEndpoint(""), hasFailed: map[string]bool{}}, ctx))
 }
 
 // applyDefaults validates the request, and makes both ends of its range explicit.
@@ -84,8 +85,13 @@ func (r *Request) applyDefaults() error {
 	case r.PageSize < 0 || r.ProgressInterval < 0 || r.ResumePosition.Revision < 0:
 		return fmt.Errorf("the request's PageSize (%d), ProgressInterval (%s) and ResumePosition.Revision (%d) must not be negative",
 			r.PageSize, r.ProgressInterval, r.ResumePosition.Revision)
+	case r.CheckpointInterval < 0:
+		return fmt.Errorf("the request's CheckpointInterval (%s) must not be negative", r.CheckpointInterval)
+	case r.CheckpointPath != "" && r.ResumePosition != (Position{}):
+		return errors.New("the request has both CheckpointPath and ResumePosition")
 	}
 	r.Key, r.RangeEnd = cmp.Or(r.Key, lowestKey), cmp.Or(r.RangeEnd, r.Key+lowestKey)
+	r.CheckpointInterval = cmp.Or(r.CheckpointInterval, defaultCheckpointInterval)
 	r.ProgressInterval = cmp.Or(r.ProgressInterval, defaultProgressInterval)
 	return nil
 }
@@ -94,43 +100,76 @@ func (r *Request) containsKey(key []byte) bool {
 	return string(key) >= r.Key && (r.RangeEnd == lowestKey || string(key) < r.RangeEnd)
 }
 
-func (s *session) applyEvent(event *mvccpb.Event) error {
-	if err := s.view.Apply(event); err != nil {
-		return viewError{err}
-	}
-	return nil
-}
-
-func (s *session) commitPosition(position Position) error {
-	s.position, s.uncommittedEventCount = position, 0
-	if err := s.view.Commit(position); err != nil {
-		return viewError{err}
-	}
-	return nil
-}
-
-// An attempt makes calls to one member. Its context ends when it returns.
-type attempt func(context.Context, *grpc.ClientConn) error
-
-func (c *Client) callMember(ctx context.Context, endpoint string, call attempt) error {
-	connection, err := c.getConnection(endpoint)
+func wrapViewError(err error) error {
 	if err != nil {
-		return err
+		return viewError{err}
 	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	err = c.callWithToken(ctx, connection, call)
-	// gRPC keeps only the text of a decompressor's error.
-	if status.Code(err) == codes.Internal && strings.Contains(err.Error(), errMalformedCompression.Error()) {
-		return fmt.Errorf("%w: %s", ErrInvalidResponse, err.Error())
+	return nil
+}
+
+func unwrapViewError(err error) error {
+	if failure, isFromView := errors.AsType[viewError](err); isFromView {
+		return failure.error
 	}
 	return err
 }
 
-// callWithRetries repeats call on one member after another, until its result is not retryable.
-func (s *session) callWithRetries(ctx context.Context, call attempt) error {
-	for {
-		err := s.client.callMember(ctx, s.endpoint, call)
+func (s *session) applyEvent(event *mvccpb.Event) error {
+	s.isViewCommitted = false
+	return wrapViewError(s.view.Apply(event))
+}
+
+func (s *session) commitPosition(position Position) error {
+	s.position, s.uncommittedEventCount = position, 0
+	err := s.view.Commit(position)
+	if s.isViewCommitted = err == nil; err == nil && s.saver != nil {
+		s.reportError(s.saver.saveIfDue(s.getCheckpointHeader()))
+	}
+	return wrapViewError(err)
+}
+
+// reportError ignores nil.
+func (s *session) reportError(err error) {
+	if err != nil && s.request.OnRetry != nil {
+		s.request.OnRetry(err)
+	}
+}
+
+// An attempt makes calls to one member. Its context ends when it returns.
+type attempt func(context.Context, *memberCall) error
+
+// callMember returns a moveError if the connection has ended the attempt.
+func (s *session) callMember(ctx context.Context, kind callKind, previousMove moveError, run attempt) error {
+	member, err := s.client.getConnection(s.endpoint)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	call := &memberCall{
+		memberConnection: member, kind: kind, key: s.request.Key, cancel: cancel, previousMove: previousMove,
+		startTime: time.Now(), sinceMessage: stopwatch{origin: time.Now()},
+	}
+	member.addCall(call)
+	defer member.removeCall(call)
+	err = s.client.callWithToken(ctx, member.connection, func(ctx context.Context) error { return run(ctx, call) })
+	// gRPC keeps only the text of a decompressor's error.
+	if status.Code(err) == codes.Internal && strings.Contains(err.Error(), errMalformedCompression.Error()) {
+		return fmt.Errorf("%w: %s", ErrInvalidResponse, err.Error())
+	}
+	if move, isMove := errors.AsType[moveError](context.Cause(ctx)); isMove && err != nil && isRetryable(err) {
+		return move
+	}
+	return err
+}
+
+// callWithRetries repeats run on one member after another, until its result is not retryable.
+func (s *session) callWithRetries(ctx context.Context, kind callKind, run attempt) error {
+	for previousMove := (moveError{}); ; {
+		err := s.callMember(ctx, kind, previousMove, run)
+		if kind == unaryCall {
+			s.hasFailed[s.endpoint] = err != nil
+		}
 		move, isMove := errors.AsType[moveError](err)
 		switch {
 		case err == nil || errors.As(err, new(viewError)):
@@ -138,7 +177,7 @@ func (s *session) callWithRetries(ctx context.Context, call attempt) error {
 		case ctx.Err() != nil:
 			return ctx.Err()
 		case isMove:
-			s.endpoint = move.endpoint
+			s.endpoint, previousMove = move.endpoint, move
 		case isRetryable(err):
 			s.backOff(ctx, fmt.Errorf("%s: %w", s.endpoint, rpctypes.Error(err)))
 			s.client.discoverEndpoints(ctx)
@@ -151,14 +190,9 @@ func (s *session) callWithRetries(ctx context.Context, call attempt) error {
 
 // backOff reports cause and waits, with jitter so that refused clients do not return together.
 func (s *session) backOff(ctx context.Context, cause error) {
-	if s.request.OnRetry != nil {
-		s.request.OnRetry(cause)
-	}
+	s.reportError(cause)
 	s.backoff = min(max(2*s.backoff, minBackoff), maxBackoff)
-	select {
-	case <-time.After(s.backoff/2 + rand.N(s.backoff/2)):
-	case <-ctx.Done():
-	}
+	sleepFor(ctx, s.backoff/2+rand.N(s.backoff/2))
 }
 
 // isRetryable reports whether the same request may succeed later, or on another member.

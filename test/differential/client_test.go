@@ -3,10 +3,12 @@ package differential
 import (
 	"context"
 	"errors"
+	"path/filepath"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
 
@@ -56,4 +58,14 @@ func TestMirrorOfEtcdListsAgainAfterACompaction(t *testing.T) {
 		keys = append(keys, string(keyValue.Key))
 	}
 	require.Equal(t, []string{"/fleet/created", "/fleet/kept", "/fleet/watched"}, keys)
+
+	// A restored etcd can keep its cluster ID, so a checkpoint could not be trusted.
+	request.ResumePosition, request.CheckpointPath = client.Position{}, filepath.Join(t.TempDir(), "fleet")
+	for request.PageSize = range 2 {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		cache := client.NewCache(func(_, _ *mvccpb.KeyValue) { cancel() })
+		require.Equal(t, context.Canceled, mirror.Mirror(ctx, request, cache))
+		require.NotNil(t, cache.Get("/fleet/watched"))
+		require.NoFileExists(t, request.CheckpointPath)
+	}
 }

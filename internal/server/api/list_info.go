@@ -18,9 +18,11 @@ func (s *Server) getListHeaderFunction(stream Stream) scan.HeaderFunction {
 	if len(stream.GetMetadata(listInfoKey)) == 0 {
 		return s.newHeader
 	}
+	historyID := s.Node.GetHistoryID()
 	return func(revision mvcc.Revision) *pb.ResponseHeader {
 		header := s.newHeader(revision)
-		stream.AddResponseMetadata(listInfoKey, fmt.Sprintf("cluster_id=%d revision=%d other_lists=%d", header.ClusterId, header.Revision, s.rangeStreamCount.Load()-1))
+		stream.AddResponseMetadata(listInfoKey, fmt.Sprintf("cluster_id=%d revision=%d other_lists=%d history_id=%d",
+			header.ClusterId, header.Revision, s.rangeStreamCount.Load()-1, historyID))
 		return header
 	}
 }
