@@ -23,6 +23,8 @@ type Config struct {
 	Epoch time.Time
 	// UsesStandardDecoder makes the controllers use clientv3, which allocates every key-value, instead of package client.
 	UsesStandardDecoder bool
+	// ViewDirectory, if not empty, holds the checkpoints from which the controllers start.
+	ViewDirectory string
 }
 
 // GetControllerEndpoints returns the members that the controllers and the read probes use.

@@ -23,14 +23,7 @@ type recordingView struct {
 // callClient repeats client.Client's List or Mirror until it succeeds, an answer is wrong, or ctx ends.
 func (r *reader) callClient(ctx context.Context, call func(context.Context, client.Request, client.View) error) {
 	view := &recordingView{reader: r, ctx: ctx}
-	request := client.Request{
-		PageSize: int64(r.PageSize), IncludesPreviousValues: r.UsesPreviousValues, ProgressInterval: progressInterval,
-		OnRetry: func(err error) {
-			r.watchRevision.Store(0)
-			r.recordError(view.getOperationName(), err)
-		},
-	}
-	request.Key, request.RangeEnd = r.group.keyspace.FormatRange(r.Range)
+	request := view.newRequest()
 	var err error
 	for ctx.Err() == nil && !errors.Is(err, errWrongAnswer) {
 		if err = call(ctx, request, view); err == nil {
@@ -44,6 +37,19 @@ func (r *reader) callClient(ctx context.Context, call func(context.Context, clie
 	if view.watch != nil {
 		r.watches = append(r.watches, *view.watch)
 	}
+}
+
+func (v *recordingView) newRequest() client.Request {
+	r := v.reader
+	request := client.Request{
+		PageSize: int64(r.PageSize), IncludesPreviousValues: r.UsesPreviousValues, ProgressInterval: progressInterval,
+		OnRetry: func(err error) {
+			r.watchRevision.Store(0)
+			r.recordError(v.getOperationName(), err)
+		},
+	}
+	request.Key, request.RangeEnd = r.group.keyspace.FormatRange(r.Range)
+	return request
 }
 
 func (v *recordingView) getOperationName() string {

@@ -52,6 +52,10 @@ type readerGroup struct {
 	wireCounter        wireCounter
 	problems           ProblemLog
 
+	// keys has every object's key by index, if the readers use checkpoints.
+	keys                   []string
+	resynchronizationCount atomic.Int64
+
 	// ctx ends when the readers must stop, and tasks waits for their goroutines.
 	ctx          context.Context
 	cancel       context.CancelFunc
@@ -140,9 +144,14 @@ func startControllers(ctx context.Context, share ReaderShare) (*readerGroup, err
 		}
 		group.participants = append(group.participants, &participant{readers: added.readers})
 	}
-	for _, controller := range group.getReaders() {
+	group.formatKeys()
+	for index, controller := range group.getReaders() {
 		group.tasks.Go(func() {
-			if group.clock.SleepUntil(group.ctx, share.StartTime+controller.ArrivalDelay) == nil {
+			switch {
+			case group.clock.SleepUntil(group.ctx, share.StartTime+controller.ArrivalDelay) != nil:
+			case config.ViewDirectory != "":
+				controller.mirrorWithCheckpoint(group.ctx, config.getViewPath(group.firstIndex+index), nil)
+			default:
 				controller.mirrorRange(group.ctx, 0)
 			}
 		})
@@ -204,6 +213,7 @@ func (g *readerGroup) getUpdate(requiredRevision int64) ReaderUpdate {
 		ListWireBytes: g.wireCounter.listBytes.Load(), WatchWireBytes: g.wireCounter.watchBytes.Load(), RestartedListCount: int(g.restartedListCount.Load()),
 		CompactedListCount: int(g.compactedListCount.Load()),
 	}
+	update.ResynchronizationCount = int(g.resynchronizationCount.Load())
 	pollTime := g.clock.GetTime()
 	for _, participant := range g.participants {
 		lastListTime, isListed, isCurrent := time.Duration(0), true, true

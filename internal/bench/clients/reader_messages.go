@@ -43,6 +43,8 @@ type ReaderUpdate struct {
 	RecoveryDurations []time.Duration
 	// ListedBytes counts the keys and values of all lists, failed ones too.
 	ListedBytes int64
+	// ResynchronizationCount is the number of compacted checkpoints and watches that requested their difference.
+	ResynchronizationCount int
 	// ListWireBytes and WatchWireBytes count the controllers' gRPC messages before decompression.
 	ListWireBytes, WatchWireBytes int64
 	// RestartedListCount is the number of lists whose received keys were discarded.
@@ -59,6 +61,7 @@ func (u *ReaderUpdate) addUpdate(other ReaderUpdate) {
 	u.LastListTime = max(u.LastListTime, other.LastListTime)
 	u.CurrentCount += other.CurrentCount
 	u.RecoveryDurations = append(u.RecoveryDurations, other.RecoveryDurations...)
+	u.ResynchronizationCount += other.ResynchronizationCount
 	u.ListedBytes += other.ListedBytes
 	u.ListWireBytes += other.ListWireBytes
 	u.WatchWireBytes += other.WatchWireBytes

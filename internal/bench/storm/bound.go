@@ -90,17 +90,22 @@ func (o StormOptions) newRooflineOptions() StormOptions {
 
 // computeBound returns the terms that follow from the options and the sizes of the written values.
 func (r *stormRun) computeBound() Bound {
+	wireFraction := 1.0
+	if traffic := r.options.Traffic; len(r.rounds) > 0 && (traffic.ControllersUseCompression || traffic.PackageClientFraction > 0) {
+		wireFraction = min(1, float64(r.rounds[0].result.ListWireBytes)/float64(max(1, r.rounds[0].result.ListedBytes)))
+	}
+	return r.options.computeBound(r.collectValueSizes(), len(r.config.GetControllerEndpoints()), wireFraction)
+}
+
+// collectValueSizes returns the size of each key's last value in bytes, by key index.
+func (r *stormRun) collectValueSizes() []int32 {
 	valueSizes := make([]int32, r.run.Keyspace.GetKeyCount())
 	for _, write := range r.run.Writes {
 		if write.Outcome == history.OutcomeApplied {
 			valueSizes[write.KeyIndex] = write.SizeBytes
 		}
 	}
-	wireFraction := 1.0
-	if traffic := r.options.Traffic; len(r.rounds) > 0 && (traffic.ControllersUseCompression || traffic.PackageClientFraction > 0) {
-		wireFraction = min(1, float64(r.rounds[0].result.ListWireBytes)/float64(max(1, r.rounds[0].result.ListedBytes)))
-	}
-	return r.options.computeBound(valueSizes, len(r.config.GetControllerEndpoints()), wireFraction)
+	return valueSizes
 }
 
 // computeBound takes the value sizes in bytes by key index, and the fraction of the lists' bytes that remains after compression.

@@ -97,7 +97,9 @@ func runStorms(ctx context.Context, storms []StormOptions, joined clients.Joined
 
 // canShareCluster reports whether the two storms differ only in what can change while a cluster runs.
 func (o StormOptions) canShareCluster(other StormOptions) bool {
-	needsOwnCluster := func(storm StormOptions) bool { return storm.Fault == FaultPartition || storm.FollowerStopDuration > 0 }
+	needsOwnCluster := func(storm StormOptions) bool {
+		return storm.Fault == FaultPartition || storm.FollowerStopDuration > 0 || storm.Traffic.MaxViewAge > 0
+	}
 	return !needsOwnCluster(o) && !needsOwnCluster(other) && reflect.DeepEqual(o.Cluster, other.Cluster) && o.LearnerCount == other.LearnerCount &&
 		clearReplaceableFields(o.Traffic) == clearReplaceableFields(other.Traffic)
 }
@@ -112,6 +114,9 @@ func clearReplaceableFields(t workload.Traffic) workload.Traffic {
 // measureRooflines adds the roofline server's time to the bound of each report. Storms that
 // differ only in what that server ignores, such as a fault, share one measurement.
 func measureRooflines(ctx context.Context, storms []StormOptions, reports []*Report) error {
+	// The roofline server keeps no history from which a checkpoint could resume.
+	storms = slices.DeleteFunc(slices.Clone(storms), func(storm StormOptions) bool { return storm.Traffic.MaxViewAge > 0 })
+	reports = slices.DeleteFunc(slices.Clone(reports), func(report *Report) bool { return report.Traffic.MaxViewAge > 0 })
 	var rooflines []StormOptions
 	rooflineIndexes := make([]int, len(storms))
 	for index, storm := range storms {

@@ -47,7 +47,7 @@ type StormOptions struct {
 }
 
 func (o StormOptions) validate() error {
-	violations := []error{o.Options.validate(), o.validateFault(), o.validateFollowerStop()}
+	violations := []error{o.Options.validate(), o.validateFault(), o.validateFollowerStop(), o.validateSavedViews()}
 	if o.RepeatCount < 0 || o.RepeatPause < 0 {
 		violations = append(violations, fmt.Errorf("repeats (%d) and repeat-pause (%s) must not be negative", o.RepeatCount, o.RepeatPause))
 	}
@@ -84,6 +84,8 @@ type stormRun struct {
 	// follower is nil unless options.FollowerStopDuration is set.
 	follower *stoppedFollower
 	report   *Report
+	// compactedViewCount is set by startFromSavedViews.
+	compactedViewCount int
 }
 
 // runOnOneCluster runs storms in order, and verifies all answers after the last. It stops early after
@@ -165,6 +167,9 @@ func (r *stormRun) warmUpNewCluster(ctx context.Context) (startTime time.Duratio
 	if err := r.setDiskLimit(r.options.DiskBytesPerSecond, r.options.DiskOperationsPerSecond); err != nil {
 		return 0, err
 	}
+	if r.options.Traffic.MaxViewAge > 0 {
+		return r.startFromSavedViews(ctx)
+	}
 	if r.follower != nil {
 		return r.stopFollower(ctx, startTime)
 	}
@@ -231,6 +236,7 @@ func (r *stormRun) completeReport() *Report {
 	if r.follower != nil {
 		r.addFollowerResult()
 	}
+	r.addWarmResult()
 	if r.options.Fault == FaultNone {
 		report.checkUndisturbedService()
 	}

@@ -92,6 +92,8 @@ type Traffic struct {
 	ControllersUseCompression bool `json:"controller_compression"`
 	// PackageClientFraction of the controllers use package client with compression, whatever the other options say.
 	PackageClientFraction float64 `json:"package_client_fraction"`
+	// MaxViewAge, if not zero, makes the controllers restart from checkpoints whose ages are spread evenly up to it.
+	MaxViewAge time.Duration `json:"max_view_age_ns,omitempty"`
 	// ControllersPerProcess is a maximum. With zero, there is none.
 	ControllersPerProcess int `json:"controllers_per_process"`
 
