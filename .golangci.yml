@@ -36,7 +36,7 @@ linters:
               desc: see the import order in docs/architecture.md
         client:
           list-mode: lax
-          files: ["**/client/**", "**/examples/**", "!$test"]
+          files: ["${config-path}/client/**", "${config-path}/examples/**", "!$test"]
           deny: *levee
           allow:
             - levee.example/levee/client
