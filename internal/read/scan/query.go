@@ -28,6 +28,8 @@ type query struct {
 	order          sortOrder
 	// isReversed selects descending key order, which needs no sort. order is then zero.
 	isReversed bool
+	// isDifference marks a stream of all keys from filter.minMod on, in key order, which a changeTable can serve.
+	isDifference bool
 }
 
 // A revisionFilter has inclusive bounds; zero is no bound.

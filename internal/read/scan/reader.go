@@ -89,6 +89,8 @@ type walk struct {
 	remaining  mvcc.KeyRange
 	point      mvcc.Sequence
 	isReversed bool
+	// minModRevision, if not zero, lets the walk omit the versions below it.
+	minModRevision mvcc.Revision
 }
 
 // resumeAt removes the keys before key, in the order of the walk. It retains neither key nor a part of it.
@@ -114,6 +116,9 @@ func (r *reader) advanceWalk(w *walk, visit func(*mvcc.Version) bool) (isDone bo
 			visit(&version)
 		}
 		return true, err
+	}
+	if table := r.scanner.changes.findTableForWalk(w); table != nil {
+		return r.advanceInChangeTable(table, w, visit)
 	}
 	visitVersions, bound := r.scanner.store.VisitVersionsInStep, &w.remaining.Start
 	if w.isReversed {

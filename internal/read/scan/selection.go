@@ -45,6 +45,14 @@ type selection struct {
 // estimateRangeBytes extrapolates the size of a result that is not empty to the whole key range.
 func (s *selection) estimateRangeBytes() int64 { return s.sizeBytes / s.pairCount * s.keyCount }
 
+func (s *selection) newWalk() walk {
+	w := walk{remaining: s.keyRange, point: s.point, isReversed: s.isReversed}
+	if s.isDifference {
+		w.minModRevision = mvcc.Revision(s.filter.minMod)
+	}
+	return w
+}
+
 func getVersionSizeBytes(version *mvcc.Version) int { return versionStructBytes + len(version.Key) }
 
 // measureSelection computes the size and counts of a query's result. It returns
@@ -54,6 +62,9 @@ func (r *Response) measureSelection(q query, point mvcc.Sequence, maxSizeBytes i
 	if q.isCountOnly {
 		s.keyCount, err = r.countKeys(q.keyRange, point)
 		return s, err
+	}
+	if q.isDifference {
+		return r.measureDifference(s, maxSizeBytes)
 	}
 	if q.limit < q.candidateLimit {
 		// The size of the candidates says nothing about the size of the result.
@@ -93,7 +104,7 @@ func (r *Response) measureCandidates(s *selection, maxSizeBytes int64) error {
 		s.longestKeyBytes = max(s.longestKeyBytes, len(key))
 		return s.sizeBytes <= maxSizeBytes
 	}
-	w, isStopped := walk{s.keyRange, s.point, s.isReversed}, false
+	w, isStopped := s.newWalk(), false
 	if s.isCacheable() && s.isContinuation && !s.keyRange.IsSingleKey() {
 		w.remaining, isStopped = r.walkCachedKeys(w.remaining, s.point, addCandidate)
 	}

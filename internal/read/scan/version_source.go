@@ -46,7 +46,7 @@ type candidateSource struct {
 }
 
 func (r *reader) newCandidateSource(s *selection) *candidateSource {
-	return &candidateSource{reader: r, filter: s.filter, walk: walk{s.keyRange, s.point, s.isReversed}, remainingCount: s.candidateCount}
+	return &candidateSource{reader: r, filter: s.filter, walk: s.newWalk(), remainingCount: s.candidateCount}
 }
 
 func (s *candidateSource) visitNext(_ *versionBatch, accept func(*mvcc.Version) bool) (bool, error) {
