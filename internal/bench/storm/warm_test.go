@@ -8,7 +8,6 @@ import (
 )
 
 func TestWarmStorm(t *testing.T) {
-	t.Parallel()
 	options := newSmallStorms(t, "warm")[0]
 	options.Traffic.MaxViewAge, options.Traffic.ControllerCount = 500*time.Millisecond, 8
 	report, err := RunStorm(t.Context(), options)
