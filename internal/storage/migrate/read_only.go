@@ -15,7 +15,7 @@ import (
 )
 
 // OpenReadOnly is mvcc.OpenReadOnly for a store of any release. It returns mvcc.ErrCorrupt for a file
-// of format 1 or 2 in a store that has been migrated.
+// of format 1 or 2 in a store that has been migrated, and for contradictory rows in one that has not.
 func OpenReadOnly(fileSystem vfs.FS, directory string, log *raftlog.Log, indexBytes int64) (*mvcc.Store, error) {
 	converter := &convertingFS{FS: fileSystem}
 	// This opens every table.
@@ -27,6 +27,9 @@ func OpenReadOnly(fileSystem vfs.FS, directory string, log *raftlog.Log, indexBy
 		err = fmt.Errorf("%w: %s is a file of format version 1 or 2 in a store of version %d", mvcc.ErrCorrupt, *path, store.GetFormat())
 	} else {
 		err = verifyRecordedMasks(fileSystem, directory)
+	}
+	if err == nil && store.GetFormat() < migratedFormat {
+		err = store.VerifyRows()
 	}
 	if err != nil {
 		return nil, errors.Join(err, store.Close())

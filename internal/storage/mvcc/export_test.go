@@ -122,3 +122,13 @@ func CountExaminedKeys(t *testing.T, s *Store, r KeyRange) int {
 	require.NoError(t, err)
 	return keyCount
 }
+
+// OmitEachRow calls visit once for each row with tag, while that row is deleted.
+func OmitEachRow(t *testing.T, s *Store, tag byte, visit func()) {
+	e := s.engine.Load()
+	require.NoError(t, (&rowVerifier{engine: e}).scanRows(tag, func(rowKey, rowValue []byte) error {
+		require.NoError(t, e.index.Delete(rowKey, pebble.NoSync))
+		visit()
+		return e.index.Set(rowKey, rowValue, pebble.NoSync)
+	}))
+}

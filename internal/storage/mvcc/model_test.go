@@ -223,6 +223,7 @@ func comparePoints(store *mvcc.Store, model *mvcctest.Model, r mvcc.KeyRange, po
 // requireEqualToModel checks the retained history and the lease attachments of an idle store.
 func requireEqualToModel(t *testing.T, store *mvcc.Store, model *mvcctest.Model) {
 	t.Helper()
+	require.NoError(t, store.VerifyRows())
 	current, compacted := store.GetRevisions()
 	require.NoError(t, compareRange(store, model, mvcc.KeyRange{}, mvcc.AtRevision(current)))
 	require.NoError(t, compareRange(store, model, mvcc.KeyRange{}, mvcc.AtRevision(max(compacted, 1))))

@@ -1,0 +1,102 @@
+package mvcc
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// rowDigest summarizes a set of rows, in any order.
+type rowDigest struct{ rowCount, hashSum uint64 }
+
+func (d *rowDigest) addVersion(key []byte, v *Version) {
+	var buffer [256]byte
+	encoded := appendUvarints(appendVarintSequence(buffer[:0], v.Sequence), uint64(v.CreateRevision), uint64(v.VersionNumber), uint64(v.Lease), uint64(v.ValueSizeBytes))
+	d.rowCount++
+	d.hashSum += xxhash.Sum64(append(encoded, key...))
+}
+
+// rowVerifier computes two digests for each fact that the index stores twice.
+type rowVerifier struct {
+	engine             *engine
+	current, compacted Revision
+	// The version digests cover the versions after compacted, and the earlier ones that those supersede.
+	keyRowVersions, eventRowVersions rowDigest
+	leasedKeys, attachments          rowDigest
+	// hasUnpublishedRow is true if a crash has interrupted a write, whose attachments recoverState may have partly undone.
+	hasUnpublishedRow bool
+	// lastKey and lastRevision are those of the preceding key row. The rows of one key are ordered newest first.
+	lastKey      []byte
+	lastRevision Revision
+}
+
+// VerifyRows reads the whole index of a store that does not change meanwhile. It returns ErrCorrupt if the key rows
+// contradict the event rows or the lease attachments, as they can after a stale block has passed its checksum.
+func (s *Store) VerifyRows() error {
+	v := &rowVerifier{engine: s.engine.Load()}
+	v.current, v.compacted = s.GetRevisions()
+	for tag, addRow := range map[byte]func(rowKey, rowValue []byte) error{eventRowTag: v.addEventRow, keyRowTag: v.addKeyRow, leaseRowTag: v.addLeaseRow} {
+		if err := v.scanRows(tag, addRow); err != nil {
+			return err
+		}
+	}
+	if v.keyRowVersions != v.eventRowVersions {
+		return fmt.Errorf("%w: after revision %d, the %d versions in key rows differ from the %d in event rows", ErrCorrupt, v.compacted, v.keyRowVersions.rowCount, v.eventRowVersions.rowCount)
+	}
+	if v.leasedKeys != v.attachments && !v.hasUnpublishedRow {
+		return fmt.Errorf("%w: the %d leased keys differ from the %d lease attachments", ErrCorrupt, v.leasedKeys.rowCount, v.attachments.rowCount)
+	}
+	return nil
+}
+
+func (v *rowVerifier) scanRows(tag byte, addRow func(rowKey, rowValue []byte) error) (err error) {
+	iterator, err := v.engine.index.NewIter(&pebble.IterOptions{LowerBound: getUpperBound(tag - 1), UpperBound: getUpperBound(tag)})
+	if err != nil {
+		return err
+	}
+	defer closeIterator(iterator, &err)
+	for isValid := iterator.First(); isValid && err == nil; isValid = iterator.Next() {
+		err = addRow(iterator.Key(), iterator.Value())
+	}
+	return err
+}
+
+func (v *rowVerifier) addEventRow(_, rowValue []byte) error {
+	decoder := rowDecoder{data: rowValue}
+	var event storedEvent
+	for len(decoder.data) > 0 {
+		if decoder.readEvent(&event, v.engine.generation); event.Version.Sequence.Revision <= v.compacted {
+			continue
+		}
+		v.eventRowVersions.addVersion(event.Version.Key, &event.Version)
+		if event.superseded.Revision != 0 && event.superseded.Revision <= v.compacted {
+			v.eventRowVersions.addVersion(event.Version.Key, &event.Previous)
+		}
+	}
+	return decoder.getError("event")
+}
+
+func (v *rowVerifier) addKeyRow(rowKey, rowValue []byte) (err error) {
+	key, sequence := decodeKeyRowKey(rowKey)
+	version, isLatest := Version{Sequence: sequence}, !bytes.Equal(key, v.lastKey)
+	if len(rowValue) > 0 {
+		err = decodeKeyRowValue(rowValue, &version, v.engine.generation)
+	}
+	if sequence.Revision > v.compacted || (len(rowValue) > 0 && !isLatest && v.lastRevision > v.compacted) {
+		v.keyRowVersions.addVersion(key, &version)
+	}
+	if isLatest && version.Lease != NoLease {
+		v.leasedKeys.addVersion(key, &Version{Lease: version.Lease})
+	}
+	v.hasUnpublishedRow = v.hasUnpublishedRow || sequence.Revision > v.current
+	v.lastKey, v.lastRevision = append(v.lastKey[:0], key...), sequence.Revision
+	return err
+}
+
+func (v *rowVerifier) addLeaseRow(rowKey, _ []byte) error {
+	v.attachments.addVersion(rowKey[leaseRowHeaderSizeBytes:len(rowKey)-1], &Version{Lease: LeaseID(binary.BigEndian.Uint64(rowKey[1:]))})
+	return nil
+}
