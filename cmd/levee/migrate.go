@@ -46,14 +46,14 @@ func newMigrateCutoverCommand() *cobra.Command {
 		Short: "Fence the source, and make the target serve in its place",
 		Long: "Compare the clusters, fence the source, copy its last changes, and make the target serve.\n\n" +
 			"If a step fails, the source serves again. A fenced etcd still answers reads and renews leases,\n" +
-			"so stop it at once, best with --stop-source-command.",
+			"so it needs a --stop-source-command that stops every member.",
 		Example: `  levee migrate cutover --source-endpoints etcd-1:2379,etcd-2:2379 --endpoints levee-1:2379,levee-2:2379 \
     --stop-source-command ./stop-etcd.sh`,
 		Args: cobra.NoArgs,
 	}
 	flags := addMigrationFlags(command)
 	fenceTimeout := command.Flags().Duration("fence-timeout", 5*time.Second, "Time after which a cutover that has not copied and compared the last changes removes its fence and fails")
-	stopCommand := command.Flags().String("stop-source-command", "", "Shell command that disconnects the clients from the fenced source. It must succeed before the target serves")
+	stopCommand := command.Flags().String("stop-source-command", "", "Shell command that stops every member of the fenced source before the target serves. Required for etcd")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if *fenceTimeout < time.Second {
 			return fmt.Errorf("--fence-timeout (%s) must be at least 1s", *fenceTimeout)
@@ -67,9 +67,6 @@ func newMigrateCutoverCommand() *cobra.Command {
 		note := "An earlier cutover has succeeded."
 		if result.WritePause > 0 {
 			note = fmt.Sprintf("Writes paused for %s.", result.WritePause.Round(time.Millisecond))
-		}
-		if !result.IsSourceClosed {
-			note += " Stop the source now: a fenced etcd still answers reads and renews leases."
 		}
 		_, err = fmt.Fprintf(command.OutOrStdout(), "The target serves, with the source's data up to revision %d. %s\n", result.Revision, note)
 		return err

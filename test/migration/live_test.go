@@ -88,17 +88,23 @@ func TestLiveMigrationSurvivesKillsAtEachStep(t *testing.T) {
 	// This command removes the fence.
 	follower = commands.startUntil("following the source")
 	clients.waitForWrites(50)
-	killAtStep("promoting the target", "cutover")
-	require.NoError(t, commands.startUntil("The target serves", "cutover").waitForExit())
-	require.NoError(t, follower.waitForExit())
+	// The member that this command leaves running is not among its endpoints.
+	partial := newMigrator(t, binary, source.endpoints[:1], target.endpoints)
+	require.Error(t, partial.startUntil("the source still answers", "cutover", "--stop-source-command", fmt.Sprint("kill -KILL ", source.processes[0].command.Process.Pid)).waitForExit())
+	source.restartMember(0)
+	clients.waitForWrites(50)
+
+	commands.startUntil("promoting the target", "cutover", "--stop-source-command", source.getKillCommand()).kill()
+	follower.kill()
+	target.restartMember(killCount % 3)
+	runProgram(t, binary, "migrate", "promote", "--endpoints", strings.Join(target.endpoints, ","))
+	clients.waitForWrites(100)
+	clients.stopAndVerify()
 
 	source.restartMember(0)
+	source.restartMember(1)
 	source.members[0].WaitUntilReady()
 	require.ErrorIs(t, getError(source.members[0].NewClient().Delete(t.Context(), renewedKey)), rpctypes.ErrCorrupt)
-	clients.waitForWrites(50)
-	runProgram(t, "sh", "-c", source.getKillCommand())
-	clients.waitForWrites(50)
-	clients.stopAndVerify()
 }
 
 func TestCutoverUnderLoad(t *testing.T) {
@@ -137,8 +143,8 @@ func measureCutover(t *testing.T, binary string, source *processCluster, cutover
 
 func TestFollowerCopiesABacklogAndStartsAgainAfterACompaction(t *testing.T) {
 	t.Parallel()
-	source, target := startEtcd(t, ""), membertest.StartCluster(t, 1)[0]
-	client, commands := source.NewClient(), newMigrator(t, membertest.BuildBinary(t), []string{source.ClientURL}, []string{target.ClientURL})
+	source, target := startProcessCluster(t, "etcd", 1), membertest.StartCluster(t, 1)[0]
+	client, commands := source.members[0].NewClient(), newMigrator(t, membertest.BuildBinary(t), source.endpoints, []string{target.ClientURL})
 	require.NoError(t, getError(client.Compact(t.Context(), writeRandomKeys(t, client, 1))))
 	commands.startUntil("following the source").kill()
 
@@ -154,9 +160,11 @@ func TestFollowerCopiesABacklogAndStartsAgainAfterACompaction(t *testing.T) {
 	putKeys(t, client, prefix, 3500, 1, 10)
 	require.NoError(t, getError(client.Txn(t.Context()).Then(clientv3.OpPut("/a", ""), clientv3.OpDelete(prefix, clientv3.WithPrefix()), clientv3.OpPut("/b", "")).Commit()))
 	require.Error(t, commands.startUntil("the source serves again", "cutover", "--stop-source-command=false").waitForExit())
+	require.Error(t, commands.startUntil("needs --stop-source-command", "cutover").waitForExit())
 	writeRandomKeys(t, client, 3)
-	require.NoError(t, commands.startUntil("The target serves", "cutover").waitForExit())
-	require.Equal(t, readState(t, client, compacted), readState(t, target.NewClient(), compacted))
+	expectedState := readState(t, client, compacted)
+	require.NoError(t, commands.startUntil("The target serves", "cutover", "--stop-source-command", source.getKillCommand()).waitForExit())
+	require.Equal(t, expectedState, readState(t, target.NewClient(), compacted))
 }
 
 func TestLiveMigrationKeepsUsersAndRoles(t *testing.T) {
@@ -165,7 +173,7 @@ func TestLiveMigrationKeepsUsersAndRoles(t *testing.T) {
 	files, source, target := membertest.NewAuthority(t).Issue("operator"), membertest.New(t, "etcd"), membertest.New(t, "a")
 	source.RequireTLS(files)
 	target.RequireTLS(files)
-	startProcess(t, "etcd", "--data-dir", source.DataDirectory, "--log-level=panic", "--bcrypt-cost=4", "--listen-peer-urls", strings.Replace(source.PeerURL, "https", "http", 1),
+	etcd := startProcess(t, "etcd", "--data-dir", source.DataDirectory, "--log-level=panic", "--bcrypt-cost=4", "--listen-peer-urls", strings.Replace(source.PeerURL, "https", "http", 1),
 		"--listen-client-urls", source.ClientURL, "--advertise-client-urls", source.ClientURL,
 		"--cert-file", files.CertFile, "--key-file", files.KeyFile, "--trusted-ca-file", files.TrustedCAFile, "--client-cert-auth")
 	source.WaitUntilReady()
@@ -193,7 +201,7 @@ func TestLiveMigrationKeepsUsersAndRoles(t *testing.T) {
 	require.NoError(t, getError(client.RoleGrantPermission(ctx, "reader", "/allowed", "", clientv3.PermissionType(clientv3.PermRead))))
 	require.NoError(t, getError(client.UserDelete(ctx, "removed")))
 	require.NoError(t, getError(client.Put(ctx, "/allowed", "value")))
-	require.NoError(t, commands.startUntil("The target serves", "cutover").waitForExit())
+	require.NoError(t, commands.startUntil("The target serves", "cutover", "--stop-source-command", fmt.Sprint("kill -KILL ", etcd.command.Process.Pid)).waitForExit())
 	require.NoError(t, follower.waitForExit())
 
 	target.Stop()

@@ -28,7 +28,7 @@ type CutoverOptions struct {
 	Options
 	// FenceTimeout limits the time from the fence to the end of the last comparison.
 	FenceTimeout time.Duration
-	// StopSource runs after that comparison, before the target serves. It may be nil.
+	// StopSource runs after that comparison, before the target serves. It may be nil for a Levee source, which refuses its clients by itself.
 	StopSource func(context.Context) error
 }
 
@@ -38,14 +38,15 @@ type CutoverResult struct {
 	Revision mvcc.Revision
 	// WritePause is the time for which neither cluster accepted writes. It is zero if an earlier command has promoted the target.
 	WritePause time.Duration
-	// IsSourceClosed means that the source is known to answer no linearizable read and no renewal.
-	IsSourceClosed bool
 }
 
 // CutOver fences the source and promotes the target, once the two are equal. After a failure the source serves
 // again, unless the error says otherwise.
 func CutOver(ctx context.Context, options CutoverOptions) (result CutoverResult, err error) {
 	err = runMigration(ctx, options.Options, func(m *migration, status changes.Status) error {
+		if status.Phase != changes.Promoted && !m.source.isLevee && options.StopSource == nil {
+			return ErrStopCommandRequired
+		}
 		status, err := m.waitForRunningFollower(ctx, status)
 		if result.Revision = status.Revision; err != nil || status.Phase == changes.Promoted {
 			return err
@@ -62,7 +63,7 @@ func CutOver(ctx context.Context, options CutoverOptions) (result CutoverResult,
 			}
 			startTime := time.Now()
 			err := c.switchClusters(ctx, options)
-			result = CutoverResult{Revision: c.status.Revision, WritePause: time.Since(startTime), IsSourceClosed: m.source.isLevee || options.StopSource != nil}
+			result = CutoverResult{Revision: c.status.Revision, WritePause: time.Since(startTime)}
 			return err
 		})
 	})
@@ -155,9 +156,8 @@ func (c *copier) switchClusters(ctx context.Context, options CutoverOptions) err
 	fenceContext, cancel := context.WithTimeoutCause(ctx, options.FenceTimeout, fmt.Errorf("--fence-timeout (%s) has passed", options.FenceTimeout))
 	err := c.fenceAndDrain(fenceContext)
 	cancel()
-	if err == nil && options.StopSource != nil {
-		c.reporter.reportStepf("stopping the source")
-		err = options.StopSource(ctx)
+	if err == nil {
+		err = c.stopSource(ctx, options)
 	}
 	ctx, cancel = context.WithTimeout(context.WithoutCancel(ctx), resolutionTimeout)
 	defer cancel()
