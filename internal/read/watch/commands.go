@@ -128,6 +128,10 @@ func (s *Stream) prepareCreate(request *pb.WatchCreateRequest, reserveBytes rese
 		return &command{kind: commandRefuse, refusalReason: reasonEmptyRange}, nil
 	}
 
+	isForeign, err := s.isForeignRevision(mvcc.Revision(request.StartRevision))
+	if err != nil {
+		return nil, err
+	}
 	costBytes := int64(watcherOverheadBytes + len(keyRange.Start) + len(keyRange.End))
 	reservation, err := reserveBytes(s.transport.Context(), s.transport.GetClientID(), costBytes)
 	// Clients retry a failed stream by themselves, but that would restart its other watches.
@@ -147,7 +151,7 @@ func (s *Stream) prepareCreate(request *pb.WatchCreateRequest, reserveBytes rese
 	}
 	return &command{kind: commandCreate, keyRange: cloneKeyRange(keyRange), watcher: &watcher{
 		stream: s, reservation: reservation, id: request.WatchId, startRevision: mvcc.Revision(request.StartRevision),
-		acceptsFragments: request.Fragment, notifiesProgress: request.ProgressNotify, isProxy: isProxy,
+		acceptsFragments: request.Fragment, notifiesProgress: request.ProgressNotify, isProxy: isProxy, hasForeignRevision: isForeign,
 		filter: history.Filter{
 			OmitsPuts:        slices.Contains(request.Filters, pb.WatchCreateRequest_NOPUT),
 			OmitsDeletes:     slices.Contains(request.Filters, pb.WatchCreateRequest_NODELETE),
@@ -240,7 +244,7 @@ func (s *Stream) createWatcher(w *watcher, keyRange mvcc.KeyRange) *pb.WatchResp
 	s.addProgressWatcher(w, current)
 	// Only a new watcher is held to the logical compaction revision. A running
 	// one continues for as long as its events exist.
-	w.isCompacted = w.startRevision != 0 && w.startRevision < max(compacted, s.getGapEnd(w))
+	w.isCompacted = w.hasForeignRevision || (w.startRevision != 0 && w.startRevision < max(compacted, s.getGapEnd(w)))
 	// etcd sends an event of the compaction revision without its previous value.
 	// Kubernetes' storage suite requires the watch to fail. grpc-proxy sets prev_kv whether or not its client did.
 	if !w.isProxy {
@@ -264,8 +268,11 @@ func (s *Stream) cancelCompacted(w *watcher) (waitReason, error) {
 	}
 	// The previous values of the compaction revision's own events can count as
 	// compacted. The response always names a revision at which the watch can restart.
-	_, compacted := s.hub.options.Store.GetRevisions()
+	current, compacted := s.hub.options.Store.GetRevisions()
 	compacted = max(compacted, w.getQuery(compacted).From.Revision+1, s.getGapEnd(w))
+	if w.hasForeignRevision {
+		compacted = current
+	}
 	s.hub.metrics.compactedWatchers.Inc()
 	s.removeWatcher(w)
 	// Like etcd's, this response has no revision in its header.

@@ -218,7 +218,7 @@ func (h *Hub) addWatcher(w *watcher, keyRange mvcc.KeyRange) (current, compacted
 	current, compacted = h.options.Store.GetRevisions()
 	w.next = mvcc.Sequence{Revision: cmp.Or(w.startRevision, current+1)}
 	w.deliveredRevision = w.next.Revision - 1
-	if w.startRevision < w.stream.getGapEnd(w) {
+	if w.hasForeignRevision || w.startRevision < w.stream.getGapEnd(w) {
 		// Only a watcher with a backlog gets its cancellation.
 		w.next.Revision = min(w.next.Revision, current)
 	}

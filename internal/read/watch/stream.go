@@ -45,7 +45,9 @@ type Stream struct {
 	transport   Transport
 	getIdentity func() Identity
 	authorize   Authorizer
-	encoding    compress.Encoding
+	// waitLinearizable is the argument of SetReadBarrier, or nil.
+	waitLinearizable func(context.Context) error
+	encoding         compress.Encoding
 	// resumesAtCreatedHeader means that the client takes the header of a created response as the position of its watch.
 	resumesAtCreatedHeader bool
 	// isGoClient means that the user agent is grpc-go, as for clientv3 and grpc-proxy.

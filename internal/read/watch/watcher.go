@@ -48,6 +48,8 @@ type watcher struct {
 	wasCurrent bool
 	// isCompacted means that the watcher's next response is its cancellation.
 	isCompacted bool
+	// hasForeignRevision is the result of Stream.isForeignRevision for startRevision.
+	hasForeignRevision bool
 	// isCancellationDelayed is cleared by the timer of delayCancellation.
 	isCancellationDelayed atomic.Bool
 	// isProxy is the result of isProxyRequest.

@@ -37,6 +37,7 @@ func (s *Server) handleWatch(stream Stream) error {
 		return convertWatchError(err)
 	}
 	watchStream.SetUserAgent(strings.Join(stream.GetMetadata("user-agent"), " "))
+	watchStream.SetReadBarrier(s.Node.WaitLinearizable)
 	watchStream.SetAuthorizer(guarded.authorizeWatch)
 	return stream.ServeRequests(watchStream.HandleRequest, func(err error) error { return convertWatchError(watchStream.Finish(err)) })
 }
