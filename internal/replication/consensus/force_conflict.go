@@ -11,15 +11,21 @@ import (
 )
 
 // cancelConflictingForce uses up --force-new-cluster without effect if the forced cluster would serve beside another.
+// If that is a restored cluster, it returns an error instead, and the next start can repeat the flag.
 func (n *Node) cancelConflictingForce(identity *protocol.Identity) error {
+	for _, restoredID := range identity.Suspension.ListSuspendingClusterIDs(identity.Known) {
+		if restoredID != n.options.ReplacesClusterID {
+			return newForceRefusal(restoredID)
+		}
+	}
 	// A copy of the data directory at another peer URL may be forced beside its cluster.
 	_, wasListed := n.findOwnMember(identity.Known)
 	if !wasListed {
 		n.config.ForcedPeerURLs = n.options.AdvertisePeerURLs
 	}
-	id, conflict := n.findForceConflict(*identity, wasListed)
+	id, conflict, err := n.findForceConflict(*identity, wasListed)
 	if conflict == "" {
-		return nil
+		return err
 	}
 	n.options.Logger.Error("--force-new-cluster has no effect, because another member "+conflict+
 		"; if the cluster has really lost its majority, stop all members first, and give the flag only to the one with the newest log", "member", id)
@@ -27,9 +33,21 @@ func (n *Node) cancelConflictingForce(identity *protocol.Identity) error {
 	return n.options.Identity.WriteIdentity(identity.Encode())
 }
 
+func newForceRefusal(restoredID uint64) error {
+	return fmt.Errorf("--force-new-cluster is refused, because the restored cluster %x has replaced this member's. "+
+		"To continue with this member's data, stop the restored members, and add --replaces-cluster-id=%[1]x", restoredID)
+}
+
+// isReplacedBy reports whether other has served in place of own, and the operator has not chosen own since.
+func (n *Node) isReplacedBy(own, other membership.State) bool {
+	otherID := other.GetFinalClusterID()
+	return otherID != 0 && otherID != own.ClusterID && other.MayReplace(own.ClusterID) &&
+		otherID != n.options.ReplacesClusterID && !own.HasReplaced(otherID) && (!own.HasPredecessor(otherID) || other.HasPredecessor(own.ClusterID))
+}
+
 // findForceConflict queries the stored members, those that dial this one, and those that
 // their answers list, for up to an election timeout. conflict is empty if none objects.
-func (n *Node) findForceConflict(identity protocol.Identity, wasListed bool) (id NodeID, conflict string) {
+func (n *Node) findForceConflict(identity protocol.Identity, wasListed bool) (id NodeID, conflict string, _ error) {
 	ctx, cancel := context.WithTimeout(n.ctx, n.options.ElectionTimeout)
 	defer cancel()
 	answers, startQueries := n.newPeerQueries(ctx, identity.NodeID)
@@ -38,7 +56,7 @@ func (n *Node) findForceConflict(identity protocol.Identity, wasListed bool) (id
 	for {
 		select {
 		case <-ctx.Done():
-			return 0, ""
+			return 0, "", nil
 		case caller := <-n.callers:
 			targets[caller.target] = true
 			if isListedTarget(identity.Known, targets) {
@@ -51,13 +69,15 @@ func (n *Node) findForceConflict(identity protocol.Identity, wasListed bool) (id
 			_, isListed := n.findOwnMember(known)
 			switch isListed = isListed || isListedTarget(known, targets); {
 			case isListed && (answer.description.IsLeader || answer.description.HasLeader):
-				return answer.id, fmt.Sprintf("knows a leader of cluster %x, which lists this member", known.ClusterID)
+				return answer.id, fmt.Sprintf("knows a leader of cluster %x, which lists this member", known.ClusterID), nil
 			case isListed && hasVerifiedMajority(known, isVerified):
-				return answer.id, fmt.Sprintf("completes a verified majority of cluster %x, which lists this member", known.ClusterID)
+				return answer.id, fmt.Sprintf("completes a verified majority of cluster %x, which lists this member", known.ClusterID), nil
 			case wasListed && known.HasReplaced(identity.Known.ClusterID):
-				return answer.id, "has already forced a cluster"
+				return answer.id, "has already forced a cluster", nil
 			case wasListed && answer.description.IsForcing:
-				return answer.id, "has the flag too"
+				return answer.id, "has the flag too", nil
+			case wasListed && identity.Known.IsVoter(answer.id) && n.isReplacedBy(identity.Known, known):
+				return 0, "", newForceRefusal(known.ClusterID)
 			case isListed:
 				startQueries(known.Members...)
 			}

@@ -171,7 +171,7 @@ func newNode(options Options) *Node {
 		MaxFormat: version.MaxFormat, GetRevisionFloor: func() int64 { return max(time.Now().UnixMicro(), 1) },
 		MaxLearnerCount: options.MaxLearnerCount, ClusterToken: options.InitialClusterToken, GetUnixMicroseconds: func() int64 { return time.Now().UnixMicro() },
 		TrustDisk: options.TrustDisk, ForceNewCluster: options.ForceNewCluster, Random: random, Logger: options.Logger,
-		TrustDiskTicks: int64(options.TrustDiskTimeout / tickInterval), ReplacesClusterID: options.ReplacesClusterID,
+		TrustDiskTicks: int64(options.TrustDiskTimeout / tickInterval), ReplacesClusterID: options.ReplacesClusterID, CompletesRestore: options.CompletesRestore,
 	}
 	if options.Snapshots == nil {
 		config.Retention = protocol.NewUnlimitedRetentionPolicy()

@@ -84,9 +84,9 @@ type Options struct {
 	StateDirectory string
 	// DataDirectory is the path that holds Identity and Log. The Node reads only its device number.
 	DataDirectory string
-	// TrustDisk, ForceNewCluster and ReplacesClusterID are documented in protocol.Config.
-	TrustDisk, ForceNewCluster bool
-	ReplacesClusterID          uint64
+	// TrustDisk, ForceNewCluster, CompletesRestore and ReplacesClusterID are documented in protocol.Config.
+	TrustDisk, ForceNewCluster, CompletesRestore bool
+	ReplacesClusterID                            uint64
 	// TrustDiskTimeout is how long a member with TrustDisk waits for all voters.
 	TrustDiskTimeout time.Duration
 

@@ -149,6 +149,8 @@ func (h *peerHandler) HandleRefusal(id uint64, refusal *peer.Refusal) {
 		n.core.HandleReplacement(NodeID(id), refusal.ClusterID)
 	case peer.RefusalRestored:
 		n.core.HandleRestoredVoter(NodeID(id), refusal.ClusterID)
+	case peer.RefusalOtherCluster:
+		n.voterProbe.hasMetOtherCluster.Store(true)
 	case peer.RefusalDuplicate:
 		n.refusalReason = refusal.Reason
 	default: // The transport dials again.
@@ -196,7 +198,7 @@ func (h *peerHandler) HandleMessages(sender peer.Credentials, incarnation uint64
 		messages = append(messages, message)
 	}
 	n := (*Node)(h)
-	<-n.probeVotersAfterPause()
+	<-n.startDueVoterProbe()
 	if !n.lockCore() {
 		return nil
 	}

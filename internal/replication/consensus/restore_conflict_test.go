@@ -7,8 +7,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"levee.example/levee/internal/tools/expectedfailure"
 )
 
 const (
@@ -90,18 +88,25 @@ func TestConflictSuspendsTheWholeRestoredClusterUntilTheOperatorReplacesTheOther
 	c.requireConverged(restoredRequestCount + 1)
 	c.launchMembers(former...)
 	c.requireSuspended(former...)
+	// The former members may have resumed while the restored ones were stopped. Once they are suspended, a restart needs no flag.
+	c.requireConflict(formerClusterID, restored...)
+	c.restartInPlaceOf(formerClusterID, restored...)
+	c.killMembers(restored...)
+	c.startMembers(restored...)
+	c.requireSuspended(former...)
 	c.proposeRequests(dialed, 1, 10)
 }
 
-// requireMajorityServesBesideAbandonedRestore restores the first of three founders together with the result of getOtherMembers.
-// The founders resume. Then the first one's machine returns to the time of the restore, and the other two restart in turn.
-func requireMajorityServesBesideAbandonedRestore(t *testing.T, getOtherMembers func(*testCluster) []*testMember) {
+// revertToAbandonedRestore restores the first of three founders together with the result of getOtherMembers. The founders resume,
+// with --replaces-cluster-id if namesRestore. Then the first one's machine returns to the time of the restore, and it meets the second.
+func revertToAbandonedRestore(t *testing.T, namesRestore bool, getOtherMembers func(*testCluster) []*testMember) *testCluster {
 	c := startPredecessor(t, 3)
 	founders, reverted := c.members, c.members[0]
 	c.killMembers(founders...)
 	formerDisks := []*testDisk{founders[0].disk, founders[1].disk, founders[2].disk}
 	c.startRestoredMembers(append([]*testMember{reverted}, getOtherMembers(c)...)...)
 	c.proposeRequests(reverted, 1, 10)
+	restoredClusterID := reverted.GetStatus().ClusterID
 	c.killMembers(c.members...)
 	restoredDisk, restoredStateDirectory := reverted.disk, reverted.stateDirectory
 	c.reinstallMachines(reverted)
@@ -109,7 +114,14 @@ func requireMajorityServesBesideAbandonedRestore(t *testing.T, getOtherMembers f
 		m.disk = formerDisks[i]
 		c.dropPendingConnections(m)
 	}
+	if namesRestore {
+		c.configure = func(o *Options) { o.ReplacesClusterID = restoredClusterID }
+	}
 	c.startMembers(founders...)
+	c.configure = func(*Options) {}
+	for _, m := range founders {
+		c.waitUntil("the replacement is applied", func() bool { return m.view.Load().known.HasPredecessor(restoredClusterID) == namesRestore })
+	}
 	c.proposeRequests(reverted, 3, 10)
 	c.killMembers(founders...)
 
@@ -119,6 +131,11 @@ func requireMajorityServesBesideAbandonedRestore(t *testing.T, getOtherMembers f
 	outputOffset := len(founders[1].output.String())
 	c.launchMembers(reverted, founders[1])
 	c.waitForClusterMismatch(founders[1], outputOffset)
+	return c
+}
+
+func (c *testCluster) requireMajorityServesBesideAbandonedRestore() {
+	t, founders, reverted := c.t, c.members, c.members[0]
 	require.NoError(t, founders[1].CheckServable(), "a member without a quorum has suspended a voter")
 	c.startMembers(founders[2])
 	node := reverted.Node
@@ -130,33 +147,73 @@ func requireMajorityServesBesideAbandonedRestore(t *testing.T, getOtherMembers f
 
 func TestImageOfAnAbandonedRestoreSuspendsNoStartingVoter(t *testing.T) {
 	t.Parallel()
-	requireMajorityServesBesideAbandonedRestore(t, func(c *testCluster) []*testMember { return c.members[1:] })
+	revertToAbandonedRestore(t, false, func(c *testCluster) []*testMember { return c.members[1:] }).requireMajorityServesBesideAbandonedRestore()
 }
 
 func TestImageOfAnAbandonedRestoreWithOtherMembersSuspendsNoStartingVoter(t *testing.T) {
 	t.Parallel()
-	requireMajorityServesBesideAbandonedRestore(t, func(c *testCluster) []*testMember { return []*testMember{c.newMember(), c.newMember()} })
+	revertToAbandonedRestore(t, false, func(c *testCluster) []*testMember { return []*testMember{c.newMember(), c.newMember()} }).requireMajorityServesBesideAbandonedRestore()
 }
 
-func TestImageOfTheOnlyVoterOfAnAbandonedRestoreSuspendsNoStartingVoter(t *testing.T) {
+func TestImageOfTheOnlyVoterOfAReplacedRestoreSuspendsNoStartingVoter(t *testing.T) {
 	t.Parallel()
-	expectedfailure.Run(t, "has suspended a voter", func(t *testing.T) {
-		requireMajorityServesBesideAbandonedRestore(t, func(*testCluster) []*testMember { return nil })
-	})
+	c := revertToAbandonedRestore(t, true, func(*testCluster) []*testMember { return nil })
+	c.requireConflict(c.replacesClusterID, c.members[0])
+	c.requireMajorityServesBesideAbandonedRestore()
 }
 
-func TestUnrelatedClusterThatDialsAReusedAddressSuspendsNoRestore(t *testing.T) {
+// Without a record of the return, the image equals a reboot of a restore that was never abandoned.
+func TestImageOfTheOnlyVoterOfAnAbandonedRestoreDoesNotServeInPlaceOfAMajority(t *testing.T) {
 	t.Parallel()
-	expectedfailure.Run(t, "an unrelated cluster has suspended the restore", func(t *testing.T) {
-		c := newTestCluster(t).startFounders(3)
-		restored, unrelated := c.members[0], c.members[1:]
-		c.replacesClusterID = restored.GetStatus().ClusterID + 2
-		c.killMembers(c.members...)
-		c.reinstallMachines(restored)
-		c.startRestoredMembers(restored)
-		outputOffset := len(unrelated[0].output.String())
-		c.startMembers(unrelated...)
-		c.waitForClusterMismatch(unrelated[0], outputOffset)
-		requireNever(t, func() bool { return restored.CheckServable() != nil }, testTimeout, 10*time.Millisecond, "an unrelated cluster has suspended the restore")
-	})
+	c := revertToAbandonedRestore(t, false, func(*testCluster) []*testMember { return nil })
+	reverted, founders := c.members[0], c.members[1:]
+	restoredClusterID := reverted.GetStatus().ClusterID
+	c.launchMembers(founders[1])
+	c.requireConflict(c.replacesClusterID, reverted)
+	c.restartInPlaceOf(restoredClusterID, founders...)
+	c.requireConflict(c.replacesClusterID, reverted)
+	c.killMembers(reverted)
+	c.requireConverged(3)
+}
+
+func TestUnrelatedClusterThatDialsAReusedAddressSuspendsNoCompleteRestore(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t).startFounders(3)
+	restored, unrelated := c.members[0], c.members[1:]
+	c.replacesClusterID = restored.GetStatus().ClusterID + 2
+	c.killMembers(c.members...)
+	c.reinstallMachines(restored)
+	c.startRestoredMembers(restored)
+	for _, completesRestore := range []bool{true, false} {
+		c.killMembers(restored)
+		require.NoError(t, c.tryLaunch(restored, func(o *Options) { o.CompletesRestore = completesRestore }))
+		c.waitUntil("the restore is complete", func() bool { return restored.view.Load().known.IsRestoreComplete })
+	}
+	outputOffset := len(unrelated[0].output.String())
+	c.startMembers(unrelated...)
+	c.proposeRequests(unrelated[0], 1, 10)
+	c.waitForClusterMismatch(unrelated[0], outputOffset)
+	require.NoError(t, restored.CheckServable())
+	c.proposeRequests(restored, 1, 10)
+	c.proposeRequests(unrelated[0], 1, 10)
+}
+
+func TestFormerMemberForcesAClusterOnlyInPlaceOfANamedRestore(t *testing.T) {
+	t.Parallel()
+	c := startPredecessor(t, 3)
+	restored, suspended, stopped := c.members[0], c.members[1], c.members[2]
+	c.killMembers(c.members...)
+	c.startRestoredMembers(restored)
+	restoredClusterID := restored.GetStatus().ClusterID
+	remedy := fmt.Sprintf("--replaces-cluster-id=%x", restoredClusterID)
+	require.ErrorContains(t, c.tryLaunch(stopped, setForceFlag, func(o *Options) { o.ElectionTimeout = 5 * DefaultElectionTimeout }), remedy)
+
+	c.launchMembers(suspended)
+	c.waitForStoredSuspension(suspended)
+	c.killMembers(restored, suspended)
+	for range 2 {
+		require.ErrorContains(t, c.tryLaunch(suspended, setForceFlag), remedy)
+	}
+	require.NoError(t, c.tryLaunch(suspended, setForceFlag, func(o *Options) { o.ReplacesClusterID = restoredClusterID }))
+	c.proposeRequests(suspended, 1, 10)
 }

@@ -8,8 +8,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"levee.example/levee/internal/tools/expectedfailure"
 )
 
 // filteringListener fails each handshake that contains one of blockedTexts.
@@ -86,14 +84,12 @@ func TestFormerMajorityStaysSuspendedWithoutTheOnlyMemberThatReachesTheRestore(t
 
 func TestRestoreAcknowledgesNoWriteAfterAnElectionBetweenTwoDials(t *testing.T) {
 	t.Parallel()
-	expectedfailure.RunIntermittent(t, "both clusters acknowledge writes", func(t *testing.T) {
-		c := newTestCluster(t).startFounders(3)
-		restored, former := c.members[0], c.members[1:]
-		c.restoreBehindPartition(restored, former[1])
-		c.configure = func(o *Options) { o.HeartbeatInterval, o.ElectionTimeout = 200*time.Millisecond, 2*time.Second }
-		c.startMembers(former...)
-		c.proposeRequests(former[0], 1, 10)
-		_, err := restored.Propose(c.newContext(), []byte("request"))
-		require.Error(t, err, "both clusters acknowledge writes")
-	})
+	c := newTestCluster(t).startFounders(3)
+	restored, former := c.members[0], c.members[1:]
+	c.restoreBehindPartition(restored, former[1])
+	c.configure = func(o *Options) { o.HeartbeatInterval, o.ElectionTimeout = 200*time.Millisecond, 2*time.Second }
+	c.startMembers(former...)
+	c.proposeRequests(former[0], 1, 10)
+	_, err := restored.Propose(c.newContext(), []byte("request"))
+	require.Error(t, err, "both clusters acknowledge writes")
 }

@@ -116,7 +116,7 @@ func TestFormerMajorityIsSuspendedUntilTheRestoreIsUndone(t *testing.T) {
 			c.startMembers(restored)
 			c.requireSuspended(former...)
 			c.waitForStoredSuspension(former...)
-			c.proposeRequests(restored, 1, 10)
+			c.requireConflict(c.replacesClusterID, restored)
 			restoredClusterID := restored.GetStatus().ClusterID
 			c.killMembers(restored)
 			c.requireSuspended(former...)

@@ -3,6 +3,7 @@ package consensus
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -14,22 +15,29 @@ const hungVoterPauseDivisor = 10
 
 // voterProbe is a handshake with every voter after a start or a pause, during which a restore or a forced recovery may have
 // replaced this cluster. Peer messages wait for it, so no quorum forms before the member has seen the refusal of the new cluster.
+// It is repeated after an election if another cluster has answered, so that a restored one suspends itself before this one commits a write.
 type voterProbe struct {
 	mutex sync.Mutex
 	// lastRunningTime is when the process last had a tick or a peer message.
 	lastRunningTime time.Time
+	// hadLeader is whether the member knew a leader at lastRunningTime.
+	hadLeader bool
+	// hasMetOtherCluster is true if another cluster has refused this member since its last probe after an election.
+	hasMetOtherCluster atomic.Bool
 	// done is closed when the latest probe has ended.
 	done chan struct{}
 }
 
-// probeVotersAfterPause starts a probe at its first call, and after a gap between two calls. It returns voterProbe.done.
-func (n *Node) probeVotersAfterPause() <-chan struct{} {
+// startDueVoterProbe starts a probe at its first call, after a gap between two calls, and after such an election. It returns voterProbe.done.
+func (n *Node) startDueVoterProbe() <-chan struct{} {
 	probe := &n.voterProbe
 	probe.mutex.Lock()
 	defer probe.mutex.Unlock()
 	now := time.Now()
+	hasLeader := n.view.Load().leader != 0
+	mustAnnounceLeader := hasLeader && !probe.hadLeader && probe.hasMetOtherCluster.Swap(false)
 	// After a shorter gap, the regular dials reach a new cluster during its wait of one election timeout.
-	if pauseDuration := now.Sub(probe.lastRunningTime); pauseDuration > n.options.ElectionTimeout-n.options.getDialInterval() {
+	if pauseDuration := now.Sub(probe.lastRunningTime); mustAnnounceLeader || pauseDuration > n.options.ElectionTimeout-n.options.getDialInterval() {
 		done := make(chan struct{})
 		probe.done = done
 		n.workers.Go(func() {
@@ -37,7 +45,7 @@ func (n *Node) probeVotersAfterPause() <-chan struct{} {
 			n.probeVoters(pauseDuration)
 		})
 	}
-	probe.lastRunningTime = now
+	probe.lastRunningTime, probe.hadLeader = now, hasLeader
 	return probe.done
 }
 

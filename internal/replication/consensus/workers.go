@@ -153,7 +153,7 @@ func (n *Node) runTicker() {
 		n.core.SkipTicks(max(int64(tickTime.Sub(lastTickTime)/interval)-1, 0))
 		lastTickTime = tickTime
 		select {
-		case <-n.probeVotersAfterPause():
+		case <-n.startDueVoterProbe():
 			n.core.SetProbing(false)
 		default:
 			n.core.SetProbing(true)

@@ -2,11 +2,13 @@
 // It compares only cluster IDs that the operator or the backup has given, and has no goroutines, clock or I/O.
 //
 // A restored member suspends the callers of its predecessor. If any cluster serves and is not suspended in that
-// way, the restored cluster suspends itself. A suspended member replicates and votes, and fails every request.
+// way, the restored cluster suspends itself. It also does so if its predecessor may have resumed while it was stopped.
+// A suspended member replicates and votes, and fails every request.
 // See journal/explicit-replacement.md.
 package identity
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -14,12 +16,23 @@ import (
 	"levee.example/levee/internal/replication/consensus/membership"
 )
 
-// Record is the part of an Arbiter's state that the member stores in its data directory. Its slice is immutable.
+// Record is the part of an Arbiter's state that the member stores in its data directory. Its slices are immutable.
 type Record struct {
 	// ConflictingClusterID is a serving cluster that has dialed this restored member as a voter.
 	// It is reset once membership.State.ConflictingClusterID has the same value.
 	ConflictingClusterID uint64          `json:",omitempty"`
 	RestoredVoters       []RestoredVoter `json:",omitempty"`
+	// InterruptedVoters could vote until this member suspended them, in a process whose Start did not name their cluster.
+	InterruptedVoters []InterruptedVoter `json:",omitempty"`
+}
+
+// Start is what the operator has stated by starting this process.
+type Start struct {
+	// ReplacesClusterID is --replaces-cluster-id, and CompletesRestore is --complete-restore.
+	ReplacesClusterID uint64
+	CompletesRestore  bool
+	// FoundsRestore is true if the data directory was restored, and has not served.
+	FoundsRestore bool
 }
 
 // Verdict is the result of a handshake with a member of another cluster.
@@ -47,18 +60,20 @@ type Arbiter struct {
 	reports []receivedReport
 	// returnedAt has the tick at which each voter of record.RestoredVoters has connected, for lifetimeTicks.
 	returnedAt map[membership.NodeID]int64
-	// replacesClusterID is --replaces-cluster-id of this process. isReplacementDue is true until its ChangeReplace is applied.
-	replacesClusterID uint64
-	isReplacementDue  bool
+	start      Start
+	// isReplacementDue is true until the ChangeReplace for start.ReplacesClusterID is applied.
+	isReplacementDue bool
 }
 
-// NewArbiter continues from stored, without the causes that name replacesClusterID.
+// NewArbiter continues from stored, without the causes that name start.ReplacesClusterID.
 // A handshake or a Report counts for lifetimeTicks.
-func NewArbiter(ownID membership.NodeID, stored Record, replacesClusterID uint64, lifetimeTicks int64) Arbiter {
+func NewArbiter(ownID membership.NodeID, stored Record, start Start, lifetimeTicks int64) Arbiter {
+	replacesClusterID := start.ReplacesClusterID
+	stored.InterruptedVoters = slices.DeleteFunc(slices.Clone(stored.InterruptedVoters), func(voter InterruptedVoter) bool { return voter.ClusterID == replacesClusterID })
 	if stored.ConflictingClusterID == replacesClusterID {
 		stored.ConflictingClusterID = 0
 	}
-	a := Arbiter{ownID: ownID, record: stored, callers: NewCallerTracker(lifetimeTicks), replacesClusterID: replacesClusterID, isReplacementDue: replacesClusterID != 0}
+	a := Arbiter{ownID: ownID, record: stored, callers: NewCallerTracker(lifetimeTicks), start: start, isReplacementDue: replacesClusterID != 0}
 	a.returnedAt = map[membership.NodeID]int64{}
 	// No flag can name an unknown cluster ID, so such a cause ends with the process.
 	a.deleteRestoredVoters(func(voter RestoredVoter) bool { return voter.ClusterID == replacesClusterID || voter.ClusterID == 0 })
@@ -71,16 +86,30 @@ func (a *Arbiter) GetRecord() Record { return a.record }
 // ObserveCaller takes the handshake of a member of another cluster. isDirectoryCurrent
 // is false while this member's data directory may be a leftover of an abandoned restore.
 func (a *Arbiter) ObserveCaller(cluster membership.State, isDirectoryCurrent bool, caller Caller, now int64) Verdict {
-	if cluster.RestoreID == 0 || caller.ClusterID == 0 || !caller.DialsVoter || cluster.HasReplaced(caller.ClusterID) {
+	// Only a later statement of the operator overrides the record that the caller's cluster has replaced this one.
+	isReplaced := slices.Contains(caller.PredecessorIDs, cluster.ClusterID) && caller.ClusterID != a.start.ReplacesClusterID
+	if cluster.RestoreID == 0 || caller.ClusterID == 0 || !caller.DialsVoter || cluster.HasReplaced(caller.ClusterID) || (!isReplaced && !cluster.MayReplace(caller.ClusterID)) {
 		return VerdictUnrelated
+	}
+	if isReplaced {
+		a.confirmConflict(caller.ClusterID)
+		return VerdictCallerContinues
 	}
 	// A restore that has not served yet has no write to lose, so it does not interrupt a serving predecessor.
 	hasServed := cluster.GetFinalClusterID() != 0
 	if a.replacesCluster(cluster, caller.ClusterID) && hasServed && isDirectoryCurrent && caller.CanBeSuspended {
+		if a.mayHaveResumed(caller) {
+			a.confirmConflict(caller.ClusterID)
+		}
 		return VerdictSuspendCaller
 	}
 	a.updateConflict(caller, now)
 	return VerdictCallerContinues
+}
+
+// confirmConflict suspends this cluster for clusterID, unless it already is for another. It cannot be retracted.
+func (a *Arbiter) confirmConflict(clusterID uint64) {
+	a.record.ConflictingClusterID, a.retractableUntil = cmp.Or(a.record.ConflictingClusterID, clusterID), 0
 }
 
 // updateConflict sets record.ConflictingClusterID if the cluster of caller serves. It retracts
@@ -101,7 +130,7 @@ func (a *Arbiter) updateConflict(caller Caller, now int64) {
 // replacesCluster is false for a predecessor that this cluster is suspended for, until the operator names it again.
 func (a *Arbiter) replacesCluster(cluster membership.State, clusterID uint64) bool {
 	isConflicting := clusterID == a.record.ConflictingClusterID || clusterID == cluster.ConflictingClusterID
-	return (a.isReplacementDue && clusterID == a.replacesClusterID && clusterID != a.record.ConflictingClusterID) ||
+	return (a.isReplacementDue && clusterID == a.start.ReplacesClusterID && clusterID != a.record.ConflictingClusterID) ||
 		(!isConflicting && slices.Contains(cluster.GetPredecessorIDs(), clusterID))
 }
 
@@ -129,9 +158,11 @@ func (a *Arbiter) GetDueChange(cluster membership.State) (_ membership.Change, i
 	switch {
 	case cluster.GetFinalClusterID() == 0 || cluster.GetFormat() < version.Format4:
 	case a.isReplacementDue:
-		return membership.Change{Kind: membership.ChangeReplace, Format: version.Format4, OtherClusterID: a.replacesClusterID}, true
+		return membership.Change{Kind: membership.ChangeReplace, Format: version.Format4, OtherClusterID: a.start.ReplacesClusterID}, true
 	case a.record.ConflictingClusterID != 0 && a.retractableUntil == 0 && cluster.ConflictingClusterID == 0:
 		return membership.Change{Kind: membership.ChangeSuspend, Format: version.Format4, OtherClusterID: a.record.ConflictingClusterID}, true
+	case a.start.CompletesRestore && cluster.RestoreID != 0 && !cluster.IsRestoreComplete:
+		return membership.Change{Kind: membership.ChangeCompleteRestore, Format: version.Format4}, true
 	case unmarkedIndex >= 0:
 		return a.record.RestoredVoters[unmarkedIndex].newChange(), true
 	case obsoleteIndex >= 0:

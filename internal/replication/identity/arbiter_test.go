@@ -55,14 +55,17 @@ func TestServingCallerLeavesExactlyOneClusterServing(t *testing.T) {
 		"source before the founding":    {func(i *input) { i.cluster.ClusterID = restoreID }, VerdictCallerContinues},
 		"source of an earlier release":  {func(i *input) { i.caller.CanBeSuspended = false }, VerdictCallerContinues},
 		"possibly abandoned restore":    {func(i *input) { i.isDirectoryCurrent = false }, VerdictCallerContinues},
+		"source that has replaced it":   {func(i *input) { i.caller.PredecessorIDs = []uint64{ownID} }, VerdictCallerContinues},
+		"source after the completion":   {func(i *input) { i.cluster.IsRestoreComplete = true }, VerdictSuspendCaller},
+		"other after the completion":    {func(i *input) { i.cluster.IsRestoreComplete, i.caller.ClusterID = true, otherID }, VerdictUnrelated},
 		"call for a learner":            {func(i *input) { i.caller.DialsVoter = false }, VerdictUnrelated},
 		"caller without a cluster ID":   {func(i *input) { i.caller.ClusterID = 0 }, VerdictUnrelated},
 		"cluster that was not restored": {func(i *input) { i.cluster.RestoreID = 0 }, VerdictUnrelated},
 	} {
-		arbiter, in := NewArbiter(ownNodeID, Record{}, 0, lifetimeTicks), input{newRestoredCluster(), newServingCaller(sourceID), true}
+		arbiter, in := NewArbiter(ownNodeID, Record{}, Start{FoundsRestore: true}, lifetimeTicks), input{newRestoredCluster(), newServingCaller(sourceID), true}
 		test.configure(&in)
 		require.Equal(t, test.expected, arbiter.ObserveCaller(in.cluster, in.isDirectoryCurrent, in.caller, 0), name)
-		restarted := NewArbiter(ownNodeID, arbiter.GetRecord(), 0, lifetimeTicks)
+		restarted := NewArbiter(ownNodeID, arbiter.GetRecord(), Start{}, lifetimeTicks)
 		restarted.DeleteObsoleteCauses(in.cluster, 100*lifetimeTicks)
 		require.Equal(t, test.expected == VerdictCallerContinues, restarted.FindSuspensionReason(in.cluster, false) != "", name)
 	}
@@ -87,14 +90,14 @@ func TestCallersWithoutALeaderServeOnlyAsAMajority(t *testing.T) {
 }
 
 func TestConflictWithThePredecessorLastsUntilTheFlagNamesIt(t *testing.T) {
-	arbiter, cluster, caller := NewArbiter(ownNodeID, Record{}, 0, lifetimeTicks), newRestoredCluster(), newServingCaller(sourceID)
+	arbiter, cluster, caller := NewArbiter(ownNodeID, Record{}, Start{}, lifetimeTicks), newRestoredCluster(), newServingCaller(sourceID)
 	arbiter.ObserveCaller(cluster, false, caller, 0)
 	cluster = applyDueChange(t, &arbiter, cluster)
 	require.Zero(t, arbiter.GetRecord())
 	require.Contains(t, arbiter.FindSuspensionReason(cluster, false), "--replaces-cluster-id=b")
 	require.Equal(t, VerdictCallerContinues, arbiter.ObserveCaller(cluster, true, caller, 0), "both clusters are suspended")
 
-	arbiter = NewArbiter(ownNodeID, arbiter.GetRecord(), sourceID, lifetimeTicks)
+	arbiter = NewArbiter(ownNodeID, arbiter.GetRecord(), Start{ReplacesClusterID: sourceID}, lifetimeTicks)
 	require.Equal(t, VerdictSuspendCaller, arbiter.ObserveCaller(cluster, true, caller, 0))
 	cluster = applyDueChange(t, &arbiter, cluster)
 	require.Empty(t, arbiter.FindSuspensionReason(cluster, false))
@@ -103,7 +106,7 @@ func TestConflictWithThePredecessorLastsUntilTheFlagNamesIt(t *testing.T) {
 }
 
 func TestFlagEndsNoConflictWithARunningClusterThatCannotBeSuspended(t *testing.T) {
-	arbiter, cluster, caller := NewArbiter(ownNodeID, Record{}, otherID, lifetimeTicks), newRestoredCluster(), newServingCaller(otherID)
+	arbiter, cluster, caller := NewArbiter(ownNodeID, Record{}, Start{ReplacesClusterID: otherID}, lifetimeTicks), newRestoredCluster(), newServingCaller(otherID)
 	cluster.ConflictingClusterID, caller.CanBeSuspended = otherID, false
 	arbiter.ObserveCaller(cluster, true, caller, 0)
 	arbiter.DeleteObsoleteCauses(cluster, 0)
@@ -113,7 +116,7 @@ func TestFlagEndsNoConflictWithARunningClusterThatCannotBeSuspended(t *testing.T
 }
 
 func TestConflictBeforeFormat4ReachesTheLeaderOnlyAsAReport(t *testing.T) {
-	follower, leader, cluster := NewArbiter(ownNodeID, Record{}, 0, lifetimeTicks), NewArbiter(ownNodeID, Record{}, 0, lifetimeTicks), newRestoredCluster()
+	follower, leader, cluster := NewArbiter(ownNodeID, Record{}, Start{}, lifetimeTicks), NewArbiter(ownNodeID, Record{}, Start{}, lifetimeTicks), newRestoredCluster()
 	cluster.Format = version.Format3
 	follower.ObserveCaller(cluster, true, newServingCaller(otherID), 0)
 	follower.DeleteObsoleteCauses(cluster, lifetimeTicks)
@@ -137,7 +140,7 @@ func TestOnlyARecentConflictWithoutAMajorityIsRetracted(t *testing.T) {
 		"later outage":                  {retractingIDs: []membership.NodeID{7, 8}, retractionTick: lifetimeTicks, isSuspended: true},
 		"majority":                      {areVoters: true, retractingIDs: []membership.NodeID{7, 8}, isSuspended: true},
 	} {
-		arbiter, cluster, caller := NewArbiter(ownNodeID, Record{}, 0, lifetimeTicks), newRestoredCluster(), newServingCaller(otherID)
+		arbiter, cluster, caller := NewArbiter(ownNodeID, Record{}, Start{}, lifetimeTicks), newRestoredCluster(), newServingCaller(otherID)
 		caller.CanVote = test.areVoters
 		for _, caller.NodeID = range []membership.NodeID{7, 8} {
 			arbiter.ObserveCaller(cluster, true, caller, 0)
@@ -153,7 +156,7 @@ func TestOnlyARecentConflictWithoutAMajorityIsRetracted(t *testing.T) {
 }
 
 func TestMarkedVoterSuspendsEveryMemberUntilItMoves(t *testing.T) {
-	dialer, other, cluster := NewArbiter(ownNodeID, Record{}, 0, lifetimeTicks), NewArbiter(ownNodeID, Record{}, 0, lifetimeTicks), newRestoredCluster()
+	dialer, other, cluster := NewArbiter(ownNodeID, Record{}, Start{}, lifetimeTicks), NewArbiter(ownNodeID, Record{}, Start{}, lifetimeTicks), newRestoredCluster()
 	dialer.AddRestoredVoter(cluster, 2, otherID)
 	delayedChange, _ := dialer.GetDueChange(cluster)
 	cluster = applyDueChange(t, &dialer, cluster)
@@ -168,4 +171,21 @@ func TestMarkedVoterSuspendsEveryMemberUntilItMoves(t *testing.T) {
 	require.Empty(t, other.FindSuspensionReason(cluster, false))
 	_, err := cluster.Apply(delayedChange)
 	require.ErrorContains(t, err, "moved.invalid")
+}
+
+func TestRestartedRestoreSuspendsItselfOnceItHasInterruptedAMajority(t *testing.T) {
+	cluster, caller := newRestoredCluster(), newServingCaller(sourceID)
+	caller.HasLeader = false
+	var record Record
+	for _, caller.NodeID = range []membership.NodeID{7, 7, 8} {
+		require.Zero(t, record.ConflictingClusterID)
+		arbiter := NewArbiter(ownNodeID, record, Start{}, lifetimeTicks)
+		require.Equal(t, VerdictSuspendCaller, arbiter.ObserveCaller(cluster, true, caller, 0))
+		record = arbiter.GetRecord()
+	}
+	require.EqualValues(t, sourceID, record.ConflictingClusterID)
+	arbiter := NewArbiter(ownNodeID, record, Start{ReplacesClusterID: sourceID}, lifetimeTicks)
+	require.Equal(t, VerdictSuspendCaller, arbiter.ObserveCaller(cluster, true, caller, 0))
+	require.Empty(t, arbiter.FindSuspensionReason(cluster, false))
+	require.Empty(t, arbiter.GetRecord().InterruptedVoters)
 }

@@ -18,6 +18,8 @@ type Caller struct {
 	DialsVoter bool
 	// CanBeSuspended is false for a release that ignores VerdictSuspendCaller.
 	CanBeSuspended bool
+	// PredecessorIDs are the clusters that the caller's replaces.
+	PredecessorIDs []uint64
 }
 
 type conflictingClusterHandshake struct {

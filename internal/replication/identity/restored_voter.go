@@ -50,6 +50,21 @@ func (a *Arbiter) RemoveRestoredVoter(id membership.NodeID, now int64) {
 	}
 }
 
+// ListSuspendingClusterIDs returns the restored clusters that have suspended cluster, possibly with duplicates.
+func (r Record) ListSuspendingClusterIDs(cluster membership.State) (clusterIDs []uint64) {
+	for _, voter := range r.RestoredVoters {
+		if voter.ClusterID != 0 && voter.isListedIn(cluster) {
+			clusterIDs = append(clusterIDs, voter.ClusterID)
+		}
+	}
+	for _, member := range cluster.Members {
+		if member.RestoredClusterID != 0 {
+			clusterIDs = append(clusterIDs, member.RestoredClusterID)
+		}
+	}
+	return clusterIDs
+}
+
 // hasObsoleteMark reports whether member has a RestoredClusterID, although it runs in this cluster again.
 func (a *Arbiter) hasObsoleteMark(member membership.Member) bool {
 	_, hasReturned := a.returnedAt[member.ID]
@@ -60,7 +75,7 @@ func (a *Arbiter) hasObsoleteMark(member membership.Member) bool {
 // a mark that is about to be reset, so that one that is applied late does not interrupt the clients again.
 func (a *Arbiter) listMarkedVoters(cluster membership.State) (voters []RestoredVoter) {
 	for _, member := range cluster.Members {
-		isReplaced := a.isReplacementDue && member.RestoredClusterID == a.replacesClusterID
+		isReplaced := a.isReplacementDue && member.RestoredClusterID == a.start.ReplacesClusterID
 		if member.RestoredClusterID != 0 && !a.hasObsoleteMark(member) && !isReplaced {
 			voters = append(voters, RestoredVoter{ID: member.ID, PeerURLs: member.PeerURLs, ClusterID: member.RestoredClusterID})
 		}

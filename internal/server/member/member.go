@@ -173,6 +173,7 @@ func (m *Member) startConsensus(applier *apply.Applier) (err error) {
 		DataDirectory:          settings.DataDirectory,
 		TrustDisk:              settings.TrustDisk,
 		ForceNewCluster:        settings.ForceNewCluster,
+		CompletesRestore:       settings.CompletesRestore,
 		ReplacesClusterID:      uint64(settings.ReplacesClusterID),
 		Identity:               m.storage.directory,
 		Log:                    m.storage.log,

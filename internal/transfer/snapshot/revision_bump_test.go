@@ -1,7 +1,9 @@
 package snapshot_test
 
 import (
+	"errors"
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
 	"strings"
@@ -145,9 +147,39 @@ func TestRestoreOfRevisionAboveClockReusesNoRevision(t *testing.T) {
 	source := membertest.StartRestoredCluster(t, 1, newEmptySnapshotOptions(t, 1<<60))[0]
 	path := source.SaveBackup()
 	lastSeen := putKeys(t, source, "lost/", 50)
-	lastSeen = requireNoRevisionReuse(t, membertest.StartRestoredCluster(t, 1, snapshot.RestoreOptions{SnapshotPath: path}), lastSeen, 0)
-	// The clock cannot separate two restores of this file, so the operator's bump must.
-	requireNoRevisionReuse(t, membertest.StartRestoredCluster(t, 1, snapshot.RestoreOptions{SnapshotPath: path, RevisionBump: 1000, MarkCompacted: true}), lastSeen, 0)
+	for _, bumpCount := range []int64{0, 0, 1000} {
+		options := snapshot.RestoreOptions{SnapshotPath: path, RevisionBump: bumpCount, MarkCompacted: bumpCount > 0}
+		lastSeen = requireNoRevisionReuse(t, membertest.StartRestoredCluster(t, 1, options), lastSeen, 0)
+	}
+}
+
+func TestOlderClusterEndsOnlyTheWatchesOfANewerOne(t *testing.T) {
+	t.Parallel()
+	older := membertest.StartCluster(t, 1)[0]
+	kept := putKeys(t, older, "kept/", 3).Revision
+	lost := putKeys(t, membertest.StartRestoredCluster(t, 1, snapshot.RestoreOptions{SnapshotPath: older.SaveBackup()})[0], "lost/", 1).Revision
+	client := older.NewClient()
+	watchFrom := func(revision int64) clientv3.WatchChan {
+		return client.Watch(t.Context(), "", clientv3.WithPrefix(), clientv3.WithRev(revision))
+	}
+	future, endless := watchFrom(kept+2), watchFrom(math.MaxInt64-2)
+	require.Equal(t, kept, (<-watchFrom(lost + 1)).CompactRevision)
+	kept = putKeys(t, older, "kept/", 2).Revision
+	require.Equal(t, kept, (<-future).Events[0].Kv.ModRevision)
+	require.Empty(t, endless)
+
+	older.Stop()
+	older.Arguments = append(older.Arguments, "--replaces-cluster-id=abc")
+	older.Start()
+	client = older.NewClient()
+	require.Eventually(t, func() bool {
+		_, err := client.Get(t.Context(), "key", clientv3.WithRev(lost))
+		return errors.Is(err, rpctypes.ErrCompacted)
+	}, 30*time.Second, 10*time.Millisecond)
+	written := putKeys(t, older, "new/", 1).Revision
+	require.Greater(t, written, lost)
+	require.Equal(t, written, (<-watchFrom(kept + 1)).Events[0].Kv.ModRevision)
+	require.Positive(t, (<-watchFrom(lost + 1)).CompactRevision)
 }
 
 func TestForcedClusterReusesNoRevision(t *testing.T) {

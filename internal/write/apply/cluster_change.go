@@ -4,13 +4,17 @@ import (
 	"encoding/binary"
 	"fmt"
 
+	"levee.example/levee/internal/base/version"
 	"levee.example/levee/internal/replication/consensus"
 	"levee.example/levee/internal/storage/mvcc"
 )
 
-// fallbackRevisionBump is added to a revision that is not below the clock, as when the
-// leader's clock is behind. It covers three days of 15,000 writes/s, and is part of the format.
-const fallbackRevisionBump = 1 << 32
+// clockOffsetStep is 35 years in microseconds. A multiple of it is added to a clock that is not above the revision,
+// so that the time still separates two restores of one file. It is part of the format.
+const clockOffsetStep = 1 << 50
+
+// format3RevisionBump is what an entry before version.Format4 adds to such a revision instead.
+const format3RevisionBump = 1 << 32
 
 const revisionBumpKey = "bump"
 
@@ -18,7 +22,7 @@ const revisionBumpKey = "bump"
 type RevisionBump struct {
 	// KeepsHistory records the skipped revisions as an mvcc.RevisionGap, instead of compacting at their end.
 	KeepsHistory bool
-	// ExtraCount is the number of further revisions to skip if the revision is not below the clock.
+	// ExtraCount is the minimum number of revisions to skip if the revision is not below the clock.
 	ExtraCount mvcc.Revision
 }
 
@@ -29,7 +33,7 @@ func (b RevisionBump) Schedule(writer *mvcc.Writer) error {
 	return err
 }
 
-// ApplyTo skips to clock, which is the Unix time in microseconds.
+// ApplyTo skips to clock, which is the Unix time in microseconds, plus the smallest sufficient multiple of clockOffsetStep.
 func (b RevisionBump) ApplyTo(writer *mvcc.Writer, clock mvcc.Revision) error {
 	current, _ := writer.GetRevisions()
 	// The predecessor's next write has crossed such a gap.
@@ -38,7 +42,7 @@ func (b RevisionBump) ApplyTo(writer *mvcc.Writer, clock mvcc.Revision) error {
 	}
 	target := clock
 	if current >= clock {
-		target = current + fallbackRevisionBump + b.ExtraCount
+		target += ((current+b.ExtraCount-clock)/clockOffsetStep + 1) * clockOffsetStep
 	}
 	if b.KeepsHistory {
 		return writer.AddRevisionGap(target)
@@ -51,7 +55,7 @@ func (a *Applier) applyClusterChange(writer *mvcc.Writer, entry consensus.Commit
 	if err := writer.UpgradeFormat(entry.Format); err != nil || entry.RevisionFloor <= 0 {
 		return err
 	}
-	var bump RevisionBump
+	bump := RevisionBump{KeepsHistory: entry.KeepsHistory}
 	encoded, isScheduled, err := writer.GetRecord(mvcc.TableRevisions, []byte(revisionBumpKey))
 	if isScheduled {
 		_, err = binary.Decode(encoded, binary.BigEndian, &bump)
@@ -65,5 +69,9 @@ func (a *Applier) applyClusterChange(writer *mvcc.Writer, entry consensus.Commit
 		// The source assigns the revisions.
 		return nil
 	}
-	return bump.ApplyTo(writer, mvcc.Revision(entry.RevisionFloor))
+	floor := mvcc.Revision(entry.RevisionFloor)
+	if current, _ := writer.GetRevisions(); entry.Format < version.Format4 && current >= floor {
+		floor = current + format3RevisionBump
+	}
+	return bump.ApplyTo(writer, floor)
 }

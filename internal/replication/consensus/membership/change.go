@@ -38,8 +38,10 @@ const (
 	ChangeStop ChangeKind = "stop"
 	// ChangeSuspend suspends a restored cluster, because Change.OtherClusterID serves beside it. It requires version.Format4.
 	ChangeSuspend ChangeKind = "suspend"
-	// ChangeReplace makes Change.OtherClusterID a predecessor of a restored cluster, and ends the suspension for it. It requires version.Format4.
+	// ChangeReplace makes Change.OtherClusterID a predecessor, and ends the suspension for it. It requires version.Format4.
 	ChangeReplace ChangeKind = "replace"
+	// ChangeCompleteRestore sets State.IsRestoreComplete. It requires version.Format4.
+	ChangeCompleteRestore ChangeKind = "complete-restore"
 	// ChangeMarkRestored sets or resets RestoredClusterID of Change.Member.ID, if that member still has Change.Member.PeerURLs. It requires version.Format4.
 	ChangeMarkRestored ChangeKind = "mark-restored"
 )
@@ -54,7 +56,7 @@ type Change struct {
 	Member    Member         `json:"member,omitzero"`
 	State     State          `json:"state,omitzero"`
 	Format    version.Format `json:"format,omitempty"`
-	// RevisionFloor, if positive, makes the state machine raise its revision to at least this value, and compact there.
+	// RevisionFloor, if positive, makes the state machine raise its revision to at least this value. Read it with State.GetRevisionBump.
 	RevisionFloor int64    `json:"revisionFloor,omitempty"`
 	AdmittedIDs   []NodeID `json:"admittedIDs,omitempty"`
 	// TokenHash in a ChangeUpgrade, BranchTime in a ChangeAdmit and RivalClusterID in a ChangeStop set those fields of the State.
@@ -96,6 +98,10 @@ func (s State) Apply(change Change) (State, error) {
 	}
 	if change.Kind == ChangeReplace {
 		return s.replaceCluster(change.OtherClusterID), nil
+	}
+	if change.Kind == ChangeCompleteRestore {
+		s.IsRestoreComplete = true
+		return s, nil
 	}
 	if change.Kind == ChangeAdmit {
 		s.BranchTime = max(s.BranchTime, change.BranchTime)
@@ -145,8 +151,21 @@ func (s State) Apply(change Change) (State, error) {
 	return next, nil
 }
 
+// GetRevisionBump returns the revision to which change skips, or zero. Unless keepsHistory, the state machine compacts there.
+func (s State) GetRevisionBump(change Change) (floor int64, keepsHistory bool) {
+	if change.Kind != ChangeReplace {
+		return change.RevisionFloor, false
+	}
+	// Every member with --replaces-cluster-id repeats the change at each start.
+	if id := change.OtherClusterID; s.HasPredecessor(id) && s.ConflictingClusterID != id &&
+		!slices.ContainsFunc(s.Members, func(member Member) bool { return member.RestoredClusterID == id }) {
+		return 0, false
+	}
+	return change.RevisionFloor, true
+}
+
 func (s State) replaceCluster(clusterID uint64) State {
-	if ids := s.GetPredecessorIDs(); s.RestoreID != 0 && !slices.Contains(ids, clusterID) {
+	if ids := s.GetPredecessorIDs(); !slices.Contains(ids, clusterID) {
 		s.PredecessorIDs = append(slices.Clip(ids), clusterID)
 	}
 	if s.ConflictingClusterID == clusterID {

@@ -21,6 +21,8 @@ type State struct {
 	SourceClusterID uint64 `json:"sourceClusterID,omitempty"`
 	// PredecessorIDs is empty unless --replaces-cluster-id was used. Read it with GetPredecessorIDs.
 	PredecessorIDs []uint64 `json:"predecessorIDs,omitempty"`
+	// IsRestoreComplete is true once the operator has stated that every former cluster is deleted or is a predecessor.
+	IsRestoreComplete bool `json:"isRestoreComplete,omitempty"`
 	// ConflictingClusterID suspends every member. It is non-zero from a ChangeSuspend until a ChangeReplace names it.
 	ConflictingClusterID uint64 `json:"conflictingClusterID,omitempty"`
 	// BaseIndex is the last entry of the backup that the cluster was restored from, or zero.
@@ -92,12 +94,22 @@ func (s State) GetFinalClusterID() uint64 {
 // IsNewlyRestored reports whether the cluster was restored, and has not applied its first leader's ChangeInitialize.
 func (s State) IsNewlyRestored() bool { return s.RestoreID != 0 && s.GetFinalClusterID() == 0 }
 
-// GetPredecessorIDs returns the clusters that this restored cluster replaces.
+// GetPredecessorIDs returns the clusters that this cluster replaces.
 func (s State) GetPredecessorIDs() []uint64 {
 	if len(s.PredecessorIDs) == 0 && s.SourceClusterID != 0 {
 		return []uint64{s.SourceClusterID}
 	}
 	return s.PredecessorIDs
+}
+
+// HasPredecessor reports whether GetPredecessorIDs has clusterID.
+func (s State) HasPredecessor(clusterID uint64) bool {
+	return slices.Contains(s.GetPredecessorIDs(), clusterID)
+}
+
+// MayReplace reports whether this cluster was restored, and may have been restored in place of clusterID.
+func (s State) MayReplace(clusterID uint64) bool {
+	return s.RestoreID != 0 && (!s.IsRestoreComplete || s.HasPredecessor(clusterID))
 }
 
 // HasReplaced reports whether --force-new-cluster has made this cluster the successor of clusterID.

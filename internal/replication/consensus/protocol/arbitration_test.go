@@ -31,6 +31,6 @@ func TestRebootedRestoredMemberSuspendsItsPredecessorOnlyWithACurrentDirectory(t
 		}
 		caller.HasLeader, caller.MaxFormat = true, version.MinPeerFormat
 		require.Equal(t, test.expected, restored.ArbitrateCaller(caller, true), name)
-		require.Equal(t, test.expected == identity.VerdictCallerContinues, restored.GetSuspensionReason() != "", name)
+		require.NotEmpty(t, restored.GetSuspensionReason(), "%s: the predecessor has served while the restore was stopped", name)
 	}
 }

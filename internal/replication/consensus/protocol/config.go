@@ -48,8 +48,11 @@ type Config struct {
 	ForceNewCluster bool
 	// ForcedPeerURLs, if not nil, replaces the peer URLs of this member in that cluster. The stored ones may be those of a running original.
 	ForcedPeerURLs []string
-	// ReplacesClusterID, if not zero, ends a suspension that names this cluster. A restored cluster replaces it from then on.
+	// ReplacesClusterID, if not zero, ends a suspension that names this cluster. The member's cluster replaces it from then on.
 	ReplacesClusterID uint64
+	// CompletesRestore sets membership.State.IsRestoreComplete, so that no unrelated cluster can suspend this one. It is off by default,
+	// because such a cluster's handshake equals that of a former one. Use it once those are deleted. See journal/explicit-replacement.md.
+	CompletesRestore bool
 	// MaxFormat is the highest cluster format version that this member supports.
 	MaxFormat version.Format
 	// GetRevisionFloor returns a revision above all that an earlier cluster may have assigned. A restored

@@ -286,6 +286,7 @@ func (d *Disk) forceNewCluster(config *Config, work *AppendWork) error {
 		Index: d.Log.GetLastIndex() + 1, Term: d.state.Term + 1, Members: []membership.Member{self}, Format: config.MaxFormat,
 		ReplacedClusterIDs: replacedIDs, RestoreID: known.RestoreID, TokenHash: known.TokenHash, FoundingTime: known.FoundingTime, BranchTime: known.BranchTime,
 		SourceClusterID: known.SourceClusterID, PredecessorIDs: known.PredecessorIDs, ConflictingClusterID: known.ConflictingClusterID,
+		IsRestoreComplete: known.IsRestoreComplete,
 	}
 	data, err := proto.Marshal(encodeChange(membership.Change{Kind: membership.ChangeReset, State: forced, RevisionFloor: config.GetRevisionFloor()}))
 	if err != nil {

@@ -112,8 +112,9 @@ func (d *Disk) applyChange(entry *raftpb.Entry, committed *CommittedEntry, resul
 	next, refusal := d.cluster.Apply(change)
 	if refusal == nil {
 		next.Index, next.Term = entry.GetIndex(), entry.GetTerm()
+		committed.ClusterState, committed.Format = next.Encode(), next.GetFormat()
+		committed.RevisionFloor, committed.KeepsHistory = d.cluster.GetRevisionBump(change)
 		d.cluster = next
-		committed.ClusterState, committed.Format, committed.RevisionFloor = next.Encode(), next.GetFormat(), change.RevisionFloor
 	}
 	result.changes = append(result.changes, appliedChange{requestID: change.RequestID, state: d.cluster, err: refusal})
 	return nil

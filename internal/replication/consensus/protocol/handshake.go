@@ -35,6 +35,8 @@ type History struct {
 	TokenHash  uint64         `json:",omitempty"`
 	BranchTime int64          `json:",omitempty"`
 	Voters     []VoterSummary `json:",omitempty"`
+	// PredecessorIDs are the clusters that this one replaces.
+	PredecessorIDs []uint64 `json:",omitempty"`
 	// CanVote is true for a Verified voter that is not suspended.
 	CanVote bool `json:",omitempty"`
 }
@@ -76,7 +78,7 @@ func newCredentials(id NodeID, known membership.State) Credentials {
 func (c *Core) GetCredentials() Credentials {
 	own := newCredentials(c.id, c.known)
 	own.History = History{OriginID: c.known.BootstrapID, Applied: c.getHistoryEnd(), Configuration: c.getCommittedEntry()}
-	own.History.TokenHash, own.History.BranchTime = c.known.TokenHash, c.known.BranchTime
+	own.History.TokenHash, own.History.BranchTime, own.History.PredecessorIDs = c.known.TokenHash, c.known.BranchTime, c.known.GetPredecessorIDs()
 	if c.suspension.reason == "" {
 		own.HasLeader, own.History.CanVote = c.leader != 0, c.recovery.isVerified && c.known.IsVoter(c.id)
 	}

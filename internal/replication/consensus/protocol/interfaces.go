@@ -33,8 +33,9 @@ type CommittedEntry struct {
 	ClusterState []byte
 	// Format is the cluster format version after the entry. It is set only together with ClusterState.
 	Format version.Format
-	// RevisionFloor is membership.Change.RevisionFloor if the entry is a change that took effect, and zero otherwise.
+	// RevisionFloor and KeepsHistory are the results of membership.State.GetRevisionBump if the entry is a change that took effect.
 	RevisionFloor int64
+	KeepsHistory  bool
 }
 
 // StateMachine executes committed entries.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"levee.example/levee/internal/base/version"
+	"levee.example/levee/internal/replication/consensus/membership"
 	"levee.example/levee/internal/replication/identity"
 )
 
@@ -22,7 +23,8 @@ type suspensionState struct {
 }
 
 func newSuspensionState(config *Config, stored Identity) suspensionState {
-	return suspensionState{arbiter: identity.NewArbiter(stored.NodeID, stored.Suspension, config.ReplacesClusterID, handshakeLifetimeElectionTimeouts*config.ElectionTicks)}
+	start := identity.Start{ReplacesClusterID: config.ReplacesClusterID, CompletesRestore: config.CompletesRestore, FoundsRestore: stored.Known.IsNewlyRestored()}
+	return suspensionState{arbiter: identity.NewArbiter(stored.NodeID, stored.Suspension, start, handshakeLifetimeElectionTimeouts*config.ElectionTicks)}
 }
 
 // GetSuspensionReason returns why the member must answer no client, with the remedy, or "".
@@ -41,6 +43,7 @@ func (c *Core) ArbitrateCaller(peer Credentials, dialsVoter bool) identity.Verdi
 	verdict := c.suspension.arbiter.ObserveCaller(c.known, isDirectoryCurrent, identity.Caller{
 		NodeID: peer.NodeID, ClusterID: peer.ClusterID, HasLeader: peer.HasLeader, CanVote: peer.History.CanVote,
 		VoterCount: len(peer.History.Voters), DialsVoter: dialsVoter, CanBeSuspended: peer.MaxFormat >= version.MinPeerFormat,
+		PredecessorIDs: peer.History.PredecessorIDs,
 	}, c.now)
 	c.updateSuspension()
 	return verdict
@@ -72,6 +75,9 @@ func (c *Core) tickSuspension() {
 			}
 		}
 	} else if change, isDue := suspension.arbiter.GetDueChange(c.known); isDue && c.now >= suspension.nextChangeAt {
+		if change.Kind == membership.ChangeReplace {
+			change.RevisionFloor = c.GetRevisionFloor()
+		}
 		suspension.change, suspension.nextChangeAt = c.RequestChange(change), c.now+c.ElectionTicks
 	}
 }
