@@ -25,12 +25,13 @@ func TestRebootedRestoredMemberSuspendsItsPredecessorOnlyWithACurrentDirectory(t
 		restored, caller := cores['a'], former.GetCredentials()
 		restored.Logger, restored.HasRecordOfOtherCluster = slog.New(slog.DiscardHandler), test.hasRecordOfOtherCluster
 		restored.known.RestoreID, restored.known.SourceClusterID = 9, caller.ClusterID
+		restored.ReplacesClusterID = caller.ClusterID
 		restored.suspension = newSuspensionState(restored.Config, Identity{NodeID: restored.id})
 		if test.hasLeader {
 			restored.leader = cores['x'].id
 		}
 		caller.HasLeader, caller.MaxFormat = true, version.MinPeerFormat
 		require.Equal(t, test.expected, restored.ArbitrateCaller(caller, true), name)
-		require.NotEmpty(t, restored.GetSuspensionReason(), "%s: the predecessor has served while the restore was stopped", name)
+		require.Equal(t, test.expected == identity.VerdictCallerContinues, restored.GetSuspensionReason() != "", name)
 	}
 }
