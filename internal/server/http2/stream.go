@@ -1,6 +1,8 @@
 package http2
 
 import (
+	"sync/atomic"
+
 	"golang.org/x/net/http2"
 )
 
@@ -13,6 +15,8 @@ type Stream struct {
 	fixedBytes int
 	// isAnswered belongs to the Handler, whose Accept or Refuse sets it.
 	isAnswered bool
+	// receivedBytes is the total of the stream's data, without padding.
+	receivedBytes atomic.Int64
 
 	// The connection's mutex protects the fields below. memory is nil before Accept and after the release.
 	memory  StreamMemory

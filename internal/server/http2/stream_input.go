@@ -30,8 +30,6 @@ type streamInput struct {
 	isBodyAwaited bool
 	// expectedBytes is what remains of content-length, or negative without that field.
 	expectedBytes int64
-	// receivedBytes is the total of the stream's data, without padding.
-	receivedBytes int64
 	// hasEnded is set by END_STREAM, and isEndRead when ReadFull has reported it.
 	hasEnded, isEndRead bool
 	// stopError, once set, fails reads and discards data.
@@ -72,7 +70,6 @@ func (i *streamInput) consumeCredit(dataBytes, paddingBytes int, endsStream bool
 		}
 	}
 	i.hasEnded = endsStream
-	i.receivedBytes += int64(dataBytes)
 	return http2.ErrCodeNo
 }
 

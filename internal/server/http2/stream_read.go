@@ -88,12 +88,8 @@ func (s *Stream) HasPendingInput() bool {
 	return len(s.input.buffer) > 0
 }
 
-// GetReceivedBytes returns the total of the data that has arrived on the stream, read or not.
-func (s *Stream) GetReceivedBytes() int64 {
-	s.connection.mutex.Lock()
-	defer s.connection.unlock()
-	return s.input.receivedBytes
-}
+// GetReceivedBytes returns the total of the data that has arrived on the stream, read or not. It does not block.
+func (s *Stream) GetReceivedBytes() int64 { return s.receivedBytes.Load() }
 
 // StopInput fails the current and all later reads with cause, and discards the input. The response is unaffected.
 func (s *Stream) StopInput(cause error) {
@@ -160,6 +156,7 @@ func (s *Stream) growBufferLocked(dataBytes, frameBytes int) {
 // receiveDataLocked must follow growBufferLocked if data is not empty.
 func (s *Stream) receiveDataLocked(data []byte, paddingBytes int, endsStream bool) {
 	input := &s.input
+	s.receivedBytes.Add(int64(len(data)))
 	if code := input.consumeCredit(len(data), paddingBytes, endsStream); code != http2.ErrCodeNo {
 		s.resetLocked(code)
 	}
