@@ -32,3 +32,16 @@ The columns are the part of its slot that a short list keeps while it waits for 
 The price of a quarter is that 256 slow short lists make the next one wait until one of them ends. A half would limit clients of 6 MB/s to 770 MB/s in all.
 
 Later pages now wait for a slot. So that they do not wait for a stream to end, a long list queues again after every four blocks. The five simulated storms with pages or 300 lists changed by less than 3%.
+
+## A high priority on a real member
+
+One member and all clients on 5 cores, in `storm plain --scale 0.25 --controllers 200 --write-rate 3000`. A patched build took the priority from the request's metadata.
+Three more clients each listed 60 MB every 2 s, which takes 0.1 to 0.2 s before the storm. One storm for each row; every row adds one change.
+
+| Change | High, s | Normal, s | Low, s |
+|---|---|---|---|
+| The queue alone | 0.5 to 1.3 | 2 to 25 | 6 to 17 |
+| Its read-ahead ignores lists of lower priorities | 0.5 to 1.4, on a machine that was a fifth slower | 4 to 29 | 11 to 21 |
+| It may take tokens 20 ms early | 0.4 to 0.7 | 2 to 30 | 9 to 21 |
+
+Being first in the queue was not enough: each of its 240 chunks still waited for the timer that grants tokens. A lone low-priority list can beat one of 200 normal ones, because its priority gets a 33rd in all.

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"levee.example/levee/internal/read/scan/sharing"
+	"levee.example/levee/internal/resource/fairqueue"
 	"levee.example/levee/internal/storage/mvcc"
 )
 
@@ -161,11 +162,24 @@ func (c *cache) requestSlotLocked(key []byte, requester *cursor) (*slot, error) 
 
 // computeReadAheadLocked returns the size of the blocks for sharerCount lists, and how many of them each requests.
 // A block of one chunk goes from its load straight into a piece, so it needs no room in the cache.
-func (c *cache) computeReadAheadLocked(sharerCount int) (blockSizeBytes, blockCount int) {
-	sizeBytes := int(sharing.ComputeReadAheadBytes(c.limitBytes, sharerCount, len(c.cursors)))
+func (c *cache) computeReadAheadLocked(sharerCount int, priority fairqueue.Priority) (blockSizeBytes, blockCount int) {
+	sizeBytes := int(sharing.ComputeReadAheadBytes(c.limitBytes, sharerCount, c.countCompetitorsLocked(priority)))
 	chunkSizeBytes := c.scanner.chunkSizeBytes
 	blockSizeBytes = min(max(sizeBytes/chunkSizeBytes, 1)*chunkSizeBytes, c.blockSizeBytes)
 	return blockSizeBytes, min(sizeBytes/blockSizeBytes+1, maxReadAheadCount)
+}
+
+// countCompetitorsLocked returns the number of lists with which one of priority divides the cache. A high priority ignores the others.
+func (c *cache) countCompetitorsLocked(priority fairqueue.Priority) (listCount int) {
+	if priority != fairqueue.High {
+		return len(c.cursors)
+	}
+	for reader := range c.cursors {
+		if reader.position.priority == priority {
+			listCount++
+		}
+	}
+	return listCount
 }
 
 // readAheadLocked requests the next blocks of a cursor. It stops at a slot whose
@@ -174,7 +188,7 @@ func (c *cache) readAheadLocked(reader *cursor) {
 	if _, isActive := c.cursors[reader]; !isActive {
 		return
 	}
-	_, blockCount := c.computeReadAheadLocked(reader.sharerCount)
+	_, blockCount := c.computeReadAheadLocked(reader.sharerCount, reader.position.priority)
 	key := reader.position.remaining.Start
 	for range blockCount {
 		target, err := c.requestSlotLocked(key, reader)

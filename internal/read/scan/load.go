@@ -82,7 +82,7 @@ func (c *cache) loadBlock(target *slot, isShared bool) (*block, error) {
 		sizeBytes += sizeBytes / 2
 	} else {
 		first := target.load.requesters[0]
-		sizeBytes, _ = c.computeReadAheadLocked(len(target.load.requesters))
+		sizeBytes, _ = c.computeReadAheadLocked(len(target.load.requesters), target.load.getPriority())
 		end, firstIndex, endIndex := c.findFreeRangeLocked(mvcc.KeyRange{Start: keyRange.Start, End: first.rangeEnd})
 		keyRange.End, absorbable = end, c.slots[firstIndex:endIndex]
 		if len(absorbable) == 0 && mvcc.CompareEnds(first.readAheadEnd, end) < 0 && c.countListsLocked(target, anyGeneration) <= 1 {

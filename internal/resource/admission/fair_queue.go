@@ -3,6 +3,7 @@ package admission
 import (
 	"context"
 	"math"
+	"slices"
 	"time"
 
 	"levee.example/levee/internal/resource/budget"
@@ -16,6 +17,8 @@ const (
 	minMaintenanceWeight = 1
 	// highPriorityWeight replaces readWeight for the requests of a tenant with a high priority.
 	highPriorityWeight = 64
+	// maxAdvanceDuration is how long before its tokens such a request may start. Otherwise each would wait for the timer.
+	maxAdvanceDuration = 20 * time.Millisecond
 	// minTimerDelay lets one wakeup grant several requests.
 	minTimerDelay = time.Millisecond
 	// maxLagSeconds is the virtual time that a flow keeps while it has no request. Without
@@ -28,7 +31,7 @@ func (s *Scheduler) waitForGrant(ctx context.Context, waiting *flow, client budg
 	tenant := fairqueue.GetTenant(ctx)
 	s.mutex.Lock()
 	now := time.Now()
-	if s.canStartLocked(waiting, now) {
+	if s.canStartLocked(waiting, tenant.Priority, now) {
 		defer s.mutex.Unlock()
 		return s.startRequestLocked(waiting, tenant.Priority, int64(unitCount), now), nil
 	}
@@ -49,9 +52,9 @@ func (s *Scheduler) waitForGrant(ctx context.Context, waiting *flow, client budg
 }
 
 // canStartLocked reports whether a worker and tokens remain for a new request after the earlier ones.
-func (s *Scheduler) canStartLocked(candidate *flow, now time.Time) bool {
+func (s *Scheduler) canStartLocked(candidate *flow, priority fairqueue.Priority, now time.Time) bool {
 	s.dispatchLocked(now)
-	return candidate.requests.GetLength() == 0 && candidate.freeWorkerCount != 0 && s.getTokenWaitLocked(candidate, now) == 0
+	return candidate.requests.GetLength() == 0 && candidate.freeWorkerCount != 0 && s.getTokenWaitLocked(candidate, priority, now) == 0
 }
 
 // dispatchLocked grants all requests that can start, and sets the timer for the next one.
@@ -64,7 +67,7 @@ func (s *Scheduler) dispatchLocked(now time.Time) {
 			if candidate.requests.GetLength() == 0 || candidate.freeWorkerCount == 0 {
 				continue
 			}
-			if tokenWait := s.getTokenWaitLocked(candidate, now); tokenWait > 0 {
+			if tokenWait := s.getTokenWaitLocked(candidate, candidate.requests.PeekEntry().Tenant.Priority, now); tokenWait > 0 {
 				shortestWait = min(shortestWait, tokenWait)
 			} else if next == nil || candidate.virtualTime < next.virtualTime {
 				next = candidate
@@ -89,7 +92,7 @@ func (s *Scheduler) refillTokensLocked(now time.Time) {
 }
 
 // getTokenWaitLocked returns how long the flow's next request lacks tokens, and records that it does.
-func (s *Scheduler) getTokenWaitLocked(candidate *flow, now time.Time) (tokenWait time.Duration) {
+func (s *Scheduler) getTokenWaitLocked(candidate *flow, priority fairqueue.Priority, now time.Time) (tokenWait time.Duration) {
 	if candidate.class == Maintenance && s.maintenanceBacklog >= 1 {
 		// Writes are about to wait for this work, so delaying it would not protect them.
 		return 0
@@ -100,7 +103,17 @@ func (s *Scheduler) getTokenWaitLocked(candidate *flow, now time.Time) (tokenWai
 			tokenWait = max(tokenWait, bucket.getDeficitDuration())
 		}
 	}
+	if tokenWait > 0 && tokenWait <= maxAdvanceDuration && priority == fairqueue.High && !s.exceedsShareLocked(candidate) {
+		return 0
+	}
 	return tokenWait
+}
+
+// exceedsShareLocked reports whether candidate is ahead of a waiting flow by more than one advance of tokens.
+func (s *Scheduler) exceedsShareLocked(candidate *flow) bool {
+	return slices.ContainsFunc(s.flows, func(other *flow) bool {
+		return other.requests.GetLength() > 0 && candidate.virtualTime-other.virtualTime > maxAdvanceDuration.Seconds()/highPriorityWeight
+	})
 }
 
 func (s *Scheduler) setTimerLocked(now time.Time, delay time.Duration) {

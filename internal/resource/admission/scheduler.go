@@ -120,7 +120,7 @@ func (s *Scheduler) TrySend(class Class, sizeBytes int) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	now := time.Now()
-	canStart := s.canStartLocked(s.sendFlows[class], now)
+	canStart := s.canStartLocked(s.sendFlows[class], fairqueue.Normal, now)
 	if canStart {
 		s.startRequestLocked(s.sendFlows[class], fairqueue.Normal, int64(sizeBytes), now)
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"runtime"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"levee.example/levee/internal/resource/budget"
+	"levee.example/levee/internal/resource/fairqueue"
 )
 
 func TestWorkersServeClientsInTurnAndNoClassWaitsForAnother(t *testing.T) {
@@ -44,6 +46,27 @@ func TestFullLinkDelaysSendsAndNoSteps(t *testing.T) {
 		_, err := scheduler.NewWriter(t.Context(), Replication, io.Discard).Write([]byte{0})
 		require.NoError(t, err)
 		require.InDelta(t, 0.4, time.Since(startTime).Seconds(), 0.01)
+	})
+}
+
+func TestHighPriorityFloodLeavesOtherClassesTheirShares(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		scheduler := NewScheduler(1)
+		scheduler.buckets[Link].controller.rate = 1e6
+		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+		defer cancel()
+		var sendCounts [classCount]float64
+		var senders sync.WaitGroup
+		for class, ctx := range map[Class]context.Context{List: fairqueue.AttachTenant(ctx, fairqueue.Tenant{Priority: fairqueue.High}), WatchCatchUp: ctx, Replication: ctx} {
+			senders.Go(func() {
+				for ctx.Err() == nil && scheduler.WaitToSend(ctx, class, 1, 5000) == nil {
+					sendCounts[class]++
+				}
+			})
+		}
+		senders.Wait()
+		require.InEpsilon(t, sendCounts[List]/highPriorityWeight, sendCounts[Replication]/replicationWeight, 0.2)
+		require.InEpsilon(t, sendCounts[List]/highPriorityWeight, sendCounts[WatchCatchUp]/readWeight, 0.2)
 	})
 }
 
