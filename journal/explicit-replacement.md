@@ -41,14 +41,32 @@ If any cluster serves and is not suspended in that way, the restored cluster sus
 It now marks the voter in the cluster state. The mark is reset when the voter returns. A member requests one such change for each election timeout, because setting and resetting can alternate while a name resolves to both processes.
 In the first version, a mark that was applied after the restart with `--replaces-cluster-id`, or by the returned voter, interrupted the clients again. A member now ignores a mark that it knows to be obsolete.
 
-**What remains.** Each case has a test that is expected to fail.
+## Four cases that the first version left open
 
-| Case | Why it stays |
-|---|---|
-| An image of a restore's only voter suspends the cluster that it names | It equals a reboot of that voter |
-| A cluster that the restore does not suspend elects a leader between two dials, so both serve until the next one | Its voters that cannot reach the restore are invisible. Suspending for a single caller would let any leftover member stop a restore |
-| An unrelated cluster suspends a restore | Its handshake equals that of a former cluster that the operator has not named, or has mistyped |
+| Case | Change | Cost |
+|---|---|---|
+| An abandoned restore is started again, suspends the cluster that it names, and serves its backup | Only the process that founds a restore, or has `--replaces-cluster-id`, knows that it is the newer cluster. Any other also suspends itself once it has interrupted a leader or a majority. A cluster that the operator has returned to records the restore's ID, and is then not suspended by it | A former majority that returns after the restored members have restarted stops both clusters until the operator chooses |
+| A cluster that the restore does not name elects a leader between two dials | A member that another cluster has refused repeats its probe when it learns of a leader, and handles no message meanwhile | One round of handshakes in that election |
+| `--force-new-cluster` ends a suspension | It is refused unless `--replaces-cluster-id` names the restore, also if the member only now reaches it | None for requests |
+| An unrelated cluster suspends a restore | `--complete-restore` records that the former clusters are deleted | One more step in a restore. Without it the case remains, because that handshake equals that of a former cluster that the operator has not named |
+
+Rejected by reasoning for the first case: letting the predecessor continue alone, which serves old data when former machines return to a long-restored cluster;
+and ordering the two by the time of their last elections, which brings the clocks back.
 
 Three ways to recognize an unrelated cluster were rejected by reasoning, because each lets two clusters serve.
 An age limit fails for former machines that return later. Exempting the members that were added after the restore fails when one restored member grows onto the former machines.
 Comparing the restore's age with the time since the caller last reached its voter fails for a suspended virtual machine, whose monotonic clock stops.
+
+## What no restored member can prevent
+
+Each procedure ran ten times against etcd 3.7.4 and Levee. Three members are backed up and killed, and one member is restored at the first one's peer URL. A cluster serves if `etcdctl put` succeeds.
+
+| Procedure, and the failure that was counted | etcd | Levee |
+|---|---|---|
+| The other two start; both clusters serve at once | 10 | 0, with former members of 0.2.0 |
+| The same, one second later | 10 | 0 |
+| They then restart while the restored member is down, and serve | 10 | 10 with 0.3.0, 0 with 0.4.0 |
+| The two clusters run alternately and never meet; each serves | 10 | 10 |
+
+The first row does not show that the window is closed for 0.1.0 and 0.2.0, only that a new `etcdctl` process did not hit it. Those releases ignore the restore's answer, and announce a leader only with their next dial.
+In the last two rows, the running members have the same disks, flags and messages as after an ordinary restart.

@@ -45,7 +45,20 @@ Even then it compacts at the end of the last interval. At first it did not: afte
 
 `--bump-revision` was the only way to put a revision ahead of the clock, after which the clock no longer separates two restores. Deciding in the restore command whether to add it made members disagree.
 Now no restore reads a clock or changes the revision. It stores the flags, and the first leader's entry applies them: the count is added only where the clock is useless, to a revision that is already ahead.
-Two restores of such a file with the same count still start at the same revision.
+Two restores of such a file with the same count still started at the same revision.
+
+From format 4, such a file starts at the clock plus the smallest sufficient multiple of 2⁵⁰. Clusters with the same multiple are ordered by time, and different multiples are 35 years apart.
+Adding the whole clock was rejected again, because it grows with every recovery. The cost is that a file just ahead of the clock starts near 2.9 × 10¹⁵, which is still below 2⁵³.
+
+## Returning to the older cluster
+
+A watch that had seen the newer cluster's revisions was silent on the older one, as etcd's rule for future revisions requires. Two changes cover this, because either alone leaves a case.
+
+- `--replaces-cluster-id` skips to the clock and keeps the history, so the older cluster reuses no revision. An operator can return without that flag, though.
+- A watch that starts over 2²⁰ revisions ahead, at a revision that the clock can have produced, ends as compacted. It first waits for a read barrier, so a lagging member ends no valid watch.
+  Revisions above 2⁶² are exempt, because grpc-proxy watches from there. Every watch from below 10¹⁵ costs one more comparison.
+
+A read at such a revision already failed. An etcd to which clients return has neither rule, so that return needs an export.
 
 ## A member left over from an earlier restore
 

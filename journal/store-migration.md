@@ -27,6 +27,23 @@ A copy keeps stale bytes, and so did the compactions of 0.3.0. No file shows tha
 
 Not covered: lease rows and attachments, which have no revision at which members could compare them; a sole voter; and stale bytes that an earlier release had already copied to a majority.
 
+## Damage without a peer to compare with
+
+The index stores each uncompacted version twice, in a key row and in an event row, and each leased key twice. An unmigrated store now compares order-independent sums of those in one pass
+over the index, with constant memory. That covers a sole voter, a backup, superseded versions and attachments. The time of that pass was not measured, and the table below excludes it.
+Values and lease rows have no second copy, so no reader can tell their stale bytes from current ones if the checksum is valid.
+
+For comparison, a sole member wrote 300 keys twice, with a compaction, a defragmentation and a stop each time. One random 4 KiB block of its store was then replaced with the bytes
+that the same kind of file had at that offset after the first round. Levee 0.2.0 wrote the store, and 0.4.0 read it. Ten seeds each:
+
+| Values | etcd 3.7.4 | Levee |
+|---|---|---|
+| 400 bytes, without damage | 10 right | 10 right |
+| 400 bytes | 10 errors | 10 errors |
+| 10,000 bytes, added after the row above had no wrong answer | 8 wrong answers without an error, 2 errors | 10 errors |
+
+This does not reach Levee's remaining case, which needs a whole stale block of the same size at the same offset.
+
 ## Cost
 
 One member with a budget of 512 MiB on four cores of a shared machine, 300,000 values of 1,200 bytes (365 MiB of store):
