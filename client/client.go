@@ -38,7 +38,7 @@ type Config struct {
 	DisablesCompression bool
 }
 
-// Client is a clientv3.Client with List and Mirror, which renews leases on separate connections. It is safe for concurrent use.
+// Client is a clientv3.Client with List and Mirror, which avoids silent members and renews leases on separate connections. It is safe for concurrent use.
 type Client struct {
 	*clientv3.Client
 	config Config
@@ -48,6 +48,8 @@ type Client struct {
 	renewer *clientv3.Client
 	// token is nil if the next call must authenticate, and empty while Auth is disabled.
 	token atomic.Pointer[string]
+	// isConstructed is false during the calls that clientv3.New makes.
+	isConstructed atomic.Bool
 	// monitors counts the goroutines of the connections.
 	monitors sync.WaitGroup
 
@@ -70,16 +72,19 @@ func New(config Config) (*Client, error) {
 	config.MaxCallRecvMsgSize = cmp.Or(config.MaxCallRecvMsgSize, math.MaxInt32)
 	//nolint:staticcheck // The replacement copies each message, and changes every gRPC client of the process.
 	config.DialOptions = append(slices.Clip(config.DialOptions), grpc.WithDecompressor(decompressor{config.MaxCallRecvMsgSize}))
-	base, err := clientv3.New(config.Config)
+	c := &Client{config: config, connections: map[string]*memberConnection{}}
+	routedConfig := config.Config
+	routedConfig.DialOptions = slices.Concat(c.getRoutingOptions(), config.DialOptions)
+	base, err := clientv3.New(routedConfig)
 	if err != nil {
 		return nil, err
 	}
 	// With these settings, a client's own connection stays idle until its first call.
-	dialerConfig := config.Config
+	dialerConfig := routedConfig
 	dialerConfig.AutoSyncInterval, dialerConfig.DialTimeout, dialerConfig.RejectOldCluster, dialerConfig.Logger = 0, 0, false, base.GetLogger()
 	// callWithToken authenticates the calls on the dialer's connections.
 	anonymousConfig := dialerConfig
-	anonymousConfig.Username, anonymousConfig.Password = "", ""
+	anonymousConfig.Username, anonymousConfig.Password, anonymousConfig.DialOptions = "", "", config.DialOptions
 	// clientv3 would log each canceled health check. Request.OnRetry receives the errors that matter.
 	anonymousConfig.Logger = zap.NewNop()
 	dialer, err := clientv3.New(anonymousConfig)
@@ -95,8 +100,9 @@ func New(config Config) (*Client, error) {
 		return nil, errors.Join(err, base.Close(), dialer.Close())
 	}
 	routeRenewals(base, renewer, config.DialTimeout)
-	c := &Client{Client: base, config: config, dialer: dialer, renewer: renewer, connections: map[string]*memberConnection{}}
+	c.Client, c.dialer, c.renewer = base, dialer, renewer
 	c.replaceEndpoints(config.Endpoints)
+	c.isConstructed.Store(true)
 	return c, nil
 }
 

@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"log"
+	"os"
+	"os/signal"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -30,6 +32,26 @@ func ExampleClient_Mirror() {
 		log.Panic(context.Cause(ctx))
 	}
 	fmt.Printf("%s\n", cache.Get("/fleet/replicas").GetValue())
+}
+
+// After a restart, this controller receives only what has changed since its previous run.
+func ExampleClient_Mirror_checkpoint() {
+	cluster, err := client.New(client.Config{Config: clientv3.Config{Endpoints: []string{"127.0.0.1:2379"}}})
+	if err != nil {
+		log.Panic(err)
+	}
+	defer func() { _ = cluster.Close() }()
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
+	defer stop()
+	request, cache := client.NewPrefixRequest("/fleet/"), client.NewCache(nil)
+	request.CheckpointPath, request.OnRetry = "fleet.checkpoint", func(err error) { log.Print(err) }
+	go func() {
+		if cache.WaitForRevision(ctx, 1) == nil {
+			fmt.Printf("%s\n", cache.Get("/fleet/replicas").GetValue())
+		}
+	}()
+	// Mirror saves the view once more before it returns.
+	log.Print(cluster.Mirror(ctx, request, cache))
 }
 
 // sizeView adds up the sizes of the listed values, and keeps none of them.

@@ -38,10 +38,11 @@ type memberBehavior struct {
 type simulatedMember struct {
 	pb.UnimplementedKVServer
 	pb.UnimplementedWatchServer
+	pb.UnimplementedLeaseServer
 	memberBehavior
 	// A paused member sends no byte. A stalled one answers only health checks.
-	isPaused, isStalled                                 atomic.Bool
-	listCount, watchCount, probeCount, healthCheckCount atomic.Int64
+	isPaused, isStalled                                               atomic.Bool
+	listCount, watchCount, renewalCount, probeCount, healthCheckCount atomic.Int64
 }
 
 func (m *simulatedMember) RangeStream(request *pb.RangeRequest, stream pb.KV_RangeStreamServer) error {
@@ -110,6 +111,7 @@ func startSimulation(t *testing.T, memberCount int, behavior memberBehavior) (c 
 	for index := range memberCount {
 		endpoint, listener, member, server := fmt.Sprintf("m%d.invalid:1", index), bufconn.Listen(1<<20), &simulatedMember{memberBehavior: behavior}, grpc.NewServer(grpc.WaitForHandlers(true))
 		pb.RegisterKVServer(server, member)
+		pb.RegisterLeaseServer(server, member)
 		pb.RegisterWatchServer(server, member)
 		healthpb.RegisterHealthServer(server, simulatedHealth{member: member})
 		go func() { _ = server.Serve(listener) }()

@@ -36,6 +36,7 @@ type memberConnection struct {
 type callKind int
 
 const (
+	// watchCall includes every routedCall. Only monitorLiveness moves it.
 	watchCall callKind = iota
 	unaryCall
 	listCall

@@ -1,0 +1,159 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"sync"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+)
+
+// A routedCall is a call of clientv3, on its own connections. While it waits for a response, the memberConnection of its member monitors it.
+type routedCall struct {
+	client *Client
+	// cancel does nothing for a call that clientv3 would not repeat.
+	cancel context.CancelCauseFunc
+
+	// mutex protects the fields below, and precedes that of the memberConnection.
+	mutex sync.Mutex
+	// monitored is nil until gRPC has picked a known member.
+	monitored *memberCall
+	// expectedCount is the number of responses that the call waits for.
+	expectedCount int
+	hasEnded      bool
+}
+
+type routedCallKey struct{}
+
+// getRoutingOptions returns the options with which a clientv3.Client avoids silent members.
+func (c *Client) getRoutingOptions() []grpc.DialOption {
+	return []grpc.DialOption{
+		grpc.WithDisableServiceConfig(), grpc.WithDefaultServiceConfig(`{"loadBalancingPolicy": "` + policyName + `"}`),
+		grpc.WithChainUnaryInterceptor(c.routeUnaryCall), grpc.WithChainStreamInterceptor(c.routeStream),
+	}
+}
+
+// findMemberAt returns nil during New, after Close, or if no endpoint has that address.
+func (c *Client) findMemberAt(address string) *memberConnection {
+	if !c.isConstructed.Load() {
+		return nil
+	}
+	for _, endpoint := range c.Endpoints() {
+		if strings.TrimSuffix(trimScheme(endpoint), "/") == trimScheme(address) {
+			member, _ := c.getConnection(endpoint) // The call does not need that connection.
+			return member
+		}
+	}
+	return nil
+}
+
+// updateState calls modify with the mutex held, and then starts or stops the monitoring.
+func (r *routedCall) updateState(modify func()) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	getWaitingCall := func() *memberCall {
+		if r.expectedCount <= 0 || r.hasEnded {
+			return nil
+		}
+		return r.monitored
+	}
+	previous := getWaitingCall()
+	modify()
+	if current := getWaitingCall(); current != previous {
+		if previous != nil {
+			previous.removeCall(previous)
+		}
+		if current != nil {
+			current.addCall(current)
+		}
+	}
+}
+
+func (r *routedCall) setMember(member *memberConnection) {
+	r.updateState(func() {
+		if r.monitored = nil; member != nil {
+			r.monitored = &memberCall{memberConnection: member, kind: watchCall, cancel: r.cancel}
+		}
+	})
+}
+
+// recordMessage notes a message of the member that answers responseCount requests.
+func (r *routedCall) recordMessage(responseCount int) {
+	r.updateState(func() {
+		if r.expectedCount -= responseCount; r.monitored != nil {
+			r.monitored.silence.resetElapsed()
+		}
+	})
+}
+
+func (r *routedCall) endCall() { r.updateState(func() { r.hasEnded = true }) }
+
+// convertMove returns an error that clientv3 retries, if a move has ended the call of ctx.
+func convertMove(ctx context.Context, err error) error {
+	if err != nil && errors.As(context.Cause(ctx), new(moveError)) {
+		return status.Error(codes.Unavailable, "the member answers no health check")
+	}
+	return err
+}
+
+func (c *Client) routeUnaryCall(ctx context.Context, method string, request, response any, connection *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
+	call := &routedCall{client: c, cancel: func(error) {}, expectedCount: 1}
+	defer call.endCall()
+	if method == pb.KV_Range_FullMethodName {
+		ctx, call.cancel = context.WithCancelCause(ctx)
+		defer call.cancel(nil)
+	}
+	err := invoke(context.WithValue(ctx, routedCallKey{}, call), method, request, response, connection, options...)
+	if err == nil {
+		call.recordMessage(1)
+	}
+	return convertMove(ctx, err)
+}
+
+func (c *Client) routeStream(ctx context.Context, description *grpc.StreamDesc, connection *grpc.ClientConn, method string, openStream grpc.Streamer, options ...grpc.CallOption) (grpc.ClientStream, error) {
+	call := &routedCall{client: c}
+	stream := &routedStream{call: call}
+	switch method {
+	case pb.Watch_Watch_FullMethodName:
+		call.expectedCount = 1
+	case pb.Lease_LeaseKeepAlive_FullMethodName:
+		stream.responsesPerRequest = 1
+	default:
+		return openStream(context.WithValue(ctx, routedCallKey{}, call), description, connection, method, options...)
+	}
+	stream.ctx, call.cancel = context.WithCancelCause(ctx)
+	context.AfterFunc(stream.ctx, call.endCall)
+	var err error
+	if stream.ClientStream, err = openStream(context.WithValue(stream.ctx, routedCallKey{}, call), description, connection, method, options...); err != nil {
+		call.cancel(nil)
+		return nil, convertMove(stream.ctx, err)
+	}
+	return stream, nil
+}
+
+// A routedStream is one that clientv3 opens again after an error.
+type routedStream struct {
+	grpc.ClientStream
+	ctx                 context.Context
+	call                *routedCall
+	responsesPerRequest int
+}
+
+func (s *routedStream) SendMsg(message any) error {
+	s.call.updateState(func() { s.call.expectedCount += s.responsesPerRequest })
+	return convertMove(s.ctx, s.ClientStream.SendMsg(message))
+}
+
+func (s *routedStream) RecvMsg(message any) error {
+	err := s.ClientStream.RecvMsg(message)
+	if err == nil {
+		s.call.recordMessage(s.responsesPerRequest)
+	} else {
+		s.call.cancel(nil)
+	}
+	return convertMove(s.ctx, err)
+}
