@@ -26,7 +26,21 @@ estimate are deleted. `--watch-lag-timeout` keeps one effect: it limits how long
 resident memory was 886 MB at the end, and all 400 continued.
 
 **Cost.** A stalled stream with several watches keeps 640 bytes for each, plus its keys, until its connection is closed after 10 minutes.
-A watch that a client adds to an evicted stream, before it has read the status, still ends with that status.
+
+## A watch that is added to an evicted stream
+
+The status was queued at the stall timeout, so any watch that the client opened in the rest of its pause, or as it woke, ended with it.
+
+| Option | Result |
+|---|---|
+| `Unavailable`, or no eviction, for clientv3 | Not built. Its caller would never get an error with the last delivered revision. Raw streams on a clientv3 connection have the same headers |
+| `Unavailable`, then refuse the slow watch when it resumes | Not built. A raw client that resumes at N + 1, as the status tells it to, sends the same request |
+| **Withhold the status until 1 s after the client has read the last response; a create request withdraws the eviction** | Chosen |
+
+**Cost.** The stream and its watch stay charged during the pause, and the status arrives 1 s later. `TestWatchOpenedDuringAnEvictionKeepsBothWatches` covers it.
+
+What remains is the time in which a final status is in transit. clientv3 adds a new watch to that stream and gives it the error, and the server never sees the request.
+In the same experiment on each server, 20 clients opened a watch while `no leader` was in transit, after the leader had returned. With etcd 3.7.4, 20 of 20 ended with that error, and with Levee 20 of 20.
 
 ## grpc-proxy
 

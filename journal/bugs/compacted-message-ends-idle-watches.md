@@ -1,17 +1,20 @@
-# A compaction inside a paused client's message ends its idle watches
+# A compaction inside a paused client's message ended its idle watches
 
-- **Symptom.** 200 clients paused for 45 to 90 s during Puts of up to 1.4 MB and frequent compactions, on a member of 256 MiB. 170 lost their connections, and 170 idle watches ended with `ErrCompacted`.
+- **Symptom.** 200 clients paused for 45 to 90 s during Puts of up to 1.4 MB and frequent compactions, on a member of 256 MiB. In two runs, 170 and 161 lost their connections, and their idle watches ended with `ErrCompacted`.
   `experimental/recipes` and `naming` ignore that error, so a held barrier would open.
-- **Cause.** A begun gRPC message must be completed before anything else is sent on its stream. If its rest does not fit in a quarter of `watch_send`, and is compacted after its pin of 30 s has expired, the member closes the connection.
+- **Cause.** A begun gRPC message must be completed before anything else is sent on its stream. If its rest did not fit in a quarter of `watch_send`, and was compacted after its pin of 30 s had expired, the member closed the connection.
   clientv3 resumes an idle watch at the revision of its last response, which is compacted too.
-- **Options, none built.**
+- **Options.**
 
-  | Option | Objection |
+  | Option | Result |
   |---|---|
-  | Keep the pin until the drain timeout | One paused client delays all reclamation for 10 minutes |
-  | Pad the message, and address it to an unknown watch ID | A client that ignores watch IDs receives wrong values |
-  | Write the rest of the message to a temporary file | It needs a charge against the disk's free space. This is the most promising one |
+  | Keep the pin until the drain timeout | Not built. One paused client delays all reclamation for 10 minutes |
+  | Pad the message, and address it to an unknown watch ID | Not built. A client that ignores watch IDs receives wrong values |
+  | Reset only the stream | Not built. Its idle watches still resume at a compacted revision |
+  | **Copy the rest of the revision to an unlinked file** | Chosen. It replaces the copy in memory |
 
-- **Remedy.** Use a separate client for locks, barriers and resolvers.
-- **Open.** It was seen in one run, and has no test. The cause is inferred: the member logged no other reason for closing. A single client that paused inside a deletion of 150 MB,
-  with a compaction and `Defragment`, kept its idle watch. With values of up to 300 kB, pauses of up to 30 s and 512 MiB, none of 400 clients lost its connection.
+- **Result.** In the same run, no client lost its connection, and all 200 idle watches continued.
+- **Cost.** The member wrote 938 MB to disk instead of 806 MB. The files take at most an eighth of the spare space, and 64 MiB of copies share a descriptor.
+  If a copy fails, the sender continues from the store, so a compaction can then still end the stream. So can a snapshot installation in the 5 s before the copy.
+- **Also fixed.** A value above the size of the cache was read again for each piece when several streams sent different ones. It is now copied once.
+- **Test.** `TestCompactionInsideStalledMessagesEndsNoIdleWatch`, `TestSpillFaultLosesNoEvent` and `TestWatchesOfDifferentOversizedValuesLoadEachOnce`.

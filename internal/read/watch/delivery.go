@@ -37,6 +37,7 @@ func (s *Stream) finishRound() waitReason {
 	s.releaseLoads()
 	s.releaseGrantedMemory()
 	s.updatePacing()
+	s.startEvictionTimer()
 
 	awaitsRevision := s.isProgressWaiting()
 	s.mutex.Lock()
@@ -85,7 +86,7 @@ func (s *Stream) deliverBatch(w *watcher, batch *history.Batch) (waitReason, err
 	switch {
 	case w.isRemoved || query.IsEmpty():
 		return waitNone, nil
-	case w.isCompacted && w.isCancellationDelayed.Load():
+	case s.isEvictionPending.Load() || w.isCompacted && w.isCancellationDelayed.Load():
 		s.round.hasBacklog = true
 		return waitNone, nil
 	case w.isCompacted:
@@ -116,7 +117,7 @@ func (s *Stream) deliverBatch(w *watcher, batch *history.Batch) (waitReason, err
 	query.From, s.round.hasBacklog = batch.Next, true
 	switch {
 	case batch.Stop == history.StopAtMiss:
-		s.startLoad(w, query, false)
+		s.startLoad(w, query, history.CacheableValues)
 		return waitNone, nil
 	case batch.Stop == history.StopAtCompacted:
 		w.isCompacted = true

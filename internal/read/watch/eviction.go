@@ -1,5 +1,13 @@
 package watch
 
+import (
+	"sync/atomic"
+	"time"
+)
+
+// evictionDelayIntervalCount monitor intervals, 1 s by default, pass between the last response of a stalled stream and its status.
+const evictionDelayIntervalCount = 4
+
 // evictionReason is also the label of the eviction metric.
 type evictionReason string
 
@@ -15,14 +23,39 @@ func (r evictionReason) getDescription() string {
 	return "the next revision exceeds the 2 GiB limit of a gRPC message, and needs a watch with fragment=true"
 }
 
+// evictionState is the part of a stream that decides its eviction.
+type evictionState struct {
+	// isEvictionPending means that the stream has stalled, and gets no further revision. Its status would also end a watch that the
+	// client creates meanwhile, so it is withheld until the client reads again, and a create request withdraws the eviction.
+	isEvictionPending atomic.Bool
+	// evictionTimer makes a pending eviction final. The sender owns it.
+	evictionTimer *time.Timer
+	// evictionReason is not nil once the eviction is final.
+	evictionReason atomic.Pointer[evictionReason]
+}
+
 // handleStall runs when the client has accepted nothing for Options.StallTimeout. An eviction is a status of the whole stream, so a
 // shared stream is not evicted, and neither is one that another stream of its connection may have blocked.
 // Its sender encodes nothing while it is blocked, and each watcher continues from its cursor or is compacted.
 func (s *Stream) handleStall() {
 	s.hub.metrics.stalls.Inc()
-	if !s.isShared.Load() && !s.transport.IsBlockedWithOthers() {
-		s.evict(reasonStalled)
+	if !s.isShared.Load() && !s.transport.IsBlockedWithOthers() && s.getError() == nil {
+		s.isEvictionPending.Store(true)
+		s.hub.metrics.evictions.WithLabelValues(string(reasonStalled)).Inc()
+		s.wakeSender()
 	}
+}
+
+// startEvictionTimer follows a round. It has no effect until the transport has sent every piece.
+func (s *Stream) startEvictionTimer() {
+	if !s.isEvictionPending.Load() || s.evictionTimer != nil || s.unsentPieceCount.Load() > 0 {
+		return
+	}
+	s.evictionTimer = time.AfterFunc(evictionDelayIntervalCount*s.hub.options.MonitorInterval, func() {
+		if reason := reasonStalled; s.isEvictionPending.Load() && s.evictionReason.CompareAndSwap(nil, &reason) {
+			s.wakeSender()
+		}
+	})
 }
 
 // evict makes the sender end the stream before its next revision.

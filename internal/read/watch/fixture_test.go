@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -49,6 +50,17 @@ func (r prefetchRecorder) PrefetchValues(versions []mvcc.Version) error {
 	return r.Store.PrefetchValues(versions)
 }
 
+// newTestHub keeps spills in memory, unless options has its own files.
+func newTestHub(options Options) (*Hub, error) {
+	if options.CreateSpillFile == nil {
+		options.CreateSpillFile = func() (vfs.File, error) { return vfs.NewMem().Create("spill", "") }
+	}
+	if options.GetSpareDiskBytes == nil {
+		options.GetSpareDiskBytes = func() int64 { return 8 << 30 }
+	}
+	return NewHub(options)
+}
+
 func newFixture(t testing.TB, options Options) *fixture {
 	// The ratio is that of the defaults. A stream stalled within a revision delays reclamation for this long.
 	pinTimeout := 120 * options.MonitorInterval
@@ -58,13 +70,14 @@ func newFixture(t testing.TB, options Options) *fixture {
 	options.SendPool = cmp.Or(options.SendPool, budget.NewPool("send", 64<<20))
 	options.WatcherPool = cmp.Or(options.WatcherPool, budget.NewPool("watchers", 64<<20))
 	var err error
-	f.hub, err = NewHub(options)
+	f.hub, err = newTestHub(options)
 	require.NoError(t, err)
 	t.Cleanup(func() {
 		f.hub.Close()
 		assert.Zero(t, options.SendPool.GetUsedBytes(), "send pool")
 		assert.Zero(t, options.WatcherPool.GetUsedBytes(), "watcher pool")
 		assert.True(t, f.hub.index.isEmpty(), "interval index")
+		assert.Zero(t, f.hub.spillFiles.getSizeBytes(), "spill files")
 		assert.Empty(t, f.hub.streams)
 		assert.Empty(t, f.hub.subscribers)
 	})

@@ -19,7 +19,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
 
 	"levee.example/levee/internal/read/watch/history"
 	"levee.example/levee/internal/resource/admission"
@@ -68,11 +70,15 @@ type Options struct {
 	// WatcherPool has the memory of each watcher from its create request on.
 	WatcherPool *budget.Pool
 	Scheduler   Scheduler
+	// CreateSpillFile returns an empty file that is deleted when it is closed.
+	CreateSpillFile func() (vfs.File, error)
+	// GetSpareDiskBytes returns the free space of that file system that writes do not need.
+	GetSpareDiskBytes func() int64
 
 	ProgressNotifyInterval time.Duration
 	// StallTimeout is how long a stream that is not shared may accept nothing.
 	StallTimeout time.Duration
-	// LagTimeout is how long the delivery of one large revision renews its pin.
+	// LagTimeout is how long one large revision is sent from the store. Its rest is then spilled.
 	LagTimeout time.Duration
 	// MonitorInterval is the period at which the monitor samples the streams.
 	MonitorInterval time.Duration
@@ -86,8 +92,8 @@ type Options struct {
 }
 
 func (o *Options) validate() error {
-	if o.Store == nil || o.Cache == nil || o.SendPool == nil || o.WatcherPool == nil || o.Scheduler == nil {
-		return errors.New("watch options Store, Cache, SendPool, WatcherPool and Scheduler are required")
+	if o.Store == nil || o.Cache == nil || o.SendPool == nil || o.WatcherPool == nil || o.Scheduler == nil || o.CreateSpillFile == nil || o.GetSpareDiskBytes == nil {
+		return errors.New("watch options Store, Cache, SendPool, WatcherPool, Scheduler, CreateSpillFile and GetSpareDiskBytes are required")
 	}
 	if min(o.ProgressNotifyInterval, o.StallTimeout, o.LagTimeout) < 0 {
 		return fmt.Errorf("watch progress notify interval (%s), stall timeout (%s) and lag timeout (%s) must not be negative",
@@ -114,6 +120,10 @@ type Hub struct {
 	pieces  piecePool
 	// batchLimitBytes is the current limit on the events of one piece.
 	batchLimitBytes atomic.Int64
+
+	spillFiles spillFiles
+	// spillWriter is held while a spill is written.
+	spillWriter *semaphore.Weighted
 
 	liveSenders, catchUpSenders scheduler
 
@@ -149,6 +159,8 @@ func NewHub(options Options) (*Hub, error) {
 	hub := &Hub{
 		options:     options,
 		metrics:     newMetrics(options.Registerer),
+		spillFiles:  spillFiles{createFile: options.CreateSpillFile, getSpareBytes: options.GetSpareDiskBytes},
+		spillWriter: semaphore.NewWeighted(1),
 		streams:     map[*Stream]struct{}{},
 		subscribers: map[*Stream]struct{}{},
 	}

@@ -13,11 +13,26 @@ import (
 const (
 	// maxMessageBytes is the largest message that gRPC clients can receive.
 	maxMessageBytes = math.MaxInt32
-	// Streams read ahead only while the send pool holds at most 1/readAheadShareDivisor of what is still available to it.
-	readAheadShareDivisor = 3
-	// minimumReadAheadBytes may be read ahead whatever the pool holds.
-	minimumReadAheadBytes = 16 << 10
+	// The rest of a revision is spilled once its client has blocked for this many monitor intervals: 5 s by default.
+	spillDelayIntervalCount = 20
 )
+
+// messagePosition is the position of a sender within a large revision.
+type messagePosition struct {
+	// query covers the current message and all later ones. next is where stateMeasuring or stateWriting continues.
+	query history.Query
+	next  mvcc.Sequence
+	// The current message has the events before messageEnd. remainingBytes of
+	// them are not yet encoded, and offsetBytes of the event at next are.
+	messageEnd                  mvcc.Sequence
+	remainingBytes, offsetBytes int
+}
+
+func (p *messagePosition) getQueryThrough(last mvcc.Sequence) history.Query {
+	query := p.query
+	query.From, query.Last = p.next, last
+	return query
+}
 
 // largeRevision is the delivery of one revision that does not fit in a batch. Its metadata is read
 // twice: for the size of each message, and then to write it in pieces. Memory does not depend on
@@ -25,32 +40,23 @@ const (
 type largeRevision struct {
 	watcher *watcher
 	pin     *mvcc.Pin
-	// renewalDeadline is the time after which pin is no longer renewed.
-	renewalDeadline time.Time
+	// renewalDeadline is the time after which writes no longer renew pin. writeTime is that of the last piece.
+	renewalDeadline, writeTime time.Time
 	// isFragmented means that Options.FragmentSizeBytes limits each message.
 	isFragmented bool
-	// query covers the current message and all later ones. position is where stateMeasuring or stateWriting continues.
-	query    history.Query
-	position mvcc.Sequence
+	messagePosition
 	// eventCount and sizeBytes cover the messages that were measured.
 	eventCount, sizeBytes int
-
-	// The current message has the events before messageEnd. remainingBytes of
-	// them are not yet encoded, and offsetBytes of the event at position are.
-	messageEnd                  mvcc.Sequence
-	remainingBytes, offsetBytes int
-	// prefix precedes the events, and is nil once it is encoded.
+	// hasOversizedEvent means that the cache may drop an event of those messages between two pieces.
+	hasOversizedEvent bool
+	// prefix precedes the events of the current message, and is nil once it is encoded.
 	prefix []byte
 	// isBegun means that a piece of the revision was encoded.
 	isBegun bool
 
-	// readAheadPieces hold the rest of a revision whose client blocked within it. A message that was begun must be
-	// completed before the client can be told anything, and by then compaction may have removed the values.
-	readAheadPieces []*piece
-	readAheadBytes  int
-	// readAheadTimer wakes the sender at readAheadTime, which is zero unless the client is blocked.
-	readAheadTimer *time.Timer
-	readAheadTime  time.Time
+	// spill is not nil once it was started, also after its failure.
+	spill      *spill
+	spillTimer *time.Timer
 }
 
 // beginLargeRevision starts to deliver the first revision of query.
@@ -64,25 +70,19 @@ func (s *Stream) beginLargeRevision(w *watcher, query history.Query) {
 		query.Last = mvcc.AtRevision(query.From.Revision)
 	}
 	s.state, s.large = stateMeasuring, &largeRevision{
-		watcher: w, pin: pin, renewalDeadline: time.Now().Add(s.hub.options.LagTimeout), isFragmented: w.acceptsFragments, query: query, position: query.From,
+		watcher: w, pin: pin, renewalDeadline: time.Now().Add(s.hub.options.LagTimeout), isFragmented: w.acceptsFragments,
+		messagePosition: messagePosition{query: query, next: query.From},
 	}
 }
 
-func (l *largeRevision) getQueryThrough(last mvcc.Sequence) history.Query {
-	query := l.query
-	query.From, query.Last = l.position, last
-	return query
-}
-
 // measureMessage is a step of stateMeasuring.
-func (s *Stream) measureMessage() waitReason {
+func (s *Stream) measureMessage() (waitReason, error) {
 	l, w := s.large, s.large.watcher
 	switch {
 	case w.load != nil:
-		return waitLoad
+		return waitLoad, nil
 	case w.isCompacted:
-		s.state = stateFlushing
-		return waitNone
+		return s.cancelLargeRevision()
 	}
 	limitBytes := maxMessageBytes
 	if l.isFragmented {
@@ -92,9 +92,9 @@ func (s *Stream) measureMessage() waitReason {
 	result := s.hub.history.MeasureEvents(l.getQueryThrough(l.query.Last), limitBytes)
 	// Only the first event of a message may exceed its limit.
 	if l.remainingBytes > 0 && result.EventCount > 0 && result.SizeBytes > limitBytes {
-		result = history.Result{Next: l.position, Stop: history.StopAtSizeLimit}
+		result = history.Result{Next: l.next, Stop: history.StopAtSizeLimit}
 	}
-	l.position = result.Next
+	l.next, l.hasOversizedEvent = result.Next, l.hasOversizedEvent || result.HasOversizedBlock && result.SizeBytes > s.hub.options.BatchSizeBytes
 	l.eventCount += result.EventCount
 	l.sizeBytes += result.SizeBytes
 	l.remainingBytes += result.SizeBytes
@@ -102,35 +102,38 @@ func (s *Stream) measureMessage() waitReason {
 	switch isFragment := result.Stop == history.StopAtSizeLimit; {
 	case result.Stop == history.StopAtWorkLimit:
 	case result.Stop == history.StopAtMiss:
-		s.startLoad(w, l.getQueryThrough(l.query.Last), true)
+		s.startLoad(w, l.getQueryThrough(l.query.Last), history.NoValues)
 	case result.Stop == history.StopAtCompacted:
 		w.isCompacted = true
 	case isFragment && !l.isFragmented && s.isGoClient && s.isShared.Load():
 		// An eviction would end the other watches. clientv3 reassembles fragments whether or not it requested them.
-		l.isFragmented, l.position, l.eventCount, l.sizeBytes, l.remainingBytes = true, l.query.From, 0, 0, 0
+		l.isFragmented, l.next, l.eventCount, l.sizeBytes, l.remainingBytes = true, l.query.From, 0, 0, 0
 	case isFragment && !l.isFragmented:
 		s.evict(reasonOversizedRevision)
 	default:
-		l.messageEnd, l.position = l.position, l.query.From
+		l.messageEnd, l.next = l.next, l.query.From
 		l.prefix, s.state = s.appendPrefix(nil, w, l.query.Last.Revision, isFragment), stateWriting
 	}
-	return waitNone
+	return waitNone, nil
 }
 
 // writeNextPiece is a step of stateWriting.
 func (s *Stream) writeNextPiece(batch *history.Batch) (waitReason, error) {
 	l, w, isWritable := s.large, s.large.watcher, s.transport.IsWritable()
 	switch {
-	case isWritable && len(l.readAheadPieces) > 0:
-		return waitNone, s.writeReadAheadPiece()
 	case w.load != nil:
 		return waitLoad, nil
 	case w.isCompacted && l.prefix == nil:
-		return waitNone, fmt.Errorf("%w: revision %d was compacted while it was being sent", ErrAborted, l.position.Revision)
+		return waitNone, fmt.Errorf("%w: revision %d was compacted while it was being sent", ErrAborted, l.next.Revision)
 	case w.isCompacted:
-		s.state = stateFlushing
+		return s.cancelLargeRevision()
+	case l.spill == nil && (l.hasOversizedEvent || !isWritable && s.isLargeRevisionOverdue()):
+		s.startSpill()
 		return waitNone, nil
-	case !isWritable && !s.canReadAhead():
+	case !isWritable:
+		if l.spill == nil {
+			s.wakeAfterSpillDelay()
+		}
 		return s.awaitClient(), nil
 	}
 
@@ -140,126 +143,99 @@ func (s *Stream) writeNextPiece(batch *history.Batch) (waitReason, error) {
 		if invariants.Enabled {
 			invariants.Assert(batch.Stop != history.StopAtEnd, "the message lacks %d bytes at its end %s", l.remainingBytes, l.messageEnd)
 		}
-		l.position, w.isCompacted = batch.Next, batch.Stop == history.StopAtCompacted
+		l.next, w.isCompacted = batch.Next, batch.Stop == history.StopAtCompacted
 		if batch.Stop == history.StopAtMiss {
-			s.startLoad(w, l.getQueryThrough(l.query.Last), false)
+			s.startLoad(w, l.getQueryThrough(l.query.Last), history.AllValues)
 		}
 		return waitNone, nil
 	}
 	eventBytes := min(batch.SizeBytes-l.offsetBytes, limitBytes)
-	p, reason := s.reserveLargePiece(len(l.prefix)+eventBytes, isWritable)
+	p, reason := s.reservePiece(len(l.prefix) + eventBytes)
 	if p == nil {
 		return reason, nil
 	}
 	s.fillPiece(p, l.prefix, batch, l.offsetBytes)
+	l.recordPiece(p, eventBytes)
+	// A client that reads a revision very slowly must not delay reclamation without limit.
+	if l.writeTime = time.Now(); l.writeTime.Before(l.renewalDeadline) {
+		l.pin.Renew()
+	}
+	s.advanceMessage(batch, eventBytes)
+	return waitNone, s.writePiece(p)
+}
+
+func (s *Stream) getSpillDelay() time.Duration {
+	return spillDelayIntervalCount * s.hub.options.MonitorInterval
+}
+
+// isLargeRevisionOverdue reports whether the pin of a begun revision may expire before its blocked client has read it.
+func (s *Stream) isLargeRevisionOverdue() bool {
+	l, now := s.large, time.Now()
+	return l.isBegun && (now.Sub(l.writeTime) >= s.getSpillDelay() || now.After(l.renewalDeadline))
+}
+
+func (s *Stream) wakeAfterSpillDelay() {
+	if l := s.large; l.spillTimer == nil {
+		l.spillTimer = time.AfterFunc(s.getSpillDelay(), s.wakeSender)
+	} else {
+		l.spillTimer.Reset(s.getSpillDelay())
+	}
+}
+
+// recordPiece accounts for p, which holds the prefix, if any, and eventBytes of the current message.
+func (l *largeRevision) recordPiece(p *piece, eventBytes int) {
 	if l.prefix != nil {
 		p.messageBytes, l.prefix, l.isBegun = len(l.prefix)+l.remainingBytes, nil, true
 	}
-	s.advanceMessage(batch, eventBytes)
-	if isWritable {
-		return waitNone, s.writeLargePiece(p)
-	}
-	l.readAheadPieces, l.readAheadBytes = append(l.readAheadPieces, p), l.readAheadBytes+len(p.data)
-	return waitNone, nil
+	l.remainingBytes -= eventBytes
 }
 
 // advanceMessage follows the encoding of eventBytes of batch. Only a batch of one event is encoded in several pieces.
 func (s *Stream) advanceMessage(batch *history.Batch, eventBytes int) {
 	l := s.large
 	if l.offsetBytes += eventBytes; l.offsetBytes == batch.SizeBytes {
-		l.position, l.offsetBytes = batch.Next, 0
+		l.next, l.offsetBytes = batch.Next, 0
 	}
-	if l.remainingBytes -= eventBytes; l.remainingBytes > 0 {
+	if l.remainingBytes > 0 {
 		return
 	}
-	l.query.From, l.position, s.state = l.messageEnd, l.messageEnd, stateMeasuring
+	l.query.From, l.next, s.state = l.messageEnd, l.messageEnd, stateMeasuring
 	if l.query.IsEmpty() {
-		s.state = stateFlushing
+		s.finishLargeRevision()
 	}
 }
 
-func (s *Stream) reserveLargePiece(sizeBytes int, isWritable bool) (*piece, waitReason) {
-	if isWritable {
-		return s.reservePiece(sizeBytes)
+func (s *Stream) finishLargeRevision() {
+	l, w, revision := s.large, s.large.watcher, s.large.query.Last.Revision
+	if w.isCatchUpAt(revision) {
+		s.chargeCatchUp(l.sizeBytes)
 	}
-	// The stream must not wait for memory that only its own writes would free.
-	reservation, isReserved := s.hub.options.SendPool.TryReserve(s.transport.GetClientID(), computePieceCostBytes(sizeBytes))
-	if !isReserved {
-		return nil, s.awaitClient()
-	}
-	return s.hub.pieces.allocatePiece(sizeBytes, reservation), waitNone
+	s.recordDelivery(w, revision, l.eventCount)
+	w.advanceCursor(mvcc.Sequence{Revision: revision + 1})
+	s.endLargeRevision()
 }
 
-// canReadAhead requires that the client has been blocked within the revision for a
-// monitor interval, and that the rest of the message fits, since a part is of no use.
-func (s *Stream) canReadAhead() bool {
-	l, pool, delay := s.large, s.hub.options.SendPool, s.hub.options.MonitorInterval
-	switch {
-	case !l.isBegun:
-		return false
-	case l.readAheadTime.IsZero():
-		l.readAheadTime, l.readAheadTimer = time.Now().Add(delay), time.AfterFunc(delay, s.wakeSender)
-		return false
-	case time.Now().Before(l.readAheadTime):
-		return false
+// cancelLargeRevision follows a compaction between two messages, which the stream outlives.
+func (s *Stream) cancelLargeRevision() (waitReason, error) {
+	reason, err := s.cancelCompacted(s.large.watcher)
+	if reason == waitNone {
+		s.endLargeRevision()
 	}
-	return l.readAheadBytes+l.remainingBytes <= minimumReadAheadBytes ||
-		pool.GetUsedBytes()+int64(l.remainingBytes) <= (pool.GetAvailableBytes()-int64(l.remainingBytes))/readAheadShareDivisor
+	return reason, err
 }
 
-func (l *largeRevision) stopReadAheadTimer() {
-	if !l.readAheadTime.IsZero() {
-		l.readAheadTimer.Stop()
-		l.readAheadTime = time.Time{}
+// endLargeRevision returns to stateEvents. It requires that no goroutine owns the spill.
+func (s *Stream) endLargeRevision() {
+	s.large.releasePin()
+	if ended := s.large.spill; ended != nil {
+		s.waiters.Go(func() { s.hub.releaseSpill(ended) })
 	}
+	s.state, s.large = stateEvents, nil
 }
 
-func (s *Stream) writeReadAheadPiece() error {
-	l, p := s.large, s.large.readAheadPieces[0]
-	l.readAheadPieces[0], l.readAheadPieces, l.readAheadBytes = nil, l.readAheadPieces[1:], l.readAheadBytes-len(p.data)
-	return s.writeLargePiece(p)
-}
-
-func (s *Stream) writeLargePiece(p *piece) error {
-	s.large.stopReadAheadTimer()
-	// A client that reads a revision very slowly must not delay reclamation without limit.
-	if time.Now().Before(s.large.renewalDeadline) {
-		s.large.pin.Renew()
-	}
-	return s.writePiece(p)
-}
-
-// flushRevision is a step of stateFlushing. The stream outlives a compaction between two fragments.
-func (s *Stream) flushRevision() (waitReason, error) {
-	l, w := s.large, s.large.watcher
-	switch revision := l.query.Last.Revision; {
-	case len(l.readAheadPieces) > 0 && !s.transport.IsWritable():
-		return s.awaitClient(), nil
-	case len(l.readAheadPieces) > 0:
-		return waitNone, s.writeReadAheadPiece()
-	case w.isCompacted:
-		if reason, err := s.cancelCompacted(w); reason != waitNone || err != nil {
-			return reason, err
-		}
-	default:
-		if w.isCatchUpAt(revision) {
-			s.chargeCatchUp(l.sizeBytes)
-		}
-		s.recordDelivery(w, revision, l.eventCount)
-		w.advanceCursor(mvcc.Sequence{Revision: revision + 1})
-	}
-	s.releaseLargeRevision()
-	s.state = stateEvents
-	return waitNone, nil
-}
-
-func (s *Stream) releaseLargeRevision() {
-	if l := s.large; l != nil {
-		l.pin.Release()
-		l.stopReadAheadTimer()
-		for _, p := range l.readAheadPieces {
-			p.discard()
-		}
-		s.large = nil
+func (l *largeRevision) releasePin() {
+	l.pin.Release()
+	if l.spillTimer != nil {
+		l.spillTimer.Stop()
 	}
 }

@@ -18,8 +18,8 @@ type watcherLoad struct {
 }
 
 // startLoad sets w.load until the first events of query are cached, or known to be compacted.
-func (s *Stream) startLoad(w *watcher, query history.Query, omitsValues bool) {
-	load := &watcherLoad{history.Load{Query: query, Generation: s.selectGeneration(w, query.From.Revision), OmitsValues: omitsValues}, w}
+func (s *Stream) startLoad(w *watcher, query history.Query, values history.ValueSelection) {
+	load := &watcherLoad{history.Load{Query: query, Generation: s.selectGeneration(w, query.From.Revision), Values: values}, w}
 	load.OnDone, w.load = load.notifySender, load
 	s.hub.history.StartLoad(&load.Load)
 }
@@ -69,7 +69,7 @@ func (s *Stream) takeDoneLoads() {
 		case load.Err != nil:
 			s.fail(s.convertReadError(fmt.Errorf("read events from %s: %w", load.From, load.Err)))
 		case s.large != nil && s.large.watcher == w:
-			s.large.position = load.From
+			s.large.next = load.From
 		default:
 			w.advanceCursor(load.From)
 		}

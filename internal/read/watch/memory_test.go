@@ -78,7 +78,6 @@ func TestIdleStreamIsSmallAndHasNoGoroutine(t *testing.T) {
 
 // The client stalls in the middle of one message that is far larger than the Hub's memory.
 func TestLargeRevisionTakesBoundedMemory(t *testing.T) {
-	// Read-ahead needs both a pause of one MonitorInterval and room for the revision.
 	t.Run("pool smaller than the revision", func(t *testing.T) {
 		requireBoundedRevisionMemory(t, Options{SendPool: budget.NewPool("send", 12<<20)})
 	})
@@ -87,7 +86,7 @@ func TestLargeRevisionTakesBoundedMemory(t *testing.T) {
 
 func requireBoundedRevisionMemory(t *testing.T, options Options) {
 	const keyCount, valueBytes = 8000, 2000
-	options.Cache = budget.NewFixedCache(256 << 10)
+	options.Cache, options.CreateSpillFile = budget.NewFixedCache(256<<10), openDataDirectory(t).CreateUnlinkedFile
 	f := newFixture(t, options)
 	f.putKeys("key/", keyCount, valueBytes)
 	request := newPrefixRequest("key/", 0)

@@ -9,6 +9,7 @@ type metrics struct {
 	streams, watchers                    prometheus.Gauge
 	sentEvents, sentResponses, sentBytes prometheus.Counter
 	compactedWatchers, stalls            prometheus.Counter
+	spilledRevisions                     prometheus.Counter
 	evictions                            *prometheus.CounterVec
 }
 
@@ -28,6 +29,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		sentBytes:         newCounter("levee_watch_sent_bytes_total", "Bytes of watch responses sent."),
 		compactedWatchers: newCounter("levee_watch_compacted_watchers_total", "Watches cancelled because their next revision was compacted."),
 		stalls:            newCounter("levee_watch_stalls_total", "Watch streams that accepted nothing for the stall timeout, evicted or not."),
+		spilledRevisions:  newCounter("levee_watch_spilled_revisions_total", "Large revisions whose unsent events were copied to disk for one stream."),
 		evictions: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "levee_watch_evictions_total", Help: "Watch streams evicted, by reason.",
 		}, []string{"reason"}),

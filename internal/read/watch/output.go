@@ -32,6 +32,8 @@ type outputState struct {
 	// grantedPiece is the result of the last wait for memory, and has no buffer. The next reservation takes it over.
 	grantedPiece                       atomic.Pointer[piece]
 	isAwaitingClient, isAwaitingMemory atomic.Bool
+	// unsentPieceCount counts the pieces that the transport holds.
+	unsentPieceCount atomic.Int32
 	// turnBytes counts the bytes that were encoded in the current turn.
 	turnBytes int
 }
@@ -40,6 +42,8 @@ type outputState struct {
 type piece struct {
 	data        []byte
 	reservation *budget.Reservation
+	// stream is not nil while its transport holds the piece.
+	stream *Stream
 	// messageBytes is the size of the message that the piece begins, or 0.
 	messageBytes int
 	// compressed, if not nil, is the whole message. It refers to data, which it has overwritten.
@@ -67,6 +71,7 @@ func (p *piecePool) allocatePiece(sizeBytes int, reservation *budget.Reservation
 	if allocated == nil {
 		allocated = &piece{data: make([]byte, 1<<getBufferShift(sizeBytes)+maxPrefixBytes)}
 		allocated.recycle = func(isReusable bool) {
+			allocated.detachStream()
 			if isReusable {
 				pool.Put(allocated)
 			}
@@ -178,8 +183,16 @@ func (s *Stream) writePiece(p *piece) error {
 		s.hub.metrics.sentResponses.Inc()
 	}
 	s.hub.metrics.sentBytes.Add(float64(sizeBytes))
-	p.vector[0], p.compressed, p.reservation = p.data, nil, nil
+	p.vector[0], p.compressed, p.reservation, p.stream = p.data, nil, nil, s
+	s.unsentPieceCount.Add(1)
 	return s.transport.WritePiece(buffers, reservation, p.recycle)
+}
+
+func (p *piece) detachStream() {
+	if s := p.stream; s != nil && s.unsentPieceCount.Add(-1) == 0 && s.isEvictionPending.Load() {
+		s.wakeSender()
+	}
+	p.stream = nil
 }
 
 func (p *piece) discard() {

@@ -9,13 +9,12 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"levee.example/levee/internal/resource/budget"
-	"levee.example/levee/internal/tools/expectedfailure"
 )
 
 // requireOversizedValuesAreLoadedOnce gives each stream its own value above the cache's size. The clients read one piece in turn.
 func requireOversizedValuesAreLoadedOnce(t *testing.T, streamCount int) {
 	const pieceBytes, pieceCount = 64 << 10, 16
-	// The long MonitorInterval prevents read-ahead, for which the send pool of such a member has no room.
+	// The long MonitorInterval prevents the spill that follows a stall.
 	f := newFixture(t, Options{Cache: budget.NewFixedCache(256 << 10), BatchSizeBytes: pieceBytes, MonitorInterval: time.Hour})
 	f.putKeys("large/", streamCount, pieceCount*pieceBytes)
 	streams := make([]*testStream, streamCount)
@@ -49,5 +48,5 @@ func TestWatchLoadsAnOversizedValueOnce(t *testing.T) {
 
 func TestWatchesOfDifferentOversizedValuesLoadEachOnce(t *testing.T) {
 	t.Parallel()
-	expectedfailure.Run(t, "values were loaded repeatedly", func(t *testing.T) { requireOversizedValuesAreLoadedOnce(t, 2) })
+	requireOversizedValuesAreLoadedOnce(t, 2)
 }

@@ -200,7 +200,7 @@ func (emptyStore) WaitForRevision(ctx context.Context, _ mvcc.Revision) error {
 func TestCreateIsRefusedAfterQueueTimeout(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		hub, err := NewHub(Options{
+		hub, err := newTestHub(Options{
 			Store: emptyStore{}, Cache: budget.NewFixedCache(1), Scheduler: admission.NewScheduler(1),
 			SendPool: budget.NewPool("send", 1<<20), WatcherPool: budget.NewPool("watchers", 2*watcherOverheadBytes),
 		})

@@ -14,7 +14,7 @@ import (
 
 // newSingleWatcherHub has memory for one watcher.
 func newSingleWatcherHub(t *testing.T) *Hub {
-	hub, err := NewHub(Options{
+	hub, err := newTestHub(Options{
 		Store: emptyStore{}, Cache: budget.NewFixedCache(1), Scheduler: admission.NewScheduler(1),
 		SendPool: budget.NewPool("send", 1<<20), WatcherPool: budget.NewPool("watchers", 2*watcherOverheadBytes),
 	})

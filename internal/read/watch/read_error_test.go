@@ -23,7 +23,7 @@ func TestReadErrorLetsOnlyAProxyResume(t *testing.T) {
 	t.Parallel()
 	store := mvcctest.New(t, mvcctest.Options{})
 	putKeys(store, "key", 1, 100)
-	hub, err := NewHub(Options{
+	hub, err := newTestHub(Options{
 		Store: unreadableStore{store.Store}, Cache: budget.NewFixedCache(8 << 20), Scheduler: admission.NewScheduler(1),
 		SendPool: budget.NewPool("send", 1<<20), WatcherPool: budget.NewPool("watchers", 1<<20), Logger: slog.New(slog.DiscardHandler),
 	})

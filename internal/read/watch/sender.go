@@ -11,9 +11,9 @@ import (
 // senderState is what a sender does next. A round passes through stateCommands, stateEvents and
 // stateProgress. A revision that does not fit in a batch interrupts stateEvents:
 //
-//	stateEvents -> stateMeasuring -> stateWriting -> stateFlushing -> stateEvents
-//	                     ^                 |
-//	                     +- next fragment -+
+//	stateEvents -> stateMeasuring -> stateWriting -> stateEvents
+//	                     ^                 | |
+//	                     +- next fragment -+ +-> stateSpilling -> stateFlushing -> stateEvents
 type senderState uint8
 
 const (
@@ -27,7 +27,9 @@ const (
 	stateMeasuring
 	// stateWriting encodes that message in pieces.
 	stateWriting
-	// stateFlushing writes the pieces that were encoded while the client was blocked.
+	// stateSpilling waits until the rest of the revision is copied to disk.
+	stateSpilling
+	// stateFlushing sends that copy.
 	stateFlushing
 )
 
@@ -42,6 +44,8 @@ const (
 	waitMemory
 	// waitLoad occurs only within a large revision. Otherwise a watcher's load does not delay the others.
 	waitLoad
+	// waitDisk ends with the write or read of a spill.
+	waitDisk
 )
 
 // A sender gives up its worker after maxStepsPerTurn steps, or once it has written maxBytesPerTurn.
@@ -135,11 +139,13 @@ func (s *Stream) runStep(batch *history.Batch) (waitReason, error) {
 	case stateProgress:
 		return s.sendNextProgress()
 	case stateMeasuring:
-		return s.measureMessage(), nil
+		return s.measureMessage()
 	case stateWriting:
 		return s.writeNextPiece(batch)
+	case stateSpilling:
+		return s.awaitSpill(), nil
 	default:
-		return s.flushRevision()
+		return s.sendSpilledPiece()
 	}
 }
 
@@ -147,7 +153,9 @@ func (s *Stream) endSender(err error) {
 	s.fail(err)
 	s.transport.Interrupt()
 	s.stopProgressTimer()
-	s.releaseLargeRevision()
+	if s.large != nil {
+		s.large.releasePin()
+	}
 	// Now that the stream has failed, no further load is added to doneLoads.
 	s.takeDoneLoads()
 	s.releaseLoads()

@@ -17,8 +17,8 @@ import (
 )
 
 var (
-	stateNames = [...]string{"commands", "events", "progress", "measuring", "writing", "flushing"}
-	waitNames  = [...]string{"none", "idle", "client", "memory", "load"}
+	stateNames = [...]string{"commands", "events", "progress", "measuring", "writing", "spilling", "flushing"}
+	waitNames  = [...]string{"none", "idle", "client", "memory", "load", "disk"}
 )
 
 // senderScript runs one stream's sender step by step. No worker runs it.
@@ -82,6 +82,9 @@ func (s *senderScript) runCommand(t *testing.T, data *datadriven.TestData) strin
 		s.Compact(s.Model.GetRevision())
 	case "report-stall":
 		s.client.reportStall()
+	case "expire-eviction-timer":
+		s.stream.evictionTimer.Reset(0)
+		waitUntil(t, func() bool { return s.stream.evictionReason.Load() != nil })
 	case "exhaust-memory":
 		pool := s.hub.options.SendPool
 		s.heldMemory, _ = pool.TryReserve(0, pool.GetAvailableBytes())

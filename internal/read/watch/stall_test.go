@@ -38,8 +38,8 @@ func TestStalledStreamIsEvictedWithExactRevision(t *testing.T) {
 	}
 }
 
-func (f *fixture) waitForReadAhead(sizeBytes int) {
-	waitUntil(f.t, func() bool { return f.hub.options.SendPool.GetUsedBytes() >= int64(sizeBytes) })
+func (f *fixture) waitForSpills(count int) {
+	waitUntil(f.t, func() bool { return int(f.getCounter("levee_watch_spilled_revisions_total")) == count })
 }
 
 func TestEvictionInsideAMessageSurvivesCompaction(t *testing.T) {
@@ -53,7 +53,7 @@ func TestEvictionInsideAMessageSurvivesCompaction(t *testing.T) {
 			value := drawValue(rand.New(rand.NewPCG(1, 0)), 300<<10)
 			f.Apply(newPut("key/1", value), newPut("key/2", value), newPut("key/3", value))
 			largeRevision := f.getRevision()
-			f.waitForReadAhead(3 * len(value))
+			f.waitForSpills(1)
 			c.stream.reportStall()
 			f.Apply(newPut("key/1", value[:1]), newPut("key/2", value[:1]), newPut("key/3", value[:1]))
 			f.putKeys("filler/", 300, 10<<10) // The log moves on to another segment.
@@ -73,8 +73,8 @@ func TestCompactionOfADeliveredRevisionCancelsNoWatch(t *testing.T) {
 	c.createWatch(newPrefixRequest("key/", 0))
 	f.Apply(newPut("key/a", drawValue(rand.New(rand.NewPCG(1, 0)), 1<<20)))
 	// The next event arrives while the sender is inside the first. The sender has
-	// read the whole value ahead, so it no longer depends on its pin, which expires.
-	f.waitForReadAhead(1 << 20)
+	// spilled the rest of the value, so it no longer depends on its pin, which expires.
+	f.waitForSpills(1)
 	f.CompactPhysically(f.Put("key/b", "1"))
 	f.putKeys("other/", 100, 10) // These events displace the first from the cache.
 	f.waitForPublication()
@@ -82,10 +82,10 @@ func TestCompactionOfADeliveredRevisionCancelsNoWatch(t *testing.T) {
 	require.Empty(t, c.compacted)
 }
 
-// A snapshot removes the remaining fragments just before the blocked stream would read them ahead.
+// A snapshot removes the remaining fragments just before the blocked stream would spill them.
 func TestCompactionBetweenFragmentsReachesABlockedClient(t *testing.T) {
 	t.Parallel()
-	const monitorInterval = time.Second
+	const monitorInterval = 50 * time.Millisecond
 	f, leader := newFixture(t, Options{Cache: budget.NewFixedCache(64 << 10), MonitorInterval: monitorInterval, FragmentSizeBytes: 1}), mvcctest.New(t, mvcctest.Options{})
 	putKeys(leader, "key/", 300, 5<<10)
 	putKeys(leader, "key/", 300, 10)
@@ -104,7 +104,7 @@ func TestCompactionBetweenFragmentsReachesABlockedClient(t *testing.T) {
 	f.Apply(puts...)
 	waitUntil(t, func() bool { return s.getQueuedPieceCount() > 0 })
 	f.InstallSnapshot(leader)
-	time.Sleep(3 * monitorInterval) // The client stays blocked while the stream reads ahead and then cancels the watch.
+	time.Sleep(3 * spillDelayIntervalCount * monitorInterval) // The client stays blocked while the spill fails.
 	for response := s.requireResponse(); !response.Canceled && (response.Fragment || len(response.Events) == 0); {
 		response = s.requireResponse()
 	}

@@ -53,6 +53,7 @@ type Stream struct {
 	// isGoClient means that the user agent is grpc-go, as for clientv3 and grpc-proxy.
 	isGoClient bool
 	sender
+	evictionState
 
 	// mutex protects the fields below, and the watchers' cursors.
 	mutex sync.Mutex
@@ -71,7 +72,6 @@ type Stream struct {
 
 	// reservedWatcherCount counts the watchers, including those of queued commands.
 	reservedWatcherCount atomic.Int64
-	evictionReason       atomic.Pointer[evictionReason]
 	// isShared means that the stream has had two watchers at once, or a proxy watcher. hasProxyWatcher means the latter.
 	isShared, hasProxyWatcher atomic.Bool
 
@@ -109,6 +109,9 @@ func (s *Stream) Finish(requestErr error) error {
 
 	s.waiters.Wait()
 	s.releaseGrantedMemory()
+	if s.large != nil && s.large.spill != nil {
+		s.hub.releaseSpill(s.large.spill)
+	}
 	for _, c := range commands {
 		c.release()
 	}

@@ -174,6 +174,27 @@ func TestWatchEvictionThroughClient(t *testing.T) {
 	requireRevisions(t, resumed.Watch(ctx, "key/", clientv3.WithPrefix(), clientv3.WithRev(processedRevision+1)), processedRevision+1, lastRevision)
 }
 
+func TestWatchOpenedDuringAnEvictionKeepsBothWatches(t *testing.T) {
+	t.Parallel()
+	m := membertest.StartCluster(t, 1, "--watch-stall-timeout", "1s")[0]
+	var gate sync.RWMutex
+	ctx, client, pausedClient := newWatchContext(t), m.NewClient(), newPausableClient(t, m, &gate)
+	first, second := pausedClient.Watch(ctx, "key/", clientv3.WithPrefix()), make(chan clientv3.WatchChan, 1)
+	gate.Lock()
+	resume := sync.OnceFunc(gate.Unlock)
+	defer resume()
+	lastRevision := putWatchedKeys(t, client, 100, 3000)
+	waitForWatchMetric(t, m, `levee_watch_evictions_total{reason="stalled"} 1`)
+	go func() { second <- pausedClient.Watch(ctx, "key/0000") }()
+	waitForWatchMetric(t, m, `grpc_server_msg_received_total{grpc_method="Watch",grpc_service="etcdserverpb.Watch",grpc_type="bidi_stream"} 2`)
+	resume()
+
+	requireRevisions(t, first, 2, lastRevision)
+	responses := <-second
+	requireRevisions(t, responses, lastRevision+1, putWatchedKeys(t, client, 1, 1))
+	requireRevisions(t, first, lastRevision+1, lastRevision+1)
+}
+
 func TestWatchLargeRevisionThroughClient(t *testing.T) {
 	t.Parallel()
 	const keyCount, valueBytes = 12, 400_000

@@ -1,8 +1,23 @@
 package history
 
 import (
+	"context"
 	"sync"
 	"sync/atomic"
+
+	"levee.example/levee/internal/storage/mvcc"
+)
+
+// ValueSelection tells which values of its events a Load reads.
+type ValueSelection uint8
+
+const (
+	// AllValues are what ReadEvents needs.
+	AllValues ValueSelection = iota
+	// CacheableValues are what ReadRevisions needs: all but those of an oversized block.
+	CacheableValues
+	// NoValues suffices for MeasureEvents.
+	NoValues
 )
 
 // Load is a request to cache the first block in which its Query has an event.
@@ -14,9 +29,8 @@ type Load struct {
 	// The block stays cached, and a worker stays occupied, until Release is called.
 	OnDone func()
 	// Err is mvcc.ErrCompacted, another error of the store, or nil.
-	Err error
-	// OmitsValues loads only what MeasureEvents needs.
-	OmitsValues bool
+	Err    error
+	Values ValueSelection
 
 	isCanceled atomic.Bool
 	releases   *sync.WaitGroup
@@ -41,4 +55,33 @@ func (r *Reader) StartLoad(load *Load) {
 func (r *Reader) CancelLoad(load *Load) {
 	load.isCanceled.Store(true)
 	r.getLoader(load).queue.recordCancellation()
+}
+
+// VisitBatches calls visit with every event of query, in the batches of ReadEvents. It waits for the loads that they need.
+func (r *Reader) VisitBatches(ctx context.Context, query Query, limitBytes int, visit func(*Batch) error) (err error) {
+	var batch Batch
+	for needsLoad := false; !query.IsEmpty() && err == nil; batch.Release() {
+		var load *Load
+		if err = ctx.Err(); err == nil && needsLoad {
+			done := make(chan struct{})
+			load = &Load{Query: query, Generation: Live, Values: AllValues, OnDone: func() { close(done) }}
+			r.StartLoad(load)
+			<-done
+			query.From, err = load.From, load.Err
+		}
+		if err == nil {
+			r.ReadEvents(&batch, query, limitBytes)
+			query.From, needsLoad = batch.Next, batch.Stop == StopAtMiss
+		}
+		if batch.Stop == StopAtCompacted {
+			err = mvcc.ErrCompacted
+		} else if batch.EventCount > 0 {
+			err = visit(&batch)
+		}
+		if load != nil {
+			batch.Release() // The next oversized block must be able to replace this one.
+			load.Release()
+		}
+	}
+	return err
 }

@@ -1,0 +1,154 @@
+package watch
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+
+	"levee.example/levee/internal/read/watch/history"
+	"levee.example/levee/internal/resource/admission"
+	"levee.example/levee/internal/storage/mvcc"
+)
+
+// spill is a copy on disk of the unsent events of a large revision. A message that was begun must be completed
+// before the stream can carry anything else, and by the time its client reads again, compaction may have removed the values.
+type spill struct {
+	// isBusy means that a goroutine of Stream.waiters owns the other fields. It wakes the sender when it is done.
+	isBusy atomic.Bool
+	// file is nil if the copy has failed. offsetBytes is where its next read starts.
+	file        *spillFile
+	offsetBytes int64
+	// fragmentSizes has the size of the events of each message after the current one.
+	fragmentSizes []int
+	// nextPiece was read from file, and is not yet written.
+	nextPiece *piece
+}
+
+// startSpill copies the rest of the large revision, and leaves the sender's position unchanged.
+func (s *Stream) startSpill() {
+	started, position := new(spill), s.large.messagePosition
+	s.large.spill, s.state = started, stateSpilling
+	s.runSpillTask(started, func(ctx context.Context) {
+		err := s.hub.writeSpill(ctx, started, position)
+		if err == nil {
+			s.hub.metrics.spilledRevisions.Inc()
+			return
+		}
+		s.hub.releaseSpill(started)
+		if ctx.Err() == nil && !errors.Is(err, mvcc.ErrCompacted) {
+			s.hub.options.Logger.Warn("cannot copy a partly sent revision to disk; its compaction would abort the watch stream", "revision", position.next.Revision, "error", err)
+		}
+	})
+}
+
+func (s *Stream) runSpillTask(owned *spill, task func(context.Context)) {
+	owned.isBusy.Store(true)
+	s.waiters.Go(func() {
+		task(s.transport.Context())
+		owned.isBusy.Store(false)
+		s.wakeSender()
+	})
+}
+
+// writeSpill appends the events from position on to a file. Spills take turns, so they pin the blocks of one batch.
+func (h *Hub) writeSpill(ctx context.Context, target *spill, position messagePosition) (err error) {
+	if err := h.spillWriter.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer h.spillWriter.Release(1)
+	if err := h.spillFiles.checkSpace(position.remainingBytes); err != nil {
+		return err
+	}
+	if target.file, err = h.spillFiles.acquireFile(); err != nil {
+		return err
+	}
+	target.offsetBytes = target.file.sizeBytes
+	buffer := make([]byte, min(position.remainingBytes+minimumBatchBytes, defaultBatchSizeBytes))
+	appendBatch := func(batch *history.Batch) error {
+		err := h.spillFiles.checkSpace(batch.SizeBytes - position.offsetBytes)
+		for offsetBytes := position.offsetBytes; offsetBytes < batch.SizeBytes && err == nil; offsetBytes += len(buffer) {
+			data := buffer[:min(len(buffer), batch.SizeBytes-offsetBytes)]
+			batch.CopyTo(data, offsetBytes)
+			err = h.spillFiles.appendData(target.file, data)
+		}
+		position.offsetBytes = 0
+		return err
+	}
+	limitBytes := h.options.FragmentSizeBytes - maxPrefixBytes
+	if err := h.history.VisitBatches(ctx, position.getQueryThrough(position.messageEnd.GetPredecessor()), limitBytes, appendBatch); err != nil {
+		return err
+	}
+	position.next = position.messageEnd
+	return h.history.VisitBatches(ctx, position.getQueryThrough(position.query.Last), limitBytes, func(batch *history.Batch) error {
+		target.fragmentSizes = append(target.fragmentSizes, batch.SizeBytes)
+		return appendBatch(batch)
+	})
+}
+
+// awaitSpill is a step of stateSpilling. After a failure the sender continues from the store.
+func (s *Stream) awaitSpill() waitReason {
+	switch l := s.large; {
+	case l.spill.isBusy.Load():
+		l.pin.Renew()
+		s.wakeAfterSpillDelay()
+		return waitDisk
+	case l.spill.file == nil:
+		s.state = stateWriting
+	default:
+		l.pin.Release()
+		s.state = stateFlushing
+	}
+	return waitNone
+}
+
+// sendSpilledPiece is a step of stateFlushing.
+func (s *Stream) sendSpilledPiece() (waitReason, error) {
+	l, source := s.large, s.large.spill
+	switch {
+	case source.isBusy.Load():
+		return waitDisk, nil
+	case source.nextPiece != nil:
+		if err := s.getError(); err != nil {
+			return waitNone, err // The read may have failed.
+		}
+		p := source.nextPiece
+		source.nextPiece = nil
+		return waitNone, s.writePiece(p)
+	case l.remainingBytes == 0 && len(source.fragmentSizes) == 0:
+		s.finishLargeRevision()
+		return waitNone, nil
+	case l.remainingBytes == 0:
+		l.remainingBytes, source.fragmentSizes = source.fragmentSizes[0], source.fragmentSizes[1:]
+		l.prefix = s.appendPrefix(nil, l.watcher, l.query.Last.Revision, len(source.fragmentSizes) > 0)
+	}
+	eventBytes := min(l.remainingBytes, s.getBatchLimitBytes())
+	p, reason := s.reservePiece(len(l.prefix) + eventBytes)
+	if p == nil {
+		return reason, nil
+	}
+	events := p.data[copy(p.data, l.prefix):]
+	l.recordPiece(p, eventBytes)
+	s.runSpillTask(source, func(ctx context.Context) {
+		err := s.hub.options.Scheduler.RunStep(ctx, admission.PointRead, s.transport.GetClientID(), func() error {
+			_, err := source.file.ReadAt(events, source.offsetBytes)
+			return err
+		})
+		if err != nil {
+			s.fail(fmt.Errorf("%w: read spill file at offset %d: %w", ErrAborted, source.offsetBytes, err))
+		}
+		source.offsetBytes, source.nextPiece = source.offsetBytes+int64(eventBytes), p
+	})
+	return waitDisk, nil
+}
+
+// releaseSpill can block, and requires that the caller owns released.
+func (h *Hub) releaseSpill(released *spill) {
+	if released.nextPiece != nil {
+		released.nextPiece.discard()
+	}
+	if released.file != nil {
+		h.spillFiles.releaseFile(released.file)
+	}
+	released.nextPiece, released.file = nil, nil
+}

@@ -1,0 +1,104 @@
+package watch
+
+import (
+	"errors"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"levee.example/levee/internal/base/diskio"
+)
+
+const (
+	// All spill files together take at most 1/spillShareDivisor of the spare disk space.
+	spillShareDivisor = 8
+	// Spills share a file until it has spillFileBytes, so that stalled streams do not exhaust the file descriptors.
+	spillFileBytes = 64 << 20
+	// maxDirtySpillBytes bounds the part of the files that the kernel cannot evict from the page cache.
+	maxDirtySpillBytes = 2 << 20
+)
+
+var errNoSpillSpace = errors.New("spill files have reached their share of the spare disk space")
+
+// spillFile is a deleted file that stays open while a spill refers to it.
+type spillFile struct {
+	vfs.File
+	// spillFiles.mutex protects referenceCount. The writer of the file owns the sizes.
+	referenceCount         int
+	sizeBytes, syncedBytes int64
+}
+
+// spillFiles owns the disk space of a Hub. One goroutine at a time may call acquireFile and appendData.
+type spillFiles struct {
+	createFile    func() (vfs.File, error)
+	getSpareBytes func() int64
+
+	// mutex protects the fields below.
+	mutex sync.Mutex
+	// newest receives the next spill, unless it is nil or full.
+	newest    *spillFile
+	sizeBytes int64
+}
+
+func (f *spillFiles) getSizeBytes() int64 {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.sizeBytes
+}
+
+func (f *spillFiles) checkSpace(addedBytes int) error {
+	if f.getSizeBytes()+int64(addedBytes) > f.getSpareBytes()/spillShareDivisor {
+		return errNoSpillSpace
+	}
+	return nil
+}
+
+// acquireFile returns the file for the next spill. The caller passes it to releaseFile.
+func (f *spillFiles) acquireFile() (*spillFile, error) {
+	f.mutex.Lock()
+	if file := f.newest; file != nil && file.sizeBytes < spillFileBytes {
+		defer f.mutex.Unlock()
+		file.referenceCount++
+		return file, nil
+	}
+	f.mutex.Unlock()
+	created, err := f.createFile()
+	if err != nil {
+		return nil, err
+	}
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.newest = &spillFile{File: created, referenceCount: 1}
+	return f.newest, nil
+}
+
+func (f *spillFiles) appendData(file *spillFile, data []byte) error {
+	writtenBytes, err := file.Write(data)
+	file.sizeBytes += int64(writtenBytes)
+	f.mutex.Lock()
+	f.sizeBytes += int64(writtenBytes)
+	f.mutex.Unlock()
+	if err != nil || file.sizeBytes-file.syncedBytes < maxDirtySpillBytes && file.sizeBytes < spillFileBytes {
+		return err
+	}
+	file.syncedBytes = file.sizeBytes
+	defer diskio.DropPageCache(file, 0, 0)
+	return file.SyncData()
+}
+
+// releaseFile can block while the file system frees the space.
+func (f *spillFiles) releaseFile(file *spillFile) {
+	f.mutex.Lock()
+	file.referenceCount--
+	isUnused := file.referenceCount == 0
+	if isUnused {
+		f.sizeBytes -= file.sizeBytes
+		if f.newest == file {
+			f.newest = nil
+		}
+	}
+	f.mutex.Unlock()
+	if isUnused {
+		diskio.CloseReadOnlyFile(file)
+	}
+}

@@ -1,0 +1,89 @@
+package watch
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+
+	"levee.example/levee/internal/resource/budget"
+	"levee.example/levee/internal/storage/datadir"
+)
+
+func openDataDirectory(t *testing.T) *datadir.Directory {
+	directory, err := datadir.Open(vfs.Default, t.TempDir())
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, directory.Close()) })
+	return directory
+}
+
+// The unsent parts of the messages are together larger than the send pool.
+func TestCompactionInsideStalledMessagesEndsNoIdleWatch(t *testing.T) {
+	t.Parallel()
+	const streamCount, valueBytes = 12, 400 << 10
+	f := newFixture(t, Options{
+		Cache: budget.NewFixedCache(1 << 20), SendPool: budget.NewPool("send", 2<<20), MonitorInterval: 10 * time.Millisecond, CreateSpillFile: openDataDirectory(t).CreateUnlinkedFile,
+	})
+	random := rand.New(rand.NewPCG(1, 0))
+	clients := make([]*historyChecker, streamCount)
+	for index := range clients {
+		prefix := fmt.Sprintf("busy/%02d/", index)
+		clients[index] = f.startWatch(newPrefixRequest("idle/", 0))
+		clients[index].createWatch(newPrefixRequest(prefix, 0))
+		f.Apply(newPut(prefix+"000000", drawValue(random, valueBytes)))
+		f.putKeys(prefix, 1, 10)
+	}
+	f.waitForSpills(streamCount)
+	f.putKeys("filler/", 300, 10<<10) // These events displace the others from the cache and from the log's newest segment.
+	require.NoError(t, f.startWatch(newPrefixRequest("filler/", f.getRevision()-299)).receiveAll())
+	f.Flush()
+	f.CompactPhysically(f.Put("other", "1"))
+
+	f.putKeys("idle/", 1, 10)
+	for _, c := range clients {
+		require.NoError(t, c.receiveAll())
+		require.Len(t, c.compacted, 1)
+		require.Contains(t, c.watches, int64(0))
+	}
+	waitUntil(t, func() bool { return f.hub.spillFiles.getSizeBytes() == 0 })
+}
+
+func TestSpillFaultLosesNoEvent(t *testing.T) {
+	t.Parallel()
+	for name, failingKind := range map[string]errorfs.OpKind{
+		"create": errorfs.OpCreate, "write": errorfs.OpFileWrite, "sync": errorfs.OpFileSyncData, "read": errorfs.OpFileReadAt, "no spare space": errorfs.OpGetDiskUsage,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var faultCount atomic.Int64
+			fileSystem := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+				if operation.Kind == failingKind && faultCount.Add(1) == 1 {
+					return syscall.ENOSPC
+				}
+				return nil
+			}))
+			options := Options{MonitorInterval: time.Millisecond, CreateSpillFile: func() (vfs.File, error) { return fileSystem.Create("spill", "") }}
+			if failingKind == errorfs.OpGetDiskUsage {
+				options.GetSpareDiskBytes = func() int64 { return faultCount.Add(1) }
+			}
+			f := newFixture(t, options)
+			c := f.startWatch(newPrefixRequest("key/", 0))
+			value := drawValue(rand.New(rand.NewPCG(1, 0)), 900<<10)
+			f.Apply(newPut("key/1", value), newPut("key/2", value), newPut("key/3", value))
+			if failingKind == errorfs.OpFileReadAt {
+				f.waitForSpills(1)
+				require.ErrorIs(t, c.receiveAll(), ErrAborted)
+				require.NoError(t, c.resume())
+			}
+			waitUntil(t, func() bool { return faultCount.Load() > 0 })
+			require.NoError(t, c.receiveAll())
+			require.Empty(t, c.compacted)
+		})
+	}
+}
