@@ -5,8 +5,6 @@ import (
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"levee.example/levee/internal/base/diskio"
 )
 
 const (
@@ -14,8 +12,6 @@ const (
 	spillShareDivisor = 8
 	// Spills share a file until it has spillFileBytes, so that stalled streams do not exhaust the file descriptors.
 	spillFileBytes = 64 << 20
-	// maxDirtySpillBytes bounds the part of the files that the kernel cannot evict from the page cache.
-	maxDirtySpillBytes = 2 << 20
 )
 
 var errNoSpillSpace = errors.New("spill files have reached their share of the spare disk space")
@@ -23,9 +19,9 @@ var errNoSpillSpace = errors.New("spill files have reached their share of the sp
 // spillFile is a deleted file that stays open while a spill refers to it.
 type spillFile struct {
 	vfs.File
-	// spillFiles.mutex protects referenceCount. The writer of the file owns the sizes.
-	referenceCount         int
-	sizeBytes, syncedBytes int64
+	// spillFiles.mutex protects referenceCount. The writer of the file owns sizeBytes.
+	referenceCount int
+	sizeBytes      int64
 }
 
 // spillFiles owns the disk space of a Hub. One goroutine at a time may call acquireFile and appendData.
@@ -78,12 +74,7 @@ func (f *spillFiles) appendData(file *spillFile, data []byte) error {
 	f.mutex.Lock()
 	f.sizeBytes += int64(writtenBytes)
 	f.mutex.Unlock()
-	if err != nil || file.sizeBytes-file.syncedBytes < maxDirtySpillBytes && file.sizeBytes < spillFileBytes {
-		return err
-	}
-	file.syncedBytes = file.sizeBytes
-	defer diskio.DropPageCache(file, 0, 0)
-	return file.SyncData()
+	return err
 }
 
 // releaseFile can block while the file system frees the space.
@@ -99,6 +90,6 @@ func (f *spillFiles) releaseFile(file *spillFile) {
 	}
 	f.mutex.Unlock()
 	if isUnused {
-		diskio.CloseReadOnlyFile(file)
+		_ = file.Close() // Nothing needs its contents.
 	}
 }

@@ -57,7 +57,7 @@ func TestCompactionInsideStalledMessagesEndsNoIdleWatch(t *testing.T) {
 func TestSpillFaultLosesNoEvent(t *testing.T) {
 	t.Parallel()
 	for name, failingKind := range map[string]errorfs.OpKind{
-		"create": errorfs.OpCreate, "write": errorfs.OpFileWrite, "sync": errorfs.OpFileSyncData, "read": errorfs.OpFileReadAt, "no spare space": errorfs.OpGetDiskUsage,
+		"create": errorfs.OpCreate, "write": errorfs.OpFileWrite, "read": errorfs.OpFileReadAt, "no spare space": errorfs.OpGetDiskUsage,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

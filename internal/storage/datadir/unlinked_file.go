@@ -8,6 +8,23 @@ import (
 	"levee.example/levee/internal/base/diskio"
 )
 
+// maxDirtyBytes bounds the part of an unlinkedFile that the kernel cannot evict from the page cache.
+const maxDirtyBytes = 2 << 20
+
+type unlinkedFile struct {
+	vfs.File
+	dirtyBytes int
+}
+
+func (f *unlinkedFile) Write(data []byte) (int, error) {
+	writtenBytes, err := f.File.Write(data)
+	if f.dirtyBytes += writtenBytes; err == nil && f.dirtyBytes >= maxDirtyBytes {
+		f.dirtyBytes, err = 0, f.SyncData()
+		diskio.DropPageCache(f.File, 0, 0)
+	}
+	return writtenBytes, err
+}
+
 // CreateUnlinkedFile returns an empty file without a name, whose space is freed when it is closed or the process ends.
 func (d *Directory) CreateUnlinkedFile() (vfs.File, error) {
 	d.mutex.Lock()
@@ -21,5 +38,5 @@ func (d *Directory) CreateUnlinkedFile() (vfs.File, error) {
 	if err := d.fs.Remove(path); err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	return file, nil
+	return &unlinkedFile{File: file}, nil
 }
