@@ -78,6 +78,7 @@ linters:
           deny: *levee
           allow:
             - levee.example/levee/internal/server/activity
+            - levee.example/levee/internal/server/http2
             - levee.example/levee/internal/resource/admission
             - levee.example/levee/internal/resource/fairqueue
             - levee.example/levee/internal/resource/budget

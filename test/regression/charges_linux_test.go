@@ -47,7 +47,8 @@ func (f *fixture) measureMemory() (heapBytes, stackBytes, chargedBytes float64) 
 	}
 	families, err := exposition.FetchFamilies(f.t.Context(), f.newHTTPClient(), f.ClientURL)
 	require.NoError(f.t, err)
-	return heapBytes, stackBytes, families.SumSeries("levee_pool_used_bytes")
+	// A connection keeps the reservation of its buffers for half a second after it has returned them.
+	return heapBytes, stackBytes, families.SumSeries("levee_pool_used_bytes") - families.SumSeries("levee_pool_used_bytes", "write_buffers")
 }
 
 // useConnection fills the header tables with deadlines, and the buffers with a large request.
@@ -105,8 +106,8 @@ func TestFixedChargesMatchMeasuredMemory(t *testing.T) {
 		"watch":           {open: openStream(pb.Watch_Watch_FullMethodName, &pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{Key: []byte("key")}}})},
 		"lease renewal":   {open: openStream(pb.Lease_LeaseKeepAlive_FullMethodName, &pb.LeaseKeepAliveRequest{ID: 1})},
 		"health watch":    {open: openStream(healthpb.Health_Watch_FullMethodName, &healthpb.HealthCheckRequest{})},
-		"Range":           {unmeasuredBytes: 6 << 10, open: openStream(pb.KV_Range_FullMethodName, nil)},
-		"Put":             {unmeasuredBytes: 6 << 10, open: openStream(pb.KV_Put_FullMethodName, nil)},
+		"Range":           {unmeasuredBytes: 8 << 10, open: openStream(pb.KV_Range_FullMethodName, nil)},
+		"queued Put":      {open: openStream(pb.KV_Put_FullMethodName, nil)},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := startCluster(t, localcluster.Options{MemberCount: 1, UsesTLS: test.usesTLS}, 2048)

@@ -51,9 +51,9 @@ var CanReleaseTLSMemory = sync.OnceValue(func() bool {
 })
 
 // ReleaseMemory drops the peer's certificates, and makes later reads wait in reader, without
-// a buffer. The reading goroutine calls it after the handshake, before any other uses the connection.
+// a buffer. The reading goroutine calls it after the handshake, before any other uses the connection. A second call only replaces reader.
 func (c *TLSConn) ReleaseMemory(reader *PooledReader) {
-	c.peerChain.Store(NewPeerChain(c.ConnectionState()))
+	c.peerChain.CompareAndSwap(nil, NewPeerChain(c.ConnectionState()))
 	if chains := c.ConnectionState().VerifiedChains; len(chains) > 0 && len(chains[0][0].Subject.CommonName) <= maxCommonNameBytes {
 		c.peerName = strings.Clone(chains[0][0].Subject.CommonName)
 	}

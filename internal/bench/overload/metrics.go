@@ -27,6 +27,7 @@ const (
 	waitersMetric  = "levee_pool_waiters"
 	refusalsMetric = "levee_pool_refusals_total"
 	closureMetric  = "levee_stalled_connections_closed_total"
+	resetMetric    = "levee_stalled_streams_reset_total"
 	evictionMetric = "levee_watch_evictions_total"
 	connectionPool = "connections"
 )

@@ -80,7 +80,7 @@ type CaseResult struct {
 func (r *CaseResult) compareMetrics(before, after metrics) {
 	r.electionCount = int64(after.getTotal(termMetric) - before.getTotal(termMetric))
 	r.evictionCount = int64(after.getTotal(evictionMetric) - before.getTotal(evictionMetric))
-	r.closureCount = int64(after.getTotal(closureMetric) - before.getTotal(closureMetric))
+	r.closureCount = int64(after.getTotal(closureMetric) - before.getTotal(closureMetric) + after.getTotal(resetMetric) - before.getTotal(resetMetric))
 	r.RefusalCounts = map[string]int64{}
 	for pool, count := range after[refusalsMetric] {
 		if count > before[refusalsMetric][pool] {

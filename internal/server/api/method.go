@@ -87,6 +87,7 @@ func (s *Server) newMethod(fullName string, kind rpc.MethodKind, class methodCla
 		Pools:         s.getPools(class),
 		IsReadOnly:    class == readClass,
 		HasLargeStack: class == readClass,
+		SendsEvents:   class == watchClass,
 		// A client keeps its watches on one stream, and its lease renewals on another.
 		IsPrepaid:  kind == rpc.Bidirectional,
 		MapError:   func(err error) error { return convertError(err, class) },

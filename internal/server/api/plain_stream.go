@@ -39,3 +39,6 @@ func (PlainStream) MarkReadOnly() {}
 
 // IsBlockedWithOthers is false.
 func (PlainStream) IsBlockedWithOthers() bool { return false }
+
+// SetBulk has no effect.
+func (PlainStream) SetBulk(bool) {}

@@ -3,10 +3,13 @@ package api_test
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"net"
+	"net/http"
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -15,22 +18,21 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"levee.example/levee/internal/server/member/membertest"
-	"levee.example/levee/internal/tools/expectedfailure"
+	"levee.example/levee/internal/tools/exposition"
 )
 
-// recordingSocket keeps a copy of its output, and delivers no input while inputMutex is held.
+// recordingSocket keeps a copy of its input and output, and delivers no input while inputMutex is held.
 type recordingSocket struct {
 	net.Conn
 	inputMutex, outputMutex sync.Mutex
-	output                  []byte
-	inputBytes              int
+	input, output           []byte
 }
 
 func (s *recordingSocket) Read(destination []byte) (int, error) {
 	count, err := s.Conn.Read(destination)
 	s.inputMutex.Lock()
 	defer s.inputMutex.Unlock()
-	s.inputBytes += count
+	s.input = append(s.input, destination[:count]...)
 	return count, err
 }
 
@@ -172,26 +174,23 @@ func TestRenewalOfFewLeasesOvertakesCanceledPutsAfterAnEarlierBacklog(t *testing
 	requireRenewalOvertakesCanceledPuts(ctx, t, startClientAfterWriteBacklog(ctx, t))
 }
 
-// A whole connection window of canceled Puts can precede a renewal. See journal/request-windows.md.
 func TestCanceledPutsSendLittleOnceTheMemberHasSeenCancellations(t *testing.T) {
 	t.Parallel()
-	expectedfailure.Run(t, "bytes of canceled Puts before the renewal", func(t *testing.T) {
-		const putCount = 1000
-		ctx := newWatchContext(t)
-		c, key := startRecordedClient(ctx, t, manyLeaseCount), []byte("later key")
-		c.runWithoutInput(func() { c.submitCanceledPuts(ctx, []byte("first key"), 200) })
-		// The response follows the member's reaction to the first cancellations.
-		encodedRenewal := c.submitRenewal()
-		c.requireRenewals(1)
-		c.runWithoutInput(func() {
-			require.Equal(t, putCount, c.submitCanceledPuts(ctx, key, putCount))
-			c.submitRenewal()
-		})
-		c.requireRenewals(1)
-		sentBytes := len(c.getOutputBetween(key, encodedRenewal))
-		require.Positive(t, sentBytes)
-		require.Less(t, sentBytes, putCount*recordedValueBytes/8, "bytes of canceled Puts before the renewal")
+	const putCount = 1000
+	ctx := newWatchContext(t)
+	c, key := startRecordedClient(ctx, t, manyLeaseCount), []byte("later key")
+	c.runWithoutInput(func() { c.submitCanceledPuts(ctx, []byte("first key"), 200) })
+	// The response follows the member's reaction to the first cancellations.
+	encodedRenewal := c.submitRenewal()
+	c.requireRenewals(1)
+	c.runWithoutInput(func() {
+		require.Equal(t, putCount, c.submitCanceledPuts(ctx, key, putCount))
+		c.submitRenewal()
 	})
+	c.requireRenewals(1)
+	sentBytes := len(c.getOutputBetween(key, encodedRenewal))
+	require.Positive(t, sentBytes)
+	require.Less(t, sentBytes, putCount*recordedValueBytes/8, "bytes of canceled Puts before the renewal")
 }
 
 func TestRenewalOfManyLeasesOvertakesCanceledPuts(t *testing.T) {
@@ -200,29 +199,38 @@ func TestRenewalOfManyLeasesOvertakesCanceledPuts(t *testing.T) {
 	requireRenewalOvertakesCanceledPuts(ctx, t, startRecordedClient(ctx, t, manyLeaseCount))
 }
 
-// grpc-go sends one frame of each stream in turn, and a turn of the renewal stream carries one batch.
+// waitForResponses waits until the member has begun responseCount messages of a method.
+func (c *recordedClient) waitForResponses(ctx context.Context, methodName string, responseCount float64) {
+	require.Eventually(c.t, func() bool {
+		families, err := exposition.FetchFamilies(ctx, http.DefaultClient, "http://"+c.socket.RemoteAddr().String())
+		return err == nil && families.SumSeries("grpc_server_msg_sent_total", methodName) >= responseCount
+	}, time.Minute, 10*time.Millisecond)
+}
+
 func TestRenewalResponsesOvertakeTheReadsOfTheirConnection(t *testing.T) {
 	t.Parallel()
-	expectedfailure.RunIntermittent(t, "the renewals waited for several turns of the reads", func(t *testing.T) {
-		const readCount, renewalCount, frameBytes = 30, 3000, 16 << 10
-		ctx, key := newWatchContext(t), []byte("key")
-		// The small connection window stands for a slow link.
-		c := startRecordedClient(ctx, t, 1, grpc.WithStaticConnWindowSize(64<<10), grpc.WithStaticStreamWindowSize(1<<20))
-		_, err := pb.NewKVClient(c.connection).Put(ctx, &pb.PutRequest{Key: key, Value: make([]byte, 300_000)})
-		require.NoError(t, err)
-		c.runWithoutInput(func() {
-			for range readCount {
-				call, err := c.connection.NewStream(ctx, &grpc.StreamDesc{}, pb.KV_Range_FullMethodName)
-				require.NoError(t, err)
-				require.NoError(t, call.SendMsg(&pb.RangeRequest{Key: key}))
-			}
-			for range renewalCount {
-				c.submitRenewal()
-			}
-		})
-		c.requireRenewals(renewalCount)
-		c.runWithoutInput(func() {
-			require.Less(t, c.socket.inputBytes, 3*readCount*frameBytes, "the renewals waited for several turns of the reads")
-		})
+	const readCount, renewalCount, windowBytes, frameBytes = 8, 10, 64 << 10, 16 << 10
+	ctx, key := newWatchContext(t), []byte("key")
+	// The small connection window stands for a slow link.
+	c := startRecordedClient(ctx, t, 1, grpc.WithStaticConnWindowSize(windowBytes), grpc.WithStaticStreamWindowSize(1<<20))
+	_, err := pb.NewKVClient(c.connection).Put(ctx, &pb.PutRequest{Key: key, Value: make([]byte, 2*windowBytes)})
+	require.NoError(t, err)
+	c.runWithoutInput(func() {
+		for range readCount {
+			call, err := c.connection.NewStream(ctx, &grpc.StreamDesc{}, pb.KV_Range_FullMethodName)
+			require.NoError(t, err)
+			require.NoError(t, call.SendMsg(&pb.RangeRequest{Key: key}))
+		}
+		c.waitForResponses(ctx, "Range", readCount)
+		for range renewalCount {
+			c.submitRenewal()
+		}
+		c.waitForResponses(ctx, "LeaseKeepAlive", 1+renewalCount)
+	})
+	c.requireRenewals(renewalCount)
+	c.runWithoutInput(func() {
+		// Only the data that was sent before the renewals precedes the last response.
+		responseOffset := bytes.LastIndex(c.socket.input, binary.AppendUvarint(nil, recordedLeaseID))
+		require.InDelta(t, windowBytes, responseOffset, frameBytes/2, "the renewals waited for a turn of the reads")
 	})
 }

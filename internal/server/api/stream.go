@@ -44,6 +44,8 @@ type Stream interface {
 	GetClient() *activity.Client
 	AddResponseMetadata(key, value string)
 	MarkReadOnly()
+	SetBulk(isBulk bool)
+	Abort()
 }
 
 // longLivedStream keeps a call open without a goroutine.

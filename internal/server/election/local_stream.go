@@ -94,6 +94,7 @@ func (s *localStream) removeFirstResponse() {
 
 func (s *localStream) Context() context.Context { return s.ctx }
 func (s *localStream) Interrupt()               { s.cancel(nil) }
+func (s *localStream) Abort()                   { s.cancel(nil) }
 
 func (s *localStream) InterruptAfter(lifetime context.Context, getError func() error) {
 	s.cancelInterruption = context.AfterFunc(lifetime, func() { s.cancel(getError()) })

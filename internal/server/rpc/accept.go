@@ -19,9 +19,10 @@ import (
 )
 
 const (
-	// connectionBytes is the heap, stack and kernel memory of an idle connection. TLS adds
-	// tlsBytes, and retainedTLSBytes unless socketio.CanReleaseTLSMemory.
+	// connectionBytes is the memory of a new connection, and of an idle HTTP connection. idleSocketBytes of
+	// it are the kernel's and this package's. TLS adds tlsBytes, and retainedTLSBytes unless socketio.CanReleaseTLSMemory.
 	connectionBytes  = 26 << 10
+	idleSocketBytes  = 4 << 10
 	tlsBytes         = 6 << 10
 	retainedTLSBytes = 32 << 10
 
@@ -124,17 +125,19 @@ func (s *Server) admitConnection(socket net.Conn, endpoint *Endpoint) {
 	}
 	connection := &connection{
 		Conn: socket, server: s, endpoint: endpoint, socket: socket, rawSocket: rawSocket, socketWriter: socketio.NewWriter(rawSocket),
-		clientID: clientID, reservation: reservation, isOnReserve: isOnReserve, readerWakeup: wait.NewSignal(),
-		streams: map[uint32]*Stream{}, activeTime: s.getRunningTime(), initialStreamWindowBytes: defaultWindowBytes,
+		clientID: clientID, isOnReserve: isOnReserve, readerWakeup: wait.NewSignal(),
+		streams: map[uint32]*Stream{}, activeTime: s.getRunningTime(),
 		callDurations: s.newCallDurations(),
 	}
-	connection.writer = connection.socketWriter
+	connection.memory = connectionMemory{
+		resident: charge{reservation: reservation, reservedBytes: sizeBytes}, baseBytes: sizeBytes - connectionBytes + idleSocketBytes,
+		buffers: charge{reservation: s.options.Plan.WriteBuffers.NewReservation(clientID)},
+	}
 	if greeting != "" {
 		connection.markProbe()
 	}
 	if usesTLS {
 		connection.Conn = socketio.NewTLSServer(socket, recordWriter{connection}, endpoint.TLSConfig, s.options.Plan.SocketBufferBytes)
-		connection.writer = connection.Conn
 	}
 	connection.resizeReceiveBufferLocked(minReceiveBufferBytes)
 	s.addConnection(connection)

@@ -7,9 +7,9 @@ import (
 )
 
 // startCall records the start of a call. The first call supplies the connection's user agent.
-func (c *connection) startCall(call *activity.Call, method *servedMethod, userAgents []string) {
+func (c *connection) startCall(call *activity.Call, method *servedMethod, getMetadata func(key string) []string) {
 	if c.client.Load() == nil {
-		c.client.Store(activity.NewClient(c.RemoteAddr(), c.getCertificateName(), strings.Join(userAgents, " ")))
+		c.client.Store(activity.NewClient(c.RemoteAddr(), c.getCertificateName(), strings.Join(getMetadata("user-agent"), " ")))
 	}
 	method.metrics.started.Inc()
 	call.Start(c.client.Load(), method.FullName)

@@ -2,8 +2,9 @@ package rpc
 
 import (
 	"net"
-	"sync/atomic"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/net/http2"
@@ -18,28 +19,39 @@ func dialBlockedClient(t *testing.T) (fixture, *rawClient, *connection) {
 	require.NoError(t, client.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize, Val: 1 << 30}))
 	require.NoError(t, client.WriteWindowUpdate(0, 1<<30))
 	client.openStream()
-	waitUntil(t, func() bool { return len(server.server.getConnections()) == 1 })
-	accepted := server.server.getConnections()[0]
-	waitUntil(t, accepted.socketWriter.IsWaiting)
+	accepted := server.waitForConnection(t)
+	accepted.waitUntilLocked(t, func() bool { return accepted.isWriteBlocked })
 	return server, client, accepted
 }
 
 func TestWholeConnectionWindowIsReadBehindABlockedWriter(t *testing.T) {
 	t.Parallel()
 	const frameBytes = 3000
-	const frameCount = connectionWindowBytes / frameBytes
+	const frameCount = 4 << 20 / frameBytes
 	_, client, accepted := dialBlockedClient(t)
-	var isSent atomic.Bool
 	go func() {
-		defer isSent.Store(true)
+		// The data of a closed stream counts toward the connection's window too.
+		closedID := client.openStream()
+		_ = client.WriteRSTStream(closedID, http2.ErrCodeCancel)
 		for index := range frameCount {
-			// The data of an unknown stream counts toward the connection's window too.
-			if _ = client.WriteData(client.nextStreamID, false, make([]byte, frameBytes)); index%10 == 0 {
+			if _ = client.WriteData(closedID, false, make([]byte, frameBytes)); index%10 == 0 {
 				_ = client.WriteWindowUpdate(0, 1)
 			}
 		}
+		client.openStream()
 	}()
-	waitUntil(t, func() bool { return isSent.Load() && accepted.readFrameCount.Load() > frameCount+frameCount/10 })
+	accepted.waitUntilLocked(t, func() bool { return accepted.streams[5] != nil })
+}
+
+func TestRefusalsBehindABlockedWriterAreCharged(t *testing.T) {
+	t.Parallel()
+	// Each refusal quotes the value.
+	const callCount, valueBytes = 1000, 60
+	server, client, _ := dialBlockedClient(t)
+	for range callCount {
+		client.openStream("key-bin", strings.Repeat("!", valueBytes))
+	}
+	waitUntil(t, func() bool { return server.plan.WriteBuffers.GetUsedBytes() > callCount*valueBytes })
 }
 
 func TestConnectionThatIsBlockedInBothDirectionsIsClosed(t *testing.T) {
@@ -54,4 +66,33 @@ func TestConnectionThatIsBlockedInBothDirectionsIsClosed(t *testing.T) {
 		server.server.sweepCount.Add(1)
 		return len(server.server.getConnections()) == 0
 	})
+}
+
+func TestClientThatReadsAfterItsBurstGetsEachRefusal(t *testing.T) {
+	t.Parallel()
+	const callCount = 6000
+	server := startServer(t, echoMessage)
+	pool := server.plan.Writes.Streams
+	wholePool, isReserved := pool.TryReserve(0, pool.GetLimitBytes())
+	require.True(t, isReserved)
+	defer wholePool.Release()
+	socket := server.dialTCP(t).(*net.TCPConn)
+	require.NoError(t, socket.SetReadBuffer(32<<10))
+	require.NoError(t, socket.SetWriteBuffer(16<<10))
+	client := newUnreadClient(t, socket)
+	for range callCount {
+		require.NoError(t, socket.SetDeadline(time.Now().Add(testTimeout)))
+		client.openStream()
+	}
+	waitUntil(t, func() bool { return pool.GetStatus().RefusalCount == callCount })
+
+	for refusalCount := 0; refusalCount < callCount; {
+		require.NoError(t, socket.SetDeadline(time.Now().Add(testTimeout)))
+		frame, err := client.ReadFrame()
+		require.NoError(t, err, "after %d refusals", refusalCount)
+		if headers, isHeaders := frame.(*http2.HeadersFrame); isHeaders && headers.StreamEnded() {
+			refusalCount++
+		}
+	}
+	waitUntil(t, func() bool { return server.plan.WriteBuffers.GetUsedBytes() == 0 })
 }

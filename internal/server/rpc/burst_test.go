@@ -70,17 +70,10 @@ func runBurstWithHeadersFirst(t *testing.T, server fixture) (refusalCount uint64
 	for _, streamID := range streamIDs {
 		require.NoError(t, client.WriteData(streamID, true, make([]byte, messageHeaderBytes)))
 	}
-	waitUntil(t, func() bool { return pool.GetUsedBytes() == 0 || pool.GetStatus().RefusalCount > 0 })
+	waitUntil(t, func() bool {
+		return server.getFinishedCount() == int64(len(streamIDs)) || pool.GetStatus().RefusalCount > 0
+	})
 	return pool.GetStatus().RefusalCount, time.Since(startTime)
-}
-
-func TestReaderWithOnlyOpenCallsWaitsForThoseOfAnotherConnection(t *testing.T) {
-	server, _, _ := startBlockedCalls(t, nil)
-	pool := server.plan.Writes.Streams
-	remainder, _ := pool.TryReserve(0, pool.GetLimitBytes()-pool.GetUsedBytes())
-	defer remainder.Release()
-	waiting := &connection{server: server.server, pause: pauseState{method: server.server.methodsByName[methodName], callCounts: [pauseRoleCount]int{pauseOpen: 1}}}
-	require.True(t, waiting.shouldPause())
 }
 
 func TestLargeNestedTxnWaitsForTheMemoryOfItsOperations(t *testing.T) {

@@ -1,28 +1,21 @@
 package rpc
 
 import (
-	"context"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/net/http2"
 )
 
-// grpc-go refuses the writes of a reset stream shortly before it cancels the stream's context.
 func TestResetInsideAMessageKeepsTheConnection(t *testing.T) {
 	streams := make(chan *Stream, 1)
 	server := startServer(t, func(stream *Stream) error {
-		canceled := stream.transportContext.Done()
-		stream.connection.mutex.Lock()
-		stream.transportContext = context.Background()
-		stream.ctx, stream.cancel = context.WithCancel(stream.transportContext)
-		stream.connection.mutex.Unlock()
 		stream.BeginMessage(100)
 		if err := stream.WritePiece([][]byte{make([]byte, 50)}, nil, nil); err != nil {
 			return err
 		}
 		streams <- stream
-		<-canceled
+		<-stream.Context().Done()
 		return stream.WritePiece([][]byte{make([]byte, 50)}, nil, nil)
 	})
 	client := server.dialRaw(t)

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"levee.example/levee/internal/resource/budget"
 )
 
 const (
@@ -11,7 +13,7 @@ const (
 	// that a client that resumes reading learns why the stream ended.
 	drainTimeout = 10 * time.Minute
 	// Less output than minStalledOutputBytes blocks no writer, and may only await a delayed acknowledgement.
-	minStalledOutputBytes = minBatchBytes / 2
+	minStalledOutputBytes = 4 << 10
 	// reclaimDivisor makes one sweep reclaim about 1/reclaimDivisor of an exhausted pool.
 	reclaimDivisor = 4
 	// While new connections are refused, one without streams may be closed after
@@ -45,13 +47,15 @@ func selectLongestStalled(holders []stalledHolder, neededBytes int64) (selected 
 	return selected
 }
 
-// closeStalledConnections closes the connections that stall with memory that others need, or for drainTimeout.
+// closeStalledConnections ends the calls that stall with memory that others need, or for drainTimeout.
 func (s *Server) closeStalledConnections(usages []connectionUsage) {
 	var socketBytes, writeBufferBytes, queueBytes int64
 	var socketHolders, poolHolders []stalledHolder
 	for _, usage := range usages {
 		if usage.drainDuration >= drainTimeout {
-			s.closeHolders("drain_timeout", stalledHolder{usage.connection, usage.drainDuration, usage.socketBytes})
+			s.endStalledCalls("drain_timeout", stalledHolder{usage.connection, usage.drainDuration, usage.socketBytes}, func(stream *Stream) bool {
+				return stream.isDrainingLocked() && stream.stall.duration >= drainTimeout
+			})
 			continue
 		}
 		socketBytes, writeBufferBytes = socketBytes+usage.socketBytes, writeBufferBytes+usage.writeBufferBytes
@@ -78,10 +82,57 @@ func (s *Server) closeStalledConnections(usages []connectionUsage) {
 		if status.UsedBytes < status.LimitBytes-status.UsedBytes {
 			continue
 		}
-		for index, holder := range poolHolders {
-			poolHolders[index].heldBytes = pool.GetHeldBytes(holder.connection.clientID)
+		isReclaimable := func(stream *Stream) bool {
+			return stream.stall.duration >= max(s.options.StallTimeout, sweepInterval) && s.canHoldMemory(stream.method, pool)
 		}
-		s.closeHolders(status.Name, selectLongestStalled(poolHolders, status.UsedBytes/reclaimDivisor)...)
+		for index, holder := range poolHolders {
+			poolHolders[index].heldBytes = 0
+			if streams, needsClose := holder.connection.selectStreams(isReclaimable); needsClose || len(streams) > 0 {
+				poolHolders[index].heldBytes = pool.GetHeldBytes(holder.connection.clientID)
+			}
+		}
+		for _, holder := range selectLongestStalled(poolHolders, status.UsedBytes/reclaimDivisor) {
+			s.endStalledCalls(status.Name, holder, isReclaimable)
+		}
+	}
+}
+
+// isDrainingLocked reports whether the stream only waits for its client to read why it ends.
+func (s *Stream) isDrainingLocked() bool { return s.state == streamFinished || s.stall.isReported }
+
+// canHoldMemory reports false for a pool that belongs to the streams or the responses of other methods.
+func (s *Server) canHoldMemory(method *servedMethod, pool *budget.Pool) bool {
+	plan := s.options.Plan
+	return pool == method.Pools.Streams || pool == method.Pools.Responses || s.preemptionQueues[pool] == nil && pool != plan.ListSend && pool != plan.WatchSend
+}
+
+// selectStreams calls isSelected under c.mutex. It also reports whether only closing the connection frees the
+// memory of its calls: a blocked write keeps its buffers, and an HTTP call has no other way to end.
+func (c *connection) selectStreams(isSelected func(*Stream) bool) (streams []*Stream, needsClose bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, stream := range c.streams {
+		if isSelected(stream) {
+			streams = append(streams, stream)
+		}
+	}
+	return streams, c.isWriteBlocked || c.httpCall != nil
+}
+
+// endStalledCalls aborts the selected streams of holder, or closes its connection if that would not free their memory.
+func (s *Server) endStalledCalls(limitName string, holder stalledHolder, isSelected func(*Stream) bool) {
+	streams, needsClose := holder.connection.selectStreams(isSelected)
+	if needsClose {
+		s.closeHolders(limitName, holder)
+		return
+	}
+	s.resetLog.Do(func() {
+		s.options.Logger.Warn("resetting streams whose client does not read", "remote_address", holder.connection.RemoteAddr(),
+			"stream_count", len(streams), "stall_duration", holder.stallDuration, "limit", limitName, "held_bytes", holder.heldBytes)
+	})
+	for _, stream := range streams {
+		s.metrics.resetStreams.Inc()
+		stream.Abort()
 	}
 }
 

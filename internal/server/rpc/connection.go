@@ -1,12 +1,14 @@
 package rpc
 
 import (
-	"io"
+	"errors"
 	"net"
 	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"levee.example/levee/internal/base/socketio"
 	"levee.example/levee/internal/base/wait"
@@ -14,60 +16,46 @@ import (
 	"levee.example/levee/internal/server/activity"
 )
 
-// connection is one client's socket, and the owner of its streams' unsent bytes.
-// Because it is not a *net.TCPConn, grpc-go sets no TCP_USER_TIMEOUT, which would
-// reset a stopped client before it can be told why its stream ended.
+// maxUnsentHTTPBytes limits the data that the kernel holds for an HTTP client that does not read. Its default is 4 MiB.
+const maxUnsentHTTPBytes = 8 << 10
+
+// connection is one client's socket. As a net.Conn, it serves protocol detection and net/http.
 type connection struct {
-	// Conn is socket, or TLS over it.
+	// Conn is socket, or TLS over it. socketWriter writes to socket.
 	net.Conn
-	// writer writes to Conn, and socketWriter to socket.
-	writer       io.Writer
 	socketWriter *socketio.Writer
 	server       *Server
 	endpoint     *Endpoint
 	socket       net.Conn
 	rawSocket    syscall.RawConn
 	clientID     budget.ClientID
-	reservation  *budget.Reservation
+	// transport is nil unless the connection is gRPC.
+	transport atomic.Pointer[transport]
 	// client is nil before the first call.
 	client atomic.Pointer[activity.Client]
-	// isOnReserve means that reservation is from Plan.ProbeConnections.
+	// isOnReserve means that the connection is charged to Plan.ProbeConnections.
 	isOnReserve bool
 	// offersHTTP1 is set by a TLS handshake whose client supports "http/1.1".
 	offersHTTP1 bool
 	// handshakeSlots is the semaphore that the TLS handshake holds, or nil.
 	handshakeSlots chan struct{}
 
-	// The next four fields belong to the reader. prefix is what protocol detection consumed.
-	prefix []byte
-	// lastHeaders is the header of the latest HEADERS frame. hasLastStreamRecord means that admitStream has admitted or refused its stream.
-	lastHeaders         frameHeader
-	hasLastStreamRecord bool
-	// refusalCount counts the streams refused since the reader last yielded.
+	// The next two fields belong to the reader. prefix is what protocol detection consumed.
+	prefix       []byte
 	refusalCount int
-	// reader is nil unless the connection is gRPC.
-	reader *frameReader
-	// readerWakeup is signaled when a reader that waits for its own streams may be able to continue.
+	// readerWakeup is signaled when a stream releases its memory.
 	readerWakeup  wait.Signal
 	pause         pauseState
 	receiveBuffer receiveBuffer
 
-	// isReading is true while the reader waits for the client. isWriting is true during Write.
+	// isReading is true during Read, and isWriting during Write.
 	isReading, isWriting atomic.Bool
 	// hasHTTPRequest is true while an HTTP handler runs.
 	hasHTTPRequest atomic.Bool
 	// probeDeadline is the running time until which the connection counts as a probe, or zero.
-	probeDeadline  atomic.Int64
-	readFrameCount atomic.Uint64
-	// queuedBytes is the sum over the streams. batchBytes is the capacity of the batch that is being written.
-	queuedBytes, batchBytes atomic.Int64
+	probeDeadline atomic.Int64
 	// callDurations has, for each pool of streams, the longest time.Duration of the ended calls. Each later call halves it.
-	callDurations []atomic.Int64
-	// unsentLimitBytes is the socket's TCP_NOTSENT_LOWAT, without outputExtension.
-	unsentLimitBytes atomic.Int64
-	outputExtension  outputExtension
-	// isBatching is true while Server.batchingCount includes the connection.
-	isBatching       atomic.Bool
+	callDurations    []atomic.Int64
 	isSweepRequested atomic.Bool
 	path             networkPath
 	// The next four fields belong to the sweeper.
@@ -84,33 +72,33 @@ type connection struct {
 	activeTime time.Duration
 	// smallCallCount is at most minSmallCallCount.
 	smallCallCount int
-	// largeFrameTime is the running time of the latest DATA frame of at least largeFrameBytes, or zero.
-	largeFrameTime time.Duration
+	memory         connectionMemory
 	// streams holds the admitted streams by their HTTP/2 ID, until their frames have left the transport.
-	// refusedStreams holds the IDs of the others for as long.
-	streams        map[uint32]*Stream
-	refusedStreams map[uint32]struct{}
-	// httpCall is the running call of an HTTP connection, or nil.
-	httpCall       *HTTPCall
-	controlQueue   controlQueue
-	streamLimit    streamLimit
-	requestWindows requestWindows
-	// chargedHeaders is what reservation covers.
-	chargedHeaders headerUsage
+	streams  map[uint32]*Stream
+	writes   writeQueue
+	renewals renewalFlow
 	// usedPrepayments holds the methods whose prepaid stream is open.
-	usedPrepayments          []*servedMethod
-	renewalStreamCount       int
-	window                   sendWindow
-	initialStreamWindowBytes int64
+	usedPrepayments []*servedMethod
+	// isWriteBlocked means that the last sweep found a write of the transport on a stalled socket.
+	isWriteBlocked bool
+	// httpCall is the running call of an HTTP connection, or nil.
+	httpCall *HTTPCall
 }
 
-// connectionAddress lets a stream find its connection through grpc-go's peer information.
-type connectionAddress struct {
-	net.Addr
-	connection *connection
+// isWaitingForInput reports whether the reader waits for the client.
+func (c *connection) isWaitingForInput() bool {
+	if t := c.transport.Load(); t != nil {
+		return t.socket.IsReading()
+	}
+	return c.isReading.Load()
 }
 
-func (c *connection) LocalAddr() net.Addr { return connectionAddress{c.Conn.LocalAddr(), c} }
+func (c *connection) getWrittenBytes() int64 {
+	if t := c.transport.Load(); t != nil {
+		return t.socket.GetWrittenBytes()
+	}
+	return c.socketWriter.GetWrittenBytes()
+}
 
 func (c *connection) Read(buffer []byte) (int, error) {
 	if len(c.prefix) > 0 {
@@ -129,25 +117,27 @@ func (c *connection) Write(buffer []byte) (int, error) {
 	c.isWriting.Store(true)
 	defer c.isWriting.Store(false)
 	c.requestSweep()
-	return c.writer.Write(buffer)
-}
-
-// limitUnsentBytes limits the data that the kernel holds for a client that does not read. Its default is 4 MiB.
-func (c *connection) limitUnsentBytes(sizeBytes int64) error {
-	previousBytes := c.unsentLimitBytes.Swap(sizeBytes)
-	if previousBytes == sizeBytes {
-		return nil
+	if c.Conn == c.socket {
+		return c.socketWriter.Write(buffer)
 	}
-	c.server.batchGrowthBytes.Add(sizeBytes - max(previousBytes, minBatchBytes))
-	c.outputExtension.mutex.Lock()
-	defer c.outputExtension.mutex.Unlock()
-	return c.applyUnsentLimit()
+	return c.Conn.Write(buffer)
 }
 
-// Close releases everything that the connection holds. grpc-go frees no queued
-// buffer when a connection ends, so the pieces are released here.
+// limitUnsentBytes applies maxUnsentHTTPBytes.
+func (c *connection) limitUnsentBytes() (err error) {
+	level, option := unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT
+	if _, isUnix := c.socket.(*net.UnixConn); isUnix {
+		level, option = unix.SOL_SOCKET, unix.SO_SNDBUF
+	}
+	controlErr := c.rawSocket.Control(func(descriptor uintptr) { err = unix.SetsockoptInt(int(descriptor), level, option, maxUnsentHTTPBytes) })
+	return errors.Join(controlErr, err)
+}
+
+// Close ends the connection's calls, and releases its own memory. That of a call is released when its handler ends.
 func (c *connection) Close() error {
-	if c.socketWriter.IsWaiting() {
+	if t := c.transport.Load(); t != nil {
+		t.Close()
+	} else if c.socketWriter.IsWaiting() {
 		c.discardUnsentBytes()
 	}
 	err := c.Conn.Close()
@@ -156,25 +146,14 @@ func (c *connection) Close() error {
 	if c.httpCall != nil {
 		c.httpCall.cancel()
 	}
-	c.controlQueue.extension.Release()
-	c.endOutputExtension(true)
-	c.resizeReceiveBufferLocked(minReceiveBufferBytes)
-	c.pause.deferred.memory.reservation.Release()
-	var pieces []*piece
 	for _, stream := range c.streams {
-		c.closeStreamLocked(stream.id)
-		stream.abandonIfClosedLocked()
-		for piece := stream.firstPiece; piece != nil; piece = piece.next {
-			pieces = append(pieces, piece)
-		}
+		stream.resumeIfWakingLocked()
 	}
+	c.resizeReceiveBufferLocked(minReceiveBufferBytes)
+	c.memory.resident.releaseForGood()
+	c.memory.buffers.releaseForGood()
 	c.mutex.Unlock()
 	c.readerWakeup.Notify()
-	for _, piece := range pieces {
-		piece.releaseOnce(false)
-	}
-	c.pause.releaseNextStream()
-	c.reservation.Release()
 	c.server.removeConnection(c)
 	return err
 }

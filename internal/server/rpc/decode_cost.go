@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"levee.example/levee/internal/resource/budget"
+	"levee.example/levee/internal/server/http2/grpccall"
 )
 
 const (
@@ -46,7 +47,7 @@ func (s *Stream) getStructureAllowanceBytes(message proto.Message, dataBytes int
 	}
 	options := &s.connection.server.options
 	operationCount := int64(min(options.MaxTxnOperationCount, options.MaxMessageBytes))
-	return max(0, min(operationCount*messagesPerOperation*nestedMessageBytes, options.Plan.MaxDecodedRequestBytes-dataBytes-inflaterBytes))
+	return max(0, min(operationCount*messagesPerOperation*nestedMessageBytes, options.Plan.MaxDecodedRequestBytes-dataBytes-grpccall.GzipDecoderBytes))
 }
 
 // RequestStructure counts the parts of a request whose decoded form is larger than their encoding.

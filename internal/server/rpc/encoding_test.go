@@ -20,6 +20,7 @@ import (
 	"levee.example/levee/internal/base/compress"
 	"levee.example/levee/internal/base/wire"
 	"levee.example/levee/internal/resource/budget"
+	"levee.example/levee/internal/server/http2/grpccall"
 )
 
 func TestStreamMixesCompressedAndUncompressedMessages(t *testing.T) {
@@ -84,19 +85,19 @@ func TestGzipRequestsAreReservedAndLimitedByTheirExpandedSize(t *testing.T) {
 	require.Equal(t, codes.ResourceExhausted, status.Code(err), err)
 }
 
-func TestInflateMemberRejectsWrongSizesAndChecksums(t *testing.T) {
+func TestGzipRequestWithAWrongSizeOrChecksumFails(t *testing.T) {
 	var buffer bytes.Buffer
 	writer := gzip.NewWriter(&buffer)
 	_, err := writer.Write(make([]byte, 1000))
 	require.NoError(t, err)
 	require.NoError(t, writer.Close())
-	member := buffer.Bytes()
-	require.NoError(t, inflateMember(make([]byte, 1000), member))
-	require.ErrorContains(t, inflateMember(make([]byte, 999), member), "exceeds the size")
-	require.ErrorIs(t, inflateMember(make([]byte, 1001), member), io.ErrUnexpectedEOF)
+	member := grpccall.GzipMessage(buffer.Bytes())
+	require.NoError(t, member.DecodeInto(make([]byte, 1000)))
+	require.ErrorContains(t, member.DecodeInto(make([]byte, 999)), "exceeds the declared")
+	require.ErrorContains(t, member.DecodeInto(make([]byte, 1001)), io.ErrUnexpectedEOF.Error())
 	for lengthBytes := range member {
-		require.Error(t, inflateMember(make([]byte, 1000), member[:lengthBytes]), "truncated to %d bytes", lengthBytes)
+		require.Error(t, member[:lengthBytes].DecodeInto(make([]byte, 1000)), "truncated to %d bytes", lengthBytes)
 	}
 	binary.LittleEndian.PutUint32(member[len(member)-8:], 1)
-	require.ErrorIs(t, inflateMember(make([]byte, 1000), member), gzip.ErrChecksum)
+	require.ErrorContains(t, member.DecodeInto(make([]byte, 1000)), gzip.ErrChecksum.Error())
 }

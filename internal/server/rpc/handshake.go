@@ -130,16 +130,17 @@ func (s *Server) dispatchConnection(connection *connection) error {
 		return err
 	}
 	connection.prefix = prefix
-	if err := connection.limitUnsentBytes(minBatchBytes); err != nil {
-		return err
-	}
 	if string(prefix) != http2Prefix || connection.Conn != connection.socket && connection.isHTTPClient() {
 		connection.markProbe()
+		if err := connection.limitUnsentBytes(); err != nil {
+			return err
+		}
 		cancelReset() // A call can begin before handOff returns, and Stop must let it finish.
 		return s.httpListener.handOff(connection)
 	}
 	if err := connection.admitGRPC(ctx); err != nil {
 		return err
 	}
-	return s.grpcListener.handOff(newFrameReader(connection))
+	cancelReset()
+	return connection.startTransport()
 }

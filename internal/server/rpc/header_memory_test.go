@@ -3,10 +3,8 @@ package rpc
 import (
 	"bytes"
 	"io"
-	"math/rand/v2"
 	"runtime"
 	"slices"
-	"strconv"
 	"strings"
 	"testing"
 
@@ -32,24 +30,25 @@ func (c *rawClient) openStreamInFrames(field hpack.HeaderField, frameBytes int) 
 
 // skipToReset reads up to the frame that follows the status of a call. A Framer would keep its own buffers.
 func skipToReset(t *testing.T, reader io.Reader) {
-	for header := (frameHeader{}); header.getType() != http2.FrameRSTStream; {
-		_, err := io.ReadFull(reader, header[:])
+	for isReset := false; !isReset; {
+		header, err := http2.ReadFrameHeader(reader)
 		require.NoError(t, err)
-		_, err = io.CopyN(io.Discard, reader, int64(header.getPayloadBytes()))
+		_, err = io.CopyN(io.Discard, reader, int64(header.Length))
 		require.NoError(t, err)
+		isReset = header.Type == http2.FrameRSTStream
 	}
 }
 
 func TestBuffersOfLargeHeadersAreCharged(t *testing.T) {
-	const connectionCount, coveredBytes = 50, (1 + sentHeaderMemoryFactor) * coveredFrameBytes
+	const connectionCount, coveredBytes = 50, 5 << 10
 	value := strings.Repeat("\xff", 7500)
 	for _, test := range []struct {
 		name, fieldName string
 		frameBytes      int
 	}{
-		{"large frame", "large", maxReceivedFrameBytes},
+		{"large frame", "large", maxFramePayloadBytes},
 		{"continuation", "large", 1000},
-		{"error that quotes the request", "invalid-bin", maxReceivedFrameBytes},
+		{"error that quotes the request", "invalid-bin", maxFramePayloadBytes},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			server := startServer(t, func(*Stream) error { return nil })
@@ -84,35 +83,11 @@ func TestConnectionWithoutMemoryForItsHeadersIsClosed(t *testing.T) {
 	client := newUnreadClient(t, socket)
 	client.openStream()
 	skipToReset(t, socket)
-	pool := server.plan.Connections
-	reservation, isReserved := pool.TryReserve(0, pool.GetAvailableBytes())
-	require.True(t, isReserved)
+	exhaustPool(t, server.plan.WriteBuffers)
 	client.openStream()
 	skipToReset(t, socket)
 
 	require.NoError(t, client.WriteHeaders(http2.HeadersFrameParam{StreamID: client.nextStreamID}))
 	waitUntil(t, func() bool { return len(server.server.getConnections()) == 0 })
-	reservation.Release()
-	require.Zero(t, pool.GetUsedBytes())
-}
-
-func TestClientWithinTheAdvertisedTableSizeIsNotCharged(t *testing.T) {
-	var block bytes.Buffer
-	encoder, table := hpack.NewEncoder(&block), headerTable{limitBytes: defaultHeaderTableBytes}
-	encoder.SetMaxDynamicTableSizeLimit(headerTableBytes)
-	for index := range 1000 {
-		require.NoError(t, encoder.WriteField(hpack.HeaderField{Name: "grpc-timeout", Value: strconv.Itoa(index) + strings.Repeat("?", index%300)}))
-		require.Zero(t, table.addFrame(&frameHeader{3: byte(http2.FrameHeaders)}, block.Next(block.Len())).getUncoveredBytes())
-	}
-}
-
-func TestHeaderTableAcceptsInvalidBlocks(t *testing.T) {
-	random, table := rand.NewChaCha8([32]byte{}), headerTable{limitBytes: defaultHeaderTableBytes}
-	for index := range 20_000 {
-		block := make([]byte, index%40)
-		_, _ = random.Read(block) // It cannot fail.
-		block = slices.Insert(block, len(block)/2, bytes.Repeat([]byte{0xff}, index%13)...)
-		usage := table.addFrame(&frameHeader{3: byte(http2.FrameHeaders), 4: byte(random.Uint64())}, block)
-		require.True(t, usage.tableBytes >= 0 && usage.tableBytes <= defaultHeaderTableBytes, "block %x gives %d bytes", block, usage.tableBytes)
-	}
+	require.Zero(t, server.plan.Connections.GetUsedBytes())
 }

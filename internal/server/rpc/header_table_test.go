@@ -10,6 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
+
+	transports "levee.example/levee/internal/server/http2"
 )
 
 // fillHeaderTable opens a call that sets the size of the server's HPACK table, and fills it with short fields.
@@ -30,7 +32,7 @@ func (c *rawClient) fillHeaderTable(sizeBytes uint32) {
 }
 
 func TestHeaderTableAboveTheAdvertisedSizeIsCharged(t *testing.T) {
-	const connectionCount, defaultTableBytes, noiseBytes = 200, 4 << 10, 1 << 10
+	const connectionCount, advertisedTableBytes, defaultTableBytes, noiseBytes = 200, 1 << 10, 4 << 10, 1 << 10
 	const failure = "bytes of each connection are not charged"
 	calls := make(chan struct{})
 	server := startServer(t, func(*Stream) error {
@@ -53,7 +55,9 @@ func TestHeaderTableAboveTheAdvertisedSizeIsCharged(t *testing.T) {
 		runtime.ReadMemStats(&statistics)
 		return (int64(statistics.HeapAlloc) - server.plan.Connections.GetUsedBytes()) / connectionCount
 	}
-	initialBytes := measureUnchargedBytes(headerTableBytes)
-	addedBytes := measureUnchargedBytes(defaultTableBytes) - initialBytes
+	initialBytes := measureUnchargedBytes(advertisedTableBytes)
+	// These clients never acknowledge the advertised size, so their connections hold a charge for the default one from the start.
+	advanceBytes := server.plan.Connections.GetUsedBytes()/connectionCount - idleSocketBytes - transports.ConnectionBytes
+	addedBytes := measureUnchargedBytes(defaultTableBytes) - initialBytes - advanceBytes
 	require.LessOrEqual(t, addedBytes, int64(noiseBytes), "%d %s", addedBytes, failure)
 }

@@ -12,7 +12,7 @@ import (
 const minHTTPRequestInterval = 100 * time.Millisecond
 
 // HTTP2BodyBufferBytes limits the unread body of an HTTP/2 request. A client may send that much before it has the server's SETTINGS.
-const HTTP2BodyBufferBytes = defaultWindowBytes
+const HTTP2BodyBufferBytes = 65535
 
 // httpClient is the state of an HTTP connection, whose requests are sequential.
 type httpClient struct {

@@ -31,7 +31,7 @@ type HTTPCall struct {
 
 	// connection.mutex protects the fields below. sweptSequence is writeSequence at the previous sweep.
 	sweptSequence uint64
-	flow          streamFlow
+	stall         stallState
 }
 
 // StartHTTPCall registers request, which an Endpoint's HTTPHandler has received, as a call of the method fullName.
@@ -46,7 +46,7 @@ func StartHTTPCall(request *http.Request, fullName string) (*HTTPCall, error) {
 	}
 	h := &HTTPCall{connection: c, method: c.server.methodsByName[fullName], isHTTP2: request.ProtoMajor == 2}
 	h.ctx, h.cancel = context.WithCancel(request.Context())
-	c.startCall(&h.call, h.method, request.Header["User-Agent"])
+	c.startCall(&h.call, h.method, request.Header.Values)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.httpCall = h; c.isClosed {
@@ -69,6 +69,9 @@ func (h *HTTPCall) End(writer http.ResponseWriter) {
 	h.cancel()
 	c.server.httpCallMutex.RUnlock()
 }
+
+// Abort closes the connection, which has no other call.
+func (h *HTTPCall) Abort() { h.connection.resetConnection() }
 
 // Context ends when the client cancels or the connection closes.
 func (h *HTTPCall) Context() context.Context { return h.ctx }
@@ -111,17 +114,17 @@ func (h *HTTPCall) RunWrite(sizeBytes int, write func() error) error {
 func (h *HTTPCall) OnStall(timeout time.Duration, report func()) {
 	h.connection.mutex.Lock()
 	defer h.connection.mutex.Unlock()
-	h.flow.stallTimeout, h.flow.reportStall = timeout, report
+	h.stall.timeout, h.stall.report = timeout, report
 }
 
 // sampleStallLocked is the stall rule for HTTP: one write has lasted since the previous sweep, and the socket's
 // peer has accepted nothing. net/http does not expose the windows of HTTP/2, so there the first condition suffices.
-func (h *HTTPCall) sampleStallLocked(sample connectionSample) (isWriting bool) {
+func (h *HTTPCall) sampleStallLocked(isSocketStalled bool) (isWriting bool) {
 	sequence := h.writeSequence.Load()
-	if isWriting = sequence%2 == 1; isWriting && sequence == h.sweptSequence && (h.isHTTP2 || sample.isSocketStalled) {
-		h.flow.stallDuration += sweepInterval
+	if isWriting = sequence%2 == 1; isWriting && sequence == h.sweptSequence && (h.isHTTP2 || isSocketStalled) {
+		h.stall.duration += sweepInterval
 	} else {
-		h.flow.stallDuration = 0
+		h.stall.duration = 0
 	}
 	h.sweptSequence = sequence
 	return isWriting

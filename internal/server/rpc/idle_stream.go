@@ -2,7 +2,6 @@ package rpc
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"io"
 
@@ -20,14 +19,14 @@ import (
 // error, or else the context's, goes to finish, whose result is that of the call.
 func (s *Stream) ServeRequests(handleRequest func() error, finish func(error) error) error {
 	s.handleRequest, s.finish = handleRequest, finish
-	context.AfterFunc(s.ctx, func() { s.connection.resumeStream(s.id) })
 	return nil
 }
 
 // KeepOpen continues a ServerStreaming call, without a goroutine, until its context ends. The handler returns its result at once.
 func (s *Stream) KeepOpen() error {
 	return s.ServeRequests(func() error {
-		if err := s.endReceive(0, s.transport.ReadMessageHeader(s.receiveHeader[:])); !errors.Is(err, io.EOF) {
+		_, err := s.transport.ReadMessageHeader(s.connection.server.options.MaxMessageBytes)
+		if err = s.endReceive(0, err); !errors.Is(err, io.EOF) {
 			return cmp.Or(err, status.Error(codes.Internal, "grpc: received a second request on a call that takes one"))
 		}
 		return nil
@@ -35,13 +34,11 @@ func (s *Stream) KeepOpen() error {
 }
 
 // HasInput reports whether the next request, or the client's half-close, has begun to arrive.
-func (s *Stream) HasInput() bool {
-	s.connection.mutex.Lock()
-	defer s.connection.mutex.Unlock()
-	return s.hasInputLocked()
-}
+func (s *Stream) HasInput() bool { return s.transport.GetStream().IsReadable() }
 
-func (s *Stream) hasInputLocked() bool { return s.input.unreadBytes > 0 || s.input.hasUnreadEnd }
+// HasPendingInput reports whether a request of a stream in ServeRequests may be waiting for the member, in the stream's
+// buffer or behind other input of its connection. It is false while the member waits for the client. It does not block.
+func (s *Stream) HasPendingInput() bool { return s.transport.GetStream().HasPendingInput() }
 
 // handleRequests returns when the stream is idle or has ended.
 func (s *Stream) handleRequests() {
@@ -51,48 +48,45 @@ func (s *Stream) handleRequests() {
 			isIdle, err = s.suspendIfIdle()
 		}
 	}
-	if isIdle {
-		return
-	}
-	defer s.connection.server.goroutines.Done()
-	if hasStatus, err := s.finishHandler(s.finish(err)); hasStatus {
-		// This fails only if the connection has closed.
-		_ = s.transport.WriteStatus(status.Convert(err))
+	if !isIdle {
+		s.finishCall(s.finish(err))
 	}
 }
 
 // suspendIfIdle returns the reason for which the stream has ended, if it has.
 func (s *Stream) suspendIfIdle() (isIdle bool, err error) {
+	hasInput := s.HasInput()
+	s.connection.mutex.Lock()
+	switch err = s.Context().Err(); {
+	case err != nil:
+		err = cmp.Or(s.input.refusal, err)
+	case hasInput:
+		s.startReceiveTimeoutLocked()
+	default:
+		s.state, s.input.waitStartTime, isIdle = streamIdle, 0, true
+		s.updateChargeLocked()
+	}
+	if s.connection.mutex.Unlock(); isIdle {
+		s.transport.NotifyReadable(s.wakeStream)
+	}
+	return isIdle, err
+}
+
+// wakeStream runs when an idle stream has input or has ended.
+func (s *Stream) wakeStream() {
 	s.connection.mutex.Lock()
 	defer s.connection.mutex.Unlock()
-	switch {
-	case s.ctx.Err() != nil:
-		return false, cmp.Or(s.input.refusal, s.ctx.Err())
-	case s.hasInputLocked():
-		s.startReceiveTimeoutLocked()
-		return false, nil
-	}
-	s.state, s.input.waitStartTime = streamIdle, 0
-	s.updateChargeLocked()
-	return true, nil
+	s.state = streamWaking
+	s.connection.reserveOrPreemptLocked(s.method.Pools.Streams, &s.memory.charge, s.resumeIfWakingLocked)
 }
 
-func (c *connection) resumeStream(streamID uint32) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if stream := c.streams[streamID]; stream != nil {
-		c.reserveOrPreemptLocked(stream.method.Pools.Streams, &stream.memory.charge, stream.resumeIfReadyLocked)
-	}
-}
-
-// resumeIfReadyLocked starts a goroutine for an idle stream that has input or has ended.
-// It returns false if there is no memory for the stack. The sweeper then tries again.
-func (s *Stream) resumeIfReadyLocked() bool {
-	if s.state != streamIdle || !s.hasInputLocked() && s.ctx.Err() == nil {
+// resumeIfWakingLocked returns false if there is no memory for the stack of the stream's goroutine. The sweeper then tries again.
+func (s *Stream) resumeIfWakingLocked() bool {
+	if s.state != streamWaking {
 		return true
 	}
-	if s.state = streamRunning; s.ctx.Err() == nil && !s.updateChargeLocked() {
-		s.state = streamIdle
+	if s.state = streamRunning; s.Context().Err() == nil && !s.connection.isClosed && !s.updateChargeLocked() {
+		s.state = streamWaking
 		s.connection.requestSweep()
 		return false
 	}

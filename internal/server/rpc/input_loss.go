@@ -43,13 +43,6 @@ func (l *inputLoss) addSample(sample inputSample, readAge time.Duration) bool {
 	return sample.dropCount != l.recoveredDropCount && sample.idleDuration >= readAge+minBacklogAge
 }
 
-// recordSocketRead finds a backlog that completes no frame header, such as a part of one TLS record.
-func (c *connection) recordSocketRead(sizeBytes int) {
-	if sizeBytes >= minBacklogBytes {
-		c.recordBacklog()
-	}
-}
-
 func (c *connection) recordBacklog() {
 	c.receiveBuffer.loss.backlogReadTime.Store(new(time.Now()))
 	c.requestSweep()
@@ -60,7 +53,7 @@ func (c *connection) recordBacklog() {
 func (c *connection) checkInputLoss(hasUnreadInput bool) (isLost bool) {
 	loss := &c.receiveBuffer.loss
 	readTime := loss.backlogReadTime.Load()
-	if readTime == nil && c.isReading.Load() {
+	if readTime == nil && c.isWaitingForInput() {
 		return false
 	}
 	_ = c.rawSocket.Control(func(descriptor uintptr) {

@@ -70,6 +70,9 @@ func TestSilenceAfterABacklogIsAStallOnlyWithoutDroppedInput(t *testing.T) {
 			var isStallReported atomic.Bool
 			connections := make(chan *connection, 1)
 			server := startServer(t, func(stream *Stream) error {
+				if stream.id > 1 {
+					return waitForEnd(stream)
+				}
 				connections <- stream.connection
 				// The request is the end of the backlog.
 				err := echoMessage(stream)
@@ -84,6 +87,7 @@ func TestSilenceAfterABacklogIsAStallOnlyWithoutDroppedInput(t *testing.T) {
 			client := newUnreadClient(t, socket)
 			streamID := client.openStream()
 			serverConnection := <-connections
+			waitUntil(t, serverConnection.isWaitingForInput)
 			// The backlog is one segment.
 			var backlog bytes.Buffer
 			framer := http2.NewFramer(&backlog, nil)
@@ -92,10 +96,12 @@ func TestSilenceAfterABacklogIsAStallOnlyWithoutDroppedInput(t *testing.T) {
 			require.NoError(t, framer.WriteData(streamID, false, make([]byte, messageHeaderBytes)))
 
 			var retransmissionCount uint32
-			// The mutex stops the sweeper, and the reader at its next window update.
+			// The mutex stops the sweeper, and the reader at its next call.
 			func() {
 				serverConnection.mutex.Lock()
 				defer serverConnection.mutex.Unlock()
+				client.openStream()
+				waitUntil(t, func() bool { return !serverConnection.isWaitingForInput() })
 				_, err := backlog.WriteTo(socket)
 				require.NoError(t, err)
 				waitForInputSample(t, serverConnection, func(sample inputSample) bool { return sample.idleDuration > minBacklogAge+sweepInterval })

@@ -51,7 +51,7 @@ func TestPartOfATLSRecordIsABacklog(t *testing.T) {
 	socket := server.dialTCP(t)
 	newRawClient(t, tls.Client(socket, &tls.Config{RootCAs: roots, ServerName: "127.0.0.1"})).openStream()
 	accepted := <-connections
-	waitUntil(t, accepted.isReading.Load)
+	waitUntil(t, accepted.isWaitingForInput)
 	// The mutex keeps the sweeper from clearing backlogReadTime.
 	accepted.mutex.Lock()
 	defer accepted.mutex.Unlock()

@@ -14,6 +14,7 @@ type serverMetrics struct {
 	// latency is nil unless Options.RecordsLatency is set.
 	latency                                                            *prometheus.HistogramVec
 	receivedBytes, sentBytes, closedConnections, closedIdleConnections prometheus.Counter
+	resetStreams                                                       prometheus.Counter
 	connections, socketBytes                                           prometheus.Gauge
 }
 
@@ -28,6 +29,7 @@ func newServerMetrics(registerer prometheus.Registerer, recordsLatency bool) *se
 		receivedBytes:         factory.NewCounter(prometheus.CounterOpts{Name: "etcd_network_client_grpc_received_bytes_total", Help: "Message bytes received from clients."}),
 		sentBytes:             factory.NewCounter(prometheus.CounterOpts{Name: "etcd_network_client_grpc_sent_bytes_total", Help: "Message bytes sent to clients."}),
 		closedConnections:     factory.NewCounter(prometheus.CounterOpts{Name: "levee_stalled_connections_closed_total", Help: "Connections closed because their client did not read."}),
+		resetStreams:          factory.NewCounter(prometheus.CounterOpts{Name: "levee_stalled_streams_reset_total", Help: "Streams reset because their client did not read."}),
 		closedIdleConnections: factory.NewCounter(prometheus.CounterOpts{Name: "levee_idle_connections_closed_total", Help: "Idle connections closed to admit new ones."}),
 		connections:           factory.NewGauge(prometheus.GaugeOpts{Name: "levee_client_connections", Help: "Open client connections."}),
 		socketBytes:           factory.NewGauge(prometheus.GaugeOpts{Name: "levee_socket_bytes", Help: "Data of client connections in kernel and write buffers."}),

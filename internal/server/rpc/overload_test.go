@@ -13,6 +13,7 @@ import (
 	"time"
 	"weak"
 
+	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"golang.org/x/net/http2"
@@ -79,7 +80,7 @@ func TestUnreadDataIsChargedAtItsRealSize(t *testing.T) {
 		require.NoError(t, client.WriteData(streamID, false, make([]byte, 1025)))
 	}
 	waitUntil(t, func() bool {
-		return pool.GetUsedBytes() == callBytes+roundInputBytes(50*(4<<10+frameOverheadBytes)-coveredInputBytes)
+		return pool.GetUsedBytes() >= callBytes+50*1025-coveredInputBytes
 	})
 	require.NoError(t, client.WriteRSTStream(streamID, http2.ErrCodeCancel))
 	waitUntil(t, func() bool { return pool.GetUsedBytes() == 0 })
@@ -97,9 +98,11 @@ func TestStreamIsRefusedWhenItsDataDoesNotFit(t *testing.T) {
 	streamID := client.openStream()
 	// The header announces more than the window, so the message is never complete.
 	require.NoError(t, client.WriteData(streamID, false, binary.BigEndian.AppendUint32([]byte{0}, 100<<10)))
-	for range 60 << 10 {
-		require.NoError(t, client.WriteData(streamID, false, []byte{0}))
-	}
+	pool := server.plan.Writes.Streams
+	waitUntil(t, func() bool { return pool.GetUsedBytes() > 0 })
+	remainder, _ := pool.TryReserve(0, pool.GetAvailableBytes())
+	defer remainder.Release()
+	require.NoError(t, client.WriteData(streamID, false, make([]byte, 2*coveredInputBytes)))
 	require.ErrorIs(t, <-results, budget.ErrExhausted)
 }
 
@@ -155,15 +158,17 @@ func TestStreamThatExpiresBeforeItsHandlerIsReleased(t *testing.T) {
 func TestUnusedConnectionsAreClosedForNewOnes(t *testing.T) {
 	server := startServer(t, echoMessage)
 	pool := server.plan.Connections
-	most, _ := pool.TryReserve(0, pool.GetLimitBytes()-connectionBytes)
-	defer most.Release()
 	server.dialRaw(t)
-	waitUntil(t, func() bool { return pool.GetUsedBytes() == pool.GetLimitBytes() })
+	server.waitForConnection(t)
+	// A connection's charge grows only while it leaves as much available.
+	remainder, _ := pool.TryReserve(0, pool.GetAvailableBytes()-connectionBytes)
+	defer remainder.Release()
 	client := server.dial(t)
 	waitUntil(t, func() bool {
 		client.ResetConnectBackoff()
 		return client.Invoke(t.Context(), methodName, wrapperspb.Bytes(nil), &wrapperspb.BytesValue{}) == nil
 	})
+	require.Positive(t, testutil.ToFloat64(server.server.metrics.closedIdleConnections))
 }
 
 func TestSilentConnectionsDoNotExcludeProbes(t *testing.T) {
@@ -269,5 +274,4 @@ func TestClosedConnectionIsGarbageCollected(t *testing.T) {
 		runtime.GC()
 		return reference.Value() == nil
 	}, testTimeout, sweepInterval/2)
-	require.Zero(t, server.server.batchingCount.Load())
 }

@@ -6,6 +6,7 @@ import (
 	"crypto/x509"
 	"net/http/httptest"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -25,7 +26,7 @@ func startBlockedCalls(t *testing.T, unblock <-chan struct{}) (server fixture, c
 		return echoMessage(stream)
 	})
 	client, pool := server.dialRaw(t), server.plan.Writes.Streams
-	admittedCount = int((pool.GetLimitBytes() - inputReserveBytes) / 2 / callBytes)
+	admittedCount = int(pool.GetLimitBytes() / 2 / callBytes)
 	client.sendBlockingCalls(admittedCount)
 	waitUntil(t, func() bool { return pool.GetUsedBytes() == int64(admittedCount)*callBytes })
 	return server, client, admittedCount
@@ -37,7 +38,7 @@ func (c *rawClient) sendBlockingCalls(callCount int) {
 	}
 }
 
-func TestCallsWaitInTheirSocketWhileThePoolIsFull(t *testing.T) {
+func TestCallsWaitWhileThePoolIsFull(t *testing.T) {
 	unblock := make(chan struct{})
 	server, client, admittedCount := startBlockedCalls(t, unblock)
 	pools := server.plan.Writes
@@ -74,6 +75,7 @@ func TestCallsInOneTLSRecordShareTheMaximumDelay(t *testing.T) {
 	client := newRawClient(t, connection)
 	everything, _ := pool.TryReserve(0, pool.GetLimitBytes())
 	defer everything.Release()
+	exhaustPool(t, server.plan.Writes.PausedInput)
 
 	var record bytes.Buffer
 	client.Framer = http2.NewFramer(&record, nil)
@@ -87,28 +89,59 @@ func TestCallsInOneTLSRecordShareTheMaximumDelay(t *testing.T) {
 }
 
 func TestReaderPausesOnlyIfThatCanHelp(t *testing.T) {
-	server := startServer(t, echoMessage)
-	pools := server.plan.Writes
-	everything, _ := pools.Streams.TryReserve(0, pools.Streams.GetLimitBytes())
-	defer everything.Release()
-	shouldPause := func(openCount, runningCount, largeReceiveCount int) bool {
-		return (&connection{server: server.server, pause: pauseState{
-			method: server.server.methodsByName[methodName], largeReceiveCount: largeReceiveCount,
-			callCounts: [...]int{pauseOpen: openCount, pauseRunning: runningCount},
-		}}).shouldPause()
+	canPauseHelp := func(completeCount int, pause pauseState) bool {
+		return (&connection{pause: pause, writes: writeQueue{handlerCounts: [...]int{writeComplete: completeCount}}}).canPauseHelpLocked()
 	}
-	require.True(t, shouldPause(0, 0, 0))
-	require.True(t, shouldPause(0, 1, 0))
-	require.False(t, shouldPause(1, 0, 0), "the request of the only open call follows the HEADERS frame")
-	require.False(t, shouldPause(0, 1, 1), "a large message holds memory that other connections wait for")
+	require.True(t, canPauseHelp(0, pauseState{}))
+	require.True(t, canPauseHelp(1, pauseState{awaitedBodyCount: 1}))
+	require.False(t, canPauseHelp(0, pauseState{awaitedBodyCount: 1}), "the rest of the only request follows the current frame")
+	require.False(t, canPauseHelp(1, pauseState{needsCredit: true}), "the response waits for a later frame")
+}
+
+// measurePause returns for how long a reader pauses, whose last read took readBytes from an otherwise empty socket.
+func (c *connection) measurePause(readBytes int64) time.Duration {
+	input := c.transport.Load()
+	input.readStartOffset, input.readEndOffset = input.readEndOffset, input.readEndOffset+readBytes
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	startTime := time.Now()
+	for c.tryPauseLocked() {
+		continue
+	}
+	return time.Since(startTime)
+}
+
+// runWithPausingReader gives test a connection with a watch stream, and a fake clock.
+func runWithPausingReader(t *testing.T, test func(*testing.T, *connection)) {
+	reader := startServer(t, echoMessage).newDetachedConnection(t)
+	reader.server.ctx, reader.server.pauseTimeout = t.Context(), maxPauseDelay
+	reader.usedPrepayments, reader.receiveBuffer.sizeBytes = []*servedMethod{{}}, minReceiveBufferBytes
+	reader.transport.Store(&transport{})
+	synctest.Test(t, func(t *testing.T) { test(t, reader) })
+}
+
+func TestFullReceiveBufferLimitsTheSumOfThePauses(t *testing.T) {
+	runWithPausingReader(t, func(t *testing.T, reader *connection) {
+		for _, expectedDelay := range []time.Duration{maxPauseDelay, 0, 0} {
+			require.Equal(t, expectedDelay, reader.measurePause(minReceiveBufferBytes))
+		}
+	})
+}
+
+func TestWaitingWritesDelayRenewalsOnlyBriefly(t *testing.T) {
+	runWithPausingReader(t, func(t *testing.T, reader *connection) {
+		require.Equal(t, time.Second, reader.measurePause(100))
+		reader.renewals.streamCount = 1
+		require.Equal(t, 100*time.Millisecond, reader.measurePause(100))
+	})
 }
 
 func TestReaderWithAStreamDoesNotPauseBehindAFullReceiveBuffer(t *testing.T) {
 	client := &connection{receiveBuffer: receiveBuffer{sizeBytes: minReceiveBufferBytes}}
-	require.False(t, client.mayHideRenewals(minReceiveBufferBytes))
+	require.False(t, client.mayHideRenewalsLocked(minReceiveBufferBytes))
 	client.usedPrepayments = []*servedMethod{{}}
-	require.False(t, client.mayHideRenewals(100))
-	require.True(t, client.mayHideRenewals(minReceiveBufferBytes/2))
+	require.False(t, client.mayHideRenewalsLocked(100))
+	require.True(t, client.mayHideRenewalsLocked(minReceiveBufferBytes/2))
 }
 
 func TestArrivalLogMeasuresEachFramesOwnDelay(t *testing.T) {

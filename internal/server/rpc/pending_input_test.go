@@ -15,7 +15,7 @@ func TestInputIsPendingWhileAWriteOfTheConnectionWaitsForMemory(t *testing.T) {
 	const renewalMethod = "/test.Lease/Renew"
 	plan, err := budget.NewPlan(budget.MinimumBytes, maxMessageBytes)
 	require.NoError(t, err)
-	plan.Writes.Streams = budget.NewPool("full", 0)
+	plan.Writes.Streams, plan.Writes.PausedInput = budget.NewPool("full", 0), budget.NewPool("full", 0)
 	opened := make(chan *Stream, 1)
 	server := NewServer(Options{Plan: plan, MaxMessageBytes: maxMessageBytes, Logger: slog.New(slog.DiscardHandler), StallTimeout: testTimeout}, []Method{
 		{FullName: methodName, Kind: Unary, Pools: plan.Writes},
@@ -35,9 +35,7 @@ func TestInputIsPendingWhileAWriteOfTheConnectionWaitsForMemory(t *testing.T) {
 	stream := <-opened
 	waitUntil(t, func() bool { return !stream.HasPendingInput() })
 
-	// The first write is refused, and tells the reader which class of calls must wait.
 	openStream(t.Context(), t, client)
-	openStream(t.Context(), t, client)
-	waitUntil(t, func() bool { return plan.Writes.PausedInput.GetUsedBytes() > 0 })
+	waitUntil(t, plan.Writes.PausedInput.IsContended)
 	require.True(t, stream.HasPendingInput())
 }

@@ -17,7 +17,7 @@ const (
 	minRankingInterval = 25 * time.Millisecond
 	// preemptionFactor is how many times more than the requester a connection must hold to lose a call that makes progress.
 	preemptionFactor = 2
-	// preemptionStallTimeout is the stall after which a connection that holds that much may be closed.
+	// preemptionStallTimeout is the stall after which a stream of a connection that holds that much may be aborted.
 	preemptionStallTimeout = 2 * sweepInterval
 	// minLongCallDuration is the margin by which a call must exceed preemptionFactor times the requester's callDurations.
 	minLongCallDuration = 2 * sweepInterval
@@ -207,7 +207,7 @@ func (s *Server) rankCandidates(pool *budget.Pool) (candidates []preemptionCandi
 		for _, stream := range connection.streams {
 			switch {
 			case stream.memory.reservation.GetPool() != pool || stream.memory.reservedBytes == 0:
-			case stream.isRefusableLocked() || stream.flow.stallDuration >= preemptionStallTimeout:
+			case stream.isRefusableLocked() || stream.stall.duration >= preemptionStallTimeout:
 				streams = append(streams, stream)
 			default:
 				heldBytes += stream.memory.reservedBytes
@@ -218,7 +218,7 @@ func (s *Server) rankCandidates(pool *budget.Pool) (candidates []preemptionCandi
 			heldBytes += stream.memory.reservedBytes
 			candidate := preemptionCandidate{stream, heldBytes, stream.isWithheldLocked()}
 			// After a longer stall, even a single call is above the share of a client that has none.
-			if stream.flow.stallDuration >= 2*preemptionStallTimeout {
+			if stream.stall.duration >= 2*preemptionStallTimeout {
 				candidate.heldBytes = max(heldBytes, typicalCallBytes+1)
 			}
 			candidates = append(candidates, candidate)
@@ -233,19 +233,19 @@ func (s *Server) rankCandidates(pool *budget.Pool) (candidates []preemptionCandi
 
 // isWithheldLocked reports whether the member has waited for a request, and received none of it, for a whole sweep interval.
 func (s *Stream) isWithheldLocked() bool {
-	return s.getWaitDurationLocked() > 0 && s.connection.server.getRunningTime()-s.input.arrivalTime > sweepInterval
+	return s.getWaitDurationLocked() > 0 && s.measureSilenceLocked() > sweepInterval
 }
 
 // isRefusableLocked reports whether the call can still end with a refusal, which promises that it had no effect.
 func (s *Stream) isRefusableLocked() bool {
-	if s.state == streamFinished || s.memory.isPreempted || s.queuedBytes > 0 {
+	if s.state == streamQueued || s.state == streamFinished || s.memory.isPreempted || s.stall.duration > 0 {
 		return false
 	}
 	if s.method.Kind == Bidirectional {
 		return s.isWithheldLocked()
 	}
 	// The request of a new write is usually on its way. The requester can wait in its socket meanwhile.
-	if s.method.canPause() && !s.input.hasRequest {
+	if s.method.isWrite() && !s.input.hasRequest {
 		return s.connection.server.getRunningTime()-s.openTime >= maxPauseDelay
 	}
 	return !s.input.hasRequest || (s.method.IsReadOnly || s.isReadOnly) && !s.hasResponse
@@ -256,21 +256,20 @@ func (s *Stream) isRefusableLocked() bool {
 func (s *Stream) tryPreempt(isAboveShare bool, preempted *budget.Reservation) bool {
 	connection, pool := s.connection, s.method.Pools.Streams
 	connection.mutex.Lock()
-	holder := stalledHolder{connection, s.flow.stallDuration, s.memory.reservedBytes}
+	holder := stalledHolder{connection, s.stall.duration, s.memory.reservedBytes}
 	isRefused := s.isRefusableLocked() && (isAboveShare || s.isWithheldLocked())
+	isStalled := !isRefused && isAboveShare && !connection.isClosed && holder.heldBytes > 0 && holder.stallDuration >= preemptionStallTimeout
 	if isRefused {
 		s.refuseInputLocked(pool.Refuse(s.memory.reservedBytes))
+	}
+	if isRefused || isStalled {
 		s.memory.isPreempted = true
 		preempted.TakeOver(s.memory.reservation)
 		s.releaseMemoryLocked()
-		if !s.isClosed {
-			connection.addRefusedStreamLocked(s.id)
-		}
 	}
-	isStalled := !isRefused && isAboveShare && !connection.isClosed && holder.heldBytes > 0 && holder.stallDuration >= preemptionStallTimeout
 	connection.mutex.Unlock()
 	if isStalled {
-		connection.server.closeHolders(pool.GetStatus().Name, holder)
+		connection.server.endStalledCalls(pool.GetStatus().Name, holder, func(stream *Stream) bool { return stream == s })
 	}
 	return isRefused || isStalled
 }

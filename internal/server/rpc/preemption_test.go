@@ -37,9 +37,9 @@ func TestHoldingClientsDoNotExcludeANewOne(t *testing.T) {
 					}
 				}
 			}
-			// If the clients connect slowly, each one replaces a stalled connection of the full pool, and none is refused.
+			// If the clients connect slowly, each one replaces a stalled call of the full pool, and none is refused.
 			waitUntil(t, func() bool {
-				return pool.GetStatus().RefusalCount > 0 || testutil.ToFloat64(server.server.metrics.closedConnections) > 0
+				return pool.GetStatus().RefusalCount > 0 || testutil.ToFloat64(server.server.metrics.resetStreams) > 0
 			})
 			startTime := server.server.getRunningTime()
 			waitUntil(t, func() bool { return server.server.getRunningTime()-startTime > 4*preemptionStallTimeout })
@@ -116,14 +116,4 @@ func TestOlderHalfOfLongCallsIsNotPreempted(t *testing.T) {
 	require.Same(t, candidates[4].stream, queue.takeLongCall(4))
 	require.Same(t, candidates[3].stream, queue.takeLongCall(4))
 	require.Nil(t, queue.takeLongCall(4))
-}
-
-func TestRefusalDoesNotCancelAStreamBeforeItsHandlerStarts(t *testing.T) {
-	stream := &Stream{}
-	stream.ctx, stream.cancel = context.WithCancel(t.Context())
-	stream.refuseInputLocked(budget.ErrExhausted)
-	require.NoError(t, stream.ctx.Err())
-	stream.state = streamRunning
-	stream.refuseInputLocked(budget.ErrExhausted)
-	require.Error(t, stream.ctx.Err())
 }

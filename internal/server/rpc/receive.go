@@ -2,26 +2,21 @@ package rpc
 
 import (
 	"cmp"
-	"encoding/binary"
-	"errors"
 	"fmt"
-	"io"
 	"time"
 
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	"levee.example/levee/internal/resource/budget"
+	"levee.example/levee/internal/server/http2/grpccall"
 )
 
 const (
-	// frameOverheadBytes is the memory of a buffered frame, apart from its data.
-	frameOverheadBytes = 64
-	// coveredInputBytes of buffered frames are part of a running handler's charge,
+	// coveredInputBytes of unread input are part of a running handler's charge,
 	// and coveredIdleInputBytes part of an idle stream's.
-	coveredInputBytes     = 5 << 10
+	coveredInputBytes     = 4 << 10
 	coveredIdleInputBytes = 512
 	// coveredRequestBytes of a decoded request need no reservation of their own.
 	coveredRequestBytes = 256
@@ -29,91 +24,43 @@ const (
 	receiveTimeout = 10 * time.Second
 	// A request that arrives at minReceiveBytesPerSecond has no timeout, unless others need its memory.
 	minReceiveBytesPerSecond = 1 << 10
-	// Nor has one whose connection receives DATA frames of largeFrameBytes.
-	largeFrameBytes = 8 << 10
+	// Nor has one whose connection receives inputProgressBytes in each receiveTimeout.
+	inputProgressBytes = 8 << 10
 )
 
-// streamInput is the state of a stream's received data, under connection.mutex.
+// streamInput is the state of a stream's requests, under connection.mutex.
 type streamInput struct {
-	// unreadBytes of data are in the transport, where they take bufferBytes of memory.
-	unreadBytes, bufferBytes int64
-	// prepaidBytes of bufferBytes are covered by the reservation of the message being read.
-	prepaidBytes int64
-	// expectedBufferBytes is what bufferBytes will be when the message being read has arrived, if that is charged in advance.
-	expectedBufferBytes int64
-	window              requestWindow
+	// consumedBytes is the size of all received messages. Only the receiving goroutine changes it.
+	consumedBytes int64
+	// bodyBytes is the buffer of the message being read, if the stream's charge holds that.
+	bodyBytes int64
 	// waitStartTime is the running time since which the member waits for a request, or zero.
 	waitStartTime time.Duration
-	// arrivalTime is the running time of the latest DATA frame.
-	arrivalTime time.Duration
+	// arrivalTime is the running time at which the stream was first seen to have received arrivedBytes.
+	arrivalTime  time.Duration
+	arrivedBytes int64
+	// isBodyAwaited means that pauseState.awaitedBodyCount includes the stream.
+	isBodyAwaited bool
+	// holdsLargeMessage means that the awaited request has memory of RequestPools.LargeMessages.
+	holdsLargeMessage bool
 	// hasRequest is set when Receive returns a message.
 	hasRequest bool
-	// hasUnreadEnd is true from the client's half-close until Receive returns io.EOF.
-	hasUnreadEnd bool
-	pauseRole    pauseRole
 	// refusal, once set, discards all further data and fails Receive.
 	refusal error
 }
 
-// computeFrameCostBytes returns the memory in which grpc-go keeps a DATA frame.
-func computeFrameCostBytes(sizeBytes int) int64 {
-	switch {
-	case mem.IsBelowBufferPoolingThreshold(sizeBytes):
-		return int64(sizeBytes) + frameOverheadBytes
-	case sizeBytes <= 4<<10:
-		return 4<<10 + frameOverheadBytes
-	default:
-		return 16<<10 + frameOverheadBytes
-	}
-}
-
-// admitData charges a DATA frame to its stream, and reports false if the frame must be discarded.
-func (c *connection) admitData(header *frameHeader) bool {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	s, sizeBytes := c.streams[header.getStreamID()], header.getPayloadBytes()
-	if s == nil || s.input.refusal != nil || s.state == streamFinished {
-		// An empty frame may half-close the stream, which spares the client a reset.
-		return sizeBytes == 0 && (s == nil || s.input.refusal == nil)
-	}
-	s.input.hasUnreadEnd = header.isLastOfSender()
-	if sizeBytes > 0 {
-		s.input.arrivalTime = c.server.getRunningTime()
-		if sizeBytes >= largeFrameBytes {
-			c.largeFrameTime = s.input.arrivalTime
-		}
-		s.input.unreadBytes += int64(sizeBytes)
-		s.input.bufferBytes += computeFrameCostBytes(sizeBytes)
-		for pool := s.method.Pools.Streams; !c.reserveOrPreemptLocked(pool, &s.memory.charge, s.updateChargeLocked); {
-			// The last running call can end during the attempt to preempt.
-			if !s.tryPauseForDataLocked() && !s.updateChargeLocked() {
-				s.refuseInputLocked(pool.Refuse(computeFrameCostBytes(sizeBytes)))
-				break
-			}
-		}
-		s.extendWindowLocked(sizeBytes)
-	}
-	if header.isLastOfSender() || s.input.refusal != nil {
-		s.markRunningLocked()
-	}
-	return s.input.refusal == nil
-}
-
-func (c *connection) removePadding(streamID uint32, sizeBytes int64) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if s := c.streams[streamID]; s != nil {
-		s.input.unreadBytes -= sizeBytes
-	}
-}
-
-// refuseInputLocked leaves the interruption of a new stream to startHandler. grpc-go
-// answers DeadlineExceeded if it finds the context canceled right after admitStream.
 func (s *Stream) refuseInputLocked(refusal error) {
 	s.input.refusal = cmp.Or(s.input.refusal, refusal)
-	if s.state != streamAdmitted {
-		s.cancel()
+	s.Interrupt()
+}
+
+// measureSilenceLocked returns the running time since the stream last received data.
+func (s *Stream) measureSilenceLocked() time.Duration {
+	now := s.connection.server.getRunningTime()
+	if receivedBytes := s.transport.GetStream().GetReceivedBytes(); receivedBytes != s.input.arrivedBytes {
+		s.input.arrivalTime, s.input.arrivedBytes = now, receivedBytes
 	}
+	return now - s.input.arrivalTime
 }
 
 func (s *Stream) startReceiveTimeoutLocked() {
@@ -130,48 +77,70 @@ func (s *Stream) getWaitDurationLocked() time.Duration {
 }
 
 func (s *Stream) enforceReceiveTimeoutLocked() {
-	waitDuration := s.getWaitDurationLocked()
+	if s.input.waitStartTime == 0 {
+		return
+	}
+	silence, waitDuration := s.measureSilenceLocked(), s.getWaitDurationLocked()
 	if waitDuration < receiveTimeout {
 		return
 	}
-	isArriving := s.connection.server.getRunningTime()-s.input.arrivalTime < receiveTimeout &&
-		s.input.unreadBytes >= int64(waitDuration/time.Second)*minReceiveBytesPerSecond
+	isArriving := silence < receiveTimeout && s.input.arrivedBytes-s.input.consumedBytes >= int64(waitDuration/time.Second)*minReceiveBytesPerSecond
 	// HTTP/2 sends one frame for each request in turn.
-	isBehindOthers := s.connection.largeFrameTime != 0 && s.connection.server.getRunningTime()-s.connection.largeFrameTime < receiveTimeout
-	if !isArriving && !isBehindOthers || s.input.prepaidBytes > 0 && s.method.Pools.LargeMessages.IsContended() {
+	progressTime := time.Duration(s.connection.transport.Load().progressTime.Load())
+	isBehindOthers := progressTime != 0 && s.connection.server.getRunningTime()-progressTime < receiveTimeout
+	if !isArriving && !isBehindOthers || s.input.holdsLargeMessage && s.method.Pools.LargeMessages.IsContended() {
 		s.refuseInputLocked(fmt.Errorf("%w: the request did not arrive in %s", budget.ErrExhausted, receiveTimeout))
 	}
 }
 
-// setWaiting starts or stops the receive timeout. The client may send the whole message once that has started.
-func (s *Stream) setWaiting(isWaiting bool, prepaidBytes int64) {
+// stopReceiveTimeout precedes a wait that is not for the client's request.
+func (s *Stream) stopReceiveTimeout() {
 	s.connection.mutex.Lock()
 	defer s.connection.mutex.Unlock()
-	s.input.waitStartTime, s.input.prepaidBytes = 0, prepaidBytes
-	if isWaiting {
-		s.startReceiveTimeoutLocked()
-		s.input.window.hasMemory = true
-		s.extendWindowLocked(0)
-	}
-	s.updateChargeLocked()
+	s.stopReceiveTimeoutLocked()
 }
 
-// endReceive releases the frames of the sizeBytes that were read, and returns the stream's refusal, or else err.
-func (s *Stream) endReceive(sizeBytes int64, err error) error {
-	if errors.Is(err, io.ErrUnexpectedEOF) || sizeBytes > 0 && errors.Is(err, io.EOF) {
-		err = status.Error(codes.Internal, "grpc: the client closed the stream inside a message")
+func (s *Stream) stopReceiveTimeoutLocked() {
+	if s.input.isBodyAwaited {
+		s.connection.pause.awaitedBodyCount--
+	}
+	s.input.waitStartTime, s.input.isBodyAwaited, s.input.holdsLargeMessage = 0, false, false
+}
+
+// tryReserveBody adds the buffer of a small request to the stream's charge.
+func (s *Stream) tryReserveBody(sizeBytes int64) bool {
+	if sizeBytes <= coveredInputBytes {
+		return true
 	}
 	s.connection.mutex.Lock()
 	defer s.connection.mutex.Unlock()
-	input := &s.input
-	input.waitStartTime = 0
-	input.hasUnreadEnd = input.hasUnreadEnd && !errors.Is(err, io.EOF)
-	if err = cmp.Or(input.refusal, err); err == nil {
-		input.bufferBytes -= input.bufferBytes * sizeBytes / max(input.unreadBytes, sizeBytes)
-		input.unreadBytes, input.prepaidBytes, input.hasRequest = input.unreadBytes-sizeBytes, 0, true
-		input.expectedBufferBytes = 0
-		s.markRunningLocked()
-		s.updateChargeLocked()
+	return s.connection.reserveOrPreemptLocked(s.method.Pools.Streams, &s.memory.charge, func() bool {
+		return !s.acceptsInputLocked() || s.trySetInputLocked(&s.input.bodyBytes, sizeBytes)
+	})
+}
+
+// readBody lets the client send the rest of a message, whose sizeBytes are reserved.
+func (s *Stream) readBody(sizeBytes int64, isLarge bool) ([]byte, error) {
+	if s.transport.GetStream().GetReceivedBytes() < s.input.consumedBytes+grpccall.MessagePrefixBytes+sizeBytes {
+		s.connection.mutex.Lock()
+		s.connection.pause.awaitedBodyCount++
+		s.input.isBodyAwaited, s.input.holdsLargeMessage = true, isLarge
+		s.startReceiveTimeoutLocked()
+		s.connection.mutex.Unlock()
+	}
+	body := make([]byte, sizeBytes)
+	return body, s.transport.ReadMessageBody(body)
+}
+
+// endReceive records that sizeBytes were read, and returns the stream's refusal, or else err.
+func (s *Stream) endReceive(sizeBytes int64, err error) error {
+	s.connection.mutex.Lock()
+	defer s.connection.mutex.Unlock()
+	s.stopReceiveTimeoutLocked()
+	s.trySetInputLocked(&s.input.bodyBytes, 0)
+	if err = cmp.Or(s.input.refusal, err); err == nil {
+		s.input.consumedBytes, s.input.hasRequest = s.input.consumedBytes+sizeBytes, true
+		s.setWritePhaseLocked(writeComplete)
 	}
 	return err
 }
@@ -180,22 +149,14 @@ func (s *Stream) endReceive(sizeBytes int64, err error) error {
 // caller releases the reservation when it no longer needs the message. After the
 // client's half-close it returns io.EOF.
 func (s *Stream) Receive(message proto.Message) (*budget.Reservation, error) {
-	if err := s.transport.ReadMessageHeader(s.receiveHeader[:]); err != nil {
+	server := s.connection.server
+	header, err := s.transport.ReadMessageHeader(server.options.MaxMessageBytes)
+	if err != nil {
 		return nil, s.endReceive(0, err)
 	}
-	if err := s.checkCompressionFlag(s.receiveHeader[0]); err != nil {
-		return nil, err
-	}
-	server := s.connection.server
-	sizeBytes := int64(binary.BigEndian.Uint32(s.receiveHeader[1:]))
-	if limitBytes := int64(server.options.MaxMessageBytes); sizeBytes > limitBytes {
-		return nil, status.Errorf(codes.ResourceExhausted, "grpc: received message larger than max (%d vs. %d)", sizeBytes, limitBytes)
-	}
-	if s.recordRequestSize(sizeBytes) {
-		defer s.connection.endLargeWrite()
-	}
-	reservation, err := s.readMessage(sizeBytes, message)
-	if err = s.endReceive(messageHeaderBytes+sizeBytes, err); err != nil {
+	sizeBytes := int64(header.SizeBytes)
+	reservation, err := s.readMessage(sizeBytes, header.IsCompressed, message)
+	if err = s.endReceive(grpccall.MessagePrefixBytes+sizeBytes, err); err != nil {
 		reservation.Release()
 		return nil, err
 	}
@@ -207,44 +168,38 @@ func (s *Stream) Receive(message proto.Message) (*budget.Reservation, error) {
 
 // readMessage reserves a large message before it reads the body. A small one
 // is read first, so a client that withholds it holds no memory that others wait
-// for. It counts as large if its stream has no memory for the body. The reservation
+// for. A write counts as large if its stream has no memory for the body. The reservation
 // may accompany an error.
-func (s *Stream) readMessage(sizeBytes int64, message proto.Message) (reservation *budget.Reservation, err error) {
-	isCompressed, requiredBytes := s.receiveHeader[0] == compressedFlag, sizeBytes*budget.RequestExpansionFactor
-	var prepaidBytes, allowanceBytes int64
-	if requiredBytes > budget.SmallMessageBytes || !s.tryReserveBody(sizeBytes) {
-		s.connection.addLargeReceives(1)
-		defer s.connection.addLargeReceives(-1)
-		s.setWaiting(false, 0)
+func (s *Stream) readMessage(sizeBytes int64, isCompressed bool, message proto.Message) (reservation *budget.Reservation, err error) {
+	requiredBytes := sizeBytes * budget.RequestExpansionFactor
+	var allowanceBytes int64
+	if isSmall := requiredBytes <= budget.SmallMessageBytes; !isSmall || !s.tryReserveBody(sizeBytes) {
+		if isSmall && !s.method.isWrite() {
+			return nil, s.method.Pools.Streams.Refuse(sizeBytes)
+		}
+		s.stopReceiveTimeout()
 		if isCompressed {
 			// The expanded size is at the end of the body.
-			requiredBytes = int64(s.connection.server.options.MaxMessageBytes)*budget.RequestExpansionFactor + inflaterBytes
+			requiredBytes = int64(s.connection.server.options.MaxMessageBytes)*budget.RequestExpansionFactor + grpccall.GzipDecoderBytes
 		}
 		allowanceBytes = s.getStructureAllowanceBytes(message, requiredBytes)
-		if reservation, err = s.method.Pools.LargeMessages.Reserve(s.ctx, s.GetClientID(), requiredBytes+allowanceBytes); err != nil {
+		if reservation, err = s.method.Pools.LargeMessages.Reserve(s.Context(), s.GetClientID(), requiredBytes+allowanceBytes); err != nil {
 			return nil, err
 		}
-		// The frames are freed before the decoded message is copied into a command.
-		prepaidBytes = requiredBytes - sizeBytes
 	}
-	s.setWaiting(true, prepaidBytes)
-	body, err := s.transport.Read(int(sizeBytes))
+	encoded, err := s.readBody(sizeBytes, reservation != nil)
 	if err != nil {
 		return reservation, err
 	}
-	var encoded []byte
-	if len(body) == 1 {
-		encoded = body[0].ReadOnlyData()
-		defer body.Free()
-	} else {
-		encoded = body.Materialize()
-		body.Free()
-	}
 	if isCompressed {
-		if reservation == nil {
-			allowanceBytes = s.getStructureAllowanceBytes(message, getExpandedBytes(encoded)*budget.RequestExpansionFactor)
+		var expandedBytes int
+		if expandedBytes, err = grpccall.GzipMessage(encoded).GetDecodedBytes(s.connection.server.options.MaxMessageBytes); err != nil {
+			return reservation, err
 		}
-		if encoded, reservation, err = s.expandRequest(encoded, reservation, allowanceBytes); err != nil {
+		if reservation == nil {
+			allowanceBytes = s.getStructureAllowanceBytes(message, int64(expandedBytes)*budget.RequestExpansionFactor)
+		}
+		if encoded, reservation, err = s.expandRequest(encoded, int64(expandedBytes), reservation, allowanceBytes); err != nil {
 			return reservation, err
 		}
 	}
@@ -282,8 +237,8 @@ func (s *Stream) moveToNestedMessages(held *budget.Reservation, requiredBytes in
 	if requiredBytes > pool.GetStatus().LimitBytes {
 		return nil, pool.Refuse(requiredBytes)
 	}
-	s.setWaiting(false, requiredBytes)
-	return pool.Reserve(s.ctx, s.GetClientID(), requiredBytes)
+	s.stopReceiveTimeout()
+	return pool.Reserve(s.Context(), s.GetClientID(), requiredBytes)
 }
 
 func (s *Stream) getRequestPool(requiredBytes int64) *budget.Pool {
@@ -299,6 +254,6 @@ func (s *Stream) reserveRequest(requiredBytes int64) (*budget.Reservation, error
 	if reservation, isReserved := pool.TryReserve(s.GetClientID(), requiredBytes); isReserved {
 		return reservation, nil
 	}
-	s.setWaiting(false, 0)
-	return pool.Reserve(s.ctx, s.GetClientID(), requiredBytes)
+	s.stopReceiveTimeout()
+	return pool.Reserve(s.Context(), s.GetClientID(), requiredBytes)
 }

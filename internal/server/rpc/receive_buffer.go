@@ -56,7 +56,7 @@ func setReceiveBuffer(descriptor int, sizeBytes int64, isTuned bool) error {
 func (c *connection) resizeReceiveBufferLocked(sizeBytes int64) {
 	var err error
 	// Only the connection's window limits the content of a tuned buffer.
-	isTuned := sizeBytes == maxReceiveBufferBytes && !c.requestWindows.hasBacklogWindow
+	isTuned := sizeBytes == maxReceiveBufferBytes && !c.renewals.hasBacklogWindow
 	_ = c.rawSocket.Control(func(descriptor uintptr) {
 		err = setReceiveBuffer(int(descriptor), sizeBytes, isTuned)
 	})
@@ -69,7 +69,7 @@ func (c *connection) resizeReceiveBufferLocked(sizeBytes int64) {
 	}
 }
 
-// getReadBufferBytes returns the size of the buffer that the reader holds while it has input.
+// getReadBufferBytes returns the size of the buffer that the reader of an HTTP connection holds while it has input.
 func (c *connection) getReadBufferBytes() int64 {
 	if c.receiveBuffer.hasGrown.Load() {
 		return socketio.LargeBufferBytes

@@ -1,12 +1,10 @@
 package rpc
 
 import (
-	"io"
 	"net"
 	"testing"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/net/http2"
 
 	"levee.example/levee/internal/base/socketio"
 )
@@ -26,19 +24,8 @@ func TestRefusalsAndRecordBufferOfAWaitingReaderCountAsSocketMemory(t *testing.T
 	const recordBytes = 16 << 10
 	server := startServer(t, echoMessage)
 	waiting := server.newDetachedConnection(t)
-	for streamID := range uint32(maxPendingRefusalCount) {
-		waiting.addRefusedStreamLocked(streamID)
-	}
-	require.GreaterOrEqual(t, waiting.sweepConnection().socketBytes, int64(recordBytes+maxPendingRefusalCount*streamBytes))
-}
-
-func TestClosedConnectionStartsNoBufferedCall(t *testing.T) {
-	server := startServer(t, echoMessage)
-	closed := server.newDetachedConnection(t)
-	header := frameHeader{3: byte(http2.FrameHeaders), 4: byte(http2.FlagHeadersEndHeaders), 8: 1}
-	closed.prefix, closed.isClosed = append([]byte(http2.ClientPreface), header[:]...), true
-	_, err := io.ReadFull(newFrameReader(closed), make([]byte, len(closed.prefix)))
-	require.ErrorIs(t, err, net.ErrClosed)
+	waiting.streams = map[uint32]*Stream{1: {connection: waiting, state: streamFinished, memory: streamMemory{isPreempted: true}}}
+	require.GreaterOrEqual(t, waiting.sweepConnection().socketBytes, int64(recordBytes+streamBytes))
 }
 
 func TestLateAcknowledgementOfASmallResponseClosesNoConnection(t *testing.T) {

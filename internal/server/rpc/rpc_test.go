@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -23,6 +24,7 @@ import (
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"levee.example/levee/internal/resource/budget"
+	"levee.example/levee/internal/server/http2/grpccall"
 )
 
 const (
@@ -30,6 +32,9 @@ const (
 	maxMessageBytes      = 1 << 20
 	maxTxnOperationCount = 128
 	callBytes            = streamBytes + handlerBytes + smallStackBytes
+	messageHeaderBytes   = grpccall.MessagePrefixBytes
+	maxFramePayloadBytes = 16 << 10
+	defaultWindowBytes   = 65535
 	testTimeout          = 30 * time.Second
 )
 
@@ -67,6 +72,30 @@ func startServerOfKind(t *testing.T, kind MethodKind, tlsConfig *tls.Config, han
 		}
 	})
 	return fixture{plan, listener.Addr().String(), server}
+}
+
+// getFinishedCount returns the number of calls that have succeeded.
+func (f fixture) getFinishedCount() int64 {
+	return int64(testutil.ToFloat64(f.server.methodsByName[methodName].metrics.succeeded))
+}
+
+// waitForConnection returns the server's only connection, once that serves gRPC.
+func (f fixture) waitForConnection(t *testing.T) *connection {
+	waitUntil(t, func() bool {
+		connections := f.server.getConnections()
+		return len(connections) == 1 && connections[0].transport.Load() != nil
+	})
+	return f.server.getConnections()[0]
+}
+
+// waitUntilLocked evaluates condition under c.mutex.
+func (c *connection) waitUntilLocked(t *testing.T, condition func() bool) {
+	t.Helper()
+	waitUntil(t, func() bool {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		return condition()
+	})
 }
 
 func waitUntil(t *testing.T, condition func() bool) {
@@ -133,10 +162,8 @@ func TestRequestWaitsForItsReservation(t *testing.T) {
 		result <- client.Invoke(t.Context(), methodName, wrapperspb.Bytes(make([]byte, 500<<10)), &wrapperspb.BytesValue{})
 	}()
 	waitUntil(t, pool.HasWaiters)
-	waitUntil(t, func() bool {
-		return server.plan.Writes.Streams.GetUsedBytes() > callBytes+streamWindowBytes-coveredInputBytes
-	})
 	require.NoError(t, client.Invoke(t.Context(), methodName, wrapperspb.Bytes(make([]byte, 10<<10)), &wrapperspb.BytesValue{}), "a small request does not wait")
+	waitUntil(t, func() bool { return server.plan.Writes.Streams.GetUsedBytes() <= callBytes+defaultWindowBytes })
 	everything.Release()
 	require.NoError(t, <-result)
 }

@@ -4,25 +4,22 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
-	"math"
-	"reflect"
 	"slices"
 	"strings"
-	"sync/atomic"
 
-	"google.golang.org/grpc/mem"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
-	"levee.example/levee/internal/base/wait"
 	"levee.example/levee/internal/resource/budget"
+	"levee.example/levee/internal/server/http2"
+	"levee.example/levee/internal/server/http2/grpccall"
 )
 
 const (
 	// MaxResponseBytes is the size of the largest message that a gRPC client accepts.
-	MaxResponseBytes = math.MaxInt32
-	// maxQueuedBytes is below grpc-go's write quota, so a write to a writable stream does not block.
-	maxQueuedBytes = 32 << 10
+	MaxResponseBytes = grpccall.MaxResponseBytes
+	// WritePiece waits while more than maxQueuedBytes are queued, so that it bounds the pieces that have no reservation.
+	maxQueuedBytes = 2 * http2.WritableBytes
 	// maxUnreservedBytes is the size of a piece that the stream's own charge covers.
 	maxUnreservedBytes = 1 << 10
 	// pieceOverheadBytes is the memory of a queued piece, apart from its data.
@@ -34,65 +31,6 @@ const (
 // zeros is never written, so it takes no physical memory.
 var zeros [256 << 10]byte
 
-// piece is the bytes of one WritePiece. It travels to the transport as an empty
-// buffer after them, so its last Free means that they have all been copied out.
-type piece struct {
-	mem.SliceBuffer
-	stream         *Stream
-	sizeBytes      int64
-	reservation    *budget.Reservation
-	recycle        func(isReusable bool)
-	referenceCount atomic.Int32
-	isFinished     atomic.Bool
-	// next and previous link the stream's unfinished pieces, under connection.mutex.
-	next, previous *piece
-}
-
-func (p *piece) Ref() { p.referenceCount.Add(1) }
-
-func (p *piece) Free() {
-	if p.referenceCount.Add(-1) == 0 {
-		p.releaseOnce(true)
-	}
-}
-
-// releaseOnce releases the piece, the first time that it is called.
-func (p *piece) releaseOnce(isReusable bool) {
-	if p.isFinished.Swap(true) {
-		return
-	}
-	if p.recycle != nil {
-		p.recycle(isReusable)
-	}
-	p.reservation.Release()
-	for _, notify := range p.unlinkPiece() {
-		notify()
-	}
-}
-
-// unlinkPiece returns the NotifyWritable functions that are due.
-func (p *piece) unlinkPiece() (callbacks []func()) {
-	stream := p.stream
-	stream.connection.mutex.Lock()
-	defer stream.connection.mutex.Unlock()
-	if p.previous != nil {
-		p.previous.next = p.next
-	} else {
-		stream.firstPiece = p.next
-	}
-	if p.next != nil {
-		p.next.previous = p.previous
-	}
-	stream.queuedBytes -= p.sizeBytes
-	stream.connection.queuedBytes.Add(-p.sizeBytes)
-	if stream.queuedBytes <= maxQueuedBytes {
-		callbacks, stream.writableCallbacks = stream.writableCallbacks, nil
-		stream.writable.Notify()
-	}
-	stream.releaseIfDrainedLocked()
-	return callbacks
-}
-
 // Send reserves and writes one message.
 func (s *Stream) Send(message proto.Message) error {
 	return s.SendAll(1, func(int) proto.Message { return message })
@@ -100,7 +38,7 @@ func (s *Stream) Send(message proto.Message) error {
 
 // SendAll reserves and writes messageCount messages as one piece. It calls getMessage twice for each, and keeps no result.
 func (s *Stream) SendAll(messageCount int, getMessage func(index int) proto.Message) error {
-	sizeBytes := messageCount * messageHeaderBytes
+	sizeBytes := messageCount * grpccall.MessagePrefixBytes
 	for index := range messageCount {
 		sizeBytes += proto.Size(getMessage(index))
 	}
@@ -111,15 +49,28 @@ func (s *Stream) SendAll(messageCount int, getMessage func(index int) proto.Mess
 	encoded := make([]byte, 0, sizeBytes)
 	for index := range messageCount {
 		offset, message := len(encoded), getMessage(index)
-		if encoded, err = (proto.MarshalOptions{}).MarshalAppend(encoded[:offset+messageHeaderBytes], message); err != nil {
+		if encoded, err = (proto.MarshalOptions{}).MarshalAppend(encoded[:offset+grpccall.MessagePrefixBytes], message); err != nil {
 			reservation.Release()
 			return fmt.Errorf("marshal %T: %w", message, err)
 		}
-		binary.BigEndian.PutUint32(encoded[offset+1:], uint32(len(encoded)-offset-messageHeaderBytes))
+		binary.BigEndian.PutUint32(encoded[offset+1:], uint32(len(encoded)-offset-grpccall.MessagePrefixBytes))
 	}
-	s.unwrittenBytes = len(encoded)
-	s.method.metrics.sentMessages.Add(float64(messageCount))
-	return s.WritePiece([][]byte{encoded}, reservation, nil)
+	if messageCount == 1 && sizeBytes > grpccall.MaxInteractiveBytes && !s.method.SendsEvents {
+		s.SetBulk(true)
+	}
+	s.recordMessages(messageCount, len(encoded))
+	s.prepareWrite()
+	return s.recordWrite(len(encoded), s.transport.WriteMessages(http2.Data{Buffers: [][]byte{encoded}, Reservation: reservation}))
+}
+
+// SetBulk gives the stream's data the lowest priority of its connection, or else that of live
+// events. Both follow small responses and lease renewals. Only the sending goroutine may call it.
+func (s *Stream) SetBulk(isBulk bool) {
+	if isBulk {
+		s.transport.SetPriority(http2.PriorityBulk)
+	} else {
+		s.transport.SetPriority(http2.PriorityEvents)
+	}
 }
 
 // ReservePiece waits until the stream is writable, and then for sizeBytes of RequestPools.Responses.
@@ -133,12 +84,12 @@ func (s *Stream) ReservePiece(sizeBytes int64) (*budget.Reservation, error) {
 	if err := s.method.Pools.Responses.CheckResponseSize(sizeBytes); err != nil {
 		return nil, err
 	}
-	if queuedBytes > maxQueuedBytes {
-		if err := s.WaitWritable(s.ctx); err != nil {
+	if queuedBytes > http2.WritableBytes {
+		if err := s.WaitWritable(s.Context()); err != nil {
 			return nil, err
 		}
 	}
-	return s.method.Pools.Responses.ReserveWithoutTimeout(s.ctx, s.GetClientID(), sizeBytes)
+	return s.method.Pools.Responses.ReserveWithoutTimeout(s.Context(), s.GetClientID(), sizeBytes)
 }
 
 // TryReservePiece reports false where ReservePiece would wait.
@@ -146,7 +97,7 @@ func (s *Stream) TryReservePiece(sizeBytes int64) (*budget.Reservation, bool) {
 	switch queuedBytes := s.getQueuedBytes(); {
 	case queuedBytes == 0 && sizeBytes <= maxUnreservedBytes:
 		return nil, true
-	case queuedBytes > maxQueuedBytes:
+	case queuedBytes > http2.WritableBytes:
 		return nil, false
 	}
 	return s.method.Pools.Responses.TryReserve(s.GetClientID(), sizeBytes)
@@ -154,61 +105,54 @@ func (s *Stream) TryReservePiece(sizeBytes int64) (*budget.Reservation, bool) {
 
 // BeginMessage starts a message of at most MaxResponseBytes. The following
 // writes, at least one, must supply exactly sizeBytes. If the handler returns
-// after only some of them, the connection is closed.
+// after only some of them, the stream ends as with Abort.
 func (s *Stream) BeginMessage(sizeBytes int) {
-	if s.unwrittenBytes != 0 || sizeBytes > MaxResponseBytes {
-		panic(fmt.Sprintf("rpc: message of %d bytes begun with %d bytes of the previous one unwritten", sizeBytes, s.unwrittenBytes))
-	}
-	s.sendHeader = binary.BigEndian.AppendUint32(make([]byte, 1, messageHeaderBytes), uint32(sizeBytes))
-	s.unwrittenBytes = sizeBytes
-	s.method.metrics.sentMessages.Inc()
+	s.transport.BeginMessage(sizeBytes)
+	s.recordMessages(1, sizeBytes)
 }
 
-// WritePiece gives the next bytes of the current message to the transport, without
-// copying them. It blocks only if the stream is not writable. After an error, none
-// of the bytes are sent and every later write fails.
+func (s *Stream) recordMessages(messageCount, sizeBytes int) {
+	s.unwrittenBytes = sizeBytes
+	s.method.metrics.sentMessages.Add(float64(messageCount))
+}
+
+// WritePiece gives the next bytes of the current message to the transport, without copying them. Streams may share
+// buffers. It blocks only if the stream is not writable. After an error, none of the bytes are sent and every later write fails.
 //
-// When the bytes have left, also after an error, reservation is released and recycle runs, on any
-// goroutine. Both may be nil. recycle must not block. If isReusable is false the transport may still
-// read the buffers, so they must be left to the garbage collector. The outer slice is not retained.
+// When the bytes have been written or dropped, also after an error, recycle runs with true on any goroutine, and
+// reservation is released. Both may be nil. recycle must not block. The outer slice is not retained.
 func (s *Stream) WritePiece(buffers [][]byte, reservation *budget.Reservation, recycle func(isReusable bool)) error {
-	marker := &piece{stream: s, reservation: reservation, recycle: recycle}
-	marker.Ref()
-	defer marker.Free()
-	data := make(mem.BufferSlice, 0, len(buffers)+1)
+	data, sizeBytes := http2.Data{Buffers: buffers, Reservation: reservation}, 0
+	if recycle != nil {
+		data.Release = func() { recycle(true) }
+	}
 	for _, buffer := range buffers {
-		if len(buffer) > 0 {
-			data = append(data, mem.SliceBuffer(buffer))
-			marker.sizeBytes += int64(len(buffer))
-		}
+		sizeBytes += len(buffer)
 	}
-	if marker.sizeBytes > int64(s.unwrittenBytes) && s.ctx.Err() == nil {
-		panic(fmt.Sprintf("rpc: %d bytes written to a message that lacks %d", marker.sizeBytes, s.unwrittenBytes))
+	s.prepareWrite()
+	return s.recordWrite(sizeBytes, s.transport.WritePiece(data))
+}
+
+func (s *Stream) prepareWrite() {
+	if s.hasResponse {
+		_ = s.WaitQueuedAtMost(s.Context(), maxQueuedBytes) // The write repeats an error.
+		return
 	}
-	s.unwrittenBytes -= int(marker.sizeBytes)
-	if !s.enqueueMarker(marker) {
-		s.cancel()
-	}
-	s.connection.requestSweep()
-	err := s.ctx.Err()
-	if err == nil {
-		err = writeToTransport(s.transport, s.sendHeader, append(data, marker))
-		s.isDropped = err != nil
-	}
-	s.sendHeader = nil
+	s.connection.mutex.Lock()
+	defer s.connection.mutex.Unlock()
+	s.hasResponse = true
+}
+
+// recordWrite returns err, the result of a write of sizeBytes.
+func (s *Stream) recordWrite(sizeBytes int, err error) error {
 	if err != nil {
-		s.cancel()
-		s.unwrittenBytes = 0
-		return s.ctx.Err()
+		return err
 	}
+	s.unwrittenBytes -= sizeBytes
 	s.isInsideMessage = s.unwrittenBytes > 0
-	// The transport never frees a piece that arrives after it dropped the stream.
-	// It cancels transportContext before it drops the stream.
-	if s.transportContext.Err() != nil {
-		marker.releaseOnce(false)
-	}
-	s.call.RecordResponse(marker.sizeBytes, int64(s.unwrittenBytes))
-	s.connection.server.metrics.sentBytes.Add(float64(marker.sizeBytes))
+	s.call.RecordResponse(int64(sizeBytes), int64(s.unwrittenBytes))
+	s.connection.server.metrics.sentBytes.Add(float64(sizeBytes))
+	s.connection.requestSweep()
 	return nil
 }
 
@@ -221,7 +165,10 @@ func (s *Stream) isClientGRPCGo() bool {
 }
 
 // TruncateMessage lets the handler's error follow the written part of the current message. Nothing may be written afterwards.
-func (s *Stream) TruncateMessage() { s.unwrittenBytes, s.isInsideMessage = 0, false }
+func (s *Stream) TruncateMessage() {
+	s.transport.TruncateMessage()
+	s.isInsideMessage = false
+}
 
 // WritePadding writes sizeBytes, at least 2, of fields that a protobuf decoder skips. It completes
 // a message whose content can no longer be read, because grpc-go reports a status only after a whole message.
@@ -241,86 +188,29 @@ func (s *Stream) WritePadding(sizeBytes int64) error {
 	return err
 }
 
-// enqueueMarker links a piece into the stream, and reports whether the connection is open.
-func (s *Stream) enqueueMarker(marker *piece) bool {
-	s.connection.mutex.Lock()
-	defer s.connection.mutex.Unlock()
-	if marker.next = s.firstPiece; marker.next != nil {
-		marker.next.previous = marker
-	}
-	s.firstPiece = marker
-	s.queuedBytes, s.hasResponse = s.queuedBytes+marker.sizeBytes, true
-	s.connection.queuedBytes.Add(marker.sizeBytes)
-	return !s.connection.isClosed
-}
-
-// getQueuedBytes returns the total size of the pieces that are not yet released.
-func (s *Stream) getQueuedBytes() int64 {
-	s.connection.mutex.Lock()
-	defer s.connection.mutex.Unlock()
-	return s.queuedBytes
-}
+// getQueuedBytes returns the data that waits for flow control or for the socket.
+func (s *Stream) getQueuedBytes() int64 { return s.transport.GetStream().GetQueuedBytes() }
 
 // IsWritable reports whether the transport has taken enough of the earlier pieces for the next one.
-func (s *Stream) IsWritable() bool { return s.getQueuedBytes() <= maxQueuedBytes }
+func (s *Stream) IsWritable() bool { return s.transport.GetStream().IsWritable() }
 
 // NotifyWritable calls notify once, on any goroutine, as soon as the stream is
-// writable. The end of its connection makes it so. notify must not block.
-func (s *Stream) NotifyWritable(notify func()) {
-	s.connection.mutex.Lock()
-	isWritable := s.queuedBytes <= maxQueuedBytes
-	if !isWritable {
-		s.writableCallbacks = append(s.writableCallbacks, notify)
-	}
-	s.connection.mutex.Unlock()
-	if isWritable {
-		notify()
-	}
-}
+// writable. The end of the stream makes it so. notify must not block.
+func (s *Stream) NotifyWritable(notify func()) { s.transport.GetStream().NotifyWritable(notify) }
 
 // WaitWritable waits until the stream is writable, or until ctx or the stream ends. Only the sending goroutine may call it.
 func (s *Stream) WaitWritable(ctx context.Context) error {
-	return s.WaitQueuedAtMost(ctx, maxQueuedBytes)
+	return s.WaitQueuedAtMost(ctx, http2.WritableBytes)
 }
 
-// WaitQueuedAtMost is WaitWritable with a lower limit.
+// WaitQueuedAtMost is WaitWritable with another limit.
 func (s *Stream) WaitQueuedAtMost(ctx context.Context, limitBytes int64) error {
-	for {
-		s.connection.mutex.Lock()
-		isWritable := s.queuedBytes <= limitBytes
-		if !isWritable {
-			// The member is not waiting for a request.
-			s.input.waitStartTime = 0
-		}
-		if !isWritable && s.writable == nil {
-			s.writable = wait.NewSignal()
-		}
-		s.connection.mutex.Unlock()
-		if isWritable {
-			return nil
-		}
-		select {
-		case <-s.writable:
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-s.ctx.Done():
-			return s.ctx.Err()
-		}
+	if s.getQueuedBytes() <= limitBytes {
+		return nil
 	}
-}
-
-// transportWrite caches the transport's Write method. It can be called only by
-// reflection, because the type of its last parameter is internal to grpc-go.
-var transportWrite atomic.Pointer[reflect.Method]
-
-func writeToTransport(transport transportStream, header []byte, data mem.BufferSlice) error {
-	method := transportWrite.Load()
-	if method == nil {
-		found, _ := reflect.TypeOf(transport).MethodByName("Write")
-		method = &found
-		transportWrite.Store(method)
-	}
-	results := method.Func.Call([]reflect.Value{reflect.ValueOf(transport), reflect.ValueOf(header), reflect.ValueOf(data), reflect.Zero(method.Type.In(3))})
-	err, _ := results[0].Interface().(error)
-	return err
+	// The member is not waiting for a request.
+	s.connection.mutex.Lock()
+	s.input.waitStartTime = 0
+	s.connection.mutex.Unlock()
+	return s.transport.WaitQueuedAtMost(ctx, limitBytes)
 }

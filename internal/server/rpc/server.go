@@ -1,8 +1,8 @@
 // Package rpc serves gRPC at the level of bytes, so that every request is
 // reserved before it is read and every response is charged until it is sent.
 //
-// It calls methods of grpc-go's transport stream that are not public API. They
-// stay inside this package, and its tests pin each behavior that it relies on.
+// It is the policy above package http2: it accepts connections, selects their memory
+// pools, runs the handlers, and decides which calls wait, are refused or are ended.
 package rpc
 
 import (
@@ -17,21 +17,14 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/time/rate"
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/keepalive"
 
 	"levee.example/levee/internal/resource/budget"
 	"levee.example/levee/internal/server/activity"
+	"levee.example/levee/internal/server/http2"
 )
 
 const (
-	// streamWindowBytes is what a client can send on a stream before the server reads.
-	streamWindowBytes = 64 << 10
-	// connectionWindowBytes bounds no memory: grpc-go replenishes it on receipt.
-	connectionWindowBytes = 4 << 20
-	maxHeaderBytes        = 8 << 10
-	// headerTableBytes holds a client's constant headers. Its deadlines fill any table, at four times its nominal size.
-	headerTableBytes   = 1 << 10
+	maxHeaderBytes     = http2.MaxHeaderListBytes
 	handshakeSlotCount = 4
 )
 
@@ -83,6 +76,8 @@ type Method struct {
 	IsReadOnly bool
 	// HasLargeStack is for a handler that reads the index.
 	HasLargeStack bool
+	// SendsEvents orders the responses between the connection's small responses and its bulk data, whatever their size.
+	SendsEvents bool
 	// IsPrepaid adds one idle stream of a Bidirectional method to the charge of every connection. An
 	// admitted client can then always move that stream here from a member that has failed.
 	IsPrepaid bool
@@ -95,14 +90,13 @@ type Method struct {
 
 // Server serves gRPC and HTTP on the same listeners.
 type Server struct {
-	options      Options
-	grpcServer   *grpc.Server
-	httpServer   *http.Server
-	grpcListener *handoffListener
-	httpListener *handoffListener
-	metrics      *serverMetrics
-	monitor      *activity.Monitor
-	lastClientID atomic.Uint64
+	options          Options
+	transportOptions http2.Options
+	httpServer       *http.Server
+	httpListener     *handoffListener
+	metrics          *serverMetrics
+	monitor          *activity.Monitor
+	lastClientID     atomic.Uint64
 	// ctx ends at Stop; goroutines counts what Stop waits for.
 	ctx        context.Context
 	cancel     context.CancelFunc
@@ -115,21 +109,13 @@ type Server struct {
 	prepaidBytes     int64
 	preemptionQueues map[*budget.Pool]*preemptionQueue
 	sweepCount       atomic.Int64
-	batchPools       batchPools
-	batchingCount    atomic.Int64
-	// runningConnectionCount counts the connections with a call in pauseRunning.
-	runningConnectionCount atomic.Int64
-	// batchGrowthBytes is the sum of the connections' unsentLimitBytes, less minBatchBytes each.
-	batchGrowthBytes atomic.Int64
-	// outputExtensionBytes is the sum of the connections' outputExtension.
-	outputExtensionBytes atomic.Int64
 	// writeBuffers is from Plan.WriteBuffers, and belongs to the sweeper.
 	writeBuffers charge
 	// receiveGrowthBytes is the sum of the receive buffers, less their minimum sizes.
 	receiveGrowthBytes atomic.Int64
 	// These make the next sweep close idle connections, and shrink idle receive buffers.
 	hasRefusedConnection, hasRefusedGrowth atomic.Bool
-	refusalLog                             rate.Sometimes
+	refusalLog, resetLog                   rate.Sometimes
 	// handshakes delays new gRPC connections, refusedReaders those whose streams are refused, and httpWriters large HTTP responses.
 	handshakes, refusedReaders, httpWriters yieldQueue
 	// Probes have their own semaphore for TLS handshakes, so that they do not wait for reconnecting clients.
@@ -156,7 +142,8 @@ type Server struct {
 
 type servedMethod struct {
 	Method
-	metrics *methodMetrics
+	metrics   *methodMetrics
+	isRenewal bool
 }
 
 // NewServer starts a server for methods. It has no listener until Serve.
@@ -164,7 +151,7 @@ func NewServer(options Options, methods []Method) *Server {
 	server := &Server{
 		options:          options,
 		pauseTimeout:     maxPauseDelay,
-		grpcListener:     newHandoffListener(),
+		transportOptions: newTransportOptions(options),
 		httpListener:     newHandoffListener(),
 		metrics:          newServerMetrics(options.Registerer, options.RecordsLatency),
 		monitor:          activity.NewMonitor(options.Logger, options.SlowThreshold),
@@ -172,45 +159,24 @@ func NewServer(options Options, methods []Method) *Server {
 		methodsByName:    map[string]*servedMethod{},
 		httpServer:       newHTTPServer(options.Logger),
 		refusalLog:       rate.Sometimes{Interval: time.Minute},
+		resetLog:         rate.Sometimes{Interval: time.Second},
 		preemptionQueues: map[*budget.Pool]*preemptionQueue{},
 	}
 	server.ctx, server.cancel = context.WithCancel(context.Background())
 	server.handshakes, server.refusedReaders, server.httpWriters = newYieldQueue(), newYieldQueue(), newYieldQueue()
 	server.grpcHandshakeSlots, server.httpHandshakeSlots = make(chan struct{}, handshakeSlotCount), make(chan struct{}, handshakeSlotCount)
 	server.largeHandshakes = budget.NewPool("large_handshakes", options.Plan.TotalBytes/largeHandshakeDivisor)
-	server.grpcServer = grpc.NewServer(
-		grpc.InTapHandle(server.admitStream),
-		// This only admits calls with gzip requests, which Receive inflates.
-		grpc.RPCDecompressor(grpc.NewGZIPDecompressor()), //nolint:staticcheck // The replacement also changes every client of the process.
-		// frameReader does the buffering.
-		grpc.ReadBufferSize(0),
-		grpc.WriteBufferSize(transportBufferBytes),
-		grpc.HeaderTableSize(headerTableBytes),
-		grpc.StaticStreamWindowSize(streamWindowBytes),
-		grpc.StaticConnWindowSize(server.getInitialConnectionWindowBytes()),
-		grpc.MaxHeaderListSize(maxHeaderBytes),
-		grpc.ConnectionTimeout(handshakeTimeout),
-		grpc.WaitForHandlers(true),
-		grpc.KeepaliveParams(keepalive.ServerParameters{Time: options.KeepaliveInterval, Timeout: options.KeepaliveTimeout}),
-		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: options.KeepaliveMinTime, PermitWithoutStream: true}),
-	)
-	streamsByService := map[string][]grpc.StreamDesc{}
 	for _, method := range methods {
 		serviceName, methodName, _ := strings.Cut(method.FullName[1:], "/")
-		server.methodsByName[method.FullName] = &servedMethod{method, server.metrics.newMethodMetrics(method.Kind, serviceName, methodName)}
+		server.methodsByName[method.FullName] = &servedMethod{method, server.metrics.newMethodMetrics(method.Kind, serviceName, methodName), method.Pools == options.Plan.Renewals}
 		if pool := method.Pools.Streams; server.preemptionQueues[pool] == nil {
 			server.preemptionQueues[pool] = &preemptionQueue{index: len(server.preemptionQueues)}
 		}
 		if method.IsPrepaid {
 			server.prepaidBytes += streamBytes
 		}
-		streamsByService[serviceName] = append(streamsByService[serviceName], grpc.StreamDesc{StreamName: methodName, Handler: handleStream})
 	}
-	for serviceName, streams := range streamsByService {
-		server.grpcServer.RegisterService(&grpc.ServiceDesc{ServiceName: serviceName, Streams: streams}, nil)
-	}
-	// Both Serve calls return only after Stop, because a handoffListener has no other error.
-	server.goroutines.Go(func() { _ = server.grpcServer.Serve(server.grpcListener) })
+	// Serve returns only after Stop, because a handoffListener has no other error.
 	server.goroutines.Go(func() { _ = server.httpServer.Serve(server.httpListener) })
 	server.goroutines.Go(server.sweepConnections)
 	return server
@@ -221,11 +187,12 @@ func NewServer(options Options, methods []Method) *Server {
 func (s *Server) Stop(ctx context.Context) {
 	s.cancel()
 	defer context.AfterFunc(ctx, s.closeConnections)()
-	var httpStop sync.WaitGroup
-	httpStop.Go(func() { s.stopHTTP(ctx) })
-	s.grpcServer.GracefulStop()
-	httpStop.Wait()
-	s.closeConnections()
+	for _, connection := range s.getConnections() {
+		if t := connection.transport.Load(); t != nil {
+			t.Drain()
+		}
+	}
+	s.stopHTTP(ctx)
 	s.goroutines.Wait()
 }
 
@@ -257,7 +224,7 @@ func (s *Server) CloseConnectionsWithCalls() {
 	}
 }
 
-// handoffListener passes connections whose protocol is known to that protocol's server.
+// handoffListener passes the connections that are not gRPC to net/http.
 type handoffListener struct {
 	connections chan net.Conn
 	ctx         context.Context

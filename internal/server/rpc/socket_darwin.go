@@ -23,5 +23,3 @@ func limitReceiveWindow(int, int) error { return unix.ENOPROTOOPT }
 func queryPathSample(int) (pathSample, error) { return pathSample{}, unix.ENOPROTOOPT }
 
 func queryInputSample(int) (inputSample, error) { return inputSample{}, unix.ENOPROTOOPT }
-
-func growSendBuffer(int, int) error { return unix.ENOPROTOOPT }

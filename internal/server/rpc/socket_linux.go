@@ -1,7 +1,6 @@
 package rpc
 
 import (
-	"errors"
 	"time"
 	"unsafe"
 
@@ -22,19 +21,6 @@ func deferAccept(descriptor int, timeout time.Duration) error {
 // unlockBuffers lets the kernel tune buffers whose size was set. It needs Linux 5.15.
 func unlockBuffers(descriptor int) error {
 	return unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_BUF_LOCK, 0)
-}
-
-// growSendBuffer asks for a buffer that holds sizeBytes of data, and lets the kernel continue to tune it. It needs Linux 5.15.
-func growSendBuffer(descriptor, sizeBytes int) error {
-	// The usual net.core.wmem_max grants at most this, so the request could shrink a larger buffer.
-	const maxDefaultGrantBytes = 416 << 10
-	currentBytes, sizeErr := unix.GetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_SNDBUF)
-	lockFlags, lockErr := unix.GetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_BUF_LOCK)
-	if err := errors.Join(sizeErr, lockErr); err != nil || currentBytes >= maxDefaultGrantBytes {
-		return err
-	}
-	return errors.Join(unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_SNDBUF, sizeBytes),
-		unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_BUF_LOCK, lockFlags))
 }
 
 // limitReceiveWindow sets the largest window, which the kernel otherwise derives from the socket's first buffer.

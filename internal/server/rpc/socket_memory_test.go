@@ -68,17 +68,16 @@ func (f fixture) countFinishedStreams() (count int) {
 }
 
 // A connection that stalls keeps the size of its last batch.
-func TestBatchesOfSuccessiveConnectionsShareOneLimit(t *testing.T) {
-	const connectionCount = 1000
-	plan, err := budget.NewPlan(budget.DefaultBytes, maxMessageBytes)
-	require.NoError(t, err)
-	rawSocket, err := startServer(t, echoMessage).dialTCP(t).(*net.TCPConn).SyscallConn()
-	require.NoError(t, err)
-	server, totalBytes := &Server{options: Options{Plan: plan}}, int64(0)
-	for range connectionCount {
-		totalBytes += (&connection{server: server, rawSocket: rawSocket}).startBatch()
-	}
-	require.LessOrEqual(t, totalBytes, plan.SocketBytes/4+connectionCount*minBatchBytes)
+func TestBuffersOfABusyTransportAreChargedApartFromItsConnection(t *testing.T) {
+	const bufferBytes = 256 << 10
+	server := startServer(t, echoMessage)
+	server.dialUnread(t)
+	accepted, connectionBytes := server.waitForConnection(t), server.plan.Connections.GetUsedBytes()
+	memory, idleBytes := (*transportMemory)(accepted), connectionBytes-idleSocketBytes
+	require.True(t, memory.TryResize(idleBytes+bufferBytes))
+	require.EqualValues(t, bufferBytes, server.plan.WriteBuffers.GetUsedBytes())
+	require.Equal(t, connectionBytes, server.plan.Connections.GetUsedBytes())
+	require.False(t, memory.TryResize(idleBytes+server.plan.WriteBuffers.GetLimitBytes()+1))
 }
 
 func TestUnreadInputAboveTheSocketLimitIsCharged(t *testing.T) {

@@ -14,35 +14,6 @@ import (
 	"google.golang.org/protobuf/types/known/wrapperspb"
 )
 
-func TestStallRule(t *testing.T) {
-	closed := windowSample{isExhausted: true}
-	for name, test := range map[string]struct {
-		hasNothingOnOffer bool
-		window            windowSample
-		connection        connectionSample
-		// The stream has been stalled for 2 sweeps, and its data ends at offset 100.
-		expectedStallCount time.Duration
-	}{
-		"nothing on offer":      {hasNothingOnOffer: true, connection: connectionSample{isSocketStalled: true}},
-		"member short of CPU":   {},
-		"socket is not read":    {connection: connectionSample{isSocketStalled: true}, expectedStallCount: 3},
-		"stream is not read":    {window: closed, expectedStallCount: 3},
-		"no connection window":  {connection: connectionSample{window: closed}, expectedStallCount: 3},
-		"stream is read slowly": {window: windowSample{isExhausted: true, hasProgress: true}},
-		"own data is in the socket": {
-			window: closed, connection: connectionSample{writtenBytes: 200, acceptedBytes: 99}, expectedStallCount: 2,
-		},
-		"later data is in the socket": {
-			window: closed, connection: connectionSample{writtenBytes: 200, acceptedBytes: 100}, expectedStallCount: 3,
-		},
-		"window update may be unread": {window: closed, connection: connectionSample{isReaderBehind: true}, expectedStallCount: 2},
-	} {
-		flow := streamFlow{stallDuration: 2 * sweepInterval, endOffset: 100}
-		flow.addSample(!test.hasNothingOnOffer, test.window, test.connection)
-		require.Equal(t, test.expectedStallCount*sweepInterval, flow.stallDuration, name)
-	}
-}
-
 func TestSelectLongestStalled(t *testing.T) {
 	progressing, short, long := stalledHolder{heldBytes: 100}, stalledHolder{nil, time.Second, 100}, stalledHolder{nil, time.Minute, 100}
 	holders := []stalledHolder{progressing, short, long, {stallDuration: time.Hour}}
@@ -90,7 +61,7 @@ func TestUnreadSocketStallsAStreamThatHasWindow(t *testing.T) {
 	}
 }
 
-func TestStalledConnectionIsClosedOnlyWhenOthersNeedItsMemory(t *testing.T) {
+func TestStalledStreamIsResetOnlyWhenOthersNeedItsMemory(t *testing.T) {
 	t.Parallel()
 	server := startServer(t, func(stream *Stream) error {
 		reservation, err := stream.ReservePiece(stream.method.Pools.Responses.GetLimitBytes() * 3 / 4)
@@ -101,9 +72,10 @@ func TestStalledConnectionIsClosedOnlyWhenOthersNeedItsMemory(t *testing.T) {
 		return writeValue(stream, make([]byte, 100<<10), 10, nil)
 	})
 	stalled := openStream(t.Context(), t, server.dial(t))
+	stalled.Context() // It disables the retries of grpc-go.
 	startTime := server.server.getRunningTime()
 	waitUntil(t, func() bool { return server.server.getRunningTime()-startTime > 2*server.server.options.StallTimeout })
-	require.Zero(t, testutil.ToFloat64(server.server.metrics.closedConnections))
+	require.Zero(t, testutil.ToFloat64(server.server.metrics.resetStreams))
 	require.NoError(t, openStream(t.Context(), t, server.dial(t)).RecvMsg(&wrapperspb.BytesValue{}))
 	require.Equal(t, codes.Unavailable, status.Code(stalled.RecvMsg(&wrapperspb.BytesValue{})))
 }

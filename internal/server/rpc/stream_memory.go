@@ -1,7 +1,6 @@
 package rpc
 
 import (
-	"context"
 	"slices"
 
 	"levee.example/levee/internal/resource/budget"
@@ -9,13 +8,11 @@ import (
 
 // TestFixedChargesMatchMeasuredMemory in test/regression compares these sizes with a member's heap and stacks.
 const (
-	// streamBytes is the heap of an open stream, with coveredMetadataBytes.
-	streamBytes          = 5 << 10
-	coveredMetadataBytes = 1 << 10
-	// metadataValueBytes is the memory of one metadata value, apart from its text.
-	metadataValueBytes = 96
-	// handlerBytes holds in turn a running handler's coveredInputBytes, its coveredStructureBytes and its maxUnreservedBytes.
-	handlerBytes = 6 << 10
+	// streamBytes is the heap of an open stream with ordinary metadata.
+	streamBytes = 4 << 10
+	// handlerBytes holds in turn a running handler's coveredInputBytes and a request of
+	// that size, its coveredStructureBytes, and two pieces of maxUnreservedBytes.
+	handlerBytes = 2 * coveredInputBytes
 	// The stack of a handler, without and with Method.HasLargeStack.
 	smallStackBytes = 8 << 10
 	largeStackBytes = 16 << 10
@@ -42,18 +39,28 @@ func (c *charge) tryResize(sizeBytes int64) bool {
 	return true
 }
 
+// releaseForGood makes each later tryResize succeed without an effect.
+func (c *charge) releaseForGood() {
+	c.tryResize(0)
+	c.isReleased = true
+}
+
 // streamMemory is a stream's charge, under connection.mutex.
 type streamMemory struct {
 	// charge is from RequestPools.Streams: fixedBytes, the running handler and the unread input.
 	charge
 	fixedBytes int64
-	// pausedInput is from RequestPools.PausedInput, and holds the unread input for which charge had no room.
+	// The transport had openingBytes at the stream's admission, and has added bufferBytes of unread input.
+	openingBytes, bufferBytes int64
+	// deniedBytes is the argument of the last TryResize that failed.
+	deniedBytes int64
+	// pausedInput is from RequestPools.PausedInput. It holds a queued write, or the input for which charge had no room.
 	pausedInput charge
 	// idleReservation replaces fixedBytes for a stream that can become idle. It is from RequestPools.IdleStreams.
 	idleReservation *budget.Reservation
 	// isPrepaid means that the connection's reservation covers streamBytes.
 	isPrepaid bool
-	// isRenewalStream means that connection.renewalStreamCount includes the stream.
+	// isRenewalStream means that renewalFlow.streamCount includes the stream.
 	isRenewalStream bool
 	// isPreempted means that the memory went to another client, and that the stream is ending as a refused one.
 	isPreempted bool
@@ -66,79 +73,90 @@ func (m *Method) getRunningBytes() int64 {
 	return handlerBytes + smallStackBytes
 }
 
-// openStream charges the stream and adds it to its connection. Only a health check waits,
-// because a waiting stream costs as much as an open one.
-func (s *Stream) openStream() error {
-	var metadataBytes int64
-	for key, values := range s.metadata {
-		for _, value := range values {
-			metadataBytes += int64(len(key)+len(value)) + metadataValueBytes
-		}
-	}
-	connection, pool := s.connection, s.method.Pools.Streams
-	s.memory.fixedBytes = streamBytes + max(0, metadataBytes-coveredMetadataBytes)
-	connection.mutex.Lock()
-	defer connection.mutex.Unlock()
-	s.takeNextStreamLocked()
-	if s.method.Kind != Bidirectional {
-		s.startReceiveTimeoutLocked()
-	}
-	if s.method.Kind != Unary && s.method.Pools.IdleStreams != nil {
-		if err := s.reserveIdleMemoryLocked(); err != nil {
-			return err
-		}
-	}
-	sizeBytes := s.memory.fixedBytes + s.method.getRunningBytes()
-	tryReserveLocked := func() bool {
-		return s.updateChargeLocked() || connection.tryReserveSmallCallLocked(s.method, &s.memory.charge, sizeBytes)
-	}
-	isReserved := connection.reserveOrPreemptLocked(pool, &s.memory.charge, tryReserveLocked) || s.waitForHealthCheckLocked(sizeBytes)
-	if !isReserved || connection.isClosed {
+// streamAccount implements http2.StreamMemory.
+type streamAccount Stream
+
+// TryResize admits the stream at its first call, and removes it at its last.
+func (a *streamAccount) TryResize(sizeBytes int64) (isResized bool) {
+	s, c := (*Stream)(a), a.connection
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	switch {
+	case sizeBytes == 0:
+		delete(c.streams, s.id)
+		c.activeTime = c.server.getRunningTime()
+		s.recordDurationLocked()
 		s.releaseMemoryLocked()
-		return pool.Refuse(sizeBytes)
+		c.startQueuedWritesLocked()
+		c.readerWakeup.Notify()
+		return true
+	case s.state == streamNew:
+		s.memory.reservation = s.method.Pools.Streams.NewReservation(c.clientID)
+		s.memory.openingBytes, s.memory.fixedBytes = sizeBytes, max(sizeBytes, streamBytes)
+		isResized = s.tryAdmitLocked()
+	default:
+		isResized = s.trySetInputLocked(&s.memory.bufferBytes, sizeBytes-s.memory.openingBytes)
 	}
-	connection.streams[s.id] = s
-	return nil
+	if !isResized {
+		s.memory.deniedBytes = sizeBytes
+	}
+	return isResized
 }
 
-// waitForHealthCheckLocked queues a health check that is its connection's only stream. Otherwise a flood of checks
-// would take all memory that is freed. It stops the connection's reader, and releases connection.mutex meanwhile.
-func (s *Stream) waitForHealthCheckLocked(sizeBytes int64) (isReserved bool) {
-	c, pool := s.connection, s.method.Pools.Streams
-	if pool != c.server.options.Plan.Health.Streams || s.method.Kind != Unary || len(c.streams) > 0 || c.isClosed {
-		return false
+// WaitForMemory refuses the call if its input can neither preempt other calls nor wait in the socket.
+func (a *streamAccount) WaitForMemory() bool {
+	s := (*Stream)(a)
+	s.connection.mutex.Lock()
+	defer s.connection.mutex.Unlock()
+	bufferBytes := s.memory.deniedBytes - s.memory.openingBytes
+	if !s.reserveOrPauseLocked(func() bool { return !s.acceptsInputLocked() || s.trySetInputLocked(&s.memory.bufferBytes, bufferBytes) }) {
+		s.refuseInputLocked(s.method.Pools.Streams.Refuse(bufferBytes))
 	}
-	// The pool serves the clients that hold nothing first.
-	s.memory.tryResize(0)
-	c.mutex.Unlock()
-	ctx, cancel := context.WithTimeout(c.server.ctx, c.server.pauseTimeout)
-	reservation, err := pool.ReserveWithoutTimeout(ctx, c.clientID, sizeBytes)
-	cancel()
-	if c.mutex.Lock(); err == nil {
-		s.memory.charge = charge{reservation: reservation, reservedBytes: sizeBytes}
-	}
-	return err == nil
+	return s.acceptsInputLocked()
 }
 
-func (s *Stream) reserveIdleMemoryLocked() error {
-	connection, memory, pool := s.connection, &s.memory, s.method.Pools.IdleStreams
+func (s *Stream) acceptsInputLocked() bool {
+	return s.input.refusal == nil && s.state != streamFinished
+}
+
+// needsIdleMemory reports whether tryReserveIdleMemoryLocked has yet to succeed.
+func (s *Stream) needsIdleMemory() bool {
+	return s.method.Kind != Unary && s.method.Pools.IdleStreams != nil && s.memory.fixedBytes > 0
+}
+
+func (s *Stream) tryReserveIdleMemoryLocked() (isReserved bool) {
+	connection, memory := s.connection, &s.memory
 	sizeBytes, isPrepaid := memory.fixedBytes, s.method.IsPrepaid && !slices.Contains(connection.usedPrepayments, s.method)
 	if isPrepaid {
 		sizeBytes -= streamBytes
 	}
 	if sizeBytes > 0 {
-		var isReserved bool
-		if memory.idleReservation, isReserved = pool.TryReserve(connection.clientID, sizeBytes); !isReserved {
-			return pool.Refuse(sizeBytes)
+		if memory.idleReservation, isReserved = s.method.Pools.IdleStreams.TryReserve(connection.clientID, sizeBytes); !isReserved {
+			return false
 		}
 	}
 	if memory.fixedBytes, memory.isPrepaid = 0, isPrepaid; isPrepaid {
 		connection.usedPrepayments = append(connection.usedPrepayments, s.method)
 	}
-	if memory.isRenewalStream = s.method.Pools == connection.server.options.Plan.Renewals; memory.isRenewalStream {
-		connection.renewalStreamCount++
+	if memory.isRenewalStream = s.method.isRenewal; memory.isRenewalStream {
+		connection.renewals.streamCount++
 	}
-	return nil
+	return true
+}
+
+// tryReserveHandlerLocked moves a new or queued stream to streamRunning.
+func (s *Stream) tryReserveHandlerLocked() bool {
+	sizeBytes := s.memory.fixedBytes + s.method.getRunningBytes()
+	if !s.memory.tryResize(sizeBytes) && !s.connection.tryReserveSmallCallLocked(s.method, &s.memory.charge, sizeBytes) {
+		return false
+	}
+	s.state = streamRunning
+	s.updateChargeLocked() // pausedInput already covers any input.
+	s.setWritePhaseLocked(writeIncomplete)
+	if s.method.Kind != Bidirectional {
+		s.startReceiveTimeoutLocked()
+	}
+	return true
 }
 
 // roundInputBytes rounds up, so that small frames and requests do not each lock the ledger.
@@ -147,45 +165,50 @@ func roundInputBytes(sizeBytes int64) int64 {
 	return (max(0, sizeBytes) + stepBytes - 1) / stepBytes * stepBytes
 }
 
-// updateChargeLocked tries to resize the charge for the stream's state and input.
+// trySetInputLocked sets partBytes, a term of the stream's input, or reports false and changes nothing. A decrease succeeds.
+func (s *Stream) trySetInputLocked(partBytes *int64, sizeBytes int64) bool {
+	previousBytes := *partBytes
+	if *partBytes = sizeBytes; s.acceptsInputLocked() && s.updateChargeLocked() || sizeBytes <= previousBytes {
+		return true
+	}
+	*partBytes = previousBytes
+	return false
+}
+
+// updateChargeLocked tries to resize the charges for the stream's state and input.
 func (s *Stream) updateChargeLocked() bool {
 	memory := &s.memory
-	sizeBytes := memory.fixedBytes + roundInputBytes(s.input.bufferBytes-coveredIdleInputBytes)
-	if s.state != streamIdle {
-		inputBytes := s.getUncoveredInputBytesLocked()
-		memory.pausedInput.tryResize(min(memory.pausedInput.reservedBytes, inputBytes))
-		sizeBytes = memory.fixedBytes + s.method.getRunningBytes() + inputBytes - memory.pausedInput.reservedBytes
+	switch s.state {
+	case streamQueued:
+		return s.tryResizePausedInputLocked(max(memory.fixedBytes, memory.openingBytes+memory.bufferBytes))
+	case streamIdle, streamWaking:
+		return memory.tryResize(memory.fixedBytes + roundInputBytes(memory.bufferBytes-coveredIdleInputBytes))
+	default:
+		sizeBytes := memory.fixedBytes + s.method.getRunningBytes() + roundInputBytes(memory.bufferBytes+s.input.bodyBytes-coveredInputBytes)
+		return (memory.tryResize(sizeBytes) || s.method.isWrite()) && s.tryResizePausedInputLocked(sizeBytes-memory.reservedBytes)
 	}
-	return memory.tryResize(sizeBytes)
 }
 
-func (s *Stream) getUncoveredInputBytesLocked() int64 {
-	return roundInputBytes(max(s.input.bufferBytes, s.input.expectedBufferBytes) - s.input.prepaidBytes - coveredInputBytes)
-}
-
-// tryChargePausedInputLocked follows a failure of updateChargeLocked for a call that can pause, and makes the next one succeed.
-func (s *Stream) tryChargePausedInputLocked() bool {
-	memory := &s.memory
-	if memory.pausedInput.reservation == nil {
-		memory.pausedInput.reservation = s.method.Pools.PausedInput.NewReservation(s.connection.clientID)
+func (s *Stream) tryResizePausedInputLocked(sizeBytes int64) bool {
+	paused := &s.memory.pausedInput
+	if paused.reservation == nil && sizeBytes > 0 && !paused.isReleased {
+		paused.reservation = s.method.Pools.PausedInput.NewReservation(s.connection.clientID)
 	}
-	missingBytes := memory.fixedBytes + s.method.getRunningBytes() + s.getUncoveredInputBytesLocked() - memory.reservedBytes
-	return memory.pausedInput.tryResize(max(0, missingBytes))
+	return paused.tryResize(sizeBytes)
 }
 
 // releaseMemoryLocked may be called repeatedly.
 func (s *Stream) releaseMemoryLocked() {
 	memory := &s.memory
-	memory.reservation.Release()
+	s.setWritePhaseLocked(writeUncounted)
+	memory.releaseForGood()
+	memory.pausedInput.releaseForGood()
 	memory.idleReservation.Release()
-	memory.pausedInput.tryResize(0)
 	if memory.isPrepaid {
 		s.connection.usedPrepayments = slices.DeleteFunc(s.connection.usedPrepayments, func(method *servedMethod) bool { return method == s.method })
 	}
 	if memory.isRenewalStream {
-		memory.isRenewalStream = false
-		s.connection.renewalStreamCount--
+		s.connection.renewals.streamCount--
 	}
-	memory.reservedBytes, memory.isPrepaid, memory.isReleased = 0, false, true
-	s.setPauseRoleLocked(pauseUncounted)
+	memory.isPrepaid, memory.isRenewalStream = false, false
 }

@@ -4,15 +4,13 @@ import (
 	"time"
 
 	"levee.example/levee/internal/base/socketio"
+	"levee.example/levee/internal/server/http2"
 )
 
 const sweepInterval = 250 * time.Millisecond
 
 // sweepState is the previous sweep's view of a connection.
-type sweepState struct {
-	writtenBytes, acceptedBytes int64
-	readFrameCount              uint64
-}
+type sweepState struct{ writtenBytes, acceptedBytes int64 }
 
 // connectionUsage is the input of the closing policies for one connection.
 type connectionUsage struct {
@@ -63,7 +61,7 @@ func (s *Server) sweepConnections() {
 		var usages []connectionUsage
 		for _, connection := range connections {
 			connection.isSweepRequested.Store(false)
-			if usage := connection.sweepConnection(); usage.socketBytes > 0 || usage.stallDuration > 0 {
+			if usage := connection.sweepConnection(); usage.socketBytes+usage.queueBytes > 0 || usage.stallDuration > 0 {
 				usages = append(usages, usage)
 			}
 		}
@@ -81,106 +79,101 @@ func (s *Server) sweepConnections() {
 }
 
 // sampleSocket makes no system call for a connection that has nothing unsent and waits for its client.
-func (c *connection) sampleSocket() (sample connectionSample, usage connectionUsage) {
-	previous := c.sweepState
-	sample = connectionSample{writtenBytes: c.socketWriter.GetWrittenBytes(), batchBytes: c.batchBytes.Load()}
-	var unsentBytes, unreadBytes int64
-	if sample.writtenBytes != previous.acceptedBytes {
+func (c *connection) sampleSocket() connectionUsage {
+	previous, writtenBytes := c.sweepState, c.getWrittenBytes()
+	var unsentBytes, unreadBytes, readBufferBytes int64
+	if writtenBytes != previous.acceptedBytes {
 		unsentBytes = getQueuedBytes(c.rawSocket, querySendQueue)
 	}
-	sample.acceptedBytes = sample.writtenBytes - unsentBytes
-	c.observePath(sample.acceptedBytes-previous.acceptedBytes, unsentBytes)
-	sample.isSocketStalled = previous.writtenBytes > previous.acceptedBytes && sample.acceptedBytes == previous.acceptedBytes
-	if c.socketStallDuration += sweepInterval; !sample.isSocketStalled {
+	c.sweepState = sweepState{writtenBytes, writtenBytes - unsentBytes}
+	c.observePath(c.sweepState.acceptedBytes-previous.acceptedBytes, unsentBytes)
+	if c.socketStallDuration += sweepInterval; previous.writtenBytes <= previous.acceptedBytes || c.sweepState.acceptedBytes != previous.acceptedBytes {
 		c.socketStallDuration = 0
 	}
-	if !c.isReading.Load() || c.queuedBytes.Load() > 0 {
-		unreadBytes = getQueuedBytes(c.rawSocket, queryReceiveQueue)
+	t := c.transport.Load()
+	if !c.isWaitingForInput() {
+		// The gRPC transport reserves a larger buffer itself.
+		if unreadBytes, readBufferBytes = getQueuedBytes(c.rawSocket, queryReceiveQueue), socketio.SmallBufferBytes; t == nil {
+			readBufferBytes = c.getReadBufferBytes()
+		}
+		if c.Conn != c.socket {
+			readBufferBytes = socketio.GetTLSBufferBytes(readBufferBytes)
+		}
 	}
-	c.sweepState = sweepState{sample.writtenBytes, sample.acceptedBytes, c.readFrameCount.Load()}
-	sample.isReaderBehind = unreadBytes > 0 && c.sweepState.readFrameCount == previous.readFrameCount
-	sample.hasLostInput = c.checkInputLoss(unreadBytes > 0)
-
-	usage = connectionUsage{connection: c, socketBytes: unsentBytes + unreadBytes, writeBufferBytes: sample.batchBytes, socketStallDuration: c.socketStallDuration}
-	usage.queueBytes, usage.unsentBytes = usage.socketBytes, unsentBytes
-	if isReading := c.isReading.Load(); !isReading && c.Conn != c.socket {
-		usage.socketBytes += socketio.GetTLSBufferBytes(c.getReadBufferBytes())
-	} else if !isReading {
-		usage.socketBytes += c.getReadBufferBytes()
+	isInputLost := c.checkInputLoss(unreadBytes > 0)
+	if t != nil {
+		t.SetInputLost(isInputLost)
 	}
-	// TLS also holds the encrypted copy of the batch.
-	if c.Conn != c.socket {
-		usage.writeBufferBytes += sample.batchBytes
+	return connectionUsage{
+		connection: c, socketBytes: unsentBytes + unreadBytes + readBufferBytes,
+		queueBytes: unsentBytes + unreadBytes, unsentBytes: unsentBytes, socketStallDuration: c.socketStallDuration,
 	}
-	usage.socketBytes += usage.writeBufferBytes
-	return sample, usage
 }
 
-// sweepConnection advances the connection's clocks by one sweepInterval, unless its mutex is held.
+// sweepConnection advances the connection's clocks by one sweepInterval, unless one of its mutexes is held.
 func (c *connection) sweepConnection() connectionUsage {
+	status, hasStatus := http2.ConnectionStatus{}, true
+	if t := c.transport.Load(); t != nil {
+		status, hasStatus = t.TryGetStatus()
+	}
 	// The holder may be waiting for the ledger among thousands of goroutines, and such waits add up to seconds.
-	if !c.mutex.TryLock() {
+	if !hasStatus || !c.mutex.TryLock() {
 		c.requestSweep()
 		return connectionUsage{connection: c, socketBytes: c.sweptSocketBytes, queueBytes: c.sweptQueueBytes}
 	}
-	// grpc-go keeps a refused stream until its refusal is written.
-	isClosed, refusalBytes := c.isClosed, int64(len(c.refusedStreams))*streamBytes
-	c.mutex.Unlock()
-	if isClosed {
-		c.stopBatching()
+	isClosed := c.isClosed
+	if c.mutex.Unlock(); isClosed {
 		return connectionUsage{}
 	}
-	wasWriting, previousFrameCount := c.isWriting.Load(), c.sweepState.readFrameCount
-	sample, usage := c.sampleSocket()
-	usage.socketBytes, usage.writeBufferBytes = usage.socketBytes+refusalBytes, usage.writeBufferBytes+refusalBytes
+	wasWriting, usage := c.isWriting.Load(), c.sampleSocket()
+	actions, isBusy := c.sweepStreams(&status, &usage)
 	c.sweptSocketBytes, c.sweptQueueBytes = usage.socketBytes, usage.queueBytes
-	hasNextStream, hasDeferredCalls := c.pause.releaseStaleNextStream(), c.checkDeferredCalls(c.sweepState.readFrameCount != previousFrameCount)
-	reports, isBusy := c.sweepStreams(sample, &usage)
-	for _, report := range reports {
-		report()
+	for _, action := range actions {
+		action()
 	}
-	if !sample.isSocketStalled {
-		c.endOutputExtension(usage.unsentBytes < minStalledOutputBytes)
-	}
-	if usage.socketBytes == 0 && c.queuedBytes.Load() == 0 {
-		c.stopBatching()
-	}
-	if isBusy || hasNextStream || hasDeferredCalls || wasWriting || usage.socketBytes > 0 || c.isBatching.Load() {
+	if isBusy || wasWriting || status.HasQueuedData || status.WriteBufferBytes > 0 || usage.queueBytes > 0 || !c.isWaitingForInput() {
 		c.requestSweep()
 	}
 	return usage
 }
 
-// sweepStreams returns the OnStall functions that are due, and whether the connection needs the next sweep too.
-func (c *connection) sweepStreams(sample connectionSample, usage *connectionUsage) (reports []func(), isBusy bool) {
+// sweepStreams completes usage. It returns the functions to run without the mutex, and whether a call needs the next sweep too.
+func (c *connection) sweepStreams(status *http2.ConnectionStatus, usage *connectionUsage) (actions []func(), isBusy bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.pause.needsWindow = false
-	sample.window = c.window.takeSample(defaultWindowBytes)
+	c.pause.needsCredit, c.isWriteBlocked = status.NeedsCredit, status.WriteBufferBytes > 0 && status.SocketStallDuration > 0
+	if c.tryStartBacklogWindowLocked(status.ReceiveWindowBytes) {
+		actions = append(actions, func() { c.transport.Load().ExtendReceiveWindow(backlogWindowBytes) })
+	}
+	stallDurations := map[*Stream]time.Duration{}
+	for _, stalled := range status.StalledStreams {
+		stallDurations[(*Stream)(stalled.Memory.(*streamAccount))] = stalled.Duration
+	}
+	heapBytes := int64(status.WriteBufferBytes)
 	for _, stream := range c.streams {
-		flow, isFinished := &stream.flow, stream.state == streamFinished
-		// The trailers of a finished stream are on offer.
-		hasBytesOnOffer := stream.queuedBytes > 0 || isFinished
-		window := flow.window.takeSample(c.initialStreamWindowBytes)
-		// A reset stream waits for the transport's writer, and needs no window.
-		window.isExhausted = window.isExhausted && !stream.isReset
-		flow.addSample(hasBytesOnOffer, window, sample)
-		c.pause.needsWindow = c.pause.needsWindow || stream.queuedBytes > 0 && (window.isExhausted || sample.window.isExhausted)
-		reports = flow.appendDueReport(reports)
-		usage.stallDuration = max(usage.stallDuration, flow.stallDuration)
-		if isFinished || flow.isStallReported {
-			usage.drainDuration = max(usage.drainDuration, flow.stallDuration)
+		stream.stall.duration = stallDurations[stream]
+		actions = stream.stall.appendDueReport(actions)
+		usage.stallDuration = max(usage.stallDuration, stream.stall.duration)
+		if stream.isDrainingLocked() {
+			usage.drainDuration = max(usage.drainDuration, stream.stall.duration)
 		}
-		stream.abandonIfClosedLocked()
+		if stream.memory.isPreempted {
+			heapBytes += streamBytes // It has no charge until its refusal is written.
+		}
 		stream.enforceReceiveTimeoutLocked()
-		stream.resumeIfReadyLocked()
-		isBusy = isBusy || hasBytesOnOffer || stream.input.waitStartTime != 0 ||
-			stream.state == streamAdmitted || stream.state == streamIdle && stream.hasInputLocked()
+		stream.resumeIfWakingLocked()
+		if stream.tryDequeueCanceledLocked() {
+			actions = append(actions, func() { stream.finishCall(stream.Context().Err()) })
+		}
+		isBusy = isBusy || stream.input.waitStartTime != 0 || stream.state == streamWaking || stream.state == streamFinished
 	}
+	// The transport's own reservation covers its heap first, and then its unsent data.
+	usage.writeBufferBytes = max(heapBytes-c.memory.buffers.reservedBytes, 0)
+	usage.socketBytes += max(heapBytes-c.memory.buffers.reservedBytes, -usage.unsentBytes)
 	if call := c.httpCall; call != nil {
-		isBusy = call.sampleStallLocked(sample)
-		reports = call.flow.appendDueReport(reports)
-		usage.stallDuration, usage.drainDuration = call.flow.stallDuration, call.flow.stallDuration
+		isBusy = call.sampleStallLocked(usage.socketStallDuration > 0)
+		actions = call.stall.appendDueReport(actions)
+		usage.stallDuration, usage.drainDuration = call.stall.duration, call.stall.duration
 	}
-	return reports, isBusy || !c.isReading.Load()
+	return actions, isBusy
 }

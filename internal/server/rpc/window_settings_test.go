@@ -42,17 +42,11 @@ func (c *rawClient) readUntilAcknowledgement() (windowSizes []uint32) {
 func TestCanceledWritesDoNotLowerTheWindow(t *testing.T) {
 	server := startServerOfKind(t, Unary, nil, waitForEnd)
 	client := server.dialUnread(t)
-	server.server.getConnections()[0].grantBacklogWindow()
+	server.waitForConnection(t).transport.Load().ExtendReceiveWindow(backlogWindowBytes)
 	for range 256 {
 		streamID := client.openStream("user-agent", "grpc-go/1")
 		require.NoError(t, client.WriteData(streamID, false, make([]byte, 3000)))
 		require.NoError(t, client.WriteRSTStream(streamID, http2.ErrCodeCancel))
 		require.Empty(t, client.readWindowSettings())
 	}
-}
-
-func (c *connection) grantBacklogWindow() {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.grantBacklogWindowLocked()
 }

@@ -1,7 +1,6 @@
 package rpc
 
 import (
-	"bytes"
 	"context"
 	"log/slog"
 	"net"
@@ -56,14 +55,9 @@ func TestUnreadCallsAreLimitedWhileARenewalStreamIsOpen(t *testing.T) {
 }
 
 func TestStreamLimitEndsWithTheRenewalStream(t *testing.T) {
-	stream := &Stream{metadata: map[string][]string{"user-agent": {"grpc-go/1"}}}
-	reader := &frameReader{connection: &connection{streamLimit: streamLimit{streamCount: streamHeadroomCount}}}
-	reader.updateStreamLimit(stream)
-	var expected bytes.Buffer
-	require.NoError(t, http2.NewFramer(&expected, nil).WriteSettings(http2.Setting{ID: http2.SettingMaxConcurrentStreams, Val: unlimitedStreamCount}))
-	require.Equal(t, expected.Bytes(), reader.takeStreamLimitFrame())
-	reader.updateStreamLimit(stream)
-	require.Nil(t, reader.takeStreamLimitFrame())
+	accepted := &connection{renewals: renewalFlow{streamLimit: streamHeadroomCount}}
+	require.EqualValues(t, unlimitedStreamCount, accepted.updateStreamLimitLocked(nil))
+	require.Zero(t, accepted.updateStreamLimitLocked(nil))
 }
 
 func TestOpenStreamsDoNotExhaustTheStreamLimit(t *testing.T) {
@@ -87,7 +81,7 @@ func TestRenewalStreamCountsAfterThePrepaidOneHasEnded(t *testing.T) {
 		defer accepted.mutex.Unlock()
 		return len(accepted.usedPrepayments) == 0
 	})
-	require.Equal(t, maxRenewalPauseDelay, accepted.getMaxPauseDelay())
+	accepted.waitUntilLocked(t, func() bool { return accepted.getMaxPauseDelayLocked() == maxRenewalPauseDelay })
 	require.NoError(t, client.WriteRSTStream(secondID, http2.ErrCodeCancel))
-	waitUntil(t, func() bool { return accepted.getMaxPauseDelay() == maxPauseDelay })
+	accepted.waitUntilLocked(t, func() bool { return accepted.getMaxPauseDelayLocked() == maxPauseDelay })
 }

@@ -1,7 +1,6 @@
 package rpc
 
 import (
-	"bytes"
 	"context"
 	"net"
 	"sync"
@@ -9,7 +8,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/net/http2"
 	"golang.org/x/sys/unix"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
@@ -57,41 +55,35 @@ func TestKernelDoesNotTuneTheReceiveBufferOfABacklogWindow(t *testing.T) {
 			growBuffer()
 			require.True(t, isBufferTuned())
 		}
-		if accepted.grantBacklogWindow(); !growsFirst {
+		if accepted.grantBacklogWindow(t); !growsFirst {
 			growBuffer()
 		}
 		require.False(t, isBufferTuned(), "growsFirst is %v", growsFirst)
 	}
 }
 
-func TestBacklogWindowIsGrantedOnceAfterConsecutiveFullSamples(t *testing.T) {
-	// The server's SETTINGS frame stays unread in this socket.
-	socket := startRenewalServer(t).dialTCP(t)
-	newUnreadClient(t, socket)
-	rawSocket, err := socket.(*net.TCPConn).SyscallConn()
-	require.NoError(t, err)
-	waitUntil(t, func() bool { return getQueuedBytes(rawSocket, queryReceiveQueue) > 0 })
-	const fullBytes, ampleBytes = 1, minReceiveBufferBytes
+func TestBacklogWindowIsGrantedOnceToAFastConnectionOfGRPCGo(t *testing.T) {
 	for name, test := range map[string]struct {
-		userAgent          string
-		renewalStreamCount int
-		bufferSizes        []int64
-		expectedBytes      int32
+		userAgent   string
+		windowBytes int
+		isGranted   bool
 	}{
-		"backlog":       {"grpc-go/1", 1, []int64{fullBytes, fullBytes, ampleBytes, fullBytes, fullBytes}, backlogWindowBytes},
-		"bursts":        {"grpc-go/1", 1, []int64{fullBytes, ampleBytes, fullBytes}, 0},
-		"no renewals":   {"grpc-go/1", 0, []int64{fullBytes, fullBytes}, 0},
-		"other library": {"grpc-node-js/1", 1, []int64{fullBytes, fullBytes}, 0},
+		"fast link":     {"grpc-go/1", minBacklogWindowBytes, true},
+		"slow link":     {"grpc-go/1", minBacklogWindowBytes - 1, false},
+		"other library": {"grpc-node-js/1", minBacklogWindowBytes, false},
+		"no renewals":   {"", minBacklogWindowBytes, false},
 	} {
-		reader := &frameReader{connection: &connection{server: &Server{}, rawSocket: rawSocket, isClosed: true, renewalStreamCount: test.renewalStreamCount}}
-		reader.reader = reader
-		for _, reader.receiveBuffer.sizeBytes = range test.bufferSizes {
-			reader.server.sweepCount.Add(1)
-			for range 2 {
-				reader.extendWindowIfBehind(&Stream{metadata: map[string][]string{"user-agent": {test.userAgent}}})
-			}
+		server := startRenewalServer(t)
+		client := server.dialUnread(t)
+		if test.userAgent != "" {
+			client.openStream("user-agent", test.userAgent)
 		}
-		require.Equal(t, test.expectedBytes, reader.requestWindows.connectionIncrementBytes, name)
+		client.readWindowSettings()
+		accepted := server.waitForConnection(t)
+		accepted.mutex.Lock()
+		grants := []bool{accepted.tryStartBacklogWindowLocked(test.windowBytes), accepted.tryStartBacklogWindowLocked(test.windowBytes)}
+		accepted.mutex.Unlock()
+		require.Equal(t, []bool{test.isGranted, false}, grants, name)
 	}
 }
 
@@ -110,7 +102,7 @@ func (s *withholdingSocket) Read(destination []byte) (int, error) {
 
 // If later writes overtake all renewals but one, steady writers limit the connection to a few renewals per second.
 func TestLaterWritesDoNotOvertakeRenewalsBehindABacklog(t *testing.T) {
-	// The backlog exceeds connectionWindowBytes.
+	// The backlog exceeds minBacklogWindowBytes.
 	const backlogWriteCount, valueBytes, renewalCount = 400, 12_000, 100
 	server := startRenewalServer(t)
 	socket := &withholdingSocket{Conn: server.dialTCP(t)}
@@ -126,12 +118,11 @@ func TestLaterWritesDoNotOvertakeRenewalsBehindABacklog(t *testing.T) {
 		if stream = accepted.streams[2*streamIndex+1]; stream == nil || stream.state != streamRunning {
 			return nil, 0
 		}
-		return stream, stream.input.unreadBytes
+		return stream, stream.transport.GetStream().GetReceivedBytes()
 	}
 	var served *Stream
 	waitUntil(t, func() bool { served, _ = getInput(0); return served != nil })
-	accepted.grantBacklogWindow()
-	waitUntil(t, func() bool { return !accepted.reader.output.hasWindowUpdates.Load() })
+	accepted.grantBacklogWindow(t)
 	// The response follows the WINDOW_UPDATE frame.
 	require.NoError(t, served.Send(wrapperspb.Bytes(nil)))
 	require.NoError(t, renewals.RecvMsg(&wrapperspb.BytesValue{}))
@@ -153,31 +144,11 @@ func TestLaterWritesDoNotOvertakeRenewalsBehindABacklog(t *testing.T) {
 	require.EqualValues(t, renewalCount*messageHeaderBytes, renewalBytes, "bytes of renewals that arrived before the later write")
 }
 
-func TestCallsBeforeUnreadInputGetTheBacklogWindow(t *testing.T) {
-	t.Parallel()
-	server := startRenewalServer(t)
-	socket := server.dialTCP(t)
-	client := newRawClient(t, socket)
-	waitUntil(t, func() bool { return len(server.server.getConnections()) == 1 })
-	accepted := server.server.getConnections()[0]
-	// The receive buffer cannot grow, and counts as full with any unread input.
-	server.server.receiveGrowthBytes.Add(server.plan.SocketBytes)
-	accepted.mutex.Lock()
-	accepted.receiveBuffer.sizeBytes = 1
-	accepted.mutex.Unlock()
-
-	var input bytes.Buffer
-	client.Framer = http2.NewFramer(&input, nil)
-	for deadline, isGranted := time.Now().Add(testTimeout), false; !isGranted; {
-		require.True(t, time.Now().Before(deadline), "no backlog window within %s", testTimeout)
-		client.openStream("user-agent", "grpc-go/1")
-		require.NoError(t, client.WriteRawFrame(ignoredFrameType, 0, 0, make([]byte, accepted.getReadBufferBytes())))
-		_, err := input.WriteTo(socket)
-		require.NoError(t, err)
-		writeTime := server.server.getRunningTime()
-		waitUntil(t, func() bool { return server.server.getRunningTime() > writeTime })
-		accepted.mutex.Lock()
-		isGranted = accepted.requestWindows.hasBacklogWindow
-		accepted.mutex.Unlock()
-	}
+// grantBacklogWindow gives the connection the measured window of a fast link, and waits for the sweeper's reaction.
+func (c *connection) grantBacklogWindow(t *testing.T) {
+	c.transport.Load().ExtendReceiveWindow(minBacklogWindowBytes)
+	waitUntil(t, func() bool {
+		c.requestSweep()
+		return c.transport.Load().GetStatus().ReceiveWindowBytes == backlogWindowBytes
+	})
 }

@@ -5,22 +5,18 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/binary"
-	"log/slog"
 	"math/rand/v2"
 	"net"
 	"net/http/httptest"
 	"slices"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/net/http2"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/wrapperspb"
-
-	"levee.example/levee/internal/resource/budget"
 )
 
 // encodeRequest returns a message whose value repeats the low byte of streamID.
@@ -97,10 +93,11 @@ func TestDataFrameWaitsForTheMemoryOfARunningCall(t *testing.T) {
 	startTime := time.Now()
 	server, _, admittedCount := startBlockedCalls(t, nil)
 	client, pools := server.dialRaw(t), server.plan.Writes
-	streamID := client.openStream()
+	streamID := client.openStream("blocks", "true")
 	waitUntil(t, func() bool { return pools.Streams.GetUsedBytes() == int64(admittedCount+1)*callBytes })
 	remainder, _ := pools.Streams.TryReserve(0, pools.Streams.GetAvailableBytes())
 	defer remainder.Release()
+	exhaustPool(t, pools.PausedInput)
 	require.NoError(t, client.WriteData(streamID, true, encodeRequest(t, streamID, 2*coveredInputBytes)))
 	waitUntil(t, func() bool { return pools.Streams.GetStatus().RefusalCount > 0 })
 	require.GreaterOrEqual(t, time.Since(startTime), maxPauseDelay)
@@ -114,49 +111,46 @@ func TestBurstOfValuesAboveTheCoveredInputWaits(t *testing.T) {
 	requireNoRefusal(t, server, intactCount, callCount)
 }
 
-func TestDeferredCallsAreRefusedAfterTheMaximumDelay(t *testing.T) {
-	t.Parallel()
-	const callCount, shareCallCount = 100, 4
-	server, _ := startSmallPoolServer(t, nil, shareCallCount)
-	client, pools, startTime := server.dialRaw(t), server.plan.Writes, time.Now()
-	for range callCount {
-		client.openStream()
+func TestQueuedWritesWithoutRequestsEnd(t *testing.T) {
+	const callCount = 100
+	for name, endCalls := range map[string]func(fixture, *rawClient, net.Conn){
+		"timeout": func(server fixture, _ *rawClient, _ net.Conn) {
+			server.server.sweepCount.Add(int64(receiveTimeout / sweepInterval))
+		},
+		"close": func(_ fixture, _ *rawClient, socket net.Conn) { _ = socket.Close() },
+		"reset": func(_ fixture, client *rawClient, _ net.Conn) {
+			for index := range uint32(callCount) {
+				_ = client.WriteRSTStream(2*index+1, http2.ErrCodeCancel)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			server := startServerOfKind(t, Unary, nil, echoMessage)
+			socket, pools := server.dialTCP(t), server.plan.Writes
+			client := newRawClient(t, socket)
+			for range callCount {
+				client.openStream()
+			}
+			waitUntil(t, func() bool {
+				return pools.PausedInput.GetUsedBytes() == (callCount-maxIncompleteWriteCount)*streamBytes
+			})
+			endCalls(server, client, socket)
+			waitUntil(t, func() bool { return pools.Streams.GetUsedBytes()+pools.PausedInput.GetUsedBytes() == 0 })
+			require.Zero(t, server.getFinishedCount())
+		})
 	}
-	waitUntil(t, func() bool { return pools.Streams.GetStatus().RefusalCount > 0 })
-	require.GreaterOrEqual(t, time.Since(startTime), maxPauseDelay)
-	// With one maxPauseDelay for each call, this would exceed testTimeout.
-	waitUntil(t, func() bool {
-		return pools.Streams.GetStatus().RefusalCount == callCount-shareCallCount && pools.PausedInput.GetUsedBytes() == 0
-	})
 }
 
-func TestClientThatStopsInsideADeferredFrameLosesItsMemory(t *testing.T) {
+func TestQueuedWritesDoNotStopTheReader(t *testing.T) {
 	t.Parallel()
-	server, _ := startSmallPoolServer(t, nil, 1)
-	socket, pools := server.dialTCP(t), server.plan.Writes
-	usedBytes := pools.Streams.GetUsedBytes()
-	newRawClient(t, socket).openStream()
-	waitUntil(t, func() bool { return pools.Streams.GetUsedBytes() > usedBytes })
-	header := frameHeader{2: 100, 3: byte(http2.FrameHeaders), 8: 3}
-	_, err := socket.Write(header[:])
-	require.NoError(t, err)
-	waitUntil(t, func() bool { return pools.PausedInput.GetUsedBytes() > 0 })
-	waitUntil(t, func() bool {
-		everything, isReserved := pools.PausedInput.TryReserve(0, pools.PausedInput.GetLimitBytes()+1)
-		everything.Release()
-		return !isReserved && pools.PausedInput.GetUsedBytes() == 0
-	})
-}
-
-func TestOnlyTheSecondSweepReleasesTheNextStream(t *testing.T) {
-	pool := budget.NewPool("streams", callBytes)
-	reservation, _ := pool.TryReserve(0, callBytes)
-	var state pauseState
-	state.nextStream.Store(reservation)
-	require.True(t, state.releaseStaleNextStream())
-	require.Same(t, reservation, state.nextStream.Load())
-	state.releaseStaleNextStream()
-	require.Zero(t, pool.GetUsedBytes())
+	server := startServerOfKind(t, Unary, nil, echoMessage)
+	server.setPauseTimeout(2 * testTimeout)
+	exhaustPool(t, server.plan.Writes.Streams)
+	client := server.dialUnread(t)
+	client.sendBlockingCalls(100)
+	client.readWindowSettings()
+	require.EqualValues(t, 100*streamBytes, server.plan.Writes.PausedInput.GetUsedBytes())
 }
 
 // Each request may send a whole window before any is complete. See journal/bugs/burst-cannot-wait.md.
@@ -167,26 +161,4 @@ func TestBurstOfLargeValuesWaits(t *testing.T) {
 	server.setPauseTimeout(testTimeout)
 	sendBurst(t, server.dialTCP(t), callCount, 40<<10, maxFramePayloadBytes)
 	requireNoRefusal(t, server, intactCount, callCount)
-}
-
-func TestFullReceiveBufferLimitsTheSumOfThePauses(t *testing.T) {
-	rawSocket, err := startServer(t, echoMessage).dialTCP(t).(*net.TCPConn).SyscallConn()
-	require.NoError(t, err)
-	synctest.Test(t, func(t *testing.T) {
-		plan, err := budget.NewPlan(budget.MinimumBytes, maxMessageBytes)
-		require.NoError(t, err)
-		plan.Writes.Streams = budget.NewPool("full", 0)
-		server := NewServer(Options{Plan: plan, Logger: slog.New(slog.DiscardHandler)}, []Method{{FullName: methodName, Kind: Unary, Pools: plan.Writes}})
-		defer server.Stop(t.Context())
-		reader, startTime := &frameReader{unread: make([]byte, minReceiveBufferBytes), connection: &connection{
-			server: server, rawSocket: rawSocket, usedPrepayments: []*servedMethod{{Method: Method{Pools: plan.Watches}}},
-			pause: pauseState{method: server.methodsByName[methodName]}, callDurations: make([]atomic.Int64, 1),
-			receiveBuffer: receiveBuffer{sizeBytes: minReceiveBufferBytes},
-		}}, time.Now()
-		for range 3 {
-			reader.waitForStream()
-			require.Equal(t, maxPauseDelay, time.Since(startTime))
-			reader.readOffset += 2 * minReceiveBufferBytes
-		}
-	})
 }

@@ -1,0 +1,139 @@
+package rpc
+
+import (
+	"context"
+	"strings"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"levee.example/levee/internal/base/socketio"
+	"levee.example/levee/internal/server/http2"
+	"levee.example/levee/internal/server/http2/grpccall"
+)
+
+// A reader with more input gets a low priority after each refusalsPerYield refusals.
+const refusalsPerYield = 4
+
+// admitStream is the http2.Handler of a connection, so it runs on the reader.
+func (c *connection) admitStream(opened *http2.Stream) {
+	call := grpccall.NewCall(opened)
+	if call == nil {
+		c.recordRefusal()
+		return
+	}
+	method := c.server.methodsByName[call.GetMethodName()]
+	if method == nil {
+		call.Refuse(c.server.newUnimplementedError(call.GetMethodName()))
+		c.recordRefusal()
+		return
+	}
+	s := &Stream{connection: c, method: method, id: opened.GetID(), transport: call, openTime: c.server.getRunningTime()}
+	c.startCall(&s.call, method, call.GetMetadata)
+	isAccepted := call.Accept((*streamAccount)(s))
+	if !isAccepted && s.waitForAdmission() {
+		isAccepted = call.Accept((*streamAccount)(s))
+	}
+
+	c.mutex.Lock()
+	if isAccepted {
+		c.streams[s.id] = s
+	} else {
+		s.releaseMemoryLocked()
+	}
+	isQueued, streamLimit := s.state == streamQueued, c.updateStreamLimitLocked(s)
+	c.mutex.Unlock()
+	if streamLimit != 0 {
+		c.transport.Load().AdvertiseStreamLimit(streamLimit)
+	}
+	if !isAccepted {
+		call.Refuse(c.endCall(&s.call, method, s.newAdmissionError()))
+		c.recordRefusal()
+		return
+	}
+	c.requestSweep()
+	if c.server.goroutines.Add(1); isQueued {
+		s.socketDelay, _ = c.measureSocketBacklog()
+		opened.NotifyReadable(s.scheduleQueuedWrite)
+	} else {
+		go s.runHandler()
+	}
+}
+
+// newUnimplementedError has the texts of grpc-go, which clients match.
+func (s *Server) newUnimplementedError(fullName string) error {
+	separatorIndex := strings.LastIndexByte(fullName, '/')
+	if separatorIndex < 1 || fullName[0] != '/' {
+		return status.Errorf(codes.Unimplemented, "malformed method name: %.128q", fullName)
+	}
+	for servedName := range s.methodsByName {
+		if strings.HasPrefix(servedName, fullName[:separatorIndex+1]) {
+			return status.Errorf(codes.Unimplemented, "unknown method %.128s for service %s", fullName[separatorIndex+1:], fullName[1:separatorIndex])
+		}
+	}
+	return status.Errorf(codes.Unimplemented, "unknown service %.128s", fullName[1:separatorIndex])
+}
+
+// tryAdmitLocked charges a new stream, and selects its state. It neither waits nor preempts.
+func (s *Stream) tryAdmitLocked() bool {
+	if s.needsIdleMemory() && !s.tryReserveIdleMemoryLocked() {
+		return false
+	}
+	if !s.method.isWrite() {
+		return s.tryReserveHandlerLocked()
+	}
+	if s.connection.writes.shouldQueueNext() {
+		return s.tryQueueLocked() || s.tryReserveHandlerLocked()
+	}
+	return s.tryReserveHandlerLocked() || s.tryQueueLocked()
+}
+
+// waitForAdmission follows a failure of tryAdmitLocked, and reports whether the stream now has its memory.
+func (s *Stream) waitForAdmission() bool {
+	c := s.connection
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	// deniedBytes is zero if the connection has ended.
+	if s.memory.deniedBytes == 0 || s.needsIdleMemory() {
+		return false
+	}
+	return s.reserveOrPauseLocked(s.tryAdmitLocked) || s.waitForHealthCheckLocked()
+}
+
+// waitForHealthCheckLocked queues a health check that is its connection's only stream. Otherwise a flood of checks
+// would take all memory that is freed. It stops the connection's reader, and releases connection.mutex meanwhile.
+func (s *Stream) waitForHealthCheckLocked() (isReserved bool) {
+	c, pool, sizeBytes := s.connection, s.method.Pools.Streams, s.memory.fixedBytes+s.method.getRunningBytes()
+	if pool != c.server.options.Plan.Health.Streams || s.method.Kind != Unary || len(c.streams) > 0 || c.isClosed {
+		return false
+	}
+	// The pool serves the clients that hold nothing first.
+	s.memory.tryResize(0)
+	c.mutex.Unlock()
+	ctx, cancel := context.WithTimeout(c.server.ctx, c.server.pauseTimeout)
+	reservation, err := pool.ReserveWithoutTimeout(ctx, c.clientID, sizeBytes)
+	cancel()
+	if c.mutex.Lock(); err != nil {
+		return false
+	}
+	s.memory.charge = charge{reservation: reservation, reservedBytes: sizeBytes}
+	return s.tryReserveHandlerLocked()
+}
+
+// newAdmissionError counts a refusal in the pool that had no memory for the stream.
+func (s *Stream) newAdmissionError() error {
+	if s.needsIdleMemory() {
+		return s.method.Pools.IdleStreams.Refuse(s.memory.fixedBytes)
+	}
+	return s.method.Pools.Streams.Refuse(s.memory.fixedBytes + s.method.getRunningBytes())
+}
+
+// recordRefusal runs on the reader. A client that waits for its answers is not part of a flood, and is not delayed.
+func (c *connection) recordRefusal() {
+	if c.refusalCount++; c.refusalCount%refusalsPerYield != 0 {
+		return
+	}
+	if t := c.transport.Load(); t.readEndOffset-t.readStartOffset >= socketio.SmallBufferBytes || getQueuedBytes(c.rawSocket, queryReceiveQueue) > 0 {
+		c.server.refusedReaders.yieldProcessor(c.server.ctx)
+	}
+}
