@@ -25,6 +25,8 @@ type Cache struct {
 	name                 string
 	floorBytes, maxBytes int64
 	weight               int64
+	// isBorrower charges the contents like those of a Resident pool, so that no pool waits for their eviction.
+	isBorrower bool
 
 	// resizeMutex protects resize, and is held during its calls. It precedes ledger.mutex.
 	resizeMutex sync.Mutex
@@ -90,9 +92,13 @@ func (c *Cache) setResidentBytes(sizeBytes int64) {
 func (c *Cache) updateCharge(updateLocked func()) {
 	c.ledger.mutex.Lock()
 	defer c.ledger.mutex.Unlock()
-	c.ledger.cachedBytes -= c.getChargeLocked()
+	earlierBytes := c.getChargeLocked()
 	updateLocked()
-	c.ledger.cachedBytes += c.getChargeLocked()
+	if addedBytes := c.getChargeLocked() - earlierBytes; c.isBorrower {
+		c.ledger.addBorrowedBytesLocked(addedBytes, true)
+	} else {
+		c.ledger.cachedBytes += addedBytes
+	}
 	c.ledger.grantWaitersLocked()
 }
 

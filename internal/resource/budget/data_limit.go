@@ -56,7 +56,7 @@ func (l DataLimit) CheckRewrittenKeySize(sizeBytes int64) error {
 
 // CheckLeaseTimers applies to the timers of all leases.
 func (l DataLimit) CheckLeaseTimers(sizeBytes int64) error {
-	return l.checkSize("lease timers", sizeBytes, 20*GetLeaseBytes(int64(l)), 100)
+	return l.checkSize("lease timers", sizeBytes, int64(l)/5, 20)
 }
 
 // CheckIndexTables applies to the charge of Plan.IndexTables.

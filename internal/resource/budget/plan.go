@@ -80,7 +80,7 @@ type Plan struct {
 	IndexCache, ScanCache, WatchCache *Cache
 	// IndexTables is the metadata of the index's tables. It cannot be evicted, so it comes out of the shared memory.
 	IndexTables *Cache
-	// ExcessLeases is like IndexTables, for the timers above LeaseBytes, whose leases were granted under a larger budget.
+	// ExcessLeases holds the timers above LeaseBytes. They borrow shared memory as a Resident pool does.
 	ExcessLeases *Cache
 	// Auth is like IndexTables, for users, roles and verified credentials.
 	Auth *Cache
@@ -111,9 +111,6 @@ func GetIndexCacheBytes(indexBytes int64) int64 { return indexBytes * 68 / 100 }
 
 // GetIndexBytes returns the Plan.IndexBytes of a budget.
 func GetIndexBytes(totalBytes int64) int64 { return totalBytes * indexPercent / 100 }
-
-// GetLeaseBytes returns the Plan.LeaseBytes of a budget.
-func GetLeaseBytes(totalBytes int64) int64 { return totalBytes / 100 }
 
 // GetAuthStateBytes returns the part of Plan.Auth that users and roles may take in a budget.
 func GetAuthStateBytes(totalBytes int64) int64 { return totalBytes / 100 }
@@ -146,7 +143,7 @@ func NewPlan(totalBytes, maxMessageBytes int64) (*Plan, error) {
 		ValueStoreBytes:        getShare(6),
 		LogCacheBytes:          getShare(2),
 		RaftBytes:              getShare(4),
-		LeaseBytes:             GetLeaseBytes(totalBytes),
+		LeaseBytes:             totalBytes / 100,
 		WorkerCount:            int(max(minimumThreadCount, totalBytes/bytesPerThread)),
 		WorkerBytes:            min(max(totalBytes>>11, 128<<10), 512<<10),
 		MaxDecodedRequestBytes: max(getShare(2), largestRequestBytes),
@@ -165,6 +162,7 @@ func NewPlan(totalBytes, maxMessageBytes int64) (*Plan, error) {
 	p.IndexCache = addCache("index", getShare(6.5), GetIndexCacheBytes(p.IndexBytes), 1)
 	p.IndexTables = addCache("index_tables", 0, 0, 1)
 	p.ExcessLeases = addCache("excess_leases", 0, 0, 1)
+	p.ExcessLeases.isBorrower = true
 	p.Auth = addCache("auth", 0, 0, 1)
 	p.ScanCache = addCache("scan", getShare(2), getShare(24), 2)
 	p.WatchCache = addCache("watch", getShare(2), getShare(8), 1)

@@ -245,9 +245,10 @@ func (m *Member) startServices(applier *apply.Applier, timers *lease.Timers) (*a
 
 	m.startDivergenceCheck(leaderCalls.getServiceNode(hashReportService))
 	leases := lease.Start(lease.Options{
-		Node: leaderCalls.getServiceNode(leaseService), Proposer: executor, Timers: timers, MemoryBytes: plan.LeaseBytes,
+		Node: leaderCalls.getServiceNode(leaseService), Proposer: executor, Timers: timers,
+		MemoryBytes: budget.GetMaxLeaseBytes(plan.TotalBytes), AdmitTimers: plan.AdmitLeaseTimers,
 		CanIdentifyStreams: func() bool { return store.GetFormat() >= version.Format4 },
-		GetMaxClusterCount: func() int64 { return budget.GetLeaseBytes(m.node.GetSmallestBudgetBytes()) / lease.TimerSizeBytes },
+		GetMaxClusterCount: func() int64 { return budget.GetMaxLeaseBytes(m.node.GetSmallestBudgetBytes()) / lease.TimerSizeBytes },
 		ElectionTimeout:    settings.GetElectionTimeout(), Logger: m.logger, Registerer: m.registry,
 	})
 	m.onStop(leases.Stop)

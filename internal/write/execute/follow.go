@@ -66,7 +66,7 @@ func (e *Executor) admitBatch(ctx context.Context, summary changes.Summary, size
 	if e.getSmallestBudgetBytes != nil {
 		budgetBytes = e.getSmallestBudgetBytes()
 	}
-	leaseCount, maxLeaseCount := e.applier.GetLeaseCount()+summary.SetLeaseCount, budget.GetLeaseBytes(budgetBytes)/lease.TimerSizeBytes
+	leaseCount, maxLeaseCount := e.applier.GetLeaseCount()+summary.SetLeaseCount, budget.GetMaxLeaseBytes(budgetBytes)/lease.TimerSizeBytes
 	if summary.SetLeaseCount > 0 && int64(leaseCount) > maxLeaseCount {
 		return fmt.Errorf("%w: the smallest --memory-budget of a member allows %d, and the source needs up to %d", lease.ErrTooManyLeases, maxLeaseCount, leaseCount)
 	}

@@ -141,7 +141,7 @@ func TestTimeToLiveListsManyKeysAtOneRevision(t *testing.T) {
 func TestGrantsAreRefusedAtMemoryLimit(t *testing.T) {
 	t.Parallel()
 	client := membertest.StartCluster(t, 1, "--memory-budget=128MiB")[0].NewClient()
-	const expectedLimit, workerCount = (128 << 20) / 100 / 128, 64
+	const expectedLimit, workerCount = (128 << 20) / 100 / 64, 64
 	var workers sync.WaitGroup
 	for range workerCount {
 		workers.Go(func() {

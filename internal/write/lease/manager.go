@@ -67,7 +67,7 @@ type Proposer interface {
 // maxFirstLeaseID leaves more positive IDs than a process can grant.
 const maxFirstLeaseID = math.MaxInt64 - 1<<48
 
-// Options configures a Manager. Only GetMaxClusterCount, Logger and Registerer are optional.
+// Options configures a Manager. Only AdmitTimers, GetMaxClusterCount, Logger and Registerer are optional.
 type Options struct {
 	Node     Node
 	Proposer Proposer
@@ -75,6 +75,8 @@ type Options struct {
 	Timers *Timers
 	// MemoryBytes limits the number of leases, at TimerSizeBytes each.
 	MemoryBytes int64
+	// AdmitTimers returns an error if timers of sizeBytes do not fit in the memory that is free now.
+	AdmitTimers func(sizeBytes int64) error
 	// GetMaxClusterCount returns the number of leases for which all other members have memory.
 	GetMaxClusterCount func() int64
 	// CanIdentifyStreams reports whether the cluster has reached version.Format4, so that every leader decodes stream IDs.
@@ -168,8 +170,14 @@ func (m *Manager) Grant(ctx context.Context, id mvcc.LeaseID, ttlSeconds int64) 
 	if m.options.GetMaxClusterCount != nil {
 		maxCount = min(maxCount, m.options.GetMaxClusterCount())
 	}
-	if int64(m.options.Timers.GetCount())+pendingCount > maxCount {
+	count := int64(m.options.Timers.GetCount()) + pendingCount
+	if count > maxCount {
 		return GrantResult{}, fmt.Errorf("%w: the memory budget allows %d; revoke leases or raise --memory-budget on all members", ErrTooManyLeases, maxCount)
+	}
+	if m.options.AdmitTimers != nil {
+		if err := m.options.AdmitTimers(count * TimerSizeBytes); err != nil {
+			return GrantResult{}, err
+		}
 	}
 	if id == mvcc.NoLease {
 		id = mvcc.LeaseID(m.lastLeaseID.Add(1))

@@ -353,7 +353,8 @@ func TestTimerSizeBoundsMemory(t *testing.T) {
 		timers.Add(Record{Grant: Grant{ID: mvcc.LeaseID(count)}, TTLSeconds: 10})
 		timers.recordDelayLocked(streamID(count), 0)
 		if count%20_000 == 0 {
-			require.LessOrEqual(t, measureHeapBytes()-initialBytes, count*TimerSizeBytes)
+			require.LessOrEqual(t, measureHeapBytes()-initialBytes, timers.GetSizeBytes())
+			require.Equal(t, count*(TimerSizeBytes+delayReportSizeBytes), timers.GetSizeBytes())
 		}
 	}
 	runtime.KeepAlive(timers)

@@ -10,17 +10,19 @@ const (
 	maxPostponement = 5 * time.Second
 	// delayReportLifetime spans lost reports, and the forwarding of the renewals after the delay has ended.
 	delayReportLifetime = time.Second
+	// delayReportSizeBytes is a slot of delayReports at the lowest load factor.
+	delayReportSizeBytes = 24
 )
 
 // delayReports has the time of each delayed stream's latest report, in milliseconds modulo 2^32.
 type delayReports map[streamID]uint32
 
-// recordDelayLocked keeps at most one report for each lease, which TimerSizeBytes covers, and MaxRenewalCount more.
+// recordDelayLocked keeps at most one report for each lease, and MaxRenewalCount more.
 func (t *Timers) recordDelayLocked(id streamID, nowMilliseconds int64) {
 	if t.delays == nil {
 		t.delays = delayReports{}
 	}
-	if _, isKnown := t.delays[id]; isKnown || len(t.delays) < len(t.byID)+MaxRenewalCount {
+	if _, isKnown := t.delays[id]; isKnown || len(t.delays) < t.table.Len()+MaxRenewalCount {
 		t.delays[id] = uint32(nowMilliseconds)
 	}
 }

@@ -1,7 +1,5 @@
 package lease
 
-import "container/heap"
-
 // SuspendExpiryWhile keeps leases from expiring while isSuspended reports that clients cannot renew them. It must precede Start.
 func (t *Timers) SuspendExpiryWhile(isSuspended func() bool) { t.isSuspended = isSuspended }
 
@@ -10,12 +8,11 @@ func (t *Timers) updateSuspensionLocked() bool {
 	isSuspended := t.isSuspended != nil && t.isSuspended()
 	if t.wasSuspended && !isSuspended {
 		startMilliseconds := t.getNowMilliseconds() + t.graceMilliseconds
-		for _, timer := range t.byDeadline {
+		t.table.updateTimers(func(timer *timer) {
 			if timer.removal != expiring {
 				timer.restartCountdown(startMilliseconds)
 			}
-		}
-		heap.Init(&t.byDeadline)
+		})
 	}
 	t.wasSuspended = isSuspended
 	return isSuspended

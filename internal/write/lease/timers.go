@@ -2,9 +2,6 @@ package lease
 
 import (
 	"cmp"
-	"container/heap"
-	"maps"
-	"slices"
 	"sync"
 	"time"
 
@@ -12,9 +9,8 @@ import (
 	"levee.example/levee/internal/storage/mvcc"
 )
 
-// TimerSizeBytes is an upper bound for the memory of one lease in Timers: its
-// timer, its map slot, its heap slot and a delay report, including spare capacity.
-const TimerSizeBytes = 128
+// TimerSizeBytes is an upper bound for the memory of one lease in Timers: its timerSlot.
+const TimerSizeBytes = 64
 
 // removalState tells whether a removal of the lease may be in the log of the current term.
 type removalState byte
@@ -32,7 +28,8 @@ type timer struct {
 	Record
 	// deadlineMilliseconds is relative to Timers.origin. The largest TTL almost overflows a time.Duration.
 	deadlineMilliseconds int64
-	heapIndex            int32
+	// heapIndex and nextIndex, which continues the hash chain, belong to the timerTable.
+	heapIndex, nextIndex int32
 	// streamID is that of the latest renewal.
 	streamID streamID
 	// postponedMilliseconds of the deadline are beyond the TTL.
@@ -53,10 +50,9 @@ type Timers struct {
 
 	mutex sync.Mutex
 	// term is the term of the last applied entry.
-	term       uint64
-	byID       map[mvcc.LeaseID]*timer
-	byDeadline timerHeap
-	delays     delayReports
+	term   uint64
+	table  *timerTable
+	delays delayReports
 	// wasSuspended is the last result of isSuspended.
 	wasSuspended bool
 }
@@ -64,7 +60,7 @@ type Timers struct {
 // NewTimers returns an empty set of timers. In a new term each lease gets its
 // full TTL plus termGrace, the time that a client needs to reach the new leader.
 func NewTimers(termGrace time.Duration) *Timers {
-	return &Timers{CheckSize: func(int64) error { return nil }, origin: time.Now(), graceMilliseconds: termGrace.Milliseconds(), byID: map[mvcc.LeaseID]*timer{}}
+	return &Timers{CheckSize: func(int64) error { return nil }, origin: time.Now(), graceMilliseconds: termGrace.Milliseconds(), table: newTimerTable()}
 }
 
 // getNowMilliseconds rounds down. Deadlines are compared strictly, so none passes early.
@@ -78,7 +74,7 @@ func (t *timer) restartCountdown(nowMilliseconds int64) {
 func (t *Timers) Load(store *mvcc.Store, term uint64) error {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.term, t.byID, t.byDeadline = term, map[mvcc.LeaseID]*timer{}, nil
+	t.term, t.table = term, newTimerTable()
 	var sizeBytes int64
 	var sizeErr error
 	err := VisitRecords(store, func(record Record) {
@@ -91,7 +87,11 @@ func (t *Timers) Load(store *mvcc.Store, term uint64) error {
 }
 
 // GetSizeBytes returns an upper bound of the timers' memory.
-func (t *Timers) GetSizeBytes() int64 { return int64(t.GetCount()) * TimerSizeBytes }
+func (t *Timers) GetSizeBytes() int64 {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return int64(t.table.Len()*TimerSizeBytes + len(t.delays)*delayReportSizeBytes)
+}
 
 // StartTerm restarts every timer. The applier calls it before the first entry
 // of term: no removal decided in an earlier term can take effect after that.
@@ -100,11 +100,10 @@ func (t *Timers) StartTerm(term uint64) {
 	defer t.mutex.Unlock()
 	t.term, t.delays = term, nil
 	startMilliseconds := t.getNowMilliseconds() + t.graceMilliseconds
-	for _, timer := range t.byDeadline {
+	t.table.updateTimers(func(timer *timer) {
 		timer.restartCountdown(startMilliseconds)
 		timer.removal = noRemoval
-	}
-	heap.Init(&t.byDeadline)
+	})
 }
 
 // Add starts the timer of a new lease.
@@ -115,32 +114,30 @@ func (t *Timers) Add(record Record) {
 }
 
 func (t *Timers) addLocked(record Record) {
-	added := &timer{Record: record}
+	added := timer{Record: record}
 	added.restartCountdown(t.getNowMilliseconds())
-	t.byID[record.ID] = added
-	heap.Push(&t.byDeadline, added)
+	t.table.addTimer(added)
 }
 
 // Remove deletes the timer of the lease id, which must exist.
 func (t *Timers) Remove(id mvcc.LeaseID) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	heap.Remove(&t.byDeadline, int(t.byID[id].heapIndex))
-	delete(t.byID, id)
+	t.table.removeTimer(id)
 }
 
 // GetCount returns the number of leases.
 func (t *Timers) GetCount() int {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return len(t.byID)
+	return t.table.Len()
 }
 
 // listIDs returns the ID of every lease, in no particular order.
 func (t *Timers) listIDs() []mvcc.LeaseID {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return slices.AppendSeq(make([]mvcc.LeaseID, 0, len(t.byID)), maps.Keys(t.byID))
+	return t.table.listIDs()
 }
 
 func (t *Timers) getTerm() uint64 {
@@ -160,14 +157,14 @@ func (t *Timers) markExpired(term uint64, maxCount int, retryInterval time.Durat
 	var expired []Grant
 	nowMilliseconds := t.getNowMilliseconds()
 	t.removeOldDelaysLocked(nowMilliseconds)
-	for t.term == term && len(expired) < maxCount && len(t.byDeadline) != 0 && t.byDeadline[0].deadlineMilliseconds < nowMilliseconds {
-		first := t.byDeadline[0]
+	for t.term == term && len(expired) < maxCount && t.table.Len() != 0 && t.table.getEarliestTimer().deadlineMilliseconds < nowMilliseconds {
+		first := t.table.getEarliestTimer()
 		if !t.tryPostponeLocked(first, nowMilliseconds) {
 			first.removal = expiring
 			first.deadlineMilliseconds = nowMilliseconds + retryInterval.Milliseconds()
 			expired = append(expired, first.Grant)
 		}
-		heap.Fix(&t.byDeadline, 0)
+		t.table.reorderTimer(first)
 	}
 	return expired
 }
@@ -199,7 +196,7 @@ func (t *Timers) answerQueries(term uint64, queries []query, answers []answer, i
 // answerBeforeTermLocked answers before StartTerm(term). A renewal has nothing to change,
 // because that call restarts the timer. A revoke must wait, because that call would clear its mark.
 func (t *Timers) answerBeforeTermLocked(query query, term uint64) answer {
-	switch timer := t.byID[query.id]; {
+	switch timer := t.table.findTimer(query.id); {
 	case timer == nil:
 		return answer{status: statusNotFound}
 	case query.kind == queryPrepareRevoke:
@@ -210,7 +207,7 @@ func (t *Timers) answerBeforeTermLocked(query query, term uint64) answer {
 }
 
 func (t *Timers) answerQueryLocked(query query, isUpToDate bool, nowMilliseconds int64) answer {
-	timer := t.byID[query.id]
+	timer := t.table.findTimer(query.id)
 	switch {
 	case !isUpToDate && (timer == nil || timer.removal != noRemoval):
 		return answer{status: statusUncertain}
@@ -222,7 +219,7 @@ func (t *Timers) answerQueryLocked(query query, isUpToDate bool, nowMilliseconds
 	case query.kind == queryRenew:
 		timer.streamID = query.streamID
 		timer.restartCountdown(nowMilliseconds)
-		heap.Fix(&t.byDeadline, int(timer.heapIndex))
+		t.table.reorderTimer(timer)
 	case query.kind == queryPrepareRevoke:
 		timer.removal = max(timer.removal, revoking)
 	}
@@ -232,30 +229,4 @@ func (t *Timers) answerQueryLocked(query query, isUpToDate bool, nowMilliseconds
 		found.remainingSeconds = max(timer.deadlineMilliseconds-nowMilliseconds-1, 0) / 1000
 	}
 	return found
-}
-
-// timerHeap implements heap.Interface with the earliest deadline first.
-type timerHeap []*timer
-
-func (h timerHeap) Len() int { return len(h) }
-
-func (h timerHeap) Less(i, j int) bool { return h[i].deadlineMilliseconds < h[j].deadlineMilliseconds }
-
-func (h timerHeap) Swap(i, j int) {
-	h[i], h[j] = h[j], h[i]
-	h[i].heapIndex, h[j].heapIndex = int32(i), int32(j)
-}
-
-func (h *timerHeap) Push(element any) {
-	pushed := element.(*timer)
-	pushed.heapIndex = int32(len(*h))
-	*h = append(*h, pushed)
-}
-
-func (h *timerHeap) Pop() any {
-	lastIndex := len(*h) - 1
-	last := (*h)[lastIndex]
-	(*h)[lastIndex] = nil
-	*h = (*h)[:lastIndex]
-	return last
 }
