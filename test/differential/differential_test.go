@@ -37,7 +37,7 @@ var (
 
 type binaries struct{ etcd, levee string }
 
-func prepareBinaries(t *testing.T) binaries {
+func prepareBinaries(t testing.TB) binaries {
 	builtEtcd, _ := exec.LookPath(filepath.Join("..", "..", "bin", "etcd"))
 	installedEtcd, _ := exec.LookPath("etcd")
 	etcd := cmp.Or(os.Getenv("LEVEE_TEST_ETCD"), builtEtcd, installedEtcd)
@@ -85,11 +85,10 @@ func startServer(t *testing.T, binary string, options serverOptions) *server {
 	return opened
 }
 
-// compareServers returns the first difference of one run, and the outcomes that it covered.
-func compareServers(t *testing.T, binaries binaries, seed uint64, leveeOptions serverOptions) (map[string]int, error) {
+func startComparison(t *testing.T, binaries binaries, seed uint64, leveeOptions serverOptions) *comparison {
 	// The default witness would outlive the run, and mistake a later member on the same port for this one.
 	leveeOptions.arguments = append(slices.Clone(leveeOptions.arguments), "--witness-directory="+t.TempDir())
-	c := &comparison{
+	return &comparison{
 		generator:     &generator{random: rand.New(rand.NewPCG(seed, 0)), current: 1},
 		ctx:           t.Context(),
 		etcd:          startServer(t, binaries.etcd, serverOptions{memberCount: 1, arguments: []string{"--unsafe-no-fsync"}}),
@@ -97,6 +96,11 @@ func compareServers(t *testing.T, binaries binaries, seed uint64, leveeOptions s
 		openWatches:   map[int64]*pb.WatchCreateRequest{},
 		outcomeCounts: map[string]int{},
 	}
+}
+
+// compareServers returns the first difference of one run, and the outcomes that it covered.
+func compareServers(t *testing.T, binaries binaries, seed uint64, leveeOptions serverOptions) (map[string]int, error) {
+	c := startComparison(t, binaries, seed, leveeOptions)
 	for step := range *stepCount {
 		if err := c.compareRandomStep(); err != nil {
 			return c.outcomeCounts, fmt.Errorf("step %d: %w", step, err)

@@ -37,7 +37,7 @@ type Node interface {
 
 // Store is the part of mvcc.Store that a Monitor uses.
 type Store interface {
-	GetAppliedState() mvcc.AppliedState
+	GetExpandedIndex() uint64
 	GetRevisions() (current, compacted mvcc.Revision)
 	Defragment(context.Context) error
 	MeasureDataSizeBytes(context.Context) (int64, error)
@@ -180,7 +180,7 @@ func (m *Monitor) runDiskChecks(ctx context.Context, alarmSignal wait.Signal) {
 		if m.options.Disk.IsNearlyFull() {
 			_ = m.options.Node.DeleteUnneededSegments() // The node stops itself after an error.
 		}
-		appliedIndex := m.options.Store.GetAppliedState().Index
+		appliedIndex := m.options.Store.GetExpandedIndex()
 		usage, limits := m.options.Disk.measureUsage(), m.options.Disk.limits
 		voter := m.options.Node.ReportDiskSpace(usage.space, limits.getCredit(usage, appliedIndex), limits.getReplacementBytes(usage, m.options.GetStoredBytes()))
 		m.voterUsingReserve.Store(uint64(voter))

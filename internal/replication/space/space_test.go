@@ -88,7 +88,7 @@ func (n *laggingNode) DeleteUnneededSegments() error                    { return
 func (n *laggingNode) ConfirmLeadership(context.Context, uint64) error  { return nil }
 func (n *laggingNode) GetNeededSnapshotBytes() int64                    { return 0 }
 func (n *laggingNode) Defragment(context.Context) error                 { return nil }
-func (n *laggingNode) GetAppliedState() mvcc.AppliedState               { return mvcc.AppliedState{} }
+func (n *laggingNode) GetExpandedIndex() uint64                         { return 0 }
 func (n *laggingNode) GetRevisions() (current, compacted mvcc.Revision) { return 100, n.compacted }
 func (n *laggingNode) MeasureDeletionSizes(context.Context) (mvcc.DeletionSizes, error) {
 	return n.sizes, nil

@@ -71,8 +71,8 @@ func appendOperationResult(response *scan.Response, operation *pb.RequestOp, res
 			return response.AppendKeyValues(putPreviousField, mvcc.NewKeyRange(request.Key, nil), result.ReadPoint)
 		}
 	case *pb.RequestOp_RequestDeleteRange:
-		response.AppendInteger(deleteCountField, result.DeletedCount)
-		if request := typed.RequestDeleteRange; request.PrevKv && result.DeletedCount > 0 {
+		response.AppendInteger(deleteCountField, result.Deleted.KeyCount)
+		if request := typed.RequestDeleteRange; request.PrevKv && result.Deleted.KeyCount > 0 {
 			return response.AppendKeyValues(deletePreviousField, mvcc.NewKeyRange(request.Key, request.RangeEnd), result.ReadPoint)
 		}
 	case *pb.RequestOp_RequestTxn:

@@ -2,43 +2,51 @@ package member_test
 
 import (
 	"fmt"
+	"net/http"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"levee.example/levee/internal/server/member/membertest"
-	"levee.example/levee/internal/tools/expectedfailure"
+	"levee.example/levee/internal/tools/exposition"
 )
 
-// Entries are applied in order, so the delay grows with the deletion. See journal/bugs/large-deletion-delays-writes.md.
+// Other requests wait only for the keys that apply deletes itself. BenchmarkScale in test/differential measures that time.
 func TestLargeDeletionDoesNotDelayOtherWrites(t *testing.T) {
-	expectedfailure.RunIntermittent(t, "a Put of another key waited", func(t *testing.T) {
-		const txnCount, keysPerTxn = 40, 128
-		client := membertest.StartCluster(t, 1)[0].NewClient()
+	t.Parallel()
+	const txnCount, keysPerTxn, keyBytes = 6, 128, 1920
+	const keyCount, appliedKeyCount = txnCount * keysPerTxn, (512 << 10) / (keyBytes + 128)
+	member := membertest.StartCluster(t, 1)[0]
+	client := member.NewClient()
+	for round := range 2 {
+		lease, err := client.Grant(t.Context(), 3600)
+		require.NoError(t, err)
 		for txnIndex := range txnCount {
 			var puts []clientv3.Op
 			for keyIndex := range keysPerTxn {
-				puts = append(puts, clientv3.OpPut(fmt.Sprintf("deleted/%03d/%03d", txnIndex, keyIndex), ""))
+				puts = append(puts, clientv3.OpPut(fmt.Sprintf("%0*d", keyBytes, txnIndex*keysPerTxn+keyIndex), "", clientv3.WithLease(lease.ID)))
 			}
 			_, err := client.Txn(t.Context()).Then(puts...).Commit()
 			require.NoError(t, err)
 		}
-		result, startTime := make(chan error, 1), time.Now()
-		go func() {
-			_, err := client.Delete(t.Context(), "deleted/", clientv3.WithPrefix())
-			result <- err
-		}()
-		var longestPut time.Duration
-		var putErr error
-		for len(result) == 0 && putErr == nil {
-			putTime := time.Now()
-			_, putErr = client.Put(t.Context(), "other", "")
-			longestPut = max(longestPut, time.Since(putTime))
+		if round == 0 {
+			deleted, err := client.Delete(t.Context(), "0", clientv3.WithPrefix())
+			require.NoError(t, err)
+			require.EqualValues(t, keyCount, deleted.Deleted)
 		}
-		require.Less(t, longestPut, time.Since(startTime)/4, "a Put of another key waited for the deletion")
-		require.NoError(t, putErr, "a Put of another key waited beyond its timeout")
-		require.NoError(t, <-result)
-	})
+		_, err = client.Revoke(t.Context(), lease.ID)
+		require.NoError(t, err)
+		remaining, err := client.Get(t.Context(), "0", clientv3.WithPrefix())
+		require.NoError(t, err)
+		require.Zero(t, remaining.Count)
+		require.EventuallyWithT(t, func(collect *assert.CollectT) {
+			families, err := exposition.FetchFamilies(t.Context(), http.DefaultClient, member.ClientURL)
+			require.NoError(collect, err)
+			backgroundCount := exposition.GetValue(families["levee_mvcc_background_deleted_keys_total"].GetMetric()[0])
+			require.EqualValues(collect, (round+1)*(keyCount-appliedKeyCount), backgroundCount)
+		}, time.Minute, 10*time.Millisecond)
+	}
 }

@@ -65,24 +65,28 @@ func (e *engine) freeDiskSpace(ctx context.Context) error {
 
 func (e *engine) freeCompactedRevisions(ctx context.Context) error {
 	published, err := e.updateDataSize(ctx)
-	if err != nil || e.freedRevision >= published.compactedRevision {
+	if err != nil {
 		return err
 	}
-	if err := e.completeReclamation(ctx, published.compactedRevision); err != nil {
+	compacted := e.deletions.getPending().limitCompaction(published.compactedRevision)
+	if e.freedRevision >= compacted {
+		return nil
+	}
+	if err := e.completeReclamation(ctx, compacted); err != nil {
 		return err
 	}
-	if err := e.purgeRevision(ctx, published.compactedRevision); err != nil {
+	if err := e.purgeRevision(ctx, compacted); err != nil {
 		return err
 	}
 	e.mergeSignal.Notify()
 	// A pin can have prevented the purge, or a checkpoint can hold the tables. The next call then repeats the work.
-	if e.durable.Load().reclamation.purgedRevision < published.compactedRevision || e.values.AreMergesPaused(e.getMergeConditions()) {
+	if e.durable.Load().reclamation.purgedRevision < compacted || e.values.AreMergesPaused(e.getMergeConditions()) {
 		return nil
 	}
 	if err := e.compactIndex(ctx); err != nil {
 		return err
 	}
-	e.freedRevision = published.compactedRevision
+	e.freedRevision = compacted
 	return nil
 }
 

@@ -60,8 +60,16 @@ func (e *engine) addDeletionSizes(sizes *DeletionSizes, event *storedEvent) erro
 	return e.visitSuperseded(event, func(superseded *Version) { sizes.addLiveKeys(superseded, -1) })
 }
 
-// MeasureDeletionSizes returns the DeletionSizes as of the last Commit, at the cost of MeasureDataSizeBytes.
-func (s *Store) MeasureDeletionSizes(ctx context.Context) (DeletionSizes, error) {
-	_, err := s.MeasureDataSizeBytes(ctx)
-	return s.engine.Load().dataSize.Load().deletion, err
+// MeasureDeletionSizes returns the DeletionSizes as of the last Commit before the call, at the cost of MeasureDataSizeBytes.
+// It returns only once the keys that no longer count have their tombstones.
+func (s *Store) MeasureDeletionSizes(ctx context.Context) (sizes DeletionSizes, err error) {
+	err = s.runTask(ctx, func(ctx context.Context, e *engine) error {
+		if _, err := e.updateDataSize(ctx); err != nil {
+			return err
+		}
+		measured := e.dataSize.Load()
+		sizes = measured.deletion
+		return e.expander.expandThrough(ctx, measured.added.Revision)
+	})
+	return sizes, err
 }

@@ -21,7 +21,7 @@ func (s *Store) VisitVersionsDescendingInStep(r KeyRange, at Sequence, maxKeyCou
 		return 0, nil, checkRetained(at, e.getStateFloor())
 	}
 	defer e.index.ReleaseIterator(e.index.AdmitIterator(keyTables))
-	bounds := getKeyRowBounds(r)
+	pending, bounds := e.deletions.getPending(), getKeyRowBounds(r)
 	iterator, err := e.index.NewIter(&bounds)
 	if err != nil {
 		return 0, nil, err
@@ -36,7 +36,7 @@ func (s *Store) VisitVersionsDescendingInStep(r KeyRange, at Sequence, maxKeyCou
 			return keyCount, version.Key, nil
 		}
 		keyCount++
-		if isLive, err := e.readKeyBackward(iterator, at, &version); err != nil || isLive && !visit(&version) {
+		if isLive, err := e.readKeyBackward(iterator, at, &version); err != nil || isLive && pending.findDeletion(version.Key, &version, at) == nil && !visit(&version) {
 			return keyCount, nil, err
 		}
 	}

@@ -33,6 +33,8 @@ type engine struct {
 	index     *index.Index
 	values    *valuestore.Store
 	readCache *readCache
+	deletions pendingSet
+	expander  *deletionExpander
 	// flushes coalesces the calls of flushIndex. Each flush replaces the memtable, and blocks the Writer meanwhile.
 	flushes *wait.Coalescer
 	// lastFlushDone is protected by flushes.
@@ -116,6 +118,7 @@ func openEngine(store *Store, directory string, generation uint32) (_ *engine, e
 		}
 	}()
 	e.taskContext, e.cancelTasks = context.WithCancel(context.Background())
+	e.expander = newDeletionExpander(e)
 	e.valueReadMemory = semaphore.NewWeighted(e.limits.valueReadBytes)
 	if e.values, err = e.openValues(directory); err != nil {
 		return nil, err

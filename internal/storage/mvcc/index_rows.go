@@ -119,6 +119,17 @@ type storedEvent struct {
 	releasedInlineRow Sequence
 }
 
+// setPredecessors takes the states of the key just before e, and at the end of the preceding revision.
+func (e *storedEvent) setPredecessors(latest, previous *keyState) {
+	e.Previous, e.HasPrevious = previous.getVersion(e.Version.Key), previous.isLive
+	if latest.isLive {
+		e.superseded = latest.version.Sequence
+		if !e.Version.hasSharedValue() && latest.version.hasInlineRow() {
+			e.releasedInlineRow = latest.version.getValueSequence()
+		}
+	}
+}
+
 const (
 	eventFlagDelete = 1 << iota
 	eventFlagHasPrevious

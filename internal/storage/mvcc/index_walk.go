@@ -30,6 +30,7 @@ func (s *keyState) getVersion(key []byte) Version {
 type keyFinder struct {
 	iterator   *pebble.Iterator
 	generation uint32
+	pending    pendingList
 	rowKey     []byte
 }
 
@@ -37,8 +38,9 @@ func (e *engine) newKeyFinder() (*keyFinder, error) {
 	// Filters of the last level pay off because many lookups are for new keys.
 	options := getKeyRowBounds(KeyRange{})
 	options.UseL6Filters = true
+	pending := e.deletions.getPending()
 	iterator, err := e.index.NewIter(&options)
-	return &keyFinder{iterator: iterator, generation: e.generation}, err
+	return &keyFinder{iterator: iterator, generation: e.generation, pending: pending}, err
 }
 
 func (f *keyFinder) findKey(key []byte, at Sequence) (state keyState, err error) {
@@ -49,6 +51,9 @@ func (f *keyFinder) findKey(key []byte, at Sequence) (state keyState, err error)
 	_, state.version.Sequence = decodeKeyRowKey(f.iterator.Key())
 	if rowValue := f.iterator.Value(); len(rowValue) > 0 {
 		state.isLive, err = true, decodeKeyRowValue(rowValue, &state.version, f.generation)
+		if deletion := f.pending.findDeletion(key, &state.version, at); deletion != nil {
+			state = keyState{version: Version{Sequence: deletion.start}}
+		}
 	}
 	return state, err
 }
@@ -90,6 +95,9 @@ func getKeyRowBounds(r KeyRange) pebble.IterOptions {
 func (e *engine) walkVersions(r KeyRange, points []Sequence, keyBudget *int, visit func(*Version, int) bool) (nextKey []byte, err error) {
 	if r.IsEmpty() {
 		return nil, checkRetained(points[0], e.getStateFloor())
+	}
+	if pending := e.deletions.getPending(); len(pending) > 0 {
+		visit = pending.filterVisitor(points, visit)
 	}
 	bounds := getKeyRowBounds(r)
 	iterator, err := e.index.NewIter(&bounds)
@@ -185,9 +193,8 @@ func (e *engine) visitRowEvents(rowValue []byte, from, through Sequence, event *
 	return true, nil
 }
 
-// walkEvents visits the events in [from, through]. checkFloor is as in walkEventRows. The copier
-// passes nil, because physical compaction never overtakes it.
-func (e *engine) walkEvents(from, through Sequence, checkFloor func() error, visit func(*storedEvent) bool) error {
+// walkStoredEvents is walkEvents for an interval without pending events.
+func (e *engine) walkStoredEvents(from, through Sequence, checkFloor func() error, visit func(*storedEvent) bool) error {
 	var event storedEvent
 	return e.walkEventRows(from, checkFloor, func(_, rowValue []byte) (bool, error) {
 		return e.visitRowEvents(rowValue, from, through, &event, visit)

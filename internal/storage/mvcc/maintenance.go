@@ -29,6 +29,9 @@ func (e *engine) startMaintenance() {
 		_, err := e.reclaimVersions(ctx, reclamationIdleRatio)
 		return err
 	})
+	if !e.options.isExpansionManual {
+		e.startLoop("expand deletions", e.expander.signal, e.expander.expandPublished)
+	}
 	e.startLoop("flatten index", nil, e.flattenIndex)
 	e.startLoop("measure index tables", e.index.GetTableChanges(), e.index.UpdateIteratorAdmission)
 	e.startLoop("merge small index tables", nil, e.index.MergeSmallTables)
@@ -53,7 +56,7 @@ func (e *engine) startLoop(name string, signal wait.Signal, task func(context.Co
 			case <-ctx.Done():
 				return
 			}
-			if err := task(ctx); err != nil && !errors.Is(err, context.Canceled) {
+			if err := task(ctx); err != nil && !errors.Is(err, context.Canceled) && !errors.Is(err, errTasksStopped) {
 				e.reportBackgroundError(name, err)
 				if !diskio.IsDiskFull(err) || wait.SleepFor(ctx, diskFullRetryInterval) != nil {
 					return

@@ -8,6 +8,7 @@ import (
 type metrics struct {
 	flushSeconds      prometheus.Histogram
 	reclaimedEvents   prometheus.Counter
+	expandedKeys      prometheus.Counter
 	writeDelaySeconds prometheus.Counter
 }
 
@@ -28,6 +29,8 @@ func newMetrics(s *Store) *metrics {
 	addGauge("reclaimed_revision", "The revision up to which physical compaction is complete and durable.",
 		func(e *engine) int64 { return int64(e.durable.Load().reclamation.getCompletedRevision()) })
 	addGauge("copy_backlog_bytes", "Values that are only in the log and that the copier has not passed.", (*engine).getCopyBacklogBytes)
+	addGauge("pending_deletions", "Large deletions whose index rows are still being written.",
+		func(e *engine) int64 { return int64(len(e.deletions.getPending())) })
 	addGauge("index_size_bytes", "Disk space of the index.",
 		func(e *engine) int64 { return e.statistics.Load().indexBytes })
 	addGauge("index_memory_bytes", "Memory of the index's block cache and memtables.",
@@ -55,6 +58,9 @@ func newMetrics(s *Store) *metrics {
 		}),
 		reclaimedEvents: factory.NewCounter(prometheus.CounterOpts{
 			Name: prefix + "reclaimed_events_total", Help: "Events that physical compaction has removed.",
+		}),
+		expandedKeys: factory.NewCounter(prometheus.CounterOpts{
+			Name: prefix + "background_deleted_keys_total", Help: "Keys of pending deletions whose index rows have been written.",
 		}),
 		writeDelaySeconds: factory.NewCounter(prometheus.CounterOpts{
 			Name: prefix + "write_delay_seconds_total", Help: "Time that back-pressure has added to writes.",

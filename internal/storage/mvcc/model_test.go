@@ -220,15 +220,21 @@ func comparePoints(store *mvcc.Store, model *mvcctest.Model, r mvcc.KeyRange, po
 	return compareResults(fmt.Sprintf("points %v", points), expected, actual)
 }
 
-// requireEqualToModel checks the retained history and the lease attachments of an idle store.
+// requireEqualToModel checks the contents and the sizes of an idle store. It leaves no deletion pending.
 func requireEqualToModel(t *testing.T, store *mvcc.Store, model *mvcctest.Model) {
 	t.Helper()
+	requireEqualHistory(t, store, model)
+	requireDataSize(t, store, model)
 	require.NoError(t, store.VerifyRows())
+}
+
+// requireEqualHistory checks the retained history and the lease attachments of an idle store.
+func requireEqualHistory(t *testing.T, store *mvcc.Store, model *mvcctest.Model) {
+	t.Helper()
 	current, compacted := store.GetRevisions()
 	require.NoError(t, compareRange(store, model, mvcc.KeyRange{}, mvcc.AtRevision(current)))
 	require.NoError(t, compareRange(store, model, mvcc.KeyRange{}, mvcc.AtRevision(max(compacted, 1))))
 	require.NoError(t, compareEvents(store, model, max(compacted, 1), current))
-	requireDataSize(t, store, model)
 	liveKeyValues := model.GetRange(mvcc.KeyRange{}, mvcc.AtRevision(current))
 	for lease := mvcc.LeaseID(-leaseCount); lease < 0; lease++ {
 		var expected, actual []string
@@ -249,7 +255,7 @@ func requireEqualToModel(t *testing.T, store *mvcc.Store, model *mvcctest.Model)
 func checkRandomRead(f *mvcctest.Fixture, w *workload) error {
 	revision := w.chooseRevision(f.Store)
 	current, _ := f.Store.GetRevisions()
-	point := mvcc.Sequence{Revision: revision, SubRevision: w.random.Uint32N(4)}
+	point := f.Model.GetReadPoint(mvcc.Sequence{Revision: revision, SubRevision: w.random.Uint32N(4)})
 	// A point inside a revision shows versions of the preceding state, which a full index lets the store purge.
 	oldestRevision := revision - 1
 	var err error
@@ -292,11 +298,11 @@ func (d *testDisk) GetWorkingSpaceBytes() int64 {
 func getTuningOptions() map[string]mvcctest.Options {
 	return map[string]mvcctest.Options{
 		"tiny": {
-			Store: mvcc.Options{IndexBytes: 1 << 20, ValueStoreBytes: 64 << 10, CopyDelay: time.Millisecond, Disk: &testDisk{maxStepBytes: 32 << 10}},
+			Store: mvcc.DeferSmallDeletions(mvcc.Options{IndexBytes: 1 << 20, ValueStoreBytes: 64 << 10, CopyDelay: time.Millisecond, Disk: &testDisk{maxStepBytes: 32 << 10}}),
 			Log:   raftlog.Options{SegmentSizeBytes: 16 << 10, CacheSizeBytes: 4 << 10},
 		},
 		"small": {
-			Store: mvcc.Options{IndexBytes: 4 << 20, ValueStoreBytes: 1 << 20, CopyDelay: 30 * time.Millisecond, Disk: &testDisk{maxStepBytes: 128 << 10}},
+			Store: mvcc.DeferSmallDeletions(mvcc.Options{IndexBytes: 4 << 20, ValueStoreBytes: 1 << 20, CopyDelay: 30 * time.Millisecond, Disk: &testDisk{maxStepBytes: 128 << 10}}),
 			Log:   raftlog.Options{SegmentSizeBytes: 64 << 10},
 		},
 		"full windows only": {

@@ -86,6 +86,9 @@ type Options struct {
 	Registerer  prometheus.Registerer
 
 	isReadOnly bool
+	// Tests set these two, to keep small deletions pending.
+	immediateDeletionBytes int64
+	isExpansionManual      bool
 }
 
 func (o *Options) applyDefaults() {
@@ -95,6 +98,7 @@ func (o *Options) applyDefaults() {
 	o.IndexCache = cmp.Or(o.IndexCache, budget.NewFixedCache(budget.GetIndexCacheBytes(o.IndexBytes)))
 	o.IndexTables = cmp.Or(o.IndexTables, budget.NewFixedCache(0))
 	o.ValueStoreBytes = cmp.Or(o.ValueStoreBytes, defaultValueStoreBytes)
+	o.immediateDeletionBytes = cmp.Or(o.immediateDeletionBytes, immediateDeletionBytes)
 	o.CopyDelay = cmp.Or(o.CopyDelay, DefaultCopyDelay)
 	o.PinTimeout = cmp.Or(o.PinTimeout, defaultPinTimeout)
 	o.Scheduler = cmp.Or(o.Scheduler, admission.NewScheduler(2))
@@ -138,6 +142,8 @@ type limits struct {
 	// copyBatchBytes limits the values of one copy window, and copyVersionCount its Puts.
 	copyBatchBytes   int64
 	copyVersionCount int
+	// A deletionChunk ends at deletionChunkBytes of events, or after deletionChunkKeyCount examined keys.
+	deletionChunkBytes, deletionChunkKeyCount int
 }
 
 func deriveLimits(o *Options) limits {
@@ -151,5 +157,8 @@ func deriveLimits(o *Options) limits {
 		runBytes:         o.ValueStoreBytes * 36 / 100,
 		copyBatchBytes:   o.ValueStoreBytes * 50 / 100,
 		copyVersionCount: int(o.ValueStoreBytes * 8 / 100 / (2 * windowVersionSizeBytes)),
+
+		deletionChunkBytes:    int(min(memtableBytes/32, 64<<10)),
+		deletionChunkKeyCount: int(o.immediateDeletionBytes / deletedKeyOverheadBytes),
 	}
 }

@@ -16,8 +16,8 @@ const (
 type readCache struct {
 	seed  maphash.Seed
 	slots []readCacheSlot
-	// initialRevision is at least that of every event that recordChange has not seen.
-	initialRevision Revision
+	// unrecordedRevision is at least that of every event that recordChange has not seen.
+	unrecordedRevision atomic.Int64
 }
 
 type readCacheSlot struct {
@@ -35,7 +35,14 @@ type readCacheEntry struct {
 }
 
 func newReadCache(limitBytes int64, initialRevision Revision) *readCache {
-	return &readCache{seed: maphash.MakeSeed(), slots: make([]readCacheSlot, max(1, limitBytes/readCacheSlotBytes)), initialRevision: initialRevision}
+	c := &readCache{seed: maphash.MakeSeed(), slots: make([]readCacheSlot, max(1, limitBytes/readCacheSlotBytes))}
+	c.recordChangeOfAllKeys(initialRevision)
+	return c
+}
+
+// recordChangeOfAllKeys is recordChange for every key.
+func (c *readCache) recordChangeOfAllKeys(revision Revision) {
+	c.unrecordedRevision.Store(int64(revision))
 }
 
 func (c *readCache) getSlot(key []byte) *readCacheSlot {
@@ -60,7 +67,7 @@ func (c *readCache) findKey(key []byte, revision Revision, lookUp func() (keySta
 	slot := c.getSlot(key)
 	// The entry is loaded first, so changedRevision covers every event through its revision.
 	entry := slot.entry.Load()
-	changedRevision := max(c.initialRevision, Revision(slot.changedRevision.Load()))
+	changedRevision := max(Revision(c.unrecordedRevision.Load()), Revision(slot.changedRevision.Load()))
 	if entry != nil && changedRevision <= min(revision, entry.revision) && entry.key == string(key) {
 		return entry.state, nil
 	}

@@ -95,23 +95,12 @@ func (s *Store) GetRecord(table Table, key []byte) (value []byte, exists bool, e
 }
 
 // VisitRecords visits the records of table in key order, until visit returns false.
-func (s *Store) VisitRecords(table Table, visit func(key, value []byte) bool) error {
-	return s.visitRows(encodeRecordRowKey(table, nil), recordRowHeaderSizeBytes, visit)
-}
-
-// VisitLeaseKeys visits the keys from fromKey on that are attached to lease, in order, until visit
-// returns false. It sees one state of the index. Attachments are not versioned, so that state can
-// include events of a Writer that has not committed yet.
-func (s *Store) VisitLeaseKeys(lease LeaseID, fromKey []byte, visit func(key []byte) bool) error {
-	return s.visitRows(appendLeaseRowKey(nil, lease, fromKey), leaseRowHeaderSizeBytes, func(key, _ []byte) bool { return visit(key) })
-}
-
-func (s *Store) visitRows(startKey []byte, headerSize int, visit func(name, value []byte) bool) (err error) {
+func (s *Store) VisitRecords(table Table, visit func(key, value []byte) bool) (err error) {
 	e, err := s.acquireEngine()
 	if err != nil {
 		return err
 	}
 	defer s.releaseEngine(&err)
 	defer e.index.ReleaseIterator(e.index.AdmitIterator(otherTables))
-	return visitRows(e.index, startKey, headerSize, visit)
+	return visitRows(e.index, encodeRecordRowKey(table, nil), recordRowHeaderSizeBytes, visit)
 }

@@ -32,7 +32,7 @@ func (e *engine) reclaimVersions(ctx context.Context, idleRatio time.Duration) (
 	if err != nil {
 		return 0, err
 	}
-	target := min(published.compactedRevision-1, e.copied.Load().getCompletedRevision(&published.indexState))
+	target := min(e.deletions.getPending().limitCompaction(published.compactedRevision)-1, e.copied.Load().getCompletedRevision(&published.indexState))
 	floor := e.store.pins.raiseFloor(e, target, time.Now())
 	runStep := e.newStepRunner(ctx)
 	for {
@@ -172,7 +172,12 @@ func (e *engine) reclaimNextEvents(floor Revision) (isDone bool, err error) {
 // WaitForReclamation returns once physical compaction for the compaction revision revision is complete
 // and durable, and on a nearly full disk once its space is free. It runs the work without the usual delays, but waits for pins.
 func (s *Store) WaitForReclamation(ctx context.Context, revision Revision) error {
-	return s.runTask(ctx, func(ctx context.Context, e *engine) error { return e.reclaimAndFree(ctx, revision) })
+	return s.runTask(ctx, func(ctx context.Context, e *engine) error {
+		if err := e.expander.expandThrough(ctx, min(revision, e.published.Load().revision)); err != nil {
+			return err
+		}
+		return e.reclaimAndFree(ctx, revision)
+	})
 }
 
 func (e *engine) reclaimAndFree(ctx context.Context, revision Revision) error {

@@ -34,6 +34,9 @@ func (e *engine) recoverState() error {
 	if durable.revisionGaps, err = e.readRevisionGaps(); err != nil {
 		return err
 	}
+	if err := e.deletions.loadDeletions(e.index, e.generation); err != nil {
+		return err
+	}
 	e.published.Store(&publishedState{indexState: durable.indexState, clusterState: clusterState})
 	e.copied.Store(copied)
 	e.reclamation = durable.reclamation

@@ -28,9 +28,9 @@ type rowVerifier struct {
 	leasedKeys, attachments          rowDigest
 	// hasUnpublishedRow is true if a crash has interrupted a write, whose attachments recoverState may have partly undone.
 	hasUnpublishedRow bool
-	// lastKey and lastRevision are those of the preceding key row. The rows of one key are ordered newest first.
+	// lastKey and lastSequence are those of the preceding key row. The rows of one key are ordered newest first.
 	lastKey      []byte
-	lastRevision Revision
+	lastSequence Sequence
 }
 
 // VerifyRows reads the whole index of a store that does not change meanwhile. It returns ErrCorrupt if the key rows
@@ -85,18 +85,31 @@ func (v *rowVerifier) addKeyRow(rowKey, rowValue []byte) (err error) {
 	if len(rowValue) > 0 {
 		err = decodeKeyRowValue(rowValue, &version, v.engine.generation)
 	}
-	if sequence.Revision > v.compacted || (len(rowValue) > 0 && !isLatest && v.lastRevision > v.compacted) {
+	if sequence.Revision > v.compacted || (len(rowValue) > 0 && !isLatest && v.lastSequence.Revision > v.compacted && !v.lacksTombstone(key, &version)) {
 		v.keyRowVersions.addVersion(key, &version)
 	}
 	if isLatest && version.Lease != NoLease {
-		v.leasedKeys.addVersion(key, &Version{Lease: version.Lease})
+		v.addAttachment(&v.leasedKeys, key, version.Lease)
 	}
 	v.hasUnpublishedRow = v.hasUnpublishedRow || sequence.Revision > v.current
-	v.lastKey, v.lastRevision = append(v.lastKey[:0], key...), sequence.Revision
+	v.lastKey, v.lastSequence = append(v.lastKey[:0], key...), sequence
 	return err
 }
 
 func (v *rowVerifier) addLeaseRow(rowKey, _ []byte) error {
-	v.attachments.addVersion(rowKey[leaseRowHeaderSizeBytes:len(rowKey)-1], &Version{Lease: LeaseID(binary.BigEndian.Uint64(rowKey[1:]))})
+	v.addAttachment(&v.attachments, rowKey[leaseRowHeaderSizeBytes:len(rowKey)-1], LeaseID(binary.BigEndian.Uint64(rowKey[1:])))
 	return nil
+}
+
+// addAttachment omits a key whose lease row a pending deletion may have yet to delete.
+func (v *rowVerifier) addAttachment(digest *rowDigest, key []byte, lease LeaseID) {
+	if !v.engine.deletions.getPending().coversKey(key, lease) {
+		digest.addVersion(key, &Version{Lease: lease})
+	}
+}
+
+// lacksTombstone reports whether a pending deletion, and not the preceding key row, supersedes version.
+func (v *rowVerifier) lacksTombstone(key []byte, version *Version) bool {
+	deletion := v.engine.deletions.getPending().findDeletion(key, version, v.lastSequence)
+	return deletion != nil && !IsBeforeEnd(key, deletion.getExpandedPosition().key)
 }

@@ -87,7 +87,10 @@ func Open(options Options) (*Store, error) {
 		return nil, err
 	}
 	s.engine.Store(e)
-	s.detachTables = options.IndexTables.Attach(func(int64) int64 { return s.engine.Load().index.GetMetadataUsage().SizeBytes })
+	s.detachTables = options.IndexTables.Attach(func(int64) int64 {
+		e := s.engine.Load()
+		return e.index.GetMetadataUsage().SizeBytes + e.deletions.getPending().getSizeBytes(e.limits.deletionChunkBytes)
+	})
 	s.metrics = newMetrics(s)
 	s.startEngine(e)
 	return s, nil

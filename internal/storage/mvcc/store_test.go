@@ -302,7 +302,7 @@ func TestLargeDeletions(t *testing.T) {
 	require.NoError(t, err)
 	rangeKeyCount, err := writer.DeleteRange(mvcc.KeyRange{})
 	require.NoError(t, err)
-	require.Equal(t, []int64{keyCount / 2, keyCount / 2}, []int64{leaseKeyCount, rangeKeyCount})
+	require.Equal(t, []int64{keyCount / 2, keyCount / 2}, []int64{leaseKeyCount.KeyCount, rangeKeyCount.KeyCount})
 	require.NoError(t, writer.Commit(mvcc.AppliedState{}))
 	for revision, expectedCount := range map[mvcc.Revision]int{filled: keyCount, filled + 1: 0} {
 		versions, err := listVersions(f.Store, mvcc.KeyRange{}, mvcc.AtRevision(revision))

@@ -37,7 +37,7 @@ type LeaseID int64
 const NoLease LeaseID = 0
 
 // Sequence identifies one event. The events of a revision count their sub-revisions from 0.
-// As a read point, a Sequence sees the events at or before it.
+// As a read point, a Sequence sees the events at or before it. It must not lie between the events of one deletion.
 type Sequence struct {
 	Revision    Revision
 	SubRevision uint32

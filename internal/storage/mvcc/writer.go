@@ -2,6 +2,7 @@ package mvcc
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"math"
@@ -149,6 +150,12 @@ func (w *Writer) addEvent(event *storedEvent, latest *keyState) error {
 	if version.Sequence.SubRevision == math.MaxUint32 {
 		return w.recordError(fmt.Errorf("revision %d has %d events, which is the limit", version.Sequence.Revision, version.Sequence.SubRevision))
 	}
+	if revoke := w.engine.deletions.getPending().findRevoke(version.Lease); revoke != nil {
+		// The ID was granted again, and its earlier keys are known only by their lease rows.
+		if err := w.expandDeletion(revoke); err != nil {
+			return err
+		}
+	}
 	previous := *latest
 	if latest.version.Sequence.Revision == version.Sequence.Revision {
 		var err error
@@ -156,14 +163,7 @@ func (w *Writer) addEvent(event *storedEvent, latest *keyState) error {
 			return err
 		}
 	}
-	event.Previous, event.HasPrevious = previous.getVersion(version.Key), previous.isLive
-	if latest.isLive {
-		event.superseded = latest.version.Sequence
-		if !version.hasSharedValue() && latest.version.hasInlineRow() {
-			event.releasedInlineRow = latest.version.getValueSequence()
-		}
-	}
-
+	event.setPredecessors(latest, &previous)
 	if !event.IsDelete && w.emptyRange != nil && w.emptyRange.Contains(version.Key) {
 		w.emptyRange = nil
 	}
@@ -206,9 +206,11 @@ func (w *Writer) flushBatch() error {
 	}
 	w.endEventRow()
 	w.closeFinder()
-	if err := w.limitUnflushedRows(w.batch.getSizeBytes()); err != nil {
+	if err := w.spaceCheck.limitUnflushedRows(context.Background(), w.engine, int64(w.batch.getSizeBytes())); err != nil {
 		return w.recordError(err)
 	}
+	w.engine.expander.attachmentMutex.Lock()
+	defer w.engine.expander.attachmentMutex.Unlock()
 	return w.recordError(w.batch.commitChanges())
 }
 
@@ -260,6 +262,9 @@ func (w *Writer) Commit(applied AppliedState) error {
 	}
 	if published.compactedRevision != previous.compactedRevision {
 		w.engine.reclamationSignal.Notify()
+	}
+	if len(w.engine.deletions.getPending()) > 0 {
+		w.engine.expander.signal.Notify()
 	}
 	if w.engine.isCopyBatchFull() {
 		w.engine.copySignal.Notify()

@@ -25,7 +25,7 @@ var (
 	errStoppedWithoutSpace = fmt.Errorf("the member has stopped while the Writer waited for disk space: %w", syscall.ENOSPC)
 )
 
-// spaceCheck tracks how far the Writer's deletions are ahead of physical compaction.
+// spaceCheck tracks how far the deletions of the Writer, or of the deletionExpander, are ahead of physical compaction.
 type spaceCheck struct {
 	// deletedBytes is the sum of GetDeletionSizeBytes since the Writer saw purgedRevision.
 	deletedBytes   int64
@@ -48,17 +48,16 @@ func (w *Writer) reserveTombstones() {
 	}
 }
 
-// limitUnflushedRows keeps the Writer out of Pebble's write stall, which nothing can cancel while no flush fits on the disk.
-func (w *Writer) limitUnflushedRows(batchBytes int) error {
-	e, check := w.engine, &w.spaceCheck
-	if check.uncheckedRowBytes += int64(batchBytes); check.uncheckedRowBytes < e.limits.memtableBytes/2 {
+// limitUnflushedRows keeps its caller out of Pebble's write stall, which nothing can cancel while no flush fits on the disk.
+func (c *spaceCheck) limitUnflushedRows(ctx context.Context, e *engine, batchBytes int64) error {
+	if c.uncheckedRowBytes += batchBytes; c.uncheckedRowBytes < e.limits.memtableBytes/2 {
 		return nil
 	}
-	check.uncheckedRowBytes = 0
+	c.uncheckedRowBytes = 0
 	if disk := e.options.Disk; !disk.IsUsingReserve() || disk.GetWorkingSpaceBytes() > stallMemtableCount*e.limits.memtableBytes {
 		return nil
 	}
-	return wait.RunWhile(context.Background(), pinPollInterval, e.checkRunning, e.flushIndex)
+	return wait.RunWhile(ctx, pinPollInterval, e.checkRunning, e.flushIndex)
 }
 
 func (e *engine) checkRunning() error {
@@ -70,30 +69,35 @@ func (e *engine) checkRunning() error {
 
 // freeCompactedSpace completes the published compaction if deletions have taken much of the disk's reserve. A member
 // that is behind applies, without a pause, deletions that the others admitted only after freeing their predecessors.
-// The caller must not have an open iterator, which would keep the replaced tables.
+// It first calls closeIterators, because an open iterator would keep the replaced tables.
+func (c *spaceCheck) freeCompactedSpace(ctx context.Context, e *engine, closeIterators func()) error {
+	disk, compacted := e.options.Disk, e.published.Load().compactedRevision
+	compacted = e.deletions.getPending().limitCompaction(compacted)
+	if compacted <= c.attemptedRevision || compacted == c.checkedRevision && c.deletedBytes < c.nextCheckBytes {
+		return nil
+	}
+	c.checkedRevision = compacted
+	if disk.IsUsingReserve() && c.deletedBytes > disk.GetWorkingSpaceBytes()/pendingDeletionDivisor {
+		c.attemptedRevision = compacted
+		closeIterators()
+		e.options.Reserve.AbortBackups()
+		if err := e.runTask(ctx, func(ctx context.Context) error { return e.reclaimUnlessBlocked(ctx, compacted) }); err != nil && !diskio.IsDiskFull(err) {
+			return err
+		}
+	}
+	if purged := e.durable.Load().reclamation.purgedRevision; purged != c.purgedRevision || !disk.IsNearlyFull() {
+		c.deletedBytes, c.purgedRevision = 0, purged
+	}
+	c.nextCheckBytes = c.deletedBytes + disk.GetMaxStepBytes()
+	return nil
+}
+
+// freeCompactedSpace requires that the caller has no open iterator.
 func (w *Writer) freeCompactedSpace() error {
 	if w.err != nil {
 		return w.err
 	}
-	e, check := w.engine, &w.spaceCheck
-	disk, compacted := e.options.Disk, e.published.Load().compactedRevision
-	if compacted <= check.attemptedRevision || compacted == check.checkedRevision && check.deletedBytes < check.nextCheckBytes {
-		return nil
-	}
-	check.checkedRevision = compacted
-	if disk.IsUsingReserve() && check.deletedBytes > disk.GetWorkingSpaceBytes()/pendingDeletionDivisor {
-		check.attemptedRevision = compacted
-		w.closeFinder()
-		e.options.Reserve.AbortBackups()
-		if err := e.runTask(context.Background(), func(ctx context.Context) error { return e.reclaimUnlessBlocked(ctx, compacted) }); !diskio.IsDiskFull(err) {
-			_ = w.recordError(err)
-		}
-	}
-	if purged := e.durable.Load().reclamation.purgedRevision; purged != check.purgedRevision || !disk.IsNearlyFull() {
-		check.deletedBytes, check.purgedRevision = 0, purged
-	}
-	check.nextCheckBytes = check.deletedBytes + disk.GetMaxStepBytes()
-	return w.err
+	return w.recordError(w.spaceCheck.freeCompactedSpace(context.Background(), w.engine, w.closeFinder))
 }
 
 // reclaimUnlessBlocked is reclaimAndFree, but gives up without an error if a pin or a checkpoint keeps the space in use.

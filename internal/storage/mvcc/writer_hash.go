@@ -20,12 +20,13 @@ func (h StateHash) String() string { return fmt.Sprintf("%016x", uint64(h)) }
 type changeKind byte
 
 const (
-	changeEvent        changeKind = 1
-	changeValue        changeKind = 2
-	changeSetRecord    changeKind = 3
-	changeDeleteRecord changeKind = 4
-	changeRevisions    changeKind = 5
-	changeSharedValue  changeKind = 6
+	changeEvent           changeKind = 1
+	changeValue           changeKind = 2
+	changeSetRecord       changeKind = 3
+	changeDeleteRecord    changeKind = 4
+	changeRevisions       changeKind = 5
+	changeSharedValue     changeKind = 6
+	changePendingDeletion changeKind = 7
 )
 
 // GetStateHash returns the hash at the last Commit. It takes no lock.

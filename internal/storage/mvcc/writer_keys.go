@@ -1,12 +1,6 @@
 package mvcc
 
-import (
-	"bytes"
-	"fmt"
-)
-
-// minEmptyRangeKeyCount is the number of examined keys from which a DeleteRange replaces Writer.emptyRange.
-const minEmptyRangeKeyCount = 1024
+import "fmt"
 
 // Put adds a version of key to the open revision. It returns the version that it supersedes,
 // whose Key is key.
@@ -76,72 +70,6 @@ func (w *Writer) putVersion(version Version, value ValueReference, latest *keySt
 		return err
 	}
 	return w.flushFullBatch()
-}
-
-func (w *Writer) deleteVersion(key []byte, latest *keyState) error {
-	event := storedEvent{Event: Event{Version: Version{Key: key, Sequence: w.getNextSequence()}, IsDelete: true}}
-	w.spaceCheck.deletedBytes += GetDeletionSizeBytes(key, latest.version.Lease)
-	if err := w.addEvent(&event, latest); err != nil {
-		return err
-	}
-	return w.flushFullBatch()
-}
-
-func (w *Writer) deleteKey(key []byte) (count int64, err error) {
-	latest, err := w.getLatest(key)
-	if err != nil || !latest.isLive {
-		return 0, err
-	}
-	return 1, w.deleteVersion(key, latest)
-}
-
-// DeleteRange deletes the live keys in r, in key order, and returns their number.
-func (w *Writer) DeleteRange(r KeyRange) (count int64, err error) {
-	if err := w.freeCompactedSpace(); err != nil {
-		return 0, err
-	}
-	if r.IsSingleKey() {
-		return w.deleteKey(r.Start)
-	}
-	// The keys bypass the cache, which they would only evict, so their rows must reach the index.
-	var latest keyState
-	earlierSparseRange := w.engine.sparseRange.Load()
-	keyCount, err := w.walkRange(r, func(version *Version) bool {
-		if count++; count < w.latest.getMaxRemovalCount() {
-			w.latest.removeState(version.Key)
-		} else if count == w.latest.getMaxRemovalCount() {
-			w.latest.removeAllStates()
-		}
-		latest = keyState{version: *version, isLive: true}
-		return w.deleteVersion(version.Key, &latest) == nil
-	})
-	if err != nil {
-		return 0, err
-	}
-	// A client repeats a DeleteRange that timed out. Walking the deleted keys or the reclaimed rows could time out again, indefinitely.
-	if keyCount >= minEmptyRangeKeyCount || w.engine.sparseRange.Load() != earlierSparseRange {
-		w.emptyRange = &KeyRange{Start: bytes.Clone(r.Start), End: bytes.Clone(r.End)}
-	}
-	return count, w.flushBatch()
-}
-
-// DeleteLeaseKeys deletes the keys that are attached to lease, in key order, and returns their number.
-func (w *Writer) DeleteLeaseKeys(lease LeaseID) (count int64, err error) {
-	for startKey := appendLeaseRowKey(nil, lease, nil); startKey != nil && w.flushBatch() == nil && w.freeCompactedSpace() == nil; {
-		rowCount, currentStart := 0, startKey
-		startKey = nil
-		err := visitRows(w.engine.index, currentStart, leaseRowHeaderSizeBytes, func(key, _ []byte) bool {
-			if rowCount++; rowCount > maxKeysPerIterator {
-				startKey = appendLeaseRowKey(nil, lease, key)
-				return false
-			}
-			deletedCount, err := w.deleteKey(key)
-			count += deletedCount
-			return err == nil
-		})
-		_ = w.recordError(err)
-	}
-	return count, w.err
 }
 
 // Import adds an event with the explicit fields of version, to load the history of another store.

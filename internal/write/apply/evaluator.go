@@ -41,6 +41,8 @@ type evaluator struct {
 	// choices has one element for each transaction on the chosen path, in execution order.
 	choices         []branchChoice
 	nextChoiceIndex int
+	// remainingWriteCount is the number of planned Puts and DeleteRanges that have not started.
+	remainingWriteCount int
 	// hasReads is true if the response needs keys, at oldestReadRevision or later.
 	hasReads           bool
 	oldestReadRevision mvcc.Revision
@@ -57,6 +59,7 @@ type branchChoice struct {
 
 func (e *evaluator) planRootTransaction(t *transaction) error {
 	e.rejection, e.choices, e.nextChoiceIndex, e.hasReads = nil, e.choices[:0], 0, false
+	e.remainingWriteCount = 0
 	e.oldestReadRevision, _ = e.state.GetRevisions()
 	err := e.planTransaction(t)
 	e.deletedFromKey, e.compareCostBytes = nil, 0
@@ -88,8 +91,10 @@ func (e *evaluator) planTransaction(t *transaction) error {
 		case operationRange:
 			e.planRange(o.revision)
 		case operationPut:
+			e.remainingWriteCount++
 			err = e.planPut(&o)
 		case operationDeleteRange:
+			e.remainingWriteCount++
 			if string(o.rangeEnd) == "\x00" && !e.isPlannedForDeletion(o.key) {
 				e.deletedFromKey = o.key
 			}
@@ -169,12 +174,16 @@ func (e *evaluator) executeTransaction(t *transaction, result *TxnResult) error 
 				outcome.ReadPoint = mvcc.AtRevision(o.revision)
 			}
 		case operationPut:
+			e.remainingWriteCount--
 			e.counts.Puts.Add(1)
 			e.counts.PutBytes.Add(int64(len(o.key) + o.valueSizeBytes))
 			err = e.executePut(&o)
 		case operationDeleteRange:
 			e.counts.Deletes.Add(1)
-			outcome.DeletedCount, err = e.writer.DeleteRange(mvcc.NewKeyRange(o.key, o.rangeEnd))
+			outcome.Deleted, err = e.writer.DeleteRange(mvcc.NewKeyRange(o.key, o.rangeEnd))
+			if e.remainingWriteCount--; e.remainingWriteCount > 0 && err == nil {
+				err = e.writer.CompleteCount(&outcome.Deleted)
+			}
 		case operationTxn:
 			if result != nil {
 				outcome.Txn = new(TxnResult)

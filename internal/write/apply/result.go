@@ -27,8 +27,9 @@ type OperationResult struct {
 	// ReadPoint is where to read a Range, with the request's explicit revision
 	// already resolved. For Put and DeleteRange it is the point just before the
 	// operation, where prev_kv is read.
-	ReadPoint    mvcc.Sequence
-	DeletedCount int64
+	ReadPoint mvcc.Sequence
+	// Deleted can be incomplete for the last write of a Txn, so that apply does not wait for the count.
+	Deleted mvcc.DeletedCount
 	// Txn is the result of a nested Txn.
 	Txn *TxnResult
 }

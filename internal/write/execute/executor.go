@@ -104,7 +104,14 @@ func (e *Executor) ExecuteTxn(ctx context.Context, client budget.ClientID, reque
 	case !summary.HasDelete:
 		return e.executeReadOnlyTxn(ctx, client, command, apply.IsSerializable(request))
 	}
-	return e.proposeTxn(ctx, client, command, &summary)
+	result, err := e.proposeTxn(ctx, client, command, &summary)
+	if err == nil && summary.HasDelete {
+		if err := e.countDeletedKeys(ctx, client, result); err != nil {
+			result.Release()
+			return nil, err
+		}
+	}
+	return result, err
 }
 
 // admitPuts refuses or delays a command of sizeBytes that has Puts.

@@ -30,9 +30,21 @@ func (e *Executor) GrantLease(ctx context.Context, id mvcc.LeaseID, ttlSeconds i
 }
 
 // RemoveLeases removes those of grants that still exist, each with its keys in a
-// revision of its own. It fails with lease.ErrStaleTerm unless the command is
+// revision of its own. It fails with lease.ErrStaleTerm unless its commands are
 // appended to the log in term.
 func (e *Executor) RemoveLeases(ctx context.Context, term uint64, grants []lease.Grant) (revision mvcc.Revision, removedCount int, err error) {
+	for len(grants) > 0 && (err == nil || errors.Is(err, mvcc.ErrDeletionTooLarge)) {
+		grantCount, commandError := e.admitRemovals(ctx, grants)
+		affectedCount := 0
+		if commandError == nil {
+			revision, affectedCount, commandError = e.proposeRemovals(ctx, term, grants[:grantCount])
+		}
+		grants, removedCount, err = grants[grantCount:], removedCount+affectedCount, cmp.Or(commandError, err)
+	}
+	return revision, removedCount, err
+}
+
+func (e *Executor) proposeRemovals(ctx context.Context, term uint64, grants []lease.Grant) (revision mvcc.Revision, removedCount int, err error) {
 	var result apply.CommandResult
 	command := apply.EncodeRemoveLeasesCommand(term, grants)
 	measureDeletion := func() (mvcc.DeletionSizes, error) { return e.measureLeaseDeletion(ctx, grants) }
@@ -43,8 +55,8 @@ func (e *Executor) RemoveLeases(ctx context.Context, term uint64, grants []lease
 	})
 	if errors.Is(err, mvcc.ErrDeletionTooLarge) && len(grants) > 1 {
 		// A lease that does not fit must not keep the others from expiring.
-		_, firstCount, firstError := e.RemoveLeases(ctx, term, grants[:len(grants)/2])
-		revision, removedCount, err = e.RemoveLeases(ctx, term, grants[len(grants)/2:])
+		_, firstCount, firstError := e.proposeRemovals(ctx, term, grants[:len(grants)/2])
+		revision, removedCount, err = e.proposeRemovals(ctx, term, grants[len(grants)/2:])
 		return revision, firstCount + removedCount, cmp.Or(firstError, err)
 	}
 	return result.Revision, result.AffectedCount, err

@@ -64,6 +64,11 @@ func (e *Executor) proposeTxn(ctx context.Context, client budget.ClientID, comma
 		return nil, err
 	}
 	defer capacity.Release(costBytes)
+	if isLarge && summary.HasDelete {
+		if err := e.waitForDeletionBacklog(ctx); err != nil {
+			return nil, err
+		}
+	}
 	if isLarge {
 		// The preceding large Txn can have timed out while it was being applied.
 		if err := e.node.WaitLinearizable(ctx); err != nil {

@@ -129,12 +129,12 @@ func (m *Manager) removeExpiredLeases(ctx context.Context) {
 			return
 		}
 		_, removedCount, err := m.options.Proposer.RemoveLeases(ctx, term, expired)
+		m.expiredTotal.Add(float64(removedCount))
 		if err != nil {
 			if ctx.Err() == nil {
 				m.options.Logger.Warn("could not remove expired leases", "lease_count", len(expired), "term", term, "error", err)
 			}
 			return
 		}
-		m.expiredTotal.Add(float64(removedCount))
 	}
 }

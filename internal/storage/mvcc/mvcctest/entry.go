@@ -80,10 +80,11 @@ func ApplyEntry(writer *mvcc.Writer, entry raftlog.StoredEntry) error {
 	}
 	writer.StartPrefetch(keys)
 	for _, operations := range transactions {
+		var deleted mvcc.DeletedCount
 		for _, operation := range operations {
 			operation.Reference.Checksum = mvcc.GetEncodedValueChecksum(entry.Data[operation.Reference.Position:])
 			operation.Reference.Position += entry.DataPosition
-			if err := applyOperation(writer, &operation); err != nil {
+			if err := applyOperation(writer, &operation, &deleted); err != nil {
 				return fmt.Errorf("apply entry %d: %w", entry.GetIndex(), err)
 			}
 		}
@@ -92,7 +93,11 @@ func ApplyEntry(writer *mvcc.Writer, entry raftlog.StoredEntry) error {
 	return nil
 }
 
-func applyOperation(writer *mvcc.Writer, operation *loggedOperation) (err error) {
+// applyOperation takes the count of the transaction's last deletion in deleted.
+func applyOperation(writer *mvcc.Writer, operation *loggedOperation, deleted *mvcc.DeletedCount) (err error) {
+	if err := writer.CompleteCount(deleted); err != nil {
+		return err
+	}
 	switch operation.Kind {
 	case KindPut:
 		_, _, err = writer.Put(operation.Key, operation.Reference, operation.Lease)
@@ -102,9 +107,9 @@ func applyOperation(writer *mvcc.Writer, operation *loggedOperation) (err error)
 			_, err = writer.PutKeepingValue(operation.Key, operation.Lease)
 		}
 	case KindDeleteRange:
-		_, err = writer.DeleteRange(operation.Range)
+		*deleted, err = writer.DeleteRange(operation.Range)
 	case KindDeleteLeaseKeys:
-		_, err = writer.DeleteLeaseKeys(operation.Lease)
+		*deleted, err = writer.DeleteLeaseKeys(operation.Lease)
 	case KindUpgradeFormat:
 		err = writer.UpgradeFormat(version.MaxFormat)
 	case KindCompact:

@@ -2,6 +2,7 @@ package mvcctest
 
 import (
 	"bytes"
+	"cmp"
 	"maps"
 	"slices"
 	"sort"
@@ -46,10 +47,21 @@ type Model struct {
 	// isUpgraded is true after KindUpgradeFormat. sharedValues holds the ascending sequences of each later KindPutKeepingValue.
 	isUpgraded   bool
 	sharedValues []mvcc.Sequence
+	// deletionEnds maps each event of a deletion to its last one.
+	deletionEnds map[mvcc.Sequence]mvcc.Sequence
 }
 
 // NewModel returns an empty model at revision 1.
-func NewModel() *Model { return &Model{revision: 1, histories: map[string][]Event{}} }
+func NewModel() *Model {
+	return &Model{revision: 1, histories: map[string][]Event{}, deletionEnds: map[mvcc.Sequence]mvcc.Sequence{}}
+}
+
+// GetReadPoint returns the first valid read point at or after sequence.
+func (m *Model) GetReadPoint(sequence mvcc.Sequence) mvcc.Sequence {
+	m.mutex.RLock()
+	defer m.mutex.RUnlock()
+	return cmp.Or(m.deletionEnds[sequence], sequence)
+}
 
 // GetRevision returns the current revision.
 func (m *Model) GetRevision() mvcc.Revision {
@@ -145,10 +157,14 @@ func (m *Model) Apply(operations ...Operation) mvcc.Revision {
 		case KindUpgradeFormat:
 			m.isUpgraded = true
 		case KindDeleteRange, KindDeleteLeaseKeys:
+			deleted := next
 			for _, live := range m.getRangeLocked(operation.Range, next) {
 				if operation.Kind == KindDeleteRange || live.Lease == operation.Lease {
 					addEvent(KeyValue{Key: live.Key}, true)
 				}
+			}
+			for ; deleted != next; deleted.SubRevision++ {
+				m.deletionEnds[deleted] = next.GetPredecessor()
 			}
 		}
 	}
@@ -165,6 +181,7 @@ func (m *Model) copyFrom(source *Model) {
 	defer m.mutex.Unlock()
 	m.revision, m.events = source.revision, slices.Clone(source.events)
 	m.isUpgraded, m.sharedValues = source.isUpgraded, slices.Clone(source.sharedValues)
+	m.deletionEnds = maps.Clone(source.deletionEnds)
 	for key, history := range source.histories {
 		m.histories[key] = slices.Clone(history)
 	}

@@ -1,0 +1,56 @@
+package mvcc
+
+import (
+	"cmp"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// VisitLeaseKeys visits the keys from fromKey on that are attached to lease, in order, until visit
+// returns false. It sees one state of the index. Attachments are not versioned, so that state can
+// include events of a Writer that has not committed yet.
+func (s *Store) VisitLeaseKeys(lease LeaseID, fromKey []byte, visit func(key []byte) bool) (err error) {
+	e, err := s.acquireEngine()
+	if err != nil {
+		return err
+	}
+	defer s.releaseEngine(&err)
+	defer e.index.ReleaseIterator(e.index.AdmitIterator(otherTables))
+	return e.walkLeaseKeys(lease, fromKey, visit)
+}
+
+// VisitLeaseKeys is Store.VisitLeaseKeys with all events of w.
+func (w *Writer) VisitLeaseKeys(lease LeaseID, fromKey []byte, visit func(key []byte) bool) error {
+	if err := w.flushBatch(); err != nil {
+		return err
+	}
+	return w.recordError(w.engine.walkLeaseKeys(lease, fromKey, visit))
+}
+
+// walkLeaseKeys skips the lease rows that pending deletions have yet to delete.
+func (e *engine) walkLeaseKeys(lease LeaseID, fromKey []byte, visit func(key []byte) bool) (err error) {
+	pending, startKey := e.deletions.getPending(), appendLeaseRowKey(nil, lease, fromKey)
+	if len(pending) == 0 {
+		return visitRows(e.index, startKey, leaseRowHeaderSizeBytes, func(key, _ []byte) bool { return visit(key) })
+	}
+	if pending.findRevoke(lease) != nil {
+		return nil
+	}
+	snapshot := e.index.NewSnapshot()
+	defer func() { err = cmp.Or(err, snapshot.Close()) }()
+	finder := keyFinder{generation: e.generation, pending: pending}
+	if finder.iterator, err = snapshot.NewIter(&pebble.IterOptions{}); err != nil {
+		return err
+	}
+	defer closeIterator(finder.iterator, &err)
+	var lookupError error
+	err = visitRows(snapshot, startKey, leaseRowHeaderSizeBytes, func(key, _ []byte) bool {
+		if !pending.coversKey(key, lease) {
+			return visit(key)
+		}
+		var state keyState
+		state, lookupError = finder.findKey(key, afterAllEvents)
+		return lookupError == nil && (state.version.Lease != lease || visit(key))
+	})
+	return cmp.Or(err, lookupError)
+}
