@@ -48,6 +48,25 @@ func (f *keyFinder) findKey(key []byte, at Sequence) (state keyState, err error)
 	if !f.iterator.SeekPrefixGE(f.rowKey) {
 		return state, classifyError(f.iterator.Error())
 	}
+	return f.decodeRow(key, at)
+}
+
+// findNextKey is findKey for ascending keys that are often neighbors. It must not be mixed with findKey.
+func (f *keyFinder) findNextKey(key []byte, at Sequence) (keyState, error) {
+	isAtRow := func() bool {
+		rowKey, sequence := decodeKeyRowKey(f.iterator.Key())
+		return bytes.Equal(rowKey, key) && sequence.Compare(at) <= 0
+	}
+	if !f.iterator.Valid() || !f.iterator.NextPrefix() || !isAtRow() {
+		if f.rowKey = appendKeyRowKey(f.rowKey[:0], key, at); !f.iterator.SeekGE(f.rowKey) || !isAtRow() {
+			return keyState{}, classifyError(f.iterator.Error())
+		}
+	}
+	return f.decodeRow(key, at)
+}
+
+// decodeRow requires that the iterator is at the last row of key at the read point.
+func (f *keyFinder) decodeRow(key []byte, at Sequence) (state keyState, err error) {
 	_, state.version.Sequence = decodeKeyRowKey(f.iterator.Key())
 	if rowValue := f.iterator.Value(); len(rowValue) > 0 {
 		state.isLive, err = true, decodeKeyRowValue(rowValue, &state.version, f.generation)

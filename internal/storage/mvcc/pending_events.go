@@ -43,13 +43,18 @@ func (e *engine) generateChunk(d *pendingDeletion, position deletionPosition, ch
 		}
 		return cmp.Or(err, lookupError)
 	}
+	neighbors, err := e.newKeyFinder()
+	if err != nil {
+		return err
+	}
+	defer closeIterator(neighbors.iterator, &err)
 	err = visitRows(e.index, appendLeaseRowKey(nil, d.lease, position.key), leaseRowHeaderSizeBytes, func(key, _ []byte) bool {
 		if keyBudget--; keyBudget < 0 {
 			chunk.next.key = bytes.Clone(key)
 			return false
 		}
 		var state keyState
-		if state, lookupError = finder.findKey(key, at); lookupError != nil || state.version.Lease != d.lease {
+		if state, lookupError = neighbors.findNextKey(key, at); lookupError != nil || state.version.Lease != d.lease {
 			return lookupError == nil
 		}
 		state.version.Key = key

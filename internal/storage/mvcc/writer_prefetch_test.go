@@ -15,7 +15,7 @@ func TestPrefetchDoesNotHideLaterWrites(t *testing.T) {
 	deleteKey := func(t *testing.T, writer *mvcc.Writer, keyRange mvcc.KeyRange) {
 		count, err := writer.DeleteRange(keyRange)
 		require.NoError(t, err)
-		require.EqualValues(t, 1, count)
+		require.EqualValues(t, 1, count.KeyCount)
 	}
 	for name, write := range map[string]func(*testing.T, *mvcc.Writer){
 		"cached": func(t *testing.T, writer *mvcc.Writer) {

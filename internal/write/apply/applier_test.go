@@ -35,7 +35,7 @@ func TestOperationsSeeEarlierWritesButComparesDoNot(t *testing.T) {
 	const before, afterPut = "a=1@2 b=1@2", "a=2@3 b=1@2"
 	require.Equal(t, []string{before, before, before, afterPut, before, afterPut, "a=2@3"}, states)
 	require.True(t, nestedResult.Succeeded)
-	require.EqualValues(t, 1, nestedResult.Operations[0].DeletedCount)
+	require.EqualValues(t, 1, nestedResult.Operations[0].Deleted.KeyCount)
 	require.EqualValues(t, 3, result.Revision)
 	require.EqualValues(t, 3, m.RunTxn(applytest.NewTxn(applytest.NewDelete("b", ""))).Revision, "deleting nothing takes no revision")
 }
