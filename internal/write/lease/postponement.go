@@ -22,7 +22,7 @@ func (t *Timers) recordDelayLocked(id streamID, nowMilliseconds int64) {
 	if t.delays == nil {
 		t.delays = delayReports{}
 	}
-	if _, isKnown := t.delays[id]; isKnown || len(t.delays) < t.table.Len()+MaxRenewalCount {
+	if _, isKnown := t.delays[id]; isKnown || len(t.delays) < int(t.table.count)+MaxRenewalCount {
 		t.delays[id] = uint32(nowMilliseconds)
 	}
 }

@@ -1,9 +1,10 @@
 package lease
 
 import (
-	"container/heap"
 	"hash/maphash"
+	"math"
 	"math/bits"
+	"slices"
 
 	"levee.example/levee/internal/storage/mvcc"
 )
@@ -14,11 +15,11 @@ const slotsPerPage = 1024
 // noTimer ends a hash chain.
 const noTimer = -1
 
-// timerSlot is element i of three parallel arrays: the timers, the hash buckets and the heap.
+// timerSlot is element i of two parallel arrays: the timers and the hash buckets.
 type timerSlot struct {
 	timer timer
-	// bucketHead is the index of the first timer in bucket i, and heapEntry that of the timer at heap index i.
-	bucketHead, heapEntry int32
+	// bucketHead is the index of the first timer in bucket i.
+	bucketHead int32
 }
 
 // timerTable finds timers by ID and by earliest deadline. Unlike a map, it shrinks with its contents, and the
@@ -26,6 +27,8 @@ type timerSlot struct {
 // A *timer is valid until the next removeTimer.
 type timerTable struct {
 	pages []*[slotsPerPage]timerSlot
+	// No timer of pages[i] has a deadline below deadlineBounds[i].
+	deadlineBounds []int64
 	// The slots below count are in use.
 	count int32
 	seed  maphash.Seed
@@ -79,18 +82,18 @@ func (t *timerTable) linkChain(index int32) {
 func (t *timerTable) addTimer(added timer) {
 	index := t.count
 	if int(index) == len(t.pages)*slotsPerPage {
-		t.pages = append(t.pages, new([slotsPerPage]timerSlot))
+		t.pages, t.deadlineBounds = append(t.pages, new([slotsPerPage]timerSlot)), append(t.deadlineBounds, math.MaxInt64)
 	}
 	t.count++
-	added.heapIndex, added.nextIndex = index, noTimer
+	added.nextIndex = noTimer
 	if index > 0 {
 		// The new bucket takes a part of the bucket whose index lacks the highest bit.
 		split := t.getSlot(index &^ (1 << (bits.Len32(uint32(index)) - 1)))
 		added.nextIndex, split.bucketHead = split.bucketHead, noTimer
 	}
-	*t.getSlot(index) = timerSlot{timer: added, bucketHead: noTimer, heapEntry: index}
+	*t.getSlot(index) = timerSlot{timer: added, bucketHead: noTimer}
 	t.linkChain(index)
-	heap.Fix(t, int(index))
+	t.lowerBound(index)
 }
 
 // removeTimer requires that id has a timer. The last timer moves into its slot.
@@ -98,38 +101,55 @@ func (t *timerTable) removeTimer(id mvcc.LeaseID) {
 	link, lastIndex := t.findLink(id), t.count-1
 	index, last := *link, t.getSlot(lastIndex)
 	removed := &t.getSlot(index).timer
-	heapIndex := removed.heapIndex
-	t.Swap(int(heapIndex), int(lastIndex))
 	*link = removed.nextIndex
 	if index != lastIndex {
-		*t.findLink(last.timer.ID), t.getSlot(last.timer.heapIndex).heapEntry = index, index
+		*t.findLink(last.timer.ID) = index
 		*removed = last.timer
+		t.lowerBound(index)
 	}
 	t.count--
 	t.linkChain(last.bucketHead)
-	if heapIndex != lastIndex {
-		heap.Fix(t, int(heapIndex))
-	}
 	// An empty page stays until half of the preceding one is empty, so that alternating calls do not allocate.
 	if lastPage := len(t.pages) - 1; int(t.count) < lastPage*slotsPerPage-slotsPerPage/2 {
-		t.pages[lastPage], t.pages = nil, t.pages[:lastPage]
+		t.pages[lastPage], t.pages, t.deadlineBounds = nil, t.pages[:lastPage], t.deadlineBounds[:lastPage]
 	}
 }
 
-// getEarliestTimer requires a positive count.
-func (t *timerTable) getEarliestTimer() *timer { return t.getHeapTimer(0) }
+// findOverdueTimer returns the timer with the earliest deadline if that is before nowMilliseconds, or else nil.
+func (t *timerTable) findOverdueTimer(nowMilliseconds int64) *timer {
+	for len(t.deadlineBounds) > 0 {
+		bound := slices.Min(t.deadlineBounds)
+		if bound >= nowMilliseconds {
+			break
+		}
+		pageIndex := int32(slices.Index(t.deadlineBounds, bound))
+		earliest := int64(math.MaxInt64)
+		for index := pageIndex * slotsPerPage; index < min(t.count, (pageIndex+1)*slotsPerPage); index++ {
+			candidate := &t.getSlot(index).timer
+			if candidate.deadlineMilliseconds == bound {
+				return candidate
+			}
+			earliest = min(earliest, candidate.deadlineMilliseconds)
+		}
+		t.deadlineBounds[pageIndex] = earliest
+	}
+	return nil
+}
 
-// reorderTimer must follow each change of a deadline.
-func (t *timerTable) reorderTimer(changed *timer) { heap.Fix(t, int(changed.heapIndex)) }
+func (t *timerTable) lowerBound(index int32) {
+	bound := &t.deadlineBounds[index/slotsPerPage]
+	*bound = min(*bound, t.getSlot(index).timer.deadlineMilliseconds)
+}
 
-// updateTimers lets update change every deadline. It rebuilds the heap in slot order, which reads memory sequentially.
+// recordDeadline must follow each change that can lower the deadline of a timer.
+func (t *timerTable) recordDeadline(changed *timer) { t.lowerBound(*t.findLink(changed.ID)) }
+
+// updateTimers lets update change every deadline.
 func (t *timerTable) updateTimers(update func(*timer)) {
 	for index := range t.count {
-		slot := t.getSlot(index)
-		update(&slot.timer)
-		slot.timer.heapIndex, slot.heapEntry = index, index
+		update(&t.getSlot(index).timer)
+		t.lowerBound(index)
 	}
-	heap.Init(t)
 }
 
 func (t *timerTable) listIDs() []mvcc.LeaseID {
@@ -139,24 +159,3 @@ func (t *timerTable) listIDs() []mvcc.LeaseID {
 	}
 	return ids
 }
-
-func (t *timerTable) getHeapTimer(heapIndex int) *timer {
-	return &t.getSlot(t.getSlot(int32(heapIndex)).heapEntry).timer
-}
-
-// Len, Less and Swap implement heap.Interface for heap.Init and heap.Fix, which call neither Push nor Pop.
-func (t *timerTable) Len() int { return int(t.count) }
-
-func (t *timerTable) Less(i, j int) bool {
-	return t.getHeapTimer(i).deadlineMilliseconds < t.getHeapTimer(j).deadlineMilliseconds
-}
-
-func (t *timerTable) Swap(i, j int) {
-	first, second := t.getSlot(int32(i)), t.getSlot(int32(j))
-	first.heapEntry, second.heapEntry = second.heapEntry, first.heapEntry
-	t.getSlot(first.heapEntry).timer.heapIndex, t.getSlot(second.heapEntry).timer.heapIndex = int32(i), int32(j)
-}
-
-func (t *timerTable) Push(any) { panic("timerTable grows only by addTimer") }
-
-func (t *timerTable) Pop() any { panic("timerTable shrinks only by removeTimer") }

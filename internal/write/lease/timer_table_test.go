@@ -2,6 +2,7 @@ package lease
 
 import (
 	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -15,7 +16,7 @@ import (
 func TestTimerTableMatchesMap(t *testing.T) {
 	random, table, expected := rand.New(rand.NewPCG(1, 1)), newTimerTable(), map[mvcc.LeaseID]int64{}
 	for step := range 30_000 {
-		id, deadline := mvcc.LeaseID(random.IntN(min(1+step/2, 5*slotsPerPage))), random.Int64N(1000)
+		id, deadline := mvcc.LeaseID(random.IntN(min(1+step/2, 5*slotsPerPage))), random.Int64N(100_000)
 		found := table.findTimer(id)
 		expectedDeadline, exists := expected[id]
 		require.Equal(t, exists, found != nil && found.deadlineMilliseconds == expectedDeadline, "step %d", step)
@@ -24,14 +25,17 @@ func TestTimerTableMatchesMap(t *testing.T) {
 			table.addTimer(timer{Record: Record{Grant: Grant{ID: id}}, deadlineMilliseconds: deadline})
 		case random.IntN(2) == 0:
 			found.deadlineMilliseconds = deadline
-			table.reorderTimer(found)
+			table.recordDeadline(found)
 		default:
 			table.removeTimer(id)
 			delete(expected, id)
 		}
+		if step%100 == 0 && len(expected) > 0 {
+			require.Equal(t, slices.Min(slices.Collect(maps.Values(expected))), table.findOverdueTimer(math.MaxInt64).deadlineMilliseconds)
+		}
 		if step == 10_000 {
 			table.updateTimers(func(updated *timer) {
-				updated.deadlineMilliseconds = random.Int64N(1000)
+				updated.deadlineMilliseconds = random.Int64N(100_000)
 				expected[updated.ID] = updated.deadlineMilliseconds
 			})
 		}
@@ -39,7 +43,8 @@ func TestTimerTableMatchesMap(t *testing.T) {
 	require.Equal(t, slices.Sorted(maps.Keys(expected)), slices.Sorted(slices.Values(table.listIDs())))
 	require.Greater(t, len(table.pages), 2)
 	for _, deadline := range slices.Sorted(maps.Values(expected)) {
-		earliest := table.getEarliestTimer()
+		require.Nil(t, table.findOverdueTimer(deadline))
+		earliest := table.findOverdueTimer(deadline + 1)
 		require.Equal(t, deadline, expected[earliest.ID])
 		table.removeTimer(earliest.ID)
 	}

@@ -28,8 +28,8 @@ type timer struct {
 	Record
 	// deadlineMilliseconds is relative to Timers.origin. The largest TTL almost overflows a time.Duration.
 	deadlineMilliseconds int64
-	// heapIndex and nextIndex, which continues the hash chain, belong to the timerTable.
-	heapIndex, nextIndex int32
+	// nextIndex continues the hash chain of the timerTable.
+	nextIndex int32
 	// streamID is that of the latest renewal.
 	streamID streamID
 	// postponedMilliseconds of the deadline are beyond the TTL.
@@ -90,7 +90,7 @@ func (t *Timers) Load(store *mvcc.Store, term uint64) error {
 func (t *Timers) GetSizeBytes() int64 {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return int64(t.table.Len()*TimerSizeBytes + len(t.delays)*delayReportSizeBytes)
+	return int64(int(t.table.count)*TimerSizeBytes + len(t.delays)*delayReportSizeBytes)
 }
 
 // StartTerm restarts every timer. The applier calls it before the first entry
@@ -130,7 +130,7 @@ func (t *Timers) Remove(id mvcc.LeaseID) {
 func (t *Timers) GetCount() int {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return t.table.Len()
+	return int(t.table.count)
 }
 
 // listIDs returns the ID of every lease, in no particular order.
@@ -157,14 +157,16 @@ func (t *Timers) markExpired(term uint64, maxCount int, retryInterval time.Durat
 	var expired []Grant
 	nowMilliseconds := t.getNowMilliseconds()
 	t.removeOldDelaysLocked(nowMilliseconds)
-	for t.term == term && len(expired) < maxCount && t.table.Len() != 0 && t.table.getEarliestTimer().deadlineMilliseconds < nowMilliseconds {
-		first := t.table.getEarliestTimer()
+	for t.term == term && len(expired) < maxCount {
+		first := t.table.findOverdueTimer(nowMilliseconds)
+		if first == nil {
+			break
+		}
 		if !t.tryPostponeLocked(first, nowMilliseconds) {
 			first.removal = expiring
 			first.deadlineMilliseconds = nowMilliseconds + retryInterval.Milliseconds()
 			expired = append(expired, first.Grant)
 		}
-		t.table.reorderTimer(first)
 	}
 	return expired
 }
@@ -219,7 +221,7 @@ func (t *Timers) answerQueryLocked(query query, isUpToDate bool, nowMilliseconds
 	case query.kind == queryRenew:
 		timer.streamID = query.streamID
 		timer.restartCountdown(nowMilliseconds)
-		t.table.reorderTimer(timer)
+		t.table.recordDeadline(timer)
 	case query.kind == queryPrepareRevoke:
 		timer.removal = max(timer.removal, revoking)
 	}
