@@ -27,6 +27,20 @@ func (w *Writer) VisitLeaseKeys(lease LeaseID, fromKey []byte, visit func(key []
 	return w.recordError(w.engine.walkLeaseKeys(lease, fromKey, visit))
 }
 
+// findLeaseEnd returns the End of a range from start that contains the keys of all later lease rows of lease.
+func (e *engine) findLeaseEnd(lease LeaseID, start []byte) (end []byte, err error) {
+	startKey := appendLeaseRowKey(nil, lease, start)
+	iterator, err := e.index.NewIter(&pebble.IterOptions{LowerBound: startKey, UpperBound: getUpperBound(startKey[:leaseRowHeaderSizeBytes]...)})
+	if err != nil {
+		return nil, err
+	}
+	defer closeIterator(iterator, &err)
+	if !iterator.Last() {
+		return start, nil
+	}
+	return GetSuccessorKey(iterator.Key()[leaseRowHeaderSizeBytes : len(iterator.Key())-1]), nil
+}
+
 // walkLeaseKeys skips the lease rows that pending deletions have yet to delete.
 func (e *engine) walkLeaseKeys(lease LeaseID, fromKey []byte, visit func(key []byte) bool) (err error) {
 	pending, startKey := e.deletions.getPending(), appendLeaseRowKey(nil, lease, fromKey)

@@ -17,6 +17,8 @@ type pendingDeletion struct {
 	// earlierIndex is an applied index before the deletion's entry.
 	earlierIndex uint64
 	generation   uint32
+	// revisionRange contains the keys of all events of the revision, or is nil. It is final once that is published.
+	revisionRange *KeyRange
 
 	// mutex protects positions. Expansion holds it while it commits a chunk.
 	mutex sync.Mutex

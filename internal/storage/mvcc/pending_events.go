@@ -120,6 +120,17 @@ func (e *engine) walkThroughDeletion(d *pendingDeletion, from, through Sequence,
 	return from, err
 }
 
+// FindDeletedRange returns a range with the keys of all events of a published revision, if they
+// belong to one deletion that is still pending. The caller must not modify it. It takes no lock.
+func (s *Store) FindDeletedRange(revision Revision) (_ KeyRange, isKnown bool) {
+	for _, d := range s.engine.Load().deletions.getPending() {
+		if d.start.Revision == revision && d.revisionRange != nil {
+			return *d.revisionRange, true
+		}
+	}
+	return KeyRange{}, false
+}
+
 // DeletedCount is the number of keys that a deletion has removed, which may not be known yet.
 type DeletedCount struct {
 	// KeyCount omits the keys of pending.

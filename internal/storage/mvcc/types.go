@@ -114,6 +114,15 @@ func (r KeyRange) Contains(key []byte) bool {
 	return bytes.Compare(key, r.Start) >= 0 && IsBeforeEnd(key, r.End)
 }
 
+// Overlaps reports whether two ranges that are not empty share a key.
+func (r KeyRange) Overlaps(other KeyRange) bool {
+	return IsBeforeEnd(r.Start, other.End) && IsBeforeEnd(other.Start, r.End)
+}
+
+func (r KeyRange) clone() KeyRange {
+	return KeyRange{Start: bytes.Clone(r.Start), End: bytes.Clone(r.End)}
+}
+
 // IsSingleKey reports whether r contains Start and no other key.
 func (r KeyRange) IsSingleKey() bool {
 	return len(r.End) == len(r.Start)+1 && r.End[len(r.Start)] == 0 && bytes.HasPrefix(r.End, r.Start)

@@ -32,12 +32,14 @@ func (w *Writer) deleteVersion(key []byte, latest *keyState) error {
 type immediateDeletion struct {
 	keyCount, sizeBytes int64
 	// nextKey starts the pending part, or is nil.
-	nextKey []byte
+	firstKey, nextKey []byte
 }
 
 // deleteNextKey reports whether the Writer should continue with another key.
 func (w *Writer) deleteNextKey(deletion *immediateDeletion, key []byte, latest *keyState) bool {
-	deletion.keyCount++
+	if deletion.keyCount++; deletion.keyCount == 1 {
+		deletion.firstKey = bytes.Clone(key)
+	}
 	deletion.sizeBytes += int64(len(key)) + deletedKeyOverheadBytes
 	if deletion.sizeBytes >= w.engine.options.immediateDeletionBytes && w.state.format >= version.Format4 {
 		deletion.nextKey = GetSuccessorKey(key)
@@ -76,7 +78,7 @@ func (w *Writer) DeleteRange(r KeyRange) (DeletedCount, error) {
 	}
 	// A client repeats a DeleteRange that timed out. Walking the deleted keys or the reclaimed rows could time out again, indefinitely.
 	if keyCount >= minEmptyRangeKeyCount || deletion.nextKey != nil || w.engine.sparseRange.Load() != earlierSparseRange {
-		w.emptyRange = &KeyRange{Start: bytes.Clone(r.Start), End: bytes.Clone(r.End)}
+		w.emptyRange = new(r.clone())
 	}
 	if err := w.flushBatch(); err != nil {
 		return DeletedCount{}, err
@@ -124,6 +126,15 @@ func (w *Writer) deferRemainingKeys(deletion immediateDeletion, end []byte, leas
 		earlierIndex: w.state.appliedIndex, generation: e.generation, positions: []deletionPosition{{start, deletion.nextKey}},
 	}
 	w.hashChange(changePendingDeletion, end, uint64(lease))
+	if lease != NoLease {
+		var err error
+		if d.keyRange.End, err = e.findLeaseEnd(lease, deletion.nextKey); err != nil {
+			return DeletedCount{}, w.recordError(err)
+		}
+	}
+	if int64(start.SubRevision) == deletion.keyCount {
+		d.revisionRange = &KeyRange{Start: deletion.firstKey, End: d.keyRange.End}
+	}
 	w.records[string(d.encodeRowKey())] = d.encodeRowValue(d.positions[0])
 	// GetSequence must include all events of d, and addEvent must fail until their number is known.
 	w.nextSubRevision = math.MaxUint32
@@ -146,7 +157,7 @@ func (w *Writer) CompleteCount(count *DeletedCount) error {
 	for d := count.pending; !count.IsComplete() && w.err == nil; {
 		w.store.writerStepCount.Add(1)
 		if w.recordError(w.store.CountDeletedKeysInStep(count)) == nil && count.IsComplete() {
-			w.nextSubRevision = d.findPosition(AtRevision(d.start.Revision)).sequence.SubRevision
+			w.nextSubRevision, d.revisionRange = d.findPosition(AtRevision(d.start.Revision)).sequence.SubRevision, nil
 		}
 	}
 	return w.err
