@@ -73,6 +73,7 @@ func addStormFlags(command *cobra.Command) *stormFlags {
 	flags.StringVar(&f.listenAddress, "listen", "", "HOST:PORT at which \"levee-bench join\" processes connect to run the controllers")
 	flags.IntVar(&options.RemoteProcessCount, "client-processes", 1, "processes that must join at --listen to run the controllers")
 	flags.IntVar(&options.RemoteWatcherProcessCount, "watcher-processes", 0, "processes that must join there with --role watchers; with 0, this machine runs the watchers")
+	flags.IntVar(&options.RemoteHeartbeatProcessCount, "heartbeat-processes", 0, "processes that must join there with --role heartbeats; with 0, this machine sends the heartbeats")
 	return f
 }
 
@@ -88,8 +89,10 @@ func (f *stormFlags) buildStorms(command *cobra.Command, names, serverCommand []
 	if plain.RemoteProcessCount < 1 || flags.Changed("client-processes") && f.listenAddress == "" {
 		return nil, fmt.Errorf("--client-processes (%d) must be at least 1, and needs --listen", plain.RemoteProcessCount)
 	}
-	if count := plain.RemoteWatcherProcessCount; count < 0 || count > 0 && f.listenAddress == "" {
-		return nil, fmt.Errorf("--watcher-processes (%d) must not be negative, and needs --listen", count)
+	for name, count := range map[string]int{"watcher-processes": plain.RemoteWatcherProcessCount, "heartbeat-processes": plain.RemoteHeartbeatProcessCount} {
+		if count < 0 || count > 0 && f.listenAddress == "" {
+			return nil, fmt.Errorf("--%s (%d) must not be negative, and needs --listen", name, count)
+		}
 	}
 	startsCluster := len(plain.Endpoints) == 0
 	if startsCluster && plain.Certificate != (localcluster.Certificate{}) || !startsCluster && f.quotaBytes > 0 {

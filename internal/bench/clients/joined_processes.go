@@ -11,17 +11,18 @@ import (
 // handshakeTimeout is how long an accepted connection has to answer as a joined process.
 const handshakeTimeout = 10 * time.Second
 
-// Role is the kind of readers that a joined process runs.
+// Role is the kind of clients that a joined process runs.
 type Role string
 
 // The roles of a joined process.
 const (
 	RoleControllers Role = "controllers"
 	RoleWatchers    Role = "watchers"
+	RoleHeartbeats  Role = "heartbeats"
 )
 
 // JoinedProcesses holds a pool for each role that has processes which called JoinRun.
-type JoinedProcesses map[Role]*ReaderPool
+type JoinedProcesses map[Role]*ProcessPool
 
 // AcceptProcesses waits until processCounts[role] processes of each role have joined,
 // and closes listener. The caller must call Close.
@@ -32,7 +33,7 @@ func AcceptProcesses(ctx context.Context, listener net.Listener, processCounts m
 	joined, totalCount := JoinedProcesses{}, 0
 	for role, processCount := range processCounts {
 		if totalCount += processCount; processCount > 0 {
-			joined[role] = &ReaderPool{}
+			joined[role] = &ProcessPool{}
 		}
 	}
 	for joinedCount := 0; joinedCount < totalCount; {

@@ -129,8 +129,8 @@ func (p *Process) StartWrites(ctx context.Context, schedule WriteSchedule) error
 }
 
 // PollWriter calls Service.PollWriter.
-func (p *Process) PollWriter(ctx context.Context) (WriterUpdate, error) {
-	return CallService[WriterUpdate](ctx, p, "PollWriter", None{})
+func (p *Process) PollWriter(ctx context.Context, poll WriterPoll) (WriterUpdate, error) {
+	return CallService[WriterUpdate](ctx, p, "PollWriter", poll)
 }
 
 // StopWrites calls Service.StopWrites.
@@ -150,12 +150,12 @@ func (p *Process) DeleteKeys(ctx context.Context) error {
 
 // StartWatchers calls Service.StartWatchers.
 func (p *Process) StartWatchers(ctx context.Context, config Config, afterRevision int64) error {
-	return callWithoutReply(ctx, p, "StartWatchers", ReaderShare{Config: config, Count: 1, AfterRevision: afterRevision})
+	return callWithoutReply(ctx, p, "StartWatchers", Share{Config: config, Count: 1, AfterRevision: afterRevision})
 }
 
 // StartControllers calls Service.StartControllers.
 func (p *Process) StartControllers(ctx context.Context, config Config, startTime time.Duration) error {
-	return callWithoutReply(ctx, p, "StartControllers", ReaderShare{Config: config, Count: 1, StartTime: startTime})
+	return callWithoutReply(ctx, p, "StartControllers", Share{Config: config, Count: 1, StartTime: startTime})
 }
 
 // PollReaders calls Service.PollReaders.

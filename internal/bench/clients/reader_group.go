@@ -65,7 +65,7 @@ type readerGroup struct {
 	// lagMutex protects the contents of lagBySecond, which is nil if lag is not measured.
 	lagMutex    sync.Mutex
 	lagBySecond map[int]*hdrhistogram.Histogram
-	// clockOffset is what a joined process adds to clock to get the writer's time, in nanoseconds.
+	// clockOffset is what a joined process adds to clock to get the coordinator's time, in nanoseconds.
 	clockOffset atomic.Int64
 }
 
@@ -94,7 +94,7 @@ func (g *readerGroup) getReaders() (readers []*reader) {
 	return readers
 }
 
-func startWatchers(ctx context.Context, share ReaderShare) (*readerGroup, error) {
+func startWatchers(ctx context.Context, share Share) (*readerGroup, error) {
 	config, traffic := share.Config, share.Config.Traffic
 	group := newReaderGroup(ctx, config)
 	group.lagBySecond = map[int]*hdrhistogram.Histogram{}
@@ -127,7 +127,7 @@ func startWatchers(ctx context.Context, share ReaderShare) (*readerGroup, error)
 	return group, nil
 }
 
-func startControllers(ctx context.Context, share ReaderShare) (*readerGroup, error) {
+func startControllers(ctx context.Context, share Share) (*readerGroup, error) {
 	config := share.Config
 	config.Endpoints = config.GetControllerEndpoints()
 	group := newReaderGroup(ctx, config)

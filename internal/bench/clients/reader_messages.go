@@ -8,8 +8,8 @@ import (
 	"levee.example/levee/internal/bench/history"
 )
 
-// ReaderShare assigns part of a run's watchers or controllers to a process.
-type ReaderShare struct {
+// Share assigns part of a run's watchers, controllers or heartbeats to a process.
+type Share struct {
 	Config Config
 	// The process runs share Index of Count equal shares.
 	Index, Count int
@@ -20,7 +20,7 @@ type ReaderShare struct {
 }
 
 // selectShare returns the elements of share, and the index of the first.
-func selectShare[T any](share ReaderShare, elements []T) (selected []T, firstIndex int) {
+func selectShare[T any](share Share, elements []T) (selected []T, firstIndex int) {
 	firstIndex = share.Index * len(elements) / share.Count
 	return elements[firstIndex : (share.Index+1)*len(elements)/share.Count], firstIndex
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -15,8 +16,8 @@ import (
 )
 
 // RemoteService is what a joined process offers to the coordinator of a run, in
-// the form that net/rpc requires. It takes only the parameters of the
-// controllers or the watchers, which read from the cluster and never write to it.
+// the form that net/rpc requires. It takes only the parameters of the clients of its
+// role. Those of RoleHeartbeats write the run's heartbeat keys, and the others only read.
 type RemoteService struct {
 	options    JoinOptions
 	local      Service
@@ -39,10 +40,10 @@ type JoinOptions struct {
 }
 
 // JoinRun connects to the coordinator at address, which may begin to listen
-// later, and runs a share of its readers. It returns when that run ends.
+// later, and runs a share of its clients. It returns when that run ends.
 func JoinRun(ctx context.Context, address string, options JoinOptions) error {
-	if options.Role != RoleControllers && options.Role != RoleWatchers {
-		return fmt.Errorf("role (%q) must be %q or %q", options.Role, RoleControllers, RoleWatchers)
+	if roles := []Role{RoleControllers, RoleWatchers, RoleHeartbeats}; !slices.Contains(roles, options.Role) {
+		return fmt.Errorf("role (%q) must be one of %q", options.Role, roles)
 	}
 	connection, err := dialCoordinator(ctx, address, options.ConnectTimeout)
 	if err != nil {
@@ -90,16 +91,19 @@ func (s *RemoteService) DescribeProcess(_ None, description *ProcessDescription)
 }
 
 // StartControllers schedules a share of the controllers, and does not wait for them.
-func (s *RemoteService) StartControllers(share ReaderShare, _ *None) error {
-	return s.startShare(share, s.local.startControllerShare)
+func (s *RemoteService) StartControllers(share Share, _ *None) error {
+	return s.startShare(RoleControllers, share, s.local.startControllerShare)
 }
 
 // StartWatchers starts a share of the long-lived watchers, and does not wait for them.
-func (s *RemoteService) StartWatchers(share ReaderShare, _ *None) error {
-	return s.startShare(share, s.local.startWatcherShare)
+func (s *RemoteService) StartWatchers(share Share, _ *None) error {
+	return s.startShare(RoleWatchers, share, s.local.startWatcherShare)
 }
 
-func (s *RemoteService) startShare(share ReaderShare, startReaders func(share ReaderShare, localProcessCount int) error) error {
+func (s *RemoteService) startShare(role Role, share Share, startClients func(share Share, localProcessCount int) error) error {
+	if role != s.options.Role {
+		return fmt.Errorf("this process has role %q, not %q", s.options.Role, role)
+	}
 	if share.Index < 0 || share.Index >= share.Count || len(share.Config.Endpoints) == 0 || s.local.readers.Load() != nil && !s.isFinished.Load() {
 		return fmt.Errorf("share %d of %d with %d endpoints is invalid, or another share is running", share.Index, share.Count, len(share.Config.Endpoints))
 	}
@@ -118,7 +122,7 @@ func (s *RemoteService) startShare(share ReaderShare, startReaders func(share Re
 	s.clockSamples = nil
 	s.mutex.Unlock()
 	s.isFinished.Store(false)
-	return startReaders(share, 1)
+	return startClients(share, 1)
 }
 
 // PollReaders returns the readers' progress.
@@ -127,12 +131,7 @@ func (s *RemoteService) PollReaders(poll ReaderPoll, update *ReaderUpdate) error
 	if group == nil {
 		return errNotStarted
 	}
-	s.mutex.Lock()
-	receiveTime := group.clock.GetTime()
-	s.clockSamples = append(s.clockSamples, clockSample{sendTime: poll.SendTime, receiveTime: receiveTime})
-	recentSamples := s.clockSamples[max(0, len(s.clockSamples)-offsetSampleCount):]
-	group.clockOffset.Store(int64(computeEarliestCoordinatorTime(recentSamples, receiveTime) - receiveTime))
-	s.mutex.Unlock()
+	group.clockOffset.Store(int64(s.addClockSample(poll.SendTime, group.clock)))
 	*update = group.getUpdate(poll.RequiredRevision)
 	return nil
 }
@@ -175,6 +174,15 @@ type clockSample struct{ sendTime, receiveTime time.Duration }
 
 // offsetSampleCount polls give the offset between the two clocks. The least delayed of them decides.
 const offsetSampleCount = 50
+
+// addClockSample returns what must be added to clock to get a lower bound of the coordinator's time.
+func (s *RemoteService) addClockSample(sendTime time.Duration, clock Clock) (offset time.Duration) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	receiveTime := clock.GetTime()
+	s.clockSamples = append(s.clockSamples, clockSample{sendTime: sendTime, receiveTime: receiveTime})
+	return computeEarliestCoordinatorTime(s.clockSamples[max(0, len(s.clockSamples)-offsetSampleCount):], receiveTime) - receiveTime
+}
 
 // maxClockDrift bounds the relative speed of two monotonic clocks. NTP slews each by at most 500 ppm.
 const maxClockDrift = 0.001

@@ -67,6 +67,7 @@ func TestJoinedProcessRefusesInvalidCallsAndReportsAnIncompleteRun(t *testing.T)
 	require.ErrorContains(t, remote.StartControllers(t.Context(), config, 0), "controllers (-1)")
 	_, err = callClient[int64](t.Context(), remote.processes[0].client, "OpenWriter", config)
 	require.ErrorContains(t, err, "can't find method")
+	require.ErrorContains(t, remote.OpenHeartbeatWriters(t.Context(), config), `has role "controllers", not "heartbeats"`)
 
 	remote.Close()
 	require.ErrorContains(t, <-joinErrors, "before the run was complete")
@@ -76,7 +77,7 @@ func TestPollFailsWhenAJoinedProcessFallsSilent(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		coordinatorEnd, processEnd := net.Pipe()
 		go func() { _, _ = io.Copy(io.Discard, processEnd) }()
-		remote := &ReaderPool{processes: []poolProcess{{client: rpc.NewClient(coordinatorEnd)}}}
+		remote := &ProcessPool{processes: []poolProcess{{client: rpc.NewClient(coordinatorEnd)}}}
 		defer func() { require.NoError(t, coordinatorEnd.Close()) }()
 		_, err := remote.PollReaders(t.Context(), 1)
 		require.ErrorIs(t, err, context.DeadlineExceeded)

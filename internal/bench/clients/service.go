@@ -16,7 +16,7 @@ const emptyServerBallastBytes = 256 << 20
 
 // Service is what a client process offers to its parent, in the form that
 // net/rpc requires. A process is the writer, one group of readers or an empty server: the
-// parent's first call is OpenWriter, StartWatchers, StartControllers or StartEmptyServer.
+// parent's first call is OpenWriter, OpenHeartbeatWriter, StartWatchers, StartControllers or StartEmptyServer.
 type Service struct {
 	// ctx ends when the parent is gone.
 	ctx     context.Context
@@ -62,7 +62,7 @@ func (s *Service) RaisePriority(_ None, _ *None) error {
 
 // OpenWriter connects, and returns a revision at which the keyspace is empty.
 func (s *Service) OpenWriter(config Config, initialRevision *int64) error {
-	opened, err := openWriter(s.ctx, config)
+	opened, err := openWriter(s.ctx, config, 0)
 	if err != nil {
 		return err
 	}
@@ -86,7 +86,8 @@ func (s *Service) StartWrites(schedule WriteSchedule, _ *None) error {
 }
 
 // PollWriter returns the records that have accumulated since its last call.
-func (s *Service) PollWriter(_ None, update *WriterUpdate) error {
+func (s *Service) PollWriter(poll WriterPoll, update *WriterUpdate) error {
+	s.writer.Load().journal.addAcknowledgedRevisions(poll.AcknowledgedRevisions)
 	*update = s.writer.Load().takeUpdate()
 	return nil
 }
@@ -108,11 +109,11 @@ func (s *Service) FinishWriter(_ None, result *WriterResult) (err error) {
 func (s *Service) DeleteKeys(_ None, _ *None) error { return s.writer.Load().deleteKeys(s.ctx) }
 
 // StartWatchers starts a share of the long-lived watchers, and does not wait for them.
-func (s *Service) StartWatchers(share ReaderShare, _ *None) error {
+func (s *Service) StartWatchers(share Share, _ *None) error {
 	return s.startWatcherShare(share, share.Count)
 }
 
-func (s *Service) startWatcherShare(share ReaderShare, localProcessCount int) error {
+func (s *Service) startWatcherShare(share Share, localProcessCount int) error {
 	s.tuneRuntime(share.Config, 2*localProcessCount+share.Config.Traffic.WritesPerSecond/writesPerThread, localProcessCount)
 	group, err := startWatchers(s.ctx, share)
 	s.readers.Store(group)
@@ -120,11 +121,11 @@ func (s *Service) startWatcherShare(share ReaderShare, localProcessCount int) er
 }
 
 // StartControllers schedules a share of the controllers, and does not wait for them.
-func (s *Service) StartControllers(share ReaderShare, _ *None) error {
+func (s *Service) StartControllers(share Share, _ *None) error {
 	return s.startControllerShare(share, share.Count)
 }
 
-func (s *Service) startControllerShare(share ReaderShare, localProcessCount int) error {
+func (s *Service) startControllerShare(share Share, localProcessCount int) error {
 	s.tuneRuntime(share.Config, runtime.NumCPU(), localProcessCount)
 	group, err := startControllers(s.ctx, share)
 	s.readers.Store(group)

@@ -14,6 +14,14 @@ type OfferedWrite struct {
 	IsAcknowledged                   bool
 }
 
+// WriterPoll asks a process for its new records.
+type WriterPoll struct {
+	// AcknowledgedRevisions belong to the writes of other processes since the previous poll.
+	AcknowledgedRevisions []int64
+	// SendTime is the coordinator's time before the call.
+	SendTime time.Duration
+}
+
 // WriterUpdate holds the writer's records since the previous update.
 type WriterUpdate struct {
 	Writes        []history.Write
@@ -48,7 +56,7 @@ type writeJournal struct {
 	term   uint64
 	// isAcknowledged[i] is for revision initialRevision+1+i. Its last element is true.
 	isAcknowledged []bool
-	// latestKeyIndex is a key that was changed at the highest acknowledged revision.
+	// latestKeyIndex is a key that was changed at the highest revision that was acknowledged to this process.
 	latestKeyIndex int
 }
 
@@ -82,20 +90,40 @@ func (j *writeJournal) addWrites(term uint64, writes ...history.Write) {
 	}
 	j.update.Writes = append(j.update.Writes, writes...)
 	for _, write := range writes {
-		index := write.Revision - j.initialRevision - 1
-		if write.Outcome != history.OutcomeApplied || index < 0 || index >= maxRevisionCount {
+		if write.Outcome != history.OutcomeApplied || !j.markAcknowledgedLocked(write.Revision) {
 			continue
 		}
-		for int64(len(j.isAcknowledged)) <= index {
-			j.isAcknowledged, j.latestKeyIndex = append(j.isAcknowledged, false), int(write.KeyIndex)
+		if write.Revision == j.initialRevision+int64(len(j.isAcknowledged)) {
+			j.latestKeyIndex = int(write.KeyIndex)
 		}
-		j.isAcknowledged[index] = true
 		if key := &j.keys[write.KeyIndex]; write.Revision > key.knownRevision {
 			key.knownRevision, key.modRevision = write.Revision, write.Revision
 			if write.IsDelete {
 				key.modRevision = 0
 			}
 		}
+	}
+}
+
+// markAcknowledgedLocked reports false for a revision that the run cannot have.
+func (j *writeJournal) markAcknowledgedLocked(revision int64) bool {
+	index := revision - j.initialRevision - 1
+	if index < 0 || index >= maxRevisionCount {
+		return false
+	}
+	for int64(len(j.isAcknowledged)) <= index {
+		j.isAcknowledged = append(j.isAcknowledged, false)
+	}
+	j.isAcknowledged[index] = true
+	return true
+}
+
+// addAcknowledgedRevisions takes the revisions of other processes' writes, whose events then need not be observed.
+func (j *writeJournal) addAcknowledgedRevisions(revisions []int64) {
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	for _, revision := range revisions {
+		j.markAcknowledgedLocked(revision)
 	}
 }
 

@@ -15,6 +15,16 @@ import (
 type WriteSchedule struct {
 	Traffic   workload.Traffic
 	StartTime time.Duration
+	// With a positive HeartbeatProcessCount, that many processes divide the heartbeats by key, and the writer sends none.
+	HeartbeatProcessCount, HeartbeatProcessIndex int
+	IsHeartbeatProcess                           bool
+}
+
+func (s *WriteSchedule) includesKey(keyIndex int) bool {
+	if s.HeartbeatProcessCount == 0 || keyIndex < s.Traffic.ObjectCount {
+		return !s.IsHeartbeatProcess
+	}
+	return s.IsHeartbeatProcess && keyIndex%s.HeartbeatProcessCount == s.HeartbeatProcessIndex
 }
 
 type scheduledWrite struct {
@@ -22,13 +32,12 @@ type scheduledWrite struct {
 	scheduledTime time.Duration
 }
 
-// startWrites ends the previous schedule at schedule.StartTime. The first call
+// startWrites ends the previous schedule at schedule.StartTime. The writer's first call
 // also starts the compactions and the read probes.
 func (w *writer) startWrites(ctx context.Context, schedule WriteSchedule) {
 	if w.scheduleEndTime != nil {
 		w.scheduleEndTime.Store(int64(schedule.StartTime))
-	} else {
-		w.scheduleCtx, w.stopSchedule = context.WithCancel(ctx)
+	} else if !schedule.IsHeartbeatProcess {
 		w.tasks.Go(func() { w.compactPeriodically(w.scheduleCtx, schedule.StartTime) })
 		if w.config.Traffic.ReadProbeInterval > 0 {
 			for _, endpoint := range w.config.GetControllerEndpoints() {
@@ -45,14 +54,21 @@ func (w *writer) startWrites(ctx context.Context, schedule WriteSchedule) {
 			send:           func(write scheduledWrite) { w.sendScheduledWrite(ctx, write) },
 		}
 		defer senders.close()
+		var previousOffset time.Duration
 		for offset, write := range schedule.Traffic.GenerateWrites() {
+			// A process with no share of the writes still checks for the end of the schedule each second.
+			isIncluded := schedule.includesKey(write.KeyIndex)
+			if !isIncluded && offset-previousOffset < time.Second {
+				continue
+			}
+			previousOffset = offset
 			next := scheduledWrite{write, schedule.StartTime + offset}
 			// A writer that is behind its schedule still offers the writes due before the stop.
 			isStopped := w.clock.SleepUntil(w.scheduleCtx, next.scheduledTime) != nil
 			if isStopped && int64(next.scheduledTime) > w.stopTime.Load() || int64(next.scheduledTime) > endTime.Load() {
 				return
 			}
-			if !senders.trySend(next) {
+			if isIncluded && !senders.trySend(next) {
 				w.dropWrite(next, errTooManyPendingWrites)
 			}
 		}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync/atomic"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -20,6 +21,8 @@ type WriteSender struct {
 	values      *workload.ValueSource
 	clock       Clock
 	lastWriteID atomic.Uint64
+	// clockOffset is what a joined process adds to clock to get the coordinator's time, in nanoseconds.
+	clockOffset atomic.Int64
 }
 
 // NewWriteSender returns a sender whose write IDs follow lastWriteID. The senders
@@ -41,7 +44,7 @@ func (w *WriteSender) prepareWrite(write workload.Write, key string) (clientv3.O
 		return clientv3.OpDelete(key), record
 	}
 	var value []byte
-	value, record.Checksum = w.values.GenerateValue(write, record.ID, w.clock.GetTime())
+	value, record.Checksum = w.values.GenerateValue(write, record.ID, w.clock.GetTime()+time.Duration(w.clockOffset.Load()))
 	record.SizeBytes = int32(len(value))
 	return clientv3.OpPut(key, string(value), clientv3.WithLease(clientv3.LeaseID(w.keyspace.GetKeyLeaseID(write.KeyIndex)))), record
 }

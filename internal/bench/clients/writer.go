@@ -27,7 +27,7 @@ const (
 	retryInterval = 200 * time.Millisecond
 )
 
-// writer sends all writes, lease requests and compactions of a run.
+// writer sends the writes, lease requests and compactions of a run, or a share of its heartbeats.
 type writer struct {
 	*WriteSender
 	config  Config
@@ -52,8 +52,9 @@ type writer struct {
 	resolvedRevision int64
 }
 
-func openWriter(ctx context.Context, config Config) (*writer, error) {
-	w := &writer{WriteSender: NewWriteSender(config, 0), config: config}
+func openWriter(ctx context.Context, config Config, lastWriteID uint64) (*writer, error) {
+	w := &writer{WriteSender: NewWriteSender(config, lastWriteID), config: config}
+	w.scheduleCtx, w.stopSchedule = context.WithCancel(ctx)
 	for range config.Traffic.WriteClientCount {
 		client, err := config.DialAllMembers(NewWindowOptions(defaultWindowBytes)...)
 		if err != nil {

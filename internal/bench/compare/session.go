@@ -129,7 +129,7 @@ func (s *session) loadKeys(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	update, err := loader.PollWriter(ctx)
+	update, err := loader.PollWriter(ctx, clients.WriterPoll{})
 	if err != nil {
 		return err
 	}

@@ -2,6 +2,7 @@ package storm
 
 import (
 	"net"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -16,10 +17,10 @@ import (
 	"levee.example/levee/internal/tools/localcluster"
 )
 
-// runJoinedStorm runs 7 controllers in 3 joined processes against a learner, and the watchers in 2 others. A non-nil alter sees
+// runJoinedStorm runs 7 controllers in 3 joined processes against a learner, and the watchers and the heartbeats in 2 each. A non-nil alter sees
 // the learner's responses. Without one, the cluster uses TLS.
 func runJoinedStorm(t *testing.T, alter func(proto.Message) error) (*Report, error) {
-	options := StormOptions{Options: newTestOptions(t), Fault: FaultNone, RemoteProcessCount: 3, RemoteWatcherProcessCount: 2}
+	options := StormOptions{Options: newTestOptions(t), Fault: FaultNone, RemoteProcessCount: 3, RemoteWatcherProcessCount: 2, RemoteHeartbeatProcessCount: 2}
 	options.Cluster.MemberCount, options.Traffic.ControllerCount, options.Traffic.ReadProbeInterval = 1, 7, 10*time.Millisecond
 	options.Cluster.UsesTLS = alter == nil
 	ctx := verifytest.NewContext(t)
@@ -38,7 +39,7 @@ func runJoinedStorm(t *testing.T, alter func(proto.Message) error) (*Report, err
 	options.Listener, err = net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	var processes errgroup.Group
-	for _, role := range []clients.Role{clients.RoleControllers, clients.RoleWatchers, clients.RoleControllers, clients.RoleWatchers, clients.RoleControllers} {
+	for _, role := range append(slices.Repeat([]clients.Role{clients.RoleControllers, clients.RoleWatchers, clients.RoleHeartbeats}, 2), clients.RoleControllers) {
 		processes.Go(func() error {
 			return clients.JoinRun(ctx, options.Listener.Addr().String(), clients.JoinOptions{Role: role, ConnectTimeout: verifytest.Timeout, Certificate: options.Certificate})
 		})
@@ -55,6 +56,15 @@ func TestStormWithJoinedProcessesAndALearner(t *testing.T) {
 	require.Equal(t, 7+report.Traffic.GetKeyspace().GetPrefixCount()+report.RelistCount, report.Verified.ListCount)
 	require.Positive(t, report.Verified.ReadCount)
 	require.Positive(t, report.GetWarmUpPhase().WatchLag.Count)
+	// The processes together send each write of the schedule once.
+	warmUp, scheduledCount := report.GetWarmUpPhase(), 0
+	for offset := range report.Traffic.GenerateWrites() {
+		if offset.Seconds() >= warmUp.Seconds {
+			break
+		}
+		scheduledCount++
+	}
+	require.Equal(t, scheduledCount, warmUp.Writes.OfferedCount)
 	require.Len(t, report.MemoryPeaks, 2)
 	for _, peak := range report.MemoryPeaks {
 		require.Positive(t, peak.TotalBytes)

@@ -51,7 +51,7 @@ type round struct {
 
 // startControllers schedules the controllers, and returns at startTime, when they begin to arrive.
 func (s *session) startControllers(ctx context.Context, startTime time.Duration) (err error) {
-	if s.controllers, err = s.openReaderPool(clients.RoleControllers, s.config.Traffic.GetControllerProcessCount()); err != nil {
+	if s.controllers, err = s.openProcessPool(clients.RoleControllers, s.config.Traffic.GetControllerProcessCount()); err != nil {
 		return err
 	}
 	if err := s.controllers.StartControllers(ctx, s.config, startTime); err != nil {
@@ -70,9 +70,7 @@ func (s *session) stopControllers(ctx context.Context) error {
 
 // closeControllers ends the controllers' processes, unless they have joined.
 func (s *session) closeControllers() {
-	if s.controllers != nil && s.joined[clients.RoleControllers] == nil {
-		s.controllers.Close()
-	}
+	s.closeProcessPool(clients.RoleControllers, s.controllers)
 	s.controllers = nil
 }
 

@@ -21,7 +21,7 @@ const maxControllerLag = time.Second
 // takeSample collects the clients' records and the members' usage. It fails if
 // the cluster cannot continue.
 func (s *session) takeSample(ctx context.Context) (sample, error) {
-	update, err := s.writer.PollWriter(ctx)
+	update, err := s.heartbeats.PollWriters(ctx, s.writer)
 	if err != nil {
 		return sample{}, err
 	}
@@ -98,7 +98,7 @@ func readHostCPUTimes() (times hostCPUTimes) {
 	return times
 }
 
-func (s *session) pollReaders(ctx context.Context, process *clients.ReaderPool, requiredRevision int64) (clients.ReaderUpdate, error) {
+func (s *session) pollReaders(ctx context.Context, process *clients.ProcessPool, requiredRevision int64) (clients.ReaderUpdate, error) {
 	problems, err := process.TakeReaderProblems(ctx)
 	if err != nil {
 		return clients.ReaderUpdate{}, err

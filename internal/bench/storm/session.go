@@ -39,7 +39,9 @@ type session struct {
 	// lister makes the final lists.
 	writer, lister *clients.Process
 	// watchers is nil before the end of the load, and controllers unless they are scheduled.
-	watchers, controllers *clients.ReaderPool
+	watchers, controllers *clients.ProcessPool
+	// heartbeats is nil before the load. It has no process if the writer sends the heartbeats.
+	heartbeats *clients.ProcessPool
 	// joined outlives the session.
 	joined    clients.JoinedProcesses
 	diskLimit diskLimit
@@ -159,12 +161,19 @@ func (s *session) addLearners(ctx context.Context) error {
 	return nil
 }
 
-// openReaderPool returns the joined processes that have role or, if there are none, processCount new children.
-func (s *session) openReaderPool(role clients.Role, processCount int) (*clients.ReaderPool, error) {
+// openProcessPool returns the joined processes that have role or, if there are none, processCount new children.
+func (s *session) openProcessPool(role clients.Role, processCount int) (*clients.ProcessPool, error) {
 	if pool := s.joined[role]; pool != nil {
 		return pool, nil
 	}
-	return clients.StartReaderPool(s.options.ClientCommand, processCount)
+	return clients.StartProcessPool(s.options.ClientCommand, processCount)
+}
+
+// closeProcessPool takes nil or a result of openProcessPool. It leaves joined processes running.
+func (s *session) closeProcessPool(role clients.Role, pool *clients.ProcessPool) {
+	if pool != nil && s.joined[role] == nil {
+		pool.Close()
+	}
 }
 
 // getAllEndpoints returns the members of the writers and watchers, and then those of only the controllers.
@@ -180,11 +189,10 @@ func (s *session) closeClients() {
 			process.Close()
 		}
 	}
-	if s.watchers != nil && s.joined[clients.RoleWatchers] == nil {
-		s.watchers.Close()
-	}
+	s.closeProcessPool(clients.RoleWatchers, s.watchers)
+	s.closeProcessPool(clients.RoleHeartbeats, s.heartbeats)
 	s.closeControllers()
-	s.writer, s.watchers, s.lister = nil, nil, nil
+	s.writer, s.watchers, s.heartbeats, s.lister = nil, nil, nil, nil
 }
 
 func (s *session) close() error {
@@ -212,6 +220,12 @@ func (s *session) startTraffic(ctx context.Context) (warmUpEndTime time.Duration
 	if s.run.InitialRevision, err = s.writer.OpenWriter(ctx, s.config); err != nil {
 		return 0, err
 	}
+	if s.heartbeats, err = s.openProcessPool(clients.RoleHeartbeats, s.config.GetHeartbeatProcessCount()); err != nil {
+		return 0, err
+	}
+	if err := s.heartbeats.OpenHeartbeatWriters(ctx, s.config); err != nil {
+		return 0, err
+	}
 	// Copying gigabytes of records to a larger slice would delay the samples.
 	const maxPreallocatedCount = 50_000_000
 	expectedWriteCount := min(s.options.Traffic.WritesPerSecond*int((s.options.Traffic.WarmUp+s.options.Timeout)/time.Second), maxPreallocatedCount)
@@ -228,7 +242,7 @@ func (s *session) startTraffic(ctx context.Context) (warmUpEndTime time.Duration
 	s.loadDuration = s.clock.GetTime() - loadStartTime
 
 	s.logProgress("starting %d watchers", s.options.Traffic.WatcherCount)
-	if s.watchers, err = s.openReaderPool(clients.RoleWatchers, s.config.GetWatcherProcessCount()); err != nil {
+	if s.watchers, err = s.openProcessPool(clients.RoleWatchers, s.config.GetWatcherProcessCount()); err != nil {
 		return 0, err
 	}
 	if err := s.watchers.StartWatchers(ctx, s.config, loadRevision); err != nil {
@@ -245,7 +259,7 @@ func (s *session) startTraffic(ctx context.Context) (warmUpEndTime time.Duration
 // startWrites schedules the writes of s.options.Traffic, in place of any earlier ones, from a whole second on.
 func (s *session) startWrites(ctx context.Context) (startTime time.Duration, err error) {
 	startTime = roundUpToSecond(s.clock.GetTime() + scheduleMargin + time.Duration(s.options.Traffic.ObjectCount)*shuffleTimePerObject)
-	return startTime, s.writer.StartWrites(ctx, clients.WriteSchedule{Traffic: s.options.Traffic, StartTime: startTime})
+	return startTime, s.heartbeats.StartWrites(ctx, s.writer, s.options.Traffic, startTime)
 }
 
 func roundUpToSecond(duration time.Duration) time.Duration {
@@ -253,7 +267,7 @@ func roundUpToSecond(duration time.Duration) time.Duration {
 }
 
 // waitForReaders waits, for at most DrainTimeout, until readerCount readers have reached revision.
-func (s *session) waitForReaders(ctx context.Context, process *clients.ReaderPool, readerCount int, revision int64) error {
+func (s *session) waitForReaders(ctx context.Context, process *clients.ProcessPool, readerCount int, revision int64) error {
 	deadline := s.clock.GetTime() + s.options.DrainTimeout
 	return s.pollDuring(ctx, func(ctx context.Context) error {
 		for {
@@ -325,7 +339,7 @@ func (s *session) addFailure(err error) {
 func (s *session) collectRecords(ctx context.Context, finalEndpoints []string) error {
 	var revision int64
 	stopErr := s.pollDuring(ctx, func(ctx context.Context) (err error) {
-		revision, err = s.writer.StopWrites(ctx)
+		revision, err = s.heartbeats.StopWrites(ctx, s.writer)
 		return errors.Join(err, s.watchers.RequestProgress(ctx))
 	})
 	if stopErr == nil {

@@ -32,11 +32,13 @@ func RunSet(ctx context.Context, storms []StormOptions) (*SetReport, error) {
 	first := storms[0]
 	var joined clients.JoinedProcesses
 	if first.Listener != nil {
-		first.printProgress("waiting for %d client processes at %s", first.RemoteProcessCount+first.RemoteWatcherProcessCount, first.Listener.Addr())
+		first.printProgress("waiting for %d client processes at %s", first.RemoteProcessCount+first.RemoteWatcherProcessCount+first.RemoteHeartbeatProcessCount, first.Listener.Addr())
 		joinCtx, cancel := context.WithTimeout(ctx, first.Timeout)
 		defer cancel()
 		var err error
-		processCounts := map[clients.Role]int{clients.RoleControllers: first.RemoteProcessCount, clients.RoleWatchers: first.RemoteWatcherProcessCount}
+		processCounts := map[clients.Role]int{
+			clients.RoleControllers: first.RemoteProcessCount, clients.RoleWatchers: first.RemoteWatcherProcessCount, clients.RoleHeartbeats: first.RemoteHeartbeatProcessCount,
+		}
 		if joined, err = clients.AcceptProcesses(joinCtx, first.Listener, processCounts, first.printProgress); err != nil {
 			return nil, err
 		}

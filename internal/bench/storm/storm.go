@@ -40,8 +40,8 @@ type StormOptions struct {
 	// Listener, if not nil, accepts RemoteProcessCount processes that call clients.JoinRun, which then run the controllers.
 	Listener           net.Listener
 	RemoteProcessCount int
-	// RemoteWatcherProcessCount, if not zero, further processes join there, and run the watchers.
-	RemoteWatcherProcessCount int
+	// Further processes join there to run the watchers and to send the heartbeats, unless these counts are zero.
+	RemoteWatcherProcessCount, RemoteHeartbeatProcessCount int
 	// ForbidsCompactedReaders makes the run invalid, even with a fault, if compaction ends any list or watch.
 	ForbidsCompactedReaders bool
 }
@@ -176,12 +176,15 @@ func (r *stormRun) warmUpNewCluster(ctx context.Context) (startTime time.Duratio
 	return startTime, r.startControllers(ctx, startTime)
 }
 
-// raisePriority applies to the writer, and to the watchers unless they have machines of their own.
+// raisePriority applies to the writer, and to the watchers and the heartbeats unless they have machines of their own.
 func (r *stormRun) raisePriority(ctx context.Context) error {
-	if err := r.writer.RaisePriority(ctx); err != nil || r.joined[clients.RoleWatchers] != nil {
-		return err
+	err := r.writer.RaisePriority(ctx)
+	for role, pool := range map[clients.Role]*clients.ProcessPool{clients.RoleWatchers: r.watchers, clients.RoleHeartbeats: r.heartbeats} {
+		if err == nil && r.joined[role] == nil {
+			err = pool.RaisePriority(ctx)
+		}
 	}
-	return r.watchers.RaisePriority(ctx)
+	return err
 }
 
 // warmUpSharedCluster replaces the writes and the disk limit of the previous storm,

@@ -16,10 +16,10 @@ const (
 	maxConnectionsPerProcess = 5000
 )
 
-// ReaderPool is the coordinator's handle of the processes that share the watchers
-// or the controllers of a run. They are its children, or have called JoinRun.
-type ReaderPool struct {
-	// clock is set when the readers start.
+// ProcessPool is the coordinator's handle of the processes that share the watchers,
+// the controllers or the heartbeats of a run. They are its children, or have called JoinRun.
+type ProcessPool struct {
+	// clock is set when the shares start.
 	clock     Clock
 	processes []poolProcess
 }
@@ -39,9 +39,9 @@ func (c Config) GetWatcherProcessCount() int {
 	return 1 + (connectionCount-1)/maxConnectionsPerProcess
 }
 
-// StartReaderPool starts processCount children with command. The caller must call Close.
-func StartReaderPool(command []string, processCount int) (*ReaderPool, error) {
-	pool := &ReaderPool{}
+// StartProcessPool starts processCount children with command. The caller must call Close.
+func StartProcessPool(command []string, processCount int) (*ProcessPool, error) {
+	pool := &ProcessPool{}
 	for index := range processCount {
 		child, err := StartProcess(command)
 		if err != nil {
@@ -54,14 +54,14 @@ func StartReaderPool(command []string, processCount int) (*ReaderPool, error) {
 }
 
 // Close ends the processes.
-func (p *ReaderPool) Close() {
+func (p *ProcessPool) Close() {
 	for _, process := range p.processes {
 		process.close()
 	}
 }
 
 // callAllProcesses calls method concurrently, and returns the replies by process index.
-func callAllProcesses[Reply any](ctx context.Context, p *ReaderPool, method string, newArgument func(index int) any) ([]Reply, error) {
+func callAllProcesses[Reply any](ctx context.Context, p *ProcessPool, method string, newArgument func(index int) any) ([]Reply, error) {
 	replies := make([]Reply, len(p.processes))
 	ctx, cancel := context.WithTimeout(ctx, poolCallTimeout)
 	defer cancel()
@@ -79,7 +79,7 @@ func callAllProcesses[Reply any](ctx context.Context, p *ReaderPool, method stri
 
 func newNone(int) any { return None{} }
 
-func (p *ReaderPool) startShares(ctx context.Context, method string, template ReaderShare) error {
+func (p *ProcessPool) startShares(ctx context.Context, method string, template Share) error {
 	p.clock = NewClock(template.Config.Epoch)
 	_, err := callAllProcesses[None](ctx, p, method, func(index int) any {
 		share := template
@@ -90,17 +90,17 @@ func (p *ReaderPool) startShares(ctx context.Context, method string, template Re
 }
 
 // StartWatchers gives each process an equal share of the watchers.
-func (p *ReaderPool) StartWatchers(ctx context.Context, config Config, afterRevision int64) error {
-	return p.startShares(ctx, "StartWatchers", ReaderShare{Config: config, AfterRevision: afterRevision})
+func (p *ProcessPool) StartWatchers(ctx context.Context, config Config, afterRevision int64) error {
+	return p.startShares(ctx, "StartWatchers", Share{Config: config, AfterRevision: afterRevision})
 }
 
 // StartControllers gives each process an equal share of the controllers.
-func (p *ReaderPool) StartControllers(ctx context.Context, config Config, startTime time.Duration) error {
-	return p.startShares(ctx, "StartControllers", ReaderShare{Config: config, StartTime: startTime})
+func (p *ProcessPool) StartControllers(ctx context.Context, config Config, startTime time.Duration) error {
+	return p.startShares(ctx, "StartControllers", Share{Config: config, StartTime: startTime})
 }
 
 // PollReaders returns the progress of all readers towards requiredRevision.
-func (p *ReaderPool) PollReaders(ctx context.Context, requiredRevision int64) (total ReaderUpdate, err error) {
+func (p *ProcessPool) PollReaders(ctx context.Context, requiredRevision int64) (total ReaderUpdate, err error) {
 	updates, err := callAllProcesses[ReaderUpdate](ctx, p, "PollReaders", func(int) any {
 		return ReaderPoll{RequiredRevision: requiredRevision, SendTime: p.clock.GetTime()}
 	})
@@ -111,7 +111,7 @@ func (p *ReaderPool) PollReaders(ctx context.Context, requiredRevision int64) (t
 }
 
 // TakeReaderProblems returns the readers' problems since its last call.
-func (p *ReaderPool) TakeReaderProblems(ctx context.Context) (total Problems, err error) {
+func (p *ProcessPool) TakeReaderProblems(ctx context.Context) (total Problems, err error) {
 	replies, err := callAllProcesses[Problems](ctx, p, "TakeReaderProblems", newNone)
 	for _, problems := range replies {
 		total.AddProblems(problems)
@@ -120,19 +120,19 @@ func (p *ReaderPool) TakeReaderProblems(ctx context.Context) (total Problems, er
 }
 
 // RaisePriority calls Service.RaisePriority in every process.
-func (p *ReaderPool) RaisePriority(ctx context.Context) error {
+func (p *ProcessPool) RaisePriority(ctx context.Context) error {
 	_, err := callAllProcesses[None](ctx, p, "RaisePriority", newNone)
 	return err
 }
 
 // RequestProgress calls Service.RequestProgress in every process.
-func (p *ReaderPool) RequestProgress(ctx context.Context) error {
+func (p *ProcessPool) RequestProgress(ctx context.Context) error {
 	_, err := callAllProcesses[None](ctx, p, "RequestProgress", newNone)
 	return err
 }
 
 // FinishReaders stops the readers, and returns their records.
-func (p *ReaderPool) FinishReaders(ctx context.Context) (total ReaderResult, err error) {
+func (p *ProcessPool) FinishReaders(ctx context.Context) (total ReaderResult, err error) {
 	results, err := callAllProcesses[ReaderResult](ctx, p, "FinishReaders", newNone)
 	for _, result := range results {
 		total.addResult(result)
