@@ -22,6 +22,8 @@ type Record struct {
 	// It is reset once membership.State.ConflictingClusterID has the same value.
 	ConflictingClusterID uint64          `json:",omitempty"`
 	RestoredVoters       []RestoredVoter `json:",omitempty"`
+	// AppliedReplacementID is a Start.ReplacesClusterID that has taken effect. It is ignored until a Start lacks it, because a machine image keeps its flags.
+	AppliedReplacementID uint64 `json:",omitempty"`
 	// InterruptedVoters could vote until this member suspended them, in a process whose Start did not name their cluster.
 	InterruptedVoters []InterruptedVoter `json:",omitempty"`
 }
@@ -68,6 +70,11 @@ type Arbiter struct {
 // NewArbiter continues from stored, without the causes that name start.ReplacesClusterID.
 // A handshake or a Report counts for lifetimeTicks.
 func NewArbiter(ownID membership.NodeID, stored Record, start Start, lifetimeTicks int64) Arbiter {
+	if start.ReplacesClusterID == stored.AppliedReplacementID {
+		start.ReplacesClusterID = 0
+	} else {
+		stored.AppliedReplacementID = 0
+	}
 	replacesClusterID := start.ReplacesClusterID
 	stored.InterruptedVoters = slices.DeleteFunc(slices.Clone(stored.InterruptedVoters), func(voter InterruptedVoter) bool { return voter.ClusterID == replacesClusterID })
 	if stored.ConflictingClusterID == replacesClusterID {
@@ -78,6 +85,14 @@ func NewArbiter(ownID membership.NodeID, stored Record, start Start, lifetimeTic
 	// No flag can name an unknown cluster ID, so such a cause ends with the process.
 	a.deleteRestoredVoters(func(voter RestoredVoter) bool { return voter.ClusterID == replacesClusterID || voter.ClusterID == 0 })
 	return a
+}
+
+// ListPredecessorIDs returns what this member presents as Caller.PredecessorIDs. It includes a due replacement.
+func (a *Arbiter) ListPredecessorIDs(cluster membership.State) []uint64 {
+	if a.isReplacementDue {
+		return append(slices.Clip(cluster.GetPredecessorIDs()), a.start.ReplacesClusterID)
+	}
+	return cluster.GetPredecessorIDs()
 }
 
 // GetRecord returns what the next process must pass to NewArbiter.
@@ -97,7 +112,7 @@ func (a *Arbiter) ObserveCaller(cluster membership.State, isDirectoryCurrent boo
 	}
 	// A restore that has not served yet has no write to lose, so it does not interrupt a serving predecessor.
 	hasServed := cluster.GetFinalClusterID() != 0
-	if a.replacesCluster(cluster, caller.ClusterID) && hasServed && isDirectoryCurrent && caller.CanBeSuspended {
+	if (a.replacesCluster(cluster, caller.ClusterID) || a.hasInterrupted(caller.ClusterID)) && hasServed && isDirectoryCurrent && caller.CanBeSuspended {
 		if a.mayHaveResumed(caller) {
 			a.confirmConflict(caller.ClusterID)
 		}
@@ -175,6 +190,6 @@ func (a *Arbiter) GetDueChange(cluster membership.State) (_ membership.Change, i
 // CompleteChange records that a result of GetDueChange was applied.
 func (a *Arbiter) CompleteChange(change membership.Change) {
 	if change.Kind == membership.ChangeReplace {
-		a.isReplacementDue = false
+		a.isReplacementDue, a.record.AppliedReplacementID = false, change.OtherClusterID
 	}
 }

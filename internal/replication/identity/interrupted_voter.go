@@ -12,6 +12,12 @@ type InterruptedVoter struct {
 	ClusterID uint64            `json:"clusterID"`
 }
 
+// hasInterrupted reports whether InterruptedVoters has a member of clusterID.
+// Its callers are then suspended even during the conflict, because the earlier answers may have been lost.
+func (a *Arbiter) hasInterrupted(clusterID uint64) bool {
+	return slices.ContainsFunc(a.record.InterruptedVoters, func(voter InterruptedVoter) bool { return voter.ClusterID == clusterID })
+}
+
 // mayHaveResumed records caller, which is about to be suspended. It reports whether its cluster may have served while this one was stopped,
 // in which case this restore may be an abandoned one. That needs a leader or a majority, and a Start that does not name that cluster.
 func (a *Arbiter) mayHaveResumed(caller Caller) bool {

@@ -7,7 +7,8 @@ import (
 	"levee.example/levee/internal/replication/consensus/membership"
 )
 
-const keepDirectoriesAdvice = "Each of the two clusters may have writes that the other lacks, so keep every data directory. "
+const keepDirectoriesAdvice = "Each of the two clusters may have writes that the other lacks, so keep every data directory. " +
+	"A --replaces-cluster-id that has taken effect is ignored until a start lacks it. "
 
 // FindSuspensionReason returns why the member must answer no client, with the remedies, or "".
 func (a *Arbiter) FindSuspensionReason(cluster membership.State, isLeader bool) string {

@@ -78,7 +78,7 @@ func newCredentials(id NodeID, known membership.State) Credentials {
 func (c *Core) GetCredentials() Credentials {
 	own := newCredentials(c.id, c.known)
 	own.History = History{OriginID: c.known.BootstrapID, Applied: c.getHistoryEnd(), Configuration: c.getCommittedEntry()}
-	own.History.TokenHash, own.History.BranchTime, own.History.PredecessorIDs = c.known.TokenHash, c.known.BranchTime, c.known.GetPredecessorIDs()
+	own.History.TokenHash, own.History.BranchTime, own.History.PredecessorIDs = c.known.TokenHash, c.known.BranchTime, c.suspension.arbiter.ListPredecessorIDs(c.known)
 	if c.suspension.reason == "" {
 		own.HasLeader, own.History.CanVote = c.leader != 0, c.recovery.isVerified && c.known.IsVoter(c.id)
 	}
