@@ -51,6 +51,7 @@ In the first version, a mark that was applied after the restart with `--replaces
 | An unrelated cluster suspends a restore | `--complete-restore` records that the former clusters are deleted | One more step in a restore. Without it the case remains, because that handshake equals that of a former cluster that the operator has not named |
 
 At first the restore suspended only the first caller with a leader, and then itself. The other former members stored no suspension of their own, which failed a test in 2 of 3 runs. Each caller is now suspended.
+A restore's `--replaces-cluster-id` also overrode the other cluster's record at first, so an image that had kept the flag took over. The flag now takes effect once, and never overrides that record.
 
 Rejected by reasoning for the first case: letting the predecessor continue alone, which serves old data when former machines return to a long-restored cluster;
 and ordering the two by the time of their last elections, which brings the clocks back.

@@ -158,7 +158,8 @@ func TestImageOfAnAbandonedRestoreWithOtherMembersSuspendsNoStartingVoter(t *tes
 func TestImageOfTheOnlyVoterOfAReplacedRestoreSuspendsNoStartingVoter(t *testing.T) {
 	t.Parallel()
 	c := revertToAbandonedRestore(t, true, func(*testCluster) []*testMember { return nil })
-	c.requireConflict(c.replacesClusterID, c.members[0])
+	c.waitForReason(c.members[0], conflictReason)
+	require.Error(t, c.members[0].CheckServable())
 	c.requireMajorityServesBesideAbandonedRestore()
 }
 

@@ -101,8 +101,8 @@ func (a *Arbiter) GetRecord() Record { return a.record }
 // ObserveCaller takes the handshake of a member of another cluster. isDirectoryCurrent
 // is false while this member's data directory may be a leftover of an abandoned restore.
 func (a *Arbiter) ObserveCaller(cluster membership.State, isDirectoryCurrent bool, caller Caller, now int64) Verdict {
-	// Only a later statement of the operator overrides the record that the caller's cluster has replaced this one.
-	isReplaced := slices.Contains(caller.PredecessorIDs, cluster.ClusterID) && caller.ClusterID != a.start.ReplacesClusterID
+	// This holds even if this cluster names the caller's too, because the two statements cannot be ordered.
+	isReplaced := slices.Contains(caller.PredecessorIDs, cluster.ClusterID)
 	if cluster.RestoreID == 0 || caller.ClusterID == 0 || !caller.DialsVoter || cluster.HasReplaced(caller.ClusterID) || (!isReplaced && !cluster.MayReplace(caller.ClusterID)) {
 		return VerdictUnrelated
 	}

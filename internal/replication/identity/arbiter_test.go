@@ -189,3 +189,16 @@ func TestRestartedRestoreSuspendsItselfOnceItHasInterruptedAMajority(t *testing.
 	require.Empty(t, arbiter.FindSuspensionReason(cluster, false))
 	require.Empty(t, arbiter.GetRecord().InterruptedVoters)
 }
+
+func TestLeftoverFlagLetsNoAbandonedRestoreServe(t *testing.T) {
+	start, caller := Start{ReplacesClusterID: sourceID}, newServingCaller(sourceID)
+	arbiter := NewArbiter(ownNodeID, Record{}, start, lifetimeTicks)
+	cluster := applyDueChange(t, &arbiter, newRestoredCluster())
+	restarted := NewArbiter(ownNodeID, arbiter.GetRecord(), start, lifetimeTicks)
+	restarted.ObserveCaller(cluster, true, caller, 0)
+	require.NotEmpty(t, restarted.FindSuspensionReason(cluster, false))
+
+	caller.PredecessorIDs = []uint64{ownID}
+	require.Equal(t, VerdictCallerContinues, arbiter.ObserveCaller(cluster, true, caller, 0))
+	require.NotEmpty(t, arbiter.FindSuspensionReason(cluster, false))
+}
