@@ -40,9 +40,10 @@ var scenarios = map[string]scenario{
 	"earlier-backlog": {2, 10, startSlowLink, func(ctx context.Context, w *workload) error {
 		return errors.Join(newSteadyPuts(250, 60_000, 6*time.Second)(ctx, w), newOverloadingPuts(700, 60_000, 3*time.Second)(ctx, w))
 	}},
-	"large-reads": {5000, 10, startSlowLink, applyLargeReads},
-	"haproxy":     {2000, 10, startHAProxy, newPutsWithMemberPause(3000)},
-	"haproxy-7kB": {4000, 10, startHAProxy, newPutsWithMemberPause(7000)},
+	"large-reads":  {5000, 10, startSlowLink, applyLargeReads},
+	"haproxy":      {2000, 10, startHAProxy, newPutsWithMemberPause(90, 3000)},
+	"haproxy-7kB":  {4000, 10, startHAProxy, newPutsWithMemberPause(90, 7000)},
+	"haproxy-idle": {4000, 10, startHAProxy, newPutsWithMemberPause(0, 0)},
 }
 
 // workload makes the calls that share a connection with the renewals.
@@ -110,11 +111,12 @@ func applyLargeReads(ctx context.Context, w *workload) error {
 	return nil
 }
 
-func newPutsWithMemberPause(valueBytes int) loadFunction {
+func newPutsWithMemberPause(callerCount, valueBytes int) loadFunction {
 	return func(ctx context.Context, w *workload) error {
 		var writers sync.WaitGroup
 		defer writers.Wait()
-		writers.Go(func() { w.repeatOperation(ctx, newPut(valueBytes), 90, 500*time.Millisecond, loadDuration) })
+		writers.Go(func() { w.repeatOperation(ctx, newPut(valueBytes), callerCount, 500*time.Millisecond, loadDuration) })
+		writers.Go(func() { _ = wait.SleepFor(ctx, loadDuration) })
 		return errors.Join(wait.SleepFor(ctx, time.Second), w.member.Pause(), wait.SleepFor(ctx, 3*time.Second), w.member.Resume())
 	}
 }

@@ -118,9 +118,12 @@ func (c *Connection) AdvertiseStreamLimit(streamCount uint32) {
 	c.floodLimit.recordUsefulFrame()
 }
 
-// ExtendReceiveWindow raises the connection's window to at least sizeBytes, for good.
+// ExtendReceiveWindow raises the connection's window to sizeBytes, or to its maximum of 16 MiB, for good.
 func (c *Connection) ExtendReceiveWindow(sizeBytes int) {
 	c.mutex.Lock()
 	defer c.unlock()
-	c.control.addWindowUpdate(0, c.receiveWindow.growTo(min(sizeBytes, maxWindowBytes)))
+	c.control.addWindowUpdate(0, c.receiveWindow.growTo(sizeBytes))
 }
+
+// HasPushSetting reports whether the client has sent SETTINGS_ENABLE_PUSH, as proxies do and grpc-go does not.
+func (c *Connection) HasPushSetting() bool { return c.reader.hasPushSetting.Load() }

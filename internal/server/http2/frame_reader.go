@@ -58,6 +58,7 @@ type frameReader struct {
 	headerReader  bytes.Reader
 	// hasSettings is set by the client's first SETTINGS frame, and hasAcknowledgement by its acknowledgement of the server's.
 	hasSettings, hasAcknowledgement bool
+	hasPushSetting                  atomic.Bool
 
 	// The monitor reads the remaining fields. progressCount increases with each frame, and each part of a DATA frame.
 	progressCount atomic.Uint64

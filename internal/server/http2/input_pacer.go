@@ -15,6 +15,8 @@ const (
 	pacedQueueDuration = 100 * time.Millisecond
 	// unpacedAllowanceBytes of the connection's window are for initial and fixed stream windows during pacing.
 	unpacedAllowanceBytes = 4 << 20
+	// maxPacedBytes stays below the three quarters of the largest connection window that its updates keep available.
+	maxPacedBytes = maxReceiveWindowBytes * 5 / 8
 	// Pacing starts after startSampleCount consecutive samples with a backlog, and stops after stopSampleCount without one.
 	startSampleCount, stopSampleCount = 2, 8
 	// markerPingTag is the first byte of a PING frame whose other bytes are an inputPacer's grantedBytes.
@@ -57,10 +59,10 @@ func (p *inputPacer) recordData(streamID, lastID uint32, sizeBytes int) {
 	}
 }
 
-// takeSample sets limitBytes, and reports whether it has changed isActive. limitBytes is at least what window would allow without pacing.
+// takeSample sets limitBytes, and reports whether it has changed isActive.
 func (p *inputPacer) takeSample(now time.Time, window *receiveWindow) (hasChanged bool) {
 	bytesPerSecond := float64(p.receivedBytes) / max(now.Sub(p.sampleTime), sampleInterval).Seconds()
-	p.limitBytes = max(window.sizeBytes, min(int(bytesPerSecond*(pacedQueueDuration+2*window.minRoundTrip).Seconds()), maxMeasuredWindowBytes))
+	p.limitBytes = min(max(window.sizeBytes, int(bytesPerSecond*(pacedQueueDuration+2*window.minRoundTrip).Seconds())), maxPacedBytes)
 	needsPacing := p.prioritizedStreamCount > 0 && !p.wasBacklogEmpty && (p.receivedBytes > 0 || p.waitingStreams.Len() > 0)
 	p.sampleTime, p.receivedBytes, p.wasBacklogEmpty = now, 0, false
 	if p.opposingSampleCount++; needsPacing == p.isActive {

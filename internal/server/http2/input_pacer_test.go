@@ -139,3 +139,11 @@ func TestPacingStopsOnceNoStreamWaits(t *testing.T) {
 	require.EqualValues(t, maxFrameBytes, f.takeSamples(stopSampleCount+1, waiting.id, 1000).initialWindowBytes)
 	require.Zero(t, f.receiveWindow.recordData(unpacedAllowanceBytes), "the extension must not be replenished")
 }
+
+func TestConnectionCreditStaysWithinTheLargestWindow(t *testing.T) {
+	window := receiveWindow{sizeBytes: defaultWindowBytes}
+	creditBytes := defaultWindowBytes + window.setExtension(maxWindowBytes) + window.growTo(maxWindowBytes)
+	require.Equal(t, maxReceiveWindowBytes, creditBytes)
+	require.Zero(t, window.setExtension(0)+window.growTo(maxWindowBytes))
+	require.Equal(t, maxReceiveWindowBytes, window.recordData(creditBytes))
+}

@@ -57,6 +57,9 @@ func (r *frameReader) handleSettingsLocked(frame *http2.SettingsFrame) error {
 		if setting.Valid() != nil {
 			return newConnectionError(http2.ErrCodeProtocol, "invalid setting %s", setting)
 		}
+		if setting.ID == http2.SettingEnablePush {
+			r.hasPushSetting.Store(true)
+		}
 		if setting.ID == http2.SettingInitialWindowSize {
 			windowBytes = int64(setting.Val)
 		}

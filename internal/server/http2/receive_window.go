@@ -5,8 +5,8 @@ import (
 	"time"
 )
 
-// maxMeasuredWindowBytes is the largest window that measurements can cause. It equals etcd's.
-const maxMeasuredWindowBytes = 16 << 20
+// maxReceiveWindowBytes is the largest window, with its extension. It equals etcd's, and bounds a receive buffer that the kernel tunes.
+const maxReceiveWindowBytes = 16 << 20
 
 var measurementPing = [8]byte{'w', 'i', 'n', 'd', 'o', 'w'}
 
@@ -38,7 +38,7 @@ func (w *receiveWindow) recordData(sizeBytes int) (incrementBytes int) {
 
 // tryStartSample reports whether the caller must send measurementPing.
 func (w *receiveWindow) tryStartSample(now time.Time) bool {
-	if !w.pingTime.IsZero() || w.extensionBytes > 0 || w.sizeBytes >= maxMeasuredWindowBytes {
+	if !w.pingTime.IsZero() || w.extensionBytes > 0 || w.sizeBytes >= maxReceiveWindowBytes {
 		return false
 	}
 	w.pingTime, w.sampleBytes = now, 0
@@ -59,17 +59,21 @@ func (w *receiveWindow) finishSample(now time.Time) (incrementBytes int) {
 		return 0
 	}
 	w.growthBytesPerSecond = bytesPerSecond
-	return w.growTo(min(2*w.sizeBytes, maxMeasuredWindowBytes))
+	return w.growTo(2 * w.sizeBytes)
 }
 
 func (w *receiveWindow) growTo(sizeBytes int) (incrementBytes int) {
-	incrementBytes = max(0, sizeBytes-w.sizeBytes)
+	incrementBytes = max(0, min(sizeBytes, maxReceiveWindowBytes-w.extensionBytes)-w.sizeBytes)
 	w.sizeBytes += incrementBytes
-	return incrementBytes
+	// Credit that remains from an extension counts first.
+	remainingBytes := min(incrementBytes, max(0, -w.consumedBytes))
+	w.consumedBytes += remainingBytes
+	return incrementBytes - remainingBytes
 }
 
 // setExtension returns the increment of a WINDOW_UPDATE frame that is due, or zero. Credit cannot be revoked, so a reduction withholds later updates.
 func (w *receiveWindow) setExtension(sizeBytes int) (incrementBytes int) {
+	sizeBytes = min(sizeBytes, maxReceiveWindowBytes-w.sizeBytes)
 	w.consumedBytes += sizeBytes - w.extensionBytes
 	w.extensionBytes = sizeBytes
 	return w.recordData(0)

@@ -25,7 +25,7 @@ func simulateUpload(bytesPerSecond float64, roundTrip time.Duration) int {
 func TestReceiveWindowFollowsBandwidthDelayProduct(t *testing.T) {
 	require.LessOrEqual(t, simulateUpload(1e6, time.Millisecond), 128<<10)
 	require.InDelta(t, 2.5e6, simulateUpload(100e6, 10*time.Millisecond), 1.5e6)
-	require.Equal(t, maxMeasuredWindowBytes, simulateUpload(1e9, 100*time.Millisecond))
+	require.Equal(t, maxReceiveWindowBytes, simulateUpload(1e9, 100*time.Millisecond))
 }
 
 func TestSchedulerSharesWithoutStarvation(t *testing.T) {

@@ -9,6 +9,8 @@ import (
 type ConnectionStatus struct {
 	StreamCount        int
 	ReceiveWindowBytes int
+	// IsPacing means that requests wait for credit in favor of a stream that has called PrioritizeInput.
+	IsPacing bool
 	// WriteBufferBytes is the heap of the write in progress. The connection's Memory covers only the part that exceeds a minimal write.
 	WriteBufferBytes int
 	// UnacknowledgedBytes is the output in the kernel at the last sample. The peer has accepted none for SocketStallDuration.
@@ -44,7 +46,7 @@ func (c *Connection) TryGetStatus() (ConnectionStatus, bool) {
 
 func (c *Connection) getStatusLocked() ConnectionStatus {
 	status := ConnectionStatus{
-		StreamCount: c.streams.getCount(), ReceiveWindowBytes: c.receiveWindow.sizeBytes, HasQueuedData: c.writer.queuedBytes > 0,
+		StreamCount: c.streams.getCount(), ReceiveWindowBytes: c.receiveWindow.sizeBytes, IsPacing: c.pacer.isActive, HasQueuedData: c.writer.queuedBytes > 0,
 		UnacknowledgedBytes: c.monitor.output.getUnacknowledgedBytes(), SocketStallDuration: c.monitor.output.stallDuration,
 	}
 	if status.HasQueuedData || status.SocketStallDuration > 0 {

@@ -56,7 +56,7 @@ func setReceiveBuffer(descriptor int, sizeBytes int64, isTuned bool) error {
 func (c *connection) resizeReceiveBufferLocked(sizeBytes int64) {
 	var err error
 	// Only the connection's window limits the content of a tuned buffer.
-	isTuned := sizeBytes == maxReceiveBufferBytes && !c.renewals.hasBacklogWindow
+	isTuned := sizeBytes == maxReceiveBufferBytes
 	_ = c.rawSocket.Control(func(descriptor uintptr) {
 		err = setReceiveBuffer(int(descriptor), sizeBytes, isTuned)
 	})

@@ -6,30 +6,25 @@ import (
 )
 
 // grpc-go's client queues a lease renewal behind its other calls. The member shortens that queue with
-// two HTTP/2 limits while a connection has a renewal stream. See journal/lease-renewal-delays.md.
+// pacing and a stream limit while a connection has a renewal stream. See journal/input-pacing.md.
 const (
 	// SETTINGS_MAX_CONCURRENT_STREAMS stays up to streamHeadroomCount above the admitted streams, and rises when half
 	// of that is left. Further calls wait in the client, outside its queue. The member does not enforce the limit.
 	streamHeadroomCount  = 1024
 	unlimitedStreamCount = math.MaxInt32
 
-	// While the connection's window is exhausted, the client sends one message of each stream in turn, so thousands of writes
-	// leave their renewal stream a few messages per second. backlogWindowBytes holds a whole frame for each of 4,096 calls.
-	backlogWindowBytes = 64 << 20
-	// A connection whose measured window stays below minBacklogWindowBytes is limited by
-	// its link. It keeps that window, which bounds the timed-out writes before a renewal.
-	minBacklogWindowBytes = 1_000_000
-
 	// renewalWindowBytes is the window of a renewal stream, whose requests are small and many.
 	renewalWindowBytes = 64 << 10
+	// proxiedWindowBytes replaces it behind a proxy, for the connection too. HAProxy stops reading a connection while one of its streams is full. If
+	// renewals wait for credit while their responses do, neither update is read. This holds what clientv3 repeats for 4,000 leases in 30 s.
+	proxiedWindowBytes = 4 << 20
 )
 
-// renewalFlow is the state of those limits, under connection.mutex.
+// renewalFlow is the state of the stream limit, under connection.mutex.
 type renewalFlow struct {
 	streamCount int
 	// streamLimit is the advertised limit, or zero for none.
-	streamLimit      uint32
-	hasBacklogWindow bool
+	streamLimit uint32
 }
 
 // updateStreamLimitLocked follows the admission or refusal of stream, and returns a limit to advertise, or zero.
@@ -48,14 +43,17 @@ func (c *connection) updateStreamLimitLocked(stream *Stream) (advertisedCount ui
 	return cmp.Or(flow.streamLimit, unlimitedStreamCount)
 }
 
-// tryStartBacklogWindowLocked reports, at most once, that the caller must extend the connection's window of windowBytes to backlogWindowBytes.
-func (c *connection) tryStartBacklogWindowLocked(windowBytes int) bool {
-	// Only a connection of grpc-go with a renewal stream has a streamLimit.
-	if c.renewals.hasBacklogWindow || c.renewals.streamLimit == 0 || windowBytes < minBacklogWindowBytes {
-		return false
+// setRequestWindow exempts the many small requests of a bidirectional call from pacing, and puts renewals first.
+func (s *Stream) setRequestWindow() {
+	t, stream, windowBytes := s.connection.transport.Load(), s.transport.GetStream(), s.connection.server.transportOptions.StreamWindowBytes
+	if s.method.isRenewal {
+		windowBytes = renewalWindowBytes
 	}
-	if c.renewals.hasBacklogWindow = true; c.receiveBuffer.sizeBytes == maxReceiveBufferBytes {
-		c.resizeReceiveBufferLocked(maxReceiveBufferBytes)
+	if s.method.isRenewal && s.isClientGRPCGo() {
+		if stream.PrioritizeInput(); t.HasPushSetting() {
+			windowBytes = proxiedWindowBytes
+			t.ExtendReceiveWindow(proxiedWindowBytes)
+		}
 	}
-	return true
+	stream.GrowWindow(windowBytes)
 }

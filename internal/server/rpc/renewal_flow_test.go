@@ -13,13 +13,20 @@ import (
 	"levee.example/levee/internal/resource/budget"
 )
 
+const pacedMethodName = "/test.Service/Write"
+
 // startRenewalServer treats the first stream of a connection as its renewal stream.
 func startRenewalServer(t *testing.T) fixture {
 	plan, err := budget.NewPlan(1<<30, maxMessageBytes)
 	require.NoError(t, err)
 	plan.Renewals.Streams, plan.Renewals.IdleStreams = budget.NewPool("streams", 1<<30), budget.NewPool("idle_streams", 1<<30)
+	writePools := plan.Control
+	writePools.Streams = budget.NewPool("writes", 1<<30)
 	server := NewServer(Options{Plan: plan, MaxMessageBytes: maxMessageBytes, Logger: slog.New(slog.DiscardHandler), StallTimeout: testTimeout},
-		[]Method{{FullName: methodName, Kind: Bidirectional, Pools: plan.Renewals, IsPrepaid: true, Handle: waitForEnd}})
+		[]Method{
+			{FullName: methodName, Kind: Bidirectional, Pools: plan.Renewals, IsPrepaid: true, Handle: waitForEnd},
+			{FullName: pacedMethodName, Kind: Unary, Pools: writePools, Handle: waitForEnd},
+		})
 	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	require.NoError(t, err)
 	server.Serve(listener, Endpoint{ServesGRPC: true})

@@ -67,8 +67,8 @@ func (s *Stream) runHandler() {
 	if s.method.SendsEvents {
 		s.SetBulk(false)
 	}
-	if s.method.isRenewal {
-		s.transport.GetStream().GrowWindow(renewalWindowBytes)
+	if s.method.Kind == Bidirectional {
+		s.setRequestWindow()
 	}
 	if err := s.method.Handle(s); s.handleRequest == nil {
 		s.finishCall(err)

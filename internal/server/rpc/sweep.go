@@ -142,9 +142,6 @@ func (c *connection) sweepStreams(status *http2.ConnectionStatus, usage *connect
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.pause.needsCredit, c.isWriteBlocked = status.NeedsCredit, status.WriteBufferBytes > 0 && status.SocketStallDuration > 0
-	if c.tryStartBacklogWindowLocked(status.ReceiveWindowBytes) {
-		actions = append(actions, func() { c.transport.Load().ExtendReceiveWindow(backlogWindowBytes) })
-	}
 	stallDurations := map[*Stream]time.Duration{}
 	for _, stalled := range status.StalledStreams {
 		stallDurations[(*Stream)(stalled.Memory.(*streamAccount))] = stalled.Duration

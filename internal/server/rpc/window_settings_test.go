@@ -42,7 +42,7 @@ func (c *rawClient) readUntilAcknowledgement() (windowSizes []uint32) {
 func TestCanceledWritesDoNotLowerTheWindow(t *testing.T) {
 	server := startServerOfKind(t, Unary, nil, waitForEnd)
 	client := server.dialUnread(t)
-	server.waitForConnection(t).transport.Load().ExtendReceiveWindow(backlogWindowBytes)
+	server.waitForConnection(t).transport.Load().ExtendReceiveWindow(proxiedWindowBytes)
 	for range 256 {
 		streamID := client.openStream("user-agent", "grpc-go/1")
 		require.NoError(t, client.WriteData(streamID, false, make([]byte, 3000)))
