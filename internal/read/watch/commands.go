@@ -88,7 +88,7 @@ func (s *Stream) receiveCommand() (*command, error) {
 		return nil, err
 	}
 	if create := request.GetCreateRequest(); create != nil {
-		s.isEvictionPending.Store(false)
+		s.pendingEviction.Store(nil)
 		// Clients match the responses to their create requests by order.
 		s.proxyCreate.Wait()
 		if s.needsProxyCreate(create) {

@@ -86,7 +86,7 @@ func (s *Stream) deliverBatch(w *watcher, batch *history.Batch) (waitReason, err
 	switch {
 	case w.isRemoved || query.IsEmpty():
 		return waitNone, nil
-	case s.isEvictionPending.Load() || w.isCompacted && w.isCancellationDelayed.Load():
+	case s.pendingEviction.Load() != nil || w.isCompacted && w.isCancellationDelayed.Load():
 		s.round.hasBacklog = true
 		return waitNone, nil
 	case w.isCompacted:

@@ -23,13 +23,16 @@ func (r evictionReason) getDescription() string {
 	return "the next revision exceeds the 2 GiB limit of a gRPC message, and needs a watch with fragment=true"
 }
 
+// pendingEviction follows a stall, and the stream gets no further revision meanwhile. Its status would also end a watch that the
+// client creates before it has read it, so the status is withheld until the client reads again, and a create request withdraws it.
+type pendingEviction struct {
+	// timer makes the eviction final. The sender owns it.
+	timer *time.Timer
+}
+
 // evictionState is the part of a stream that decides its eviction.
 type evictionState struct {
-	// isEvictionPending means that the stream has stalled, and gets no further revision. Its status would also end a watch that the
-	// client creates meanwhile, so it is withheld until the client reads again, and a create request withdraws the eviction.
-	isEvictionPending atomic.Bool
-	// evictionTimer makes a pending eviction final. The sender owns it.
-	evictionTimer *time.Timer
+	pendingEviction atomic.Pointer[pendingEviction]
 	// evictionReason is not nil once the eviction is final.
 	evictionReason atomic.Pointer[evictionReason]
 }
@@ -39,8 +42,7 @@ type evictionState struct {
 // Its sender encodes nothing while it is blocked, and each watcher continues from its cursor or is compacted.
 func (s *Stream) handleStall() {
 	s.hub.metrics.stalls.Inc()
-	if !s.isShared.Load() && !s.transport.IsBlockedWithOthers() && s.getError() == nil {
-		s.isEvictionPending.Store(true)
+	if !s.isShared.Load() && !s.transport.IsBlockedWithOthers() && s.getError() == nil && s.pendingEviction.CompareAndSwap(nil, new(pendingEviction)) {
 		s.hub.metrics.evictions.WithLabelValues(string(reasonStalled)).Inc()
 		s.wakeSender()
 	}
@@ -48,11 +50,12 @@ func (s *Stream) handleStall() {
 
 // startEvictionTimer follows a round. It has no effect until the transport has sent every piece.
 func (s *Stream) startEvictionTimer() {
-	if !s.isEvictionPending.Load() || s.evictionTimer != nil || s.unsentPieceCount.Load() > 0 {
+	pending := s.pendingEviction.Load()
+	if pending == nil || pending.timer != nil || s.unsentPieceCount.Load() > 0 {
 		return
 	}
-	s.evictionTimer = time.AfterFunc(evictionDelayIntervalCount*s.hub.options.MonitorInterval, func() {
-		if reason := reasonStalled; s.isEvictionPending.Load() && s.evictionReason.CompareAndSwap(nil, &reason) {
+	pending.timer = time.AfterFunc(evictionDelayIntervalCount*s.hub.options.MonitorInterval, func() {
+		if reason := reasonStalled; s.pendingEviction.Load() == pending && s.evictionReason.CompareAndSwap(nil, &reason) {
 			s.wakeSender()
 		}
 	})

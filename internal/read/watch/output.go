@@ -189,7 +189,7 @@ func (s *Stream) writePiece(p *piece) error {
 }
 
 func (p *piece) detachStream() {
-	if s := p.stream; s != nil && s.unsentPieceCount.Add(-1) == 0 && s.isEvictionPending.Load() {
+	if s := p.stream; s != nil && s.unsentPieceCount.Add(-1) == 0 && s.pendingEviction.Load() != nil {
 		s.wakeSender()
 	}
 	p.stream = nil

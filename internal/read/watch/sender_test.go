@@ -83,7 +83,7 @@ func (s *senderScript) runCommand(t *testing.T, data *datadriven.TestData) strin
 	case "report-stall":
 		s.client.reportStall()
 	case "expire-eviction-timer":
-		s.stream.evictionTimer.Reset(0)
+		s.stream.pendingEviction.Load().timer.Reset(0)
 		waitUntil(t, func() bool { return s.stream.evictionReason.Load() != nil })
 	case "exhaust-memory":
 		pool := s.hub.options.SendPool
