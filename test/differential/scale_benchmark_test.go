@@ -32,7 +32,9 @@ func BenchmarkScale(b *testing.B) {
 		"levee": {Command: []string{binaries.levee}, MemoryLimitBytes: 2 << 30, MemoryLimitFlag: "--memory-budget"},
 		"etcd":  {Command: []string{binaries.etcd}, ExtraArguments: []string{"--quota-backend-bytes=8000000000"}},
 	}
-	scenarios := map[string]func(*scaleRun){"calls": (*scaleRun).timeCalls, "delete": (*scaleRun).timeDeletion, "revoke": (*scaleRun).timeRevoke, "leases": (*scaleRun).timeLeases}
+	scenarios := map[string]func(*scaleRun){
+		"calls": (*scaleRun).timeCalls, "queue": (*scaleRun).timeQueue, "delete": (*scaleRun).timeDeletion, "revoke": (*scaleRun).timeRevoke, "leases": (*scaleRun).timeLeases,
+	}
 	for scenarioName, runScenario := range scenarios {
 		for serverName, options := range servers {
 			b.Run(scenarioName+"/"+serverName, func(b *testing.B) {
@@ -98,16 +100,20 @@ func (r *scaleRun) runInParallel(count, workerCount int, run func(index int) err
 }
 
 func (r *scaleRun) loadKeys(options ...clientv3.OpOption) {
+	r.writeKeys("load", *scaleCount, func(key string) clientv3.Op { return clientv3.OpPut(key, "8 bytes.", options...) })
+}
+
+func (r *scaleRun) writeKeys(name string, keyCount int, newOperation func(key string) clientv3.Op) {
 	const keysPerTxn = 100
 	startTime := time.Now()
-	require.NoError(r.b, r.runInParallel(*scaleCount/keysPerTxn, 16, func(txnIndex int) error {
-		puts := make([]clientv3.Op, keysPerTxn)
-		for index := range puts {
-			puts[index] = clientv3.OpPut(formatScaleKey(txnIndex*keysPerTxn+index), "8 bytes.", options...)
+	require.NoError(r.b, r.runInParallel(keyCount/keysPerTxn, 16, func(txnIndex int) error {
+		operations := make([]clientv3.Op, keysPerTxn)
+		for index := range operations {
+			operations[index] = newOperation(formatScaleKey(txnIndex*keysPerTxn + index))
 		}
-		return dropResponse(r.Txn(r.ctx).Then(puts...).Commit())
+		return dropResponse(r.Txn(r.ctx).Then(operations...).Commit())
 	}))
-	r.printRow("load", time.Since(startTime))
+	r.printRow(name, time.Since(startTime))
 }
 
 // startProbes repeats requests for another key until stop, which prints the longest of each kind.
@@ -229,6 +235,17 @@ func (r *scaleRun) timeDeletion() {
 		}
 		return err
 	})
+	r.timeFirstKey()
+}
+
+// timeQueue deletes the same keys as timeDeletion, one by one.
+func (r *scaleRun) timeQueue() {
+	r.loadKeys()
+	r.writeKeys("deletes", *scaleCount-100, func(key string) clientv3.Op { return clientv3.OpDelete(key) })
+	r.timeFirstKey()
+}
+
+func (r *scaleRun) timeFirstKey() {
 	readFirstKey := func() error {
 		response, err := r.Get(r.ctx, "/registry/", clientv3.WithFirstKey()...)
 		if err == nil {

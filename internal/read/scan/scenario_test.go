@@ -217,17 +217,23 @@ func TestCountTableIsBuiltOnlyWithSlot(t *testing.T) {
 }
 
 func TestWalkOverDeletedKeysIsBulkWork(t *testing.T) {
-	f := newFixture(t, fixtureOptions{CacheSizeBytes: 1 << 20, Scheduler: busyScheduler{admission.NewScheduler(1)}})
-	f.putKeys(rand.New(rand.NewPCG(1, 0)), 0, shortReadRowCount+1, 4)
-	f.deleteKeys(0, shortReadRowCount+1)
-	request := newListRequest()
+	newDeletedKeysFixture := func() *fixture {
+		f := newFixture(t, fixtureOptions{CacheSizeBytes: 1 << 20, Scheduler: busyScheduler{admission.NewScheduler(1)}})
+		f.putKeys(rand.New(rand.NewPCG(1, 0)), 0, shortReadRowCount+1, 4)
+		// The store skips deleted keys that one large deletion or an earlier read has examined.
+		for first := 0; first <= shortReadRowCount; first += 500 {
+			f.deleteKeys(first, first+500)
+		}
+		return f
+	}
+	f, request := newDeletedKeysFixture(), newListRequest()
 	stream := f.newStream()
 	ctx, cancel := context.WithTimeout(stream.ctx, 200*time.Millisecond)
 	defer cancel()
 	stream.ctx = ctx
 	require.ErrorIs(t, f.scanner.SendRange(stream, request, func(mvcc.Revision) *pb.ResponseHeader { return &pb.ResponseHeader{} }), context.DeadlineExceeded)
 
-	request.Key = formatKey(1)
+	f, request.Key = newDeletedKeysFixture(), formatKey(1)
 	_, err := f.readAndVerify(f.newStream(), request, false)
 	require.NoError(t, err)
 }

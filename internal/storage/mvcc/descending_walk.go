@@ -17,10 +17,27 @@ func (s *Store) VisitVersionsDescendingInStep(r KeyRange, at Sequence, maxKeyCou
 		return 0, nil, err
 	}
 	defer s.releaseEngine(&err)
+	defer e.index.ReleaseIterator(e.index.AdmitIterator(keyTables))
+	parts, err := e.emptyRanges.removeFromRange(r, []Sequence{at})
+	isStopped := false
+	for index := len(parts) - 1; index >= 0 && err == nil && !isStopped && nextEnd == nil; index-- {
+		if keyCount == maxKeyCount {
+			return keyCount, bytes.Clone(parts[index].End), nil
+		}
+		var partKeyCount int
+		partKeyCount, nextEnd, err = e.walkVersionsDescending(parts[index], at, maxKeyCount-keyCount, func(version *Version) bool {
+			isStopped = !visit(version)
+			return !isStopped
+		})
+		keyCount += partKeyCount
+	}
+	return keyCount, nextEnd, err
+}
+
+func (e *engine) walkVersionsDescending(r KeyRange, at Sequence, maxKeyCount int, visit func(*Version) bool) (keyCount int, nextEnd []byte, err error) {
 	if r.IsEmpty() {
 		return 0, nil, checkRetained(at, e.getStateFloor())
 	}
-	defer e.index.ReleaseIterator(e.index.AdmitIterator(keyTables))
 	pending, bounds := e.deletions.getPending(), getKeyRowBounds(r)
 	iterator, err := e.index.NewIter(&bounds)
 	if err != nil {

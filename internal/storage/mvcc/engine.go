@@ -30,11 +30,12 @@ type engine struct {
 	// valueReadMemory has limits.valueReadBytes.
 	valueReadMemory *semaphore.Weighted
 
-	index     *index.Index
-	values    *valuestore.Store
-	readCache *readCache
-	deletions pendingSet
-	expander  *deletionExpander
+	index       *index.Index
+	values      *valuestore.Store
+	readCache   *readCache
+	deletions   pendingSet
+	emptyRanges emptyRangeSet
+	expander    *deletionExpander
 	// flushes coalesces the calls of flushIndex. Each flush replaces the memtable, and blocks the Writer meanwhile.
 	flushes *wait.Coalescer
 	// lastFlushDone is protected by flushes.
@@ -118,7 +119,7 @@ func openEngine(store *Store, directory string, generation uint32) (_ *engine, e
 		}
 	}()
 	e.taskContext, e.cancelTasks = context.WithCancel(context.Background())
-	e.expander = newDeletionExpander(e)
+	e.expander, e.emptyRanges.engine = newDeletionExpander(e), e
 	e.valueReadMemory = semaphore.NewWeighted(e.limits.valueReadBytes)
 	if e.values, err = e.openValues(directory); err != nil {
 		return nil, err

@@ -32,6 +32,7 @@ func (e *engine) startMaintenance() {
 	if !e.options.isExpansionManual {
 		e.startLoop("expand deletions", e.expander.signal, e.expander.expandPublished)
 	}
+	e.startLoop("update empty ranges", nil, e.emptyRanges.followEvents)
 	e.startLoop("flatten index", nil, e.flattenIndex)
 	e.startLoop("measure index tables", e.index.GetTableChanges(), e.index.UpdateIteratorAdmission)
 	e.startLoop("merge small index tables", nil, e.index.MergeSmallTables)

@@ -144,6 +144,8 @@ type limits struct {
 	copyVersionCount int
 	// A deletionChunk ends at deletionChunkBytes of events, or after deletionChunkKeyCount examined keys.
 	deletionChunkBytes, deletionChunkKeyCount int
+	// minEmptyKeyCount deleted keys are worth an emptyRange.
+	minEmptyKeyCount int
 }
 
 func deriveLimits(o *Options) limits {
@@ -160,5 +162,6 @@ func deriveLimits(o *Options) limits {
 
 		deletionChunkBytes:    int(min(memtableBytes/32, 64<<10)),
 		deletionChunkKeyCount: int(o.immediateDeletionBytes / deletedKeyOverheadBytes),
+		minEmptyKeyCount:      int(max(o.immediateDeletionBytes/deletedKeyOverheadBytes/4, 1)),
 	}
 }

@@ -35,6 +35,10 @@ func (x *deletionExpander) expandThrough(ctx context.Context, revision Revision)
 		if len(pending) == 0 || pending[0].start.Revision > revision {
 			return nil
 		}
+		// The empty ranges pass the deletion while few of its events are stored.
+		if err := x.engine.emptyRanges.followEvents(ctx); err != nil {
+			return err
+		}
 		if err := x.expandChunk(ctx, pending[0], x.engine.newStepRunner(ctx)); err != nil {
 			return err
 		}

@@ -7,6 +7,7 @@ import (
 )
 
 // DeferSmallDeletions returns options with which a deletion becomes pending after two keys, and is expanded two keys at a time.
+// Every run of deleted keys then becomes an empty range.
 func DeferSmallDeletions(options Options) Options {
 	options.immediateDeletionBytes = 2 * deletedKeyOverheadBytes
 	return options
@@ -27,4 +28,12 @@ func ExpandChunk(t *testing.T, s *Store) {
 	if pending := e.deletions.getPending(); len(pending) > 0 {
 		require.NoError(t, e.expander.expandChunk(t.Context(), pending[0], e.newStepRunner(t.Context())))
 	}
+}
+
+// ClearEmptyRanges makes the next walks examine all deleted keys, as after a restart.
+func ClearEmptyRanges(s *Store) {
+	set := &s.engine.Load().emptyRanges
+	set.mutex.Lock()
+	defer set.mutex.Unlock()
+	set.list.Store(nil)
 }

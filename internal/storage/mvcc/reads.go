@@ -68,7 +68,7 @@ func (s *Store) walkVersions(r KeyRange, points []Sequence, keyBudget *int, visi
 	}
 	defer s.releaseEngine(&err)
 	defer e.index.ReleaseIterator(e.index.AdmitIterator(keyTables))
-	return e.walkVersions(r, points, keyBudget, visit)
+	return e.walkSkippingEmptyRanges(r, points, keyBudget, visit)
 }
 
 // VisitEvents visits the events from from to the end of revision through, in order, until visit

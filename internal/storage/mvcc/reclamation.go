@@ -32,6 +32,9 @@ func (e *engine) reclaimVersions(ctx context.Context, idleRatio time.Duration) (
 	if err != nil {
 		return 0, err
 	}
+	if err := e.emptyRanges.followEvents(ctx); err != nil {
+		return 0, err
+	}
 	target := min(e.deletions.getPending().limitCompaction(published.compactedRevision)-1, e.copied.Load().getCompletedRevision(&published.indexState))
 	floor := e.store.pins.raiseFloor(e, target, time.Now())
 	runStep := e.newStepRunner(ctx)

@@ -182,6 +182,7 @@ func TestWalkOverReclaimedKeysCompactsThem(t *testing.T) {
 	}
 	f.Apply(puts...)
 	f.Apply(mvcctest.NewDeleteRange(mvcc.KeyRange{Start: []byte("key")}))
+	mvcc.ClearEmptyRanges(f.Store)
 	revision := f.Put("other", "value")
 	f.Compact(revision)
 	require.NoError(t, f.Store.WaitForReclamation(t.Context(), revision))

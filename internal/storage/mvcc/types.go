@@ -119,6 +119,10 @@ func (r KeyRange) Overlaps(other KeyRange) bool {
 	return IsBeforeEnd(r.Start, other.End) && IsBeforeEnd(other.Start, r.End)
 }
 
+func (r KeyRange) containsRange(inner KeyRange) bool {
+	return r.Contains(inner.Start) && CompareEnds(inner.End, r.End) <= 0
+}
+
 func (r KeyRange) clone() KeyRange {
 	return KeyRange{Start: bytes.Clone(r.Start), End: bytes.Clone(r.End)}
 }

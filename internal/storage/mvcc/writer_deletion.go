@@ -15,6 +15,8 @@ const (
 	// From version.Format4, the rest of a deletion becomes pending once its keys, with deletedKeyOverheadBytes
 	// each, reach immediateDeletionBytes. Both values are part of the format, because the StateHash depends on them.
 	immediateDeletionBytes, deletedKeyOverheadBytes = 512 << 10, 128
+	// assumedPendingKeyCount ranks a pending deletion among the empty ranges.
+	assumedPendingKeyCount = 64 << 10
 	// maxPendingDeletionCount limits the memory of the pending deletions, and their cost for each key that is read.
 	maxPendingDeletionCount = 32
 )
@@ -77,12 +79,16 @@ func (w *Writer) DeleteRange(r KeyRange) (DeletedCount, error) {
 		return DeletedCount{}, err
 	}
 	// A client repeats a DeleteRange that timed out. Walking the deleted keys or the reclaimed rows could time out again, indefinitely.
-	if keyCount >= minEmptyRangeKeyCount || deletion.nextKey != nil || w.engine.sparseRange.Load() != earlierSparseRange {
+	if keyCount += w.engine.emptyRanges.countKeysWithin(r); deletion.nextKey != nil {
+		keyCount += assumedPendingKeyCount
+	}
+	if keyCount >= minEmptyRangeKeyCount || w.engine.sparseRange.Load() != earlierSparseRange {
 		w.emptyRange = new(r.clone())
 	}
 	if err := w.flushBatch(); err != nil {
 		return DeletedCount{}, err
 	}
+	w.engine.emptyRanges.addRange(r, w.state.revision+1, w.state.revision, keyCount)
 	return w.deferRemainingKeys(deletion, r.End, NoLease)
 }
 

@@ -69,13 +69,13 @@ func (w *Writer) VisitVersions(r KeyRange, visit func(*Version) bool) error {
 
 // walkRange is VisitVersions without the cache of single keys. keyCount includes the deleted keys that it examined.
 func (w *Writer) walkRange(r KeyRange, visit func(*Version) bool) (keyCount int, err error) {
-	if empty := w.emptyRange; empty != nil && empty.Contains(r.Start) && CompareEnds(r.End, empty.End) <= 0 {
+	if w.emptyRange != nil && w.emptyRange.containsRange(r) {
 		return 0, w.err
 	}
 	points := []Sequence{w.GetSequence()}
 	for w.flushBatch() == nil && w.freeCompactedSpace() == nil {
 		keyBudget := maxKeysPerIterator
-		r.Start, err = w.engine.walkVersions(r, points, &keyBudget, func(v *Version, _ int) bool { return visit(v) })
+		r.Start, err = w.engine.walkSkippingEmptyRanges(r, points, &keyBudget, func(v *Version, _ int) bool { return visit(v) })
 		keyCount += maxKeysPerIterator - keyBudget
 		if w.recordError(err) != nil || r.Start == nil {
 			break

@@ -97,7 +97,11 @@ func TestOnlyOneLargeTxnIsUnapplied(t *testing.T) {
 	putKeys(m, "deleted/", 3000)
 	putKeys(m, "few/", 100)
 	putKeys(m, "long/"+strings.Repeat("k", 8000), 100)
-	m.RunTxn(applytest.NewTxn(applytest.NewDelete("deleted/", "deleted0"), applytest.NewPut("value", strings.Repeat("v", 1<<20))))
+	// The store would remember that the range of one DeleteRange is empty.
+	for first := 0; first < 3000; first += 500 {
+		m.RunTxn(applytest.NewTxn(applytest.NewDelete(fmt.Sprintf("deleted/%04d", first), fmt.Sprintf("deleted/%04d", first+500))))
+	}
+	m.RunTxn(applytest.NewTxn(applytest.NewPut("value", strings.Repeat("v", 1<<20))))
 	largeTxn := newConditionalPut("many/", "many0", pb.Compare_VERSION)
 	node := startBlockedTxns(t, m, largeTxn, 1)
 
