@@ -116,6 +116,8 @@ func (s *Stream) deliverBatch(w *watcher, batch *history.Batch) (waitReason, err
 	w.advanceCursor(batch.Next)
 	query.From, s.round.hasBacklog = batch.Next, true
 	switch {
+	case batch.Stop == history.StopAtMiss && s.hub.isUnrelatedDeletion(query.From.Revision, *query.Keys):
+		w.advanceCursor(mvcc.Sequence{Revision: query.From.Revision + 1})
 	case batch.Stop == history.StopAtMiss:
 		s.startLoad(w, query, history.CacheableValues)
 		return waitNone, nil

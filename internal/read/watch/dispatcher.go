@@ -57,6 +57,9 @@ func (d *dispatcher) dispatchEvents() error {
 		if d.skipIfUnwatched(current) {
 			return nil
 		}
+		if d.skipLargeDeletion() {
+			continue
+		}
 		events, err := d.history.ExtendTail(current)
 		switch _, compacted := d.options.Store.GetRevisions(); {
 		case err == nil:

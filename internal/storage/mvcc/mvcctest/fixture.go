@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"levee.example/levee/internal/resource/admission"
 	"levee.example/levee/internal/storage/mvcc"
 	"levee.example/levee/internal/storage/raftlog"
 )
@@ -22,7 +23,7 @@ const (
 	StoreDirectory = "/store"
 )
 
-const entryTerm = 1
+const entryTerm, workerCount = 1, 2
 
 // Options overrides the defaults of a Fixture. The zero value is valid.
 type Options struct {
@@ -56,6 +57,7 @@ func New(t testing.TB, options Options) *Fixture {
 	}
 	options.Store.Directory = cmp.Or(options.Store.Directory, StoreDirectory)
 	options.Store.IndexBytes = cmp.Or(options.Store.IndexBytes, 16<<20)
+	options.Store.Scheduler = cmp.Or(options.Store.Scheduler, admission.NewScheduler(workerCount))
 	options.Log.FS = options.Store.FS
 	options.Log.Directory = cmp.Or(options.Log.Directory, LogDirectory)
 	options.Log.SegmentSizeBytes = cmp.Or(options.Log.SegmentSizeBytes, 1<<20)
@@ -175,6 +177,22 @@ func (f *Fixture) Flush() {
 	f.t.Helper()
 	require.NoError(f.t, f.Store.Flush(context.Background()))
 	f.DeleteFreeSegments()
+}
+
+// PauseMaintenance blocks the paced background work of a store with the default scheduler until the test ends.
+func (f *Fixture) PauseMaintenance() {
+	started := make(chan struct{})
+	for range workerCount {
+		go func() {
+			// The step runs before the test can end, and has no error.
+			_ = f.options.Store.Scheduler.RunStep(f.t.Context(), admission.Maintenance, admission.NoClient, func() error {
+				started <- struct{}{}
+				<-f.t.Context().Done()
+				return nil
+			})
+		}()
+		<-started
+	}
 }
 
 // DeleteFreeSegments deletes the log segments that the store does not need.
