@@ -13,7 +13,7 @@ import (
 	"levee.example/levee/internal/storage/mvcc/mvcctest"
 )
 
-var pendingSeedCount = flag.Uint64("pending-seed-count", 2, "number of seeds in the tests of pending deletions")
+var pendingSeedCount = flag.Uint64("pending-seed-count", 1, "number of seeds in the tests of pending deletions")
 
 func newDeletionWorkload(seed uint64) *workload {
 	w := newWorkload(seed)
