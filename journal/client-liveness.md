@@ -1,0 +1,34 @@
+# Leaving a silent member
+
+## Problem
+
+A watch, a lease and a share of all calls stayed on a paused member until gRPC's keepalive failed, after 20 s. Lists had their own detection: each probed two members every 2 s, even in a queue.
+With 3,000 controllers of four ranges, a member received 49,470 `RangeStream` calls for 2,400 lists.
+
+## Options
+
+These were decided by reasoning. Any detection within 1 s needs more than one message a second on a silent connection.
+
+| Option | Result |
+|---|---|
+| HTTP/2 pings | Cheapest, but grpc-go raises their interval to 10 s |
+| A stream of heartbeats from the member | One call for each connection. But it holds a stream's memory, also flows on busy connections, and etcd would need a second mechanism |
+| A linearizable read | Also finds a stalled member, but is slow in a storm, and would move healthy lists |
+| A health check after 450 ms of silence | Chosen. A busy connection sends none, and a silent one 2.2 a second, however many calls it has |
+
+A timeout alone would move every call when the client or the whole machine is slow, so another member must answer four times as fast.
+gRPC reports whole messages and not bytes, so a large message on a slow link looks like silence. A call that has moved therefore waits twice as long.
+
+The comparison of list counts remains, once for each connection. Its interval grows with the member's lists, up to 16 s. It also finds a member that answers only health checks.
+
+clientv3's own calls use gRPC's round robin, which says nothing about the member before the call ends. Changing the endpoints would race with `AutoSyncInterval`, so a wrapper of the picker
+names the member and skips silent ones. Sent writes are not canceled: the member may only be slow, and their outcome would become unknown.
+
+## Result
+
+A follower of three members got SIGSTOP. Three runs, in ms:
+
+| Server | `Mirror` has the next write | 30 consecutive `Get` calls |
+|---|---|---|
+| Levee | 805, 806, 804 | 823, 827, 823 |
+| etcd | 873, 899, 901 | 829, 842, 852 |
