@@ -50,6 +50,8 @@ type Client struct {
 	token atomic.Pointer[string]
 	// isConstructed is false during the calls that clientv3.New makes.
 	isConstructed atomic.Bool
+	// lastRoutedMove is nil until a routedCall has moved.
+	lastRoutedMove atomic.Pointer[routedMove]
 	// monitors counts the goroutines of the connections.
 	monitors sync.WaitGroup
 

@@ -26,7 +26,7 @@ func (m *memberConnection) monitorLiveness(ctx context.Context) {
 	for sleepFor(ctx, maxSilence-m.silence.getElapsed()) {
 		switch {
 		case m.silence.getElapsed() < maxSilence:
-		case len(m.getCalls()) > 0:
+		case m.awaitsAnswer.Load() || len(m.getCalls()) > 0:
 			m.verifyLiveness(ctx)
 		default:
 			select {
@@ -50,7 +50,7 @@ func (m *memberConnection) verifyLiveness(ctx context.Context) {
 		}
 	})
 	m.checkHealth(ctx)
-	m.silence.resetElapsed()
+	m.recordAnswer()
 	if cancel(); !timer.Stop() {
 		<-evacuated
 	}
@@ -66,7 +66,7 @@ func (m *memberConnection) getSilentCalls() (calls []*memberCall) {
 	// The answer to a health check may be queued behind the messages that do arrive.
 	if silence := m.silence.getElapsed(); silence >= maxSilence+healthCheckTimeout {
 		for _, call := range m.getCalls() {
-			if !call.toleratesSilence(silence) {
+			if call.cancel != nil && !call.toleratesSilence(silence) {
 				calls = append(calls, call)
 			}
 		}

@@ -67,7 +67,9 @@ func (m *simulatedMember) Range(ctx context.Context, _ *pb.RangeRequest) (*pb.Ra
 	if m.isStalled.Load() {
 		return nil, wait.SleepFor(ctx, time.Hour)
 	}
-	return &pb.RangeResponse{Header: scriptedHeader}, nil
+	m.listCount.Add(1)
+	defer m.listCount.Add(-1)
+	return &pb.RangeResponse{Header: scriptedHeader}, wait.SleepFor(ctx, m.chunkDuration)
 }
 
 func (m *simulatedMember) Watch(stream pb.Watch_WatchServer) error {

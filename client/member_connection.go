@@ -21,6 +21,8 @@ type memberConnection struct {
 	connection *grpc.ClientConn
 	// silence runs from the last message, or from the start of the only call.
 	silence stopwatch
+	// awaitsAnswer means that a call has begun since the last message. It outlasts calls whose timeouts are below maxSilence.
+	awaitsAnswer atomic.Bool
 	// isSilent is true while a health check has exceeded healthCheckTimeout.
 	isSilent atomic.Bool
 	// listCount is the last known number of lists on the member, or zero.
@@ -49,7 +51,8 @@ type memberCall struct {
 	// key is one that the session may read.
 	key       string
 	startTime time.Time
-	cancel    context.CancelCauseFunc
+	// cancel is nil for a call that cannot be repeated.
+	cancel context.CancelCauseFunc
 	// previousMove is the last move of an earlier attempt, or zero.
 	previousMove moveError
 	// The session's goroutine writes the remaining fields.
@@ -98,7 +101,7 @@ func (m *memberConnection) isUsable() bool {
 func (m *memberConnection) addCall(call *memberCall) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if m.calls[call] = struct{}{}; len(m.calls) == 1 {
+	if m.calls[call] = struct{}{}; !m.awaitsAnswer.Swap(true) && len(m.calls) == 1 {
 		m.silence.resetElapsed()
 		select {
 		case m.callAdded <- struct{}{}:
@@ -119,13 +122,18 @@ func (m *memberConnection) getCalls() []*memberCall {
 	return slices.Collect(maps.Keys(m.calls))
 }
 
+func (m *memberConnection) recordAnswer() {
+	m.silence.resetElapsed()
+	m.awaitsAnswer.Store(false)
+}
+
 // receiveMessage is stream.RecvMsg for a stream of this call.
 func (c *memberCall) receiveMessage(stream grpc.ClientStream, message *rawMessage) error {
 	err := stream.RecvMsg(message)
 	if err == nil {
 		c.receivedBytes.Add(int64(message.buffers.Len()))
 		c.sinceMessage.resetElapsed()
-		c.silence.resetElapsed()
+		c.recordAnswer()
 	}
 	return err
 }
@@ -151,6 +159,9 @@ func (c *memberCall) moveCall(endpoint string, silence time.Duration) {
 
 // sleepFor returns false if ctx ends first.
 func sleepFor(ctx context.Context, duration time.Duration) bool {
+	if duration <= 0 {
+		return ctx.Err() == nil
+	}
 	select {
 	case <-time.After(duration):
 		return ctx.Err() == nil

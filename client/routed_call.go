@@ -5,6 +5,7 @@ import (
 	"errors"
 	"strings"
 	"sync"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
@@ -15,7 +16,7 @@ import (
 // A routedCall is a call of clientv3, on its own connections. While it waits for a response, the memberConnection of its member monitors it.
 type routedCall struct {
 	client *Client
-	// cancel does nothing for a call that clientv3 would not repeat.
+	// cancel is nil for a call that clientv3 would not repeat.
 	cancel context.CancelCauseFunc
 
 	// mutex protects the fields below, and precedes that of the memberConnection.
@@ -25,6 +26,14 @@ type routedCall struct {
 	// expectedCount is the number of responses that the call waits for.
 	expectedCount int
 	hasEnded      bool
+}
+
+// maxRetryDelay exceeds clientv3's backoff. Its retries cannot be told from new calls, so all within this time of a move inherit that move.
+const maxRetryDelay = time.Second
+
+type routedMove struct {
+	moveError
+	endTime time.Time
 }
 
 type routedCallKey struct{}
@@ -76,7 +85,10 @@ func (r *routedCall) updateState(modify func()) {
 func (r *routedCall) setMember(member *memberConnection) {
 	r.updateState(func() {
 		if r.monitored = nil; member != nil {
-			r.monitored = &memberCall{memberConnection: member, kind: watchCall, cancel: r.cancel}
+			r.monitored = &memberCall{memberConnection: member, kind: watchCall, cancel: r.cancel, startTime: time.Now()}
+			if last := r.client.lastRoutedMove.Load(); last != nil && time.Since(last.endTime) < maxRetryDelay {
+				r.monitored.previousMove = last.moveError
+			}
 		}
 	})
 }
@@ -85,7 +97,7 @@ func (r *routedCall) setMember(member *memberConnection) {
 func (r *routedCall) recordMessage(responseCount int) {
 	r.updateState(func() {
 		if r.expectedCount -= responseCount; r.monitored != nil {
-			r.monitored.silence.resetElapsed()
+			r.monitored.recordAnswer()
 		}
 	})
 }
@@ -93,15 +105,16 @@ func (r *routedCall) recordMessage(responseCount int) {
 func (r *routedCall) endCall() { r.updateState(func() { r.hasEnded = true }) }
 
 // convertMove returns an error that clientv3 retries, if a move has ended the call of ctx.
-func convertMove(ctx context.Context, err error) error {
-	if err != nil && errors.As(context.Cause(ctx), new(moveError)) {
+func (r *routedCall) convertMove(ctx context.Context, err error) error {
+	if move, isMove := errors.AsType[moveError](context.Cause(ctx)); isMove && err != nil {
+		r.client.lastRoutedMove.Store(&routedMove{move, time.Now()})
 		return status.Error(codes.Unavailable, "the member answers no health check")
 	}
 	return err
 }
 
 func (c *Client) routeUnaryCall(ctx context.Context, method string, request, response any, connection *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
-	call := &routedCall{client: c, cancel: func(error) {}, expectedCount: 1}
+	call := &routedCall{client: c, expectedCount: 1}
 	defer call.endCall()
 	if method == pb.KV_Range_FullMethodName {
 		ctx, call.cancel = context.WithCancelCause(ctx)
@@ -111,7 +124,7 @@ func (c *Client) routeUnaryCall(ctx context.Context, method string, request, res
 	if err == nil {
 		call.recordMessage(1)
 	}
-	return convertMove(ctx, err)
+	return call.convertMove(ctx, err)
 }
 
 func (c *Client) routeStream(ctx context.Context, description *grpc.StreamDesc, connection *grpc.ClientConn, method string, openStream grpc.Streamer, options ...grpc.CallOption) (grpc.ClientStream, error) {
@@ -130,7 +143,7 @@ func (c *Client) routeStream(ctx context.Context, description *grpc.StreamDesc, 
 	var err error
 	if stream.ClientStream, err = openStream(context.WithValue(stream.ctx, routedCallKey{}, call), description, connection, method, options...); err != nil {
 		call.cancel(nil)
-		return nil, convertMove(stream.ctx, err)
+		return nil, call.convertMove(stream.ctx, err)
 	}
 	return stream, nil
 }
@@ -145,7 +158,7 @@ type routedStream struct {
 
 func (s *routedStream) SendMsg(message any) error {
 	s.call.updateState(func() { s.call.expectedCount += s.responsesPerRequest })
-	return convertMove(s.ctx, s.ClientStream.SendMsg(message))
+	return s.call.convertMove(s.ctx, s.ClientStream.SendMsg(message))
 }
 
 func (s *routedStream) RecvMsg(message any) error {
@@ -155,5 +168,5 @@ func (s *routedStream) RecvMsg(message any) error {
 	} else {
 		s.call.cancel(nil)
 	}
-	return convertMove(s.ctx, err)
+	return s.call.convertMove(s.ctx, err)
 }

@@ -93,3 +93,31 @@ func TestLeaseSurvivesThePauseOfItsMember(t *testing.T) {
 		}
 	})
 }
+
+func TestGetCompletesIfEveryLinkIsSlow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const chunkDuration = 25 * time.Second
+		c, _ := startSimulation(t, 2, memberBehavior{chunkDuration: chunkDuration, hasSlowLink: true})
+		ctx, cancel := context.WithTimeout(t.Context(), 4*chunkDuration)
+		defer cancel()
+		_, err := c.Get(ctx, testPrefix)
+		require.NoError(t, err)
+	})
+}
+
+func TestWritesWithShortTimeoutsAvoidAPausedMember(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, members := startSimulation(t, 2, memberBehavior{})
+		c.ActiveConnection().Connect()
+		synctest.Wait()
+		members[0].isPaused.Store(true)
+		pauseTime := time.Now()
+		for range 100 {
+			ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+			_, _ = c.Put(ctx, testPrefix, "") // Only a timeout advances the clock.
+			cancel()
+		}
+		require.Positive(t, time.Since(pauseTime))
+		require.LessOrEqual(t, time.Since(pauseTime), time.Second)
+	})
+}

@@ -153,6 +153,9 @@ func (s *session) callMember(ctx context.Context, kind callKind, previousMove mo
 	member.addCall(call)
 	defer member.removeCall(call)
 	err = s.client.callWithToken(ctx, member.connection, func(ctx context.Context) error { return run(ctx, call) })
+	if err == nil {
+		member.recordAnswer()
+	}
 	// gRPC keeps only the text of a decompressor's error.
 	if status.Code(err) == codes.Internal && strings.Contains(err.Error(), errMalformedCompression.Error()) {
 		return fmt.Errorf("%w: %s", ErrInvalidResponse, err.Error())

@@ -51,4 +51,5 @@ The first extension dropped the entries after its last event; the comparison wit
 | Table | 0.85, 0.57, 0.43 | 0.71, 0.45, 0.33 |
 
 Deletions are still found by counts, and values are still read for each client. In a profile of `warm` at a tenth of the scale they were 7.6% and 5.3% of all samples, and both follow the difference.
+`storm warm --scale 0.1 --members 3` on 3 shared cores, of which the writes and watchers took 2.3, was valid in one run each: 1.7 s with 30 controllers, and 13.5 s and 3.3% of the bytes with 300.
 Controllers with distinct ranges that no table covers each cause a walk, one at a time.
