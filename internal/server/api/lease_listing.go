@@ -191,8 +191,7 @@ func (s *Server) checkLeaseKeysWereAtomic(stream Stream, id mvcc.LeaseID, startR
 }
 
 // sendTimeToLiveInPieces needs two passes that agree, because a message starts
-// with its length. Attachment rows have no history, so both passes search the
-// whole index at one pinned revision.
+// with its length. Both read one pinned revision.
 func (s *Server) sendTimeToLiveInPieces(stream Stream, id mvcc.LeaseID) error {
 	revision, _ := s.Store.GetRevisions()
 	pin, err := s.Store.AcquirePin(revision)
@@ -228,7 +227,7 @@ func (s *Server) sendTimeToLiveInPieces(stream Stream, id mvcc.LeaseID) error {
 func (s *Server) searchLeaseKeys(stream Stream, id mvcc.LeaseID, revision mvcc.Revision, pin *mvcc.Pin,
 	consume func(piece []byte, reservation *budget.Reservation) error,
 ) error {
-	ctx := stream.Context()
+	reader := leaseKeyReader{server: s, stream: stream, id: id, revision: revision, checkedRevision: revision}
 	for nextKey := []byte{0}; nextKey != nil; pin.Renew() {
 		// A piece can exceed its size by one key.
 		reservation, err := stream.ReservePiece(int64(2*leaseKeyPieceBytes + s.MaxRequestBytes))
@@ -236,20 +235,7 @@ func (s *Server) searchLeaseKeys(stream Stream, id mvcc.LeaseID, revision mvcc.R
 			return err
 		}
 		var piece []byte
-		remaining, visitedCount := mvcc.KeyRange{Start: nextKey}, 0
-		nextKey = nil
-		err = s.Scheduler.RunStep(ctx, admission.List, stream.GetClientID(), func() error {
-			return s.Store.VisitVersions(remaining, mvcc.AtRevision(revision), func(version *mvcc.Version) bool {
-				if visitedCount++; visitedCount > leaseKeyStepCount || len(piece) >= leaseKeyPieceBytes {
-					nextKey = slices.Clone(version.Key)
-					return false
-				}
-				if version.Lease == id {
-					piece = appendLeaseKey(piece, version.Key)
-				}
-				return true
-			})
-		})
+		piece, nextKey, err = reader.readPiece(nextKey)
 		if err == nil {
 			err = s.authorizeLeaseKeys(stream, piece)
 		}

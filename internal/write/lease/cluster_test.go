@@ -138,6 +138,37 @@ func TestTimeToLiveListsManyKeysAtOneRevision(t *testing.T) {
 	}
 }
 
+func TestTimeToLiveOmitsKeysThatAreAttachedMeanwhile(t *testing.T) {
+	t.Parallel()
+	client := membertest.StartCluster(t, 1)[0].NewClient()
+	id := grantLease(t, client, longTTLSeconds)
+	var initial []string
+	for index := range 1000 {
+		initial = append(initial, fmt.Sprintf("key/%01000d", index))
+	}
+	attachKeys(t, client, id, initial)
+	for round := range 10 {
+		// Each revision attaches one key before the others, and one after them.
+		var attacher sync.WaitGroup
+		attacher.Go(func() {
+			for index := range 5 {
+				suffix := fmt.Sprint(round, index)
+				_, err := client.Txn(t.Context()).Then(clientv3.OpPut("a"+suffix, "", clientv3.WithLease(id)), clientv3.OpPut("z"+suffix, "", clientv3.WithLease(id))).Commit()
+				assert.NoError(t, err)
+			}
+		})
+		response, err := client.TimeToLive(t.Context(), id, clientv3.WithAttachedKeys())
+		attacher.Wait()
+		require.NoError(t, err)
+		counts := map[byte]int{}
+		for _, key := range response.Keys {
+			counts[key[0]]++
+		}
+		require.Equal(t, []int{len(initial), counts['a']}, []int{counts['k'], counts['z']})
+		require.GreaterOrEqual(t, counts['a'], 5*round)
+	}
+}
+
 func TestGrantsAreRefusedAtMemoryLimit(t *testing.T) {
 	t.Parallel()
 	client := membertest.StartCluster(t, 1, "--memory-budget=128MiB")[0].NewClient()

@@ -1,0 +1,56 @@
+# Calls whose time follows the store, not the answer
+
+`BenchmarkScale/calls` in milliseconds, with 8-byte values, one member and its client on 4 shared cores, one run each. The machine was busier in the smaller run, so compare only within a size.
+
+| Call | Levee, 100,000 keys | etcd | Levee, 2 million keys | etcd |
+|---|--:|--:|--:|--:|
+| load | 1712.25 | 1893.44 | 12475.93 | 18496.46 |
+| Put | 3.68 | 1.72 | 0.62 | 0.90 |
+| Get | 0.10 | 0.76 | 0.27 | 0.48 |
+| Txn | 3.57 | 5.31 | 0.70 | 1.16 |
+| DeleteRange of no key | 3.92 | 3.49 | 0.73 | 1.02 |
+| DeleteRange of 1,000 | 8.38 | 17.01 | 3.97 | 5.08 |
+| Range limit 500 | 21.07 | 33.33 | 359.29 | 277.33 |
+| Range limit 500, repeated | 8.92 | 33.54 | 1.20 | 309.43 |
+| Range count | 1.24 | 28.34 | 0.61 | 266.42 |
+| Range count, repeated | 1.26 | 26.57 | 0.93 | 280.32 |
+| Range last key | 0.90 | 244.35 | 0.71 | 3453.78 |
+| Range last key, repeated | 0.89 | 226.83 | 0.50 | 3135.73 |
+| Range first created | 47.47 | 195.07 | 536.26 | 3395.19 |
+| Range first created, repeated | 36.19 | 188.25 | 617.80 | 2223.63 |
+| Range min_mod_revision | 33.59 | 163.42 | 477.61 | 1910.06 |
+| Range min_mod_revision, repeated | 37.76 | 175.82 | 588.48 | 2106.30 |
+| Range keys | 156.50 | 157.36 | 1592.39 | 2522.85 |
+| Range keys, repeated | 144.36 | 126.61 | 1456.48 | 1681.56 |
+| Txn with a range compare | 33.75 | 169.69 | 428.57 | 2544.77 |
+| Watch of one key from revision 1 | 103.72 | 191.54 | 441.96 | 1132.98 |
+| LeaseGrant | 1.40 | 2.72 | 0.55 | 0.54 |
+| LeaseKeepAlive | 0.31 | 0.55 | 0.30 | 0.19 |
+| LeaseTimeToLive | 0.22 | 0.25 | 0.30 | 0.18 |
+| LeaseTimeToLive of 20,000 | 77.98 | 24.73 | 12.84 | 6.54 |
+| LeaseLeases | 0.16 | 1.22 | 0.22 | 0.28 |
+| LeaseRevoke of 20,000 | 22.46 | 156.88 | 12.00 | 107.49 |
+| Status | 2.78 | 2.87 | 1.03 | 0.82 |
+| MemberList | 0.36 | 0.73 | 0.30 | 0.24 |
+| Alarm | 0.12 | 1.90 | 0.24 | 0.54 |
+| HashKV | 64.42 | 72.41 | 1531.98 | 1111.91 |
+| Snapshot | 362.35 | 75.13 | 1369.36 | 412.39 |
+| physical Compact | 262.96 | 2115.32 | 541.55 | 26715.19 |
+| Defragment | 330.29 | 206.68 | 6886.80 | 2821.88 |
+| restart after SIGKILL | 215.58 | 1109.03 | 210.66 | 4859.56 |
+| new member | 908.36 | 329.31 | 829.70 | 7045.84 |
+| MoveLeader | 12.59 | 113.89 | 8.87 | 105.35 |
+
+**`LeaseTimeToLive`** searched the whole index twice if its keys exceeded 256 KiB, so its ratio grew with the store. It now reads the lease's own rows and checks the later events,
+and searches only after a key was detached. The smaller run is from before that change, and the larger from after it.
+
+**Still slower than etcd at 2 million keys:** `Snapshot` (3.3 times), `Defragment` (2.4), `LeaseTimeToLive` (2.0), `HashKV` (1.4) and the first page of a range (1.3).
+
+**The first key behind 500,000 deleted ones**, with [empty ranges](pending-deletions.md#runs-of-deleted-keys):
+
+| Deleted | First read: Levee, etcd | Repeated | 1 s after a compaction |
+|---|--:|--:|--:|
+| As a range | 0.5, 105 | 0.2, 94 | 0.6, 0.8 |
+| One by one | 205, 123 | 0.7, 143 | 0.8, 6.3 |
+
+The first read behind single deletes still walks them. A first read that comes only after the compaction was not measured.
