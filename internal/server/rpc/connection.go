@@ -74,9 +74,10 @@ type connection struct {
 	smallCallCount int
 	memory         connectionMemory
 	// streams holds the admitted streams by their HTTP/2 ID, until their frames have left the transport.
-	streams  map[uint32]*Stream
-	writes   writeQueue
-	renewals renewalFlow
+	streams            map[uint32]*Stream
+	writes             writeQueue
+	streamLimit        streamLimit
+	renewalStreamCount int
 	// usedPrepayments holds the methods whose prepaid stream is open.
 	usedPrepayments []*servedMethod
 	// isWriteBlocked means that the last sweep found a write of the transport on a stalled socket.

@@ -67,7 +67,9 @@ func (s *Stream) reserveOrPauseLocked(tryReserveLocked func() bool) bool {
 
 // canPauseHelpLocked reports false if the connection's calls can release no memory before further frames are read.
 func (c *connection) canPauseHelpLocked() bool {
-	return !c.isClosed && !c.pause.needsCredit && (c.pause.awaitedBodyCount == 0 || c.writes.handlerCounts[writeComplete] > 0)
+	counts := &c.writes.phaseCounts
+	needsInput := c.pause.awaitedBodyCount > 0 || counts[writeIncomplete] >= maxIncompleteWriteCount && counts[writeQueued] > 0 && len(c.writes.ready) == 0
+	return !c.isClosed && !c.pause.needsCredit && (!needsInput || counts[writeComplete] > 0)
 }
 
 // tryPauseLocked waits for up to pauseCheckInterval without connection.mutex, unless the oldest input may not wait any longer.
@@ -103,7 +105,7 @@ func (c *connection) measureSocketBacklog() (delay time.Duration, unreadBytes in
 }
 
 func (c *connection) getMaxPauseDelayLocked() time.Duration {
-	if c.renewals.streamCount > 0 {
+	if c.renewalStreamCount > 0 {
 		return maxRenewalPauseDelay
 	}
 	return c.server.pauseTimeout
@@ -113,5 +115,5 @@ func (c *connection) getMaxPauseDelayLocked() time.Duration {
 // behind a receive buffer that is at least half full. Its delay is at most the time for which that has been so.
 func (c *connection) mayHideRenewalsLocked(unreadBytes int64) bool {
 	bufferBytes := c.receiveBuffer.sizeBytes
-	return (len(c.usedPrepayments) > 0 || c.renewals.streamCount > 0) && bufferBytes > 0 && 2*socketOverheadFactor*unreadBytes >= bufferBytes
+	return (len(c.usedPrepayments) > 0 || c.renewalStreamCount > 0) && bufferBytes > 0 && 2*socketOverheadFactor*unreadBytes >= bufferBytes
 }

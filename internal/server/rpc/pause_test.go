@@ -90,7 +90,7 @@ func TestCallsInOneTLSRecordShareTheMaximumDelay(t *testing.T) {
 
 func TestReaderPausesOnlyIfThatCanHelp(t *testing.T) {
 	canPauseHelp := func(completeCount int, pause pauseState) bool {
-		return (&connection{pause: pause, writes: writeQueue{handlerCounts: [...]int{writeComplete: completeCount}}}).canPauseHelpLocked()
+		return (&connection{pause: pause, writes: writeQueue{phaseCounts: [...]int{writeComplete: completeCount}}}).canPauseHelpLocked()
 	}
 	require.True(t, canPauseHelp(0, pauseState{}))
 	require.True(t, canPauseHelp(1, pauseState{awaitedBodyCount: 1}))
@@ -131,7 +131,7 @@ func TestFullReceiveBufferLimitsTheSumOfThePauses(t *testing.T) {
 func TestWaitingWritesDelayRenewalsOnlyBriefly(t *testing.T) {
 	runWithPausingReader(t, func(t *testing.T, reader *connection) {
 		require.Equal(t, time.Second, reader.measurePause(100))
-		reader.renewals.streamCount = 1
+		reader.renewalStreamCount = 1
 		require.Equal(t, 100*time.Millisecond, reader.measurePause(100))
 	})
 }

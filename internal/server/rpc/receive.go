@@ -115,7 +115,8 @@ func (s *Stream) tryReserveBody(sizeBytes int64) bool {
 	s.connection.mutex.Lock()
 	defer s.connection.mutex.Unlock()
 	return s.connection.reserveOrPreemptLocked(s.method.Pools.Streams, &s.memory.charge, func() bool {
-		return !s.acceptsInputLocked() || s.trySetInputLocked(&s.input.bodyBytes, sizeBytes)
+		// RequestPools.PausedInput is left to the input that the client has already sent.
+		return !s.acceptsInputLocked() || s.memory.tryResize(s.getRunningChargeLocked(sizeBytes)) && s.trySetInputLocked(&s.input.bodyBytes, sizeBytes)
 	})
 }
 

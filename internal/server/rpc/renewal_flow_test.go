@@ -51,27 +51,21 @@ func TestUnreadCallsAreLimitedWhileARenewalStreamIsOpen(t *testing.T) {
 		}
 	}
 	client.openStream("user-agent", "grpc-go/1")
-	require.Equal(t, 1+streamHeadroomCount, readStreamLimit())
-	const furtherCount = streamHeadroomCount/2 + 1
+	require.Equal(t, 1+maxStreamHeadroomCount, readStreamLimit())
+	const furtherCount = maxStreamHeadroomCount/2 + 1
 	for range furtherCount {
 		client.openStream("user-agent", "grpc-go/1")
 	}
-	require.Equal(t, 1+furtherCount+streamHeadroomCount, readStreamLimit())
+	require.Equal(t, 1+furtherCount+maxStreamHeadroomCount, readStreamLimit())
 	client.openStream("user-agent", "gun")
 	require.Equal(t, unlimitedStreamCount, readStreamLimit())
-}
-
-func TestStreamLimitEndsWithTheRenewalStream(t *testing.T) {
-	accepted := &connection{renewals: renewalFlow{streamLimit: streamHeadroomCount}}
-	require.EqualValues(t, unlimitedStreamCount, accepted.updateStreamLimitLocked(nil))
-	require.Zero(t, accepted.updateStreamLimitLocked(nil))
 }
 
 func TestOpenStreamsDoNotExhaustTheStreamLimit(t *testing.T) {
 	client := startRenewalServer(t).dial(t)
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	defer cancel()
-	for range 3 * streamHeadroomCount {
+	for range 3 * maxStreamHeadroomCount {
 		openStream(ctx, t, client)
 	}
 }

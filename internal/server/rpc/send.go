@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"golang.org/x/net/http2/hpack"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
@@ -161,7 +162,9 @@ func (s *Stream) recordWrite(sizeBytes int, err error) error {
 func (s *Stream) NeedsPadding() bool { return s.isClientGRPCGo() }
 
 func (s *Stream) isClientGRPCGo() bool {
-	return slices.ContainsFunc(s.GetMetadata("user-agent"), func(agent string) bool { return strings.Contains(agent, "grpc-go/") })
+	return slices.ContainsFunc(s.transport.GetStream().GetRequest().Fields, func(field hpack.HeaderField) bool {
+		return field.Name == "user-agent" && strings.Contains(field.Value, "grpc-go/")
+	})
 }
 
 // TruncateMessage lets the handler's error follow the written part of the current message. Nothing may be written afterwards.

@@ -4,12 +4,15 @@ import (
 	"slices"
 
 	"levee.example/levee/internal/resource/budget"
+	"levee.example/levee/internal/server/http2"
 )
 
 // TestFixedChargesMatchMeasuredMemory in test/regression compares these sizes with a member's heap and stacks.
 const (
 	// streamBytes is the heap of an open stream with ordinary metadata.
 	streamBytes = 4 << 10
+	// queuedWriteBytes replaces http2.StreamBytes for a write that has had no handler.
+	queuedWriteBytes = 1536
 	// handlerBytes holds in turn a running handler's coveredInputBytes and a request of
 	// that size, its coveredStructureBytes, and two pieces of maxUnreservedBytes.
 	handlerBytes = 2 * coveredInputBytes
@@ -60,10 +63,15 @@ type streamMemory struct {
 	idleReservation *budget.Reservation
 	// isPrepaid means that the connection's reservation covers streamBytes.
 	isPrepaid bool
-	// isRenewalStream means that renewalFlow.streamCount includes the stream.
+	// isRenewalStream means that connection.renewalStreamCount includes the stream.
 	isRenewalStream bool
 	// isPreempted means that the memory went to another client, and that the stream is ending as a refused one.
 	isPreempted bool
+}
+
+// getQueuedBytes returns the charge of a queued write, with its header fields and its input.
+func (m *streamMemory) getQueuedBytes() int64 {
+	return m.openingBytes - http2.StreamBytes + queuedWriteBytes + m.bufferBytes
 }
 
 func (m *Method) getRunningBytes() int64 {
@@ -139,7 +147,7 @@ func (s *Stream) tryReserveIdleMemoryLocked() (isReserved bool) {
 		connection.usedPrepayments = append(connection.usedPrepayments, s.method)
 	}
 	if memory.isRenewalStream = s.method.isRenewal; memory.isRenewalStream {
-		connection.renewals.streamCount++
+		connection.renewalStreamCount++
 	}
 	return true
 }
@@ -180,13 +188,17 @@ func (s *Stream) updateChargeLocked() bool {
 	memory := &s.memory
 	switch s.state {
 	case streamQueued:
-		return s.tryResizePausedInputLocked(max(memory.fixedBytes, memory.openingBytes+memory.bufferBytes))
+		return s.tryResizePausedInputLocked(memory.getQueuedBytes())
 	case streamIdle, streamWaking:
 		return memory.tryResize(memory.fixedBytes + roundInputBytes(memory.bufferBytes-coveredIdleInputBytes))
 	default:
-		sizeBytes := memory.fixedBytes + s.method.getRunningBytes() + roundInputBytes(memory.bufferBytes+s.input.bodyBytes-coveredInputBytes)
+		sizeBytes := s.getRunningChargeLocked(s.input.bodyBytes)
 		return (memory.tryResize(sizeBytes) || s.method.isWrite()) && s.tryResizePausedInputLocked(sizeBytes-memory.reservedBytes)
 	}
+}
+
+func (s *Stream) getRunningChargeLocked(bodyBytes int64) int64 {
+	return s.memory.fixedBytes + s.method.getRunningBytes() + roundInputBytes(s.memory.bufferBytes+bodyBytes-coveredInputBytes)
 }
 
 func (s *Stream) tryResizePausedInputLocked(sizeBytes int64) bool {
@@ -208,7 +220,7 @@ func (s *Stream) releaseMemoryLocked() {
 		s.connection.usedPrepayments = slices.DeleteFunc(s.connection.usedPrepayments, func(method *servedMethod) bool { return method == s.method })
 	}
 	if memory.isRenewalStream {
-		s.connection.renewals.streamCount--
+		s.connection.renewalStreamCount--
 	}
 	memory.isPrepaid, memory.isRenewalStream = false, false
 }

@@ -142,6 +142,12 @@ func (c *connection) sweepStreams(status *http2.ConnectionStatus, usage *connect
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.pause.needsCredit, c.isWriteBlocked = status.NeedsCredit, status.WriteBufferBytes > 0 && status.SocketStallDuration > 0
+	// A queued write that has started may never end by itself, such as one that waits for a lock.
+	if c.streamLimit.streamCount != 0 {
+		if streamCount := c.raiseStreamLimitLocked(); streamCount != 0 {
+			actions = append(actions, func() { c.transport.Load().AdvertiseStreamLimit(streamCount) })
+		}
+	}
 	stallDurations := map[*Stream]time.Duration{}
 	for _, stalled := range status.StalledStreams {
 		stallDurations[(*Stream)(stalled.Memory.(*streamAccount))] = stalled.Duration

@@ -6,12 +6,13 @@ import "time"
 // In a burst whose HEADERS frames come first, they would take the memory of the writes that can run.
 const maxIncompleteWriteCount = 16
 
-// writePhase is how writeQueue counts a write that has a handler.
+// writePhase is how writeQueue counts a write.
 type writePhase uint8
 
 const (
 	writeUncounted writePhase = iota
-	// writeIncomplete precedes the end of Receive, and writeComplete follows it.
+	writeQueued
+	// With a handler, writeIncomplete precedes the end of Receive, and writeComplete follows it.
 	writeIncomplete
 	writeComplete
 	writePhaseCount
@@ -24,11 +25,11 @@ type writeQueue struct {
 	ready []*Stream
 	// isRetryScheduled is true from the start of the timer of retryQueuedWrites until that has run.
 	isRetryScheduled bool
-	handlerCounts    [writePhaseCount]int
+	phaseCounts      [writePhaseCount]int
 }
 
 func (q *writeQueue) shouldQueueNext() bool {
-	return len(q.ready) > 0 || q.handlerCounts[writeIncomplete] >= maxIncompleteWriteCount
+	return len(q.ready) > 0 || q.phaseCounts[writeIncomplete] >= maxIncompleteWriteCount
 }
 
 func (q *writeQueue) removeFirst() {
@@ -41,7 +42,7 @@ func (q *writeQueue) removeFirst() {
 func (m *Method) isWrite() bool { return m.Kind == Unary && m.Pools.PausedInput != nil }
 
 func (s *Stream) setWritePhaseLocked(phase writePhase) {
-	if counts := &s.connection.writes.handlerCounts; s.method.isWrite() && !s.memory.isReleased {
+	if counts := &s.connection.writes.phaseCounts; s.method.isWrite() && !s.memory.isReleased {
 		counts[s.writePhase]--
 		counts[phase]++
 		s.writePhase = phase
@@ -50,10 +51,11 @@ func (s *Stream) setWritePhaseLocked(phase writePhase) {
 
 // tryQueueLocked charges a new write to RequestPools.PausedInput.
 func (s *Stream) tryQueueLocked() bool {
-	if !s.tryResizePausedInputLocked(s.memory.fixedBytes) {
+	if !s.tryResizePausedInputLocked(s.memory.getQueuedBytes()) {
 		return false
 	}
 	s.state = streamQueued
+	s.setWritePhaseLocked(writeQueued)
 	s.memory.tryResize(0) // A preemption may have provided a part of a handler's memory.
 	s.startReceiveTimeoutLocked()
 	return true
@@ -119,6 +121,7 @@ func (c *connection) retryQueuedWrites() {
 			break
 		}
 		queue.removeFirst()
+		c.streamLimit.countsQueuedWrites = true
 		first.state, overdue = streamFinished, append(overdue, first)
 	}
 	c.writes.isRetryScheduled = false

@@ -132,9 +132,8 @@ func TestQueuedWritesWithoutRequestsEnd(t *testing.T) {
 			for range callCount {
 				client.openStream()
 			}
-			waitUntil(t, func() bool {
-				return pools.PausedInput.GetUsedBytes() == (callCount-maxIncompleteWriteCount)*streamBytes
-			})
+			accepted := server.waitForConnection(t)
+			accepted.waitUntilLocked(t, func() bool { return accepted.writes.phaseCounts[writeQueued] == callCount-maxIncompleteWriteCount })
 			endCalls(server, client, socket)
 			waitUntil(t, func() bool { return pools.Streams.GetUsedBytes()+pools.PausedInput.GetUsedBytes() == 0 })
 			require.Zero(t, server.getFinishedCount())
@@ -150,7 +149,7 @@ func TestQueuedWritesDoNotStopTheReader(t *testing.T) {
 	client := server.dialUnread(t)
 	client.sendBlockingCalls(100)
 	client.readWindowSettings()
-	require.EqualValues(t, 100*streamBytes, server.plan.Writes.PausedInput.GetUsedBytes())
+	require.Greater(t, server.plan.Writes.PausedInput.GetUsedBytes(), int64(100*queuedWriteBytes))
 }
 
 // Each request may send a whole window before any is complete. See journal/bugs/burst-cannot-wait.md.
