@@ -42,3 +42,5 @@ The table has the Puts that an idle member of 128 MiB refused within 0.9 s, in t
   Afterwards, that connection's requests of 48 to 64 KiB take one more. Below 256 MiB, a connection starts with a smaller window.
 - **Limit.** The first KiB of each waiting call still takes memory. In 128 MiB, 13 and 0 of 1,000 Puts of 30 kB, and 651 and 635 of 2,000 Puts of 17 kB, were refused without their wait.
 - **Tests.** `TestBurstOfLargeValuesWaits`, `TestBurstLargerThanItsMemoryWaitsInTheClient`, and the others in `request_window_test.go`.
+
+The replayed frames and the lowered window ended with grpc-go's server. [A queue and a stream limit](../http2-server.md#bursts-of-writes) replace them.
