@@ -89,11 +89,16 @@ func (w *frameWriter) writeBatchLocked() {
 	w.setBatchLimitLocked(computeBatchLimit(w.batchLimitBytes, batch.sizeBytes, time.Since(startTime)))
 
 	c.unlock()
-	for item := batch.completedItems; item != nil; item = item.next {
+	c.releaseItemsAndLock(batch.completedItems)
+}
+
+// releaseItemsAndLock releases the buffers of a list of items, and only then the streams that they kept reserved. It returns with the mutex.
+func (c *Connection) releaseItemsAndLock(first *outputItem) {
+	for item := first; item != nil; item = item.next {
 		item.releaseBuffers()
 	}
 	c.mutex.Lock()
-	for item := batch.completedItems; item != nil; item = item.next {
+	for item := first; item != nil; item = item.next {
 		item.stream.output.itemCount--
 		item.stream.releaseIfUnusedLocked()
 	}

@@ -133,13 +133,19 @@ func (s *Stream) enqueueLocked(item *outputItem) error {
 // dropOutputLocked leaves an item that the socket may be reading to the batch in progress.
 func (s *Stream) dropOutputLocked() {
 	writer := &s.connection.writer
+	var dropped *outputItem
 	for s.output.first != nil {
 		if item := s.output.popItem(); writer.batch != nil && item.batchNumber == writer.batchNumber {
 			writer.batch.addCompletedItem(item)
 		} else {
-			s.output.itemCount--
-			s.connection.deferCallbackLocked(item.releaseBuffers)
+			item.next, dropped = dropped, item
 		}
+	}
+	if dropped != nil {
+		s.connection.deferCallbackLocked(func() {
+			s.connection.releaseItemsAndLock(dropped)
+			s.connection.unlock()
+		})
 	}
 	writer.scheduler.updateStream(s)
 	s.reduceQueuedLocked(s.output.queuedBytes)
