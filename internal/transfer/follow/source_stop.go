@@ -8,9 +8,12 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"levee.example/levee/internal/base/wait"
 )
@@ -82,5 +85,19 @@ func (c *connection) isMemberRunning(ctx context.Context, member *clientv3.Clien
 		response, err = pb.NewMaintenanceClient(member).Status(ctx, &pb.StatusRequest{})
 		return err
 	})
-	return response.GetHeader().GetClusterId() == clusterID || isTokenError(err)
+	if err != nil {
+		return isServerError(err)
+	}
+	return response.GetHeader().GetClusterId() == clusterID
+}
+
+// isServerError reports whether err is a server's answer, as opposed to a connection failure or a timeout.
+func isServerError(err error) bool {
+	switch status.Code(err) {
+	case codes.Unavailable, codes.DeadlineExceeded, codes.Canceled:
+		_, isEtcdError := errors.AsType[rpctypes.EtcdError](rpctypes.Error(err))
+		return isEtcdError
+	default:
+		return true
+	}
 }
