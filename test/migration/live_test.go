@@ -90,7 +90,8 @@ func TestLiveMigrationSurvivesKillsAtEachStep(t *testing.T) {
 	clients.waitForWrites(50)
 	// The member that this command leaves running is not among its endpoints.
 	partial := newMigrator(t, binary, source.endpoints[:1], target.endpoints)
-	require.Error(t, partial.startUntil("the source still answers", "cutover", "--stop-source-command", fmt.Sprint("kill -KILL ", source.processes[0].command.Process.Pid)).waitForExit())
+	require.Error(t, partial.startUntil("the source serves again: the source still answers", "cutover", "--fence-timeout=10s",
+		"--stop-source-command", fmt.Sprint("kill -KILL ", source.processes[0].command.Process.Pid)).waitForExit())
 	source.restartMember(0)
 	clients.waitForWrites(50)
 

@@ -136,8 +136,9 @@ func newMigrator(t *testing.T, binary string, sourceEndpoints, targetEndpoints [
 }
 
 func (m migrator) startCommand(arguments ...string) *process {
-	if slices.Contains(arguments, "cutover") {
-		arguments = append(arguments, "--fence-timeout=1m")
+	if index := slices.Index(arguments, "cutover"); index >= 0 {
+		// A later --fence-timeout in arguments overrides this one.
+		arguments = slices.Insert(slices.Clone(arguments), index+1, "--fence-timeout=1m")
 	}
 	return startProcess(m.t, slices.Concat([]string{m.binary, "migrate"}, arguments, m.flags)...)
 }

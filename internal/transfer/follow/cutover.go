@@ -152,12 +152,18 @@ func (c *copier) compareWhileCopying(ctx context.Context) error {
 }
 
 func (c *copier) switchClusters(ctx context.Context, options CutoverOptions) error {
+	// A failed options.StopSource may have stopped every member that the source's endpoints name.
+	members, err := c.source.connectToAllMembers(ctx, connectTimeout)
+	if err != nil {
+		return err
+	}
+	defer members.close()
 	c.reporter.reportStepf("fencing the source")
 	fenceContext, cancel := context.WithTimeoutCause(ctx, options.FenceTimeout, fmt.Errorf("--fence-timeout (%s) has passed", options.FenceTimeout))
-	err := c.fenceAndDrain(fenceContext)
+	err = c.fenceAndDrain(fenceContext)
 	cancel()
 	if err == nil {
-		err = c.stopSource(ctx, options)
+		err = c.stopSource(ctx, options, members)
 	}
 	ctx, cancel = context.WithTimeout(context.WithoutCancel(ctx), resolutionTimeout)
 	defer cancel()
@@ -170,7 +176,7 @@ func (c *copier) switchClusters(ctx context.Context, options CutoverOptions) err
 			return fmt.Errorf("the target may or may not serve, so the source stays fenced; run this command again: %w", err)
 		}
 	}
-	if removalErr := c.fence.remove(ctx); removalErr != nil {
+	if removalErr := (fence{source: members, id: c.fence.id}).remove(ctx); removalErr != nil {
 		return fmt.Errorf("%w; the target does not serve, and the source may stay fenced until `levee migrate` runs: %w", err, removalErr)
 	}
 	return fmt.Errorf("the cutover failed, and the source serves again: %w", err)

@@ -25,7 +25,7 @@ const stoppedMemberTimeout = 500 * time.Millisecond
 var ErrStopCommandRequired = errors.New("a cutover from etcd needs --stop-source-command, because a fenced etcd answers stale reads and renews leases")
 
 // stopSource runs options.StopSource, and waits for up to options.FenceTimeout until no member of an etcd source answers.
-func (m *migration) stopSource(ctx context.Context, options CutoverOptions) error {
+func (m *migration) stopSource(ctx context.Context, options CutoverOptions, members *source) error {
 	if options.StopSource == nil {
 		return nil
 	}
@@ -33,11 +33,6 @@ func (m *migration) stopSource(ctx context.Context, options CutoverOptions) erro
 	if m.source.isLevee {
 		return options.StopSource(ctx)
 	}
-	members, err := m.source.connectToAllMembers(ctx, options.FenceTimeout)
-	if err != nil {
-		return err
-	}
-	defer members.close()
 	if err := options.StopSource(ctx); err != nil {
 		return err
 	}
@@ -57,7 +52,7 @@ func (m *migration) stopSource(ctx context.Context, options CutoverOptions) erro
 }
 
 // connectToAllMembers also connects to the members that the source's endpoints omit.
-func (s *source) connectToAllMembers(ctx context.Context, timeout time.Duration) (*connection, error) {
+func (s *source) connectToAllMembers(ctx context.Context, timeout time.Duration) (*source, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	response, err := callUnary(ctx, s.connection, func(ctx context.Context, member *grpc.ClientConn) (*pb.MemberListResponse, error) {
@@ -71,10 +66,11 @@ func (s *source) connectToAllMembers(ctx context.Context, timeout time.Duration)
 		cluster.Endpoints = slices.Concat(cluster.Endpoints, member.ClientURLs)
 	}
 	members, err := openConnection(sourceRole, cluster, s.reporter)
-	if err == nil {
-		members.token.Store(s.token.Load())
+	if err != nil {
+		return nil, err
 	}
-	return members, err
+	members.token.Store(s.token.Load())
+	return &source{connection: members, clusterID: s.clusterID, isLevee: s.isLevee}, nil
 }
 
 func (c *connection) isMemberRunning(ctx context.Context, member *clientv3.Client, clusterID uint64) bool {
