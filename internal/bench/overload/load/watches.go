@@ -183,6 +183,9 @@ func (w *watcher) cancelWatch(stream pb.Watch_WatchClient, lastResponse *pb.Watc
 			}
 		}
 		response, err := stream.Recv()
+		if response.GetCanceled() {
+			err = waitForStatus(stream)
+		}
 		if revision, isEviction := verifyhistory.ParseLastDeliveredRevision(fmt.Sprint(err)); isEviction {
 			w.checkEvictionRevision(revision)
 			w.record.AddProgress(revision)
@@ -192,6 +195,23 @@ func (w *watcher) cancelWatch(stream pb.Watch_WatchClient, lastResponse *pb.Watc
 			return
 		}
 		events = response.Events
+	}
+}
+
+// waitForStatus returns the error with which a stream without watches ends within pendingEvictionTimeout, or nil.
+func waitForStatus(stream pb.Watch_WatchClient) error {
+	// A member still confirms a cancellation during the second by which it delays the status of an eviction.
+	const pendingEvictionTimeout = 3 * time.Second
+	result := make(chan error, 1)
+	go func() {
+		_, err := stream.Recv()
+		result <- err
+	}()
+	select {
+	case err := <-result:
+		return err
+	case <-time.After(pendingEvictionTimeout):
+		return nil
 	}
 }
 
