@@ -102,53 +102,29 @@ func (s *Stream) deliverBatch(w *watcher, batch *history.Batch) (waitReason, err
 		return s.awaitClient(), nil
 	}
 
-	s.hub.history.ReadRevisions(batch, query, s.getBatchLimitBytes())
-	if batch.EventCount > 0 {
-		if reason, err := s.writeBatch(w, batch, isCatchUp); reason != waitNone || err != nil {
-			return reason, err
-		}
-		s.recordDelivery(w, batch.GetLastRevision(), batch.EventCount)
+	result, reason, err := s.sendRevisions(w, batch, query, isCatchUp)
+	if reason != waitNone || err != nil {
+		return reason, err
 	}
-	if batch.Stop == history.StopAtEnd {
+	if result.Stop == history.StopAtEnd {
 		w.advanceCursor(mvcc.Sequence{Revision: s.round.revision + 1})
 		return waitNone, nil
 	}
-	w.advanceCursor(batch.Next)
-	query.From, s.round.hasBacklog = batch.Next, true
+	w.advanceCursor(result.Next)
+	query.From, s.round.hasBacklog = result.Next, true
 	switch {
-	case batch.Stop == history.StopAtMiss && s.hub.isUnrelatedDeletion(query.From.Revision, *query.Keys):
+	case result.Stop == history.StopAtMiss && s.hub.isUnrelatedDeletion(query.From.Revision, *query.Keys):
 		w.advanceCursor(mvcc.Sequence{Revision: query.From.Revision + 1})
-	case batch.Stop == history.StopAtMiss:
+	case result.Stop == history.StopAtMiss:
 		s.startLoad(w, query, history.CacheableValues)
 		return waitNone, nil
-	case batch.Stop == history.StopAtCompacted:
+	case result.Stop == history.StopAtCompacted:
 		w.isCompacted = true
-	case batch.Stop == history.StopAtSizeLimit && batch.EventCount == 0:
+	case result.Stop == history.StopAtSizeLimit && result.EventCount == 0:
 		s.beginLargeRevision(w, query)
 	}
 	s.round.needsRepeat = true
 	return waitNone, nil
-}
-
-func (s *Stream) writeBatch(w *watcher, batch *history.Batch, isCatchUp bool) (waitReason, error) {
-	completeRevision := batch.GetLastRevision()
-	if batch.Stop == history.StopAtEnd {
-		completeRevision = s.round.revision
-	}
-	var buffer [maxPrefixBytes]byte
-	prefix := s.appendPrefix(buffer[:0], w, completeRevision, false)
-	p, reason := s.reservePiece(len(prefix) + batch.SizeBytes)
-	if p == nil {
-		return reason, nil
-	}
-	s.fillPiece(p, prefix, batch, 0)
-	if p.messageBytes = len(p.data); s.shouldCompress(p.messageBytes, isCatchUp) {
-		s.compressPiece(p)
-	}
-	if isCatchUp {
-		s.chargeCatchUp(p.messageBytes)
-	}
-	return waitNone, s.writePiece(p)
 }
 
 // fillPiece fills p with prefix, and then with the batch's events from offsetBytes on.

@@ -3,6 +3,7 @@ package watch
 import (
 	"bytes"
 	"math/rand/v2"
+	"sync/atomic"
 
 	"levee.example/levee/internal/storage/mvcc"
 )
@@ -17,6 +18,8 @@ type watcherGroup struct {
 	// farthest is the group of this subtree with the highest End.
 	farthest *watcherGroup
 	priority uint16
+	// isShared means that the group has several watchers. Senders read it without Hub.mutex.
+	isShared atomic.Bool
 
 	// matches is the matcher's record of the current step, and is empty between steps.
 	matches eventSpan
@@ -48,6 +51,7 @@ func (x *intervalIndex) add(w *watcher, keyRange mvcc.KeyRange) {
 	}
 	w.group, w.groupIndex = group, int32(len(group.watchers))
 	group.watchers = append(group.watchers, w)
+	group.isShared.Store(len(group.watchers) > 1)
 }
 
 func (x *intervalIndex) remove(w *watcher) {
@@ -57,6 +61,7 @@ func (x *intervalIndex) remove(w *watcher) {
 	group.watchers[w.groupIndex], moved.groupIndex = moved, w.groupIndex
 	group.watchers[lastIndex] = nil
 	group.watchers = trimCapacity(group.watchers[:lastIndex])
+	group.isShared.Store(len(group.watchers) > 1)
 	switch {
 	case lastIndex > 0:
 	case group.keyRange.IsSingleKey():

@@ -3,6 +3,7 @@ package watch
 import (
 	"math"
 	"math/bits"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -10,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"levee.example/levee/internal/base/invariants"
+	"levee.example/levee/internal/read/watch/history"
 	"levee.example/levee/internal/resource/budget"
 )
 
@@ -48,6 +50,8 @@ type piece struct {
 	messageBytes int
 	// compressed, if not nil, is the whole message. It refers to data, which it has overwritten.
 	compressed [][]byte
+	// events, if not nil, follow data.
+	events *history.SharedBatch
 	// vector and recycle are arguments of Transport.WritePiece, kept here to save allocations.
 	vector  [1][]byte
 	recycle func(isReusable bool)
@@ -73,6 +77,7 @@ func (p *piecePool) allocatePiece(sizeBytes int, reservation *budget.Reservation
 		allocated.recycle = func(isReusable bool) {
 			allocated.detachStream()
 			if isReusable {
+				allocated.releaseEvents()
 				pool.Put(allocated)
 			}
 		}
@@ -170,9 +175,25 @@ func (s *Stream) reservePiece(sizeBytes int) (*piece, waitReason) {
 	}
 }
 
+// tryReserveSharedPiece returns a whole message that owns events, or nil if memory is short. Every stream that
+// refers to a segment is charged for all of it, because any of them can be the last to release it.
+func (s *Stream) tryReserveSharedPiece(prefix []byte, events *history.SharedBatch) *piece {
+	reservation, isReserved := s.transport.TryReservePiece(computePieceCostBytes(len(prefix)) + int64(events.MemoryBytes))
+	if s.hub.updateBatchLimit(); !isReserved {
+		return nil
+	}
+	p := s.hub.pieces.allocatePiece(len(prefix), reservation)
+	p.events, p.messageBytes = events, copy(p.data, prefix)+events.SizeBytes
+	s.turnBytes += p.messageBytes
+	return p
+}
+
 // writePiece gives p and its reservation to the transport, which must be writable.
 func (s *Stream) writePiece(p *piece) error {
 	buffers, sizeBytes, reservation := p.vector[:], len(p.data), p.reservation
+	if p.events != nil {
+		buffers, sizeBytes = slices.Concat([][]byte{p.data}, p.events.Buffers), p.messageBytes
+	}
 	if p.compressed != nil {
 		buffers, sizeBytes = p.compressed, p.messageBytes
 		s.transport.BeginCompressedMessage(p.messageBytes)
@@ -193,6 +214,13 @@ func (p *piece) detachStream() {
 		s.wakeSender()
 	}
 	p.stream = nil
+}
+
+func (p *piece) releaseEvents() {
+	if p.events != nil {
+		releaseSharedBatch(p.events)
+		p.events = nil
+	}
 }
 
 func (p *piece) discard() {

@@ -52,6 +52,8 @@ type watcher struct {
 	hasForeignRevision bool
 	// isCancellationDelayed is cleared by the timer of delayCancellation.
 	isCancellationDelayed atomic.Bool
+	// hasSmallBatches means that the last batch was below minSharedBatchBytes.
+	hasSmallBatches bool
 	// isProxy is the result of isProxyRequest.
 	isProxy bool
 

@@ -21,6 +21,8 @@ type cache struct {
 	sizeBytes, limitBytes int64
 	// tick counts the insertions.
 	tick uint64
+	// segments count towards limitBytes too.
+	segments segmentCache
 }
 
 // findBlockLocked returns the index of the block that contains sequence, or else of the next one.
@@ -112,12 +114,22 @@ func (c *cache) setLimit(limitBytes int64) (usedBytes int64) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.limitBytes = limitBytes
+	c.segments.setLimit(limitBytes / segmentShareDivisor)
 	c.evictBlocksLocked()
-	return c.sizeBytes
+	return c.getUsedBytesLocked()
+}
+
+func (c *cache) getUsedBytesLocked() int64 { return c.sizeBytes + c.segments.sizeBytes.Load() }
+
+func (c *cache) insertSegment(s *segment) {
+	c.segments.insertSegment(s)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.evictBlocksLocked()
 }
 
 func (c *cache) evictBlocksLocked() {
-	for c.sizeBytes > c.limitBytes {
+	for c.getUsedBytesLocked() > c.limitBytes {
 		index := c.selectEvictionLocked()
 		if index < 0 {
 			break

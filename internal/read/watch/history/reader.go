@@ -5,11 +5,12 @@
 // wait. After a miss, the caller starts a Load, and reads again when it is done.
 // One load serves every caller that waits for the same block.
 //
-// Lock order: loader.selectionMutex or Reader.oversizedMutex, block.loadMutex, queue.mutex, cache.mutex, block.mutex.
+// Lock order: loader.selectionMutex, Reader.oversizedMutex or Reader.segmentMutexes, block.loadMutex, queue.mutex, cache.mutex, block.mutex.
 package history
 
 import (
 	"context"
+	"hash/maphash"
 	"sync"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -67,6 +68,10 @@ type Reader struct {
 	oversizedBytes int
 	oversizedMutex sync.Mutex
 
+	// One of segmentMutexes, chosen by the hash of a selection, is held while a segment of that selection is built.
+	segmentMutexes [64]sync.Mutex
+	hashSeed       maphash.Seed
+
 	// tail is the newest block, which is pinned. Its events from tailIndex on are those of the last ExtendTail.
 	tail        *block
 	tailIndex   int
@@ -82,6 +87,7 @@ func NewReader(options Options, firstRevision mvcc.Revision) *Reader {
 	factory, floorBytes := promauto.With(options.Registerer), options.Cache.GetFloorBytes()
 	r := &Reader{
 		store: options.Store, blockLimitBytes: int(min(floorBytes/minimumBlockCount, maxBlockBytes)),
+		hashSeed:       maphash.MakeSeed(),
 		oversizedBytes: int(partsPerEvent * floorBytes),
 		loadedEvents:   factory.NewCounter(prometheus.CounterOpts{Name: "levee_watch_loaded_events_total", Help: "Events read from the index for watchers that are behind the cache."}),
 		loadedValues:   factory.NewCounter(prometheus.CounterOpts{Name: "levee_watch_loaded_values_total", Help: "Values read from the store and encoded."}),
