@@ -5,19 +5,23 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"levee.example/levee/internal/resource/admission"
 )
 
 func TestCoalescerDelaysOnlyRecentlyWokenStreamsOfABusyMember(t *testing.T) {
 	for name, testCase := range map[string]struct {
 		revisionsPerStep, streamCount int
+		isCPULimited                  bool
 		expectedInterval              time.Duration
 	}{
-		"few writes":                {1, 5000, maxStepInterval},
-		"few deliveries":            {30, 60, maxStepInterval},
-		"many writes, one stream":   {150, 1, maxStepInterval},
-		"many writes, 100 streams":  {150, 100, 50 * time.Millisecond},
-		"many writes, 600 streams":  {150, 600, maxWakeupInterval},
-		"many deliveries per write": {10, 600, maxWakeupInterval},
+		"few writes":                {1, 5000, false, maxStepInterval},
+		"few writes beside lists":   {1, 5000, true, maxWakeupInterval},
+		"few deliveries":            {30, 60, false, maxStepInterval},
+		"many writes, one stream":   {150, 1, false, maxStepInterval},
+		"many writes, 100 streams":  {150, 100, false, 50 * time.Millisecond},
+		"many writes, 600 streams":  {150, 600, false, maxWakeupInterval},
+		"many deliveries per write": {10, 600, false, maxWakeupInterval},
 	} {
 		t.Run(name, func(t *testing.T) {
 			var c coalescer
@@ -25,7 +29,7 @@ func TestCoalescerDelaysOnlyRecentlyWokenStreamsOfABusyMember(t *testing.T) {
 			wakeupCounts := map[*Stream]int{}
 			runStep := func() {
 				now = now.Add(maxStepInterval)
-				c.updateLoad(now)
+				c.updateLoad(now, func(admission.Resource) bool { return testCase.isCPULimited })
 				c.wakeDueStreams(now, func(s *Stream) { wakeupCounts[s]++ })
 			}
 			runFor := func(duration time.Duration) {

@@ -30,7 +30,7 @@ func (h *Hub) runDispatcher() {
 			err = h.options.Store.WaitForRevision(h.ctx, published+1)
 		}
 		startTime := time.Now()
-		d.updateLoad(startTime)
+		d.updateLoad(startTime, h.options.Scheduler.IsLimiting)
 		if err == nil {
 			err = d.dispatchEvents()
 		}

@@ -41,6 +41,7 @@ type Store interface {
 // Scheduler is the part of *admission.Scheduler that a Hub uses.
 type Scheduler interface {
 	history.Scheduler
+	IsLimiting(resource admission.Resource) bool
 	TrySend(class admission.Class, sizeBytes int) bool
 	WaitToSend(ctx context.Context, class admission.Class, client budget.ClientID, sizeBytes int) error
 }
