@@ -8,7 +8,11 @@ import (
 	"levee.example/levee/internal/storage/mvcc"
 )
 
-const dispatchRetryInterval = time.Second
+const (
+	dispatchRetryInterval = time.Second
+	// The dispatcher encodes the events of whole revisions while it is at most this many revisions behind.
+	maxEncodedBacklogCount = 16 << 10
+)
 
 // dispatcher is the state of the goroutine that tails the store.
 type dispatcher struct {
@@ -17,8 +21,6 @@ type dispatcher struct {
 	matcher matcher
 	// matchDuration is how long the last match held Hub.mutex.
 	matchDuration time.Duration
-	// matchedIndexes are the events of a step that some watcher needs.
-	matchedIndexes []int
 }
 
 func (h *Hub) runDispatcher() {
@@ -65,8 +67,8 @@ func (d *dispatcher) dispatchEvents() error {
 		case err == nil:
 			d.matchEvents(events)
 			// The log has the newest values in memory, so reading them here costs less than waking a loader.
-			if d.history.GetTailEnd().Revision > current {
-				d.history.EncodeTailEvents(d.matchedIndexes)
+			if end := d.history.GetTailEnd(); end.SubRevision == 0 && current-end.Revision < maxEncodedBacklogCount {
+				d.history.EncodeTailEvents(d.matcher.matched.getIndexes(), d.matcher.previousMatched.getIndexes())
 			}
 			d.mutex.Lock()
 			d.publishLocked()
@@ -108,12 +110,12 @@ func (d *dispatcher) skipCompacted(compacted mvcc.Revision) {
 	d.publishLocked()
 }
 
-// matchEvents extends the cursors of the watchers of events, and sets matchedIndexes.
+// matchEvents extends the cursors of the watchers of events.
 func (d *dispatcher) matchEvents(events []mvcc.Event) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	startTime := time.Now()
-	d.matchedIndexes = d.matcher.matchGroups(&d.index, events, d.matchedIndexes[:0], func(group *watcherGroup, span eventSpan) {
+	d.matcher.matchGroups(&d.index, events, func(group *watcherGroup, span eventSpan) {
 		d.deliveryCount += int(span.eventCount) * len(group.watchers)
 		d.extendCursorsLocked(group, events[span.firstIndex].Version.Sequence, events[span.lastIndex].Version.Sequence)
 	})

@@ -58,6 +58,7 @@ func newTestHub(options Options) (*Hub, error) {
 	if options.GetSpareDiskBytes == nil {
 		options.GetSpareDiskBytes = func() int64 { return 8 << 30 }
 	}
+	options.PreviousValuePool = cmp.Or(options.PreviousValuePool, budget.NewPool("previous_values", 64<<10))
 	return NewHub(options)
 }
 

@@ -70,7 +70,9 @@ type Options struct {
 	SendPool *budget.Pool
 	// WatcherPool has the memory of each watcher from its create request on.
 	WatcherPool *budget.Pool
-	Scheduler   Scheduler
+	// PreviousValuePool has the values that are kept until an event needs them as its previous value.
+	PreviousValuePool *budget.Pool
+	Scheduler         Scheduler
 	// CreateSpillFile returns an empty file that is deleted when it is closed.
 	CreateSpillFile func() (vfs.File, error)
 	// GetSpareDiskBytes returns the free space of that file system that writes do not need.
@@ -93,8 +95,8 @@ type Options struct {
 }
 
 func (o *Options) validate() error {
-	if o.Store == nil || o.Cache == nil || o.SendPool == nil || o.WatcherPool == nil || o.Scheduler == nil || o.CreateSpillFile == nil || o.GetSpareDiskBytes == nil {
-		return errors.New("watch options Store, Cache, SendPool, WatcherPool, Scheduler, CreateSpillFile and GetSpareDiskBytes are required")
+	if o.Store == nil || o.Cache == nil || o.SendPool == nil || o.WatcherPool == nil || o.PreviousValuePool == nil || o.Scheduler == nil || o.CreateSpillFile == nil || o.GetSpareDiskBytes == nil {
+		return errors.New("watch options Store, Cache, SendPool, WatcherPool, PreviousValuePool, Scheduler, CreateSpillFile and GetSpareDiskBytes are required")
 	}
 	if min(o.ProgressNotifyInterval, o.StallTimeout, o.LagTimeout) < 0 {
 		return fmt.Errorf("watch progress notify interval (%s), stall timeout (%s) and lag timeout (%s) must not be negative",

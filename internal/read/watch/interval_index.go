@@ -18,6 +18,8 @@ type watcherGroup struct {
 	// farthest is the group of this subtree with the highest End.
 	farthest *watcherGroup
 	priority uint16
+	// previousWatcherCount counts the watchers that need previous values.
+	previousWatcherCount int32
 	// isShared means that the group has several watchers. Senders read it without Hub.mutex.
 	isShared atomic.Bool
 
@@ -31,6 +33,8 @@ type watcherGroup struct {
 type intervalIndex struct {
 	keys map[string]*watcherGroup
 	root *watcherGroup
+	// previousWatcherCount is the sum over all groups.
+	previousWatcherCount int
 }
 
 func (x *intervalIndex) isEmpty() bool { return x.root == nil && len(x.keys) == 0 }
@@ -51,7 +55,16 @@ func (x *intervalIndex) add(w *watcher, keyRange mvcc.KeyRange) {
 	}
 	w.group, w.groupIndex = group, int32(len(group.watchers))
 	group.watchers = append(group.watchers, w)
-	group.isShared.Store(len(group.watchers) > 1)
+	x.updateCounts(w, 1)
+}
+
+// updateCounts follows the addition or removal of w, for which delta is 1 or -1.
+func (x *intervalIndex) updateCounts(w *watcher, delta int) {
+	w.group.isShared.Store(len(w.group.watchers) > 1)
+	if w.filter.IncludesPrevious {
+		w.group.previousWatcherCount += int32(delta)
+		x.previousWatcherCount += delta
+	}
 }
 
 func (x *intervalIndex) remove(w *watcher) {
@@ -61,7 +74,7 @@ func (x *intervalIndex) remove(w *watcher) {
 	group.watchers[w.groupIndex], moved.groupIndex = moved, w.groupIndex
 	group.watchers[lastIndex] = nil
 	group.watchers = trimCapacity(group.watchers[:lastIndex])
-	group.isShared.Store(len(group.watchers) > 1)
+	x.updateCounts(w, -1)
 	switch {
 	case lastIndex > 0:
 	case group.keyRange.IsSingleKey():

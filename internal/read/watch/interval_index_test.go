@@ -54,7 +54,7 @@ func TestIntervalIndexEqualsLinearSearch(t *testing.T) {
 			}
 		}
 		actualSpans, visitCount := map[int64]eventSpan{}, 0
-		actualIndexes := m.matchGroups(&index, events, nil, func(group *watcherGroup, span eventSpan) {
+		m.matchGroups(&index, events, func(group *watcherGroup, span eventSpan) {
 			for _, w := range group.watchers {
 				actualSpans[w.id] = span
 				visitCount++
@@ -62,7 +62,7 @@ func TestIntervalIndexEqualsLinearSearch(t *testing.T) {
 		})
 		require.True(t, maps.Equal(expectedSpans, actualSpans), "expected %v, got %v", expectedSpans, actualSpans)
 		require.Len(t, expectedSpans, visitCount)
-		require.Equal(t, slices.Compact(expectedIndexes), actualIndexes)
+		require.Equal(t, slices.Compact(expectedIndexes), append([]int(nil), m.matched.getIndexes()...))
 
 		watcherCount := 0
 		index.visitAll(func(group *watcherGroup) { watcherCount += len(group.watchers) })

@@ -27,23 +27,57 @@ type matcher struct {
 	events []mvcc.Event
 	// groups holds the groups whose matches are not empty.
 	groups []*watcherGroup
-	// isMatched is parallel to events.
-	isMatched []bool
+	// matched has the events of all groups, and previousMatched those of the groups that need previous values.
+	matched, previousMatched eventSet
 
 	// sortedIndexes has the indexes of events in key order. A rank is an index into it.
 	sortedIndexes []int
 	// spans is a segment tree: the leaf of a rank is spans[len(events)+rank], and spans[i] merges spans[2*i] and spans[2*i+1].
 	spans []eventSpan
-	// The ranges that remain to be visited contain no rank below startRank. Those visited contain none from coveredRank on.
-	startRank, coveredRank int
+	// The ranges that remain to be visited contain no rank below startRank.
+	startRank int
 }
 
-// matchGroups calls visit once for each group of index that contains a key of events, and appends the indexes of those events to matchedIndexes.
-func (m *matcher) matchGroups(index *intervalIndex, events []mvcc.Event, matchedIndexes []int, visit func(*watcherGroup, eventSpan)) []int {
-	m.events, m.isMatched = events, m.isMatched[:0]
+// eventSet is a subset of the events of one step.
+type eventSet struct {
+	// isMember is parallel to the events.
+	isMember []bool
+	// The ranges that were added contain no rank from coveredRank on.
+	coveredRank int
+	indexes     []int
+}
+
+func (s *eventSet) resetEvents(eventCount int) {
+	s.isMember, s.coveredRank = slices.Grow(s.isMember[:0], eventCount)[:eventCount], 0
+	clear(s.isMember)
+}
+
+// addRanks requires that startRank does not decrease between calls.
+func (s *eventSet) addRanks(sortedIndexes []int, startRank, endRank int) {
+	for s.coveredRank = max(s.coveredRank, startRank); s.coveredRank < endRank; s.coveredRank++ {
+		s.isMember[sortedIndexes[s.coveredRank]] = true
+	}
+}
+
+// getIndexes returns the members in ascending order. The result is valid until the next call.
+func (s *eventSet) getIndexes() []int {
+	s.indexes = s.indexes[:0]
+	for index, isMember := range s.isMember {
+		if isMember {
+			s.indexes = append(s.indexes, index)
+		}
+	}
+	return s.indexes
+}
+
+// matchGroups calls visit once for each group of index that contains a key of events, and sets matched and previousMatched.
+func (m *matcher) matchGroups(index *intervalIndex, events []mvcc.Event, visit func(*watcherGroup, eventSpan)) {
+	m.events = events
+	m.matched.resetEvents(len(events))
+	m.previousMatched.resetEvents(len(events))
 	for i := range events {
-		group := index.keys[string(events[i].Version.Key)]
-		if m.isMatched = append(m.isMatched, group != nil); group != nil {
+		if group := index.keys[string(events[i].Version.Key)]; group != nil {
+			m.matched.isMember[i], m.previousMatched.isMember[i] = true, group.previousWatcherCount > 0
 			m.addMatches(group, newEventSpan(i))
 		}
 	}
@@ -57,12 +91,6 @@ func (m *matcher) matchGroups(index *intervalIndex, events []mvcc.Event, matched
 	}
 	clear(m.groups)
 	m.events, m.groups = nil, m.groups[:0]
-	for i, isMatched := range m.isMatched {
-		if isMatched {
-			matchedIndexes = append(matchedIndexes, i)
-		}
-	}
-	return matchedIndexes
 }
 
 func (m *matcher) addMatches(group *watcherGroup, span eventSpan) {
@@ -74,7 +102,7 @@ func (m *matcher) addMatches(group *watcherGroup, span eventSpan) {
 
 func (m *matcher) sortEvents() {
 	eventCount := len(m.events)
-	m.sortedIndexes, m.startRank, m.coveredRank = m.sortedIndexes[:0], 0, 0
+	m.sortedIndexes, m.startRank = m.sortedIndexes[:0], 0
 	for i := range eventCount {
 		m.sortedIndexes = append(m.sortedIndexes, i)
 	}
@@ -105,8 +133,9 @@ func (m *matcher) matchSubtree(g *watcherGroup) {
 			continue
 		}
 		m.addMatches(g, m.computeSpan(m.startRank, endRank))
-		for m.coveredRank = max(m.coveredRank, m.startRank); m.coveredRank < endRank; m.coveredRank++ {
-			m.isMatched[m.sortedIndexes[m.coveredRank]] = true
+		m.matched.addRanks(m.sortedIndexes, m.startRank, endRank)
+		if g.previousWatcherCount > 0 {
+			m.previousMatched.addRanks(m.sortedIndexes, m.startRank, endRank)
 		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"levee.example/levee/internal/resource/budget"
 	"levee.example/levee/internal/storage/mvcc"
 )
 
@@ -23,11 +24,13 @@ type monitor struct {
 	pin *mvcc.Pin
 	// recentRevisions holds the published revision of the last checks, oldest first.
 	recentRevisions [liveIntervalCount]mvcc.Revision
-	sampledStreams  []*Stream
+	// newestValuesReservation is the only one of Options.PreviousValuePool.
+	newestValuesReservation *budget.Reservation
+	sampledStreams          []*Stream
 }
 
 func newMonitor(hub *Hub) *monitor {
-	m := &monitor{Hub: hub}
+	m := &monitor{Hub: hub, newestValuesReservation: hub.options.PreviousValuePool.NewReservation(0)}
 	for i := range m.recentRevisions {
 		m.recentRevisions[i] = hub.getPublishedRevision()
 	}
@@ -44,8 +47,10 @@ func (m *monitor) run() {
 		case <-ticker.C:
 			m.checkStreams()
 			m.updateBatchLimit()
+			m.resizeNewestValues()
 		case <-m.ctx.Done():
 			m.pin.Release()
+			m.newestValuesReservation.Release()
 			return
 		}
 	}

@@ -259,7 +259,7 @@ func (m *Member) startServices(applier *apply.Applier, timers *lease.Timers) (*a
 	m.onStop(scanner.Close)
 
 	hub, err := watch.NewHub(watch.Options{
-		Store: store, Cache: plan.WatchCache, SendPool: plan.WatchSend, WatcherPool: plan.Watchers, Scheduler: m.scheduler,
+		Store: store, Cache: plan.WatchCache, SendPool: plan.WatchSend, WatcherPool: plan.Watchers, PreviousValuePool: plan.PreviousValues, Scheduler: m.scheduler,
 		CreateSpillFile: m.storage.directory.CreateUnlinkedFile, GetSpareDiskBytes: m.storage.disk.GetSpareBytes,
 		ProgressNotifyInterval: settings.ProgressNotifyInterval, StallTimeout: settings.WatchStallTimeout, LagTimeout: settings.WatchLagTimeout,
 		Logger: m.logger, Registerer: m.registry,

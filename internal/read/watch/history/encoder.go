@@ -59,6 +59,8 @@ type bitmap [maxBlockEventCount * partsPerEvent / 64]uint64
 
 func (m *bitmap) addIndex(index int) { m[index/64] |= 1 << (index % 64) }
 
+func (m *bitmap) hasIndex(index int) bool { return m[index/64]&(1<<(index%64)) != 0 }
+
 // getIndexes yields the indexes in ascending order.
 func (m *bitmap) getIndexes() iter.Seq[int] {
 	return func(yield func(int) bool) {
@@ -76,6 +78,9 @@ func (m *bitmap) getIndexes() iter.Seq[int] {
 type encoder struct {
 	selected      bitmap
 	hasSelections bool
+	// The values of the parts in retained are added to newestValues too.
+	retained     bitmap
+	newestValues *newestValues
 	// parts[i] is a copy of the block's part at indexes[i], and versions[i] is its version.
 	indexes  []int
 	parts    []part
@@ -172,16 +177,11 @@ func (e *encoder) encodeGroup(r *Reader, b *block, isOnDisk bool) error {
 // readParts encodes parts[start:end]. It finds the compacted ones by bisection, so that they cancel only the watchers that need them.
 func (e *encoder) readParts(store Store, events []mvcc.Event, pages [][]byte, start, end int) error {
 	err := store.ReadValues(e.versions[start:end], func(i int, value []byte) {
-		index, p, version := e.indexes[start+i], &e.parts[start+i], &e.versions[start+i]
-		e.buffer = appendPartPrefix(e.buffer[:0], &events[index/partsPerEvent], index%partsPerEvent, version.GetEncodedSizeBytes(0))
-		e.buffer = version.AppendKeyValuePrefix(e.buffer, 0)
-		offsetBytes := copyToPages(pages, copyToPages(pages, int(p.offsetBytes), e.buffer), value)
-		e.buffer = version.AppendKeyValueSuffix(e.buffer[:0], 0)
-		sizeBytes := copyToPages(pages, offsetBytes, e.buffer) - int(p.offsetBytes)
-		if invariants.Enabled {
-			invariants.Assert(sizeBytes == int(p.sizeBytes), "the part of version %s has %d bytes, expected %d", version.Sequence, sizeBytes, p.sizeBytes)
+		index := e.indexes[start+i]
+		e.encodePart(events, pages, index, &e.parts[start+i], value)
+		if e.retained.hasIndex(index) {
+			e.newestValues.addValue(e.versions[start+i].Sequence, value)
 		}
-		p.state = partEncoded
 	})
 	switch middle := (start + end) / 2; {
 	case !errors.Is(err, mvcc.ErrCompacted):
@@ -192,4 +192,18 @@ func (e *encoder) readParts(store Store, events []mvcc.Event, pages [][]byte, st
 	default:
 		return errors.Join(e.readParts(store, events, pages, start, middle), e.readParts(store, events, pages, middle, end))
 	}
+}
+
+// encodePart writes the allocated part p, which has index in its block.
+func (e *encoder) encodePart(events []mvcc.Event, pages [][]byte, index int, p *part, value []byte) {
+	version := getPartVersion(&events[index/partsPerEvent], index%partsPerEvent)
+	e.buffer = appendPartPrefix(e.buffer[:0], &events[index/partsPerEvent], index%partsPerEvent, version.GetEncodedSizeBytes(0))
+	e.buffer = version.AppendKeyValuePrefix(e.buffer, 0)
+	offsetBytes := copyToPages(pages, copyToPages(pages, int(p.offsetBytes), e.buffer), value)
+	e.buffer = version.AppendKeyValueSuffix(e.buffer[:0], 0)
+	sizeBytes := copyToPages(pages, offsetBytes, e.buffer) - int(p.offsetBytes)
+	if invariants.Enabled {
+		invariants.Assert(sizeBytes == int(p.sizeBytes), "the part of version %s has %d bytes, expected %d", version.Sequence, sizeBytes, p.sizeBytes)
+	}
+	p.state = partEncoded
 }

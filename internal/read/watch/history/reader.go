@@ -73,9 +73,10 @@ type Reader struct {
 	hashSeed       maphash.Seed
 
 	// tail is the newest block, which is pinned. Its events from tailIndex on are those of the last ExtendTail.
-	tail        *block
-	tailIndex   int
-	tailEncoder encoder
+	tail         *block
+	tailIndex    int
+	tailEncoder  encoder
+	newestValues newestValues
 
 	cancel      context.CancelFunc
 	workers     sync.WaitGroup
@@ -92,6 +93,7 @@ func NewReader(options Options, firstRevision mvcc.Revision) *Reader {
 		loadedEvents:   factory.NewCounter(prometheus.CounterOpts{Name: "levee_watch_loaded_events_total", Help: "Events read from the index for watchers that are behind the cache."}),
 		loadedValues:   factory.NewCounter(prometheus.CounterOpts{Name: "levee_watch_loaded_values_total", Help: "Values read from the store and encoded."}),
 	}
+	r.newestValues.values, r.tailEncoder.newestValues = map[mvcc.Sequence][]byte{}, &r.newestValues
 	r.RestartTail(mvcc.Sequence{Revision: firstRevision})
 	r.detachCache = options.Cache.Attach(r.cache.setLimit)
 	ctx, cancel := context.WithCancel(context.Background())
@@ -144,11 +146,19 @@ func (r *Reader) ExtendTail(through mvcc.Revision) ([]mvcc.Event, error) {
 	return metadata.events[r.tailIndex:], nil
 }
 
-// EncodeTailEvents encodes the events with the given indexes in the last result of ExtendTail, without
-// their previous values. No Query may include them yet. It leaves any error to a later Load.
-func (r *Reader) EncodeTailEvents(indexes []int) {
+// EncodeTailEvents encodes the events with the given indexes in the last result of ExtendTail. The subset previousIndexes also gets the
+// previous values that are in memory, and its values are kept for that purpose. No Query may include the events yet. It leaves any error to a later Load.
+func (r *Reader) EncodeTailEvents(indexes, previousIndexes []int) {
+	e := &r.tailEncoder
 	for _, index := range indexes {
-		r.tailEncoder.selectPart(getPartIndex(r.tailIndex+index, currentPart))
+		e.selectPart(getPartIndex(r.tailIndex+index, currentPart))
 	}
-	_ = r.tailEncoder.encodeSelectedParts(r, r.tail, false)
+	e.retained = bitmap{}
+	for _, index := range previousIndexes {
+		if !r.tail.events[r.tailIndex+index].IsDelete {
+			e.retained.addIndex(getPartIndex(r.tailIndex+index, currentPart))
+		}
+	}
+	_ = e.encodeSelectedParts(r, r.tail, false)
+	r.encodePreviousValues(previousIndexes)
 }
