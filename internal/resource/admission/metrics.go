@@ -22,6 +22,7 @@ func (s *Scheduler) RegisterMetrics(registerer prometheus.Registerer) {
 		bucket, labels := &s.buckets[resource], prometheus.Labels{"resource": resource.String()}
 		addGauge("rate_limit", "Cores, or bytes per second, to which bulk work is limited, or +Inf.", labels, func() float64 { return bucket.controller.rate })
 		addGauge("delay_seconds", "Queueing delay of the resource.", labels, func() float64 { return bucket.controller.averageDelay.Seconds() })
+		addGauge("target_delay_seconds", "Delay that bulk work may add to the baseline.", labels, func() float64 { return bucket.controller.target.Seconds() })
 		addGauge("baseline_delay_seconds", "Part of the delay that bulk work does not cause.", labels, func() float64 { return bucket.controller.baseline.Seconds() })
 		factory.NewCounterFunc(prometheus.CounterOpts{Name: "levee_admission_used_total", Help: "CPU seconds, or bytes, charged to bulk work.", ConstLabels: labels},
 			withLock(func() float64 { return bucket.totalUsed }))

@@ -23,10 +23,14 @@ type Scheduler struct {
 	// A ShortRangeRead holds one of rangeReadWorkers while it waits for, and holds, one of pointReadWorkers.
 	pointReadWorkers, rangeReadWorkers *fairqueue.Semaphore
 	linkProbeRequests                  chan struct{}
+	// getSocketWriters is lazy, because the number of threads is set after the member has started.
+	getSocketWriters             func() *fairqueue.Semaphore
+	writeLatencies, socketDelays latencySum
 
 	// mutex protects the fields below, and the flows.
-	mutex   sync.Mutex
-	buckets [resourceCount]bucket
+	mutex     sync.Mutex
+	buckets   [resourceCount]bucket
+	cpuTarget targetController
 	// flows holds stepFlows and sendFlows.
 	flows                []*flow
 	stepFlows, sendFlows [classCount]*flow
@@ -47,8 +51,9 @@ func newScheduler(workerCount int, machine machine) *Scheduler {
 	s := &Scheduler{
 		machine: machine, workerCount: workerCount,
 		pointReadWorkers: fairqueue.NewSemaphore(pointReadWorkerCount), rangeReadWorkers: fairqueue.NewSemaphore(pointReadWorkerCount * 2 / 3),
-		linkProbeRequests: make(chan struct{}),
+		linkProbeRequests: make(chan struct{}), cpuTarget: targetController{target: minCPUDelayTarget},
 	}
+	s.getSocketWriters = sync.OnceValue(s.newSocketWriters)
 	for resource := range s.buckets {
 		s.buckets[resource] = bucket{controller: newController(delayTargets[resource], 0), startTime: time.Now()}
 	}

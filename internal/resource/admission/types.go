@@ -67,7 +67,8 @@ const (
 
 // delayTargets holds the queueing delay that bulk work may add to each resource. A write crosses
 // some twenty goroutines, waits for two to four rounds of the log, and passes outgoing queues about ten times.
-var delayTargets = [resourceCount]time.Duration{CPU: 400 * time.Microsecond, Disk: 20 * time.Millisecond, Link: 5 * time.Millisecond}
+// targetController raises that of the CPUs.
+var delayTargets = [resourceCount]time.Duration{CPU: minCPUDelayTarget, Disk: 20 * time.Millisecond, Link: 5 * time.Millisecond}
 
 // GetShortReadClass returns the class of a read that is not bulk work.
 func GetShortReadClass(hasRange bool) Class {

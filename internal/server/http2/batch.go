@@ -18,9 +18,10 @@ const (
 
 // batch is the frames of one write. It references large buffers, and joins frame headers and small buffers in scratch.
 type batch struct {
-	vector    [][]byte
-	scratch   []byte
-	sizeBytes int
+	vector  [][]byte
+	scratch []byte
+	// bulkBytes of sizeBytes are data of PriorityBulk.
+	sizeBytes, bulkBytes int
 	// endsInScratch means that the last element of vector ends where scratch does.
 	endsInScratch bool
 	// completedItems are released after the write.
@@ -40,7 +41,7 @@ func acquireBatch() *batch {
 
 func releaseBatch(b *batch) {
 	clear(b.vector)
-	b.completedItems = nil
+	b.completedItems, b.bulkBytes = nil, 0
 	batches.Put(b)
 }
 

@@ -16,6 +16,8 @@ const (
 	slowWriteDuration = 20 * time.Millisecond
 	// batchMemoryFactor covers the unsent data in the kernel, and the TLS records of one write.
 	batchMemoryFactor = 2
+	// minBulkWriteBytes is the bulk data from which a write takes long enough to be scheduled.
+	minBulkWriteBytes = 48 << 10
 )
 
 // frameWriter is the output of a connection, under the connection's mutex.
@@ -84,7 +86,7 @@ func (w *frameWriter) writeBatchLocked() {
 	w.batchNumber++
 	w.fillBatchLocked()
 	startTime := time.Now()
-	w.runUnlocked(func() error { return c.socket.writeVector(batch.vector) })
+	w.runUnlocked(func() error { return c.socket.writeVector(batch.vector, batch.bulkBytes >= minBulkWriteBytes) })
 	w.batch = nil
 	w.setBatchLimitLocked(computeBatchLimit(w.batchLimitBytes, batch.sizeBytes, time.Since(startTime)))
 
@@ -140,6 +142,9 @@ func (w *frameWriter) addDataLocked(stream *Stream) {
 	sizeBytes := int64(w.batch.addData(item, int(min(maxFrameBytes, w.windowBytes, stream.output.windowBytes))))
 	if len(item.buffers) == 0 {
 		w.batch.addCompletedItem(stream.output.popItem())
+	}
+	if stream.output.priority == PriorityBulk {
+		w.batch.bulkBytes += int(sizeBytes)
 	}
 	w.windowBytes -= sizeBytes
 	w.sentDataBytes += sizeBytes

@@ -28,6 +28,8 @@ type Socket struct {
 	// tls and recordWriter are nil for plaintext.
 	tls          *socketio.TLSConn
 	recordWriter *socketio.Writer
+	// runBulkWrite is nil unless ScheduleBulkWrites was called.
+	runBulkWrite *socketio.WriteRunner
 
 	// The next three fields belong to the reading goroutine. observeRead may be nil.
 	reader      *socketio.PooledReader
@@ -76,6 +78,9 @@ func (s *Socket) ObserveReads(observe func(sizeBytes int)) {
 	}
 }
 
+// ScheduleBulkWrites passes each system call that writes mainly data of PriorityBulk to run. It must precede Serve.
+func (s *Socket) ScheduleBulkWrites(run socketio.WriteRunner) { s.runBulkWrite = &run }
+
 // IsReading reports whether the reading goroutine has handled all input that it has read, and waits for the client.
 func (s *Socket) IsReading() bool { return s.isReading.Load() }
 
@@ -100,12 +105,17 @@ func (s *Socket) Read(buffer []byte) (count int, err error) {
 }
 
 // writeVector blocks until the kernel has all of buffers, whose outer slice it may change.
-func (s *Socket) writeVector(buffers [][]byte) error {
+func (s *Socket) writeVector(buffers [][]byte, isBulk bool) error {
+	var run *socketio.WriteRunner
+	if isBulk {
+		run = s.runBulkWrite
+	}
 	if s.tls != nil {
+		s.recordWriter.SetRunner(run)
 		return s.tls.WriteVector(buffers)
 	}
 	s.unwritten = buffers
-	err := s.rawSocket.Write(s.writeCallback)
+	err := s.rawSocket.Write(run.WrapCallback(s.writeCallback))
 	s.unwritten = nil
 	return cmp.Or(err, os.NewSyscallError("writev", s.writeError))
 }

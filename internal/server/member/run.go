@@ -14,6 +14,7 @@ import (
 	"levee.example/levee/internal/base/diskio"
 	"levee.example/levee/internal/base/wait"
 	"levee.example/levee/internal/replication/consensus"
+	"levee.example/levee/internal/resource/admission"
 	"levee.example/levee/internal/resource/budget"
 	"levee.example/levee/internal/server/member/config"
 )
@@ -80,6 +81,9 @@ func (m *Member) serveUntilStopped(ctx context.Context) error {
 	defer enforcer.Wait()
 	defer stopEnforcing()
 	enforcer.Go(func() { m.plan.Enforce(enforceContext, m.logger, m.registry) })
+	if err := admission.ShortenTimeSlices(); err != nil {
+		m.logger.Warn("cannot shorten the time slices of the threads, so other processes delay writes more", "error", err)
+	}
 	// etcd's systemd units have Type=notify. Waiting for a quorum or a snapshot here
 	// would let systemd's start timeout kill a member that is recovering.
 	if _, err := daemon.SdNotify(false, daemon.SdNotifyReady); err != nil {

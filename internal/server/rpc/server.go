@@ -48,6 +48,8 @@ type Options struct {
 	OnTLSError func(remoteAddress net.Addr, err error)
 	// IsLinkLimiting, if not nil, reports whether bulk work waits for the member's network link.
 	IsLinkLimiting func() bool
+	// RunBulkWrite, if not nil, calls write, which passes bulk data to the socket of client.
+	RunBulkWrite func(client budget.ClientID, write func())
 	// SlowThreshold is the duration from which a call is logged. Zero logs none as slow.
 	SlowThreshold time.Duration
 	// RecordsLatency adds a latency histogram for each method.

@@ -47,6 +47,9 @@ func (c *connection) startTransport() error {
 		socket.UseTLS(secure, c.socketWriter)
 	}
 	socket.ObserveReads(c.recordSocketRead)
+	if runBulkWrite := server.options.RunBulkWrite; runBulkWrite != nil {
+		socket.ScheduleBulkWrites(func(write func()) { runBulkWrite(c.clientID, write) })
+	}
 	started, err := http2.NewConnection(socket, &server.transportOptions, (*transportMemory)(c), c.admitStream)
 	if err != nil {
 		server.hasRefusedConnection.Store(true)

@@ -53,7 +53,12 @@ func (e *Executor) proposeTxn(ctx context.Context, client budget.ClientID, comma
 		return result, err
 	}
 	if costBytes <= maxExemptCostBytes {
-		return admitAndPropose(ctx)
+		startTime := time.Now()
+		result, err := admitAndPropose(ctx)
+		if err == nil {
+			e.scheduler.ObserveWriteLatency(time.Since(startTime))
+		}
+		return result, err
 	}
 	// The estimate of a large Txn is only a lower bound.
 	capacity, isLarge := e.unappliedCost, costBytes == apply.MaxEstimatedCostBytes

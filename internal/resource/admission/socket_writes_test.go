@@ -1,0 +1,48 @@
+package admission
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"levee.example/levee/internal/resource/budget"
+)
+
+// idleMachine has 8 cores without a queue.
+type idleMachine struct{ machine }
+
+func (idleMachine) getCoreCount() int              { return 8 }
+func (idleMachine) getSendSecondsPerByte() float64 { return sendSecondsPerByte }
+func (idleMachine) measureCPUDelay() time.Duration { return 0 }
+
+func TestSocketWritersStayBusyWhileListsWaitForTokens(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const listCount, writeBytes, writeDuration = 200, 4 * chunkBytes, 500 * time.Microsecond
+		scheduler := newScheduler(8, idleMachine{})
+		var writeCount atomic.Int64
+		var goroutines sync.WaitGroup
+		defer goroutines.Wait()
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		goroutines.Go(func() { scheduler.AdjustRates(ctx) })
+		for client := range budget.ClientID(listCount) {
+			goroutines.Go(func() {
+				for ctx.Err() == nil && scheduler.WaitToSend(ctx, List, client, writeBytes) == nil {
+					scheduler.RunSocketWrite(client, func() { time.Sleep(writeDuration) })
+					writeCount.Add(1)
+				}
+			})
+		}
+		time.Sleep(settlingTime)
+		writeCount.Store(0)
+		time.Sleep(time.Second)
+		require.InEpsilon(t, 2*int64(time.Second/writeDuration), writeCount.Load(), 0.1)
+		_, waiterCount := scheduler.getSocketWriters().GetUsage()
+		require.Less(t, waiterCount, listCount/4)
+	})
+}
