@@ -19,7 +19,7 @@ type watcherLoad struct {
 
 // startLoad sets w.load until the first events of query are cached, or known to be compacted.
 func (s *Stream) startLoad(w *watcher, query history.Query, values history.ValueSelection) {
-	load := &watcherLoad{history.Load{Query: query, Generation: s.selectGeneration(w, query.From.Revision), Values: values}, w}
+	load := &watcherLoad{history.Load{Query: query, Generation: s.selectGeneration(w, query.From.Revision), Requester: s.transport, Values: values}, w}
 	load.OnDone, w.load = load.notifySender, load
 	s.hub.history.StartLoad(&load.Load)
 }

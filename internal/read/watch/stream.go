@@ -22,6 +22,7 @@ type Transport interface {
 	Receive(message proto.Message) (*budget.Reservation, error)
 	Interrupt()
 
+	SetBulk(isBulk bool)
 	IsWritable() bool
 	NotifyWritable(notify func())
 	TryReservePiece(sizeBytes int64) (*budget.Reservation, bool)

@@ -58,8 +58,11 @@ type testStream struct {
 	requests     chan *pb.WatchRequest
 	isHalfClosed bool
 	encoding     compress.Encoding
-	hasSlowPath  bool
-	changed      wait.Signal
+	// discardsEvents releases every piece above maxControlResponseBytes at once.
+	discardsEvents bool
+	hasSlowPath    bool
+	isBulk         atomic.Bool
+	changed        wait.Signal
 	// done is closed when Finish has returned result.
 	done   chan struct{}
 	result error
@@ -114,6 +117,7 @@ func (s *testStream) Context() context.Context     { return s.ctx }
 func (s *testStream) GetClientID() budget.ClientID { return s.clientID }
 func (s *testStream) Interrupt()                   { s.cancel() }
 func (s *testStream) BeginMessage(sizeBytes int)   { s.messageBytes = sizeBytes }
+func (s *testStream) SetBulk(isBulk bool)          { s.isBulk.Store(isBulk) }
 func (s *testStream) IsBlockedWithOthers() bool    { return false }
 
 func (s *testStream) OnStall(_ time.Duration, notify func()) { s.reportStall = notify }
@@ -194,6 +198,11 @@ func (s *testStream) WritePiece(buffers [][]byte, reservation *budget.Reservatio
 	if err := s.ctx.Err(); err != nil {
 		release(false)
 		return err
+	}
+	if s.discardsEvents && s.messageBytes > maxControlResponseBytes {
+		s.messageBytes, s.isCompressed = 0, false
+		release(true)
+		return nil
 	}
 	data := buffers[0]
 	if len(buffers) > 1 {

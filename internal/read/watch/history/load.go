@@ -5,6 +5,9 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"levee.example/levee/internal/resource/admission"
+	"levee.example/levee/internal/resource/budget"
+	"levee.example/levee/internal/resource/fairqueue"
 	"levee.example/levee/internal/storage/mvcc"
 )
 
@@ -20,11 +23,19 @@ const (
 	NoValues
 )
 
+// Requester is a stream. The reads that its load causes wait in the scheduler as those of its client, and of the tenant in its context.
+type Requester interface {
+	Context() context.Context
+	GetClientID() budget.ClientID
+}
+
 // Load is a request to cache the first block in which its Query has an event.
 type Load struct {
 	// When the load is done, From has advanced over events that the query does not select.
 	Query
 	Generation Generation
+	// Requester may be nil.
+	Requester Requester
 	// OnDone is called once, unless the load is canceled. It must not block.
 	// The block stays cached, and a worker stays occupied, until Release is called.
 	OnDone func()
@@ -39,11 +50,19 @@ type Load struct {
 // Release follows OnDone.
 func (l *Load) Release() { l.releases.Done() }
 
+func (l *Load) identifyRequester() (fairqueue.Tenant, budget.ClientID) {
+	if l.Requester == nil {
+		return fairqueue.Tenant{}, admission.NoClient
+	}
+	return fairqueue.GetTenant(l.Requester.Context()), l.Requester.GetClientID()
+}
+
 func (r *Reader) getLoader(load *Load) *loader {
 	if load.Generation == Live {
 		return &r.liveLoader
 	}
-	return &r.catchUpLoader
+	tenant, _ := load.identifyRequester()
+	return &r.catchUpLoaders[tenant.Priority-fairqueue.Low]
 }
 
 // StartLoad takes over load until its OnDone is called. Its Query must not be empty.

@@ -19,6 +19,7 @@ import (
 	"levee.example/levee/internal/base/wait"
 	"levee.example/levee/internal/resource/admission"
 	"levee.example/levee/internal/resource/budget"
+	"levee.example/levee/internal/resource/fairqueue"
 	"levee.example/levee/internal/storage/mvcc"
 )
 
@@ -58,8 +59,10 @@ type Reader struct {
 	store Store
 	cache cache
 	// blockLimitBytes limits the size that a block of several events has once all are encoded.
-	blockLimitBytes            int
-	liveLoader, catchUpLoader  loader
+	blockLimitBytes int
+	liveLoader      loader
+	// catchUpLoaders has one loader for each priority, so that none waits for the grants of a lower one.
+	catchUpLoaders             [fairqueue.High - fairqueue.Low + 1]loader
 	generationCounters         [densityCount]generationCounter
 	loadedEvents, loadedValues prometheus.Counter
 
@@ -98,14 +101,17 @@ func NewReader(options Options, firstRevision mvcc.Revision) *Reader {
 	r.detachCache = options.Cache.Attach(r.cache.setLimit)
 	ctx, cancel := context.WithCancel(context.Background())
 	r.cancel = cancel
-	for class, l := range map[admission.Class]*loader{admission.PointRead: &r.liveLoader, admission.WatchCatchUp: &r.catchUpLoader} {
+	startLoader := func(l *loader, class admission.Class, workerCount int64) {
 		l.ctx, l.reader, l.scheduler, l.class, l.queue.wakeup = ctx, r, options.Scheduler, class, wait.NewSignal()
+		for range workerCount {
+			r.workers.Go(l.runWorker)
+		}
 	}
-	for range min(max(floorBytes/cacheBytesPerWorker, 1), maxLiveWorkerCount) {
-		r.workers.Go(r.liveLoader.runWorker)
+	startLoader(&r.liveLoader, admission.PointRead, min(max(floorBytes/cacheBytesPerWorker, 1), maxLiveWorkerCount))
+	// Each has one worker, because passes that advance in parallel never merge.
+	for index := range r.catchUpLoaders {
+		startLoader(&r.catchUpLoaders[index], admission.WatchCatchUp, 1)
 	}
-	// Catch-up has one worker, because passes that advance in parallel never merge.
-	r.workers.Go(r.catchUpLoader.runWorker)
 	return r
 }
 

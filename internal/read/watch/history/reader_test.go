@@ -182,7 +182,7 @@ func TestCanceledLoadsDoNotAccumulate(t *testing.T) {
 			s.StartLoad(load)
 			s.CancelLoad(load)
 		}
-		queue := &s.catchUpLoader.queue
+		queue := &s.getLoader(&Load{Generation: Live + 1}).queue
 		queue.mutex.Lock()
 		defer queue.mutex.Unlock()
 		assert.Len(t, queue.entries, 1)
