@@ -4,12 +4,15 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"sync"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"levee.example/levee/internal/base/compress"
 	"levee.example/levee/internal/resource/admission"
 	"levee.example/levee/internal/resource/budget"
 )
@@ -76,5 +79,44 @@ func BenchmarkMillionKeyRevision(b *testing.B) {
 				s.close()
 			}
 		})
+	}
+}
+
+func measureProcessTime(b *testing.B) time.Duration {
+	var usage syscall.Rusage
+	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+// BenchmarkFanOut sends the same history to 15 streams, whose ranges are equal or differ only in their ends. It has no sockets.
+func BenchmarkFanOut(b *testing.B) {
+	const streamCount, historyBytes = 15, 48 << 20
+	for _, valueBytes := range []int{300, 3000} {
+		for _, encoding := range []compress.Encoding{compress.Identity, compress.Masked} {
+			for _, rangeCount := range []int{streamCount, 1} {
+				b.Run(fmt.Sprintf("valueBytes=%d/%s/rangeCount=%d", valueBytes, encoding, rangeCount), func(b *testing.B) {
+					f := newFixture(b, Options{Cache: budget.NewFixedCache(benchmarkCacheBytes), SendPool: budget.NewPool("send", 256<<20)})
+					f.putKeys("key/", historyBytes/valueBytes, valueBytes)
+					f.Flush()
+					initialTime := measureProcessTime(b)
+					for b.Loop() {
+						var clients sync.WaitGroup
+						for index := range streamCount {
+							s := newTestStream(b, f.hub)
+							s.encoding, s.hasSlowPath, s.discardsEvents = encoding, true, true
+							s.startServing(f.hub).createWatch(&pb.WatchCreateRequest{Key: []byte("key/"), RangeEnd: fmt.Append(nil, "key0", index%rangeCount), StartRevision: 1})
+							s.sendProgressRequest()
+							clients.Go(func() {
+								defer s.close()
+								_, err := s.receive()
+								assert.NoError(b, err)
+							})
+						}
+						clients.Wait()
+					}
+					b.ReportMetric((measureProcessTime(b)-initialTime).Seconds()*1e9/f.getCounter("levee_watch_sent_events_total"), "cpu-ns/event")
+				})
+			}
+		}
 	}
 }

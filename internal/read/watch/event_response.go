@@ -3,6 +3,7 @@ package watch
 import (
 	"sync"
 
+	"levee.example/levee/internal/base/compress"
 	"levee.example/levee/internal/read/watch/history"
 	"levee.example/levee/internal/storage/mvcc"
 )
@@ -47,10 +48,24 @@ func (s *Stream) sendRevisions(w *watcher, batch *history.Batch, query history.Q
 
 // readSharedBatch returns a batch with an event, or nil if w needs its own copy.
 func (s *Stream) readSharedBatch(w *watcher, scratch *history.Batch, query history.Query, limitBytes int, isCatchUp bool) *history.SharedBatch {
-	if !w.group.isShared.Load() || w.hasSmallBatches || s.shouldCompress(limitBytes, isCatchUp) {
+	if !w.group.isShared.Load() || w.hasSmallBatches {
 		return nil
 	}
+	var message *compress.Message
+	if s.shouldCompress(limitBytes, isCatchUp) {
+		// The segments of live events are small, so a stream's own batch compresses better. Gzip cannot send a part of a segment.
+		if !isCatchUp || s.encoding != compress.Masked {
+			return nil
+		}
+		reservation, isReserved := s.transport.TryReservePiece(int64(compress.GetScratchBytes(s.encoding, limitBytes)))
+		if !isReserved {
+			return nil
+		}
+		defer reservation.Release()
+		message = compress.NewMessage(s.encoding)
+	}
 	shared := sharedBatchPool.Get().(*history.SharedBatch)
+	shared.Message = message
 	if s.hub.history.ReadSharedRevisions(shared, scratch, query, limitBytes); shared.EventCount == 0 {
 		releaseSharedBatch(shared)
 		return nil

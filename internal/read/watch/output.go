@@ -184,14 +184,16 @@ func (s *Stream) tryReserveSharedPiece(prefix []byte, events *history.SharedBatc
 	}
 	p := s.hub.pieces.allocatePiece(len(prefix), reservation)
 	p.events, p.messageBytes = events, copy(p.data, prefix)+events.SizeBytes
-	s.turnBytes += p.messageBytes
+	if s.turnBytes += p.messageBytes; events.Message != nil {
+		p.compressed, p.messageBytes = events.Message.Finish(prefix)
+	}
 	return p
 }
 
 // writePiece gives p and its reservation to the transport, which must be writable.
 func (s *Stream) writePiece(p *piece) error {
 	buffers, sizeBytes, reservation := p.vector[:], len(p.data), p.reservation
-	if p.events != nil {
+	if p.events != nil && p.compressed == nil {
 		buffers, sizeBytes = slices.Concat([][]byte{p.data}, p.events.Buffers), p.messageBytes
 	}
 	if p.compressed != nil {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"levee.example/levee/internal/base/compress"
 	"levee.example/levee/internal/read/watch/history"
 	"levee.example/levee/internal/resource/budget"
 	"levee.example/levee/internal/storage/mvcc"
@@ -19,14 +20,17 @@ func TestWatchersOfOneRangeAtDifferentPositionsGetEveryEvent(t *testing.T) {
 	f := newFixture(t, Options{Cache: budget.NewFixedCache(1 << 20), BatchSizeBytes: 16 << 10})
 	random := rand.New(rand.NewPCG(1, 0))
 	var clients []*historyChecker
-	for range 12 {
+	for index := range 12 {
 		request := newPrefixRequest("key/", 1+random.Int64N(f.getRevision()))
 		request.PrevKv = random.IntN(3) == 0
-		clients = append(clients, f.startWatch(request))
+		stream := newTestStream(t, f.hub)
+		stream.encoding, stream.hasSlowPath = compress.Masked, index%2 == 0
+		clients = append(clients, newHistoryChecker(f, stream.startServing(f.hub)))
+		clients[index].createWatch(request)
 		for range 4 {
 			f.putKeys("key/", random.IntN(30), random.IntN(3000))
 			f.putKeys("other/", random.IntN(5), 10)
-			f.Apply(newPut("key/a", "1"), newPut("other", "2"), newDeleteRange("key/0", fmt.Sprintf("key/%06d", random.IntN(8))))
+			f.Apply(newPut("key/a", fmt.Sprintf("%8000d", index)), newPut("other", "2"), newDeleteRange("key/0", fmt.Sprintf("key/%06d", random.IntN(8))))
 			require.NoError(t, clients[random.IntN(len(clients))].receiveAll())
 		}
 	}

@@ -7,21 +7,23 @@ import (
 	"sync/atomic"
 	"unsafe"
 
+	"levee.example/levee/internal/base/compress"
 	"levee.example/levee/internal/base/wire"
 	"levee.example/levee/internal/storage/mvcc"
 )
 
 // segmentOverheadBytes is the memory of a segment and of its entries in a segmentCache, apart from its slices and keys.
-const segmentOverheadBytes = 512
+const segmentOverheadBytes = 768
 
 // selection identifies the queries that select the same bytes. The watchers of one range share its pointer.
 type selection struct {
-	keys   *mvcc.KeyRange
-	filter Filter
+	keys         *mvcc.KeyRange
+	filter       Filter
+	isCompressed bool
 }
 
-func (q *Query) getSelection() selection {
-	selected := selection{q.Keys, q.Filter}
+func (q *Query) getSelection(isCompressed bool) selection {
+	selected := selection{q.Keys, q.Filter, isCompressed}
 	if q.CompactedRevision < q.From.Revision {
 		selected.filter.CompactedRevision = 0
 	}
@@ -32,8 +34,10 @@ func (q *Query) getSelection() selection {
 type segment struct {
 	selection selection
 	// segmentCache.mutex protects first, which decreases when the revisions before it turn out to have no event.
-	first, end     mvcc.Revision
-	data           []byte
+	first, end mvcc.Revision
+	data       []byte
+	// compressed, if not nil, has overwritten data.
+	compressed     *compress.Segment
 	events         []segmentEvent
 	referenceCount atomic.Int32
 }
@@ -49,17 +53,20 @@ var segmentPools [bits.UintSize]sync.Pool
 func getCapacityShift(sizeBytes int) int { return bits.Len(uint(sizeBytes - 1)) }
 
 // newSegment copies batch, the result of ReadRevisions for query, and returns one reference.
-func newSegment(query Query, batch *Batch) *segment {
+func newSegment(selected selection, query Query, batch *Batch) *segment {
 	shift := getCapacityShift(batch.SizeBytes)
 	s, _ := segmentPools[shift].Get().(*segment)
 	if s == nil {
 		s = &segment{data: make([]byte, 1<<shift)}
 	}
-	s.selection, s.first, s.end, s.data = query.getSelection(), query.From.Revision, batch.Next.Revision, s.data[:batch.SizeBytes]
+	s.selection, s.first, s.end, s.data = selected, query.From.Revision, batch.Next.Revision, s.data[:batch.SizeBytes]
 	if batch.Stop == StopAtEnd {
 		s.end = query.Last.Revision + 1
 	}
 	batch.CopyTo(s.data, 0)
+	if selected.isCompressed {
+		s.compressed = compress.Compress(compress.Masked, [][]byte{s.data}, compress.StoreIn(s.data))
+	}
 	offsetBytes := 0
 	for index := range batch.events {
 		event := &batch.events[index]
@@ -72,7 +79,7 @@ func newSegment(query Query, batch *Batch) *segment {
 
 func (s *segment) releaseReference() {
 	if s.referenceCount.Add(-1) == 0 {
-		s.selection, s.events = selection{}, s.events[:0]
+		s.selection, s.compressed, s.events = selection{}, nil, s.events[:0]
 		segmentPools[getCapacityShift(cap(s.data))].Put(s)
 	}
 }

@@ -3,6 +3,7 @@ package history
 import (
 	"hash/maphash"
 
+	"levee.example/levee/internal/base/compress"
 	"levee.example/levee/internal/storage/mvcc"
 )
 
@@ -14,6 +15,9 @@ type SharedBatch struct {
 	LastRevision mvcc.Revision
 	// Buffers are the events, as fields of a WatchResponse. They must not be modified.
 	Buffers [][]byte
+	// If the caller has set Message, which is Masked, it receives the events instead of Buffers.
+	// The caller then also reserves the scratch memory of the compression.
+	Message *compress.Message
 	// MemoryBytes is what the batch retains once the cache has evicted its segments.
 	MemoryBytes int
 	segments    []*segment
@@ -34,7 +38,7 @@ func (b *SharedBatch) Release() {
 // so after StopAtSizeLimit without an event, ReadRevisions may still return some. scratch is empty before and afterwards.
 func (r *Reader) ReadSharedRevisions(batch *SharedBatch, scratch *Batch, query Query, limitBytes int) {
 	for batch.Next = query.From; !query.IsEmpty() && batch.Stop == StopAtEnd; query.From = batch.Next {
-		s, _ := r.cache.segments.acquireSegment(query.getSelection(), query.From.Revision)
+		s, _ := r.cache.segments.acquireSegment(query.getSelection(batch.Message != nil), query.From.Revision)
 		if s == nil {
 			s = r.buildSegment(batch, scratch, query, limitBytes)
 		}
@@ -46,7 +50,7 @@ func (r *Reader) ReadSharedRevisions(batch *SharedBatch, scratch *Batch, query Q
 
 // buildSegment returns a reference to a segment that contains query.From. If there is no event to build one of, it advances or stops batch.
 func (r *Reader) buildSegment(batch *SharedBatch, scratch *Batch, query Query, limitBytes int) *segment {
-	selected := query.getSelection()
+	selected := query.getSelection(batch.Message != nil)
 	mutex := &r.segmentMutexes[maphash.Comparable(r.hashSeed, selected)%uint64(len(r.segmentMutexes))]
 	mutex.Lock()
 	defer mutex.Unlock()
@@ -59,7 +63,7 @@ func (r *Reader) buildSegment(batch *SharedBatch, scratch *Batch, query Query, l
 	}
 	defer scratch.Release()
 	if r.ReadRevisions(scratch, query, limitBytes); scratch.EventCount > 0 {
-		s = newSegment(query, scratch)
+		s = newSegment(selected, query, scratch)
 		r.cache.insertSegment(s)
 		return s
 	}
@@ -84,6 +88,14 @@ func (b *SharedBatch) appendSegment(s *segment, query Query, limitBytes int) boo
 	b.EventCount += endIndex - startIndex
 	b.SizeBytes += endBytes - startBytes
 	b.MemoryBytes += s.getMemoryBytes()
-	b.LastRevision, b.Buffers, b.segments = s.events[endIndex-1].revision, append(b.Buffers, s.data[startBytes:endBytes]), append(b.segments, s)
+	b.LastRevision, b.segments = s.events[endIndex-1].revision, append(b.segments, s)
+	switch {
+	case s.compressed != nil:
+		b.Message.AppendRange(s.compressed, startBytes, endBytes)
+	case b.Message != nil:
+		b.Message.AppendLiteral(s.data[startBytes:endBytes])
+	default:
+		b.Buffers = append(b.Buffers, s.data[startBytes:endBytes])
+	}
 	return true
 }
