@@ -1,11 +1,9 @@
 package client
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"sync"
 
 	"google.golang.org/grpc"
@@ -29,17 +27,13 @@ type decompressor struct{ maxMessageBytes int }
 
 func (decompressor) Type() string { return masked.Name }
 
-// Do stops one byte above maxMessageBytes, which gRPC then reports.
+// Do stops above maxMessageBytes, which gRPC then reports.
 func (d decompressor) Do(input io.Reader) ([]byte, error) {
-	decoded, err := masked.Compressor{}.Decompress(input)
+	output, err := masked.AppendMessage((*expansionBuffers.Get().(*[]byte))[:0], input, d.maxMessageBytes)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", errMalformedCompression, err)
 	}
-	output := bytes.NewBuffer((*expansionBuffers.Get().(*[]byte))[:0])
-	if _, err := output.ReadFrom(io.LimitReader(decoded, min(int64(d.maxMessageBytes), math.MaxInt32)+1)); err != nil {
-		return nil, fmt.Errorf("%w: %w", errMalformedCompression, err)
-	}
-	return output.Bytes(), nil
+	return output, nil
 }
 
 // rawMessage is a response in its receive buffers. The standard codec would copy each value twice and allocate it,

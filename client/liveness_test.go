@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -108,6 +109,9 @@ func (c pausableConnection) Read(buffer []byte) (int, error) {
 
 // startSimulation returns the members in the order in which the client prefers them.
 func startSimulation(t *testing.T, memberCount int, behavior memberBehavior) (c *Client, members []*simulatedMember) {
+	// The timers of a bubble share one context of the race detector, which can crash if two threads run timers at once.
+	threadCount := runtime.GOMAXPROCS(1)
+	t.Cleanup(func() { runtime.GOMAXPROCS(threadCount) })
 	listeners, membersByEndpoint := map[string]*bufconn.Listener{}, map[string]*simulatedMember{}
 	var endpoints []string
 	for index := range memberCount {

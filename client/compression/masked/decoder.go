@@ -51,7 +51,7 @@ type decoder struct {
 	blockTail []byte
 }
 
-func openDecoder(input io.Reader) (io.Reader, error) {
+func openDecoder(input io.Reader) (*decoder, error) {
 	d := &decoder{buffers: bufferPool.Get().(*buffers)}
 	d.input.Reset(input)
 	var err error
@@ -82,7 +82,7 @@ func (d *decoder) Read(output []byte) (int, error) {
 		return 0, d.err
 	}
 	for d.literalBytes == 0 && len(d.copied) == 0 {
-		if err := d.readOperation(); err != nil {
+		if err := d.readOperation(d.growBlock); err != nil {
 			return 0, d.finish(err)
 		}
 	}
@@ -91,16 +91,32 @@ func (d *decoder) Read(output []byte) (int, error) {
 		d.copied = d.copied[sizeBytes:]
 		return sizeBytes, nil
 	}
-	sizeBytes, err := io.ReadFull(d.input, output[:min(len(output), d.literalBytes)])
-	if err != nil {
-		return 0, d.finish(newInputError("a literal", err))
+	sizeBytes := min(len(output), d.literalBytes)
+	if err := d.readLiteral(output[:sizeBytes]); err != nil {
+		return 0, d.finish(err)
 	}
-	d.literalBytes -= sizeBytes
 	return sizeBytes, nil
 }
 
+// readLiteral requires len(output) <= literalBytes.
+func (d *decoder) readLiteral(output []byte) error {
+	if _, err := io.ReadFull(d.input, output); err != nil {
+		return newInputError("a literal", err)
+	}
+	d.literalBytes -= len(output)
+	return nil
+}
+
+// A blockAllocator returns an empty slice with a capacity of at least sizeBytes.
+type blockAllocator func(sizeBytes int) []byte
+
+func (d *decoder) growBlock(sizeBytes int) []byte {
+	d.block = slices.Grow(d.block[:0], sizeBytes)
+	return d.block
+}
+
 // readOperation returns io.EOF at the end of a complete message.
-func (d *decoder) readOperation() error {
+func (d *decoder) readOperation(allocateBlock blockAllocator) error {
 	header, err := binary.ReadUvarint(d.input)
 	if errors.Is(err, io.EOF) && d.unassignedBytes == 0 {
 		return io.EOF
@@ -111,7 +127,7 @@ func (d *decoder) readOperation() error {
 	case operation > operationCopy || lengthBytes == 0:
 		return fmt.Errorf("%w: operation %d with length %d", errMalformed, operation, lengthBytes)
 	case operation == operationBlock:
-		return d.readBlock(lengthBytes)
+		return d.readBlock(lengthBytes, allocateBlock)
 	case lengthBytes > d.unassignedBytes:
 		return fmt.Errorf("%w: length %d > the remaining %d bytes of the decoded size", errMalformed, lengthBytes, d.unassignedBytes)
 	case operation == operationCopy:
@@ -124,7 +140,7 @@ func (d *decoder) readOperation() error {
 	}
 }
 
-func (d *decoder) readBlock(lengthBytes uint64) error {
+func (d *decoder) readBlock(lengthBytes uint64, allocateBlock blockAllocator) error {
 	if lengthBytes > minlz.MaxBlockSize {
 		return fmt.Errorf("%w: block length %d > %d", errMalformed, lengthBytes, minlz.MaxBlockSize)
 	}
@@ -137,10 +153,9 @@ func (d *decoder) readBlock(lengthBytes uint64) error {
 	if err != nil || !isMinLZ {
 		return fmt.Errorf("%w: a block of %d bytes has no valid MinLZ header", errMalformed, lengthBytes)
 	}
-	if d.block, err = minlz.Decode(slices.Grow(d.block[:0], decodedBytes), d.compressed); err != nil {
+	if d.blockTail, err = minlz.Decode(allocateBlock(decodedBytes), d.compressed); err != nil {
 		return newInputError("a block", err)
 	}
-	d.blockTail = d.block
 	return nil
 }
 

@@ -84,24 +84,35 @@ func TestMalformedMessagesAreErrors(t *testing.T) {
 	}
 }
 
+func TestAppendMessageStopsAboveItsLimit(t *testing.T) {
+	output, err := AppendMessage(nil, bytes.NewReader(validMessage), 2)
+	require.NoError(t, err)
+	require.Equal(t, "ab3456", string(output))
+}
+
 func TestRequestsCannotBeCompressed(t *testing.T) {
 	_, err := Compressor{}.Compress(io.Discard)
 	require.ErrorIs(t, err, errors.ErrUnsupported)
 }
 
 // FuzzDecoder requires that the output has the declared size, and depends neither on the
-// sizes of the reads nor on the previous contents of the recycled buffers.
+// sizes of the reads nor on the previous contents of the recycled buffers. AppendMessage must agree.
 func FuzzDecoder(f *testing.F) {
 	f.Add(validMessage)
+	f.Add(slices.Concat(encodeVarints(21), encodeBlock(digits), encodeCopy(0, 4), encodeCopy(1, 8), encodeBlock(digits), encodeLiteral("ab"), encodeCopy(0, 7)))
 	for _, message := range malformedMessages {
 		f.Add(message)
 	}
 	f.Fuzz(func(t *testing.T, message []byte) {
 		decoded, err := decodeMessage(bytes.NewReader(message))
+		appended, appendErr := AppendMessage([]byte("prefix"), bytes.NewReader(message), maxMessageBytes)
 		if err != nil {
 			require.ErrorIs(t, err, errMalformed)
+			require.ErrorIs(t, appendErr, errMalformed)
 			return
 		}
+		require.NoError(t, appendErr)
+		require.Equal(t, "prefix"+string(decoded), string(appended))
 		declaredBytes, _ := binary.Uvarint(message)
 		require.Len(t, decoded, int(declaredBytes))
 		_, err = decodeMessage(bytes.NewReader(validMessage))

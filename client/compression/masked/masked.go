@@ -23,4 +23,10 @@ func (Compressor) Compress(io.Writer) (io.WriteCloser, error) {
 }
 
 // Decompress returns the decoded bytes of the one message in input. They are valid only if reading them ends with io.EOF.
-func (Compressor) Decompress(input io.Reader) (io.Reader, error) { return openDecoder(input) }
+func (Compressor) Decompress(input io.Reader) (io.Reader, error) {
+	d, err := openDecoder(input)
+	if err != nil {
+		return nil, err
+	}
+	return d, nil
+}
