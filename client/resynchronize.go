@@ -15,8 +15,6 @@ import (
 )
 
 const (
-	// splitFactor is the number of parts into which an interval with deletions is divided.
-	splitFactor = 4
 	// A full list is cheaper once over 1/maxChangedDivisor of the view's keys, and over minChangeLimit, have
 	// changed: a member reads and compresses it once for all clients, and the changes once for each.
 	maxChangedDivisor, minChangeLimit = 5, 1000
@@ -31,6 +29,8 @@ var errRollbackUndetectable = fmt.Errorf("%w: the server may keep its cluster ID
 type interval struct {
 	startKey, endKey string
 	candidates       []string
+	// keyCount is the number of keys at the new revision, once that is known.
+	keyCount int
 }
 
 // resynchronize brings view from a compacted position to the current one. It changes view only if it succeeds.
@@ -52,7 +52,7 @@ func (s *session) resynchronize(ctx context.Context, view KeyedView) error {
 		return err
 	}
 	// Each key that exists now either is in the view, or has changed.
-	deletedKeys, err := s.findDeletedKeys(ctx, changes.position, interval{s.request.Key, s.request.RangeEnd, mergeKeys(viewKeys, events)})
+	deletedKeys, err := s.findDeletedKeys(ctx, changes.position, interval{startKey: s.request.Key, endKey: s.request.RangeEnd, candidates: mergeKeys(viewKeys, events)})
 	if err != nil {
 		return err
 	}
@@ -79,49 +79,62 @@ func mergeKeys(keys []string, events []*mvccpb.Event) []string {
 	return append(merged, keys...)
 }
 
+// findDeletedKeys bisects each interval that has deletions. The count of a lower half also gives that of the upper half.
 func (s *session) findDeletedKeys(ctx context.Context, position Position, whole interval) (deletedKeys []string, _ error) {
-	if index := slices.IndexFunc(whole.candidates, func(key string) bool { return !s.request.containsKey([]byte(key)) }); index >= 0 {
-		return nil, fmt.Errorf("%w: the view's key %q is outside [%q, %q)", ErrFullListRequired, whole.candidates[index], whole.startKey, whole.endKey)
+	if keys := whole.candidates; len(keys) > 0 && (!s.request.containsKey([]byte(keys[0])) || !s.request.containsKey([]byte(keys[len(keys)-1]))) {
+		return nil, fmt.Errorf("%w: the view's keys %q to %q exceed [%q, %q)", ErrFullListRequired, keys[0], keys[len(keys)-1], whole.startKey, whole.endKey)
 	}
-	for queue, batchLength := []interval{whole}, maxBatchLength; len(queue) > 0; {
-		batch := queue[:min(len(queue), batchLength)]
+	intervals, batchLength := []interval{whole}, maxBatchLength
+	err := s.setKeyCounts(ctx, position, intervals, &batchLength)
+	for err == nil && len(intervals) > 0 {
+		var lowerHalves, upperHalves []interval
+		for _, counted := range intervals {
+			switch keys, middle := counted.candidates, len(counted.candidates)/2; {
+			case counted.keyCount < 0:
+				return nil, fmt.Errorf("%w: the counts imply %d keys in [%q, %q)", ErrInvalidResponse, counted.keyCount, counted.startKey, counted.endKey)
+			case counted.keyCount > len(keys):
+				return nil, fmt.Errorf("%w: the view lacks unchanged keys in [%q, %q)", ErrFullListRequired, counted.startKey, counted.endKey)
+			case counted.keyCount == 0:
+				deletedKeys = append(deletedKeys, keys...)
+			case counted.keyCount < len(keys):
+				lowerHalves = append(lowerHalves, interval{counted.startKey, keys[middle], keys[:middle], 0})
+				upperHalves = append(upperHalves, interval{keys[middle], counted.endKey, keys[middle:], counted.keyCount})
+			}
+		}
+		err = s.setKeyCounts(ctx, position, lowerHalves, &batchLength)
+		for index := range upperHalves {
+			upperHalves[index].keyCount -= lowerHalves[index].keyCount
+		}
+		intervals = slices.Concat(lowerHalves, upperHalves)
+	}
+	return deletedKeys, err
+}
+
+// setKeyCounts counts up to *batchLength intervals in one Txn, and lowers that limit if the server refuses it.
+func (s *session) setKeyCounts(ctx context.Context, position Position, intervals []interval, batchLength *int) error {
+	for len(intervals) > 0 {
+		batch := intervals[:min(len(intervals), *batchLength)]
 		responses, err := s.countKeys(ctx, position, batch)
 		switch {
 		case isRequestTooLarge(err) && len(batch) > 1:
-			batchLength = len(batch) / 2
+			*batchLength = len(batch) / 2
 			continue
 		case isRequestTooLarge(err):
-			return nil, fmt.Errorf("%w: the server refuses a Txn with one count: %w", ErrFullListRequired, err)
+			return fmt.Errorf("%w: the server refuses a Txn with one count: %w", ErrFullListRequired, err)
 		case err != nil:
-			return nil, err
+			return err
 		}
-		queue = queue[len(batch):]
-		for index, counted := range batch {
-			switch keyCount := int(responses[index].GetResponseRange().GetCount()); {
-			case keyCount > len(counted.candidates):
-				return nil, fmt.Errorf("%w: the view lacks unchanged keys in [%q, %q)", ErrFullListRequired, counted.startKey, counted.endKey)
-			case keyCount == 0:
-				deletedKeys = append(deletedKeys, counted.candidates...)
-			case keyCount < len(counted.candidates):
-				queue = counted.appendParts(queue)
-			}
+		for index, response := range responses {
+			batch[index].keyCount = int(response.GetResponseRange().GetCount())
 		}
+		intervals = intervals[len(batch):]
 	}
-	return deletedKeys, nil
+	return nil
 }
 
 // isRequestTooLarge requires an error that is not retryable.
 func isRequestTooLarge(err error) bool {
 	return errors.Is(err, rpctypes.ErrTooManyOps) || errors.Is(err, rpctypes.ErrRequestTooLarge) || status.Code(err) == codes.ResourceExhausted
-}
-
-func (i interval) appendParts(parts []interval) []interval {
-	partLength := (len(i.candidates) + splitFactor - 1) / splitFactor
-	for len(i.candidates) > partLength {
-		parts = append(parts, interval{i.startKey, i.candidates[partLength], i.candidates[:partLength]})
-		i.startKey, i.candidates = i.candidates[partLength], i.candidates[partLength:]
-	}
-	return append(parts, i)
 }
 
 func newCountOperation(key, rangeEnd string, revision int64) *pb.RequestOp {
