@@ -53,3 +53,13 @@ The first extension dropped the entries after its last event; the comparison wit
 Deletions are still found by counts, and values are still read for each client. In a profile of `warm` at a tenth of the scale they were 7.6% and 5.3% of all samples, and both follow the difference.
 `storm warm --scale 0.1 --members 3` on 3 shared cores, of which the writes and watchers took 2.3, was valid in one run each: 1.7 s with 30 controllers, and 13.5 s and 3.3% of the bytes with 300.
 Controllers with distinct ranges that no table covers each cause a walk, one at a time.
+
+## Fewer counts
+
+The client divided an interval with deletions into four, and counted each part. It now counts one half, and subtracts for the other. For 1,000 deletions among 100,000 keys,
+that takes 6,851 counts instead of 12,631. Client and member together used 376, 397 and 481 ms of CPU instead of 570, 472 and 509.
+
+## At full scale
+
+One run on 32 cores, with 3.3 cores of steal and before that change, was valid. It took 20.7 s against the target of 10 s, with a median controller of 7.4 s, and moved 4.3% of the bytes.
+Differences were 4.1 GB and events 15.8 GB, so most of the work is the watches' catch-up. Fetching the difference also for a retained revision would skip the intermediate versions of busy keys. That was not tried, because views are promised every retained event.

@@ -32,3 +32,22 @@ A follower of three members got SIGSTOP. Three runs, in ms:
 |---|---|---|
 | Levee | 805, 806, 804 | 823, 827, 823 |
 | etcd | 873, 899, 901 | 829, 842, 852 |
+
+## Requests in a storm
+
+A watch that had not advanced sent a progress request and a probe in every interval. It now sends one of them, and repeats an unanswered one only after eight intervals.
+Each watch still asks for itself: one request for a connection would need one stream for all its watches, on which a slow view would block the others.
+
+`storm namespaces --scale 0.02 --controllers 200` has 800 lists. Three members on 3 shared cores, three alternating runs, with only package `client` exchanged:
+
+| Client | `RangeStream` calls | Health checks | Watch requests | Storm, s |
+|---|---|---|---|---|
+| Probes for each list | 3,387, 4,225, 3,708 | 0 | 9,631, 11,895, 11,153 | 9.4, 13.4, 11.9 |
+| One monitor for each connection | 1,228, 1,151, 1,203 | 945, 748, 651 | 6,929, 8,092, 6,954 | 10.8, 10.2, 9.6 |
+
+The monitor accounts for the first two columns, and the new progress requests for the third. The times are within the noise.
+
+## A crash of the race detector
+
+The tests on the clock of `testing/synctest` crashed once, in ThreadSanitizer's `SlotLock`. Several minutes of repeats did not reproduce it, and neither did a small program with concurrent timers of zero duration.
+The runtime gives all timers of a bubble one race context, so these tests now run on one thread. That cause is unconfirmed.
