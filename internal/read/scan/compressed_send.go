@@ -79,10 +79,9 @@ func (r *Response) writeMessage(encoding compress.Encoding, pieces ...*piece) er
 		}
 		r.stream.BeginMessage(sizeBytes)
 	}
-	return r.stream.WritePiece(buffers, nil, func(isReusable bool) {
+	return r.stream.WritePiece(buffers, nil, func(bool) {
 		for _, part := range pieces {
-			part.releaseBuffers(isReusable)
-			part.reservation.Release()
+			part.discardContents()
 		}
 	})
 }

@@ -15,8 +15,6 @@ import (
 type buffer struct {
 	data           []byte
 	referenceCount atomic.Int32
-	// isAbandoned means that a failed transport may still read data.
-	isAbandoned atomic.Bool
 	// pool is nil for a buffer that is too large to recycle.
 	pool *sync.Pool
 }
@@ -75,18 +73,13 @@ func (b *buffer) removeReference() {
 	switch count := b.referenceCount.Add(-1); {
 	case count < 0:
 		panic("scan: buffer referenceCount is negative")
-	case count == 0 && b.pool != nil && !b.isAbandoned.Load():
+	case count == 0 && b.pool != nil:
 		b.pool.Put(b)
 	}
 }
 
 // releaseFromTransport removes the reference of a piece that was written.
-func (b *buffer) releaseFromTransport(isReusable bool) {
-	if !isReusable {
-		b.isAbandoned.Store(true)
-	}
-	b.removeReference()
-}
+func (b *buffer) releaseFromTransport(bool) { b.removeReference() }
 
 // A piece is one write to the transport: whole key-value fields, the buffers
 // that hold them, and the reservation that pays for those buffers.
@@ -165,13 +158,13 @@ func (p *piece) setPrefix(data []byte) {
 }
 
 // releaseBuffers is the transport's callback.
-func (p *piece) releaseBuffers(isReusable bool) {
+func (p *piece) releaseBuffers(bool) {
 	for _, held := range p.buffers {
-		held.releaseFromTransport(isReusable)
+		held.removeReference()
 	}
 }
 
-// discardContents releases a piece that is not written.
+// discardContents releases the buffers and the reservation of p.
 func (p *piece) discardContents() {
 	p.releaseBuffers(true)
 	p.reservation.Release()

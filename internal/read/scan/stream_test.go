@@ -158,7 +158,7 @@ func (s *fakeStream) drainQueue() {
 		}
 		queued.reservation.Release()
 		if queued.recycle != nil {
-			queued.recycle(s.ctx.Err() == nil)
+			queued.recycle(true)
 		}
 	}
 	s.queue = nil
