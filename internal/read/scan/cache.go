@@ -54,6 +54,7 @@ type cache struct {
 	// hints holds the positions of paginated lists between two pages.
 	hints   map[hintID]*hint
 	sizeMap sizeMap
+	plans   planCache
 	// accessCount is a logical clock for slot.lastAccess.
 	accessCount uint64
 }
@@ -100,11 +101,12 @@ func newCache(scanner *Scanner, blockSizeBytes, pageSizeBytes int) *cache {
 func (c *cache) setLimit(limitBytes int64) (usedBytes int64) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.limitBytes, c.sizeMap.limitBytes = limitBytes-limitBytes/metadataShare, limitBytes/metadataShare/2
+	c.limitBytes, c.sizeMap.limitBytes = limitBytes-limitBytes/metadataShare-limitBytes/planShare, limitBytes/metadataShare/2
+	c.plans.setLimit(limitBytes / planShare)
 	if c.usedBytes > c.limitBytes {
 		c.evictLocked()
 	}
-	return c.usedBytes + c.sizeMap.usedBytes + int64(len(c.hints))*hintSizeBytes
+	return c.usedBytes + c.plans.usedBytes + c.sizeMap.usedBytes + int64(len(c.hints))*hintSizeBytes
 }
 
 func (c *cache) close() {

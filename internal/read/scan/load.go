@@ -94,7 +94,7 @@ func (c *cache) loadBlock(target *slot, isShared bool) (*block, error) {
 	var encodings encodingSet
 	encodings[target.load.requesters[0].position.encoding] = true
 	if isShared {
-		points = c.selectPointsLocked(target, absorbable, &encodings)
+		points = c.selectPointsLocked(points[0], target, absorbable, &encodings)
 	}
 	previous := target.block
 	if previous != nil {
@@ -164,9 +164,9 @@ func (c *cache) publishPlan(target *slot, planned *block) int64 {
 	return memoryBytes
 }
 
-// selectPointsLocked returns the requester's point, those of the lists that have the
+// selectPointsLocked returns requiredPoint, those of the lists that have the
 // slot ahead of them, and those of the slots that its load may absorb. It adds their encodings to encodings.
-func (c *cache) selectPointsLocked(target *slot, absorbable []*slot, encodings *encodingSet) []mvcc.Sequence {
+func (c *cache) selectPointsLocked(requiredPoint mvcc.Sequence, target *slot, absorbable []*slot, encodings *encodingSet) []mvcc.Sequence {
 	_, compactedRevision := c.scanner.store.GetRevisions()
 	var candidates []*listPosition
 	for candidate := range c.visitPositionsLocked {
@@ -178,7 +178,7 @@ func (c *cache) selectPointsLocked(target *slot, absorbable []*slot, encodings *
 		slices.SortFunc(candidates, func(a, b *listPosition) int { return bytes.Compare(b.remaining.Start, a.remaining.Start) })
 		candidates = candidates[:maxPointCount-1]
 	}
-	points := append(make([]mvcc.Sequence, 0, len(candidates)+1), target.load.requesters[0].point)
+	points := append(make([]mvcc.Sequence, 0, len(candidates)+1), requiredPoint)
 	for _, candidate := range candidates {
 		points, encodings[candidate.encoding] = append(points, candidate.point), true
 	}

@@ -159,7 +159,7 @@ func (r *reader) walkRange(keyRange mvcc.KeyRange, point mvcc.Sequence, visit fu
 // and whether visit stopped the walk.
 func (r *reader) walkCachedKeys(keyRange mvcc.KeyRange, point mvcc.Sequence, visit func(key []byte, pairSizeBytes int) bool) (remaining mvcc.KeyRange, isStopped bool) {
 	for !keyRange.IsEmpty() {
-		cached := r.scanner.cache.getCachedBlock(keyRange.Start, point)
+		cached := r.scanner.cache.findBlockOrPlan(keyRange.Start, point)
 		if cached == nil {
 			break
 		}

@@ -106,7 +106,7 @@ func (r *Response) measureCandidates(s *selection, maxSizeBytes int64) error {
 	}
 	w, isStopped := s.newWalk(), false
 	if s.isCacheable() && s.isContinuation && !s.keyRange.IsSingleKey() {
-		w.remaining, isStopped = r.walkCachedKeys(w.remaining, s.point, addCandidate)
+		w.remaining, isStopped = r.walkSharedKeys(w.remaining, s.point, addCandidate)
 	}
 	if !isStopped {
 		if err := r.runSteps(func(batch *versionBatch) (bool, error) {
