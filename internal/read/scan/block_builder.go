@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"levee.example/levee/internal/base/compress"
+	"levee.example/levee/internal/base/wire"
 	"levee.example/levee/internal/storage/mvcc"
 )
 
@@ -103,11 +104,20 @@ func (b *blockBuilder) readMissingVersions(store Store, planned *block) (readByt
 		missing[len(missing)-1].Key = planned.getKey(index)
 	}
 	err = store.ReadValues(missing, func(index int, value []byte) {
-		b.encoding = appendPair(b.encoding[:0], rangePairsField, &missing[index], value, 0)
-		planned.writeData(planned.getOffset(b.missingIndexes[index]), b.encoding)
-		readBytes += len(b.encoding)
+		readBytes += b.writePair(planned, b.missingIndexes[index], &missing[index], value)
 	})
 	return readBytes, err
+}
+
+// writePair encodes the entry with entryIndex into the pages of planned, and returns its size.
+func (b *blockBuilder) writePair(planned *block, entryIndex int, version *mvcc.Version, value []byte) int {
+	start, end := planned.getOffset(entryIndex), planned.getOffset(entryIndex+1)
+	b.encoding = version.AppendKeyValuePrefix(wire.AppendFieldPrefix(b.encoding[:0], rangePairsField, version.GetEncodedSizeBytes(0)), 0)
+	valueOffset := start + len(b.encoding)
+	planned.writeData(start, b.encoding)
+	planned.writeData(valueOffset, value)
+	planned.writeData(valueOffset+len(value), version.AppendKeyValueSuffix(b.encoding[:0], 0))
+	return end - start
 }
 
 // copyCachedVersions copies what previous has of planned, and lists the rest in missingIndexes.
