@@ -2,6 +2,7 @@ package valuestore
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -41,7 +42,12 @@ var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 type VersionID [versionIDSizeBytes]byte
 
 // Compare returns -1, 0 or +1 if id is before, equal to or after other.
-func (id *VersionID) Compare(other *VersionID) int { return bytes.Compare(id[:], other[:]) }
+func (id *VersionID) Compare(other *VersionID) int {
+	if high, otherHigh := binary.BigEndian.Uint64(id[:]), binary.BigEndian.Uint64(other[:]); high != otherHigh {
+		return cmp.Compare(high, otherHigh)
+	}
+	return bytes.Compare(id[:], other[:])
+}
 
 // RecordKey names a value. Records are ordered by ascending Key, then by descending ID.
 type RecordKey struct {
@@ -174,11 +180,25 @@ func (n node) getID(index int) VersionID { return VersionID(n.getEntry(index)[12
 
 // findChildByKey returns the last entry at or before key, or -1 if there is none.
 func (n node) findChildByKey(key *RecordKey) int {
-	return sort.Search(n.getEntryCount(), func(index int) bool {
-		entry := n.getEntry(index)
-		separator := RecordKey{Key: entry[nodeEntryHeaderSizeBytes:], ID: VersionID(entry[12:])}
-		return separator.compareKey(key) > 0
-	}) - 1
+	return sort.Search(n.getEntryCount(), func(index int) bool { return n.isEntryAfter(index, key) }) - 1
+}
+
+// findChildNear is findChildByKey that first tries previousIndex and its successor, where the next key of a scan is.
+func (n node) findChildNear(key *RecordKey, previousIndex int) int {
+	if previousIndex >= 0 && !n.isEntryAfter(previousIndex, key) {
+		for index := previousIndex; index <= previousIndex+1; index++ {
+			if index == n.getEntryCount()-1 || n.isEntryAfter(index+1, key) {
+				return index
+			}
+		}
+	}
+	return n.findChildByKey(key)
+}
+
+func (n node) isEntryAfter(index int, key *RecordKey) bool {
+	entry := n.getEntry(index)
+	separator := RecordKey{Key: entry[nodeEntryHeaderSizeBytes:], ID: VersionID(entry[12:])}
+	return separator.compareKey(key) > 0
 }
 
 // findChildByOffset returns the first entry that ends after offset, or else the last entry.

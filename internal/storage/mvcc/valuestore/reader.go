@@ -95,14 +95,15 @@ func (f *runFile) prefetchLeaf(key *RecordKey) error {
 func (l *layout) locateRecords(keys []RecordKey, visit func(lookup) error) error {
 	var leaf node
 	var leafFile *runFile
+	previousIndex := -1
 	return l.locateFiles(keys, func(keyIndex int, file *runFile) (err error) {
 		key, childIndex := &keys[keyIndex], -1
 		if leaf != nil && file == leafFile {
-			childIndex = leaf.findChildByKey(key)
+			childIndex = leaf.findChildNear(key, previousIndex)
 		}
 		// A key that is after the leaf's last entry can belong to a later leaf.
 		if childIndex < 0 || childIndex == leaf.getEntryCount()-1 {
-			leafFile = file
+			leafFile, previousIndex = file, -1
 			if leaf, err = file.findLeaf(key); err != nil || leaf == nil {
 				return err
 			}
@@ -110,6 +111,7 @@ func (l *layout) locateRecords(keys []RecordKey, visit func(lookup) error) error
 				return nil
 			}
 		}
+		previousIndex = childIndex
 		return visit(lookup{keyIndex: keyIndex, file: file, block: leaf.getChild(childIndex)})
 	})
 }
