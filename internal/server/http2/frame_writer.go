@@ -16,6 +16,8 @@ const (
 	slowWriteDuration = 20 * time.Millisecond
 	// batchMemoryFactor covers the unsent data in the kernel, and the TLS records of one write.
 	batchMemoryFactor = 2
+	// largeBatchFactor times Options.MaxBatchBytes holds a list's whole chunk, which then takes one system call.
+	largeBatchFactor = 4
 	// minBulkWriteBytes is the bulk data from which a write takes long enough to be scheduled.
 	minBulkWriteBytes = 48 << 10
 )
@@ -88,7 +90,8 @@ func (w *frameWriter) writeBatchLocked() {
 	startTime := time.Now()
 	w.runUnlocked(func() error { return c.socket.writeVector(batch.vector, batch.bulkBytes >= minBulkWriteBytes) })
 	w.batch = nil
-	w.setBatchLimitLocked(computeBatchLimit(w.batchLimitBytes, batch.sizeBytes, time.Since(startTime)))
+	// The member's own queue says nothing about the path, and smaller writes would lengthen it.
+	w.setBatchLimitLocked(computeBatchLimit(w.batchLimitBytes, batch.sizeBytes, time.Since(startTime)-c.socket.takeScheduledDuration()))
 
 	c.unlock()
 	c.releaseItemsAndLock(batch.completedItems)
@@ -157,7 +160,7 @@ func (w *frameWriter) addDataLocked(stream *Stream) {
 func computeBatchLimit(limitBytes, writtenBytes int, writeDuration time.Duration) int {
 	switch {
 	case writeDuration > slowWriteDuration:
-		return max(limitBytes/2, minBatchBytes)
+		return limitBytes / 2
 	case writeDuration < fastWriteDuration && writtenBytes >= limitBytes:
 		return 2 * limitBytes
 	}
@@ -167,7 +170,7 @@ func computeBatchLimit(limitBytes, writtenBytes int, writeDuration time.Duration
 // setBatchLimitLocked does nothing if there is no memory for a larger limit.
 func (w *frameWriter) setBatchLimitLocked(limitBytes int) {
 	c := w.connection
-	limitBytes = min(limitBytes, c.options.MaxBatchBytes)
+	limitBytes = c.options.clampBatchLimit(w.batchLimitBytes, limitBytes)
 	if limitBytes != w.batchLimitBytes && c.memory.trySetPart(batchPart, batchMemoryFactor*(limitBytes-minBatchBytes)) {
 		w.batchLimitBytes = limitBytes
 		c.socket.limitUnsentBytes(limitBytes)

@@ -142,8 +142,9 @@ func (m *monitor) releaseUnusedBuffersLocked(hasInput, hasOutput bool) bool {
 		c.memory.trySetPart(readBufferPart, 0)
 	}
 	if !hasOutput {
-		c.writer.setBatchLimitLocked(minBatchBytes)
+		// The limit decays slowly, because a client that sends its pages to the members in turn is idle between them.
+		c.writer.setBatchLimitLocked(c.writer.batchLimitBytes / 2)
 		c.control.releaseExtension(&c.memory)
 	}
-	return c.memory.hasPart(readBufferPart)
+	return c.memory.hasPart(readBufferPart) || c.memory.hasPart(batchPart)
 }

@@ -22,6 +22,8 @@ type Options struct {
 	MaxStreamCount int
 	// MaxBatchBytes limits one write, and the unsent data in the socket.
 	MaxBatchBytes int
+	// HasSpareMemory, if not nil, reports whether a connection may exceed MaxBatchBytes, by up to largeBatchFactor. It must not block.
+	HasSpareMemory func() bool
 	// FrameTimeout limits the time to receive the preface, a header block or a control frame, or 4 KiB of a DATA frame.
 	FrameTimeout time.Duration
 	// KeepaliveMinTime is the shortest interval at which a client may ping while it gets no response.
@@ -50,4 +52,13 @@ func (o *Options) Validate() error {
 		violations = append(violations, fmt.Errorf("KeepaliveTimeout (%s) must be > 0 with a KeepaliveInterval", o.KeepaliveTimeout))
 	}
 	return errors.Join(violations...)
+}
+
+// clampBatchLimit returns the batch limit of a connection that has currentBytes and requests requestedBytes.
+func (o *Options) clampBatchLimit(currentBytes, requestedBytes int) int {
+	requestedBytes = min(max(requestedBytes, minBatchBytes), largeBatchFactor*o.MaxBatchBytes)
+	if grantedBytes := max(currentBytes, o.MaxBatchBytes); requestedBytes > grantedBytes && (o.HasSpareMemory == nil || !o.HasSpareMemory()) {
+		return grantedBytes
+	}
+	return requestedBytes
 }

@@ -8,6 +8,7 @@ import (
 	"os"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -29,7 +30,8 @@ type Socket struct {
 	tls          *socketio.TLSConn
 	recordWriter *socketio.Writer
 	// runBulkWrite is nil unless ScheduleBulkWrites was called.
-	runBulkWrite *socketio.WriteRunner
+	runBulkWrite      *socketio.WriteRunner
+	scheduledDuration atomic.Int64
 
 	// The next three fields belong to the reading goroutine. observeRead may be nil.
 	reader      *socketio.PooledReader
@@ -79,7 +81,18 @@ func (s *Socket) ObserveReads(observe func(sizeBytes int)) {
 }
 
 // ScheduleBulkWrites passes each system call that writes mainly data of PriorityBulk to run. It must precede Serve.
-func (s *Socket) ScheduleBulkWrites(run socketio.WriteRunner) { s.runBulkWrite = &run }
+func (s *Socket) ScheduleBulkWrites(run socketio.WriteRunner) {
+	s.runBulkWrite = new(socketio.WriteRunner(func(write func()) {
+		startTime := time.Now()
+		run(write)
+		s.scheduledDuration.Add(int64(time.Since(startTime)))
+	}))
+}
+
+// takeScheduledDuration returns the time since its previous call that writes spent in the function of ScheduleBulkWrites.
+func (s *Socket) takeScheduledDuration() time.Duration {
+	return time.Duration(s.scheduledDuration.Swap(0))
+}
 
 // IsReading reports whether the reading goroutine has handled all input that it has read, and waits for the client.
 func (s *Socket) IsReading() bool { return s.isReading.Load() }

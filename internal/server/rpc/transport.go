@@ -27,12 +27,18 @@ type transport struct {
 	progressTime atomic.Int64
 }
 
+// largeBatchDivisor is the inverse of the fraction of the budget in Plan.WriteBuffers up to which connections get large batches.
+const largeBatchDivisor = 24
+
 func newTransportOptions(options Options) http2.Options {
 	return http2.Options{
 		StreamWindowBytes: int(min(options.Plan.TotalBytes/streamWindowDivisor, maxStreamWindowBytes)),
 		MaxBatchBytes:     options.Plan.SocketBufferBytes,
-		FrameTimeout:      frameTimeout,
-		KeepaliveMinTime:  options.KeepaliveMinTime, KeepaliveInterval: options.KeepaliveInterval, KeepaliveTimeout: options.KeepaliveTimeout,
+		HasSpareMemory: func() bool {
+			return options.Plan.WriteBuffers.GetUsedBytes() < options.Plan.TotalBytes/largeBatchDivisor
+		},
+		FrameTimeout:     frameTimeout,
+		KeepaliveMinTime: options.KeepaliveMinTime, KeepaliveInterval: options.KeepaliveInterval, KeepaliveTimeout: options.KeepaliveTimeout,
 	}
 }
 
