@@ -103,7 +103,14 @@ func (b *blockBuilder) readMissingVersions(store Store, planned *block) (readByt
 		missing = append(missing, b.versions[index])
 		missing[len(missing)-1].Key = planned.getKey(index)
 	}
-	err = store.ReadValues(missing, func(index int, value []byte) {
+	// A value within one page is decompressed in place.
+	getBuffer := func(index int) []byte {
+		version := &missing[index]
+		offset := planned.getOffset(b.missingIndexes[index]+1) - len(version.AppendKeyValueSuffix(b.encoding[:0], 0)) - version.ValueSizeBytes
+		data := planned.pages[offset/planned.pageSizeBytes].data[offset%planned.pageSizeBytes:]
+		return data[:min(len(data), version.ValueSizeBytes)]
+	}
+	err = store.ReadValuesInto(missing, getBuffer, func(index int, value []byte) {
 		readBytes += b.writePair(planned, b.missingIndexes[index], &missing[index], value)
 	})
 	return readBytes, err

@@ -42,12 +42,16 @@ type hookedStore struct {
 }
 
 func (s hookedStore) ReadValues(versions []mvcc.Version, consume func(int, []byte)) error {
+	return s.ReadValuesInto(versions, nil, consume)
+}
+
+func (s hookedStore) ReadValuesInto(versions []mvcc.Version, getBuffer func(int) []byte, consume func(int, []byte)) error {
 	if s.fixture.beforeReadValues != nil {
 		if err := s.fixture.beforeReadValues(); err != nil {
 			return err
 		}
 	}
-	return s.Store.ReadValues(versions, consume)
+	return s.Store.ReadValuesInto(versions, getBuffer, consume)
 }
 
 // busyScheduler has no worker for bulk work.

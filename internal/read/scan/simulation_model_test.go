@@ -114,6 +114,10 @@ func (*simulatedMember) VisitEvents(mvcc.Sequence, mvcc.Revision, func(*mvcc.Eve
 	return nil
 }
 
+func (m *simulatedMember) ReadValuesInto(versions []mvcc.Version, _ func(int) []byte, consume func(int, []byte)) error {
+	return m.ReadValues(versions, consume)
+}
+
 func (m *simulatedMember) ReadValues(versions []mvcc.Version, consume func(int, []byte)) error {
 	sizeBytes := float64(len(versions) * bytesPerKey)
 	m.disk.runJob(sizeBytes * m.diskNanosecondsPerByte)

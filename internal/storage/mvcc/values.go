@@ -52,7 +52,13 @@ type valueReader struct {
 // ReadValues calls consume with the value of each of versions, in order. Versions in key order or in
 // revision order are read with few, sequential reads. It returns ErrCompacted if a value has been
 // reclaimed, possibly after some calls. Reads of large values wait for each other, so consume must not block.
-func (s *Store) ReadValues(versions []Version, consume func(index int, value []byte)) (err error) {
+func (s *Store) ReadValues(versions []Version, consume func(index int, value []byte)) error {
+	return s.ReadValuesInto(versions, nil, consume)
+}
+
+// ReadValuesInto is ReadValues that decompresses each value into the result of getBuffer, if that has ValueSizeBytes.
+// The argument of consume may still be other memory. getBuffer may be nil.
+func (s *Store) ReadValuesInto(versions []Version, getBuffer func(index int) []byte, consume func(index int, value []byte)) (err error) {
 	e, err := s.acquireEngine()
 	if err != nil {
 		return err
@@ -66,7 +72,7 @@ func (s *Store) ReadValues(versions []Version, consume func(index int, value []b
 	if chargedBytes := e.admitValueRead(versions); chargedBytes > 0 {
 		defer e.valueReadMemory.Release(chargedBytes)
 	}
-	return s.readValuesFrom(e, versions, consume)
+	return s.readValuesFrom(e, versions, getBuffer, consume)
 }
 
 // PrefetchValues starts to load the values of versions into the page cache, and does not wait for
@@ -95,7 +101,7 @@ func (s *Store) PrefetchValues(versions []Version) (err error) {
 	return classifyError(e.values.PrefetchRecords(keys))
 }
 
-func (s *Store) readValuesFrom(e *engine, versions []Version, consume func(int, []byte)) error {
+func (s *Store) readValuesFrom(e *engine, versions []Version, getBuffer func(int) []byte, consume func(int, []byte)) error {
 	r := s.valueReaders.Get().(*valueReader)
 	defer s.releaseValueReader(r)
 	isKeyOrdered := len(versions) > 1 && slices.IsSortedFunc(versions, func(a, b Version) int { return bytes.Compare(a.Key, b.Key) })
@@ -110,7 +116,14 @@ func (s *Store) readValuesFrom(e *engine, versions []Version, consume func(int, 
 			var value []byte
 			if version := &r.group[index]; version.ValueSizeBytes > 0 {
 				var err error
-				if value, err = decodeValue(encoded, version.ValueSizeBytes, &r.decoded); err != nil {
+				var buffer []byte
+				output := &r.decoded
+				if getBuffer != nil {
+					if buffer = slices.Clip(getBuffer(start + index)); len(buffer) == version.ValueSizeBytes {
+						output = &buffer
+					}
+				}
+				if value, err = decodeValue(encoded, version.ValueSizeBytes, output); err != nil {
 					// A run has checksums of its own, which miss damage to the value before it was copied.
 					return describeValueError(version, cmp.Or(verifyEncodedValue(encoded), err))
 				}
