@@ -89,7 +89,7 @@ func (c *cache) openCursor(ctx context.Context, client budget.ClientID, selected
 		position: listPosition{
 			point: selected.point, remaining: mvcc.KeyRange{End: selected.keyRange.End},
 			generation: noGeneration, priority: fairqueue.GetTenant(ctx).Priority,
-			isLong: !selected.isMeasured || selected.estimateRangeBytes() > c.scanner.longListBytes,
+			isLong: !selected.isShort && (!selected.isMeasured || selected.estimateRangeBytes() > c.scanner.longListBytes),
 		},
 	}
 	c.mutex.Lock()

@@ -30,6 +30,8 @@ type query struct {
 	isReversed bool
 	// isDifference marks a stream of all keys from filter.minMod on, in key order, which a changeTable can serve.
 	isDifference bool
+	// isWholeStream marks a cacheable stream without a limit or a revision. Above one block, it needs no exact size.
+	isWholeStream bool
 }
 
 // A revisionFilter has inclusive bounds; zero is no bound.

@@ -21,8 +21,10 @@ type selection struct {
 	query
 	point mvcc.Sequence
 
-	// isMeasured is false if only candidateCount, stopKey and usesCache are set.
+	// isMeasured is false if only candidateCount, stopKey, usesCache and isShort are set.
 	isMeasured bool
+	// isShort marks a selection that is not measured, and was admitted as a short list.
+	isShort bool
 	// pairCount key-values are returned, in fields of sizeBytes in all.
 	pairCount, sizeBytes int64
 	// keyCount and hasMore are the count and more fields of a RangeResponse.
@@ -44,6 +46,11 @@ type selection struct {
 
 // estimateRangeBytes extrapolates the size of a result that is not empty to the whole key range.
 func (s *selection) estimateRangeBytes() int64 { return s.sizeBytes / s.pairCount * s.keyCount }
+
+// exceedsSize is false for a whole stream of one key, which must not wait for admission.
+func (s *selection) exceedsSize(maxSizeBytes int64) bool {
+	return s.sizeBytes > maxSizeBytes && (s.pairCount > 1 || !s.isWholeStream)
+}
 
 func (s *selection) newWalk() walk {
 	w := walk{remaining: s.keyRange, point: s.point, isReversed: s.isReversed}
@@ -70,7 +77,7 @@ func (r *Response) measureSelection(q query, point mvcc.Sequence, maxSizeBytes i
 		// The size of the candidates says nothing about the size of the result.
 		maxSizeBytes = noLimit
 	}
-	if err := r.measureCandidates(s, maxSizeBytes); err != nil || s.sizeBytes > maxSizeBytes {
+	if err := r.measureCandidates(s, maxSizeBytes); err != nil || s.exceedsSize(maxSizeBytes) {
 		return nil, err
 	}
 	if s.hasMore {
@@ -102,7 +109,7 @@ func (r *Response) measureCandidates(s *selection, maxSizeBytes int64) error {
 		s.sizeBytes += int64(sizeBytes)
 		s.versionBytes += int64(versionStructBytes + len(key))
 		s.longestKeyBytes = max(s.longestKeyBytes, len(key))
-		return s.sizeBytes <= maxSizeBytes
+		return !s.exceedsSize(maxSizeBytes)
 	}
 	w, isStopped := s.newWalk(), false
 	if s.isCacheable() && s.isContinuation && !s.keyRange.IsSingleKey() {
