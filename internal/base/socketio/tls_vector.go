@@ -6,7 +6,9 @@ import (
 	"sync"
 )
 
-// recordJoiners fill each TLS record. Their copy costs less than a record for each frame header and each part of a frame.
+// minDirectBytes is the size from which a buffer gets its own TLS records, and is not copied.
+const minDirectBytes = maxRecordPayloadBytes / 2
+
 var recordJoiners = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, maxRecordPayloadBytes) }}
 
 // WriteVector encrypts buffers, and passes all records to the socket in one call. It must follow the handshake.
@@ -22,13 +24,18 @@ func (c *TLSConn) WriteVector(buffers [][]byte) (err error) {
 	return cmp.Or(c.socket.writeCollected(), err)
 }
 
-func (c *TLSConn) encryptVector(buffers [][]byte) error {
+func (c *TLSConn) encryptVector(buffers [][]byte) (err error) {
 	joiner := recordJoiners.Get().(*bufio.Writer)
 	joiner.Reset(c.Conn)
 	defer recordJoiners.Put(joiner)
 	defer joiner.Reset(nil)
 	for _, buffer := range buffers {
-		if _, err := joiner.Write(buffer); err != nil {
+		if len(buffer) < minDirectBytes {
+			_, err = joiner.Write(buffer)
+		} else if err = joiner.Flush(); err == nil {
+			_, err = c.Conn.Write(buffer)
+		}
+		if err != nil {
 			return err
 		}
 	}
