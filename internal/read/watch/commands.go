@@ -214,6 +214,10 @@ func (s *Stream) executeCommand(c *command) *pb.WatchResponse {
 		return s.newRefusal(c.refusalReason)
 	case commandCancel:
 		if w := s.watchers[c.watchID]; w != nil {
+			if s.pendingEviction.Load() != nil {
+				revision := w.getEvictionRevision(s.hub.getPublishedRevision())
+				s.canceledRevision = &revision
+			}
 			s.removeWatcher(w)
 			return &pb.WatchResponse{Header: s.newCurrentHeader(), WatchId: w.id, Canceled: true}
 		}

@@ -44,22 +44,28 @@ func formatDeliveredRevision(revision mvcc.Revision) string {
 	return fmt.Sprintf("last_delivered_revision=%d", revision)
 }
 
-// newEvictionError reports an idle watcher at the published revision, so that
+// getEvictionRevision reports an idle watcher at the published revision, so that
 // its last event, which may be compacted by now, does not become the lowest.
+func (w *watcher) getEvictionRevision(published mvcc.Revision) mvcc.Revision {
+	if w.isCaughtUp(published) {
+		return max(w.getDeliveredRevision(), published)
+	}
+	return w.getDeliveredRevision()
+}
+
 func (s *Stream) newEvictionError() *EvictionError {
 	published := s.hub.getPublishedRevision()
 	positions := make([]WatchPosition, 0, len(s.watchers))
 	for _, w := range s.watchers {
-		revision := w.getDeliveredRevision()
-		if w.isCaughtUp(published) {
-			revision = max(revision, published)
-		}
-		positions = append(positions, WatchPosition{WatchID: w.id, LastDeliveredRevision: revision})
+		positions = append(positions, WatchPosition{WatchID: w.id, LastDeliveredRevision: w.getEvictionRevision(published)})
 	}
 	slices.SortFunc(positions, func(a, b WatchPosition) int {
 		return cmp.Or(cmp.Compare(a.LastDeliveredRevision, b.LastDeliveredRevision), cmp.Compare(a.WatchID, b.WatchID))
 	})
 	eviction := &EvictionError{reason: *s.evictionReason.Load(), LastDeliveredRevision: published}
+	if s.canceledRevision != nil {
+		eviction.LastDeliveredRevision = *s.canceledRevision
+	}
 	if len(positions) > 0 {
 		eviction.LastDeliveredRevision = positions[0].LastDeliveredRevision
 		eviction.Positions = slices.Clone(positions[:min(len(positions), maxReportedWatchCount)])

@@ -3,6 +3,8 @@ package watch
 import (
 	"sync/atomic"
 	"time"
+
+	"levee.example/levee/internal/storage/mvcc"
 )
 
 // evictionDelayIntervalCount monitor intervals, 1 s by default, pass between the last response of a stalled stream and its status.
@@ -33,6 +35,8 @@ type pendingEviction struct {
 // evictionState is the part of a stream that decides its eviction.
 type evictionState struct {
 	pendingEviction atomic.Pointer[pendingEviction]
+	// canceledRevision is the position of a watch that was canceled during a pending eviction, which the status still names. The sender owns it.
+	canceledRevision *mvcc.Revision
 	// evictionReason is not nil once the eviction is final.
 	evictionReason atomic.Pointer[evictionReason]
 }
