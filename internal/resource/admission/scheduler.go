@@ -3,6 +3,7 @@ package admission
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"levee.example/levee/internal/resource/budget"
@@ -26,6 +27,8 @@ type Scheduler struct {
 	// getSocketWriters is lazy, because the number of threads is set after the member has started.
 	getSocketWriters             func() *fairqueue.Semaphore
 	writeLatencies, socketDelays latencySum
+	// hasCPUQueue means that the CPU delay of the last interval exceeded minCPUDelayTarget.
+	hasCPUQueue atomic.Bool
 
 	// mutex protects the fields below, and the flows.
 	mutex     sync.Mutex

@@ -22,7 +22,7 @@ func (idleMachine) measureCPUDelay() time.Duration { return 0 }
 
 func TestSocketWritersStayBusyWhileListsWaitForTokens(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const listCount, writeBytes, writeDuration = 200, 4 * chunkBytes, 500 * time.Microsecond
+		const listCount, writeBytes, writeDuration = 200, 4 * chunkBytes, time.Millisecond
 		scheduler := newScheduler(8, idleMachine{})
 		var writeCount atomic.Int64
 		var goroutines sync.WaitGroup
@@ -41,7 +41,7 @@ func TestSocketWritersStayBusyWhileListsWaitForTokens(t *testing.T) {
 		time.Sleep(settlingTime)
 		writeCount.Store(0)
 		time.Sleep(time.Second)
-		require.InEpsilon(t, 2*int64(time.Second/writeDuration), writeCount.Load(), 0.1)
+		require.InEpsilon(t, 4*int64(time.Second/writeDuration), writeCount.Load(), 0.1)
 		_, waiterCount := scheduler.getSocketWriters().GetUsage()
 		require.Less(t, waiterCount, listCount/4)
 	})
