@@ -126,28 +126,22 @@ func (m *simulatedMember) measureStep(step func()) cost {
 	step()
 	used := cost{CPU: 4 * chunkBytes * loadSecondsPerByte, Disk: 4 * chunkBytes}
 	time.Sleep(m.servers[Disk].enqueueWork(used[Disk]))
-	m.useCPU(used[CPU])
+	time.Sleep(max(m.servers[CPU].enqueueWork(used[CPU]), time.Duration(used[CPU]*float64(time.Second))))
 	return used
-}
-
-func (m *simulatedMember) useCPU(seconds float64) {
-	time.Sleep(max(m.servers[CPU].enqueueWork(seconds), time.Duration(seconds*float64(time.Second))))
 }
 
 // runList has a window of one chunk.
 func (m *simulatedMember) runList(ctx context.Context, client budget.ClientID) {
 	cpuSeconds, reader := chunkBytes*sendSecondsPerByte, &fifoServer{rate: m.clientBytesPerSecond}
-	var clientSeconds float64
 	if m.hasLocalClients {
-		clientSeconds = cpuSeconds
+		cpuSeconds *= 2
 	}
 	for index := int(client); ctx.Err() == nil; index++ {
 		if index%m.chunksPerLoad == 0 && m.scheduler.RunStep(ctx, List, client, func() error { return nil }) != nil ||
 			m.scheduler.WaitToSend(ctx, List, client, chunkBytes) != nil {
 			return
 		}
-		m.scheduler.RunSocketWrite(client, func() { m.useCPU(cpuSeconds) })
-		time.Sleep(m.servers[CPU].enqueueWork(clientSeconds) + m.servers[Link].enqueueWork(chunkBytes) + reader.enqueueWork(chunkBytes))
+		time.Sleep(m.servers[CPU].enqueueWork(cpuSeconds) + m.servers[Link].enqueueWork(chunkBytes) + reader.enqueueWork(chunkBytes))
 		m.sentBytes.Add(chunkBytes)
 	}
 }
