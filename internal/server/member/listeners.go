@@ -106,7 +106,7 @@ func (m *Member) startListeners(services *api.Server) error {
 		KeepaliveMinTime: settings.KeepaliveMinTime, KeepaliveInterval: settings.KeepaliveInterval, KeepaliveTimeout: settings.KeepaliveTimeout,
 		OnTLSError: m.newHandshakeReporter("client"), SlowThreshold: settings.SlowRequestThreshold,
 		MaxTxnOperationCount: settings.MaxTxnOperationCount, RecordsLatency: settings.MetricsLevel == "extensive", Logger: m.logger, Registerer: m.registry,
-		IsLinkLimiting: func() bool { return m.scheduler.IsLimiting(admission.Link) },
+		IsLinkLimiting: func() bool { return m.scheduler.IsLimiting(admission.Link) }, RunBulkWrite: m.scheduler.RunSocketWrite,
 	}, m.recordMethods(api.GetGRPCMethods(methods)))
 	m.onStop(func() {
 		services.Stop()
