@@ -35,3 +35,32 @@ whichever of them causes it, and a member without writes of its own would see no
 
 **The distance to the goal.** No variant has both a p99 of 50 ms and a shorter storm. In every full storm above, the members used 16 to 17 cores and 3.5 or more were idle.
 The whole range of the limiter is about 15% of the storm's time against half of the write latency, so the rest has to come from the CPU time per byte.
+
+## All of it together
+
+The reduced storm, in alternating runs on new clusters:
+
+| | Storm, s | Write p50, ms | Write p99, ms |
+|---|---|---|---|
+| Before | 12.0, 12.6, 10.8 | 43, 46, 43 | 179, 128, 120 |
+| After | 12.5, 15.1, 13.8 | 16, 18, 20 | 60, 75, 121 |
+
+**It is a trade: the storm takes 17% longer.** No more cores are idle, so the likely cause is that faster writes form smaller batches. The rate was near its minimum in this storm, so it does not show the controller's own gain.
+
+**Open.** The commit "Simulate the socket writers" adds them to the scheduler's simulation. On 8 dedicated cores, a quarter of the threads used only 59% of the 4 free cores, against 92% without the limit.
+Twice as many writers while the CPUs have no queue gave 79%, or 4 GB/s. That is below the simulation's bound of 85%, so its tests still run without the writers.
+With them, [local clients on 4 cores](bugs/lists-exceed-cpu-delay-target.md) had a p95 delay of 5 to 22 times the target, so that bug remains.
+
+## Waves lost again
+
+The commit "Admit long lists in waves with a bounded delay" holds a new list for up to 20 s while the member is saturated and no running list overlaps it. The bound was meant to spare the slow clients that
+[earlier waves](list-sharing.md#waves-lost) delayed. In the simulation of lists, as seconds of the last / the median controller:
+
+| Storm | Without | With |
+|---|---|---|
+| Plain | 41.7 / 41.7 | 41.1 / 41.1 |
+| Mixed | 71.5 / 38.5 | 76.5 / 33.1 |
+| Mixed, 0.7 cores | 98.6 / 93.8 | 97.6 / 91.9 |
+| Mixed, slow disk | 77.6 / 57.3 | 84.5 / 56.5 |
+
+Halving the median of a saturated storm needs an order among the running lists that knows which clients are slow. A member cannot see that in pages that rotate among members.
