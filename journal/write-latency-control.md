@@ -47,6 +47,8 @@ The reduced storm, in alternating runs on new clusters:
 
 **It is a trade: the storm takes 17% longer.** No more cores are idle, so the likely cause is that faster writes form smaller batches. The rate was near its minimum in this storm, so it does not show the controller's own gain.
 
+`namespaces` at that scale on 3 cores, one pair on a busy machine: before, 33 s and invalid with a write p99 of 1,319 ms; after, **58 s** and valid with 795 ms. The cause of the longer time is not known.
+
 **Open.** The commit "Simulate the socket writers" adds them to the scheduler's simulation. On 8 dedicated cores, a quarter of the threads used only 59% of the 4 free cores, against 92% without the limit.
 Twice as many writers while the CPUs have no queue gave 79%, or 4 GB/s. That is below the simulation's bound of 85%, so its tests still run without the writers.
 With them, [local clients on 4 cores](bugs/lists-exceed-cpu-delay-target.md) had a p95 delay of 5 to 22 times the target, so that bug remains.
