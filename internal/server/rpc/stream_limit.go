@@ -9,7 +9,7 @@ const (
 	unlimitedStreamCount   = math.MaxInt32
 )
 
-// streamLimit is the SETTINGS_MAX_CONCURRENT_STREAMS of a grpc-go client that writes or renews leases, under connection.mutex.
+// streamLimit is the SETTINGS_MAX_CONCURRENT_STREAMS of a grpc-go client, under connection.mutex.
 //
 // It stays a headroom above the admitted streams. Further calls then wait in the client, where they take no memory of
 // the member, and do not precede a renewal in the queue of the client's transport. The member does not enforce the limit.
@@ -22,11 +22,10 @@ type streamLimit struct {
 
 // updateStreamLimitLocked follows the admission or refusal of stream, and returns a limit to advertise, or zero.
 func (c *connection) updateStreamLimitLocked(stream *Stream) (advertisedCount uint32) {
-	switch hasLimit := c.streamLimit.streamCount != 0; {
-	case !hasLimit && !stream.method.isWrite() && c.renewalStreamCount == 0:
+	switch {
 	case stream.isClientGRPCGo():
 		return c.raiseStreamLimitLocked()
-	case hasLimit:
+	case c.streamLimit.streamCount != 0:
 		// Some other libraries, such as Erlang's gun, fail a call at the limit instead of delaying it.
 		c.streamLimit.streamCount = 0
 		return unlimitedStreamCount
