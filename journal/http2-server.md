@@ -1,10 +1,10 @@
 # An own HTTP/2 server
 
 **Problem.** grpc-go's server has no output priorities, grants stream credit whether or not there is memory, and cannot reset one stream for us. So
-[large reads expire the leases of their connection](lease-renewal-delays.md), and `server/rpc` injects frames, rewrites stream IDs and parses HPACK a second time.
+[large reads expired the leases of their connection](lease-renewal-delays.md), and `server/rpc` injected frames, rewrote stream IDs and parsed HPACK a second time.
 This reverses the choice of [transport.md](transport.md).
 
-**State.** `server/http2` and `server/http2/grpccall` are a tested library. No member uses them yet. The last section is the plan for that.
+**Decision.** Members serve gRPC with `server/http2` and `server/http2/grpccall` since 4b35786, and `server/rpc` keeps only the policy. The last commit with grpc-go's server is 0ed069c.
 
 ## Design
 
@@ -14,16 +14,16 @@ This reverses the choice of [transport.md](transport.md).
 | Priorities | Control frames, header blocks, then three classes of data, one frame of each stream in turn. A waiting class gets a frame after 128 KiB of higher ones | Strict priority: a busy watch would starve a list |
 | Priorities have an effect | A write and `TCP_NOTSENT_LOWAT` share one limit. It starts at 16 KiB, doubles after a full write within 2 ms if the ledger agrees, and halves after one of 20 ms | A constant: 1 MiB delays a renewal by 2 s at 1 MB/s |
 | Reordering | Responses use no dynamic HPACK table, so a block is encoded once for all connections, and can be dropped or overtaken | A table saves about 25 bytes a call |
-| Credit is memory | A stream reserves a constant window. `ReadFull` grants exactly the caller's reserved buffer in addition | Changing the initial window, which some clients apply only to new streams |
+| Credit is memory | A stream starts with a small constant window, whose input is charged on arrival. `ReadFull` grants exactly the caller's reserved buffer in addition | Changing the initial window, which some clients apply only to new streams. Reserving it: 16 KiB for each of two idle streams would double a client's charge |
 | Connection window | Starts at 64 KiB. It doubles if a round trip used half, and the rate rose by a fifth. The ping shares a window update's write | 4 MiB, with which HAProxy hung more often |
 | Idle connections | One goroutine and one timer. Framers, read buffers and batches are pooled, and the writer exists only while there is output | A Framer for each connection keeps its largest payload |
 | Floods | 256 frames in 250 ms, and 5 more for each request, nonempty DATA frame or response frame. Unread answers pause the reader. `FrameTimeout` ends incomplete frames | A limit for each type of frame |
 | Opening and resetting streams | A reset stream stays reserved until its handler ends, so further ones are refused | Closing the connection: after a pause of the member, a client's timeouts look the same |
 
-Two things are not reserved in advance. A stream that a client opens before it has the server's settings may send 64 KiB, which is reserved on arrival, or else the
-stream is reset. A blocked write holds a batch of 14 KiB and, with TLS, up to 32 KiB of records; `GetStatus` reports them for the rule that closes stalled sockets.
+Input within the initial window that finds no memory preempts another call, or waits in the socket if it is a write. Otherwise its call is refused.
+A blocked write holds a batch of 14 KiB and, with TLS, up to 32 KiB of records; `GetStatus` reports them for the rule that closes stalled sockets.
 
-## Cost
+## Cost of the library
 
 `go test -run '^$' -bench . ./internal/server/http2/grpccall`. Each server is a child process with the same handlers, and shares four cores with one grpc-go connection. Only the own server updates a ledger.
 The machine's load average was 70 to 200 on 32 cores, and figures vary by half between series, so compare within a row. Server CPU, in alternating runs:
@@ -65,7 +65,7 @@ The scenarios of `bench/renewals` ran against a mock of Put, Range and the lease
 
 **The bandwidth-delay product is not enough.** In the steady loads the connection window stopped at 2 to 8 MiB, which 3,000 callers exhaust. On the slow link it stayed at or below 256 KiB.
 So the mock called `ExtendReceiveWindow(64 << 20)` once `GetStatus().ReceiveWindowBytes` reached 1,000,000, checked every 250 ms. That window completed 14 to 44% fewer Puts
-in runs that had it from the start, so it is only for grpc-go connections with a renewal stream, and the library leaves the decision to its caller.
+in runs that had it from the start, so it is only for grpc-go connections with a renewal stream, and [pacing](input-pacing.md) has since replaced it.
 
 **HAProxy 2.6.12**, with 4,000 leases and Puts of 7 kB, sends RST_STREAM on stream 0 around the pause. **Wrong guess:** ignoring that frame would spare the connection's other streams.
 
@@ -95,42 +95,40 @@ The differential tests give both servers the same handlers, and compare what a g
 
 Five fuzz targets cover whole connections, header blocks, request headers, messages and status texts. Each ran for three minutes without a finding.
 
-## Integration plan
+## The member on both servers
 
-`server/rpc` stays as the layer of policy, and keeps `Server`, `Method` and `Stream`, so `server/api` changes only to set priorities. Each step can be committed alone on a branch; the switch is steps 1 to 4.
+0ed069c against 4b35786, with five members on 32 cores. The storms ran once each and were valid. `compare` ran 18 rows three times, and none was slower.
 
-1. **Connections.** Keep `accept.go`, `handshake.go`, `protocol_detection.go`, `probe_reserve.go`, `yield.go` and all code for HTTP calls. Where `dispatchConnection` hands a connection to grpc-go, call
-   `http2.NewSocket(c.socket, c.prefix)`, `UseTLS(tlsConnection, c.socketWriter)` and `NewConnection`, and run `Serve` in a new goroutine, which lacks the handshake's stack.
-   `UseTLS` calls `ReleaseMemory`: remove the other call, because a second one forgets the peer's chain. The connection's `http2.Memory` wraps the reservation made at accept. That must
-   hold 12 KiB more until the client acknowledges the settings, and adds the kernel's, TLS's and the prepaid bytes. `Stop` calls `Drain`, and `resetConnection` calls `Close`.
-   Options: `MaxBatchBytes` is `Plan.SocketBufferBytes`, `FrameTimeout` 10 s, `MaxStreamCount` 0, and the keepalive values as they are.
-2. **Admission.** The `http2.Handler` replaces `admitStream`: `grpccall.NewCall`, look up the method, then `Accept` or `Refuse`. An unknown method needs grpc-go's `Unimplemented` texts.
-   `streamMemory` becomes the stream's `http2.Memory`, and adds the handler's stack. `TryResize` runs under the transport's mutex, so preempt and wait in the Handler, and then call
-   `Accept` again. Never call the transport while holding a mutex that `TryResize` or a callback takes. `TryResize(0)` replaces `releaseIfDrainedLocked`.
-   A call that has no memory for a stack is accepted, and starts its goroutine when it gets some. That replaces `deferred_calls.go`. Keep of `pause.go` only what the burst tests still need: a Handler may block.
-3. **`api.Stream`.**
+| Load | grpc-go | Own |
+|---|---|---|
+| `plain`: time, server CPU s/GB, write p99 | 76.2 s (1.4 cores were stolen), 1.26, 238 ms | 57.0 s, 1.12, 135 ms |
+| `production`: time, server CPU s/GB without and with the background traffic | 152.5 s, 2.53, 7.63 | 147.8 s (1.1 cores stolen), 2.84, 6.65 |
+| Server cores before those two storms | 7.8 and 9.8 | 5.9 and 7.7 |
+| `get`: rate, and CPU of all members | 1, 129 µs | 1.24, 96 µs |
+| `put` | 1, 185 µs | 1.07, 147 µs |
+| Rates of `txn`, `watch-fan-out`, `lease-renew`, `list-stream` | 1 | 1.10, 1.13, 1.08, 1.23 |
+| Idle connection, charge without and with TLS | 36 and 42 KiB | 32 and 38 KiB |
 
-   | Method | Implementation |
-   |---|---|
-   | `Receive` | `ReadMessageHeader`; reserve as `readMessage` does; `ReadMessageBody`; `GzipMessage`; decode. A body above the window must be reserved before it is read. The receive timeout calls `Interrupt`. Its rule for slow senders needs a count of received bytes, which `http2.Stream` does not export yet |
-   | `Send`, `SendAll` | `ReservePiece`, `AppendMessagePrefix`, `WriteMessages` |
-   | `WritePiece`, `WritePadding` | `WritePiece` with `http2.Data`. `isReusable` is always true, and can go. A piece takes about 200 bytes and 24 for each buffer |
-   | `ReservePiece`, `TryReservePiece` | As now, with `GetQueuedBytes`. It omits the write in progress, so a stream can hold two unreserved pieces |
-   | `ServeRequests`, `HasInput` | `Call.NotifyReadable`, `IsReadable` |
-   | `KeepOpen`, `InterruptAfter` | `context.AfterFunc` |
-   | `SelectEncoding` | `SelectEncoding(compress.Masked, compress.Gzip)` |
-   | `WaitWritable` | `WaitQueuedAtMost` with `http2.WritableBytes` |
-   | `HasSlowPath`, `NeedsPadding`, `MarkReadOnly`, identities, metrics | Stay in `server/rpc` |
-   | The others | The method of the same name, of `Call` or `GetStream()` |
+## Stalled streams
 
-   A handler that ends inside a message closes its connection today, which clients retry as `Unavailable`. `Finish` resets the stream, which grpc-go reports as `Internal`. Keep padding and `TruncateMessage` where the code matters.
-4. **Priorities and windows.** Add `Method.Priority`: `PriorityEvents` for Watch, and `PriorityBulk` for RangeStream and Snapshot. Other calls become bulk at a message above 16 KiB.
-   LeaseKeepAlive calls `TryGrowWindow(64 << 10)`. **Keep the backlog window**, with the trigger measured above, in the sweeper. `stream_limit.go` calls `AdvertiseStreamLimit`.
-   `StreamWindowBytes` can differ between connections: 16 KiB spares most Puts a round trip, and 4 KiB or less suits small budgets and many idle streams. Prepaid and idle streams must cover it.
-5. **Stalls.** The sweeper reads `GetStatus` and `GetStallDuration`. `closing.go` resets a stream if `SocketStallDuration` is zero, and otherwise closes the connection, because a blocked write keeps its buffers.
-   `receive_buffer.go` and `input_loss.go` observe each read. With TLS `ObserveSocketReads` still does that; plaintext needs the same hook in `Socket.Read`.
-6. **Delete** `frame.go`, `frame_reader.go`, `frame_writer.go`, `control_queue.go`, `deferred_calls.go`, `header_memory.go`, `request_window.go`, `output_extension.go`, `stall.go`, `pending_input.go`,
-   the gzip code of `encoding.go`, `limitUnsentBytes` and `writeToTransport`. First port their tests that describe what a client observes.
-7. **Check** all scenarios of `bench/renewals`, with at least 12 runs of `haproxy`; `TestRenewalResponsesOvertakeTheReadsOfTheirConnection` and `TestBurstWaitsIfOpenStreamsIgnoreTheLoweredWindow` as ordinary tests;
-   `TestFixedChargesMatchMeasuredMemory`; 20 minutes of each fuzz target; `levee-bench overload`, `compare` and the storms; and clients other than grpc-go and HAProxy, none of which has met this server.
-   40,000 clients with mutual TLS, a watch and a lease would reserve about 1.5 GB with a window of 4 KiB, before kernel memory. To fit 2 GiB, they need a smaller window, and the 8 KiB of `ConnectionBytes` for an incomplete frame reserved on demand.
+A stalled stream whose memory others need is reset with `REFUSED_STREAM`, the only code that grpc-go reports as `Unavailable`. That code lets a client repeat the call,
+so a unary call that may have had an effect gets `INTERNAL_ERROR`. A write that the socket blocks keeps its buffers, so that case still closes the connection.
+
+## Bursts of writes
+
+A write without memory for its handler is accepted, and waits without a goroutine: 1.75 kB measured, against a charge of 20 KiB for a running one. Reads and renewals pass it.
+Only when that queue is full too does the reader pause. At most 16 handlers of a connection start before their request, because they would take the memory of complete ones.
+
+The table has the Puts that an idle member of 128 MiB refused, in one burst on one clientv3 connection.
+
+| Version | Runs | 2,500 of 3 kB | 10,000 of 100 B | 1,000 of 30 kB | 2,000 of 17 kB | 1,000 of 100 kB |
+|---|---|---|---|---|---|---|
+| grpc-go, with replayed frames and a lowered window | 1 | 0 | 2,560 | 0 | 218 | 0 |
+| The queue alone | 1 | 1,388 | 8,116 | 368 | 1,381 | 294 |
+| And a stream limit, and a queued write charged 2.3 KiB in place of 4 | 2 | 0 | 0 | 232, 339 | 74, 120 | 0 |
+| **And no body takes the queue's memory** | 3 | 0 | 0 | 0 | 0 | 0 |
+
+- **Wrong guess.** The queue passed every burst test of the package, so it seemed sufficient. But with a connection window of 64 KiB, all HEADERS frames of a burst precede its data, and fill the queue with calls that cannot run.
+- So a grpc-go client gets a `SETTINGS_MAX_CONCURRENT_STREAMS` of its running calls plus what the queue holds. The sweeper raises it too, because writes that wait for a lock could otherwise keep out the unlock.
+- **Limits.** Other libraries get no limit, because gun fails a call at it. Nor does a burst that is the first traffic of its connection, and the limits of many connections add up.
+  Those bursts are refused beyond the queue, which holds fewer calls than the replayed frames did.
