@@ -7,8 +7,6 @@ import (
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
-
-	"levee.example/levee/internal/base/stack"
 )
 
 // ServeRequests continues a Bidirectional call without a goroutine of its own. The
@@ -90,9 +88,6 @@ func (s *Stream) resumeIfWakingLocked() bool {
 		s.connection.requestSweep()
 		return false
 	}
-	go func() {
-		stack.GrowTo8KiB()
-		s.handleRequests()
-	}()
+	s.connection.server.handlers.startHandler(s)
 	return true
 }
