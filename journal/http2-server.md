@@ -132,3 +132,21 @@ The table has the Puts that an idle member of 128 MiB refused, in one burst on o
 - So a grpc-go client gets a `SETTINGS_MAX_CONCURRENT_STREAMS` of its running calls plus what the queue holds. The sweeper raises it too, because writes that wait for a lock could otherwise keep out the unlock.
 - **Limits.** Other libraries get no limit, because gun fails a call at it. Nor does a burst that is the first traffic of its connection, and the limits of many connections add up.
   Those bursts are refused beyond the queue, which holds fewer calls than the replayed frames did.
+
+## Small calls
+
+One member on two cores and 256 clients on four others, with rows of 2 s, on a machine with a load average of about 45. Server CPU in µs, in three alternating runs:
+
+| Change | Row | Before | After |
+|---|---|---|---|
+| A small unary response is queued under one lock, and its handler becomes the writer (INLINE) | `get-one-client` | 201, 236, 160 | 218, 202, 210 |
+| | `get` | 27.5, 36.1, 28.5 | 35.5, 33.8, 32.2 |
+| | `put` | 54.1, 56.9, 44.9 | 45.6, 52.2, 37.2 |
+| On top of that, handlers reuse goroutines (POOL) | `get` | 34.4, 38.8, 28.2 | 33.3, 30.7, 30.6 |
+| | `lease-renew` | 32.4, 32.9, 20.2 | 21.0, 29.2, 27.2 |
+
+Only `put` gained in every pair, and `get` lost as much, so both changes were removed. A quiet machine may decide otherwise.
+
+The target of three times etcd's rate is missed. With the first change, the medians and worst runs were 1.88 (1.38) for `get`, 1.45 (0.93) for `watch-fan-out`, and 0.58 (0.37) for `lease-renew`.
+In one profile of `get`, the transport's reader took 17% and its writer 12%, against 38% for the scan and the store. In one of `lease-renew`, they took 11% each,
+against 42% for the leader's confirmation, with its batching, timers and channels. So even a reader and a writer without cost would not reach the target.

@@ -15,9 +15,6 @@ type Stream struct {
 	fixedBytes int
 	// isAnswered belongs to the Handler, whose Accept or Refuse sets it.
 	isAnswered bool
-	// heldItems, newest first, is the output since HoldOutput set isHolding. Both belong to the writing goroutine.
-	isHolding bool
-	heldItems *outputItem
 	// receivedBytes is the total of the stream's data, without padding.
 	receivedBytes atomic.Int64
 
@@ -74,25 +71,6 @@ func (s *Stream) Refuse(response HeaderBlock) {
 func (s *Stream) Finish(trailers HeaderBlock) {
 	s.connection.mutex.Lock()
 	defer s.connection.unlock()
-	s.finishLocked(trailers)
-}
-
-// FinishAndWrite is Finish for a goroutine that is about to end. If the connection needs a writer, that goroutine
-// becomes it, which saves the start of another. So it blocks for as long as the connection has output.
-func (s *Stream) FinishAndWrite(trailers HeaderBlock) {
-	c := s.connection
-	c.mutex.Lock()
-	s.finishLocked(trailers)
-	isWriter := !c.writer.isRunning
-	c.writer.isRunning = true
-	if c.unlock(); isWriter {
-		c.writer.writeBatches()
-	}
-}
-
-func (s *Stream) finishLocked(trailers HeaderBlock) {
-	s.enqueueHeldLocked(s.heldItems)
-	s.heldItems, s.isHolding = nil, false
 	// An aborted stream needs no trailers.
 	_ = s.enqueueLocked(&outputItem{headers: trailers, isHeaders: true, endsStream: true})
 	s.isFinished, s.onAbort = true, nil

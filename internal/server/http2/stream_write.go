@@ -83,15 +83,14 @@ func (o *streamOutput) popItem() *outputItem {
 
 // WriteHeaders queues the response's header block.
 func (s *Stream) WriteHeaders(headers HeaderBlock) error {
-	return s.addItem(&outputItem{headers: headers, isHeaders: true})
+	s.connection.mutex.Lock()
+	defer s.connection.unlock()
+	return s.enqueueLocked(&outputItem{headers: headers, isHeaders: true})
 }
-
-// HoldOutput delays the following writes until Finish, so that they share one write of the socket. They then report no error.
-func (s *Stream) HoldOutput() { s.isHolding = true }
 
 // WriteData queues a copy of prefix, and then data, which it releases even after an error. It never blocks:
 // the caller reserves data, and bounds the queue with IsWritable, NotifyWritable or WaitQueuedAtMost.
-func (s *Stream) WriteData(prefix []byte, data Data) error {
+func (s *Stream) WriteData(prefix []byte, data Data) (err error) {
 	item := &outputItem{release: data.Release, reservation: data.Reservation}
 	if item.buffers = item.inlineBuffers[:0]; len(data.Buffers) >= len(item.inlineBuffers) {
 		item.buffers = make([][]byte, 0, 1+len(data.Buffers))
@@ -104,26 +103,13 @@ func (s *Stream) WriteData(prefix []byte, data Data) error {
 			item.buffers = append(item.buffers, buffer)
 		}
 	}
-	return s.addItem(item)
-}
-
-func (s *Stream) addItem(item *outputItem) error {
-	if s.isHolding {
-		item.next, s.heldItems = s.heldItems, item
-		return nil
-	}
 	s.connection.mutex.Lock()
 	defer s.connection.unlock()
-	return s.enqueueLocked(item)
-}
-
-// enqueueHeldLocked queues the held items up to newest, in the order of their writes.
-func (s *Stream) enqueueHeldLocked(newest *outputItem) {
-	if newest != nil {
-		s.enqueueHeldLocked(newest.next)
-		newest.next = nil
-		_ = s.enqueueLocked(newest) // An aborted stream drops the item.
+	if err = s.getWriteErrorLocked(); err != nil || len(item.buffers) == 0 {
+		s.connection.deferCallbackLocked(item.releaseBuffers)
+		return err
 	}
+	return s.enqueueLocked(item)
 }
 
 func (s *Stream) getWriteErrorLocked() error {
@@ -133,10 +119,8 @@ func (s *Stream) getWriteErrorLocked() error {
 	return s.closeError
 }
 
-// enqueueLocked releases an item that it does not queue.
 func (s *Stream) enqueueLocked(item *outputItem) error {
-	if err := s.getWriteErrorLocked(); err != nil || !item.isHeaders && len(item.buffers) == 0 {
-		s.connection.deferCallbackLocked(item.releaseBuffers)
+	if err := s.getWriteErrorLocked(); err != nil {
 		return err
 	}
 	item.stream = s

@@ -56,7 +56,7 @@ func (c *connection) admitStream(opened *http2.Stream) {
 		s.socketDelay, _ = c.measureSocketBacklog()
 		opened.NotifyReadable(s.scheduleQueuedWrite)
 	} else {
-		c.server.handlers.startHandler(s)
+		go s.runHandler()
 	}
 }
 

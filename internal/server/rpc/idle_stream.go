@@ -7,6 +7,8 @@ import (
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	"levee.example/levee/internal/base/stack"
 )
 
 // ServeRequests continues a Bidirectional call without a goroutine of its own. The
@@ -88,6 +90,9 @@ func (s *Stream) resumeIfWakingLocked() bool {
 		s.connection.requestSweep()
 		return false
 	}
-	s.connection.server.handlers.startHandler(s)
+	go func() {
+		stack.GrowTo8KiB()
+		s.handleRequests()
+	}()
 	return true
 }

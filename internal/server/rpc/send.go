@@ -60,7 +60,7 @@ func (s *Stream) SendAll(messageCount int, getMessage func(index int) proto.Mess
 		s.SetBulk(true)
 	}
 	s.recordMessages(messageCount, len(encoded))
-	s.prepareWrite(len(encoded))
+	s.prepareWrite()
 	return s.recordWrite(len(encoded), s.transport.WriteMessages(http2.Data{Buffers: [][]byte{encoded}, Reservation: reservation}))
 }
 
@@ -130,18 +130,14 @@ func (s *Stream) WritePiece(buffers [][]byte, reservation *budget.Reservation, r
 	for _, buffer := range buffers {
 		sizeBytes += len(buffer)
 	}
-	s.prepareWrite(sizeBytes)
+	s.prepareWrite()
 	return s.recordWrite(sizeBytes, s.transport.WritePiece(data))
 }
 
-func (s *Stream) prepareWrite(sizeBytes int) {
+func (s *Stream) prepareWrite() {
 	if s.hasResponse {
 		_ = s.WaitQueuedAtMost(s.Context(), maxQueuedBytes) // The write repeats an error.
 		return
-	}
-	// Only the status follows the whole response of a unary call.
-	if s.method.Kind == Unary && sizeBytes == s.unwrittenBytes && sizeBytes <= grpccall.MaxInteractiveBytes {
-		s.transport.GetStream().HoldOutput()
 	}
 	s.connection.mutex.Lock()
 	defer s.connection.mutex.Unlock()

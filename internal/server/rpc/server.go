@@ -110,7 +110,6 @@ type Server struct {
 	// prepaidBytes is the part of a connection's charge for Method.IsPrepaid.
 	prepaidBytes     int64
 	preemptionQueues map[*budget.Pool]*preemptionQueue
-	handlers         handlerPool
 	sweepCount       atomic.Int64
 	// writeBuffers is from Plan.WriteBuffers, and belongs to the sweeper.
 	writeBuffers charge

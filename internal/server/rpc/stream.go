@@ -71,22 +71,17 @@ func (s *Stream) runHandler() {
 		s.setRequestWindow()
 	}
 	if err := s.method.Handle(s); s.handleRequest == nil {
-		defer s.connection.server.goroutines.Done()
-		s.transport.FinishAndWrite(s.endHandler(err))
+		s.finishCall(err)
 	} else {
 		s.handleRequests()
 	}
 }
 
-// finishCall sends the status of the handler's result, without blocking. The stream stays charged until its frames are sent.
+// finishCall sends the status of the handler's result. The stream stays charged until its frames are sent.
+// A truncated message has no status, because a client would report Internal instead.
 func (s *Stream) finishCall(err error) {
-	defer s.connection.server.goroutines.Done()
-	s.transport.Finish(s.endHandler(err))
-}
-
-// endHandler converts the handler's result to a status. A truncated message gets none, because a client would report Internal instead.
-func (s *Stream) endHandler(err error) error {
 	c := s.connection
+	defer c.server.goroutines.Done()
 	if s.mapResult != nil {
 		err = s.mapResult(err)
 	}
@@ -102,8 +97,8 @@ func (s *Stream) endHandler(err error) error {
 	c.isUsed = c.isUsed || err == nil
 	s.recordCallSizeLocked(err)
 	c.mutex.Unlock()
+	s.transport.Finish(c.endCall(&s.call, s.method, err))
 	c.requestSweep()
-	return c.endCall(&s.call, s.method, err)
 }
 
 // Abort drops the unsent pieces, also inside a message, and resets the stream without a status. The client

@@ -91,7 +91,7 @@ func (s *Stream) tryDequeueCanceledLocked() bool {
 // startQueuedWritesLocked starts as many handlers as have memory.
 func (c *connection) startQueuedWritesLocked() {
 	for queue := &c.writes; len(queue.ready) > 0 && queue.ready[0].tryReserveHandlerLocked(); queue.removeFirst() {
-		c.server.handlers.startHandler(queue.ready[0])
+		go queue.ready[0].runHandler()
 	}
 }
 

@@ -70,14 +70,7 @@ func (c *Call) Refuse(err error) {
 
 // Finish sends the status of err, which may be nil, after the queued messages. If only a part of
 // a message was written, it resets the stream instead, because some clients would accept that part.
-func (c *Call) Finish(err error) { c.stream.Finish(c.endResponse(err)) }
-
-// FinishAndWrite is Finish for a goroutine that is about to end, and may block. See http2.Stream.FinishAndWrite.
-func (c *Call) FinishAndWrite(err error) { c.stream.FinishAndWrite(c.endResponse(err)) }
-
-// endResponse ends the context, and returns the last header block.
-func (c *Call) endResponse(err error) http2.HeaderBlock {
-	defer c.cancel()
+func (c *Call) Finish(err error) {
 	if c.cancelInputStop != nil {
 		c.cancelInputStop()
 	}
@@ -93,12 +86,13 @@ func (c *Call) endResponse(err error) http2.HeaderBlock {
 	}
 	switch {
 	case !c.hasSentHeaders:
-		return encodeTrailersOnly(http.StatusOK, c.request.contentType, convertToStatus(err))
+		c.stream.Finish(encodeTrailersOnly(http.StatusOK, c.request.contentType, convertToStatus(err)))
 	case err == nil:
-		return successTrailers
+		c.stream.Finish(successTrailers)
 	default:
-		return http2.EncodeHeaders(appendStatusFields(nil, convertToStatus(err))...)
+		c.stream.Finish(http2.EncodeHeaders(appendStatusFields(nil, convertToStatus(err))...))
 	}
+	c.cancel()
 }
 
 // Context ends at the call's deadline, a reset, the end of the connection, Interrupt or Finish.
