@@ -56,6 +56,24 @@ An earlier profile had 8.5%. Loading the blocks first would also save the second
 Only the last step has a clear gain, and it needs the first. Before them a load cost about 2.1 s/GB on a member: decompression 0.4, reads 0.4, the index 0.35, copies 0.3, locating 0.2.
 No further small change stands out.
 
+## Full TLS records lost
+
+Each frame header is a TLS record of its own. Commit ef74c4a copied all buffers into full records instead. `plain` with TLS cost 1.22 (1.07) against 1.24 (1.05),
+and `BenchmarkCachedGigabyte` 0.94, 1.02 and 0.95 against 1.07, 0.89 and 1.00. It was reverted.
+
+## All changes together
+
+Both sides have the scheduler's socket writers, which the first table lacks. The machine's load average was 30 to 80.
+
+| Storm | Before | After |
+|---|---|---|
+| `plain` | 0.79 (0.90), 0.83 (0.93), 0.61 (0.77) | 0.71 (0.70), 0.86 (0.89), 0.72 (0.68) |
+| `namespaces` | 1.68 (1.30), 1.40 (1.05), 1.97 (1.25) | 1.06 (0.93), 1.67 (1.09) |
+| `small-pages`, three members | 0.94 (0.78) | 0.77 (0.78) |
+
+**The gain of large writes did not reproduce in `plain`**, and relative to the controllers' cost it is slightly worse. With everything but the large writes, decompression in place and short streams, one run cost 0.59 (0.67).
+With everything but short streams, `namespaces` cost 1.10 (0.75). Noise exceeds these differences, so the large writes need alternating pairs on a quiet machine.
+
 ## What remains
 
 `production` reads 0.38 bytes for each byte sent. The socket (0.35), AES-GCM (0.3) and those loads (0.7) add up to 1.35 s/GB, so its target needs fewer loads or blocks stored ready for the wire. Neither was built.
