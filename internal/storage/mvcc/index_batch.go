@@ -68,6 +68,14 @@ func (b *indexBatch) detachKey(lease LeaseID, key []byte) {
 	b.deleteRow(b.rowKey)
 }
 
+// moveRowsFrom appends the changes of source, and empties it.
+func (b *indexBatch) moveRowsFrom(source *indexBatch) {
+	if b.recordError(source.err); !source.isEmpty() {
+		b.recordError(b.batch.Apply(source.batch, nil))
+		source.batch.Reset()
+	}
+}
+
 // commitChanges makes the changes visible, but not durable, and empties b.
 func (b *indexBatch) commitChanges() error {
 	if b.err == nil && !b.isEmpty() {

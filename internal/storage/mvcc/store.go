@@ -48,7 +48,7 @@ type Store struct {
 	// writeMutex is held from BeginWrite to Commit, and by Replace and Close. It protects writer.
 	writeMutex sync.Mutex
 	writer     Writer
-	// writerStepCount counts the calls of Writer.flushBatch.
+	// writerStepCount counts the calls of Writer.commitBatch.
 	writerStepCount atomic.Uint64
 	// engineMutex is held shared by reads, and exclusively while the engine closes and reopens.
 	// It protects isClosed. engine is never nil, and its atomic fields stay readable after it closes.

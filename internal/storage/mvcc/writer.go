@@ -2,7 +2,6 @@ package mvcc
 
 import (
 	"bytes"
-	"context"
 	"errors"
 	"fmt"
 	"math"
@@ -34,14 +33,16 @@ type Writer struct {
 	state           indexState
 	nextSubRevision uint32
 
+	// batch holds all rows but the key rows.
 	batch     *indexBatch
+	keyRows   *keyRowInserter
 	eventRow  []byte
 	hashInput []byte
 	// records holds the changed record rows, nil for a deletion. They cannot be undone, so they
 	// reach the index only with the last batch.
 	records map[string][]byte
 
-	// latest holds every key that has a row in batch, so the index is current for all others.
+	// latest holds every key that has a row in keyRows, so the index is current for all others.
 	latest *latestCache
 	// finder sees the batches handed over so far. It is nil until needed.
 	finder   *keyFinder
@@ -69,10 +70,12 @@ func (s *Store) GetWriterStepCount() uint64 { return s.writerStepCount.Load() }
 func (w *Writer) attachEngine(e *engine) {
 	if w.batch != nil {
 		w.batch.close()
+		w.keyRows.close()
 	}
 	*w = Writer{store: w.store, engine: e, err: ErrClosed, records: map[string][]byte{}}
 	if e != nil {
-		w.err, w.batch, w.latest = nil, newIndexBatch(e), newLatestCache(e.limits.latestCacheBytes, e.generation)
+		w.err, w.batch, w.keyRows = nil, newIndexBatch(e), newKeyRowInserter(e)
+		w.latest = newLatestCache(e.limits.latestCacheBytes, e.generation)
 	}
 }
 
@@ -169,7 +172,7 @@ func (w *Writer) addEvent(event *storedEvent, latest *keyState) error {
 	}
 	w.hashEvent(event)
 	w.engine.readCache.recordChange(version.Key, version.Sequence.Revision)
-	w.batch.setKeyRow(&event.Event)
+	w.keyRows.openBatch.setKeyRow(&event.Event)
 	if oldLease := latest.version.Lease; oldLease != version.Lease {
 		if oldLease != NoLease {
 			w.batch.detachKey(oldLease, version.Key)
@@ -188,37 +191,6 @@ func (w *Writer) addEvent(event *storedEvent, latest *keyState) error {
 		w.endEventRow()
 	}
 	return nil
-}
-
-func (w *Writer) endEventRow() {
-	if len(w.eventRow) > 0 {
-		w.batch.setSequenceRow(eventRowTag, w.state.lastEvent, w.eventRow)
-		w.eventRow = w.eventRow[:0]
-	}
-}
-
-// flushBatch hands the pending rows to the index. Each batch holds the event rows of its key rows,
-// from which recovery can undo them.
-func (w *Writer) flushBatch() error {
-	w.store.writerStepCount.Add(1)
-	if w.err != nil || w.batch.isEmpty() {
-		return w.err
-	}
-	w.endEventRow()
-	w.closeFinder()
-	if err := w.spaceCheck.limitUnflushedRows(context.Background(), w.engine, int64(w.batch.getSizeBytes())); err != nil {
-		return w.recordError(err)
-	}
-	w.engine.expander.attachmentMutex.Lock()
-	defer w.engine.expander.attachmentMutex.Unlock()
-	return w.recordError(w.batch.commitChanges())
-}
-
-func (w *Writer) flushFullBatch() error {
-	if w.batch.getSizeBytes() < w.engine.limits.batchBytes {
-		return nil
-	}
-	return w.flushBatch()
 }
 
 func (w *Writer) closeFinder() {
@@ -283,6 +255,7 @@ func (w *Writer) Abort() {
 
 func (w *Writer) endWrite() {
 	w.finishPrefetch()
+	w.waitForKeyRows()
 	w.closeFinder()
 	if len(w.records) > 0 {
 		w.records = map[string][]byte{}

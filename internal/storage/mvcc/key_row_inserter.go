@@ -1,0 +1,63 @@
+package mvcc
+
+import (
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// maxInsertionCount concurrent insertions exceed the rate at which the Writer produces key rows.
+const maxInsertionCount = 4
+
+// keyRowInserter commits batches of key rows on other goroutines. A key row goes to a random position of the
+// memtable, which costs more than the rest of a Put. No two have the same row key, so their order has no effect.
+type keyRowInserter struct {
+	// openBatch collects the rows of the next insertion.
+	openBatch *indexBatch
+	// Every other batch is running, in finishedBatches, or in idleBatches.
+	idleBatches     []*indexBatch
+	finishedBatches chan *indexBatch
+}
+
+func newKeyRowInserter(e *engine) *keyRowInserter {
+	i := &keyRowInserter{openBatch: newIndexBatch(e), finishedBatches: make(chan *indexBatch, maxInsertionCount)}
+	for range maxInsertionCount {
+		i.idleBatches = append(i.idleBatches, newIndexBatch(e))
+	}
+	return i
+}
+
+// startInsertion commits openBatch in the background, and replaces it. It returns the error of an earlier insertion.
+// The caller has just committed the event rows of openBatch, so it has passed the write stalls of the index.
+func (i *keyRowInserter) startInsertion() error {
+	batch := i.openBatch
+	if lastIndex := len(i.idleBatches) - 1; lastIndex >= 0 {
+		i.openBatch, i.idleBatches = i.idleBatches[lastIndex], i.idleBatches[:lastIndex]
+	} else {
+		i.openBatch = <-i.finishedBatches
+	}
+	go func() {
+		batch.recordError(batch.batch.Commit(pebble.NoSync))
+		batch.batch.Reset()
+		i.finishedBatches <- batch
+	}()
+	return i.openBatch.err
+}
+
+// hasInsertions reports whether an insertion has started since the last waitForInsertions.
+func (i *keyRowInserter) hasInsertions() bool { return len(i.idleBatches) < maxInsertionCount }
+
+func (i *keyRowInserter) waitForInsertions() (err error) {
+	for i.hasInsertions() {
+		batch := <-i.finishedBatches
+		i.idleBatches, err = append(i.idleBatches, batch), errors.Join(err, batch.err)
+	}
+	return err
+}
+
+// close requires that no insertion is running. It discards the rows of openBatch.
+func (i *keyRowInserter) close() {
+	for _, batch := range append(i.idleBatches, i.openBatch) {
+		batch.close()
+	}
+}
