@@ -1,107 +1,93 @@
 package mvcc
 
 const (
-	// latestCacheEntryOverheadBytes covers a map slot at the lowest load factor, and the entry.
-	latestCacheEntryOverheadBytes = 208
-	// latestCacheStepCount is the inverse of the fraction that one eviction frees or one prefetch adds.
-	latestCacheStepCount = 8
-	// One in latestCacheUnpackedDivisor of the cache's bytes holds entries, and the rest packed states.
+	// latestEntrySizeBytes covers a latestEntry, and a map slot at the lowest load factor.
+	latestEntrySizeBytes = 192
+	// The entries take at most one in latestCacheUnpackedDivisor of the cache's bytes. The rest holds packed states.
 	latestCacheUnpackedDivisor = 5
+	// latestCacheStepCount is the inverse of the fraction of the entries that one prefetch may add.
+	latestCacheStepCount = 4
+	maxLatestEntryCount  = latestCacheStepCount * MaxPrefetchKeyCount
 )
 
-// latestCache remembers the latest state of recently used keys, so that a write to a hot key needs
-// no index lookup. It evicts with the CLOCK policy, and only when evictUnused is called.
-// Evicted states move to a packedCache, from which find brings them back.
+// latestCache remembers the latest state of recently used keys, so that a write to a hot key needs no index lookup.
+// The keys in use have entries, which stay until evictOldest moves their states to a packedCache.
 type latestCache struct {
-	entries map[string]*latestEntry
-	// hand is the entry before the next one to examine, in a circular list. It is nil if the list is empty.
-	hand                  *latestEntry
-	sizeBytes, limitBytes int64
+	// entries is a ring buffer. entryCount elements from oldestIndex on are occupied, including those of removed keys.
+	entries                 []latestEntry
+	oldestIndex, entryCount int
+	entryIndexes            map[keyHash]int32
 	// removalCount increases whenever keys may have left the cache.
 	removalCount uint64
 	packed       *packedCache
 }
 
 type latestEntry struct {
-	key    string
-	state  keyState
-	next   *latestEntry
-	isUsed bool
+	hash  keyHash
+	state keyState
 }
 
 func newLatestCache(totalBytes int64, generation uint32) *latestCache {
-	limitBytes := totalBytes / latestCacheUnpackedDivisor
-	return &latestCache{entries: map[string]*latestEntry{}, limitBytes: limitBytes, packed: newPackedCache(totalBytes-limitBytes, generation)}
+	capacity := min(totalBytes/latestCacheUnpackedDivisor/latestEntrySizeBytes, maxLatestEntryCount)
+	return &latestCache{
+		entries: make([]latestEntry, capacity), entryIndexes: map[keyHash]int32{},
+		packed: newPackedCache(totalBytes-capacity*latestEntrySizeBytes, generation),
+	}
 }
 
-func getLatestEntrySizeBytes(keySizeBytes int) int64 {
-	return int64(keySizeBytes) + latestCacheEntryOverheadBytes
-}
-
-// findState returns nil if key is not cached. The caller may modify the result until the next evictUnused.
+// findState returns nil if key is not cached. It needs a free entry. The caller may modify the result until the next evictOldest.
 func (c *latestCache) findState(key []byte) *keyState {
-	entry := c.entries[string(key)]
-	if entry == nil {
-		if state, isFound := c.packed.takeState(string(key)); isFound {
-			return c.addState(key, state)
-		}
-		return nil
+	hash := c.packed.hashKey(key)
+	if index, isFound := c.entryIndexes[hash]; isFound {
+		return &c.entries[index].state
 	}
-	entry.isUsed = true
-	return &entry.state
+	if state, isFound := c.packed.takeState(hash); isFound {
+		return c.addState(key, state)
+	}
+	return nil
 }
 
-// addState inserts an entry that the hand reaches last.
+// addState needs a free entry.
 func (c *latestCache) addState(key []byte, state keyState) *keyState {
-	entry := &latestEntry{key: string(key), state: state}
-	if c.hand == nil {
-		entry.next = entry
-	} else {
-		entry.next, c.hand.next = c.hand.next, entry
+	if c.getFreeCount() == 0 {
+		panic("latestCache has no free entry")
 	}
-	c.hand, c.entries[entry.key] = entry, entry
-	c.sizeBytes += getLatestEntrySizeBytes(len(key))
-	return &entry.state
+	index, hash := (c.oldestIndex+c.entryCount)%len(c.entries), c.packed.hashKey(key)
+	c.entries[index], c.entryIndexes[hash] = latestEntry{hash, state}, int32(index)
+	c.entryCount++
+	return &c.entries[index].state
 }
 
-// removeState leaves the entry in the list and in sizeBytes until the hand reaches it.
 func (c *latestCache) removeState(key []byte) {
-	delete(c.entries, string(key))
+	hash := c.packed.hashKey(key)
+	delete(c.entryIndexes, hash)
 	c.removalCount++
-	c.packed.removeRecord(string(key))
+	c.packed.removeRecord(hash)
 }
 
 // getMaxRemovalCount returns the number of removeState calls from which removeAllStates is cheaper.
 func (c *latestCache) getMaxRemovalCount() int64 { return 4 * int64(len(c.packed.buckets)) }
 
 func (c *latestCache) removeAllStates() {
-	clear(c.entries)
+	clear(c.entryIndexes)
 	clear(c.packed.buckets)
-	c.hand, c.sizeBytes = nil, 0
+	c.entryCount = 0
 	c.removalCount++
 }
 
-// getStepBytes returns how much one prefetch may add.
-func (c *latestCache) getStepBytes() int64 { return c.limitBytes / latestCacheStepCount }
+// getStepCount returns how many entries one prefetch may add.
+func (c *latestCache) getStepCount() int { return len(c.entries) / latestCacheStepCount }
 
-func (c *latestCache) getFreeBytes() int64 { return c.limitBytes - c.sizeBytes }
+func (c *latestCache) getFreeCount() int { return len(c.entries) - c.entryCount }
 
-// evictUnused drops entries that were not used since the hand last passed them, until two steps are free.
-func (c *latestCache) evictUnused() {
+// evictOldest packs all entries but the newest keptCount.
+func (c *latestCache) evictOldest(keptCount int) {
 	c.removalCount++
-	for c.hand != nil && c.getFreeBytes() < 2*c.getStepBytes() {
-		entry := c.hand.next
-		if entry.isUsed {
-			entry.isUsed, c.hand = false, entry
-			continue
-		}
-		if c.entries[entry.key] == entry {
-			delete(c.entries, entry.key)
-			c.packed.putState(entry.key, &entry.state)
-		}
-		c.sizeBytes -= getLatestEntrySizeBytes(len(entry.key))
-		if c.hand.next = entry.next; entry == c.hand {
-			c.hand = nil
+	for ; c.entryCount > keptCount; c.oldestIndex, c.entryCount = (c.oldestIndex+1)%len(c.entries), c.entryCount-1 {
+		entry := &c.entries[c.oldestIndex]
+		if index, isFound := c.entryIndexes[entry.hash]; isFound && int(index) == c.oldestIndex {
+			delete(c.entryIndexes, entry.hash)
+			c.packed.putState(entry.hash, &entry.state)
 		}
 	}
 }

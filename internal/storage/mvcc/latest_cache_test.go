@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"testing"
+	"unsafe"
 
 	"github.com/stretchr/testify/require"
 
@@ -32,10 +33,12 @@ func TestLatestCacheMatchesModelWithinLimit(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	cache := newLatestCache(32<<10, testGeneration)
 	expectedStates := map[string]keyState{}
+	require.LessOrEqual(t, len(cache.entries)*latestEntrySizeBytes+len(cache.packed.buckets)*packedBucketSizeBytes, 32<<10)
+	require.LessOrEqual(t, unsafe.Sizeof(latestEntry{})+3*unsafe.Sizeof(keyHash{}), uintptr(latestEntrySizeBytes))
 	hitCount := 0
 	for range 100_000 {
-		if cache.getFreeBytes() < cache.getStepBytes() {
-			cache.evictUnused()
+		if cache.getFreeCount() == 0 {
+			cache.evictOldest(cache.getStepCount())
 		}
 		key := fmt.Appendf(nil, "key-%d", random.IntN(1000))
 		switch random.IntN(6) {
@@ -54,7 +57,7 @@ func TestLatestCacheMatchesModelWithinLimit(t *testing.T) {
 				hitCount++
 			}
 		}
-		require.LessOrEqual(t, cache.sizeBytes, cache.limitBytes)
+		require.LessOrEqual(t, len(cache.entryIndexes), len(cache.entries))
 	}
 	require.Greater(t, hitCount, 10_000, "most hits must come from packed states")
 }
@@ -62,11 +65,11 @@ func TestLatestCacheMatchesModelWithinLimit(t *testing.T) {
 func TestLatestCacheKeepsHotKeysAmongColdKeys(t *testing.T) {
 	// The hot keys exceed the unpacked entries several times.
 	const capacityCount, hotKeyCount = 1000, 750
-	cache := newLatestCache(capacityCount*getLatestEntrySizeBytes(8), testGeneration)
+	cache := newLatestCache(capacityCount*latestEntrySizeBytes, testGeneration)
 	missCount := 0
 	accessKey := func(keyIndex int) {
-		if cache.getFreeBytes() < cache.getStepBytes() {
-			cache.evictUnused()
+		if cache.getFreeCount() == 0 {
+			cache.evictOldest(cache.getStepCount())
 		}
 		if key := fmt.Appendf(nil, "%08d", keyIndex); cache.findState(key) == nil {
 			cache.addState(key, keyState{})

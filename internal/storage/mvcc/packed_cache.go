@@ -1,6 +1,7 @@
 package mvcc
 
 import (
+	"bytes"
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/binary"
@@ -8,8 +9,10 @@ import (
 
 const (
 	packedBucketSizeBytes = 512
-	// keyDigestSizeBytes makes a false match less likely than 2^-120 per lookup.
-	keyDigestSizeBytes = 16
+	// keyDigestSizeBytes makes a false match less likely than 2^-90 per lookup.
+	keyDigestSizeBytes = 12
+	saltSizeBytes      = 16
+	cacheLineSizeBytes = 64
 )
 
 // packedCache holds key states in about 40 bytes each, whatever the size of the key, and without
@@ -21,29 +24,51 @@ const (
 type packedCache struct {
 	buckets    [][packedBucketSizeBytes]byte
 	generation uint32
-	salt       [16]byte
-	buffer     []byte
+	// hashInput is the salt, and then the key of lastHash.
+	hashInput []byte
+	lastHash  keyHash
+	buffer    []byte
+	// loadedByteSum only keeps the compiler from removing loads.
+	loadedByteSum byte
 }
 
 type keyDigest [keyDigestSizeBytes]byte
 
+// keyHash identifies a key within one packedCache.
+type keyHash struct {
+	digest      keyDigest
+	bucketIndex uint32
+}
+
 func newPackedCache(limitBytes int64, generation uint32) *packedCache {
 	c := &packedCache{buckets: make([][packedBucketSizeBytes]byte, max(1, limitBytes/packedBucketSizeBytes)), generation: generation}
-	rand.Read(c.salt[:])
+	c.hashInput = make([]byte, saltSizeBytes)
+	rand.Read(c.hashInput)
 	return c
 }
 
-// removeRecord removes the record of key, if there is one, and returns its fields in c.buffer.
-// records is the rest of the bucket of key, without the terminator.
-func (c *packedCache) removeRecord(key string) (digest keyDigest, records, fields []byte) {
-	c.buffer = append(append(c.buffer[:0], c.salt[:]...), key...)
-	sum := sha256.Sum256(c.buffer)
-	digest = keyDigest(sum[:])
-	bucket := &c.buckets[binary.LittleEndian.Uint64(sum[keyDigestSizeBytes:])%uint64(len(c.buckets))]
+// hashKey is fast for the key of the preceding call.
+func (c *packedCache) hashKey(key []byte) keyHash {
+	if len(key) == 0 || !bytes.Equal(key, c.hashInput[saltSizeBytes:]) {
+		c.hashInput = append(c.hashInput[:saltSizeBytes], key...)
+		sum := sha256.Sum256(c.hashInput)
+		c.lastHash = keyHash{keyDigest(sum[:]), uint32(binary.LittleEndian.Uint64(sum[keyDigestSizeBytes:]) % uint64(len(c.buckets)))}
+	}
+	return c.lastHash
+}
+
+// removeRecord removes the record of hash, if there is one, and returns its fields in c.buffer.
+// records is the rest of the bucket, without the terminator.
+func (c *packedCache) removeRecord(hash keyHash) (records, fields []byte) {
+	bucket := &c.buckets[hash.bucketIndex]
+	// The processor overlaps the cache misses of these loads. Each load of the search depends on the preceding one.
+	for offset := 0; offset < packedBucketSizeBytes; offset += cacheLineSizeBytes {
+		c.loadedByteSum += bucket[offset]
+	}
 	offset := 0
 	for bucket[offset] != 0 {
 		end := offset + int(bucket[offset])
-		if keyDigest(bucket[offset+1:]) != digest {
+		if keyDigest(bucket[offset+1:]) != hash.digest {
 			offset = end
 			continue
 		}
@@ -51,12 +76,12 @@ func (c *packedCache) removeRecord(key string) (digest keyDigest, records, field
 		fields = c.buffer
 		copy(bucket[offset:], bucket[end:])
 	}
-	return digest, bucket[:offset], fields
+	return bucket[:offset], fields
 }
 
-// takeState removes key, and returns its state if it was cached.
-func (c *packedCache) takeState(key string) (state keyState, isFound bool) {
-	_, _, fields := c.removeRecord(key)
+// takeState removes a key, and returns its state if it was cached.
+func (c *packedCache) takeState(hash keyHash) (state keyState, isFound bool) {
+	_, fields := c.removeRecord(hash)
 	if fields == nil {
 		return state, false
 	}
@@ -68,10 +93,10 @@ func (c *packedCache) takeState(key string) (state keyState, isFound bool) {
 	return state, true
 }
 
-// putState adds or replaces the state of key.
-func (c *packedCache) putState(key string, state *keyState) {
-	digest, records, _ := c.removeRecord(key)
-	c.buffer = appendVarintSequence(append(append(c.buffer[:0], 0), digest[:]...), state.version.Sequence)
+// putState adds or replaces the state of a key.
+func (c *packedCache) putState(hash keyHash, state *keyState) {
+	records, _ := c.removeRecord(hash)
+	c.buffer = appendVarintSequence(append(append(c.buffer[:0], 0), hash.digest[:]...), state.version.Sequence)
 	if state.isLive {
 		c.buffer = appendVersionFields(c.buffer, &state.version)
 	}

@@ -255,6 +255,7 @@ func (w *Writer) Abort() {
 
 func (w *Writer) endWrite() {
 	w.finishPrefetch()
+	w.prefetch.previousKeyCount = 0
 	w.waitForKeyRows()
 	w.closeFinder()
 	if len(w.records) > 0 {

@@ -11,6 +11,8 @@ import (
 )
 
 const (
+	// MaxPrefetchKeyCount is the most keys that one Prefetch covers. A small Options.IndexBytes lowers that.
+	MaxPrefetchKeyCount = 4096
 	// maxPrefetchWorkerCount is the queue depth of lookups that wait for the disk. It sets the rate
 	// at which a member catches up when the index is larger than its cache.
 	maxPrefetchWorkerCount = 32
@@ -24,6 +26,8 @@ const (
 type prefetchState struct {
 	keys   [][]byte
 	states []keyState
+	// previousKeyCount includes the cached keys of the last prefetch of the open write.
+	previousKeyCount int
 	// at is the read point of the lookups, and removalCount that of the cache when they started.
 	at           Sequence
 	removalCount uint64
@@ -47,17 +51,21 @@ func (w *Writer) Prefetch(keys [][]byte) {
 // StartPrefetch is a Prefetch that completes in the next one, or at the end of the write. Until
 // then the caller may use w, but must not modify the bytes of keys.
 func (w *Writer) StartPrefetch(keys [][]byte) {
-	// Evicting a step ahead makes it rare that an eviction invalidates the lookups.
-	if w.finishPrefetch(); w.err != nil || w.reserveCacheBytes(w.latest.getStepBytes()) != nil {
+	if w.finishPrefetch(); w.err != nil || len(keys) == 0 {
 		return
 	}
-	p := &w.prefetch
-	// More keys would exceed the limit of the cache.
-	remainingBytes := w.latest.getStepBytes()
-	for _, key := range keys {
-		if remainingBytes -= getLatestEntrySizeBytes(len(key)); remainingBytes < 0 {
-			break
+	p, stepCount := &w.prefetch, w.latest.getStepCount()
+	keys = keys[:min(len(keys), stepCount)]
+	// Evicting ahead makes it rare that an eviction invalidates the lookups. The keys of the preceding call are still needed.
+	// At the start of a write it needs no flush, and it keeps the map small enough for the processor's cache.
+	if p.previousKeyCount == 0 || w.latest.getFreeCount() < stepCount+len(keys) {
+		if w.flushBatch() != nil {
+			return
 		}
+		w.latest.evictOldest(p.previousKeyCount)
+	}
+	p.previousKeyCount = len(keys)
+	for _, key := range keys {
 		if w.latest.findState(key) == nil {
 			p.keys, p.states = append(p.keys, key), append(p.states, keyState{})
 		}
@@ -115,7 +123,7 @@ func (w *Writer) finishPrefetch() {
 	err := p.findUnclaimedKeys(w.findKey)
 	if w.recordError(errors.Join(err, p.workers.Wait())) == nil && p.removalCount == w.latest.removalCount {
 		for index, key := range p.keys {
-			if w.latest.findState(key) == nil {
+			if w.latest.getFreeCount() > 0 && w.latest.findState(key) == nil {
 				w.latest.addState(key, p.states[index])
 			}
 		}

@@ -3,7 +3,7 @@ package mvcc
 // getLatest returns the cached state of key, which the caller may modify until it next calls
 // getLatest or StartPrefetch.
 func (w *Writer) getLatest(key []byte) (*keyState, error) {
-	if err := w.reserveCacheBytes(getLatestEntrySizeBytes(len(key))); err != nil {
+	if err := w.reserveCacheEntries(1); err != nil {
 		return nil, err
 	}
 	if cached := w.latest.findState(key); cached != nil {
@@ -16,10 +16,10 @@ func (w *Writer) getLatest(key []byte) (*keyState, error) {
 	return w.latest.addState(key, state), nil
 }
 
-// reserveCacheBytes evicts unless sizeBytes of the cache are free.
-func (w *Writer) reserveCacheBytes(sizeBytes int64) error {
-	if w.err == nil && w.latest.getFreeBytes() < sizeBytes && w.flushBatch() == nil {
-		w.latest.evictUnused()
+// reserveCacheEntries evicts a step of entries unless count are free. count is at most a step.
+func (w *Writer) reserveCacheEntries(count int) error {
+	if w.err == nil && w.latest.getFreeCount() < count && w.flushBatch() == nil {
+		w.latest.evictOldest(w.latest.entryCount - w.latest.getStepCount())
 	}
 	return w.err
 }
