@@ -16,9 +16,6 @@ import (
 	"levee.example/levee/internal/write/lease"
 )
 
-// maxPrefetchKeyCount limits the index lookups that are made ahead of their commands.
-const maxPrefetchKeyCount = 1024
-
 // Options configures an Applier. Store and LeaseTimers are required.
 type Options struct {
 	Store *mvcc.Store
@@ -74,7 +71,8 @@ func NewApplier(options Options) (*Applier, error) {
 		leaseTimers: options.LeaseTimers,
 		recordHash:  options.RecordHash,
 		auth:        authMirror{store: options.Store, changes: make(chan struct{}, 1)},
-		collector:   keyCollector{keys: make([][]byte, 0, maxPrefetchKeyCount)},
+		evaluator:   evaluator{leases: options.LeaseTimers},
+		collector:   keyCollector{keys: make([][]byte, 0, mvcc.MaxPrefetchKeyCount)},
 	}
 	a.cutoverFences = make(chan struct{}, 1)
 	return a, a.Reload()
@@ -205,7 +203,7 @@ type requestCursor struct {
 // returns the number of requests that it covered, which is zero only at the end.
 func (a *Applier) prefetchGroup(writer *mvcc.Writer, cursor *requestCursor) (requestCount int, err error) {
 	defer a.collector.clearKeys()
-	for len(cursor.entries) > 0 && len(a.collector.keys) < maxPrefetchKeyCount/2 {
+	for len(cursor.entries) > 0 && len(a.collector.keys) < mvcc.MaxPrefetchKeyCount/2 {
 		entry := &cursor.entries[0]
 		if cursor.requestIndex == len(entry.Requests) {
 			*cursor = requestCursor{entries: cursor.entries[1:]}

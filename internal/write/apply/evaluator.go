@@ -30,6 +30,8 @@ type evaluator struct {
 	state View
 	// writer is the same object as state, or nil for a transaction without writes.
 	writer *mvcc.Writer
+	// leases is set if writer is.
+	leases *lease.Timers
 	// commandPosition is the log address of the command's first byte.
 	commandPosition raftlog.Position
 	counts          OperationCounts
@@ -134,11 +136,7 @@ func (e *evaluator) isPlannedForDeletion(key []byte) bool {
 
 func (e *evaluator) planPut(o *operation) error {
 	if o.lease != mvcc.NoLease {
-		_, exists, err := lease.ReadRecord(e.writer, o.lease)
-		if err != nil {
-			return err
-		}
-		if !exists {
+		if _, exists := e.leases.FindRecord(o.lease); !exists {
 			e.rejection = rpctypes.ErrGRPCLeaseNotFound
 			return nil
 		}

@@ -99,13 +99,12 @@ func (a *Applier) applyStateChange(writer *mvcc.Writer, change changes.Change) e
 }
 
 func (a *Applier) applyLeaseChange(writer *mvcc.Writer, change changes.Change) error {
-	_, exists, err := lease.ReadRecord(writer, change.Lease)
-	if exists {
+	if _, exists := a.leaseTimers.FindRecord(change.Lease); exists {
 		lease.DeleteRecord(writer, change.Lease)
 		a.leaseTimers.Remove(change.Lease)
 	}
-	if err != nil || change.Kind != changes.SetLease {
-		return err
+	if change.Kind != changes.SetLease {
+		return nil
 	}
 	return a.addLease(writer, lease.Record{Grant: lease.Grant{ID: change.Lease}, TTLSeconds: change.TTLSeconds})
 }

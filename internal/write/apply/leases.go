@@ -23,8 +23,8 @@ func (a *Applier) applyGrantLease(writer *mvcc.Writer, fields decoder) (any, err
 	if a.alarms.Load().isOutOfSpace {
 		return rpctypes.ErrGRPCNoSpace, nil
 	}
-	if _, exists, err := lease.ReadRecord(writer, record.ID); err != nil || exists {
-		return rpctypes.ErrGRPCLeaseExist, err
+	if _, exists := a.leaseTimers.FindRecord(record.ID); exists {
+		return rpctypes.ErrGRPCLeaseExist, nil
 	}
 	if err := a.addLease(writer, record); err != nil {
 		return nil, err
@@ -65,11 +65,7 @@ func (a *Applier) applyRemoveLeases(writer *mvcc.Writer, fields decoder) (any, e
 		if fields.isMalformed {
 			return nil, ErrMalformedCommand
 		}
-		record, exists, err := lease.ReadRecord(writer, grant.ID)
-		if err != nil {
-			return nil, err
-		}
-		if !exists || record.Grant != grant {
+		if record, exists := a.leaseTimers.FindRecord(grant.ID); !exists || record.Grant != grant {
 			continue
 		}
 		if err := writer.CrossRevisionGap(); err != nil {

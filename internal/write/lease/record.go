@@ -28,11 +28,6 @@ type Record struct {
 	TTLSeconds int64
 }
 
-// RecordReader is an mvcc.Store or an mvcc.Writer.
-type RecordReader interface {
-	GetRecord(table mvcc.Table, key []byte) ([]byte, bool, error)
-}
-
 func encodeRecordKey(id mvcc.LeaseID) []byte {
 	return binary.BigEndian.AppendUint64(make([]byte, 0, recordKeySizeBytes), uint64(id))
 }
@@ -52,17 +47,6 @@ func decodeRecord(key, value []byte) (Record, error) {
 		Grant:      Grant{ID: mvcc.LeaseID(binary.BigEndian.Uint64(key)), LogIndex: binary.BigEndian.Uint64(value[9:])},
 		TTLSeconds: int64(binary.BigEndian.Uint64(value[1:])),
 	}, nil
-}
-
-// ReadRecord returns the record of the lease id, if it exists.
-func ReadRecord(reader RecordReader, id mvcc.LeaseID) (Record, bool, error) {
-	key := encodeRecordKey(id)
-	value, exists, err := reader.GetRecord(mvcc.TableLeases, key)
-	if err != nil || !exists {
-		return Record{}, false, err
-	}
-	record, err := decodeRecord(key, value)
-	return record, err == nil, err
 }
 
 // WriteRecord stores record.

@@ -126,6 +126,16 @@ func (t *Timers) Remove(id mvcc.LeaseID) {
 	t.table.removeTimer(id)
 }
 
+// FindRecord returns the record of the lease id, if it exists. Unlike a read of the store, it never waits for the disk.
+func (t *Timers) FindRecord(id mvcc.LeaseID) (_ Record, exists bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if found := t.table.findTimer(id); found != nil {
+		return found.Record, true
+	}
+	return Record{}, false
+}
+
 // GetCount returns the number of leases.
 func (t *Timers) GetCount() int {
 	t.mutex.Lock()
