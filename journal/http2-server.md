@@ -139,10 +139,10 @@ One member on two cores and 256 clients on four others, with rows of 2 s, on a m
 
 | Change | Row | Before | After |
 |---|---|---|---|
-| A small unary response is queued under one lock, and its handler becomes the writer (INLINE) | `get-one-client` | 201, 236, 160 | 218, 202, 210 |
+| A small unary response is queued under one lock, and its handler becomes the writer (c832dfb) | `get-one-client` | 201, 236, 160 | 218, 202, 210 |
 | | `get` | 27.5, 36.1, 28.5 | 35.5, 33.8, 32.2 |
 | | `put` | 54.1, 56.9, 44.9 | 45.6, 52.2, 37.2 |
-| On top of that, handlers reuse goroutines (POOL) | `get` | 34.4, 38.8, 28.2 | 33.3, 30.7, 30.6 |
+| On top of that, handlers reuse goroutines (87fbc69) | `get` | 34.4, 38.8, 28.2 | 33.3, 30.7, 30.6 |
 | | `lease-renew` | 32.4, 32.9, 20.2 | 21.0, 29.2, 27.2 |
 
 Only `put` gained in every pair, and `get` lost as much, so both changes were removed. A quiet machine may decide otherwise.
