@@ -16,12 +16,16 @@ Which rows are worst, and why? Five members of 2 GiB and all clients shared a 32
 | | `cloud-disk` | 104.1, 84.0, 85.7 | 35, 440 | 494 | 1.36 | 0.14 | 60 | 7.7, 3.0 |
 | | `small-members` | 102.7, 83.8, 99.3 | 31, 121 | 131 | 0.81 | 0.07 | 69 | 9.7, 4.6 |
 | | `object-writes`, **invalid** | Over 110, 92.1, none | 74; 4.8% failed | 8,716 | 1.40 | 0.08 | 129 | 5.9, 2.3 |
+| e57808c, shared event segments and pacing by write latency | `plain` | 66.8, 62.3, 66.4 | 17, 78 | 90 | 1.23 | 0.07 | 45 | 4.3, 0.1 |
+| | `production` | 147.7, 137.1, 91.5 | 27, 108 | 118 | 3.48 | 0.40 | 54 | 4.4, 0.2 |
+| | `small-memory` | 91.5, 81.2, 91.5 | 33, 127 | 142 | 1.37 | 0.08 | 62 | 4.5, 0.2 |
 
 ## Readings
 
-- At least 3.5 cores were idle in every storm, so pacing is part of every time.
+- At least 3.5 cores were idle in every storm, even with a five times higher delay target.
 - The own transport lowered the members' cores before the storm from 7.8 to 5.9 in `plain`, and from 9.8 to 7.7 in `production`. It hardly changed the time of `production`. There the members
   read 97 GB from disk, and catch-up loaded 87 million events to send 15 million.
+- All three runs of `production` read 97 to 102 GB at 650 to 690 MB/s, with two different schedulers. The shared disk probably sets that time; its limit was not measured. At e57808c, catch-up loaded 127 million events.
 - In `cloud-disk` and `small-members`, the watches needed 19 to 20 s after the last list.
 
 ## Operations, 4b35786 against 0ed069c
@@ -61,3 +65,62 @@ Consecutive storms on one cluster, with the experimental parameters of commit a0
 | `slice_us=100` | 61.0 | 36, 167 | 4.4, 0.6 |
 | `target_us=2000,slice_us=500,writers=3` | 61.8 | 39, 163 | 3.8, 0.6 |
 | `target_us=2000,bulk_threads=1` | 75.4 | 38, 186 | 4.6, 0.9 |
+
+## Releases 0.1.0 and 0.2.0
+
+The figures that the manual gave for those releases.
+
+Members have 2 GiB. Memory is the highest member's non-reclaimable peak. Each figure is one valid run of a build of release 0.2.0, recorded at commits ac96f76 and 6de6f87.
+
+| `STORM` | Storm time, s | Write p99, ms | Watch lag p99, ms | Failed writes | Memory, MiB |
+|---|---|---|---|---|---|
+| `production` | 134.5 | 96 | 117 | 0 | 1,603 |
+| `plain` | 69.6, 67.5, 67.4 | 132, 124, 133 | 146, 130, 148 | 0.0% | 1,564 |
+| `plain --data-set pods --compression` | 22.9, 30.3, 23.6 | 81, 89, 78 | 98, 104, 93 | 0.0% | 1,527 |
+| `plain --tls --stock-watchers --watcher-lease-ttl 60s --fault kill-leader` | 73.1 | 424 | 424 | 0.16% | 1,584 |
+| `plain --quota 10GB --stopped-follower 10m` | 114.6 | 199 | 230 | 0 | 1,588 |
+
+- In `production` the median controller took 98 s, and the slowest client alone needs 88 s. Its lists drift apart, and cost the members 2.7 CPU s/GB.
+- In `plain` they cost 1.25 CPU s/GB. Compressed Pods cost 0.34, and cross the network as 48 GB instead of 458.
+- With the leader killed, writes stopped for 0.7 s, and none of the 8,000 leases expired. The writes that were sent to that member failed, since the benchmark does not retry them.
+- With `--fault partition`, `plain` was valid and writes stopped for 1.2 s.
+- The stopped follower resumed with the storm, 9 million writes behind, and was current after 195 s. Four members served the lists, and other programs used 3.5 cores.
+
+### Storms that fail
+
+No wrong answer was found in these, and no member exceeded its budget. One run each, and three of `namespaces`.
+
+| Storm | Result | Commit |
+|---|---|---|
+| `namespaces` | **Does not end:** at most 812 of 3,000 controllers had listed after 130 s | ac96f76 |
+| Every write changes an object ¹ | **Does not end:** no controller became current | 4b7c485 |
+| Objects of 15 kB | **Does not end** | fad2767 |
+| Members of 512 MiB | **Invalid:** watchers lag | fad2767 |
+| 400 stalled watchers ¹ | **Invalid:** write p99 of 1.5 s | 4b7c485 |
+| Paginated lists ¹ | **Invalid:** watch lag p99 of 2.4 s | 4b7c485 |
+| 100,000 watchers on one member | **Invalid:** watchers lag during a list | d6396b3 |
+| `--compression-ratio 1 --objects 1200000` | **Invalid:** watch lag p99 of 2.5 s in the warm-up | e04103a |
+
+1. With another load generator than `levee-bench`.
+
+Writes to a paused or cut-off member fail, and the benchmark does not retry them: 6.9% with `--fault pause-follower` and 8.1% with `--fault partition`, recorded at commit e04103a.
+`production-leader-kill` has [no completed run at full scale](cost-of-fixes.md#with-the-leader-killed). The other storms of the set have run only at a reduced scale; the [journal](storm-set.md) has those figures.
+
+### etcd's own benchmark tool
+
+`go.etcd.io/etcd/v3/tools/benchmark` 3.7.3, against three new members without cgroups on the 8-core machine, in this order. Medians of
+three alternating runs. "Many" is `--conns 100 --clients 1000`, and Puts have `--val-size 256 --key-space-size 100000`.
+
+| Command | Levee/s | etcd/s | Ratio |
+|---|--:|--:|--:|
+| `put --total 1000` | 610 | 447 | 1.36 |
+| `put --total 100000 --sequential-keys`, many | 24,900 | 15,900 | 1.56 |
+| `range foo --total 2000` | 1,100 | 764 | 1.44 |
+| `range foo --total 150000`, many | 41,300 | 30,200 | 1.37 |
+| The same with `--consistency s` | 53,900 | 43,600 | 1.24 |
+| `txn-put --total 20000 --txn-ops 10`, many | 13,900 | 5,260 | 2.65 |
+| `txn-mixed "" --conns 16 --clients 64 --total 2000`, its reads | 1,230 | 173 | 7.12 |
+| `stm --conns 16 --clients 64 --total 10000 --keys 10000 --keys-per-txn 4` | 3,300 | 2,740 | 1.20 |
+| `lease-keepalive --total 100000`, many | 36,400 | 24,100 | 1.51 |
+| `watch --conns 10 --clients 10 --streams 100 --watched-key-total 100 --key-space-size 100 --sequential-keys --put-total 3000`, its events | 112,000 | 102,000 | 1.10 |
+| `watch-get --conns 2 --clients 10 --watchers 3000` | 2,380 | 1,640 | 1.45 |
