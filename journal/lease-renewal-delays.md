@@ -55,7 +55,9 @@ consecutive answers of yes. The leader expires no lease of a stream that was rep
 - **Rejected.** A set of leases for each stream on its member: it needs memory of its own, and a report for each lease. Renewing in the client's place and responding unasked: a client would take that for the answer to
   a later request, and rely on the lease for too long.
 
-## Open
+## Open under grpc-go's server
+
+[Pacing](input-pacing.md) has since replaced the window of 64 MiB, and [the hangs of HAProxy](bugs/haproxy-hangs-after-a-pause.md) are fixed.
 
 - **`large-reads`** needs a transport that sends renewal responses first. grpc-go has no priorities.
 - **HAProxy 2.6.12** still hangs more often than with etcd. In three inspected hangs it had stopped reading its socket to the member, which held about 60 kB, and the member had nothing unread or unsent.

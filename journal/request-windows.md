@@ -1,5 +1,7 @@
 # Which request windows keep renewals timely
 
+**Later.** The own HTTP/2 server solved both loads in other ways: [pacing](input-pacing.md), and [more credit for a proxy](bugs/haproxy-hangs-after-a-pause.md).
+
 **Problem.** [Two loads](lease-renewal-delays.md) lose leases because of the member's HTTP/2 windows. HAProxy 2.6.12 hangs after a member's pause, and Puts of 100 kB that time out on a slow link delay renewals.
 
 **Method.** `go run ./internal/bench/renewals -scenario haproxy-7kB` and `-scenario timeouts-100kB`, with experimental builds of a member of 2 GiB. Up to 12 runs shared four cores with other tests.
