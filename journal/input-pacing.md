@@ -29,12 +29,13 @@
 | `earlier-backlog` | 0 of 10 | 0 of 10 | 3 of 10 |
 | `steady-puts` | 0 of 5 | 0 of 4 | 0 of 1 |
 | `steady-15kB` | 0 of 5 | 0 of 7 | 0 of 1 |
-| `queued-puts` | QUEUED | 2 of 10 | 10 of 10 |
+| `queued-puts` | 1 of 10 | 2 of 10 | 10 of 10 |
 | `large-reads`, which output priorities fix | 0 of 10 | 10 of 10 | 10 of 10 |
 
 Without pacing, a mock on the own server [lost 84 and 20 of 100 leases](http2-server.md) in the second and third row. With it, the mock lost none there. It lost all 50 in its one run of `queued-puts`, whose client shared its cores with two other loads and four fuzzers.
+The member's one loss there also came with a busy machine: that run completed a tenth of the usual Puts.
 
-**Cost.** One more round trip for each request during a backlog. COST
+**Cost.** One more round trip for each request during a backlog. In three alternating runs, `steady-puts` completed 232,000, 217,000 and 149,000 Puts, against 247,000, 192,000 and 259,000 with a window of 16 MiB and no pacing.
 Pacing does not rescue the Puts: streams share the link equally, so over 90% of an overload's Puts still time out.
 
 ## Rejected without a measurement

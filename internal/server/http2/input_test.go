@@ -141,14 +141,3 @@ func TestHeaderBlocksSpanFrames(t *testing.T) {
 	stream.Finish(http2test.EncodeFields(":status", "200", "token", value+value+value))
 	require.Equal(t, value+value+value, http2test.SkipToFrame[*frames.MetaHeadersFrame](client).Fields[1].Value)
 }
-
-func TestServerPingsAfterLargeInputStops(t *testing.T) {
-	f := newFixture(t)
-	f.Options.StreamWindowBytes = defaultWindowBytes
-	client := f.connectDefaultClient()
-	f.openStream(client, 1)
-	require.NoError(t, client.WriteData(1, false, make([]byte, 16<<10)))
-	measurement := http2test.SkipToFrame[*frames.PingFrame](client).Data
-	require.NoError(t, client.WritePing(true, measurement))
-	require.NotEqual(t, measurement, http2test.SkipToFrame[*frames.PingFrame](client).Data)
-}

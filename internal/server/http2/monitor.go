@@ -27,8 +27,6 @@ type monitor struct {
 	// frameDuration and pingDuration are the ages that an incomplete frame and an unanswered keepalivePing will have at the next sample, or zero.
 	frameDuration, pingDuration time.Duration
 	output                      outputSample
-	// needsFinalPing is set by each update of the connection's window.
-	needsFinalPing bool
 }
 
 func (m *monitor) startTimerLocked(c *Connection) {
@@ -67,16 +65,11 @@ func (m *monitor) takeSample() {
 
 	c.floodLimit.refillAllowance()
 	c.samplePacerLocked(now)
-	// HAProxy 2.6 can lose the wakeup of streams that waited for the connection's window. Any frame that it must answer repeats that wakeup.
-	if m.needsFinalPing && !hasInput {
-		m.needsFinalPing = false
-		c.control.addPing(0, keepalivePing)
-	}
 	hasOutput := m.sampleOutputLocked(now, hasInput)
 	isWaiting := c.shutdown.phase < phaseFlushing && m.applyInputTimeoutsLocked(now, hasInput)
 	hasBuffers := m.releaseUnusedBuffersLocked(hasInput, hasOutput)
 	c.advanceShutdownLocked()
-	if hasOutput || isWaiting || hasBuffers || c.pacer.isActive || m.needsFinalPing || c.shutdown.phase != phaseOpen {
+	if hasOutput || isWaiting || hasBuffers || c.pacer.isActive || c.shutdown.phase != phaseOpen {
 		m.requestSampleLocked()
 	} else if c.options.KeepaliveInterval > 0 {
 		m.timer.Reset(c.options.KeepaliveInterval - now.Sub(m.inputTime))

@@ -50,7 +50,6 @@ func (r *frameReader) deliverData(streamID uint32, data []byte, paddingBytes, fr
 	}
 	if incrementBytes := c.receiveWindow.recordData(len(data) + paddingBytes); incrementBytes > 0 {
 		c.control.addWindowUpdate(0, incrementBytes)
-		c.monitor.needsFinalPing = true
 		// The ping shares the update's write, so small requests cause none of their own.
 		if c.receiveWindow.tryStartSample(time.Now()) {
 			c.control.addPing(0, measurementPing)
