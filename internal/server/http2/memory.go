@@ -3,8 +3,8 @@ package http2
 import "levee.example/levee/internal/resource/budget"
 
 const (
-	// ConnectionBytes is the heap and stack of a connection without TLS, with a full HPACK table and an incomplete frame.
-	ConnectionBytes = 20 << 10
+	// ConnectionBytes is the heap and stack of a connection without TLS, with a full HPACK table. It omits ConnectionStatus.IncompleteInputBytes.
+	ConnectionBytes = 12 << 10
 	// StreamBytes is the heap of a stream and its gRPC call, without header fields, input and output.
 	StreamBytes = 2560
 )

@@ -130,7 +130,7 @@ func (m *monitor) sampleOutputLocked(now time.Time, hasInput bool) (hasOutput bo
 // releaseUnusedBuffersLocked reports whether the connection keeps memory that a later sample can release.
 func (m *monitor) releaseUnusedBuffersLocked(hasInput, hasOutput bool) bool {
 	c := m.connection
-	if !hasInput && c.reader.isBetweenFrames.Load() {
+	if !hasInput && c.reader.isBetweenFrames.Load() && !c.socket.isInsideRecord.Load() {
 		c.socket.usesLargeBuffer.Store(false)
 		c.memory.trySetPart(readBufferPart, 0)
 	}

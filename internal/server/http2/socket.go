@@ -39,6 +39,8 @@ type Socket struct {
 	observeRead func(sizeBytes int)
 	// isReading is true while the reading goroutine has no buffered input.
 	isReading, usesLargeBuffer atomic.Bool
+	// isInsideRecord is true while it waits with the buffer of an incomplete TLS record.
+	isInsideRecord atomic.Bool
 
 	// The next three fields belong to the writing goroutine. writeCallback is bound once, so that a write does not allocate.
 	writeCallback func(descriptor uintptr) (isDone bool)
@@ -69,7 +71,10 @@ func NewSocket(network NetworkConnection, consumedInput []byte) (*Socket, error)
 func (s *Socket) UseTLS(connection *socketio.TLSConn, recordWriter *socketio.Writer) {
 	s.tls, s.recordWriter = connection, recordWriter
 	connection.ReleaseMemory(s.reader)
-	connection.ObservePartialRecords(func() { s.isReading.Store(true) })
+	connection.ObservePartialRecords(func() {
+		s.isInsideRecord.Store(true)
+		s.isReading.Store(true)
+	})
 }
 
 // ObserveReads calls observe on the reading goroutine, without the connection's mutex, after each read
@@ -103,7 +108,10 @@ func (s *Socket) Read(buffer []byte) (count int, err error) {
 		defer s.isReading.Store(false)
 		// An empty slice would keep its pooled buffer alive.
 		if s.unread = nil; s.tls != nil {
-			return s.tls.Read(buffer)
+			if count, err = s.tls.Read(buffer); s.isInsideRecord.Load() {
+				s.isInsideRecord.Store(false)
+			}
+			return count, err
 		}
 		if s.unread, err = s.reader.ReadNext(); err != nil {
 			return 0, err

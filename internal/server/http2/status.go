@@ -3,6 +3,8 @@ package http2
 import (
 	"slices"
 	"time"
+
+	"levee.example/levee/internal/base/socketio"
 )
 
 // ConnectionStatus is the input of policies that reset streams and close connections.
@@ -13,6 +15,8 @@ type ConnectionStatus struct {
 	IsPacing bool
 	// WriteBufferBytes is the heap of the write in progress. The connection's Memory covers only the part that exceeds a minimal write.
 	WriteBufferBytes int
+	// IncompleteInputBytes is the heap that holds an incomplete frame or TLS record. The connection's Memory does not cover it.
+	IncompleteInputBytes int64
 	// UnacknowledgedBytes is the output in the kernel at the last sample. The peer has accepted none for SocketStallDuration.
 	UnacknowledgedBytes int64
 	SocketStallDuration time.Duration
@@ -48,6 +52,12 @@ func (c *Connection) getStatusLocked() ConnectionStatus {
 	status := ConnectionStatus{
 		StreamCount: c.streams.getCount(), ReceiveWindowBytes: c.receiveWindow.sizeBytes, IsPacing: c.pacer.isActive, HasQueuedData: c.writer.queuedBytes > 0,
 		UnacknowledgedBytes: c.monitor.output.getUnacknowledgedBytes(), SocketStallDuration: c.monitor.output.stallDuration,
+	}
+	if !c.reader.isBetweenFrames.Load() {
+		status.IncompleteInputBytes = pooledPayloadBytes
+	}
+	if c.socket.isInsideRecord.Load() {
+		status.IncompleteInputBytes += socketio.GetTLSBufferBytes(socketio.SmallBufferBytes)
 	}
 	if status.HasQueuedData || status.SocketStallDuration > 0 {
 		for _, stream := range c.streams.byID {

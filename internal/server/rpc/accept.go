@@ -23,7 +23,7 @@ const (
 	// it are the kernel's and this package's. TLS adds tlsBytes, and retainedTLSBytes unless socketio.CanReleaseTLSMemory.
 	connectionBytes  = 26 << 10
 	idleSocketBytes  = 4 << 10
-	tlsBytes         = 6 << 10
+	tlsBytes         = 5 << 10
 	retainedTLSBytes = 32 << 10
 
 	handshakeTimeout    = 10 * time.Second

@@ -62,6 +62,8 @@ func (s *Server) closeStalledConnections(usages []connectionUsage) {
 		queueBytes += usage.queueBytes
 		if usage.unsentBytes >= minStalledOutputBytes {
 			socketHolders = append(socketHolders, stalledHolder{usage.connection, usage.socketStallDuration, usage.socketBytes})
+		} else if usage.inputStallDuration >= minInputStallDuration {
+			socketHolders = append(socketHolders, stalledHolder{usage.connection, usage.inputStallDuration, usage.socketBytes})
 		}
 		if usage.stallDuration >= s.options.StallTimeout {
 			poolHolders = append(poolHolders, stalledHolder{connection: usage.connection, stallDuration: usage.stallDuration})
@@ -147,7 +149,7 @@ func (s *Server) reserveWriteBuffers(sizeBytes int64) {
 
 func (s *Server) closeHolders(limitName string, holders ...stalledHolder) {
 	for _, holder := range holders {
-		s.options.Logger.Warn("closing a connection whose client does not read", "remote_address", holder.connection.RemoteAddr(),
+		s.options.Logger.Warn("closing a connection whose client does not read, or does not complete a frame", "remote_address", holder.connection.RemoteAddr(),
 			"stall_duration", holder.stallDuration, "limit", limitName, "held_bytes", holder.heldBytes)
 		s.metrics.closedConnections.Inc()
 		holder.connection.resetConnection()

@@ -23,6 +23,8 @@ type connectionUsage struct {
 	socketStallDuration time.Duration
 	// stallDuration is the longest stall of a stream, and drainDuration that of one that is ending.
 	stallDuration, drainDuration time.Duration
+	// inputStallDuration is the time for which the client has left a frame or TLS record incomplete, and sent less than inputProgressBytes.
+	inputStallDuration time.Duration
 }
 
 // getRunningTime is the clock of the sweeper's timeouts. It is positive, and stops while the member does not run.
@@ -127,11 +129,12 @@ func (c *connection) sweepConnection() connectionUsage {
 	}
 	wasWriting, usage := c.isWriting.Load(), c.sampleSocket()
 	actions, isBusy := c.sweepStreams(&status, &usage)
+	c.addIncompleteInput(status.IncompleteInputBytes, &usage)
 	c.sweptSocketBytes, c.sweptQueueBytes = usage.socketBytes, usage.queueBytes
 	for _, action := range actions {
 		action()
 	}
-	if isBusy || wasWriting || status.HasQueuedData || status.WriteBufferBytes > 0 || usage.queueBytes > 0 || !c.isWaitingForInput() {
+	if isBusy || wasWriting || status.HasQueuedData || status.WriteBufferBytes > 0 || status.IncompleteInputBytes > 0 || usage.queueBytes > 0 || !c.isWaitingForInput() {
 		c.requestSweep()
 	}
 	return usage

@@ -25,6 +25,8 @@ type transport struct {
 	readStartOffset, readEndOffset int64
 	// progressTime is the running time at which readEndOffset last passed a multiple of inputProgressBytes, or zero.
 	progressTime atomic.Int64
+	// incompleteDuration belongs to the sweeper. It is the time for which each sweep has found an incomplete frame or TLS record.
+	incompleteDuration time.Duration
 }
 
 // largeBatchDivisor is the inverse of the fraction of the budget in Plan.WriteBuffers up to which connections get large batches.

@@ -136,8 +136,8 @@ func TestIdleConnectionHoldsNoBuffer(t *testing.T) {
 	server := startServerProcess(t, "own")
 	server.measureIdleConnections(1)
 	heapBytes, _ := server.measureIdleConnections(40)
-	// The rest of the charge is for a stack of 4 KiB, and the two buffers of an incomplete frame.
-	require.Less(t, heapBytes, int64(http2.ConnectionBytes-12<<10))
+	// The rest of the charge is for a stack of 4 KiB.
+	require.Less(t, heapBytes, int64(http2.ConnectionBytes-4<<10))
 }
 
 func runOnEachServer(b *testing.B, prefix string, measure func(*testing.B, *serverProcess)) {
