@@ -58,3 +58,15 @@ Threads need no limit of their own. Sockets take none, and disk reads run under 
 The small fleet test failed in one of three full test runs: four Puts were refused just after their connection had opened, in 128 MiB with 9 MiB reserved. By reading, a burst above a connection's share
 cannot wait in its socket if its HEADERS frames precede all of its DATA frames, so it is refused. Scaling the test's calls in flight with the budget made it pass, and was reverted, because that only hid the fault.
 Raising the floor of `write_streams` from 0.5 to 1.9 MiB did not help: the test failed again, so the diagnosis is unconfirmed. Its small size was skipped until [the real cause](bugs/parallel-bursts-refused.md) was fixed.
+
+## With the own HTTP/2 server
+
+The goal was 40,000 clients in 2 GiB. **It is missed.** Connections can get 570 MB of that budget, or 14 kB each. One client takes 24 kB:
+10.0 of heap and 4.1 of stack for its mutual-TLS connection, 3.9 for its watch, 3.0 for its renewal stream, and about 3 in the kernel.
+The goal needs a larger share of the budget, and a poller in place of a goroutine for each connection. Neither was built.
+
+A TLS connection's charge fell from 38 to 29 KiB. 8 KiB had been reserved for an incomplete frame, although an incomplete TLS record takes 18 KiB more.
+Both now count as socket memory while they exist, and a connection that stalls inside one for a second is closed if that memory is exhausted. The charge of TLS itself, measured at 3.5 kB, fell from 6 to 5 KiB.
+
+By calculation, 2 GiB now holds about 18,000 clients. One run with that many, on four shared cores, timed out while it was still connecting them. At 15,708 clients the member had reserved 477 MB, with 419 MB live and 732 MB resident.
+It had refused 321 connections although their pool was below its limit, which was not diagnosed.
