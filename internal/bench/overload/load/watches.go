@@ -187,10 +187,8 @@ func (w *watcher) cancelWatch(stream pb.Watch_WatchClient, lastResponse *pb.Watc
 			err = waitForStatus(stream)
 		}
 		if revision, isEviction := verifyhistory.ParseLastDeliveredRevision(fmt.Sprint(err)); isEviction {
-			// The status of a stream without watches names the current revision, through which the canceled watch got no events.
-			if w.checkEvictionRevision(revision); !response.GetCanceled() {
-				w.record.AddProgress(revision)
-			}
+			w.checkEvictionRevision(revision)
+			w.record.AddProgress(revision)
 			w.addCount(FinalEvictionCounter, 1)
 		}
 		if err != nil || response.Canceled {

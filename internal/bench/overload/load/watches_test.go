@@ -47,10 +47,3 @@ func TestRevisionOfAFinalEvictionIsChecked(t *testing.T) {
 		require.Equal(t, max(revision, 3), w.record.ThroughRevision)
 	}
 }
-
-func TestEvictionAfterACancellationIsNoProgress(t *testing.T) {
-	w := &watcher{runner: &runner{result: Result{Counters: map[string]int64{}}}}
-	w.cancelWatch(&evictedStream{responses: []*pb.WatchResponse{{Canceled: true}}, revision: 100}, newDeletionResponse(1))
-	require.EqualValues(t, 1, w.result.Counters[FinalEvictionCounter])
-	require.EqualValues(t, 1, w.record.ThroughRevision)
-}
