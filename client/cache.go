@@ -25,9 +25,9 @@ type Cache struct {
 	mutex     sync.RWMutex
 	keyValues map[string]*mvccpb.KeyValue
 	position  Position
-	// startRevision is the cluster's revision when a checkpoint was loaded, until the next full list.
+	// startRevision is the cluster's revision when a checkpoint was loaded, until the next full list is committed.
 	startRevision int64
-	// committed is closed and replaced by each commit.
+	// committed is closed and replaced by each commit, and when startRevision is set.
 	committed chan struct{}
 }
 
@@ -71,7 +71,8 @@ func (c *Cache) ExportKeyValues() iter.Seq[*mvccpb.KeyValue] {
 func (c *Cache) setStartRevision(revision int64) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.startRevision = revision
+	close(c.committed)
+	c.startRevision, c.committed = revision, make(chan struct{})
 }
 
 // WaitForRevision waits until the cache has reached revision. Revision 1 waits for the first list, or until
@@ -102,7 +103,6 @@ func (c *Cache) GetKeys() iter.Seq[string] {
 // Reset implements View.
 func (c *Cache) Reset() {
 	c.pending, c.isListing = map[string]*mvccpb.KeyValue{}, true
-	c.setStartRevision(0)
 }
 
 // Apply implements View.

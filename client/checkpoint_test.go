@@ -226,3 +226,14 @@ func TestLoadedCacheIsNotReadyBeforeItHasCaughtUp(t *testing.T) {
 	cancel()
 	require.ErrorIs(t, view.WaitForRevision(canceled, 1), context.Canceled)
 }
+
+func TestLoadedCacheIsNotReadyDuringAFullList(t *testing.T) {
+	t.Parallel()
+	cache := NewCache(nil)
+	cache.setStartRevision(3)
+	require.NoError(t, cache.Commit(Position{ClusterID: 1, Revision: 2}))
+	cache.Reset()
+	canceled, cancel := context.WithCancel(t.Context())
+	cancel()
+	require.ErrorIs(t, cache.WaitForRevision(canceled, 1), context.Canceled)
+}

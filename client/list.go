@@ -66,7 +66,12 @@ func (s *session) listAllKeys(ctx context.Context) error {
 			err = s.callWithRetries(ctx, listCall, l.receiveStream)
 		}
 		if err == nil {
-			return s.commitList(l.position, l.historyID)
+			err = s.commitList(l.position, l.historyID)
+			// The list supersedes a checkpoint, also if a restore has lowered the cluster's revision.
+			if setter, isSetter := s.view.(startRevisionSetter); isSetter && err == nil {
+				setter.setStartRevision(0)
+			}
+			return err
 		} else if !requiresFullList(err) {
 			return err
 		}
