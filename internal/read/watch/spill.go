@@ -4,12 +4,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"sync/atomic"
 
 	"levee.example/levee/internal/read/watch/history"
 	"levee.example/levee/internal/resource/admission"
 	"levee.example/levee/internal/storage/mvcc"
 )
+
+var errSpillChecksum = errors.New("checksum mismatch")
 
 // spill is a copy on disk of the unsent events of a large revision. A message that was begun must be completed
 // before the stream can carry anything else, and by the time its client reads again, compaction may have removed the values.
@@ -21,6 +24,10 @@ type spill struct {
 	offsetBytes int64
 	// fragmentSizes has the size of the events of each message after the current one.
 	fragmentSizes []int
+	// checksums has the CRC-32 of the spill up to the end of each incomplete message, and readChecksum that of the bytes read so far.
+	// A client decodes only complete messages, so comparing them before a message's last piece is early enough.
+	checksums    []uint32
+	readChecksum uint32
 	// nextPiece was read from file, and is not yet written.
 	nextPiece *piece
 }
@@ -65,11 +72,13 @@ func (h *Hub) writeSpill(ctx context.Context, target *spill, position messagePos
 	}
 	target.offsetBytes = target.file.sizeBytes
 	buffer := make([]byte, min(position.remainingBytes+minimumBatchBytes, defaultBatchSizeBytes))
+	var checksum uint32
 	appendBatch := func(batch *history.Batch) error {
 		err := h.spillFiles.checkSpace(batch.SizeBytes - position.offsetBytes)
 		for offsetBytes := position.offsetBytes; offsetBytes < batch.SizeBytes && err == nil; offsetBytes += len(buffer) {
 			data := buffer[:min(len(buffer), batch.SizeBytes-offsetBytes)]
 			batch.CopyTo(data, offsetBytes)
+			checksum = crc32.Update(checksum, crc32.IEEETable, data)
 			err = h.spillFiles.appendData(target.file, data)
 		}
 		position.offsetBytes = 0
@@ -79,10 +88,14 @@ func (h *Hub) writeSpill(ctx context.Context, target *spill, position messagePos
 	if err := h.history.VisitBatches(ctx, position.getQueryThrough(position.messageEnd.GetPredecessor()), limitBytes, appendBatch); err != nil {
 		return err
 	}
+	if position.remainingBytes > 0 {
+		target.checksums = append(target.checksums, checksum)
+	}
 	position.next = position.messageEnd
 	return h.history.VisitBatches(ctx, position.getQueryThrough(position.query.Last), limitBytes, func(batch *history.Batch) error {
-		target.fragmentSizes = append(target.fragmentSizes, batch.SizeBytes)
-		return appendBatch(batch)
+		err := appendBatch(batch)
+		target.fragmentSizes, target.checksums = append(target.fragmentSizes, batch.SizeBytes), append(target.checksums, checksum)
+		return err
 	})
 }
 
@@ -128,11 +141,11 @@ func (s *Stream) sendSpilledPiece() (waitReason, error) {
 		return reason, nil
 	}
 	events := p.data[copy(p.data, l.prefix):]
+	isMessageEnd := eventBytes == l.remainingBytes
 	l.recordPiece(p, eventBytes)
 	s.runSpillTask(source, func(ctx context.Context) {
 		err := s.hub.options.Scheduler.RunStep(ctx, admission.PointRead, s.transport.GetClientID(), func() error {
-			_, err := source.file.ReadAt(events, source.offsetBytes)
-			return err
+			return source.readEvents(events, isMessageEnd)
 		})
 		if err != nil {
 			s.fail(fmt.Errorf("%w: read spill file at offset %d: %w", ErrAborted, source.offsetBytes, err))
@@ -140,6 +153,20 @@ func (s *Stream) sendSpilledPiece() (waitReason, error) {
 		source.offsetBytes, source.nextPiece = source.offsetBytes+int64(eventBytes), p
 	})
 	return waitDisk, nil
+}
+
+func (s *spill) readEvents(events []byte, isMessageEnd bool) error {
+	if _, err := s.file.ReadAt(events, s.offsetBytes); err != nil {
+		return err
+	}
+	s.readChecksum = crc32.Update(s.readChecksum, crc32.IEEETable, events)
+	if isMessageEnd {
+		if s.readChecksum != s.checksums[0] {
+			return errSpillChecksum
+		}
+		s.checksums = s.checksums[1:]
+	}
+	return nil
 }
 
 // releaseSpill can block, and requires that the caller owns released.

@@ -87,3 +87,26 @@ func TestSpillFaultLosesNoEvent(t *testing.T) {
 		})
 	}
 }
+
+// corruptingFile changes the last byte of each read.
+type corruptingFile struct{ vfs.File }
+
+func (f corruptingFile) ReadAt(data []byte, offsetBytes int64) (int, error) {
+	readBytes, err := f.File.ReadAt(data, offsetBytes)
+	data[len(data)-1] ^= 1
+	return readBytes, err
+}
+
+func TestCorruptSpillAbortsItsStream(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, Options{MonitorInterval: time.Millisecond, CreateSpillFile: func() (vfs.File, error) {
+		file, err := vfs.NewMem().Create("spill", "")
+		return corruptingFile{file}, err
+	}})
+	c := f.startWatch(newPrefixRequest("key/", 0))
+	f.Apply(newPut("key/1", drawValue(rand.New(rand.NewPCG(1, 0)), 900<<10)))
+	f.waitForSpills(1)
+	require.ErrorIs(t, c.receiveAll(), errSpillChecksum)
+	require.NoError(t, c.resume())
+	require.NoError(t, c.receiveAll())
+}
