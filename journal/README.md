@@ -19,6 +19,8 @@ Entries describe the code at the time of the decision. [docs/](../docs) describe
 - [Migrating the files of formats 1 and 2](store-migration.md)
 - [Pebble's management as a package, and where writes stall](index-package.md)
 - [One reserve and one disk credit](disk-credit.md)
+- [Large deletions become pending rows](pending-deletions.md)
+- [Calls whose time follows the store, not the answer](call-times-by-size.md)
 
 ## Replication and recovery
 
@@ -46,6 +48,8 @@ Entries describe the code at the time of the decision. [docs/](../docs) describe
 - [Leases](leases.md)
 - [Operation speed: a yardstick against etcd, and its worst rows](operation-speed.md)
 - [Renewals on a loaded connection](lease-renewal-delays.md)
+- [Two million leases in 2 GiB](two-million-leases.md)
+- [Less work on the apply goroutine](serial-apply.md)
 
 ## Lists
 
@@ -56,6 +60,7 @@ Entries describe the code at the time of the decision. [docs/](../docs) describe
 - [Compressed blocks in the list cache](list-compression.md)
 - [The encodings of compressed responses](compression.md)
 - [The working memory of reads](read-memory.md)
+- [The server's CPU for a listed gigabyte](list-cpu.md)
 
 ## Watches
 
@@ -64,6 +69,7 @@ Entries describe the code at the time of the decision. [docs/](../docs) describe
 - [Watches at scale: catch-up, large batches and 100,000 watchers](watch-scale.md)
 - [Which limits of watches and leases are bugs](watch-and-lease-limits.md)
 - [Which watch streams are evicted](watch-eviction.md)
+- [Watches in a storm: previous values, shared segments and coalescing](watch-storm.md)
 
 ## Memory and scheduling
 
@@ -74,6 +80,8 @@ Entries describe the code at the time of the decision. [docs/](../docs) describe
 - [Overload: what the reservations missed](overload.md)
 - [Overload that nobody chose](random-overload.md)
 - [Finding the client that causes the load](load-attribution.md)
+- [One fair queue](fair-queue.md)
+- [Keeping writes fast while lists take the CPUs](write-latency-control.md)
 
 ## Transport and clients
 
@@ -89,6 +97,10 @@ Entries describe the code at the time of the decision. [docs/](../docs) describe
 - [Auth](auth.md)
 - [The JSON gateway](json-gateway.md)
 - [The Lock and Election services](lock-and-election.md)
+- [Pacing a client's requests so that its renewals stay timely](input-pacing.md)
+- [Restarting a controller from a checkpoint](client-checkpoints.md)
+- [Leaving a silent member](client-liveness.md)
+- [The client's CPU for compressed lists](client-cpu.md)
 
 ## Measurement and checking
 
@@ -103,6 +115,8 @@ Entries describe the code at the time of the decision. [docs/](../docs) describe
 - [Bugs found](bugs-found.md)
 - [Suspected bugs that are limits](accepted-limits.md)
 - [Processes that got SIGKILL on a shared machine](unexplained-kills.md)
+- [Full-scale storms around the change of transport](full-scale-storms.md)
+- [The fleet storm and its driver](fleet-storm.md)
 
 ## Background
 
