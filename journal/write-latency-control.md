@@ -47,7 +47,10 @@ The reduced storm, in alternating runs on new clusters:
 
 **It is a trade: the storm takes 17% longer.** No more cores are idle, so the likely cause is that faster writes form smaller batches. The rate was near its minimum in this storm, so it does not show the controller's own gain.
 
-`namespaces` at that scale on 3 cores, one pair on a busy machine: before, 33 s and invalid with a write p99 of 1,319 ms; after, **58 s** and valid with 795 ms. The cause of the longer time is not known.
+`namespaces` at that scale on 3 cores, one pair on a busy machine: before, 33 s and invalid with a write p99 of 1,319 ms; after, **58 s** and valid with 795 ms. On 5 cores it was 17 against 32 s.
+The likely cause: the wait for a writer counted as a slow socket, and shrank the connection's writes. With that fixed, and other changes, one pair gave 12.6 s with the writers and 18.3 s without, at a p99 of 199 and 163 ms.
+
+At full scale, one run each on different machines: `plain` went from 57.0 / 34 / 135 to 66.8 / 17 / 78, where the clients cost a fifth more. `production` stayed at 148 s, and its median fell from 115 to 92 s.
 
 **Open.** The commit "Simulate the socket writers" adds them to the scheduler's simulation. On 8 dedicated cores, a quarter of the threads used only 59% of the 4 free cores, against 92% without the limit.
 Twice as many writers while the CPUs have no queue gave 79%, or 4 GB/s. That is below the simulation's bound of 85%, so its tests still run without the writers.
