@@ -79,7 +79,7 @@ func (r *Response) writeMessage(encoding compress.Encoding, pieces ...*piece) er
 		}
 		r.stream.BeginMessage(sizeBytes)
 	}
-	return r.stream.WritePiece(buffers, nil, func(bool) {
+	return r.stream.WritePiece(buffers, nil, func() {
 		for _, part := range pieces {
 			part.discardContents()
 		}

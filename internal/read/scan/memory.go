@@ -78,9 +78,6 @@ func (b *buffer) removeReference() {
 	}
 }
 
-// releaseFromTransport removes the reference of a piece that was written.
-func (b *buffer) releaseFromTransport(bool) { b.removeReference() }
-
 // A piece is one write to the transport: whole key-value fields, the buffers
 // that hold them, and the reservation that pays for those buffers.
 type piece struct {
@@ -158,7 +155,7 @@ func (p *piece) setPrefix(data []byte) {
 }
 
 // releaseBuffers is the transport's callback.
-func (p *piece) releaseBuffers(bool) {
+func (p *piece) releaseBuffers() {
 	for _, held := range p.buffers {
 		held.removeReference()
 	}
@@ -166,6 +163,6 @@ func (p *piece) releaseBuffers(bool) {
 
 // discardContents releases the buffers and the reservation of p.
 func (p *piece) discardContents() {
-	p.releaseBuffers(true)
+	p.releaseBuffers()
 	p.reservation.Release()
 }

@@ -194,13 +194,13 @@ func (c *simulatedClient) ReservePiece(int64) (*budget.Reservation, error) {
 	return nil, c.WaitWritable(c.Context())
 }
 
-func (c *simulatedClient) WritePiece(buffers [][]byte, _ *budget.Reservation, recycle func(bool)) error {
+func (c *simulatedClient) WritePiece(buffers [][]byte, _ *budget.Reservation, release func()) error {
 	var sizeBytes float64
 	for _, data := range buffers {
 		sizeBytes += float64(len(data) * byteScale)
 	}
-	if recycle != nil {
-		recycle(true)
+	if release != nil {
+		release()
 	}
 	_, sentTime := c.memberCPU.scheduleJob(sizeBytes * sendNanosecondsPerByte)
 	_, decodedTime := c.cpu.scheduleJob(sizeBytes * c.decodeNanosecondsPerByte)

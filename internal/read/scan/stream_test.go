@@ -43,7 +43,7 @@ type queuedPiece struct {
 	messageIndex int
 	buffers      [][]byte
 	reservation  *budget.Reservation
-	recycle      func(isReusable bool)
+	release      func()
 }
 
 func (f *fixture) newBlockedStream() *fakeStream {
@@ -122,8 +122,8 @@ func (s *fakeStream) decompressMessage(message []byte) (_ []byte, err error) {
 	return io.ReadAll(reader)
 }
 
-func (s *fakeStream) WritePiece(buffers [][]byte, reservation *budget.Reservation, recycle func(isReusable bool)) error {
-	s.queue = append(s.queue, queuedPiece{len(s.messages) - 1, append([][]byte(nil), buffers...), reservation, recycle})
+func (s *fakeStream) WritePiece(buffers [][]byte, reservation *budget.Reservation, release func()) error {
+	s.queue = append(s.queue, queuedPiece{len(s.messages) - 1, append([][]byte(nil), buffers...), reservation, release})
 	if s.writeCount++; s.afterWrite != nil {
 		s.afterWrite(s.writeCount)
 	}
@@ -157,8 +157,8 @@ func (s *fakeStream) drainQueue() {
 			s.messages[queued.messageIndex] = append(s.messages[queued.messageIndex], data...)
 		}
 		queued.reservation.Release()
-		if queued.recycle != nil {
-			queued.recycle(true)
+		if queued.release != nil {
+			queued.release()
 		}
 	}
 	s.queue = nil

@@ -104,7 +104,7 @@ func requireBoundedRevisionMemory(t *testing.T, options Options) {
 			require.Greater(t, piece.messageBytes, keyCount*valueBytes)
 		}
 		receivedBytes += len(piece.data)
-		piece.release(true)
+		piece.release()
 		require.Less(t, f.hub.options.SendPool.GetUsedBytes(), int64(512<<10))
 	}
 	require.Less(t, measureLiveHeapBytes()-initialBytes, int64(2<<20))

@@ -52,9 +52,9 @@ type piece struct {
 	compressed [][]byte
 	// events, if not nil, follow data.
 	events *history.SharedBatch
-	// vector and recycle are arguments of Transport.WritePiece, kept here to save allocations.
+	// vector and release are arguments of Transport.WritePiece, kept here to save allocations.
 	vector  [1][]byte
-	recycle func(isReusable bool)
+	release func()
 }
 
 // piecePool recycles pieces by size class.
@@ -74,12 +74,10 @@ func (p *piecePool) allocatePiece(sizeBytes int, reservation *budget.Reservation
 	allocated, _ := pool.Get().(*piece)
 	if allocated == nil {
 		allocated = &piece{data: make([]byte, 1<<getBufferShift(sizeBytes)+maxPrefixBytes)}
-		allocated.recycle = func(isReusable bool) {
+		allocated.release = func() {
 			allocated.detachStream()
-			if isReusable {
-				allocated.releaseEvents()
-				pool.Put(allocated)
-			}
+			allocated.releaseEvents()
+			pool.Put(allocated)
 		}
 	}
 	allocated.data, allocated.reservation, allocated.messageBytes = allocated.data[:sizeBytes], reservation, 0
@@ -208,7 +206,7 @@ func (s *Stream) writePiece(p *piece) error {
 	s.hub.metrics.sentBytes.Add(float64(sizeBytes))
 	p.vector[0], p.compressed, p.reservation, p.stream = p.data, nil, nil, s
 	s.unsentPieceCount.Add(1)
-	return s.transport.WritePiece(buffers, reservation, p.recycle)
+	return s.transport.WritePiece(buffers, reservation, p.release)
 }
 
 func (p *piece) detachStream() {
@@ -228,7 +226,7 @@ func (p *piece) releaseEvents() {
 func (p *piece) discard() {
 	p.reservation.Release()
 	p.reservation = nil
-	p.recycle(true)
+	p.release()
 }
 
 // writeResponse sends a response without events in p, which has maxControlResponseBytes.

@@ -31,7 +31,7 @@ func requireOversizedValuesAreLoadedOnce(t *testing.T, streamCount int) {
 			piece, err := stream.takePiece()
 			require.NoError(t, err)
 			require.GreaterOrEqual(t, len(piece.data), pieceBytes)
-			piece.release(true)
+			piece.release()
 			// Only the last piece is too small to block the sender.
 			waitUntil(t, func() bool {
 				return stream.isSenderBlocked() || stream.getQueuedPieceCount() > 0 && stream.IsWritable()

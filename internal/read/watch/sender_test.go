@@ -142,7 +142,7 @@ func (s *senderScript) readPieces() {
 			s.message = make([]byte, 0, piece.messageBytes)
 		}
 		s.message = append(s.message, piece.data...)
-		piece.release(true)
+		piece.release()
 		if len(s.message) == cap(s.message) {
 			var response pb.WatchResponse
 			require.NoError(s.t, proto.Unmarshal(s.message, &response))

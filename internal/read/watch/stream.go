@@ -28,7 +28,7 @@ type Transport interface {
 	TryReservePiece(sizeBytes int64) (*budget.Reservation, bool)
 	ReservePiece(sizeBytes int64) (*budget.Reservation, error)
 	BeginMessage(sizeBytes int)
-	WritePiece(buffers [][]byte, reservation *budget.Reservation, recycle func(isReusable bool)) error
+	WritePiece(buffers [][]byte, reservation *budget.Reservation, release func()) error
 
 	SelectEncoding() compress.Encoding
 	HasSlowPath() bool

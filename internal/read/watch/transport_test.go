@@ -37,7 +37,7 @@ type queuedPiece struct {
 	messageBytes int
 	isCompressed bool
 	data         []byte
-	release      func(isReusable bool)
+	release      func()
 }
 
 // writableQueueBytes is the queue size up to which a testStream is writable.
@@ -187,21 +187,21 @@ func (s *testStream) Receive(message proto.Message) (*budget.Reservation, error)
 	}
 }
 
-func (s *testStream) WritePiece(buffers [][]byte, reservation *budget.Reservation, recycle func(isReusable bool)) error {
-	release := func(isReusable bool) {
+func (s *testStream) WritePiece(buffers [][]byte, reservation *budget.Reservation, releaseBuffers func()) error {
+	release := func() {
 		reservation.Release()
-		recycle(isReusable)
+		releaseBuffers()
 	}
 	assert.True(s.t, s.IsWritable(), "the write would block a worker")
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if err := s.ctx.Err(); err != nil {
-		release(false)
+		release()
 		return err
 	}
 	if s.discardsEvents && s.messageBytes > maxControlResponseBytes {
 		s.messageBytes, s.isCompressed = 0, false
-		release(true)
+		release()
 		return nil
 	}
 	data := buffers[0]
@@ -221,7 +221,7 @@ func (s *testStream) closeConnection() {
 	s.isClosed = true
 	s.cancel()
 	for _, piece := range s.pieces {
-		piece.release(false)
+		piece.release()
 	}
 	s.pieces = nil
 }
@@ -305,7 +305,7 @@ func (s *testStream) receive() (*pb.WatchResponse, error) {
 			return nil, fmt.Errorf("piece of %d bytes follows %d of %d bytes", len(piece.data), len(message), cap(message))
 		}
 		message = append(message, piece.data...)
-		piece.release(true)
+		piece.release()
 		if piece.isCompressed {
 			message = s.decompressMessage(message)
 			break

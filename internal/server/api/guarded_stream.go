@@ -107,12 +107,12 @@ func (g *guardedStream) BeginCompressedMessage(sizeBytes int) {
 	}
 }
 
-func (g *guardedStream) WritePiece(buffers [][]byte, reservation *budget.Reservation, recycle func(isReusable bool)) error {
+func (g *guardedStream) WritePiece(buffers [][]byte, reservation *budget.Reservation, release func()) error {
 	if g.messageErr == nil {
-		return g.Stream.WritePiece(buffers, reservation, recycle)
+		return g.Stream.WritePiece(buffers, reservation, release)
 	}
-	if reservation.Release(); recycle != nil {
-		recycle(true)
+	if reservation.Release(); release != nil {
+		release()
 	}
 	return g.messageErr
 }

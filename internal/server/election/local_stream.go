@@ -130,10 +130,10 @@ func (s *localStream) Send(message proto.Message) error {
 func (s *localStream) BeginMessage(sizeBytes int) { s.partialBytes = sizeBytes }
 
 // WritePiece copies buffers. It must not block, so it refuses a response for which there is no memory.
-func (s *localStream) WritePiece(buffers [][]byte, reservation *budget.Reservation, recycle func(isReusable bool)) error {
+func (s *localStream) WritePiece(buffers [][]byte, reservation *budget.Reservation, release func()) error {
 	defer reservation.Release()
-	if recycle != nil {
-		defer recycle(true)
+	if release != nil {
+		defer release()
 	}
 	if s.partial.encoded == nil {
 		// The response is held both encoded and decoded.

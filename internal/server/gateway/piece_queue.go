@@ -21,15 +21,15 @@ const (
 type piece struct {
 	buffers net.Buffers
 	// messageBytes is the size of the message that the piece begins, or 0.
-	messageBytes int
-	queuedBytes  int64
-	reservation  *budget.Reservation
-	recycle      func(isReusable bool)
+	messageBytes   int
+	queuedBytes    int64
+	reservation    *budget.Reservation
+	releaseBuffers func()
 }
 
 func (p *piece) release() {
-	if p.recycle != nil {
-		p.recycle(true)
+	if p.releaseBuffers != nil {
+		p.releaseBuffers()
 	}
 	p.reservation.Release()
 }

@@ -120,8 +120,8 @@ func (s *stream) BeginMessage(sizeBytes int) {
 	s.RecordResponse()
 }
 
-func (s *stream) WritePiece(buffers [][]byte, reservation *budget.Reservation, recycle func(isReusable bool)) error {
-	p := &piece{buffers: slices.Clone(buffers), messageBytes: s.nextMessageBytes, reservation: reservation, recycle: recycle}
+func (s *stream) WritePiece(buffers [][]byte, reservation *budget.Reservation, release func()) error {
+	p := &piece{buffers: slices.Clone(buffers), messageBytes: s.nextMessageBytes, reservation: reservation, releaseBuffers: release}
 	if s.nextMessageBytes = 0; s.ctx.Err() != nil || !s.pushPiece(p) {
 		p.release()
 		return s.ctx.Err()

@@ -128,7 +128,7 @@ func echoMessage(stream *Stream) error {
 }
 
 // writeValue sends a BytesValue whose value is pieceCount copies of piece.
-func writeValue(stream *Stream, piece []byte, pieceCount int, release func(bool)) error {
+func writeValue(stream *Stream, piece []byte, pieceCount int, release func()) error {
 	prefix := protowire.AppendVarint([]byte{0x0a}, uint64(len(piece)*pieceCount))
 	stream.BeginMessage(len(prefix) + len(piece)*pieceCount)
 	for range pieceCount {
@@ -170,19 +170,17 @@ func TestRequestWaitsForItsReservation(t *testing.T) {
 
 func TestLargeMessageIsWrittenInBoundedPieces(t *testing.T) {
 	const pieceBytes, pieceCount = 100 << 10, 300
-	var reusableCount, peakQueuedBytes atomic.Int64
+	var releaseCount, peakQueuedBytes atomic.Int64
 	server := startServer(t, func(stream *Stream) error {
-		return writeValue(stream, bytes.Repeat([]byte{9}, pieceBytes), pieceCount, func(isReusable bool) {
+		return writeValue(stream, bytes.Repeat([]byte{9}, pieceBytes), pieceCount, func() {
 			peakQueuedBytes.Store(max(peakQueuedBytes.Load(), stream.getQueuedBytes()))
-			if isReusable {
-				reusableCount.Add(1)
-			}
+			releaseCount.Add(1)
 		})
 	})
 	var response wrapperspb.BytesValue
 	require.NoError(t, openStream(t.Context(), t, server.dial(t)).RecvMsg(&response))
 	require.Equal(t, pieceBytes*pieceCount, bytes.Count(response.Value, []byte{9}))
-	waitUntil(t, func() bool { return reusableCount.Load() == pieceCount })
+	waitUntil(t, func() bool { return releaseCount.Load() == pieceCount })
 	require.Less(t, peakQueuedBytes.Load(), int64(4*pieceBytes))
 }
 
@@ -226,7 +224,7 @@ func TestEveryPieceIsReleasedOnceWhenClientsDisappear(t *testing.T) {
 	server := startServer(t, func(stream *Stream) error {
 		for {
 			unreleasedCount.Add(1)
-			if err := writeValue(stream, make([]byte, 500), 1, func(bool) { unreleasedCount.Add(-1) }); err != nil {
+			if err := writeValue(stream, make([]byte, 500), 1, func() { unreleasedCount.Add(-1) }); err != nil {
 				return err
 			}
 		}

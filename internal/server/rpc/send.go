@@ -120,13 +120,10 @@ func (s *Stream) recordMessages(messageCount, sizeBytes int) {
 // WritePiece gives the next bytes of the current message to the transport, without copying them. Streams may share
 // buffers. It blocks only if the stream is not writable. After an error, none of the bytes are sent and every later write fails.
 //
-// When the bytes have been written or dropped, also after an error, recycle runs with true on any goroutine, and
-// reservation is released. Both may be nil. recycle must not block. The outer slice is not retained.
-func (s *Stream) WritePiece(buffers [][]byte, reservation *budget.Reservation, recycle func(isReusable bool)) error {
-	data, sizeBytes := http2.Data{Buffers: buffers, Reservation: reservation}, 0
-	if recycle != nil {
-		data.Release = func() { recycle(true) }
-	}
+// When the bytes have been written or dropped, also after an error, release runs on any goroutine, and
+// reservation is released. Both may be nil. release must not block. The outer slice is not retained.
+func (s *Stream) WritePiece(buffers [][]byte, reservation *budget.Reservation, release func()) error {
+	data, sizeBytes := http2.Data{Buffers: buffers, Release: release, Reservation: reservation}, 0
 	for _, buffer := range buffers {
 		sizeBytes += len(buffer)
 	}

@@ -104,7 +104,7 @@ func (s *Stream) finishCall(err error) {
 // Abort drops the unsent pieces, also inside a message, and resets the stream without a status. The client
 // reports Unavailable, or repeats the call at once. A unary call that may have had an effect gets Internal instead.
 //
-// Any goroutine may call Abort. It does not block, and may run the pieces' recycle functions.
+// Any goroutine may call Abort. It does not block, and may run the pieces' release functions.
 func (s *Stream) Abort() {
 	code := frames.ErrCodeInternal
 	s.connection.mutex.Lock()
