@@ -2,10 +2,12 @@ package scan
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"levee.example/levee/internal/storage/mvcc"
 )
@@ -70,4 +72,40 @@ func TestPlanCacheIsChargedForExactlyItsPlans(t *testing.T) {
 		require.Equal(t, sizeBytes, plans.usedBytes)
 		require.LessOrEqual(t, sizeBytes, plans.limitBytes)
 	}
+}
+
+func TestPlansGiveExactPagesToInterleavedLists(t *testing.T) {
+	f, random := newListFixture(t, fixtureOptions{})
+	var requests []*pb.RangeRequest
+	for range 6 {
+		index := random.IntN(listKeyCount - 30)
+		f.deleteKeys(index, index+30)
+		request := newListRequest()
+		request.Revision = int64(f.putKeys(random, index+10, index+20, 3000))
+		request.Key, request.RangeEnd = formatKey(random.IntN(20)), formatKey(listKeyCount/2+random.IntN(listKeyCount/2))
+		requests = append(requests, request)
+	}
+	plannedPageCount := 0
+	for len(requests) > 0 {
+		listIndex, keyIndex := random.IntN(len(requests)), random.IntN(listKeyCount-2)
+		f.putKeys(random, keyIndex, keyIndex+2, 1000)
+		f.deleteKeys(keyIndex, keyIndex+1)
+		request := requests[listIndex]
+		request.Limit = 2 + random.Int64N(60)
+		response, err := f.readAndVerify(f.newStream(), request, false)
+		require.NoError(t, err)
+
+		f.scanner.cache.mutex.Lock()
+		if f.scanner.cache.plans.findPlan(request.Key, mvcc.AtRevision(mvcc.Revision(request.Revision))) != nil {
+			plannedPageCount++
+		}
+		f.scanner.cache.mutex.Unlock()
+		// The skipped keys stand for pages that other members serve.
+		if response.More {
+			request.Key = mvcc.GetSuccessorKey(formatKey(parseKey(response.Kvs[len(response.Kvs)-1].Key) + random.IntN(30)))
+		} else {
+			requests = slices.Delete(requests, listIndex, listIndex+1)
+		}
+	}
+	require.Positive(t, plannedPageCount)
 }
