@@ -163,7 +163,10 @@ func runStormThroughProxy(t *testing.T, options Options, alter func(proto.Messag
 
 func TestStormReportsOneWrongListAndOneLostEvent(t *testing.T) {
 	var isListAltered, isEventDropped atomic.Bool
-	report, err := runStormThroughProxy(t, newTestOptions(t), func(message proto.Message) error {
+	options := newTestOptions(t)
+	// A list that ends as compacted is discarded, together with its altered chunk.
+	options.Traffic.Retention = time.Hour
+	report, err := runStormThroughProxy(t, options, func(message proto.Message) error {
 		if chunk, ok := message.(*pb.RangeStreamResponse); ok && isListAltered.CompareAndSwap(false, true) {
 			chunk.RangeResponse.Kvs[0].Version++
 		}
