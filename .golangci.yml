@@ -382,7 +382,7 @@ linters:
             - levee.example/levee/internal/tools/exposition
         bench:
           list-mode: lax
-          files: ["**/internal/bench/**", "!$test"]
+          files: ["**/internal/bench/**", "!**/internal/bench/roofline/**", "!$test"]
           deny: *levee
           allow:
             - levee.example/levee/client
@@ -391,6 +391,15 @@ linters:
             - levee.example/levee/internal/tools/exposition
             - levee.example/levee/internal/tools/localcluster
             - levee.example/levee/internal/base/wait
+        # The roofline server shares only the member's transport.
+        roofline:
+          list-mode: lax
+          files: ["**/internal/bench/roofline/**", "!$test"]
+          deny: *levee
+          allow:
+            - levee.example/levee/internal/base/socketio
+            - levee.example/levee/internal/base/wait
+            - levee.example/levee/internal/server/http2
 formatters:
   enable:
     - gofmt

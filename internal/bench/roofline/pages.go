@@ -1,12 +1,8 @@
 package roofline
 
 import (
-	"context"
-
 	"github.com/RaduBerinde/btreemap"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/mem"
 )
 
 // pagePosition identifies the request for a list's next page.
@@ -21,16 +17,8 @@ type pageCursor struct {
 	remainingCount int64
 }
 
-// interceptPage answers a Range with a limit. The generated handler could not return encoded bytes.
-func (s *server) interceptPage(ctx context.Context, message any, _ *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
-	if request, isRange := message.(*pb.RangeRequest); isRange && request.Limit > 0 {
-		return s.readPage(pagePosition{newKeyRange(request.Key, request.RangeEnd), request.Revision}, request.Limit)
-	}
-	return handler(ctx, message)
-}
-
 // readPage returns an encoded RangeResponse. position must have revision 0, or continue an earlier page.
-func (s *server) readPage(position pagePosition, limit int64) (mem.BufferSlice, error) {
+func (s *server) readPage(position pagePosition, limit int64) ([][]byte, error) {
 	lowerBound, upperBound := btreemap.GE(position.keys.start), btreemap.LT(position.keys.end)
 	var cursor pageCursor
 	if position.revision == 0 {
@@ -43,9 +31,9 @@ func (s *server) readPage(position pagePosition, limit int64) (mem.BufferSlice, 
 	} else {
 		return nil, errUnsupported
 	}
-	response := mem.BufferSlice{mustEncode(&pb.RangeResponse{Header: newHeader(position.revision), Count: cursor.remainingCount, More: cursor.remainingCount > limit})}
+	response := [][]byte{mustEncode(&pb.RangeResponse{Header: newHeader(position.revision), Count: cursor.remainingCount, More: cursor.remainingCount > limit})}
 	for key, current := range cursor.records.Ascend(lowerBound, upperBound) {
-		if response = append(response, &current.encoded); int64(len(response)) > limit {
+		if response = append(response, current.encoded); int64(len(response)) > limit {
 			position.keys.start = key + "\x00"
 			s.cursors.Store(position, pageCursor{cursor.records, cursor.remainingCount - limit})
 			break

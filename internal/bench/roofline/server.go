@@ -1,75 +1,30 @@
 // Package roofline is the yardstick of the restart storm: a server that gives the
-// storm's clients correct answers with as little work as grpc-go allows. It holds
+// storm's clients correct answers with as little work as Levee's transport allows. It holds
 // every version in memory, already encoded, and has no disk, replication, pacing
 // or compaction. It supports only the requests of a storm.
 package roofline
 
 import (
-	"context"
-	"crypto/tls"
-	"net"
 	"sync"
 
 	"github.com/RaduBerinde/btreemap"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/credentials"
-	"google.golang.org/grpc/credentials/insecure"
-	"google.golang.org/grpc/encoding"
-	grpcproto "google.golang.org/grpc/encoding/proto"
-	"google.golang.org/grpc/keepalive"
-	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 )
 
 const (
-	chunkBytes       = 256 << 10
-	writeBufferBytes = 256 << 10
-	windowBytes      = 4 << 20
+	chunkBytes = 256 << 10
 	// chunkResponseField is the number of RangeStreamResponse.range_response.
 	chunkResponseField = 1
 )
 
 var errUnsupported = status.Error(codes.Unimplemented, "the roofline server supports only the requests of a storm")
 
-// Serve serves listener until ctx ends, with TLS unless tlsConfig is nil.
-func Serve(ctx context.Context, listener net.Listener, tlsConfig *tls.Config) error {
-	transportCredentials := insecure.NewCredentials()
-	if tlsConfig != nil {
-		transportCredentials = credentials.NewTLS(tlsConfig)
-	}
-	service := &server{store: newStore()}
-	grpcServer := grpc.NewServer(
-		grpc.Creds(transportCredentials),
-		grpc.UnaryInterceptor(service.interceptPage),
-		grpc.ForceServerCodecV2(passThroughCodec{encoding.GetCodecV2(grpcproto.Name)}),
-		grpc.WriteBufferSize(writeBufferBytes),
-		grpc.StaticStreamWindowSize(windowBytes),
-		grpc.StaticConnWindowSize(windowBytes),
-		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: 1, PermitWithoutStream: true}),
-	)
-	pb.RegisterLeaseServer(grpcServer, &leaseServer{})
-	pb.RegisterKVServer(grpcServer, service)
-	pb.RegisterWatchServer(grpcServer, service)
-	defer context.AfterFunc(ctx, grpcServer.Stop)()
-	return grpcServer.Serve(listener)
-}
-
-// passThroughCodec sends a mem.BufferSlice as it is.
-type passThroughCodec struct{ encoding.CodecV2 }
-
-func (c passThroughCodec) Marshal(message any) (mem.BufferSlice, error) {
-	if encoded, isEncoded := message.(mem.BufferSlice); isEncoded {
-		return encoded, nil
-	}
-	return c.CodecV2.Marshal(message)
-}
-
 // mustEncode takes messages without string fields, whose encoding cannot fail.
-func mustEncode(message proto.Message) mem.SliceBuffer {
+func mustEncode(message proto.Message) []byte {
 	encoded, err := proto.Marshal(message)
 	if err != nil {
 		panic(err)
@@ -85,9 +40,8 @@ func mustDecode(encoded []byte, message proto.Message) {
 }
 
 type server struct {
-	pb.UnimplementedKVServer
-	pb.UnimplementedWatchServer
-	store *store
+	leases leaseTable
+	store  *store
 	// cursors maps a pagePosition to its pageCursor.
 	cursors sync.Map
 }
@@ -100,49 +54,54 @@ func (s *server) applyOperation(operation *pb.RequestOp) (*pb.ResponseOp, error)
 	return response.Responses[0], nil
 }
 
-func (s *server) Txn(_ context.Context, request *pb.TxnRequest) (*pb.TxnResponse, error) {
-	return s.store.applyTxn(request)
-}
-
-func (s *server) Put(_ context.Context, request *pb.PutRequest) (*pb.PutResponse, error) {
+func (s *server) applyPut(request *pb.PutRequest) (*pb.PutResponse, error) {
 	response, err := s.applyOperation(&pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: request}})
 	return response.GetResponsePut(), err
 }
 
-func (s *server) DeleteRange(_ context.Context, request *pb.DeleteRangeRequest) (*pb.DeleteRangeResponse, error) {
+func (s *server) applyDeleteRange(request *pb.DeleteRangeRequest) (*pb.DeleteRangeResponse, error) {
 	response, err := s.applyOperation(&pb.RequestOp{Request: &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: request}})
 	return response.GetResponseDeleteRange(), err
 }
 
-func (s *server) Range(_ context.Context, request *pb.RangeRequest) (*pb.RangeResponse, error) {
+func (s *server) sendRange(call serverCall, request *pb.RangeRequest) error {
+	if request.Limit > 0 {
+		page, err := s.readPage(pagePosition{newKeyRange(request.Key, request.RangeEnd), request.Revision}, request.Limit)
+		if err != nil {
+			return err
+		}
+		return call.sendMessage(page...)
+	}
 	response, err := s.applyOperation(&pb.RequestOp{Request: &pb.RequestOp_RequestRange{RequestRange: request}})
-	return response.GetResponseRange(), err
+	if err != nil {
+		return err
+	}
+	return call.sendMessage(mustEncode(response.GetResponseRange()))
 }
 
-// Compact keeps all history.
-func (s *server) Compact(context.Context, *pb.CompactionRequest) (*pb.CompactionResponse, error) {
+// acknowledgeCompaction keeps all history.
+func (s *server) acknowledgeCompaction(*pb.CompactionRequest) (*pb.CompactionResponse, error) {
 	response, err := s.store.applyTxn(&pb.TxnRequest{})
 	return &pb.CompactionResponse{Header: response.GetHeader()}, err
 }
 
-func (s *server) RangeStream(request *pb.RangeRequest, stream pb.KV_RangeStreamServer) error {
+func (s *server) sendRangeStream(call serverCall, request *pb.RangeRequest) error {
 	if !isRangeSupported(request) {
 		return errUnsupported
 	}
 	records, revision := s.store.takeSnapshot()
 	keys := newKeyRange(request.Key, request.RangeEnd)
 	// The first buffer is for the chunk's field prefix.
-	buffers, sizeBytes, keyCount := make(mem.BufferSlice, 1), 0, int64(0)
+	buffers, sizeBytes, keyCount := make([][]byte, 1), 0, int64(0)
 	sendChunk := func() error {
 		prefix := protowire.AppendTag(nil, chunkResponseField, protowire.BytesType)
-		buffers[0] = mem.SliceBuffer(protowire.AppendVarint(prefix, uint64(buffers[1:].Len())))
-		err := stream.SendMsg(buffers)
-		buffers, sizeBytes = make(mem.BufferSlice, 1, cap(buffers)), 0
+		buffers[0] = protowire.AppendVarint(prefix, uint64(countBytes(buffers[1:])))
+		err := call.sendMessage(buffers...)
+		buffers, sizeBytes = buffers[:1], 0
 		return err
 	}
 	for _, current := range records.Ascend(btreemap.GE(keys.start), btreemap.LT(keys.end)) {
-		// A pointer in the interface saves an allocation for each key.
-		buffers = append(buffers, &current.encoded)
+		buffers = append(buffers, current.encoded)
 		keyCount++
 		if sizeBytes += len(current.encoded); sizeBytes >= chunkBytes {
 			if err := sendChunk(); err != nil {

@@ -7,7 +7,6 @@ import (
 	"github.com/RaduBerinde/btreemap"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
-	"google.golang.org/grpc/mem"
 )
 
 // record is one immutable version of a key.
@@ -15,7 +14,7 @@ type record struct {
 	createRevision, modRevision, version int64
 	// encoded is a RangeResponse with only this key-value. Concatenated protobuf
 	// messages merge, so a list is a sequence of these.
-	encoded mem.SliceBuffer
+	encoded []byte
 }
 
 func (r *record) decodeKeyValue() *mvccpb.KeyValue {

@@ -9,7 +9,6 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
-	"google.golang.org/grpc/mem"
 
 	"levee.example/levee/internal/base/wait"
 )
@@ -29,7 +28,7 @@ type delivery struct {
 }
 
 type watchStream struct {
-	pb.Watch_WatchServer
+	serverCall
 	// wakeup holds a value if the queue may have grown.
 	wakeup wait.Signal
 	mutex  sync.Mutex
@@ -43,22 +42,24 @@ func (s *watchStream) enqueue(added delivery) {
 	s.wakeup.Notify()
 }
 
-func (s *server) Watch(grpcStream pb.Watch_WatchServer) error {
-	stream := &watchStream{Watch_WatchServer: grpcStream, wakeup: wait.NewSignal()}
-	ctx, cancel := context.WithCancel(grpcStream.Context())
+func (s *server) serveWatch(call serverCall) error {
+	stream := &watchStream{serverCall: call, wakeup: wait.NewSignal()}
+	ctx, cancel := context.WithCancel(call.Context())
 	defer cancel()
-	// Recv fails once this handler has returned.
-	go func() {
+	var receiver sync.WaitGroup
+	defer receiver.Wait()
+	defer call.Interrupt()
+	receiver.Go(func() {
 		defer cancel()
 		for requestIndex := int64(0); ; requestIndex++ {
-			request, err := stream.Recv()
-			if err != nil {
+			request := &pb.WatchRequest{}
+			if err := call.receiveMessage(request); err != nil {
 				s.store.removeStream(stream)
 				return
 			}
 			s.store.applyWatchRequest(stream, request, requestIndex)
 		}
-	}()
+	})
 	for {
 		select {
 		case <-stream.wakeup:
@@ -106,7 +107,7 @@ type eventBatch struct {
 	watcher   *watcher
 	revision  int64
 	sizeBytes int
-	buffers   mem.BufferSlice
+	buffers   [][]byte
 }
 
 func (s *watchStream) sendQueue() (err error) {
@@ -117,14 +118,14 @@ func (s *watchStream) sendQueue() (err error) {
 	var batch eventBatch
 	sendBatch := func() {
 		if batch.watcher != nil && err == nil {
-			err = s.SendMsg(append(batch.buffers, mustEncode(&pb.WatchResponse{Header: newHeader(batch.revision), WatchId: batch.watcher.id})))
+			err = s.sendMessage(append(batch.buffers, mustEncode(&pb.WatchResponse{Header: newHeader(batch.revision), WatchId: batch.watcher.id}))...)
 		}
 		batch = eventBatch{}
 	}
 	for _, next := range queue {
 		if next.response != nil {
 			sendBatch()
-			err = cmp.Or(err, s.Send(next.response))
+			err = cmp.Or(err, s.sendMessage(mustEncode(next.response)))
 		}
 		for _, event := range next.events {
 			if !next.watcher.keys.containsKey(event.key) {

@@ -8,7 +8,6 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
-	"google.golang.org/grpc/mem"
 )
 
 // event is one change of a key. current is nil for a deletion, and previous for a creation.
@@ -21,11 +20,11 @@ type event struct {
 
 type eventEncoding struct {
 	once  sync.Once
-	bytes mem.SliceBuffer
+	bytes []byte
 }
 
 // getEncoding returns a WatchResponse with only this event. All watchers share it.
-func (e *event) getEncoding(usesPrevious bool) mem.SliceBuffer {
+func (e *event) getEncoding(usesPrevious bool) []byte {
 	encoding := &e.plain
 	if usesPrevious {
 		encoding = &e.withPrevious
