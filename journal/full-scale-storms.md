@@ -19,14 +19,45 @@ Which rows are worst, and why? Five members of 2 GiB and all clients shared a 32
 | e57808c, shared event segments and pacing by write latency | `plain` | 66.8, 62.3, 66.4 | 17, 78 | 90 | 1.23 | 0.07 | 45 | 4.3, 0.1 |
 | | `production` | 147.7, 137.1, 91.5 | 27, 108 | 118 | 3.48 | 0.40 | 54 | 4.4, 0.2 |
 | | `small-memory` | 91.5, 81.2, 91.5 | 33, 127 | 142 | 1.37 | 0.08 | 62 | 4.5, 0.2 |
+| 6e4f15d, all with `--warm-up 10s` | `production` | 147.2, 138.6, 111.2 | 41, 166 | 194 | 2.56 | 0.41 | 52 | 4.7, 0.6 |
+| | `production-leader-kill` | 151.1, 140.4, 110.8 | 37, 172 | 198 | 3.14 | 0.38 | 53 | 5.3, 1.8 |
+| | `incompressible` | 62.2, 61.0, 35.3 | 72, 295 | 387 | 2.00 | 0.25 | 20 | 11.2, 1.4 |
+| | `large-pages` | 80.2, 73.4, 79.6 | 25, 83 | 98 | 1.24 | 0.07 | 53 | 5.4, 2.1 |
+| | `large-objects`, **invalid** | Over 100, 66.2, none | 31, 194 | 236 | 0.99 | 0.07 | 259 | 4.9, 1.2 |
 
 ## Readings
 
 - At least 3.5 cores were idle in every storm, even with a five times higher delay target.
 - The own transport lowered the members' cores before the storm from 7.8 to 5.9 in `plain`, and from 9.8 to 7.7 in `production`. It hardly changed the time of `production`. There the members
   read 97 GB from disk, and catch-up loaded 87 million events to send 15 million.
-- All three runs of `production` read 97 to 102 GB at 650 to 690 MB/s, with two different schedulers. The shared disk probably sets that time; its limit was not measured. At e57808c, catch-up loaded 127 million events.
+- All three runs of `production` read 97 to 102 GB at 650 to 690 MB/s, with two different schedulers. The first guess, that the shared disk sets that time, [did not hold](#what-limits-production). At e57808c, catch-up loaded 127 million events.
 - In `cloud-disk` and `small-members`, the watches needed 19 to 20 s after the last list.
+
+## What limits `production`
+
+**Probably not the disk's bandwidth.** On the machine where `production` read 686 MB/s, `incompressible` read 972 MB/s. On another, eight `dd iflag=direct` readers of newly written files got
+3.0 GB/s with reads of 1 MiB, 2.3 GB/s with 64 KiB and 0.85 GB/s with 16 KiB. The sizes of the members' reads were not measured, so their latency may still matter.
+
+CPU is the likelier limit. At 6e4f15d the members used 13.8 cores, and 7 to 9 before any list. The controllers used 6.8, the writers 2.9 and the watchers 2.8.
+The idle cores overstate the headroom: the unpaced [roofline server](roofline.md#on-levees-transport) also leaves 3.5 idle in `plain`, although 32 busy loops get 31.8 cores. The cause is unknown.
+
+These profiles cover 12 s, from 45 s into the storm.
+
+| Members, 12.9 cores | % | Clients, 11.2 cores | % |
+|---|--:|---|--:|
+| Frame writer: the socket is 15, and TLS 13, of which AES is 7 | 33 | grpc-go's reader: socket, TLS and frames | 31 |
+| Loading list blocks | 12 | grpc-go's codec: buffers, copy and protobuf | 25 |
+| Call handlers | 11 | Sending writes | 12 |
+| Catch-up, which loaded 100 million events in the storm; 14 million were sent in all | 7 | grpc-go's writer | 10 |
+| Frame reader | 7 | Digests for verification | 2 |
+
+The clients' time is almost all in grpc-go, TLS and protobuf with stock options. The benchmark's own code has little to save, so it stayed as it is.
+
+- 132 s into `production`, 295 controllers had listed and only 153 were current. Catch-up sets the median.
+- The write median was 35 to 48 ms in its warm-up, with at least 14 idle cores. The members then read and wrote 420 MB/s, after the load. A warm-up of 10 s moves some of that work into the storm.
+- `incompressible` ended 3 s after its slowest client, but has the worst write latency, with 11 idle cores. Its reads probably delay the log's fsync.
+- `large-objects` offers its controllers about 3.4 GB/s of events. None was current 34 s after the last list, when the run's timeout ended it. A longer timeout was not tried.
+- With the leader killed, writes stopped for 0.56 s and 1,366 failed. 22 lists restarted, and compaction ended 374 watches, which listed again. Which clients had them was not recorded.
 
 ## Operations, 4b35786 against 0ed069c
 

@@ -56,3 +56,21 @@ lists end together. After the fix in [watch-scale.md](watch-scale.md) it was val
 
 The members use 17 cores in the storm, and about 8 of them before it. grpc-go and the scheduler are half of the write path ([write-path.md](write-path.md)). An own HTTP/2 server
 would save an estimated 0.5 core per member, and was not built, because Levee is to stand on maintained libraries.
+
+## On Levee's transport
+
+Once members had their own HTTP/2 server, a roofline server on grpc-go was no bound: Levee had run `plain` in 57 s. It now uses packages `http2` and `grpccall`,
+without the ledger and the policies of `rpc`. One run each at full scale, on one 32-core machine, in this order, with `--seed 31 --warm-up 10s`.
+
+| Storm | Transport | Storm, lists, median, s | Server cores before the storm | Server s/GB, with writes | Failed writes | Idle, steal |
+|---|---|---|--:|--:|--:|---|
+| `plain` | grpc-go | 61.2, 54.4, 57.6 | 4.9 | 1.74 | 41% | 4.9, 2.0 |
+| | Levee's | 43.8, 38.8, 42.2 | 2.7 | 1.26 | 16% | 3.5, 0.7 |
+| `production` | grpc-go | 110.4, 109.9, 27.4 | 6.4 | 4.00 | 9% | 8.7, 0.0 |
+| | Levee's | 95.9, 95.7, 32.3 | 4.3 | 3.31 | 23% | 8.2, 2.0 |
+| `large-objects` | Levee's | 40.9, 31.1, 38.3 | 4.3 | 0.94 | 54% | 3.4, 0.0 |
+
+The slowest client of `production` alone needs 84.1 s.
+
+**The bound is optimistic.** Nothing paces the lists, so writes reach their timeout of 10 s, and the controllers receive fewer events than from a valid server:
+1.9 GB/s instead of about 3.4 in `large-objects`. That run therefore does not show that this storm can end. Limiting the lists that send at once would be the next step.
