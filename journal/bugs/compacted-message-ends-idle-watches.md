@@ -15,6 +15,8 @@
 
 - **Result.** In the same run, no client lost its connection, and all 200 idle watches continued.
 - **Cost.** The member wrote 938 MB to disk instead of 806 MB. The files take at most an eighth of the spare space, and 64 MiB of copies share a descriptor.
-  If a copy fails, the sender continues from the store, so a compaction can then still end the stream. So can a snapshot installation in the 5 s before the copy.
+- **A failed copy.** At first the sender continued from the store while its pin expired, so the bug remained on a full disk. The pin was renewed only by writes, so it could also expire during a wait for memory, or before the first piece.
+  The sender now takes a new pin before the first piece, and a timer renews it until the revision is sent or copied. The first option is thus the fallback: reclamation waits for up to 10 minutes, after which a stalled connection is closed anyway.
+  Progress notifications before the message would not help, because their revision is compacted too. A snapshot installation before the copy, or an unreadable copy, still ends the stream, as a restart of the member would.
 - **Also fixed.** A value above the size of the cache was read again for each piece when several streams sent different ones. It is now copied once.
-- **Test.** `TestCompactionInsideStalledMessagesEndsNoIdleWatch`, `TestSpillFaultLosesNoEvent` and `TestWatchesOfDifferentOversizedValuesLoadEachOnce`.
+- **Test.** `TestCompactionInsideStalledMessagesEndsNoIdleWatch`, `TestCompactionAfterAFailedSpillEndsNoIdleWatch`, `TestSpillFaultLosesNoEvent` and `TestWatchesOfDifferentOversizedValuesLoadEachOnce`.

@@ -62,9 +62,11 @@ func newTestHub(options Options) (*Hub, error) {
 	return NewHub(options)
 }
 
+// pinTimeoutIntervalCount is the default ratio of the pin timeout to the monitor interval.
+const pinTimeoutIntervalCount = 120
+
 func newFixture(t testing.TB, options Options) *fixture {
-	// The ratio is that of the defaults. A stream stalled within a revision delays reclamation for this long.
-	pinTimeout := 120 * options.MonitorInterval
+	pinTimeout := pinTimeoutIntervalCount * options.MonitorInterval
 	f := &fixture{Fixture: mvcctest.New(t, mvcctest.Options{Store: mvcc.Options{PinTimeout: pinTimeout}}), t: t, registry: prometheus.NewRegistry()}
 	options.Store, options.Scheduler, options.Logger = prefetchRecorder{f.Store, f}, cmp.Or[Scheduler](options.Scheduler, admission.NewScheduler(1)), slog.New(slog.DiscardHandler)
 	options.Cache, options.Registerer = cmp.Or(options.Cache, budget.NewFixedCache(8<<20)), f.registry

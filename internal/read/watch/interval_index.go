@@ -2,6 +2,7 @@ package watch
 
 import (
 	"bytes"
+	"maps"
 	"math/rand/v2"
 	"sync/atomic"
 
@@ -33,6 +34,8 @@ type watcherGroup struct {
 type intervalIndex struct {
 	keys map[string]*watcherGroup
 	root *watcherGroup
+	// removalCount counts the deletions from keys since it was allocated.
+	removalCount int
 	// previousWatcherCount is the sum over all groups.
 	previousWatcherCount int
 }
@@ -79,8 +82,14 @@ func (x *intervalIndex) remove(w *watcher) {
 	case lastIndex > 0:
 	case group.keyRange.IsSingleKey():
 		delete(x.keys, string(group.keyRange.Start))
+		// A map never shrinks, and no reservation covers its unused capacity.
+		if x.removalCount++; x.removalCount > 4*len(x.keys)+64 {
+			x.keys, x.removalCount = maps.Collect(maps.All(x.keys)), 0
+		}
 	default:
 		x.root = x.root.remove(group)
+		// A cached segment can outlive group, and must not retain other groups through it.
+		group.left, group.right, group.farthest = nil, nil, nil
 	}
 }
 

@@ -1,11 +1,13 @@
 package watch
 
 import (
+	"context"
 	"fmt"
 	"math"
 	"time"
 
 	"levee.example/levee/internal/base/invariants"
+	"levee.example/levee/internal/base/wait"
 	"levee.example/levee/internal/read/watch/history"
 	"levee.example/levee/internal/storage/mvcc"
 )
@@ -15,6 +17,8 @@ const (
 	maxMessageBytes = math.MaxInt32
 	// The rest of a revision is spilled once its client has blocked for this many monitor intervals: 5 s by default.
 	spillDelayIntervalCount = 20
+	// maxPinDuration limits how long a revision that cannot be spilled delays reclamation. The transport closes a stalled connection after the same time.
+	maxPinDuration = 10 * time.Minute
 )
 
 // messagePosition is the position of a sender within a large revision.
@@ -40,8 +44,10 @@ func (p *messagePosition) getQueryThrough(last mvcc.Sequence) history.Query {
 type largeRevision struct {
 	watcher *watcher
 	pin     *mvcc.Pin
-	// renewalDeadline is the time after which writes no longer renew pin. writeTime is that of the last piece.
-	renewalDeadline, writeTime time.Time
+	// stopRenewal is not nil once holdPin has succeeded.
+	stopRenewal context.CancelFunc
+	// After spillDeadline, the rest is spilled as soon as the client blocks. writeTime is that of the last piece.
+	spillDeadline, writeTime time.Time
 	// isFragmented means that Options.FragmentSizeBytes limits each message.
 	isFragmented bool
 	messagePosition
@@ -70,7 +76,7 @@ func (s *Stream) beginLargeRevision(w *watcher, query history.Query) {
 		query.Last = mvcc.AtRevision(query.From.Revision)
 	}
 	s.state, s.large = stateMeasuring, &largeRevision{
-		watcher: w, pin: pin, renewalDeadline: time.Now().Add(s.hub.options.LagTimeout), isFragmented: w.acceptsFragments,
+		watcher: w, pin: pin, spillDeadline: time.Now().Add(s.hub.options.LagTimeout), isFragmented: w.acceptsFragments,
 		messagePosition: messagePosition{query: query, next: query.From},
 	}
 }
@@ -128,7 +134,9 @@ func (s *Stream) writeNextPiece(batch *history.Batch) (waitReason, error) {
 	case w.isCompacted:
 		return s.cancelLargeRevision()
 	case l.spill == nil && (l.hasOversizedEvent || !isWritable && s.isLargeRevisionOverdue()):
-		s.startSpill()
+		if s.holdPin() {
+			s.startSpill()
+		}
 		return waitNone, nil
 	case !isWritable:
 		if l.spill == nil {
@@ -154,24 +162,49 @@ func (s *Stream) writeNextPiece(batch *history.Batch) (waitReason, error) {
 	if p == nil {
 		return reason, nil
 	}
+	if !s.holdPin() {
+		p.discard()
+		return waitNone, nil
+	}
 	s.fillPiece(p, l.prefix, batch, l.offsetBytes)
 	l.recordPiece(p, eventBytes)
-	// A client that reads a revision very slowly must not delay reclamation without limit.
-	if l.writeTime = time.Now(); l.writeTime.Before(l.renewalDeadline) {
-		l.pin.Renew()
-	}
+	l.writeTime = time.Now()
 	s.advanceMessage(batch, eventBytes)
 	return waitNone, s.writePiece(p)
+}
+
+// holdPin keeps the revision in the store until releasePin, for at most maxPinDuration. It precedes the first piece, because
+// a message that cannot be completed ends every watch of its stream. If the revision is already reclaimed, it sets isCompacted and returns false.
+func (s *Stream) holdPin() bool {
+	l := s.large
+	if l.stopRenewal != nil {
+		return true
+	}
+	// l.pin may have expired while the sender waited.
+	pin, err := s.hub.options.Store.AcquirePin(l.query.Last.Revision)
+	if err != nil {
+		l.watcher.isCompacted = true
+		return false
+	}
+	l.pin.Release()
+	ctx, cancel := context.WithTimeout(context.Background(), maxPinDuration)
+	l.pin, l.stopRenewal = pin, cancel
+	s.waiters.Go(func() {
+		for wait.SleepFor(ctx, s.getSpillDelay()) == nil {
+			pin.Renew()
+		}
+	})
+	return true
 }
 
 func (s *Stream) getSpillDelay() time.Duration {
 	return spillDelayIntervalCount * s.hub.options.MonitorInterval
 }
 
-// isLargeRevisionOverdue reports whether the pin of a begun revision may expire before its blocked client has read it.
+// isLargeRevisionOverdue reports whether the blocked client of a begun revision has delayed reclamation long enough.
 func (s *Stream) isLargeRevisionOverdue() bool {
 	l, now := s.large, time.Now()
-	return l.isBegun && (now.Sub(l.writeTime) >= s.getSpillDelay() || now.After(l.renewalDeadline))
+	return l.isBegun && (now.Sub(l.writeTime) >= s.getSpillDelay() || now.After(l.spillDeadline))
 }
 
 func (s *Stream) wakeAfterSpillDelay() {
@@ -235,6 +268,9 @@ func (s *Stream) endLargeRevision() {
 
 func (l *largeRevision) releasePin() {
 	l.pin.Release()
+	if l.stopRenewal != nil {
+		l.stopRenewal()
+	}
 	if l.spillTimer != nil {
 		l.spillTimer.Stop()
 	}

@@ -44,7 +44,7 @@ func (s *Stream) startSpill() {
 		}
 		s.hub.releaseSpill(started)
 		if ctx.Err() == nil && !errors.Is(err, mvcc.ErrCompacted) {
-			s.hub.options.Logger.Warn("cannot copy a partly sent revision to disk; its compaction would abort the watch stream", "revision", position.next.Revision, "error", err)
+			s.hub.options.Logger.Warn("cannot copy a partly sent revision to disk; reclamation waits until the watch client has read it", "revision", position.next.Revision, "error", err)
 		}
 	})
 }
@@ -67,11 +67,17 @@ func (h *Hub) writeSpill(ctx context.Context, target *spill, position messagePos
 	if err := h.spillFiles.checkSpace(position.remainingBytes); err != nil {
 		return err
 	}
+	bufferBytes := max(h.batchLimitBytes.Load(), minimumBatchBytes)
+	reservation, err := h.options.SendPool.ReserveWithoutTimeout(ctx, admission.NoClient, bufferBytes)
+	if err != nil {
+		return err
+	}
+	defer reservation.Release()
 	if target.file, err = h.spillFiles.acquireFile(); err != nil {
 		return err
 	}
 	target.offsetBytes = target.file.sizeBytes
-	buffer := make([]byte, min(position.remainingBytes+minimumBatchBytes, defaultBatchSizeBytes))
+	buffer := make([]byte, bufferBytes)
 	var checksum uint32
 	appendBatch := func(batch *history.Batch) error {
 		err := h.spillFiles.checkSpace(batch.SizeBytes - position.offsetBytes)
@@ -99,12 +105,10 @@ func (h *Hub) writeSpill(ctx context.Context, target *spill, position messagePos
 	})
 }
 
-// awaitSpill is a step of stateSpilling. After a failure the sender continues from the store.
+// awaitSpill is a step of stateSpilling. After a failure the sender continues from the store, and keeps its pin.
 func (s *Stream) awaitSpill() waitReason {
 	switch l := s.large; {
 	case l.spill.isBusy.Load():
-		l.pin.Renew()
-		s.wakeAfterSpillDelay()
 		return waitDisk
 	case l.spill.file == nil:
 		s.state = stateWriting

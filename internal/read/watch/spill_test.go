@@ -1,6 +1,7 @@
 package watch
 
 import (
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"sync/atomic"
@@ -109,4 +110,34 @@ func TestCorruptSpillAbortsItsStream(t *testing.T) {
 	require.ErrorIs(t, c.receiveAll(), errSpillChecksum)
 	require.NoError(t, c.resume())
 	require.NoError(t, c.receiveAll())
+}
+
+func TestCompactionAfterAFailedSpillEndsNoIdleWatch(t *testing.T) {
+	t.Parallel()
+	const monitorInterval = 5 * time.Millisecond
+	var failureCount atomic.Int64
+	f := newFixture(t, Options{Cache: budget.NewFixedCache(1 << 20), MonitorInterval: monitorInterval, CreateSpillFile: func() (vfs.File, error) {
+		failureCount.Add(1)
+		return nil, syscall.ENOSPC
+	}})
+	c := f.startWatch(newPrefixRequest("idle/", 0))
+	c.createWatch(newPrefixRequest("busy/", 0))
+	f.Apply(newPut("busy/000000", drawValue(rand.New(rand.NewPCG(1, 0)), 900<<10)))
+	f.putKeys("busy/", 1, 10)
+	waitUntil(t, func() bool { return failureCount.Load() > 0 })
+	f.putKeys("filler/", 300, 10<<10) // These events displace the others from the cache and from the log's newest segment.
+	require.NoError(t, f.startWatch(newPrefixRequest("filler/", f.getRevision()-299)).receiveAll())
+	f.Flush()
+	revision := f.Put("other", "1")
+	f.Compact(revision)
+	// The client stays paused for three pin timeouts, unless reclamation completes earlier.
+	ctx, cancel := context.WithTimeout(t.Context(), 3*pinTimeoutIntervalCount*monitorInterval)
+	defer cancel()
+	_ = f.Store.WaitForReclamation(ctx, revision)
+	f.Flush()
+
+	f.putKeys("idle/", 1, 10)
+	require.NoError(t, c.receiveAll())
+	require.Contains(t, c.watches, int64(0))
+	require.NoError(t, f.Store.WaitForReclamation(t.Context(), revision))
 }

@@ -12,8 +12,8 @@ import (
 	"levee.example/levee/internal/storage/mvcc"
 )
 
-// segmentOverheadBytes is the memory of a segment and of its entries in a segmentCache, apart from its slices and keys.
-const segmentOverheadBytes = 768
+// segmentOverheadBytes is the memory of a segment, of its entries in a segmentCache and of the watcher group that its selection retains, apart from its slices and keys.
+const segmentOverheadBytes = 896
 
 // selection identifies the queries that select the same bytes. The watchers of one range share its pointer.
 type selection struct {
