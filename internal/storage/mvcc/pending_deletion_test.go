@@ -6,14 +6,16 @@ import (
 	"math"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"levee.example/levee/internal/resource/budget"
 	"levee.example/levee/internal/storage/mvcc"
 	"levee.example/levee/internal/storage/mvcc/mvcctest"
 )
 
-var pendingSeedCount = flag.Uint64("pending-seed-count", 1, "number of seeds in the tests of pending deletions")
+var pendingSeedCount = flag.Uint64("pending-seed-count", 2, "number of seeds in the tests of pending deletions")
 
 func newDeletionWorkload(seed uint64) *workload {
 	w := newWorkload(seed)
@@ -180,4 +182,29 @@ func TestLargeDeletionIsAppliedWithBoundedWork(t *testing.T) {
 			require.Equal(t, deletionIndex+1, f.Store.GetExpandedIndex())
 		})
 	}
+}
+
+func TestKeysOfPendingDeletionsAreCharged(t *testing.T) {
+	t.Parallel()
+	const deletionCount, keyBytes = 16, 64 << 10
+	// Each deletion retains its first key, its next key and its end.
+	const retainedBytes = deletionCount * 3 * keyBytes
+	ledger := budget.NewLedger(64<<20, 0)
+	options := mvcc.DeferSmallDeletions(mvcc.Options{IndexBytes: 64 << 20, IndexTables: ledger.AddCache("tables", 0, 0, 1)})
+	f := mvcctest.New(t, mvcctest.Options{Store: mvcc.DisableExpansion(options)})
+	go ledger.ResizeCaches(t.Context())
+	f.UpgradeFormat()
+	for lease := mvcc.LeaseID(1); lease <= deletionCount; lease++ {
+		for number := range 3 {
+			f.Apply(mvcctest.Operation{Key: fmt.Appendf(nil, "%0*d%d", keyBytes-1, lease, number), Lease: lease})
+		}
+		f.Apply(mvcctest.Operation{Kind: mvcctest.KindDeleteLeaseKeys, Lease: lease})
+	}
+	require.Equal(t, deletionCount, mvcc.CountPendingDeletions(f.Store))
+	require.Eventually(t, func() bool { return ledger.GetStatus().UsedBytes >= retainedBytes }, indexWorkTimeout, time.Millisecond)
+
+	for mvcc.CountPendingDeletions(f.Store) > 0 {
+		mvcc.ExpandChunk(t, f.Store)
+	}
+	require.Eventually(t, func() bool { return ledger.GetStatus().UsedBytes < retainedBytes }, indexWorkTimeout, time.Millisecond)
 }
