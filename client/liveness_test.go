@@ -107,11 +107,15 @@ func (c pausableConnection) Read(buffer []byte) (int, error) {
 	return sizeBytes, err
 }
 
+// runWithFakeClock is synctest.Test on one thread, so t must not be parallel. A receive from an expired timer runs that timer in the race
+// detector's context for the whole bubble, and two threads in that context crash ThreadSanitizer (Go 1.26). See journal/client-liveness.md.
+func runWithFakeClock(t *testing.T, run func(*testing.T)) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	synctest.Test(t, run)
+}
+
 // startSimulation returns the members in the order in which the client prefers them.
 func startSimulation(t *testing.T, memberCount int, behavior memberBehavior) (c *Client, members []*simulatedMember) {
-	// The timers of a bubble share one context of the race detector, which can crash if two threads run timers at once.
-	threadCount := runtime.GOMAXPROCS(1)
-	t.Cleanup(func() { runtime.GOMAXPROCS(threadCount) })
 	listeners, membersByEndpoint := map[string]*bufconn.Listener{}, map[string]*simulatedMember{}
 	var endpoints []string
 	for index := range memberCount {
@@ -156,7 +160,7 @@ func TestCallsLeaveTwoPausedMembersWithinASecond(t *testing.T) {
 	const mirrorCount = 3
 	for name, chunkDuration := range map[string]time.Duration{"watches": 0, "queued lists": time.Hour} {
 		for _, pauseTime := range []time.Duration{0, time.Millisecond, 3*maxSilence + time.Millisecond, 5 * time.Second} {
-			synctest.Test(t, func(t *testing.T) {
+			runWithFakeClock(t, func(t *testing.T) {
 				c, members := startSimulation(t, 5, memberBehavior{chunkDuration: chunkDuration, otherListCount: 10})
 				startMirrors(t, c, mirrorCount)
 				time.Sleep(pauseTime)
@@ -178,7 +182,7 @@ func TestCallsLeaveTwoPausedMembersWithinASecond(t *testing.T) {
 
 func TestReadsLeaveAMemberThatAnswersOnlyHealthChecks(t *testing.T) {
 	for pageSize := range int64(2) {
-		synctest.Test(t, func(t *testing.T) {
+		runWithFakeClock(t, func(t *testing.T) {
 			c, members := startSimulation(t, 2, memberBehavior{otherListCount: 60})
 			members[0].isStalled.Store(true)
 			ctx, cancel := context.WithTimeout(t.Context(), 2*comparisonInterval+probeTimeout)
@@ -189,7 +193,7 @@ func TestReadsLeaveAMemberThatAnswersOnlyHealthChecks(t *testing.T) {
 }
 
 func TestCallsStayIfEveryMemberIsSlow(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	runWithFakeClock(t, func(t *testing.T) {
 		c, members := startSimulation(t, 3, memberBehavior{healthCheckLatency: 400 * time.Millisecond})
 		members[0].healthCheckLatency *= 3
 		startMirrors(t, c, 1)
@@ -201,7 +205,7 @@ func TestCallsStayIfEveryMemberIsSlow(t *testing.T) {
 }
 
 func TestProbesDoNotGrowWithTheCallsOfAConnection(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	runWithFakeClock(t, func(t *testing.T) {
 		const duration = 200 * time.Second
 		c, members := startSimulation(t, 5, memberBehavior{chunkDuration: time.Hour, otherListCount: 2400})
 		startMirrors(t, c, 20)
@@ -214,7 +218,7 @@ func TestProbesDoNotGrowWithTheCallsOfAConnection(t *testing.T) {
 }
 
 func TestListCompletesIfEveryLinkIsSlow(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	runWithFakeClock(t, func(t *testing.T) {
 		const chunkDuration = 25 * time.Second
 		c, _ := startSimulation(t, 2, memberBehavior{chunkDuration: chunkDuration, hasSlowLink: true})
 		ctx, cancel := context.WithTimeout(t.Context(), 4*chunkDuration)

@@ -33,12 +33,10 @@ func TestMirrorSurvivesRefusalAndEvictionWithoutAGapOrADuplicate(t *testing.T) {
 	t.Parallel()
 	member := membertest.StartCluster(t, 1, "--watch-stall-timeout=1s", "--list-stall-timeout=10m")[0]
 	var firstStream sync.Once
-	// A stream is not evicted while the answer to a health check waits for the same connection window.
-	connectionWindow := grpc.WithStaticConnWindowSize(16 * testWindowBytes)
 	writer, view, c := member.NewClient(), newTestView(), newTestClient(t, []string{member.ClientURL}, wrapStreams(func(stream grpc.ClientStream) grpc.ClientStream {
 		firstStream.Do(func() { stream = refusedStream{stream} })
 		return stream
-	}), connectionWindow)
+	}))
 	putKeys(t, writer, 10, 1)
 	c.startMirror(t, view)
 	waitUntilExact(t, writer, view)

@@ -25,7 +25,7 @@ func (c *requestCounter) Send(request *pb.WatchRequest) error {
 }
 
 func TestProgressIsRequestedOnlyAfterAnAnswerAndWithoutEvents(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	runWithFakeClock(t, func(t *testing.T) {
 		requester, stream := &progressRequester{startRevision: 10}, new(requestCounter)
 		go requester.sendRequests(t.Context(), stream, time.Now(), time.Second)
 		requireRequests := func(intervalCount time.Duration, probeCount, progressCount int64) {

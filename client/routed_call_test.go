@@ -32,7 +32,7 @@ func (m *simulatedMember) LeaseKeepAlive(stream pb.Lease_LeaseKeepAliveServer) e
 
 func TestReadsAndWritesAvoidAPausedMemberAfterASecond(t *testing.T) {
 	for _, isWrite := range []bool{false, true} {
-		synctest.Test(t, func(t *testing.T) {
+		runWithFakeClock(t, func(t *testing.T) {
 			c, members := startSimulation(t, 3, memberBehavior{})
 			makeCall := func() (err error) {
 				ctx, cancel := context.WithTimeout(t.Context(), time.Second)
@@ -66,7 +66,7 @@ func TestReadsAndWritesAvoidAPausedMemberAfterASecond(t *testing.T) {
 
 // clientv3's Watcher, which resumes after Unavailable, waits on a global channel and cannot run in package synctest.
 func TestWatchStreamOfClientv3EndsWithinASecondOfAPause(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	runWithFakeClock(t, func(t *testing.T) {
 		c, members := startSimulation(t, 2, memberBehavior{})
 		stream, err := pb.NewWatchClient(c.ActiveConnection()).Watch(t.Context())
 		require.NoError(t, err)
@@ -80,7 +80,7 @@ func TestWatchStreamOfClientv3EndsWithinASecondOfAPause(t *testing.T) {
 }
 
 func TestLeaseSurvivesThePauseOfItsMember(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	runWithFakeClock(t, func(t *testing.T) {
 		c, members := startSimulation(t, 3, memberBehavior{})
 		responses, err := c.KeepAlive(t.Context(), 1)
 		require.NoError(t, err)
@@ -95,7 +95,7 @@ func TestLeaseSurvivesThePauseOfItsMember(t *testing.T) {
 }
 
 func TestGetCompletesIfEveryLinkIsSlow(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	runWithFakeClock(t, func(t *testing.T) {
 		const chunkDuration = 25 * time.Second
 		c, _ := startSimulation(t, 2, memberBehavior{chunkDuration: chunkDuration, hasSlowLink: true})
 		ctx, cancel := context.WithTimeout(t.Context(), 4*chunkDuration)
@@ -106,7 +106,7 @@ func TestGetCompletesIfEveryLinkIsSlow(t *testing.T) {
 }
 
 func TestWritesWithShortTimeoutsAvoidAPausedMember(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	runWithFakeClock(t, func(t *testing.T) {
 		c, members := startSimulation(t, 2, memberBehavior{})
 		c.ActiveConnection().Connect()
 		synctest.Wait()

@@ -50,4 +50,11 @@ The monitor accounts for the first two columns, and the new progress requests fo
 ## A crash of the race detector
 
 The tests on the clock of `testing/synctest` crashed once, in ThreadSanitizer's `SlotLock`. Several minutes of repeats did not reproduce it, and neither did a small program with concurrent timers of zero duration.
-The runtime gives all timers of a bubble one race context, so these tests now run on one thread. That cause is unconfirmed.
+The cause is in Go 1.26: a receive from a timer that has expired while nobody waited runs it on the receiver's thread (`maybeRunChan`), in one race context that all timers of the bubble share.
+A program in which 16 goroutines of a bubble create timers of 1 ms, sleep for 2 ms and then receive from them aborts inside ThreadSanitizer in 3 of 3 runs with four threads, and in 0 of 3 with one.
+Its message is a failed check in `tsan_rtl.cpp`; the original crash was not reproduced in the package itself. Each bubble of the package now has one thread from before its start until its last goroutine has ended.
+
+## Health checks prevented evictions
+
+A member does not evict a watch that another stream of its connection may have blocked. A client that stops reading falls silent and sends a health check, whose answer waits for the same connection window.
+That counted as such a stream, so the watch stayed. The eviction test had been given a larger connection window, which hid this. A stream that has sent no data cannot have filled the window, so it no longer counts, and the test has its original window again.

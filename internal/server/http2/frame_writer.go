@@ -153,7 +153,7 @@ func (w *frameWriter) addDataLocked(stream *Stream) {
 	w.sentDataBytes += sizeBytes
 	w.scheduler.recordData(stream, int(sizeBytes))
 	stream.output.windowBytes -= sizeBytes
-	stream.stall.hasProgress = true
+	stream.stall.hasProgress, stream.stall.hasSentData = true, true
 	stream.reduceQueuedLocked(sizeBytes)
 }
 

@@ -23,8 +23,8 @@ func (s *outputSample) getUnacknowledgedBytes() int64 { return s.writtenBytes - 
 // a slow link, for other streams or for the server is no stall.
 type stallClock struct {
 	duration time.Duration
-	// hasProgress means that the stream has sent data since the last sample.
-	hasProgress bool
+	// hasProgress means that the stream has sent data since the last sample, and hasSentData that it ever has.
+	hasProgress, hasSentData bool
 	// endOffset is an upper bound of the socket offset at which the stream's sent data ends.
 	endOffset int64
 	// report, if not nil, is due when duration reaches timeout.
@@ -80,12 +80,17 @@ func (s *Stream) SetOutputDeadline(deadline time.Time) {
 	s.stall.deadline = deadline
 }
 
-// IsBlockedWithOthers reports whether the stream has credit, and another stream of its connection has queued data too.
+// IsBlockedWithOthers reports whether the stream has credit, and another stream of its connection has sent data and has queued more.
 // The unread data of that stream may then be what fills the connection's window or socket.
 func (s *Stream) IsBlockedWithOthers() bool {
 	s.connection.mutex.Lock()
 	defer s.connection.unlock()
-	return s.output.windowBytes > 0 && s.connection.writer.queuedBytes > s.output.queuedBytes
+	for _, other := range s.connection.streams.byID {
+		if other != s && other.stall.hasSentData && other.output.queuedBytes > 0 {
+			return s.output.windowBytes > 0
+		}
+	}
+	return false
 }
 
 // SetInputLost says whether the kernel has dropped input that the client has yet to retransmit. Meanwhile, waiting for credit is no stall.

@@ -26,6 +26,6 @@ func (s *Stream) OnStall(timeout time.Duration, report func()) {
 	s.stall.timeout, s.stall.report = timeout, report
 }
 
-// IsBlockedWithOthers reports whether s has window left, and another stream of its connection has unsent bytes too.
+// IsBlockedWithOthers reports whether s has window left, and another stream of its connection has both sent and unsent bytes.
 // The unread data of that stream may then be what fills the connection's window or socket.
 func (s *Stream) IsBlockedWithOthers() bool { return s.transport.GetStream().IsBlockedWithOthers() }
