@@ -4,7 +4,7 @@
 
 [Earlier runs](full-scale-storms.md) all read 650 to 690 MB/s, which suggested the disk. That guess was wrong. At 6e4f15d, on one 32-core machine, `production` read 686 MB/s and
 `incompressible` 972 (one run each). In `production` the members used 13.8 cores and the clients 12.5. Block loads were 12% of the members' profile, and sending 33%.
-Reading each block once per member would therefore save about 1.2 of 26 busy cores. Neither admission in waves nor blocks stored ready for the wire can take that storm from 147 s to its target of 102.
+Reading each block once per member would therefore save about 1.2 of 26 busy cores. By that estimate, neither admission in waves nor blocks stored ready for the wire would take that storm from 147 s to its target of 102.
 
 ## Small loads
 
@@ -25,4 +25,10 @@ Two reduced storms at 6e4f15d, one run each, on 5 cores of a shared machine:
 | Visiting the positions of all lists, in and outside loads, relative to the loads, % | 10 | 13 |
 
 Decompression, which wire-ready blocks would remove, is small. The costs that every load pays once are larger: the seek, one read for each run, and the visits of all lists.
-In `namespaces` a load had under a third of the block size, because it is sized for the lists that already wait for it.
+In `namespaces` a load had about a third of the block size, probably because it is sized for the lists that already wait for it.
+
+## Next steps, none of them built or measured
+
+1. Size a load for the lists that have its keys just ahead, not only for its requesters (`computeReadAheadLocked`). The risk is the eviction between two pieces that [list-sharing.md](list-sharing.md) describes.
+2. Keep the lists' positions ordered by key, so that `countListsLocked` and `selectPointsLocked` do not compare every list's keys under the cache's mutex.
+3. Reproduce the reduced `production` storm on idle cores. Lists that wait for followers end together, so one compaction may restart all of them. If so, a list near the compaction revision should stop waiting.
