@@ -51,3 +51,8 @@ Compacting the range in Pebble sooner cannot help before the compaction, and rec
 The store now remembers up to 32 empty ranges, from large deletions and from walks. A check in each Put would tax ordinary writes, and would race with the walk that finds a range.
 Instead, the user of a range first checks the events since its last use, and a background loop does so each second. A Put splits the range.
 The ranges are not stored, so the first walk after a restart, or after ten minutes, examines the keys again.
+
+## A gap in the tests
+
+When the timed test became one that counts rows, it lost its other Put. With apply changed to count every deleted key itself, the tests named `TestLargeDeletion` in `member` and `mvcc`
+still passed. `TestPutsCompleteBeforeLargeDeletionIsCounted` fails with that change, and needs no clock: it applies Puts between the deletion's apply and its count.

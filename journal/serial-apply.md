@@ -40,3 +40,27 @@ The lease check was not timed, nor the cache apart from the prefetch size.
 - Pebble has no option that pins filter and index blocks.
 - A third of a lookup searches the memtables. A bucket that remembered the highest revision that it dropped could prove that search unnecessary.
 - A miss of the block cache costs about 22 µs of CPU for 16 KiB. `keyLimitWriter` could end blocks of short keys at 96 rows; its cost for lists is not measured.
+
+## Where a larger index costs more
+
+`BenchmarkGrowth -phases write -heartbeat-percent 90 -minimum-cache -write-duration 10s` at commit 6e4f15d, on four shared cores, with the profiler and without a cgroup.
+Each run starts with empty caches, so it is no steady state. Three alternating runs each, in µs of CPU per write:
+
+| Keys | All | Apply goroutine |
+|---|---|---|
+| 2 million | 13.0, 19.0, 23.8 | 2.99, 3.78, 4.43 |
+| 20 million | 17.8, 21.0, 14.4 | 3.79, 4.17, 2.95 |
+
+An earlier pair, which ran beside other work on the same cores, cost 18.4 and 28.9 µs. Its profiles, in µs per write:
+
+| Part | 2 million | 20 million |
+|---|--:|--:|
+| Lookups | 5.0 | 9.1 |
+| of which data blocks | 1.8 | 3.9 |
+| of which memtable searches | 2.0 | 3.2 |
+| of which filter and index blocks | 0.1 | 0.3 |
+| Insertion of key rows | 4.4 | 4.3 |
+| Flushes and compactions | 2.6 | 3.2 |
+
+So pinned filters would gain about 1% while the page cache holds the index. Smaller data blocks and skipping the memtable search are the changes to try. Neither was built.
+Not copying heartbeats was not tried either: the copier skips a version only if the same window supersedes it, so its plan would have to read the events after the window too.
