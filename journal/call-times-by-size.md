@@ -54,3 +54,19 @@ and searches only after a key was detached. The smaller run is from before that 
 | One by one | 205, 123 | 0.7, 143 | 0.8, 6.3 |
 
 The first read behind single deletes still walks them. A first read that comes only after the compaction was not measured.
+
+## Where the Maintenance calls spend their time
+
+One run at 6e4f15d with the same 2 million keys. The 4 cores also ran a build, so these are the member's CPU seconds, background work included.
+
+| Call | After the load | After a `Defragment` | In the profile |
+|---|--:|--:|---|
+| `Defragment` | 3.6 | 1.0 | The first call spent 2.3 s in the index seeks of `livenessChecker.IsLive`, one for each record, and 0.6 s compacting the index. Copying the records took under 0.2 s |
+| `HashKV` | 2.2 | 0.75 | The second call spent 0.30 s walking the index, and 0.34 s reading and hashing values |
+| `Snapshot` | 1.4 | 0.6 | The first call spent 0.35 s counting keys for the manifest before its first byte, and 0.41 s reading, verifying and sending 194 MiB on one goroutine |
+
+None of these changes was built:
+
+- `IsLive` could try `NextWithLimit` before it seeks, because the records of a full merge are neighbors in the index. Background merges use it too.
+- `Defragment` rewrites every run, even if nothing was reclaimed since its last rewrite. Skipping one needs an exact record of that: sampled estimates can miss garbage.
+- The store could keep the number of live keys beside its data size. A backup could read its next chunk while it sends the current one.
