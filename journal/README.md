@@ -61,6 +61,7 @@ Entries describe the code at the time of the decision. [docs/](../docs) describe
 - [The encodings of compressed responses](compression.md)
 - [The working memory of reads](read-memory.md)
 - [The server's CPU for a listed gigabyte](list-cpu.md)
+- [What a block load costs in a storm](list-load-costs.md)
 
 ## Watches
 

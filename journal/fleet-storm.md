@@ -36,7 +36,7 @@ The writer's own 5,000 acknowledgements a second keep that check tight.
 | Full rates and watchers, with 10 million objects of 400 bytes, one learner and 50 controllers | Invalid: 21,000 to 28,000 writes/s acknowledged, the rest refused. A member used 2.7 cores, and all together read 370 MB/s from disk |
 
 The first guess for those reads was index lookups of the writes. It was wrong: one store alone takes over 70,000 writes/s at that size, with 24 MB/s of reads.
-At commit 0aa225d, with previous values served from memory, a million leases and 20 controllers, the members acknowledged 34,700 writes/s before the storm and 28,100 in it. They read only 91 MB/s before it.
+At a later commit that was not kept, with previous values served from memory, a million leases and 20 controllers, the members acknowledged 34,700 writes/s before the storm and 28,100 in it. They read only 91 MB/s before it.
 The four writing processes offered the full rate, with a median delay of 0.5 ms and a p99 of 328 ms before the storm, and 0.2 and 7 ms in it. All 10,000 renewals/s were answered.
 The clients used 12 cores and the members 16, so only separate machines can show the members' limit.
 

@@ -86,7 +86,7 @@ The clients' time is almost all in grpc-go, TLS and protobuf with stock options.
 
 ## Scheduler variants of `plain`
 
-Consecutive storms on one cluster, with the experimental parameters of commit a0b75c8. All were valid.
+Consecutive storms on one cluster, with experimental parameters from a commit that was not kept. All were valid.
 
 | Parameters | Storm, s | Write p50, p99, ms | Idle, steal |
 |---|---|---|---|

@@ -82,3 +82,10 @@ The four cores were saturated, half by the clients: write p99 688 ms, lag p99 1.
 - Catch-up still repeats its passes: 1.7 million index events for 0.35 million writes, with 40 controllers that finish at different times in 512 MiB. The loader took 9% of the member's CPU time, a third of that for the index.
   Fewer passes would make early controllers wait for later ones. That was not tried.
 - The full `object-writes` storm was invalid just before these changes, and was not repeated.
+
+## Two unmeasured leads on catch-up
+
+A full `production` storm at 6e4f15d loaded 99.7 million events to send 14.4 million. Both leads come from reading the code.
+
+- Catch-up has one loader for each priority, and `serveBlock` waits for every sender before it loads the next block.
+- A block's metadata is evicted together with its values, so each generation's pass reads the index again.
