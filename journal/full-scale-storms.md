@@ -24,13 +24,18 @@ Which rows are worst, and why? Five members of 2 GiB and all clients shared a 32
 | | `incompressible` | 62.2, 61.0, 35.3 | 72, 295 | 387 | 2.00 | 0.25 | 20 | 11.2, 1.4 |
 | | `large-pages` | 80.2, 73.4, 79.6 | 25, 83 | 98 | 1.24 | 0.07 | 53 | 5.4, 2.1 |
 | | `large-objects`, **invalid** | Over 100, 66.2, none | 31, 194 | 236 | 0.99 | 0.07 | 259 | 4.9, 1.2 |
+| f969b63 with the benchmark of b25d0af, `--warm-up 10s --seed 31` | `production` | 158.4, 152.4, 114.4 | 37, 134 | 162 | 2.50 | 0.37 | 60 | 5.1, 0.4 |
+| b25d0af, same machine and flags | `production` | 124.1, 121.8, 81.6 | 32, 121 | 143 | 3.52 | 0.46 | 46 | 4.3, 0.0 |
+| | `plain` | 49.2, 46.1, 49.0 | 21, 84 | 98 | 1.01 | 0.07 | 33 | 4.3, 0.0 |
+| | `random`, seed 1964205926474675250 | 37.3, 37.1, 12.3 | 53, 232 | 330 | 3.98 | 0.72 | 3 | 8.9, 0.1 |
 
 ## Readings
 
+- Server s/GB subtracts the cores of the warm-up, so it rises when the warm-up gets cheaper. With writes and watches, `production` cost 7.94 at f969b63 and 6.32 at b25d0af.
 - At least 3.5 cores were idle in every storm, even with a five times higher delay target.
 - The own transport lowered the members' cores before the storm from 7.8 to 5.9 in `plain`, and from 9.8 to 7.7 in `production`. It hardly changed the time of `production`. There the members
   read 97 GB from disk, and catch-up loaded 87 million events to send 15 million.
-- All three runs of `production` read 97 to 102 GB at 650 to 690 MB/s, with two different schedulers. The first guess, that the shared disk sets that time, [did not hold](#what-limits-production). At e57808c, catch-up loaded 127 million events.
+- The first three runs of `production` read 97 to 102 GB at 650 to 690 MB/s, with two different schedulers. The first guess, that the shared disk sets that time, [did not hold](#what-limits-production). At e57808c, catch-up loaded 127 million events.
 - In `cloud-disk` and `small-members`, the watches needed 19 to 20 s after the last list.
 
 ## What limits `production`
