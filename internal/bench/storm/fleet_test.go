@@ -8,9 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/protobuf/proto"
-
-	"levee.example/levee/internal/bench/verify/verifytest"
-	"levee.example/levee/internal/tools/localcluster"
 )
 
 func TestFleetControllersListOneTerabyte(t *testing.T) {
@@ -44,29 +41,38 @@ func TestFleetStormWithTheLeaderKilled(t *testing.T) {
 	require.Positive(t, report.GetWarmUpPhase().RenewalLatency.Count)
 }
 
-func TestStormReportsWrongLeaseAnswers(t *testing.T) {
-	options := StormOptions{Options: newTestOptions(t), Fault: FaultNone}
-	options.Cluster.MemberCount, options.Traffic.LeaseCount = 1, options.Traffic.ObjectCount
-	cluster, err := localcluster.Start(verifytest.NewContext(t), options.Cluster)
-	require.NoError(t, err)
-	t.Cleanup(func() { require.NoError(t, cluster.Close()) })
-	var renewalCount, chunkCount atomic.Int64
-	options.Endpoints = []string{startAlteringProxy(t, cluster.GetEndpoints()[0], func(message proto.Message) error {
+// A storm ends at the first wrong renewal, possibly before any list is complete, so a wrong list needs a run of its own.
+func TestStormReportsWrongRenewals(t *testing.T) {
+	options := newTestOptions(t)
+	options.Traffic.LeaseCount = options.Traffic.ObjectCount
+	var renewalCount atomic.Int64
+	report, err := runStormThroughProxy(t, options, func(message proto.Message) error {
 		if response, ok := message.(*pb.LeaseKeepAliveResponse); ok {
 			// The first response reports an expiry, and the second a wrong TTL.
 			if count := renewalCount.Add(1); count <= 2 {
 				response.TTL = count - 1
 			}
 		}
-		if chunk, ok := message.(*pb.RangeStreamResponse); ok && chunkCount.Add(1) == 1 {
+		return nil
+	})
+	require.NoError(t, err)
+	require.Contains(t, report.InvalidReasons, "1 renewed leases expired")
+	require.Len(t, report.WrongAnswers, 1)
+	require.Contains(t, report.WrongAnswers[0], "has TTL 1, expected 300")
+}
+
+func TestStormReportsAListWithAWrongLease(t *testing.T) {
+	options := newTestOptions(t)
+	// A list that ends as compacted is discarded, together with its altered chunk.
+	options.Traffic.LeaseCount, options.Traffic.Retention = options.Traffic.ObjectCount, time.Hour
+	var isListAltered atomic.Bool
+	report, err := runStormThroughProxy(t, options, func(message proto.Message) error {
+		if chunk, ok := message.(*pb.RangeStreamResponse); ok && isListAltered.CompareAndSwap(false, true) {
 			chunk.RangeResponse.Kvs[0].Lease = 0
 		}
 		return nil
-	})}
-	report, err := RunStorm(t.Context(), options)
+	})
 	require.NoError(t, err)
-	require.Contains(t, report.InvalidReasons, "1 renewed leases expired")
-	require.Len(t, report.WrongAnswers, 2)
-	require.Contains(t, report.WrongAnswers[0], "has TTL 1, expected 300")
-	require.Contains(t, report.WrongAnswers[1], "a wrong key, revision, version or value")
+	require.Len(t, report.WrongAnswers, 1)
+	require.Contains(t, report.WrongAnswers[0], "a wrong key, revision, version or value")
 }

@@ -33,6 +33,8 @@ func runJoinedStorm(t *testing.T, alter func(proto.Message) error) (*Report, err
 	require.NoError(t, learner.WaitUntilReady(ctx))
 	options.ControllerEndpoints = []string{learner.ClientURL}
 	if alter != nil {
+		// A list that ends as compacted is discarded, together with its altered chunk.
+		options.Traffic.Retention = time.Hour
 		options.ControllerEndpoints = []string{startAlteringProxy(t, learner.ClientURL, alter)}
 	}
 
