@@ -36,6 +36,7 @@ type frameWriter struct {
 	batchLimitBytes int
 	// sentDataBytes is the sum of all DATA payloads, and queuedBytes that of the streams' queuedBytes.
 	sentDataBytes, queuedBytes int64
+	bandwidthPing              bandwidthPing
 }
 
 func (w *frameWriter) hasFramesLocked() bool {
@@ -110,11 +111,23 @@ func (c *Connection) releaseItemsAndLock(first *outputItem) {
 }
 
 func (w *frameWriter) fillBatchLocked() {
+	w.addControlFramesLocked()
+	w.addStreamFramesLocked()
+	if w.flushCompleteSampleLocked(); w.batch.hasCapacity() {
+		w.addControlFramesLocked()
+	}
+}
+
+func (w *frameWriter) addControlFramesLocked() {
 	c := w.connection
 	if frames := c.control.takeFrames(); len(frames) > 0 {
 		w.batch.addBuffer(frames)
 		c.writerProgress.Broadcast()
 	}
+}
+
+func (w *frameWriter) addStreamFramesLocked() {
+	c := w.connection
 	for w.batch.sizeBytes < w.batchLimitBytes && w.batch.hasCapacity() {
 		stream := w.scheduler.selectStream(w.windowBytes > 0)
 		if stream == nil {

@@ -12,7 +12,7 @@ const sampleInterval = 250 * time.Millisecond
 
 var keepalivePing = [8]byte{'a', 'l', 'i', 'v', 'e'}
 
-// monitor applies the timeouts of a connection with one timer. On an idle connection, that fires only for keepalive.
+// monitor applies the timeouts of a connection with one timer. On an idle connection, that fires only for keepalive and for a delayed bandwidthPing.
 type monitor struct {
 	connection *Connection
 	// isSampleDue is true while the timer is set to at most sampleInterval.
@@ -65,14 +65,28 @@ func (m *monitor) takeSample() {
 
 	c.floodLimit.refillAllowance()
 	c.samplePacerLocked(now)
+	if !now.Before(c.writer.bandwidthPing.deadline) {
+		c.writer.flushBandwidthPingLocked()
+	}
 	hasOutput := m.sampleOutputLocked(now, hasInput)
 	isWaiting := c.shutdown.phase < phaseFlushing && m.applyInputTimeoutsLocked(now, hasInput)
 	hasBuffers := m.releaseUnusedBuffersLocked(hasInput, hasOutput)
 	c.advanceShutdownLocked()
 	if hasOutput || isWaiting || hasBuffers || c.pacer.isActive || c.shutdown.phase != phaseOpen {
 		m.requestSampleLocked()
-	} else if c.options.KeepaliveInterval > 0 {
-		m.timer.Reset(c.options.KeepaliveInterval - now.Sub(m.inputTime))
+	} else {
+		m.setIdleTimerLocked(now)
+	}
+}
+
+func (m *monitor) setIdleTimerLocked(now time.Time) {
+	c := m.connection
+	deadline := c.writer.bandwidthPing.deadline
+	if keepaliveTime := m.inputTime.Add(c.options.KeepaliveInterval); c.options.KeepaliveInterval > 0 && (deadline.IsZero() || keepaliveTime.Before(deadline)) {
+		deadline = keepaliveTime
+	}
+	if !deadline.IsZero() {
+		m.timer.Reset(deadline.Sub(now))
 	}
 }
 

@@ -72,8 +72,9 @@ func (r *frameReader) handleSettingsLocked(frame *http2.SettingsFrame) error {
 func (r *frameReader) handlePingLocked(frame *http2.PingFrame) error {
 	switch c := r.connection; {
 	case !frame.IsAck():
-		c.control.addPing(http2.FlagPingAck, frame.Data)
-		return c.floodLimit.admitPing(time.Now(), c.options.KeepaliveMinTime)
+		now := time.Now()
+		c.writer.acknowledgePingLocked(frame.Data, now)
+		return c.floodLimit.admitPing(now, c.options.KeepaliveMinTime)
 	case frame.Data == measurementPing:
 		c.control.addWindowUpdate(0, c.receiveWindow.finishSample(time.Now()))
 	case frame.Data[0] == markerPingTag:
