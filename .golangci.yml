@@ -156,6 +156,13 @@ linters:
           deny: *levee
           allow:
             - levee.example/levee/internal/replication/consensus/membership
+        recovery:
+          list-mode: lax
+          files: ["**/internal/replication/recovery/**", "!$test"]
+          deny: *levee
+          allow:
+            - levee.example/levee/internal/replication/consensus/membership
+            - levee.example/levee/internal/storage/raftlog
         consensus:
           list-mode: lax
           files: ["**/internal/replication/consensus/**", "!$test"]
@@ -170,6 +177,7 @@ linters:
             - levee.example/levee/internal/replication/identity
             - levee.example/levee/internal/replication/leadership
             - levee.example/levee/internal/replication/peer
+            - levee.example/levee/internal/replication/recovery
             - levee.example/levee/internal/base/socketio
             - levee.example/levee/internal/base/diskio
             - levee.example/levee/internal/storage/datadir

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"crypto/tls"
 	"fmt"
+	"net"
 	"net/http"
 	"os"
 	"slices"
@@ -15,6 +16,9 @@ import (
 
 	"levee.example/levee/internal/server/member/config"
 )
+
+// maxDialTimeout limits the wait for a machine that is powered off.
+const maxDialTimeout = 5 * time.Second
 
 // connectionFlags holds etcdctl's flags for the members to connect to.
 type connectionFlags struct {
@@ -51,7 +55,7 @@ func (c *connectionFlags) resolveEndpoints() (urls []string, tlsConfig *tls.Conf
 func (c *connectionFlags) newHTTPClient(timeout time.Duration) (urls []string, client *http.Client, err error) {
 	urls, tlsConfig, err := c.resolveEndpoints()
 	authorization, credentialsErr := c.getAuthorization()
-	sender := authorizingTransport{&http.Transport{TLSClientConfig: tlsConfig, DisableKeepAlives: true}, authorization}
+	sender := authorizingTransport{&http.Transport{TLSClientConfig: tlsConfig, DisableKeepAlives: true, DialContext: (&net.Dialer{Timeout: min(timeout, maxDialTimeout)}).DialContext}, authorization}
 	return urls, &http.Client{Timeout: timeout, Transport: sender}, cmp.Or(err, credentialsErr)
 }
 

@@ -25,6 +25,9 @@ import (
 	"levee.example/levee/internal/resource/budget"
 )
 
+// demotionElectionTimeouts is how long a voter is silent before its demotion. It exceeds the restart of a process.
+const demotionElectionTimeouts = 60
+
 // Node is one member's consensus module. It is safe for concurrent use.
 type Node struct {
 	options   Options
@@ -166,6 +169,7 @@ func newNode(options Options) *Node {
 		Name: options.Name, ClientURLs: options.AdvertiseClientURLs, Incarnation: random.Uint64() | 1,
 		Capacity:      membership.Capacity{MaxProposalBytes: options.getMaxPeerProposalBytes(), BudgetBytes: options.BudgetBytes},
 		ElectionTicks: int64(options.ElectionTimeout / tickInterval), RequestTicks: int64(options.RequestTimeout / tickInterval),
+		DemotionTicks:   demotionElectionTimeouts * int64(options.ElectionTimeout/tickInterval),
 		MinSilenceTicks: int64(options.getMinLeaderSilence() / tickInterval),
 		Limits:          protocol.NewLimits(int(options.MemoryBytes)), Retention: protocol.NewRetentionPolicy(options.LogRetentionLimitBytes),
 		MaxFormat: version.MaxFormat, GetRevisionFloor: func() int64 { return max(time.Now().UnixMicro(), 1) },

@@ -124,6 +124,7 @@ func (m *Member) startListeners(services *api.Server) error {
 	// Reports contain keys, so they are served only where reads are.
 	clientHandler := m.newRouter()
 	clientHandler.Handle("POST "+activity.Path, services.RequireRoot(services.NewTopHandler(server)))
+	clientHandler.Handle("DELETE "+api.LostMembersPath, services.RequireRoot(services.HandleLostMembers))
 	if len(settings.ListenClientHTTPURLs) == 0 {
 		clientHandler.Handle("/", httpHandler)
 	}

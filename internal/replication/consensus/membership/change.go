@@ -44,6 +44,9 @@ const (
 	ChangeCompleteRestore ChangeKind = "complete-restore"
 	// ChangeMarkRestored sets or resets RestoredClusterID of Change.Member.ID, if that member still has Change.Member.PeerURLs. It requires version.Format4.
 	ChangeMarkRestored ChangeKind = "mark-restored"
+	// ChangeDemote sets IsDemoted of Change.Member.ID, and ChangeReinstate resets it. They require version.Format4.
+	ChangeDemote    ChangeKind = "demote"
+	ChangeReinstate ChangeKind = "reinstate"
 )
 
 var errAlreadyInitialized = errors.New("the cluster already has an ID")
@@ -115,7 +118,18 @@ func (s State) Apply(change Change) (State, error) {
 	next := s
 	next.Members = slices.Clone(s.Members)
 	member := &next.Members[index]
+	if change.Kind.EndsDemotion() {
+		for i := range next.Members {
+			next.Members[i].IsDemoted = false
+		}
+	}
 	switch change.Kind {
+	case ChangeReinstate:
+	case ChangeDemote:
+		if err := s.CheckDemotion(id); err != nil {
+			return s, err
+		}
+		member.IsDemoted = true
 	case ChangeRemove:
 		if member.IsVoter() && len(s.GetVoterIDs()) == 1 {
 			return s, fmt.Errorf("%w: member %s is the only voter", ErrNotEnoughStartedMembers, id)

@@ -29,6 +29,8 @@ type Member struct {
 	// IsJoining is true for a member that was added as a voter and is not one yet.
 	// Raft treats it as a learner, and the leader promotes it once it is verified and caught up.
 	IsJoining bool `json:"isJoining,omitempty"`
+	// IsDemoted is true for a voter that was unreachable. It counts toward the size of a quorum, but is part of none.
+	IsDemoted bool `json:"isDemoted,omitempty"`
 	// HasStarted is true once the member has published its name and client URLs.
 	HasStarted bool `json:"hasStarted,omitempty"`
 	// Capacity is published with them, from version.Format3 on.

@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"fmt"
+	"slices"
 
 	"levee.example/levee/internal/replication/consensus/membership"
 )
@@ -22,7 +23,8 @@ func (c *Core) probeDisks(queued *queuedChange) (isPending bool, err error) {
 	change, probe := queued.change, &queued.probe
 	// A joining member is promoted by the leader right after the write that has verified it.
 	isPromotion := change.Kind == membership.ChangePromote && change.RequestID != 0
-	if !isPromotion && (change.Kind != membership.ChangeRemove || !c.cluster.IsVoter(change.Member.ID)) {
+	isDemotion := change.Kind == membership.ChangeDemote
+	if !isPromotion && !isDemotion && (change.Kind != membership.ChangeRemove || !c.cluster.IsVoter(change.Member.ID)) {
 		return false, nil
 	}
 	if probe.index == 0 {
@@ -41,6 +43,9 @@ func (c *Core) probeDisks(queued *queuedChange) (isPending bool, err error) {
 	})
 	if isPromotion && !hasStoredProbe(change.Member.ID) {
 		err = fmt.Errorf("%w: ID %s", membership.ErrLearnerNotReady, change.Member.ID)
+	}
+	if isDemotion && slices.ContainsFunc(c.cluster.GetVoterIDs(), func(id NodeID) bool { return id != change.Member.ID && !hasStoredProbe(id) }) {
+		err = fmt.Errorf("%w: a remaining voter has not stored entry %d", membership.ErrUnhealthy, probe.index)
 	}
 	return err != nil && c.now < probe.deadline, err
 }

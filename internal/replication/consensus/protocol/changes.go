@@ -173,6 +173,10 @@ func (c *Core) proposeChange() {
 }
 
 func (c *Core) appendChange(change membership.Change) bool {
+	if change.Kind == membership.ChangeDemote {
+		c.Logger.Warn("demoting an unreachable voter until it returns", "member", c.cluster.DescribeMember(change.Member.ID))
+		c.leading.countsDemotedVoter = false
+	}
 	if c.raft.ProposeConfChange(encodeChange(change)) != nil {
 		c.leading.isProposingBlocked = true
 		return false
@@ -198,6 +202,10 @@ func (c *Core) checkChange(change membership.Change) error {
 	case change.Kind == membership.ChangeStop && c.cluster.RestoreID != 0 && change.RivalClusterID != c.cluster.ClusterID:
 		// A member of release 0.3.0 requests this while it has received none of the cluster's writes.
 		return fmt.Errorf("the restored cluster may have writes, and does not stop for cluster %x", change.RivalClusterID)
+	case change.Kind == membership.ChangeDemote && !c.shouldDemote(member.ID):
+		return fmt.Errorf("member %s has answered, or another voter is unhealthy", member.ID)
+	case change.Kind == membership.ChangeReinstate && !member.IsDemoted:
+		return fmt.Errorf("member %s is not demoted", member.ID)
 	case addsVoter && c.RecordDefect != "" && c.isSoleVoter():
 		return fmt.Errorf("the only voter %q adds no other without a reliable cluster record. Correct this and restart it: %s", c.Name, c.RecordDefect)
 	case change.Kind == membership.ChangeAdd && change.Member.IsLearner && c.cluster.GetLearnerCount() >= c.MaxLearnerCount:

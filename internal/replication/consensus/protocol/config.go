@@ -26,6 +26,8 @@ type Config struct {
 	MinSilenceTicks int64
 	Limits          Limits
 	Retention       RetentionPolicy
+	// DemotionTicks is how long a voter must be silent before the leader demotes it.
+	DemotionTicks int64
 	// MaxLearnerCount limits the learners that this member accepts as leader.
 	MaxLearnerCount int
 	// HasWaitedForCallers is true if this process has chosen its identity, which includes a sole voter's wait for its former peers.
@@ -92,6 +94,8 @@ const (
 	ruleRecoverAfterUnanimousVote
 	ruleForwardTerm
 	ruleReadAfterFirstEntry
+	ruleExcludeDemotedVoter
+	rulePollReinstatedVoter
 )
 
 func (c *Config) enforcesRule(rule safetyRule) bool { return c.omittedRule != rule }

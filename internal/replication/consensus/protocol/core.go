@@ -231,6 +231,9 @@ func (c *Core) Step(from NodeID, incarnation uint64, message Message) {
 	if c.known.IsRemoved(from) || (c.getPeer(from).incarnation != incarnation && c.enforcesRule(ruleIncarnationCheck)) {
 		return
 	}
+	if c.leading != nil {
+		c.leading.getFollower(from).lastMessageAt = c.now
+	}
 	switch message := message.(type) {
 	case raftMessage:
 		c.handleRaftMessage(from, message)

@@ -277,7 +277,7 @@ func (d *Disk) forceNewCluster(config *Config, work *AppendWork) error {
 		replacedIDs = append(replacedIDs, d.identity.RivalClusterID)
 	}
 	d.identity.RivalClusterID, d.hasForcedCluster = 0, true
-	self.IsLearner, self.IsJoining, self.Epoch = false, false, membership.Epoch{}
+	self.IsLearner, self.IsJoining, self.IsDemoted, self.Epoch = false, false, false, membership.Epoch{}
 	if config.ForcedPeerURLs != nil {
 		self.PeerURLs = config.ForcedPeerURLs
 	}

@@ -132,7 +132,7 @@ func (c *Core) stepPreVoteRequest(request *raftpb.Message) {
 // canCampaign requires a configuration that is not known to be obsolete, and
 // unapplied entries that the library can search without reading the disk.
 func (c *Core) canCampaign() bool {
-	return c.cluster.IsVoter(c.id) && (c.cluster.Index >= c.known.Index || !c.enforcesRule(ruleKnownConfiguration)) &&
+	return c.cluster.IsVoter(c.id) && !c.known.IsDemoted(c.id) && (c.cluster.Index >= c.known.Index || !c.enforcesRule(ruleKnownConfiguration)) &&
 		c.writes.snapshot == nil && (c.applied.Index >= c.commit || c.applied.Index+1 >= c.log.GetFirstCachedIndex())
 }
 

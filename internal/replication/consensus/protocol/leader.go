@@ -41,6 +41,9 @@ type leaderState struct {
 	// operatorTransferee is the member that an operator has asked to lead, or zero.
 	operatorTransferee NodeID
 
+	// countsDemotedVoter is true from a forced election, whose quorum may need that voter, until this leader proposes a demotion.
+	countsDemotedVoter bool
+
 	changeQueue []queuedChange
 	// changeIndex is the last membership change that may be unapplied.
 	changeIndex uint64
@@ -53,6 +56,8 @@ type leaderState struct {
 // followerState is the leader's record of one member.
 type followerState struct {
 	process followerProcess
+	// lastMessageAt is the tick of the last message from any process of the member in this term, or zero.
+	lastMessageAt int64
 	// deferredAppend carries no entries. It is sent at the end of Flush unless a later append replaces it.
 	deferredAppend *raftpb.Message
 	// lastAppend is the next index and the commit index of the last append sent in this tick.
@@ -101,6 +106,7 @@ func (c *Core) becomeLeader() {
 		selector: leadership.NewSelector(c.health.monitor, c.election.operatorTerm == c.term),
 	}
 	if campaign := c.recovery.campaign; campaign != nil && campaign.term == c.term {
+		c.leading.countsDemotedVoter = campaign.isForced
 		c.admitPolledMembers(campaign)
 	}
 }
@@ -143,6 +149,7 @@ func (c *Core) tickLeader() {
 	c.tickSelector()
 	if c.now%TicksPerHeartbeat == 0 {
 		c.promoteJoiningMembers()
+		c.reviewDemotions()
 		c.chooseRelaySources()
 	}
 }
@@ -176,7 +183,7 @@ func (c *Core) filterLeaderMessage(message *raftpb.Message) bool {
 		// Outside a tick, heartbeats confirm reads, for which learners do not count.
 		return c.leading.isTicking || c.cluster.IsVoter(to)
 	}
-	if c.isRelayed(to) {
+	if c.isRelayed(to) || (c.isExcludedFromQuorums(to) && c.enforcesRule(ruleExcludeDemotedVoter)) {
 		return false
 	}
 	follower := c.leading.getFollower(to)

@@ -10,6 +10,7 @@ import (
 	"levee.example/levee/internal/replication/consensus/membership"
 	"levee.example/levee/internal/replication/identity"
 	"levee.example/levee/internal/replication/leadership"
+	"levee.example/levee/internal/replication/recovery"
 	"levee.example/levee/internal/storage/raftlog"
 )
 
@@ -154,15 +155,7 @@ type pollRequest struct {
 	Epoch raftlog.EntryID `json:",omitzero"`
 }
 
-type pollResponse struct {
-	Nonce, Term                     uint64
-	IsVerified, IsDamaged, IsLeader bool
-	LastEntry, Committed            raftlog.EntryID
-	// IsTrusted is true if the sender is undamaged, has --trust-disk, and has waited for all voters.
-	IsTrusted        bool `json:",omitempty"`
-	IsDiskExhausted  bool `json:",omitempty"`
-	HasDiscardedData bool `json:",omitempty"`
-}
+type pollResponse recovery.Response
 
 // healthProbe and healthReport are sent between voters, from Format4.
 type (

@@ -11,20 +11,12 @@ import (
 
 	"levee.example/levee/internal/base/version"
 	"levee.example/levee/internal/replication/consensus/membership"
+	"levee.example/levee/internal/replication/recovery"
 	"levee.example/levee/internal/storage/raftlog"
 )
 
 // maxTermJump limits the random number of terms that a Recovering sole voter skips.
 const maxTermJump = 1 << 20
-
-// poll collects the state of every voter when there is no leader, or when full disks block the leader's barrier.
-type poll struct {
-	nonce        uint64
-	startedAt    int64
-	voters       []NodeID
-	responses    map[NodeID]pollResponse
-	incarnations map[NodeID]uint64
-}
 
 // unanimousCampaign is an election that Recovering voters take part in. It needs the grant of every voter that has answered the poll.
 type unanimousCampaign struct {
@@ -32,65 +24,42 @@ type unanimousCampaign struct {
 	// incarnations has one element for each such voter, this member included.
 	incarnations map[NodeID]uint64
 	grants       map[NodeID]*raftpb.Message
+	// isForced is true if the operator has allowed the election without a voter that it needs.
+	isForced bool
 }
 
-// hasTrustedMajority reports whether --trust-disk allows an election without the silent voters.
-func (p *poll) hasTrustedMajority() bool {
-	var trustedCount int
-	for _, response := range p.responses {
-		if response.IsVerified || response.IsTrusted {
-			trustedCount++
-		}
-	}
-	return membership.IsMajority(trustedCount, len(p.voters))
-}
-
-// findNewestLog returns the voter with the newest log among those that have answered. The lowest ID wins a tie.
-func (p *poll) findNewestLog() (newest NodeID) {
-	for _, id := range sortedKeys(p.responses) {
-		if newest == 0 || isOlder(p.responses[newest].LastEntry, p.responses[id].LastEntry) {
-			newest = id
-		}
-	}
-	return newest
-}
-
+// tickPoll polls the voters when there is no leader, or when full disks block the leader's barrier.
 func (c *Core) tickPoll() {
-	recovery := &c.recovery
+	state := &c.recovery
 	if c.leader != 0 {
-		recovery.lastLeaderAt = c.now
+		state.lastLeaderAt = c.now
 	}
 	if (c.leader != 0 && !c.isBarrierBlockedByFullDisks()) || !c.canCampaign() {
-		recovery.poll = nil
+		state.poll = nil
 		return
 	}
-	if current := recovery.poll; current != nil && c.now >= current.startedAt+c.ElectionTicks {
-		if c.leading == nil && current.hasTrustedMajority() {
+	if current := state.poll; current != nil && c.now >= state.pollStartedAt+c.ElectionTicks {
+		if c.leading == nil && current.HasTrustedMajority(c.isExcludedFromQuorums) {
 			c.concludePoll(current)
 		} else {
 			c.endPoll(c.describeSilentVoters(current))
-			recovery.nextPollAt = c.now
+			state.nextPollAt = c.now
 		}
 	}
-	if recovery.poll == nil {
-		if c.now < recovery.nextPollAt {
+	if state.poll == nil {
+		if c.now < state.nextPollAt {
 			return
 		}
-		recovery.poll = &poll{
-			nonce: c.Random.Uint64(), startedAt: c.now, voters: c.cluster.GetVoterIDs(),
-			responses: map[NodeID]pollResponse{}, incarnations: map[NodeID]uint64{},
-		}
+		state.poll, state.pollStartedAt = recovery.NewPoll(c.Random.Uint64(), c.cluster.GetVoterIDs()), c.now
 	}
-	current := recovery.poll
-	if (c.now-current.startedAt)%TicksPerHeartbeat != 0 {
+	current := state.poll
+	if (c.now-state.pollStartedAt)%TicksPerHeartbeat != 0 {
 		return
 	}
-	for _, id := range current.voters {
-		if _, hasResponded := current.responses[id]; !hasResponded && id != c.id {
-			c.host.Send(id, pollRequest{Nonce: current.nonce, Committed: c.getCommittedEntry(), Epoch: c.getEpoch(id)})
-		}
+	for _, id := range current.ListMissingVoters(func(id NodeID) bool { return id == c.id }) {
+		c.host.Send(id, pollRequest{Nonce: current.Nonce, Committed: c.getCommittedEntry(), Epoch: c.getEpoch(id)})
 	}
-	c.handlePollResponse(c.id, c.Incarnation, c.newPollResponse(current.nonce))
+	c.handlePollResponse(c.id, c.Incarnation, c.newPollResponse(current.Nonce))
 }
 
 func (c *Core) endPoll(outcome string) {
@@ -102,6 +71,7 @@ func (c *Core) newPollResponse(nonce uint64) pollResponse {
 		Nonce: nonce, Term: c.term, LastEntry: c.lastEntry, Committed: c.getCommittedEntry(), HasDiscardedData: c.hasDiscardedData(),
 		IsVerified: c.recovery.isVerified, IsDamaged: c.isDamaged(), IsLeader: c.leading != nil, IsDiskExhausted: c.refusesEntries(),
 		IsTrusted: c.TrustDisk && !c.isDamaged() && c.known.GetFinalClusterID() != 0 && c.now >= c.recovery.lastLeaderAt+c.TrustDiskTicks,
+		LostIDs:   c.recovery.lostIDs,
 	}
 }
 
@@ -130,57 +100,50 @@ func (c *Core) handlePollRequest(from NodeID, request pollRequest) {
 func (c *Core) handlePollResponse(from NodeID, incarnation uint64, response pollResponse) {
 	c.learnCommittedEntry(response.Committed)
 	current := c.recovery.poll
-	if current == nil || response.Nonce != current.nonce || !slices.Contains(current.voters, from) {
-		return
-	}
-	current.responses[from], current.incarnations[from] = response, incarnation
-	if len(current.responses) == len(current.voters) {
+	if current != nil && current.AddResponse(from, incarnation, recovery.Response(response)) && current.IsComplete(c.isOptionalInPolls) {
 		c.concludePoll(current)
 	}
 }
 
 // concludePoll starts a unanimous election among the voters that have answered, unless there is an obstacle.
-func (c *Core) concludePoll(current *poll) {
-	outcome := c.findPollObstacle(current)
+func (c *Core) concludePoll(current *recovery.Poll) {
+	outcome := c.checkElectionPreconditions(current)
 	c.endPoll(outcome)
-	if outcome != "" || !c.canCampaign() || !slices.Equal(current.voters, c.cluster.GetVoterIDs()) {
+	if outcome != "" || !c.canCampaign() || !slices.Equal(current.VoterIDs, c.cluster.GetVoterIDs()) {
 		return
 	}
-	highestTerm := c.term
-	for _, response := range current.responses {
-		highestTerm = max(highestTerm, response.Term)
-	}
-	if len(current.voters) == 1 && c.known.GetFinalClusterID() != 0 {
+	highestTerm, missingIDs := max(c.term, current.GetHighestTerm()), current.ListMissingVoters(c.isOptionalInPolls)
+	if len(missingIDs) > 0 || (len(current.VoterIDs) == 1 && c.known.GetFinalClusterID() != 0) {
 		// If the disk is old, the next terms may be in use elsewhere. A random one keeps each (index, term) unique.
 		highestTerm += c.Random.Uint64N(maxTermJump)
 	}
-	if len(current.responses) < len(current.voters) {
-		c.Logger.Warn("--trust-disk continues without the silent voters", "present_voters", fmt.Sprint(sortedKeys(current.responses)))
+	if len(missingIDs) > 0 {
+		c.Logger.Warn("continuing without silent voters, because of --trust-disk or `levee member declare-lost`", "silent_voters", fmt.Sprint(missingIDs))
 	}
 	c.Logger.Info("starting a unanimous election because verified voters with disk space are not a majority", "term", highestTerm+2)
-	c.recovery.campaign = &unanimousCampaign{term: highestTerm + 2, incarnations: current.incarnations, grants: map[NodeID]*raftpb.Message{}}
+	c.recovery.campaign = &unanimousCampaign{term: highestTerm + 2, incarnations: current.Incarnations, grants: map[NodeID]*raftpb.Message{}, isForced: len(missingIDs) > 0}
 	c.campaignAbove(highestTerm)
 	c.recoverAfterUnanimousVote()
 	c.recovery.nextPollAt = c.now + c.getElectionTimeoutTicks()
 }
 
-// findPollObstacle returns why this member must not start a unanimous election, or "" if it must.
-func (c *Core) findPollObstacle(complete *poll) string {
+// checkElectionPreconditions returns why this member must not start a unanimous election, or "" if it must.
+func (c *Core) checkElectionPreconditions(complete *recovery.Poll) string {
 	var verifiedCount, storingCount int
 	var damaged []NodeID
-	newest, isLeading := complete.findNewestLog(), c.leading != nil
-	if isLeading && !isOlder(c.lastEntry, complete.responses[newest].LastEntry) {
+	newest, isLeading := complete.FindNewestLog(c.known), c.leading != nil
+	if isLeading && !isOlder(c.lastEntry, complete.Responses[newest].LastEntry) {
 		newest = c.id
 	}
-	for _, id := range sortedKeys(complete.responses) {
-		response := complete.responses[id]
+	for _, id := range complete.ListResponders() {
+		response := complete.Responses[id]
 		if response.IsLeader && (!isLeading || id != c.id) {
 			return "waiting for the leader " + c.known.DescribeMember(id)
 		}
 		if !response.IsDiskExhausted || id == c.id {
 			storingCount++
 		}
-		if response.IsVerified {
+		if response.IsVerified && !c.isExcludedFromQuorums(id) {
 			verifiedCount++
 		}
 		// A member whose log ends at BaseIndex was restored again, or has received no entry of this cluster.
@@ -188,16 +151,16 @@ func (c *Core) findPollObstacle(complete *poll) string {
 			damaged = append(damaged, id)
 		}
 	}
-	isLogObsolete := c.lacksCommittedEntry() || (len(complete.voters) == 1 && c.recovery.isFormerSoleVoter)
+	isLogObsolete := c.lacksCommittedEntry() || (len(complete.VoterIDs) == 1 && c.recovery.isFormerSoleVoter)
 	switch {
-	case isLeading && !membership.IsMajority(storingCount, len(complete.voters)):
+	case isLeading && !membership.IsMajority(storingCount, len(complete.VoterIDs)):
 		return "waiting for a majority of the voters to have disk space"
-	case !isLeading && membership.IsMajority(verifiedCount, len(complete.voters)):
+	case !isLeading && membership.IsMajority(verifiedCount, len(complete.VoterIDs)):
 		return "waiting for the verified voters to elect a leader"
 	case newest == c.id && isLogObsolete && c.enforcesRule(ruleWaitForCallers):
 		return "the data directory is old, because another member has committed entries that it lacks; waiting for a leader. Start the other members. " +
 			"If no voter has those entries, restart the member with the newest log, which may be a learner, with --force-new-cluster, or restore a backup"
-	case membership.IsMajority(len(damaged), len(complete.voters)) && c.known.ClusterID != 0 && c.enforcesRule(ruleDamagedMajority):
+	case membership.IsMajority(len(damaged), len(complete.VoterIDs)) && c.known.ClusterID != 0 && c.enforcesRule(ruleDamagedMajority):
 		return fmt.Sprintf("a majority of the voters has an empty or old data directory (%s), so acknowledged writes may be lost: "+
 			"start them with their current data if it exists. Otherwise restart %s, which has the newest log of the voters, "+
 			"with --force-new-cluster and add the others again, or restore a backup",
@@ -207,9 +170,9 @@ func (c *Core) findPollObstacle(complete *poll) string {
 	case newest != c.id:
 		return fmt.Sprintf("waiting for %s, which has the newest log, to start an election", c.known.DescribeMember(newest))
 	case !c.enforcesRule(ruleWaitForCallers):
-	case len(complete.voters) == 1 && c.mayHaveUnrecordedVoters():
+	case len(complete.VoterIDs) == 1 && c.mayHaveUnrecordedVoters():
 		return describeRecordDefect("its data directory from a copy that was taken before its cluster grew", c.RecordDefect)
-	case (len(complete.voters) == 1 || c.known.IsNewlyRestored()) && c.now < c.ElectionTicks && !c.HasWaitedForCallers:
+	case (len(complete.VoterIDs) == 1 || c.known.IsNewlyRestored()) && c.now < c.ElectionTicks && !c.HasWaitedForCallers:
 		return waitingForCallers
 	}
 	return ""
@@ -220,30 +183,32 @@ func (c *Core) mayHaveUnrecordedVoters() bool {
 	return c.RecordDefect != "" && (!c.recovery.isGrowthRefused || c.known.GetFormat() < version.Format3)
 }
 
-func (c *Core) describeSilentVoters(incomplete *poll) string {
-	var silent []NodeID
+func (c *Core) describeSilentVoters(incomplete *recovery.Poll) string {
+	silent := incomplete.ListMissingVoters(c.isOptionalInPolls)
 	var verifiedCount int
-	for _, id := range incomplete.voters {
-		if response, hasResponded := incomplete.responses[id]; !hasResponded {
-			silent = append(silent, id)
-		} else if response.IsVerified {
+	for id, response := range incomplete.Responses {
+		if response.IsVerified && !c.isExcludedFromQuorums(id) {
 			verifiedCount++
 		}
 	}
 	reason := fmt.Sprintf("waiting for %s: %d of %d voters are reachable with a verified data directory",
-		c.describeMembers(silent), verifiedCount, len(incomplete.voters))
+		c.describeMembers(silent), verifiedCount, len(incomplete.VoterIDs))
 	if c.known.ClusterID == 0 || c.lastEntry.Index == c.known.BaseIndex {
 		return reason + ", and every initial member must start once to found the cluster"
 	}
-	if verifiedCount == len(incomplete.responses) {
+	if verifiedCount == len(incomplete.Responses) {
 		return reason + ", and a majority is needed. Only if the others' data is lost for good, stop all members and restart " +
-			c.known.DescribeMember(incomplete.findNewestLog()) + ", which has the newest reachable log, with --force-new-cluster"
+			c.known.DescribeMember(incomplete.FindNewestLog(c.known)) + ", which has the newest reachable log, with --force-new-cluster"
 	}
 	if c.TrustDisk && !c.isDamaged() {
 		return reason + ". With --trust-disk on a majority of undamaged voters, they continue once each has waited for a minute"
 	}
-	return reason + ", and without a verified majority every voter must return. " +
-		"If no data directory was replaced by an older copy, restart the unverified members with --trust-disk"
+	reason += ", and without a verified majority every voter must return. "
+	if c.known.GetFormat() >= version.Format4 && incomplete.HasUndamagedMajority() {
+		return reason + "If they are lost for good and no data directory was replaced by an older copy, run `levee member declare-lost " +
+			strings.Trim(fmt.Sprint(silent), "[]") + "`. To keep them as members, restart the unverified members with --trust-disk instead"
+	}
+	return reason + "If no data directory was replaced by an older copy, restart the unverified members with --trust-disk"
 }
 
 func (c *Core) describeMembers(ids []NodeID) string {

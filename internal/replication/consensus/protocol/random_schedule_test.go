@@ -138,13 +138,17 @@ func (f *faultInjector) injectFault() {
 		m.linkDelay = f.random.Int64N(2 * electionTime)
 		f.schedule(10*electionTime, func() { m.linkDelay = 0 })
 	default:
-		f.router = deliverAll
-		f.releaseHeld()
-		for _, m := range f.machines {
-			m.isPaused, m.isDiskStalled, m.syncTime = false, false, 0
-		}
-		f.startAll()
+		f.endFaults()
 	}
+}
+
+func (f *faultInjector) endFaults() {
+	f.router = deliverAll
+	f.releaseHeld()
+	for _, m := range f.machines {
+		m.isPaused, m.isDiskStalled, m.syncTime = false, false, 0
+	}
+	f.startAll()
 }
 
 // resetConnections reports a failure and a reconnection to both ends of each connection of m.

@@ -6,6 +6,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"levee.example/levee/internal/replication/recovery"
 	"levee.example/levee/internal/storage/raftlog"
 )
 
@@ -31,8 +32,12 @@ type recoveryState struct {
 	// isVerifying is true once the write of a new token is queued.
 	isVerifying bool
 
-	poll     *poll
-	campaign *unanimousCampaign
+	// lostIDs is the argument of a DeclareLost call that is in effect.
+	lostIDs []NodeID
+
+	poll          *recovery.Poll
+	pollStartedAt int64
+	campaign      *unanimousCampaign
 	// nextPollAt delays the next poll after a decision.
 	nextPollAt int64
 	// pollOutcome explains to the operator why the last poll elected nobody.
@@ -60,7 +65,8 @@ func (c *Core) acceptsRaftMessage(from NodeID, message raftMessage) bool {
 		return message.PolledIncarnation == c.Incarnation || !c.enforcesRule(rulePolledIncarnation)
 	case messageType == raftpb.MsgVoteResp && c.recovery.campaign != nil && c.recovery.campaign.term == message.GetTerm():
 		return true
-	case raft.IsResponseMsg(messageType) && !c.isCurrentEpoch(from, message.Epoch):
+	case raft.IsResponseMsg(messageType) && !c.isCurrentEpoch(from, message.Epoch),
+		raft.IsResponseMsg(messageType) && c.isExcludedFromQuorums(from) && c.enforcesRule(ruleExcludeDemotedVoter):
 		return false
 	case !raft.IsResponseMsg(messageType) && !c.observeOwnEpoch(message.Epoch),
 		messageType == raftpb.MsgHeartbeat && message.GetTerm() == c.recovery.epoch.Term && message.Epoch != c.recovery.epoch:
@@ -87,14 +93,14 @@ func (c *Core) observeLeaderTerm(term uint64) {
 
 // restartRecovery discards this process's admission, and its witness before any later response is sent.
 func (c *Core) restartRecovery(minimumBarrier raftlog.EntryID) {
-	recovery := &c.recovery
-	if recovery.isVerified || recovery.isVerifying {
+	state := &c.recovery
+	if state.isVerified || state.isVerifying {
 		work := c.getPendingAppend()
-		work.endsVerification, work.hasLostData, work.newToken, work.mustSync = true, recovery.hasLostData, nil, true
+		work.endsVerification, work.hasLostData, work.newToken, work.mustSync = true, state.hasLostData, nil, true
 	}
-	recovery.isVerified, recovery.isVerifying, recovery.barrier, recovery.epoch = false, false, nil, raftlog.EntryID{}
-	if isOlder(recovery.minimumBarrier, minimumBarrier) {
-		recovery.minimumBarrier = minimumBarrier
+	state.isVerified, state.isVerifying, state.barrier, state.epoch = false, false, nil, raftlog.EntryID{}
+	if isOlder(state.minimumBarrier, minimumBarrier) {
+		state.minimumBarrier = minimumBarrier
 	}
 }
 
@@ -197,20 +203,20 @@ func (c *Core) handleAdmission(message admission) {
 
 // advanceRecovery stores a new token once the barrier is applied.
 func (c *Core) advanceRecovery() {
-	recovery := &c.recovery
-	if recovery.barrier == nil || recovery.isVerifying || (isOlder(c.applied, *recovery.barrier) && c.enforcesRule(ruleCatchUp)) {
+	state := &c.recovery
+	if state.barrier == nil || state.isVerifying || (isOlder(c.applied, *state.barrier) && c.enforcesRule(ruleCatchUp)) {
 		return
 	}
-	if recovery.epoch != c.getEpoch(c.id) && c.applied.Term > recovery.epoch.Term {
+	if state.epoch != c.getEpoch(c.id) && c.applied.Term > state.epoch.Term {
 		// A later leader has replaced the barrier of a unanimous election.
 		c.restartRecovery(raftlog.EntryID{Term: c.applied.Term})
 		return
 	}
-	recovery.isVerifying = true
+	state.isVerifying = true
 	work := c.getPendingAppend()
 	work.newToken, work.mustSync = newToken(c.Config), true
-	if recovery.epoch != (raftlog.EntryID{}) {
-		work.newToken = encodeEpochToken(recovery.epoch)
+	if state.epoch != (raftlog.EntryID{}) {
+		work.newToken = encodeEpochToken(state.epoch)
 	}
 }
 

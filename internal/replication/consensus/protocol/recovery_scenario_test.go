@@ -124,7 +124,7 @@ func overtakePoll(s *simulation, m []*machine) {
 	m[0].start()
 	s.waitUntil("one peer has answered the poll", func() bool {
 		current := m[0].getCore().recovery.poll
-		return current != nil && len(current.responses) == 2
+		return current != nil && len(current.Responses) == 2
 	})
 	m[0].isPaused = true
 	m[1].commitWrites(1, 10)

@@ -93,6 +93,14 @@ func listScenarios() []scenario {
 		{"log is retained across a leader change", 3, ruleNone, retainAcrossLeaderChange},
 		{"leader cannot read the entry that a follower needs", 3, ruleNone, corruptRetainedEntry},
 		{"snapshot outlasts the retention limit", 3, ruleNone, outlastRetentionLimit},
+		{"two voters reboot beside a demoted one", 3, ruleNone, rebootAfterDemotion},
+		{"four voters reboot beside a demoted one", 5, ruleNone, rebootAfterDemotion},
+		{"demoted voter returns to a minority that rolls back", 5, ruleExcludeDemotedVoter, rollBackToDemotion(false)},
+		{"reinstated voter shares a write with a minority that rolls back", 5, rulePollReinstatedVoter, rollBackToDemotion(true)},
+		{"one voter is declared lost", 3, ruleNone, declareMinorityLost},
+		{"two voters are declared lost", 5, ruleNone, declareMinorityLost},
+		{"voter is declared lost beside a demoted one", 3, ruleNone, declareLostBesideDemotedVoter},
+		{"voter is declared lost beside an empty disk", 3, ruleNone, declareLostBesideEmptyDisk},
 	}
 }
 
@@ -117,7 +125,7 @@ func TestScenarios(t *testing.T) {
 }
 
 func TestEachOmittedRuleIsCaught(t *testing.T) {
-	for rule := ruleNone + 1; rule <= ruleReadAfterFirstEntry; rule++ {
+	for rule := ruleNone + 1; rule <= rulePollReinstatedVoter; rule++ {
 		index := slices.IndexFunc(listScenarios(), func(sc scenario) bool { return sc.neededRule == rule })
 		require.GreaterOrEqual(t, index, 0, "no scenario needs rule %d", rule)
 		sc := listScenarios()[index]

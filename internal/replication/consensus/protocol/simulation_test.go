@@ -71,6 +71,8 @@ type simulation struct {
 	retention RetentionPolicy
 	// electionTicks is the election timeout of the processes that start from now on.
 	electionTicks int64
+	// demotionTicks, if not zero, replaces their default Config.DemotionTicks.
+	demotionTicks int64
 
 	// router returns the route of each message. A nil message stands for a handshake, a query or a snapshot.
 	router func(from, to *machine, message Message) route
@@ -288,8 +290,8 @@ func (m *machine) start() {
 	}
 	p := &process{machine: m, simulation: s, confirmed: map[NodeID]uint64{}, config: &Config{
 		Name: m.name, Incarnation: s.random.Uint64() | 1, ElectionTicks: s.electionTicks, RequestTicks: 7 * s.electionTicks,
-		MinSilenceTicks: minSilenceTicks,
-		MaxFormat:       cmp.Or(m.maxFormat, version.MaxFormat), GetRevisionFloor: func() int64 { return 1 },
+		MinSilenceTicks: minSilenceTicks, DemotionTicks: cmp.Or(s.demotionTicks, 60*s.electionTicks),
+		MaxFormat: cmp.Or(m.maxFormat, version.MaxFormat), GetRevisionFloor: func() int64 { return 1 },
 		GetUnixMicroseconds: func() int64 { return s.now },
 		Limits:              s.limits, Retention: s.retention, MaxLearnerCount: 2, TrustDisk: m.trustsDisk, ForceNewCluster: m.forcesNewCluster,
 		TrustDiskTicks: trustDiskTime / tickTime, Random: s.random, Logger: s.newLogger(m.name), omittedRule: s.omittedRule,

@@ -1,0 +1,199 @@
+package protocol
+
+import (
+	"runtime"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"levee.example/levee/internal/replication/consensus/membership"
+)
+
+func (s *simulation) killAndWaitForDemotion(m *machine) {
+	m.kill()
+	s.waitUntil(m.name+" is demoted", func() bool { return s.cluster.IsDemoted(m.id) })
+	s.runFor(electionTime)
+}
+
+// connectOnly drops the messages from and to every other machine.
+func (s *simulation) connectOnly(machines ...*machine) {
+	s.router = func(from, to *machine, _ Message) route {
+		if slices.Contains(machines, from) && slices.Contains(machines, to) {
+			return routeDeliver
+		}
+		return routeDrop
+	}
+}
+
+func (s *simulation) checkNoLeader(duration int64) {
+	s.check(!s.runUntil(duration, func() bool { return s.findLeader() != nil }), "a leader is elected")
+}
+
+func rebootAfterDemotion(s *simulation, m []*machine) {
+	s.killAndWaitForDemotion(m[0])
+	image := m[1].copyDirectory()
+	m[1].commitWrites(2, 10)
+	m[1].replaceDirectory(image)
+	applyToAll((*machine).cutPower, m[1:]...)
+	applyToAll((*machine).start, m[1:]...)
+	s.check(s.runUntil(2*electionTime, m[1].isServing), "the rebooted voters wait for the demoted one")
+	m[1].commitWrites(1, 10)
+	m[0].start()
+	m[0].commitWrites(1, 10)
+	applyToAll((*machine).kill, m[len(m)/2+1:]...)
+	s.runFor(3 * electionTime)
+	m[0].commitWrites(1, 10)
+}
+
+// rollBackToDemotion offers a write to only the returned voter and two others, which then return to copies in which it is demoted.
+func rollBackToDemotion(storesReinstatement bool) func(*simulation, []*machine) {
+	return func(s *simulation, m []*machine) {
+		s.killAndWaitForDemotion(m[4])
+		images := []directoryImage{m[0].copyDirectory(), m[1].copyDirectory()}
+		m[4].start()
+		if storesReinstatement {
+			// m[2] stores the reinstatement, and does not learn of its commit.
+			s.connectOnly(m[0], m[2], m[4])
+			s.waitUntil("m[2] has stored the reinstatement", func() bool {
+				progress, _ := m[0].getCore().getProgress(m[2].id)
+				return progress.Match > s.cluster.Index
+			})
+		}
+		s.connectOnly(m[0], m[1], m[4])
+		s.runFor(electionTime / 2)
+		proposal := m[0].propose(10)
+		s.runFor(2 * electionTime)
+		s.check(!storesReinstatement || proposal.Result != nil, "the reinstated voter completes no quorum")
+		m[4].kill()
+		for i, image := range images {
+			m[i].replaceDirectory(image)
+			m[i].cutPower()
+			m[i].start()
+		}
+		s.router = deliverAll
+		s.runFor(10 * electionTime)
+	}
+}
+
+// declareLost does what `levee member declare-lost` does.
+func (s *simulation) declareLost(through *machine, lost ...*machine) {
+	var lostIDs []NodeID
+	for _, m := range lost {
+		lostIDs = append(lostIDs, m.id)
+		through.getCore().HandleDisconnected(m.id)
+	}
+	err := through.getCore().DeclareLost(lostIDs)
+	s.check(err == nil, "%v", err)
+	s.waitUntil("the declaring member has a leader", func() bool { return through.getCore().getWaitingReason() == "" })
+	for _, id := range lostIDs {
+		var call *ChangeCall
+		s.waitUntil("the lost voter is removed", func() bool {
+			if call == nil || call.Err != nil {
+				call = through.getCore().RequestChange(membership.Change{Kind: membership.ChangeRemove, Member: membership.Member{ID: id}})
+			}
+			return through.getCore().known.IsRemoved(id)
+		})
+	}
+	through.getCore().WithdrawLostVoters()
+}
+
+func declareMinorityLost(s *simulation, m []*machine) {
+	lost, remaining := m[:len(m)/2], m[len(m)/2:]
+	applyToAll((*machine).kill, lost...)
+	applyToAll((*machine).cutPower, remaining...)
+	applyToAll((*machine).start, remaining...)
+	s.checkNoLeader(5 * electionTime)
+	reason := remaining[1].getCore().getWaitingReason()
+	s.check(strings.Contains(reason, "levee member declare-lost "+lost[0].id.String()), "the waiting reason is %q", reason)
+	startTime := s.now
+	s.declareLost(remaining[1], lost...)
+	s.check(s.now-startTime < 2*electionTime, "the declaration has taken %d", s.now-startTime)
+	applyToAll((*machine).start, lost...)
+	s.waitUntil("the lost voter has stopped", func() bool { return lost[0].isRemoved })
+}
+
+func declareLostBesideDemotedVoter(s *simulation, m []*machine) {
+	s.killAndWaitForDemotion(m[0])
+	m[1].commitWrites(1, 10)
+	m[1].kill()
+	s.runFor(3 * electionTime)
+	m[0].start()
+	s.checkNoLeader(5 * electionTime)
+	s.declareLost(m[2], m[1])
+}
+
+func declareLostBesideEmptyDisk(s *simulation, m []*machine) {
+	m[0].kill()
+	m[1].wipeDirectory()
+	m[2].cutPower()
+	applyToAll((*machine).start, m[1:]...)
+	s.runFor(3 * electionTime)
+	s.check(m[1].getCore().DeclareLost([]NodeID{m[0].id}) != nil, "a damaged member accepts a declaration")
+	s.check(m[2].getCore().DeclareLost([]NodeID{m[1].id}) != nil, "a connected voter is declared lost")
+	s.check(m[2].getCore().DeclareLost([]NodeID{m[0].id}) == nil, "the declaration is refused")
+	s.checkNoLeader(10 * electionTime)
+}
+
+// runDemotionSchedule has the faults of runRandomSchedule, and demotes a voter after almost every long one. It ends with a power
+// failure that one voter does not survive. Unlike a change of the membership, a demotion does not lower faultInjector.maxLostCount.
+func runDemotionSchedule(s *simulation) (demotedStepCount int64) {
+	f := &faultInjector{
+		simulation: s, copies: map[*machine][]directoryImage{}, requestedRemovals: map[NodeID]bool{},
+		maxLostCount: (len(s.machines) - 1) / 2, changesMembership: s.isChosen(25),
+	}
+	s.retention = RetentionPolicy{LimitBytes: 800 << s.random.IntN(4), MinimumBytes: 1 << 30, EmptyMemberReplayBytes: 1000 << s.random.IntN(6)}
+	s.demotionTicks = electionTicks/2 + s.random.Int64N(electionTicks)
+	s.startWithLeader(s.machines[0])
+	s.faultPercent = []int{0, 0, 1, 3}[s.random.IntN(4)]
+	for range 25 {
+		if f.injectFault(); s.isChosen(25) {
+			f.endFaults()
+			f.pickMachine().kill()
+			s.runFor(2 * electionTime)
+		}
+		for range s.random.IntN(6) {
+			f.issueRequests()
+			s.runFor(s.random.Int64N(electionTime / 2))
+		}
+		if slices.ContainsFunc(s.cluster.GetVoterIDs(), s.cluster.IsDemoted) {
+			demotedStepCount++
+			m := f.pickMachine()
+			f.copies[m] = append(f.copies[m], m.copyDirectory())
+		}
+	}
+	s.healAndVerify()
+	if !f.changesMembership {
+		order := s.random.Perm(len(s.machines))
+		applyToAll((*machine).cutPower, s.machines...)
+		for _, index := range order[1:] {
+			s.machines[index].start()
+		}
+		s.runFor(3 * electionTime)
+		s.declareLost(s.machines[order[1]], s.machines[order[0]])
+		s.healAndVerify()
+	}
+	return demotedStepCount
+}
+
+// TestDemotionSchedules has the flags of TestRandomSchedules.
+func TestDemotionSchedules(t *testing.T) {
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	var demotedStepCount atomic.Int64
+	for seed := *firstSeed; seed < *firstSeed+*scheduleCount; seed++ {
+		group.Go(func() error {
+			_, err := simulate(seed, []int{3, 5, 3, 4, 5}[seed%5], safetyRule(*omittedRule), func(s *simulation) { demotedStepCount.Add(runDemotionSchedule(s)) })
+			if err != nil {
+				t.Error(err)
+			}
+			return nil
+		})
+	}
+	require.NoError(t, group.Wait())
+	t.Logf("%d schedules had a demoted voter in %d steps", *scheduleCount, demotedStepCount.Load())
+	require.Positive(t, demotedStepCount.Load())
+}

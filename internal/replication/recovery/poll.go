@@ -1,0 +1,113 @@
+// Package recovery evaluates the polls with which voters decide on an election while too few of them have a verified disk. It performs no I/O.
+package recovery
+
+import (
+	"maps"
+	"slices"
+
+	"levee.example/levee/internal/replication/consensus/membership"
+	"levee.example/levee/internal/storage/raftlog"
+)
+
+// Response is the state of one voter. Its JSON encoding is part of the peer protocol.
+type Response struct {
+	Nonce, Term                     uint64
+	IsVerified, IsDamaged, IsLeader bool
+	LastEntry, Committed            raftlog.EntryID
+	// IsTrusted is true if the sender is undamaged, has --trust-disk, and has waited for all voters.
+	IsTrusted        bool `json:",omitempty"`
+	IsDiskExhausted  bool `json:",omitempty"`
+	HasDiscardedData bool `json:",omitempty"`
+	// LostIDs lists the voters that an operator is declaring lost at the sender.
+	LostIDs []membership.NodeID `json:",omitempty"`
+}
+
+// Poll collects one Response from each voter.
+type Poll struct {
+	Nonce    uint64
+	VoterIDs []membership.NodeID
+	// Responses and Incarnations have the same keys. Only AddResponse changes them.
+	Responses    map[membership.NodeID]Response
+	Incarnations map[membership.NodeID]uint64
+}
+
+// NewPoll returns a Poll without responses.
+func NewPoll(nonce uint64, voterIDs []membership.NodeID) *Poll {
+	return &Poll{Nonce: nonce, VoterIDs: voterIDs, Responses: map[membership.NodeID]Response{}, Incarnations: map[membership.NodeID]uint64{}}
+}
+
+// AddResponse returns false if response belongs to another poll, or from is not a voter.
+func (p *Poll) AddResponse(from membership.NodeID, incarnation uint64, response Response) bool {
+	if response.Nonce != p.Nonce || !slices.Contains(p.VoterIDs, from) {
+		return false
+	}
+	p.Responses[from], p.Incarnations[from] = response, incarnation
+	return true
+}
+
+// ListResponders returns the voters that have answered, in ascending order.
+func (p *Poll) ListResponders() []membership.NodeID { return slices.Sorted(maps.Keys(p.Responses)) }
+
+// ListMissingVoters returns the voters that have not answered and for which isOptional is false.
+func (p *Poll) ListMissingVoters(isOptional func(membership.NodeID) bool) []membership.NodeID {
+	return slices.DeleteFunc(slices.Clone(p.VoterIDs), func(id membership.NodeID) bool {
+		_, hasResponded := p.Responses[id]
+		return hasResponded || isOptional(id)
+	})
+}
+
+// IsComplete reports whether no voter is missing, or all missing voters are declared lost and an undamaged majority has answered.
+func (p *Poll) IsComplete(isOptional func(membership.NodeID) bool) bool {
+	missingIDs := p.ListMissingVoters(isOptional)
+	if len(missingIDs) == 0 {
+		return true
+	}
+	for _, response := range p.Responses {
+		missingIDs = slices.DeleteFunc(missingIDs, func(id membership.NodeID) bool { return slices.Contains(response.LostIDs, id) })
+	}
+	return len(missingIDs) == 0 && p.HasUndamagedMajority()
+}
+
+// HasUndamagedMajority reports whether declaring the missing voters lost would complete the poll.
+func (p *Poll) HasUndamagedMajority() bool {
+	return p.hasMajority(func(_ membership.NodeID, response Response) bool { return !response.IsDamaged })
+}
+
+// HasTrustedMajority reports whether --trust-disk allows an election without the missing voters.
+// A voter for which isDemoted is true counts only if some responder has that flag.
+func (p *Poll) HasTrustedMajority(isDemoted func(membership.NodeID) bool) bool {
+	hasFlag := slices.ContainsFunc(p.VoterIDs, func(id membership.NodeID) bool { return p.Responses[id].IsTrusted })
+	return p.hasMajority(func(id membership.NodeID, response Response) bool {
+		return response.IsTrusted || (response.IsVerified && (hasFlag || !isDemoted(id)))
+	})
+}
+
+func (p *Poll) hasMajority(matches func(membership.NodeID, Response) bool) bool {
+	var matchCount int
+	for id, response := range p.Responses {
+		if matches(id, response) {
+			matchCount++
+		}
+	}
+	return membership.IsMajority(matchCount, len(p.VoterIDs))
+}
+
+// FindNewestLog returns the responder with the newest log. The lowest ID that is not demoted in cluster wins a tie.
+func (p *Poll) FindNewestLog(cluster membership.State) (newestID membership.NodeID) {
+	for _, id := range p.ListResponders() {
+		newest, entry := p.Responses[newestID].LastEntry, p.Responses[id].LastEntry
+		isNewer := entry.Term > newest.Term || (entry.Term == newest.Term && entry.Index > newest.Index)
+		if newestID == 0 || isNewer || (entry == newest && cluster.IsDemoted(newestID)) {
+			newestID = id
+		}
+	}
+	return newestID
+}
+
+// GetHighestTerm returns the highest term of any responder.
+func (p *Poll) GetHighestTerm() (term uint64) {
+	for _, response := range p.Responses {
+		term = max(term, response.Term)
+	}
+	return term
+}
