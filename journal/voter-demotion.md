@@ -1,6 +1,6 @@
 # A dead voter and reboots
 
-**This work is unfinished. Read the last two sections before using it.**
+**This work is unfinished. Read "Tests" and "What is left" before using it.**
 
 ## Problem
 
@@ -31,7 +31,7 @@ The first version counted a verified demoted voter in `HasTrustedMajority`, so i
 
 - Eight new scripted scenarios pass with three seeds each, and the omission of either new safety rule is caught.
 - The whole protocol package ran only before that correction, and only the end of its output was read.
-- `TestDemotionSchedules` has no confirmed pass, and has not run 100,000 seeds.
+- `TestDemotionSchedules` passes 3,000 seeds without the `invariants` tag, and has not run 100,000.
 - Not run: the race detector, the linter, and the tests of every dependent package. `Node.DeclareLost`, its HTTP handler and the command have no tests.
 
 ## What is left
@@ -42,3 +42,17 @@ The first version counted a verified demoted voter in `HasTrustedMajority`, so i
 - `levee-bench availability` has no disk faults, has not run against etcd, and has no table in the manual.
 - Only the evaluation of polls has moved from `protocol.Core` to package `recovery`.
 - Nothing moves stock clients off a cut-off or frozen member yet.
+
+## One run of `levee-bench availability`
+
+Five members on three shared cores.
+
+```
+kill-leader              write gap  0.07 s   failed after 2s:   0.0% of 3911   expired leases: 0 of 20
+pause-leader             write gap  0.24 s   failed after 2s:  20.0% of 3934   expired leases: 2 of 20
+isolate-leader           write gap  0.26 s   failed after 2s:  20.0% of 3937   expired leases: 1 of 20
+isolate-follower         write gap  0.07 s   failed after 2s:  20.0% of 3768   expired leases: 5 of 20
+cut-two-leader-links     write gap  0.09 s   failed after 2s:  40.0% of 3911   expired leases: 9 of 20
+dead-voter-then-reboots  write gap  0.25 s   failed after 2s:   0.0% of 3940   expired leases: 0 of 20
+dead-voter-with-reboots  write gap  1.09 s   failed after 2s:   0.0% of 3952   expired leases: 0 of 20
+```
