@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"os/exec"
 	"strings"
 	"testing"
 	"time"
@@ -14,6 +15,7 @@ import (
 	"levee.example/levee/internal/bench/verify/history"
 	"levee.example/levee/internal/bench/verify/record"
 	"levee.example/levee/internal/bench/verify/testbed"
+	"levee.example/levee/internal/bench/verify/verifytest"
 	"levee.example/levee/internal/tools/localcluster"
 )
 
@@ -185,6 +187,48 @@ func TestServiceResumesAfterAllMembersReboot(t *testing.T) {
 			s.requireKeyEverywhere(revision)
 		})
 	}
+}
+
+func TestDeclaringAVoterLostEndsTheWaitAfterReboots(t *testing.T) {
+	s := startScenario(t, 3)
+	members := s.GetMembers()
+	lost, remaining := members[0], members[1:]
+	revision := s.putKey(lost, "key")
+	for _, member := range remaining {
+		s.waitUntil(member.Name+" has the current format", func() bool { return s.readMetric(member, "levee_cluster_format_version") >= 4 })
+		s.putKey(member, "after the upgrade")
+	}
+	declareLost := func(arguments ...string) (string, error) {
+		arguments = append([]string{"member", "declare-lost", "--endpoints", remaining[0].ClientURL}, arguments...)
+		output, err := exec.CommandContext(s.newContext(), verifytest.GetServerCommand(t)[0], arguments...).CombinedOutput()
+		return string(output), err
+	}
+	requireRefusal := func(expected string, arguments ...string) {
+		output, err := declareLost(arguments...)
+		require.Error(t, err)
+		require.Contains(t, output, expected)
+	}
+	requireRefusal("is running and connected", remaining[0].Name, "--yes")
+	requireRefusal(`0 members have the name or ID "unknown"`, "unknown", "--yes")
+
+	require.NoError(t, s.KillMembers(members...))
+	for _, member := range remaining {
+		require.NoError(t, testbed.ClearWitness(member))
+	}
+	require.NoError(t, s.StartMembers(remaining...))
+	s.waitUntil("/readyz names the command", func() bool {
+		reason := getReadinessFailure(remaining[0])
+		return strings.Contains(reason, "levee member declare-lost") && strings.Contains(reason, "older copy")
+	})
+	requireRefusal("can never rejoin", lost.Name)
+	output, err := declareLost(lost.Name, "--yes")
+	require.NoError(t, err, output)
+	for _, member := range remaining {
+		read := s.readRange(member, history.ReadRequest{Keys: s.getKeyRange("key")})
+		require.Len(t, read.KeyValues, 1)
+		require.Equal(t, revision, read.KeyValues[0].ModRevision)
+	}
+	require.Equal(t, 2.0, s.readMetric(remaining[0], "levee_member_info"))
 }
 
 // getReadinessFailure returns the body of /readyz if its status is 503.

@@ -69,6 +69,9 @@ func (c statusCollector) Collect(output chan<- prometheus.Metric) {
 			"member": member.ID.String(), "is_voter": strconv.FormatBool(member.IsVoter()),
 			"name": strings.ToValidUTF8(member.Name, "?"), "client_urls": strings.ToValidUTF8(strings.Join(member.ClientURLs, ","), "?"),
 		})
+		if member.IsDemoted {
+			emit("levee_member_demoted", "1 for a voter that is part of no quorum until it returns.", 1, prometheus.Labels{"member": member.ID.String()})
+		}
 	}
 	for _, lag := range status.Lags {
 		labels := prometheus.Labels{"member": lag.ID.String()}

@@ -25,8 +25,11 @@ import (
 	"levee.example/levee/internal/resource/budget"
 )
 
-// demotionElectionTimeouts is how long a voter is silent before its demotion. It exceeds the restart of a process.
-const demotionElectionTimeouts = 60
+// A voter is demoted after a silence of demotionElectionTimeouts, and at least minDemotionDelay, which exceeds the restart of a process.
+const (
+	demotionElectionTimeouts = 60
+	minDemotionDelay         = time.Minute
+)
 
 // Node is one member's consensus module. It is safe for concurrent use.
 type Node struct {
@@ -169,7 +172,7 @@ func newNode(options Options) *Node {
 		Name: options.Name, ClientURLs: options.AdvertiseClientURLs, Incarnation: random.Uint64() | 1,
 		Capacity:      membership.Capacity{MaxProposalBytes: options.getMaxPeerProposalBytes(), BudgetBytes: options.BudgetBytes},
 		ElectionTicks: int64(options.ElectionTimeout / tickInterval), RequestTicks: int64(options.RequestTimeout / tickInterval),
-		DemotionTicks:   demotionElectionTimeouts * int64(options.ElectionTimeout/tickInterval),
+		DemotionTicks:   int64(max(demotionElectionTimeouts*options.ElectionTimeout, minDemotionDelay) / tickInterval),
 		MinSilenceTicks: int64(options.getMinLeaderSilence() / tickInterval),
 		Limits:          protocol.NewLimits(int(options.MemoryBytes)), Retention: protocol.NewRetentionPolicy(options.LogRetentionLimitBytes),
 		MaxFormat: version.MaxFormat, GetRevisionFloor: func() int64 { return max(time.Now().UnixMicro(), 1) },

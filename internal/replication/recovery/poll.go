@@ -74,12 +74,16 @@ func (p *Poll) HasUndamagedMajority() bool {
 }
 
 // HasTrustedMajority reports whether --trust-disk allows an election without the missing voters.
-// A voter for which isDemoted is true counts only if some responder has that flag.
+// A voter for which isDemoted is true does not count: the missing voters stay members, and may later elect without it.
 func (p *Poll) HasTrustedMajority(isDemoted func(membership.NodeID) bool) bool {
-	hasFlag := slices.ContainsFunc(p.VoterIDs, func(id membership.NodeID) bool { return p.Responses[id].IsTrusted })
 	return p.hasMajority(func(id membership.NodeID, response Response) bool {
-		return response.IsTrusted || (response.IsVerified && (hasFlag || !isDemoted(id)))
+		return (response.IsTrusted || response.IsVerified) && !isDemoted(id)
 	})
+}
+
+// NeedsDemotedVoter reports whether the responders are a majority only with the one for which isDemoted is true.
+func (p *Poll) NeedsDemotedVoter(isDemoted func(membership.NodeID) bool) bool {
+	return !p.hasMajority(func(id membership.NodeID, _ Response) bool { return !isDemoted(id) })
 }
 
 func (p *Poll) hasMajority(matches func(membership.NodeID, Response) bool) bool {

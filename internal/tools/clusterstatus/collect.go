@@ -72,7 +72,7 @@ func discoverMembers(results []result) (members []Member, failures map[string]st
 				members = append(members, membersByID[id])
 			}
 			clusterIDsByMember[id] = clusterID
-			membersByID[id] = Member{ID: id, Name: membersByID[id].Name, Endpoint: queried.endpoint}
+			membersByID[id] = Member{ID: id, Name: membersByID[id].Name, Endpoint: queried.endpoint, IsDemoted: membersByID[id].IsDemoted}
 		} else {
 			unidentifiedEndpoints = append(unidentifiedEndpoints, queried.endpoint)
 		}

@@ -12,7 +12,7 @@ func TestTableCombinesWhatTheMembersReport(t *testing.T) {
 	usage := Usage{LogBytes: 1 << 30, MemoryBytes: 900 << 20, MemoryBudgetBytes: 2 << 30, RunningListCount: 12, QueuedListCount: 3, WatcherCount: 1600, EvictionCount: 2, RefusalCount: 7}
 	sheddingUsage := usage
 	sheddingUsage.IsShedding, sheddingUsage.Pools = true, []Pool{{"a", 1, 100, 0, 0}, {"b", 90, 100, 4, 7}, {"c", 5, 100, 0, 0}, {"d", 20, 100, 0, 0}}
-	members := []Member{{ID: "1", Name: "a"}, {ID: "2", Name: "b\n"}, {ID: "3", Name: "c"}, {ID: "4", Name: "d"}, {Endpoint: "http://e:2379"}}
+	members := []Member{{ID: "1", Name: "a"}, {ID: "2", Name: "b\n"}, {ID: "3", Name: "c", IsDemoted: true}, {ID: "4", Name: "d"}, {Endpoint: "http://e:2379"}}
 	follower := &report{
 		id: "2", role: RoleFollower, commitIndex: 995, appliedIndex: 990, usage: sheddingUsage,
 		firstNeededIndexes: map[string]int64{"3": 1}, retainedBytes: map[string]int64{"3": 64 << 20},
@@ -33,6 +33,7 @@ http://e:2379  -   unreachable  -    0 B       -        -                  -    
 
 b :             memory is near the budget, so the member sheds load
 c:              connection refused
+c:              demoted until it returns to a cluster that has a leader
 d:              the endpoint belongs to the member 2
 http://e:2379:  no such host
 `, FormatTable(members, false))

@@ -22,6 +22,8 @@ type Member struct {
 	Role     Role   `json:"role"`
 	// Problem is empty if the member is healthy.
 	Problem string `json:"problem"`
+	// IsDemoted is true for a voter that is part of no quorum until it returns.
+	IsDemoted bool `json:"is_demoted,omitempty"`
 	// LagEntryCount is the number of committed log entries that the member has not applied or, if it is
 	// unreachable, not acknowledged. The latter is nil without a leader.
 	LagEntryCount *int64 `json:"lag_entries"`

@@ -19,7 +19,7 @@ type report struct {
 	role                      Role
 	commitIndex, appliedIndex int64
 	usage                     Usage
-	// knownMembers has only ID, Name and Endpoint.
+	// knownMembers has only ID, Name, Endpoint and IsDemoted.
 	knownMembers []Member
 	// The keys of these maps are the other members' IDs.
 	retainedBytes, firstNeededIndexes map[string]int64
@@ -46,9 +46,11 @@ func parseReport(body io.Reader) (*report, error) {
 	if result.id == "0" {
 		result.id = ""
 	}
+	demotions := indexByLabel(families["levee_member_demoted"].GetMetric(), "member")
 	for _, series := range families["levee_member_info"].GetMetric() {
 		member := Member{ID: getLabelValue(series, "member"), Name: getLabelValue(series, "name")}
 		member.Endpoint, _, _ = strings.Cut(getLabelValue(series, "client_urls"), ",")
+		member.IsDemoted = demotions[member.ID] == 1
 		result.knownMembers = append(result.knownMembers, member)
 		if member.ID == result.id && getLabelValue(series, "is_voter") != "true" {
 			result.role = RoleLearner

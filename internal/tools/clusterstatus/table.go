@@ -31,6 +31,9 @@ func FormatTable(members []Member, showsPools bool) string {
 		if member.Problem != "" {
 			problemRows = append(problemRows, []string{name + ":", member.Problem})
 		}
+		if member.IsDemoted {
+			problemRows = append(problemRows, []string{name + ":", "demoted until it returns to a cluster that has a leader"})
+		}
 		if member.Usage == nil {
 			rows = append(rows, append(row, slices.Repeat([]string{unknownCell}, len(rows[0])-len(row))...))
 			continue

@@ -126,6 +126,38 @@ func declareLostBesideDemotedVoter(s *simulation, m []*machine) {
 	s.declareLost(m[2], m[1])
 }
 
+// trustDiskBesideDemotedVoter would commit on m[0] and m[1]. After a rollback of m[1], it and m[2] would elect without those entries.
+func trustDiskBesideDemotedVoter(s *simulation, m []*machine) {
+	s.killAndWaitForDemotion(m[0])
+	applyToAll((*machine).cutPower, m...)
+	m[0].trustsDisk, m[1].trustsDisk = true, true
+	applyToAll((*machine).start, m[:2]...)
+	s.checkNoLeader(trustDiskTime + 5*electionTime)
+	reason := m[1].getCore().getWaitingReason()
+	s.check(strings.Contains(reason, "demoted") && strings.Contains(reason, "declare-lost "+m[2].id.String()), "the waiting reason is %q", reason)
+}
+
+// loseLeaderAfterDeclaration leaves the newest log on a voter that has applied its own demotion.
+func loseLeaderAfterDeclaration(s *simulation, m []*machine) {
+	s.killAndWaitForDemotion(m[0])
+	m[2].kill()
+	s.runFor(3 * electionTime)
+	m[0].start()
+	m[1].getCore().HandleDisconnected(m[2].id)
+	s.check(m[1].getCore().DeclareLost([]NodeID{m[2].id}) == nil, "the declaration is refused")
+	s.waitUntil("m[1] leads", m[1].isLeader)
+	m[1].isDiskStalled = true
+	s.waitUntil("m[0] has applied its demotion, and stored the newest log", func() bool {
+		core := m[0].getCore()
+		return core.known.IsDemoted(m[0].id) && core.lastEntry.Term == m[1].getCore().term && core.writes.running == nil
+	})
+	m[1].cutPower()
+	m[1].isDiskStalled = false
+	m[1].start()
+	s.runFor(3 * electionTime)
+	s.declareLost(m[1], m[2])
+}
+
 func declareLostBesideEmptyDisk(s *simulation, m []*machine) {
 	m[0].kill()
 	m[1].wipeDirectory()

@@ -93,7 +93,7 @@ func (c *Core) tickElection() {
 
 func (c *Core) startPreVote() {
 	// A pre-vote waits for the disk, so a stalled disk would accumulate them.
-	if c.recovery.isVerified && c.canCampaign() && c.now >= c.election.noCampaignUntil && c.writes.running == nil && (!c.election.isProbing || c.isSoleVoter()) {
+	if c.recovery.isVerified && c.canCampaignWithoutPoll() && c.now >= c.election.noCampaignUntil && c.writes.running == nil && (!c.election.isProbing || c.isSoleVoter()) {
 		c.startCampaign(c.raft.Campaign)
 	}
 }
@@ -132,8 +132,14 @@ func (c *Core) stepPreVoteRequest(request *raftpb.Message) {
 // canCampaign requires a configuration that is not known to be obsolete, and
 // unapplied entries that the library can search without reading the disk.
 func (c *Core) canCampaign() bool {
-	return c.cluster.IsVoter(c.id) && !c.known.IsDemoted(c.id) && (c.cluster.Index >= c.known.Index || !c.enforcesRule(ruleKnownConfiguration)) &&
+	return c.cluster.IsVoter(c.id) && (c.cluster.Index >= c.known.Index || !c.enforcesRule(ruleKnownConfiguration)) &&
 		c.writes.snapshot == nil && (c.applied.Index >= c.commit || c.applied.Index+1 >= c.log.GetFirstCachedIndex())
+}
+
+// canCampaignWithoutPoll is false for a demoted voter, because a leader counts itself toward its quorums. A poll elects
+// that voter only if its log is newer than all others, which needs a committed reinstatement or an operator's override.
+func (c *Core) canCampaignWithoutPoll() bool {
+	return c.canCampaign() && !c.isExcludedFromQuorums(c.id)
 }
 
 func (c *Core) startCampaign(step func() error) {
@@ -157,7 +163,7 @@ func (c *Core) campaignAbove(term uint64) {
 // advanceElection acts on a leadership transfer. The library ignores one
 // while a membership change is unapplied, so it is repeated until it takes effect.
 func (c *Core) advanceElection() {
-	if c.election.transferTerm == c.term && c.now < c.election.transferDeadline && c.role == raft.StateFollower && c.canCampaign() {
+	if c.election.transferTerm == c.term && c.now < c.election.transferDeadline && c.role == raft.StateFollower && c.canCampaignWithoutPoll() {
 		c.stepTimeoutNow(c.term)
 	}
 }

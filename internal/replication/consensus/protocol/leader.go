@@ -41,7 +41,7 @@ type leaderState struct {
 	// operatorTransferee is the member that an operator has asked to lead, or zero.
 	operatorTransferee NodeID
 
-	// countsDemotedVoter is true from a forced election, whose quorum may need that voter, until this leader proposes a demotion.
+	// countsDemotedVoter is true from an election with unanimousCampaign.needsDemotedVoter until this leader proposes a demotion.
 	countsDemotedVoter bool
 
 	changeQueue []queuedChange
@@ -106,7 +106,7 @@ func (c *Core) becomeLeader() {
 		selector: leadership.NewSelector(c.health.monitor, c.election.operatorTerm == c.term),
 	}
 	if campaign := c.recovery.campaign; campaign != nil && campaign.term == c.term {
-		c.leading.countsDemotedVoter = campaign.isForced
+		c.leading.countsDemotedVoter = campaign.needsDemotedVoter
 		c.admitPolledMembers(campaign)
 	}
 }

@@ -24,8 +24,8 @@ type unanimousCampaign struct {
 	// incarnations has one element for each such voter, this member included.
 	incarnations map[NodeID]uint64
 	grants       map[NodeID]*raftpb.Message
-	// isForced is true if the operator has allowed the election without a voter that it needs.
-	isForced bool
+	// needsDemotedVoter is true if the voters that an operator has not declared lost are a majority only with the demoted one.
+	needsDemotedVoter bool
 }
 
 // tickPoll polls the voters when there is no leader, or when full disks block the leader's barrier.
@@ -121,7 +121,10 @@ func (c *Core) concludePoll(current *recovery.Poll) {
 		c.Logger.Warn("continuing without silent voters, because of --trust-disk or `levee member declare-lost`", "silent_voters", fmt.Sprint(missingIDs))
 	}
 	c.Logger.Info("starting a unanimous election because verified voters with disk space are not a majority", "term", highestTerm+2)
-	c.recovery.campaign = &unanimousCampaign{term: highestTerm + 2, incarnations: current.Incarnations, grants: map[NodeID]*raftpb.Message{}, isForced: len(missingIDs) > 0}
+	c.recovery.campaign = &unanimousCampaign{
+		term: highestTerm + 2, incarnations: current.Incarnations, grants: map[NodeID]*raftpb.Message{},
+		needsDemotedVoter: current.NeedsDemotedVoter(c.isExcludedFromQuorums),
+	}
 	c.campaignAbove(highestTerm)
 	c.recoverAfterUnanimousVote()
 	c.recovery.nextPollAt = c.now + c.getElectionTimeoutTicks()
@@ -200,13 +203,18 @@ func (c *Core) describeSilentVoters(incomplete *recovery.Poll) string {
 		return reason + ", and a majority is needed. Only if the others' data is lost for good, stop all members and restart " +
 			c.known.DescribeMember(incomplete.FindNewestLog(c.known)) + ", which has the newest reachable log, with --force-new-cluster"
 	}
+	declaration := "`levee member declare-lost " + strings.Trim(fmt.Sprint(silent), "[]") + "`"
+	if incomplete.HasUndamagedMajority() && incomplete.NeedsDemotedVoter(c.isExcludedFromQuorums) {
+		return reason + ", not counting a voter that was demoted while it was unreachable. Start the missing voters. " +
+			"If they are lost for good and no data directory was replaced by an older copy, run " + declaration
+	}
 	if c.TrustDisk && !c.isDamaged() {
 		return reason + ". With --trust-disk on a majority of undamaged voters, they continue once each has waited for a minute"
 	}
 	reason += ", and without a verified majority every voter must return. "
 	if c.known.GetFormat() >= version.Format4 && incomplete.HasUndamagedMajority() {
-		return reason + "If they are lost for good and no data directory was replaced by an older copy, run `levee member declare-lost " +
-			strings.Trim(fmt.Sprint(silent), "[]") + "`. To keep them as members, restart the unverified members with --trust-disk instead"
+		return reason + "If they are lost for good and no data directory was replaced by an older copy, run " +
+			declaration + ". To keep them as members, restart the unverified members with --trust-disk instead"
 	}
 	return reason + "If no data directory was replaced by an older copy, restart the unverified members with --trust-disk"
 }

@@ -100,6 +100,8 @@ func listScenarios() []scenario {
 		{"one voter is declared lost", 3, ruleNone, declareMinorityLost},
 		{"two voters are declared lost", 5, ruleNone, declareMinorityLost},
 		{"voter is declared lost beside a demoted one", 3, ruleNone, declareLostBesideDemotedVoter},
+		{"trusted disks do not count a demoted voter", 3, ruleNone, trustDiskBesideDemotedVoter},
+		{"leader loses power after a declaration that needs a demoted voter", 3, ruleNone, loseLeaderAfterDeclaration},
 		{"voter is declared lost beside an empty disk", 3, ruleNone, declareLostBesideEmptyDisk},
 	}
 }
