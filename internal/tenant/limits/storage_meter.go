@@ -1,0 +1,146 @@
+package limits
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"log/slog"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"levee.example/levee/internal/base/wait"
+	"levee.example/levee/internal/resource/admission"
+	"levee.example/levee/internal/storage/mvcc"
+)
+
+const (
+	// measurementInterval is how long the writes of other members can go unnoticed.
+	measurementInterval = 50 * time.Millisecond
+	// stepItemCount is the number of keys or events that one step reads.
+	stepItemCount = 4096
+)
+
+// storageMeter counts the keys of each prefix once, and then follows the store's events. It adds no work to apply.
+type storageMeter struct {
+	store     *mvcc.Store
+	scheduler *admission.Scheduler
+	// lock protects the fields below, and prefixSizes.storedBytes against other writers.
+	lock *semaphore.Weighted
+	// revision is 0 if the prefixes must be counted again. Otherwise pin keeps the later events readable.
+	revision mvcc.Revision
+	pin      *mvcc.Pin
+	// storeGeneration is the store's generation at revision.
+	storeGeneration uint32
+}
+
+func newStorageMeter(store *mvcc.Store, scheduler *admission.Scheduler) *storageMeter {
+	return &storageMeter{store: store, scheduler: scheduler, lock: semaphore.NewWeighted(1)}
+}
+
+// MeasureStorage calls UpdateStoredSizes periodically, until ctx ends.
+func (l *Limiter) MeasureStorage(ctx context.Context, logger *slog.Logger) {
+	for hasFailed := false; wait.SleepFor(ctx, measurementInterval) == nil; {
+		err := l.UpdateStoredSizes(ctx)
+		if err != nil && !hasFailed && ctx.Err() == nil {
+			logger.Warn("cannot measure the prefixes of tenants", "error", err)
+		}
+		hasFailed = err != nil
+	}
+}
+
+// UpdateStoredSizes brings the size of each prefix to the store's revision.
+func (l *Limiter) UpdateStoredSizes(ctx context.Context) error {
+	_, err := l.meter.updateSizes(ctx, l.getAccounts)
+	return err
+}
+
+// updateSizes returns the accounts that it has measured. It gets them under the lock, so no measured prefix misses an event.
+func (m *storageMeter) updateSizes(ctx context.Context, getAccounts func() *accountSet) (*accountSet, error) {
+	if err := m.lock.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer m.lock.Release(1)
+	for {
+		accounts := getAccounts()
+		if len(accounts.byPrefix) == 0 {
+			m.pin.Release()
+			m.revision, m.pin = 0, nil
+			return accounts, nil
+		}
+		if err := m.advanceRevision(ctx, accounts); !errors.Is(err, mvcc.ErrCompacted) {
+			return accounts, err
+		}
+		m.revision = 0
+	}
+}
+
+// advanceRevision changes nothing if it fails.
+func (m *storageMeter) advanceRevision(ctx context.Context, accounts *accountSet) error {
+	// These copies precede the revision, which therefore includes the writes of their finishedBytes.
+	sizes := make(map[*account]*prefixSizes, len(accounts.byPrefix))
+	for _, owner := range accounts.byPrefix {
+		sizes[owner] = new(owner.storage.getSizes())
+	}
+	generation := m.store.GetGeneration()
+	revision, _ := m.store.GetRevisions()
+	pin, err := m.store.AcquirePin(revision + 1)
+	if err != nil {
+		return err
+	}
+	defer func() { pin.Release() }()
+	canFollowEvents := m.revision != 0 && generation == m.storeGeneration
+	if canFollowEvents {
+		err = m.visitSizeChanges(ctx, revision, func(key []byte, addedBytes int64) {
+			if owner := accounts.findAccount(key); owner != nil {
+				sizes[owner].storedBytes += addedBytes
+			}
+		})
+	}
+	for owner, measured := range sizes {
+		if err == nil && (!canFollowEvents || !measured.isMeasured) {
+			measured.storedBytes, err = m.countPrefix(ctx, owner.Prefix, revision, pin)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	for owner, measured := range sizes {
+		owner.storage.recordMeasurement(measured.storedBytes, measured.finishedBytes)
+	}
+	m.revision, m.storeGeneration, m.pin, pin = revision, generation, pin, m.pin
+	return nil
+}
+
+// recordMeasurement takes a storedBytes that includes the writes for which finishedBytes were reserved.
+func (u *prefixUsage) recordMeasurement(storedBytes, finishedBytes int64) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	u.prefixSizes = prefixSizes{isMeasured: true, storedBytes: storedBytes, reservedBytes: u.reservedBytes - finishedBytes, finishedBytes: u.finishedBytes - finishedBytes}
+}
+
+func (m *storageMeter) visitSizeChanges(ctx context.Context, through mvcc.Revision, visit func(key []byte, addedBytes int64)) (err error) {
+	for after := mvcc.AtRevision(m.revision); after != mvcc.AtRevision(through) && err == nil; m.pin.Renew() {
+		err = m.scheduler.RunStep(ctx, admission.ShortRangeRead, admission.NoClient, func() (err error) {
+			after, err = m.store.VisitSizeChangesInStep(after, through, stepItemCount, visit)
+			return err
+		})
+	}
+	return err
+}
+
+func (m *storageMeter) countPrefix(ctx context.Context, prefix []byte, revision mvcc.Revision, pin *mvcc.Pin) (sizeBytes int64, err error) {
+	for nextKey := prefix; bytes.HasPrefix(nextKey, prefix) && err == nil; pin.Renew() {
+		err = m.scheduler.RunStep(ctx, admission.ShortRangeRead, admission.NoClient, func() (err error) {
+			_, nextKey, err = m.store.VisitVersionsInStep(mvcc.KeyRange{Start: nextKey}, mvcc.AtRevision(revision), stepItemCount, func(version *mvcc.Version) bool {
+				hasPrefix := bytes.HasPrefix(version.Key, prefix)
+				if hasPrefix {
+					sizeBytes += version.GetSizeBytes()
+				}
+				return hasPrefix
+			})
+			return err
+		})
+	}
+	return sizeBytes, err
+}

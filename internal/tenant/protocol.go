@@ -1,0 +1,45 @@
+package tenant
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+)
+
+// The requests and responses of these gRPC methods are JSON in a google.protobuf.BytesValue.
+const (
+	// ChangeMethodName takes a Change, and has an empty response.
+	ChangeMethodName = "/levee.Tenants/Change"
+	// ListMethodName ignores its request, and returns a list of Status.
+	ListMethodName = "/levee.Tenants/List"
+)
+
+// maxChangeBytes exceeds the JSON form of every valid Change.
+const maxChangeBytes = 8 << 10
+
+// Status is a tenant with its usage, as one member sees it.
+type Status struct {
+	Settings
+	// RequestCount, RefusalCount and WatcherCount cover only that member.
+	RequestCount int64 `json:"requests"`
+	RefusalCount int64 `json:"refusals"`
+	WatcherCount int64 `json:"watchers"`
+	LeaseCount   int64 `json:"leases"`
+	StoredBytes  int64 `json:"stored_bytes"`
+}
+
+// EncodeChange returns the input of DecodeChange.
+func EncodeChange(change Change) ([]byte, error) { return json.Marshal(change) }
+
+// DecodeChange returns ErrInvalid for malformed JSON and for an unknown field.
+func DecodeChange(encoded []byte) (change Change, err error) {
+	if len(encoded) > maxChangeBytes {
+		return change, fmt.Errorf("%w: the request has %d bytes, and the limit is %d", ErrInvalid, len(encoded), maxChangeBytes)
+	}
+	decoder := json.NewDecoder(bytes.NewReader(encoded))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(&change); err != nil {
+		return change, fmt.Errorf("%w: %w", ErrInvalid, err)
+	}
+	return change, nil
+}

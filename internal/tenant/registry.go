@@ -1,0 +1,126 @@
+package tenant
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"sync/atomic"
+
+	"levee.example/levee/internal/storage/mvcc"
+)
+
+// The values are part of the format.
+const (
+	tableTenants     mvcc.Table = 13
+	tableLeaseOwners mvcc.Table = 14
+	rowFormatVersion            = 1
+)
+
+// Tenant is the replicated state of one tenant. Its Settings are immutable.
+type Tenant struct {
+	Settings
+	// CreationIndex is the log index that created the tenant. It excludes the leases of a deleted tenant of the same name.
+	CreationIndex uint64 `json:"creation_index"`
+	// leaseCount is the number of rows of tableLeaseOwners that have this Name and CreationIndex.
+	leaseCount *atomic.Int64
+}
+
+// GetLeaseCount returns the number of existing leases that t has granted.
+func (t *Tenant) GetLeaseCount() int64 { return t.leaseCount.Load() }
+
+// Set maps names to tenants. It is immutable.
+type Set map[string]*Tenant
+
+// Registry mirrors the tenants of a store. GetTenants is safe for concurrent use; the other methods belong to the apply goroutine.
+type Registry struct {
+	tenants atomic.Pointer[Set]
+	// ownedLeaseCount is the number of rows of tableLeaseOwners.
+	ownedLeaseCount int64
+	// newestLeaseCounts has the counters of the tenants that the entry at newestCreationIndex has created.
+	// One entry can create, delete and create a name, and these tenants have the same rows in tableLeaseOwners.
+	newestCreationIndex uint64
+	newestLeaseCounts   map[string]*atomic.Int64
+}
+
+// GetTenants returns a new pointer after each change. LoadTenants must have succeeded.
+func (r *Registry) GetTenants() *Set { return r.tenants.Load() }
+
+// LoadTenants replaces the content of r with that of store.
+func (r *Registry) LoadTenants(store *mvcc.Store) error {
+	tenants := Set{}
+	if err := visitRows(store, tableTenants, func(fields []byte) error {
+		loaded := &Tenant{leaseCount: new(atomic.Int64)}
+		err := json.Unmarshal(fields, loaded)
+		tenants[loaded.Name] = loaded
+		return err
+	}); err != nil {
+		return fmt.Errorf("load tenants: %w", err)
+	}
+	r.ownedLeaseCount, r.newestCreationIndex = 0, 0
+	if err := visitRows(store, tableLeaseOwners, func(fields []byte) error {
+		r.ownedLeaseCount++
+		return tenants.addToLeaseCount(fields, 1)
+	}); err != nil {
+		return fmt.Errorf("load lease owners: %w", err)
+	}
+	r.tenants.Store(&tenants)
+	return nil
+}
+
+// visitRows passes the value of each row to visit, without its version.
+func visitRows(store *mvcc.Store, table mvcc.Table, visit func(fields []byte) error) (visitErr error) {
+	err := store.VisitRecords(table, func(key, value []byte) bool {
+		if fields, isSupported := bytes.CutPrefix(value, []byte{rowFormatVersion}); isSupported {
+			visitErr = visit(fields)
+		} else {
+			visitErr = fmt.Errorf("row %q is not in format version %d", key, rowFormatVersion)
+		}
+		return visitErr == nil
+	})
+	return errors.Join(err, visitErr)
+}
+
+// ApplyChange executes change, which is in the entry at logIndex. After a rejection nothing has changed.
+func (r *Registry) ApplyChange(writer *mvcc.Writer, change Change, logIndex uint64) (rejection error) {
+	tenants := maps.Clone(*r.GetTenants())
+	previous := tenants[change.Name]
+	delete(tenants, change.Name)
+	if change.IsDeletion {
+		if previous == nil {
+			return fmt.Errorf("%w: %q", ErrNotFound, change.Name)
+		}
+		writer.DeleteRecord(tableTenants, []byte(change.Name))
+		r.tenants.Store(&tenants)
+		return nil
+	}
+	changed := Tenant{Settings: Settings{Name: change.Name, Weight: 1}, CreationIndex: logIndex}
+	if previous != nil {
+		changed = *previous
+	}
+	change.updateSettings(&changed.Settings)
+	encoded, err := json.Marshal(changed)
+	if err := errors.Join(err, tenants.checkAddition(&changed.Settings)); err != nil {
+		return err
+	}
+	if previous == nil {
+		changed.leaseCount = r.getLeaseCounter(change.Name, logIndex)
+	}
+	writer.SetRecord(tableTenants, []byte(change.Name), append([]byte{rowFormatVersion}, encoded...))
+	tenants[change.Name] = &changed
+	r.tenants.Store(&tenants)
+	return nil
+}
+
+func (s Set) checkAddition(added *Settings) error {
+	if len(s) >= maxTenantCount {
+		return fmt.Errorf("%w: the cluster has %d tenants, which is the limit", ErrInvalid, len(s))
+	}
+	for _, other := range s {
+		if sharedBytes := min(len(added.Prefix), len(other.Prefix)); sharedBytes > 0 && bytes.Equal(added.Prefix[:sharedBytes], other.Prefix[:sharedBytes]) {
+			return fmt.Errorf("%w: prefix %q overlaps prefix %q of tenant %q", ErrInvalid, added.Prefix, other.Prefix, other.Name)
+		}
+	}
+	return added.checkFields()
+}
