@@ -132,6 +132,15 @@ linters:
             - levee.example/levee/internal/auth
             - levee.example/levee/internal/resource/budget
             - levee.example/levee/internal/storage/mvcc
+        tenant:
+          list-mode: lax
+          files: ["**/internal/tenant/**", "!$test"]
+          deny: *levee
+          allow:
+            - levee.example/levee/internal/base/wait
+            - levee.example/levee/internal/resource
+            - levee.example/levee/internal/storage/mvcc
+            - levee.example/levee/internal/tenant
         integrity:
           list-mode: lax
           files: ["**/internal/storage/integrity/**", "!$test"]
@@ -244,6 +253,7 @@ linters:
           list-mode: strict
           files: ["**/internal/write/apply/*.go", "!$test"]
           allow:
+            - levee.example/levee/internal/tenant$
             - levee.example/levee/internal/transfer/changes
             - bytes
             - cmp
@@ -268,6 +278,7 @@ linters:
           files: ["**/internal/write/execute/**", "!$test"]
           deny: *levee
           allow:
+            - levee.example/levee/internal/tenant$
             - levee.example/levee/internal/base/version
             - levee.example/levee/internal/transfer/changes
             - levee.example/levee/internal/auth
@@ -330,6 +341,7 @@ linters:
           files: ["**/internal/server/api/**", "!$test"]
           deny: *levee
           allow:
+            - levee.example/levee/internal/tenant
             - levee.example/levee/internal/base/diskio
             - levee.example/levee/internal/transfer/changes
             - levee.example/levee/internal/auth

@@ -6,11 +6,11 @@ import (
 	"fmt"
 )
 
-// The requests and responses of these gRPC methods are JSON in a google.protobuf.BytesValue.
+// The requests and responses of these gRPC methods are JSON in a google.protobuf.StringValue.
 const (
 	// ChangeMethodName takes a Change, and has an empty response.
 	ChangeMethodName = "/levee.Tenants/Change"
-	// ListMethodName ignores its request, and returns a list of Status.
+	// ListMethodName has an empty request, and returns a list of Status.
 	ListMethodName = "/levee.Tenants/List"
 )
 

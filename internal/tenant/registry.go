@@ -124,3 +124,9 @@ func (s Set) checkAddition(added *Settings) error {
 	}
 	return added.checkFields()
 }
+
+// tenantSizeBytes bounds the memory of one tenant in the Registry and in package limits.
+const tenantSizeBytes = 1536
+
+// GetSizeBytes returns the memory of all tenants. It is safe for concurrent use.
+func (r *Registry) GetSizeBytes() int64 { return int64(len(*r.GetTenants())) * tenantSizeBytes }

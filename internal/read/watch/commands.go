@@ -49,8 +49,7 @@ type command struct {
 
 func (c *command) release() {
 	if c.watcher != nil {
-		c.watcher.reservation.Release()
-		c.watcher.stream.reservedWatcherCount.Add(-1)
+		c.watcher.stream.releaseWatcher(c.watcher)
 	}
 }
 
@@ -142,6 +141,10 @@ func (s *Stream) prepareCreate(request *pb.WatchCreateRequest, reserveBytes rese
 	}
 	if err != nil {
 		return nil, err
+	}
+	if refusal := s.countWatcher(); refusal != nil {
+		reservation.Release()
+		return refusal, nil
 	}
 	isProxy := s.isProxyRequest(request)
 	if isProxy {

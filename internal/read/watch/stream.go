@@ -42,10 +42,11 @@ type Transport interface {
 // every response, so creations, events, progress and cancellations are ordered by construction.
 // The sender is a state machine that never blocks, so a stream has no goroutine of its own.
 type Stream struct {
-	hub         *Hub
-	transport   Transport
-	getIdentity func() Identity
-	authorize   Authorizer
+	hub          *Hub
+	transport    Transport
+	getIdentity  func() Identity
+	watcherLimit WatcherLimit
+	authorize    Authorizer
 	// waitLinearizable is the argument of SetReadBarrier, or nil.
 	waitLinearizable func(context.Context) error
 	encoding         compress.Encoding
@@ -158,8 +159,7 @@ func (s *Stream) releaseWatcher(w *watcher) {
 		s.watchers, s.removalCount = maps.Collect(maps.All(s.watchers)), 0
 	}
 	w.isRemoved = true
-	w.reservation.Release()
-	s.reservedWatcherCount.Add(-1)
+	s.releaseWatcher(w)
 }
 
 // getOldestRevision returns the lowest revision, at or above floor, at which a

@@ -1,6 +1,11 @@
 package fairqueue
 
-import "context"
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+)
 
 // Priority orders tenants. The zero value is Normal.
 type Priority int8
@@ -14,18 +19,29 @@ const (
 
 const priorityRatio = 32
 
+var priorityNames = []string{"low", "normal", "high"}
+
+func (p Priority) String() string { return priorityNames[p-Low] }
+
+// MarshalText implements encoding.TextMarshaler.
+func (p Priority) MarshalText() ([]byte, error) { return []byte(p.String()), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (p *Priority) UnmarshalText(text []byte) error {
+	index := slices.Index(priorityNames, strings.ToLower(string(text)))
+	if index < 0 {
+		return fmt.Errorf("priority %q must be one of %q", text, priorityNames)
+	}
+	*p = Low + Priority(index)
+	return nil
+}
+
 // Tenant is a user or a certificate name with its settings. The zero value stands for all callers that have no settings.
 type Tenant struct {
 	Name     string
 	Priority Priority
 	// Weight is the tenant's share relative to the others of its priority. Zero counts as 1.
 	Weight uint16
-}
-
-// Tenants holds the settings of the tenants. It is safe for concurrent use, and does not block.
-type Tenants interface {
-	// GetTenant returns the zero Tenant for a name without settings.
-	GetTenant(name string) Tenant
 }
 
 type tenantKey struct{}

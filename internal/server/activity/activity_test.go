@@ -83,7 +83,7 @@ func TestSampleFindsHeavyClientsAmongMoreThanItsTablesHold(t *testing.T) {
 			"{192.0.2.1 name script} /registry/pods/ {{4 40 419430400} 4 0 0 0}",
 			"{192.0.2.1:2 name watcher} /a/b/ {{0 0 0} 0 0 0 5000}",
 		}, rows)
-		require.Equal(t, []List{{lister.getIdentity(), "/registry/secrets/", `\x00`, 1, 1<<30 + 7, 1<<30 + 16}}, report.Lists)
+		require.Equal(t, []List{{lister.GetIdentity(), "/registry/secrets/", `\x00`, 1, 1<<30 + 7, 1<<30 + 16}}, report.Lists)
 	})
 }
 

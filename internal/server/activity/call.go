@@ -32,7 +32,8 @@ func NewClient(address net.Addr, certificateName, userAgent string) *Client {
 	return &Client{address: address, certificateName: truncateName(certificateName), userAgent: truncateName(userAgent)}
 }
 
-func (c *Client) getIdentity() Identity {
+// GetIdentity returns printable text.
+func (c *Client) GetIdentity() Identity {
 	return Identity{Address: c.address.String(), CertificateName: escapeText(c.certificateName), UserAgent: escapeText(c.userAgent)}
 }
 

@@ -93,7 +93,7 @@ func (m *Monitor) logCall(message *limitedMessage, call *callState, duration tim
 		message.suppressedCount.Add(1)
 		return
 	}
-	client, endTime := call.client.getIdentity(), call.startTime+duration
+	client, endTime := call.client.GetIdentity(), call.startTime+duration
 	requestTime, responseTime := cmp.Or(call.requestTime, endTime), cmp.Or(call.responseTime, endTime)
 	fields := []any{
 		"method", call.method, "remote_address", client.Address, "certificate_name", client.CertificateName, "user_agent", client.UserAgent,

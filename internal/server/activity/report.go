@@ -73,6 +73,7 @@ type Report struct {
 	DurationSeconds float64        `json:"duration_seconds"`
 	Clients         []*ClientUsage `json:"clients,omitempty"`
 	Prefixes        []PrefixUsage  `json:"prefixes,omitempty"`
+	Tenants         []TenantUsage  `json:"tenants,omitempty"`
 	// Lists holds the oldest of ListCount lists.
 	Lists     []List         `json:"lists,omitempty"`
 	ListCount int            `json:"list_count,omitempty"`

@@ -24,6 +24,8 @@ type Source struct {
 	VisitClients func(visit func(client *Client, heldBytes int64, calls []*Call))
 	// VisitWatchLags visits the watch of each stream that is furthest behind.
 	VisitWatchLags func(visit func(client *Client, key, rangeEnd []byte, lagRevisions int64))
+	// ListTenants, if not nil, returns each tenant with its counts since the start of the member.
+	ListTenants func() []TenantUsage
 }
 
 // sample is the state of one report. Calls add to its tables concurrently.
@@ -52,7 +54,7 @@ func (m *Monitor) SampleLoad(ctx context.Context, query Query, source Source) (R
 		sample:  &sample{query: query, clientTraffic: newTable(trafficRowCount), prefixes: newTable(trafficRowCount)},
 		clients: map[*Client]*ClientUsage{}, holders: newTable(holderRowCount), openClients: map[*Client]bool{},
 	}
-	startTime := getUptime()
+	startTime, earlierTenants := getUptime(), source.indexTenants()
 	m.sample.Store(b.sample)
 	defer m.sample.Store(nil)
 	if err := wait.SleepFor(ctx, query.Duration); err != nil {
@@ -60,6 +62,7 @@ func (m *Monitor) SampleLoad(ctx context.Context, query Query, source Source) (R
 	}
 	source.VisitClients(b.addRunningCalls)
 	b.report.DurationSeconds = (getUptime() - startTime).Seconds()
+	b.addTenantRows(earlierTenants, source.indexTenants())
 	b.addClientRows(b.clientTraffic)
 	source.VisitClients(b.addHeldMemory)
 	source.VisitWatchLags(func(client *Client, key, rangeEnd []byte, lagRevisions int64) {
@@ -85,7 +88,7 @@ func (b *reportBuilder) addRunningCalls(client *Client, _ int64, calls []*Call) 
 			continue
 		}
 		list := List{
-			Identity: client.getIdentity(), Key: state.keys.start.String(), RangeEnd: state.keys.end.String(),
+			Identity: client.GetIdentity(), Key: state.keys.start.String(), RangeEnd: state.keys.end.String(),
 			ElapsedSeconds: (getUptime() - state.startTime).Seconds(), SentBytes: state.total.SentBytes,
 		}
 		if state.method == pb.KV_Range_FullMethodName {
@@ -105,7 +108,7 @@ func (b *reportBuilder) discardRecentLists() {
 func (b *reportBuilder) addClientRows(rows *table) {
 	for key, usage := range rows.getRows() {
 		if b.clients[key.client] == nil {
-			b.clients[key.client] = &ClientUsage{Identity: key.client.getIdentity()}
+			b.clients[key.client] = &ClientUsage{Identity: key.client.GetIdentity()}
 		}
 		b.clients[key.client].addPrefixUsage(key.prefix.String(), usage)
 	}

@@ -100,10 +100,11 @@ func (s *session) decideRequest(principal auth.Principal, request any) error {
 
 // runAuthorized authorizes request, and calls run with a context that has the permit. It repeats
 // both if the permit is revoked before a command of run is applied.
-func (s *Server) runAuthorized(caller Caller, request any, run func(context.Context) error) error {
+func (s *Server) runAuthorized(caller Caller, request any, run func(context.Context) error) (err error) {
 	session := session{server: s, caller: caller}
+	defer func() { session.auditRequest(request, err) }()
 	for {
-		permit, err := session.authorizeRequest(request)
+		permit, err := session.admitRequest(request)
 		if err != nil {
 			return err
 		}

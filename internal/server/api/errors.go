@@ -12,6 +12,7 @@ import (
 	"levee.example/levee/internal/replication/consensus"
 	"levee.example/levee/internal/resource/budget"
 	"levee.example/levee/internal/storage/mvcc"
+	"levee.example/levee/internal/tenant"
 	"levee.example/levee/internal/write/apply"
 	"levee.example/levee/internal/write/execute"
 	"levee.example/levee/internal/write/lease"
@@ -50,7 +51,7 @@ var etcdErrors = []struct{ cause, etcdError error }{
 }
 
 func isRefusal(err error) bool {
-	return errors.Is(err, budget.ErrExhausted) || errors.Is(err, consensus.ErrOverloaded)
+	return errors.Is(err, budget.ErrExhausted) || errors.Is(err, consensus.ErrOverloaded) || errors.Is(err, tenant.ErrRateExceeded)
 }
 
 // convertError returns the gRPC status for an error of a method of the given class.
@@ -62,14 +63,17 @@ func convertError(err error, class methodClass) error {
 		// clientv3 retries Unavailable only if the message is not one of etcd's.
 		return status.Errorf(codes.Unavailable, "levee: overloaded, retry later: %v", err)
 	}
-	if errors.Is(err, lease.ErrTooManyLeases) || errors.Is(err, apply.ErrTooManyAlarms) || errors.Is(err, mvcc.ErrDeletionTooLarge) {
+	if errors.Is(err, lease.ErrTooManyLeases) || errors.Is(err, apply.ErrTooManyAlarms) || errors.Is(err, mvcc.ErrDeletionTooLarge) || errors.Is(err, tenant.ErrLimitExceeded) {
 		return status.Errorf(codes.ResourceExhausted, "levee: %v", err)
 	}
 	if diskio.IsDiskFull(err) {
 		return rpctypes.ErrGRPCNoSpace
 	}
-	if errors.Is(err, execute.ErrKeyTooLarge) || errors.Is(err, apply.ErrComparesTooExpensive) {
+	if errors.Is(err, execute.ErrKeyTooLarge) || errors.Is(err, apply.ErrComparesTooExpensive) || errors.Is(err, tenant.ErrInvalid) {
 		return status.Errorf(codes.InvalidArgument, "levee: %v", err)
+	}
+	if errors.Is(err, tenant.ErrNotFound) {
+		return status.Errorf(codes.NotFound, "levee: %v", err)
 	}
 	for _, mapping := range etcdErrors {
 		if errors.Is(err, mapping.cause) {

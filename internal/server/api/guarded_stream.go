@@ -44,7 +44,7 @@ func (s *Server) guardRequest(stream Stream, request any) (Stream, error) {
 }
 
 func (g *guardedStream) authorizeRequest(request any) error {
-	permit, err := g.session.authorizeRequest(request)
+	permit, err := g.session.admitRequest(request)
 	if err == nil {
 		g.addPermit(permit)
 	}

@@ -114,10 +114,13 @@ func newRequestMethod[Request any, Pointer messagePointer[Request]](
 			return err
 		}
 		defer reservation.Release()
-		if stream, err = s.guardRequest(stream, request); err != nil {
-			return err
+		if stream, err = s.guardRequest(stream, request); err == nil {
+			err = handle(stream, request)
 		}
-		return handle(stream, request)
+		if guarded, isGuarded := stream.(*guardedStream); isGuarded {
+			guarded.session.auditRequest(request, err)
+		}
+		return err
 	})
 }
 

@@ -18,8 +18,8 @@ import (
 	"levee.example/levee/internal/replication/consensus"
 	"levee.example/levee/internal/resource/admission"
 	"levee.example/levee/internal/resource/budget"
-	"levee.example/levee/internal/resource/fairqueue"
 	"levee.example/levee/internal/storage/mvcc"
+	"levee.example/levee/internal/tenant/limits"
 	"levee.example/levee/internal/transfer/snapshot"
 	"levee.example/levee/internal/write/execute"
 	"levee.example/levee/internal/write/lease"
@@ -44,8 +44,7 @@ type Options struct {
 	Executor  *execute.Executor
 	Leases    *lease.Manager
 	Scheduler *admission.Scheduler
-	// Tenants gives each caller its priority and weight. If it is nil, all callers are one tenant.
-	Tenants fairqueue.Tenants
+	Tenants   *limits.Limiter
 
 	GetDiskUsage func() DiskUsage
 
@@ -75,17 +74,18 @@ type Server struct {
 	stop     context.CancelFunc
 	// leaderPresence ends when the member has had no leader for leaderlessTimeoutCount
 	// election timeouts, or stops. It is replaced when there is a leader again.
-	leaderPresence atomic.Pointer[context.Context]
-	stall          *stallState
-	started        chan struct{}
-	goroutines     sync.WaitGroup
+	leaderPresence  atomic.Pointer[context.Context]
+	stall           *stallState
+	auditedFailures *failureLogLimit
+	started         chan struct{}
+	goroutines      sync.WaitGroup
 	// rangeStreamCount is the number of RangeStream calls that are queued or being sent.
 	rangeStreamCount atomic.Int64
 }
 
 // NewServer returns the services. The caller must call Stop.
 func NewServer(options Options) *Server {
-	server := &Server{Options: options, metrics: newMetrics(options.Registerer), stall: newStallState(), started: make(chan struct{})}
+	server := &Server{Options: options, metrics: newMetrics(options.Registerer), stall: newStallState(), auditedFailures: newFailureLogLimit(), started: make(chan struct{})}
 	server.stopping, server.stop = context.WithCancel(context.Background())
 	endPresence := server.renewLeaderPresence()
 	firstPresence := *server.leaderPresence.Load()
@@ -126,6 +126,7 @@ func (s *Server) GetMethods() []Method {
 		s.getAlarmMethods(),
 		s.getFollowMethods(),
 		s.getAuthMethods(),
+		s.getTenantMethods(),
 	)
 }
 

@@ -3,15 +3,89 @@ package api
 import (
 	"cmp"
 	"context"
+	"encoding/json"
+	"fmt"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/protobuf/types/known/emptypb"
+	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"levee.example/levee/internal/auth"
 	"levee.example/levee/internal/resource/fairqueue"
+	"levee.example/levee/internal/server/activity"
+	"levee.example/levee/internal/tenant"
 )
 
-// attachTenant returns the context of caller with its tenant: the user of permit or, while Auth is disabled, its certificate name.
+// getTenantName returns the user of permit or, while Auth is disabled, the certificate name of caller.
+func getTenantName(caller Caller, permit auth.Permit) string {
+	return cmp.Or(permit.Name, caller.GetCertificateName())
+}
+
+// attachTenant returns the context of caller with its tenant.
 func (s *Server) attachTenant(caller Caller, permit auth.Permit) context.Context {
-	if s.Tenants == nil {
-		return caller.Context()
+	return fairqueue.AttachTenant(caller.Context(), s.Tenants.GetTenant(getTenantName(caller, permit)))
+}
+
+// admitRequest is authorizeRequest within the request rate of the caller's tenant.
+// Revokes are exempt because they free resources, and administration so that root can always raise its own rate.
+func (s *session) admitRequest(request any) (auth.Permit, error) {
+	permit, err := s.authorizeRequest(request)
+	if err != nil {
+		return permit, err
 	}
-	return fairqueue.AttachTenant(caller.Context(), s.Tenants.GetTenant(cmp.Or(permit.Name, caller.GetCertificateName())))
+	switch request.(type) {
+	case *pb.RangeRequest, *pb.TxnRequest, *pb.LeaseGrantRequest, *pb.LeaseTimeToLiveRequest, *pb.LeaseLeasesRequest:
+		err = s.server.Tenants.AdmitRequest(getTenantName(s.caller, permit))
+	}
+	return permit, err
+}
+
+// tenantWatchers implements watch.WatcherLimit. The permit of a watch stream is constant from its first authorized watch on.
+type tenantWatchers struct{ stream *guardedStream }
+
+func (w tenantWatchers) AddWatcher() error {
+	if err := w.stream.session.server.Tenants.AddWatcher(getTenantName(w.stream, w.stream.permit)); err != nil {
+		return fmt.Errorf("levee: %w", err)
+	}
+	return nil
+}
+
+func (w tenantWatchers) RemoveWatcher() {
+	w.stream.session.server.Tenants.RemoveWatcher(getTenantName(w.stream, w.stream.permit))
+}
+
+func (s *Server) getTenantMethods() []Method {
+	return []Method{
+		newUnaryMethod(s, tenant.ChangeMethodName, controlClass, s.changeTenant),
+		newUnaryMethod(s, tenant.ListMethodName, readClass, s.listTenants),
+	}
+}
+
+func (s *Server) changeTenant(ctx context.Context, request *wrapperspb.StringValue) (*wrapperspb.StringValue, error) {
+	change, err := tenant.DecodeChange([]byte(request.Value))
+	if err != nil {
+		return nil, err
+	}
+	return &wrapperspb.StringValue{}, s.Executor.ChangeTenant(ctx, change)
+}
+
+func (s *Server) listTenants(ctx context.Context, _ *emptypb.Empty) (*wrapperspb.StringValue, error) {
+	if err := s.Node.WaitLinearizable(ctx); err != nil {
+		return nil, err
+	}
+	if err := s.Tenants.UpdateStoredSizes(ctx); err != nil {
+		return nil, err
+	}
+	encoded, err := json.Marshal(s.Tenants.ListStatuses())
+	return wrapperspb.String(string(encoded)), err
+}
+
+func (s *Server) listTenantUsages() (usages []activity.TenantUsage) {
+	for _, status := range s.Tenants.ListStatuses() {
+		usages = append(usages, activity.TenantUsage{
+			Name: status.Name, Priority: status.Priority.String(), RequestCount: status.RequestCount, RefusalCount: status.RefusalCount,
+			WatcherCount: status.WatcherCount, LeaseCount: status.LeaseCount, StoredBytes: status.StoredBytes,
+		})
+	}
+	return usages
 }

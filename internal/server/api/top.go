@@ -15,6 +15,7 @@ import (
 	"levee.example/levee/internal/server/activity"
 	"levee.example/levee/internal/server/rpc"
 	"levee.example/levee/internal/storage/mvcc"
+	"levee.example/levee/internal/tenant"
 )
 
 const (
@@ -30,7 +31,7 @@ func classifyOutcome(fullName string, kind rpc.MethodKind, err error) activity.O
 	switch {
 	case isEviction:
 		return activity.Evicted
-	case isRefusal(err):
+	case isRefusal(err) || errors.Is(err, tenant.ErrLimitExceeded):
 		return activity.Refused
 	case kind == rpc.Unary || fullName == pb.KV_RangeStream_FullMethodName:
 		return activity.Answered
@@ -74,6 +75,7 @@ func (s *Server) buildReport(ctx context.Context, query activity.Query, transpor
 	}
 	return transport.GetMonitor().SampleLoad(ctx, query, activity.Source{
 		VisitClients: transport.VisitClients,
+		ListTenants:  s.listTenantUsages,
 		VisitWatchLags: func(visit func(*activity.Client, []byte, []byte, int64)) {
 			s.WatchHub.VisitLags(func(stream watch.Transport, keys mvcc.KeyRange, lagRevisions int64) {
 				visit(stream.(Stream).GetClient(), keys.Start, keys.End, lagRevisions)

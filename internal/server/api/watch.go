@@ -39,6 +39,7 @@ func (s *Server) handleWatch(stream Stream) error {
 	watchStream.SetUserAgent(strings.Join(stream.GetMetadata("user-agent"), " "))
 	watchStream.SetReadBarrier(s.Node.WaitLinearizable)
 	watchStream.SetAuthorizer(guarded.authorizeWatch)
+	watchStream.SetWatcherLimit(tenantWatchers{guarded})
 	return stream.ServeRequests(watchStream.HandleRequest, func(err error) error { return convertWatchError(watchStream.Finish(err)) })
 }
 

@@ -8,7 +8,7 @@ import (
 	"levee.example/levee/internal/write/apply"
 )
 
-// startAuthenticator also charges the users, roles and tokens to the ledger.
+// startAuthenticator also charges the users, roles, tokens and tenants to the ledger.
 func (m *Member) startAuthenticator(applier *apply.Applier) *authenticate.Authenticator {
 	authenticator := authenticate.NewAuthenticator(authenticate.Options{
 		Tokens: m.settings.Auth.Tokens, BcryptCost: m.settings.Auth.BcryptCost, AcceptsCertificates: m.settings.ClientTLS.ClientCertAuth,
@@ -18,7 +18,9 @@ func (m *Member) startAuthenticator(applier *apply.Applier) *authenticate.Authen
 			return clusterID
 		},
 	})
-	m.onStop(m.plan.Auth.Attach(func(int64) int64 { return applier.GetAuthState().GetSizeBytes() + authenticator.GetSizeBytes() }))
+	m.onStop(m.plan.Auth.Attach(func(int64) int64 {
+		return applier.GetAuthState().GetSizeBytes() + authenticator.GetSizeBytes() + applier.GetTenantRegistry().GetSizeBytes()
+	}))
 	m.registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "etcd_debugging_auth_revision", Help: "The number of changes to users and roles, plus one."},
 		func() float64 { return float64(applier.GetAuthState().GetRevision()) }))
 	return authenticator

@@ -281,6 +281,7 @@ func (m *Member) startServices(applier *apply.Applier, timers *lease.Timers) (*a
 		Plan:                 plan,
 		Authenticator:        m.startAuthenticator(applier),
 		Scanner:              scanner,
+		Tenants:              m.startTenantLimiter(applier),
 		CheckServable:        m.checkServable,
 		WatchHub:             hub,
 		Executor:             executor,

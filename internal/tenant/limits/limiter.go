@@ -17,9 +17,6 @@ import (
 	"levee.example/levee/internal/tenant"
 )
 
-// tenantSizeBytes bounds the memory of one tenant in the Registry and the Limiter.
-const tenantSizeBytes = 1536
-
 // Limit names a setting that refuses requests.
 type Limit int
 
@@ -143,9 +140,6 @@ func (l *Limiter) RecordRefusal(name string, limit Limit) {
 		found.refusalCounts[limit].Add(1)
 	}
 }
-
-// GetSizeBytes returns the memory of all tenants.
-func (l *Limiter) GetSizeBytes() int64 { return int64(len(*l.registry.GetTenants())) * tenantSizeBytes }
 
 // ListStatuses returns the tenants in the order of their names.
 func (l *Limiter) ListStatuses() []tenant.Status {

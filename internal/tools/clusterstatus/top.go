@@ -118,7 +118,7 @@ func FormatLoad(loads []MemberLoad, query activity.Query) string {
 	}
 	lists.header = slices.Concat(clientHeader, []string{fmt.Sprintf("LIST (%d RUNNING)", listCount), "ELAPSED", "SENT"})
 	var sections []string
-	for _, table := range []*rankedTable{clients, prefixes, lists, stored} {
+	for _, table := range []*rankedTable{newTenantTable(loads), clients, prefixes, lists, stored} {
 		if len(table.rows) > 0 {
 			sections = append(sections, table.formatHighest(query.RowCount))
 		}

@@ -12,6 +12,7 @@ import (
 	"levee.example/levee/internal/replication/consensus"
 	"levee.example/levee/internal/storage/mvcc"
 	"levee.example/levee/internal/storage/raftlog"
+	"levee.example/levee/internal/tenant"
 	"levee.example/levee/internal/transfer/changes"
 	"levee.example/levee/internal/write/lease"
 )
@@ -34,8 +35,9 @@ type Applier struct {
 	leaseTimers *lease.Timers
 	recordHash  func(index uint64, hash mvcc.StateHash)
 	// alarms mirrors mvcc.TableAlarms. The set is immutable; only the apply goroutine replaces it.
-	alarms atomic.Pointer[alarmSet]
-	auth   authMirror
+	alarms  atomic.Pointer[alarmSet]
+	auth    authMirror
+	tenants tenant.Registry
 	// publishedFollowStatus is followStatus at the last commit.
 	publishedFollowStatus atomic.Pointer[changes.Status]
 	cutoverFences         chan struct{}
@@ -90,6 +92,9 @@ func (a *Applier) Reload() error {
 		return fmt.Errorf("load leases: %w", err)
 	}
 	if _, err := a.auth.loadState(); err != nil {
+		return err
+	}
+	if err := a.tenants.LoadTenants(a.store); err != nil {
 		return err
 	}
 	clear(a.leaseWriters[:])
@@ -242,8 +247,10 @@ func (a *Applier) applyRequest(writer *mvcc.Writer, request *consensus.Request) 
 		return a.applyTxn(writer, fields, request)
 	case commandCompact:
 		return applyCompact(writer, fields)
-	case commandGrantLease:
-		return a.applyGrantLease(writer, fields)
+	case commandChangeTenant:
+		return a.applyTenantChange(writer, fields)
+	case commandGrantLease, commandGrantTenantLease:
+		return a.applyGrantLease(writer, fields, kind == commandGrantTenantLease)
 	case commandRemoveLeases:
 		return a.applyRemoveLeases(writer, fields)
 	case commandActivateAlarm, commandDeactivateAlarm:

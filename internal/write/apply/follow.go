@@ -69,7 +69,7 @@ func (a *Applier) publishFollowStatus() {
 // isRefusedWhileFollowing reports whether a command of kind would make the data differ from the source's.
 func (a *Applier) isRefusedWhileFollowing(kind commandKind) bool {
 	return a.followStatus.Phase.IsFollowing() &&
-		(kind == commandTxn || kind == commandCompact || kind == commandGrantLease || kind == commandRemoveLeases || kind == commandChangeAuth)
+		(kind == commandTxn || kind == commandCompact || kind == commandGrantLease || kind == commandGrantTenantLease || kind == commandRemoveLeases || kind == commandChangeAuth)
 }
 
 func encodeStagedKey(index uint64) []byte { return binary.BigEndian.AppendUint64(nil, index) }

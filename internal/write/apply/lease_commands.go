@@ -6,7 +6,7 @@ import "levee.example/levee/internal/storage/mvcc"
 // does not report a malformed command, because the Applier stops the member at it.
 func VisitAffectedLeases(command []byte, visit func(mvcc.LeaseID)) {
 	switch kind, fields, _ := openCommand(command); kind {
-	case commandGrantLease:
+	case commandGrantLease, commandGrantTenantLease:
 		visit(mvcc.LeaseID(fields.readSigned()))
 	case commandRemoveLeases:
 		fields.readUnsigned() // The term.

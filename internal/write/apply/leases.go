@@ -14,9 +14,13 @@ func EncodeGrantLeaseCommand(id mvcc.LeaseID, ttlSeconds int64) []byte {
 	return appendSigned(appendSigned(beginCommand(nil, commandGrantLease), int64(id)), ttlSeconds)
 }
 
-func (a *Applier) applyGrantLease(writer *mvcc.Writer, fields decoder) (any, error) {
+func (a *Applier) applyGrantLease(writer *mvcc.Writer, fields decoder, hasTenant bool) (any, error) {
 	record := lease.Record{Grant: lease.Grant{ID: mvcc.LeaseID(fields.readSigned()), LogIndex: a.applied.Index}}
 	record.TTLSeconds = fields.readSigned()
+	var tenantName []byte
+	if hasTenant {
+		tenantName = fields.readBytes()
+	}
 	if !fields.isComplete() {
 		return nil, ErrMalformedCommand
 	}
@@ -25,6 +29,9 @@ func (a *Applier) applyGrantLease(writer *mvcc.Writer, fields decoder) (any, err
 	}
 	if _, exists := a.leaseTimers.FindRecord(record.ID); exists {
 		return rpctypes.ErrGRPCLeaseExist, nil
+	}
+	if rejection := a.tenants.AddLease(writer, string(tenantName), record.ID); rejection != nil {
+		return rejection, nil //nolint:nilerr // A rejection is a result.
 	}
 	if err := a.addLease(writer, record); err != nil {
 		return nil, err
@@ -72,6 +79,9 @@ func (a *Applier) applyRemoveLeases(writer *mvcc.Writer, fields decoder) (any, e
 			return nil, err
 		}
 		if _, err := writer.DeleteLeaseKeys(grant.ID); err != nil {
+			return nil, err
+		}
+		if err := a.tenants.RemoveLease(writer, grant.ID); err != nil {
 			return nil, err
 		}
 		lease.DeleteRecord(writer, grant.ID)

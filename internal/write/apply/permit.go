@@ -47,7 +47,7 @@ func (a *Applier) checkPermit(writer *mvcc.Writer, kind commandKind, fields deco
 	}
 	name, revision := (&decoder{data: fields.data, offset: 1}).readPermit()
 	// Members propose the other kinds by themselves.
-	if revision == 0 && kind != commandTxn && kind != commandGrantLease && kind != commandChangeAuth {
+	if revision == 0 && !slices.Contains([]commandKind{commandTxn, commandGrantLease, commandGrantTenantLease, commandChangeAuth, commandChangeTenant}, kind) {
 		return nil, nil
 	}
 	principal, isValid := state.RedeemPermit(auth.Permit{Name: string(name), Revision: revision})

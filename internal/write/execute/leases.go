@@ -9,6 +9,7 @@ import (
 
 	"levee.example/levee/internal/replication/capacity"
 	"levee.example/levee/internal/replication/consensus"
+	"levee.example/levee/internal/resource/fairqueue"
 	"levee.example/levee/internal/storage/mvcc"
 	"levee.example/levee/internal/write/apply"
 	"levee.example/levee/internal/write/lease"
@@ -25,7 +26,11 @@ func (e *Executor) GrantLease(ctx context.Context, id mvcc.LeaseID, ttlSeconds i
 	if ttlSeconds > lease.MaxTTLSeconds {
 		return 0, rpctypes.ErrGRPCLeaseTTLTooLarge
 	}
-	result, err := proposeCommand[apply.CommandResult](ctx, e.node, apply.EncodeGrantLeaseCommand(id, ttlSeconds))
+	command := apply.EncodeGrantLeaseCommand(id, ttlSeconds)
+	if tenantName := fairqueue.GetTenant(ctx).Name; tenantName != "" {
+		command = apply.EncodeGrantTenantLeaseCommand(id, ttlSeconds, tenantName)
+	}
+	result, err := proposeCommand[apply.CommandResult](ctx, e.node, command)
 	return result.Revision, err
 }
 

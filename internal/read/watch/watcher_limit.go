@@ -1,0 +1,31 @@
+package watch
+
+// WatcherLimit counts the watchers of a stream. It is safe for concurrent use, and does not block.
+type WatcherLimit interface {
+	// AddWatcher follows the authorization of a watch. An error refuses that watch, and leaves the others running.
+	AddWatcher() error
+	// RemoveWatcher follows each successful AddWatcher once.
+	RemoveWatcher()
+}
+
+// SetWatcherLimit must precede HandleRequest. Without it, only memory limits the watchers.
+func (s *Stream) SetWatcherLimit(limit WatcherLimit) { s.watcherLimit = limit }
+
+// countWatcher returns nil if the stream may have another watcher.
+func (s *Stream) countWatcher() (refusal *command) {
+	if s.watcherLimit != nil {
+		if err := s.watcherLimit.AddWatcher(); err != nil {
+			return &command{kind: commandRefuse, refusalReason: err.Error()}
+		}
+	}
+	return nil
+}
+
+// releaseWatcher returns what prepareCreate has acquired for w.
+func (s *Stream) releaseWatcher(w *watcher) {
+	w.reservation.Release()
+	s.reservedWatcherCount.Add(-1)
+	if s.watcherLimit != nil {
+		s.watcherLimit.RemoveWatcher()
+	}
+}

@@ -1,0 +1,101 @@
+package api
+
+import (
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"golang.org/x/time/rate"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/wrapperspb"
+
+	"levee.example/levee/internal/transfer/changes"
+)
+
+// Anyone can cause a failure, so failures are logged once in each failureLogInterval, after a burst of failureLogBurstCount.
+const (
+	failureLogInterval   = 100 * time.Millisecond
+	failureLogBurstCount = 100
+)
+
+type failureLogLimit struct {
+	limiter         *rate.Limiter
+	suppressedCount atomic.Int64
+}
+
+func newFailureLogLimit() *failureLogLimit {
+	return &failureLogLimit{limiter: rate.NewLimiter(rate.Every(failureLogInterval), failureLogBurstCount)}
+}
+
+// auditRequest logs the result of an administrative request, and ignores all others.
+func (s *session) auditRequest(request any, err error) {
+	switch typed := request.(type) {
+	case *pb.AuthUserAddRequest:
+		s.auditMessage(&pb.AuthUserAddRequest{Name: typed.Name, Options: typed.Options}, err)
+	case *pb.AuthUserChangePasswordRequest:
+		s.auditMessage(&pb.AuthUserChangePasswordRequest{Name: typed.Name}, err)
+	case *pb.AuthEnableRequest, *pb.AuthDisableRequest, *pb.AuthUserDeleteRequest, *pb.AuthUserGrantRoleRequest, *pb.AuthUserRevokeRoleRequest,
+		*pb.AuthRoleAddRequest, *pb.AuthRoleDeleteRequest, *pb.AuthRoleGrantPermissionRequest, *pb.AuthRoleRevokePermissionRequest,
+		*pb.MemberAddRequest, *pb.MemberRemoveRequest, *pb.MemberUpdateRequest, *pb.MemberPromoteRequest,
+		*pb.CompactionRequest, *pb.MoveLeaderRequest, *pb.DefragmentRequest, *pb.SnapshotRequest:
+		s.auditMessage(typed.(proto.Message), err)
+	case *pb.AlarmRequest:
+		if typed.Action != pb.AlarmRequest_GET {
+			s.auditMessage(typed, err)
+		}
+	case *pb.TxnRequest:
+		s.auditRangeDeletions(typed, false, err)
+	case *wrapperspb.StringValue:
+		s.writeAuditRecord("TenantChangeRequest", typed.Value, err)
+	case *wrapperspb.BytesValue:
+		switch decoded, decodeErr := changes.DecodeRequest(typed.Value); {
+		case decodeErr != nil:
+		case decoded.Action == changes.StartSession:
+			s.writeAuditRecord("MigrationStartRequest", fmt.Sprintf("source_cluster_id:%x", decoded.SourceClusterID), err)
+		case decoded.Action == changes.Promote:
+			s.writeAuditRecord("MigrationCutoverRequest", "", err)
+		}
+	}
+}
+
+// auditRangeDeletions covers both branches, because after a timeout either may have been executed.
+func (s *session) auditRangeDeletions(request *pb.TxnRequest, isConditional bool, err error) {
+	isConditional = isConditional || len(request.Compare)+len(request.Failure) > 0
+	for _, branch := range [...][]*pb.RequestOp{request.Success, request.Failure} {
+		for _, operation := range branch {
+			switch deletion := operation.GetRequestDeleteRange(); {
+			case operation.GetRequestTxn() != nil:
+				s.auditRangeDeletions(operation.GetRequestTxn(), isConditional, err)
+			case len(deletion.GetRangeEnd()) == 0:
+			case isConditional:
+				s.writeAuditRecord("ConditionalDeleteRangeRequest", deletion.String(), err)
+			default:
+				s.auditMessage(deletion, err)
+			}
+		}
+	}
+}
+
+func (s *session) auditMessage(request proto.Message, err error) {
+	s.writeAuditRecord(string(proto.MessageName(request).Name()), fmt.Sprint(request), err)
+}
+
+func (s *session) writeAuditRecord(requestType, arguments string, err error) {
+	failures := s.server.auditedFailures
+	if err != nil && !failures.limiter.Allow() {
+		failures.suppressedCount.Add(1)
+		return
+	}
+	s.mutex.Lock()
+	fields := []any{"request", requestType, "arguments", fmt.Sprintf("%.2000s", arguments), "user", s.identity.Name, "certificate_name", s.caller.GetCertificateName()}
+	s.mutex.Unlock()
+	if stream, isStream := s.caller.(Stream); isStream {
+		client := stream.GetClient().GetIdentity()
+		fields = append(fields, "remote_address", client.Address, "user_agent", client.UserAgent)
+	}
+	if err != nil {
+		fields = append(fields, "error", fmt.Sprintf("%.500s", err), "suppressed_count", failures.suppressedCount.Swap(0))
+	}
+	s.server.Logger.Info("audit", fields...)
+}
