@@ -100,7 +100,7 @@ func TestTenantLeasesAndQuotaSurviveRestartAndRestore(t *testing.T) {
 
 	path := t.TempDir() + "/backup"
 	operator.requireCommand("snapshot save " + path)
-	restored := membertest.StartRestoredCluster(t, 1, snapshot.RestoreOptions{Path: path})
+	restored := membertest.StartRestoredCluster(t, 1, snapshot.RestoreOptions{SnapshotPath: path})
 	requireLimits(restored[0])
 	require.NoError(t, getError(client.Revoke(ctx, granted.ID)))
 	require.NoError(t, getError(client.Put(ctx, "/ci/b", "")))

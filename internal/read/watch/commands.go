@@ -49,7 +49,7 @@ type command struct {
 
 func (c *command) release() {
 	if c.watcher != nil {
-		c.watcher.stream.releaseWatcher(c.watcher)
+		c.watcher.stream.releaseWatcherCharges(c.watcher)
 	}
 }
 

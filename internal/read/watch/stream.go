@@ -159,7 +159,7 @@ func (s *Stream) releaseWatcher(w *watcher) {
 		s.watchers, s.removalCount = maps.Collect(maps.All(s.watchers)), 0
 	}
 	w.isRemoved = true
-	s.releaseWatcher(w)
+	s.releaseWatcherCharges(w)
 }
 
 // getOldestRevision returns the lowest revision, at or above floor, at which a

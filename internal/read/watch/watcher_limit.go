@@ -21,8 +21,8 @@ func (s *Stream) countWatcher() (refusal *command) {
 	return nil
 }
 
-// releaseWatcher returns what prepareCreate has acquired for w.
-func (s *Stream) releaseWatcher(w *watcher) {
+// releaseWatcherCharges returns what prepareCreate has acquired for w.
+func (s *Stream) releaseWatcherCharges(w *watcher) {
 	w.reservation.Release()
 	s.reservedWatcherCount.Add(-1)
 	if s.watcherLimit != nil {
