@@ -306,6 +306,7 @@ linters:
           allow:
             - levee.example/levee/internal/auth$
             - levee.example/levee/internal/storage/mvcc
+            - levee.example/levee/internal/tenant$
         follow:
           list-mode: lax
           files: ["**/internal/transfer/follow/**", "!$test"]
@@ -314,6 +315,7 @@ linters:
             - levee.example/levee/internal/base/wait
             - levee.example/levee/internal/resource/budget
             - levee.example/levee/internal/storage/mvcc
+            - levee.example/levee/internal/tenant$
             - levee.example/levee/internal/transfer
         snapshot:
           list-mode: lax

@@ -13,6 +13,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"levee.example/levee/internal/server/member/config"
@@ -84,7 +85,7 @@ func newTenantListCommand() *cobra.Command {
 	command := &cobra.Command{Use: "list", Short: "Show the tenants with their limits, leases and stored bytes", Example: "  levee tenant list -w json", Args: cobra.NoArgs}
 	connection, format := addConnectionFlags(command), addOutputFormatFlag(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		encoded, err := callTenantMethod(command.Context(), connection, tenant.ListMethodName, nil)
+		encoded, err := callTenantMethod(command.Context(), connection, tenant.ListMethodName, wrapperspb.Bool(true))
 		if err != nil {
 			return err
 		}
@@ -114,12 +115,12 @@ func printTenants(output io.Writer, statuses []tenant.Status) error {
 func sendTenantChange(ctx context.Context, connection *connectionFlags, change tenant.Change) error {
 	encoded, err := tenant.EncodeChange(change)
 	if err == nil {
-		_, err = callTenantMethod(ctx, connection, tenant.ChangeMethodName, encoded)
+		_, err = callTenantMethod(ctx, connection, tenant.ChangeMethodName, wrapperspb.String(string(encoded)))
 	}
 	return err
 }
 
-func callTenantMethod(ctx context.Context, connection *connectionFlags, methodName string, request []byte) ([]byte, error) {
+func callTenantMethod(ctx context.Context, connection *connectionFlags, methodName string, request proto.Message) ([]byte, error) {
 	cluster, err := connection.resolveCluster()
 	if err != nil {
 		return nil, err
@@ -132,7 +133,7 @@ func callTenantMethod(ctx context.Context, connection *connectionFlags, methodNa
 	}
 	defer func() { _ = client.Close() }()
 	var response wrapperspb.StringValue
-	if err := client.ActiveConnection().Invoke(ctx, methodName, wrapperspb.String(string(request)), &response); err != nil {
+	if err := client.ActiveConnection().Invoke(ctx, methodName, request, &response); err != nil {
 		return nil, fmt.Errorf("call %s: %s", cluster.Endpoints, status.Convert(err).Message())
 	}
 	return []byte(response.Value), nil

@@ -16,6 +16,7 @@ import (
 	"go.uber.org/zap"
 
 	"levee.example/levee/internal/resource/fairqueue"
+	"levee.example/levee/internal/server/election/v3lockpb"
 	"levee.example/levee/internal/server/member/membertest"
 	"levee.example/levee/internal/tenant"
 	"levee.example/levee/internal/transfer/snapshot"
@@ -154,6 +155,23 @@ func TestCertificateNameIsLimitedAcrossConnections(t *testing.T) {
 	require.EqualValues(t, 2, operator.getOnlyStatus().RefusalCount)
 	operator.requireCommand("tenant set ci --max-request-rate 0")
 	require.NoError(t, getError(second.Put(ctx, "key", "")))
+
+	// A Lock uses the only token of the rate. It still waits, and removes its key when it is canceled.
+	require.NoError(t, getError(other.Put(ctx, "lock/holder", "")))
+	granted, err := other.Grant(ctx, 3600)
+	require.NoError(t, err)
+	operator.requireCommand("tenant set ci --max-request-rate 1")
+	lockContext, cancelLock := context.WithCancel(ctx)
+	defer cancelLock()
+	go func() {
+		_, _ = v3lockpb.NewLockClient(second.ActiveConnection()).Lock(lockContext, &v3lockpb.LockRequest{Name: []byte("lock"), Lease: int64(granted.ID)})
+	}()
+	waitForWatcherCount(2)
+	cancelLock()
+	require.Eventually(t, func() bool {
+		response, err := other.Get(ctx, "lock/", clientv3.WithPrefix())
+		return err == nil && response.Count == 1
+	}, time.Minute, 10*time.Millisecond)
 }
 
 func TestStoredBytesOfTenantMatchAList(t *testing.T) {
@@ -186,7 +204,7 @@ func TestStoredBytesOfTenantMatchAList(t *testing.T) {
 func TestAuditLogNamesTheCallerAndOmitsPasswords(t *testing.T) {
 	member, ctx := membertest.New(t, "a"), t.Context()
 	readLog := member.CaptureLog()
-	membertest.StartMembers([]*membertest.Member{member}, "--bcrypt-cost=4")
+	membertest.StartMembers([]*membertest.Member{member}, "--bcrypt-cost=4", "--log-level=info")
 	client := member.NewClient()
 	require.NoError(t, getError(client.Delete(ctx, "/single")))
 	require.NoError(t, getError(client.Delete(ctx, "/range/", clientv3.WithPrefix())))

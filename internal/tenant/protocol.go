@@ -6,11 +6,11 @@ import (
 	"fmt"
 )
 
-// The requests and responses of these gRPC methods are JSON in a google.protobuf.StringValue.
+// These gRPC methods carry JSON in a google.protobuf.StringValue.
 const (
 	// ChangeMethodName takes a Change, and has an empty response.
 	ChangeMethodName = "/levee.Tenants/Change"
-	// ListMethodName has an empty request, and returns a list of Status.
+	// ListMethodName returns a list of Status. Its request is a google.protobuf.BoolValue: true waits until StoredBytes is current.
 	ListMethodName = "/levee.Tenants/List"
 )
 
@@ -42,4 +42,24 @@ func DecodeChange(encoded []byte) (change Change, err error) {
 		return change, fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
 	return change, nil
+}
+
+// DecodeSettingsList returns the tenants of a JSON list of Settings, or ErrInvalid unless one cluster can hold them all.
+func DecodeSettingsList(encoded []byte) (Set, error) {
+	// The decoder discards the elements that the array cannot hold, so its memory is bounded.
+	var list [maxTenantCount + 1]*Settings
+	if err := json.Unmarshal(encoded, &list); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
+	}
+	tenants := Set{}
+	for _, settings := range list {
+		if settings == nil {
+			break
+		}
+		if err := tenants.checkAddition(settings); err != nil {
+			return nil, err
+		}
+		tenants[settings.Name] = &Tenant{Settings: *settings}
+	}
+	return tenants, nil
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"slices"
 	"sync/atomic"
 
 	"levee.example/levee/internal/storage/mvcc"
@@ -100,17 +101,46 @@ func (r *Registry) ApplyChange(writer *mvcc.Writer, change Change, logIndex uint
 		changed = *previous
 	}
 	change.updateSettings(&changed.Settings)
-	encoded, err := json.Marshal(changed)
-	if err := errors.Join(err, tenants.checkAddition(&changed.Settings)); err != nil {
+	if err := tenants.checkAddition(&changed.Settings); err != nil {
 		return err
 	}
 	if previous == nil {
 		changed.leaseCount = r.getLeaseCounter(change.Name, logIndex)
 	}
-	writer.SetRecord(tableTenants, []byte(change.Name), append([]byte{rowFormatVersion}, encoded...))
+	if err := writeTenantRow(writer, &changed); err != nil {
+		return err
+	}
 	tenants[change.Name] = &changed
 	r.tenants.Store(&tenants)
 	return nil
+}
+
+// ReplaceTenants takes an input of DecodeSettingsList from the entry at logIndex. The cluster must have no lease with an owner.
+func (r *Registry) ReplaceTenants(writer *mvcc.Writer, settingsList []byte, logIndex uint64) error {
+	tenants, err := DecodeSettingsList(settingsList)
+	if err != nil {
+		return err
+	}
+	for _, name := range slices.Sorted(maps.Keys(*r.GetTenants())) {
+		writer.DeleteRecord(tableTenants, []byte(name))
+	}
+	for _, name := range slices.Sorted(maps.Keys(tenants)) {
+		added := tenants[name]
+		added.CreationIndex, added.leaseCount = logIndex, r.getLeaseCounter(name, logIndex)
+		if err := writeTenantRow(writer, added); err != nil {
+			return err
+		}
+	}
+	r.tenants.Store(&tenants)
+	return nil
+}
+
+func writeTenantRow(writer *mvcc.Writer, written *Tenant) error {
+	encoded, err := json.Marshal(written)
+	if err == nil {
+		writer.SetRecord(tableTenants, []byte(written.Name), append([]byte{rowFormatVersion}, encoded...))
+	}
+	return err
 }
 
 func (s Set) checkAddition(added *Settings) error {

@@ -69,12 +69,17 @@ func (s *session) auditRangeDeletions(request *pb.TxnRequest, isConditional bool
 				s.auditRangeDeletions(operation.GetRequestTxn(), isConditional, err)
 			case len(deletion.GetRangeEnd()) == 0:
 			case isConditional:
-				s.writeAuditRecord("ConditionalDeleteRangeRequest", deletion.String(), err)
+				s.writeAuditRecord("ConditionalDeleteRangeRequest", formatDeletedRange(deletion), err)
 			default:
-				s.auditMessage(deletion, err)
+				s.writeAuditRecord("DeleteRangeRequest", formatDeletedRange(deletion), err)
 			}
 		}
 	}
+}
+
+// formatDeletedRange truncates each bound, so that a long key does not displace range_end.
+func formatDeletedRange(deletion *pb.DeleteRangeRequest) string {
+	return fmt.Sprintf("key:%.240q range_end:%.240q", deletion.Key, deletion.RangeEnd)
 }
 
 func (s *session) auditMessage(request proto.Message, err error) {

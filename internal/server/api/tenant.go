@@ -7,13 +7,13 @@ import (
 	"fmt"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"google.golang.org/protobuf/types/known/emptypb"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"levee.example/levee/internal/auth"
 	"levee.example/levee/internal/resource/fairqueue"
 	"levee.example/levee/internal/server/activity"
 	"levee.example/levee/internal/tenant"
+	"levee.example/levee/internal/tenant/limits"
 )
 
 // getTenantName returns the user of permit or, while Auth is disabled, the certificate name of caller.
@@ -35,10 +35,13 @@ func (s *session) admitRequest(request any) (auth.Permit, error) {
 	}
 	switch request.(type) {
 	case *pb.RangeRequest, *pb.TxnRequest, *pb.LeaseGrantRequest, *pb.LeaseTimeToLiveRequest, *pb.LeaseLeasesRequest:
-		err = s.server.Tenants.AdmitRequest(getTenantName(s.caller, permit))
+		err = s.server.Tenants.AdmitRequest(s.caller.Context(), getTenantName(s.caller, permit))
 	}
 	return permit, err
 }
+
+// ExemptFromRequestRate returns a context for the later steps of a call whose first step the tenant's rate has admitted.
+func ExemptFromRequestRate(ctx context.Context) context.Context { return limits.MarkAdmitted(ctx) }
 
 // tenantWatchers implements watch.WatcherLimit. The permit of a watch stream is constant from its first authorized watch on.
 type tenantWatchers struct{ stream *guardedStream }
@@ -57,7 +60,7 @@ func (w tenantWatchers) RemoveWatcher() {
 func (s *Server) getTenantMethods() []Method {
 	return []Method{
 		newUnaryMethod(s, tenant.ChangeMethodName, controlClass, s.changeTenant),
-		newUnaryMethod(s, tenant.ListMethodName, readClass, s.listTenants),
+		newReportMethod(s, tenant.ListMethodName, s.listTenants),
 	}
 }
 
@@ -69,12 +72,14 @@ func (s *Server) changeTenant(ctx context.Context, request *wrapperspb.StringVal
 	return &wrapperspb.StringValue{}, s.Executor.ChangeTenant(ctx, change)
 }
 
-func (s *Server) listTenants(ctx context.Context, _ *emptypb.Empty) (*wrapperspb.StringValue, error) {
+func (s *Server) listTenants(ctx context.Context, measuresStorage *wrapperspb.BoolValue) (*wrapperspb.StringValue, error) {
 	if err := s.Node.WaitLinearizable(ctx); err != nil {
 		return nil, err
 	}
-	if err := s.Tenants.UpdateStoredSizes(ctx); err != nil {
-		return nil, err
+	if measuresStorage.Value {
+		if err := s.Tenants.UpdateStoredSizes(ctx); err != nil {
+			return nil, err
+		}
 	}
 	encoded, err := json.Marshal(s.Tenants.ListStatuses())
 	return wrapperspb.String(string(encoded)), err

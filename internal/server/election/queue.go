@@ -8,6 +8,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
+	"levee.example/levee/internal/server/api"
 	"levee.example/levee/internal/server/election/v3electionpb"
 )
 
@@ -30,6 +31,8 @@ func (c call) acquireName(name, value []byte, leaseID int64, errKeyDeleted error
 	if err != nil {
 		return nil, nil, err
 	}
+	// A refusal would end the wait, or leave the key behind.
+	c.ctx = api.ExemptFromRequestRate(c.ctx)
 	entry := &v3electionpb.LeaderKey{Name: name, Key: key, Lease: leaseID, Rev: getFirstKeyValue(response.Responses[1]).GetCreateRevision()}
 	header := response.Header
 	if getFirstKeyValue(response.Responses[2]).GetCreateRevision() != entry.Rev {

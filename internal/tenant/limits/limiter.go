@@ -4,6 +4,7 @@ package limits
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"fmt"
 	"slices"
 	"sync"
@@ -34,6 +35,8 @@ type Limiter struct {
 	registry *tenant.Registry
 	meter    *storageMeter
 	watchers watcherCounts
+	// waitLinearizable returns when the store has every acknowledged write.
+	waitLinearizable func(context.Context) error
 	// rebuildMutex serializes the replacement of accounts.
 	rebuildMutex sync.Mutex
 	accounts     atomic.Pointer[accountSet]
@@ -62,8 +65,8 @@ type counters struct {
 }
 
 // NewLimiter returns a Limiter for the tenants of registry, which mirrors store. The caller must run MeasureStorage.
-func NewLimiter(registry *tenant.Registry, store *mvcc.Store, scheduler *admission.Scheduler) *Limiter {
-	l := &Limiter{registry: registry, meter: newStorageMeter(store, scheduler), watchers: watcherCounts{byName: map[string]int64{}}}
+func NewLimiter(registry *tenant.Registry, store *mvcc.Store, scheduler *admission.Scheduler, waitLinearizable func(context.Context) error) *Limiter {
+	l := &Limiter{waitLinearizable: waitLinearizable, registry: registry, meter: newStorageMeter(store, scheduler), watchers: watcherCounts{byName: map[string]int64{}}}
 	l.accounts.Store(&accountSet{})
 	return l
 }
@@ -120,10 +123,17 @@ func (l *Limiter) GetTenant(name string) fairqueue.Tenant {
 	return fairqueue.Tenant{}
 }
 
+type admittedKey struct{}
+
+// MarkAdmitted returns a context whose requests AdmitRequest neither counts nor refuses.
+func MarkAdmitted(ctx context.Context) context.Context {
+	return context.WithValue(ctx, admittedKey{}, true)
+}
+
 // AdmitRequest counts a request of name, or returns tenant.ErrRateExceeded.
-func (l *Limiter) AdmitRequest(name string) error {
+func (l *Limiter) AdmitRequest(ctx context.Context, name string) error {
 	found := l.getAccounts().byName[name]
-	if found == nil {
+	if found == nil || ctx.Value(admittedKey{}) != nil {
 		return nil
 	}
 	if found.requestTokens != nil && !found.requestTokens.Allow() {

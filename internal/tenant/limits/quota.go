@@ -85,6 +85,10 @@ func (l *Limiter) ReserveGrowth(ctx context.Context, client budget.ClientID, req
 }
 
 func (l *Limiter) reserveMeasuredGrowth(ctx context.Context, client budget.ClientID, request *pb.TxnRequest) (growth Growth, err error) {
+	// Another member may have acknowledged a deletion, or a larger quota.
+	if err := l.waitLinearizable(ctx); err != nil {
+		return nil, err
+	}
 	accounts, err := l.meter.updateSizes(ctx, l.getAccounts)
 	if err != nil {
 		return nil, err

@@ -12,6 +12,7 @@ import (
 
 	"levee.example/levee/internal/auth"
 	"levee.example/levee/internal/storage/mvcc"
+	"levee.example/levee/internal/tenant"
 )
 
 // Kind selects the effect of a Change, and the fields that it uses.
@@ -41,6 +42,8 @@ const (
 	EndSnapshot Kind = 10
 	// SetAuth replaces the users and roles by those in Value.
 	SetAuth Kind = 11
+	// SetTenants replaces the tenants by those in Value.
+	SetTenants Kind = 12
 )
 
 // ErrMalformed reports data that does not follow the format.
@@ -163,6 +166,9 @@ func (c *Change) hasValidFields() bool {
 		return sizeBytes > 0 && sizeBytes == len(c.Key)
 	case SetLease:
 		return c.Lease != mvcc.NoLease && c.TTLSeconds >= 0 && c.TTLSeconds <= maxTTLSeconds
+	case SetTenants:
+		_, err := tenant.DecodeSettingsList(c.Value)
+		return err == nil
 	default:
 		return c.Kind >= Put && c.Kind <= SetAuth
 	}

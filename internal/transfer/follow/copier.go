@@ -47,6 +47,8 @@ type copier struct {
 	// compactedRevision is at most the target's compaction revision, or 1.
 	compactedRevision mvcc.Revision
 	nextRefreshTime   time.Time
+	// copiedTenants is the value of the session's last changes.SetTenants.
+	copiedTenants []byte
 }
 
 func newCopier(m *migration, status changes.Status) *copier {
@@ -219,6 +221,9 @@ func (c *copier) isSourceUnresponsive(ctx context.Context) bool {
 // refresh copies the state that has no events, and reports the lag.
 func (c *copier) refresh(ctx context.Context) error {
 	if err := c.copyAuthIfChanged(ctx); err != nil {
+		return err
+	}
+	if err := c.copyTenantsIfChanged(ctx); err != nil {
 		return err
 	}
 	if err := c.fence.removeAbandoned(ctx); err != nil {

@@ -197,7 +197,7 @@ func (c *copier) fenceAndDrain(ctx context.Context) error {
 		return fmt.Errorf("%w: the source has not confirmed the TTL of lease %x", ErrContentsDiffer, id)
 	}
 	c.reporter.reportStepf("checking the fence and the totals")
-	for _, step := range []func(context.Context) error{c.batcher.Flush, c.compareAuth, c.fence.verify, c.compareTotals} {
+	for _, step := range []func(context.Context) error{c.copyTenantsIfChanged, c.batcher.Flush, c.compareAuth, c.fence.verify, c.compareTotals} {
 		if err := step(ctx); err != nil {
 			return err
 		}

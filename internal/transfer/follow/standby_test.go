@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -21,6 +22,7 @@ import (
 	"levee.example/levee/internal/replication/consensus"
 	"levee.example/levee/internal/resource/budget"
 	"levee.example/levee/internal/server/member/membertest"
+	"levee.example/levee/internal/tenant"
 	"levee.example/levee/internal/transfer/changes"
 	"levee.example/levee/internal/transfer/follow"
 	"levee.example/levee/internal/transfer/snapshot"
@@ -203,6 +205,7 @@ func TestFailedCutoverLeavesTheSourceServing(t *testing.T) {
 		{Kind: 99}, {Kind: changes.Put, Revision: next}, {Kind: changes.Delete, Key: []byte("first"), Revision: next - 1}, {Kind: changes.DeleteStagedKeys, Revision: next},
 		{Kind: changes.StageKeys, Key: []byte{9}}, {Kind: changes.Compact, Revision: next + 1}, {Kind: changes.SkipRevisions, Revision: next},
 		{Kind: changes.EndSnapshot}, {Kind: changes.SetLease}, {Kind: changes.SetAuth, Value: []byte(`{"Users":[null]}`)},
+		{Kind: changes.SetTenants, Value: []byte(`[{"name":"ci","weight":0}]`)},
 	} {
 		_, err := appendChanges(wrongPut, invalid)
 		require.Equal(t, codes.InvalidArgument, status.Code(err), "kind %d", invalid.Kind)
@@ -216,4 +219,48 @@ func TestFailedCutoverLeavesTheSourceServing(t *testing.T) {
 	_, err = follow.CutOver(t.Context(), newOptions(t, source, target))
 	require.ErrorIs(t, err, follow.ErrContentsDiffer)
 	putKey(t, client, "third")
+}
+
+func changeTenant(t *testing.T, client *clientv3.Client, change string) {
+	require.NoError(t, client.ActiveConnection().Invoke(t.Context(), tenant.ChangeMethodName, wrapperspb.String(change), &wrapperspb.StringValue{}))
+}
+
+func listTenants(t *testing.T, client *clientv3.Client) string {
+	var response wrapperspb.StringValue
+	require.NoError(t, client.ActiveConnection().Invoke(t.Context(), tenant.ListMethodName, wrapperspb.Bool(true), &response))
+	return response.Value
+}
+
+func TestStandbyHasTheTenantsAndTheirStoredBytes(t *testing.T) {
+	t.Parallel()
+	source, target := membertest.StartCluster(t, 1)[0], membertest.StartCluster(t, 1)[0]
+	client, targetClient, options := source.NewClient(), target.NewClient(), newOptions(t, source, target)
+	// "Y2kv" is the prefix "ci/". The target measures it while the snapshot is loaded.
+	changeTenant(t, targetClient, `{"name":"replaced","prefix":"Y2kv"}`)
+	changeTenant(t, client, `{"name":"ci","prefix":"Y2kv","quota_bytes":100,"priority":"low"}`)
+	for _, key := range []string{"ci/a", "ci/a", "ci/b", "other"} {
+		_, err := client.Compact(t.Context(), putKey(t, client, key))
+		require.NoError(t, err)
+	}
+	waitForRevision, stop := startFollowing(t, options.Options, target)
+	waitForRevision(putKey(t, client, "ci/b"))
+	_, err := client.Delete(t.Context(), "ci/a")
+	require.NoError(t, err)
+	waitForRevision(putKey(t, client, "ci/c"))
+	require.Eventually(t, func() bool { return strings.Contains(listTenants(t, targetClient), `"ci"`) }, time.Minute, 10*time.Millisecond)
+	require.Equal(t, listTenants(t, client), listTenants(t, targetClient))
+	stop()
+
+	changeTenant(t, client, `{"name":"ci","quota_bytes":18}`)
+	changeTenant(t, client, `{"name":"scheduler","priority":"high"}`)
+	expected := listTenants(t, client)
+	_, err = follow.CutOver(t.Context(), options)
+	require.NoError(t, err)
+	target.Stop()
+	target.Start()
+	target.WaitUntilReady()
+	client = target.NewClient()
+	require.Equal(t, expected, listTenants(t, client))
+	_, err = client.Put(t.Context(), "ci/d", "")
+	require.ErrorContains(t, err, "holds 18 bytes")
 }

@@ -93,6 +93,8 @@ func (a *Applier) applyStateChange(writer *mvcc.Writer, change changes.Change) e
 			a.storeAuthState(writer, a.GetAuthState().Replace(dump))
 		}
 		return err
+	case changes.SetTenants:
+		return a.tenants.ReplaceTenants(writer, change.Value, a.applied.Index)
 	default:
 		return a.applyLeaseChange(writer, change)
 	}
