@@ -56,6 +56,7 @@ func (o tenantOperator) getOnlyStatus() tenant.Status {
 func getError(_ any, err error) error { return err }
 
 func TestTenantLeasesAndQuotaSurviveRestartAndRestore(t *testing.T) {
+	t.Parallel()
 	members, ctx := membertest.StartCluster(t, 3, "--bcrypt-cost=4"), t.Context()
 	operator, client := tenantOperator{t, members[0], ""}, members[0].NewClient()
 	for _, user := range []string{"root", "ci"} {
@@ -115,6 +116,7 @@ func TestTenantLeasesAndQuotaSurviveRestartAndRestore(t *testing.T) {
 }
 
 func TestCertificateNameIsLimitedAcrossConnections(t *testing.T) {
+	t.Parallel()
 	authority, member, ctx := membertest.NewAuthority(t), membertest.New(t, "a"), t.Context()
 	files := authority.Issue("operator")
 	member.RequireTLS(files)
@@ -175,6 +177,7 @@ func TestCertificateNameIsLimitedAcrossConnections(t *testing.T) {
 }
 
 func TestStoredBytesOfTenantMatchAList(t *testing.T) {
+	t.Parallel()
 	member, ctx, random := membertest.StartCluster(t, 1)[0], t.Context(), rand.New(rand.NewPCG(1, 2))
 	operator, client := tenantOperator{t, member, ""}, member.NewClient()
 	operator.requireCommand("tenant set ci --prefix /1/ --quota 1GiB")
@@ -202,6 +205,7 @@ func TestStoredBytesOfTenantMatchAList(t *testing.T) {
 }
 
 func TestAuditLogNamesTheCallerAndOmitsPasswords(t *testing.T) {
+	t.Parallel()
 	member, ctx := membertest.New(t, "a"), t.Context()
 	readLog := member.CaptureLog()
 	membertest.StartMembers([]*membertest.Member{member}, "--bcrypt-cost=4", "--log-level=info")

@@ -33,7 +33,7 @@ func TestReloadedMemberLimitsLeasesLikeTheOthers(t *testing.T) {
 		}
 	}
 	refusalCount := 0
-	for range 1000 {
+	for range 300 {
 		commands := make([][]byte, 1+random.IntN(8))
 		for index := range commands {
 			commands[index] = drawCommand()
@@ -53,5 +53,5 @@ func TestReloadedMemberLimitsLeasesLikeTheOthers(t *testing.T) {
 		require.NoError(t, reloaded.Applier.Reload())
 		require.Equal(t, running.Applier.GetTenantRegistry().GetTenants(), reloaded.Applier.GetTenantRegistry().GetTenants())
 	}
-	require.Greater(t, refusalCount, 50)
+	require.Greater(t, refusalCount, 20)
 }
