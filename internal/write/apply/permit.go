@@ -20,13 +20,13 @@ type leaseWriter struct {
 	principal auth.Principal
 }
 
-// AddPermit makes command, which it overwrites, take effect only while permit is valid.
+// AddPermit returns a command that takes effect only while permit is valid. It leaves command unchanged, because a refused one is proposed again.
 func AddPermit(command []byte, permit auth.Permit) []byte {
 	if permit == (auth.Permit{}) {
 		return command
 	}
 	prefix := append(make([]byte, 0, maxItemOverheadBytes), byte(commandWithPermit))
-	return slices.Insert(command, 1, binary.AppendUvarint(appendBytes(prefix, []byte(permit.Name)), permit.Revision)...)
+	return slices.Concat(command[:1], binary.AppendUvarint(appendBytes(prefix, []byte(permit.Name)), permit.Revision), command[1:])
 }
 
 // readPermit reads what follows the version of a command, if that is a permit. name aliases the command.

@@ -1,6 +1,7 @@
 package apply_test
 
 import (
+	"context"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -9,9 +10,12 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"levee.example/levee/internal/auth"
+	"levee.example/levee/internal/replication/capacity"
+	"levee.example/levee/internal/replication/consensus"
 	"levee.example/levee/internal/transfer/changes"
 	"levee.example/levee/internal/write/apply"
 	"levee.example/levee/internal/write/apply/applytest"
+	"levee.example/levee/internal/write/execute"
 )
 
 // issuePermit returns a permit at the current auth revision.
@@ -99,4 +103,32 @@ func TestLeaseIsCheckedAgainAfterAMigrationHasAttachedAKey(t *testing.T) {
 		require.NoError(t, err)
 	}
 	requireCommandResult(t, m, encodeLeasedPut(), issuePermit(m, "alice"), rpctypes.ErrGRPCPermissionDenied)
+}
+
+// refusingNode has no disk credit for the first refusalCount proposals.
+type refusingNode struct {
+	*applytest.Member
+	refusalCount int
+}
+
+func (n *refusingNode) ProposeWithOptions(ctx context.Context, command []byte, _ consensus.ProposalOptions) (any, error) {
+	if n.refusalCount--; n.refusalCount >= 0 {
+		return nil, &capacity.Refusal{Class: capacity.Put}
+	}
+	return n.Propose(ctx, command)
+}
+
+func TestCommandThatWaitsForDiskCreditHasOnePermit(t *testing.T) {
+	t.Parallel()
+	m, node := newMemberWithAuth(t), &refusingNode{}
+	node.Member = m
+	executor := execute.NewExecutor(execute.Options{Node: node, Applier: m.Applier, Store: m.Store, Space: m})
+	for exponent := range 8 {
+		node.refusalCount = 2
+		put := &pb.PutRequest{Key: []byte("a"), Value: make([]byte, 1<<exponent)}
+		result, err := executor.ExecuteTxn(auth.AttachPermit(t.Context(), issuePermit(m, "alice")), 0,
+			&pb.TxnRequest{Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestPut{RequestPut: put}}}})
+		require.NoError(t, err)
+		result.Release()
+	}
 }
