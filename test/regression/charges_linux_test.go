@@ -7,15 +7,19 @@ import (
 	"io"
 	"net"
 	"strings"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"golang.org/x/net/http2"
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 
 	"levee.example/levee/internal/bench/verify/verifytest"
+	"levee.example/levee/internal/server/http2/http2test"
 	"levee.example/levee/internal/tools/exposition"
 	"levee.example/levee/internal/tools/localcluster"
 )
@@ -32,10 +36,17 @@ func (f *fixture) runConcurrently(count int, run func(index int) error) {
 
 // measureMemory returns the member's live heap and its stacks after garbage collection, and the sum of its reservations.
 func (f *fixture) measureMemory() (heapBytes, stackBytes, chargedBytes float64) {
+	httpClient := f.newHTTPClient()
+	// A connection keeps the reservation of its buffers for half a second after it has returned them.
+	require.Eventually(f.t, func() bool {
+		families, err := exposition.FetchFamilies(f.t.Context(), httpClient, f.ClientURL)
+		chargedBytes = families.SumSeries("levee_pool_used_bytes")
+		return err == nil && families.SumSeries("levee_pool_used_bytes", "write_buffers") == 0
+	}, verifytest.Timeout, 50*time.Millisecond)
 	// A sync.Pool keeps its objects for two collections.
 	for range 3 {
 		// The text format has the statistics from directly after the collection. A metric would include the profile's own garbage.
-		response, err := f.newHTTPClient().Get(f.ClientURL + "/debug/pprof/heap?gc=1&debug=1")
+		response, err := httpClient.Get(f.ClientURL + "/debug/pprof/heap?gc=1&debug=1")
 		require.NoError(f.t, err)
 		profile, err := io.ReadAll(response.Body)
 		require.NoError(f.t, errors.Join(err, response.Body.Close()))
@@ -45,10 +56,7 @@ func (f *fixture) measureMemory() (heapBytes, stackBytes, chargedBytes float64) 
 			require.NoError(f.t, err, name)
 		}
 	}
-	families, err := exposition.FetchFamilies(f.t.Context(), f.newHTTPClient(), f.ClientURL)
-	require.NoError(f.t, err)
-	// A connection keeps the reservation of its buffers for half a second after it has returned them.
-	return heapBytes, stackBytes, families.SumSeries("levee_pool_used_bytes") - families.SumSeries("levee_pool_used_bytes", "write_buffers")
+	return heapBytes, stackBytes, chargedBytes
 }
 
 // useConnection fills the header tables with deadlines, and the buffers with a large request.
@@ -89,6 +97,24 @@ func openStream(method string, request any) func(*fixture, *grpc.ClientConn) err
 	}
 }
 
+// newPutOpener returns a function that sends the first byte of a Put, which starts its handler.
+func newPutOpener() func(*fixture, *grpc.ClientConn) error {
+	var mutex sync.Mutex
+	var client *http2test.Client
+	streamID := uint32(1)
+	return func(f *fixture, _ *grpc.ClientConn) error {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if streamID += 2; client == nil {
+			client = http2test.ConnectClient(f.t, f.address)
+		}
+		client.OpenStream(streamID, pb.KV_Put_FullMethodName, "content-type", "application/grpc")
+		err := errors.Join(client.WriteData(streamID, false, []byte{0}), client.WriteSettings())
+		http2test.SkipToFrame[*http2.SettingsFrame](client)
+		return err
+	}
+}
+
 // A charge below the real cost can kill a member, and one far above it refuses clients while memory is free.
 func TestFixedChargesMatchMeasuredMemory(t *testing.T) {
 	// noiseBytes bounds the variation of an idle member, mostly the free stacks that each thread keeps.
@@ -106,7 +132,8 @@ func TestFixedChargesMatchMeasuredMemory(t *testing.T) {
 		"watch":           {open: openStream(pb.Watch_Watch_FullMethodName, &pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{Key: []byte("key")}}})},
 		"lease renewal":   {open: openStream(pb.Lease_LeaseKeepAlive_FullMethodName, &pb.LeaseKeepAliveRequest{ID: 1})},
 		"health watch":    {open: openStream(healthpb.Health_Watch_FullMethodName, &healthpb.HealthCheckRequest{})},
-		"Range":           {unmeasuredBytes: 8 << 10, open: openStream(pb.KV_Range_FullMethodName, nil)},
+		"Range":           {unmeasuredBytes: 6 << 10, open: openStream(pb.KV_Range_FullMethodName, nil)},
+		"Put":             {unmeasuredBytes: 6 << 10, open: newPutOpener()},
 		"queued Put":      {open: openStream(pb.KV_Put_FullMethodName, nil)},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -113,28 +113,10 @@ func (k *keepAliveStream) renewLeases(ids []mvcc.LeaseID, waitsForApply bool) (u
 	}
 	k.sendMutex.Lock()
 	defer k.sendMutex.Unlock()
-	return undecidedIDs, k.sendRenewalsLocked(response, renewals)
-}
-
-// sendRenewalsLocked joins the responses, unless all are for one lease: eetcd has
-// a stream for each lease, and stops renewing if a DATA frame holds two messages.
-func (k *keepAliveStream) sendRenewalsLocked(response *pb.LeaseKeepAliveResponse, renewals []lease.Renewal) error {
-	getResponse := func(index int) proto.Message {
+	return undecidedIDs, k.stream.SendAll(len(renewals), func(index int) proto.Message {
 		response.ID, response.TTL = int64(renewals[index].ID), renewals[index].TTLSeconds
 		return response
-	}
-	if slices.ContainsFunc(renewals, func(renewal lease.Renewal) bool { return renewal.ID != renewals[0].ID }) {
-		return k.stream.SendAll(len(renewals), getResponse)
-	}
-	for index := range renewals {
-		if err := k.stream.WaitQueuedAtMost(k.stream.Context(), maxUnsentRenewalBytes); err != nil {
-			return err
-		}
-		if err := k.stream.Send(getResponse(index)); err != nil {
-			return err
-		}
-	}
-	return nil
+	})
 }
 
 // deferRequests does not wait for memory, because that would delay the other leases. After the refusal, clientv3 opens a new stream.

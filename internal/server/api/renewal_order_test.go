@@ -26,13 +26,17 @@ type recordingSocket struct {
 	net.Conn
 	inputMutex, outputMutex sync.Mutex
 	input, output           []byte
+	// delayInput, if not nil, runs under inputMutex before each read returns.
+	delayInput func()
 }
 
 func (s *recordingSocket) Read(destination []byte) (int, error) {
 	count, err := s.Conn.Read(destination)
 	s.inputMutex.Lock()
 	defer s.inputMutex.Unlock()
-	s.input = append(s.input, destination[:count]...)
+	if s.input = append(s.input, destination[:count]...); s.delayInput != nil && err == nil {
+		s.delayInput()
+	}
 	return count, err
 }
 
@@ -49,6 +53,8 @@ const (
 	recordedValueBytes = 12_000
 	manyLeaseCount     = 100
 )
+
+var encodedLeaseID = binary.AppendUvarint(nil, recordedLeaseID)
 
 // recordedClient is a connection with a renewal stream.
 type recordedClient struct {
@@ -230,7 +236,38 @@ func TestRenewalResponsesOvertakeTheReadsOfTheirConnection(t *testing.T) {
 	c.requireRenewals(renewalCount)
 	c.runWithoutInput(func() {
 		// Only the data that was sent before the renewals precedes the last response.
-		responseOffset := bytes.LastIndex(c.socket.input, binary.AppendUvarint(nil, recordedLeaseID))
+		responseOffset := bytes.LastIndex(c.socket.input, encodedLeaseID)
 		require.InDelta(t, windowBytes, responseOffset, frameBytes/2, "the renewals waited for a turn of the reads")
+	})
+}
+
+func TestManyRenewalResponsesOvertakeTheReadsOfTheirConnection(t *testing.T) {
+	t.Parallel()
+	const readCount, renewalCount, frameBytes = 30, 3000, 16 << 10
+	ctx, key := newWatchContext(t), []byte("key")
+	// The small connection window stands for a slow link.
+	c := startRecordedClient(ctx, t, 1, grpc.WithStaticConnWindowSize(64<<10), grpc.WithStaticStreamWindowSize(1<<20))
+	_, err := pb.NewKVClient(c.connection).Put(ctx, &pb.PutRequest{Key: key, Value: make([]byte, 300_000)})
+	require.NoError(t, err)
+	c.runWithoutInput(func() {
+		for range readCount {
+			call, err := c.connection.NewStream(ctx, &grpc.StreamDesc{}, pb.KV_Range_FullMethodName)
+			require.NoError(t, err)
+			require.NoError(t, call.SendMsg(&pb.RangeRequest{Key: key}))
+		}
+		for range renewalCount {
+			c.submitRenewal()
+		}
+		// Loopback is faster than the member. A slow link is not, so input advances only while a response is on its way.
+		c.socket.delayInput = func() {
+			c.waitForResponses(ctx, "LeaseKeepAlive", float64(1+min(bytes.Count(c.socket.input, encodedLeaseID), renewalCount)))
+		}
+	})
+	c.requireRenewals(renewalCount)
+	c.runWithoutInput(func() {
+		c.socket.delayInput = nil
+		responseOffset := bytes.LastIndex(c.socket.input, encodedLeaseID)
+		t.Logf("%d bytes precede the last renewal", responseOffset)
+		require.Less(t, responseOffset, 3*readCount*frameBytes, "the renewals waited for several turns of the reads")
 	})
 }

@@ -87,7 +87,7 @@ func (b *batch) addHeaders(item *outputItem, needsReset bool) {
 func (b *batch) addData(item *outputItem, limitBytes int) (payloadBytes int) {
 	header := b.extendScratch(frameHeaderBytes)
 	b.sizeBytes += frameHeaderBytes
-	for payloadBytes == 0 || payloadBytes < limitBytes && len(item.buffers) > 0 && b.hasCapacity() {
+	for payloadBytes == 0 || !item.separatesBuffers && payloadBytes < limitBytes && len(item.buffers) > 0 && b.hasCapacity() {
 		sizeBytes := min(len(item.buffers[0]), limitBytes-payloadBytes)
 		b.addBuffer(item.buffers[0][:sizeBytes])
 		item.buffers = skipBytes(item.buffers, sizeBytes)

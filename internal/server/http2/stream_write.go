@@ -14,6 +14,8 @@ const WritableBytes = 32 << 10
 type Data struct {
 	// Buffers must not change until Release. The outer slice is not retained.
 	Buffers [][]byte
+	// SeparatesBuffers keeps two buffers from sharing a DATA frame.
+	SeparatesBuffers bool
 	// Release runs once, and then Reservation is released, when the buffers have been written or dropped. Both may be nil.
 	Release     func()
 	Reservation *budget.Reservation
@@ -26,6 +28,7 @@ type outputItem struct {
 	next                  *outputItem
 	headers               HeaderBlock
 	isHeaders, endsStream bool
+	separatesBuffers      bool
 	prefix                [8]byte
 	// buffers holds what no batch has taken, and no empty element. A short one is a slice of inlineBuffers.
 	buffers       [][]byte
@@ -91,7 +94,7 @@ func (s *Stream) WriteHeaders(headers HeaderBlock) error {
 // WriteData queues a copy of prefix, and then data, which it releases even after an error. It never blocks:
 // the caller reserves data, and bounds the queue with IsWritable, NotifyWritable or WaitQueuedAtMost.
 func (s *Stream) WriteData(prefix []byte, data Data) (err error) {
-	item := &outputItem{release: data.Release, reservation: data.Reservation}
+	item := &outputItem{release: data.Release, reservation: data.Reservation, separatesBuffers: data.SeparatesBuffers}
 	if item.buffers = item.inlineBuffers[:0]; len(data.Buffers) >= len(item.inlineBuffers) {
 		item.buffers = make([][]byte, 0, 1+len(data.Buffers))
 	}

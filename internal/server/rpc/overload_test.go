@@ -73,17 +73,23 @@ func waitForEnd(stream *Stream) error {
 }
 
 func TestUnreadDataIsChargedAtItsRealSize(t *testing.T) {
-	server := startServer(t, waitForEnd)
-	client, pool := server.dialRaw(t), server.plan.Writes.Streams
-	streamID := client.openStream()
-	for range 50 {
-		require.NoError(t, client.WriteData(streamID, false, make([]byte, 1025)))
+	// A full buffer grows to twice its content and one frame, so its capacity is 2^n-1 frames.
+	for _, input := range []struct{ frameCount, frameBytes, expectedCapacityBytes int64 }{{50, 1025, 63 * 1025}, {60 << 10, 1, 65535}} {
+		server := startServer(t, waitForEnd)
+		client, pool := server.dialRaw(t), server.plan.Writes.Streams
+		streamID := client.openStream()
+		for range input.frameCount {
+			require.NoError(t, client.WriteData(streamID, false, make([]byte, input.frameBytes)))
+		}
+		accepted := server.waitForConnection(t)
+		accepted.waitUntilLocked(t, func() bool {
+			stream := accepted.streams[streamID]
+			return stream != nil && stream.transport.GetStream().GetReceivedBytes() == input.frameCount*input.frameBytes
+		})
+		require.Equal(t, callBytes+roundInputBytes(input.expectedCapacityBytes-coveredInputBytes), pool.GetUsedBytes())
+		require.NoError(t, client.WriteRSTStream(streamID, http2.ErrCodeCancel))
+		waitUntil(t, func() bool { return pool.GetUsedBytes() == 0 })
 	}
-	waitUntil(t, func() bool {
-		return pool.GetUsedBytes() >= callBytes+50*1025-coveredInputBytes
-	})
-	require.NoError(t, client.WriteRSTStream(streamID, http2.ErrCodeCancel))
-	waitUntil(t, func() bool { return pool.GetUsedBytes() == 0 })
 }
 
 func TestStreamIsRefusedWhenItsDataDoesNotFit(t *testing.T) {

@@ -89,7 +89,11 @@ func (s *Stream) enforceReceiveTimeoutLocked() {
 	progressTime := time.Duration(s.connection.transport.Load().progressTime.Load())
 	isBehindOthers := progressTime != 0 && s.connection.server.getRunningTime()-progressTime < receiveTimeout
 	if !isArriving && !isBehindOthers || s.input.holdsLargeMessage && s.method.Pools.LargeMessages.IsContended() {
-		s.refuseInputLocked(fmt.Errorf("%w: the request did not arrive in %s", budget.ErrExhausted, receiveTimeout))
+		cause := budget.ErrExhausted
+		if s.state == streamQueued {
+			cause = s.newAdmissionError()
+		}
+		s.refuseInputLocked(fmt.Errorf("%w: the request did not arrive in %s", cause, receiveTimeout))
 	}
 }
 

@@ -23,8 +23,8 @@ const (
 	maxQueuedBytes = 2 * http2.WritableBytes
 	// maxUnreservedBytes is the size of a piece that the stream's own charge covers.
 	maxUnreservedBytes = 1 << 10
-	// pieceOverheadBytes is the memory of a queued piece, apart from its data.
-	pieceOverheadBytes = 384
+	// pieceOverheadBytes is the memory of a queued piece, apart from its data. Each further buffer adds bufferOverheadBytes.
+	pieceOverheadBytes, bufferOverheadBytes = 384, 24
 	// paddingField is a field number that no response has.
 	paddingField = 15
 )
@@ -38,30 +38,40 @@ func (s *Stream) Send(message proto.Message) error {
 }
 
 // SendAll reserves and writes messageCount messages as one piece. It calls getMessage twice for each, and keeps no result.
+//
+// Only grpc-go gets several messages in one DATA frame. Erlang's eetcd stops renewing its lease at such a frame.
 func (s *Stream) SendAll(messageCount int, getMessage func(index int) proto.Message) error {
-	sizeBytes := messageCount * grpccall.MessagePrefixBytes
+	sizeBytes, bufferCount := messageCount*grpccall.MessagePrefixBytes, 1
 	for index := range messageCount {
 		sizeBytes += proto.Size(getMessage(index))
 	}
-	reservation, err := s.ReservePiece(int64(sizeBytes) + pieceOverheadBytes)
+	if messageCount > 1 && !s.isClientGRPCGo() {
+		bufferCount = messageCount
+	}
+	reservation, err := s.ReservePiece(int64(sizeBytes + pieceOverheadBytes + (bufferCount-1)*bufferOverheadBytes))
 	if err != nil {
 		return err
 	}
-	encoded := make([]byte, 0, sizeBytes)
+	encoded, buffers := make([]byte, 0, sizeBytes), make([][]byte, 0, 1)
 	for index := range messageCount {
 		offset, message := len(encoded), getMessage(index)
 		if encoded, err = (proto.MarshalOptions{}).MarshalAppend(encoded[:offset+grpccall.MessagePrefixBytes], message); err != nil {
 			reservation.Release()
 			return fmt.Errorf("marshal %T: %w", message, err)
 		}
-		binary.BigEndian.PutUint32(encoded[offset+1:], uint32(len(encoded)-offset-grpccall.MessagePrefixBytes))
+		if binary.BigEndian.PutUint32(encoded[offset+1:], uint32(len(encoded)-offset-grpccall.MessagePrefixBytes)); bufferCount > 1 {
+			buffers = append(buffers, encoded[offset:])
+		}
+	}
+	if bufferCount == 1 {
+		buffers = append(buffers, encoded)
 	}
 	if messageCount == 1 && sizeBytes > grpccall.MaxInteractiveBytes && !s.method.SendsEvents {
 		s.SetBulk(true)
 	}
 	s.recordMessages(messageCount, len(encoded))
 	s.prepareWrite()
-	return s.recordWrite(len(encoded), s.transport.WriteMessages(http2.Data{Buffers: [][]byte{encoded}, Reservation: reservation}))
+	return s.recordWrite(len(encoded), s.transport.WriteMessages(http2.Data{Buffers: buffers, SeparatesBuffers: true, Reservation: reservation}))
 }
 
 // SetBulk gives the stream's data the lowest priority of its connection, or else that of live

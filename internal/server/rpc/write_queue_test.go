@@ -111,6 +111,22 @@ func TestBurstOfValuesAboveTheCoveredInputWaits(t *testing.T) {
 	requireNoRefusal(t, server, intactCount, callCount)
 }
 
+func TestDeferredCallsAreRefusedAfterTheMaximumDelay(t *testing.T) {
+	t.Parallel()
+	const callCount, shareCallCount = 100, 4
+	server, _ := startSmallPoolServer(t, nil, shareCallCount)
+	client, pools, startTime := server.dialRaw(t), server.plan.Writes, time.Now()
+	for range callCount {
+		client.openStream()
+	}
+	waitUntil(t, func() bool { return pools.Streams.GetStatus().RefusalCount > 0 })
+	require.GreaterOrEqual(t, time.Since(startTime), maxPauseDelay)
+	// With one maxPauseDelay for each call, this would exceed testTimeout.
+	waitUntil(t, func() bool {
+		return pools.Streams.GetStatus().RefusalCount == callCount-shareCallCount && pools.PausedInput.GetUsedBytes() == 0
+	})
+}
+
 func TestQueuedWritesWithoutRequestsEnd(t *testing.T) {
 	const callCount = 100
 	for name, endCalls := range map[string]func(fixture, *rawClient, net.Conn){
