@@ -10,4 +10,14 @@
 - **Rejected.** A limit of concurrent streams: the responses of the admitted calls alone can fill the socket, and then the next refusals block. A buffer in the process: a blocked TLS write cannot be interrupted, so it needs a second writer below TLS.
 - **Cost.** Clients that do not read can hold a further quarter of the sockets' memory. A burst stalls for about 1 s. One whose refusals exceed the extension, or that gets none within 10 s, still loses its connection:
   no fixed budget holds unlimited answers for a client that takes none.
-- **Test.** `TestClientThatReadsAfterItsBurstGetsEachRefusal` and `TestOutputExtensionPassesToAnotherConnectionOnlyOnceItIsDrained`.
+
+## On the own HTTP/2 server
+
+- **Symptom.** `TestClientThatReadsAfterItsBurstGetsEachRefusal` lost its connection in 1 of 36 runs, with 12 test processes on two cores.
+- **Wrong guess.** A timeout that counts a slow client's time. The client was blocked: the member had stopped reading.
+- **Cause.** The control queue held encoded refusals, and reserved six times its content whenever it was full. The sizes at which it doubled depended on how much the socket had taken.
+  In 128 MiB, 6,000 refusals fitted only if the last doubling came early. A denied reservation was never repeated, and the reader's wait counted toward the frame timeout even while the client was reading.
+- **Fix.** Unsent refusals are ranges of stream identifiers, grouped by their response, and the text of an admission error is constant. A range ends only at a call with another outcome,
+  so a burst of any length is answered, also with no free memory. The reader repeats its reservation every 250 ms, and its timeout runs only while the socket is stalled. The queue grows by an eighth.
+- **Cost.** A ping's acknowledgement can overtake refusals, which RFC 9113 permits.
+- **Tests.** That one, `TestUnreadBurstOfEqualRefusalsNeedsNoMemory` and `TestPausedReaderResumesWhenMemoryIsReleased`.

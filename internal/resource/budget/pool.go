@@ -93,6 +93,14 @@ func (p *Pool) Refuse(sizeBytes int64) error {
 		ErrExhausted, p.name, status.UsedBytes, status.LimitBytes, sizeBytes)
 }
 
+// RefuseCall is Refuse with a constant text, so that a connection can store the unsent refusals of a burst as one.
+func (p *Pool) RefuseCall() error {
+	p.ledger.mutex.Lock()
+	defer p.ledger.mutex.Unlock()
+	p.refusalCount++
+	return fmt.Errorf("%w: pool %s has no memory for another call", ErrExhausted, p.name)
+}
+
 // IsContended reports whether a client that holds nothing of the pool waits for it,
 // or was denied memory within contentionDuration. Only then do stalled clients harm others.
 func (p *Pool) IsContended() bool {

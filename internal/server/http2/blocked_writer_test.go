@@ -3,6 +3,7 @@ package http2_test
 import (
 	"io"
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -37,6 +38,19 @@ func TestFramesBehindABlockedWriterAreChargedOrUnread(t *testing.T) {
 	}
 }
 
+func encodeDistinctRefusal(streamID uint32) http2.HeaderBlock {
+	return http2test.EncodeFields(":status", "503", "stream", strconv.Itoa(int(streamID)))
+}
+
+// blockWriter connects a client, and returns when its unread response has stalled the socket.
+func (f *fixture) blockWriter(responseBytes int) (*http2test.Client, *http2.Connection) {
+	client := f.connectClient(largeWindowBytes, largeWindowBytes)
+	connection := http2test.ReceiveValue(f.t, f.Accepted)
+	require.NoError(f.t, f.openStream(client, 1).WriteData(nil, http2.Data{Buffers: slices.Repeat([][]byte{make([]byte, 64<<10)}, responseBytes>>16)}))
+	http2test.WaitUntil(f.t, func() bool { return connection.GetStatus().SocketStallDuration > 0 })
+	return client, connection
+}
+
 func floodBlockedWriter(t *testing.T, flood frameFlood, hasMemory bool) {
 	const roundCount = 4000
 	f := newFixture(t)
@@ -44,17 +58,14 @@ func floodBlockedWriter(t *testing.T, flood frameFlood, hasMemory bool) {
 	f.Handler = func(stream *http2.Stream) {
 		switch stream.GetRequest().Path {
 		case "/refused":
-			stream.Refuse(refusalHeaders)
+			stream.Refuse(encodeDistinctRefusal(stream.GetID()))
 		case "/canceled":
 			stream.Accept(f.NewStreamMemory(), func() { stream.Finish(trailers) })
 		default:
 			acceptStream(stream)
 		}
 	}
-	client := f.connectClient(largeWindowBytes, largeWindowBytes)
-	connection := http2test.ReceiveValue(t, f.Accepted)
-	require.NoError(t, f.openStream(client, 1).WriteData(nil, http2.Data{Buffers: slices.Repeat([][]byte{make([]byte, 64<<10)}, 10_000)}))
-	http2test.WaitUntil(t, func() bool { return connection.GetStatus().SocketStallDuration > 0 })
+	client, connection := f.blockWriter(640 << 20)
 	if !hasMemory {
 		remainder, _ := f.Connections.TryReserve(0, f.Connections.GetAvailableBytes())
 		defer remainder.Release()

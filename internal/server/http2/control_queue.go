@@ -9,26 +9,30 @@ import (
 const (
 	// ConnectionBytes covers minControlBytes of queued frames.
 	minControlBytes = 512
-	// Some clients do not read while their write is blocked, so maxControlBytes holds the refusals of a whole burst.
+	// Some clients do not read while their write is blocked, so maxControlBytes holds the answers to a whole burst.
 	maxControlBytes = 2 << 20
 	// controlMemoryFactor covers the queue and the frames that are being written, both with unused capacity.
 	controlMemoryFactor = 3
 )
 
-// controlQueue holds the encoded frames that no stream's memory covers. They precede all other output.
-// The reader pauses while they exceed minControlBytes+extensionBytes.
+// controlQueue holds the output that no stream's memory covers. It precedes the streams' frames in each batch.
+// The reader pauses while it exceeds minControlBytes+extensionBytes.
 type controlQueue struct {
 	frames         []byte
+	refusals       refusalQueue
 	extensionBytes int
 }
 
+func (q *controlQueue) getSizeBytes() int { return len(q.frames) + q.refusals.sizeBytes }
+
 // tryReserve reports whether memory covers the queue.
 func (q *controlQueue) tryReserve(memory *connectionMemory) bool {
-	if len(q.frames) <= minControlBytes+q.extensionBytes {
+	sizeBytes := q.getSizeBytes()
+	if sizeBytes <= minControlBytes+q.extensionBytes {
 		return true
 	}
-	extensionBytes := min(2*len(q.frames), maxControlBytes)
-	if len(q.frames) > extensionBytes || !memory.trySetPart(controlQueuePart, controlMemoryFactor*extensionBytes) {
+	extensionBytes := min(sizeBytes+sizeBytes/8, maxControlBytes)
+	if sizeBytes > extensionBytes || !memory.trySetPart(controlQueuePart, controlMemoryFactor*extensionBytes) {
 		return false
 	}
 	q.extensionBytes = extensionBytes
@@ -50,8 +54,13 @@ func (q *controlQueue) addReset(streamID uint32, code http2.ErrCode) {
 	q.frames = appendReset(q.frames, streamID, code)
 }
 
-func (q *controlQueue) addFinalHeaders(streamID uint32, block HeaderBlock) {
-	q.frames = appendHeaderFrames(q.frames, streamID, block, true)
+// addRefusal keeps a refusal in order with the other frames, unless the writer is behind.
+func (q *controlQueue) addRefusal(streamID uint32, response HeaderBlock, needsReset bool) {
+	if isBehind := len(q.refusals.groups) > 0 || len(q.frames) >= minControlBytes/4; isBehind && len(response) <= maxGroupedRefusalBytes {
+		q.refusals.addRefusal(streamID, response, needsReset)
+	} else {
+		q.frames = appendRefusal(q.frames, streamID, response, needsReset)
+	}
 }
 
 // addWindowUpdate does nothing if incrementBytes is zero.

@@ -7,8 +7,19 @@ const MaxUnreservedControlBytes = controlMemoryFactor * minControlBytes
 func (c *Connection) MeasureControlQueue() (heapBytes, reservedBytes int) {
 	c.mutex.Lock()
 	defer c.unlock()
-	return cap(c.control.frames), c.memory.partBytes[controlQueuePart]
+	heapBytes = cap(c.control.frames) + cap(c.control.refusals.groups)*refusalGroupBytes
+	for _, group := range c.control.refusals.groups {
+		heapBytes += cap(group.response) + cap(group.ranges)*streamIDRangeBytes
+	}
+	return heapBytes, c.memory.partBytes[controlQueuePart]
 }
 
 // GetReadFrameCount counts a large DATA frame several times.
 func (c *Connection) GetReadFrameCount() uint64 { return c.reader.progressCount.Load() }
+
+// IsReaderWaitingForWriter reports whether a full control queue has paused the reader.
+func (c *Connection) IsReaderWaitingForWriter() bool {
+	c.mutex.Lock()
+	defer c.unlock()
+	return c.reader.isWaitingForWriter
+}

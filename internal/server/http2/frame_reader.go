@@ -64,6 +64,8 @@ type frameReader struct {
 	progressCount atomic.Uint64
 	// FrameTimeout applies unless one of these is true.
 	isBetweenFrames, isInHandler atomic.Bool
+	// isWaitingForWriter is true while the control queue is full. The connection's mutex protects it.
+	isWaitingForWriter bool
 }
 
 // readFrames returns the error that ends the connection.
@@ -147,8 +149,10 @@ func (r *frameReader) admitFrame(header http2.FrameHeader, isLarge bool) error {
 	c.mutex.Lock()
 	defer c.unlock()
 	for c.shutdown.phase < phaseFlushing && !c.control.tryReserve(&c.memory) {
+		r.isWaitingForWriter = true
 		c.writerProgress.Wait()
 	}
+	r.isWaitingForWriter = false
 	needsStream := header.Type == http2.FrameData || header.Type == http2.FrameRSTStream || header.Type == http2.FrameWindowUpdate && header.StreamID != 0
 	switch {
 	case c.shutdown.phase >= phaseFlushing:

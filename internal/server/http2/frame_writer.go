@@ -41,7 +41,7 @@ type frameWriter struct {
 
 func (w *frameWriter) hasFramesLocked() bool {
 	c := w.connection
-	return c.shutdown.phase <= phaseFlushing && (len(c.control.frames) > 0 || w.scheduler.selectStream(w.windowBytes > 0) != nil)
+	return c.shutdown.phase <= phaseFlushing && (c.control.getSizeBytes() > 0 || w.scheduler.selectStream(w.windowBytes > 0) != nil)
 }
 
 func (w *frameWriter) hasWorkLocked() bool {
@@ -112,17 +112,17 @@ func (c *Connection) releaseItemsAndLock(first *outputItem) {
 
 func (w *frameWriter) fillBatchLocked() {
 	w.addControlFramesLocked()
+	w.connection.control.refusals.moveToBatch(w.batch)
 	w.addStreamFramesLocked()
 	if w.flushCompleteSampleLocked(); w.batch.hasCapacity() {
 		w.addControlFramesLocked()
 	}
+	w.connection.writerProgress.Broadcast()
 }
 
 func (w *frameWriter) addControlFramesLocked() {
-	c := w.connection
-	if frames := c.control.takeFrames(); len(frames) > 0 {
+	if frames := w.connection.control.takeFrames(); len(frames) > 0 {
 		w.batch.addBuffer(frames)
-		c.writerProgress.Broadcast()
 	}
 }
 

@@ -144,8 +144,12 @@ func TestResetStreamsStayChargedUntilFinish(t *testing.T) {
 		sendBytes(t, client, slices.Concat(encodeRequestFrame(2*index+1, "/"), encodeCancellation(2*index+1)))
 	}
 	// Each refusal is a header block and a reset. The connection survives, because a client's timeouts look the same.
-	refusalCount := len(client.ExchangePing()) / 2
-	require.Equal(t, streamCount, refusalCount+len(f.streams))
+	frameCount := len(client.ExchangePing())
+	for ; frameCount < 2*(streamCount-len(f.streams)); frameCount++ {
+		client.ReadNextFrame()
+	}
+	require.Empty(t, client.ExchangePing())
+	require.Equal(t, streamCount, frameCount/2+len(f.streams))
 	require.Less(t, len(f.streams), poolBytes/f.Options.StreamWindowBytes)
 	for len(f.streams) > 0 {
 		(<-f.streams).Finish(trailers)

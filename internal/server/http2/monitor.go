@@ -93,7 +93,12 @@ func (m *monitor) setIdleTimerLocked(now time.Time) {
 // applyInputTimeoutsLocked reports whether a timeout is running.
 func (m *monitor) applyInputTimeoutsLocked(now time.Time, hasInput bool) bool {
 	c := m.connection
-	if hasInput || c.reader.isInHandler.Load() {
+	if c.reader.isWaitingForWriter {
+		// The reader repeats its reservation, because memory may have become available.
+		c.writerProgress.Broadcast()
+	}
+	// The reader's wait is the client's fault only while the client accepts no output.
+	if hasInput || c.reader.isInHandler.Load() || c.reader.isWaitingForWriter && m.output.stallDuration == 0 {
 		m.inputTime, m.frameDuration, m.pingDuration = now, 0, 0
 	}
 	if !c.reader.isBetweenFrames.Load() {

@@ -59,10 +59,7 @@ func (s *Stream) Refuse(response HeaderBlock) {
 	if s.isAnswered = true; s.closeError != nil {
 		return
 	}
-	c.control.addFinalHeaders(s.id, response)
-	if !s.input.hasEnded {
-		c.control.addReset(s.id, http2.ErrCodeNo)
-	}
+	c.control.addRefusal(s.id, response, !s.input.hasEnded)
 	c.floodLimit.recordResponseFrame()
 	s.closeLocked(ErrStreamFinished)
 }

@@ -123,9 +123,9 @@ func (s *Stream) waitForHealthCheckLocked() (isReserved bool) {
 // newAdmissionError counts a refusal in the pool that had no memory for the stream.
 func (s *Stream) newAdmissionError() error {
 	if s.needsIdleMemory() {
-		return s.method.Pools.IdleStreams.Refuse(s.memory.fixedBytes)
+		return s.method.Pools.IdleStreams.RefuseCall()
 	}
-	return s.method.Pools.Streams.Refuse(s.memory.fixedBytes + s.method.getRunningBytes())
+	return s.method.Pools.Streams.RefuseCall()
 }
 
 // recordRefusal runs on the reader. A client that waits for its answers is not part of a flood, and is not delayed.

@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"net"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -45,11 +46,11 @@ func TestWholeConnectionWindowIsReadBehindABlockedWriter(t *testing.T) {
 
 func TestRefusalsBehindABlockedWriterAreCharged(t *testing.T) {
 	t.Parallel()
-	// Each refusal quotes the value.
+	// Each refusal quotes its own value.
 	const callCount, valueBytes = 1000, 60
 	server, client, _ := dialBlockedClient(t)
-	for range callCount {
-		client.openStream("key-bin", strings.Repeat("!", valueBytes))
+	for index := range callCount {
+		client.openStream("key-bin", strings.Repeat("!", valueBytes)+strconv.Itoa(index))
 	}
 	waitUntil(t, func() bool { return server.plan.WriteBuffers.GetUsedBytes() > callCount*valueBytes })
 }
