@@ -317,11 +317,21 @@ linters:
             - levee.example/levee/internal/storage/mvcc
             - levee.example/levee/internal/tenant$
             - levee.example/levee/internal/transfer
+        backup:
+          list-mode: lax
+          files: ["**/internal/transfer/backup/**", "!$test"]
+          deny: *levee
+          allow:
+            - levee.example/levee/internal/base/diskio
+            - levee.example/levee/internal/base/wait
+            - levee.example/levee/internal/storage/mvcc
+            - levee.example/levee/internal/transfer
         snapshot:
           list-mode: lax
           files: ["**/internal/transfer/snapshot/**", "!$test"]
           deny: *levee
           allow:
+            - levee.example/levee/internal/tenant$
             - levee.example/levee/internal/auth
             - levee.example/levee/internal/storage/migrate
             - levee.example/levee/internal/base/wait
@@ -337,6 +347,7 @@ linters:
             - levee.example/levee/internal/storage/mvcc
             - levee.example/levee/internal/storage/raftlog
             - levee.example/levee/internal/transfer/snapshot
+            - levee.example/levee/internal/transfer/changes
             - levee.example/levee/internal/base/version
         api:
           list-mode: lax

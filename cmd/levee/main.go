@@ -67,7 +67,7 @@ func newRootCommand() *cobra.Command {
 	}
 	// Tools parse the first line of `etcd --version`.
 	root.SetVersionTemplate("etcd Version: " + version.EtcdServer + "\n" + versionText)
-	root.AddCommand(newServeCommand(), newDevCommand(), newStatusCommand(), newTopCommand(), newMemberCommand(), newTenantCommand(), newSnapshotCommand(), newMigrateCommand())
+	root.AddCommand(newServeCommand(), newDevCommand(), newStatusCommand(), newTopCommand(), newMemberCommand(), newTenantCommand(), newSnapshotCommand(), newBackupCommand(), newMigrateCommand())
 	root.AddCommand(&cobra.Command{
 		Use:     "version",
 		Short:   "Print Levee's version",

@@ -33,7 +33,7 @@ func newSnapshotCommand() *cobra.Command {
   levee snapshot restore backup.db --data-dir default.levee`,
 		PersistentPreRun: cancelOnHangup,
 	}
-	command.AddCommand(newSnapshotSaveCommand(), newSnapshotStatusCommand(), newSnapshotRestoreCommand(), newSnapshotExportCommand())
+	command.AddCommand(newSnapshotSaveCommand(), newSnapshotStatusCommand(), newSnapshotRestoreCommand(), newSnapshotRestorePrefixCommand(), newSnapshotExportCommand())
 	return command
 }
 
@@ -130,6 +130,7 @@ func newSnapshotRestoreCommand() *cobra.Command {
 	flags.BoolVar(&options.Member.KeepsRevisions, "keep-revisions", false, "Keep the file's history, so that watchers resume unless they have seen a later revision")
 	flags.Int64Var(&options.RevisionBump, "bump-revision", 0, "Minimum number of revisions to skip if the file's revision is ahead of the Unix time in microseconds; needs --mark-compacted")
 	flags.BoolVar(&options.MarkCompacted, "mark-compacted", false, "Compact at the bumped revision, so that watchers list again; needs --bump-revision")
+	addRevisionFlag(command, &options.Revision, "Revision in the file's history to restore (default: its last)")
 	memoryBudget := addMemoryBudgetFlag(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		options.SnapshotPath, options.ReportProgress = arguments[0], newProgressPrinter(command.ErrOrStderr())
@@ -142,8 +143,7 @@ func newSnapshotRestoreCommand() *cobra.Command {
 			if err := budget.CheckDataDirectory(options.DataDirectory, plan.TotalBytes); err != nil {
 				return snapshot.RestoreResult{}, err
 			}
-			// No lists run, and a larger copy window leaves the value store less to merge.
-			options.IndexBytes, options.ValueStoreBytes = plan.IndexBytes, plan.ValueStoreBytes+plan.ScanCache.GetMaxBytes()/2
+			options.IndexBytes, options.ValueStoreBytes = plan.IndexBytes, getRestoreValueStoreBytes(plan)
 			return snapshot.Restore(command.Context(), options)
 		})
 		if err != nil {
@@ -161,6 +161,11 @@ func newSnapshotRestoreCommand() *cobra.Command {
 		return err
 	}
 	return command
+}
+
+// getRestoreValueStoreBytes adds memory of lists, because a larger copy window leaves the value store less to merge.
+func getRestoreValueStoreBytes(plan *budget.Plan) int64 {
+	return plan.ValueStoreBytes + plan.ScanCache.GetMaxBytes()/2
 }
 
 func addMemoryBudgetFlag(command *cobra.Command) *config.ByteSize {

@@ -19,6 +19,9 @@ const (
 	rowFormatVersion            = 1
 )
 
+// GetTables returns the tables that hold the tenants and the owners of leases.
+func GetTables() []mvcc.Table { return []mvcc.Table{tableTenants, tableLeaseOwners} }
+
 // Tenant is the replicated state of one tenant. Its Settings are immutable.
 type Tenant struct {
 	Settings

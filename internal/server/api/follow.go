@@ -26,7 +26,9 @@ func (s *Server) getFollowMethods() []Method {
 func (s *Server) handleFollowRequest(ctx context.Context, encoded *wrapperspb.BytesValue) (*wrapperspb.BytesValue, error) {
 	var result changes.Status
 	request, err := changes.DecodeRequest(encoded.Value)
-	if err == nil {
+	if err == nil && request.Action == changes.ReadAuth {
+		return s.readAuthDump(ctx)
+	} else if err == nil {
 		result, err = s.Executor.ExecuteFollowRequest(ctx, request)
 	}
 	if errors.Is(err, changes.ErrMalformed) {
@@ -35,6 +37,14 @@ func (s *Server) handleFollowRequest(ctx context.Context, encoded *wrapperspb.By
 		return nil, status.Errorf(codes.FailedPrecondition, "levee: %v", err)
 	}
 	return wrapperspb.Bytes(result.Encode()), err
+}
+
+func (s *Server) readAuthDump(ctx context.Context) (*wrapperspb.BytesValue, error) {
+	if err := s.Node.WaitLinearizable(ctx); err != nil {
+		return nil, err
+	}
+	change, err := changes.NewAuthChange(s.Executor.GetAuthState().Dump())
+	return wrapperspb.Bytes(change.Value), err
 }
 
 // refuseUnlessPrimary fails the calls that only another cluster may answer. refuseRangeUnlessPrimary decides on a Range.

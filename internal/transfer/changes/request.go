@@ -29,6 +29,8 @@ const (
 	AppendBatch Action = 3
 	// Promote makes the cluster serve clients, with revisions from ClockRevision on.
 	Promote Action = 4
+	// ReadAuth has no effect. Its result is the Value of a SetAuth change, instead of a Status.
+	ReadAuth Action = 5
 )
 
 // Header is the fields of a Request that have a fixed size.
@@ -56,7 +58,7 @@ func (r Request) AppendTo(buffer []byte) []byte {
 // DecodeRequest is the inverse of Request.AppendTo. The result's Batch is a suffix of encoded.
 func DecodeRequest(encoded []byte) (request Request, _ error) {
 	sizeBytes, err := binary.Decode(encoded, binary.BigEndian, &request.Header)
-	if err != nil || request.Action > Promote {
+	if err != nil || request.Action > ReadAuth {
 		return Request{}, fmt.Errorf("%w: the request has %d bytes and action %d", ErrMalformed, len(encoded), request.Action)
 	}
 	request.Batch = encoded[sizeBytes:]

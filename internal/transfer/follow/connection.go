@@ -142,6 +142,9 @@ func callUnary[Result any](ctx context.Context, c *connection, attempt func(cont
 	return result, err
 }
 
+// ErrClusterRefused matches the failure of a call that no repetition can correct, such as a denied permission.
+var ErrClusterRefused = errors.New("the cluster has refused a call")
+
 // callError is the result of a failed retry. It is no gRPC status, so an enclosing retry on the other cluster does not repeat it.
 type callError struct {
 	description string
@@ -150,7 +153,9 @@ type callError struct {
 
 func (e *callError) Error() string { return e.description + ": " + e.status.Message() }
 
-func (e *callError) Is(target error) bool { return errors.Is(e.status.Err(), target) }
+func (e *callError) Is(target error) bool {
+	return target == ErrClusterRefused || errors.Is(e.status.Err(), target)
+}
 
 func isTokenError(err error) bool {
 	return errors.Is(err, rpctypes.ErrGRPCUserEmpty) || errors.Is(err, rpctypes.ErrGRPCInvalidAuthToken) || errors.Is(err, rpctypes.ErrGRPCAuthOldRevision)

@@ -62,6 +62,7 @@ func (f *feed) stop() {
 
 func (f *feed) addIntervalLocked(first, last mvcc.Revision) {
 	interval := &intervalWatch{source: f.source, spool: &spool{directory: f.directory, changed: f.changed}, next: first, last: last}
+	interval.writeResponse = interval.spool.writeResponse
 	f.intervals = append(f.intervals, interval)
 	f.goroutines.Go(func() {
 		if err := f.source.retry(f.ctx, interval.receiveEvents); err != nil {

@@ -97,7 +97,7 @@ func (m *migration) runSession(ctx context.Context, previous changes.Status, run
 		} else if status.OwnerID != m.ownerID || !status.Phase.IsFollowing() {
 			return errSessionReplaced
 		}
-		if err = m.runCopier(ctx, status, run); !errors.Is(err, errHistoryCompacted) {
+		if err = m.runCopier(ctx, status, run); !errors.Is(err, ErrHistoryCompacted) {
 			return err
 		}
 		m.reporter.reportStepf("%v", err)

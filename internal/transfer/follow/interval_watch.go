@@ -17,13 +17,15 @@ import (
 	"levee.example/levee/internal/storage/mvcc"
 )
 
-// errHistoryCompacted means that the target needs a new snapshot.
-var errHistoryCompacted = errors.New("the source has compacted revisions that the target lacks")
+// ErrHistoryCompacted means that the copy needs a new snapshot.
+var ErrHistoryCompacted = errors.New("the source has compacted revisions that have not been copied")
 
 // intervalWatch writes the source's events in an interval of revisions to a spool, each once.
 type intervalWatch struct {
 	source *source
 	spool  *spool
+	// writeResponse is spool.writeResponse, unless the owner consumes the responses without delay.
+	writeResponse func(*pb.WatchResponse) error
 
 	mutex sync.Mutex
 	// next is the first revision that is not whole in spool, and last is the interval's last.
@@ -75,11 +77,11 @@ func (w *intervalWatch) receiveEvents(ctx context.Context, member *grpc.ClientCo
 			return status.Errorf(codes.Unavailable, "the watch was evicted: %v", err)
 		case err != nil:
 		case response.CompactRevision != 0:
-			return fmt.Errorf("%w: revision %d < compaction revision %d", errHistoryCompacted, w.next, response.CompactRevision)
+			return fmt.Errorf("%w: revision %d < compaction revision %d", ErrHistoryCompacted, w.next, response.CompactRevision)
 		case response.Canceled:
 			return status.Errorf(codes.Unavailable, "the watch was canceled: %s", response.CancelReason)
 		case !response.Created && w.selectEvents(response):
-			err = w.spool.writeResponse(response)
+			err = w.writeResponse(response)
 		}
 	}
 	return err

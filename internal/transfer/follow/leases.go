@@ -93,20 +93,25 @@ func (l *leaseCopier) copyLeases(ctx context.Context, targetRevision mvcc.Revisi
 	return sourceRevision, l.copyTTLs(ctx, uncopiedIDs)
 }
 
-func (l *leaseCopier) copyTTLs(ctx context.Context, ids []mvcc.LeaseID) error {
+// readLeaseTTLs returns the granted TTL of each of ids in seconds, also after an error. It is zero if the lease is removed or was not read.
+func (c *connection) readLeaseTTLs(ctx context.Context, ids []mvcc.LeaseID) ([]int64, error) {
 	ttlSeconds := make([]int64, len(ids))
 	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(concurrentTTLReadCount)
 	for index, id := range ids {
 		group.Go(func() (err error) {
-			ttlSeconds[index], err = callUnary(groupContext, l.source.connection, func(ctx context.Context, member *grpc.ClientConn) (int64, error) {
+			ttlSeconds[index], err = callUnary(groupContext, c, func(ctx context.Context, member *grpc.ClientConn) (int64, error) {
 				response, err := pb.NewLeaseClient(member).LeaseTimeToLive(ctx, &pb.LeaseTimeToLiveRequest{ID: int64(id)})
 				return response.GetGrantedTTL(), err
 			})
 			return err
 		})
 	}
-	err := group.Wait()
+	return ttlSeconds, group.Wait()
+}
+
+func (l *leaseCopier) copyTTLs(ctx context.Context, ids []mvcc.LeaseID) error {
+	ttlSeconds, err := l.source.readLeaseTTLs(ctx, ids)
 	for index, id := range ids {
 		// A lease that the source has removed since the listing has no TTL.
 		if err == nil && ttlSeconds[index] > 0 {

@@ -39,7 +39,7 @@ func (c *copier) readSnapshot(ctx context.Context, read func(context.Context, *e
 	defer func() { err = errors.Join(err, os.RemoveAll(directory)) }()
 	c.reporter.reportStepf("downloading a snapshot of the source")
 	path := filepath.Join(directory, "download")
-	err = c.source.retry(ctx, func(ctx context.Context, member *grpc.ClientConn) error { return c.downloadSnapshot(ctx, member, path) })
+	err = c.source.downloadSnapshot(ctx, path)
 	if err == nil && c.source.isLevee {
 		backupPath := path
 		path = filepath.Join(directory, "export")
@@ -59,8 +59,14 @@ func (c *copier) readSnapshot(ctx context.Context, read func(context.Context, *e
 	return errors.Join(read(ctx, file), file.Close())
 }
 
-func (c *copier) downloadSnapshot(ctx context.Context, member *grpc.ClientConn, path string) (err error) {
-	if _, err := c.source.readMemberRevision(ctx, member); err != nil {
+func (s *source) downloadSnapshot(ctx context.Context, path string) error {
+	return s.retry(ctx, func(ctx context.Context, member *grpc.ClientConn) error {
+		return s.downloadMemberSnapshot(ctx, member, path)
+	})
+}
+
+func (s *source) downloadMemberSnapshot(ctx context.Context, member *grpc.ClientConn, path string) (err error) {
+	if _, err := s.readMemberRevision(ctx, member); err != nil {
 		return err
 	}
 	stream, err := pb.NewMaintenanceClient(member).Snapshot(ctx, &pb.SnapshotRequest{})
@@ -91,7 +97,7 @@ func (c *copier) downloadSnapshot(ctx context.Context, member *grpc.ClientConn, 
 		unhashed, sizeBytes = append(unhashed, response.Blob...), sizeBytes+uint64(len(response.Blob))
 		hashedBytes, _ := hash.Write(unhashed[:max(len(unhashed)-sha256.Size, 0)]) // It never fails.
 		unhashed = append(unhashed[:0], unhashed[hashedBytes:]...)
-		c.reporter.reportProgressf("downloaded %s", humanize.Bytes(sizeBytes))
+		s.reporter.reportProgressf("downloaded %s", humanize.Bytes(sizeBytes))
 	}
 }
 
@@ -144,7 +150,7 @@ func (c *copier) beginSnapshot(ctx context.Context, file *etcdfile.File) error {
 		return c.addEvent(ctx, &mvccpb.KeyValue{Key: key, ModRevision: int64(loadedRevision + 1)}, true)
 	})
 	if errors.Is(err, rpctypes.ErrGRPCCompacted) {
-		return fmt.Errorf("%w: %w", errHistoryCompacted, err)
+		return fmt.Errorf("%w: %w", ErrHistoryCompacted, err)
 	}
 	return err
 }

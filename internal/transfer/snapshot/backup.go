@@ -113,12 +113,17 @@ func (m *Manager) countKeys(ctx context.Context, revision mvcc.Revision, pin *mv
 // Write writes the archive, zeros up to a multiple of 512 bytes, and the SHA-256 of both.
 func (b *Backup) Write(ctx context.Context, writer io.Writer) error {
 	m := b.snapshot.manager
+	writer = io.MultiWriter(m.options.Scheduler.NewWriter(ctx, admission.List, writer), newByteCounter(m.sentBytes))
+	return m.classifySourceError(writeBackup(b.source, writer, m.newStepRunner(ctx, admission.List)))
+}
+
+func writeBackup(source *archive.Source, writer io.Writer, runStep archive.StepRunner) error {
 	hash := sha256.New()
-	hashed := io.MultiWriter(m.options.Scheduler.NewWriter(ctx, admission.List, writer), hash, newByteCounter(m.sentBytes))
-	if err := b.source.Write(hashed, m.newStepRunner(ctx, admission.List)); err != nil {
-		return m.classifySourceError(err)
+	hashed := io.MultiWriter(writer, hash)
+	if err := source.Write(hashed, runStep); err != nil {
+		return err
 	}
-	if _, err := hashed.Write(make([]byte, b.SizeBytes-sha256.Size-b.source.GetSizeBytes())); err != nil {
+	if _, err := hashed.Write(make([]byte, getBackupSizeBytes(source.GetSizeBytes())-sha256.Size-source.GetSizeBytes())); err != nil {
 		return err
 	}
 	_, err := writer.Write(hash.Sum(nil))

@@ -11,6 +11,8 @@ import (
 	"io"
 	"os"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"levee.example/levee/internal/storage/mvcc"
 	"levee.example/levee/internal/transfer/snapshot/archive"
 	"levee.example/levee/internal/transfer/snapshot/etcdfile"
@@ -196,15 +198,21 @@ func readLeveeStatus(file *backupFile, status *Status) error {
 	manifest := reader.Manifest
 	status.Revision, status.CompactedRevision = mvcc.Revision(manifest.Revision), mvcc.Revision(max(manifest.CompactedRevision, 0))
 	status.KeyCount = manifest.KeyCount
-	fs, err := archive.NewFS(file.file, manifest)
+	_, err = verifyArchiveInPlace(file, reader)
+	return err
+}
+
+// verifyArchiveInPlace reads the rest of reader, which is the archive of file, and returns its files.
+func verifyArchiveInPlace(file *backupFile, reader *archive.Reader) (vfs.FS, error) {
+	fs, err := archive.NewFS(file.file, reader.Manifest)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	reader.VerifyFile = newIncomingVerifier(fs, "")
 	if err := reader.Verify(); err != nil {
-		return err
+		return nil, err
 	}
-	return verifyBackupContents(file.ctx, fs, "", manifest, statusIndexBytes, file.reportProgress)
+	return fs, verifyBackupContents(file.ctx, fs, "", reader.Manifest, statusIndexBytes, file.reportProgress)
 }
 
 // readEtcdStatus counts keys without remembering them. A finished compaction

@@ -19,7 +19,6 @@ import (
 
 	"levee.example/levee/internal/auth"
 	"levee.example/levee/internal/base/diskio"
-	"levee.example/levee/internal/storage/datadir"
 	"levee.example/levee/internal/storage/mvcc"
 	"levee.example/levee/internal/transfer/snapshot/etcdfile"
 	"levee.example/levee/internal/write/apply"
@@ -78,7 +77,11 @@ func Export(ctx context.Context, options ExportOptions) (_ ExportResult, err err
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(e.temporaryPath)) }()
 	databasePath := filepath.Join(e.temporaryPath, "db")
-	if err := e.readBackup(ctx, file, func(ctx context.Context) error { return e.writeDatabase(ctx, databasePath) }); err != nil {
+	r := &restorer{options: RestoreOptions{FS: vfs.Default, IndexBytes: options.IndexBytes, ValueStoreBytes: options.ValueStoreBytes}}
+	if err := r.editTemporaryCopy(ctx, file, filepath.Join(e.temporaryPath, "backup"), func(ctx context.Context) error {
+		e.store = r.store
+		return e.writeDatabase(ctx, databasePath)
+	}); err != nil {
 		return ExportResult{}, err
 	}
 	if err := appendHash(databasePath); err != nil {
@@ -108,28 +111,6 @@ type exporter struct {
 
 // rowFunc receives a row of etcd's key bucket, and may keep its arguments.
 type rowFunc func(eventKey, keyValue []byte) error
-
-// readBackup extracts and verifies file, and runs read while e.store is open.
-func (e *exporter) readBackup(ctx context.Context, file *backupFile, read func(context.Context) error) (err error) {
-	if err := file.checkHasHash(); err != nil {
-		return err
-	}
-	r := &restorer{options: RestoreOptions{FS: vfs.Default, IndexBytes: e.options.IndexBytes, ValueStoreBytes: e.options.ValueStoreBytes}}
-	if r.directory, err = datadir.Open(vfs.Default, filepath.Join(e.temporaryPath, "backup")); err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, r.directory.Close()) }()
-	if r.staged, err = r.directory.CreateStagingGeneration(); err != nil {
-		return err
-	}
-	if _, err := r.extractFile(file); err != nil {
-		return err
-	}
-	return r.editStore(ctx, func(ctx context.Context) error {
-		e.store = r.store
-		return read(ctx)
-	})
-}
 
 // preventRevisionReuse raises the extracted store's revision to the clock and compacts there, or checks that the backup is fenced.
 func (e *exporter) preventRevisionReuse() error {

@@ -38,6 +38,7 @@ type importBatch struct {
 	keys         [][]byte
 	keySizeBytes int
 	values       []byte
+	recordEdits  []func(*mvcc.Writer) error
 }
 
 type importedEvent struct {
@@ -67,67 +68,90 @@ func (b *importBatch) addEvent(event etcdfile.Event) {
 }
 
 func (b *importBatch) isFull() bool {
-	return len(b.values)+b.keySizeBytes >= importBatchSizeBytes || len(b.events) >= importBatchEventCount
+	return len(b.values)+b.keySizeBytes >= importBatchSizeBytes || len(b.events)+len(b.recordEdits) >= importBatchEventCount
 }
 
-// importEtcd writes the history and the leases of an etcd snapshot through the
-// ordinary write path. One goroutine reads and compresses, and another writes.
+// importEtcd writes the history and the leases of an etcd snapshot through the ordinary write path.
 func (r *restorer) importEtcd(ctx context.Context) (err error) {
-	budgetBytes := max(budget.GetTotalBytesForIndex(r.options.IndexBytes), budget.MinimumBytes)
-	database, err := etcdfile.OpenWithLimit(r.options.SnapshotPath, budgetBytes/leafBudgetDivisor)
+	database, err := etcdfile.OpenWithLimit(r.options.SnapshotPath, r.getBudgetBytes()/leafBudgetDivisor)
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, database.Close()) }()
-	i := &importer{log: r.log, store: r.store, disk: r.disk, writer: r.store.BeginWrite()}
-	defer func() { i.writer.Abort() }()
-
-	batches := make(chan *importBatch, queuedBatchCount)
-	group, groupContext := errgroup.WithContext(ctx)
-	group.Go(func() error {
-		defer close(batches)
-		return readBatches(groupContext, database, budgetBytes/valueBudgetDivisor, batches)
-	})
-	group.Go(func() error {
-		for batch := range batches {
-			if err := i.writeBatch(groupContext, batch); err != nil {
-				return err
-			}
-			r.options.ReportProgress.reportProgress("importing revisions", int64(i.lastRevision), int64(database.Revision))
-		}
-		return nil
-	})
-	if err := group.Wait(); err != nil {
+	revision := cmp.Or(r.options.Revision, database.Revision)
+	if err := checkInHistory(revision, database.CompactedRevision, database.Revision, nil); err != nil {
 		return err
 	}
-	return i.finishImport(ctx, database)
+	i := r.newImporter()
+	defer func() { i.writer.Abort() }()
+	i.reportProgress = func() {
+		r.options.ReportProgress.reportProgress("importing revisions", int64(i.lastRevision), int64(revision))
+	}
+	err = i.importBatches(ctx, func(queue *importQueue) error {
+		return database.VisitEvents(func(event etcdfile.Event) error {
+			if event.Sequence.Revision > revision {
+				return nil
+			}
+			return queue.addEvent(event)
+		})
+	})
+	if err == nil {
+		err = i.importEtcdRecords(ctx, database, revision)
+	}
+	if err == nil && r.options.Revision != 0 {
+		err = i.endAtEarlierRevision(ctx, revision, database.Revision)
+	}
+	if err != nil {
+		return err
+	}
+	return i.finishImport(ctx)
 }
 
-func readBatches(ctx context.Context, database *etcdfile.File, maxValueBytes int64, batches chan<- *importBatch) error {
-	batch := &importBatch{}
-	sendBatch := func() error {
-		select {
-		case batches <- batch:
-			batch = &importBatch{values: make([]byte, 0, importBatchSizeBytes+importBatchSizeBytes/8)}
-			return nil
-		case <-ctx.Done():
-			return ctx.Err()
-		}
+func (r *restorer) getBudgetBytes() int64 {
+	return max(budget.GetTotalBytesForIndex(r.options.IndexBytes), budget.MinimumBytes)
+}
+
+// importQueue divides events and records into batches, and passes them to the goroutine that writes.
+type importQueue struct {
+	ctx           context.Context
+	batches       chan *importBatch
+	openBatch     *importBatch
+	maxValueBytes int64
+}
+
+func (q *importQueue) addEvent(event etcdfile.Event) error {
+	if sizeBytes := int64(len(event.KeyValue.Value)); sizeBytes > q.maxValueBytes {
+		return fmt.Errorf("%w: the value of key %.200q has %d bytes, and needs a budget of %d",
+			etcdfile.ErrValuesTooLarge, event.KeyValue.Key, sizeBytes, sizeBytes*valueBudgetDivisor)
 	}
-	err := database.VisitEvents(func(event etcdfile.Event) error {
-		if sizeBytes := int64(len(event.KeyValue.Value)); sizeBytes > maxValueBytes {
-			return fmt.Errorf("%w: the value of key %.200q has %d bytes, and needs a budget of %d",
-				etcdfile.ErrValuesTooLarge, event.KeyValue.Key, sizeBytes, sizeBytes*valueBudgetDivisor)
-		}
-		if batch.addEvent(event); batch.isFull() {
-			return sendBatch()
-		}
+	q.openBatch.addEvent(event)
+	return q.sendIfFull()
+}
+
+// addRecordEdit queues a change of records, which no event depends on. The last revision must be complete.
+func (q *importQueue) addRecordEdit(edit func(*mvcc.Writer) error) error {
+	q.openBatch.recordEdits = append(q.openBatch.recordEdits, edit)
+	return q.sendIfFull()
+}
+
+func (q *importQueue) sendIfFull() error {
+	if !q.openBatch.isFull() {
 		return nil
-	})
-	if err != nil || len(batch.events) == 0 {
-		return err
 	}
-	return sendBatch()
+	return q.sendBatch()
+}
+
+func (q *importQueue) sendBatch() error {
+	if len(q.openBatch.events)+len(q.openBatch.recordEdits) == 0 {
+		return nil
+	}
+	select {
+	case q.batches <- q.openBatch:
+		q.openBatch = &importBatch{values: make([]byte, 0, importBatchSizeBytes+importBatchSizeBytes/8)}
+		return nil
+	case <-q.ctx.Done():
+		return q.ctx.Err()
+	}
 }
 
 type importer struct {
@@ -138,6 +162,43 @@ type importer struct {
 	writer          *mvcc.Writer
 	lastRevision    mvcc.Revision
 	longestKeyBytes int
+	term            uint64
+	maxValueBytes   int64
+	// dropsHistory compacts at each commit, so that superseded values do not accumulate on the disk.
+	dropsHistory bool
+	// reportProgress is called after each batch.
+	reportProgress func()
+}
+
+// newImporter begins a write, which the caller must end.
+func (r *restorer) newImporter() *importer {
+	return &importer{
+		log: r.log, store: r.store, disk: r.disk, writer: r.store.BeginWrite(), term: max(r.store.GetAppliedState().Term, importTerm),
+		maxValueBytes: r.getBudgetBytes() / valueBudgetDivisor, reportProgress: func() {},
+	}
+}
+
+// importBatches writes what produce adds to its queue. One goroutine reads and compresses, and another writes.
+func (i *importer) importBatches(ctx context.Context, produce func(*importQueue) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	queue := &importQueue{ctx: ctx, batches: make(chan *importBatch, queuedBatchCount), openBatch: &importBatch{}, maxValueBytes: i.maxValueBytes}
+	group.Go(func() error {
+		defer close(queue.batches)
+		if err := produce(queue); err != nil {
+			return err
+		}
+		return queue.sendBatch()
+	})
+	group.Go(func() error {
+		for batch := range queue.batches {
+			if err := i.writeBatch(ctx, batch); err != nil {
+				return err
+			}
+			i.reportProgress()
+		}
+		return nil
+	})
+	return group.Wait()
 }
 
 func (i *importer) writeBatch(ctx context.Context, batch *importBatch) error {
@@ -164,13 +225,22 @@ func (i *importer) writeBatch(ctx context.Context, batch *importBatch) error {
 		}
 		i.lastRevision = event.version.Sequence.Revision
 	}
+	for _, edit := range batch.recordEdits {
+		if err := edit(i.writer); err != nil {
+			return err
+		}
+	}
+	// Records stay in memory until a commit, and no revision spans an edit.
+	if len(batch.events) == 0 {
+		return i.commitRevision(ctx)
+	}
 	return i.store.CheckIndexCapacity()
 }
 
 // appendValues returns the position of values in the log. It syncs to bound the dirty pages.
 func (i *importer) appendValues(values []byte) (raftlog.Position, error) {
 	index := i.log.GetLastIndex() + 1
-	entry := &raftpb.Entry{Index: &index, Term: new(uint64(importTerm)), Data: values}
+	entry := &raftpb.Entry{Index: &index, Term: &i.term, Data: values}
 	if err := errors.Join(i.log.Append([]*raftpb.Entry{entry}, raftlog.State{}), i.log.Sync()); err != nil {
 		return 0, err
 	}
@@ -183,6 +253,11 @@ func (i *importer) appendValues(values []byte) (raftlog.Position, error) {
 
 // commitRevision ends the open revision and opens the next write, once the copier has kept up.
 func (i *importer) commitRevision(ctx context.Context) error {
+	if revision := i.writer.EndRevision(); i.dropsHistory {
+		if err := i.writer.SetRevisions(revision, revision); err != nil {
+			return err
+		}
+	}
 	if err := i.writer.Commit(i.getAppliedState()); err != nil {
 		return err
 	}
@@ -203,15 +278,15 @@ func (i *importer) commitRevision(ctx context.Context) error {
 }
 
 func (i *importer) getAppliedState() mvcc.AppliedState {
-	return mvcc.AppliedState{Index: i.log.GetLastIndex(), Term: importTerm}
+	return mvcc.AppliedState{Index: i.log.GetLastIndex(), Term: i.term}
 }
 
 func (i *importer) deleteCopiedSegments() error {
 	return i.log.DeleteSegmentsBefore(i.store.GetFirstNeededSegment())
 }
 
-// finishImport stores the leases, the users, the roles and the revisions, and moves the remaining values out of the log.
-func (i *importer) finishImport(ctx context.Context, database *etcdfile.File) error {
+// importEtcdRecords stores the leases, the users, the roles and the revisions.
+func (i *importer) importEtcdRecords(ctx context.Context, database *etcdfile.File, revision mvcc.Revision) error {
 	leaseCount := 0
 	err := database.VisitLeases(func(imported etcdfile.Lease) error {
 		lease.WriteRecord(i.writer, lease.Record{Grant: lease.Grant{ID: imported.ID}, TTLSeconds: imported.TTLSeconds})
@@ -232,9 +307,11 @@ func (i *importer) finishImport(ctx context.Context, database *etcdfile.File) er
 	if database.CompactedRevision > 0 {
 		compacted = database.CompactedRevision
 	}
-	if err := i.writer.SetRevisions(database.Revision, compacted); err != nil {
-		return err
-	}
+	return i.writer.SetRevisions(revision, compacted)
+}
+
+// finishImport ends the write, and moves the remaining values out of the log.
+func (i *importer) finishImport(ctx context.Context) error {
 	if err := i.writer.Commit(i.getAppliedState()); err != nil {
 		return err
 	}

@@ -13,6 +13,7 @@ import (
 	"math"
 	"sync"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/semaphore"
@@ -140,24 +141,29 @@ func (m *Manager) linkFiles(ctx context.Context) (*outgoingSnapshot, error) {
 func (m *Manager) linkFilesInto(ctx context.Context, links datadir.Generation) (archive.Manifest, error) {
 	m.generationMutex.RLock()
 	defer m.generationMutex.RUnlock()
-	checkpoint, err := m.options.Store.CreateCheckpoint(ctx, links.StorePath)
+	return linkGeneration(ctx, m.options.Directory.GetFS(), m.options.Store, m.options.Log, m.options.Directory.GetGeneration(), links)
+}
+
+// linkGeneration links a checkpoint of store and log, which are open in source, into links.
+func linkGeneration(ctx context.Context, fs vfs.FS, store *mvcc.Store, log *raftlog.Log, source, links datadir.Generation) (archive.Manifest, error) {
+	checkpoint, err := store.CreateCheckpoint(ctx, links.StorePath)
 	if err != nil {
 		return archive.Manifest{}, err
 	}
 	applied := checkpoint.AppliedState
-	segments, err := m.options.Log.Export(links.LogPath, checkpoint.FirstNeededSegment, applied.Index)
+	segments, err := log.Export(links.LogPath, checkpoint.FirstNeededSegment, applied.Index)
 	if err := errors.Join(err, checkpoint.Close()); err != nil {
 		return archive.Manifest{}, err
 	}
-	if err := migrate.LinkRecords(m.options.Directory.GetFS(), m.options.Directory.GetGeneration(), links); err != nil {
+	if err := migrate.LinkRecords(fs, source, links); err != nil {
 		return archive.Manifest{}, err
 	}
-	files, err := archive.ListFiles(m.options.Directory.GetFS(), links.Path, datadir.StoreName)
+	files, err := archive.ListFiles(fs, links.Path, datadir.StoreName)
 	for _, segment := range segments {
 		files = append(files, archive.File{Name: datadir.LogName + "/" + segment.Name, SizeBytes: segment.SizeBytes})
 	}
 	return archive.Manifest{
-		Format: m.options.Store.GetFormat(), AppliedIndex: applied.Index, AppliedTerm: applied.Term, ClusterState: applied.ClusterState,
+		Format: store.GetFormat(), AppliedIndex: applied.Index, AppliedTerm: applied.Term, ClusterState: applied.ClusterState,
 		Revision: int64(checkpoint.Revision), CompactedRevision: int64(checkpoint.CompactedRevision), Files: files,
 	}, err
 }

@@ -40,6 +40,8 @@ type RestoreOptions struct {
 	Member consensus.RestoreOptions
 	// SkipHashCheck accepts a missing or wrong final SHA-256. A Levee backup's own checksums are always verified.
 	SkipHashCheck bool
+	// Revision, unless it is zero, selects the keys of an earlier revision in the file's history.
+	Revision mvcc.Revision
 	// RevisionBump is apply.RevisionBump.ExtraCount. It requires MarkCompacted, which overrides Member.KeepsRevisions.
 	RevisionBump  int64
 	MarkCompacted bool
@@ -136,9 +138,9 @@ type restorer struct {
 	result   RestoreResult
 }
 
-// extractFile reads all of file, and stages the contents of a Levee backup.
+// extractFile reads all of file, and stages the contents of a Levee backup unless options.Revision is set.
 func (r *restorer) extractFile(file *backupFile) (digest []byte, err error) {
-	if file.format == FormatLevee {
+	if file.format == FormatLevee && r.options.Revision == 0 {
 		reader, err := archive.NewReader(file)
 		if err != nil {
 			return nil, err
@@ -162,10 +164,14 @@ func (r *restorer) restoreFile(ctx context.Context, file *backupFile) error {
 		if err := r.upgradeFormat(); err != nil {
 			return err
 		}
+		var err error
 		if file.format == FormatEtcd {
-			if err := r.importEtcd(ctx); err != nil {
-				return err
-			}
+			err = r.importEtcd(ctx)
+		} else if r.options.Revision != 0 {
+			err = r.importEarlierRevision(ctx, file)
+		}
+		if err != nil {
+			return err
 		}
 		if err := r.initializeCluster(digest); err != nil {
 			return err
@@ -182,6 +188,24 @@ func (r *restorer) restoreFile(ctx context.Context, file *backupFile) error {
 	}
 	_, err = r.directory.Activate(r.staged)
 	return err
+}
+
+// editTemporaryCopy extracts and verifies file in a new data directory at path, and then calls editStore.
+func (r *restorer) editTemporaryCopy(ctx context.Context, file *backupFile, path string, edit func(context.Context) error) (err error) {
+	if err := file.checkHasHash(); err != nil {
+		return err
+	}
+	if r.directory, err = datadir.Open(r.options.FS, path); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, r.directory.Close()) }()
+	if r.staged, err = r.directory.CreateStagingGeneration(); err != nil {
+		return err
+	}
+	if _, err := r.extractFile(file); err != nil {
+		return err
+	}
+	return r.editStore(ctx, edit)
 }
 
 // editStore runs edit with the staged log and store open. A failure of the store's background work cancels edit.
@@ -227,6 +251,9 @@ func (r *restorer) initializeCluster(digest []byte) error {
 	member.Applied = raftlog.EntryID{Index: r.log.GetLastIndex() + 1, Term: r.store.GetAppliedState().Term + 1}
 	bump := apply.RevisionBump{KeepsHistory: member.KeepsRevisions && !r.options.MarkCompacted, ExtraCount: mvcc.Revision(r.options.RevisionBump)}
 	member.Seed = fmt.Appendf(nil, "%x+%d,%t", digest, bump.ExtraCount, bump.KeepsHistory)
+	if r.options.Revision != 0 {
+		member.Seed = fmt.Appendf(member.Seed, "@%d", r.options.Revision)
+	}
 	member.SourceClusterState = r.store.GetAppliedState().ClusterState
 	clusterState, identity, err := consensus.NewRestoredCluster(member)
 	if err != nil {

@@ -1,0 +1,166 @@
+// Package backup keeps the snapshots of a live cluster and the changes between them in an archive, and reproduces
+// any revision from it. docs/formats/archive.md specifies the archive. See journal/continuous-backup.md.
+package backup
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"slices"
+	"time"
+
+	"levee.example/levee/internal/storage/mvcc"
+	"levee.example/levee/internal/transfer/backup/objectstore"
+)
+
+const (
+	headName          = "head"
+	segmentDirectory  = "changes"
+	segmentPattern    = segmentDirectory + "/%012d"
+	snapshotDirectory = "snapshots"
+	snapshotPattern   = snapshotDirectory + "/%012d-%019d-%016d.db"
+)
+
+var (
+	// ErrMissing reports an object that the archive must have.
+	ErrMissing = errors.New("the object is missing")
+	// ErrDamaged reports an object that is truncated, altered or in the place of another.
+	ErrDamaged = errors.New("the object is damaged")
+)
+
+// segmentIndex numbers the segments of an archive consecutively, from 1.
+type segmentIndex int64
+
+func (i segmentIndex) getName() string { return fmt.Sprintf(segmentPattern, i) }
+
+// Snapshot is the fields in the name of a snapshot.
+type Snapshot struct {
+	// firstIndex is the last segment that was stored before the download.
+	firstIndex segmentIndex
+	Revision   mvcc.Revision
+	// Time is the end of the download.
+	Time time.Time
+}
+
+// GetName returns the name of the object.
+func (s Snapshot) GetName() string {
+	return fmt.Sprintf(snapshotPattern, s.firstIndex, s.Revision, s.Time.UnixMicro())
+}
+
+// head is the only object that is replaced. It shows which objects must exist.
+type head struct {
+	LastIndex segmentIndex `json:"last_index"`
+	// The segments through LastIndex have every write that was acknowledged before CompleteTime.
+	CompleteTime time.Time `json:"complete_time"`
+	// SnapshotName is the newest snapshot. It is empty before the first.
+	SnapshotName string `json:"snapshot_name"`
+}
+
+// catalog lists the objects of an archive.
+type catalog struct {
+	// head is zero if headErr is not nil.
+	head    head
+	headErr error
+	// Both are in ascending order.
+	snapshots      []Snapshot
+	segmentIndexes []segmentIndex
+}
+
+// readCatalog ignores objects with other names. It reads the head first, so the listing includes what that refers to.
+func readCatalog(ctx context.Context, store objectstore.Store) (c catalog, _ error) {
+	c.headErr = readObject(ctx, store, headName, func(content io.Reader) error {
+		encoded, err := io.ReadAll(io.LimitReader(content, maxRecordSizeBytes))
+		if err == nil {
+			_, err = decodeRecord(newSection(encoded), &c.head)
+		}
+		return err
+	})
+	if c.headErr != nil && !isArchiveDefect(c.headErr) {
+		return c, c.headErr
+	}
+	names, err := store.ListObjects(ctx, snapshotDirectory)
+	if err != nil {
+		return c, err
+	}
+	for _, name := range names {
+		var snapshot Snapshot
+		var microseconds int64
+		_, err := fmt.Sscanf(name, snapshotPattern, &snapshot.firstIndex, &snapshot.Revision, &microseconds)
+		if snapshot.Time = time.UnixMicro(microseconds).UTC(); err == nil && snapshot.GetName() == name {
+			c.snapshots = append(c.snapshots, snapshot)
+		}
+	}
+	names, err = store.ListObjects(ctx, segmentDirectory)
+	for _, name := range names {
+		var index segmentIndex
+		if _, err := fmt.Sscanf(name, segmentPattern, &index); err == nil && index.getName() == name {
+			c.segmentIndexes = append(c.segmentIndexes, index)
+		}
+	}
+	return c, err
+}
+
+func isArchiveDefect(err error) bool { return errors.Is(err, ErrMissing) || errors.Is(err, ErrDamaged) }
+
+// getLastIndex returns the last segment that has been written, or 0.
+func (c *catalog) getLastIndex() segmentIndex {
+	last := c.head.LastIndex
+	if len(c.segmentIndexes) > 0 {
+		last = max(last, c.segmentIndexes[len(c.segmentIndexes)-1])
+	}
+	return max(last, c.getNewestSnapshot().firstIndex)
+}
+
+// getNewestSnapshot returns the zero Snapshot if there is none.
+func (c *catalog) getNewestSnapshot() Snapshot {
+	snapshot, _ := c.findLastSnapshot(func(Snapshot) bool { return true })
+	return snapshot
+}
+
+func (c *catalog) findLastSnapshot(isEligible func(Snapshot) bool) (_ Snapshot, isFound bool) {
+	for _, snapshot := range slices.Backward(c.snapshots) {
+		if isEligible(snapshot) {
+			return snapshot, true
+		}
+	}
+	return Snapshot{}, false
+}
+
+// checkNewestSnapshot returns an error if the snapshot that the head names is missing, and no later one replaces it.
+func (c *catalog) checkNewestSnapshot() error {
+	if len(c.snapshots) == 0 && c.head.SnapshotName == "" {
+		return errors.New("the archive has no snapshot: check its location, or wait until `levee backup` has stored the first")
+	} else if len(c.snapshots) == 0 || c.getNewestSnapshot().GetName() < c.head.SnapshotName {
+		return fmt.Errorf("%s: %w", c.head.SnapshotName, ErrMissing)
+	}
+	return nil
+}
+
+// readObject calls read with the content of an object, and adds its name to any error.
+func readObject(ctx context.Context, store objectstore.Store, name string, read func(io.Reader) error) error {
+	content, err := store.OpenObject(ctx, name)
+	if errors.Is(err, fs.ErrNotExist) {
+		err = ErrMissing
+	} else if err == nil {
+		err = errors.Join(read(content), content.Close())
+	}
+	if err != nil {
+		return fmt.Errorf("%s: %w", name, err)
+	}
+	return nil
+}
+
+func writeHead(ctx context.Context, store objectstore.Store, written head) error {
+	encoded, err := encodeRecord(written)
+	if err != nil {
+		return err
+	}
+	return store.ReplaceObject(ctx, headName, newSection(encoded))
+}
+
+func newSection(data []byte) *io.SectionReader {
+	return io.NewSectionReader(bytes.NewReader(data), 0, int64(len(data)))
+}

@@ -1,0 +1,138 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"levee.example/levee/internal/base/diskio"
+	"levee.example/levee/internal/storage/mvcc"
+	"levee.example/levee/internal/transfer/backup/objectstore"
+	"levee.example/levee/internal/transfer/changes"
+	"levee.example/levee/internal/transfer/snapshot"
+)
+
+// maxDirtyBytes is the part of a download that may wait in the page cache before its write starts.
+const maxDirtyBytes = 8 << 20
+
+// ErrNotArchived reports a revision or a time that the archive cannot reproduce, although no object is missing.
+var ErrNotArchived = errors.New("the archive does not cover the requested point")
+
+// Point selects a state of the cluster by at most one of its fields. The zero Point is the archive's last state.
+type Point struct {
+	Revision mvcc.Revision
+	// Time excludes every later write.
+	Time time.Time
+}
+
+// ExtractOptions configures Extract.
+type ExtractOptions struct {
+	Store objectstore.Store
+	Point Point
+	// The directory of OutputPath also holds the temporary files.
+	OutputPath string
+	// IndexBytes and ValueStoreBytes are as in mvcc.Options.
+	IndexBytes, ValueStoreBytes int64
+	ReportProgress              snapshot.ProgressFunc
+}
+
+// Extract writes a backup file of the cluster at options.Point. The file appears atomically, once it is verified.
+func Extract(ctx context.Context, options ExtractOptions) (_ snapshot.Status, err error) {
+	if _, err := os.Lstat(options.OutputPath); err == nil {
+		return snapshot.Status{}, fmt.Errorf("%s: %w", options.OutputPath, fs.ErrExist)
+	}
+	archive, err := readCatalog(ctx, options.Store)
+	if err != nil {
+		return snapshot.Status{}, err
+	}
+	base, err := archive.selectSnapshot(options.Point)
+	if err != nil {
+		return snapshot.Status{}, err
+	}
+	outputDirectory := filepath.Dir(options.OutputPath)
+	directory, err := os.MkdirTemp(outputDirectory, filepath.Base(options.OutputPath)+".extract-")
+	if err != nil {
+		return snapshot.Status{}, err
+	}
+	defer func() { err = errors.Join(err, os.RemoveAll(directory)) }()
+	path := filepath.Join(directory, "output")
+	if err := replaySegments(ctx, options, &archive, base, path); err != nil {
+		return snapshot.Status{}, err
+	}
+	status, err := snapshot.GetStatus(ctx, path, options.ReportProgress)
+	if err == nil {
+		err = os.Rename(path, options.OutputPath)
+	}
+	if err != nil {
+		return snapshot.Status{}, err
+	}
+	return status, diskio.SyncDirectory(vfs.Default, outputDirectory)
+}
+
+// selectSnapshot returns the newest snapshot that is not after point.
+func (c *catalog) selectSnapshot(point Point) (Snapshot, error) {
+	base, isFound := c.findLastSnapshot(func(s Snapshot) bool {
+		return (point.Revision == 0 || s.Revision <= point.Revision) && (point.Time.IsZero() || !s.Time.After(point.Time))
+	})
+	if len(c.snapshots) == 0 {
+		return base, c.checkNewestSnapshot()
+	} else if oldest := c.snapshots[0]; !isFound {
+		return base, fmt.Errorf("%w: it starts with revision %d at %s", ErrNotArchived, oldest.Revision, FormatTime(oldest.Time))
+	}
+	// Without the head, the loss of the last segments would go unnoticed.
+	if point.Revision == 0 && c.headErr != nil {
+		return base, fmt.Errorf("%w; only --revision works without it", c.headErr)
+	}
+	return base, nil
+}
+
+func replaySegments(ctx context.Context, options ExtractOptions, archive *catalog, base Snapshot, outputPath string) error {
+	directory := filepath.Dir(outputPath)
+	basePath := filepath.Join(directory, "snapshot")
+	if err := downloadSnapshot(ctx, options.Store, base, basePath); err != nil {
+		return err
+	}
+	player := newPlayer(options, archive, base, directory)
+	highest, err := player.readHighestRevision(ctx)
+	if err != nil {
+		return err
+	}
+	hasReadSnapshot := false
+	err = snapshot.Replay(ctx, snapshot.ReplayOptions{
+		BackupPath: basePath, BackupRevision: base.Revision, OutputPath: outputPath, HighestRevision: highest,
+		IndexBytes: options.IndexBytes, ValueStoreBytes: options.ValueStoreBytes, ReportProgress: options.ReportProgress,
+		ReadChanges: func(ctx context.Context, apply func(changes.Change) error) (mvcc.Revision, error) {
+			hasReadSnapshot = true
+			if err := os.Remove(basePath); err != nil {
+				return 0, err
+			}
+			return player.playSegments(ctx, apply)
+		},
+	})
+	if err != nil && !hasReadSnapshot {
+		return fmt.Errorf("%s: %w", base.GetName(), err)
+	}
+	return err
+}
+
+func downloadSnapshot(ctx context.Context, store objectstore.Store, downloaded Snapshot, path string) error {
+	return readObject(ctx, store, downloaded.GetName(), func(content io.Reader) error {
+		file, err := vfs.Default.Create(path, vfs.WriteCategoryUnspecified)
+		if err != nil {
+			return err
+		}
+		file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: maxDirtyBytes, NoSyncOnClose: true})
+		_, err = io.Copy(file, content)
+		return errors.Join(err, file.Close())
+	})
+}
+
+// FormatTime returns a value of --time.
+func FormatTime(value time.Time) string { return value.UTC().Format(time.RFC3339Nano) }

@@ -1,0 +1,126 @@
+package backup
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"levee.example/levee/internal/base/wait"
+	"levee.example/levee/internal/storage/mvcc"
+	"levee.example/levee/internal/transfer/changes"
+)
+
+const (
+	// newLeaseTimeout is the longest delay of a segment for the TTLs of its keys' leases.
+	newLeaseTimeout = time.Second
+	// listingTimeDivisor limits the listings of leases to this fraction of the time.
+	listingTimeDivisor = 10
+)
+
+// leaseTable has the leases that a session has recorded. The cluster has no events for leases, so the session lists them.
+type leaseTable struct {
+	recorded map[mvcc.LeaseID]recordedLease
+	// unreadIDs has the leases of the open segment's keys whose TTL may be unrecorded.
+	unreadIDs map[mvcc.LeaseID]struct{}
+	// listingCount is the number of listings that have started.
+	listingCount uint64
+}
+
+type recordedLease struct {
+	ttlSeconds int64
+	// listingCount is that of the table when the lease was last seen to exist.
+	listingCount uint64
+}
+
+func newLeaseTable() leaseTable {
+	return leaseTable{recorded: map[mvcc.LeaseID]recordedLease{}, unreadIDs: map[mvcc.LeaseID]struct{}{}}
+}
+
+func (t *leaseTable) addKey(put changes.Change) {
+	// A new key can belong to a later grant of the same ID.
+	if _, isRecorded := t.recorded[put.Lease]; put.Lease != mvcc.NoLease && (!isRecorded || put.Version == 1) {
+		t.unreadIDs[put.Lease] = struct{}{}
+	}
+}
+
+func (t *leaseTable) takeUnreadIDs() []mvcc.LeaseID {
+	defer clear(t.unreadIDs)
+	return slices.Collect(maps.Keys(t.unreadIDs))
+}
+
+func (s *session) recordTTLs(ctx context.Context, ids []mvcc.LeaseID) error {
+	ttlSeconds, err := s.reader.ReadLeaseTTLs(ctx, ids)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.addLeasesLocked(ids, ttlSeconds)
+	return err
+}
+
+// addLeasesLocked takes the arguments and the result of follow.Reader.ReadLeaseTTLs.
+func (s *session) addLeasesLocked(ids []mvcc.LeaseID, ttlSeconds []int64) {
+	for index, id := range ids {
+		if ttlSeconds[index] == 0 {
+			continue
+		}
+		if s.leases.recorded[id].ttlSeconds != ttlSeconds[index] {
+			_ = s.addChangeLocked(changes.Change{Kind: changes.SetLease, Lease: id, TTLSeconds: ttlSeconds[index]}) // writeErr has the error.
+		}
+		s.leases.recorded[id] = recordedLease{ttlSeconds: ttlSeconds[index], listingCount: s.leases.listingCount}
+	}
+}
+
+func (s *session) recordLeases(ctx context.Context) error {
+	for ctx.Err() == nil {
+		startTime := time.Now()
+		unrecordedIDs, err := s.listUnrecordedLeases(ctx)
+		listingTime := time.Since(startTime)
+		if err == nil {
+			err = s.recordTTLs(ctx, unrecordedIDs)
+		}
+		if err == nil {
+			err = s.recordRemovedLeases(ctx)
+		}
+		if err != nil {
+			return err
+		}
+		_ = wait.SleepFor(ctx, max(s.Interval/2, min(listingTimeDivisor*listingTime, time.Minute))) // The loop's condition checks ctx.
+	}
+	return ctx.Err()
+}
+
+// listUnrecordedLeases also updates the listingCount of each recorded lease that exists.
+func (s *session) listUnrecordedLeases(ctx context.Context) (unrecordedIDs []mvcc.LeaseID, _ error) {
+	s.mutex.Lock()
+	s.leases.listingCount++
+	s.mutex.Unlock()
+	listed, err := s.reader.ListLeases(ctx)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, status := range listed {
+		id := mvcc.LeaseID(status.ID)
+		if lease, isRecorded := s.leases.recorded[id]; isRecorded {
+			s.leases.recorded[id] = recordedLease{ttlSeconds: lease.ttlSeconds, listingCount: s.leases.listingCount}
+		} else {
+			unrecordedIDs = append(unrecordedIDs, id)
+		}
+	}
+	return unrecordedIDs, err
+}
+
+// recordRemovedLeases removes the leases that the last listing lacks, after the deletions of their keys.
+func (s *session) recordRemovedLeases(ctx context.Context) error {
+	revision, err := s.reader.ReadRevision(ctx)
+	for err == nil && s.getOpenSegment().LastRevision < revision {
+		err = wait.SleepFor(ctx, min(markInterval, s.Interval))
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for id, lease := range s.leases.recorded {
+		if err == nil && lease.listingCount < s.leases.listingCount {
+			delete(s.leases.recorded, id)
+			err = s.addChangeLocked(changes.Change{Kind: changes.RemoveLease, Lease: id})
+		}
+	}
+	return err
+}

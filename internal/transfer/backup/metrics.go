@@ -1,0 +1,52 @@
+package backup
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"levee.example/levee/internal/storage/mvcc"
+)
+
+type metrics struct {
+	// Both are Unix times in microseconds. For an empty archive, they are the start of the command.
+	completeTime, snapshotTime atomic.Int64
+	revision                   prometheus.Gauge
+	uploadedBytes, errors      prometheus.Counter
+}
+
+func newMetrics(registerer prometheus.Registerer) *metrics {
+	factory := promauto.With(registerer)
+	m := &metrics{
+		revision:      factory.NewGauge(prometheus.GaugeOpts{Name: "levee_backup_revision", Help: "The last revision in the archive."}),
+		uploadedBytes: factory.NewCounter(prometheus.CounterOpts{Name: "levee_backup_uploaded_bytes_total", Help: "The size of the stored snapshots and segments."}),
+		errors:        factory.NewCounter(prometheus.CounterOpts{Name: "levee_backup_errors_total", Help: "The failures of snapshots, segments and deletions."}),
+	}
+	addAge := func(name, help string, microseconds *atomic.Int64) {
+		microseconds.Store(time.Now().UnixMicro())
+		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return time.Since(time.UnixMicro(microseconds.Load())).Seconds() })
+	}
+	addAge("levee_backup_age_seconds", "The archive can restore every write that is older than this.", &m.completeTime)
+	addAge("levee_backup_snapshot_age_seconds", "The age of the newest snapshot in the archive.", &m.snapshotTime)
+	return m
+}
+
+func storeTime(microseconds *atomic.Int64, value time.Time) {
+	if !value.IsZero() {
+		microseconds.Store(value.UnixMicro())
+	}
+}
+
+func (m *metrics) recordStart(completeTime, snapshotTime time.Time) {
+	storeTime(&m.completeTime, completeTime)
+	m.recordSnapshot(snapshotTime)
+}
+
+func (m *metrics) recordSnapshot(snapshotTime time.Time) { storeTime(&m.snapshotTime, snapshotTime) }
+
+func (m *metrics) recordHead(completeTime time.Time, revision mvcc.Revision) {
+	storeTime(&m.completeTime, completeTime)
+	m.revision.Set(float64(revision))
+}

@@ -1,0 +1,175 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"levee.example/levee/internal/storage/mvcc"
+	"levee.example/levee/internal/transfer/changes"
+)
+
+// maxMarkDistance is how long before Point.Time the restored revision may have been read, if the next read has returned a higher one.
+const maxMarkDistance = 5 * time.Second
+
+// noTarget is the target revision while it is unknown.
+const noTarget mvcc.Revision = math.MaxInt64
+
+// player selects the changes that lead from a snapshot to a Point.
+type player struct {
+	ExtractOptions
+	archive   *catalog
+	base      Snapshot
+	directory string
+
+	// revision is the last one that has been applied.
+	revision, target mvcc.Revision
+	// lastMark is the latest one that is not after Point.Time.
+	lastMark timeMark
+	// previous is the record of the last applied segment.
+	previous segmentRecord
+}
+
+func newPlayer(options ExtractOptions, archive *catalog, base Snapshot, directory string) *player {
+	p := &player{
+		ExtractOptions: options, archive: archive, base: base, directory: directory,
+		revision: base.Revision, target: noTarget, lastMark: timeMark{Time: base.Time, Revision: base.Revision},
+	}
+	if options.Point.Revision != 0 {
+		p.target = options.Point.Revision
+	}
+	return p
+}
+
+// readHighestRevision returns the highest revision in the newest snapshot and in the last intact segment.
+func (p *player) readHighestRevision(ctx context.Context) (mvcc.Revision, error) {
+	highest := p.archive.getNewestSnapshot().Revision
+	for _, index := range slices.Backward(p.archive.segmentIndexes) {
+		err := readSegment(ctx, p.Store, p.directory, index, func(s *segment) error {
+			highest = max(highest, s.LastRevision)
+			return nil
+		})
+		if !isArchiveDefect(err) {
+			return highest, err
+		}
+	}
+	return highest, nil
+}
+
+// playSegments passes the changes up to the Point to apply, and returns its revision.
+func (p *player) playSegments(ctx context.Context, apply func(changes.Change) error) (mvcc.Revision, error) {
+	lastIndex := p.archive.getLastIndex()
+	for index := p.base.firstIndex; index <= lastIndex && p.revision < p.target; index++ {
+		if err := readSegment(ctx, p.Store, p.directory, index, func(s *segment) error { return p.playSegment(s, apply) }); err != nil {
+			return 0, p.addLastRevision(err)
+		}
+		if p.ReportProgress != nil {
+			p.ReportProgress("applying segments", int64(index-p.base.firstIndex), int64(lastIndex-p.base.firstIndex))
+		}
+	}
+	switch completeTime := p.archive.head.CompleteTime; {
+	case p.target != noTarget && p.revision < p.target:
+		return 0, fmt.Errorf("%w: it ends with revision %d, before %d", ErrNotArchived, p.revision, p.target)
+	case p.target == noTarget && p.Point.Time.After(completeTime):
+		return 0, fmt.Errorf("%w: it is complete only until %s; without --time, you get its last state", ErrNotArchived, FormatTime(completeTime))
+	}
+	return p.revision, nil
+}
+
+func (p *player) addLastRevision(err error) error {
+	if isArchiveDefect(err) || errors.Is(err, errChainEnded) {
+		return fmt.Errorf("%w (--revision %d is the last before it)", err, p.revision)
+	}
+	return err
+}
+
+var errChainEnded = fmt.Errorf("%w: `levee backup` has missed revisions", ErrNotArchived)
+
+func (p *player) playSegment(s *segment, apply func(changes.Change) error) error {
+	isAfterTime := !p.Point.Time.IsZero() && s.EndTime.After(p.Point.Time)
+	if !p.Point.Time.IsZero() && p.target == noTarget {
+		if err := p.readTimeMarks(s, isAfterTime); err != nil || p.revision == p.target {
+			return err
+		}
+	}
+	if err := p.checkContinuity(s); err != nil {
+		return err
+	}
+	if s.Index == p.base.firstIndex {
+		// All of its changes precede the snapshot.
+		p.previous = s.segmentRecord
+		return nil
+	}
+	// nextRevision is that of the first event after the target.
+	var nextRevision mvcc.Revision
+	firstRevision := p.revision + 1
+	err := s.visitChanges(func(change changes.Change) error {
+		switch {
+		case !change.IsEvent():
+			// The TTL of a key's lease follows the key.
+			if change.Kind == changes.SetLease || nextRevision == 0 && !isAfterTime {
+				return apply(change)
+			}
+		case change.Revision > p.target && nextRevision == 0:
+			nextRevision = change.Revision
+		case change.Revision <= p.target && change.Revision >= firstRevision:
+			p.revision = change.Revision
+			return apply(change)
+		}
+		return nil
+	})
+	if err == nil && s.LastRevision > p.target && p.revision != p.target && nextRevision != p.target+1 {
+		return fmt.Errorf("%w: the cluster has skipped revision %d, and the last one before it is %d", ErrNotArchived, p.target, p.revision)
+	}
+	p.revision, p.previous = min(max(p.revision, s.LastRevision), p.target), s.segmentRecord
+	return err
+}
+
+// readTimeMarks sets the target if s is the first segment that ends after Point.Time.
+func (p *player) readTimeMarks(s *segment, isAfterTime bool) error {
+	nextMark := timeMark{Time: s.EndTime, Revision: noTarget}
+	for _, mark := range s.TimeMarks {
+		if mark.Time.After(p.Point.Time) {
+			nextMark = mark
+			break
+		} else if mark.Revision >= p.lastMark.Revision {
+			p.lastMark = mark
+		}
+	}
+	if !isAfterTime {
+		return nil
+	}
+	p.target = max(p.revision, p.lastMark.Revision)
+	if nextMark.Revision != p.target && p.Point.Time.Sub(p.lastMark.Time) > maxMarkDistance {
+		return fmt.Errorf("%w: `levee backup` did not reach the cluster between %s (revision %d) and %s; use --revision",
+			ErrNotArchived, FormatTime(p.lastMark.Time), p.target, FormatTime(nextMark.Time))
+	}
+	return nil
+}
+
+func (p *player) checkContinuity(s *segment) error {
+	if p.previous.Index != 0 {
+		if err := s.checkFollows(p.previous); err != nil {
+			return err
+		}
+	}
+	if s.Index == p.base.firstIndex && s.LastRevision > p.base.Revision {
+		return fmt.Errorf("%s: %w: it ends with revision %d, after %s", s.Index.getName(), ErrDamaged, s.LastRevision, p.base.GetName())
+	}
+	if s.ChainIndex > p.base.firstIndex {
+		return fmt.Errorf("%w, and %s starts after revision %d", errChainEnded, s.Index.getName(), s.AfterRevision)
+	}
+	return nil
+}
+
+// checkFollows detects a segment of another archive.
+func (r segmentRecord) checkFollows(previous segmentRecord) error {
+	if r.ChainIndex != r.Index && (r.ChainIndex != previous.ChainIndex || r.ClusterID != previous.ClusterID || r.AfterRevision != previous.LastRevision) {
+		return fmt.Errorf("%s: %w: it continues revision %d of cluster %x, and %s ends with revision %d of cluster %x",
+			r.Index.getName(), ErrDamaged, r.AfterRevision, r.ClusterID, previous.Index.getName(), previous.LastRevision, previous.ClusterID)
+	}
+	return nil
+}

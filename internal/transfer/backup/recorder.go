@@ -1,0 +1,153 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"log/slog"
+	"os"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"levee.example/levee/internal/base/wait"
+	"levee.example/levee/internal/transfer/backup/objectstore"
+	"levee.example/levee/internal/transfer/follow"
+)
+
+const restartDelay = time.Second
+
+var (
+	// ErrOtherWriter means that a segment exists that this command has not written.
+	ErrOtherWriter = errors.New("another `levee backup` writes to the archive")
+	// ErrOtherCluster means that the cluster cannot be the successor of the one that the archive has.
+	ErrOtherCluster = errors.New("the archive belongs to another cluster; give this one a new archive")
+)
+
+// RecordOptions configures Record.
+type RecordOptions struct {
+	Cluster follow.Cluster
+	Store   objectstore.Store
+	// WorkDirectory holds a snapshot and two segments until they are stored. It must belong to this archive alone.
+	WorkDirectory string
+	// Interval is the time between two segments, and SnapshotInterval that between two snapshots.
+	Interval, SnapshotInterval time.Duration
+	// Retention is how far back the archive can reproduce the cluster.
+	Retention time.Duration
+	// Output receives the log.
+	Output  io.Writer
+	Metrics prometheus.Registerer
+}
+
+// recorder is the state of Record that outlives a session.
+type recorder struct {
+	RecordOptions
+	reader  *follow.Reader
+	logger  *slog.Logger
+	metrics *metrics
+}
+
+// Record stores the cluster's snapshots and changes until ctx ends, and then returns nil. All of its state is
+// in the archive, so it can be killed and run again. Once it has written to the archive, it retries after failures.
+func Record(ctx context.Context, options RecordOptions) (err error) {
+	r := &recorder{RecordOptions: options, logger: slog.New(slog.NewTextHandler(options.Output, nil)), metrics: newMetrics(options.Metrics)}
+	if err := errors.Join(os.RemoveAll(r.WorkDirectory), os.MkdirAll(r.WorkDirectory, 0o700)); err != nil {
+		return fmt.Errorf("--work-dir: %w", err)
+	}
+	defer func() { err = errors.Join(err, os.RemoveAll(r.WorkDirectory)) }()
+	if r.reader, err = follow.OpenReader(ctx, r.Cluster, r.Output); err != nil {
+		return err
+	}
+	defer r.reader.Close()
+	for hasWritten, isCompacted := false, false; ; {
+		s, err := r.newSession(ctx, isCompacted)
+		if err == nil {
+			err = s.run(ctx)
+			hasWritten, isCompacted = hasWritten || s.hasWrittenHead, errors.Is(err, follow.ErrHistoryCompacted)
+		}
+		switch {
+		case ctx.Err() != nil:
+			return nil
+		case isCompacted && errors.Is(err, follow.ErrHistoryCompacted):
+			r.logger.Warn("starting again with a snapshot; the archive will lack the revisions before it", "cause", err)
+		case !hasWritten || errors.Is(err, ErrOtherWriter) || errors.Is(err, ErrOtherCluster) || errors.Is(err, follow.ErrClusterRefused):
+			return err
+		default:
+			r.metrics.errors.Inc()
+			r.logger.Error("continuing from the archive's last segment after a failure", "error", err)
+			_ = wait.SleepFor(ctx, restartDelay) // The next session checks ctx.
+		}
+	}
+}
+
+// newSession continues the archive's last segment. It starts a chain if that is impossible, or if isCompacted.
+func (r *recorder) newSession(ctx context.Context, isCompacted bool) (*session, error) {
+	archive, err := readCatalog(ctx, r.Store)
+	if err == nil {
+		err = r.deleteIncompleteObjects(ctx)
+	}
+	if err != nil {
+		return nil, err
+	}
+	r.metrics.recordStart(archive.head.CompleteTime, archive.getNewestSnapshot().Time)
+	last, err := r.readLastSegment(ctx, &archive)
+	if err != nil {
+		return nil, err
+	}
+	revision, err := r.reader.ReadRevision(ctx)
+	if err != nil {
+		return nil, err
+	} else if archived := max(last.LastRevision, archive.getNewestSnapshot().Revision); revision < archived {
+		return nil, fmt.Errorf("%w: the archive has revision %d, and cluster %x has only %d", ErrOtherCluster, archived, r.reader.GetClusterID(), revision)
+	}
+	open := segmentRecord{Index: archive.getLastIndex() + 1, ChainIndex: last.ChainIndex, ClusterID: r.reader.GetClusterID(), AfterRevision: last.LastRevision}
+	if isCompacted || last.ClusterID != open.ClusterID {
+		open.ChainIndex, open.AfterRevision = open.Index, revision
+	} else if archive.head.CompleteTime.After(last.EndTime) {
+		// The cluster was idle until then, and the previous session has not stored its marks.
+		open.TimeMarks = []timeMark{{Time: archive.head.CompleteTime, Revision: last.LastRevision}}
+	}
+	open.LastRevision = open.AfterRevision
+	r.logger.Info("recording changes", "after_revision", open.AfterRevision, "segment", open.Index.getName())
+	return newSession(r, open, &archive)
+}
+
+// readLastSegment returns the zero record if there is no segment to continue.
+func (r *recorder) readLastSegment(ctx context.Context, archive *catalog) (last segmentRecord, err error) {
+	if index := archive.getLastIndex(); index > 0 {
+		err = readSegment(ctx, r.Store, r.WorkDirectory, index, func(s *segment) error {
+			last = s.segmentRecord
+			return nil
+		})
+	}
+	if isArchiveDefect(err) {
+		r.metrics.errors.Inc()
+		r.logger.Error("starting again with a snapshot, because the last segment is unusable", "error", err)
+		return last, nil
+	}
+	return last, err
+}
+
+func (r *recorder) deleteIncompleteObjects(ctx context.Context) error {
+	names, err := r.Store.ListObjects(ctx, objectstore.IncompleteDirectory)
+	for _, name := range names {
+		err = cmp.Or(err, r.Store.DeleteObject(ctx, name))
+	}
+	return err
+}
+
+func (r *recorder) uploadFile(ctx context.Context, name string, file *os.File, upload func(context.Context, string, *io.SectionReader) error) error {
+	content, err := getFileSection(file)
+	if err == nil {
+		err = upload(ctx, name, content)
+	}
+	if errors.Is(err, fs.ErrExist) {
+		err = fmt.Errorf("%w: %s exists", ErrOtherWriter, name)
+	} else if err == nil {
+		r.metrics.uploadedBytes.Add(float64(content.Size()))
+	}
+	return errors.Join(err, file.Close())
+}

@@ -1,0 +1,191 @@
+package backup
+
+import (
+	"bufio"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash"
+	"hash/crc32"
+	"io"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/klauspost/compress/zstd"
+
+	"levee.example/levee/internal/storage/mvcc"
+	"levee.example/levee/internal/transfer/backup/objectstore"
+	"levee.example/levee/internal/transfer/changes"
+)
+
+// timeMark is a linearizable read that returned Revision at Time.
+type timeMark struct {
+	Time     time.Time     `json:"time"`
+	Revision mvcc.Revision `json:"revision"`
+}
+
+// segmentRecord ends a segment, which has the events above AfterRevision through LastRevision.
+type segmentRecord struct {
+	Index segmentIndex `json:"index"`
+	// From the segment ChainIndex on, each continues its predecessor.
+	ChainIndex    segmentIndex  `json:"chain_index"`
+	ClusterID     uint64        `json:"cluster_id,string"`
+	AfterRevision mvcc.Revision `json:"after_revision"`
+	LastRevision  mvcc.Revision `json:"last_revision"`
+	// EndTime is later than every change and mark of the segment.
+	EndTime time.Time `json:"end_time"`
+	// TimeMarks has the reads since the previous segment. Their revisions can be above LastRevision.
+	TimeMarks    []timeMark `json:"time_marks"`
+	BodyChecksum uint32     `json:"body_checksum"`
+}
+
+// createUnlinkedFile returns a file in directory that disappears when it is closed, also by a kill.
+func createUnlinkedFile(directory string) (*os.File, error) {
+	file, err := os.CreateTemp(directory, "levee-segment-")
+	if err != nil {
+		return nil, err
+	}
+	if err := os.Remove(file.Name()); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
+}
+
+// segmentWriter compresses changes into a temporary file.
+type segmentWriter struct {
+	file     *os.File
+	checksum hash.Hash32
+	encoder  *zstd.Encoder
+	encoded  changes.Batch
+	// sizeBytes is the size of the changes before compression.
+	sizeBytes int64
+}
+
+// newSegmentWriter returns a writer whose first call must be beginSegment.
+func newSegmentWriter() (*segmentWriter, error) {
+	encoder, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1), zstd.WithEncoderCRC(false))
+	if err != nil {
+		return nil, err
+	}
+	return &segmentWriter{checksum: crc32.New(castagnoli), encoder: encoder}, nil
+}
+
+func (w *segmentWriter) addChange(change changes.Change) error {
+	var size [binary.MaxVarintLen64]byte
+	w.encoded = w.encoded[:0].Append(change)
+	w.sizeBytes += int64(len(w.encoded))
+	if _, err := w.encoder.Write(binary.AppendUvarint(size[:0], uint64(len(w.encoded)))); err != nil {
+		return err
+	}
+	_, err := w.encoder.Write(w.encoded)
+	return err
+}
+
+// beginSegment starts an empty segment in directory. It closes the file of one that has not ended.
+func (w *segmentWriter) beginSegment(directory string) (err error) {
+	w.close()
+	if w.file, err = createUnlinkedFile(directory); err != nil {
+		return err
+	}
+	w.sizeBytes = 0
+	w.checksum.Reset()
+	w.encoder.Reset(io.MultiWriter(w.file, w.checksum))
+	return nil
+}
+
+// endSegment appends record, and returns the file. The caller closes it.
+func (w *segmentWriter) endSegment(record segmentRecord) (*os.File, error) {
+	if err := w.encoder.Close(); err != nil {
+		return nil, err
+	}
+	record.BodyChecksum = w.checksum.Sum32()
+	encoded, err := encodeRecord(record)
+	if err == nil {
+		_, err = w.file.Write(encoded)
+	}
+	if err != nil {
+		return nil, err
+	}
+	file := w.file
+	w.file = nil
+	return file, nil
+}
+
+func (w *segmentWriter) close() {
+	_ = w.file.Close() // Its content is not needed, and a nil file gives an error.
+}
+
+func getFileSection(file *os.File) (*io.SectionReader, error) {
+	sizeBytes, err := file.Seek(0, io.SeekEnd)
+	return io.NewSectionReader(file, 0, sizeBytes), err
+}
+
+// segment is a verified copy of a segment.
+type segment struct {
+	segmentRecord
+	body *io.SectionReader
+}
+
+// readSegment downloads a segment to directory, verifies it, and calls read.
+func readSegment(ctx context.Context, store objectstore.Store, directory string, index segmentIndex, read func(*segment) error) (err error) {
+	file, err := createUnlinkedFile(directory)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, file.Close()) }()
+	s := &segment{}
+	err = readObject(ctx, store, index.getName(), func(content io.Reader) error {
+		sizeBytes, err := io.Copy(file, content)
+		if err != nil {
+			return err
+		}
+		if s.body, err = decodeRecord(io.NewSectionReader(file, 0, sizeBytes), &s.segmentRecord); err != nil {
+			return err
+		}
+		return s.verifyContent(index)
+	})
+	if err != nil {
+		return err
+	}
+	return read(s)
+}
+
+func (s *segment) verifyContent(expectedIndex segmentIndex) error {
+	checksum := crc32.New(castagnoli)
+	if _, err := io.Copy(checksum, io.NewSectionReader(s.body, 0, s.body.Size())); err != nil {
+		return err
+	}
+	if checksum.Sum32() != s.BodyChecksum {
+		return fmt.Errorf("%w: the checksum of its changes does not match", ErrDamaged)
+	} else if s.Index != expectedIndex {
+		return fmt.Errorf("%w: it has the content of %s", ErrDamaged, s.Index.getName())
+	}
+	return nil
+}
+
+// visitChanges calls visit with each change, which is valid during the call. It may be called once.
+func (s *segment) visitChanges(visit func(changes.Change) error) error {
+	decoder, err := zstd.NewReader(s.body, zstd.WithDecoderConcurrency(1))
+	if err != nil {
+		return err
+	}
+	defer decoder.Close()
+	var encoded changes.Batch
+	for reader := bufio.NewReader(decoder); ; {
+		sizeBytes, err := binary.ReadUvarint(reader)
+		if errors.Is(err, io.EOF) {
+			return nil
+		} else if err == nil {
+			encoded = slices.Grow(encoded[:0], int(sizeBytes))[:sizeBytes]
+			_, err = io.ReadFull(reader, encoded)
+		}
+		if err == nil {
+			err = encoded.Visit(func(change changes.Change, _ int) error { return visit(change) })
+		}
+		if err != nil {
+			return fmt.Errorf("%s: %w", s.Index.getName(), err)
+		}
+	}
+}

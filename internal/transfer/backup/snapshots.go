@@ -1,0 +1,106 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"time"
+
+	"levee.example/levee/internal/base/wait"
+	"levee.example/levee/internal/transfer/snapshot"
+)
+
+// snapshotRetryDelay follows the first failure of a snapshot. Each further one doubles it, up to the snapshot interval.
+const snapshotRetryDelay = time.Second
+
+// takeSnapshots stores a snapshot at the start of a chain, and then one in each SnapshotInterval. A failure does not stop the segments.
+func (s *session) takeSnapshots(ctx context.Context) error {
+	var dueTime time.Time
+	// Only this goroutine changes newestSnapshot.
+	if s.newestSnapshot.firstIndex >= s.getOpenSegment().ChainIndex {
+		dueTime = s.newestSnapshot.Time.Add(s.SnapshotInterval)
+	}
+	for retryDelay := snapshotRetryDelay; wait.SleepFor(ctx, time.Until(dueTime)) == nil; {
+		if err := s.takeSnapshot(ctx); err != nil {
+			s.reportFailure(ctx, "cannot store a snapshot", err)
+			dueTime, retryDelay = time.Now().Add(retryDelay), min(2*retryDelay, s.SnapshotInterval)
+			continue
+		}
+		dueTime, retryDelay = s.newestSnapshot.Time.Add(s.SnapshotInterval), snapshotRetryDelay
+		if err := s.deleteExpiredObjects(ctx); err != nil {
+			s.reportFailure(ctx, "cannot delete the objects from before --retention", err)
+		}
+	}
+	return ctx.Err()
+}
+
+func (s *session) reportFailure(ctx context.Context, message string, err error) {
+	if ctx.Err() == nil {
+		s.metrics.errors.Inc()
+		s.logger.Error(message, "error", err)
+	}
+}
+
+func (s *session) takeSnapshot(ctx context.Context) (err error) {
+	// Only a stored segment ties the snapshot to its chain: after a kill, another chain can get the open segment's index.
+	for segmentIndex(s.storedIndex.Load()) < s.getOpenSegment().ChainIndex {
+		if err := wait.SleepFor(ctx, min(markInterval, s.Interval)); err != nil {
+			return err
+		}
+	}
+	taken, path := Snapshot{firstIndex: segmentIndex(s.storedIndex.Load())}, filepath.Join(s.WorkDirectory, "snapshot")
+	defer func() { err = errors.Join(err, os.RemoveAll(path)) }()
+	if err := s.reader.DownloadSnapshot(ctx, path); err != nil {
+		return err
+	}
+	taken.Time = time.Now()
+	status, err := snapshot.GetStatus(ctx, path, nil)
+	if err != nil {
+		return err
+	}
+	taken.Revision = status.Revision
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	if err := s.uploadFile(ctx, taken.GetName(), file, s.Store.ReplaceObject); err != nil {
+		return err
+	}
+	s.logger.Info("stored a snapshot", "name", taken.GetName(), "revision", taken.Revision, "size_bytes", status.SizeBytes)
+	s.metrics.recordSnapshot(taken.Time)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.newestSnapshot = taken
+	return nil
+}
+
+// deleteExpiredObjects keeps the last snapshot from before the retention, and everything after it.
+func (r *recorder) deleteExpiredObjects(ctx context.Context) error {
+	archive, err := readCatalog(ctx, r.Store)
+	if err != nil || len(archive.snapshots) == 0 {
+		return err
+	}
+	oldest, isFound := archive.findLastSnapshot(func(s Snapshot) bool { return time.Since(s.Time) >= r.Retention })
+	if !isFound {
+		oldest = archive.snapshots[0]
+	}
+	// In this order, every remaining snapshot has its segments.
+	var names []string
+	for _, expired := range archive.snapshots {
+		if expired.GetName() < oldest.GetName() {
+			names = append(names, expired.GetName())
+		}
+	}
+	for _, index := range archive.segmentIndexes {
+		if index < oldest.firstIndex {
+			names = append(names, index.getName())
+		}
+	}
+	for _, name := range names {
+		if err := r.Store.DeleteObject(ctx, name); err != nil {
+			return err
+		}
+	}
+	return nil
+}

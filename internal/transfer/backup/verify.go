@@ -1,0 +1,116 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"levee.example/levee/internal/storage/mvcc"
+	"levee.example/levee/internal/transfer/backup/objectstore"
+	"levee.example/levee/internal/transfer/changes"
+	"levee.example/levee/internal/transfer/snapshot"
+)
+
+// Interval is consecutive revisions that an archive can reproduce.
+type Interval struct {
+	FirstRevision mvcc.Revision `json:"firstRevision"`
+	LastRevision  mvcc.Revision `json:"lastRevision"`
+	FirstTime     time.Time     `json:"firstTime"`
+	LastTime      time.Time     `json:"lastTime"`
+}
+
+// verifier visits the objects of an archive in the order of their indexes.
+type verifier struct {
+	store     objectstore.Store
+	directory string
+	intervals []Interval
+	defects   []error
+	// isOpen means that the next segment can extend the last of intervals.
+	isOpen bool
+	// previous is the record of the preceding segment if that is intact, and otherwise zero.
+	previous segmentRecord
+}
+
+// Verify reads every object that a restore can need, with temporary files in workDirectory. It returns what
+// can be restored, together with an error that names each missing or damaged object.
+func Verify(ctx context.Context, store objectstore.Store, workDirectory string, reportProgress snapshot.ProgressFunc) (_ []Interval, err error) {
+	archive, err := readCatalog(ctx, store)
+	if err != nil {
+		return nil, err
+	} else if len(archive.snapshots) == 0 {
+		return nil, archive.checkNewestSnapshot()
+	}
+	v := &verifier{store: store, defects: []error{archive.headErr, archive.checkNewestSnapshot()}}
+	if v.directory, err = os.MkdirTemp(workDirectory, "levee-verify-"); err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, os.RemoveAll(v.directory)) }()
+	snapshots, firstIndex, lastIndex := archive.snapshots, archive.snapshots[0].firstIndex, archive.getLastIndex()
+	for index := firstIndex; index <= lastIndex && ctx.Err() == nil; index++ {
+		var intact []Snapshot
+		for ; len(snapshots) > 0 && snapshots[0].firstIndex == index; snapshots = snapshots[1:] {
+			if err := v.verifySnapshot(ctx, snapshots[0]); err != nil {
+				v.defects = append(v.defects, err)
+			} else {
+				intact = append(intact, snapshots[0])
+			}
+		}
+		v.extendIntervals(v.verifySegment(ctx, index), intact)
+		reportProgress("verifying", int64(index-firstIndex), int64(lastIndex+1-firstIndex))
+	}
+	if v.isOpen && archive.head.CompleteTime.After(v.intervals[len(v.intervals)-1].FirstTime) {
+		v.intervals[len(v.intervals)-1].LastTime = archive.head.CompleteTime
+	}
+	return v.intervals, errors.Join(append(v.defects, ctx.Err())...)
+}
+
+func (v *verifier) verifySnapshot(ctx context.Context, verified Snapshot) error {
+	path := filepath.Join(v.directory, "snapshot")
+	if err := downloadSnapshot(ctx, v.store, verified, path); err != nil {
+		return err
+	}
+	status, err := snapshot.GetStatus(ctx, path, nil)
+	if err == nil && status.Revision != verified.Revision {
+		err = fmt.Errorf("%w: it has revision %d", ErrDamaged, status.Revision)
+	}
+	if err != nil {
+		return fmt.Errorf("%s: %w", verified.GetName(), err)
+	}
+	return nil
+}
+
+// verifySegment returns the zero record after a defect.
+func (v *verifier) verifySegment(ctx context.Context, index segmentIndex) (record segmentRecord) {
+	err := readSegment(ctx, v.store, v.directory, index, func(s *segment) error {
+		if record = s.segmentRecord; v.previous.Index != 0 {
+			if err := s.checkFollows(v.previous); err != nil {
+				return err
+			}
+		}
+		return s.visitChanges(func(changes.Change) error { return nil })
+	})
+	if err != nil {
+		v.defects, record = append(v.defects, err), segmentRecord{}
+	}
+	v.previous = record
+	return record
+}
+
+// extendIntervals takes the result of verifySegment, and the intact snapshots whose changes start with that segment.
+func (v *verifier) extendIntervals(record segmentRecord, snapshots []Snapshot) {
+	// Both indexes are zero after a defect.
+	v.isOpen = v.isOpen && record.ChainIndex != record.Index
+	for _, s := range snapshots {
+		if !v.isOpen {
+			v.intervals = append(v.intervals, Interval{FirstRevision: s.Revision, LastRevision: s.Revision, FirstTime: s.Time, LastTime: s.Time})
+			v.isOpen = record.Index != 0
+		}
+	}
+	if v.isOpen && record.LastRevision > v.intervals[len(v.intervals)-1].LastRevision {
+		last := &v.intervals[len(v.intervals)-1]
+		last.LastRevision, last.LastTime = record.LastRevision, record.EndTime
+	}
+}

@@ -1,0 +1,180 @@
+package snapshot
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+
+	"levee.example/levee/internal/auth"
+	"levee.example/levee/internal/storage/mvcc"
+	"levee.example/levee/internal/tenant"
+	"levee.example/levee/internal/transfer/changes"
+	"levee.example/levee/internal/transfer/snapshot/archive"
+	"levee.example/levee/internal/transfer/snapshot/etcdfile"
+	"levee.example/levee/internal/write/lease"
+)
+
+// maxDirtyOutputBytes is the part of Replay's output that may wait in the page cache before its write starts.
+const maxDirtyOutputBytes = 8 << 20
+
+// ReplayOptions describes the backup that results from a Levee backup and later changes.
+type ReplayOptions struct {
+	// BackupPath must be a Levee backup at BackupRevision.
+	BackupPath     string
+	BackupRevision mvcc.Revision
+	// The directory of OutputPath also holds temporary files, which the caller deletes.
+	OutputPath string
+	// ReadChanges passes the changes after BackupRevision to apply, and returns the revision that they lead to.
+	ReadChanges func(ctx context.Context, apply func(changes.Change) error) (mvcc.Revision, error)
+	// HighestRevision is one that the cluster has reached. A cluster that is restored from the output starts above it.
+	HighestRevision mvcc.Revision
+	// IndexBytes and ValueStoreBytes are as in mvcc.Options.
+	IndexBytes, ValueStoreBytes int64
+	ReportProgress              ProgressFunc
+}
+
+// Replay writes and syncs a backup that has the changes of options.ReadChanges, and no history.
+func Replay(ctx context.Context, options ReplayOptions) error {
+	file, err := openBackupFile(ctx, options.BackupPath, options.ReportProgress)
+	if err != nil {
+		return err
+	}
+	defer file.close()
+	r := &restorer{options: RestoreOptions{FS: vfs.Default, IndexBytes: options.IndexBytes, ValueStoreBytes: options.ValueStoreBytes}}
+	return r.editTemporaryCopy(ctx, file, filepath.Join(filepath.Dir(options.OutputPath), "replay"), func(ctx context.Context) error {
+		if revision, _ := r.store.GetRevisions(); revision != options.BackupRevision {
+			return fmt.Errorf("%w: it has revision %d, expected %d", ErrDamaged, revision, options.BackupRevision)
+		}
+		if err := r.upgradeFormat(); err != nil {
+			return err
+		}
+		if err := r.importChanges(ctx, options); err != nil {
+			return err
+		}
+		return r.saveBackup(ctx, options.OutputPath)
+	})
+}
+
+func (r *restorer) importChanges(ctx context.Context, options ReplayOptions) error {
+	c := &changeImporter{firstLogIndex: r.log.GetLastIndex() + 1}
+	var err error
+	c.authState, err = auth.LoadState(r.store)
+	if err := errors.Join(err, c.tenants.LoadTenants(r.store)); err != nil {
+		return err
+	}
+	i := r.newImporter()
+	defer func() { i.writer.Abort() }()
+	i.dropsHistory = true
+	var revision mvcc.Revision
+	err = i.importBatches(ctx, func(queue *importQueue) (err error) {
+		c.queue = queue
+		revision, err = options.ReadChanges(queue.ctx, c.addChange)
+		return err
+	})
+	if err == nil {
+		err = i.endAtEarlierRevision(ctx, revision, options.HighestRevision)
+	}
+	if err != nil {
+		return err
+	}
+	return i.finishImport(ctx)
+}
+
+// changeImporter translates changes for an importQueue.
+type changeImporter struct {
+	queue        *importQueue
+	lastSequence mvcc.Sequence
+	// firstLogIndex is above every index in the backup, and below those of a cluster that is restored from the output.
+	firstLogIndex uint64
+	// authState and tenants belong to the goroutine that writes.
+	authState *auth.State
+	tenants   tenant.Registry
+}
+
+func (c *changeImporter) addChange(change changes.Change) error {
+	id, ttlSeconds := change.Lease, change.TTLSeconds
+	switch change.Kind {
+	case changes.Put, changes.Delete:
+		if c.lastSequence = c.lastSequence.GetSuccessor(); c.lastSequence.Revision != change.Revision {
+			c.lastSequence = mvcc.Sequence{Revision: change.Revision}
+		}
+		return c.queue.addEvent(etcdfile.Event{Sequence: c.lastSequence, IsDelete: change.Kind == changes.Delete, KeyValue: &mvccpb.KeyValue{
+			Key: bytes.Clone(change.Key), Value: change.Value, CreateRevision: int64(change.CreateRevision), Version: change.Version, Lease: int64(id),
+		}})
+	case changes.SetLease:
+		return c.queue.addRecordEdit(func(writer *mvcc.Writer) error {
+			lease.WriteRecord(writer, lease.Record{Grant: lease.Grant{ID: id}, TTLSeconds: ttlSeconds})
+			return nil
+		})
+	case changes.RemoveLease:
+		return c.queue.addRecordEdit(func(writer *mvcc.Writer) error {
+			lease.DeleteRecord(writer, id)
+			return c.tenants.RemoveLease(writer, id)
+		})
+	case changes.SetTenants:
+		settingsList := bytes.Clone(change.Value)
+		return cmp.Or(c.queue.addRecordEdit(func(writer *mvcc.Writer) error {
+			return c.tenants.ReplaceTenants(writer, settingsList, c.firstLogIndex)
+		}), c.queue.sendBatch())
+	case changes.SetAuth:
+		dump, err := change.DecodeAuth()
+		if err != nil {
+			return err
+		}
+		// A batch holds at most one dump, because each can have a hundredth of the memory budget.
+		return cmp.Or(c.queue.addRecordEdit(func(writer *mvcc.Writer) error {
+			c.replaceAuth(writer, dump)
+			return nil
+		}), c.queue.sendBatch())
+	default:
+		return fmt.Errorf("%w: a change has kind %d", changes.ErrMalformed, change.Kind)
+	}
+}
+
+// replaceAuth ignores a dump from before the backup. Only AuthEnable changes the state without raising its revision.
+func (c *changeImporter) replaceAuth(writer *mvcc.Writer, dump auth.Dump) {
+	if revision := c.authState.GetRevision(); dump.Revision > revision || dump.Revision == revision && dump.IsEnabled && !c.authState.IsEnabled() {
+		next := c.authState.Replace(dump)
+		next.WriteChanges(writer, c.authState)
+		c.authState = next
+	}
+}
+
+// saveBackup writes the open store, which must not change meanwhile, to a new file at path.
+func (r *restorer) saveBackup(ctx context.Context, path string) error {
+	if err := r.store.Defragment(ctx); err != nil {
+		return err
+	}
+	links, err := r.directory.CreateStagingGeneration()
+	if err != nil {
+		return err
+	}
+	manifest, err := linkGeneration(ctx, r.options.FS, r.store, r.log, r.staged, links)
+	if err != nil {
+		return err
+	}
+	err = r.store.VisitVersions(mvcc.KeyRange{}, mvcc.AtRevision(mvcc.Revision(manifest.Revision)), func(*mvcc.Version) bool {
+		manifest.KeyCount++
+		return true
+	})
+	if err != nil {
+		return err
+	}
+	source, err := archive.NewSource(r.options.FS, links.Path, &manifest)
+	if err != nil {
+		return err
+	}
+	file, err := r.options.FS.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: maxDirtyOutputBytes})
+	err = writeBackup(source, file, func(step func() error) error { return cmp.Or(ctx.Err(), step()) })
+	return errors.Join(err, file.Sync(), file.Close())
+}
