@@ -17,6 +17,7 @@ import (
 	"levee.example/levee/internal/storage/mvcc"
 	"levee.example/levee/internal/transfer/backup"
 	"levee.example/levee/internal/transfer/backup/objectstore"
+	"levee.example/levee/internal/transfer/snapshot"
 )
 
 func flipMiddleByte(t *testing.T, path string) {
@@ -102,6 +103,29 @@ func TestCompactionAndRestoreStartNewChains(t *testing.T) {
 	require.Equal(t, []mvcc.Revision{1, archived, compacted, last, afterRestore - 1, afterRestore}, bounds)
 	require.Equal(t, last, f.extractRevision(backup.Point{Revision: last}))
 	require.Equal(t, readKeys(t, f.client, 0), readKeys(t, restorePoint(t, f.options.Store, backup.Point{}).NewClient(), 0))
+}
+
+func TestRunningCommandFollowsARestoreAtTheSameAddress(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.startRecording()
+	f.putKey("key", "restored")
+	path := f.member.SaveBackup()
+	replaced := f.putKey("key", "replaced")
+	f.waitUntilArchived()
+	f.member.Stop()
+	f.member.DataDirectory = t.TempDir()
+	f.member.Arguments = append(f.member.Arguments, "--data-dir", f.member.DataDirectory)
+	f.member.RestoreBackup([]*membertest.Member{f.member}, snapshot.RestoreOptions{SnapshotPath: path})
+	f.member.Start()
+	f.member.WaitUntilReady()
+	f.useMember(f.member)
+	f.putKey("new", "value")
+	f.waitUntilArchived()
+	path, _, err := extractPoint(t, f.options.Store, backup.Point{})
+	require.NoError(t, err)
+	require.Equal(t, readKeys(t, f.client, 0), readFileKeys(t, path))
+	require.Equal(t, replaced, f.extractRevision(backup.Point{Revision: replaced}))
 }
 
 // faultyStore calls fault before each write, and fails the write with its error.

@@ -48,38 +48,54 @@ type recorder struct {
 	reader  *follow.Reader
 	logger  *slog.Logger
 	metrics *metrics
+	// hasWrittenHead means that the flags and credentials have worked.
+	hasWrittenHead bool
 }
 
 // Record stores the cluster's snapshots and changes until ctx ends, and then returns nil. All of its state is
 // in the archive, so it can be killed and run again. Once it has written to the archive, it retries after failures.
 func Record(ctx context.Context, options RecordOptions) (err error) {
 	r := &recorder{RecordOptions: options, logger: slog.New(slog.NewTextHandler(options.Output, nil)), metrics: newMetrics(options.Metrics)}
-	if err := errors.Join(os.RemoveAll(r.WorkDirectory), os.MkdirAll(r.WorkDirectory, 0o700)); err != nil {
+	if err := os.RemoveAll(r.WorkDirectory); err != nil {
 		return fmt.Errorf("--work-dir: %w", err)
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(r.WorkDirectory)) }()
+	for isCompacted := false; ; {
+		err := r.runSession(ctx, isCompacted)
+		switch isCompacted = errors.Is(err, follow.ErrHistoryCompacted); {
+		case ctx.Err() != nil:
+			return nil
+		case isCompacted:
+			r.logger.Warn("starting again with a snapshot; the archive will lack the revisions before it", "cause", err)
+		case !r.hasWrittenHead || errors.Is(err, ErrOtherWriter) || errors.Is(err, ErrOtherCluster):
+			return err
+		default:
+			r.reportFailure(ctx, "continuing from the archive's last segment after a failure", err)
+			_ = wait.SleepFor(ctx, restartDelay) // The next session checks ctx.
+		}
+	}
+}
+
+// runSession connects anew, because a restore can have replaced the cluster. It always returns an error.
+func (r *recorder) runSession(ctx context.Context, isCompacted bool) (err error) {
+	if err := os.MkdirAll(r.WorkDirectory, 0o700); err != nil {
+		return fmt.Errorf("--work-dir: %w", err)
+	}
 	if r.reader, err = follow.OpenReader(ctx, r.Cluster, r.Output); err != nil {
 		return err
 	}
 	defer r.reader.Close()
-	for hasWritten, isCompacted := false, false; ; {
-		s, err := r.newSession(ctx, isCompacted)
-		if err == nil {
-			err = s.run(ctx)
-			hasWritten, isCompacted = hasWritten || s.hasWrittenHead, errors.Is(err, follow.ErrHistoryCompacted)
-		}
-		switch {
-		case ctx.Err() != nil:
-			return nil
-		case isCompacted && errors.Is(err, follow.ErrHistoryCompacted):
-			r.logger.Warn("starting again with a snapshot; the archive will lack the revisions before it", "cause", err)
-		case !hasWritten || errors.Is(err, ErrOtherWriter) || errors.Is(err, ErrOtherCluster) || errors.Is(err, follow.ErrClusterRefused):
-			return err
-		default:
-			r.metrics.errors.Inc()
-			r.logger.Error("continuing from the archive's last segment after a failure", "error", err)
-			_ = wait.SleepFor(ctx, restartDelay) // The next session checks ctx.
-		}
+	s, err := r.newSession(ctx, isCompacted)
+	if err != nil {
+		return err
+	}
+	return s.run(ctx)
+}
+
+func (r *recorder) reportFailure(ctx context.Context, message string, err error) {
+	if ctx.Err() == nil {
+		r.metrics.errors.Inc()
+		r.logger.Error(message, "error", err)
 	}
 }
 
@@ -124,8 +140,7 @@ func (r *recorder) readLastSegment(ctx context.Context, archive *catalog) (last 
 		})
 	}
 	if isArchiveDefect(err) {
-		r.metrics.errors.Inc()
-		r.logger.Error("starting again with a snapshot, because the last segment is unusable", "error", err)
+		r.reportFailure(ctx, "starting again with a snapshot, because the last segment is unusable", err)
 		return last, nil
 	}
 	return last, err

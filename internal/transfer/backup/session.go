@@ -34,9 +34,8 @@ type session struct {
 	segmentFull, segmentEnded wait.Signal
 	// storedIndex is the last segment in the archive.
 	storedIndex atomic.Int64
-	// These fields belong to the goroutine of uploadSegments.
-	head           head
-	hasWrittenHead bool
+	// head belongs to the goroutine of uploadSegments.
+	head head
 
 	mutex  sync.Mutex
 	writer *segmentWriter

@@ -35,13 +35,6 @@ func (s *session) takeSnapshots(ctx context.Context) error {
 	return ctx.Err()
 }
 
-func (s *session) reportFailure(ctx context.Context, message string, err error) {
-	if ctx.Err() == nil {
-		s.metrics.errors.Inc()
-		s.logger.Error(message, "error", err)
-	}
-}
-
 func (s *session) takeSnapshot(ctx context.Context) (err error) {
 	// Only a stored segment ties the snapshot to its chain: after a kill, another chain can get the open segment's index.
 	for segmentIndex(s.storedIndex.Load()) < s.getOpenSegment().ChainIndex {

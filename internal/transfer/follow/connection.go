@@ -44,9 +44,11 @@ type Cluster struct {
 type connection struct {
 	Cluster
 	// role is "source" or "target".
-	role     string
-	reporter *reporter
-	clients  []*clientv3.Client
+	role string
+	// retriesExhaustion repeats the calls that a member refuses for lack of memory. A write of a migration could never fit.
+	retriesExhaustion bool
+	reporter          *reporter
+	clients           []*clientv3.Client
 	// memberIndex, modulo len(clients), is the member in use.
 	memberIndex atomic.Uint64
 	token       atomic.Pointer[string]
@@ -99,10 +101,11 @@ func (c *connection) retry(ctx context.Context, attempt attemptFunc) error {
 		} else if ctx.Err() != nil {
 			break
 		}
+		isTransient := isTransientError(err) || c.retriesExhaustion && status.Code(err) == codes.ResourceExhausted
 		lastFailure = &callError{description: fmt.Sprintf("the %s at %s", c.role, client.Endpoints()[0]), status: status.Convert(err)}
 		// With Auth enabled, a call without a token gets the errors of the certificate's user.
-		if needsToken = c.User != "" && (!hadToken && !needsToken && !isTransient(err) || isTokenError(err)); !needsToken {
-			if !isTransient(err) {
+		if needsToken = c.User != "" && (!hadToken && !needsToken && !isTransient || isTokenError(err)); !needsToken {
+			if !isTransient {
 				return lastFailure
 			}
 			c.memberIndex.CompareAndSwap(index, index+1)
@@ -142,9 +145,6 @@ func callUnary[Result any](ctx context.Context, c *connection, attempt func(cont
 	return result, err
 }
 
-// ErrClusterRefused matches the failure of a call that no repetition can correct, such as a denied permission.
-var ErrClusterRefused = errors.New("the cluster has refused a call")
-
 // callError is the result of a failed retry. It is no gRPC status, so an enclosing retry on the other cluster does not repeat it.
 type callError struct {
 	description string
@@ -154,14 +154,14 @@ type callError struct {
 func (e *callError) Error() string { return e.description + ": " + e.status.Message() }
 
 func (e *callError) Is(target error) bool {
-	return target == ErrClusterRefused || errors.Is(e.status.Err(), target)
+	return errors.Is(e.status.Err(), target)
 }
 
 func isTokenError(err error) bool {
 	return errors.Is(err, rpctypes.ErrGRPCUserEmpty) || errors.Is(err, rpctypes.ErrGRPCInvalidAuthToken) || errors.Is(err, rpctypes.ErrGRPCAuthOldRevision)
 }
 
-func isTransient(err error) bool {
+func isTransientError(err error) bool {
 	switch status.Code(err) {
 	case codes.Unavailable, codes.DeadlineExceeded, codes.Canceled, codes.Internal, codes.Unknown:
 		return true

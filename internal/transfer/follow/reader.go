@@ -25,6 +25,7 @@ func OpenReader(ctx context.Context, cluster Cluster, output io.Writer) (*Reader
 	if err != nil {
 		return nil, err
 	}
+	connection.retriesExhaustion = true
 	ctx, cancel := context.WithTimeoutCause(ctx, connectTimeout, errConnectTimeout)
 	defer cancel()
 	source, err := identifySource(ctx, connection)
@@ -76,6 +77,9 @@ func (r *Reader) ReadAuthStatus(ctx context.Context) (*pb.AuthStatusResponse, er
 // ReadAuthChange returns the changes.SetAuth of the current users and roles.
 func (r *Reader) ReadAuthChange(ctx context.Context) (changes.Change, error) {
 	return callUnary(ctx, r.source.connection, func(ctx context.Context, member *grpc.ClientConn) (changes.Change, error) {
+		if _, err := r.source.readMemberRevision(ctx, member); err != nil {
+			return changes.Change{}, err
+		}
 		request, response := changes.Request{Header: changes.Header{Action: changes.ReadAuth}}, &wrapperspb.BytesValue{}
 		err := member.Invoke(ctx, changes.FullMethodName, wrapperspb.Bytes(request.AppendTo(nil)), response)
 		return changes.Change{Kind: changes.SetAuth, Value: response.Value}, err
