@@ -5,6 +5,7 @@ RELEASE_0_2_0_COMMIT := 4b7c485c5e88f63a41b039913b49b7ffa6b22a39
 RELEASE_0_3_0_COMMIT := f969b639c32b78769acbc2b820ed340afd3b99ec
 KUBERNETES_1_34_VERSION := 1.34.3
 KUBERNETES_1_37_VERSION := v1.37.2
+SEAWEEDFS_VERSION := 4.18
 # The binaries that `make kube-apiserver-test` tests.
 KUBE_APISERVERS ?= bin/kube-apiserver-1.34 bin/kube-apiserver-1.37
 # The arguments of `make storm`, such as STORM_FLAGS=production. By default, 100 controllers each list 300 MB from members of 256 MiB.
@@ -23,7 +24,7 @@ export PATH := $(CURDIR)/bin:$(PATH)
 # every thread of the process, and multiplies its page faults. Both are slow in a virtual machine.
 export GORACE := clear_shadow_mmap_threshold=1073741824
 
-.PHONY: build storm test quick-test lint unit-test protocol-test simulation-test cluster-test kubernetes-test kube-apiserver-test format-fixtures dist clean
+.PHONY: build storm test quick-test lint unit-test protocol-test simulation-test cluster-test kubernetes-test kube-apiserver-test s3-test format-fixtures dist clean
 
 build:
 	go build -o bin/ ./cmd/...
@@ -74,6 +75,9 @@ kubernetes-test: build
 kube-apiserver-test: build $(KUBE_APISERVERS)
 	for binary in $(abspath $(KUBE_APISERVERS)); do KUBE_APISERVER=$$binary $(KUBERNETES_TEST) -v ./apiserver || exit; done
 
+s3-test: bin/weed
+	go test $(RACE_FLAG) -tags invariants,s3 -count=1 -run TestBucket ./internal/transfer/backup
+
 # It refuses a released version, because those fixtures stand for data that users have.
 format-fixtures:
 	go test ./test/formats -run TestWriteFixtures -count=1 -write-fixtures
@@ -114,6 +118,10 @@ bin/levee-0.1.0 bin/levee-0.2.0 bin/levee-0.3.0: bin/levee-%:
 bin/kube-apiserver-1.34:
 	micromamba create --yes --prefix $(CURDIR)/bin/kubernetes-1.34 --channel conda-forge kubernetes-server=$(KUBERNETES_1_34_VERSION)
 	ln -sf kubernetes-1.34/bin/kube-apiserver $@
+
+bin/weed:
+	micromamba create --yes --prefix $(CURDIR)/bin/seaweedfs --channel conda-forge seaweedfs=$(SEAWEEDFS_VERSION)
+	ln -sf seaweedfs/bin/weed $@
 
 bin/kube-apiserver-1.37:
 	test/kubernetes/build-kube-apiserver.sh $(KUBERNETES_1_37_VERSION) $@

@@ -96,3 +96,27 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} reports that the voters have different data, and that no majority agrees."
           description: Start the stopped voters with their data directories, so that a majority decides.
+      - alert: LeveeBackupBehind
+        expr: levee_backup_age_seconds > 60
+        for: 5m
+        labels:
+          severity: critical
+        annotations:
+          summary: "The archive of {{ $labels.instance }} lacks the writes of the last {{ $value | humanizeDuration }}."
+          description: Read the log of `levee backup`. It continues without a gap until the cluster compacts those writes.
+      - alert: LeveeBackupStopped
+        expr: count by (job) (last_over_time(levee_backup_age_seconds[1d])) unless count by (job) (levee_backup_age_seconds)
+        for: 5m
+        labels:
+          severity: critical
+        annotations:
+          summary: "The backup of {{ $labels.job }} has stopped."
+          description: Read the log of `levee backup`, and start it again.
+      - alert: LeveeBackupFailing
+        # The retries of a snapshot are up to --snapshot-interval apart.
+        expr: increase(levee_backup_errors_total[2h]) > 3
+        labels:
+          severity: warning
+        annotations:
+          summary: "{{ $labels.instance }} keeps failing to store or to delete objects."
+          description: Read the log of `levee backup`. Without new snapshots, restores get slower and the archive grows.

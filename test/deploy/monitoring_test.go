@@ -2,6 +2,8 @@ package deploy
 
 import (
 	"context"
+	"fmt"
+	"maps"
 	"net/http"
 	"os"
 	"os/exec"
@@ -85,17 +87,32 @@ func fetchLabelNames(t *assert.CollectT, clientURL string) map[string][]string {
 	return labelNames
 }
 
+// startBackup returns the URL of the metrics of a `levee backup`.
+func startBackup(t *testing.T, binary, endpoint string) string {
+	ports, err := localcluster.ReserveFreePorts()
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, ports.Close()) })
+	address := fmt.Sprint("127.0.0.1:", ports.ClientPort)
+	command := exec.CommandContext(t.Context(), binary, "backup", "--archive", t.TempDir(), "--work-dir", t.TempDir(), "--endpoints", endpoint, "--listen-metrics", address)
+	require.NoError(t, command.Start())
+	t.Cleanup(func() { _ = command.Wait() }) // The end of t.Context() has killed the process.
+	return "http://" + address
+}
+
 func TestAlertsAndDashboardUseRealMetricsAndLabels(t *testing.T) {
 	queries := readQueries(t)
+	binary := membertest.BuildBinary(t)
 	cluster, err := localcluster.Start(t.Context(), localcluster.Options{
-		Command: []string{membertest.BuildBinary(t), "serve"}, MemberCount: 2,
+		Command: []string{binary, "serve"}, MemberCount: 2,
 		ExtraArguments: []string{"--memory-budget", "128MiB", "--witness-directory", t.TempDir()},
 	})
 	require.NoError(t, err)
 	defer func() { require.NoError(t, cluster.Close()) }()
+	backupURL := startBackup(t, binary, cluster.GetEndpoints()[0])
 	// The metrics about other members appear with the first retention plan.
 	require.EventuallyWithT(t, func(t *assert.CollectT) {
 		labelNames := fetchLabelNames(t, cluster.GetEndpoints()[0])
+		maps.Copy(labelNames, fetchLabelNames(t, backupURL))
 		for _, query := range queries {
 			metricNames := metricPattern.FindAllString(query, -1)
 			assert.NotEmpty(t, metricNames, "query %s", query)

@@ -31,6 +31,12 @@ tests:
       - {series: 'levee_snapshot_corrupt_files_total{instance="b"}', values: 0x20}
       - {series: 'levee_state_hash_disputed{instance="a"}', values: 1x20}
       - {series: 'levee_state_hash_disputed{instance="b"}', values: 0x20}
+      - {series: 'levee_backup_age_seconds{instance="a",job="a"}', values: 0+60x20}
+      - {series: 'levee_backup_age_seconds{instance="b",job="b"}', values: 3x20}
+      - {series: 'levee_backup_age_seconds{instance="replaced",job="b"}', values: 3x5 stale}
+      - {series: 'levee_backup_age_seconds{instance="c",job="stopped"}', values: 3x5 stale}
+      - {series: 'levee_backup_errors_total{instance="a"}', values: 0+1x20}
+      - {series: 'levee_backup_errors_total{instance="b"}', values: 0x17 1 1 1}
     promql_expr_test:
       - expr: count by (alertname, instance, member) (ALERTS{alertstate="firing"})
         eval_time: 20m
@@ -46,3 +52,6 @@ tests:
           - {labels: '{alertname="LeveeMemberNotVerified",instance="a"}', value: 1}
           - {labels: '{alertname="LeveeStateDisputed",instance="a"}', value: 1}
           - {labels: '{alertname="LeveeCorruptFile",instance="a"}', value: 1}
+          - {labels: '{alertname="LeveeBackupBehind",instance="a"}', value: 1}
+          - {labels: '{alertname="LeveeBackupStopped"}', value: 1}
+          - {labels: '{alertname="LeveeBackupFailing",instance="a"}', value: 1}

@@ -1,0 +1,2 @@
+// Package backup tests `levee backup` as a process, against member processes.
+package backup
