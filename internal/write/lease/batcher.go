@@ -1,10 +1,13 @@
 package lease
 
 import (
+	"container/list"
 	"context"
+	"runtime"
 	"sync"
 	"time"
 
+	"levee.example/levee/internal/base/wait"
 	"levee.example/levee/internal/replication/consensus"
 )
 
@@ -24,13 +27,20 @@ type batcher struct {
 	node          Node
 	waitsForApply bool
 	timing        callTiming
-	// submissions is unbuffered: waiting callers are its queue, and they are charged for their own memory.
-	submissions chan *submission
+	hasSubmission wait.Signal
+
+	// mutex protects the fields below, and each submission's queueElement.
+	mutex sync.Mutex
+	// queue holds each *submission that waits for a call. A caller that gives up removes its own, so the callers' charges cover the queue.
+	queue     list.List
+	isStopped bool
 }
 
 // submission may be in several calls. The first one that ends sets its result.
 type submission struct {
 	queries []query
+	// queueElement is nil unless the submission is in batcher.queue.
+	queueElement *list.Element
 	// answers and err are set, in resultOnce, before done is closed.
 	answers    []answer
 	err        error
@@ -38,78 +48,134 @@ type submission struct {
 	done       chan struct{}
 }
 
-func newBatcher(node Node, waitsForApply bool, timing callTiming) *batcher {
-	return &batcher{node: node, waitsForApply: waitsForApply, timing: timing, submissions: make(chan *submission)}
+func (s *submission) setResult(answers []answer, err error) {
+	s.resultOnce.Do(func() {
+		s.answers, s.err = answers, err
+		close(s.done)
+	})
 }
 
-// submitQueries sends at most MaxRenewalCount queries in calls that start after
-// submitQueries does. It may retain queries after it returns.
-func (b *batcher) submitQueries(ctx context.Context, stopped <-chan struct{}, queries []query) ([]answer, error) {
+func newBatcher(node Node, waitsForApply bool, timing callTiming) *batcher {
+	return &batcher{node: node, waitsForApply: waitsForApply, timing: timing, hasSubmission: wait.NewSignal()}
+}
+
+// submitQueries sends at most MaxRenewalCount queries in calls that start after submitQueries does.
+// It fails with consensus.ErrTimeout after timeout, and may retain queries after it returns.
+func (b *batcher) submitQueries(ctx context.Context, timeout time.Duration, queries []query) ([]answer, error) {
 	submitted := &submission{queries: queries, done: make(chan struct{})}
-	// After a send, submissions is nil until repeatTimer fires.
-	var repeatTimer <-chan time.Time
-	for submissions := b.submissions; ; {
+	// One timer serves the repetitions and the timeout. A context with a deadline would cost as much as the rest of a renewal.
+	timer := time.NewTimer(min(timeout, b.timing.repeatInterval))
+	defer timer.Stop()
+	for b.enqueueSubmission(submitted); ; {
 		select {
-		case submissions <- submitted:
-			if submissions = nil; b.timing.repeatInterval < b.timing.timeout {
-				repeatTimer = time.After(b.timing.repeatInterval)
-			}
-		case <-repeatTimer:
-			submissions = b.submissions
 		case <-submitted.done:
 			return submitted.answers, submitted.err
-		case <-stopped:
-			return nil, consensus.ErrStopped
 		case <-ctx.Done():
+			b.removeSubmission(submitted)
 			return nil, context.Cause(ctx)
+		case <-timer.C:
 		}
+		if timeout -= b.timing.repeatInterval; timeout <= 0 {
+			b.removeSubmission(submitted)
+			return nil, consensus.ErrTimeout
+		}
+		timer.Reset(min(timeout, b.timing.repeatInterval))
+		b.enqueueSubmission(submitted)
+	}
+}
+
+// enqueueSubmission does nothing if submitted is still in the queue.
+func (b *batcher) enqueueSubmission(submitted *submission) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	switch {
+	case b.isStopped:
+		submitted.setResult(nil, consensus.ErrStopped)
+	case submitted.queueElement == nil:
+		if submitted.queueElement = b.queue.PushBack(submitted); b.queue.Len() == 1 {
+			b.hasSubmission.Notify()
+		}
+	}
+}
+
+func (b *batcher) removeSubmission(submitted *submission) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.removeSubmissionLocked(submitted)
+}
+
+func (b *batcher) removeSubmissionLocked(submitted *submission) {
+	if submitted.queueElement != nil {
+		b.queue.Remove(submitted.queueElement)
+		submitted.queueElement = nil
+	}
+}
+
+// takeBatch removes the oldest submissions that fit in one call.
+func (b *batcher) takeBatch() (batch []*submission, queryCount int) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	for b.queue.Len() > 0 && queryCount+MaxRenewalCount <= maxCallQueryCount {
+		submitted := b.queue.Front().Value.(*submission)
+		b.removeSubmissionLocked(submitted)
+		batch, queryCount = append(batch, submitted), queryCount+len(submitted.queries)
+	}
+	if b.queue.Len() > 0 {
+		b.hasSubmission.Notify()
+	}
+	return batch, queryCount
+}
+
+// failSubmissions ends the queued submissions, and all later ones, with consensus.ErrStopped.
+func (b *batcher) failSubmissions() {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.isStopped = true
+	for element := b.queue.Front(); element != nil; element = element.Next() {
+		element.Value.(*submission).setResult(nil, consensus.ErrStopped)
 	}
 }
 
 func (b *batcher) sendBatches(ctx context.Context) {
 	var calls sync.WaitGroup
 	defer calls.Wait()
+	defer b.failSubmissions()
 	for {
 		select {
-		case first := <-b.submissions:
-			batch, queries := b.collectBatch(first)
-			delay, endDelay := context.WithTimeout(ctx, b.timing.overlapDelay)
-			calls.Go(func() {
-				defer endDelay()
-				b.sendBatch(ctx, batch, queries)
-			})
-			<-delay.Done()
+		case <-b.hasSubmission:
 		case <-ctx.Done():
 			return
 		}
+		// Go runs a woken goroutine next. Without the yield, other runnable callers would each get a call of their own.
+		runtime.Gosched()
+		batch, queryCount := b.takeBatch()
+		if len(batch) == 0 {
+			continue
+		}
+		delay, endDelay := context.WithTimeout(ctx, b.timing.overlapDelay)
+		calls.Go(func() {
+			defer endDelay()
+			b.sendBatch(ctx, batch, queryCount)
+		})
+		<-delay.Done()
 	}
 }
 
-func (b *batcher) sendBatch(ctx context.Context, batch []*submission, queries []query) {
+func (b *batcher) sendBatch(ctx context.Context, batch []*submission, queryCount int) {
+	queries := make([]query, 0, queryCount)
+	for _, submitted := range batch {
+		queries = append(queries, submitted.queries...)
+	}
 	answers, err := b.callLeader(ctx, queries)
+	if err != nil && ctx.Err() != nil {
+		err = consensus.ErrStopped
+	}
 	for _, submitted := range batch {
 		var ownAnswers []answer
 		if err == nil {
 			ownAnswers, answers = answers[:len(submitted.queries)], answers[len(submitted.queries):]
 		}
-		submitted.resultOnce.Do(func() {
-			submitted.answers, submitted.err = ownAnswers, err
-			close(submitted.done)
-		})
-	}
-}
-
-func (b *batcher) collectBatch(next *submission) (batch []*submission, queries []query) {
-	for {
-		batch, queries = append(batch, next), append(queries, next.queries...)
-		if len(queries)+MaxRenewalCount > maxCallQueryCount {
-			return batch, queries
-		}
-		select {
-		case next = <-b.submissions:
-		default:
-			return batch, queries
-		}
+		submitted.setResult(ownAnswers, err)
 	}
 }
 

@@ -105,7 +105,6 @@ type Manager struct {
 
 	renewedTotal, expiredTotal, delayedSecondsTotal prometheus.Counter
 
-	stopped    <-chan struct{}
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
 }
@@ -134,7 +133,6 @@ func Start(options Options) *Manager {
 			Name: "levee_lease_stream_delayed_seconds_total", Help: "Time for which this member delayed the input of renewal streams, summed over the streams.",
 		}),
 		openStreams: streamSet{streams: map[*Stream]struct{}{}},
-		stopped:     ctx.Done(),
 		cancel:      cancel,
 	}
 	m.lastLeaseID.Store(rand.Int64N(maxFirstLeaseID))
@@ -219,8 +217,8 @@ func (m *Manager) Renew(ctx context.Context, ids []mvcc.LeaseID, waitsForApply b
 
 func (m *Manager) renewLeases(ctx context.Context, template query, ids []mvcc.LeaseID, waitsForApply bool) (renewals []Renewal, undecidedIDs []mvcc.LeaseID, err error) {
 	answers := make([]answer, len(ids))
-	err = m.repeatCall(ctx, m.renewalTimeout, func(ctx context.Context) (bool, error) {
-		_, err := m.resolveUncertainAnswers(ctx, m.immediateCalls, template, ids, answers)
+	err = m.repeatCall(ctx, m.renewalTimeout, func(deadline time.Time) (bool, error) {
+		_, err := m.resolveUncertainAnswers(ctx, deadline, m.immediateCalls, template, ids, answers)
 		return err == nil, err
 	})
 	if err != nil {
@@ -228,7 +226,7 @@ func (m *Manager) renewLeases(ctx context.Context, template query, ids []mvcc.Le
 	}
 	if waitsForApply && !slices.ContainsFunc(answers, func(a answer) bool { return a.status != statusUncertain }) {
 		// After a failure the answers are still uncertain.
-		_, _ = m.resolveUncertainAnswers(ctx, m.appliedCalls, template, ids, answers)
+		_, _ = m.resolveUncertainAnswers(ctx, time.Now().Add(m.requestTimeout), m.appliedCalls, template, ids, answers)
 	}
 	renewals = make([]Renewal, 0, len(ids))
 	for index, answer := range answers {
@@ -259,11 +257,11 @@ func (m *Manager) ListIDs() []mvcc.LeaseID { return m.options.Timers.listIDs() }
 // queryLease repeats a query until a leader answers it with certainty.
 func (m *Manager) queryLease(ctx context.Context, kind queryKind, id mvcc.LeaseID) (answer, error) {
 	ids, answers := []mvcc.LeaseID{id}, make([]answer, 1)
-	err := m.repeatCall(ctx, m.requestTimeout, func(ctx context.Context) (bool, error) {
-		if isComplete, err := m.resolveUncertainAnswers(ctx, m.immediateCalls, query{kind: kind}, ids, answers); isComplete || err != nil {
+	err := m.repeatCall(ctx, m.requestTimeout, func(deadline time.Time) (bool, error) {
+		if isComplete, err := m.resolveUncertainAnswers(ctx, deadline, m.immediateCalls, query{kind: kind}, ids, answers); isComplete || err != nil {
 			return isComplete, err
 		}
-		return m.resolveUncertainAnswers(ctx, m.appliedCalls, query{kind: kind}, ids, answers)
+		return m.resolveUncertainAnswers(ctx, deadline, m.appliedCalls, query{kind: kind}, ids, answers)
 	})
 	if answers[0].status == statusNotFound {
 		return answer{}, rpctypes.ErrGRPCLeaseNotFound
@@ -272,11 +270,9 @@ func (m *Manager) queryLease(ctx context.Context, kind queryKind, id mvcc.LeaseI
 }
 
 // repeatCall repeats callLeader until it reports completion, or for timeout. Every query is idempotent.
-func (m *Manager) repeatCall(ctx context.Context, timeout time.Duration, callLeader func(context.Context) (isComplete bool, err error)) error {
-	ctx, cancel := context.WithTimeoutCause(ctx, timeout, consensus.ErrTimeout)
-	defer cancel()
-	for {
-		switch isComplete, err := callLeader(ctx); {
+func (m *Manager) repeatCall(ctx context.Context, timeout time.Duration, callLeader func(deadline time.Time) (isComplete bool, err error)) error {
+	for deadline := time.Now().Add(timeout); time.Now().Before(deadline); {
+		switch isComplete, err := callLeader(deadline); {
 		case isComplete:
 			return nil
 		case errors.Is(err, consensus.ErrStopped):
@@ -285,15 +281,16 @@ func (m *Manager) repeatCall(ctx context.Context, timeout time.Duration, callLea
 			m.options.Logger.Debug("lease call to the leader failed", "error", err)
 		}
 		select {
-		case <-time.After(queryRetryInterval):
+		case <-time.After(min(queryRetryInterval, time.Until(deadline))):
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		}
 	}
+	return consensus.ErrTimeout
 }
 
 // resolveUncertainAnswers sends template for each ids[i] whose answers[i] is uncertain, and reports whether none remains.
-func (m *Manager) resolveUncertainAnswers(ctx context.Context, calls *batcher, template query, ids []mvcc.LeaseID, answers []answer) (bool, error) {
+func (m *Manager) resolveUncertainAnswers(ctx context.Context, deadline time.Time, calls *batcher, template query, ids []mvcc.LeaseID, answers []answer) (bool, error) {
 	queries := make([]query, 0, len(ids))
 	for index, id := range ids {
 		if answers[index].status == statusUncertain {
@@ -301,7 +298,7 @@ func (m *Manager) resolveUncertainAnswers(ctx context.Context, calls *batcher, t
 			queries = append(queries, template)
 		}
 	}
-	received, err := calls.submitQueries(ctx, m.stopped, queries)
+	received, err := calls.submitQueries(ctx, time.Until(deadline), queries)
 	if err != nil {
 		return false, err
 	}
