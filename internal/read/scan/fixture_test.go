@@ -74,6 +74,7 @@ type fixtureOptions struct {
 	SortPoolBytes                                     int64
 	ChunkSizeBytes, BlockSizeBytes, MaxListCount      int
 	Scheduler                                         Scheduler
+	HasSpareMemory                                    func() bool
 }
 
 func newFixture(t *testing.T, options fixtureOptions) *fixture {
@@ -82,7 +83,7 @@ func newFixture(t *testing.T, options fixtureOptions) *fixture {
 	f.scanner = New(Options{
 		Store: hookedStore{f.Store, f}, Cache: budget.NewFixedCache(cacheBytes), Scheduler: cmp.Or[Scheduler](options.Scheduler, admission.NewScheduler(2)),
 		StatePool: budget.NewPool("state", cmp.Or(options.StatePoolBytes, 8<<20)), SortPool: budget.NewPool("sort", cmp.Or(options.SortPoolBytes, cacheBytes/16)),
-		ChunkSizeBytes: options.ChunkSizeBytes, BlockSizeBytes: options.BlockSizeBytes, MaxListCount: options.MaxListCount,
+		ChunkSizeBytes: options.ChunkSizeBytes, BlockSizeBytes: options.BlockSizeBytes, MaxListCount: options.MaxListCount, HasSpareMemory: options.HasSpareMemory,
 	})
 	t.Cleanup(func() {
 		f.scanner.Close()

@@ -24,7 +24,9 @@ func pickEncoding(random *rand.Rand) compress.Encoding {
 }
 
 func generateOptions(random *rand.Rand) fixtureOptions {
+	var pieceCount atomic.Int64
 	return fixtureOptions{
+		HasSpareMemory:    func() bool { return pieceCount.Add(1)%3 == 0 },
 		CacheSizeBytes:    pickOne[int64](random, 48<<10, 256<<10, 16<<20),
 		ResponsePoolBytes: pickOne[int64](random, 300<<10, 8<<20),
 		Scheduler:         admission.NewScheduler(pickOne(random, 1, 4)),

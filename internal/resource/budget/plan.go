@@ -31,6 +31,8 @@ const (
 	idleProcessBytes = 8 << 20
 	// readClassCount classes of bulk work read for clients: long lists, short lists and watch catch-up.
 	readClassCount = 3
+	// largePieceDivisor is the inverse of the fraction of the budget in Plan.ListSend up to which pieces may be large.
+	largePieceDivisor = 24
 )
 
 // Plan is the ledger of a member. Sizes that are neither pools nor caches are
@@ -123,6 +125,11 @@ func GetTotalBytesForIndex(indexBytes int64) int64 { return indexBytes * 100 / i
 
 // GetPointReadWorkerCount returns how many short reads may run at once. They outnumber the threads, because they wait for the disk.
 func GetPointReadWorkerCount(workerCount int) int { return 3 * workerCount }
+
+// AllowsLargePieces reports whether ListSend holds so little that lists may send more than they must at one time.
+func (p *Plan) AllowsLargePieces() bool {
+	return p.ListSend.GetUsedBytes() < p.TotalBytes/largePieceDivisor
+}
 
 // NewPlan divides totalBytes. maxMessageBytes is the size of the largest request.
 func NewPlan(totalBytes, maxMessageBytes int64) (*Plan, error) {

@@ -13,10 +13,10 @@ func TestOnlySpareMemoryRaisesABatchLimitAboveTheMaximum(t *testing.T) {
 		hasSpareMemory                        bool
 		currentKiB, requestedKiB, expectedKiB int
 	}{
-		{false, 16, 8, 16}, {false, 64, 128, 128}, {false, 128, 256, 128}, {false, 256, 512, 256}, {false, 512, 256, 256},
-		{true, 128, 256, 256}, {true, 512, 1024, 512},
+		{false, 16, 8, 16}, {false, 16, 32, 32}, {false, 32, 64, 32}, {false, 128, 256, 128}, {false, 256, 128, 128},
+		{true, 32, 64, 64}, {true, 128, 256, 256}, {true, 256, 512, 256},
 	} {
-		options := Options{MaxBatchBytes: 128 << 10, HasSpareMemory: func() bool { return test.hasSpareMemory }}
+		options := Options{MaxBatchBytes: 32 << 10, HasSpareMemory: func() bool { return test.hasSpareMemory }}
 		require.Equal(t, test.expectedKiB<<10, options.clampBatchLimit(test.currentKiB<<10, test.requestedKiB<<10), "%+v", test)
 	}
 }

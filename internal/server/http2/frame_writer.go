@@ -16,8 +16,8 @@ const (
 	slowWriteDuration = 20 * time.Millisecond
 	// batchMemoryFactor covers the unsent data in the kernel, and the TLS records of one write.
 	batchMemoryFactor = 2
-	// largeBatchFactor times Options.MaxBatchBytes holds a list's whole chunk, which then takes one system call.
-	largeBatchFactor = 4
+	// largeBatchBytes holds a list's largest piece, which then takes one system call and wakes the client once.
+	largeBatchBytes = 256 << 10
 	// minBulkWriteBytes is the bulk data from which a write takes long enough to be scheduled.
 	minBulkWriteBytes = 48 << 10
 )

@@ -22,7 +22,7 @@ type Options struct {
 	MaxStreamCount int
 	// MaxBatchBytes limits one write, and the unsent data in the socket.
 	MaxBatchBytes int
-	// HasSpareMemory, if not nil, reports whether a connection may exceed MaxBatchBytes, by up to largeBatchFactor. It must not block.
+	// HasSpareMemory, if not nil, reports whether a connection may exceed MaxBatchBytes, up to largeBatchBytes. It must not block.
 	HasSpareMemory func() bool
 	// FrameTimeout limits the time to receive the preface, a header block or a control frame, or 4 KiB of a DATA frame.
 	FrameTimeout time.Duration
@@ -56,7 +56,7 @@ func (o *Options) Validate() error {
 
 // clampBatchLimit returns the batch limit of a connection that has currentBytes and requests requestedBytes.
 func (o *Options) clampBatchLimit(currentBytes, requestedBytes int) int {
-	requestedBytes = min(max(requestedBytes, minBatchBytes), largeBatchFactor*o.MaxBatchBytes)
+	requestedBytes = min(max(requestedBytes, minBatchBytes), max(o.MaxBatchBytes, largeBatchBytes))
 	if grantedBytes := max(currentBytes, o.MaxBatchBytes); requestedBytes > grantedBytes && (o.HasSpareMemory == nil || !o.HasSpareMemory()) {
 		return grantedBytes
 	}

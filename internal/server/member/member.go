@@ -255,6 +255,7 @@ func (m *Member) startServices(applier *apply.Applier, timers *lease.Timers) (*a
 
 	scanner := scan.New(scan.Options{
 		Store: store, Cache: plan.ScanCache, StatePool: plan.Reads.Streams, SortPool: plan.RangeSort, Scheduler: m.scheduler, Registerer: m.registry,
+		HasSpareMemory: plan.AllowsLargePieces,
 	})
 	m.onStop(scanner.Close)
 
