@@ -65,3 +65,9 @@ func (l *ProblemLog) TakeProblems() Problems {
 	l.problems = Problems{}
 	return problems
 }
+
+func (l *ProblemLog) hasViolation() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return len(l.problems.Violations) > 0
+}

@@ -26,6 +26,9 @@ func (r *Report) FormatDiagnosis() string {
 	if counters := result.MemberCounters; counters != (MemberCounters{}) {
 		addLine(" members: %s", counters)
 	}
+	if len(result.Tenants) > 0 {
+		addLine(" tenants: %s", formatTenants(result.Tenants))
+	}
 	addLine(" %d restarted lists, %d relists, longest write gap %.2f s", result.RestartedListCount, r.RelistCount, storm.LongestWriteGapSeconds)
 	if r.IsValid {
 		addLine(" VALID")

@@ -30,6 +30,7 @@ type StormResult struct {
 	CompactedListCount int            `json:"compacted_lists"`
 	MemberCounters     MemberCounters `json:"member_counters,omitzero"`
 	Warm               WarmResult     `json:"warm,omitzero"`
+	Tenants            []TenantResult `json:"tenants,omitempty"`
 	// The remaining figures cover the time until the last list ended.
 	ListedBytes int64 `json:"listed_bytes"`
 	// ServerCPUSecondsPerGB includes the writes and watches. NetServerCPUSecondsPerGB

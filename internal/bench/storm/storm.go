@@ -48,6 +48,9 @@ type StormOptions struct {
 
 func (o StormOptions) validate() error {
 	violations := []error{o.Options.validate(), o.validateFault(), o.validateFollowerStop(), o.validateSavedViews()}
+	if len(o.Cluster.ClientNames) > 0 && len(o.Endpoints) > 0 {
+		violations = append(violations, errors.New("tenants need certificates from the benchmark, so they exclude endpoints"))
+	}
 	if o.RepeatCount < 0 || o.RepeatPause < 0 {
 		violations = append(violations, fmt.Errorf("repeats (%d) and repeat-pause (%s) must not be negative", o.RepeatCount, o.RepeatPause))
 	}
@@ -86,6 +89,8 @@ type stormRun struct {
 	report   *Report
 	// compactedViewCount is set by startFromSavedViews.
 	compactedViewCount int
+	// prober is nil unless the storm has tenants.
+	prober *tenantProber
 }
 
 // runOnOneCluster runs storms in order, and verifies all answers after the last. It stops early after
@@ -108,10 +113,13 @@ func runOnOneCluster(ctx context.Context, storms []StormOptions, joined clients.
 		run := &stormRun{session: s, options: options, injector: injector}
 		if len(runs) == 0 {
 			startTime, err := run.warmUpNewCluster(ctx)
+			defer run.prober.close()
 			if err != nil {
 				return nil, err
 			}
-			runErr = run.runRounds(ctx, startTime)
+			if runErr = run.runRounds(ctx, startTime); runErr == nil {
+				runErr = run.finishTenantProbes(ctx)
+			}
 		} else {
 			if run.checkDiskLimitSupport() != nil {
 				// The storm reports this error on a cluster of its own.
@@ -165,6 +173,9 @@ func (r *stormRun) warmUpNewCluster(ctx context.Context) (startTime time.Duratio
 		r.logProgress("the writer and the watchers keep the default priority, so the controllers can delay them: %v", err)
 	}
 	if err := r.setDiskLimit(r.options.DiskBytesPerSecond, r.options.DiskOperationsPerSecond); err != nil {
+		return 0, err
+	}
+	if err := r.startTenantProbes(ctx); err != nil {
 		return 0, err
 	}
 	if r.options.Traffic.MaxViewAge > 0 {

@@ -56,6 +56,7 @@ func getNamedStorms() []namedStorm {
 		}},
 		{"object-writes", func(d *definition) { d.Traffic.HeartbeatFraction = 0 }},
 		{"small-members", (*definition).limitCores},
+		{"priority", (*definition).usePriorities},
 		{"warm", (*definition).useSavedViews},
 		{randomStormName, (*definition).drawStorm},
 	}

@@ -105,6 +105,9 @@ func (r *Report) addStormRows(t *table) {
 	if r.CatchUp != nil {
 		t.addRow("Stopped follower's catch-up\t%s (%s, %d writes behind)", formatSeconds(r.CatchUp.Seconds), r.CatchUp.Member, r.CatchUp.FaultWriteCount)
 	}
+	if len(r.Storm.Tenants) > 0 {
+		t.addRow("Tenants\t%s", formatTenants(r.Storm.Tenants))
+	}
 	t.addRow("Parameters\t%s", strings.Join(r.Parameters, ", "))
 }
 
