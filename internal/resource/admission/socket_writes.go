@@ -14,7 +14,7 @@ const (
 	// idleWriterFactor times as many may write while the CPUs have no queue.
 	idleWriterFactor = 2
 	// socketDelayTarget is the mean wait for a socket writer above which bulk work is slowed.
-	// That keeps it waiting for tokens, where classes and tenants have their order.
+	// That keeps it waiting for tokens, where the classes have their order.
 	socketDelayTarget = 3 * time.Millisecond
 )
 
@@ -24,14 +24,14 @@ func (s *Scheduler) newSocketWriters() *fairqueue.Semaphore {
 
 // RunSocketWrite calls write, which passes bulk data to a socket and does not block, as one of a few socket writers.
 // Tokens limit only the mean rate: when many sockets become writable together, their writes would occupy every thread.
-func (s *Scheduler) RunSocketWrite(client budget.ClientID, write func()) {
+func (s *Scheduler) RunSocketWrite(tenant fairqueue.Tenant, client budget.ClientID, write func()) {
 	startTime := time.Now()
 	request := fairqueue.Request{Client: client, Cost: 1}
 	if s.hasCPUQueue.Load() {
 		request.Cost = idleWriterFactor
 	}
 	// Acquire fails only with its context.
-	_ = s.getSocketWriters().Acquire(context.Background(), request)
+	_ = s.getSocketWriters().Acquire(fairqueue.AttachTenant(context.Background(), tenant), request)
 	defer s.getSocketWriters().Release(request.Cost)
 	s.socketDelays.addLatency(time.Since(startTime))
 	write()

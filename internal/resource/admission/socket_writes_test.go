@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"levee.example/levee/internal/resource/budget"
+	"levee.example/levee/internal/resource/fairqueue"
 )
 
 // idleMachine has 8 cores without a queue.
@@ -33,7 +34,7 @@ func TestSocketWritersStayBusyWhileListsWaitForTokens(t *testing.T) {
 		for client := range budget.ClientID(listCount) {
 			goroutines.Go(func() {
 				for ctx.Err() == nil && scheduler.WaitToSend(ctx, List, client, writeBytes) == nil {
-					scheduler.RunSocketWrite(client, func() { time.Sleep(writeDuration) })
+					scheduler.RunSocketWrite(fairqueue.Tenant{}, client, func() { time.Sleep(writeDuration) })
 					writeCount.Add(1)
 				}
 			})
@@ -44,5 +45,19 @@ func TestSocketWritersStayBusyWhileListsWaitForTokens(t *testing.T) {
 		require.InEpsilon(t, 4*int64(time.Second/writeDuration), writeCount.Load(), 0.1)
 		_, waiterCount := scheduler.getSocketWriters().GetUsage()
 		require.Less(t, waiterCount, listCount/4)
+	})
+}
+
+func TestSocketWriteOfAHighPriorityOvertakesTheWaitingOnes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		scheduler, startTime := newScheduler(8, idleMachine{}), time.Now()
+		var goroutines sync.WaitGroup
+		defer goroutines.Wait()
+		for client := range budget.ClientID(100) {
+			goroutines.Go(func() { scheduler.RunSocketWrite(fairqueue.Tenant{}, client, func() { time.Sleep(time.Millisecond) }) })
+		}
+		synctest.Wait()
+		scheduler.RunSocketWrite(fairqueue.Tenant{Name: "scheduler", Priority: fairqueue.High}, 100, func() {})
+		require.Equal(t, time.Millisecond, time.Since(startTime))
 	})
 }

@@ -9,6 +9,7 @@ import (
 
 	"levee.example/levee/internal/auth"
 	"levee.example/levee/internal/resource/budget"
+	"levee.example/levee/internal/resource/fairqueue"
 )
 
 // guardedStream sends nothing more once the permit of its call is revoked. It checks at the start of
@@ -60,6 +61,7 @@ func (g *guardedStream) addPermit(permit auth.Permit) {
 		if ctx := g.session.server.attachTenant(g.Stream, permit); ctx != g.Stream.Context() {
 			g.tenantContext.Store(new(ctx))
 		}
+		g.SetTenant(fairqueue.GetTenant(g.Context()))
 	}
 }
 

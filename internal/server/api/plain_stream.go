@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"levee.example/levee/internal/base/compress"
+	"levee.example/levee/internal/resource/fairqueue"
 )
 
 // PlainStream implements the parts of Stream that only gRPC has. A transport without compression,
@@ -42,3 +43,6 @@ func (PlainStream) IsBlockedWithOthers() bool { return false }
 
 // SetBulk has no effect.
 func (PlainStream) SetBulk(bool) {}
+
+// SetTenant matters only for the socket writes of gRPC.
+func (PlainStream) SetTenant(fairqueue.Tenant) {}

@@ -8,6 +8,7 @@ import (
 	"levee.example/levee/internal/read/scan"
 	"levee.example/levee/internal/read/watch"
 	"levee.example/levee/internal/resource/budget"
+	"levee.example/levee/internal/resource/fairqueue"
 	"levee.example/levee/internal/server/activity"
 )
 
@@ -44,6 +45,7 @@ type Stream interface {
 	GetClient() *activity.Client
 	AddResponseMetadata(key, value string)
 	MarkReadOnly()
+	SetTenant(tenant fairqueue.Tenant)
 	SetBulk(isBulk bool)
 	Abort()
 }

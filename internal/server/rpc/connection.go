@@ -13,6 +13,7 @@ import (
 	"levee.example/levee/internal/base/socketio"
 	"levee.example/levee/internal/base/wait"
 	"levee.example/levee/internal/resource/budget"
+	"levee.example/levee/internal/resource/fairqueue"
 	"levee.example/levee/internal/server/activity"
 )
 
@@ -31,6 +32,8 @@ type connection struct {
 	clientID     budget.ClientID
 	// transport is nil unless the connection is gRPC.
 	transport atomic.Pointer[transport]
+	// tenant is nil until Stream.SetTenant receives one.
+	tenant atomic.Pointer[fairqueue.Tenant]
 	// client is nil before the first call.
 	client atomic.Pointer[activity.Client]
 	// isOnReserve means that the connection is charged to Plan.ProbeConnections.

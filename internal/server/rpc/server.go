@@ -19,6 +19,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"levee.example/levee/internal/resource/budget"
+	"levee.example/levee/internal/resource/fairqueue"
 	"levee.example/levee/internal/server/activity"
 	"levee.example/levee/internal/server/http2"
 )
@@ -49,7 +50,7 @@ type Options struct {
 	// IsLinkLimiting, if not nil, reports whether bulk work waits for the member's network link.
 	IsLinkLimiting func() bool
 	// RunBulkWrite, if not nil, calls write, which passes bulk data to the socket of client.
-	RunBulkWrite func(client budget.ClientID, write func())
+	RunBulkWrite func(tenant fairqueue.Tenant, client budget.ClientID, write func())
 	// SlowThreshold is the duration from which a call is logged. Zero logs none as slow.
 	SlowThreshold time.Duration
 	// RecordsLatency adds a latency histogram for each method.

@@ -56,7 +56,7 @@ func (c *connection) startTransport() error {
 	}
 	socket.ObserveReads(c.recordSocketRead)
 	if runBulkWrite := server.options.RunBulkWrite; runBulkWrite != nil {
-		socket.ScheduleBulkWrites(func(write func()) { runBulkWrite(c.clientID, write) })
+		socket.ScheduleBulkWrites(func(write func()) { runBulkWrite(c.getTenant(), c.clientID, write) })
 	}
 	started, err := http2.NewConnection(socket, &server.transportOptions, (*transportMemory)(c), c.admitStream)
 	if err != nil {
