@@ -21,6 +21,8 @@ const (
 	largeRequestClientCount = 16
 	// batchClientCount is the concurrency of the rows whose requests change many keys.
 	batchClientCount = 64
+	// gatewayClientCount is the concurrency of the rows in which each request needs a connection of its own.
+	gatewayClientCount = 128
 )
 
 // operationRow is one measurement on a loaded cluster.
@@ -76,6 +78,7 @@ func getOperationRows() []operationRow {
 		newReadRow("get-serializable-one-client", 1, (*session).getSkewedKeySerializably).addLimit(),
 		newReadRow("get", allClients, (*session).getSkewedKey),
 		newReadRow("get-auth", allClients, (*session).getSkewedKey).addAuth(),
+		newReadRow("get-gateway", gatewayClientCount, (*session).getSkewedKey).addGateway(),
 		newReadRow("get-serializable", allClients, (*session).getSkewedKeySerializably).addLimit(),
 		newReadRow("get-uniform", allClients, (*session).getUniformKey),
 		newReadRow("get-txn", allClients, (*session).getKeysInTxn),
@@ -90,6 +93,7 @@ func getOperationRows() []operationRow {
 		newWriteRow("put-one-client", 1, (*session).putObject),
 		newWriteRow("put", allClients, (*session).putObject).addLimit(),
 		newWriteRow("put-auth", allClients, (*session).putObject).addAuth(),
+		newWriteRow("put-gateway", gatewayClientCount, (*session).putObject).addGateway(),
 		newWriteRow("txn", allClients, (*session).swapObject),
 		newRow("put-watched", "requests", measureWatchedWrites),
 		newRow("watch-fan-out", "events", measureFanOut),
