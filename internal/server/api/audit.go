@@ -53,6 +53,8 @@ func (s *session) auditRequest(request any, err error) {
 		case decodeErr != nil:
 		case decoded.Action == changes.StartSession:
 			s.writeAuditRecord("MigrationStartRequest", fmt.Sprintf("source_cluster_id:%x", decoded.SourceClusterID), err)
+		case decoded.Action == changes.ReadAuth:
+			s.writeAuditRecord("ReadPasswordHashesRequest", "", err)
 		case decoded.Action == changes.Promote:
 			s.writeAuditRecord("MigrationCutoverRequest", "", err)
 		}
