@@ -1,17 +1,12 @@
 package mvcc
 
 import (
-	"bytes"
-	"cmp"
 	"context"
 	"slices"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"levee.example/levee/internal/base/wait"
 	"levee.example/levee/internal/storage/index"
-	"levee.example/levee/internal/storage/mvcc/valuestore"
 )
 
 const (
@@ -209,47 +204,4 @@ func (e *engine) completeReclamation(ctx context.Context, revision Revision) err
 			return err
 		}
 	}
-}
-
-// livenessChecker considers a value live while the flushed index has its key row, or an inline row that marks it as shared.
-type livenessChecker struct {
-	engine               *engine
-	iterator, inlineRows *pebble.Iterator
-	rowKey, limit        []byte
-}
-
-func (c *livenessChecker) IsLive(key *valuestore.RecordKey) (bool, error) {
-	// Young runs are sparse in the index, so looking up their records would read all of it.
-	sequence := decodeSequence(key.ID[:])
-	if sequence.Revision > c.engine.getStateFloor() {
-		return true, nil
-	}
-	if c.iterator == nil {
-		iterator, err := c.engine.index.NewIter(&pebble.IterOptions{OnlyReadGuaranteedDurable: true})
-		if err != nil {
-			return false, err
-		}
-		c.iterator = iterator
-		if c.inlineRows, err = iterator.Clone(pebble.CloneOptions{}); err != nil {
-			return false, err
-		}
-	}
-	// The limit stops the seek from stepping over all the Pebble tombstones that follow a deleted row.
-	c.rowKey = appendKeyRowKey(c.rowKey[:0], key.Key, sequence)
-	c.limit = appendKeyRowKey(c.limit[:0], key.Key, sequence.GetPredecessor())
-	if c.iterator.SeekGEWithLimit(c.rowKey, c.limit) == pebble.IterValid && bytes.Equal(c.iterator.Key(), c.rowKey) {
-		return true, nil
-	}
-	c.rowKey = appendSequenceRowKey(c.rowKey[:0], inlineRowTag, sequence)
-	return c.inlineRows.SeekPrefixGE(c.rowKey), cmp.Or(c.iterator.Error(), c.inlineRows.Error())
-}
-
-func (c *livenessChecker) Reset() (err error) {
-	for _, iterator := range []*pebble.Iterator{c.iterator, c.inlineRows} {
-		if iterator != nil {
-			closeIterator(iterator, &err)
-		}
-	}
-	c.iterator, c.inlineRows = nil, nil
-	return err
 }
