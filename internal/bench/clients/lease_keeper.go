@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	grantConcurrency = 256
+	grantConcurrency = 1024
 	// renewalBatchInterval is how often a stream sends the renewals that are due. clientv3 does so every 500 ms.
 	renewalBatchInterval = 10 * time.Millisecond
 )

@@ -22,6 +22,8 @@ const (
 	// that wait out WriteTimeout on a failed minority of the members cannot reach it.
 	maxPendingWriteSeconds = 5
 	loadConcurrency        = 16
+	// Each keysPerLoadRequest keys allow one concurrent request, if that exceeds loadConcurrency.
+	keysPerLoadRequest = 132_000
 	// retryTimeout limits the retries of a request that the run cannot do without.
 	retryTimeout  = 2 * time.Minute
 	retryInterval = 200 * time.Millisecond
@@ -137,7 +139,7 @@ func (w *writer) loadKeys(ctx context.Context) (int64, error) {
 		return 0, err
 	}
 	group, groupCtx := errgroup.WithContext(ctx)
-	group.SetLimit(loadConcurrency)
+	group.SetLimit(max(loadConcurrency, w.keyspace.GetKeyCount()/keysPerLoadRequest))
 	for batch := range w.config.Traffic.GenerateLoad() {
 		if groupCtx.Err() != nil {
 			break
