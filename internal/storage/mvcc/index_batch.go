@@ -23,6 +23,7 @@ func (b *indexBatch) recordError(err error) {
 }
 
 func (b *indexBatch) getSizeBytes() int { return b.batch.Len() }
+func (b *indexBatch) getRowCount() int  { return int(b.batch.Count()) }
 func (b *indexBatch) isEmpty() bool     { return b.batch.Empty() }
 
 func (b *indexBatch) setRow(rowKey, rowValue []byte) {

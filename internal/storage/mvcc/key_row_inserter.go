@@ -1,10 +1,6 @@
 package mvcc
 
-import (
-	"errors"
-
-	"github.com/cockroachdb/pebble/v2"
-)
+import "errors"
 
 // maxInsertionCount concurrent insertions exceed the rate at which the Writer produces key rows.
 const maxInsertionCount = 4
@@ -28,7 +24,7 @@ func newKeyRowInserter(e *engine) *keyRowInserter {
 }
 
 // startInsertion commits openBatch in the background, and replaces it. It returns the error of an earlier insertion.
-// The caller has just committed the event rows of openBatch, so it has passed the write stalls of the index.
+// The event rows of its key rows must be in the index or in openBatch.
 func (i *keyRowInserter) startInsertion() error {
 	batch := i.openBatch
 	if lastIndex := len(i.idleBatches) - 1; lastIndex >= 0 {
@@ -37,8 +33,7 @@ func (i *keyRowInserter) startInsertion() error {
 		i.openBatch = <-i.finishedBatches
 	}
 	go func() {
-		batch.recordError(batch.batch.Commit(pebble.NoSync))
-		batch.batch.Reset()
+		_ = batch.commitChanges() // The error stays in batch.err.
 		i.finishedBatches <- batch
 	}()
 	return i.openBatch.err

@@ -34,10 +34,12 @@ type Writer struct {
 	nextSubRevision uint32
 
 	// batch holds all rows but the key rows.
-	batch     *indexBatch
-	keyRows   *keyRowInserter
-	eventRow  []byte
-	hashInput []byte
+	batch    *indexBatch
+	keyRows  *keyRowInserter
+	eventRow []byte
+	// eventRowCount is the number of event rows in batch.
+	eventRowCount int
+	hashInput     []byte
 	// records holds the changed record rows, nil for a deletion. They cannot be undone, so they
 	// reach the index only with the last batch.
 	records map[string][]byte

@@ -9,6 +9,7 @@ func (w *Writer) endEventRow() {
 	if len(w.eventRow) > 0 {
 		w.batch.setSequenceRow(eventRowTag, w.state.lastEvent, w.eventRow)
 		w.eventRow = w.eventRow[:0]
+		w.eventRowCount++
 	}
 }
 
@@ -31,7 +32,11 @@ func (w *Writer) flushFullBatch() error {
 	case keyRowBytes < limitBytes/minInsertionDivisor || len(w.engine.deletions.getPending()) > 0:
 		return nil
 	}
-	// Recovery undoes key rows by their event rows, which must therefore reach the index first.
+	// Recovery undoes key rows by their event rows, which must therefore not reach the index later. The order of
+	// event rows has no effect, unlike that of lease rows, and a commit here would wait for all running insertions.
+	if w.endEventRow(); w.batch.getRowCount() == w.eventRowCount {
+		w.keyRows.openBatch.moveRowsFrom(w.batch)
+	}
 	if err := w.commitBatch(); err != nil {
 		return err
 	}
@@ -44,7 +49,8 @@ func (w *Writer) commitBatch() error {
 	if w.err != nil {
 		return w.err
 	}
-	if w.endEventRow(); w.batch.isEmpty() {
+	w.endEventRow()
+	if w.eventRowCount = 0; w.batch.isEmpty() && w.keyRows.openBatch.isEmpty() {
 		return nil
 	}
 	w.closeFinder()

@@ -26,6 +26,8 @@ const (
 type prefetchState struct {
 	keys   [][]byte
 	states []keyState
+	// nextKeys collects the keys of the next lookups.
+	nextKeys [][]byte
 	// previousKeyCount includes the cached keys of the last prefetch of the open write.
 	previousKeyCount int
 	// at is the read point of the lookups, and removalCount that of the cache when they started.
@@ -51,26 +53,36 @@ func (w *Writer) Prefetch(keys [][]byte) {
 // StartPrefetch is a Prefetch that completes in the next one, or at the end of the write. Until
 // then the caller may use w, but must not modify the bytes of keys.
 func (w *Writer) StartPrefetch(keys [][]byte) {
-	if w.finishPrefetch(); w.err != nil || len(keys) == 0 {
+	if w.err != nil || len(keys) == 0 {
+		w.finishPrefetch()
 		return
 	}
 	p, stepCount := &w.prefetch, w.latest.getStepCount()
 	keys = keys[:min(len(keys), stepCount)]
 	// Evicting ahead makes it rare that an eviction invalidates the lookups. The keys of the preceding call are still needed.
 	// At the start of a write it needs no flush, and it keeps the map small enough for the processor's cache.
-	if p.previousKeyCount == 0 || w.latest.getFreeCount() < stepCount+len(keys) {
-		if w.flushBatch() != nil {
+	if p.previousKeyCount == 0 || w.latest.getFreeCount() < stepCount+len(keys)+len(p.keys) {
+		if w.finishPrefetch(); w.flushBatch() != nil {
 			return
 		}
 		w.latest.evictOldest(p.previousKeyCount)
 	}
 	p.previousKeyCount = len(keys)
+	// The lookups of the preceding call continue during this search, and may then add some of its keys.
 	for _, key := range keys {
 		if w.latest.findState(key) == nil {
+			p.nextKeys = append(p.nextKeys, key)
+		}
+	}
+	hadLookups := len(p.keys) > 0
+	w.finishPrefetch()
+	for _, key := range p.nextKeys {
+		if w.err == nil && (!hadLookups || w.latest.findState(key) == nil) {
 			p.keys, p.states = append(p.keys, key), append(p.states, keyState{})
 		}
 	}
-	if len(p.keys) == 0 {
+	clear(p.nextKeys)
+	if p.nextKeys = p.nextKeys[:0]; len(p.keys) == 0 {
 		return
 	}
 

@@ -135,7 +135,7 @@ func NewLimits(memoryBytes int) Limits {
 		UnappliedBytes:   share(4, 32<<20),
 		UnwrittenBytes:   share(4, 32<<20),
 		WindowBytes:      share(16, 8<<20),
-		ApplyBytes:       share(32, 1<<20),
+		ApplyBytes:       share(32, 4<<20),
 		// A learner that is about to replace a voter does not go through a follower.
 		DirectLearnerCount: 2,
 	}
