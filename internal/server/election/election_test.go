@@ -10,12 +10,14 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/client/v3/concurrency"
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"levee.example/levee/internal/server/election"
 	"levee.example/levee/internal/server/election/v3electionpb"
 	"levee.example/levee/internal/server/election/v3lockpb"
 	"levee.example/levee/internal/server/member/membertest"
@@ -210,5 +212,29 @@ func TestUnlockSucceedsWhenWaitingCallsFillTheMember(t *testing.T) {
 	require.NoError(t, c.releaseLock(holderID))
 	for _, result := range results {
 		require.NoError(t, <-result)
+	}
+}
+
+func TestCleanupOfARepeatedCallKeepsTheKeyOfAHolder(t *testing.T) {
+	t.Parallel()
+	c := newClient(t, membertest.StartCluster(t, 1)[0])
+	putKey := func(key string) int64 {
+		response, err := c.Put(c.ctx, key, "")
+		require.NoError(t, err)
+		return response.Header.Revision
+	}
+	const olderKey, key = name + "/older", name + "/repeated"
+	putKey(olderKey)
+	for _, isHeld := range []bool{false, true} {
+		entry := &v3electionpb.LeaderKey{Name: []byte(name), Key: []byte(key), Rev: putKey(key)}
+		cleanup := election.NewCleanup(entry, putKey(key))
+		if putKey(name + "/newer"); isHeld {
+			c.requireSuccess(c.Delete(c.ctx, olderKey))
+		}
+		c.requireSuccess(pb.NewKVClient(c.ActiveConnection()).Txn(c.ctx, cleanup))
+		remaining, err := c.Get(c.ctx, key)
+		require.NoError(t, err)
+		require.Equal(t, isHeld, remaining.Count == 1)
+		c.requireSuccess(c.Delete(c.ctx, name+"/newer"))
 	}
 }

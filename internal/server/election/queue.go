@@ -41,11 +41,25 @@ func (c call) acquireName(name, value []byte, leaseID int64, errKeyDeleted error
 		err = c.ctx.Err()
 	}
 	if err != nil {
-		isUnchanged := &pb.Compare{Key: key, Target: pb.Compare_MOD, TargetUnion: &pb.Compare_ModRevision{ModRevision: response.Header.Revision}}
 		// If this fails too, the key stays until its lease ends.
-		_, _ = c.executeDetachedTxn(newDeletion(key, []*pb.Compare{isUnchanged}))
+		_, _ = c.executeDetachedTxn(newCleanup(entry, response.Header.Revision))
 	}
 	return entry, header, err
+}
+
+// newCleanup deletes the key that a failed call wrote at writeRevision, unless another call with the same lease may hold the name.
+func newCleanup(entry *v3electionpb.LeaderKey, writeRevision int64) *pb.TxnRequest {
+	isUnchanged := []*pb.Compare{{Key: entry.Key, Target: pb.Compare_MOD, TargetUnion: &pb.Compare_ModRevision{ModRevision: writeRevision}}}
+	if entry.Rev == writeRevision {
+		return newDeletion(entry.Key, isUnchanged)
+	}
+	// An earlier call created the key. It acquires the name without another write, once no older key exists.
+	queue := newQueueRange(entry.Name, pb.RangeRequest_ASCEND)
+	isOldest := &pb.Compare{
+		Key: queue.Key, RangeEnd: queue.RangeEnd, Target: pb.Compare_CREATE, Result: pb.Compare_GREATER, TargetUnion: &pb.Compare_CreateRevision{CreateRevision: entry.Rev - 1},
+	}
+	deleteUnlessOldest := &pb.TxnRequest{Compare: []*pb.Compare{isOldest}, Failure: newDeletion(entry.Key, nil).Success}
+	return &pb.TxnRequest{Compare: isUnchanged, Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestTxn{RequestTxn: deleteUnlessOldest}}}}
 }
 
 // executeDetachedTxn learns the result even if the caller cancels, so that a cancellation leaves no key behind.
