@@ -143,3 +143,15 @@ func TestNoWriteIsAppliedAfterItsRevocation(t *testing.T) {
 		require.Equal(t, acknowledgedCounts[index], keyValue.Version)
 	}
 }
+
+func TestPermissionForOneKeyAllowsNoWiderWatch(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	c.requireSuccess(c.root.RoleGrantPermission(c.ctx, "team", "/c", "", readWrite))
+	alice := c.newClient(c.members[0], "alice")
+	require.NoError(t, new(<-alice.Watch(c.ctx, "/c", clientv3.WithCreatedNotify())).Err())
+	for _, keyRange := range [][2]string{{"/c", "\x00"}, {"/c", "/d"}, {"/a/", "\x00"}, {"", "\x00"}, {"/c", "/b"}} {
+		response := <-alice.Watch(c.ctx, keyRange[0], clientv3.WithRange(keyRange[1]), clientv3.WithCreatedNotify())
+		require.Error(t, response.Err(), "%q", keyRange)
+	}
+}
