@@ -11,7 +11,7 @@ import (
 func newAvailabilityCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "availability [flags] [-- SERVER_COMMAND...]",
-		Short: "Measure the write gap, the failed writes and the expired leases during each fault",
+		Short: "Measure the write gap, the failed writes, the expired leases and the silent watches during each fault",
 		Example: `  levee-bench availability
   levee-bench availability --etcd --faults isolate-follower -- etcd`,
 	}
@@ -30,9 +30,9 @@ func newAvailabilityCommand() *cobra.Command {
 			if err != nil {
 				return fmt.Errorf("%s: %w", name, err)
 			}
-			if _, err := fmt.Fprintf(command.OutOrStdout(), "%-24s write gap %5.2f s   failed after %v: %5.1f%% of %d   expired leases: %d of %d\n",
+			if _, err := fmt.Fprintf(command.OutOrStdout(), "%-24s write gap %5.2f s   failed after %v: %5.1f%% of %d   expired leases: %d   silent watches: %d   clients: %d\n",
 				name, result.WriteGap.Seconds(), availability.GracePeriod, 100*float64(result.FailedWriteCount)/float64(result.WriteCount),
-				result.WriteCount, result.ExpiredLeaseCount, availability.ClientCount); err != nil {
+				result.WriteCount, result.ExpiredLeaseCount, result.SilentWatchCount, availability.ClientCount); err != nil {
 				return err
 			}
 		}

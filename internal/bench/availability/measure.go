@@ -19,7 +19,7 @@ import (
 )
 
 const (
-	// ClientCount clients each start a Put at every writeInterval, and renew one lease.
+	// ClientCount clients each start a Put at every writeInterval, renew one lease, and watch the key of their writes.
 	ClientCount     = 20
 	writeInterval   = 40 * time.Millisecond
 	writeTimeout    = 2 * time.Second
@@ -75,6 +75,7 @@ func MeasureFault(ctx context.Context, options Options, faultName string) (_ Res
 func (c *cluster) injectUnderLoad(ctx context.Context, chosen fault) (Result, error) {
 	var writers sync.WaitGroup
 	var log writeLog
+	var lastEventTimes [ClientCount]time.Time
 	loadContext, stopLoad := context.WithCancel(ctx)
 	defer writers.Wait()
 	defer stopLoad()
@@ -87,9 +88,17 @@ func (c *cluster) injectUnderLoad(ctx context.Context, chosen fault) (Result, er
 		if err := startRenewals(ctx, client, fmt.Sprint(leasePrefix, index)); err != nil {
 			return Result{}, err
 		}
+		key := fmt.Sprint("/availability/writes/", index)
+		writers.Go(func() {
+			for response := range client.Watch(loadContext, key) {
+				if len(response.Events) > 0 {
+					lastEventTimes[index] = time.Now()
+				}
+			}
+		})
 		writers.Go(func() {
 			for wait.SleepFor(loadContext, writeInterval) == nil {
-				writers.Go(func() { log.recordPut(ctx, client, fmt.Sprint("/availability/writes/", index)) })
+				writers.Go(func() { log.recordPut(ctx, client, key) })
 			}
 		})
 	}
@@ -103,6 +112,11 @@ func (c *cluster) injectUnderLoad(ctx context.Context, chosen fault) (Result, er
 	stopLoad()
 	writers.Wait()
 	result := log.summarizeWrites(faultTime, faultTime.Add(faultDuration))
+	for _, lastEventTime := range lastEventTimes {
+		if lastEventTime.Before(faultTime.Add(faultDuration - GracePeriod)) {
+			result.SilentWatchCount++
+		}
+	}
 	leaseCount, err := countLeasedKeys(ctx, c.followers[len(c.followers)-1].ClientURL)
 	result.ExpiredLeaseCount = ClientCount - leaseCount
 	return result, err

@@ -16,6 +16,8 @@ type Result struct {
 	// WriteGap is the longest time in which no write succeeded.
 	WriteGap                                        time.Duration
 	WriteCount, FailedWriteCount, ExpiredLeaseCount int
+	// SilentWatchCount watches have had no event in the last GracePeriod of the fault.
+	SilentWatchCount int
 }
 
 type write struct {

@@ -15,10 +15,8 @@ import (
 // and it belongs to a cluster. From then on it takes no lock. It waits for at most
 // the request timeout, and then returns ErrNoLeader with the reason.
 func (n *Node) WaitServing(ctx context.Context) error {
-	select {
-	case <-n.serving:
+	if n.hasBegunServing() {
 		return nil
-	default:
 	}
 	select {
 	case <-n.serving:
@@ -31,6 +29,18 @@ func (n *Node) WaitServing(ctx context.Context) error {
 		return fmt.Errorf("%w: %s", ErrNoLeader, n.GetStatus().WaitingReason)
 	}
 }
+
+func (n *Node) hasBegunServing() bool {
+	select {
+	case <-n.serving:
+		return true
+	default:
+		return false
+	}
+}
+
+// GetRequestTimeout returns Options.RequestTimeout.
+func (n *Node) GetRequestTimeout() time.Duration { return n.options.RequestTimeout }
 
 // lockServingCore is lockCore for client requests.
 func (n *Node) lockServingCore(ctx context.Context) error {

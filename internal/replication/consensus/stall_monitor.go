@@ -17,6 +17,16 @@ type progressSample struct {
 	applyWorkCount uint64
 }
 
+// Progress is the result of one sample, of which there are two in an election timeout.
+type Progress struct {
+	// IsStalled means that the member has a leader, but has made no progress for the request timeout.
+	IsStalled bool
+	// IsDelayed means that the member does not serve, or that a read has waited for an election timeout, with or
+	// without a leader. Unlike a stall, it ends with any read, so a cluster whose members are all slow still admits calls.
+	IsDelayed    bool
+	IsLeaderless bool
+}
+
 // stallDetector decides whether a member is stalled: it has a leader, but has waited for timeout to learn of
 // committed entries, or to receive, store or apply them. Time in which apply works is no waiting, so
 // neither a backlog nor a long command stalls a member. The stall ends with a probe that waits for less.
@@ -27,6 +37,8 @@ type stallDetector struct {
 	// probeDelay is how long the current probe has waited, and applyDelay how long apply has run without working.
 	probeDelay, applyDelay time.Duration
 	applyWorkCount         uint64
+	// readDelay is how long the current probe has waited since apply last worked, with or without a leader.
+	readDelay time.Duration
 }
 
 // addSample counts samples, not elapsed time, so a pause of the process is no stall.
@@ -36,30 +48,38 @@ func (d *stallDetector) addSample(sample progressSample) (isStalled bool) {
 	}
 	switch isApplyWorking := sample.isApplying && d.applyDelay < d.timeout; {
 	case sample.isProbeApplied:
-		d.isStalled, d.probeDelay = d.probeDelay >= d.timeout, 0
-	case sample.hasLeader && !isApplyWorking:
-		d.probeDelay += d.sampleInterval
+		d.isStalled, d.probeDelay, d.readDelay = d.probeDelay >= d.timeout, 0, 0
+	case isApplyWorking:
+		d.readDelay = 0
+	case sample.hasLeader:
+		d.probeDelay, d.readDelay = d.probeDelay+d.sampleInterval, d.readDelay+d.sampleInterval
 		d.isStalled = d.isStalled || d.probeDelay >= d.timeout
+	default:
+		d.readDelay += d.sampleInterval
 	}
 	return d.isStalled
 }
 
-// MonitorStalls reports after each sample, until ctx ends, whether the member has a leader but has made no
-// progress for the request timeout.
+// MonitorStalls calls report after each sample, until ctx ends.
 // getApplyWorkCount returns a number that rises while the StateMachine works, and must not block.
-func (n *Node) MonitorStalls(ctx context.Context, getApplyWorkCount func() uint64, report func(isStalled bool)) {
+func (n *Node) MonitorStalls(ctx context.Context, getApplyWorkCount func() uint64, report func(Progress)) {
 	detector := stallDetector{timeout: n.options.RequestTimeout, sampleInterval: n.options.ElectionTimeout / 2}
 	var probe *protocol.ReadBatch
 	for wait.SleepFor(ctx, detector.sampleInterval) == nil {
 		var sample progressSample
-		if n.WaitServing(ctx) == nil && n.CheckServable() == nil && n.lockCore() {
+		isServing := n.hasBegunServing()
+		if isServing && n.CheckServable() == nil && n.lockCore() {
 			leader, _ := n.core.GetLeadership()
 			sample = progressSample{hasLeader: leader != 0, isApplying: n.core.IsApplying(), applyWorkCount: getApplyWorkCount()}
 			probe, sample.isProbeApplied = n.advanceProbeLocked(probe)
 			n.unlock()
 		}
 		isStalled := detector.addSample(sample)
-		report(isStalled)
+		leader, _, _ := n.GetLeadership()
+		report(Progress{IsStalled: isStalled, IsDelayed: !isServing || detector.readDelay >= 2*detector.sampleInterval, IsLeaderless: leader == 0})
+		if !isServing {
+			detector.readDelay = 0
+		}
 	}
 }
 

@@ -35,3 +35,16 @@ func TestStallDetectorSeparatesWaitingFromWorking(t *testing.T) {
 		require.Equal(t, testCase.expected, string(actual), name)
 	}
 }
+
+func TestReadDelayIncludesElectionsAndEndsWithAnyProgress(t *testing.T) {
+	detector := stallDetector{timeout: time.Hour, sampleInterval: time.Second}
+	var actualSeconds []int
+	for _, sample := range []progressSample{
+		{hasLeader: true}, {}, {hasLeader: true}, {hasLeader: true, isProbeApplied: true},
+		{hasLeader: true}, {hasLeader: true, isApplying: true, applyWorkCount: 1},
+	} {
+		detector.addSample(sample)
+		actualSeconds = append(actualSeconds, int(detector.readDelay.Seconds()))
+	}
+	require.Equal(t, []int{1, 2, 3, 0, 1, 0}, actualSeconds)
+}

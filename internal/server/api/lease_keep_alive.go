@@ -107,7 +107,7 @@ func receiveKeepAlive(stream Stream) (mvcc.LeaseID, error) {
 func (k *keepAliveStream) renewLeases(ids []mvcc.LeaseID, waitsForApply bool) (undecidedIDs []mvcc.LeaseID, err error) {
 	// The revision is read first, so that no response shows a lease alive at a revision that deleted its keys.
 	response := &pb.LeaseKeepAliveResponse{Header: k.server.newCurrentHeader()}
-	renewals, undecidedIDs, err := k.renewals.Renew(k.stream.Context(), ids, waitsForApply)
+	renewals, undecidedIDs, err := k.renewUntilRedirected(ids, waitsForApply)
 	if len(renewals) == 0 {
 		return undecidedIDs, err
 	}

@@ -2,7 +2,6 @@ package api
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -58,11 +57,16 @@ func (s *Server) newMethod(fullName string, kind rpc.MethodKind, class methodCla
 		if err := s.refuseDuringDispute(fullName, stream); err != nil {
 			return err
 		}
-		requiresLeader := slices.Contains(stream.GetMetadata(rpctypes.MetadataRequireLeaderKey), rpctypes.MetadataHasLeader)
-		if requiresLeader {
+		requiresLeader := requestsLeader(stream)
+		// A renewal waits for the leader by itself, and can be redirected meanwhile.
+		if requiresLeader && (class != renewalClass || !isClientV3(stream) || s.leaderPresence.getContext().Err() != nil) {
 			if err := s.waitForLeader(stream.Context()); err != nil {
 				return err
 			}
+		}
+		stream, err := s.redirectCall(fullName, stream)
+		if err != nil {
+			return err
 		}
 		if kind == rpc.Bidirectional {
 			if err := s.admitStream(stream, class, requiresLeader); err != nil {
@@ -76,7 +80,9 @@ func (s *Server) newMethod(fullName string, kind rpc.MethodKind, class methodCla
 		if err := s.refuseUnlessPrimary(fullName, stream); err != nil {
 			return err
 		}
-		if kind != rpc.Unary {
+		if kind == rpc.Bidirectional && class == watchClass && !requiresLeader && isClientV3(stream) {
+			stream.InterruptAfter(s.redirection.watchLifetime.getContext(), s.getWatchRedirectionError)
+		} else if kind != rpc.Unary {
 			s.limitLifetime(stream, requiresLeader)
 		}
 		return handle(stream)
@@ -153,7 +159,7 @@ func newUnaryMethod[Request any, Pointer messagePointer[Request], Response proto
 func (s *Server) limitLifetime(stream Stream, requiresLeader bool) {
 	lifetime := s.stopping
 	if requiresLeader {
-		lifetime = *s.leaderPresence.Load()
+		lifetime = s.leaderPresence.getContext()
 	}
 	stream.InterruptAfter(lifetime, s.getInterruptionError)
 }
@@ -163,7 +169,7 @@ func (s *Server) limitLifetime(stream Stream, requiresLeader bool) {
 // them for good: kube-apiserver would then list every resource again.
 func (s *Server) waitForLeader(ctx context.Context) error {
 	for {
-		presence := *s.leaderPresence.Load()
+		presence := s.leaderPresence.getContext()
 		leader, _, changed := s.Node.GetLeadership()
 		if leader != 0 {
 			return nil
@@ -186,21 +192,15 @@ func (s *Server) getInterruptionError() error {
 	return rpctypes.ErrGRPCNoLeader
 }
 
-func (s *Server) renewLeaderPresence() context.CancelFunc {
-	presence, cancel := context.WithCancel(s.stopping)
-	s.leaderPresence.Store(&presence)
-	return cancel
-}
-
 // monitorLeader ends leaderPresence after a long period without a leader, and renews it when there is one again.
-func (s *Server) monitorLeader(endPresence context.CancelFunc) {
+func (s *Server) monitorLeader() {
 	// timeout is nil while there is a leader.
 	var timeout <-chan time.Time
 	for {
 		leader, _, changed := s.Node.GetLeadership()
 		if leader != 0 {
-			if (*s.leaderPresence.Load()).Err() != nil {
-				endPresence = s.renewLeaderPresence()
+			if s.leaderPresence.getContext().Err() != nil {
+				s.leaderPresence.renewContext(s.stopping)
 			}
 			timeout = nil
 		} else if timeout == nil {
@@ -209,7 +209,7 @@ func (s *Server) monitorLeader(endPresence context.CancelFunc) {
 		select {
 		case <-changed:
 		case <-timeout:
-			endPresence()
+			s.leaderPresence.cancel()
 		case <-s.stopping.Done():
 			return
 		}

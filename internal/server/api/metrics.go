@@ -6,7 +6,7 @@ import (
 )
 
 type metrics struct {
-	ranges, healthSuccesses, healthFailures, promotions                prometheus.Counter
+	ranges, healthSuccesses, healthFailures, promotions, redirections  prometheus.Counter
 	defragmentations                                                   prometheus.Gauge
 	defragmentSeconds, hashSeconds, hashRevisionSeconds, backupSeconds prometheus.Histogram
 }
@@ -24,6 +24,7 @@ func newMetrics(registerer prometheus.Registerer) metrics {
 		healthSuccesses:     newCounter("etcd_server_health_success", "Successful requests for /health."),
 		healthFailures:      newCounter("etcd_server_health_failures", "Failed requests for /health."),
 		promotions:          newCounter("etcd_server_learner_promote_successes", "Successful MemberPromote calls to this member."),
+		redirections:        newCounter("levee_redirected_calls_total", "Calls that were refused so that clientv3 repeats them at another member."),
 		defragmentations:    factory.NewGauge(prometheus.GaugeOpts{Name: "etcd_disk_defrag_inflight", Help: "Running Defragment calls."}),
 		defragmentSeconds:   newHistogram("etcd_disk_backend_defrag_duration_seconds", "Defragment"),
 		hashSeconds:         newHistogram("etcd_mvcc_hash_duration_seconds", "Hash"),

@@ -74,11 +74,13 @@ type Server struct {
 	stop     context.CancelFunc
 	// leaderPresence ends when the member has had no leader for leaderlessTimeoutCount
 	// election timeouts, or stops. It is replaced when there is a leader again.
-	leaderPresence  atomic.Pointer[context.Context]
+	leaderPresence  renewableContext
 	stall           *stallState
 	auditedFailures *failureLogLimit
 	started         chan struct{}
 	goroutines      sync.WaitGroup
+	// redirection moves the calls of clientv3 to other members.
+	redirection redirectionState
 	// rangeStreamCount is the number of RangeStream calls that are queued or being sent.
 	rangeStreamCount atomic.Int64
 }
@@ -87,9 +89,10 @@ type Server struct {
 func NewServer(options Options) *Server {
 	server := &Server{Options: options, metrics: newMetrics(options.Registerer), stall: newStallState(), auditedFailures: newFailureLogLimit(), started: make(chan struct{})}
 	server.stopping, server.stop = context.WithCancel(context.Background())
-	endPresence := server.renewLeaderPresence()
-	firstPresence := *server.leaderPresence.Load()
-	server.goroutines.Go(func() { server.monitorLeader(endPresence) })
+	server.leaderPresence.renewContext(server.stopping)
+	server.redirection.initializeLifetimes(server.stopping)
+	firstPresence := server.leaderPresence.getContext()
+	server.goroutines.Go(server.monitorLeader)
 	server.goroutines.Go(server.monitorStalls)
 	server.goroutines.Go(server.endRevokedWatches)
 	server.goroutines.Go(func() {

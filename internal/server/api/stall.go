@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"levee.example/levee/internal/base/wait"
+	"levee.example/levee/internal/replication/consensus"
 	"levee.example/levee/internal/resource/budget"
 )
 
@@ -101,7 +102,9 @@ func (s *stallState) recordRefusal(watch refusedWatch, now time.Time) time.Durat
 
 // monitorStalls ends the watches of a stalled member, so that their clients resume on another one.
 func (s *Server) monitorStalls() {
-	s.Node.MonitorStalls(s.stopping, s.Store.GetWriterStepCount, func(isStalled bool) {
+	s.Node.MonitorStalls(s.stopping, s.Store.GetWriterStepCount, func(progress consensus.Progress) {
+		s.redirection.recordSample(s.stopping, progress)
+		isStalled := progress.IsStalled
 		switch hasChanged := s.stall.recordSample(isStalled, time.Now()); {
 		case hasChanged && isStalled:
 			s.Logger.Warn("ending and refusing watches, because the member does not receive or apply the leader's writes; check its disk and its peer links")
