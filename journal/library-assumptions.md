@@ -9,7 +9,7 @@ upgrade, read the named places again: the rows marked * rest on behavior that is
 | Assumption | Where | Verdict |
 |---|---|---|
 | * `Propose` copies the payload, so the entry buffer is reused | `raft.go`, `appendEntry` | Holds: `proto.Clone` |
-| * `Storage.Entries` may return one empty entry with the last index when it is called for apply | `log.go`, `nextCommittedEnts`, `acceptApplying`, `appliedTo` | Holds. Only the last index and the size are used, and the size is clamped at zero |
+| * `Storage.Entries` may omit the payload of the one entry that it returns for apply, and `MsgStorageApplyResp` may go beyond that entry | `log.go`, `nextCommittedEnts`, `acceptApplying`, `appliedTo` | Holds. Only the index and the size are used, and the size is clamped at zero. The entry used to have the last requested index, although the contract requires the first |
 | * `ErrCompacted`, then `ErrSnapshotTemporarilyUnavailable`, sends nothing and changes no progress | `maybeSendAppend`, `maybeSendSnapshot` | Holds |
 | Storage errors are compared by identity, and any other one panics | `log.go`, `term`, `slice` | Holds. `GetTerm` and the replication path return the bare sentinels. A read error during a campaign would panic; `canCampaign` requires cached entries |
 | * A `MsgHeartbeatResp` without a context resumes replication, and confirms no read | `stepLeader` | Holds. It also sets `RecentActive`, so it is stepped only for a responsive member |
@@ -53,7 +53,8 @@ The files are in `internal/transport`, unless they are in `mem`.
 | Assumption | Where | Verdict |
 |---|---|---|
 | A write that ends with Canceled or DeadlineExceeded is sent again | `retry_interceptor.go` | True; `convertError` returns neither |
-| A write that ends with Unavailable is not, and a read is | `retry.go` | Holds |
+| A write that ends with Unavailable is not, and a read is | `retry.go` | Holds, with the next row as the exception |
+| * A write is sent again, up to 100 times, after Unavailable with the text "there is no connection available" | `retry.go`, `isSafeRetryMutableRPC` | Holds; `TestMemberWithAHungDiskRedirectsWritesWithoutProposingThem` depends on it |
 | A watch resumes after Unavailable and Internal, except "no leader"; other codes reach the caller | `watch.go`, `run`; `isHaltErr` | Holds |
 | A watch resumes after its last event, or after the header's revision if a response has no events | `serveSubstream` | True, so such a response is sent only to a watcher that has everything up to it |
 | One buffer joins the fragments of all watches on a stream; a cancellation discards it | `run` | True. Fragments of a revision are consecutive |

@@ -314,7 +314,7 @@ func (c *Core) drainReady() {
 			case message.GetType() == raftpb.MsgStorageAppend:
 				c.queueAppend(message, ready.MustSync)
 			case message.GetType() == raftpb.MsgStorageApply:
-				c.writes.applicableIndex = message.Entries[len(message.Entries)-1].GetIndex()
+				// raftStorage.Entries has set applicableIndex.
 			case message.GetType() == raftpb.MsgVote && c.enforcesRule(ruleHoldVoteRequests):
 				// The library would send it before the candidate's own vote is durable.
 				work := c.getPendingAppend()

@@ -18,8 +18,8 @@ const (
 	// readForReplication serves entries from memory only. For others it reports
 	// ErrCompacted, which makes the library send nothing until a read-ahead completes.
 	readForReplication readMode = iota
-	// readForApply returns only the index of the last entry. Disk.Apply reads the
-	// entries itself, so a backlog costs the Core neither memory nor disk reads.
+	// readForApply records the requested range, and returns its first entry without the payload, which the library does
+	// not read. Disk.Apply reads the entries itself, so a backlog costs the Core neither memory nor disk reads.
 	readForApply
 	// readForCampaign reads the log. The Core campaigns only when the unapplied entries are cached.
 	readForCampaign
@@ -39,7 +39,9 @@ func (s *raftStorage) InitialState() (*raftpb.HardState, *raftpb.ConfState, erro
 func (s *raftStorage) Entries(low, high, maxSizeBytes uint64) ([]*raftpb.Entry, error) {
 	c := s.core
 	if s.mode == readForApply {
-		return []*raftpb.Entry{{Index: new(high - 1)}}, nil
+		c.writes.applicableIndex = high - 1
+		term, err := c.log.GetTerm(low)
+		return []*raftpb.Entry{{Index: &low, Term: &term}}, err
 	}
 	if s.mode == readForReplication && low < c.getFirstReplicableCachedIndex() {
 		if entries := c.takeReadAhead(low, high); len(entries) > 0 {
