@@ -123,6 +123,7 @@ func TestFixedChargesMatchMeasuredMemory(t *testing.T) {
 	for name, test := range map[string]struct {
 		usesTLS bool
 		// unmeasuredBytes of the charge are for the kernel, for prepaid streams, or for a request that has not arrived.
+		// Those of a Range include 4 KiB of its stack, which grows to 16 KiB and which a garbage collection halves while the call waits.
 		unmeasuredBytes float64
 		open            func(*fixture, *grpc.ClientConn) error
 	}{
@@ -132,7 +133,7 @@ func TestFixedChargesMatchMeasuredMemory(t *testing.T) {
 		"watch":           {open: openStream(pb.Watch_Watch_FullMethodName, &pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{Key: []byte("key")}}})},
 		"lease renewal":   {open: openStream(pb.Lease_LeaseKeepAlive_FullMethodName, &pb.LeaseKeepAliveRequest{ID: 1})},
 		"health watch":    {open: openStream(healthpb.Health_Watch_FullMethodName, &healthpb.HealthCheckRequest{})},
-		"Range":           {unmeasuredBytes: 6 << 10, open: openStream(pb.KV_Range_FullMethodName, nil)},
+		"Range":           {unmeasuredBytes: 10 << 10, open: openStream(pb.KV_Range_FullMethodName, nil)},
 		"Put":             {unmeasuredBytes: 6 << 10, open: newPutOpener()},
 		"queued Put":      {open: openStream(pb.KV_Put_FullMethodName, nil)},
 	} {
