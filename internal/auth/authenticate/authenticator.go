@@ -94,7 +94,8 @@ func (a *Authenticator) Identify(state *auth.State, caller Caller) (auth.Identit
 }
 
 func (a *Authenticator) checkToken(state *auth.State, encoded string) (auth.Identity, error) {
-	scheme, digest := a.options.Tokens, sha256.Sum256([]byte(encoded))
+	// The copy of a simple token stays on the stack.
+	scheme, digest := a.options.Tokens, sha256.Sum256(append(make([]byte, 0, 512), encoded...))
 	identity, isVerified := a.tokens.get(digest, scheme.getIdleLifetime())
 	if !isVerified {
 		var expiryTime time.Time
