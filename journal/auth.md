@@ -70,3 +70,52 @@ Beside 32 callers with wrong passwords, Levee kept 66%, 71% and 111% of its Put 
 - A certificate's common name was cut to 64 bytes for reports. As a user name, that prefix could have been another user.
 - I expected an inverted range to need only the permission for its key. etcd sometimes denies it, depending on its interval tree. Such a range
   has no keys, so Levee keeps the simple rule, and the differential test avoids them.
+- Adding a permit overwrote the command. After a refusal for disk credit it was proposed again with two permits, and every member stopped at that entry. The command is now copied.
+
+## Beside etcd, with the gateway
+
+`levee-bench compare --members 3 --rows get,get-auth,get-gateway,put,put-auth,put-gateway,authenticate --data-sets 20000x256B --duration 4s --warm-up 3s -- env GOGC=400 etcd`.
+Three alternating runs, with all members and the client on four cores of a busy machine.
+
+| Row | Levee, per second (worst) | etcd 3.7.4 | Ratio (worst) | Server CPU in µs, Levee / etcd | Client CPU |
+|---|---|---|---|---|---|
+| `get` | 22,800 (19,700) | 19,000 (18,200) | 1.20 (0.83) | 74 / 101 | 54 |
+| `get-auth` | 20,900 (20,200) | 19,800 (16,200) | 1.05 (0.87) | 75 / 104 | 52 |
+| `get-gateway` | 9,930 (7,680) | 9,230 (6,780) | 1.08 (0.82) | 188 / 299 | 97 |
+| `put` | 19,200 (18,700) | 12,400 (11,000) | 1.55 (1.37) | 102 / 206 | 58 |
+| `put-auth` | 19,800 (18,600) | 10,600 (9,310) | 1.87 (1.46) | 106 / 221 | 59 |
+| `put-gateway` | 10,100 (9,890) | 6,220 (4,370) | 1.62 (1.42) | 222 / 459 | 83 |
+| `authenticate` | 8,330 (7,400) | 60 (54) | 139 (122) | 248 / 65,700 | 100 |
+
+Only `authenticate` reaches twice etcd's rate. The writes need half of etcd's CPU time, but the client takes a third of the same cores, and the rows without Auth miss too.
+The profile of `get-gateway` has no single cause: net/http outside the handler takes 26%, conversion to JSON 12%, decoding 6% and the read itself 13%. System calls are 18%.
+
+Auth's cost does not show in the rate of Puts. The profiles put it at 3.5% of the server's CPU time, which misses the 3%: 1.8% for the token, 0.4% for the permissions, 0.6% in apply and 0.7% for the permit.
+Decoding headers takes 0.8% more. Hashing the token has since lost an allocation, which was 0.3%. A cache keyed by the token itself would save 0.8% more, but hold less than half as many tokens; it was not built.
+
+## A review against etcd's advisories
+
+The reader had not written Auth. No bypass was found.
+
+| Kind of mistake | Here |
+|---|---|
+| A nested Txn skips the checks (GHSA-rfx7-8w68-q57q) | The check recurses through both branches, and an unknown operation is denied |
+| `prev_kv` or a lease in a Txn's Put (GHSA-x35m-3gp4-4fh5) | A Put is a Txn, so there is one check. Apply checks the lease's keys |
+| An open-ended watch with a permission for one key (GHSA-xg4h-6gfc-h4m8) | Denied; a test was added |
+| Calls without any check (GHSA-q8m4-xhhv-38mg) | An unknown request needs `root`, and a test calls every method and route. That covers the tenant calls |
+| A lease's keys are listed without permission (GHSA-3p4g-rcw5-8298) | Checked for the request, and again for the response |
+| A gateway's certificate becomes its clients' user | The name is ignored for gateway requests |
+| Passwords in the log; tokens of a deleted user, or without a name; users without a password | Hashed before the proposal and omitted from the audit log; rejected; rejected |
+
+As in etcd, an unknown user is refused faster than a wrong password, and bcrypt reads only 72 bytes. Reading the password hashes for a backup was not audited, and now is.
+
+## Real clients
+
+Three members with Auth on, and for each client a user with one prefix.
+
+| Client | Steps | Result |
+|---|---|---|
+| etcdctl 3.7.4 | `user add`, `grant-role`, `list`; `role add`, `grant-permission`, `get`; `auth enable`, `status` | Work; forbidden reads and watches are denied |
+| Debian's Patroni 3.0.2, PostgreSQL 15, synchronous mode, `ttl: 20`, as a tenant with a quota | SIGKILL of a member; then of the primary's Patroni, with an immediate stop of its PostgreSQL | The primary kept its role through the first. After the second the standby was promoted in 21 s, with all 1,000 rows |
+| CoreDNS 1.8.4 with `credentials` | `dig` for a record, also with a member down | Answered |
+| Debian's etcd3gw 2.0.0 with `api_path='/v3/'` and a token | Put, get, create, replace, prefix watch and deletion, lease, lock, status, members | Work; anonymous and forbidden reads are denied |
