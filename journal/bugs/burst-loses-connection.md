@@ -13,11 +13,28 @@
 
 ## On the own HTTP/2 server
 
-- **Symptom.** `TestClientThatReadsAfterItsBurstGetsEachRefusal` lost its connection in 1 of 36 runs, with 12 test processes on two cores.
-- **Wrong guess.** A timeout that counts a slow client's time. The client was blocked: the member had stopped reading.
-- **Cause.** The control queue held encoded refusals, and reserved six times its content whenever it was full. The sizes at which it doubled depended on how much the socket had taken.
-  In 128 MiB, 6,000 refusals fitted only if the last doubling came early. A denied reservation was never repeated, and the reader's wait counted toward the frame timeout even while the client was reading.
-- **Fix.** Unsent refusals are ranges of stream identifiers, grouped by their response, and the text of an admission error is constant. A range ends only at a call with another outcome,
-  so a burst of any length is answered, also with no free memory. The reader repeats its reservation every 250 ms, and its timeout runs only while the socket is stalled. The queue grows by an eighth.
-- **Cost.** A ping's acknowledgement can overtake refusals, which RFC 9113 permits.
-- **Tests.** That one, `TestUnreadBurstOfEqualRefusalsNeedsNoMemory` and `TestPausedReaderResumesWhenMemoryIsReleased`.
+**Symptom.** `TestClientThatReadsAfterItsBurstGetsEachRefusal` lost its connection after 11 s in 1 of 36 runs, with 12 test processes on two cores.
+
+**First diagnosis, a real limit but not the cause.** The control queue held encoded refusals, and reserved six times its content. The reader never repeated a denied reservation,
+and its wait counted toward the frame timeout even while the client was reading. Since ccf67ee:
+
+- Unsent refusals are ranges of stream identifiers, grouped by their response, and the text of an admission error is constant. A range ends only at a call with another outcome, so a burst of any length takes a few hundred bytes.
+- The reader repeats its reservation every 250 ms, and its timeout runs only while the socket is stalled. The queue grows by an eighth.
+- A ping's acknowledgement can overtake refusals, which RFC 9113 permits.
+- npm `etcd3` sent 20,000 Puts of 3 kB at once to a member of 128 MiB: 858 succeeded and were stored, and the other 19,142 got `too many requests`.
+
+**The cause.** The test still failed in 2 of 192 runs, and in 1 of 446. `ss -tmi` during a stall, on Linux 7.3, showed that TCP itself was stuck:
+
+| Socket | State |
+|---|---|
+| Member | Its reader waited with an empty receive queue, so its window was open. It was retransmitting one segment of 32 KiB |
+| Client | Its full receive buffer had dropped that segment. It had 32 kB to send, and was probing a window that it believed to be zero |
+
+The likely mechanism: after the drop, the client retracts its window, and the member's acknowledgements fall back to an earlier sequence number. TCP takes no window update from a segment
+that is older than the last update, so if that one said zero, the client stays blocked until it reads. No call of the member can change that.
+It closes such a connection after 10 s if a frame is incomplete, and otherwise by keepalive.
+
+- **Failed attempt.** Other sizes of the client's receive buffer. It dropped a segment in 147 of 150 bursts with the test's 32 KiB, in 80 of 136 if that was set before connecting, and in 102 of 143 with the default.
+- **Decision.** The test uses a Unix socket, which drops nothing, and also requires that the member's writer is blocked. The tests that block the writer first, and then send their burst, stay on TCP:
+  there the drop precedes the burst, whose first acknowledgement resets the last update.
+- **Further tests.** `TestUnreadBurstOfEqualRefusalsNeedsNoMemory` and `TestPausedReaderResumesWhenMemoryIsReleased`.

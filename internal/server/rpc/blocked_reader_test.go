@@ -2,6 +2,8 @@ package rpc
 
 import (
 	"net"
+	"os"
+	"path/filepath"
 	"strconv"
 	"strings"
 	"testing"
@@ -23,6 +25,21 @@ func dialBlockedClient(t *testing.T) (fixture, *rawClient, *connection) {
 	accepted := server.waitForConnection(t)
 	accepted.waitUntilLocked(t, func() bool { return accepted.isWriteBlocked })
 	return server, client, accepted
+}
+
+// dialUnix connects through a new listener of the server.
+func (f fixture) dialUnix(t *testing.T) *net.UnixConn {
+	directory, err := os.MkdirTemp("", "") //nolint:usetesting // The path of t.TempDir can exceed the limit of a socket address.
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = os.RemoveAll(directory) })
+	address := &net.UnixAddr{Net: "unix", Name: filepath.Join(directory, "socket")}
+	listener, err := net.ListenUnix("unix", address)
+	require.NoError(t, err)
+	f.server.Serve(listener, Endpoint{ServesGRPC: true})
+	socket, err := net.DialUnix("unix", nil, address)
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = socket.Close() })
+	return socket
 }
 
 func TestWholeConnectionWindowIsReadBehindABlockedWriter(t *testing.T) {
@@ -77,8 +94,8 @@ func TestClientThatReadsAfterItsBurstGetsEachRefusal(t *testing.T) {
 	wholePool, isReserved := pool.TryReserve(0, pool.GetLimitBytes())
 	require.True(t, isReserved)
 	defer wholePool.Release()
-	socket := server.dialTCP(t).(*net.TCPConn)
-	require.NoError(t, socket.SetReadBuffer(32<<10))
+	// Linux's TCP can block such a client for good, whatever the server does. See journal/bugs/burst-loses-connection.md.
+	socket := server.dialUnix(t)
 	require.NoError(t, socket.SetWriteBuffer(16<<10))
 	client := newUnreadClient(t, socket)
 	for range callCount {
@@ -86,6 +103,8 @@ func TestClientThatReadsAfterItsBurstGetsEachRefusal(t *testing.T) {
 		client.openStream()
 	}
 	waitUntil(t, func() bool { return pool.GetStatus().RefusalCount == callCount })
+	accepted := server.waitForConnection(t)
+	accepted.waitUntilLocked(t, func() bool { return accepted.isWriteBlocked })
 
 	for refusalCount := 0; refusalCount < callCount; {
 		require.NoError(t, socket.SetDeadline(time.Now().Add(testTimeout)))
