@@ -67,11 +67,24 @@ All processes shared four cores of a loaded machine. The method is in [the manua
 etcd's count of 2 million keys, 0.37 s, is most of what remains. Comparing all keys took 17 s, so that happens before the fence. The later revisions are covered by the count, and by the
 check that each revision of etcd has arrived.
 
+## At full size
+
+One run with 6 GB, as 1.5 million values of 4,000 bytes. Two million of 3,000 bytes make an etcd file of 8.2 GB, and with its snapshot and the target that exceeded the disk space available.
+One etcd 3.7.4, one Levee member, both commands and 300 writers shared four cores of a loaded machine, and used 15.7 GB of disk at the peak.
+
+| Step | Result |
+|---|---|
+| Download and load | 159 s. The command stayed below 100 MiB |
+| Comparison of all keys, at 5,900 writes/s | About 135 s |
+| Fence to promotion | 1.07 s, of which 0.31 s was the count of keys, and 0.51 s the wait until the killed etcd had stopped answering |
+| Longest pause of the clients' writes | 1.28 s. No write was lost, no event skipped, and the lease of 10 s did not expire |
+
 ## Clients that know both clusters
 
 clientv3 repeats a write on another endpoint only after `Unavailable` with one of two exact messages. A following cluster uses one of them, which is safe because it has proposed nothing.
 The cost is a misleading text for a person who writes to the target by hand; reads and `levee status` name the cause. kube-apiserver 1.34.3 with both clusters in `--etcd-servers`
-moved without a restart: 1 of 154 creations failed, and its client's watch delivered every update.
+moved without a restart: 1 of 154 creations failed, and its client's watch delivered every update. In three later runs of `TestAPIServerMovesFromEtcdWithoutARestart`,
+1 of 196, 0 of 232 and 1 of 132 failed, and every acknowledged object kept its resource version.
 
 ## Cost
 

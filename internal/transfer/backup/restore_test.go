@@ -213,6 +213,23 @@ func TestEarlierRevisionOfOneSnapshot(t *testing.T) {
 	}
 }
 
+func TestSkippedRevisionsAreRefused(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	beforeGap := f.putKey("before", "value")
+	f.useMember(membertest.StartRestoredCluster(t, 1, snapshot.RestoreOptions{SnapshotPath: f.member.SaveBackup(), Member: consensus.RestoreOptions{KeepsRevisions: true}})[0])
+	f.startRecording()
+	afterGap := f.putKey("after", "value")
+	f.waitUntilArchived()
+	f.requireExtractError(backup.Point{Revision: beforeGap + 1}, "the cluster has skipped")
+	require.ErrorContains(t, snapshot.ReadContents(t.Context(), f.member.SaveBackup(), beforeGap+1, nil, nil), "the cluster has skipped")
+	for _, revision := range []mvcc.Revision{beforeGap, afterGap - 1, afterGap} {
+		path, _, err := extractPoint(t, f.options.Store, backup.Point{Revision: revision})
+		require.NoError(t, err)
+		require.Equal(t, readKeys(t, f.client, revision), readFileKeys(t, path), "revision %d", revision)
+	}
+}
+
 func TestRevisionLargerThanAWatchResponse(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)
