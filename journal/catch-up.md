@@ -46,6 +46,23 @@ first run alone on the machine. The peers' peak memory was 913 to 931 MiB in the
 and 934 to 985 in the catch-up. The samples in between stayed mostly between 850 and 930 MiB, with a slight rise once physical compaction ran at
 its full rate. With the small retention limit the peaks were about the same, so the retained log is not the cause.
 
+One run each, at commits 341fb34 and 14d5ddb:
+
+| Arguments | Snapshots | Caught up after | Write p99 meanwhile | Peak memory of any member |
+|---|---|---|---|---|
+| None: a pause of 10 minutes, 9.0 million writes | 0 | 130 s | 37 ms | 1,132 MiB |
+| `--server-flag=--log-retention-limit=256MiB` | 1 | 23 s | 31 ms | 980 MiB |
+| `--scenario join` | 1 | 12 s | 44 ms | 885 MiB |
+| `--scenario join --interrupt kill-sender` ¹ | 1 | 16 s | 79 ms | 864 MiB |
+| `--scenario join --interrupt kill-receiver` | 1 | 16 s | 50 ms | 854 MiB |
+| `--scenario join --interrupt move-leader` | 1 | 15 s | 48 ms | 877 MiB |
+| `--scenario slow-disk --duration 30s` ² | 0 | 4 s | 9 ms | 943 MiB |
+
+1. 271 writes to the killed leader failed. No write failed in the other runs.
+2. While the follower was limited to 1.1 MB/s, the cluster acknowledged 15,020 writes/s with a p99 of at most 29 ms.
+
+Replay runs at about 84,000 writes/s, and needs about 3 cores on the follower. It is less than half as fast without free cores.
+
 ## Wrong guesses and failures
 
 - **The miss was mostly the machine.** The 8-core VM had no idle core: the follower got 1.4, and write p99 was 150 to 270 ms even before

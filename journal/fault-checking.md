@@ -159,6 +159,16 @@ The checker follows the manual, so it found none of these. They came from doing 
 | Restore the highest of the `--allow-stale` backups, as the manual advised | Both survivors gave revision 24, after 25 was acknowledged | The manual prefers `--trust-disk`, which kept it |
 | All reboot, and the wiped founder of a grown cluster starts first | | Open: it serves an empty cluster and acknowledges writes until a peer starts |
 
+## Three runs of 30 minutes
+
+Three runs of `levee-bench verify --duration 30m` had no violation at commit 5cee23a. They ran at once, beside other loads, on one 32-core machine.
+
+| Flags | Acknowledged writes | Streamed ranges | Watch events | Faults | Evictions | Snapshots | Peak memory |
+|---|---|---|---|---|---|---|---|
+| `--seed 1082031 --members 3` | 952,710 | 12,027 | 4,203,354 | 243 | 532 | 126 | 84 MiB |
+| `--seed 1082032 --members 5` | 948,614 | 13,167 | 3,897,502 | 237 | 573 | 181 | 82 MiB |
+| `--seed 1082033 --members 5 --learners 3 --extra-writers 400` | 10,094,237 | 11,342 | 17,644,256 | 211 | 570 | 227 | 92 MiB |
+
 ## Power loss
 
 The clients are idle while a round is checked. In the first attempt, the slow check above made 7 of 16 power losses hit an idle cluster, which
@@ -184,6 +194,8 @@ The second used a build with value files of 256 KiB. Each directory was inspecte
 | With a value file that the manifest did not name | 5 | 15 |
 
 The three members of a majority lost power about 0.6 s apart, and all five within a second.
+
+The manual's figures for power loss were recorded at commit 403e7e3.
 
 ## False alarms on etcd
 

@@ -99,7 +99,7 @@ The last run had service gaps of 22 to 56 s in six successive rounds. Four of th
 
 ## Seven runs of one hour
 
-The [manual](../docs/guarantees.md#random-overload) has their results, at d5fe126: at most 82.9% of the budget. Their limits:
+The first seven, at d5fe126, took at most 82.9% of the budget. Their limits:
 
 - Seven runs shared 10 cores, on a machine with a load average of up to 350. They completed 56 to 96 rounds, about half as many as earlier runs.
 - An unrelated test filled the disk in minute 39. Every member raised `NOSPACE` and kept running. The alarms were disarmed seven and a half minutes later, and the runs continued. Three of them report that error as not retryable.
@@ -117,3 +117,17 @@ These runs continued some seeds in new processes, on 12 shared cores. None had a
 | The same | 128 MiB | 5674745873452192445, 140 | 15, 32 | 80.7% | 9 s |
 
 The 84.2% were in round 138, which once reached 97%. As the first round of a process it reached 71 to 73% in four runs, so the preceding rounds matter.
+
+The seven runs of the [manual](../docs/guarantees.md#random-overload), at commit b6697a1:
+
+| Budget | `--seed` | Peak memory | Unaccounted memory above its limit | Gaps above 10 s (longest) | Rounds with failed health checks |
+|---|---|---|---|---|---|
+| 128 MiB | 41085501 | 84.1% | | 5 (32 s) | 0 |
+| 128 MiB | 2870389713620498087 | 81.4% | | 3 (14 s) | 0 |
+| 128 MiB | 17623101175924431679 | 80.0% | | 2 (13 s) | 1 |
+| 128 MiB | 5674745873452192445, `--first-round 58` | **85.3%** | | 6 (13 s) | 0 |
+| 512 MiB | 41085502 | 83.6% | 2 rounds, up to 126 MiB | 6 (19 s) | 2 |
+| 512 MiB | 18262243651182422655 | **85.3%** | 2 rounds, up to 117 MiB | 16 (20 s) | 0 |
+| 2 GiB | 41085503 | 84.2% | 1 round, 227 MiB | 33 (88 s) | 1 |
+
+That commit [overstated unaccounted memory](bugs/unaccounted-memory-across-scrape-gap.md) when a member answered no scrape while its clients left.
