@@ -42,6 +42,32 @@ Revisions have no time in the store, and adding one would change every entry. Th
 Such a mark can omit a write, but never includes a later one, which is the safe side after a mistaken delete. Using the arrival of events instead would date the whole
 catch-up after an outage at its end. A time inside an outage is an error, because the last mark could be hours old.
 
+## Lag and cost
+
+The storm is in [the manual](../docs/backup.md#time-and-memory): 15,000 writes/s on one member, with everything on four cores. The runs alternated, and all but the first shared
+the machine with a full test run. The age was sampled about every 0.3 s. Each run with the backup started with 4 s, until its first snapshot was stored.
+
+| Run | Backup | Storm time | Write p99 in the storm | Highest age | The command's CPU time |
+|---|---|---|---|---|---|
+| 1 | yes | 6.4 s | 92 ms | 2.1 s | 10 s in 39 s |
+| 2 | no | 4.0 s | 60 ms | | |
+| 3 | yes | Invalid: no watch was current after 30 s | 537 ms | 2.2 s | 17 s in about 65 s |
+| 4 | no | Invalid: 21.0 s | 1,352 ms | | |
+| 5 | yes | 24.0 s | 338 ms | 2.4 s | 17 s in about 58 s |
+| 6 | no | 12.2 s | 162 ms | | |
+
+The four cores have no reserve at this rate, so the storm times vary by a factor of five without the backup. They suggest a cost, and cannot size it: the command's 0.3 cores come out of the same four.
+The member's CPU use was 1.5 cores with it, and 1.6 to 1.7 without. A full-scale storm with the backup has not been measured.
+
+Two earlier runs were overloaded. With one member and 1.5 cores taken by other programs, writes failed, the benchmark's watchers lagged by up to 10 s, and the age reached 11.8 s.
+With three members, the cluster refused writes for minutes, and the age rose to 180 s in 5 minutes. The command stayed below 100 MiB, and logged no failure. It was nearly idle,
+so the likely cause is that a member runs the catch-up of a watch in the CPU time that writes leave. Giving the backup's watch a higher priority was not tried.
+
+## Tests
+
+100 random revisions equal a read of the source, in a directory and in SeaweedFS 4.18. Starting a restored member for each took 60 s, so by default one in 25 is served, and the others are
+read from the extracted file. `-serve-interval 1` serves all.
+
 ## Wrong guesses
 
 - A snapshot's name first had the index of the open segment. After a kill and a compaction, a new chain could get that index, take the snapshot for its own, and never store one.
