@@ -12,7 +12,7 @@ Decided by reasoning; only the last was built.
 | Option | Result |
 |---|---|
 | Members upload their log segments | Every member needs the bucket's credentials and memory for uploads. The log has commands, not events, so a restore needs the state machine of the release that wrote it |
-| The stream of `levee migrate`, with a snapshot converted to changes | The conversion sorts all keys: 22 s for 0.3 GB. Staged deletions would span objects |
+| The stream of `levee migrate`, with a snapshot converted to changes | The conversion sorts all keys: the first copy of a standby took 22 s for 0.3 GB. Staged deletions would span objects |
 | Ordinary backups, and the events of one watch in the encoding of that stream | Chosen. The members only gained a call that returns the users and roles |
 
 `levee migrate` spools its watch to disk, because etcd cannot serve a lagging watcher. Levee can, so the backup has no spool: a slow bucket stops the watch, and the
