@@ -45,3 +45,6 @@ Each cell is the median / worst time of one storm's probes, which take 0.2 to 0.
 
 I suspected the watch and the CPU tokens. The watch took 30 ms, and an execution trace showed 506 s of waits in 7 s for the semaphore of socket writers, which knew no tenant.
 The scheduler is meant to keep that queue short, but it reacts only to its mean. In the remaining time, a probe's handler mostly waits for its socket or for a core.
+
+Two more storms of the final code: high 0.69 / 1.00 s and low 17.8 s; with `--members 3 --controllers 90 --write-rate 750`, high 0.87 / 1.21 s and low 2.1 / 3.9 s.
+So on these saturated cores the median meets the target of 1 s, and the worst probe misses it by up to 0.22 s.
