@@ -93,7 +93,20 @@ The differential tests give both servers the same handlers, and compare what a g
 - At its deadline a call gets its handler's status. It is reset only if data is still queued.
 - A second `:authority`, or a `te` other than `trailers`, resets the stream. A few texts of refusals differ.
 
-Five fuzz targets cover whole connections, header blocks, request headers, messages and status texts. Each ran for three minutes without a finding.
+Five fuzz targets cover whole connections, header blocks, request headers, messages and status texts. Each ran for 20 minutes without a finding, all five on two shared cores:
+`go test -tags invariants -fuzz NAME -fuzztime 20m -parallel 1`, with 0.5, 1.5, 2.3, 2.1 and 3.1 million inputs in that order. h2spec gave the same 142 of 146 at d9efc6c.
+
+## Real clients and overload
+
+| Check, at d9efc6c | Result |
+|---|---|
+| Debian's python3-etcd3 0.12.0 and npm `etcd3` 1.1.2: concurrent Puts, a watch of them, a range, renewals and a revoke. Directly, and through HAProxy 2.6.12 with `proto h2` | Every answer was right |
+| The 32 scripts that reproduce earlier bugs of the transport, memory, watches and clients, which also use clientv3 and grpc-proxy | All hold. In two, the deletion that must outlast a lease's TTL of 3 s took only 0.2 and 1.2 s, so they show little |
+| `levee-bench overload --case random --members 1 --memory-limit 128MiB --duration 30m --seed 4101`, just before ccf67ee's last rebase, on one shared core | Peak 77.6% of the budget, no wrong answer, 0 of 5,948 health checks failed, longest gap in service 5.0 s. **Invalid:** 154 calls in rounds 17 and 1000027 were not retryable |
+
+**Open.** The calls that the report quotes are writes whose stream was reset with `INTERNAL_ERROR`, as [below](#stalled-streams). In round 17 their clients read 2,400 bytes/s with a window of 1,000 bytes.
+In the other round, clients that read at once sent a Txn with a write and 121 ranges; whether those streams stalled or their handlers ended inside the message was not diagnosed.
+A response that has sent no data could end with the trailers of `request timed out`. One that has would need padding. Neither was built.
 
 ## The member on both servers
 
@@ -150,3 +163,29 @@ Only `put` gained in every pair, and `get` lost as much, so both changes were re
 The target of three times etcd's rate is missed. With the first change, the medians and worst runs were 1.88 (1.38) for `get`, 1.45 (0.93) for `watch-fan-out`, and 0.58 (0.37) for `lease-renew`.
 In one profile of `get`, the transport's reader took 17% and its writer 12%, against 38% for the scan and the store. In one of `lease-renew`, they took 11% each,
 against 42% for the leader's confirmation, with its batching, timers and channels. So even a reader and a writer without cost would not reach the target.
+
+### Renewals
+
+**Wrong guess.** The 42% above seemed to be the price of confirming the leader. They were batches of about one renewal: Go runs a woken goroutine next,
+so the batcher made its leader call before any other runnable stream had submitted. A member that is its own quorum answers without waiting, so no queue formed.
+
+`levee-bench compare --members 1 --data-sets 2000x256B --clients 256 --duration 3s --scale 0.2`, with the member on one core and the clients on another, at a load average of 60 to 100:
+
+| Change | Row | Server CPU before, µs | After |
+|---|---|---|---|
+| The batcher yields before it collects | `lease-renew`, one run | 31.8 | 9.7 |
+| A list in place of the unbuffered channel, and one timer in place of a context and a timer (with the next change) | `lease-renew` | 10.0, 9.9, 10.9 | 9.6, 8.8, 9.2 |
+| The same yield before a shared read index. Removed | `get` | 24.2, 23.9, 28.0 | 25.4, 23.0, 24.3 |
+
+The first two are d9efc6c. Against etcd 3.7.4 with `GOGC=400`:
+
+| Row | Ratio of rates, median (worst) | Server CPU, µs: Levee, etcd |
+|---|---|---|
+| `lease-renew` before, one run | 0.25 | 32.8, 11.3 |
+| `lease-renew`, three runs | 1.28 (0.87) | 9.1, 11.4 |
+| `lease-renew-once`, three runs | 1.04 (0.97) | 31.6, 35.6 |
+| `get`, one run | 2.20 | 28.2, 55.0 |
+| `watch-fan-out`, one run | 2.11 | 20.2, 28.7 |
+
+The target of 3 is still missed. For renewals it needs 3.8 µs, below the 5.7 µs of grpc-go with an empty handler. Of the remaining 9.1, the lease package and the leader call take 27%, sending 24%,
+the reader 12%, decoding 10%, and the growth of each request's new stack 9%. In `get` and `lease-renew-once` the clients' core was the limit.

@@ -70,3 +70,7 @@ Both now count as socket memory while they exist, and a connection that stalls i
 
 By calculation, 2 GiB now holds about 18,000 clients. One run with that many, on four shared cores, timed out while it was still connecting them. At 15,708 clients the member had reserved 477 MB, with 419 MB live and 732 MB resident.
 It had refused 321 connections although their pool was below its limit, which was not diagnosed.
+
+A heap profile of 1,000 TLS clients, each with a watch and a lease, shows 15 kB each and no large item. The two AES-GCM states take 1.8 kB, `tls.Conn` 0.9, the connection structs 1.7,
+the HPACK table 1.1, the two streams' structs 2.5, their contexts 1.4 and the watch 1.0. With the stack and the kernel that is 22 kB.
+Without a goroutine for each connection it would be 18 kB, or at most 31,000 clients with no slack in the charge. So nothing was changed.

@@ -15,6 +15,7 @@ import (
 )
 
 // startBlockedCalls fills the stream pool through one connection, with calls that end when unblock is closed.
+// If unblock is not nil, the later calls wait for it without the timeout of maxPauseDelay.
 func startBlockedCalls(t *testing.T, unblock <-chan struct{}) (server fixture, client *rawClient, admittedCount int) {
 	server = startServerOfKind(t, Unary, nil, func(stream *Stream) error {
 		if len(stream.GetMetadata("blocks")) > 0 {
@@ -25,6 +26,9 @@ func startBlockedCalls(t *testing.T, unblock <-chan struct{}) (server fixture, c
 		}
 		return echoMessage(stream)
 	})
+	if unblock != nil {
+		server.setPauseTimeout(testTimeout)
+	}
 	client, pool := server.dialRaw(t), server.plan.Writes.Streams
 	admittedCount = int(pool.GetLimitBytes() / 2 / callBytes)
 	client.sendBlockingCalls(admittedCount)
