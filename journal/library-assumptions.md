@@ -35,6 +35,7 @@ upgrade, read the named places again: the rows marked * rest on behavior that is
 
 ## google.golang.org/grpc v1.85.0
 
+Members have since moved to [their own HTTP/2 server](http2-server.md), so none of these assumptions remains, nor the tap handle that blocked against its contract.
 The files are in `internal/transport`, unless they are in `mem`.
 
 | Assumption | Where | Verdict |
