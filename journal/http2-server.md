@@ -101,6 +101,7 @@ Five fuzz targets cover whole connections, header blocks, request headers, messa
 | Check, at d9efc6c | Result |
 |---|---|
 | Debian's python3-etcd3 0.12.0 and npm `etcd3` 1.1.2: concurrent Puts, a watch of them, a range, renewals and a revoke. Directly, and through HAProxy 2.6.12 with `proto h2` | Every answer was right |
+| `make kube-apiserver-test` with kube-apiserver 1.34, which runs with and without its watch cache, and moves from etcd | Passes. 1.37 was not run |
 | The 32 scripts that reproduce earlier bugs of the transport, memory, watches and clients, which also use clientv3 and grpc-proxy | All hold. In two, the deletion that must outlast a lease's TTL of 3 s took only 0.2 and 1.2 s, so they show little |
 | `levee-bench overload --case random --members 1 --memory-limit 128MiB --duration 30m --seed 4101`, just before ccf67ee's last rebase, on one shared core | Peak 77.6% of the budget, no wrong answer, 0 of 5,948 health checks failed, longest gap in service 5.0 s. **Invalid:** 154 calls in rounds 17 and 1000027 were not retryable |
 
