@@ -1,6 +1,10 @@
 package valuestore
 
-import "math"
+import (
+	"errors"
+	"math"
+	"slices"
+)
 
 // garbageSampleCount blocks of 1 kB records estimate the garbage fraction of a file to about 0.03.
 const garbageSampleCount = 32
@@ -22,18 +26,35 @@ func resetChecker(checker LivenessChecker, err *error) {
 
 // EstimateGarbage checks sample blocks of each file, so that MergeDueRuns can tell which files are
 // worth rewriting. All records after lastGarbageID must be live. Sampling needs no persistent counters.
-func (s *Store) EstimateGarbage(lastGarbageID VersionID, checker LivenessChecker, runStep StepRunner) error {
+// Its time follows the size of the store, so between two files it performs the merges of chooseUrgentTask.
+func (s *Store) EstimateGarbage(lastGarbageID VersionID, options MergeOptions) error {
+	var files []*runFile
 	for _, sampled := range s.getRuns() {
-		for _, file := range listFiles(sampled) {
-			if err := runStep(func() error { return file.sampleBlocks(checker) }); err != nil {
-				return err
-			}
-		}
-		if sampled.lastID.Compare(&lastGarbageID) >= 0 {
+		if files = append(files, listFiles(sampled)...); sampled.lastID.Compare(&lastGarbageID) >= 0 {
 			break
 		}
 	}
+	for len(files) > 0 {
+		if err := options.RunStep(func() error { return files[0].sampleBlocks(options.Checker) }); err != nil {
+			return err
+		}
+		files = files[1:]
+		if urgent, isDue := chooseUrgentTask(s.getRuns(), options.GetConditions()); isDue {
+			if _, err := (merger{s, options}).writeNextFile(urgent); err != nil && !errors.Is(err, errFilesAreLinked) {
+				return err
+			}
+			files = s.removeDeletedFiles(files)
+		}
+	}
 	return nil
+}
+
+func (s *Store) removeDeletedFiles(files []*runFile) []*runFile {
+	exists := map[*runFile]bool{}
+	for _, file := range listFiles(s.getRuns()...) {
+		exists[file] = true
+	}
+	return slices.DeleteFunc(files, func(file *runFile) bool { return !exists[file] })
 }
 
 func (f *runFile) sampleBlocks(checker LivenessChecker) (err error) {

@@ -69,6 +69,9 @@ func (c Conditions) hasSpaceFor(runs []*run) bool {
 
 // chooseTask returns the most urgent work on runs.
 func chooseTask(runs []*run, conditions Conditions) (_ task, isDue bool) {
+	if chosen, isDue := chooseUrgentTask(runs, conditions); isDue {
+		return chosen, true
+	}
 	urgentFraction := cheapRewriteFraction
 	if conditions.IsDiskNearlyFull {
 		urgentFraction = fullDiskRewriteFraction
@@ -86,6 +89,15 @@ func chooseTask(runs []*run, conditions Conditions) (_ task, isDue bool) {
 		return chosen, true
 	}
 	return chooseOversizedRun(runs, conditions)
+}
+
+// chooseUrgentTask reduces a number of runs that would soon delay the writes. Steady compaction
+// always leaves some file to rewrite, so this precedes the rewrites, unless the disk needs their space.
+func chooseUrgentTask(runs []*run, conditions Conditions) (_ task, isDue bool) {
+	if len(runs) <= maxLazyRunCount || conditions.IsDiskNearlyFull {
+		return task{}, false
+	}
+	return chooseRunCountTask(runs, 0, conditions)
 }
 
 // chooseFileRewrite returns the file with the highest garbage fraction, if that is above minFraction.

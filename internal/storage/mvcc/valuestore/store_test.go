@@ -110,8 +110,11 @@ func (s *testStore) appendRun(recordCount, maxValueBytes int, keyPrefix []byte) 
 
 // prepareMerge estimates the garbage.
 func (s *testStore) prepareMerge(isLive livenessFunc) MergeOptions {
-	require.NoError(s.t, s.EstimateGarbage(newVersionID(len(s.records)), isLive, runStepDirectly))
-	return MergeOptions{Checker: isLive, RunStep: s.runStep, GetConditions: func() Conditions { return s.conditions }}
+	// With these conditions the estimate merges nothing.
+	options := MergeOptions{Checker: isLive, RunStep: runStepDirectly, GetConditions: func() Conditions { return Conditions{IsDiskNearlyFull: true} }}
+	require.NoError(s.t, s.EstimateGarbage(newVersionID(len(s.records)), options))
+	options.RunStep, options.GetConditions = s.runStep, func() Conditions { return s.conditions }
+	return options
 }
 
 // requireLiveRecords ignores the garbage, which may or may not remain.
@@ -279,6 +282,31 @@ func TestFullDiskCollectsATenthWithSpaceForOneFile(t *testing.T) {
 	require.NoError(t, s.options.FS.RemoveAll("/checkpoint"))
 	require.NoError(t, s.MergeDueRuns(s.prepareMerge(isLive)))
 	require.Less(t, s.GetUsage().SizeBytes, sizeBytes*92/100)
+	requireLiveRecords(t, s.Store, s.records, isLive)
+}
+
+func TestNewRunsAreMergedDuringAnEstimateAndDuringRewrites(t *testing.T) {
+	t.Parallel()
+	const garbageCount = 6000
+	s, appendedCount := openTestStore(t, vfs.NewMem()), 0
+	s.appendRun(garbageCount, 2000, nil)
+	fileCount := s.GetUsage().FileCount
+	require.Greater(t, fileCount, 2*maxLazyRunCount)
+	// These small runs exist before the estimate, and are merged before it reaches them.
+	for range maxLazyRunCount {
+		s.appendRun(2, 10, nil)
+	}
+	isLive := livenessFunc(func(key *RecordKey) bool { return getVersionNumber(key) > garbageCount })
+	options := MergeOptions{Checker: isLive, GetConditions: func() Conditions { return s.conditions }, RunStep: func(step func() error) error {
+		if appendedCount++; appendedCount < 3*fileCount {
+			s.appendRun(2, 10, nil)
+		}
+		require.LessOrEqual(t, s.GetUsage().RunCount, maxLazyRunCount+maxMergeWidth/2)
+		return step()
+	}}
+	require.NoError(t, s.EstimateGarbage(newVersionID(len(s.records)), options))
+	require.NoError(t, s.MergeDueRuns(options))
+	require.Less(t, s.GetUsage().SizeBytes, int64(2*testFileSizeBytes))
 	requireLiveRecords(t, s.Store, s.records, isLive)
 }
 
