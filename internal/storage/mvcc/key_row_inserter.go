@@ -39,6 +39,11 @@ func (i *keyRowInserter) startInsertion() error {
 	return i.openBatch.err
 }
 
+// isSaturated reports whether startInsertion would wait.
+func (i *keyRowInserter) isSaturated() bool {
+	return len(i.idleBatches) == 0 && len(i.finishedBatches) == 0
+}
+
 // hasInsertions reports whether an insertion has started since the last waitForInsertions.
 func (i *keyRowInserter) hasInsertions() bool { return len(i.idleBatches) < maxInsertionCount }
 

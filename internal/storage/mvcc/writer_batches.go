@@ -28,6 +28,9 @@ func (w *Writer) flushFullBatch() error {
 	switch {
 	case keyRowBytes >= limitBytes/maxInsertionDivisor || w.batch.getSizeBytes() >= limitBytes:
 		return w.flushBatch()
+	// On busy CPUs, a larger batch costs less than the wait for a goroutine.
+	case w.keyRows.isSaturated():
+		return nil
 	// The deletionExpander would delete a lease row whose key row it does not see.
 	case keyRowBytes < limitBytes/minInsertionDivisor || len(w.engine.deletions.getPending()) > 0:
 		return nil
