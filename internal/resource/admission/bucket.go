@@ -76,7 +76,7 @@ func (b *bucket) endInterval(now time.Time) {
 	} else {
 		b.controller = b.controller.computeNext(sample{
 			usedRate: (b.totalUsed - b.startUsed) / elapsed.Seconds(), delay: b.delay, lag: b.lag + max(elapsed-controlInterval, 0),
-			hasWaited: !b.waitTime.Before(b.startTime),
+			hasWaited: !b.waitTime.Before(b.startTime), startTime: b.startTime, endTime: now,
 		})
 	}
 	b.startTime, b.startUsed, b.delay, b.delayCount = now, b.totalUsed, 0, 0

@@ -26,8 +26,12 @@ const (
 	memoryFactor = 0.999
 	// settlingIntervalCount is the number of intervals in which a change of rate has its whole effect.
 	settlingIntervalCount = 20
-	// A probe starts when the squared loads add up to probeLoadSum: after 8 s at the target, and after 1 s far above it.
-	probeLoadSum       = 160
+	// A probe starts at a multiple of probePeriod on the wall clock, so members that share a disk drain its queue together.
+	// One that probed alone would take the queue of the others for its baseline, and all baselines would rise without a limit.
+	probePeriod = 8 * time.Second
+	// A delay that remains although the rate is below lowRateFraction has another cause, so the period is then shorter.
+	shortProbePeriod   = time.Second
+	lowRateFraction    = 0.25
 	probeIntervalCount = 14
 	probeRateFactor    = 0.7
 )
@@ -40,7 +44,13 @@ type sample struct {
 	// lag is the age of the measurement of delay, plus the time by which the interval was longer than controlInterval.
 	lag time.Duration
 	// hasWaited means that bulk work lacked tokens.
-	hasWaited bool
+	hasWaited          bool
+	startTime, endTime time.Time
+}
+
+// hasMultipleOf reports whether the wall clock passed a multiple of period.
+func (s sample) hasMultipleOf(period time.Duration) bool {
+	return s.endTime.Truncate(period).After(s.startTime)
 }
 
 // controller finds the rate at which bulk work adds target to a resource's delay. It is a pure value.
@@ -60,8 +70,7 @@ type controller struct {
 	load                   float64
 	// increaseCount and unusedCount count consecutive intervals without overload: with waiting work, and without.
 	increaseCount, unusedCount int
-	// loadSum grows under a limit until the next probe, of which probeIntervalsLeft remain.
-	loadSum            float64
+	// probeIntervalsLeft is zero unless a probe is running.
 	probeIntervalsLeft int
 }
 
@@ -142,13 +151,12 @@ func (c *controller) updateBaseline(measured sample) (isProbing bool) {
 		return true
 	case c.longRate <= minRateFraction*c.capacity/2:
 		c.baseline = c.averageDelay
+	case !math.IsInf(c.rate, 1) && measured.hasMultipleOf(probePeriod),
+		c.rate < lowRateFraction*c.capacity && c.averageDelay > c.baseline+c.target && measured.hasMultipleOf(shortProbePeriod):
+		c.probeIntervalsLeft, c.rate = probeIntervalCount, c.rate*probeRateFactor
+		return true
 	case c.averageDelay < c.baseline/2:
 		c.baseline += (c.averageDelay - c.baseline) / settlingIntervalCount
-	case measured.hasWaited && c.load > 0:
-		if c.loadSum += min(c.load*c.load, probeLoadSum/settlingIntervalCount); c.loadSum >= probeLoadSum {
-			c.loadSum, c.probeIntervalsLeft, c.rate = 0, probeIntervalCount, c.rate*probeRateFactor
-			return true
-		}
 	}
 	return false
 }

@@ -43,6 +43,15 @@ func TestBottleneckStaysBusyWithAShortQueue(t *testing.T) {
 	}
 }
 
+// Without a limit, the steps of all members wait for five times the target.
+func TestMembersThatShareADiskKeepItsQueueShort(t *testing.T) {
+	result := simulateScenario(t, scenario{
+		coreCount: 32, memberCount: 5, sharesDisk: true, diskBytesPerSecond: 400e6, syncDuration: time.Millisecond, listCount: 20, chunksPerLoad: 4, durationFactor: 2,
+	})
+	require.Greater(t, result.utilization[Disk], 0.85)
+	require.Less(t, result.delay[Disk], 3.0)
+}
+
 // Lists form convoys when steps of 3 ms share half a core, and each controller then sees the bursts that the others cause.
 func TestThreeEqualBottlenecksStayBusy(t *testing.T) {
 	result := simulateScenario(t, scenario{coreCount: 2, foregroundCores: 1.5, linkBytesPerSecond: 3 * gigabit, diskBytesPerSecond: 100e6, chunksPerLoad: 16})

@@ -36,6 +36,8 @@ type scenario struct {
 	roundTrip, jitter  time.Duration
 	diskBytesPerSecond float64
 	syncDuration       time.Duration
+	// sharesDisk gives all members one disk.
+	sharesDisk bool
 
 	listCount int
 	// Each list loads a block of four chunks for every chunksPerLoad chunks that it sends.
@@ -172,10 +174,14 @@ func (m *simulatedMember) answerLinkProbes(ctx context.Context) {
 // startMembers runs the real Scheduler of each member until the test ends.
 func startMembers(t *testing.T, s scenario) (members []*simulatedMember) {
 	cpu := &fifoServer{rate: float64(s.coreCount) - s.foregroundCores}
+	sharedDisk := &fifoServer{rate: s.diskBytesPerSecond}
 	for index := range cmp.Or(s.memberCount, 1) {
 		m := &simulatedMember{
 			scenario: s, random: rand.New(rand.NewPCG(1, uint64(index))), cpuBias: 1 + 0.03*float64(index), cpuTime: time.Now(),
 			servers: [resourceCount]*fifoServer{CPU: cpu, Disk: {rate: s.diskBytesPerSecond}, Link: {rate: s.linkBytesPerSecond}},
+		}
+		if s.sharesDisk {
+			m.servers[Disk] = sharedDisk
 		}
 		m.scheduler = newScheduler(8, m)
 		go m.scheduler.AdjustRates(t.Context())
