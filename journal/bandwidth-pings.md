@@ -27,3 +27,6 @@ on 8 cores. The figures are those of the warm-up.
 
 The sum fell by 14%. This load has only 40 namespaces, so its watchers get more events than those of a full storm.
 Three quarters let the windows grow without need, which saves window updates too. That gain is within the noise, so the client's estimate stays undisturbed.
+
+At full scale, `production` with seed 42 took 149.6 s at fec2014 and 127.0 s at 8b32955, one run each. The first had 0.8 cores of steal and the second 0.1, so a part of that is noise.
+In the warm-up the members used 8.9 and then 7.2 cores, and the watchers 3.1 and then 2.3. The median controller took 113 and 94 s, and the write p99 was 144 and 111 ms.

@@ -35,4 +35,7 @@ Every saturated storm, small or full, leaves 11 to 15% idle. An untested explana
 **Catch-up that reads only what it sends was not built.** In a storm that loaded 12.1 million events to send 1.7 million, the loader took 3.4% of the machine, and its index walk 0.9%. Fewer passes would make early controllers wait, for at most about 2%.
 The same profile had 7.4% in the member's TLS, 5.3% in its bulk system calls, 4.2% in range handlers and 3.0% in block loads. The clients took 47%.
 
-`object-writes` and `large-objects` were valid on one member with a full member's 60 controllers, and `object-writes` also on three. Its failure at full scale was not reproduced.
+## The two storms with large events
+
+At full scale and 8b32955, one run each, both were valid. `large-objects` took 126 s (lists 64 s, 415 GB of events), and `object-writes` 117 s (lists 60 s, 395 GB).
+The [earlier runs](full-scale-storms.md) had timeouts of 100 and 110 s. The failed writes of that `object-writes` run did not recur, and their cause is unknown.
