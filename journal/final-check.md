@@ -34,6 +34,7 @@ Scripts also follow the manual's procedures, and try to break this release's fix
 - Former members that were paused during a restore answer none of the calls in their sockets.
 - A lease expires under `NOSPACE`, after a fence, and after its user was deleted.
 - A paused gateway client is told its last delivered revision.
+- While one member runs 0.3.0, each new feature works or is refused, and no member exits.
 - A prefix and a cluster are restored after a mistaken delete, and a missing or truncated object gives no partial restore.
 
 ## What it found
@@ -43,7 +44,7 @@ Scripts also follow the manual's procedures, and try to break this release's fix
 | With Auth on, every member exited at one log entry, at every start. It took 5 s of load | Adding a permit overwrote the command. After a temporary refusal of disk credit, the same bytes were proposed with a second permit | Auth and disk credit were tested apart |
 | A lock's holder lost its key, so two clients could hold the lock | Two calls had one lease, as after a timeout. The canceled one wrote the key last, and deleted it after the other had acquired the lock | It needs the calls' writes in reverse order. It was found by reading, then scripted, and also appeared once under random faults |
 
-Both were in unreleased code.
+Both were in unreleased code, and are fixed, each with a test.
 
 Three reports were errors of the checker: it took the header of an `Observe` response for the event's revision, and the audit record of a fence for corruption, and its own shell sent SIGHUP to a paused member.
 Its first schedules never caused a demotion, because other faults kept changing the leader or stopping the cluster. It now counts the demotions.
