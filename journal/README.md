@@ -39,6 +39,9 @@ Entries describe the code at the time of the decision. [docs/](../docs) describe
 - [One health score replaces eight transfer rules](leadership-score.md)
 - [A silent leader is replaced after 250 ms](fast-failover.md)
 - [Following a live cluster](live-migration.md)
+- [Continuous backup and point-in-time restore](continuous-backup.md)
+- [A dead voter and reboots](voter-demotion.md)
+- [Moving stock clients away from a member that cannot serve](client-redirection.md)
 
 ## Writes and leases
 
@@ -62,6 +65,7 @@ Entries describe the code at the time of the decision. [docs/](../docs) describe
 - [The working memory of reads](read-memory.md)
 - [The server's CPU for a listed gigabyte](list-cpu.md)
 - [What a block load costs in a storm](list-load-costs.md)
+- [The size of a list's writes](list-write-size.md)
 
 ## Watches
 
@@ -83,6 +87,8 @@ Entries describe the code at the time of the decision. [docs/](../docs) describe
 - [Finding the client that causes the load](load-attribution.md)
 - [One fair queue](fair-queue.md)
 - [Keeping writes fast while lists take the CPUs](write-latency-control.md)
+- [Members that share a disk](shared-disk-probes.md)
+- [Where each limit of a tenant is decided](tenants.md)
 
 ## Transport and clients
 
@@ -102,6 +108,7 @@ Entries describe the code at the time of the decision. [docs/](../docs) describe
 - [Restarting a controller from a checkpoint](client-checkpoints.md)
 - [Leaving a silent member](client-liveness.md)
 - [The client's CPU for compressed lists](client-cpu.md)
+- [grpc-go's bandwidth pings](bandwidth-pings.md)
 
 ## Measurement and checking
 
@@ -118,6 +125,8 @@ Entries describe the code at the time of the decision. [docs/](../docs) describe
 - [Processes that got SIGKILL on a shared machine](unexplained-kills.md)
 - [Full-scale storms around the change of transport](full-scale-storms.md)
 - [The fleet storm and its driver](fleet-storm.md)
+- [The fleet storm on separate machines](fleet-on-separate-machines.md)
+- [An independent check of release 0.4.0](final-check.md)
 
 ## Background
 
