@@ -1,6 +1,6 @@
 # Growth on one machine
 
-Each dimension grew alone. [sizing.md](../docs/sizing.md#growth-on-one-machine) has the commands and the current figures. Here, "the VM" is an
+Each dimension grew alone. The commands and the final figures are [at the end](#final-figures). Here, "the VM" is an
 8-core AMD EPYC VM with one member that takes all 15,000 writes/s, and its clients. Its speed varied by up to a half from one run to the next.
 There was one run each unless several figures are given.
 
@@ -102,3 +102,37 @@ objects after its start time, which made the first writes a second late.
 | Objects of 150 kB | 180 MB/s of log, 54 GB of history, and 34 GB/s of events | Fewer object writes. No cache of 2 GiB helps |
 | 50 MiB | It is below the minimum of 128 MiB, and the pools admit a few hundred streams | Fewer clients |
 | 50 minutes of history | A 5 GB index and 24 GB of log; lists step over ten times as many old rows | The versions of a hot key packed in one row |
+
+## Final figures
+
+Each row changes one dimension of `levee-bench storm`. All members and clients share a 32-core AMD EPYC machine. One run each, recorded at commit fad2767.
+
+| Dimension | Flags | Storm time | Write p99, lag p99 | Highest memory | Verdict |
+|---|---|---|---|---|---|
+| 20 million objects | `--members 3 --objects 20000000 --prefixes 10 --object-size 700` | 71 s | 123, 131 ms | 70% | Valid |
+| 3,000 controllers | `--controllers 3000 --heartbeat-fraction 0.98 --compaction-interval 5m` | 549 s | 79, 148 ms | 69% | Valid, and no list started again |
+| Objects of 15 kB, up to 1 MiB | `--objects 400000 --object-size 15kB --object-size-skew 1.1` | Lists 61 s; no controller current after 220 s | 139, 918 ms | 66% | **Does not end** |
+| 512 MiB | `--memory-limit 512MiB` | Lists 119 s; 180 controllers current after 150 s | 187 ms, 18 s | 73% | **Invalid** |
+
+The first row has three members and smaller objects so that it fits the disk; its lists are still 1.5 GB. With 15 kB objects the controllers' events are 3.4 GB/s,
+which is about all that the machine delivers. With 512 MiB no write fails, but watchers lag.
+
+The figures below are for one member at the reference write rate, on an 8-core VM that also runs the clients (`--members 1 --watchers 1600 --prefix-watchers 2`).
+
+| Budget, with `--controllers 60` | 512 MiB | 1 GiB | 2 GiB | 8 GiB |
+|---|---|---|---|---|
+| Storm time | 66 s, with five prefix watchers | 72 s | 36 s | 44 s |
+
+More than 2 GiB does not shorten the storm. The 1 GiB figure is from a member limited to four threads.
+
+An object takes 50 bytes of index, and its key and compressed value in the value store. With 20 million objects of 1 kB, that is 14 GB. After SIGKILL under load and with a
+cold page cache, such a member was ready in 2.5 to 4.7 s (five restarts).
+
+### Long runs
+
+Both runs add `--controllers 20 --warm-up 5m --repeat-pause 150s`, and were valid. The figures omit the time before the first storm.
+
+| Flags | Duration, history | Storm times | Write p99 between storms | Peak memory | Disk use, and its peak in a merge |
+|---|---|---|---|---|---|
+| `--repeats 7` | 25 minutes, 5 minutes | 16 to 25 s | 19 to 34 ms | 1,390 to 1,436 MiB | 7 to 9 GB, 11.4 GB |
+| `--repeats 9 --compaction-interval 5m` | 33 minutes, 5 to 10 minutes | 16 to 36 s, and 86 s for the last | 26 to 72 ms | 1,371 to 1,425 MiB | 9 to 12 GB, 15.3 GB |
