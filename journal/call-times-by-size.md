@@ -65,8 +65,25 @@ One run at 6e4f15d with the same 2 million keys. The 4 cores also ran a build, s
 | `HashKV` | 2.2 | 0.75 | The second call spent 0.30 s walking the index, and 0.34 s reading and hashing values |
 | `Snapshot` | 1.4 | 0.6 | The first call spent 0.35 s counting keys for the manifest before its first byte, and 0.41 s reading, verifying and sending 194 MiB on one goroutine |
 
-None of these changes was built:
+Only the first of these changes was built, [later](#stepping-in-liveness-checks):
 
 - `IsLive` could try `NextWithLimit` before it seeks, because the records of a full merge are neighbors in the index. Background merges use it too.
 - `Defragment` rewrites every run, even if nothing was reclaimed since its last rewrite. Skipping one needs an exact record of that: sampled estimates can miss garbage.
 - The store could keep the number of live keys beside its data size. A backup could read its next chunk while it sends the current one.
+
+## Stepping in liveness checks
+
+Pebble never uses its cheap forward seek when a limit is given, so each record cost a full seek. Since b3f7073, `IsLive` first tries the next row, and gives that up after 16 failures in a row.
+The same 2 million keys, on 3 shared cores, in milliseconds. The two later runs alternated with etcd's.
+
+| Call | Before | After | etcd |
+|---|--:|--:|--:|
+| `Defragment` | 5,217 | 2,234, 2,265 | 3,027, 1,654 |
+| `Snapshot`, unchanged | 1,619 | 1,577, 1,247 | 633, 770 |
+| `LeaseTimeToLive` of 20,000, unchanged | 12.3 | 13.5, 10.5 | 9.2, 6.3 |
+| `HashKV`, unchanged | 945 | 977, 1,176 | 1,520, 1,647 |
+| First page of a range, unchanged | 516 | 457, 561 | 318, 452 |
+| New member, unchanged | 865 | 1,158, 850 | 7,050, 4,695 |
+
+`Snapshot` is still 1.6 to 2.5 times slower, and `LeaseTimeToLive` 1.5 to 1.7. The latter walks a large lease's rows up to three times, because a message starts with its length.
+A stored key count would save a quarter of `Snapshot`, but it changes the format, and was not built. The table at 10 million keys was not measured.

@@ -1,7 +1,7 @@
 # Separate machines: the network is the limit
 
 Five members on 8-core AMD EPYC VMs, one more for the writers and watchers, and ten for the controllers. The read replica runs had five 4-core voters and
-3-core learners. [docs/sizing.md](../docs/sizing.md) has the final figures. Every figure is from one run, because a run cost 5 to 15 core-hours.
+3-core learners. The [final figures](#final-figures) are at the end. Every figure is from one run, because a run cost 5 to 15 core-hours.
 
 The VMs' traffic passes through user-space tunnels with a 60 kB MTU and BBR, at a round trip of 3 ms. iperf3 from all members to all controller machines gave 330 to 950 MB/s
 per member, and one VM moved between 330 and 580 within the hour. Those sums are upper bounds: flows that start late overlap less, and once they added up to 407 MB/s under a cap of 300.
@@ -101,3 +101,33 @@ controller to the next member, so all 20 went to one, which set the storm time.
 | 150,000 writes/s | The leader sends 320 MB/s. A controller's events are 22 MB/s, so 60 fill a 10 Gbit/s link with no list at all. Apply reached 60,200/s | Apply on several cores, or several Raft groups; narrower watches |
 | 300 ms between members | A write would take about 1 s. A window of a few MiB per round trip is close to the 8 MB/s | Entries that do not wait for the previous commit, and a window sized by the round trip |
 | 15 GB lists | 60 of them take 860 s at 10 Gbit/s | Admission by bandwidth, so that only as many start as can end within the history, or compaction that waits for them |
+
+## Final figures
+
+Five members in 2 GiB cgroups, each on an 8-core AMD EPYC VM. Another VM runs the writers and watchers, and ten run the controllers:
+`levee-bench storm --endpoints URLS --listen :7000 --client-processes 10 --read-probe-interval 50ms --controllers N`.
+Link rates are from iperf3, from all members to all controller machines at once. The VMs' traffic passes through tunnels that use their cores,
+and their speed varies by up to a factor of 2. One run each, recorded at commit bea21c8; all were valid.
+
+| Controllers | Links | Round trip between members | Storm time | By the formula | Write p50, p99 | Watch lag p99 |
+|---|---|---|---|---|---|---|
+| 60 | Capped at 300 MB/s | 3 ms | 84 s | 81 s | 84, 189 ms | 207 ms |
+| 60 | The same | 30 ms | 82 s | 81 s | 157, 244 ms | 258 ms |
+| 60 | The same, and 1% of the members' packets lost | 3 ms | 80 s | 81 s | 73, 168 ms | 192 ms |
+| 300 | 645 to 813 MB/s | 3 ms | 316 s | 186 s | 59, 237 ms | 254 ms |
+
+In the last run the lists flowed at 2.9 GB/s, and 277 controllers were current after 225 s. The last five were on one member, which was
+retransmitting heavily. A member peaked at 1,424 MiB. An earlier run, in which one member had only 438 MB/s, took 586 s.
+
+In a run with 100 controllers and no cap, the leader's machine was destroyed with two thirds of the bytes listed. Writes resumed after 1.1 s. The 0.75% that
+clients had sent to that machine failed, its 20 controllers listed again from one other member, and the storm took 206 s.
+
+Five voters on 4-core VMs serve the writers and watchers. Each learner is a 3-core VM whose link is capped at 100 MB/s, and serves 6
+controllers through `--controller-endpoints`. The rest is as above. One run each, recorded at commit bea21c8; all were valid, and every read probe was linearizable.
+
+| Learners | Lists, over the time until the last ended | Of linear | Storm time | Write p99 | Read p99 on learners | Leader: memory, cores, peer traffic |
+|---|---|---|---|---|---|---|
+| 0 | | | | 50 ms | | 886 MiB, 1.4, not measured |
+| 5 | 0.49 GB/s | 100% | 112 s | 42 ms | 104 ms | 903 MiB, 1.3, 32 MB/s |
+| 10 | 0.97 GB/s | 100% | 112 s | 49 ms | 100 ms | 902 MiB, 1.3, 32 MB/s |
+| 20 | 1.74 GB/s | 90% | 125 s | 70 ms | 91 ms | 886 MiB, 1.5, 32 MB/s |

@@ -107,7 +107,7 @@ When over 64 streams wait for old events, the loader reads up to 8 blocks before
 version never ended if the cache held fewer than 8 blocks.
 
 **Idle watchers are not free.** The garbage collector scans their connections: with 10,000 it took 0.51 cores instead of 0.08, and raised the write p99 from 19 to 164 ms on the VM.
-The sweep of connections takes 0.10 cores, and the eviction monitor 0.03. [sizing.md](../docs/sizing.md#watchers) has the totals.
+The sweep of connections takes 0.10 cores, and the eviction monitor 0.03. The [totals](#totals) are at the end.
 
 ## Open
 
@@ -115,3 +115,31 @@ The sweep of connections takes 0.10 cores, and the eviction monitor 0.03. [sizin
 - With 100,000 watchers the lag p99 was about 1 s on one, three and five members. The suspects are the single client process and the dense watchers, whose last fix came after these runs.
 - The next tenfold step, 100,000 connections, needs 3.5 GB with grpc-go. It takes read replicas, or an HTTP/2 server without goroutines for idle connections.
   A million lagging watchers would also have to be matched through the interval index, once per block, instead of searching each block themselves.
+
+## Totals
+
+`levee-bench storm --watchers 100000 --controllers 1` puts 100,000 watchers on 10,000 connections. One run each, with 2 GiB a member and all clients on one 32-core machine, recorded at commit d6396b3:
+
+| Members | Streams and events/s of each | Cores of each | Highest memory | Write p99 | Lag p99 | Verdict |
+|---|---|---|---|---|---|---|
+| 5 | 2,000 and 17,000 | 2.0 to 2.4 | 61% | 86 ms | 1.1 s | Valid |
+| 5, with two cut off (`--fault partition`) | 2,000 before the fault | 1.6 to 1.8 | 60% | | | Valid |
+| 3 | 3,300 and 30,000 | 2.6 | | 26 ms | 0.9 s | Valid |
+| 3, with the leader killed (`--fault kill-leader`) | 5,000 | 3.5 | 64% | | 0.7 s | Valid |
+| 1 | 10,000 and 109,000 | 7.0 | 69% | 63 ms | 0.9 s | **Invalid:** these are for the writes alone, and the list raises the lag to 5.7 s |
+
+The limits on latency and failed writes do not apply to a fault. Both three-member rows and the partition had `--compaction-interval 0`.
+An idle watch that moves resumes at its last event, and must list again if that is compacted; `progress_notify` prevents this.
+
+CPU follows the events and the connections, not the watches. One member at the reference write rate on an 8-core VM that also runs the clients, with
+`--members 1 --prefix-watchers 0`, and `--heartbeat-fraction` from 1 to 0.9 to set the events (one run each):
+
+| Watchers | Events/s | Cores for delivery | Garbage collection | Whole member |
+|---|---|---|---|---|
+| 10 | 0 | 0.01 | 0.08 | 2.6 |
+| 20,000 | 760 | 0.1 | 0.22 | 2.9 |
+| 100,000 | 3,700 | 0.3 | 0.51 | 3.4 |
+| 100,000 | 23,000 | 1.1 | 0.53 | 3.9 |
+| 100,000 | 41,000 | 1.2 | 0.56 | 3.9 |
+
+Delivery is the senders, the dispatcher, and what gRPC's writers take beyond the first row. The last two runs saturated the VM, and missed the lag limit.
