@@ -38,7 +38,7 @@ A voter needs 3.1 to 3.6 cores before the storm. One that falls behind refuses i
 | 1 | bcd1b03 | 10 million | Loaded 16.6 GB in 450 s. 40,000 to 50,000 writes/s. The history grew by 36 MiB/s, and the disks of 24 GiB were full after 4 of the warm-up's 5 minutes. Stopped, not verified |
 | 2 | bcd1b03 | 5 million, 60 s of warm-up | About 45,000 writes/s before the storm. Lists at 5.5 GB/s. Stopped for the fixes, not verified |
 | 3 | 70476f9 | 5 million | 50,000 writes/s for over 3 minutes, then steal. Two starved learners were destroyed, and their 300 stock controllers, which have no keepalive, never noticed. Stopped, not verified |
-| 4 | With d953584 | 4.7 million | No fault. 49,474 and 46,070 writes/s before and in the storm. After 7 minutes, 2,947 controllers had listed and 2,476 were current. Compaction ended 26 lists and 12 watches. Two leader changes. Verified: 41.9 million writes, 437 million listed keys, 283 million events |
+| 4 | With d953584 | 4.7 million | No fault. 49,474 and 46,070 writes/s before and in the storm. After 7 minutes, 2,947 controllers had listed and 2,476 were current. Compaction ended 26 lists and 12 watches. Two leaders gave up their role because their commits were slow. Verified: 41.9 million writes, 437 million listed keys, 283 million events |
 | 5 | The same | 4.7 million | The leader's VM was destroyed about 10 s into the storm. Writes stopped for 0.96 s. 46,260 and 34,434 writes/s. All had listed after 341 s, and 2,383 were current after 7 minutes. Compaction ended 5 watches. Verified: 41.6 million writes, 439 million keys, 236 million events |
 
 Runs 4 and 5 ran at the same time on different VMs, with `--timeout 7m --drain-timeout 4m`. Fewer objects also mean fewer heartbeat keys: 235,000.
@@ -82,7 +82,7 @@ Above 18 runs, a merge of new runs now comes first, also between the files of an
 - **The `prev_kv` watches of all heartbeats cannot catch up on a busy member.** They receive 45,000 events/s, which is most of all events, so they set the lag's p99. They stayed within the watch cache for over 3 minutes of run 3.
   Once behind, they get one paced worker, and a random read for each previous value: 5,000 to 25,000 events/s under steal, and up to 100,000 without writes. The cache of previous values serves only the dispatcher, and its 64 MiB hold 150,000 keys.
   My first guess for such a lag, the member's limit on unsent bytes, was wrong: the watchers' VM had 64% steal, and the round trip was 30 to 150 ms against a window of 1 MiB.
-- **Controllers catch up slowly.** In run 4, 961 were current when 2,430 had listed. Each learner read about 150 million events from the index, in a run of 35 million, because a controller needs a thousandth of them and events have no index by key.
+- **Controllers catch up slowly.** In run 4, 961 were current when 2,430 had listed. Each learner read about 150 million events from the index, in a run of 35 million, because a controller needs about 0.2% of them and events have no index by key.
 - **A lost reset leaves a stock client waiting.** At the sockets' memory limit, learners reset 115 connections, the logged ones after stalls of 0.25 to 1 s. Afterwards 30 connections existed only at the clients, and 27 controllers never listed, even on an idle cluster.
   On a lossy link such a stall can be one retransmission timeout. Client keepalive would end the wait.
 - **A full write pool costs CPU.** `rankCandidates` then scans 5,000 connections every 25 ms, which took 0.13 to 0.22 cores from a member that was already behind.
