@@ -160,3 +160,121 @@ three alternating runs. "Many" is `--conns 100 --clients 1000`, and Puts have `-
 | `lease-keepalive --total 100000`, many | 36,400 | 24,100 | 1.51 |
 | `watch --conns 10 --clients 10 --streams 100 --watched-key-total 100 --key-space-size 100 --sequential-keys --put-total 3000`, its events | 112,000 | 102,000 | 1.10 |
 | `watch-get --conns 2 --clients 10 --watchers 3000` | 2,380 | 1,640 | 1.45 |
+
+## Single runs during the development of 0.4.0
+
+The manual gave these before its current table. Each had `--warm-up 10s`, and `warm` 20 s.
+
+| `STORM` | Storm time, s | Write p99, ms | Watch lag p99, ms | Server CPU, s/GB | Memory, MiB | Steal, cores | Commit |
+|---|--:|--:|--:|--:|--:|--:|---|
+| `production` | 124.1 | 121 | 143 | 3.52 | 1,517 | 0.0 | b25d0af |
+| `plain` | 49.2 | 84 | 98 | 1.01 | 1,508 | 0.0 | b25d0af |
+| `random --seed 1964205926474675250` | 37.3 | 232 | 330 | 3.98 | 1,485 | 0.1 | b25d0af |
+| `production-leader-kill` | 151.1 | 172 | 198 | 3.14 | 1,515 | 1.8 | 6e4f15d |
+| `incompressible` | 62.2 | 295 | 387 | 2.00 | 1,453 | 1.4 | 6e4f15d |
+| `large-pages` | 80.2 | 83 | 98 | 1.24 | 1,524 | 2.1 | 6e4f15d |
+| `small-memory` | 91.5 | 127 | 142 | 1.37 | 395 | 0.2 | e57808c |
+| `warm` | 20.7 | 100 | 117 | | 1,508 | 3.3 | f8fb68d |
+| `cloud-disk` | 104.1 | 440 | 494 | 1.36 | 1,516 | 3.0 | f8fb68d |
+| `small-members` | 102.7 | 121 | 131 | 0.81 | 1,522 | 4.6 | f8fb68d |
+| `compressed-pods` | 29.7 | 94 | 113 | 0.37 | 1,459 | 2.3 | d874c8e |
+| `small-pages` | 85.8 | 72 | 89 | 1.60 | 1,508 | 0.1 | d874c8e |
+| `namespaces` | 50.2 | 287 | 373 | 4.30 | 1,505 | 1.0 | d874c8e |
+| `fleet-leader-kill --scale 0.25 --leases 160000`, with its own warm-up | 24.7 | 213 | 189 | 2.41 | 1,500 | 0.2 | d874c8e |
+
+## Operations of release 0.1.0 beside etcd
+
+Recorded at 073c9fb with `compare --duration 2s`, on 32 cores. Medians of three alternating runs; [the manual](../docs/performance.md#method) has the method.
+
+### 20,000 objects of 256 bytes
+
+With `--data-sets 20000x256B --warm-up 12s`. `get-txn` ran by itself.
+
+| Row | Levee/s | etcd/s | Ratio (worst) | Empty handlers/s | Levee p99, ms | etcd p99, ms |
+|---|--:|--:|--:|--:|--:|--:|
+| `get-one-client` | 1,170 | 766 | 1.53 (1.31) |  | 1.44 | 2.33 |
+| `get-serializable-one-client` | 2,140 | 2,150 | 1.00 (0.93) | 2,540 | 0.93 | 0.99 |
+| `get` | 110,000 | 76,500 | 1.44 (1.16) |  | 15.0 | 22.8 |
+| `get-serializable` | 123,000 | 121,000 | 1.02 (0.72) | 140,000 | 21.2 | 18.6 |
+| `get-uniform` | 103,000 | 79,700 | 1.29 (1.15) |  | 16.1 | 20.7 |
+| `get-txn` | 70,300 | 40,200 | 1.75 (1.21) |  | 29.1 | 52.0 |
+| `get-old-revision` | 100,000 | 79,400 | 1.26 (1.21) |  | 16.1 | 22.9 |
+| `count` | 9,970 | 3,940 | 2.53 (1.87) |  | 2.99 | 7.97 |
+| `list-small` | 6,950 | 5,560 | 1.25 (1.12) | 14,900 | 4.16 | 5.63 |
+| `list-keys-only` | 5,140 | 3,970 | 1.29 (1.12) |  | 5.98 | 7.90 |
+| `list-sorted` | 5,380 | 2,210 | 2.44 (2.11) |  | 5.63 | 18.0 |
+| `list-stream` | 619,000 | 273,000 | 2.26 (1.54) |  | 12.1 | 24.8 |
+| `list-unary` | 519,000 | 257,000 | 2.02 (1.57) |  | 15.6 | 26.6 |
+| `list-pages` | 166,000 | 134,000 | 1.24 (1.02) |  | 36.9 | 44.3 |
+| `list-small-in-storm` | 5,220 | 2,050 | 2.55 (2.23) |  | 26.5 | 44.5 |
+| `put-one-client` | 645 | 588 | 1.10 (1.05) |  | 2.17 | 2.35 |
+| `put` | 64,700 | 32,200 | 2.01 (1.85) | 211,000 | 18.7 | 36.1 |
+| `txn` | 63,800 | 23,400 | 2.73 (2.28) |  | 16.8 | 53.0 |
+| `put-watched` | 42,500 | 13,700 | 3.09 (2.86) |  | 27.4 | 101 |
+| `watch-fan-out` | 420,000 | 251,000 | 1.67 (1.55) |  | 26.0 | 12.2 |
+| `watch-catch-up` | 1,100,000 | 265,000 | 4.15 (3.67) |  | 143 | 602 |
+| `restart` | 3.06 | 1.67 | 1.84 (1.25) |  | 328 | 602 |
+| `watch-create` | 24,600 | 24,300 | 1.01 (0.97) | 28,200 | 25.2 | 25.3 |
+| `lease-renew-once` | 116,000 | 68,700 | 1.69 (1.59) | 222,000 | 14.1 | 30.7 |
+| `lease-renew` | 188,000 | 83,600 | 2.25 (2.19) | 581,000 | 5.28 | 19.2 |
+| `lease-revoke` | 52,700 | 880 | 59.9 (53.7) |  | 28.2 | 651 |
+| `lease-expiry` | 14,100 | 739 | 19.1 (13.1) |  | 142 | 2,720 |
+| `lease-grant` | 83,400 | 23,100 | 3.60 (3.47) |  | 13.1 | 53.0 |
+| `delete` | 92,300 | 34,500 | 2.68 (2.42) |  | 11.0 | 36.4 |
+| `delete-range` | 384,000 | 234,000 | 1.64 (1.36) |  | 53.5 | 70.1 |
+| `delete-prefix` | 527,000 | 286,000 | 1.84 (1.50) |  | 190 | 350 |
+| `txn-batch` | 2,160 | 1,240 | 1.74 (1.58) |  | 95.7 | 136 |
+| `get-large` | 4,740 | 3,700 | 1.28 (1.05) |  | 6.78 | 11.4 |
+| `put-large` | 1,070 | 368 | 2.92 (2.54) |  | 37.1 | 140 |
+
+### 300,000 objects of 3 kB
+
+With `--data-sets 300000x3kB`. In `get-txn`, the benchmark's own recording of the answers probably limited both servers.
+
+| Row | Levee/s | etcd/s | Ratio (worst) | Empty handlers/s | Levee p99, ms | etcd p99, ms |
+|---|--:|--:|--:|--:|--:|--:|
+| `get-one-client` | 1,230 | 831 | 1.48 (1.33) |  | 1.40 | 2.19 |
+| `get-serializable-one-client` | 2,220 | 1,980 | 1.12 (0.95) | 3,050 | 0.92 | 1.20 |
+| `get` | 106,000 | 67,300 | 1.58 (1.52) |  | 14.7 | 30.6 |
+| `get-serializable` | 139,000 | 110,000 | 1.26 (1.08) | 141,000 | 17.7 | 19.1 |
+| `get-uniform` | 92,600 | 74,800 | 1.24 (1.18) |  | 16.5 | 23.3 |
+| `get-txn` | 26,400 | 26,700 | 0.99 (0.80) |  | 144 | 100 |
+| `get-old-revision` | 92,600 | 64,900 | 1.43 (1.34) |  | 17.0 | 28.2 |
+| `count` | 10,000 | 358 | 28.1 (26.2) |  | 2.99 | 81.4 |
+| `list-small` | 4,980 | 4,280 | 1.16 (1.10) | 10,300 | 5.98 | 7.62 |
+| `list-keys-only` | 5,300 | 3,570 | 1.49 (1.42) |  | 5.60 | 9.41 |
+| `list-sorted` | 5,460 | 1,480 | 3.69 (3.05) |  | 5.63 | 23.7 |
+| `list-stream` | 298,000 | 192,000 | 1.55 (1.44) |  | 299 | 436 |
+| `list-unary` | 272,000 | 111,000 | 2.46 (2.10) |  | 338 | 827 |
+| `list-pages` | 98,000 | 23,600 | 4.15 (3.50) |  | 778 | 3,180 |
+| `list-small-in-storm` | 1,710 | 484 | 3.53 (3.12) |  | 26.0 | 117 |
+| `put-one-client` | 726 | 512 | 1.42 (1.26) |  | 1.91 | 2.77 |
+| `put` | 55,400 | 17,800 | 3.11 (2.81) | 181,000 | 27.9 | 88.6 |
+| `txn` | 58,600 | 9,870 | 5.94 (3.94) |  | 21.5 | 340 |
+| `put-watched` | 56,700 | 11,000 | 5.14 (4.36) |  | 21.9 | 141 |
+| `watch-fan-out` | 298,000 | 176,000 | 1.69 (1.53) |  | 29.2 | 20.5 |
+| `watch-catch-up` | 367,000 | 180,000 | 2.04 (1.98) |  | 434 | 889 |
+| `restart` | 1.42 | 0.304 | 4.67 (3.07) |  | 709 | 3,290 |
+
+### The rows below twice etcd's rate
+
+| Rows | What bounds them |
+|---|---|
+| Concurrent point reads, `watch-create`, `get-serializable-one-client` | gRPC and clientv3. Empty handlers reach only 1.2 to 1.5 times etcd's serializable reads and watch creations, and 1.8 to 2.2 times its linearizable reads. |
+| `get-one-client`, `put-one-client` | Messages and the fsync. A round trip to an empty handler takes 0.33 to 0.39 ms. Through a follower, a read adds two round trips between members, and a write also adds an fsync. etcd sends the same messages. |
+| `watch-fan-out` | Not at a limit. Levee uses a third of etcd's CPU for an event, but it [batches events](../docs/watches.md), and their lag has the higher p99. |
+| Small lists, pages of small values, `list-stream` of large values, `get-large`, `get-txn`, `lease-renew-once`, range deletions, `txn-batch`, a small `restart` | Not at a limit. [The journal](operation-speed.md) has the profiles that were taken. |
+
+For about 15 s after a bulk load, members copy and merge its values, and one client's requests can be a third slower than etcd's.
+
+### More data than memory
+
+One member and the clients on an 8-core virtual machine, with `--members 1 --data-sets 2000000x3kB`: 6 GB in Levee's 2 GiB, all of it
+in etcd's 20 GiB. That machine's speed drifts by up to a factor of 2 between runs.
+
+| Row | Levee/s | etcd/s | Ratio (worst) | Levee p99, ms | etcd p99, ms |
+|---|--:|--:|--:|--:|--:|
+| `get` | 51,300 | 34,700 | 1.48 (1.00) | 29.7 | 33.0 |
+| `get-uniform` | 39,000 | 38,700 | 1.01 (0.67) | 37.6 | 32.1 |
+| `list-stream`, 1.5 GB | 324,000 | 94,900 | 3.41 (1.85) | 1,610 | 5,800 |
+| `list-unary`, 1.5 GB | 290,000 | 68,100 | 4.26 (2.35) | 1,970 | 7,370 |
