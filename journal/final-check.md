@@ -46,12 +46,30 @@ Scripts also follow the manual's procedures, and try to break this release's fix
 
 Both were in unreleased code, and are fixed, each with a test.
 
-Three reports were errors of the checker: it took the header of an `Observe` response for the event's revision, and the audit record of a fence for corruption, and its own shell sent SIGHUP to a paused member.
+Two findings lose no data, and are open:
+
+- With Auth on, a clientv3 watch ended with `invalid auth token` in one of three cutovers. Probably it reached the target before another call had renewed the source's token.
+- `make storm` timed out once at its start. `levee-bench` leaves its members' files in the default witness directory. A member drew the name and peer port of an earlier run, and waited for that run's voters.
+
+Other reports were errors of the checker: it took the header of an `Observe` response for the event's revision, and audit records of a fence for corruption, and its own shell sent SIGHUP to a paused member.
+Once it missed a planted early expiry, probably because it had edited only leases that were revoked. It detected that with the same seed after the edit left out the leases of locks.
 Its first schedules never caused a demotion, because other faults kept changing the leader or stopping the cluster. It now counts the demotions.
 
 Two of the 106 scripts that reproduce earlier bugs could no longer reach their condition. One waited for a window update that a member now sends only after input.
 The other filled a disk, but not the member's preallocated reserve. Both pass with their setup corrected and their checks unchanged.
 
+## Results at d0d3e9d
+
+These ran beside each other on one 32-core machine.
+
+| Check | Result |
+|---|---|
+| `levee-bench verify --members 5 --learners 3 --extra-writers 400 --duration 20m`, seed 51274 | No violation in 69 rounds with 9.6 million writes. It was stopped after 27 minutes, before its time under load had reached 20, so it gave no final verdict |
+| Recorded histories: nine configurations, in runs of 45 to 105 s under load, with 540,000 acknowledged writes and 7.8 million events | No lost write and no wrong answer. One of the two cutovers had the watch error above |
+| The 106 scripts of earlier bugs, and the 8 new ones | All hold |
+| `make storm` in a fresh clone | The timeout above, and then a valid run |
+| `levee dev` from the `make dist` archive, outside the checkout | Serves, and stops on SIGINT |
+
 ## Not checked
 
-Data sets of gigabytes, cgroup v2, an S3 bucket, JWTs, tenant priorities, and a live migration from etcd under these faults.
+A follower that is paused for ten minutes at full load, data sets of gigabytes, cgroup v2, an S3 bucket, JWTs, tenant priorities, and a live migration from etcd under these faults.
