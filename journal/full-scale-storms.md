@@ -1,7 +1,7 @@
 # Full-scale storms around the change of transport
 
 Which rows are worst, and why? Five members of 2 GiB and all clients shared a 32-core AMD EPYC virtual machine and one disk. **Every row is one run**, with `--warm-up 10s`
-(20 s for `production` and `warm`) and no roofline server. Each group of rows had another machine. Steal changes times by a third, so compare only rows with little of it.
+(20 s for `production` and `warm`) unless stated, and no roofline server. Each group of rows had another machine. Steal changes times by a third, so compare only rows with little of it.
 
 | Commit | Storm | Storm, lists, median, s | Write p50, p99, ms | Lag p99, ms | Server s/GB | Read per sent | Controllers' events, GB | Idle, steal |
 |---|---|---|---|---|---|---|---|---|
@@ -28,9 +28,34 @@ Which rows are worst, and why? Five members of 2 GiB and all clients shared a 32
 | b25d0af, same machine and flags | `production` | 124.1, 121.8, 81.6 | 32, 121 | 143 | 3.52 | 0.46 | 46 | 4.3, 0.0 |
 | | `plain` | 49.2, 46.1, 49.0 | 21, 84 | 98 | 1.01 | 0.07 | 33 | 4.3, 0.0 |
 | | `random`, seed 1964205926474675250 | 37.3, 37.1, 12.3 | 53, 232 | 330 | 3.98 | 0.72 | 3 | 8.9, 0.1 |
+| bcd1b03, warm-up of 20 s from here | `plain`, seed 41 | 54.2, 50.7, 53.9 | 20, 69 | 78 | 0.93 | 0.07 | 37 | 4.6, 0.5 |
+| | etcd 3.7.4, same seed, **invalid** | None, 155.2, none | 94% failed | 17,433 | 7.48 | | 4 | 2.4, 0.0 |
+| | `compressed-pods` | 17.2, 16.2, 17.1 | 24, 90 | 98 | 0.29 | 0.07 | 11 | 4.0, 0.2 |
+| | `namespaces` | 23.5, 23.4, 19.1 | 26, 114 | 165 | 2.20 | 0.46 | 2 | 5.0, 0.3 |
+| | `small-pages` | 70.7, 66.3, 70.6 | 17, 43 | 59 | 1.15 | 0.07 | 47 | 4.6, 0.3 |
+| | `warm` | 8.2, 8.1, 5.8 | 13, 98 | 103 | | 1.00 | 8 | 6.4, 0.1 |
+| | `small-memory` | 89.1, 78.7, 88.4 | 24, 80 | 90 | 1.45 | 0.07 | 60 | 4.9, 0.6 |
+| fec2014 | `production`, seed 42 | 149.6, 139.8, 112.9 | 42, 144 | 176 | 2.54 | 0.39 | 54 | 4.9, 0.8 |
+| 8b32955, delayed ping acknowledgements, same machine | `production`, seed 42 | 127.0, 121.9, 94.1 | 29, 111 | 132 | 3.19 | 0.43 | 45 | 4.6, 0.1 |
+| | `large-objects` | 126.1, 63.9, 120.1 | 27, 122 | 200 | 1.07 | 0.07 | 415 | 5.0, 1.1 |
+| | `object-writes` | 117.0, 59.8, 114.7 | 34, 99 | 164 | 0.90 | 0.07 | 395 | 5.1, 1.5 |
+| | `random`, seed 5629293813030088782 | 152.1, 136.5, 132.6 | 29, 124 | 121 | 2.16 | 0.13 | 104 | 4.5, 0.5 |
+| | `random`, seed 458645513659075176 | 78.8, 77.9, 59.3 | 23, 78 | 100 | 1.61 | 0.20 | 40 | 5.6, 0.2 |
+| f969b63, alternating with the next group, `--warm-up 10s` | `production`, seed 51 | 206.3, 178.1, 173.1 | 49, 220 | 264 | 2.33 | | 74 | 4.9, 0.7 |
+| | Seed 52 | 210.1, 183.4, 174.4 | 49, 236 | 279 | 3.65 | | 79 | 5.6, 2.0 |
+| | Seed 53 | 187.7, 161.7, 155.5 | 46, 200 | 246 | 2.98 | | 67 | 5.1, 0.8 |
+| 63fe94f | `production`, seed 51 | 174.8, 165.0, 137.9 | 47, 171 | 213 | 3.59 | | 62 | 5.8, 3.5 |
+| | Seed 52 | 149.2, 142.0, 110.5 | 39, 147 | 179 | 3.20 | | 54 | 5.0, 0.8 |
+| | Seed 53 | 170.5, 153.8, 137.4 | 39, 144 | 175 | 3.17 | | 61 | 5.1, 1.1 |
+| | `priority`, **invalid** | Over 100, 99.4, none | 39, 137 | 161 | | | | 4.2, 0.9 |
 
 ## Readings
 
+- The pairs give 0.85, 0.71 and 0.91 of the time of f969b63, and 1.8 to 2.1 times the client bound. The target was 1.2. That machine was slow: f969b63 took 158 s on another.
+  No run compared 8b32955 with 63fe94f on one machine, so a regression between them is not excluded.
+- Delayed ping acknowledgements lowered the warm-up's cores from 8.9 to 7.2 for the members, and from 3.1 to 2.3 for the watchers. Steal differed too, so they explain only part of the 23 s.
+- `large-objects` was thought not to end. The timeouts of 100 and 110 s were shorter than it and `object-writes` need even now. The timeout of `priority` was too short as well.
+  In that run, the median and worst probes took 0.67 and 1.38 s for the high tenant, 0.91 and 27.8 s for the normal one, and 7.6 and 25.5 s for the low one.
 - Server s/GB subtracts the cores of the warm-up, so it rises when the warm-up gets cheaper. With writes and watches, `production` cost 7.94 at f969b63 and 6.32 at b25d0af.
 - At least 3.5 cores were idle in every storm, even with a five times higher delay target.
 - The own transport lowered the members' cores before the storm from 7.8 to 5.9 in `plain`, and from 9.8 to 7.7 in `production`. It hardly changed the time of `production`. There the members
@@ -61,7 +86,7 @@ The clients' time is almost all in grpc-go, TLS and protobuf with stock options.
 - 132 s into `production`, 295 controllers had listed and only 153 were current. Catch-up sets the median.
 - The write median was 35 to 48 ms in its warm-up, with at least 14 idle cores. The members then read and wrote 420 MB/s, after the load. A warm-up of 10 s moves some of that work into the storm.
 - `incompressible` ended 3 s after its slowest client, but has the worst write latency, with 11 idle cores. Its reads probably delay the log's fsync.
-- `large-objects` offers its controllers about 3.4 GB/s of events. None was current 34 s after the last list, when the run's timeout ended it. A longer timeout was not tried.
+- `large-objects` offers its controllers about 3.4 GB/s of events. None was current 34 s after the last list, when the run's timeout ended it.
 - With the leader killed, writes stopped for 0.56 s and 1,366 failed. 22 lists restarted, and compaction ended 374 watches, which listed again. Which clients had them was not recorded.
 
 ## Operations, 4b35786 against 0ed069c
@@ -160,27 +185,6 @@ three alternating runs. "Many" is `--conns 100 --clients 1000`, and Puts have `-
 | `lease-keepalive --total 100000`, many | 36,400 | 24,100 | 1.51 |
 | `watch --conns 10 --clients 10 --streams 100 --watched-key-total 100 --key-space-size 100 --sequential-keys --put-total 3000`, its events | 112,000 | 102,000 | 1.10 |
 | `watch-get --conns 2 --clients 10 --watchers 3000` | 2,380 | 1,640 | 1.45 |
-
-## Single runs during the development of 0.4.0
-
-The manual gave these before its current table. Each had `--warm-up 10s`, and `warm` 20 s.
-
-| `STORM` | Storm time, s | Write p99, ms | Watch lag p99, ms | Server CPU, s/GB | Memory, MiB | Steal, cores | Commit |
-|---|--:|--:|--:|--:|--:|--:|---|
-| `production` | 124.1 | 121 | 143 | 3.52 | 1,517 | 0.0 | b25d0af |
-| `plain` | 49.2 | 84 | 98 | 1.01 | 1,508 | 0.0 | b25d0af |
-| `random --seed 1964205926474675250` | 37.3 | 232 | 330 | 3.98 | 1,485 | 0.1 | b25d0af |
-| `production-leader-kill` | 151.1 | 172 | 198 | 3.14 | 1,515 | 1.8 | 6e4f15d |
-| `incompressible` | 62.2 | 295 | 387 | 2.00 | 1,453 | 1.4 | 6e4f15d |
-| `large-pages` | 80.2 | 83 | 98 | 1.24 | 1,524 | 2.1 | 6e4f15d |
-| `small-memory` | 91.5 | 127 | 142 | 1.37 | 395 | 0.2 | e57808c |
-| `warm` | 20.7 | 100 | 117 | | 1,508 | 3.3 | f8fb68d |
-| `cloud-disk` | 104.1 | 440 | 494 | 1.36 | 1,516 | 3.0 | f8fb68d |
-| `small-members` | 102.7 | 121 | 131 | 0.81 | 1,522 | 4.6 | f8fb68d |
-| `compressed-pods` | 29.7 | 94 | 113 | 0.37 | 1,459 | 2.3 | d874c8e |
-| `small-pages` | 85.8 | 72 | 89 | 1.60 | 1,508 | 0.1 | d874c8e |
-| `namespaces` | 50.2 | 287 | 373 | 4.30 | 1,505 | 1.0 | d874c8e |
-| `fleet-leader-kill --scale 0.25 --leases 160000`, with its own warm-up | 24.7 | 213 | 189 | 2.41 | 1,500 | 0.2 | d874c8e |
 
 ## Operations of release 0.1.0 beside etcd
 
