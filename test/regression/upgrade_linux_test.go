@@ -21,9 +21,12 @@ const (
 	formatVersionMetric = "levee_cluster_format_version"
 	// revisionsPerUpgradeStep is the number of writes that each mix of binaries must commit.
 	revisionsPerUpgradeStep = 300
-	// previousBinaryName is the release from which a rolling upgrade starts. It has version.MinPeerFormat.
+	// previousBinaryName is the oldest release from which a rolling upgrade starts. It has version.MinPeerFormat.
 	previousBinaryName = "levee-0.3.0"
 )
+
+// rollingUpgradeFormats maps the binary of each release from which a rolling upgrade can start to its format version.
+var rollingUpgradeFormats = map[string]version.Format{previousBinaryName: version.MinPeerFormat, "levee-0.4.0": version.Format4}
 
 // upgradeScenario is a cluster that the released binary has founded.
 type upgradeScenario struct {
@@ -72,7 +75,14 @@ func (s *upgradeScenario) waitForUpgrade() {
 }
 
 func TestRollingUpgradeFromReleaseUnderLoad(t *testing.T) {
-	s := startUpgradeScenario(t, previousBinaryName, 1)
+	t.Parallel()
+	for binaryName, format := range rollingUpgradeFormats {
+		t.Run(binaryName, func(t *testing.T) { checkRollingUpgradeUnderLoad(t, binaryName, format) })
+	}
+}
+
+func checkRollingUpgradeUnderLoad(t *testing.T, releasedBinaryName string, releasedFormat version.Format) {
+	s := startUpgradeScenario(t, releasedBinaryName, 1)
 	voters, learner := s.GetVoters(), s.GetLearners()[0]
 	workload := verify.StartWorkload(t.Context(), s.Session, 1)
 	waitForWrites := func() {
@@ -96,7 +106,7 @@ func TestRollingUpgradeFromReleaseUnderLoad(t *testing.T) {
 		require.NoError(t, s.MoveLeader(s.newContext(), step.leader))
 		waitForWrites()
 	}
-	require.EqualValues(t, version.MinPeerFormat, s.readMetric(voters[0], formatVersionMetric), "the learner still runs the released binary")
+	require.EqualValues(t, releasedFormat, s.readMetric(voters[0], formatVersionMetric), "the learner still runs the released binary")
 
 	s.replaceBinary(learner, s.currentBinary)
 	waitForWrites()

@@ -14,8 +14,10 @@ const (
 	Format3 Format = 3
 	// Format4 is the format of release 0.4.0.
 	Format4 Format = 4
+	// Format5 is the format of release 0.5.0.
+	Format5 Format = 5
 	// MaxFormat is the highest format that this build supports. It supports every lower one.
-	MaxFormat = Format4
+	MaxFormat = Format5
 	// MinPeerFormat is the lowest MaxFormat of a member to which this build connects.
 	MinPeerFormat = Format3
 )
