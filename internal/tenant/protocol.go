@@ -17,6 +17,9 @@ const (
 // maxChangeBytes exceeds the JSON form of every valid Change.
 const maxChangeBytes = 8 << 10
 
+// ErrChangeTooLarge is the ErrInvalid of a Change above maxChangeBytes.
+var ErrChangeTooLarge = fmt.Errorf("%w: the change is too large", ErrInvalid)
+
 // Status is a tenant with its usage, as one member sees it.
 type Status struct {
 	Settings
@@ -34,7 +37,7 @@ func EncodeChange(change Change) ([]byte, error) { return json.Marshal(change) }
 // DecodeChange returns ErrInvalid for malformed JSON and for an unknown field.
 func DecodeChange(encoded []byte) (change Change, err error) {
 	if len(encoded) > maxChangeBytes {
-		return change, fmt.Errorf("%w: the request has %d bytes, and the limit is %d", ErrInvalid, len(encoded), maxChangeBytes)
+		return change, fmt.Errorf("%w: its JSON form has %d bytes, and the limit is %d", ErrChangeTooLarge, len(encoded), maxChangeBytes)
 	}
 	decoder := json.NewDecoder(bytes.NewReader(encoded))
 	decoder.DisallowUnknownFields()

@@ -65,6 +65,18 @@ func (c *Change) IsEvent() bool {
 	return c.Kind == Put || c.Kind == Delete || c.Kind == DeleteStagedKeys
 }
 
+// GetDeletedKeys returns the keys that c deletes, or stages for deletion.
+func (c *Change) GetDeletedKeys() KeyList {
+	switch c.Kind {
+	case Delete:
+		return KeyList(nil).Append(c.Key)
+	case StageKeys:
+		return c.Key
+	default:
+		return nil
+	}
+}
+
 func (c *Change) getIntegerFields() [6]*int64 {
 	return [...]*int64{(*int64)(&c.Revision), (*int64)(&c.CreateRevision), &c.Version, (*int64)(&c.Lease), &c.TTLSeconds, &c.ValueSizeBytes}
 }

@@ -15,10 +15,18 @@ func EncodeAuthChangeCommand(change *auth.Change, maxSizeBytes int64) ([]byte, e
 	return proto.MarshalOptions{}.MarshalAppend(appendSigned(beginCommand(nil, commandChangeAuth), maxSizeBytes), change)
 }
 
-func (a *Applier) applyAuthChange(writer *mvcc.Writer, fields decoder) (any, error) {
-	maxSizeBytes, change := fields.readSigned(), new(auth.Change)
+func decodeAuthChange(fields decoder) (change *auth.Change, maxSizeBytes int64, _ error) {
+	maxSizeBytes, change = fields.readSigned(), new(auth.Change)
 	if fields.isMalformed || proto.Unmarshal(fields.data[fields.offset:], change) != nil {
-		return nil, ErrMalformedCommand
+		return nil, 0, ErrMalformedCommand
+	}
+	return change, maxSizeBytes, nil
+}
+
+func (a *Applier) applyAuthChange(writer *mvcc.Writer, fields decoder) (any, error) {
+	change, maxSizeBytes, err := decodeAuthChange(fields)
+	if err != nil {
+		return nil, err
 	}
 	state, rejection := a.GetAuthState().Apply(change, maxSizeBytes)
 	switch {

@@ -12,3 +12,8 @@ func CheckCommand(command []byte) error {
 }
 
 func (s TxnSummary) GetMaxEncodedSizeBytes() int { return s.maxEncodedSizeBytes }
+
+func GetCommandKind(command []byte) byte {
+	kind, _, _ := openCommand(command)
+	return byte(kind)
+}

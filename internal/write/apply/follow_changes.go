@@ -121,14 +121,8 @@ func MeasureBatchDeletion(store *mvcc.Store, batch changes.Batch) (sizes mvcc.De
 	}
 	deletesStagedKeys := false
 	err = batch.Visit(func(change changes.Change, _ int) error {
-		switch change.Kind {
-		case changes.Delete:
-			addKeys(changes.KeyList(nil).Append(change.Key))
-		case changes.StageKeys:
-			addKeys(change.Key)
-		default:
-			deletesStagedKeys = deletesStagedKeys || change.Kind == changes.DeleteStagedKeys
-		}
+		addKeys(change.GetDeletedKeys())
+		deletesStagedKeys = deletesStagedKeys || change.Kind == changes.DeleteStagedKeys
 		return nil
 	})
 	if err == nil && deletesStagedKeys {

@@ -1,6 +1,7 @@
 package apply
 
 import (
+	"errors"
 	"fmt"
 
 	"levee.example/levee/internal/storage/mvcc"
@@ -29,7 +30,10 @@ func EncodeGrantTenantLeaseCommand(id mvcc.LeaseID, ttlSeconds int64, tenantName
 
 func (a *Applier) applyTenantChange(writer *mvcc.Writer, fields decoder) (result any, _ error) {
 	change, err := tenant.DecodeChange(fields.data[fields.offset:])
-	if err != nil {
+	// Release 0.4.0 proposes such a change, and stops at it. So no member has applied it in another way.
+	if errors.Is(err, tenant.ErrChangeTooLarge) {
+		return err, nil
+	} else if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrMalformedCommand, err)
 	}
 	if result = a.tenants.ApplyChange(writer, change, a.applied.Index); result == nil {

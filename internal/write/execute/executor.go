@@ -116,8 +116,8 @@ func (e *Executor) ExecuteTxn(ctx context.Context, client budget.ClientID, reque
 
 // admitPuts refuses or delays a command of sizeBytes that has Puts.
 func (e *Executor) admitPuts(ctx context.Context, largestKeyBytes, sizeBytes int) error {
-	if largestKeyBytes > e.maxKeyBytes {
-		return fmt.Errorf("%w: it has %d bytes, and --max-key-bytes is %d", ErrKeyTooLarge, largestKeyBytes, e.maxKeyBytes)
+	if err := e.checkKeySize(largestKeyBytes); err != nil {
+		return err
 	}
 	if err := e.admitGrowth(ctx, int64(sizeBytes)); err != nil {
 		return err
@@ -144,6 +144,9 @@ func proposeCommand[Result any](ctx context.Context, node Node, command []byte) 
 }
 
 func proposeWithOptions[Result any](ctx context.Context, node Node, command []byte, options consensus.ProposalOptions) (Result, error) {
+	if err := apply.ValidateProposal(command); err != nil {
+		return convertResult[Result](nil, err)
+	}
 	return convertResult[Result](node.ProposeWithOptions(ctx, apply.AddPermit(command, auth.GetPermit(ctx)), options))
 }
 

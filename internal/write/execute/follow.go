@@ -37,6 +37,9 @@ func (e *Executor) ExecuteFollowRequest(ctx context.Context, request changes.Req
 	if err == nil {
 		err = e.admitBatch(ctx, summary, len(compressed))
 	}
+	if err == nil && summary.HasDelete {
+		err = e.admitTombstones(ctx, compressed)
+	}
 	if err != nil {
 		return changes.Status{}, err
 	}

@@ -7,6 +7,13 @@ import (
 	"levee.example/levee/internal/resource/budget"
 )
 
+func (e *Executor) checkKeySize(keyBytes int) error {
+	if keyBytes > e.maxKeyBytes {
+		return fmt.Errorf("%w: it has %d bytes, and --max-key-bytes is %d", ErrKeyTooLarge, keyBytes, e.maxKeyBytes)
+	}
+	return nil
+}
+
 // admitKey refuses a key for which the index of some member has no memory. That member could
 // raise the alarm only after it has applied the key, which is too late if it is behind.
 func (e *Executor) admitKey(keyBytes int) error {

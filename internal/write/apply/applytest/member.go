@@ -3,6 +3,7 @@ package applytest
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -45,6 +46,8 @@ type Member struct {
 	Term                  uint64
 	Commands              [][]byte
 	LinearizableReadCount int
+	// ApplyError is the first error of Apply, at which a real member exits.
+	ApplyError error
 }
 
 // NewMember returns a Member with an empty store in memory. It is closed when the test ends.
@@ -87,6 +90,7 @@ func (m *Member) Propose(_ context.Context, command []byte) (any, error) {
 	m.Commands = append(m.Commands, command)
 	entry := m.AppendEntry(true, command)
 	err := m.Applier.Apply([]consensus.CommittedEntry{entry})
+	m.ApplyError = cmp.Or(m.ApplyError, err)
 	return entry.Requests[0].Result, err
 }
 
