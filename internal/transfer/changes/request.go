@@ -31,7 +31,16 @@ const (
 	Promote Action = 4
 	// ReadAuth has no effect. Its result is the Value of a SetAuth change, instead of a Status.
 	ReadAuth Action = 5
+	// CheckCutover is GetStatus for a cluster whose format allows a cutover. Any other refuses it.
+	CheckCutover Action = 6
+	// BeginStop changes the phase from Streaming to Stopping.
+	BeginStop Action = 7
+	// AbortCutover is StartSession that also changes the phase from Stopping to Streaming.
+	AbortCutover Action = 8
 )
+
+// NeedsFormat5 reports whether members of release 0.4.0 cannot decode a.
+func (a Action) NeedsFormat5() bool { return a >= CheckCutover }
 
 // Header is the fields of a Request that have a fixed size.
 type Header struct {
@@ -58,7 +67,7 @@ func (r Request) AppendTo(buffer []byte) []byte {
 // DecodeRequest is the inverse of Request.AppendTo. The result's Batch is a suffix of encoded.
 func DecodeRequest(encoded []byte) (request Request, _ error) {
 	sizeBytes, err := binary.Decode(encoded, binary.BigEndian, &request.Header)
-	if err != nil || request.Action > ReadAuth {
+	if err != nil || request.Action > AbortCutover {
 		return Request{}, fmt.Errorf("%w: the request has %d bytes and action %d", ErrMalformed, len(encoded), request.Action)
 	}
 	request.Batch = encoded[sizeBytes:]
@@ -78,10 +87,13 @@ const (
 	Streaming Phase = 2
 	// Promoted is a cluster that serves in place of the source.
 	Promoted Phase = 3
+	// Stopping is a cluster that equals its fenced source, which a cutover may have begun to stop.
+	// Its data and its session do not change, and only Promote and AbortCutover end the phase.
+	Stopping Phase = 4
 )
 
 // IsFollowing reports whether only the source may change the data.
-func (p Phase) IsFollowing() bool { return p == Loading || p == Streaming }
+func (p Phase) IsFollowing() bool { return p == Loading || p == Streaming || p == Stopping }
 
 // Status is the replicated state of a cluster that follows or has followed another.
 type Status struct {

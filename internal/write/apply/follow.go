@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 
+	"levee.example/levee/internal/auth"
+	"levee.example/levee/internal/base/version"
 	"levee.example/levee/internal/replication/consensus"
 	"levee.example/levee/internal/storage/mvcc"
 	"levee.example/levee/internal/transfer/changes"
@@ -93,17 +95,28 @@ func (a *Applier) applyFollow(writer *mvcc.Writer, fields decoder, command *cons
 	switch {
 	case err != nil:
 		return nil, fmt.Errorf("%w: %w", ErrMalformedCommand, err)
+	case request.Action.NeedsFormat5() && writer.GetFormat() < version.Format5:
+		return nil, fmt.Errorf("%w: follow action %d in format version %d", ErrMalformedCommand, request.Action, writer.GetFormat())
 	case request.Session != current.Session || current.Phase == changes.Promoted:
+		return *current, nil
+	case current.Phase == changes.Stopping && (request.Action == changes.StartSession || request.Action == changes.AppendBatch):
+		// A later session would remove the source's fence.
 		return *current, nil
 	case request.Action == changes.StartSession:
 		result = a.startFollowSession(writer, request.Header)
 	case !current.Phase.IsFollowing():
 		return *current, nil
+	case request.Action == changes.AbortCutover:
+		if result = a.startFollowSession(writer, request.Header); result == nil && current.Phase == changes.Stopping {
+			current.Phase = changes.Streaming
+		}
+	case request.Action == changes.BeginStop && current.Phase == changes.Streaming:
+		current.Phase = changes.Stopping
 	case request.Action == changes.RenewSession:
 		current.RenewalCount++
 	case request.Action == changes.AppendBatch && request.BatchIndex == current.BatchCount:
 		result, err = a.applyBatch(writer, request.Batch, command.Position.Add(len(fields.data)-len(request.Batch)))
-	case request.Action == changes.Promote && current.Phase == changes.Streaming:
+	case request.Action == changes.Promote && current.Phase != changes.Loading:
 		a.deleteStagedKeyLists(writer)
 		current.Phase = changes.Promoted
 		a.leaseTimers.StartTerm(a.applied.Term)
@@ -123,6 +136,10 @@ func (a *Applier) startFollowSession(writer *mvcc.Writer, request changes.Header
 		revision, _ := writer.GetRevisions()
 		if revision > 1 || len(writer.GetRevisionGaps()) > 0 || a.GetLeaseCount() > 0 {
 			return fmt.Errorf("%w: only a new cluster can, and this one has been restored or written to (revision %d, %d leases)", ErrCannotFollow, revision, a.GetLeaseCount())
+		}
+		// A token of an earlier user would be valid for the source's user of that name.
+		if authRevision := a.GetAuthState().GetRevision(); writer.GetFormat() >= version.Format5 && authRevision > auth.NewState().GetRevision() {
+			return fmt.Errorf("%w: only a new cluster can, and this one has had users or roles (auth revision %d)", ErrCannotFollow, authRevision)
 		}
 		*current = changes.Status{Phase: changes.Loading, SourceClusterID: request.SourceClusterID, Revision: revision}
 	} else if request.SourceClusterID != current.SourceClusterID {

@@ -26,11 +26,17 @@ func (e *Executor) CheckPrimary() error { return e.applier.CheckPrimary() }
 
 // ExecuteFollowRequest returns the status after request.
 func (e *Executor) ExecuteFollowRequest(ctx context.Context, request changes.Request) (changes.Status, error) {
-	if request.Action == changes.GetStatus {
-		err := e.node.WaitLinearizable(ctx)
-		return e.GetFollowStatus(), err
+	if request.Action == changes.GetStatus || request.Action.NeedsFormat5() {
+		if err := e.node.WaitLinearizable(ctx); err != nil {
+			return changes.Status{}, err
+		}
 	}
-	if format := e.store.GetFormat(); format < version.Format4 {
+	switch format := e.store.GetFormat(); {
+	case request.Action.NeedsFormat5() && format < version.Format5:
+		return changes.Status{}, status.Errorf(codes.FailedPrecondition, "levee: the cluster has format version %d, and needs %d for a cutover", format, version.Format5)
+	case request.Action == changes.GetStatus || request.Action == changes.CheckCutover:
+		return e.GetFollowStatus(), nil
+	case format < version.Format4:
 		return changes.Status{}, status.Errorf(codes.FailedPrecondition, "levee: the cluster has format version %d, and needs %d to follow another", format, version.Format4)
 	}
 	compressed, summary, err := request.Batch.Compress()
