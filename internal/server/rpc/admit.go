@@ -17,6 +17,11 @@ const refusalsPerYield = 4
 
 // admitStream is the http2.Handler of a connection, so it runs on the reader.
 func (c *connection) admitStream(opened *http2.Stream) {
+	if c.isProtocolAssumed && !isGRPCRequest(opened.GetRequest().Fields) {
+		// An unanswered stream gets REFUSED_STREAM. After GOAWAY, its client repeats the request at once on a new connection.
+		c.transport.Load().Drain()
+		return
+	}
 	call := grpccall.NewCall(opened)
 	if call == nil {
 		c.recordRefusal()

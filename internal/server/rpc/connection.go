@@ -40,6 +40,8 @@ type connection struct {
 	isOnReserve bool
 	// offersHTTP1 is set by a TLS handshake whose client supports "http/1.1".
 	offersHTTP1 bool
+	// isProtocolAssumed means that the connection is served as gRPC because protocol detection timed out.
+	isProtocolAssumed bool
 	// handshakeSlots is the semaphore that the TLS handshake holds, or nil.
 	handshakeSlots chan struct{}
 

@@ -32,7 +32,8 @@ func newHTTPServer(logger *slog.Logger) *http.Server {
 	protocols.SetUnencryptedHTTP2(true)
 	return &http.Server{
 		Protocols: &protocols,
-		HTTP2:     &http.HTTP2Config{MaxConcurrentStreams: 1, MaxReadFrameSize: 16 << 10, MaxReceiveBufferPerStream: HTTP2BodyBufferBytes, WriteByteTimeout: handshakeTimeout},
+		// A WriteByteTimeout below drainTimeout would close a stalled watch's connection before its client has read the eviction.
+		HTTP2: &http.HTTP2Config{MaxConcurrentStreams: 1, MaxReadFrameSize: 16 << 10, MaxReceiveBufferPerStream: HTTP2BodyBufferBytes, WriteByteTimeout: drainTimeout},
 		ConnContext: func(ctx context.Context, accepted net.Conn) context.Context {
 			return context.WithValue(ctx, httpClientKey{}, &httpClient{connection: accepted.(*connection)})
 		},

@@ -27,10 +27,11 @@ func (c *connection) isHTTPClient() bool {
 	if c.offersHTTP1 {
 		timeout = httpFirstRequestTimeout
 	}
-	_ = c.SetReadDeadline(time.Now().Add(timeout))
+	deadline := time.Now().Add(timeout)
+	_ = c.SetReadDeadline(deadline)
 	consumed := bytes.NewBuffer(c.prefix)
 	defer func() {
-		c.prefix = consumed.Bytes()
+		c.prefix, c.isProtocolAssumed = consumed.Bytes(), time.Until(deadline) <= 0
 		_ = c.SetReadDeadline(time.Time{})
 	}()
 	input := io.TeeReader(io.LimitReader(c.Conn, 2*maxHeaderBytes), consumed)
@@ -51,9 +52,13 @@ func (c *connection) isHTTPClient() bool {
 				return false
 			}
 		case *http2.MetaHeadersFrame:
-			return !slices.ContainsFunc(frame.Fields, func(field hpack.HeaderField) bool {
-				return field.Name == "content-type" && strings.HasPrefix(field.Value, "application/grpc")
-			})
+			return !isGRPCRequest(frame.Fields)
 		}
 	}
+}
+
+func isGRPCRequest(fields []hpack.HeaderField) bool {
+	return slices.ContainsFunc(fields, func(field hpack.HeaderField) bool {
+		return field.Name == "content-type" && strings.HasPrefix(field.Value, "application/grpc")
+	})
 }
