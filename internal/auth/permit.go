@@ -18,6 +18,10 @@ type Permit struct {
 	Revision uint64
 }
 
+// NewAnonymousPermit returns a permit that is valid only while Auth is disabled, because enabling it needs earlier changes.
+// The current revision would not do: enabling Auth does not raise it.
+func NewAnonymousPermit() Permit { return Permit{Revision: 1} }
+
 // RedeemPermit returns the user of a permit that is still valid. Auth must be enabled.
 func (s *State) RedeemPermit(permit Permit) (_ Principal, isValid bool) {
 	found := s.users.get(permit.Name)

@@ -104,6 +104,12 @@ func TestRevocationEndsOnlyTheForbiddenLists(t *testing.T) {
 	}
 	txn := &pb.TxnRequest{Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestRange{RequestRange: request}}}}
 	require.Equal(t, rpctypes.ErrGRPCAuthOldRevision.Error(), listAcrossRevocation(pb.KV_Txn_FullMethodName, txn, "/a/"))
+
+	// No client may repeat a Txn that has passed through the log.
+	txn.Failure = []*pb.RequestOp{{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: []byte("/a/key")}}}}
+	require.Equal(t, "EOF", listAcrossRevocation(pb.KV_Txn_FullMethodName, txn, "/b/"))
+	require.Equal(t, "rpc error: code = Unknown desc = levee: the request was applied, but its response failed: "+rpctypes.ErrPermissionDenied.Error(),
+		listAcrossRevocation(pb.KV_Txn_FullMethodName, txn, "/a/"))
 }
 
 func TestNoWriteIsAppliedAfterItsRevocation(t *testing.T) {

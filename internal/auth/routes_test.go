@@ -49,6 +49,7 @@ func callMethod(ctx context.Context, connection *grpc.ClientConn, method string)
 		v3electionpb.Election_Proclaim_FullMethodName: &v3electionpb.ProclaimRequest{Leader: &v3electionpb.LeaderKey{Key: key}},
 		v3electionpb.Election_Resign_FullMethodName:   &v3electionpb.ResignRequest{Leader: &v3electionpb.LeaderKey{Key: key}},
 
+		pb.KV_Range_FullMethodName:          &pb.RangeRequest{Key: key, Serializable: true},
 		pb.Auth_Authenticate_FullMethodName: &pb.AuthenticateRequest{Name: "alice", Password: testPassword},
 	}[method], &emptypb.Empty{})
 	ctx, cancel := context.WithCancel(ctx)

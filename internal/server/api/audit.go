@@ -2,6 +2,7 @@ package api
 
 import (
 	"fmt"
+	"net/http"
 	"sync/atomic"
 	"time"
 
@@ -46,6 +47,10 @@ func (s *session) auditRequest(request any, err error) {
 		}
 	case *pb.TxnRequest:
 		s.auditRangeDeletions(typed, false, err)
+	case *http.Request:
+		if typed.URL.Path == LostMembersPath {
+			s.writeAuditRecord("DeclareLostRequest", fmt.Sprintf("members:%q", typed.URL.Query()[LostMemberParameter]), err)
+		}
 	case *wrapperspb.StringValue:
 		s.writeAuditRecord("TenantChangeRequest", typed.Value, err)
 	case *wrapperspb.BytesValue:
@@ -100,6 +105,8 @@ func (s *session) writeAuditRecord(requestType, arguments string, err error) {
 	if stream, isStream := s.caller.(Stream); isStream {
 		client := stream.GetClient().GetIdentity()
 		fields = append(fields, "remote_address", client.Address, "user_agent", client.UserAgent)
+	} else if request, isHTTP := s.caller.(httpCaller); isHTTP {
+		fields = append(fields, "remote_address", request.RemoteAddr, "user_agent", fmt.Sprintf("%.200s", request.UserAgent()))
 	}
 	if err != nil {
 		fields = append(fields, "error", fmt.Sprintf("%.500s", err), "suppressed_count", failures.suppressedCount.Swap(0))

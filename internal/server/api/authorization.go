@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"levee.example/levee/internal/auth"
+	"levee.example/levee/internal/base/version"
 )
 
 // isPublic reports whether request needs no credentials.
@@ -36,12 +37,19 @@ type session struct {
 // authorize returns the zero Permit while Auth is disabled. A member that is behind may not know
 // a new user, permission or token, so it catches up before it denies a request.
 func (s *session) authorize(decide func(auth.Principal) error) (auth.Permit, error) {
+	if err := s.server.waitForCompleteAuthState(s.caller.Context()); err != nil {
+		return auth.Permit{}, err
+	}
+	return s.authorizeWithCatchUp(decide, s.server.confirmAuthState)
+}
+
+func (s *session) authorizeWithCatchUp(decide func(auth.Principal) error, catchUp func(context.Context) error) (auth.Permit, error) {
 	state := s.server.Executor.GetAuthState()
 	permit, denial := s.authorizeIn(state, decide)
 	if _, isDenial := status.FromError(denial); denial == nil || !isDenial {
 		return permit, denial
 	}
-	if err := s.server.Node.WaitLinearizable(s.caller.Context()); err != nil {
+	if err := catchUp(s.caller.Context()); err != nil {
 		return permit, err
 	}
 	if current := s.server.Executor.GetAuthState(); current != state || errors.Is(denial, rpctypes.ErrGRPCPermissionDenied) {
@@ -82,11 +90,28 @@ func (s *session) authorizeRequest(request any) (auth.Permit, error) {
 	if isPublic(request) {
 		return auth.Permit{}, nil
 	}
-	decide := func(principal auth.Principal) error { return s.decideRequest(principal, request) }
+	if err := s.waitForAuthState(request); err != nil {
+		return auth.Permit{}, err
+	}
+	hasOldPermissions := false
+	decide := func(principal auth.Principal) error {
+		hasOldPermissions = readsLocalKeys(request) && s.server.hasOldPermissions(principal)
+		return s.decideRequest(principal, request)
+	}
 	switch request.(type) {
 	case *pb.StatusRequest, *pb.SnapshotRequest, *http.Request:
 		// Operators use these without a quorum, and need to know why they are denied.
-		return s.authorizeIn(s.server.Executor.GetAuthState(), decide)
+		return s.authorizeWithCatchUp(decide, func(ctx context.Context) error {
+			s.server.tryConfirmAuthState(ctx)
+			return nil
+		})
+	}
+	permit, err := s.authorize(decide)
+	if err != nil || !hasOldPermissions {
+		return permit, err
+	}
+	if err := s.server.confirmPermissions(s.caller.Context()); err != nil {
+		return auth.Permit{}, err
 	}
 	return s.authorize(decide)
 }
@@ -108,8 +133,22 @@ func (s *Server) runAuthorized(caller Caller, request any, run func(context.Cont
 		if err != nil {
 			return err
 		}
-		if err := run(auth.AttachPermit(s.attachTenant(caller, permit), permit)); !errors.Is(err, auth.ErrPermitRevoked) {
+		if err := run(s.attachPermit(s.attachTenant(caller, permit), permit, request)); !errors.Is(err, auth.ErrPermitRevoked) {
 			return err
 		}
 	}
+}
+
+// attachPermit returns the context for the commands of a client's request. Apply would take a revoke, a compaction, an alarm or a
+// follow command without a permit for the member's own, so those get auth.NewAnonymousPermit while Auth is disabled.
+func (s *Server) attachPermit(ctx context.Context, permit auth.Permit, request any) context.Context {
+	switch request.(type) {
+	case *pb.TxnRequest, *pb.LeaseGrantRequest:
+		// Apply rejects these without a permit.
+	default:
+		if permit == (auth.Permit{}) && s.Store.GetFormat() >= version.Format4 {
+			permit = auth.NewAnonymousPermit()
+		}
+	}
+	return auth.AttachPermit(ctx, permit)
 }

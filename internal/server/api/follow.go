@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
+	"levee.example/levee/internal/auth"
 	"levee.example/levee/internal/transfer/changes"
 	"levee.example/levee/internal/write/apply"
 )
@@ -43,7 +44,11 @@ func (s *Server) readAuthDump(ctx context.Context) (*wrapperspb.BytesValue, erro
 	if err := s.Node.WaitLinearizable(ctx); err != nil {
 		return nil, err
 	}
-	change, err := changes.NewAuthChange(s.Executor.GetAuthState().Dump())
+	state := s.Executor.GetAuthState()
+	if state.IsRevoked(auth.GetPermit(ctx)) {
+		return nil, auth.ErrPermitRevoked
+	}
+	change, err := changes.NewAuthChange(state.Dump())
 	return wrapperspb.Bytes(change.Value), err
 }
 

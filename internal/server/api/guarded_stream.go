@@ -2,9 +2,11 @@ package api
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
 
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	"levee.example/levee/internal/auth"
@@ -19,6 +21,8 @@ type guardedStream struct {
 	session session
 	// request is authorized again after a revocation, which may concern other keys. If it is nil, every revocation ends the call.
 	request any
+	// isApplied means that request has had its effect, so a denial must not have a status after which a client repeats it.
+	isApplied bool
 	// messageErr means that the current message is not sent. It belongs to the sending goroutine.
 	messageErr error
 	// tenantContext is set with the first permit, if the caller has a tenant.
@@ -86,8 +90,25 @@ func (g *guardedStream) checkPermit() error {
 	permit, err := g.session.authorizeIn(state, func(principal auth.Principal) error { return g.session.decideRequest(principal, g.request) })
 	if err == nil {
 		g.permit = permit
+	} else if g.isApplied {
+		return errors.New(status.Convert(err).Message())
 	}
 	return err
+}
+
+// runWithPermit calls run with a context that has the permit of g.request. It repeats run if the permit is revoked before a command of run is applied.
+func (g *guardedStream) runWithPermit(run func(context.Context) error) error {
+	for {
+		g.mutex.Lock()
+		permit := g.permit
+		g.mutex.Unlock()
+		if err := run(g.session.server.attachPermit(g.Context(), permit, g.request)); !errors.Is(err, auth.ErrPermitRevoked) {
+			return err
+		}
+		if err := g.checkPermit(); err != nil {
+			return err
+		}
+	}
 }
 
 func (g *guardedStream) Send(message proto.Message) error {

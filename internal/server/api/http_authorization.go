@@ -1,11 +1,14 @@
 package api
 
 import (
+	"errors"
 	"net/http"
+	"strings"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"levee.example/levee/internal/auth"
 	"levee.example/levee/internal/resource/budget"
 	"levee.example/levee/internal/server/rpc"
 )
@@ -20,18 +23,82 @@ func (c httpCaller) GetCertificateName() string      { return rpc.GetCertificate
 // RequireRoot restricts handler to users with the root role, while Auth is enabled.
 func (s *Server) RequireRoot(handler http.HandlerFunc) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		session := session{server: s, caller: httpCaller{request}}
-		_, err := session.authorizeRequest(request)
-		switch denial, isDenial := status.FromError(err); {
-		case err == nil:
-			handler.ServeHTTP(writer, request)
-		case !isDenial:
-			http.Error(writer, err.Error(), http.StatusServiceUnavailable)
-		case denial.Code() == codes.PermissionDenied:
-			http.Error(writer, denial.Message(), http.StatusForbidden)
-		default:
-			writer.Header().Set("WWW-Authenticate", `Basic realm="levee"`)
-			http.Error(writer, denial.Message(), http.StatusUnauthorized)
+		session := &session{server: s, caller: httpCaller{request}}
+		permit, err := session.authorizeHTTPRequest(request)
+		if err != nil {
+			writeDenial(writer, err)
+		} else {
+			guarded := &guardedWriter{ResponseWriter: writer, session: session, request: request, permit: permit}
+			handler.ServeHTTP(guarded, request)
+			err = guarded.handlerErr
 		}
+		session.auditRequest(request, err)
 	})
+}
+
+// authorizeHTTPRequest lets the member's own state allow a removal of members only if there is no leader.
+func (s *session) authorizeHTTPRequest(request *http.Request) (auth.Permit, error) {
+	permit, err := s.authorizeRequest(request)
+	if err != nil || request.URL.Path != LostMembersPath || !s.server.hasLeader() {
+		return permit, err
+	}
+	if s.server.confirmAuthState(request.Context()) != nil && s.server.hasLeader() {
+		return auth.Permit{}, errPermissionsUnconfirmed
+	}
+	return s.authorizeRequest(request)
+}
+
+func writeDenial(writer http.ResponseWriter, err error) {
+	switch denial, isDenial := status.FromError(err); {
+	case !isDenial || denial.Code() == codes.Unavailable:
+		http.Error(writer, denial.Message(), http.StatusServiceUnavailable)
+	case denial.Code() == codes.PermissionDenied:
+		http.Error(writer, denial.Message(), http.StatusForbidden)
+	default:
+		writer.Header().Set("WWW-Authenticate", `Basic realm="levee"`)
+		http.Error(writer, denial.Message(), http.StatusUnauthorized)
+	}
+}
+
+// guardedWriter is guardedStream for an HTTP response. A report or a profile covers the time after its request was authorized.
+type guardedWriter struct {
+	http.ResponseWriter
+	session *session
+	request *http.Request
+	permit  auth.Permit
+	// statusCode is 0 until the header is written.
+	statusCode int
+	// denial is set once the caller has lost its access. handlerErr has the message of a response with an error status.
+	denial, handlerErr error
+}
+
+// Unwrap is for http.ResponseController.
+func (w *guardedWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
+
+func (w *guardedWriter) checkPermit() error {
+	if state := w.session.server.Executor.GetAuthState(); w.denial == nil && state.IsRevoked(w.permit) {
+		w.permit, w.denial = w.session.authorizeIn(state, func(principal auth.Principal) error { return principal.Authorize(w.request) })
+	}
+	return w.denial
+}
+
+func (w *guardedWriter) WriteHeader(statusCode int) {
+	if w.statusCode != 0 {
+		return
+	}
+	if w.statusCode = statusCode; w.checkPermit() != nil {
+		writeDenial(w.ResponseWriter, w.denial)
+	} else {
+		w.ResponseWriter.WriteHeader(statusCode)
+	}
+}
+
+func (w *guardedWriter) Write(data []byte) (int, error) {
+	if w.WriteHeader(http.StatusOK); w.statusCode >= http.StatusBadRequest {
+		w.handlerErr = errors.New(strings.TrimSpace(string(data)))
+	}
+	if err := w.checkPermit(); err != nil {
+		return 0, err
+	}
+	return w.ResponseWriter.Write(data)
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -118,6 +119,11 @@ func (s *Server) startResponse(call *txnCall, request *pb.TxnRequest) error {
 				return err
 			}
 			call.stream = guarded
+		} else if containsList(request) {
+			guarded := s.newGuardedStream(call.stream)
+			guarded.request = request
+			guarded.addPermit(auth.GetPermit(ctx))
+			guarded.isApplied, call.stream = true, guarded
 		}
 		call.result, call.response = result, s.Scanner.NewResponse(call.stream, result.Renew)
 		call.response.AppendHeader(s.newHeader(result.Revision))
@@ -187,6 +193,18 @@ func containsWrite(request *pb.TxnRequest) bool {
 		}
 	}
 	return false
+}
+
+// containsList reports whether the response to request can have the keys of a range.
+func containsList(request *pb.TxnRequest) bool {
+	isList := func(operation *pb.RequestOp) bool {
+		if nested := operation.GetRequestTxn(); nested != nil {
+			return containsList(nested)
+		}
+		deletion := operation.GetRequestDeleteRange()
+		return len(operation.GetRequestRange().GetRangeEnd()) > 0 || deletion.GetPrevKv() && len(deletion.GetRangeEnd()) > 0
+	}
+	return slices.ContainsFunc(request.Success, isList) || slices.ContainsFunc(request.Failure, isList)
 }
 
 // convertAppliedError converts the failure to deliver the response of an applied

@@ -26,15 +26,23 @@ func (s *session) decideLeaseRequest(principal auth.Principal, request any) erro
 		if typed.Keys {
 			ids = []mvcc.LeaseID{mvcc.LeaseID(typed.ID)}
 		}
-	case *pb.LeaseLeasesRequest:
-		reservation, err := s.server.Plan.RangeSort.Reserve(s.caller.Context(), s.caller.GetClientID(), int64(s.server.Leases.GetCount())*leaseIDBytes)
-		if err != nil {
-			return err
-		}
-		defer reservation.Release()
-		ids = s.server.Leases.ListIDs()
 	}
+	return s.decideLeases(principal, access, ids)
+}
+
+func (s *session) decideLeases(principal auth.Principal, access auth.Access, ids []mvcc.LeaseID) error {
 	return s.visitForbiddenLeases(principal, access, ids, func(mvcc.LeaseID) error { return rpctypes.ErrGRPCPermissionDenied })
+}
+
+// authorizeLeaseList checks the leases of a LeaseLeasesResponse, which are known only after its linearizable read.
+func (g *guardedStream) authorizeLeaseList(ids []mvcc.LeaseID) error {
+	_, err := g.session.authorizeIn(g.session.server.Executor.GetAuthState(), func(principal auth.Principal) error {
+		if principal.IsRoot() {
+			return nil
+		}
+		return g.session.decideLeases(principal, auth.Read, ids)
+	})
+	return err
 }
 
 // visitForbiddenLeases visits those of ids that have a key to which principal lacks access. It stops at the first error.

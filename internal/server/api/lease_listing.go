@@ -75,6 +75,10 @@ func (s *Server) sendLeaseList(stream Stream, _ *pb.LeaseLeasesRequest) error {
 		return err
 	}
 	ids := s.Leases.ListIDs()
+	if err := stream.(*guardedStream).authorizeLeaseList(ids); err != nil {
+		reservation.Release()
+		return err
+	}
 	slices.Sort(ids)
 	encoded := make([]byte, 0, len(ids)*maxLeaseStatusBytes)
 	for _, id := range ids {

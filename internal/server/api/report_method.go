@@ -17,8 +17,11 @@ func newReportMethod[Request any, Pointer messagePointer[Request], Response prot
 	s *Server, fullName string, handle func(context.Context, Pointer) (Response, error),
 ) Method {
 	return newRequestMethod(s, fullName, rpc.Unary, controlClass, func(stream Stream, request Pointer) error {
-		response, err := handle(stream.Context(), request)
-		if err != nil {
+		var response Response
+		if err := stream.(*guardedStream).runWithPermit(func(ctx context.Context) (err error) {
+			response, err = handle(ctx, request)
+			return err
+		}); err != nil {
 			return err
 		}
 		if proto.Size(response) <= maxWaitingReportBytes {

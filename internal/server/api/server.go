@@ -61,6 +61,9 @@ type Options struct {
 
 	ElectionTimeout time.Duration
 
+	// MinAuthIndex is the log index from which the users and roles are complete without a linearizable read.
+	MinAuthIndex uint64
+
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
 }
@@ -77,6 +80,7 @@ type Server struct {
 	leaderPresence  renewableContext
 	stall           *stallState
 	auditedFailures *failureLogLimit
+	authFreshness   authFreshness
 	started         chan struct{}
 	goroutines      sync.WaitGroup
 	// redirection moves the calls of clientv3 to other members.
@@ -94,10 +98,11 @@ func NewServer(options Options) *Server {
 	firstPresence := server.leaderPresence.getContext()
 	server.goroutines.Go(server.monitorLeader)
 	server.goroutines.Go(server.monitorStalls)
+	server.goroutines.Go(server.monitorAuthState)
 	server.goroutines.Go(server.endRevokedWatches)
 	server.goroutines.Go(func() {
 		defer close(server.started)
-		for server.Node.WaitLinearizable(firstPresence) != nil && firstPresence.Err() == nil && server.CheckServable() == nil {
+		for server.confirmAuthState(firstPresence) != nil && firstPresence.Err() == nil && server.CheckServable() == nil {
 			time.Sleep(catchUpRetryInterval)
 		}
 	})

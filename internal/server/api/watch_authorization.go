@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"levee.example/levee/internal/read/watch"
@@ -19,7 +20,7 @@ func (g *guardedStream) authorizeWatch(keys mvcc.KeyRange) (refusalReason string
 	switch denial, isDenial := status.FromError(err); {
 	case err == nil:
 		return "", nil
-	case isDenial:
+	case isDenial && denial.Code() != codes.Unavailable:
 		return denial.String(), nil
 	}
 	return "", fmt.Errorf("%w: %w", watch.ErrAborted, err)

@@ -1,9 +1,12 @@
 package member
 
 import (
+	"math"
+
 	"github.com/prometheus/client_golang/prometheus"
 
 	"levee.example/levee/internal/auth/authenticate"
+	"levee.example/levee/internal/replication/consensus"
 	"levee.example/levee/internal/resource/budget"
 	"levee.example/levee/internal/write/apply"
 )
@@ -24,4 +27,14 @@ func (m *Member) startAuthenticator(applier *apply.Applier) *authenticate.Authen
 	m.registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "etcd_debugging_auth_revision", Help: "The number of changes to users and roles, plus one."},
 		func() float64 { return float64(applier.GetAuthState().GetRevision()) }))
 	return authenticator
+}
+
+// findMinAuthIndex returns api.Options.MinAuthIndex. It must precede the start of consensus.
+func (m *Member) findMinAuthIndex(applier *apply.Applier) uint64 {
+	if m.storage.log.GetLastIndex() == 0 {
+		// The member is about to receive a history of unknown length.
+		return math.MaxUint64
+	}
+	applied, _ := applier.GetAppliedState()
+	return consensus.FindLastUnresolvedRequest(m.storage.log, applied.Index, apply.ChangesAuth)
 }

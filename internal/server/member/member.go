@@ -59,6 +59,8 @@ type Member struct {
 	stopSteps []func() error
 
 	cutoverFences <-chan struct{}
+	// minAuthIndex is api.Options.MinAuthIndex.
+	minAuthIndex uint64
 }
 
 // Start opens the data directory and the listeners. It does not wait for the
@@ -139,6 +141,7 @@ func (m *Member) startParts() error {
 		GetReleasableBytes: m.storage.disk.GetReleasableBytes, Scheduler: m.scheduler, Logger: m.logger, Registerer: m.registry,
 	})
 	m.storage.disk.SetBackupAborter(m.snapshots.AbortBackups)
+	m.minAuthIndex = m.findMinAuthIndex(applier)
 	if err := m.startConsensus(applier); err != nil {
 		return err
 	}
@@ -281,6 +284,7 @@ func (m *Member) startServices(applier *apply.Applier, timers *lease.Timers) (*a
 		Store:                store,
 		Plan:                 plan,
 		Authenticator:        m.startAuthenticator(applier),
+		MinAuthIndex:         m.minAuthIndex,
 		Scanner:              scanner,
 		Tenants:              m.startTenantLimiter(applier),
 		CheckServable:        m.checkServable,

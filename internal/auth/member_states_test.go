@@ -1,0 +1,279 @@
+package auth_test
+
+import (
+	"context"
+	"encoding/base64"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/types/known/wrapperspb"
+
+	"levee.example/levee/internal/server/api"
+	"levee.example/levee/internal/server/member/membertest"
+	"levee.example/levee/internal/transfer/changes"
+)
+
+// arrivalDelay lets concurrent requests reach a member. If one arrives later, the test is weaker, and still passes.
+const arrivalDelay = 500 * time.Millisecond
+
+func attachPassword(ctx context.Context, user string) context.Context {
+	return metadata.AppendToOutgoingContext(ctx, "authorization", "Basic "+base64.StdEncoding.EncodeToString([]byte(user+":"+testPassword)))
+}
+
+// sendHTTPRequest returns status 0 if ctx ends first.
+func sendHTTPRequest(ctx context.Context, member *membertest.Member, pattern, body string, header http.Header) (statusCode int, responseBody string) {
+	method, path, _ := strings.Cut(pattern, "/")
+	request, err := http.NewRequestWithContext(ctx, strings.TrimSpace(method), member.ClientURL+"/"+path, strings.NewReader(body))
+	if err != nil {
+		panic(err)
+	}
+	if header != nil {
+		request.Header = header
+	}
+	response, err := (&http.Transport{TLSClientConfig: member.ClientTLS, DisableKeepAlives: true}).RoundTrip(request)
+	if err != nil {
+		return 0, err.Error()
+	}
+	defer func() { _ = response.Body.Close() }()
+	contents, _ := io.ReadAll(response.Body)
+	return response.StatusCode, string(contents)
+}
+
+// requireNoAnonymousAccess calls every guarded method and operator route of a member without a quorum. A call that waits counts as refused.
+func (c *cluster) requireNoAnonymousAccess(member *membertest.Member) {
+	connection, routes := c.dialMember(member), member.GetRoutes()
+	_ = callMethod(c.ctx, connection, pb.Maintenance_Status_FullMethodName) // This waits for the connection.
+	// A stale backup first waits 3 s for a quorum.
+	ctx, cancel := context.WithTimeout(metadata.AppendToOutgoingContext(c.ctx, api.AllowStaleBackupKey, "true"), 4*time.Second)
+	defer cancel()
+	var callers sync.WaitGroup
+	for _, method := range routes.GRPCMethods {
+		if !slices.Contains(publicMethods, method) && method != pb.Maintenance_Status_FullMethodName {
+			callers.Go(func() { assert.Error(c.t, callMethod(ctx, connection, method), method) })
+		}
+	}
+	for _, pattern := range routes.HTTPPatterns {
+		if strings.Contains(pattern, "/levee/") || strings.Contains(pattern, "/debug/") {
+			callers.Go(func() {
+				statusCode, body := sendHTTPRequest(ctx, member, pattern+"?seconds=1", "", nil)
+				assert.Contains(c.t, []int{0, http.StatusUnauthorized, http.StatusServiceUnavailable}, statusCode, "%s: %.200q", pattern, body)
+			})
+		}
+	}
+	callers.Wait()
+}
+
+func TestEmptyMemberServesNoAnonymousCaller(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 2, "--enable-pprof")
+	for _, member := range c.members {
+		member.Stop()
+	}
+	require.NoError(t, os.RemoveAll(c.members[1].DataDirectory))
+	c.members[1].Start()
+	c.requireNoAnonymousAccess(c.members[1])
+}
+
+func TestMemberThatCrashedAfterAuthEnableServesNoAnonymousCaller(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 2, "--enable-pprof")
+	crashed, copyDirectory := c.members[0], t.TempDir()
+	// A copy of an idle member's files is what a crash leaves: the commit index of the last entry is not stored.
+	memberDirectory := filepath.Dir(crashed.DataDirectory)
+	require.Eventually(t, func() bool {
+		return os.RemoveAll(copyDirectory) == nil && os.CopyFS(copyDirectory, os.DirFS(memberDirectory)) == nil
+	}, testTimeout, 10*time.Millisecond)
+	for _, member := range c.members {
+		member.Stop()
+	}
+	require.NoError(t, os.RemoveAll(memberDirectory))
+	require.NoError(t, os.Rename(copyDirectory, memberDirectory))
+	crashed.Start()
+	c.requireNoAnonymousAccess(crashed)
+
+	c.members[1].Start()
+	crashed.WaitUntilReady()
+	c.requireEnforcement(c.authenticateUser(crashed, "alice"), crashed)
+}
+
+func TestCutOffMemberStopsHonoringThePermissionsOfUsers(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 2, "--enable-pprof", "--heartbeat-interval=50", "--election-timeout=500")
+	c.members[1].Stop()
+	c.requireNoAnonymousAccess(c.members[0])
+	kv, request := pb.NewKVClient(c.dialMember(c.members[0])), &pb.RangeRequest{Key: []byte("/a/key"), Serializable: true}
+	require.Eventually(t, func() bool {
+		_, err := kv.Range(attachPassword(c.ctx, "alice"), request)
+		return status.Code(err) == codes.Unavailable
+	}, 30*time.Second, 50*time.Millisecond)
+	c.requireSuccess(kv.Range(attachPassword(c.ctx, "root"), request))
+
+	c.members[1].Start()
+	c.members[0].WaitUntilReady()
+	c.requireSuccess(kv.Range(attachPassword(c.ctx, "alice"), request))
+}
+
+// laggingCluster has a third member, whose log can be blocked so that it applies nothing.
+type laggingCluster struct {
+	*cluster
+	lagging   *membertest.Member
+	isBlocked atomic.Bool
+}
+
+// startLaggingCluster leaves Auth disabled.
+func startLaggingCluster(t *testing.T) *laggingCluster {
+	members := []*membertest.Member{membertest.New(t, "a"), membertest.New(t, "b"), membertest.New(t, "c")}
+	c := &laggingCluster{lagging: members[2]}
+	c.lagging.LogFileSystem = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		for operation.Kind.ReadOrWrite() == errorfs.OpIsWrite && c.isBlocked.Load() {
+			time.Sleep(time.Millisecond)
+		}
+		return nil
+	}))
+	t.Cleanup(func() { c.isBlocked.Store(false) })
+	membertest.StartMembers(members, "--bcrypt-cost=4", "--enable-pprof")
+	c.cluster = addUsers(t, members)
+	firstStatus, err := c.root.Status(c.ctx, members[0].ClientURL)
+	require.NoError(t, err)
+	_, _ = c.lagging.NewClient().MoveLeader(c.ctx, firstStatus.Header.MemberId) // It fails unless that member leads.
+	return c
+}
+
+func (c *laggingCluster) blockLog() {
+	c.lagging.WaitUntilReady()
+	c.isBlocked.Store(true)
+}
+
+// callWhileLagging sends calls while the log is blocked, and requires that all of them fail.
+func (c *laggingCluster) callWhileLagging(callsByName map[string]func() error) {
+	var callers sync.WaitGroup
+	for name, call := range callsByName {
+		callers.Go(func() { assert.Error(c.t, call(), name) })
+	}
+	time.Sleep(arrivalDelay)
+	c.isBlocked.Store(false)
+	callers.Wait()
+}
+
+// requireNoAdministration calls the lagging member with credentials that the others no longer accept.
+func (c *laggingCluster) requireNoAdministration(ctx context.Context) {
+	lease, err := c.root.Grant(c.ctx, 3600)
+	require.NoError(c.t, err)
+	c.requireSuccess(c.root.Put(c.ctx, "/secret", "", clientv3.WithLease(lease.ID)))
+	connection := c.dialMember(c.lagging)
+	callsByName := map[string]func() error{}
+	for method, request := range map[string]any{
+		pb.Lease_LeaseRevoke_FullMethodName: &pb.LeaseRevokeRequest{ID: int64(lease.ID)},
+		pb.Lease_LeaseLeases_FullMethodName: &pb.LeaseLeasesRequest{},
+		pb.KV_Compact_FullMethodName:        &pb.CompactionRequest{Revision: 2},
+		pb.Maintenance_Alarm_FullMethodName: &pb.AlarmRequest{Action: pb.AlarmRequest_ACTIVATE, MemberID: 1, Alarm: pb.AlarmType_NOSPACE},
+		pb.Cluster_MemberAdd_FullMethodName: &pb.MemberAddRequest{PeerURLs: []string{membertest.New(c.t, "d").PeerURL}, IsLearner: true},
+		changes.FullMethodName:              wrapperspb.Bytes(changes.Request{Header: changes.Header{Action: changes.ReadAuth}}.AppendTo(nil)),
+	} {
+		callsByName[method] = func() error { return connection.Invoke(ctx, method, request, new(wrapperspb.BytesValue)) }
+	}
+	c.callWhileLagging(callsByName)
+
+	kept, err := c.root.Get(c.ctx, "/secret")
+	require.NoError(c.t, err)
+	require.Len(c.t, kept.Kvs, 1)
+	c.requireSuccess(c.root.Get(c.ctx, "/secret", clientv3.WithRev(1)))
+	alarms, err := c.root.AlarmList(c.ctx)
+	require.NoError(c.t, err)
+	require.Empty(c.t, alarms.Alarms)
+	members, err := c.root.MemberList(c.ctx)
+	require.NoError(c.t, err)
+	require.Len(c.t, members.Members, len(c.members))
+}
+
+func TestMemberThatHasNotAppliedAuthEnableExecutesNoAnonymousCall(t *testing.T) {
+	t.Parallel()
+	c := startLaggingCluster(t)
+	c.blockLog()
+	c.requireSuccess(c.root.AuthEnable(c.ctx))
+	c.requireNoAdministration(c.ctx)
+}
+
+func TestLaggingMemberExecutesNoCallOfADeletedAdministrator(t *testing.T) {
+	t.Parallel()
+	c := startLaggingCluster(t)
+	c.requireSuccess(c.root.UserGrantRole(c.ctx, "alice", "root"))
+	c.requireSuccess(c.root.AuthEnable(c.ctx))
+	alice := c.authenticateUser(c.lagging, "alice")
+	c.blockLog()
+	c.requireSuccess(c.root.UserDelete(c.ctx, "alice"))
+	c.requireNoAdministration(alice)
+}
+
+func TestLaggingMemberListsNoLeaseWithAnUnreadableKey(t *testing.T) {
+	t.Parallel()
+	c := startLaggingCluster(t)
+	c.requireSuccess(c.root.AuthEnable(c.ctx))
+	alice, leases := c.authenticateUser(c.lagging, "alice"), pb.NewLeaseClient(c.dialMember(c.lagging))
+	c.blockLog()
+	lease, err := c.root.Grant(c.ctx, 3600)
+	require.NoError(t, err)
+	c.requireSuccess(c.root.Put(c.ctx, "/secret", "", clientv3.WithLease(lease.ID)))
+	c.callWhileLagging(map[string]func() error{"LeaseLeases": func() error {
+		_, err := leases.LeaseLeases(alice, &pb.LeaseLeasesRequest{})
+		return err
+	}})
+}
+
+func TestReportIsNotSentIfAuthIsEnabledMeanwhile(t *testing.T) {
+	t.Parallel()
+	c := addUsers(t, membertest.StartCluster(t, 1, "--bcrypt-cost=4", "--enable-pprof"))
+	// The query of `levee top` is read only after the request has been authorized.
+	queryReader, queryWriter := io.Pipe()
+	request, err := http.NewRequestWithContext(c.ctx, http.MethodPost, c.members[0].ClientURL+"/levee/top", queryReader)
+	require.NoError(t, err)
+	var caller sync.WaitGroup
+	caller.Go(func() {
+		response, err := (&http.Transport{DisableKeepAlives: true}).RoundTrip(request)
+		if assert.NoError(t, err) {
+			assert.Equal(t, http.StatusUnauthorized, response.StatusCode)
+			assert.NoError(t, response.Body.Close())
+		}
+	})
+	c.requireSuccess(queryWriter.Write([]byte(`{"stored":true,"duration_nanoseconds":1000000,`)))
+	time.Sleep(arrivalDelay)
+	c.requireSuccess(c.root.AuthEnable(c.ctx))
+	c.requireSuccess(queryWriter.Write([]byte(`"depth":3,"limit":10,"sort":"requests"}`)))
+	require.NoError(t, queryWriter.Close())
+	caller.Wait()
+}
+
+func TestDeclareLostIsAudited(t *testing.T) {
+	t.Parallel()
+	member := membertest.New(t, "a")
+	readLog := member.CaptureLog()
+	membertest.StartMembers([]*membertest.Member{member}, "--bcrypt-cost=4", "--log-level=info")
+	c := addUsers(t, []*membertest.Member{member})
+	c.requireSuccess(c.root.AuthEnable(c.ctx))
+	for user, expectedError := range map[string]string{"alice": rpctypes.ErrPermissionDenied.Error(), "root": "is running"} {
+		request := &http.Request{Header: http.Header{}}
+		request.SetBasicAuth(user, testPassword)
+		sendHTTPRequest(c.ctx, member, "DELETE "+api.LostMembersPath+"?member=a", "", request.Header)
+		require.EventuallyWithT(t, func(t *assert.CollectT) {
+			assert.Regexp(t, `request=DeclareLostRequest arguments=.*a.* user=`+user+` .*remote_address=127.*`+expectedError, readLog())
+		}, 10*time.Second, 10*time.Millisecond)
+	}
+}
