@@ -15,6 +15,7 @@ import (
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 
 	"levee.example/levee/internal/server/member/config"
+	"levee.example/levee/internal/server/rpc"
 )
 
 // maxDialTimeout limits the wait for a machine that is powered off.
@@ -54,6 +55,9 @@ func (c *connectionFlags) resolveEndpoints() (urls []string, tlsConfig *tls.Conf
 // newHTTPClient is resolveEndpoints for the members' HTTP paths.
 func (c *connectionFlags) newHTTPClient(timeout time.Duration) (urls []string, client *http.Client, err error) {
 	urls, tlsConfig, err := c.resolveEndpoints()
+	if tlsConfig != nil {
+		tlsConfig.NextProtos = []string{"http/1.1", rpc.DirectProtocol}
+	}
 	authorization, credentialsErr := c.getAuthorization()
 	sender := authorizingTransport{&http.Transport{TLSClientConfig: tlsConfig, DisableKeepAlives: true, DialContext: (&net.Dialer{Timeout: min(timeout, maxDialTimeout)}).DialContext}, authorization}
 	return urls, &http.Client{Timeout: timeout, Transport: sender}, cmp.Or(err, credentialsErr)

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"strings"
@@ -63,4 +64,17 @@ func TestTopNamesAClientAndItsPrefixes(t *testing.T) {
 	_, err = runCommand(t, append(arguments, "--sort=size")...)
 	require.ErrorContains(t, err, `--sort="size" must be one of`)
 	require.Regexp(t, `slow request.*method=/etcdserverpb.KV/\w+ remote_address=127.0.0.1:\d+ certificate_name=member`, readLog())
+}
+
+func TestTopAcceptsTheCertificateOfRoot(t *testing.T) {
+	member, files := membertest.New(t, "a"), membertest.NewAuthority(t).Issue("root")
+	member.RequireTLS(files)
+	membertest.StartMembers([]*membertest.Member{member}, "--peer-cert-allowed-cn=root", "--bcrypt-cost=4")
+	client := member.NewClient()
+	_, addErr := client.UserAdd(t.Context(), "root", "password")
+	_, grantErr := client.UserGrantRole(t.Context(), "root", "root")
+	_, enableErr := client.AuthEnable(t.Context())
+	require.NoError(t, errors.Join(addErr, grantErr, enableErr))
+	_, err := runCommand(t, "top", "--stored", "--endpoints", member.ClientURL, "--cacert", files.TrustedCAFile, "--cert", files.CertFile, "--key", files.KeyFile)
+	require.NoError(t, err)
 }

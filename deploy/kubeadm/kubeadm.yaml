@@ -20,3 +20,7 @@ etcd:
         value: /run/levee
       - name: state-directory
         value: /var/lib/levee-state
+      # The names of all control plane nodes, including those that will join. kubeadm signs the certificates
+      # of clients and peers with one authority, so without this a client's would be valid for a peer.
+      - name: peer-cert-allowed-cn
+        value: a,b,c

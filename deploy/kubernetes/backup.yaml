@@ -1,4 +1,4 @@
-# Continuous backup of the cluster in statefulset.yaml. docs/kubernetes.md shows how to create the two Secrets.
+# Continuous backup of the cluster in statefulset.yaml. docs/kubernetes.md shows how to create the Secrets.
 apiVersion: apps/v1
 kind: Deployment
 metadata:
@@ -23,6 +23,9 @@ spec:
               valueFrom: {fieldRef: {fieldPath: metadata.namespace}}
             - name: DOMAIN
               value: levee.$(NAMESPACE).svc
+            # Once Auth is on, the backup needs a user with the role root.
+            - name: ETCDCTL_USER
+              valueFrom: {secretKeyRef: {name: levee-backup-user, key: user, optional: true}}
           envFrom:
             - secretRef: {name: levee-backup-bucket}
           args:

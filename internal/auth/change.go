@@ -31,6 +31,9 @@ var (
 	errRoleTooLarge = status.Errorf(codes.ResourceExhausted, "levee: the permissions of one role are limited to %d bytes of memory; divide them among several roles", maxRoleBytes)
 )
 
+// MaxNameBytes is the size of the longest name of a user or role.
+const MaxNameBytes = maxNameBytes
+
 // Change has one request of the Auth service that modifies the State. It has a HashedPassword in place of a Password.
 type Change = pb.InternalRaftRequest
 

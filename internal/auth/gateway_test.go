@@ -9,8 +9,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"levee.example/levee/internal/server/member/membertest"
+	"levee.example/levee/internal/tenant"
 )
 
 // gatewayRequest is valid for every method, because unknown fields are ignored. Its key is /secret.
@@ -59,9 +61,30 @@ func TestCertificateNamesNoUserInTheGateway(t *testing.T) {
 	t.Parallel()
 	member := membertest.New(t, "a")
 	member.RequireTLS(membertest.NewAuthority(t).Issue("root"))
-	membertest.StartMembers([]*membertest.Member{member}, "--client-cert-auth", "--bcrypt-cost=4")
+	membertest.StartMembers([]*membertest.Member{member}, "--client-cert-auth", "--peer-cert-allowed-cn=root", "--bcrypt-cost=4")
 	c := addUsers(t, []*membertest.Member{member})
 	c.requireSuccess(c.root.AuthEnable(c.ctx))
-	c.requireGuardedGatewayRoute("/v3/kv/range")
+	for _, pattern := range member.GetRoutes().HTTPPatterns {
+		if isGatewayPattern(pattern) {
+			c.requireGuardedGatewayRoute(strings.TrimPrefix(pattern, "POST "))
+		}
+	}
 	require.Contains(t, c.postGatewayRequest("/v3/kv/range", "root"), `"header"`)
+}
+
+func TestCertificateNamesATenantAndTheAuditedCallerInTheGateway(t *testing.T) {
+	t.Parallel()
+	member, ctx := membertest.New(t, "a"), newContext(t)
+	member.RequireTLS(membertest.NewAuthority(t).Issue("ci"))
+	readLog := member.CaptureLog()
+	membertest.StartMembers([]*membertest.Member{member}, "--log-level=info")
+	change, err := tenant.EncodeChange(tenant.Change{Name: "ci", MaxLeaseCount: new(uint32(1))})
+	require.NoError(t, err)
+	require.NoError(t, member.NewClient().ActiveConnection().Invoke(ctx, tenant.ChangeMethodName, wrapperspb.String(string(change)), new(wrapperspb.StringValue)))
+	for _, expectedCode := range []int{http.StatusOK, http.StatusTooManyRequests} {
+		statusCode, body := sendHTTPRequest(ctx, member, "POST /v3/lease/grant", `{"TTL": 600}`, nil)
+		require.Equal(t, expectedCode, statusCode, body)
+	}
+	sendHTTPRequest(ctx, member, "POST /v3/kv/deleterange", `{"key": "YQ==", "range_end": "Yg=="}`, nil)
+	require.Regexp(t, "request=DeleteRangeRequest .* certificate_name=ci ", readLog())
 }

@@ -19,7 +19,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
@@ -259,21 +258,4 @@ func TestReportIsNotSentIfAuthIsEnabledMeanwhile(t *testing.T) {
 	c.requireSuccess(queryWriter.Write([]byte(`"depth":3,"limit":10,"sort":"requests"}`)))
 	require.NoError(t, queryWriter.Close())
 	caller.Wait()
-}
-
-func TestDeclareLostIsAudited(t *testing.T) {
-	t.Parallel()
-	member := membertest.New(t, "a")
-	readLog := member.CaptureLog()
-	membertest.StartMembers([]*membertest.Member{member}, "--bcrypt-cost=4", "--log-level=info")
-	c := addUsers(t, []*membertest.Member{member})
-	c.requireSuccess(c.root.AuthEnable(c.ctx))
-	for user, expectedError := range map[string]string{"alice": rpctypes.ErrPermissionDenied.Error(), "root": "is running"} {
-		request := &http.Request{Header: http.Header{}}
-		request.SetBasicAuth(user, testPassword)
-		sendHTTPRequest(c.ctx, member, "DELETE "+api.LostMembersPath+"?member=a", "", request.Header)
-		require.EventuallyWithT(t, func(t *assert.CollectT) {
-			assert.Regexp(t, `request=DeclareLostRequest arguments=.*a.* user=`+user+` .*remote_address=127.*`+expectedError, readLog())
-		}, 10*time.Second, 10*time.Millisecond)
-	}
 }

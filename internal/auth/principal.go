@@ -26,12 +26,13 @@ type Principal struct {
 }
 
 // GetPrincipal fails if identity is anonymous, or rests on a password that is no longer valid.
+// A revision that s has not reached is invalid too, because no password change would end it.
 func (s *State) GetPrincipal(identity Identity) (Principal, error) {
 	if identity.Name == "" {
 		return Principal{}, rpctypes.ErrGRPCUserEmpty
 	}
 	found := s.users.get(identity.Name)
-	if identity.Revision != 0 && (found == nil || identity.Revision < max(found.passwordRevision, s.disabledRevision)) {
+	if identity.Revision != 0 && (found == nil || identity.Revision > s.revision || identity.Revision < max(found.passwordRevision, s.disabledRevision)) {
 		return Principal{}, rpctypes.ErrGRPCInvalidAuthToken
 	}
 	return Principal{state: s, user: found}, nil

@@ -17,8 +17,10 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/emptypb"
 
+	"levee.example/levee/internal/server/api"
 	"levee.example/levee/internal/server/election/v3electionpb"
 	"levee.example/levee/internal/server/election/v3lockpb"
+	"levee.example/levee/internal/server/member/membertest"
 )
 
 var (
@@ -120,4 +122,12 @@ func TestEveryHTTPRouteIsGuardedOrListedAsPublic(t *testing.T) {
 		}
 	}
 	require.Equal(t, http.StatusOK, getStatusCode("/debug/pprof/heap", "root", testPassword))
+}
+
+func TestPageOfAnotherOriginCannotDeclareAMemberLost(t *testing.T) {
+	t.Parallel()
+	// After DNS rebinding, the browser sends no preflight request.
+	header := http.Header{"Origin": {"http://page.example:2379"}}
+	statusCode, body := sendHTTPRequest(newContext(t), membertest.StartCluster(t, 1)[0], "DELETE "+api.LostMembersPath+"?member=m0", "", header)
+	require.Equal(t, http.StatusForbidden, statusCode, body)
 }

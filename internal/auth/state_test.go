@@ -210,3 +210,12 @@ func BenchmarkState(b *testing.B) {
 		})
 	}
 }
+
+func TestIdentityOfAFutureRevisionIsInvalid(t *testing.T) {
+	state, err := NewState().Apply(&Change{AuthUserAdd: &pb.AuthUserAddRequest{Name: "alice"}}, 1<<20)
+	require.NoError(t, err)
+	_, err = state.GetPrincipal(Identity{Name: "alice", Revision: state.GetRevision()})
+	require.NoError(t, err)
+	_, err = state.GetPrincipal(Identity{Name: "alice", Revision: state.GetRevision() + 1})
+	require.ErrorIs(t, err, rpctypes.ErrGRPCInvalidAuthToken)
+}

@@ -178,7 +178,7 @@ func TestLiveMigrationKeepsUsersAndRoles(t *testing.T) {
 		"--listen-client-urls", source.ClientURL, "--advertise-client-urls", source.ClientURL,
 		"--cert-file", files.CertFile, "--key-file", files.KeyFile, "--trusted-ca-file", files.TrustedCAFile, "--client-cert-auth")
 	source.WaitUntilReady()
-	membertest.StartMembers([]*membertest.Member{target})
+	membertest.StartMembers([]*membertest.Member{target}, "--peer-cert-allowed-cn=operator")
 	connect := func(m *membertest.Member, user, password string) *clientv3.Client {
 		return newClient(t, clientv3.Config{Endpoints: []string{m.ClientURL}, TLS: m.ClientTLS, Username: user, Password: password})
 	}

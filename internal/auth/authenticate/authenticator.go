@@ -9,6 +9,8 @@ import (
 	"encoding/base64"
 	"net/http"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -22,6 +24,9 @@ import (
 
 // passwordLifetime is how long a checked password is remembered after its last use. clientv3 authenticates again for every stream.
 const passwordLifetime = time.Hour
+
+// IntermediaryMetadataKey marks a call whose certificate may be that of a JSON gateway, an HTTP proxy or a browser, and so names no user. It is etcd's.
+const IntermediaryMetadataKey = "grpcgateway-accept"
 
 // Caller is the origin of a call.
 type Caller interface {
@@ -45,7 +50,11 @@ type Options struct {
 
 // Authenticator checks credentials. It is safe for concurrent use.
 type Authenticator struct {
-	options   Options
+	options Options
+	// issuer is options.Tokens with the current key of this process. renewalMutex is held while a new one is committed.
+	issuer       atomic.Pointer[TokenScheme]
+	renewalMutex sync.Mutex
+
 	tokens    *cache[auth.Identity]
 	passwords *cache[struct{}]
 	// passwordSecret keys the digests in passwords.
@@ -56,8 +65,7 @@ type Authenticator struct {
 
 // NewAuthenticator returns an Authenticator.
 func NewAuthenticator(options Options) *Authenticator {
-	options.Tokens = options.Tokens.addProcessKey()
-	return &Authenticator{
+	a := &Authenticator{
 		options:        options,
 		tokens:         newCache[auth.Identity](options.CacheBytes * 3 / 4),
 		passwords:      newCache[struct{}](options.CacheBytes / 4),
@@ -67,6 +75,8 @@ func NewAuthenticator(options Options) *Authenticator {
 			Name: "levee_auth_password_failures_total", Help: "Attempts to authenticate with a wrong user name or password.",
 		}),
 	}
+	a.issuer.Store(options.Tokens.addProcessKey())
+	return a
 }
 
 // GetSizeBytes returns the memory of the remembered tokens and passwords.
@@ -83,14 +93,31 @@ func (a *Authenticator) Identify(state *auth.State, caller Caller) (auth.Identit
 	switch {
 	case len(values) > 0 && strings.HasPrefix(values[0], "Basic "):
 		name, password, _ := (&http.Request{Header: http.Header{"Authorization": values}}).BasicAuth()
-		return a.CheckPassword(state, caller, name, password)
+		return a.checkBasicCredentials(state, caller, name+":"+password)
 	case len(values) > 0:
 		return a.checkToken(state, strings.TrimPrefix(values[0], "Bearer "))
-	case a.options.AcceptsCertificates && len(caller.GetMetadata("grpcgateway-accept")) == 0:
-		// The certificate of a JSON gateway is not that of its client.
+	case a.options.AcceptsCertificates && len(caller.GetMetadata(IntermediaryMetadataKey)) == 0:
 		return auth.Identity{Name: caller.GetCertificateName()}, nil
 	}
 	return auth.Identity{}, nil
+}
+
+// checkBasicCredentials takes NAME:PASSWORD. Both parts may contain colons, so it tries each user whose name fits, the longest first.
+func (a *Authenticator) checkBasicCredentials(state *auth.State, caller Caller, credentials string) (identity auth.Identity, err error) {
+	for nameEnd := min(len(credentials)-1, auth.MaxNameBytes); nameEnd > 0; nameEnd-- {
+		if credentials[nameEnd] != ':' {
+			continue
+		}
+		if _, lookupErr := state.GetUser(credentials[:nameEnd]); lookupErr == nil {
+			if identity, err = a.CheckPassword(state, caller, strings.Clone(credentials[:nameEnd]), credentials[nameEnd+1:]); err == nil {
+				return identity, nil
+			}
+		}
+	}
+	if err == nil {
+		err = a.countFailure(rpctypes.ErrGRPCAuthFailed)
+	}
+	return auth.Identity{}, err
 }
 
 func (a *Authenticator) checkToken(state *auth.State, encoded string) (auth.Identity, error) {
@@ -108,14 +135,27 @@ func (a *Authenticator) checkToken(state *auth.State, encoded string) (auth.Iden
 	return identity, nil
 }
 
-// IssueToken returns a token for identity. A simple token is valid once the state has GetTokenKey.
+// IssueToken returns a token for identity.
 func (a *Authenticator) IssueToken(identity auth.Identity) (string, error) {
-	return a.options.Tokens.signToken(identity, a.options.GetClusterID())
+	return a.issuer.Load().signToken(identity, a.options.GetClusterID())
 }
 
-// GetTokenKey returns the key that verifies the simple tokens of this process. There is none with JWT tokens.
-func (a *Authenticator) GetTokenKey() (key auth.TokenKey, exists bool) {
-	return a.options.Tokens.processKey, a.options.Tokens.isSimple
+// RegisterTokenKey must precede IssueToken. It passes the key of simple tokens to addKey, and first replaces one that state will soon drop.
+func (a *Authenticator) RegisterTokenKey(ctx context.Context, state *auth.State, addKey func(context.Context, auth.TokenKey) error) error {
+	issuer := a.issuer.Load()
+	if !issuer.isSimple {
+		return nil
+	}
+	if state.IsTokenKeyExpiring(issuer.processKey) && a.renewalMutex.TryLock() {
+		defer a.renewalMutex.Unlock()
+		issuer = issuer.addProcessKey()
+		err := addKey(ctx, issuer.processKey)
+		if err == nil {
+			a.issuer.Store(issuer)
+		}
+		return err
+	}
+	return addKey(ctx, issuer.processKey)
 }
 
 // CheckPassword returns the identity of the user name, if password is theirs.

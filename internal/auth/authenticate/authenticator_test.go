@@ -9,6 +9,7 @@ import (
 	"crypto/rand"
 	"crypto/rsa"
 	"crypto/x509"
+	"encoding/base64"
 	"encoding/pem"
 	"errors"
 	"fmt"
@@ -56,7 +57,7 @@ func issueToken(t testing.TB, issuer *Authenticator, identity auth.Identity) str
 
 // identifyToken returns the zero Identity for an invalid token. The state has only the token key of a.
 func identifyToken(a *Authenticator, token string) auth.Identity {
-	key, _ := a.GetTokenKey()
+	key := a.issuer.Load().processKey
 	identity, _ := a.Identify(auth.NewState().AddTokenKey(key), testCaller{"authorization": {"Bearer " + token}})
 	return identity
 }
@@ -91,7 +92,7 @@ func TestUseExtendsASimpleTokenAndNotAJWT(t *testing.T) {
 func TestSimpleTokenNeedsAKnownKeyAndItsSignature(t *testing.T) {
 	member, stranger := newTestAuthenticator(t, "simple"), newTestAuthenticator(t, "simple")
 	require.Zero(t, identifyToken(member, issueToken(t, stranger, alice)))
-	stranger.options.Tokens.processKey = member.options.Tokens.processKey
+	stranger.issuer.Load().processKey = member.issuer.Load().processKey
 	require.Zero(t, identifyToken(member, issueToken(t, stranger, alice)))
 	require.Zero(t, identifyToken(member, issueToken(t, member, auth.Identity{Name: "alice"})))
 }
@@ -101,7 +102,7 @@ func TestJWTNeedsTheConfiguredMethodAndKey(t *testing.T) {
 	ecKey, ecErr := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	_, edKey, edErr := ed25519.GenerateKey(nil)
 	require.NoError(t, errors.Join(rsaErr, ecErr, edErr))
-	unsigned, err := jwt.NewWithClaims(jwt.SigningMethodNone, claims{Name: "root", Revision: 1}).SignedString(jwt.UnsafeAllowNoneSignatureType)
+	unsigned, err := jwt.NewWithClaims(jwt.SigningMethodNone, jwt.MapClaims{"username": "root", "revision": 1, "exp": time.Now().Unix() + 60}).SignedString(jwt.UnsafeAllowNoneSignatureType)
 	require.NoError(t, err)
 	for method, key := range map[string]crypto.Signer{"RS256": rsaKey, "PS512": rsaKey, "ES256": ecKey, "EdDSA": edKey} {
 		privatePath, publicPath := writeKeyPair(t, key)
@@ -112,6 +113,61 @@ func TestJWTNeedsTheConfiguredMethodAndKey(t *testing.T) {
 		require.Zero(t, identifyToken(verifier, issueToken(t, newTestAuthenticator(t, "jwt,sign-method=HS256,priv-key="+publicPath), alice)), method)
 		_, err := verifier.IssueToken(alice)
 		require.ErrorIs(t, err, errVerifyOnly)
+	}
+}
+
+func TestJWTNeedsAnExpiryTimeAndNoOtherClusterID(t *testing.T) {
+	options := "jwt,sign-method=HS256,priv-key=" + writeFile(t, []byte("secret"))
+	member, restored := newTestAuthenticator(t, options), newTestAuthenticator(t, options)
+	restored.options.GetClusterID = func() uint64 { return 2 }
+	require.Zero(t, identifyToken(restored, issueToken(t, member, alice)))
+
+	signToken := func(claims jwt.MapClaims) string {
+		claims["username"], claims["revision"] = alice.Name, alice.Revision
+		token, err := jwt.NewWithClaims(jwt.SigningMethodHS256, claims).SignedString([]byte("secret"))
+		require.NoError(t, err)
+		return token
+	}
+	require.Equal(t, alice, identifyToken(member, signToken(jwt.MapClaims{"exp": time.Now().Unix() + 600, "aud": "another-service"})))
+	require.Zero(t, identifyToken(member, signToken(jwt.MapClaims{})))
+}
+
+func TestNewTokenSurvivesTheRestartsOfOtherMembers(t *testing.T) {
+	const restartCount, survivedRestartCount = 400, 48
+	a, state := newTestAuthenticator(t, "simple"), auth.NewState()
+	var tokens []string
+	for index := range restartCount {
+		require.NoError(t, a.RegisterTokenKey(t.Context(), state, func(_ context.Context, key auth.TokenKey) error {
+			state = state.AddTokenKey(key)
+			return nil
+		}))
+		tokens = append(tokens, issueToken(t, a, alice))
+		_, _, err := a.options.Tokens.verifyToken(tokens[max(0, index-survivedRestartCount+1)], state, 1)
+		require.NoError(t, err, "restart %d", index)
+		state = state.AddTokenKey(auth.TokenKey{byte(index), byte(index >> 8)})
+	}
+}
+
+func TestBasicCredentialsMayHaveColonsInTheNameAndThePassword(t *testing.T) {
+	a, state := newTestAuthenticator(t, "simple"), auth.NewState()
+	passwordsByName := map[string]string{"system": "backup:first", "system:backup": "second:"}
+	for name, password := range passwordsByName {
+		hash, err := a.HashPassword(t.Context(), password)
+		require.NoError(t, err)
+		state, err = state.Apply(&auth.Change{AuthUserAdd: &pb.AuthUserAddRequest{Name: name, HashedPassword: hash}}, math.MaxInt64)
+		require.NoError(t, err)
+	}
+	identifyCredentials := func(credentials string) (auth.Identity, error) {
+		return a.Identify(state, testCaller{"authorization": {"Basic " + base64.StdEncoding.EncodeToString([]byte(credentials))}})
+	}
+	for name, password := range passwordsByName {
+		identity, err := identifyCredentials(name + ":" + password)
+		require.NoError(t, err)
+		require.Equal(t, name, identity.Name)
+	}
+	for _, credentials := range []string{"", ":", "system", "system:backup:", "system:second:", "unknown:backup:first"} {
+		_, err := identifyCredentials(credentials)
+		require.ErrorIs(t, err, rpctypes.ErrGRPCAuthFailed, credentials)
 	}
 }
 
@@ -192,7 +248,7 @@ func TestBcryptQueueServesConnectionsInTurn(t *testing.T) {
 
 func BenchmarkIdentifyKnownToken(b *testing.B) {
 	a := newTestAuthenticator(b, "simple")
-	key, _ := a.GetTokenKey()
+	key := a.issuer.Load().processKey
 	state, caller := auth.NewState().AddTokenKey(key), testCaller{"token": {issueToken(b, a, alice)}}
 	b.RunParallel(func(iterations *testing.PB) {
 		for iterations.Next() {

@@ -33,6 +33,8 @@ type claims struct {
 	jwt.RegisteredClaims
 	Name     string  `json:"username"`
 	Revision float64 `json:"revision"`
+	// ClusterID is set in the JWTs that members sign. It is not the audience, which another issuer may use.
+	ClusterID string `json:"levee_cluster_id,omitempty"`
 }
 
 // addProcessKey returns a copy of s, which has a new key if its tokens are simple.
@@ -61,6 +63,8 @@ func (s *TokenScheme) signToken(identity auth.Identity, clusterID uint64) (strin
 	signed.ExpiresAt = jwt.NewNumericDate(time.Now().Add(s.lifetime + time.Second))
 	if s.isSimple {
 		signed.Issuer, signed.Audience = base64.RawURLEncoding.EncodeToString(s.processKey[:]), []string{strconv.FormatUint(clusterID, 16)}
+	} else {
+		signed.ClusterID = strconv.FormatUint(clusterID, 16)
 	}
 	return jwt.NewWithClaims(s.method, signed).SignedString(s.signingKey)
 }
@@ -68,7 +72,7 @@ func (s *TokenScheme) signToken(identity auth.Identity, clusterID uint64) (strin
 // verifyToken also returns the time at which the token must be verified again.
 func (s *TokenScheme) verifyToken(encoded string, state *auth.State, clusterID uint64) (_ auth.Identity, expiryTime time.Time, err error) {
 	var parsed claims
-	options := []jwt.ParserOption{jwt.WithValidMethods([]string{s.method.Alg()})}
+	options := []jwt.ParserOption{jwt.WithValidMethods([]string{s.method.Alg()}), jwt.WithExpirationRequired()}
 	getKey := func(*jwt.Token) (any, error) { return s.verificationKey, nil }
 	if s.isSimple {
 		options = append(options, jwt.WithAudience(strconv.FormatUint(clusterID, 16)))
@@ -80,10 +84,10 @@ func (s *TokenScheme) verifyToken(encoded string, state *auth.State, clusterID u
 	if parsed.Name == "" || parsed.Revision < 1 {
 		return auth.Identity{}, time.Time{}, errors.New("the token lacks a username or a revision")
 	}
-	if expiryTime = time.Now().Add(s.lifetime); parsed.ExpiresAt != nil {
-		expiryTime = parsed.ExpiresAt.Time
+	if parsed.ClusterID != "" && parsed.ClusterID != strconv.FormatUint(clusterID, 16) {
+		return auth.Identity{}, time.Time{}, errors.New("the token's revision belongs to the history of another cluster")
 	}
-	return auth.Identity{Name: parsed.Name, Revision: uint64(min(parsed.Revision, math.MaxInt64))}, expiryTime, nil
+	return auth.Identity{Name: parsed.Name, Revision: uint64(min(parsed.Revision, math.MaxInt64))}, parsed.ExpiresAt.Time, nil
 }
 
 func findIssuerKey(issuer string, state *auth.State) (ed25519.PublicKey, error) {

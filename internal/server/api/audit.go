@@ -8,6 +8,8 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"golang.org/x/time/rate"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
@@ -93,9 +95,15 @@ func (s *session) auditMessage(request proto.Message, err error) {
 	s.writeAuditRecord(string(proto.MessageName(request).Name()), fmt.Sprint(request), err)
 }
 
+// mayHaveTakenEffect reports whether an authorized request has failed with an unknown outcome. It is audited like a success, which its caller can also cause at will.
+func (s *session) mayHaveTakenEffect(err error) bool {
+	code := status.Code(convertError(err, writeClass))
+	return s.wasAdmitted.Load() && (code == codes.Unavailable || code == codes.Unknown || code == codes.Internal)
+}
+
 func (s *session) writeAuditRecord(requestType, arguments string, err error) {
 	failures := s.server.auditedFailures
-	if err != nil && !failures.limiter.Allow() {
+	if err != nil && !s.mayHaveTakenEffect(err) && !failures.limiter.Allow() {
 		failures.suppressedCount.Add(1)
 		return
 	}

@@ -62,10 +62,8 @@ func (s *Server) authenticateUser(caller Caller, state *auth.State, request *pb.
 	if err != nil {
 		return nil, err
 	}
-	if key, exists := s.Authenticator.GetTokenKey(); exists {
-		if err := s.Executor.AddTokenKey(caller.Context(), key); err != nil {
-			return nil, err
-		}
+	if err := s.Authenticator.RegisterTokenKey(caller.Context(), state, s.Executor.AddTokenKey); err != nil {
+		return nil, err
 	}
 	token, err := s.Authenticator.IssueToken(identity)
 	return &pb.AuthenticateResponse{Header: s.newCurrentHeader(), Token: token}, err

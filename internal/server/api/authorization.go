@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/http"
 	"sync"
+	"sync/atomic"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -28,6 +29,8 @@ func isPublic(request any) bool {
 type session struct {
 	server *Server
 	caller Caller
+	// wasAdmitted is true if the last request has passed admitRequest.
+	wasAdmitted atomic.Bool
 
 	// mutex protects identity, which is zero until Auth is enabled and the caller is known.
 	mutex    sync.Mutex

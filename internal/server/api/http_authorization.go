@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"levee.example/levee/internal/auth"
+	"levee.example/levee/internal/auth/authenticate"
 	"levee.example/levee/internal/resource/budget"
 	"levee.example/levee/internal/server/rpc"
 )
@@ -16,9 +17,15 @@ import (
 // httpCaller is the Caller of an HTTP request. Its headers are the metadata.
 type httpCaller struct{ *http.Request }
 
-func (c httpCaller) GetClientID() budget.ClientID    { return rpc.GetClientID(c.Request) }
-func (c httpCaller) GetMetadata(key string) []string { return c.Header.Values(key) }
-func (c httpCaller) GetCertificateName() string      { return rpc.GetCertificateName(c.Request) }
+func (c httpCaller) GetClientID() budget.ClientID { return rpc.GetClientID(c.Request) }
+func (c httpCaller) GetCertificateName() string   { return rpc.GetCertificateName(c.Request) }
+
+func (c httpCaller) GetMetadata(key string) []string {
+	if key == authenticate.IntermediaryMetadataKey && !rpc.IsDirect(c.Request) {
+		return []string{"*/*"}
+	}
+	return c.Header.Values(key)
+}
 
 // RequireRoot restricts handler to users with the root role, while Auth is enabled.
 func (s *Server) RequireRoot(handler http.HandlerFunc) http.Handler {
@@ -28,6 +35,7 @@ func (s *Server) RequireRoot(handler http.HandlerFunc) http.Handler {
 		if err != nil {
 			writeDenial(writer, err)
 		} else {
+			session.wasAdmitted.Store(true)
 			guarded := &guardedWriter{ResponseWriter: writer, session: session, request: request, permit: permit}
 			handler.ServeHTTP(guarded, request)
 			err = guarded.handlerErr

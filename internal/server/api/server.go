@@ -63,6 +63,8 @@ type Options struct {
 
 	// MinAuthIndex is the log index from which the users and roles are complete without a linearizable read.
 	MinAuthIndex uint64
+	// AuthEnableRefusal is nil unless the member's settings let clients bypass Auth.
+	AuthEnableRefusal error
 
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer

@@ -36,7 +36,10 @@ func (s *session) admitRequest(request any) (auth.Permit, error) {
 	switch request.(type) {
 	case *pb.RangeRequest, *pb.TxnRequest, *pb.LeaseGrantRequest, *pb.LeaseTimeToLiveRequest, *pb.LeaseLeasesRequest:
 		err = s.server.Tenants.AdmitRequest(s.caller.Context(), getTenantName(s.caller, permit))
+	default:
+		err = s.server.refuseUnenforceableAuth(request)
 	}
+	s.wasAdmitted.Store(err == nil)
 	return permit, err
 }
 

@@ -12,7 +12,7 @@ import (
 
 // AccessPolicy is the protection against requests from web pages. A list that contains "*" allows everything.
 type AccessPolicy struct {
-	// AllowedOrigins may send POST requests, and get the headers of cross-origin resource sharing (CORS).
+	// AllowedOrigins may send POST and DELETE requests, and get the headers of cross-origin resource sharing (CORS).
 	AllowedOrigins []string
 	// AllowedHosts restricts the Host header of requests without TLS, which prevents DNS rebinding. An empty list allows all.
 	AllowedHosts []string
@@ -29,9 +29,10 @@ func (p AccessPolicy) WrapHandler(handler http.Handler) http.Handler {
 			http.Error(writer, fmt.Sprintf("levee: the host %q is not in --host-whitelist; add it, or use TLS", host), http.StatusMisdirectedRequest)
 			return
 		}
-		// A browser sends a simple POST without a preflight request, but always with its Origin.
+		// A browser sends a simple POST without a preflight request, but always with its Origin. After DNS rebinding, so it does a DELETE.
 		origin := request.Header.Get("Origin")
-		if request.Method == http.MethodPost && origin != "" && !isAllowed(p.AllowedOrigins, origin) {
+		isSafeMethod := slices.Contains([]string{http.MethodGet, http.MethodHead, http.MethodOptions}, request.Method)
+		if !isSafeMethod && origin != "" && !isAllowed(p.AllowedOrigins, origin) {
 			http.Error(writer, fmt.Sprintf("levee: the origin %q is not in --cors", origin), http.StatusForbidden)
 			return
 		}

@@ -52,7 +52,7 @@ func (r *route) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	defer reservation.Release()
 	if err == nil {
 		s := &stream{
-			HTTPCall: call, ctx: ctx, cancel: cancel, header: request.Header, responses: r.method.Pools.Responses,
+			HTTPCall: call, ctx: ctx, cancel: cancel, header: request.Header, responses: r.method.Pools.Responses, certificateName: rpc.GetCertificateName(request),
 			requestReader: newRequestReader(ctx, r, call, body), pieceQueue: newPieceQueue(response.writeMessage, cancel),
 		}
 		err = s.mapResult(r.method.Serve(s))

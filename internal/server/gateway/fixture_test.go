@@ -63,6 +63,7 @@ func runWithEachProtocol(t *testing.T, test func(*testing.T, *client), arguments
 			member := membertest.New(t, "a")
 			if protocol == "HTTP/2.0" {
 				member.RequireTLS(membertest.NewAuthority(t).Issue("a"))
+				member.Arguments = append(member.Arguments, "--peer-cert-allowed-cn=a")
 			}
 			membertest.StartMembers([]*membertest.Member{member}, arguments...)
 			c := newClient(t, member)

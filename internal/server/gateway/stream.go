@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"levee.example/levee/internal/auth/authenticate"
 	"levee.example/levee/internal/resource/budget"
 	"levee.example/levee/internal/server/api"
 	"levee.example/levee/internal/server/rpc"
@@ -26,6 +27,8 @@ type stream struct {
 	cancel    context.CancelFunc
 	header    http.Header
 	responses *budget.Pool
+
+	certificateName string
 	// nextMessageBytes is the argument of BeginMessage, until the following WritePiece.
 	nextMessageBytes int
 	// Both are nil before InterruptAfter.
@@ -39,12 +42,14 @@ func (s *stream) Interrupt()               { s.cancel() }
 func (s *stream) GetMetadata(key string) []string {
 	if values := s.header["Authorization"]; key == "authorization" && len(values) > 0 {
 		return values
+	} else if key == authenticate.IntermediaryMetadataKey {
+		return []string{"*/*"}
 	}
 	return s.header.Values("Grpc-Metadata-" + key)
 }
 
-// GetCertificateName names no user, as in etcd: a browser or an HTTP proxy presents its certificate for the requests of others.
-func (s *stream) GetCertificateName() string { return "" }
+// GetCertificateName names a tenant and the caller in the audit log. As in etcd it names no user: see authenticate.IntermediaryMetadataKey.
+func (s *stream) GetCertificateName() string { return s.certificateName }
 
 func (s *stream) InterruptAfter(lifetime context.Context, getError func() error) {
 	s.cancelInterruption, s.getInterruptionError = context.AfterFunc(lifetime, s.cancel), getError

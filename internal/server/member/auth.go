@@ -1,11 +1,15 @@
 package member
 
 import (
+	"context"
+	"fmt"
 	"math"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"levee.example/levee/internal/auth/authenticate"
+	"levee.example/levee/internal/base/wait"
 	"levee.example/levee/internal/replication/consensus"
 	"levee.example/levee/internal/resource/budget"
 	"levee.example/levee/internal/write/apply"
@@ -37,4 +41,26 @@ func (m *Member) findMinAuthIndex(applier *apply.Applier) uint64 {
 	}
 	applied, _ := applier.GetAppliedState()
 	return consensus.FindLastUnresolvedRequest(m.storage.log, applied.Index, apply.ChangesAuth)
+}
+
+// enforcementCheckInterval separates the errors of a member that cannot enforce Auth.
+const enforcementCheckInterval = 10 * time.Second
+
+// startAuthEnforcementCheck fails the start if Auth is enabled and cannot be enforced. If another member enables it
+// later, this one only logs errors, because one call would otherwise stop a majority.
+func (m *Member) startAuthEnforcementCheck(applier *apply.Applier) error {
+	refusal := m.settings.CheckAuthIsEnforceable()
+	if refusal == nil {
+		return nil
+	} else if applier.GetAuthState().IsEnabled() {
+		return fmt.Errorf("the cluster has Auth enabled, and %w", refusal)
+	}
+	m.startTask(func(ctx context.Context) {
+		for wait.SleepFor(ctx, enforcementCheckInterval) == nil {
+			if applier.GetAuthState().IsEnabled() {
+				m.logger.Error("Auth is enabled, and this member will not start again with its flags", "error", refusal)
+			}
+		}
+	})
+	return nil
 }

@@ -141,6 +141,9 @@ func (m *Member) startParts() error {
 		GetReleasableBytes: m.storage.disk.GetReleasableBytes, Scheduler: m.scheduler, Logger: m.logger, Registerer: m.registry,
 	})
 	m.storage.disk.SetBackupAborter(m.snapshots.AbortBackups)
+	if err := m.startAuthEnforcementCheck(applier); err != nil {
+		return err
+	}
 	m.minAuthIndex = m.findMinAuthIndex(applier)
 	if err := m.startConsensus(applier); err != nil {
 		return err
@@ -285,6 +288,7 @@ func (m *Member) startServices(applier *apply.Applier, timers *lease.Timers) (*a
 		Plan:                 plan,
 		Authenticator:        m.startAuthenticator(applier),
 		MinAuthIndex:         m.minAuthIndex,
+		AuthEnableRefusal:    settings.CheckAuthIsEnforceable(),
 		Scanner:              scanner,
 		Tenants:              m.startTenantLimiter(applier),
 		CheckServable:        m.checkServable,

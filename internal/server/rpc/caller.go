@@ -29,3 +29,10 @@ func GetCertificateName(request *http.Request) string {
 
 // GetClientID is Stream.GetClientID for an HTTP request.
 func GetClientID(request *http.Request) budget.ClientID { return getHTTPConnection(request).clientID }
+
+// DirectProtocol is the ALPN protocol that a client offers, beside a real one, to state that it sends only its own requests.
+// Unlike a header, it cannot be supplied by the clients of a proxy.
+const DirectProtocol = "levee-direct"
+
+// IsDirect reports whether the connection of request has offered DirectProtocol.
+func IsDirect(request *http.Request) bool { return getHTTPConnection(request).isDirect }

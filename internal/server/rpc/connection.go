@@ -42,6 +42,8 @@ type connection struct {
 	offersHTTP1 bool
 	// isProtocolAssumed means that the connection is served as gRPC because protocol detection timed out.
 	isProtocolAssumed bool
+	// isDirect is set by a TLS handshake whose client offers DirectProtocol.
+	isDirect bool
 	// handshakeSlots is the semaphore that the TLS handshake holds, or nil.
 	handshakeSlots chan struct{}
 

@@ -30,6 +30,7 @@ func addHandshakeAdmission(config *tls.Config) *tls.Config {
 		connection := hello.Context().Value(connectionKey{}).(*connection)
 		slots := connection.server.httpHandshakeSlots
 		connection.offersHTTP1 = slices.Contains(hello.SupportedProtos, "http/1.1")
+		connection.isDirect = slices.Contains(hello.SupportedProtos, DirectProtocol)
 		if slices.Contains(hello.SupportedProtos, "h2") && !connection.offersHTTP1 && connection.endpoint.ServesGRPC {
 			if err := connection.admitGRPC(hello.Context()); err != nil {
 				return nil, err

@@ -80,6 +80,8 @@ type Config struct {
 
 	// peersInheritLists means that RestrictSharedAuthority has set PeerTLS.CRLFile.
 	peersInheritLists bool
+	// acceptsClientsAsPeers means that both sides trust one authority, and that peers have no allowed names.
+	acceptsClientsAsPeers bool
 	// logQueues holds the queue of each output that NewLogger has opened.
 	logQueues []*logQueue
 }

@@ -24,10 +24,20 @@ func (c *Config) RestrictSharedAuthority() error {
 		return errors.New("--trusted-ca-file and --peer-trusted-ca-file share an authority, so the peer port would accept " +
 			"the clients whose names are not allowed: set --peer-cert-allowed-cn or --peer-cert-allowed-hostname")
 	}
+	c.acceptsClientsAsPeers = true
 	if c.PeerTLS.CRLFile == "" {
 		c.PeerTLS.CRLFile, c.peersInheritLists = c.ClientTLS.CRLFile, true
 	}
 	return nil
+}
+
+// CheckAuthIsEnforceable returns an error if any client's certificate would bypass Auth on the peer port. Call it after RestrictSharedAuthority.
+func (c *Config) CheckAuthIsEnforceable() error {
+	if !c.acceptsClientsAsPeers {
+		return nil
+	}
+	return errors.New("--trusted-ca-file and --peer-trusted-ca-file share an authority, so any client could bypass Auth on the peer port: " +
+		"restart all members with --peer-cert-allowed-cn or --peer-cert-allowed-hostname")
 }
 
 func hasAllowedNames(info transport.TLSInfo) bool {

@@ -207,9 +207,19 @@ func loadFile(flags *pflag.FlagSet, path string) (config *Config, fileFlags *pfl
 				return
 			}
 			err = errors.Join(err, fileFlags.Set(flag.Name, flag.Value.String()))
+		} else if inFile := fileFlags.Lookup(flag.Name); isAccessFlag(flag.Name) && !inFile.Changed && inFile.Value.String() != flag.Value.String() {
+			err = errors.Join(err, fmt.Errorf("--%s restricts access, and would be ignored beside --config-file: move it into %s, or remove it", flag.Name, path))
 		} else if flag.Name != "config-file" {
 			notices = append(notices, fmt.Sprintf("--%s is ignored, because --config-file replaces etcd's flags and variables", flag.Name))
 		}
 	})
 	return config, fileFlags, notices, err
+}
+
+// isAccessFlag reports whether a member would admit more callers without the flag of etcd that has this name.
+func isAccessFlag(name string) bool {
+	return slices.Contains([]string{
+		"trusted-ca-file", "client-cert-auth", "client-crl-file", "crl-file", "client-cert-allowed-cn", "client-cert-allowed-hostname", "cert-allowed-cn", "cert-allowed-hostname",
+		"cert-file", "key-file", "auto-tls", "cipher-suites", "tls-min-version", "host-whitelist", "enable-grpc-gateway",
+	}, strings.TrimPrefix(name, "peer-"))
 }

@@ -58,3 +58,15 @@ func TestListWithOnlyEmptyItemsIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestFileDropsNoFlagThatRestrictsAccess(t *testing.T) {
+	fileFlag := " --config-file=" + writeFile(t, "name: a\n")
+	for _, flag := range []string{"--trusted-ca-file=ca", "--peer-cert-allowed-cn=a", "--client-cert-auth", "--cert-file=c", "--enable-grpc-gateway=false"} {
+		_, _, err := resolveConfig(t, flag+fileFlag)
+		require.ErrorContains(t, err, "would be ignored beside --config-file", flag)
+	}
+	_, _, err := resolveConfig(t, fileFlag, "ETCD_PEER_TRUSTED_CA_FILE=ca")
+	require.ErrorContains(t, err, "--peer-trusted-ca-file restricts access")
+	_, _, err = resolveConfig(t, "--client-cert-auth=false"+fileFlag)
+	require.NoError(t, err)
+}
