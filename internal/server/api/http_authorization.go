@@ -14,6 +14,9 @@ import (
 	"levee.example/levee/internal/server/rpc"
 )
 
+// IntermediaryMetadataKey marks a call whose certificate names no user.
+const IntermediaryMetadataKey = authenticate.IntermediaryMetadataKey
+
 // httpCaller is the Caller of an HTTP request. Its headers are the metadata.
 type httpCaller struct{ *http.Request }
 
@@ -21,7 +24,7 @@ func (c httpCaller) GetClientID() budget.ClientID { return rpc.GetClientID(c.Req
 func (c httpCaller) GetCertificateName() string   { return rpc.GetCertificateName(c.Request) }
 
 func (c httpCaller) GetMetadata(key string) []string {
-	if key == authenticate.IntermediaryMetadataKey && !rpc.IsDirect(c.Request) {
+	if key == IntermediaryMetadataKey && !rpc.IsDirect(c.Request) {
 		return []string{"*/*"}
 	}
 	return c.Header.Values(key)

@@ -8,7 +8,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"levee.example/levee/internal/auth/authenticate"
 	"levee.example/levee/internal/resource/budget"
 	"levee.example/levee/internal/server/api"
 	"levee.example/levee/internal/server/rpc"
@@ -42,13 +41,13 @@ func (s *stream) Interrupt()               { s.cancel() }
 func (s *stream) GetMetadata(key string) []string {
 	if values := s.header["Authorization"]; key == "authorization" && len(values) > 0 {
 		return values
-	} else if key == authenticate.IntermediaryMetadataKey {
+	} else if key == api.IntermediaryMetadataKey {
 		return []string{"*/*"}
 	}
 	return s.header.Values("Grpc-Metadata-" + key)
 }
 
-// GetCertificateName names a tenant and the caller in the audit log. As in etcd it names no user: see authenticate.IntermediaryMetadataKey.
+// GetCertificateName names a tenant and the caller in the audit log. As in etcd it names no user: see api.IntermediaryMetadataKey.
 func (s *stream) GetCertificateName() string { return s.certificateName }
 
 func (s *stream) InterruptAfter(lifetime context.Context, getError func() error) {
