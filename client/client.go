@@ -45,7 +45,8 @@ type Client struct {
 	// dialer opens the connections. Its endpoints never change, because clientv3's Dial reads them without a lock.
 	dialer *clientv3.Client
 	// renewer carries only renewal streams.
-	renewer *clientv3.Client
+	renewer  *clientv3.Client
+	renewals *renewalRouter
 	// token is nil if the next call must authenticate, and empty while Auth is disabled.
 	token atomic.Pointer[string]
 	// isConstructed is false during the calls that clientv3.New makes.
@@ -101,7 +102,7 @@ func New(config Config) (*Client, error) {
 	if err != nil {
 		return nil, errors.Join(err, base.Close(), dialer.Close())
 	}
-	routeRenewals(base, renewer, config.DialTimeout)
+	c.renewals = routeRenewals(base, renewer, config.DialTimeout)
 	c.Client, c.dialer, c.renewer = base, dialer, renewer
 	c.replaceEndpoints(config.Endpoints)
 	c.isConstructed.Store(true)
@@ -152,6 +153,18 @@ func (c *Client) replaceEndpoints(endpoints []string) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.endpoints = endpoints
+}
+
+// adoptSynchronizedEndpoints adds the endpoints that clientv3's AutoSyncInterval has found, which happens without a notification.
+func (c *Client) adoptSynchronizedEndpoints() {
+	c.renewals.adoptEndpoints()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, endpoint := range c.Endpoints() {
+		if !slices.ContainsFunc(c.endpoints, func(known string) bool { return trimScheme(known) == trimScheme(endpoint) }) {
+			c.endpoints = append(c.endpoints, endpoint)
+		}
+	}
 }
 
 // trimScheme makes an advertised URL comparable with an endpoint of the form HOST:PORT.

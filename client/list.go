@@ -110,8 +110,8 @@ func (l *list) addKeyValue(keyValue *mvccpb.KeyValue) error {
 
 // adoptInfo is adoptPosition for the listInfo of a stream.
 func (l *list) adoptInfo(info *listInfo) error {
-	if l.historyID != 0 && info.historyID != 0 && l.historyID != info.historyID {
-		return cmp.Or(l.adoptPosition(info.position), fmt.Errorf("%w: the history ID changed from %x to %x", ErrFullListRequired, l.historyID, info.historyID))
+	if err := checkHistoryID(l.historyID, info.historyID); err != nil {
+		return cmp.Or(l.adoptPosition(info.position), err)
 	}
 	if l.position == (Position{}) {
 		l.historyID = info.historyID

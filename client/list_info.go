@@ -25,6 +25,14 @@ type listInfo struct {
 	historyID uint64
 }
 
+// checkHistoryID accepts an ID of zero, which is unknown.
+func checkHistoryID(previous, current uint64) error {
+	if previous != 0 && current != 0 && previous != current {
+		return fmt.Errorf("%w: the history ID changed from %x to %x", ErrFullListRequired, previous, current)
+	}
+	return nil
+}
+
 // openRangeStream waits for the response's metadata. The listInfo is nil if the server sends none.
 func (c *Client) openRangeStream(ctx context.Context, connection *grpc.ClientConn, request *pb.RangeRequest) (grpc.ClientStream, *listInfo, error) {
 	stream, err := pb.NewKVClient(connection).RangeStream(metadata.AppendToOutgoingContext(ctx, listInfoKey, "1"), request, c.getCallOptions()...)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/connectivity"
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/status"
 )
@@ -37,7 +38,7 @@ func (m *memberConnection) monitorLiveness(ctx context.Context) {
 	}
 }
 
-// verifyLiveness returns when the member answers or the connection fails. From healthCheckTimeout until then, its calls move away.
+// verifyLiveness returns when the member answers or refuses a connection. From healthCheckTimeout until then, its calls move away.
 func (m *memberConnection) verifyLiveness(ctx context.Context) {
 	startTime, evacuated := time.Now(), make(chan struct{})
 	unanswered, cancel := context.WithCancel(ctx)
@@ -49,7 +50,9 @@ func (m *memberConnection) verifyLiveness(ctx context.Context) {
 			m.moveSilentCalls(unanswered, startTime)
 		}
 	})
-	m.checkHealth(ctx)
+	// The keepalive closes the connection to a silent member. That is no answer, and leaves a state in which the member would be usable.
+	for !m.checkHealth(ctx) && m.isSilent.Load() && m.connection.GetState() != connectivity.TransientFailure && sleepFor(ctx, candidateInterval) {
+	}
 	m.recordAnswer()
 	if cancel(); !timer.Stop() {
 		<-evacuated
@@ -88,6 +91,7 @@ func (m *memberConnection) moveSilentCalls(ctx context.Context, checkTime time.T
 
 // findLiveEndpoint returns the first endpoint other than excluded that answers a health check, or "" after probeTimeout.
 func (c *Client) findLiveEndpoint(ctx context.Context, excluded string) (endpoint string, latency time.Duration) {
+	c.adoptSynchronizedEndpoints()
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	var checks sync.WaitGroup

@@ -40,6 +40,7 @@ type simulatedMember struct {
 	pb.UnimplementedKVServer
 	pb.UnimplementedWatchServer
 	pb.UnimplementedLeaseServer
+	pb.UnimplementedAuthServer
 	memberBehavior
 	// A paused member sends no byte. A stalled one answers only health checks.
 	isPaused, isStalled                                               atomic.Bool
@@ -96,7 +97,13 @@ func (h simulatedHealth) Check(ctx context.Context, _ *healthpb.HealthCheckReque
 type pausableConnection struct {
 	net.Conn
 	ctx    context.Context
+	cancel context.CancelFunc
 	member *simulatedMember
+}
+
+func (c pausableConnection) Close() error {
+	c.cancel()
+	return c.Conn.Close()
 }
 
 func (c pausableConnection) Read(buffer []byte) (int, error) {
@@ -115,13 +122,14 @@ func runWithFakeClock(t *testing.T, run func(*testing.T)) {
 }
 
 // startSimulation returns the members in the order in which the client prefers them.
-func startSimulation(t *testing.T, memberCount int, behavior memberBehavior) (c *Client, members []*simulatedMember) {
+func startSimulation(t *testing.T, memberCount int, behavior memberBehavior, configure ...func(*clientv3.Config)) (c *Client, members []*simulatedMember) {
 	listeners, membersByEndpoint := map[string]*bufconn.Listener{}, map[string]*simulatedMember{}
 	var endpoints []string
 	for index := range memberCount {
 		endpoint, listener, member, server := fmt.Sprintf("m%d.invalid:1", index), bufconn.Listen(1<<20), &simulatedMember{memberBehavior: behavior}, grpc.NewServer(grpc.WaitForHandlers(true))
 		pb.RegisterKVServer(server, member)
 		pb.RegisterLeaseServer(server, member)
+		pb.RegisterAuthServer(server, member)
 		pb.RegisterWatchServer(server, member)
 		healthpb.RegisterHealthServer(server, simulatedHealth{member: member})
 		go func() { _ = server.Serve(listener) }()
@@ -130,11 +138,14 @@ func startSimulation(t *testing.T, memberCount int, behavior memberBehavior) (c 
 	}
 	dial := func(ctx context.Context, address string) (net.Conn, error) {
 		connection, err := listeners[address].DialContext(ctx)
-		return pausableConnection{connection, t.Context(), membersByEndpoint[address]}, err
+		lifetime, cancel := context.WithCancel(t.Context())
+		return pausableConnection{connection, lifetime, cancel, membersByEndpoint[address]}, err
 	}
-	c, err := New(Config{Config: clientv3.Config{
-		Endpoints: endpoints, Logger: zap.NewNop(), DialKeepAliveTime: time.Hour, DialOptions: []grpc.DialOption{grpc.WithContextDialer(dial)},
-	}})
+	config := clientv3.Config{Endpoints: endpoints, Logger: zap.NewNop(), DialKeepAliveTime: time.Hour, DialOptions: []grpc.DialOption{grpc.WithContextDialer(dial)}}
+	for _, modify := range configure {
+		modify(&config)
+	}
+	c, err := New(Config{Config: config})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, c.Close()) })
 	for _, endpoint := range c.endpoints {

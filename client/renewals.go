@@ -26,11 +26,12 @@ type renewalRouter struct {
 }
 
 // routeRenewals makes the KeepAlive and KeepAliveOnce of base use the connections of renewer.
-func routeRenewals(base, renewer *clientv3.Client, dialTimeout time.Duration) {
+func routeRenewals(base, renewer *clientv3.Client, dialTimeout time.Duration) *renewalRouter {
 	_ = base.Lease.Close() // It is unused, and its Close cannot fail.
 	router := &renewalRouter{LeaseClient: clientv3.RetryLeaseClient(base), base: base, renewer: renewer}
 	// The timeout of a lease's first renewal is that of clientv3.NewLease.
 	base.Lease = clientv3.NewLeaseFromLeaseClient(router, base, dialTimeout+time.Second)
+	return router
 }
 
 // LeaseKeepAlive waits for a connection itself, because gRPC would wait for the present endpoints forever.
@@ -51,13 +52,19 @@ func (r *renewalRouter) LeaseKeepAlive(ctx context.Context, options ...grpc.Call
 	}
 }
 
-// connectToCurrentEndpoints adopts the endpoints of base, which AutoSyncInterval changes without a notification.
-func (r *renewalRouter) connectToCurrentEndpoints() connectivity.State {
+// adoptEndpoints adopts the endpoints of base, which AutoSyncInterval changes without a notification.
+func (r *renewalRouter) adoptEndpoints() {
 	r.connectMutex.Lock()
 	defer r.connectMutex.Unlock()
 	if endpoints := r.base.Endpoints(); !slices.Equal(endpoints, r.renewer.Endpoints()) {
 		r.renewer.SetEndpoints(endpoints...)
 	}
+}
+
+func (r *renewalRouter) connectToCurrentEndpoints() connectivity.State {
+	r.adoptEndpoints()
+	r.connectMutex.Lock()
+	defer r.connectMutex.Unlock()
 	r.renewer.ActiveConnection().Connect()
 	return r.renewer.ActiveConnection().GetState()
 }

@@ -16,7 +16,7 @@ import (
 // A routedCall is a call of clientv3, on its own connections. While it waits for a response, the memberConnection of its member monitors it.
 type routedCall struct {
 	client *Client
-	// cancel is nil for a call that clientv3 would not repeat.
+	// cancel is nil for a call that may have an effect.
 	cancel context.CancelCauseFunc
 
 	// mutex protects the fields below, and precedes that of the memberConnection.
@@ -30,6 +30,9 @@ type routedCall struct {
 
 // maxRetryDelay exceeds clientv3's backoff. Its retries cannot be told from new calls, so all within this time of a move inherit that move.
 const maxRetryDelay = time.Second
+
+// errCallMoved has the text with which clientv3 repeats any unary call, and not only those that it knows to be repeatable.
+var errCallMoved = status.Error(codes.Unavailable, "there is no connection available")
 
 type routedMove struct {
 	moveError
@@ -108,7 +111,7 @@ func (r *routedCall) endCall() { r.updateState(func() { r.hasEnded = true }) }
 func (r *routedCall) convertMove(ctx context.Context, err error) error {
 	if move, isMove := errors.AsType[moveError](context.Cause(ctx)); isMove && err != nil {
 		r.client.lastRoutedMove.Store(&routedMove{move, time.Now()})
-		return status.Error(codes.Unavailable, "the member answers no health check")
+		return errCallMoved
 	}
 	return err
 }
@@ -116,7 +119,7 @@ func (r *routedCall) convertMove(ctx context.Context, err error) error {
 func (c *Client) routeUnaryCall(ctx context.Context, method string, request, response any, connection *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
 	call := &routedCall{client: c, expectedCount: 1}
 	defer call.endCall()
-	if method == pb.KV_Range_FullMethodName {
+	if isReadOnlyRequest(request) {
 		ctx, call.cancel = context.WithCancelCause(ctx)
 		defer call.cancel(nil)
 	}
@@ -128,32 +131,41 @@ func (c *Client) routeUnaryCall(ctx context.Context, method string, request, res
 }
 
 func (c *Client) routeStream(ctx context.Context, description *grpc.StreamDesc, connection *grpc.ClientConn, method string, openStream grpc.Streamer, options ...grpc.CallOption) (grpc.ClientStream, error) {
-	call := &routedCall{client: c}
-	stream := &routedStream{call: call}
+	open := func(ctx context.Context) (grpc.ClientStream, error) {
+		return openStream(ctx, description, connection, method, options...)
+	}
 	switch method {
 	case pb.Watch_Watch_FullMethodName:
-		call.expectedCount = 1
+		return newProgressStream(c.openRoutedStream(ctx, open, &routedStream{initialResponseCount: 1}))
 	case pb.Lease_LeaseKeepAlive_FullMethodName:
-		stream.responsesPerRequest = 1
-	default:
-		return openStream(context.WithValue(ctx, routedCallKey{}, call), description, connection, method, options...)
+		return c.openRoutedStream(ctx, open, &routedStream{responsesPerRequest: 1})
+	case pb.KV_RangeStream_FullMethodName:
+		return openRepeatableStream(func() (grpc.ClientStream, error) {
+			return c.openRoutedStream(ctx, open, &routedStream{responsesPerRequest: 1})
+		})
 	}
+	return open(context.WithValue(ctx, routedCallKey{}, &routedCall{client: c}))
+}
+
+// openRoutedStream completes stream, of which only the counts are set.
+func (c *Client) openRoutedStream(ctx context.Context, open func(context.Context) (grpc.ClientStream, error), stream *routedStream) (_ grpc.ClientStream, err error) {
+	call := &routedCall{client: c, expectedCount: stream.initialResponseCount}
+	stream.call = call
 	stream.ctx, call.cancel = context.WithCancelCause(ctx)
 	context.AfterFunc(stream.ctx, call.endCall)
-	var err error
-	if stream.ClientStream, err = openStream(context.WithValue(stream.ctx, routedCallKey{}, call), description, connection, method, options...); err != nil {
+	if stream.ClientStream, err = open(context.WithValue(stream.ctx, routedCallKey{}, call)); err != nil {
 		call.cancel(nil)
 		return nil, call.convertMove(stream.ctx, err)
 	}
 	return stream, nil
 }
 
-// A routedStream is one that clientv3 opens again after an error.
+// A routedStream is one that is opened again after a move.
 type routedStream struct {
 	grpc.ClientStream
-	ctx                 context.Context
-	call                *routedCall
-	responsesPerRequest int
+	ctx                                       context.Context
+	call                                      *routedCall
+	initialResponseCount, responsesPerRequest int
 }
 
 func (s *routedStream) SendMsg(message any) error {
