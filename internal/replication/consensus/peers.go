@@ -123,7 +123,8 @@ func (n *Node) handleForeignPeerLocked(foreign peer.Credentials) {
 func (h *peerHandler) Describe() []byte {
 	current := h.view.Load()
 	description := protocol.Description{Known: current.known, IsLeader: current.id != 0 && current.leader == current.id, IsForcing: h.isForcing}
-	description.HasLeader, description.IsVerified = current.leader != 0, (*Node)(h).GetStatus().IsVerified
+	status := (*Node)(h).GetStatus()
+	description.HasLeader, description.IsVerified, description.IsDamaged = current.leader != 0, status.IsVerified, status.IsDamaged
 	description.IsSuspended = (*Node)(h).CheckServable() != nil
 	if current.id == 0 {
 		description.Known = h.initial

@@ -20,7 +20,8 @@ import (
 )
 
 const (
-	diskFullRetryInterval = time.Second
+	diskFullRetryInterval    = time.Second
+	otherCopiesRetryInterval = time.Second
 	// exitTimeout is above the sum of the timeouts of Member.Stop.
 	exitTimeout = 40 * time.Second
 )
@@ -48,7 +49,7 @@ func Run(ctx context.Context, settings *config.Config, logger *slog.Logger) erro
 
 // runMembers starts the member again after each failure that a restart can end.
 func runMembers(ctx context.Context, settings *config.Config, logger *slog.Logger) error {
-	diskFullWarning := rate.Sometimes{Interval: time.Minute}
+	diskFullWarning, corruptionWarning := rate.Sometimes{Interval: time.Minute}, rate.Sometimes{Interval: time.Minute}
 	for {
 		member, err := Start(settings, logger)
 		if err == nil {
@@ -59,10 +60,15 @@ func runMembers(ctx context.Context, settings *config.Config, logger *slog.Logge
 			logger.Warn("restarting to recover the data from the other members", "error", err)
 		case diskio.IsDiskFull(err):
 			diskFullWarning.Do(func() { logger.Warn("the disk is full; the member starts once it has free space", "error", err) })
-			select {
-			case <-time.After(diskFullRetryInterval):
-			case <-ctx.Done():
-				return nil
+			if wait.SleepFor(ctx, diskFullRetryInterval) != nil {
+				return nil //nolint:nilerr // A signal has ended the wait.
+			}
+		case errors.Is(err, consensus.ErrOtherCopiesUnconfirmed):
+			corruptionWarning.Do(func() {
+				logger.Error("the data fails a check; the member starts again until it can set the data aside", "error", err)
+			})
+			if wait.SleepFor(ctx, otherCopiesRetryInterval) != nil {
+				return nil //nolint:nilerr // A signal has ended the wait.
 			}
 		case errors.Is(err, consensus.ErrObsoleteIdentity) && ctx.Err() == nil:
 			logger.Warn("restarting to ask the other members for a current ID", "error", err)

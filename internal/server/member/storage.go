@@ -75,7 +75,7 @@ func (m *Member) openStorage() error {
 	addGauge("etcd_mvcc_db_total_size_in_bytes", "Size of the data if a quota is set, or else the disk space of the log, the index and the values.", func(usage api.DiskUsage) int64 { return usage.SizeBytes })
 	addGauge("etcd_mvcc_db_total_size_in_use_in_bytes", "Size of the keys and compressed values of all uncompacted versions.", func(usage api.DiskUsage) int64 { return usage.InUseBytes })
 	addGauge("etcd_server_quota_backend_bytes", "Size at which the NOSPACE alarm is raised.", func(usage api.DiskUsage) int64 { return usage.QuotaBytes })
-	return nil
+	return m.startQuarantineReport()
 }
 
 func (m *Member) openGeneration(generation datadir.Generation) (err error) {
@@ -110,7 +110,7 @@ func (m *Member) openGeneration(generation datadir.Generation) (err error) {
 }
 
 // quarantineIfCorrupt runs after the log and the store are closed. It sets them
-// aside if the member failed because they are corrupt, unless they are the only copy.
+// aside if the member failed because they are corrupt, unless they may be the only copy.
 func (m *Member) quarantineIfCorrupt() error {
 	if !isCorruption(m.confirmUnreadable(context.Background(), context.Cause(m.failure))) {
 		return nil
@@ -126,10 +126,13 @@ func (m *Member) quarantineIfCorrupt() error {
 	if !hasOtherCopy {
 		return errors.New("no other voter has this member's data, so it is left in place: restore a backup with `levee snapshot restore`")
 	}
-	if !hasIdentity {
-		if err := consensus.MarkIdentityLost(m.storage.directory); err != nil {
-			return err
-		}
+	if hasIdentity {
+		err = m.checkOtherCopies(*identity)
+	} else {
+		err = consensus.MarkIdentityLost(m.storage.directory)
+	}
+	if err != nil {
+		return err
 	}
 	if err := m.storage.directory.Quarantine(); err != nil {
 		return err

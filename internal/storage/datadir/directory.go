@@ -108,6 +108,9 @@ func (d *Directory) lockAndRecover() error {
 		return d.createEmptyGenerationLocked()
 	}
 	d.generationNumber = slices.Max(generations)
+	if err := d.quarantineUnreplacedGenerations(generations); err != nil {
+		return err
+	}
 	return d.RemoveOldGenerations()
 }
 
@@ -174,6 +177,9 @@ func (d *Directory) Discard(staged Generation) error { return d.fs.RemoveAll(sta
 func (d *Directory) Activate(staged Generation) (Generation, error) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
+	if err := diskio.ReplaceFile(d.fs, d.fs.PathJoin(staged.Path, replacementMarkerName), nil); err != nil {
+		return Generation{}, err
+	}
 	active := d.newGeneration(generationPrefix, d.generationNumber+1)
 	if err := d.fs.Rename(staged.Path, active.Path); err != nil {
 		return Generation{}, err
@@ -187,12 +193,15 @@ func (d *Directory) RemoveOldGenerations() error {
 	d.mutex.Lock()
 	activeNumber := d.generationNumber
 	d.mutex.Unlock()
-	return d.removeEntries(generationPrefix, func(number uint64) bool { return number < activeNumber })
+	if err := d.removeEntries(generationPrefix, func(number uint64) bool { return number < activeNumber }); err != nil {
+		return err
+	}
+	return d.removeMarker(d.getMarkerPath(generationPrefix, activeNumber, replacementMarkerName))
 }
 
 // Quarantine renames the active generation aside and starts an empty one. It
-// keeps the identity. Only the most recent quarantined generation is kept, so
-// that a failing disk does not fill up.
+// keeps the identity. It removes the quarantined generations that are marked
+// as recovered, so that a failing disk does not fill up.
 func (d *Directory) Quarantine() error {
 	// An old generation would become the active one if a crash followed the rename.
 	if err := d.RemoveOldGenerations(); err != nil {
@@ -200,11 +209,10 @@ func (d *Directory) Quarantine() error {
 	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if err := d.removeEntries(quarantinePrefix, func(uint64) bool { return true }); err != nil {
+	if err := d.removeEntries(quarantinePrefix, d.isRecovered); err != nil {
 		return err
 	}
-	corrupt := d.newGeneration(generationPrefix, d.generationNumber)
-	if err := d.fs.Rename(corrupt.Path, d.newGeneration(quarantinePrefix, d.generationNumber).Path); err != nil {
+	if err := d.renameToQuarantine(d.generationNumber); err != nil {
 		return err
 	}
 	return d.createEmptyGenerationLocked()

@@ -100,6 +100,7 @@ func TestCrashLeavesOldOrNewState(t *testing.T) {
 	change(state{"second", "two"}, activate("second"))
 	change(state{"empty", "two"}, directory.Quarantine)
 	change(state{"third", "two"}, activate("third"))
+	require.NoError(t, directory.MarkQuarantinesRecovered())
 	change(state{"empty", "two"}, directory.Quarantine)
 
 	names, err := fs.List("a/data")

@@ -23,12 +23,13 @@ func (d *rowDigest) addVersion(key []byte, v *Version) {
 type rowVerifier struct {
 	engine             *engine
 	current, compacted Revision
+	// No digest covers a version after current: the rows of an interrupted write reach the index in any order, and recoverState undoes them.
 	// The version digests cover the versions after compacted, and the earlier ones that those supersede.
 	keyRowVersions, eventRowVersions rowDigest
 	leasedKeys, attachments          rowDigest
-	// hasUnpublishedRow is true if a crash has interrupted a write, whose attachments recoverState may have partly undone.
+	// hasUnpublishedRow is true if a crash has interrupted a write. Its attachments are committed with its event rows, and have no revision.
 	hasUnpublishedRow bool
-	// lastKey and lastSequence are those of the preceding key row. The rows of one key are ordered newest first.
+	// lastKey and lastSequence are those of the preceding published key row. The rows of one key are ordered newest first.
 	lastKey      []byte
 	lastSequence Sequence
 }
@@ -71,6 +72,10 @@ func (v *rowVerifier) addEventRow(_, rowValue []byte) error {
 		if decoder.readEvent(&event, v.engine.generation); event.Version.Sequence.Revision <= v.compacted {
 			continue
 		}
+		if event.Version.Sequence.Revision > v.current {
+			v.hasUnpublishedRow = true
+			continue
+		}
 		v.eventRowVersions.addVersion(event.Version.Key, &event.Version)
 		if event.superseded.Revision != 0 && event.superseded.Revision <= v.compacted {
 			v.eventRowVersions.addVersion(event.Version.Key, &event.Previous)
@@ -81,6 +86,9 @@ func (v *rowVerifier) addEventRow(_, rowValue []byte) error {
 
 func (v *rowVerifier) addKeyRow(rowKey, rowValue []byte) (err error) {
 	key, sequence := decodeKeyRowKey(rowKey)
+	if sequence.Revision > v.current {
+		return nil
+	}
 	version, isLatest := Version{Sequence: sequence}, !bytes.Equal(key, v.lastKey)
 	if len(rowValue) > 0 {
 		err = decodeKeyRowValue(rowValue, &version, v.engine.generation)
@@ -91,7 +99,6 @@ func (v *rowVerifier) addKeyRow(rowKey, rowValue []byte) (err error) {
 	if isLatest && version.Lease != NoLease {
 		v.addAttachment(&v.leasedKeys, key, version.Lease)
 	}
-	v.hasUnpublishedRow = v.hasUnpublishedRow || sequence.Revision > v.current
 	v.lastKey, v.lastSequence = append(v.lastKey[:0], key...), sequence
 	return err
 }

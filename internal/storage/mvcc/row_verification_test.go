@@ -28,3 +28,27 @@ func TestVerifyRowsDetectsEachMissingRow(t *testing.T) {
 	}
 	require.NoError(t, f.Store.VerifyRows())
 }
+
+func TestVerifyRowsIgnoresAnInterruptedWrite(t *testing.T) {
+	t.Parallel()
+	f := mvcctest.New(t, mvcctest.Options{})
+	f.Put("deleted", "value")
+	f.Compact(f.Apply(mvcctest.Operation{Kind: mvcctest.KindPut, Key: []byte("compacted"), Lease: 7}))
+	f.Put("uncompacted", "value")
+	writer := f.Store.BeginWrite()
+	defer writer.Abort()
+	for _, key := range []string{"new", "compacted", "uncompacted", "compacted", "deleted"} {
+		var err error
+		if key == "deleted" {
+			_, err = writer.DeleteRange(mvcc.NewKeyRange([]byte(key), nil))
+		} else {
+			_, _, err = writer.Put([]byte(key), mvcc.ValueReference{}, 8)
+		}
+		require.NoError(t, err)
+		writer.EndRevision()
+		for _, commitRows := range []func(*mvcc.Writer) error{mvcc.CommitEventRows, mvcc.CommitAllRows} {
+			require.NoError(t, commitRows(writer))
+			require.NoError(t, f.Store.VerifyRows(), "key %q", key)
+		}
+	}
+}

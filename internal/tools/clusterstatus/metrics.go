@@ -43,6 +43,7 @@ func parseReport(body io.Reader) (*report, error) {
 	for _, series := range families["levee_cluster_info"].GetMetric() {
 		result.usage.ClusterID = getLabelValue(series, "cluster_id")
 	}
+	result.usage.QuarantinedPaths = slices.Sorted(maps.Keys(indexByLabel(families["levee_quarantined_data_info"].GetMetric(), "path")))
 	if result.id == "0" {
 		result.id = ""
 	}

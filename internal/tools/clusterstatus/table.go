@@ -47,6 +47,10 @@ func FormatTable(members []Member, showsPools bool) string {
 		}
 	}
 	sections := []string{formatRows(rows)}
+	// It precedes the problems, which can advise --force-new-cluster.
+	if advice := formatQuarantineAdvice(members); advice != "" {
+		sections = append(sections, advice)
+	}
 	if len(problemRows) > 0 {
 		sections = append(sections, formatRows(problemRows))
 	}

@@ -88,6 +88,8 @@ type Description struct {
 	IsForcing bool `json:",omitempty"`
 	// IsSuspended is true while another cluster serves in place of the member's.
 	IsSuspended bool `json:",omitempty"`
+	// IsDamaged is Status.IsDamaged. It is false before release 0.5.0.
+	IsDamaged bool `json:",omitempty"`
 }
 
 // Bootstrap holds the inputs with which a member without an identity chooses one.

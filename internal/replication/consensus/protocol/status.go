@@ -16,6 +16,8 @@ type Status struct {
 	// IsVerified is false while the member recovers from a possibly old or empty disk.
 	IsVerified bool
 	IsServing  bool
+	// IsDamaged is true while the member is known to have lost data.
+	IsDamaged bool
 	// WaitingReason is empty if the member serves and has a leader. Otherwise it
 	// says for whom the member waits, and what the operator can do.
 	WaitingReason        string
@@ -49,7 +51,7 @@ func (c *Core) GetStatus() Status {
 		ID: c.id, Leader: c.leader, ClusterID: c.known.ClusterID, Term: c.term,
 		CommitIndex: c.commit, AppliedIndex: c.applied.Index, LastIndex: c.lastEntry.Index,
 		IsLeader: c.leading != nil, IsLearner: self.IsLearner,
-		IsVerified: c.recovery.isVerified, IsServing: c.IsServing(), WaitingReason: c.getWaitingReason(),
+		IsVerified: c.recovery.isVerified, IsServing: c.IsServing(), IsDamaged: c.isDamaged(), WaitingReason: c.getWaitingReason(),
 		PendingProposalCount: c.proposals.pendingCount, Lags: c.retention.lags,
 	}
 }
