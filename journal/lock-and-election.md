@@ -6,6 +6,7 @@ jetcd needs both. They call the KV, Lease and Watch handlers through an in-proce
 - A waiting call takes resident memory. In the pool for writes, waiting calls could keep out the Unlock that ends their wait.
 - A failed call deletes its key. If the client has repeated the call, that would remove a lock that it holds. So a repetition writes the key again, and the deletion compares its `mod_revision`.
 - That was not enough: two clients held one lock. The abandoned call's write can land after the repetition's, which then acquires the lock without writing. A call that did not create the key now deletes it only while an older key exists.
+- That still let a late call [undo its repetition](bugs/late-lock-call.md), so an existing key is now written only at a revision that was read first.
 - The steps after a call's write are exempt from its tenant's rate. A refusal would have left the key behind.
 - One Txn checks both that the key still exists and that none is older, so a Campaign whose lease has ended never succeeds.
 - A late watcher of a deleted predecessor can be compacted. The call then reads the queue again.

@@ -83,7 +83,7 @@ func (s *session) identifyCaller(state *auth.State) (_ auth.Identity, err error)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.identity == (auth.Identity{}) {
-		s.identity, err = s.server.Authenticator.Identify(state, s.caller)
+		s.identity, err = s.server.resolveIdentity(state, s.caller)
 	}
 	return s.identity, err
 }

@@ -25,6 +25,10 @@ func newCreateRevisionCompare(key []byte, revision int64) []*pb.Compare {
 	return []*pb.Compare{{Key: key, Target: pb.Compare_CREATE, TargetUnion: &pb.Compare_CreateRevision{CreateRevision: revision}}}
 }
 
+func newModRevisionCompare(key []byte, revision int64) []*pb.Compare {
+	return []*pb.Compare{{Key: key, Target: pb.Compare_MOD, TargetUnion: &pb.Compare_ModRevision{ModRevision: revision}}}
+}
+
 func newPutOperation(key, value []byte, leaseID int64) *pb.RequestOp {
 	return &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: key, Value: value, Lease: leaseID}}}
 }

@@ -173,14 +173,24 @@ func (s *localStream) NotifyWritable(notify func()) {
 }
 
 func (s *localStream) ReservePiece(sizeBytes int64) (*budget.Reservation, error) {
+	if s.isPieceCovered(sizeBytes) {
+		return nil, nil
+	}
 	return s.piecePool.Reserve(s.ctx, s.GetClientID(), sizeBytes)
 }
 
 func (s *localStream) TryReservePiece(sizeBytes int64) (*budget.Reservation, bool) {
 	if !s.IsWritable() {
 		return nil, false
+	} else if s.isPieceCovered(sizeBytes) {
+		return nil, true
 	}
 	return s.piecePool.TryReserve(s.GetClientID(), sizeBytes)
+}
+
+// isPieceCovered reports whether a piece needs no reservation. The result of a write must not wait for the caller's unread lists.
+func (s *localStream) isPieceCovered(sizeBytes int64) bool {
+	return sizeBytes <= coveredResponseBytes && s.IsWritable()
 }
 
 // WaitWritable never waits. Only unary handlers call it, before their response is complete.

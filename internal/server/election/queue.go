@@ -1,6 +1,7 @@
 package election
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -21,35 +22,50 @@ func (c call) acquireName(name, value []byte, leaseID int64, errKeyDeleted error
 	if err != nil {
 		return nil, nil, err
 	}
-	key := fmt.Appendf(nil, "%s/%x", name, leaseID)
-	oldest := newQueueRange(name, pb.RangeRequest_ASCEND)
-	oldest.KeysOnly = true
-	// A repeated call writes the key too. That keeps its position, and stops a failed earlier call from deleting it.
-	response, err := c.executeDetachedTxn(&pb.TxnRequest{Success: []*pb.RequestOp{
-		newPutOperation(key, value, leaseID), newRangeOperation(&pb.RangeRequest{Key: key, KeysOnly: true}), newRangeOperation(oldest),
-	}})
+	entry := &v3electionpb.LeaderKey{Name: name, Key: fmt.Appendf(nil, "%s/%x", name, leaseID), Lease: leaseID}
+	writeRevision, err := c.writeQueueKey(entry, value)
 	if err != nil {
 		return nil, nil, err
 	}
 	// A refusal would end the wait, or leave the key behind.
 	c.ctx = api.ExemptFromRequestRate(c.ctx)
-	entry := &v3electionpb.LeaderKey{Name: name, Key: key, Lease: leaseID, Rev: getFirstKeyValue(response.Responses[1]).GetCreateRevision()}
-	header := response.Header
-	if getFirstKeyValue(response.Responses[2]).GetCreateRevision() != entry.Rev {
-		header, err = c.waitForOlderKeys(entry, errKeyDeleted)
-	} else if entry.Rev == header.Revision {
-		err = c.ctx.Err()
-	}
-	if err != nil {
-		// If this fails too, the key stays until its lease ends.
-		_, _ = c.executeDetachedTxn(newCleanup(entry, response.Header.Revision))
+	header, err := c.waitForOlderKeys(entry, errKeyDeleted)
+	if err = cmp.Or(err, c.ctx.Err()); err != nil {
+		// The caller may have lost its credentials or its permission. If this fails too, the key stays until its lease ends.
+		c.ctx = api.AttachRootIdentity(c.ctx)
+		_, _ = c.executeDetachedTxn(newCleanup(entry, writeRevision))
 	}
 	return entry, header, err
 }
 
+// writeQueueKey puts entry.Key, sets entry.Rev, and returns the revision of the write. A repeated call writes the key too.
+// That keeps its position, and stops a failed earlier call from deleting it.
+//
+// An existing key is written only at a mod_revision that was read before the caller left. A call that
+// arrives after its repetition therefore changes nothing, and has nothing to clean up.
+// The Txn that writes reads nothing, because the key of a call that fails to learn its write stays.
+func (c call) writeQueueKey(entry *v3electionpb.LeaderKey, value []byte) (writeRevision int64, _ error) {
+	var existing *mvccpb.KeyValue
+	for c.ctx.Err() == nil {
+		response, err := c.executeDetachedTxn(&pb.TxnRequest{
+			Compare: newModRevisionCompare(entry.Key, existing.GetModRevision()),
+			Success: []*pb.RequestOp{newPutOperation(entry.Key, value, entry.Lease)},
+			Failure: []*pb.RequestOp{newRangeOperation(&pb.RangeRequest{Key: entry.Key, KeysOnly: true})},
+		})
+		if err != nil {
+			return 0, err
+		} else if response.Succeeded {
+			entry.Rev = cmp.Or(existing.GetCreateRevision(), response.Header.Revision)
+			return response.Header.Revision, nil
+		}
+		existing, c.ctx = getFirstKeyValue(response.Responses[0]), api.ExemptFromRequestRate(c.ctx)
+	}
+	return 0, c.ctx.Err()
+}
+
 // newCleanup deletes the key that a failed call wrote at writeRevision, unless another call with the same lease may hold the name.
 func newCleanup(entry *v3electionpb.LeaderKey, writeRevision int64) *pb.TxnRequest {
-	isUnchanged := []*pb.Compare{{Key: entry.Key, Target: pb.Compare_MOD, TargetUnion: &pb.Compare_ModRevision{ModRevision: writeRevision}}}
+	isUnchanged := newModRevisionCompare(entry.Key, writeRevision)
 	if entry.Rev == writeRevision {
 		return newDeletion(entry.Key, isUnchanged)
 	}

@@ -69,7 +69,7 @@ func newMethod[Request any, Pointer interface {
 			defer resident.Release()
 			received.Release()
 		}
-		return handle(call{service: s, stream: stream, ctx: stream.Context()}, request)
+		return handle(call{service: s, stream: stream, ctx: api.AttachSharedIdentity(stream.Context())}, request)
 	}
 	template.FullName, template.HasLargeStack = fullName, true
 	template.Handle = func(stream *rpc.Stream) error { return serve(stream) }

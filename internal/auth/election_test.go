@@ -1,0 +1,68 @@
+package auth_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc"
+
+	"levee.example/levee/internal/server/election/v3electionpb"
+	"levee.example/levee/internal/server/election/v3lockpb"
+)
+
+func TestLockThatLosesItsAuthorizationDeletesItsKey(t *testing.T) {
+	t.Parallel()
+	for name, revoke := range map[string]func(*cluster){
+		"password":   func(c *cluster) { c.requireSuccess(c.root.UserChangePassword(c.ctx, "alice", "another")) },
+		"permission": func(c *cluster) { c.revokePrefix("/a/") },
+		"user":       func(c *cluster) { c.requireSuccess(c.root.UserDelete(c.ctx, "alice")) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, 1)
+			holder, err := c.root.Put(c.ctx, "/a/lock/holder", "")
+			require.NoError(t, err)
+			locks, alice, result := v3lockpb.NewLockClient(c.dialMember(c.members[0])), c.authenticateUser(c.members[0], "alice"), make(chan error, 1)
+			go func() {
+				_, err := locks.Lock(alice, &v3lockpb.LockRequest{Name: []byte("/a/lock")})
+				result <- err
+			}()
+			require.NotEmpty(t, (<-c.root.Watch(c.ctx, "/a/lock/", clientv3.WithPrefix(), clientv3.WithRev(holder.Header.Revision+1))).Events)
+			revoke(c)
+			require.Error(t, <-result)
+			queue, err := c.root.Get(c.ctx, "/a/lock/", clientv3.WithPrefix())
+			require.NoError(t, err)
+			require.Len(t, queue.Kvs, 1)
+		})
+	}
+}
+
+func TestObserveOutlivesItsToken(t *testing.T) {
+	t.Parallel()
+	const tokenLifetime = 2 * time.Second
+	c := startCluster(t, 1, "--auth-token-ttl=2")
+	connection := c.dialMember(c.members[0])
+	c.requireSuccess(c.root.Put(c.ctx, "/a/election/1", "first"))
+	c.requireSuccess(c.root.Put(c.ctx, "/a/election/2", "second"))
+	alice := c.ctx
+	var observer grpc.ServerStreamingClient[v3electionpb.LeaderResponse]
+	// On a slow machine, the token can expire before the stream is open.
+	for err := rpctypes.ErrGRPCInvalidAuthToken; err != nil; _, err = observer.Recv() {
+		require.ErrorIs(t, err, rpctypes.ErrGRPCInvalidAuthToken)
+		alice = c.authenticateUser(c.members[0], "alice")
+		observer, err = v3electionpb.NewElectionClient(connection).Observe(alice, &v3electionpb.LeaderRequest{Name: []byte("/a/election")})
+		require.NoError(t, err)
+	}
+	// Each use extends a token, so the polls are further apart than its lifetime.
+	for err := error(nil); err == nil; _, err = pb.NewKVClient(connection).Range(alice, &pb.RangeRequest{Key: []byte("/a/")}) {
+		time.Sleep(tokenLifetime + tokenLifetime/4)
+	}
+	c.requireSuccess(c.root.Delete(c.ctx, "/a/election/1"))
+	response, err := observer.Recv()
+	require.NoError(t, err)
+	require.Equal(t, "second", string(response.Kv.Value))
+}
