@@ -312,6 +312,7 @@ linters:
           files: ["**/internal/transfer/follow/**", "!$test"]
           deny: *levee
           allow:
+            - levee.example/levee/internal/base/diskio
             - levee.example/levee/internal/base/wait
             - levee.example/levee/internal/resource/budget
             - levee.example/levee/internal/storage/mvcc

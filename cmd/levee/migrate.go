@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"os/exec"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -36,7 +35,7 @@ func newMigrateCommand() *cobra.Command {
 		}
 		return err
 	}
-	command.AddCommand(newMigrateCutoverCommand(), newMigratePromoteCommand(), newMigrateFenceCommand())
+	command.AddCommand(newMigrateCutoverCommand(), newMigrateAbortCommand(), newMigratePromoteCommand(), newMigrateFenceCommand())
 	return command
 }
 
@@ -45,21 +44,32 @@ func newMigrateCutoverCommand() *cobra.Command {
 		Use:   "cutover",
 		Short: "Fence the source, and make the target serve in its place",
 		Long: "Compare the clusters, fence the source, copy its last changes, and make the target serve.\n\n" +
-			"If a step fails, the source serves again. A fenced etcd still answers reads and renews leases,\n" +
-			"so it needs a --stop-source-command that stops every member.",
+			"A fenced etcd still answers reads and renews leases, so it needs a --stop-source-command that stops every member.\n" +
+			"If an earlier step fails, the source serves again. If the result of that command is unknown, the source\n" +
+			"stays fenced until `levee migrate promote` or `levee migrate abort`.",
 		Example: `  levee migrate cutover --source-endpoints etcd-1:2379,etcd-2:2379 --endpoints levee-1:2379,levee-2:2379 \
     --stop-source-command ./stop-etcd.sh`,
 		Args: cobra.NoArgs,
 	}
 	flags := addMigrationFlags(command)
 	fenceTimeout := command.Flags().Duration("fence-timeout", 5*time.Second, "Time after which a cutover that has not copied and compared the last changes removes its fence and fails")
-	stopCommand := command.Flags().String("stop-source-command", "", "Shell command that stops every member of the fenced source before the target serves. Required for etcd")
+	stopTimeout := command.Flags().Duration("stop-timeout", 30*time.Second, "Time after --stop-source-command within which every member of etcd must have stopped. The default is raised to --fence-timeout")
+	stopScript := command.Flags().String("stop-source-command", "", "Shell command that stops every member of the fenced source before the target serves. Required for etcd")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if *fenceTimeout < time.Second {
 			return fmt.Errorf("--fence-timeout (%s) must be at least 1s", *fenceTimeout)
 		}
+		if *stopTimeout < time.Second {
+			return fmt.Errorf("--stop-timeout (%s) must be at least 1s", *stopTimeout)
+		} else if !command.Flags().Changed("stop-timeout") {
+			*stopTimeout = max(*stopTimeout, *fenceTimeout)
+		}
 		result, err := runMigration(command, flags, func(options follow.Options) (follow.CutoverResult, error) {
-			return follow.CutOver(command.Context(), follow.CutoverOptions{Options: options, FenceTimeout: *fenceTimeout, StopSource: newSourceStopper(command, *stopCommand)})
+			cutover := follow.CutoverOptions{Options: options, FenceTimeout: *fenceTimeout, StopTimeout: *stopTimeout}
+			if stop := (&stopCommand{script: *stopScript, output: command.ErrOrStderr()}); stop.script != "" {
+				cutover.StopSource, cutover.IsStopPending = stop.runScript, stop.hasRunningDescendant
+			}
+			return follow.CutOver(command.Context(), cutover)
 		})
 		if err != nil {
 			return err
@@ -74,18 +84,26 @@ func newMigrateCutoverCommand() *cobra.Command {
 	return command
 }
 
-func newSourceStopper(command *cobra.Command, script string) func(context.Context) error {
-	if script == "" {
-		return nil
+func newMigrateAbortCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "abort",
+		Short: "Make the source of an unfinished cutover serve again",
+		Long: "Make the source of an unfinished cutover serve again. The target stays its standby.\n\n" +
+			"The source must run. Make sure first that nothing which --stop-source-command has started will still stop it.",
+		Example: "  levee migrate abort --source-endpoints etcd-1:2379,etcd-2:2379 --endpoints levee-1:2379,levee-2:2379",
+		Args:    cobra.NoArgs,
 	}
-	return func(ctx context.Context) error {
-		shell := exec.CommandContext(ctx, "sh", "-c", script)
-		shell.Stdout, shell.Stderr = command.ErrOrStderr(), command.ErrOrStderr()
-		if err := shell.Run(); err != nil {
-			return fmt.Errorf("--stop-source-command: %w", err)
+	flags := addMigrationFlags(command)
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		_, err := runMigration(command, flags, func(options follow.Options) (struct{}, error) {
+			return struct{}{}, follow.AbortCutover(command.Context(), options)
+		})
+		if err == nil {
+			_, err = fmt.Fprintln(command.OutOrStdout(), "The cutover is aborted, and its fence is removed.")
 		}
-		return nil
+		return err
 	}
+	return command
 }
 
 func newMigratePromoteCommand() *cobra.Command {

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"levee.example/levee/internal/server/member/membertest"
+	"levee.example/levee/internal/transfer/changes"
 )
 
 // These flags scale TestCutoverUnderLoad for the figures in docs/migration.md.
@@ -84,13 +85,16 @@ func TestLiveMigrationSurvivesKillsAtEachStep(t *testing.T) {
 	for _, text := range []string{"comparing the clusters", "fencing the source", "copying the last changes"} {
 		// A command that outruns its kill must not promote the target.
 		killAtStep(text, "cutover", "--stop-source-command=false")
+		if readPhase(t, target.endpoints) == changes.Stopping {
+			require.NoError(t, commands.startUntil("The cutover is aborted", "abort").waitForExit())
+		}
 	}
 	// This command removes the fence.
 	follower = commands.startUntil("following the source")
 	clients.waitForWrites(50)
 	// The member that this command leaves running is not among its endpoints.
 	partial := newMigrator(t, binary, source.endpoints[:1], target.endpoints)
-	require.Error(t, partial.startUntil("the source serves again: the source still answers", "cutover", "--fence-timeout=10s",
+	require.Error(t, partial.startUntil("the source serves again: the source still answers", "cutover", "--fence-timeout=10s", "--stop-timeout=5s",
 		"--stop-source-command", fmt.Sprint("kill -KILL ", source.processes[0].command.Process.Pid)).waitForExit())
 	source.restartMember(0)
 	clients.waitForWrites(50)

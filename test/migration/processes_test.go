@@ -8,12 +8,18 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
 
 	"levee.example/levee/internal/server/member/membertest"
+)
+
+const (
+	waitTimeout  = time.Minute
+	pollInterval = 10 * time.Millisecond
 )
 
 // process is a child process that ends with its test at the latest.
@@ -52,6 +58,15 @@ func startProcess(t *testing.T, arguments ...string) *process {
 func (p *process) kill() {
 	_ = p.command.Process.Kill() // It may have exited.
 	<-p.exited
+}
+
+func (p *process) hasExited() bool {
+	select {
+	case <-p.exited:
+		return true
+	default:
+		return false
+	}
 }
 
 func (p *process) waitForExit() error {

@@ -9,10 +9,10 @@ import (
 )
 
 const (
-	// A batch exceeds these limits only if it is one revision.
-	maxBatchBytes       = 1 << 20
+	// A batch exceeds these limits only if it is one revision. A member accepts messages of 512 KiB more than its --max-request-bytes.
+	maxBatchBytes       = 500 << 10
 	maxBatchChangeCount = 4096
-	// stagedKeyListBytes is the size from which consecutive deletions in one revision are staged.
+	// stagedKeyListBytes is the size from which consecutive deletions in one revision are staged, and that of a revision from which all its deletions are.
 	stagedKeyListBytes = 16 << 10
 )
 
@@ -45,7 +45,9 @@ func (b *Batcher) AddEvent(ctx context.Context, keyValue *mvccpb.KeyValue, isDel
 		b.openRevision = revision
 	}
 	if !isDelete {
-		b.encodeDeletedKeys()
+		if err := b.endDeletedKeys(ctx); err != nil {
+			return err
+		}
 		b.addOpenEvent(Change{
 			Kind: Put, Key: keyValue.Key, Value: keyValue.Value,
 			CreateRevision: mvcc.Revision(keyValue.CreateRevision), Version: keyValue.Version, Lease: mvcc.LeaseID(keyValue.Lease),
@@ -55,10 +57,7 @@ func (b *Batcher) AddEvent(ctx context.Context, keyValue *mvccpb.KeyValue, isDel
 	if b.openDeletedKeys = b.openDeletedKeys.Append(keyValue.Key); len(b.openDeletedKeys) < stagedKeyListBytes {
 		return nil
 	}
-	staged := Change{Kind: StageKeys, Key: b.openDeletedKeys}
-	b.openDeletedKeys = b.openDeletedKeys[:0]
-	b.addOpenEvent(Change{Kind: DeleteStagedKeys})
-	return b.AddChange(ctx, staged)
+	return b.endDeletedKeys(ctx)
 }
 
 func (b *Batcher) addOpenEvent(change Change) {
@@ -66,16 +65,24 @@ func (b *Batcher) addOpenEvent(change Change) {
 	b.openEvents, b.openEventCount = b.openEvents.Append(change), b.openEventCount+1
 }
 
-func (b *Batcher) encodeDeletedKeys() {
-	for key := range b.openDeletedKeys.GetKeys() {
+// endDeletedKeys moves openDeletedKeys to openEvents.
+func (b *Batcher) endDeletedKeys(ctx context.Context) error {
+	keys := b.openDeletedKeys
+	if b.openDeletedKeys = keys[:0]; len(keys) > 0 && len(b.openEvents)+len(keys) >= stagedKeyListBytes {
+		b.addOpenEvent(Change{Kind: DeleteStagedKeys})
+		return b.AddChange(ctx, Change{Kind: StageKeys, Key: keys})
+	}
+	for key := range keys.GetKeys() {
 		b.addOpenEvent(Change{Kind: Delete, Key: key})
 	}
-	b.openDeletedKeys = b.openDeletedKeys[:0]
+	return nil
 }
 
 // EndRevision declares that the open revision, if any, has no further events.
 func (b *Batcher) EndRevision(ctx context.Context) error {
-	b.encodeDeletedKeys()
+	if err := b.endDeletedKeys(ctx); err != nil {
+		return err
+	}
 	events, eventCount := b.openEvents, b.openEventCount
 	b.openEvents, b.openEventCount = b.openEvents[:0], 0
 	return b.addEncoded(ctx, events, eventCount)

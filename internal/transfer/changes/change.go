@@ -121,7 +121,9 @@ func (b Batch) Visit(visit func(change Change, valueOffset int) error) error {
 
 // Summary is what a member must admit before it proposes a batch.
 type Summary struct {
-	LargestPutKeyBytes, SetLeaseCount int
+	LargestPutKeyBytes int
+	// LeaseExistence has each lease that the batch sets or removes, and whether it exists afterwards.
+	LeaseExistence map[mvcc.LeaseID]bool
 	// PutIndexBytes bounds the index rows of the Puts, and those of their later deletion.
 	PutIndexBytes int64
 	HasDelete     bool
@@ -131,7 +133,7 @@ type Summary struct {
 
 // Compress checks the fields of each change, and returns b with the values as mvcc.EncodeValue stores them.
 func (b Batch) Compress() (compressed Batch, summary Summary, err error) {
-	compressed = make(Batch, 0, len(b))
+	compressed, summary.LeaseExistence = make(Batch, 0, len(b)), map[mvcc.LeaseID]bool{}
 	var encoded []byte
 	err = b.Visit(func(change Change, _ int) error {
 		switch {
@@ -144,8 +146,8 @@ func (b Batch) Compress() (compressed Batch, summary Summary, err error) {
 			summary.PutIndexBytes += 2 * mvcc.GetDeletionSizeBytes(change.Key, change.Lease)
 		case change.IsEvent() || change.Kind == StageKeys:
 			summary.HasDelete = true
-		case change.Kind == SetLease:
-			summary.SetLeaseCount++
+		case change.Kind == SetLease || change.Kind == RemoveLease:
+			summary.LeaseExistence[change.Lease] = change.Kind == SetLease
 		case change.Kind == SetAuth:
 			dump, err := change.DecodeAuth()
 			if err != nil {

@@ -18,18 +18,29 @@ func (c *connection) readAuthStatus(ctx context.Context) (*pb.AuthStatusResponse
 	})
 }
 
-// compareAuth relies on the auth revision, which rises with every change of a user or a role.
+// compareAuthStatuses relies on the auth revision, which rises with every change of a user or a role.
+func compareAuthStatuses(source, target *pb.AuthStatusResponse) error {
+	if source.Enabled == target.Enabled && source.AuthRevision == target.AuthRevision {
+		return nil
+	}
+	cause := ErrContentsDiffer
+	if source.AuthRevision < target.AuthRevision {
+		cause = ErrHistoryDiverged
+	}
+	return fmt.Errorf("%w: the source has auth revision %d (enabled: %t), and the target %d (enabled: %t)", cause, source.AuthRevision, source.Enabled, target.AuthRevision, target.Enabled)
+}
+
+// compareAuth reads the target first, whose auth revision therefore is one that the source has had.
 func (m *migration) compareAuth(ctx context.Context) error {
+	actual, err := m.target.readAuthStatus(ctx)
+	if err != nil {
+		return err
+	}
 	expected, err := m.source.readAuthStatus(ctx)
 	if err != nil {
 		return err
 	}
-	actual, err := m.target.readAuthStatus(ctx)
-	if err == nil && (expected.Enabled != actual.Enabled || expected.AuthRevision != actual.AuthRevision) {
-		return fmt.Errorf("%w: the source has auth revision %d (enabled: %t), and the target %d (enabled: %t)",
-			ErrContentsDiffer, expected.AuthRevision, expected.Enabled, actual.AuthRevision, actual.Enabled)
-	}
-	return err
+	return compareAuthStatuses(expected, actual)
 }
 
 // copyAuthIfChanged needs a snapshot, because no other call returns the hashes of passwords.
@@ -38,7 +49,7 @@ func (c *copier) copyAuthIfChanged(ctx context.Context) error {
 		return err
 	}
 	c.reporter.reportStepf("the source's users or roles have changed")
-	return c.readSnapshot(ctx, c.copyAuth)
+	return c.readSnapshot(ctx, func(ctx context.Context, file snapshotFile) error { return c.copyAuth(ctx, file.File) })
 }
 
 func (c *copier) copyAuth(ctx context.Context, file *etcdfile.File) error {

@@ -1,7 +1,6 @@
 package follow
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -19,8 +18,6 @@ import (
 const (
 	// pageBytes is the least data for which the source gets one Range.
 	pageBytes = 2 << 20
-	// keysOnlyPageCount limits a Range without values.
-	keysOnlyPageCount = 2000
 )
 
 // ErrContentsDiffer reports a target that is not a copy of the source.
@@ -58,31 +55,6 @@ func (m *migration) visitTargetPages(ctx context.Context, request *pb.RangeReque
 				request.Key, keyValues, sizeBytes = end, nil, 0
 			}
 		}
-	})
-}
-
-// visitRemovedKeys visits the keys that the target has at targetRevision, and the source lacks at sourceRevision.
-func (m *migration) visitRemovedKeys(ctx context.Context, targetRevision, sourceRevision mvcc.Revision, visit func(key []byte) error) error {
-	return m.visitTargetPages(ctx, &pb.RangeRequest{Key: lowestKey, Revision: int64(targetRevision), KeysOnly: true}, func(p page) (err error) {
-		// remaining has the source's keys from the previous key of the target on.
-		remaining := &pb.RangeResponse{More: true}
-		for _, keyValue := range p.keyValues {
-			for len(remaining.Kvs) > 0 && bytes.Compare(remaining.Kvs[0].Key, keyValue.Key) < 0 {
-				remaining.Kvs = remaining.Kvs[1:]
-			}
-			if len(remaining.Kvs) == 0 && remaining.More {
-				request := &pb.RangeRequest{Key: keyValue.Key, RangeEnd: p.end, Revision: int64(sourceRevision), KeysOnly: true, Limit: keysOnlyPageCount}
-				if remaining, err = m.source.readRange(ctx, request); err != nil {
-					return err
-				}
-			}
-			if len(remaining.Kvs) == 0 || !bytes.Equal(remaining.Kvs[0].Key, keyValue.Key) {
-				if err := visit(keyValue.Key); err != nil {
-					return err
-				}
-			}
-		}
-		return nil
 	})
 }
 

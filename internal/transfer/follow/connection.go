@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -52,11 +53,17 @@ type connection struct {
 	// memberIndex, modulo len(clients), is the member in use.
 	memberIndex atomic.Uint64
 	token       atomic.Pointer[string]
+	// fallbackLogin is tried if the cluster rejects User and Password. It may be nil.
+	fallbackLogin *pb.AuthenticateRequest
+	// clusterID is zero until identifyCluster.
+	clusterID atomic.Uint64
+	// checkedMember is the last that has shown clusterID before a request of package changes, whose response has no header.
+	checkedMember atomic.Pointer[grpc.ClientConn]
 }
 
 const sourceRole, targetRole = "source", "target"
 
-func openConnection(role string, cluster Cluster, reporter *reporter) (*connection, error) {
+func openConnection(role string, cluster Cluster, reporter *reporter, extraOptions ...grpc.DialOption) (*connection, error) {
 	c := &connection{Cluster: cluster, role: role, reporter: reporter}
 	c.token.Store(new(""))
 	reconnection := grpc.ConnectParams{Backoff: backoff.DefaultConfig, MinConnectTimeout: callTimeout}
@@ -65,10 +72,11 @@ func openConnection(role string, cluster Cluster, reporter *reporter) (*connecti
 		client, err := clientv3.New(clientv3.Config{
 			Endpoints: []string{endpoint}, TLS: cluster.TLS, Logger: zap.NewNop(), MaxUnaryRetries: 1,
 			DialKeepAliveTime: keepaliveInterval, DialKeepAliveTimeout: keepaliveInterval,
-			DialOptions: []grpc.DialOption{
+			DialOptions: append([]grpc.DialOption{
 				grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(math.MaxInt32)), grpc.WithConnectParams(reconnection),
 				grpc.WithStaticStreamWindowSize(streamWindowBytes), grpc.WithStaticConnWindowSize(connectionWindowBytes),
-			},
+				grpc.WithChainUnaryInterceptor(c.checkUnaryResponse),
+			}, extraOptions...),
 		})
 		if err != nil {
 			c.close()
@@ -88,14 +96,32 @@ func (c *connection) close() {
 // attemptFunc makes calls to one member. It may be repeated on another.
 type attemptFunc func(ctx context.Context, member *grpc.ClientConn) error
 
+func (c *connection) getClient(index uint64) *clientv3.Client {
+	return c.clients[index%uint64(len(c.clients))]
+}
+
 // retry repeats attempt until it succeeds or fails permanently, or ctx ends.
 func (c *connection) retry(ctx context.Context, attempt attemptFunc) error {
+	return c.retryWithFailover(ctx, 0, attempt)
+}
+
+// retryWithFailover is retry that cancels up to maxFailoverCount attempts whose member is silent while another answers.
+func (c *connection) retryWithFailover(ctx context.Context, maxFailoverCount int, attempt attemptFunc) error {
 	ctx = metadata.AppendToOutgoingContext(clientv3.WithRequireLeader(ctx), changes.MetadataKey, "true")
-	var lastFailure error
+	var (
+		lastFailure   error
+		otherClusters otherClusterAnswers
+	)
 	for needsToken := false; ctx.Err() == nil; {
 		index, hadToken := c.memberIndex.Load(), *c.token.Load() != ""
-		client := c.clients[index%uint64(len(c.clients))]
-		err := c.runAttempt(ctx, client.ActiveConnection(), needsToken, attempt)
+		client := c.getClient(index)
+		var err error
+		if maxFailoverCount <= 0 {
+			err = c.runAttempt(ctx, client.ActiveConnection(), needsToken, attempt)
+		} else if err = c.runAttemptUnlessSilent(ctx, index, needsToken, attempt); status.Code(err) == codes.Canceled {
+			maxFailoverCount--
+		}
+		err = otherClusters.convertError(err, slices.Index(c.clients, client), len(c.clients))
 		if _, isStatus := status.FromError(err); err == nil || !isStatus && ctx.Err() == nil {
 			return err
 		} else if ctx.Err() != nil {
@@ -123,6 +149,9 @@ func (c *connection) runAttempt(ctx context.Context, member *grpc.ClientConn, ne
 		ctx, cancel := context.WithTimeout(ctx, callTimeout)
 		defer cancel()
 		response, err := pb.NewAuthClient(member).Authenticate(ctx, &pb.AuthenticateRequest{Name: c.User, Password: c.Password})
+		if errors.Is(err, rpctypes.ErrGRPCAuthFailed) && c.fallbackLogin != nil {
+			response, err = pb.NewAuthClient(member).Authenticate(ctx, c.fallbackLogin)
+		}
 		if err != nil && !errors.Is(err, rpctypes.ErrGRPCAuthNotEnabled) {
 			return err
 		}
@@ -134,9 +163,9 @@ func (c *connection) runAttempt(ctx context.Context, member *grpc.ClientConn, ne
 	return attempt(ctx, member)
 }
 
-// callUnary is retry for an attempt that has a result, and takes at most callTimeout.
+// callUnary is retry for an attempt that has a result, and takes at most callTimeout. A silent member delays it by about twice silenceTimeout.
 func callUnary[Result any](ctx context.Context, c *connection, attempt func(context.Context, *grpc.ClientConn) (Result, error)) (result Result, err error) {
-	err = c.retry(ctx, func(ctx context.Context, member *grpc.ClientConn) (err error) {
+	err = c.retryWithFailover(ctx, len(c.clients)-1, func(ctx context.Context, member *grpc.ClientConn) (err error) {
 		ctx, cancel := context.WithTimeout(ctx, callTimeout)
 		defer cancel()
 		result, err = attempt(ctx, member)

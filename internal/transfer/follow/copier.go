@@ -30,13 +30,13 @@ const (
 // copier sends the source's changes to the target during one session. It belongs to one goroutine.
 type copier struct {
 	*migration
-	session session
-	fence   fence
-	batcher changes.Batcher
-	leases  *leaseCopier
-	// start sets directory and feed.
+	session   session
+	fence     fence
+	batcher   changes.Batcher
+	leases    *leaseCopier
 	directory string
-	feed      *feed
+	// start sets feed.
+	feed *feed
 	// status is the target's answer to the last batch.
 	status changes.Status
 	// lastRevision is the highest that batcher has received, and isRevisionOpen means that it may have further events.
@@ -46,20 +46,29 @@ type copier struct {
 	snapshotRevision mvcc.Revision
 	// compactedRevision is at most the target's compaction revision, or 1.
 	compactedRevision mvcc.Revision
-	nextRefreshTime   time.Time
+	// maxReloadCompaction is zero, or the revision up to which a reload compacts the target after each batch, to free its space.
+	maxReloadCompaction mvcc.Revision
+	nextRefreshTime     time.Time
 	// copiedTenants is the value of the session's last changes.SetTenants.
 	copiedTenants []byte
 }
 
 func newCopier(m *migration, status changes.Status) *copier {
 	c := &copier{migration: m, session: session{target: m.target, number: status.Session}, status: status, lastRevision: status.Revision, compactedRevision: 1}
-	c.fence = fence{source: m.source, id: changes.NewFenceID(m.targetClusterID, status.Session)}
+	c.fence = m.newFence(status.Session)
 	c.batcher.SendBatch = c.sendBatch
 	c.leases = &leaseCopier{source: m.source, batcher: &c.batcher, leases: map[mvcc.LeaseID]copiedLease{}}
 	return c
 }
 
 func (c *copier) sendBatch(ctx context.Context, batch changes.Batch) error {
+	if revision := min(c.maxReloadCompaction, c.status.Revision); revision > c.compactedRevision {
+		// The batch is admitted as a whole, so the compaction needs its own.
+		c.compactedRevision = revision
+		if err := c.sendBatch(ctx, changes.Batch(nil).Append(changes.Change{Kind: changes.Compact, Revision: revision})); err != nil {
+			return err
+		}
+	}
 	status, err := c.session.executeRequest(ctx, changes.Request{Header: changes.Header{Action: changes.AppendBatch, BatchIndex: c.status.BatchCount}, Batch: batch})
 	if err != nil {
 		return fmt.Errorf("copy %d bytes of changes after revision %d: %w", len(batch), c.status.Revision, err)
@@ -71,18 +80,18 @@ func (c *copier) sendBatch(ctx context.Context, batch changes.Batch) error {
 }
 
 // start starts the feed, and loads a snapshot unless the source's history continues the target's.
-func (c *copier) start(ctx context.Context) (err error) {
-	if c.directory, err = c.createSessionDirectory(c.session.number); err != nil {
-		return fmt.Errorf("--work-dir: %w", err)
-	}
+func (c *copier) start(ctx context.Context) error {
 	if err := c.fence.removeAbandoned(ctx); err != nil {
 		return err
 	}
+	c.source.knownRevision.raiseRevision(c.lastRevision)
 	sourceRevision, err := c.source.readRevision(ctx)
 	if err != nil {
 		return err
-	} else if sourceRevision < c.lastRevision {
-		return fmt.Errorf("the source has gone back to revision %d, and the target has %d: start again with a new target", sourceRevision, c.lastRevision)
+	}
+	// A reload copies the users and roles of whatever history the source has.
+	if err := c.compareAuth(ctx); c.lastRevision > 1 && err != nil && !errors.Is(err, ErrContentsDiffer) {
+		return err
 	}
 	compacted, err := c.source.readCompactedRevision(ctx, c.lastRevision)
 	if err != nil {
@@ -101,8 +110,11 @@ func (c *copier) start(ctx context.Context) (err error) {
 		}
 	} else {
 		c.feed = startFeed(ctx, c.source, c.lastRevision+1, c.directory, c.plan.TotalBytes)
+		if err := c.checkContinuity(ctx); err != nil {
+			return err
+		}
 	}
-	c.snapshotRevision = c.lastRevision
+	c.snapshotRevision, c.needsFullComparison = c.lastRevision, false
 	c.reporter.reportStepf("following the source from revision %d", c.lastRevision)
 	return nil
 }
@@ -140,6 +152,9 @@ func (c *copier) endWatchedRevisions(ctx context.Context, revision mvcc.Revision
 }
 
 func (c *copier) addResponse(ctx context.Context, response *pb.WatchResponse) error {
+	if response.Created {
+		return c.checkContinuity(ctx)
+	}
 	for _, event := range response.Events {
 		revision := mvcc.Revision(event.Kv.ModRevision)
 		if revision <= c.snapshotRevision {
@@ -202,20 +217,22 @@ func (c *copier) copyAndRefreshUntil(ctx context.Context, isDone func() bool) er
 		if err := c.copyUntil(ctx, func() bool { return isDone() || time.Now().After(c.nextRefreshTime) }); err != nil || isDone() {
 			return err
 		}
-		if c.isSourceUnresponsive(ctx) {
+		if err := c.probeSource(ctx); errors.Is(err, context.DeadlineExceeded) {
 			// A refresh would wait for the source, and keep the spooled events from a forced promotion.
 			c.nextRefreshTime = time.Now().Add(sourceProbeTimeout)
+		} else if err != nil {
+			return err
 		} else if err := c.refresh(ctx); err != nil {
 			return err
 		}
 	}
 }
 
-func (c *copier) isSourceUnresponsive(ctx context.Context) bool {
+func (c *copier) probeSource(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, sourceProbeTimeout)
 	defer cancel()
 	_, err := c.source.readRevision(ctx)
-	return errors.Is(err, context.DeadlineExceeded)
+	return err
 }
 
 // refresh copies the state that has no events, and reports the lag.

@@ -1,6 +1,7 @@
 package follow
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -23,6 +24,8 @@ const (
 	resolutionTimeout = 30 * time.Second
 )
 
+var errResolutionTimeout = fmt.Errorf("no member has answered within %s", resolutionTimeout)
+
 // CutoverOptions configures CutOver.
 type CutoverOptions struct {
 	Options
@@ -30,6 +33,10 @@ type CutoverOptions struct {
 	FenceTimeout time.Duration
 	// StopSource runs after that comparison, before the target serves. It may be nil for a Levee source, which refuses its clients by itself.
 	StopSource func(context.Context) error
+	// IsStopPending reports whether a process that StopSource has started still runs. It may be nil.
+	IsStopPending func() bool
+	// StopTimeout limits the time from the return of StopSource until every member of etcd has stopped.
+	StopTimeout time.Duration
 }
 
 // CutoverResult describes a finished cutover.
@@ -43,13 +50,25 @@ type CutoverResult struct {
 // CutOver fences the source and promotes the target, once the two are equal. After a failure the source serves
 // again, unless the error says otherwise.
 func CutOver(ctx context.Context, options CutoverOptions) (result CutoverResult, err error) {
-	err = runMigration(ctx, options.Options, func(m *migration, status changes.Status) error {
-		if status.Phase != changes.Promoted && !m.source.isLevee && options.StopSource == nil {
-			return ErrStopCommandRequired
+	// switchErr bypasses runCopier, which would add that the session was replaced, as it is by the switch's own abort.
+	var switchErr error
+	err = runMigration(ctx, options.Options, nil, func(m *migration, status changes.Status) error {
+		if result.Revision = status.Revision; status.Phase == changes.Promoted {
+			return nil
+		}
+		if err := m.checkCutoverAllowed(ctx, options); err != nil {
+			return err
 		}
 		status, err := m.waitForRunningFollower(ctx, status)
 		if result.Revision = status.Revision; err != nil || status.Phase == changes.Promoted {
 			return err
+		}
+		if status.Phase == changes.Stopping {
+			m.reporter.reportStepf("continuing the cutover that has fenced the source at revision %d", status.Revision)
+			return m.runCopier(ctx, status, func(ctx context.Context, c *copier) error {
+				result, switchErr = c.switchClusters(ctx, options)
+				return nil
+			})
 		}
 		return m.runSession(ctx, status, func(ctx context.Context, c *copier) error {
 			if err := c.copyAcknowledgedWrites(ctx, c.copyAndRefreshUntil); err != nil {
@@ -61,18 +80,37 @@ func CutOver(ctx context.Context, options CutoverOptions) (result CutoverResult,
 			if err := c.catchUp(ctx, options.FenceTimeout/catchUpDivisor); err != nil {
 				return err
 			}
-			startTime := time.Now()
-			err := c.switchClusters(ctx, options)
-			result = CutoverResult{Revision: c.status.Revision, WritePause: time.Since(startTime)}
-			return err
+			result, switchErr = c.switchClusters(ctx, options)
+			return nil
 		})
 	})
-	return result, err
+	return result, cmp.Or(switchErr, err)
+}
+
+// checkCutoverAllowed requires a source that accepts the writes itself, and whose members will all enforce the fence.
+func (m *migration) checkCutoverAllowed(ctx context.Context, options CutoverOptions) error {
+	if !m.source.isLevee && options.StopSource == nil {
+		return ErrStopCommandRequired
+	}
+	ctx, cancel := context.WithTimeoutCause(ctx, connectTimeout, errConnectTimeout)
+	defer cancel()
+	request := changes.Request{Header: changes.Header{Action: changes.CheckCutover}}
+	_, err := m.target.executeRequest(ctx, request)
+	if err == nil && m.source.isLevee {
+		var status changes.Status
+		if status, err = m.source.executeRequest(ctx, request); err == nil && status.Phase.IsFollowing() {
+			return fmt.Errorf("--source-endpoints names a standby of cluster %x, which would keep accepting writes: name that cluster", status.SourceClusterID)
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("a cutover needs release 0.5.0 or later on every Levee member: %w", err)
+	}
+	return nil
 }
 
 // waitForRunningFollower lets a running `levee migrate` send its snapshot and its spools, which a new session would have to fetch again.
 func (m *migration) waitForRunningFollower(ctx context.Context, status changes.Status) (changes.Status, error) {
-	for status.Phase.IsFollowing() {
+	for status.Phase.IsFollowing() && status.Phase != changes.Stopping {
 		startTime := time.Now()
 		revision, err := m.source.readRevision(ctx)
 		if err != nil {
@@ -149,58 +187,4 @@ func (c *copier) compareWhileCopying(ctx context.Context) error {
 			return err
 		}
 	}
-}
-
-func (c *copier) switchClusters(ctx context.Context, options CutoverOptions) error {
-	// A failed options.StopSource may have stopped every member that the source's endpoints name.
-	members, err := c.source.connectToAllMembers(ctx, connectTimeout)
-	if err != nil {
-		return err
-	}
-	defer members.close()
-	c.reporter.reportStepf("fencing the source")
-	fenceContext, cancel := context.WithTimeoutCause(ctx, options.FenceTimeout, fmt.Errorf("--fence-timeout (%s) has passed", options.FenceTimeout))
-	err = c.fenceAndDrain(fenceContext)
-	cancel()
-	if err == nil {
-		err = c.stopSource(ctx, options, members)
-	}
-	ctx, cancel = context.WithTimeout(context.WithoutCancel(ctx), resolutionTimeout)
-	defer cancel()
-	if err == nil {
-		c.reporter.reportStepf("promoting the target at revision %d", c.status.Revision)
-		var status changes.Status
-		if status, err = c.session.executeAction(ctx, changes.Promote); status.Phase == changes.Promoted {
-			return nil
-		} else if !errors.Is(err, errSessionReplaced) {
-			return fmt.Errorf("the target may or may not serve, so the source stays fenced; run this command again: %w", err)
-		}
-	}
-	if removalErr := (fence{source: members, id: c.fence.id}).remove(ctx); removalErr != nil {
-		return fmt.Errorf("%w; the target does not serve, and the source may stay fenced until `levee migrate` runs: %w", err, removalErr)
-	}
-	return fmt.Errorf("the cutover failed, and the source serves again: %w", err)
-}
-
-func (c *copier) fenceAndDrain(ctx context.Context) error {
-	if err := c.fence.activate(ctx); err != nil {
-		return err
-	}
-	c.reporter.reportStepf("copying the last changes")
-	if err := c.copyAcknowledgedWrites(ctx, c.copyUntil); err != nil {
-		return err
-	}
-	c.reporter.reportStepf("copying the last leases")
-	if _, err := c.leases.copyLeases(ctx, c.status.Revision); err != nil {
-		return err
-	} else if id, isFound := c.leases.findUncopiedLease(); isFound {
-		return fmt.Errorf("%w: the source has not confirmed the TTL of lease %x", ErrContentsDiffer, id)
-	}
-	c.reporter.reportStepf("checking the fence and the totals")
-	for _, step := range []func(context.Context) error{c.copyTenantsIfChanged, c.batcher.Flush, c.compareAuth, c.fence.verify, c.compareTotals} {
-		if err := step(ctx); err != nil {
-			return err
-		}
-	}
-	return nil
 }

@@ -110,7 +110,7 @@ func (f *feed) splitBacklog(sourceRevision mvcc.Revision) {
 }
 
 // readResponse returns the next response, or nil if none has arrived. After one that is no fragment,
-// all revisions up to that of its header have been delivered.
+// all revisions up to that of its header have been delivered. One with only Created marks the resumption of a watch on etcd.
 func (f *feed) readResponse() (*pb.WatchResponse, error) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()

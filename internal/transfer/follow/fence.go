@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -21,15 +22,49 @@ type fence struct {
 	id     changes.FenceID
 }
 
+// errFenceRemoved reports a source that accepts writes although it was fenced.
+var errFenceRemoved = errors.New("the source does not enforce its fence: an alarm was raised or disarmed meanwhile")
+
+func (m *migration) newFence(session uint32) fence {
+	return fence{source: m.source, id: changes.NewFenceID(m.targetClusterID, session)}
+}
+
+func callAlarm(ctx context.Context, member *grpc.ClientConn, action pb.AlarmRequest_AlarmAction, id changes.FenceID) (*pb.AlarmResponse, error) {
+	return pb.NewMaintenanceClient(member).Alarm(ctx, &pb.AlarmRequest{Action: action, MemberID: uint64(id), Alarm: pb.AlarmType_CORRUPT})
+}
+
 func (c *connection) sendAlarmRequest(ctx context.Context, action pb.AlarmRequest_AlarmAction, id changes.FenceID) (*pb.AlarmResponse, error) {
 	return callUnary(ctx, c, func(ctx context.Context, member *grpc.ClientConn) (*pb.AlarmResponse, error) {
-		return pb.NewMaintenanceClient(member).Alarm(ctx, &pb.AlarmRequest{Action: action, MemberID: uint64(id), Alarm: pb.AlarmType_CORRUPT})
+		if action != pb.AlarmRequest_GET {
+			// The read fails on a member of another cluster.
+			if _, err := readHeader(ctx, member, 0); err != nil {
+				return nil, err
+			}
+		}
+		return callAlarm(ctx, member, action, id)
 	})
 }
 
-func (f fence) activate(ctx context.Context) error {
-	_, err := f.source.sendAlarmRequest(ctx, pb.AlarmRequest_ACTIVATE, f.id)
-	return err
+func (f fence) isListedIn(response *pb.AlarmResponse) bool {
+	return slices.ContainsFunc(response.GetAlarms(), func(alarm *pb.AlarmMember) bool { return alarm.MemberID == uint64(f.id) })
+}
+
+// activate reports isPending if one of its requests can still take effect, and so raise the fence again after its removal.
+func (f fence) activate(ctx context.Context) (isPending bool, _ error) {
+	sentCount := 0
+	_, err := callUnary(ctx, f.source.connection, func(ctx context.Context, member *grpc.ClientConn) (*pb.AlarmResponse, error) {
+		// This call fails on a member of another cluster. It finds the fence if a Levee member has closed the connection of the last attempt.
+		if response, err := callAlarm(ctx, member, pb.AlarmRequest_GET, 0); err != nil || f.isListedIn(response) {
+			return response, err
+		}
+		sentCount++
+		response, err := callAlarm(ctx, member, pb.AlarmRequest_ACTIVATE, f.id)
+		if isTokenError(err) {
+			sentCount--
+		}
+		return response, err
+	})
+	return sentCount > 1 || sentCount == 1 && err != nil, err
 }
 
 func (f fence) remove(ctx context.Context) error {
@@ -49,7 +84,7 @@ func (f fence) removeAbandoned(ctx context.Context) error {
 	return err
 }
 
-// verify checks that the source rejects deletions, and that f is the only cause. etcd 3.5 stops enforcing the alarm when a NOSPACE alarm changes.
+// verify checks that the source rejects writes, and that f is the only cause.
 func (f fence) verify(ctx context.Context) error {
 	response, err := f.source.sendAlarmRequest(ctx, pb.AlarmRequest_GET, 0)
 	if err != nil {
@@ -60,11 +95,24 @@ func (f fence) verify(ctx context.Context) error {
 			return fmt.Errorf("the source has a CORRUPT alarm for member %x: it is damaged, or another cluster serves in its place", alarm.MemberID)
 		}
 	}
-	_, err = callUnary(ctx, f.source.connection, func(ctx context.Context, member *grpc.ClientConn) (*pb.DeleteRangeResponse, error) {
+	return f.checkEnforced(ctx)
+}
+
+// checkEnforced returns errFenceRemoved if the source accepts writes. etcd 3.5 stops enforcing the alarm when a NOSPACE alarm changes.
+func (f fence) checkEnforced(ctx context.Context) error {
+	if f.source.isLevee {
+		response, err := f.source.sendAlarmRequest(ctx, pb.AlarmRequest_GET, 0)
+		if err == nil && !f.isListedIn(response) {
+			return errFenceRemoved
+		}
+		return err
+	}
+	_, err := callUnary(ctx, f.source.connection, func(ctx context.Context, member *grpc.ClientConn) (*pb.DeleteRangeResponse, error) {
+		// The range is empty.
 		return pb.NewKVClient(member).DeleteRange(ctx, &pb.DeleteRangeRequest{Key: []byte{1}, RangeEnd: []byte{1}})
 	})
 	if err == nil {
-		return errors.New("the fenced source has accepted the deletion of an empty range: an alarm was raised or disarmed meanwhile")
+		return errFenceRemoved
 	} else if !errors.Is(err, rpctypes.ErrGRPCCorrupt) {
 		return err
 	}
@@ -80,6 +128,9 @@ func FenceCluster(ctx context.Context, cluster Cluster, output io.Writer) (mvcc.
 	defer c.close()
 	ctx, cancel := context.WithTimeoutCause(ctx, connectTimeout, errConnectTimeout)
 	defer cancel()
+	if err := c.identifyCluster(ctx); err != nil {
+		return 0, err
+	}
 	response, err := c.sendAlarmRequest(ctx, pb.AlarmRequest_ACTIVATE, 0)
 	return mvcc.Revision(response.GetHeader().GetRevision()), err
 }

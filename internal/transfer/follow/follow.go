@@ -15,6 +15,7 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"levee.example/levee/internal/resource/budget"
 	"levee.example/levee/internal/storage/mvcc"
@@ -45,10 +46,13 @@ type migration struct {
 	target                   *connection
 	workDirectory            string
 	targetClusterID, ownerID uint64
+	// needsFullComparison means that the source's history ID has changed, and the clusters have not been compared since.
+	needsFullComparison bool
 }
 
-// runMigration connects to both clusters, and calls run with the target's status.
-func runMigration(ctx context.Context, options Options, run func(*migration, changes.Status) error) (err error) {
+// runMigration connects to both clusters, and calls run with the target's status. prepareTarget, which may be nil,
+// runs before the source is needed. If the target is promoted, m.source may be nil.
+func runMigration(ctx context.Context, options Options, prepareTarget func(*migration, changes.Status) (changes.Status, error), run func(*migration, changes.Status) error) (err error) {
 	m := &migration{plan: options.Plan, workDirectory: options.WorkDirectory, reporter: &reporter{output: options.Output}, ownerID: rand.Uint64()}
 	sourceConnection, err := openConnection(sourceRole, options.Source, m.reporter)
 	if err != nil {
@@ -59,45 +63,79 @@ func runMigration(ctx context.Context, options Options, run func(*migration, cha
 		return err
 	}
 	defer m.target.close()
-	status, err := m.identifyClusters(ctx, sourceConnection)
-	if err != nil {
-		return err
+	if source := options.Source; source.User != "" {
+		// The target gets the source's users, and with them any new password.
+		m.target.fallbackLogin = &pb.AuthenticateRequest{Name: source.User, Password: source.Password}
 	}
-	return run(m, status)
+	status, err := m.target.identifyTarget(ctx)
+	if m.targetClusterID = m.target.clusterID.Load(); err == nil && prepareTarget != nil {
+		status, err = prepareTarget(m, status)
+	}
+	if err == nil && status.Phase == changes.Promoted {
+		err = m.checkEarlierCutover(ctx, sourceConnection, status)
+	} else if err == nil {
+		err = m.connectToSource(ctx, sourceConnection, status)
+	}
+	if err == nil {
+		err = run(m, status)
+	}
+	if errors.Is(err, ErrHistoryDiverged) {
+		return fmt.Errorf("%w; the target keeps its data: promote it, or start again with a new target", err)
+	}
+	return err
 }
 
-// identifyClusters does not need the source if the target is promoted.
-func (m *migration) identifyClusters(ctx context.Context, sourceConnection *connection) (changes.Status, error) {
+func (c *connection) identifyTarget(ctx context.Context) (status changes.Status, err error) {
 	ctx, cancel := context.WithTimeoutCause(ctx, connectTimeout, errConnectTimeout)
 	defer cancel()
-	status, err := m.target.readStatus(ctx)
-	if err != nil {
+	if err = c.identifyCluster(ctx); err == nil {
+		status, err = c.readStatus(ctx)
+	}
+	if errors.Is(err, rpctypes.ErrGRPCAuthFailed) {
+		return status, fmt.Errorf("%w; if the source's password has changed since the last copy, give the earlier one in --user, and the new one in --source-user", err)
+	} else if err != nil {
 		return status, fmt.Errorf("--endpoints must name a Levee cluster of release 0.4.0 or later: %w", err)
-	} else if status.Phase == changes.Promoted {
-		return status, nil
 	}
-	response, err := m.target.readRange(ctx, &pb.RangeRequest{Key: lowestKey, CountOnly: true})
-	if err != nil {
-		return status, err
+	return status, nil
+}
+
+func (m *migration) connectToSource(ctx context.Context, sourceConnection *connection, status changes.Status) (err error) {
+	ctx, cancel := context.WithTimeoutCause(ctx, connectTimeout, errConnectTimeout)
+	defer cancel()
+	switch m.source, err = identifySource(ctx, sourceConnection); {
+	case err != nil && status.Phase == changes.Stopping:
+		return fmt.Errorf("%w\n%s", err, stoppingAdvice)
+	case err != nil:
+		return err
+	case m.source.getClusterID() == m.targetClusterID:
+		return fmt.Errorf("--source-endpoints and --endpoints name the same cluster, %x", m.targetClusterID)
+	case status.Phase.IsFollowing() && m.source.getClusterID() != status.SourceClusterID:
+		return fmt.Errorf("the target follows cluster %x, and the source is cluster %x", status.SourceClusterID, m.source.getClusterID())
+	default:
+		return nil
 	}
-	m.targetClusterID = response.Header.ClusterId
-	if m.source, err = identifySource(ctx, sourceConnection); err == nil && m.source.clusterID == m.targetClusterID {
-		err = fmt.Errorf("--source-endpoints and --endpoints name the same cluster, %x", m.targetClusterID)
-	}
-	return status, err
 }
 
 // runSession replaces the session in previous, and calls run with a copier that has loaded any snapshot that the target needs.
-// It calls run again, with a new copier, if the source's compaction overtakes the target.
+// It calls run again, with a new copier, if the source's compaction overtakes the target, or its history ID changes.
 func (m *migration) runSession(ctx context.Context, previous changes.Status, run func(context.Context, *copier) error) error {
 	for {
-		status, err := startSession(ctx, m.target, previous, m.source.clusterID, m.ownerID)
+		status, err := m.replaceSession(ctx, previous, m.source.getClusterID())
 		if err != nil {
 			return err
-		} else if status.OwnerID != m.ownerID || !status.Phase.IsFollowing() {
-			return errSessionReplaced
 		}
-		if err = m.runCopier(ctx, status, run); !errors.Is(err, ErrHistoryCompacted) {
+		err = m.runCopier(ctx, status, func(ctx context.Context, c *copier) error {
+			if err := c.start(ctx); err != nil {
+				return err
+			}
+			return run(ctx, c)
+		})
+		if errors.Is(err, ErrHistoryIDChanged) {
+			if err := m.source.adoptHistoryID(ctx); err != nil {
+				return err
+			}
+			m.needsFullComparison = true
+		} else if !errors.Is(err, ErrHistoryCompacted) {
 			return err
 		}
 		m.reporter.reportStepf("%v", err)
@@ -105,18 +143,27 @@ func (m *migration) runSession(ctx context.Context, previous changes.Status, run
 	}
 }
 
-func (m *migration) runCopier(ctx context.Context, status changes.Status, run func(context.Context, *copier) error) error {
+func (m *migration) replaceSession(ctx context.Context, previous changes.Status, sourceClusterID uint64) (changes.Status, error) {
+	status, err := startSession(ctx, m.target, previous, sourceClusterID, m.ownerID)
+	if err == nil && (status.OwnerID != m.ownerID || !status.Phase.IsFollowing()) {
+		err = errSessionReplaced
+	}
+	return status, err
+}
+
+// runCopier calls run while it renews the session of status.
+func (m *migration) runCopier(ctx context.Context, status changes.Status, run func(context.Context, *copier) error) (err error) {
 	c := newCopier(m, status)
+	if c.directory, err = c.createSessionDirectory(status.Session); err != nil {
+		return fmt.Errorf("--work-dir: %w", err)
+	}
 	var renewal sync.WaitGroup
 	defer renewal.Wait()
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	renewal.Go(func() { cancel(c.session.renewUntilReplaced(ctx)) })
 	defer c.stop()
-	err := c.start(ctx)
-	if err == nil {
-		err = run(ctx, c)
-	}
+	err = run(ctx, c)
 	if errors.Is(err, fs.ErrNotExist) {
 		// A later session deletes the directory of this one.
 		_, renewalErr := c.session.executeAction(ctx, changes.RenewSession)
@@ -131,7 +178,8 @@ func (m *migration) runCopier(ctx context.Context, status changes.Status, run fu
 // Follow keeps the target equal to the source until a cutover has promoted the target. It returns the last revision that was copied.
 // While another command has the session, it waits, and takes over if that command fails.
 func Follow(ctx context.Context, options Options) (lastRevision mvcc.Revision, err error) {
-	err = runMigration(ctx, options, func(m *migration, status changes.Status) (err error) {
+	finishReload := func(m *migration, status changes.Status) (changes.Status, error) { return m.finishReload(ctx, status) }
+	err = runMigration(ctx, options, finishReload, func(m *migration, status changes.Status) (err error) {
 		for status.Phase != changes.Promoted {
 			err = m.runSession(ctx, status, func(ctx context.Context, c *copier) error {
 				return c.copyAndRefreshUntil(ctx, func() bool { return false })
@@ -140,7 +188,7 @@ func Follow(ctx context.Context, options Options) (lastRevision mvcc.Revision, e
 				return err
 			}
 			m.reporter.reportStepf("waiting, because %v", errSessionReplaced)
-			if status, err = waitForOtherSession(ctx, m.target, sessionTimeout, func(changes.Status) bool { return false }); err != nil {
+			if status, err = m.waitForSessionEnd(ctx); err != nil {
 				return err
 			}
 		}
@@ -148,26 +196,4 @@ func Follow(ctx context.Context, options Options) (lastRevision mvcc.Revision, e
 		return nil
 	})
 	return lastRevision, err
-}
-
-// ForcePromotion makes a following cluster serve without its source. It returns the last revision that was copied.
-func ForcePromotion(ctx context.Context, cluster Cluster, output io.Writer) (lastRevision mvcc.Revision, _ error) {
-	target, err := openConnection(targetRole, cluster, &reporter{output: output})
-	if err != nil {
-		return 0, err
-	}
-	defer target.close()
-	ctx, cancel := context.WithTimeoutCause(ctx, connectTimeout, errConnectTimeout)
-	defer cancel()
-	status, err := target.readStatus(ctx)
-	if err == nil && status.Phase == changes.Streaming {
-		status, err = startSession(ctx, target, status, status.SourceClusterID, rand.Uint64())
-	}
-	if err == nil && status.Phase == changes.Streaming {
-		status, err = session{target: target, number: status.Session}.executeAction(ctx, changes.Promote)
-	}
-	return status.Revision, cmp.Or(err, map[changes.Phase]error{
-		changes.Independent: errors.New("the cluster follows no other cluster"),
-		changes.Loading:     errors.New("the cluster cannot serve, because it has only a part of its source's snapshot"),
-	}[status.Phase])
 }

@@ -26,6 +26,8 @@ type intervalWatch struct {
 	spool  *spool
 	// writeResponse is spool.writeResponse, unless the owner consumes the responses without delay.
 	writeResponse func(*pb.WatchResponse) error
+	// hasStarted means that an earlier attempt has created a watch. It belongs to the goroutine of receiveEvents.
+	hasStarted bool
 
 	mutex sync.Mutex
 	// next is the first revision that is not whole in spool, and last is the interval's last.
@@ -61,7 +63,7 @@ func (w *intervalWatch) restartStream() mvcc.Revision {
 // receiveEvents is an attemptFunc that continues where the previous attempt ended.
 func (w *intervalWatch) receiveEvents(ctx context.Context, member *grpc.ClientConn) error {
 	// A watch reports an expired token only as the text of a cancellation.
-	if _, err := w.source.readMemberRevision(ctx, member); err != nil {
+	if err := w.source.checkMemberHistory(ctx, member); err != nil {
 		return err
 	}
 	stream, err := startWatch(ctx, member, w.restartStream())
@@ -80,7 +82,14 @@ func (w *intervalWatch) receiveEvents(ctx context.Context, member *grpc.ClientCo
 			return fmt.Errorf("%w: revision %d < compaction revision %d", ErrHistoryCompacted, w.next, response.CompactRevision)
 		case response.Canceled:
 			return status.Errorf(codes.Unavailable, "the watch was canceled: %s", response.CancelReason)
-		case !response.Created && w.selectEvents(response):
+		case response.Created:
+			// etcd has no history ID, so the reader must check that the events which follow continue the earlier ones.
+			if w.hasStarted && !w.source.isLevee {
+				err = w.writeResponse(&pb.WatchResponse{Created: true})
+			}
+			w.hasStarted = true
+		case w.selectEvents(response):
+			w.source.knownRevision.raiseRevision(mvcc.Revision(response.Header.GetRevision()))
 			err = w.writeResponse(response)
 		}
 	}

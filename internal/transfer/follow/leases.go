@@ -10,6 +10,7 @@ import (
 
 	"levee.example/levee/internal/storage/mvcc"
 	"levee.example/levee/internal/transfer/changes"
+	"levee.example/levee/internal/transfer/snapshot/etcdfile"
 )
 
 const (
@@ -29,8 +30,10 @@ type leaseCopier struct {
 type copiedLease struct {
 	// removalRevision is zero, or a revision by which the source had removed the lease and its keys.
 	removalRevision mvcc.Revision
-	isTTLCopied     bool
-	// isListed is used only during copyLeases.
+	// ttlSeconds is the target's, or zero if that is unknown. isTTLCopied means that the source has confirmed it.
+	ttlSeconds  int64
+	isTTLCopied bool
+	// isListed is used only during copyLeases and replaceLeases.
 	isListed bool
 }
 
@@ -43,8 +46,36 @@ func (l *leaseCopier) loadTargetLeases(ctx context.Context, target *connection) 
 }
 
 func (l *leaseCopier) setLease(ctx context.Context, id mvcc.LeaseID, ttlSeconds int64) error {
-	l.leases[id] = copiedLease{isTTLCopied: true}
+	previous := l.leases[id]
+	if l.leases[id] = (copiedLease{ttlSeconds: ttlSeconds, isTTLCopied: true}); previous.ttlSeconds == ttlSeconds && ttlSeconds != 0 {
+		return nil
+	}
 	return l.batcher.AddChange(ctx, changes.Change{Kind: changes.SetLease, Lease: id, TTLSeconds: ttlSeconds})
+}
+
+func (l *leaseCopier) removeLease(ctx context.Context, id mvcc.LeaseID) error {
+	delete(l.leases, id)
+	return l.batcher.AddChange(ctx, changes.Change{Kind: changes.RemoveLease, Lease: id})
+}
+
+// replaceLeases gives the target the leases of file, whose keys it must have. The removals come first, so that the target never holds more.
+func (l *leaseCopier) replaceLeases(ctx context.Context, file *etcdfile.File) error {
+	err := file.VisitLeases(func(stored etcdfile.Lease) error {
+		if lease, exists := l.leases[stored.ID]; exists {
+			lease.isListed = true
+			l.leases[stored.ID] = lease
+		}
+		return nil
+	})
+	for id, lease := range l.leases {
+		if err == nil && !lease.isListed {
+			err = l.removeLease(ctx, id)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return file.VisitLeases(func(lease etcdfile.Lease) error { return l.setLease(ctx, lease.ID, lease.TTLSeconds) })
 }
 
 // addKey gives the target the lease of keyValue, so that no key is without its lease.
@@ -53,12 +84,11 @@ func (l *leaseCopier) addKey(ctx context.Context, keyValue *mvccpb.KeyValue) (er
 	if id == mvcc.NoLease {
 		return nil
 	}
-	lease, exists := l.leases[id]
-	if !exists {
+	if _, exists := l.leases[id]; !exists {
 		err = l.setLease(ctx, id, provisionalTTLSeconds)
 	}
-	// A new key can belong to a later grant of the same ID.
-	l.leases[id] = copiedLease{isTTLCopied: lease.isTTLCopied && keyValue.Version > 1}
+	// Any Put can belong to a later grant of the same ID.
+	l.leases[id] = copiedLease{ttlSeconds: l.leases[id].ttlSeconds}
 	return err
 }
 
@@ -74,7 +104,9 @@ func (l *leaseCopier) copyLeases(ctx context.Context, targetRevision mvcc.Revisi
 	var uncopiedIDs []mvcc.LeaseID
 	for _, status := range listed {
 		id := mvcc.LeaseID(status.ID)
-		if l.leases[id] = (copiedLease{isTTLCopied: l.leases[id].isTTLCopied, isListed: true}); !l.leases[id].isTTLCopied {
+		lease := l.leases[id]
+		lease.removalRevision, lease.isListed = 0, true
+		if l.leases[id] = lease; !lease.isTTLCopied {
 			uncopiedIDs = append(uncopiedIDs, id)
 		}
 	}
@@ -84,8 +116,7 @@ func (l *leaseCopier) copyLeases(ctx context.Context, targetRevision mvcc.Revisi
 		}
 		lease.isListed = false
 		if l.leases[id] = lease; lease.removalRevision != 0 && lease.removalRevision <= targetRevision {
-			delete(l.leases, id)
-			if err := l.batcher.AddChange(ctx, changes.Change{Kind: changes.RemoveLease, Lease: id}); err != nil {
+			if err := l.removeLease(ctx, id); err != nil {
 				return 0, err
 			}
 		}

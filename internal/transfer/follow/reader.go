@@ -43,9 +43,14 @@ func OpenReader(ctx context.Context, cluster Cluster, output io.Writer) (*Reader
 func (r *Reader) Close() { r.source.close() }
 
 // GetClusterID returns the ID that the cluster had at OpenReader. The reads of revisions fail once it has another.
-func (r *Reader) GetClusterID() uint64 { return r.source.clusterID }
+func (r *Reader) GetClusterID() uint64 { return r.source.getClusterID() }
+
+// GetHistoryID returns the history ID that the cluster had at OpenReader. Once it has another, DownloadSnapshot, ReadAuthChange
+// and WatchRevisions return ErrHistoryIDChanged.
+func (r *Reader) GetHistoryID() uint64 { return r.source.historyID.Load() }
 
 // ReadRevision returns a revision that includes every write that was acknowledged before the call.
+// It returns ErrHistoryDiverged if that is below a revision which r has read or watched.
 func (r *Reader) ReadRevision(ctx context.Context) (mvcc.Revision, error) {
 	return r.source.readRevision(ctx)
 }
@@ -77,7 +82,7 @@ func (r *Reader) ReadAuthStatus(ctx context.Context) (*pb.AuthStatusResponse, er
 // ReadAuthChange returns the changes.SetAuth of the current users and roles.
 func (r *Reader) ReadAuthChange(ctx context.Context) (changes.Change, error) {
 	return callUnary(ctx, r.source.connection, func(ctx context.Context, member *grpc.ClientConn) (changes.Change, error) {
-		if _, err := r.source.readMemberRevision(ctx, member); err != nil {
+		if err := r.source.checkMemberHistory(ctx, member); err != nil {
 			return changes.Change{}, err
 		}
 		request, response := changes.Request{Header: changes.Header{Action: changes.ReadAuth}}, &wrapperspb.BytesValue{}

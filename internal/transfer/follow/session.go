@@ -21,7 +21,13 @@ const (
 // errSessionReplaced means that the target accepts no further request of this session.
 var errSessionReplaced = errors.New("another `levee migrate` command has taken over the target")
 
-func sendRequest(ctx context.Context, member *grpc.ClientConn, request changes.Request) (changes.Status, error) {
+func (c *connection) sendRequest(ctx context.Context, member *grpc.ClientConn, request changes.Request) (changes.Status, error) {
+	if c.checkedMember.Load() != member {
+		if _, err := readHeader(ctx, member, 0); err != nil {
+			return changes.Status{}, err
+		}
+		c.checkedMember.Store(member)
+	}
 	response := &wrapperspb.BytesValue{}
 	if err := member.Invoke(ctx, changes.FullMethodName, wrapperspb.Bytes(request.AppendTo(nil)), response); err != nil {
 		return changes.Status{}, err
@@ -31,7 +37,7 @@ func sendRequest(ctx context.Context, member *grpc.ClientConn, request changes.R
 
 func (c *connection) executeRequest(ctx context.Context, request changes.Request) (changes.Status, error) {
 	return callUnary(ctx, c, func(ctx context.Context, member *grpc.ClientConn) (changes.Status, error) {
-		return sendRequest(ctx, member, request)
+		return c.sendRequest(ctx, member, request)
 	})
 }
 
@@ -45,7 +51,7 @@ type session struct {
 	number uint32
 }
 
-// startSession replaces the session in previous. The result has another OwnerID if a further session had started, or the target is promoted.
+// startSession replaces the session in previous. The result has another OwnerID if a further session had started, or the phase allows none.
 func startSession(ctx context.Context, target *connection, previous changes.Status, sourceClusterID, ownerID uint64) (changes.Status, error) {
 	return target.executeRequest(ctx, changes.Request{Header: changes.Header{
 		Action: changes.StartSession, Session: previous.Session, SourceClusterID: sourceClusterID, OwnerID: ownerID,
@@ -55,7 +61,7 @@ func startSession(ctx context.Context, target *connection, previous changes.Stat
 func (s session) executeRequest(ctx context.Context, request changes.Request) (changes.Status, error) {
 	request.Session = s.number
 	status, err := s.target.executeRequest(ctx, request)
-	if err == nil && status.Session != s.number {
+	if err == nil && (status.Session != s.number || status.Phase == changes.Promoted && request.Action != changes.Promote) {
 		err = errSessionReplaced
 	}
 	return status, err

@@ -14,8 +14,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/dustin/go-humanize"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"go.etcd.io/etcd/api/v3/mvccpb"
-	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
 
 	"levee.example/levee/internal/storage/mvcc"
@@ -30,8 +28,14 @@ const leafBudgetDivisor = 8
 // maxDirtyBytes is the part of a download that may wait in the page cache before its write starts.
 const maxDirtyBytes = 8 << 20
 
+// snapshotFile is an open snapshot of the source, in etcd's format.
+type snapshotFile struct {
+	*etcdfile.File
+	path string
+}
+
 // readSnapshot calls read with a snapshot that has every write that the source has acknowledged before the call.
-func (c *copier) readSnapshot(ctx context.Context, read func(context.Context, *etcdfile.File) error) (err error) {
+func (c *copier) readSnapshot(ctx context.Context, read func(context.Context, snapshotFile) error) (err error) {
 	directory, err := os.MkdirTemp(c.directory, "snapshot-")
 	if err != nil {
 		return err
@@ -52,11 +56,15 @@ func (c *copier) readSnapshot(ctx context.Context, read func(context.Context, *e
 	if err != nil {
 		return fmt.Errorf("download a snapshot: %w", err)
 	}
+	return c.readSnapshotFile(ctx, path, read)
+}
+
+func (c *copier) readSnapshotFile(ctx context.Context, path string, read func(context.Context, snapshotFile) error) error {
 	file, err := etcdfile.OpenWithLimit(path, c.plan.TotalBytes/leafBudgetDivisor)
 	if err != nil {
 		return err
 	}
-	return errors.Join(read(ctx, file), file.Close())
+	return errors.Join(read(ctx, snapshotFile{File: file, path: path}), file.Close())
 }
 
 func (s *source) downloadSnapshot(ctx context.Context, path string) error {
@@ -66,7 +74,7 @@ func (s *source) downloadSnapshot(ctx context.Context, path string) error {
 }
 
 func (s *source) downloadMemberSnapshot(ctx context.Context, member *grpc.ClientConn, path string) (err error) {
-	if _, err := s.readMemberRevision(ctx, member); err != nil {
+	if err := s.checkMemberHistory(ctx, member); err != nil {
 		return err
 	}
 	stream, err := pb.NewMaintenanceClient(member).Snapshot(ctx, &pb.SnapshotRequest{})
@@ -101,17 +109,28 @@ func (s *source) downloadMemberSnapshot(ctx context.Context, member *grpc.Client
 	}
 }
 
-// loadSnapshot sends the part of file that the target lacks.
-func (c *copier) loadSnapshot(ctx context.Context, file *etcdfile.File) error {
+// loadSnapshot sends the part of file that the target lacks. It does not need the source.
+func (c *copier) loadSnapshot(ctx context.Context, file snapshotFile) error {
+	if c.lastRevision > 1 {
+		return c.reloadSnapshot(ctx, file)
+	}
+	if err := c.beginSnapshot(ctx, file.File); err != nil {
+		return err
+	}
+	return c.sendSnapshotEvents(ctx, file.File, c.lastRevision)
+}
+
+func (c *copier) beginSnapshot(ctx context.Context, file *etcdfile.File) error {
 	c.reporter.reportStepf("loading the snapshot of revision %d", file.Revision)
 	// The access rules must precede the data that they protect.
 	if err := c.copyAuth(ctx, file); err != nil {
 		return err
 	}
-	loadedRevision := c.lastRevision
-	if err := c.beginSnapshot(ctx, file); err != nil {
-		return err
-	}
+	return c.batcher.AddChange(ctx, changes.Change{Kind: changes.BeginSnapshot, Revision: file.CompactedRevision})
+}
+
+// sendSnapshotEvents sends the events of file after loadedRevision, and ends the snapshot.
+func (c *copier) sendSnapshotEvents(ctx context.Context, file *etcdfile.File, loadedRevision mvcc.Revision) error {
 	var sizeBytes, reportedBytes uint64
 	err := file.VisitEvents(func(event etcdfile.Event) error {
 		revision := event.Sequence.Revision
@@ -136,25 +155,6 @@ func (c *copier) loadSnapshot(ctx context.Context, file *etcdfile.File) error {
 	return err
 }
 
-// beginSnapshot also deletes the target's keys whose deletions the source has compacted.
-func (c *copier) beginSnapshot(ctx context.Context, file *etcdfile.File) error {
-	loadedRevision := c.lastRevision
-	if loadedRevision == 1 || loadedRevision >= file.CompactedRevision {
-		return c.batcher.AddChange(ctx, changes.Change{Kind: changes.BeginSnapshot, Revision: file.CompactedRevision})
-	}
-	// The revisions of those deletions are unknown, so the history is right only from the snapshot's revision on.
-	if err := c.batcher.AddChange(ctx, changes.Change{Kind: changes.BeginSnapshot, Revision: file.Revision}); err != nil {
-		return err
-	}
-	err := c.visitRemovedKeys(ctx, loadedRevision, file.Revision, func(key []byte) error {
-		return c.addEvent(ctx, &mvccpb.KeyValue{Key: key, ModRevision: int64(loadedRevision + 1)}, true)
-	})
-	if errors.Is(err, rpctypes.ErrGRPCCompacted) {
-		return fmt.Errorf("%w: %w", ErrHistoryCompacted, err)
-	}
-	return err
-}
-
 func (c *copier) endSnapshot(ctx context.Context, file *etcdfile.File) error {
 	var gapEnd mvcc.Revision
 	if file.Revision > file.CompactedRevision {
@@ -163,7 +163,7 @@ func (c *copier) endSnapshot(ctx context.Context, file *etcdfile.File) error {
 	if err := c.skipThrough(ctx, gapEnd); err != nil {
 		return err
 	}
-	if err := file.VisitLeases(func(lease etcdfile.Lease) error { return c.leases.setLease(ctx, lease.ID, lease.TTLSeconds) }); err != nil {
+	if err := c.leases.replaceLeases(ctx, file); err != nil {
 		return err
 	}
 	c.lastRevision = file.Revision

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"sync/atomic"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -21,44 +22,37 @@ var lowestKey = []byte{0}
 // source is the etcd or Levee cluster that is followed.
 type source struct {
 	*connection
-	clusterID uint64
-	isLevee   bool
+	isLevee bool
+	// historyID is the expected one of a Levee source, and zero for etcd.
+	historyID atomic.Uint64
+	// knownRevision is a revision that the source has had.
+	knownRevision highestRevision
 }
 
 func identifySource(ctx context.Context, c *connection) (*source, error) {
-	return callUnary(ctx, c, func(ctx context.Context, member *grpc.ClientConn) (*source, error) {
-		header, err := readHeader(ctx, member, 0)
-		if err != nil {
-			return nil, err
-		}
-		_, err = sendRequest(ctx, member, changes.Request{})
+	if err := c.identifyCluster(ctx); err != nil {
+		return nil, err
+	}
+	isLevee, err := callUnary(ctx, c, func(ctx context.Context, member *grpc.ClientConn) (bool, error) {
+		_, err := c.sendRequest(ctx, member, changes.Request{})
 		if status.Code(err) == codes.Unimplemented {
-			return &source{connection: c, clusterID: header.ClusterId}, nil
+			return false, nil
 		}
-		return &source{connection: c, clusterID: header.ClusterId, isLevee: true}, err
+		return true, err
 	})
+	s := &source{connection: c, isLevee: isLevee}
+	if err == nil && isLevee {
+		err = s.adoptHistoryID(ctx)
+	}
+	return s, err
 }
+
+func (s *source) getClusterID() uint64 { return s.clusterID.Load() }
 
 // readHeader makes a linearizable read at revision, after which member has applied every acknowledged write.
 func readHeader(ctx context.Context, member *grpc.ClientConn, revision mvcc.Revision) (*pb.ResponseHeader, error) {
 	response, err := pb.NewKVClient(member).Range(ctx, &pb.RangeRequest{Key: lowestKey, CountOnly: true, Revision: int64(revision)})
 	return response.GetHeader(), err
-}
-
-// checkHeader detects an endpoint that belongs to another cluster, as after a restore of the source.
-func (s *source) checkHeader(header *pb.ResponseHeader) error {
-	if header.GetClusterId() != s.clusterID {
-		return status.Errorf(codes.FailedPrecondition, "it belongs to cluster %x, expected %x", header.GetClusterId(), s.clusterID)
-	}
-	return nil
-}
-
-func (s *source) readMemberRevision(ctx context.Context, member *grpc.ClientConn) (mvcc.Revision, error) {
-	header, err := readHeader(ctx, member, 0)
-	if err != nil {
-		return 0, err
-	}
-	return mvcc.Revision(header.Revision), s.checkHeader(header)
 }
 
 func (s *source) readRevision(ctx context.Context) (mvcc.Revision, error) {
@@ -73,9 +67,13 @@ func (s *source) readCompactedRevision(ctx context.Context, floor mvcc.Revision)
 		}
 		// Only the cancellation of a watch names the revision.
 		stream, err := startWatch(ctx, member, floor)
+		if err == nil && s.isLevee {
+			go requestProgress(ctx, stream)
+		}
 		for err == nil {
 			var response *pb.WatchResponse
-			if response, err = stream.Recv(); response.GetCanceled() {
+			// Levee refuses a read at the first revision of a gap, but accepts a watch from it.
+			if response, err = stream.Recv(); err == nil && (response.Canceled || !response.Created) {
 				return mvcc.Revision(response.CompactRevision), nil
 			}
 		}

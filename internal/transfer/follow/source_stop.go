@@ -1,99 +1,120 @@
 package follow
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
-	"time"
+	"sync"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
-	clientv3 "go.etcd.io/etcd/client/v3"
-	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
+	"google.golang.org/grpc/keepalive"
 
 	"levee.example/levee/internal/base/wait"
+	"levee.example/levee/internal/storage/mvcc"
 )
 
-// stoppedMemberTimeout is the time without an answer after which a member counts as stopped, as when its machine is powered off.
-const stoppedMemberTimeout = 500 * time.Millisecond
+var (
+	// ErrStopCommandRequired reports a cutover from etcd without CutoverOptions.StopSource.
+	ErrStopCommandRequired = errors.New("a cutover from etcd needs --stop-source-command, because a fenced etcd answers stale reads and renews leases")
+	// errSourceChanged means that a promotion could lose a change that the source has acknowledged.
+	errSourceChanged = errors.New("the fenced source has changed")
+)
 
-// ErrStopCommandRequired reports a cutover from etcd without CutoverOptions.StopSource.
-var ErrStopCommandRequired = errors.New("a cutover from etcd needs --stop-source-command, because a fenced etcd answers stale reads and renews leases")
+// frozenState is what a fenced source must keep until it has stopped.
+type frozenState struct {
+	fence    fence
+	revision mvcc.Revision
+	auth     *pb.AuthStatusResponse
+}
 
-// stopSource runs options.StopSource, and waits for up to options.FenceTimeout until no member of an etcd source answers.
-func (m *migration) stopSource(ctx context.Context, options CutoverOptions, members *source) error {
-	if options.StopSource == nil {
-		return nil
+// readFrozenState requires a target that equals its source at revision.
+func (m *migration) readFrozenState(ctx context.Context, f fence, revision mvcc.Revision) (frozenState, error) {
+	auth, err := m.target.readAuthStatus(ctx)
+	return frozenState{fence: f, revision: revision, auth: auth}, err
+}
+
+func (s frozenState) checkRevision(revision mvcc.Revision) error {
+	if revision > s.revision {
+		return fmt.Errorf("%w: it has revision %d, and the target %d", errSourceChanged, revision, s.revision)
 	}
+	return nil
+}
+
+// checkSource returns errSourceChanged, or another error if the source's state is unknown.
+func (s frozenState) checkSource(ctx context.Context) error {
+	revision, err := s.fence.source.readRevision(ctx)
+	if err = cmp.Or(err, s.checkRevision(revision)); err == nil {
+		var auth *pb.AuthStatusResponse
+		if auth, err = s.fence.source.readAuthStatus(ctx); err == nil {
+			err = compareAuthStatuses(auth, s.auth)
+		}
+	}
+	if err == nil {
+		err = s.fence.checkEnforced(ctx)
+	}
+	for _, change := range []error{ErrContentsDiffer, errFenceRemoved, rpctypes.ErrGRPCAuthFailed, rpctypes.ErrGRPCPermissionDenied} {
+		if errors.Is(err, change) {
+			return fmt.Errorf("%w: %w", errSourceChanged, err)
+		}
+	}
+	return err
+}
+
+// stopSource runs options.StopSource, and waits until monitor, which is nil for a Levee source, has seen every member stop.
+// It returns errSourceChanged as soon as the source differs from expected.
+func (m *migration) stopSource(ctx context.Context, options CutoverOptions, expected frozenState, monitor *memberMonitor) error {
 	m.reporter.reportStepf("stopping the source")
-	if m.source.isLevee {
-		return options.StopSource(ctx)
-	}
-	if err := options.StopSource(ctx); err != nil {
-		return err
-	}
-	deadline := time.Now().Add(options.FenceTimeout)
-	var checks errgroup.Group
-	for _, member := range members.clients {
-		checks.Go(func() error {
-			for members.isMemberRunning(ctx, member, m.source.clusterID) {
-				if wait.SleepFor(ctx, retryInterval) != nil || time.Now().After(deadline) {
-					return fmt.Errorf("the source still answers at %s after --stop-source-command", member.Endpoints()[0])
-				}
+	var checker sync.WaitGroup
+	defer checker.Wait()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	checker.Go(func() {
+		for wait.SleepFor(ctx, pollInterval) == nil {
+			if err := expected.checkSource(ctx); errors.Is(err, errSourceChanged) {
+				cancel(err)
 			}
-			return context.Cause(ctx)
-		})
+		}
+	})
+	err := options.StopSource(ctx)
+	if monitor == nil {
+		return cmp.Or(context.Cause(ctx), err)
+	} else if err == nil {
+		err = monitor.waitUntilStopped(ctx, options.StopTimeout)
 	}
-	return checks.Wait()
+	return cmp.Or(expected.checkRevision(monitor.sourceRevision.getRevision()), context.Cause(ctx), err)
 }
 
 // connectToAllMembers also connects to the members that the source's endpoints omit.
-func (s *source) connectToAllMembers(ctx context.Context, timeout time.Duration) (*source, error) {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+func (s *source) connectToAllMembers(ctx context.Context) (*source, []*pb.Member, error) {
+	ctx, cancel := context.WithTimeoutCause(ctx, connectTimeout, errConnectTimeout)
 	defer cancel()
 	response, err := callUnary(ctx, s.connection, func(ctx context.Context, member *grpc.ClientConn) (*pb.MemberListResponse, error) {
 		return pb.NewClusterClient(member).MemberList(ctx, &pb.MemberListRequest{Linearizable: true})
 	})
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	cluster := s.Cluster
 	for _, member := range response.Members {
-		cluster.Endpoints = slices.Concat(cluster.Endpoints, member.ClientURLs)
+		for _, url := range member.ClientURLs {
+			if !slices.Contains(cluster.Endpoints, url) {
+				cluster.Endpoints = append(slices.Clip(cluster.Endpoints), url)
+			}
+		}
 	}
-	members, err := openConnection(sourceRole, cluster, s.reporter)
+	// A keepalive would close the stream to a paused member, as if that had stopped.
+	members, err := openConnection(sourceRole, cluster, s.reporter, grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: math.MaxInt64}))
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	members.token.Store(s.token.Load())
-	return &source{connection: members, clusterID: s.clusterID, isLevee: s.isLevee}, nil
-}
-
-func (c *connection) isMemberRunning(ctx context.Context, member *clientv3.Client, clusterID uint64) bool {
-	ctx, cancel := context.WithTimeout(ctx, stoppedMemberTimeout)
-	defer cancel()
-	var response *pb.StatusResponse
-	err := c.runAttempt(ctx, member.ActiveConnection(), false, func(ctx context.Context, member *grpc.ClientConn) (err error) {
-		response, err = pb.NewMaintenanceClient(member).Status(ctx, &pb.StatusRequest{})
-		return err
-	})
-	if err != nil {
-		return isServerError(err)
-	}
-	return response.GetHeader().GetClusterId() == clusterID
-}
-
-// isServerError reports whether err is a server's answer, as opposed to a connection failure or a timeout.
-func isServerError(err error) bool {
-	switch status.Code(err) {
-	case codes.Unavailable, codes.DeadlineExceeded, codes.Canceled:
-		_, isEtcdError := errors.AsType[rpctypes.EtcdError](rpctypes.Error(err))
-		return isEtcdError
-	default:
-		return true
-	}
+	members.clusterID.Store(s.getClusterID())
+	all := &source{connection: members, isLevee: s.isLevee}
+	all.knownRevision.raiseRevision(s.knownRevision.getRevision())
+	return all, response.Members, nil
 }

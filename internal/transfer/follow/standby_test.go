@@ -186,11 +186,14 @@ func TestFailedCutoverLeavesTheSourceServing(t *testing.T) {
 	options.StopSource = func(context.Context) error {
 		previous, statusErr := sendRequest(t, targetClient, changes.Request{})
 		var err error
-		current, err = sendRequest(t, targetClient, changes.Request{Header: changes.Header{Action: changes.StartSession, Session: previous.Session, SourceClusterID: previous.SourceClusterID}})
+		current, err = sendRequest(t, targetClient, changes.Request{Header: changes.Header{Action: changes.AbortCutover, Session: previous.Session, SourceClusterID: previous.SourceClusterID}})
 		return errors.Join(statusErr, err)
 	}
 	_, err = follow.CutOver(t.Context(), options)
-	require.ErrorContains(t, err, "the source serves again")
+	require.ErrorContains(t, err, "leaves the fence to the command that has replaced it")
+	require.NoError(t, follow.AbortCutover(t.Context(), options.Options))
+	current, err = sendRequest(t, targetClient, changes.Request{})
+	require.NoError(t, err)
 
 	appendChanges := func(list ...changes.Change) (changes.Status, error) {
 		request := changes.Request{Header: changes.Header{Action: changes.AppendBatch, Session: current.Session}}

@@ -51,6 +51,12 @@ func (a *Applier) CheckPrimary() error {
 // GetLeaseCount returns the number of leases. It is safe for concurrent use.
 func (a *Applier) GetLeaseCount() int { return a.leaseTimers.GetCount() }
 
+// HasLease reports whether the lease id exists. It is safe for concurrent use.
+func (a *Applier) HasLease(id mvcc.LeaseID) bool {
+	_, exists := a.leaseTimers.FindRecord(id)
+	return exists
+}
+
 func (a *Applier) loadFollowStatus() error {
 	a.followStatus = changes.Status{}
 	encoded, exists, err := a.store.GetRecord(tableFollow, []byte(followStatusKey))
@@ -135,7 +141,7 @@ func (a *Applier) startFollowSession(writer *mvcc.Writer, request changes.Header
 	if current.Phase == changes.Independent {
 		revision, _ := writer.GetRevisions()
 		if revision > 1 || len(writer.GetRevisionGaps()) > 0 || a.GetLeaseCount() > 0 {
-			return fmt.Errorf("%w: only a new cluster can, and this one has been restored or written to (revision %d, %d leases)", ErrCannotFollow, revision, a.GetLeaseCount())
+			return fmt.Errorf("%w: only a new cluster can, and this one has been restored or written to (revision %d, %d leases); members that had another cluster need new data, witness and state directories", ErrCannotFollow, revision, a.GetLeaseCount())
 		}
 		// A token of an earlier user would be valid for the source's user of that name.
 		if authRevision := a.GetAuthState().GetRevision(); writer.GetFormat() >= version.Format5 && authRevision > auth.NewState().GetRevision() {

@@ -5,9 +5,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"levee.example/levee/internal/resource/budget"
+	"levee.example/levee/internal/storage/mvcc"
 	"levee.example/levee/internal/transfer/changes"
 	"levee.example/levee/internal/write/apply"
 	"levee.example/levee/internal/write/apply/applytest"
+	"levee.example/levee/internal/write/lease"
 )
 
 func TestOnlyPromotionAndAbortEndThePhaseStopping(t *testing.T) {
@@ -44,4 +47,23 @@ func TestOnlyPromotionAndAbortEndThePhaseStopping(t *testing.T) {
 		executeAction(action, 2, nil)
 	}
 	require.Equal(t, changes.Promoted, current.Phase)
+}
+
+func TestBatchCountsOnlyTheLeasesThatItAdds(t *testing.T) {
+	t.Parallel()
+	m := applytest.NewMember(t)
+	current, err := m.ExecuteFollowRequest(t.Context(), changes.Request{Header: changes.Header{Action: changes.StartSession}})
+	require.NoError(t, err)
+	setLeases := func(first, last mvcc.LeaseID) error {
+		request := changes.Request{Header: changes.Header{Action: changes.AppendBatch, Session: current.Session, BatchIndex: current.BatchCount}}
+		for id := first; id <= last; id++ {
+			request.Batch = request.Batch.Append(changes.Change{Kind: changes.SetLease, Lease: id, TTLSeconds: 10})
+		}
+		current, err = m.ExecuteFollowRequest(t.Context(), request)
+		return err
+	}
+	maxCount := mvcc.LeaseID(budget.GetMaxLeaseBytes(budget.MinimumBytes) / lease.TimerSizeBytes)
+	require.NoError(t, setLeases(1, maxCount-1))
+	require.NoError(t, setLeases(maxCount-100, maxCount))
+	require.ErrorIs(t, setLeases(maxCount, maxCount+1), lease.ErrTooManyLeases)
 }

@@ -89,19 +89,22 @@ func TestAuthStateOfAReplacedStoreIsVisibleBeforeReload(t *testing.T) {
 // A member that remembered the first check would accept the second Put, which a restarted member rejects.
 func TestLeaseIsCheckedAgainAfterAMigrationHasAttachedAKey(t *testing.T) {
 	t.Parallel()
-	m := newMemberWithAuth(t)
-	requireCommandResult(t, m, encodeLeasedPut(), issuePermit(m, "alice"), rpctypes.ErrGRPCLeaseNotFound)
+	m := applytest.NewMember(t)
+	executeRequest := func(header changes.Header, batch changes.Batch) {
+		_, err := m.ExecuteFollowRequest(auth.AttachPermit(t.Context(), issuePermit(m, "root")), changes.Request{Header: header, Batch: batch})
+		require.NoError(t, err)
+	}
+	users, err := changes.NewAuthChange(newMemberWithAuth(t).GetAuthState().Dump())
+	require.NoError(t, err)
+	executeRequest(changes.Header{Action: changes.StartSession, SourceClusterID: 2, OwnerID: 1}, nil)
+	executeRequest(changes.Header{Action: changes.AppendBatch, Session: 1}, changes.Batch{}.Append(users))
+	// The permit is checked before the phase.
+	requireCommandResult(t, m, encodeLeasedPut(), issuePermit(m, "alice"), apply.ErrFollowing)
 	batch := changes.Batch{}.Append(changes.Change{Kind: changes.SetLease, Lease: 1, TTLSeconds: 60}).
 		Append(changes.Change{Kind: changes.Put, Revision: 2, CreateRevision: 2, Version: 1, Lease: 1, Key: []byte("secret")}).
 		Append(changes.Change{Kind: changes.EndSnapshot, Revision: 2})
-	for _, request := range []changes.Request{
-		{Header: changes.Header{Action: changes.StartSession, SourceClusterID: 2, OwnerID: 1}},
-		{Header: changes.Header{Action: changes.AppendBatch, Session: 1}, Batch: batch},
-		{Header: changes.Header{Action: changes.Promote, Session: 1}},
-	} {
-		_, err := m.ExecuteFollowRequest(t.Context(), request)
-		require.NoError(t, err)
-	}
+	executeRequest(changes.Header{Action: changes.AppendBatch, Session: 1, BatchIndex: 1}, batch)
+	executeRequest(changes.Header{Action: changes.Promote, Session: 1}, nil)
 	requireCommandResult(t, m, encodeLeasedPut(), issuePermit(m, "alice"), rpctypes.ErrGRPCPermissionDenied)
 }
 

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -79,6 +80,8 @@ type compactionSchedule struct {
 	retention Retention
 	// samples covers one retention period, oldest first.
 	samples []revisionSample
+	// gaps is the store's, read after the revision that recordRevision gets.
+	gaps mvcc.RevisionGaps
 	// dueTime is when the next compaction may start.
 	dueTime time.Time
 	// listWaitDeadline is when a postponed compaction stops waiting. It is zero if none is postponed.
@@ -88,7 +91,7 @@ type compactionSchedule struct {
 // recordRevision returns the highest revision that the retention allows to compact, or 0.
 func (s *compactionSchedule) recordRevision(now time.Time, current mvcc.Revision) mvcc.Revision {
 	if s.retention.RevisionCount != 0 {
-		return max(current-mvcc.Revision(s.retention.RevisionCount), 0)
+		return subtractRevisions(current, mvcc.Revision(s.retention.RevisionCount), s.gaps)
 	}
 	s.samples = append(s.samples, revisionSample{time: now, revision: current})
 	for len(s.samples) > 1 && now.Sub(s.samples[1].time) >= s.retention.Period {
@@ -98,6 +101,18 @@ func (s *compactionSchedule) recordRevision(now time.Time, current mvcc.Revision
 		return 0
 	}
 	return s.samples[0].revision
+}
+
+// subtractRevisions returns the revision that precedes current by count revisions outside gaps, or 0.
+func subtractRevisions(current, count mvcc.Revision, gaps mvcc.RevisionGaps) mvcc.Revision {
+	target := current - count
+	for _, gap := range slices.Backward(gaps) {
+		// gap.End has no event either.
+		if target <= gap.End && gap.End <= current {
+			target -= gap.End - gap.After
+		}
+	}
+	return max(target, 0)
 }
 
 // shouldCompact reports whether to compact now. endsList means that the compaction would fail a running list.
@@ -165,6 +180,7 @@ func RunSchedule(ctx context.Context, options Options) {
 func compactIfDue(ctx context.Context, schedule *compactionSchedule, reports *listReports) {
 	options := &reports.options
 	current, compacted := options.Store.GetRevisions()
+	schedule.gaps = options.Store.GetRevisionGaps()
 	now := time.Now()
 	target := schedule.recordRevision(now, current)
 	leader, _, _ := options.Node.GetLeadership()

@@ -58,3 +58,12 @@ func TestUnknownReportVersionIsRefused(t *testing.T) {
 	_, err := new(listReports).handleReport(t.Context(), report)
 	require.ErrorContains(t, err, "starts with 02 and has 9 bytes is not in format version 1")
 }
+
+func TestRevisionRetentionDoesNotCountSkippedRevisions(t *testing.T) {
+	// The revisions with events are 2 to 20, 1001 to 1010, and 5001 to 5003. The last gap is not crossed.
+	gaps := mvcc.RevisionGaps{{After: 20, End: 1000}, {After: 1010, End: 5000}, {After: 5003, End: 9000}}
+	for revisionCount, expected := range map[int64]mvcc.Revision{2: 5001, 3: 1010, 5: 1008, 13: 20, 15: 18, 1000: 0} {
+		schedule := compactionSchedule{retention: Retention{RevisionCount: revisionCount}, gaps: gaps}
+		require.Equal(t, expected, schedule.recordRevision(time.Time{}, 5003), "revisionCount %d", revisionCount)
+	}
+}

@@ -119,6 +119,11 @@ func (e *Executor) admitPuts(ctx context.Context, largestKeyBytes, sizeBytes int
 	if err := e.checkKeySize(largestKeyBytes); err != nil {
 		return err
 	}
+	return e.admitStoredPuts(ctx, largestKeyBytes, sizeBytes)
+}
+
+// admitStoredPuts is admitPuts without --max-key-bytes, which does not apply to keys that another cluster has accepted.
+func (e *Executor) admitStoredPuts(ctx context.Context, largestKeyBytes, sizeBytes int) error {
 	if err := e.admitGrowth(ctx, int64(sizeBytes)); err != nil {
 		return err
 	}

@@ -75,8 +75,16 @@ func (e *Executor) admitBatch(ctx context.Context, summary changes.Summary, size
 	if e.getSmallestBudgetBytes != nil {
 		budgetBytes = e.getSmallestBudgetBytes()
 	}
-	leaseCount, maxLeaseCount := e.applier.GetLeaseCount()+summary.SetLeaseCount, budget.GetMaxLeaseBytes(budgetBytes)/lease.TimerSizeBytes
-	if summary.SetLeaseCount > 0 && int64(leaseCount) > maxLeaseCount {
+	addedLeaseCount := 0
+	for id, exists := range summary.LeaseExistence {
+		if existed := e.applier.HasLease(id); exists && !existed {
+			addedLeaseCount++
+		} else if existed && !exists {
+			addedLeaseCount--
+		}
+	}
+	leaseCount, maxLeaseCount := e.applier.GetLeaseCount()+addedLeaseCount, budget.GetMaxLeaseBytes(budgetBytes)/lease.TimerSizeBytes
+	if addedLeaseCount > 0 && int64(leaseCount) > maxLeaseCount {
 		return fmt.Errorf("%w: the smallest --memory-budget of a member allows %d, and the source needs up to %d", lease.ErrTooManyLeases, maxLeaseCount, leaseCount)
 	}
 	if maxBytes := budget.GetAuthStateBytes(budgetBytes); summary.AuthSizeBytes > maxBytes {
@@ -85,5 +93,5 @@ func (e *Executor) admitBatch(ctx context.Context, summary changes.Summary, size
 	if summary.LargestPutKeyBytes == 0 {
 		return nil
 	}
-	return e.admitPuts(ctx, summary.LargestPutKeyBytes, sizeBytes)
+	return e.admitStoredPuts(ctx, summary.LargestPutKeyBytes, sizeBytes)
 }

@@ -1,0 +1,76 @@
+package follow
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/protobuf/proto"
+)
+
+const (
+	// compareLastWrites reads up to sampleKeyCount keys that the last sampleRevisionCount revisions have written.
+	sampleKeyCount      = 16
+	sampleRevisionCount = 1000
+)
+
+// compareLastWrites returns ErrHistoryDiverged if the source differs at the target's revision in the number of keys, or in the keys
+// that were written last. A restored etcd keeps its cluster ID, and can pass that revision again before it is asked.
+func (c *copier) compareLastWrites(ctx context.Context) error {
+	revision := int64(c.status.Revision)
+	latest, err := c.target.readRange(ctx, &pb.RangeRequest{
+		Key: lowestKey, RangeEnd: lowestKey, Revision: revision, MinModRevision: max(revision-sampleRevisionCount, 1),
+		SortTarget: pb.RangeRequest_MOD, SortOrder: pb.RangeRequest_DESCEND, Limit: sampleKeyCount, KeysOnly: true,
+	})
+	if err != nil {
+		return err
+	}
+	requests := []*pb.RangeRequest{{Key: lowestKey, RangeEnd: lowestKey, Revision: revision, CountOnly: true}}
+	for _, keyValue := range latest.Kvs {
+		requests = append(requests, &pb.RangeRequest{Key: keyValue.Key, Revision: revision})
+	}
+	for _, request := range requests {
+		expected, err := c.source.readRange(ctx, request)
+		if err != nil {
+			return err
+		}
+		actual, err := c.target.readRange(ctx, request)
+		if err != nil {
+			return err
+		}
+		if sourceKey, targetKey := getElement(expected.Kvs, 0), getElement(actual.Kvs, 0); !proto.Equal(sourceKey, targetKey) {
+			return newDivergenceError(revision, describeKey(sourceKey), describeKey(targetKey))
+		} else if expected.Count != actual.Count {
+			return newDivergenceError(revision, fmt.Sprint(expected.Count, " keys"), fmt.Sprint(actual.Count))
+		}
+	}
+	return nil
+}
+
+func newDivergenceError(revision int64, sourceContents, targetContents string) error {
+	return fmt.Errorf("%w: %w at revision %d: the source has %s, and the target %s", ErrHistoryDiverged, ErrContentsDiffer, revision, sourceContents, targetContents)
+}
+
+// checkContinuity compares the clusters at the target's revision, before the events of a new watch are copied.
+func (c *copier) checkContinuity(ctx context.Context) error {
+	if err := c.batcher.Flush(ctx); err != nil {
+		return err
+	}
+	if !c.needsFullComparison {
+		// The watch itself fails if the source has compacted its first revision, and the reload then compares every key.
+		if err := c.compareLastWrites(ctx); !errors.Is(err, rpctypes.ErrGRPCCompacted) {
+			return err
+		}
+		return nil
+	}
+	c.reporter.reportStepf("comparing the clusters at revision %d", c.status.Revision)
+	err := c.compareContents(ctx, &pb.RangeRequest{Key: lowestKey, Revision: int64(c.status.Revision)})
+	if errors.Is(err, ErrContentsDiffer) {
+		return fmt.Errorf("%w: %w", ErrHistoryDiverged, err)
+	} else if errors.Is(err, rpctypes.ErrGRPCCompacted) {
+		return fmt.Errorf("%w: %w", ErrHistoryCompacted, err)
+	}
+	return err
+}

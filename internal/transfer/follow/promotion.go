@@ -1,0 +1,79 @@
+package follow
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"levee.example/levee/internal/storage/mvcc"
+	"levee.example/levee/internal/transfer/changes"
+)
+
+// formerSourceTimeout limits the calls to the source of a promoted target, which is usually stopped.
+const formerSourceTimeout = 3 * time.Second
+
+// ForcePromotion makes a following cluster serve without its source. It returns the last revision that was copied,
+// and tells output whether the source can have later ones.
+func ForcePromotion(ctx context.Context, cluster Cluster, output io.Writer) (lastRevision mvcc.Revision, _ error) {
+	target, err := openConnection(targetRole, cluster, &reporter{output: output})
+	if err != nil {
+		return 0, err
+	}
+	defer target.close()
+	previous, err := target.identifyTarget(ctx)
+	ctx, cancel := context.WithTimeoutCause(ctx, connectTimeout, errConnectTimeout)
+	defer cancel()
+	status := previous
+	if err == nil && status.Phase == changes.Streaming {
+		status, err = startSession(ctx, target, status, status.SourceClusterID, rand.Uint64())
+	}
+	if err == nil && (status.Phase == changes.Streaming || status.Phase == changes.Stopping) {
+		status, err = session{target: target, number: status.Session}.executeAction(ctx, changes.Promote)
+	}
+	switch {
+	case err != nil:
+		return 0, err
+	case status.Phase == changes.Independent:
+		return 0, errors.New("the cluster follows no other cluster")
+	case status.Phase == changes.Loading:
+		return 0, errors.New("the cluster cannot serve, because it has only a part of its source's snapshot; " +
+			"unless that is its first, `levee migrate` with the same --work-dir loads the rest, also without the source")
+	case previous.Phase == changes.Stopping:
+		target.reporter.reportStepf("a cutover had fenced the source at revision %d, so no write is lost unless its alarm was disarmed", status.Revision)
+	case previous.Phase != changes.Promoted:
+		target.reporter.reportStepf("any write that the source has acknowledged after revision %d is lost", status.Revision)
+	}
+	return status.Revision, nil
+}
+
+// checkEarlierCutover returns an error unless a promoted target serves in place of the cluster at sourceConnection.
+func (m *migration) checkEarlierCutover(ctx context.Context, sourceConnection *connection, status changes.Status) error {
+	targetContext, cancel := context.WithTimeoutCause(ctx, connectTimeout, errConnectTimeout)
+	defer cancel()
+	if alarms, err := m.target.sendAlarmRequest(targetContext, pb.AlarmRequest_GET, 0); err != nil {
+		return err
+	} else if len(alarms.Alarms) > 0 {
+		return fmt.Errorf("the target was promoted earlier, and is fenced itself by the CORRUPT alarm of member %x: use a new target", alarms.Alarms[0].MemberID)
+	}
+	sourceContext, cancel := context.WithTimeout(ctx, formerSourceTimeout)
+	defer cancel()
+	switch response, err := sourceConnection.readRange(sourceContext, &pb.RangeRequest{Key: lowestKey, CountOnly: true}); {
+	case errors.Is(err, context.DeadlineExceeded):
+		m.reporter.reportStepf("the target was promoted earlier as a copy of cluster %x; the source does not answer, so its ID was not compared", status.SourceClusterID)
+		return nil
+	case err != nil || response.Header.ClusterId == m.targetClusterID:
+		return err
+	case response.Header.ClusterId != status.SourceClusterID:
+		return fmt.Errorf("the target was promoted earlier as a copy of cluster %x, and the source is cluster %x: use a new target", status.SourceClusterID, response.Header.ClusterId)
+	}
+	alarms, err := sourceConnection.sendAlarmRequest(targetContext, pb.AlarmRequest_GET, 0)
+	if err == nil && len(alarms.Alarms) == 0 {
+		return fmt.Errorf("the target was promoted at revision %d, and the source accepts writes too: stop one of them", status.Revision)
+	}
+	return err
+}

@@ -1,0 +1,170 @@
+package follow
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/dustin/go-humanize"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
+
+	"levee.example/levee/internal/base/diskio"
+	"levee.example/levee/internal/storage/mvcc"
+	"levee.example/levee/internal/transfer/changes"
+	"levee.example/levee/internal/transfer/snapshot/etcdfile"
+)
+
+// quotaOverheadBytes is what a target's quota counts for a version besides its key and its compressed value. See docs/space.md.
+const quotaOverheadBytes = 32
+
+// errSnapshotOutdated reports a snapshot that precedes what the target has loaded.
+var errSnapshotOutdated = fmt.Errorf("%w: its snapshot is older than the target", ErrHistoryDiverged)
+
+// getReloadPath returns where the snapshot of an unfinished reload is kept. Unlike a session's directory, it outlasts the command.
+func (m *migration) getReloadPath() string {
+	return filepath.Join(m.workDirectory, fmt.Sprintf("levee-migrate-%016x-snapshot", m.targetClusterID))
+}
+
+// reloadSnapshot is loadSnapshot for a target that has keys. Such a target cannot be promoted until the load has ended, so the load
+// starts only once file is known to continue the target's history and to fit, and is stored durably.
+func (c *copier) reloadSnapshot(ctx context.Context, file snapshotFile) error {
+	loadedRevision := c.lastRevision
+	// The history is complete only from baseRevision on.
+	baseRevision := max(loadedRevision, file.CompactedRevision, c.status.FirstCompleteRevision)
+	if baseRevision > file.Revision {
+		return errSnapshotOutdated
+	}
+	fitsBesideOldKeys, err := c.checkReloadSpace(ctx, file)
+	if err != nil {
+		return err
+	}
+	deletions := &spool{directory: c.directory}
+	defer deletions.close()
+	c.reporter.reportStepf("comparing the target with the snapshot of revision %d", file.Revision)
+	if err := c.findReloadDeletions(ctx, file.File, baseRevision, !fitsBesideOldKeys, deletions); err != nil {
+		return err
+	}
+	if err := c.keepSnapshot(file.path); err != nil {
+		return fmt.Errorf("--work-dir: %w", err)
+	}
+	if err := c.beginSnapshot(ctx, file.File); err != nil {
+		return err
+	}
+	if err := c.sendReloadDeletions(ctx, deletions); err != nil {
+		return err
+	}
+	if !fitsBesideOldKeys {
+		c.maxReloadCompaction = baseRevision
+	}
+	err = c.sendSnapshotEvents(ctx, file.File, loadedRevision)
+	if c.maxReloadCompaction = 0; err != nil {
+		return err
+	}
+	return c.removeKeptSnapshot()
+}
+
+func (c *copier) sendReloadDeletions(ctx context.Context, deletions *spool) error {
+	for file, _ := deletions.takeResponse(); file != nil; file, _ = deletions.takeResponse() {
+		response, err := file.readResponse()
+		if err != nil {
+			return err
+		}
+		for _, event := range response.Events {
+			if err := c.addEvent(ctx, event.Kv, true); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// checkReloadSpace returns an error if the target has no room for the contents of file. Otherwise it reports whether they also fit beside the target's.
+func (c *copier) checkReloadSpace(ctx context.Context, file snapshotFile) (fitsBesideOldKeys bool, _ error) {
+	usage, err := callUnary(ctx, c.target, func(ctx context.Context, member *grpc.ClientConn) (*pb.StatusResponse, error) {
+		alarms, err := pb.NewMaintenanceClient(member).Alarm(ctx, &pb.AlarmRequest{Action: pb.AlarmRequest_GET})
+		if err != nil {
+			return nil, err
+		} else if slices.ContainsFunc(alarms.Alarms, func(alarm *pb.AlarmMember) bool { return alarm.Alarm == pb.AlarmType_NOSPACE }) {
+			return nil, errors.New("database space exceeded: the target has a NOSPACE alarm; give it more space, and run `etcdctl alarm disarm`")
+		}
+		return pb.NewMaintenanceClient(member).Status(ctx, &pb.StatusRequest{})
+	})
+	if err != nil {
+		return false, err
+	}
+	// The file is larger than what a quota counts for its contents.
+	freeBytes := usage.DbSizeQuota - usage.DbSize
+	if info, err := os.Stat(file.path); err != nil || info.Size() <= freeBytes {
+		return true, err
+	}
+	var (
+		totalBytes, addedBytes int64
+		encoded                []byte
+	)
+	err = file.VisitEvents(func(event etcdfile.Event) error {
+		encoded = mvcc.EncodeValue(encoded[:0], event.KeyValue.Value)
+		sizeBytes := int64(len(event.KeyValue.Key) + len(encoded) + quotaOverheadBytes)
+		if totalBytes += sizeBytes; event.Sequence.Revision > c.lastRevision {
+			addedBytes += sizeBytes
+		}
+		return context.Cause(ctx)
+	})
+	if err == nil && totalBytes > usage.DbSizeQuota {
+		err = fmt.Errorf("database space exceeded: the source's snapshot needs %s, and the target's quota or disk allows %s; the target stays at revision %d",
+			humanize.IBytes(uint64(totalBytes)), humanize.IBytes(uint64(usage.DbSizeQuota)), c.lastRevision)
+	}
+	// The other half is for the deletions, and for the batches in flight.
+	return addedBytes <= freeBytes/2, err
+}
+
+// keepSnapshot moves the file at path to getReloadPath, durably.
+func (c *copier) keepSnapshot(path string) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(file.Chmod(0o600), file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	return errors.Join(os.Rename(path, c.getReloadPath()), diskio.SyncDirectory(vfs.Default, c.workDirectory))
+}
+
+func (m *migration) removeKeptSnapshot() error {
+	if err := os.Remove(m.getReloadPath()); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("--work-dir: %w", err)
+	}
+	return nil
+}
+
+// finishReload completes an interrupted reload from its kept snapshot, without the source. It returns the target's new status.
+func (m *migration) finishReload(ctx context.Context, previous changes.Status) (changes.Status, error) {
+	if previous.Phase != changes.Loading {
+		return previous, m.removeKeptSnapshot()
+	} else if _, err := os.Stat(m.getReloadPath()); errors.Is(err, fs.ErrNotExist) {
+		return previous, nil
+	}
+	status, err := m.replaceSession(ctx, previous, previous.SourceClusterID)
+	if err == nil {
+		err = m.runCopier(ctx, status, func(ctx context.Context, c *copier) error {
+			if err := c.leases.loadTargetLeases(ctx, c.target); err != nil {
+				return err
+			}
+			return c.readSnapshotFile(ctx, m.getReloadPath(), c.reloadSnapshot)
+		})
+	}
+	switch {
+	case err == nil:
+		m.reporter.reportStepf("the target has finished its interrupted reload, and can be promoted")
+	case errors.Is(err, ErrHistoryDiverged) || errors.Is(err, etcdfile.ErrDamaged) || errors.Is(err, errSessionReplaced):
+		m.reporter.reportStepf("cannot finish the reload from %s: %v", m.getReloadPath(), err)
+	default:
+		return status, err
+	}
+	return m.target.readStatus(ctx)
+}

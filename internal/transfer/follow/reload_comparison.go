@@ -1,0 +1,85 @@
+package follow
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"path/filepath"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+
+	"levee.example/levee/internal/storage/mvcc"
+	"levee.example/levee/internal/transfer/snapshot"
+	"levee.example/levee/internal/transfer/snapshot/etcdfile"
+)
+
+// findReloadDeletions compares the target with the keys that file has at baseRevision. It returns ErrHistoryDiverged unless the target has
+// exactly the versions that precede its revision. It writes an event to deletions for each key whose deletion the source has compacted,
+// and with includesReplacedKeys for each key that file replaces.
+func (c *copier) findReloadDeletions(ctx context.Context, file *etcdfile.File, baseRevision mvcc.Revision, includesReplacedKeys bool, deletions *spool) error {
+	var sortErr error
+	errStopped := errors.New("the comparison has ended")
+	readNext, stopSort := iter.Pull(func(yield func(snapshot.KeyState) bool) {
+		sortErr = snapshot.VisitKeyStates(ctx, file, baseRevision, filepath.Join(c.directory, "sort"), c.plan.ScanCache.GetMaxBytes()/2, func(state snapshot.KeyState) error {
+			if !yield(state) {
+				return errStopped
+			}
+			return nil
+		})
+	})
+	defer stopSort()
+	loadedRevision := c.lastRevision
+	next, hasNext := readNext()
+	// skipKeys passes the keys of file below end, which the target lacks. A nil end is above all keys.
+	skipKeys := func(end []byte) error {
+		for ; hasNext && (end == nil || bytes.Compare(next.Key, end) < 0); next, hasNext = readNext() {
+			if !next.IsDeleted && next.Revision <= loadedRevision {
+				return newDivergenceError(int64(loadedRevision), describeKeyState(next), "no such key")
+			}
+		}
+		return sortErr
+	}
+	if sortErr != nil {
+		return sortErr
+	}
+	err := c.visitTargetPages(ctx, &pb.RangeRequest{Key: lowestKey, Revision: int64(loadedRevision)}, func(p page) error {
+		response := &pb.WatchResponse{}
+		for _, keyValue := range p.keyValues {
+			if err := skipKeys(keyValue.Key); err != nil {
+				return err
+			}
+			state := snapshot.KeyState{Key: keyValue.Key, IsDeleted: true}
+			if hasNext && bytes.Equal(next.Key, keyValue.Key) {
+				state = next
+				next, hasNext = readNext()
+			}
+			var isDeleted bool
+			switch {
+			case state.Revision > loadedRevision:
+				isDeleted = includesReplacedKeys && state.Revision > loadedRevision+1
+			case state.Revision == 0 && baseRevision > loadedRevision:
+				isDeleted = true
+			case state.IsDeleted || state.Digest != snapshot.ComputeDigest(keyValue):
+				return newDivergenceError(int64(loadedRevision), describeKeyState(state), describeKey(keyValue))
+			}
+			if isDeleted {
+				response.Events = append(response.Events, &mvccpb.Event{Kv: &mvccpb.KeyValue{Key: keyValue.Key, ModRevision: int64(loadedRevision + 1)}})
+			}
+		}
+		return deletions.writeResponse(response)
+	})
+	if err != nil {
+		return err
+	}
+	return skipKeys(nil)
+}
+
+func describeKeyState(state snapshot.KeyState) string {
+	if state.IsDeleted {
+		return fmt.Sprintf("no key %.200q", state.Key)
+	}
+	return fmt.Sprintf("key %.200q (mod_revision %d)", state.Key, state.Revision)
+}

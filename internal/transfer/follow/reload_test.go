@@ -1,0 +1,138 @@
+package follow_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"levee.example/levee/internal/server/member/membertest"
+	"levee.example/levee/internal/transfer/changes"
+	"levee.example/levee/internal/transfer/follow"
+)
+
+// putRandomValues writes keyCount incompressible values of 100,000 bytes, and returns the last revision.
+func putRandomValues(t *testing.T, client *clientv3.Client, prefix string, keyCount int, seed byte) (revision int64) {
+	random, value := rand.NewChaCha8([32]byte{seed}), make([]byte, 100_000)
+	for index := range keyCount {
+		_, _ = random.Read(value)
+		response, err := client.Put(t.Context(), fmt.Sprint(prefix, index), string(value))
+		require.NoError(t, err)
+		revision = response.Header.Revision
+	}
+	return revision
+}
+
+// describeKeys returns every field of every key at revision, with a prefix of the value.
+func describeKeys(t *testing.T, client *clientv3.Client, revision int64) (descriptions []string) {
+	response, err := client.Get(t.Context(), "", clientv3.WithPrefix(), clientv3.WithRev(revision), clientv3.WithSerializable())
+	require.NoError(t, err)
+	for _, k := range response.Kvs {
+		descriptions = append(descriptions, fmt.Sprintf("%s %d %d %d %d %.8x", k.Key, k.CreateRevision, k.ModRevision, k.Version, k.Lease, k.Value))
+	}
+	return descriptions
+}
+
+func TestInterruptedReloadFinishesWithoutTheSource(t *testing.T) {
+	t.Parallel()
+	p := startClusterPair(t)
+	putRandomValues(t, p.sourceClient, "deleted/", 3, 1)
+	putRandomValues(t, p.sourceClient, "kept/", 3, 2)
+	p.followUntil("following the source")
+	require.NoError(t, getError(p.sourceClient.Delete(t.Context(), "deleted/", clientv3.WithPrefix())))
+	compacted := putRandomValues(t, p.sourceClient, "added/", 20, 3)
+	p.compactSource(compacted)
+	last := putKey(t, p.sourceClient, "deleted/0")
+	expectedBase, expectedLast := describeKeys(t, p.sourceClient, compacted), describeKeys(t, p.sourceClient, last)
+
+	// The command ends after its first batch, and the source is lost.
+	p.followUntil("loading the snapshot")
+	status := p.readTargetStatus()
+	request := changes.Request{Header: changes.Header{Action: changes.AppendBatch, Session: status.Session, BatchIndex: status.BatchCount}}
+	request.Batch = request.Batch.Append(changes.Change{Kind: changes.BeginSnapshot})
+	require.NoError(t, getError(sendRequest(t, p.targetClient, request)))
+	p.source.Stop()
+	require.ErrorContains(t, getError(follow.ForcePromotion(t.Context(), p.options.Target, t.Output())), "same --work-dir")
+
+	p.followUntil("can be promoted")
+	p.promoteTarget()
+	require.Equal(t, expectedBase, describeKeys(t, p.targetClient, compacted))
+	require.Equal(t, expectedLast, describeKeys(t, p.targetClient, last))
+	files, err := os.ReadDir(p.options.WorkDirectory)
+	require.NoError(t, err)
+	require.Empty(t, files)
+}
+
+func TestReloadEndsAlthoughTheSourceHasCompactedItsSnapshot(t *testing.T) {
+	t.Parallel()
+	p := startClusterPair(t)
+	putKey(t, p.sourceClient, "first")
+	p.followUntil("following the source")
+	putKey(t, p.sourceClient, "second")
+	p.compactSource(putKey(t, p.sourceClient, "third"))
+	var last int64
+	options := p.getOptionsWithHook("the snapshot of revision", func() {
+		putKey(t, p.sourceClient, "fourth")
+		last = putKey(t, p.sourceClient, "fifth")
+		p.compactSource(last - 1)
+	})
+	downloadCount := 0
+	options.Output = outputHook{Writer: options.Output, text: "downloading a snapshot", run: func() { downloadCount++ }}
+	result, err := follow.CutOver(t.Context(), options)
+	require.NoError(t, err)
+	require.EqualValues(t, last, result.Revision)
+	require.Equal(t, 1, downloadCount)
+}
+
+func TestReloadKeepsTheHistoryFromTheCompactionOn(t *testing.T) {
+	t.Parallel()
+	p := startClusterPair(t)
+	putKey(t, p.sourceClient, "key")
+	p.followUntil("following the source")
+	// The target lacks only the revision of the compaction.
+	deletion, err := p.sourceClient.Delete(t.Context(), "key")
+	require.NoError(t, err)
+	compacted := deletion.Header.Revision
+	p.compactSource(compacted)
+	last := putKey(t, p.sourceClient, "key")
+	require.NoError(t, getError(follow.CutOver(t.Context(), p.options)))
+
+	var events []string
+	for response := range p.targetClient.Watch(t.Context(), "key", clientv3.WithRev(compacted)) {
+		require.NoError(t, response.Err())
+		for _, event := range response.Events {
+			events = append(events, fmt.Sprint(event.Type, event.Kv.ModRevision))
+		}
+		if response.Events[len(response.Events)-1].Kv.ModRevision == last {
+			break
+		}
+	}
+	require.Equal(t, []string{fmt.Sprint(mvccpb.Event_DELETE, compacted), fmt.Sprint(mvccpb.Event_PUT, last)}, events)
+}
+
+func TestReloadStartsOnlyIfTheSnapshotFitsTheQuota(t *testing.T) {
+	t.Parallel()
+	// The quota holds 40 values.
+	p := newClusterPair(t, membertest.StartCluster(t, 1)[0], membertest.StartCluster(t, 1, "--quota-backend-bytes=4100000")[0])
+	putRandomValues(t, p.sourceClient, "old/", 28, 1)
+	p.followUntil("following the source")
+	// The added keys precede the revisions that shrink the old ones.
+	putRandomValues(t, p.sourceClient, "new/", 28, 2)
+	var last int64
+	for index := range 28 {
+		last = putKey(t, p.sourceClient, fmt.Sprint("old/", index))
+	}
+	p.compactSource(last)
+	p.followUntil("following the source")
+	expected := describeKeys(t, p.sourceClient, last)
+	require.Equal(t, expected, describeKeys(t, p.targetClient, last))
+
+	p.compactSource(putRandomValues(t, p.sourceClient, "excess/", 20, 3))
+	require.ErrorContains(t, getError(follow.Follow(t.Context(), p.options.Options)), "database space exceeded")
+	p.promoteTarget()
+	require.Equal(t, expected, describeKeys(t, p.targetClient, last))
+}

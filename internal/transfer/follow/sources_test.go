@@ -1,0 +1,127 @@
+package follow_test
+
+import (
+	"context"
+	"net"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"levee.example/levee/internal/replication/consensus"
+	"levee.example/levee/internal/server/member/membertest"
+	"levee.example/levee/internal/tools/expectedfailure"
+	"levee.example/levee/internal/transfer/follow"
+	"levee.example/levee/internal/transfer/snapshot"
+)
+
+// listenSilently returns the URL of a socket that accepts connections and never answers, like a paused member's.
+func listenSilently(t *testing.T) string {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = listener.Close() })
+	return "http://" + listener.Addr().String()
+}
+
+func TestSilentEndpointsDelayNoCommand(t *testing.T) {
+	t.Parallel()
+	p := startClusterPair(t)
+	p.options.Source.Endpoints = []string{listenSilently(t), listenSilently(t), p.source.ClientURL}
+	p.options.Target.Endpoints = []string{listenSilently(t), listenSilently(t), p.target.ClientURL}
+	require.NoError(t, getError(follow.CutOver(t.Context(), p.options)))
+}
+
+func TestStandbyFollowsACompactionInsideAGap(t *testing.T) {
+	t.Parallel()
+	original := membertest.StartCluster(t, 1)[0]
+	beforeGap := putKey(t, original.NewClient(), "first")
+	source := membertest.StartRestoredCluster(t, 1, snapshot.RestoreOptions{SnapshotPath: original.SaveBackup(), Member: consensus.RestoreOptions{KeepsRevisions: true}})[0]
+	p := newClusterPair(t, source, membertest.StartCluster(t, 1)[0])
+	putKey(t, p.sourceClient, "second")
+	p.compactSource(beforeGap + 1)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	require.NoError(t, getError(follow.CutOver(ctx, p.options)))
+}
+
+func TestStandbyReadsTheTTLOfALeaseThatWasGrantedAgain(t *testing.T) {
+	t.Parallel()
+	const leaseID = 7
+	p := startClusterPair(t)
+	grantLease := func(ttlSeconds int64) {
+		require.NoError(t, getError(pb.NewLeaseClient(p.sourceClient.ActiveConnection()).LeaseGrant(t.Context(), &pb.LeaseGrantRequest{ID: leaseID, TTL: ttlSeconds})))
+	}
+	putKey(t, p.sourceClient, "key")
+	grantLease(300)
+	require.NoError(t, getError(follow.CutOver(t.Context(), p.getOptionsWithHook("fencing the source", func() {
+		require.NoError(t, getError(p.sourceClient.Revoke(t.Context(), leaseID)))
+		grantLease(600)
+		putKey(t, p.sourceClient, "key", clientv3.WithLease(leaseID))
+	}))))
+	lease, err := p.targetClient.TimeToLive(t.Context(), leaseID)
+	require.NoError(t, err)
+	require.EqualValues(t, 600, lease.GrantedTTL)
+}
+
+func TestStandbyCopiesKeysAboveItsOwnLimit(t *testing.T) {
+	t.Parallel()
+	p := newClusterPair(t, membertest.StartCluster(t, 1, "--max-key-bytes=16384")[0], membertest.StartCluster(t, 1)[0])
+	putKey(t, p.sourceClient, strings.Repeat("k", 9000))
+	require.NoError(t, getError(follow.CutOver(t.Context(), p.options)))
+}
+
+func TestTargetThatHasHadUsersIsRefused(t *testing.T) {
+	t.Parallel()
+	p := startClusterPair(t)
+	require.NoError(t, getError(p.targetClient.UserAdd(t.Context(), "alice", "password")))
+	require.NoError(t, getError(p.targetClient.UserDelete(t.Context(), "alice")))
+	require.ErrorContains(t, getError(follow.CutOver(t.Context(), p.options)), "has had users or roles")
+}
+
+// changeRootPassword returns clusters whose root has the password "new" in the source, and "old" in the target and in the options.
+func changeRootPassword(t *testing.T) *clusterPair {
+	p, ctx := startClusterPair(t, "--bcrypt-cost=4"), t.Context()
+	require.NoError(t, getError(p.sourceClient.UserAdd(ctx, "root", "old")))
+	require.NoError(t, getError(p.sourceClient.UserGrantRole(ctx, "root", "root")))
+	require.NoError(t, getError(p.sourceClient.AuthEnable(ctx)))
+	p.options.Source.User, p.options.Source.Password, p.options.Target.User, p.options.Target.Password = "root", "old", "root", "old"
+	p.followUntil("following the source")
+	root, err := clientv3.New(clientv3.Config{Endpoints: p.options.Source.Endpoints, Username: "root", Password: "old"})
+	require.NoError(t, err)
+	require.NoError(t, getError(root.UserChangePassword(ctx, "root", "new")))
+	require.NoError(t, root.Close())
+	return p
+}
+
+func TestCutoverCopiesANewPasswordOfItsOwnUser(t *testing.T) {
+	t.Parallel()
+	p := changeRootPassword(t)
+	p.options.Source.Password = "new"
+	require.NoError(t, getError(follow.CutOver(t.Context(), p.options)))
+}
+
+func TestCutoverNeedsOnlyTheNewPassword(t *testing.T) {
+	t.Parallel()
+	expectedfailure.Run(t, "give the earlier one in --user", func(t *testing.T) {
+		p := changeRootPassword(t)
+		p.options.Source.Password, p.options.Target.Password = "new", "new"
+		require.NoError(t, getError(follow.CutOver(t.Context(), p.options)))
+	})
+}
+
+func TestStandbyCopiesARevisionAboveTheRequestLimit(t *testing.T) {
+	t.Parallel()
+	expectedfailure.Run(t, "bytes of changes after revision", func(t *testing.T) {
+		p := startClusterPair(t, "--max-request-bytes=200000")
+		putRandomValues(t, p.sourceClient, "", 9, 1)
+		var operations []clientv3.Op
+		for _, key := range strings.Split("012345678", "") {
+			operations = append(operations, clientv3.OpPut(key, "", clientv3.WithIgnoreValue()))
+		}
+		require.NoError(t, getError(p.sourceClient.Txn(t.Context()).Then(operations...).Commit()))
+		require.NoError(t, getError(follow.CutOver(t.Context(), p.options)))
+	})
+}

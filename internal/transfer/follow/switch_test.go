@@ -1,0 +1,131 @@
+package follow_test
+
+import (
+	"context"
+	"errors"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"levee.example/levee/internal/server/member/membertest"
+	"levee.example/levee/internal/transfer/changes"
+	"levee.example/levee/internal/transfer/follow"
+)
+
+// interruptStop runs a cutover that gets a signal during its stop command.
+func (p *clusterPair) interruptStop() {
+	ctx, cancel := context.WithCancel(p.t.Context())
+	options := p.options
+	options.StopSource = func(context.Context) error {
+		cancel()
+		return ctx.Err()
+	}
+	_, err := follow.CutOver(ctx, options)
+	require.ErrorContains(p.t, err, "`levee migrate abort`")
+	require.Equal(p.t, changes.Stopping, p.readTargetStatus().Phase)
+	require.Len(p.t, listAlarms(p.t, p.sourceClient), 1)
+}
+
+func TestInterruptedStopKeepsTheFenceUntilTheOperatorDecides(t *testing.T) {
+	t.Parallel()
+	p := startClusterPair(t)
+	putKey(t, p.sourceClient, "first")
+	p.interruptStop()
+	p.followUntil("`levee migrate abort`")
+	// The first stop command may still run, so the failure of a second one does not end the phase.
+	options := p.options
+	options.StopSource = func(context.Context) error { return errors.New("exit status 1") }
+	require.ErrorContains(t, getError(follow.CutOver(t.Context(), options)), "`levee migrate abort`")
+	require.Len(t, listAlarms(t, p.sourceClient), 1)
+
+	require.NoError(t, follow.AbortCutover(t.Context(), p.options.Options))
+	last := putKey(t, p.source.NewClient(), "second")
+	p.interruptStop()
+	p.source.Stop()
+	require.Contains(t, p.promoteTarget(), "no write is lost")
+	require.EqualValues(t, last, p.readTargetStatus().Revision)
+}
+
+func TestRepeatedCutoverContinuesAnInterruptedStop(t *testing.T) {
+	t.Parallel()
+	p := startClusterPair(t)
+	last := putKey(t, p.sourceClient, "first")
+	p.interruptStop()
+	p.options.StopSource = func(context.Context) error { return nil }
+	result, err := follow.CutOver(t.Context(), p.options)
+	require.NoError(t, err)
+	require.EqualValues(t, last, result.Revision)
+	putKey(t, p.targetClient, "second")
+}
+
+func TestFailedStopRemovesTheFenceOnlyAfterItsProcessesHaveExited(t *testing.T) {
+	t.Parallel()
+	p := startClusterPair(t)
+	p.options.StopSource = func(context.Context) error { return errors.New("exit status 1") }
+	require.ErrorContains(t, getError(follow.CutOver(t.Context(), p.options)), "the source serves again")
+	require.Empty(t, listAlarms(t, p.sourceClient))
+	p.options.IsStopPending = func() bool { return true }
+	require.ErrorContains(t, getError(follow.CutOver(t.Context(), p.options)), "`levee migrate abort`")
+	require.Len(t, listAlarms(t, p.sourceClient), 1)
+}
+
+func TestPromotionDuringACutoverKeepsTheFence(t *testing.T) {
+	t.Parallel()
+	for _, step := range []string{"copying the last changes", "stopping the source"} {
+		t.Run(step, func(t *testing.T) {
+			t.Parallel()
+			p := startClusterPair(t)
+			options := p.getOptionsWithHook(step, func() { p.promoteTarget() })
+			options.StopSource = func(context.Context) error { return errors.New("exit status 1") }
+			require.ErrorContains(t, getError(follow.CutOver(t.Context(), options)), "has made the target serve")
+			require.Len(t, listAlarms(t, p.sourceClient), 1)
+		})
+	}
+}
+
+func TestDisarmedFenceEndsTheStop(t *testing.T) {
+	t.Parallel()
+	p := startClusterPair(t)
+	p.options.StopSource = func(ctx context.Context) error {
+		disarmAlarms(t, p.sourceClient)
+		<-ctx.Done()
+		return nil
+	}
+	require.ErrorContains(t, getError(follow.CutOver(t.Context(), p.options)), "does not enforce its fence")
+	require.Equal(t, changes.Streaming, p.readTargetStatus().Phase)
+
+	// Without a running cutover, the follower ends the phase, so that a promotion does not claim to be complete.
+	p.interruptStop()
+	disarmAlarms(t, p.sourceClient)
+	last := putKey(t, p.source.NewClient(), "key")
+	waitForRevision, stop := startFollowing(t, p.options.Options, p.target)
+	waitForRevision(last)
+	stop()
+	require.Contains(t, p.promoteTarget(), "is lost")
+	require.EqualValues(t, last, p.readTargetStatus().Revision)
+}
+
+func TestCutoverChecksWhichClustersItWasGiven(t *testing.T) {
+	t.Parallel()
+	p, other := startClusterPair(t), membertest.StartCluster(t, 1)[0]
+	putKey(t, p.sourceClient, "first")
+	p.followUntil("following the source")
+	require.ErrorContains(t, getError(follow.CutOver(t.Context(), newOptions(t, p.target, other))), "names a standby")
+
+	// A fence closes the connection of its request, which is then repeated on the next endpoint.
+	p.options.Source.Endpoints = append(p.options.Source.Endpoints, other.ClientURL)
+	p.options.Target.Endpoints = append(p.options.Target.Endpoints, other.ClientURL)
+	require.NoError(t, getError(follow.CutOver(t.Context(), p.getOptionsWithHook("fencing the source", func() {
+		p.source.Stop()
+		p.source.Start()
+		p.source.WaitUntilReady()
+	}))))
+	putKey(t, other.NewClient(), "key")
+
+	require.NoError(t, getError(follow.CutOver(t.Context(), p.options)))
+	wrongSource := newOptions(t, other, p.target)
+	require.ErrorContains(t, getError(follow.CutOver(t.Context(), wrongSource)), "promoted earlier as a copy of cluster")
+	require.ErrorContains(t, getError(follow.Follow(t.Context(), wrongSource.Options)), "promoted earlier as a copy of cluster")
+	disarmAlarms(t, p.source.NewClient())
+	require.ErrorContains(t, getError(follow.CutOver(t.Context(), p.options)), "the source accepts writes too")
+}

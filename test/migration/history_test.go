@@ -1,0 +1,85 @@
+package migration
+
+import (
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"levee.example/levee/internal/transfer/changes"
+)
+
+func (m etcdMigration) putSourceKeys(value string, keys ...string) (revision int64) {
+	for _, key := range keys {
+		response, err := m.source.members[0].NewClient().Put(m.t.Context(), key, value)
+		require.NoError(m.t, err)
+		revision = response.Header.Revision
+	}
+	return revision
+}
+
+// restartSource calls changeDirectory with the data directory of the killed source.
+func (m etcdMigration) restartSource(changeDirectory func(path string) error) {
+	m.source.processes[0].kill()
+	require.NoError(m.t, changeDirectory(m.source.members[0].DataDirectory))
+	m.source.restartMember(0)
+	m.source.members[0].WaitUntilReady()
+}
+
+func (m etcdMigration) readTargetKeys() (keys []string) {
+	response, err := m.targetClient.Get(m.t.Context(), "", clientv3.WithPrefix(), clientv3.WithSerializable())
+	require.NoError(m.t, err)
+	for _, keyValue := range response.Kvs {
+		keys = append(keys, string(keyValue.Key)+"="+string(keyValue.Value))
+	}
+	return keys
+}
+
+func TestFollowerRefusesAnEtcdThatWentBack(t *testing.T) {
+	t.Parallel()
+	for name, writeNewHistory := range map[string]func(etcdMigration){
+		"below the target's revision":  func(etcdMigration) {},
+		"beyond the target's revision": func(m etcdMigration) { m.putSourceKeys("other", "b", "c", "d") },
+		"compacted beyond the target's revision": func(m etcdMigration) {
+			require.NoError(m.t, getError(m.source.members[0].NewClient().Compact(m.t.Context(), m.putSourceKeys("other", "b", "c", "d", "e"))))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			m, copyPath := startEtcdMigration(t), filepath.Join(t.TempDir(), "copy")
+			m.putSourceKeys("old", "a")
+			m.restartSource(func(path string) error { return os.CopyFS(copyPath, os.DirFS(path)) })
+			m.putSourceKeys("new", "a", "b")
+			follower := m.startUntil("following the source")
+
+			require.NoError(t, follower.command.Process.Signal(syscall.SIGSTOP))
+			m.restartSource(func(path string) error {
+				require.NoError(t, os.RemoveAll(path))
+				return os.Rename(copyPath, path)
+			})
+			writeNewHistory(m)
+			require.NoError(t, follower.command.Process.Signal(syscall.SIGCONT))
+			for _, command := range []func() *process{func() *process { return follower }, func() *process { return m.startCommand() }} {
+				p := command()
+				require.True(t, p.waitForLine("history does not continue the copied one|at revision [5-9]"))
+				require.Equal(t, []string{"a=new", "b=new"}, m.readTargetKeys())
+				require.Error(t, p.waitForExit())
+			}
+			m.requirePhase(changes.Streaming)
+		})
+	}
+}
+
+func TestWipedEtcdDoesNotRemoveTheTargetsUsers(t *testing.T) {
+	t.Parallel()
+	m := startEtcdMigration(t)
+	require.NoError(t, getError(m.sourceClient.RoleAdd(t.Context(), "role")))
+	follower := m.startUntil("following the source")
+	m.restartSource(os.RemoveAll)
+	require.True(t, follower.waitForLine("the source has auth revision 1|users or roles have changed"))
+	require.Eventually(t, follower.hasExited, waitTimeout, pollInterval)
+	require.Error(t, follower.waitForExit())
+}

@@ -1,0 +1,120 @@
+package migration
+
+import (
+	"fmt"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc"
+	"google.golang.org/protobuf/types/known/wrapperspb"
+
+	"levee.example/levee/internal/server/member/membertest"
+	"levee.example/levee/internal/transfer/changes"
+)
+
+func readPhase(t *testing.T, endpoints []string) changes.Phase {
+	connection, response := newClient(t, clientv3.Config{Endpoints: endpoints}).ActiveConnection(), &wrapperspb.BytesValue{}
+	require.Eventually(t, func() bool {
+		return connection.Invoke(t.Context(), changes.FullMethodName, wrapperspb.Bytes(changes.Request{}.AppendTo(nil)), response, grpc.WaitForReady(true)) == nil
+	}, waitTimeout, pollInterval)
+	status, err := changes.DecodeStatus(response.Value)
+	require.NoError(t, err)
+	return status.Phase
+}
+
+// etcdMigration is an etcd source and a target with one member each.
+type etcdMigration struct {
+	migrator
+	source                     *processCluster
+	target                     *membertest.Member
+	sourceClient, targetClient *clientv3.Client
+}
+
+func startEtcdMigration(t *testing.T) etcdMigration {
+	source, target := startProcessCluster(t, "etcd", 1, "--heartbeat-interval=20", "--election-timeout=200", "--bcrypt-cost=4"), membertest.StartCluster(t, 1)[0]
+	return etcdMigration{
+		migrator: newMigrator(t, membertest.BuildBinary(t), source.endpoints, []string{target.ClientURL}),
+		source:   source, target: target, sourceClient: source.members[0].NewClient(), targetClient: target.NewClient(),
+	}
+}
+
+func (m etcdMigration) getSignalCommand(signal string) string {
+	return fmt.Sprint("kill -", signal, " ", m.source.processes[0].command.Process.Pid)
+}
+
+func (m etcdMigration) requirePhase(expected changes.Phase) {
+	require.Equal(m.t, expected, readPhase(m.t, []string{m.target.ClientURL}))
+}
+
+func TestTargetServesOnlyAfterAStoppingEtcdHasClosedItsStreams(t *testing.T) {
+	t.Parallel()
+	m := startEtcdMigration(t)
+	grant, err := m.sourceClient.Grant(t.Context(), 600)
+	require.NoError(t, err)
+	renewals, err := pb.NewLeaseClient(m.sourceClient.ActiveConnection()).LeaseKeepAlive(t.Context())
+	require.NoError(t, err)
+	renewLease := func() error {
+		_ = renewals.Send(&pb.LeaseKeepAliveRequest{ID: int64(grant.ID)}) // Recv reports a failed stream.
+		return getError(renewals.Recv())
+	}
+	require.NoError(t, renewLease())
+	require.NoError(t, m.startCommand("cutover", "--stop-source-command", m.getSignalCommand("TERM")).waitForExit())
+	require.Error(t, renewLease())
+}
+
+func TestPausedEtcdDoesNotCountAsStopped(t *testing.T) {
+	t.Parallel()
+	m := startEtcdMigration(t)
+	cutover := m.startCommand("cutover", "--stop-timeout=1s", "--stop-source-command", m.getSignalCommand("STOP"))
+	require.True(t, cutover.waitForLine("keeps its connection open"))
+	require.Error(t, cutover.waitForExit())
+	m.requirePhase(changes.Stopping)
+	require.NoError(t, m.source.processes[0].command.Process.Signal(syscall.SIGCONT))
+	require.ErrorIs(t, getError(m.sourceClient.Put(t.Context(), "key", "")), rpctypes.ErrCorrupt)
+	require.NoError(t, m.startCommand("abort").waitForExit())
+	require.NoError(t, getError(m.sourceClient.Put(t.Context(), "key", "")))
+}
+
+func TestCutoverNeedsAnAnswerFromEveryEtcdMember(t *testing.T) {
+	t.Parallel()
+	source, target := startProcessCluster(t, "etcd", 3), membertest.StartCluster(t, 1)[0]
+	// A refused connection is also what a running member's wrong address gives.
+	source.processes[2].kill()
+	commands := newMigrator(t, membertest.BuildBinary(t), source.endpoints[:2], []string{target.ClientURL})
+	require.Error(t, commands.startUntil("member m2 does not answer", "cutover", "--stop-source-command", source.getKillCommand()).waitForExit())
+	require.NoError(t, getError(source.members[0].NewClient().Put(t.Context(), "key", "")))
+}
+
+func TestBackgroundProcessOfAFailedStopCommandKeepsTheFence(t *testing.T) {
+	t.Parallel()
+	m := startEtcdMigration(t)
+	// The background process ends with etcd.
+	script := fmt.Sprintf("(while %s; do sleep 0.1; done) >/dev/null 2>&1 & false", m.getSignalCommand("0"))
+	require.Error(t, m.startUntil("`levee migrate abort`", "cutover", "--stop-source-command", script).waitForExit())
+	m.requirePhase(changes.Stopping)
+}
+
+func TestChangeOfAFencedEtcdEndsTheCutover(t *testing.T) {
+	t.Parallel()
+	for expectedText, changeSource := range map[string]func(etcdMigration) error{
+		"auth revision": func(m etcdMigration) error { return getError(m.sourceClient.RoleAdd(m.t.Context(), "role")) },
+		"does not enforce its fence": func(m etcdMigration) error {
+			return getError(m.sourceClient.AlarmDisarm(m.t.Context(), &clientv3.AlarmMember{}))
+		},
+	} {
+		t.Run(strings.ReplaceAll(expectedText, " ", "_"), func(t *testing.T) {
+			t.Parallel()
+			m := startEtcdMigration(t)
+			cutover := m.startUntil("stopping the source", "cutover", "--stop-source-command", "exec sleep 60")
+			require.NoError(t, changeSource(m))
+			require.True(t, cutover.waitForLine("the fenced source has changed.*"+expectedText))
+			require.Error(t, cutover.waitForExit())
+			m.requirePhase(changes.Streaming)
+		})
+	}
+}
