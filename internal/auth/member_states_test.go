@@ -10,12 +10,9 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -130,54 +127,35 @@ func TestCutOffMemberStopsHonoringThePermissionsOfUsers(t *testing.T) {
 	c.requireSuccess(kv.Range(attachPassword(c.ctx, "alice"), request))
 }
 
-// laggingCluster has a third member, whose log can be blocked so that it applies nothing.
+// laggingCluster has a member that applies nothing while gate is blocked.
 type laggingCluster struct {
 	*cluster
-	lagging   *membertest.Member
-	isBlocked atomic.Bool
+	gate *membertest.LogGate
 }
 
 // startLaggingCluster leaves Auth disabled.
-func startLaggingCluster(t *testing.T) *laggingCluster {
-	members := []*membertest.Member{membertest.New(t, "a"), membertest.New(t, "b"), membertest.New(t, "c")}
-	c := &laggingCluster{lagging: members[2]}
-	c.lagging.LogFileSystem = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		for operation.Kind.ReadOrWrite() == errorfs.OpIsWrite && c.isBlocked.Load() {
-			time.Sleep(time.Millisecond)
-		}
-		return nil
-	}))
-	t.Cleanup(func() { c.isBlocked.Store(false) })
-	membertest.StartMembers(members, "--bcrypt-cost=4", "--enable-pprof")
-	c.cluster = addUsers(t, members)
-	firstStatus, err := c.root.Status(c.ctx, members[0].ClientURL)
-	require.NoError(t, err)
-	_, _ = c.lagging.NewClient().MoveLeader(c.ctx, firstStatus.Header.MemberId) // It fails unless that member leads.
-	return c
-}
-
-func (c *laggingCluster) blockLog() {
-	c.lagging.WaitUntilReady()
-	c.isBlocked.Store(true)
+func startLaggingCluster(t *testing.T) laggingCluster {
+	members, gate := membertest.StartClusterWithLogGate(t, "--bcrypt-cost=4")
+	return laggingCluster{cluster: addUsers(t, members), gate: gate}
 }
 
 // callWhileLagging sends calls while the log is blocked, and requires that all of them fail.
-func (c *laggingCluster) callWhileLagging(callsByName map[string]func() error) {
+func (c laggingCluster) callWhileLagging(callsByName map[string]func() error) {
 	var callers sync.WaitGroup
 	for name, call := range callsByName {
 		callers.Go(func() { assert.Error(c.t, call(), name) })
 	}
 	time.Sleep(arrivalDelay)
-	c.isBlocked.Store(false)
+	c.gate.ResumeWrites()
 	callers.Wait()
 }
 
 // requireNoAdministration calls the lagging member with credentials that the others no longer accept.
-func (c *laggingCluster) requireNoAdministration(ctx context.Context) {
+func (c laggingCluster) requireNoAdministration(ctx context.Context) {
 	lease, err := c.root.Grant(c.ctx, 3600)
 	require.NoError(c.t, err)
 	c.requireSuccess(c.root.Put(c.ctx, "/secret", "", clientv3.WithLease(lease.ID)))
-	connection := c.dialMember(c.lagging)
+	connection := c.dialMember(c.gate.Member)
 	callsByName := map[string]func() error{}
 	for method, request := range map[string]any{
 		pb.Lease_LeaseRevoke_FullMethodName: &pb.LeaseRevokeRequest{ID: int64(lease.ID)},
@@ -206,7 +184,7 @@ func (c *laggingCluster) requireNoAdministration(ctx context.Context) {
 func TestMemberThatHasNotAppliedAuthEnableExecutesNoAnonymousCall(t *testing.T) {
 	t.Parallel()
 	c := startLaggingCluster(t)
-	c.blockLog()
+	c.gate.BlockWrites()
 	c.requireSuccess(c.root.AuthEnable(c.ctx))
 	c.requireNoAdministration(c.ctx)
 }
@@ -216,8 +194,8 @@ func TestLaggingMemberExecutesNoCallOfADeletedAdministrator(t *testing.T) {
 	c := startLaggingCluster(t)
 	c.requireSuccess(c.root.UserGrantRole(c.ctx, "alice", "root"))
 	c.requireSuccess(c.root.AuthEnable(c.ctx))
-	alice := c.authenticateUser(c.lagging, "alice")
-	c.blockLog()
+	alice := c.authenticateUser(c.gate.Member, "alice")
+	c.gate.BlockWrites()
 	c.requireSuccess(c.root.UserDelete(c.ctx, "alice"))
 	c.requireNoAdministration(alice)
 }
@@ -226,8 +204,8 @@ func TestLaggingMemberListsNoLeaseWithAnUnreadableKey(t *testing.T) {
 	t.Parallel()
 	c := startLaggingCluster(t)
 	c.requireSuccess(c.root.AuthEnable(c.ctx))
-	alice, leases := c.authenticateUser(c.lagging, "alice"), pb.NewLeaseClient(c.dialMember(c.lagging))
-	c.blockLog()
+	alice, leases := c.authenticateUser(c.gate.Member, "alice"), pb.NewLeaseClient(c.dialMember(c.gate.Member))
+	c.gate.BlockWrites()
 	lease, err := c.root.Grant(c.ctx, 3600)
 	require.NoError(t, err)
 	c.requireSuccess(c.root.Put(c.ctx, "/secret", "", clientv3.WithLease(lease.ID)))

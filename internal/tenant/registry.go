@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"levee.example/levee/internal/base/version"
 	"levee.example/levee/internal/storage/mvcc"
 )
 
@@ -27,6 +28,8 @@ type Tenant struct {
 	Settings
 	// CreationIndex is the log index that created the tenant. It excludes the leases of a deleted tenant of the same name.
 	CreationIndex uint64 `json:"creation_index"`
+	// QuotaVersion identifies the last change of Prefix or QuotaBytes, and exceeds all earlier ones. It is 0 before version.Format5.
+	QuotaVersion uint64 `json:"quota_version,omitempty"`
 	// leaseCount is the number of rows of tableLeaseOwners that have this Name and CreationIndex.
 	leaseCount *atomic.Int64
 }
@@ -46,6 +49,9 @@ type Registry struct {
 	// One entry can create, delete and create a name, and these tenants have the same rows in tableLeaseOwners.
 	newestCreationIndex uint64
 	newestLeaseCounts   map[string]*atomic.Int64
+	// quotaVersion is versionedTenants.GetQuotaVersion.
+	versionedTenants *Set
+	quotaVersion     uint64
 }
 
 // GetTenants returns a new pointer after each change. LoadTenants must have succeeded.
@@ -106,6 +112,9 @@ func (r *Registry) ApplyChange(writer *mvcc.Writer, change Change, logIndex uint
 	change.updateSettings(&changed.Settings)
 	if err := tenants.checkAddition(&changed.Settings); err != nil {
 		return err
+	}
+	if (change.Prefix != nil || change.QuotaBytes != nil) && changed.QuotaBytes > 0 && writer.GetFormat() >= version.Format5 {
+		changed.QuotaVersion = max(logIndex, r.GetTenants().GetQuotaVersion()+1)
 	}
 	if previous == nil {
 		changed.leaseCount = r.getLeaseCounter(change.Name, logIndex)

@@ -14,6 +14,7 @@ import (
 
 	"levee.example/levee/internal/auth"
 	"levee.example/levee/internal/base/version"
+	"levee.example/levee/internal/tenant"
 )
 
 // isPublic reports whether request needs no credentials.
@@ -136,7 +137,11 @@ func (s *Server) runAuthorized(caller Caller, request any, run func(context.Cont
 		if err != nil {
 			return err
 		}
-		if err := run(s.attachPermit(s.attachTenant(caller, permit), permit, request)); !errors.Is(err, auth.ErrPermitRevoked) {
+		ctx := s.attachPermit(s.attachTenant(caller, permit), permit, request)
+		if _, isGrant := request.(*pb.LeaseGrantRequest); isGrant {
+			ctx = tenant.AttachCallerName(ctx, getTenantName(caller, permit))
+		}
+		if err := run(ctx); !errors.Is(err, auth.ErrPermitRevoked) {
 			return err
 		}
 	}

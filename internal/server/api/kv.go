@@ -101,12 +101,7 @@ func newWriteMethod[Request any, Pointer messagePointer[Request]](s *Server, ful
 // startResponse authorizes and executes request, and appends the header of its response.
 func (s *Server) startResponse(call *txnCall, request *pb.TxnRequest) error {
 	return s.runAuthorized(call.stream, request, func(ctx context.Context) error {
-		growth, err := s.Tenants.ReserveGrowth(ctx, call.stream.GetClientID(), request)
-		if err != nil {
-			return err
-		}
-		defer growth.FinishWrite()
-		result, err := s.Executor.ExecuteTxn(ctx, call.stream.GetClientID(), request)
+		result, err := s.executeWithinQuotas(ctx, call.stream.GetClientID(), request)
 		if err != nil {
 			return err
 		}

@@ -6,7 +6,6 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
-	"levee.example/levee/internal/resource/fairqueue"
 	"levee.example/levee/internal/server/rpc"
 	"levee.example/levee/internal/storage/mvcc"
 	"levee.example/levee/internal/tenant"
@@ -26,7 +25,7 @@ func (s *Server) getLeaseMethods() []Method {
 func (s *Server) grantLease(ctx context.Context, request *pb.LeaseGrantRequest) (*pb.LeaseGrantResponse, error) {
 	granted, err := s.Leases.Grant(ctx, mvcc.LeaseID(request.ID), request.TTL)
 	if errors.Is(err, tenant.ErrLimitExceeded) {
-		s.Tenants.RecordRefusal(fairqueue.GetTenant(ctx).Name, limits.Leases)
+		s.Tenants.RecordRefusal(tenant.GetCallerName(ctx), limits.Leases)
 	}
 	if err != nil {
 		return nil, err

@@ -4,16 +4,20 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"levee.example/levee/internal/auth"
+	"levee.example/levee/internal/replication/consensus"
+	"levee.example/levee/internal/resource/budget"
 	"levee.example/levee/internal/resource/fairqueue"
 	"levee.example/levee/internal/server/activity"
 	"levee.example/levee/internal/tenant"
 	"levee.example/levee/internal/tenant/limits"
+	"levee.example/levee/internal/write/apply"
 )
 
 // getTenantName returns the user of permit or, while Auth is disabled, the certificate name of caller.
@@ -41,6 +45,21 @@ func (s *session) admitRequest(request any) (auth.Permit, error) {
 	}
 	s.wasAdmitted.Store(err == nil)
 	return permit, err
+}
+
+// executeWithinQuotas is execute.Executor.ExecuteTxn. It checks request again if a quota has changed before its command is applied.
+func (s *Server) executeWithinQuotas(ctx context.Context, client budget.ClientID, request *pb.TxnRequest) (*apply.TxnResult, error) {
+	for {
+		growth, quotaVersion, err := s.Tenants.ReserveGrowth(ctx, client, request)
+		if err != nil {
+			return nil, err
+		}
+		result, err := s.Executor.ExecuteTxn(tenant.AttachQuotaVersion(ctx, quotaVersion), client, request)
+		growth.FinishWrite(errors.Is(err, consensus.ErrTimeout) || errors.Is(err, consensus.ErrLeaderChanged) || errors.Is(err, consensus.ErrStopped))
+		if !errors.Is(err, tenant.ErrQuotaChanged) {
+			return result, err
+		}
+	}
 }
 
 // ExemptFromRequestRate returns a context for the later steps of a call whose first step the tenant's rate has admitted.

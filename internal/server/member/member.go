@@ -290,7 +290,7 @@ func (m *Member) startServices(applier *apply.Applier, timers *lease.Timers) (*a
 		MinAuthIndex:         m.minAuthIndex,
 		AuthEnableRefusal:    settings.CheckAuthIsEnforceable(),
 		Scanner:              scanner,
-		Tenants:              m.startTenantLimiter(applier),
+		Tenants:              m.startTenantLimiter(applier, executor),
 		CheckServable:        m.checkServable,
 		WatchHub:             hub,
 		Executor:             executor,

@@ -30,13 +30,20 @@ const (
 	limitCount
 )
 
+// Cluster orders the decisions on quotas with the log.
+type Cluster struct {
+	// WaitLinearizable returns nil when the store has every acknowledged write.
+	WaitLinearizable func(context.Context) error
+	// ResolveProposals returns nil when each command of this process whose call has ended is in the store, or never will be.
+	ResolveProposals func(context.Context) error
+}
+
 // Limiter is safe for concurrent use. A name that is not that of a tenant has only the limits of the prefixes that it writes to.
 type Limiter struct {
 	registry *tenant.Registry
 	meter    *storageMeter
 	watchers watcherCounts
-	// waitLinearizable returns when the store has every acknowledged write.
-	waitLinearizable func(context.Context) error
+	cluster  Cluster
 	// rebuildMutex serializes the replacement of accounts.
 	rebuildMutex sync.Mutex
 	accounts     atomic.Pointer[accountSet]
@@ -45,7 +52,9 @@ type Limiter struct {
 // accountSet has an account for each of tenants. It is immutable.
 type accountSet struct {
 	tenants *tenant.Set
-	byName  map[string]*account
+	// quotaVersion is tenants.GetQuotaVersion.
+	quotaVersion uint64
+	byName       map[string]*account
 	// byPrefix has the accounts with a prefix, in its order. No prefix starts with another.
 	byPrefix []*account
 }
@@ -65,8 +74,8 @@ type counters struct {
 }
 
 // NewLimiter returns a Limiter for the tenants of registry, which mirrors store. The caller must run MeasureStorage.
-func NewLimiter(registry *tenant.Registry, store *mvcc.Store, scheduler *admission.Scheduler, waitLinearizable func(context.Context) error) *Limiter {
-	l := &Limiter{waitLinearizable: waitLinearizable, registry: registry, meter: newStorageMeter(store, scheduler), watchers: watcherCounts{byName: map[string]int64{}}}
+func NewLimiter(registry *tenant.Registry, store *mvcc.Store, scheduler *admission.Scheduler, cluster Cluster) *Limiter {
+	l := &Limiter{cluster: cluster, registry: registry, meter: newStorageMeter(store, scheduler), watchers: watcherCounts{byName: map[string]int64{}}}
 	l.accounts.Store(&accountSet{})
 	return l
 }
@@ -85,7 +94,7 @@ func (l *Limiter) getAccounts() *accountSet {
 }
 
 func newAccountSet(tenants *tenant.Set, previous *accountSet) *accountSet {
-	accounts := &accountSet{tenants: tenants, byName: make(map[string]*account, len(*tenants))}
+	accounts := &accountSet{tenants: tenants, quotaVersion: tenants.GetQuotaVersion(), byName: make(map[string]*account, len(*tenants))}
 	for name, current := range *tenants {
 		added := newAccount(current, previous.byName[name])
 		if accounts.byName[name] = added; added.storage != nil {
@@ -107,10 +116,11 @@ func newAccount(current *tenant.Tenant, previous *account) *account {
 	} else if current.MaxRequestRate > 0 {
 		added.requestTokens = rate.NewLimiter(rate.Limit(current.MaxRequestRate), int(current.MaxRequestRate))
 	}
-	if bytes.Equal(current.Prefix, previous.Prefix) {
+	// The writes that preceded a first quota have no reservations, so the prefix is measured again.
+	if bytes.Equal(current.Prefix, previous.Prefix) && (previous.QuotaBytes > 0 || current.QuotaBytes == 0) {
 		added.storage = previous.storage
 	} else if len(current.Prefix) > 0 {
-		added.storage = &prefixUsage{}
+		added.storage = newPrefixUsage()
 	}
 	return added
 }

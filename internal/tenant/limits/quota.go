@@ -2,10 +2,14 @@ package limits
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"sort"
-	"sync"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
@@ -15,88 +19,107 @@ import (
 	"levee.example/levee/internal/tenant"
 )
 
-// prefixUsage is the size of the current keys and values under one prefix.
-type prefixUsage struct {
-	mutex sync.Mutex
-	prefixSizes
-}
+// quotaQueueTimeout is how long a write waits for the earlier ones of a nearly full prefix.
+const quotaQueueTimeout = 5 * time.Second
 
-type prefixSizes struct {
-	// storedBytes is the size at storageMeter.revision, if isMeasured.
-	isMeasured  bool
-	storedBytes int64
-	// reservedBytes bounds what this member's writes add after that revision. finishedBytes is the part whose calls have ended.
-	reservedBytes, finishedBytes int64
-}
-
-func (u *prefixUsage) getSizes() prefixSizes {
-	u.mutex.Lock()
-	defer u.mutex.Unlock()
-	return u.prefixSizes
-}
-
-func (u *prefixUsage) tryReserve(sizeBytes, quotaBytes int64) bool {
-	u.mutex.Lock()
-	defer u.mutex.Unlock()
-	isAvailable := u.isMeasured && u.storedBytes+u.reservedBytes+sizeBytes <= quotaBytes
-	if isAvailable {
-		u.reservedBytes += sizeBytes
-	}
-	return isAvailable
-}
+var (
+	errQuotaQueueTimeout = fmt.Errorf("%w: waited %s for earlier writes under a nearly full prefix", budget.ErrExhausted, quotaQueueTimeout)
+	// errObsoleteDecision means that the tenants have changed, or that a compaction has overtaken the measurement.
+	errObsoleteDecision = errors.New("the quota must be checked again")
+)
 
 // Growth bounds the bytes that one request adds to each prefix that has a quota.
 type Growth map[*account]int64
 
-// FinishWrite must follow the execution of the request, whatever its result.
-func (g Growth) FinishWrite() {
+// FinishWrite must follow the execution of the request. isOutcomeUnknown means that its command may still be applied.
+func (g Growth) FinishWrite(isOutcomeUnknown bool) {
 	for owner, sizeBytes := range g {
-		owner.storage.mutex.Lock()
-		owner.storage.finishedBytes += sizeBytes
-		owner.storage.mutex.Unlock()
+		owner.storage.finishWrite(sizeBytes, isOutcomeUnknown)
 	}
 }
 
-// tryReserve returns nil, or else an account whose quota is too small.
-func (g Growth) tryReserve() (exceeded *account) {
+// tryReserve reserves all of g or nothing. It fails for a prefix with waiting writes, unless the caller is the first of them.
+func (g Growth) tryReserve(isFirstWaiter bool) bool {
 	reserved := Growth{}
 	for owner, sizeBytes := range g {
-		if !owner.storage.tryReserve(sizeBytes, owner.QuotaBytes) {
-			reserved.FinishWrite()
-			return owner
+		if !owner.storage.tryReserve(sizeBytes, owner.QuotaBytes, isFirstWaiter) {
+			reserved.FinishWrite(false)
+			return false
 		}
 		reserved[owner] = sizeBytes
+	}
+	return true
+}
+
+// ReserveGrowth returns tenant.ErrLimitExceeded if a branch of request can grow a prefix beyond its quota. It reserves the
+// full size of each Put, because a deletion can precede an overwrite, and reads the store only if that does not fit.
+// quotaVersion is tenant.Set.GetQuotaVersion of the tenants that have decided.
+func (l *Limiter) ReserveGrowth(ctx context.Context, client budget.ClientID, request *pb.TxnRequest) (growth Growth, quotaVersion uint64, err error) {
+	for isCurrent := false; ; isCurrent = true {
+		accounts := l.getAccounts()
+		if len(accounts.byPrefix) == 0 {
+			return nil, accounts.quotaVersion, nil
+		}
+		if growth = accounts.computeGrowth(request, getPutSizeBytes); len(growth) == 0 || growth.tryReserve(false) {
+			return growth, accounts.quotaVersion, nil
+		}
+		if !isCurrent {
+			// Another member may have acknowledged a deletion, or a larger quota.
+			err = l.cluster.WaitLinearizable(ctx)
+		} else if err = l.reserveInOrder(ctx, client, request, accounts, growth); err == nil {
+			return growth, accounts.quotaVersion, nil
+		}
+		if err != nil && !errors.Is(err, errObsoleteDecision) {
+			return nil, 0, err
+		}
+	}
+}
+
+// reserveInOrder reserves growth after the earlier writes of its prefixes have ended, while later ones wait. Stored bytes alone then decide.
+func (l *Limiter) reserveInOrder(ctx context.Context, client budget.ClientID, request *pb.TxnRequest, accounts *accountSet, growth Growth) error {
+	queueContext, cancel := context.WithTimeoutCause(ctx, quotaQueueTimeout, errQuotaQueueTimeout)
+	defer cancel()
+	// The order prevents a deadlock between requests with several prefixes.
+	owners := slices.SortedFunc(maps.Keys(growth), func(a, b *account) int { return bytes.Compare(a.Prefix, b.Prefix) })
+	for _, owner := range owners {
+		if owner.storage.enterQueue(queueContext) != nil {
+			return context.Cause(queueContext)
+		}
+		defer owner.storage.leaveQueue()
+	}
+	if growth.tryReserve(true) {
+		return nil
+	}
+	for _, owner := range owners {
+		if err := owner.storage.waitForWrites(queueContext, l.cluster.ResolveProposals); err != nil {
+			return cmp.Or(context.Cause(queueContext), err)
+		}
+	}
+	if err := l.checkStoredBytes(ctx, client, request, accounts); err != nil {
+		return err
+	}
+	for owner, sizeBytes := range growth {
+		owner.storage.reserveBytes(sizeBytes)
 	}
 	return nil
 }
 
-// ReserveGrowth returns tenant.ErrLimitExceeded if a branch of request can grow a prefix beyond its quota.
-// It reads the store only if request would not fit with all its keys being new.
-func (l *Limiter) ReserveGrowth(ctx context.Context, client budget.ClientID, request *pb.TxnRequest) (Growth, error) {
-	accounts := l.getAccounts()
-	if len(accounts.byPrefix) == 0 {
-		return nil, nil
+// checkStoredBytes requires that no write of this member to the prefixes of request is in progress.
+func (l *Limiter) checkStoredBytes(ctx context.Context, client budget.ClientID, request *pb.TxnRequest, accounts *accountSet) error {
+	if measured, err := l.meter.updateSizes(ctx, l.getAccounts); err != nil {
+		return err
+	} else if measured != accounts {
+		return errObsoleteDecision
 	}
-	growth := accounts.computeGrowth(request, getPutSizeBytes)
-	if len(growth) == 0 || growth.tryReserve() == nil {
-		return growth, nil
-	}
-	return l.reserveMeasuredGrowth(ctx, client, request)
-}
-
-func (l *Limiter) reserveMeasuredGrowth(ctx context.Context, client budget.ClientID, request *pb.TxnRequest) (growth Growth, err error) {
-	// Another member may have acknowledged a deletion, or a larger quota.
-	if err := l.waitLinearizable(ctx); err != nil {
-		return nil, err
-	}
-	accounts, err := l.meter.updateSizes(ctx, l.getAccounts)
-	if err != nil {
-		return nil, err
-	}
-	if err := l.meter.scheduler.RunStep(ctx, admission.PointRead, client, func() (readErr error) {
-		growth = accounts.computeGrowth(request, func(put *pb.PutRequest) int64 {
-			revision, _ := l.meter.store.GetRevisions()
-			previous, isLive, err := l.meter.store.GetVersion(put.Key, mvcc.AtRevision(revision))
+	sizesByOwner := map[*account]prefixSizes{}
+	var netGrowth Growth
+	err := l.meter.scheduler.RunStep(ctx, admission.PointRead, client, func() (readErr error) {
+		netGrowth = accounts.computeGrowth(request, func(put *pb.PutRequest) int64 {
+			owner := accounts.findAccount(put.Key)
+			if _, exists := sizesByOwner[owner]; !exists {
+				sizesByOwner[owner] = owner.storage.getSizes()
+			}
+			previous, isLive, err := l.meter.store.GetVersion(put.Key, mvcc.AtRevision(sizesByOwner[owner].revision))
 			if err != nil {
 				readErr = err
 			} else if isLive {
@@ -105,17 +128,20 @@ func (l *Limiter) reserveMeasuredGrowth(ctx context.Context, client budget.Clien
 			return getPutSizeBytes(put)
 		})
 		return readErr
-	}); err != nil {
-		return nil, err
+	})
+	if errors.Is(err, mvcc.ErrCompacted) {
+		return errObsoleteDecision
+	} else if err != nil {
+		return err
 	}
-	exceeded := growth.tryReserve()
-	if exceeded == nil {
-		return growth, nil
+	for owner, addedBytes := range netGrowth {
+		if storedBytes := sizesByOwner[owner].storedBytes; storedBytes+addedBytes > owner.QuotaBytes {
+			owner.refusalCounts[Quota].Add(1)
+			return fmt.Errorf("%w: prefix %q of tenant %q holds %d bytes, the request adds %d, and --quota is %d",
+				tenant.ErrLimitExceeded, owner.Prefix, owner.Name, storedBytes, addedBytes, owner.QuotaBytes)
+		}
 	}
-	exceeded.refusalCounts[Quota].Add(1)
-	sizes := exceeded.storage.getSizes()
-	return nil, fmt.Errorf("%w: prefix %q of tenant %q holds %d bytes, the request adds %d, and --quota is %d",
-		tenant.ErrLimitExceeded, exceeded.Prefix, exceeded.Name, sizes.storedBytes+sizes.reservedBytes, growth[exceeded], exceeded.QuotaBytes)
+	return nil
 }
 
 func getPutSizeBytes(put *pb.PutRequest) int64 { return int64(len(put.Key) + len(put.Value)) }

@@ -106,17 +106,17 @@ func (m *storageMeter) advanceRevision(ctx context.Context, accounts *accountSet
 		return err
 	}
 	for owner, measured := range sizes {
-		owner.storage.recordMeasurement(measured.storedBytes, measured.finishedBytes)
+		owner.storage.recordMeasurement(revision, measured.storedBytes, measured.finishedBytes)
 	}
 	m.revision, m.storeGeneration, m.pin, pin = revision, generation, pin, m.pin
 	return nil
 }
 
 // recordMeasurement takes a storedBytes that includes the writes for which finishedBytes were reserved.
-func (u *prefixUsage) recordMeasurement(storedBytes, finishedBytes int64) {
+func (u *prefixUsage) recordMeasurement(revision mvcc.Revision, storedBytes, finishedBytes int64) {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
-	u.prefixSizes = prefixSizes{isMeasured: true, storedBytes: storedBytes, reservedBytes: u.reservedBytes - finishedBytes, finishedBytes: u.finishedBytes - finishedBytes}
+	u.prefixSizes = prefixSizes{isMeasured: true, storedBytes: storedBytes, revision: revision, reservedBytes: u.reservedBytes - finishedBytes, finishedBytes: u.finishedBytes - finishedBytes}
 }
 
 func (m *storageMeter) visitSizeChanges(ctx context.Context, through mvcc.Revision, visit func(key []byte, addedBytes int64)) (err error) {

@@ -268,6 +268,10 @@ func (a *Applier) applyTxn(writer *mvcc.Writer, fields decoder, request *consens
 	var t transaction
 	if hasPut := fields.readTxnCommand(&t); hasPut && a.alarms.Load().isOutOfSpace {
 		return rpctypes.ErrGRPCNoSpace, nil
+	} else if hasPut {
+		if rejection := a.checkQuotaVersion(fields.data); rejection != nil {
+			return rejection, nil //nolint:nilerr // A rejection is a result.
+		}
 	}
 	e := &a.evaluator
 	e.commandPosition = request.Position

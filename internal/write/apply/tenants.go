@@ -1,8 +1,10 @@
 package apply
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 
 	"levee.example/levee/internal/storage/mvcc"
 	"levee.example/levee/internal/tenant"
@@ -12,6 +14,8 @@ const (
 	commandChangeTenant commandKind = 22
 	// commandGrantTenantLease is commandGrantLease, followed by the name of the tenant.
 	commandGrantTenantLease commandKind = 23
+	// commandWithQuotaVersion precedes commandTxn, and follows any permit. It exists from version.Format5.
+	commandWithQuotaVersion commandKind = 24
 )
 
 // GetTenantRegistry returns the tenants that this member has applied.
@@ -40,4 +44,28 @@ func (a *Applier) applyTenantChange(writer *mvcc.Writer, fields decoder) (result
 		result = newCommandResult(writer, 0)
 	}
 	return result, nil
+}
+
+// AddQuotaVersion returns a Txn command whose Puts take effect only if no quota is newer than quotaVersion. It must precede AddPermit.
+func AddQuotaVersion(command []byte, quotaVersion uint64) []byte {
+	if quotaVersion == 0 {
+		return command
+	}
+	return slices.Concat(command[:1], binary.AppendUvarint([]byte{byte(commandWithQuotaVersion)}, quotaVersion), command[1:])
+}
+
+// readQuotaVersion reads what follows the permit of a command, if that is a quota version.
+func (d *decoder) readQuotaVersion() uint64 {
+	if !d.hasMore() || commandKind(d.data[d.offset]) != commandWithQuotaVersion {
+		return 0
+	}
+	d.offset++
+	return d.readUnsigned()
+}
+
+// checkQuotaVersion returns the rejection of a Txn command with Puts, or nil. Before version.Format5 every version is 0.
+func (a *Applier) checkQuotaVersion(command []byte) (rejection error) {
+	prefixes := decoder{data: command, offset: 1}
+	prefixes.readPermit()
+	return a.tenants.CheckQuotaVersion(prefixes.readQuotaVersion())
 }

@@ -7,10 +7,11 @@ import (
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
+	"levee.example/levee/internal/base/version"
 	"levee.example/levee/internal/replication/capacity"
 	"levee.example/levee/internal/replication/consensus"
-	"levee.example/levee/internal/resource/fairqueue"
 	"levee.example/levee/internal/storage/mvcc"
+	"levee.example/levee/internal/tenant"
 	"levee.example/levee/internal/write/apply"
 	"levee.example/levee/internal/write/lease"
 )
@@ -27,7 +28,8 @@ func (e *Executor) GrantLease(ctx context.Context, id mvcc.LeaseID, ttlSeconds i
 		return 0, rpctypes.ErrGRPCLeaseTTLTooLarge
 	}
 	command := apply.EncodeGrantLeaseCommand(id, ttlSeconds)
-	if tenantName := fairqueue.GetTenant(ctx).Name; tenantName != "" {
+	// Apply decides whether the caller is a tenant, because this member may be behind.
+	if tenantName := tenant.GetCallerName(ctx); tenantName != "" && e.store.GetFormat() >= version.Format4 {
 		command = apply.EncodeGrantTenantLeaseCommand(id, ttlSeconds, tenantName)
 	}
 	result, err := proposeCommand[apply.CommandResult](ctx, e.node, command)

@@ -13,6 +13,7 @@ import (
 	"levee.example/levee/internal/resource/budget"
 	"levee.example/levee/internal/resource/fairqueue"
 	"levee.example/levee/internal/storage/mvcc"
+	"levee.example/levee/internal/tenant"
 	"levee.example/levee/internal/write/apply"
 )
 
@@ -31,6 +32,9 @@ var errTxnQueueTimeout = fmt.Errorf("%w: waited %s for other Txns that compare o
 // proposeTxn limits the work that this member queues for apply. Consensus limits only the
 // bytes of unapplied commands, and a short command can take seconds to apply.
 func (e *Executor) proposeTxn(ctx context.Context, client budget.ClientID, command []byte, summary *apply.TxnSummary) (*apply.TxnResult, error) {
+	if summary.HasPut {
+		command = apply.AddQuotaVersion(command, tenant.GetAttachedQuotaVersion(ctx))
+	}
 	costBytes, err := e.estimateCostBytes(ctx, client, summary.UnboundedReads)
 	if err != nil {
 		return nil, err
