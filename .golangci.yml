@@ -137,6 +137,7 @@ linters:
           files: ["**/internal/tenant/**", "!$test"]
           deny: *levee
           allow:
+            - levee.example/levee/internal/base/version
             - levee.example/levee/internal/base/wait
             - levee.example/levee/internal/resource
             - levee.example/levee/internal/storage/mvcc

@@ -18,6 +18,7 @@ import (
 
 	"levee.example/levee/internal/server/member/membertest"
 	"levee.example/levee/internal/tenant"
+	"levee.example/levee/internal/tools/expectedfailure"
 )
 
 const (
@@ -156,4 +157,23 @@ func TestLaggingMemberRespectsTheLimitsOfANewTenant(t *testing.T) {
 	callers.Wait()
 	assert.Equal(t, 1, countLeases())
 	assert.EqualValues(t, pairCount, countPairs(t, current))
+}
+
+func TestWritesThroughSeveralMembersStayWithinTheQuota(t *testing.T) {
+	t.Parallel()
+	expectedfailure.Run(t, "two members have granted the same space", func(t *testing.T) {
+		members, gate := membertest.StartClusterWithLogGate(t)
+		current, lagging := members[0].NewClient(), gate.Member.NewClient()
+		setLimits(t, current, 2)
+		require.NoError(t, putPair(t.Context(), lagging, 0))
+		gate.BlockWrites()
+		require.NoError(t, putPair(t.Context(), current, 1))
+		var writer sync.WaitGroup
+		writer.Go(func() { _ = putPair(t.Context(), lagging, 2) })
+		defer writer.Wait()
+		defer gate.ResumeWrites()
+		for endTime := time.Now().Add(10 * time.Second); time.Now().Before(endTime); time.Sleep(10 * time.Millisecond) {
+			require.EqualValues(t, 2, countPairs(t, current), "two members have granted the same space")
+		}
+	})
 }

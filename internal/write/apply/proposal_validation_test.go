@@ -127,7 +127,7 @@ func (g requestGenerator) drawTenantChange() tenant.Change {
 // sendClientRequest ignores the result, because a refusal and a rejection are both correct.
 func (g requestGenerator) sendClientRequest() {
 	m, id := g.member, mvcc.LeaseID(g.drawInteger())
-	ctx := fairqueue.AttachTenant(g.t.Context(), fairqueue.Tenant{Name: drawElement(g, "", g.drawText())})
+	ctx := tenant.AttachQuotaVersion(tenant.AttachCallerName(g.t.Context(), drawElement(g, "", g.drawText())), drawElement(g, 0, uint64(g.drawInteger())))
 	switch g.IntN(12) {
 	case 0:
 		_, _ = m.Compact(ctx, mvcc.Revision(g.drawInteger()), false)
