@@ -103,7 +103,8 @@ func TestRevocationEndsOnlyTheForbiddenLists(t *testing.T) {
 		require.Equal(t, rpctypes.ErrGRPCPermissionDenied.Error(), listAcrossRevocation(method, request, "/a/"), method)
 	}
 	txn := &pb.TxnRequest{Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestRange{RequestRange: request}}}}
-	require.Equal(t, rpctypes.ErrGRPCAuthOldRevision.Error(), listAcrossRevocation(pb.KV_Txn_FullMethodName, txn, "/a/"))
+	require.Equal(t, "EOF", listAcrossRevocation(pb.KV_Txn_FullMethodName, txn, "/b/"))
+	require.Equal(t, rpctypes.ErrGRPCPermissionDenied.Error(), listAcrossRevocation(pb.KV_Txn_FullMethodName, txn, "/a/"))
 
 	// No client may repeat a Txn that has passed through the log.
 	txn.Failure = []*pb.RequestOp{{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: []byte("/a/key")}}}}

@@ -21,7 +21,7 @@ type guardedStream struct {
 	session session
 	// request is authorized again after a revocation, which may concern other keys. If it is nil, every revocation ends the call.
 	request any
-	// isApplied means that request has had its effect, so a denial must not have a status after which a client repeats it.
+	// isApplied means that the call has had its effect, so a denial must not have a status after which a client repeats it.
 	isApplied bool
 	// messageErr means that the current message is not sent. It belongs to the sending goroutine.
 	messageErr error
@@ -84,10 +84,10 @@ func (g *guardedStream) checkPermit() error {
 	if !g.hasPermit || !state.IsRevoked(g.permit) {
 		return nil
 	}
-	if g.request == nil {
-		return auth.ErrPermitRevoked
+	permit, err := auth.Permit{}, auth.ErrPermitRevoked
+	if g.request != nil {
+		permit, err = g.session.authorizeIn(state, func(principal auth.Principal) error { return g.session.decideRequest(principal, g.request) })
 	}
-	permit, err := g.session.authorizeIn(state, func(principal auth.Principal) error { return g.session.decideRequest(principal, g.request) })
 	if err == nil {
 		g.permit = permit
 	} else if g.isApplied {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -69,6 +68,8 @@ type txnCall struct {
 	isReadOnly bool
 	result     *apply.TxnResult
 	response   *scan.Response
+	// guardBytes is the part of the request that the guard of stream retains.
+	guardBytes int64
 }
 
 // newWriteMethod describes a method whose response is built by execute. The request is
@@ -88,7 +89,7 @@ func newWriteMethod[Request any, Pointer messagePointer[Request]](s *Server, ful
 		defer call.response.Close()
 		if err == nil {
 			call.result.Operations = nil
-			reservation.Shrink(call.response.GetRequestBytes())
+			reservation.Shrink(call.response.GetRequestBytes() + call.guardBytes)
 			err = call.response.Send()
 		}
 		if call.isReadOnly {
@@ -105,20 +106,12 @@ func (s *Server) startResponse(call *txnCall, request *pb.TxnRequest) error {
 		if err != nil {
 			return err
 		}
-		// Apply has checked the permit of a write, at the revision that its response shows.
-		if call.isReadOnly {
-			guarded := s.newGuardedStream(call.stream)
-			guarded.addPermit(auth.GetPermit(ctx))
-			if err := guarded.checkPermit(); err != nil {
+		// Apply has checked the permit of a write, at the revision that its response shows. Only a list can take long to send.
+		if call.isReadOnly || containsList(request) {
+			if err := s.guardResponse(call, auth.GetPermit(ctx), request, result); err != nil {
 				result.Release()
 				return err
 			}
-			call.stream = guarded
-		} else if containsList(request) {
-			guarded := s.newGuardedStream(call.stream)
-			guarded.request = request
-			guarded.addPermit(auth.GetPermit(ctx))
-			guarded.isApplied, call.stream = true, guarded
 		}
 		call.result, call.response = result, s.Scanner.NewResponse(call.stream, result.Renew)
 		call.response.AppendHeader(s.newHeader(result.Revision))
@@ -188,18 +181,6 @@ func containsWrite(request *pb.TxnRequest) bool {
 		}
 	}
 	return false
-}
-
-// containsList reports whether the response to request can have the keys of a range.
-func containsList(request *pb.TxnRequest) bool {
-	isList := func(operation *pb.RequestOp) bool {
-		if nested := operation.GetRequestTxn(); nested != nil {
-			return containsList(nested)
-		}
-		deletion := operation.GetRequestDeleteRange()
-		return len(operation.GetRequestRange().GetRangeEnd()) > 0 || deletion.GetPrevKv() && len(deletion.GetRangeEnd()) > 0
-	}
-	return slices.ContainsFunc(request.Success, isList) || slices.ContainsFunc(request.Failure, isList)
 }
 
 // convertAppliedError converts the failure to deliver the response of an applied

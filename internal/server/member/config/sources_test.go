@@ -70,3 +70,9 @@ func TestFileDropsNoFlagThatRestrictsAccess(t *testing.T) {
 	_, _, err = resolveConfig(t, "--client-cert-auth=false"+fileFlag)
 	require.NoError(t, err)
 }
+
+func TestFractionOfAByteIsNotTakenForZero(t *testing.T) {
+	var size ByteSize
+	require.ErrorContains(t, size.Set("0.5"), "below one byte")
+	require.NoError(t, size.Set("0.0GiB"))
+}

@@ -105,6 +105,8 @@ func (s *ByteSize) Set(text string) error {
 	sizeBytes, err := humanize.ParseBytes(strings.TrimSpace(text))
 	if err != nil || sizeBytes > math.MaxInt64 {
 		return errors.New("expected a size such as 512MiB or 2GiB")
+	} else if sizeBytes == 0 && strings.ContainsAny(text, "123456789") {
+		return errors.New("the size is below one byte, and 0 has a meaning of its own: add a unit, as in 0.5GiB")
 	}
 	*s = ByteSize(sizeBytes)
 	return nil
