@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/url"
 	"strings"
@@ -16,7 +17,7 @@ import (
 )
 
 const (
-	declareLostTimeout = time.Minute
+	declareLostTimeout = api.LostMembersTimeout + 10*time.Second
 	maxErrorBodyBytes  = 64 << 10
 	declareLostRisk    = "If the data directory of a remaining voter was replaced by an older copy, the writes that\n" +
 		"only the lost voters still have are gone. The lost voters' data directories can never rejoin."
@@ -70,8 +71,10 @@ func sendDeclaration(command *cobra.Command, client *http.Client, requestURL str
 		return err
 	}
 	response, err := client.Do(request)
-	if err != nil {
+	if dialErr, isNetworkError := errors.AsType[*net.OpError](err); isNetworkError && dialErr.Op == "dial" {
 		return err
+	} else if err != nil {
+		return fmt.Errorf("the outcome is unknown, so keep the members stopped, and repeat the command for those that are still listed: %w", err)
 	}
 	defer func() { _ = response.Body.Close() }()
 	body, err := io.ReadAll(io.LimitReader(response.Body, maxErrorBodyBytes))

@@ -19,6 +19,7 @@ import (
 	"levee.example/levee/internal/base/diskio"
 	"levee.example/levee/internal/replication/consensus/membership"
 	"levee.example/levee/internal/replication/consensus/protocol"
+	"levee.example/levee/internal/replication/recovery"
 	"levee.example/levee/internal/storage/raftlog"
 )
 
@@ -35,7 +36,9 @@ type clusterRecord struct {
 	// OtherVoters has only IDs, names and peer URLs. VotersEntry is a committed entry at which they were the voters.
 	OtherVoters []Member        `json:"otherVoters,omitempty"`
 	VotersEntry raftlog.EntryID `json:"votersEntry"`
-	Location    dataLocation    `json:"location"`
+	// Barrier is protocol.Config.RecordedBarrier.
+	Barrier  raftlog.EntryID `json:"barrier,omitzero"`
+	Location dataLocation    `json:"location"`
 	// Owner has the name and the peer URLs of the member that wrote the record.
 	Owner Member `json:"owner"`
 }
@@ -133,7 +136,7 @@ func (r *clusterRecorder) recordIdentity(identity protocol.Identity) (err error)
 		VotersEntry: raftlog.EntryID{Index: known.Index, Term: known.Term},
 	}
 	if next.ClusterID == previous.ClusterID {
-		next.RestoreNonce = cmp.Or(previous.RestoreNonce, next.RestoreNonce)
+		next.RestoreNonce, next.Barrier = cmp.Or(previous.RestoreNonce, next.RestoreNonce), previous.Barrier
 	}
 	for _, member := range known.Members {
 		if member.ID != identity.NodeID && member.IsVoter() {
@@ -144,8 +147,10 @@ func (r *clusterRecorder) recordIdentity(identity protocol.Identity) (err error)
 	if next.ClusterID != r.record.ClusterID || r.record.VotersEntry.Index == 0 || hasNewVoters {
 		r.record = next
 	}
+	r.record.Barrier = recovery.AdvanceRecordedBarrier(next.Barrier, known)
 	if identity.RivalClusterID != 0 {
 		r.forgetVotersEntry()
+		r.record.Barrier = raftlog.EntryID{}
 	}
 	r.record.Location, r.record.Owner = r.location, r.owner
 	if !reflect.DeepEqual(r.record, previous) {
@@ -227,6 +232,14 @@ func (r *clusterRecorder) getVotersEntry(identity protocol.Identity) raftlog.Ent
 		return raftlog.EntryID{}
 	}
 	return r.record.VotersEntry
+}
+
+// getBarrier returns the recorded barrier of the identity's cluster, or zero.
+func (r *clusterRecorder) getBarrier(identity protocol.Identity) raftlog.EntryID {
+	if identity.Known.GetFinalClusterID() != r.record.ClusterID {
+		return raftlog.EntryID{}
+	}
+	return r.record.Barrier
 }
 
 func describeVoters(voters []Member) string {

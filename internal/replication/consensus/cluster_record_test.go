@@ -109,3 +109,23 @@ func TestCopyOfARestoredDirectoryWaitsForItsGrownCluster(t *testing.T) {
 	c.startMembers(founder)
 	c.requireConverged(50)
 }
+
+func TestRecordedBarrierOutlivesAnEmptyDataDirectory(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t).startFounders(3)
+	wiped, stale, rebooted := c.members[0], c.members[1], c.members[2]
+	c.killMembers(stale)
+	staleDisk := c.copyDisk(stale)
+	c.startMembers(stale)
+	c.rebootMachines(rebooted)
+	c.startMembers(rebooted)
+	c.proposeRequests(wiped, 1, 10)
+	barrier := getMember(wiped, rebooted.GetStatus().ID).Epoch
+	require.Positive(t, barrier.Index)
+
+	c.killMembers(c.members...)
+	c.wipeDisk(wiped)
+	stale.disk = staleDisk
+	c.launchMembers(wiped, stale)
+	c.waitForReason(stale, "all of them lack a committed entry")
+}

@@ -227,7 +227,7 @@ func (n *Node) startCore(identity protocol.Identity) error {
 	if err != nil {
 		return err
 	}
-	n.config.RecordedEntry = n.recorder.getVotersEntry(identity)
+	n.config.RecordedEntry, n.config.RecordedBarrier = n.recorder.getVotersEntry(identity), n.recorder.getBarrier(identity)
 	n.config.HasRecordOfOtherCluster = n.recorder.unconfirmed.GetFinalClusterID() != 0
 	core, err := protocol.NewCore(n.config, disk, (*coreHost)(n))
 	if err != nil {

@@ -20,6 +20,8 @@ type Response struct {
 	HasDiscardedData bool `json:",omitempty"`
 	// LostIDs lists the voters that an operator is declaring lost at the sender.
 	LostIDs []membership.NodeID `json:",omitempty"`
+	// RecordedBarrier is a committed entry that the sender has recorded outside its data directory, or zero.
+	RecordedBarrier raftlog.EntryID `json:",omitzero"`
 }
 
 // Poll collects one Response from each voter.
@@ -49,10 +51,34 @@ func (p *Poll) AddResponse(from membership.NodeID, incarnation uint64, response 
 func (p *Poll) ListResponders() []membership.NodeID { return slices.Sorted(maps.Keys(p.Responses)) }
 
 // ListMissingVoters returns the voters that have not answered and for which isOptional is false.
+// No voter is optional while the logs of all responders lack a committed entry.
 func (p *Poll) ListMissingVoters(isOptional func(membership.NodeID) bool) []membership.NodeID {
+	lacksBarrier := p.LacksRecordedBarrier()
 	return slices.DeleteFunc(slices.Clone(p.VoterIDs), func(id membership.NodeID) bool {
 		_, hasResponded := p.Responses[id]
-		return hasResponded || isOptional(id)
+		return hasResponded || (isOptional(id) && !lacksBarrier)
+	})
+}
+
+// LacksRecordedBarrier reports whether some Response.RecordedBarrier is newer than every Response.LastEntry.
+func (p *Poll) LacksRecordedBarrier() bool {
+	newest := p.Responses[p.FindNewestLog(membership.State{})].LastEntry
+	for _, response := range p.Responses {
+		if isNewer(response.RecordedBarrier, newest) {
+			return true
+		}
+	}
+	return false
+}
+
+// ListLostVoters returns the voters that have not answered, and that some responder reports as declared lost.
+func (p *Poll) ListLostVoters() (lostIDs []membership.NodeID) {
+	for _, response := range p.Responses {
+		lostIDs = append(lostIDs, response.LostIDs...)
+	}
+	return slices.DeleteFunc(slices.Clone(p.VoterIDs), func(id membership.NodeID) bool {
+		_, hasResponded := p.Responses[id]
+		return hasResponded || !slices.Contains(lostIDs, id)
 	})
 }
 
@@ -62,9 +88,8 @@ func (p *Poll) IsComplete(isOptional func(membership.NodeID) bool) bool {
 	if len(missingIDs) == 0 {
 		return true
 	}
-	for _, response := range p.Responses {
-		missingIDs = slices.DeleteFunc(missingIDs, func(id membership.NodeID) bool { return slices.Contains(response.LostIDs, id) })
-	}
+	lostIDs := p.ListLostVoters()
+	missingIDs = slices.DeleteFunc(missingIDs, func(id membership.NodeID) bool { return slices.Contains(lostIDs, id) })
 	return len(missingIDs) == 0 && p.HasUndamagedMajority()
 }
 
@@ -100,8 +125,7 @@ func (p *Poll) hasMajority(matches func(membership.NodeID, Response) bool) bool 
 func (p *Poll) FindNewestLog(cluster membership.State) (newestID membership.NodeID) {
 	for _, id := range p.ListResponders() {
 		newest, entry := p.Responses[newestID].LastEntry, p.Responses[id].LastEntry
-		isNewer := entry.Term > newest.Term || (entry.Term == newest.Term && entry.Index > newest.Index)
-		if newestID == 0 || isNewer || (entry == newest && cluster.IsDemoted(newestID)) {
+		if newestID == 0 || isNewer(entry, newest) || (entry == newest && cluster.IsDemoted(newestID)) {
 			newestID = id
 		}
 	}
@@ -114,4 +138,21 @@ func (p *Poll) GetHighestTerm() (term uint64) {
 		term = max(term, response.Term)
 	}
 	return term
+}
+
+func isNewer(a, b raftlog.EntryID) bool {
+	return a.Term > b.Term || (a.Term == b.Term && a.Index > b.Index)
+}
+
+// AdvanceRecordedBarrier returns the newest barrier of known. It returns recorded if known precedes that entry, as in an old data directory.
+func AdvanceRecordedBarrier(recorded raftlog.EntryID, known membership.State) (newest raftlog.EntryID) {
+	if known.Index < recorded.Index {
+		return recorded
+	}
+	for _, member := range known.Members {
+		if epoch := raftlog.EntryID(member.Epoch); isNewer(epoch, newest) {
+			newest = epoch
+		}
+	}
+	return newest
 }

@@ -1,9 +1,11 @@
 package api
 
 import (
+	"context"
 	"fmt"
 	"net/http"
 	"slices"
+	"time"
 
 	"levee.example/levee/internal/replication/consensus"
 )
@@ -14,12 +16,19 @@ const (
 	LostMemberParameter = "member"
 )
 
+// LostMembersTimeout limits the wait for the removals, for which a remaining voter may have to catch up. The leader continues after it.
+const LostMembersTimeout = 2 * time.Minute
+
 // HandleLostMembers serves `levee member declare-lost`.
 func (s *Server) HandleLostMembers(writer http.ResponseWriter, request *http.Request) {
+	ctx, cancel := context.WithTimeout(request.Context(), LostMembersTimeout)
+	defer cancel()
+	controller, responseDeadline := http.NewResponseController(writer), time.Now().Add(LostMembersTimeout+reportWriteTimeout)
+	_, _ = controller.SetReadDeadline(responseDeadline), controller.SetWriteDeadline(responseDeadline) // They fail only on a closed connection.
 	lostIDs, err := resolveMemberIDs(s.Node.GetMembers(), request.URL.Query()[LostMemberParameter])
 	if err != nil {
 		http.Error(writer, err.Error(), http.StatusBadRequest)
-	} else if err := s.Node.DeclareLost(lostIDs); err != nil {
+	} else if err := s.Node.DeclareLost(ctx, lostIDs); err != nil {
 		http.Error(writer, err.Error(), http.StatusConflict)
 	}
 }

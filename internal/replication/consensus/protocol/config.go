@@ -36,6 +36,8 @@ type Config struct {
 	ClusterToken string
 	// RecordedEntry is a committed entry that a record outside the data directory names, or zero.
 	RecordedEntry raftlog.EntryID
+	// RecordedBarrier is the newest committed barrier that this record names, or zero. Unlike RecordedEntry, it outlives an empty data directory.
+	RecordedBarrier raftlog.EntryID
 	// HasRecordOfOtherCluster is true if that record shows that the member last ran in another cluster than its data directory's.
 	HasRecordOfOtherCluster bool
 	// RecordDefect says why that record may lack voters after a reboot, with the remedy, or is empty. See journal/bugs/unusable-state-directory.md.
@@ -96,6 +98,9 @@ const (
 	ruleReadAfterFirstEntry
 	ruleExcludeDemotedVoter
 	rulePollReinstatedVoter
+	ruleRemoveLostVotersFirst
+	ruleRecordedBarrier
+	ruleSupersededEntries
 )
 
 func (c *Config) enforcesRule(rule safetyRule) bool { return c.omittedRule != rule }

@@ -1,6 +1,8 @@
 package protocol
 
 import (
+	"slices"
+
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
@@ -14,7 +16,9 @@ import (
 type leaderState struct {
 	// firstIndex is the first entry of this term.
 	firstIndex uint64
-	electedAt  int64
+	// inheritedCommit is the commit index at the election.
+	inheritedCommit uint64
+	electedAt       int64
 	// followers also has an element for the leader, which sends itself requests.
 	followers map[NodeID]*followerState
 
@@ -43,6 +47,8 @@ type leaderState struct {
 
 	// countsDemotedVoter is true from an election with unanimousCampaign.needsDemotedVoter until this leader proposes a demotion.
 	countsDemotedVoter bool
+	// lostIDs is unanimousCampaign.lostIDs, without those whose removal is applied. No request is served until it is empty.
+	lostIDs []NodeID
 
 	changeQueue []queuedChange
 	// changeIndex is the last membership change that may be unapplied.
@@ -101,12 +107,15 @@ func (l *leaderState) getFollower(id NodeID) *followerState {
 
 func (c *Core) becomeLeader() {
 	c.leading = &leaderState{
-		firstIndex: c.lastEntry.Index, changeIndex: c.lastEntry.Index, electedAt: c.now, lastProposedAt: c.now,
+		firstIndex: c.lastEntry.Index, changeIndex: c.lastEntry.Index, inheritedCommit: c.commit, electedAt: c.now, lastProposedAt: c.now,
 		followers: map[NodeID]*followerState{}, lastSequences: map[uint64]uint64{}, credits: capacity.NewLedger(c.id, c.now, c.ElectionTicks),
 		selector: leadership.NewSelector(c.health.monitor, c.election.operatorTerm == c.term),
 	}
 	if campaign := c.recovery.campaign; campaign != nil && campaign.term == c.term {
 		c.leading.countsDemotedVoter = campaign.needsDemotedVoter
+		if c.enforcesRule(ruleRemoveLostVotersFirst) {
+			c.leading.lostIDs = slices.Clone(campaign.lostIDs)
+		}
 		c.admitPolledMembers(campaign)
 	}
 }
@@ -165,9 +174,11 @@ func (c *Core) tickRaft() {
 
 func (c *Core) advanceLeader() {
 	c.admitMembers()
-	c.proposeChange()
-	c.proposeEntries()
-	c.startReadRound()
+	if c.removeLostVoters() {
+		c.proposeChange()
+		c.proposeEntries()
+		c.startReadRound()
+	}
 	if c.leading.hasStarvedFollower {
 		c.planCatchUp()
 	}
@@ -178,6 +189,7 @@ func (c *Core) filterLeaderMessage(message *raftpb.Message) bool {
 	if c.leading.selector.IsSteppingDown() {
 		return false
 	}
+	c.withholdCommitIndex(message)
 	to := NodeID(message.GetTo())
 	if message.GetType() == raftpb.MsgHeartbeat {
 		// Outside a tick, heartbeats confirm reads, for which learners do not count.

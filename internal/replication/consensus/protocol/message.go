@@ -146,6 +146,8 @@ type admission struct {
 	Barrier     raftlog.EntryID
 	// Epoch equals Barrier, or is zero in the election that founds the cluster.
 	Epoch raftlog.EntryID `json:",omitzero"`
+	// CountsDemotedVoter is true if the sender's quorum needs a demoted voter until the lost ones are removed.
+	CountsDemotedVoter bool `json:",omitempty"`
 }
 
 type pollRequest struct {

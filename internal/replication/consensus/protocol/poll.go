@@ -26,6 +26,8 @@ type unanimousCampaign struct {
 	grants       map[NodeID]*raftpb.Message
 	// needsDemotedVoter is true if the voters that an operator has not declared lost are a majority only with the demoted one.
 	needsDemotedVoter bool
+	// lostIDs are the declared voters that have missed the poll.
+	lostIDs []NodeID
 }
 
 // tickPoll polls the voters when there is no leader, or when full disks block the leader's barrier.
@@ -67,12 +69,19 @@ func (c *Core) endPoll(outcome string) {
 }
 
 func (c *Core) newPollResponse(nonce uint64) pollResponse {
-	return pollResponse{
-		Nonce: nonce, Term: c.term, LastEntry: c.lastEntry, Committed: c.getCommittedEntry(), HasDiscardedData: c.hasDiscardedData(),
+	response := pollResponse{
+		Nonce: nonce, Term: max(c.term, c.recovery.minimumBarrier.Term), LastEntry: c.lastEntry, Committed: c.getCommittedEntry(), HasDiscardedData: c.hasDiscardedData(),
 		IsVerified: c.recovery.isVerified, IsDamaged: c.isDamaged(), IsLeader: c.leading != nil, IsDiskExhausted: c.refusesEntries(),
 		IsTrusted: c.TrustDisk && !c.isDamaged() && c.known.GetFinalClusterID() != 0 && c.now >= c.recovery.lastLeaderAt+c.TrustDiskTicks,
 		LostIDs:   c.recovery.lostIDs,
 	}
+	if c.enforcesRule(ruleRecordedBarrier) {
+		response.RecordedBarrier = c.RecordedBarrier
+	}
+	if c.isLastEntrySuperseded() {
+		response.LastEntry = getEntry(c.log, c.commit)
+	}
+	return response
 }
 
 // getCommittedEntry returns the entry of the newest known membership change.
@@ -83,6 +92,9 @@ func (c *Core) getCommittedEntry() raftlog.EntryID {
 // learnCommittedEntry raises the commit index without a leader. Otherwise the
 // voter with the newest log might never learn of its promotion, and nobody would campaign.
 func (c *Core) learnCommittedEntry(committed raftlog.EntryID) {
+	if c.hasSupersededEntries(committed) && containsEntry(c.log, c.lastEntry) {
+		c.recovery.supersededEntry = c.lastEntry
+	}
 	isLogStable := c.writes.running == nil && c.writes.pending == nil
 	if c.leader == 0 && committed.Index > c.commit && isLogStable && containsEntry(c.log, committed) {
 		c.stepRaft(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), Term: new(c.term), Commit: new(committed.Index)})
@@ -100,7 +112,14 @@ func (c *Core) handlePollRequest(from NodeID, request pollRequest) {
 func (c *Core) handlePollResponse(from NodeID, incarnation uint64, response pollResponse) {
 	c.learnCommittedEntry(response.Committed)
 	current := c.recovery.poll
-	if current != nil && current.AddResponse(from, incarnation, recovery.Response(response)) && current.IsComplete(c.isOptionalInPolls) {
+	if current == nil || !current.AddResponse(from, incarnation, recovery.Response(response)) {
+		return
+	}
+	if barrier := c.recovery.barrier; response.IsLeader && !c.recovery.isVerified && barrier != nil && response.Term < barrier.Term {
+		// The winner of an election without that voter has lost its disk. A new admission request makes that voter campaign above this term.
+		c.restartRecovery(raftlog.EntryID{Term: barrier.Term})
+	}
+	if current.IsComplete(c.isOptionalInPolls) {
 		c.concludePoll(current)
 	}
 }
@@ -123,7 +142,7 @@ func (c *Core) concludePoll(current *recovery.Poll) {
 	c.Logger.Info("starting a unanimous election because verified voters with disk space are not a majority", "term", highestTerm+2)
 	c.recovery.campaign = &unanimousCampaign{
 		term: highestTerm + 2, incarnations: current.Incarnations, grants: map[NodeID]*raftpb.Message{},
-		needsDemotedVoter: current.NeedsDemotedVoter(c.isExcludedFromQuorums),
+		needsDemotedVoter: current.NeedsDemotedVoter(c.isExcludedFromQuorums), lostIDs: current.ListLostVoters(),
 	}
 	c.campaignAbove(highestTerm)
 	c.recoverAfterUnanimousVote()
@@ -134,6 +153,7 @@ func (c *Core) concludePoll(current *recovery.Poll) {
 func (c *Core) checkElectionPreconditions(complete *recovery.Poll) string {
 	var verifiedCount, storingCount int
 	var damaged []NodeID
+	var hasSupersededEntries bool
 	newest, isLeading := complete.FindNewestLog(c.known), c.leading != nil
 	if isLeading && !isOlder(c.lastEntry, complete.Responses[newest].LastEntry) {
 		newest = c.id
@@ -143,6 +163,7 @@ func (c *Core) checkElectionPreconditions(complete *recovery.Poll) string {
 		if response.IsLeader && (!isLeading || id != c.id) {
 			return "waiting for the leader " + c.known.DescribeMember(id)
 		}
+		hasSupersededEntries = hasSupersededEntries || c.hasSupersededEntries(response.Committed)
 		if !response.IsDiskExhausted || id == c.id {
 			storingCount++
 		}
@@ -160,6 +181,8 @@ func (c *Core) checkElectionPreconditions(complete *recovery.Poll) string {
 		return "waiting for a majority of the voters to have disk space"
 	case !isLeading && membership.IsMajority(verifiedCount, len(complete.VoterIDs)):
 		return "waiting for the verified voters to elect a leader"
+	case hasSupersededEntries:
+		return "the other voters have committed entries in place of this member's newest; waiting for them to elect a leader"
 	case newest == c.id && isLogObsolete && c.enforcesRule(ruleWaitForCallers):
 		return "the data directory is old, because another member has committed entries that it lacks; waiting for a leader. Start the other members. " +
 			"If no voter has those entries, restart the member with the newest log, which may be a learner, with --force-new-cluster, or restore a backup"
@@ -199,6 +222,10 @@ func (c *Core) describeSilentVoters(incomplete *recovery.Poll) string {
 	if c.known.ClusterID == 0 || c.lastEntry.Index == c.known.BaseIndex {
 		return reason + ", and every initial member must start once to found the cluster"
 	}
+	if incomplete.LacksRecordedBarrier() {
+		return reason + ", and all of them lack a committed entry, so their data directories are old or empty. Start the missing voters. " +
+			"Only if those are lost for good, restore a backup, or accept the loss of writes with --force-new-cluster"
+	}
 	if verifiedCount == len(incomplete.Responses) {
 		return reason + ", and a majority is needed. Only if the others' data is lost for good, stop all members and restart " +
 			c.known.DescribeMember(incomplete.FindNewestLog(c.known)) + ", which has the newest reachable log, with --force-new-cluster"
@@ -228,6 +255,10 @@ func (c *Core) describeMembers(ids []NodeID) string {
 }
 
 func (c *Core) stepVoteRequest(from NodeID, request raftMessage) {
+	if request.PolledIncarnation != 0 && c.isLastEntrySuperseded() {
+		// The poll has compared the logs without the superseded entries, for which the library would refuse the vote.
+		request.Index, request.LogTerm = new(c.lastEntry.Index), new(c.lastEntry.Term)
+	}
 	c.stepRaft(request.Message)
 	if request.PolledIncarnation != 0 && c.term == request.GetTerm() && c.vote == uint64(from) {
 		c.recoverAfterUnanimousVote()

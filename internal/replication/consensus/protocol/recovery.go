@@ -34,6 +34,8 @@ type recoveryState struct {
 
 	// lostIDs is the argument of a DeclareLost call that is in effect.
 	lostIDs []NodeID
+	// supersededEntry was the last entry when hasSupersededEntries was last true, or is zero.
+	supersededEntry raftlog.EntryID
 
 	poll          *recovery.Poll
 	pollStartedAt int64
@@ -183,6 +185,7 @@ func (c *Core) admitMembers() {
 func (c *Core) sendAdmission(to NodeID) {
 	follower := c.leading.getFollower(to)
 	message := admission{Incarnation: c.Incarnation, Barrier: raftlog.EntryID{Index: follower.process.barrierIndex, Term: c.term}}
+	message.CountsDemotedVoter = c.isRemovingBesideDemotedVoter()
 	if follower.process.hasEpoch {
 		message.Epoch = message.Barrier
 	}
@@ -198,6 +201,9 @@ func (c *Core) handleAdmission(message admission) {
 	if message.Incarnation == c.Incarnation && c.needsAdmission() && !isOlder(message.Barrier, c.recovery.minimumBarrier) {
 		c.Logger.Info("admitted; catching up", "barrier_index", message.Barrier.Index, "barrier_term", message.Barrier.Term)
 		c.recovery.barrier, c.recovery.epoch = &message.Barrier, message.Epoch
+		if message.CountsDemotedVoter {
+			c.failRequestsOfEarlierTerms(message.Barrier.Term)
+		}
 	}
 }
 

@@ -103,6 +103,12 @@ func listScenarios() []scenario {
 		{"trusted disks do not count a demoted voter", 3, ruleNone, trustDiskBesideDemotedVoter},
 		{"leader loses power after a declaration that needs a demoted voter", 3, ruleNone, loseLeaderAfterDeclaration},
 		{"voter is declared lost beside an empty disk", 3, ruleNone, declareLostBesideEmptyDisk},
+		{"caller abandons a declaration that needs a demoted voter", 3, ruleRemoveLostVotersFirst, abandonDeclaration},
+		{"caller abandons a declaration of two voters", 5, ruleRemoveLostVotersFirst, abandonDeclaration},
+		{"leader crashes between a declaration's election and its removal", 3, ruleRecordedBarrier, crashBeforeRemoval},
+		{"only the demoted voter keeps the entries of a declaration", 3, ruleSupersededEntries, rollBackBeforeBarrierCommits},
+		{"removed voter returns to an old disk", 3, ruleRecordedBarrier, returnAfterDeclaration((*machine).replaceDirectory)},
+		{"removed voter returns to an empty disk", 3, ruleRecordedBarrier, returnAfterDeclaration(wipeFounderDisk)},
 	}
 }
 
@@ -127,7 +133,7 @@ func TestScenarios(t *testing.T) {
 }
 
 func TestEachOmittedRuleIsCaught(t *testing.T) {
-	for rule := ruleNone + 1; rule <= rulePollReinstatedVoter; rule++ {
+	for rule := ruleNone + 1; rule <= ruleSupersededEntries; rule++ {
 		index := slices.IndexFunc(listScenarios(), func(sc scenario) bool { return sc.neededRule == rule })
 		require.GreaterOrEqual(t, index, 0, "no scenario needs rule %d", rule)
 		sc := listScenarios()[index]

@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"levee.example/levee/internal/replication/consensus/witness"
+	"levee.example/levee/internal/replication/recovery"
 	"levee.example/levee/internal/storage/raftlog"
 )
 
@@ -46,6 +47,8 @@ type simulatedDisk struct {
 	directoryImage
 	simulation *simulation
 	witness    *witness.Record
+	// recordedBarrier is in the cluster record, which outlives the data directory. It stays zero unless simulation.keepsRecords.
+	recordedBarrier raftlog.EntryID
 	// crashCountdown makes the write with this ordinal fail, which ends the process. Zero is off.
 	crashCountdown int
 	// unreadableIndex fails the reads that start at it.
@@ -173,7 +176,12 @@ func (d *simulatedDisk) GetFirstNeededSegment() raftlog.SegmentID {
 func (d *simulatedDisk) ReadIdentity() ([]byte, error) { return d.identity, nil }
 
 func (d *simulatedDisk) WriteIdentity(encoded []byte) error {
-	return d.write(func() { d.identity = encoded })
+	return d.write(func() {
+		d.identity = encoded
+		if identity, _ := ReadIdentity(d); d.simulation.keepsRecords && identity != nil {
+			d.recordedBarrier = recovery.AdvanceRecordedBarrier(d.recordedBarrier, identity.Known)
+		}
+	})
 }
 
 func (d *simulatedDisk) Read() (*witness.Record, error) { return d.witness, nil }

@@ -73,6 +73,8 @@ type simulation struct {
 	electionTicks int64
 	// demotionTicks, if not zero, replaces their default Config.DemotionTicks.
 	demotionTicks int64
+	// keepsRecords gives each machine a state directory that no fault changes.
+	keepsRecords bool
 
 	// router returns the route of each message. A nil message stands for a handshake, a query or a snapshot.
 	router func(from, to *machine, message Message) route
@@ -292,8 +294,8 @@ func (m *machine) start() {
 		Name: m.name, Incarnation: s.random.Uint64() | 1, ElectionTicks: s.electionTicks, RequestTicks: 7 * s.electionTicks,
 		MinSilenceTicks: minSilenceTicks, DemotionTicks: cmp.Or(s.demotionTicks, 60*s.electionTicks),
 		MaxFormat: cmp.Or(m.maxFormat, version.MaxFormat), GetRevisionFloor: func() int64 { return 1 },
-		GetUnixMicroseconds: func() int64 { return s.now },
-		Limits:              s.limits, Retention: s.retention, MaxLearnerCount: 2, TrustDisk: m.trustsDisk, ForceNewCluster: m.forcesNewCluster,
+		GetUnixMicroseconds: func() int64 { return s.now }, RecordedBarrier: m.recordedBarrier,
+		Limits: s.limits, Retention: s.retention, MaxLearnerCount: 2, TrustDisk: m.trustsDisk, ForceNewCluster: m.forcesNewCluster,
 		TrustDiskTicks: trustDiskTime / tickTime, Random: s.random, Logger: s.newLogger(m.name), omittedRule: s.omittedRule,
 	}}
 	p.config.Logger.Info("process starts", "id", m.id)
