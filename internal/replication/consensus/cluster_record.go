@@ -15,6 +15,7 @@ import (
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/time/rate"
 
 	"levee.example/levee/internal/base/diskio"
 	"levee.example/levee/internal/replication/consensus/membership"
@@ -47,10 +48,11 @@ type clusterRecord struct {
 type clusterRecorder struct {
 	IdentityStore
 	// paths has a copy beside the witness, which outlives a container, and one in the state directory, which outlives a reboot.
-	paths    []string
-	owner    Member
-	location dataLocation
-	logger   *slog.Logger
+	paths         []string
+	owner         Member
+	location      dataLocation
+	logger        *slog.Logger
+	growthWarning rate.Sometimes
 	// formerPaths are this member's records under other names or peer URLs. isInherited is true if one of them was the newest at the start.
 	formerPaths []string
 	isInherited bool
@@ -71,10 +73,13 @@ type clusterRecorder struct {
 	encoded []byte
 	// hasStaleCopy is true while the last write to one of paths has failed.
 	hasStaleCopy bool
+	// isGrowing keeps the marker while the promotion of a second voter may be in the log, and not in the record.
+	isGrowing bool
 }
 
 func openClusterRecorder(options Options, fileName string) (_ *clusterRecorder, err error) {
 	r := &clusterRecorder{IdentityStore: options.Identity, paths: []string{filepath.Join(options.WitnessDirectory, fileName)}, logger: options.Logger}
+	r.growthWarning.Interval = reportInterval
 	r.owner = Member{Name: options.Name, PeerURLs: options.AdvertisePeerURLs}
 	if r.location, err = getDataLocation(options.DataDirectory); err != nil {
 		return nil, err
@@ -196,12 +201,35 @@ func (r *clusterRecorder) writeCopyLocked(path string) error {
 // updateStaleMarkerLocked keeps the marker of an earlier process until the record has other voters, because the data directory may be old.
 func (r *clusterRecorder) updateStaleMarkerLocked(isWritten bool) error {
 	switch hasOtherVoters := len(r.record.OtherVoters) > 0; {
-	case isWritten && (hasOtherVoters || r.defect == ""):
+	case isWritten && (hasOtherVoters || (r.defect == "" && !r.isGrowing)):
 		return os.RemoveAll(r.staleMarkerPath)
 	case !isWritten && hasOtherVoters:
-		return errors.Join(os.WriteFile(r.staleMarkerPath, nil, 0o600), diskio.SyncDirectory(vfs.Default, filepath.Dir(r.staleMarkerPath)))
+		return r.writeStaleMarker()
 	}
 	return nil
+}
+
+func (r *clusterRecorder) writeStaleMarker() error {
+	directory := filepath.Dir(r.staleMarkerPath)
+	return errors.Join(diskio.CreateDirectory(vfs.Default, directory), os.WriteFile(r.staleMarkerPath, nil, 0o600), diskio.SyncDirectory(vfs.Default, directory))
+}
+
+// recordGrowth does the work of protocol.Host.StartGrowthRecord.
+func (r *clusterRecorder) recordGrowth(keepsMarker bool) (err error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if len(r.record.OtherVoters) == 0 {
+		err = r.writeStaleMarker()
+	}
+	if err != nil {
+		r.growthWarning.Do(func() {
+			r.logger.Error("this sole voter adds no other while it cannot write to its --state-directory", "error", err)
+		})
+	}
+	if r.isGrowing = keepsMarker && err == nil; !r.isGrowing {
+		r.writeCopiesLocked()
+	}
+	return err
 }
 
 // isObsoleteRestoredCopy reports whether identity is a copy of the restored directory that became the recorded cluster, and lacks one of its voters.

@@ -104,7 +104,7 @@ func (r *clusterRecorder) loadFormerRecords(directory string, isRelevant func(cl
 func (r *clusterRecorder) readStaleMarker(recordPath string) error {
 	_, err := os.Stat(recordPath + staleMarkerSuffix)
 	if err == nil {
-		r.defect = fmt.Sprintf("a write to --state-directory failed while this member had other voters: delete %q", recordPath+staleMarkerSuffix)
+		r.defect = fmt.Sprintf("a write to --state-directory failed or was interrupted while this member had or was adding other voters: delete %q", recordPath+staleMarkerSuffix)
 	} else if errors.Is(err, os.ErrNotExist) {
 		return nil
 	}

@@ -58,6 +58,9 @@ func (h *peerHandler) Authorize(credentials peer.Credentials, urls []string) *pe
 	refusal := n.authorizePeer(credentials, presented, urls)
 	if refusal != nil {
 		n.storeSuspension()
+		if refusal.Code == peer.RefusalOtherCluster {
+			refusal.Credentials = new(h.GetCredentials())
+		}
 	}
 	return refusal
 }
@@ -152,6 +155,11 @@ func (h *peerHandler) HandleRefusal(id uint64, refusal *peer.Refusal) {
 		n.core.HandleRestoredVoter(NodeID(id), refusal.ClusterID)
 	case peer.RefusalOtherCluster:
 		n.voterProbe.hasMetOtherCluster.Store(true)
+		if refusal.Credentials != nil {
+			if acceptor := convertCredentials(*refusal.Credentials); json.Unmarshal(refusal.Credentials.History, &acceptor.History) == nil {
+				n.core.ArbitrateAcceptor(NodeID(id), acceptor)
+			}
+		}
 	case peer.RefusalDuplicate:
 		n.refusalReason = refusal.Reason
 	default: // The transport dials again.

@@ -218,3 +218,42 @@ func TestFormerMemberForcesAClusterOnlyInPlaceOfANamedRestore(t *testing.T) {
 	require.NoError(t, c.tryLaunch(suspended, setForceFlag, func(o *Options) { o.ReplacesClusterID = restoredClusterID }))
 	c.proposeRequests(suspended, 1, 10)
 }
+
+// The cluster in use dials neither of the two restored members that start again.
+func TestAbandonedRestoreSuspendsItselfAndNotTheClusterInUse(t *testing.T) {
+	t.Parallel()
+	for _, namesRestore := range []bool{false, true} {
+		t.Run(fmt.Sprint("namesRestore=", namesRestore), func(t *testing.T) {
+			t.Parallel()
+			c := startPredecessor(t, 3)
+			founders, shared, founderDisk := c.members, c.members[0], c.members[0].disk
+			c.killMembers(founders...)
+			separate := []*testMember{c.newMember(), c.newMember()}
+			c.startRestoredMembers(shared, separate[0], separate[1])
+			restoredClusterID := shared.GetStatus().ClusterID
+			c.killMembers(c.members...)
+			restoredDisk := shared.disk
+			shared.disk = founderDisk
+			for _, m := range c.members {
+				c.dropPendingConnections(m)
+			}
+			if namesRestore {
+				c.restartInPlaceOf(restoredClusterID, founders...)
+			} else {
+				c.startMembers(founders...)
+			}
+			c.proposeRequests(shared, 3, 10)
+
+			c.launchMembers(separate...)
+			c.requireConflict(c.replacesClusterID, separate...)
+			c.waitUntil("the suspension is replicated", func() bool { return separate[0].view.Load().known.ConflictingClusterID != 0 })
+			c.killMembers(shared)
+			shared.disk = restoredDisk
+			c.launchMembers(shared)
+			c.requireConflict(c.replacesClusterID, shared)
+			c.killMembers(shared, separate[0], separate[1])
+			c.proposeRequests(founders[1], 1, 10)
+			require.NotContains(t, founders[1].output.String(), "refusing all clients")
+		})
+	}
+}

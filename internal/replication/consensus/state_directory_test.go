@@ -3,6 +3,7 @@ package consensus
 import (
 	"fmt"
 	"os"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -84,4 +85,27 @@ func TestRebootedFounderWaitsAfterAFailedRecordWrite(t *testing.T) {
 	require.NoError(t, os.RemoveAll(path+".tmp"))
 	c.requireDamagedFounderWaits(oldDisk, fmt.Sprintf("delete %q", path+".stale"))
 	require.NoFileExists(t, path+".stale")
+}
+
+func TestSoleVoterAddsNoVoterWhileItCanCreateNoFileInItsStateDirectory(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t).startFounders(1)
+	founder, learner := c.members[0], c.addMember(true)
+	markerPath := founder.recorder.staleMarkerPath
+	// A file at the path of the directory fails every write, as a read-only file system does.
+	require.NoError(t, os.Rename(founder.stateDirectory, founder.stateDirectory+".moved"))
+	require.NoError(t, os.WriteFile(founder.stateDirectory, nil, 0o600))
+	_, err := founder.AddMember(c.newContext(), []string{"http://127.0.0.1:1"}, false)
+	require.ErrorContains(t, err, "cannot write to its --state-directory")
+	c.waitUntil("the promotion is refused for the state directory", func() bool {
+		err := founder.PromoteMember(c.newContext(), learner.GetStatus().ID)
+		return err == nil || strings.Contains(err.Error(), "cannot write to its --state-directory")
+	})
+	require.True(t, getMember(founder, learner.GetStatus().ID).IsLearner)
+
+	require.NoError(t, os.Remove(founder.stateDirectory))
+	require.NoError(t, os.Rename(founder.stateDirectory+".moved", founder.stateDirectory))
+	c.addVoters(1)
+	require.NoFileExists(t, markerPath)
+	require.Equal(t, 2, countRecordedVoters(founder.recorder.paths[1]))
 }

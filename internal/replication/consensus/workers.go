@@ -43,6 +43,15 @@ func (h *coreHost) CancelSnapshot(to NodeID) {
 	}
 }
 
+func (h *coreHost) StartGrowthRecord(keepsMarker bool) {
+	h.workers.Go(func() {
+		if n, err := (*Node)(h), h.recorder.recordGrowth(keepsMarker); n.lockCore() {
+			n.core.FinishGrowthRecord(err)
+			n.unlock()
+		}
+	})
+}
+
 func (h *coreHost) StartEntryDelay() bool {
 	if !h.entryPacer.recordEntry(time.Now()) {
 		return false

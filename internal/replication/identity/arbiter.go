@@ -122,6 +122,20 @@ func (a *Arbiter) ObserveCaller(cluster membership.State, isDirectoryCurrent boo
 	return VerdictCallerContinues
 }
 
+// ObserveAcceptor takes the refusal of a member of another cluster that has answered in place of a voter. That cluster may dial no
+// member of this one. Every restored voter has run for the founding, so a predecessor that has a leader at such an address has resumed since.
+func (a *Arbiter) ObserveAcceptor(cluster membership.State, acceptor Caller) {
+	clusterID := cluster.GetFinalClusterID()
+	if cluster.RestoreID == 0 || clusterID == 0 || acceptor.ClusterID == 0 || acceptor.ClusterID == clusterID || cluster.HasReplaced(acceptor.ClusterID) {
+		return
+	}
+	// An acceptor that has no leader and cannot vote may itself have the directory of an abandoned restore.
+	isReplaced := slices.Contains(acceptor.PredecessorIDs, clusterID) && (acceptor.HasLeader || acceptor.CanVote)
+	if isReplaced || (acceptor.HasLeader && slices.Contains(a.ListPredecessorIDs(cluster), acceptor.ClusterID)) {
+		a.confirmConflict(acceptor.ClusterID)
+	}
+}
+
 // confirmConflict suspends this cluster for clusterID, unless it already is for another. It cannot be retracted.
 func (a *Arbiter) confirmConflict(clusterID uint64) {
 	a.record.ConflictingClusterID, a.retractableUntil = cmp.Or(a.record.ConflictingClusterID, clusterID), 0

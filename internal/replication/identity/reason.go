@@ -13,7 +13,7 @@ const keepDirectoriesAdvice = "Each of the two clusters may have writes that the
 // FindSuspensionReason returns why the member must answer no client, with the remedies, or "".
 func (a *Arbiter) FindSuspensionReason(cluster membership.State, isLeader bool) string {
 	if conflictingID := cmp.Or(cluster.ConflictingClusterID, a.record.ConflictingClusterID); conflictingID != 0 {
-		return fmt.Sprintf("this restored cluster is suspended, because the serving cluster %x has dialed one of its members as a voter. "+keepDirectoriesAdvice+
+		return fmt.Sprintf("this restored cluster is suspended, because the serving cluster %x has dialed one of its members as a voter, or answered in place of one. "+keepDirectoriesAdvice+
 			"To continue with the restored data, stop the members of cluster %[1]x or correct its member list, and then restart every restored member with --replaces-cluster-id=%[1]x. "+
 			"To continue with cluster %[1]x, stop the restored members, and start those that it lists with a new --data-dir", conflictingID)
 	}

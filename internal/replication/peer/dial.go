@@ -90,9 +90,9 @@ func (t *Transport) dialRemote(ctx context.Context, r *remote, purpose purpose) 
 	for _, rawURL := range t.getURLs(r) {
 		connection, answer, err := t.dialURL(ctx, rawURL, hello{Purpose: purpose, TargetID: r.id})
 		refusal, isRefusal := errors.AsType[*Refusal](err)
-		if isRefusal && (refusal.Code == RefusalReplaced || refusal.Code == RefusalRestored) && !t.isListedURL(r, rawURL) {
+		if isRefusal && (refusal.Code == RefusalReplaced || refusal.Code == RefusalRestored || refusal.Credentials != nil) && !t.isListedURL(r, rawURL) {
 			// A copy of the member has once advertised this URL. Its cluster does not replace the original.
-			refusal.Code = RefusalOtherCluster
+			refusal.Code, refusal.Credentials = RefusalOtherCluster, nil
 		}
 		if err != nil {
 			failures = append(failures, err)

@@ -78,6 +78,8 @@ type Refusal struct {
 	Reason string
 	// ClusterID is that of the receiver. Only RefusalReplaced and RefusalRestored set it.
 	ClusterID uint64 `json:",omitempty"`
+	// Credentials are those of the receiver. Only RefusalOtherCluster sets them, from release 0.5.0.
+	Credentials *Credentials `json:",omitempty"`
 }
 
 func (r *Refusal) Error() string { return fmt.Sprintf("connection refused by the peer: %q", r.Reason) }

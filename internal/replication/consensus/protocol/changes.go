@@ -30,6 +30,7 @@ type queuedChange struct {
 	from   NodeID
 	change membership.Change
 	probe  changeProbe
+	growth *growthRecord
 }
 
 // RequestChange asks the leader to check and propose change.
@@ -147,11 +148,15 @@ func (c *Core) proposeChange() {
 		if dependsOnActivity && queued.change.RequestID != 0 && c.now < leading.electedAt+c.ElectionTicks {
 			return
 		}
+		var isPending bool
 		if err == nil {
-			var isPending bool
-			if isPending, err = c.probeDisks(&leading.changeQueue[0]); isPending {
-				return
-			}
+			isPending, err = c.probeDisks(&leading.changeQueue[0])
+		}
+		if err == nil && !isPending {
+			isPending, err = c.recordGrowth(&leading.changeQueue[0])
+		}
+		if isPending {
+			return
 		}
 		if err == nil && queued.change.Kind == membership.ChangeRemove && queued.change.Member.ID == c.id {
 			// The requester repeats the change to the successor, so the cluster is never without a leader.
@@ -197,7 +202,6 @@ func (c *Core) checkChange(change membership.Change) error {
 		return err
 	}
 	member, _ := c.cluster.GetMember(change.Member.ID)
-	addsVoter := change.Kind == membership.ChangePromote || (change.Kind == membership.ChangeAdd && !change.Member.IsLearner)
 	switch {
 	case change.Kind == membership.ChangeStop && c.cluster.RestoreID != 0 && change.RivalClusterID != c.cluster.ClusterID:
 		// A member of release 0.3.0 requests this while it has received none of the cluster's writes.
@@ -206,7 +210,7 @@ func (c *Core) checkChange(change membership.Change) error {
 		return fmt.Errorf("member %s has answered, or another voter is unhealthy", member.ID)
 	case change.Kind == membership.ChangeReinstate && !member.IsDemoted:
 		return fmt.Errorf("member %s is not demoted", member.ID)
-	case addsVoter && c.RecordDefect != "" && c.isSoleVoter():
+	case addsVoter(change) && c.RecordDefect != "" && c.isSoleVoter():
 		return fmt.Errorf("the only voter %q adds no other without a reliable cluster record. Correct this and restart it: %s", c.Name, c.RecordDefect)
 	case change.Kind == membership.ChangeAdd && change.Member.IsLearner && c.cluster.GetLearnerCount() >= c.MaxLearnerCount:
 		return fmt.Errorf("%w: --max-learners is %d", membership.ErrTooManyLearners, c.MaxLearnerCount)

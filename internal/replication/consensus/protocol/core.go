@@ -64,6 +64,8 @@ type Core struct {
 	diskSpace     DiskSpace
 	diskCredit    capacity.Credit
 	replacement   replacementState
+	// growth is the latest call of Host.StartGrowthRecord, or nil.
+	growth *growthRecord
 	// relayFetches holds the learners' requests that wait for a new committed entry.
 	relayFetches map[NodeID]relayFetch
 	// leading is non-nil exactly while role is StateLeader. It lives for one term.
@@ -178,6 +180,7 @@ func (c *Core) Tick() {
 	c.tickReplacement()
 	c.learnerAppends.expireAppends(c.now)
 	c.expireChanges()
+	c.tickGrowth()
 	c.tickSecondClusterStop()
 	c.tickSuspension()
 }

@@ -108,6 +108,9 @@ type Host interface {
 	// StartEntryDelay follows each entry of requests that the leader appends. If it returns true, the
 	// next partly filled entry waits for Core.FinishEntryDelay.
 	StartEntryDelay() bool
+	// StartGrowthRecord durably marks the cluster record as unreliable, and then calls Core.FinishGrowthRecord. At most one is outstanding.
+	// If keepsMarker is true, the marker stays until the record has another voter, or until the next call.
+	StartGrowthRecord(keepsMarker bool)
 	// CompleteProposal hands proposal, with its Result or Err, back to its caller.
 	CompleteProposal(proposal *Proposal)
 }

@@ -296,6 +296,10 @@ func (p *process) StartReadAhead(work ReadAheadWork) {
 	})
 }
 
+func (p *process) StartGrowthRecord(bool) {
+	p.schedule(1, func() { p.core.FinishGrowthRecord(nil) })
+}
+
 func (p *process) CancelSnapshot(to NodeID) {
 	if slices.Contains(p.stalledSnapshotReceivers, to) {
 		p.schedule(p.simulation.drawDelay(), func() { p.core.FinishSnapshot(to, false) })

@@ -39,14 +39,26 @@ func (c *Core) ArbitrateCaller(peer Credentials, dialsVoter bool) identity.Verdi
 		return identity.VerdictUnrelated
 	}
 	// A Recovering member that cannot serve yet, or has since run in another cluster, may have the directory of an abandoned restore.
-	isDirectoryCurrent := c.recovery.isVerified || c.leader != 0 || (c.isSoleVoter() && !c.HasRecordOfOtherCluster)
-	verdict := c.suspension.arbiter.ObserveCaller(c.known, isDirectoryCurrent, identity.Caller{
+	isDirectoryCurrent := c.recovery.isVerified || ((c.leader != 0 || c.isSoleVoter()) && !c.HasRecordOfOtherCluster)
+	verdict := c.suspension.arbiter.ObserveCaller(c.known, isDirectoryCurrent, newCaller(peer, dialsVoter), c.now)
+	c.updateSuspension()
+	return verdict
+}
+
+// ArbitrateAcceptor takes the credentials with which a member of another cluster has refused this one, at a listed peer URL of member id.
+func (c *Core) ArbitrateAcceptor(id NodeID, peer Credentials) {
+	if c.known.IsVoter(id) {
+		c.suspension.arbiter.ObserveAcceptor(c.known, newCaller(peer, false))
+		c.updateSuspension()
+	}
+}
+
+func newCaller(peer Credentials, dialsVoter bool) identity.Caller {
+	return identity.Caller{
 		NodeID: peer.NodeID, ClusterID: peer.ClusterID, HasLeader: peer.HasLeader, CanVote: peer.History.CanVote,
 		VoterCount: len(peer.History.Voters), DialsVoter: dialsVoter, CanBeSuspended: peer.MaxFormat >= version.MinPeerFormat,
 		PredecessorIDs: peer.History.PredecessorIDs,
-	}, c.now)
-	c.updateSuspension()
-	return verdict
+	}
 }
 
 // HandleRestoredVoter reports that the restored cluster clusterID has answered with identity.VerdictSuspendCaller at a listed peer URL of member id.
