@@ -15,7 +15,6 @@ A fault is excluded only if the running members have the same flags, disks and m
 | The new cluster answers that majority only after the timeout of its probe, or the majority's clock stood still during its pause. | One voter hangs or is cut off. The majority must serve within a bounded time. |
 | That majority has a leader or runs in place of restored voters, and reaches only a rebooted member of the restored cluster that has no leader. | The restore was abandoned, and one machine returns to an image of that time. |
 | That majority was suspended, and restarts while the restored cluster is down. | The restore was a mistake, and the operator has undone it with that restart. |
-| The founder's state directory is read-only from before the growth until a reboot that loses the data. | The cluster never grew, and the directory was deleted on purpose. |
 
 Three remarks limit this.
 
@@ -26,4 +25,4 @@ Three remarks limit this.
 Only another input separates such runs: `--initial-cluster-state existing` for the reinstalled founder, and stopping the former members for a recovery.
 
 The model used to exclude cases that are not of this kind: a [founder that keeps its home directory](bugs/founder-after-reboot.md), [unmounted volumes](bugs/empty-store-in-place-of-data.md), an [original directory whose copy has run](bugs/replaced-process.md),
-a [full state directory](bugs/unusable-state-directory.md), a [changed peer URL](bugs/record-of-a-former-url.md) and a [former majority that reaches a restored cluster](bugs/former-majority-after-restore.md).
+a [full](bugs/unusable-state-directory.md) or [read-only](bugs/read-only-state-directory.md) state directory, a [changed peer URL](bugs/record-of-a-former-url.md) and a [former majority that reaches a restored cluster](bugs/former-majority-after-restore.md).

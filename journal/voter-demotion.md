@@ -15,10 +15,10 @@ These were decided by reasoning.
 | Keep it in Raft's configuration, send it no entries, and drop its responses | Chosen. The quorum's size is unchanged, and every entry up to the reinstatement is on a full quorum of the others |
 | A witness on an independent device | Not built. It needs a second fsync before each acknowledgement, and a member cannot check the independence: a machine image rolls both devices back |
 
-The leader demotes at most one voter, after 60 election timeouts of silence and at least a minute, if all others store a probe entry. Any message from that voter starts its reinstatement.
+The leader demotes at most one voter, once no voter has heard it for 60 election timeouts and at least a minute, if all others store a probe entry. It is reinstated once any voter hears it.
 
 `levee member declare-lost` covers simultaneous failures. One voter reports the declaration in its poll responses. An undamaged majority elects the newest log, and the lost voters are removed.
-The cluster serves between the election and the removal. If the declaring member crashes then, the command fails and must be repeated.
+The winner [removes them before it serves](bugs/failed-declaration-loses-writes.md).
 
 ## Why it is safe
 
@@ -39,6 +39,10 @@ Of the voters A, B and C, C has been away for over a minute.
 
 No rule can serve in both the first and the last row. If A and C commit a write without B, and A then goes back to an older copy, A and B are in the first row without that write.
 A dead machine followed by a reboot seemed the more common order, and it blocks for good. In the last row, B's return also ends the outage.
+
+A second reading confirmed this argument. The cluster record could separate the two rows only while the state directory is current, and a machine image rolls it back together with the data.
+Both outages need the same two overlapping faults among three voters, and the same three among five. They differ in which voter returns first. A reboot ends within minutes, and C has already been away for longer than one,
+so demotion stays the default for both sizes. In the last row, both A and C now name `declare-lost`. `TestMajorityWithAReturnedDemotedVoterServes` is expected to fail.
 
 ## What failed
 

@@ -51,7 +51,7 @@ func (n *Node) stageSnapshot(ctx context.Context, stream io.Reader) (StagedSnaps
 	return staged, err
 }
 
-// GetNeededSnapshotBytes returns the size to which this leader's snapshot must shrink to replace the data of some member, or zero.
+// GetNeededSnapshotBytes returns the size to which this voter's snapshot must shrink to replace the data of some member, or zero.
 func (n *Node) GetNeededSnapshotBytes() int64 {
 	if !n.lockCore() {
 		return 0

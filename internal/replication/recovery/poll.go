@@ -20,6 +20,8 @@ type Response struct {
 	HasDiscardedData bool `json:",omitempty"`
 	// LostIDs lists the voters that an operator is declaring lost at the sender.
 	LostIDs []membership.NodeID `json:",omitempty"`
+	// IsPollerDemoted is true if the receiver is demoted in the cluster state of Committed.
+	IsPollerDemoted bool `json:",omitempty"`
 	// RecordedBarrier is a committed entry that the sender has recorded outside its data directory, or zero.
 	RecordedBarrier raftlog.EntryID `json:",omitzero"`
 }
@@ -65,6 +67,16 @@ func (p *Poll) LacksRecordedBarrier() bool {
 	newest := p.Responses[p.FindNewestLog(membership.State{})].LastEntry
 	for _, response := range p.Responses {
 		if isNewer(response.RecordedBarrier, newest) {
+			return true
+		}
+	}
+	return false
+}
+
+// ReportsDemotion reports whether a responder whose cluster state is newer than knownIndex lists the poller as demoted.
+func (p *Poll) ReportsDemotion(knownIndex uint64) bool {
+	for _, response := range p.Responses {
+		if response.IsPollerDemoted && response.Committed.Index > knownIndex {
 			return true
 		}
 	}

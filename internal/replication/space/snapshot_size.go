@@ -18,7 +18,7 @@ func (l diskLimits) getReplacementBytes(usage diskUsage, storedBytes int64) int6
 	return max(usage.usableBytes+storedBytes-l.resumeBytes, 0) / 11 * 10
 }
 
-// runSnapshotShrinking defragments the leader once after each compaction, while a member has room for the data but not for its garbage.
+// runSnapshotShrinking defragments this voter once after each compaction, while a member has room for the data but not for its garbage.
 func (m *Monitor) runSnapshotShrinking(ctx context.Context) {
 	store, defragmented := m.options.Store, mvcc.Revision(0)
 	for wait.SleepFor(ctx, checkInterval) == nil {

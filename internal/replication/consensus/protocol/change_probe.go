@@ -39,7 +39,8 @@ func (c *Core) probeDisks(queued *queuedChange) (isPending bool, err error) {
 		return progress.Match >= probe.index
 	}
 	err = c.cluster.CheckQuorumIsKept(change, func(id NodeID) bool {
-		return c.isVerifiedAndResponsive(id) && (id == change.Member.ID || hasStoredProbe(id))
+		// The removal of an inactive voter is checked too. Its entry would otherwise wait for that voter, and commit when it returns.
+		return id == change.Member.ID || (c.isVerifiedAndResponsive(id) && hasStoredProbe(id))
 	})
 	if isPromotion && !hasStoredProbe(change.Member.ID) {
 		err = fmt.Errorf("%w: ID %s", membership.ErrLearnerNotReady, change.Member.ID)

@@ -160,9 +160,12 @@ func (c *Core) proposeChange() {
 		}
 		if err == nil && queued.change.Kind == membership.ChangeRemove && queued.change.Member.ID == c.id {
 			// The requester repeats the change to the successor, so the cluster is never without a leader.
-			if _, err = c.TransferLeadership(0); err == nil {
-				leading.isProposingBlocked = true
-				return
+			// Each attempt blocks all proposals, so the attempts end with the request's timeout.
+			if c.now < leading.changeQueue[0].probe.deadline+c.RequestTicks {
+				if _, err = c.TransferLeadership(0); err == nil {
+					leading.isProposingBlocked = true
+					return
+				}
 			}
 			err = fmt.Errorf("%w: no voter can take over from the leader", membership.ErrUnhealthy)
 		}
@@ -249,6 +252,13 @@ func (c *Core) sendStatus() {
 	}
 	status := followerStatus{Term: c.term, AppliedIndex: c.applied.Index, IsVerified: c.recovery.isVerified, IsRelayed: c.relay.source != 0, DiskSpace: c.getReportedDiskSpace()}
 	status.ReplacementBytes, status.HasDiscardedData = c.getRequestedReplacementBytes(), c.hasDiscardedData()
+	if status.HasDiscardedData {
+		// Each leader must still keep its snapshot within this size.
+		status.ReplacementBytes = c.replacement.maxSnapshotBytes
+	}
+	if c.known.IsVoter(c.id) {
+		status.SnapshotBytes, status.HeardIDs, status.HasDemotionUptime = c.retention.snapshotBytes, c.listHeardVoters(), c.now >= c.DemotionTicks
+	}
 	status.MaxFormat, status.Epoch = c.MaxFormat, c.recovery.epoch
 	status.Credit = c.diskCredit
 	if c.leading == nil {
@@ -268,7 +278,7 @@ func (c *Core) handleFollowerStatus(from NodeID, status followerStatus) {
 	process := &c.leading.getFollower(from).process
 	process.isVerified = process.isVerified || status.IsVerified
 	process.appliedIndex = max(process.appliedIndex, status.AppliedIndex)
-	process.maxFormat = status.MaxFormat
+	process.maxFormat, process.heardIDs, process.hasDemotionUptime = status.MaxFormat, status.HeardIDs, status.HasDemotionUptime
 	c.recordDiskReport(from, status)
 	c.suspension.arbiter.SetReport(from, status.Suspension, c.now)
 	c.updateSuspension()

@@ -26,7 +26,7 @@ type Config struct {
 	MinSilenceTicks int64
 	Limits          Limits
 	Retention       RetentionPolicy
-	// DemotionTicks is how long a voter must be silent before the leader demotes it.
+	// DemotionTicks is how long a voter must be silent toward all other voters before the leader demotes it.
 	DemotionTicks int64
 	// MaxLearnerCount limits the learners that this member accepts as leader.
 	MaxLearnerCount int

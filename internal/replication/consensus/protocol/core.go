@@ -83,6 +83,8 @@ type peerState struct {
 	committed raftlog.EntryID
 	// isConnected is true from HandleRoundTrip until HandleDisconnected.
 	isConnected bool
+	// heardUntil is Config.DemotionTicks after the peer's last message or answer to a ping, or zero.
+	heardUntil int64
 	// isSendingSnapshot is true between Host.StartSnapshot and FinishSnapshot.
 	isSendingSnapshot bool
 }
@@ -211,7 +213,10 @@ func (c *Core) HandleConnected(id NodeID) {
 }
 
 // HandleRoundTrip reports that member id has answered a ping.
-func (c *Core) HandleRoundTrip(id NodeID) { c.setPeerConnected(id, true) }
+func (c *Core) HandleRoundTrip(id NodeID) {
+	c.setPeerConnected(id, true)
+	c.recordHeardPeer(id)
+}
 
 func (c *Core) setPeerConnected(id NodeID, isConnected bool) {
 	if peer := c.peers[id]; peer != nil {
@@ -234,9 +239,7 @@ func (c *Core) Step(from NodeID, incarnation uint64, message Message) {
 	if c.known.IsRemoved(from) || (c.getPeer(from).incarnation != incarnation && c.enforcesRule(ruleIncarnationCheck)) {
 		return
 	}
-	if c.leading != nil {
-		c.leading.getFollower(from).lastMessageAt = c.now
-	}
+	c.recordHeardPeer(from)
 	switch message := message.(type) {
 	case raftMessage:
 		c.handleRaftMessage(from, message)
@@ -363,6 +366,7 @@ func (c *Core) mirrorState(ready *raft.Ready) {
 
 func (c *Core) handleLeaderChange() {
 	c.leading, c.relay = nil, relayState{}
+	c.retention.neededSnapshotBytes, c.retention.isCommitBlocked = 0, false
 	c.health.sampledIndex, c.health.lastHeartbeatAt = 0, c.now
 	if c.leader == 0 {
 		return

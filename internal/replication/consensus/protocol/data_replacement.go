@@ -19,6 +19,8 @@ const (
 	// or after replacementRefusalCount consecutive snapshots have not fitted. A merge can cause a shorter lack of space.
 	replacementElectionTimeouts = 3
 	replacementRefusalCount     = 3
+	// replacementProbeElectionTimeouts is the lifetime of a replacementProbe.
+	replacementProbeElectionTimeouts = 10
 )
 
 type replacementState struct {
@@ -51,6 +53,15 @@ func (e *DataReplacementError) Error() string {
 // RecordReplacement must succeed before any data is discarded.
 func (d *Disk) RecordReplacement(cause *DataReplacementError) error {
 	d.identity.DiscardedThrough = cause.offer.Stored
+	return writeIdentity(d.Identity, d.identity)
+}
+
+// clearReplacement ends Identity.DiscardedThrough once the log has entries. Otherwise a later loss of the log would count as a discard.
+func (d *Disk) clearReplacement() error {
+	if d.identity.DiscardedThrough.Index == 0 || d.Log.GetLastIndex() == 0 {
+		return nil
+	}
+	d.identity.DiscardedThrough = raftlog.EntryID{}
 	return writeIdentity(d.Identity, d.identity)
 }
 
@@ -91,31 +102,67 @@ func (c *Core) getRequestedReplacementBytes() int64 {
 	return state.maxSnapshotBytes
 }
 
+// replacementProbe is an empty entry that the leader has proposed after it applied stored. A voter writes its commit index only together
+// with entries. So each voter that has this one can send a snapshot with stored even after a restart, when no quorum may be left to commit it again.
+type replacementProbe struct {
+	stored raftlog.EntryID
+	index  uint64
+	// deadline renews the probe, because the member that is replaced may have accepted entries after stored.
+	deadline int64
+}
+
 // planReplacement runs on the leader. It returns nil unless the member id may discard its data now.
 func (c *Core) planReplacement(id NodeID, snapshotBytes int64) *replacementOffer {
-	process := c.leading.getFollower(id).process
-	if process.replacementBytes <= 0 || !c.isResponsive(id) || process.appliedIndex >= c.applied.Index || c.applied.Term != c.term {
+	process, probe := c.leading.getFollower(id).process, &c.leading.replacementProbe
+	if process.replacementBytes <= 0 || process.hasDiscardedData || !c.isResponsive(id) || process.appliedIndex >= c.applied.Index || c.applied.Term != c.term {
 		return nil
 	}
-	if snapshotBytes > process.replacementBytes {
-		c.retention.neededSnapshotBytes = max(c.retention.neededSnapshotBytes, process.replacementBytes)
+	if snapshotBytes > process.replacementBytes || !c.hasMajorityOfHolders(max(c.applied.Index, probe.index), process.replacementBytes) {
 		return nil
 	}
+	if c.now < probe.deadline {
+		return &replacementOffer{Stored: probe.stored, SnapshotBytes: snapshotBytes}
+	}
+	if c.raft.Propose(nil) == nil {
+		c.drainReady()
+		*probe = replacementProbe{stored: c.applied, index: c.lastEntry.Index, deadline: c.now + replacementProbeElectionTimeouts*c.ElectionTicks}
+	}
+	return nil
+}
+
+// hasMajorityOfHolders reports whether a majority of the voters stores the entry at index, and could send a snapshot of at most maxSnapshotBytes.
+func (c *Core) hasMajorityOfHolders(index uint64, maxSnapshotBytes int64) bool {
 	voters, copyCount := c.cluster.GetVoterIDs(), 0
 	for _, voter := range voters {
-		// A voter that is being replaced too has a Match that it loses.
-		other := c.leading.getFollower(voter).process
-		if progress, _ := c.getProgress(voter); progress.Match >= c.applied.Index && c.isVerifiedAndResponsive(voter) && other.replacementBytes <= 0 && !other.hasDiscardedData {
+		process := c.leading.getFollower(voter).process
+		if progress, _ := c.getProgress(voter); progress.Match >= index && c.isHolder(voter) && process.snapshotBytes <= maxSnapshotBytes {
 			copyCount++
 		}
 	}
-	if !membership.IsMajority(copyCount, len(voters)) {
-		return nil
-	}
-	return &replacementOffer{Stored: c.applied, SnapshotBytes: snapshotBytes}
+	return membership.IsMajority(copyCount, len(voters))
 }
 
-// GetNeededSnapshotBytes returns the size to which this leader's snapshot must shrink to replace the data of some member, or zero.
+// isHolder is false for a voter that is being replaced, which has a Match that it loses.
+func (c *Core) isHolder(id NodeID) bool {
+	process := c.leading.getFollower(id).process
+	return c.cluster.IsVoter(id) && c.isVerifiedAndResponsive(id) && process.replacementBytes <= 0 && !process.hasDiscardedData
+}
+
+// findNeededSnapshotBytes runs on the leader, and returns the GetNeededSnapshotBytes of member id.
+func (c *Core) findNeededSnapshotBytes(id NodeID) (neededBytes int64) {
+	if !c.isHolder(id) {
+		return 0
+	}
+	for _, member := range c.cluster.Members {
+		process := c.leading.getFollower(member.ID).process
+		if c.isResponsive(member.ID) && process.appliedIndex < c.applied.Index && process.replacementBytes < c.leading.getFollower(id).process.snapshotBytes {
+			neededBytes = max(neededBytes, process.replacementBytes)
+		}
+	}
+	return neededBytes
+}
+
+// GetNeededSnapshotBytes returns the size to which this voter's snapshot must shrink to replace the data of some member, or zero.
 func (c *Core) GetNeededSnapshotBytes() int64 { return c.retention.neededSnapshotBytes }
 
 func (c *Core) handleReplacementOffer(offer *replacementOffer) {

@@ -24,6 +24,7 @@ func (p *process) discardData() (hasEnded bool) {
 			})
 		})
 	}
+	m.simulation.discardCount++
 	m.kill()
 	m.start()
 	return true
@@ -113,11 +114,7 @@ func TestRandomSchedulesWithDataReplacement(t *testing.T) {
 				})
 			}
 			runRandomSchedule(s)
-			for _, m := range s.machines {
-				if identity, _ := ReadIdentity(m); identity != nil && identity.DiscardedThrough.Index != 0 {
-					discardCount++
-				}
-			}
+			discardCount += s.discardCount
 		})
 		require.NoError(t, err)
 	}

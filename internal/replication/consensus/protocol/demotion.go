@@ -5,6 +5,7 @@ import (
 
 	"levee.example/levee/internal/base/version"
 	"levee.example/levee/internal/replication/consensus/membership"
+	"levee.example/levee/internal/replication/recovery"
 )
 
 // A demoted voter stays in Raft's configuration, so the size of a quorum is unchanged. But it receives no entries, and its
@@ -28,21 +29,45 @@ func (c *Core) isOptionalInPolls(id NodeID) bool {
 	})
 }
 
-// shouldDemote reports whether id has been silent for DemotionTicks, and every other voter is healthy. It runs on the leader.
-func (c *Core) shouldDemote(id NodeID) bool {
-	silentSince := max(c.leading.electedAt, c.leading.getFollower(id).lastMessageAt)
-	if id == c.id || c.now < silentSince+c.DemotionTicks || c.cluster.GetFormat() < version.Format4 || c.cluster.CheckDemotion(id) != nil {
-		return false
-	}
-	return !slices.ContainsFunc(c.cluster.GetVoterIDs(), func(other NodeID) bool { return other != id && !c.isReadyToVote(other) })
+// newDemotionCheck extends isExcludedFromQuorums to this member's own demotion, whose entry it has not received.
+func (c *Core) newDemotionCheck(poll *recovery.Poll) func(NodeID) bool {
+	isSelfDemoted := poll.ReportsDemotion(c.known.Index)
+	return func(id NodeID) bool { return c.isExcludedFromQuorums(id) || (id == c.id && isSelfDemoted) }
 }
 
-// reviewDemotions demotes a silent voter, and reinstates one that has sent any message. It runs on the leader.
+func (c *Core) recordHeardPeer(id NodeID) {
+	if peer := c.peers[id]; peer != nil {
+		peer.heardUntil = c.now + c.DemotionTicks
+	}
+}
+
+// listHeardVoters returns the other voters that this process has heard within DemotionTicks, in any term.
+func (c *Core) listHeardVoters() []NodeID {
+	return slices.DeleteFunc(c.known.GetVoterIDs(), func(id NodeID) bool { return c.peers[id] == nil || c.now >= c.peers[id].heardUntil })
+}
+
+// isHeardByAnyVoter reports whether this leader, or a responsive voter by its last status, has heard id within DemotionTicks.
+func (c *Core) isHeardByAnyVoter(id NodeID) bool {
+	return slices.Contains(c.listHeardVoters(), id) || slices.ContainsFunc(c.cluster.GetVoterIDs(), func(other NodeID) bool {
+		return other != c.id && c.isResponsive(other) && slices.Contains(c.leading.getFollower(other).process.heardIDs, id)
+	})
+}
+
+// shouldDemote reports whether no voter has heard id for DemotionTicks, and every other voter is healthy. It runs on the leader.
+func (c *Core) shouldDemote(id NodeID) bool {
+	if id == c.id || c.cluster.GetFormat() < version.Format4 || c.isHeardByAnyVoter(id) || c.cluster.CheckDemotion(id) != nil {
+		return false
+	}
+	otherIDs := slices.DeleteFunc(c.cluster.GetVoterIDs(), func(other NodeID) bool { return other == id })
+	return slices.ContainsFunc(otherIDs, func(other NodeID) bool { return c.leading.getFollower(other).process.hasDemotionUptime }) &&
+		!slices.ContainsFunc(otherIDs, func(other NodeID) bool { return !c.isReadyToVote(other) })
+}
+
+// reviewDemotions demotes a silent voter, and reinstates one that any voter has heard since. It runs on the leader.
 func (c *Core) reviewDemotions() {
 	for _, member := range c.cluster.Members {
-		lastMessageAt := c.leading.getFollower(member.ID).lastMessageAt
 		switch {
-		case member.IsDemoted && (member.ID == c.id || lastMessageAt != 0 && c.now <= lastMessageAt+TicksPerHeartbeat):
+		case member.IsDemoted && (member.ID == c.id || c.isHeardByAnyVoter(member.ID)):
 			c.queueOwnChange(membership.ChangeReinstate, membership.Member{ID: member.ID})
 		case c.shouldDemote(member.ID):
 			c.queueOwnChange(membership.ChangeDemote, membership.Member{ID: member.ID})

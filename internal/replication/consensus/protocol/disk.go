@@ -125,7 +125,7 @@ func (d *Disk) installSnapshot(snapshot StagedSnapshot) error {
 	if err := d.loadAppliedState(); err != nil {
 		return err
 	}
-	return d.updateIdentity()
+	return errors.Join(d.updateIdentity(), d.clearReplacement())
 }
 
 func (d *Disk) loadAppliedState() (err error) {
@@ -174,7 +174,7 @@ func OpenDisk(config *Config, storage Storage, identity Identity) (*Disk, error)
 		return nil, fmt.Errorf("%w: it has entries [%d, %d] and lacks the applied entry %+v",
 			raftlog.ErrCorrupt, d.Log.GetFirstIndex(), d.Log.GetLastIndex(), d.applied)
 	}
-	if err := d.updateIdentity(); err != nil {
+	if err := errors.Join(d.updateIdentity(), d.clearReplacement()); err != nil {
 		return nil, err
 	}
 	if d.identity.IsRestored {

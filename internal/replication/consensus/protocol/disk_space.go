@@ -37,6 +37,7 @@ func (c *Core) isDiskExhausted() bool { return c.diskSpace == DiskSpaceExhausted
 func (c *Core) recordDiskReport(from NodeID, status followerStatus) {
 	follower := c.leading.getFollower(from)
 	follower.diskSpace.space, follower.process.replacementBytes, follower.process.hasDiscardedData = status.DiskSpace, status.ReplacementBytes, status.HasDiscardedData
+	follower.process.snapshotBytes = status.SnapshotBytes
 	progress, _ := c.getProgress(from)
 	c.leading.credits.AddReport(from, capacity.Report{Space: status.DiskSpace, Credit: status.Credit, MatchIndex: progress.Match, IsBehind: progress.Match < c.commit}, c.now)
 }
@@ -110,23 +111,31 @@ func (c *Core) newForward(batch *sentBatch) forward {
 	return message
 }
 
-// isBarrierBlockedByFullDisks reports whether this member leads, and a voter awaits a barrier that too few others can store.
-// The voters with full disks answer heartbeats, so the leader stays, and must itself start the unanimous election.
-func (c *Core) isBarrierBlockedByFullDisks() bool {
+// isCommitBlockedByFullDisks reports whether this member leads, a voter's disk is exhausted, and the voters that can store an entry are no majority.
+// The voters with full disks answer heartbeats, so the leader stays.
+func (c *Core) isCommitBlockedByFullDisks() bool {
 	if c.leading == nil {
 		return false
 	}
-	var fullCount, waitingCount, storingCount int
+	var voterCount, fullCount, storingCount int
 	for _, member := range c.cluster.Members {
-		switch follower := c.leading.getFollower(member.ID); {
-		case !member.IsVoter():
-		case follower.process.barrierIndex != 0 && !follower.process.isAdmitted:
-			waitingCount++
-		case follower.diskSpace.space == DiskSpaceExhausted && member.ID != c.id:
+		if !member.IsVoter() {
+			continue
+		}
+		switch voterCount++; {
+		case c.leading.getFollower(member.ID).process.awaitsAdmission():
+		case c.leading.getFollower(member.ID).diskSpace.space == DiskSpaceExhausted && member.ID != c.id:
 			fullCount++
-		default:
+		case c.isResponsive(member.ID) && !c.isExcludedFromQuorums(member.ID):
 			storingCount++
 		}
 	}
-	return fullCount > 0 && waitingCount > 0 && !membership.IsMajority(storingCount, fullCount+waitingCount+storingCount)
+	return fullCount > 0 && !membership.IsMajority(storingCount, voterCount)
+}
+
+// isBarrierBlockedByFullDisks reports whether a voter awaits a barrier that cannot commit. This leader must then itself start the unanimous election.
+func (c *Core) isBarrierBlockedByFullDisks() bool {
+	return c.isCommitBlockedByFullDisks() && slices.ContainsFunc(c.cluster.Members, func(member membership.Member) bool {
+		return member.IsVoter() && c.leading.getFollower(member.ID).process.awaitsAdmission()
+	})
 }

@@ -50,6 +50,8 @@ type leaderState struct {
 	// lostIDs is unanimousCampaign.lostIDs, without those whose removal is applied. No request is served until it is empty.
 	lostIDs []NodeID
 
+	replacementProbe replacementProbe
+
 	changeQueue []queuedChange
 	// changeIndex is the last membership change that may be unapplied.
 	changeIndex uint64
@@ -62,8 +64,6 @@ type leaderState struct {
 // followerState is the leader's record of one member.
 type followerState struct {
 	process followerProcess
-	// lastMessageAt is the tick of the last message from any process of the member in this term, or zero.
-	lastMessageAt int64
 	// deferredAppend carries no entries. It is sent at the end of Flush unless a later append replaces it.
 	deferredAppend *raftpb.Message
 	// lastAppend is the next index and the commit index of the last append sent in this tick.
@@ -81,9 +81,10 @@ type followerProcess struct {
 	activeUntil  int64
 	isVerified   bool
 	appliedIndex uint64
-	// replacementBytes and hasDiscardedData are those of the last status.
-	replacementBytes int64
-	hasDiscardedData bool
+	// The next five fields are those of the last status.
+	replacementBytes, snapshotBytes     int64
+	hasDiscardedData, hasDemotionUptime bool
+	heardIDs                            []NodeID
 	// maxFormat is zero until the process has sent a status.
 	maxFormat version.Format
 	// barrierIndex is the entry that this process must apply to become Verified, or zero.
@@ -95,6 +96,8 @@ type followerProcess struct {
 	isRelayed bool
 	relayLag  relayLag
 }
+
+func (p *followerProcess) awaitsAdmission() bool { return p.barrierIndex != 0 && !p.isAdmitted }
 
 func (l *leaderState) getFollower(id NodeID) *followerState {
 	follower := l.followers[id]

@@ -89,6 +89,11 @@ type followerStatus struct {
 	// ReplacementBytes asks for a replacementOffer of at most that size, and HasDiscardedData for the snapshot. Both are from Format4.
 	ReplacementBytes int64 `json:",omitempty"`
 	HasDiscardedData bool  `json:",omitempty"`
+	// SnapshotBytes estimates the snapshot that the sender could send. It is zero before release 0.5.0.
+	SnapshotBytes int64 `json:",omitempty"`
+	// HeardIDs are the voters that this voter has heard within Config.DemotionTicks. HasDemotionUptime is true once its process has run for that long.
+	HeardIDs          []NodeID `json:",omitempty"`
+	HasDemotionUptime bool     `json:",omitempty"`
 	// Suspension makes the leader refuse requests.
 	Suspension identity.Report `json:",omitzero"`
 	// Attributes is set while the cluster state lacks the sender's name or client URLs.
@@ -100,6 +105,10 @@ type retentionNotice struct {
 	Term        uint64
 	Holds       []retentionHold
 	Replacement *replacementOffer `json:",omitempty"`
+	// NeededSnapshotBytes asks the receiver to shrink its snapshot to that size.
+	NeededSnapshotBytes int64 `json:",omitempty"`
+	// IsCommitBlocked is true while full disks keep every write from committing.
+	IsCommitBlocked bool `json:",omitempty"`
 }
 
 type retentionHold struct {

@@ -41,7 +41,7 @@ func (c *Core) tickPoll() {
 		return
 	}
 	if current := state.poll; current != nil && c.now >= state.pollStartedAt+c.ElectionTicks {
-		if c.leading == nil && current.HasTrustedMajority(c.isExcludedFromQuorums) {
+		if c.leading == nil && current.HasTrustedMajority(c.newDemotionCheck(current)) {
 			c.concludePoll(current)
 		} else {
 			c.endPoll(c.describeSilentVoters(current))
@@ -105,7 +105,9 @@ func (c *Core) handlePollRequest(from NodeID, request pollRequest) {
 	c.observeOwnEpoch(request.Epoch)
 	c.learnCommittedEntry(request.Committed)
 	if !c.hasUnreplicatedConflict() {
-		c.host.Send(from, c.newPollResponse(request.Nonce))
+		response := c.newPollResponse(request.Nonce)
+		response.IsPollerDemoted = c.known.IsDemoted(from)
+		c.host.Send(from, response)
 	}
 }
 
@@ -164,7 +166,7 @@ func (c *Core) checkElectionPreconditions(complete *recovery.Poll) string {
 			return "waiting for the leader " + c.known.DescribeMember(id)
 		}
 		hasSupersededEntries = hasSupersededEntries || c.hasSupersededEntries(response.Committed)
-		if !response.IsDiskExhausted || id == c.id {
+		if (!response.IsDiskExhausted || id == c.id) && !c.isExcludedFromQuorums(id) {
 			storingCount++
 		}
 		if response.IsVerified && !c.isExcludedFromQuorums(id) {
@@ -210,10 +212,10 @@ func (c *Core) mayHaveUnrecordedVoters() bool {
 }
 
 func (c *Core) describeSilentVoters(incomplete *recovery.Poll) string {
-	silent := incomplete.ListMissingVoters(c.isOptionalInPolls)
+	silent, isDemoted := incomplete.ListMissingVoters(c.isOptionalInPolls), c.newDemotionCheck(incomplete)
 	var verifiedCount int
 	for id, response := range incomplete.Responses {
-		if response.IsVerified && !c.isExcludedFromQuorums(id) {
+		if response.IsVerified && !isDemoted(id) {
 			verifiedCount++
 		}
 	}
@@ -231,7 +233,7 @@ func (c *Core) describeSilentVoters(incomplete *recovery.Poll) string {
 			c.known.DescribeMember(incomplete.FindNewestLog(c.known)) + ", which has the newest reachable log, with --force-new-cluster"
 	}
 	declaration := "`levee member declare-lost " + strings.Trim(fmt.Sprint(silent), "[]") + "`"
-	if incomplete.HasUndamagedMajority() && incomplete.NeedsDemotedVoter(c.isExcludedFromQuorums) {
+	if incomplete.HasUndamagedMajority() && incomplete.NeedsDemotedVoter(isDemoted) {
 		return reason + ", not counting a voter that was demoted while it was unreachable. Start the missing voters. " +
 			"If they are lost for good and no data directory was replaced by an older copy, run " + declaration
 	}

@@ -21,7 +21,7 @@ const (
 	// readForApply records the requested range, and returns its first entry without the payload, which the library does
 	// not read. Disk.Apply reads the entries itself, so a backlog costs the Core neither memory nor disk reads.
 	readForApply
-	// readForCampaign reads the log. The Core campaigns only when the unapplied entries are cached.
+	// readForCampaign reads the log. The Core campaigns only when the unapplied entries are cached, but one can leave the cache meanwhile.
 	readForCampaign
 )
 
@@ -54,7 +54,11 @@ func (s *raftStorage) Entries(low, high, maxSizeBytes uint64) ([]*raftpb.Entry, 
 		// The entry has just left the cache. The read-ahead meets the error again and handles it.
 		return nil, raft.ErrCompacted
 	}
-	return entries, err
+	if err != nil {
+		// The library panics at an error. It takes this entry for an unapplied change, and does not campaign. Disk.Apply meets the error again.
+		return []*raftpb.Entry{{Index: &low, Type: raftpb.EntryConfChangeV2.Enum()}}, nil //nolint:nilerr // See above.
+	}
+	return entries, nil
 }
 
 func (s *raftStorage) Term(index uint64) (uint64, error) { return s.core.log.GetTerm(index) }

@@ -175,7 +175,7 @@ func (c *Core) proposeBarrier(ids []NodeID) bool {
 func (c *Core) admitMembers() {
 	for _, member := range c.cluster.Members {
 		process := &c.leading.getFollower(member.ID).process
-		if process.barrierIndex != 0 && !process.isAdmitted && c.applied.Index >= process.barrierIndex {
+		if process.awaitsAdmission() && c.applied.Index >= process.barrierIndex {
 			process.isAdmitted = true
 			c.sendAdmission(member.ID)
 		}

@@ -63,6 +63,10 @@ type retentionState struct {
 	lags []MemberLag
 	// neededSnapshotBytes is the result of GetNeededSnapshotBytes.
 	neededSnapshotBytes int64
+	// snapshotBytes is the last DiskUsage.SnapshotSizeBytes.
+	snapshotBytes int64
+	// isCommitBlocked is that of the current leader's last retentionNotice.
+	isCommitBlocked bool
 }
 
 // MemberLag describes the log that one member needs.
@@ -82,7 +86,9 @@ func (c *Core) PlanRetention(usage DiskUsage) raftlog.SegmentID {
 	// The applied entry stays, because a start checks it against the store.
 	localSegment := min(usage.FirstNeededSegment, c.log.GetSegmentID(c.applied.Index))
 	totalBytes := c.log.GetSegmentsSizeBytes(0, localSegment)
-	if c.retention.neededSnapshotBytes = 0; c.leading != nil {
+	if c.retention.snapshotBytes = usage.SnapshotSizeBytes; c.leading != nil {
+		c.leading.getFollower(c.id).process.snapshotBytes = usage.SnapshotSizeBytes
+		c.retention.neededSnapshotBytes = c.findNeededSnapshotBytes(c.id)
 		c.updateHolds(localSegment, usage.SnapshotSizeBytes)
 	}
 	keptSegment := localSegment
@@ -117,7 +123,7 @@ func (c *Core) PlanRetention(usage DiskUsage) raftlog.SegmentID {
 }
 
 func (c *Core) updateHolds(localSegment raftlog.SegmentID, snapshotBytes int64) {
-	notice := retentionNotice{Term: c.term}
+	notice := retentionNotice{Term: c.term, IsCommitBlocked: c.isCommitBlockedByFullDisks()}
 	for _, member := range c.cluster.Members {
 		hold, isKnown := c.retention.holds[member.ID]
 		hold.ID = member.ID
@@ -141,7 +147,7 @@ func (c *Core) updateHolds(localSegment raftlog.SegmentID, snapshotBytes int64) 
 	}
 	for _, member := range c.cluster.Members {
 		if member.ID != c.id {
-			notice.Replacement = c.planReplacement(member.ID, snapshotBytes)
+			notice.Replacement, notice.NeededSnapshotBytes = c.planReplacement(member.ID, snapshotBytes), c.findNeededSnapshotBytes(member.ID)
 			c.host.Send(member.ID, notice)
 		}
 	}
@@ -152,6 +158,7 @@ func (c *Core) handleRetentionNotice(from NodeID, notice retentionNotice) {
 		return
 	}
 	c.handleReplacementOffer(notice.Replacement)
+	c.retention.neededSnapshotBytes, c.retention.isCommitBlocked = notice.NeededSnapshotBytes, notice.IsCommitBlocked
 	clear(c.retention.holds)
 	for _, hold := range notice.Holds {
 		c.retention.holds[hold.ID] = hold

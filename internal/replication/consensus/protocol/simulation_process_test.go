@@ -179,7 +179,7 @@ func (p *process) tick() {
 		m.flushedStore = m.store
 	}
 	if p.core.now%(2*TicksPerHeartbeat) == 0 && p.core.writes.snapshot == nil {
-		m.deleteSegmentsBefore(p.core.PlanRetention(DiskUsage{FirstNeededSegment: m.GetFirstNeededSegment(), FreeBytes: 1 << 40}))
+		m.deleteSegmentsBefore(p.core.PlanRetention(DiskUsage{FirstNeededSegment: m.GetFirstNeededSegment(), SnapshotSizeBytes: m.snapshotBytes, FreeBytes: 1 << 40}))
 	}
 	p.schedule(tickTime-5+s.random.Int64N(11), p.tick)
 }

@@ -90,8 +90,8 @@ type simulation struct {
 	cluster      membership.State
 	leaderByTerm map[uint64]uint64
 	// indexByRequest is zero for a request that was reported as certainly not committed.
-	indexByRequest map[string]uint64
-	requestCount   int
+	indexByRequest             map[string]uint64
+	requestCount, discardCount int
 	// observedIndex is the newest entry that a completed write or read has shown to a client.
 	observedIndex uint64
 	statistics    statistics
@@ -242,6 +242,8 @@ type machine struct {
 	// trustsDisk, forcesNewCluster and joinsExisting are the flags of the next start.
 	trustsDisk, forcesNewCluster, joinsExisting bool
 	isPaused, isThrottled, isDiskStalled        bool
+	// snapshotBytes is DiskUsage.SnapshotSizeBytes.
+	snapshotBytes int64
 	// syncTime is added to each write of the log.
 	syncTime int64
 	// applyTime is added to each apply step. linkDelay is added to each message from or to the machine.

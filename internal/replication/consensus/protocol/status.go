@@ -70,6 +70,8 @@ func (c *Core) findWaitingReason() string {
 		return "this member was removed from the cluster: add it again, and start it with a new --data-dir"
 	case c.suspension.reason != "":
 		return c.suspension.reason
+	case c.IsServing() && (c.isCommitBlockedByFullDisks() || c.retention.isCommitBlocked):
+		return "no write can commit, because the voters that run and have disk space are no majority: start the missing voters, or free space on the full disks"
 	case c.leader != 0 && c.IsServing():
 		return ""
 	case c.leader != 0:
