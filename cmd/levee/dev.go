@@ -36,10 +36,7 @@ func newDevCommand() *cobra.Command {
 			options.Command = []string{executable, "serve"}
 			options.MemoryLimitBytes = int64(budgetBytes)
 			options.ConfigureMember = func(member *localcluster.Member) error {
-				// The default witness would take this member for the one that an earlier run had on its ports.
-				member.ExtraArguments = append([]string{
-					"--memory-budget", strconv.FormatInt(int64(budgetBytes), 10), "--witness-directory", member.DataDirectory + ".witness",
-				}, serveArguments...)
+				member.ExtraArguments = append([]string{"--memory-budget", strconv.FormatInt(int64(budgetBytes), 10)}, serveArguments...)
 				return nil
 			}
 			return runDevCluster(command.Context(), options, command.OutOrStdout())

@@ -30,14 +30,15 @@ const (
 // Disk sizes the reserve of a data directory, and derives the member's state from the usable space, which is
 // the sum of the reserve and the free space. It is safe for concurrent use.
 type Disk struct {
-	directory        string
-	limits           diskLimits
-	reserve          *reserve.Reserve
-	logger           *slog.Logger
-	warning          rate.Sometimes
-	isStopping       atomic.Bool
-	failedWriteCount atomic.Uint64
-	abortBackups     atomic.Pointer[func() bool]
+	directory string
+	limits    diskLimits
+	reserve   *reserve.Reserve
+	logger    *slog.Logger
+	warning   rate.Sometimes
+	// hasStarted is true from NewMonitor, which follows the opening of the log, the store and the identity.
+	hasStarted, isStopping atomic.Bool
+	failedWriteCount       atomic.Uint64
+	abortBackups           atomic.Pointer[func() bool]
 	// unmeasuredBytes are the tombstones of the leased keys that sizes may lack.
 	unmeasuredBytes atomic.Int64
 
@@ -74,8 +75,8 @@ func OpenDisk(fs vfs.FS, directory string, logger *slog.Logger) (*Disk, error) {
 	// The reserve keeps the previous process's size until measureDeletionSizes replaces this value.
 	d.unmeasuredBytes.Store(max(d.reserve.GetSizeBytes()-d.limits.baseReserveBytes, 0))
 	usage := d.measureUsage()
-	if startBytes := usage.usableBytes - min(d.reserve.GetSizeBytes(), d.limits.logBytes); startBytes < minStartBytes {
-		return nil, fmt.Errorf("a start needs %d free bytes in %s, and %d are free: %w", minStartBytes, directory, startBytes, syscall.ENOSPC)
+	if usage.usableBytes < minStartBytes {
+		return nil, fmt.Errorf("a start needs %d free bytes in %s, and %d are free: %w", minStartBytes, directory, usage.usableBytes, syscall.ENOSPC)
 	}
 	return d, nil
 }

@@ -38,9 +38,9 @@ func (d *Disk) WrapDirectoryFS(fs vfs.FS) vfs.FS {
 	return diskio.WithSpaceWaiter(fs, func(cause error, _ bool) bool { return d.releaseForStore(cause, false) })
 }
 
-// releaseForStore leaves the log's part of the reserve until the member stops. Closing the store and discarding the data then need it.
+// releaseForStore leaves the log's part of the reserve while the member runs. Without it, a full member could not start to vote, close its store or discard its data.
 func (d *Disk) releaseForStore(cause error, isOptional bool) (isReleased bool) {
-	if d.IsStopping() && !isOptional {
+	if (!d.hasStarted.Load() || d.IsStopping()) && !isOptional {
 		return d.reserve.ReleaseForWrite(cause, 0)
 	}
 	return d.reserve.ReleaseForWrite(cause, d.limits.logBytes)

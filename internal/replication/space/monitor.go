@@ -71,6 +71,7 @@ type Monitor struct {
 // NewMonitor returns a Monitor. The caller calls Run for as long as it is in use.
 func NewMonitor(options Options) *Monitor {
 	m := &Monitor{options: options}
+	options.Disk.hasStarted.Store(true)
 	promauto.With(options.Registerer).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "levee_disk_space_state", Help: "0 while the disk has room, 1 while the member writes to its reserve, 2 while it accepts no entries.",
 	}, func() float64 { return float64(m.diskSpace.Load()) })

@@ -22,6 +22,7 @@ func runForEachLimit(t *testing.T, sizes mvcc.DeletionSizes, test func(*testing.
 		t.Run(limitError.Error(), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				disk, fs := openAllocatingDisk(t, limitError, sizes)
+				disk.hasStarted.Store(true)
 				test(t, disk, fs)
 			})
 		})
@@ -110,5 +111,17 @@ func TestWriteThatWaitsAtTheStopTakesTheRestOfTheReserve(t *testing.T) {
 		fs.fillDisk()
 		require.NoError(t, diskio.ReplaceFile(disk.WrapFS(fs), "/manifest", []byte("content")))
 		require.True(t, disk.IsStopping())
+	})
+}
+
+func TestMemberStartsWithOnlyTheLogsPartOfTheReserve(t *testing.T) {
+	runForEachLimit(t, mvcc.DeletionSizes{}, func(t *testing.T, disk *Disk, fs *allocatingFS) {
+		flushUntilFull(t, disk, fs)
+		for range 4 {
+			fs.fillDisk()
+			restarted, err := OpenDisk(fs, "/", slog.New(slog.DiscardHandler))
+			require.NoError(t, err)
+			require.NoError(t, diskio.ReplaceFile(restarted.WrapDirectoryFS(fs), "/identity", []byte("content")))
+		}
 	})
 }

@@ -2,6 +2,8 @@ package index
 
 import (
 	"fmt"
+	"os"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -80,9 +82,13 @@ func (l pebbleLogger) Errorf(format string, arguments ...any) {
 	l.options.Logger.Error("pebble: " + fmt.Sprintf(format, arguments...))
 }
 
-// Fatalf must not return.
+// Fatalf must not return. A full disk is no defect, so it ends the process without a stack trace. Nothing that the log has is lost.
 func (l pebbleLogger) Fatalf(format string, arguments ...any) {
 	err := fmt.Errorf("pebble: "+format, arguments...)
 	l.options.OnFatalError(err)
+	if slices.ContainsFunc(arguments, func(argument any) bool { cause, _ := argument.(error); return diskio.IsDiskFull(cause) }) {
+		fmt.Fprintf(os.Stderr, "levee: exiting, because the disk of %s is full; add space and start again: %v\n", l.options.Directory, err)
+		os.Exit(1)
+	}
 	panic(err)
 }

@@ -41,6 +41,8 @@ type engine struct {
 	// lastFlushDone is protected by flushes.
 	lastFlushDone     <-chan struct{}
 	closeFlushTimeout time.Duration
+	// cancelCloseFlush is set during the flush of close.
+	cancelCloseFlush atomic.Pointer[context.CancelFunc]
 
 	// These three hold immutable values that only move forward. durable trails published, and copied trails durable.
 	published atomic.Pointer[publishedState]
@@ -232,9 +234,10 @@ func (e *engine) close(shouldFlush bool) error {
 	// A flush never completes on a full or failed disk. The log replays what it would have saved.
 	ctx, cancel := context.WithTimeout(context.Background(), e.closeFlushTimeout)
 	defer cancel()
-	if err := e.flushIndex(ctx); !errors.Is(err, context.DeadlineExceeded) {
+	e.cancelCloseFlush.Store(&cancel)
+	if err := e.flushIndex(ctx); err == nil || ctx.Err() == nil {
 		return errors.Join(err, e.index.Close())
 	}
-	e.options.Logger.Warn("the last flush of the index timed out; the next start replays the log", "timeout", e.closeFlushTimeout)
+	e.options.Logger.Warn("the last flush of the index failed or timed out; the next start replays the log", "timeout", e.closeFlushTimeout)
 	return e.index.Close()
 }

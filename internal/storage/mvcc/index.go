@@ -61,6 +61,9 @@ func (e *engine) flattenIndex(ctx context.Context) error {
 
 // reportBackgroundError ends the process, unless the work can be retried once there is disk space.
 func (e *engine) reportBackgroundError(work string, err error) {
+	if cancel := e.cancelCloseFlush.Load(); cancel != nil {
+		(*cancel)()
+	}
 	if diskio.IsDiskFull(err) {
 		e.diskFullWarning.Do(func() { e.options.Logger.Warn("disk is full; retrying", "work", work, "error", err) })
 		return

@@ -49,6 +49,16 @@ func TestMemberReceivesItsFlagsAndNoInheritedEtcdVariables(t *testing.T) {
 	}
 }
 
+func TestLeveeMemberHasItsOwnWitnessDirectory(t *testing.T) {
+	cluster, err := New(Options{Command: []string{"echo", "serve"}, MemberCount: 1, ExtraArguments: []string{"end"}})
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, cluster.Close()) })
+	member := cluster.GetMembers()[0]
+	require.NoError(t, member.Start())
+	waitForLog(t, member, "end")
+	require.Contains(t, member.ReadLogTail(), "--witness-directory="+cluster.GetDataDirectory())
+}
+
 func TestStartReportsTheLogOfAMemberThatExits(t *testing.T) {
 	_, err := Start(t.Context(), Options{Command: []string{"sh", "-c", "echo unknown flag >&2; exit 3"}, MemberCount: 1})
 	require.ErrorContains(t, err, "exit status 3")

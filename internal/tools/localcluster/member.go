@@ -72,6 +72,11 @@ func (m *Member) Start() error {
 	if options.MemoryLimitFlag != "" && options.MemoryLimitBytes > 0 {
 		command = append(slices.Clip(command), fmt.Sprintf("%s=%d", options.MemoryLimitFlag, options.MemoryLimitBytes))
 	}
+	// Like XDG_STATE_HOME, the default witness directory would have the record of an earlier member with the same ports. etcd has no such flag.
+	hasWitnessFlag := slices.ContainsFunc(command, func(argument string) bool { return strings.HasPrefix(argument, "--witness-directory") })
+	if slices.Contains(command, "serve") && !hasWitnessFlag {
+		command = append(slices.Clip(command), "--witness-directory="+filepath.Clean(m.DataDirectory)+".witness")
+	}
 	arguments := slices.Concat(command, []string{
 		"--name=" + m.Name,
 		"--data-dir=" + m.DataDirectory,
