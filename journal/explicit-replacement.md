@@ -59,6 +59,8 @@ and ordering the two by the time of their last elections, which brings the clock
 Three ways to recognize an unrelated cluster were rejected by reasoning, because each lets two clusters serve.
 An age limit fails for former machines that return later. Exempting the members that were added after the restore fails when one restored member grows onto the former machines.
 Comparing the restore's age with the time since the caller last reached its voter fails for a suspended virtual machine, whose monotonic clock stops.
+Ignoring a caller with another token and no shared ancestry was rejected too. A restore of one cluster's backup onto the machines of another has exactly that handshake, and both would serve the same clients.
+`TestUnrelatedClusterThatDialsAReusedAddressSuspendsNoRestore` is expected to fail.
 
 ## What no restored member can prevent
 

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"levee.example/levee/internal/tools/expectedfailure"
 )
 
 const (
@@ -197,6 +199,24 @@ func TestUnrelatedClusterThatDialsAReusedAddressSuspendsNoCompleteRestore(t *tes
 	require.NoError(t, restored.CheckServable())
 	c.proposeRequests(restored, 1, 10)
 	c.proposeRequests(unrelated[0], 1, 10)
+}
+
+// The restored member has the same input as in TestRestoreThatReplacesNoClusterStaysSuspendedDuringItsOutage. See journal/explicit-replacement.md.
+func TestUnrelatedClusterThatDialsAReusedAddressSuspendsNoRestore(t *testing.T) {
+	t.Parallel()
+	expectedfailure.Run(t, conflictReason, func(t *testing.T) {
+		c := newTestCluster(t).startFounders(3)
+		restored, unrelated := c.members[0], c.members[1:]
+		c.replacesClusterID = restored.GetStatus().ClusterID + 2
+		c.killMembers(c.members...)
+		c.reinstallMachines(restored)
+		c.configure = setOtherNameAndToken
+		c.startRestoredMembers(restored)
+		c.configure = func(*Options) {}
+		c.startMembers(unrelated...)
+		c.proposeRequests(unrelated[0], 1, 10)
+		requireNever(t, func() bool { return restored.CheckServable() != nil }, 10*time.Second, 10*time.Millisecond, conflictReason)
+	})
 }
 
 func TestFormerMemberForcesAClusterOnlyInPlaceOfANamedRestore(t *testing.T) {

@@ -2,9 +2,12 @@ package protocol
 
 import (
 	"errors"
+	"runtime"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"levee.example/levee/internal/replication/consensus/membership"
 )
@@ -100,19 +103,92 @@ func refuseOldCandidateAfterDiscard(s *simulation, m []*machine) {
 	s.check(!s.runUntil(20*electionTime, stale.isLeader), "a voter that lacks committed entries leads")
 }
 
+// scheduleExhaustedDisks fills random disks during the next 30 election timeouts, each for 10 of them.
+func (s *simulation) scheduleExhaustedDisks() {
+	for step := range int64(30) {
+		s.schedule(step*electionTime, func() {
+			if m := s.machines[s.random.IntN(len(s.machines))]; m.getCore() != nil && s.isChosen(30) {
+				m.process.schedule(0, m.exhaustDiskWithRoomForASnapshot)
+				m.process.schedule(10*electionTime, func() { m.setDiskSpace(DiskSpaceAvailable) })
+			}
+		})
+	}
+}
+
+// runDiscardSchedule stops a random minority, with the leader, at a random time after a discard. Short absences cause demotions before that.
+// The other voters restart at random, and must serve unless one of them is demoted.
+func runDiscardSchedule(s *simulation) {
+	s.demotionTicks = 2 * electionTicks
+	m := s.machines
+	s.startWithLeader(m[0])
+	full := m[len(m)-1]
+	if len(m) == 5 && s.isChosen(50) {
+		s.killAndWaitForDemotion(m[1])
+		full.setDiskSpace(DiskSpaceExhausted)
+		m[2].cutPower()
+		m[2].start()
+		m[2].commitWrites(1, 10)
+		m[1].start()
+		m[1].commitWrites(1, 10)
+		full.setDiskSpace(DiskSpaceAvailable)
+		full.commitWrites(1, 10)
+		s.waitUntil("no voter is demoted", func() bool { return !slices.ContainsFunc(s.cluster.GetVoterIDs(), s.cluster.IsDemoted) })
+		s.moveLeadership(m[0])
+	}
+	s.faultPercent = s.random.IntN(2)
+	for _, holder := range m[:len(m)-1] {
+		holder.process.stalledSnapshotReceivers = []NodeID{full.id}
+	}
+	full.exhaustDiskWithRoomForASnapshot()
+	m[0].commitWrites(1+s.random.IntN(5), 100)
+	s.waitUntil("the member has discarded its data", full.hasDiscardedData)
+	s.runFor(s.random.Int64N(2 * electionTime))
+	s.faultPercent = 0
+	applyToAll((*machine).kill, m[:len(m)/2]...)
+	for _, holder := range m[len(m)/2 : len(m)-1] {
+		if holder.process.stalledSnapshotReceivers = nil; s.isChosen(70) || holder.getCore().getPeer(full.id).isSendingSnapshot {
+			holder.kill()
+			holder.start()
+		}
+	}
+	if !slices.ContainsFunc(m[len(m)/2:], func(remaining *machine) bool {
+		return slices.ContainsFunc(m[len(m)/2:], func(other *machine) bool { return other.getCore().isExcludedFromQuorums(remaining.id) })
+	}) {
+		full.commitWrites(1, 10)
+	}
+	s.healAndVerify()
+}
+
+// TestDiscardSchedules has the flags of TestRandomSchedules.
+func TestDiscardSchedules(t *testing.T) {
+	t.Parallel()
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for seed := *firstSeed; seed < *firstSeed+*scheduleCount; seed++ {
+		group.Go(func() error {
+			schedule := runDiscardSchedule
+			if seed%4 >= 2 {
+				schedule = func(s *simulation) {
+					s.demotionTicks = electionTicks/2 + s.random.Int64N(electionTicks)
+					s.scheduleExhaustedDisks()
+					runRandomSchedule(s)
+				}
+			}
+			if _, err := simulate(seed, 3+2*int(seed%2), ruleNone, schedule); err != nil {
+				t.Error(err)
+			}
+			return nil
+		})
+	}
+	require.NoError(t, group.Wait())
+}
+
 func TestRandomSchedulesWithDataReplacement(t *testing.T) {
 	t.Parallel()
 	discardCount := 0
 	for seed := *firstSeed; seed < *firstSeed+*scheduleCount/2; seed++ {
 		_, err := simulate(seed, 3+2*int(seed%2), ruleNone, func(s *simulation) {
-			for step := range int64(30) {
-				s.schedule(step*electionTime, func() {
-					if m := s.machines[s.random.IntN(len(s.machines))]; m.getCore() != nil && s.isChosen(30) {
-						m.process.schedule(0, m.exhaustDiskWithRoomForASnapshot)
-						m.process.schedule(10*electionTime, func() { m.setDiskSpace(DiskSpaceAvailable) })
-					}
-				})
-			}
+			s.scheduleExhaustedDisks()
 			runRandomSchedule(s)
 			discardCount += s.discardCount
 		})
