@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"levee.example/levee/internal/server/member/membertest"
+	"levee.example/levee/internal/tools/expectedfailure"
 	"levee.example/levee/internal/transfer/changes"
 )
 
@@ -117,4 +118,19 @@ func TestChangeOfAFencedEtcdEndsTheCutover(t *testing.T) {
 			m.requirePhase(changes.Streaming)
 		})
 	}
+}
+
+func TestChangeOfUsersJustBeforeTheStopIsNotLost(t *testing.T) {
+	t.Parallel()
+	requireEtcd(t)
+	expectedfailure.RunIntermittent(t, "the target lacks the role", func(t *testing.T) {
+		m := startEtcdMigration(t)
+		script := fmt.Sprintf("while %s; do sleep 0.1; done 2>/dev/null", m.getSignalCommand("0"))
+		cutover := m.startUntil("stopping the source", "cutover", "--stop-source-command", script)
+		require.NoError(t, getError(m.sourceClient.RoleAdd(t.Context(), "role")))
+		m.source.processes[0].kill()
+		if cutover.waitForLine("The target serves|the fenced source has changed") && readPhase(t, []string{m.target.ClientURL}) == changes.Promoted {
+			require.NoError(t, getError(m.targetClient.RoleGet(t.Context(), "role")), "the target lacks the role")
+		}
+	})
 }

@@ -44,6 +44,8 @@ const (
 	SetAuth Kind = 11
 	// SetTenants replaces the tenants by those in Value.
 	SetTenants Kind = 12
+	// SetSourceHistory records that the data belongs to the source's history with the ID in Version. It needs format version 5.
+	SetSourceHistory Kind = 13
 )
 
 // ErrMalformed reports data that does not follow the format.
@@ -129,6 +131,7 @@ type Summary struct {
 	HasDelete     bool
 	// AuthSizeBytes is the memory of the users and roles that the batch sets.
 	AuthSizeBytes int64
+	NeedsFormat5  bool
 }
 
 // Compress checks the fields of each change, and returns b with the values as mvcc.EncodeValue stores them.
@@ -148,6 +151,8 @@ func (b Batch) Compress() (compressed Batch, summary Summary, err error) {
 			summary.HasDelete = true
 		case change.Kind == SetLease || change.Kind == RemoveLease:
 			summary.LeaseExistence[change.Lease] = change.Kind == SetLease
+		case change.Kind == SetSourceHistory:
+			summary.NeedsFormat5 = true
 		case change.Kind == SetAuth:
 			dump, err := change.DecodeAuth()
 			if err != nil {
@@ -184,7 +189,7 @@ func (c *Change) hasValidFields() bool {
 		_, err := tenant.DecodeSettingsList(c.Value)
 		return err == nil
 	default:
-		return c.Kind >= Put && c.Kind <= SetAuth
+		return c.Kind >= Put && c.Kind <= SetSourceHistory
 	}
 }
 

@@ -3,6 +3,7 @@ package changes
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"levee.example/levee/internal/storage/mvcc"
 )
@@ -106,14 +107,24 @@ type Status struct {
 	Revision, FirstCompleteRevision mvcc.Revision
 	// The queued KeyLists have the indexes in [StagedStart, StagedEnd).
 	StagedStart, StagedEnd uint64
+	// SourceHistoryID is that of the last SetSourceHistory. The encoding omits it while it is zero, as it is before format version 5.
+	SourceHistoryID uint64
 }
 
+const historyIDSizeBytes = 8
+
 // Encode returns the stored and transmitted form of s.
-func (s Status) Encode() []byte { return appendFixed(nil, s) }
+func (s Status) Encode() []byte {
+	encoded := appendFixed(nil, s)
+	if s.SourceHistoryID == 0 {
+		return encoded[:len(encoded)-historyIDSizeBytes]
+	}
+	return encoded
+}
 
 // DecodeStatus is the inverse of Status.Encode.
 func DecodeStatus(encoded []byte) (status Status, _ error) {
-	if _, err := binary.Decode(encoded, binary.BigEndian, &status); err != nil {
+	if _, err := binary.Decode(slices.Concat(encoded, make([]byte, historyIDSizeBytes)), binary.BigEndian, &status); err != nil {
 		return Status{}, fmt.Errorf("decode a follow status of %d bytes: %w", len(encoded), err)
 	}
 	return status, nil
@@ -147,6 +158,9 @@ func (s *Status) addChange(change Change, isRevisionOpen bool) (isValid bool) {
 		s.Phase, isValid = Streaming, change.Revision >= max(s.Revision, s.FirstCompleteRevision)
 	case BeginSnapshot:
 		s.Phase, s.FirstCompleteRevision = Loading, max(s.FirstCompleteRevision, change.Revision)
+		return true
+	case SetSourceHistory:
+		s.SourceHistoryID = uint64(change.Version)
 		return true
 	case StageKeys:
 		s.StagedEnd++

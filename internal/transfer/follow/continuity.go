@@ -7,7 +7,10 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
+
+	"levee.example/levee/internal/transfer/changes"
 )
 
 const (
@@ -20,7 +23,7 @@ const (
 // that were written last. A restored etcd keeps its cluster ID, and can pass that revision again before it is asked.
 func (c *copier) compareLastWrites(ctx context.Context) error {
 	revision := int64(c.status.Revision)
-	latest, err := c.target.readRange(ctx, &pb.RangeRequest{
+	latest, err := c.target.readLargeRange(ctx, &pb.RangeRequest{
 		Key: lowestKey, RangeEnd: lowestKey, Revision: revision, MinModRevision: max(revision-sampleRevisionCount, 1),
 		SortTarget: pb.RangeRequest_MOD, SortOrder: pb.RangeRequest_DESCEND, Limit: sampleKeyCount, KeysOnly: true,
 	})
@@ -32,11 +35,11 @@ func (c *copier) compareLastWrites(ctx context.Context) error {
 		requests = append(requests, &pb.RangeRequest{Key: keyValue.Key, Revision: revision})
 	}
 	for _, request := range requests {
-		expected, err := c.source.readRange(ctx, request)
+		expected, err := c.source.readLargeRange(ctx, request)
 		if err != nil {
 			return err
 		}
-		actual, err := c.target.readRange(ctx, request)
+		actual, err := c.target.readLargeRange(ctx, request)
 		if err != nil {
 			return err
 		}
@@ -49,16 +52,26 @@ func (c *copier) compareLastWrites(ctx context.Context) error {
 	return nil
 }
 
+// readLargeRange is readRange without callTimeout, which a scan of all keys can exceed.
+func (c *connection) readLargeRange(ctx context.Context, request *pb.RangeRequest) (response *pb.RangeResponse, err error) {
+	err = c.retryWithFailover(ctx, len(c.clients)-1, func(ctx context.Context, member *grpc.ClientConn) (err error) {
+		response, err = pb.NewKVClient(member).Range(ctx, request)
+		return err
+	})
+	return response, err
+}
+
 func newDivergenceError(revision int64, sourceContents, targetContents string) error {
 	return fmt.Errorf("%w: %w at revision %d: the source has %s, and the target %s", ErrHistoryDiverged, ErrContentsDiffer, revision, sourceContents, targetContents)
 }
 
 // checkContinuity compares the clusters at the target's revision, before the events of a new watch are copied.
+// It compares every key unless the source has the history ID that the target has recorded, which for etcd is zero.
 func (c *copier) checkContinuity(ctx context.Context) error {
 	if err := c.batcher.Flush(ctx); err != nil {
 		return err
 	}
-	if !c.needsFullComparison {
+	if c.status.SourceHistoryID == c.source.historyID.Load() {
 		// The watch itself fails if the source has compacted its first revision, and the reload then compares every key.
 		if err := c.compareLastWrites(ctx); !errors.Is(err, rpctypes.ErrGRPCCompacted) {
 			return err
@@ -73,4 +86,19 @@ func (c *copier) checkContinuity(ctx context.Context) error {
 		return fmt.Errorf("%w: %w", ErrHistoryCompacted, err)
 	}
 	return err
+}
+
+// recordHistoryID requires a target that is known to continue the source's history. One below format version 5 records nothing.
+func (c *copier) recordHistoryID(ctx context.Context) error {
+	historyID := c.source.historyID.Load()
+	if historyID == c.status.SourceHistoryID {
+		return nil
+	}
+	if _, err := c.target.executeRequest(ctx, changes.Request{Header: changes.Header{Action: changes.CheckCutover}}); err != nil {
+		return context.Cause(ctx)
+	}
+	if err := c.batcher.AddChange(ctx, changes.Change{Kind: changes.SetSourceHistory, Version: int64(historyID)}); err != nil {
+		return err
+	}
+	return c.batcher.Flush(ctx)
 }

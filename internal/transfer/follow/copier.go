@@ -114,7 +114,10 @@ func (c *copier) start(ctx context.Context) error {
 			return err
 		}
 	}
-	c.snapshotRevision, c.needsFullComparison = c.lastRevision, false
+	if err := c.recordHistoryID(ctx); err != nil {
+		return err
+	}
+	c.snapshotRevision = c.lastRevision
 	c.reporter.reportStepf("following the source from revision %d", c.lastRevision)
 	return nil
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -13,6 +14,21 @@ import (
 
 // silenceTimeout is the duration of a call after which its member is probed, and that of the probe after which the other members are.
 const silenceTimeout = 250 * time.Millisecond
+
+// streamSilenceTimeout is how long a watch waits for a member that the calls of its connection have left.
+const streamSilenceTimeout = 2 * time.Second
+
+// cancelIfAbandoned calls cancel once member is not the one in use, and activityCount has not changed for streamSilenceTimeout.
+// An odd count means that the caller is busy instead of waiting for member. It returns at the end of ctx.
+func (c *connection) cancelIfAbandoned(ctx context.Context, member *grpc.ClientConn, activityCount *atomic.Uint64, cancel context.CancelFunc) {
+	for previousCount := activityCount.Load(); wait.SleepFor(ctx, streamSilenceTimeout) == nil; {
+		count := activityCount.Load()
+		if count == previousCount && count%2 == 0 && c.getClient(c.memberIndex.Load()).ActiveConnection() != member {
+			cancel()
+		}
+		previousCount = count
+	}
+}
 
 // runAttemptUnlessSilent is runAttempt on the member at index. If that member does not answer a probe and another does,
 // it makes the other the member in use, and cancels the attempt.

@@ -3,6 +3,7 @@ package follow_test
 import (
 	"context"
 	"io"
+	"regexp"
 	"strings"
 	"sync"
 	"testing"
@@ -33,7 +34,7 @@ func newClusterPair(t *testing.T, source, target *membertest.Member) *clusterPai
 	return &clusterPair{t: t, source: source, target: target, sourceClient: source.NewClient(), targetClient: target.NewClient(), options: newOptions(t, source, target)}
 }
 
-// outputHook calls run at the first line that contains text. The command waits for it.
+// outputHook calls run at each line that matches the regular expression text. The command waits for it.
 type outputHook struct {
 	io.Writer
 	text string
@@ -41,7 +42,7 @@ type outputHook struct {
 }
 
 func (h outputHook) Write(line []byte) (int, error) {
-	if strings.Contains(string(line), h.text) {
+	if regexp.MustCompile(h.text).Match(line) {
 		h.run()
 	}
 	return h.Writer.Write(line)
@@ -53,7 +54,7 @@ func (p *clusterPair) getOptionsWithHook(text string, run func()) follow.Cutover
 	return options
 }
 
-// followUntil runs Follow, and cancels it at the first line that contains text.
+// followUntil runs Follow, and cancels it at the first line that matches text.
 func (p *clusterPair) followUntil(text string) {
 	ctx, cancel := context.WithCancel(p.t.Context())
 	defer cancel()

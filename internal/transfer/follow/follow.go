@@ -46,8 +46,6 @@ type migration struct {
 	target                   *connection
 	workDirectory            string
 	targetClusterID, ownerID uint64
-	// needsFullComparison means that the source's history ID has changed, and the clusters have not been compared since.
-	needsFullComparison bool
 }
 
 // runMigration connects to both clusters, and calls run with the target's status. prepareTarget, which may be nil,
@@ -134,7 +132,6 @@ func (m *migration) runSession(ctx context.Context, previous changes.Status, run
 			if err := m.source.adoptHistoryID(ctx); err != nil {
 				return err
 			}
-			m.needsFullComparison = true
 		} else if !errors.Is(err, ErrHistoryCompacted) {
 			return err
 		}

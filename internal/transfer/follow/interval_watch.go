@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"sync"
+	"sync/atomic"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -62,6 +63,10 @@ func (w *intervalWatch) restartStream() mvcc.Revision {
 
 // receiveEvents is an attemptFunc that continues where the previous attempt ended.
 func (w *intervalWatch) receiveEvents(ctx context.Context, member *grpc.ClientConn) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var activityCount atomic.Uint64
+	go w.source.cancelIfAbandoned(ctx, member, &activityCount, cancel)
 	// A watch reports an expired token only as the text of a cancellation.
 	if err := w.source.checkMemberHistory(ctx, member); err != nil {
 		return err
@@ -72,7 +77,9 @@ func (w *intervalWatch) receiveEvents(ctx context.Context, member *grpc.ClientCo
 	}
 	for err == nil && !w.isComplete() {
 		var response *pb.WatchResponse
-		switch response, err = stream.Recv(); {
+		response, err = stream.Recv()
+		activityCount.Add(1)
+		switch {
 		case errors.Is(err, io.EOF):
 			return rpctypes.ErrGRPCStopped
 		case status.Code(err) == codes.ResourceExhausted:
@@ -92,6 +99,7 @@ func (w *intervalWatch) receiveEvents(ctx context.Context, member *grpc.ClientCo
 			w.source.knownRevision.raiseRevision(mvcc.Revision(response.Header.GetRevision()))
 			err = w.writeResponse(response)
 		}
+		activityCount.Add(1)
 	}
 	return err
 }

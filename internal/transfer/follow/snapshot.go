@@ -52,11 +52,26 @@ func (c *copier) readSnapshot(ctx context.Context, read func(context.Context, sn
 			IndexBytes: c.plan.IndexBytes, ValueStoreBytes: c.plan.ValueStoreBytes, BufferBytes: c.plan.ScanCache.GetMaxBytes(),
 		})
 		err = errors.Join(err, os.Remove(backupPath))
+	} else if err == nil {
+		err = checkEtcdMagic(path)
 	}
 	if err != nil {
 		return fmt.Errorf("download a snapshot: %w", err)
 	}
 	return c.readSnapshotFile(ctx, path, read)
+}
+
+// checkEtcdMagic detects a Levee member that lacks the method by which identifySource recognizes one.
+func checkEtcdMagic(path string) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	var header [etcdfile.HeaderSizeBytes]byte
+	if _, err = io.ReadFull(file, header[:]); err == nil && !etcdfile.HasMagic(header) {
+		err = errors.New("--source-endpoints must name etcd, or a Levee cluster of release 0.4.0 or later")
+	}
+	return errors.Join(err, file.Close())
 }
 
 func (c *copier) readSnapshotFile(ctx context.Context, path string, read func(context.Context, snapshotFile) error) error {

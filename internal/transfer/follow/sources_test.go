@@ -2,8 +2,14 @@ package follow_test
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"io"
 	"net"
+	"os"
+	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -124,4 +130,78 @@ func TestStandbyCopiesARevisionAboveTheRequestLimit(t *testing.T) {
 		require.NoError(t, getError(p.sourceClient.Txn(t.Context()).Then(operations...).Commit()))
 		require.NoError(t, getError(follow.CutOver(t.Context(), p.options)))
 	})
+}
+
+// pausableReader discards what it reads while isPaused.
+type pausableReader struct {
+	io.Reader
+	isPaused *atomic.Bool
+}
+
+func (r pausableReader) Read(buffer []byte) (int, error) {
+	sizeBytes, err := r.Reader.Read(buffer)
+	if r.isPaused.Load() {
+		return 0, err
+	}
+	return sizeBytes, err
+}
+
+func TestWatchLeavesASilentMemberBeforeItsConnectionTimesOut(t *testing.T) {
+	t.Parallel()
+	p := startClusterPair(t)
+	proxy, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer func() { require.NoError(t, proxy.Close()) }()
+	var isPaused, isClosed atomic.Bool
+	go func() {
+		client, err := proxy.Accept()
+		if err != nil {
+			return
+		}
+		member, err := net.Dial("tcp", strings.TrimPrefix(p.source.ClientURL, "http://"))
+		if err == nil {
+			go func() { _, _ = io.Copy(client, pausableReader{Reader: member, isPaused: &isPaused}) }()
+			_, _ = io.Copy(member, client)
+			isClosed.Store(true)
+			_ = member.Close()
+		}
+		_ = client.Close()
+	}()
+	p.options.Source.Endpoints = []string{"http://" + proxy.Addr().String(), p.source.ClientURL}
+	waitForRevision, stop := startFollowing(t, p.options.Options, p.target)
+	defer stop()
+	waitForRevision(putKey(t, p.sourceClient, "first"))
+	waitForRevision(putKey(t, p.sourceClient, "second"))
+	isPaused.Store(true)
+	waitForRevision(putKey(t, p.sourceClient, "third"))
+	require.False(t, isClosed.Load())
+}
+
+func TestFollowerComparesEveryKeyAfterTheHistoryIDChanges(t *testing.T) {
+	t.Parallel()
+	witnessDirectory, copyPath := t.TempDir(), filepath.Join(t.TempDir(), "copy")
+	p := newClusterPair(t, membertest.StartCluster(t, 1, "--witness-directory", witnessDirectory)[0], membertest.StartCluster(t, 1)[0])
+	p.source.Stop()
+	require.NoError(t, os.CopyFS(copyPath, os.DirFS(p.source.DataDirectory)))
+	// Only the first of these writes tells the two histories apart.
+	writeHistory := func(firstKey string) {
+		p.source.Start()
+		p.source.WaitUntilReady()
+		client := p.source.NewClient()
+		putKey(t, client, firstKey)
+		for index := range 20 {
+			putKey(t, client, fmt.Sprint("later/", index))
+		}
+	}
+	writeHistory("first")
+	options := p.getOptionsWithHook("following the source", func() {
+		p.source.Stop()
+		require.NoError(t, errors.Join(os.RemoveAll(p.source.DataDirectory), os.RemoveAll(witnessDirectory), os.Rename(copyPath, p.source.DataDirectory)))
+		writeHistory("other")
+	})
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	require.ErrorIs(t, getError(follow.Follow(ctx, options.Options)), follow.ErrHistoryDiverged)
+	// A new command finds the earlier ID in the target.
+	require.ErrorIs(t, getError(follow.Follow(ctx, p.options.Options)), follow.ErrHistoryDiverged)
 }

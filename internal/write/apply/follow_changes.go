@@ -87,6 +87,8 @@ func (a *Applier) applyStateChange(writer *mvcc.Writer, change changes.Change) e
 			compacted = max(compacted, status.FirstCompleteRevision)
 		}
 		return writer.SetRevisions(change.Revision, compacted)
+	case changes.SetSourceHistory:
+		return nil // It changes only the status.
 	case changes.SetAuth:
 		dump, err := change.DecodeAuth()
 		if err == nil {

@@ -71,6 +71,9 @@ func (e *Executor) proposeFollowRequest(ctx context.Context, request changes.Req
 }
 
 func (e *Executor) admitBatch(ctx context.Context, summary changes.Summary, sizeBytes int) error {
+	if format := e.store.GetFormat(); summary.NeedsFormat5 && format < version.Format5 {
+		return status.Errorf(codes.Unavailable, "levee: this member has applied format version %d, and the batch needs %d", format, version.Format5)
+	}
 	budgetBytes := int64(budget.MinimumBytes)
 	if e.getSmallestBudgetBytes != nil {
 		budgetBytes = e.getSmallestBudgetBytes()
