@@ -1,6 +1,8 @@
 package auth
 
 import (
+	"errors"
+
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
@@ -152,15 +154,24 @@ func (p Principal) findPermittedRange(access Access, key []byte) (_ mvcc.KeyRang
 // LeaseIndex is an mvcc.Store or an mvcc.Writer.
 type LeaseIndex interface {
 	VisitLeaseKeys(lease mvcc.LeaseID, fromKey []byte, visit func(key []byte) bool) error
+	VisitLeaseRows(lease mvcc.LeaseID, fromKey []byte, visit func(key []byte) bool) error
 }
 
 // AuthorizeLease returns ErrGRPCPermissionDenied unless p has access to every key of lease. Any other error is that of index.
 // It skips the keys inside a permitted range, so its cost depends on the number of permissions and not on that of keys.
 func (p Principal) AuthorizeLease(access Access, lease mvcc.LeaseID, index LeaseIndex) error {
+	// The rows include keys that a large deletion has removed. Telling those apart is slow, and matters only if one is forbidden.
+	if err := p.authorizeLeaseKeys(access, lease, index.VisitLeaseRows); !errors.Is(err, rpctypes.ErrGRPCPermissionDenied) {
+		return err
+	}
+	return p.authorizeLeaseKeys(access, lease, index.VisitLeaseKeys)
+}
+
+func (p Principal) authorizeLeaseKeys(access Access, lease mvcc.LeaseID, visitKeys func(mvcc.LeaseID, []byte, func(key []byte) bool) error) error {
 	for fromKey := []byte{}; fromKey != nil && !p.IsRoot(); {
 		var permitted mvcc.KeyRange
 		isAllowed, keyCount := true, 0
-		err := index.VisitLeaseKeys(lease, fromKey, func(key []byte) bool {
+		err := visitKeys(lease, fromKey, func(key []byte) bool {
 			permitted, isAllowed = p.findPermittedRange(access, key)
 			keyCount++
 			return isAllowed && keyCount < leaseKeysPerSeek

@@ -42,11 +42,20 @@ func (r memoryRows) VisitRecords(table mvcc.Table, visit func(key, value []byte)
 
 // leaseKeys is a LeaseIndex with one lease, whose keys are sorted.
 type leaseKeys struct {
-	keys         []string
-	visitedCount int
+	keys []string
+	// deletedKeys are those of keys that have only a row.
+	deletedKeys               []string
+	visitedCount, lookupCount int
 }
 
-func (l *leaseKeys) VisitLeaseKeys(_ mvcc.LeaseID, fromKey []byte, visit func(key []byte) bool) error {
+func (l *leaseKeys) VisitLeaseKeys(lease mvcc.LeaseID, fromKey []byte, visit func(key []byte) bool) error {
+	return l.VisitLeaseRows(lease, fromKey, func(key []byte) bool {
+		l.lookupCount++
+		return slices.Contains(l.deletedKeys, string(key)) || visit(key)
+	})
+}
+
+func (l *leaseKeys) VisitLeaseRows(_ mvcc.LeaseID, fromKey []byte, visit func(key []byte) bool) error {
 	for index, _ := slices.BinarySearch(l.keys, string(fromKey)); index < len(l.keys) && visit([]byte(l.keys[index])); index++ {
 		l.visitedCount++
 	}
@@ -182,10 +191,13 @@ func TestLeaseCheckSkipsPermittedKeysAndFindsAForbiddenOne(t *testing.T) {
 	}
 	require.NoError(t, principal.AuthorizeLease(Write, 1, &permitted))
 	require.LessOrEqual(t, permitted.visitedCount, 2*leaseKeysPerSeek)
+	require.Zero(t, permitted.lookupCount)
 	require.ErrorIs(t, principal.AuthorizeLease(Read, 1, &permitted), rpctypes.ErrGRPCPermissionDenied)
 	for _, forbiddenKey := range []string{"a", "b0", "c", "d0"} {
 		lease := &leaseKeys{keys: slices.Sorted(slices.Values(slices.Concat(permitted.keys, []string{forbiddenKey})))}
 		require.ErrorIs(t, principal.AuthorizeLease(Write, 1, lease), rpctypes.ErrGRPCPermissionDenied, forbiddenKey)
+		lease.deletedKeys = []string{forbiddenKey}
+		require.NoError(t, principal.AuthorizeLease(Write, 1, lease), forbiddenKey)
 	}
 }
 

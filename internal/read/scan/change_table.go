@@ -83,10 +83,11 @@ func (r *reader) buildChangeTable(keyRange mvcc.KeyRange, revision mvcc.Revision
 func (r *reader) extendChangeTable(source *changeTable, revision mvcc.Revision, maxBytes int64) (*changeTable, error) {
 	// A deletion is an entry with a VersionNumber of zero.
 	var events changeTable
-	if err := r.walkEvents(source.lastRevision+1, revision, func(event *mvcc.Event) {
-		if events.sizeBytes <= maxBytes && source.keyRange.Contains(event.Version.Key) {
+	if err := r.walkEvents(source.keyRange, source.lastRevision+1, revision, func(event *mvcc.Event) bool {
+		if source.keyRange.Contains(event.Version.Key) {
 			events.appendVersion(&event.Version)
 		}
+		return events.sizeBytes <= maxBytes
 	}); err != nil || events.sizeBytes > maxBytes {
 		return nil, err
 	}

@@ -20,6 +20,8 @@ const (
 	maxIntervalGrowth = 8
 	// maxBuildCount limits the incomplete tables, whose memory limitBytes does not cover.
 	maxBuildCount = 8
+	// A derivation with more than maxUnsharedEventsPerRevision events for each revision continues as a build, which other reads wait for.
+	maxUnsharedEventsPerRevision = 8
 )
 
 // A countTable holds the number of keys in each interval at one revision. Every
@@ -161,7 +163,7 @@ func (r *reader) countKeys(keyRange mvcc.KeyRange, point mvcc.Sequence) (int64, 
 		return r.countByWalking(keyRange, point)
 	}
 	for isKnownLarge := false; ; isKnownLarge = true {
-		table, err := r.getCountTable(keyRange, point.Revision)
+		table, err := r.getCountTable(keyRange, point.Revision, false)
 		if err != nil {
 			return 0, err
 		}
@@ -235,22 +237,26 @@ func (r *reader) countFirstKeys(keyRange mvcc.KeyRange, point mvcc.Sequence, max
 }
 
 // getCountTable returns a cached or derived table at revision, or nil if walking the range is cheaper.
-func (r *reader) getCountTable(keyRange mvcc.KeyRange, revision mvcc.Revision) (*countTable, error) {
+// Unless isShared, which means that the caller has begun a build, it also returns nil if the revisions in between are large.
+func (r *reader) getCountTable(keyRange mvcc.KeyRange, revision mvcc.Revision, isShared bool) (*countTable, error) {
 	_, compactedRevision := r.scanner.store.GetRevisions()
 	table := r.scanner.counts.findNearestTable(keyRange, revision, compactedRevision)
 	if table == nil || revision < compactedRevision {
 		return nil, nil
 	}
 	first, last := table.partition.findIntervals(keyRange)
+	distance, maxEventCount := getRevisionDistance(table.revision, revision), sumKeyCounts(table.keyCounts[first:last+1])
 	// A range within two intervals is walked with or without the table.
-	if last-first < 2 || int64(table.keyCounts[first]) > maxIntervalGrowth*max(table.partition.spacing, minBoundarySpacing) ||
-		getRevisionDistance(table.revision, revision) > sumKeyCounts(table.keyCounts[first:last+1]) {
+	if last-first < 2 || int64(table.keyCounts[first]) > maxIntervalGrowth*max(table.partition.spacing, minBoundarySpacing) || distance > maxEventCount {
 		return nil, nil
 	}
 	if table.revision == revision {
 		return table, nil
 	}
-	derived, err := r.deriveCountTable(table, revision)
+	if !isShared {
+		maxEventCount = min(maxEventCount, maxUnsharedEventsPerRevision*distance+maxUncachedKeyCount)
+	}
+	derived, err := r.deriveCountTable(table, revision, maxEventCount)
 	if errors.Is(err, mvcc.ErrCompacted) {
 		// The compacted revision may be that of the source table.
 		return nil, nil
@@ -258,8 +264,8 @@ func (r *reader) getCountTable(keyRange mvcc.KeyRange, revision mvcc.Revision) (
 	return derived, err
 }
 
-// deriveCountTable applies, or undoes, the creations and deletions between two revisions.
-func (r *reader) deriveCountTable(source *countTable, revision mvcc.Revision) (*countTable, error) {
+// deriveCountTable applies, or undoes, the creations and deletions between two revisions. It returns nil after maxEventCount events.
+func (r *reader) deriveCountTable(source *countTable, revision mvcc.Revision, maxEventCount int64) (*countTable, error) {
 	sizeBytes := source.getSizeBytes()
 	if err := r.state.reserveBytes(sizeBytes); err != nil {
 		return nil, err
@@ -270,17 +276,18 @@ func (r *reader) deriveCountTable(source *countTable, revision mvcc.Revision) (*
 	if revision < source.revision {
 		creationDelta = -1
 	}
-	err := r.walkEvents(min(revision, source.revision)+1, max(revision, source.revision), func(event *mvcc.Event) {
-		if !event.IsDelete && event.Version.VersionNumber != 1 || !derived.partition.keyRange.Contains(event.Version.Key) {
-			return
+	err := r.walkEvents(derived.partition.keyRange, min(revision, source.revision)+1, max(revision, source.revision), func(event *mvcc.Event) bool {
+		if maxEventCount--; !event.IsDelete && event.Version.VersionNumber != 1 || !derived.partition.keyRange.Contains(event.Version.Key) {
+			return maxEventCount >= 0
 		}
 		if interval := derived.partition.findInterval(event.Version.Key); event.IsDelete {
 			derived.keyCounts[interval] -= creationDelta
 		} else {
 			derived.keyCounts[interval] += creationDelta
 		}
+		return maxEventCount >= 0
 	})
-	if err != nil {
+	if err != nil || maxEventCount < 0 {
 		return nil, err
 	}
 	r.scanner.counts.addTable(derived, nil)

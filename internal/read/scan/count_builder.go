@@ -77,7 +77,7 @@ func (r *reader) buildCountTable(keyRange mvcc.KeyRange, revision mvcc.Revision)
 	var source *countTable
 	if overlap := counts.findLargestOverlap(keyRange, revision); !overlap.IsEmpty() {
 		var err error
-		if source, err = r.getCountTable(overlap, revision); err != nil || source != nil && source.partition.coversRange(keyRange) {
+		if source, err = r.getCountTable(overlap, revision, true); err != nil || source != nil && source.partition.coversRange(keyRange) {
 			return source, err
 		}
 	}

@@ -177,19 +177,26 @@ func (r *reader) walkCachedKeys(keyRange mvcc.KeyRange, point mvcc.Sequence, vis
 	return keyRange, false
 }
 
-// walkEvents calls visit for every event of the revisions in [first, last].
-func (r *reader) walkEvents(first, last mvcc.Revision, visit func(*mvcc.Event)) error {
+// walkEvents visits the events of the revisions [first, last], until visit returns false. It may omit those outside keyRange.
+func (r *reader) walkEvents(keyRange mvcc.KeyRange, first, last mvcc.Revision, visit func(*mvcc.Event) bool) error {
 	next := mvcc.Sequence{Revision: first}
 	return r.runSteps(func(*versionBatch) (bool, error) {
 		isDone := true
 		err := r.scanner.store.VisitEvents(next, last, func(event *mvcc.Event) bool {
+			sequence := event.Version.Sequence
 			if r.rowCount >= r.rowLimit {
-				next, isDone = event.Version.Sequence, false
+				next, isDone = sequence, false
 				return false
 			}
 			r.rowCount += getRowCost(event.Version.Key)
-			visit(event)
-			return true
+			// Most revisions have no second event.
+			if event.IsDelete && sequence.SubRevision == 1 {
+				if deleted, isKnown := r.scanner.store.FindDeletedRange(sequence.Revision); isKnown && !deleted.Overlaps(keyRange) {
+					next, isDone = mvcc.Sequence{Revision: sequence.Revision + 1}, sequence.Revision == last
+					return false
+				}
+			}
+			return visit(event)
 		})
 		return isDone, err
 	})

@@ -27,6 +27,25 @@ func (w *Writer) VisitLeaseKeys(lease LeaseID, fromKey []byte, visit func(key []
 	return w.recordError(w.engine.walkLeaseKeys(lease, fromKey, visit))
 }
 
+// VisitLeaseRows is VisitLeaseKeys that also visits the keys which a pending deletion has removed. It looks no key up.
+func (s *Store) VisitLeaseRows(lease LeaseID, fromKey []byte, visit func(key []byte) bool) (err error) {
+	e, err := s.acquireEngine()
+	if err != nil {
+		return err
+	}
+	defer s.releaseEngine(&err)
+	defer e.index.ReleaseIterator(e.index.AdmitIterator(otherTables))
+	return visitLeaseRows(e.index, lease, fromKey, visit)
+}
+
+// VisitLeaseRows is Store.VisitLeaseRows with all events of w.
+func (w *Writer) VisitLeaseRows(lease LeaseID, fromKey []byte, visit func(key []byte) bool) error {
+	if err := w.flushBatch(); err != nil {
+		return err
+	}
+	return w.recordError(visitLeaseRows(w.engine.index, lease, fromKey, visit))
+}
+
 // findLeaseEnd returns the End of a range from start that contains the keys of all later lease rows of lease.
 func (e *engine) findLeaseEnd(lease LeaseID, start []byte) (end []byte, err error) {
 	startKey := appendLeaseRowKey(nil, lease, start)
@@ -43,9 +62,9 @@ func (e *engine) findLeaseEnd(lease LeaseID, start []byte) (end []byte, err erro
 
 // walkLeaseKeys skips the lease rows that pending deletions have yet to delete.
 func (e *engine) walkLeaseKeys(lease LeaseID, fromKey []byte, visit func(key []byte) bool) (err error) {
-	pending, startKey := e.deletions.getPending(), appendLeaseRowKey(nil, lease, fromKey)
+	pending := e.deletions.getPending()
 	if len(pending) == 0 {
-		return visitRows(e.index, startKey, leaseRowHeaderSizeBytes, func(key, _ []byte) bool { return visit(key) })
+		return visitLeaseRows(e.index, lease, fromKey, visit)
 	}
 	if pending.findRevoke(lease) != nil {
 		return nil
@@ -57,14 +76,18 @@ func (e *engine) walkLeaseKeys(lease LeaseID, fromKey []byte, visit func(key []b
 		return err
 	}
 	defer closeIterator(finder.iterator, &err)
-	var lookupError error
-	err = visitRows(snapshot, startKey, leaseRowHeaderSizeBytes, func(key, _ []byte) bool {
-		if !pending.coversKey(key, lease) {
-			return visit(key)
+	walk := leaseKeyWalk{engine: e, lease: lease, visit: visit, snapshot: snapshot, finder: finder, maxObsoleteCount: e.limits.minEmptyKeyCount}
+	for {
+		obsoleteKey, err := walk.walkRows(fromKey)
+		if obsoleteKey == nil || err != nil {
+			return err
 		}
-		var state keyState
-		state, lookupError = finder.findKey(key, afterAllEvents)
-		return lookupError == nil && (state.version.Lease != lease || visit(key))
-	})
-	return cmp.Or(err, lookupError)
+		if fromKey, err = walk.walkLaterPuts(obsoleteKey); fromKey == nil || err != nil {
+			return err
+		}
+	}
+}
+
+func visitLeaseRows(db pebble.Reader, lease LeaseID, fromKey []byte, visit func(key []byte) bool) error {
+	return visitRows(db, appendLeaseRowKey(nil, lease, fromKey), leaseRowHeaderSizeBytes, func(key, _ []byte) bool { return visit(key) })
 }

@@ -121,11 +121,14 @@ func (e *engine) walkThroughDeletion(d *pendingDeletion, from, through Sequence,
 }
 
 // FindDeletedRange returns a range with the keys of all events of a published revision, if they
-// belong to one deletion that is still pending. The caller must not modify it. It takes no lock.
+// belong to one deletion that is pending, or recently was. They then ascend by key. The caller must not modify it. It takes no lock.
 func (s *Store) FindDeletedRange(revision Revision) (_ KeyRange, isKnown bool) {
-	for _, d := range s.engine.Load().deletions.getPending() {
-		if d.start.Revision == revision && d.revisionRange != nil {
-			return *d.revisionRange, true
+	deletions := &s.engine.Load().deletions
+	for _, list := range [...]pendingList{deletions.getPending(), deletions.getExpanded()} {
+		for _, d := range list {
+			if d.start.Revision == revision && d.revisionRange != nil {
+				return *d.revisionRange, true
+			}
 		}
 	}
 	return KeyRange{}, false

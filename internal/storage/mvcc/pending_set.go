@@ -17,7 +17,12 @@ type pendingSet struct {
 	// mutex serializes the changes of list.
 	mutex sync.Mutex
 	list  atomic.Pointer[pendingList]
+	// expanded has the last deletions that have left list, for FindDeletedRange. Their events can outlast them in a reader's backlog.
+	expanded atomic.Pointer[pendingList]
 }
+
+// maxExpandedBytes limits the memory of pendingSet.expanded, counting expandedOverheadBytes for each deletion.
+const maxExpandedBytes, expandedOverheadBytes = 128 << 10, 4 << 10
 
 // pendingList is immutable, and ascends by start.
 type pendingList []*pendingDeletion
@@ -26,6 +31,13 @@ type pendingList []*pendingDeletion
 func (s *pendingSet) getPending() pendingList {
 	if list := s.list.Load(); list != nil {
 		return *list
+	}
+	return nil
+}
+
+func (s *pendingSet) getExpanded() pendingList {
+	if expanded := s.expanded.Load(); expanded != nil {
+		return *expanded
 	}
 	return nil
 }
@@ -39,6 +51,11 @@ func (s *pendingSet) addDeletion(added *pendingDeletion) {
 func (s *pendingSet) removeDeletion(removed *pendingDeletion) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	expanded := append(slices.Clone(s.getExpanded()), removed)
+	for expanded.getSizeBytes(expandedOverheadBytes) > maxExpandedBytes {
+		expanded = slices.Delete(expanded, 0, 1)
+	}
+	s.expanded.Store(&expanded)
 	s.list.Store(new(slices.DeleteFunc(slices.Clone(s.getPending()), func(d *pendingDeletion) bool { return d == removed })))
 }
 

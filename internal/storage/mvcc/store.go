@@ -89,7 +89,8 @@ func Open(options Options) (*Store, error) {
 	s.engine.Store(e)
 	s.detachTables = options.IndexTables.Attach(func(int64) int64 {
 		e := s.engine.Load()
-		return e.index.GetMetadataUsage().SizeBytes + e.deletions.getPending().getSizeBytes(e.limits.deletionChunkBytes) + e.emptyRanges.getSizeBytes()
+		return e.index.GetMetadataUsage().SizeBytes + e.deletions.getPending().getSizeBytes(e.limits.deletionChunkBytes) +
+			e.deletions.getExpanded().getSizeBytes(expandedOverheadBytes) + e.emptyRanges.getSizeBytes()
 	})
 	s.metrics = newMetrics(s)
 	s.startEngine(e)

@@ -96,22 +96,15 @@ func (w *Writer) DeleteRange(r KeyRange) (DeletedCount, error) {
 func (w *Writer) DeleteLeaseKeys(lease LeaseID) (DeletedCount, error) {
 	var deletion immediateDeletion
 	for fromKey := []byte{}; fromKey != nil && w.flushBatch() == nil && w.freeCompactedSpace() == nil; {
-		// The keys of pending deletions still have their lease rows.
-		pending, startKey, rowCount := w.engine.deletions.getPending(), appendLeaseRowKey(nil, lease, fromKey), 0
-		if fromKey = nil; pending.findRevoke(lease) != nil {
-			break
-		}
-		err := visitRows(w.engine.index, startKey, leaseRowHeaderSizeBytes, func(key, _ []byte) bool {
-			if len(pending) > 0 && w.emptyRange != nil && w.emptyRange.Contains(key) {
-				fromKey = w.emptyRange.End
-				return false
-			}
+		startKey, rowCount := fromKey, 0
+		fromKey = nil
+		err := w.engine.walkLeaseKeys(lease, startKey, func(key []byte) bool {
 			if rowCount++; rowCount > maxKeysPerIterator {
 				fromKey = bytes.Clone(key)
 				return false
 			}
 			latest, err := w.getLatest(key)
-			if err != nil || !latest.isLive || len(pending) > 0 && latest.version.Lease != lease {
+			if err != nil || !latest.isLive {
 				return err == nil
 			}
 			return w.deleteNextKey(&deletion, key, latest)

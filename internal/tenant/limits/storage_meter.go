@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"math"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -90,16 +91,19 @@ func (m *storageMeter) advanceRevision(ctx context.Context, accounts *accountSet
 	}
 	defer func() { pin.Release() }()
 	canFollowEvents := m.revision != 0 && generation == m.storeGeneration
+	skipper := &deletionSkipper{meter: m, accounts: accounts, revision: revision, pin: pin, storedBytes: map[*account]int64{}}
 	if canFollowEvents {
-		err = m.visitSizeChanges(ctx, revision, func(key []byte, addedBytes int64) {
+		err = m.visitSizeChanges(ctx, revision, skipper, func(key []byte, addedBytes int64) {
 			if owner := accounts.findAccount(key); owner != nil {
 				sizes[owner].storedBytes += addedBytes
 			}
 		})
 	}
 	for owner, measured := range sizes {
-		if err == nil && (!canFollowEvents || !measured.isMeasured) {
-			measured.storedBytes, err = m.countPrefix(ctx, owner.Prefix, revision, pin)
+		if storedBytes, isCounted := skipper.storedBytes[owner]; isCounted {
+			measured.storedBytes = storedBytes
+		} else if err == nil && (!canFollowEvents || !measured.isMeasured) {
+			measured.storedBytes, _, err = m.countPrefix(ctx, owner.Prefix, revision, pin, math.MaxInt)
 		}
 	}
 	if err != nil {
@@ -119,18 +123,24 @@ func (u *prefixUsage) recordMeasurement(revision mvcc.Revision, storedBytes, fin
 	u.prefixSizes = prefixSizes{isMeasured: true, storedBytes: storedBytes, revision: revision, reservedBytes: u.reservedBytes - finishedBytes, finishedBytes: u.finishedBytes - finishedBytes}
 }
 
-func (m *storageMeter) visitSizeChanges(ctx context.Context, through mvcc.Revision, visit func(key []byte, addedBytes int64)) (err error) {
+func (m *storageMeter) visitSizeChanges(ctx context.Context, through mvcc.Revision, skipper *deletionSkipper, visit func(key []byte, addedBytes int64)) (err error) {
 	for after := mvcc.AtRevision(m.revision); after != mvcc.AtRevision(through) && err == nil; m.pin.Renew() {
 		err = m.scheduler.RunStep(ctx, admission.ShortRangeRead, admission.NoClient, func() (err error) {
 			after, err = m.store.VisitSizeChangesInStep(after, through, stepItemCount, visit)
 			return err
 		})
+		if err == nil {
+			after, err = skipper.skipDeletion(ctx, after)
+		}
 	}
 	return err
 }
 
-func (m *storageMeter) countPrefix(ctx context.Context, prefix []byte, revision mvcc.Revision, pin *mvcc.Pin) (sizeBytes int64, err error) {
+func (m *storageMeter) countPrefix(ctx context.Context, prefix []byte, revision mvcc.Revision, pin *mvcc.Pin, maxStepCount int) (sizeBytes int64, isComplete bool, err error) {
 	for nextKey := prefix; bytes.HasPrefix(nextKey, prefix) && err == nil; pin.Renew() {
+		if maxStepCount--; maxStepCount < 0 {
+			return 0, false, nil
+		}
 		err = m.scheduler.RunStep(ctx, admission.ShortRangeRead, admission.NoClient, func() (err error) {
 			_, nextKey, err = m.store.VisitVersionsInStep(mvcc.KeyRange{Start: nextKey}, mvcc.AtRevision(revision), stepItemCount, func(version *mvcc.Version) bool {
 				hasPrefix := bytes.HasPrefix(version.Key, prefix)
@@ -142,5 +152,5 @@ func (m *storageMeter) countPrefix(ctx context.Context, prefix []byte, revision 
 			return err
 		})
 	}
-	return sizeBytes, err
+	return sizeBytes, true, err
 }

@@ -67,6 +67,8 @@ type blockMetadata struct {
 	keyBytes int
 	// fullSizeBytes is the memory of events once all their parts are encoded.
 	fullSizeBytes int
+	// orderedRevision is zero, or a revision whose events ascend by key.
+	orderedRevision mvcc.Revision
 }
 
 // block is the unit of caching and loading. It ends between two revisions, unless it has only one.
@@ -142,7 +144,11 @@ func (m blockMetadata) readEvents(store Store, end mvcc.Sequence, limitBytes int
 		m.appendEvent(event)
 		return true
 	})
-	m.setEnd(end)
+	if m.setEnd(end); end.SubRevision > 0 {
+		if _, isOneDeletion := store.FindDeletedRange(end.Revision); isOneDeletion {
+			m.orderedRevision = end.Revision
+		}
+	}
 	return m, err
 }
 
@@ -161,6 +167,16 @@ func (m *blockMetadata) appendEvent(event *mvcc.Event) {
 // setEnd drops the events from end on.
 func (m *blockMetadata) setEnd(end mvcc.Sequence) {
 	m.end, m.events = end, m.events[:m.findEvent(end)]
+}
+
+// getEndFor returns m.end, or the end of its revision if that is known to have no further event before keyEnd.
+func (m *blockMetadata) getEndFor(keyEnd []byte) mvcc.Sequence {
+	if len(m.events) > 0 && m.end.Revision == m.orderedRevision {
+		if last := &m.events[len(m.events)-1].Version; last.Sequence.Revision == m.end.Revision && !mvcc.IsBeforeEnd(last.Key, keyEnd) {
+			return mvcc.Sequence{Revision: m.end.Revision + 1}
+		}
+	}
+	return m.end
 }
 
 // findEvent returns the index of the first event at or after sequence.

@@ -36,10 +36,11 @@ type keyOrder struct {
 
 // visitEventsLocked calls visit, in order, with the index of each of the block's events that
 // query selects. It returns the sequence of the event for which visit returned false, if any.
-// Otherwise it returns the end of the block or of the query, whichever is lower.
+// Otherwise it returns the block's getEndFor or the end of the query, whichever is lower.
 func (b *block) visitEventsLocked(query *Query, visit func(index int) bool) (next mvcc.Sequence, isStopped bool) {
-	if next = query.Last.GetSuccessor(); b.end.Compare(next) < 0 {
-		next = b.end
+	next = query.Last.GetSuccessor()
+	if end := b.getEndFor(query.Keys.End); end.Compare(next) < 0 {
+		next = end
 	}
 	stopsAt := func(index int) bool {
 		event := &b.events[index]
