@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -32,12 +33,24 @@ type archiveFlags struct{ location, s3Endpoint string }
 func addArchiveFlags(command *cobra.Command) *archiveFlags {
 	a, flags := &archiveFlags{}, command.Flags()
 	flags.StringVar(&a.location, "archive", "", "Directory, or s3://BUCKET/PREFIX, that holds the snapshots and changes")
-	flags.StringVar(&a.s3Endpoint, "s3-endpoint", "", "URL of the bucket's server (default: $AWS_ENDPOINT_URL, or https://s3.amazonaws.com)")
+	flags.StringVar(&a.s3Endpoint, "s3-endpoint", "", "URL of the bucket's server (default: $AWS_ENDPOINT_URL_S3, $AWS_ENDPOINT_URL, or https://s3.amazonaws.com)")
 	return a
 }
 
+func (a *archiveFlags) resolveEndpoint() string {
+	return strings.TrimSpace(cmp.Or(a.s3Endpoint, os.Getenv("AWS_ENDPOINT_URL_S3"), os.Getenv("AWS_ENDPOINT_URL"), "https://s3.amazonaws.com"))
+}
+
+// openStoreForWriting also refuses a near miss of a location, where the archive would never be found.
+func (a *archiveFlags) openStoreForWriting() (objectstore.Store, error) {
+	if err := objectstore.CheckLocation(a.location, a.s3Endpoint != ""); err != nil {
+		return nil, fmt.Errorf("--archive %q: %w", a.location, err)
+	}
+	return a.openStore()
+}
+
 func (a *archiveFlags) openStore() (objectstore.Store, error) {
-	store, err := objectstore.Open(a.location, cmp.Or(a.s3Endpoint, os.Getenv("AWS_ENDPOINT_URL"), "https://s3.amazonaws.com"))
+	store, err := objectstore.Open(a.location, a.resolveEndpoint())
 	if err != nil {
 		return nil, fmt.Errorf("--archive %q: %w", a.location, err)
 	}
@@ -70,13 +83,13 @@ func newBackupCommand() *cobra.Command {
 			return command.Help()
 		}
 		var storeErr, clusterErr error
-		options.Store, storeErr = archive.openStore()
+		options.Store, storeErr = archive.openStoreForWriting()
 		options.Cluster, clusterErr = connection.resolveCluster()
 		if err := errors.Join(storeErr, clusterErr, validateBackupTimes(options)); err != nil {
 			return err
 		}
 		// A later command for the same archive deletes what a kill leaves there.
-		archiveHash := sha256.Sum256([]byte(archive.s3Endpoint + " " + archive.location))
+		archiveHash := sha256.Sum256([]byte(archive.resolveEndpoint() + " " + archive.location))
 		options.WorkDirectory, options.Output = filepath.Join(*workDirectory, fmt.Sprintf("levee-backup-%x", archiveHash[:8])), command.ErrOrStderr()
 		if *metricsAddress != "" {
 			registry, stopServer, err := serveMetrics(*metricsAddress)

@@ -16,7 +16,7 @@ import (
 
 // addRevisionFlag adds --revision, and a check that it is positive if it is given.
 func addRevisionFlag(command *cobra.Command, revision *mvcc.Revision, usage string) {
-	command.Flags().Int64Var((*int64)(revision), "revision", 0, usage)
+	command.Flags().Var(newDecimalFlag(revision), "revision", usage)
 	command.PreRunE = func(command *cobra.Command, _ []string) error {
 		if command.Flags().Changed("revision") && *revision < 1 {
 			return fmt.Errorf("--revision (%d) must be positive", *revision)
@@ -42,6 +42,9 @@ func newBackupExtractCommand() *cobra.Command {
 	command.Flags().TimeVar(&options.Point.Time, "time", time.Time{}, []string{time.RFC3339Nano, "2006-01-02 15:04:05Z07:00"}, "Time after which no write is included, such as 2027-01-09T14:30:00Z")
 	command.MarkFlagsMutuallyExclusive("revision", "time")
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
+		if command.Flags().Changed("time") && options.Point.Time.IsZero() {
+			return fmt.Errorf("--time (%s) precedes every archive", backup.FormatTime(options.Point.Time))
+		}
 		if options.Store, err = archive.openStore(); err != nil {
 			return err
 		}

@@ -128,7 +128,7 @@ func newSnapshotRestoreCommand() *cobra.Command {
 	flags.Var((*config.ClusterID)(&options.Member.ReplacesClusterID), "replaces-cluster-id", "Cluster whose remaining members the new one suspends (default: the cluster that wrote the backup)")
 	flags.BoolVar(&options.SkipHashCheck, "skip-hash-check", false, "Accept a file without a valid final SHA-256, such as etcd's member/snap/db")
 	flags.BoolVar(&options.Member.KeepsRevisions, "keep-revisions", false, "Keep the file's history, so that watchers resume unless they have seen a later revision")
-	flags.Int64Var(&options.RevisionBump, "bump-revision", 0, "Minimum number of revisions to skip if the file's revision is ahead of the Unix time in microseconds; needs --mark-compacted")
+	flags.Var(newDecimalFlag(&options.RevisionBump), "bump-revision", "Minimum number of revisions to skip if the file's revision is ahead of the Unix time in microseconds; needs --mark-compacted")
 	flags.BoolVar(&options.MarkCompacted, "mark-compacted", false, "Compact at the bumped revision, so that watchers list again; needs --bump-revision")
 	addRevisionFlag(command, &options.Revision, "Revision in the file's history to restore (default: its last)")
 	memoryBudget := addMemoryBudgetFlag(command)

@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -35,7 +36,7 @@ func newSnapshotRestorePrefixCommand() *cobra.Command {
 		}
 		options.Client, err = clientv3.New(clientv3.Config{
 			Endpoints: cluster.Endpoints, TLS: cluster.TLS, Username: cluster.User, Password: cluster.Password,
-			Context: command.Context(), DialTimeout: 15 * time.Second, Logger: zap.NewNop(),
+			Context: command.Context(), DialTimeout: 15 * time.Second, MaxCallSendMsgSize: math.MaxInt32, Logger: zap.NewNop(),
 		})
 		if err != nil {
 			return fmt.Errorf("connect to %s: %w", cluster.Endpoints, err)

@@ -44,9 +44,9 @@ func newTenantSetCommand() *cobra.Command {
 	connection, flags := addConnectionFlags(command), command.Flags()
 	flags.TextVar(&settings.Priority, "priority", settings.Priority, "`Level` of its waiting requests: low, normal or high")
 	flags.Uint16Var(&settings.Weight, "weight", 1, "Share among the tenants of the same priority")
-	flags.Uint32Var(&settings.MaxRequestRate, "max-request-rate", 0, "Requests per second on each member")
-	flags.Uint32Var(&settings.MaxWatcherCount, "max-watchers", 0, "Watchers on each member")
-	flags.Uint32Var(&settings.MaxLeaseCount, "max-leases", 0, "Leases in the cluster")
+	flags.Var(newDecimalFlag(&settings.MaxRequestRate), "max-request-rate", "Requests per second on each member")
+	flags.Var(newDecimalFlag(&settings.MaxWatcherCount), "max-watchers", "Watchers on each member")
+	flags.Var(newDecimalFlag(&settings.MaxLeaseCount), "max-leases", "Leases in the cluster")
 	flags.Var((*config.ByteSize)(&settings.QuotaBytes), "quota", "Size of the current keys and values under --prefix")
 	prefix := flags.String("prefix", "", "Key prefix whose size is measured")
 	command.RunE = func(command *cobra.Command, arguments []string) error {

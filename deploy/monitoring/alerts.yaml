@@ -97,7 +97,8 @@ groups:
           summary: "{{ $labels.instance }} reports that the voters have different data, and that no majority agrees."
           description: Start the stopped voters with their data directories, so that a majority decides.
       - alert: LeveeBackupBehind
-        expr: levee_backup_age_seconds > 60
+        # The range covers the failed scrapes of a command that keeps restarting.
+        expr: last_over_time(levee_backup_age_seconds[2m]) > 60
         for: 5m
         labels:
           severity: critical
@@ -112,6 +113,13 @@ groups:
         annotations:
           summary: "The backup of {{ $labels.job }} has stopped."
           description: Read the log of `levee backup`, and start it again.
+      - alert: LeveeBackupGap
+        expr: time() - (levee_backup_gap_timestamp_seconds > 0) < 3600
+        labels:
+          severity: warning
+        annotations:
+          summary: "The archive of {{ $labels.instance }} has a new gap."
+          description: The cluster was compacted, restored or rebooted from one disk. `levee backup verify` prints what can be restored.
       - alert: LeveeBackupFailing
         # The retries of a snapshot are up to --snapshot-interval apart.
         expr: increase(levee_backup_errors_total[2h]) > 3

@@ -14,6 +14,7 @@ import (
 	"levee.example/levee/internal/base/version"
 	"levee.example/levee/internal/base/wait"
 	"levee.example/levee/internal/replication/consensus"
+	"levee.example/levee/internal/transfer/snapshot"
 )
 
 const (
@@ -27,12 +28,16 @@ const (
 	AllowStaleBackupKey = "levee-allow-stale"
 )
 
+func allowsStaleBackup(stream Stream) bool {
+	return slices.Contains(stream.GetMetadata(AllowStaleBackupKey), "true")
+}
+
 // waitForBackupState returns nil once the store has every acknowledged write. If the client accepts a stale
 // backup, the entries that this member knows to be committed suffice.
 func (s *Server) waitForBackupState(stream Stream) error {
 	ctx := stream.Context()
 	// The errors are FailedPrecondition, because clientv3 retries this call forever after Unavailable.
-	if !slices.Contains(stream.GetMetadata(AllowStaleBackupKey), "true") {
+	if !allowsStaleBackup(stream) {
 		if err := s.runUntilStalled(ctx, s.waitUntilCurrent); err != nil {
 			return status.Errorf(codes.FailedPrecondition, "levee: this member cannot confirm that it has the latest writes; "+
 				"take the backup from another member, or use `levee snapshot save --allow-stale`: %v", err)
@@ -72,7 +77,7 @@ func (s *Server) sendBackup(stream Stream, _ *pb.SnapshotRequest) error {
 	if err := s.waitForBackupState(stream); err != nil {
 		return err
 	}
-	backup, err := s.Snapshots.CreateBackup(stream.Context())
+	backup, err := s.createBackup(stream)
 	if err != nil {
 		return s.describeBackupError(err)
 	}
@@ -85,6 +90,32 @@ func (s *Server) sendBackup(stream Stream, _ *pb.SnapshotRequest) error {
 		return status.Error(codes.ResourceExhausted, "levee: the backup was aborted because this member needs its disk space; repeat it, or take it from another member")
 	}
 	return s.describeBackupError(err)
+}
+
+// createBackup returns if the member stalls, although a hung disk blocks the creation. A stale backup is the last resort, and so waits.
+func (s *Server) createBackup(stream Stream) (*snapshot.Backup, error) {
+	if allowsStaleBackup(stream) {
+		return s.Snapshots.CreateBackup(stream.Context())
+	}
+	var backup *snapshot.Backup
+	progress, result := s.stall.getProgress(), make(chan error)
+	go func() {
+		var err error
+		backup, err = s.Snapshots.CreateBackup(stream.Context())
+		select {
+		case result <- err:
+		case <-progress.Done():
+			if err == nil {
+				_ = backup.Close() // The call has failed already.
+			}
+		}
+	}()
+	select {
+	case err := <-result:
+		return backup, err
+	case <-progress.Done():
+		return nil, status.Errorf(codes.FailedPrecondition, "levee: take the backup from another member: %v", errStalled)
+	}
 }
 
 func (s *Server) describeBackupError(err error) error {

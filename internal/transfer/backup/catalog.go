@@ -57,6 +57,9 @@ type head struct {
 	CompleteTime time.Time `json:"complete_time"`
 	// SnapshotName is the newest snapshot. It is empty before the first.
 	SnapshotName string `json:"snapshot_name"`
+	// The writer replaces this head between WriteTime and DueTime, unless it has stopped. Both are zero in release 0.4.0.
+	WriteTime time.Time `json:"write_time,omitzero"`
+	DueTime   time.Time `json:"due_time,omitzero"`
 }
 
 // catalog lists the objects of an archive.

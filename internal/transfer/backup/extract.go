@@ -44,7 +44,7 @@ type ExtractOptions struct {
 }
 
 // Extract writes a backup file of the cluster at options.Point. The file appears atomically, once it is verified.
-func Extract(ctx context.Context, options ExtractOptions) (_ snapshot.Status, err error) {
+func Extract(ctx context.Context, options ExtractOptions) (snapshot.Status, error) {
 	if _, err := os.Lstat(options.OutputPath); err == nil {
 		return snapshot.Status{}, fmt.Errorf("%s: %w", options.OutputPath, fs.ErrExist)
 	}
@@ -56,6 +56,34 @@ func Extract(ctx context.Context, options ExtractOptions) (_ snapshot.Status, er
 	if err != nil {
 		return snapshot.Status{}, err
 	}
+	status, err := extractFromSnapshot(ctx, options, &archive, base)
+	if errors.Is(err, ErrNotArchived) && options.Point.Revision != 0 {
+		if earlier, isFound := archive.selectSupersededSnapshot(ctx, options, base); isFound {
+			return extractFromSnapshot(ctx, options, &archive, earlier)
+		}
+	}
+	return status, err
+}
+
+// selectSupersededSnapshot returns a snapshot of the chain before that of base, if that chain reaches Point.Revision.
+// The chain of a cluster that went back to an earlier revision starts below the end of its predecessor.
+func (c *catalog) selectSupersededSnapshot(ctx context.Context, options ExtractOptions, base Snapshot) (_ Snapshot, isFound bool) {
+	readRecord := func(index segmentIndex) (record segmentRecord) {
+		// After a failure, the caller reports its first error.
+		_ = readSegment(ctx, options.Store, filepath.Dir(options.OutputPath), index, func(s *segment) error {
+			record = s.segmentRecord
+			return nil
+		})
+		return record
+	}
+	chainIndex := readRecord(base.firstIndex).ChainIndex
+	if chainIndex <= 1 || readRecord(chainIndex-1).LastRevision < options.Point.Revision {
+		return Snapshot{}, false
+	}
+	return c.findLastSnapshot(func(s Snapshot) bool { return s.firstIndex < chainIndex && s.Revision <= options.Point.Revision })
+}
+
+func extractFromSnapshot(ctx context.Context, options ExtractOptions, archive *catalog, base Snapshot) (_ snapshot.Status, err error) {
 	outputDirectory := filepath.Dir(options.OutputPath)
 	directory, err := os.MkdirTemp(outputDirectory, filepath.Base(options.OutputPath)+".extract-")
 	if err != nil {
@@ -63,7 +91,7 @@ func Extract(ctx context.Context, options ExtractOptions) (_ snapshot.Status, er
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(directory)) }()
 	path := filepath.Join(directory, "output")
-	if err := replaySegments(ctx, options, &archive, base, path); err != nil {
+	if err := replaySegments(ctx, options, archive, base, path); err != nil {
 		return snapshot.Status{}, err
 	}
 	status, err := snapshot.GetStatus(ctx, path, options.ReportProgress)
@@ -108,6 +136,7 @@ func replaySegments(ctx context.Context, options ExtractOptions, archive *catalo
 	err = snapshot.Replay(ctx, snapshot.ReplayOptions{
 		BackupPath: basePath, BackupRevision: base.Revision, OutputPath: outputPath, HighestRevision: highest,
 		IndexBytes: options.IndexBytes, ValueStoreBytes: options.ValueStoreBytes, ReportProgress: options.ReportProgress,
+		VisitLease: func(id mvcc.LeaseID) { player.leaseIndexes[id] = 0 },
 		ReadChanges: func(ctx context.Context, apply func(changes.Change) error) (mvcc.Revision, error) {
 			hasReadSnapshot = true
 			if err := os.Remove(basePath); err != nil {

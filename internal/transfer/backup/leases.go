@@ -25,6 +25,8 @@ type leaseTable struct {
 	unreadIDs map[mvcc.LeaseID]struct{}
 	// listingCount is the number of listings that have started.
 	listingCount uint64
+	// firstIndex is the session's first segment.
+	firstIndex segmentIndex
 }
 
 type recordedLease struct {
@@ -33,8 +35,8 @@ type recordedLease struct {
 	listingCount uint64
 }
 
-func newLeaseTable() leaseTable {
-	return leaseTable{recorded: map[mvcc.LeaseID]recordedLease{}, unreadIDs: map[mvcc.LeaseID]struct{}{}}
+func newLeaseTable(firstIndex segmentIndex) leaseTable {
+	return leaseTable{firstIndex: firstIndex, recorded: map[mvcc.LeaseID]recordedLease{}, unreadIDs: map[mvcc.LeaseID]struct{}{}}
 }
 
 func (t *leaseTable) addKey(put changes.Change) {
@@ -121,6 +123,10 @@ func (s *session) recordRemovedLeases(ctx context.Context) error {
 			delete(s.leases.recorded, id)
 			err = s.addChangeLocked(changes.Change{Kind: changes.RemoveLease, Lease: id})
 		}
+	}
+	// The table lacks the leases that have ended before the session. A reader finds them, and a new chain has none.
+	if err == nil && s.leases.listingCount == 1 && s.leases.firstIndex != s.open.ChainIndex {
+		s.open.AllLeasesSince = s.leases.firstIndex
 	}
 	return err
 }

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -11,9 +12,9 @@ import (
 )
 
 type metrics struct {
-	// Both are Unix times in microseconds. For an empty archive, they are the start of the command.
+	// Both are Unix times in microseconds. They are zero while the archive is unread or empty, and the ages are then infinite.
 	completeTime, snapshotTime atomic.Int64
-	revision                   prometheus.Gauge
+	revision, gapTime          prometheus.Gauge
 	uploadedBytes, errors      prometheus.Counter
 }
 
@@ -21,12 +22,17 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 	factory := promauto.With(registerer)
 	m := &metrics{
 		revision:      factory.NewGauge(prometheus.GaugeOpts{Name: "levee_backup_revision", Help: "The last revision in the archive."}),
+		gapTime:       factory.NewGauge(prometheus.GaugeOpts{Name: "levee_backup_gap_timestamp_seconds", Help: "When this command last had to leave a gap in the archive, or 0."}),
 		uploadedBytes: factory.NewCounter(prometheus.CounterOpts{Name: "levee_backup_uploaded_bytes_total", Help: "The size of the stored snapshots and segments."}),
 		errors:        factory.NewCounter(prometheus.CounterOpts{Name: "levee_backup_errors_total", Help: "The failures of snapshots, segments and deletions."}),
 	}
 	addAge := func(name, help string, microseconds *atomic.Int64) {
-		microseconds.Store(time.Now().UnixMicro())
-		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return time.Since(time.UnixMicro(microseconds.Load())).Seconds() })
+		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 {
+			if stored := microseconds.Load(); stored != 0 {
+				return time.Since(time.UnixMicro(stored)).Seconds()
+			}
+			return math.Inf(1)
+		})
 	}
 	addAge("levee_backup_age_seconds", "The archive can restore every write that is older than this.", &m.completeTime)
 	addAge("levee_backup_snapshot_age_seconds", "The age of the newest snapshot in the archive.", &m.snapshotTime)

@@ -4,16 +4,16 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
-	"time"
 
 	"levee.example/levee/internal/storage/mvcc"
 	"levee.example/levee/internal/transfer/changes"
 )
 
 // maxMarkDistance is how long before Point.Time the restored revision may have been read, if the next read has returned a higher one.
-const maxMarkDistance = 5 * time.Second
+const maxMarkDistance = 5 * markInterval
 
 // noTarget is the target revision while it is unknown.
 const noTarget mvcc.Revision = math.MaxInt64
@@ -31,11 +31,13 @@ type player struct {
 	lastMark timeMark
 	// previous is the record of the last applied segment.
 	previous segmentRecord
+	// leaseIndexes maps each existing lease to the segment of its last SetLease, or to zero if it is from the snapshot.
+	leaseIndexes map[mvcc.LeaseID]segmentIndex
 }
 
 func newPlayer(options ExtractOptions, archive *catalog, base Snapshot, directory string) *player {
 	p := &player{
-		ExtractOptions: options, archive: archive, base: base, directory: directory,
+		ExtractOptions: options, archive: archive, base: base, directory: directory, leaseIndexes: map[mvcc.LeaseID]segmentIndex{},
 		revision: base.Revision, target: noTarget, lastMark: timeMark{Time: base.Time, Revision: base.Revision},
 	}
 	if options.Point.Revision != 0 {
@@ -111,6 +113,7 @@ func (p *player) playSegment(s *segment, apply func(changes.Change) error) error
 		case !change.IsEvent():
 			// The TTL of a key's lease follows the key.
 			if change.Kind == changes.SetLease || nextRevision == 0 && !isAfterTime {
+				p.recordLeaseChange(change, s.Index)
 				return apply(change)
 			}
 		case change.Revision > p.target && nextRevision == 0:
@@ -124,8 +127,35 @@ func (p *player) playSegment(s *segment, apply func(changes.Change) error) error
 	if err == nil && s.LastRevision > p.target && p.revision != p.target && nextRevision != p.target+1 {
 		return fmt.Errorf("%w: the cluster has skipped revision %d, and the last one before it is %d", ErrNotArchived, p.target, p.revision)
 	}
+	if err == nil && s.AllLeasesSince > p.base.firstIndex && nextRevision == 0 && !isAfterTime {
+		err = p.removeLeasesBefore(s.AllLeasesSince, apply)
+	}
 	p.revision, p.previous = min(max(p.revision, s.LastRevision), p.target), s.segmentRecord
 	return err
+}
+
+func (p *player) recordLeaseChange(change changes.Change, index segmentIndex) {
+	switch change.Kind {
+	case changes.SetLease:
+		p.leaseIndexes[change.Lease] = index
+	case changes.RemoveLease:
+		delete(p.leaseIndexes, change.Lease)
+	default:
+	}
+}
+
+// removeLeasesBefore removes the leases that no segment from firstIndex on has set. They have ended while `levee backup` did not run.
+func (p *player) removeLeasesBefore(firstIndex segmentIndex, apply func(changes.Change) error) error {
+	// The state hash depends on the order.
+	for _, id := range slices.Sorted(maps.Keys(p.leaseIndexes)) {
+		if p.leaseIndexes[id] < firstIndex {
+			delete(p.leaseIndexes, id)
+			if err := apply(changes.Change{Kind: changes.RemoveLease, Lease: id}); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // readTimeMarks sets the target if s is the first segment that ends after Point.Time.

@@ -81,9 +81,23 @@ type prefixRestorer struct {
 	operations      []clientv3.Op
 	operationBytes  int
 	hasWritten      bool
+	// allowsGrowth is false in the first pass, which skips the Puts that need more space, and sets hasSkippedPut.
+	allowsGrowth, hasSkippedPut bool
 }
 
+// restoreKeys frees space before it takes any, so a quota that allows the result also allows every step.
 func (r *prefixRestorer) restoreKeys(ctx context.Context, contents snapshot.Contents) error {
+	if err := r.mergeKeys(ctx, contents); err != nil || !r.hasSkippedPut || r.IsDryRun {
+		return err
+	}
+	result := r.result
+	r.nextKey, r.allowsGrowth = []byte(r.Prefix), true
+	err := r.mergeKeys(ctx, contents)
+	r.result = result
+	return err
+}
+
+func (r *prefixRestorer) mergeKeys(ctx context.Context, contents snapshot.Contents) error {
 	err := contents.VisitKeys(ctx, mvcc.NewKeyRange([]byte(r.Prefix), []byte(r.rangeEnd)), func(keyValues []*mvccpb.KeyValue) error {
 		for _, expected := range keyValues {
 			if err := r.restoreKey(ctx, expected); err != nil {
@@ -113,7 +127,10 @@ func (r *prefixRestorer) restoreKey(ctx context.Context, expected *mvccpb.KeyVal
 		r.result.EqualCount++
 		return nil
 	}
-	r.result.WrittenCount++
+	if r.result.WrittenCount++; !r.allowsGrowth && (actual == nil || len(actual.Value) < len(expected.Value)) {
+		r.hasSkippedPut = true
+		return nil
+	}
 	return r.addOperation(ctx, clientv3.OpPut(string(expected.Key), string(expected.Value), clientv3.WithLease(clientv3.LeaseID(expected.Lease))), mvcc.LeaseID(expected.Lease))
 }
 

@@ -6,9 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"log/slog"
 	"os"
+	"regexp"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -19,6 +19,9 @@ import (
 )
 
 const restartDelay = time.Second
+
+// incompleteNamePattern matches the temporary names of the head, a segment and a snapshot. Other objects belong to other programs.
+var incompleteNamePattern = regexp.MustCompile("^" + objectstore.IncompleteDirectory + `/(head|\d{12}|\d{12}-\d{19}-\d{16}\.db)-\d+$`)
 
 var (
 	// ErrOtherWriter means that a segment exists that this command has not written.
@@ -50,16 +53,19 @@ type recorder struct {
 	metrics *metrics
 	// hasWrittenHead means that the flags and credentials have worked.
 	hasWrittenHead bool
+	// uncertainDigests has the SHA-256 of each segment whose upload has failed, and may still succeed. It belongs to the goroutine of uploadSegments.
+	uncertainDigests map[digest]bool
 }
 
 // Record stores the cluster's snapshots and changes until ctx ends, and then returns nil. All of its state is
 // in the archive, so it can be killed and run again. Once it has written to the archive, it retries after failures.
 func Record(ctx context.Context, options RecordOptions) (err error) {
-	r := &recorder{RecordOptions: options, logger: slog.New(slog.NewTextHandler(options.Output, nil)), metrics: newMetrics(options.Metrics)}
-	if err := os.RemoveAll(r.WorkDirectory); err != nil {
+	r := &recorder{RecordOptions: options, logger: slog.New(slog.NewTextHandler(options.Output, nil)), metrics: newMetrics(options.Metrics), uncertainDigests: map[digest]bool{}}
+	lock, err := lockEmptyDirectory(r.WorkDirectory)
+	if err != nil {
 		return fmt.Errorf("--work-dir: %w", err)
 	}
-	defer func() { err = errors.Join(err, os.RemoveAll(r.WorkDirectory)) }()
+	defer func() { err = errors.Join(err, os.RemoveAll(r.WorkDirectory), lock.Close()) }()
 	for isCompacted := false; ; {
 		err := r.runSession(ctx, isCompacted)
 		switch isCompacted = errors.Is(err, follow.ErrHistoryCompacted); {
@@ -81,11 +87,17 @@ func (r *recorder) runSession(ctx context.Context, isCompacted bool) (err error)
 	if err := os.MkdirAll(r.WorkDirectory, 0o700); err != nil {
 		return fmt.Errorf("--work-dir: %w", err)
 	}
+	// The ages must be true although the cluster is unreachable.
+	archive, err := readCatalog(ctx, r.Store)
+	if err != nil {
+		return err
+	}
+	r.metrics.recordStart(archive.head.CompleteTime, archive.getNewestSnapshot().Time)
 	if r.reader, err = follow.OpenReader(ctx, r.Cluster, r.Output); err != nil {
 		return err
 	}
 	defer r.reader.Close()
-	s, err := r.newSession(ctx, isCompacted)
+	s, err := r.newSession(ctx, archive, isCompacted)
 	if err != nil {
 		return err
 	}
@@ -100,15 +112,7 @@ func (r *recorder) reportFailure(ctx context.Context, message string, err error)
 }
 
 // newSession continues the archive's last segment. It starts a chain if that is impossible, or if isCompacted.
-func (r *recorder) newSession(ctx context.Context, isCompacted bool) (*session, error) {
-	archive, err := readCatalog(ctx, r.Store)
-	if err == nil {
-		err = r.deleteIncompleteObjects(ctx)
-	}
-	if err != nil {
-		return nil, err
-	}
-	r.metrics.recordStart(archive.head.CompleteTime, archive.getNewestSnapshot().Time)
+func (r *recorder) newSession(ctx context.Context, archive catalog, isCompacted bool) (*session, error) {
 	last, err := r.readLastSegment(ctx, &archive)
 	if err != nil {
 		return nil, err
@@ -116,12 +120,26 @@ func (r *recorder) newSession(ctx context.Context, isCompacted bool) (*session, 
 	revision, err := r.reader.ReadRevision(ctx)
 	if err != nil {
 		return nil, err
-	} else if archived := max(last.LastRevision, archive.getNewestSnapshot().Revision); revision < archived {
-		return nil, fmt.Errorf("%w: the archive has revision %d, and cluster %x has only %d", ErrOtherCluster, archived, r.reader.GetClusterID(), revision)
 	}
-	open := segmentRecord{Index: archive.getLastIndex() + 1, ChainIndex: last.ChainIndex, ClusterID: r.reader.GetClusterID(), AfterRevision: last.LastRevision}
-	if isCompacted || last.ClusterID != open.ClusterID {
-		open.ChainIndex, open.AfterRevision = open.Index, revision
+	open := segmentRecord{
+		Index: archive.getLastIndex() + 1, ChainIndex: last.ChainIndex, ClusterID: r.reader.GetClusterID(), HistoryID: r.reader.GetHistoryID(), AfterRevision: last.LastRevision,
+	}
+	// A segment of release 0.4.0 has no history ID.
+	isOtherHistory := last.ClusterID == open.ClusterID && last.HistoryID != 0 && last.HistoryID != open.HistoryID
+	if !isOtherHistory {
+		if err := r.checkSuccession(ctx, &archive, last, revision); err != nil {
+			return nil, err
+		}
+	}
+	if err := r.deleteIncompleteObjects(ctx); err != nil {
+		return nil, err
+	}
+	// A full archive accepts no object before this.
+	r.applyRetention(ctx)
+	if isCompacted || isOtherHistory || last.ClusterID != open.ClusterID {
+		if open.ChainIndex, open.AfterRevision = open.Index, revision; open.Index > 1 {
+			r.metrics.gapTime.SetToCurrentTime()
+		}
 	} else if archive.head.CompleteTime.After(last.EndTime) {
 		// The cluster was idle until then, and the previous session has not stored its marks.
 		open.TimeMarks = []timeMark{{Time: archive.head.CompleteTime, Revision: last.LastRevision}}
@@ -149,7 +167,9 @@ func (r *recorder) readLastSegment(ctx context.Context, archive *catalog) (last 
 func (r *recorder) deleteIncompleteObjects(ctx context.Context) error {
 	names, err := r.Store.ListObjects(ctx, objectstore.IncompleteDirectory)
 	for _, name := range names {
-		err = cmp.Or(err, r.Store.DeleteObject(ctx, name))
+		if incompleteNamePattern.MatchString(name) {
+			err = cmp.Or(err, r.Store.DeleteObject(ctx, name))
+		}
 	}
 	return err
 }
@@ -159,9 +179,7 @@ func (r *recorder) uploadFile(ctx context.Context, name string, file *os.File, u
 	if err == nil {
 		err = upload(ctx, name, content)
 	}
-	if errors.Is(err, fs.ErrExist) {
-		err = fmt.Errorf("%w: %s exists", ErrOtherWriter, name)
-	} else if err == nil {
+	if err == nil {
 		r.metrics.uploadedBytes.Add(float64(content.Size()))
 	}
 	return errors.Join(err, file.Close())

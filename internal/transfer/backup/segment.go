@@ -30,15 +30,19 @@ type timeMark struct {
 type segmentRecord struct {
 	Index segmentIndex `json:"index"`
 	// From the segment ChainIndex on, each continues its predecessor.
-	ChainIndex    segmentIndex  `json:"chain_index"`
-	ClusterID     uint64        `json:"cluster_id,string"`
+	ChainIndex segmentIndex `json:"chain_index"`
+	ClusterID  uint64       `json:"cluster_id,string"`
+	// HistoryID is the same throughout a chain, or zero in release 0.4.0.
+	HistoryID     uint64        `json:"history_id,string,omitzero"`
 	AfterRevision mvcc.Revision `json:"after_revision"`
 	LastRevision  mvcc.Revision `json:"last_revision"`
 	// EndTime is later than every change and mark of the segment.
 	EndTime time.Time `json:"end_time"`
 	// TimeMarks has the reads since the previous segment. Their revisions can be above LastRevision.
-	TimeMarks    []timeMark `json:"time_marks"`
-	BodyChecksum uint32     `json:"body_checksum"`
+	TimeMarks []timeMark `json:"time_marks"`
+	// AllLeasesSince, if not zero, means that the segments from that index through this one have a SetLease for every lease that exists.
+	AllLeasesSince segmentIndex `json:"all_leases_since,omitzero"`
+	BodyChecksum   uint32       `json:"body_checksum"`
 }
 
 // createUnlinkedFile returns a file in directory that disappears when it is closed, also by a kill.

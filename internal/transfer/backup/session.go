@@ -54,7 +54,7 @@ func newSession(r *recorder, open segmentRecord, archive *catalog) (*session, er
 		return nil, err
 	}
 	s := &session{
-		recorder: r, segmentFull: wait.NewSignal(), segmentEnded: wait.NewSignal(), writer: writer, open: open, leases: newLeaseTable(),
+		recorder: r, segmentFull: wait.NewSignal(), segmentEnded: wait.NewSignal(), writer: writer, open: open, leases: newLeaseTable(open.Index),
 		head: head{LastIndex: open.Index - 1, CompleteTime: archive.head.CompleteTime}, newestSnapshot: archive.getNewestSnapshot(),
 	}
 	s.storedIndex.Store(int64(s.head.LastIndex))
@@ -174,7 +174,7 @@ func (s *session) uploadOpenSegment(ctx context.Context) error {
 	record, file, err := s.endOpenSegment(ctx)
 	if file != nil {
 		s.segmentEnded.Notify()
-		err = errors.Join(err, s.uploadFile(ctx, record.Index.getName(), file, s.Store.CreateObject))
+		err = errors.Join(err, s.uploadFile(ctx, record.Index.getName(), file, s.createSegmentObject))
 		s.head.LastIndex = record.Index
 	}
 	if err != nil {
@@ -182,6 +182,8 @@ func (s *session) uploadOpenSegment(ctx context.Context) error {
 	}
 	s.storedIndex.Store(int64(s.head.LastIndex))
 	s.advanceHead(record)
+	s.head.WriteTime = time.Now().UTC()
+	s.head.DueTime = s.head.WriteTime.Add(activeIntervalCount * s.Interval)
 	if err := writeHead(ctx, s.Store, s.head); err != nil {
 		return err
 	}
@@ -205,12 +207,12 @@ func (s *session) endOpenSegment(ctx context.Context) (segmentRecord, *os.File, 
 	ttlSeconds, _ := s.reader.ReadLeaseTTLs(ctx, ids)
 	s.addLeasesLocked(ids, ttlSeconds)
 	record := s.open
-	if isEmpty := s.writer.sizeBytes == 0 && record.LastRevision == record.AfterRevision; s.writeErr != nil || isEmpty && record.Index != record.ChainIndex {
+	if isEmpty := s.writer.sizeBytes == 0 && record.LastRevision == record.AfterRevision && record.AllLeasesSince == 0; s.writeErr != nil || isEmpty && record.Index != record.ChainIndex {
 		return record, nil, s.writeErr
 	}
 	record.EndTime = time.Now().UTC()
 	file, err := s.writer.endSegment(record)
-	s.open.Index, s.open.AfterRevision, s.open.TimeMarks = record.Index+1, record.LastRevision, nil
+	s.open.Index, s.open.AfterRevision, s.open.TimeMarks, s.open.AllLeasesSince = record.Index+1, record.LastRevision, nil, 0
 	if s.writeErr = err; err == nil {
 		s.writeErr = s.writer.beginSegment(s.WorkDirectory)
 	}

@@ -22,15 +22,14 @@ func (s *session) takeSnapshots(ctx context.Context) error {
 		dueTime = s.newestSnapshot.Time.Add(s.SnapshotInterval)
 	}
 	for retryDelay := snapshotRetryDelay; wait.SleepFor(ctx, time.Until(dueTime)) == nil; {
-		if err := s.takeSnapshot(ctx); err != nil {
+		err := s.takeSnapshot(ctx)
+		// After a failure, the archive may be full.
+		if s.applyRetention(ctx); err != nil {
 			s.reportFailure(ctx, "cannot store a snapshot", err)
 			dueTime, retryDelay = time.Now().Add(retryDelay), min(2*retryDelay, s.SnapshotInterval)
 			continue
 		}
 		dueTime, retryDelay = s.newestSnapshot.Time.Add(s.SnapshotInterval), snapshotRetryDelay
-		if err := s.deleteExpiredObjects(ctx); err != nil {
-			s.reportFailure(ctx, "cannot delete the objects from before --retention", err)
-		}
 	}
 	return ctx.Err()
 }
@@ -66,6 +65,12 @@ func (s *session) takeSnapshot(ctx context.Context) (err error) {
 	defer s.mutex.Unlock()
 	s.newestSnapshot = taken
 	return nil
+}
+
+func (r *recorder) applyRetention(ctx context.Context) {
+	if err := r.deleteExpiredObjects(ctx); err != nil {
+		r.reportFailure(ctx, "cannot delete the objects from before --retention", err)
+	}
 }
 
 // deleteExpiredObjects keeps the last snapshot from before the retention, and everything after it.

@@ -32,6 +32,10 @@ type verifier struct {
 	isOpen bool
 	// previous is the record of the preceding segment if that is intact, and otherwise zero.
 	previous segmentRecord
+	// oldest is the first snapshot of the latest listing.
+	oldest Snapshot
+	// mayExpire is false once retention has not explained a missing object, so that many of those cause one listing.
+	mayExpire bool
 }
 
 // Verify reads every object that a restore can need, with temporary files in workDirectory. It returns what
@@ -43,7 +47,7 @@ func Verify(ctx context.Context, store objectstore.Store, workDirectory string, 
 	} else if len(archive.snapshots) == 0 {
 		return nil, archive.checkNewestSnapshot()
 	}
-	v := &verifier{store: store, defects: []error{archive.headErr, archive.checkNewestSnapshot()}}
+	v := &verifier{store: store, oldest: archive.snapshots[0], mayExpire: true, defects: []error{archive.headErr, archive.checkNewestSnapshot()}}
 	if v.directory, err = os.MkdirTemp(workDirectory, "levee-verify-"); err != nil {
 		return nil, err
 	}
@@ -53,7 +57,7 @@ func Verify(ctx context.Context, store objectstore.Store, workDirectory string, 
 		var intact []Snapshot
 		for ; len(snapshots) > 0 && snapshots[0].firstIndex == index; snapshots = snapshots[1:] {
 			if err := v.verifySnapshot(ctx, snapshots[0]); err != nil {
-				v.defects = append(v.defects, err)
+				v.addDefect(ctx, err, func(oldest Snapshot) bool { return snapshots[0].GetName() < oldest.GetName() })
 			} else {
 				intact = append(intact, snapshots[0])
 			}
@@ -65,6 +69,21 @@ func Verify(ctx context.Context, store objectstore.Store, workDirectory string, 
 		v.intervals[len(v.intervals)-1].LastTime = archive.head.CompleteTime
 	}
 	return v.intervals, errors.Join(append(v.defects, ctx.Err())...)
+}
+
+// addDefect ignores a missing object that retention has deleted since the first listing. Everything before it is then gone too.
+func (v *verifier) addDefect(ctx context.Context, defect error, isExpired func(oldest Snapshot) bool) {
+	if errors.Is(defect, ErrMissing) && !isExpired(v.oldest) && v.mayExpire {
+		current, err := readCatalog(ctx, v.store)
+		if v.mayExpire = err == nil && len(current.snapshots) > 0 && isExpired(current.snapshots[0]); v.mayExpire {
+			v.oldest = current.snapshots[0]
+		}
+	}
+	if errors.Is(defect, ErrMissing) && isExpired(v.oldest) {
+		v.intervals, v.isOpen = nil, false
+	} else {
+		v.defects = append(v.defects, defect)
+	}
 }
 
 func (v *verifier) verifySnapshot(ctx context.Context, verified Snapshot) error {
@@ -93,7 +112,8 @@ func (v *verifier) verifySegment(ctx context.Context, index segmentIndex) (recor
 		return s.visitChanges(func(changes.Change) error { return nil })
 	})
 	if err != nil {
-		v.defects, record = append(v.defects, err), segmentRecord{}
+		record = segmentRecord{}
+		v.addDefect(ctx, err, func(oldest Snapshot) bool { return index < oldest.firstIndex })
 	}
 	v.previous = record
 	return record

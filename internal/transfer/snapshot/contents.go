@@ -82,17 +82,19 @@ func (c Contents) VisitKeys(ctx context.Context, keyRange mvcc.KeyRange, visit f
 	return c.visitVersions(ctx, keyRange, func(versions []mvcc.Version) error {
 		keyValues := make([]*mvccpb.KeyValue, len(versions))
 		err := c.store.ReadValues(versions, func(index int, value []byte) {
-			v := &versions[index]
-			keyValues[index] = &mvccpb.KeyValue{
-				Key: v.Key, Value: bytes.Clone(value), Lease: int64(v.Lease),
-				CreateRevision: int64(v.CreateRevision), ModRevision: int64(v.Sequence.Revision), Version: v.VersionNumber,
-			}
+			keyValues[index] = newKeyValue(versions[index], bytes.Clone(value))
 		})
 		if err != nil {
 			return err
 		}
 		return visit(keyValues)
 	})
+}
+
+func newKeyValue(v mvcc.Version, value []byte) *mvccpb.KeyValue {
+	return &mvccpb.KeyValue{
+		Key: v.Key, Value: value, Lease: int64(v.Lease), CreateRevision: int64(v.CreateRevision), ModRevision: int64(v.Sequence.Revision), Version: v.VersionNumber,
+	}
 }
 
 func (c Contents) visitVersions(ctx context.Context, remaining mvcc.KeyRange, visit func([]mvcc.Version) error) error {

@@ -34,7 +34,16 @@ func (r *restorer) importEarlierRevision(ctx context.Context, file *backupFile) 
 		}
 		sortPath := r.options.FS.PathJoin(r.staged.Path, "sort")
 		err := i.importBatches(ctx, func(queue *importQueue) error {
-			return contents.visitInRevisionOrder(queue.ctx, sortPath, r.getBudgetBytes()/sortBudgetDivisor, queue.addEvent)
+			err := contents.visitInRevisionOrder(queue.ctx, sortPath, r.getBudgetBytes()/sortBudgetDivisor, func(event etcdfile.Event) error {
+				if event.Sequence.Revision == contents.Revision {
+					return nil
+				}
+				return queue.addEvent(event)
+			})
+			if err != nil {
+				return err
+			}
+			return contents.visitLastEvents(queue.addEvent)
 		})
 		for _, table := range unversionedTables {
 			if err == nil {
@@ -78,6 +87,21 @@ func (c Contents) visitInRevisionOrder(ctx context.Context, sortPath string, mem
 		}
 		return visit(event)
 	})
+}
+
+// visitLastEvents visits the events of c.Revision. A watch may start at a compaction's revision, so it needs the deletions too.
+func (c Contents) visitLastEvents(visit func(etcdfile.Event) error) (visitErr error) {
+	err := c.store.VisitEvents(mvcc.Sequence{Revision: c.Revision}, c.Revision, func(event *mvcc.Event) bool {
+		var value []byte
+		if !event.IsDelete {
+			value, visitErr = c.store.ReadValue(&event.Version)
+		}
+		if visitErr == nil {
+			visitErr = visit(etcdfile.Event{Sequence: event.Version.Sequence, IsDelete: event.IsDelete, KeyValue: newKeyValue(event.Version.Clone(), value)})
+		}
+		return visitErr == nil
+	})
+	return errors.Join(err, visitErr)
 }
 
 func (i *importer) copyTable(ctx context.Context, source *mvcc.Store, table mvcc.Table) (commitErr error) {

@@ -30,6 +30,8 @@ type ReplayOptions struct {
 	BackupRevision mvcc.Revision
 	// The directory of OutputPath also holds temporary files, which the caller deletes.
 	OutputPath string
+	// VisitLease receives each lease of the backup, before ReadChanges is called.
+	VisitLease func(mvcc.LeaseID)
 	// ReadChanges passes the changes after BackupRevision to apply, and returns the revision that they lead to.
 	ReadChanges func(ctx context.Context, apply func(changes.Change) error) (mvcc.Revision, error)
 	// HighestRevision is one that the cluster has reached. A cluster that is restored from the output starts above it.
@@ -65,7 +67,8 @@ func (r *restorer) importChanges(ctx context.Context, options ReplayOptions) err
 	c := &changeImporter{firstLogIndex: r.log.GetLastIndex() + 1}
 	var err error
 	c.authState, err = auth.LoadState(r.store)
-	if err := errors.Join(err, c.tenants.LoadTenants(r.store)); err != nil {
+	leasesErr := lease.VisitRecords(r.store, func(record lease.Record) { options.VisitLease(record.ID) })
+	if err := errors.Join(err, leasesErr, c.tenants.LoadTenants(r.store)); err != nil {
 		return err
 	}
 	i := r.newImporter()

@@ -35,6 +35,9 @@ tests:
       - {series: 'levee_backup_age_seconds{instance="b",job="b"}', values: 3x20}
       - {series: 'levee_backup_age_seconds{instance="replaced",job="b"}', values: 3x5 stale}
       - {series: 'levee_backup_age_seconds{instance="c",job="stopped"}', values: 3x5 stale}
+      - {series: 'levee_backup_age_seconds{instance="restarting",job="restarting"}', values: 90 90 stale 90 90 stale 90 90 stale 90 90 stale 90 90 stale 90 90 stale 90 90 90}
+      - {series: 'levee_backup_gap_timestamp_seconds{instance="a"}', values: 60x20}
+      - {series: 'levee_backup_gap_timestamp_seconds{instance="b"}', values: 0x20}
       - {series: 'levee_backup_errors_total{instance="a"}', values: 0+1x20}
       - {series: 'levee_backup_errors_total{instance="b"}', values: 0x17 1 1 1}
     promql_expr_test:
@@ -53,5 +56,7 @@ tests:
           - {labels: '{alertname="LeveeStateDisputed",instance="a"}', value: 1}
           - {labels: '{alertname="LeveeCorruptFile",instance="a"}', value: 1}
           - {labels: '{alertname="LeveeBackupBehind",instance="a"}', value: 1}
+          - {labels: '{alertname="LeveeBackupBehind",instance="restarting"}', value: 1}
+          - {labels: '{alertname="LeveeBackupGap",instance="a"}', value: 1}
           - {labels: '{alertname="LeveeBackupStopped"}', value: 1}
           - {labels: '{alertname="LeveeBackupFailing",instance="a"}', value: 1}

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"net/url"
 	"os"
+	"slices"
 	"strings"
 
 	"github.com/minio/minio-go/v7"
@@ -25,8 +26,12 @@ func openBucket(bucketPath, endpoint string) (*bucketStore, error) {
 	if err != nil || server.Scheme != "http" && server.Scheme != "https" || strings.Trim(server.Path, "/") != "" {
 		return nil, fmt.Errorf("the S3 endpoint is %q; expected https://HOST or http://HOST, with an optional port", endpoint)
 	}
+	transport, err := newTransport(server.Scheme == "https", stallTimeout)
+	if err != nil {
+		return nil, err
+	}
 	client, err := minio.NewCore(server.Host, &minio.Options{
-		Secure: server.Scheme == "https", Region: os.Getenv("AWS_REGION"),
+		Secure: server.Scheme == "https", Transport: transport, Region: os.Getenv("AWS_REGION"),
 		Creds: credentials.NewChainCredentials([]credentials.Provider{&credentials.EnvAWS{}, &credentials.FileAWSCredentials{}}),
 	})
 	if err != nil {
@@ -64,6 +69,8 @@ func (b *bucketStore) ListObjects(ctx context.Context, directory string) (names 
 		}
 		names = append(names, strings.TrimPrefix(object.Key, b.prefix))
 	}
+	// Some servers, such as S3's directory buckets, list in no order.
+	slices.Sort(names)
 	// The iterator ends without an error when ctx does.
 	return names, ctx.Err()
 }

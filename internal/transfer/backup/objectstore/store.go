@@ -5,7 +5,9 @@ import (
 	"context"
 	"errors"
 	"io"
+	"slices"
 	"strings"
+	"unicode"
 )
 
 // Store is a set of objects, each of which appears atomically and durably. Names are relative and slash-separated.
@@ -32,4 +34,20 @@ func Open(location, s3Endpoint string) (Store, error) {
 		return nil, errors.New("expected a directory or s3://BUCKET/PREFIX")
 	}
 	return directoryStore(location), nil
+}
+
+// CheckLocation refuses a location that is probably not the intended one. Open accepts it, so that its objects can still be read.
+func CheckLocation(location string, hasS3Endpoint bool) error {
+	bucketPath, isBucket := strings.CutPrefix(location, "s3://")
+	switch {
+	case strings.TrimSpace(location) != location || strings.ContainsFunc(location, func(character rune) bool { return !unicode.IsGraphic(character) }):
+		return errors.New("it has a control character, or white space at an end")
+	case strings.Contains(location, "$(") || strings.Contains(location, "${") || strings.HasPrefix(location, "$"):
+		return errors.New("it has a variable that was not expanded")
+	case isBucket && slices.ContainsFunc(strings.Split(strings.TrimRight(bucketPath, "/"), "/"), func(name string) bool { return name == "" || name == "." || name == ".." }):
+		return errors.New(`its path has a segment that is empty, "." or ".."; expected s3://BUCKET/PREFIX`)
+	case !isBucket && (hasS3Endpoint || strings.HasPrefix(strings.ToLower(location), "s3:")):
+		return errors.New("it would be a local directory; for a bucket, expected s3://BUCKET/PREFIX")
+	}
+	return nil
 }

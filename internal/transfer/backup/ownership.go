@@ -1,0 +1,111 @@
+package backup
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"levee.example/levee/internal/base/wait"
+	"levee.example/levee/internal/storage/mvcc"
+)
+
+const (
+	// A running writer replaces the head within activeIntervalCount intervals.
+	activeIntervalCount = 3
+	// maxTakeoverDelay limits the wait for a head that states no time, or whose writer's clock is ahead.
+	maxTakeoverDelay = 6 * time.Second
+)
+
+// lockEmptyDirectory creates the directory at path or deletes its contents, unless another command holds its lock. Closing the result unlocks it.
+func lockEmptyDirectory(path string) (_ io.Closer, err error) {
+	if err := os.MkdirAll(path, 0o700); err != nil {
+		return nil, err
+	}
+	directory, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer func() {
+		if err != nil {
+			err = errors.Join(err, directory.Close())
+		}
+	}()
+	if err := unix.Flock(int(directory.Fd()), unix.LOCK_EX|unix.LOCK_NB); errors.Is(err, unix.EWOULDBLOCK) {
+		return nil, fmt.Errorf("%w: it has locked %s", ErrOtherWriter, path)
+	} else if err != nil {
+		return nil, fmt.Errorf("lock %s: %w", path, err)
+	}
+	// This fails if the previous holder has just removed the directory.
+	names, err := directory.Readdirnames(0)
+	for _, name := range names {
+		err = errors.Join(err, os.RemoveAll(filepath.Join(path, name)))
+	}
+	return directory, err
+}
+
+// checkSuccession returns an error unless the cluster, which is at revision, may continue the archive that ends with last.
+func (r *recorder) checkSuccession(ctx context.Context, archive *catalog, last segmentRecord, revision mvcc.Revision) error {
+	if archived := max(last.LastRevision, archive.getNewestSnapshot().Revision); revision < archived {
+		// A cluster that was restored with its revisions skips the later ones only at its first write.
+		if isSkipped, err := r.reader.IsRevisionSkipped(ctx, archived); err != nil {
+			return err
+		} else if !isSkipped {
+			return fmt.Errorf("%w: the archive has revision %d, and cluster %x has only %d", ErrOtherCluster, archived, r.reader.GetClusterID(), revision)
+		}
+	}
+	if last.ClusterID == r.reader.GetClusterID() || archive.getLastIndex() == 0 || r.hasWrittenHead {
+		return nil
+	}
+	// Writers of one cluster conflict at the next segment, and either may win. Another cluster must not win.
+	delay := max(min(activeIntervalCount*r.Interval, maxTakeoverDelay), min(time.Until(archive.head.DueTime), archive.head.DueTime.Sub(archive.head.WriteTime)))
+	r.logger.Info("checking that the command of the archive's previous cluster has stopped", "duration", delay)
+	if err := wait.SleepFor(ctx, delay); err != nil {
+		return err
+	}
+	current, err := readCatalog(ctx, r.Store)
+	if err == nil && (current.head != archive.head || current.getLastIndex() != archive.getLastIndex()) {
+		return fmt.Errorf("%w: it records cluster %x", ErrOtherWriter, last.ClusterID)
+	}
+	return err
+}
+
+type digest [sha256.Size]byte
+
+func computeDigest(content io.Reader) (digest, error) {
+	hash := sha256.New()
+	_, err := io.Copy(hash, content)
+	return digest(hash.Sum(nil)), err
+}
+
+// createSegmentObject is Store.CreateObject. It tells the segment of another writer from an upload of this command whose response was lost.
+func (r *recorder) createSegmentObject(ctx context.Context, name string, content *io.SectionReader) error {
+	uploadErr := r.Store.CreateObject(ctx, name, content)
+	if uploadErr == nil {
+		clear(r.uncertainDigests)
+		return nil
+	}
+	uploaded, err := computeDigest(io.NewSectionReader(content, 0, content.Size()))
+	if r.uncertainDigests[uploaded] = true; err != nil || !errors.Is(uploadErr, fs.ErrExist) {
+		return errors.Join(uploadErr, err)
+	}
+	var stored digest
+	err = readObject(ctx, r.Store, name, func(content io.Reader) (err error) {
+		stored, err = computeDigest(content)
+		return err
+	})
+	switch {
+	case err != nil || stored == uploaded:
+		return err
+	case r.uncertainDigests[stored]:
+		return fmt.Errorf("an earlier upload of %s has succeeded after its failure", name)
+	}
+	return fmt.Errorf("%w: %s exists", ErrOtherWriter, name)
+}
