@@ -23,3 +23,17 @@ func (c *Connection) IsReaderWaitingForWriter() bool {
 	defer c.unlock()
 	return c.reader.isWaitingForWriter
 }
+
+// RaiseBatchLimit does what fast writes do.
+func (c *Connection) RaiseBatchLimit() {
+	c.mutex.Lock()
+	defer c.unlock()
+	c.writer.setBatchLimitLocked(2 * minBatchBytes)
+}
+
+// HasBatchMemory reports whether the connection has a reservation for a raised batch limit.
+func (c *Connection) HasBatchMemory() bool {
+	c.mutex.Lock()
+	defer c.unlock()
+	return c.memory.hasPart(batchPart)
+}

@@ -68,11 +68,11 @@ func (m *monitor) takeSample() {
 	if !now.Before(c.writer.bandwidthPing.deadline) {
 		c.writer.flushBandwidthPingLocked()
 	}
-	hasOutput := m.sampleOutputLocked(now, hasInput)
+	hasQueuedData, isSending := m.sampleOutputLocked(now, hasInput)
 	isWaiting := c.shutdown.phase < phaseFlushing && m.applyInputTimeoutsLocked(now, hasInput)
-	hasBuffers := m.releaseUnusedBuffersLocked(hasInput, hasOutput)
+	hasBuffers := m.releaseUnusedBuffersLocked(hasInput, isSending)
 	c.advanceShutdownLocked()
-	if hasOutput || isWaiting || hasBuffers || c.pacer.isActive || c.shutdown.phase != phaseOpen {
+	if hasQueuedData || isSending || isWaiting || hasBuffers || c.pacer.isActive || c.shutdown.phase != phaseOpen {
 		m.requestSampleLocked()
 	} else {
 		m.setIdleTimerLocked(now)
@@ -120,8 +120,9 @@ func (m *monitor) applyInputTimeoutsLocked(now time.Time, hasInput bool) bool {
 	return true
 }
 
-// sampleOutputLocked advances the stall clocks. It reports whether the connection has output, or has sent much since the last sample.
-func (m *monitor) sampleOutputLocked(now time.Time, hasInput bool) (hasOutput bool) {
+// sampleOutputLocked advances the stall clocks. isSending means that the writer or the socket has
+// output, or that much was sent since the last sample. Data that waits for a window needs no buffer of the connection.
+func (m *monitor) sampleOutputLocked(now time.Time, hasInput bool) (hasAnyQueuedData, isSending bool) {
 	c, previous := m.connection, m.output
 	m.output = outputSample{
 		outputOffsets: c.socket.queryOutputOffsets(), sentDataBytes: c.writer.sentDataBytes,
@@ -136,24 +137,24 @@ func (m *monitor) sampleOutputLocked(now time.Time, hasInput bool) (hasOutput bo
 	}
 	for _, stream := range c.streams.byID {
 		hasQueuedData := stream.output.queuedBytes > 0
-		hasOutput = hasOutput || hasQueuedData
+		hasAnyQueuedData = hasAnyQueuedData || hasQueuedData
 		stream.stall.addSample(hasQueuedData || stream.output.itemCount > 0 && stream.isFinished && m.output.stallDuration > 0, stream.output.windowBytes > 0, &m.output)
 		c.deferCallbackLocked(stream.stall.takeDueReport())
 		if deadline := stream.stall.deadline; hasQueuedData && !deadline.IsZero() && now.After(deadline) {
 			stream.resetLocked(http2.ErrCodeCancel)
 		}
 	}
-	return hasOutput || c.writer.isRunning || m.output.getUnacknowledgedBytes() > 0 || m.output.sentDataBytes-previous.sentDataBytes > minBatchBytes
+	return hasAnyQueuedData, c.writer.isRunning || m.output.getUnacknowledgedBytes() > 0 || m.output.sentDataBytes-previous.sentDataBytes > minBatchBytes
 }
 
 // releaseUnusedBuffersLocked reports whether the connection keeps memory that a later sample can release.
-func (m *monitor) releaseUnusedBuffersLocked(hasInput, hasOutput bool) bool {
+func (m *monitor) releaseUnusedBuffersLocked(hasInput, isSending bool) bool {
 	c := m.connection
 	if !hasInput && c.reader.isBetweenFrames.Load() && !c.socket.isInsideRecord.Load() {
 		c.socket.usesLargeBuffer.Store(false)
 		c.memory.trySetPart(readBufferPart, 0)
 	}
-	if !hasOutput {
+	if !isSending {
 		// The limit decays slowly, because a client that sends its pages to the members in turn is idle between them.
 		c.writer.setBatchLimitLocked(c.writer.batchLimitBytes / 2)
 		c.control.releaseExtension(&c.memory)

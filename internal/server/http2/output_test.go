@@ -161,3 +161,12 @@ func TestCloseReleasesBlockedOutput(t *testing.T) {
 	require.ErrorIs(t, stream.WaitQueuedAtMost(t.Context(), 0), http2.ErrConnectionClosed)
 	require.ErrorIs(t, http2test.ReceiveValue(t, f.Results), http2.ErrConnectionClosed)
 }
+
+func TestConnectionWhoseDataWaitsForAWindowReleasesItsBatchMemory(t *testing.T) {
+	f := newFixture(t)
+	client := f.connectClient(0, defaultWindowBytes)
+	writeZeros(t, f.openStream(client, 1), 1000)
+	connection := http2test.ReceiveValue(t, f.Accepted)
+	connection.RaiseBatchLimit()
+	http2test.WaitUntil(t, func() bool { return !connection.HasBatchMemory() })
+}

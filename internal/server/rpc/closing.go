@@ -99,8 +99,11 @@ func (s *Server) closeStalledConnections(usages []connectionUsage) {
 	}
 }
 
-// isDrainingLocked reports whether the stream only waits for its client to read why it ends.
-func (s *Stream) isDrainingLocked() bool { return s.state == streamFinished || s.stall.isReported }
+// isDrainingLocked reports whether the stream only waits for its client to read why it ends. A watch
+// stream outlives its stall, because a reset would end its idle watches and hide its last delivered revision.
+func (s *Stream) isDrainingLocked() bool {
+	return s.state == streamFinished || s.stall.isReported && !s.method.SendsEvents
+}
 
 // canHoldMemory reports false for a pool that belongs to the streams or the responses of other methods.
 func (s *Server) canHoldMemory(method *servedMethod, pool *budget.Pool) bool {

@@ -91,6 +91,7 @@ func (c *connection) admitGRPC(ctx context.Context) error {
 			return fmt.Errorf("the server is not ready for gRPC: %w", ctx.Err())
 		}
 	}
+	c.server.waitForRedirectionEnd(ctx)
 	c.server.handshakes.yieldProcessor(ctx)
 	return ctx.Err()
 }

@@ -110,6 +110,15 @@ func (h *HTTPCall) RunWrite(sizeBytes int, write func() error) error {
 	return err
 }
 
+// Write sends data on the connection of an HTTP/1 call, past net/http, whose buffers must be flushed.
+func (h *HTTPCall) Write(data []byte) (writtenBytes int, err error) {
+	err = h.RunWrite(len(data), func() (err error) {
+		writtenBytes, err = h.connection.Write(data)
+		return err
+	})
+	return writtenBytes, err
+}
+
 // OnStall is Stream.OnStall.
 func (h *HTTPCall) OnStall(timeout time.Duration, report func()) {
 	h.connection.mutex.Lock()

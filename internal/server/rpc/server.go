@@ -118,7 +118,9 @@ type Server struct {
 	receiveGrowthBytes atomic.Int64
 	// These make the next sweep close idle connections, and shrink idle receive buffers.
 	hasRefusedConnection, hasRefusedGrowth atomic.Bool
-	refusalLog, resetLog                   rate.Sometimes
+	// redirectionEndTime is nil before the first Stream.RedirectConnection.
+	redirectionEndTime   atomic.Pointer[time.Time]
+	refusalLog, resetLog rate.Sometimes
 	// handshakes delays new gRPC connections, refusedReaders those whose streams are refused, and httpWriters large HTTP responses.
 	handshakes, refusedReaders, httpWriters yieldQueue
 	// Probes have their own semaphore for TLS handshakes, so that they do not wait for reconnecting clients.

@@ -80,6 +80,15 @@ func TestStalledStreamIsResetOnlyWhenOthersNeedItsMemory(t *testing.T) {
 	require.Equal(t, codes.Unavailable, status.Code(stalled.RecvMsg(&wrapperspb.BytesValue{})))
 }
 
+func TestOnlyAStalledStreamWithoutEventsIsResetAfterTheDrainTimeout(t *testing.T) {
+	for _, sendsEvents := range []bool{false, true} {
+		stream := &Stream{method: &servedMethod{Method: Method{SendsEvents: sendsEvents}}, state: streamIdle, stall: stallState{isReported: true}}
+		require.Equal(t, !sendsEvents, stream.isDrainingLocked())
+		stream.state = streamFinished
+		require.True(t, stream.isDrainingLocked())
+	}
+}
+
 // The client has no timer of its own here, so it reports what the server sends: a reset, or trailers after a truncated message.
 func TestDeadlineInsideAMessageResetsTheStream(t *testing.T) {
 	server := startServer(t, func(stream *Stream) error {
