@@ -2,36 +2,130 @@ package watch
 
 import (
 	"fmt"
+	"slices"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"levee.example/levee/internal/storage/mvcc"
 )
 
-// Authorizer decides whether a stream may watch keys. A refusal leaves its other watches running, and an error ends it.
-type Authorizer func(keys mvcc.KeyRange) (refusalReason string, err error)
+// errPermissionsChanged ends a stream whose client then resumes every watch, of which only the forbidden ones are refused.
+var errPermissionsChanged = fmt.Errorf("%w: the user's permissions have changed; resume the watches", ErrAborted)
 
-// SetAuthorizer must precede HandleRequest. Without it, the stream may watch every key.
-func (s *Stream) SetAuthorizer(authorize Authorizer) { s.authorize = authorize }
-
-// authorizeCreate returns nil and no error if the stream may watch keys.
-func (s *Stream) authorizeCreate(keys mvcc.KeyRange) (refusal *command, err error) {
-	if s.authorize == nil {
-		return nil, nil
-	}
-	reason, err := s.authorize(keys)
-	if reason == "" {
-		return nil, err
-	}
-	return &command{kind: commandRefuse, refusalReason: reason}, nil
+// Authorizer decides which keys a stream may watch. A denial is the text of a status, or "" for allowed keys.
+type Authorizer interface {
+	// AuthorizeWatch can block. A denial leaves the stream's other watches running, and an error ends it.
+	AuthorizeWatch(keys mvcc.KeyRange) (denial string, err error)
+	// IsRevoked reports whether TakeRevocation would. It is safe for concurrent use, and does not block.
+	IsRevoked() bool
+	// TakeRevocation reports whether the user has lost a permission since the previous call. It does not block.
+	// needsCredentials means that the stream was authorized without any, and cannot continue.
+	TakeRevocation() (isRevoked, needsCredentials bool)
+	// ReauthorizeWatch decides again on keys that AuthorizeWatch has allowed. It does not block.
+	ReauthorizeWatch(keys mvcc.KeyRange) (denial string)
 }
 
-// AbortSelectedStreams is AbortStreams for the streams that isSelected accepts. That function must not block.
-func (h *Hub) AbortSelectedStreams(cause error, isSelected func(Transport) bool) {
-	err := fmt.Errorf("%w: %w", ErrAborted, cause)
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	for s := range h.streams {
-		if isSelected(s.transport) {
-			s.fail(err)
+// revocationState belongs to the sender. Once a stream has it, a queued create request can have been authorized before a revocation.
+type revocationState struct {
+	// forbiddenWatchers have yet to receive their cancellations, which precede every other response.
+	forbiddenWatchers []forbiddenWatcher
+}
+
+func (s *Stream) hasForbiddenWatchers() bool {
+	return s.revocation != nil && len(s.revocation.forbiddenWatchers) > 0
+}
+
+type forbiddenWatcher struct {
+	*watcher
+	denial string
+}
+
+// CheckRevocations makes the streams whose users have lost a permission authorize their watches again. A stream with events does so by itself.
+func (h *Hub) CheckRevocations() {
+	h.visitStreams(func(s *Stream) {
+		if s.authorizer != nil && s.authorizer.IsRevoked() {
+			s.wakeSender()
+		}
+	})
+}
+
+// authorizeCreate returns no refusal and no denial if the stream may watch keys. grpc-proxy resumes its watches with their
+// first credentials, and drops a refusal. If those have become invalid, the watch is therefore created, and then canceled with denial.
+func (s *Stream) authorizeCreate(request *pb.WatchCreateRequest, keys mvcc.KeyRange) (refusal *command, denial string, err error) {
+	if s.authorizer == nil {
+		return nil, "", nil
+	}
+	denial, err = s.authorizer.AuthorizeWatch(keys)
+	if denial == "" || s.isProxyRequest(request) && request.StartRevision != 0 && denial != rpctypes.ErrGRPCPermissionDenied.Error() {
+		return nil, denial, err
+	}
+	return &command{kind: commandRefuse, refusalReason: denial}, "", nil
+}
+
+// createAuthorizedWatcher executes a commandCreate, unless a revocation has overtaken it.
+func (s *Stream) createAuthorizedWatcher(c *command) *pb.WatchResponse {
+	denial := c.refusalReason
+	if denial == "" && s.revocation != nil {
+		denial = s.authorizer.ReauthorizeWatch(c.keyRange)
+	}
+	if denial != "" && !c.watcher.isProxy {
+		c.release()
+		return s.newRefusal(denial)
+	}
+	if denial != "" {
+		s.revocation = &revocationState{forbiddenWatchers: []forbiddenWatcher{{c.watcher, denial}}}
+	}
+	return s.createWatcher(c.watcher, c.keyRange, c.firstRevision)
+}
+
+// checkRevocation precedes each step outside a large revision. A round reads its revision in an earlier step than
+// any of its events, so no watcher gets an event that was committed after it became forbidden.
+func (s *Stream) checkRevocation() {
+	if s.authorizer == nil || s.hasForbiddenWatchers() {
+		return
+	}
+	isRevoked, needsCredentials := s.authorizer.TakeRevocation()
+	if needsCredentials {
+		s.End(errPermissionsChanged)
+	}
+	if !isRevoked || needsCredentials {
+		return
+	}
+	s.revocation = new(revocationState)
+	for _, w := range s.watchers {
+		if denial := s.authorizer.ReauthorizeWatch(w.group.keyRange); denial != "" {
+			s.revocation.forbiddenWatchers = append(s.revocation.forbiddenWatchers, forbiddenWatcher{w, denial})
 		}
 	}
+	if slices.ContainsFunc(s.revocation.forbiddenWatchers, s.needsEndOfStream) {
+		s.End(errPermissionsChanged)
+	}
+}
+
+// needsEndOfStream reports whether the client would miss the cancellation of forbidden.
+// clientv3 closes the channel without an error, and Patroni waits for the end of the response.
+func (s *Stream) needsEndOfStream(forbidden forbiddenWatcher) bool {
+	return !forbidden.isProxy && (s.clientKind == ClientV3 || s.clientKind == NonGRPCClient && len(s.revocation.forbiddenWatchers) == len(s.watchers))
+}
+
+// cancelNextForbidden is a step of any state outside a large revision.
+func (s *Stream) cancelNextForbidden() (waitReason, error) {
+	p, reason := s.reservePiece(maxControlResponseBytes)
+	if p == nil {
+		return reason, nil
+	}
+	state := s.revocation
+	forbidden := state.forbiddenWatchers[0]
+	if state.forbiddenWatchers = state.forbiddenWatchers[1:]; len(state.forbiddenWatchers) == 0 {
+		state.forbiddenWatchers = nil
+	}
+	s.removeWatcher(forbidden.watcher)
+	s.notifiedWatchers = slices.DeleteFunc(s.notifiedWatchers, func(w *watcher) bool { return w.isRemoved })
+	response := &pb.WatchResponse{Header: s.newCurrentHeader(), WatchId: forbidden.id, Canceled: true, CancelReason: forbidden.denial}
+	if forbidden.isProxy {
+		// A compaction is the only error that grpc-proxy forwards.
+		response.CompactRevision = response.Header.Revision
+	}
+	return waitNone, s.writeResponse(p, response)
 }

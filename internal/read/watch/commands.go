@@ -40,9 +40,12 @@ const (
 // command is a validated request. Only a commandCreate holds memory of a size
 // that the client chose, and its watcher's reservation covers it.
 type command struct {
-	kind          commandKind
-	watcher       *watcher
-	keyRange      mvcc.KeyRange
+	kind     commandKind
+	watcher  *watcher
+	keyRange mvcc.KeyRange
+	// firstRevision is the result of skipUnchangedHistory.
+	firstRevision mvcc.Revision
+	// refusalReason, in a commandCreate, cancels the watcher as soon as it is created.
 	refusalReason string
 	watchID       int64
 }
@@ -121,7 +124,8 @@ func (s *Stream) prepareCreate(request *pb.WatchCreateRequest, reserveBytes rese
 		key = []byte{0}
 	}
 	keyRange := mvcc.NewKeyRange(key, request.RangeEnd)
-	if refusal, err := s.authorizeCreate(keyRange); refusal != nil || err != nil {
+	refusal, denial, err := s.authorizeCreate(request, keyRange)
+	if refusal != nil || err != nil {
 		return refusal, err
 	}
 	if keyRange.IsEmpty() {
@@ -129,6 +133,10 @@ func (s *Stream) prepareCreate(request *pb.WatchCreateRequest, reserveBytes rese
 	}
 
 	isForeign, err := s.isForeignRevision(mvcc.Revision(request.StartRevision))
+	if err != nil {
+		return nil, err
+	}
+	firstRevision, err := s.skipUnchangedHistory(keyRange, mvcc.Revision(request.StartRevision))
 	if err != nil {
 		return nil, err
 	}
@@ -153,7 +161,7 @@ func (s *Stream) prepareCreate(request *pb.WatchCreateRequest, reserveBytes rese
 	if s.reservedWatcherCount.Add(1) > 1 || isProxy {
 		s.isShared.Store(true)
 	}
-	return &command{kind: commandCreate, keyRange: cloneKeyRange(keyRange), watcher: &watcher{
+	return &command{kind: commandCreate, keyRange: cloneKeyRange(keyRange), firstRevision: firstRevision, refusalReason: denial, watcher: &watcher{
 		stream: s, reservation: reservation, id: request.WatchId, startRevision: mvcc.Revision(request.StartRevision),
 		acceptsFragments: request.Fragment, notifiesProgress: request.ProgressNotify, isProxy: isProxy, hasForeignRevision: isForeign,
 		filter: history.Filter{
@@ -212,7 +220,7 @@ func (s *Stream) executeCommand(c *command) *pb.WatchResponse {
 			c.release()
 			return s.newRefusal(reasonDuplicateWatchID)
 		}
-		return s.createWatcher(c.watcher, c.keyRange)
+		return s.createAuthorizedWatcher(c)
 	case commandRefuse:
 		return s.newRefusal(c.refusalReason)
 	case commandCancel:
@@ -239,7 +247,7 @@ func (s *Stream) newRefusal(reason string) *pb.WatchResponse {
 	return &pb.WatchResponse{Header: s.newCurrentHeader(), WatchId: noWatchID, Created: true, Canceled: true, CancelReason: reason}
 }
 
-func (s *Stream) createWatcher(w *watcher, keyRange mvcc.KeyRange) *pb.WatchResponse {
+func (s *Stream) createWatcher(w *watcher, keyRange mvcc.KeyRange, firstRevision mvcc.Revision) *pb.WatchResponse {
 	if w.id == automaticWatchID {
 		for s.watchers[s.nextWatchID] != nil {
 			s.nextWatchID++
@@ -248,11 +256,11 @@ func (s *Stream) createWatcher(w *watcher, keyRange mvcc.KeyRange) *pb.WatchResp
 		s.nextWatchID++
 	}
 	s.watchers[w.id] = w
-	current, compacted := s.hub.addWatcher(w, keyRange)
+	current, compacted := s.hub.addWatcher(w, keyRange, firstRevision)
 	s.addProgressWatcher(w, current)
 	// Only a new watcher is held to the logical compaction revision. A running
 	// one continues for as long as its events exist.
-	w.isCompacted = w.hasForeignRevision || (w.startRevision != 0 && w.startRevision < max(compacted, s.getGapEnd(w)))
+	w.isCompacted = w.hasForeignRevision || (firstRevision != 0 && firstRevision < max(compacted, s.getGapEnd(w)))
 	// etcd sends an event of the compaction revision without its previous value.
 	// Kubernetes' storage suite requires the watch to fail. grpc-proxy sets prev_kv whether or not its client did.
 	if !w.isProxy {

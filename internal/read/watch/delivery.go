@@ -98,8 +98,8 @@ func (s *Stream) deliverBatch(w *watcher, batch *history.Batch) (waitReason, err
 		s.round.hasBacklog = true
 		return waitNone, nil
 	}
-	if !s.transport.IsWritable() {
-		return s.awaitClient(), nil
+	if !s.acceptsEvents() {
+		return s.awaitEventCapacity(), nil
 	}
 
 	result, reason, err := s.sendRevisions(w, batch, query, isCatchUp)

@@ -55,7 +55,7 @@ func (s *Stream) handleStall() {
 // startEvictionTimer follows a round. It has no effect until the transport has sent every piece.
 func (s *Stream) startEvictionTimer() {
 	pending := s.pendingEviction.Load()
-	if pending == nil || pending.timer != nil || s.unsentPieceCount.Load() > 0 {
+	if pending == nil || pending.timer != nil || s.heldBytes.Load() > 0 {
 		return
 	}
 	pending.timer = time.AfterFunc(evictionDelayIntervalCount*s.hub.options.MonitorInterval, func() {

@@ -34,7 +34,9 @@ type Store interface {
 	history.Store
 	GetRevisions() (current, compacted mvcc.Revision)
 	GetRevisionGaps() mvcc.RevisionGaps
+	GetVersion(key []byte, at mvcc.Sequence) (_ mvcc.Version, isLive bool, err error)
 	WaitForRevision(ctx context.Context, revision mvcc.Revision) error
+	IsDraining() bool
 	AcquirePin(revision mvcc.Revision) (*mvcc.Pin, error)
 }
 
@@ -123,10 +125,14 @@ type Hub struct {
 	pieces  piecePool
 	// batchLimitBytes is the current limit on the events of one piece.
 	batchLimitBytes atomic.Int64
+	// isSendPoolLow is set with batchLimitBytes. isDraining is the monitor's last result of Store.IsDraining.
+	isSendPoolLow, isDraining atomic.Bool
 
 	spillFiles spillFiles
 	// spillWriter is held while a spill is written.
 	spillWriter *semaphore.Weighted
+	// spillExtents has files of its own, because a spill can wait for the memory that the owner of a SpillBuffer holds.
+	spillExtents extentAllocator
 
 	liveSenders, catchUpSenders scheduler
 
@@ -160,12 +166,13 @@ func NewHub(options Options) (*Hub, error) {
 
 	currentRevision, _ := options.Store.GetRevisions()
 	hub := &Hub{
-		options:     options,
-		metrics:     newMetrics(options.Registerer),
-		spillFiles:  spillFiles{createFile: options.CreateSpillFile, getSpareBytes: options.GetSpareDiskBytes},
-		spillWriter: semaphore.NewWeighted(1),
-		streams:     map[*Stream]struct{}{},
-		subscribers: map[*Stream]struct{}{},
+		options:      options,
+		metrics:      newMetrics(options.Registerer),
+		spillFiles:   spillFiles{createFile: options.CreateSpillFile, getSpareBytes: options.GetSpareDiskBytes},
+		spillExtents: extentAllocator{files: spillFiles{createFile: options.CreateSpillFile, getSpareBytes: options.GetSpareDiskBytes}},
+		spillWriter:  semaphore.NewWeighted(1),
+		streams:      map[*Stream]struct{}{},
+		subscribers:  map[*Stream]struct{}{},
 	}
 	hub.liveSenders.maxWorkerCount, hub.catchUpSenders.maxWorkerCount = senderWorkerCount, senderWorkerCount
 	hub.history = history.NewReader(history.Options{Store: options.Store, Cache: options.Cache, Scheduler: options.Scheduler, Registerer: options.Registerer}, currentRevision+1)
@@ -183,7 +190,7 @@ func (h *Hub) Close() {
 	h.mutex.Lock()
 	h.cancel(ErrClosed)
 	h.mutex.Unlock()
-	h.failStreams(ErrClosed)
+	h.visitStreams(func(s *Stream) { s.fail(ErrClosed) })
 	h.goroutines.Wait()
 	h.history.Close()
 }
@@ -193,13 +200,17 @@ func (h *Hub) getPublishedRevision() mvcc.Revision {
 }
 
 // AbortStreams ends every stream with ErrAborted and cause.
-func (h *Hub) AbortStreams(cause error) { h.failStreams(fmt.Errorf("%w: %w", ErrAborted, cause)) }
+func (h *Hub) AbortStreams(cause error) {
+	err := fmt.Errorf("%w: %w", ErrAborted, cause)
+	h.visitStreams(func(s *Stream) { s.End(err) })
+}
 
-func (h *Hub) failStreams(err error) {
+// visitStreams calls visit under h.mutex.
+func (h *Hub) visitStreams(visit func(*Stream)) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	for s := range h.streams {
-		s.fail(err)
+		visit(s)
 	}
 }
 
@@ -225,14 +236,14 @@ func (h *Hub) removeStream(s *Stream) {
 	h.goroutines.Done()
 }
 
-// addWatcher initializes the cursor of w and indexes it. The cursor covers the
-// history through the returned revision, and the dispatcher adds later events.
-func (h *Hub) addWatcher(w *watcher, keyRange mvcc.KeyRange) (current, compacted mvcc.Revision) {
+// addWatcher initializes the cursor of w and indexes it. The cursor covers the history from
+// firstRevision through the returned revision, and the dispatcher adds later events.
+func (h *Hub) addWatcher(w *watcher, keyRange mvcc.KeyRange, firstRevision mvcc.Revision) (current, compacted mvcc.Revision) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	current, compacted = h.options.Store.GetRevisions()
-	w.next = mvcc.Sequence{Revision: cmp.Or(w.startRevision, current+1)}
-	w.deliveredRevision = w.next.Revision - 1
+	w.next = mvcc.Sequence{Revision: cmp.Or(firstRevision, current+1)}
+	w.deliveredRevision = cmp.Or(w.startRevision, current+1) - 1
 	if w.hasForeignRevision || w.startRevision < w.stream.getGapEnd(w) {
 		// Only a watcher with a backlog gets its cancellation.
 		w.next.Revision = min(w.next.Revision, current)

@@ -125,7 +125,7 @@ func (s *Stream) measureMessage() (waitReason, error) {
 
 // writeNextPiece is a step of stateWriting.
 func (s *Stream) writeNextPiece(batch *history.Batch) (waitReason, error) {
-	l, w, isWritable := s.large, s.large.watcher, s.transport.IsWritable()
+	l, w, isWritable := s.large, s.large.watcher, s.acceptsEvents()
 	switch {
 	case w.load != nil:
 		return waitLoad, nil
@@ -142,7 +142,7 @@ func (s *Stream) writeNextPiece(batch *history.Batch) (waitReason, error) {
 		if l.spill == nil {
 			s.wakeAfterSpillDelay()
 		}
-		return s.awaitClient(), nil
+		return s.awaitEventCapacity(), nil
 	}
 
 	limitBytes := s.getBatchLimitBytes()
@@ -201,10 +201,11 @@ func (s *Stream) getSpillDelay() time.Duration {
 	return spillDelayIntervalCount * s.hub.options.MonitorInterval
 }
 
-// isLargeRevisionOverdue reports whether the blocked client of a begun revision has delayed reclamation long enough.
+// isLargeRevisionOverdue reports whether the blocked client of a begun revision has delayed reclamation long enough,
+// or if a snapshot is about to replace the store.
 func (s *Stream) isLargeRevisionOverdue() bool {
 	l, now := s.large, time.Now()
-	return l.isBegun && (now.Sub(l.writeTime) >= s.getSpillDelay() || now.After(l.spillDeadline))
+	return l.isBegun && (now.Sub(l.writeTime) >= s.getSpillDelay() || now.After(l.spillDeadline) || s.hub.isDraining.Load())
 }
 
 func (s *Stream) wakeAfterSpillDelay() {

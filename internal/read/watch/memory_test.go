@@ -61,7 +61,7 @@ func TestIdleStreamIsSmallAndHasNoGoroutine(t *testing.T) {
 	streams := make([]*Stream, streamCount)
 	for i, client := range clients {
 		var err error
-		streams[i], err = f.hub.OpenStream(client, getTestIdentity)
+		streams[i], err = f.hub.OpenStream(client, Client{}, getTestIdentity)
 		require.NoError(t, err)
 		client.sendCreate(&pb.WatchCreateRequest{Key: fmt.Append(nil, i)})
 		require.NoError(t, streams[i].HandleRequest())
@@ -108,4 +108,26 @@ func requireBoundedRevisionMemory(t *testing.T, options Options) {
 		require.Less(t, f.hub.options.SendPool.GetUsedBytes(), int64(512<<10))
 	}
 	require.Less(t, measureLiveHeapBytes()-initialBytes, int64(2<<20))
+}
+
+// The transport resets stalled streams if the send pool has no memory for others.
+func TestStalledStreamsDoNotExhaustTheSendPool(t *testing.T) {
+	t.Parallel()
+	const streamCount = 200
+	f := newFixture(t, Options{SendPool: budget.NewPool("send", streamCount*24<<10)})
+	clients := make([]*historyChecker, streamCount)
+	for index := range clients {
+		clients[index] = f.startWatch(newPrefixRequest("key/", 0))
+	}
+	f.putKeys("key/", 4, 20_000)
+	for _, c := range clients {
+		sender := c.stream.server
+		waitUntil(t, func() bool {
+			return sender.isAwaitingClient.Load() || sender.isAwaitingRelease.Load() || sender.isAwaitingMemory.Load()
+		})
+		require.False(t, sender.isAwaitingMemory.Load())
+	}
+	for _, c := range clients {
+		require.NoError(t, c.receiveAll())
+	}
 }

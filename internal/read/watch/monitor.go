@@ -67,7 +67,12 @@ func (m *monitor) checkStreams() {
 	m.liveRevision.Store(int64(m.recentRevisions[0]))
 	m.recentRevisions = [liveIntervalCount]mvcc.Revision(append(m.recentRevisions[1:], published))
 	m.recentRevision.Store(int64(pinFloor))
+	isDraining := m.options.Store.IsDraining()
+	hasBegunDraining := !m.isDraining.Swap(isDraining) && isDraining
 	for _, s := range m.sampledStreams {
+		if hasBegunDraining {
+			s.wakeSender() // It may have to spill a large revision.
+		}
 		if revision := s.getOldestRevision(pinFloor); revision != 0 {
 			pinRevision = min(pinRevision, revision)
 		}

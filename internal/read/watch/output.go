@@ -27,6 +27,10 @@ const (
 	batchShareDivisor = 256
 	// minimumBatchBytes lets a typical event be a single piece when the send pool is nearly full.
 	minimumBatchBytes = 8 << 10
+	// The send pool is low while it limits batches to lowPoolBatchBytes, and uses 1/lowPoolUseDivisor of what is still available.
+	lowPoolBatchBytes, lowPoolUseDivisor = 128 << 10, 4
+	// maxLowPoolHeldBytes is the memory of unsent pieces from which a stream gets no events while the send pool is low.
+	maxLowPoolHeldBytes = 4 << 10
 )
 
 // outputState is the sender's part of the transport's flow control.
@@ -34,8 +38,10 @@ type outputState struct {
 	// grantedPiece is the result of the last wait for memory, and has no buffer. The next reservation takes it over.
 	grantedPiece                       atomic.Pointer[piece]
 	isAwaitingClient, isAwaitingMemory atomic.Bool
-	// unsentPieceCount counts the pieces that the transport holds.
-	unsentPieceCount atomic.Int32
+	// isAwaitingRelease means that the sender waits for heldBytes to fall below maxLowPoolHeldBytes.
+	isAwaitingRelease atomic.Bool
+	// heldBytes is the memory of the pieces that the transport holds.
+	heldBytes atomic.Int64
 	// turnBytes counts the bytes that were encoded in the current turn.
 	turnBytes int
 }
@@ -46,6 +52,8 @@ type piece struct {
 	reservation *budget.Reservation
 	// stream is not nil while its transport holds the piece.
 	stream *Stream
+	// heldBytes is the piece's part of stream.heldBytes.
+	heldBytes int64
 	// messageBytes is the size of the message that the piece begins, or 0.
 	messageBytes int
 	// compressed, if not nil, is the whole message. It refers to data, which it has overwritten.
@@ -107,7 +115,27 @@ func (s *Stream) getBatchLimitBytes() int {
 // updateBatchLimit takes the ledger's mutex, so it runs after large reservations and periodically, and not for each batch.
 func (h *Hub) updateBatchLimit() {
 	pool := h.options.SendPool
-	h.batchLimitBytes.Store(int64(min(computeBatchLimitBytes(pool.GetUsedBytes(), pool.GetAvailableBytes()), h.options.BatchSizeBytes)))
+	usedBytes, availableBytes := pool.GetUsedBytes(), pool.GetAvailableBytes()
+	limitBytes := computeBatchLimitBytes(usedBytes, availableBytes)
+	h.batchLimitBytes.Store(int64(min(limitBytes, h.options.BatchSizeBytes)))
+	h.isSendPoolLow.Store(limitBytes <= lowPoolBatchBytes && usedBytes >= availableBytes/lowPoolUseDivisor)
+}
+
+// acceptsEvents reports whether the transport is writable, and the stream within its share of a low send pool. Stalled
+// streams then hold one small piece each. If they filled the pool, the transport would reset them, without a status.
+func (s *Stream) acceptsEvents() bool {
+	return s.transport.IsWritable() && (s.heldBytes.Load() < maxLowPoolHeldBytes || !s.hub.isSendPoolLow.Load())
+}
+
+// awaitEventCapacity wakes the sender once acceptsEvents may be true.
+func (s *Stream) awaitEventCapacity() waitReason {
+	if !s.transport.IsWritable() {
+		return s.awaitClient()
+	}
+	if s.isAwaitingRelease.Store(true); s.acceptsEvents() {
+		s.wakeSender()
+	}
+	return waitClient
 }
 
 // awaitClient wakes the sender once the transport is writable.
@@ -205,15 +233,22 @@ func (s *Stream) writePiece(p *piece) error {
 	}
 	s.hub.metrics.sentBytes.Add(float64(sizeBytes))
 	p.vector[0], p.compressed, p.reservation, p.stream = p.data, nil, nil, s
-	s.unsentPieceCount.Add(1)
+	if p.heldBytes = computePieceCostBytes(len(p.data)); p.events != nil {
+		p.heldBytes += int64(p.events.MemoryBytes)
+	}
+	s.heldBytes.Add(p.heldBytes)
 	return s.transport.WritePiece(buffers, reservation, p.release)
 }
 
 func (p *piece) detachStream() {
-	if s := p.stream; s != nil && s.unsentPieceCount.Add(-1) == 0 && s.pendingEviction.Load() != nil {
+	s := p.stream
+	if p.stream = nil; s == nil {
+		return
+	}
+	heldBytes := s.heldBytes.Add(-p.heldBytes)
+	if heldBytes < maxLowPoolHeldBytes && s.isAwaitingRelease.Swap(false) || heldBytes == 0 && s.pendingEviction.Load() != nil {
 		s.wakeSender()
 	}
-	p.stream = nil
 }
 
 func (p *piece) releaseEvents() {

@@ -189,6 +189,7 @@ func TestCloseEndsStreams(t *testing.T) {
 type emptyStore struct{ Store }
 
 func (emptyStore) GetRevisionGaps() mvcc.RevisionGaps { return nil }
+func (emptyStore) IsDraining() bool                   { return false }
 
 func (emptyStore) GetRevisions() (current, compacted mvcc.Revision) { return 1, -1 }
 func (emptyStore) AcquirePin(mvcc.Revision) (*mvcc.Pin, error)      { return nil, nil }

@@ -74,6 +74,8 @@ type sender struct {
 	removalCount int
 	round        round
 	progressState
+	// revocation is nil before the first one.
+	revocation *revocationState
 	// large is not nil in the states from stateMeasuring on.
 	large *largeRevision
 	// heldLoads keep their blocks cached until the end of the round, or until the sender waits.
@@ -127,8 +129,18 @@ func (s *Stream) runStep(batch *history.Batch) (waitReason, error) {
 		invariants.Assert((s.large != nil) == (s.state >= stateMeasuring), "state %d with large revision %p", s.state, s.large)
 	}
 	// An eviction takes effect between revisions, because a truncated message would hide the status.
-	if s.evictionReason.Load() != nil && (s.large == nil || !s.large.isBegun) {
+	isBetweenRevisions := s.large == nil || !s.large.isBegun
+	if s.evictionReason.Load() != nil && isBetweenRevisions {
 		return waitNone, s.newEvictionError()
+	}
+	if s.large == nil {
+		s.checkRevocation()
+	}
+	if e := s.ending.Load(); e != nil && isBetweenRevisions {
+		return s.sendFinalProgress(e)
+	}
+	if s.hasForbiddenWatchers() {
+		return s.cancelNextForbidden()
 	}
 	defer batch.Release()
 	switch s.state {

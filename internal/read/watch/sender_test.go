@@ -41,7 +41,7 @@ func TestSenderScripts(t *testing.T) {
 		script := &senderScript{fixture: f, client: newTestStream(t, f.hub)}
 		script.client.requests = make(chan *pb.WatchRequest, 1)
 		var err error
-		script.stream, err = f.hub.OpenStream(script.client, getTestIdentity)
+		script.stream, err = f.hub.OpenStream(script.client, Client{}, getTestIdentity)
 		require.NoError(t, err)
 		defer func() {
 			script.heldMemory.Release()

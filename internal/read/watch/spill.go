@@ -135,6 +135,8 @@ func (s *Stream) sendSpilledPiece() (waitReason, error) {
 	case l.remainingBytes == 0 && len(source.fragmentSizes) == 0:
 		s.finishLargeRevision()
 		return waitNone, nil
+	case !s.acceptsEvents():
+		return s.awaitEventCapacity(), nil
 	case l.remainingBytes == 0:
 		l.remainingBytes, source.fragmentSizes = source.fragmentSizes[0], source.fragmentSizes[1:]
 		l.prefix = s.appendPrefix(nil, l.watcher, l.query.Last.Revision, len(source.fragmentSizes) > 0)

@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// All spill files together take at most 1/spillShareDivisor of the spare disk space.
+	// The files of one spillFiles together take at most 1/spillShareDivisor of the spare disk space.
 	spillShareDivisor = 8
 	// Spills share a file until it has spillFileBytes, so that stalled streams do not exhaust the file descriptors.
 	spillFileBytes = 64 << 20
@@ -24,7 +24,7 @@ type spillFile struct {
 	sizeBytes      int64
 }
 
-// spillFiles owns the disk space of a Hub. One goroutine at a time may call acquireFile and appendData.
+// spillFiles owns the disk space of a Hub. One goroutine at a time may call acquireFile, appendData and extendFile.
 type spillFiles struct {
 	createFile    func() (vfs.File, error)
 	getSpareBytes func() int64
@@ -70,11 +70,15 @@ func (f *spillFiles) acquireFile() (*spillFile, error) {
 
 func (f *spillFiles) appendData(file *spillFile, data []byte) error {
 	writtenBytes, err := file.Write(data)
-	file.sizeBytes += int64(writtenBytes)
-	f.mutex.Lock()
-	f.sizeBytes += int64(writtenBytes)
-	f.mutex.Unlock()
+	f.extendFile(file, int64(writtenBytes))
 	return err
+}
+
+func (f *spillFiles) extendFile(file *spillFile, addedBytes int64) {
+	file.sizeBytes += addedBytes
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.sizeBytes += addedBytes
 }
 
 // releaseFile can block while the file system frees the space.

@@ -15,6 +15,7 @@ import (
 
 	"levee.example/levee/internal/resource/budget"
 	"levee.example/levee/internal/storage/datadir"
+	"levee.example/levee/internal/storage/mvcc/mvcctest"
 )
 
 func openDataDirectory(t *testing.T) *datadir.Directory {
@@ -53,6 +54,26 @@ func TestCompactionInsideStalledMessagesEndsNoIdleWatch(t *testing.T) {
 		require.Contains(t, c.watches, int64(0))
 	}
 	waitUntil(t, func() bool { return f.hub.spillFiles.getSizeBytes() == 0 })
+}
+
+func TestImminentSnapshotSpillsABegunRevisionAtOnce(t *testing.T) {
+	t.Parallel()
+	const monitorInterval = time.Second
+	f := newFixture(t, Options{MonitorInterval: monitorInterval})
+	c := f.startWatch(newPrefixRequest("key/", 0))
+	random := rand.New(rand.NewPCG(1, 0))
+	var operations []mvcctest.Operation
+	for index := range 100 {
+		operations = append(operations, newPut(fmt.Sprint("key/", index), drawValue(random, 8<<10)))
+	}
+	startTime := time.Now()
+	f.Apply(operations...)
+	waitUntil(t, c.stream.isSenderBlocked)
+	require.Zero(t, f.getCounter("levee_watch_spilled_revisions_total"))
+	defer f.Store.DrainPins(t.Context())()
+	require.Less(t, time.Since(startTime), spillDelayIntervalCount*monitorInterval)
+	f.waitForSpills(1)
+	require.NoError(t, c.receiveAll())
 }
 
 func TestSpillFaultLosesNoEvent(t *testing.T) {

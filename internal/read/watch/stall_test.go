@@ -115,7 +115,7 @@ func TestStalledStreamsDoNotStarveOthers(t *testing.T) {
 	for name, testCase := range map[string]struct {
 		stalledCount int
 		exceedsPool  bool
-	}{"within the pool": {40, false}, "beyond the pool": {300, true}} {
+	}{"within the pool": {40, false}, "beyond the pool": {600, true}} {
 		t.Run(name, func(t *testing.T) {
 			pool := budget.NewPool("send", 4<<20)
 			f := newFixture(t, Options{SendPool: pool, MonitorInterval: 10 * time.Millisecond})

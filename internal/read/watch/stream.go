@@ -46,7 +46,7 @@ type Stream struct {
 	transport    Transport
 	getIdentity  func() Identity
 	watcherLimit WatcherLimit
-	authorize    Authorizer
+	authorizer   Authorizer
 	// waitLinearizable is the argument of SetReadBarrier, or nil.
 	waitLinearizable func(context.Context) error
 	encoding         compress.Encoding
@@ -54,8 +54,11 @@ type Stream struct {
 	resumesAtCreatedHeader bool
 	// isGoClient means that the user agent is grpc-go, as for clientv3 and grpc-proxy.
 	isGoClient bool
+	clientKind ClientKind
 	sender
 	evictionState
+	// ending is nil before End.
+	ending atomic.Pointer[ending]
 
 	// mutex protects the fields below, and the watchers' cursors.
 	mutex sync.Mutex
@@ -83,10 +86,29 @@ type Stream struct {
 	coalescing coalescingState
 }
 
+// ClientKind selects how a stream ends its watches.
+type ClientKind uint8
+
+const (
+	// GRPCClient is any gRPC library but clientv3.
+	GRPCClient ClientKind = iota
+	// ClientV3 is etcd's Go client, which resumes its watches by itself.
+	ClientV3
+	// NonGRPCClient is a caller of the gateway, or the member itself.
+	NonGRPCClient
+)
+
+// Client is the caller of a stream.
+type Client struct {
+	Kind ClientKind
+	// Authorizer is nil if the client may watch every key.
+	Authorizer Authorizer
+}
+
 // OpenStream starts to serve a Watch RPC, or returns ErrClosed. The caller calls HandleRequest
 // until it fails, and then Finish. getIdentity is called for each response.
-func (h *Hub) OpenStream(transport Transport, getIdentity func() Identity) (*Stream, error) {
-	s := &Stream{hub: h, transport: transport, getIdentity: getIdentity, encoding: transport.SelectEncoding()}
+func (h *Hub) OpenStream(transport Transport, client Client, getIdentity func() Identity) (*Stream, error) {
+	s := &Stream{hub: h, transport: transport, authorizer: client.Authorizer, clientKind: client.Kind, getIdentity: getIdentity, encoding: transport.SelectEncoding()}
 	s.changed.L, s.watchers = &s.mutex, map[int64]*watcher{}
 	if err := h.addStream(s); err != nil {
 		return nil, err

@@ -53,6 +53,7 @@ type testStream struct {
 	sendPool     *budget.Pool
 	clientID     budget.ClientID
 	server       *Stream
+	client       Client
 	ctx          context.Context
 	cancel       context.CancelFunc
 	requests     chan *pb.WatchRequest
@@ -97,7 +98,7 @@ func openTestStream(t testing.TB, hub *Hub) *testStream {
 }
 
 func (s *testStream) startServing(hub *Hub) *testStream {
-	s.server, s.result = hub.OpenStream(s, getTestIdentity)
+	s.server, s.result = hub.OpenStream(s, s.client, getTestIdentity)
 	go func() {
 		defer close(s.done)
 		if s.server == nil {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/protobuf/proto"
 
@@ -48,7 +49,7 @@ type Method struct {
 // newMethod adds what all methods share: handle runs only while the member may
 // answer clients, and its error is converted to etcd's. Unlike with the other constructors, handle must authorize its caller.
 func (s *Server) newMethod(fullName string, kind rpc.MethodKind, class methodClass, handle func(Stream) error) Method {
-	serve := func(stream Stream) error {
+	serveCall := func(stream Stream) error {
 		if class == readClass {
 			stack.GrowTo16KiB()
 		} else {
@@ -57,7 +58,7 @@ func (s *Server) newMethod(fullName string, kind rpc.MethodKind, class methodCla
 		if err := s.refuseDuringDispute(fullName, stream); err != nil {
 			return err
 		}
-		requiresLeader := requestsLeader(stream)
+		requiresLeader := requestsLeader(stream) && !isAuthenticationOfClientV3(fullName, stream)
 		// A renewal waits for the leader by itself, and can be redirected meanwhile.
 		if requiresLeader && (class != renewalClass || !isClientV3(stream) || s.leaderPresence.getContext().Err() != nil) {
 			if err := s.waitForLeader(stream.Context()); err != nil {
@@ -80,12 +81,18 @@ func (s *Server) newMethod(fullName string, kind rpc.MethodKind, class methodCla
 		if err := s.refuseUnlessPrimary(fullName, stream); err != nil {
 			return err
 		}
-		if kind == rpc.Bidirectional && class == watchClass && !requiresLeader && isClientV3(stream) {
-			stream.InterruptAfter(s.redirection.watchLifetime.getContext(), s.getWatchRedirectionError)
-		} else if kind != rpc.Unary {
-			s.limitLifetime(stream, requiresLeader)
+		// A watch stream ends itself, because it reports its progress first.
+		if kind != rpc.Unary && fullName != pb.Watch_Watch_FullMethodName {
+			stream.InterruptAfter(s.getLifetime(requiresLeader), s.getInterruptionError)
 		}
 		return handle(stream)
+	}
+	serve := func(stream Stream) error {
+		err := serveCall(stream)
+		if isAuthenticationOfClientV3(fullName, stream) {
+			return s.redirectAuthentication(stream, err)
+		}
+		return err
 	}
 	return Method{Serve: serve, Method: rpc.Method{
 		FullName:      fullName,
@@ -153,15 +160,14 @@ func newUnaryMethod[Request any, Pointer messagePointer[Request], Response proto
 	})
 }
 
-// limitLifetime interrupts the stream when the member stops, or when the
+// getLifetime returns a context that ends when the member stops, or when the
 // client requires a leader and there is none. A watch would otherwise hang on a
 // member that is cut off.
-func (s *Server) limitLifetime(stream Stream, requiresLeader bool) {
-	lifetime := s.stopping
+func (s *Server) getLifetime(requiresLeader bool) context.Context {
 	if requiresLeader {
-		lifetime = s.leaderPresence.getContext()
+		return s.leaderPresence.getContext()
 	}
-	stream.InterruptAfter(lifetime, s.getInterruptionError)
+	return s.stopping
 }
 
 // waitForLeader waits out an election. clientv3 resumes its watches on another
@@ -204,6 +210,7 @@ func (s *Server) monitorLeader() {
 			}
 			timeout = nil
 		} else if timeout == nil {
+			s.redirection.redirectRenewalsIfDelayed()
 			timeout = time.After(leaderlessTimeoutCount * s.ElectionTimeout)
 		}
 		select {

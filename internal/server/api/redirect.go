@@ -2,7 +2,10 @@ package api
 
 import (
 	"context"
+	"errors"
 	"slices"
+	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -28,6 +31,8 @@ const (
 	clientV3AttemptCount = 100
 	// watchRedirectionSampleCount progress samples without a leader, which take two election timeouts, end the watches.
 	watchRedirectionSampleCount = 4
+	// renewalRedirectionDuration exceeds the 0.5 s after which clientv3 opens its next renewal stream, on any connected member.
+	renewalRedirectionDuration = time.Second
 )
 
 var (
@@ -56,8 +61,9 @@ func (r *renewableContext) renewContext(parent context.Context) {
 // redirectionState follows the samples of consensus.Node.MonitorStalls.
 type redirectionState struct {
 	isDelayed atomic.Bool
-	// renewalLifetime is renewed after every sample in which the member is delayed and has no leader.
+	// renewalLifetime is renewed, under renewalMutex, whenever a sample or a change of leadership finds the member cut off.
 	renewalLifetime renewableContext
+	renewalMutex    sync.Mutex
 	// watchLifetime is renewed after every watchRedirectionSampleCount consecutive samples without a leader.
 	watchLifetime         renewableContext
 	leaderlessSampleCount int
@@ -70,13 +76,22 @@ func (r *redirectionState) initializeLifetimes(stopping context.Context) {
 
 func (r *redirectionState) recordSample(stopping context.Context, progress consensus.Progress) {
 	r.isDelayed.Store(progress.IsDelayed)
-	if progress.IsDelayed && progress.IsLeaderless {
-		r.renewalLifetime.renewContext(context.Background())
+	if progress.IsLeaderless {
+		r.redirectRenewalsIfDelayed()
 	}
 	if r.leaderlessSampleCount++; !progress.IsLeaderless {
 		r.leaderlessSampleCount = 0
 	} else if r.leaderlessSampleCount%watchRedirectionSampleCount == 0 {
 		r.watchLifetime.renewContext(stopping)
+	}
+}
+
+// redirectRenewalsIfDelayed requires that the member has no leader.
+func (r *redirectionState) redirectRenewalsIfDelayed() {
+	r.renewalMutex.Lock()
+	defer r.renewalMutex.Unlock()
+	if r.isDelayed.Load() {
+		r.renewalLifetime.renewContext(context.Background())
 	}
 }
 
@@ -86,6 +101,18 @@ func isClientV3(stream Stream) bool {
 	return isGRPC && len(stream.GetMetadata(rpctypes.MetadataClientAPIVersionKey)) > 0
 }
 
+// IsPatroni reports whether userAgent is that of Patroni, which changes its member only after a transport error.
+func IsPatroni(userAgent string) bool { return strings.HasPrefix(userAgent, "Patroni/") }
+
+func isPatroniCall(caller Caller) bool {
+	return slices.ContainsFunc(caller.GetMetadata("user-agent"), IsPatroni)
+}
+
+// isAuthenticationOfClientV3 reports whether the call can be the one that precedes each stream of clientv3. An etcd error from it ends the watches for good.
+func isAuthenticationOfClientV3(fullName string, stream Stream) bool {
+	return fullName == pb.Auth_Authenticate_FullMethodName && isClientV3(stream)
+}
+
 func requestsLeader(caller Caller) bool {
 	return slices.Contains(caller.GetMetadata(rpctypes.MetadataRequireLeaderKey), rpctypes.MetadataHasLeader)
 }
@@ -93,7 +120,7 @@ func requestsLeader(caller Caller) bool {
 func isRedirectable(fullName string) bool {
 	switch fullName {
 	case pb.KV_Range_FullMethodName, pb.KV_Put_FullMethodName, pb.KV_DeleteRange_FullMethodName, pb.KV_Txn_FullMethodName, pb.KV_Compact_FullMethodName,
-		pb.Lease_LeaseGrant_FullMethodName, pb.Lease_LeaseRevoke_FullMethodName, pb.Lease_LeaseTimeToLive_FullMethodName:
+		pb.Lease_LeaseGrant_FullMethodName, pb.Lease_LeaseRevoke_FullMethodName, pb.Lease_LeaseTimeToLive_FullMethodName, pb.Auth_Authenticate_FullMethodName:
 		return true
 	}
 	return false
@@ -117,12 +144,39 @@ func (s *Server) redirectUnless(caller Caller, waitForMember func(context.Contex
 	return errRedirected
 }
 
-// redirectCall precedes a unary call. While the member is delayed, the result decides on the request when it is received.
+// redirectCall precedes a call. While the member is delayed, the result decides on the request when it is received.
 func (s *Server) redirectCall(fullName string, stream Stream) (Stream, error) {
-	if !s.redirection.isDelayed.Load() || !isRedirectable(fullName) || !isClientV3(stream) {
-		return stream, nil
+	switch isRenewal := fullName == pb.Lease_LeaseKeepAlive_FullMethodName; {
+	case !s.redirection.isDelayed.Load():
+	case isRedirectable(fullName) && isClientV3(stream):
+		return redirectingStream{Stream: stream, server: s}, s.redirectUnless(stream, s.Node.WaitServing)
+	case isRenewal && isClientV3(stream) && requestsLeader(stream) && s.isCutOff():
+		s.metrics.redirections.Inc()
+		return nil, errStreamRedirected
+	case (isRedirectable(fullName) || isRenewal && s.isCutOff()) && isPatroniCall(stream):
+		// This includes serializable reads, from which Patroni would take an old leader key.
+		return stream, s.redirectUnless(stream, s.Node.WaitLinearizable)
 	}
-	return redirectingStream{Stream: stream, server: s}, s.redirectUnless(stream, s.Node.WaitServing)
+	return stream, nil
+}
+
+// isCutOff reports whether the member was delayed at the last sample, and has no leader.
+func (s *Server) isCutOff() bool {
+	leader, _, _ := s.Node.GetLeadership()
+	return leader == 0 && s.redirection.isDelayed.Load()
+}
+
+// redirectAuthentication converts the result of a call for which isAuthenticationOfClientV3. Repeating that call is always safe.
+func (s *Server) redirectAuthentication(caller Caller, err error) error {
+	if !IsUnavailability(err) || errors.Is(err, errRedirected) {
+		return err
+	}
+	return s.redirectUnless(caller, func(context.Context) error { return err })
+}
+
+// IsUnavailability reports whether err, the result of Method.Serve, means that this member cannot serve, for another cause than its load.
+func IsUnavailability(err error) bool {
+	return err != nil && !isRefusal(err) && status.Code(convertError(err, readClass)) == codes.Unavailable
 }
 
 // redirectingStream passes a request to its handler only if it is serializable, or if the member has caught up.
@@ -165,6 +219,7 @@ func (k *keepAliveStream) renewUntilRedirected(ids []mvcc.LeaseID, waitsForApply
 	defer context.AfterFunc(lifetime, cancel)()
 	renewals, undecidedIDs, err := k.renewals.Renew(ctx, ids, waitsForApply)
 	if err != nil && lifetime.Err() != nil {
+		k.stream.(*rpc.Stream).RedirectConnection(renewalRedirectionDuration)
 		err = errStreamRedirected
 	}
 	return renewals, undecidedIDs, err

@@ -13,6 +13,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/connectivity"
 	"google.golang.org/grpc/credentials/insecure"
 
 	"levee.example/levee/internal/server/member/membertest"
@@ -132,7 +133,28 @@ func TestMemberWithoutALeaderRedirectsAPendingRenewal(t *testing.T) {
 		return err
 	}
 	require.NoError(t, renewLease())
+	hasLeftConnection := make(chan bool, 1)
+	go func() { hasLeftConnection <- client.ActiveConnection().WaitForStateChange(ctx, connectivity.Ready) }()
 	members[1].Stop()
 	waitUntilLeaderless(newWatchContext(t), t, members[0])
 	require.ErrorContains(t, renewLease(), "use another member")
+	require.True(t, <-hasLeftConnection, "the client can open its next renewal stream on the same member")
+}
+
+func TestMemberWithoutALeaderRedirectsAuthenticationsAndNewRenewalStreams(t *testing.T) {
+	t.Parallel()
+	members := membertest.StartCluster(t, 2, "--heartbeat-interval", "200", "--election-timeout", "3000")
+	ctx, client := newWatchContext(t), members[0].NewClient()
+	members[1].Stop()
+	waitUntilLeaderless(ctx, t, members[0])
+	single := waitForRedirection(ctx, t, members[0])
+
+	renewals, err := pb.NewLeaseClient(client.ActiveConnection()).LeaseKeepAlive(clientv3.WithRequireLeader(ctx))
+	require.NoError(t, err)
+	_, err = renewals.Recv()
+	require.ErrorContains(t, err, "use another member")
+	for _, callContext := range []context.Context{ctx, clientv3.WithRequireLeader(ctx)} {
+		_, err = single.Authenticate(callContext, "user", "password")
+		require.ErrorContains(t, err, redirectionText)
+	}
 }

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"strconv"
@@ -12,7 +13,6 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"levee.example/levee/internal/auth"
 	"levee.example/levee/internal/read/watch"
 	"levee.example/levee/internal/server/rpc"
 )
@@ -29,7 +29,8 @@ func (s *Server) getWatchMethods() []Method {
 
 func (s *Server) handleWatch(stream Stream) error {
 	guarded := s.newGuardedStream(stream)
-	watchStream, err := s.WatchHub.OpenStream(guarded, func() watch.Identity {
+	client := watch.Client{Kind: getWatchClientKind(stream), Authorizer: &watchAuthorizer{stream: guarded}}
+	watchStream, err := s.WatchHub.OpenStream(watchTransport{stream, guarded}, client, func() watch.Identity {
 		clusterID, memberID, term := s.Node.GetHeader()
 		return watch.Identity{ClusterID: clusterID, MemberID: uint64(memberID), Term: term}
 	})
@@ -38,9 +39,39 @@ func (s *Server) handleWatch(stream Stream) error {
 	}
 	watchStream.SetUserAgent(strings.Join(stream.GetMetadata("user-agent"), " "))
 	watchStream.SetReadBarrier(s.Node.WaitLinearizable)
-	watchStream.SetAuthorizer(guarded.authorizeWatch)
 	watchStream.SetWatcherLimit(tenantWatchers{guarded})
-	return stream.ServeRequests(watchStream.HandleRequest, func(err error) error { return convertWatchError(watchStream.Finish(err)) })
+	lifetime, getError := s.getWatchLifetime(stream)
+	cancelEnd := context.AfterFunc(lifetime, func() { watchStream.End(getError()) })
+	return stream.ServeRequests(watchStream.HandleRequest, func(err error) error {
+		cancelEnd()
+		return convertWatchError(watchStream.Finish(err))
+	})
+}
+
+// watchTransport has the tenant of guarded, but does not check its permit, because the sender authorizes each watch by itself.
+type watchTransport struct {
+	Stream
+	guarded *guardedStream
+}
+
+func (w watchTransport) Context() context.Context { return w.guarded.Context() }
+
+func getWatchClientKind(stream Stream) watch.ClientKind {
+	if isClientV3(stream) {
+		return watch.ClientV3
+	} else if _, isGRPC := stream.(*rpc.Stream); isGRPC {
+		return watch.GRPCClient
+	}
+	return watch.NonGRPCClient
+}
+
+// getWatchLifetime is getLifetime for a watch stream. A client that resumes on another member also leaves one without a leader.
+func (s *Server) getWatchLifetime(stream Stream) (lifetime context.Context, getError func() error) {
+	requiresLeader := requestsLeader(stream)
+	if !requiresLeader && (isClientV3(stream) || isPatroniCall(stream)) {
+		return s.redirection.watchLifetime.getContext(), s.getWatchRedirectionError
+	}
+	return s.getLifetime(requiresLeader), s.getInterruptionError
 }
 
 func convertWatchError(err error) error {
@@ -50,8 +81,6 @@ func convertWatchError(err error) error {
 		return errors.Join(newEvictionStatus(eviction), eviction) // The client gets the status, and classifyOutcome the cause.
 	case errors.Is(err, watch.ErrClosed):
 		return rpctypes.ErrGRPCStopped
-	case errors.Is(err, auth.ErrPermitRevoked):
-		return status.Errorf(codes.Unavailable, "levee: %v", errWatchPermitRevoked)
 	case errors.Is(err, watch.ErrAborted):
 		return status.Errorf(codes.Unavailable, "levee: %v", err)
 	}

@@ -1,22 +1,26 @@
 package api
 
 import (
-	"errors"
 	"fmt"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"levee.example/levee/internal/auth"
 	"levee.example/levee/internal/read/watch"
 	"levee.example/levee/internal/storage/mvcc"
 )
 
-// errWatchPermitRevoked ends a stream with Unavailable. Its client then resumes every watch, and only the forbidden ones are refused.
-var errWatchPermitRevoked = errors.New("the user's permissions have changed; resume the watches")
+// watchAuthorizer implements watch.Authorizer. Its stream's first permit never changes.
+type watchAuthorizer struct {
+	stream *guardedStream
+	// checkedRevision is the auth revision at which TakeRevocation last found a revocation. stream.mutex protects it.
+	checkedRevision uint64
+}
 
-// authorizeWatch implements watch.Authorizer. clientv3 recognizes a refusal by the text of the whole status.
-func (g *guardedStream) authorizeWatch(keys mvcc.KeyRange) (refusalReason string, err error) {
-	err = g.authorizeRequest(keys)
+// AuthorizeWatch returns the text of the whole status, by which clientv3 recognizes a refusal.
+func (a *watchAuthorizer) AuthorizeWatch(keys mvcc.KeyRange) (refusalReason string, err error) {
+	err = a.stream.authorizeRequest(keys)
 	switch denial, isDenial := status.FromError(err); {
 	case err == nil:
 		return "", nil
@@ -26,12 +30,47 @@ func (g *guardedStream) authorizeWatch(keys mvcc.KeyRange) (refusalReason string
 	return "", fmt.Errorf("%w: %w", watch.ErrAborted, err)
 }
 
-// endRevokedWatches ends the streams that have no event to send, and so would not notice a revocation.
+func (a *watchAuthorizer) getAuthState() *auth.State {
+	return a.stream.session.server.Executor.GetAuthState()
+}
+
+func (a *watchAuthorizer) isRevokedLocked(state *auth.State) bool {
+	permit := a.stream.permit
+	permit.Revision = max(permit.Revision, a.checkedRevision)
+	return a.stream.hasPermit && state.IsRevoked(permit)
+}
+
+func (a *watchAuthorizer) IsRevoked() bool {
+	a.stream.mutex.Lock()
+	defer a.stream.mutex.Unlock()
+	return a.isRevokedLocked(a.getAuthState())
+}
+
+func (a *watchAuthorizer) TakeRevocation() (isRevoked, needsCredentials bool) {
+	a.stream.mutex.Lock()
+	defer a.stream.mutex.Unlock()
+	state := a.getAuthState()
+	if !a.isRevokedLocked(state) {
+		return false, false
+	}
+	a.checkedRevision = state.GetRevision()
+	return true, a.stream.permit.Name == ""
+}
+
+// ReauthorizeWatch does not block, because the session has identified its caller for the first permit.
+func (a *watchAuthorizer) ReauthorizeWatch(keys mvcc.KeyRange) (denial string) {
+	if _, err := a.stream.session.authorizeIn(a.getAuthState(), func(principal auth.Principal) error { return principal.Authorize(keys) }); err != nil {
+		return status.Convert(err).String()
+	}
+	return ""
+}
+
+// endRevokedWatches reaches the streams that have no event to send, and so would not notice a revocation.
 func (s *Server) endRevokedWatches() {
 	for {
 		select {
 		case <-s.Executor.GetAuthChanges():
-			s.WatchHub.AbortSelectedStreams(errWatchPermitRevoked, func(stream watch.Transport) bool { return stream.(*guardedStream).checkPermit() != nil })
+			s.WatchHub.CheckRevocations()
 		case <-s.stopping.Done():
 			return
 		}

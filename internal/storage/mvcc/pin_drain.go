@@ -32,9 +32,12 @@ func (s *pinSet) dropEnded(pins []*Pin) []*Pin {
 	return slices.DeleteFunc(pins, func(pin *Pin) bool { return pin.isReleased || now.After(pin.deadline) })
 }
 
+// IsDraining reports whether a Replace is imminent. It takes no lock.
+func (s *Store) IsDraining() bool { return s.pins.drainCount.Load() > 0 }
+
 // WaitWhileDraining delays a read whose Pin an imminent Replace would end.
 func (s *Store) WaitWhileDraining(ctx context.Context) error {
-	for s.pins.drainCount.Load() > 0 {
+	for s.IsDraining() {
 		if err := wait.SleepFor(ctx, 10*drainPollInterval); err != nil {
 			return err
 		}

@@ -1,0 +1,102 @@
+package auth_test
+
+import (
+	"context"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"levee.example/levee/internal/server/member/membertest"
+)
+
+// compactOtherWrites moves the compaction revision past the position of every idle watch.
+func (c *cluster) compactOtherWrites() {
+	var revision int64
+	for range 3 {
+		response, err := c.root.Put(c.ctx, "/other", "")
+		require.NoError(c.t, err)
+		revision = response.Header.Revision
+	}
+	c.requireSuccess(c.root.Compact(c.ctx, revision))
+}
+
+// requireNextEvent writes key, and requires that its event follows nothing but progress notifications.
+func (c *cluster) requireNextEvent(responses clientv3.WatchChan, key string) {
+	c.requireSuccess(c.root.Put(c.ctx, key, ""))
+	response := <-responses
+	for response.IsProgressNotify() {
+		response = <-responses
+	}
+	require.NoError(c.t, response.Err())
+	require.Len(c.t, response.Events, 1)
+}
+
+// openRawStream creates the watches of requests on a stream that never resumes.
+func (c *cluster) openRawStream(ctx context.Context, requests ...*pb.WatchCreateRequest) pb.Watch_WatchClient {
+	stream, err := pb.NewWatchClient(c.dialMember(c.members[0])).Watch(ctx)
+	require.NoError(c.t, err)
+	for _, request := range requests {
+		require.NoError(c.t, stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: request}}))
+		response := c.receiveResponse(stream)
+		require.True(c.t, response.Created && !response.Canceled, "response %v", response)
+	}
+	return stream
+}
+
+func (c *cluster) receiveResponse(stream pb.Watch_WatchClient) *pb.WatchResponse {
+	response, err := stream.Recv()
+	require.NoError(c.t, err)
+	return response
+}
+
+func TestRevocationCancelsForbiddenWatchesWithoutEndingTheirStream(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	stream := c.openRawStream(c.authenticateUser(c.members[0], "alice"), &pb.WatchCreateRequest{Key: []byte("/a/key")}, &pb.WatchCreateRequest{Key: []byte("/b/key")})
+	c.revokePrefix("/a/")
+	c.requireSuccess(c.root.Txn(c.ctx).Then(clientv3.OpPut("/a/key", ""), clientv3.OpPut("/b/key", "")).Commit())
+	canceled := c.receiveResponse(stream)
+	require.True(t, canceled.Canceled && canceled.WatchId == 0 && canceled.CompactRevision == 0, "response %v", canceled)
+	require.Equal(t, rpctypes.ErrGRPCPermissionDenied.Error(), canceled.CancelReason)
+	require.Equal(t, "/b/key", string(c.receiveResponse(stream).Events[0].Kv.Key))
+}
+
+func TestIdleWatchesOfClientV3OutliveAuthChangesAfterACompaction(t *testing.T) {
+	t.Parallel()
+	c := addUsers(t, membertest.StartCluster(t, 1, "--bcrypt-cost=4"))
+	c.grantPrefix("/unused/")
+	alice := c.newClient(c.members[0], "alice")
+	kept, revoked := c.startWatch(alice, "/a/"), c.startWatch(alice, "/b/")
+	for _, changeAuth := range []func(){
+		func() { c.requireSuccess(c.root.AuthEnable(c.ctx)) },
+		func() { c.revokePrefix("/unused/") },
+		func() {
+			c.revokePrefix("/b/")
+			requireWatchError(t, revoked, rpctypes.ErrPermissionDenied)
+		},
+	} {
+		// Both watches have resumed before the compaction.
+		c.requireNextEvent(revoked, "/b/key")
+		c.compactOtherWrites()
+		changeAuth()
+		c.requireNextEvent(kept, "/a/key")
+	}
+}
+
+// grpc-proxy drops every other error, and resumes its watches with their first token.
+func TestForbiddenWatchOfAProxyIsCanceledAsCompacted(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	alice, request := c.authenticateUser(c.members[0], "alice"), &pb.WatchCreateRequest{Key: []byte("/a/key"), PrevKv: true, ProgressNotify: true, StartRevision: 1}
+	running := c.openRawStream(alice, request)
+	c.requireSuccess(c.root.UserDelete(c.ctx, "alice"))
+	c.requireSuccess(c.root.Put(c.ctx, "/a/key", ""))
+	for _, stream := range []pb.Watch_WatchClient{running, c.openRawStream(alice, request)} {
+		canceled := c.receiveResponse(stream)
+		require.True(t, canceled.Canceled && canceled.CompactRevision > 0, "response %v", canceled)
+		require.Equal(t, rpctypes.ErrGRPCInvalidAuthToken.Error(), canceled.CancelReason)
+	}
+}

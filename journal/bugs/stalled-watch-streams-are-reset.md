@@ -1,0 +1,13 @@
+# Thousands of stalled watch streams are reset
+
+**Found by** the tester of known bugs.
+
+**Symptom.** After a pause of 8,000 clients, a third got a reset instead of their last delivered revision, and over half passed a held barrier. Any stream was reset after 10 minutes.
+
+**Cause.** Each stalled stream held up to 32 KiB and a batch of `watch_send`, and its connection 32 KiB of `write_buffers` for writes that flow control prevented. The member then reset streams to serve the first ones that resumed.
+
+**Fix.** While `watch_send` is low, a stream has one unsent batch. A connection whose data waits for a window releases its write reservation. A stalled watch stream is no longer reset for its age.
+
+**Cost.** Watches are slower while that pool is low. clientv3 itself still drops the error of a few evictions (3 of 2,000), if its starved process does not take it within 250 ms.
+
+**Test.** `TestStalledStreamsDoNotExhaustTheSendPool`, `TestConnectionWhoseDataWaitsForAWindowReleasesItsBatchMemory`, `TestOnlyAStalledStreamWithoutEventsIsResetAfterTheDrainTimeout`.
