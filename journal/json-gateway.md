@@ -13,7 +13,7 @@ An HTTP request is another `api.Stream`. The handler queues protobuf pieces, and
 | Our own encoder for every type | Constant | Not built: it duplicates the library |
 | protojson up to 512 bytes; larger messages split by field, values in base64 blocks | Constant | Chosen |
 
-etcd3gw parses each HTTP chunk as one object. So a stream collects a whole message when `write_buffers` grants the memory at once, and otherwise splits it. That pool has no waiters, so the buffer cannot block the message's next piece.
+etcd3gw parses each HTTP chunk as one object. So a stream collects a whole message when `write_buffers` grants the memory at once, and otherwise [copies it to disk](bugs/etcd3gw-stops-at-a-split-message.md). That pool has no waiters, so the buffer cannot block the message's next piece.
 
 ## Measurements
 

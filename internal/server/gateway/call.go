@@ -34,6 +34,7 @@ func (r *route) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	call, err := rpc.StartHTTPCall(request, r.method.FullName)
 	if err != nil {
 		writer.Header().Set("Connection", "close")
+		redirectClient(writer, request, r.method, err)
 		rejectRequest(writer, r.method.MapError(err), isStreaming)
 		return
 	}
@@ -58,7 +59,10 @@ func (r *route) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		err = s.mapResult(r.method.Serve(s))
 		err = cmp.Or(err, s.drain())
 	}
-	if err = call.RecordResult(err); err != nil {
+	if cause, err := err, call.RecordResult(err); err != nil {
+		if !response.hasHeader {
+			redirectClient(writer, request, r.method, cause)
+		}
 		if errors.Is(ctx.Err(), context.DeadlineExceeded) {
 			err = status.FromContextError(ctx.Err()).Err()
 		}

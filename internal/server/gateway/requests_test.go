@@ -83,7 +83,19 @@ func TestEachWatchResponseIsOneChunk(t *testing.T) {
 	t.Parallel()
 	c := newClient(t, membertest.StartCluster(t, 1)[0])
 	c.putValues(1, 600_000)
-	const request = `{"create_request": {"start_revision": 1, ` + allKeys + `}}`
+	checkWatchChunks(t, c, `{"create_request": {"start_revision": 1, `+allKeys+`}}`)
+}
+
+func TestWatchResponseAboveTheMemoryLimitIsOneChunk(t *testing.T) {
+	t.Parallel()
+	c := newClient(t, membertest.StartCluster(t, 1, "--max-request-bytes=200000")[0])
+	c.putValues(24, 150_000)
+	c.postJSON("/v3/kv/deleterange", "{"+allKeys+"}", http.StatusOK)
+	checkWatchChunks(t, c, `{"create_request": {"start_revision": 26, "prev_kv": true, `+allKeys+`}}`)
+}
+
+// checkWatchChunks requires that the created response and the first events of a watch are one HTTP chunk each.
+func checkWatchChunks(t *testing.T, c *client, request string) {
 	connection := c.sendRawRequest("/v3/watch", request, len(request))
 	input := textproto.NewReader(bufio.NewReader(connection))
 	_, err := input.ReadLine()

@@ -1,7 +1,9 @@
 package gateway
 
 import (
+	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"slices"
 	"strings"
@@ -24,6 +26,14 @@ const (
 	streamChunkFactor = 3
 )
 
+// SpillBuffer holds the JSON of one message on disk. watch.SpillBuffer documents the methods.
+type SpillBuffer interface {
+	Append(data []byte) error
+	GetSizeBytes() int64
+	CopyTo(output io.Writer, buffer []byte) error
+	Release()
+}
+
 // responseWriter writes the HTTP response of a call. It belongs to the writer goroutine, and after pieceQueue.drain to the handler.
 type responseWriter struct {
 	route       *route
@@ -36,8 +46,8 @@ type responseWriter struct {
 	isInsideMessage bool
 }
 
-// writeMessage converts the next sizeBytes of source. While there is memory, a message
-// of a stream is one HTTP chunk, because clients such as etcd3gw parse each chunk by itself.
+// writeMessage converts the next sizeBytes of source. While there is memory, or for events disk space, a
+// message of a stream is one HTTP chunk, because clients such as etcd3gw parse each chunk by itself.
 func (w *responseWriter) writeMessage(source io.Reader, sizeBytes int) error {
 	buffer := chunkBuffer{response: w, limitBytes: maxUnaryChunkBytes}
 	defer func() { buffer.reservation.Release() }()
@@ -45,11 +55,15 @@ func (w *responseWriter) writeMessage(source io.Reader, sizeBytes int) error {
 	if w.isStreaming {
 		prefix, suffix, buffer.limitBytes = `{"result":`, "}\n", streamChunkFactor*w.route.MaxMessageBytes
 	}
+	if request := w.body.request; w.isStreaming && w.route.method.SendsEvents && request.ProtoMajor == 1 && request.ProtoMinor > 0 {
+		buffer.spill = w.route.NewSpillBuffer()
+		defer buffer.spill.Release()
+	}
 	buffer.tryGrow(sizeBytes*3/2 + 256)
 	if err := transcodeMessage(&buffer, source, sizeBytes, w.route.responseType, prefix, suffix); err != nil {
 		return err
 	}
-	err := w.writeChunk(buffer.data, nil)
+	err := buffer.writeContents()
 	w.isInsideMessage = err != nil
 	return err
 }
@@ -79,7 +93,22 @@ func (w *responseWriter) writeChunk(data []byte, callErr error) error {
 	})
 }
 
-// chunkBuffer collects the JSON of one message, and writes it whenever it cannot grow. It never
+// writeSpilledChunk writes spill and then data as one HTTP/1.1 chunk. net/http would make a chunk of each write.
+func (w *responseWriter) writeSpilledChunk(spill SpillBuffer, data []byte) error {
+	err := w.writeChunk(nil, nil)
+	if err == nil {
+		_, err = fmt.Fprintf(w.call, "%x\r\n", spill.GetSizeBytes()+int64(len(data)))
+	}
+	if err == nil {
+		err = spill.CopyTo(w.call, make([]byte, coveredChunkBytes))
+	}
+	if err == nil {
+		_, err = (&net.Buffers{data, []byte("\r\n")}).WriteTo(w.call)
+	}
+	return err
+}
+
+// chunkBuffer collects the JSON of one message, and spills or writes it whenever it cannot grow. It never
 // waits for memory, and takes none from the pool in which the rest of the message is reserved.
 type chunkBuffer struct {
 	response   *responseWriter
@@ -87,6 +116,17 @@ type chunkBuffer struct {
 	data       []byte
 	// reservation covers the capacity of data above coveredChunkBytes.
 	reservation *budget.Reservation
+	// spill precedes data. It is nil if the message cannot be spilled.
+	spill SpillBuffer
+}
+
+// writeContents writes what b has collected as one chunk. Nothing is spilled afterwards.
+func (b *chunkBuffer) writeContents() error {
+	spill := b.spill
+	if b.spill, b.response.isInsideMessage = nil, true; spill != nil && spill.GetSizeBytes() > 0 {
+		return b.response.writeSpilledChunk(spill, b.data)
+	}
+	return b.response.writeChunk(b.data, nil)
 }
 
 func (b *chunkBuffer) tryGrow(capacityBytes int) {
@@ -108,8 +148,10 @@ func (b *chunkBuffer) tryGrow(capacityBytes int) {
 func (b *chunkBuffer) Write(data []byte) (_ int, err error) {
 	if requiredBytes := len(b.data) + len(data); requiredBytes > cap(b.data) {
 		if b.tryGrow(2 * requiredBytes); requiredBytes > cap(b.data) {
-			b.response.isInsideMessage = true
-			err, b.data = b.response.writeChunk(b.data, nil), b.data[:0]
+			if b.spill == nil || b.spill.Append(b.data) != nil {
+				err = b.writeContents()
+			}
+			b.data = b.data[:0]
 		}
 	}
 	b.data = append(b.data, data...)

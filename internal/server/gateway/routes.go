@@ -26,6 +26,8 @@ type Options struct {
 	Plan *budget.Plan
 	// MaxMessageBytes is the size of the largest request in protobuf encoding.
 	MaxMessageBytes int
+	// NewSpillBuffer returns the space for an event message that does not fit in memory.
+	NewSpillBuffer func() SpillBuffer
 }
 
 // route is the http.Handler of one method.

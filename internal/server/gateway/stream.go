@@ -43,6 +43,8 @@ func (s *stream) GetMetadata(key string) []string {
 		return values
 	} else if key == api.IntermediaryMetadataKey {
 		return []string{"*/*"}
+	} else if key == "user-agent" {
+		return s.header["User-Agent"]
 	}
 	return s.header.Values("Grpc-Metadata-" + key)
 }

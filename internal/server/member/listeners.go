@@ -118,7 +118,9 @@ func (m *Member) startListeners(services *api.Server) error {
 	m.startTask(func(ctx context.Context) { m.closeConnectionsAtDisputes(ctx, server) })
 	httpHandler := m.newHTTPHandler(services, settings.EnablePprof)
 	if settings.Gateway.IsEnabled {
-		gateway.RegisterRoutes(httpHandler, methods, gateway.Options{Plan: m.plan, MaxMessageBytes: settings.GetMaxMessageBytes()})
+		gateway.RegisterRoutes(httpHandler, methods, gateway.Options{
+			Plan: m.plan, MaxMessageBytes: settings.GetMaxMessageBytes(), NewSpillBuffer: func() gateway.SpillBuffer { return services.WatchHub.NewSpillBuffer() },
+		})
 	}
 	access := gateway.AccessPolicy{AllowedOrigins: settings.Gateway.AllowedOrigins, AllowedHosts: settings.Gateway.AllowedHosts}
 	// Reports contain keys, so they are served only where reads are.

@@ -2,6 +2,7 @@ package datadir
 
 import (
 	"errors"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -13,13 +14,21 @@ const maxDirtyBytes = 2 << 20
 
 type unlinkedFile struct {
 	vfs.File
-	dirtyBytes int
+	// dirtyBytes is atomic, because calls of WriteAt may be concurrent.
+	dirtyBytes atomic.Int64
 }
 
-func (f *unlinkedFile) Write(data []byte) (int, error) {
-	writtenBytes, err := f.File.Write(data)
-	if f.dirtyBytes += writtenBytes; err == nil && f.dirtyBytes >= maxDirtyBytes {
-		f.dirtyBytes, err = 0, f.SyncData()
+func (f *unlinkedFile) Write(data []byte) (int, error) { return f.limitDirtyBytes(f.File.Write(data)) }
+
+func (f *unlinkedFile) WriteAt(data []byte, offsetBytes int64) (int, error) {
+	return f.limitDirtyBytes(f.File.WriteAt(data, offsetBytes))
+}
+
+// limitDirtyBytes takes and returns the results of a write.
+func (f *unlinkedFile) limitDirtyBytes(writtenBytes int, err error) (int, error) {
+	if f.dirtyBytes.Add(int64(writtenBytes)) >= maxDirtyBytes && err == nil {
+		err = f.SyncData()
+		f.dirtyBytes.Store(0)
 		diskio.DropPageCache(f.File, 0, 0)
 	}
 	return writtenBytes, err

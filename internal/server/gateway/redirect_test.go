@@ -1,0 +1,50 @@
+package gateway_test
+
+import (
+	"encoding/json"
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"levee.example/levee/internal/server/member/membertest"
+)
+
+func (c *client) postAsPatroni(path, body string) (*http.Response, error) {
+	request, err := http.NewRequestWithContext(c.ctx, http.MethodPost, c.url+path, strings.NewReader(body))
+	require.NoError(c.t, err)
+	request.Header.Set("User-Agent", "Patroni/3.0.2 Python/3.11.2 Linux")
+	return c.transport.RoundTrip(request)
+}
+
+func TestMemberWithoutALeaderEndsTheConnectionsOfItsCallers(t *testing.T) {
+	t.Parallel()
+	const serializableRange = `{"serializable": true, ` + allKeys + "}"
+	members := membertest.StartCluster(t, 2, "--heartbeat-interval", "50", "--election-timeout", "500")
+	c := newClient(t, members[0])
+	c.postJSON("/v3/lease/grant", `{"ID": 7, "TTL": 600}`, http.StatusOK)
+	watch, err := c.postAsPatroni("/v3/watch", `{"create_request": {`+allKeys+"}}")
+	require.NoError(t, err)
+	defer func() { _ = watch.Body.Close() }()
+	events := json.NewDecoder(watch.Body)
+	require.Empty(t, c.receiveResult(events, new(pb.WatchResponse)))
+
+	members[1].Stop()
+	for path, body := range map[string]string{"/v3/lease/keepalive": `{"ID": 7}`, "/v3/kv/put": formatPut(1)} {
+		_, err = c.postAsPatroni(path, body) //nolint:bodyclose // There is no response.
+		require.ErrorIs(t, err, io.EOF, path)
+	}
+	require.Contains(t, c.receiveResult(events, new(pb.WatchResponse)), "use another member")
+	_, err = c.postAsPatroni("/v3/kv/range", serializableRange) //nolint:bodyclose // There is no response.
+	require.ErrorIs(t, err, io.EOF)
+
+	c.postJSON("/v3/kv/range", serializableRange, http.StatusOK)
+	response := c.sendRequest(http.MethodPost, "/v3/kv/put", strings.NewReader(formatPut(1)))
+	defer func() { _ = response.Body.Close() }()
+	require.Equal(t, http.StatusServiceUnavailable, response.StatusCode)
+	require.Contains(t, c.readBody(response.Body), "no leader")
+	require.True(t, response.Close)
+}
