@@ -24,6 +24,7 @@ import (
 
 	"levee.example/levee/internal/server/api"
 	"levee.example/levee/internal/server/member/membertest"
+	"levee.example/levee/internal/tools/expectedfailure"
 	"levee.example/levee/internal/transfer/changes"
 )
 
@@ -213,6 +214,24 @@ func TestLaggingMemberListsNoLeaseWithAnUnreadableKey(t *testing.T) {
 		_, err := leases.LeaseLeases(alice, &pb.LeaseLeasesRequest{})
 		return err
 	}})
+}
+
+func TestLaggingMemberRenewsNoLeaseForADeletedUser(t *testing.T) {
+	t.Parallel()
+	expectedfailure.Run(t, "the deleted user has renewed the lease", func(t *testing.T) {
+		c := startLaggingCluster(t)
+		c.requireSuccess(c.root.AuthEnable(c.ctx))
+		lease, err := c.root.Grant(c.ctx, 3600)
+		require.NoError(t, err)
+		alice, leases := c.authenticateUser(c.gate.Member, "alice"), pb.NewLeaseClient(c.dialMember(c.gate.Member))
+		c.gate.BlockWrites()
+		c.requireSuccess(c.root.UserDelete(c.ctx, "alice"))
+		stream, err := leases.LeaseKeepAlive(alice)
+		require.NoError(t, err)
+		require.NoError(t, stream.Send(&pb.LeaseKeepAliveRequest{ID: int64(lease.ID)}))
+		_, err = stream.Recv()
+		require.Error(t, err, "the deleted user has renewed the lease")
+	})
 }
 
 func TestReportIsNotSentIfAuthIsEnabledMeanwhile(t *testing.T) {
