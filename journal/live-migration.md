@@ -19,7 +19,7 @@ Decided by reasoning; only the last was built.
 The target stores all progress. A request names its session and its index in the session, so a repeated or delayed one has no effect.
 
 A store cannot be emptied by a log entry, so a second snapshot does not start from nothing. The command deletes the keys that the source no longer has, sends the rows
-above the target's revision, and compacts at the snapshot's revision. The same steps resume an interrupted load.
+above the target's revision, and compacts at the source's compaction revision. The same steps resume an interrupted load.
 
 One revision can delete millions of keys, and must stay atomic. Its keys are staged in records by several entries, and one small entry deletes them.
 
@@ -40,8 +40,7 @@ Tried with `etcdctl` against one member of etcd 3.5.21, 3.6.5 and 3.7.4, after r
 So the fence is `CORRUPT`, which Levee enforces in the same way. The cutover tests it with a deletion of an empty range, and compares the auth revision under it.
 Wrong guess: the alarm would also block reads, because etcd's applier for it rejects Range. Reads bypass that applier. Removing the quorum or the clients' permissions would
 block them, but a killed command could not undo either, so neither was tried. The operator supplies the command that stops the source.
-It was optional at first, so the default gave stale reads. It is now required for etcd, and the target is promoted only once no endpoint and no listed member answers `Status`.
-That adds a member list and one refused connection for each member to the write pause, or 0.5 s if a machine drops the packets. A member that is only paused counts as stopped.
+It was optional at first, so the default gave stale reads. It is now required for etcd, and the target is promoted only once each member has [provably stopped](bugs/silent-etcd-counted-as-stopped.md).
 A Levee source needs none: it recognizes the alarm by its member ID, closes its clients' connections, and refuses their reads and renewals.
 
 The alarm's member ID holds the session's number. A command removes only fences of sessions that can no longer promote, so a delayed removal cannot open the source under a later cutover.

@@ -134,3 +134,11 @@ func TestChangeOfUsersJustBeforeTheStopIsNotLost(t *testing.T) {
 		}
 	})
 }
+
+func TestCutoverRefusesASourceOfAnEarlierRelease(t *testing.T) {
+	t.Parallel()
+	source, target := startProcessCluster(t, "levee-0.4.0", 1), membertest.StartCluster(t, 1)[0]
+	commands := newMigrator(t, membertest.BuildBinary(t), source.endpoints, []string{target.ClientURL})
+	require.Error(t, commands.startUntil("a cutover needs release 0.5.0", "cutover").waitForExit())
+	commands.startUntil("following the source")
+}

@@ -121,6 +121,24 @@ func (b Batch) Visit(visit func(change Change, valueOffset int) error) error {
 	return nil
 }
 
+// SplitBetweenRevisions divides b near its middle. second is empty if b is one revision or one change.
+func (b Batch) SplitBetweenRevisions() (first, second Batch) {
+	var previous Change
+	splitOffset, startOffset := 0, 0
+	err := b.Visit(func(change Change, valueOffset int) error {
+		isBoundary := !previous.IsEvent() || !change.IsEvent() || previous.Revision != change.Revision
+		if isBoundary && (splitOffset == 0 || startOffset <= len(b)/2) {
+			splitOffset = startOffset
+		}
+		previous, startOffset = change, valueOffset+len(change.Value)
+		return nil
+	})
+	if err != nil || splitOffset == 0 {
+		return b, nil
+	}
+	return b[:splitOffset], b[splitOffset:]
+}
+
 // Summary is what a member must admit before it proposes a batch.
 type Summary struct {
 	LargestPutKeyBytes int

@@ -9,6 +9,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"levee.example/levee/internal/storage/mvcc"
 	"levee.example/levee/internal/transfer/changes"
@@ -70,6 +71,15 @@ func (c *copier) sendBatch(ctx context.Context, batch changes.Batch) error {
 		}
 	}
 	status, err := c.session.executeRequest(ctx, changes.Request{Header: changes.Header{Action: changes.AppendBatch, BatchIndex: c.status.BatchCount}, Batch: batch})
+	if errors.Is(err, rpctypes.ErrGRPCRequestTooLarge) {
+		// A target with a small --max-request-bytes accepts the message, and refuses to propose it.
+		if first, second := batch.SplitBetweenRevisions(); len(second) > 0 {
+			if err := c.sendBatch(ctx, first); err != nil {
+				return err
+			}
+			return c.sendBatch(ctx, second)
+		}
+	}
 	if err != nil {
 		return fmt.Errorf("copy %d bytes of changes after revision %d: %w", len(batch), c.status.Revision, err)
 	} else if status.BatchCount != c.status.BatchCount+1 {

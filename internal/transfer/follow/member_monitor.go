@@ -171,7 +171,8 @@ func (m *memberMonitor) holdWatch(ctx context.Context, index int, member *grpc.C
 			})
 		}
 	}
-	if !errors.Is(err, rpctypes.ErrGRPCNotSupportedForLearner) {
+	// etcd 3.5 gives this error another code.
+	if rpctypes.ErrorDesc(err) != rpctypes.ErrorDesc(rpctypes.ErrGRPCNotSupportedForLearner) {
 		return err
 	}
 	// A learner serves no watch and no renewal.

@@ -11,6 +11,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"levee.example/levee/internal/server/member/membertest"
+	"levee.example/levee/internal/tools/expectedfailure"
 	"levee.example/levee/internal/transfer/changes"
 	"levee.example/levee/internal/transfer/follow"
 )
@@ -37,6 +38,14 @@ func describeKeys(t *testing.T, client *clientv3.Client, revision int64) (descri
 	return descriptions
 }
 
+// beginTargetSnapshot sends the first batch of a reload.
+func (p *clusterPair) beginTargetSnapshot() {
+	status := p.readTargetStatus()
+	request := changes.Request{Header: changes.Header{Action: changes.AppendBatch, Session: status.Session, BatchIndex: status.BatchCount}}
+	request.Batch = request.Batch.Append(changes.Change{Kind: changes.BeginSnapshot})
+	require.NoError(p.t, getError(sendRequest(p.t, p.targetClient, request)))
+}
+
 func TestInterruptedReloadFinishesWithoutTheSource(t *testing.T) {
 	t.Parallel()
 	p := startClusterPair(t)
@@ -51,10 +60,7 @@ func TestInterruptedReloadFinishesWithoutTheSource(t *testing.T) {
 
 	// The command ends after its first batch, and the source is lost.
 	p.followUntil("loading the snapshot")
-	status := p.readTargetStatus()
-	request := changes.Request{Header: changes.Header{Action: changes.AppendBatch, Session: status.Session, BatchIndex: status.BatchCount}}
-	request.Batch = request.Batch.Append(changes.Change{Kind: changes.BeginSnapshot})
-	require.NoError(t, getError(sendRequest(t, p.targetClient, request)))
+	p.beginTargetSnapshot()
 	p.source.Stop()
 	require.ErrorContains(t, getError(follow.ForcePromotion(t.Context(), p.options.Target, t.Output())), "same --work-dir")
 
@@ -135,4 +141,16 @@ func TestReloadStartsOnlyIfTheSnapshotFitsTheQuota(t *testing.T) {
 	require.ErrorContains(t, getError(follow.Follow(t.Context(), p.options.Options)), "database space exceeded")
 	p.promoteTarget()
 	require.Equal(t, expected, describeKeys(t, p.targetClient, last))
+}
+
+func TestStandbyIsPromotedAfterLosingItsSourceAndItsWorkDirectoryInAReload(t *testing.T) {
+	t.Parallel()
+	expectedfailure.Run(t, "only a part of its source's snapshot", func(t *testing.T) {
+		p := startClusterPair(t)
+		putKey(t, p.sourceClient, "key")
+		p.followUntil("following the source")
+		p.beginTargetSnapshot()
+		p.source.Stop()
+		p.promoteTarget()
+	})
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"math"
 	"slices"
 	"sync"
@@ -107,8 +108,8 @@ func (s *source) connectToAllMembers(ctx context.Context) (*source, []*pb.Member
 			}
 		}
 	}
-	// A keepalive would close the stream to a paused member, as if that had stopped.
-	members, err := openConnection(sourceRole, cluster, s.reporter, grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: math.MaxInt64}))
+	// A keepalive would close the stream to a paused member, as if that had stopped. Retries are expected during a stop, and not reported.
+	members, err := openConnection(sourceRole, cluster, &reporter{output: io.Discard}, grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: math.MaxInt64}))
 	if err != nil {
 		return nil, nil, err
 	}

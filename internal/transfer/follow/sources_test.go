@@ -79,6 +79,13 @@ func TestStandbyCopiesKeysAboveItsOwnLimit(t *testing.T) {
 	require.NoError(t, getError(follow.CutOver(t.Context(), p.options)))
 }
 
+func TestStandbyCopiesWithASmallRequestLimit(t *testing.T) {
+	t.Parallel()
+	p := startClusterPair(t, "--max-request-bytes=110000")
+	putRandomValues(t, p.sourceClient, "", 12, 1)
+	require.NoError(t, getError(follow.CutOver(t.Context(), p.options)))
+}
+
 func TestTargetThatHasHadUsersIsRefused(t *testing.T) {
 	t.Parallel()
 	p := startClusterPair(t)

@@ -3,6 +3,7 @@ package follow_test
 import (
 	"context"
 	"errors"
+	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -128,4 +129,22 @@ func TestCutoverChecksWhichClustersItWasGiven(t *testing.T) {
 	require.ErrorContains(t, getError(follow.Follow(t.Context(), wrongSource.Options)), "promoted earlier as a copy of cluster")
 	disarmAlarms(t, p.source.NewClient())
 	require.ErrorContains(t, getError(follow.CutOver(t.Context(), p.options)), "the source accepts writes too")
+}
+
+func TestFormerSourceBecomesTheStandby(t *testing.T) {
+	t.Parallel()
+	witnessDirectory, stateDirectory := t.TempDir(), t.TempDir()
+	source := membertest.StartCluster(t, 1, "--witness-directory", witnessDirectory, "--state-directory", stateDirectory)[0]
+	p := newClusterPair(t, source, membertest.StartCluster(t, 1)[0])
+	putKey(t, p.sourceClient, "first")
+	require.NoError(t, getError(follow.CutOver(t.Context(), p.options)))
+	last := putKey(t, p.targetClient, "second")
+
+	source.Stop()
+	require.NoError(t, errors.Join(os.RemoveAll(source.DataDirectory), os.RemoveAll(witnessDirectory), os.RemoveAll(stateDirectory)))
+	source.Start()
+	source.WaitUntilReady()
+	result, err := follow.CutOver(t.Context(), newOptions(t, p.target, source))
+	require.NoError(t, err)
+	require.EqualValues(t, last, result.Revision)
 }

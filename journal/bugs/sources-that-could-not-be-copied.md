@@ -1,0 +1,13 @@
+# The target's limits refused ordinary sources
+
+**Found by** the migration tester. Release 0.4.0 has it.
+
+**How it showed.** `levee migrate` failed with 18,000 of 20,971 possible leases, with a small `--max-request-bytes`, with a key of 9,000 bytes, and with a Txn that alternates Puts and deletions. After a change of its user's password, it needed two further runs.
+
+**Cause.** Replaced leases counted as new. A batch had up to 1 MiB, and only consecutive deletions were staged. `--max-key-bytes` applied to copied keys. The target was tried with one password.
+
+**Fix.** Only unknown leases count. A batch has up to 500 KiB, and is halved if the target refuses it. All deletions of a large revision are staged. A copied Put needs only the memory for its key. The command also tries the source's password on the target.
+
+**Cost.** Twice as many batches for large values. One revision whose Puts exceed the target's message limit still fails: a value is stored at its position in the log, so it cannot be staged. The earlier password is still needed once, because the change ends the command's access to the source before it can copy the new hash.
+
+**Tests.** `TestBatchCountsOnlyTheLeasesThatItAdds` in `apply`; `TestDeletionsBetweenPutsAreStagedInOrder` in `changes`; `TestStandbyCopiesWithASmallRequestLimit`, `TestStandbyCopiesKeysAboveItsOwnLimit` and `TestCutoverCopiesANewPasswordOfItsOwnUser` in `follow`. `TestStandbyCopiesARevisionAboveTheRequestLimit` and `TestCutoverNeedsOnlyTheNewPassword` show what remains.
