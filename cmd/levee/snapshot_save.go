@@ -12,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	etcdsnapshot "go.etcd.io/etcd/client/v3/snapshot"
 	"go.uber.org/zap"
@@ -25,6 +26,9 @@ import (
 
 // keepaliveInterval makes a backup fail whose member has stopped responding.
 const keepaliveInterval = 30 * time.Second
+
+// catchUpTimeout is the time in which etcd answers a linearizable read, with its default flags.
+const catchUpTimeout = 7 * time.Second
 
 func newSnapshotSaveCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -123,6 +127,23 @@ func disableWaitForReady(
 	return openStream(ctx, description, connection, method, append(options, grpc.WaitForReady(false))...)
 }
 
+// waitForLatestWrites makes a linearizable read on the only member of config, unless ctx accepts a stale backup.
+func waitForLatestWrites(ctx context.Context, config clientv3.Config) error {
+	if outgoing, _ := metadata.FromOutgoingContext(ctx); len(outgoing.Get(api.AllowStaleBackupKey)) > 0 {
+		return nil
+	}
+	config.Logger, config.MaxUnaryRetries = zap.NewNop(), 1
+	client, err := clientv3.New(config)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = client.Close() }() // It returns only the cancellation of its own context.
+	ctx, cancel := context.WithTimeout(clientv3.WithRequireLeader(ctx), catchUpTimeout)
+	defer cancel()
+	_, err = pb.NewKVClient(client.ActiveConnection()).Range(ctx, &pb.RangeRequest{Key: []byte{0}, CountOnly: true})
+	return err
+}
+
 // saveVerifiedBackup replaces the file at path only with a complete, verified and durable backup.
 func saveVerifiedBackup(ctx context.Context, client clientv3.Config, path string, reportProgress snapshot.ProgressFunc) (_ snapshot.Status, err error) {
 	// Several commands can save to one path at a time.
@@ -132,6 +153,8 @@ func saveVerifiedBackup(ctx context.Context, client clientv3.Config, path string
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(temporaryDirectory)) }()
 	unverifiedPath := filepath.Join(temporaryDirectory, "backup")
+	// A Levee member waits for the latest writes itself, and an etcd member does not.
+	catchUpErr := waitForLatestWrites(ctx, client)
 	if _, err := etcdsnapshot.SaveWithVersion(ctx, zap.NewNop(), client, unverifiedPath); err != nil {
 		return snapshot.Status{}, err
 	}
@@ -143,6 +166,9 @@ func saveVerifiedBackup(ctx context.Context, client clientv3.Config, path string
 	diskio.DropPageCache(file, 0, 0)
 	diskio.CloseReadOnlyFile(file)
 	status, err := snapshot.GetStatus(ctx, unverifiedPath, reportProgress)
+	if err == nil && status.Format == snapshot.FormatEtcd && catchUpErr != nil {
+		err = fmt.Errorf("this member cannot confirm that it has the latest writes; take the snapshot from another, or use --allow-stale: %w", catchUpErr)
+	}
 	if err == nil {
 		err = os.Rename(unverifiedPath, path)
 	}
