@@ -25,7 +25,7 @@ export PATH := $(CURDIR)/bin:$(PATH)
 # every thread of the process, and multiplies its page faults. Both are slow in a virtual machine.
 export GORACE := clear_shadow_mmap_threshold=1073741824
 
-.PHONY: build storm test quick-test lint unit-test protocol-test simulation-test cluster-test kubernetes-test kube-apiserver-test s3-test format-fixtures dist clean
+.PHONY: build storm test quick-test lint unit-test protocol-test simulation-test cluster-test kubernetes-test kube-apiserver-test s3-test patroni-test format-fixtures dist clean
 
 build:
 	go build -o bin/ ./cmd/...
@@ -78,6 +78,10 @@ kube-apiserver-test: build $(KUBE_APISERVERS)
 
 s3-test: bin/weed
 	go test $(RACE_FLAG) -tags invariants,s3 -count=1 -run TestBucket ./internal/transfer/backup
+
+# It needs Debian's packages patroni and postgresql.
+patroni-test:
+	go test -tags patroni -count=1 ./test/patroni
 
 # It refuses a released version, because those fixtures stand for data that users have.
 format-fixtures:
