@@ -104,7 +104,7 @@ func (s *Stream) checkRevocation() {
 }
 
 // needsEndOfStream reports whether the client would miss the cancellation of forbidden.
-// clientv3 closes the channel without an error, and Patroni waits for the end of the response.
+// clientv3 closes the channel without an error, and a caller of the gateway may wait for the end of the response.
 func (s *Stream) needsEndOfStream(forbidden forbiddenWatcher) bool {
 	return !forbidden.isProxy && (s.clientKind == ClientV3 || s.clientKind == NonGRPCClient && len(s.revocation.forbiddenWatchers) == len(s.watchers))
 }

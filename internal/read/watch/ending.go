@@ -30,8 +30,13 @@ func (s *Stream) End(err error) {
 		s.fail(err)
 		return
 	}
-	time.AfterFunc(endingIntervalCount*s.hub.options.MonitorInterval, func() { s.fail(err) })
+	s.failLater(err)
 	s.wakeSender()
+}
+
+// failLater is fail after endingIntervalCount monitor intervals. The delay also paces Patroni, which watches again at once.
+func (s *Stream) failLater(err error) {
+	time.AfterFunc(endingIntervalCount*s.hub.options.MonitorInterval, func() { s.fail(err) })
 }
 
 // sendFinalProgress is the only step after End. It notifies no watcher that could resume without

@@ -1,6 +1,7 @@
 package watch
 
 import (
+	"fmt"
 	"math"
 	"math/bits"
 	"slices"
@@ -275,6 +276,9 @@ func (s *Stream) writeResponse(p *piece, response *pb.WatchResponse) (err error)
 	}
 	if invariants.Enabled {
 		invariants.Assert(len(p.data) <= maxControlResponseBytes, "response %v has %d bytes", response, len(p.data))
+	}
+	if response.Canceled && s.clientKind == Patroni {
+		s.failLater(fmt.Errorf("%w: its watch was canceled: %s", ErrAborted, response.CancelReason))
 	}
 	p.messageBytes = len(p.data)
 	return s.writePiece(p)

@@ -94,8 +94,10 @@ const (
 	GRPCClient ClientKind = iota
 	// ClientV3 is etcd's Go client, which resumes its watches by itself.
 	ClientV3
-	// NonGRPCClient is a caller of the gateway, or the member itself.
+	// NonGRPCClient is any caller of the gateway but Patroni, or the member itself.
 	NonGRPCClient
+	// Patroni has one watch on a stream, and ignores its cancellation.
+	Patroni
 )
 
 // Client is the caller of a stream.

@@ -59,6 +59,8 @@ func (w watchTransport) Context() context.Context { return w.guarded.Context() }
 func getWatchClientKind(stream Stream) watch.ClientKind {
 	if isClientV3(stream) {
 		return watch.ClientV3
+	} else if isPatroniCall(stream) {
+		return watch.Patroni
 	} else if _, isGRPC := stream.(*rpc.Stream); isGRPC {
 		return watch.GRPCClient
 	}

@@ -48,3 +48,16 @@ func TestMemberWithoutALeaderEndsTheConnectionsOfItsCallers(t *testing.T) {
 	require.Contains(t, c.readBody(response.Body), "no leader")
 	require.True(t, response.Close)
 }
+
+func TestCanceledWatchOfPatroniEndsItsResponse(t *testing.T) {
+	t.Parallel()
+	c := newClient(t, membertest.StartCluster(t, 1)[0])
+	c.putValues(3, 1)
+	c.postJSON("/v3/kv/compaction", `{"revision": 4}`, http.StatusOK)
+	for _, startRevision := range []string{"2", "-1"} {
+		watch, err := c.postAsPatroni("/v3/watch", `{"create_request": {"start_revision": `+startRevision+", "+allKeys+"}}")
+		require.NoError(t, err)
+		require.Regexp(t, `(?s)"canceled":\s*true.*"error":.*compacted`, c.readBody(watch.Body))
+		require.NoError(t, watch.Body.Close())
+	}
+}
