@@ -113,3 +113,20 @@ func TestDirtyPagesOfOtherProcessesCauseNoShedding(t *testing.T) {
 	require.Positive(t, f.getMetric("go_memstats_last_gc_time_seconds"))
 	require.Zero(t, f.getMetric("levee_memory_shedding"))
 }
+
+func TestMemberRestartsBelowTheFixedSizesOfItsBudget(t *testing.T) {
+	skipWithoutRoot(t)
+	const loweredLimitBytes = 256 * mebibyte
+	f := startMember(t, 2048)
+	f.putKeys("/k/", 1, 10, 1)
+	require.NoError(t, f.SetMemoryLimit(loweredLimitBytes))
+	hasLoweredBudget := func() bool { return f.getMetric("levee_memory_budget_bytes") == loweredLimitBytes }
+	require.True(t, waittest.PollCondition(hasLoweredBudget, time.Minute, 20*time.Millisecond), "the budget is not loweredLimitBytes")
+	response, err := f.newClient(f.address).Get(verifytest.NewContext(t), "/k/", clientv3.WithPrefix())
+	require.NoError(t, err)
+	require.Len(t, response.Kvs, 1)
+
+	require.NoError(t, f.SetMemoryLimit(80*mebibyte))
+	require.True(t, waittest.PollCondition(func() bool { return !f.IsRunning() }, time.Minute, 20*time.Millisecond), "the member runs below the minimum budget")
+	require.Contains(t, f.ReadLogTail(), "the cgroup's memory limit was lowered")
+}

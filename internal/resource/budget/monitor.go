@@ -57,6 +57,7 @@ func (p *Plan) Enforce(ctx context.Context, logger *slog.Logger, registerer prom
 		usage, previous := measureProcess(), state
 		cgroupMemory, limits := cgroup.measureCgroup()
 		usage.cgroup, usage.deficitBytes = cgroupMemory, getDeficitBytes(p.TotalBytes, limits)
+		p.reportInsufficientLimit(p.getUsableBytes(usage))
 		usage.isCgroupShared = p.isCgroupShared(usage, limits.HardBytes)
 		state = p.computePressure(previous, usage, p.GetStatus())
 		recordMetrics(usage, state)
@@ -83,6 +84,19 @@ func (p *Plan) Enforce(ctx context.Context, logger *slog.Logger, registerer prom
 		case <-time.After(p.getMonitorInterval(usage)):
 		case <-ctx.Done():
 			return
+		}
+	}
+}
+
+// GetInsufficientLimits receives the usable bytes while Enforce finds a cgroup limit to which the plan cannot shrink. The owner must replace the plan.
+func (p *Plan) GetInsufficientLimits() <-chan int64 { return p.insufficientLimits }
+
+// reportInsufficientLimit compares usableBytes with the constant sizes and the floors.
+func (p *Plan) reportInsufficientLimit(usableBytes int64) {
+	if usableBytes < p.TotalBytes*(processPercent-garbagePercent)/100-p.sharedBytes {
+		select {
+		case p.insufficientLimits <- usableBytes:
+		default:
 		}
 	}
 }

@@ -44,6 +44,8 @@ type Plan struct {
 	fixedBytes int64
 	// socketQueueBytes is the argument of SetSocketQueueBytes.
 	socketQueueBytes atomic.Int64
+	// insufficientLimits has room for one element. See GetInsufficientLimits.
+	insufficientLimits chan int64
 
 	// IndexBytes includes the maximum of IndexCache.
 	IndexBytes      int64
@@ -145,6 +147,7 @@ func NewPlan(totalBytes, maxMessageBytes int64) (*Plan, error) {
 	getShare := func(percent float64) int64 { return int64(float64(totalBytes) * percent / 100) }
 	p := &Plan{
 		TotalBytes:             totalBytes,
+		insufficientLimits:     make(chan int64, 1),
 		Descriptors:            descriptors,
 		IndexBytes:             GetIndexBytes(totalBytes),
 		ValueStoreBytes:        getShare(6),

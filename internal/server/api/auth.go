@@ -14,13 +14,14 @@ import (
 
 // getAuthMethods returns etcd's Auth service.
 func (s *Server) getAuthMethods() []Method {
+	builder := newResponseBuilder(nil)
 	return []Method{
-		newAuthReadMethod(s, pb.Auth_Authenticate_FullMethodName, s.authenticateUser),
-		newAuthReadMethod(s, pb.Auth_AuthStatus_FullMethodName, s.getAuthStatus),
-		newAuthReadMethod(s, pb.Auth_UserGet_FullMethodName, s.getUser),
-		newAuthReadMethod(s, pb.Auth_UserList_FullMethodName, s.listUsers),
-		newAuthReadMethod(s, pb.Auth_RoleGet_FullMethodName, s.getRole),
-		newAuthReadMethod(s, pb.Auth_RoleList_FullMethodName, s.listRoles),
+		newAuthReadMethod(s, pb.Auth_Authenticate_FullMethodName, s.authenticateUser, sendSmallResponse),
+		newAuthReadMethod(s, pb.Auth_AuthStatus_FullMethodName, s.getAuthStatus, sendSmallResponse),
+		newAuthReadMethod(s, pb.Auth_UserGet_FullMethodName, s.getUser, builder.sendResponse),
+		newAuthReadMethod(s, pb.Auth_UserList_FullMethodName, s.listUsers, builder.sendResponse),
+		newAuthReadMethod(s, pb.Auth_RoleGet_FullMethodName, s.getRole, builder.sendResponse),
+		newAuthReadMethod(s, pb.Auth_RoleList_FullMethodName, s.listRoles, builder.sendResponse),
 		newAuthChangeMethod(s, pb.Auth_AuthEnable_FullMethodName, func(r *pb.AuthEnableRequest) *auth.Change { return &auth.Change{AuthEnable: r} }),
 		newAuthChangeMethod(s, pb.Auth_AuthDisable_FullMethodName, func(r *pb.AuthDisableRequest) *auth.Change { return &auth.Change{AuthDisable: r} }),
 		newAuthChangeMethod(s, pb.Auth_UserAdd_FullMethodName, func(r *pb.AuthUserAddRequest) *auth.Change { return &auth.Change{AuthUserAdd: r} }),
@@ -40,17 +41,24 @@ func (s *Server) getAuthMethods() []Method {
 }
 
 // newAuthReadMethod describes a linearizable read of the users and roles.
-func newAuthReadMethod[Request any, Pointer messagePointer[Request]](s *Server, fullName string, read func(Caller, *auth.State, Pointer) (proto.Message, error)) Method {
+func newAuthReadMethod[Request any, Pointer messagePointer[Request]](
+	s *Server, fullName string, read func(Caller, *auth.State, Pointer) (proto.Message, error), send func(Stream, buildFunction) error,
+) Method {
 	return newRequestMethod(s, fullName, rpc.Unary, readClass, func(stream Stream, request Pointer) error {
 		if err := s.Node.WaitLinearizable(stream.Context()); err != nil {
 			return err
 		}
-		response, err := read(stream, s.Executor.GetAuthState(), request)
-		if err != nil {
-			return err
-		}
-		return stream.Send(response)
+		return send(stream, func() (proto.Message, error) { return read(stream, s.Executor.GetAuthState(), request) })
 	})
+}
+
+// sendSmallResponse is for a check of credentials, whose build may wait.
+func sendSmallResponse(stream Stream, build buildFunction) error {
+	response, err := build()
+	if err != nil {
+		return err
+	}
+	return stream.Send(response)
 }
 
 func (s *Server) authenticateUser(caller Caller, state *auth.State, request *pb.AuthenticateRequest) (proto.Message, error) {

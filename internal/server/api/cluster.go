@@ -4,6 +4,7 @@ import (
 	"context"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/protobuf/proto"
 
 	"levee.example/levee/internal/replication/consensus"
 )
@@ -48,13 +49,15 @@ func (s *Server) promoteMember(ctx context.Context, request *pb.MemberPromoteReq
 	return &pb.MemberPromoteResponse{Header: s.newCurrentHeader(), Members: s.getMembers()}, nil
 }
 
-func (s *Server) listMembers(ctx context.Context, request *pb.MemberListRequest) (*pb.MemberListResponse, error) {
+func (s *Server) listMembers(ctx context.Context, request *pb.MemberListRequest) (buildFunction, error) {
 	if request.Linearizable {
 		if err := s.Node.WaitLinearizable(ctx); err != nil {
 			return nil, err
 		}
 	}
-	return &pb.MemberListResponse{Header: s.newCurrentHeader(), Members: s.getMembers()}, nil
+	return func() (proto.Message, error) {
+		return &pb.MemberListResponse{Header: s.newCurrentHeader(), Members: s.getMembers()}, nil
+	}, nil
 }
 
 func (s *Server) getMembers() (members []*pb.Member) {

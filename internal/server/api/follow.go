@@ -9,6 +9,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"levee.example/levee/internal/auth"
@@ -21,10 +22,10 @@ import (
 var errWriteRefused = status.Error(codes.Unavailable, "there is no connection available")
 
 func (s *Server) getFollowMethods() []Method {
-	return []Method{newUnaryMethod(s, changes.FullMethodName, writeClass, s.handleFollowRequest)}
+	return []Method{newUnaryMethodWithSender(s, changes.FullMethodName, writeClass, s.handleFollowRequest, newResponseBuilder(nil).sendResponse)}
 }
 
-func (s *Server) handleFollowRequest(ctx context.Context, encoded *wrapperspb.BytesValue) (*wrapperspb.BytesValue, error) {
+func (s *Server) handleFollowRequest(ctx context.Context, encoded *wrapperspb.BytesValue) (buildFunction, error) {
 	var result changes.Status
 	request, err := changes.DecodeRequest(encoded.Value)
 	if err == nil && request.Action == changes.ReadAuth {
@@ -37,19 +38,25 @@ func (s *Server) handleFollowRequest(ctx context.Context, encoded *wrapperspb.By
 	} else if errors.Is(err, apply.ErrCannotFollow) {
 		return nil, status.Errorf(codes.FailedPrecondition, "levee: %v", err)
 	}
-	return wrapperspb.Bytes(result.Encode()), err
+	return func() (proto.Message, error) { return wrapperspb.Bytes(result.Encode()), nil }, err
 }
 
-func (s *Server) readAuthDump(ctx context.Context) (*wrapperspb.BytesValue, error) {
+func (s *Server) readAuthDump(ctx context.Context) (buildFunction, error) {
 	if err := s.Node.WaitLinearizable(ctx); err != nil {
 		return nil, err
 	}
-	state := s.Executor.GetAuthState()
-	if state.IsRevoked(auth.GetPermit(ctx)) {
+	permit := auth.GetPermit(ctx)
+	if s.Executor.GetAuthState().IsRevoked(permit) {
 		return nil, auth.ErrPermitRevoked
 	}
-	change, err := changes.NewAuthChange(state.Dump())
-	return wrapperspb.Bytes(change.Value), err
+	return func() (proto.Message, error) {
+		state := s.Executor.GetAuthState()
+		if state.IsRevoked(permit) {
+			return nil, auth.ErrPermitRevoked
+		}
+		change, err := changes.NewAuthChange(state.Dump())
+		return wrapperspb.Bytes(change.Value), err
+	}, nil
 }
 
 // refuseUnlessPrimary fails the calls that only another cluster may answer. refuseRangeUnlessPrimary decides on a Range.

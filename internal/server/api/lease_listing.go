@@ -26,6 +26,7 @@ const (
 	// maxLeaseStatusBytes is the largest encoding of one element of a lease list.
 	maxLeaseStatusBytes = 13
 	leaseIDBytes        = 8
+	leaseGrowthDivisor  = 16
 
 	// leaseKeyPieceBytes is the size above which a lease's keys are sent in several pieces.
 	leaseKeyPieceBytes = 256 << 10
@@ -66,11 +67,23 @@ func sendWithReservedTail(stream Stream, head proto.Message, tail []byte, reserv
 	return writeReservedPiece(stream, tail, reservation)
 }
 
+// reserveLeaseList reserves again if the leases have grown by over 1/leaseGrowthDivisor during its wait.
+func (s *Server) reserveLeaseList(stream Stream) (*budget.Reservation, error) {
+	for {
+		leaseCount := s.Leases.GetCount()
+		reservation, err := stream.ReservePiece(int64(leaseCount) * (leaseIDBytes + maxLeaseStatusBytes))
+		if addedCount := s.Leases.GetCount() - leaseCount; err != nil || addedCount <= max(leaseCount/leaseGrowthDivisor, maxWaitingResponseBytes/maxLeaseStatusBytes) {
+			return reservation, err
+		}
+		reservation.Release()
+	}
+}
+
 func (s *Server) sendLeaseList(stream Stream, _ *pb.LeaseLeasesRequest) error {
 	if err := s.Node.WaitLinearizable(stream.Context()); err != nil {
 		return err
 	}
-	reservation, err := stream.ReservePiece(int64(s.Leases.GetCount()) * (leaseIDBytes + maxLeaseStatusBytes))
+	reservation, err := s.reserveLeaseList(stream)
 	if err != nil {
 		return err
 	}

@@ -6,6 +6,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/protobuf/proto"
 
 	"levee.example/levee/internal/base/version"
 	"levee.example/levee/internal/replication/consensus"
@@ -37,7 +38,7 @@ func isAnsweredWhileWaiting(fullName string) bool {
 	return fullName == pb.Maintenance_Status_FullMethodName || fullName == pb.Maintenance_Snapshot_FullMethodName
 }
 
-func (s *Server) getStatus(context.Context, *pb.StatusRequest) (*pb.StatusResponse, error) {
+func (s *Server) getStatus(context.Context, *pb.StatusRequest) (buildFunction, error) {
 	status, usage := s.Node.GetStatus(), s.GetDiskUsage()
 	response := &pb.StatusResponse{
 		Header:           s.newCurrentHeader(),
@@ -65,10 +66,13 @@ func (s *Server) getStatus(context.Context, *pb.StatusRequest) (*pb.StatusRespon
 	if err := s.checkNotFollowing(); err != nil {
 		response.Errors = append(response.Errors, err.Error())
 	}
-	for _, alarm := range s.Executor.GetAlarms() {
-		response.Errors = append(response.Errors, (&pb.AlarmMember{MemberID: uint64(alarm.Member), Alarm: alarm.Type}).String())
-	}
-	return response, nil
+	return func() (proto.Message, error) {
+		complete := proto.CloneOf(response)
+		for _, alarm := range s.Executor.GetAlarms() {
+			complete.Errors = append(complete.Errors, (&pb.AlarmMember{MemberID: uint64(alarm.Member), Alarm: alarm.Type}).String())
+		}
+		return complete, nil
+	}, nil
 }
 
 func (s *Server) moveLeader(ctx context.Context, request *pb.MoveLeaderRequest) (*pb.MoveLeaderResponse, error) {

@@ -141,6 +141,13 @@ func newRequestMethod[Request any, Pointer messagePointer[Request]](
 func newUnaryMethod[Request any, Pointer messagePointer[Request], Response proto.Message](
 	s *Server, fullName string, class methodClass, handle func(context.Context, Pointer) (Response, error),
 ) Method {
+	return newUnaryMethodWithSender(s, fullName, class, handle, func(stream Stream, response Response) error { return stream.Send(response) })
+}
+
+// newUnaryMethodWithSender describes a method with one request, which is released before send answers with the result of handle.
+func newUnaryMethodWithSender[Request any, Pointer messagePointer[Request], Response any](
+	s *Server, fullName string, class methodClass, handle func(context.Context, Pointer) (Response, error), send func(Stream, Response) error,
+) Method {
 	return s.newMethod(fullName, rpc.Unary, class, func(stream Stream) error {
 		request := Pointer(new(Request))
 		reservation, err := stream.Receive(request)
@@ -156,7 +163,7 @@ func newUnaryMethod[Request any, Pointer messagePointer[Request], Response proto
 		if err != nil {
 			return err
 		}
-		return stream.Send(response)
+		return send(stream, response)
 	})
 }
 

@@ -8,6 +8,7 @@ import (
 	"fmt"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"levee.example/levee/internal/auth"
@@ -94,7 +95,7 @@ func (s *Server) changeTenant(ctx context.Context, request *wrapperspb.StringVal
 	return &wrapperspb.StringValue{}, s.Executor.ChangeTenant(ctx, change)
 }
 
-func (s *Server) listTenants(ctx context.Context, measuresStorage *wrapperspb.BoolValue) (*wrapperspb.StringValue, error) {
+func (s *Server) listTenants(ctx context.Context, measuresStorage *wrapperspb.BoolValue) (buildFunction, error) {
 	if err := s.Node.WaitLinearizable(ctx); err != nil {
 		return nil, err
 	}
@@ -103,8 +104,10 @@ func (s *Server) listTenants(ctx context.Context, measuresStorage *wrapperspb.Bo
 			return nil, err
 		}
 	}
-	encoded, err := json.Marshal(s.Tenants.ListStatuses())
-	return wrapperspb.String(string(encoded)), err
+	return func() (proto.Message, error) {
+		encoded, err := json.Marshal(s.Tenants.ListStatuses())
+		return wrapperspb.String(string(encoded)), err
+	}, nil
 }
 
 func (s *Server) listTenantUsages() (usages []activity.TenantUsage) {

@@ -1,10 +1,13 @@
 package member
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"runtime"
+	"runtime/debug"
 	"sync"
 	"time"
 
@@ -33,18 +36,33 @@ var disableHeapProfile = sync.OnceFunc(func() { runtime.MemProfileRate = 0 })
 // Run is the life of a member process: it holds the process to the memory
 // budget, and serves until ctx ends or the member fails.
 func Run(ctx context.Context, settings *config.Config, logger *slog.Logger) error {
+	if err := applyMemoryBudget(settings); err != nil {
+		return err
+	}
+	if !settings.EnablePprof {
+		disableHeapProfile()
+	}
+	// On a full disk, a write to the index waits for a flush, and Pebble cannot cancel that. Exiting is as safe as a kill.
+	return wait.RunOrAbandon(ctx, exitTimeout, func() error { return runMembers(ctx, settings, logger) })
+}
+
+// applyMemoryBudget checks the budget against the cgroup, and limits the Go runtime to it.
+func applyMemoryBudget(settings *config.Config) error {
 	if err := budget.CheckCgroupLimit(int64(settings.MemoryBudgetBytes)); err != nil {
 		return err
 	}
 	if err := budget.CheckDataDirectory(settings.DataDirectory, int64(settings.MemoryBudgetBytes)); err != nil {
 		return err
 	}
-	if !settings.EnablePprof {
-		disableHeapProfile()
-	}
 	budget.LimitRuntime(int64(settings.MemoryBudgetBytes))
-	// On a full disk, a write to the index waits for a flush, and Pebble cannot cancel that. Exiting is as safe as a kill.
-	return wait.RunOrAbandon(ctx, exitTimeout, func() error { return runMembers(ctx, settings, logger) })
+	return nil
+}
+
+// loweredLimitError stops a member whose plan does not fit in the usableBytes that its cgroup now permits.
+type loweredLimitError struct{ usableBytes int64 }
+
+func (e loweredLimitError) Error() string {
+	return fmt.Sprintf("the cgroup's memory limit was lowered, and permits a memory budget of only %d bytes", e.usableBytes)
 }
 
 // runMembers starts the member again after each failure that a restart can end.
@@ -55,7 +73,13 @@ func runMembers(ctx context.Context, settings *config.Config, logger *slog.Logge
 		if err == nil {
 			err = member.serveUntilStopped(ctx)
 		}
-		switch {
+		switch lowered, isLowered := errors.AsType[loweredLimitError](err); {
+		case isLowered && ctx.Err() == nil:
+			if err := cmp.Or(settings.LowerMemoryBudget(lowered.usableBytes), applyMemoryBudget(settings)); err != nil {
+				return fmt.Errorf("%w: %w", lowered, err)
+			}
+			logger.Warn("restarting with a lower memory budget", "budget_bytes", lowered.usableBytes)
+			debug.FreeOSMemory()
 		case (errors.Is(err, errQuarantined) || errors.Is(err, errDataDiscarded)) && ctx.Err() == nil:
 			logger.Warn("restarting to recover the data from the other members", "error", err)
 		case diskio.IsDiskFull(err):
@@ -98,6 +122,8 @@ func (m *Member) serveUntilStopped(ctx context.Context) error {
 	select {
 	case <-ctx.Done():
 		m.logger.Info("stopping")
+	case usableBytes := <-m.plan.GetInsufficientLimits():
+		m.fail(loweredLimitError{usableBytes})
 	case <-m.Failed():
 		m.logger.Error("stopping after a failure", "error", context.Cause(m.failure))
 	}

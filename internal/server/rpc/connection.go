@@ -47,8 +47,9 @@ type connection struct {
 	// handshakeSlots is the semaphore that the TLS handshake holds, or nil.
 	handshakeSlots chan struct{}
 
-	// The next two fields belong to the reader. prefix is what protocol detection consumed.
+	// The next three fields belong to the reader. prefix is what protocol detection consumed. headerLines is nil unless the protocol is HTTP/1.
 	prefix       []byte
+	headerLines  *headerLineCounter
 	refusalCount int
 	// readerWakeup is signaled when a stream releases its memory.
 	readerWakeup  wait.Signal
@@ -109,6 +110,9 @@ func (c *connection) getWrittenBytes() int64 {
 }
 
 func (c *connection) Read(buffer []byte) (int, error) {
+	if c.headerLines != nil && c.headerLines.isExceeded() {
+		return 0, errTooManyHeaderLines
+	}
 	if len(c.prefix) > 0 {
 		count := copy(buffer, c.prefix)
 		if c.prefix = c.prefix[count:]; len(c.prefix) == 0 {
@@ -118,7 +122,11 @@ func (c *connection) Read(buffer []byte) (int, error) {
 	}
 	c.isReading.Store(true)
 	defer c.isReading.Store(false)
-	return c.Conn.Read(buffer)
+	count, err := c.Conn.Read(buffer)
+	if c.headerLines != nil {
+		count = c.headerLines.addInput(buffer[:count])
+	}
+	return count, err
 }
 
 func (c *connection) Write(buffer []byte) (int, error) {

@@ -131,7 +131,9 @@ func (s *Server) dispatchConnection(connection *connection) error {
 	if _, err := io.ReadFull(connection, prefix); err != nil {
 		return err
 	}
-	connection.prefix = prefix
+	if connection.prefix = prefix; string(prefix) != http2Prefix {
+		connection.headerLines = &headerLineCounter{}
+	}
 	if string(prefix) != http2Prefix || connection.Conn != connection.socket && connection.isHTTPClient() {
 		connection.markProbe()
 		if err := connection.limitUnsentBytes(); err != nil {

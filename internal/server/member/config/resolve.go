@@ -154,6 +154,12 @@ func (c *Config) validateLimits() (errs []error) {
 	return errs
 }
 
+// LowerMemoryBudget replaces the budget of a resolved Config, and reports the settings that need a larger one.
+func (c *Config) LowerMemoryBudget(budgetBytes int64) error {
+	c.MemoryBudgetBytes = ByteSize(budgetBytes)
+	return errors.Join(c.validateLimits()...)
+}
+
 // NewPlan divides the memory budget.
 func (c *Config) NewPlan() (*budget.Plan, error) {
 	return budget.NewPlan(int64(c.MemoryBudgetBytes), int64(c.GetMaxMessageBytes()))
