@@ -30,7 +30,7 @@ A delayed admission request would revoke a process that was admitted meanwhile, 
 
 **Cost.** Format 3: a new entry, a field for each member, and 16 bytes in the Raft messages of a member that has an epoch. Each admission writes the identity on every member. A start reads the unapplied log twice.
 If the winner of a unanimous election fails before a majority has applied its barrier, every voter is needed again, also those that were Verified before. A stray second process that reaches the leader makes the first one recover.
-Admissions before format 3 revoke nobody.
+Admissions before format 3 revoked nobody, which [needed another fix](replaced-before-epochs.md).
 
 ## Tests
 

@@ -322,8 +322,12 @@ func (c *Core) setCluster(cluster membership.State) {
 	if !supersedesKnown(cluster, c.known) {
 		return
 	}
+	reachesFormat5 := c.known.GetFinalClusterID() != 0 && c.known.GetFormat() < version.Format5 && cluster.GetFormat() >= version.Format5
 	c.known = cluster
 	c.adoptKnownEpochs()
+	if reachesFormat5 {
+		c.recoverWithoutEpoch()
+	}
 	c.updateSuspension()
 	c.Logger.Info("membership changed", "index", cluster.Index, "member_count", len(cluster.Members), "voters", fmt.Sprint(cluster.GetVoterIDs()))
 	// The write stores the commit index, and updates the cluster ID and the voter count in the witness.

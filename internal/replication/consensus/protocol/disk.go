@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"levee.example/levee/internal/base/version"
 	"levee.example/levee/internal/replication/consensus/membership"
 	"levee.example/levee/internal/replication/consensus/witness"
 	"levee.example/levee/internal/storage/raftlog"
@@ -242,6 +243,10 @@ func (d *Disk) checkWitness(config *Config) error {
 		return d.Witness.Write(nil)
 	case record.IsValid && record.Token == d.state.Token &&
 		(d.state.SyncCounter >= record.SyncCounter || !config.enforcesRule(ruleWitnessCounter)):
+		if known := d.identity.Known; known.GetFormat() >= version.Format3 && mayBeReplacedWithoutEpoch(known, decodeEpochToken(d.state.Token)) {
+			config.Logger.Info("the member recovers from its peers once, because its cluster was founded before release 0.3.0")
+			return d.Witness.Write(nil)
+		}
 		d.isVerified = true
 		return nil
 	default:

@@ -112,6 +112,20 @@ func (c *Core) observeOwnEpoch(epoch raftlog.EntryID) (isCurrent bool) {
 	return false
 }
 
+// mayBeReplacedWithoutEpoch reports whether a member has no epoch, in a cluster whose admissions have not always had one.
+// Another directory of the member may then have a valid witness too, and no barrier would tell the two apart.
+func mayBeReplacedWithoutEpoch(known membership.State, epoch raftlog.EntryID) bool {
+	return known.GetFinalClusterID() != 0 && known.FoundingTime == 0 && len(known.GetVoterIDs()) > 1 && epoch == raftlog.EntryID{}
+}
+
+// recoverWithoutEpoch follows the upgrade to Format5, for which every member has just run. It covers a process that has started at
+// an earlier format than Format3: all members were stopped for that upgrade, and a majority must be able to resume.
+func (c *Core) recoverWithoutEpoch() {
+	if c.recovery.isVerified && mayBeReplacedWithoutEpoch(c.known, c.recovery.epoch) {
+		c.restartRecovery(raftlog.EntryID{Term: c.term})
+	}
+}
+
 // encodeEpochToken returns a token whose lowest bit is zero, unlike that of every random token.
 func encodeEpochToken(epoch raftlog.EntryID) *[16]byte {
 	var token [16]byte

@@ -79,6 +79,32 @@ func startOriginalAfterCopy(s *simulation, m []*machine) {
 	s.requireNoQuorumWithPredecessor(moved, m[1], m[2])
 }
 
+// startOriginalWithoutEpoch begins as after a replacement under release 0.2.0: two directories of one member have a valid witness, and no epoch.
+func startOriginalWithoutEpoch(storedFormat version.Format) func(*simulation, []*machine) {
+	return func(s *simulation, m []*machine) {
+		applyToAll((*machine).cutPower, m...)
+		applyToAll((*machine).wipeDirectory, m...)
+		applyToAll(func(founder *machine) { founder.maxFormat = version.Format4 }, m...)
+		s.history, s.leaderByTerm, s.observedIndex, s.lacksClock = nil, map[uint64]uint64{}, 0, true
+		s.startWithLeader(m[0])
+		for _, stopped := range m {
+			stopped.kill()
+			stopped.maxFormat = 0
+			identity, _ := ReadIdentity(stopped)
+			identity.Known.Format = storedFormat
+			stopped.identity = identity.Encode()
+		}
+		moved := s.replaceMachine(m[2])
+		moved.witness = m[2].witness
+		applyToAll((*machine).start, m[0], m[1], moved)
+		s.waitUntil("the format is raised", func() bool { return s.cluster.GetFormat() >= version.Format5 })
+		s.runFor(5 * electionTime)
+		moved.commitWrites(1, 10)
+		m[2].start()
+		s.requireNoQuorumWithPredecessor(moved, m[1], m[2])
+	}
+}
+
 func withholdBarrierCommit(isRestarted bool) func(*simulation, []*machine) {
 	return func(s *simulation, m []*machine) {
 		s.runFor(electionTime)

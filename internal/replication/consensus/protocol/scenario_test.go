@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"levee.example/levee/internal/base/version"
 	"levee.example/levee/internal/replication/consensus/membership"
 )
 
@@ -59,6 +60,8 @@ func listScenarios() []scenario {
 		{"replaced leader meets a voter that lacks a write", 3, ruleEpochs, meetPredecessor(0)},
 		{"replaced follower meets two voters that lack a write", 5, ruleEpochs, meetPredecessor(4)},
 		{"original starts after its copy has run", 3, ruleEpochs, startOriginalAfterCopy},
+		{"original starts after a replacement without an epoch", 3, ruleNone, startOriginalWithoutEpoch(version.Format4)},
+		{"original starts after a direct upgrade from before epochs", 3, ruleNone, startOriginalWithoutEpoch(version.Format2)},
 		{"voter stores a barrier and does not learn that it committed", 3, ruleEpochs, withholdBarrierCommit(false)},
 		{"voter restarts with an unapplied barrier", 3, ruleEpochs, withholdBarrierCommit(true)},
 		{"barrier of a second process is truncated", 3, ruleNone, truncateBarrier},

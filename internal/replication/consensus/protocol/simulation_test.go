@@ -73,6 +73,8 @@ type simulation struct {
 	electionTicks int64
 	// demotionTicks, if not zero, replaces their default Config.DemotionTicks.
 	demotionTicks int64
+	// lacksClock founds a cluster without a FoundingTime, as before Format3.
+	lacksClock bool
 	// keepsRecords gives each machine a state directory that no fault changes.
 	keepsRecords bool
 
@@ -174,6 +176,13 @@ func (s *simulation) newLogger(name string) *slog.Logger {
 func (s *simulation) schedule(delay int64, run func()) {
 	s.eventCount++
 	heap.Push(&s.events, event{time: s.now + delay, sequence: s.eventCount, run: run})
+}
+
+func (s *simulation) getUnixMicroseconds() int64 {
+	if s.lacksClock {
+		return 0
+	}
+	return s.now
 }
 
 func (s *simulation) isChosen(percent int) bool { return s.random.IntN(100) < percent }
@@ -296,7 +305,7 @@ func (m *machine) start() {
 		Name: m.name, Incarnation: s.random.Uint64() | 1, ElectionTicks: s.electionTicks, RequestTicks: 7 * s.electionTicks,
 		MinSilenceTicks: minSilenceTicks, DemotionTicks: cmp.Or(s.demotionTicks, 60*s.electionTicks),
 		MaxFormat: cmp.Or(m.maxFormat, version.MaxFormat), GetRevisionFloor: func() int64 { return 1 },
-		GetUnixMicroseconds: func() int64 { return s.now }, RecordedBarrier: m.recordedBarrier,
+		GetUnixMicroseconds: s.getUnixMicroseconds, RecordedBarrier: m.recordedBarrier,
 		Limits: s.limits, Retention: s.retention, MaxLearnerCount: 2, TrustDisk: m.trustsDisk, ForceNewCluster: m.forcesNewCluster,
 		TrustDiskTicks: trustDiskTime / tickTime, Random: s.random, Logger: s.newLogger(m.name), omittedRule: s.omittedRule,
 	}}
