@@ -191,8 +191,11 @@ func (s *session) authorizeRange(ctx context.Context) (info *listInfo, err error
 		return []*pb.RequestOp{newCountOperation(s.request.Key, rangeEnd, 0)}
 	}
 	err = s.callWithRetries(ctx, unaryCall, func(ctx context.Context, call *memberCall) (err error) {
-		if info, err = s.client.fetchListInfo(ctx, call.connection, s.request.Key); err != nil {
-			return err
+		// A retry must not repeat this request, which would take the next one's share of a tenant's rate.
+		if info == nil {
+			if info, err = s.client.fetchListInfo(ctx, call.connection, s.request.Key); err != nil {
+				return err
+			}
 		}
 		// A Txn needs the permissions of both branches, and this one executes only the count of one key.
 		_, err = pb.NewKVClient(call.connection).Txn(ctx, &pb.TxnRequest{Success: newCounts(""), Failure: newCounts(s.request.RangeEnd)})

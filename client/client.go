@@ -137,7 +137,7 @@ func (c *Client) Sync(ctx context.Context) error {
 	if err := c.Client.Sync(ctx); err != nil {
 		return err
 	}
-	c.replaceEndpoints(c.Endpoints())
+	c.replaceEndpoints(c.removePlaintextEndpoints(c.Endpoints()))
 	return nil
 }
 
@@ -160,19 +160,28 @@ func (c *Client) adoptSynchronizedEndpoints() {
 	c.renewals.adoptEndpoints()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for _, endpoint := range c.Endpoints() {
+	for _, endpoint := range c.removePlaintextEndpoints(c.Endpoints()) {
 		if !slices.ContainsFunc(c.endpoints, func(known string) bool { return trimScheme(known) == trimScheme(endpoint) }) {
 			c.endpoints = append(c.endpoints, endpoint)
 		}
 	}
 }
 
-// trimScheme makes an advertised URL comparable with an endpoint of the form HOST:PORT.
+// removePlaintextEndpoints keeps the advertised URLs that are as secure as the first configured endpoint, which decides for clientv3 too.
+func (c *Client) removePlaintextEndpoints(advertised []string) []string {
+	isPlaintext := func(endpoint string) bool {
+		scheme, _, _ := strings.Cut(endpoint, ":")
+		return scheme == "http" || scheme == "unix" || scheme != "https" && scheme != "unixs" && c.config.TLS == nil
+	}
+	return slices.DeleteFunc(advertised, func(endpoint string) bool { return isPlaintext(endpoint) && !isPlaintext(c.config.Endpoints[0]) })
+}
+
+// trimScheme makes an advertised URL comparable with an endpoint of the form HOST:PORT, and with gRPC's address of it.
 func trimScheme(endpoint string) string {
 	if _, address, hasScheme := strings.Cut(endpoint, "://"); hasScheme {
 		return address
 	}
-	return endpoint
+	return strings.TrimPrefix(strings.TrimPrefix(endpoint, "unixs:"), "unix:")
 }
 
 // discoverEndpoints reads the member list, at most once in AutoSyncInterval. After a failure the endpoints stay as they are.
@@ -193,7 +202,7 @@ func (c *Client) discoverEndpoints(ctx context.Context) {
 		for _, member := range response.Members {
 			endpoints = append(endpoints, member.ClientURLs...)
 		}
-		c.replaceEndpoints(endpoints)
+		c.replaceEndpoints(c.removePlaintextEndpoints(endpoints))
 	}
 }
 

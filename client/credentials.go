@@ -31,7 +31,8 @@ func (c *Client) callWithToken(ctx context.Context, connection *grpc.ClientConn,
 	if *token != "" {
 		ctx = metadata.AppendToOutgoingContext(ctx, rpctypes.TokenFieldNameGRPC, *token)
 	}
-	if err = call(ctx); needsNewToken(err) {
+	// Once Auth is enabled, a call without a token has the permissions of the certificate's name.
+	if err = call(ctx); needsNewToken(err) || *token == "" && isDenial(err) {
 		c.token.CompareAndSwap(token, nil)
 		return status.Errorf(codes.Unavailable, "authenticating again: %v", err)
 	}
@@ -42,4 +43,8 @@ func needsNewToken(err error) bool {
 	return slices.ContainsFunc([]error{rpctypes.ErrUserEmpty, rpctypes.ErrInvalidAuthToken, rpctypes.ErrAuthOldRevision}, func(cause error) bool {
 		return errors.Is(rpctypes.Error(err), cause)
 	})
+}
+
+func isDenial(err error) bool {
+	return errors.Is(rpctypes.Error(err), rpctypes.ErrPermissionDenied) || errors.Is(rpctypes.Error(err), rpctypes.ErrUserNotFound)
 }

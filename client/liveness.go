@@ -38,7 +38,7 @@ func (m *memberConnection) monitorLiveness(ctx context.Context) {
 	}
 }
 
-// verifyLiveness returns when the member answers or refuses a connection. From healthCheckTimeout until then, its calls move away.
+// verifyLiveness returns when the member answers, or cannot be connected to and has no calls. From healthCheckTimeout until then, its calls move away.
 func (m *memberConnection) verifyLiveness(ctx context.Context) {
 	startTime, evacuated := time.Now(), make(chan struct{})
 	unanswered, cancel := context.WithCancel(ctx)
@@ -50,13 +50,18 @@ func (m *memberConnection) verifyLiveness(ctx context.Context) {
 			m.moveSilentCalls(unanswered, startTime)
 		}
 	})
-	// The keepalive closes the connection to a silent member. That is no answer, and leaves a state in which the member would be usable.
-	for !m.checkHealth(ctx) && m.isSilent.Load() && m.connection.GetState() != connectivity.TransientFailure && sleepFor(ctx, candidateInterval) {
+	for !m.checkHealth(ctx) && m.needsAnotherCheck() && sleepFor(ctx, candidateInterval) {
 	}
 	m.recordAnswer()
 	if cancel(); !timer.Stop() {
 		<-evacuated
 	}
+}
+
+// needsAnotherCheck follows a failed health check, which is no answer. The keepalive closes the connection to a silent member, and leaves a
+// state in which it would be usable. And routed calls still wait on their own connections while a new one cannot be opened.
+func (m *memberConnection) needsAnotherCheck() bool {
+	return m.isSilent.Load() && m.connection.GetState() != connectivity.TransientFailure || len(m.getCalls()) > 0 && m.silence.getElapsed() >= maxSilence
 }
 
 // checkHealth reports whether the member has answered. etcd's grpc-proxy has no health service.

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -43,7 +44,8 @@ type simulatedMember struct {
 	pb.UnimplementedAuthServer
 	memberBehavior
 	// A paused member sends no byte. A stalled one answers only health checks.
-	isPaused, isStalled                                               atomic.Bool
+	// An unreachable one also refuses new connections.
+	isPaused, isStalled, isUnreachable                                atomic.Bool
 	listCount, watchCount, renewalCount, probeCount, healthCheckCount atomic.Int64
 }
 
@@ -137,6 +139,9 @@ func startSimulation(t *testing.T, memberCount int, behavior memberBehavior, con
 		endpoints, listeners[endpoint], membersByEndpoint[endpoint] = append(endpoints, endpoint), listener, member
 	}
 	dial := func(ctx context.Context, address string) (net.Conn, error) {
+		if membersByEndpoint[address].isUnreachable.Load() {
+			return nil, syscall.EHOSTUNREACH
+		}
 		connection, err := listeners[address].DialContext(ctx)
 		lifetime, cancel := context.WithCancel(t.Context())
 		return pausableConnection{connection, lifetime, cancel, membersByEndpoint[address]}, err

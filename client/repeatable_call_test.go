@@ -95,3 +95,27 @@ func TestLeaseMovesToAMemberThatAutoSyncHasFound(t *testing.T) {
 		}
 	})
 }
+
+func TestLeaseLeavesAnUnreachableMember(t *testing.T) {
+	runWithFakeClock(t, func(t *testing.T) {
+		c, members := startSimulation(t, 3, memberBehavior{})
+		responses, err := c.KeepAlive(t.Context(), 1)
+		require.NoError(t, err)
+		require.NotNil(t, <-responses)
+		for _, member := range members {
+			member.isPaused.Store(member.renewalCount.Load() > 0)
+			member.isUnreachable.Store(member.isPaused.Load())
+		}
+		for range 5 {
+			require.NotNil(t, <-responses, "the lease has expired")
+		}
+	})
+}
+
+func TestMemberAtARelativeSocketIsMonitored(t *testing.T) {
+	t.Parallel()
+	c, err := New(Config{Config: clientv3.Config{Endpoints: []string{"unix://absent.invalid:1"}}})
+	require.NoError(t, err)
+	defer func() { require.NoError(t, c.Close()) }()
+	require.NotNil(t, c.findMemberAt("unix:absent.invalid:1"))
+}
