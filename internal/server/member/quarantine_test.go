@@ -58,7 +58,13 @@ func TestFailedCheckSetsOnlyAMinorityAside(t *testing.T) {
 
 func TestQuarantineIsMarkedOnceTheMemberHasRecovered(t *testing.T) {
 	t.Parallel()
-	m := membertest.StartCluster(t, 3)[0]
+	// The member must query its peer with its own certificate.
+	authority, members := membertest.NewAuthority(t), []*membertest.Member{membertest.New(t, "a"), membertest.New(t, "b")}
+	for _, m := range members {
+		m.RequireTLS(authority.Issue(m.Name))
+	}
+	membertest.StartMembers(members)
+	m := members[0]
 	m.Stop()
 	deleteLog(t, m)
 	requireStartFails(t, m, "corrupt data was set aside")
