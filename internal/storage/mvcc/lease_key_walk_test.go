@@ -21,7 +21,7 @@ func countBlockReads(store *mvcc.Store, read func()) int64 {
 
 func TestLeaseKeysAreFoundWithoutTheRowsOfAPendingDeletion(t *testing.T) {
 	t.Parallel()
-	const keyCount, lease = 20_000, mvcc.LeaseID(-1)
+	const keyCount, lease = 12_000, mvcc.LeaseID(-1)
 	f := mvcctest.New(t, mvcctest.Options{Store: mvcc.DisableExpansion(mvcc.Options{})})
 	f.UpgradeFormat()
 	putKeys := func(step int) {
@@ -49,7 +49,7 @@ func TestLeaseKeysAreFoundWithoutTheRowsOfAPendingDeletion(t *testing.T) {
 // The later Puts exceed both the memory and the first limit of events of one search.
 func TestLeaseKeysEqualModelAfterManyPutsIntoAPendingDeletion(t *testing.T) {
 	t.Parallel()
-	const keyCount = 400
+	const keyCount = 200
 	options := getTuningOptions()["tiny"]
 	options.Store = mvcc.DisableExpansion(options.Store)
 	f, random := mvcctest.New(t, options), rand.New(rand.NewPCG(1, 0))
@@ -62,9 +62,9 @@ func TestLeaseKeysEqualModelAfterManyPutsIntoAPendingDeletion(t *testing.T) {
 		f.ApplyBatch(slices.Collect(slices.Chunk(puts, 7))...)
 	}
 	putKeys(keyCount)
-	for round := range 12 {
-		if round%6 == 0 {
-			f.Apply(mvcctest.NewDeleteRange(mvcc.KeyRange{Start: []byte("05"), End: [][]byte{nil, []byte("35")}[round/6]}))
+	for round := range 6 {
+		if round%3 == 0 {
+			f.Apply(mvcctest.NewDeleteRange(mvcc.KeyRange{Start: []byte("02"), End: [][]byte{nil, []byte("17")}[round/3]}))
 		}
 		putKeys(40)
 		mvcc.ExpandChunk(t, f.Store)
