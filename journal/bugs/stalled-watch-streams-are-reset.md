@@ -7,7 +7,8 @@
 **Cause.** Each stalled stream held up to 32 KiB and a batch of `watch_send`, and its connection 32 KiB of `write_buffers` for writes that flow control prevented. The member then reset streams to serve the first ones that resumed.
 
 **Fix.** While `watch_send` is low, a stream has one unsent batch. A connection whose data waits for a window releases its write reservation. A stalled watch stream is no longer reset for its age.
+clientv3 then still dropped 3 of 2,000 statuses, because its busy process did not take them within 250 ms. So the delay before a status grows with the number of pending evictions.
 
-**Cost.** Watches are slower while that pool is low. clientv3 itself still drops the error of a few evictions (3 of 2,000), if its starved process does not take it within 250 ms.
+**Cost.** Watches are slower while that pool is low. Among thousands of evictions, a status comes up to 10 s late. A process that stays busy for longer can still lose it.
 
-**Test.** `TestStalledStreamsDoNotExhaustTheSendPool`, `TestConnectionWhoseDataWaitsForAWindowReleasesItsBatchMemory`, `TestOnlyAStalledStreamWithoutEventsIsResetAfterTheDrainTimeout`.
+**Test.** `TestStalledStreamsDoNotExhaustTheSendPool`, `TestManyPendingEvictionsDelayTheirStatuses`, `TestConnectionWhoseDataWaitsForAWindowReleasesItsBatchMemory`, `TestOnlyAStalledStreamWithoutEventsIsResetAfterTheDrainTimeout`.

@@ -7,8 +7,13 @@ import (
 	"levee.example/levee/internal/storage/mvcc"
 )
 
-// evictionDelayIntervalCount monitor intervals, 1 s by default, pass between the last response of a stalled stream and its status.
-const evictionDelayIntervalCount = 4
+const (
+	// evictionDelayIntervalCount monitor intervals, 1 s by default, pass between the last response of a stalled stream and its status.
+	evictionDelayIntervalCount = 4
+	// Each evictionsPerDelayInterval pending evictions add an interval, up to a total of maxEvictionDelayIntervalCount. They can belong to one
+	// process that is still reading its backlog, and clientv3 drops the last events and the status if its caller does not take them in time.
+	evictionsPerDelayInterval, maxEvictionDelayIntervalCount = 100, 40
+)
 
 // evictionReason is also the label of the eviction metric.
 type evictionReason string
@@ -58,11 +63,16 @@ func (s *Stream) startEvictionTimer() {
 	if pending == nil || pending.timer != nil || s.heldBytes.Load() > 0 {
 		return
 	}
-	pending.timer = time.AfterFunc(evictionDelayIntervalCount*s.hub.options.MonitorInterval, func() {
+	pending.timer = time.AfterFunc(s.hub.getEvictionDelay(), func() {
 		if reason := reasonStalled; s.pendingEviction.Load() == pending && s.evictionReason.CompareAndSwap(nil, &reason) {
 			s.wakeSender()
 		}
 	})
+}
+
+func (h *Hub) getEvictionDelay() time.Duration {
+	intervalCount := min(evictionDelayIntervalCount+h.pendingEvictionCount.Load()/evictionsPerDelayInterval, maxEvictionDelayIntervalCount)
+	return time.Duration(intervalCount) * h.options.MonitorInterval
 }
 
 // evict makes the sender end the stream before its next revision.

@@ -128,6 +128,9 @@ type Hub struct {
 	// isSendPoolLow is set with batchLimitBytes. isDraining is the monitor's last result of Store.IsDraining.
 	isSendPoolLow, isDraining atomic.Bool
 
+	// pendingEvictionCount is the monitor's last count of the streams with a pendingEviction.
+	pendingEvictionCount atomic.Int64
+
 	spillFiles spillFiles
 	// spillWriter is held while a spill is written.
 	spillWriter *semaphore.Weighted

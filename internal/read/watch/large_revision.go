@@ -17,7 +17,7 @@ const (
 	maxMessageBytes = math.MaxInt32
 	// The rest of a revision is spilled once its client has blocked for this many monitor intervals: 5 s by default.
 	spillDelayIntervalCount = 20
-	// maxPinDuration limits how long a revision that cannot be spilled delays reclamation. The transport closes a stalled connection after the same time.
+	// maxPinDuration limits how long a revision that cannot be spilled delays reclamation.
 	maxPinDuration = 10 * time.Minute
 )
 

@@ -69,7 +69,11 @@ func (m *monitor) checkStreams() {
 	m.recentRevision.Store(int64(pinFloor))
 	isDraining := m.options.Store.IsDraining()
 	hasBegunDraining := !m.isDraining.Swap(isDraining) && isDraining
+	var pendingEvictionCount int64
 	for _, s := range m.sampledStreams {
+		if s.pendingEviction.Load() != nil {
+			pendingEvictionCount++
+		}
 		if hasBegunDraining {
 			s.wakeSender() // It may have to spill a large revision.
 		}
@@ -77,6 +81,7 @@ func (m *monitor) checkStreams() {
 			pinRevision = min(pinRevision, revision)
 		}
 	}
+	m.pendingEvictionCount.Store(pendingEvictionCount)
 	m.movePin(pinRevision)
 }
 

@@ -184,3 +184,24 @@ func TestEvictionOfASharedStreamNamesItsLowestPositions(t *testing.T) {
 	require.Equal(t, WatchPosition{WatchID: maxReportedWatchCount + 1, LastDeliveredRevision: eviction.LastDeliveredRevision}, eviction.Positions[0])
 	require.Equal(t, WatchPosition{WatchID: 0, LastDeliveredRevision: f.hub.getPublishedRevision()}, eviction.Positions[1])
 }
+
+func TestManyPendingEvictionsDelayTheirStatuses(t *testing.T) {
+	t.Parallel()
+	const monitorInterval = 10 * time.Millisecond
+	f := newFixture(t, Options{MonitorInterval: monitorInterval})
+	streams := make([]*testStream, 3*evictionsPerDelayInterval)
+	for index := range streams {
+		streams[index] = f.openStream()
+		// The unread response keeps the eviction pending.
+		streams[index].sendCreate(newPrefixRequest("key/", 0))
+		waitUntil(t, func() bool { return streams[index].getQueuedPieceCount() > 0 })
+		streams[index].reportStall()
+	}
+	const expectedDelay = (evictionDelayIntervalCount + 3) * monitorInterval
+	waitUntil(t, func() bool { return f.hub.getEvictionDelay() == expectedDelay })
+	startTime := time.Now()
+	streams[0].requireResponse()
+	_, err := streams[0].receive()
+	require.ErrorAs(t, err, new(*EvictionError))
+	require.GreaterOrEqual(t, time.Since(startTime), expectedDelay)
+}
