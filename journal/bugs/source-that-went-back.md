@@ -10,4 +10,4 @@
 
 **Cost.** Each start counts the keys of both clusters. An etcd that has passed the target's revision again, with the same number of keys and the same last writes, is detected only by the cutover. Comparing every key after each restart of a member would stop the copy for minutes.
 
-**Tests.** `TestFollowerRefusesAnEtcdThatWentBack` and `TestWipedEtcdDoesNotRemoveTheTargetsUsers` in `test/migration`; `TestFollowerComparesEveryKeyAfterTheHistoryIDChanges` in `follow`.
+**Tests.** `TestFollowerRefusesAnEtcdThatWentBack` and `TestWipedEtcdDoesNotRemoveTheTargetsUsers` in `test/migration`; `TestFollowerComparesEveryKeyAfterTheHistoryIDChanges` in `follow`. `TestFollowerRefusesAnEtcdThatWentBackWithTheSameLastWrites` shows what remains.

@@ -3,12 +3,14 @@ package migration
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"levee.example/levee/internal/tools/expectedfailure"
 	"levee.example/levee/internal/transfer/changes"
 )
 
@@ -82,4 +84,17 @@ func TestWipedEtcdDoesNotRemoveTheTargetsUsers(t *testing.T) {
 	require.True(t, follower.waitForLine("the source has auth revision 1|users or roles have changed"))
 	require.Eventually(t, follower.hasExited, waitTimeout, pollInterval)
 	require.Error(t, follower.waitForExit())
+}
+
+func TestFollowerRefusesAnEtcdThatWentBackWithTheSameLastWrites(t *testing.T) {
+	t.Parallel()
+	requireEtcd(t)
+	expectedfailure.Run(t, "the command follows another history", func(t *testing.T) {
+		m, lastKeys := startEtcdMigration(t), strings.Split("abcdefghijklmnop", "")
+		m.putSourceKeys("", append([]string{"first"}, lastKeys...)...)
+		m.startUntil("following the source").kill()
+		m.restartSource(os.RemoveAll)
+		m.putSourceKeys("", append([]string{"other"}, lastKeys...)...)
+		require.False(t, m.startCommand().waitForLine("following the source"), "the command follows another history")
+	})
 }
