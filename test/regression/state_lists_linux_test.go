@@ -2,8 +2,8 @@ package regression
 
 import (
 	"context"
+	"encoding/base64"
 	"fmt"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -40,9 +40,9 @@ func (f *fixture) requireFloodWithinBudget(methodName string, request proto.Mess
 	defer callers.Wait()
 	defer cancel()
 	var successCount atomic.Int64
-	for range 10 {
+	for range 20 {
 		connection := f.newConnection(f.address, grpc.WithStaticStreamWindowSize(64<<10))
-		for range 40 {
+		for range 20 {
 			callers.Go(func() {
 				for ctx.Err() == nil {
 					if connection.Invoke(ctx, methodName, request, &emptypb.Empty{}) == nil {
@@ -73,7 +73,8 @@ func TestConcurrentTenantListsStayWithinBudget(t *testing.T) {
 	f := startMember(t, 128)
 	connection := f.newConnection(f.address)
 	addEntries(t, 1024, func(index int) error {
-		change := wrapperspb.String(fmt.Sprintf(`{"name":"%s%d","weight":1}`, strings.Repeat("a", 200), index))
+		name := fmt.Appendf(nil, "%0200d", index)
+		change := wrapperspb.String(fmt.Sprintf(`{"name":"%s","prefix":"%s","quota_bytes":1000}`, name, base64.StdEncoding.EncodeToString(name)))
 		return connection.Invoke(verifytest.NewContext(t), tenant.ChangeMethodName, change, &emptypb.Empty{})
 	})
 	f.requireFloodWithinBudget(tenant.ListMethodName, wrapperspb.Bool(false))

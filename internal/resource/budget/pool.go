@@ -109,6 +109,13 @@ func (p *Pool) IsContended() bool {
 	return p.unservedQueues.Len() > 0 || !p.contentionTime.IsZero() && time.Since(p.contentionTime) < contentionDuration
 }
 
+// HasBlockedWaiter reports whether the first client that holds nothing waits for more than GetAvailableBytes. All others wait behind it.
+func (p *Pool) HasBlockedWaiter() bool {
+	p.ledger.mutex.Lock()
+	defer p.ledger.mutex.Unlock()
+	return p.unservedQueues.Len() > 0 && p.getNextQueueLocked().neededBytes > p.getAvailableBytesLocked()
+}
+
 // IsResident reports whether clients keep the pool's memory for as long as they choose.
 func (p *Pool) IsResident() bool { return p.kind == Resident || p.kind == ResidentConnection }
 
@@ -153,6 +160,14 @@ func (p *Pool) getStatusLocked() PoolStatus {
 }
 
 func (p *Pool) getBorrowedBytesLocked() int64 { return max(p.usedBytes-p.floorBytes, 0) }
+
+// getAttainableBytesLocked is GetLimitBytes beside the resident memory, which need never be released.
+func (p *Pool) getAttainableBytesLocked() int64 {
+	if p.kind != Transient {
+		return p.GetLimitBytes()
+	}
+	return p.floorBytes + max(p.ledger.applyKindLimit(p.kind, p.ledger.sharedBytes-p.ledger.residentBytes, 0, 0), 0)
+}
 
 func (p *Pool) getAvailableBytesLocked() int64 {
 	eventualBytes, _ := p.ledger.getBorrowableBytesLocked(p.kind, p.getBorrowedBytesLocked())

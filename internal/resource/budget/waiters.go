@@ -31,15 +31,16 @@ type waiter struct {
 	granted     chan struct{}
 }
 
-// Reserve waits for sizeBytes. It returns ErrExhausted if sizeBytes exceeds
-// GetLimitBytes or QueueTimeout passes, and the context's error if ctx ends first.
+// Reserve waits for sizeBytes. It returns ErrExhausted if sizeBytes exceeds what the resident
+// pools leave of GetLimitBytes or QueueTimeout passes, and the context's error if ctx ends first.
 func (p *Pool) Reserve(ctx context.Context, client ClientID, sizeBytes int64) (*Reservation, error) {
 	return p.waitForReservation(ctx, client, sizeBytes, true)
 }
 
-// ReserveWithoutTimeout is Reserve for a response that has begun, and can no longer be refused.
+// ReserveWithoutTimeout is Reserve for a response that has begun, and can no longer be refused. Above GetFloorBytes
+// it still has the timeout, because shared memory need never become free, and the other clients wait behind it.
 func (p *Pool) ReserveWithoutTimeout(ctx context.Context, client ClientID, sizeBytes int64) (*Reservation, error) {
-	return p.waitForReservation(ctx, client, sizeBytes, false)
+	return p.waitForReservation(ctx, client, sizeBytes, sizeBytes > p.floorBytes && !p.IsResident())
 }
 
 func (p *Pool) waitForReservation(ctx context.Context, client ClientID, sizeBytes int64, hasTimeout bool) (*Reservation, error) {
@@ -49,7 +50,7 @@ func (p *Pool) waitForReservation(ctx context.Context, client ClientID, sizeByte
 		ledger.mutex.Unlock()
 		return reservation, nil
 	}
-	if sizeBytes > p.GetLimitBytes() {
+	if sizeBytes > p.getAttainableBytesLocked() {
 		ledger.mutex.Unlock()
 		return nil, p.Refuse(sizeBytes)
 	}

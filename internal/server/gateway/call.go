@@ -49,7 +49,7 @@ func (r *route) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	defer body.close()
 	response := &responseWriter{route: r, call: call, writer: writer, body: body, isStreaming: isStreaming}
 
-	reservation, err := r.reserveCall(ctx, call.GetClientID(), request)
+	reservation, err := r.reserveCall(ctx, call, request)
 	defer reservation.Release()
 	if err == nil {
 		s := &stream{
@@ -71,7 +71,7 @@ func (r *route) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 }
 
 // reserveCall charges the fixed memory of a call. A short call may wait for it, because until then it needs only its connection's memory.
-func (r *route) reserveCall(ctx context.Context, client budget.ClientID, request *http.Request) (*budget.Reservation, error) {
+func (r *route) reserveCall(ctx context.Context, call *rpc.HTTPCall, request *http.Request) (*budget.Reservation, error) {
 	sizeBytes := int64(callBytes + len(request.RequestURI))
 	for name, values := range request.Header {
 		for _, value := range values {
@@ -86,9 +86,9 @@ func (r *route) reserveCall(ctx context.Context, client budget.ClientID, request
 	// A renewal with a body of known length ends by itself, and must succeed when watches have taken all resident memory.
 	pools := r.method.Pools
 	if r.method.Kind != rpc.Bidirectional || pools == r.Plan.Renewals && request.ContentLength >= 0 {
-		return pools.Streams.Reserve(ctx, client, sizeBytes)
+		return call.ReserveCall(ctx, sizeBytes)
 	}
-	if reservation, isReserved := pools.IdleStreams.TryReserve(client, sizeBytes); isReserved {
+	if reservation, isReserved := pools.IdleStreams.TryReserve(call.GetClientID(), sizeBytes); isReserved {
 		return reservation, nil
 	}
 	return nil, pools.IdleStreams.Refuse(sizeBytes)

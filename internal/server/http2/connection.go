@@ -1,6 +1,7 @@
 package http2
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"sync"
@@ -55,8 +56,8 @@ func NewConnection(socket *Socket, options *Options, memory Memory, handler Hand
 		{ID: http2.SettingHeaderTableSize, Val: headerTableBytes},
 		{ID: http2.SettingMaxHeaderListSize, Val: MaxHeaderListBytes},
 	}
-	if options.MaxStreamCount > 0 {
-		settings = append(settings, http2.Setting{ID: http2.SettingMaxConcurrentStreams, Val: uint32(options.MaxStreamCount)})
+	if streamCount := cmp.Or(uint32(options.MaxStreamCount), options.InitialStreamLimit); streamCount > 0 {
+		settings = append(settings, http2.Setting{ID: http2.SettingMaxConcurrentStreams, Val: streamCount})
 	}
 	c.mutex.Lock()
 	defer c.unlock()

@@ -145,6 +145,7 @@ func (w *frameWriter) addStreamFramesLocked() {
 
 func (w *frameWriter) addHeadersLocked(stream *Stream) {
 	item := stream.output.popItem()
+	stream.output.hasSentHeaders = true
 	w.batch.addHeaders(item, item.endsStream && !stream.input.hasEnded)
 	w.batch.addCompletedItem(item)
 	if item.endsStream {

@@ -20,6 +20,8 @@ type Options struct {
 	StreamWindowBytes int
 	// MaxStreamCount limits the open streams of a connection. With zero, only memory limits them.
 	MaxStreamCount int
+	// InitialStreamLimit, if not zero, is advertised in the first SETTINGS frame unless MaxStreamCount is set. See AdvertiseStreamLimit.
+	InitialStreamLimit uint32
 	// MaxBatchBytes limits one write, and the unsent data in the socket.
 	MaxBatchBytes int
 	// HasSpareMemory, if not nil, reports whether a connection may exceed MaxBatchBytes, up to largeBatchBytes. It must not block.

@@ -22,6 +22,8 @@ type ConnectionStatus struct {
 	SocketStallDuration time.Duration
 	// HasQueuedData means that a stream has data that no write has taken, and NeedsCredit that some of it waits for a WINDOW_UPDATE frame.
 	HasQueuedData, NeedsCredit bool
+	// HasCredit means that the connection's send window is open.
+	HasCredit bool
 	// StalledStreams includes the finished and the reset streams whose output a stalled write holds.
 	StalledStreams []StalledStream
 }
@@ -51,7 +53,7 @@ func (c *Connection) TryGetStatus() (ConnectionStatus, bool) {
 func (c *Connection) getStatusLocked() ConnectionStatus {
 	status := ConnectionStatus{
 		StreamCount: c.streams.getCount(), ReceiveWindowBytes: c.receiveWindow.sizeBytes, IsPacing: c.pacer.isActive, HasQueuedData: c.writer.queuedBytes > 0,
-		UnacknowledgedBytes: c.monitor.output.getUnacknowledgedBytes(), SocketStallDuration: c.monitor.output.stallDuration,
+		UnacknowledgedBytes: c.monitor.output.getUnacknowledgedBytes(), SocketStallDuration: c.monitor.output.stallDuration, HasCredit: c.writer.windowBytes > 0,
 	}
 	if !c.reader.isBetweenFrames.Load() {
 		status.IncompleteInputBytes = pooledPayloadBytes

@@ -82,6 +82,24 @@ func (s *Stream) Reset(code http2.ErrCode) {
 	s.resetLocked(code)
 }
 
+// TryAbortWithHeaders is Reset with a header block, which needs no window, in place of RST_STREAM: trailers if the client has a
+// header block, and otherwise response. It reports false, and does nothing, if the stream is open and has sent data, unless mayTruncate.
+func (s *Stream) TryAbortWithHeaders(response, trailers HeaderBlock, mayTruncate bool) bool {
+	s.connection.mutex.Lock()
+	defer s.connection.unlock()
+	switch {
+	case s.closeError != nil:
+		return true
+	case s.stall.hasSentData && !mayTruncate:
+		return false
+	case s.output.hasSentHeaders:
+		response = trailers
+	}
+	s.connection.control.addRefusal(s.id, response, !s.input.hasEnded)
+	s.abortLocked(ErrStreamReset)
+	return true
+}
+
 func (s *Stream) resetLocked(code http2.ErrCode) {
 	if s.closeError == nil {
 		s.connection.control.addReset(s.id, code)

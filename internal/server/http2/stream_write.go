@@ -56,6 +56,8 @@ type streamOutput struct {
 	// windowBytes is the client's credit. A change of its settings can make it negative.
 	windowBytes int64
 	priority    Priority
+	// hasSentHeaders means that a batch has taken a header block.
+	hasSentHeaders bool
 	// writable is nil until a WaitQueuedAtMost waits, for waitLimitBytes.
 	writable       wait.Signal
 	waitLimitBytes int64

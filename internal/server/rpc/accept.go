@@ -127,7 +127,7 @@ func (s *Server) admitConnection(socket net.Conn, endpoint *Endpoint) {
 		Conn: socket, server: s, endpoint: endpoint, socket: socket, rawSocket: rawSocket, socketWriter: socketio.NewWriter(rawSocket),
 		clientID: clientID, isOnReserve: isOnReserve, readerWakeup: wait.NewSignal(),
 		streams: map[uint32]*Stream{}, activeTime: s.getRunningTime(),
-		callDurations: s.newCallDurations(),
+		callDurations: s.newCallDurations(), streamLimit: streamLimit{streamCount: s.transportOptions.InitialStreamLimit},
 	}
 	connection.memory = connectionMemory{
 		resident: charge{reservation: reservation, reservedBytes: sizeBytes}, baseBytes: sizeBytes - connectionBytes + idleSocketBytes,

@@ -67,6 +67,7 @@ func (s *Server) closeStalledConnections(usages []connectionUsage) {
 		}
 		if usage.stallDuration >= s.options.StallTimeout {
 			poolHolders = append(poolHolders, stalledHolder{connection: usage.connection, stallDuration: usage.stallDuration})
+			s.endStarvation(usage)
 		}
 	}
 	s.metrics.socketBytes.Set(float64(socketBytes))
@@ -81,11 +82,11 @@ func (s *Server) closeStalledConnections(usages []connectionUsage) {
 		}
 		// With memory available, the waiting client only waits for the caches to shrink.
 		status := pool.GetStatus()
-		if status.UsedBytes < status.LimitBytes-status.UsedBytes {
+		if status.UsedBytes < status.LimitBytes-status.UsedBytes && !pool.HasBlockedWaiter() {
 			continue
 		}
 		isReclaimable := func(stream *Stream) bool {
-			return stream.stall.duration >= max(s.options.StallTimeout, sweepInterval) && s.canHoldMemory(stream.method, pool)
+			return stream.hasStallTimedOutLocked() && s.canHoldMemory(stream.method, pool)
 		}
 		for index, holder := range poolHolders {
 			poolHolders[index].heldBytes = 0
@@ -131,6 +132,10 @@ func (s *Server) endStalledCalls(limitName string, holder stalledHolder, isSelec
 		s.closeHolders(limitName, holder)
 		return
 	}
+	s.abortStreams(limitName, holder, streams)
+}
+
+func (s *Server) abortStreams(limitName string, holder stalledHolder, streams []*Stream) {
 	s.resetLog.Do(func() {
 		s.options.Logger.Warn("resetting streams whose client does not read", "remote_address", holder.connection.RemoteAddr(),
 			"stream_count", len(streams), "stall_duration", holder.stallDuration, "limit", limitName, "held_bytes", holder.heldBytes)

@@ -56,7 +56,12 @@ func StartHTTPCall(request *http.Request, fullName string) (*HTTPCall, error) {
 }
 
 // RecordResult records the handler's result, once, and returns its status.
-func (h *HTTPCall) RecordResult(err error) error { return h.connection.endCall(&h.call, h.method, err) }
+func (h *HTTPCall) RecordResult(err error) error {
+	h.connection.mutex.Lock()
+	h.connection.recordCallSizeLocked(h.method, &h.call, err)
+	h.connection.mutex.Unlock()
+	return h.connection.endCall(&h.call, h.method, err)
+}
 
 // End follows the last write to writer.
 func (h *HTTPCall) End(writer http.ResponseWriter) {

@@ -83,7 +83,8 @@ func (c *connection) preemptUntil(pool *budget.Pool, target *charge, tryReserveL
 			continue
 		}
 		c.mutex.Lock()
-		if !target.isReleased {
+		// Another goroutine may have started a queued write from RequestPools.SmallCallStreams meanwhile.
+		if !target.isReleased && target.reservation.GetPool() == pool {
 			target.reservedBytes += target.reservation.TakeOver(preempted)
 		}
 		isReserved, isClosed := tryReserveLocked(), c.isClosed
@@ -207,7 +208,7 @@ func (s *Server) rankCandidates(pool *budget.Pool) (candidates []preemptionCandi
 		for _, stream := range connection.streams {
 			switch {
 			case stream.memory.reservation.GetPool() != pool || stream.memory.reservedBytes == 0:
-			case stream.isRefusableLocked() || stream.stall.duration >= preemptionStallTimeout:
+			case stream.isRefusableLocked() || stream.isAbortableLocked():
 				streams = append(streams, stream)
 			default:
 				heldBytes += stream.memory.reservedBytes
@@ -251,6 +252,12 @@ func (s *Stream) isRefusableLocked() bool {
 	return !s.input.hasRequest || (s.method.IsReadOnly || s.isReadOnly) && !s.hasResponse
 }
 
+// isAbortableLocked reports whether the response has stalled for long enough to lose its memory. A write's
+// outcome would be lost, so until Options.StallTimeout the new call is refused instead, which has had no effect.
+func (s *Stream) isAbortableLocked() bool {
+	return s.stall.duration >= preemptionStallTimeout && (!s.mayHaveEffectLocked() || s.hasStallTimedOutLocked())
+}
+
 // tryPreempt reports whether it has freed the stream's memory, or moved it to preempted. A
 // connection that is not above its share loses only a call whose request it withholds.
 func (s *Stream) tryPreempt(isAboveShare bool, preempted *budget.Reservation) bool {
@@ -258,7 +265,7 @@ func (s *Stream) tryPreempt(isAboveShare bool, preempted *budget.Reservation) bo
 	connection.mutex.Lock()
 	holder := stalledHolder{connection, s.stall.duration, s.memory.reservedBytes}
 	isRefused := s.isRefusableLocked() && (isAboveShare || s.isWithheldLocked())
-	isStalled := !isRefused && isAboveShare && !connection.isClosed && holder.heldBytes > 0 && holder.stallDuration >= preemptionStallTimeout
+	isStalled := !isRefused && isAboveShare && !connection.isClosed && holder.heldBytes > 0 && s.isAbortableLocked()
 	if isRefused {
 		s.refuseInputLocked(pool.Refuse(s.memory.reservedBytes))
 	}

@@ -50,13 +50,12 @@ func TestUnreadCallsAreLimitedWhileARenewalStreamIsOpen(t *testing.T) {
 			}
 		}
 	}
-	client.openStream("user-agent", "grpc-go/1")
-	require.Equal(t, 1+maxStreamHeadroomCount, readStreamLimit())
+	require.Equal(t, maxStreamHeadroomCount, readStreamLimit())
 	const furtherCount = maxStreamHeadroomCount/2 + 1
 	for range furtherCount {
 		client.openStream("user-agent", "grpc-go/1")
 	}
-	require.Equal(t, 1+furtherCount+maxStreamHeadroomCount, readStreamLimit())
+	require.Equal(t, furtherCount+maxStreamHeadroomCount, readStreamLimit())
 	client.openStream("user-agent", "gun")
 	require.Equal(t, unlimitedStreamCount, readStreamLimit())
 }

@@ -85,8 +85,8 @@ func (s *Stream) SetBulk(isBulk bool) {
 }
 
 // ReservePiece waits until the stream is writable, and then for sizeBytes of RequestPools.Responses.
-// It has no timeout: a client waits for its own reading, and the stall rule ends those that
-// keep it waiting. The reservation is nil if the stream's own charge covers the piece.
+// It has no timeout: a client waits for its own reading, and the stall rule ends the streams that
+// keep it waiting, also those of its own connection. The reservation is nil if the stream's own charge covers the piece.
 func (s *Stream) ReservePiece(sizeBytes int64) (*budget.Reservation, error) {
 	queuedBytes := s.getQueuedBytes()
 	if queuedBytes == 0 && sizeBytes <= maxUnreservedBytes {
@@ -100,6 +100,8 @@ func (s *Stream) ReservePiece(sizeBytes int64) (*budget.Reservation, error) {
 			return nil, err
 		}
 	}
+	s.pieceWaitStartTime.Store(int64(s.connection.server.getRunningTime()))
+	defer s.pieceWaitStartTime.Store(0)
 	return s.method.Pools.Responses.ReserveWithoutTimeout(s.Context(), s.GetClientID(), sizeBytes)
 }
 

@@ -1,5 +1,7 @@
 package rpc
 
+import "levee.example/levee/internal/server/activity"
+
 // Calls whose responses have begun, and writes that are applied, cannot be preempted. They can fill
 // a pool for as long as their clients read slowly. See journal/bugs/small-client-starved.md.
 
@@ -13,11 +15,11 @@ const (
 )
 
 // recordCallSizeLocked runs when the handler has returned err.
-func (s *Stream) recordCallSizeLocked(err error) {
-	if s.method.Pools.SmallCallStreams == nil {
+func (c *connection) recordCallSizeLocked(method *servedMethod, call *activity.Call, err error) {
+	if method.Pools.SmallCallStreams == nil {
 		return
 	}
-	if c := s.connection; s.call.GetMessageBytes() > maxSmallCallBytes {
+	if call.GetMessageBytes() > maxSmallCallBytes {
 		c.smallCallCount = 0
 	} else if err == nil {
 		c.smallCallCount = min(c.smallCallCount+1, minSmallCallCount)

@@ -44,3 +44,20 @@ func TestFullPoolAdmitsOnlyClientsWithSmallCalls(t *testing.T) {
 	require.ErrorContains(t, echoBytes(t, largeCallClient, 100), budget.ErrExhausted.Error())
 	require.ErrorContains(t, echoBytes(t, server.dial(t), 100), budget.ErrExhausted.Error())
 }
+
+// A queued write can start from SmallCallStreams while another goroutine preempts calls for it.
+func TestPreemptionMovesNoMemoryBetweenPools(t *testing.T) {
+	t.Parallel()
+	server := startServerOfKind(t, ServerStreaming, nil, echoMessage)
+	pools := server.plan.Writes
+	server.dialRaw(t)
+	requester := server.waitForConnection(t)
+	server.dialRaw(t).openStream()
+	waitUntil(t, func() bool { return pools.Streams.GetUsedBytes() > 0 })
+	target := charge{reservation: pools.SmallCallStreams.NewReservation(requester.clientID)}
+	waitUntil(t, func() bool { return requester.preemptUntil(pools.Streams, &target, func() bool { return true }) })
+	require.Zero(t, target.reservedBytes)
+	target.reservation.Release()
+	require.Zero(t, pools.Streams.GetUsedBytes())
+	require.Zero(t, pools.SmallCallStreams.GetUsedBytes())
+}

@@ -19,6 +19,11 @@ func (s *stallState) appendDueReport(reports []func()) []func() {
 	return reports
 }
 
+// hasStallTimedOutLocked reports whether the stream may be ended for memory that others need.
+func (s *Stream) hasStallTimedOutLocked() bool {
+	return s.stall.duration >= max(s.connection.server.options.StallTimeout, sweepInterval)
+}
+
 // OnStall makes the sweeper call report, once, when the stream has been stalled for timeout. report must not block.
 func (s *Stream) OnStall(timeout time.Duration, report func()) {
 	s.connection.mutex.Lock()

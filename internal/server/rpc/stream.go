@@ -3,8 +3,10 @@ package rpc
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	frames "golang.org/x/net/http2"
 
 	"levee.example/levee/internal/resource/budget"
@@ -50,6 +52,8 @@ type Stream struct {
 	isInsideMessage bool
 	// hasResponse is set by the first write, under connection.mutex.
 	hasResponse bool
+	// pieceWaitStartTime is the running time at which ReservePiece began to wait for memory, or zero.
+	pieceWaitStartTime atomic.Int64
 
 	// The fields below are protected by connection.mutex.
 	state      streamState
@@ -95,24 +99,32 @@ func (s *Stream) finishCall(err error) {
 	}
 	s.state, s.input.waitStartTime = streamFinished, 0
 	c.isUsed = c.isUsed || err == nil
-	s.recordCallSizeLocked(err)
+	c.recordCallSizeLocked(s.method, &s.call, err)
 	c.mutex.Unlock()
 	s.transport.Finish(c.endCall(&s.call, s.method, err))
 	c.requestSweep()
 }
 
 // Abort drops the unsent pieces, also inside a message, and resets the stream without a status. The client
-// reports Unavailable, or repeats the call at once. A unary call that may have had an effect gets Internal instead.
+// reports Unavailable, or repeats the call at once. A unary call that may have had an effect must not be repeated,
+// and clients report every other reset as an error that is not retryable. It gets the status of an unknown outcome, or loses its connection.
 //
 // Any goroutine may call Abort. It does not block, and may run the pieces' release functions.
 func (s *Stream) Abort() {
-	code := frames.ErrCodeInternal
 	s.connection.mutex.Lock()
-	if s.method.Kind != Unary || s.method.IsReadOnly || s.isReadOnly {
-		code = frames.ErrCodeRefusedStream
-	}
+	mayHaveEffect := s.mayHaveEffectLocked()
 	s.connection.mutex.Unlock()
-	s.transport.GetStream().Reset(code)
+	if !mayHaveEffect {
+		s.transport.GetStream().Reset(frames.ErrCodeRefusedStream)
+	} else if !s.transport.TryAbortWithStatus(rpctypes.ErrGRPCTimeout, !s.NeedsPadding()) {
+		s.connection.server.metrics.closedConnections.Inc()
+		s.connection.resetConnection()
+	}
+}
+
+// mayHaveEffectLocked reports whether the client must not repeat the call by itself.
+func (s *Stream) mayHaveEffectLocked() bool {
+	return s.method.Kind == Unary && !s.method.IsReadOnly && !s.isReadOnly
 }
 
 // Context ends when the client cancels, the connection closes, or Interrupt or Abort is called.

@@ -1,6 +1,10 @@
 package rpc
 
-import "math"
+import (
+	"math"
+
+	"levee.example/levee/internal/resource/budget"
+)
 
 const (
 	// The headroom is one stream for each bytesPerHeadroomStream of the budget, which a writeQueue holds, and at most maxStreamHeadroomCount.
@@ -13,11 +17,16 @@ const (
 //
 // It stays a headroom above the admitted streams. Further calls then wait in the client, where they take no memory of
 // the member, and do not precede a renewal in the queue of the client's transport. The member does not enforce the limit.
+// A burst can be the first traffic of a connection, so every client has the limit until a call shows that it is not grpc-go.
 type streamLimit struct {
 	// streamCount is zero for no limit.
 	streamCount uint32
 	// countsQueuedWrites is set once a queued write was refused. While writes fail, they must not keep the client from sending other calls.
 	countsQueuedWrites bool
+}
+
+func getStreamHeadroomCount(plan *budget.Plan) uint32 {
+	return uint32(min(plan.TotalBytes/bytesPerHeadroomStream, maxStreamHeadroomCount))
 }
 
 // updateStreamLimitLocked follows the admission or refusal of stream, and returns a limit to advertise, or zero.
@@ -40,7 +49,7 @@ func (c *connection) raiseStreamLimitLocked() (advertisedCount uint32) {
 	if !limit.countsQueuedWrites {
 		admittedCount -= min(uint32(c.writes.phaseCounts[writeQueued]), admittedCount)
 	}
-	headroomCount := uint32(min(c.server.options.Plan.TotalBytes/bytesPerHeadroomStream, maxStreamHeadroomCount))
+	headroomCount := getStreamHeadroomCount(c.server.options.Plan)
 	if limit.streamCount >= admittedCount+headroomCount/2 {
 		return 0
 	}

@@ -1,9 +1,11 @@
 package rpc
 
 import (
+	"slices"
 	"time"
 
 	"levee.example/levee/internal/base/socketio"
+	"levee.example/levee/internal/resource/budget"
 	"levee.example/levee/internal/server/http2"
 )
 
@@ -25,6 +27,8 @@ type connectionUsage struct {
 	stallDuration, drainDuration time.Duration
 	// inputStallDuration is the time for which the client has left a frame or TLS record incomplete, and sent less than inputProgressBytes.
 	inputStallDuration time.Duration
+	// starvedPools has the responses' pools of the starved streams, unless the whole connection is stalled.
+	starvedPools []*budget.Pool
 }
 
 // getRunningTime is the clock of the sweeper's timeouts. It is positive, and stops while the member does not run.
@@ -155,13 +159,16 @@ func (c *connection) sweepStreams(status *http2.ConnectionStatus, usage *connect
 	for _, stalled := range status.StalledStreams {
 		stallDurations[(*Stream)(stalled.Memory.(*streamAccount))] = stalled.Duration
 	}
-	heapBytes := int64(status.WriteBufferBytes)
+	heapBytes, canSend := int64(status.WriteBufferBytes), status.HasCredit && status.SocketStallDuration == 0
 	for _, stream := range c.streams {
 		stream.stall.duration = stallDurations[stream]
 		actions = stream.stall.appendDueReport(actions)
 		usage.stallDuration = max(usage.stallDuration, stream.stall.duration)
 		if stream.isDrainingLocked() {
 			usage.drainDuration = max(usage.drainDuration, stream.stall.duration)
+		}
+		if canSend && stream.isStarvedLocked() && !slices.Contains(usage.starvedPools, stream.method.Pools.Responses) {
+			usage.starvedPools = append(usage.starvedPools, stream.method.Pools.Responses)
 		}
 		if stream.memory.isPreempted {
 			heapBytes += streamBytes // It has no charge until its refusal is written.

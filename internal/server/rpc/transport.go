@@ -34,8 +34,9 @@ const largeBatchDivisor = 24
 
 func newTransportOptions(options Options) http2.Options {
 	return http2.Options{
-		StreamWindowBytes: int(min(options.Plan.TotalBytes/streamWindowDivisor, maxStreamWindowBytes)),
-		MaxBatchBytes:     options.Plan.SocketBufferBytes,
+		StreamWindowBytes:  int(min(options.Plan.TotalBytes/streamWindowDivisor, maxStreamWindowBytes)),
+		InitialStreamLimit: getStreamHeadroomCount(options.Plan),
+		MaxBatchBytes:      options.Plan.SocketBufferBytes,
 		HasSpareMemory: func() bool {
 			return options.Plan.WriteBuffers.GetUsedBytes() < options.Plan.TotalBytes/largeBatchDivisor
 		},

@@ -1,0 +1,15 @@
+# An applied write ended with `Internal`
+
+**Found by** random overload. The HTTP/2 tester found the causes.
+
+**Symptom.** With clients that paused for 1.5 s, about 500 writes in 20 s ended with `Internal`, which is not retryable.
+
+**Cause.** A new write preempted an applied one whose response had stalled for 0.5 s. The stream was reset, and the only reset that clients report as retryable also makes them repeat the write.
+
+**Fix.** A write is preempted only after `--list-stall-timeout`; until then the new one is refused. A write is never reset. It gets the trailers of `request timed out`, which need no window. grpc-go ignores trailers after a part of a message, so in that case the connection is closed.
+
+**Rejected.** Counting no stall while a client's input keeps arriving: a client could then hold memory indefinitely.
+
+**Cost.** Unread write responses hold their memory for 5 s instead of 0.5 s. A closed connection ends the client's other calls too.
+
+**Tests.** `TestAbortedWriteHasAnUnknownOutcome`, `TestWriteThatEndsInsideItsResponseIsUnavailable`, `TestStalledWriteIsPreemptedOnlyAfterTheStallTimeout`.
