@@ -26,6 +26,7 @@ var etcdErrors = []struct{ cause, etcdError error }{
 	{mvcc.ErrCorrupt, rpctypes.ErrGRPCCorrupt},
 	{apply.ErrFollowing, status.Errorf(codes.Unavailable, "levee: %v", apply.ErrFollowing)},
 	{apply.ErrFenced, status.Errorf(codes.Unavailable, "levee: %v", apply.ErrFenced)},
+	{lease.ErrNotPrimary, status.Errorf(codes.Unavailable, "levee: %v", lease.ErrNotPrimary)},
 
 	{consensus.ErrNoLeader, rpctypes.ErrGRPCNoLeader},
 	{consensus.ErrRequestTooLarge, rpctypes.ErrGRPCRequestTooLarge},

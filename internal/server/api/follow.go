@@ -4,9 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"strings"
 
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
@@ -16,10 +14,6 @@ import (
 	"levee.example/levee/internal/transfer/changes"
 	"levee.example/levee/internal/write/apply"
 )
-
-// errWriteRefused has the only kind of message after which clientv3 repeats a write on its next endpoint.
-// A client can therefore list the endpoints of both clusters. The write has not been proposed.
-var errWriteRefused = status.Error(codes.Unavailable, "there is no connection available")
 
 func (s *Server) getFollowMethods() []Method {
 	return []Method{newUnaryMethodWithSender(s, changes.FullMethodName, writeClass, s.handleFollowRequest, newResponseBuilder(nil).sendResponse)}
@@ -57,35 +51,6 @@ func (s *Server) readAuthDump(ctx context.Context) (buildFunction, error) {
 		change, err := changes.NewAuthChange(state.Dump())
 		return wrapperspb.Bytes(change.Value), err
 	}, nil
-}
-
-// refuseUnlessPrimary fails the calls that only another cluster may answer. refuseRangeUnlessPrimary decides on a Range.
-func (s *Server) refuseUnlessPrimary(fullName string, caller Caller) error {
-	refusal := s.Executor.CheckPrimary()
-	if refusal == nil || len(caller.GetMetadata(changes.MetadataKey)) > 0 {
-		return nil
-	}
-	switch fullName {
-	case pb.KV_Put_FullMethodName, pb.KV_DeleteRange_FullMethodName, pb.KV_Txn_FullMethodName, pb.KV_Compact_FullMethodName:
-		return errWriteRefused
-	case pb.Maintenance_Snapshot_FullMethodName:
-		if s.Executor.GetFollowStatus().Phase == changes.Loading {
-			return status.Error(codes.FailedPrecondition, "levee: this cluster has only a part of its source's snapshot")
-		}
-	}
-	if fullName == pb.Watch_Watch_FullMethodName || strings.HasPrefix(fullName, "/"+pb.Lease_ServiceDesc.ServiceName+"/") {
-		return refusal
-	}
-	return nil
-}
-
-// refuseRangeUnlessPrimary allows only a serializable read of complete data.
-func (s *Server) refuseRangeUnlessPrimary(caller Caller, request *pb.RangeRequest) error {
-	refusal := s.Executor.CheckPrimary()
-	if refusal == nil || request.Serializable && s.Executor.GetFollowStatus().Phase != changes.Loading || len(caller.GetMetadata(changes.MetadataKey)) > 0 {
-		return nil
-	}
-	return refusal
 }
 
 func (s *Server) checkNotFollowing() error {

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -23,6 +24,8 @@ type guardedStream struct {
 	request any
 	// isApplied means that the call has had its effect, so a denial must not have a status after which a client repeats it.
 	isApplied bool
+	// phase belongs to the sending goroutine. Its zero value allows every message.
+	phase phaseGuard
 	// messageErr means that the current message is not sent. It belongs to the sending goroutine.
 	messageErr error
 	// tenantContext is set with the first permit, if the caller has a tenant.
@@ -39,12 +42,12 @@ func (s *Server) newGuardedStream(stream Stream) *guardedStream {
 }
 
 // guardRequest authorizes request, and returns the stream for its responses.
-func (s *Server) guardRequest(stream Stream, request any) (Stream, error) {
+func (s *Server) guardRequest(fullName string, stream Stream, request any) (Stream, error) {
 	if isPublic(request) {
 		return stream, nil
 	}
 	guarded := s.newGuardedStream(stream)
-	guarded.request = request
+	guarded.request, guarded.phase = request, s.newPhaseGuard(fullName, stream)
 	return guarded, guarded.authorizeRequest(request)
 }
 
@@ -111,21 +114,25 @@ func (g *guardedStream) runWithPermit(run func(context.Context) error) error {
 	}
 }
 
+func (g *guardedStream) checkMessage() error {
+	return cmp.Or(g.phase.checkMessage(g.request), g.checkPermit())
+}
+
 func (g *guardedStream) Send(message proto.Message) error {
-	if err := g.checkPermit(); err != nil {
+	if err := g.checkMessage(); err != nil {
 		return err
 	}
 	return g.Stream.Send(message)
 }
 
 func (g *guardedStream) BeginMessage(sizeBytes int) {
-	if g.messageErr = g.checkPermit(); g.messageErr == nil {
+	if g.messageErr = g.checkMessage(); g.messageErr == nil {
 		g.Stream.BeginMessage(sizeBytes)
 	}
 }
 
 func (g *guardedStream) BeginCompressedMessage(sizeBytes int) {
-	if g.messageErr = g.checkPermit(); g.messageErr == nil {
+	if g.messageErr = g.checkMessage(); g.messageErr == nil {
 		g.Stream.BeginCompressedMessage(sizeBytes)
 	}
 }

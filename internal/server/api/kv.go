@@ -59,7 +59,8 @@ func (s *Server) prepareRange(caller Caller, request *pb.RangeRequest) error {
 			return err
 		}
 	}
-	return s.refuseRangeUnlessPrimary(caller, request)
+	// This only avoids a useless read. The first message is checked too.
+	return s.newPhaseGuard(pb.KV_Range_FullMethodName, caller).checkRequest(request)
 }
 
 // A txnCall is a Put, a DeleteRange or a Txn. result and response are nil until it is executed.

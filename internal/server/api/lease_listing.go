@@ -1,7 +1,6 @@
 package api
 
 import (
-	"context"
 	"errors"
 	"slices"
 
@@ -17,6 +16,7 @@ import (
 	"levee.example/levee/internal/resource/budget"
 	"levee.example/levee/internal/server/rpc"
 	"levee.example/levee/internal/storage/mvcc"
+	"levee.example/levee/internal/write/apply"
 )
 
 const (
@@ -83,6 +83,12 @@ func (s *Server) sendLeaseList(stream Stream, _ *pb.LeaseLeasesRequest) error {
 	if err := s.Node.WaitLinearizable(stream.Context()); err != nil {
 		return err
 	}
+	// A cutover lists the leases under its fence. The leader renews them without waiting for apply, and so must have applied the fence by then.
+	if getFollowRole(stream) != "" && errors.Is(s.Executor.CheckPrimary(), apply.ErrFenced) {
+		if err := s.Leases.WaitForLeaderApply(stream.Context()); err != nil {
+			return err
+		}
+	}
 	reservation, err := s.reserveLeaseList(stream)
 	if err != nil {
 		return err
@@ -102,8 +108,12 @@ func (s *Server) sendLeaseList(stream Stream, _ *pb.LeaseLeasesRequest) error {
 }
 
 // getTimeToLive returns a response without keys. Its TTL is -1 if the lease does not exist.
-func (s *Server) getTimeToLive(ctx context.Context, id mvcc.LeaseID) (*pb.LeaseTimeToLiveResponse, error) {
-	remainingSeconds, grantedSeconds, err := s.Leases.GetTimeToLive(ctx, id)
+func (s *Server) getTimeToLive(caller Caller, id mvcc.LeaseID) (*pb.LeaseTimeToLiveResponse, error) {
+	queryLeader := s.Leases.GetTimeToLive
+	if getFollowRole(caller) != "" {
+		queryLeader = s.Leases.GetTimeToLiveForCopy
+	}
+	remainingSeconds, grantedSeconds, err := queryLeader(caller.Context(), id)
 	if errors.Is(err, rpctypes.ErrGRPCLeaseNotFound) {
 		remainingSeconds, err = -1, nil
 	}
@@ -125,7 +135,7 @@ func (s *Server) sendTimeToLive(stream Stream, request *pb.LeaseTimeToLiveReques
 			return err
 		}
 	}
-	response, err := s.getTimeToLive(stream.Context(), id)
+	response, err := s.getTimeToLive(stream, id)
 	if err == nil && len(keys) != 0 && response.TTL >= 0 {
 		return sendWithReservedTail(stream, response, keys, reservation)
 	}
@@ -224,7 +234,7 @@ func (s *Server) sendTimeToLiveInPieces(stream Stream, id mvcc.LeaseID) error {
 	}); err != nil {
 		return err
 	}
-	response, err := s.getTimeToLive(stream.Context(), id)
+	response, err := s.getTimeToLive(stream, id)
 	if err != nil {
 		return err
 	}

@@ -28,8 +28,8 @@ const (
 	AllowStaleBackupKey = "levee-allow-stale"
 )
 
-func allowsStaleBackup(stream Stream) bool {
-	return slices.Contains(stream.GetMetadata(AllowStaleBackupKey), "true")
+func allowsStaleBackup(caller Caller) bool {
+	return slices.Contains(caller.GetMetadata(AllowStaleBackupKey), "true")
 }
 
 // waitForBackupState returns nil once the store has every acknowledged write. If the client accepts a stale

@@ -78,7 +78,7 @@ func (s *Server) newMethod(fullName string, kind rpc.MethodKind, class methodCla
 				return err
 			}
 		}
-		if err := s.refuseUnlessPrimary(fullName, stream); err != nil {
+		if err := s.newPhaseGuard(fullName, stream).checkCall(); err != nil {
 			return err
 		}
 		// A watch stream ends itself, because it reports its progress first.
@@ -88,7 +88,7 @@ func (s *Server) newMethod(fullName string, kind rpc.MethodKind, class methodCla
 		return handle(stream)
 	}
 	serve := func(stream Stream) error {
-		err := serveCall(stream)
+		err := s.divertInvalidToken(stream, serveCall(stream))
 		if isAuthenticationOfClientV3(fullName, stream) {
 			return s.redirectAuthentication(stream, err)
 		}
@@ -102,10 +102,11 @@ func (s *Server) newMethod(fullName string, kind rpc.MethodKind, class methodCla
 		HasLargeStack: class == readClass,
 		SendsEvents:   class == watchClass,
 		// A client keeps its watches on one stream, and its lease renewals on another.
-		IsPrepaid:  kind == rpc.Bidirectional,
-		MapError:   func(err error) error { return convertError(err, class) },
-		GetOutcome: func(err error) activity.Outcome { return classifyOutcome(fullName, kind, err) },
-		Handle:     func(stream *rpc.Stream) error { return serve(stream) },
+		IsPrepaid:         kind == rpc.Bidirectional,
+		GetDiversionError: s.getDiversionFunction(fullName),
+		MapError:          func(err error) error { return convertError(err, class) },
+		GetOutcome:        func(err error) activity.Outcome { return classifyOutcome(fullName, kind, err) },
+		Handle:            func(stream *rpc.Stream) error { return serve(stream) },
 	}}
 }
 
@@ -127,9 +128,10 @@ func newRequestMethod[Request any, Pointer messagePointer[Request]](
 			return err
 		}
 		defer reservation.Release()
-		if stream, err = s.guardRequest(stream, request); err == nil {
+		if stream, err = s.guardRequest(fullName, stream, request); err == nil {
 			err = handle(stream, request)
 		}
+		err = preferPhaseRefusal(stream, err)
 		if guarded, isGuarded := stream.(*guardedStream); isGuarded {
 			guarded.session.auditRequest(request, err)
 		}

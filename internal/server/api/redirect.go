@@ -98,7 +98,7 @@ func (r *redirectionState) redirectRenewalsIfDelayed() {
 // isClientV3 is false for the gateway, and for the calls that a Lock or a Campaign makes after its first write.
 func isClientV3(stream Stream) bool {
 	_, isGRPC := stream.(*rpc.Stream)
-	return isGRPC && len(stream.GetMetadata(rpctypes.MetadataClientAPIVersionKey)) > 0
+	return isGRPC && hasClientV3Metadata(stream)
 }
 
 // IsPatroni reports whether userAgent is that of Patroni, which changes its member only after a transport error.

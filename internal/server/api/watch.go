@@ -28,9 +28,11 @@ func (s *Server) getWatchMethods() []Method {
 }
 
 func (s *Server) handleWatch(stream Stream) error {
-	guarded := s.newGuardedStream(stream)
+	// output never gets a permit, so it checks only the phase.
+	guarded, output := s.newGuardedStream(stream), s.newGuardedStream(stream)
+	output.phase = s.newPhaseGuard(pb.Watch_Watch_FullMethodName, stream)
 	client := watch.Client{Kind: getWatchClientKind(stream), Authorizer: &watchAuthorizer{stream: guarded}}
-	watchStream, err := s.WatchHub.OpenStream(watchTransport{stream, guarded}, client, func() watch.Identity {
+	watchStream, err := s.WatchHub.OpenStream(watchTransport{output, guarded}, client, func() watch.Identity {
 		clusterID, memberID, term := s.Node.GetHeader()
 		return watch.Identity{ClusterID: clusterID, MemberID: uint64(memberID), Term: term}
 	})

@@ -33,6 +33,9 @@ func (c *connection) admitStream(opened *http2.Stream) {
 		c.recordRefusal()
 		return
 	}
+	if c.divertCall(call, opened.GetID(), method) {
+		return
+	}
 	s := &Stream{connection: c, method: method, id: opened.GetID(), transport: call, openTime: c.server.getRunningTime()}
 	c.startCall(&s.call, method, call.GetMetadata)
 	isAccepted := call.Accept((*streamAccount)(s))

@@ -92,6 +92,7 @@ func (c *connection) admitGRPC(ctx context.Context) error {
 		}
 	}
 	c.server.waitForRedirectionEnd(ctx)
+	c.delayReconnection(ctx)
 	c.server.handshakes.yieldProcessor(ctx)
 	return ctx.Err()
 }

@@ -45,6 +45,8 @@ type Options struct {
 	StallTimeout time.Duration
 	// GRPCReady, if not nil, delays the handshake of gRPC connections until it is closed.
 	GRPCReady <-chan struct{}
+	// IsDiverting reports whether Method.GetDiversionError may return an error. It is required if a method has that function.
+	IsDiverting func() bool
 	// OnTLSError, if not nil, receives the error of each failed handshake.
 	OnTLSError func(remoteAddress net.Addr, err error)
 	// IsLinkLimiting, if not nil, reports whether bulk work waits for the member's network link.
@@ -85,6 +87,8 @@ type Method struct {
 	// admitted client can then always move that stream here from a member that has failed.
 	IsPrepaid bool
 	Handle    func(*Stream) error
+	// GetDiversionError, if set, returns a status if another of the client's endpoints should get the call. It must not block.
+	GetDiversionError func(Metadata) error
 	// MapError, if set, converts the errors of Handle and the refusal of a stream to a gRPC status.
 	MapError func(error) error
 	// GetOutcome, if set, classifies the same errors, and nil, for the log.
@@ -118,6 +122,7 @@ type Server struct {
 	receiveGrowthBytes atomic.Int64
 	// These make the next sweep close idle connections, and shrink idle receive buffers.
 	hasRefusedConnection, hasRefusedGrowth atomic.Bool
+	reconnections                          expectedReconnections
 	// redirectionEndTime is nil before the first Stream.RedirectConnection.
 	redirectionEndTime   atomic.Pointer[time.Time]
 	refusalLog, resetLog rate.Sometimes

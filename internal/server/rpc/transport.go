@@ -23,6 +23,9 @@ type transport struct {
 	socket *http2.Socket
 	// The reader's last read took the bytes from readStartOffset to readEndOffset of the socket's input.
 	readStartOffset, readEndOffset int64
+	// startTime and repetitions belong to the reader.
+	startTime   time.Time
+	repetitions repetitions
 	// progressTime is the running time at which readEndOffset last passed a multiple of inputProgressBytes, or zero.
 	progressTime atomic.Int64
 	// incompleteDuration belongs to the sweeper. It is the time for which each sweep has found an incomplete frame or TLS record.
@@ -64,7 +67,7 @@ func (c *connection) startTransport() error {
 		server.hasRefusedConnection.Store(true)
 		return err
 	}
-	if c.transport.Store(&transport{Connection: started, socket: socket}); server.ctx.Err() != nil {
+	if c.transport.Store(&transport{Connection: started, socket: socket, startTime: time.Now()}); server.ctx.Err() != nil {
 		started.Drain()
 	}
 	server.goroutines.Go(func() {

@@ -35,6 +35,9 @@ type recordedLease struct {
 	listingCount uint64
 }
 
+// listingsPerProvisionalRead separates the reads of a TTL that may be provisional, because it may be final too.
+const listingsPerProvisionalRead = 4
+
 func newLeaseTable(firstIndex segmentIndex) leaseTable {
 	return leaseTable{firstIndex: firstIndex, recorded: map[mvcc.LeaseID]recordedLease{}, unreadIDs: map[mvcc.LeaseID]struct{}{}}
 }
@@ -91,7 +94,7 @@ func (s *session) recordLeases(ctx context.Context) error {
 	return ctx.Err()
 }
 
-// listUnrecordedLeases also updates the listingCount of each recorded lease that exists.
+// listUnrecordedLeases returns the leases whose TTL must be read. It also updates the listingCount of each recorded lease that exists.
 func (s *session) listUnrecordedLeases(ctx context.Context) (unrecordedIDs []mvcc.LeaseID, _ error) {
 	s.mutex.Lock()
 	s.leases.listingCount++
@@ -103,6 +106,9 @@ func (s *session) listUnrecordedLeases(ctx context.Context) (unrecordedIDs []mvc
 		id := mvcc.LeaseID(status.ID)
 		if lease, isRecorded := s.leases.recorded[id]; isRecorded {
 			s.leases.recorded[id] = recordedLease{ttlSeconds: lease.ttlSeconds, listingCount: s.leases.listingCount}
+			if s.leases.listingCount%listingsPerProvisionalRead == 0 && s.reader.MayBeProvisional(lease.ttlSeconds) {
+				unrecordedIDs = append(unrecordedIDs, id)
+			}
 		} else {
 			unrecordedIDs = append(unrecordedIDs, id)
 		}

@@ -11,7 +11,7 @@ import (
 const (
 	// FullMethodName is the RPC that takes a Request and returns a Status, each in a google.protobuf.BytesValue.
 	FullMethodName = "/levee.Follow/Execute"
-	// MetadataKey marks the reads of `levee migrate`, which a following or fenced cluster answers.
+	// MetadataKey marks the calls of `levee migrate` and `levee backup`, whose reads a following or fenced cluster answers. Its value is a Role.
 	MetadataKey = "levee-follow"
 )
 

@@ -8,6 +8,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
 
+	"levee.example/levee/internal/storage/mvcc"
 	"levee.example/levee/internal/transfer/changes"
 	"levee.example/levee/internal/transfer/snapshot/etcdfile"
 )
@@ -41,6 +42,37 @@ func (m *migration) compareAuth(ctx context.Context) error {
 		return err
 	}
 	return compareAuthStatuses(expected, actual)
+}
+
+// authCheck is the last result of copyAuthBefore.
+type authCheck struct {
+	// status is one whose users and roles the target has. It is nil before the first check.
+	status *pb.AuthStatusResponse
+	// revision is one that the source had before the check.
+	revision mvcc.Revision
+}
+
+// copyAuthBefore copies the changes of users and roles that precede revision, so that a standby shows its events
+// to no user whose permission was revoked before them. No revision may be open.
+func (c *copier) copyAuthBefore(ctx context.Context, revision mvcc.Revision) error {
+	if revision <= c.authCheck.revision {
+		return nil
+	}
+	c.authCheck.revision = max(revision, c.source.knownRevision.getRevision())
+	probeContext, cancel := context.WithTimeout(ctx, sourceProbeTimeout)
+	defer cancel()
+	current, err := c.source.readAuthStatus(probeContext)
+	if err != nil && probeContext.Err() != nil {
+		// The source may be lost, and a forced promotion needs the spooled events.
+		return context.Cause(ctx)
+	} else if err != nil || c.authCheck.status != nil && compareAuthStatuses(current, c.authCheck.status) == nil {
+		return err
+	}
+	if err := c.batcher.Flush(ctx); err != nil {
+		return err
+	}
+	c.authCheck.status = current
+	return c.copyAuthIfChanged(ctx)
 }
 
 // copyAuthIfChanged needs a snapshot, because no other call returns the hashes of passwords.

@@ -44,7 +44,7 @@ type Cluster struct {
 // connection sends all calls to one member, and moves to the next when one fails. It is safe for concurrent use.
 type connection struct {
 	Cluster
-	// role is "source" or "target".
+	// role is a changes.Role.
 	role string
 	// retriesExhaustion repeats the calls that a member refuses for lack of memory. A write of a migration could never fit.
 	retriesExhaustion bool
@@ -61,7 +61,7 @@ type connection struct {
 	checkedMember atomic.Pointer[grpc.ClientConn]
 }
 
-const sourceRole, targetRole = "source", "target"
+const sourceRole, targetRole = string(changes.SourceRole), string(changes.TargetRole)
 
 func openConnection(role string, cluster Cluster, reporter *reporter, extraOptions ...grpc.DialOption) (*connection, error) {
 	c := &connection{Cluster: cluster, role: role, reporter: reporter}
@@ -107,7 +107,7 @@ func (c *connection) retry(ctx context.Context, attempt attemptFunc) error {
 
 // retryWithFailover is retry that cancels up to maxFailoverCount attempts whose member is silent while another answers.
 func (c *connection) retryWithFailover(ctx context.Context, maxFailoverCount int, attempt attemptFunc) error {
-	ctx = metadata.AppendToOutgoingContext(clientv3.WithRequireLeader(ctx), changes.MetadataKey, "true")
+	ctx = metadata.AppendToOutgoingContext(clientv3.WithRequireLeader(ctx), changes.MetadataKey, c.role)
 	var (
 		lastFailure   error
 		otherClusters otherClusterAnswers

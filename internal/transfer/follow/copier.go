@@ -31,6 +31,7 @@ const (
 // copier sends the source's changes to the target during one session. It belongs to one goroutine.
 type copier struct {
 	*migration
+	authCheck authCheck
 	session   session
 	fence     fence
 	batcher   changes.Batcher
@@ -175,6 +176,9 @@ func (c *copier) addResponse(ctx context.Context, response *pb.WatchResponse) er
 		}
 		if revision != c.lastRevision {
 			if err := c.endWatchedRevisions(ctx, revision-1); err != nil {
+				return err
+			}
+			if err := c.copyAuthBefore(ctx, revision); err != nil {
 				return err
 			}
 		}

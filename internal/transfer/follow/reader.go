@@ -21,7 +21,7 @@ type Reader struct{ source *source }
 
 // OpenReader connects to cluster, and prints retries and progress to output. The caller must call Close.
 func OpenReader(ctx context.Context, cluster Cluster, output io.Writer) (*Reader, error) {
-	connection, err := openConnection("cluster", cluster, &reporter{output: output})
+	connection, err := openConnection(string(changes.ArchivedRole), cluster, &reporter{output: output})
 	if err != nil {
 		return nil, err
 	}
@@ -72,6 +72,11 @@ func (r *Reader) ListLeases(ctx context.Context) ([]*pb.LeaseStatus, error) {
 // ReadLeaseTTLs returns the granted TTL of each of ids in seconds, also after an error. It is zero if the lease is removed or was not read.
 func (r *Reader) ReadLeaseTTLs(ctx context.Context, ids []mvcc.LeaseID) ([]int64, error) {
 	return r.source.readLeaseTTLs(ctx, ids)
+}
+
+// MayBeProvisional reports whether a result of ReadLeaseTTLs can be the one that a standby has until it has copied the lease's TTL.
+func (r *Reader) MayBeProvisional(ttlSeconds int64) bool {
+	return r.source.wasFollowing && ttlSeconds == provisionalTTLSeconds
 }
 
 // ReadAuthStatus returns a status that differs after every change of a user or a role.

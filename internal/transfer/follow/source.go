@@ -23,6 +23,8 @@ var lowestKey = []byte{0}
 type source struct {
 	*connection
 	isLevee bool
+	// wasFollowing means that the cluster was a standby at identifySource.
+	wasFollowing bool
 	// historyID is the expected one of a Levee source, and zero for etcd.
 	historyID atomic.Uint64
 	// knownRevision is a revision that the source has had.
@@ -33,14 +35,15 @@ func identifySource(ctx context.Context, c *connection) (*source, error) {
 	if err := c.identifyCluster(ctx); err != nil {
 		return nil, err
 	}
-	isLevee, err := callUnary(ctx, c, func(ctx context.Context, member *grpc.ClientConn) (bool, error) {
-		_, err := c.sendRequest(ctx, member, changes.Request{})
+	var followStatus changes.Status
+	isLevee, err := callUnary(ctx, c, func(ctx context.Context, member *grpc.ClientConn) (_ bool, err error) {
+		followStatus, err = c.sendRequest(ctx, member, changes.Request{})
 		if status.Code(err) == codes.Unimplemented {
 			return false, nil
 		}
 		return true, err
 	})
-	s := &source{connection: c, isLevee: isLevee}
+	s := &source{connection: c, isLevee: isLevee, wasFollowing: followStatus.Phase.IsFollowing()}
 	if err == nil && isLevee {
 		err = s.adoptHistoryID(ctx)
 	}

@@ -40,11 +40,27 @@ func (a Alarm) encodeKey() []byte {
 	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(nil, uint32(a.Type)), uint64(a.Member))
 }
 
+func (a Alarm) isCutoverFence() bool {
+	return a.Type == pb.AlarmType_CORRUPT && changes.FenceID(a.Member).IsValid()
+}
+
+func (d *decoder) readAlarm() Alarm {
+	return Alarm{Type: pb.AlarmType(d.readSigned()), Member: consensus.NodeID(d.readUnsigned())}
+}
+
+// RaisesCutoverFence reports whether command may fence the cluster for a cutover.
+func RaisesCutoverFence(command []byte) bool {
+	kind, fields, _ := openCommand(command) // The Applier stops the member at a malformed command.
+	return kind == commandActivateAlarm && fields.readAlarm().isCutoverFence()
+}
+
 type alarmSet struct {
 	sorted                  []Alarm
 	isOutOfSpace, isCorrupt bool
 	// hasCutoverFence means that another cluster may serve in place of this one.
 	hasCutoverFence bool
+	// hasFence also covers `levee migrate fence`, whose alarm has the member ID 0.
+	hasFence bool
 }
 
 // newAlarmSet takes ownership of alarms.
@@ -54,7 +70,8 @@ func newAlarmSet(alarms []Alarm) alarmSet {
 	for _, alarm := range alarms {
 		set.isOutOfSpace = set.isOutOfSpace || alarm.Type == pb.AlarmType_NOSPACE
 		set.isCorrupt = set.isCorrupt || alarm.Type == pb.AlarmType_CORRUPT
-		set.hasCutoverFence = set.hasCutoverFence || alarm.Type == pb.AlarmType_CORRUPT && changes.FenceID(alarm.Member).IsValid()
+		set.hasCutoverFence = set.hasCutoverFence || alarm.isCutoverFence()
+		set.hasFence = set.hasFence || alarm.isCutoverFence() || alarm == Alarm{Type: pb.AlarmType_CORRUPT}
 	}
 	return set
 }
@@ -111,7 +128,7 @@ func encodeAlarmCommand(kind commandKind, alarm Alarm) []byte {
 }
 
 func (a *Applier) applyAlarm(writer *mvcc.Writer, fields decoder, activates bool) (any, error) {
-	alarm := Alarm{Type: pb.AlarmType(fields.readSigned()), Member: consensus.NodeID(fields.readUnsigned())}
+	alarm := fields.readAlarm()
 	if !fields.isComplete() {
 		return nil, ErrMalformedCommand
 	}

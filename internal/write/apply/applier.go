@@ -40,7 +40,10 @@ type Applier struct {
 	tenants tenant.Registry
 	// publishedFollowStatus is followStatus at the last commit.
 	publishedFollowStatus atomic.Pointer[changes.Status]
-	cutoverFences         chan struct{}
+	// followStatusGeneration is the store's generation from which publishedFollowStatus was loaded.
+	followStatusGeneration atomic.Uint32
+	finishedLoadCount      atomic.Uint64
+	cutoverFences          chan struct{}
 
 	// The remaining fields belong to the apply goroutine.
 
@@ -236,8 +239,8 @@ func (a *Applier) applyRequest(writer *mvcc.Writer, request *consensus.Request) 
 	if rejection, err := a.checkPermit(writer, kind, fields); rejection != nil || err != nil {
 		return rejection, err
 	}
-	if a.isRefusedWhileFollowing(kind) {
-		return ErrFollowing, nil
+	if rejection := a.checkPhase(writer.GetFormat(), kind); rejection != nil {
+		return rejection, nil //nolint:nilerr // A rejection is a result.
 	}
 	switch kind {
 	case commandFollow:

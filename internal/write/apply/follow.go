@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
 	"levee.example/levee/internal/auth"
 	"levee.example/levee/internal/base/version"
 	"levee.example/levee/internal/replication/consensus"
@@ -57,27 +59,73 @@ func (a *Applier) HasLease(id mvcc.LeaseID) bool {
 	return exists
 }
 
-func (a *Applier) loadFollowStatus() error {
-	a.followStatus = changes.Status{}
+func (a *Applier) readFollowStatus() (changes.Status, error) {
 	encoded, exists, err := a.store.GetRecord(tableFollow, []byte(followStatusKey))
-	if exists {
-		a.followStatus, err = changes.DecodeStatus(encoded)
+	if !exists {
+		return changes.Status{}, err
 	}
+	return changes.DecodeStatus(encoded)
+}
+
+func (a *Applier) loadFollowStatus() (err error) {
+	a.followStatus, err = a.readFollowStatus()
 	a.publishFollowStatus()
+	a.followStatusGeneration.Store(a.store.GetGeneration())
 	return err
 }
 
 // publishFollowStatus must follow the commit, so that a reader finds the data that the status describes.
 func (a *Applier) publishFollowStatus() {
 	if published := a.publishedFollowStatus.Load(); published == nil || *published != a.followStatus {
+		// HasLoadedSince reads the phase first, and so finds either the phase or the count.
+		if published != nil && published.Phase == changes.Loading && a.followStatus.Phase != changes.Loading {
+			a.finishedLoadCount.Add(1)
+		}
 		a.publishedFollowStatus.Store(new(a.followStatus))
 	}
 }
 
-// isRefusedWhileFollowing reports whether a command of kind would make the data differ from the source's.
-func (a *Applier) isRefusedWhileFollowing(kind commandKind) bool {
-	return a.followStatus.Phase.IsFollowing() &&
-		(kind == commandTxn || kind == commandCompact || kind == commandGrantLease || kind == commandGrantTenantLease || kind == commandRemoveLeases || kind == commandChangeAuth)
+// publishLoading must precede the commit that makes a part of a snapshot visible.
+func (a *Applier) publishLoading() {
+	published := a.GetFollowStatus()
+	published.Phase = changes.Loading
+	a.publishedFollowStatus.Store(&published)
+}
+
+// GetFinishedLoadCount returns the argument of a later HasLoadedSince. It is safe for concurrent use.
+func (a *Applier) GetFinishedLoadCount() uint64 { return a.finishedLoadCount.Load() }
+
+// HasLoadedSince reports whether the store may have had a part of a snapshot at any time since
+// GetFinishedLoadCount returned finishedLoadCount. It is safe for concurrent use.
+func (a *Applier) HasLoadedSince(finishedLoadCount uint64) bool {
+	// The data of a leader's snapshot is readable before Reload.
+	if a.store.GetGeneration() != a.followStatusGeneration.Load() {
+		if stored, err := a.readFollowStatus(); err != nil || stored.Phase == changes.Loading {
+			return true
+		}
+	}
+	return a.publishedFollowStatus.Load().Phase == changes.Loading || a.finishedLoadCount.Load() != finishedLoadCount
+}
+
+// CheckAuthChangeable returns an error if a change of users or roles would not reach the cluster that serves next. It is safe for concurrent use.
+func (a *Applier) CheckAuthChangeable() error {
+	if err := a.CheckPrimary(); err != nil || !a.alarms.Load().hasFence {
+		return err
+	}
+	return rpctypes.ErrGRPCCorrupt
+}
+
+// checkPhase returns the rejection of a command of kind that would make the source and the target of a migration differ, or nil.
+func (a *Applier) checkPhase(format version.Format, kind commandKind) (rejection error) {
+	switch {
+	case kind == commandFollow || kind == commandActivateAlarm || kind == commandDeactivateAlarm || kind == commandAddTokenKey:
+		return nil
+	case a.followStatus.Phase.IsFollowing() && (kind != commandChangeTenant || format >= version.Format5):
+		return ErrFollowing
+	case kind == commandChangeAuth && format >= version.Format5 && a.alarms.Load().hasFence:
+		return rpctypes.ErrGRPCCorrupt
+	}
+	return nil
 }
 
 func encodeStagedKey(index uint64) []byte { return binary.BigEndian.AppendUint64(nil, index) }
@@ -148,6 +196,7 @@ func (a *Applier) startFollowSession(writer *mvcc.Writer, request changes.Header
 			return fmt.Errorf("%w: only a new cluster can, and this one has had users or roles (auth revision %d)", ErrCannotFollow, authRevision)
 		}
 		*current = changes.Status{Phase: changes.Loading, SourceClusterID: request.SourceClusterID, Revision: revision}
+		a.publishLoading()
 	} else if request.SourceClusterID != current.SourceClusterID {
 		return fmt.Errorf("%w: it follows cluster %x, and the source is cluster %x", ErrCannotFollow, current.SourceClusterID, request.SourceClusterID)
 	}

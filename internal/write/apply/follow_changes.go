@@ -16,12 +16,6 @@ func (a *Applier) applyBatch(writer *mvcc.Writer, batch changes.Batch, position 
 	if rejection != nil {
 		return rejection, nil
 	}
-	if next.Phase == changes.Loading {
-		// Reads must be refused before the commit makes incomplete data visible.
-		published := a.GetFollowStatus()
-		published.Phase = changes.Loading
-		a.publishedFollowStatus.Store(&published)
-	}
 	err = batch.Visit(func(change changes.Change, valueOffset int) error {
 		if change.IsEvent() {
 			return a.applyEventChange(writer, change, position.Add(valueOffset))
@@ -80,6 +74,7 @@ func (a *Applier) applyStateChange(writer *mvcc.Writer, change changes.Change) e
 	case changes.Compact:
 		return writer.SetRevisions(current, max(compacted, change.Revision))
 	case changes.BeginSnapshot:
+		a.publishLoading()
 		status.FirstCompleteRevision = max(status.FirstCompleteRevision, change.Revision)
 		return nil
 	case changes.EndSnapshot:

@@ -4,9 +4,14 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
+	"levee.example/levee/internal/auth"
+	"levee.example/levee/internal/replication/consensus"
 	"levee.example/levee/internal/resource/budget"
 	"levee.example/levee/internal/storage/mvcc"
+	"levee.example/levee/internal/tenant"
 	"levee.example/levee/internal/transfer/changes"
 	"levee.example/levee/internal/write/apply"
 	"levee.example/levee/internal/write/apply/applytest"
@@ -66,4 +71,28 @@ func TestBatchCountsOnlyTheLeasesThatItAdds(t *testing.T) {
 	require.NoError(t, setLeases(1, maxCount-1))
 	require.NoError(t, setLeases(maxCount-100, maxCount))
 	require.ErrorIs(t, setLeases(maxCount, maxCount+1), lease.ErrTooManyLeases)
+}
+
+// A member that is behind proposes these commands without having seen the phase.
+func TestApplyRejectsChangesThatAMigrationWouldLose(t *testing.T) {
+	t.Parallel()
+	authCommand, err := apply.EncodeAuthChangeCommand(&auth.Change{AuthRoleAdd: &pb.AuthRoleAddRequest{Name: "reader"}}, 1<<20)
+	require.NoError(t, err)
+	for _, id := range []changes.FenceID{0, changes.NewFenceID(7, 1)} {
+		m, fence := applytest.NewMember(t), apply.EncodeActivateAlarmCommand(apply.Alarm{Type: pb.AlarmType_CORRUPT, Member: consensus.NodeID(id)})
+		require.Equal(t, id != 0, apply.RaisesCutoverFence(fence))
+		_, err := m.Propose(t.Context(), fence)
+		require.NoError(t, err)
+		result, err := m.Propose(t.Context(), authCommand)
+		require.NoError(t, err)
+		require.Equal(t, rpctypes.ErrGRPCCorrupt, result)
+	}
+	m := applytest.NewMember(t)
+	_, err = m.ExecuteFollowRequest(t.Context(), changes.Request{Header: changes.Header{Action: changes.StartSession}})
+	require.NoError(t, err)
+	tenantCommand, err := apply.EncodeTenantChangeCommand(tenant.Change{Name: "ci"})
+	require.NoError(t, err)
+	result, err := m.Propose(t.Context(), tenantCommand)
+	require.NoError(t, err)
+	require.Equal(t, apply.ErrFollowing, result)
 }

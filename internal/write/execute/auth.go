@@ -29,6 +29,9 @@ func (e *Executor) ChangeAuth(ctx context.Context, change *auth.Change) (mvcc.Re
 	if e.store.GetFormat() < version.Format4 {
 		return 0, errAuthNeedsUpgrade
 	}
+	if err := e.applier.CheckAuthChangeable(); err != nil {
+		return 0, err
+	}
 	budgetBytes := int64(budget.MinimumBytes)
 	if e.getSmallestBudgetBytes != nil {
 		budgetBytes = e.getSmallestBudgetBytes()

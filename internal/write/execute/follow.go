@@ -24,6 +24,14 @@ func (e *Executor) GetFollowStatus() changes.Status { return e.applier.GetFollow
 // CheckPrimary is apply.Applier.CheckPrimary.
 func (e *Executor) CheckPrimary() error { return e.applier.CheckPrimary() }
 
+// GetFinishedLoadCount is apply.Applier.GetFinishedLoadCount.
+func (e *Executor) GetFinishedLoadCount() uint64 { return e.applier.GetFinishedLoadCount() }
+
+// HasLoadedSince is apply.Applier.HasLoadedSince.
+func (e *Executor) HasLoadedSince(finishedLoadCount uint64) bool {
+	return e.applier.HasLoadedSince(finishedLoadCount)
+}
+
 // ExecuteFollowRequest returns the status after request.
 func (e *Executor) ExecuteFollowRequest(ctx context.Context, request changes.Request) (changes.Status, error) {
 	if request.Action == changes.GetStatus || request.Action.NeedsFormat5() {

@@ -70,7 +70,13 @@ func (e *Executor) proposeRemovals(ctx context.Context, term uint64, grants []le
 }
 
 // VisitUnappliedLeases calls visit for each lease that a committed and unapplied command
-// may grant or remove. It fails unless this member is the leader of term.
+// may grant or remove. It fails unless this member is the leader of term, and at a cutover's fence, which affects every lease.
 func (e *Executor) VisitUnappliedLeases(ctx context.Context, term uint64, visit func(mvcc.LeaseID)) error {
-	return e.node.VisitUnappliedRequests(ctx, term, func(command []byte) { apply.VisitAffectedLeases(command, visit) })
+	var fenceErr error
+	err := e.node.VisitUnappliedRequests(ctx, term, func(command []byte) {
+		if apply.VisitAffectedLeases(command, visit); apply.RaisesCutoverFence(command) {
+			fenceErr = apply.ErrFenced
+		}
+	})
+	return cmp.Or(err, fenceErr)
 }

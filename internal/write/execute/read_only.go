@@ -33,9 +33,6 @@ func (e *Executor) executeReadOnlyTxn(ctx context.Context, client budget.ClientI
 		if err := e.node.WaitLinearizable(ctx); err != nil {
 			return nil, err
 		}
-		if err := e.applier.CheckPrimary(); err != nil {
-			return nil, err
-		}
 	}
 	for {
 		// ErrCompacted means that a compaction overtook the attempt, which is then repeated at a later revision.
@@ -53,6 +50,9 @@ func (e *Executor) evaluateAtCurrentRevision(ctx context.Context, client budget.
 	state := &revisionView{ctx: ctx, client: client, scheduler: e.scheduler, store: e.store, slots: e.largeCompareSlots}
 	defer state.releaseSlot()
 	state.current, state.compacted = e.store.GetRevisions()
+	if err := e.applier.CheckPrimary(); err != nil {
+		return nil, err
+	}
 	return apply.EvaluateReadOnlyTxn(command, state, e.store.AcquirePin)
 }
 

@@ -52,6 +52,11 @@ func (m *Manager) handleCall(ctx context.Context, request []byte) ([]byte, error
 	if err != nil {
 		return nil, err
 	}
+	if m.options.IsNotPrimary != nil && m.options.IsNotPrimary() {
+		for index := range answers {
+			answers[index].isNotPrimary = true
+		}
+	}
 	return encodeAnswers(answers), nil
 }
 

@@ -40,6 +40,8 @@ const (
 var (
 	// ErrTooManyLeases means that a grant was refused, and not proposed, because the timers are at their memory limit.
 	ErrTooManyLeases = errors.New("too many leases")
+	// ErrNotPrimary means that the leader knows of another cluster that decides on the leases, although this member may not.
+	ErrNotPrimary = errors.New("this cluster follows another one or is fenced, so it does not decide on leases")
 	// ErrStaleTerm means that a removal had no effect, because it was committed in a later term than it was decided in.
 	ErrStaleTerm = errors.New("lease removal was decided in an earlier term")
 )
@@ -67,7 +69,7 @@ type Proposer interface {
 // maxFirstLeaseID leaves more positive IDs than a process can grant.
 const maxFirstLeaseID = math.MaxInt64 - 1<<48
 
-// Options configures a Manager. Only AdmitTimers, GetMaxClusterCount, Logger and Registerer are optional.
+// Options configures a Manager. Only AdmitTimers, GetMaxClusterCount, IsNotPrimary, Logger and Registerer are optional.
 type Options struct {
 	Node     Node
 	Proposer Proposer
@@ -81,6 +83,8 @@ type Options struct {
 	GetMaxClusterCount func() int64
 	// CanIdentifyStreams reports whether the cluster has reached version.Format4, so that every leader decodes stream IDs.
 	CanIdentifyStreams func() bool
+	// IsNotPrimary reports whether the cluster follows another or is fenced. It must be false before version.Format5.
+	IsNotPrimary func() bool
 	// ElectionTimeout determines the minimum TTL and the timeouts, as in etcd.
 	ElectionTimeout time.Duration
 	Logger          *slog.Logger
@@ -189,7 +193,9 @@ func (m *Manager) Grant(ctx context.Context, id mvcc.LeaseID, ttlSeconds int64) 
 func (m *Manager) Revoke(ctx context.Context, id mvcc.LeaseID) (mvcc.Revision, error) {
 	for {
 		prepared, err := m.queryLease(ctx, queryPrepareRevoke, id)
-		if err != nil {
+		if prepared.isNotPrimary {
+			return 0, ErrNotPrimary
+		} else if err != nil {
 			return 0, err
 		}
 		revision, removedCount, err := m.options.Proposer.RemoveLeases(ctx, prepared.term, []Grant{{ID: id, LogIndex: prepared.grantLogIndex}})
@@ -228,6 +234,9 @@ func (m *Manager) renewLeases(ctx context.Context, template query, ids []mvcc.Le
 		// After a failure the answers are still uncertain.
 		_, _ = m.resolveUncertainAnswers(ctx, time.Now().Add(m.requestTimeout), m.appliedCalls, template, ids, answers)
 	}
+	if slices.ContainsFunc(answers, func(a answer) bool { return a.isNotPrimary }) {
+		return nil, nil, ErrNotPrimary
+	}
 	renewals = make([]Renewal, 0, len(ids))
 	for index, answer := range answers {
 		if answer.status == statusUncertain {
@@ -245,7 +254,24 @@ func (m *Manager) renewLeases(ctx context.Context, template query, ids []mvcc.Le
 // GetTimeToLive returns the remaining and the granted TTL of a lease, or rpctypes.ErrGRPCLeaseNotFound.
 func (m *Manager) GetTimeToLive(ctx context.Context, id mvcc.LeaseID) (remainingSeconds, grantedSeconds int64, err error) {
 	found, err := m.queryLease(ctx, queryTimeToLive, id)
+	if found.isNotPrimary {
+		return 0, 0, ErrNotPrimary
+	}
 	return found.remainingSeconds, found.ttlSeconds, err
+}
+
+// GetTimeToLiveForCopy is GetTimeToLive without ErrNotPrimary.
+func (m *Manager) GetTimeToLiveForCopy(ctx context.Context, id mvcc.LeaseID) (remainingSeconds, grantedSeconds int64, err error) {
+	found, err := m.queryLease(ctx, queryTimeToLive, id)
+	return found.remainingSeconds, found.ttlSeconds, err
+}
+
+// WaitForLeaderApply returns nil once the leader has applied every entry that was committed before the call.
+func (m *Manager) WaitForLeaderApply(ctx context.Context) error {
+	return m.repeatCall(ctx, m.requestTimeout, func(deadline time.Time) (bool, error) {
+		_, err := m.appliedCalls.submitQueries(ctx, time.Until(deadline), []query{{kind: queryTimeToLive}})
+		return err == nil, err
+	})
 }
 
 // GetCount returns the number of leases that this member has applied.
@@ -264,7 +290,7 @@ func (m *Manager) queryLease(ctx context.Context, kind queryKind, id mvcc.LeaseI
 		return m.resolveUncertainAnswers(ctx, deadline, m.appliedCalls, query{kind: kind}, ids, answers)
 	})
 	if answers[0].status == statusNotFound {
-		return answer{}, rpctypes.ErrGRPCLeaseNotFound
+		return answers[0], rpctypes.ErrGRPCLeaseNotFound
 	}
 	return answers[0], err
 }

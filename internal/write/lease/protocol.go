@@ -45,9 +45,14 @@ const (
 	statusNotFound  answerStatus = 2
 )
 
-// answer has zero in its other fields unless status is statusFound.
+// notPrimaryFlag is the bit of an encoded status for answer.isNotPrimary. It needs version.Format5.
+const notPrimaryFlag = 0x80
+
+// answer has zero in its numbers unless status is statusFound.
 type answer struct {
-	status                       answerStatus
+	status answerStatus
+	// isNotPrimary means that the leader's cluster follows another or is fenced, so that the answer is not valid for clients.
+	isNotPrimary                 bool
 	term, grantLogIndex          uint64
 	ttlSeconds, remainingSeconds int64
 }
@@ -101,7 +106,9 @@ func decodeCall(data []byte) (queries []query, waitsForApply bool, err error) {
 func encodeAnswers(answers []answer) []byte {
 	data := make([]byte, 0, len(answers)*answerSizeBytes)
 	for _, answer := range answers {
-		data = append(data, byte(answer.status))
+		if data = append(data, byte(answer.status)); answer.isNotPrimary {
+			data[len(data)-1] |= notPrimaryFlag
+		}
 		for _, field := range [...]uint64{answer.term, answer.grantLogIndex, uint64(answer.ttlSeconds), uint64(answer.remainingSeconds)} {
 			data = binary.BigEndian.AppendUint64(data, field)
 		}
@@ -116,11 +123,13 @@ func decodeAnswers(data []byte, expectedCount int) ([]answer, error) {
 	answers := make([]answer, expectedCount)
 	for index := range answers {
 		encoded := data[index*answerSizeBytes:]
-		if answerStatus(encoded[0]) > statusNotFound {
+		status := answerStatus(encoded[0] &^ notPrimaryFlag)
+		if status > statusNotFound {
 			return nil, fmt.Errorf("lease response has unknown status %d", encoded[0])
 		}
 		answers[index] = answer{
-			status:           answerStatus(encoded[0]),
+			status:           status,
+			isNotPrimary:     encoded[0]&notPrimaryFlag != 0,
 			term:             binary.BigEndian.Uint64(encoded[1:]),
 			grantLogIndex:    binary.BigEndian.Uint64(encoded[9:]),
 			ttlSeconds:       int64(binary.BigEndian.Uint64(encoded[17:])),

@@ -94,3 +94,13 @@ func TestRenewalWithoutLeaderFailsAfterThreeElectionTimeouts(t *testing.T) {
 		require.Equal(t, 3*electionTimeout, time.Since(startTime))
 	})
 }
+
+// A cutover relies on this wait, because the leader's renewals do not wait for its apply.
+func TestWaitForLeaderApplyOutlastsABlockedApply(t *testing.T) {
+	testWithFakeMember(t, func(t *testing.T, m *fakeMember) {
+		resumeApply := m.blockApply()
+		require.ErrorIs(t, m.WaitForLeaderApply(t.Context()), consensus.ErrTimeout)
+		resumeApply()
+		require.NoError(t, m.WaitForLeaderApply(t.Context()))
+	})
+}

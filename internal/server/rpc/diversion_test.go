@@ -1,0 +1,47 @@
+package rpc
+
+import (
+	"net"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestOnlyUninterruptedRepetitionsShowThatAClientHasNoOtherEndpoint(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		name          string
+		streamIDStep  uint32
+		interval      time.Duration
+		expectedCount int
+	}{
+		{"retries of clientv3", 2, 25 * time.Millisecond, 100 - minRepetitionCount + 1},
+		{"concurrent calls", 2, time.Millisecond, 0},
+		{"other calls in between", 4, 25 * time.Millisecond, 0},
+		{"a call for each renewal stream", 2, 500 * time.Millisecond, 0},
+	} {
+		var r repetitions
+		answeredCount := 0
+		for index := range uint32(100) {
+			if r.addCall(1+index*c.streamIDStep, time.Duration(index)*c.interval) {
+				answeredCount++
+			}
+		}
+		require.Equal(t, c.expectedCount, answeredCount, c.name)
+	}
+}
+
+func TestOnlyAsManyConnectionsOfAHostAreDelayedAsWereDrained(t *testing.T) {
+	t.Parallel()
+	var e expectedReconnections
+	now, drained := time.Unix(1, 0), &net.TCPAddr{IP: net.IPv4(192, 0, 2, 1), Port: 1}
+	sameHost, otherHost := &net.TCPAddr{IP: drained.IP, Port: 2}, &net.TCPAddr{IP: net.IPv4(192, 0, 2, 2), Port: 1}
+	e.expectConnection(drained, now)
+	e.expectConnection(drained, now)
+	require.False(t, e.takeConnection(otherHost, now))
+	require.Equal(t, []bool{true, true, false}, []bool{e.takeConnection(sameHost, now), e.takeConnection(sameHost, now), e.takeConnection(sameHost, now)})
+	e.expectConnection(drained, now)
+	require.False(t, e.takeConnection(sameHost, now.Add(2*maxReconnectionTime)))
+	require.Empty(t, e.byHost)
+}
