@@ -89,7 +89,7 @@ func newBackupCommand() *cobra.Command {
 			return err
 		}
 		// A later command for the same archive deletes what a kill leaves there.
-		archiveHash := sha256.Sum256([]byte(archive.resolveEndpoint() + " " + archive.location))
+		archiveHash := sha256.Sum256([]byte(archive.s3Endpoint + " " + archive.location))
 		options.WorkDirectory, options.Output = filepath.Join(*workDirectory, fmt.Sprintf("levee-backup-%x", archiveHash[:8])), command.ErrOrStderr()
 		if *metricsAddress != "" {
 			registry, stopServer, err := serveMetrics(*metricsAddress)

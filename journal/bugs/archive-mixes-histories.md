@@ -8,6 +8,8 @@
 
 **Fix.** Segments record the history ID, and another one starts a chain. A cluster below the archive's revision is accepted if it has skipped that revision. A chain can now start below its predecessor's end, so `extract --revision` tries the predecessor too.
 
-**Cost.** Each reboot of a single-member cluster causes a snapshot and a short gap. One optional field.
+**The first fix caused four bugs,** which its tester found. Another history skipped the check for a running writer, so a disk's clone took the archive over. A new chain dropped the idle time before it, and `--revision` silently chose the newer of two histories; it now refuses. A restart before the chain's snapshot compared the old chain's revision. And only one earlier chain was tried.
 
-**Tests.** `TestRolledBackMemberStartsAChain`, `TestArchiveContinuesAfterARestoreThatKeepsItsRevisions`.
+**Cost.** Each reboot of a single-member cluster causes a snapshot and a short gap. Two optional fields. After a rollback, only `--time` selects the revisions that both histories have.
+
+**Tests.** `TestTimeSelectsOneOfTwoHistories`, `TestCommandOfAnotherHistoryLeavesAnArchiveInUse`, `TestRolledBackMemberStartsAChain`, `TestArchiveContinuesAfterARestoreThatKeepsItsRevisions`.

@@ -8,6 +8,8 @@
 
 **Fix.** Reads leave a silent member after 0.5 s, as those of `levee migrate` do, and a mark may be 0.5 s old. The same run then omitted 51 ms.
 
+That was incomplete, as the tester of this fix showed: a mark had the time of its response, so after 5 s of packet loss it omitted 7 s. Marks now also have the start of their read, from which the distance counts.
+
 **Cost.** A time inside a longer interval without marks is refused, and needs `--revision`.
 
-**Test.** `TestTimeThatWouldOmitASecondOfWritesIsRefused`.
+**Tests.** `TestMarkOfASlowReadCoversNoLaterTime`, `TestTimeThatWouldOmitASecondOfWritesIsRefused`.

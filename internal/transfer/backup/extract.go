@@ -56,31 +56,51 @@ func Extract(ctx context.Context, options ExtractOptions) (snapshot.Status, erro
 	if err != nil {
 		return snapshot.Status{}, err
 	}
+	superseded, err := archive.listSupersededSnapshots(ctx, options, base)
+	if err != nil {
+		return snapshot.Status{}, err
+	}
 	status, err := extractFromSnapshot(ctx, options, &archive, base)
-	if errors.Is(err, ErrNotArchived) && options.Point.Revision != 0 {
-		if earlier, isFound := archive.selectSupersededSnapshot(ctx, options, base); isFound {
-			return extractFromSnapshot(ctx, options, &archive, earlier)
-		}
+	for ; errors.Is(err, ErrNotArchived) && len(superseded) > 0; superseded = superseded[1:] {
+		status, err = extractFromSnapshot(ctx, options, &archive, superseded[0])
 	}
 	return status, err
 }
 
-// selectSupersededSnapshot returns a snapshot of the chain before that of base, if that chain reaches Point.Revision.
-// The chain of a cluster that went back to an earlier revision starts below the end of its predecessor.
-func (c *catalog) selectSupersededSnapshot(ctx context.Context, options ExtractOptions, base Snapshot) (_ Snapshot, isFound bool) {
-	readRecord := func(index segmentIndex) (record segmentRecord) {
-		// After a failure, the caller reports its first error.
-		_ = readSegment(ctx, options.Store, filepath.Dir(options.OutputPath), index, func(s *segment) error {
+// listSupersededSnapshots returns a snapshot of each chain before that of base that reaches Point.Revision, newest first.
+// The chain of a cluster that went back starts below the end of its predecessor. It fails if two histories have written that revision.
+func (c *catalog) listSupersededSnapshots(ctx context.Context, options ExtractOptions, base Snapshot) (superseded []Snapshot, _ error) {
+	readRecord := func(index segmentIndex) (record segmentRecord, err error) {
+		err = readSegment(ctx, options.Store, filepath.Dir(options.OutputPath), index, func(s *segment) error {
 			record = s.segmentRecord
 			return nil
 		})
-		return record
+		// Retention or damage has ended the earlier chains.
+		if isArchiveDefect(err) {
+			err = nil
+		}
+		return record, err
 	}
-	chainIndex := readRecord(base.firstIndex).ChainIndex
-	if chainIndex <= 1 || readRecord(chainIndex-1).LastRevision < options.Point.Revision {
-		return Snapshot{}, false
+	target := options.Point.Revision
+	if target == 0 {
+		return nil, nil
 	}
-	return c.findLastSnapshot(func(s Snapshot) bool { return s.firstIndex < chainIndex && s.Revision <= options.Point.Revision })
+	current, err := readRecord(base.firstIndex)
+	for last := current; err == nil && last.ChainIndex > 1; {
+		if last, err = readRecord(last.ChainIndex - 1); last.LastRevision < target {
+			continue
+		}
+		earlier, isFound := c.findLastSnapshot(func(s Snapshot) bool { return s.firstIndex <= last.Index && s.Revision <= target })
+		if !isFound || earlier.firstIndex < last.ChainIndex {
+			continue
+		}
+		if current.isRollbackOf(last) && last.LastRevision > base.Revision {
+			return nil, fmt.Errorf("%w: the cluster went back from revision %d after %s, so two histories can have revision %d; use --time",
+				ErrNotArchived, last.LastRevision, FormatTime(last.EndTime), target)
+		}
+		superseded = append(superseded, earlier)
+	}
+	return superseded, err
 }
 
 func extractFromSnapshot(ctx context.Context, options ExtractOptions, archive *catalog, base Snapshot) (_ snapshot.Status, err error) {

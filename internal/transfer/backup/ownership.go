@@ -18,6 +18,7 @@ import (
 )
 
 const (
+	lockName = "lock"
 	// A running writer replaces the head within activeIntervalCount intervals.
 	activeIntervalCount = 3
 	// maxTakeoverDelay limits the wait for a head that states no time, or whose writer's clock is ahead.
@@ -29,31 +30,41 @@ func lockEmptyDirectory(path string) (_ io.Closer, err error) {
 	if err := os.MkdirAll(path, 0o700); err != nil {
 		return nil, err
 	}
-	directory, err := os.Open(path)
+	// NFS locks only a file that is open for writing.
+	lock, err := os.OpenFile(filepath.Join(path, lockName), os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
 		return nil, err
 	}
 	defer func() {
 		if err != nil {
-			err = errors.Join(err, directory.Close())
+			err = errors.Join(err, lock.Close())
 		}
 	}()
-	if err := unix.Flock(int(directory.Fd()), unix.LOCK_EX|unix.LOCK_NB); errors.Is(err, unix.EWOULDBLOCK) {
+	err = unix.Flock(int(lock.Fd()), unix.LOCK_EX|unix.LOCK_NB)
+	lockedFile, lockedErr := lock.Stat()
+	// The previous holder removes the file before it unlocks it.
+	currentFile, currentErr := os.Stat(lock.Name())
+	if errors.Is(err, unix.EWOULDBLOCK) || errors.Join(lockedErr, currentErr) == nil && !os.SameFile(lockedFile, currentFile) {
 		return nil, fmt.Errorf("%w: it has locked %s", ErrOtherWriter, path)
-	} else if err != nil {
+	} else if err = errors.Join(err, lockedErr, currentErr); err != nil {
 		return nil, fmt.Errorf("lock %s: %w", path, err)
 	}
-	// This fails if the previous holder has just removed the directory.
-	names, err := directory.Readdirnames(0)
-	for _, name := range names {
-		err = errors.Join(err, os.RemoveAll(filepath.Join(path, name)))
+	entries, err := os.ReadDir(path)
+	for _, entry := range entries {
+		if entry.Name() != lockName {
+			err = errors.Join(err, os.RemoveAll(filepath.Join(path, entry.Name())))
+		}
 	}
-	return directory, err
+	return lock, err
 }
 
-// checkSuccession returns an error unless the cluster, which is at revision, may continue the archive that ends with last.
-func (r *recorder) checkSuccession(ctx context.Context, archive *catalog, last segmentRecord, revision mvcc.Revision) error {
-	if archived := max(last.LastRevision, archive.getNewestSnapshot().Revision); revision < archived {
+// checkSuccession returns an error unless the cluster, which is at revision, may continue the archive that ends with last by the segment open.
+func (r *recorder) checkSuccession(ctx context.Context, archive *catalog, last, open segmentRecord, revision mvcc.Revision) error {
+	archived := last.LastRevision
+	if newest := archive.getNewestSnapshot(); newest.firstIndex >= last.ChainIndex {
+		archived = max(archived, newest.Revision)
+	}
+	if revision < archived && !open.isRollbackOf(last) {
 		// A cluster that was restored with its revisions skips the later ones only at its first write.
 		if isSkipped, err := r.reader.IsRevisionSkipped(ctx, archived); err != nil {
 			return err
@@ -61,10 +72,10 @@ func (r *recorder) checkSuccession(ctx context.Context, archive *catalog, last s
 			return fmt.Errorf("%w: the archive has revision %d, and cluster %x has only %d", ErrOtherCluster, archived, r.reader.GetClusterID(), revision)
 		}
 	}
-	if last.ClusterID == r.reader.GetClusterID() || archive.getLastIndex() == 0 || r.hasWrittenHead {
+	if last.ClusterID == open.ClusterID && !open.isRollbackOf(last) || archive.getLastIndex() == 0 || r.hasWrittenHead {
 		return nil
 	}
-	// Writers of one cluster conflict at the next segment, and either may win. Another cluster must not win.
+	// Writers of one history conflict at the next segment, and either may win. Another history must not win.
 	delay := max(min(activeIntervalCount*r.Interval, maxTakeoverDelay), min(time.Until(archive.head.DueTime), archive.head.DueTime.Sub(archive.head.WriteTime)))
 	r.logger.Info("checking that the command of the archive's previous cluster has stopped", "duration", delay)
 	if err := wait.SleepFor(ctx, delay); err != nil {

@@ -88,9 +88,9 @@ func TestStartDeletesOnlyItsOwnIncompleteObjects(t *testing.T) {
 	require.Equal(t, []string{"incomplete/report.csv"}, f.listObjects("incomplete"))
 }
 
-func TestRolledBackMemberStartsAChain(t *testing.T) {
-	t.Parallel()
-	f, copyDirectory := newFixture(t), t.TempDir()
+// copyMember returns a function that starts the member again from its present data directory, as after a reboot.
+func (f *fixture) copyMember() (rollBack func()) {
+	copyDirectory := f.t.TempDir()
 	restartMember := func(modify func()) {
 		f.member.Stop()
 		modify()
@@ -98,16 +98,25 @@ func TestRolledBackMemberStartsAChain(t *testing.T) {
 		f.member.WaitUntilReady()
 		f.useMember(f.member)
 	}
-	restartMember(func() { require.NoError(t, os.CopyFS(copyDirectory, os.DirFS(f.member.DataDirectory))) })
+	restartMember(func() { require.NoError(f.t, os.CopyFS(copyDirectory, os.DirFS(f.member.DataDirectory))) })
+	return func() {
+		restartMember(func() {
+			// The witness lies outside the data directory, and would reveal the rollback.
+			f.member.Arguments = append(f.member.Arguments, "--witness-directory="+f.t.TempDir(), "--state-directory="+f.t.TempDir())
+			require.NoError(f.t, errors.Join(os.RemoveAll(f.member.DataDirectory), os.CopyFS(f.member.DataDirectory, os.DirFS(copyDirectory))))
+		})
+	}
+}
+
+func TestRolledBackMemberStartsAChain(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	rollBack := f.copyMember()
 	stopRecording := f.startRecording()
 	f.putKey("old", "")
 	f.waitUntilArchived()
 	stopRecording()
-	restartMember(func() {
-		// The witness lies outside the data directory, and would reveal the rollback.
-		f.member.Arguments = append(f.member.Arguments, "--witness-directory="+t.TempDir(), "--state-directory="+t.TempDir())
-		require.NoError(t, errors.Join(os.RemoveAll(f.member.DataDirectory), os.CopyFS(f.member.DataDirectory, os.DirFS(copyDirectory))))
-	})
+	rollBack()
 	f.putKey("new/1", "")
 	f.putKey("new/2", "")
 	f.startRecording()
@@ -115,6 +124,68 @@ func TestRolledBackMemberStartsAChain(t *testing.T) {
 	path, _, err := extractPoint(t, f.options.Store, backup.Point{})
 	require.NoError(t, err)
 	require.Equal(t, readKeys(t, f.client, 0), readFileKeys(t, path))
+}
+
+func TestTimeSelectsOneOfTwoHistories(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	rollBack, store := f.copyMember(), f.options.Store
+	f.putKey("old/1", "")
+	stopRecording := f.startRecording()
+	revision, expected := f.putKey("old/2", ""), readKeys(t, f.client, 0)
+	f.waitUntilArchived()
+	time.Sleep(time.Second)
+	idleTime := time.Now()
+	f.waitUntilArchived()
+	stopRecording()
+	rollBack()
+
+	// The first command of the new history ends before its snapshot.
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	interrupted := f.options
+	interrupted.WorkDirectory, interrupted.Store = t.TempDir(), faultyStore{Store: store, fault: func(name string) error {
+		if strings.HasPrefix(name, "snapshots") {
+			cancel()
+		}
+		return nil
+	}}
+	require.NoError(t, backup.Record(ctx, interrupted))
+	f.startRecording()
+	f.putKey("new/1", "")
+	f.putKey("new/2", "")
+	f.waitUntilArchived()
+	f.requireExtractError(backup.Point{Revision: revision}, "two histories")
+	path, _, err := extractPoint(t, store, backup.Point{Time: idleTime})
+	require.NoError(t, err)
+	require.Equal(t, expected, readFileKeys(t, path))
+}
+
+func TestCommandOfAnotherHistoryLeavesAnArchiveInUse(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	rollBack := f.copyMember()
+	f.options.Interval = time.Second
+	f.startRecording()()
+	rollBack()
+	// Each read of the head finds a later one, as beside a running command.
+	headPath := filepath.Join(f.path, "head")
+	earlierHead, err := os.ReadFile(headPath)
+	require.NoError(t, err)
+	other := newFixture(t)
+	other.startRecording()()
+	laterHead, err := os.ReadFile(filepath.Join(other.path, "head"))
+	require.NoError(t, err)
+	heads := [][]byte{earlierHead, laterHead}
+	f.options.WorkDirectory, f.options.Store = t.TempDir(), observedStore{f.options.Store, func(name string) {
+		if name == "head" && len(heads) > 0 {
+			require.NoError(t, os.WriteFile(headPath, heads[0], 0o600))
+			heads = heads[1:]
+		}
+	}}
+	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
+	defer cancel()
+	require.ErrorIs(t, backup.Record(ctx, f.options), backup.ErrOtherWriter)
 }
 
 func TestArchiveContinuesAfterARestoreThatKeepsItsRevisions(t *testing.T) {
@@ -128,6 +199,8 @@ func TestArchiveContinuesAfterARestoreThatKeepsItsRevisions(t *testing.T) {
 	require.NoError(t, err)
 	options := snapshot.RestoreOptions{SnapshotPath: path}
 	options.Member.KeepsRevisions = true
+	f.useMember(membertest.StartRestoredCluster(t, 1, options)[0])
+	f.startRecording()()
 	f.useMember(membertest.StartRestoredCluster(t, 1, options)[0])
 	f.startRecording()
 	require.Equal(t, correct, f.extractRevision(backup.Point{}))

@@ -161,7 +161,14 @@ func (p *player) removeLeasesBefore(firstIndex segmentIndex, apply func(changes.
 // readTimeMarks sets the target if s is the first segment that ends after Point.Time.
 func (p *player) readTimeMarks(s *segment, isAfterTime bool) error {
 	nextMark := timeMark{Time: s.EndTime, Revision: noTarget}
-	for _, mark := range s.TimeMarks {
+	marks := s.TimeMarks
+	if s.ChainIndex > p.base.firstIndex {
+		// The revisions of a later chain can belong to another history.
+		if marks = nil; !s.PreviousChainTime.IsZero() {
+			marks = []timeMark{{Time: s.PreviousChainTime, Revision: p.previous.LastRevision}}
+		}
+	}
+	for _, mark := range marks {
 		if mark.Time.After(p.Point.Time) {
 			nextMark = mark
 			break
@@ -173,9 +180,13 @@ func (p *player) readTimeMarks(s *segment, isAfterTime bool) error {
 		return nil
 	}
 	p.target = max(p.revision, p.lastMark.Revision)
-	if nextMark.Revision != p.target && p.Point.Time.Sub(p.lastMark.Time) > maxMarkDistance {
+	completeTime := p.lastMark.getCompleteTime()
+	if nextMark.Revision == p.target {
+		completeTime = nextMark.getCompleteTime()
+	}
+	if p.Point.Time.Sub(completeTime) > maxMarkDistance {
 		return fmt.Errorf("%w: `levee backup` did not reach the cluster between %s (revision %d) and %s; use --revision",
-			ErrNotArchived, FormatTime(p.lastMark.Time), p.target, FormatTime(nextMark.Time))
+			ErrNotArchived, FormatTime(completeTime), p.target, FormatTime(nextMark.Time))
 	}
 	return nil
 }

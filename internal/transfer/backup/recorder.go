@@ -124,24 +124,24 @@ func (r *recorder) newSession(ctx context.Context, archive catalog, isCompacted 
 	open := segmentRecord{
 		Index: archive.getLastIndex() + 1, ChainIndex: last.ChainIndex, ClusterID: r.reader.GetClusterID(), HistoryID: r.reader.GetHistoryID(), AfterRevision: last.LastRevision,
 	}
-	// A segment of release 0.4.0 has no history ID.
-	isOtherHistory := last.ClusterID == open.ClusterID && last.HistoryID != 0 && last.HistoryID != open.HistoryID
-	if !isOtherHistory {
-		if err := r.checkSuccession(ctx, &archive, last, revision); err != nil {
-			return nil, err
-		}
+	if err := r.checkSuccession(ctx, &archive, last, open, revision); err != nil {
+		return nil, err
 	}
 	if err := r.deleteIncompleteObjects(ctx); err != nil {
 		return nil, err
 	}
 	// A full archive accepts no object before this.
 	r.applyRetention(ctx)
-	if isCompacted || isOtherHistory || last.ClusterID != open.ClusterID {
+	// The cluster was idle until then, and the previous session has not stored its marks.
+	wasIdle := last.Index != 0 && archive.head.CompleteTime.After(last.EndTime)
+	if isCompacted || open.isRollbackOf(last) || last.ClusterID != open.ClusterID {
 		if open.ChainIndex, open.AfterRevision = open.Index, revision; open.Index > 1 {
 			r.metrics.gapTime.SetToCurrentTime()
 		}
-	} else if archive.head.CompleteTime.After(last.EndTime) {
-		// The cluster was idle until then, and the previous session has not stored its marks.
+		if wasIdle && last.ChainIndex <= archive.getNewestSnapshot().firstIndex {
+			open.PreviousChainTime = archive.head.CompleteTime
+		}
+	} else if wasIdle {
 		open.TimeMarks = []timeMark{{Time: archive.head.CompleteTime, Revision: last.LastRevision}}
 	}
 	open.LastRevision = open.AfterRevision

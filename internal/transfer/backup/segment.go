@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -24,7 +25,12 @@ import (
 type timeMark struct {
 	Time     time.Time     `json:"time"`
 	Revision mvcc.Revision `json:"revision"`
+	// StartTime is when the read began. It is zero in release 0.4.0.
+	StartTime time.Time `json:"start_time,omitzero"`
 }
+
+// getCompleteTime returns the time before which Revision has every acknowledged write.
+func (m timeMark) getCompleteTime() time.Time { return cmp.Or(m.StartTime, m.Time) }
 
 // segmentRecord ends a segment, which has the events above AfterRevision through LastRevision.
 type segmentRecord struct {
@@ -40,9 +46,16 @@ type segmentRecord struct {
 	EndTime time.Time `json:"end_time"`
 	// TimeMarks has the reads since the previous segment. Their revisions can be above LastRevision.
 	TimeMarks []timeMark `json:"time_marks"`
+	// PreviousChainTime, in the first segment of a chain, is a time until which the preceding segment's LastRevision was current, or zero.
+	PreviousChainTime time.Time `json:"previous_chain_time,omitzero"`
 	// AllLeasesSince, if not zero, means that the segments from that index through this one have a SetLease for every lease that exists.
 	AllLeasesSince segmentIndex `json:"all_leases_since,omitzero"`
 	BodyChecksum   uint32       `json:"body_checksum"`
+}
+
+// isRollbackOf reports whether the cluster of earlier may have started from an old disk before r.
+func (r segmentRecord) isRollbackOf(earlier segmentRecord) bool {
+	return r.ClusterID == earlier.ClusterID && earlier.HistoryID != 0 && r.HistoryID != earlier.HistoryID
 }
 
 // createUnlinkedFile returns a file in directory that disappears when it is closed, also by a kill.

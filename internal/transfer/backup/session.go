@@ -137,7 +137,7 @@ func (s *session) recordTimeMarks(ctx context.Context) error {
 			return err
 		}
 		s.mutex.Lock()
-		s.open.TimeMarks = appendTimeMark(s.open.TimeMarks, timeMark{Time: time.Now().UTC(), Revision: revision})
+		s.open.TimeMarks = appendTimeMark(s.open.TimeMarks, timeMark{Time: time.Now().UTC(), Revision: revision, StartTime: startTime.UTC()})
 		s.pendingReads = appendTimeMark(s.pendingReads, timeMark{Time: startTime.UTC(), Revision: revision})
 		s.mutex.Unlock()
 		_ = wait.SleepFor(ctx, min(markInterval, s.Interval)) // The loop's condition checks ctx.
@@ -213,6 +213,7 @@ func (s *session) endOpenSegment(ctx context.Context) (segmentRecord, *os.File, 
 	record.EndTime = time.Now().UTC()
 	file, err := s.writer.endSegment(record)
 	s.open.Index, s.open.AfterRevision, s.open.TimeMarks, s.open.AllLeasesSince = record.Index+1, record.LastRevision, nil, 0
+	s.open.PreviousChainTime = time.Time{}
 	if s.writeErr = err; err == nil {
 		s.writeErr = s.writer.beginSegment(s.WorkDirectory)
 	}
