@@ -75,7 +75,7 @@ Above 18 runs, a merge of new runs now comes first, also between the files of an
 | Highest run count | 21, 31, 38, 49, 51 | 18 to 35, and 45 on a starved one |
 | Highest sum of write delays | 135,000 s | 5,600 s |
 
-**The fix is incomplete.** `chooseUrgentTask` counts an unfinished merge as one run, while back-pressure, which starts at 24, counts each of its inputs. Comparing `measureRuns(runs...).RunCount` should close that gap, and is not tested.
+That fix was incomplete, because it [counted an unfinished merge as one run](bugs/incomplete-merges-delay-writes.md).
 
 ## Limits that remain
 

@@ -11,6 +11,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/net/http2"
+
+	"levee.example/levee/internal/tools/expectedfailure"
 )
 
 // dialBlockedClient returns a client whose unread response has blocked the server's writer.
@@ -88,23 +90,41 @@ func TestConnectionThatIsBlockedInBothDirectionsIsClosed(t *testing.T) {
 
 func TestClientThatReadsAfterItsBurstGetsEachRefusal(t *testing.T) {
 	t.Parallel()
-	const callCount = 6000
 	server := startServer(t, echoMessage)
+	socket := server.dialUnix(t)
+	require.NoError(t, socket.SetWriteBuffer(16<<10))
+	requireEachRefusal(t, server, socket, func() {
+		accepted := server.waitForConnection(t)
+		accepted.waitUntilLocked(t, func() bool { return accepted.isWriteBlocked })
+	})
+}
+
+// Linux's TCP can block such a client for good, whatever the server does. See journal/bugs/burst-loses-connection.md.
+func TestTCPClientThatReadsAfterItsBurstGetsEachRefusal(t *testing.T) {
+	t.Parallel()
+	expectedfailure.RunIntermittent(t, `write tcp .*: (i/o timeout|write: broken pipe|write: connection reset by peer)|Condition never satisfied`, func(t *testing.T) {
+		server := startServer(t, echoMessage)
+		socket := server.dialTCP(t).(*net.TCPConn)
+		require.NoError(t, socket.SetReadBuffer(32<<10))
+		require.NoError(t, socket.SetWriteBuffer(16<<10))
+		requireEachRefusal(t, server, socket, func() {})
+	})
+}
+
+// requireEachRefusal sends a burst of calls that are refused, and reads their answers after beforeRead.
+func requireEachRefusal(t *testing.T, server fixture, socket net.Conn, beforeRead func()) {
+	const callCount = 6000
 	pool := server.plan.Writes.Streams
 	wholePool, isReserved := pool.TryReserve(0, pool.GetLimitBytes())
 	require.True(t, isReserved)
 	defer wholePool.Release()
-	// Linux's TCP can block such a client for good, whatever the server does. See journal/bugs/burst-loses-connection.md.
-	socket := server.dialUnix(t)
-	require.NoError(t, socket.SetWriteBuffer(16<<10))
 	client := newUnreadClient(t, socket)
 	for range callCount {
 		require.NoError(t, socket.SetDeadline(time.Now().Add(testTimeout)))
 		client.openStream()
 	}
 	waitUntil(t, func() bool { return pool.GetStatus().RefusalCount == callCount })
-	accepted := server.waitForConnection(t)
-	accepted.waitUntilLocked(t, func() bool { return accepted.isWriteBlocked })
+	beforeRead()
 
 	for refusalCount := 0; refusalCount < callCount; {
 		require.NoError(t, socket.SetDeadline(time.Now().Add(testTimeout)))

@@ -91,10 +91,13 @@ func chooseTask(runs []*run, conditions Conditions) (_ task, isDue bool) {
 	return chooseOversizedRun(runs, conditions)
 }
 
+// hasManyRuns counts the runs as back-pressure does: an incomplete merge has each of its inputs.
+func hasManyRuns(runs []*run) bool { return measureRuns(runs...).RunCount > maxLazyRunCount }
+
 // chooseUrgentTask reduces a number of runs that would soon delay the writes. Steady compaction
 // always leaves some file to rewrite, so this precedes the rewrites, unless the disk needs their space.
 func chooseUrgentTask(runs []*run, conditions Conditions) (_ task, isDue bool) {
-	if len(runs) <= maxLazyRunCount || conditions.IsDiskNearlyFull {
+	if !hasManyRuns(runs) || conditions.IsDiskNearlyFull {
 		return task{}, false
 	}
 	return chooseRunCountTask(runs, 0, conditions)
@@ -118,7 +121,7 @@ func chooseFileRewrite(runs []*run, minFraction float64, conditions Conditions) 
 // ignores the runs before first. Sizes grow geometrically with age, so the run count is logarithmic in the size of the store.
 func chooseRunCountTask(runs []*run, first int, conditions Conditions) (_ task, isDue bool) {
 	start, minWidth, growthFactor := len(runs), minMergeWidth, int64(runGrowthFactor)
-	if len(runs) > maxLazyRunCount {
+	if hasManyRuns(runs) {
 		minWidth, growthFactor = minWidth/2, 1
 	} else if conditions.IsBulkLoading {
 		growthFactor = bulkGrowthFactor
