@@ -58,6 +58,8 @@ type connection struct {
 
 	// isReading is true during Read, and isWriting during Write.
 	isReading, isWriting atomic.Bool
+	// writeMutex is held during Write.
+	writeMutex sync.Mutex
 	// hasHTTPRequest is true while an HTTP handler runs.
 	hasHTTPRequest atomic.Bool
 	// probeDeadline is the running time until which the connection counts as a probe, or zero.
@@ -120,6 +122,9 @@ func (c *connection) Read(buffer []byte) (int, error) {
 		}
 		return count, nil
 	}
+	if c.headerLines == nil {
+		c.waitForWrite()
+	}
 	c.isReading.Store(true)
 	defer c.isReading.Store(false)
 	count, err := c.Conn.Read(buffer)
@@ -129,7 +134,15 @@ func (c *connection) Read(buffer []byte) (int, error) {
 	return count, err
 }
 
+// waitForWrite stops the reader of an HTTP/2 connection during a write, because net/http queues an answer to each control frame.
+func (c *connection) waitForWrite() {
+	c.writeMutex.Lock()
+	defer c.writeMutex.Unlock()
+}
+
 func (c *connection) Write(buffer []byte) (int, error) {
+	c.writeMutex.Lock()
+	defer c.writeMutex.Unlock()
 	c.isWriting.Store(true)
 	defer c.isWriting.Store(false)
 	c.requestSweep()
