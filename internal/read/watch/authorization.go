@@ -66,7 +66,7 @@ func (s *Stream) authorizeCreate(request *pb.WatchCreateRequest, keys mvcc.KeyRa
 // createAuthorizedWatcher executes a commandCreate, unless a revocation has overtaken it.
 func (s *Stream) createAuthorizedWatcher(c *command) *pb.WatchResponse {
 	denial := c.refusalReason
-	if denial == "" && s.revocation != nil {
+	if denial == "" && s.revocation != nil && s.authorizer != nil {
 		denial = s.authorizer.ReauthorizeWatch(c.keyRange)
 	}
 	if denial != "" && !c.watcher.isProxy {

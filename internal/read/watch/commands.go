@@ -150,11 +150,15 @@ func (s *Stream) prepareCreate(request *pb.WatchCreateRequest, reserveBytes rese
 	if err != nil {
 		return nil, err
 	}
-	if refusal := s.countWatcher(); refusal != nil {
-		reservation.Release()
-		return refusal, nil
+	if denial == "" {
+		denial = s.countWatcher()
 	}
+	// grpc-proxy drops a refusal, so its watch is created and then canceled.
 	isProxy := s.isProxyRequest(request)
+	if denial != "" && !isProxy {
+		reservation.Release()
+		return &command{kind: commandRefuse, refusalReason: denial}, nil
+	}
 	if isProxy {
 		s.hasProxyWatcher.Store(true)
 	}
@@ -163,7 +167,7 @@ func (s *Stream) prepareCreate(request *pb.WatchCreateRequest, reserveBytes rese
 	}
 	return &command{kind: commandCreate, keyRange: cloneKeyRange(keyRange), firstRevision: firstRevision, refusalReason: denial, watcher: &watcher{
 		stream: s, reservation: reservation, id: request.WatchId, startRevision: mvcc.Revision(request.StartRevision),
-		acceptsFragments: request.Fragment, notifiesProgress: request.ProgressNotify, isProxy: isProxy, hasForeignRevision: isForeign,
+		acceptsFragments: request.Fragment, notifiesProgress: request.ProgressNotify, isProxy: isProxy, hasForeignRevision: isForeign, isDenied: denial != "",
 		filter: history.Filter{
 			OmitsPuts:        slices.Contains(request.Filters, pb.WatchCreateRequest_NOPUT),
 			OmitsDeletes:     slices.Contains(request.Filters, pb.WatchCreateRequest_NODELETE),

@@ -56,6 +56,8 @@ type watcher struct {
 	hasSmallBatches bool
 	// isProxy is the result of isProxyRequest.
 	isProxy bool
+	// isDenied means that the watcher is created only to be canceled. Stream.watcherLimit does not count it.
+	isDenied bool
 
 	acceptsFragments, notifiesProgress    bool
 	hasEventsSinceProgressTick, isRemoved bool

@@ -11,21 +11,21 @@ type WatcherLimit interface {
 // SetWatcherLimit must precede HandleRequest. Without it, only memory limits the watchers.
 func (s *Stream) SetWatcherLimit(limit WatcherLimit) { s.watcherLimit = limit }
 
-// countWatcher returns nil if the stream may have another watcher.
-func (s *Stream) countWatcher() (refusal *command) {
+// countWatcher returns "" if the stream may have another watcher.
+func (s *Stream) countWatcher() (denial string) {
 	if s.watcherLimit != nil {
 		if err := s.watcherLimit.AddWatcher(); err != nil {
-			return &command{kind: commandRefuse, refusalReason: err.Error()}
+			return err.Error()
 		}
 	}
-	return nil
+	return ""
 }
 
 // releaseWatcherCharges returns what prepareCreate has acquired for w.
 func (s *Stream) releaseWatcherCharges(w *watcher) {
 	w.reservation.Release()
 	s.reservedWatcherCount.Add(-1)
-	if s.watcherLimit != nil {
+	if s.watcherLimit != nil && !w.isDenied {
 		s.watcherLimit.RemoveWatcher()
 	}
 }

@@ -1,0 +1,48 @@
+package watch
+
+import (
+	"errors"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+)
+
+var errTooManyWatchers = errors.New("too many watchers")
+
+// singleWatcherLimit allows one watcher.
+type singleWatcherLimit struct{ watcherCount atomic.Int32 }
+
+func (l *singleWatcherLimit) AddWatcher() error {
+	if !l.watcherCount.CompareAndSwap(0, 1) {
+		return errTooManyWatchers
+	}
+	return nil
+}
+
+func (l *singleWatcherLimit) RemoveWatcher() { l.watcherCount.Add(-1) }
+
+func TestProxyWatchAboveTheLimitIsCanceledAsCompacted(t *testing.T) {
+	t.Parallel()
+	f, limit := newFixture(t, Options{}), new(singleWatcherLimit)
+	f.Put("other", "1")
+	s := f.openStream()
+	s.server.SetWatcherLimit(limit)
+	request := &pb.WatchCreateRequest{Key: []byte("a"), PrevKv: true, ProgressNotify: true}
+	allowedID, deniedID := s.createWatch(request).WatchId, s.createWatch(request).WatchId
+	response := s.requireResponse()
+	require.Equal(t, deniedID, response.WatchId)
+	require.True(t, response.Canceled)
+	require.Positive(t, response.CompactRevision, "grpc-proxy drops every other error")
+	require.Equal(t, errTooManyWatchers.Error(), response.CancelReason)
+	require.EqualValues(t, 1, limit.watcherCount.Load())
+
+	s.sendCancel(allowedID)
+	require.True(t, s.requireResponse().Canceled)
+	nextID := s.createWatch(request).WatchId
+	f.Put("a", "1")
+	response = s.requireResponse()
+	require.Equal(t, nextID, response.WatchId)
+	require.Len(t, response.Events, 1)
+}
