@@ -68,6 +68,17 @@ func (r *Reservation) TakeOver(other *Reservation) int64 {
 	return regularBytes + expressBytes
 }
 
+// Split moves at most sizeBytes to a new reservation of the same client.
+func (r *Reservation) Split(sizeBytes int64) *Reservation {
+	r.pool.ledger.mutex.Lock()
+	defer r.pool.ledger.mutex.Unlock()
+	part := r.pool.NewReservation(r.client)
+	part.regularBytes = min(sizeBytes, r.regularBytes)
+	part.expressBytes = min(sizeBytes-part.regularBytes, r.expressBytes)
+	r.regularBytes, r.expressBytes = r.regularBytes-part.regularBytes, r.expressBytes-part.expressBytes
+	return part
+}
+
 // Release returns all bytes to the pool. It may be called repeatedly, and on nil.
 func (r *Reservation) Release() { r.Shrink(0) }
 

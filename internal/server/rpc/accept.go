@@ -102,6 +102,7 @@ func (s *Server) admitConnection(socket net.Conn, endpoint *Endpoint) {
 		return
 	}
 	clientID, sizeBytes := budget.ClientID(s.lastClientID.Add(1)), connectionBytes+s.prepaidBytes
+	outputBytes := getUnixOutputCharge(socket)
 	usesTLS := endpoint.TLSConfig != nil && (!endpoint.AcceptsPlaintext || startsWithTLS(rawSocket))
 	if usesTLS {
 		if sizeBytes += tlsBytes; !socketio.CanReleaseTLSMemory() {
@@ -110,18 +111,21 @@ func (s *Server) admitConnection(socket net.Conn, endpoint *Endpoint) {
 	}
 	var reservation *budget.Reservation
 	if endpoint.ServesGRPC || endpoint.ServesHTTPCalls {
-		reservation = s.reserveConnection(clientID, sizeBytes)
+		reservation = s.reserveConnection(clientID, sizeBytes+outputBytes)
 	}
 	isOnReserve := reservation == nil
 	var greeting string
 	if isOnReserve {
 		if greeting = peekInput(rawSocket); !isGRPCGreeting(greeting) {
-			reservation = s.reserveProbeConnection(clientID, sizeBytes, greeting != "")
+			reservation = s.reserveProbeConnection(clientID, sizeBytes+outputBytes, greeting != "")
 		}
 	}
 	if reservation == nil {
 		_ = socket.Close()
 		return
+	}
+	if local, isUnix := socket.(*net.UnixConn); isUnix {
+		socket = s.newUnixSocket(local, rawSocket, reservation.Split(outputBytes))
 	}
 	connection := &connection{
 		Conn: socket, server: s, endpoint: endpoint, socket: socket, rawSocket: rawSocket, socketWriter: socketio.NewWriter(rawSocket),
@@ -173,7 +177,7 @@ func (s *Server) removeConnection(c *connection) {
 func (s *Server) reserveConnection(clientID budget.ClientID, sizeBytes int64) *budget.Reservation {
 	plan := s.options.Plan
 	s.mutex.Lock()
-	connectionCount := len(s.connections) - len(s.probeConnections)
+	connectionCount := len(s.connections) - len(s.probeConnections) + int(s.unixSockets.lingeringCount.Load())
 	s.mutex.Unlock()
 	if connectionCount < plan.Descriptors.ClientConnectionCount {
 		if reservation, isReserved := plan.Connections.TryReserve(clientID, sizeBytes); isReserved {

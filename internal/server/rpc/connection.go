@@ -152,13 +152,14 @@ func (c *connection) Write(buffer []byte) (int, error) {
 	return c.Conn.Write(buffer)
 }
 
-// limitUnsentBytes applies maxUnsentHTTPBytes.
+// limitUnsentBytes applies maxUnsentHTTPBytes, or smallUnixBufferBytes to a Unix socket.
 func (c *connection) limitUnsentBytes() (err error) {
-	level, option := unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT
-	if _, isUnix := c.socket.(*net.UnixConn); isUnix {
-		level, option = unix.SOL_SOCKET, unix.SO_SNDBUF
+	if socket, isUnix := c.socket.(*unixSocket); isUnix {
+		return socket.SetWriteBuffer(smallUnixBufferBytes)
 	}
-	controlErr := c.rawSocket.Control(func(descriptor uintptr) { err = unix.SetsockoptInt(int(descriptor), level, option, maxUnsentHTTPBytes) })
+	controlErr := c.rawSocket.Control(func(descriptor uintptr) {
+		err = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentHTTPBytes)
+	})
 	return errors.Join(controlErr, err)
 }
 

@@ -120,6 +120,7 @@ type Server struct {
 	writeBuffers charge
 	// receiveGrowthBytes is the sum of the receive buffers, less their minimum sizes.
 	receiveGrowthBytes atomic.Int64
+	unixSockets        unixSocketCounts
 	// These make the next sweep close idle connections, and shrink idle receive buffers.
 	hasRefusedConnection, hasRefusedGrowth atomic.Bool
 	reconnections                          expectedReconnections
