@@ -155,7 +155,8 @@ func (l *Ledger) checkPutCredit(voters []membership.NodeID, now int64) (hasCredi
 	if membership.IsMajority(creditCount+delayedCount, len(voters)) || !membership.IsMajority(creditCount+delayedCount+lowCount, len(voters)) {
 		fullVoter = 0
 	}
-	return membership.IsMajority(creditCount, len(voters)), fullVoter
+	// A follower protects its remaining reserve by refusing entries. The leader stores each one, so Puts wait for its successor.
+	return membership.IsMajority(creditCount, len(voters)) && l.getAccount(l.leader).Space != DiskSpaceExhausted, fullVoter
 }
 
 // getMajorityCredit leaves out the stalled voters, unless the others are no majority. Until a majority has reported, a deletion waits.

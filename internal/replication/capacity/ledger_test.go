@@ -104,3 +104,13 @@ func BenchmarkChargeBatch(b *testing.B) {
 		l.proposeCommand(Put, 1)
 	}
 }
+
+func TestExhaustedLeaderDelaysPutsDespiteTheCreditOfAMajority(t *testing.T) {
+	l := newTestLeader()
+	l.reportCredits(Put, 0, 100, 100, 100)
+	l.AddReport(1, Report{Space: DiskSpaceExhausted}, l.now)
+	require.Equal(t, "delayed", l.proposeCommand(Put, 1))
+	require.Zero(t, l.FindVoterUsingReserve(testVoters, l.now), "a successor can store the Puts")
+	l.AddReport(1, Report{Space: DiskSpaceLow, Credit: Credit{ReserveBytes: 100}}, l.now)
+	require.Equal(t, "admitted", l.proposeCommand(Put, 1))
+}

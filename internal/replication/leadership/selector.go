@@ -43,6 +43,8 @@ type Selector struct {
 	transfer          Transfer
 	transferStartedAt int64
 	isSteppingDown    bool
+	// hasTriedWhileExhausted is set by the first transfer from an exhausted disk, which ignores the backoff because Puts wait for it.
+	hasTriedWhileExhausted bool
 	// accepted is nil unless an operator has chosen this leader. It is the leader's worst score before the tick acceptingUntil.
 	accepted       *Score
 	acceptingUntil int64
@@ -85,7 +87,7 @@ func (s *Selector) Tick(followers []Follower) (Action, Transfer) {
 	if s.transfer = s.chooseTransfer(state, followers, elapsedTicks); s.transfer.Successor == 0 {
 		return ActionNone, Transfer{}
 	}
-	s.transferStartedAt = m.now
+	s.transferStartedAt, s.hasTriedWhileExhausted = m.now, s.hasTriedWhileExhausted || state.IsDiskExhausted
 	m.backoff = backoff{level: min(m.backoff.getLevel(m.now, m.electionTicks)+1, maxBackoffLevel), lastTransferAt: m.now}
 	report := m.newReport(state)
 	report.BackoffLevel = m.backoff.level
@@ -140,7 +142,7 @@ func (s *Selector) chooseTransfer(state MemberState, followers []Follower, elaps
 	}
 	for _, follower := range followers {
 		reason, score := s.findAdvantage(own, follower.ID), m.getReport(follower.ID).Score
-		if !s.isTransferDue(follower, reason) || (isAccepted && !reason.isUrgent()) {
+		if !s.isTransferDue(follower, reason, own) || (isAccepted && !reason.isUrgent()) {
 			continue
 		}
 		if chosen.Successor == 0 || m.isPreferredSuccessor(score, m.getReport(chosen.Successor).Score) {
@@ -161,15 +163,15 @@ func (s *Selector) findAdvantage(own Score, id NodeID) Reason {
 	return m.compareScores(own, report.Score)
 }
 
-func (s *Selector) isTransferDue(follower Follower, reason Reason) bool {
+func (s *Selector) isTransferDue(follower Follower, reason Reason, own Score) bool {
 	m := s.monitor
 	requiredTicks := m.confirmationTicks
 	if reason.isUrgent() {
 		requiredTicks = m.urgentConfirmationTicks
 	}
+	isAllowed := m.backoff.allowsTransfer(m.now, m.electionTicks, reason) || own.IsDiskExhausted && !s.hasTriedWhileExhausted
 	// A transfer blocks writes until the successor has caught up.
-	return reason != reasonNone && s.advantageTicks[follower.ID] >= requiredTicks &&
-		(follower.IsCurrent || reason == ReasonStalled) && m.backoff.allowsTransfer(m.now, m.electionTicks, reason)
+	return reason != reasonNone && s.advantageTicks[follower.ID] >= requiredTicks && (follower.IsCurrent || reason == ReasonStalled) && isAllowed
 }
 
 // updateAcceptedScore reports whether own is no worse than the score that an operator has accepted.

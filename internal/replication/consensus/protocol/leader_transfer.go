@@ -34,12 +34,18 @@ func (c *Core) startTransfer(successor NodeID) {
 }
 
 // chooseMostCurrentVoter returns the other verified, responsive voter that has stored and applied the most, or zero.
+// Disk space comes first. A voter that lacks committed entries ranks at best like one with DiskSpaceLow.
 func (c *Core) chooseMostCurrentVoter() (voter NodeID) {
-	var highestSum uint64
+	highestSum, bestSpace := uint64(0), DiskSpaceExhausted
 	for _, follower := range c.listPossibleSuccessors() {
 		progress, _ := c.getProgress(follower.ID)
-		if sum := progress.Match + c.leading.getFollower(follower.ID).process.appliedIndex; sum > highestSum {
-			voter, highestSum = follower.ID, sum
+		state := c.leading.getFollower(follower.ID)
+		sum, space := progress.Match+state.process.appliedIndex, state.diskSpace.space
+		if !follower.IsCurrent {
+			space = max(space, DiskSpaceLow)
+		}
+		if sum > 0 && space < bestSpace || space == bestSpace && sum > highestSum {
+			voter, highestSum, bestSpace = follower.ID, sum, space
 		}
 	}
 	return voter
