@@ -10,6 +10,8 @@ import (
 const (
 	// learnerWindowCount times Limits.WindowBytes limits the unacknowledged appends to all learners together.
 	learnerWindowCount = 16
+	// The responsive learners of a leader may have responsiveWindowCount windows, whatever the silent ones hold.
+	responsiveWindowCount = 4
 	// learnerAppendElectionTimeouts is how long an append counts toward that limit. A learner
 	// that drops appends, as one with a full disk does, must not block the others.
 	learnerAppendElectionTimeouts = 10
@@ -80,7 +82,23 @@ func (c *Core) admitEntries(id NodeID, firstIndex uint64) bool {
 		return true
 	}
 	c.learnerAppends.removeAppends(func(sent learnerAppend) bool { return sent.learner == id && sent.lastIndex >= firstIndex })
-	return c.learnerAppends.sizeBytes < learnerWindowCount*c.Limits.WindowBytes
+	return c.learnerAppends.sizeBytes < learnerWindowCount*c.Limits.WindowBytes || c.hasResponsiveWindow(id)
+}
+
+// hasResponsiveWindow is false for a relay, each of whose learners has only one fetch outstanding.
+func (c *Core) hasResponsiveWindow(id NodeID) bool {
+	if c.leading == nil || !c.isResponsive(id) {
+		return false
+	}
+	freeBytes := responsiveWindowCount * c.Limits.WindowBytes
+	for _, sent := range c.learnerAppends.appends {
+		if c.isLearner(sent.learner) && c.isResponsive(sent.learner) {
+			if freeBytes -= sent.sizeBytes; freeBytes <= 0 {
+				return false
+			}
+		}
+	}
+	return true
 }
 
 // recordSentEntries requires at least one entry.

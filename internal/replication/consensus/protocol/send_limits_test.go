@@ -90,3 +90,25 @@ func TestAppendsToAllLearnersAreLimitedTogether(t *testing.T) {
 		})
 	}
 }
+
+func TestSilentLearnersDoNotBlockAResponsiveOne(t *testing.T) {
+	requireScenario(t, 1, func(s *simulation, machines []*machine) {
+		const learnerCount, windowBytes = 12, 50
+		leader := machines[0]
+		leader.getCore().MaxLearnerCount, leader.getCore().Limits.WindowBytes = learnerCount, windowBytes
+		for number := range learnerCount {
+			s.check(leader.changeMembership(newAddChange(number, true)) == nil, "adding a learner failed")
+		}
+		s.startAll()
+		for _, learner := range s.machines[1:] {
+			learner.commitWrites(1, 10)
+		}
+		healthy := s.machines[learnerCount]
+		s.routeIf(routeHold, func(_, to *machine, _ Message) bool { return to != leader && to != healthy })
+		leader.commitWrites(3, 300)
+		isCurrent := func() bool { return healthy.GetLastIndex() == leader.GetLastIndex() }
+		s.check(s.runUntil(2*electionTime, isCurrent), "the responsive learner has not received the entries")
+		s.router = deliverAll
+		s.releaseHeld()
+	})
+}
