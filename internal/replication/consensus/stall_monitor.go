@@ -70,7 +70,8 @@ func (n *Node) MonitorStalls(ctx context.Context, getApplyWorkCount func() uint6
 		isServing := n.hasBegunServing()
 		if isServing && n.CheckServable() == nil && n.lockCore() {
 			leader, _ := n.core.GetLeadership()
-			sample = progressSample{hasLeader: leader != 0, isApplying: n.core.IsApplying(), applyWorkCount: getApplyWorkCount()}
+			// During a dispute the leader defers the probe, which is no stall.
+			sample = progressSample{hasLeader: leader != 0 && !n.core.IsDisputed(), isApplying: n.core.IsApplying(), applyWorkCount: getApplyWorkCount()}
 			probe, sample.isProbeApplied = n.advanceProbeLocked(probe)
 			n.unlock()
 		}

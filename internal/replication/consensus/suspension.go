@@ -39,3 +39,11 @@ func (n *Node) CheckServable() error {
 
 // GetSuspensions returns a channel that has a value after CheckServable has begun to fail.
 func (n *Node) GetSuspensions() <-chan struct{} { return n.suspension.starts }
+
+// SetDisputeCheck is that of protocol.Core.
+func (n *Node) SetDisputeCheck(isDisputed func() bool) {
+	if n.lockCore() {
+		defer n.unlock()
+		n.core.SetDisputeCheck(isDisputed)
+	}
+}

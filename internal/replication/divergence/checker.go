@@ -27,7 +27,11 @@ import (
 	"levee.example/levee/internal/storage/mvcc"
 )
 
-const reportInterval = 250 * time.Millisecond
+const (
+	reportInterval = 250 * time.Millisecond
+	// firstReportDelay is short, because a member learns of a running dispute from its first response.
+	firstReportDelay = time.Millisecond
+)
 
 var (
 	// ErrDiverged means that a majority of the voters agrees on another state than this member's.
@@ -121,7 +125,7 @@ func (c *Checker) CompareHashes(ctx context.Context, node Node) error {
 	defer c.content.stopTask()
 	var divergence error
 	warnings := rate.Sometimes{Interval: roundTimeout}
-	for divergence == nil && wait.SleepFor(ctx, reportInterval) == nil {
+	for delay := firstReportDelay; divergence == nil && wait.SleepFor(ctx, delay) == nil; delay = reportInterval {
 		// The call fails without a leader. The next interval repeats it.
 		if received, err := c.sendReport(ctx, node); err == nil {
 			divergence = cmp.Or(c.handleResponse(received), c.content.handleResponse(ctx, received.Content))
@@ -163,6 +167,10 @@ func (c *Checker) handleResponse(received response) error {
 	defer c.setDisputedLocked(received.IsDisputed)
 	if received.IsDisputed {
 		c.suspendLocked(received.RequestedIndex)
+	}
+	if c.isSuspended.Load() && c.disputedIndex == 0 {
+		// The index of an earlier process's dispute is not stored, and this leader's last agreement may precede it.
+		c.disputedIndex = max(received.RequestedIndex, c.history.lastIndex)
 	}
 	for _, agreed := range []sample{c.unchecked, received.Agreed} {
 		if agreed.Index > c.history.lastIndex {

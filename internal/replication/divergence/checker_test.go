@@ -156,3 +156,15 @@ func TestOnlyMemberThatMajorityContradictsStops(t *testing.T) {
 		})
 	}
 }
+
+func TestOldAgreementDoesNotEndTheSuspensionOfAnEarlierProcess(t *testing.T) {
+	checker := NewChecker(slog.New(slog.DiscardHandler), nil)
+	require.NoError(t, checker.LoadState(&fakeStorage{isDisputed: true}))
+	checker.RecordHash(1, 100)
+	checker.RecordHash(2, 200)
+	require.NoError(t, checker.handleResponse(response{RequestedIndex: 2, Agreed: sample{Index: 1, Hash: 100}}))
+	require.ErrorIs(t, checker.CheckServable(), ErrSuspended)
+	checker.RecordHash(3, 300)
+	require.NoError(t, checker.handleResponse(response{RequestedIndex: 3, Agreed: sample{Index: 2, Hash: 200}}))
+	require.NoError(t, checker.CheckServable())
+}

@@ -54,6 +54,7 @@ func (m *Member) closeConnectionsAtDisputes(ctx context.Context, server *rpc.Ser
 
 // startDivergenceCheck makes the member fail, now and at every later start, once a majority contradicts its state.
 func (m *Member) startDivergenceCheck(node divergence.Node) {
+	m.node.SetDisputeCheck(func() bool { return m.hashChecker.CheckServable() != nil })
 	m.startTask(func(ctx context.Context) {
 		if err := m.hashChecker.CompareHashes(ctx, node); err != nil {
 			m.fail(m.addDivergenceRemedy(errors.Join(err, m.storage.directory.MarkDiverged(err.Error()))))

@@ -64,6 +64,8 @@ type Core struct {
 	diskSpace     DiskSpace
 	diskCredit    capacity.Credit
 	replacement   replacementState
+	// disputeCheck is nil before SetDisputeCheck.
+	disputeCheck func() bool
 	// growth is the latest call of Host.StartGrowthRecord, or nil.
 	growth *growthRecord
 	// relayFetches holds the learners' requests that wait for a new committed entry.

@@ -117,7 +117,7 @@ func (c *Core) planReplacement(id NodeID, snapshotBytes int64) *replacementOffer
 	if process.replacementBytes <= 0 || process.hasDiscardedData || !c.isResponsive(id) || process.appliedIndex >= c.applied.Index || c.applied.Term != c.term {
 		return nil
 	}
-	if snapshotBytes > process.replacementBytes || !c.hasMajorityOfHolders(max(c.applied.Index, probe.index), process.replacementBytes) {
+	if c.IsDisputed() || snapshotBytes > process.replacementBytes || !c.hasMajorityOfHolders(max(c.applied.Index, probe.index), process.replacementBytes) {
 		return nil
 	}
 	if c.now < probe.deadline {

@@ -292,7 +292,7 @@ func (c *Core) handleForward(from NodeID, message forward) {
 		return
 	}
 	leading.lastSequences[header.Incarnation] = header.Sequence
-	if limits := c.findExceededLimits(message.Charge); limits != nil || leading.queueBytes >= c.Limits.LeaderQueueBytes {
+	if limits := c.findExceededLimits(message.Charge); limits != nil || leading.queueBytes >= c.Limits.LeaderQueueBytes || c.defersRequestsOf(from) {
 		if refusal := (forwardRefusal{Incarnation: header.Incarnation, Sequence: header.Sequence, Limits: limits}); from == c.id {
 			c.handleForwardRefusal(refusal)
 		} else {

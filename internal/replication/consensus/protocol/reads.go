@@ -119,6 +119,9 @@ func (c *Core) failMatchingReads(err error, matches func(*ReadBatch) bool) {
 }
 
 func (c *Core) handleReadRequest(from NodeID, request readRequest) {
+	if c.defersRequestsOf(from) {
+		return
+	}
 	reads := &c.leading.reads
 	reads.waiting = slices.DeleteFunc(reads.waiting, func(read memberRead) bool { return read.from == from })
 	reads.waiting = append(reads.waiting, memberRead{from: from, id: request.ID})
