@@ -44,6 +44,7 @@ type cache struct {
 	queuedLoadCount, runningLoadCount int
 	// startedLoadCount is the logical clock of the deadlines.
 	startedLoadCount int64
+	loadTurns        loadTurns
 	// throttledCounts has the number of lists of each generation that wait for the send rate, if that is
 	// positive. deadlineTimer starts the loads that they defer.
 	throttledCounts map[int64]int
@@ -89,7 +90,7 @@ func (s *slot) isAheadOf(remaining mvcc.KeyRange) bool {
 func newCache(scanner *Scanner, blockSizeBytes, pageSizeBytes int) *cache {
 	c := &cache{
 		scanner: scanner, blockSizeBytes: blockSizeBytes, pageSizeBytes: pageSizeBytes,
-		cursors: map[*cursor]struct{}{}, hints: map[hintID]*hint{}, throttledCounts: map[int64]int{},
+		cursors: map[*cursor]struct{}{}, hints: map[hintID]*hint{}, loadTurns: newLoadTurns(), throttledCounts: map[int64]int{},
 	}
 	c.deadlineTimer = time.AfterFunc(math.MaxInt64, c.startLoads)
 	c.builders.New = func() any { return &blockBuilder{previousIndexes: map[mvcc.Sequence]int{}} }

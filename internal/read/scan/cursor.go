@@ -29,6 +29,7 @@ const (
 type cursor struct {
 	ctx    context.Context
 	client budget.ClientID
+	tenant fairqueue.Tenant
 	cache  *cache
 	point  mvcc.Sequence
 	// remaining is the part of the selection that is not yet in a piece. The cursor owns remaining.Start.
@@ -83,7 +84,7 @@ type listPosition struct {
 
 func (c *cache) openCursor(ctx context.Context, client budget.ClientID, selected *selection) *cursor {
 	opened := &cursor{
-		ctx: ctx, client: client, cache: c, point: selected.point, rangeStart: selected.keyRange.Start, rangeEnd: selected.keyRange.End, hasNextPage: selected.hasMore,
+		ctx: ctx, client: client, tenant: fairqueue.GetTenant(ctx), cache: c, point: selected.point, rangeStart: selected.keyRange.Start, rangeEnd: selected.keyRange.End, hasNextPage: selected.hasMore,
 		remaining: mvcc.KeyRange{Start: bytes.Clone(selected.keyRange.Start), End: selected.stopKey}, readAheadEnd: selected.stopKey,
 		unsentCount: selected.candidateCount, sharerCount: 1, hasLargePages: selected.sizeBytes > c.scanner.longListBytes/2,
 		position: listPosition{

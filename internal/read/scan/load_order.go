@@ -14,6 +14,7 @@ import (
 
 // Loads start in the order of their deadlines, which followers postpone. A load starts before its
 // deadline only if that delays no list as old as its own, so waiting for followers idles no resource.
+// The tenants of one priority exchange their positions in that order by loadTurns.
 const (
 	// recountInterval is how long the follower count of a load stays valid.
 	recountInterval = 50 * time.Millisecond
@@ -51,9 +52,11 @@ func (c *cache) countListsLocked(target *slot, generation int64) (listCount int)
 
 func (l *load) getGeneration() int64 { return l.requesters[0].position.generation }
 
-// findTopRequester returns the first requester of the highest priority.
+// findTopRequester returns the first requester of the highest priority and weight.
 func (l *load) findTopRequester() *cursor {
-	return slices.MaxFunc(l.requesters, func(a, b *cursor) int { return cmp.Compare(a.position.priority, b.position.priority) })
+	return slices.MaxFunc(l.requesters, func(a, b *cursor) int {
+		return cmp.Or(cmp.Compare(a.position.priority, b.position.priority), cmp.Compare(getWeight(a.tenant), getWeight(b.tenant)))
+	})
 }
 
 func (l *load) getPriority() fairqueue.Priority { return l.findTopRequester().position.priority }
@@ -80,22 +83,24 @@ func (c *cache) startLoadsLocked() {
 	// After the cache is closed, every load starts and fails at once.
 	isClosed := c.loadContext.Err() != nil
 	for c.queuedLoadCount > 0 && (isClosed || c.runningLoadCount < c.scanner.scheduler.GetWorkerCount()) {
-		earliest, deadline := c.findEarliestLoadLocked()
-		if earliest == nil {
+		candidates := c.findLoadCandidatesLocked()
+		if len(candidates) == 0 {
 			return
 		}
-		if deadline > c.startedLoadCount && !isClosed && !c.canStartEarlyLocked(earliest.load) {
+		earliest := candidates.findEarliest()
+		if earliest.deadline > c.startedLoadCount && !isClosed && !c.canStartEarlyLocked(earliest.target.load) {
 			c.deadlineTimer.Reset(recountInterval)
 			return
 		}
-		earliest.load.isStarted = true
+		target := c.loadTurns.takeTurn(candidates, earliest).target
+		target.load.isStarted = true
 		c.queuedLoadCount--
 		c.runningLoadCount++
 		c.startedLoadCount++
-		requester := earliest.load.findTopRequester()
-		ctx := fairqueue.AttachTenant(c.loadContext, fairqueue.GetTenant(requester.ctx))
+		requester := target.load.findTopRequester()
+		ctx := fairqueue.AttachTenant(c.loadContext, requester.tenant)
 		class, client := getListClass(requester.position.isLong), requester.client
-		c.loads.Go(func() { c.runLoad(ctx, earliest, class, client) })
+		c.loads.Go(func() { c.runLoad(ctx, target, class, client) })
 	}
 }
 
@@ -115,9 +120,8 @@ func (c *cache) canLoadMoreLocked() bool {
 		(c.runningLoadCount < minRunningLoadCount || !scheduler.IsLimiting(admission.CPU) && !scheduler.IsLimiting(admission.Disk))
 }
 
-// findEarliestLoadLocked returns the slot of the queued load with the earliest deadline, or nil.
-// It skips the slots that a running load may absorb.
-func (c *cache) findEarliestLoadLocked() (earliest *slot, earliestDeadline int64) {
+// findLoadCandidatesLocked skips the slots that a running load may absorb.
+func (c *cache) findLoadCandidatesLocked() (candidates loadCandidates) {
 	followsUnplannedLoad, now := false, time.Now()
 	for _, candidate := range c.slots {
 		if !candidate.isAbsorbable() {
@@ -130,12 +134,12 @@ func (c *cache) findEarliestLoadLocked() (earliest *slot, earliestDeadline int64
 		if pending.getGroup().FollowerCount > 0 && now.Sub(pending.countTime) >= recountInterval {
 			c.countPeersLocked(candidate, now)
 		}
-		deadline := pending.computeDeadline(now) - int64(pending.getPriority())*loadsPerPriority
-		if earliest == nil || deadline < earliestDeadline {
-			earliest, earliestDeadline = candidate, deadline
-		}
+		deadline, tenant := pending.computeDeadline(now), pending.findTopRequester().tenant
+		candidates.addLoad(loadCandidate{
+			target: candidate, tenant: tenant, deadline: deadline - int64(tenant.Priority)*loadsPerPriority, isDue: deadline <= c.startedLoadCount,
+		})
 	}
-	return earliest, earliestDeadline
+	return candidates
 }
 
 func (c *cache) startLoads() {

@@ -29,6 +29,14 @@ func (f *fixture) waitForQueuedLoads(t *testing.T, loadCount int) {
 	})
 }
 
+func (f *fixture) addRunningLoads(delta int) {
+	cache := f.scanner.cache
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	cache.runningLoadCount += delta
+	cache.startLoadsLocked()
+}
+
 func TestOnlyLongListsOfOneGenerationWaitForFollowers(t *testing.T) {
 	newRequester := func(isLong bool, generation int64) *cursor {
 		return &cursor{position: listPosition{isLong: isLong, generation: generation}}
@@ -118,14 +126,7 @@ func TestShortListThatRestartsAsLongReleasesItsSlot(t *testing.T) {
 func TestLoadAbsorbsQueuedLoadsOfItsKeys(t *testing.T) {
 	f, random := newFixture(t, fixtureOptions{BlockSizeBytes: 1 << 20, Scheduler: admission.NewScheduler(4)}), rand.New(rand.NewPCG(1, 0))
 	f.putKeys(random, 0, listKeyCount, 100)
-	cache := f.scanner.cache
-	addRunningLoads := func(delta int) {
-		cache.mutex.Lock()
-		defer cache.mutex.Unlock()
-		cache.runningLoadCount += delta
-		cache.startLoadsLocked()
-	}
-	addRunningLoads(4)
+	f.addRunningLoads(4)
 	var pages []func() (*pb.RangeResponse, error)
 	for index := range 8 {
 		// Each page has its own revision.
@@ -133,7 +134,7 @@ func TestLoadAbsorbsQueuedLoadsOfItsKeys(t *testing.T) {
 		pages = append(pages, f.startRead(f.newStream(), f.newPageRequest(10*index, listKeyCount), false))
 		f.waitForQueuedLoads(t, index+1)
 	}
-	addRunningLoads(-4)
+	f.addRunningLoads(-4)
 	for _, waitForPage := range pages {
 		_, err := waitForPage()
 		require.NoError(t, err)

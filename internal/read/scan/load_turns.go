@@ -1,0 +1,72 @@
+package scan
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"levee.example/levee/internal/resource/fairqueue"
+)
+
+// A loadCandidate is the queued load of tenant with the earliest deadline. isDue means that it waits for no follower.
+type loadCandidate struct {
+	target   *slot
+	tenant   fairqueue.Tenant
+	deadline int64
+	isDue    bool
+}
+
+// loadCandidates has at most one element for each tenant.
+type loadCandidates []loadCandidate
+
+func (c *loadCandidates) addLoad(added loadCandidate) {
+	if index := slices.IndexFunc(*c, func(other loadCandidate) bool { return other.tenant == added.tenant }); index < 0 {
+		*c = append(*c, added)
+	} else if added.deadline < (*c)[index].deadline {
+		(*c)[index] = added
+	}
+}
+
+func (c loadCandidates) findEarliest() loadCandidate {
+	return slices.MinFunc(c, func(a, b loadCandidate) int { return cmp.Compare(a.deadline, b.deadline) })
+}
+
+// loadTurns divides the loads of each priority among its tenants by start-time fair queueing. A fairqueue.Queue
+// cannot hold loads, because their deadlines and their tenants change while they wait.
+type loadTurns struct {
+	// virtualTimes has the start time of each priority's last load, and finishTimes the times after that.
+	virtualTimes map[fairqueue.Priority]float64
+	finishTimes  map[fairqueue.Tenant]float64
+}
+
+func newLoadTurns() loadTurns {
+	return loadTurns{virtualTimes: map[fairqueue.Priority]float64{}, finishTimes: map[fairqueue.Tenant]float64{}}
+}
+
+func (t loadTurns) getStartTime(tenant fairqueue.Tenant) float64 {
+	return max(t.finishTimes[tenant], t.virtualTimes[tenant.Priority])
+}
+
+// takeTurn returns the candidate that starts in place of earliest, and charges its tenant. That overtakes no load of another
+// priority, and stops waiting for its followers only for a higher weight.
+func (t loadTurns) takeTurn(candidates loadCandidates, earliest loadCandidate) loadCandidate {
+	chosen, priority := earliest, earliest.tenant.Priority
+	slices.SortFunc(candidates, func(a, b loadCandidate) int { return cmp.Compare(a.deadline, b.deadline) })
+	for _, candidate := range candidates {
+		if candidate.tenant.Priority != priority {
+			break
+		}
+		isEligible := candidate.isDue || getWeight(candidate.tenant) > getWeight(earliest.tenant)
+		if isEligible && t.getStartTime(candidate.tenant) < t.getStartTime(chosen.tenant) {
+			chosen = candidate
+		}
+	}
+	startTime := t.getStartTime(chosen.tenant)
+	t.virtualTimes[priority], t.finishTimes[chosen.tenant] = startTime, startTime+1/getWeight(chosen.tenant)
+	maps.DeleteFunc(t.finishTimes, func(tenant fairqueue.Tenant, finishTime float64) bool {
+		return finishTime <= t.virtualTimes[tenant.Priority]
+	})
+	return chosen
+}
+
+func getWeight(tenant fairqueue.Tenant) float64 { return float64(max(tenant.Weight, 1)) }
