@@ -7,8 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"levee.example/levee/internal/storage/mvcc"
 )
 
@@ -26,7 +24,7 @@ const (
 // changeCache holds the most recently updated tables. A response refers to one only during a step or an update, and walks the index without one.
 type changeCache struct {
 	// updateSlot is held while a table is built or extended.
-	updateSlot *semaphore.Weighted
+	updateSlot *buildSlots
 
 	// mutex protects the fields below.
 	mutex      sync.Mutex
@@ -38,7 +36,7 @@ type changeCache struct {
 	useTime time.Time
 }
 
-func newChangeCache() *changeCache { return &changeCache{updateSlot: semaphore.NewWeighted(1)} }
+func newChangeCache() *changeCache { return &changeCache{updateSlot: newBuildSlots(1)} }
 
 // setLimit evicts what exceeds limitBytes or has expired, and returns the size of the rest.
 func (c *changeCache) setLimit(limitBytes int64) (usedBytes int64) {
@@ -129,10 +127,17 @@ func (r *reader) prepareChangeTable(w *walk, keyCount int64) error {
 	if keyCount <= maxUncachedKeyCount || changes.findTableForWalk(w) != nil {
 		return nil
 	}
-	if err := changes.updateSlot.Acquire(r.ctx, 1); err != nil {
-		return err
+	err := changes.updateSlot.runBuild(r, func() error { return r.cacheChangeTable(w, keyCount) })
+	if errors.Is(err, mvcc.ErrCompacted) || errors.Is(err, errBuildPreempted) {
+		// The compacted revision may be the table's, and not that of w.
+		return nil
 	}
-	defer changes.updateSlot.Release(1)
+	return err
+}
+
+// cacheChangeTable requires changeCache.updateSlot.
+func (r *reader) cacheChangeTable(w *walk, keyCount int64) error {
+	changes := r.scanner.changes
 	if changes.findTableForWalk(w) != nil || changes.findTable(func(table *changeTable) bool {
 		return table.hasKeyRange(w.remaining) && table.minModRevision > w.minModRevision
 	}) != nil {
@@ -143,10 +148,6 @@ func (r *reader) prepareChangeTable(w *walk, keyCount int64) error {
 	table, err := r.updateChangeTable(w, keyCount, maxTableBytes)
 	changes.endUpdate(table)
 	r.scanner.redivideCache()
-	if errors.Is(err, mvcc.ErrCompacted) {
-		// The compacted revision may be the table's, and not that of w.
-		return nil
-	}
 	return err
 }
 

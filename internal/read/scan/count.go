@@ -44,19 +44,24 @@ func sumKeyCounts(keyCounts []int32) (total int64) {
 
 // countCache holds the most recently used tables.
 type countCache struct {
-	buildSlots *fairqueue.Semaphore
+	buildSlots *buildSlots
 
 	// mutex protects the fields below.
 	mutex                 sync.Mutex
 	limitBytes, usedBytes int64
 	// tables is ordered from least to most recently used.
 	tables []*countTable
-	// builds maps a range end to a channel that is closed when the walk of that range ends.
-	builds map[string]chan struct{}
+	// builds has a channel that is closed when the walk of the range ends.
+	builds map[buildID]chan struct{}
+}
+
+type buildID struct {
+	rangeEnd string
+	priority fairqueue.Priority
 }
 
 func newCountCache() *countCache {
-	return &countCache{buildSlots: fairqueue.NewSemaphore(maxBuildCount), builds: map[string]chan struct{}{}}
+	return &countCache{buildSlots: newBuildSlots(maxBuildCount), builds: map[buildID]chan struct{}{}}
 }
 
 // setLimit evicts what exceeds limitBytes, and returns the size of the rest.
@@ -140,19 +145,21 @@ func (c *countCache) evictLocked(replaced *partition) {
 	})
 }
 
-// beginBuild returns a function that ends the build, or else the channel of the build in progress.
-func (c *countCache) beginBuild(rangeEnd []byte) (endBuild func(), inProgress <-chan struct{}) {
+// beginBuild returns a function that ends the build, or else the channel of a build in progress that has at least priority.
+func (c *countCache) beginBuild(rangeEnd []byte, priority fairqueue.Priority) (endBuild func(), inProgress <-chan struct{}) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if done, isFound := c.builds[string(rangeEnd)]; isFound {
-		return nil, done
+	for other := fairqueue.High; other >= priority; other-- {
+		if done, isFound := c.builds[buildID{string(rangeEnd), other}]; isFound {
+			return nil, done
+		}
 	}
-	done := make(chan struct{})
-	c.builds[string(rangeEnd)] = done
+	id, done := buildID{string(rangeEnd), priority}, make(chan struct{})
+	c.builds[id] = done
 	return func() {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
-		delete(c.builds, string(rangeEnd))
+		delete(c.builds, id)
 		close(done)
 	}, nil
 }
@@ -176,10 +183,15 @@ func (r *reader) countKeys(keyRange mvcc.KeyRange, point mvcc.Sequence) (int64, 
 			}
 			continue
 		}
-		endBuild, inProgress := r.scanner.counts.beginBuild(keyRange.End)
+		endBuild, inProgress := r.scanner.counts.beginBuild(keyRange.End, fairqueue.GetTenant(r.ctx).Priority)
 		if endBuild != nil {
-			table, err := r.buildCountTable(keyRange, point.Revision)
-			endBuild()
+			err := r.scanner.counts.buildSlots.runBuild(r, func() (err error) {
+				table, err = r.buildCountTable(keyRange, point.Revision)
+				return err
+			})
+			if endBuild(); errors.Is(err, errBuildPreempted) {
+				return r.countByWalking(keyRange, point)
+			}
 			if err != nil {
 				return 0, err
 			}

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"sort"
 
-	"levee.example/levee/internal/resource/fairqueue"
 	"levee.example/levee/internal/storage/mvcc"
 )
 
@@ -67,13 +66,9 @@ func (b *countTableBuilder) mergeIntervals() {
 }
 
 // buildCountTable returns a cached table that covers keyRange at revision. If a table
-// covers part of keyRange, the new one extends it, and only the other keys are walked.
+// covers part of keyRange, the new one extends it, and only the other keys are walked. It requires one of countCache.buildSlots.
 func (r *reader) buildCountTable(keyRange mvcc.KeyRange, revision mvcc.Revision) (*countTable, error) {
 	counts := r.scanner.counts
-	if err := counts.buildSlots.Acquire(r.ctx, fairqueue.Request{Client: r.client, Cost: 1}); err != nil {
-		return nil, err
-	}
-	defer counts.buildSlots.Release(1)
 	var source *countTable
 	if overlap := counts.findLargestOverlap(keyRange, revision); !overlap.IsEmpty() {
 		var err error

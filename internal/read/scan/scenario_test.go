@@ -205,7 +205,7 @@ func TestCountTableIsBuiltOnlyWithSlot(t *testing.T) {
 	f.putKeys(rand.New(rand.NewPCG(1, 0)), 0, 2*maxUncachedKeyCount, 4)
 	request := newListRequest()
 	request.CountOnly = true
-	slots := f.scanner.counts.buildSlots
+	slots := f.scanner.counts.buildSlots.semaphore
 	require.NoError(t, slots.Acquire(t.Context(), fairqueue.Request{Cost: maxBuildCount}))
 	waitForResult := f.startRead(f.newStream(), request, false)
 	waitForUsage(t, slots, maxBuildCount, 1)
