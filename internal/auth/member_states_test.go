@@ -89,26 +89,95 @@ func TestEmptyMemberServesNoAnonymousCaller(t *testing.T) {
 	c.requireNoAnonymousAccess(c.members[1])
 }
 
-func TestMemberThatCrashedAfterAuthEnableServesNoAnonymousCaller(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, 2, "--enable-pprof")
-	crashed, copyDirectory := c.members[0], t.TempDir()
+// restartAloneAfterCrash stops all members, and starts the first one with the files that its crash would have left.
+func (c *cluster) restartAloneAfterCrash() *membertest.Member {
+	crashed, copyDirectory := c.members[0], c.t.TempDir()
 	// A copy of an idle member's files is what a crash leaves: the commit index of the last entry is not stored.
 	memberDirectory := filepath.Dir(crashed.DataDirectory)
-	require.Eventually(t, func() bool {
+	require.Eventually(c.t, func() bool {
 		return os.RemoveAll(copyDirectory) == nil && os.CopyFS(copyDirectory, os.DirFS(memberDirectory)) == nil
 	}, testTimeout, 10*time.Millisecond)
 	for _, member := range c.members {
 		member.Stop()
 	}
-	require.NoError(t, os.RemoveAll(memberDirectory))
-	require.NoError(t, os.Rename(copyDirectory, memberDirectory))
+	require.NoError(c.t, os.RemoveAll(memberDirectory))
+	require.NoError(c.t, os.Rename(copyDirectory, memberDirectory))
 	crashed.Start()
+	return crashed
+}
+
+func TestMemberThatCrashedAfterAuthEnableServesNoAnonymousCaller(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 2, "--enable-pprof")
+	crashed := c.restartAloneAfterCrash()
 	c.requireNoAnonymousAccess(crashed)
 
 	c.members[1].Start()
 	crashed.WaitUntilReady()
 	c.requireEnforcement(c.authenticateUser(crashed, "alice"), crashed)
+}
+
+func TestCrashAfterAChangeOfAuthDoesNotBlockRecovery(t *testing.T) {
+	t.Parallel()
+	for name, testCase := range map[string]struct {
+		isEnabled bool
+		// change is the last write. Afterwards allowedUser may recover the cluster, and deniedUser may not. "" is anonymous.
+		change                  func(c *cluster)
+		allowedUser, deniedUser string
+	}{
+		"disabled": {change: func(c *cluster) { c.requireSuccess(c.root.RoleAdd(c.ctx, "other")) }},
+		"enable":   {isEnabled: true, change: func(*cluster) {}, allowedUser: "root"},
+		"grant": {isEnabled: true, allowedUser: "alice", change: func(c *cluster) {
+			c.requireSuccess(c.root.UserGrantRole(c.ctx, "alice", "root"))
+		}},
+		"revoke": {isEnabled: true, allowedUser: "root", deniedUser: "alice", change: func(c *cluster) {
+			c.requireSuccess(c.root.UserGrantRole(c.ctx, "alice", "root"))
+			c.requireSuccess(c.root.UserRevokeRole(c.ctx, "alice", "root"))
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := addUsers(t, membertest.StartCluster(t, 2, "--bcrypt-cost=4"))
+			if testCase.isEnabled {
+				c.requireSuccess(c.root.AuthEnable(c.ctx))
+			}
+			testCase.change(c)
+			crashed := c.restartAloneAfterCrash()
+			callRecovery := func(user string) (statusCode int, backupErr error) {
+				ctx, request := metadata.AppendToOutgoingContext(c.ctx, api.AllowStaleBackupKey, "true"), &http.Request{Header: http.Header{}}
+				if user != "" {
+					ctx = attachPassword(ctx, user)
+					request.SetBasicAuth(user, testPassword)
+				}
+				backupErr = callMethod(ctx, c.dialMember(crashed), pb.Maintenance_Snapshot_FullMethodName)
+				statusCode, _ = sendHTTPRequest(c.ctx, crashed, "DELETE "+api.LostMembersPath+"?member=unknown", "", request.Header)
+				return statusCode, backupErr
+			}
+			var callers sync.WaitGroup
+			defer callers.Wait()
+			if testCase.isEnabled {
+				callers.Go(func() {
+					statusCode, backupErr := callRecovery(testCase.deniedUser)
+					assert.Contains(t, []int{http.StatusUnauthorized, http.StatusForbidden}, statusCode)
+					assert.Contains(t, []codes.Code{codes.InvalidArgument, codes.PermissionDenied}, status.Code(backupErr), backupErr)
+				})
+			}
+			statusCode, backupErr := callRecovery(testCase.allowedUser)
+			assert.Equal(t, http.StatusBadRequest, statusCode, "only the handler refuses an unknown member")
+			assert.NoError(t, backupErr)
+		})
+	}
+}
+
+func TestLaggingMemberAcceptsATokenThatFollowsAnUnrelatedChange(t *testing.T) {
+	t.Parallel()
+	c := startLaggingCluster(t)
+	c.requireSuccess(c.root.AuthEnable(c.ctx))
+	kv := pb.NewKVClient(c.dialMember(c.gate.Member))
+	c.requireSuccess(kv.Range(c.authenticateUser(c.members[0], "root"), &pb.RangeRequest{Key: []byte("/a/key")}))
+	c.gate.BlockWrites()
+	c.requireSuccess(c.root.RoleAdd(c.ctx, "other"))
+	c.requireSuccess(kv.Range(c.authenticateUser(c.members[0], "root"), &pb.RangeRequest{Key: []byte("/a/key"), Serializable: true}))
 }
 
 func TestCutOffMemberStopsHonoringThePermissionsOfUsers(t *testing.T) {

@@ -16,7 +16,7 @@ const leaseKeysPerSeek = 16
 type Identity struct {
 	// Name is that of a user, or the common name of a certificate.
 	Name string
-	// Revision is the auth revision at which the password was checked. It is 0 for a certificate.
+	// Revision is an auth revision at which the checked password was valid. It is 0 for a certificate.
 	Revision uint64
 }
 
@@ -38,6 +38,12 @@ func (s *State) GetPrincipal(identity Identity) (Principal, error) {
 		return Principal{}, rpctypes.ErrGRPCInvalidAuthToken
 	}
 	return Principal{state: s, user: found}, nil
+}
+
+// GetPasswordIdentity returns the identity of the user name, whose password has been checked. It has the oldest
+// valid revision, so that a member accepts it even if it lacks later changes of other users and roles.
+func (s *State) GetPasswordIdentity(name string) Identity {
+	return Identity{Name: name, Revision: max(s.users.get(name).passwordRevision, s.disabledRevision)}
 }
 
 // IsRoot reports whether p may do everything.

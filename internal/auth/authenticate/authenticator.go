@@ -184,7 +184,7 @@ func (a *Authenticator) CheckPassword(state *auth.State, caller Caller, name, pa
 			return auth.Identity{}, err
 		}
 	}
-	return auth.Identity{Name: name, Revision: state.GetRevision()}, nil
+	return state.GetPasswordIdentity(name), nil
 }
 
 func (a *Authenticator) countFailure(err error) error {

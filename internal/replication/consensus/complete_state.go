@@ -5,7 +5,7 @@ import (
 	"levee.example/levee/internal/storage/raftlog"
 )
 
-// unresolvedReadBytes limits one read of FindLastUnresolvedRequest.
+// unresolvedReadBytes limits one read of VisitLoggedRequests.
 const unresolvedReadBytes = 1 << 20
 
 // HasCompleteState reports whether protocol.Core.IsStateComplete holds, and the member has applied minIndex. It needs no leader.
@@ -19,19 +19,29 @@ func (n *Node) HasCompleteState(minIndex uint64) bool {
 // appliedIndex and the stored commit index, or 0. The previous process may have applied such an entry, because the
 // commit index is stored lazily. An unreadable entry matches. Call it before Start.
 func FindLastUnresolvedRequest(log *raftlog.Log, appliedIndex uint64, isMatch func(data []byte) bool) (foundIndex uint64) {
-	lastIndex := log.GetLastIndex()
-	for index := max(appliedIndex, log.GetState().Commit) + 1; index <= lastIndex; {
+	if VisitLoggedRequests(log, max(appliedIndex, log.GetState().Commit), func(index uint64, data []byte) {
+		if isMatch(data) {
+			foundIndex = index
+		}
+	}) != nil {
+		return log.GetLastIndex()
+	}
+	return foundIndex
+}
+
+// VisitLoggedRequests visits the requests of the entries of log that follow afterIndex, committed or not. Call it before Start.
+func VisitLoggedRequests(log *raftlog.Log, afterIndex uint64, visit func(index uint64, data []byte)) error {
+	for index, lastIndex := afterIndex+1, log.GetLastIndex(); index <= lastIndex; {
 		entries, err := log.ReadEntries(index, lastIndex+1, unresolvedReadBytes)
 		if err != nil {
-			return lastIndex
+			return err
 		}
 		for _, entry := range entries {
-			hasMatch := false
-			if protocol.VisitRequests(entry.Entry, func(data []byte) { hasMatch = hasMatch || isMatch(data) }) != nil || hasMatch {
-				foundIndex = index
+			if err := protocol.VisitRequests(entry.Entry, func(data []byte) { visit(index, data) }); err != nil {
+				return err
 			}
 			index++
 		}
 	}
-	return foundIndex
+	return nil
 }

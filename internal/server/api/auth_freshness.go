@@ -34,6 +34,15 @@ var (
 	errPermissionsUnconfirmed    = status.Error(codes.Unavailable, "levee: this member cannot confirm that the user's permissions are current; use another member")
 )
 
+// UnresolvedAuth describes the changes of Auth that follow a member's stored commit index. Its previous process may
+// have enforced them, and only a leader can commit them again. It is zero if Auth is disabled with and without each of them.
+type UnresolvedAuth struct {
+	// LastIndex is the log index from which the users and roles are complete without a linearizable read.
+	LastIndex uint64
+	// State is the last state with Auth enabled that these changes pass through, or nil if they are unknown.
+	State *auth.State
+}
+
 type authFreshness struct {
 	// isComplete never becomes false again.
 	isComplete atomic.Bool
@@ -66,10 +75,23 @@ func (s *Server) monitorAuthState() {
 
 // isAuthStateComplete reports whether the state has every change that this member has ever enforced. Until then, it may wrongly say that Auth is disabled.
 func (s *Server) isAuthStateComplete() bool {
-	if !s.authFreshness.isComplete.Load() && s.Node.HasCompleteState(s.MinAuthIndex) {
+	if !s.authFreshness.isComplete.Load() && s.Node.HasCompleteState(s.UnresolvedAuth.LastIndex) {
 		s.authFreshness.isComplete.Store(true)
 	}
 	return s.authFreshness.isComplete.Load()
+}
+
+// canAuthorizeRecovery reports whether getDecidingAuthState suffices for the calls with which an operator recovers a cluster. They cannot wait for a leader.
+func (s *Server) canAuthorizeRecovery() bool {
+	return s.isAuthStateComplete() || s.UnresolvedAuth.State != nil && s.Node.HasCompleteState(0)
+}
+
+// getDecidingAuthState returns the applied state once that is complete. Until then it prefers UnresolvedAuth.State.
+func (s *Server) getDecidingAuthState() *auth.State {
+	if s.UnresolvedAuth.State != nil && !s.isAuthStateComplete() {
+		return s.UnresolvedAuth.State
+	}
+	return s.Executor.GetAuthState()
 }
 
 func (s *Server) waitForCompleteAuthState(ctx context.Context) error {
@@ -110,8 +132,12 @@ func (s *session) waitForAuthState(request any) error {
 		if server.CheckServable() == nil {
 			return server.confirmAuthState(ctx)
 		}
-	case *pb.MoveLeaderRequest, *pb.DefragmentRequest, *pb.HashRequest, *pb.HashKVRequest, *http.Request:
+	case *pb.MoveLeaderRequest, *pb.DefragmentRequest, *pb.HashRequest, *pb.HashKVRequest:
 		server.tryConfirmAuthState(ctx)
+	case *http.Request:
+		if server.tryConfirmAuthState(ctx); server.canAuthorizeRecovery() {
+			return nil
+		}
 	}
 	return server.waitForCompleteAuthState(ctx)
 }
@@ -123,7 +149,7 @@ func (s *Server) waitForBackupAuthState(stream Stream) error {
 	if err := s.waitForBackupState(stream); err != nil || s.isAuthStateComplete() {
 		return err
 	}
-	if s.tryConfirmAuthState(stream.Context()); !s.isAuthStateComplete() {
+	if s.tryConfirmAuthState(stream.Context()); !s.canAuthorizeRecovery() {
 		return errBackupAuthStateIncomplete
 	}
 	return nil

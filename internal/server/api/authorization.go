@@ -48,7 +48,7 @@ func (s *session) authorize(decide func(auth.Principal) error) (auth.Permit, err
 }
 
 func (s *session) authorizeWithCatchUp(decide func(auth.Principal) error, catchUp func(context.Context) error) (auth.Permit, error) {
-	state := s.server.Executor.GetAuthState()
+	state := s.server.getDecidingAuthState()
 	permit, denial := s.authorizeIn(state, decide)
 	if _, isDenial := status.FromError(denial); denial == nil || !isDenial {
 		return permit, denial
@@ -56,7 +56,7 @@ func (s *session) authorizeWithCatchUp(decide func(auth.Principal) error, catchU
 	if err := catchUp(s.caller.Context()); err != nil {
 		return permit, err
 	}
-	if current := s.server.Executor.GetAuthState(); current != state || errors.Is(denial, rpctypes.ErrGRPCPermissionDenied) {
+	if current := s.server.getDecidingAuthState(); current != state || errors.Is(denial, rpctypes.ErrGRPCPermissionDenied) {
 		return s.authorizeIn(current, decide)
 	}
 	return permit, denial

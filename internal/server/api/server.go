@@ -61,8 +61,8 @@ type Options struct {
 
 	ElectionTimeout time.Duration
 
-	// MinAuthIndex is the log index from which the users and roles are complete without a linearizable read.
-	MinAuthIndex uint64
+	// UnresolvedAuth describes the log that this process has found.
+	UnresolvedAuth UnresolvedAuth
 	// AuthEnableRefusal is nil unless the member's settings let clients bypass Auth.
 	AuthEnableRefusal error
 

@@ -12,6 +12,7 @@ import (
 	"levee.example/levee/internal/base/wait"
 	"levee.example/levee/internal/replication/consensus"
 	"levee.example/levee/internal/resource/budget"
+	"levee.example/levee/internal/server/api"
 	"levee.example/levee/internal/write/apply"
 )
 
@@ -33,14 +34,36 @@ func (m *Member) startAuthenticator(applier *apply.Applier) *authenticate.Authen
 	return authenticator
 }
 
-// findMinAuthIndex returns api.Options.MinAuthIndex. It must precede the start of consensus.
-func (m *Member) findMinAuthIndex(applier *apply.Applier) uint64 {
-	if m.storage.log.GetLastIndex() == 0 {
+// findUnresolvedAuth returns api.Options.UnresolvedAuth. It must precede the start of consensus.
+func (m *Member) findUnresolvedAuth(applier *apply.Applier) api.UnresolvedAuth {
+	log := m.storage.log
+	if log.GetLastIndex() == 0 {
 		// The member is about to receive a history of unknown length.
-		return math.MaxUint64
+		return api.UnresolvedAuth{LastIndex: math.MaxUint64}
 	}
 	applied, _ := applier.GetAppliedState()
-	return consensus.FindLastUnresolvedRequest(m.storage.log, applied.Index, apply.ChangesAuth)
+	lastIndex := consensus.FindLastUnresolvedRequest(log, applied.Index, apply.ChangesAuth)
+	if lastIndex == 0 {
+		return api.UnresolvedAuth{}
+	}
+	// The previous process may have applied the log up to any index from commitIndex on.
+	state, commitIndex := applier.GetAuthState(), log.GetState().Commit
+	lastEnabled := state
+	var decodeErr error
+	if err := consensus.VisitLoggedRequests(log, applied.Index, func(index uint64, command []byte) {
+		if decodeErr != nil {
+			return
+		}
+		if state, decodeErr = apply.PredictAuthState(state, command); decodeErr == nil && (state.IsEnabled() || index <= commitIndex) {
+			lastEnabled = state
+		}
+	}); err != nil || decodeErr != nil {
+		return api.UnresolvedAuth{LastIndex: lastIndex}
+	}
+	if !lastEnabled.IsEnabled() {
+		return api.UnresolvedAuth{}
+	}
+	return api.UnresolvedAuth{LastIndex: lastIndex, State: lastEnabled}
 }
 
 // enforcementCheckInterval separates the errors of a member that cannot enforce Auth.

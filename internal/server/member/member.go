@@ -59,8 +59,8 @@ type Member struct {
 	stopSteps []func() error
 
 	cutoverFences <-chan struct{}
-	// minAuthIndex is api.Options.MinAuthIndex.
-	minAuthIndex uint64
+	// unresolvedAuth is api.Options.UnresolvedAuth.
+	unresolvedAuth api.UnresolvedAuth
 }
 
 // Start opens the data directory and the listeners. It does not wait for the
@@ -144,7 +144,7 @@ func (m *Member) startParts() error {
 	if err := m.startAuthEnforcementCheck(applier); err != nil {
 		return err
 	}
-	m.minAuthIndex = m.findMinAuthIndex(applier)
+	m.unresolvedAuth = m.findUnresolvedAuth(applier)
 	if err := m.startConsensus(applier); err != nil {
 		return err
 	}
@@ -288,7 +288,7 @@ func (m *Member) startServices(applier *apply.Applier, timers *lease.Timers) (*a
 		Store:                store,
 		Plan:                 plan,
 		Authenticator:        m.startAuthenticator(applier),
-		MinAuthIndex:         m.minAuthIndex,
+		UnresolvedAuth:       m.unresolvedAuth,
 		AuthEnableRefusal:    settings.CheckAuthIsEnforceable(),
 		Scanner:              scanner,
 		Tenants:              m.startTenantLimiter(applier, executor),

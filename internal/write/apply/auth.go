@@ -43,12 +43,20 @@ func EncodeTokenKeyCommand(key auth.TokenKey) []byte {
 	return append(beginCommand(nil, commandAddTokenKey), key[:]...)
 }
 
-func (a *Applier) applyTokenKey(writer *mvcc.Writer, fields decoder) (any, error) {
+func decodeTokenKey(fields decoder) (auth.TokenKey, error) {
 	key := fields.readFixed(uint64(len(auth.TokenKey{})))
 	if !fields.isComplete() {
-		return nil, ErrMalformedCommand
+		return auth.TokenKey{}, ErrMalformedCommand
 	}
-	return a.storeAuthState(writer, a.GetAuthState().AddTokenKey(auth.TokenKey(key))), nil
+	return auth.TokenKey(key), nil
+}
+
+func (a *Applier) applyTokenKey(writer *mvcc.Writer, fields decoder) (any, error) {
+	key, err := decodeTokenKey(fields)
+	if err != nil {
+		return nil, err
+	}
+	return a.storeAuthState(writer, a.GetAuthState().AddTokenKey(key)), nil
 }
 
 func (a *Applier) storeAuthState(writer *mvcc.Writer, state *auth.State) CommandResult {

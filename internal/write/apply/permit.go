@@ -38,6 +38,12 @@ func (d *decoder) readPermit() (name []byte, revision uint64) {
 	return d.readBytes(), d.readUnsigned()
 }
 
+// readCommandPermit returns the zero Permit if command has none.
+func readCommandPermit(command []byte) auth.Permit {
+	name, revision := (&decoder{data: command, offset: 1}).readPermit()
+	return auth.Permit{Name: string(name), Revision: revision}
+}
+
 // checkPermit completes the authorization of a command. The member that received the request has checked the keys
 // that it names. That leaves two things which can change until the command is applied: permissions, and the keys of leases.
 func (a *Applier) checkPermit(writer *mvcc.Writer, kind commandKind, fields decoder) (rejection, err error) {
