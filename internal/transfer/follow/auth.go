@@ -58,6 +58,10 @@ func (c *copier) copyAuthBefore(ctx context.Context, revision mvcc.Revision) err
 	if revision <= c.authCheck.revision {
 		return nil
 	}
+	// Under steady writes, more events arrive during each check, so copyUntil would not flush the earlier ones.
+	if err := c.batcher.Flush(ctx); err != nil {
+		return err
+	}
 	c.authCheck.revision = max(revision, c.source.knownRevision.getRevision())
 	probeContext, cancel := context.WithTimeout(ctx, sourceProbeTimeout)
 	defer cancel()
@@ -66,9 +70,6 @@ func (c *copier) copyAuthBefore(ctx context.Context, revision mvcc.Revision) err
 		// The source may be lost, and a forced promotion needs the spooled events.
 		return context.Cause(ctx)
 	} else if err != nil || c.authCheck.status != nil && compareAuthStatuses(current, c.authCheck.status) == nil {
-		return err
-	}
-	if err := c.batcher.Flush(ctx); err != nil {
 		return err
 	}
 	c.authCheck.status = current

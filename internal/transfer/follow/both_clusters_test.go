@@ -14,6 +14,8 @@ import (
 	"google.golang.org/grpc/metadata"
 
 	"levee.example/levee/internal/server/member/membertest"
+	"levee.example/levee/internal/tools/expectedfailure"
+	"levee.example/levee/internal/transfer/follow"
 )
 
 func newRootClient(t *testing.T, members ...*membertest.Member) *clientv3.Client {
@@ -128,8 +130,24 @@ func TestRenewalsOfAClientOfBothClustersReachTheOneThatServes(t *testing.T) {
 	require.NoError(t, err)
 	renewals, err := client.KeepAlive(t.Context(), grant.ID)
 	require.NoError(t, err)
-	// Each read leaves the round robin at the target.
-	require.Eventually(t, func() bool {
-		return getError(client.Get(t.Context(), "key")) == nil && len(renewals) > 0
-	}, 20*time.Second, 100*time.Millisecond)
+	// Each read leaves the round robin at the target. The interval keeps the reads apart from the first attempts to open the stream.
+	for deadline := time.Now().Add(20 * time.Second); len(renewals) == 0; {
+		require.True(t, time.Now().Before(deadline), "no renewal has succeeded")
+		time.Sleep(190 * time.Millisecond)
+		require.NoError(t, getError(client.Get(t.Context(), "key")))
+	}
+}
+
+func TestClientThatSyncsItsEndpointsFollowsACutover(t *testing.T) {
+	t.Parallel()
+	expectedfailure.Run(t, "there is no connection available", func(t *testing.T) {
+		p := startClusterPair(t)
+		p.followUntil("following the source")
+		client, err := clientv3.New(clientv3.Config{Endpoints: []string{p.source.ClientURL, p.target.ClientURL}, Logger: zap.NewNop()})
+		require.NoError(t, err)
+		defer func() { _ = client.Close() }()
+		require.NoError(t, client.Sync(t.Context()))
+		require.NoError(t, getError(follow.CutOver(t.Context(), p.options)))
+		putKey(t, client, "key")
+	})
 }
