@@ -108,8 +108,12 @@ func (s *simulation) scheduleExhaustedDisks() {
 	for step := range int64(30) {
 		s.schedule(step*electionTime, func() {
 			if m := s.machines[s.random.IntN(len(s.machines))]; m.getCore() != nil && s.isChosen(30) {
-				m.process.schedule(0, m.exhaustDiskWithRoomForASnapshot)
-				m.process.schedule(10*electionTime, func() { m.setDiskSpace(DiskSpaceAvailable) })
+				// A paused process runs its steps in any order, so the first one schedules the second.
+				process := m.process
+				process.schedule(0, func() {
+					m.exhaustDiskWithRoomForASnapshot()
+					process.schedule(10*electionTime, func() { m.setDiskSpace(DiskSpaceAvailable) })
+				})
 			}
 		})
 	}
