@@ -6,7 +6,9 @@
 
 **Cause.** A new write preempted an applied one whose response had stalled for 0.5 s. The stream was reset, and the only reset that clients report as retryable also makes them repeat the write.
 
-**Fix.** A write is preempted only after `--list-stall-timeout`; until then the new one is refused. A write is never reset. It gets the trailers of `request timed out`, which need no window. grpc-go ignores trailers after a part of a message, so in that case the connection is closed.
+**Fix.** A write is preempted only after `--list-stall-timeout`; until then the new one is refused. A write is never reset. It gets the trailers of `request timed out`, which need no window. After a part of the response, the connection is closed instead.
+
+**Failed attempt.** Closing it only for grpc-go, which ignores trailers inside a message. Round 17 of seed 4101 then had 11 such writes, because the benchmark's client ignores them too.
 
 **Rejected.** Counting no stall while a client's input keeps arriving: a client could then hold memory indefinitely.
 

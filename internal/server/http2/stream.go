@@ -83,14 +83,14 @@ func (s *Stream) Reset(code http2.ErrCode) {
 }
 
 // TryAbortWithHeaders is Reset with a header block, which needs no window, in place of RST_STREAM: trailers if the client has a
-// header block, and otherwise response. It reports false, and does nothing, if the stream is open and has sent data, unless mayTruncate.
-func (s *Stream) TryAbortWithHeaders(response, trailers HeaderBlock, mayTruncate bool) bool {
+// header block, and otherwise response. It reports false, and does nothing, if the stream is open and has sent data.
+func (s *Stream) TryAbortWithHeaders(response, trailers HeaderBlock) bool {
 	s.connection.mutex.Lock()
 	defer s.connection.unlock()
 	switch {
 	case s.closeError != nil:
 		return true
-	case s.stall.hasSentData && !mayTruncate:
+	case s.stall.hasSentData:
 		return false
 	case s.output.hasSentHeaders:
 		response = trailers

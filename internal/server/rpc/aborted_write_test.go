@@ -19,13 +19,11 @@ import (
 func TestAbortedWriteHasAnUnknownOutcome(t *testing.T) {
 	t.Parallel()
 	for name, test := range map[string]struct {
-		userAgent       string
 		windowBytes     uint32
 		losesConnection bool
 	}{
-		"no data was sent":          {userAgent: "grpc-go/1"},
-		"client reads the status":   {userAgent: "grpc-c/1", windowBytes: 10},
-		"client ignores the status": {userAgent: "grpc-go/1", windowBytes: 10, losesConnection: true},
+		"no data was sent": {},
+		"a part was sent":  {windowBytes: 10, losesConnection: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -38,7 +36,7 @@ func TestAbortedWriteHasAnUnknownOutcome(t *testing.T) {
 			client := newUnreadClient(t, socket)
 			client.ReadMetaHeaders = hpack.NewDecoder(4096, nil)
 			require.NoError(t, client.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize, Val: test.windowBytes}))
-			require.NoError(t, client.WriteData(client.openStream("user-agent", test.userAgent), true, nil))
+			require.NoError(t, client.WriteData(client.openStream(), true, nil))
 			stream := <-streams
 			waitUntil(t, func() bool { return test.windowBytes == 0 || stream.getQueuedBytes() < 100 })
 			stream.Abort()
@@ -46,7 +44,7 @@ func TestAbortedWriteHasAnUnknownOutcome(t *testing.T) {
 				frame, err := client.ReadFrame()
 				if err != nil {
 					require.True(t, test.losesConnection, err)
-					require.Empty(t, stream.connection.server.getConnections())
+					waitUntil(t, func() bool { return len(stream.connection.server.getConnections()) == 0 })
 					return
 				}
 				require.NotEqual(t, http2.FrameRSTStream, frame.Header().Type)

@@ -116,7 +116,7 @@ func (s *Stream) Abort() {
 	s.connection.mutex.Unlock()
 	if !mayHaveEffect {
 		s.transport.GetStream().Reset(frames.ErrCodeRefusedStream)
-	} else if !s.transport.TryAbortWithStatus(rpctypes.ErrGRPCTimeout, !s.NeedsPadding()) {
+	} else if !s.transport.TryAbortWithStatus(rpctypes.ErrGRPCTimeout) {
 		s.connection.server.metrics.closedConnections.Inc()
 		s.connection.resetConnection()
 	}

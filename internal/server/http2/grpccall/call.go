@@ -96,10 +96,10 @@ func (c *Call) Finish(err error) {
 }
 
 // TryAbortWithStatus drops the queued messages, and sends the status of err at once. It reports false, and does nothing, if the client
-// has a part of a message and mayTruncate is false. Any goroutine may call it.
-func (c *Call) TryAbortWithStatus(err error, mayTruncate bool) bool {
+// has received data, because some ignore a status inside a message. Any goroutine may call it.
+func (c *Call) TryAbortWithStatus(err error) bool {
 	result := convertToStatus(err)
-	return c.stream.TryAbortWithHeaders(encodeTrailersOnly(http.StatusOK, c.request.contentType, result), http2.EncodeHeaders(appendStatusFields(nil, result)...), mayTruncate)
+	return c.stream.TryAbortWithHeaders(encodeTrailersOnly(http.StatusOK, c.request.contentType, result), http2.EncodeHeaders(appendStatusFields(nil, result)...))
 }
 
 // Context ends at the call's deadline, a reset, the end of the connection, Interrupt or Finish.
