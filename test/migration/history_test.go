@@ -98,3 +98,24 @@ func TestFollowerRefusesAnEtcdThatWentBackWithTheSameLastWrites(t *testing.T) {
 		require.False(t, m.startCommand().waitForLine("following the source"), "the command follows another history")
 	})
 }
+
+func TestFollowerRefusesAnEtcdThatWasRestoredWithABump(t *testing.T) {
+	t.Parallel()
+	m, snapshotPath := startEtcdMigration(t), filepath.Join(t.TempDir(), "etcd.db")
+	member := m.source.members[0]
+	m.putSourceKeys("old", "a")
+	require.NoError(t, startProcess(t, "etcdctl", "--endpoints", member.ClientURL, "snapshot", "save", snapshotPath).waitForExit())
+	m.putSourceKeys("new", "b")
+	m.startUntil("following the source").kill()
+	m.restartSource(func(path string) error {
+		require.NoError(t, os.RemoveAll(path))
+		return startProcess(t, "etcdutl", "snapshot", "restore", snapshotPath, "--data-dir", path, "--name", member.Name, "--initial-advertise-peer-urls", member.PeerURL,
+			"--initial-cluster", member.Name+"="+member.PeerURL, "--bump-revision=1000", "--mark-compacted").waitForExit()
+	})
+	// A later compaction keeps the mark of the restore.
+	require.NoError(t, getError(member.NewClient().Compact(t.Context(), m.putSourceKeys("other", "c", "c"), clientv3.WithCompactPhysical())))
+	follower := m.startCommand()
+	require.True(t, follower.waitForLine("restored with --bump-revision|following the source"))
+	require.Equal(t, []string{"a=old", "b=new"}, m.readTargetKeys())
+	require.Error(t, follower.waitForExit())
+}

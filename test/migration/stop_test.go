@@ -148,3 +148,18 @@ func TestCutoverRefusesASourceOfAnEarlierRelease(t *testing.T) {
 	require.Error(t, commands.startUntil("a cutover needs release 0.5.0", "cutover").waitForExit())
 	commands.startUntil("following the source")
 }
+
+func TestFollowerChecksTheSourceWhileACutoverIsPaused(t *testing.T) {
+	t.Parallel()
+	m := startEtcdMigration(t)
+	follower := m.startUntil("following the source")
+	cutover := m.startUntil("stopping the source", "cutover", "--stop-source-command", fmt.Sprintf("while %s; do sleep 0.1; done 2>/dev/null", m.getSignalCommand("0")))
+	require.NoError(t, cutover.command.Process.Signal(syscall.SIGSTOP))
+	require.NoError(t, getError(m.sourceClient.RoleAdd(t.Context(), "role")))
+	// The advice to run `levee migrate abort` follows a session's timeout.
+	require.True(t, follower.waitForLine("aborted the cutover|`levee migrate abort`"))
+	m.source.processes[0].kill()
+	require.NoError(t, cutover.command.Process.Signal(syscall.SIGCONT))
+	require.Error(t, cutover.waitForExit())
+	m.requirePhase(changes.Streaming)
+}

@@ -4,7 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
+	"sync"
 
+	"levee.example/levee/internal/base/wait"
 	"levee.example/levee/internal/transfer/changes"
 )
 
@@ -12,6 +15,11 @@ import (
 const stoppingAdvice = "a cutover has fenced the source and may have stopped it, so neither cluster accepts writes. " +
 	"Once every member of the source is stopped, `levee migrate promote` completes the cutover without a loss. " +
 	"If the source runs and no stop command is pending, `levee migrate abort` makes it serve again"
+
+const changedSourceAdvice = "if --stop-source-command has stopped the source, start it again, because the target may lack its last changes"
+
+// lostTargetAdvice removes a fence without the target's consent.
+const lostTargetAdvice = "if the target is lost for good and no stop command is pending, `etcdctl alarm disarm` on the source removes the fence"
 
 var errPromotedMeanwhile = errors.New("`levee migrate promote` or another cutover has made the target serve, so the source's fence stays: make sure that the source is stopped")
 
@@ -26,7 +34,6 @@ func (m *migration) abortCutover(ctx context.Context, session uint32) error {
 	case status.Phase == changes.Promoted:
 		return errPromotedMeanwhile
 	case status.OwnerID != m.ownerID || status.Session != session+1:
-		// The other command may be `levee migrate promote`, between its two requests.
 		return errSessionReplaced
 	default:
 		return nil
@@ -35,7 +42,7 @@ func (m *migration) abortCutover(ctx context.Context, session uint32) error {
 
 // AbortCutover makes the source of an unfinished cutover serve again. The source must run.
 func AbortCutover(ctx context.Context, options Options) error {
-	return runMigration(ctx, options, nil, func(m *migration, status changes.Status) error {
+	err := runMigration(ctx, options, nil, func(m *migration, status changes.Status) error {
 		if !status.Phase.IsFollowing() {
 			return errors.New("the target serves clients, so it has no cutover to abort")
 		}
@@ -46,34 +53,69 @@ func AbortCutover(ctx context.Context, options Options) error {
 		}
 		return m.newFence(status.Session + 1).removeAbandoned(ctx)
 	})
+	if errors.Is(err, errTargetUnidentified) {
+		return fmt.Errorf("%w\n%s", err, lostTargetAdvice)
+	}
+	return err
 }
 
-// waitForSessionEnd returns once the session of another command may be replaced, or the target is promoted.
-// It aborts an abandoned cutover whose source has changed, as after `etcdctl alarm disarm`.
+// waitForSessionEnd returns once the session of another command may be replaced, or the target is promoted. In the phase
+// changes.Stopping it checks the source too, because the cutover may be paused, killed or cut off from it.
 func (m *migration) waitForSessionEnd(ctx context.Context) (changes.Status, error) {
-	for isReported := false; ; isReported = true {
-		status, err := waitForOtherSession(ctx, m.target, sessionTimeout, func(changes.Status) bool { return false })
+	for {
+		status, err := waitForOtherSession(ctx, m.target, sessionTimeout, func(status changes.Status) bool { return status.Phase == changes.Stopping })
 		if err != nil || status.Phase != changes.Stopping {
 			return status, err
-		} else if !isReported {
-			m.reporter.reportStepf("%s", stoppingAdvice)
 		}
-		if err := m.abortIfSourceChanged(ctx, status); err != nil {
-			m.reporter.reportRetry(fmt.Errorf("the check of the fenced source: %w", err))
+		if err := m.monitorStop(ctx, status); err != nil {
+			return status, err
 		}
 	}
 }
 
-func (m *migration) abortIfSourceChanged(ctx context.Context, status changes.Status) error {
+// monitorStop returns once the phase changes.Stopping of stopping has ended. It aborts the cutover if the source changes.
+func (m *migration) monitorStop(ctx context.Context, stopping changes.Status) error {
+	var checker sync.WaitGroup
+	defer checker.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	checker.Go(func() {
+		for ; ctx.Err() == nil; _ = wait.SleepFor(ctx, pollInterval) {
+			if isEnded, err := m.abortIfSourceChanged(ctx, stopping); isEnded {
+				return
+			} else if err != nil && ctx.Err() == nil {
+				m.reporter.reportRetry(fmt.Errorf("the check of the fenced source: %w", err))
+			}
+		}
+	})
+	hasEnded := func(status changes.Status) bool {
+		return status.Phase != changes.Stopping || status.Session != stopping.Session
+	}
+	status, err := waitForOtherSession(ctx, m.target, sessionTimeout, hasEnded)
+	if err == nil && !hasEnded(status) {
+		m.reporter.reportStepf("%s", stoppingAdvice)
+		_, err = waitForOtherSession(ctx, m.target, math.MaxInt64, hasEnded)
+	}
+	return err
+}
+
+// abortIfSourceChanged reports isEnded if the source has changed, and this or another command has ended the phase of status.
+func (m *migration) abortIfSourceChanged(ctx context.Context, status changes.Status) (isEnded bool, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, sessionTimeout)
 	defer cancel()
-	expected, err := m.readFrozenState(ctx, m.newFence(status.Session), status.Revision)
+	expected, change := m.readFrozenState(ctx, m.newFence(status.Session), status.Revision)
+	if change == nil {
+		change = expected.checkSource(ctx)
+	}
+	if !errors.Is(change, errSourceChanged) {
+		return false, change
+	}
+	// The end of the phase cancels ctx, and must not suppress the report.
+	ctx, cancel = context.WithTimeout(context.WithoutCancel(ctx), sessionTimeout)
+	defer cancel()
+	err := m.abortCutover(ctx, status.Session)
 	if err == nil {
-		err = expected.checkSource(ctx)
+		m.reporter.reportStepf("aborted the cutover, because %v; %s", change, changedSourceAdvice)
 	}
-	if !errors.Is(err, errSourceChanged) {
-		return err
-	}
-	m.reporter.reportStepf("aborting the cutover, because %v", err)
-	return m.abortCutover(ctx, status.Session)
+	return err == nil || errors.Is(err, errSessionReplaced) || errors.Is(err, errPromotedMeanwhile), err
 }

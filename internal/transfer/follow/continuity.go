@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"levee.example/levee/internal/transfer/changes"
+	"levee.example/levee/internal/transfer/snapshot/etcdfile"
 )
 
 const (
@@ -84,6 +85,19 @@ func (c *copier) checkContinuity(ctx context.Context) error {
 		return fmt.Errorf("%w: %w", ErrHistoryDiverged, err)
 	} else if errors.Is(err, rpctypes.ErrGRPCCompacted) {
 		return fmt.Errorf("%w: %w", ErrHistoryCompacted, err)
+	}
+	return err
+}
+
+// checkEtcdNotRestored returns ErrHistoryDiverged if a restore has raised etcd's revision above the target's. A comparison
+// would take the keys that the restore has lost for deletions that the source has compacted.
+func (c *copier) checkEtcdNotRestored(file *etcdfile.File) error {
+	if c.source.isLevee {
+		return nil
+	}
+	bumpedRevision, err := file.FindLastBump()
+	if err == nil && bumpedRevision > max(c.lastRevision, c.status.FirstCompleteRevision) {
+		return fmt.Errorf("%w: it was restored with --bump-revision to revision %d, and the target has revision %d", ErrHistoryDiverged, bumpedRevision, c.lastRevision)
 	}
 	return err
 }

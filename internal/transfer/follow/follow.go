@@ -25,7 +25,10 @@ import (
 // connectTimeout limits the first calls of a command, so that a wrong address or certificate is an error.
 const connectTimeout = 15 * time.Second
 
-var errConnectTimeout = fmt.Errorf("no member has answered within %s", connectTimeout)
+var (
+	errConnectTimeout     = fmt.Errorf("no member has answered within %s", connectTimeout)
+	errTargetUnidentified = errors.New("--endpoints must name a running Levee cluster of release 0.4.0 or later")
+)
 
 // Options configures Follow and CutOver.
 type Options struct {
@@ -92,7 +95,7 @@ func (c *connection) identifyTarget(ctx context.Context) (status changes.Status,
 	if errors.Is(err, rpctypes.ErrGRPCAuthFailed) {
 		return status, fmt.Errorf("%w; if the source's password has changed since the last copy, give the earlier one in --user, and the new one in --source-user", err)
 	} else if err != nil {
-		return status, fmt.Errorf("--endpoints must name a Levee cluster of release 0.4.0 or later: %w", err)
+		return status, fmt.Errorf("%w: %w", errTargetUnidentified, err)
 	}
 	return status, nil
 }

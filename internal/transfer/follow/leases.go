@@ -2,6 +2,7 @@ package follow
 
 import (
 	"context"
+	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -17,6 +18,8 @@ const (
 	// provisionalTTLSeconds stands in for a TTL that has not been read yet. It takes effect only after a forced promotion.
 	provisionalTTLSeconds  = 60
 	concurrentTTLReadCount = 64
+	// recheckedLeaseCount is the number of copied TTLs that each listing reads again. A lease can be revoked and granted again between two listings.
+	recheckedLeaseCount = 256
 )
 
 // leaseCopier keeps the target's leases equal to the source's. The source has no events for leases, so it lists them.
@@ -25,6 +28,8 @@ type leaseCopier struct {
 	batcher *changes.Batcher
 	// leases has every lease of the target, including the changes in batcher.
 	leases map[mvcc.LeaseID]copiedLease
+	// lastRecheckedID is where selectRecheckedLeases continues.
+	lastRecheckedID mvcc.LeaseID
 }
 
 type copiedLease struct {
@@ -101,13 +106,15 @@ func (l *leaseCopier) copyLeases(ctx context.Context, targetRevision mvcc.Revisi
 	if err != nil {
 		return 0, err
 	}
-	var uncopiedIDs []mvcc.LeaseID
+	var copiedIDs, uncopiedIDs []mvcc.LeaseID
 	for _, status := range listed {
 		id := mvcc.LeaseID(status.ID)
 		lease := l.leases[id]
 		lease.removalRevision, lease.isListed = 0, true
 		if l.leases[id] = lease; !lease.isTTLCopied {
 			uncopiedIDs = append(uncopiedIDs, id)
+		} else {
+			copiedIDs = append(copiedIDs, id)
 		}
 	}
 	for id, lease := range l.leases {
@@ -121,7 +128,18 @@ func (l *leaseCopier) copyLeases(ctx context.Context, targetRevision mvcc.Revisi
 			}
 		}
 	}
-	return sourceRevision, l.copyTTLs(ctx, uncopiedIDs)
+	return sourceRevision, l.copyTTLs(ctx, append(uncopiedIDs, l.selectRecheckedLeases(copiedIDs)...))
+}
+
+// selectRecheckedLeases returns the next recheckedLeaseCount of ids, in a cycle.
+func (l *leaseCopier) selectRecheckedLeases(ids []mvcc.LeaseID) (selected []mvcc.LeaseID) {
+	slices.Sort(ids)
+	startIndex, _ := slices.BinarySearch(ids, l.lastRecheckedID)
+	for offset := range min(len(ids), recheckedLeaseCount) {
+		l.lastRecheckedID = ids[(startIndex+offset)%len(ids)]
+		selected = append(selected, l.lastRecheckedID)
+	}
+	return selected
 }
 
 // readLeaseTTLs returns the granted TTL of each of ids in seconds, also after an error. It is zero if the lease is removed or was not read.

@@ -4,12 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
-	"net"
 	"slices"
 	"strings"
 	"sync"
-	"syscall"
+	"sync/atomic"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -21,17 +19,16 @@ import (
 	"levee.example/levee/internal/storage/mvcc"
 )
 
-// refusalTimeout limits one test of whether an endpoint refuses connections. A test that it ends proves nothing, and is repeated.
-const refusalTimeout = 2 * time.Second
-
 // memberMonitor proves that the members of an etcd cluster have stopped. It keeps a watch open on each endpoint, because a stopping
 // etcd refuses new calls for seconds while it serves its streams. A member has stopped once no such watch is open, and an endpoint
-// at which the member has answered refuses connections.
+// at which the member has answered refuses connections, or has closed its stream during the stop and can no longer be reached.
 type memberMonitor struct {
 	source  *source
 	members []*pb.Member
 	// sourceRevision is the highest that a watch has reported.
 	sourceRevision highestRevision
+	// hasStopBegun is set before the stop command starts.
+	hasStopBegun atomic.Bool
 	// stopRequested is closed once refusals count.
 	stopRequested chan struct{}
 	changed       wait.Signal
@@ -48,6 +45,8 @@ type endpointState struct {
 	memberID uint64
 	// isOpen means that a watch is open. isRefusing means that a test which began after stopRequested has found no member.
 	isOpen, isRefusing bool
+	// hasClosedStreams means that the member has closed the last watch after hasStopBegun, or is a learner, which serves none.
+	hasClosedStreams bool
 }
 
 // startMemberMonitor returns once each of members has answered at an endpoint of s. After a success, the caller must call stopMonitoring.
@@ -138,11 +137,15 @@ func (m *memberMonitor) monitorEndpoint(ctx context.Context, index int, client *
 		if ctx.Err() != nil {
 			return
 		}
-		m.updateEndpoint(index, func(state *endpointState) { state.isOpen = false })
+		var hasClosedStreams bool
+		m.updateEndpoint(index, func(state *endpointState) {
+			hasClosedStreams = state.hasClosedStreams || state.isOpen && m.hasStopBegun.Load() && isClosedByPeer(err)
+			state.isOpen, state.hasClosedStreams = false, hasClosedStreams
+		})
 		select {
 		case <-m.stopRequested:
 			_, isOtherCluster := errors.AsType[*otherClusterError](err)
-			isRefusing := isOtherCluster || isRefusingConnections(ctx, client.Endpoints()[0])
+			isRefusing := isOtherCluster || isRefusingConnections(ctx, client.Endpoints()[0], hasClosedStreams)
 			m.updateEndpoint(index, func(state *endpointState) { state.isRefusing = isRefusing })
 			_ = wait.SleepFor(ctx, retryInterval) // The loop's condition checks ctx.
 		default:
@@ -178,25 +181,9 @@ func (m *memberMonitor) holdWatch(ctx context.Context, index int, member *grpc.C
 	// A learner serves no watch and no renewal.
 	response, err := pb.NewMaintenanceClient(member).Status(ctx, &pb.StatusRequest{})
 	if err == nil {
-		m.updateEndpoint(index, func(state *endpointState) { *state = endpointState{memberID: response.Header.GetMemberId()} })
+		m.updateEndpoint(index, func(state *endpointState) {
+			*state = endpointState{memberID: response.Header.GetMemberId(), hasClosedStreams: true}
+		})
 	}
 	return err
-}
-
-// isRefusingConnections reports whether endpoint refuses a connection, or closes it at once as a proxy without a backend does.
-func isRefusingConnections(ctx context.Context, endpoint string) bool {
-	ctx, cancel := context.WithTimeout(ctx, refusalTimeout)
-	defer cancel()
-	network, address := "tcp", endpoint
-	if scheme, remainder, hasScheme := strings.Cut(endpoint, "://"); strings.HasPrefix(scheme, "unix") && hasScheme {
-		network, address = "unix", remainder
-	} else if hasScheme {
-		address = strings.TrimSuffix(remainder, "/")
-	}
-	socket, err := new(net.Dialer).DialContext(ctx, network, address)
-	if err == nil {
-		context.AfterFunc(ctx, func() { _ = socket.Close() }) // Nothing was written.
-		_, err = socket.Read(make([]byte, 1))
-	}
-	return errors.Is(err, syscall.ECONNREFUSED) || errors.Is(err, syscall.ENOENT) || errors.Is(err, syscall.ECONNRESET) || errors.Is(err, io.EOF)
 }

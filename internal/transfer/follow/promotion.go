@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math/rand/v2"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -29,11 +28,10 @@ func ForcePromotion(ctx context.Context, cluster Cluster, output io.Writer) (las
 	ctx, cancel := context.WithTimeoutCause(ctx, connectTimeout, errConnectTimeout)
 	defer cancel()
 	status := previous
-	if err == nil && status.Phase == changes.Streaming {
-		status, err = startSession(ctx, target, status, status.SourceClusterID, rand.Uint64())
-	}
-	if err == nil && (status.Phase == changes.Streaming || status.Phase == changes.Stopping) {
-		status, err = session{target: target, number: status.Session}.executeAction(ctx, changes.Promote)
+	// It starts no session, so a cutover that finds a later session and no promotion may remove its fence.
+	for err == nil && (status.Phase == changes.Streaming || status.Phase == changes.Stopping) {
+		previous = status
+		status, err = target.executeRequest(ctx, changes.Request{Header: changes.Header{Action: changes.Promote, Session: status.Session}})
 	}
 	switch {
 	case err != nil:

@@ -143,6 +143,25 @@ func TestReloadStartsOnlyIfTheSnapshotFitsTheQuota(t *testing.T) {
 	require.Equal(t, expected, describeKeys(t, p.targetClient, last))
 }
 
+func TestReloadFreesTheQuotaOfItsTombstones(t *testing.T) {
+	t.Parallel()
+	// The quota holds 130 keys, and a tombstone counts as much as its key.
+	p := newClusterPair(t, membertest.StartCluster(t, 1)[0], membertest.StartCluster(t, 1, "--quota-backend-bytes=530000")[0])
+	putLongKeys := func(prefix string) (revision int64) {
+		for index := range 100 {
+			revision = putKey(t, p.sourceClient, fmt.Sprintf("%s%04000d", prefix, index))
+		}
+		return revision
+	}
+	putLongKeys("old/")
+	p.followUntil("following the source")
+	require.NoError(t, getError(p.sourceClient.Delete(t.Context(), "old/", clientv3.WithPrefix())))
+	last := putLongKeys("new/")
+	p.compactSource(last)
+	p.followUntil("following the source")
+	require.Equal(t, describeKeys(t, p.sourceClient, last), describeKeys(t, p.targetClient, last))
+}
+
 func TestStandbyIsPromotedAfterLosingItsSourceAndItsWorkDirectoryInAReload(t *testing.T) {
 	t.Parallel()
 	expectedfailure.Run(t, "only a part of its source's snapshot", func(t *testing.T) {

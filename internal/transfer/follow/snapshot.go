@@ -127,6 +127,9 @@ func (s *source) downloadMemberSnapshot(ctx context.Context, member *grpc.Client
 // loadSnapshot sends the part of file that the target lacks. It does not need the source.
 func (c *copier) loadSnapshot(ctx context.Context, file snapshotFile) error {
 	if c.lastRevision > 1 {
+		if err := c.checkEtcdNotRestored(file.File); err != nil {
+			return err
+		}
 		return c.reloadSnapshot(ctx, file)
 	}
 	if err := c.beginSnapshot(ctx, file.File); err != nil {
@@ -151,6 +154,14 @@ func (c *copier) sendSnapshotEvents(ctx context.Context, file *etcdfile.File, lo
 		revision := event.Sequence.Revision
 		if revision <= loadedRevision {
 			return nil
+		}
+		if revision != c.lastRevision && c.maxReloadCompaction > 0 && c.lastRevision <= loadedRevision+2 {
+			// The reload's deletions have loadedRevision+1. Only a compaction at a later revision frees the quota of their tombstones.
+			if err := c.skipThrough(ctx, min(revision-1, c.maxReloadCompaction)); err != nil {
+				return err
+			} else if err := c.batcher.Flush(ctx); err != nil {
+				return err
+			}
 		}
 		if revision != c.lastRevision && revision-1 > max(c.lastRevision, file.CompactedRevision) {
 			if err := c.skipThrough(ctx, revision-1); err != nil {

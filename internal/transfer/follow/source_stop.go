@@ -81,6 +81,9 @@ func (m *migration) stopSource(ctx context.Context, options CutoverOptions, expe
 			}
 		}
 	})
+	if monitor != nil {
+		monitor.hasStopBegun.Store(true)
+	}
 	err := options.StopSource(ctx)
 	if monitor == nil {
 		return cmp.Or(context.Cause(ctx), err)

@@ -56,20 +56,26 @@ func TestStandbyFollowsACompactionInsideAGap(t *testing.T) {
 func TestStandbyReadsTheTTLOfALeaseThatWasGrantedAgain(t *testing.T) {
 	t.Parallel()
 	const leaseID = 7
-	p := startClusterPair(t)
-	grantLease := func(ttlSeconds int64) {
-		require.NoError(t, getError(pb.NewLeaseClient(p.sourceClient.ActiveConnection()).LeaseGrant(t.Context(), &pb.LeaseGrantRequest{ID: leaseID, TTL: ttlSeconds})))
+	for _, hasKey := range []bool{true, false} {
+		t.Run(fmt.Sprint("hasKey=", hasKey), func(t *testing.T) {
+			t.Parallel()
+			p := startClusterPair(t)
+			grantLease := func(ttlSeconds int64) {
+				require.NoError(t, getError(pb.NewLeaseClient(p.sourceClient.ActiveConnection()).LeaseGrant(t.Context(), &pb.LeaseGrantRequest{ID: leaseID, TTL: ttlSeconds})))
+			}
+			putKey(t, p.sourceClient, "key")
+			grantLease(300)
+			require.NoError(t, getError(follow.CutOver(t.Context(), p.getOptionsWithHook("fencing the source", func() {
+				require.NoError(t, getError(p.sourceClient.Revoke(t.Context(), leaseID)))
+				if grantLease(600); hasKey {
+					putKey(t, p.sourceClient, "key", clientv3.WithLease(leaseID))
+				}
+			}))))
+			lease, err := p.targetClient.TimeToLive(t.Context(), leaseID)
+			require.NoError(t, err)
+			require.EqualValues(t, 600, lease.GrantedTTL)
+		})
 	}
-	putKey(t, p.sourceClient, "key")
-	grantLease(300)
-	require.NoError(t, getError(follow.CutOver(t.Context(), p.getOptionsWithHook("fencing the source", func() {
-		require.NoError(t, getError(p.sourceClient.Revoke(t.Context(), leaseID)))
-		grantLease(600)
-		putKey(t, p.sourceClient, "key", clientv3.WithLease(leaseID))
-	}))))
-	lease, err := p.targetClient.TimeToLive(t.Context(), leaseID)
-	require.NoError(t, err)
-	require.EqualValues(t, 600, lease.GrantedTTL)
 }
 
 func TestStandbyCopiesKeysAboveItsOwnLimit(t *testing.T) {

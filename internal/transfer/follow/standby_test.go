@@ -190,10 +190,8 @@ func TestFailedCutoverLeavesTheSourceServing(t *testing.T) {
 		return errors.Join(statusErr, err)
 	}
 	_, err = follow.CutOver(t.Context(), options)
-	require.ErrorContains(t, err, "leaves the fence to the command that has replaced it")
-	require.NoError(t, follow.AbortCutover(t.Context(), options.Options))
-	current, err = sendRequest(t, targetClient, changes.Request{})
-	require.NoError(t, err)
+	require.ErrorContains(t, err, "has taken over the target")
+	require.Empty(t, listAlarms(t, client))
 
 	appendChanges := func(list ...changes.Change) (changes.Status, error) {
 		request := changes.Request{Header: changes.Header{Action: changes.AppendBatch, Session: current.Session}}

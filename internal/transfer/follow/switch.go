@@ -9,8 +9,11 @@ import (
 	"levee.example/levee/internal/transfer/changes"
 )
 
-// clusterSwitch is the part of a cutover from the fence to the promotion. It removes the fence only after the target has
-// committed that its session cannot promote.
+// uncommittedAbortTimeout is how long a cutover that has not set isCommitted waits for the target before it removes its fence.
+const uncommittedAbortTimeout = 2 * time.Second
+
+// clusterSwitch is the part of a cutover from the fence to the promotion. Once it has set isCommitted, it removes the fence
+// only after the target has recorded that its session cannot promote.
 type clusterSwitch struct {
 	*copier
 	options CutoverOptions
@@ -20,12 +23,15 @@ type clusterSwitch struct {
 	monitor *memberMonitor
 	// isResumed means that an earlier command has entered the phase changes.Stopping. Its stop command may still run.
 	isResumed bool
+	// isCommitted means that the target may have received a changes.BeginStop or a changes.Promote of this session.
+	isCommitted bool
 	// hasStopBegun means that this command has run its stop command. isFencePending is the result of fence.activate.
 	hasStopBegun, isFencePending bool
 }
 
 func (c *copier) switchClusters(ctx context.Context, options CutoverOptions) (CutoverResult, error) {
 	s := &clusterSwitch{copier: c, options: options, isResumed: c.status.Phase == changes.Stopping}
+	s.isCommitted = s.isResumed
 	allMembers, members, err := c.source.connectToAllMembers(ctx)
 	if s.allMembers = allMembers; err == nil {
 		defer allMembers.close()
@@ -68,6 +74,7 @@ func (s *clusterSwitch) fenceAndStop(ctx context.Context) error {
 	if err == nil && s.isResumed {
 		err = expected.checkSource(fenceContext)
 	} else if err == nil {
+		s.isCommitted = true
 		_, err = s.session.executeAction(fenceContext, changes.BeginStop)
 	}
 	if err != nil || s.options.StopSource == nil {
@@ -122,32 +129,61 @@ func (s *clusterSwitch) canAbort(ctx context.Context, failure error) bool {
 
 // abortSwitch returns failure, with a description of which cluster serves.
 func (s *clusterSwitch) abortSwitch(ctx context.Context, failure error) error {
-	switch err := s.abortCutover(ctx, s.session.number); {
+	timeout := uncommittedAbortTimeout
+	if s.isCommitted {
+		timeout = resolutionTimeout
+	}
+	abortContext, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	switch err := s.abortCutover(abortContext, s.session.number); {
 	case errors.Is(err, errPromotedMeanwhile):
 		return err
 	case errors.Is(err, errSessionReplaced):
-		return fmt.Errorf("the cutover failed, and leaves the fence to the command that has replaced it: %w", failure)
-	case err != nil:
-		return fmt.Errorf("%w; the source may stay fenced until `levee migrate abort` runs: %w", failure, err)
+		// The command that has replaced this one may have looked for the fence before it was raised.
+	case err != nil && s.isCommitted:
+		return fmt.Errorf("%w; the source may stay fenced until `levee migrate abort` runs: %w\n%s", failure, err, lostTargetAdvice)
 	}
 	if err := (fence{source: s.allMembers, id: s.fence.id}).remove(ctx); err != nil {
 		return fmt.Errorf("%w; the target does not serve: start the source if it is stopped, and run `levee migrate` to remove the fence: %w", failure, err)
 	} else if s.isFencePending {
 		return fmt.Errorf("%w; the fence is removed, but a request without an answer can raise it again, which `levee migrate` undoes", failure)
-	} else if errors.Is(failure, errSourceChanged) {
-		return fmt.Errorf("%w; the fence is removed: if --stop-source-command has stopped the source, start it again, because the target may lack its last changes", failure)
+	} else if errors.Is(failure, errSourceChanged) || s.hasStopBegun && errors.Is(failure, errSessionReplaced) {
+		return fmt.Errorf("%w; the fence is removed: %s", failure, changedSourceAdvice)
 	}
 	return fmt.Errorf("the cutover failed, and the source serves again: %w", failure)
 }
 
 func (s *clusterSwitch) promoteTarget(ctx context.Context) error {
 	s.reporter.reportStepf("promoting the target at revision %d", s.status.Revision)
+	s.isCommitted = true
 	switch _, err := s.session.executeAction(ctx, changes.Promote); {
 	case errors.Is(err, errSessionReplaced):
 		return s.abortSwitch(ctx, err)
 	case err != nil:
 		return fmt.Errorf("the target may or may not serve, so the source stays fenced; `levee migrate promote` completes the cutover: %w", err)
+	case s.options.StopSource == nil:
+		return s.checkFenceHeld(ctx)
 	default:
 		return nil
 	}
+}
+
+// checkFenceHeld follows the promotion beside a source that still runs. It raises the fence again if that was disarmed meanwhile.
+func (s *clusterSwitch) checkFenceHeld(ctx context.Context) error {
+	checkContext, cancel := context.WithTimeout(ctx, formerSourceTimeout)
+	defer cancel()
+	expected := frozenState{fence: fence{source: s.allMembers, id: s.fence.id}, revision: s.status.Revision}
+	if errors.Is(expected.fence.checkEnforced(checkContext), errFenceRemoved) {
+		s.reporter.reportStepf("fencing the source again, because its alarm was disarmed")
+		if _, err := expected.fence.activate(ctx); err != nil {
+			return fmt.Errorf("the target serves, and the source may accept writes too, because its alarm was disarmed: stop the source: %w", err)
+		}
+		checkContext = ctx
+	}
+	// A source that does not answer gives revision zero.
+	revision, _ := s.allMembers.readRevision(checkContext)
+	if err := expected.checkRevision(revision); err != nil {
+		return fmt.Errorf("the target serves without the writes that the source accepted after its alarm was disarmed; keep the source's data, which has them: %w", err)
+	}
+	return nil
 }

@@ -148,3 +148,48 @@ func TestFormerSourceBecomesTheStandby(t *testing.T) {
 	require.NoError(t, err)
 	require.EqualValues(t, last, result.Revision)
 }
+
+func TestCutoverThatLosesItsTargetBeforeTheStopRemovesItsFence(t *testing.T) {
+	t.Parallel()
+	p := startClusterPair(t)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	_, err := follow.CutOver(ctx, p.getOptionsWithHook("checking the fence", func() {
+		p.target.Stop()
+		cancel()
+	}))
+	require.ErrorContains(t, err, "the source serves again")
+	putKey(t, p.source.NewClient(), "key")
+}
+
+func TestCutoverRemovesAFenceThatItRaisedAfterAnAbort(t *testing.T) {
+	t.Parallel()
+	p := startClusterPair(t)
+	p.options.StopSource = func(context.Context) error { return nil }
+	_, err := follow.CutOver(t.Context(), p.getOptionsWithHook("fencing the source", func() {
+		require.NoError(t, follow.AbortCutover(t.Context(), p.options.Options))
+	}))
+	require.ErrorContains(t, err, "has taken over the target")
+	require.Empty(t, listAlarms(t, p.sourceClient))
+}
+
+func TestCutoverReportsAWriteAfterADisarmDuringThePromotion(t *testing.T) {
+	t.Parallel()
+	p := startClusterPair(t)
+	_, err := follow.CutOver(t.Context(), p.getOptionsWithHook("promoting the target", func() {
+		disarmAlarms(t, p.sourceClient)
+		putKey(t, p.source.NewClient(), "key")
+	}))
+	require.ErrorContains(t, err, "the target serves without the writes")
+	require.Len(t, listAlarms(t, p.sourceClient), 1)
+}
+
+// A cutover that finds a later session removes its fence, so a promotion must not show one first.
+func TestPromotionStartsNoSession(t *testing.T) {
+	t.Parallel()
+	p := startClusterPair(t)
+	p.followUntil("following the source")
+	expected := p.readTargetStatus().Session
+	p.promoteTarget()
+	require.Equal(t, expected, p.readTargetStatus().Session)
+}

@@ -190,6 +190,18 @@ func (f *File) VisitEvents(visit func(Event) error) error {
 	})
 }
 
+// FindLastBump returns the highest revision that `etcdutl snapshot restore --bump-revision` has stored, or zero.
+func (f *File) FindLastBump() (revision mvcc.Revision, err error) {
+	err = f.pages.walkBucket(f.keys, false, func(key, value []byte) error {
+		sequence, _, err := decodeRevision(key)
+		if len(value) == 0 {
+			revision = sequence.Revision
+		}
+		return err
+	})
+	return revision, err
+}
+
 // VisitLeases calls visit with each lease.
 func (f *File) VisitLeases(visit func(Lease) error) error {
 	return f.pages.walkBucket(f.leases, false, func(key, value []byte) error {

@@ -1,0 +1,13 @@
+# The tombstones of a reload exceeded the quota
+
+**Found by** the tester of the cutover's fixes.
+
+**How it showed.** A reload that replaced small values in a nearly full standby ended with `database space exceeded` each time, so the standby could not be promoted.
+
+**Cause.** The deletions shared a batch with the first new keys, and a compaction at their own revision keeps their tombstones.
+
+**Fix.** The deletions get their own batch, and the target is compacted past them before the next keys.
+
+**Cost.** Up to two more batches in such a reload.
+
+**Tests.** `TestReloadFreesTheQuotaOfItsTombstones` in `follow`.
