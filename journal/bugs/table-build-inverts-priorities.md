@@ -7,7 +7,8 @@
 **Cause.** The member builds one change table at a time, and one count table for each range, at the priority of the first reader. All later readers waited for it.
 
 **Fix.** A reader waits only for builds of at least its own priority. If it finds no free slot, it cancels a lower build, whose reader walks the index instead.
+The two slots of large read-only compares had the same inversion, so each priority now has its own.
 
 **Cost.** The work of a canceled build is lost, and a lower priority shares fewer tables while a higher one builds its own.
 
-**Test.** `TestReadWaitsForNoTableOfALowerPriority` in `scan`.
+**Tests.** `TestReadWaitsForNoTableOfALowerPriority` in `scan`; `TestLargeCompareWaitsForNoSlotOfAnotherPriority` in `execute`.

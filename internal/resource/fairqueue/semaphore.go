@@ -27,6 +27,18 @@ func NewKeyOrderedSemaphore(capacity int64) *Semaphore {
 	return &Semaphore{capacity: capacity, waiters: NewKeyOrderedQueue[chan struct{}]()}
 }
 
+// PrioritySemaphores has one semaphore for each priority. It is for slots whose holders work at their own priority, and so can keep them for long.
+type PrioritySemaphores map[Priority]*Semaphore
+
+// NewPrioritySemaphores calls newSemaphore with capacity for each priority.
+func NewPrioritySemaphores(capacity int64, newSemaphore func(capacity int64) *Semaphore) PrioritySemaphores {
+	semaphores := PrioritySemaphores{}
+	for priority := Low; priority <= High; priority++ {
+		semaphores[priority] = newSemaphore(capacity)
+	}
+	return semaphores
+}
+
 // Acquire waits, as the tenant of ctx, until the caller holds request.Cost or ctx ends. The cost must not exceed the capacity.
 func (s *Semaphore) Acquire(ctx context.Context, request Request) error {
 	return s.Exchange(ctx, 0, request)

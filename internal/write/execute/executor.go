@@ -65,7 +65,7 @@ type Executor struct {
 	getSmallestBudgetBytes func() int64
 	maxKeyBytes            int
 	scheduler              *admission.Scheduler
-	largeCompareSlots      *fairqueue.Semaphore
+	largeCompareSlots      fairqueue.PrioritySemaphores
 	// These two hold the estimated cost of the unapplied Txns; see proposeTxn.
 	unappliedCost, largeTxnSlot *fairqueue.Semaphore
 	rangeTxns                   *rangeTxnLimit
@@ -84,7 +84,7 @@ func NewExecutor(options Options) *Executor {
 		getSmallestBudgetBytes: options.GetSmallestBudgetBytes,
 		maxKeyBytes:            cmp.Or(options.MaxKeyBytes, DefaultMaxKeyBytes),
 		scheduler:              cmp.Or(options.Scheduler, admission.NewScheduler(1)),
-		largeCompareSlots:      fairqueue.NewSemaphore(largeCompareSlotCount),
+		largeCompareSlots:      fairqueue.NewPrioritySemaphores(largeCompareSlotCount, fairqueue.NewSemaphore),
 		largeTxnSlot:           fairqueue.NewSemaphore(apply.MaxEstimatedCostBytes),
 		rangeTxns:              newRangeTxnLimit(),
 		unappliedCost:          fairqueue.NewSemaphore(maxUnappliedCostBytes),

@@ -10,6 +10,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
+	"levee.example/levee/internal/resource/fairqueue"
 	"levee.example/levee/internal/write/apply"
 	"levee.example/levee/internal/write/apply/applytest"
 	"levee.example/levee/internal/write/execute"
@@ -44,6 +45,17 @@ func TestOnlyLargeComparesWaitForSlot(t *testing.T) {
 		cancel()
 		require.ErrorIs(t, err, context.DeadlineExceeded)
 	}
+}
+
+func TestLargeCompareWaitsForNoSlotOfAnotherPriority(t *testing.T) {
+	t.Parallel()
+	m := applytest.NewMember(t)
+	require.True(t, m.TryAcquireAllCompareSlots())
+	ctx, cancel := context.WithTimeout(fairqueue.AttachTenant(t.Context(), fairqueue.Tenant{Priority: fairqueue.High}), 20*time.Second)
+	defer cancel()
+	result, err := m.ExecuteTxn(ctx, 0, &pb.TxnRequest{Compare: []*pb.Compare{{Key: []byte("a"), RangeEnd: []byte("z"), Target: pb.Compare_VERSION}}})
+	require.NoError(t, err)
+	result.Release()
 }
 
 func TestSpaceAlarmRefusesOnlyGrowth(t *testing.T) {

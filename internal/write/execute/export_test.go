@@ -12,8 +12,8 @@ const (
 )
 
 func (e *Executor) TryAcquireAllCompareSlots() bool {
-	heldCount, _ := e.largeCompareSlots.GetUsage()
-	return heldCount == 0 && e.largeCompareSlots.Acquire(context.Background(), fairqueue.Request{Cost: largeCompareSlotCount}) == nil
+	heldCount, _ := e.largeCompareSlots[fairqueue.Normal].GetUsage()
+	return heldCount == 0 && e.largeCompareSlots[fairqueue.Normal].Acquire(context.Background(), fairqueue.Request{Cost: largeCompareSlotCount}) == nil
 }
 
 func (e *Executor) HasRangeTxnBacklog() bool {

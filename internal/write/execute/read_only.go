@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// largeCompareSlotCount limits the read-only Txns that compare a range or a large value at one
+	// largeCompareSlotCount limits the read-only Txns of one priority that compare a range or a large value at one
 	// time. Each keeps a step's versions while it waits for a worker.
 	largeCompareSlotCount = 2
 	// maxSmallValueBytes is the size up to which reading a value is a point read.
@@ -47,7 +47,7 @@ func (e *Executor) executeReadOnlyTxn(ctx context.Context, client budget.ClientI
 }
 
 func (e *Executor) evaluateAtCurrentRevision(ctx context.Context, client budget.ClientID, command []byte) (*apply.TxnResult, error) {
-	state := &revisionView{ctx: ctx, client: client, scheduler: e.scheduler, store: e.store, slots: e.largeCompareSlots}
+	state := &revisionView{ctx: ctx, client: client, scheduler: e.scheduler, store: e.store, slots: e.largeCompareSlots[fairqueue.GetTenant(ctx).Priority]}
 	defer state.releaseSlot()
 	state.current, state.compacted = e.store.GetRevisions()
 	if err := e.applier.CheckPrimary(); err != nil {
