@@ -126,6 +126,7 @@ Entries describe the code at the time of the decision. [docs/](../docs) describe
 - [Full-scale storms around the change of transport](full-scale-storms.md)
 - [The fleet storm and its driver](fleet-storm.md)
 - [The fleet storm on separate machines](fleet-on-separate-machines.md)
+- [Where the storm's time goes](where-the-time-goes.md)
 - [An independent check of release 0.4.0](final-check.md)
 
 ## Background
