@@ -3,22 +3,33 @@ package tenant
 import "context"
 
 type (
-	quotaVersionKey struct{}
-	callerNameKey   struct{}
+	quotaCheckKey struct{}
+	callerNameKey struct{}
 )
 
-// AttachQuotaVersion returns a context whose Txn has been checked against the quotas of quotaVersion.
-func AttachQuotaVersion(ctx context.Context, quotaVersion uint64) context.Context {
-	if quotaVersion == 0 {
-		return ctx
-	}
-	return context.WithValue(ctx, quotaVersionKey{}, quotaVersion)
+// QuotaCheck is the part of a member's check of a Txn that apply verifies. It is zero before version.Format5.
+type QuotaCheck struct {
+	// QuotaVersion is Set.GetQuotaVersion of the tenants that have decided.
+	QuotaVersion uint64
+	// Allowances has an element for each prefix with a quota that the Txn may grow.
+	Allowances []Allowance
 }
 
-// GetAttachedQuotaVersion returns the argument of AttachQuotaVersion, or 0.
-func GetAttachedQuotaVersion(ctx context.Context) uint64 {
-	quotaVersion, _ := ctx.Value(quotaVersionKey{}).(uint64)
-	return quotaVersion
+// IsZero reports whether c has nothing to verify.
+func (c QuotaCheck) IsZero() bool { return c.QuotaVersion == 0 && len(c.Allowances) == 0 }
+
+// AttachQuotaCheck returns a context whose Txn has passed check.
+func AttachQuotaCheck(ctx context.Context, check QuotaCheck) context.Context {
+	if check.IsZero() {
+		return ctx
+	}
+	return context.WithValue(ctx, quotaCheckKey{}, check)
+}
+
+// GetQuotaCheck returns the argument of AttachQuotaCheck, or the zero value.
+func GetQuotaCheck(ctx context.Context) QuotaCheck {
+	check, _ := ctx.Value(quotaCheckKey{}).(QuotaCheck)
+	return check
 }
 
 // AttachCallerName returns a context whose leases belong to the tenant name, if that exists when they are applied.

@@ -15,9 +15,10 @@ import (
 
 // The values are part of the format.
 const (
-	tableTenants     mvcc.Table = 13
-	tableLeaseOwners mvcc.Table = 14
-	rowFormatVersion            = 1
+	tableTenants      mvcc.Table = 13
+	tableLeaseOwners  mvcc.Table = 14
+	tableGrowthCounts mvcc.Table = 15
+	rowFormatVersion             = 1
 )
 
 // GetTables returns the tables that hold the tenants and the owners of leases.
@@ -52,6 +53,7 @@ type Registry struct {
 	// quotaVersion is versionedTenants.GetQuotaVersion.
 	versionedTenants *Set
 	quotaVersion     uint64
+	txnGrowth        TxnGrowth
 }
 
 // GetTenants returns a new pointer after each change. LoadTenants must have succeeded.
@@ -101,7 +103,7 @@ func (r *Registry) ApplyChange(writer *mvcc.Writer, change Change, logIndex uint
 		if previous == nil {
 			return fmt.Errorf("%w: %q", ErrNotFound, change.Name)
 		}
-		writer.DeleteRecord(tableTenants, []byte(change.Name))
+		deleteTenantRows(writer, change.Name)
 		r.tenants.Store(&tenants)
 		return nil
 	}
@@ -115,6 +117,8 @@ func (r *Registry) ApplyChange(writer *mvcc.Writer, change Change, logIndex uint
 	}
 	if (change.Prefix != nil || change.QuotaBytes != nil) && changed.QuotaBytes > 0 && writer.GetFormat() >= version.Format5 {
 		changed.QuotaVersion = max(logIndex, r.GetTenants().GetQuotaVersion()+1)
+		revision, _ := writer.GetRevisions()
+		writeGrowthCount(writer, changed.Name, GrowthCount{QuotaVersion: changed.QuotaVersion}, revision)
 	}
 	if previous == nil {
 		changed.leaseCount = r.getLeaseCounter(change.Name, logIndex)
@@ -134,7 +138,7 @@ func (r *Registry) ReplaceTenants(writer *mvcc.Writer, settingsList []byte, logI
 		return err
 	}
 	for _, name := range slices.Sorted(maps.Keys(*r.GetTenants())) {
-		writer.DeleteRecord(tableTenants, []byte(name))
+		deleteTenantRows(writer, name)
 	}
 	for _, name := range slices.Sorted(maps.Keys(tenants)) {
 		added := tenants[name]

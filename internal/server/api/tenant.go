@@ -48,16 +48,20 @@ func (s *session) admitRequest(request any) (auth.Permit, error) {
 	return permit, err
 }
 
-// executeWithinQuotas is execute.Executor.ExecuteTxn. It checks request again if a quota has changed before its command is applied.
+// executeWithinQuotas is execute.Executor.ExecuteTxn. It checks request again if a quota has changed, or its space has been taken, before its command is applied.
 func (s *Server) executeWithinQuotas(ctx context.Context, client budget.ClientID, request *pb.TxnRequest) (*apply.TxnResult, error) {
-	for {
-		growth, quotaVersion, err := s.Tenants.ReserveGrowth(ctx, client, request)
+	for rejectionCount := 1; ; rejectionCount++ {
+		growth, check, err := s.Tenants.ReserveGrowth(ctx, client, request)
 		if err != nil {
 			return nil, err
 		}
-		result, err := s.Executor.ExecuteTxn(tenant.AttachQuotaVersion(ctx, quotaVersion), client, request)
+		result, err := s.Executor.ExecuteTxn(tenant.AttachQuotaCheck(ctx, check), client, request)
 		growth.FinishWrite(errors.Is(err, consensus.ErrTimeout) || errors.Is(err, consensus.ErrLeaderChanged) || errors.Is(err, consensus.ErrStopped))
-		if !errors.Is(err, tenant.ErrQuotaChanged) {
+		if errors.Is(err, tenant.ErrAllowanceExceeded) {
+			if err := s.Tenants.PrepareRetry(ctx, rejectionCount); err != nil {
+				return nil, err
+			}
+		} else if !errors.Is(err, tenant.ErrQuotaChanged) {
 			return result, err
 		}
 	}

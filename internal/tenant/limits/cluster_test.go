@@ -18,7 +18,6 @@ import (
 
 	"levee.example/levee/internal/server/member/membertest"
 	"levee.example/levee/internal/tenant"
-	"levee.example/levee/internal/tools/expectedfailure"
 )
 
 const (
@@ -73,10 +72,15 @@ func TestOverwritesInProgressCauseNoRefusal(t *testing.T) {
 func TestOverwriteAfterADeletionStaysWithinTheQuota(t *testing.T) {
 	t.Parallel()
 	const pairCount = 4
-	client := membertest.StartCluster(t, 1)[0].NewClient()
+	var clients []*clientv3.Client
+	for _, member := range membertest.StartCluster(t, 3) {
+		clients = append(clients, member.NewClient())
+	}
+	client := clients[0]
 	setLimits(t, client, pairCount)
 	var writers sync.WaitGroup
 	for seed := range uint64(32) {
+		client := clients[seed%3]
 		writers.Go(func() {
 			for random, remainingCount := rand.New(rand.NewPCG(seed, 0)), 40; remainingCount > 0; remainingCount-- {
 				if index := random.IntN(2 * pairCount); random.IntN(4) == 0 {
@@ -161,19 +165,34 @@ func TestLaggingMemberRespectsTheLimitsOfANewTenant(t *testing.T) {
 
 func TestWritesThroughSeveralMembersStayWithinTheQuota(t *testing.T) {
 	t.Parallel()
-	expectedfailure.Run(t, "two members have granted the same space", func(t *testing.T) {
-		members, gate := membertest.StartClusterWithLogGate(t)
-		current, lagging := members[0].NewClient(), gate.Member.NewClient()
-		setLimits(t, current, 2)
-		require.NoError(t, putPair(t.Context(), lagging, 0))
-		gate.BlockWrites()
-		require.NoError(t, putPair(t.Context(), current, 1))
-		var writer sync.WaitGroup
-		writer.Go(func() { _ = putPair(t.Context(), lagging, 2) })
-		defer writer.Wait()
-		defer gate.ResumeWrites()
-		for endTime := time.Now().Add(10 * time.Second); time.Now().Before(endTime); time.Sleep(10 * time.Millisecond) {
-			require.EqualValues(t, 2, countPairs(t, current), "two members have granted the same space")
-		}
-	})
+	members, gate := membertest.StartClusterWithLogGate(t)
+	current, lagging := members[0].NewClient(), gate.Member.NewClient()
+	setLimits(t, current, 2)
+	require.NoError(t, putPair(t.Context(), lagging, 0))
+	gate.BlockWrites()
+	require.NoError(t, putPair(t.Context(), current, 1))
+	var writer sync.WaitGroup
+	writer.Go(func() { assert.ErrorContains(t, putPair(t.Context(), lagging, 2), "--quota is 2000") })
+	// If the Put arrives later, the test is weaker, and still passes.
+	time.Sleep(500 * time.Millisecond)
+	gate.ResumeWrites()
+	writer.Wait()
+	require.EqualValues(t, 2, countPairs(t, current), "two members have granted the same space")
+}
+
+func TestAllMembersOverwriteAFullPrefix(t *testing.T) {
+	t.Parallel()
+	const pairCount = 6
+	members := membertest.StartCluster(t, 3)
+	setLimits(t, members[0].NewClient(), pairCount)
+	var writers sync.WaitGroup
+	for index := range pairCount {
+		client := members[index%len(members)].NewClient()
+		writers.Go(func() {
+			for range 20 {
+				assert.NoError(t, putPair(t.Context(), client, index))
+			}
+		})
+	}
+	writers.Wait()
 }

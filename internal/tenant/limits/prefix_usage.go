@@ -8,6 +8,7 @@ import (
 
 	"levee.example/levee/internal/base/wait"
 	"levee.example/levee/internal/storage/mvcc"
+	"levee.example/levee/internal/tenant"
 )
 
 // prefixUsage is the size of the current keys and values under one prefix, and of this member's writes to it.
@@ -31,6 +32,8 @@ type prefixSizes struct {
 	isMeasured  bool
 	storedBytes int64
 	revision    mvcc.Revision
+	// growthCount is that of revision, or an earlier one.
+	growthCount tenant.GrowthCount
 	// reservedBytes bounds what this member's writes add after that revision. finishedBytes is the part that is applied, or never will be.
 	reservedBytes, finishedBytes int64
 }

@@ -8,11 +8,11 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"sort"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"levee.example/levee/internal/base/version"
 	"levee.example/levee/internal/resource/admission"
 	"levee.example/levee/internal/resource/budget"
 	"levee.example/levee/internal/storage/mvcc"
@@ -22,7 +22,11 @@ import (
 // quotaQueueTimeout is how long a write waits for the earlier ones of a nearly full prefix.
 const quotaQueueTimeout = 5 * time.Second
 
+// maxRejectionCount is how often writes through other members may take the space of one write before it is refused.
+const maxRejectionCount = 32
+
 var (
+	errQuotaContention   = fmt.Errorf("%w: writes through other members have taken the space of a nearly full prefix %d times", budget.ErrExhausted, maxRejectionCount)
 	errQuotaQueueTimeout = fmt.Errorf("%w: waited %s for earlier writes under a nearly full prefix", budget.ErrExhausted, quotaQueueTimeout)
 	// errObsoleteDecision means that the tenants have changed, or that a compaction has overtaken the measurement.
 	errObsoleteDecision = errors.New("the quota must be checked again")
@@ -53,26 +57,48 @@ func (g Growth) tryReserve(isFirstWaiter bool) bool {
 
 // ReserveGrowth returns tenant.ErrLimitExceeded if a branch of request can grow a prefix beyond its quota. It reserves the
 // full size of each Put, because a deletion can precede an overwrite, and reads the store only if that does not fit.
-// quotaVersion is tenant.Set.GetQuotaVersion of the tenants that have decided.
-func (l *Limiter) ReserveGrowth(ctx context.Context, client budget.ClientID, request *pb.TxnRequest) (growth Growth, quotaVersion uint64, err error) {
+// The command of request must have check.
+func (l *Limiter) ReserveGrowth(ctx context.Context, client budget.ClientID, request *pb.TxnRequest) (growth Growth, check tenant.QuotaCheck, err error) {
 	for isCurrent := false; ; isCurrent = true {
 		accounts := l.getAccounts()
 		if len(accounts.byPrefix) == 0 {
-			return nil, accounts.quotaVersion, nil
+			return nil, l.newQuotaCheck(accounts, nil), nil
 		}
 		if growth = accounts.computeGrowth(request, getPutSizeBytes); len(growth) == 0 || growth.tryReserve(false) {
-			return growth, accounts.quotaVersion, nil
+			return growth, l.newQuotaCheck(accounts, growth), nil
 		}
 		if !isCurrent {
 			// Another member may have acknowledged a deletion, or a larger quota.
 			err = l.cluster.WaitLinearizable(ctx)
 		} else if err = l.reserveInOrder(ctx, client, request, accounts, growth); err == nil {
-			return growth, accounts.quotaVersion, nil
+			return growth, l.newQuotaCheck(accounts, growth), nil
 		}
 		if err != nil && !errors.Is(err, errObsoleteDecision) {
-			return nil, 0, err
+			return nil, tenant.QuotaCheck{}, err
 		}
 	}
+}
+
+// newQuotaCheck lets each prefix of growth grow by the space that its last measurement has left.
+func (l *Limiter) newQuotaCheck(accounts *accountSet, growth Growth) tenant.QuotaCheck {
+	check := tenant.QuotaCheck{QuotaVersion: accounts.quotaVersion}
+	if len(growth) == 0 || l.meter.store.GetFormat() < version.Format5 {
+		return check
+	}
+	for owner := range growth {
+		sizes := owner.storage.getSizes()
+		sizes.growthCount.Bytes += uint64(max(owner.QuotaBytes-sizes.storedBytes, 0))
+		check.Allowances = append(check.Allowances, tenant.Allowance{Name: owner.Name, GrowthCount: sizes.growthCount})
+	}
+	return check
+}
+
+// PrepareRetry follows tenant.ErrAllowanceExceeded. rejectionCount includes that rejection.
+func (l *Limiter) PrepareRetry(ctx context.Context, rejectionCount int) error {
+	if rejectionCount >= maxRejectionCount {
+		return errQuotaContention
+	}
+	return l.UpdateStoredSizes(ctx)
 }
 
 // reserveInOrder reserves growth after the earlier writes of its prefixes have ended, while later ones wait. Stored bytes alone then decide.
@@ -148,11 +174,7 @@ func getPutSizeBytes(put *pb.PutRequest) int64 { return int64(len(put.Key) + len
 
 // findAccount returns the account whose prefix key has, or nil.
 func (s *accountSet) findAccount(key []byte) *account {
-	index := sort.Search(len(s.byPrefix), func(index int) bool { return bytes.Compare(s.byPrefix[index].Prefix, key) > 0 })
-	if index == 0 || !bytes.HasPrefix(key, s.byPrefix[index-1].Prefix) {
-		return nil
-	}
-	return s.byPrefix[index-1]
+	return tenant.FindPrefixOwner(s.byPrefix, key)
 }
 
 // computeGrowth takes the larger branch for each prefix. Deletions do not count.

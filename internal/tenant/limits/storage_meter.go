@@ -13,10 +13,11 @@ import (
 	"levee.example/levee/internal/base/wait"
 	"levee.example/levee/internal/resource/admission"
 	"levee.example/levee/internal/storage/mvcc"
+	"levee.example/levee/internal/tenant"
 )
 
 const (
-	// measurementInterval is how long the writes of other members can go unnoticed.
+	// measurementInterval is how long the writes of other members can go unnoticed by all but apply.
 	measurementInterval = 50 * time.Millisecond
 	// stepItemCount is the number of keys or events that one step reads.
 	stepItemCount = 4096
@@ -78,10 +79,13 @@ func (m *storageMeter) updateSizes(ctx context.Context, getAccounts func() *acco
 
 // advanceRevision changes nothing if it fails.
 func (m *storageMeter) advanceRevision(ctx context.Context, accounts *accountSet) error {
-	// These copies precede the revision, which therefore includes the writes of their finishedBytes.
+	// These copies precede the revision, which therefore includes the writes of their finishedBytes and their growthCount.
 	sizes := make(map[*account]*prefixSizes, len(accounts.byPrefix))
 	for _, owner := range accounts.byPrefix {
 		sizes[owner] = new(owner.storage.getSizes())
+		if err := m.updateGrowthCount(owner, sizes[owner]); err != nil {
+			return err
+		}
 	}
 	generation := m.store.GetGeneration()
 	revision, _ := m.store.GetRevisions()
@@ -110,17 +114,32 @@ func (m *storageMeter) advanceRevision(ctx context.Context, accounts *accountSet
 		return err
 	}
 	for owner, measured := range sizes {
-		owner.storage.recordMeasurement(revision, measured.storedBytes, measured.finishedBytes)
+		owner.storage.recordMeasurement(revision, measured)
 	}
 	m.revision, m.storeGeneration, m.pin, pin = revision, generation, pin, m.pin
 	return nil
 }
 
-// recordMeasurement takes a storedBytes that includes the writes for which finishedBytes were reserved.
-func (u *prefixUsage) recordMeasurement(revision mvcc.Revision, storedBytes, finishedBytes int64) {
+// updateGrowthCount keeps the earlier count while the store has not published the writes of the current one.
+func (m *storageMeter) updateGrowthCount(owner *account, sizes *prefixSizes) error {
+	if owner.QuotaBytes == 0 {
+		return nil
+	}
+	count, minRevision, err := tenant.ReadGrowthCount(m.store, owner.Name)
+	if revision, _ := m.store.GetRevisions(); err == nil && revision >= minRevision {
+		sizes.growthCount = count
+	}
+	return err
+}
+
+// recordMeasurement takes sizes whose storedBytes includes the writes for which its finishedBytes were reserved.
+func (u *prefixUsage) recordMeasurement(revision mvcc.Revision, sizes *prefixSizes) {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
-	u.prefixSizes = prefixSizes{isMeasured: true, storedBytes: storedBytes, revision: revision, reservedBytes: u.reservedBytes - finishedBytes, finishedBytes: u.finishedBytes - finishedBytes}
+	u.prefixSizes = prefixSizes{
+		isMeasured: true, storedBytes: sizes.storedBytes, revision: revision, growthCount: sizes.growthCount,
+		reservedBytes: u.reservedBytes - sizes.finishedBytes, finishedBytes: u.finishedBytes - sizes.finishedBytes,
+	}
 }
 
 func (m *storageMeter) visitSizeChanges(ctx context.Context, through mvcc.Revision, skipper *deletionSkipper, visit func(key []byte, addedBytes int64)) (err error) {

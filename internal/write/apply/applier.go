@@ -277,9 +277,14 @@ func (a *Applier) applyTxn(writer *mvcc.Writer, fields decoder, request *consens
 		}
 	}
 	e := &a.evaluator
-	e.commandPosition = request.Position
+	e.commandPosition, e.growth = request.Position, a.tenants.BeginTxnGrowth(writer)
 	if err := e.planRootTransaction(&t); err != nil || e.rejection != nil {
 		return e.rejection, err
+	}
+	if e.growth != nil {
+		if rejection, err := recordGrowth(writer, e.growth, fields.data); rejection != nil || err != nil {
+			return rejection, err
+		}
 	}
 	if err := writer.CrossRevisionGap(); err != nil {
 		return nil, err

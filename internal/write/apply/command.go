@@ -61,7 +61,7 @@ func openCommand(data []byte) (commandKind, decoder, error) {
 		return 0, decoder{}, fmt.Errorf("%w: format version %d, but this build supports only version %d", ErrMalformedCommand, version, commandFormatVersion)
 	}
 	fields.readPermit()
-	fields.readQuotaVersion()
+	fields.readQuotaCheck()
 	return commandKind(fields.readByte()), fields, nil
 }
 

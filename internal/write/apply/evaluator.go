@@ -8,6 +8,7 @@ import (
 
 	"levee.example/levee/internal/storage/mvcc"
 	"levee.example/levee/internal/storage/raftlog"
+	"levee.example/levee/internal/tenant"
 	"levee.example/levee/internal/write/lease"
 )
 
@@ -32,6 +33,8 @@ type evaluator struct {
 	writer *mvcc.Writer
 	// leases is set if writer is.
 	leases *lease.Timers
+	// growth receives the planned Puts. It is nil unless a prefix has a quota.
+	growth *tenant.TxnGrowth
 	// commandPosition is the log address of the command's first byte.
 	commandPosition raftlog.Position
 	counts          OperationCounts
@@ -149,6 +152,9 @@ func (e *evaluator) planPut(o *operation) error {
 		if !exists || e.isPlannedForDeletion(o.key) {
 			e.rejection = rpctypes.ErrGRPCKeyNotFound
 		}
+	}
+	if e.growth != nil {
+		return e.growth.AddPut(e.writer, o.key, o.valueSizeBytes)
 	}
 	return nil
 }

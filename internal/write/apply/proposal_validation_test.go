@@ -127,7 +127,9 @@ func (g requestGenerator) drawTenantChange() tenant.Change {
 // sendClientRequest ignores the result, because a refusal and a rejection are both correct.
 func (g requestGenerator) sendClientRequest() {
 	m, id := g.member, mvcc.LeaseID(g.drawInteger())
-	ctx := tenant.AttachQuotaVersion(tenant.AttachCallerName(g.t.Context(), drawElement(g, "", g.drawText())), drawElement(g, 0, uint64(g.drawInteger())))
+	allowance := tenant.Allowance{Name: g.drawText(), GrowthCount: tenant.GrowthCount{QuotaVersion: uint64(g.drawInteger()), Bytes: uint64(g.drawInteger())}}
+	check := tenant.QuotaCheck{QuotaVersion: drawElement(g, 0, uint64(g.drawInteger())), Allowances: drawElement(g, nil, []tenant.Allowance{allowance})}
+	ctx := tenant.AttachQuotaCheck(tenant.AttachCallerName(g.t.Context(), drawElement(g, "", g.drawText())), check)
 	switch g.IntN(12) {
 	case 0:
 		_, _ = m.Compact(ctx, mvcc.Revision(g.drawInteger()), false)

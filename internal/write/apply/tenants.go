@@ -14,8 +14,8 @@ const (
 	commandChangeTenant commandKind = 22
 	// commandGrantTenantLease is commandGrantLease, followed by the name of the tenant.
 	commandGrantTenantLease commandKind = 23
-	// commandWithQuotaVersion precedes commandTxn, and follows any permit. It exists from version.Format5.
-	commandWithQuotaVersion commandKind = 24
+	// commandWithQuotaCheck precedes commandTxn, and follows any permit. It exists from version.Format5.
+	commandWithQuotaCheck commandKind = 24
 )
 
 // GetTenantRegistry returns the tenants that this member has applied.
@@ -46,26 +46,50 @@ func (a *Applier) applyTenantChange(writer *mvcc.Writer, fields decoder) (result
 	return result, nil
 }
 
-// AddQuotaVersion returns a Txn command whose Puts take effect only if no quota is newer than quotaVersion. It must precede AddPermit.
-func AddQuotaVersion(command []byte, quotaVersion uint64) []byte {
-	if quotaVersion == 0 {
+// AddQuotaCheck returns a Txn command whose Puts take effect only while check holds. It must precede AddPermit.
+func AddQuotaCheck(command []byte, check tenant.QuotaCheck) []byte {
+	if check.IsZero() {
 		return command
 	}
-	return slices.Concat(command[:1], binary.AppendUvarint([]byte{byte(commandWithQuotaVersion)}, quotaVersion), command[1:])
+	var allowances []byte
+	for _, allowance := range check.Allowances {
+		allowances = binary.AppendUvarint(binary.AppendUvarint(appendBytes(allowances, []byte(allowance.Name)), allowance.QuotaVersion), allowance.Bytes)
+	}
+	return slices.Concat(command[:1], appendBytes(binary.AppendUvarint([]byte{byte(commandWithQuotaCheck)}, check.QuotaVersion), allowances), command[1:])
 }
 
-// readQuotaVersion reads what follows the permit of a command, if that is a quota version.
-func (d *decoder) readQuotaVersion() uint64 {
-	if !d.hasMore() || commandKind(d.data[d.offset]) != commandWithQuotaVersion {
-		return 0
+// readQuotaCheck reads what follows the permit of a command, if that is a quota check.
+func (d *decoder) readQuotaCheck() (quotaVersion uint64, allowances decoder) {
+	if !d.hasMore() || commandKind(d.data[d.offset]) != commandWithQuotaCheck {
+		return 0, decoder{}
 	}
 	d.offset++
-	return d.readUnsigned()
+	return d.readUnsigned(), decoder{data: d.readBytes()}
+}
+
+func openQuotaCheck(command []byte) (quotaVersion uint64, allowances decoder) {
+	prefixes := decoder{data: command, offset: 1}
+	prefixes.readPermit()
+	return prefixes.readQuotaCheck()
 }
 
 // checkQuotaVersion returns the rejection of a Txn command with Puts, or nil. Before version.Format5 every version is 0.
 func (a *Applier) checkQuotaVersion(command []byte) (rejection error) {
-	prefixes := decoder{data: command, offset: 1}
-	prefixes.readPermit()
-	return a.tenants.CheckQuotaVersion(prefixes.readQuotaVersion())
+	quotaVersion, _ := openQuotaCheck(command)
+	return a.tenants.CheckQuotaVersion(quotaVersion)
+}
+
+// recordGrowth is tenant.TxnGrowth.RecordGrowth with the allowances of a Txn command.
+func recordGrowth(writer *mvcc.Writer, growth *tenant.TxnGrowth, command []byte) (rejection, err error) {
+	var allowances []tenant.Allowance
+	_, fields := openQuotaCheck(command)
+	for fields.hasMore() {
+		allowance := tenant.Allowance{Name: string(fields.readBytes())}
+		allowance.QuotaVersion, allowance.Bytes = fields.readUnsigned(), fields.readUnsigned()
+		allowances = append(allowances, allowance)
+	}
+	if fields.isMalformed {
+		return nil, ErrMalformedCommand
+	}
+	return growth.RecordGrowth(writer, allowances)
 }

@@ -33,7 +33,7 @@ var errTxnQueueTimeout = fmt.Errorf("%w: waited %s for other Txns that compare o
 // bytes of unapplied commands, and a short command can take seconds to apply.
 func (e *Executor) proposeTxn(ctx context.Context, client budget.ClientID, command []byte, summary *apply.TxnSummary) (*apply.TxnResult, error) {
 	if summary.HasPut {
-		command = apply.AddQuotaVersion(command, tenant.GetAttachedQuotaVersion(ctx))
+		command = apply.AddQuotaCheck(command, tenant.GetQuotaCheck(ctx))
 	}
 	costBytes, err := e.estimateCostBytes(ctx, client, summary.UnboundedReads)
 	if err != nil {
