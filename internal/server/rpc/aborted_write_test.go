@@ -12,8 +12,6 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/types/known/wrapperspb"
-
-	"levee.example/levee/internal/resource/budget"
 )
 
 func TestAbortedWriteHasAnUnknownOutcome(t *testing.T) {
@@ -61,13 +59,16 @@ func TestAbortedWriteHasAnUnknownOutcome(t *testing.T) {
 
 func TestWriteThatEndsInsideItsResponseIsUnavailable(t *testing.T) {
 	t.Parallel()
-	for _, waitsForClient := range []bool{false, true} {
+	for _, test := range []struct{ waitsForClient, truncates bool }{{false, false}, {true, false}, {true, true}} {
 		server := startServerOfKind(t, Unary, nil, func(stream *Stream) error {
 			stream.BeginMessage(100)
-			if _ = stream.WritePiece([][]byte{make([]byte, 50)}, nil, nil); waitsForClient {
+			if _ = stream.WritePiece([][]byte{make([]byte, 50)}, nil, nil); test.waitsForClient {
 				_ = stream.WaitQueuedAtMost(stream.Context(), 0)
 			}
-			return budget.ErrExhausted
+			if test.truncates {
+				stream.TruncateMessage()
+			}
+			return rpctypes.ErrGRPCTimeout
 		})
 		err := echoBytes(t, server.dial(t), 0)
 		require.Equal(t, codes.Unavailable, status.Code(err), err)

@@ -177,7 +177,11 @@ func (s *Stream) isClientGRPCGo() bool {
 }
 
 // TruncateMessage lets the handler's error follow the written part of the current message. Nothing may be written afterwards.
+// A call that may have had an effect ends as with Abort instead, because some libraries report a truncated message as an error that is not retryable.
 func (s *Stream) TruncateMessage() {
+	if s.mayHaveEffect() {
+		return
+	}
 	s.transport.TruncateMessage()
 	s.isInsideMessage = false
 }

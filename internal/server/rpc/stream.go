@@ -111,15 +111,18 @@ func (s *Stream) finishCall(err error) {
 //
 // Any goroutine may call Abort. It does not block, and may run the pieces' release functions.
 func (s *Stream) Abort() {
-	s.connection.mutex.Lock()
-	mayHaveEffect := s.mayHaveEffectLocked()
-	s.connection.mutex.Unlock()
-	if !mayHaveEffect {
+	if !s.mayHaveEffect() {
 		s.transport.GetStream().Reset(frames.ErrCodeRefusedStream)
 	} else if !s.transport.TryAbortWithStatus(rpctypes.ErrGRPCTimeout) {
 		s.connection.server.metrics.closedConnections.Inc()
 		s.connection.resetConnection()
 	}
+}
+
+func (s *Stream) mayHaveEffect() bool {
+	s.connection.mutex.Lock()
+	defer s.connection.mutex.Unlock()
+	return s.mayHaveEffectLocked()
 }
 
 // mayHaveEffectLocked reports whether the client must not repeat the call by itself.
