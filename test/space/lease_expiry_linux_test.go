@@ -2,20 +2,19 @@ package space
 
 import (
 	"context"
-	"errors"
 	"math/rand/v2"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
-	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"levee.example/levee/internal/tools/localcluster"
 )
 
 // startMemberWithRenewedLease returns a sole member whose keys all have one lease, and 6 MB of tombstones.
 func startMemberWithRenewedLease(t *testing.T) (_ *workload, _ *localcluster.Member, stopRenewals func()) {
-	const ttlSeconds, keyCount = 4, 512
+	// An early expiry fails the test, so ttlSeconds exceeds the pauses of a test process under the race detector.
+	const ttlSeconds, keyCount = 10, 512
 	w := startCluster(t, 1, 128<<20).startWorkload(workloadShape{keySizeBytes: 4000, leasedKeyInterval: 1}, rand.New(rand.NewPCG(1, 0)))
 	member := w.getLeader()
 	lease, err := w.writer.Grant(w.newContext(), ttlSeconds)
@@ -27,17 +26,20 @@ func startMemberWithRenewedLease(t *testing.T) (_ *workload, _ *localcluster.Mem
 	for err == nil && len(w.valueSeeds) < keyCount {
 		err = w.writeBatch()
 	}
-	if errors.Is(err, rpctypes.ErrLeaseNotFound) {
-		t.Skip("the lease expired before its keys were written")
-	}
 	require.NoError(t, err)
 	return w, member, stopRenewals
+}
+
+func (w *workload) requireLiveLease() {
+	_, err := w.writer.KeepAliveOnce(w.newContext(), w.lease)
+	require.NoError(w.t, err, "the renewed lease must outlast the filling of the disk")
 }
 
 // The other program takes all free space from the last Put until the keys are deleted.
 func TestLeaseExpiresOnADiskThatIsFilledRightAfterItsPuts(t *testing.T) {
 	w, member, stopRenewals := startMemberWithRenewedLease(t)
 	w.fillDisk(member)
+	w.requireLiveLease()
 	stopRenewals()
 	w.waitUntil("the keys of the lease are deleted", func() bool {
 		w.fillDisk(member)
@@ -59,9 +61,7 @@ func TestExpiryWaitsOnAFullDiskWithoutTheReserve(t *testing.T) {
 	}
 	w.fillDiskAndReserve(member, 0)
 	fillUntilLogged("accepts no entries")
-	if _, err := w.writer.KeepAliveOnce(w.newContext(), w.lease); err != nil {
-		t.Skip("the lease expired before the disk was full:", err)
-	}
+	w.requireLiveLease()
 	stopRenewals()
 	fillUntilLogged("delete fewer keys at a time")
 	w.requireData()

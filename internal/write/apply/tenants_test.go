@@ -17,6 +17,7 @@ import (
 )
 
 func TestReloadedMemberLimitsLeasesLikeTheOthers(t *testing.T) {
+	t.Parallel()
 	random, running, reloaded := rand.New(rand.NewPCG(1, 1)), applytest.NewMember(t), applytest.NewMember(t)
 	drawCommand := func() []byte {
 		name, id := fmt.Sprint(random.IntN(2)), mvcc.LeaseID(1+random.IntN(8))
@@ -33,7 +34,7 @@ func TestReloadedMemberLimitsLeasesLikeTheOthers(t *testing.T) {
 		}
 	}
 	refusalCount := 0
-	for range 300 {
+	for range 1000 {
 		commands := make([][]byte, 1+random.IntN(8))
 		for index := range commands {
 			commands[index] = drawCommand()
@@ -53,5 +54,5 @@ func TestReloadedMemberLimitsLeasesLikeTheOthers(t *testing.T) {
 		require.NoError(t, reloaded.Applier.Reload())
 		require.Equal(t, running.Applier.GetTenantRegistry().GetTenants(), reloaded.Applier.GetTenantRegistry().GetTenants())
 	}
-	require.Greater(t, refusalCount, 20)
+	require.Greater(t, refusalCount, 50)
 }
