@@ -94,6 +94,11 @@ func (l *Ledger) RecordAppend(index uint64, batchCount int) {
 	l.queuedSums = slices.Delete(l.queuedSums, 0, batchCount)
 }
 
+// DropQueuedBatches reports that no queued batch will be appended. Their charges settle together with the last appended entry.
+func (l *Ledger) DropQueuedBatches() {
+	l.appended.chargedBytes, l.queuedSums = l.chargedBytes, nil
+}
+
 // GetLimits returns what a majority of voters can store. Puts are limited only by whether any credit remains, because one batch fits in the margin.
 func (l *Ledger) GetLimits(voters []membership.NodeID, now int64) (limits Limits) {
 	var hasPutCredit bool

@@ -119,5 +119,6 @@ func (c *Core) failSuspendedRequests() {
 	c.failReads(err)
 	if leading := c.leading; leading != nil {
 		leading.queue, leading.queueBytes, leading.reads.waiting, leading.reads.inRound = nil, 0, nil, nil
+		leading.credits.DropQueuedBatches()
 	}
 }
