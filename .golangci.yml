@@ -221,6 +221,7 @@ linters:
           files: ["**/internal/write/lease/**", "!$test"]
           deny: *levee
           allow:
+            - levee.example/levee/internal/auth$
             - levee.example/levee/internal/base/wait
             - levee.example/levee/internal/replication/consensus
             - levee.example/levee/internal/storage/mvcc

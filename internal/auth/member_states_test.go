@@ -24,7 +24,6 @@ import (
 
 	"levee.example/levee/internal/server/api"
 	"levee.example/levee/internal/server/member/membertest"
-	"levee.example/levee/internal/tools/expectedfailure"
 	"levee.example/levee/internal/transfer/changes"
 )
 
@@ -285,22 +284,42 @@ func TestLaggingMemberListsNoLeaseWithAnUnreadableKey(t *testing.T) {
 	}})
 }
 
+// renewLease makes one request on a new stream.
+func renewLease(ctx context.Context, leases pb.LeaseClient, id clientv3.LeaseID) error {
+	stream, err := leases.LeaseKeepAlive(ctx)
+	if err == nil {
+		_ = stream.Send(&pb.LeaseKeepAliveRequest{ID: int64(id)}) // Recv returns the status.
+		_, err = stream.Recv()
+	}
+	return err
+}
+
 func TestLaggingMemberRenewsNoLeaseForADeletedUser(t *testing.T) {
 	t.Parallel()
-	expectedfailure.Run(t, "the deleted user has renewed the lease", func(t *testing.T) {
-		c := startLaggingCluster(t)
-		c.requireSuccess(c.root.AuthEnable(c.ctx))
-		lease, err := c.root.Grant(c.ctx, 3600)
-		require.NoError(t, err)
-		alice, leases := c.authenticateUser(c.gate.Member, "alice"), pb.NewLeaseClient(c.dialMember(c.gate.Member))
-		c.gate.BlockWrites()
-		c.requireSuccess(c.root.UserDelete(c.ctx, "alice"))
-		stream, err := leases.LeaseKeepAlive(alice)
-		require.NoError(t, err)
-		require.NoError(t, stream.Send(&pb.LeaseKeepAliveRequest{ID: int64(lease.ID)}))
-		_, err = stream.Recv()
-		require.Error(t, err, "the deleted user has renewed the lease")
-	})
+	c := startLaggingCluster(t)
+	c.requireSuccess(c.root.AuthEnable(c.ctx))
+	lease, err := c.root.Grant(c.ctx, 3600)
+	require.NoError(t, err)
+	alice, root := c.authenticateUser(c.gate.Member, "alice"), c.authenticateUser(c.gate.Member, "root")
+	leases := pb.NewLeaseClient(c.dialMember(c.gate.Member))
+	c.gate.BlockWrites()
+	c.requireSuccess(c.root.UserDelete(c.ctx, "alice"))
+	require.NoError(t, renewLease(root, leases, lease.ID), "another user's renewal does not wait for the member")
+	c.callWhileLagging(map[string]func() error{"LeaseKeepAlive": func() error { return renewLease(alice, leases, lease.ID) }})
+}
+
+func TestLaggingMemberRenewsOnlyAuthenticatedLeasesAfterAuthEnable(t *testing.T) {
+	t.Parallel()
+	c := startLaggingCluster(t)
+	lease, err := c.root.Grant(c.ctx, 3600)
+	require.NoError(t, err)
+	leases := pb.NewLeaseClient(c.dialMember(c.gate.Member))
+	c.gate.BlockWrites()
+	c.requireSuccess(c.root.AuthEnable(c.ctx))
+	var caller sync.WaitGroup
+	defer caller.Wait()
+	caller.Go(func() { assert.NoError(t, renewLease(attachPassword(c.ctx, "alice"), leases, lease.ID)) })
+	c.callWhileLagging(map[string]func() error{"LeaseKeepAlive": func() error { return renewLease(c.ctx, leases, lease.ID) }})
 }
 
 func TestReportIsNotSentIfAuthIsEnabledMeanwhile(t *testing.T) {

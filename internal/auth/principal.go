@@ -46,6 +46,15 @@ func (s *State) GetPasswordIdentity(name string) Identity {
 	return Identity{Name: name, Revision: max(s.users.get(name).passwordRevision, s.disabledRevision)}
 }
 
+// GetPermit returns the permit for a request that p may make. Its name is empty for a certificate that names no user.
+func (p Principal) GetPermit() Permit {
+	permit := Permit{Revision: p.state.revision}
+	if p.user != nil {
+		permit.Name = string(p.user.record.Name)
+	}
+	return permit
+}
+
 // IsRoot reports whether p may do everything.
 func (p Principal) IsRoot() bool { return p.user.hasRole(rootName) }
 

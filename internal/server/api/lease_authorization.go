@@ -65,12 +65,13 @@ func (s *session) visitForbiddenLeases(principal auth.Principal, access auth.Acc
 	return nil
 }
 
-// authorizeRenewals returns those of ids that the caller may renew, and an error if that is not all of them.
+// authorizeRenewals returns those of ids that the caller may renew, their permit, and an error if that is not all of them.
 // One forbidden lease ends the stream, as in etcd, but does not let the client's other leases expire.
-func (s *session) authorizeRenewals(ids []mvcc.LeaseID) (permittedIDs []mvcc.LeaseID, err error) {
+func (s *session) authorizeRenewals(ids []mvcc.LeaseID) (permittedIDs []mvcc.LeaseID, permit auth.Permit, err error) {
 	var forbiddenIDs []mvcc.LeaseID
-	_, err = s.authorize(func(principal auth.Principal) error {
-		if forbiddenIDs = nil; principal.IsRoot() {
+	var decided auth.Principal
+	permit, err = s.authorize(func(principal auth.Principal) error {
+		if decided, forbiddenIDs = principal, nil; principal.IsRoot() {
 			return nil
 		}
 		err := s.visitForbiddenLeases(principal, auth.Write, ids, func(id mvcc.LeaseID) error {
@@ -84,11 +85,11 @@ func (s *session) authorizeRenewals(ids []mvcc.LeaseID) (permittedIDs []mvcc.Lea
 	})
 	switch {
 	case err == nil:
-		return ids, nil
+		return ids, permit, nil
 	case errors.Is(err, rpctypes.ErrGRPCPermissionDenied):
-		return slices.DeleteFunc(ids, func(id mvcc.LeaseID) bool { return slices.Contains(forbiddenIDs, id) }), err
+		return slices.DeleteFunc(ids, func(id mvcc.LeaseID) bool { return slices.Contains(forbiddenIDs, id) }), decided.GetPermit(), err
 	}
-	return nil, err
+	return nil, permit, err
 }
 
 // authorizeLeaseKeys checks the encoded keys of a LeaseTimeToLiveResponse, which may have been attached after its request was authorized.

@@ -2,6 +2,7 @@ package api
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"io"
 	"slices"
@@ -11,6 +12,8 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/protobuf/proto"
 
+	"levee.example/levee/internal/auth"
+	"levee.example/levee/internal/base/version"
 	"levee.example/levee/internal/base/wait"
 	"levee.example/levee/internal/resource/budget"
 	"levee.example/levee/internal/storage/mvcc"
@@ -85,11 +88,7 @@ func (k *keepAliveStream) renewBatch() error {
 	if len(ids) == 0 {
 		return receiveErr
 	}
-	ids, denial := k.session.authorizeRenewals(ids)
-	if len(ids) == 0 {
-		return denial
-	}
-	undecidedIDs, err := k.renewLeases(ids, false)
+	undecidedIDs, denial, err := k.renewPermittedLeases(ids, false)
 	if len(undecidedIDs) > 0 && err == nil {
 		err = k.deferRequests(undecidedIDs)
 	}
@@ -103,11 +102,33 @@ func receiveKeepAlive(stream Stream) (mvcc.LeaseID, error) {
 	return mvcc.LeaseID(request.ID), err
 }
 
+// renewPermittedLeases is renewLeases for those of ids that the caller may renew. denial is the reason for the others.
+// If the leader knows of a revocation that this member lacks, it catches up and decides again.
+func (k *keepAliveStream) renewPermittedLeases(ids []mvcc.LeaseID, waitsForApply bool) (undecidedIDs []mvcc.LeaseID, denial, err error) {
+	for {
+		permittedIDs, permit, currentDenial := k.session.authorizeRenewals(ids)
+		if ids, denial = permittedIDs, cmp.Or(currentDenial, denial); len(ids) == 0 {
+			return nil, denial, nil
+		}
+		ctx := k.stream.Context()
+		if k.server.Store.GetFormat() >= version.Format5 {
+			ctx = k.server.attachPermit(ctx, permit, nil)
+		}
+		if undecidedIDs, err = k.renewLeases(ctx, ids, waitsForApply); !errors.Is(err, auth.ErrPermitRevoked) {
+			return undecidedIDs, denial, err
+		}
+		// The delay paces the attempts while the leader has not applied `auth disable`.
+		if err := cmp.Or(k.server.confirmPermissions(ctx), wait.SleepFor(ctx, deferralRetryInterval)); err != nil {
+			return nil, denial, err
+		}
+	}
+}
+
 // renewLeases sends a response for each of ids that is not in the result.
-func (k *keepAliveStream) renewLeases(ids []mvcc.LeaseID, waitsForApply bool) (undecidedIDs []mvcc.LeaseID, err error) {
+func (k *keepAliveStream) renewLeases(ctx context.Context, ids []mvcc.LeaseID, waitsForApply bool) (undecidedIDs []mvcc.LeaseID, err error) {
 	// The revision is read first, so that no response shows a lease alive at a revision that deleted its keys.
 	response := &pb.LeaseKeepAliveResponse{Header: k.server.newCurrentHeader()}
-	renewals, undecidedIDs, err := k.renewUntilRedirected(ids, waitsForApply)
+	renewals, undecidedIDs, err := k.renewUntilRedirected(ctx, ids, waitsForApply)
 	if len(renewals) == 0 {
 		return undecidedIDs, err
 	}
@@ -154,8 +175,8 @@ func (k *keepAliveStream) takeDeferredBatch(undecidedIDs []mvcc.LeaseID) []mvcc.
 func (k *keepAliveStream) answerDeferredRequests() {
 	ctx := k.stream.Context()
 	for ids := k.takeDeferredBatch(nil); len(ids) > 0; {
-		undecidedIDs, err := k.renewLeases(ids, true)
-		if err == nil && len(undecidedIDs) == len(ids) {
+		undecidedIDs, denial, err := k.renewPermittedLeases(ids, true)
+		if err = cmp.Or(err, denial); err == nil && len(undecidedIDs) == len(ids) {
 			err = wait.SleepFor(ctx, deferralRetryInterval)
 		}
 		if err != nil {

@@ -209,12 +209,12 @@ func isSerializable(request proto.Message) bool {
 
 // renewUntilRedirected is lease.Stream.Renew. For clientv3's KeepAlive, it fails if the member is or becomes cut off.
 // KeepAliveOnce, which requests no leader, would repeat the call forever.
-func (k *keepAliveStream) renewUntilRedirected(ids []mvcc.LeaseID, waitsForApply bool) ([]lease.Renewal, []mvcc.LeaseID, error) {
+func (k *keepAliveStream) renewUntilRedirected(ctx context.Context, ids []mvcc.LeaseID, waitsForApply bool) ([]lease.Renewal, []mvcc.LeaseID, error) {
 	if !isClientV3(k.stream) || !requestsLeader(k.stream) {
-		return k.renewals.Renew(k.stream.Context(), ids, waitsForApply)
+		return k.renewals.Renew(ctx, ids, waitsForApply)
 	}
 	lifetime := k.server.redirection.renewalLifetime.getContext()
-	ctx, cancel := context.WithCancel(k.stream.Context())
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(lifetime, cancel)()
 	renewals, undecidedIDs, err := k.renewals.Renew(ctx, ids, waitsForApply)

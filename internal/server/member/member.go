@@ -254,6 +254,7 @@ func (m *Member) startServices(applier *apply.Applier, timers *lease.Timers) (*a
 		Node: leaderCalls.getServiceNode(leaseService), Proposer: executor, Timers: timers,
 		MemoryBytes: budget.GetMaxLeaseBytes(plan.TotalBytes), AdmitTimers: plan.AdmitLeaseTimers,
 		IsNotPrimary:       func() bool { return store.GetFormat() >= version.Format5 && applier.CheckPrimary() != nil },
+		GetAuthState:       applier.GetAuthState,
 		CanIdentifyStreams: func() bool { return store.GetFormat() >= version.Format4 },
 		GetMaxClusterCount: func() int64 { return budget.GetMaxLeaseBytes(m.node.GetSmallestBudgetBytes()) / lease.TimerSizeBytes },
 		ElectionTimeout:    settings.GetElectionTimeout(), Logger: m.logger, Registerer: m.registry,

@@ -59,7 +59,7 @@ func newBatcher(node Node, waitsForApply bool, timing callTiming) *batcher {
 	return &batcher{node: node, waitsForApply: waitsForApply, timing: timing, hasSubmission: wait.NewSignal()}
 }
 
-// submitQueries sends at most MaxRenewalCount queries in calls that start after submitQueries does.
+// submitQueries sends at most MaxRenewalCount queries, which have one permit, in calls that start after submitQueries does.
 // It fails with consensus.ErrTimeout after timeout, and may retain queries after it returns.
 func (b *batcher) submitQueries(ctx context.Context, timeout time.Duration, queries []query) ([]answer, error) {
 	submitted := &submission{queries: queries, done: make(chan struct{})}
@@ -115,10 +115,13 @@ func (b *batcher) removeSubmissionLocked(submitted *submission) {
 func (b *batcher) takeBatch() (batch []*submission, queryCount int) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	for b.queue.Len() > 0 && queryCount+MaxRenewalCount <= maxCallQueryCount {
+	for permitBytes := 0; b.queue.Len() > 0 && queryCount+MaxRenewalCount <= maxCallQueryCount && permitBytes < maxCallPermitBytes; {
 		submitted := b.queue.Front().Value.(*submission)
 		b.removeSubmissionLocked(submitted)
 		batch, queryCount = append(batch, submitted), queryCount+len(submitted.queries)
+		if len(submitted.queries) > 0 {
+			permitBytes += permitHeaderSizeBytes + len(submitted.queries[0].permit.Name)
+		}
 	}
 	if b.queue.Len() > 0 {
 		b.hasSubmission.Notify()

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"levee.example/levee/internal/auth"
 	"levee.example/levee/internal/base/wait"
 	"levee.example/levee/internal/replication/consensus"
 	"levee.example/levee/internal/storage/mvcc"
@@ -44,6 +45,7 @@ func (m *Manager) handleCall(ctx context.Context, request []byte) ([]byte, error
 		return nil, consensus.ErrNotLeader
 	}
 	answers := make([]answer, len(queries))
+	m.refuseRevokedPermits(queries, answers)
 	if waitsForApply {
 		err = m.answerAfterApply(ctx, term, queries, answers)
 	} else {
@@ -58,6 +60,16 @@ func (m *Manager) handleCall(ctx context.Context, request []byte) ([]byte, error
 		}
 	}
 	return encodeAnswers(answers), nil
+}
+
+// refuseRevokedPermits decides for a member that may not have applied a revocation. A change of Auth returns only once the
+// leader has applied it, and a later leader changes no timer before it has applied the earlier terms.
+func (m *Manager) refuseRevokedPermits(queries []query, answers []answer) {
+	for index, query := range queries {
+		if query.permit != (auth.Permit{}) && m.options.GetAuthState().IsRevoked(query.permit) {
+			answers[index].status = statusPermitRevoked
+		}
+	}
 }
 
 func (m *Manager) answerAfterApply(ctx context.Context, term uint64, queries []query, answers []answer) error {

@@ -26,6 +26,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
+	"levee.example/levee/internal/auth"
 	"levee.example/levee/internal/replication/consensus"
 	"levee.example/levee/internal/storage/mvcc"
 )
@@ -69,7 +70,7 @@ type Proposer interface {
 // maxFirstLeaseID leaves more positive IDs than a process can grant.
 const maxFirstLeaseID = math.MaxInt64 - 1<<48
 
-// Options configures a Manager. Only AdmitTimers, GetMaxClusterCount, IsNotPrimary, Logger and Registerer are optional.
+// Options configures a Manager. Only AdmitTimers, GetMaxClusterCount, GetAuthState, IsNotPrimary, Logger and Registerer are optional.
 type Options struct {
 	Node     Node
 	Proposer Proposer
@@ -83,6 +84,8 @@ type Options struct {
 	GetMaxClusterCount func() int64
 	// CanIdentifyStreams reports whether the cluster has reached version.Format4, so that every leader decodes stream IDs.
 	CanIdentifyStreams func() bool
+	// GetAuthState returns the users and roles that this member has applied. It is required if a Stream passes permits.
+	GetAuthState func() *auth.State
 	// IsNotPrimary reports whether the cluster follows another or is fenced. It must be false before version.Format5.
 	IsNotPrimary func() bool
 	// ElectionTimeout determines the minimum TTL and the timeouts, as in etcd.
@@ -236,6 +239,9 @@ func (m *Manager) renewLeases(ctx context.Context, template query, ids []mvcc.Le
 	}
 	if slices.ContainsFunc(answers, func(a answer) bool { return a.isNotPrimary }) {
 		return nil, nil, ErrNotPrimary
+	}
+	if slices.ContainsFunc(answers, func(a answer) bool { return a.status == statusPermitRevoked }) {
+		return nil, nil, auth.ErrPermitRevoked
 	}
 	renewals = make([]Renewal, 0, len(ids))
 	for index, answer := range answers {

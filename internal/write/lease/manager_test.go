@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
+	"levee.example/levee/internal/auth"
 	"levee.example/levee/internal/base/version"
 	"levee.example/levee/internal/replication/consensus"
 	"levee.example/levee/internal/storage/mvcc"
@@ -365,6 +366,8 @@ func FuzzLeaderCall(f *testing.F) {
 	f.Add(encodeCall([]query{{kind: queryRenew, id: 1}, {kind: queryReportDelay, streamID: 9}}, false))
 	f.Add(encodeAnswers([]answer{{status: statusFound, term: 1, grantLogIndex: 2, ttlSeconds: 3, remainingSeconds: 4}}))
 	f.Add([]byte{streamCallFormatVersion + 1, 0})
+	withPermit := query{kind: queryRenew, streamID: 1, id: 2, permit: auth.Permit{Name: "alice", Revision: 3}}
+	f.Add(encodeCall([]query{withPermit, withPermit, {kind: queryTimeToLive, id: 4}}, false))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if queries, waitsForApply, err := decodeCall(data); err == nil {
 			require.Equal(t, data, encodeCall(queries, waitsForApply))

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"levee.example/levee/internal/auth"
 	"levee.example/levee/internal/storage/mvcc"
 )
 
@@ -16,8 +17,13 @@ const (
 	streamIDSizeBytes       = 4
 	querySizeBytes          = 1 + 8
 	answerSizeBytes         = 1 + 4*8
-	// maxCallQueryCount keeps a call and its response under 100 KiB.
-	maxCallQueryCount = 2048
+	// maxCallQueryCount and maxCallPermitBytes keep a call and its response under 100 KiB.
+	maxCallQueryCount  = 2048
+	maxCallPermitBytes = 64 << 10
+	// permitFlag is the bit of an encoded kind that means that the query has another permit than the preceding one. It needs version.Format5.
+	permitFlag = 0x80
+	// permitHeaderSizeBytes is the size of a permit's revision and of the length of its name.
+	permitHeaderSizeBytes = 8 + 2
 )
 
 type queryKind byte
@@ -34,6 +40,8 @@ type query struct {
 	kind     queryKind
 	streamID streamID
 	id       mvcc.LeaseID
+	// permit is zero unless the leader must check it.
+	permit auth.Permit
 }
 
 type answerStatus byte
@@ -43,6 +51,8 @@ const (
 	statusUncertain answerStatus = 0
 	statusFound     answerStatus = 1
 	statusNotFound  answerStatus = 2
+	// statusPermitRevoked means that the query has had no effect.
+	statusPermitRevoked answerStatus = 3
 )
 
 // notPrimaryFlag is the bit of an encoded status for answer.isNotPrimary. It needs version.Format5.
@@ -69,10 +79,16 @@ func encodeCall(queries []query, waitsForApply bool) []byte {
 	if waitsForApply {
 		data[1] = 1
 	}
+	var permit auth.Permit
 	for _, query := range queries {
+		kindOffset := len(data)
 		data = binary.BigEndian.AppendUint64(append(data, byte(query.kind)), uint64(query.id))
 		if data[0] == streamCallFormatVersion {
 			data = binary.BigEndian.AppendUint32(data, uint32(query.streamID))
+		}
+		if query.permit != permit {
+			data[kindOffset], permit = data[kindOffset]|permitFlag, query.permit
+			data = append(binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint64(data, permit.Revision), uint16(len(permit.Name))), permit.Name...)
 		}
 	}
 	return data
@@ -83,24 +99,49 @@ func decodeCall(data []byte) (queries []query, waitsForApply bool, err error) {
 	if len(data) > 0 && data[0] == streamCallFormatVersion {
 		formatVersion, sizeBytes, maxKind = streamCallFormatVersion, querySizeBytes+streamIDSizeBytes, queryReportDelay
 	}
-	if len(data) < 2 || data[0] != formatVersion || data[1] > 1 || (len(data)-2)%sizeBytes != 0 {
-		return nil, false, fmt.Errorf("lease call that starts with %.2x and has %d bytes is not in format version %d", data, len(data), formatVersion)
+	newFormatError := func() error {
+		return fmt.Errorf("lease call that starts with %.2x and has %d bytes is not in format version %d", data, len(data), formatVersion)
 	}
-	queries = make([]query, (len(data)-2)/sizeBytes)
-	for index := range queries {
-		encoded := data[2+index*sizeBytes:]
-		queries[index] = query{kind: queryKind(encoded[0]), id: mvcc.LeaseID(binary.BigEndian.Uint64(encoded[1:]))}
+	if len(data) < 2 || data[0] != formatVersion || data[1] > 1 {
+		return nil, false, newFormatError()
+	}
+	queries = make([]query, 0, (len(data)-2)/sizeBytes)
+	var permit auth.Permit
+	for encoded := data[2:]; len(encoded) > 0; {
+		if len(encoded) < sizeBytes {
+			return nil, false, newFormatError()
+		}
+		decoded := query{kind: queryKind(encoded[0] &^ permitFlag), id: mvcc.LeaseID(binary.BigEndian.Uint64(encoded[1:])), permit: permit}
 		if formatVersion == streamCallFormatVersion {
-			queries[index].streamID = streamID(binary.BigEndian.Uint32(encoded[querySizeBytes:]))
+			decoded.streamID = streamID(binary.BigEndian.Uint32(encoded[querySizeBytes:]))
 		}
-		if kind := queries[index].kind; kind < queryRenew || kind > maxKind {
-			return nil, false, fmt.Errorf("lease call has unknown query kind %d", kind)
+		if decoded.kind < queryRenew || decoded.kind > maxKind {
+			return nil, false, fmt.Errorf("lease call has unknown query kind %d", encoded[0])
 		}
+		hasPermit := encoded[0]&permitFlag != 0
+		if encoded = encoded[sizeBytes:]; hasPermit {
+			var isValid bool
+			if decoded.permit, encoded, isValid = cutPermit(encoded); !isValid || decoded.permit == permit {
+				return nil, false, newFormatError()
+			}
+		}
+		queries, permit = append(queries, decoded), decoded.permit
 	}
 	if formatVersion == streamCallFormatVersion && !hasStreamID(queries) {
 		return nil, false, fmt.Errorf("lease call in format version %d has no stream ID", formatVersion)
 	}
 	return queries, data[1] == 1, nil
+}
+
+func cutPermit(data []byte) (_ auth.Permit, remaining []byte, isValid bool) {
+	if len(data) < permitHeaderSizeBytes {
+		return auth.Permit{}, nil, false
+	}
+	endOffset := permitHeaderSizeBytes + int(binary.BigEndian.Uint16(data[8:]))
+	if len(data) < endOffset {
+		return auth.Permit{}, nil, false
+	}
+	return auth.Permit{Name: string(data[permitHeaderSizeBytes:endOffset]), Revision: binary.BigEndian.Uint64(data)}, data[endOffset:], true
 }
 
 func encodeAnswers(answers []answer) []byte {
@@ -124,7 +165,7 @@ func decodeAnswers(data []byte, expectedCount int) ([]answer, error) {
 	for index := range answers {
 		encoded := data[index*answerSizeBytes:]
 		status := answerStatus(encoded[0] &^ notPrimaryFlag)
-		if status > statusNotFound {
+		if status > statusPermitRevoked {
 			return nil, fmt.Errorf("lease response has unknown status %d", encoded[0])
 		}
 		answers[index] = answer{

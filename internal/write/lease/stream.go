@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"levee.example/levee/internal/auth"
 	"levee.example/levee/internal/base/wait"
 	"levee.example/levee/internal/storage/mvcc"
 )
@@ -57,9 +58,10 @@ func (s *Stream) Close() {
 	delete(set.streams, s)
 }
 
-// Renew is Manager.Renew, and assigns the leases to s.
+// Renew is Manager.Renew, and assigns the leases to s. It returns auth.ErrPermitRevoked if the leader
+// has applied a revocation of the permit of ctx, which must be zero before version.Format5.
 func (s *Stream) Renew(ctx context.Context, ids []mvcc.LeaseID, waitsForApply bool) (renewals []Renewal, undecidedIDs []mvcc.LeaseID, err error) {
-	template := query{kind: queryRenew}
+	template := query{kind: queryRenew, permit: auth.GetPermit(ctx)}
 	if s.manager.options.CanIdentifyStreams() {
 		template.streamID = s.id
 	}
