@@ -185,7 +185,7 @@ func (p *player) readTimeMarks(s *segment, isAfterTime bool) error {
 		completeTime = nextMark.getCompleteTime()
 	}
 	if p.Point.Time.Sub(completeTime) > maxMarkDistance {
-		return fmt.Errorf("%w: `levee backup` did not reach the cluster between %s (revision %d) and %s; use --revision",
+		return fmt.Errorf("%w: `levee backup` did not reach the cluster, or that was a standby and behind its source, between %s (revision %d) and %s; use --revision",
 			ErrNotArchived, FormatTime(completeTime), p.target, FormatTime(nextMark.Time))
 	}
 	return nil

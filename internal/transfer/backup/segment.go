@@ -25,7 +25,7 @@ import (
 type timeMark struct {
 	Time     time.Time     `json:"time"`
 	Revision mvcc.Revision `json:"revision"`
-	// StartTime is when the read began. It is zero in release 0.4.0.
+	// StartTime is when the read began, or until when a standby had the writes of its source. It is zero in release 0.4.0.
 	StartTime time.Time `json:"start_time,omitzero"`
 }
 

@@ -131,14 +131,13 @@ func (s *session) getOpenSegment() segmentRecord {
 
 func (s *session) recordTimeMarks(ctx context.Context) error {
 	for ctx.Err() == nil {
-		startTime := time.Now()
-		revision, err := s.reader.ReadRevision(ctx)
+		read, err := s.reader.ReadCompleteRevision(ctx)
 		if err != nil {
 			return err
 		}
 		s.mutex.Lock()
-		s.open.TimeMarks = appendTimeMark(s.open.TimeMarks, timeMark{Time: time.Now().UTC(), Revision: revision, StartTime: startTime.UTC()})
-		s.pendingReads = appendTimeMark(s.pendingReads, timeMark{Time: startTime.UTC(), Revision: revision})
+		s.open.TimeMarks = appendTimeMark(s.open.TimeMarks, timeMark{Time: time.Now().UTC(), Revision: read.Revision, StartTime: read.Time.UTC()})
+		s.pendingReads = appendTimeMark(s.pendingReads, timeMark{Time: read.Time.UTC(), Revision: read.Revision})
 		s.mutex.Unlock()
 		_ = wait.SleepFor(ctx, min(markInterval, s.Interval)) // The loop's condition checks ctx.
 	}

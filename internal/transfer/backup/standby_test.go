@@ -1,14 +1,21 @@
 package backup_test
 
 import (
+	"context"
+	"math"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
+	"levee.example/levee/internal/resource/budget"
+	"levee.example/levee/internal/server/member/membertest"
 	"levee.example/levee/internal/transfer/backup"
 	"levee.example/levee/internal/transfer/changes"
+	"levee.example/levee/internal/transfer/follow"
 )
 
 func TestArchiveOfAStandbyReplacesAProvisionalTTL(t *testing.T) {
@@ -24,6 +31,9 @@ func TestArchiveOfAStandbyReplacesAProvisionalTTL(t *testing.T) {
 		require.NoError(t, err)
 		status, err = changes.DecodeStatus(response.Value)
 		require.NoError(t, err)
+		// The standby is never behind its source.
+		renewal := changes.Request{Header: changes.Header{Action: changes.RenewSession, Session: status.Session, BatchIndex: math.MaxInt64 / 1000}}
+		require.NoError(t, f.client.ActiveConnection().Invoke(t.Context(), changes.FullMethodName, wrapperspb.Bytes(renewal.AppendTo(nil)), response))
 	}
 	const leaseID, finalTTLSeconds = 7, 86400
 	executeAction(changes.StartSession)
@@ -41,4 +51,44 @@ func TestArchiveOfAStandbyReplacesAProvisionalTTL(t *testing.T) {
 		require.NoError(t, err)
 		return lease.GrantedTTL == finalTTLSeconds
 	})
+}
+
+func TestArchiveOfAStandbyIsOnlyAsCompleteAsTheStandby(t *testing.T) {
+	t.Parallel()
+	f, source := newFixture(t), membertest.StartCluster(t, 1)[0]
+	plan, err := budget.NewPlan(budget.MinimumBytes, 0)
+	require.NoError(t, err)
+	ctx, cancel := context.WithCancel(t.Context())
+	var follower errgroup.Group
+	stopFollowing := func() {
+		cancel()
+		require.ErrorIs(t, follower.Wait(), context.Canceled)
+	}
+	defer stopFollowing()
+	follower.Go(func() error {
+		_, err := follow.Follow(ctx, follow.Options{Source: follow.Cluster{Endpoints: []string{source.ClientURL}}, Target: f.options.Cluster, WorkDirectory: t.TempDir(), Plan: plan, Output: t.Output()})
+		return err
+	})
+	standbyClient := f.client
+	f.client = source.NewClient()
+	f.putKey("first", "")
+	f.waitUntil(func() bool {
+		response, err := standbyClient.Get(t.Context(), "first", clientv3.WithSerializable())
+		return err == nil && response.Count == 1
+	})
+	f.startRecording()
+	copied := f.putKey("second", "")
+	f.waitUntilArchived()
+	require.Equal(t, copied, f.extractRevision(backup.Point{}))
+	healthyTime := time.Now()
+	f.waitUntilArchived()
+	require.Equal(t, copied, f.extractRevision(backup.Point{Time: healthyTime}))
+
+	stopFollowing()
+	f.putKey("third", "")
+	stalledTime := time.Now()
+	f.waitUntil(func() bool { return time.Since(stalledTime) > 2*time.Second })
+	require.Greater(t, f.getMetric("levee_backup_age_seconds"), 2.0)
+	_, _, err = extractPoint(t, f.options.Store, backup.Point{Time: stalledTime.Add(time.Second)})
+	require.ErrorIs(t, err, backup.ErrNotArchived)
 }

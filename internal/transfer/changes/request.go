@@ -24,7 +24,7 @@ const (
 	GetStatus Action = 0
 	// StartSession makes an empty cluster follow SourceClusterID, or ends the session of a following one. It starts the next session for OwnerID.
 	StartSession Action = 1
-	// RenewSession shows that the session's owner is running.
+	// RenewSession shows that the session's owner is running. From format version 5, a BatchIndex other than zero sets Status.CompleteMicroseconds.
 	RenewSession Action = 2
 	// AppendBatch applies Batch, if BatchIndex is the number of batches that the session has applied.
 	AppendBatch Action = 3
@@ -107,24 +107,27 @@ type Status struct {
 	Revision, FirstCompleteRevision mvcc.Revision
 	// The queued KeyLists have the indexes in [StagedStart, StagedEnd).
 	StagedStart, StagedEnd uint64
-	// SourceHistoryID is that of the last SetSourceHistory. The encoding omits it while it is zero, as it is before format version 5.
+	// SourceHistoryID is that of the last SetSourceHistory.
 	SourceHistoryID uint64
+	// CompleteMicroseconds is a Unix time, by the clock of `levee migrate`. Revision includes every write that the source has acknowledged before it.
+	CompleteMicroseconds uint64
 }
 
-const historyIDSizeBytes = 8
+// format5FieldsSizeBytes is the size of the last two fields. The encoding omits them while both are zero, as they are before format version 5.
+const format5FieldsSizeBytes = 16
 
 // Encode returns the stored and transmitted form of s.
 func (s Status) Encode() []byte {
 	encoded := appendFixed(nil, s)
-	if s.SourceHistoryID == 0 {
-		return encoded[:len(encoded)-historyIDSizeBytes]
+	if s.SourceHistoryID == 0 && s.CompleteMicroseconds == 0 {
+		return encoded[:len(encoded)-format5FieldsSizeBytes]
 	}
 	return encoded
 }
 
 // DecodeStatus is the inverse of Status.Encode.
 func DecodeStatus(encoded []byte) (status Status, _ error) {
-	if _, err := binary.Decode(slices.Concat(encoded, make([]byte, historyIDSizeBytes)), binary.BigEndian, &status); err != nil {
+	if _, err := binary.Decode(slices.Concat(encoded, make([]byte, format5FieldsSizeBytes)), binary.BigEndian, &status); err != nil {
 		return Status{}, fmt.Errorf("decode a follow status of %d bytes: %w", len(encoded), err)
 	}
 	return status, nil

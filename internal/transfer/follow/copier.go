@@ -41,6 +41,8 @@ type copier struct {
 	feed *feed
 	// status is the target's answer to the last batch.
 	status changes.Status
+	// copiedRevision is status.Revision for the goroutine of renewUntilReplaced.
+	copiedRevision highestRevision
 	// lastRevision is the highest that batcher has received, and isRevisionOpen means that it may have further events.
 	lastRevision   mvcc.Revision
 	isRevisionOpen bool
@@ -58,6 +60,7 @@ type copier struct {
 func newCopier(m *migration, status changes.Status) *copier {
 	c := &copier{migration: m, session: session{target: m.target, number: status.Session}, status: status, lastRevision: status.Revision, compactedRevision: 1}
 	c.fence = m.newFence(status.Session)
+	c.copiedRevision.raiseRevision(status.Revision)
 	c.batcher.SendBatch = c.sendBatch
 	c.leases = &leaseCopier{source: m.source, batcher: &c.batcher, leases: map[mvcc.LeaseID]copiedLease{}}
 	return c
@@ -87,6 +90,7 @@ func (c *copier) sendBatch(ctx context.Context, batch changes.Batch) error {
 		return fmt.Errorf("%w: it has applied %d batches, expected %d", errSessionReplaced, status.BatchCount, c.status.BatchCount+1)
 	}
 	c.status = status
+	c.copiedRevision.raiseRevision(status.Revision)
 	return nil
 }
 
@@ -114,7 +118,7 @@ func (c *copier) start(ctx context.Context) error {
 	if compacted > 0 && c.status.Phase == changes.Streaming {
 		c.reporter.reportStepf("the source has compacted up to revision %d, and the target has only %d: starting again with a snapshot", compacted, c.lastRevision)
 	}
-	if compacted > 0 || c.status.Phase == changes.Loading || !c.source.isLevee && sourceRevision-c.lastRevision > maxEtcdBacklogRevisionCount {
+	if compacted > 0 || c.needsSnapshot || c.status.Phase == changes.Loading || !c.source.isLevee && sourceRevision-c.lastRevision > maxEtcdBacklogRevisionCount {
 		c.feed = startFeed(ctx, c.source, sourceRevision+1, c.directory, c.plan.TotalBytes)
 		if err := c.readSnapshot(ctx, c.loadSnapshot); err != nil {
 			return err

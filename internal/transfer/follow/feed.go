@@ -16,7 +16,7 @@ const (
 	// etcdCatchUpRevisionCount is what etcd sends to a lagging watcher every 100 ms at most. It reads the
 	// whole backlog each time, once for all watchers. One watcher therefore cannot catch up with a busy etcd.
 	etcdCatchUpRevisionCount = 1000
-	// watchBudgetBytes is the part of the memory budget for one watch: its window, and a fragment in three forms.
+	// watchBudgetBytes is the part of the memory budget for one watch: its window, a response in two forms, and a decoded fragment.
 	watchBudgetBytes = 8 << 20
 	maxWatchCount    = 128
 	lagCheckInterval = 200 * time.Millisecond
@@ -27,9 +27,10 @@ const (
 // feed delivers the source's events in order. It receives them into spools at the source's pace, so
 // a slow or stopped reader leaves no backlog in the source. Only one goroutine may read.
 type feed struct {
-	source        *source
-	directory     string
-	maxWatchCount int
+	source         *source
+	directory      string
+	maxWatchCount  int
+	responseBudget *responseBudget
 	// changed is notified when readResponse may have a new result.
 	changed    wait.Signal
 	ctx        context.Context
@@ -44,6 +45,7 @@ type feed struct {
 // startFeed returns the feed of the revisions from first on. The caller must call stop.
 func startFeed(ctx context.Context, source *source, first mvcc.Revision, directory string, budgetBytes int64) *feed {
 	f := &feed{source: source, directory: directory, maxWatchCount: int(min(budgetBytes/2/watchBudgetBytes, maxWatchCount)), changed: wait.NewSignal()}
+	f.responseBudget = newResponseBudget(budgetBytes)
 	f.ctx, f.fail = context.WithCancelCause(ctx)
 	f.addIntervalLocked(first, noLastRevision)
 	if !source.isLevee {
@@ -61,7 +63,7 @@ func (f *feed) stop() {
 }
 
 func (f *feed) addIntervalLocked(first, last mvcc.Revision) {
-	interval := &intervalWatch{source: f.source, spool: &spool{directory: f.directory, changed: f.changed}, next: first, last: last}
+	interval := &intervalWatch{source: f.source, spool: &spool{directory: f.directory, changed: f.changed}, responseBudget: f.responseBudget, next: first, last: last}
 	interval.writeResponse = interval.spool.writeResponse
 	f.intervals = append(f.intervals, interval)
 	f.goroutines.Go(func() {

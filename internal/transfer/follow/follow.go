@@ -49,6 +49,8 @@ type migration struct {
 	target                   *connection
 	workDirectory            string
 	targetClusterID, ownerID uint64
+	// needsSnapshot means that the last session has ended with errDeletionTooLarge.
+	needsSnapshot bool
 }
 
 // runMigration connects to both clusters, and calls run with the target's status. prepareTarget, which may be nil,
@@ -118,7 +120,7 @@ func (m *migration) connectToSource(ctx context.Context, sourceConnection *conne
 }
 
 // runSession replaces the session in previous, and calls run with a copier that has loaded any snapshot that the target needs.
-// It calls run again, with a new copier, if the source's compaction overtakes the target, or its history ID changes.
+// It calls run again, with a new copier, if the source's compaction overtakes the target, its history ID changes, or a watch cannot continue.
 func (m *migration) runSession(ctx context.Context, previous changes.Status, run func(context.Context, *copier) error) error {
 	for {
 		status, err := m.replaceSession(ctx, previous, m.source.getClusterID())
@@ -131,11 +133,11 @@ func (m *migration) runSession(ctx context.Context, previous changes.Status, run
 			}
 			return run(ctx, c)
 		})
-		if errors.Is(err, ErrHistoryIDChanged) {
+		if m.needsSnapshot = errors.Is(err, errDeletionTooLarge); errors.Is(err, ErrHistoryIDChanged) {
 			if err := m.source.adoptHistoryID(ctx); err != nil {
 				return err
 			}
-		} else if !errors.Is(err, ErrHistoryCompacted) {
+		} else if !errors.Is(err, ErrHistoryCompacted) && !m.needsSnapshot {
 			return err
 		}
 		m.reporter.reportStepf("%v", err)
@@ -161,7 +163,7 @@ func (m *migration) runCopier(ctx context.Context, status changes.Status, run fu
 	defer renewal.Wait()
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	renewal.Go(func() { cancel(c.session.renewUntilReplaced(ctx)) })
+	renewal.Go(func() { cancel(c.renewUntilReplaced(ctx)) })
 	defer c.stop()
 	err = run(ctx, c)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -187,7 +189,7 @@ func Follow(ctx context.Context, options Options) (lastRevision mvcc.Revision, e
 			if !errors.Is(err, errSessionReplaced) {
 				return err
 			}
-			m.reporter.reportStepf("waiting, because %v", errSessionReplaced)
+			m.reporter.reportStepf("waiting, because %v", err)
 			if status, err = m.waitForSessionEnd(ctx); err != nil {
 				return err
 			}

@@ -58,7 +58,7 @@ func (a *otherClusterAnswers) convertError(err error, endpointIndex, endpointCou
 	if len(a.endpointIndexes) < endpointCount && time.Since(a.firstTime) < callTimeout {
 		return status.Error(codes.Unavailable, otherCluster.Error())
 	}
-	return status.Error(codes.FailedPrecondition, otherCluster.Error())
+	return status.Errorf(codes.FailedPrecondition, "%v; if a restore or --force-new-cluster has changed its ID, run the command again", otherCluster)
 }
 
 // checkHeader accepts any cluster while c.clusterID is zero.

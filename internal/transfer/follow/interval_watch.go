@@ -27,6 +27,8 @@ type intervalWatch struct {
 	spool  *spool
 	// writeResponse is spool.writeResponse, unless the owner consumes the responses without delay.
 	writeResponse func(*pb.WatchResponse) error
+	// responseBudget is set for an etcd source. See etcdWatch.
+	responseBudget *responseBudget
 	// hasStarted means that an earlier attempt has created a watch. It belongs to the goroutine of receiveEvents.
 	hasStarted bool
 
@@ -71,13 +73,11 @@ func (w *intervalWatch) receiveEvents(ctx context.Context, member *grpc.ClientCo
 	if err := w.source.checkMemberHistory(ctx, member); err != nil {
 		return err
 	}
-	stream, err := startWatch(ctx, member, w.restartStream())
-	if err == nil && w.source.isLevee {
-		go requestProgress(ctx, stream)
-	}
+	receiveResponse, closeStream, err := w.openStream(ctx, member)
+	defer closeStream()
 	for err == nil && !w.isComplete() {
 		var response *pb.WatchResponse
-		response, err = stream.Recv()
+		response, err = receiveResponse()
 		activityCount.Add(1)
 		switch {
 		case errors.Is(err, io.EOF):
@@ -102,6 +102,20 @@ func (w *intervalWatch) receiveEvents(ctx context.Context, member *grpc.ClientCo
 		activityCount.Add(1)
 	}
 	return err
+}
+
+// openStream returns closeStream also after an error.
+func (w *intervalWatch) openStream(ctx context.Context, member *grpc.ClientConn) (receiveResponse func() (*pb.WatchResponse, error), closeStream func(), _ error) {
+	if !w.source.isLevee {
+		watch := &etcdWatch{member: member, budget: w.responseBudget, restartStream: w.restartStream}
+		return func() (*pb.WatchResponse, error) { return watch.receiveResponse(ctx) }, watch.closeStream, nil
+	}
+	stream, err := startWatch(ctx, member, w.restartStream())
+	if err != nil {
+		return nil, func() {}, err
+	}
+	go requestProgress(ctx, stream)
+	return stream.Recv, func() {}, nil
 }
 
 // requestProgress runs until ctx ends. Levee's revision can cross a gap without an event.

@@ -55,6 +55,11 @@ func (r *Reader) ReadRevision(ctx context.Context) (mvcc.Revision, error) {
 	return r.source.readRevision(ctx)
 }
 
+// ReadCompleteRevision is ReadRevision with the time of the call. For a standby, it is the time until which that has its source's writes.
+func (r *Reader) ReadCompleteRevision(ctx context.Context) (CompleteRevision, error) {
+	return r.source.readCompleteRevision(ctx)
+}
+
 // DownloadSnapshot writes a backup to path. After an error, the next call uses another member.
 func (r *Reader) DownloadSnapshot(ctx context.Context, path string) error {
 	err := r.source.downloadSnapshot(ctx, path)

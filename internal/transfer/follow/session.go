@@ -13,6 +13,7 @@ import (
 )
 
 const (
+	// renewalInterval is a time within which a running session renews itself several times.
 	renewalInterval = 500 * time.Millisecond
 	// sessionTimeout is how long a session must be without a renewal before a waiting `levee migrate` replaces it.
 	sessionTimeout = 5 * time.Second
@@ -69,16 +70,6 @@ func (s session) executeRequest(ctx context.Context, request changes.Request) (c
 
 func (s session) executeAction(ctx context.Context, action changes.Action) (changes.Status, error) {
 	return s.executeRequest(ctx, changes.Request{Header: changes.Header{Action: action}})
-}
-
-// renewUntilReplaced always returns an error.
-func (s session) renewUntilReplaced(ctx context.Context) (err error) {
-	for err == nil {
-		if err = wait.SleepFor(ctx, renewalInterval); err == nil {
-			_, err = s.executeAction(ctx, changes.RenewSession)
-		}
-	}
-	return err
 }
 
 // waitForOtherSession returns once isDone, or the target follows no source, or its status has not changed for idleTimeout.

@@ -86,11 +86,15 @@ func (s *source) readCompactedRevision(ctx context.Context, floor mvcc.Revision)
 
 // startWatch watches all keys from first on.
 func startWatch(ctx context.Context, member *grpc.ClientConn, first mvcc.Revision) (pb.Watch_WatchClient, error) {
-	stream, err := pb.NewWatchClient(member).Watch(ctx)
+	return startWatchWithOptions(ctx, member, first, true)
+}
+
+func startWatchWithOptions(ctx context.Context, member *grpc.ClientConn, first mvcc.Revision, isFragmented bool, options ...grpc.CallOption) (pb.Watch_WatchClient, error) {
+	stream, err := pb.NewWatchClient(member).Watch(ctx, options...)
 	if err != nil {
 		return nil, err
 	}
-	request := &pb.WatchCreateRequest{Key: lowestKey, RangeEnd: lowestKey, StartRevision: int64(first), Fragment: true}
+	request := &pb.WatchCreateRequest{Key: lowestKey, RangeEnd: lowestKey, StartRevision: int64(first), Fragment: isFragmented}
 	// After io.EOF, Recv returns the stream's status.
 	if err := stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: request}}); !errors.Is(err, io.EOF) {
 		return stream, err

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -16,10 +17,12 @@ import (
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sync/errgroup"
 
 	"levee.example/levee/internal/replication/consensus"
 	"levee.example/levee/internal/server/member/membertest"
 	"levee.example/levee/internal/tools/expectedfailure"
+	"levee.example/levee/internal/transfer/changes"
 	"levee.example/levee/internal/transfer/follow"
 	"levee.example/levee/internal/transfer/snapshot"
 )
@@ -159,28 +162,95 @@ func (r pausableReader) Read(buffer []byte) (int, error) {
 	return sizeBytes, err
 }
 
-func TestWatchLeavesASilentMemberBeforeItsConnectionTimesOut(t *testing.T) {
-	t.Parallel()
-	p := startClusterPair(t)
+// startPausableProxy forwards one connection to m. isClosed means that its client has closed it.
+func startPausableProxy(t *testing.T, m *membertest.Member) (url string, isPaused, isClosed *atomic.Bool) {
 	proxy, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
-	defer func() { require.NoError(t, proxy.Close()) }()
-	var isPaused, isClosed atomic.Bool
+	t.Cleanup(func() { require.NoError(t, proxy.Close()) })
+	isPaused, isClosed = new(atomic.Bool), new(atomic.Bool)
 	go func() {
 		client, err := proxy.Accept()
 		if err != nil {
 			return
 		}
-		member, err := net.Dial("tcp", strings.TrimPrefix(p.source.ClientURL, "http://"))
+		member, err := net.Dial("tcp", strings.TrimPrefix(m.ClientURL, "http://"))
 		if err == nil {
-			go func() { _, _ = io.Copy(client, pausableReader{Reader: member, isPaused: &isPaused}) }()
+			go func() { _, _ = io.Copy(client, pausableReader{Reader: member, isPaused: isPaused}) }()
 			_, _ = io.Copy(member, client)
 			isClosed.Store(true)
 			_ = member.Close()
 		}
 		_ = client.Close()
 	}()
-	p.options.Source.Endpoints = []string{"http://" + proxy.Addr().String(), p.source.ClientURL}
+	return "http://" + proxy.Addr().String(), isPaused, isClosed
+}
+
+func TestCutoverReplacesAFollowerThatIsCutOffFromTheSource(t *testing.T) {
+	t.Parallel()
+	p := startClusterPair(t)
+	proxyURL, isPaused, _ := startPausableProxy(t, p.source)
+	options := p.options.Options
+	options.Source.Endpoints = []string{proxyURL}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	var follower errgroup.Group
+	isFollowing := make(chan struct{})
+	options.Output = outputHook{Writer: options.Output, text: "following the source", run: sync.OnceFunc(func() { close(isFollowing) })}
+	follower.Go(func() error { return getError(follow.Follow(ctx, options)) })
+	<-isFollowing
+	isPaused.Store(true)
+	last := putKey(t, p.sourceClient, "key")
+	result, err := follow.CutOver(ctx, p.options)
+	cancel()
+	_ = follower.Wait() // It may not have noticed the promotion yet.
+	require.NoError(t, err)
+	require.EqualValues(t, last, result.Revision)
+}
+
+func TestFollowerNoticesThatTheTargetHasLostRevisions(t *testing.T) {
+	t.Parallel()
+	for _, isForced := range []bool{true, false} {
+		t.Run(fmt.Sprint("isForced=", isForced), func(t *testing.T) {
+			t.Parallel()
+			witnessDirectory, copyPath := t.TempDir(), filepath.Join(t.TempDir(), "copy")
+			p := newClusterPair(t, membertest.StartCluster(t, 1)[0], membertest.StartCluster(t, 1, "--witness-directory", witnessDirectory)[0])
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			var follower errgroup.Group
+			follower.Go(func() error { return getError(follow.Follow(ctx, p.options.Options)) })
+			waitForRevision := func(revision int64) {
+				require.Eventually(t, func() bool {
+					status, err := sendRequest(t, p.targetClient, changes.Request{})
+					return err == nil && status.Phase == changes.Streaming && int64(status.Revision) == revision
+				}, time.Minute, 10*time.Millisecond)
+			}
+			waitForRevision(putKey(t, p.sourceClient, "first"))
+			p.target.Stop()
+			require.NoError(t, os.CopyFS(copyPath, os.DirFS(p.target.DataDirectory)))
+			p.target.Start()
+			last := putKey(t, p.sourceClient, "second")
+			waitForRevision(last)
+			p.target.Stop()
+			require.NoError(t, errors.Join(os.RemoveAll(p.target.DataDirectory), os.RemoveAll(witnessDirectory), os.Rename(copyPath, p.target.DataDirectory)))
+			if isForced {
+				p.target.Arguments = append(p.target.Arguments, "--force-new-cluster")
+				p.target.Start()
+				require.ErrorContains(t, follower.Wait(), "has changed its ID, run the command again")
+				return
+			}
+			p.target.Start()
+			waitForRevision(last)
+			cancel()
+			require.ErrorIs(t, follower.Wait(), context.Canceled)
+		})
+	}
+}
+
+func TestWatchLeavesASilentMemberBeforeItsConnectionTimesOut(t *testing.T) {
+	t.Parallel()
+	p := startClusterPair(t)
+	proxyURL, isPaused, isClosed := startPausableProxy(t, p.source)
+	p.options.Source.Endpoints = []string{proxyURL, p.source.ClientURL}
 	waitForRevision, stop := startFollowing(t, p.options.Options, p.target)
 	defer stop()
 	waitForRevision(putKey(t, p.sourceClient, "first"))

@@ -167,7 +167,9 @@ func (a *Applier) applyFollow(writer *mvcc.Writer, fields decoder, command *cons
 	case request.Action == changes.BeginStop && current.Phase == changes.Streaming:
 		current.Phase = changes.Stopping
 	case request.Action == changes.RenewSession:
-		current.RenewalCount++
+		if current.RenewalCount++; writer.GetFormat() >= version.Format5 && request.BatchIndex != 0 {
+			current.CompleteMicroseconds = request.BatchIndex
+		}
 	case request.Action == changes.AppendBatch && request.BatchIndex == current.BatchCount:
 		result, err = a.applyBatch(writer, request.Batch, command.Position.Add(len(fields.data)-len(request.Batch)))
 	case request.Action == changes.Promote && current.Phase != changes.Loading:
