@@ -2,7 +2,7 @@
 
 **Found by** the migration tester. Release 0.4.0 has it.
 
-**How it showed.** A cutover was killed during its stop command. The fence was removed, clients wrote, the command's children stopped etcd, and `promote` lost 33,563 of 57,600 Puts. With `promote` beside a running cutover, both clusters accepted writes.
+**How it showed.** A cutover was killed during its stop command. The fence was removed, clients wrote, the command's children stopped etcd, and `promote` lost 33,563 of 57,600 Puts. With `promote` beside a running cutover, both clusters accepted writes. The tester of the operator's tools got the same loss without a kill: one paused member of the target cost the cutover its session during the stop.
 
 **Cause.** Nothing recorded that the stop had begun, and a failed cutover removed its fence without asking the target.
 
@@ -10,4 +10,4 @@
 
 **Cost.** A cutover that is killed during its stop blocks writes until an operator runs `promote` or `abort`. It needs format 5, and two more requests to the target in the write pause.
 
-**Tests.** `TestInterruptedStopKeepsTheFenceUntilTheOperatorDecides`, `TestPromotionDuringACutoverKeepsTheFence`, `TestCutoverLosesNoWriteAfterAFaultAtEachStep` and `TestUnansweredFenceRequestIsPendingUntilItsAlarmIsListed` in `follow`; `TestBackgroundProcessOfAFailedStopCommandKeepsTheFence` in `test/migration`.
+**Tests.** `TestInterruptedStopKeepsTheFenceUntilTheOperatorDecides`, `TestFollowerKeepsTheFenceOfACutoverThatIsCutOffFromTheTarget`, `TestPromotionDuringACutoverKeepsTheFence`, `TestCutoverLosesNoWriteAfterAFaultAtEachStep` and `TestUnansweredFenceRequestIsPendingUntilItsAlarmIsListed` in `follow`; `TestBackgroundProcessOfAFailedStopCommandKeepsTheFence` in `test/migration`.

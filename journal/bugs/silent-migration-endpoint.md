@@ -2,7 +2,7 @@
 
 **Found by** the migration tester and the backup tester. Release 0.4.0 has it.
 
-**How it showed.** With two paused members first in the lists, every start failed after 15 s.
+**How it showed.** With two paused members first in the lists, every start failed after 15 s. The tester of the operator's tools found that one etcd follower with a hung disk, which still answers keepalives, kept the watch and so stopped the copy.
 
 **Cause.** Each endpoint was tried for 10 s, in the same order.
 

@@ -14,6 +14,7 @@ import (
 // With the smallest budget, a watch can receive 16 MiB at once.
 func TestFollowerCopiesLargeResponsesOfEtcd(t *testing.T) {
 	t.Parallel()
+	binary := membertest.BuildBinary(t)
 	for name, c := range map[string]struct {
 		keyCount, keyBytes, valueBytes int
 		isDeleted, needsReload         bool
@@ -27,7 +28,7 @@ func TestFollowerCopiesLargeResponsesOfEtcd(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			source := startProcessCluster(t, "etcd", 1, "--heartbeat-interval=20", "--election-timeout=200", "--max-txn-ops=2000")
-			binary, client := membertest.BuildBinary(t), source.members[0].NewClient()
+			client := source.members[0].NewClient()
 			target := startProcessCluster(t, binary, 1)
 			commands := newMigrator(t, binary, source.endpoints, target.endpoints, "--memory-budget=128MiB")
 			putKeys := func() {

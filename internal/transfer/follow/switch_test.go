@@ -193,3 +193,23 @@ func TestPromotionStartsNoSession(t *testing.T) {
 	p.promoteTarget()
 	require.Equal(t, expected, p.readTargetStatus().Session)
 }
+
+func TestFollowerKeepsTheFenceOfACutoverThatIsCutOffFromTheTarget(t *testing.T) {
+	t.Parallel()
+	p := startClusterPair(t)
+	proxyURL, isPaused, _ := startPausableProxy(t, p.target)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	options := p.options
+	options.Target.Endpoints = []string{proxyURL}
+	options.StopSource = func(context.Context) error {
+		isPaused.Store(true)
+		// The follower prints one of these once the session has timed out.
+		p.followUntil("`levee migrate abort`|following the source")
+		cancel()
+		return ctx.Err()
+	}
+	require.Error(t, getError(follow.CutOver(ctx, options)))
+	require.Len(t, listAlarms(t, p.sourceClient), 1)
+	require.Contains(t, p.promoteTarget(), "no write is lost")
+}
