@@ -325,6 +325,7 @@ linters:
           files: ["**/internal/transfer/backup/**", "!$test"]
           deny: *levee
           allow:
+            - levee.example/levee/internal/tenant$
             - levee.example/levee/internal/base/diskio
             - levee.example/levee/internal/base/wait
             - levee.example/levee/internal/storage/mvcc

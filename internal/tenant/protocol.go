@@ -12,7 +12,12 @@ const (
 	ChangeMethodName = "/levee.Tenants/Change"
 	// ListMethodName returns a list of Status. Its request is a google.protobuf.BoolValue: true waits until StoredBytes is current.
 	ListMethodName = "/levee.Tenants/List"
+	// LeaseOwnersMethodName returns the name of each lease's tenant, or "". Its request is an etcdserverpb.LeaseLeasesResponse.
+	LeaseOwnersMethodName = "/levee.Tenants/LeaseOwners"
 )
+
+// MaxLeaseOwnerCount limits the leases in one request of LeaseOwnersMethodName.
+const MaxLeaseOwnerCount = 256
 
 // maxChangeBytes exceeds the JSON form of every valid Change.
 const maxChangeBytes = 8 << 10

@@ -133,6 +133,15 @@ func (r *Registry) ApplyChange(writer *mvcc.Writer, change Change, logIndex uint
 
 // ReplaceTenants takes an input of DecodeSettingsList from the entry at logIndex. The cluster must have no lease with an owner.
 func (r *Registry) ReplaceTenants(writer *mvcc.Writer, settingsList []byte, logIndex uint64) error {
+	return r.replaceTenants(writer, settingsList, logIndex, nil)
+}
+
+// RestoreTenants is ReplaceTenants, except that a tenant that exists already keeps its leases.
+func (r *Registry) RestoreTenants(writer *mvcc.Writer, settingsList []byte, logIndex uint64) error {
+	return r.replaceTenants(writer, settingsList, logIndex, *r.GetTenants())
+}
+
+func (r *Registry) replaceTenants(writer *mvcc.Writer, settingsList []byte, logIndex uint64, leaseOwners Set) error {
 	tenants, err := DecodeSettingsList(settingsList)
 	if err != nil {
 		return err
@@ -143,6 +152,9 @@ func (r *Registry) ReplaceTenants(writer *mvcc.Writer, settingsList []byte, logI
 	for _, name := range slices.Sorted(maps.Keys(tenants)) {
 		added := tenants[name]
 		added.CreationIndex, added.leaseCount = logIndex, r.getLeaseCounter(name, logIndex)
+		if previous := leaseOwners[name]; previous != nil {
+			added.CreationIndex, added.leaseCount = previous.CreationIndex, previous.leaseCount
+		}
 		if err := writeTenantRow(writer, added); err != nil {
 			return err
 		}

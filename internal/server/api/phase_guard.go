@@ -72,7 +72,7 @@ func (g phaseGuard) checkRequest(request any) error {
 			return status.Errorf(codes.Unavailable, "levee: %v; `etcdctl member list --consistency s` lists its members", refusal)
 		}
 		return nil
-	case tenant.ListMethodName:
+	case tenant.ListMethodName, tenant.LeaseOwnersMethodName:
 		if role != "" || errors.Is(refusal, apply.ErrFollowing) {
 			return nil
 		}

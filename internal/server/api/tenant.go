@@ -13,9 +13,11 @@ import (
 
 	"levee.example/levee/internal/auth"
 	"levee.example/levee/internal/replication/consensus"
+	"levee.example/levee/internal/resource/admission"
 	"levee.example/levee/internal/resource/budget"
 	"levee.example/levee/internal/resource/fairqueue"
 	"levee.example/levee/internal/server/activity"
+	"levee.example/levee/internal/storage/mvcc"
 	"levee.example/levee/internal/tenant"
 	"levee.example/levee/internal/tenant/limits"
 	"levee.example/levee/internal/write/apply"
@@ -88,6 +90,7 @@ func (s *Server) getTenantMethods() []Method {
 	return []Method{
 		newUnaryMethod(s, tenant.ChangeMethodName, controlClass, s.changeTenant),
 		newReportMethod(s, tenant.ListMethodName, s.listTenants),
+		newReportMethod(s, tenant.LeaseOwnersMethodName, s.readLeaseOwners),
 	}
 }
 
@@ -112,6 +115,26 @@ func (s *Server) listTenants(ctx context.Context, measuresStorage *wrapperspb.Bo
 		encoded, err := json.Marshal(s.Tenants.ListStatuses())
 		return wrapperspb.String(string(encoded)), err
 	}, nil
+}
+
+func (s *Server) readLeaseOwners(ctx context.Context, request *pb.LeaseLeasesResponse) (buildFunction, error) {
+	if len(request.Leases) > tenant.MaxLeaseOwnerCount {
+		return nil, fmt.Errorf("%w: the request has %d leases, and the limit is %d", tenant.ErrInvalid, len(request.Leases), tenant.MaxLeaseOwnerCount)
+	}
+	if err := s.Node.WaitLinearizable(ctx); err != nil {
+		return nil, err
+	}
+	names := make([]string, len(request.Leases))
+	err := s.Scheduler.RunStep(ctx, admission.ShortRangeRead, admission.NoClient, func() (err error) {
+		for index := 0; index < len(names) && err == nil; index++ {
+			names[index], err = s.Tenants.ReadLeaseOwner(mvcc.LeaseID(request.Leases[index].ID))
+		}
+		return err
+	})
+	return func() (proto.Message, error) {
+		encoded, err := json.Marshal(names)
+		return wrapperspb.String(string(encoded)), err
+	}, err
 }
 
 func (s *Server) listTenantUsages() (usages []activity.TenantUsage) {

@@ -154,6 +154,11 @@ func (l *Limiter) AdmitRequest(ctx context.Context, name string) error {
 	return nil
 }
 
+// ReadLeaseOwner is tenant.Set.ReadLeaseOwner in the state that this member has applied.
+func (l *Limiter) ReadLeaseOwner(id mvcc.LeaseID) (string, error) {
+	return l.registry.GetTenants().ReadLeaseOwner(l.meter.store, id)
+}
+
 // RecordRefusal counts a refusal that apply has decided.
 func (l *Limiter) RecordRefusal(name string, limit Limit) {
 	if found := l.getAccounts().byName[name]; found != nil {

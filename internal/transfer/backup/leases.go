@@ -8,6 +8,7 @@ import (
 
 	"levee.example/levee/internal/base/wait"
 	"levee.example/levee/internal/storage/mvcc"
+	"levee.example/levee/internal/tenant"
 	"levee.example/levee/internal/transfer/changes"
 )
 
@@ -33,6 +34,9 @@ type recordedLease struct {
 	ttlSeconds int64
 	// listingCount is that of the table when the lease was last seen to exist.
 	listingCount uint64
+	// tenantName is the last owner that was recorded. It is current if isOwnerRead.
+	tenantName  string
+	isOwnerRead bool
 }
 
 // listingsPerProvisionalRead separates the reads of a TTL that may be provisional, because it may be final too.
@@ -57,9 +61,34 @@ func (t *leaseTable) takeUnreadIDs() []mvcc.LeaseID {
 func (s *session) recordTTLs(ctx context.Context, ids []mvcc.LeaseID) error {
 	ttlSeconds, err := s.reader.ReadLeaseTTLs(ctx, ids)
 	s.mutex.Lock()
-	defer s.mutex.Unlock()
 	s.addLeasesLocked(ids, ttlSeconds)
-	return err
+	s.mutex.Unlock()
+	if err != nil {
+		return err
+	}
+	return s.recordOwners(ctx, ids)
+}
+
+// recordOwners repeats the changes.SetLease of each of ids that has a tenant, with its name.
+func (s *session) recordOwners(ctx context.Context, ids []mvcc.LeaseID) error {
+	for batch := range slices.Chunk(ids, tenant.MaxLeaseOwnerCount) {
+		names, err := s.reader.ReadLeaseOwners(ctx, batch)
+		if err != nil {
+			return err
+		}
+		s.mutex.Lock()
+		for index, id := range batch {
+			if lease, isRecorded := s.leases.recorded[id]; isRecorded {
+				if names[index] != "" && names[index] != lease.tenantName {
+					_ = s.addChangeLocked(changes.Change{Kind: changes.SetLease, Lease: id, TTLSeconds: lease.ttlSeconds, Key: []byte(names[index])}) // writeErr has the error.
+				}
+				lease.tenantName, lease.isOwnerRead = names[index], true
+				s.leases.recorded[id] = lease
+			}
+		}
+		s.mutex.Unlock()
+	}
+	return nil
 }
 
 // addLeasesLocked takes the arguments and the result of follow.Reader.ReadLeaseTTLs.
@@ -71,7 +100,7 @@ func (s *session) addLeasesLocked(ids []mvcc.LeaseID, ttlSeconds []int64) {
 		if s.leases.recorded[id].ttlSeconds != ttlSeconds[index] {
 			_ = s.addChangeLocked(changes.Change{Kind: changes.SetLease, Lease: id, TTLSeconds: ttlSeconds[index]}) // writeErr has the error.
 		}
-		s.leases.recorded[id] = recordedLease{ttlSeconds: ttlSeconds[index], listingCount: s.leases.listingCount}
+		s.leases.recorded[id] = recordedLease{ttlSeconds: ttlSeconds[index], listingCount: s.leases.listingCount, tenantName: s.leases.recorded[id].tenantName}
 	}
 }
 
@@ -94,7 +123,7 @@ func (s *session) recordLeases(ctx context.Context) error {
 	return ctx.Err()
 }
 
-// listUnrecordedLeases returns the leases whose TTL must be read. It also updates the listingCount of each recorded lease that exists.
+// listUnrecordedLeases returns the leases whose TTL or owner must be read. It also updates the listingCount of each recorded lease that exists.
 func (s *session) listUnrecordedLeases(ctx context.Context) (unrecordedIDs []mvcc.LeaseID, _ error) {
 	s.mutex.Lock()
 	s.leases.listingCount++
@@ -105,8 +134,9 @@ func (s *session) listUnrecordedLeases(ctx context.Context) (unrecordedIDs []mvc
 	for _, status := range listed {
 		id := mvcc.LeaseID(status.ID)
 		if lease, isRecorded := s.leases.recorded[id]; isRecorded {
-			s.leases.recorded[id] = recordedLease{ttlSeconds: lease.ttlSeconds, listingCount: s.leases.listingCount}
-			if s.leases.listingCount%listingsPerProvisionalRead == 0 && s.reader.MayBeProvisional(lease.ttlSeconds) {
+			lease.listingCount = s.leases.listingCount
+			s.leases.recorded[id] = lease
+			if !lease.isOwnerRead || s.leases.listingCount%listingsPerProvisionalRead == 0 && s.reader.MayBeProvisional(lease.ttlSeconds) {
 				unrecordedIDs = append(unrecordedIDs, id)
 			}
 		} else {

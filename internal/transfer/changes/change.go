@@ -32,7 +32,7 @@ const (
 	SkipRevisions Kind = 5
 	// Compact raises the compaction revision to Revision.
 	Compact Kind = 6
-	// SetLease creates Lease, or replaces its TTLSeconds.
+	// SetLease creates Lease, or replaces its TTLSeconds. In an archive, Key is the name of its tenant, unless it is empty.
 	SetLease Kind = 7
 	// RemoveLease removes Lease, whose keys earlier changes have deleted.
 	RemoveLease Kind = 8

@@ -162,7 +162,7 @@ func requireAnsweredPaths(t *testing.T, m *membertest.Member, expectedPaths ...s
 
 func TestEveryMethodAndRouteInEveryPhase(t *testing.T) {
 	t.Parallel()
-	tenantList, snapshot := []string{tenant.ListMethodName}, []string{pb.Maintenance_Snapshot_FullMethodName}
+	tenantList, snapshot := []string{tenant.ListMethodName, tenant.LeaseOwnersMethodName}, []string{pb.Maintenance_Snapshot_FullMethodName}
 	targetReads := slices.Concat(rangeMethods, tenantList, []string{pb.Lease_LeaseLeases_FullMethodName, pb.Lease_LeaseTimeToLive_FullMethodName})
 	copyReads := slices.Concat(targetReads, snapshot, []string{pb.Watch_Watch_FullMethodName})
 

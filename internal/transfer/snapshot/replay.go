@@ -111,9 +111,13 @@ func (c *changeImporter) addChange(change changes.Change) error {
 			Key: bytes.Clone(change.Key), Value: change.Value, CreateRevision: int64(change.CreateRevision), Version: change.Version, Lease: int64(id),
 		}})
 	case changes.SetLease:
+		tenantName := string(change.Key)
 		return c.queue.addRecordEdit(func(writer *mvcc.Writer) error {
 			lease.WriteRecord(writer, lease.Record{Grant: lease.Grant{ID: id}, TTLSeconds: ttlSeconds})
-			return nil
+			if tenantName == "" {
+				return nil
+			}
+			return c.tenants.RestoreLeaseOwner(writer, tenantName, id, c.firstLogIndex)
 		})
 	case changes.RemoveLease:
 		return c.queue.addRecordEdit(func(writer *mvcc.Writer) error {
@@ -123,7 +127,7 @@ func (c *changeImporter) addChange(change changes.Change) error {
 	case changes.SetTenants:
 		settingsList := bytes.Clone(change.Value)
 		return cmp.Or(c.queue.addRecordEdit(func(writer *mvcc.Writer) error {
-			return c.tenants.ReplaceTenants(writer, settingsList, c.firstLogIndex)
+			return c.tenants.RestoreTenants(writer, settingsList, c.firstLogIndex)
 		}), c.queue.sendBatch())
 	case changes.SetAuth:
 		dump, err := change.DecodeAuth()
