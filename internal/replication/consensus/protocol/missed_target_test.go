@@ -17,3 +17,15 @@ func TestStalledDiskOfALeaderKeepsItsQueueBounded(t *testing.T) {
 		require.NoError(t, err)
 	})
 }
+
+func TestWritesResumeInTimeAfterThreeLinkFaults(t *testing.T) {
+	t.Parallel()
+	expectedfailure.RunIntermittent(t, `writes have resumed \d+ ms after|writes have normal latency`, func(t *testing.T) {
+		f := &faultSchedule{isFaulty: map[*machine]bool{}, hasFaultyLink: map[[2]*machine]bool{}}
+		_, err := simulate(10656, 5, ruleNone, func(s *simulation) {
+			f.simulation = s
+			f.runSchedule()
+		})
+		require.NoError(t, err)
+	})
+}
