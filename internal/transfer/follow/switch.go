@@ -54,7 +54,8 @@ func (c *copier) switchClusters(ctx context.Context, options CutoverOptions) (Cu
 	switch {
 	case err == nil:
 		err = s.promoteTarget(resolutionContext)
-	case errors.Is(err, errSessionReplaced) || s.canAbort(ctx, err):
+	// The session can also be replaced between the failure and the end of canAbort.
+	case errors.Is(err, errSessionReplaced) || s.canAbort(ctx, err) || errors.Is(context.Cause(ctx), errSessionReplaced):
 		err = s.abortSwitch(resolutionContext, err)
 	default:
 		err = fmt.Errorf("%w\n%s", err, stoppingAdvice)
