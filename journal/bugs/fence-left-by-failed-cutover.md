@@ -6,8 +6,8 @@
 
 **Cause.** A cutover removed its fence only after its own abort had succeeded in the target. After a takeover it could not exclude a `promote` between that command's two requests.
 
-**Fix.** `promote` is one request that starts no session, so a replaced cutover removes its fence. One that has sent neither Begin stop nor Promote removes it after 2 s without the target. Otherwise, the error names `etcdctl alarm disarm` for a target that is lost.
+**Fix.** `promote` is one request that starts no session, so a replaced cutover removes its fence. One that has sent neither Begin stop nor Promote removes it after 2 s without the target. Otherwise, the error names `etcdctl alarm disarm` for a target that is lost. `abort` fails if an alarm remains, as after `--force-new-cluster` on the target.
 
 **Cost.** A `promote` that a cut-off cutover cannot see leaves the source writable, as a `promote` without a cutover does.
 
-**Tests.** `TestCutoverThatLosesItsTargetBeforeTheStopRemovesItsFence`, `TestCutoverRemovesAFenceThatItRaisedAfterAnAbort` and `TestPromotionStartsNoSession` in `follow`.
+**Tests.** `TestCutoverThatLosesItsTargetBeforeTheStopRemovesItsFence`, `TestCutoverRemovesAFenceThatItRaisedAfterAnAbort`, `TestAbortReportsAFenceThatItCannotRemove` and `TestPromotionStartsNoSession` in `follow`.

@@ -163,3 +163,16 @@ func TestFollowerChecksTheSourceWhileACutoverIsPaused(t *testing.T) {
 	require.Error(t, cutover.waitForExit())
 	m.requirePhase(changes.Streaming)
 }
+
+func TestCutoverThatMissedTheStopOfAnEtcdWithAuthDoesNotPromote(t *testing.T) {
+	t.Parallel()
+	m := startEtcdMigration(t)
+	require.NoError(t, getError(m.sourceClient.UserAdd(t.Context(), "root", "password")))
+	require.NoError(t, getError(m.sourceClient.UserGrantRole(t.Context(), "root", "root")))
+	require.NoError(t, getError(m.sourceClient.AuthEnable(t.Context())))
+	// The stop command pauses its parent, the cutover.
+	script := fmt.Sprintf("kill -STOP $PPID; sleep 2.5; %s; sleep 0.5; kill -CONT $PPID", m.getSignalCommand("KILL"))
+	cutover := m.startCommand("cutover", "--source-user=root:password", "--stop-source-command", script)
+	require.True(t, cutover.waitForLine("could not check its users and roles"))
+	require.Error(t, cutover.waitForExit())
+}

@@ -7,13 +7,15 @@ import (
 	"math"
 	"sync"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
 	"levee.example/levee/internal/base/wait"
 	"levee.example/levee/internal/transfer/changes"
 )
 
 // stoppingAdvice is what an operator must decide in the phase changes.Stopping.
 const stoppingAdvice = "a cutover has fenced the source and may have stopped it, so neither cluster accepts writes. " +
-	"Once every member of the source is stopped, `levee migrate promote` completes the cutover without a loss. " +
+	"Once every member of the source is stopped, `levee migrate promote` completes the cutover, and loses at most a change of etcd's users or roles since the fence. " +
 	"If the source runs and no stop command is pending, `levee migrate abort` makes it serve again"
 
 const changedSourceAdvice = "if --stop-source-command has stopped the source, start it again, because the target may lack its last changes"
@@ -51,7 +53,15 @@ func AbortCutover(ctx context.Context, options Options) error {
 		if err := m.abortCutover(ctx, status.Session); err != nil {
 			return err
 		}
-		return m.newFence(status.Session + 1).removeAbandoned(ctx)
+		if err := m.newFence(status.Session + 1).removeAbandoned(ctx); err != nil {
+			return err
+		}
+		response, err := m.source.sendAlarmRequest(ctx, pb.AlarmRequest_GET, 0)
+		if err == nil && len(response.Alarms) > 0 {
+			return fmt.Errorf("the source keeps the CORRUPT alarm of member %x, which is no fence of the aborted cutover; "+
+				"if it is that of a target which is lost, or whose ID --force-new-cluster has changed, run `etcdctl alarm disarm`", response.Alarms[0].MemberID)
+		}
+		return err
 	})
 	if errors.Is(err, errTargetUnidentified) {
 		return fmt.Errorf("%w\n%s", err, lostTargetAdvice)

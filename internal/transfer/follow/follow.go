@@ -190,7 +190,10 @@ func Follow(ctx context.Context, options Options) (lastRevision mvcc.Revision, e
 				return err
 			}
 			m.reporter.reportStepf("waiting, because %v", err)
-			if status, err = m.waitForSessionEnd(ctx); err != nil {
+			if status, err = m.waitForSessionEnd(ctx); err == nil {
+				status, err = m.finishReload(ctx, status)
+			}
+			if err != nil {
 				return err
 			}
 		}

@@ -42,7 +42,7 @@ func ForcePromotion(ctx context.Context, cluster Cluster, output io.Writer) (las
 		return 0, errors.New("the cluster cannot serve, because it has only a part of its source's snapshot; " +
 			"unless that is its first, `levee migrate` with the same --work-dir loads the rest, also without the source")
 	case previous.Phase == changes.Stopping:
-		target.reporter.reportStepf("a cutover had fenced the source at revision %d, so no write is lost unless its alarm was disarmed", status.Revision)
+		target.reporter.reportStepf("a cutover had fenced the source at revision %d, so no write is lost unless its alarm was disarmed; if the source is etcd, repeat any change of users or roles since the fence", status.Revision)
 	case previous.Phase != changes.Promoted:
 		target.reporter.reportStepf("any write that the source has acknowledged after revision %d is lost", status.Revision)
 	}

@@ -1,10 +1,12 @@
 package follow_test
 
 import (
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"os"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -71,6 +73,30 @@ func TestInterruptedReloadFinishesWithoutTheSource(t *testing.T) {
 	files, err := os.ReadDir(p.options.WorkDirectory)
 	require.NoError(t, err)
 	require.Empty(t, files)
+}
+
+func TestWaitingFollowerFinishesTheReloadOfAnotherCommand(t *testing.T) {
+	t.Parallel()
+	p := startClusterPair(t)
+	putKey(t, p.sourceClient, "first")
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	var last int64
+	options := p.getOptionsWithHook("waiting, because", func() {
+		putKey(t, p.sourceClient, "second")
+		last = putKey(t, p.sourceClient, "third")
+		p.compactSource(last)
+		p.followUntil("loading the snapshot")
+		p.beginTargetSnapshot()
+		p.source.Stop()
+	})
+	options.Output = outputHook{Writer: options.Output, text: "following the source", run: func() {
+		require.NoError(t, follow.AbortCutover(t.Context(), p.options.Options))
+	}}
+	options.Output = outputHook{Writer: options.Output, text: "can be promoted", run: cancel}
+	require.ErrorIs(t, getError(follow.Follow(ctx, options.Options)), context.Canceled)
+	p.promoteTarget()
+	require.EqualValues(t, last, p.readTargetStatus().Revision)
 }
 
 func TestReloadEndsAlthoughTheSourceHasCompactedItsSnapshot(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -24,6 +25,9 @@ var (
 	ErrStopCommandRequired = errors.New("a cutover from etcd needs --stop-source-command, because a fenced etcd answers stale reads and renews leases")
 	// errSourceChanged means that a promotion could lose a change that the source has acknowledged.
 	errSourceChanged = errors.New("the fenced source has changed")
+	// errStopUnobserved means that etcd, which accepts changes of users under its fence, may have accepted one after the last check.
+	errStopUnobserved = fmt.Errorf("the source has stopped, but this command could not check its users and roles for over %s before that; "+
+		"if they may have changed then, start the source again and repeat the cutover", maxSilenceDuration)
 )
 
 // frozenState is what a fenced source must keep until it has stopped.
@@ -74,15 +78,23 @@ func (m *migration) stopSource(ctx context.Context, options CutoverOptions, expe
 	defer checker.Wait()
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
+	// These belong to the goroutines of checker until they have returned.
+	var lastCheckTime, lastSilenceTime time.Time
 	checker.Go(func() {
 		for wait.SleepFor(ctx, pollInterval) == nil {
+			startTime := time.Now()
 			if err := expected.checkSource(ctx); errors.Is(err, errSourceChanged) {
 				cancel(err)
+			} else if err == nil {
+				lastCheckTime = startTime
 			}
 		}
 	})
 	if monitor != nil {
 		monitor.hasStopBegun.Store(true)
+		if startTime := time.Now(); expected.auth.Enabled {
+			checker.Go(func() { lastSilenceTime = monitor.findLastSilence(ctx, startTime) })
+		}
 	}
 	err := options.StopSource(ctx)
 	if monitor == nil {
@@ -90,7 +102,12 @@ func (m *migration) stopSource(ctx context.Context, options CutoverOptions, expe
 	} else if err == nil {
 		err = monitor.waitUntilStopped(ctx, options.StopTimeout)
 	}
-	return cmp.Or(expected.checkRevision(monitor.sourceRevision.getRevision()), context.Cause(ctx), err)
+	err = cmp.Or(expected.checkRevision(monitor.sourceRevision.getRevision()), context.Cause(ctx), err)
+	cancel(nil)
+	if checker.Wait(); err == nil && lastSilenceTime.After(lastCheckTime) {
+		return errStopUnobserved
+	}
+	return err
 }
 
 // connectToAllMembers also connects to the members that the source's endpoints omit.

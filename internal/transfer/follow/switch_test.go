@@ -213,3 +213,13 @@ func TestFollowerKeepsTheFenceOfACutoverThatIsCutOffFromTheTarget(t *testing.T) 
 	require.Len(t, listAlarms(t, p.sourceClient), 1)
 	require.Contains(t, p.promoteTarget(), "no write is lost")
 }
+
+func TestAbortReportsAFenceThatItCannotRemove(t *testing.T) {
+	t.Parallel()
+	p := startClusterPair(t)
+	p.interruptStop()
+	p.target.Stop()
+	p.target.Arguments = append(p.target.Arguments, "--force-new-cluster")
+	p.target.Start()
+	require.ErrorContains(t, follow.AbortCutover(t.Context(), p.options.Options), "`etcdctl alarm disarm`")
+}
