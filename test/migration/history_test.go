@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"levee.example/levee/internal/server/member/membertest"
 	"levee.example/levee/internal/tools/expectedfailure"
 	"levee.example/levee/internal/transfer/changes"
 )
@@ -101,21 +102,33 @@ func TestFollowerRefusesAnEtcdThatWentBackWithTheSameLastWrites(t *testing.T) {
 
 func TestFollowerRefusesAnEtcdThatWasRestoredWithABump(t *testing.T) {
 	t.Parallel()
-	m, snapshotPath := startEtcdMigration(t), filepath.Join(t.TempDir(), "etcd.db")
-	member := m.source.members[0]
-	m.putSourceKeys("old", "a")
-	require.NoError(t, startProcess(t, "etcdctl", "--endpoints", member.ClientURL, "snapshot", "save", snapshotPath).waitForExit())
-	m.putSourceKeys("new", "b")
-	m.startUntil("following the source").kill()
-	m.restartSource(func(path string) error {
-		require.NoError(t, os.RemoveAll(path))
-		return startProcess(t, "etcdutl", "snapshot", "restore", snapshotPath, "--data-dir", path, "--name", member.Name, "--initial-advertise-peer-urls", member.PeerURL,
-			"--initial-cluster", member.Name+"="+member.PeerURL, "--bump-revision=1000", "--mark-compacted").waitForExit()
-	})
-	// A later compaction keeps the mark of the restore.
-	require.NoError(t, getError(member.NewClient().Compact(t.Context(), m.putSourceKeys("other", "c", "c"), clientv3.WithCompactPhysical())))
-	follower := m.startCommand()
-	require.True(t, follower.waitForLine("restored with --bump-revision|following the source"))
-	require.Equal(t, []string{"a=old", "b=new"}, m.readTargetKeys())
-	require.Error(t, follower.waitForExit())
+	// The smaller bump ends below the target's revision.
+	for _, bumpFlag := range []string{"--bump-revision=1000", "--bump-revision=1"} {
+		t.Run(bumpFlag, func(t *testing.T) {
+			t.Parallel()
+			m, snapshotPath := startEtcdMigration(t), filepath.Join(t.TempDir(), "etcd.db")
+			member := m.source.members[0]
+			m.putSourceKeys("old", "a")
+			require.NoError(t, startProcess(t, "etcdctl", "--endpoints", member.ClientURL, "snapshot", "save", snapshotPath).waitForExit())
+			m.putSourceKeys("new", "b", "b")
+			m.startUntil("following the source").kill()
+			m.restartSource(func(path string) error {
+				require.NoError(t, os.RemoveAll(path))
+				return startProcess(t, "etcdutl", "snapshot", "restore", snapshotPath, "--data-dir", path, "--name", member.Name, "--initial-advertise-peer-urls", member.PeerURL,
+					"--initial-cluster", member.Name+"="+member.PeerURL, bumpFlag, "--mark-compacted").waitForExit()
+			})
+			// A later compaction keeps the mark of the restore.
+			require.NoError(t, getError(member.NewClient().Compact(t.Context(), m.putSourceKeys("other", "c", "c", "c"), clientv3.WithCompactPhysical())))
+			follower := m.startCommand()
+			require.True(t, follower.waitForLine("restored with --bump-revision|following the source"))
+			require.Equal(t, []string{"a=old", "b=new"}, m.readTargetKeys())
+			require.Error(t, follower.waitForExit())
+
+			// A target that starts after the restore can reload.
+			m.migrator = newMigrator(t, m.binary, m.source.endpoints, []string{membertest.StartCluster(t, 1)[0].ClientURL})
+			m.startUntil("following the source").kill()
+			require.NoError(t, getError(member.NewClient().Compact(t.Context(), m.putSourceKeys("other", "d", "d"))))
+			require.True(t, m.startCommand().waitForLine("following the source"))
+		})
+	}
 }

@@ -89,14 +89,15 @@ func (c *copier) checkContinuity(ctx context.Context) error {
 	return err
 }
 
-// checkEtcdNotRestored returns ErrHistoryDiverged if a restore has raised etcd's revision above the target's. A comparison
-// would take the keys that the restore has lost for deletions that the source has compacted.
+// checkEtcdNotRestored returns ErrHistoryDiverged if a restore has bumped etcd's revision since the target's last snapshot. A comparison
+// would take the keys that the restore has lost for deletions that the source has compacted. A bump compacts, so
+// FirstCompleteRevision is at least that of each earlier bump.
 func (c *copier) checkEtcdNotRestored(file *etcdfile.File) error {
 	if c.source.isLevee {
 		return nil
 	}
 	bumpedRevision, err := file.FindLastBump()
-	if err == nil && bumpedRevision > max(c.lastRevision, c.status.FirstCompleteRevision) {
+	if err == nil && bumpedRevision > c.status.FirstCompleteRevision {
 		return fmt.Errorf("%w: it was restored with --bump-revision to revision %d, and the target has revision %d", ErrHistoryDiverged, bumpedRevision, c.lastRevision)
 	}
 	return err
