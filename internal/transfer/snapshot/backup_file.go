@@ -212,7 +212,7 @@ func verifyArchiveInPlace(file *backupFile, reader *archive.Reader) (vfs.FS, err
 	if err := reader.Verify(); err != nil {
 		return nil, err
 	}
-	return fs, verifyBackupContents(file.ctx, fs, "", reader.Manifest, statusIndexBytes, file.reportProgress)
+	return fs, verifyBackupContents(file.ctx, fs, "", reader.Manifest, statusIndexBytes, false, file.reportProgress)
 }
 
 // readEtcdStatus counts keys without remembering them. A finished compaction

@@ -48,7 +48,7 @@ func Replay(ctx context.Context, options ReplayOptions) error {
 		return err
 	}
 	defer file.close()
-	r := &restorer{options: RestoreOptions{FS: vfs.Default, IndexBytes: options.IndexBytes, ValueStoreBytes: options.ValueStoreBytes}}
+	r := &restorer{options: RestoreOptions{FS: vfs.Default, IndexBytes: options.IndexBytes, ValueStoreBytes: options.ValueStoreBytes}, acceptsPartialLoad: true}
 	return r.editTemporaryCopy(ctx, file, filepath.Join(filepath.Dir(options.OutputPath), "replay"), func(ctx context.Context) error {
 		if revision, _ := r.store.GetRevisions(); revision != options.BackupRevision {
 			return fmt.Errorf("%w: it has revision %d, expected %d", ErrDamaged, revision, options.BackupRevision)
@@ -57,6 +57,9 @@ func Replay(ctx context.Context, options ReplayOptions) error {
 			return err
 		}
 		if err := r.importChanges(ctx, options); err != nil {
+			return err
+		}
+		if err := r.endReplayedLoad(); err != nil {
 			return err
 		}
 		return r.saveBackup(ctx, options.OutputPath)

@@ -129,6 +129,8 @@ type restorer struct {
 	options   RestoreOptions
 	directory *datadir.Directory
 	staged    datadir.Generation
+	// acceptsPartialLoad skips checkNotLoading, because later changes can complete the load.
+	acceptsPartialLoad bool
 	// log and store are open during editStore.
 	log   *raftlog.Log
 	store *mvcc.Store
@@ -146,7 +148,7 @@ func (r *restorer) extractFile(file *backupFile) (digest []byte, err error) {
 			return nil, err
 		}
 		verifyState := func() error {
-			return verifyBackupContents(file.ctx, r.options.FS, r.staged.Path, reader.Manifest, r.options.IndexBytes, file.reportProgress)
+			return verifyBackupContents(file.ctx, r.options.FS, r.staged.Path, reader.Manifest, r.options.IndexBytes, r.acceptsPartialLoad, file.reportProgress)
 		}
 		if err := extractArchive(r.directory, r.staged, reader, 0, func(step func() error) error { return step() }, verifyState); err != nil {
 			return nil, err

@@ -29,10 +29,15 @@ func compareState(store *mvcc.Store, manifest *archive.Manifest) error {
 
 // verifyBackupContents is verifyState that also reads every retained value. A backup has no peer to
 // recover from, and a member of an earlier release can have lost values long before it sent the backup.
-func verifyBackupContents(ctx context.Context, fs vfs.FS, directory string, manifest *archive.Manifest, indexBytes int64, reportProgress ProgressFunc) error {
+func verifyBackupContents(ctx context.Context, fs vfs.FS, directory string, manifest *archive.Manifest, indexBytes int64, acceptsPartialLoad bool, reportProgress ProgressFunc) error {
 	return markArchiveDamage(integrity.InspectGeneration(fs, directory, indexBytes, func(store *mvcc.Store) error {
 		if err := compareState(store, manifest); err != nil {
 			return err
+		}
+		if !acceptsPartialLoad {
+			if err := checkNotLoading(store); err != nil {
+				return err
+			}
 		}
 		return store.VerifyValues(ctx, func(readBytes int64) {
 			totalBytes := manifest.GetContentSizeBytes()

@@ -59,16 +59,22 @@ func (a *Applier) HasLease(id mvcc.LeaseID) bool {
 	return exists
 }
 
-func (a *Applier) readFollowStatus() (changes.Status, error) {
-	encoded, exists, err := a.store.GetRecord(tableFollow, []byte(followStatusKey))
+// ReadFollowStatus returns the status that store has committed.
+func ReadFollowStatus(store *mvcc.Store) (changes.Status, error) {
+	encoded, exists, err := store.GetRecord(tableFollow, []byte(followStatusKey))
 	if !exists {
 		return changes.Status{}, err
 	}
 	return changes.DecodeStatus(encoded)
 }
 
+// WriteFollowStatus stores the result of the next ReadFollowStatus.
+func WriteFollowStatus(writer *mvcc.Writer, status changes.Status) {
+	writer.SetRecord(tableFollow, []byte(followStatusKey), status.Encode())
+}
+
 func (a *Applier) loadFollowStatus() (err error) {
-	a.followStatus, err = a.readFollowStatus()
+	a.followStatus, err = ReadFollowStatus(a.store)
 	a.publishFollowStatus()
 	a.followStatusGeneration.Store(a.store.GetGeneration())
 	return err
@@ -100,7 +106,7 @@ func (a *Applier) GetFinishedLoadCount() uint64 { return a.finishedLoadCount.Loa
 func (a *Applier) HasLoadedSince(finishedLoadCount uint64) bool {
 	// The data of a leader's snapshot is readable before Reload.
 	if a.store.GetGeneration() != a.followStatusGeneration.Load() {
-		if stored, err := a.readFollowStatus(); err != nil || stored.Phase == changes.Loading {
+		if stored, err := ReadFollowStatus(a.store); err != nil || stored.Phase == changes.Loading {
 			return true
 		}
 	}
@@ -181,7 +187,7 @@ func (a *Applier) applyFollow(writer *mvcc.Writer, fields decoder, command *cons
 	if result != nil || err != nil {
 		return result, err
 	}
-	writer.SetRecord(tableFollow, []byte(followStatusKey), current.Encode())
+	WriteFollowStatus(writer, *current)
 	return *current, nil
 }
 
