@@ -1,13 +1,15 @@
-# A reload that was checked filled the disk
+# A reload passed its space check and filled the disk
 
 **Found by** the tester of the cutover's fixes.
 
-**How it showed.** A standby without a quota accepted a snapshot of 91% of its reported limit, raised `NOSPACE` before the end, and could not be promoted.
+**How it showed.** A standby without a quota began a reload of 91% of the limit that it reported, raised NOSPACE, and could not be promoted.
 
-**Cause.** The limit of such a target is its size plus all free space. A member refuses Puts earlier, and stores more than a quota counts.
+**Cause.** The check compared what a quota counts with all free space of one member. It omitted the margin, the reserve, the index, the replaced versions and the other members. With a quota, it ignored the disk.
 
-**Fix.** Without a quota, the added data must fit beside the old, with its keys three times, a quarter for merges, and the member's margin.
+**Fix.** A new request returns the disk space that a member has for Puts. The command asks each endpoint, and starts a reload only if the added versions and tombstones fit the smallest answer beside the present data.
 
-**Cost.** A reload that would fit only in place of the old data is refused. The check is an estimate for the one member that answers.
+**Failed attempt.** An estimate from one member's status missed the other members, the tombstones, and a disk that fills before the quota. It remains for members of release 0.4.0.
 
-**Tests.** `TestReloadLeavesTheFreeSpaceThatATargetWithoutAQuotaNeeds` in `follow`.
+**Cost.** The estimate assumes that keys do not compress, and counts no space that the reload frees, so it refuses some reloads that could have ended. A silent endpoint delays a reload by 2 s. A member that the endpoints do not reach is not checked.
+
+**Tests.** `TestReloadStartsOnlyIfItFitsTheDisks` in `test/space`; `TestReloadLeavesTheFreeSpaceThatATargetWithoutAQuotaNeeds` in `follow`.

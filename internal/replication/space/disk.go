@@ -41,6 +41,7 @@ type Disk struct {
 	abortBackups           atomic.Pointer[func() bool]
 	// unmeasuredBytes are the tombstones of the leased keys that sizes may lack.
 	unmeasuredBytes atomic.Int64
+	availableBytes  atomic.Int64
 
 	// mutex serializes measurements and protects the fields below.
 	mutex sync.Mutex
@@ -93,6 +94,7 @@ func (d *Disk) measureUsage() diskUsage {
 		d.warning.Do(func() { d.logger.Warn("could not maintain the disk reserve", "error", err) })
 	}
 	usage := diskUsage{sizes: d.sizes, deletedBytes: d.deletedBytes, usableBytes: usableBytes, growthBytes: usableBytes - targetBytes - d.limits.marginBytes}
+	d.availableBytes.Store(max(usage.growthBytes, 0))
 	if usage.space = d.limits.getNextSpace(d.space, usage); usage.space != d.space {
 		d.space = usage.space
 		d.logChange(usage)
@@ -153,6 +155,9 @@ func (d *Disk) GetMaxStepBytes() int64 { return d.limits.stepBytes }
 func (d *Disk) GetSpareBytes() int64 {
 	return max(d.measureUsage().growthBytes-d.limits.marginBytes, 0)
 }
+
+// GetAvailableBytes returns what Puts could take at the last measurement before the member uses its reserve. It does not block.
+func (d *Disk) GetAvailableBytes() int64 { return d.availableBytes.Load() }
 
 // IsNearlyFull reports whether there are no spare bytes. It turns true one margin before IsUsingReserve.
 func (d *Disk) IsNearlyFull() bool { return d.GetSpareBytes() == 0 }

@@ -22,9 +22,14 @@ func (s *Server) getFollowMethods() []Method {
 func (s *Server) handleFollowRequest(ctx context.Context, encoded *wrapperspb.BytesValue) (buildFunction, error) {
 	var result changes.Status
 	request, err := changes.DecodeRequest(encoded.Value)
-	if err == nil && request.Action == changes.ReadAuth {
+	switch {
+	case err != nil:
+	case request.Action == changes.ReadAuth:
 		return s.readAuthDump(ctx)
-	} else if err == nil {
+	case request.Action == changes.ReadDiskSpace:
+		response := wrapperspb.Int64(s.GetDiskUsage().AvailableBytes)
+		return func() (proto.Message, error) { return response, nil }, nil
+	default:
 		result, err = s.Executor.ExecuteFollowRequest(ctx, request)
 	}
 	if errors.Is(err, changes.ErrMalformed) {

@@ -20,6 +20,8 @@ type DiskUsage struct {
 	SizeBytes, InUseBytes int64
 	// QuotaBytes is the size at which the NOSPACE alarm is raised.
 	QuotaBytes int64
+	// AvailableBytes is the disk space that Puts may take, whatever the quota.
+	AvailableBytes int64
 }
 
 func (s *Server) getMaintenanceMethods() []Method {

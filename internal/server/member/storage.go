@@ -142,14 +142,14 @@ func (m *Member) quarantineIfCorrupt() error {
 
 // getDiskUsage reports the size and the quota in the same terms, because etcd's alerts divide one by the other.
 func (m *Member) getDiskUsage() api.DiskUsage {
-	dataBytes := m.storage.store.GetDataSizeBytes()
+	dataBytes, availableBytes := m.storage.store.GetDataSizeBytes(), m.storage.disk.GetAvailableBytes()
 	if m.settings.QuotaBytes > 0 {
-		return api.DiskUsage{SizeBytes: dataBytes, InUseBytes: dataBytes, QuotaBytes: int64(m.settings.QuotaBytes)}
+		return api.DiskUsage{SizeBytes: dataBytes, InUseBytes: dataBytes, QuotaBytes: int64(m.settings.QuotaBytes), AvailableBytes: availableBytes}
 	}
 	freeBytes, err := m.storage.directory.GetFreeBytes()
 	if err != nil {
 		m.logger.Warn("cannot read the free disk space", "error", err)
 	}
 	sizeBytes := m.storage.getSizeBytes()
-	return api.DiskUsage{SizeBytes: sizeBytes, InUseBytes: min(dataBytes, sizeBytes), QuotaBytes: sizeBytes + min(freeBytes, math.MaxInt64-sizeBytes)}
+	return api.DiskUsage{SizeBytes: sizeBytes, InUseBytes: min(dataBytes, sizeBytes), QuotaBytes: sizeBytes + min(freeBytes, math.MaxInt64-sizeBytes), AvailableBytes: availableBytes}
 }

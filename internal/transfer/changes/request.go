@@ -38,6 +38,8 @@ const (
 	BeginStop Action = 7
 	// AbortCutover is StartSession that also changes the phase from Stopping to Streaming.
 	AbortCutover Action = 8
+	// ReadDiskSpace has no effect. Its result is the bytes that Puts may take on the member's disk, in a google.protobuf.Int64Value.
+	ReadDiskSpace Action = 9
 )
 
 // NeedsFormat5 reports whether members of release 0.4.0 cannot decode a.
@@ -68,7 +70,7 @@ func (r Request) AppendTo(buffer []byte) []byte {
 // DecodeRequest is the inverse of Request.AppendTo. The result's Batch is a suffix of encoded.
 func DecodeRequest(encoded []byte) (request Request, _ error) {
 	sizeBytes, err := binary.Decode(encoded, binary.BigEndian, &request.Header)
-	if err != nil || request.Action > AbortCutover {
+	if err != nil || request.Action > ReadDiskSpace {
 		return Request{}, fmt.Errorf("%w: the request has %d bytes and action %d", ErrMalformed, len(encoded), request.Action)
 	}
 	request.Batch = encoded[sizeBytes:]

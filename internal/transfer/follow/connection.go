@@ -107,7 +107,7 @@ func (c *connection) retry(ctx context.Context, attempt attemptFunc) error {
 
 // retryWithFailover is retry that cancels up to maxFailoverCount attempts whose member is silent while another answers.
 func (c *connection) retryWithFailover(ctx context.Context, maxFailoverCount int, attempt attemptFunc) error {
-	ctx = metadata.AppendToOutgoingContext(clientv3.WithRequireLeader(ctx), changes.MetadataKey, c.role)
+	ctx = c.addRoleMetadata(ctx)
 	var (
 		lastFailure   error
 		otherClusters otherClusterAnswers
@@ -140,6 +140,10 @@ func (c *connection) retryWithFailover(ctx context.Context, maxFailoverCount int
 		_ = wait.SleepFor(ctx, retryInterval) // The loop's condition checks ctx.
 	}
 	return errors.Join(context.Cause(ctx), lastFailure)
+}
+
+func (c *connection) addRoleMetadata(ctx context.Context) context.Context {
+	return metadata.AppendToOutgoingContext(clientv3.WithRequireLeader(ctx), changes.MetadataKey, c.role)
 }
 
 func (c *connection) runAttempt(ctx context.Context, member *grpc.ClientConn, needsToken bool, attempt attemptFunc) error {

@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/dustin/go-humanize"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
 
@@ -46,7 +47,11 @@ func (c *copier) reloadSnapshot(ctx context.Context, file snapshotFile) error {
 	deletions := &spool{directory: c.directory}
 	defer deletions.close()
 	c.reporter.reportStepf("comparing the target with the snapshot of revision %d", file.Revision)
-	if err := c.findReloadDeletions(ctx, file.File, baseRevision, !fitsBesideOldKeys, deletions); err != nil {
+	deletionBytes, err := c.findReloadDeletions(ctx, file.File, baseRevision, !fitsBesideOldKeys, deletions)
+	if err != nil {
+		return err
+	}
+	if err := c.checkReloadDisk(ctx, file, deletionBytes); err != nil {
 		return err
 	}
 	if err := c.keepSnapshot(file.path); err != nil {
@@ -98,31 +103,28 @@ func (c *copier) checkReloadSpace(ctx context.Context, file snapshotFile) (fitsB
 		return false, err
 	}
 	// The file is larger than what a quota counts for its contents.
-	info, err := os.Stat(file.path)
-	if err != nil {
-		return false, err
-	} else if fits, _ := (reloadSizes{totalBytes: info.Size(), addedBytes: info.Size(), addedKeyBytes: info.Size()}).checkFit(usage); fits {
-		return true, nil
+	freeBytes := usage.DbSizeQuota - usage.DbSize
+	if info, err := os.Stat(file.path); err != nil || info.Size() <= freeBytes {
+		return true, err
 	}
 	var (
-		sizes   reloadSizes
-		encoded []byte
+		totalBytes, addedBytes int64
+		encoded                []byte
 	)
 	err = file.VisitEvents(func(event etcdfile.Event) error {
 		encoded = mvcc.EncodeValue(encoded[:0], event.KeyValue.Value)
 		sizeBytes := int64(len(event.KeyValue.Key) + len(encoded) + quotaOverheadBytes)
-		if sizes.totalBytes += sizeBytes; event.Sequence.Revision > c.lastRevision {
-			sizes.addedBytes += sizeBytes
-			sizes.addedKeyBytes += sizeBytes - int64(len(encoded))
+		if totalBytes += sizeBytes; event.Sequence.Revision > c.lastRevision {
+			addedBytes += sizeBytes
 		}
 		return context.Cause(ctx)
 	})
-	if err != nil {
-		return false, err
-	} else if fitsBesideOldKeys, err = sizes.checkFit(usage); err != nil {
-		return false, fmt.Errorf("%w; the target stays at revision %d", err, c.lastRevision)
+	if err == nil && totalBytes > usage.DbSizeQuota {
+		err = fmt.Errorf("database space exceeded: the source's snapshot needs %s, and the target's quota or disk allows %s; the target stays at revision %d",
+			humanize.IBytes(uint64(totalBytes)), humanize.IBytes(uint64(usage.DbSizeQuota)), c.lastRevision)
 	}
-	return fitsBesideOldKeys, nil
+	// The other half is for the deletions, and for the batches in flight.
+	return addedBytes <= freeBytes/2, err
 }
 
 // keepSnapshot moves the file at path to getReloadPath, durably.

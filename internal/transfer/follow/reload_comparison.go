@@ -18,8 +18,8 @@ import (
 
 // findReloadDeletions compares the target with the keys that file has at baseRevision. It returns ErrHistoryDiverged unless the target has
 // exactly the versions that precede its revision. It writes an event to deletions for each key whose deletion the source has compacted,
-// and with includesReplacedKeys for each key that file replaces.
-func (c *copier) findReloadDeletions(ctx context.Context, file *etcdfile.File, baseRevision mvcc.Revision, includesReplacedKeys bool, deletions *spool) error {
+// and with includesReplacedKeys for each key that file replaces. deletionBytes is the sum of their estimateDiskBytes.
+func (c *copier) findReloadDeletions(ctx context.Context, file *etcdfile.File, baseRevision mvcc.Revision, includesReplacedKeys bool, deletions *spool) (deletionBytes int64, _ error) {
 	var sortErr error
 	errStopped := errors.New("the comparison has ended")
 	readNext, stopSort := iter.Pull(func(yield func(snapshot.KeyState) bool) {
@@ -43,7 +43,7 @@ func (c *copier) findReloadDeletions(ctx context.Context, file *etcdfile.File, b
 		return sortErr
 	}
 	if sortErr != nil {
-		return sortErr
+		return 0, sortErr
 	}
 	err := c.visitTargetPages(ctx, &pb.RangeRequest{Key: lowestKey, Revision: int64(loadedRevision)}, func(p page) error {
 		response := &pb.WatchResponse{}
@@ -66,15 +66,16 @@ func (c *copier) findReloadDeletions(ctx context.Context, file *etcdfile.File, b
 				return newDivergenceError(int64(loadedRevision), describeKeyState(state), describeKey(keyValue))
 			}
 			if isDeleted {
+				deletionBytes += estimateDiskBytes(keyValue.Key, mvcc.LeaseID(keyValue.Lease), 0)
 				response.Events = append(response.Events, &mvccpb.Event{Kv: &mvccpb.KeyValue{Key: keyValue.Key, ModRevision: int64(loadedRevision + 1)}})
 			}
 		}
 		return deletions.writeResponse(response)
 	})
 	if err != nil {
-		return err
+		return 0, err
 	}
-	return skipKeys(nil)
+	return deletionBytes, skipKeys(nil)
 }
 
 func describeKeyState(state snapshot.KeyState) string {
