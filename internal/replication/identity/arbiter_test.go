@@ -7,6 +7,7 @@ import (
 
 	"levee.example/levee/internal/base/version"
 	"levee.example/levee/internal/replication/consensus/membership"
+	"levee.example/levee/internal/tools/expectedfailure"
 )
 
 const (
@@ -201,4 +202,19 @@ func TestLeftoverFlagLetsNoAbandonedRestoreServe(t *testing.T) {
 	caller.PredecessorIDs = []uint64{ownID}
 	require.Equal(t, VerdictCallerContinues, arbiter.ObserveCaller(cluster, true, caller, 0))
 	require.NotEmpty(t, arbiter.FindSuspensionReason(cluster, false))
+}
+
+func TestAbandonedRestoreSuspendsNoRestoredCluster(t *testing.T) {
+	t.Parallel()
+	expectedfailure.Run(t, "the abandoned restore has suspended the cluster in use", func(t *testing.T) {
+		cluster := newRestoredCluster()
+		cluster.IsRestoreComplete = true
+		arbiter := NewArbiter(ownNodeID, Record{}, Start{ReplacesClusterID: otherID}, lifetimeTicks)
+		cluster = applyDueChange(t, &arbiter, cluster)
+		require.Empty(t, arbiter.FindSuspensionReason(cluster, false))
+
+		abandoned := Caller{NodeID: 7, ClusterID: otherID, VoterCount: 3, DialsVoter: true, CanBeSuspended: true, PredecessorIDs: []uint64{ownID}}
+		arbiter.ObserveCaller(cluster, true, abandoned, 0)
+		require.Empty(t, arbiter.FindSuspensionReason(cluster, false), "the abandoned restore has suspended the cluster in use")
+	})
 }

@@ -46,7 +46,7 @@ func listSampleMessages() []Message {
 		followerStatus{Term: 1, AppliedIndex: 2, IsVerified: true, Attributes: &membership.Member{Name: "name"}},
 		retentionNotice{Term: 1, Holds: []retentionHold{{ID: 1, FirstIndex: 2, FollowsSnapshot: true}}},
 		changeRequest{Term: 1, Change: newAddChange(1, true)}, changeRefusal{RequestID: 1, Error: *NewRemoteError(ErrTimeout)},
-		admissionRequest{entry, 3}, admission{1, entry, entry, true}, pollRequest{1, entry, entry}, pollResponse{Nonce: 1, IsDamaged: true, LastEntry: entry},
+		admissionRequest{entry, 3}, admission{1, entry, entry, true}, pollRequest{1, entry, entry, true}, pollResponse{Nonce: 1, IsDamaged: true, LastEntry: entry},
 		relayAssignment{1, 2, 3}, relayFetch{1, 2}, healthProbe{SentAt: 1}, healthReport{ProbeSentAt: 1, IsMeasuring: true, BackoffLevel: 2},
 		CallRequest{ID: 1, Payload: []byte{0, 0xff}}, CallResponse{ID: 1, Error: NewRemoteError(errors.New("text"))},
 	}

@@ -3,6 +3,7 @@ package protocol
 import (
 	"fmt"
 
+	"levee.example/levee/internal/base/version"
 	"levee.example/levee/internal/replication/leadership"
 )
 
@@ -61,6 +62,20 @@ func (c *Core) listPossibleSuccessors() (followers []leadership.Follower) {
 		}
 	}
 	return followers
+}
+
+// transferFromExhaustedDisk replaces the selector before Format4, where that has no reports. A forwarded batch
+// has no charge then, so this leader would fill its reserve. A failed transfer is followed by an election timeout without one.
+func (c *Core) transferFromExhaustedDisk() {
+	if c.leading == nil || c.known.GetFormat() >= version.Format4 || !c.isDiskExhausted() ||
+		c.now < c.leading.nextExhaustedTransferAt || c.raft.BasicStatus().LeadTransferee != 0 {
+		return
+	}
+	if successor := c.chooseMostCurrentVoter(); successor != 0 && c.leading.getFollower(successor).diskSpace.space != DiskSpaceExhausted {
+		c.Logger.Warn("transferring leadership", "reason", "the disk is exhausted", "successor", successor)
+		c.leading.operatorTransferee, c.leading.nextExhaustedTransferAt = 0, c.now+2*c.ElectionTicks
+		c.startTransfer(successor)
+	}
 }
 
 // tickSelector runs after each tick of the library. That cancels a transfer after an election timeout,

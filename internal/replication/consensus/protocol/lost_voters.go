@@ -8,6 +8,7 @@ import (
 
 	"levee.example/levee/internal/base/version"
 	"levee.example/levee/internal/replication/consensus/membership"
+	"levee.example/levee/internal/replication/recovery"
 	"levee.example/levee/internal/storage/raftlog"
 )
 
@@ -49,19 +50,51 @@ func (c *Core) WithdrawLostVoters() { c.recovery.lostIDs = nil }
 // removeLostVoters runs on the leader, and proposes the next removal of leaderState.lostIDs. Until isDone, no request and no other
 // change is proposed: a lost voter that is still a member can elect without a demoted one, and so without what that one has helped to commit.
 //
-// The removals need no probe. The voters that have committed this term's barrier are a quorum of each smaller configuration too.
+// The removals have no probe. The voters that have committed this term's barrier are a quorum of each smaller configuration too, unless
+// a lost voter is among them. That voter is left to the caller's removal, which has a probe, if this leader counts no demoted voter.
 func (c *Core) removeLostVoters() (isDone bool) {
 	leading := c.leading
 	if len(leading.lostIDs) == 0 {
 		return true
 	}
-	if leading.lostIDs = slices.DeleteFunc(leading.lostIDs, func(id NodeID) bool { return !c.cluster.IsVoter(id) }); len(leading.lostIDs) == 0 {
+	leading.lostIDs = slices.DeleteFunc(leading.lostIDs, func(id NodeID) bool {
+		progress, _ := c.getProgress(id)
+		return !c.cluster.IsVoter(id) || (progress.Match >= leading.firstIndex && !leading.countsDemotedVoter)
+	})
+	if len(leading.lostIDs) == 0 {
 		return true
 	}
 	if c.recovery.isVerified && c.applied.Index >= leading.changeIndex && !leading.isProposingBlocked {
 		c.appendChange(membership.Change{Kind: membership.ChangeRemove, Member: membership.Member{ID: leading.lostIDs[0]}})
 	}
 	return false
+}
+
+// listFullDisksBlockingRemoval returns the exhausted responders of a poll with lost voters, unless the other responders can commit the barrier of candidateID.
+// That barrier would otherwise wait for a lost voter to return, which would commit its own removal and leave a full disk in every quorum.
+func (c *Core) listFullDisksBlockingRemoval(complete *recovery.Poll, candidateID NodeID) (exhaustedIDs []NodeID) {
+	var storingCount int
+	countsDemotedVoter := complete.NeedsDemotedVoter(c.isExcludedFromQuorums)
+	for _, id := range complete.ListResponders() {
+		switch {
+		case c.isExcludedFromQuorums(id) && !countsDemotedVoter:
+		case complete.Responses[id].IsDiskExhausted && id != candidateID:
+			exhaustedIDs = append(exhaustedIDs, id)
+		default:
+			storingCount++
+		}
+	}
+	if len(complete.ListLostVoters()) == 0 || membership.IsMajority(storingCount, len(complete.VoterIDs)) {
+		return nil
+	}
+	return exhaustedIDs
+}
+
+// hasIgnoredRecordedBarrier reports whether the log in voteRequest ends before RecordedBarrier, and the poll of candidateID has not checked that.
+// Such a candidate may be a removed voter that has not waited for the demoted one. Any other knows which voters have answered or are waived.
+func (c *Core) hasIgnoredRecordedBarrier(candidateID NodeID, voteRequest *raftpb.Message) bool {
+	lastEntry := raftlog.EntryID{Index: voteRequest.GetIndex(), Term: voteRequest.GetLogTerm()}
+	return !c.getPeer(candidateID).checksRecordedBarrier && isOlder(lastEntry, c.RecordedBarrier) && c.enforcesRule(ruleRecordedBarrier)
 }
 
 // failRequestsOfEarlierTerms runs at an admission with CountsDemotedVoter. The entries of those requests commit before the removals.

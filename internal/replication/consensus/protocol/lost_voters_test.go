@@ -3,6 +3,7 @@ package protocol
 import (
 	"runtime"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -114,6 +115,60 @@ func returnAfterDeclaration(replaceDirectory func(*machine, directoryImage)) fun
 		m[0].commitWrites(3, 10)
 		d.returnLostVoters(replaceDirectory)
 	}
+}
+
+// returnEarlierReleaseAfterDeclaration makes the polls of the lost voter ignore RecordedBarrier.
+func returnEarlierReleaseAfterDeclaration(replaceDirectory func(*machine, directoryImage)) func(*simulation, []*machine) {
+	return func(s *simulation, m []*machine) {
+		// The lost voter has the lowest ID, and so wins a tie between the logs.
+		reversed := []*machine{m[2], m[1], m[0]}
+		s.moveLeadership(m[2])
+		m[0].omittedRule = ruleRecordedBarrier
+		returnAfterDeclaration(replaceDirectory)(s, reversed)
+	}
+}
+
+// declareLostBesideFullDisk starts the declared voter after the declaration has ended.
+func declareLostBesideFullDisk(s *simulation, m []*machine) {
+	full, declared := m[1], m[len(m)/2+1:]
+	full.setDiskSpace(DiskSpaceExhausted)
+	m[0].commitWrites(5, 10)
+	applyToAll((*machine).kill, declared...)
+	m[0].cutPower()
+	m[0].start()
+	s.runFor(3 * electionTime)
+	var lostIDs []NodeID
+	for _, lost := range declared {
+		lostIDs = append(lostIDs, lost.id)
+	}
+	s.check(m[0].getCore().DeclareLost(lostIDs) == nil, "the declaration is refused")
+	s.runFor(10 * electionTime)
+	reason := m[0].getCore().getWaitingReason()
+	m[0].getCore().WithdrawLostVoters()
+	applyToAll((*machine).start, declared...)
+	m[0].commitWrites(5, 10)
+	s.check(len(s.cluster.GetVoterIDs()) == len(m), "a declared voter was removed beside a full disk")
+	s.check(strings.Contains(reason, "free space on "+s.cluster.DescribeMember(full.id)), "the waiting reason is %q", reason)
+	full.setDiskSpace(DiskSpaceAvailable)
+}
+
+// fillDiskDuringDeclaration exhausts a remaining voter's disk between the election and its barrier.
+func fillDiskDuringDeclaration(s *simulation, m []*machine) {
+	full, declared := m[1], m[2]
+	m[0].commitWrites(5, 10)
+	s.runFor(electionTime)
+	declared.kill()
+	m[0].cutPower()
+	m[0].start()
+	s.runFor(3 * electionTime)
+	s.check(m[0].getCore().DeclareLost([]NodeID{declared.id}) == nil, "the declaration is refused")
+	s.waitUntil("the declaring member leads", m[0].isLeader)
+	full.setDiskSpace(DiskSpaceExhausted)
+	m[0].getCore().WithdrawLostVoters()
+	declared.start()
+	m[0].commitWrites(5, 10)
+	s.check(s.cluster.IsVoter(declared.id), "the declared voter was removed beside a full disk")
+	full.setDiskSpace(DiskSpaceAvailable)
 }
 
 // runDeclarationSchedule interrupts a declaration that needs the demoted voter at a random time. The lost voters then return to old or empty directories.

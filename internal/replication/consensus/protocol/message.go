@@ -164,6 +164,8 @@ type pollRequest struct {
 	Committed raftlog.EntryID
 	// Epoch is the receiver's latest barrier in the sender's log.
 	Epoch raftlog.EntryID `json:",omitzero"`
+	// ChecksRecordedBarrier is false if the sender ignores pollResponse.RecordedBarrier, as releases before 0.5.0 do.
+	ChecksRecordedBarrier bool `json:",omitempty"`
 }
 
 type pollResponse recovery.Response

@@ -59,7 +59,9 @@ func (c *Core) tickPoll() {
 		return
 	}
 	for _, id := range current.ListMissingVoters(func(id NodeID) bool { return id == c.id }) {
-		c.host.Send(id, pollRequest{Nonce: current.Nonce, Committed: c.getCommittedEntry(), Epoch: c.getEpoch(id)})
+		c.host.Send(id, pollRequest{
+			Nonce: current.Nonce, Committed: c.getCommittedEntry(), Epoch: c.getEpoch(id), ChecksRecordedBarrier: c.enforcesRule(ruleRecordedBarrier),
+		})
 	}
 	c.handlePollResponse(c.id, c.Incarnation, c.newPollResponse(current.Nonce))
 }
@@ -73,10 +75,7 @@ func (c *Core) newPollResponse(nonce uint64) pollResponse {
 		Nonce: nonce, Term: max(c.term, c.recovery.minimumBarrier.Term), LastEntry: c.lastEntry, Committed: c.getCommittedEntry(), HasDiscardedData: c.hasDiscardedData(),
 		IsVerified: c.recovery.isVerified, IsDamaged: c.isDamaged(), IsLeader: c.leading != nil, IsDiskExhausted: c.refusesEntries(),
 		IsTrusted: c.TrustDisk && !c.isDamaged() && c.known.GetFinalClusterID() != 0 && c.now >= c.recovery.lastLeaderAt+c.TrustDiskTicks,
-		LostIDs:   c.recovery.lostIDs,
-	}
-	if c.enforcesRule(ruleRecordedBarrier) {
-		response.RecordedBarrier = c.RecordedBarrier
+		LostIDs:   c.recovery.lostIDs, RecordedBarrier: c.RecordedBarrier,
 	}
 	if c.isLastEntrySuperseded() {
 		response.LastEntry = getEntry(c.log, c.commit)
@@ -102,6 +101,7 @@ func (c *Core) learnCommittedEntry(committed raftlog.EntryID) {
 }
 
 func (c *Core) handlePollRequest(from NodeID, request pollRequest) {
+	c.getPeer(from).checksRecordedBarrier = request.ChecksRecordedBarrier
 	c.observeOwnEpoch(request.Epoch)
 	c.learnCommittedEntry(request.Committed)
 	if !c.hasUnreplicatedConflict() {
@@ -113,6 +113,9 @@ func (c *Core) handlePollRequest(from NodeID, request pollRequest) {
 
 func (c *Core) handlePollResponse(from NodeID, incarnation uint64, response pollResponse) {
 	c.learnCommittedEntry(response.Committed)
+	if !c.enforcesRule(ruleRecordedBarrier) {
+		response.RecordedBarrier = raftlog.EntryID{}
+	}
 	current := c.recovery.poll
 	if current == nil || !current.AddResponse(from, incarnation, recovery.Response(response)) {
 		return
@@ -177,6 +180,7 @@ func (c *Core) checkElectionPreconditions(complete *recovery.Poll) string {
 			damaged = append(damaged, id)
 		}
 	}
+	blockingIDs := c.listFullDisksBlockingRemoval(complete, newest)
 	isLogObsolete := c.lacksCommittedEntry() || (len(complete.VoterIDs) == 1 && c.recovery.isFormerSoleVoter)
 	switch {
 	case isLeading && !membership.IsMajority(storingCount, len(complete.VoterIDs)):
@@ -195,6 +199,9 @@ func (c *Core) checkElectionPreconditions(complete *recovery.Poll) string {
 			c.describeMembers(damaged), c.known.DescribeMember(newest))
 	case c.hasUnreplicatedConflict():
 		return c.suspension.reason
+	case len(blockingIDs) > 0:
+		return "no voter can be declared lost, because the remaining voters that have disk space are no majority: free space on " +
+			c.describeMembers(blockingIDs)
 	case newest != c.id:
 		return fmt.Sprintf("waiting for %s, which has the newest log, to start an election", c.known.DescribeMember(newest))
 	case !c.enforcesRule(ruleWaitForCallers):
@@ -257,6 +264,11 @@ func (c *Core) describeMembers(ids []NodeID) string {
 }
 
 func (c *Core) stepVoteRequest(from NodeID, request raftMessage) {
+	if request.PolledIncarnation != 0 && c.hasIgnoredRecordedBarrier(from, request.Message) {
+		c.Logger.Warn("refusing a vote, because the candidate lacks a committed entry and runs a release before 0.5.0: start the missing voters, or upgrade the candidate",
+			"candidate", from, "last_index", request.GetIndex(), "recorded_barrier_index", c.RecordedBarrier.Index)
+		return
+	}
 	if request.PolledIncarnation != 0 && c.isLastEntrySuperseded() {
 		// The poll has compared the logs without the superseded entries, for which the library would refuse the vote.
 		request.Index, request.LogTerm = new(c.lastEntry.Index), new(c.lastEntry.Term)

@@ -241,6 +241,8 @@ func (s *simulation) recordApplied(entry CommittedEntry, hash uint64) {
 type machine struct {
 	// maxFormat, if not zero, simulates an older binary.
 	maxFormat version.Format
+	// omittedRule, if not ruleNone, replaces simulation.omittedRule for the processes that start from now on.
+	omittedRule safetyRule
 	simulatedDisk
 	id       NodeID
 	name     string
@@ -307,7 +309,7 @@ func (m *machine) start() {
 		MaxFormat: cmp.Or(m.maxFormat, version.MaxFormat), GetRevisionFloor: func() int64 { return 1 },
 		GetUnixMicroseconds: s.getUnixMicroseconds, RecordedBarrier: m.recordedBarrier,
 		Limits: s.limits, Retention: s.retention, MaxLearnerCount: 2, TrustDisk: m.trustsDisk, ForceNewCluster: m.forcesNewCluster,
-		TrustDiskTicks: trustDiskTime / tickTime, Random: s.random, Logger: s.newLogger(m.name), omittedRule: s.omittedRule,
+		TrustDiskTicks: trustDiskTime / tickTime, Random: s.random, Logger: s.newLogger(m.name), omittedRule: cmp.Or(m.omittedRule, s.omittedRule),
 	}}
 	p.config.Logger.Info("process starts", "id", m.id)
 	m.process, m.forcesNewCluster = p, false
