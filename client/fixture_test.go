@@ -161,8 +161,12 @@ func (v *testView) newRequest() Request {
 
 // startMirror resumes at the view's position, if it has one.
 func (c testClient) startMirror(t *testing.T, view *testView) (stop func()) {
+	return c.startMirrorOfRequest(t, view.newRequest(), view)
+}
+
+func (c testClient) startMirrorOfRequest(t *testing.T, request Request, view *testView) (stop func()) {
 	ctx, cancel := context.WithCancel(t.Context())
-	request, result := view.newRequest(), make(chan error)
+	result := make(chan error)
 	go func() { result <- c.Mirror(ctx, request, view) }()
 	stop = sync.OnceFunc(func() {
 		cancel()

@@ -17,6 +17,15 @@ import (
 
 func TestRunningMirrorListsAgainAfterARollback(t *testing.T) {
 	t.Parallel()
+	for name, pageSize := range map[string]int64{"stream": 0, "pages": 10} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			testMirrorAfterRollback(t, pageSize)
+		})
+	}
+}
+
+func testMirrorAfterRollback(t *testing.T, pageSize int64) {
 	members, copyDirectory, view := membertest.StartCluster(t, 1), t.TempDir(), newTestView()
 	member := members[0]
 	putKeys(t, member.NewClient(), 1, 1)
@@ -25,7 +34,9 @@ func TestRunningMirrorListsAgainAfterARollback(t *testing.T) {
 	member.Start()
 	member.WaitUntilReady()
 	applyOperations(t, member.NewClient(), clientv3.OpPut(formatKey(0), "first history"))
-	newTestClient(t, getEndpoints(members)).startMirror(t, view)
+	request := view.newRequest()
+	request.PageSize = pageSize
+	newTestClient(t, getEndpoints(members)).startMirrorOfRequest(t, request, view)
 	waitUntilExact(t, member.NewClient(), view)
 
 	member.Stop()

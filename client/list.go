@@ -162,11 +162,15 @@ func (l *list) checkLastChunk(request *pb.RangeRequest, last *pb.RangeResponse, 
 
 func (l *list) receivePages(ctx context.Context) error {
 	s := l.session
-	if s.saver != nil {
+	if s.isMirror {
 		// A page has no listInfo.
-		if info, err := s.authorizeRange(ctx); err == nil {
-			l.historyID = info.historyID
-		} else if !errors.Is(err, errors.ErrUnsupported) {
+		if err := s.callWithRetries(ctx, unaryCall, func(ctx context.Context, call *memberCall) error {
+			info, err := s.client.fetchListInfo(ctx, call.connection, s.request.Key)
+			if err == nil {
+				l.historyID = info.historyID
+			}
+			return err
+		}); err != nil && !errors.Is(err, errors.ErrUnsupported) {
 			return err
 		}
 	}

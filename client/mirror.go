@@ -83,6 +83,7 @@ func (c *Client) Mirror(ctx context.Context, request Request, view View) error {
 }
 
 func (s *session) mirrorRange(ctx context.Context) (err error) {
+	s.isMirror = true
 	if s.request.ResumePosition != (Position{}) {
 		err = s.commitPosition(s.request.ResumePosition)
 	} else if !s.isViewCommitted {

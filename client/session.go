@@ -55,6 +55,8 @@ type session struct {
 	uncommittedEventCount int
 	// isViewCommitted means that the view's last call was a successful Commit.
 	isViewCommitted bool
+	// isMirror means that a watch follows the list.
+	isMirror bool
 	// saver is nil without a CheckpointPath. historyID is listInfo.historyID for the view's contents, or zero if that is unknown.
 	saver     *checkpointSaver
 	historyID uint64

@@ -12,9 +12,11 @@ import (
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"levee.example/levee/internal/server/api"
 	"levee.example/levee/internal/server/member/membertest"
+	"levee.example/levee/internal/transfer/changes"
 )
 
 func TestDeclareLostIsAudited(t *testing.T) {
@@ -31,6 +33,21 @@ func TestDeclareLostIsAudited(t *testing.T) {
 		require.EventuallyWithT(t, func(t *assert.CollectT) {
 			assert.Regexp(t, `request=DeclareLostRequest arguments=.*a.* user=`+user+` .*remote_address=127.*`+expectedError, readLog())
 		}, 10*time.Second, 10*time.Millisecond)
+	}
+}
+
+func TestEveryStepOfACutoverIsAudited(t *testing.T) {
+	t.Parallel()
+	member := membertest.New(t, "a")
+	readLog := member.CaptureLog()
+	membertest.StartMembers([]*membertest.Member{member}, "--log-level=info")
+	connection := member.NewClient().ActiveConnection()
+	for action, requestType := range map[changes.Action]string{
+		changes.BeginStop: "MigrationBeginStopRequest", changes.AbortCutover: "MigrationAbortRequest", changes.Promote: "MigrationCutoverRequest",
+	} {
+		request := wrapperspb.Bytes(changes.Request{Header: changes.Header{Action: action}}.AppendTo(nil))
+		_ = connection.Invoke(t.Context(), changes.FullMethodName, request, new(wrapperspb.BytesValue)) // A failure is audited too.
+		require.Eventually(t, func() bool { return strings.Contains(readLog(), "request="+requestType) }, 10*time.Second, 10*time.Millisecond, requestType)
 	}
 }
 

@@ -5,9 +5,10 @@ import "slices"
 // maxTokenKeyCount is part of the format. A member adds one key for each start of its process.
 const maxTokenKeyCount = 128
 
-// minRemainingKeyCount is the number of later keys that a newly issued token survives. A process replaces its key once
-// maxTokenKeyCount-minRemainingKeyCount others follow it. That exceeds the number of members, so replacements cause no further ones.
-const minRemainingKeyCount = 48
+// minRemainingKeyCount is the number of later keys that a newly issued token survives: those of 48 starts, and one replacement
+// by each of 12 members. A process replaces its key once maxTokenKeyCount-minRemainingKeyCount others follow it.
+// That exceeds the number of members, so replacements cause no further ones.
+const minRemainingKeyCount = 48 + 12
 
 // TokenKey is the Ed25519 public key of a process that issues simple tokens.
 // The private key never leaves that process, so no disk or backup can forge a token.

@@ -6,7 +6,7 @@
 
 **Cause.** As in etcd, the file replaces etcd's flags and variables.
 
-**Fix.** A flag or variable that restricts access fails the start, unless the file sets it too.
+**Fix.** A flag or variable that restricts access fails the start, unless the file sets it too. The tester of that fix found that `client-cert-auth: false` in the file still dropped the flag, so a default value does not count.
 
 **Cost.** Such a setting must be moved or removed before the upgrade.
 

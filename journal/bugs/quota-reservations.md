@@ -8,6 +8,6 @@
 
 **Fix.** Every Put reserves its full size until it is measured or cannot commit. One that does not fit waits for the earlier ones, with later ones behind it, and stored bytes alone decide. After a timeout, the member first commits a command without effect, because its proposals commit in order. A linearizable read was rejected for that: a forwarded proposal can outlast it.
 
-**Cost.** A nearly full prefix takes one Put at a time on each member.
+**Cost.** A nearly full prefix takes one Put at a time on each member. The tester of this fix measured 1,400 overwrites a second on a full prefix, against 19,500 before, and a slower disk would have refused them. So from format 5, where [apply checks the growth](quota-across-members.md), a Put that enlarges no key needs no reservation.
 
-**Tests.** `TestOverwritesInProgressCauseNoRefusal`, `TestOverwriteAfterADeletionStaysWithinTheQuota` and `TestPutsThatTimeOutKeepTheirReservationsUntilTheyAreResolved` in `limits`.
+**Tests.** `TestOverwritesInProgressCauseNoRefusal`, `TestOverwritesOfAFullPrefixDoNotWaitForEachOther`, `TestOverwriteAfterADeletionStaysWithinTheQuota` and `TestPutsThatTimeOutKeepTheirReservationsUntilTheyAreResolved` in `limits`.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `TestDeclareLostIsAudited` in `auth`.
+
+The tester of the access fixes found the same omission for a migration's `BeginStop` and `AbortCutover`: `TestEveryStepOfACutoverIsAudited`.

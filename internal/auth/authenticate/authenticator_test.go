@@ -142,9 +142,10 @@ func TestNewTokenSurvivesTheRestartsOfOtherMembers(t *testing.T) {
 			return nil
 		}))
 		tokens = append(tokens, issueToken(t, a, alice))
+		state = state.AddTokenKey(auth.TokenKey{byte(index), byte(index >> 8)})
+		// This precedes the next RegisterTokenKey, which would add an evicted key again.
 		_, _, err := a.options.Tokens.verifyToken(tokens[max(0, index-survivedRestartCount+1)], state, 1)
 		require.NoError(t, err, "restart %d", index)
-		state = state.AddTokenKey(auth.TokenKey{byte(index), byte(index >> 8)})
 	}
 }
 

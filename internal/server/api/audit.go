@@ -64,6 +64,10 @@ func (s *session) auditRequest(request any, err error) {
 			s.writeAuditRecord("ReadPasswordHashesRequest", "", err)
 		case decoded.Action == changes.Promote:
 			s.writeAuditRecord("MigrationCutoverRequest", "", err)
+		case decoded.Action == changes.BeginStop:
+			s.writeAuditRecord("MigrationBeginStopRequest", "", err)
+		case decoded.Action == changes.AbortCutover:
+			s.writeAuditRecord("MigrationAbortRequest", fmt.Sprintf("source_cluster_id:%x", decoded.SourceClusterID), err)
 		}
 	}
 }

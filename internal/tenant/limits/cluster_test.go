@@ -196,3 +196,28 @@ func TestAllMembersOverwriteAFullPrefix(t *testing.T) {
 	}
 	writers.Wait()
 }
+
+func TestOverwritesOfAFullPrefixDoNotWaitForEachOther(t *testing.T) {
+	t.Parallel()
+	const pairCount = 3
+	members, gate := membertest.StartClusterWithLogGate(t)
+	current, lagging := members[0].NewClient(), gate.Member.NewClient()
+	setLimits(t, current, pairCount)
+	for index := range pairCount {
+		require.NoError(t, putPair(t.Context(), lagging, index))
+	}
+	before, err := current.Get(t.Context(), testPrefix)
+	require.NoError(t, err)
+	gate.BlockWrites()
+	var writers sync.WaitGroup
+	defer writers.Wait()
+	defer gate.ResumeWrites()
+	// The other members commit the Puts, and none of the calls returns.
+	for index := range pairCount {
+		writers.Go(func() { _ = putPair(t.Context(), lagging, index) })
+	}
+	require.Eventually(t, func() bool {
+		after, err := current.Get(t.Context(), testPrefix)
+		return err == nil && after.Header.Revision == before.Header.Revision+pairCount
+	}, 30*time.Second, 10*time.Millisecond)
+}

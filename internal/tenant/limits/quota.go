@@ -67,6 +67,9 @@ func (l *Limiter) ReserveGrowth(ctx context.Context, client budget.ClientID, req
 		if growth = accounts.computeGrowth(request, getPutSizeBytes); len(growth) == 0 || growth.tryReserve(false) {
 			return growth, l.newQuotaCheck(accounts, growth), nil
 		}
+		if isOverwrite, err := l.isGuardedOverwrite(ctx, client, request, accounts); isOverwrite || err != nil {
+			return nil, l.newQuotaCheck(accounts, nil), err
+		}
 		if !isCurrent {
 			// Another member may have acknowledged a deletion, or a larger quota.
 			err = l.cluster.WaitLinearizable(ctx)
@@ -138,22 +141,11 @@ func (l *Limiter) checkStoredBytes(ctx context.Context, client budget.ClientID, 
 		return errObsoleteDecision
 	}
 	sizesByOwner := map[*account]prefixSizes{}
-	var netGrowth Growth
-	err := l.meter.scheduler.RunStep(ctx, admission.PointRead, client, func() (readErr error) {
-		netGrowth = accounts.computeGrowth(request, func(put *pb.PutRequest) int64 {
-			owner := accounts.findAccount(put.Key)
-			if _, exists := sizesByOwner[owner]; !exists {
-				sizesByOwner[owner] = owner.storage.getSizes()
-			}
-			previous, isLive, err := l.meter.store.GetVersion(put.Key, mvcc.AtRevision(sizesByOwner[owner].revision))
-			if err != nil {
-				readErr = err
-			} else if isLive {
-				return getPutSizeBytes(put) - previous.GetSizeBytes()
-			}
-			return getPutSizeBytes(put)
-		})
-		return readErr
+	netGrowth, err := l.computeNetGrowth(ctx, client, request, accounts, func(owner *account) mvcc.Revision {
+		if _, exists := sizesByOwner[owner]; !exists {
+			sizesByOwner[owner] = owner.storage.getSizes()
+		}
+		return sizesByOwner[owner].revision
 	})
 	if errors.Is(err, mvcc.ErrCompacted) {
 		return errObsoleteDecision
@@ -168,6 +160,38 @@ func (l *Limiter) checkStoredBytes(ctx context.Context, client budget.ClientID, 
 		}
 	}
 	return nil
+}
+
+// isGuardedOverwrite reports whether request enlarges no key, and apply rejects it if it does by then. It needs no reservation.
+func (l *Limiter) isGuardedOverwrite(ctx context.Context, client budget.ClientID, request *pb.TxnRequest, accounts *accountSet) (bool, error) {
+	if l.meter.store.GetFormat() < version.Format5 {
+		return false, nil
+	}
+	revision, _ := l.meter.store.GetRevisions()
+	netGrowth, err := l.computeNetGrowth(ctx, client, request, accounts, func(*account) mvcc.Revision { return revision })
+	if errors.Is(err, mvcc.ErrCompacted) {
+		return false, nil
+	}
+	return err == nil && len(netGrowth) == 0, err
+}
+
+// computeNetGrowth subtracts from each Put the size that its key has at getRevision.
+func (l *Limiter) computeNetGrowth(
+	ctx context.Context, client budget.ClientID, request *pb.TxnRequest, accounts *accountSet, getRevision func(*account) mvcc.Revision,
+) (netGrowth Growth, err error) {
+	err = l.meter.scheduler.RunStep(ctx, admission.PointRead, client, func() (readErr error) {
+		netGrowth = accounts.computeGrowth(request, func(put *pb.PutRequest) int64 {
+			previous, isLive, err := l.meter.store.GetVersion(put.Key, mvcc.AtRevision(getRevision(accounts.findAccount(put.Key))))
+			if err != nil {
+				readErr = err
+			} else if isLive {
+				return getPutSizeBytes(put) - previous.GetSizeBytes()
+			}
+			return getPutSizeBytes(put)
+		})
+		return readErr
+	})
+	return netGrowth, err
 }
 
 func getPutSizeBytes(put *pb.PutRequest) int64 { return int64(len(put.Key) + len(put.Value)) }

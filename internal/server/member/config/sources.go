@@ -207,7 +207,8 @@ func loadFile(flags *pflag.FlagSet, path string) (config *Config, fileFlags *pfl
 				return
 			}
 			err = errors.Join(err, fileFlags.Set(flag.Name, flag.Value.String()))
-		} else if inFile := fileFlags.Lookup(flag.Name); isAccessFlag(flag.Name) && !inFile.Changed && inFile.Value.String() != flag.Value.String() {
+		} else if inFile := fileFlags.Lookup(flag.Name); isAccessFlag(flag.Name) && inFile.Value.String() != flag.Value.String() &&
+			(!inFile.Changed || inFile.Value.String() == inFile.DefValue) {
 			err = errors.Join(err, fmt.Errorf("--%s restricts access, and would be ignored beside --config-file: move it into %s, or remove it", flag.Name, path))
 		} else if flag.Name != "config-file" {
 			notices = append(notices, fmt.Sprintf("--%s is ignored, because --config-file replaces etcd's flags and variables", flag.Name))

@@ -67,6 +67,8 @@ func TestFileDropsNoFlagThatRestrictsAccess(t *testing.T) {
 	}
 	_, _, err := resolveConfig(t, fileFlag, "ETCD_PEER_TRUSTED_CA_FILE=ca")
 	require.ErrorContains(t, err, "--peer-trusted-ca-file restricts access")
+	_, _, err = resolveConfig(t, "--client-cert-auth --config-file="+writeFile(t, "client-transport-security:\n  client-cert-auth: false\n"))
+	require.ErrorContains(t, err, "--client-cert-auth restricts access")
 	_, _, err = resolveConfig(t, "--client-cert-auth=false"+fileFlag)
 	require.NoError(t, err)
 }
