@@ -158,10 +158,10 @@ func TestFollowerChecksTheSourceWhileACutoverIsPaused(t *testing.T) {
 	require.NoError(t, getError(m.sourceClient.RoleAdd(t.Context(), "role")))
 	// The advice to run `levee migrate abort` follows a session's timeout.
 	require.True(t, follower.waitForLine("aborted the cutover|`levee migrate abort`"))
-	m.source.processes[0].kill()
-	require.NoError(t, cutover.command.Process.Signal(syscall.SIGCONT))
-	require.Error(t, cutover.waitForExit())
 	m.requirePhase(changes.Streaming)
+	require.True(t, follower.waitForLine("users or roles have changed|removing the fence"))
+	require.ErrorIs(t, getError(m.sourceClient.Put(t.Context(), "key", "")), rpctypes.ErrCorrupt)
+	m.source.processes[0].kill()
 }
 
 func TestCutoverThatMissedTheStopOfAnEtcdWithAuthDoesNotPromote(t *testing.T) {

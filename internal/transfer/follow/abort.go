@@ -80,7 +80,26 @@ func (m *migration) waitForSessionEnd(ctx context.Context) (changes.Status, erro
 		if err := m.monitorStop(ctx, status); err != nil {
 			return status, err
 		}
+		if err := m.copyAuthAfterOwnAbort(ctx); err != nil && ctx.Err() == nil {
+			m.reporter.reportRetry(fmt.Errorf("the copy of the source's users and roles: %w", err))
+		}
 	}
+}
+
+// copyAuthAfterOwnAbort leaves the fence in place, because the stop command of a killed cutover may still end the source.
+func (m *migration) copyAuthAfterOwnAbort(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, sessionTimeout)
+	defer cancel()
+	status, err := m.target.readStatus(ctx)
+	if err != nil || status.OwnerID != m.ownerID || status.Phase != changes.Streaming {
+		return err
+	}
+	return m.runCopier(ctx, status, func(ctx context.Context, c *copier) error {
+		if err := c.copyAuthIfChanged(ctx); err != nil {
+			return err
+		}
+		return c.batcher.Flush(ctx)
+	})
 }
 
 // monitorStop returns once the phase changes.Stopping of stopping has ended. It aborts the cutover if the source changes.
