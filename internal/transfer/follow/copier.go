@@ -74,7 +74,7 @@ func (c *copier) sendBatch(ctx context.Context, batch changes.Batch) error {
 			return err
 		}
 	}
-	status, err := c.session.executeRequest(ctx, changes.Request{Header: changes.Header{Action: changes.AppendBatch, BatchIndex: c.status.BatchCount}, Batch: batch})
+	status, err := c.appendBatch(ctx, batch)
 	if errors.Is(err, rpctypes.ErrGRPCRequestTooLarge) {
 		// A target with a small --max-request-bytes accepts the message, and refuses to propose it.
 		if first, second := batch.SplitBetweenRevisions(); len(second) > 0 {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
@@ -186,6 +187,23 @@ func TestReloadFreesTheQuotaOfItsTombstones(t *testing.T) {
 	p.compactSource(last)
 	p.followUntil("following the source")
 	require.Equal(t, describeKeys(t, p.sourceClient, last), describeKeys(t, p.targetClient, last))
+}
+
+func TestReloadDisarmsTheAlarmOfItsTombstones(t *testing.T) {
+	t.Parallel()
+	p := newClusterPair(t, membertest.StartCluster(t, 1)[0], membertest.StartCluster(t, 1, "--quota-backend-bytes=1300000")[0])
+	putRandomValues(t, p.sourceClient, "key/", 10, 1)
+	p.followUntil("following the source")
+	last := putRandomValues(t, p.sourceClient, "key/", 10, 2)
+	p.compactSource(last)
+	// A member does this if it measures its data between the deletions and their compaction.
+	p.options = p.getOptionsWithHook("loading the snapshot", func() {
+		request := &pb.AlarmRequest{Action: pb.AlarmRequest_ACTIVATE, MemberID: 1, Alarm: pb.AlarmType_NOSPACE}
+		require.NoError(t, getError(pb.NewMaintenanceClient(p.targetClient.ActiveConnection()).Alarm(t.Context(), request)))
+	})
+	p.followUntil("following the source")
+	require.Equal(t, describeKeys(t, p.sourceClient, last), describeKeys(t, p.targetClient, last))
+	require.Empty(t, listAlarms(t, p.targetClient))
 }
 
 func TestStandbyIsPromotedAfterLosingItsSourceAndItsWorkDirectoryInAReload(t *testing.T) {
