@@ -6,8 +6,8 @@
 
 **Cause.** The deletions shared a batch with the first new keys, and a compaction at their own revision keeps their tombstones.
 
-**Fix.** The deletions get their own batch, and the target is compacted past them before the next keys. A member that measures its data in between still raises NOSPACE, which made the test fail under load, so such a reload disarms that alarm and repeats the batch.
+**Fix.** The deletions get their own batch, and the target is compacted past them before the next keys, also if those would fit beside the old ones. A member that measures its data in between still raises NOSPACE, which made the test fail under load, so such a reload disarms that alarm and repeats the batch.
 
 **Cost.** Up to two more batches in such a reload, and up to 10 repetitions of a batch that does not fit.
 
-**Tests.** `TestReloadFreesTheQuotaOfItsTombstones` and `TestReloadDisarmsTheAlarmOfItsTombstones` in `follow`.
+**Tests.** `TestReloadFreesTheQuotaOfItsTombstones`, `TestReloadFreesTombstonesThatExceedItsAddedKeys` and `TestReloadDisarmsTheAlarmOfItsTombstones` in `follow`.

@@ -63,7 +63,7 @@ func (c *copier) reloadSnapshot(ctx context.Context, file snapshotFile) error {
 	if err := c.sendReloadDeletions(ctx, deletions); err != nil {
 		return err
 	}
-	if !fitsBesideOldKeys {
+	if !fitsBesideOldKeys || deletionBytes > 0 {
 		c.maxReloadCompaction = baseRevision
 	}
 	err = c.sendSnapshotEvents(ctx, file.File, loadedRevision)

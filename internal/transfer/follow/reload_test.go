@@ -189,6 +189,34 @@ func TestReloadFreesTheQuotaOfItsTombstones(t *testing.T) {
 	require.Equal(t, describeKeys(t, p.sourceClient, last), describeKeys(t, p.targetClient, last))
 }
 
+// raiseSpaceAlarmInReload acts like a member that measures its data between the deletions and their compaction.
+func (p *clusterPair) raiseSpaceAlarmInReload() {
+	p.options = p.getOptionsWithHook("loading the snapshot", func() {
+		request := &pb.AlarmRequest{Action: pb.AlarmRequest_ACTIVATE, MemberID: 1, Alarm: pb.AlarmType_NOSPACE}
+		require.NoError(p.t, getError(pb.NewMaintenanceClient(p.targetClient.ActiveConnection()).Alarm(p.t.Context(), request)))
+	})
+}
+
+func TestReloadFreesTombstonesThatExceedItsAddedKeys(t *testing.T) {
+	t.Parallel()
+	// The added values need two batches, and fit beside the old keys, but not beside their tombstones too.
+	p := newClusterPair(t, membertest.StartCluster(t, 1)[0], membertest.StartCluster(t, 1, "--quota-backend-bytes=4000000")[0])
+	for txnIndex := range 6 {
+		var puts []clientv3.Op
+		for index := range 100 {
+			puts = append(puts, clientv3.OpPut(fmt.Sprintf("old/%d%04000d", txnIndex, index), ""))
+		}
+		require.NoError(t, getError(p.sourceClient.Txn(t.Context()).Then(puts...).Commit()))
+	}
+	p.followUntil("following the source")
+	require.NoError(t, getError(p.sourceClient.Delete(t.Context(), "old/", clientv3.WithPrefix())))
+	last := putRandomValues(t, p.sourceClient, "new/", 7, 1)
+	p.compactSource(last)
+	p.raiseSpaceAlarmInReload()
+	p.followUntil("following the source")
+	require.Equal(t, describeKeys(t, p.sourceClient, last), describeKeys(t, p.targetClient, last))
+}
+
 func TestReloadDisarmsTheAlarmOfItsTombstones(t *testing.T) {
 	t.Parallel()
 	p := newClusterPair(t, membertest.StartCluster(t, 1)[0], membertest.StartCluster(t, 1, "--quota-backend-bytes=1300000")[0])
@@ -196,11 +224,7 @@ func TestReloadDisarmsTheAlarmOfItsTombstones(t *testing.T) {
 	p.followUntil("following the source")
 	last := putRandomValues(t, p.sourceClient, "key/", 10, 2)
 	p.compactSource(last)
-	// A member does this if it measures its data between the deletions and their compaction.
-	p.options = p.getOptionsWithHook("loading the snapshot", func() {
-		request := &pb.AlarmRequest{Action: pb.AlarmRequest_ACTIVATE, MemberID: 1, Alarm: pb.AlarmType_NOSPACE}
-		require.NoError(t, getError(pb.NewMaintenanceClient(p.targetClient.ActiveConnection()).Alarm(t.Context(), request)))
-	})
+	p.raiseSpaceAlarmInReload()
 	p.followUntil("following the source")
 	require.Equal(t, describeKeys(t, p.sourceClient, last), describeKeys(t, p.targetClient, last))
 	require.Empty(t, listAlarms(t, p.targetClient))
