@@ -13,6 +13,11 @@ import (
 	"google.golang.org/grpc/status"
 )
 
+// rejectedTokenError wraps the retryable status of a call whose token callWithToken has discarded.
+type rejectedTokenError struct{ error }
+
+func (e rejectedTokenError) Unwrap() error { return e.error }
+
 // callWithToken runs call with a token, if the client has a password. It asks the same member for
 // a new one, whereas clientv3 would ask any of its first endpoints, and wait for one that is paused or gone.
 func (c *Client) callWithToken(ctx context.Context, connection *grpc.ClientConn, call func(context.Context) error) (err error) {
@@ -34,7 +39,7 @@ func (c *Client) callWithToken(ctx context.Context, connection *grpc.ClientConn,
 	// Once Auth is enabled, a call without a token has the permissions of the certificate's name.
 	if err = call(ctx); needsNewToken(err) || *token == "" && isDenial(err) {
 		c.token.CompareAndSwap(token, nil)
-		return status.Errorf(codes.Unavailable, "authenticating again: %v", err)
+		return rejectedTokenError{status.Errorf(codes.Unavailable, "authenticating again: %v", err)}
 	}
 	return err
 }

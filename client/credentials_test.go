@@ -46,6 +46,22 @@ func TestDenialOfACallWithoutATokenCausesOneAuthentication(t *testing.T) {
 	})
 }
 
+func TestRejectedTokenIsReplacedOnceOnTheSameMember(t *testing.T) {
+	runWithFakeClock(t, func(t *testing.T) {
+		c, _ := startSimulation(t, 2, memberBehavior{}, func(config *clientv3.Config) { config.Username, config.Password = "user", "password" })
+		first, second := c.endpoints[0], c.endpoints[1]
+		s := &session{client: c, endpoint: first, hasFailed: map[string]bool{}}
+		var calledEndpoints []string
+		require.NoError(t, s.callWithRetries(t.Context(), unaryCall, func(context.Context, *memberCall) error {
+			if calledEndpoints = append(calledEndpoints, s.endpoint); len(calledEndpoints) < 4 {
+				return rpctypes.ErrGRPCInvalidAuthToken
+			}
+			return nil
+		}))
+		require.Equal(t, []string{first, first, second, second}, calledEndpoints)
+	})
+}
+
 func TestCheckpointLoadsIfEverySecondRequestIsRefused(t *testing.T) {
 	t.Parallel()
 	members, view := membertest.StartCluster(t, 1), newTestView()

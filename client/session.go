@@ -170,12 +170,15 @@ func (s *session) callMember(ctx context.Context, kind callKind, previousMove mo
 
 // callWithRetries repeats run on one member after another, until its result is not retryable.
 func (s *session) callWithRetries(ctx context.Context, kind callKind, run attempt) error {
+	isReauthenticating := false
 	for previousMove := (moveError{}); ; {
 		err := s.callMember(ctx, kind, previousMove, run)
 		if kind == unaryCall {
 			s.hasFailed[s.endpoint] = err != nil
 		}
 		move, isMove := errors.AsType[moveError](err)
+		// A rejected token is replaced once on the same member. The next endpoint may be a standby's, whose token this member would reject again.
+		isReauthenticating = !isReauthenticating && errors.As(err, new(rejectedTokenError))
 		switch {
 		case err == nil || errors.As(err, new(viewError)):
 			return err
@@ -183,6 +186,8 @@ func (s *session) callWithRetries(ctx context.Context, kind callKind, run attemp
 			return ctx.Err()
 		case isMove:
 			s.endpoint, previousMove = move.endpoint, move
+		case isReauthenticating:
+			s.backOff(ctx, fmt.Errorf("%s: %w", s.endpoint, err))
 		case isRetryable(err):
 			s.backOff(ctx, fmt.Errorf("%s: %w", s.endpoint, rpctypes.Error(err)))
 			s.client.discoverEndpoints(ctx)
