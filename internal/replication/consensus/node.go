@@ -409,6 +409,9 @@ func (n *Node) GetMembers() []Member {
 	return slices.Clone(n.view.Load().known.Members)
 }
 
+// GetMemberCount does not block, so it may lag behind GetMembers.
+func (n *Node) GetMemberCount() int { return len(n.view.Load().known.Members) }
+
 // GetStatus returns the member's indexes, role and recovery state.
 func (n *Node) GetStatus() Status {
 	n.mutex.Lock()

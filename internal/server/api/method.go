@@ -89,6 +89,9 @@ func (s *Server) newMethod(fullName string, kind rpc.MethodKind, class methodCla
 	}
 	serve := func(stream Stream) error {
 		err := s.divertInvalidToken(stream, serveCall(stream))
+		if err == nil && fullName == pb.KV_Range_FullMethodName {
+			s.recordAnsweredRange(stream)
+		}
 		if isAuthenticationOfClientV3(fullName, stream) {
 			return s.redirectAuthentication(stream, err)
 		}

@@ -175,6 +175,13 @@ func (s *Server) divertInvalidToken(stream Stream, err error) error {
 	return err
 }
 
+// recordAnsweredRange lets a client that reads with this cluster's token renew it. A client with the serving cluster's token gets no answer here.
+func (s *Server) recordAnsweredRange(stream Stream) {
+	if call, isGRPC := stream.(*rpc.Stream); isGRPC && s.isClientOfAnotherCluster(stream) {
+		call.MarkLocalReader()
+	}
+}
+
 // isClientOfAnotherCluster reports whether caller is an ordinary clientv3, and another cluster serves in place of this one.
 func (s *Server) isClientOfAnotherCluster(caller rpc.Metadata) bool {
 	return s.Executor.CheckPrimary() != nil && hasClientV3Metadata(caller) && getFollowRole(caller) == ""

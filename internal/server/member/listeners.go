@@ -104,8 +104,8 @@ func (m *Member) startListeners(services *api.Server) error {
 	server := rpc.NewServer(rpc.Options{
 		Plan: m.plan, MaxMessageBytes: settings.GetMaxMessageBytes(), StallTimeout: settings.ListStallTimeout, GRPCReady: services.Started(),
 		KeepaliveMinTime: settings.KeepaliveMinTime, KeepaliveInterval: settings.KeepaliveInterval, KeepaliveTimeout: settings.KeepaliveTimeout,
-		IsDiverting: func() bool { return services.Executor.CheckPrimary() != nil },
-		OnTLSError:  m.newHandshakeReporter("client"), SlowThreshold: settings.SlowRequestThreshold,
+		IsDiverting: func() bool { return services.Executor.CheckPrimary() != nil }, GetMemberCount: func() int { return services.Node.GetMemberCount() },
+		OnTLSError: m.newHandshakeReporter("client"), SlowThreshold: settings.SlowRequestThreshold,
 		MaxTxnOperationCount: settings.MaxTxnOperationCount, RecordsLatency: settings.MetricsLevel == "extensive", Logger: m.logger, Registerer: m.registry,
 		IsLinkLimiting: func() bool { return m.scheduler.IsLimiting(admission.Link) }, RunBulkWrite: m.scheduler.RunSocketWrite,
 	}, m.recordMethods(api.GetGRPCMethods(methods)))

@@ -27,6 +27,8 @@ const (
 	minRepetitionCount    = 16
 	minRepetitionDuration = 300 * time.Millisecond
 	maxRepetitionInterval = 500 * time.Millisecond
+	// maxClusterRepetitionCount limits the attempts of a client that lists every member, and so lowers minRepetitionCount in a large cluster.
+	maxClusterRepetitionCount = 48
 )
 
 // repetitions counts the consecutive streams of a connection that were diverted unary calls.
@@ -36,14 +38,28 @@ type repetitions struct {
 	firstTime, lastTime time.Duration
 }
 
+// repetitionRule says which repetitions show that a client has no other endpoint.
+type repetitionRule struct {
+	memberCount      int
+	allowsOtherCalls bool
+}
+
+func (r repetitionRule) getMinCount() uint32 {
+	return uint32(min(minRepetitionCount, maxClusterRepetitionCount/max(r.memberCount, 1)))
+}
+
+// MarkLocalReader records that the client reads the data of this cluster while it diverts calls.
+// The connection's other calls then no longer interrupt its repetitions, because a busy reader never pauses them.
+func (s *Stream) MarkLocalReader() { s.connection.transport.Load().isLocalReader.Store(true) }
+
 // addCall reports whether the client has shown that it has no other endpoint.
-func (r *repetitions) addCall(streamID uint32, now time.Duration) (isOnlyEndpoint bool) {
+func (r *repetitions) addCall(streamID uint32, now time.Duration, rule repetitionRule) (isOnlyEndpoint bool) {
 	// The streams of a client have odd IDs.
-	if r.count == 0 || streamID != r.lastStreamID+2 || now-r.lastTime >= maxRepetitionInterval {
+	if r.count == 0 || streamID != r.lastStreamID+2 && !rule.allowsOtherCalls || now-r.lastTime >= maxRepetitionInterval {
 		*r = repetitions{firstTime: now}
 	}
 	r.count, r.lastStreamID, r.lastTime = r.count+1, streamID, now
-	return r.count >= minRepetitionCount && now-r.firstTime >= minRepetitionDuration
+	return r.count >= rule.getMinCount() && now-r.firstTime >= minRepetitionDuration
 }
 
 // divertCall runs on the reader. If it reports false, the handler answers call.
@@ -58,7 +74,8 @@ func (c *connection) divertCall(call *grpccall.Call, streamID uint32, method *se
 	t := c.transport.Load()
 	age := time.Since(t.startTime)
 	if method.Kind == Unary {
-		if t.repetitions.addCall(streamID, age) {
+		rule := repetitionRule{memberCount: c.server.options.GetMemberCount(), allowsOtherCalls: t.isLocalReader.Load()}
+		if t.repetitions.addCall(streamID, age, rule) {
 			return false
 		}
 		call.Refuse(refusal)

@@ -24,11 +24,23 @@ func TestOnlyUninterruptedRepetitionsShowThatAClientHasNoOtherEndpoint(t *testin
 		var r repetitions
 		answeredCount := 0
 		for index := range uint32(100) {
-			if r.addCall(1+index*c.streamIDStep, time.Duration(index)*c.interval) {
+			if r.addCall(1+index*c.streamIDStep, time.Duration(index)*c.interval, repetitionRule{memberCount: 3}) {
 				answeredCount++
 			}
 		}
 		require.Equal(t, c.expectedCount, answeredCount, c.name)
+	}
+}
+
+func TestLoginSucceedsWithinHalfOfItsAttemptsInAClusterOfAnySize(t *testing.T) {
+	t.Parallel()
+	for memberCount := 1; memberCount <= 9; memberCount++ {
+		var r repetitions
+		isAnswered := false
+		for index := range uint32(50 / memberCount) {
+			isAnswered = r.addCall(1+2*index, time.Duration(index)*100*time.Millisecond, repetitionRule{memberCount: memberCount})
+		}
+		require.True(t, isAnswered, "%d members", memberCount)
 	}
 }
 

@@ -47,6 +47,8 @@ type Options struct {
 	GRPCReady <-chan struct{}
 	// IsDiverting reports whether Method.GetDiversionError may return an error. It is required if a method has that function.
 	IsDiverting func() bool
+	// GetMemberCount returns the size of the cluster. It is required with IsDiverting, and must not block.
+	GetMemberCount func() int
 	// OnTLSError, if not nil, receives the error of each failed handshake.
 	OnTLSError func(remoteAddress net.Addr, err error)
 	// IsLinkLimiting, if not nil, reports whether bulk work waits for the member's network link.

@@ -26,6 +26,8 @@ type transport struct {
 	// startTime and repetitions belong to the reader.
 	startTime   time.Time
 	repetitions repetitions
+	// isLocalReader is set by Stream.MarkLocalReader.
+	isLocalReader atomic.Bool
 	// progressTime is the running time at which readEndOffset last passed a multiple of inputProgressBytes, or zero.
 	progressTime atomic.Int64
 	// incompleteDuration belongs to the sweeper. It is the time for which each sweep has found an incomplete frame or TLS record.

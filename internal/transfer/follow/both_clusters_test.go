@@ -85,6 +85,21 @@ func TestClientOfBothClustersUsesTheOneThatServes(t *testing.T) {
 	require.NoError(t, getError(newRootClient(t, p.target).MemberList(ctx, clientv3.WithSerializable())))
 }
 
+func TestReaderOfAStandbyLogsInBetweenItsReads(t *testing.T) {
+	t.Parallel()
+	target := startPairWithAuth(t).target
+	login, err := newRootClient(t, target).Authenticate(t.Context(), "root", "password")
+	require.NoError(t, err)
+	// This connection has the metadata of clientv3, but not its retries.
+	connection := dialMember(t, target)
+	ctx := metadata.AppendToOutgoingContext(t.Context(), rpctypes.TokenFieldNameGRPC, login.Token, rpctypes.MetadataClientAPIVersionKey, "3.6")
+	require.Eventually(t, func() bool {
+		_, readErr := pb.NewKVClient(connection).Range(ctx, &pb.RangeRequest{Key: []byte("key"), Serializable: true})
+		_, loginErr := pb.NewAuthClient(connection).Authenticate(ctx, &pb.AuthenticateRequest{Name: "root", Password: "password"})
+		return readErr == nil && loginErr == nil
+	}, time.Minute, 10*time.Millisecond)
+}
+
 func TestStandbyShowsNoLaterValueToARevokedUser(t *testing.T) {
 	t.Parallel()
 	p := startPairWithAuth(t)
