@@ -86,6 +86,15 @@ func TestIdleWatchesOfClientV3OutliveAuthChangesAfterACompaction(t *testing.T) {
 	}
 }
 
+func TestDirectWatchWithTheOptionsOfAProxyOutlivesItsToken(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	responses := c.newClient(c.members[0], "alice").Watch(c.ctx, "/a/", clientv3.WithPrefix(), clientv3.WithPrevKV(), clientv3.WithProgressNotify(), clientv3.WithCreatedNotify())
+	require.True(t, (<-responses).Created)
+	c.requireSuccess(c.root.UserChangePassword(c.ctx, "alice", testPassword))
+	c.requireNextEvent(responses, "/a/key")
+}
+
 // grpc-proxy drops every other error, and resumes its watches with their first token.
 func TestForbiddenWatchOfAProxyIsCanceledAsCompacted(t *testing.T) {
 	t.Parallel()

@@ -8,6 +8,6 @@
 
 **Fix.** The sender authorizes each watch again, and cancels only the forbidden ones; a proxy's as compacted. clientv3 drops the reason of a cancellation, so its stream still ends if it has a forbidden watch, after [its progress](ended-stream-opens-barriers.md).
 
-**Cost.** A stream completes the revision that it has begun, which was written before the revocation. A direct client with grpc-proxy's watch options sees a compaction in place of the denial, once.
+**Cost.** A stream completes the revision that it has begun, which was written before the revocation. A direct client with grpc-proxy's watch options sees a compaction in place of `PermissionDenied`, once.
 
 **Test.** `TestRevocationCancelsForbiddenWatchesWithoutEndingTheirStream`, `TestIdleWatchesOfClientV3OutliveAuthChangesAfterACompaction`, `TestForbiddenWatchOfAProxyIsCanceledAsCompacted`.

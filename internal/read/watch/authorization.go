@@ -57,7 +57,7 @@ func (s *Stream) authorizeCreate(request *pb.WatchCreateRequest, keys mvcc.KeyRa
 		return nil, "", nil
 	}
 	denial, err = s.authorizer.AuthorizeWatch(keys)
-	if denial == "" || s.isProxyRequest(request) && request.StartRevision != 0 && denial != rpctypes.ErrGRPCPermissionDenied.Error() {
+	if denial == "" || s.isProxyRequest(request) && request.StartRevision != 0 && isCredentialDenial(denial) {
 		return nil, denial, err
 	}
 	return &command{kind: commandRefuse, refusalReason: denial}, "", nil
@@ -106,7 +106,16 @@ func (s *Stream) checkRevocation() {
 // needsEndOfStream reports whether the client would miss the cancellation of forbidden.
 // clientv3 closes the channel without an error, and a caller of the gateway may wait for the end of the response.
 func (s *Stream) needsEndOfStream(forbidden forbiddenWatcher) bool {
-	return !forbidden.isProxy && (s.clientKind == ClientV3 || s.clientKind == NonGRPCClient && len(s.revocation.forbiddenWatchers) == len(s.watchers))
+	if forbidden.isProxy {
+		// A direct client with the proxy's options resumes with a new token. The proxy has none, and authorizeCreate cancels its watch.
+		return s.clientKind == ClientV3 && isCredentialDenial(forbidden.denial)
+	}
+	return s.clientKind == ClientV3 || s.clientKind == NonGRPCClient && len(s.revocation.forbiddenWatchers) == len(s.watchers)
+}
+
+// isCredentialDenial reports whether denial concerns the stream's credentials, and not the permissions of its user.
+func isCredentialDenial(denial string) bool {
+	return denial != rpctypes.ErrGRPCPermissionDenied.Error()
 }
 
 // cancelNextForbidden is a step of any state outside a large revision.
