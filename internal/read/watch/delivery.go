@@ -90,7 +90,7 @@ func (s *Stream) deliverBatch(w *watcher, batch *history.Batch) (waitReason, err
 		s.round.hasBacklog = true
 		return waitNone, nil
 	case w.isCompacted:
-		return s.cancelCompacted(w)
+		return s.resumeOrCancelCompacted(w, query.From.Revision)
 	}
 	isCatchUp := w.isCatchUpAt(query.From.Revision)
 	s.round.hasCatchUp = s.round.hasCatchUp || isCatchUp

@@ -2,11 +2,13 @@ package watch
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"levee.example/levee/internal/storage/mvcc"
+	"levee.example/levee/internal/storage/mvcc/mvcctest"
 )
 
 // resumeWatch returns the first response after the creation of a watch of key. Its key is written meanwhile.
@@ -38,6 +40,76 @@ func TestCompactedWatchOfClientV3ResumesOnlyIfItsKeyIsUnchanged(t *testing.T) {
 	}
 	require.NotZero(t, f.resumeWatch(ClientV3, "range", "s", startRevision).CompactRevision)
 	require.NotZero(t, f.resumeWatch(GRPCClient, "other client", "", startRevision).CompactRevision)
+}
+
+// writeInitialKeys returns a revision at which each key exists, and has no event.
+func writeInitialKeys(store *mvcctest.Fixture) mvcc.Revision {
+	for _, key := range []string{"unchanged", "deleted later", "changed", "deleted", "recreated", "range", "other client"} {
+		store.Put(key, "old")
+	}
+	return store.Put("filler", "")
+}
+
+// changeKeys writes the history that a test compacts at the revision before deletionRevision.
+func changeKeys(store *mvcctest.Fixture) (deletionRevision mvcc.Revision) {
+	store.Put("changed", "new")
+	store.Delete("deleted")
+	store.Delete("recreated")
+	store.Put("recreated", "old")
+	store.Put("filler", "")
+	return store.Delete("deleted later")
+}
+
+// requireOnlyUnchangedKeysResume watches the keys of writeInitialKeys from startRevision, and then calls removeHistory.
+func (f *fixture) requireOnlyUnchangedKeysResume(startRevision, deletionRevision mvcc.Revision, removeHistory func()) {
+	shared, other := f.openStreamOf(Client{Kind: ClientV3}), f.openStreamOf(Client{Kind: GRPCClient})
+	keys := map[int64]string{}
+	for _, key := range []string{"changed", "unchanged", "deleted", "deleted later", "recreated", "missing", "range"} {
+		request := &pb.WatchCreateRequest{Key: []byte(key), StartRevision: int64(startRevision), PrevKv: true}
+		if key == "range" {
+			request.RangeEnd = []byte("rangf")
+		}
+		keys[shared.createWatch(request).WatchId] = key
+	}
+	other.createWatch(&pb.WatchCreateRequest{Key: []byte("other client"), StartRevision: int64(startRevision)})
+	removeHistory()
+	putRevision := f.Put("unchanged", "newest")
+
+	// Each watch has one response, and a cancellation has no event.
+	eventRevisions := map[string]mvcc.Revision{}
+	for range keys {
+		response := shared.requireResponse()
+		key := keys[response.WatchId]
+		require.Equal(f.t, response.CompactRevision == 0, len(response.Events) == 1, "response %v", response)
+		for _, event := range response.Events {
+			require.Equal(f.t, "old", string(event.PrevKv.Value), key)
+			eventRevisions[key] = mvcc.Revision(event.Kv.ModRevision)
+		}
+	}
+	require.Equal(f.t, map[string]mvcc.Revision{"unchanged": putRevision, "deleted later": deletionRevision}, eventRevisions)
+	require.NotZero(f.t, other.requireResponse().CompactRevision)
+}
+
+func TestWatchOfAnUnchangedKeyOutlivesACompactionDuringItsCatchUp(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, Options{MonitorInterval: time.Millisecond})
+	startRevision, deletionRevision := writeInitialKeys(f.Fixture), changeKeys(f.Fixture)
+	waitUntil(t, func() bool { return f.hub.recentRevision.Load() > int64(deletionRevision) })
+	releaseWorker := f.occupyCatchUpWorker()
+	f.requireOnlyUnchangedKeysResume(startRevision, deletionRevision, func() {
+		f.CompactPhysically(deletionRevision - 1)
+		releaseWorker()
+	})
+}
+
+func TestWatchOfAnUnchangedKeyOutlivesACompactedSnapshot(t *testing.T) {
+	t.Parallel()
+	f, leader := newFixture(t, Options{}), mvcctest.New(t, mvcctest.Options{})
+	writeInitialKeys(f.Fixture)
+	writeInitialKeys(leader)
+	deletionRevision := changeKeys(leader)
+	leader.CompactPhysically(deletionRevision - 1)
+	f.requireOnlyUnchangedKeysResume(0, deletionRevision, func() { f.InstallSnapshot(leader) })
 }
 
 func TestWatchDoesNotResumeAcrossARecovery(t *testing.T) {

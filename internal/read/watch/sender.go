@@ -42,7 +42,7 @@ const (
 	waitIdle
 	waitClient
 	waitMemory
-	// waitLoad occurs only within a large revision. Otherwise a watcher's load does not delay the others.
+	// waitLoad occurs only within a large revision, and during the read of startResumption. Otherwise a watcher's load does not delay the others.
 	waitLoad
 	// waitDisk ends with the write or read of a spill.
 	waitDisk

@@ -40,18 +40,20 @@ type watcher struct {
 	// group is set once. groupIndex is the index in group.watchers, protected by Hub.mutex.
 	group      *watcherGroup
 	groupIndex int32
+	// skippedRevisionCount is the result of startResumption, or one of the resumption constants. 64 bits would exceed watcherOverheadBytes.
+	skippedRevisionCount atomic.Int32
+	// isCancellationDelayed is cleared by the timer of delayCancellation.
+	isCancellationDelayed atomic.Bool
 	// catchUpLoadCount counts the first loads of the current catch-up.
 	catchUpLoadCount uint8
 	// isQueued reports membership in stream.queue or stream.loadingWatchers, and is protected by stream.mutex.
 	isQueued bool
 	// wasCurrent means that the watcher has had no backlog at some time.
 	wasCurrent bool
-	// isCompacted means that the watcher's next response is its cancellation.
+	// isCompacted means that the watcher's next response is its cancellation, unless its only key is unchanged.
 	isCompacted bool
 	// hasForeignRevision is the result of Stream.isForeignRevision for startRevision.
 	hasForeignRevision bool
-	// isCancellationDelayed is cleared by the timer of delayCancellation.
-	isCancellationDelayed atomic.Bool
 	// hasSmallBatches means that the last batch was below minSharedBatchBytes.
 	hasSmallBatches bool
 	// isProxy is the result of isProxyRequest.
