@@ -6,9 +6,11 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/net/http2"
 
@@ -102,7 +104,7 @@ func TestClientThatReadsAfterItsBurstGetsEachRefusal(t *testing.T) {
 // Linux's TCP can block such a client for good, whatever the server does. See journal/bugs/burst-loses-connection.md.
 func TestTCPClientThatReadsAfterItsBurstGetsEachRefusal(t *testing.T) {
 	t.Parallel()
-	expectedfailure.RunIntermittent(t, `write tcp .*: (i/o timeout|write: broken pipe|write: connection reset by peer)|Condition never satisfied`, func(t *testing.T) {
+	expectedfailure.RunIntermittent(t, `write tcp .*: (i/o timeout|write: broken pipe|write: connection reset by peer)|the socket of the client has [1-9][0-9]* unacknowledged bytes`, func(t *testing.T) {
 		server := startServer(t, echoMessage)
 		socket := server.dialTCP(t).(*net.TCPConn)
 		require.NoError(t, socket.SetReadBuffer(32<<10))
@@ -123,7 +125,11 @@ func requireEachRefusal(t *testing.T, server fixture, socket net.Conn, beforeRea
 		require.NoError(t, socket.SetDeadline(time.Now().Add(testTimeout)))
 		client.openStream()
 	}
-	waitUntil(t, func() bool { return pool.GetStatus().RefusalCount == callCount })
+	if !assert.Eventually(t, func() bool { return pool.GetStatus().RefusalCount == callCount }, testTimeout, time.Millisecond) {
+		rawSocket, err := socket.(syscall.Conn).SyscallConn()
+		require.NoError(t, err)
+		t.Fatalf("%d of %d calls were refused, and the socket of the client has %d unacknowledged bytes", pool.GetStatus().RefusalCount, callCount, getQueuedBytes(rawSocket, querySendQueue))
+	}
 	beforeRead()
 
 	for refusalCount := 0; refusalCount < callCount; {
