@@ -10,6 +10,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"levee.example/levee/internal/server/member/membertest"
+	"levee.example/levee/internal/tools/expectedfailure"
 )
 
 // compactOtherWrites moves the compaction revision past the position of every idle watch.
@@ -86,11 +87,28 @@ func TestIdleWatchesOfClientV3OutliveAuthChangesAfterACompaction(t *testing.T) {
 	}
 }
 
+// startWatchWithProxyOptions watches /a/ as alice, with no proxy in between.
+func (c *cluster) startWatchWithProxyOptions() clientv3.WatchChan {
+	responses := c.newClient(c.members[0], "alice").Watch(c.ctx, "/a/", clientv3.WithPrefix(), clientv3.WithPrevKV(), clientv3.WithProgressNotify(), clientv3.WithCreatedNotify())
+	require.True(c.t, (<-responses).Created)
+	return responses
+}
+
+// The member cannot distinguish this client from grpc-proxy, which would drop the denial.
+func TestForbiddenDirectWatchWithTheOptionsOfAProxyGetsItsDenial(t *testing.T) {
+	t.Parallel()
+	expectedfailure.Run(t, `required revision has been compacted" does not contain`, func(t *testing.T) {
+		c := startCluster(t, 1)
+		responses := c.startWatchWithProxyOptions()
+		c.revokePrefix("/a/")
+		requireWatchError(t, responses, rpctypes.ErrPermissionDenied)
+	})
+}
+
 func TestDirectWatchWithTheOptionsOfAProxyOutlivesItsToken(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)
-	responses := c.newClient(c.members[0], "alice").Watch(c.ctx, "/a/", clientv3.WithPrefix(), clientv3.WithPrevKV(), clientv3.WithProgressNotify(), clientv3.WithCreatedNotify())
-	require.True(t, (<-responses).Created)
+	responses := c.startWatchWithProxyOptions()
 	c.requireSuccess(c.root.UserChangePassword(c.ctx, "alice", testPassword))
 	c.requireNextEvent(responses, "/a/key")
 }

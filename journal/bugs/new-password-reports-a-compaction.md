@@ -10,4 +10,4 @@
 
 **Cost.** The proxy's clients learn of an invalid token one resumption later. After a real loss of permission, a direct client with these options still sees a compaction, and gets the denial when it lists again.
 
-**Test.** `TestDirectWatchWithTheOptionsOfAProxyOutlivesItsToken`.
+**Test.** `TestDirectWatchWithTheOptionsOfAProxyOutlivesItsToken`. `TestForbiddenDirectWatchWithTheOptionsOfAProxyGetsItsDenial` is expected to fail.
