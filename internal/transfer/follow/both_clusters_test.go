@@ -128,19 +128,37 @@ func TestStandbyShowsNoLaterValueToARevokedUser(t *testing.T) {
 	require.ErrorIs(t, getError(readValue("alice")), rpctypes.ErrGRPCPermissionDenied)
 }
 
-func TestRenewalsOfAClientOfBothClustersReachTheOneThatServes(t *testing.T) {
-	t.Parallel()
+// connectToBothClusters returns a client of a new source and its standby.
+func connectToBothClusters(t *testing.T) *clientv3.Client {
 	p := startClusterPair(t)
 	startScriptedSession(t, p.target).endSnapshot()
 	client, err := clientv3.New(clientv3.Config{Endpoints: []string{p.source.ClientURL, p.target.ClientURL}, DialTimeout: time.Minute, Logger: zap.NewNop()})
 	require.NoError(t, err)
-	defer func() { _ = client.Close() }()
+	t.Cleanup(func() { _ = client.Close() })
 	// Status shows when the client is connected to both.
 	for seen := map[uint64]bool{}; len(seen) < 2; {
 		response, err := pb.NewMaintenanceClient(client.ActiveConnection()).Status(t.Context(), &pb.StatusRequest{})
 		require.NoError(t, err)
 		seen[response.Header.ClusterId] = true
 	}
+	return client
+}
+
+func TestRangeStreamsOfAClientOfBothClustersReachTheOneThatServes(t *testing.T) {
+	t.Parallel()
+	expectedfailure.Run(t, "this cluster follows another one", func(t *testing.T) {
+		client := connectToBothClusters(t)
+		for range 10 {
+			chunks, err := client.GetStream(t.Context(), "key")
+			require.NoError(t, err)
+			require.NoError(t, getError(clientv3.GetStreamToGetResponse(chunks)))
+		}
+	})
+}
+
+func TestRenewalsOfAClientOfBothClustersReachTheOneThatServes(t *testing.T) {
+	t.Parallel()
+	client := connectToBothClusters(t)
 	grant, err := client.Grant(t.Context(), 1000)
 	require.NoError(t, err)
 	renewals, err := client.KeepAlive(t.Context(), grant.ID)
