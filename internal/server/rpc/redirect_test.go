@@ -16,6 +16,9 @@ func TestRedirectedConnectionKeepsItsCallsAndIsNotReplacedAtOnce(t *testing.T) {
 		stream.RedirectConnection(duration)
 		return echoMessage(stream)
 	}).dial(t)
+	// gRPC can open a stream before it reports the state in which the next change is awaited.
+	client.Connect()
+	waitUntil(t, func() bool { return client.GetState() == connectivity.Ready })
 	startTime := time.Now()
 	stream := openStream(t.Context(), t, client)
 	require.True(t, client.WaitForStateChange(t.Context(), connectivity.Ready))

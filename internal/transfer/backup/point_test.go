@@ -80,10 +80,11 @@ func TestExtractNeedsSpaceInProportionToItsOutput(t *testing.T) {
 				return err
 			}))
 		}
-		status, err := backup.Extract(t.Context(), backup.ExtractOptions{
+		_, err = backup.Extract(t.Context(), backup.ExtractOptions{
 			Store: observedStore{f.options.Store, measureSpace}, OutputPath: filepath.Join(directory, "backup.db"), IndexBytes: plan.IndexBytes, ValueStoreBytes: plan.ValueStoreBytes,
 		})
 		require.NoError(t, err)
-		require.LessOrEqual(t, usedBytes, 4*status.SizeBytes, "the temporary files exceed four times the output")
+		// The output needs one value. It can also keep some overwritten ones, so its size would be no fixed limit.
+		require.LessOrEqual(t, usedBytes, int64(4*2*len(value)), "the temporary files exceed four times the output")
 	})
 }
