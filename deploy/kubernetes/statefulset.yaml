@@ -72,6 +72,8 @@ spec:
               levee-2=https://levee-2.$(DOMAIN):2380,
               levee-3=https://levee-3.$(DOMAIN):2380,
               levee-4=https://levee-4.$(DOMAIN):2380
+            # Change this to existing once the cluster runs, so that an empty member never founds another.
+            - --initial-cluster-state=new
             - --cert-file=/etc/levee/server/tls.crt
             - --key-file=/etc/levee/server/tls.key
             - --trusted-ca-file=/etc/levee/server/ca.crt

@@ -5,6 +5,8 @@ listen-client-urls: https://192.0.2.1:2379
 listen-peer-urls: https://192.0.2.1:2380
 listen-metrics-urls: http://192.0.2.1:2381
 initial-cluster: a=https://192.0.2.1:2380,b=https://192.0.2.2:2380,c=https://192.0.2.3:2380
+# Change this to existing once the cluster runs, so that an empty member never founds another.
+initial-cluster-state: new
 
 # Remove this if a client compacts, as kube-apiserver does.
 auto-compaction-retention: 10m
