@@ -116,7 +116,11 @@ func (s *Server) checkSerializableRead(context.Context) error {
 }
 
 func (s *Server) checkLinearizableRead(ctx context.Context) error {
-	if err := errors.Join(s.CheckServable(), s.checkNotFollowing()); err != nil {
+	return errors.Join(s.checkQuorum(ctx), s.checkNotFollowing())
+}
+
+func (s *Server) checkQuorum(ctx context.Context) error {
+	if err := s.CheckServable(); err != nil {
 		return err
 	}
 	if reason := s.Node.GetStatus().WaitingReason; reason != "" {
