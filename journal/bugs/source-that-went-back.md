@@ -6,8 +6,10 @@
 
 **Cause.** etcd keeps its cluster ID in both cases. Only the start of a command compared the revisions, and a reload trusted the keys that the target had.
 
-**Fix.** Each read of the revision or the auth revision requires that it has not fallen. A reload compares every kept key with the snapshot. A start, and each resumed watch on etcd, compares the number of keys and the last 16 written ones. The target stores a Levee source's history ID, and a new ID makes the command compare every key.
+**Fix.** Each read of the revision or the auth revision requires that it has not fallen. A reload compares every kept key with the snapshot. Each start compares every key with etcd. An interrupted watch on etcd starts a new session, which drops the events that were spooled after it. The target stores a Levee source's history ID, and a new ID makes the command compare every key.
 
-**Cost.** Each start counts the keys of both clusters. An etcd that has passed the target's revision again, with the same number of keys and the same last writes, is detected only by the cutover. Comparing every key after each restart of a member would stop the copy for minutes.
+**Cost.** A start, and each restart of the etcd member in use, delays the copy by one comparison, so a cutover from etcd compares twice. If etcd compacts the target's revision meanwhile, the target reloads.
 
-**Tests.** `TestFollowerRefusesAnEtcdThatWentBack` and `TestWipedEtcdDoesNotRemoveTheTargetsUsers` in `test/migration`; `TestFollowerComparesEveryKeyAfterTheHistoryIDChanges` in `follow`. `TestFollowerRefusesAnEtcdThatWentBackWithTheSameLastWrites` shows what remains.
+**Failed attempt.** Comparing the number of keys and the last 16 written ones missed a history that differed only in an earlier key.
+
+**Tests.** `TestFollowerRefusesAnEtcdThatWentBack`, `TestFollowerRefusesAnEtcdThatWentBackWithTheSameLastWrites` and `TestWipedEtcdDoesNotRemoveTheTargetsUsers` in `test/migration`; `TestFollowerComparesEveryKeyAfterTheHistoryIDChanges` in `follow`.

@@ -11,7 +11,6 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"levee.example/levee/internal/server/member/membertest"
-	"levee.example/levee/internal/tools/expectedfailure"
 	"levee.example/levee/internal/transfer/changes"
 )
 
@@ -89,15 +88,19 @@ func TestWipedEtcdDoesNotRemoveTheTargetsUsers(t *testing.T) {
 
 func TestFollowerRefusesAnEtcdThatWentBackWithTheSameLastWrites(t *testing.T) {
 	t.Parallel()
-	requireEtcd(t)
-	expectedfailure.Run(t, "the command follows another history", func(t *testing.T) {
-		m, lastKeys := startEtcdMigration(t), strings.Split("abcdefghijklmnop", "")
-		m.putSourceKeys("", append([]string{"first"}, lastKeys...)...)
-		m.startUntil("following the source").kill()
-		m.restartSource(os.RemoveAll)
-		m.putSourceKeys("", append([]string{"other"}, lastKeys...)...)
-		require.False(t, m.startCommand().waitForLine("following the source"), "the command follows another history")
-	})
+	m, lastKeys := startEtcdMigration(t), strings.Split("abcdefghijklmnop", "")
+	m.putSourceKeys("", append([]string{"first"}, lastKeys...)...)
+	follower := m.startUntil("following the source")
+	expected := m.readTargetKeys()
+	require.NoError(t, follower.command.Process.Signal(syscall.SIGSTOP))
+	m.restartSource(os.RemoveAll)
+	m.putSourceKeys("", append([]string{"other"}, lastKeys...)...)
+	m.putSourceKeys("", "later")
+	require.NoError(t, follower.command.Process.Signal(syscall.SIGCONT))
+	require.True(t, follower.waitForLine("history does not continue the copied one|at revision 19"))
+	require.Equal(t, expected, m.readTargetKeys())
+	require.Error(t, follower.waitForExit())
+	require.False(t, m.startCommand().waitForLine("following the source"), "the command follows another history")
 }
 
 func TestFollowerRefusesAnEtcdThatWasRestoredWithABump(t *testing.T) {

@@ -20,8 +20,11 @@ const (
 	sampleRevisionCount = 1000
 )
 
+// errWatchInterrupted ends a session, so that the next one compares the clusters, and copies no event that was spooled before that comparison.
+var errWatchInterrupted = errors.New("a watch on etcd was interrupted, and etcd may have been restored meanwhile")
+
 // compareLastWrites returns ErrHistoryDiverged if the source differs at the target's revision in the number of keys, or in the keys
-// that were written last. A restored etcd keeps its cluster ID, and can pass that revision again before it is asked.
+// that were written last. It is for a Levee source, whose history ID changes with its history.
 func (c *copier) compareLastWrites(ctx context.Context) error {
 	revision := int64(c.status.Revision)
 	latest, err := c.target.readLargeRange(ctx, &pb.RangeRequest{
@@ -67,19 +70,20 @@ func newDivergenceError(revision int64, sourceContents, targetContents string) e
 }
 
 // checkContinuity compares the clusters at the target's revision, before the events of a new watch are copied.
-// It compares every key unless the source has the history ID that the target has recorded, which for etcd is zero.
+// It compares every key unless the source has the history ID that the target has recorded. etcd has none:
+// it keeps its cluster ID in a restore, and can pass the target's revision again before it is asked.
 func (c *copier) checkContinuity(ctx context.Context) error {
 	if err := c.batcher.Flush(ctx); err != nil {
 		return err
 	}
-	if c.status.SourceHistoryID == c.source.historyID.Load() {
+	if c.source.isLevee && c.status.SourceHistoryID == c.source.historyID.Load() {
 		// The watch itself fails if the source has compacted its first revision, and the reload then compares every key.
 		if err := c.compareLastWrites(ctx); !errors.Is(err, rpctypes.ErrGRPCCompacted) {
 			return err
 		}
 		return nil
 	}
-	c.reporter.reportStepf("comparing the clusters at revision %d", c.status.Revision)
+	c.reporter.reportStepf("checking that the source has the keys of the target's revision %d", c.status.Revision)
 	err := c.compareContents(ctx, &pb.RangeRequest{Key: lowestKey, Revision: int64(c.status.Revision)})
 	if errors.Is(err, ErrContentsDiffer) {
 		return fmt.Errorf("%w: %w", ErrHistoryDiverged, err)

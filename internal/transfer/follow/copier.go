@@ -1,6 +1,7 @@
 package follow
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -171,7 +172,7 @@ func (c *copier) endWatchedRevisions(ctx context.Context, revision mvcc.Revision
 
 func (c *copier) addResponse(ctx context.Context, response *pb.WatchResponse) error {
 	if response.Created {
-		return c.checkContinuity(ctx)
+		return cmp.Or(c.batcher.Flush(ctx), errWatchInterrupted)
 	}
 	for _, event := range response.Events {
 		revision := mvcc.Revision(event.Kv.ModRevision)

@@ -137,7 +137,7 @@ func (m *migration) runSession(ctx context.Context, previous changes.Status, run
 			if err := m.source.adoptHistoryID(ctx); err != nil {
 				return err
 			}
-		} else if !errors.Is(err, ErrHistoryCompacted) && !m.needsSnapshot {
+		} else if !errors.Is(err, ErrHistoryCompacted) && !errors.Is(err, errWatchInterrupted) && !m.needsSnapshot {
 			return err
 		}
 		m.reporter.reportStepf("%v", err)
