@@ -12,6 +12,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/connectivity"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"levee.example/levee/internal/server/member/membertest"
@@ -49,6 +50,12 @@ func (m etcdMigration) getSignalCommand(signal string) string {
 	return fmt.Sprint("kill -", signal, " ", m.source.processes[0].command.Process.Pid)
 }
 
+func (m etcdMigration) enableSourceAuth() {
+	require.NoError(m.t, getError(m.sourceClient.UserAdd(m.t.Context(), "root", "password")))
+	require.NoError(m.t, getError(m.sourceClient.UserGrantRole(m.t.Context(), "root", "root")))
+	require.NoError(m.t, getError(m.sourceClient.AuthEnable(m.t.Context())))
+}
+
 func (m etcdMigration) requirePhase(expected changes.Phase) {
 	require.Equal(m.t, expected, readPhase(m.t, []string{m.target.ClientURL}))
 }
@@ -65,7 +72,9 @@ func TestTargetServesOnlyAfterAStoppingEtcdHasClosedItsStreams(t *testing.T) {
 		return getError(renewals.Recv())
 	}
 	require.NoError(t, renewLease())
-	require.NoError(t, m.startCommand("cutover", "--stop-source-command", m.getSignalCommand("TERM")).waitForExit())
+	cutover := m.startCommand("cutover", "--stop-source-command", m.getSignalCommand("TERM"))
+	require.False(t, cutover.waitForLine("etcd answered no check"))
+	require.NoError(t, cutover.waitForExit())
 	// etcd closes its connections one after another, 5 s after SIGTERM.
 	require.Eventually(t, func() bool { return renewLease() != nil }, 3*time.Second, pollInterval)
 }
@@ -141,6 +150,37 @@ func TestChangeOfUsersJustBeforeTheStopIsNotLost(t *testing.T) {
 	})
 }
 
+// stopGracefullyAfterChange returns a cutover that has made no check between changeUsers and the time at which etcd stopped accepting calls.
+func (m etcdMigration) stopGracefullyAfterChange(client *clientv3.Client, changeUsers func() error, flags ...string) *process {
+	script := fmt.Sprintf("echo script started; while %s; do sleep 0.1; done 2>/dev/null", m.getSignalCommand("0"))
+	cutover := m.startUntil("script started", append([]string{"cutover", "--stop-source-command", script}, flags...)...)
+	require.NoError(m.t, cutover.command.Process.Signal(syscall.SIGSTOP))
+	require.NoError(m.t, changeUsers())
+	require.NoError(m.t, m.source.processes[0].command.Process.Signal(syscall.SIGTERM))
+	require.True(m.t, client.ActiveConnection().WaitForStateChange(m.t.Context(), connectivity.Ready))
+	require.NoError(m.t, cutover.command.Process.Signal(syscall.SIGCONT))
+	return cutover
+}
+
+func TestChangeOfUsersJustBeforeAGracefulStopIsNotLost(t *testing.T) {
+	t.Parallel()
+	m := startEtcdMigration(t)
+	m.stopGracefullyAfterChange(m.sourceClient, func() error { return getError(m.sourceClient.RoleAdd(t.Context(), "role")) })
+	require.Eventually(t, func() bool { return readPhase(t, []string{m.target.ClientURL}) != changes.Stopping }, waitTimeout, 20*pollInterval)
+	m.requirePhase(changes.Streaming)
+}
+
+func TestChangeOfTheCutoversPasswordJustBeforeAGracefulStopIsNotLost(t *testing.T) {
+	t.Parallel()
+	m := startEtcdMigration(t)
+	m.enableSourceAuth()
+	root := newClient(t, clientv3.Config{Endpoints: m.source.endpoints, Username: "root", Password: "password"})
+	changePassword := func() error { return getError(root.UserChangePassword(t.Context(), "root", "new")) }
+	cutover := m.stopGracefullyAfterChange(root, changePassword, "--source-user=root:password")
+	require.False(t, cutover.waitForLine("promoting the target"))
+	require.Error(t, cutover.waitForExit())
+}
+
 func TestCutoverRefusesASourceOfAnEarlierRelease(t *testing.T) {
 	t.Parallel()
 	source, target := startProcessCluster(t, "levee-0.4.0", 1), membertest.StartCluster(t, 1)[0]
@@ -167,9 +207,7 @@ func TestFollowerChecksTheSourceWhileACutoverIsPaused(t *testing.T) {
 func TestCutoverThatMissedTheStopOfAnEtcdWithAuthDoesNotPromote(t *testing.T) {
 	t.Parallel()
 	m := startEtcdMigration(t)
-	require.NoError(t, getError(m.sourceClient.UserAdd(t.Context(), "root", "password")))
-	require.NoError(t, getError(m.sourceClient.UserGrantRole(t.Context(), "root", "root")))
-	require.NoError(t, getError(m.sourceClient.AuthEnable(t.Context())))
+	m.enableSourceAuth()
 	// The stop command pauses its parent, the cutover.
 	script := fmt.Sprintf("kill -STOP $PPID; sleep 2.5; %s; sleep 0.5; kill -CONT $PPID", m.getSignalCommand("KILL"))
 	cutover := m.startCommand("cutover", "--source-user=root:password", "--stop-source-command", script)

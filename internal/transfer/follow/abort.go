@@ -15,7 +15,7 @@ import (
 
 // stoppingAdvice is what an operator must decide in the phase changes.Stopping.
 const stoppingAdvice = "a cutover has fenced the source and may have stopped it, so neither cluster accepts writes. " +
-	"Once every member of the source is stopped, `levee migrate promote` completes the cutover, and loses at most a change of etcd's users or roles since the fence. " +
+	"Once every member of the source is stopped, `levee migrate promote` completes the cutover, without any change of etcd's users or roles since the fence, and any write after `etcdctl alarm disarm`. " +
 	"If the source runs and no stop command is pending, `levee migrate abort` makes it serve again"
 
 const changedSourceAdvice = "if --stop-source-command has stopped the source, start it again, because the target may lack its last changes"

@@ -42,7 +42,8 @@ func ForcePromotion(ctx context.Context, cluster Cluster, output io.Writer) (las
 		return 0, errors.New("the cluster cannot serve, because it has only a part of its source's snapshot; " +
 			"unless that is its first, `levee migrate` with the same --work-dir loads the rest, also without the source")
 	case previous.Phase == changes.Stopping:
-		target.reporter.reportStepf("a cutover had fenced the source at revision %d, so no write is lost unless its alarm was disarmed; if the source is etcd, repeat any change of users or roles since the fence", status.Revision)
+		target.reporter.reportStepf("a cutover had fenced the source at revision %d, and the target has every write up to the fence; this command cannot check what the source accepted later: "+
+			"any change of etcd's users or roles is lost, and so is any write after its alarm was disarmed", status.Revision)
 	case previous.Phase != changes.Promoted:
 		target.reporter.reportStepf("any write that the source has acknowledged after revision %d is lost", status.Revision)
 	}

@@ -28,6 +28,8 @@ var (
 	// errStopUnobserved means that etcd, which accepts changes of users under its fence, may have accepted one after the last check.
 	errStopUnobserved = fmt.Errorf("the source has stopped, but this command could not check its users and roles for over %s before that; "+
 		"if they may have changed then, start the source again and repeat the cutover", maxSilenceDuration)
+	errStopTokenRefused = errors.New("the source has stopped, and has refused this command's token in the last check of its users and roles; " +
+		"if they may have changed, start the source again and repeat the cutover")
 )
 
 // frozenState is what a fenced source must keep until it has stopped.
@@ -72,28 +74,28 @@ func (s frozenState) checkSource(ctx context.Context) error {
 
 // stopSource runs options.StopSource, and waits until monitor, which is nil for a Levee source, has seen every member stop.
 // It returns errSourceChanged as soon as the source differs from expected.
-func (m *migration) stopSource(ctx context.Context, options CutoverOptions, expected frozenState, monitor *memberMonitor) error {
+func (m *migration) stopSource(ctx context.Context, options CutoverOptions, expected frozenState, monitor *memberMonitor, reserved *reservedChecks) error {
 	m.reporter.reportStepf("stopping the source")
 	var checker sync.WaitGroup
 	defer checker.Wait()
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	// These belong to the goroutines of checker until they have returned.
-	var lastCheckTime, lastSilenceTime time.Time
+	// The goroutines of checker change these until they have returned.
+	checks, lastSilenceTime := &stopChecks{cancelStop: cancel}, time.Time{}
 	checker.Go(func() {
 		for wait.SleepFor(ctx, pollInterval) == nil {
 			startTime := time.Now()
-			if err := expected.checkSource(ctx); errors.Is(err, errSourceChanged) {
-				cancel(err)
-			} else if err == nil {
-				lastCheckTime = startTime
-			}
+			checks.addResult(startTime, false, expected.checkSource(ctx))
 		}
 	})
 	if monitor != nil {
 		monitor.hasStopBegun.Store(true)
 		if startTime := time.Now(); expected.auth.Enabled {
 			checker.Go(func() { lastSilenceTime = monitor.findLastSilence(ctx, startTime) })
+		}
+		context.AfterFunc(ctx, reserved.cancelCalls)
+		for index := range reserved.calls {
+			checker.Go(func() { reserved.checkDrainingEndpoint(ctx, index, expected.auth, checks) })
 		}
 	}
 	err := options.StopSource(ctx)
@@ -102,25 +104,45 @@ func (m *migration) stopSource(ctx context.Context, options CutoverOptions, expe
 	} else if err == nil {
 		err = monitor.waitUntilStopped(ctx, options.StopTimeout)
 	}
-	err = cmp.Or(expected.checkRevision(monitor.sourceRevision.getRevision()), context.Cause(ctx), err)
+	err = cmp.Or(context.Cause(ctx), err)
 	cancel(nil)
-	if checker.Wait(); err == nil && lastSilenceTime.After(lastCheckTime) {
+	checker.Wait()
+	switch err = cmp.Or(expected.checkRevision(monitor.sourceRevision.getRevision()), checks.change, err); {
+	case err != nil:
+		return err
+	case lastSilenceTime.After(checks.lastCheckTime):
 		return errStopUnobserved
+	case checks.lastRefusalTime.After(checks.lastCheckTime):
+		return errStopTokenRefused
+	case !checks.hasFinalCheck:
+		m.reporter.reportStepf("etcd answered no check after it had stopped accepting calls: repeat any change of its users or roles that was made as it stopped")
 	}
-	return err
+	return nil
 }
 
 // connectToAllMembers also connects to the members that the source's endpoints omit.
 func (s *source) connectToAllMembers(ctx context.Context) (*source, []*pb.Member, error) {
+	// A keepalive would close the stream to a paused member, as if that had stopped.
+	connection, members, err := s.openMemberConnections(ctx, grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: math.MaxInt64}))
+	if err != nil {
+		return nil, nil, err
+	}
+	all := &source{connection: connection, isLevee: s.isLevee}
+	all.knownRevision.raiseRevision(s.knownRevision.getRevision())
+	return all, members, nil
+}
+
+// openMemberConnections returns a new connection to the endpoints of c and to the members' advertised URLs. It reports no retries.
+func (c *connection) openMemberConnections(ctx context.Context, extraOptions ...grpc.DialOption) (*connection, []*pb.Member, error) {
 	ctx, cancel := context.WithTimeoutCause(ctx, connectTimeout, errConnectTimeout)
 	defer cancel()
-	response, err := callUnary(ctx, s.connection, func(ctx context.Context, member *grpc.ClientConn) (*pb.MemberListResponse, error) {
+	response, err := callUnary(ctx, c, func(ctx context.Context, member *grpc.ClientConn) (*pb.MemberListResponse, error) {
 		return pb.NewClusterClient(member).MemberList(ctx, &pb.MemberListRequest{Linearizable: true})
 	})
 	if err != nil {
 		return nil, nil, err
 	}
-	cluster := s.Cluster
+	cluster := c.Cluster
 	for _, member := range response.Members {
 		for _, url := range member.ClientURLs {
 			if !slices.Contains(cluster.Endpoints, url) {
@@ -128,14 +150,12 @@ func (s *source) connectToAllMembers(ctx context.Context) (*source, []*pb.Member
 			}
 		}
 	}
-	// A keepalive would close the stream to a paused member, as if that had stopped. Retries are expected during a stop, and not reported.
-	members, err := openConnection(sourceRole, cluster, &reporter{output: io.Discard}, grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: math.MaxInt64}))
+	members, err := openConnection(c.role, cluster, &reporter{output: io.Discard}, extraOptions...)
 	if err != nil {
 		return nil, nil, err
 	}
-	members.token.Store(s.token.Load())
-	members.clusterID.Store(s.getClusterID())
-	all := &source{connection: members, isLevee: s.isLevee}
-	all.knownRevision.raiseRevision(s.knownRevision.getRevision())
-	return all, response.Members, nil
+	members.token.Store(c.token.Load())
+	members.clusterID.Store(c.clusterID.Load())
+	members.fallbackLogin = c.fallbackLogin
+	return members, response.Members, nil
 }

@@ -19,8 +19,9 @@ type clusterSwitch struct {
 	options CutoverOptions
 	// allMembers also reaches the members that the source's endpoints omit, because a failed stop command may have stopped the others.
 	allMembers *source
-	// monitor is nil for a Levee source.
-	monitor *memberMonitor
+	// monitor and reserved are nil for a Levee source.
+	monitor  *memberMonitor
+	reserved *reservedChecks
 	// isResumed means that an earlier command has entered the phase changes.Stopping. Its stop command may still run.
 	isResumed bool
 	// isCommitted means that the target may have received a changes.BeginStop or a changes.Promote of this session.
@@ -39,6 +40,8 @@ func (c *copier) switchClusters(ctx context.Context, options CutoverOptions) (Cu
 	if err == nil && !c.source.isLevee {
 		if s.monitor, err = startMemberMonitor(ctx, allMembers, members); err == nil {
 			defer s.monitor.stopMonitoring()
+			s.reserved = s.monitor.reserveChecks(ctx)
+			defer s.reserved.cancelCalls()
 		}
 	}
 	if err != nil && s.isResumed {
@@ -82,7 +85,7 @@ func (s *clusterSwitch) fenceAndStop(ctx context.Context) error {
 		return err
 	}
 	s.hasStopBegun = true
-	return s.stopSource(ctx, s.options, expected, s.monitor)
+	return s.stopSource(ctx, s.options, expected, s.monitor, s.reserved)
 }
 
 func (s *clusterSwitch) fenceAndDrain(ctx context.Context) (err error) {

@@ -43,7 +43,7 @@ func TestInterruptedStopKeepsTheFenceUntilTheOperatorDecides(t *testing.T) {
 	last := putKey(t, p.source.NewClient(), "second")
 	p.interruptStop()
 	p.source.Stop()
-	require.Contains(t, p.promoteTarget(), "no write is lost")
+	require.Contains(t, p.promoteTarget(), "has every write up to the fence")
 	require.EqualValues(t, last, p.readTargetStatus().Revision)
 }
 
@@ -211,7 +211,7 @@ func TestFollowerKeepsTheFenceOfACutoverThatIsCutOffFromTheTarget(t *testing.T) 
 	}
 	require.Error(t, getError(follow.CutOver(ctx, options)))
 	require.Len(t, listAlarms(t, p.sourceClient), 1)
-	require.Contains(t, p.promoteTarget(), "no write is lost")
+	require.Contains(t, p.promoteTarget(), "has every write up to the fence")
 }
 
 func TestAbortReportsAFenceThatItCannotRemove(t *testing.T) {
